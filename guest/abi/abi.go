@@ -1,0 +1,71 @@
+// Package abi is the contract between the bridge and the program that runs in
+// its machine. It holds constants only, so that a freestanding guest can
+// import it. All integers are little-endian.
+//
+// A guest starts each epoch at its entry point, handles the inbox's messages
+// in order up to the first of kind End, and halts. For the epoch's n'th
+// withdrawal it writes the n'th record of the outbox.
+package abi
+
+// The machine's address space. Everything else is a bad address.
+const (
+	MemoryStart = 0x0000_1000 // the first page is missing, so nil pointers halt
+	MemoryEnd   = 0x1000_0000
+	Inbox       = 0x4000_0000 // read-only
+	InboxEnd    = Inbox + MaxMessages*MessageSize
+)
+
+// Tables at fixed addresses. A guest's own image must end below Balances.
+const (
+	Balances = 0x0400_0000 // a uint64 for each account, filled in at genesis
+	Scratch  = 0x0600_0000 // a uint64 for each account, for the guest's applications
+	Outbox   = 0x0800_0000 // a record for each withdrawal of the epoch
+	Verdicts = 0x0C00_0000 // a status byte for each message of the epoch
+)
+
+// Capacities of those tables.
+const (
+	MaxAccounts = 1 << 22
+	MaxMessages = 1 << 22
+)
+
+// MessageSize is the size of a message in the inbox:
+//
+//	0  kind uint32    4  allowance uint32
+//	8  from uint32   12  to uint32
+//	16 amount uint64
+//	24 seed uint64
+const MessageSize = 32
+
+// Kinds of message.
+const (
+	End      = 0 // the zeros past the inbox's last message
+	Deposit  = 1 // credit amount to `to`
+	Transfer = 2 // move amount from `from` to `to`
+	Withdraw = 3 // debit amount from `from`, to be paid to `to` on the ledger
+	Call     = 4 // compute for `from`, steered by seed and amount; moves no money
+)
+
+// RecordSize is the size of a record in the outbox:
+//
+//	0 status uint32   4 to uint32
+//	8 amount uint64
+const RecordSize = 16
+
+// PageRecords is how many records one payout move proves and pays.
+const PageRecords = 128
+
+// Statuses of a record or a verdict.
+const (
+	Accepted  = 1
+	Overdraft = 2 // `from` holds less than amount
+	Overflow  = 3 // `to` would hold more than a uint64
+	Invalid   = 4 // a message that the ledger never admits
+)
+
+// A guest spends at most a message's allowance on it, counted in
+// instructions, and at most EpochOverhead on starting and halting.
+const (
+	BasicAllowance = 128 // of a deposit, transfer or withdrawal, and the least for a call
+	EpochOverhead  = 256
+)
