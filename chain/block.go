@@ -1,0 +1,178 @@
+package chain
+
+import (
+	"crypto/sha256"
+	"errors"
+
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/wire"
+)
+
+// Block is a committed block. Heights count from 1.
+type Block struct {
+	Header
+	Entries []Entry // only moves that were applied
+	Outcome Outcome
+}
+
+// Header commits to a block and to all blocks before it.
+type Header struct {
+	Height  uint64 `json:"height"`
+	Time    int64  `json:"time"`    // the leader's clock in Unix milliseconds; no rule reads it
+	Parent  Hash   `json:"parent"`  // the last header's hash, or the chain's id
+	Body    Hash   `json:"body"`    // BodyDigest of the entries
+	Results Hash   `json:"results"` // the outcome's Digest
+}
+
+// Outcome is what a block did, besides applying its entries. After the entries
+// the game's clock ticks, then a claim may be confirmed, then an epoch may close.
+type Outcome struct {
+	Tick bool // the game lane was not full
+
+	Epoch           uint64    // whose inbox was open; epochs count from 1
+	FirstMessage    uint32    // how many messages it held before this block
+	FirstWithdrawal uint32    // and how many of those were withdrawals
+	Messages        []Message // one for each entry whose kind is a message, in order
+
+	Payouts   []Payout
+	Confirmed *Confirmation
+	Closed    *Close
+
+	// Totals after the block. Balances, stakes and these three add up to the
+	// money at genesis.
+	Escrow, Fees, Burnt uint64
+}
+
+// Payout settles an epoch's Number'th withdrawal, counting from 0.
+type Payout struct {
+	Epoch  uint64
+	Number uint32
+	Record
+}
+
+// Paid reports whether money moved. Otherwise the status says why not.
+func (p Payout) Paid() bool { return p.Status == abi.Accepted }
+
+// Confirmation decides an epoch.
+type Confirmation struct {
+	Epoch    uint64 `json:"epoch"`
+	Span     Hash   `json:"span"`
+	End      Hash   `json:"end"`
+	Claimant Key    `json:"claimant"`
+}
+
+// Close fixes an epoch's inbox. Its game starts with the next block.
+type Close struct {
+	Epoch       uint64 `json:"epoch"`
+	Start       Hash   `json:"start"` // the confirmed state before the epoch
+	Inbox       Hash   `json:"inbox"`
+	Messages    uint32 `json:"messages"`
+	Withdrawals uint32 `json:"withdrawals"`
+}
+
+// Hash names the header.
+func (h Header) Hash() Hash {
+	var w wire.Writer
+	h.write(&w)
+	return sha256.Sum256(w)
+}
+
+// BodyDigest commits to a block's entries.
+func BodyDigest(entries []Entry) Hash {
+	var w wire.Writer
+	wire.WriteList(&w, entries, Entry.write)
+	return sha256.Sum256(w)
+}
+
+// Digest commits to the outcome.
+func (o *Outcome) Digest() Hash {
+	var w wire.Writer
+	o.write(&w)
+	return sha256.Sum256(w)
+}
+
+// Verify checks that the header commits to the block's contents.
+func (b *Block) Verify() error {
+	if b.Body != BodyDigest(b.Entries) || b.Results != b.Outcome.Digest() {
+		return errors.New("block does not match its header")
+	}
+	return nil
+}
+
+// Encode is the block as it is stored and served.
+func (b *Block) Encode() []byte {
+	var w wire.Writer
+	b.write(&w)
+	wire.WriteList(&w, b.Entries, Entry.write)
+	b.Outcome.write(&w)
+	return w
+}
+
+// DecodeBlock is the inverse of Encode. It does not call Verify.
+func DecodeBlock(data []byte) (*Block, error) {
+	r := wire.NewReader(data)
+	b := &Block{
+		Header:  Header{r.U64(), int64(r.U64()), r.B32(), r.B32(), r.B32()},
+		Entries: wire.ReadList(r, minEntrySize, readEntry),
+		Outcome: readOutcome(r),
+	}
+	if err := r.Done(); err != nil {
+		return nil, err
+	}
+	return b, nil
+}
+
+func (h Header) write(w *wire.Writer) {
+	w.U64(h.Height)
+	w.U64(uint64(h.Time))
+	w.B32(h.Parent)
+	w.B32(h.Body)
+	w.B32(h.Results)
+}
+
+func (o *Outcome) write(w *wire.Writer) {
+	w.Bool(o.Tick)
+	w.U64(o.Epoch)
+	w.U32(o.FirstMessage)
+	w.U32(o.FirstWithdrawal)
+	wire.WriteList(w, o.Messages, func(m Message, w *wire.Writer) { w.B32(m.Chunk()) })
+	wire.WriteList(w, o.Payouts, func(p Payout, w *wire.Writer) {
+		w.U64(p.Epoch)
+		w.U32(p.Number)
+		*w = p.Append(*w)
+	})
+	w.Bool(o.Confirmed != nil)
+	if c := o.Confirmed; c != nil {
+		w.U64(c.Epoch)
+		w.B32(c.Span)
+		w.B32(c.End)
+		w.B32(c.Claimant)
+	}
+	w.Bool(o.Closed != nil)
+	if c := o.Closed; c != nil {
+		w.U64(c.Epoch)
+		w.B32(c.Start)
+		w.B32(c.Inbox)
+		w.U32(c.Messages)
+		w.U32(c.Withdrawals)
+	}
+	w.U64(o.Escrow)
+	w.U64(o.Fees)
+	w.U64(o.Burnt)
+}
+
+func readOutcome(r *wire.Reader) Outcome {
+	o := Outcome{Tick: r.Bool(), Epoch: r.U64(), FirstMessage: r.U32(), FirstWithdrawal: r.U32()}
+	o.Messages = wire.ReadList(r, abi.MessageSize, func(r *wire.Reader) Message { return ParseMessage(r.B32()) })
+	o.Payouts = wire.ReadList(r, 12+abi.RecordSize, func(r *wire.Reader) Payout {
+		return Payout{r.U64(), r.U32(), Record{r.U32(), Account(r.U32()), r.U64()}}
+	})
+	if r.Bool() {
+		o.Confirmed = &Confirmation{r.U64(), r.B32(), r.B32(), r.B32()}
+	}
+	if r.Bool() {
+		o.Closed = &Close{r.U64(), r.B32(), r.B32(), r.U32(), r.U32()}
+	}
+	o.Escrow, o.Fees, o.Burnt = r.U64(), r.U64(), r.U64()
+	return o
+}

@@ -1,0 +1,188 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/trace"
+)
+
+// Limits on the encoding of one move, on every chain.
+const (
+	MaxProofSize = 64 << 10
+	MaxMoveSize  = 5400 // of any move but a proof
+)
+
+// Constants are fixed when a chain is created.
+type Constants struct {
+	BlockTime  Duration `json:"block_time" toml:"block_time"`
+	BlockMoves uint64   `json:"block_moves" toml:"block_moves"`
+	LaneMoves  uint64   `json:"lane_moves" toml:"lane_moves"` // the game's share of a block
+	LaneBytes  uint64   `json:"lane_bytes" toml:"lane_bytes"`
+
+	EpochBlocks         uint64 `json:"epoch_blocks" toml:"epoch_blocks"`
+	TraceBits           int    `json:"trace_bits" toml:"trace_bits"`                     // a history has 2^TraceBits leaves
+	BlockSteps          uint64 `json:"block_steps" toml:"block_steps"`                   // allowance admitted in one block
+	ReservedWithdrawals uint64 `json:"reserved_withdrawals" toml:"reserved_withdrawals"` // for each block still to come
+
+	Seats      uint64 `json:"seats" toml:"seats"`
+	ClaimQuota uint64 `json:"claim_quota" toml:"claim_quota"` // for each seat and epoch
+
+	// These four are in ticks.
+	Window           uint64 `json:"window" toml:"window"`
+	TicksPerMove     uint64 `json:"ticks_per_move" toml:"ticks_per_move"`
+	CensorshipBudget uint64 `json:"censorship_budget" toml:"censorship_budget"`
+	AbsenceBudget    uint64 `json:"absence_budget" toml:"absence_budget"`
+
+	// Money is counted in cents.
+	Bond       uint64 `json:"bond" toml:"bond"`
+	MoveFee    uint64 `json:"move_fee" toml:"move_fee"`
+	AccountFee uint64 `json:"account_fee" toml:"account_fee"`
+
+	// MoveLifetime is how many blocks ahead an expiry may lie. It bounds the
+	// ids that the ledger must remember.
+	MoveLifetime uint64 `json:"move_lifetime" toml:"move_lifetime"`
+}
+
+// Reference returns the constants of every published result.
+func Reference() Constants {
+	return Constants{
+		BlockTime: Duration(2 * time.Second), BlockMoves: 2048, LaneMoves: 1536, LaneBytes: 8 << 20,
+		EpochBlocks: 1800, TraceBits: 32, BlockSteps: 1 << 26, ReservedWithdrawals: 512,
+		Seats: 200, ClaimQuota: 16,
+		Window: 300, TicksPerMove: 2, CensorshipBudget: 90, AbsenceBudget: 120,
+		Bond: 100_000_00, MoveFee: 1, AccountFee: 100,
+		MoveLifetime: 1000,
+	}
+}
+
+// LaneFull reports whether a block with this many game moves, of this many
+// bytes in all, may have left one out. Such a block is not a tick.
+func (c Constants) LaneFull(moves, bytes uint64) bool {
+	return moves >= c.LaneMoves || bytes > c.LaneBytes-MaxProofSize
+}
+
+// EpochSteps is the sum of the allowances that one epoch admits.
+func (c Constants) EpochSteps() uint64 { return trace.Steps(c.TraceBits) - abi.EpochOverhead }
+
+// EpochMessages is how many messages one epoch admits.
+func (c Constants) EpochMessages() uint64 {
+	return min(abi.MaxMessages, c.BlockMoves*c.EpochBlocks, c.EpochSteps()/abi.BasicAllowance)
+}
+
+// BlockReserve is the steps kept back for withdrawals in each block still to
+// come. On a shrunken trace the reserves take at most half of the epoch.
+func (c Constants) BlockReserve() uint64 {
+	fits := c.EpochSteps() / 2 / c.EpochBlocks / abi.BasicAllowance
+	return min(c.ReservedWithdrawals, fits) * abi.BasicAllowance
+}
+
+// Bounds are what follows from the constants. docs/protocol.md argues each.
+type Bounds struct {
+	PathMoves uint64 `json:"path_moves"` // honest moves on one path
+	// StallTicks is the longest that a true path's timer stands still, and so
+	// the highest total that a false claim can reach.
+	StallTicks uint64 `json:"stall_ticks"`
+	MaxClaims  uint64 `json:"max_claims"`
+	SmallMoves uint64 `json:"small_moves"` // claims and bisections, by everyone together
+	Proofs     uint64 `json:"proofs"`
+
+	// The blocks that each kind of move can fill.
+	SmallMoveBlocks uint64 `json:"small_move_blocks"`
+	ProofBlocks     uint64 `json:"proof_blocks"`
+	PayoutBlocks    uint64 `json:"payout_blocks"` // of this epoch and the last
+
+	SendTicks  uint64 `json:"send_ticks"` // to send the payouts
+	WorstDelay uint64 `json:"worst_delay"`
+	// DisputeBound is WorstDelay with some slack: a withdrawal is paid within
+	// Window + DisputeBound blocks of its epoch's close.
+	DisputeBound uint64 `json:"dispute_bound"`
+}
+
+// Bounds derives the bounds from constants that are in range.
+func (c Constants) Bounds() Bounds {
+	bits, n := uint64(c.TraceBits), c.Seats*c.ClaimQuota
+	b := Bounds{
+		PathMoves:  bits + 2,
+		MaxClaims:  n,
+		SmallMoves: 2*n + 2*(bits-1)*(n-1),
+		Proofs:     2 * (n - 1),
+		SendTicks:  2 * c.TicksPerMove,
+	}
+	b.StallTicks = b.PathMoves*c.TicksPerMove + c.CensorshipBudget + c.AbsenceBudget
+	b.SmallMoveBlocks = c.blocksFilled(b.SmallMoves, MaxMoveSize)
+	b.ProofBlocks = c.blocksFilled(b.Proofs, MaxProofSize)
+	b.PayoutBlocks = c.blocksFilled(2*ceilDiv(c.EpochMessages(), abi.PageRecords), MaxMoveSize)
+	b.WorstDelay = b.StallTicks + b.SmallMoveBlocks + b.ProofBlocks + b.PayoutBlocks + b.SendTicks
+	b.DisputeBound = 10 * ceilDiv(b.WorstDelay+b.WorstDelay/15, 10)
+	return b
+}
+
+func (c Constants) blocksFilled(moves, size uint64) uint64 {
+	return max(ceilDiv(moves, c.LaneMoves), ceilDiv(moves*size, c.LaneBytes-MaxProofSize))
+}
+
+func ceilDiv(a, b uint64) uint64 { return (a + b - 1) / b }
+
+// ErrUnsafe marks constants under which a lie could win within the budgets.
+var ErrUnsafe = errors.New("unsafe constants")
+
+// Validate refuses constants that are out of range or unsafe.
+func (c Constants) Validate() error {
+	const most = 1 << 24 // keeps the arithmetic of Bounds far from overflow
+	for _, r := range []struct {
+		key            string
+		value, low, up uint64
+	}{
+		{"trace_bits", uint64(c.TraceBits), 10, 32},
+		{"lane_moves", c.LaneMoves, 1, most},
+		{"block_moves", c.BlockMoves, c.LaneMoves + 1, most},
+		{"lane_bytes", c.LaneBytes, 2 * MaxProofSize, 8 << 20},
+		{"epoch_blocks", c.EpochBlocks, 1, most},
+		{"block_steps", c.BlockSteps, 2 * abi.BasicAllowance, 1 << 32},
+		{"seats", c.Seats, 1, 1 << 12},
+		{"claim_quota", c.ClaimQuota, 1, 1 << 12},
+		{"window", c.Window, 1, most},
+		{"ticks_per_move", c.TicksPerMove, 1, most},
+		{"censorship_budget", c.CensorshipBudget, 0, most},
+		{"absence_budget", c.AbsenceBudget, 0, most},
+		{"bond", c.Bond, 1, 1 << 48},
+		{"move_fee", c.MoveFee, 0, 1 << 32},
+		{"account_fee", c.AccountFee, 0, 1 << 32},
+		{"move_lifetime", c.MoveLifetime, 2, most},
+	} {
+		if r.value < r.low || r.value > r.up {
+			return fmt.Errorf("%s is %d; set it between %d and %d", r.key, r.value, r.low, r.up)
+		}
+	}
+	if c.BlockTime < Duration(time.Millisecond) {
+		return fmt.Errorf("block_time is %s; set it to 1ms or more", c.BlockTime)
+	}
+	if b := c.Bounds(); b.StallTicks >= c.Window {
+		return fmt.Errorf("%w: %d moves x %d ticks + censorship_budget %d + absence_budget %d = %d, which must be less than window %d",
+			ErrUnsafe, b.PathMoves, c.TicksPerMove, c.CensorshipBudget, c.AbsenceBudget, b.StallTicks, c.Window)
+	}
+	return nil
+}
+
+// Duration is a time.Duration that reads "250ms", or a number of seconds.
+type Duration time.Duration
+
+func (d Duration) String() string { return time.Duration(d).String() }
+
+// MarshalText writes d as time.Duration prints it.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+// UnmarshalText reads a duration with a unit, or a number of seconds.
+func (d *Duration) UnmarshalText(text []byte) error {
+	s := string(text)
+	if _, err := strconv.ParseFloat(s, 64); err == nil {
+		s += "s"
+	}
+	v, err := time.ParseDuration(s)
+	*d = Duration(v)
+	return err
+}

@@ -1,0 +1,112 @@
+package chain
+
+import "github.com/kestrel-bridge/kestrel/internal/wire"
+
+// AppendMove appends the one encoding of m: its kind, then its fields in order.
+func AppendMove(b []byte, m Move) []byte {
+	w := wire.Writer(b)
+	writeMove(m, &w)
+	return w
+}
+
+// Size is the length of m's encoding, which is what it takes of the game lane.
+func Size(m Move) int {
+	switch m := m.(type) {
+	case Bisect:
+		return 1 + nodeSize + 64
+	case Prove:
+		return 1 + nodeSize + 4 + len(m.Witness)
+	}
+	return len(AppendMove(nil, m))
+}
+
+// Fits reports whether m is within the size limit for its kind.
+func Fits(m Move) bool {
+	if m.Kind() == KindProve {
+		return Size(m) <= MaxProofSize
+	}
+	return Size(m) <= MaxMoveSize
+}
+
+const (
+	nodeSize    = 8 + 8 + 1 + 32 + 32
+	minMoveSize = 1 + 8
+)
+
+func writeMove(m Move, w *wire.Writer) {
+	w.U8(uint8(m.Kind()))
+	m.write(w)
+}
+
+func readMove(r *wire.Reader) Move {
+	switch Kind(r.U8()) {
+	case KindPay:
+		return Pay{r.B32(), r.U64()}
+	case KindStake:
+		return Stake{r.U64()}
+	case KindUnstake:
+		return Unstake{r.U64()}
+	case KindDeposit:
+		return Deposit{r.B32(), r.U64()}
+	case KindTransfer:
+		return Transfer{r.B32(), r.U64()}
+	case KindWithdraw:
+		return Withdraw{r.B32(), r.U64()}
+	case KindCall:
+		return Call{r.U32(), r.U64(), r.U64()}
+	case KindClaim:
+		return Claim{r.U64(), r.B32(), r.B32(), wire.ReadList(r, len(Hash{}), readHash)}
+	case KindBisect:
+		return Bisect{readNode(r), r.B32(), r.B32()}
+	case KindProve:
+		return Prove{readNode(r), r.Bytes()}
+	case KindPayPage:
+		m := PayPage{Epoch: r.U64(), Number: r.U32(), Page: new(Page)}
+		r.Raw(m.Page[:])
+		for i := range m.Path {
+			m.Path[i] = r.B32()
+		}
+		return m
+	}
+	r.Fail()
+	return nil
+}
+
+func (m Pay) write(w *wire.Writer)      { w.B32(m.To); w.U64(m.Amount) }
+func (m Stake) write(w *wire.Writer)    { w.U64(m.Amount) }
+func (m Unstake) write(w *wire.Writer)  { w.U64(m.Amount) }
+func (m Deposit) write(w *wire.Writer)  { Pay(m).write(w) }
+func (m Transfer) write(w *wire.Writer) { Pay(m).write(w) }
+func (m Withdraw) write(w *wire.Writer) { Pay(m).write(w) }
+func (m Call) write(w *wire.Writer)     { w.U32(m.Allowance); w.U64(m.Argument); w.U64(m.Seed) }
+func (m Bisect) write(w *wire.Writer)   { m.Node.write(w); w.B32(m.Left); w.B32(m.Right) }
+func (m Prove) write(w *wire.Writer)    { m.Node.write(w); w.Bytes(m.Witness) }
+
+func (m Claim) write(w *wire.Writer) {
+	w.U64(m.Epoch)
+	w.B32(m.Span)
+	w.B32(m.End)
+	wire.WriteList(w, m.Path, writeHash)
+}
+
+func (m PayPage) write(w *wire.Writer) {
+	w.U64(m.Epoch)
+	w.U32(m.Number)
+	w.Raw(m.Page[:])
+	for _, h := range m.Path {
+		w.B32(h)
+	}
+}
+
+func (n Node) write(w *wire.Writer) {
+	w.U64(n.Epoch)
+	w.U64(n.Start)
+	w.U8(uint8(n.Height))
+	w.B32(n.Base)
+	w.B32(n.Span)
+}
+
+func readNode(r *wire.Reader) Node { return Node{r.U64(), r.U64(), int(r.U8()), r.B32(), r.B32()} }
+
+func writeHash(h Hash, w *wire.Writer) { w.B32(h) }
+func readHash(r *wire.Reader) Hash     { return r.B32() }

@@ -1,0 +1,141 @@
+package chain
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+
+	"github.com/hdevalence/ed25519consensus"
+
+	"github.com/kestrel-bridge/kestrel/internal/wire"
+)
+
+// Key is an Ed25519 public key, and the name of its account.
+type Key [32]byte
+
+// ID names a chain: the digest of its genesis.
+type ID [32]byte
+
+// MoveID names a move: the digest of all that its sender signed.
+type MoveID [32]byte
+
+// KeyOf is the account of a private key.
+func KeyOf(secret ed25519.PrivateKey) Key { return Key(secret[ed25519.SeedSize:]) }
+
+// Limits on one envelope.
+const (
+	MaxEnvelopeSize  = 4 << 20
+	MaxEnvelopeMoves = 2048
+)
+
+// Envelope is one user move, or any number of game moves, under one signature.
+type Envelope struct {
+	Chain     ID
+	Sender    Key
+	Expiry    uint64 // the last height at which the moves may be applied
+	Salt      uint64 // tells apart moves that are otherwise the same
+	Moves     []Move
+	Signature [ed25519.SignatureSize]byte
+}
+
+// Sign returns the envelope with its sender and signature filled in.
+func (e Envelope) Sign(secret ed25519.PrivateKey) Envelope {
+	e.Sender = KeyOf(secret)
+	copy(e.Signature[:], ed25519.Sign(secret, signed(e.body())))
+	return e
+}
+
+// Encode is the envelope as it is submitted.
+func (e Envelope) Encode() []byte { return append(e.body(), e.Signature[:]...) }
+
+func (e Envelope) body() []byte {
+	var w wire.Writer
+	w.B32(e.Chain)
+	w.B32(e.Sender)
+	w.U64(e.Expiry)
+	w.U64(e.Salt)
+	wire.WriteList(&w, e.Moves, writeMove)
+	return w
+}
+
+func signed(body []byte) []byte {
+	digest := sha256.Sum256(body)
+	return append([]byte("kestrel envelope\x00"), digest[:]...)
+}
+
+// DecodeEnvelope reads an envelope without checking its chain or signature.
+func DecodeEnvelope(data []byte) (Envelope, Reason) {
+	if len(data) > MaxEnvelopeSize {
+		return Envelope{}, Oversized
+	}
+	r := wire.NewReader(data)
+	e := Envelope{Chain: r.B32(), Sender: r.B32(), Expiry: r.U64(), Salt: r.U64()}
+	n := r.Len(minMoveSize)
+	if n > MaxEnvelopeMoves {
+		return Envelope{}, Oversized
+	}
+	for range n {
+		m := readMove(r)
+		switch {
+		case m == nil, n > 1 && !m.Kind().Game():
+			return Envelope{}, Malformed
+		case !Fits(m):
+			return Envelope{}, Oversized
+		}
+		e.Moves = append(e.Moves, m)
+	}
+	r.Raw(e.Signature[:])
+	if n == 0 || r.Done() != nil {
+		return Envelope{}, Malformed
+	}
+	return e, OK
+}
+
+// Open decodes an envelope, and checks that its sender signed it for this chain.
+func Open(data []byte, chain ID) (Envelope, Reason) {
+	e, reason := DecodeEnvelope(data)
+	switch {
+	case reason != OK:
+		return Envelope{}, reason
+	case e.Chain != chain:
+		return Envelope{}, WrongChain
+	case !ed25519consensus.Verify(e.Sender[:], signed(data[:len(data)-len(e.Signature)]), e.Signature[:]):
+		return Envelope{}, BadSignature
+	}
+	return e, OK
+}
+
+// Entries are the envelope's moves, each with what was signed along with it.
+func (e Envelope) Entries() []Entry {
+	entries := make([]Entry, len(e.Moves))
+	for i, m := range e.Moves {
+		entries[i] = Entry{e.Sender, e.Expiry, e.Salt, m}
+	}
+	return entries
+}
+
+// Entry is a move whose signature has been checked. Blocks hold entries.
+type Entry struct {
+	Sender Key
+	Expiry uint64
+	Salt   uint64
+	Move   Move
+}
+
+// ID names the entry. It leaves out the signature, which is not unique.
+func (e Entry) ID(chain ID) MoveID {
+	w := make(wire.Writer, 0, 256)
+	w.B32(chain)
+	e.write(&w)
+	return sha256.Sum256(w)
+}
+
+const minEntrySize = 32 + 8 + 8 + minMoveSize
+
+func (e Entry) write(w *wire.Writer) {
+	w.B32(e.Sender)
+	w.U64(e.Expiry)
+	w.U64(e.Salt)
+	writeMove(e.Move, w)
+}
+
+func readEntry(r *wire.Reader) Entry { return Entry{r.B32(), r.U64(), r.U64(), readMove(r)} }

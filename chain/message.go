@@ -1,0 +1,64 @@
+package chain
+
+import (
+	"encoding/binary"
+
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+)
+
+// Account is an account's index, on the ledger and in Kestrel alike.
+type Account uint32
+
+// Message is what the guest sees of a deposit, transfer, withdrawal or call.
+type Message struct {
+	Kind      uint32 // abi.Deposit and so on
+	Allowance uint32
+	From, To  Account
+	Amount    uint64
+	Seed      uint64
+}
+
+// Chunk is the message as it lies in the inbox.
+func (m Message) Chunk() (h Hash) {
+	binary.LittleEndian.PutUint32(h[0:], m.Kind)
+	binary.LittleEndian.PutUint32(h[4:], m.Allowance)
+	binary.LittleEndian.PutUint32(h[8:], uint32(m.From))
+	binary.LittleEndian.PutUint32(h[12:], uint32(m.To))
+	binary.LittleEndian.PutUint64(h[16:], m.Amount)
+	binary.LittleEndian.PutUint64(h[24:], m.Seed)
+	return h
+}
+
+// ParseMessage is the inverse of Chunk.
+func ParseMessage(h Hash) Message {
+	le := binary.LittleEndian
+	return Message{
+		Kind: le.Uint32(h[0:]), Allowance: le.Uint32(h[4:]),
+		From: Account(le.Uint32(h[8:])), To: Account(le.Uint32(h[12:])),
+		Amount: le.Uint64(h[16:]), Seed: le.Uint64(h[24:]),
+	}
+}
+
+// Record is the guest's answer to one withdrawal.
+type Record struct {
+	Status uint32 // abi.Accepted and so on
+	To     Account
+	Amount uint64
+}
+
+// RecordAt reads the i'th record of a page.
+func RecordAt(page *Page, i int) Record {
+	b, le := page[i*abi.RecordSize:], binary.LittleEndian
+	return Record{Status: le.Uint32(b), To: Account(le.Uint32(b[4:])), Amount: le.Uint64(b[8:])}
+}
+
+// Append appends the record as it lies in the outbox.
+func (r Record) Append(b []byte) []byte {
+	le := binary.LittleEndian
+	return le.AppendUint64(le.AppendUint32(le.AppendUint32(b, r.Status), uint32(r.To)), r.Amount)
+}
+
+// Pages is how many pages hold this many withdrawals.
+func Pages(withdrawals uint32) uint32 {
+	return uint32(ceilDiv(uint64(withdrawals), abi.PageRecords))
+}

@@ -1,0 +1,172 @@
+// Package chain is the vocabulary of the settlement ledger: its constants, the
+// moves that people send to it, the reasons for which it refuses them, and the
+// blocks that it commits. It holds formats only; the rules are in the ledger.
+//
+// A Move travels in a signed Envelope, becomes an Entry once the signature is
+// checked, and is answered with a Receipt.
+package chain
+
+import (
+	"github.com/kestrel-bridge/kestrel/internal/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/trace"
+	"github.com/kestrel-bridge/kestrel/internal/wire"
+)
+
+// Hash is a SHA-256 digest, or 32 bytes of data at the bottom of a tree.
+type Hash = merkle.Hash
+
+// Move is one operation: one of the value types below.
+type Move interface {
+	Kind() Kind
+	write(*wire.Writer)
+}
+
+// Kind is the first byte of a move's encoding.
+type Kind uint8
+
+// The users' lane holds the kinds before KindClaim, and the game lane the rest.
+const (
+	KindPay Kind = iota + 1
+	KindStake
+	KindUnstake
+	KindDeposit
+	KindTransfer
+	KindWithdraw
+	KindCall
+	KindClaim
+	KindBisect
+	KindProve
+	KindPayPage
+)
+
+var kindNames = [...]string{
+	"", "pay", "stake", "unstake", "deposit", "transfer", "withdraw", "call", "claim", "bisect", "prove", "pay_page",
+}
+
+func (k Kind) String() string { return kindNames[k] }
+
+// Game reports whether moves of this kind travel in the game lane.
+func (k Kind) Game() bool { return k >= KindClaim }
+
+// Message reports whether a move of this kind puts a message in the inbox.
+func (k Kind) Message() bool { return k >= KindDeposit && k <= KindCall }
+
+// Pay moves money on the ledger, and opens To's account if it has none.
+type Pay struct {
+	To     Key
+	Amount uint64
+}
+
+// Stake moves ledger money into the sender's seat, taking a seat if need be.
+type Stake struct{ Amount uint64 }
+
+// Unstake takes free stake back. A seat left with less than a bond is vacated,
+// and the rest of its stake is returned too.
+type Unstake struct{ Amount uint64 }
+
+// Deposit moves ledger money into escrow, and credits To in Kestrel.
+type Deposit struct {
+	To     Key
+	Amount uint64
+}
+
+// Transfer moves money within Kestrel.
+type Transfer struct {
+	To     Key
+	Amount uint64
+}
+
+// Withdraw takes the sender's money out of Kestrel, to be paid to To on the ledger.
+type Withdraw struct {
+	To     Key
+	Amount uint64
+}
+
+// Call runs an application in Kestrel for at most Allowance steps.
+type Call struct {
+	Allowance uint32
+	Argument  uint64 // the message's amount
+	Seed      uint64
+}
+
+// Claim asserts an epoch's history, and so its end state.
+type Claim struct {
+	Epoch uint64
+	Span  Hash
+	End   Hash   // the last leaf
+	Path  []Hash // its siblings, from the bottom up
+}
+
+// Node is a statement about a stretch of an epoch's history. It has no author:
+// equal nodes are one node. Nodes that differ only in Span are rivals.
+type Node struct {
+	Epoch  uint64 `json:"epoch"`
+	Start  uint64 `json:"start"`
+	Height int    `json:"height"`
+	Base   Hash   `json:"base"` // commits to the leaves before Start
+	Span   Hash   `json:"span"` // the root of the 2^Height leaves from Start
+}
+
+// Bisect splits a rivaled node into its halves.
+type Bisect struct {
+	Node        Node
+	Left, Right Hash
+}
+
+// Children are the nodes that the bisection asserts. Node.Height must be positive.
+func (b Bisect) Children() (left, right Node) {
+	n := b.Node
+	h := n.Height - 1
+	return Node{n.Epoch, n.Start, h, n.Base, b.Left},
+		Node{n.Epoch, n.Start + 1<<h, h, trace.RightBase(n.Base, b.Left), b.Right}
+}
+
+// Prove asks the judge to check a rivaled node of height 0.
+type Prove struct {
+	Node    Node
+	Witness []byte
+}
+
+// Page is one page of the outbox as it lies in the machine's memory.
+type Page = trace.Page
+
+// PayPage proves a page of a confirmed epoch's outbox, and pays it whole.
+type PayPage struct {
+	Epoch  uint64
+	Number uint32
+	Page   *Page
+	Path   [trace.PagePathLen]Hash
+}
+
+// Kind implements Move.
+func (Pay) Kind() Kind { return KindPay }
+
+// Kind implements Move.
+func (Stake) Kind() Kind { return KindStake }
+
+// Kind implements Move.
+func (Unstake) Kind() Kind { return KindUnstake }
+
+// Kind implements Move.
+func (Deposit) Kind() Kind { return KindDeposit }
+
+// Kind implements Move.
+func (Transfer) Kind() Kind { return KindTransfer }
+
+// Kind implements Move.
+func (Withdraw) Kind() Kind { return KindWithdraw }
+
+// Kind implements Move.
+func (Call) Kind() Kind { return KindCall }
+
+// Kind implements Move.
+func (Claim) Kind() Kind { return KindClaim }
+
+// Kind implements Move.
+func (Bisect) Kind() Kind { return KindBisect }
+
+// Kind implements Move.
+func (Prove) Kind() Kind { return KindProve }
+
+// Kind implements Move.
+func (PayPage) Kind() Kind { return KindPayPage }

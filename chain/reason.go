@@ -1,0 +1,100 @@
+package chain
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Reason is the ledger's answer to a move. Any reason but OK is a refusal: the
+// move took no slot and changed nothing. A refusal is also an error, so that
+// errors.Is(err, chain.Late) works.
+type Reason uint8
+
+// The numbers are part of the API.
+const (
+	OK Reason = iota
+	Malformed
+	Oversized
+	BadSignature
+	WrongChain
+	Expired
+	FarExpiry
+	Duplicate
+	UnknownAccount
+	NoFunds
+	AccountsFull
+	Unbonded
+	SeatsFull
+	Locked
+	OverQuota
+	Early
+	Late
+	UnknownNode
+	Unrivaled
+	BadProof
+	OverEscrow
+	Busy
+)
+
+type reasonText struct{ name, meaning string }
+
+var reasons = []reasonText{
+	OK:             {"ok", "the move is in a committed block"},
+	Malformed:      {"malformed", "the move is not well formed"},
+	Oversized:      {"oversized", "the move is larger than the ledger takes"},
+	BadSignature:   {"bad_signature", "the signature is not the sender's"},
+	WrongChain:     {"wrong_chain", "the move was signed for another chain"},
+	Expired:        {"expired", "the move's expiry height has passed"},
+	FarExpiry:      {"far_expiry", "the move's expiry height is too far ahead"},
+	Duplicate:      {"duplicate", "the move has been made already"},
+	UnknownAccount: {"unknown_account", "the sender or the recipient has no account"},
+	NoFunds:        {"no_funds", "the sender's ledger balance does not cover the move and its fee"},
+	AccountsFull:   {"accounts_full", "no more accounts can be opened"},
+	Unbonded:       {"unbonded", "the move needs a seat, or a free bond, that the sender lacks"},
+	SeatsFull:      {"seats_full", "every seat is taken"},
+	Locked:         {"locked", "the stake is locked until the game is decided"},
+	OverQuota:      {"over_quota", "the seat has made all its claims for this epoch"},
+	Early:          {"early", "the epoch is not yet closed, or not yet confirmed"},
+	Late:           {"late", "entry has closed, or the epoch is decided"},
+	UnknownNode:    {"unknown_node", "the game has no such node"},
+	Unrivaled:      {"unrivaled", "the node has no rival"},
+	BadProof:       {"bad_proof", "the hashes or the witness do not prove what the move says"},
+	OverEscrow:     {"over_escrow", "the page would pay more than the escrow holds"},
+	Busy:           {"busy", "there is no room for the move now; send it again later"},
+}
+
+func (r Reason) text() reasonText {
+	if int(r) >= len(reasons) {
+		return reasonText{fmt.Sprintf("reason_%d", uint8(r)), "this program is older than the ledger"}
+	}
+	return reasons[r]
+}
+
+func (r Reason) String() string { return r.text().name }
+
+func (r Reason) Error() string { return r.text().name + ": " + r.text().meaning }
+
+// MarshalText writes the reason's name.
+func (r Reason) MarshalText() ([]byte, error) { return []byte(r.String()), nil }
+
+// UnmarshalText reads a reason's name.
+func (r *Reason) UnmarshalText(text []byte) error {
+	i := slices.IndexFunc(reasons, func(t reasonText) bool { return t.name == string(text) })
+	if i < 0 {
+		return fmt.Errorf("unknown reason %q", text)
+	}
+	*r = Reason(i)
+	return nil
+}
+
+// Receipt answers one move.
+type Receipt struct {
+	ID     MoveID `json:"id"`
+	Reason Reason `json:"reason"`
+	// Height is the committed block that holds the move. It is set with OK,
+	// and with Duplicate when this very user move was applied before.
+	Height uint64 `json:"height,omitempty"`
+}
+
+// Saved reports whether the move is in a committed block.
+func (r Receipt) Saved() bool { return r.Height > 0 }
