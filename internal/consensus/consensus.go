@@ -1,0 +1,158 @@
+// Package consensus keeps one log of opaque entries on several replicas.
+//
+// It is etcd's Raft behind a boot gate. Raft counts on every voter to remember
+// what it acknowledged and whom it voted for, and a replica cannot tell that
+// its disk has been wiped or rolled back. So after every boot it assumes the
+// worst: it neither votes, acknowledges nor serves until it has learnt from
+// the others everything that it could have promised them. See gate.go.
+//
+// Every decision is made by a core that does no I/O. Ticks, messages and
+// finished work go in; things to store, send and apply come out. A [Node]
+// surrounds the core with a clock, a Pebble store and mutual TLS, and the
+// tests surround the same core with a seeded simulation of all three.
+//
+// A program supplies a [StateMachine], calls [Open] and then [Node.Run]. It
+// watches [Node.View] to learn when it leads, extends the log with
+// [Node.Propose], and calls [Node.Barrier] before it answers a read.
+package consensus
+
+import (
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// MaxEntry is the size of the largest entry, in bytes.
+const MaxEntry = 16 << 20
+
+// ID names a replica. Zero names none.
+type ID uint64
+
+// Position names an entry of the log. Two logs that hold the same position
+// are equal up to it. The zero Position is the start of every log.
+type Position struct {
+	Term  uint64
+	Index uint64
+}
+
+// behind reports whether a log that ends at p would lose an election to one
+// that ends at q.
+func (p Position) behind(q Position) bool {
+	return p.Term < q.Term || p.Term == q.Term && p.Index < q.Index
+}
+
+// StateMachine is what the log's entries act on.
+//
+// Apply, Have and Import are called one at a time, from a goroutine that
+// nothing else waits for. Saved may be called at any moment. Export may run
+// beside Apply and beside other Exports, but never beside Import.
+type StateMachine interface {
+	// Apply applies the next committed entry. Indexes rise, with gaps where
+	// the log holds entries of its own. It may keep data but not change it.
+	// An error stops the node.
+	Apply(at Position, data []byte) error
+
+	// Saved is the position of the last entry whose effect would survive a
+	// power cut, or zero. When the node opens, the machine must stand exactly
+	// there. Later entries are held in memory as well as on disk, so Saved
+	// should trail Apply by no more than some tens of megabytes.
+	Saved() Position
+
+	// Have says, in at most 4 KiB, what the machine holds already, so that a
+	// peer's Export can leave that out.
+	Have() []byte
+
+	// Export streams the machine's state, as of one applied position no older
+	// than Saved, to a peer whose Have is given. That peer is behind Saved.
+	Export(w io.Writer, have []byte) error
+
+	// Import replaces the state with the one that Export wrote. On success
+	// the new state is durable and Saved is its position. After an error or a
+	// crash the machine stands where it stood, though Have may have grown.
+	// A stream that breaks off gives a read error, never a clean io.EOF.
+	Import(r io.Reader) error
+}
+
+// Config describes one replica.
+type Config struct {
+	// Credentials say which replica this is, and whom it trusts.
+	Credentials Credentials
+	// Peers holds the address at which this replica dials each other one. It
+	// is empty for a ledger of one. An entry for the replica itself is ignored.
+	Peers map[ID]string
+	// Listener accepts the peers' TCP connections. The node closes it.
+	Listener net.Listener
+	// Dir holds the log, and nothing else.
+	Dir string
+	// Handler, if set, serves the requests that peers make with [Node.Client].
+	Handler http.Handler
+
+	// ElectionTimeout is the least silence after which a leader is replaced;
+	// each follower waits up to twice as long. Heartbeats go ten times as
+	// often. Zero means [DefaultElectionTimeout].
+	ElectionTimeout time.Duration
+	// RetainEntries is how many saved entries are kept for peers that lag, so
+	// long as they fit in 64 MiB. Zero means 4,096.
+	RetainEntries int
+	// Logger defaults to [slog.Default].
+	Logger *slog.Logger
+	// FS defaults to the operating system's files.
+	FS vfs.FS
+}
+
+// DefaultElectionTimeout replaces a dead leader in about a second.
+const DefaultElectionTimeout = 800 * time.Millisecond
+
+// View is what a replica believes about leadership.
+type View struct {
+	// Open says that the boot gate has opened.
+	Open bool
+	Term uint64
+	// Leader is zero while none is known.
+	Leader ID
+	// Leading says that this replica leads and has applied every entry of
+	// earlier terms, so that its state is the one its next proposal acts on.
+	Leading bool
+}
+
+// Status describes a replica to its operator.
+type Status struct {
+	View
+	ID ID
+	// Waiting says in a sentence why the gate is shut. It is empty once open.
+	Waiting string
+	// The log holds the entries after Compacted, up to Last.
+	Compacted, Applied, Committed, Last uint64
+	// Peers is in order of ID.
+	Peers []PeerStatus
+}
+
+// PeerStatus is what one replica knows of another.
+type PeerStatus struct {
+	ID ID
+	// Connected says that a connection to the peer works in both directions.
+	Connected bool
+	// Recovering says that the peer was lately heard from behind its gate.
+	Recovering bool
+	// Match is the last index that the peer acknowledged. Only a leader knows.
+	Match uint64
+}
+
+var (
+	// ErrGateShut means that the replica has not yet passed its boot gate.
+	ErrGateShut = errors.New("the replica is still recovering")
+	// ErrNotLeader means that a proposal did not enter the log.
+	ErrNotLeader = errors.New("the replica does not lead")
+	// ErrDeposed means that a proposal entered the log but its leader fell.
+	// It may yet be committed, and then it is applied like any other entry.
+	ErrDeposed = errors.New("the replica stopped leading before the entry was applied")
+	// ErrTooLarge means that a proposal is larger than [MaxEntry].
+	ErrTooLarge = errors.New("the entry is too large")
+	// ErrStopped means that [Node.Run] has ended.
+	ErrStopped = errors.New("the replica has stopped")
+)
