@@ -1,0 +1,34 @@
+// Package guest embeds Kestrel's own program, which runs inside the machine.
+// Its source is in program/, its contract with the bridge in abi/, and what
+// each message does in docs/guest.md.
+//
+// The build is committed because it is part of the genesis state: every
+// validator must run the same bytes, whatever compiler it has.
+package guest
+
+import (
+	_ "embed"
+
+	"github.com/kestrel-bridge/kestrel/guest/meter"
+)
+
+//go:generate go run ./build kestrel.elf
+
+//go:embed kestrel.elf
+var image string
+
+// ELF is the committed build of the guest.
+func ELF() []byte { return []byte(image) }
+
+// CostliestCall is the amount of a call that costs validators the most to
+// hash: it makes a scattered store every 1,072 steps. A larger amount does the
+// same, and an ordinary call, of amount 0, makes one every 4,276.
+const CostliestCall = meter.Costliest
+
+// CallSteps is a lower bound on the steps that the guest spends on a valid
+// call with the given allowance, whatever its amount. It is never more than
+// 271 below the allowance, which is the upper bound.
+func CallSteps(allowance uint32) uint64 {
+	const unspent = meter.Round + meter.Store
+	return uint64(max(allowance, meter.Overhead-1+unspent) - unspent)
+}
