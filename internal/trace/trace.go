@@ -54,14 +54,19 @@ func RightBase(base, left merkle.Hash) merkle.Hash { return merkle.Pair(base, le
 // EndsWith reports whether the span of 2^len(path) leaves from start has seal
 // as its last leaf. The path is that leaf's siblings, from the bottom up.
 func EndsWith(span merkle.Hash, start uint64, seal merkle.Hash, path []merkle.Hash) bool {
-	end := start + 1<<len(path)
+	got, ok := SpanEndingWith(start, seal, path)
+	return ok && got == span
+}
+
+// SpanEndingWith is the span for which EndsWith holds, if there is one.
+func SpanEndingWith(start uint64, seal merkle.Hash, path []merkle.Hash) (span merkle.Hash, ok bool) {
+	span, end := seal, start+1<<len(path)
 	for i, left := range path {
-		var ok bool
-		if seal, ok = Join(end-2<<i, i+1, left, seal); !ok {
-			return false
+		if span, ok = Join(end-2<<i, i+1, left, span); !ok {
+			return merkle.Hash{}, false
 		}
 	}
-	return seal == span
+	return span, true
 }
 
 // Page is one page of the outbox as it lies in memory.
