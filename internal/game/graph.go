@@ -1,0 +1,186 @@
+package game
+
+import (
+	"iter"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+// nodeID numbers the nodes of one height in the order of their making.
+type nodeID int32
+
+const none nodeID = -1
+
+// level holds the nodes of one height. What a node says is kept apart from its
+// state, so that summing the timers reads little memory.
+type level struct {
+	facts  []fact
+	states []state
+	eldest map[question]nodeID
+	later  map[answer]nodeID // all but the eldest
+	old    nodeID            // nodes from this one on were made in the current block
+}
+
+// question is what rivals have in common.
+type question struct {
+	start uint64
+	base  chain.Hash
+}
+
+// answer tells a node from its rivals, among which eldest came first.
+type answer struct {
+	eldest nodeID
+	span   chain.Hash
+}
+
+type fact struct {
+	question
+	answer
+}
+
+type state struct {
+	left, right nodeID // in the level below
+	next        nodeID // rivals form a list that starts at the eldest
+	born        int32  // the tick after which its timer runs
+	local       int32  // where the timer stopped, once it is rivaled
+	paths
+
+	rivaled, proved bool
+}
+
+func (s *state) bisected() bool { return s.left != none }
+
+func (g *Game) claims() *level { return &g.levels[len(g.levels)-1] }
+
+// level is the level that n would belong to, or nil.
+func (g *Game) level(n chain.Node) *level {
+	if n.Epoch != g.epoch || n.Height < 0 || n.Height >= len(g.levels) {
+		return nil
+	}
+	return &g.levels[n.Height]
+}
+
+func (g *Game) find(n chain.Node) nodeID {
+	if l := g.level(n); l != nil {
+		_, id := l.find(question{n.Start, n.Base}, n.Span)
+		return id
+	}
+	return none
+}
+
+// find returns the first node that answered q, and the one that answers span.
+func (l *level) find(q question, span chain.Hash) (eldest, id nodeID) {
+	eldest, ok := l.eldest[q]
+	if !ok {
+		return none, none
+	}
+	if l.facts[eldest].span == span {
+		return eldest, eldest
+	}
+	if id, ok := l.later[answer{eldest, span}]; ok {
+		return eldest, id
+	}
+	return eldest, none
+}
+
+// rivals yields every node that answers the same question as eldest, and eldest.
+func (l *level) rivals(eldest nodeID) iter.Seq[nodeID] {
+	return func(yield func(nodeID) bool) {
+		for id := eldest; id != none && yield(id); id = l.states[id].next {
+		}
+	}
+}
+
+// add makes n unless it exists. If its question has been answered before, n is
+// born rivaled, and the timer of the eldest answer stops.
+func (g *Game) add(n chain.Node) nodeID {
+	l, q := &g.levels[n.Height], question{n.Start, n.Base}
+	eldest, id := l.find(q, n.Span)
+	if id != none {
+		return id
+	}
+	id, g.stale = nodeID(len(l.facts)), true
+	s := state{left: none, right: none, next: none, born: g.ticks, paths: paths{endless, endless, false}}
+	if eldest == none {
+		eldest = id
+	} else {
+		e := g.edit(n.Height, eldest)
+		e.local, e.rivaled = e.timer(g.ticks), true
+		s.next, e.next, s.rivaled = e.next, id, true
+	}
+	l.push(fact{q, answer{eldest, n.Span}}, s)
+	return id
+}
+
+func (l *level) push(f fact, s state) {
+	if l.eldest == nil {
+		l.eldest, l.later = map[question]nodeID{}, map[answer]nodeID{}
+	}
+	if id := nodeID(len(l.facts)); f.eldest == id {
+		l.eldest[f.question] = id
+	} else {
+		l.later[f.answer] = id
+	}
+	l.facts, l.states = append(l.facts, f), append(l.states, s)
+}
+
+// truncate forgets the nodes from n on.
+func (l *level) truncate(n nodeID) {
+	for i, f := range l.facts[n:] {
+		if f.eldest == n+nodeID(i) {
+			delete(l.eldest, f.question)
+		} else {
+			delete(l.later, f.answer)
+		}
+	}
+	l.facts, l.states, l.old = l.facts[:n], l.states[:n], n
+}
+
+// edit returns a node's state for changing.
+func (g *Game) edit(height int, id nodeID) *state {
+	s := &g.levels[height].states[id]
+	if g.trial != nil {
+		g.trial.edits = append(g.trial.edits, edit{height, id, *s})
+	}
+	g.stale = true
+	return s
+}
+
+// trial is what Rollback needs to know.
+type trial struct {
+	clock clock
+	sizes []nodeID // of each level
+	edits []edit
+}
+
+type edit struct {
+	height int
+	id     nodeID
+	was    state
+}
+
+// Begin starts a trial, between two blocks. The moves and EndBlocks that follow
+// work as usual, until Rollback takes them all back. Trials do not nest.
+func (g *Game) Begin() {
+	g.trial = &trial{clock: g.clock, sizes: make([]nodeID, len(g.levels))}
+	for h := range g.levels {
+		g.trial.sizes[h] = nodeID(len(g.levels[h].facts))
+	}
+}
+
+// Rollback returns the game to where it stood at Begin.
+func (g *Game) Rollback() {
+	t := g.trial
+	moved := len(t.edits) > 0
+	for i := len(t.edits) - 1; i >= 0; i-- {
+		e := t.edits[i]
+		g.levels[e.height].states[e.id] = e.was
+	}
+	for h, size := range t.sizes {
+		g.levels[h].truncate(size)
+	}
+	g.clock, g.trial = t.clock, nil
+	if moved {
+		g.sum()
+	}
+}

@@ -1,0 +1,164 @@
+package game
+
+import (
+	"iter"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+// Claim is a claim as it stood at the end of the last block.
+type Claim struct {
+	Span    chain.Hash
+	Total   uint64
+	Refuted bool
+}
+
+// Info is what the game knows of a node. Total and Refuted are worked out at
+// the end of each block.
+type Info struct {
+	chain.Node
+	Local, Total uint64 // in ticks, or Infinite
+
+	Rivaled, Proved, Bisected bool
+	// Refuted marks a leaf with a proved rival, and every node above one. No
+	// true node is ever refuted.
+	Refuted bool
+
+	Left, Right chain.Hash // the children's spans, if it is bisected
+}
+
+// Children are the halves of a bisected node.
+func (i Info) Children() (left, right chain.Node) {
+	return chain.Bisect{Node: i.Node, Left: i.Left, Right: i.Right}.Children()
+}
+
+// Due is a node that waits for a move: it is rivaled, childless and unproved.
+type Due struct {
+	Node chain.Node
+	Path uint64 // the sum of the local timers from the claim down to it
+}
+
+// Epoch is the epoch that the game decides.
+func (g *Game) Epoch() uint64 { return g.epoch }
+
+// Window is the total that confirms a claim.
+func (g *Game) Window() uint64 { return g.window }
+
+// Ticks counts the ticks after the block of the first claim.
+func (g *Game) Ticks() uint64 { return uint64(g.ticks) }
+
+// Len counts the nodes.
+func (g *Game) Len() int {
+	n := 0
+	for h := range g.levels {
+		n += len(g.levels[h].facts)
+	}
+	return n
+}
+
+// Root is the node that a claim of span makes.
+func (g *Game) Root(span chain.Hash) chain.Node {
+	return chain.Node{Epoch: g.epoch, Height: len(g.levels) - 1, Base: g.start, Span: span}
+}
+
+// Claims lists the claims, oldest first.
+func (g *Game) Claims() []Claim {
+	l := g.claims()
+	claims := make([]Claim, len(l.facts))
+	for id := range claims {
+		s := &l.states[id]
+		claims[id] = Claim{l.facts[id].span, s.total(g.ticks), s.refuted}
+	}
+	return claims
+}
+
+// Info describes n, if it exists.
+func (g *Game) Info(n chain.Node) (Info, bool) {
+	id := g.find(n)
+	if id == none {
+		return Info{}, false
+	}
+	return g.info(n.Height, id), true
+}
+
+// Nodes yields the nodes of one height, oldest first.
+func (g *Game) Nodes(height int) iter.Seq[Info] {
+	return func(yield func(Info) bool) {
+		for id := range nodeID(len(g.levels[height].facts)) {
+			if !yield(g.info(height, id)) {
+				return
+			}
+		}
+	}
+}
+
+// Rivals yields the rivals that n has, or would have if it were made.
+func (g *Game) Rivals(n chain.Node) iter.Seq[Info] {
+	return func(yield func(Info) bool) {
+		l := g.level(n)
+		if l == nil {
+			return
+		}
+		eldest, self := l.find(question{n.Start, n.Base}, n.Span)
+		for id := range l.rivals(eldest) {
+			if id != self && !yield(g.info(n.Height, id)) {
+				return
+			}
+		}
+	}
+}
+
+// Rivaled reports whether n has a rival, or would be born with one.
+func (g *Game) Rivaled(n chain.Node) bool {
+	l := g.level(n)
+	if l == nil {
+		return false
+	}
+	eldest, self := l.find(question{n.Start, n.Base}, n.Span)
+	return eldest != none && (self != eldest || l.states[self].rivaled)
+}
+
+// Due lists the due nodes under a claim, from left to right, as of the end of
+// the last block. It visits only the paths that lead to one.
+func (g *Game) Due(span chain.Hash) []Due {
+	var due []Due
+	var visit func(height int, id nodeID, path uint64)
+	visit = func(height int, id nodeID, path uint64) {
+		s := &g.levels[height].states[id]
+		switch path += uint64(s.local); {
+		case s.stopped == endless:
+		case s.bisected():
+			visit(height-1, s.left, path)
+			visit(height-1, s.right, path)
+		default:
+			due = append(due, Due{g.node(height, id), path})
+		}
+	}
+	root := g.Root(span)
+	if id := g.find(root); id != none && g.winner == none {
+		visit(root.Height, id, 0)
+	}
+	return due
+}
+
+func (g *Game) node(height int, id nodeID) chain.Node {
+	f := &g.levels[height].facts[id]
+	return chain.Node{Epoch: g.epoch, Start: f.start, Height: height, Base: f.base, Span: f.span}
+}
+
+func (g *Game) info(height int, id nodeID) Info {
+	s := &g.levels[height].states[id]
+	info := Info{
+		Node:  g.node(height, id),
+		Local: uint64(s.timer(g.ticks)), Total: s.total(g.ticks),
+		Rivaled: s.rivaled, Proved: s.proved, Bisected: s.bisected(), Refuted: s.refuted,
+	}
+	if s.proved {
+		info.Local = Infinite
+	}
+	if s.bisected() {
+		below := g.levels[height-1].facts
+		info.Left, info.Right = below[s.left].span, below[s.right].span
+	}
+	return info
+}
