@@ -35,11 +35,14 @@ func (i Info) Children() (left, right chain.Node) {
 // Due is a node that waits for a move: it is rivaled, childless and unproved.
 type Due struct {
 	Node chain.Node
-	Path uint64 // the sum of the local timers from the claim down to it
+	Path uint64 // the sum of the local timers on the way down to it, and its own
 }
 
 // Epoch is the epoch that the game decides.
 func (g *Game) Epoch() uint64 { return g.epoch }
+
+// TraceBits is the height of a claim.
+func (g *Game) TraceBits() int { return len(g.levels) - 1 }
 
 // Window is the total that confirms a claim.
 func (g *Game) Window() uint64 { return g.window }
@@ -58,7 +61,7 @@ func (g *Game) Len() int {
 
 // Root is the node that a claim of span makes.
 func (g *Game) Root(span chain.Hash) chain.Node {
-	return chain.Node{Epoch: g.epoch, Height: len(g.levels) - 1, Base: g.start, Span: span}
+	return chain.Node{Epoch: g.epoch, Height: g.TraceBits(), Base: g.start, Span: span}
 }
 
 // Claims lists the claims, oldest first.
@@ -118,9 +121,9 @@ func (g *Game) Rivaled(n chain.Node) bool {
 	return eldest != none && (self != eldest || l.states[self].rivaled)
 }
 
-// Due lists the due nodes under a claim, from left to right, as of the end of
-// the last block. It visits only the paths that lead to one.
-func (g *Game) Due(span chain.Hash) []Due {
+// Due lists the due nodes from top down, left to right, as of the end of the
+// last block. It visits only the paths that lead to one.
+func (g *Game) Due(top chain.Node) []Due {
 	var due []Due
 	var visit func(height int, id nodeID, path uint64)
 	visit = func(height int, id nodeID, path uint64) {
@@ -134,9 +137,8 @@ func (g *Game) Due(span chain.Hash) []Due {
 			due = append(due, Due{g.node(height, id), path})
 		}
 	}
-	root := g.Root(span)
-	if id := g.find(root); id != none && g.winner == none {
-		visit(root.Height, id, 0)
+	if id := g.find(top); id != none && g.winner == none {
+		visit(top.Height, id, 0)
 	}
 	return due
 }
