@@ -1,0 +1,89 @@
+// Package api is the bridge's protobuf schema and the code generated from it.
+// Nodes serve it with ConnectRPC, so gRPC and curl with JSON both work; see
+// docs/api.md. Go programs should call it through package client.
+//
+// The functions here translate between the schema, which is meant to be read
+// by people, and the types of package chain.
+package api
+
+//go:generate go tool -modfile=../tools/go.mod buf generate
+
+import (
+	"errors"
+	"strings"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+// MaxInboxMessages is the most that one answer to Inbox holds.
+const MaxInboxMessages = 1 << 16
+
+// NewConstants is c in the schema's form.
+func NewConstants(c chain.Constants) *Constants {
+	return &Constants{
+		BlockTimeNs: uint64(c.BlockTime), BlockMoves: c.BlockMoves, LaneMoves: c.LaneMoves, LaneBytes: c.LaneBytes,
+		EpochBlocks: c.EpochBlocks, TraceBits: uint32(c.TraceBits), BlockSteps: c.BlockSteps, ReservedWithdrawals: c.ReservedWithdrawals,
+		Seats: c.Seats, ClaimQuota: c.ClaimQuota,
+		Window: c.Window, TicksPerMove: c.TicksPerMove, CensorshipBudget: c.CensorshipBudget, AbsenceBudget: c.AbsenceBudget,
+		Bond: c.Bond, MoveFee: c.MoveFee, AccountFee: c.AccountFee,
+		MoveLifetime: c.MoveLifetime,
+	}
+}
+
+// Chain is the inverse of NewConstants.
+func (c *Constants) Chain() chain.Constants {
+	return chain.Constants{
+		BlockTime: chain.Duration(c.BlockTimeNs), BlockMoves: c.BlockMoves, LaneMoves: c.LaneMoves, LaneBytes: c.LaneBytes,
+		EpochBlocks: c.EpochBlocks, TraceBits: int(c.TraceBits), BlockSteps: c.BlockSteps, ReservedWithdrawals: c.ReservedWithdrawals,
+		Seats: c.Seats, ClaimQuota: c.ClaimQuota,
+		Window: c.Window, TicksPerMove: c.TicksPerMove, CensorshipBudget: c.CensorshipBudget, AbsenceBudget: c.AbsenceBudget,
+		Bond: c.Bond, MoveFee: c.MoveFee, AccountFee: c.AccountFee,
+		MoveLifetime: c.MoveLifetime,
+	}
+}
+
+// NewReceipt is r in the schema's form.
+func NewReceipt(r chain.Receipt) *Receipt {
+	return &Receipt{Id: r.ID.String(), Reason: r.Reason.String(), Height: r.Height}
+}
+
+// Chain is the inverse of NewReceipt.
+func (r *Receipt) Chain() (chain.Receipt, error) {
+	c := chain.Receipt{Height: r.Height}
+	err := errors.Join(c.ID.UnmarshalText([]byte(r.Id)), c.Reason.UnmarshalText([]byte(r.Reason)))
+	return c, err
+}
+
+// NewMessage is m in the schema's form.
+func NewMessage(m chain.Message) *Message {
+	return &Message{Kind: m.Kind, Allowance: m.Allowance, From: uint32(m.From), To: uint32(m.To), Amount: m.Amount, Seed: m.Seed}
+}
+
+// Chain is the inverse of NewMessage.
+func (m *Message) Chain() chain.Message {
+	return chain.Message{
+		Kind: m.Kind, Allowance: m.Allowance, From: chain.Account(m.From), To: chain.Account(m.To), Amount: m.Amount, Seed: m.Seed,
+	}
+}
+
+// Close is how the epoch closed. It fails if the epoch is still open.
+func (e *Epoch) Close() (chain.Close, error) {
+	c := chain.Close{Epoch: e.Number, Messages: e.Messages, Withdrawals: e.Withdrawals}
+	err := errors.Join(c.Start.UnmarshalText([]byte(e.Start)), c.Inbox.UnmarshalText([]byte(e.Inbox)))
+	return c, err
+}
+
+// Confirmation is how the epoch was decided. It fails if it is not yet.
+func (e *Epoch) Confirmation() (chain.Confirmation, error) {
+	c := chain.Confirmation{Epoch: e.Number}
+	err := errors.Join(
+		c.Span.UnmarshalText([]byte(e.Span)), c.End.UnmarshalText([]byte(e.End)), c.Claimant.UnmarshalText([]byte(e.Claimant)),
+	)
+	return c, err
+}
+
+// Word is the stage as people say it, such as "saved".
+func (s Stage) Word() string { return strings.ToLower(strings.TrimPrefix(s.String(), "STAGE_")) }
+
+// Final reports whether a withdrawal at this stage is settled.
+func (s Stage) Final() bool { return s == Stage_STAGE_PAID || s == Stage_STAGE_REJECTED }

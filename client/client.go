@@ -1,0 +1,142 @@
+// Package client is the Go API of the bridge's ledger.
+//
+// A Client is given the addresses of the replicas and uses one at a time. If
+// that one fails, falls silent, or loses touch with its peers, the client moves
+// to the next and asks again, until the caller's context ends. Asking again is
+// safe, since the ledger applies a move at most once. No answer is ever older
+// than one that the same Client gave before the call began.
+//
+//	c, err := client.Dial([]string{"10.0.0.1:7401", "10.0.0.2:7401", "10.0.0.3:7401"})
+//	...
+//	receipt, err := c.Send(ctx, secret, chain.Withdraw{To: me, Amount: 25_00})
+//	...
+//	w, err := c.AwaitWithdrawal(ctx, receipt.ID, nil)
+package client
+
+import (
+	"errors"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/kestrel-bridge/kestrel/api"
+)
+
+// maxAnswer holds the largest block: a full game lane and its payouts.
+const maxAnswer = 64 << 20
+
+// Client talks to the ledger. It is safe for concurrent use.
+type Client struct {
+	replicas []replica
+	http     *http.Client
+	ownsHTTP bool
+
+	height    atomic.Uint64 // the highest in any answer
+	blockTime atomic.Int64  // 0 until a replica has said
+
+	mu      sync.Mutex
+	visit   *visit
+	silence int // visits in a row that ended in silence
+}
+
+type replica struct {
+	addr string
+	api.LedgerClient
+}
+
+// Option changes what Dial returns.
+type Option func(*Client)
+
+// WithHTTPClient sends all requests through h, which should speak HTTP/2.
+func WithHTTPClient(h *http.Client) Option {
+	return func(c *Client) { c.http, c.ownsHTTP = h, false }
+}
+
+// Dial returns a client of the replicas at addrs, each a host:port or a URL,
+// which it tries in that order. It connects only when it is first used.
+func Dial(addrs []string, options ...Option) (*Client, error) {
+	if len(addrs) == 0 {
+		return nil, errors.New("no replica's address was given")
+	}
+	c := &Client{http: &http.Client{Transport: NewTransport()}, ownsHTTP: true}
+	for _, option := range options {
+		option(c)
+	}
+	for _, addr := range addrs {
+		if _, err := url.Parse(URL(addr)); err != nil {
+			return nil, err
+		}
+		rpc := api.NewLedgerClient(c.http, URL(addr),
+			connect.WithReadMaxBytes(maxAnswer), connect.WithAcceptCompression("gzip", nil, nil))
+		c.replicas = append(c.replicas, replica{addr, rpc})
+	}
+	c.visit = newVisit(0)
+	return c, nil
+}
+
+// URL is the base URL of a node at addr, which is a host:port or a URL.
+func URL(addr string) string {
+	if strings.Contains(addr, "://") {
+		return addr
+	}
+	return "http://" + addr
+}
+
+// NewTransport returns the transport that a Client uses unless it is given
+// another: HTTP/2, in the clear for http:// addresses.
+func NewTransport() *http.Transport {
+	var protocols http.Protocols
+	protocols.SetUnencryptedHTTP2(true)
+	protocols.SetHTTP2(true)
+	return &http.Transport{
+		Protocols:          &protocols,
+		DialContext:        (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
+		MaxConnsPerHost:    32, // or a burst of first calls would each dial
+		IdleConnTimeout:    time.Minute,
+		DisableCompression: true,
+		HTTP2: &http.HTTP2Config{
+			MaxReadFrameSize: 1 << 20,
+			SendPingTimeout:  5 * time.Second,
+			PingTimeout:      5 * time.Second,
+		},
+	}
+}
+
+// Pin returns a client that uses only the i'th of c's addresses, counting from
+// 0. It shares c's connections, but not the height that c has seen.
+func (c *Client) Pin(i int) *Client {
+	pinned := &Client{replicas: c.replicas[i : i+1], http: c.http, visit: newVisit(0)}
+	pinned.blockTime.Store(c.blockTime.Load())
+	return pinned
+}
+
+// Addr is the address of the replica in use.
+func (c *Client) Addr() string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.replicas[c.visit.replica].addr
+}
+
+// Height is the highest block that any answer has shown to be committed.
+func (c *Client) Height() uint64 { return c.height.Load() }
+
+func (c *Client) saw(height uint64) {
+	for {
+		if known := c.height.Load(); height <= known || c.height.CompareAndSwap(known, height) {
+			return
+		}
+	}
+}
+
+// Close releases the connections that are not in use.
+func (c *Client) Close() {
+	if c.ownsHTTP {
+		c.http.CloseIdleConnections()
+	}
+}

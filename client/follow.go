@@ -1,0 +1,123 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+// ErrFork reports a block that does not extend the one before it. Either the
+// addresses belong to more than one chain, or the ledger has broken its promise.
+var ErrFork = errors.New("a block does not extend the one before it")
+
+// FollowOption changes what Follow does.
+type FollowOption func(*follower)
+
+// GameOnly leaves the entries of the users' lane out of each block. The
+// outcome stays whole, but the block no longer passes Verify.
+func GameOnly() FollowOption { return func(f *follower) { f.gameOnly = true } }
+
+// OnHead calls report with the replica's newest height, before each block and
+// at each heartbeat, on the goroutine that ranges over the blocks.
+func OnHead(report func(head uint64)) FollowOption { return func(f *follower) { f.onHead = report } }
+
+type follower struct {
+	client   *Client
+	gameOnly bool
+	onHead   func(uint64)
+	yield    func(*chain.Block, error) bool
+
+	next   uint64
+	parent chain.Hash // zero before the first block
+}
+
+var errStopped = errors.New("the caller stopped following")
+
+// Follow yields every block from the given height on, in order and once each,
+// whatever happens to the replicas; 0 means the next to be committed. It ends
+// with an error only when ctx does, or with ErrFork.
+func (c *Client) Follow(ctx context.Context, from uint64, options ...FollowOption) iter.Seq2[*chain.Block, error] {
+	return func(yield func(*chain.Block, error) bool) {
+		f := &follower{client: c, onHead: func(uint64) {}, yield: yield, next: from}
+		for _, option := range options {
+			option(f)
+		}
+		if err := f.run(ctx); !errors.Is(err, errStopped) {
+			yield(nil, err)
+		}
+	}
+}
+
+func (f *follower) run(ctx context.Context) error {
+	c := f.client
+	for failures := 1; ; failures++ {
+		v := c.current()
+		err := f.stream(ctx, c.replicas[v.replica])
+		switch {
+		case errors.Is(err, errStopped), errors.Is(err, ErrFork):
+			return err
+		case over(ctx):
+			<-ctx.Done()
+			return ctx.Err()
+		}
+		c.leave(v, err)
+		if err := c.backOff(ctx, failures); err != nil {
+			return err
+		}
+	}
+}
+
+// stream follows one replica until it fails or its heartbeats stop. It sends
+// no probes, so it goes on while the client can hear but cannot be heard.
+func (f *follower) stream(ctx context.Context, r replica) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	silence := time.AfterFunc(f.client.patience(), func() { cancel(errSilent) })
+	defer silence.Stop()
+
+	stream, err := r.Follow(ctx, &api.FollowRequest{From: f.next, GameOnly: f.gameOnly})
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	defer stream.Close()
+	defer cancel(nil) // before Close, which would wait for the stream's end
+	for stream.Receive() {
+		silence.Stop() // the caller's time is not the replica's silence
+		if err := f.receive(stream.Msg()); err != nil {
+			return err
+		}
+		silence.Reset(f.client.patience() * 5 / 4)
+	}
+	return cmp.Or(context.Cause(ctx), stream.Err(), io.ErrUnexpectedEOF)
+}
+
+func (f *follower) receive(m *api.FollowResponse) error {
+	f.client.heard(m.BlockTimeMs)
+	f.client.saw(m.Head)
+	f.onHead(m.Head)
+	if len(m.Block) == 0 {
+		f.next = cmp.Or(f.next, m.Head+1)
+		return nil
+	}
+	b, err := chain.DecodeBlock(m.Block)
+	switch {
+	case err != nil:
+		return err
+	case f.next != 0 && b.Height != f.next:
+		return fmt.Errorf("the replica sent block %d in place of %d", b.Height, f.next)
+	case f.parent != chain.Hash{} && b.Parent != f.parent:
+		return fmt.Errorf("%w: height %d", ErrFork, b.Height)
+	}
+	f.next, f.parent = b.Height+1, b.Hash()
+	if !f.yield(b, nil) {
+		return errStopped
+	}
+	return nil
+}

@@ -1,0 +1,67 @@
+package client
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+)
+
+// ErrKeyExposed reports a key file that others than its owner may use.
+var ErrKeyExposed = errors.New("the key file is open to other users")
+
+// NewKey draws a key and writes it to a new file.
+func NewKey(path string) (ed25519.PrivateKey, error) {
+	_, secret, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, err
+	}
+	return secret, WriteKey(path, secret)
+}
+
+// WriteKey writes a key's seed in hexadecimal to a new file that only its
+// owner can read. It never overwrites a file, which might hold another key.
+func WriteKey(path string, secret ed25519.PrivateKey) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(f, "%x\n", secret.Seed())
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// ReadKey reads what WriteKey wrote.
+func ReadKey(path string) (ed25519.PrivateKey, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if info.Mode().Perm()&0o077 != 0 {
+		return nil, fmt.Errorf("%w; run: chmod 600 %s", ErrKeyExposed, path)
+	}
+	text, err := io.ReadAll(io.LimitReader(f, 1<<10))
+	if err != nil {
+		return nil, err
+	}
+	seed, err := hex.AppendDecode(nil, bytes.TrimSpace(text))
+	if err != nil || len(seed) != ed25519.SeedSize {
+		return nil, fmt.Errorf("%s is not a key file, which holds 64 hexadecimal digits", path)
+	}
+	return ed25519.NewKeyFromSeed(seed), nil
+}

@@ -1,0 +1,131 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+// query asks until it gets an answer that is no older than any seen before.
+func query[Request any, Answer interface{ GetHeight() uint64 }](
+	ctx context.Context, c *Client, method func(api.LedgerClient, context.Context, Request) (Answer, error), request Request,
+) (Answer, error) {
+	var answer Answer
+	floor := c.Height()
+	err := c.retry(ctx, func(ctx context.Context, r replica) error {
+		a, err := method(r.LedgerClient, ctx, request)
+		if err != nil {
+			return err
+		}
+		if a.GetHeight() < floor {
+			return errBehind
+		}
+		c.saw(a.GetHeight())
+		answer = a
+		return nil
+	})
+	return answer, err
+}
+
+// Status describes the chain: its id, constants, head and totals.
+func (c *Client) Status(ctx context.Context) (*api.StatusResponse, error) {
+	return query(ctx, c, api.LedgerClient.Status, &api.StatusRequest{})
+}
+
+// Replica asks the replica in use how it is. Unlike every other call it is
+// tried only once; use Pin to choose whom to ask.
+func (c *Client) Replica(ctx context.Context) (*api.ReplicaResponse, error) {
+	return c.replicas[c.current().replica].Replica(ctx, &api.ReplicaRequest{})
+}
+
+// Account reads an account. The answer's Account is nil if there is none.
+func (c *Client) Account(ctx context.Context, key chain.Key) (*api.AccountResponse, error) {
+	return query(ctx, c, api.LedgerClient.Account, &api.AccountRequest{By: &api.AccountRequest_Key{Key: key.String()}})
+}
+
+// AccountAt is Account for the account with the given index.
+func (c *Client) AccountAt(ctx context.Context, index chain.Account) (*api.AccountResponse, error) {
+	return query(ctx, c, api.LedgerClient.Account, &api.AccountRequest{By: &api.AccountRequest_Index{Index: uint32(index)}})
+}
+
+// Seats lists the validators.
+func (c *Client) Seats(ctx context.Context) (*api.SeatsResponse, error) {
+	return query(ctx, c, api.LedgerClient.Seats, &api.SeatsRequest{})
+}
+
+// Epoch reads an epoch; 0 means the one whose inbox is open. The answer's
+// Epoch is nil if it has not yet opened.
+func (c *Client) Epoch(ctx context.Context, number uint64) (*api.EpochResponse, error) {
+	return query(ctx, c, api.LedgerClient.Epoch, &api.EpochRequest{Number: number})
+}
+
+// Game reads the game. The answer's Game is nil if none is being played.
+func (c *Client) Game(ctx context.Context) (*api.GameResponse, error) {
+	return query(ctx, c, api.LedgerClient.Game, &api.GameRequest{})
+}
+
+// Inbox reads at most limit of an epoch's messages from the first'th on; 0
+// means api.MaxInboxMessages.
+func (c *Client) Inbox(ctx context.Context, epoch uint64, first, limit uint32) (*api.InboxResponse, error) {
+	return query(ctx, c, api.LedgerClient.Inbox, &api.InboxRequest{Epoch: epoch, First: first, Limit: limit})
+}
+
+// Messages reads all that an epoch's inbox holds so far.
+func (c *Client) Messages(ctx context.Context, epoch uint64) ([]chain.Message, error) {
+	var messages []chain.Message
+	for {
+		answer, err := c.Inbox(ctx, epoch, uint32(len(messages)), 0)
+		if err != nil {
+			return nil, err
+		}
+		for _, m := range answer.Messages {
+			messages = append(messages, m.Chain())
+		}
+		if len(messages) >= int(answer.Total) {
+			return messages, nil
+		}
+	}
+}
+
+// Withdrawal says how far a withdrawal has come. The answer's Withdrawal is
+// nil if no committed block holds one with this id.
+func (c *Client) Withdrawal(ctx context.Context, id chain.MoveID) (*api.WithdrawalResponse, error) {
+	return query(ctx, c, api.LedgerClient.Withdrawal, &api.WithdrawalRequest{Id: id.String()})
+}
+
+// Withdrawals lists at most limit of those that an account sent, newest first.
+// To go on, pass the id of the last as before; the zero id starts at the newest.
+func (c *Client) Withdrawals(ctx context.Context, key chain.Key, before chain.MoveID, limit uint32) (*api.WithdrawalsResponse, error) {
+	request := &api.WithdrawalsRequest{Key: key.String(), Limit: limit}
+	if before != (chain.MoveID{}) {
+		request.Before = before.String()
+	}
+	return query(ctx, c, api.LedgerClient.Withdrawals, request)
+}
+
+// AwaitWithdrawal waits until a saved withdrawal is paid or rejected. Unless
+// onStage is nil, it is called with each stage that the withdrawal is seen in.
+func (c *Client) AwaitWithdrawal(ctx context.Context, id chain.MoveID, onStage func(*api.Withdrawal)) (*api.Withdrawal, error) {
+	var stage api.Stage
+	for {
+		answer, err := c.Withdrawal(ctx, id)
+		if err != nil {
+			return nil, err
+		}
+		w := answer.Withdrawal
+		if w == nil {
+			return nil, fmt.Errorf("no block up to %d holds a withdrawal %s", answer.Height, id)
+		}
+		if w.Stage != stage && onStage != nil {
+			onStage(w)
+		}
+		if stage = w.Stage; stage.Final() {
+			return w, nil
+		}
+		if err := sleep(ctx, c.pace()/2); err != nil {
+			return nil, err
+		}
+	}
+}

@@ -1,0 +1,105 @@
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"math/rand/v2"
+
+	"connectrpc.com/connect"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+// Submit sends a signed envelope, and returns a receipt for each of its moves.
+// If the envelope is refused whole, the error is a chain.Reason. After any
+// other error the moves may or may not be applied; submit it again to find out.
+//
+// A move whose first answer was lost is answered with chain.Duplicate, so ask
+// a user move's receipt whether it is Saved, not whether it is OK.
+func (c *Client) Submit(ctx context.Context, e chain.Envelope) ([]chain.Receipt, error) {
+	return c.SubmitRaw(ctx, e.Encode())
+}
+
+// SubmitRaw is Submit for an envelope that is already encoded.
+func (c *Client) SubmitRaw(ctx context.Context, envelope []byte) ([]chain.Receipt, error) {
+	var answer *api.SubmitResponse
+	err := c.retry(ctx, func(ctx context.Context, r replica) (err error) {
+		answer, err = r.Submit(ctx, &api.SubmitRequest{Envelope: envelope})
+		if len(envelope) > chain.MaxEnvelopeSize && connect.CodeOf(err) == connect.CodeResourceExhausted {
+			return chain.Oversized
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	c.saw(answer.Height)
+	if answer.Refusal != "" {
+		var reason chain.Reason
+		if err := reason.UnmarshalText([]byte(answer.Refusal)); err != nil {
+			return nil, err
+		}
+		return nil, reason
+	}
+	receipts := make([]chain.Receipt, len(answer.Receipts))
+	for i, r := range answer.Receipts {
+		if receipts[i], err = r.Chain(); err != nil {
+			return nil, err
+		}
+	}
+	return receipts, nil
+}
+
+// Sign puts moves in an envelope for this chain, with a random salt and an
+// expiry half a move's lifetime ahead.
+func (c *Client) Sign(ctx context.Context, secret ed25519.PrivateKey, moves ...chain.Move) (chain.Envelope, error) {
+	status, err := c.Status(ctx)
+	if err != nil {
+		return chain.Envelope{}, err
+	}
+	e := chain.Envelope{Expiry: status.Height + 1 + status.Constants.GetMoveLifetime()/2, Salt: rand.Uint64(), Moves: moves}
+	if err := e.Chain.UnmarshalText([]byte(status.Chain)); err != nil {
+		return chain.Envelope{}, err
+	}
+	return e.Sign(secret), nil
+}
+
+// Send signs one move and delivers it.
+func (c *Client) Send(ctx context.Context, secret ed25519.PrivateKey, move chain.Move) (chain.Receipt, error) {
+	e, err := c.Sign(ctx, secret, move)
+	if err != nil {
+		return chain.Receipt{}, err
+	}
+	return c.Deliver(ctx, e)
+}
+
+// Deliver submits an envelope of one move, again and again while the ledger is
+// busy. The error is nil if the move is saved, and a chain.Reason if it was
+// refused. The receipt holds the move's id in any case.
+func (c *Client) Deliver(ctx context.Context, e chain.Envelope) (chain.Receipt, error) {
+	if len(e.Moves) != 1 {
+		return chain.Receipt{}, errors.New("the envelope must hold exactly one move")
+	}
+	receipt := chain.Receipt{ID: e.Entries()[0].ID(e.Chain)}
+	for {
+		receipts, err := c.Submit(ctx, e)
+		if len(receipts) == 1 {
+			receipt = receipts[0]
+			if receipt.Saved() {
+				return receipt, nil
+			}
+			err = receipt.Reason
+		} else if err == nil {
+			err = errors.New("the answer does not hold one receipt")
+		}
+		if !errors.Is(err, chain.Busy) {
+			errors.As(err, &receipt.Reason)
+			return receipt, err
+		}
+		if err := sleep(ctx, c.pace()); err != nil {
+			return receipt, err
+		}
+	}
+}
