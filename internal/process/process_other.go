@@ -1,0 +1,31 @@
+//go:build !linux
+
+package process
+
+import (
+	"errors"
+	"runtime"
+	"syscall"
+)
+
+var errNotLinux = errors.New("only Linux can do this")
+
+func attributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
+
+func prepareThread(o Options) error {
+	if len(o.Cores) > 0 || o.SyncDelay != nil {
+		return errNotLinux
+	}
+	return nil
+}
+
+// Cores lists the cores on which this process may run.
+func Cores() ([]int, error) { return nil, errNotLinux }
+
+// Confine holds this process to the given cores.
+func Confine([]int) error { return errNotLinux }
+
+func liveUsage(int) (Usage, bool) { return Usage{}, false }
+
+// Processor names this machine's processor.
+func Processor() string { return runtime.GOARCH }
