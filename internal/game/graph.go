@@ -160,13 +160,17 @@ type edit struct {
 }
 
 // Begin starts a trial, between two blocks. The moves and EndBlocks that follow
-// work as usual, until Rollback takes them all back. Trials do not nest.
+// work as usual, until Rollback takes them all back or Commit keeps them.
+// Trials do not nest.
 func (g *Game) Begin() {
 	g.trial = &trial{clock: g.clock, sizes: make([]nodeID, len(g.levels))}
 	for h := range g.levels {
 		g.trial.sizes[h] = nodeID(len(g.levels[h].facts))
 	}
 }
+
+// Commit ends a trial and keeps what it did.
+func (g *Game) Commit() { g.trial = nil }
 
 // Rollback returns the game to where it stood at Begin.
 func (g *Game) Rollback() {

@@ -1,0 +1,196 @@
+package ledger
+
+import (
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+// Draft is the next block in the making. Until it is finished the ledger
+// shows its effects, and nothing else may use the ledger.
+type Draft struct {
+	l       *Ledger
+	height  uint64
+	before  counters
+	undo    []func()
+	entries []chain.Entry
+	outcome chain.Outcome
+
+	laneMoves, laneBytes uint64
+	steps                uint64 // allowances admitted in this block
+}
+
+// Draft starts the next block.
+func (l *Ledger) Draft() *Draft {
+	open := l.open()
+	d := &Draft{l: l, height: l.head.Height + 1, before: l.counters}
+	d.outcome = chain.Outcome{Epoch: open.Number, FirstMessage: open.Messages, FirstWithdrawal: open.Withdrawals}
+	d.remember(open.Number)
+	if l.game != nil {
+		l.game.Begin()
+	}
+	return d
+}
+
+// Full reports whether the block has room for no move at all.
+func (d *Draft) Full() bool { return uint64(len(d.entries)) >= d.l.constants.BlockMoves }
+
+// LaneFull reports whether the block has room for no more game moves.
+func (d *Draft) LaneFull() bool { return d.l.constants.LaneFull(d.laneMoves, d.laneBytes) }
+
+// Try adds a move to the block, or says why not. Busy means that the move
+// does not fit this block, but may fit a later one.
+func (d *Draft) Try(e chain.Entry) chain.Reason {
+	reason := d.l.Screen(e)
+	switch {
+	case reason != chain.OK:
+	case e.Move.Kind().Game():
+		reason = d.tryGameMove(e)
+	default:
+		reason = d.tryUserMove(e)
+	}
+	if reason == chain.OK {
+		d.entries = append(d.entries, e)
+	}
+	return reason
+}
+
+// Screen makes the checks that need no draft: a move that fails them is not
+// worth keeping for the next block.
+func (l *Ledger) Screen(e chain.Entry) chain.Reason {
+	next := l.head.Height + 1
+	switch {
+	case !chain.Fits(e.Move):
+		return chain.Oversized
+	case e.Expiry < next:
+		return chain.Expired
+	case e.Expiry > next+l.constants.MoveLifetime:
+		return chain.FarExpiry
+	}
+	kind := e.Move.Kind()
+	if kind == chain.KindPayPage {
+		return chain.OK
+	}
+	if kind.Game() && !l.Seated(e.Sender) {
+		return chain.Unbonded
+	}
+	if _, ok := l.accounts.find(e.Sender); !ok {
+		return chain.UnknownAccount
+	}
+	return chain.OK
+}
+
+func (d *Draft) tryGameMove(e chain.Entry) (reason chain.Reason) {
+	if d.LaneFull() || d.Full() {
+		return chain.Busy
+	}
+	switch m := e.Move.(type) {
+	case chain.Claim:
+		sender, _ := d.l.accounts.find(e.Sender)
+		reason = d.claim(sender, m)
+	case chain.Bisect:
+		reason = d.bisect(m)
+	case chain.Prove:
+		reason = d.prove(m)
+	case chain.PayPage:
+		reason = d.payPage(m)
+	}
+	if reason == chain.OK {
+		d.laneMoves++
+		d.laneBytes += uint64(chain.Size(e.Move))
+	}
+	return reason
+}
+
+func (d *Draft) tryUserMove(e chain.Entry) (reason chain.Reason) {
+	l := d.l
+	id := e.ID(l.id)
+	if l.AppliedAt(id) != 0 {
+		return chain.Duplicate
+	}
+	if d.Full() {
+		return chain.Busy
+	}
+	sender, _ := l.accounts.find(e.Sender)
+	switch m := e.Move.(type) {
+	case chain.Pay:
+		reason = d.pay(sender, m)
+	case chain.Stake:
+		reason = d.stake(sender, m.Amount)
+	case chain.Unstake:
+		reason = d.unstake(sender, m.Amount)
+	case chain.Deposit:
+		reason = d.deposit(sender, m)
+	case chain.Transfer:
+		reason = d.transfer(sender, m)
+	case chain.Withdraw:
+		reason = d.withdraw(sender, m)
+	case chain.Call:
+		reason = d.call(sender, m)
+	}
+	if reason == chain.OK {
+		l.applied.add(id, d.height, e.Expiry)
+		d.onUndo(func() { l.applied.removeLast(e.Expiry) })
+	}
+	return reason
+}
+
+// Finish returns the block, and leaves the ledger as it was before the draft.
+func (d *Draft) Finish(timeMillis int64) *chain.Block {
+	b := d.seal(timeMillis)
+	d.rollBack()
+	return b
+}
+
+// seal ends the block: the clock ticks, a claim may win, an epoch may close.
+func (d *Draft) seal(timeMillis int64) *chain.Block {
+	l, out := d.l, &d.outcome
+	out.Tick = !d.LaneFull()
+	if l.game != nil {
+		l.game.EndBlock(out.Tick)
+		if winner, ok := l.game.Winner(); ok {
+			d.confirm(winner)
+		}
+	}
+	if l.mayClose(d.height, out.Confirmed != nil) {
+		d.close()
+	}
+	out.Escrow, out.Fees, out.Burnt = l.totals.Escrow, l.totals.Fees, l.totals.Burnt
+
+	parent := chain.Hash(l.id)
+	if l.head.Height > 0 {
+		parent = l.head.Hash()
+	}
+	l.head = chain.Header{
+		Height: d.height, Time: timeMillis,
+		Parent: parent, Body: chain.BodyDigest(d.entries), Results: out.Digest(),
+	}
+	return &chain.Block{Header: l.head, Entries: d.entries, Outcome: *out}
+}
+
+func (d *Draft) onUndo(f func()) { d.undo = append(d.undo, f) }
+
+func (d *Draft) rollBack() {
+	l := d.l
+	for i := len(d.undo) - 1; i >= 0; i-- {
+		d.undo[i]()
+	}
+	l.counters = d.before
+	if l.game != nil {
+		l.game.Rollback()
+	}
+}
+
+// keep makes a sealed draft final. What it does shows in no block, and so
+// never needs undoing.
+func (d *Draft) keep() {
+	l := d.l
+	if l.game != nil {
+		l.game.Commit()
+	}
+	if d.outcome.Confirmed != nil {
+		l.game, l.claims = nil, nil
+	}
+	if closed := d.outcome.Closed; closed != nil {
+		l.startGame(*closed)
+	}
+	l.applied.expire(d.height)
+}

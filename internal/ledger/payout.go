@@ -1,0 +1,80 @@
+package ledger
+
+import (
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/trace"
+)
+
+// UnpaidPages lists the pages of a confirmed epoch that are still to be paid.
+func (l *Ledger) UnpaidPages(epoch uint64) []uint32 {
+	e, _ := l.Epoch(epoch)
+	var pages []uint32
+	for number, paid := range e.paid {
+		if !paid {
+			pages = append(pages, uint32(number))
+		}
+	}
+	return pages
+}
+
+func (d *Draft) payPage(m chain.PayPage) chain.Reason {
+	l := d.l
+	e, _ := l.Epoch(m.Epoch)
+	switch {
+	case m.Epoch == 0:
+		return chain.Malformed
+	case e.ConfirmedAt == 0:
+		return chain.Early
+	case m.Number >= chain.Pages(e.Withdrawals):
+		// Memory past the epoch's own records still holds older epochs' records.
+		return chain.Malformed
+	case e.PagesLeft == 0 || e.paid[m.Number]:
+		return chain.Duplicate
+	case trace.SealWithPage(m.Number, m.Page, &m.Path) != e.End:
+		return chain.BadProof
+	}
+	payouts, escrow := l.payouts(e, m), l.totals.Escrow
+	for _, p := range payouts {
+		if !p.Paid() {
+			continue
+		}
+		if p.Amount > escrow {
+			return chain.OverEscrow
+		}
+		escrow -= p.Amount
+	}
+	for _, p := range payouts {
+		if p.Paid() {
+			d.credit(p.To, p.Amount)
+		}
+	}
+	l.totals.Escrow = escrow
+	d.outcome.Payouts = append(d.outcome.Payouts, payouts...)
+	d.markPaid(m.Epoch, m.Number)
+	return chain.OK
+}
+
+// payouts reads the records of a page that belong to its epoch.
+func (l *Ledger) payouts(e Epoch, m chain.PayPage) []chain.Payout {
+	first := m.Number * abi.PageRecords
+	payouts := make([]chain.Payout, min(abi.PageRecords, e.Withdrawals-first))
+	for i := range payouts {
+		record := chain.RecordAt(m.Page, i)
+		if record.Status == abi.Accepted && int(record.To) >= l.Accounts() {
+			record.Status = abi.Invalid
+		}
+		payouts[i] = chain.Payout{Epoch: e.Number, Number: first + uint32(i), Record: record}
+	}
+	return payouts
+}
+
+func (d *Draft) markPaid(epoch uint64, number uint32) {
+	e := d.remember(epoch)
+	paid := e.paid
+	paid[number] = true
+	d.onUndo(func() { paid[number] = false })
+	if e.PagesLeft--; e.PagesLeft == 0 {
+		e.PaidAt, e.paid = d.height, nil
+	}
+}

@@ -1,0 +1,111 @@
+package ledger
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+// Seat is the right to play. It always holds at least a bond, free or locked.
+type Seat struct {
+	Account chain.Account
+	Key     chain.Key
+	Free    uint64 // stake that backs no claim
+	Claims  uint64 // in the game being played; each locks one bond
+}
+
+// Seat finds the seat of a key.
+func (l *Ledger) Seat(key chain.Key) (Seat, bool) {
+	account, ok := l.accounts.find(key)
+	if !ok {
+		return Seat{}, false
+	}
+	seat, ok := l.seats[account]
+	return seat, ok
+}
+
+// Seated reports whether a key holds a seat.
+func (l *Ledger) Seated(key chain.Key) bool {
+	_, ok := l.Seat(key)
+	return ok
+}
+
+// Seats lists the seats in the order of their accounts.
+func (l *Ledger) Seats() []Seat {
+	return slices.SortedFunc(maps.Values(l.seats), func(a, b Seat) int { return cmp.Compare(a.Account, b.Account) })
+}
+
+// putSeat stores a seat, or vacates it if it no longer holds a bond.
+func (d *Draft) putSeat(seat Seat) {
+	seats := d.l.seats
+	old, existed := seats[seat.Account]
+	d.onUndo(func() {
+		if existed {
+			seats[seat.Account] = old
+		} else {
+			delete(seats, seat.Account)
+		}
+	})
+	if seat.Claims > 0 || seat.Free >= d.l.constants.Bond {
+		seats[seat.Account] = seat
+		return
+	}
+	delete(seats, seat.Account)
+	d.credit(seat.Account, seat.Free)
+}
+
+func (d *Draft) stake(sender chain.Account, amount uint64) chain.Reason {
+	l := d.l
+	seat, seated := l.seats[sender]
+	switch {
+	case amount == 0:
+		return chain.Malformed
+	case !seated && amount < l.constants.Bond:
+		return chain.Unbonded
+	case !seated && uint64(len(l.seats)) >= l.constants.Seats:
+		return chain.SeatsFull
+	}
+	if reason := d.charge(sender, amount, l.constants.MoveFee); reason != chain.OK {
+		return reason
+	}
+	d.putSeat(Seat{sender, l.accounts.keys[sender], seat.Free + amount, seat.Claims})
+	return chain.OK
+}
+
+// unstake may take its fee out of the stake that it returns, so that a
+// validator with an empty account can still leave.
+func (d *Draft) unstake(sender chain.Account, amount uint64) chain.Reason {
+	l := d.l
+	seat, seated := l.seats[sender]
+	switch {
+	case amount == 0:
+		return chain.Malformed
+	case !seated:
+		return chain.Unbonded
+	case amount > seat.Free && seat.Claims > 0:
+		return chain.Locked
+	case amount > seat.Free, l.accounts.balances[sender]+amount < l.constants.MoveFee:
+		return chain.NoFunds
+	}
+	seat.Free -= amount
+	d.credit(sender, amount)
+	d.putSeat(seat)
+	return d.charge(sender, 0, l.constants.MoveFee)
+}
+
+// settleBonds frees the winning claim's bond and burns all the others.
+func (d *Draft) settleBonds(winner chain.Account) {
+	l := d.l
+	for _, seat := range l.Seats() {
+		lost := seat.Claims
+		if seat.Account == winner {
+			seat.Free += l.constants.Bond
+			lost--
+		}
+		l.totals.Burnt += lost * l.constants.Bond
+		seat.Claims = 0
+		d.putSeat(seat)
+	}
+}

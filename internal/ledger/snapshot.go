@@ -1,0 +1,151 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/game"
+	"github.com/kestrel-bridge/kestrel/internal/wire"
+)
+
+// Snapshot encodes all that does not follow from the genesis. Equal states
+// have equal snapshots.
+func (l *Ledger) Snapshot() []byte {
+	w := make(wire.Writer, 0, 8*l.Accounts()+40*len(l.applied.heights)+4096)
+	w.B32(l.id)
+	l.counters.write(&w)
+	wire.WriteList(&w, l.accounts.keys[l.accounts.founders:], func(k chain.Key, w *wire.Writer) { w.B32(k) })
+	wire.WriteList(&w, l.accounts.balances, func(b uint64, w *wire.Writer) { w.U64(b) })
+	wire.WriteList(&w, l.Seats(), Seat.write)
+	wire.WriteList(&w, l.epochs, Epoch.write)
+	wire.WriteList(&w, l.claims, func(c claimed, w *wire.Writer) { w.U32(uint32(c.by)); w.B32(c.end) })
+	wire.WriteList(&w, slices.Sorted(maps.Keys(l.withdrew)), func(a chain.Account, w *wire.Writer) { w.U32(uint32(a)) })
+	l.applied.write(&w)
+	var graph []byte
+	if l.game != nil {
+		graph, _ = l.game.AppendBinary(nil) // it cannot fail
+	}
+	w.Bytes(graph)
+	return w
+}
+
+// Restore replaces the state with a snapshot of the same chain. After an
+// error the ledger is unchanged.
+func (l *Ledger) Restore(snapshot []byte) error {
+	r := wire.NewReader(snapshot)
+	if r.B32() != l.id {
+		return errors.New("the snapshot is of another chain")
+	}
+	next := *l
+	next.counters = readCounters(r)
+	opened := wire.ReadList(r, 32, func(r *wire.Reader) chain.Key { return r.B32() })
+	balances := wire.ReadList(r, 8, (*wire.Reader).U64)
+	next.seats = map[chain.Account]Seat{}
+	for _, seat := range wire.ReadList(r, 52, readSeat) {
+		next.seats[seat.Account] = seat
+	}
+	next.epochs = wire.ReadList(r, 200, readEpoch)
+	next.claims = wire.ReadList(r, 36, func(r *wire.Reader) claimed { return claimed{chain.Account(r.U32()), r.B32()} })
+	next.withdrew = map[chain.Account]bool{}
+	for range r.Len(4) {
+		next.withdrew[chain.Account(r.U32())] = true
+	}
+	next.applied = readAppliedMoves(r)
+	graph := r.Bytes()
+	if len(balances) != l.accounts.founders+len(opened) || len(next.epochs) == 0 {
+		r.Fail()
+	}
+	err := r.Done()
+	if next.game = nil; err == nil && len(graph) > 0 {
+		next.game = new(game.Game)
+		err = next.game.UnmarshalBinary(graph)
+	}
+	if err != nil {
+		return fmt.Errorf("reading a ledger snapshot: %w", err)
+	}
+	*l = next
+	l.accounts.truncate(l.accounts.founders)
+	for _, key := range opened {
+		l.accounts.open(key, 0)
+	}
+	l.accounts.balances = balances
+	return nil
+}
+
+func (c *counters) write(w *wire.Writer) {
+	w.U64(c.head.Height)
+	w.U64(uint64(c.head.Time))
+	for _, h := range []chain.Hash{c.head.Parent, c.head.Body, c.head.Results, c.state} {
+		w.B32(h)
+	}
+	for _, n := range []uint64{c.totals.Escrow, c.totals.Fees, c.totals.Burnt, c.inbox.steps, c.inbox.tree.Len} {
+		w.U64(n)
+	}
+	for _, peak := range c.inbox.tree.Peaks {
+		w.B32(peak)
+	}
+}
+
+func readCounters(r *wire.Reader) (c counters) {
+	c.head = chain.Header{Height: r.U64(), Time: int64(r.U64()), Parent: r.B32(), Body: r.B32(), Results: r.B32()}
+	c.state = r.B32()
+	c.totals = Totals{r.U64(), r.U64(), r.U64()}
+	c.inbox.steps, c.inbox.tree.Len = r.U64(), r.U64()
+	for i := range c.inbox.tree.Peaks {
+		c.inbox.tree.Peaks[i] = r.B32()
+	}
+	return c
+}
+
+func (s Seat) write(w *wire.Writer) {
+	w.U32(uint32(s.Account))
+	w.B32(s.Key)
+	w.U64(s.Free)
+	w.U64(s.Claims)
+}
+
+func readSeat(r *wire.Reader) Seat { return Seat{chain.Account(r.U32()), r.B32(), r.U64(), r.U64()} }
+
+func (e Epoch) write(w *wire.Writer) {
+	for _, n := range []uint64{e.Number, e.OpenedAt, e.ClosedAt, e.ConfirmedAt, e.PaidAt} {
+		w.U64(n)
+	}
+	for _, n := range []uint32{e.Messages, e.Withdrawals, e.Claims, e.PagesLeft} {
+		w.U32(n)
+	}
+	for _, h := range [][32]byte{e.Start, e.Inbox, e.Span, e.End, e.Claimant} {
+		w.B32(h)
+	}
+	wire.WriteList(w, e.paid, func(paid bool, w *wire.Writer) { w.Bool(paid) })
+}
+
+func readEpoch(r *wire.Reader) Epoch {
+	return Epoch{
+		Number: r.U64(), OpenedAt: r.U64(), ClosedAt: r.U64(), ConfirmedAt: r.U64(), PaidAt: r.U64(),
+		Messages: r.U32(), Withdrawals: r.U32(), Claims: r.U32(), PagesLeft: r.U32(),
+		Start: r.B32(), Inbox: r.B32(), Span: r.B32(), End: r.B32(), Claimant: r.B32(),
+		paid: wire.ReadList(r, 1, (*wire.Reader).Bool),
+	}
+}
+
+func (a appliedMoves) write(w *wire.Writer) {
+	w.Len(len(a.byExpiry))
+	for _, expiry := range slices.Sorted(maps.Keys(a.byExpiry)) {
+		w.U64(expiry)
+		wire.WriteList(w, a.byExpiry[expiry], func(id chain.MoveID, w *wire.Writer) { w.B32(id); w.U64(a.heights[id]) })
+	}
+}
+
+func readAppliedMoves(r *wire.Reader) appliedMoves {
+	a := newAppliedMoves()
+	for range r.Len(12) {
+		expiry := r.U64()
+		for range r.Len(40) {
+			a.add(r.B32(), r.U64(), expiry)
+		}
+	}
+	return a
+}

@@ -1,0 +1,126 @@
+// Package pool holds the moves that wait for a block, and builds blocks from them.
+//
+// Two things matter. A block whose game lane is not full must hold every valid
+// game move that was waiting, or a tick would pass unfairly. And no sender may
+// keep out another, so each has a bounded queue of its own and they take turns.
+//
+// The pool never compares one sender's moves with another's. If it dropped the
+// honest copy of a move because an attacker's copy was waiting, and that copy
+// then failed, the attacker would censor for free. Duplicates are found only
+// when the block is built, once the first copy has been applied.
+package pool
+
+import (
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/ledger"
+)
+
+// Pool is not safe for concurrent use. T is whatever the caller needs to
+// deliver an answer.
+type Pool[T any] struct {
+	// In the order in which they are served. Payouts go ahead of the dispute:
+	// they are few, and a block that they fill is not a tick.
+	seatPages   *class[T]
+	publicPages *class[T]
+	disputes    *class[T]
+	firsts      *class[T] // each account's first withdrawal of the epoch
+	users       *class[T]
+
+	epoch uint64 // for which firsts was chosen
+}
+
+// Answer is the receipt for a move that has left the pool.
+type Answer[T any] struct {
+	Ticket  T
+	Receipt chain.Receipt
+}
+
+// New returns an empty pool.
+func New[T any](c chain.Constants) *Pool[T] {
+	// A seat's queue holds several lanes' worth, and no seat can take room from another.
+	seat := limits{senderMoves: 8192, senderBytes: 12 << 20, shared: int(c.Seats) * 8192}
+	return &Pool[T]{
+		seatPages:   newClass[T](seat),
+		publicPages: newClass[T](limits{senderMoves: 2048, senderBytes: 8 << 20, shared: 8192}),
+		disputes:    newClass[T](seat),
+		firsts:      newClass[T](limits{senderMoves: 1, senderBytes: chain.MaxMoveSize, shared: 1 << 18}),
+		users:       newClass[T](limits{senderMoves: 4096, senderBytes: 1 << 20, shared: 1 << 16}),
+	}
+}
+
+// Add keeps a move for a later Build, which will answer it, or refuses it now.
+// A refusal is judged against l, and is only as current as l is.
+func (p *Pool[T]) Add(l *ledger.Ledger, e chain.Entry, ticket T) chain.Reason {
+	if reason := l.Screen(e); reason != chain.OK {
+		return reason
+	}
+	w := waiting[T]{e, ticket}
+	var added bool
+	switch kind := e.Move.Kind(); {
+	case kind == chain.KindPayPage && l.Seated(e.Sender):
+		added = p.seatPages.add(e.Sender, w)
+	case kind == chain.KindPayPage:
+		// Keys without accounts cost nothing, so they all share the zero key's queue.
+		account, _ := l.Account(e.Sender)
+		added = p.publicPages.add(account.Key, w)
+	case kind.Game():
+		added = p.disputes.add(e.Sender, w)
+	default:
+		added = p.addFirst(l, w) || p.users.add(e.Sender, w)
+	}
+	if !added {
+		return chain.Busy
+	}
+	return chain.OK
+}
+
+// addFirst puts a withdrawal ahead of other user traffic, if it is its account's first.
+func (p *Pool[T]) addFirst(l *ledger.Ledger, w waiting[T]) bool {
+	if w.entry.Move.Kind() != chain.KindWithdraw {
+		return false
+	}
+	account, _ := l.Account(w.entry.Sender)
+	return !account.Withdrew && p.firsts.add(account.Key, w)
+}
+
+// Build drafts the next block, leaving l unchanged. The moves that it answers
+// leave the pool. No answer is true until the block is committed; if it never
+// is, the caller must send those moves again.
+func (p *Pool[T]) Build(l *ledger.Ledger, timeMillis int64) (*chain.Block, []Answer[T]) {
+	if p.epoch != l.OpenEpoch() {
+		p.epoch = l.OpenEpoch()
+		p.users.remove(func(w waiting[T]) bool { return p.addFirst(l, w) })
+	}
+	b := builder[T]{ledger: l, draft: l.Draft()}
+	b.serve(p.seatPages, b.draft.LaneFull)
+	b.serve(p.publicPages, b.draft.LaneFull)
+	b.serve(p.disputes, b.draft.LaneFull)
+	b.serve(p.firsts, b.draft.Full)
+	b.serve(p.users, b.draft.Full)
+	return b.draft.Finish(timeMillis), b.answers
+}
+
+// Drain empties the pool, and returns the tickets of the moves that waited.
+func (p *Pool[T]) Drain() []T {
+	var tickets []T
+	for _, c := range p.classes() {
+		c.remove(func(w waiting[T]) bool {
+			tickets = append(tickets, w.ticket)
+			return true
+		})
+	}
+	return tickets
+}
+
+// Len is how many moves wait.
+func (p *Pool[T]) Len() int {
+	n := 0
+	for _, c := range p.classes() {
+		n += c.moves
+	}
+	return n
+}
+
+func (p *Pool[T]) classes() []*class[T] {
+	return []*class[T]{p.seatPages, p.publicPages, p.disputes, p.firsts, p.users}
+}
