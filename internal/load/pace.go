@@ -1,0 +1,157 @@
+package load
+
+import (
+	"math"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+)
+
+const (
+	// However short its blocks, a chain is asked for no more in a second than
+	// the reference chain can take.
+	requestsPerSecond = 1000
+	stepsPerSecond    = 1 << 25
+
+	// startTime is allowed between block 1 and the first request.
+	startTime = 4 * time.Second
+	// landingTime, and at least landingBlocks, are allowed between an epoch's
+	// last request and its close.
+	landingTime   = 750 * time.Millisecond
+	landingBlocks = 2
+
+	// maxAllowance bounds a call, so that many share a block.
+	maxAllowance = 1 << 22
+)
+
+// capacity is what a chain's constants mean for the load.
+type capacity struct {
+	chain.Constants
+	requests uint64 // that a block can be relied on to take
+	steps    uint64 // likewise
+	landing  uint64 // blocks
+}
+
+func newCapacity(c chain.Constants) capacity {
+	seconds := time.Duration(c.BlockTime).Seconds()
+	return capacity{
+		Constants: c,
+		requests:  max(1, min(c.BlockMoves*9/10, uint64(seconds*requestsPerSecond))),
+		steps:     max(abi.BasicAllowance, min(c.BlockSteps/16*15, uint64(seconds*stepsPerSecond))),
+		landing:   max(landingBlocks, blocksIn(landingTime, c)),
+	}
+}
+
+func blocksIn(d time.Duration, c chain.Constants) uint64 {
+	return ceilDiv(uint64(d), uint64(c.BlockTime))
+}
+
+func ceilDiv(a, b uint64) uint64 { return (a + b - 1) / b }
+
+// blocksFor is how many blocks it takes to admit some requests.
+func (c capacity) blocksFor(requests int, steps uint64) uint64 {
+	return max(ceilDiv(uint64(requests), c.requests), ceilDiv(steps, c.steps))
+}
+
+// burstBlocks is how many blocks an epoch's burst is spread over.
+func (c capacity) burstBlocks(p Plan, m mix) uint64 {
+	if m.burst == 0 {
+		return 0
+	}
+	asked := blocksIn(time.Duration(p.BurstS*float64(time.Second)), c.Constants)
+	// The blocks of the landing count as part of the last seconds.
+	return max(asked-min(asked, c.landing), c.blocksFor(m.burst, uint64(m.burst)*abi.BasicAllowance))
+}
+
+// calls are the allowances of the calls that make up an epoch's steps. They
+// leave room for its other messages, and for the steps that the ledger still
+// holds in reserve when the last call is sent.
+func (c capacity) calls(m mix, reserved uint64) []uint32 {
+	taken := uint64(m.messages())*abi.BasicAllowance + reserved
+	room := c.EpochSteps() - min(taken, c.EpochSteps())
+	largest := min(maxAllowance, max(c.steps/8, min(c.steps, 1<<14)), max(c.EpochSteps()/64, 1<<12))
+	var allowances []uint32
+	for missing := m.steps; missing > 0 && room >= abi.BasicAllowance; {
+		const unspent = 512 // more than a call ever leaves of its allowance
+		allowance := uint32(min(largest, room, min(missing, math.MaxUint32)+unspent))
+		allowances = append(allowances, allowance)
+		room -= uint64(allowance)
+		missing -= min(missing, guest.CallSteps(allowance))
+	}
+	return allowances
+}
+
+// Blocks is the shortest epoch that takes the load of each of the plan's
+// epochs. It ignores c.EpochBlocks.
+func (p Plan) Blocks(c chain.Constants) uint64 {
+	limits := newCapacity(c)
+	var longest uint64
+	for epoch := range p.Epochs {
+		m := p.mix(epoch)
+		calls := limits.calls(m, 0)
+		steady := m.withdrawals - m.burst + m.credits
+		steps := uint64(steady) * abi.BasicAllowance
+		for _, allowance := range calls {
+			steps += uint64(allowance)
+		}
+		blocks := limits.blocksFor(steady+len(calls), steps) + limits.burstBlocks(p, m)
+		// An inbox holds no more messages than its scheduled blocks have moves.
+		longest = max(longest, blocks, ceilDiv(uint64(m.messages()+len(calls)), c.BlockMoves))
+	}
+	return blocksIn(startTime, c) + longest + limits.landing
+}
+
+// calendar follows the blocks, to tell how soon the open epoch can close.
+type calendar struct {
+	height uint64
+	epoch  uint64 // the open one
+	opened uint64 // at this height
+
+	fighting bool   // the epoch before it is not yet confirmed
+	claimed  bool   // and has a claim
+	ticks    uint64 // since the first claim's block
+}
+
+func newCalendar() calendar { return calendar{epoch: 1, opened: 1} }
+
+func (c *calendar) follow(b *chain.Block) {
+	c.height = b.Height
+	if c.claimed && b.Outcome.Tick {
+		c.ticks++
+	}
+	for _, e := range b.Entries {
+		c.claimed = c.claimed || e.Move.Kind() == chain.KindClaim
+	}
+	if b.Outcome.Confirmed != nil {
+		c.fighting, c.claimed, c.ticks = false, false, 0
+	}
+	if b.Outcome.Closed != nil {
+		c.epoch, c.opened, c.fighting = c.epoch+1, b.Height+1, true
+	}
+}
+
+// blocksLeft is how many more blocks the open epoch is sure to get. No claim
+// is confirmed sooner than a window after the first.
+func (c *calendar) blocksLeft(k chain.Constants) uint64 {
+	closes := max(c.opened+k.EpochBlocks-1, c.height+1)
+	if c.fighting {
+		closes = max(closes, c.height+k.Window-min(c.ticks, k.Window))
+	}
+	return closes - c.height
+}
+
+// due is how many of an epoch's unsent requests to send during the next block.
+// The steady ones are spread evenly over the blocks before the burst's. If the
+// load is behind, it offers up to twice what a block takes.
+func (c capacity) due(steady, burst int, burstBlocks, blocksLeft uint64) int {
+	left := max(blocksLeft, c.landing+1) - c.landing
+	var n uint64
+	if left > burstBlocks {
+		n = ceilDiv(uint64(steady), left-burstBlocks)
+	} else {
+		n = uint64(steady) + ceilDiv(uint64(burst), left)
+	}
+	return int(min(n, 2*c.BlockMoves))
+}

@@ -1,0 +1,175 @@
+// Package load plays Kestrel's users against a cluster, through the public
+// API, and writes down what they sent and got back.
+//
+// A Plan and a seed fix every request before the first is sent (script.go).
+// Time is counted in blocks: after each one, a pure rule says how many
+// requests are due, so that an epoch's load lands in that epoch however the
+// ledger stalls (pace.go). A thin shell sends them, and retries until each is
+// saved or refused.
+package load
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+)
+
+// Plan is all the traffic of a run.
+type Plan struct {
+	Seed     uint64
+	Accounts int // the users, who are the first accounts of the genesis
+	Epochs   int
+	// TraceSteps is how many steps each epoch is to execute at least, or as
+	// many as it admits. Empty asks for no calls.
+	TraceSteps []uint64
+	Config
+}
+
+// Config is the [load] table of a scenario. Shares run from 0 to 1.
+type Config struct {
+	Withdrawals []int   `toml:"withdrawals"` // requests in each epoch, the invalid ones included
+	Zipf        float64 `toml:"zipf"`        // skew over accounts; 0 is uniform
+	Amount      Amount  `toml:"amount"`
+
+	// BurstShare of the requests arrive in the last BurstS seconds before the
+	// close, or in as many more as the blocks need to hold them.
+	BurstShare float64 `toml:"burst_share"`
+	BurstS     float64 `toml:"burst_s"`
+
+	Overdraft    float64 `toml:"overdraft"`
+	Replay       float64 `toml:"replay"`
+	BadSignature float64 `toml:"bad_signature"`
+	CollectTwice float64 `toml:"collect_twice"`
+
+	Calls Calls `toml:"calls"`
+	// Background is how many withdrawals a block are sent while the last
+	// epoch's game is fought. They land in an epoch that the run does not await.
+	Background int `toml:"background"`
+}
+
+// Amount is how much the valid withdrawals ask for.
+type Amount uint8
+
+// The kinds of amount.
+const (
+	Lognormal Amount = iota
+	Dust             // 1 unit
+	Drain            // an account's last request takes all it has
+	Identical        // the same recipient and amount
+	Extreme          // 1 unit, exact balances, and a few whales
+)
+
+var amountNames = []string{"lognormal", "dust", "drain", "identical", "extreme"}
+
+func (a Amount) String() string { return amountNames[a] }
+
+// UnmarshalText reads a scenario's word for an amount.
+func (a *Amount) UnmarshalText(text []byte) error { return parseWord(a, amountNames, text) }
+
+// Calls is the kind of call that makes up the trace.
+type Calls uint8
+
+// The kinds of call.
+const (
+	Ordinary  Calls = iota
+	Costliest       // the dearest to hash that the guest allows
+)
+
+var callsNames = []string{"ordinary", "costliest"}
+
+func (c Calls) String() string { return callsNames[c] }
+
+// UnmarshalText reads a scenario's word for a kind of call.
+func (c *Calls) UnmarshalText(text []byte) error { return parseWord(c, callsNames, text) }
+
+func parseWord[T ~uint8](v *T, words []string, text []byte) error {
+	i := slices.Index(words, string(text))
+	if i < 0 {
+		return fmt.Errorf("unknown value %q; use one of %s", text, strings.Join(words, ", "))
+	}
+	*v = T(i)
+	return nil
+}
+
+// KeyError is a mistake in one key of a scenario.
+type KeyError struct {
+	Key     string // dotted, such as "load.zipf"
+	Problem string
+}
+
+func (e *KeyError) Error() string { return e.Key + " " + e.Problem }
+
+// maxEpochs bounds a plan, which is held in memory whole.
+const maxEpochs = 10_000
+
+// Validate returns a *KeyError for the first key that is out of range.
+func (p Plan) Validate() error {
+	type limit struct {
+		key            string
+		value, low, up float64
+	}
+	limits := []limit{
+		{"accounts", float64(p.Accounts), 1, abi.MaxAccounts},
+		{"epochs", float64(p.Epochs), 1, maxEpochs},
+		{"load.zipf", p.Zipf, 0, 100},
+		{"load.burst_share", p.BurstShare, 0, 1},
+		{"load.burst_s", p.BurstS, 0, 1e6},
+		{"load.overdraft", p.Overdraft, 0, 1},
+		{"load.replay", p.Replay, 0, 1},
+		{"load.bad_signature", p.BadSignature, 0, 1},
+		{"load.collect_twice", p.CollectTwice, 0, 1},
+		{"load.background", float64(p.Background), 0, maxInFlight},
+	}
+	for _, n := range p.Withdrawals {
+		limits = append(limits, limit{"load.withdrawals", float64(n), 0, abi.MaxMessages})
+	}
+	for _, l := range limits {
+		if math.IsNaN(l.value) || l.value < l.low || l.value > l.up {
+			return &KeyError{l.key, fmt.Sprintf("is %v; set it between %.0f and %.0f", l.value, l.low, l.up)}
+		}
+	}
+	const perEpoch = "has %d entries; give one for each of the %d epochs"
+	switch {
+	case p.Overdraft+p.Replay+p.BadSignature > 1+1e-9:
+		return &KeyError{"load.overdraft", "with replay and bad_signature comes to more than 1"}
+	case len(p.Withdrawals) > 0 && len(p.Withdrawals) != p.Epochs:
+		return &KeyError{"load.withdrawals", fmt.Sprintf(perEpoch, len(p.Withdrawals), p.Epochs)}
+	case len(p.TraceSteps) > 0 && len(p.TraceSteps) != p.Epochs:
+		return &KeyError{"trace_steps", fmt.Sprintf(perEpoch, len(p.TraceSteps), p.Epochs)}
+	}
+	return nil
+}
+
+// mix is how many of each kind of request an epoch has.
+type mix struct {
+	withdrawals                        int // of all kinds
+	overdrafts, replays, badSignatures int
+	credits                            int // deposits and transfers
+	burst                              int // how many of the withdrawals come last
+	steps                              uint64
+}
+
+// mix describes an epoch, counting from 0. Every epoch has a deposit, since
+// one without a message never closes.
+func (p Plan) mix(epoch int) mix {
+	var m mix
+	if len(p.Withdrawals) > 0 {
+		m.withdrawals = p.Withdrawals[epoch]
+	}
+	if len(p.TraceSteps) > 0 {
+		m.steps = p.TraceSteps[epoch]
+	}
+	share := func(s float64) int { return int(math.Round(s * float64(m.withdrawals))) }
+	m.overdrafts = share(p.Overdraft)
+	m.replays = min(share(p.Replay), m.withdrawals-m.overdrafts)
+	m.badSignatures = min(share(p.BadSignature), m.withdrawals-m.overdrafts-m.replays)
+	m.credits = 2 + share(0.01)
+	m.burst = share(p.BurstShare)
+	return m
+}
+
+// messages is how many messages the epoch's inbox gets, besides calls.
+func (m mix) messages() int { return m.withdrawals - m.replays - m.badSignatures + m.credits }
