@@ -428,8 +428,10 @@ type StatusResponse struct {
 	Escrow         uint64 `protobuf:"varint,11,opt,name=escrow,proto3" json:"escrow,omitempty"`
 	Fees           uint64 `protobuf:"varint,12,opt,name=fees,proto3" json:"fees,omitempty"`
 	Burnt          uint64 `protobuf:"varint,13,opt,name=burnt,proto3" json:"burnt,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The confirmed epochs that have pages still to be paid, oldest first.
+	UnpaidEpochs  []uint64 `protobuf:"varint,14,rep,packed,name=unpaid_epochs,json=unpaidEpochs,proto3" json:"unpaid_epochs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -551,6 +553,13 @@ func (x *StatusResponse) GetBurnt() uint64 {
 		return x.Burnt
 	}
 	return 0
+}
+
+func (x *StatusResponse) GetUnpaidEpochs() []uint64 {
+	if x != nil {
+		return x.UnpaidEpochs
+	}
+	return nil
 }
 
 type Constants struct {
@@ -1378,10 +1387,14 @@ type Epoch struct {
 	Start string `protobuf:"bytes,7,opt,name=start,proto3" json:"start,omitempty"`
 	Inbox string `protobuf:"bytes,8,opt,name=inbox,proto3" json:"inbox,omitempty"`
 	// Once it is confirmed: the winning claim, and the pages still to be paid.
-	Span          string   `protobuf:"bytes,9,opt,name=span,proto3" json:"span,omitempty"`
-	End           string   `protobuf:"bytes,10,opt,name=end,proto3" json:"end,omitempty"`
-	Claimant      string   `protobuf:"bytes,11,opt,name=claimant,proto3" json:"claimant,omitempty"`
-	UnpaidPages   []uint32 `protobuf:"varint,12,rep,packed,name=unpaid_pages,json=unpaidPages,proto3" json:"unpaid_pages,omitempty"`
+	Span        string   `protobuf:"bytes,9,opt,name=span,proto3" json:"span,omitempty"`
+	End         string   `protobuf:"bytes,10,opt,name=end,proto3" json:"end,omitempty"`
+	Claimant    string   `protobuf:"bytes,11,opt,name=claimant,proto3" json:"claimant,omitempty"`
+	UnpaidPages []uint32 `protobuf:"varint,12,rep,packed,name=unpaid_pages,json=unpaidPages,proto3" json:"unpaid_pages,omitempty"`
+	// The height at which its last page was paid.
+	Paid uint64 `protobuf:"varint,13,opt,name=paid,proto3" json:"paid,omitempty"`
+	// Once it is confirmed: how many claims were made, the winner included.
+	Claims        uint32 `protobuf:"varint,14,opt,name=claims,proto3" json:"claims,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1500,8 +1513,24 @@ func (x *Epoch) GetUnpaidPages() []uint32 {
 	return nil
 }
 
+func (x *Epoch) GetPaid() uint64 {
+	if x != nil {
+		return x.Paid
+	}
+	return 0
+}
+
+func (x *Epoch) GetClaims() uint32 {
+	if x != nil {
+		return x.Claims
+	}
+	return 0
+}
+
 type GameRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Also send the whole graph, which can take tens of megabytes.
+	Graph         bool `protobuf:"varint,1,opt,name=graph,proto3" json:"graph,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1534,6 +1563,13 @@ func (x *GameRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GameRequest.ProtoReflect.Descriptor instead.
 func (*GameRequest) Descriptor() ([]byte, []int) {
 	return file_ledger_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *GameRequest) GetGraph() bool {
+	if x != nil {
+		return x.Graph
+	}
+	return false
 }
 
 type GameResponse struct {
@@ -1595,7 +1631,10 @@ type Game struct {
 	Ticks     uint64 `protobuf:"varint,2,opt,name=ticks,proto3" json:"ticks,omitempty"`
 	EntryOpen bool   `protobuf:"varint,3,opt,name=entry_open,json=entryOpen,proto3" json:"entry_open,omitempty"`
 	// In the order in which they were made.
-	Claims        []*Claim `protobuf:"bytes,4,rep,name=claims,proto3" json:"claims,omitempty"`
+	Claims []*Claim `protobuf:"bytes,4,rep,name=claims,proto3" json:"claims,omitempty"`
+	Nodes  uint64   `protobuf:"varint,5,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	// The graph, encoded, for a validator that starts in mid-game.
+	Graph         []byte `protobuf:"bytes,6,opt,name=graph,proto3" json:"graph,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1658,13 +1697,29 @@ func (x *Game) GetClaims() []*Claim {
 	return nil
 }
 
+func (x *Game) GetNodes() uint64 {
+	if x != nil {
+		return x.Nodes
+	}
+	return 0
+}
+
+func (x *Game) GetGraph() []byte {
+	if x != nil {
+		return x.Graph
+	}
+	return nil
+}
+
 type Claim struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Span     string                 `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
 	End      string                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
 	Claimant string                 `protobuf:"bytes,3,opt,name=claimant,proto3" json:"claimant,omitempty"`
 	// In ticks. The first claim whose total reaches the window is confirmed.
-	Total         uint64 `protobuf:"varint,4,opt,name=total,proto3" json:"total,omitempty"`
+	Total uint64 `protobuf:"varint,4,opt,name=total,proto3" json:"total,omitempty"`
+	// A proof has shown that it is false.
+	Refuted       bool `protobuf:"varint,5,opt,name=refuted,proto3" json:"refuted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1725,6 +1780,13 @@ func (x *Claim) GetTotal() uint64 {
 		return x.Total
 	}
 	return 0
+}
+
+func (x *Claim) GetRefuted() bool {
+	if x != nil {
+		return x.Refuted
+	}
+	return false
 }
 
 type InboxRequest struct {
@@ -2407,7 +2469,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05block\x18\x01 \x01(\fR\x05block\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\"\n" +
 	"\rblock_time_ms\x18\x03 \x01(\x04R\vblockTimeMs\"\x0f\n" +
-	"\rStatusRequest\"\x96\x03\n" +
+	"\rStatusRequest\"\xbb\x03\n" +
 	"\x0eStatusResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\tR\x04head\x12.\n" +
@@ -2423,7 +2485,8 @@ const file_ledger_proto_rawDesc = "" +
 	" \x01(\rR\baccounts\x12\x16\n" +
 	"\x06escrow\x18\v \x01(\x04R\x06escrow\x12\x12\n" +
 	"\x04fees\x18\f \x01(\x04R\x04fees\x12\x14\n" +
-	"\x05burnt\x18\r \x01(\x04R\x05burnt\"\xe2\x04\n" +
+	"\x05burnt\x18\r \x01(\x04R\x05burnt\x12#\n" +
+	"\runpaid_epochs\x18\x0e \x03(\x04R\funpaidEpochs\"\xe2\x04\n" +
 	"\tConstants\x12\"\n" +
 	"\rblock_time_ns\x18\x01 \x01(\x04R\vblockTimeNs\x12\x1f\n" +
 	"\vblock_moves\x18\x02 \x01(\x04R\n" +
@@ -2491,7 +2554,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\"P\n" +
 	"\rEpochResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12'\n" +
-	"\x05epoch\x18\x02 \x01(\v2\x11.kestrel.v1.EpochR\x05epoch\"\xbc\x02\n" +
+	"\x05epoch\x18\x02 \x01(\v2\x11.kestrel.v1.EpochR\x05epoch\"\xe8\x02\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06opened\x18\x02 \x01(\x04R\x06opened\x12\x16\n" +
@@ -2505,22 +2568,28 @@ const file_ledger_proto_rawDesc = "" +
 	"\x03end\x18\n" +
 	" \x01(\tR\x03end\x12\x1a\n" +
 	"\bclaimant\x18\v \x01(\tR\bclaimant\x12!\n" +
-	"\funpaid_pages\x18\f \x03(\rR\vunpaidPages\"\r\n" +
-	"\vGameRequest\"L\n" +
+	"\funpaid_pages\x18\f \x03(\rR\vunpaidPages\x12\x12\n" +
+	"\x04paid\x18\r \x01(\x04R\x04paid\x12\x16\n" +
+	"\x06claims\x18\x0e \x01(\rR\x06claims\"#\n" +
+	"\vGameRequest\x12\x14\n" +
+	"\x05graph\x18\x01 \x01(\bR\x05graph\"L\n" +
 	"\fGameResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12$\n" +
-	"\x04game\x18\x02 \x01(\v2\x10.kestrel.v1.GameR\x04game\"|\n" +
+	"\x04game\x18\x02 \x01(\v2\x10.kestrel.v1.GameR\x04game\"\xa8\x01\n" +
 	"\x04Game\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05ticks\x18\x02 \x01(\x04R\x05ticks\x12\x1d\n" +
 	"\n" +
 	"entry_open\x18\x03 \x01(\bR\tentryOpen\x12)\n" +
-	"\x06claims\x18\x04 \x03(\v2\x11.kestrel.v1.ClaimR\x06claims\"_\n" +
+	"\x06claims\x18\x04 \x03(\v2\x11.kestrel.v1.ClaimR\x06claims\x12\x14\n" +
+	"\x05nodes\x18\x05 \x01(\x04R\x05nodes\x12\x14\n" +
+	"\x05graph\x18\x06 \x01(\fR\x05graph\"y\n" +
 	"\x05Claim\x12\x12\n" +
 	"\x04span\x18\x01 \x01(\tR\x04span\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\tR\x03end\x12\x1a\n" +
 	"\bclaimant\x18\x03 \x01(\tR\bclaimant\x12\x14\n" +
-	"\x05total\x18\x04 \x01(\x04R\x05total\"P\n" +
+	"\x05total\x18\x04 \x01(\x04R\x05total\x12\x18\n" +
+	"\arefuted\x18\x05 \x01(\bR\arefuted\"P\n" +
 	"\fInboxRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\rR\x05first\x12\x14\n" +

@@ -66,6 +66,11 @@ func (c *Client) Game(ctx context.Context) (*api.GameResponse, error) {
 	return query(ctx, c, api.LedgerClient.Game, &api.GameRequest{})
 }
 
+// GameGraph is Game with the whole graph, encoded, in the game's Graph.
+func (c *Client) GameGraph(ctx context.Context) (*api.GameResponse, error) {
+	return query(ctx, c, api.LedgerClient.Game, &api.GameRequest{Graph: true})
+}
+
 // Inbox reads at most limit of an epoch's messages from the first'th on; 0
 // means api.MaxInboxMessages.
 func (c *Client) Inbox(ctx context.Context, epoch uint64, first, limit uint32) (*api.InboxResponse, error) {

@@ -31,6 +31,7 @@ func main() {
 		kong.Name("kestrel"),
 		kong.Description("The withdrawal bridge for Kestrel."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.DefaultEnvars("KESTREL"),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
 	cli.FatalIfErrorf(cli.Run())

@@ -1,0 +1,42 @@
+package replica
+
+import (
+	"net"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/node"
+)
+
+// Config is a replica's settings; see package node.
+type Config struct {
+	Genesis     string `toml:"genesis" type:"path" placeholder:"DIR" help:"The chain's genesis."`
+	Credentials string `toml:"credentials" type:"path" placeholder:"DIR" help:"This replica's certificate and key, which say which replica it is."`
+	DataDir     string `toml:"data_dir" type:"path" placeholder:"DIR" help:"Where it keeps its log and its blocks."`
+
+	Listen     string   `toml:"listen" default:"127.0.0.1:7401" help:"The address of its API, metrics and explorer."`
+	PeerListen string   `toml:"peer_listen" default:"127.0.0.1:7501" help:"The address at which it listens for the other replicas."`
+	Peers      []string `toml:"peers" placeholder:"ADDR" help:"The addresses at which it dials replicas 1, 2, 3 and so on. Its own is listed, but not dialled."`
+
+	ElectionTimeout chain.Duration `toml:"election_timeout,omitempty" default:"800ms" help:"The least silence after which a leader is replaced."`
+
+	node.Logging
+}
+
+func (c Config) validate() error {
+	switch {
+	case c.Genesis == "":
+		return node.BadKey("genesis", "is not set; name the genesis directory that kestrel init wrote")
+	case c.Credentials == "":
+		return node.BadKey("credentials", "is not set; name the directory that holds this replica's cert.pem")
+	case c.DataDir == "":
+		return node.BadKey("data_dir", "is not set; name a directory on a disk of this replica's own")
+	case len(c.Peers) == 0:
+		return node.BadKey("peers", "is empty; list the peer address of every replica, this one included, in order")
+	}
+	for _, addr := range c.Peers {
+		if _, _, err := net.SplitHostPort(addr); err != nil {
+			return node.BadKey("peers", "%v; write each as host:port", err)
+		}
+	}
+	return nil
+}
