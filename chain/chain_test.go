@@ -1,0 +1,136 @@
+package chain_test
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+var (
+	secret = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	here   = chain.ID{1}
+	node   = chain.Node{Epoch: 1, Start: 2, Height: 3, Base: chain.Hash{4}, Span: chain.Hash{5}}
+	moves  = []chain.Move{
+		chain.Pay{To: chain.Key{1}, Amount: 2}, chain.Stake{Amount: 3}, chain.Unstake{Amount: 4},
+		chain.Deposit{To: chain.Key{5}, Amount: 6}, chain.Transfer{To: chain.Key{7}, Amount: 8},
+		chain.Withdraw{To: chain.Key{9}, Amount: 10}, chain.Call{Allowance: 11, Argument: 12, Seed: 13},
+		chain.Claim{Epoch: 1, Span: chain.Hash{2}, End: chain.Hash{3}, Path: []chain.Hash{{4}, {5}}},
+		chain.Bisect{Node: node, Left: chain.Hash{6}, Right: chain.Hash{7}},
+		chain.Prove{Node: node, Witness: []byte("witness")},
+		chain.PayPage{Epoch: 1, Number: 2, Page: &chain.Page{3}},
+	}
+)
+
+func envelope(moves ...chain.Move) chain.Envelope {
+	return chain.Envelope{Chain: here, Expiry: 9, Salt: 8, Moves: moves}.Sign(secret)
+}
+
+func TestEveryMoveSurvivesAndEveryBitIsSigned(t *testing.T) {
+	for _, m := range moves {
+		want := envelope(m)
+		data := want.Encode()
+		if got, reason := chain.Open(data, here); reason != chain.OK || !reflect.DeepEqual(got, want) {
+			t.Fatalf("%s: %v, %+v", m.Kind(), reason, got)
+		}
+		if got, want := chain.Size(m), len(chain.AppendMove(nil, m)); got != want {
+			t.Errorf("%s: size %d, encoded in %d", m.Kind(), got, want)
+		}
+		for i := range data {
+			data[i] ^= 1
+			if _, reason := chain.Open(data, here); reason == chain.OK {
+				t.Fatalf("%s: byte %d can be changed", m.Kind(), i)
+			}
+			data[i] ^= 1
+		}
+	}
+}
+
+func TestOpenRefuses(t *testing.T) {
+	good, forged, foreign := envelope(moves[0]), envelope(moves[0]), envelope(moves[0])
+	forged.Salt++
+	foreign.Chain[0]++
+	for name, c := range map[string]struct {
+		data []byte
+		want chain.Reason
+	}{
+		"padded":          {append(good.Encode(), 0), chain.Malformed},
+		"cut short":       {good.Encode()[:100], chain.Malformed},
+		"no moves":        {envelope().Encode(), chain.Malformed},
+		"two user moves":  {envelope(moves[0], moves[1]).Encode(), chain.Malformed},
+		"long claim":      {envelope(chain.Claim{Path: make([]chain.Hash, 200)}).Encode(), chain.Oversized},
+		"long proof":      {envelope(chain.Prove{Witness: make([]byte, chain.MaxProofSize)}).Encode(), chain.Oversized},
+		"another chain's": {foreign.Sign(secret).Encode(), chain.WrongChain},
+		"forged":          {forged.Encode(), chain.BadSignature},
+	} {
+		if _, got := chain.Open(c.data, here); got != c.want {
+			t.Errorf("%s: %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func FuzzDecodeEnvelope(f *testing.F) {
+	for _, m := range moves {
+		f.Add(envelope(m).Encode())
+	}
+	f.Add(envelope(moves[7:]...).Encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if e, reason := chain.DecodeEnvelope(data); reason == chain.OK && !bytes.Equal(e.Encode(), data) {
+			t.Fatal("an envelope has two encodings")
+		}
+	})
+}
+
+func sampleBlock() *chain.Block {
+	return &chain.Block{
+		Header:  chain.Header{Height: 1, Time: 2, Parent: chain.Hash{3}, Body: chain.Hash{4}, Results: chain.Hash{5}},
+		Entries: envelope(moves...).Entries(),
+		Outcome: chain.Outcome{
+			Tick: true, Epoch: 1, FirstMessage: 2, FirstWithdrawal: 3, Escrow: 4, Fees: 5, Burnt: 6,
+			Messages:  []chain.Message{{Kind: 1, Allowance: 2, From: 3, To: 4, Amount: 5, Seed: 6}},
+			Payouts:   []chain.Payout{{Epoch: 1, Number: 2, Record: chain.Record{Status: 3, To: 4, Amount: 5}}},
+			Confirmed: &chain.Confirmation{Epoch: 1, Span: chain.Hash{2}, End: chain.Hash{3}, Claimant: chain.Key{4}},
+			Closed:    &chain.Close{Epoch: 1, Start: chain.Hash{2}, Inbox: chain.Hash{3}, Messages: 4, Withdrawals: 5},
+		},
+	}
+}
+
+func TestBlockSurvives(t *testing.T) {
+	if got, err := chain.DecodeBlock(sampleBlock().Encode()); err != nil || !reflect.DeepEqual(got, sampleBlock()) {
+		t.Fatalf("%v, %+v", err, got)
+	}
+}
+
+func FuzzDecodeBlock(f *testing.F) {
+	f.Add(sampleBlock().Encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if b, err := chain.DecodeBlock(data); err == nil && !bytes.Equal(b.Encode(), data) {
+			t.Fatal("a block has two encodings")
+		}
+	})
+}
+
+func TestReferenceBoundsAreThoseOfTheProtocol(t *testing.T) {
+	want := chain.Bounds{
+		PathMoves: 34, StallTicks: 278, MaxClaims: 3200, SmallMoves: 204_738, Proofs: 6398,
+		SmallMoveBlocks: 134, ProofBlocks: 51, PayoutBlocks: 38, SendTicks: 4, WorstDelay: 505, DisputeBound: 540,
+	}
+	if got := chain.Reference().Bounds(); got != want {
+		t.Fatalf("%+v", got)
+	}
+}
+
+func TestUnsafeConstantsSayWhichSumBroke(t *testing.T) {
+	c := chain.Reference()
+	if c.Window = 279; c.Validate() != nil {
+		t.Fatal(c.Validate())
+	}
+	c.Window = 278
+	if err := c.Validate(); !errors.Is(err, chain.ErrUnsafe) || !strings.Contains(err.Error(), "= 278") {
+		t.Fatal(err)
+	}
+}

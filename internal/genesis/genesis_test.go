@@ -1,0 +1,50 @@
+package genesis_test
+
+import (
+	"math"
+	"os"
+	"path/filepath"
+	"reflect"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/genesis"
+)
+
+func sample() *genesis.Genesis {
+	c := chain.Reference()
+	return &genesis.Genesis{
+		Name: "test", Constants: c, Guest: []byte("guest"),
+		Accounts: []genesis.Account{{Key: chain.Key{1}, Ledger: 2, Kestrel: 3}},
+		Seats:    []genesis.Seat{{Account: 0, Stake: c.Bond}},
+	}
+}
+
+func TestReadsWhatWasWrittenAndNothingElse(t *testing.T) {
+	for _, file := range []string{"genesis.json", "guest.elf", "accounts.bin"} {
+		g, dir := sample(), t.TempDir()
+		if err := g.Seal(); err != nil {
+			t.Fatal(err)
+		}
+		if err := g.Write(dir); err != nil {
+			t.Fatal(err)
+		}
+		if got, err := genesis.Read(dir); err != nil || !reflect.DeepEqual(got, g) || got.ID() != g.ID() {
+			t.Fatalf("%v, %+v", err, got)
+		}
+		if err := os.WriteFile(filepath.Join(dir, file), make([]byte, 48), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := genesis.Read(dir); err == nil {
+			t.Errorf("a changed %s went unnoticed", file)
+		}
+	}
+}
+
+func TestMoneyMustFitInAWord(t *testing.T) {
+	g := sample()
+	g.Accounts[0].Kestrel = math.MaxUint64 - g.Constants.Bond - 1
+	if g.Seal() == nil {
+		t.Fatal("sealed")
+	}
+}

@@ -1,0 +1,198 @@
+package pool_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/pool"
+	"github.com/kestrel-bridge/kestrel/internal/trace"
+)
+
+const accounts = 40
+
+func key(i int) chain.Key { return chain.Key{1, byte(i)} }
+
+// bench is a ledger and its pool. Accounts 0 to 2 hold seats; a ticket is a label.
+type bench struct {
+	*testing.T
+	ledger *ledger.Ledger
+	pool   *pool.Pool[string]
+	salt   uint64
+}
+
+func newBench(t *testing.T, blockMoves, laneMoves uint64) *bench {
+	c := chain.Reference()
+	c.BlockMoves, c.LaneMoves, c.TraceBits, c.EpochBlocks, c.Bond = blockMoves, laneMoves, 20, 5, 1
+	g := &genesis.Genesis{Constants: c, Seats: []genesis.Seat{{Account: 0, Stake: 99}, {Account: 1, Stake: 99}, {Account: 2}}}
+	g.Seats[2].Stake = 1
+	for i := range accounts {
+		g.Accounts = append(g.Accounts, genesis.Account{Key: key(i), Ledger: 1e6})
+	}
+	l, err := ledger.New(g, func(trace.Context, uint64, chain.Hash, chain.Hash, []byte) error { return errors.New("no") })
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &bench{T: t, ledger: l, pool: pool.New[string](c)}
+}
+
+func (b *bench) offer(label string, sender int, m chain.Move) chain.Reason {
+	b.salt++
+	return b.pool.Add(b.ledger, chain.Entry{Sender: key(sender), Expiry: 100, Salt: b.salt, Move: m}, label)
+}
+
+func (b *bench) add(label string, sender int, m chain.Move) {
+	b.Helper()
+	if reason := b.offer(label, sender, m); reason != chain.OK {
+		b.Fatalf("%s: %v", label, reason)
+	}
+}
+
+// block commits a block and returns its answers: a label, and a reason unless it is OK.
+func (b *bench) block() []string {
+	b.Helper()
+	block, answers := b.pool.Build(b.ledger, 0)
+	if err := b.ledger.Apply(block); err != nil {
+		b.Fatal(err)
+	}
+	var got []string
+	for _, a := range answers {
+		if a.Receipt.Reason != chain.OK {
+			a.Ticket += " " + a.Receipt.Reason.String()
+		} else if a.Receipt.Height != block.Height {
+			b.Fatalf("receipt %+v in block %d", a.Receipt, block.Height)
+		}
+		got = append(got, a.Ticket)
+	}
+	return got
+}
+
+func (b *bench) expect(want ...string) {
+	b.Helper()
+	if got := b.block(); !slices.Equal(got, want) {
+		b.Fatalf("block %d answers %q, want %q", b.ledger.Height(), got, want)
+	}
+}
+
+func (b *bench) closeEpoch() {
+	b.add("message", 9, chain.Deposit{To: key(9), Amount: 1})
+	for epoch := b.ledger.OpenEpoch(); b.ledger.OpenEpoch() == epoch; {
+		b.block()
+	}
+}
+
+func claim(name byte) chain.Claim {
+	c := chain.Claim{Epoch: 1, End: chain.Hash{name}, Path: make([]chain.Hash, 20)}
+	c.Span = c.End
+	for h, left := range c.Path {
+		c.Span, _ = trace.Join(1<<20-2<<h, h+1, left, c.Span)
+	}
+	return c
+}
+
+var (
+	payment    = chain.Pay{To: key(0), Amount: 1}
+	withdrawal = chain.Withdraw{To: key(0), Amount: 1}
+)
+
+func TestSendersTakeTurnsAcrossBlocks(t *testing.T) {
+	b := newBench(t, 2, 1)
+	for range 3 {
+		b.add("a", 3, payment)
+	}
+	b.add("b", 4, payment)
+	b.add("c", 5, payment)
+	b.expect("a", "b")
+	b.expect("c", "a")
+	b.expect("a")
+}
+
+func TestFirstWithdrawalGoesAheadAndTheSecondDoesNot(t *testing.T) {
+	b := newBench(t, 2, 1)
+	b.add("stuffing", 3, payment)
+	b.add("stuffing", 4, payment)
+	b.add("first", 5, withdrawal)
+	b.add("second", 5, withdrawal)
+	b.expect("first", "stuffing")
+	b.expect("stuffing", "second")
+}
+
+func TestWaitingWithdrawalGoesAheadInANewEpoch(t *testing.T) {
+	b := newBench(t, 2, 1)
+	b.add("first", 5, withdrawal)
+	for i := 10; i < accounts; i++ {
+		b.add("stuffing", i, payment)
+	}
+	b.add("second", 5, withdrawal)
+	for b.ledger.OpenEpoch() == 1 {
+		b.block()
+	}
+	b.expect("second", "stuffing")
+}
+
+func TestAttackersFailingCopyDoesNotCensorTheHonestOne(t *testing.T) {
+	b := newBench(t, 8, 6)
+	b.closeEpoch()
+	b.add("decoy", 2, claim('x'))
+	b.block()
+	b.add("copy", 2, claim('t')) // its sender's only bond is spent
+	b.add("honest", 0, claim('t'))
+	b.add("another honest", 1, claim('t'))
+	b.expect("copy unbonded", "honest", "another honest duplicate")
+}
+
+func TestGarbageTakesNoSlotAndAFullLaneKeepsTheRest(t *testing.T) {
+	b := newBench(t, 3, 2)
+	b.closeEpoch()
+	b.add("garbage", 1, chain.Bisect{Node: chain.Node{Epoch: 1, Height: 3}})
+	b.add("x", 1, claim('x'))
+	b.add("y", 1, claim('y'))
+	b.add("honest", 0, claim('t'))
+	b.add("user", 3, payment)
+	b.add("next user", 4, payment)
+	b.expect("garbage unknown_node", "x", "honest", "user")
+	b.expect("y", "next user")
+}
+
+func TestBadProofsUseUpOnlyTheirSendersWelcome(t *testing.T) {
+	b := newBench(t, 8, 6)
+	b.closeEpoch()
+	bad := claim('x')
+	bad.End[0]++
+	for range 2000 {
+		b.add("bad", 1, bad)
+	}
+	b.add("honest", 0, claim('t'))
+	got := b.block()
+	if checked := slices.Index(got, "bad busy"); checked < 1 || checked > 1000 || got[len(got)-1] != "honest" {
+		t.Fatalf("checked %d bad proofs; the last answer is %q", checked, got[len(got)-1])
+	}
+}
+
+func TestCallThatMustWaitDoesNotBlockItsSender(t *testing.T) {
+	b := newBench(t, 8, 6)
+	b.add("call", 3, chain.Call{Allowance: 400_000})
+	b.add("waits", 3, chain.Call{Allowance: 600_000})
+	b.add("payment", 3, payment)
+	b.expect("call", "payment")
+	if got := b.pool.Drain(); !slices.Equal(got, []string{"waits"}) || b.pool.Len() != 0 {
+		t.Fatalf("drained %q, leaving %d", got, b.pool.Len())
+	}
+}
+
+func TestFullPoolStillTakesANewcomer(t *testing.T) {
+	b := newBench(t, 8, 6)
+	for sender := 3; sender < accounts-1; sender++ {
+		for b.offer("stuffing", sender, payment) == chain.OK {
+			if b.pool.Len() > 1<<17 {
+				t.Fatal("the pool has no bound")
+			}
+		}
+	}
+	b.add("newcomer", accounts-1, payment)
+	b.add("first withdrawal", 3, withdrawal)
+	b.add("claim", 0, claim('t'))
+}
