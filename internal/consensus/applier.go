@@ -1,0 +1,34 @@
+package consensus
+
+import (
+	"fmt"
+	"io"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// applier gives a state machine each of its entries once. After an import the
+// machine can be ahead of the log, which then repeats entries that it has.
+type applier struct {
+	machine StateMachine
+	at      Position
+}
+
+func (a *applier) apply(e *pb.Entry) error {
+	if e.GetIndex() <= a.at.Index || len(e.Data) == 0 || e.Data[0] != entryData {
+		return nil
+	}
+	if err := a.machine.Apply(positionOf(e), e.Data[1:]); err != nil {
+		return fmt.Errorf("applying entry %d: %w", e.GetIndex(), err)
+	}
+	a.at = positionOf(e)
+	return nil
+}
+
+func (a *applier) install(state io.Reader) error {
+	if err := a.machine.Import(state); err != nil {
+		return err
+	}
+	a.at = a.machine.Saved()
+	return nil
+}

@@ -1,0 +1,403 @@
+package consensus
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+const (
+	// electionTicks is the election timeout. A leader's heart beats every tick.
+	electionTicks = 10
+	// stallTicks is how long a leader may fail to apply what is committed
+	// before it hands over to a replica with a working disk.
+	stallTicks = 5 * electionTicks
+
+	maxBatchBytes    = 4 << 20   // of the entries in one message, unless there is only one
+	maxProbeBytes    = 64 << 10  // of the entries sent to a follower whose log is unknown
+	maxInflightBytes = 32 << 20  // sent to one follower and not yet acknowledged
+	maxApplyingBytes = 32 << 20  // handed to the state machine at a time
+	maxBacklogBytes  = 256 << 20 // committed and not yet applied, on a follower
+	maxRetainedBytes = 64 << 20  // of saved entries, kept for peers that lag
+)
+
+// core makes all of a replica's decisions. It is driven by tick, receive,
+// stored, applied and imported, and by its user's propose and read. After any
+// of those, drain says what is to be done.
+type core struct {
+	coreConfig
+	log memLog
+	// saved is the state machine's last word on what it has made durable.
+	saved Position
+	// done is the last entry to have been applied.
+	done      Position
+	importing bool
+
+	// Exactly one of gate and raft is set.
+	gate *gate
+	raft *raft.RawNode
+
+	now     uint64 // in ticks
+	stalled int    // ticks for which a committed entry has waited on this leader
+	probers map[ID]*prober
+	reads   reads
+	// unstored holds, for each write under way, the messages that wait for it.
+	unstored [][]*pb.Message
+	out      output
+}
+
+type coreConfig struct {
+	id     ID
+	peers  []ID // the others, in order
+	nonce  nonce
+	retain int // saved entries to keep in the log
+	logger *slog.Logger
+}
+
+// output is work for the shell. Writes are made in order, and so are jobs.
+type output struct {
+	sends  []send
+	writes []write // each is answered with stored, once it is synced
+	jobs   []job
+	// err means that the replica must stop.
+	err error
+}
+
+type send struct {
+	to ID
+	m  message
+}
+
+// job is work for the state machine: to apply an entry, which is answered with
+// applied, or else to import a peer's state, which is answered with imported.
+type job struct {
+	entry  *pb.Entry
+	source ID
+}
+
+// newCore boots a replica, with its gate shut, from whatever its disks hold.
+func newCore(cfg coreConfig, log memLog, saved Position) *core {
+	c := &core{coreConfig: cfg, log: log, saved: saved, probers: make(map[ID]*prober)}
+	for _, id := range c.peers {
+		c.probers[id] = new(prober)
+	}
+	if saved.Index < log.base.Index && len(c.peers) == 0 {
+		c.out.err = fmt.Errorf("the state ends at entry %d but the log starts after %d, and no peer can fill the gap", saved.Index, log.base.Index)
+		c.gate = new(gate)
+		return c
+	}
+	c.shutGate()
+	return c
+}
+
+func (c *core) drain() output {
+	for c.raft != nil && c.out.err == nil {
+		c.serveReads()
+		if !c.raft.HasReady() {
+			break
+		}
+		c.ready(c.raft.Ready())
+	}
+	out := c.out
+	c.out = output{}
+	return out
+}
+
+func (c *core) send(to ID, m message) { c.out.sends = append(c.out.sends, send{to, m}) }
+
+// store changes the log, and holds back the replies until the disk has it too.
+func (c *core) store(w write, replies ...*pb.Message) {
+	c.log.change(w)
+	c.out.writes = append(c.out.writes, w)
+	c.unstored = append(c.unstored, replies)
+}
+
+// stored says that the oldest n writes are durable.
+func (c *core) stored(n int) {
+	for _, replies := range c.unstored[:n] {
+		for _, m := range replies {
+			if to := ID(m.GetTo()); to != c.id {
+				c.send(to, m)
+			} else {
+				c.step(m)
+			}
+		}
+	}
+	c.unstored = slices.Delete(c.unstored, 0, n)
+	if c.gate != nil && c.gate.stage == stageSealing && len(c.unstored) == 0 {
+		c.startRaft()
+	}
+}
+
+// startRaft opens the gate.
+func (c *core) startRaft() {
+	voters := []uint64{uint64(c.id)}
+	for _, id := range c.peers {
+		voters = append(voters, uint64(id))
+	}
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:                        uint64(c.id),
+		Storage:                   raftStorage{log: &c.log, voters: voters, commit: c.done.Index},
+		Applied:                   c.done.Index,
+		ElectionTick:              electionTicks,
+		HeartbeatTick:             1,
+		PreVote:                   true,
+		CheckQuorum:               true,
+		AsyncStorageWrites:        true,
+		DisableProposalForwarding: true,
+		MaxSizePerMsg:             maxBatchBytes,
+		MaxInflightMsgs:           256,
+		MaxInflightBytes:          maxInflightBytes,
+		MaxCommittedSizePerReady:  maxApplyingBytes,
+		Logger:                    raftLogger{c.logger},
+	})
+	if err != nil {
+		c.out.err = err
+		return
+	}
+	c.logger.Info("boot gate open", "exit", c.gate.goal.exit, "term", c.log.term, "last", c.log.last().Index)
+	c.gate, c.raft = nil, node
+	// If there is no leader, this saves waiting for a timeout. If there is
+	// one, a pre-vote disturbs nobody.
+	c.out.err = node.Campaign()
+}
+
+// step gives Raft a message. Raft refuses only what it is safe to lose.
+func (c *core) step(m *pb.Message) {
+	if err := c.raft.Step(m); err != nil {
+		c.logger.Debug("raft refused a message", "type", m.GetType(), "error", err)
+	}
+}
+
+func (c *core) tick() {
+	c.now++
+	if c.gate != nil {
+		c.tickGate()
+		return
+	}
+	c.raft.Tick()
+	c.yieldIfStalled()
+}
+
+// yieldIfStalled keeps a leader whose disk hangs from holding the post with
+// heartbeats alone.
+func (c *core) yieldIfStalled() {
+	s := c.raft.BasicStatus()
+	if s.RaftState != raft.StateLeader || c.done.Index >= s.GetCommit() {
+		c.stalled = 0
+		return
+	}
+	if c.stalled++; c.stalled < stallTicks {
+		return
+	}
+	c.stalled = 0
+	var heirs []ID
+	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if ID(id) != c.id && p.Match >= s.GetCommit() {
+			heirs = append(heirs, ID(id))
+		}
+	})
+	if len(heirs) > 0 {
+		heir := heirs[int(c.now/stallTicks)%len(heirs)] // another each time, in case one is dead
+		c.logger.Warn("cannot keep up with the log; handing over", "to", heir)
+		c.raft.TransferLeader(uint64(heir))
+	}
+}
+
+// receive takes a message from a peer.
+func (c *core) receive(from ID, m message) {
+	switch m := m.(type) {
+	case probe:
+		c.answerProbe(from, m)
+	case fetch:
+		c.answerFetch(from, m)
+	case report:
+		c.takeReport(from, m)
+	case fetched:
+		c.takeFetched(from, m)
+	case *pb.Message:
+		if c.raft != nil && ID(m.GetFrom()) == from && ID(m.GetTo()) == c.id && c.admit(m) {
+			c.step(m)
+		}
+	}
+}
+
+// admit reports whether Raft may see a peer's message now. The leader repeats
+// whatever is held back.
+func (c *core) admit(m *pb.Message) bool {
+	switch m.GetType() {
+	case pb.MsgApp:
+		backlog := c.log.between(c.done.Index, c.raft.BasicStatus().GetCommit())
+		return len(m.Entries) == 0 || sizeOf(backlog) <= maxBacklogBytes
+	case pb.MsgSnap:
+		// To accept a snapshot is to acknowledge it, so the state comes first.
+		if p := snapshotPosition(m.Snapshot); p.Index > c.saved.Index && !c.log.holds(p) {
+			c.importFrom(ID(m.GetFrom()))
+			return false
+		}
+	}
+	return true
+}
+
+func (c *core) ready(rd raft.Ready) {
+	for _, m := range rd.Messages {
+		switch m.GetType() {
+		case pb.MsgStorageAppend:
+			c.store(c.writeFor(m), m.Responses...)
+		case pb.MsgStorageApply:
+			for _, e := range m.Entries {
+				c.out.jobs = append(c.out.jobs, job{entry: e})
+			}
+		default:
+			c.sendRaft(m)
+		}
+	}
+	for _, r := range rd.ReadStates {
+		c.takeReadIndex(r)
+	}
+}
+
+// writeFor is the write that Raft asks for. The commit index is not stored:
+// after a boot, the state machine's position stands in for it.
+func (c *core) writeFor(m *pb.Message) write {
+	w := c.log.unchanged()
+	if m.GetTerm() != 0 {
+		w.term, w.vote = m.GetTerm(), ID(m.GetVote())
+	}
+	if m.Snapshot != nil {
+		w.base = snapshotPosition(m.Snapshot)
+		w.keep, c.done = w.base.Index, w.base
+	}
+	if len(m.Entries) > 0 {
+		w.keep, w.entries = m.Entries[0].GetIndex()-1, m.Entries
+	}
+	return w
+}
+
+func (c *core) sendRaft(m *pb.Message) {
+	switch {
+	case m.GetType() == pb.MsgSnap:
+		// The offer is small, so it is simply repeated until it is accepted.
+		c.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
+	case m.GetType() == pb.MsgApp && sizeOf(m.Entries) > maxProbeBytes:
+		// Raft repeats a probing append at every heartbeat, and copies of a
+		// large entry would fill the link. An empty one probes just as well.
+		if c.progress(ID(m.GetTo())).State == tracker.StateProbe {
+			m.Entries = nil
+		}
+	}
+	c.send(ID(m.GetTo()), m)
+}
+
+func (c *core) progress(peer ID) (found tracker.Progress) {
+	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if ID(id) == peer {
+			found = p
+		}
+	})
+	return found
+}
+
+// propose appends data to the log, if this replica is leading in that term.
+func (c *core) propose(term uint64, data []byte) (Position, error) {
+	if len(data) > MaxEntry {
+		return Position{}, ErrTooLarge
+	}
+	if v := c.view(); !v.Leading || v.Term != term {
+		return Position{}, ErrNotLeader
+	}
+	return c.extend(slices.Concat([]byte{entryData}, data))
+}
+
+func (c *core) extend(entry []byte) (Position, error) {
+	if err := c.raft.Propose(entry); err != nil {
+		return Position{}, ErrNotLeader
+	}
+	c.ready(c.raft.Ready())
+	return c.log.last(), nil
+}
+
+// applied says that the oldest job, an entry, is done.
+func (c *core) applied(e *pb.Entry, saved Position) {
+	c.saved, c.stalled = saved, 0
+	if e.GetIndex() > c.done.Index {
+		c.done = positionOf(e)
+	}
+	c.step(&pb.Message{Type: pb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: []*pb.Entry{e}})
+	c.compact()
+}
+
+// compact drops saved entries once they take more room than is allowed for
+// them, and leaves half as many so that it is seldom needed.
+func (c *core) compact() {
+	old := c.log.between(0, min(c.saved.Index, c.done.Index))
+	size := sizeOf(old)
+	if len(old) <= c.retain && size <= maxRetainedBytes {
+		return
+	}
+	w := c.log.unchanged()
+	for len(old) > c.retain/2 || size > maxRetainedBytes/2 {
+		w.base, size, old = positionOf(old[0]), size-sizeOf(old[:1]), old[1:]
+	}
+	c.store(w)
+}
+
+func (c *core) importFrom(source ID) {
+	if !c.importing {
+		c.importing = true
+		c.out.jobs = append(c.out.jobs, job{source: source})
+	}
+}
+
+// imported says that the oldest job, an import, has ended, well or badly.
+func (c *core) imported(saved Position) {
+	advanced := saved != c.saved
+	c.saved, c.importing = saved, false
+	switch {
+	case c.gate == nil: // the leader's next offer of a snapshot will be accepted
+	case advanced:
+		// The new state may have been committed in a later term than any that
+		// the gate has heard of. It is as good as a disk found at boot.
+		c.nonce++
+		c.shutGate()
+	default:
+		c.probeAfresh()
+	}
+}
+
+func (c *core) view() View {
+	if c.raft == nil {
+		return View{Term: c.log.term}
+	}
+	s := c.raft.BasicStatus()
+	return View{
+		Open:    true,
+		Term:    s.GetTerm(),
+		Leader:  ID(s.Lead),
+		Leading: s.RaftState == raft.StateLeader && c.done.Term == s.GetTerm(),
+	}
+}
+
+func (c *core) status() Status {
+	s := Status{
+		View: c.view(), ID: c.id,
+		Compacted: c.log.base.Index, Applied: c.done.Index, Committed: c.done.Index, Last: c.log.last().Index,
+	}
+	if s.Open {
+		s.Committed = c.raft.BasicStatus().GetCommit()
+	} else {
+		s.Waiting = c.waiting()
+	}
+	for _, id := range c.peers {
+		peer := PeerStatus{ID: id, Recovering: c.now < c.probers[id].recoveringUntil}
+		if s.Leader == c.id {
+			peer.Match = c.progress(id).Match
+		}
+		s.Peers = append(s.Peers, peer)
+	}
+	return s
+}

@@ -1,0 +1,287 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// gate keeps a replica out of Raft until it holds everything that an earlier
+// boot could have acknowledged, in a term in which it can cast no second vote.
+//
+// It probes the others for a goal, which is a position and a term. It fetches
+// the log up to that position, stores the term with a vote for itself, and
+// opens. There are two ways to a goal, and the first to finish is taken.
+//
+// Warm: the leader commits a Rejoin entry that holds this boot's nonce. The
+// entry is younger than anything that an earlier boot did, and a quorum took
+// it without this replica. So it lies beyond every old acknowledgement that
+// can still count, and no candidate that got an old vote can still win.
+//
+// Cold: every other replica reports twice under one nonce, so there was a
+// moment between the rounds when each was in the boot that reported. The
+// highest log and the highest term of the second round then cover whatever
+// had been promised by that moment, even while other replicas are recovering.
+type gate struct {
+	stage stage
+	round uint64
+	// first is the nonces of the last full round, and reports is this round.
+	first   map[ID]nonce
+	reports map[ID]report
+	heardAt map[ID]uint64
+
+	goal  goal
+	asked fetch
+	// A fetch is given up at deadline. Patience, in ticks, doubles each time,
+	// so that a slow link is no obstacle.
+	deadline, patience uint64
+}
+
+type stage int
+
+const (
+	stageProbing stage = iota
+	stageFetching
+	stageImporting
+	stageSealing // the last write is on its way to the disk
+)
+
+type goal struct {
+	exit   string // warm or cold
+	source ID
+	last   Position
+	term   uint64
+}
+
+const maxPatience = 32 * electionTicks
+
+// shutGate starts an attempt under c.nonce. It first makes the log agree with
+// the state machine, which has a disk of its own and may be older or newer.
+func (c *core) shutGate() {
+	if !c.log.holds(c.saved) {
+		if c.saved.Index < c.log.base.Index {
+			c.logger.Warn("the state is older than the log can repair; recovering as from an old disk",
+				"state", c.saved.Index, "compacted", c.log.base.Index)
+		}
+		w := c.log.unchanged()
+		w.base, w.keep = c.saved, c.saved.Index
+		c.store(w)
+	}
+	c.done = c.saved
+	c.gate = &gate{heardAt: make(map[ID]uint64), patience: electionTicks}
+	c.probeAfresh()
+}
+
+// probeAfresh forgets the goal and every report. An old goal must never be
+// taken up again: on the way to it, newer entries could be overwritten.
+func (c *core) probeAfresh() {
+	c.gate.stage, c.gate.first = stageProbing, nil
+	c.nextRound()
+}
+
+func (c *core) nextRound() {
+	c.gate.round++
+	c.gate.reports = make(map[ID]report)
+	c.probeAll()
+	if len(c.peers) == 0 {
+		c.endRound()
+	}
+}
+
+func (c *core) currentProbe() probe { return probe{Nonce: c.nonce, Round: c.gate.round} }
+
+func (c *core) probeAll() {
+	for _, id := range c.peers {
+		c.send(id, c.currentProbe())
+	}
+}
+
+func (c *core) tickGate() {
+	switch g := c.gate; {
+	case g.stage == stageProbing:
+		c.probeAll()
+	case g.stage == stageFetching && c.now >= g.deadline:
+		g.patience = min(2*g.patience, maxPatience)
+		c.probeAfresh()
+	}
+}
+
+func (c *core) takeReport(from ID, r report) {
+	g := c.gate
+	if g == nil || g.stage != stageProbing || r.Probe != c.currentProbe() {
+		return
+	}
+	g.reports[from], g.heardAt[from] = r, c.now
+	switch {
+	case r.Rejoin != Position{}:
+		c.pursue(goal{exit: "warm", source: from, last: r.Rejoin, term: r.Term})
+	case len(g.reports) == len(c.peers):
+		c.endRound()
+	}
+}
+
+// endRound takes the cold exit if this round's nonces are those of the last.
+func (c *core) endRound() {
+	g := c.gate
+	best := goal{exit: "cold", last: c.log.last()}
+	nonces := make(map[ID]nonce)
+	for _, id := range c.peers {
+		r := g.reports[id]
+		nonces[id], best.term = r.Nonce, max(best.term, r.Term)
+		if best.last.behind(r.Last) {
+			best.source, best.last = id, r.Last
+		}
+	}
+	if maps.Equal(nonces, g.first) {
+		c.pursue(best)
+		return
+	}
+	g.first = nonces
+	c.nextRound()
+}
+
+func (c *core) pursue(to goal) {
+	c.gate.goal = to
+	c.fetchAfter(c.log.last())
+}
+
+// fetchAfter asks for more of the goal's log, or ends the attempt if there is
+// no more to ask for.
+func (c *core) fetchAfter(after Position) {
+	g := c.gate
+	if c.log.holds(g.goal.last) {
+		w := c.log.unchanged()
+		w.term, w.vote = max(c.term(), g.goal.term), c.id
+		c.store(w)
+		g.stage = stageSealing
+		return
+	}
+	g.stage, g.deadline = stageFetching, c.now+g.patience
+	g.asked = fetch{Probe: c.currentProbe(), After: after, Target: g.goal.last}
+	c.send(g.goal.source, g.asked)
+}
+
+func (c *core) takeFetched(from ID, f fetched) {
+	g := c.gate
+	if g == nil || g.stage != stageFetching || f.Fetch != g.asked || from != g.goal.source {
+		return
+	}
+	switch {
+	case f.Outcome == outcomeEntries && len(f.entries) > 0:
+		c.adopt(f.entries)
+		c.fetchAfter(positionOf(f.entries[len(f.entries)-1]))
+	case f.Outcome == outcomeCompacted:
+		g.stage = stageImporting
+		c.importFrom(from)
+	case f.Outcome == outcomeDiverged && g.asked.After != c.done:
+		c.fetchAfter(c.done) // committed, and so common to both logs
+	case f.Outcome == outcomeDiverged:
+		c.out.err = fmt.Errorf("replica %d has the best log but lacks entry %d, which this replica applied: too many disks were lost", from, c.done.Index)
+	default:
+		c.probeAfresh()
+	}
+}
+
+// adopt appends entries as a follower would. It removes only entries that
+// conflict with them, so a crash halfway loses nothing that was committed.
+func (c *core) adopt(entries []*pb.Entry) {
+	for i, e := range entries {
+		if !c.log.holds(positionOf(e)) {
+			w := c.log.unchanged()
+			w.keep, w.entries = e.GetIndex()-1, entries[i:]
+			c.store(w)
+			return
+		}
+	}
+}
+
+// term is the highest term of which this replica holds any trace. Behind the
+// gate, the log can be ahead of the stored term.
+func (c *core) term() uint64 { return max(c.view().Term, c.log.last().Term) }
+
+// waiting says why the gate is shut.
+func (c *core) waiting() string {
+	g := c.gate
+	switch g.stage {
+	case stageFetching:
+		return fmt.Sprintf("fetching entries %d to %d from replica %d", g.asked.After.Index+1, g.goal.last.Index, g.goal.source)
+	case stageImporting:
+		return fmt.Sprintf("copying the state of replica %d", g.goal.source)
+	case stageSealing:
+		return "writing to its disk"
+	}
+	var silent, recovering []ID
+	for _, id := range c.peers {
+		if at, ok := g.heardAt[id]; !ok || c.now > at+electionTicks {
+			silent = append(silent, id)
+		} else if c.now < c.probers[id].recoveringUntil {
+			recovering = append(recovering, id)
+		}
+	}
+	quorum, running := (len(c.peers)+1)/2+1, len(c.peers)-len(silent)-len(recovering)
+	if running >= quorum || len(silent) == 0 {
+		return "waiting for the other replicas to vouch for its log"
+	}
+	return fmt.Sprintf("needs %d other replicas running, or an answer from all; %d are running and replicas %v do not answer: "+
+		"start them, with an empty disk if theirs is lost", quorum, running, silent)
+}
+
+// The rest is the other side of the gate: how a replica helps a peer through.
+
+// prober is what a replica remembers of a peer's probes.
+type prober struct {
+	recoveringUntil uint64
+	// rejoin is where this replica, as leader, put the Rejoin for nonce.
+	nonce  nonce
+	rejoin Position
+}
+
+func (c *core) answerProbe(from ID, p probe) {
+	c.probers[from].recoveringUntil = c.now + electionTicks
+	r := report{Probe: p, Nonce: c.nonce}
+	switch c.view().Leader {
+	case c.id:
+		r.Rejoin = c.rejoin(from, p.Nonce)
+	case from:
+		// The leader has rebooted. There is no need to wait out its lease.
+		c.out.err = c.raft.ForgetLeader()
+	}
+	// The report counts entries that are still on their way to the disk: a
+	// leader sends those, and may hold the prober's old acknowledgement.
+	r.Term, r.Last = c.term(), c.log.last()
+	c.send(from, r)
+}
+
+// rejoin proposes a peer's Rejoin, once a term. It returns the position once
+// that is committed, and zero until then.
+func (c *core) rejoin(peer ID, n nonce) Position {
+	p, s := c.probers[peer], c.raft.BasicStatus()
+	if p.nonce != n || p.rejoin.Term != s.GetTerm() {
+		entry := binary.BigEndian.AppendUint64([]byte{entryRejoin}, uint64(peer))
+		if at, err := c.extend(binary.BigEndian.AppendUint64(entry, uint64(n))); err == nil {
+			p.nonce, p.rejoin = n, at
+		}
+		return Position{}
+	}
+	if p.rejoin.Index > s.GetCommit() {
+		return Position{}
+	}
+	return p.rejoin
+}
+
+func (c *core) answerFetch(from ID, f fetch) {
+	answer := fetched{fetchedHeader: fetchedHeader{Fetch: f}}
+	switch {
+	case f.After.Index < c.log.base.Index:
+		answer.Outcome = outcomeCompacted
+	case !c.log.holds(f.Target):
+		answer.Outcome = outcomeLost
+	case !c.log.holds(f.After):
+		answer.Outcome = outcomeDiverged
+	default:
+		answer.entries = fitting(c.log.between(f.After.Index, f.Target.Index), maxBatchBytes)
+	}
+	c.send(from, answer)
+}

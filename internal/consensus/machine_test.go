@@ -1,0 +1,97 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+	"sync"
+)
+
+// record is what an archive keeps of an entry: its first eight bytes, which
+// the tests make unique, and a checksum of the whole.
+type record struct {
+	At    Position
+	Value uint64
+	Sum   uint32
+}
+
+func entryFor(value uint64, size int) []byte {
+	data := make([]byte, max(8, size))
+	binary.BigEndian.PutUint64(data, value)
+	return data
+}
+
+// archive is a state machine that remembers every entry. Only its first
+// durable records survive a crash.
+type archive struct {
+	mu        sync.Mutex
+	records   []record
+	durable   int
+	saveEvery int
+	imported  int // records
+	broken    error
+}
+
+func (a *archive) Apply(at Position, data []byte) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if last := lastOf(a.records); at.Index <= last.Index {
+		return fmt.Errorf("entry %v comes after %v", at, last)
+	}
+	a.records = append(a.records, record{at, binary.BigEndian.Uint64(data), crc32.ChecksumIEEE(data)})
+	if len(a.records)-a.durable >= a.saveEvery {
+		a.durable = len(a.records)
+	}
+	return a.broken
+}
+
+func lastOf(records []record) Position {
+	if len(records) == 0 {
+		return Position{}
+	}
+	return records[len(records)-1].At
+}
+
+func (a *archive) Saved() Position {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return lastOf(a.records[:a.durable])
+}
+
+func (a *archive) all() []record {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return slices.Clip(a.records)
+}
+
+func (a *archive) Have() []byte { return binary.BigEndian.AppendUint64(nil, uint64(len(a.all()))) }
+
+func (a *archive) Export(w io.Writer, have []byte) error {
+	return binary.Write(w, binary.BigEndian, a.all()[binary.BigEndian.Uint64(have):])
+}
+
+func (a *archive) Import(r io.Reader) error {
+	stream, err := io.ReadAll(r)
+	if err != nil {
+		return err
+	}
+	more := make([]record, len(stream)/binary.Size(record{}))
+	if _, err := binary.Decode(stream, binary.BigEndian, more); err != nil || len(more) == 0 {
+		return errors.Join(errors.New("no records"), err)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.records = append(a.records, more...)
+	a.durable, a.imported = len(a.records), a.imported+len(more)
+	return nil
+}
+
+// afterCrash is the archive that a reboot would find.
+func (a *archive) afterCrash() *archive {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return &archive{records: slices.Clone(a.records[:a.durable]), durable: a.durable, saveEvery: a.saveEvery}
+}

@@ -1,0 +1,159 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// A message is one of *pb.Message, probe, report, fetch and fetched. Any of
+// them may be lost, repeated or overtaken, and may outlive its sender.
+type message any
+
+// nonce tells one attempt to pass the gate from every other.
+type nonce uint64
+
+// probe asks for a report, and asks a leader to commit a Rejoin as well.
+type probe struct {
+	Nonce nonce
+	Round uint64
+}
+
+// report answers a probe. Every replica does so, whether its gate is open or shut.
+type report struct {
+	Probe probe
+	// Nonce is the reporter's own.
+	Nonce nonce
+	Term  uint64
+	Last  Position
+	// Rejoin is where the reporter, as leader, committed the prober's Rejoin.
+	// It is zero if it has not.
+	Rejoin Position
+}
+
+// fetch asks for the entries that lead from After towards Target.
+type fetch struct {
+	Probe         probe
+	After, Target Position
+}
+
+// fetched answers a fetch.
+type fetched struct {
+	fetchedHeader
+	entries []*pb.Entry
+}
+
+type fetchedHeader struct {
+	Fetch   fetch
+	Outcome outcome
+}
+
+type outcome uint8
+
+const (
+	outcomeEntries   outcome = iota // the entries follow
+	outcomeCompacted                // they are gone from the log: import the state
+	outcomeDiverged                 // the log does not hold After
+	outcomeLost                     // the log no longer holds Target
+)
+
+// bulky reports whether m travels in the lane for entries, where it cannot
+// hold up a heartbeat. Empty appends go there too, to stay in order.
+func bulky(m message) bool {
+	switch m := m.(type) {
+	case *pb.Message:
+		return m.GetType() == pb.MsgApp
+	case fetched:
+		return true
+	}
+	return false
+}
+
+// weight is about the number of bytes that m takes.
+func weight(m message) int {
+	const header = 128
+	switch m := m.(type) {
+	case *pb.Message:
+		return header + sizeOf(m.Entries)
+	case fetched:
+		return header + sizeOf(m.entries)
+	}
+	return header
+}
+
+// On the wire a message is its kind, then its fields in big-endian order, then
+// whatever it holds of Raft's as protobuf.
+const (
+	kindRaft byte = iota + 1
+	kindProbe
+	kindReport
+	kindFetch
+	kindFetched
+)
+
+// maxMessage bounds an encoded message.
+const maxMessage = MaxEntry + 1<<20
+
+func appendMessage(b []byte, m message) ([]byte, error) {
+	switch m := m.(type) {
+	case *pb.Message:
+		return proto.MarshalOptions{}.MarshalAppend(append(b, kindRaft), m)
+	case probe:
+		return binary.Append(append(b, kindProbe), binary.BigEndian, m)
+	case report:
+		return binary.Append(append(b, kindReport), binary.BigEndian, m)
+	case fetch:
+		return binary.Append(append(b, kindFetch), binary.BigEndian, m)
+	case fetched:
+		b, err := binary.Append(append(b, kindFetched), binary.BigEndian, m.fetchedHeader)
+		if err != nil {
+			return nil, err
+		}
+		return proto.MarshalOptions{}.MarshalAppend(b, &pb.Message{Entries: m.entries})
+	}
+	return nil, fmt.Errorf("%T is not a message", m)
+}
+
+// parseMessage keeps no reference to b.
+func parseMessage(b []byte) (message, error) {
+	if len(b) == 0 {
+		return nil, errors.New("empty message")
+	}
+	switch kind, body := b[0], b[1:]; kind {
+	case kindRaft:
+		m := new(pb.Message)
+		return m, proto.Unmarshal(body, m)
+	case kindProbe:
+		return parseFixed[probe](body)
+	case kindReport:
+		return parseFixed[report](body)
+	case kindFetch:
+		return parseFixed[fetch](body)
+	case kindFetched:
+		return parseFetched(body)
+	default:
+		return nil, fmt.Errorf("unknown kind of message %d", kind)
+	}
+}
+
+func parseFixed[T any](b []byte) (m T, err error) {
+	n, err := binary.Decode(b, binary.BigEndian, &m)
+	if err == nil && n != len(b) {
+		err = fmt.Errorf("%d bytes follow a %T", len(b)-n, m)
+	}
+	return m, err
+}
+
+func parseFetched(b []byte) (m fetched, err error) {
+	n, err := binary.Decode(b, binary.BigEndian, &m.fetchedHeader)
+	if err != nil {
+		return m, err
+	}
+	var rest pb.Message
+	err = proto.Unmarshal(b[n:], &rest)
+	m.entries = rest.Entries
+	return m, err
+}

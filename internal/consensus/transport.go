@@ -1,0 +1,188 @@
+package consensus
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+)
+
+// One port serves three protocols, which the TLS handshake chooses between.
+const (
+	protocolLane  = "kestrel-lane/1"
+	protocolState = "kestrel-state/1"
+	protocolHTTP  = "h2"
+)
+
+// transport joins a replica to its peers over mutual TLS. Who is at the other
+// end of a connection is decided by its certificate alone.
+type transport struct {
+	tls       *tls.Config
+	addresses map[ID]string
+	lanes     map[ID]lanes
+	client    *http.Client
+	logger    *slog.Logger
+	// pulse and patience are as in a lane.
+	pulse, patience time.Duration
+}
+
+type lanes struct{ control, bulk *lane }
+
+// handlers serve what peers send.
+type handlers struct {
+	message func(from ID, m message)
+	state   func(from ID, conn net.Conn)
+	http    http.Handler
+}
+
+func newTransport(config *tls.Config, addresses map[ID]string, electionTimeout time.Duration, logger *slog.Logger) *transport {
+	t := &transport{
+		tls: config, addresses: addresses, lanes: make(map[ID]lanes), logger: logger,
+		pulse: electionTimeout / electionTicks, patience: max(2*electionTimeout, 2*time.Second),
+	}
+	for id := range addresses {
+		t.lanes[id] = lanes{control: t.newLane(id), bulk: t.newLane(id)}
+	}
+	t.client = &http.Client{Transport: &http.Transport{
+		DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			host, _, _ := strings.Cut(address, ":")
+			return t.dial(ctx, parseHost(host), protocolHTTP)
+		},
+		Protocols:          http2Only(),
+		HTTP2:              t.http2Config(),
+		DisableCompression: true,
+	}}
+	return t
+}
+
+func (t *transport) newLane(to ID) *lane {
+	return &lane{
+		dial:  func(ctx context.Context) (net.Conn, error) { return t.dial(ctx, to, protocolLane) },
+		pulse: t.pulse, patience: t.patience, queue: newQueue[message](),
+	}
+}
+
+func http2Only() *http.Protocols {
+	var p http.Protocols
+	p.SetHTTP2(true)
+	return &p
+}
+
+func (t *transport) http2Config() *http.HTTP2Config {
+	return &http.HTTP2Config{
+		MaxConcurrentStreams:          1 << 14, // a forwarded request waits for its block
+		MaxReceiveBufferPerConnection: 4<<20 - 1,
+		MaxReceiveBufferPerStream:     4<<20 - 1,
+		SendPingTimeout:               t.patience / 2,
+		PingTimeout:                   t.patience,
+	}
+}
+
+func (t *transport) dial(ctx context.Context, to ID, protocol string) (net.Conn, error) {
+	address, ok := t.addresses[to]
+	if !ok {
+		return nil, fmt.Errorf("replica %d is not a peer", to)
+	}
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: t.patience}, Config: t.tls.Clone()}
+	dialer.Config.ServerName, dialer.Config.NextProtos = to.host(), []string{protocol}
+	return dialer.DialContext(ctx, "tcp", address)
+}
+
+func (t *transport) send(to ID, m message) {
+	if bulky(m) {
+		t.lanes[to].bulk.send(m)
+	} else {
+		t.lanes[to].control.send(m)
+	}
+}
+
+func (t *transport) connected(to ID) bool { return t.lanes[to].control.connected.Load() }
+
+// run serves the listener and keeps the lanes open until ctx ends. Neither
+// h.message nor h.state is running when it returns.
+func (t *transport) run(ctx context.Context, listener net.Listener, h handlers) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var dialling sync.WaitGroup
+	for id, l := range t.lanes {
+		dialling.Go(func() { l.control.run(ctx, t.complainer(id, l.control)) })
+		dialling.Go(func() { l.bulk.run(ctx, func(error) {}) })
+	}
+	var serving sync.RWMutex // shared by the connections
+	server := t.newServer(ctx, h, serving.RLocker())
+	context.AfterFunc(ctx, func() { _ = server.Close() })
+	err := server.Serve(tls.NewListener(listener, server.TLSConfig))
+	cancel()
+	dialling.Wait()
+	serving.Lock()
+	defer serving.Unlock()
+	t.client.CloseIdleConnections()
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return fmt.Errorf("serving peers: %w", err)
+}
+
+// complainer logs a lost connection at once, and a lasting failure now and then.
+func (t *transport) complainer(peer ID, l *lane) func(error) {
+	const quiet = 30 * time.Second
+	next := time.Now().Add(t.patience) // peers that boot together need not boot in order
+	return func(err error) {
+		if l.connected.Load() || time.Now().After(next) {
+			next = time.Now().Add(quiet)
+			t.logger.Warn("cannot reach a peer", "peer", peer, "address", t.addresses[peer], "error", err)
+		}
+	}
+}
+
+func (t *transport) newServer(ctx context.Context, h handlers, serving sync.Locker) *http.Server {
+	type protocol = func(*http.Server, *tls.Conn, http.Handler)
+	serve := func(handle func(ID, net.Conn)) protocol {
+		return func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
+			serving.Lock()
+			defer serving.Unlock()
+			if ctx.Err() == nil {
+				handle(callerOf(conn.ConnectionState()), conn)
+			}
+		}
+	}
+	config := t.tls.Clone()
+	config.NextProtos = []string{protocolLane, protocolState, protocolHTTP}
+	config.VerifyConnection = func(s tls.ConnectionState) error {
+		if _, ok := t.addresses[callerOf(s)]; !ok {
+			return errors.New("the caller is not a peer")
+		}
+		return nil
+	}
+	if h.http == nil {
+		h.http = http.NotFoundHandler()
+	}
+	return &http.Server{
+		Handler:           h.http,
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		TLSConfig:         config,
+		Protocols:         http2Only(),
+		HTTP2:             t.http2Config(),
+		ReadHeaderTimeout: t.patience, // bounds the handshake too
+		ErrorLog:          slog.NewLogLogger(t.logger.Handler(), slog.LevelDebug),
+		TLSNextProto: map[string]protocol{
+			protocolState: serve(h.state),
+			protocolLane: serve(func(from ID, conn net.Conn) {
+				err := readFrames(patientConn{conn, t.patience}, t.pulse, func(m message) { h.message(from, m) })
+				t.logger.Debug("a peer's lane closed", "peer", from, "error", err)
+			}),
+		},
+	}
+}
+
+func callerOf(s tls.ConnectionState) ID {
+	if len(s.PeerCertificates) == 0 {
+		return 0
+	}
+	return parseHost(s.PeerCertificates[0].Subject.CommonName)
+}
