@@ -4,8 +4,8 @@
 // A Plan and a seed fix every request before the first is sent (script.go).
 // Time is counted in blocks: after each one, a pure rule says how many
 // requests are due, so that an epoch's load lands in that epoch however the
-// ledger stalls (pace.go). A thin shell sends them, and retries until each is
-// saved or refused.
+// ledger stalls (pace.go, director.go). A thin shell sends them, retries until
+// each is saved or refused, and samples every replica's reads.
 package load
 
 import (

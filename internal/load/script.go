@@ -1,6 +1,7 @@
 package load
 
 import (
+	"crypto/ed25519"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -28,6 +29,8 @@ const (
 	deposit
 	transfer
 	call
+	background // a withdrawal outside the script
+	collect    // asks again for a page that is paid
 )
 
 // request is one line of the script.
@@ -38,6 +41,8 @@ type request struct {
 	salt         uint64   // distinct, but for a replay
 	original     *request // that a replay copies
 	collectTwice bool
+
+	expiry uint64 // with which it was last sent
 }
 
 // epochScript is an epoch's requests, in the order of sending.
@@ -201,7 +206,6 @@ func (a *author) price(requests []*request) {
 			r.move = chain.Withdraw{To: a.recipient(r.from), Amount: lognormal(a.random, medianAmount)}
 		case replay:
 			r.move = r.original.move
-		case deposit, transfer, call:
 		}
 	}
 	for _, p := range credited {
@@ -253,9 +257,22 @@ func (a *author) recipient(from int) chain.Key {
 	return a.accounts[from].Key
 }
 
-// extra is a withdrawal of one unit, outside the script.
+// extra is a withdrawal of one unit, for the background.
 func (a *author) extra() *request {
-	r := a.newRequest(withdrawal, a.zipf.user(a.random))
+	r := a.newRequest(background, a.zipf.user(a.random))
 	r.move = chain.Withdraw{To: a.accounts[r.from].Key, Amount: 1}
 	return r
+}
+
+// missign spoils a signed envelope in one of three ways.
+func missign(e chain.Envelope, other ed25519.PrivateKey) chain.Envelope {
+	switch e.Salt % 3 {
+	case 0:
+		e.Signature[e.Salt%ed25519.SignatureSize] ^= 1
+	case 1:
+		e.Signature = e.Sign(other).Signature
+	default: // the signature of another request
+		e.Expiry--
+	}
+	return e
 }

@@ -82,7 +82,7 @@ func (f *fileReader) add(event []byte) (err error) {
 		c.Name, c.Host = string(e.Bytes()), string(e.Bytes())
 	case kindSent:
 		f.waiting[e.U64()] = len(c.Submissions)
-		c.Submissions = append(c.Submissions, Submission{Sent: readTime(e), Replica: string(e.Bytes()), Envelope: e.Bytes()})
+		c.Submissions = append(c.Submissions, Submission{Sent: readTime(e), Envelope: e.Bytes()})
 	case kindAnswered:
 		f.addAnswer(e)
 	case kindRead:
@@ -114,7 +114,7 @@ func (f *fileReader) addAnswer(e *wire.Reader) {
 	}
 	delete(f.waiting, number)
 	s := &f.client.Submissions[i]
-	s.Answered, s.Failure = readTime(e), string(e.Bytes())
+	s.Answered, s.Attempts, s.Replica, s.Refusal = readTime(e), int(e.U32()), string(e.Bytes()), chain.Reason(e.U8())
 	s.Receipts = wire.ReadList(e, 32+1+8, func(e *wire.Reader) chain.Receipt {
 		return chain.Receipt{ID: e.B32(), Reason: chain.Reason(e.U8()), Height: e.U64()}
 	})

@@ -43,17 +43,17 @@ type Client struct {
 	Served      []Served
 }
 
-// Submission is one attempt to get an envelope into a block.
+// Submission is an envelope that a client sent, and what came back.
 type Submission struct {
-	// Replica is the address asked. It is empty if the client chose for
-	// itself, and so may have made attempts that the record does not show.
-	Replica  string
 	Envelope []byte
 	Sent     time.Time
 
-	Answered time.Time       // zero if the client never learnt how it ended
-	Receipts []chain.Receipt // empty if it failed
-	Failure  string
+	// The rest is zero if no answer came.
+	Answered time.Time
+	Replica  string       // that answered
+	Attempts int          // all but the last ended without an answer
+	Refusal  chain.Reason // of the envelope as a whole
+	Receipts []chain.Receipt
 }
 
 // Read is a query that a replica answered. One of its pointers is set.
@@ -79,7 +79,7 @@ type Withdrawal struct {
 	ID      chain.MoveID `json:"id"`
 	Saved   uint64       `json:"saved"`   // the block that holds it, or 0
 	Settled uint64       `json:"settled"` // the block that paid or rejected it, or 0
-	Status  uint32       `json:"status"`  // once settled, abi.Accepted and so on
+	Paid    bool         `json:"paid"`
 }
 
 // Served says that a replica served a block.

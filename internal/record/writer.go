@@ -1,15 +1,18 @@
 package record
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"hash/crc32"
+	"net/http/httptrace"
 	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/wire"
 )
 
@@ -62,31 +65,54 @@ func Open(dir, name string) (*Writer, error) {
 	return w, nil
 }
 
-// Sending records an encoded envelope that is about to be sent to a replica.
-// The caller passes what came back to the function returned.
-func (w *Writer) Sending(replica string, envelope []byte) (answered func([]chain.Receipt, error)) {
+// Submit is c.SubmitRaw, with the envelope and the answer written down.
+func (w *Writer) Submit(ctx context.Context, c *client.Client, envelope []byte) ([]chain.Receipt, error) {
 	if w == nil {
-		return func([]chain.Receipt, error) {}
+		return c.SubmitRaw(ctx, envelope)
 	}
 	number := w.submissions.Add(1)
 	w.write(kindSent, func(e *wire.Writer) {
 		e.U64(number)
 		writeNow(e)
-		e.Bytes([]byte(replica))
 		e.Bytes(envelope)
 	})
-	return func(receipts []chain.Receipt, err error) {
-		var failure string
-		if err != nil {
-			failure = err.Error()
-		}
-		w.write(kindAnswered, func(e *wire.Writer) {
-			e.U64(number)
-			writeNow(e)
-			e.Bytes([]byte(failure))
-			wire.WriteList(e, receipts, writeReceipt)
-		})
+	var asked attempts
+	receipts, err := c.SubmitRaw(asked.trace(ctx), envelope)
+	var refusal chain.Reason
+	if err != nil && !errors.As(err, &refusal) {
+		return nil, err
 	}
+	w.write(kindAnswered, func(e *wire.Writer) {
+		e.U64(number)
+		writeNow(e)
+		asked.write(e)
+		e.U8(uint8(refusal))
+		wire.WriteList(e, receipts, writeReceipt)
+	})
+	return receipts, err
+}
+
+// attempts watches the requests that a client makes for one call, since it
+// asks again by itself when a replica fails.
+type attempts struct {
+	mu    sync.Mutex
+	count uint32
+	last  string
+}
+
+func (a *attempts) trace(ctx context.Context) context.Context {
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.count, a.last = a.count+1, info.Conn.RemoteAddr().String()
+	}})
+}
+
+func (a *attempts) write(e *wire.Writer) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	e.U32(a.count)
+	e.Bytes([]byte(a.last))
 }
 
 // Read records an answered query.

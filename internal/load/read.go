@@ -1,0 +1,114 @@
+package load
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/record"
+)
+
+const (
+	readPause   = 200 * time.Millisecond // at least, between rounds of reads on one replica
+	readTimeout = 5 * time.Second
+)
+
+// reader asks each replica about whatever changed last, which is where a
+// stale answer would show.
+type reader struct {
+	writer  *record.Writer
+	cluster *client.Client
+	pause   time.Duration
+
+	latest atomic.Pointer[subject]
+	firsts map[page]subject // the first withdrawal of each unpaid page
+}
+
+// subject is a withdrawal to ask about, and its recipient.
+type subject struct {
+	id chain.MoveID
+	to chain.Key
+}
+
+// follow picks a withdrawal that the block saved or settled.
+func (r *reader) follow(b *chain.Block, id chain.ID) {
+	if r.firsts == nil {
+		r.firsts = map[page]subject{}
+	}
+	number := b.Outcome.FirstWithdrawal
+	for _, e := range b.Entries {
+		w, ok := e.Move.(chain.Withdraw)
+		if !ok {
+			continue
+		}
+		if opensPage := number%abi.PageRecords == 0; opensPage || number == b.Outcome.FirstWithdrawal {
+			s := subject{e.ID(id), w.To}
+			r.latest.Store(&s)
+			if opensPage {
+				r.firsts[page{b.Outcome.Epoch, number / abi.PageRecords}] = s
+			}
+		}
+		number++
+	}
+	for _, e := range b.Entries {
+		if m, ok := e.Move.(chain.PayPage); ok {
+			r.latest.Store(new(r.firsts[page{m.Epoch, m.Number}]))
+			delete(r.firsts, page{m.Epoch, m.Number})
+		}
+	}
+}
+
+type question func(context.Context, *client.Client, subject) (record.Read, error)
+
+// run reads from one replica until ctx ends. Each read has a client of its
+// own, since one that had seen a newer block would hide a stale answer.
+func (r *reader) run(ctx context.Context, replica int) {
+	for ; ctx.Err() == nil; sleep(ctx, r.pause) {
+		for _, ask := range []question{askHead, askAccount, askWithdrawal} {
+			var s subject
+			if latest := r.latest.Load(); latest != nil {
+				s = *latest
+			}
+			c, began := r.cluster.Pin(replica), time.Now()
+			askCtx, cancel := context.WithTimeout(ctx, readTimeout)
+			read, err := ask(askCtx, c, s)
+			cancel()
+			if err == nil {
+				read.Replica, read.Began, read.Ended = c.Addr(), began, time.Now()
+				r.writer.Read(read)
+			}
+		}
+	}
+}
+
+func askHead(ctx context.Context, c *client.Client, _ subject) (record.Read, error) {
+	status, err := c.Status(ctx)
+	if err != nil {
+		return record.Read{}, err
+	}
+	read := record.Read{Height: status.Height, Head: new(chain.Hash)}
+	return read, read.Head.UnmarshalText([]byte(status.Head))
+}
+
+func askAccount(ctx context.Context, c *client.Client, s subject) (record.Read, error) {
+	answer, err := c.Account(ctx, s.to)
+	if err != nil {
+		return record.Read{}, err
+	}
+	return record.Read{Height: answer.Height, Account: &record.Account{Key: s.to, Balance: answer.Account.GetBalance()}}, nil
+}
+
+func askWithdrawal(ctx context.Context, c *client.Client, s subject) (record.Read, error) {
+	answer, err := c.Withdrawal(ctx, s.id)
+	if err != nil {
+		return record.Read{}, err
+	}
+	w := answer.Withdrawal
+	return record.Read{Height: answer.Height, Withdrawal: &record.Withdrawal{
+		ID: s.id, Saved: w.GetSaved().GetHeight(), Settled: w.GetSettled().GetHeight(), Paid: w.GetStage() == api.Stage_STAGE_PAID,
+	}}, nil
+}

@@ -1,0 +1,103 @@
+package record
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+)
+
+// Observer follows each replica of a cluster from block 1, and records what
+// it serves. A replica that is down is taken up again when it returns.
+type Observer struct {
+	writer  *Writer
+	cluster *client.Client
+	cancel  context.CancelFunc
+	stopped sync.WaitGroup
+
+	mu     sync.Mutex
+	kept   map[chain.Hash]bool // the headers whose blocks are in the record
+	height uint64              // of the highest
+	grown  chan struct{}       // closed when height rises
+}
+
+// Observe starts to follow the replicas at addrs into the record in dir.
+func Observe(dir string, addrs []string) (*Observer, error) {
+	cluster, err := client.Dial(addrs)
+	if err != nil {
+		return nil, err
+	}
+	writer, err := Open(dir, "observer")
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	o := &Observer{writer: writer, cluster: cluster, cancel: cancel, kept: map[chain.Hash]bool{}, grown: make(chan struct{})}
+	for i, addr := range addrs {
+		o.stopped.Go(func() { o.follow(ctx, cluster.Pin(i), addr) })
+	}
+	return o, nil
+}
+
+// follow starts over after a fork, because the block that the client would
+// not yield is the evidence.
+func (o *Observer) follow(ctx context.Context, replica *client.Client, addr string) {
+	for next := uint64(1); ctx.Err() == nil; {
+		for b, err := range replica.Follow(ctx, next) {
+			if err != nil {
+				break
+			}
+			o.writer.Served(addr, b.Header)
+			o.keep(b)
+			next = b.Height + 1
+		}
+	}
+}
+
+// keep records a block unless it has the same already. A block that does not
+// match its header is never the same.
+func (o *Observer) keep(b *chain.Block) {
+	sound := b.Verify() == nil
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if sound && o.kept[b.Hash()] {
+		return
+	}
+	o.writer.Block(b)
+	if sound {
+		o.kept[b.Hash()] = true
+	}
+	if b.Height > o.height {
+		close(o.grown)
+		o.height, o.grown = b.Height, make(chan struct{})
+	}
+}
+
+// Stop ends the observer once the record holds the block at height, or when
+// ctx ends. Call it last, with a height that no recorded answer is above.
+func (o *Observer) Stop(ctx context.Context, height uint64) error {
+	err := o.await(ctx, height)
+	o.cancel()
+	o.stopped.Wait()
+	o.cluster.Close()
+	return errors.Join(err, o.writer.Close())
+}
+
+func (o *Observer) await(ctx context.Context, height uint64) error {
+	for {
+		o.mu.Lock()
+		reached, grown := o.height, o.grown
+		o.mu.Unlock()
+		if reached >= height {
+			return nil
+		}
+		select {
+		case <-grown:
+		case <-ctx.Done():
+			return fmt.Errorf("the record ends at block %d, before %d: %w", reached, height, ctx.Err())
+		}
+	}
+}
