@@ -1,0 +1,85 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+
+	"connectrpc.com/connect"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+// maxWatcherAnswer holds one part of a snapshot.
+const maxWatcherAnswer = 4 << 20
+
+// Watcher talks to one validator or watcher, and tries each call once. It is
+// safe for concurrent use.
+type Watcher struct {
+	addr string
+	http *http.Client
+	rpc  api.WatcherClient
+}
+
+// DialWatcher returns a client of the watcher at addr, a host:port or a URL.
+// It connects only when it is first used.
+func DialWatcher(addr string) *Watcher {
+	h := &http.Client{Transport: NewTransport()}
+	return &Watcher{addr, h, api.NewWatcherClient(h, URL(addr),
+		connect.WithReadMaxBytes(maxWatcherAnswer), connect.WithAcceptCompression("gzip", nil, nil))}
+}
+
+// Addr is the address that was dialled.
+func (w *Watcher) Addr() string { return w.addr }
+
+// Close releases the connections that are not in use.
+func (w *Watcher) Close() { w.http.CloseIdleConnections() }
+
+// Status says how the watcher is.
+func (w *Watcher) Status(ctx context.Context) (*api.WatcherStatus, error) {
+	return w.rpc.Status(ctx, &api.WatcherStatusRequest{})
+}
+
+// Balance reads an account in Kestrel, as of the last confirmed epoch.
+func (w *Watcher) Balance(ctx context.Context, account chain.Account) (*api.BalanceResponse, error) {
+	return w.rpc.Balance(ctx, &api.BalanceRequest{Account: uint32(account)})
+}
+
+// Page returns the move that pays a page of a confirmed epoch.
+func (w *Watcher) Page(ctx context.Context, epoch uint64, number uint32) (chain.PayPage, error) {
+	answer, err := w.rpc.Page(ctx, &api.PageRequest{Epoch: epoch, Number: number})
+	if err != nil {
+		return chain.PayPage{}, err
+	}
+	move := chain.PayPage{Epoch: epoch, Number: number}
+	if len(answer.Page) != len(chain.Page{}) || len(answer.Path) != len(move.Path) {
+		return chain.PayPage{}, errors.New("the watcher's page or its path has the wrong length")
+	}
+	move.Page = (*chain.Page)(answer.Page)
+	for i, sibling := range answer.Path {
+		if err := move.Path[i].UnmarshalText([]byte(sibling)); err != nil {
+			return chain.PayPage{}, err
+		}
+	}
+	return move, nil
+}
+
+// Snapshot copies the state after an epoch to out. Nothing in it is checked.
+func (w *Watcher) Snapshot(ctx context.Context, epoch uint64, out io.Writer) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := w.rpc.Snapshot(ctx, &api.SnapshotRequest{Epoch: epoch})
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	defer cancel() // before Close, which would wait for the stream's end
+	for stream.Receive() {
+		if _, err := out.Write(stream.Msg().Part); err != nil {
+			return err
+		}
+	}
+	return stream.Err()
+}

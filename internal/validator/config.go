@@ -1,0 +1,35 @@
+package validator
+
+import "github.com/kestrel-bridge/kestrel/internal/node"
+
+// Config is a validator's settings; see package node.
+type Config struct {
+	Genesis string `toml:"genesis" type:"path" placeholder:"DIR" help:"The chain's genesis."`
+	Key     string `toml:"key,omitempty" type:"path" placeholder:"FILE" help:"The key of its seat. Without one it is a watcher, and makes no moves."`
+	DataDir string `toml:"data_dir" type:"path" placeholder:"DIR" help:"Where it keeps states and histories. All of it can be recomputed."`
+
+	Listen   string   `toml:"listen" default:"127.0.0.1:7601" help:"The address of its API and metrics."`
+	Replicas []string `toml:"replicas" placeholder:"ADDR" help:"The ledger's replicas, in order of preference."`
+	Peers    []string `toml:"peers,omitempty" placeholder:"ADDR" help:"Validators or watchers to ask for a snapshot. They need not be honest."`
+
+	Cores     int `toml:"cores,omitempty" help:"How many cores to use; 0 means all."`
+	MemoryMiB int `toml:"memory_mib,omitempty" name:"memory-mib" default:"1536" help:"The memory within which it tries to stay."`
+
+	node.Logging
+}
+
+func (c Config) validate() error {
+	switch {
+	case c.Genesis == "":
+		return node.BadKey("genesis", "is not set; name the genesis directory that kestrel init wrote")
+	case c.DataDir == "":
+		return node.BadKey("data_dir", "is not set; name a directory of this validator's own, with 2 GiB free")
+	case len(c.Replicas) == 0:
+		return node.BadKey("replicas", "is empty; list the API address of every replica, the nearest first")
+	case c.Cores < 0:
+		return node.BadKey("cores", "is negative; give a number of cores, or 0 for all")
+	case c.MemoryMiB < 0:
+		return node.BadKey("memory_mib", "is negative; give a number of MiB, or 0 for no limit")
+	}
+	return nil
+}
