@@ -1,0 +1,156 @@
+package history
+
+import (
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/kestrel-bridge/kestrel/internal/machine"
+	"github.com/kestrel-bridge/kestrel/internal/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/trace"
+)
+
+// result is a finished history. Only its caches change.
+type result struct {
+	*archive
+	messages  []merkle.Hash
+	top       pyramid // the spans of a stretch and more
+	inboxTree func() pyramid
+	end       func() *machine.State
+
+	replayers sync.Pool
+	hashes    cache[stretchHashes]
+	effects   cache[*machine.Frame]
+}
+
+// inboxKept is the lowest height at which the inbox's tree is kept.
+const inboxKept = 6
+
+// newResult takes a complete archive, and its last state if that is at hand.
+func newResult(a *archive, messages []merkle.Hash, end *machine.State) *result {
+	r := &result{archive: a, messages: messages, end: sync.OnceValue(a.lastState)}
+	if end != nil {
+		r.end = func() *machine.State { return end }
+	}
+	r.inboxTree = sync.OnceValue(func() pyramid {
+		var bottom []merkle.Hash
+		for group := range slices.Chunk(messages, 1<<inboxKept) {
+			bottom = append(bottom, merkle.Root(group, inboxKept))
+		}
+		return newPyramid(bottom, merkle.Zero(inboxKept), trace.InboxHeight-inboxKept)
+	})
+	r.replayers.New = func() any { return newReplayer(a, messages) }
+	var idle merkle.Hash
+	if len(a.spans) < a.stretches() {
+		idle = merkle.Root(r.stretchHashes(len(a.spans)).spans, a.stretchBits-trace.FrameBits)
+	}
+	r.top = newPyramid(a.spans, idle, a.Bits-a.stretchBits)
+	return r
+}
+
+// frameOf is the frame of the leaf at a position. The first idle frame stands for all the rest.
+func (r *result) frameOf(at uint64) int {
+	return min(int(at>>trace.FrameBits), len(r.spans)*r.stretchFrames())
+}
+
+func (r *result) span(start uint64, height int) merkle.Hash {
+	if height >= r.stretchBits {
+		return r.top.node(height-r.stretchBits, start>>height)
+	}
+	frame := r.frameOf(start)
+	stretch, inStretch := frame/r.stretchFrames(), frame%r.stretchFrames()
+	switch {
+	case height >= trace.FrameBits:
+		height -= trace.FrameBits
+		return merkle.Root(r.stretchHashes(stretch).spans[inStretch:][:1<<height], height)
+	case height > 0:
+		span, _ := trace.Join(start, height, r.span(start, height-1), r.span(start+1<<(height-1), height-1))
+		return span
+	case trace.IsSeal(start):
+		return r.stretchHashes(stretch).seals[inStretch]
+	}
+	return r.frameEffects(frame)[start%trace.FrameLeaves].Leaf()
+}
+
+func (r *result) stretchHashes(stretch int) stretchHashes {
+	return r.hashes.get(stretch, func() stretchHashes {
+		replay := r.replayer()
+		defer r.replayers.Put(replay)
+		return replay.hashStretch(stretch)
+	})
+}
+
+func (r *result) frameEffects(frame int) *machine.Frame {
+	return r.effects.get(frame, func() *machine.Frame {
+		replay := r.replayer()
+		defer r.replayers.Put(replay)
+		replay.seek(frame, false)
+		replay.run(1)
+		return new(replay.tape.Frames[0])
+	})
+}
+
+func (r *result) replayer() *replayer { return r.replayers.Get().(*replayer) }
+
+func (r *result) witness(at uint64) *trace.Witness {
+	replay := r.replayer()
+	defer r.replayers.Put(replay)
+	replay.seek(r.frameOf(at), true)
+	replay.run(1)
+	source := trace.Source{
+		Span: r.span, Effects: slices.Clone(replay.tape.Frames[0][:trace.FrameSteps]),
+		Registers: replay.registers, Memory: replay.tree.node, Inbox: r.inboxNode,
+	}
+	if at < trace.FrameLeaves {
+		source.Registers = r.start.Registers()
+	}
+	return trace.NewWitness(trace.Context{Program: r.program, Start: r.start.Root()}, at, source)
+}
+
+// inboxNode is the inbox as a merkle.Nodes.
+func (r *result) inboxNode(height int, index uint64) merkle.Hash {
+	if height >= inboxKept {
+		return r.inboxTree().node(height-inboxKept, index)
+	}
+	n := uint64(len(r.messages))
+	return merkle.Root(r.messages[min(index<<height, n):min((index+1)<<height, n)], height)
+}
+
+// firstRead is the number of steps before the first load from the i'th message
+// or a later one, or all the steps if there is none.
+func (r *result) firstRead(i int) uint64 {
+	before := sort.Search(len(r.checkpoints)-1, func(c int) bool { return r.checkpoints[c+1].read > i })
+	if before == len(r.checkpoints)-1 {
+		return r.last.steps
+	}
+	replay := r.replayer()
+	defer r.replayers.Put(replay)
+	return replay.firstRead(before, i)
+}
+
+// cache remembers the values of at least the last cacheKeys keys that were
+// asked for, and at most twice as many. It computes each only once at a time.
+type cache[V any] struct {
+	mu         sync.Mutex
+	young, old map[int]func() V
+}
+
+// cacheKeys is enough for every path of the largest game: a path goes into one
+// stretch, which takes 4 KiB here, and needs two frames, which take 1 KiB each.
+const cacheKeys = 1 << 12
+
+func (c *cache[V]) get(key int, compute func() V) V {
+	c.mu.Lock()
+	value, ok := c.young[key]
+	if !ok {
+		if value, ok = c.old[key]; !ok {
+			value = sync.OnceValue(compute)
+		}
+		if c.young == nil || len(c.young) == cacheKeys {
+			c.young, c.old = make(map[int]func() V), c.young
+		}
+		c.young[key] = value
+	}
+	c.mu.Unlock()
+	return value()
+}
