@@ -21,6 +21,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/bits"
 	"runtime"
 	"sync/atomic"
 
@@ -207,15 +208,28 @@ func (h *History) Span(start uint64, height int) merkle.Hash {
 // Witness is what the judge needs to accept the leaf at a position.
 func (h *History) Witness(at uint64) []byte {
 	h.mustHold(at, 0)
-	if !h.done() {
-		return nil
+	if h.done() {
+		for _, witness := range h.result.witnesses(at, at+1) {
+			return witness
+		}
 	}
-	return h.result.witness(at).Bytes()
+	return nil
+}
+
+// Base is the base of the nodes that start at a position.
+func (h *History) Base(at uint64) merkle.Hash {
+	base := h.epoch.start.Root()
+	for height := bits.Len64(at) - 1; height >= 0; height-- {
+		if at>>height&1 == 1 {
+			base = trace.RightBase(base, h.Span(at>>(height+1)<<(height+1), height))
+		}
+	}
+	return base
 }
 
 func (h *History) mustHold(start uint64, height int) {
-	if bits := h.epoch.Bits; height < 0 || height > bits || start>>bits != 0 || start%(1<<height) != 0 {
-		panic(fmt.Sprintf("history: no node of height %d starts at %d in 2^%d leaves", height, start, bits))
+	if top := h.epoch.Bits; height < 0 || height > top || start>>top != 0 || start%(1<<height) != 0 {
+		panic(fmt.Sprintf("history: no node of height %d starts at %d in 2^%d leaves", height, start, top))
 	}
 }
 

@@ -57,11 +57,3 @@ func (in *inbox) await(ctx context.Context, n int) []merkle.Hash {
 		}
 	}
 }
-
-// chunkAt is the index'th chunk of an inbox, which is zero past its end.
-func chunkAt(messages []merkle.Hash, index uint32) merkle.Hash {
-	if int(index) >= len(messages) {
-		return merkle.Hash{}
-	}
-	return messages[index]
-}

@@ -75,7 +75,7 @@ func newPipeline(ctx context.Context, a *archive, state *machine.State) *pipelin
 		if p.read > len(p.messages) {
 			p.messages = p.inbox.await(ctx, p.read)
 		}
-		return chunkAt(p.messages, index)
+		return machine.Message(p.messages, index)
 	}})
 	var c climb
 	c.startAtTiles()

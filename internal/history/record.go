@@ -59,7 +59,7 @@ func newInputDigest(e *epoch) *inputDigest {
 func (d *inputDigest) upTo(ctx context.Context, read int) (sum merkle.Hash) {
 	messages := d.inbox.await(ctx, read)
 	for ; d.read < read; d.read++ {
-		sum = chunkAt(messages, uint32(d.read))
+		sum = machine.Message(messages, uint32(d.read))
 		d.hash.Write(sum[:])
 	}
 	d.hash.Sum(sum[:0])

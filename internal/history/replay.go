@@ -69,7 +69,7 @@ func (r *replayer) rewindTree(checkpoint int) {
 // frame must be in the archive, or in the first idle stretch.
 func (r *replayer) seek(frame int, withTree bool) {
 	checkpoint := r.checkpointBefore(frame / r.stretchFrames())
-	r.rewindCPU(checkpoint, func(index uint32) merkle.Hash { return chunkAt(r.messages, index) })
+	r.rewindCPU(checkpoint, func(index uint32) merkle.Hash { return machine.Message(r.messages, index) })
 	if withTree {
 		r.rewindTree(checkpoint)
 	}
@@ -109,7 +109,7 @@ func (r *replayer) firstRead(checkpoint, i int) uint64 {
 		if !found && int(index) >= i {
 			steps, found = steps+r.cpu.Steps(), true
 		}
-		return chunkAt(r.messages, index)
+		return machine.Message(r.messages, index)
 	})
 	for s := r.checkpoints[checkpoint].stretch; s < r.checkpoints[checkpoint+1].stretch && !found; s++ {
 		r.run(r.stretchFrames())

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"iter"
 	"slices"
 	"sort"
 	"sync"
@@ -92,19 +93,28 @@ func (r *result) frameEffects(frame int) *machine.Frame {
 
 func (r *result) replayer() *replayer { return r.replayers.Get().(*replayer) }
 
-func (r *result) witness(at uint64) *trace.Witness {
-	replay := r.replayer()
-	defer r.replayers.Put(replay)
-	replay.seek(r.frameOf(at), true)
-	replay.run(1)
-	source := trace.Source{
-		Span: r.span, Effects: slices.Clone(replay.tape.Frames[0][:trace.FrameSteps]),
-		Registers: replay.registers, Memory: replay.tree.node, Inbox: r.inboxNode,
+// witnesses yields the witnesses of the leaves from one position up to
+// another, which must lie in one frame.
+func (r *result) witnesses(from, to uint64) iter.Seq2[uint64, []byte] {
+	return func(yield func(uint64, []byte) bool) {
+		replay := r.replayer()
+		defer r.replayers.Put(replay)
+		replay.seek(r.frameOf(from), true)
+		replay.run(1)
+		ctx := trace.Context{Program: r.program, Start: r.start.Root()}
+		source := trace.Source{
+			Span: r.span, Effects: replay.tape.Frames[0][:trace.FrameSteps],
+			Registers: replay.registers, Memory: replay.tree.node, Inbox: r.inboxNode,
+		}
+		if from < trace.FrameLeaves {
+			source.Registers = r.start.Registers()
+		}
+		for at := from; at < to; at++ {
+			if !yield(at, trace.NewWitness(ctx, at, source).Bytes()) {
+				return
+			}
+		}
 	}
-	if at < trace.FrameLeaves {
-		source.Registers = r.start.Registers()
-	}
-	return trace.NewWitness(trace.Context{Program: r.program, Start: r.start.Root()}, at, source)
 }
 
 // inboxNode is the inbox as a merkle.Nodes.
