@@ -10,6 +10,13 @@ import (
 // ErrEncoding is the error for bytes that are not the encoding of a witness.
 var ErrEncoding = errors.New("not the encoding of a witness")
 
+// MaxWitnessSize bounds a witness that the judge accepts in a history of 2^32
+// leaves. It is that of a seal at 2^31+63 whose frame wrote 63 chunks that lie
+// evenly apart: each then has its own siblings below the tree's top six levels.
+const MaxWitnessSize = (1+31)*32 + FrameSteps*EffectSize + 32*8 +
+	3 + FrameSteps*(4+32) + (FrameSteps*(MemoryHeight-FrameBits)+1)*32 +
+	3 + 32
+
 // Bytes is the one encoding of w. Integers are little-endian.
 //
 //	base and path   32 bytes each; absent in the first frame

@@ -1,0 +1,109 @@
+// A second chain for the bridge, in C. It keeps balances as Kestrel does, but
+// its calls mine: each tries as many nonces as its allowance pays for, and the
+// caller's scratch word keeps the best score that it has ever found.
+//
+// The layouts and numbers are those of guest/abi/abi.go.
+
+#include <stdint.h>
+
+enum kind { END, DEPOSIT, TRANSFER, WITHDRAW, CALL };
+enum status { ACCEPTED = 1, OVERDRAFT, OVERFLOW, INVALID };
+enum { MAX_ACCOUNTS = 1 << 22, MAX_MESSAGES = 1 << 22, BASIC_ALLOWANCE = 128 };
+
+struct message {
+	uint32_t kind, allowance, from, to;
+	uint64_t amount, seed;
+};
+
+struct record {
+	uint32_t status, to;
+	uint64_t amount;
+};
+
+static const struct message *const inbox = (void *)0x40000000;
+static uint64_t *const balances = (void *)0x04000000;
+static uint64_t *const scratch = (void *)0x06000000;
+static struct record *const outbox = (void *)0x08000000;
+static uint8_t *const verdicts = (void *)0x0c000000;
+
+static enum status credit(uint32_t account, uint64_t amount)
+{
+	if (account >= MAX_ACCOUNTS)
+		return INVALID;
+	if (balances[account] + amount < amount)
+		return OVERFLOW;
+	balances[account] += amount;
+	return ACCEPTED;
+}
+
+static enum status debit(uint32_t account, uint64_t amount)
+{
+	if (account >= MAX_ACCOUNTS)
+		return INVALID;
+	if (balances[account] < amount)
+		return OVERDRAFT;
+	balances[account] -= amount;
+	return ACCEPTED;
+}
+
+static enum status transfer(const struct message *m)
+{
+	enum status status = m->to < MAX_ACCOUNTS ? debit(m->from, m->amount) : INVALID;
+	if (status != ACCEPTED)
+		return status;
+	status = credit(m->to, m->amount);
+	if (status != ACCEPTED)
+		balances[m->from] += m->amount;
+	return status;
+}
+
+// The machine has no instruction counter, so a guest must know what its own
+// loops cost. One try takes no more steps than this.
+enum { TRY_STEPS = 12 };
+
+static enum status mine(const struct message *m)
+{
+	if (m->from >= MAX_ACCOUNTS || m->allowance < BASIC_ALLOWANCE)
+		return INVALID;
+	uint64_t best = scratch[m->from];
+	for (uint64_t tries = (m->allowance - BASIC_ALLOWANCE) / TRY_STEPS; tries > 0; tries--) {
+		uint64_t score = (m->seed + tries) * 0x9e3779b97f4a7c15;
+		score = (score ^ score >> 32) * 0xd6e8feb86659fd93;
+		score ^= score >> 32;
+		if (score > best)
+			best = score;
+	}
+	scratch[m->from] = best;
+	return ACCEPTED;
+}
+
+void epoch(void)
+{
+	struct record *record = outbox;
+	for (uint32_t i = 0; i < MAX_MESSAGES && inbox[i].kind != END; i++) {
+		const struct message *m = &inbox[i];
+		enum status status = INVALID;
+		switch (m->kind) {
+		case DEPOSIT:
+			status = credit(m->to, m->amount);
+			break;
+		case TRANSFER:
+			status = transfer(m);
+			break;
+		case WITHDRAW:
+			status = debit(m->from, m->amount);
+			*record++ = (struct record){status, m->to, m->amount};
+			break;
+		case CALL:
+			status = mine(m);
+			break;
+		}
+		verdicts[i] = status;
+	}
+}
+
+// Every epoch starts here, with the registers as the last one left them.
+__asm__(".globl _start\n"
+	"_start: li sp, 0x10000000\n"
+	"	call epoch\n"
+	"	ebreak\n");

@@ -1,0 +1,205 @@
+// Package guesttest checks a guest on the real machine: that it moves money as
+// docs/guest.md says, fills in its tables, stays within every allowance, and
+// halts only when its inbox is done.
+package guesttest
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/judge/judgetest"
+	"github.com/kestrel-bridge/kestrel/internal/machine"
+	"github.com/kestrel-bridge/kestrel/internal/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/trace"
+)
+
+// Chain is a guest between epochs, and a plain model of its balances.
+type Chain struct {
+	State    *machine.State
+	program  trace.Program
+	balances map[chain.Account]uint64
+}
+
+// New loads a guest whose first accounts hold the given balances.
+func New(t testing.TB, elf []byte, balances ...uint64) *Chain {
+	t.Helper()
+	state, program, err := machine.Genesis(elf, balances)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := &Chain{State: state, program: program, balances: map[chain.Account]uint64{}}
+	for i, balance := range balances {
+		c.balances[chain.Account(i)] = balance
+	}
+	return c
+}
+
+// Epoch is an epoch that has been checked.
+type Epoch struct {
+	*judgetest.Epoch
+	Verdicts []uint8
+	Spent    []uint64 // the steps that each message took
+}
+
+// Run executes the next epoch, and fails the test if the guest broke a rule.
+func (c *Chain) Run(t testing.TB, messages ...chain.Message) Epoch {
+	t.Helper()
+	inbox, budget := make([]merkle.Hash, len(messages)), uint64(abi.EpochOverhead)
+	for i, m := range messages {
+		inbox[i] = m.Chunk()
+		budget += allowance(m)
+	}
+	e := Epoch{Epoch: judgetest.Run(t, c.State, c.program, bits.Len64(budget)+1, inbox)}
+	c.State = e.End()
+
+	const ebreak = 0x0010_0073
+	if pc := c.State.Registers()[0]; uint32(c.Word(pc)) != ebreak {
+		t.Fatalf("the guest stopped at %#x, which is not an ebreak", pc)
+	}
+	overhead := e.Steps()
+	for i, m := range messages {
+		e.Spent = append(e.Spent, stepsBefore(e.StepOfMessage(i+1))-stepsBefore(e.StepOfMessage(i)))
+		if e.Spent[i] > allowance(m) {
+			t.Fatalf("message %d, %+v, took %d steps", i, m, e.Spent[i])
+		}
+		overhead -= e.Spent[i]
+	}
+	if overhead > abi.EpochOverhead {
+		t.Fatalf("starting and halting took %d steps", overhead)
+	}
+	e.Verdicts = c.checkResults(t, messages)
+	return e
+}
+
+// Word is the 8 bytes at an address.
+func (c *Chain) Word(address uint64) uint64 {
+	var b [8]byte
+	c.State.Read(address, b[:])
+	return binary.LittleEndian.Uint64(b[:])
+}
+
+func allowance(m chain.Message) uint64 {
+	if m.Kind == abi.Call {
+		return uint64(max(m.Allowance, abi.BasicAllowance))
+	}
+	return abi.BasicAllowance
+}
+
+func stepsBefore(leaf uint64) uint64 { return leaf - leaf/trace.FrameLeaves }
+
+func (c *Chain) checkResults(t testing.TB, messages []chain.Message) (verdicts []uint8) {
+	t.Helper()
+	verdicts = make([]uint8, len(messages))
+	c.State.Read(abi.Verdicts, verdicts)
+	record := uint64(abi.Outbox)
+	for i, m := range messages {
+		status := c.apply(m)
+		if verdicts[i] != status {
+			t.Fatalf("message %d, %+v, has status %d, want %d", i, m, verdicts[i], status)
+		}
+		if m.Kind == abi.Withdraw {
+			if c.Word(record) != uint64(m.To)<<32|uint64(status) || c.Word(record+8) != m.Amount {
+				t.Fatalf("message %d, %+v, has the wrong record", i, m)
+			}
+			record += abi.RecordSize
+		}
+	}
+	for account, want := range c.balances {
+		if got := c.Word(abi.Balances + 8*uint64(account)); got != want {
+			t.Fatalf("account %d holds %d, want %d", account, got, want)
+		}
+	}
+	return verdicts
+}
+
+// apply is the table in docs/guest.md.
+func (c *Chain) apply(m chain.Message) (status uint8) {
+	debits := m.Kind == abi.Transfer || m.Kind == abi.Withdraw
+	credits := m.Kind == abi.Transfer || m.Kind == abi.Deposit
+	switch {
+	case m.Kind == abi.Call && m.From < abi.MaxAccounts && m.Allowance >= abi.BasicAllowance:
+		return abi.Accepted
+	case !debits && !credits, debits && m.From >= abi.MaxAccounts, credits && m.To >= abi.MaxAccounts:
+		return abi.Invalid
+	case debits && c.balances[m.From] < m.Amount:
+		return abi.Overdraft
+	case credits && !(debits && m.From == m.To) && c.balances[m.To] > math.MaxUint64-m.Amount:
+		return abi.Overflow
+	}
+	if debits {
+		c.balances[m.From] -= m.Amount
+	}
+	if credits {
+		c.balances[m.To] += m.Amount
+	}
+	return abi.Accepted
+}
+
+// Messages draws n messages, valid or not, that meet on few accounts and favour edges.
+func Messages(seed uint64, n int) []chain.Message {
+	r := rand.New(rand.NewPCG(seed, 0))
+	messages := make([]chain.Message, n)
+	for i := range messages {
+		accounts := []chain.Account{0, 0, 1, 1, 2, 2, abi.MaxAccounts - 1, abi.MaxAccounts, 1 << 29, math.MaxUint32}
+		messages[i] = chain.Message{
+			Kind:      pick[uint32](r, abi.Deposit, abi.Transfer, abi.Transfer, abi.Withdraw, abi.Call, abi.Call+1, 1<<31|abi.Deposit),
+			Allowance: pick(r, 0, abi.BasicAllowance-1, abi.BasicAllowance, r.Uint32N(3000), r.Uint32N(3000)),
+			From:      pick(r, accounts...),
+			To:        pick(r, accounts...),
+			Amount:    pick(r, 0, 1, r.Uint64N(8), r.Uint64(), 1<<63, math.MaxUint64),
+			Seed:      r.Uint64(),
+		}
+	}
+	return messages
+}
+
+func pick[T any](r *rand.Rand, from ...T) T { return from[r.IntN(len(from))] }
+
+// Check runs several epochs of random messages, and puts every leaf of two
+// short ones to the judge.
+func Check(t *testing.T, elf []byte) {
+	c := New(t, elf, 5, math.MaxUint64-3)
+	c.Run(t, Messages(1, 40)...).ProveAll(t)
+	c.Run(t).ProveAll(t)
+	var verdicts []uint8
+	for seed := range uint64(4) {
+		verdicts = append(verdicts, c.Run(t, Messages(2+seed, 2000)...).Verdicts...)
+	}
+	for _, status := range []uint8{abi.Accepted, abi.Overdraft, abi.Overflow, abi.Invalid} {
+		if !slices.Contains(verdicts, status) {
+			t.Errorf("no message had status %d", status)
+		}
+	}
+}
+
+// Fuzz looks for an inbox on which the guest breaks a rule. So that each try
+// is short, calls have allowances below 2^16.
+func Fuzz(f *testing.F, elf []byte) {
+	for seed := range uint64(4) {
+		var inbox []byte
+		for _, m := range Messages(seed, 8) {
+			chunk := m.Chunk()
+			inbox = append(inbox, chunk[:]...)
+		}
+		f.Add(uint64(1)<<(21*seed), inbox)
+	}
+	f.Fuzz(func(t *testing.T, balance uint64, inbox []byte) {
+		var messages []chain.Message
+		for ; len(inbox) >= abi.MessageSize; inbox = inbox[abi.MessageSize:] {
+			m := chain.ParseMessage(merkle.Hash(inbox))
+			if m.Kind == abi.Call {
+				m.Allowance %= 1 << 16
+			}
+			if m.Kind != abi.End {
+				messages = append(messages, m)
+			}
+		}
+		New(t, elf, balance, -balance).Run(t, messages...)
+	})
+}
