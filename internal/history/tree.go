@@ -53,6 +53,9 @@ func (t *tree) root() merkle.Hash { return t.top[1] }
 
 // node is the tree as a merkle.Nodes.
 func (t *tree) node(height int, index uint64) merkle.Hash {
+	if height == trace.MemoryHeight {
+		return t.root()
+	}
 	return t.pair(height, uint32(index))[index%2]
 }
 
