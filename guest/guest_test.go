@@ -122,19 +122,19 @@ func TestCallsStoreOnlyToScratchAndNoFasterThanTheCap(t *testing.T) {
 	const allowance = 1 << 16
 	for amount, want := range map[uint64]int{0: allowance / 4276, guest.CostliestCall: allowance / 1072, math.MaxUint64: allowance / 1072} {
 		e := guesttest.New(t, guest.ELF()).Run(t, chain.Message{Kind: abi.Call, Allowance: allowance, Amount: amount})
-		scattered := map[trace.Word]bool{}
+		stores, chunks := 0, map[trace.Word]bool{}
 		for at := range e.HaltLeaf() {
 			effect, _ := trace.ParseEffect(e.Span(at, 0))
 			switch address := uint64(effect.Word) * 8; {
 			case trace.IsSeal(at) || !effect.Word.IsMemory():
 			case address >= abi.Scratch && address < abi.Outbox:
-				scattered[effect.Word/512] = true // by page
+				stores, chunks[effect.Word/4] = stores+1, true
 			case address != abi.Verdicts && address < abi.MemoryEnd-64:
 				t.Fatalf("amount %d: a store to %#x", amount, address)
 			}
 		}
-		if len(scattered) != want || e.Spent[0] < allowance*99/100 {
-			t.Errorf("amount %d: stored to %d pages in %d steps, want %d", amount, len(scattered), e.Spent[0], want)
+		if stores != want || len(chunks) != want || e.Spent[0] < allowance*99/100 {
+			t.Errorf("amount %d: %d stores to %d chunks in %d steps, want %d", amount, stores, len(chunks), e.Spent[0], want)
 		}
 	}
 }

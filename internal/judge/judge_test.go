@@ -62,7 +62,7 @@ func TestHaltedFramesAreProvedAtEveryHeightOfAFullHistory(t *testing.T) {
 	e := run(t, image([]uint32{addi(1, 0, 1), ebreak}, nil), 32)
 	for height := range 32 {
 		for _, at := range []uint64{1<<height - 1, 1 << height, 1<<height + 63, 1<<32 - 1<<height} {
-			e.Prove(t, at)
+			e.ProveLeaf(t, at)
 		}
 	}
 }
@@ -89,7 +89,7 @@ func TestASealOfScatteredStoresIsProved(t *testing.T) {
 func TestTheLargestWitnessIsAcceptedAndFitsAMove(t *testing.T) {
 	const frame, at = 1 << 31, 1<<31 + trace.FrameSteps
 	e := run(t, image([]uint32{ebreak}, nil), 32)
-	e.Prove(t, at)
+	e.ProveLeaf(t, at)
 
 	// No program can store so widely in one frame, so the frame is made up,
 	// and follows a history in which the machine stood still.

@@ -12,7 +12,7 @@ import (
 // Where test programs live.
 const (
 	codeStart = 0x1_0000
-	dataStart = 0x8_0000
+	dataStart = 0x40_0000
 )
 
 const (

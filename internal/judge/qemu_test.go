@@ -89,7 +89,7 @@ func TestEveryOperationOnEveryPairOfEdgesIsProved(t *testing.T) {
 			for at := range e.HaltLeaf() {
 				// The operations write x3, and the branches nothing.
 				if word := effectAt(e, at).Word; word == 3 || word == 0 {
-					e.Prove(t, at)
+					e.ProveLeaf(t, at)
 				}
 			}
 		})

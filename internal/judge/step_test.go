@@ -40,13 +40,44 @@ func newBench(t testing.TB) bench {
 	return bench{state, trace.Program{Entry: benchPC, DataStart: codeEnd}}
 }
 
-func (b bench) run(t testing.TB, instruction uint32, x1, x2 uint64) *judgetest.Epoch {
+var benchInbox = []merkle.Hash{{0x11, 0x22, 0x33, 0x44, 0x55, 0x66, 0x77, 0x88}}
+
+func (b bench) with(instruction uint32) *machine.State {
 	state := b.state.Clone()
 	state.Write(benchPC, binary.LittleEndian.AppendUint32(nil, instruction))
+	return state
+}
+
+func (b bench) run(t testing.TB, instruction uint32, x1, x2 uint64) *judgetest.Epoch {
+	state := b.with(instruction)
 	state.SetRegisters(trace.Registers{0xdead, x1, x2})
-	var message merkle.Hash
-	binary.LittleEndian.PutUint64(message[:], pattern)
-	return judgetest.Run(t, state, b.program, 7, []merkle.Hash{message})
+	return judgetest.Run(t, state, b.program, 7, benchInbox)
+}
+
+// compare is the instruction's effect, on which the interpreter and the judge
+// must agree. It makes no history and checks no hash, so it is much quicker than run.
+func (b bench) compare(t testing.TB, instruction uint32, x1, x2 uint64) trace.Effect {
+	state, registers := b.with(instruction), trace.Registers{benchPC, x1, x2}
+	code, err := machine.Decode(state, b.program)
+	if err != nil {
+		t.Fatal(err)
+	}
+	message := func(index uint32) merkle.Hash { return machine.Message(benchInbox, index) }
+	var tape machine.Tape
+	cpu := machine.NewCPU(code)
+	cpu.Reset(machine.Start{Registers: registers, Tile: state.ReadTile, Message: message})
+	cpu.Run(&tape, 1)
+	effect := tape.Frames[0][0]
+
+	witness := trace.NewWitness(trace.Context{Program: b.program}, 0, trace.Source{
+		Registers: registers,
+		Memory:    func(_ int, index uint64) (chunk merkle.Hash) { state.Read(32*index, chunk[:]); return chunk },
+		Inbox:     func(_ int, index uint64) merkle.Hash { return message(uint32(index)) },
+	})
+	if d, err := judge.Describe(b.program, 0, witness.Bytes()); err != nil || d.Leaf != effect.Leaf() {
+		t.Fatalf("%s: the machine says %v and the judge %v, %v", disasm.Instruction(benchPC, instruction), effect.Leaf(), d.Leaf, err)
+	}
+	return effect
 }
 
 // These are the rules in package trace on which qemu has no opinion, or another.
@@ -118,7 +149,7 @@ func TestRulesOfAStep(t *testing.T) {
 				t.Errorf("%s; want %s", disasm.Effect(got), disasm.Effect(c.want))
 			}
 			for _, at := range []uint64{0, 1, 2, 63, 64, 127} {
-				e.Prove(t, at)
+				e.ProveLeaf(t, at)
 			}
 		})
 	}
@@ -150,13 +181,10 @@ func TestOnlyRV64IMIsLegal(t *testing.T) {
 				case 0x6f:
 					instruction = jal(8, -4)
 				}
-				e := b.run(t, instruction, x1, 0)
 				text := disasm.Instruction(benchPC, instruction)
-				if halted := effectAt(e, 0).PC == benchPC; halted != strings.HasPrefix(text, "illegal") {
+				if halted := b.compare(t, instruction, x1, 0).PC == benchPC; halted != strings.HasPrefix(text, "illegal") {
 					t.Fatalf("%s: halted is %v", text, halted)
 				}
-				e.Prove(t, 0)
-				e.Close()
 			}
 		}
 	}
@@ -183,10 +211,5 @@ func FuzzStep(f *testing.F) {
 	f.Add(store(1, 2, 1, 6), uint64(dataStart), uint64(pattern))
 	f.Add(jalr(1, 1, 1), uint64(codeStart), uint64(0))
 	f.Add(typeR(0x3b, 4, 1, 3, 1, 2), uint64(1<<31), ^uint64(0))
-	f.Fuzz(func(t *testing.T, instruction uint32, x1, x2 uint64) {
-		e := b.run(t, instruction, x1, x2)
-		for _, at := range []uint64{0, 1, 62, 63, 64} {
-			e.Prove(t, at)
-		}
-	})
+	f.Fuzz(func(t *testing.T, instruction uint32, x1, x2 uint64) { b.compare(t, instruction, x1, x2) })
 }

@@ -25,7 +25,7 @@ func Run(t testing.TB, start *machine.State, p trace.Program, bits int, inbox []
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { h.Close() })
+	t.Cleanup(h.Close)
 	h.Append(inbox)
 	h.CloseInbox()
 	if err := h.Wait(t.Context()); err != nil {
@@ -34,21 +34,9 @@ func Run(t testing.TB, start *machine.State, p trace.Program, bits int, inbox []
 	return &Epoch{h, trace.Context{Program: p, Start: start.Root(), Inbox: merkle.Root(inbox, trace.InboxHeight), Bits: bits}}
 }
 
-// Base is the base that bisection arrives at for the leaf at a position.
-func (e *Epoch) Base(at uint64) merkle.Hash {
-	base, start := e.Context.Start, uint64(0)
-	for height := e.Context.Bits - 1; height >= 0; height-- {
-		if at>>height&1 == 1 {
-			base = trace.RightBase(base, e.Span(start, height))
-			start += 1 << height
-		}
-	}
-	return base
-}
-
-// Prove fails the test unless the judge accepts the true leaf at a position
+// ProveLeaf fails the test unless the judge accepts the true leaf at a position
 // and refuses an altered one. Which bit is altered varies with the position.
-func (e *Epoch) Prove(t testing.TB, at uint64) {
+func (e *Epoch) ProveLeaf(t testing.TB, at uint64) {
 	t.Helper()
 	base, leaf, witness := e.Base(at), e.Span(at, 0), e.Witness(at)
 	if err := judge.Check(e.Context, at, base, leaf, witness); err != nil {
@@ -68,9 +56,9 @@ func (e *Epoch) ProveAll(t testing.TB) {
 	leaves := uint64(1) << e.Context.Bits
 	busy := min((e.Steps()/trace.FrameSteps+2)*trace.FrameLeaves, leaves)
 	for at := range busy {
-		e.Prove(t, at)
+		e.ProveLeaf(t, at)
 	}
 	for at := max(busy, leaves-trace.FrameLeaves); at < leaves; at++ {
-		e.Prove(t, at)
+		e.ProveLeaf(t, at)
 	}
 }
