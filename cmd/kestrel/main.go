@@ -20,8 +20,10 @@ type commands struct {
 	// Running it.
 
 	// Testing it.
+	Bench benchCmd `cmd:"" help:"Measure the costly parts."`
 
 	// Looking inside.
+	Machine machineCmd `cmd:"" help:"Try a program on the machine."`
 }
 
 func main() {

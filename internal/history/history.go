@@ -31,9 +31,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/trace"
 )
 
-// MaxBits bounds Options.Bits.
-const MaxBits = 32
-
 // ErrClosed is what Wait returns if Close came before the history was finished.
 var ErrClosed = errors.New("the history was closed before it was finished")
 
@@ -101,8 +98,8 @@ func New(start *machine.State, p trace.Program, options Options) (*History, erro
 }
 
 func newWithLayout(start *machine.State, p trace.Program, options Options, l layout) (*History, error) {
-	if options.Bits < trace.FrameBits || options.Bits > MaxBits {
-		return nil, fmt.Errorf("a history has 2^%d to 2^%d leaves, not 2^%d", trace.FrameBits, MaxBits, options.Bits)
+	if err := machine.CheckBits(options.Bits); err != nil {
+		return nil, err
 	}
 	code, err := machine.Decode(start, p)
 	if err != nil {

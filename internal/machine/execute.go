@@ -14,8 +14,6 @@ import (
 //
 // Every step of every epoch passes through this loop, so it is one flat switch
 // that calls nothing: a single call would move its variables out of registers.
-//
-//nolint:funlen,gocyclo,cyclop,gocognit,maintidx // one case for each instruction
 func (c *CPU) execute(frame *Frame, i uint) uint {
 	code, pc := c.code.instructions, uint(c.pc)
 steps:

@@ -2,6 +2,7 @@ package machine
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/kestrel-bridge/kestrel/internal/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/trace"
@@ -15,10 +16,24 @@ type Epoch struct {
 	Bits    int           // the history would have 2^Bits leaves
 }
 
+// MaxBits bounds Epoch.Bits.
+const MaxBits = 32
+
+// CheckBits returns an error unless a history can have 2^bits leaves.
+func CheckBits(bits int) error {
+	if bits < trace.FrameBits || bits > MaxBits {
+		return fmt.Errorf("a history has 2^%d to 2^%d leaves, not 2^%d", trace.FrameBits, MaxBits, bits)
+	}
+	return nil
+}
+
 // Execute runs the epoch on one core, to its halt or its last leaf, and returns
 // the state under its last seal and the steps it took. It makes no history,
 // and so needs less than a tenth of the work.
 func (e Epoch) Execute(ctx context.Context) (end *State, steps uint64, err error) {
+	if err := CheckBits(e.Bits); err != nil {
+		return nil, 0, err
+	}
 	code, err := Decode(e.Start, e.Program)
 	if err != nil {
 		return nil, 0, err

@@ -1,0 +1,38 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/kestrel-bridge/kestrel/internal/bench"
+)
+
+type benchCmd struct {
+	Commit benchCommitCmd `cmd:"" help:"Time executing an epoch and hashing its history."`
+}
+
+type benchCommitCmd struct {
+	StepsLog2 int    `name:"steps-log2" default:"28" help:"The history has 2^this leaves; 32 is a real epoch."`
+	Cores     int    `default:"8" help:"Cores to use."`
+	Accounts  int    `default:"3000000" help:"Funded accounts."`
+	Worst     bool   `help:"Use the epoch that costs the most to hash."`
+	Seed      uint64 `default:"1" help:"Seed of the accounts and messages."`
+	jsonFlag
+}
+
+func (c *benchCommitCmd) Run(ctx context.Context) error {
+	r, err := bench.Commit(ctx, bench.Workload{Bits: c.StepsLog2, Accounts: c.Accounts, Seed: c.Seed, Worst: c.Worst}, c.Cores)
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		return printJSON(r)
+	}
+	fmt.Printf("steps       %d\n", r.Steps)
+	fmt.Printf("one hash    %.1f ns\n", r.HashNs)
+	fmt.Printf("executing   %.2f ns a step (%.3f hashes)\n", r.ExecNsPerStep, r.ExecNsPerStep/r.HashNs)
+	fmt.Printf("committing  %.2f ns a step (%.3f hashes), and %.2f s on %d cores\n", r.CommitNsPerStep, r.CommitNsPerStep/r.HashNs, r.WallS, r.Cores)
+	fmt.Printf("one lie     %.2f ms\n", r.LieMs)
+	fmt.Printf("kept        %.0f MiB\n", r.KeptMiB)
+	return nil
+}

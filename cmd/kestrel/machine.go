@@ -1,0 +1,42 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+
+	"github.com/kestrel-bridge/kestrel/internal/bare"
+)
+
+type machineCmd struct {
+	Run machineRunCmd `cmd:"" help:"Run a bare RV64IM program until it halts."`
+}
+
+type machineRunCmd struct {
+	File      string `arg:"" type:"existingfile" help:"A static ELF file; docs/machine.md has the memory map."`
+	ProveAll  bool   `help:"Put every leaf of the program's history before the judge."`
+	StepsLog2 int    `name:"steps-log2" default:"32" help:"Give up after 2^this leaves."`
+	jsonFlag
+}
+
+func (c *machineRunCmd) Run(ctx context.Context) error {
+	file, err := os.ReadFile(c.File)
+	if err != nil {
+		return err
+	}
+	r, err := bare.Run(ctx, file, bare.Options{MaxBits: c.StepsLog2, ProveAll: c.ProveAll})
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.File, err)
+	}
+	if c.JSON {
+		return printJSON(r)
+	}
+	fmt.Printf("halted after %d steps, at %#x: %s\n", r.Steps, r.PC, r.HaltedAt)
+	for i, value := range r.Registers {
+		fmt.Printf("x%-2d %016x%s", i, value, []string{"   ", "   ", "   ", "\n"}[i%4])
+	}
+	if c.ProveAll {
+		fmt.Printf("the judge accepted all %d leaves\n", r.Proved)
+	}
+	return nil
+}
