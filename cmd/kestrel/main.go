@@ -18,6 +18,7 @@ type commands struct {
 	// Using the bridge.
 
 	// Running it.
+	Validator validatorCmd `cmd:"" help:"Run a validator or, without a key, a watcher."`
 
 	// Testing it.
 	Bench benchCmd `cmd:"" help:"Measure the costly parts."`

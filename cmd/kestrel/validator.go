@@ -1,0 +1,27 @@
+package main
+
+import (
+	"context"
+	"os"
+
+	"github.com/kestrel-bridge/kestrel/internal/node"
+	"github.com/kestrel-bridge/kestrel/internal/progress"
+	"github.com/kestrel-bridge/kestrel/internal/validator"
+)
+
+type validatorCmd struct {
+	Config   node.ConfigFile  `placeholder:"FILE" help:"A TOML file whose keys stand in for these flags."`
+	Settings validator.Config `embed:""`
+}
+
+func (c *validatorCmd) Run(ctx context.Context) error {
+	display := progress.New(os.Stderr)
+	log := c.Settings.Logger(display)
+	v, err := validator.Open(c.Settings, log)
+	if err != nil {
+		return err
+	}
+	validator.LimitProcess(v.Cores, c.Settings.MemoryMiB)
+	defer display.Show(v.Rebuilding, func(label string, percent int) { log.Info(label, "percent", percent) })()
+	return v.Serve(ctx, c.Settings.Listen)
+}

@@ -1,0 +1,226 @@
+package validator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/game"
+	"github.com/kestrel-bridge/kestrel/internal/strategy"
+)
+
+// Bounds on what is sent at once. A seat's queue in the ledger's pool holds
+// them with room to spare.
+const (
+	flightMoves = chain.MaxEnvelopeMoves
+	flightBytes = chain.MaxEnvelopeSize / 2
+	pageLanes   = 2 // lanes' worth of pages that may be on their way
+	aheadLanes  = 3 // no node is answered ahead of its parent once this many lanes' worth are listed
+)
+
+// agenda lists the moves that the validator owes, and how far each has come:
+// waiting for a core, being worked out, ready, or in flight. It is pure, and it
+// is drawn up afresh from the game after every block, so that whatever was lost
+// on the way, by whomever, is simply still on it.
+type agenda struct {
+	constants chain.Constants
+
+	plans   uint64 // how often it has been drawn up
+	errands map[errandID]*errand
+	waiting []*errand // for a core, the most urgent first
+	working int
+	ready   []*errand // in an order in which they can be applied
+	flights []*flight
+}
+
+type errandID struct {
+	kind chain.Kind // KindBisect stands for proofs too
+	node chain.Node // of a claim or a page, only the epoch
+	page uint32
+}
+
+// errand is one move that is owed.
+type errand struct {
+	id    errandID
+	due   game.Due
+	ahead bool // it falls due only once an earlier errand is applied
+
+	started bool
+	move    chain.Move // nil until it is worked out
+	flight  *flight    // nil unless it is on its way
+	taken   bool       // the ledger has it, though the mirror has yet to show that
+	sent    bool       // at least once
+}
+
+// flight is one envelope on its way to a block.
+type flight struct {
+	errands []*errand
+	left    time.Time
+	plan    uint64 // under which it left
+	overdue bool   // a tick has passed that should have answered it
+}
+
+func (f *flight) moves() []chain.Move {
+	moves := make([]chain.Move, len(f.errands))
+	for i, e := range f.errands {
+		moves[i] = e.move
+	}
+	return moves
+}
+
+// plan draws up the agenda after a block, keeping the progress of errands that
+// are still owed. Without a game, or before the truth is known, claim is nil.
+func (a *agenda) plan(g *game.Game, claim *chain.Claim, pages []*chain.PayPage) {
+	old := a.errands
+	a.plans++
+	a.errands, a.waiting, a.ready = make(map[errandID]*errand, len(old)), nil, nil
+	if claim != nil && strategy.Unclaimed(g, claim.Span) {
+		a.list(old, &errand{id: errandID{kind: chain.KindClaim, node: chain.Node{Epoch: claim.Epoch}}, move: *claim})
+	}
+	for _, p := range pages[:min(len(pages), int(pageLanes*a.constants.LaneMoves))] {
+		a.list(old, &errand{id: errandID{chain.KindPayPage, chain.Node{Epoch: p.Epoch}, p.Number}, move: *p})
+	}
+	if claim != nil {
+		a.listNodes(old, g, strategy.Due(g, claim.Span), false)
+	}
+}
+
+// listNodes lists a wave of nodes, then those that their known answers make due.
+func (a *agenda) listNodes(old map[errandID]*errand, g *game.Game, wave []game.Due, ahead bool) {
+	for ; len(wave) > 0; ahead = true {
+		var next []game.Due
+		for _, due := range wave {
+			if ahead && len(a.errands) >= int(aheadLanes*a.constants.LaneMoves) {
+				return
+			}
+			e := a.list(old, &errand{id: errandID{kind: chain.KindBisect, node: due.Node}})
+			e.due, e.ahead = due, ahead
+			if e.move != nil {
+				next = append(next, strategy.After(g, due, e.move)...)
+			}
+		}
+		wave = strategy.Sort(next)
+	}
+}
+
+// list puts e on the agenda, or the errand like it that is already under way.
+func (a *agenda) list(old map[errandID]*errand, e *errand) *errand {
+	if listed, ok := a.errands[e.id]; ok {
+		return listed
+	}
+	if begun, ok := old[e.id]; ok {
+		e = begun
+	}
+	a.errands[e.id] = e
+	switch {
+	case e.move == nil && !e.started:
+		a.waiting = append(a.waiting, e)
+	case e.move != nil && e.flight == nil && !e.taken:
+		a.ready = append(a.ready, e)
+	}
+	return e
+}
+
+func (a *agenda) owes(e *errand) bool { return a.errands[e.id] == e }
+
+// start takes the most urgent errand whose move has yet to be worked out.
+func (a *agenda) start() (*errand, bool) {
+	if len(a.waiting) == 0 {
+		return nil, false
+	}
+	e := a.waiting[0]
+	a.waiting, e.started = a.waiting[1:], true
+	a.working++
+	return e, true
+}
+
+// finish records the move of an errand that start returned.
+func (a *agenda) finish(g *game.Game, e *errand, move chain.Move) {
+	a.working--
+	if a.owes(e) {
+		e.move = move
+		a.ready = append(a.ready, e)
+		a.listNodes(nil, g, strategy.After(g, e.due, move), true)
+	}
+}
+
+// busy reports whether more moves are about to be ready.
+func (a *agenda) busy() bool { return a.working > 0 || len(a.waiting) > 0 }
+
+// launch puts ready moves in flight, as many as fit an envelope.
+func (a *agenda) launch(now time.Time) (*flight, bool) {
+	if len(a.ready) == 0 {
+		return nil, false
+	}
+	f := &flight{left: now, plan: a.plans}
+	for size := 0; len(a.ready) > 0 && len(f.errands) < flightMoves && size < flightBytes; a.ready = a.ready[1:] {
+		e := a.ready[0]
+		e.flight, e.sent = f, true
+		f.errands = append(f.errands, e)
+		size += chain.Size(e.move)
+	}
+	a.flights = append(a.flights, f)
+	return f, true
+}
+
+// land ends a flight, with its receipts or with none. A move that was refused
+// and is still owed goes out again, but at most once for each block.
+func (a *agenda) land(f *flight, receipts []chain.Receipt) {
+	a.flights = slices.DeleteFunc(a.flights, func(other *flight) bool { return other == f })
+	for i, e := range f.errands {
+		if i < len(receipts) && (receipts[i].Reason == chain.OK || receipts[i].Reason == chain.Duplicate) {
+			e.taken = true
+		}
+		if e.flight != f {
+			continue
+		}
+		e.flight = nil
+		if a.owes(e) && !e.taken && f.plan < a.plans {
+			a.ready = append(a.ready, e)
+		}
+	}
+}
+
+// tick follows plan, when the block was not full. Such a block holds every move
+// that was waiting, so one that left in good time and is still owed never
+// arrived: it is made ready again, and counted as missed. A flight that two
+// ticks have passed over is returned, to be given up.
+func (a *agenda) tick(now time.Time) (missed int, abandoned []*flight) {
+	goodTime := time.Duration(a.constants.BlockTime) / 2
+	for _, f := range a.flights {
+		switch {
+		case f.overdue:
+			abandoned = append(abandoned, f)
+		case now.Sub(f.left) >= goodTime:
+			f.overdue = true
+			for _, e := range f.errands {
+				if a.owes(e) && !e.taken {
+					e.flight = nil
+					a.ready = append(a.ready, e)
+					missed++
+				}
+			}
+		}
+	}
+	return missed, abandoned
+}
+
+// workload counts the moves that are due now.
+type workload struct{ due, inFlight, neverSent int }
+
+func (a *agenda) workload() workload {
+	var w workload
+	for _, e := range a.errands {
+		if e.ahead {
+			continue
+		}
+		w.due++
+		if e.flight != nil || e.taken {
+			w.inFlight++
+		}
+		if !e.sent {
+			w.neverSent++
+		}
+	}
+	return w
+}

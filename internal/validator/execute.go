@@ -1,0 +1,141 @@
+package validator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/history"
+	"github.com/kestrel-bridge/kestrel/internal/machine"
+	"github.com/kestrel-bridge/kestrel/internal/strategy"
+)
+
+// execute runs beside the session's loop and does its long work: it restores
+// the confirmed state, and then executes one epoch after another, each from the
+// end of the last without waiting for the ledger to confirm that.
+func (s *session) execute(ctx context.Context, p position) error {
+	state, err := s.restore(ctx, p.confirmed, slices.Contains(p.unpaid, p.confirmed))
+	if err == nil || errors.Is(err, ErrFalseConfirmed) {
+		s.spawn(func() error { return s.restoreOlder(ctx, p) })
+	}
+	if err != nil {
+		return err
+	}
+	confirmed := state
+	s.post(func() { s.state = confirmed })
+	for epoch := p.confirmed + 1; ; epoch++ {
+		t, err := s.derive(ctx, epoch, state)
+		if err != nil {
+			return err
+		}
+		s.store.put(epoch, t.end, false)
+		s.post(func() { s.truth = t })
+		state = t.end
+
+		// The next epoch can wait until the first answers have had every core.
+		select {
+		case <-s.recovered:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// restore returns the state after a confirmed epoch, and gives the loop that
+// epoch's outbox if it is unpaid.
+func (s *session) restore(ctx context.Context, epoch uint64, unpaid bool) (*machine.State, error) {
+	state, err := s.stateAfter(ctx, epoch)
+	if err != nil || !unpaid {
+		return state, err
+	}
+	closed, _, err := s.Ledger.Decided(ctx, epoch)
+	if err != nil {
+		return nil, err
+	}
+	pages := outboxOf(closed, state)
+	s.post(func() { s.outboxes[epoch] = pages })
+	return state, nil
+}
+
+func (s *session) restoreOlder(ctx context.Context, p position) error {
+	for _, epoch := range p.unpaid {
+		if epoch == p.confirmed {
+			continue
+		}
+		if _, err := s.restore(ctx, epoch, true); errors.Is(err, ErrFalseConfirmed) {
+			s.raise(err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// derive executes an epoch as its messages arrive, and returns once it is
+// closed, hashed and rehearsed.
+func (s *session) derive(ctx context.Context, epoch uint64, start *machine.State) (*truth, error) {
+	bits := s.Genesis.Constants.TraceBits
+	h, err := history.New(start, s.Genesis.Program, history.Options{
+		Bits: bits, Cores: s.Cores, Dir: s.historyDir(epoch), Log: s.Log,
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer s.tasks.Go(h.Close) // which may wait for the disk
+	s.progress.set(h.Progress)
+	defer s.progress.set(nil)
+
+	closed, err := s.feed(ctx, epoch, h)
+	if err != nil {
+		return nil, err
+	}
+	fed := time.Now()
+	if err := h.Wait(ctx); err != nil {
+		return nil, err
+	}
+	t := &truth{context: h.Context(), history: h, claim: strategy.Claim(epoch, bits, h), end: h.End()}
+	switch {
+	case t.context.Start != closed.Start:
+		return nil, fmt.Errorf("%w: epoch %d starts in %s, not in %s", ErrFalseConfirmed, epoch, closed.Start, t.context.Start)
+	case t.context.Inbox != closed.Inbox:
+		return nil, wrongInbox(epoch)
+	}
+	if err := t.rehearse(h.HaltLeaf()); err != nil {
+		return nil, err
+	}
+	t.outbox = outboxOf(*closed, t.end)
+	s.Log.Info("executed an epoch", "epoch", epoch, "messages", closed.Messages, "steps", h.Steps(),
+		"span", t.claim.Span, "after_inbox", since(fed))
+	return t, nil
+}
+
+// feed gives a history its inbox, up to the close.
+func (s *session) feed(ctx context.Context, epoch uint64, h *history.History) (*chain.Close, error) {
+	for fed := uint32(0); ; {
+		inboxes, changed := s.inboxes.load()
+		in := inboxes.of(epoch)
+		if in.count > fed {
+			messages, ok := in.from(fed)
+			if !ok {
+				var err error
+				if messages, err = readInbox(ctx, s.Ledger, epoch, fed, in.count); err != nil {
+					return nil, err
+				}
+			}
+			h.Append(messages)
+			fed = in.count
+		}
+		if in.close != nil {
+			h.CloseInbox()
+			return in.close, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}

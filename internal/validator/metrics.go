@@ -1,0 +1,38 @@
+package validator
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// metrics shows the status to Prometheus. The rules in deploy/ read it.
+type metrics struct{ v *Validator }
+
+func (m metrics) Describe(out chan<- *prometheus.Desc) { prometheus.DescribeByCollect(m, out) }
+
+func (m metrics) Collect(out chan<- prometheus.Metric) {
+	add := func(kind prometheus.ValueType, name, help string, value float64) {
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("kestrel_validator_"+name, help, nil, nil), kind, value)
+	}
+	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
+	s := m.v.Status()
+	add(gauge, "ready", "1 if it has caught up and hears the ledger.", flag(s.Ready))
+	add(gauge, "height", "The last block that it has seen.", float64(s.Height))
+	add(gauge, "confirmed_epoch", "The last confirmed epoch that it has seen.", float64(s.ConfirmedEpoch))
+	add(gauge, "rebuild_ratio", "How much of the work of catching up is done.", s.Rebuild)
+	add(gauge, "agrees", "0 while a false claim is ahead of the true one.", flag(s.Agrees))
+	add(gauge, "false_claims", "False claims in the game that is being played.", float64(s.FalseClaims))
+	add(gauge, "false_confirmed", "1 once the ledger has confirmed a false claim.", flag(s.Alarm != ""))
+	add(gauge, "ticks_left", "The ticks that a lie would still have to gain to be confirmed.", float64(s.TicksLeft))
+	add(gauge, "window_ticks", "The total that confirms a claim.", float64(m.v.Genesis.Constants.Window))
+	add(gauge, "moves_due", "Moves that are owed now.", float64(s.MovesDue))
+	add(gauge, "moves_in_flight", "Moves that are owed and on their way.", float64(s.MovesInFlight))
+	add(counter, "moves_sent_total", "Moves sent, counting those sent again.", float64(s.MovesSent))
+	add(counter, "moves_missed_total", "Moves that a tick should have held and did not.", float64(s.MovesMissed))
+}
+
+func flag(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,98 @@
+package validator
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+// work gives every idle core a node to answer, the most urgent first. Twice as
+// many are out as there are cores, so that none idles while the loop is busy.
+func (s *session) work() {
+	for s.agenda.working < 2*s.Cores {
+		e, ok := s.agenda.start()
+		if !ok {
+			return
+		}
+		t, node := s.truth, e.due.Node
+		s.spawn(func() error {
+			move, err := t.answer(node)
+			if err == nil {
+				s.tell(func() { s.agenda.finish(s.mirror.game, e, move) })
+			}
+			return err
+		})
+	}
+}
+
+// send puts every move that is ready in flight.
+func (s *session) send() {
+	sent := false
+	for f, ok := s.agenda.launch(time.Now()); ok; f, ok = s.agenda.launch(time.Now()) {
+		s.submit(f)
+		sent = true
+	}
+	if sent {
+		s.batched = time.Now()
+		s.publish()
+	}
+}
+
+func (s *session) submit(f *flight) {
+	envelope := chain.Envelope{
+		Chain: s.chain, Expiry: s.height() + 1 + s.Genesis.Constants.MoveLifetime/2, Moves: f.moves(),
+	}
+	s.sent.Add(uint64(len(envelope.Moves)))
+	ctx, recall := context.WithCancel(s.ctx)
+	s.recalls[f] = recall
+	s.tasks.Go(func() {
+		defer recall()
+		receipts, err := s.Ledger.Submit(ctx, envelope.Sign(s.Secret))
+		s.noteRefusals(receipts, err)
+		s.tell(func() {
+			delete(s.recalls, f)
+			s.agenda.land(f, receipts)
+		})
+	})
+}
+
+// height is the highest block known, which the mirror may have yet to reach.
+func (s *session) height() uint64 { return max(s.mirror.height, s.Ledger.Height()) }
+
+// chase follows a tick. The replica that lost moves is not trusted with them again.
+func (s *session) chase() {
+	missed, abandoned := s.agenda.tick(time.Now())
+	for _, f := range abandoned {
+		s.recalls[f]()
+	}
+	if missed > 0 {
+		s.Log.Warn("a tick passed without our moves; trying another replica", "height", s.mirror.height, "moves", missed)
+		s.missed.Add(uint64(missed))
+		s.Ledger.Switch()
+	}
+}
+
+// noteRefusals logs those that an operator must act on. The others come of
+// racing other players, and the next plan sorts them out.
+func (s *session) noteRefusals(receipts []chain.Receipt, err error) {
+	if err != nil && !errors.Is(err, context.Canceled) {
+		s.Log.Warn("an envelope was not answered", "error", err)
+	}
+	counts := map[chain.Reason]int{}
+	for _, r := range receipts {
+		counts[r.Reason]++
+	}
+	for reason, n := range counts {
+		switch reason {
+		case chain.OK:
+		case chain.Duplicate, chain.Late, chain.UnknownNode, chain.Unrivaled, chain.Busy, chain.Expired:
+			s.Log.Debug("moves were refused", "moves", n, "reason", reason.String())
+		case chain.Unbonded, chain.UnknownAccount:
+			s.Log.Error("moves were refused; this key needs a seat and a free bond (kestrel bond)", "moves", n, "key", chain.KeyOf(s.Secret))
+		default:
+			s.Log.Error("moves were refused", "moves", n, "reason", reason.Error())
+		}
+	}
+}

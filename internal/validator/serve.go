@@ -1,0 +1,154 @@
+package validator
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/node"
+)
+
+// Limits on what strangers can take from the defence.
+const (
+	maxRequest   = 1 << 10
+	maxSnapshots = 2 // being sent at once
+	snapshotPart = 1 << 20
+)
+
+// Handler serves the watcher's API, the metrics, and health and readiness.
+func (v *Validator) Handler() *http.ServeMux {
+	registry := node.NewRegistry()
+	registry.MustRegister(metrics{v})
+	mux := node.NewMux(registry, v.Ready)
+	mux.Handle(api.NewWatcherHandler(&service{v, make(chan struct{}, maxSnapshots)}, node.RPCOptions(maxRequest)))
+	return mux
+}
+
+type service struct {
+	v         *Validator
+	snapshots chan struct{}
+}
+
+func (s *service) Status(context.Context, *api.WatcherStatusRequest) (*api.WatcherStatus, error) {
+	return s.v.Status(), nil
+}
+
+// current returns a view that holds every epoch that was confirmed when the
+// call began. Only the ledger can say which those are: a validator that was
+// paused or cut off has no way to tell.
+func (s *service) current(ctx context.Context) (view, error) {
+	ctx, cancel := context.WithTimeout(ctx, max(time.Duration(s.v.Genesis.Constants.BlockTime), time.Second))
+	defer cancel()
+	confirmed, err := s.v.Ledger.Confirmed(ctx)
+	if err != nil {
+		return view{}, connect.NewError(connect.CodeUnavailable, errors.New("cannot reach the ledger"))
+	}
+	for {
+		w, changed := s.v.view.load()
+		if w.state == nil {
+			return view{}, connect.NewError(connect.CodeUnavailable, s.v.readiness(w))
+		}
+		if w.confirmed >= confirmed {
+			return w, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return view{}, connect.NewError(connect.CodeUnavailable, fmt.Errorf("has yet to see epoch %d confirmed", confirmed))
+		}
+	}
+}
+
+func (s *service) Balance(ctx context.Context, r *api.BalanceRequest) (*api.BalanceResponse, error) {
+	if r.Account >= abi.MaxAccounts {
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("an account's index is less than %d", abi.MaxAccounts))
+	}
+	w, err := s.current(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var word [8]byte
+	w.state.Read(abi.Balances+8*uint64(r.Account), word[:])
+	return &api.BalanceResponse{Balance: binary.LittleEndian.Uint64(word[:]), Epoch: w.confirmed}, nil
+}
+
+func (s *service) Page(ctx context.Context, r *api.PageRequest) (*api.PageResponse, error) {
+	w, err := s.current(ctx)
+	if err != nil {
+		return nil, err
+	}
+	pages, held := w.outboxes[r.Epoch]
+	if !held && r.Epoch > 0 && r.Epoch == w.confirmed {
+		return s.paidPage(ctx, w, r.Number)
+	}
+	if r.Number >= uint32(len(pages)) {
+		return nil, noPage(r.Epoch, r.Number)
+	}
+	return pageResponse(pages[r.Number].Page, pages[r.Number].Path[:]), nil
+}
+
+// paidPage proves a page of the last confirmed epoch from its state.
+func (s *service) paidPage(ctx context.Context, w view, number uint32) (*api.PageResponse, error) {
+	closed, _, err := s.v.Ledger.Decided(ctx, w.confirmed)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	}
+	if number >= chain.Pages(closed.Withdrawals) {
+		return nil, noPage(w.confirmed, number)
+	}
+	page, path := w.state.Page(number)
+	return pageResponse(&page, path[:]), nil
+}
+
+func noPage(epoch uint64, number uint32) error {
+	return connect.NewError(connect.CodeNotFound,
+		fmt.Errorf("holds no page %d of epoch %d: there is none, or the epoch is unconfirmed or long paid", number, epoch))
+}
+
+func pageResponse(page *chain.Page, path []chain.Hash) *api.PageResponse {
+	answer := &api.PageResponse{Page: page[:]}
+	for _, sibling := range path {
+		answer.Path = append(answer.Path, sibling.String())
+	}
+	return answer
+}
+
+// Snapshot needs no word from the ledger, since its taker checks the root.
+func (s *service) Snapshot(_ context.Context, r *api.SnapshotRequest, stream *connect.ServerStream[api.SnapshotResponse]) error {
+	state, ok := s.v.store.get(r.Epoch)
+	if !ok {
+		return connect.NewError(connect.CodeNotFound, fmt.Errorf("does not hold the state after epoch %d", r.Epoch))
+	}
+	select {
+	case s.snapshots <- struct{}{}:
+		defer func() { <-s.snapshots }()
+	default:
+		return connect.NewError(connect.CodeResourceExhausted, errors.New("is sending other snapshots; ask again later"))
+	}
+	w := bufio.NewWriterSize(partWriter{stream}, snapshotPart)
+	_, err := state.WriteTo(w)
+	return errors.Join(err, w.Flush())
+}
+
+type partWriter struct {
+	stream *connect.ServerStream[api.SnapshotResponse]
+}
+
+func (w partWriter) Write(p []byte) (int, error) {
+	for part := range slices.Chunk(p, snapshotPart) {
+		if err := w.stream.Send(&api.SnapshotResponse{Part: part}); err != nil {
+			return 0, err
+		}
+	}
+	return len(p), nil
+}

@@ -1,0 +1,228 @@
+package validator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/machine"
+)
+
+// errOutrun ends a session that was still executing an epoch when others had
+// it confirmed. Its history is then of no use, and the state is cheaper to get.
+var errOutrun = errors.New("an epoch was confirmed before it was executed here")
+
+// session is a validator from one survey of the ledger on. Its loop alone
+// touches the mirror and the agenda, and never waits for anything but the next
+// event; other goroutines do the slow work and post what they found.
+type session struct {
+	*Validator
+	ctx   context.Context
+	end   context.CancelCauseFunc
+	tasks sync.WaitGroup
+
+	events    chan func()
+	inboxes   latest[inboxes]
+	recovered chan struct{} // closed once every move that was due has been sent
+
+	// The loop's own.
+	mirror    *mirror
+	heard     time.Time      // of the ledger, last
+	state     *machine.State // after the last confirmed epoch; nil until restored
+	truth     *truth         // of the epoch under dispute; nil until derived
+	outboxes  map[uint64]outbox
+	agenda    agenda
+	recalls   map[*flight]context.CancelFunc
+	batched   time.Time // since when ready moves have been gathering
+	caughtUp  bool      // recovered is closed
+	diverged  bool      // the confirmed state is false
+	liesNoted int
+}
+
+// runSession follows the ledger until ctx ends or something goes wrong.
+func (v *Validator) runSession(ctx context.Context) error {
+	survey, err := v.Ledger.Survey(ctx)
+	if err != nil {
+		return err
+	}
+	if survey.Chain != v.chain {
+		return fmt.Errorf("%w: the replicas keep chain %s, but it is of chain %s", errBadGenesis, survey.Chain, v.chain)
+	}
+	s := &session{
+		Validator: v, events: make(chan func(), 4*v.Cores), recovered: make(chan struct{}),
+		mirror: newMirror(v.Genesis.Constants, survey), heard: time.Now(), outboxes: map[uint64]outbox{},
+		agenda: agenda{constants: v.Genesis.Constants}, recalls: map[*flight]context.CancelFunc{},
+	}
+	s.ctx, s.end = context.WithCancelCause(ctx)
+	defer s.tasks.Wait()
+	defer s.end(nil)
+	defer v.view.set(view{height: survey.Height})
+	v.Log.Info("following the ledger", "height", survey.Height, "confirmed_epoch", s.mirror.confirmed(), "disputed", survey.Game != nil)
+
+	p := s.position()
+	s.store.moveTo(p)
+	s.inboxes.set(s.mirror.inboxes)
+	s.spawn(func() error { return s.execute(s.ctx, p) })
+	blocks := make(chan *chain.Block, 8)
+	s.spawn(func() error { return s.follow(survey.Height+1, blocks) })
+	s.publish()
+	return s.loop(blocks)
+}
+
+// spawn runs a task whose failure ends the session.
+func (s *session) spawn(task func() error) {
+	s.tasks.Go(func() {
+		if err := task(); errors.Is(err, ErrFalseConfirmed) {
+			s.post(func() { s.diverge(err) })
+		} else if err != nil {
+			s.end(err)
+		}
+	})
+}
+
+// post has the loop call a function, and then draw up the agenda afresh.
+func (s *session) post(event func()) {
+	s.tell(func() {
+		event()
+		s.plan()
+	})
+}
+
+// tell has the loop call a function.
+func (s *session) tell(event func()) {
+	select {
+	case s.events <- event:
+	case <-s.ctx.Done():
+	}
+}
+
+func (s *session) follow(from uint64, blocks chan<- *chain.Block) error {
+	for b, err := range s.Ledger.Follow(s.ctx, from) {
+		if err != nil {
+			return err
+		}
+		select {
+		case blocks <- b:
+		case <-s.ctx.Done():
+		}
+	}
+	return nil
+}
+
+func (s *session) loop(blocks <-chan *chain.Block) error {
+	// While moves are being worked out, those that are ready leave at this pace.
+	pace := time.Duration(s.Genesis.Constants.BlockTime) / 16
+	pacer := time.NewTimer(pace)
+	defer pacer.Stop()
+	for {
+		select {
+		case <-s.ctx.Done():
+			return context.Cause(s.ctx)
+		case b := <-blocks:
+			if err := s.advance(b, blocks); err != nil {
+				return err
+			}
+		case event := <-s.events:
+			event()
+		case <-pacer.C:
+		}
+		s.work()
+		if wait := pace - time.Since(s.batched); s.agenda.busy() && wait > 0 {
+			pacer.Reset(wait)
+		} else {
+			s.send()
+		}
+	}
+}
+
+// advance takes a block and all that are waiting behind it, and then plans.
+func (s *session) advance(b *chain.Block, blocks <-chan *chain.Block) error {
+	for {
+		if err := s.apply(b); err != nil {
+			return err
+		}
+		if len(blocks) == 0 {
+			break
+		}
+		b = <-blocks
+	}
+	s.heard = time.Now()
+	s.inboxes.set(s.mirror.inboxes)
+	s.plan()
+	if b.Outcome.Tick {
+		s.chase()
+	}
+	return nil
+}
+
+func (s *session) apply(b *chain.Block) error {
+	if err := s.mirror.follow(b); err != nil {
+		return err
+	}
+	if c := b.Outcome.Confirmed; c != nil {
+		if err := s.confirm(*c, b.Height); err != nil {
+			return err
+		}
+	}
+	held := len(s.outboxes)
+	maps.DeleteFunc(s.outboxes, func(epoch uint64, _ outbox) bool { return s.mirror.unpaid[epoch] == nil })
+	if b.Outcome.Confirmed != nil || len(s.outboxes) < held {
+		s.store.moveTo(s.position())
+	}
+	return nil
+}
+
+func (s *session) position() position {
+	return position{s.mirror.confirmed(), s.mirror.unpaidEpochs()}
+}
+
+func (s *session) confirm(c chain.Confirmation, height uint64) error {
+	t := s.truth
+	s.truth, s.liesNoted = nil, 0
+	switch {
+	case s.diverged:
+		return nil
+	case t == nil:
+		return errOutrun
+	case c.End != t.claim.End:
+		s.diverge(falseEnd(c, t.claim.End))
+		return nil
+	case c.Span != t.claim.Span:
+		s.raise(fmt.Errorf("%w: epoch %d ends in the true state, but %s claimed a false history", ErrFalseConfirmed, c.Epoch, c.Claimant))
+	default:
+		s.Log.Info("the true claim is confirmed", "epoch", c.Epoch, "height", height, "pages", len(t.outbox))
+	}
+	s.state, s.outboxes[c.Epoch] = t.end, t.outbox
+	return nil
+}
+
+// diverge gives up every epoch from a false one on. The ledger goes on from a
+// state that no execution leads to, so there is no true claim left to make.
+func (s *session) diverge(err error) {
+	if !s.diverged {
+		s.diverged, s.state, s.truth = true, nil, nil
+		s.raise(err)
+	}
+}
+
+func (v *Validator) raise(err error) {
+	v.Log.Error("ALARM: the bridge's promises no longer hold; see the runbook", "error", err)
+	v.alarm.set(err.Error())
+}
+
+// plan draws up the agenda. A watcher's stays empty.
+func (s *session) plan() {
+	var claim *chain.Claim
+	if s.truth != nil {
+		claim = &s.truth.claim
+	}
+	if s.Secret != nil {
+		s.agenda.plan(s.mirror.game, claim, s.mirror.payable(s.outboxes))
+	}
+	s.batched = time.Now()
+	s.publish()
+}

@@ -1,0 +1,121 @@
+package validator
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/machine"
+)
+
+// A validator that has heard no block for this many block times, and for this
+// long, no longer calls itself ready.
+const (
+	silentBlocks = 5
+	silentLeast  = 3 * time.Second
+)
+
+// view is what the loop shows to other goroutines. Nothing in it changes.
+type view struct {
+	height, epoch, confirmed uint64
+	heard                    time.Time
+	caughtUp, diverged       bool
+
+	state    *machine.State // after the confirmed epoch, or nil
+	outboxes map[uint64]outbox
+
+	span *chain.Hash // of the true history, if it is known
+	standing
+	workload
+}
+
+// publish shows the session as it is now, and logs what has changed.
+func (s *session) publish() {
+	m := s.mirror
+	w := view{
+		height: m.height, epoch: m.confirmed() + 1, confirmed: m.confirmed(), heard: s.heard, diverged: s.diverged,
+		state: s.state, outboxes: maps.Clone(s.outboxes), workload: s.agenda.workload(), standing: standing{leads: true},
+	}
+	switch {
+	case s.truth != nil:
+		span := s.truth.claim.Span // a copy, or the view would keep the history alive
+		w.span, w.standing = &span, standingOf(m.game, span)
+	case m.game != nil:
+		w.falseTotal = standingOf(m.game, chain.Hash{}).falseTotal
+	}
+	if w.falseClaims > s.liesNoted {
+		s.Log.Warn("ALARM: false claims", "epoch", w.epoch, "new", w.falseClaims-s.liesNoted, "all", w.falseClaims, "true_claim_made", w.claimed)
+		s.liesNoted = w.falseClaims
+	}
+	if !s.caughtUp && s.state != nil && (m.game == nil || s.truth != nil) && w.neverSent == 0 {
+		s.caughtUp = true
+		close(s.recovered)
+		s.recoveredAt.CompareAndSwap(0, max(s.height(), 1))
+		s.Log.Info("caught up", "height", s.height(), "moves_sent", w.due, "since_start", since(s.started))
+	}
+	w.caughtUp = s.caughtUp
+	s.view.set(w)
+}
+
+// Ready returns nil if the validator has caught up and hears the ledger.
+func (v *Validator) Ready() error {
+	w, _ := v.view.load()
+	return v.readiness(w)
+}
+
+func (v *Validator) readiness(w view) error {
+	switch silence := time.Since(w.heard); {
+	case w.heard.IsZero():
+		return errors.New("waiting for the ledger")
+	case w.diverged:
+		return ErrFalseConfirmed
+	case w.state == nil:
+		return fmt.Errorf("restoring the state after epoch %d", w.confirmed)
+	case !w.caughtUp:
+		return fmt.Errorf("rebuilding the history of epoch %d", w.epoch)
+	case silence > max(silentBlocks*time.Duration(v.Genesis.Constants.BlockTime), silentLeast):
+		return fmt.Errorf("no block for %s", silence.Round(time.Second))
+	}
+	return nil
+}
+
+// Status says how the validator is.
+func (v *Validator) Status() *api.WatcherStatus {
+	w, _ := v.view.load()
+	window := v.Genesis.Constants.Window
+	status := &api.WatcherStatus{
+		Height: w.height, Epoch: w.epoch, ConfirmedEpoch: w.confirmed, Ready: true,
+		Agrees: !w.diverged && (w.leads || w.heard.IsZero()), FalseClaims: uint32(w.falseClaims), TicksLeft: window - min(w.falseTotal, window),
+		MovesDue: uint32(w.due), MovesInFlight: uint32(w.inFlight), MovesSent: v.sent.Load(), MovesMissed: v.missed.Load(),
+		RecoveredHeight: v.recoveredAt.Load(),
+	}
+	status.Alarm, _ = v.alarm.load()
+	if err := v.readiness(w); err != nil {
+		status.Ready, status.Why = false, err.Error()
+	}
+	if v.Secret != nil {
+		status.Key = chain.KeyOf(v.Secret).String()
+	}
+	if w.span != nil {
+		status.Span = w.span.String()
+	}
+	if progress, _ := v.progress.load(); w.caughtUp || w.span != nil {
+		status.Rebuild = 1
+	} else if progress != nil {
+		status.Rebuild = progress()
+	}
+	return status
+}
+
+// Rebuilding says what keeps the validator from its first moves, if anything
+// does, and how much of that is done.
+func (v *Validator) Rebuilding() (label string, share float64) {
+	if w, _ := v.view.load(); w.caughtUp || w.diverged {
+		return "", 1
+	}
+	status := v.Status()
+	return status.Why, status.Rebuild
+}

@@ -1,0 +1,120 @@
+package validator
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/kestrel-bridge/kestrel/internal/machine"
+)
+
+// store holds the states that are in use, by the epoch that they end, and
+// copies them to the disk on a goroutine of its own. No method waits for the
+// disk, so a slow or full one costs nothing until the next crash.
+type store struct {
+	disk  disk
+	log   *slog.Logger
+	dirty chan struct{}
+
+	mu       sync.Mutex
+	states   map[uint64]*stored
+	position *position // nil until the ledger has been heard
+}
+
+type stored struct {
+	state *machine.State
+	saved bool
+}
+
+func newStore(d disk, log *slog.Logger) *store {
+	return &store{disk: d, log: log, dirty: make(chan struct{}, 1), states: map[uint64]*stored{}}
+}
+
+// put keeps a state, which nobody may change any more.
+func (s *store) put(epoch uint64, state *machine.State, saved bool) {
+	s.update(func() { s.states[epoch] = &stored{state, saved} })
+}
+
+// get is the state held for an epoch. The caller must check its root.
+func (s *store) get(epoch uint64) (*machine.State, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if held, ok := s.states[epoch]; ok {
+		return held.state, true
+	}
+	return nil, false
+}
+
+// epochs lists those whose states are held, in order.
+func (s *store) epochs() []uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Sorted(maps.Keys(s.states))
+}
+
+// moveTo lets go of what the ledger has left behind.
+func (s *store) moveTo(p position) { s.update(func() { s.position = &p }) }
+
+func (s *store) update(change func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	change()
+	if s.position != nil {
+		// Unpaid pages are held apart, so memory need not keep their states.
+		p := position{confirmed: s.position.confirmed}
+		for _, epoch := range p.obsoleteStates(slices.Sorted(maps.Keys(s.states))) {
+			if epoch <= p.confirmed {
+				delete(s.states, epoch)
+			}
+		}
+	}
+	select {
+	case s.dirty <- struct{}{}:
+	default:
+	}
+}
+
+// run keeps the disk up to date until ctx ends. What fails is tried again at
+// the next change.
+func (s *store) run(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.dirty:
+		}
+		s.prune() // first too, in case the disk is full
+		for _, epoch := range s.epochs() {
+			s.save(epoch)
+		}
+		s.prune()
+	}
+}
+
+func (s *store) save(epoch uint64) {
+	s.mu.Lock()
+	held := s.states[epoch]
+	s.mu.Unlock()
+	if held == nil || held.saved {
+		return
+	}
+	if err := s.disk.save(epoch, held.state); err != nil {
+		s.log.Warn("cannot save a state; a restart will be slower", "epoch", epoch, "error", err)
+		return
+	}
+	held.saved = true
+}
+
+func (s *store) prune() {
+	s.mu.Lock()
+	p := s.position
+	s.mu.Unlock()
+	if p == nil {
+		return
+	}
+	if err := s.disk.prune(*p); err != nil {
+		s.log.Warn("cannot prune the data directory", "error", err)
+	}
+}

@@ -1,0 +1,107 @@
+package validator
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/judge"
+	"github.com/kestrel-bridge/kestrel/internal/machine"
+	"github.com/kestrel-bridge/kestrel/internal/strategy"
+	"github.com/kestrel-bridge/kestrel/internal/trace"
+)
+
+// sampleSize is how many leaves are proved before a history is claimed.
+const sampleSize = 32
+
+// UnprovableError reports a history that the ledger would not accept a move
+// from. Claiming it would lose the bond and the game.
+type UnprovableError struct {
+	Epoch uint64
+	Err   error
+}
+
+func (e *UnprovableError) Error() string {
+	return fmt.Sprintf("this validator cannot prove its own history of epoch %d: %v", e.Epoch, e.Err)
+}
+
+func (e *UnprovableError) Unwrap() error { return e.Err }
+
+// truth is a closed epoch, executed, with every move for it ready to be made.
+type truth struct {
+	context trace.Context
+	history strategy.History
+	claim   chain.Claim
+	end     *machine.State
+	outbox  outbox
+}
+
+// outbox is the moves that pay an epoch's withdrawals, by page.
+type outbox []chain.PayPage
+
+func outboxOf(c chain.Close, end *machine.State) outbox {
+	pages := make(outbox, chain.Pages(c.Withdrawals))
+	for i := range pages {
+		page, path := end.Page(uint32(i))
+		pages[i] = chain.PayPage{Epoch: c.Epoch, Number: uint32(i), Page: &page, Path: path}
+	}
+	return pages
+}
+
+// answer works out the move for a true node, and checks it as the ledger will.
+func (t *truth) answer(n chain.Node) (chain.Move, error) {
+	move := strategy.Answer(n, t.history)
+	var err error
+	switch m := move.(type) {
+	case chain.Prove:
+		err = judge.Check(t.context, n.Start, n.Base, n.Span, m.Witness)
+	case chain.Bisect:
+		if span, ok := trace.Join(n.Start, n.Height, m.Left, m.Right); !ok || span != n.Span {
+			err = errors.New("the halves do not make the span")
+		}
+	}
+	if err != nil {
+		return nil, &UnprovableError{n.Epoch, fmt.Errorf("height %d from leaf %d: %w", n.Height, n.Start, err)}
+	}
+	return move, nil
+}
+
+// rehearse plays the game against nobody: from the claim down to each of a
+// sample of leaves, and then to the judge. The sample holds the edges of the
+// history and of its execution, and random leaves up to the halt.
+func (t *truth) rehearse(halt uint64) error {
+	if t.claim.End != t.end.Root() || !trace.EndsWith(t.claim.Span, 0, t.claim.End, t.claim.Path) {
+		return &UnprovableError{t.claim.Epoch, errors.New("it does not end in the state that was executed")}
+	}
+	last := uint64(1)<<t.context.Bits - 1
+	halt = min(halt, last)
+	sample := []uint64{0, trace.FrameSteps, halt, halt | trace.FrameSteps, last}
+	for len(sample) < sampleSize {
+		sample = append(sample, rand.Uint64N(halt+1))
+	}
+	errs := make([]error, len(sample))
+	var wg sync.WaitGroup
+	for i, at := range sample {
+		wg.Go(func() { errs[i] = t.descend(at) })
+	}
+	wg.Wait()
+	return cmp.Or(errs...)
+}
+
+func (t *truth) descend(at uint64) error {
+	n := chain.Node{Epoch: t.claim.Epoch, Height: t.context.Bits, Base: t.context.Start, Span: t.claim.Span}
+	for {
+		move, err := t.answer(n)
+		bisect, ok := move.(chain.Bisect)
+		if !ok {
+			return err
+		}
+		left, right := bisect.Children()
+		if n = left; at >= right.Start {
+			n = right
+		}
+	}
+}

@@ -1,0 +1,105 @@
+// Package validator is the honest player. It follows the ledger, executes each
+// epoch while its messages arrive, claims the result, answers every lie, and
+// pays the outbox. Without a key it is a watcher, which does all but the moves.
+//
+// It remembers nothing that matters. What it owes is a function of the ledger
+// and the true history, worked out again after every block (agenda.go), so a
+// lost message, a failed replica and a crash are all mended the same way. The
+// disk only saves time: a state is checked against the ledger's root before it
+// is used (restore.go), and a move as the ledger will check it (truth.go).
+//
+// The decisions are pure: mirror.go and agenda.go here, and package strategy.
+// One loop drives them (session.go). Beside it run the execution of epochs
+// (execute.go), the working out and sending of moves (moves.go), the writing of
+// states (store.go), and the API (serve.go).
+package validator
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"log/slog"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/genesis"
+)
+
+// Options are all that a Validator is given.
+type Options struct {
+	Genesis  *genesis.Genesis         // the manifest is enough
+	Balances func() ([]uint64, error) // at genesis; asked for only if no later state can be had
+	DataDir  string
+	Secret   ed25519.PrivateKey // nil for a watcher
+	Cores    int                // at least 1
+
+	Ledger Ledger
+	Peers  []*client.Watcher
+	Log    *slog.Logger
+}
+
+// Validator is a validator or a watcher. Its methods are safe for concurrent use.
+type Validator struct {
+	Options
+	chain   chain.ID
+	started time.Time
+	store   *store
+
+	view     latest[view]
+	progress latest[func() float64]
+	alarm    latest[string]
+
+	sent, missed, recoveredAt atomic.Uint64
+
+	// suspect is an epoch whose history has failed a check. It changes only
+	// between sessions.
+	suspect uint64
+}
+
+// New returns a validator that has yet to run.
+func New(o Options) *Validator {
+	return &Validator{Options: o, chain: o.Genesis.ID(), started: time.Now(), store: newStore(disk(o.DataDir), o.Log)}
+}
+
+// Run validates until ctx ends, and then returns nil. It gives up only if going
+// on could do harm: if its genesis is not the ledger's, if the ledger forks, or
+// if a history that it computed afresh cannot be proved.
+func (v *Validator) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go v.store.run(ctx) // not waited for, since the disk may hang
+	for {
+		err := v.runSession(ctx)
+		unprovable, isUnprovable := errors.AsType[*UnprovableError](err)
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, errBadGenesis), errors.Is(err, client.ErrFork), isUnprovable && unprovable.Epoch == v.suspect:
+			return err
+		case isUnprovable:
+			v.Log.Error("discarding a history, to compute it afresh", "error", err)
+			v.suspect = unprovable.Epoch
+		case errors.Is(err, errOutrun):
+			v.Log.Info("fell behind the other validators; skipping ahead")
+		default:
+			v.Log.Warn("starting over with another replica", "error", err)
+			v.Ledger.Switch()
+			select {
+			case <-time.After(time.Duration(v.Genesis.Constants.BlockTime) / 4):
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+// historyDir is where an epoch's history is kept, or "" for nowhere.
+func (v *Validator) historyDir(epoch uint64) string {
+	dir := v.store.disk.path(historyName, epoch)
+	if epoch == v.suspect && os.RemoveAll(dir) != nil {
+		return ""
+	}
+	return dir
+}
