@@ -97,7 +97,7 @@ type Note struct {
 	// Complete says that everyone else's submissions are.
 	Complete bool `json:"complete,omitempty"`
 	// Epochs says that the run lasted until this many epochs should have been
-	// paid in full. The figures of a run cover those alone.
+	// paid in full.
 	Epochs uint64 `json:"epochs,omitempty"`
 	// Imposed are blocks in which every honest validator was censored or held down.
 	Imposed []uint64 `json:"imposed,omitempty"`

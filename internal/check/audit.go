@@ -1,0 +1,161 @@
+package check
+
+import (
+	"math"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+)
+
+// bank is Kestrel's balances: those of the genesis, and those that have changed.
+type bank struct {
+	start   []uint64
+	changed map[chain.Account]uint64
+}
+
+func newBank(start []uint64) *bank { return &bank{start, map[chain.Account]uint64{}} }
+
+func (b *bank) balance(a chain.Account) uint64 {
+	if balance, ok := b.changed[a]; ok || int(a) >= len(b.start) {
+		return balance
+	}
+	return b.start[a]
+}
+
+// handle does what docs/guest.md says of a message, and returns its status.
+func (b *bank) handle(m chain.Message) uint32 {
+	debits := m.Kind == abi.Transfer || m.Kind == abi.Withdraw
+	credits := m.Kind == abi.Transfer || m.Kind == abi.Deposit
+	switch {
+	case debits && b.balance(m.From) < m.Amount:
+		return abi.Overdraft
+	case debits && credits && m.From == m.To:
+		return abi.Accepted
+	case credits && b.balance(m.To) > math.MaxUint64-m.Amount:
+		return abi.Overflow
+	}
+	if debits {
+		b.changed[m.From] = b.balance(m.From) - m.Amount
+	}
+	if credits {
+		b.changed[m.To] = b.balance(m.To) + m.Amount
+	}
+	return abi.Accepted
+}
+
+// settlement is one withdrawal: what it deserves, and what became of it.
+type settlement struct {
+	from    chain.Account
+	deserve chain.Record
+	saved   uint64 // heights
+	settled uint64
+	paid    bool
+}
+
+// settlements are each epoch's withdrawals, by their numbers.
+type settlements map[uint64][]settlement
+
+// audit matches every payout with its request. It also holds the escrow to
+// what Kestrel owes: its balances, and the withdrawals accepted but not paid.
+func (c *checker) audit() settlements {
+	bank, all := newBank(c.Genesis.Balances()), settlements{}
+	var owed, gap uint64
+	for _, balance := range bank.start {
+		owed += balance
+	}
+	for _, b := range c.blocks {
+		o := &b.Outcome
+		for _, m := range o.Messages {
+			switch status := bank.handle(m); {
+			case m.Kind == abi.Withdraw:
+				deserve := chain.Record{Status: status, To: m.To, Amount: m.Amount}
+				all[o.Epoch] = append(all[o.Epoch], settlement{from: m.From, deserve: deserve, saved: b.Height})
+			case m.Kind == abi.Deposit && status == abi.Accepted:
+				owed += m.Amount
+			}
+		}
+		for _, p := range o.Payouts {
+			owed -= c.settle(all[p.Epoch], p, b.Height)
+		}
+		if o.Escrow-owed != gap {
+			gap = o.Escrow - owed
+			c.report(Conservation, b.Height, "the escrow holds %d, but Kestrel's users are owed %d", o.Escrow, owed)
+		}
+	}
+	return all
+}
+
+// settle checks one payout, and returns the debt that it should have cleared.
+func (c *checker) settle(withdrawals []settlement, p chain.Payout, height uint64) uint64 {
+	if int(p.Number) >= len(withdrawals) {
+		c.report(WrongPayout, height, "epoch %d has no withdrawal %d, yet it was settled as %+v", p.Epoch, p.Number, p.Record)
+		return 0
+	}
+	s := &withdrawals[p.Number]
+	if s.settled > 0 {
+		c.report(PaidTwice, height, "withdrawal %d of epoch %d was settled in block %d, and again as %+v", p.Number, p.Epoch, s.settled, p.Record)
+		return 0
+	}
+	s.settled, s.paid = height, p.Paid()
+	if p.Record != s.deserve {
+		c.report(WrongPayout, height, "withdrawal %d of epoch %d, from account %d and saved in block %d, was settled as %+v, not %+v",
+			p.Number, p.Epoch, s.from, s.saved, p.Record, s.deserve)
+	}
+	if s.deserve.Status != abi.Accepted {
+		return 0
+	}
+	return s.deserve.Amount
+}
+
+// checkDeadline holds an epoch to the window and the dispute bound. Ticks that
+// the run imposed beyond the two budgets are outside the promise, and add to it.
+func (c *checker) checkDeadline(e *epoch, withdrawals []settlement) {
+	awaited := e.number <= c.Note.Epochs
+	if awaited && e.confirmed == 0 {
+		c.report(Deadline, c.height(), "the run was to pay %d epochs, but epoch %d was never confirmed", c.Note.Epochs, e.number)
+	}
+	if e.closed == 0 {
+		return
+	}
+	_, imposedTicks := c.imposed(e.closed, c.finish(e, withdrawals))
+	budgets := c.constants.CensorshipBudget + c.constants.AbsenceBudget
+	deadline := e.closed + c.constants.Window + c.constants.Bounds().DisputeBound + imposedTicks - min(imposedTicks, budgets)
+	for number, s := range withdrawals {
+		switch {
+		case s.settled > deadline:
+			c.report(Deadline, s.settled, "withdrawal %d of epoch %d, which closed in block %d, was due by block %d", number, e.number, e.closed, deadline)
+		case s.settled == 0 && (awaited || c.height() >= deadline):
+			c.report(Deadline, c.height(), "withdrawal %d of epoch %d, due by block %d, is still not settled", number, e.number, deadline)
+		}
+	}
+}
+
+// finish is the block that ended an epoch's wait, or the last if none has.
+func (c *checker) finish(e *epoch, withdrawals []settlement) uint64 {
+	if e.confirmed == 0 {
+		return c.height()
+	}
+	last := e.confirmed
+	for _, s := range withdrawals {
+		if s.settled == 0 {
+			return c.height()
+		}
+		last = max(last, s.settled)
+	}
+	return last
+}
+
+// imposed counts the blocks after one height and up to another in which the
+// run held every honest validator back, and the ticks among them.
+func (c *checker) imposed(after, through uint64) (blocks, ticks uint64) {
+	counted := map[uint64]bool{}
+	for _, height := range c.Note.Imposed {
+		if height > after && height <= through && !counted[height] {
+			counted[height] = true
+			if c.block(height).Outcome.Tick {
+				ticks++
+			}
+		}
+	}
+	return uint64(len(counted)), ticks
+}

@@ -1,0 +1,101 @@
+package check
+
+import (
+	"slices"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+// linkBlocks picks the chain to judge: of the blocks that descend from the
+// genesis, the longest line. Any other block is a fork.
+func (c *checker) linkBlocks() {
+	linked := map[chain.Hash]*chain.Block{}
+	var tip *chain.Block
+	for _, b := range c.Blocks {
+		if err := b.Verify(); err != nil {
+			c.report(Fork, b.Height, "a replica served a block that does not match its header %s", b.Hash())
+		}
+		parent := linked[b.Parent]
+		if b.Height == 1 && b.Parent == chain.Hash(c.id) || parent != nil && parent.Height+1 == b.Height {
+			linked[b.Hash()], tip = b, b
+		}
+	}
+	for b := tip; b != nil; b = linked[b.Parent] {
+		c.blocks = append(c.blocks, b)
+	}
+	slices.Reverse(c.blocks)
+	for _, b := range c.Blocks {
+		if !c.holds(b.Height, b.Hash()) {
+			c.report(Fork, b.Height, "block %s, with parent %s, is not on the longest chain from the genesis", b.Hash(), b.Parent)
+		}
+	}
+}
+
+// holds reports whether the chain has this header at this height.
+func (c *checker) holds(height uint64, header chain.Hash) bool {
+	return height >= 1 && height <= c.height() && c.block(height).Hash() == header
+}
+
+func (c *checker) checkReplicas() {
+	for _, client := range c.Clients {
+		for _, s := range client.Served {
+			if !c.holds(s.Height, s.Hash) {
+				c.report(Fork, s.Height, "replica %s served header %s at %s, which the chain does not hold", s.Replica, s.Hash, clock(s.At))
+			}
+		}
+	}
+}
+
+// epoch is what the blocks say of one epoch.
+type epoch struct {
+	number                    uint64
+	opened, closed, confirmed uint64 // heights, each 0 until it has come
+	messages                  []chain.Message
+	confirmation              *chain.Confirmation
+}
+
+// splitEpochs lists the epochs from the first to the one that is open.
+func (c *checker) splitEpochs() []*epoch {
+	epochs := []*epoch{{number: 1, opened: 1}}
+	for _, b := range c.blocks {
+		o, open := &b.Outcome, epochs[len(epochs)-1]
+		open.messages = append(open.messages, o.Messages...)
+		if o.Confirmed != nil && len(epochs) > 1 {
+			last := epochs[len(epochs)-2]
+			last.confirmed, last.confirmation = b.Height, o.Confirmed
+		}
+		if o.Closed != nil {
+			open.closed = b.Height
+			epochs = append(epochs, &epoch{number: open.number + 1, opened: b.Height + 1})
+		}
+	}
+	return epochs
+}
+
+// place is where the blocks hold a move.
+type place struct {
+	height uint64
+	epoch  uint64 // that was open
+	number uint32 // among the epoch's withdrawals, if it is one
+	kind   chain.Kind
+}
+
+// indexMoves finds each applied move by its id.
+func (c *checker) indexMoves() map[chain.MoveID]place {
+	applied := map[chain.MoveID]place{}
+	for _, b := range c.blocks {
+		number := b.Outcome.FirstWithdrawal
+		for _, e := range b.Entries {
+			id, kind := e.ID(c.id), e.Move.Kind()
+			if first, ok := applied[id]; ok {
+				c.report(AppliedTwice, b.Height, "%s %s was applied in block %d already", kind, id, first.height)
+			} else {
+				applied[id] = place{b.Height, b.Outcome.Epoch, number, kind}
+			}
+			if kind == chain.KindWithdraw {
+				number++
+			}
+		}
+	}
+	return applied
+}

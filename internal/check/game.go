@@ -1,0 +1,168 @@
+package check
+
+import (
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/judge"
+	"github.com/kestrel-bridge/kestrel/internal/trace"
+)
+
+// infinite is the timer of a proved node. No window comes near it.
+const infinite = 1 << 32
+
+// game is one epoch's graph. Nothing in it is incremental: each block visits
+// every node, to run its timer and to add up its total.
+type game struct {
+	epoch   uint64
+	context trace.Context
+	window  uint64
+
+	nodes     map[chain.Node]*node
+	positions map[chain.Node]*position // keyed by a node without its span
+	byHeight  [][]*node
+	claims    []*claim
+
+	ticks      uint64 // after the first claim's block
+	honestPeak uint64 // the most bonds that honest validators had locked
+}
+
+// position is what rivals have in common.
+type position struct{ nodes, proved int }
+
+type node struct {
+	position    *position
+	made        uint64 // in this block
+	left, right *node
+	proved      bool
+	timer       uint64
+
+	// As of the last block's end.
+	total   uint64
+	refuted bool
+}
+
+func (n *node) rivaled() bool { return n.position.nodes > 1 }
+
+type claim struct {
+	chain.Claim
+	claimant chain.Key
+	root     *node
+}
+
+func newGame(epoch uint64, context trace.Context, window uint64) *game {
+	return &game{
+		epoch: epoch, context: context, window: window,
+		nodes: map[chain.Node]*node{}, positions: map[chain.Node]*position{}, byHeight: make([][]*node, context.Bits+1),
+	}
+}
+
+// add returns the node that n names, which may be older than this move.
+func (g *game) add(n chain.Node, height uint64) *node {
+	if g.nodes[n] != nil {
+		return g.nodes[n]
+	}
+	at := n
+	at.Span = chain.Hash{}
+	if g.positions[at] == nil {
+		g.positions[at] = new(position)
+	}
+	added := &node{position: g.positions[at], made: height}
+	added.position.nodes++
+	g.nodes[n] = added
+	g.byHeight[n.Height] = append(g.byHeight[n.Height], added)
+	return added
+}
+
+func (g *game) entryClosed() bool { return g.window <= g.ticks && g.ticks < 2*g.window }
+
+func (g *game) claim(m chain.Claim, claimant chain.Key, height uint64) *breach {
+	root := chain.Node{Epoch: g.epoch, Height: g.context.Bits, Base: g.context.Start, Span: m.Span}
+	switch {
+	case g.entryClosed():
+		return broke(LateMove, "entry closed %d ticks after the first claim, and %d have passed", g.window, g.ticks)
+	case g.nodes[root] != nil:
+		return broke(AppliedTwice, "span %s was claimed already", m.Span)
+	case len(m.Path) != g.context.Bits || !trace.EndsWith(m.Span, 0, m.End, m.Path):
+		return broke(IllegalMove, "span %s does not end with %s", m.Span, m.End)
+	}
+	g.claims = append(g.claims, &claim{m, claimant, g.add(root, height)})
+	return nil
+}
+
+// disputed finds a node that a move may be made on.
+func (g *game) disputed(name chain.Node) (*node, *breach) {
+	n := g.nodes[name]
+	switch {
+	case n == nil:
+		return nil, broke(IllegalMove, "the game has no node %+v", name)
+	case !n.rivaled():
+		return nil, broke(IllegalMove, "node %+v has no rival", name)
+	case n.left != nil || n.proved:
+		return nil, broke(AppliedTwice, "node %+v was answered already", name)
+	}
+	return n, nil
+}
+
+func (g *game) bisect(m chain.Bisect, height uint64) *breach {
+	n, b := g.disputed(m.Node)
+	if b != nil {
+		return b
+	}
+	if m.Node.Height == 0 {
+		return broke(IllegalMove, "node %+v is a leaf", m.Node)
+	}
+	if span, ok := trace.Join(m.Node.Start, m.Node.Height, m.Left, m.Right); !ok || span != m.Node.Span {
+		return broke(IllegalMove, "%s and %s are not the halves of node %+v", m.Left, m.Right, m.Node)
+	}
+	left, right := m.Children()
+	n.left, n.right = g.add(left, height), g.add(right, height)
+	return nil
+}
+
+func (g *game) prove(m chain.Prove) *breach {
+	n, b := g.disputed(m.Node)
+	if b != nil {
+		return b
+	}
+	if m.Node.Height != 0 {
+		return broke(IllegalMove, "node %+v is not a leaf", m.Node)
+	}
+	if err := judge.Check(g.context, m.Node.Start, m.Node.Base, m.Node.Span, m.Witness); err != nil {
+		return broke(IllegalMove, "the judge refuses the proof of node %+v: %v", m.Node, err)
+	}
+	n.proved = true
+	n.position.proved++
+	return nil
+}
+
+// endBlock runs the timers, from the leaves up. A node gets no tick from the
+// block that made it, nor from the one that gave it a rival.
+func (g *game) endBlock(height uint64, tick bool) {
+	if tick && len(g.claims) > 0 && g.claims[0].root.made < height {
+		g.ticks++
+	}
+	for _, nodes := range g.byHeight {
+		for _, n := range nodes {
+			if tick && n.made < height && !n.rivaled() {
+				n.timer++
+			}
+			n.total, n.refuted = n.timer, n.position.proved > 0
+			switch {
+			case n.proved:
+				n.total, n.refuted = infinite, n.position.proved > 1
+			case n.left != nil:
+				n.total += min(n.left.total, n.right.total)
+				n.refuted = n.left.refuted || n.right.refuted
+			}
+		}
+	}
+}
+
+// winner is the claim to confirm at the end of this block, or nil.
+func (g *game) winner() *claim {
+	for _, c := range g.claims {
+		if c.root.total >= g.window {
+			return c
+		}
+	}
+	return nil
+}

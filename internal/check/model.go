@@ -1,0 +1,236 @@
+package check
+
+import (
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/trace"
+)
+
+// model is the ledger, told over again. It sees only entries, and works out
+// for itself whether each was legal and what the block's outcome must be.
+type model struct {
+	chain.Constants
+	program trace.Program
+	honest  map[chain.Key]bool
+
+	// Of the block being replayed.
+	height, blockSteps uint64
+	outcome            chain.Outcome
+
+	accounts map[chain.Key]chain.Account
+	balances []uint64
+	seats    map[chain.Key]*seat
+
+	open      inbox
+	state     chain.Hash // the last confirmed
+	game      *game      // nil unless an epoch is closed and undecided
+	games     []*game    // of every closed epoch
+	outboxes  []*outbox  // likewise
+	confirmed uint64
+}
+
+type seat struct{ stake, claims uint64 }
+
+// inbox is the open epoch.
+type inbox struct {
+	epoch, opened uint64
+	chunks        []chain.Hash
+	withdrawals   uint32
+	withdrawers   map[chain.Key]bool
+	steps         uint64
+}
+
+type outbox struct {
+	withdrawals uint32
+	end         chain.Hash // once confirmed
+	paid        map[uint32]uint64
+}
+
+func newModel(g *genesis.Genesis, honest map[chain.Key]bool) *model {
+	m := &model{
+		Constants: g.Constants, program: g.Program, honest: honest, state: g.Start,
+		accounts: make(map[chain.Key]chain.Account, len(g.Accounts)), seats: map[chain.Key]*seat{},
+		open: inbox{epoch: 1, opened: 1, withdrawers: map[chain.Key]bool{}},
+	}
+	for i, a := range g.Accounts {
+		m.accounts[a.Key] = chain.Account(i)
+		m.balances = append(m.balances, a.Ledger)
+		m.outcome.Escrow += a.Kestrel
+	}
+	for _, s := range g.Seats {
+		m.seats[g.Accounts[s.Account].Key] = &seat{stake: s.Stake}
+	}
+	return m
+}
+
+// step replays the next block's entries. It leaves out each one that is
+// illegal, and passes it to refuse.
+func (m *model) step(entries []chain.Entry, refuse func(chain.Entry, *breach)) chain.Outcome {
+	m.height, m.blockSteps = m.height+1, 0
+	m.outcome = chain.Outcome{
+		Epoch: m.open.epoch, FirstMessage: uint32(len(m.open.chunks)), FirstWithdrawal: m.open.withdrawals,
+		Escrow: m.outcome.Escrow, Fees: m.outcome.Fees, Burnt: m.outcome.Burnt,
+	}
+	var moves, laneMoves, laneBytes uint64
+	for _, e := range entries {
+		if moves++; e.Move.Kind().Game() {
+			laneMoves, laneBytes = laneMoves+1, laneBytes+uint64(chain.Size(e.Move))
+		}
+		if moves > m.BlockMoves || e.Move.Kind().Game() && (laneMoves > m.LaneMoves || laneBytes > m.LaneBytes) {
+			refuse(e, broke(Overfull, "it makes %d moves, with %d moves and %d bytes in the game lane", moves, laneMoves, laneBytes))
+		} else if b := m.apply(e); b != nil {
+			refuse(e, b)
+		}
+	}
+	m.outcome.Tick = laneMoves < m.LaneMoves && laneBytes+chain.MaxProofSize <= m.LaneBytes
+	if m.game != nil {
+		m.game.endBlock(m.height, m.outcome.Tick)
+		if winner := m.game.winner(); winner != nil {
+			m.confirm(winner)
+		}
+	}
+	if m.game == nil && m.height >= m.scheduledClose() && len(m.open.chunks) > 0 {
+		m.close()
+	}
+	return m.outcome
+}
+
+func (m *model) scheduledClose() uint64 { return m.open.opened + m.EpochBlocks - 1 }
+
+func (m *model) apply(e chain.Entry) *breach {
+	switch {
+	case e.Expiry < m.height:
+		return broke(LateMove, "it expired at block %d", e.Expiry)
+	case e.Expiry > m.height+m.MoveLifetime:
+		return broke(IllegalMove, "its expiry, %d, is too far ahead", e.Expiry)
+	case !chain.Fits(e.Move):
+		return broke(IllegalMove, "it takes %d bytes", chain.Size(e.Move))
+	}
+	switch move := e.Move.(type) {
+	case chain.Claim:
+		return m.claim(e.Sender, move)
+	case chain.Bisect:
+		if b := m.mayPlay(e.Sender, move.Node.Epoch); b != nil {
+			return b
+		}
+		return m.game.bisect(move, m.height)
+	case chain.Prove:
+		if b := m.mayPlay(e.Sender, move.Node.Epoch); b != nil {
+			return b
+		}
+		return m.game.prove(move)
+	case chain.PayPage:
+		return m.payPage(move)
+	}
+	return m.userMove(e.Sender, e.Move)
+}
+
+func (m *model) mayPlay(sender chain.Key, epoch uint64) *breach {
+	switch {
+	case m.seats[sender] == nil:
+		return broke(UnbondedMove, "its sender has no seat")
+	case epoch <= m.confirmed:
+		return broke(LateMove, "epoch %d is decided", epoch)
+	case m.game == nil || epoch != m.game.epoch:
+		return broke(IllegalMove, "epoch %d is not closed", epoch)
+	}
+	return nil
+}
+
+func (m *model) claim(sender chain.Key, move chain.Claim) *breach {
+	if b := m.mayPlay(sender, move.Epoch); b != nil {
+		return b
+	}
+	s := m.seats[sender]
+	switch {
+	case s.stake < (s.claims+1)*m.Bond:
+		return broke(UnbondedMove, "a stake of %d does not cover %d bonds", s.stake, s.claims+1)
+	case s.claims == m.ClaimQuota:
+		return broke(IllegalMove, "its seat has made its %d claims", s.claims)
+	}
+	if b := m.game.claim(move, sender, m.height); b != nil {
+		return b
+	}
+	s.claims++
+	if m.honest[sender] {
+		m.game.honestPeak++ // nothing frees a bond before the game ends
+	}
+	return nil
+}
+
+// confirm frees the winner's bond and burns the others.
+func (m *model) confirm(winner *claim) {
+	for _, c := range m.game.claims {
+		if c != winner {
+			m.seats[c.claimant].stake -= m.Bond
+			m.outcome.Burnt += m.Bond
+		}
+	}
+	for key, s := range m.seats {
+		s.claims = 0
+		m.vacateIfShort(key)
+	}
+	m.outcome.Confirmed = &chain.Confirmation{Epoch: m.game.epoch, Span: winner.Span, End: winner.End, Claimant: winner.claimant}
+	m.outboxes[m.game.epoch-1].end = winner.End
+	m.state, m.confirmed, m.game = winner.End, m.game.epoch, nil
+}
+
+func (m *model) vacateIfShort(key chain.Key) {
+	if s := m.seats[key]; s.stake < m.Bond {
+		m.balances[m.accounts[key]] += s.stake
+		delete(m.seats, key)
+	}
+}
+
+func (m *model) close() {
+	in := m.open
+	root := merkle.Root(in.chunks, trace.InboxHeight)
+	m.outcome.Closed = &chain.Close{
+		Epoch: in.epoch, Start: m.state, Inbox: root, Messages: uint32(len(in.chunks)), Withdrawals: in.withdrawals,
+	}
+	m.game = newGame(in.epoch, trace.Context{Program: m.program, Start: m.state, Inbox: root, Bits: m.TraceBits}, m.Window)
+	m.games = append(m.games, m.game)
+	m.outboxes = append(m.outboxes, &outbox{withdrawals: in.withdrawals, paid: map[uint32]uint64{}})
+	m.open = inbox{epoch: in.epoch + 1, opened: m.height + 1, withdrawers: map[chain.Key]bool{}}
+}
+
+// payPage pays what the confirmed state says. Whether that is right is for the audit.
+func (m *model) payPage(move chain.PayPage) *breach {
+	if move.Epoch == 0 || move.Epoch > m.confirmed {
+		return broke(IllegalMove, "epoch %d is not confirmed", move.Epoch)
+	}
+	out, first := m.outboxes[move.Epoch-1], uint64(move.Number)*abi.PageRecords
+	switch {
+	case first >= uint64(out.withdrawals):
+		return broke(IllegalMove, "page %d lies past the %d withdrawals of epoch %d", move.Number, out.withdrawals, move.Epoch)
+	case out.paid[move.Number] > 0:
+		return broke(AppliedTwice, "page %d of epoch %d was paid in block %d", move.Number, move.Epoch, out.paid[move.Number])
+	case trace.SealWithPage(move.Number, move.Page, &move.Path) != out.end:
+		return broke(IllegalMove, "page %d is not in the confirmed state of epoch %d", move.Number, move.Epoch)
+	}
+	var payouts []chain.Payout
+	escrow := m.outcome.Escrow
+	for i := range min(abi.PageRecords, out.withdrawals-uint32(first)) {
+		p := chain.Payout{Epoch: move.Epoch, Number: uint32(first) + i, Record: chain.RecordAt(move.Page, int(i))}
+		switch {
+		case p.Status != abi.Accepted:
+		case int(p.To) >= len(m.balances):
+			p.Status = abi.Invalid
+		case p.Amount > escrow:
+			return broke(Conservation, "page %d of epoch %d pays more than the %d in escrow", move.Number, move.Epoch, m.outcome.Escrow)
+		default:
+			escrow -= p.Amount
+		}
+		payouts = append(payouts, p)
+	}
+	for _, p := range payouts {
+		if p.Status == abi.Accepted {
+			m.balances[p.To] += p.Amount
+		}
+	}
+	m.outcome.Escrow, m.outcome.Payouts = escrow, append(m.outcome.Payouts, payouts...)
+	out.paid[move.Number] = m.height
+	return nil
+}

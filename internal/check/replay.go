@@ -1,0 +1,82 @@
+package check
+
+import (
+	"fmt"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/record"
+)
+
+// replay runs the model over the blocks, and returns the games that it played.
+// It stops at the first outcome that it cannot reach, since everything after
+// that would differ for the same reason.
+func (c *checker) replay() []*game {
+	reads := map[uint64][]record.Read{}
+	for _, client := range c.Clients {
+		for _, r := range client.Reads {
+			if r.Account != nil {
+				reads[r.Height] = append(reads[r.Height], r)
+			}
+		}
+	}
+	m := newModel(c.Genesis, c.honest)
+	c.checkBalances(m, reads[0])
+	for _, b := range c.blocks {
+		want := m.step(b.Entries, func(e chain.Entry, broken *breach) {
+			c.report(broken.rule, b.Height, "%s %s from %s was applied, but %s", e.Move.Kind(), e.ID(c.id), e.Sender, broken.why)
+		})
+		if want.Digest() != b.Outcome.Digest() {
+			c.compareOutcomes(b.Height, &b.Outcome, &want)
+			break
+		}
+		c.checkBalances(m, reads[b.Height])
+	}
+	return m.games
+}
+
+func (c *checker) checkBalances(m *model, reads []record.Read) {
+	for _, r := range reads {
+		var want uint64
+		if account, ok := m.accounts[r.Account.Key]; ok {
+			want = m.balances[account]
+		}
+		if r.Account.Balance != want {
+			c.report(WrongRead, r.Height, "replica %s said that %s holds %d; the blocks give it %d", r.Replica, r.Account.Key, r.Account.Balance, want)
+		}
+	}
+}
+
+func (c *checker) compareOutcomes(height uint64, got, want *chain.Outcome) {
+	compare := func(rule Rule, what string, got, want any) {
+		if g, w := fmt.Sprintf("%+v", got), fmt.Sprintf("%+v", want); g != w {
+			c.report(rule, height, "%s is %s, but the rules give %s; later blocks were not replayed", what, g, w)
+		}
+	}
+	compare(WrongOutcome, "the tick", got.Tick, want.Tick)
+	compare(WrongOutcome, "the open epoch", got.Epoch, want.Epoch)
+	compare(WrongOutcome, "the first message", got.FirstMessage, want.FirstMessage)
+	compare(WrongOutcome, "the first withdrawal", got.FirstWithdrawal, want.FirstWithdrawal)
+	compare(WrongOutcome, "the confirmation", got.Confirmed, want.Confirmed)
+	compare(WrongOutcome, "the close", got.Closed, want.Closed)
+	compare(Conservation, "the escrow", got.Escrow, want.Escrow)
+	compare(Conservation, "the sum of the fees", got.Fees, want.Fees)
+	compare(Conservation, "the sum of the burnt bonds", got.Burnt, want.Burnt)
+	i := commonPrefix(got.Messages, want.Messages)
+	compare(WrongOutcome, fmt.Sprint("message ", i), itemAt(got.Messages, i), itemAt(want.Messages, i))
+	i = commonPrefix(got.Payouts, want.Payouts)
+	compare(WrongOutcome, fmt.Sprint("payout ", i), itemAt(got.Payouts, i), itemAt(want.Payouts, i))
+}
+
+func commonPrefix[T comparable](a, b []T) (n int) {
+	for n < min(len(a), len(b)) && a[n] == b[n] {
+		n++
+	}
+	return n
+}
+
+func itemAt[T any](list []T, i int) any {
+	if i >= len(list) {
+		return "missing"
+	}
+	return list[i]
+}

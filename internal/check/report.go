@@ -1,0 +1,159 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+// Report is the verdict on a record, and what it measures.
+type Report struct {
+	OK         bool        `json:"ok"`
+	Violations []Violation `json:"violations"`
+	// Figures are those of the worst epoch, each for itself, except that Paid
+	// and Rejected are sums over all epochs.
+	Figures
+	Refused map[string]int `json:"refused"` // the recorded refusals, by reason
+	Blocks  uint64         `json:"blocks"`
+	Epochs  []Epoch        `json:"epochs"`
+}
+
+// Epoch is the figures of one epoch. A height is 0 until it has come.
+type Epoch struct {
+	Epoch       uint64 `json:"epoch"`
+	Opened      uint64 `json:"opened"`
+	Closed      uint64 `json:"closed"`
+	Confirmed   uint64 `json:"confirmed"`
+	LastPayout  uint64 `json:"last_payout"`
+	Withdrawals int    `json:"withdrawals"`
+	Figures
+}
+
+// Figures measure an epoch. Waits are in blocks from its close.
+type Figures struct {
+	StepsExecuted uint64 `json:"steps_executed"`
+	Paid          int    `json:"paid"`
+	Rejected      int    `json:"rejected"`
+
+	WaitP50       uint64  `json:"wait_p50"`
+	WaitP99       uint64  `json:"wait_p99"`
+	WaitMax       uint64  `json:"wait_max"`
+	WaitMaxS      float64 `json:"wait_max_s"`
+	ImposedBlocks uint64  `json:"imposed_blocks"`
+	ExcessBlocks  int64   `json:"excess_blocks"` // WaitMax, less the window and ImposedBlocks
+	PayoutBlocks  uint64  `json:"payout_blocks"` // from confirmation to the last payout
+
+	FalseTimerMax   uint64 `json:"false_timer_max"`
+	FalseClaims     int    `json:"false_claims"`
+	GameMoves       int    `json:"game_moves"` // claims, bisections and proofs
+	Proofs          int    `json:"proofs"`
+	FullBlocks      int    `json:"full_blocks"`
+	HonestMoves     int    `json:"honest_moves"` // those of GameMoves that honest validators made
+	HonestBondsPeak uint64 `json:"honest_bonds_peak"`
+
+	// These two are of the time when the epoch was open.
+	SaveP99Ms     int64 `json:"save_p99_ms"`
+	BlockGapMaxMs int64 `json:"block_gap_max_ms"` // by the times in the headers
+}
+
+// add takes in the next epoch.
+func (r *Report) add(e Epoch) {
+	r.Epochs = append(r.Epochs, e)
+	if first := r.Paid+r.Rejected == 0; e.LastPayout > 0 && (first || e.ExcessBlocks > r.ExcessBlocks) {
+		r.ExcessBlocks = e.ExcessBlocks
+	}
+	r.Paid += e.Paid
+	r.Rejected += e.Rejected
+	raise(&r.StepsExecuted, e.StepsExecuted)
+	raise(&r.WaitP50, e.WaitP50)
+	raise(&r.WaitP99, e.WaitP99)
+	raise(&r.WaitMax, e.WaitMax)
+	raise(&r.WaitMaxS, e.WaitMaxS)
+	raise(&r.ImposedBlocks, e.ImposedBlocks)
+	raise(&r.PayoutBlocks, e.PayoutBlocks)
+	raise(&r.FalseTimerMax, e.FalseTimerMax)
+	raise(&r.FalseClaims, e.FalseClaims)
+	raise(&r.GameMoves, e.GameMoves)
+	raise(&r.Proofs, e.Proofs)
+	raise(&r.FullBlocks, e.FullBlocks)
+	raise(&r.HonestMoves, e.HonestMoves)
+	raise(&r.HonestBondsPeak, e.HonestBondsPeak)
+	raise(&r.SaveP99Ms, e.SaveP99Ms)
+	raise(&r.BlockGapMaxMs, e.BlockGapMaxMs)
+}
+
+func raise[T cmp.Ordered](worst *T, v T) { *worst = max(*worst, v) }
+
+// measure takes the figures that need neither the truth nor the model.
+func (c *checker) measure(e *epoch, withdrawals []settlement, saving []time.Duration) Epoch {
+	f := Epoch{Epoch: e.number, Opened: e.opened, Closed: e.closed, Confirmed: e.confirmed, Withdrawals: len(withdrawals)}
+	f.SaveP99Ms = percentile(saving, 99).Milliseconds()
+	for h := max(e.opened, 2); h <= cmp.Or(e.closed, c.height()); h++ {
+		raise(&f.BlockGapMaxMs, c.block(h).Time-c.block(h-1).Time)
+	}
+	if e.closed == 0 {
+		return f
+	}
+	finish := c.finish(e, withdrawals)
+	for _, b := range c.blocks[e.closed:finish] {
+		if !b.Outcome.Tick {
+			f.FullBlocks++
+		}
+	}
+	for _, b := range c.blocks[e.closed:cmp.Or(e.confirmed, finish)] {
+		c.countMoves(b, &f.Figures)
+	}
+	f.ImposedBlocks, _ = c.imposed(e.closed, finish)
+	c.measureWaits(withdrawals, &f)
+	return f
+}
+
+func (c *checker) countMoves(b *chain.Block, f *Figures) {
+	for _, e := range b.Entries {
+		kind := e.Move.Kind()
+		if !kind.Game() || kind == chain.KindPayPage {
+			continue
+		}
+		f.GameMoves++
+		if kind == chain.KindProve {
+			f.Proofs++
+		}
+		if c.honest[e.Sender] {
+			f.HonestMoves++
+		}
+	}
+}
+
+func (c *checker) measureWaits(withdrawals []settlement, f *Epoch) {
+	var waits []uint64
+	for _, s := range withdrawals {
+		if s.settled < f.Closed {
+			continue
+		}
+		waits = append(waits, s.settled-f.Closed)
+		if s.paid {
+			f.Paid++
+		}
+	}
+	if len(waits) == 0 {
+		return
+	}
+	f.Rejected = len(waits) - f.Paid
+	f.WaitP50, f.WaitP99, f.WaitMax = percentile(waits, 50), percentile(waits, 99), percentile(waits, 100)
+	f.LastPayout = f.Closed + f.WaitMax
+	f.PayoutBlocks = f.LastPayout - min(f.Confirmed, f.LastPayout)
+	f.WaitMaxS = float64(c.block(f.LastPayout).Time-c.block(f.Closed).Time) / 1000
+	f.ExcessBlocks = int64(f.WaitMax) - int64(c.constants.Window) - int64(f.ImposedBlocks)
+}
+
+// percentile sorts values, and returns the least that p in a hundred of them
+// do not exceed.
+func percentile[T cmp.Ordered](values []T, p int) (v T) {
+	if len(values) == 0 {
+		return v
+	}
+	slices.Sort(values)
+	return values[(len(values)*p+99)/100-1]
+}

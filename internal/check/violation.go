@@ -1,0 +1,120 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync"
+)
+
+// Rule names one way of breaking a promise.
+type Rule string
+
+// The rules, in the order of the promises that they serve.
+const (
+	FalseClaim   Rule = "false_claim"   // a claim other than the true one was confirmed
+	TrueRefuted  Rule = "true_refuted"  // the judge accepted a rival of a true leaf
+	WrongPayout  Rule = "wrong_payout"  // a payout is not what its request deserved
+	WrongBalance Rule = "wrong_balance" // the guest's balances are not the model's
+	WrongOutcome Rule = "wrong_outcome" // a block's entries do not lead to its outcome
+	Conservation Rule = "conservation"  // money appeared or vanished
+
+	Deadline     Rule = "deadline"      // a withdrawal was paid late, or never
+	WrongRefusal Rule = "wrong_refusal" // a valid request was turned away
+
+	Lost         Rule = "lost"          // an acknowledged move is not in the block named
+	PaidTwice    Rule = "paid_twice"    // a withdrawal was settled twice
+	AppliedTwice Rule = "applied_twice" // a move is in the blocks twice
+	Fork         Rule = "fork"          // the blocks served are not one chain
+
+	UnbondedMove   Rule = "unbonded_move"   // a move without a seat or a bond was applied
+	LateMove       Rule = "late_move"       // a move was applied after its time
+	IllegalMove    Rule = "illegal_move"    // a move that breaks any other rule was applied
+	Unsigned       Rule = "unsigned"        // a move that its sender never signed was applied
+	RefusalApplied Rule = "refusal_applied" // a move was refused, and applied all the same
+	Overfull       Rule = "overfull"        // a block or an epoch holds more than it may
+
+	StaleRead Rule = "stale_read" // a read went back before something known to be committed
+	WrongRead Rule = "wrong_read" // a read showed what no committed block gives
+)
+
+// promise is the number, in the README's list, of the promise that r serves.
+func (r Rule) promise() int {
+	switch r {
+	case FalseClaim, TrueRefuted, WrongPayout, WrongBalance, WrongOutcome, Conservation:
+		return 1
+	case Deadline, WrongRefusal:
+		return 2
+	case Lost, PaidTwice, AppliedTwice, Fork:
+		return 3
+	case StaleRead, WrongRead:
+		return 5
+	default:
+		return 4
+	}
+}
+
+// Violation is one breach of a promise.
+type Violation struct {
+	Promise  int    `json:"promise"`
+	Rule     Rule   `json:"rule"`
+	Height   uint64 `json:"height"` // the block concerned
+	Evidence string `json:"evidence"`
+	// More is set on the last listed of a rule: how many others were left out.
+	More int `json:"more,omitempty"`
+}
+
+func (v Violation) String() string {
+	text := fmt.Sprintf("promise %d, %s, block %d: %s", v.Promise, v.Rule, v.Height, v.Evidence)
+	if v.More > 0 {
+		text += fmt.Sprintf(" (and %d more)", v.More)
+	}
+	return text
+}
+
+// maxListed bounds the violations listed for each rule, since one bug can
+// spoil every payout of a bank run.
+const maxListed = 10
+
+// findings collects violations. It is safe for concurrent use.
+type findings struct {
+	mu     sync.Mutex
+	byRule map[Rule][]Violation
+}
+
+func (f *findings) report(rule Rule, height uint64, format string, args ...any) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.byRule == nil {
+		f.byRule = map[Rule][]Violation{}
+	}
+	listed := f.byRule[rule]
+	if len(listed) == maxListed {
+		listed[maxListed-1].More++
+		return
+	}
+	f.byRule[rule] = append(listed, Violation{Promise: rule.promise(), Rule: rule, Height: height, Evidence: fmt.Sprintf(format, args...)})
+}
+
+// violations are in the order of their blocks, so a cause comes before its effects.
+func (f *findings) violations() []Violation {
+	all := []Violation{}
+	for _, listed := range f.byRule {
+		all = append(all, listed...)
+	}
+	slices.SortStableFunc(all, func(a, b Violation) int {
+		return cmp.Or(cmp.Compare(a.Height, b.Height), cmp.Compare(a.Rule, b.Rule))
+	})
+	return all
+}
+
+// breach is why a model would not have applied a move. A nil *breach means
+// that it did.
+type breach struct {
+	rule Rule
+	why  string
+}
+
+func broke(rule Rule, format string, args ...any) *breach {
+	return &breach{rule, fmt.Sprintf(format, args...)}
+}
