@@ -21,6 +21,8 @@ type commands struct {
 	Validator validatorCmd `cmd:"" help:"Run a validator or, without a key, a watcher."`
 
 	// Testing it.
+	Load  loadCmd  `cmd:"" help:"Send users' traffic to a cluster, and record it."`
+	Check checkCmd `cmd:"" help:"Judge a record against the promises."`
 	Bench benchCmd `cmd:"" help:"Measure the costly parts."`
 
 	// Looking inside.

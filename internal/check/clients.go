@@ -135,7 +135,7 @@ func (c *checker) checkFate(height uint64, e chain.Entry, f *fate) {
 	case f == nil, c.honest[e.Sender]:
 	case !f.signed:
 		c.report(Unsigned, height, "%s %s from %s was applied, but was only ever sent wrongly signed", kind, e.ID(c.id), e.Sender)
-	case !f.open && (c.Note.Complete || f.reason != chain.Duplicate):
+	case !f.open && (c.Note.Complete || !f.sent.IsZero()): // or else an unrecorded client may have sent it too
 		c.report(RefusalApplied, height, "%s %s was applied, but every attempt was refused; replica %s answered %s at %s",
 			kind, e.ID(c.id), f.refusal.Replica, f.reason.String(), clock(f.refusal.Answered))
 	}

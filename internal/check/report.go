@@ -2,7 +2,10 @@ package check
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
+	"strings"
+	"text/tabwriter"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -156,4 +159,25 @@ func percentile[T cmp.Ordered](values []T, p int) (v T) {
 	}
 	slices.Sort(values)
 	return values[(len(values)*p+99)/100-1]
+}
+
+// String is a table of the closed epochs, and the verdict.
+func (r *Report) String() string {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprintln(table, "epoch\tsteps\tpaid\trejected\twait\texcess\tfalse claims\tfalse timer\thonest moves\tsave p99 ms\t")
+	for _, e := range r.Epochs {
+		if e.Closed > 0 {
+			fmt.Fprintf(table, "%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t\n", e.Epoch, e.StepsExecuted, e.Paid, e.Rejected,
+				e.WaitMax, e.ExcessBlocks, e.FalseClaims, e.FalseTimerMax, e.HonestMoves, e.SaveP99Ms)
+		}
+	}
+	_ = table.Flush() // a Builder cannot fail
+	for _, v := range r.Violations {
+		fmt.Fprintln(&text, v)
+	}
+	if r.OK {
+		fmt.Fprintf(&text, "Every promise held, through block %d.\n", r.Blocks)
+	}
+	return text.String()
 }

@@ -17,37 +17,32 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 )
 
-// Plan is all the traffic of a run.
+// Plan is all the traffic of a run. Its users are the first accounts of the genesis.
 type Plan struct {
-	Seed     uint64
-	Accounts int // the users, who are the first accounts of the genesis
-	Epochs   int
-	// TraceSteps is how many steps each epoch is to execute at least, or as
-	// many as it admits. Empty asks for no calls.
-	TraceSteps []uint64
-	Config
+	Seed       uint64   `default:"1" help:"The seed of the users' keys, and of every draw."`
+	Accounts   int      `default:"1000" help:"How many users there are."`
+	Epochs     int      `default:"1" help:"How many epochs to load, and to see paid."`
+	TraceSteps []uint64 `placeholder:"N" help:"For each epoch, the steps that calls are to execute, or as many as it admits."`
+	Config     `embed:""`
 }
 
 // Config is the [load] table of a scenario. Shares run from 0 to 1.
 type Config struct {
-	Withdrawals []int   `toml:"withdrawals"` // requests in each epoch, the invalid ones included
-	Zipf        float64 `toml:"zipf"`        // skew over accounts; 0 is uniform
-	Amount      Amount  `toml:"amount"`
+	Withdrawals []int   `toml:"withdrawals" placeholder:"N" help:"For each epoch, the requests, the invalid ones included."`
+	Zipf        float64 `toml:"zipf" help:"The skew over accounts; 0 is uniform."`
+	Amount      Amount  `toml:"amount" default:"lognormal" help:"Or dust, drain, identical or extreme."`
 
-	// BurstShare of the requests arrive in the last BurstS seconds before the
-	// close, or in as many more as the blocks need to hold them.
-	BurstShare float64 `toml:"burst_share"`
-	BurstS     float64 `toml:"burst_s"`
+	BurstShare float64 `toml:"burst_share" help:"The share that arrives just before the close."`
+	BurstS     float64 `toml:"burst_s" help:"The seconds that it takes, unless the blocks need more to hold it."`
 
-	Overdraft    float64 `toml:"overdraft"`
-	Replay       float64 `toml:"replay"`
-	BadSignature float64 `toml:"bad_signature"`
-	CollectTwice float64 `toml:"collect_twice"`
+	Overdraft    float64 `toml:"overdraft" help:"The share that asks for too much."`
+	Replay       float64 `toml:"replay" help:"The share that copies an earlier request."`
+	BadSignature float64 `toml:"bad_signature" help:"The share that is wrongly signed."`
+	CollectTwice float64 `toml:"collect_twice" help:"The share whose payout is asked for again."`
 
-	Calls Calls `toml:"calls"`
-	// Background is how many withdrawals a block are sent while the last
-	// epoch's game is fought. They land in an epoch that the run does not await.
-	Background int `toml:"background"`
+	Calls Calls `toml:"calls" default:"ordinary" help:"Or costliest."`
+	// These land in an epoch that the run does not wait for.
+	Background int `toml:"background" help:"Withdrawals a block while the last epoch's game is fought."`
 }
 
 // Amount is how much the valid withdrawals ask for.

@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +27,21 @@ type reader struct {
 
 	latest atomic.Pointer[subject]
 	firsts map[page]subject // the first withdrawal of each unpaid page
+
+	mu     sync.Mutex
+	height uint64 // the highest in any answer
+}
+
+func newReader(w *record.Writer, cluster *client.Client, pause time.Duration) *reader {
+	return &reader{writer: w, cluster: cluster, pause: pause, firsts: map[page]subject{}}
+}
+
+// saw raises the highest block that an answer has shown, and returns it.
+func (r *reader) saw(height uint64) uint64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.height = max(r.height, height)
+	return r.height
 }
 
 // subject is a withdrawal to ask about, and its recipient.
@@ -36,9 +52,6 @@ type subject struct {
 
 // follow picks a withdrawal that the block saved or settled.
 func (r *reader) follow(b *chain.Block, id chain.ID) {
-	if r.firsts == nil {
-		r.firsts = map[page]subject{}
-	}
 	number := b.Outcome.FirstWithdrawal
 	for _, e := range b.Entries {
 		w, ok := e.Move.(chain.Withdraw)
@@ -80,6 +93,7 @@ func (r *reader) run(ctx context.Context, replica int) {
 			if err == nil {
 				read.Replica, read.Began, read.Ended = c.Addr(), began, time.Now()
 				r.writer.Read(read)
+				r.saw(read.Height)
 			}
 		}
 	}

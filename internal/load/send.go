@@ -28,11 +28,10 @@ type Load struct {
 
 // Progress is how far a run has come.
 type Progress struct {
-	Height    uint64 `json:"height"`
-	Confirmed uint64 `json:"confirmed"` // the last epoch that is
-	Planned   int    `json:"planned"`   // requests of all kinds, but those in the background
-	Saved     int    `json:"saved"`
-	Refused   int    `json:"refused"` // as replays and wrongly signed requests should be
+	Height  uint64 `json:"height"`  // the highest block that any answer has shown
+	Planned int    `json:"planned"` // requests of all kinds, but those in the background
+	Saved   int    `json:"saved"`
+	Refused int    `json:"refused"` // as replays and wrongly signed requests should be
 }
 
 // New writes the plan's script. The first accounts of g must be those that
@@ -68,6 +67,15 @@ func (l *Load) AskAgain() {
 // Progress may be called while Run runs.
 func (l *Load) Progress() Progress { return *l.progress.Load() }
 
+// Task is Progress for a progress bar.
+func (l *Load) Task() (label string, share float64) {
+	p := l.Progress()
+	if share = float64(p.Saved+p.Refused) / float64(p.Planned); share < 1 {
+		return "sending", share
+	}
+	return "awaiting the payouts", share
+}
+
 // run is the shell around the director.
 type run struct {
 	*Load
@@ -102,11 +110,11 @@ func (l *Load) Run(ctx context.Context, addrs []string, dir string) (err error) 
 		return err
 	}
 	defer func() { err = errors.Join(err, r.writer.Close()) }()
-	defer r.senders.Wait()
+	r.reader = newReader(r.writer, r.clients[0], max(l.blockTime, readPause))
+	defer r.finish()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 
-	r.reader = &reader{writer: r.writer, cluster: r.clients[0], pause: max(l.blockTime, readPause)}
 	for i := range addrs {
 		r.senders.Go(func() { r.reader.run(ctx, i) })
 	}
@@ -153,12 +161,21 @@ func (r *run) direct(ctx context.Context, blocks <-chan followed) error {
 			if f.newest {
 				r.launch(ctx, d.release())
 			}
-			r.counts.Height, r.counts.Confirmed = f.block.Height, d.confirmed
+			r.counts.Height = f.block.Height
 			r.progress.Store(new(r.counts))
 		}
 	}
-	r.progress.Store(new(r.counts))
 	return nil
+}
+
+// finish waits for every call to return, since a late answer may name a block
+// that the director never saw.
+func (r *run) finish() {
+	r.senders.Wait()
+	for _, c := range r.clients {
+		r.counts.Height = r.reader.saw(c.Height())
+	}
+	r.progress.Store(new(r.counts))
 }
 
 func (r *run) count(a answer) {

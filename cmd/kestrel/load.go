@@ -1,0 +1,57 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/load"
+	"github.com/kestrel-bridge/kestrel/internal/progress"
+	"github.com/kestrel-bridge/kestrel/internal/record"
+)
+
+type loadCmd struct {
+	Genesis  string    `required:"" type:"path" placeholder:"DIR" help:"The chain's genesis."`
+	Replicas []string  `required:"" placeholder:"ADDR" help:"The ledger's replicas."`
+	Record   string    `required:"" type:"path" placeholder:"DIR" help:"The record to start or to add to, for kestrel check."`
+	Plan     load.Plan `embed:""`
+	jsonFlag
+}
+
+func (c *loadCmd) Run(ctx context.Context) error {
+	g, err := genesis.Read(c.Genesis)
+	if err != nil {
+		return err
+	}
+	l, err := load.New(c.Plan, g)
+	if err != nil {
+		return err
+	}
+	if err := record.Create(c.Record, g); err != nil {
+		return err
+	}
+	observer, err := record.Observe(c.Record, c.Replicas)
+	if err != nil {
+		return err
+	}
+	display := progress.New(os.Stderr)
+	stop := display.Show(l.Task, func(label string, percent int) { fmt.Fprintf(display, "%s: %d%%\n", label, percent) })
+	err = l.Run(ctx, c.Replicas, c.Record)
+	stop()
+
+	// Even an interrupted run leaves a record that can be judged.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 10*time.Second)
+	defer cancel()
+	p := l.Progress()
+	if err := errors.Join(err, observer.Stop(ctx, p.Height)); err != nil {
+		return err
+	}
+	if c.JSON {
+		return printJSON(p)
+	}
+	fmt.Printf("%d requests saved and %d refused; all settled by block %d\nJudge the run with: kestrel check %s\n", p.Saved, p.Refused, p.Height, c.Record)
+	return nil
+}
