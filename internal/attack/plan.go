@@ -7,11 +7,11 @@
 // history once, and each lie is a thin overlay on it: a few false leaves, and
 // an end state that would really pay the thief (forgery.go).
 //
-// A Plan and the constants fix who claims what (this file, places.go and
-// kinds.go). A campaign turns each block of one epoch's game into the next
-// moves, without sending any (campaign.go, timing.go and tricks.go), and a thin
-// shell signs and sends them (attacker.go). The Stuffer fills blocks and floods
-// the API.
+// A Plan and the constants fix who claims what (this file) and where it
+// goes wrong (places.go). A campaign turns each block of one epoch's game into
+// the next moves, without sending any (campaign.go, timing.go and tricks.go),
+// and a thin shell signs and sends them (attacker.go). The Stuffer fills blocks
+// and floods the API.
 package attack
 
 import (

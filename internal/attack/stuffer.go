@@ -99,7 +99,7 @@ func (s *Stuffer) fillBlocks(ctx context.Context, c *client.Client) {
 		}
 		n := salt.Uint64()
 		wg.Go(func() {
-			if _, err := submit(ctx, c, s.record, s.payment(n, c.Height()).Encode()); err != nil {
+			if _, err := s.record.Submit(ctx, c, s.payment(n, c.Height()).Encode()); err != nil {
 				pause(ctx, s.blockTime())
 			}
 			<-slots
@@ -124,7 +124,7 @@ func (s *Stuffer) sendGarbage(ctx context.Context, c *client.Client, web *http.C
 		case n%8 == 0:
 			post(ctx, web, c.Addr(), noise(random, 1024))
 		default:
-			_, _ = submit(ctx, c, s.record, s.junk(random, c.Height())) // the record holds the refusal
+			_, _ = s.record.Submit(ctx, c, s.junk(random, c.Height())) // the record holds the refusal
 		}
 		cancel()
 	}
@@ -184,14 +184,6 @@ func (s *Stuffer) stall(ctx context.Context, addr string) {
 }
 
 func (s *Stuffer) blockTime() time.Duration { return time.Duration(s.constants.BlockTime) }
-
-// submit sends an envelope, and records it along with the answer.
-func submit(ctx context.Context, c *client.Client, w *record.Writer, envelope []byte) ([]chain.Receipt, error) {
-	answered := w.Sending("", envelope)
-	receipts, err := c.SubmitRaw(ctx, envelope)
-	answered(receipts, err)
-	return receipts, err
-}
 
 // expiry leaves a move signed at this height half of its longest life.
 func expiry(c chain.Constants, height uint64) uint64 { return height + 1 + c.MoveLifetime/2 }
