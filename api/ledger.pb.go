@@ -314,11 +314,13 @@ func (x *FollowRequest) GetGameOnly() bool {
 
 type FollowResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The next block, encoded; empty in a heartbeat.
+	// The next block, encoded, or up to 256 KiB of it; empty in a heartbeat.
 	Block []byte `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
 	// The replica's newest block.
-	Head          uint64 `protobuf:"varint,2,opt,name=head,proto3" json:"head,omitempty"`
-	BlockTimeMs   uint64 `protobuf:"varint,3,opt,name=block_time_ms,json=blockTimeMs,proto3" json:"block_time_ms,omitempty"`
+	Head        uint64 `protobuf:"varint,2,opt,name=head,proto3" json:"head,omitempty"`
+	BlockTimeMs uint64 `protobuf:"varint,3,opt,name=block_time_ms,json=blockTimeMs,proto3" json:"block_time_ms,omitempty"`
+	// The block goes on in the next message.
+	More          bool `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -372,6 +374,13 @@ func (x *FollowResponse) GetBlockTimeMs() uint64 {
 		return x.BlockTimeMs
 	}
 	return 0
+}
+
+func (x *FollowResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
 }
 
 type StatusRequest struct {
@@ -2464,11 +2473,12 @@ const file_ledger_proto_rawDesc = "" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\"@\n" +
 	"\rFollowRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x1b\n" +
-	"\tgame_only\x18\x02 \x01(\bR\bgameOnly\"^\n" +
+	"\tgame_only\x18\x02 \x01(\bR\bgameOnly\"r\n" +
 	"\x0eFollowResponse\x12\x14\n" +
 	"\x05block\x18\x01 \x01(\fR\x05block\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\"\n" +
-	"\rblock_time_ms\x18\x03 \x01(\x04R\vblockTimeMs\"\x0f\n" +
+	"\rblock_time_ms\x18\x03 \x01(\x04R\vblockTimeMs\x12\x12\n" +
+	"\x04more\x18\x04 \x01(\bR\x04more\"\x0f\n" +
 	"\rStatusRequest\"\xbb\x03\n" +
 	"\x0eStatusResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +

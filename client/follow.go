@@ -36,6 +36,7 @@ type follower struct {
 
 	next   uint64
 	parent chain.Hash // zero before the first block
+	parts  []byte     // of the block that is arriving
 }
 
 var errStopped = errors.New("the caller stopped following")
@@ -82,6 +83,7 @@ func (f *follower) stream(ctx context.Context, r replica) error {
 	silence := time.AfterFunc(f.client.patience(), func() { cancel(errSilent) })
 	defer silence.Stop()
 
+	f.parts = f.parts[:0]
 	stream, err := r.Follow(ctx, &api.FollowRequest{From: f.next, GameOnly: f.gameOnly})
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
@@ -101,12 +103,19 @@ func (f *follower) stream(ctx context.Context, r replica) error {
 func (f *follower) receive(m *api.FollowResponse) error {
 	f.client.heard(m.BlockTimeMs)
 	f.client.saw(m.Head)
+	if f.parts = append(f.parts, m.Block...); len(f.parts) > maxAnswer {
+		return errors.New("the replica sent a block that is too large")
+	}
+	if m.More {
+		return nil
+	}
 	f.onHead(m.Head)
 	if len(m.Block) == 0 {
 		f.next = cmp.Or(f.next, m.Head+1)
 		return nil
 	}
-	b, err := chain.DecodeBlock(m.Block)
+	b, err := chain.DecodeBlock(f.parts)
+	f.parts = f.parts[:0]
 	switch {
 	case err != nil:
 		return err

@@ -18,6 +18,7 @@ type commands struct {
 	// Using the bridge.
 
 	// Running it.
+	Ledger    ledgerCmd    `cmd:"" help:"Run a replica of the ledger."`
 	Validator validatorCmd `cmd:"" help:"Run a validator or, without a key, a watcher."`
 
 	// Testing it.

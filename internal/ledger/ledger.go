@@ -80,19 +80,26 @@ func New(g *genesis.Genesis, judge Judge) (*Ledger, error) {
 // Apply advances the ledger by a block. It works out the block's results
 // afresh, and on any difference returns an error and changes nothing.
 func (l *Ledger) Apply(b *chain.Block) error {
+	_, err := l.Execute(b.Header, b.Entries)
+	return err
+}
+
+// Execute is Apply for a block that came without its outcome. It returns the whole block.
+func (l *Ledger) Execute(h chain.Header, entries []chain.Entry) (*chain.Block, error) {
 	d := l.Draft()
-	for i, e := range b.Entries {
+	for i, e := range entries {
 		if reason := d.Try(e); reason != chain.OK {
 			d.rollBack()
-			return fmt.Errorf("block %d, entry %d: %w", b.Height, i, reason)
+			return nil, fmt.Errorf("block %d, entry %d: %w", h.Height, i, reason)
 		}
 	}
-	if ours := d.seal(b.Time); ours.Header != b.Header {
+	ours := d.seal(h.Time)
+	if ours.Header != h {
 		d.rollBack()
-		return fmt.Errorf("diverged: block %d is %s, but applying it gives block %d, %s", b.Height, b.Hash(), ours.Height, ours.Hash())
+		return nil, fmt.Errorf("diverged: block %d is %s, but applying it gives block %d, %s", h.Height, h.Hash(), ours.Height, ours.Hash())
 	}
 	d.keep()
-	return nil
+	return ours, nil
 }
 
 // ID is the chain's id.
@@ -115,3 +122,6 @@ func (l *Ledger) Game() *game.Game { return l.game }
 
 // Claimant is who posted the game's i'th claim.
 func (l *Ledger) Claimant(i int) chain.Key { return l.accounts.keys[l.claims[i].by] }
+
+// ClaimedEnd is the end state that the game's i'th claim asserts.
+func (l *Ledger) ClaimedEnd(i int) chain.Hash { return l.claims[i].end }

@@ -85,98 +85,111 @@ func (c *crowd) forget(conn net.Conn) {
 	}
 }
 
-// guard bounds the memory of requests that are still arriving, and the time
-// that a client may take to read each part of its answer.
+// guard bounds the memory of requests that are still arriving and of answers
+// that are still leaving, and the time that each part of an answer may take.
 type guard struct {
 	next   http.Handler
 	budget int
 
-	mu       sync.Mutex
-	held     int
-	arriving list.List // of *body, the oldest first
+	mu        sync.Mutex
+	held      int
+	transfers list.List // of *transfer, the oldest first
 }
 
-// requestCost stands for a request's goroutine, headers and buffers.
-const requestCost = 16 << 10
+type transfer struct {
+	setDeadline func(time.Time) error
+
+	// guard.mu guards these.
+	place *list.Element // nil once it has ended or been dropped
+	held  int
+}
+
+// transferCost stands for a request's goroutine, headers and buffers.
+const transferCost = 16 << 10
 
 func (g *guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	control := http.NewResponseController(w)
 	if r.ContentLength != 0 {
-		b := &body{ReadCloser: r.Body, guard: g, control: control}
-		g.mu.Lock()
-		b.place = g.arriving.PushBack(b)
-		g.mu.Unlock()
-		g.charge(b, requestCost)
-		defer g.release(b)
+		t := g.begin(control.SetReadDeadline, transferCost)
+		defer g.end(t)
 		r = r.WithContext(r.Context())
-		r.Body = b
+		r.Body = &guardedBody{r.Body, g, t}
 	}
-	g.next.ServeHTTP(&timedWriter{ResponseWriter: w, control: control}, r)
+	g.next.ServeHTTP(&guardedWriter{ResponseWriter: w, guard: g, control: control}, r)
 }
 
-func (g *guard) charge(b *body, bytes int) {
+func (g *guard) begin(setDeadline func(time.Time) error, bytes int) *transfer {
+	t := &transfer{setDeadline: setDeadline}
+	g.mu.Lock()
+	t.place = g.transfers.PushBack(t)
+	g.mu.Unlock()
+	g.charge(t, bytes)
+	return t
+}
+
+func (g *guard) charge(t *transfer, bytes int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if b.place == nil {
+	if t.place == nil {
 		return
 	}
-	b.held += bytes
+	t.held += bytes
 	g.held += bytes
 	for g.held > g.budget {
-		oldest := g.arriving.Front().Value.(*body)
+		oldest := g.transfers.Front().Value.(*transfer)
 		g.remove(oldest)
-		_ = oldest.control.SetReadDeadline(time.Unix(1, 0)) // its next read fails
+		_ = oldest.setDeadline(time.Unix(1, 0)) // which fails its read or write
 	}
 }
 
-func (g *guard) release(b *body) {
+func (g *guard) end(t *transfer) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if b.place != nil {
-		g.remove(b)
+	if t.place != nil {
+		g.remove(t)
 	}
 }
 
-func (g *guard) remove(b *body) {
-	g.arriving.Remove(b.place)
-	g.held -= b.held
-	b.place = nil
+func (g *guard) remove(t *transfer) {
+	g.transfers.Remove(t.place)
+	g.held -= t.held
+	t.place = nil
 }
 
-type body struct {
+type guardedBody struct {
 	io.ReadCloser
-	guard   *guard
-	control *http.ResponseController
-
-	// guard.mu guards these.
-	place *list.Element // nil once it has arrived or been dropped
-	held  int
+	guard    *guard
+	transfer *transfer
 }
 
-func (b *body) Read(p []byte) (int, error) {
+func (b *guardedBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
 	if err != nil {
-		b.guard.release(b)
+		b.guard.end(b.transfer)
 	} else {
-		b.guard.charge(b, n)
+		b.guard.charge(b.transfer, n)
 	}
 	return n, err
 }
 
-type timedWriter struct {
+type guardedWriter struct {
 	http.ResponseWriter
+	guard    *guard
 	control  *http.ResponseController
 	extended time.Time
 }
 
-func (w *timedWriter) Write(p []byte) (int, error) {
+func (w *guardedWriter) Write(p []byte) (int, error) {
 	if now := time.Now(); now.Sub(w.extended) > time.Second {
 		w.extended = now
 		_ = w.control.SetWriteDeadline(now.Add(writeTimeout)) // both protocols support it
 	}
+	if len(p) > transferCost {
+		defer w.guard.end(w.guard.begin(w.control.SetWriteDeadline, 2*len(p))) // as a message, and encoded
+	}
 	return w.ResponseWriter.Write(p)
 }
 
-func (w *timedWriter) Flush() { _ = w.control.Flush() } // the next write sees any error
+func (w *guardedWriter) Flush() { _ = w.control.Flush() } // the next write sees any error
 
-func (w *timedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+func (w *guardedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

@@ -21,7 +21,7 @@ import (
 const (
 	maxConnections = 4096
 	maxStreams     = 8192      // calls at once on one connection
-	maxArriving    = 512 << 20 // bytes of requests that have not yet arrived whole
+	maxInTransit   = 512 << 20 // bytes of requests and answers that are on their way
 
 	headerTimeout = 5 * time.Second
 	bodyTimeout   = 20 * time.Second
@@ -85,7 +85,7 @@ func Serve(ctx context.Context, l net.Listener, handler http.Handler, log *slog.
 	protocols.SetHTTP1(true)
 	protocols.SetUnencryptedHTTP2(true)
 	server := &http.Server{
-		Handler:           &guard{next: handler, budget: maxArriving},
+		Handler:           &guard{next: handler, budget: maxInTransit},
 		Protocols:         &protocols,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnState:         newCrowd(maxConnections).track,

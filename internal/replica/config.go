@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"fmt"
 	"net"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/node"
 )
 
@@ -18,6 +20,7 @@ type Config struct {
 	Peers      []string `toml:"peers" placeholder:"ADDR" help:"The addresses at which it dials replicas 1, 2, 3 and so on. Its own is listed, but not dialled."`
 
 	ElectionTimeout chain.Duration `toml:"election_timeout,omitempty" default:"800ms" help:"The least silence after which a leader is replaced."`
+	RetainEntries   int            `toml:"retain_entries,omitempty" default:"4096" help:"How many blocks the log keeps for a replica that lags; one further behind is sent a snapshot."`
 
 	node.Logging
 }
@@ -37,6 +40,15 @@ func (c Config) validate() error {
 		if _, _, err := net.SplitHostPort(addr); err != nil {
 			return node.BadKey("peers", "%v; write each as host:port", err)
 		}
+	}
+	return nil
+}
+
+// fitsLog refuses constants under which a block could outgrow an entry of the log.
+func fitsLog(c chain.Constants) error {
+	const mostPerUserMove = 32 + 8 + 8 + 1 + 32 + 8 // and more than a game move takes outside the lane
+	if most := (consensus.MaxEntry - c.LaneBytes - 1<<10) / mostPerUserMove; c.BlockMoves > most {
+		return fmt.Errorf("block_moves is %d, but a replica can carry at most %d", c.BlockMoves, most)
 	}
 	return nil
 }

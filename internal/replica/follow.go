@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"context"
+	"errors"
+
+	"connectrpc.com/connect"
+
+	"github.com/kestrel-bridge/kestrel/api"
+)
+
+const maxFollowers = 16384
+
+// Follow implements api.LedgerHandler.
+func (r *Replica) Follow(ctx context.Context, request *api.FollowRequest, stream *connect.ServerStream[api.FollowResponse]) error {
+	defer r.followers.Add(-1)
+	if r.followers.Add(1) > maxFollowers {
+		return connect.NewError(connect.CodeUnavailable, errors.New("this replica has too many followers"))
+	}
+	if err := r.barrier(ctx); err != nil {
+		return err
+	}
+	next := request.From
+	if next == 0 {
+		next = r.state.height() + 1
+	}
+	if next > r.state.height() {
+		if err := stream.Send(r.heartbeat(min(next-1, r.state.height()))); err != nil {
+			return err
+		}
+	}
+	for {
+		touch, checked := r.touch.get()
+		head, applied := r.state.head.get()
+		if next <= head.height {
+			if err := r.sendBlock(stream, next, request.GameOnly); err != nil {
+				return err
+			}
+			next++
+			continue
+		}
+		if touch.lost() {
+			return r.unavailable()
+		}
+		select {
+		case <-applied:
+		case <-checked:
+			if touch, _ := r.touch.get(); !touch.lost() {
+				if err := stream.Send(r.heartbeat(r.state.height())); err != nil {
+					return err
+				}
+			}
+		case <-ctx.Done():
+			return r.unavailable()
+		}
+	}
+}
+
+func (r *Replica) heartbeat(head uint64) *api.FollowResponse {
+	return &api.FollowResponse{Head: head, BlockTimeMs: uint64(r.blockTime.Milliseconds())}
+}
+
+func (r *Replica) sendBlock(stream *connect.ServerStream[api.FollowResponse], height uint64, gameOnly bool) (err error) {
+	for offset := 0; ; offset += partSize {
+		m := r.heartbeat(r.state.height())
+		if m.Block, m.More, err = r.state.blocks.part(height, gameOnly, offset); err != nil {
+			return err
+		}
+		if err := stream.Send(m); err != nil || !m.More {
+			return err
+		}
+	}
+}

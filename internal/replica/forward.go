@@ -1,0 +1,216 @@
+package replica
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/wire"
+)
+
+// A follower checks signatures and keeps one stream open to its leader. Up it
+// go frames of a serial number and an envelope; down come frames of that
+// number and the verdict. If the stream breaks, all that it carried is sent
+// again.
+
+const (
+	forwardPath    = "/forward"
+	maxVerdictSize = 8 + 8 + 4 + 9*chain.MaxEnvelopeMoves
+)
+
+// forwarder is the follower's end of one such stream.
+type forwarder struct {
+	wake   chan struct{}
+	closed chan struct{}
+
+	mu      sync.Mutex
+	serial  uint64
+	waiting map[uint64]*forwarded
+	queue   fairQueue
+}
+
+type forwarded struct {
+	serial  uint64
+	encoded []byte
+	answer  chan verdict
+	turn    turn
+}
+
+func newForwarder() *forwarder {
+	return &forwarder{wake: make(chan struct{}, 1), closed: make(chan struct{}), waiting: map[uint64]*forwarded{}}
+}
+
+func (f *forwarder) submit(ctx context.Context, s submission) (verdict, error) {
+	item := &forwarded{encoded: s.encoded, answer: make(chan verdict, 1)}
+	f.mu.Lock()
+	f.serial++
+	item.serial = f.serial
+	f.waiting[item.serial] = item
+	f.queue.push(s.entries[0].Sender, item)
+	f.mu.Unlock()
+	defer func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		delete(f.waiting, item.serial)
+		f.queue.remove(item)
+	}()
+	poke(f.wake)
+	return await(ctx, item.answer, f.closed)
+}
+
+func poke(wake chan<- struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}
+
+// run carries submissions to the leader at url until ctx ends or the stream breaks.
+func (f *forwarder) run(ctx context.Context, client *http.Client, url string) error {
+	defer close(f.closed)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	body, up := io.Pipe()
+	context.AfterFunc(ctx, func() { body.CloseWithError(ctx.Err()) })
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url+forwardPath, body)
+	if err != nil {
+		return err
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	defer cancel() // before Close, which would wait for the request's body
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("the leader answered %s", response.Status)
+	}
+	go func() { up.CloseWithError(f.send(ctx, bufio.NewWriterSize(up, 64<<10))) }()
+	return f.receive(bufio.NewReaderSize(response.Body, 64<<10))
+}
+
+func (f *forwarder) send(ctx context.Context, w *bufio.Writer) error {
+	for {
+		f.mu.Lock()
+		item, ok := f.queue.pop()
+		f.mu.Unlock()
+		if ok {
+			if err := writeFrame(w, binary.LittleEndian.AppendUint64(nil, item.serial), item.encoded); err != nil {
+				return err
+			}
+			continue
+		}
+		if err := w.Flush(); err != nil {
+			return err
+		}
+		select {
+		case <-f.wake:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (f *forwarder) receive(from io.Reader) error {
+	for {
+		frame, err := readFrame(from, maxVerdictSize)
+		if err != nil {
+			return err
+		}
+		r := wire.NewReader(frame)
+		serial, v := r.U64(), verdict{height: r.U64()}
+		v.receipts = wire.ReadList(r, 9, func(r *wire.Reader) chain.Receipt {
+			return chain.Receipt{Reason: chain.Reason(r.U8()), Height: r.U64()}
+		})
+		if err := r.Done(); err != nil {
+			return err
+		}
+		f.mu.Lock()
+		if item := f.waiting[serial]; item != nil {
+			delete(f.waiting, serial)
+			item.answer <- v
+		}
+		f.mu.Unlock()
+	}
+}
+
+// serveForward is the leader's end of a follower's stream.
+func (r *Replica) serveForward(w http.ResponseWriter, request *http.Request) {
+	current, _ := r.route.get()
+	l, ok := current.(*leader)
+	if !ok {
+		http.Error(w, "not the leader", http.StatusServiceUnavailable)
+		return
+	}
+	ctx, cancel := context.WithCancel(request.Context())
+	defer cancel()
+	out := &replies{wake: make(chan struct{}, 1)}
+	go func() {
+		defer cancel()
+		err := takeForwarded(ctx, bufio.NewReaderSize(request.Body, 64<<10), l, out)
+		r.log.Debug("a follower's stream ended", "error", err)
+	}()
+	for control := http.NewResponseController(w); control.Flush() == nil; {
+		select {
+		case <-out.wake:
+		case <-l.closed:
+			return
+		case <-ctx.Done():
+			return
+		}
+		if _, err := w.Write(out.take()); err != nil {
+			return
+		}
+	}
+}
+
+func takeForwarded(ctx context.Context, from io.Reader, l *leader, out *replies) error {
+	for {
+		frame, err := readFrame(from, 8+chain.MaxEnvelopeSize)
+		if err != nil {
+			return err
+		}
+		envelope, reason := chain.DecodeEnvelope(frame[min(8, len(frame)):])
+		if reason != chain.OK {
+			return errors.Join(wire.ErrMalformed, reason)
+		}
+		serial := binary.LittleEndian.Uint64(frame)
+		if err := l.offer(ctx, envelope.Entries(), func(v verdict) { out.add(serial, v) }); err != nil {
+			return err
+		}
+	}
+}
+
+// replies holds the frames that wait to go down to a follower. The follower's
+// lobby bounds them, since each answers one call.
+type replies struct {
+	wake chan struct{}
+
+	mu     sync.Mutex
+	frames wire.Writer
+}
+
+func (o *replies) add(serial uint64, v verdict) {
+	var w wire.Writer
+	w.U64(serial)
+	w.U64(v.height)
+	wire.WriteList(&w, v.receipts, func(r chain.Receipt, w *wire.Writer) { w.U8(uint8(r.Reason)); w.U64(r.Height) })
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.frames.Bytes(w)
+	poke(o.wake)
+}
+
+func (o *replies) take() []byte {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	frames := o.frames
+	o.frames = nil
+	return frames
+}

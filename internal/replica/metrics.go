@@ -1,0 +1,115 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/node"
+)
+
+const metricPrefix = "kestrel_ledger_"
+
+type metrics struct {
+	registry *prometheus.Registry
+
+	moves, refusals     *prometheus.CounterVec
+	fullBlocks, payouts prometheus.Counter
+	poolMoves           prometheus.Gauge
+
+	buildSeconds, commitSeconds, applySeconds, answerSeconds prometheus.Histogram
+}
+
+func newMetrics() *metrics {
+	registry := node.NewRegistry()
+	with := promauto.With(registry)
+	counter := func(name, help string) prometheus.CounterOpts {
+		return prometheus.CounterOpts{Name: metricPrefix + name + "_total", Help: help}
+	}
+	seconds := func(name, help string) prometheus.Histogram {
+		return with.NewHistogram(prometheus.HistogramOpts{
+			Name: metricPrefix + name + "_seconds", Help: help,
+			Buckets: []float64{.001, .005, .01, .025, .05, .1, .25, .5, 1, 2, 2.5, 5, 10},
+		})
+	}
+	return &metrics{
+		registry:   registry,
+		moves:      with.NewCounterVec(counter("moves", "Moves in the blocks applied."), []string{"kind"}),
+		refusals:   with.NewCounterVec(counter("refusals", "Moves and envelopes refused to this replica's clients."), []string{"reason"}),
+		fullBlocks: with.NewCounter(counter("full_blocks", "Blocks applied that were not ticks.")),
+		payouts:    with.NewCounter(counter("payouts", "Withdrawals settled in the blocks applied.")),
+		poolMoves:  with.NewGauge(prometheus.GaugeOpts{Name: metricPrefix + "pool_moves", Help: "Moves that the leader's last block left waiting."}),
+
+		buildSeconds:  seconds("build", "Time that the leader took to build a block."),
+		commitSeconds: seconds("commit", "Time from proposing a block until it was committed and applied."),
+		applySeconds:  seconds("apply", "Time taken to execute and archive a block."),
+		answerSeconds: seconds("answer", "Time from a submission until its answer."),
+	}
+}
+
+func (m *metrics) applied(b *chain.Block, took time.Duration) {
+	m.applySeconds.Observe(took.Seconds())
+	for _, e := range b.Entries {
+		m.moves.WithLabelValues(e.Move.Kind().String()).Inc()
+	}
+	m.payouts.Add(float64(len(b.Outcome.Payouts)))
+	if !b.Outcome.Tick {
+		m.fullBlocks.Inc()
+	}
+}
+
+func (m *metrics) refused(reason chain.Reason) {
+	if reason != chain.OK {
+		m.refusals.WithLabelValues(reason.String()).Inc()
+	}
+}
+
+// watch adds the gauges that are read off a replica when it is scraped.
+func (m *metrics) watch(r *Replica) {
+	gauge := func(name, help string, value func() float64) {
+		promauto.With(m.registry).NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, value)
+	}
+	ofLedger := func(name, help string, value func(*ledger.Ledger) uint64) {
+		gauge(name, help, func() float64 {
+			r.state.mu.RLock()
+			defer r.state.mu.RUnlock()
+			return float64(value(r.state.ledger))
+		})
+	}
+	ofNode := func(name, help string, value func(consensus.Status) uint64) {
+		gauge(name, help, func() float64 { return float64(value(r.node.Status())) })
+	}
+	ofLedger("height", "The last block applied.", (*ledger.Ledger).Height)
+	ofLedger("open_epoch", "The epoch whose inbox is open.", (*ledger.Ledger).OpenEpoch)
+	ofLedger("confirmed_epoch", "The last epoch confirmed.", (*ledger.Ledger).ConfirmedEpoch)
+	ofLedger("escrow_cents", "The money that backs Kestrel's balances.", func(l *ledger.Ledger) uint64 { return l.Totals().Escrow })
+	ofLedger("seats", "The seats that are taken.", func(l *ledger.Ledger) uint64 { return uint64(len(l.Seats())) })
+	ofLedger("claims", "The claims in the game being played.", func(l *ledger.Ledger) uint64 { return uint64(newOutlook(l).claims) })
+	ofNode("gate_open", "1 once the boot gate has opened.", func(s consensus.Status) uint64 { return oneIf(s.Open) })
+	ofNode("leading", "1 while this replica leads.", func(s consensus.Status) uint64 { return oneIf(s.Leading) })
+	ofNode("term", "The Raft term.", func(s consensus.Status) uint64 { return s.Term })
+	ofNode("peers_connected", "The other replicas that this one can reach.", func(s consensus.Status) (n uint64) {
+		for _, p := range s.Peers {
+			n += oneIf(p.Connected)
+		}
+		return n
+	})
+	gauge("serving", "1 while the replica is in touch with a leader.", func() float64 { return float64(oneIf(r.ready() == nil)) })
+	gauge("waiting_moves", "Moves taken from clients and not yet answered.", func() float64 { return float64(r.lobby.waiting()) })
+	gauge("followers", "Open streams of blocks.", func() float64 { return float64(r.followers.Load()) })
+	gauge("block_age_seconds", "Time since a block was applied.", func() float64 {
+		h, _ := r.state.head.get()
+		return time.Since(h.appliedAt).Seconds()
+	})
+}
+
+func oneIf(b bool) uint64 {
+	if b {
+		return 1
+	}
+	return 0
+}

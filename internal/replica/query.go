@@ -1,0 +1,189 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/ledger"
+)
+
+// read calls look with a ledger that holds every block committed before the
+// call. No block is applied meanwhile, so look must not wait for the disk.
+func (r *Replica) read(ctx context.Context, look func(*ledger.Ledger)) error {
+	if err := r.barrier(ctx); err != nil {
+		return err
+	}
+	r.state.mu.RLock()
+	defer r.state.mu.RUnlock()
+	look(r.state.ledger)
+	return nil
+}
+
+func parseHex[T ~[32]byte](field, text string) (T, error) {
+	var h chain.Hash
+	if h.UnmarshalText([]byte(text)) != nil {
+		return T{}, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("%s must be 64 hexadecimal digits", field))
+	}
+	return T(h), nil
+}
+
+// Replica implements api.LedgerHandler.
+func (r *Replica) Replica(context.Context, *api.ReplicaRequest) (*api.ReplicaResponse, error) {
+	view, _ := r.node.View()
+	answer := &api.ReplicaResponse{
+		Height: r.state.height(), Id: uint64(r.node.ID()), Leader: uint64(view.Leader), Term: view.Term,
+		Replicas: uint32(r.replicas), GateOpen: view.Open, Serving: true,
+		Chain: r.chain.String(), BlockTimeMs: uint64(r.blockTime.Milliseconds()), Waiting: uint64(r.lobby.waiting()),
+	}
+	if err := r.ready(); err != nil {
+		answer.Serving, answer.Why = false, err.Error()
+	}
+	return answer, nil
+}
+
+// Status implements api.LedgerHandler.
+func (r *Replica) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusResponse, error) {
+	answer := &api.StatusResponse{
+		Chain: r.chain.String(), Name: r.name,
+		Constants: api.NewConstants(r.constants), DisputeBound: r.constants.Bounds().DisputeBound,
+	}
+	return answer, r.read(ctx, func(l *ledger.Ledger) {
+		if answer.Height = l.Height(); answer.Height > 0 {
+			answer.Head, answer.Time = l.Head().Hash().String(), timestamppb.New(time.UnixMilli(l.Head().Time))
+		}
+		answer.OpenEpoch, answer.ConfirmedEpoch, answer.Accounts = l.OpenEpoch(), l.ConfirmedEpoch(), uint32(l.Accounts())
+		totals := l.Totals()
+		answer.Escrow, answer.Fees, answer.Burnt = totals.Escrow, totals.Fees, totals.Burnt
+		for n := uint64(1); n <= l.ConfirmedEpoch(); n++ {
+			if e, _ := l.Epoch(n); e.PagesLeft > 0 {
+				answer.UnpaidEpochs = append(answer.UnpaidEpochs, n)
+			}
+		}
+	})
+}
+
+// Account implements api.LedgerHandler.
+func (r *Replica) Account(ctx context.Context, request *api.AccountRequest) (*api.AccountResponse, error) {
+	_, byIndex := request.By.(*api.AccountRequest_Index)
+	key, err := parseHex[chain.Key]("key", request.GetKey())
+	if err != nil && !byIndex {
+		return nil, err
+	}
+	answer := new(api.AccountResponse)
+	return answer, r.read(ctx, func(l *ledger.Ledger) {
+		answer.Height = l.Height()
+		if byIndex {
+			if int(request.GetIndex()) >= l.Accounts() {
+				return
+			}
+			key = l.AccountAt(chain.Account(request.GetIndex())).Key
+		}
+		if a, ok := l.Account(key); ok {
+			answer.Account = &api.Account{Key: key.String(), Index: uint32(a.Index), Balance: a.Balance}
+		}
+		if seat, ok := l.Seat(key); ok {
+			answer.Account.Seat = r.describeSeat(seat)
+		}
+	})
+}
+
+// Seats implements api.LedgerHandler.
+func (r *Replica) Seats(ctx context.Context, _ *api.SeatsRequest) (*api.SeatsResponse, error) {
+	answer := new(api.SeatsResponse)
+	return answer, r.read(ctx, func(l *ledger.Ledger) {
+		answer.Height = l.Height()
+		for _, seat := range l.Seats() {
+			answer.Seats = append(answer.Seats, r.describeSeat(seat))
+		}
+	})
+}
+
+func (r *Replica) describeSeat(s ledger.Seat) *api.Seat {
+	locked := s.Claims * r.constants.Bond
+	return &api.Seat{Key: s.Key.String(), Index: uint32(s.Account), Stake: s.Free + locked, Locked: locked, Claims: s.Claims}
+}
+
+// Epoch implements api.LedgerHandler.
+func (r *Replica) Epoch(ctx context.Context, request *api.EpochRequest) (*api.EpochResponse, error) {
+	answer := new(api.EpochResponse)
+	return answer, r.read(ctx, func(l *ledger.Ledger) {
+		answer.Height = l.Height()
+		e, ok := l.Epoch(cmp.Or(request.Number, l.OpenEpoch()))
+		if !ok {
+			return
+		}
+		epoch := &api.Epoch{
+			Number: e.Number, Opened: e.OpenedAt, Closed: e.ClosedAt, Confirmed: e.ConfirmedAt, Paid: e.PaidAt,
+			Messages: e.Messages, Withdrawals: e.Withdrawals, Claims: e.Claims, UnpaidPages: l.UnpaidPages(e.Number),
+		}
+		if e.ClosedAt > 0 {
+			epoch.Start, epoch.Inbox = e.Start.String(), e.Inbox.String()
+		}
+		if e.ConfirmedAt > 0 {
+			epoch.Span, epoch.End, epoch.Claimant = e.Span.String(), e.End.String(), e.Claimant.String()
+		}
+		answer.Epoch = epoch
+	})
+}
+
+// Game implements api.LedgerHandler. A large game takes milliseconds to
+// describe, so each description is made once a block.
+func (r *Replica) Game(ctx context.Context, request *api.GameRequest) (*api.GameResponse, error) {
+	cache := &r.games[0]
+	if request.Graph {
+		cache = &r.games[1]
+	}
+	var answer *api.GameResponse
+	err := r.read(ctx, func(l *ledger.Ledger) {
+		cache.Lock()
+		defer cache.Unlock()
+		if cache.answer == nil || cache.answer.Height != l.Height() {
+			cache.answer = describeGame(l, request.Graph)
+		}
+		answer = cache.answer
+	})
+	return answer, err
+}
+
+func describeGame(l *ledger.Ledger, withGraph bool) *api.GameResponse {
+	answer, g := &api.GameResponse{Height: l.Height()}, l.Game()
+	if g == nil {
+		return answer
+	}
+	answer.Game = &api.Game{Epoch: g.Epoch(), Ticks: g.Ticks(), EntryOpen: g.EntryOpen(), Nodes: uint64(g.Len())}
+	for i, c := range g.Claims() {
+		answer.Game.Claims = append(answer.Game.Claims, &api.Claim{
+			Span: c.Span.String(), End: l.ClaimedEnd(i).String(), Claimant: l.Claimant(i).String(), Total: c.Total, Refuted: c.Refuted,
+		})
+	}
+	if withGraph {
+		answer.Game.Graph, _ = g.AppendBinary(nil) // it cannot fail
+	}
+	return answer
+}
+
+// Inbox implements api.LedgerHandler.
+func (r *Replica) Inbox(ctx context.Context, request *api.InboxRequest) (*api.InboxResponse, error) {
+	answer := new(api.InboxResponse)
+	err := r.read(ctx, func(l *ledger.Ledger) {
+		e, _ := l.Epoch(request.Epoch)
+		answer.Height, answer.Total, answer.Closed = l.Height(), e.Messages, e.ClosedAt > 0
+	})
+	if err != nil || request.First >= answer.Total {
+		return answer, err
+	}
+	count := min(cmp.Or(request.Limit, api.MaxInboxMessages), api.MaxInboxMessages, answer.Total-request.First)
+	messages, err := r.state.archive.Messages(request.Epoch, request.First, count)
+	answer.Messages = make([]*api.Message, len(messages))
+	for i, m := range messages {
+		answer.Messages[i] = api.NewMessage(m)
+	}
+	return answer, err
+}

@@ -1,0 +1,213 @@
+// Package replica is one of the ledger's servers: the shell that puts package
+// ledger behind package consensus, on a disk and a socket.
+//
+// A move takes this way:
+//
+//	client -> any replica (signature, screen, lobby) -> the leader's pool
+//	       -> a block -> the log -> every replica's ledger and archive -> answer
+//
+// The leader builds a block one block time after the last one committed. Every
+// replica, the leader too, executes each committed block afresh.
+//
+// Nothing is said that is not committed, and nothing old is passed off as
+// current. A receipt leaves only once the block that decided it has committed.
+// A query, or a refusal that a replica gives by itself, first passes a read
+// barrier. A replica whose barriers fail says that it is not serving, and its
+// streams of blocks end, so that clients go elsewhere.
+package replica
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/archive"
+	"github.com/kestrel-bridge/kestrel/internal/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/judge"
+	"github.com/kestrel-bridge/kestrel/internal/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/node"
+)
+
+// maxRequest holds the largest envelope in JSON, with room to tell its sender
+// that a slightly larger one is oversized.
+const maxRequest = chain.MaxEnvelopeSize*4/3 + 64<<10
+
+// Replica is a running replica, and the handler of its API.
+type Replica struct {
+	chain     chain.ID
+	name      string
+	constants chain.Constants
+	blockTime time.Duration
+	replicas  int
+
+	log     *slog.Logger
+	metrics *metrics
+	state   *state
+	node    *consensus.Node
+	lobby   *lobby
+
+	route     signal[route] // nil while no leader is known
+	touch     signal[touch]
+	followers atomic.Int64
+	games     [2]struct { // without the graph, and with it
+		sync.Mutex
+		answer *api.GameResponse
+	}
+}
+
+// Run runs a replica until ctx ends, and then returns nil.
+func Run(ctx context.Context, cfg Config, log *slog.Logger) error {
+	err := run(ctx, cfg, host{vfs.Default, net.Listen}, log)
+	if ctx.Err() != nil && errors.Is(err, ctx.Err()) {
+		return nil
+	}
+	return err
+}
+
+// host is what a replica needs of its machine. Tests give it disks that lose
+// what was not synced.
+type host struct {
+	fs     vfs.FS
+	listen func(network, addr string) (net.Listener, error)
+}
+
+func run(ctx context.Context, cfg Config, h host, log *slog.Logger) (err error) {
+	if err := cfg.validate(); err != nil {
+		return err
+	}
+	credentials, err := consensus.LoadCredentials(cfg.Credentials)
+	if err != nil {
+		return node.BadKey("credentials", "%v; name the directory that holds this replica's cert.pem", err)
+	}
+	r := &Replica{replicas: len(cfg.Peers), log: log, metrics: newMetrics(), lobby: newLobby()}
+	l, err := r.readGenesis(cfg.Genesis)
+	if err != nil {
+		return node.BadKey("genesis", "%v", err)
+	}
+	a, err := archive.Open(h.fs, filepath.Join(cfg.DataDir, "archive"), r.chain, log)
+	if err != nil {
+		return node.BadKey("data_dir", "%v; name a directory that is empty or was this replica's, and that no other process uses", err)
+	}
+	defer func() { err = errors.Join(err, a.Close()) }()
+	if r.state, err = openState(ctx, l, a, r.metrics, log); err != nil {
+		return err
+	}
+
+	// The ports open only now, so that nobody waits on a replica that is still reading.
+	clients, err := h.listen("tcp", cfg.Listen)
+	if err != nil {
+		return node.BadKey("listen", "%v; choose a free address of this machine", err)
+	}
+	defer clients.Close()
+	if err := r.join(cfg, credentials, h); err != nil {
+		return err
+	}
+	log.Info("listening", "replica", r.node.ID(), "chain", r.chain, "api", clients.Addr().String())
+	return r.serve(ctx, clients)
+}
+
+func (r *Replica) readGenesis(dir string) (*ledger.Ledger, error) {
+	g, err := genesis.Read(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := fitsLog(g.Constants); err != nil {
+		return nil, err
+	}
+	r.chain, r.name, r.constants, r.blockTime = g.ID(), g.Name, g.Constants, time.Duration(g.Constants.BlockTime)
+	return ledger.New(g, judge.Check)
+}
+
+func (r *Replica) join(cfg Config, credentials consensus.Credentials, h host) error {
+	listener, err := h.listen("tcp", cfg.PeerListen)
+	if err != nil {
+		return node.BadKey("peer_listen", "%v; choose a free address of this machine", err)
+	}
+	peers := map[consensus.ID]string{}
+	for i, addr := range cfg.Peers {
+		peers[consensus.ID(i+1)] = addr
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("POST "+forwardPath, r.serveForward)
+	r.node, err = consensus.Open(consensus.Config{
+		Credentials: credentials, Peers: peers, Listener: listener, Handler: mux,
+		Dir: filepath.Join(cfg.DataDir, "log"), FS: h.fs, Logger: r.log,
+		ElectionTimeout: time.Duration(cfg.ElectionTimeout), RetainEntries: cfg.RetainEntries,
+	}, r.state)
+	if err != nil {
+		_ = listener.Close() // the node may have closed it already
+	}
+	return err
+}
+
+func (r *Replica) serve(ctx context.Context, clients net.Listener) error {
+	r.metrics.watch(r)
+	mux := node.NewMux(r.metrics.registry, r.ready)
+	mux.Handle(api.NewLedgerHandler(r, node.RPCOptions(maxRequest)))
+
+	tasks, ctx := errgroup.WithContext(ctx)
+	for _, task := range []func(context.Context) error{
+		r.node.Run, r.keepRoute, r.keepInTouch, r.state.keepSynced, r.state.keepSnapshots,
+	} {
+		tasks.Go(func() error { return task(ctx) })
+	}
+	tasks.Go(func() error { return node.Serve(ctx, clients, mux, r.log) })
+	err := tasks.Wait()
+	r.log.Info("stopped", "height", r.state.height())
+	return err
+}
+
+// keepRoute leads or forwards, whichever the view of the moment calls for.
+func (r *Replica) keepRoute(ctx context.Context) error {
+	for ctx.Err() == nil {
+		view, changed := r.node.View()
+		during, cancel := context.WithCancel(ctx)
+		go func() {
+			defer cancel()
+			select {
+			case <-changed:
+			case <-during.Done():
+			}
+		}()
+		err := r.runRoute(during, view)
+		r.route.set(nil)
+		if errors.Is(err, consensus.ErrTooLarge) {
+			cancel()
+			return err
+		}
+		r.log.Debug("the route to the leader closed", "leader", view.Leader, "term", view.Term, "error", err)
+		_ = sleep(during, 20*time.Millisecond) // unless the view has changed
+		cancel()
+	}
+	return nil
+}
+
+func (r *Replica) runRoute(ctx context.Context, view consensus.View) error {
+	switch {
+	case view.Leading:
+		// A proposal that fails may still commit. No second block of its height
+		// follows, since it fails only when the term does, and the next term's
+		// leader first applies all that went before.
+		l := newLeader(r, view.Term)
+		r.route.set(l)
+		return l.run(ctx)
+	case view.Open && view.Leader != 0 && view.Leader != r.node.ID():
+		f := newForwarder()
+		r.route.set(f)
+		return f.run(ctx, r.node.Client(), view.Leader.URL())
+	}
+	<-ctx.Done()
+	return nil
+}

@@ -1,0 +1,43 @@
+package replica
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// signal is a value that any number of goroutines can wait to see replaced.
+type signal[T any] struct {
+	mu       sync.Mutex
+	value    T
+	replaced chan struct{}
+}
+
+// get returns the value, and a channel that closes at the next set.
+func (s *signal[T]) get() (T, <-chan struct{}) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.replaced == nil {
+		s.replaced = make(chan struct{})
+	}
+	return s.value, s.replaced
+}
+
+func (s *signal[T]) set(value T) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.replaced != nil {
+		close(s.replaced)
+	}
+	s.value, s.replaced = value, nil
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}

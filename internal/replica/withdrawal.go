@@ -1,0 +1,136 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/archive"
+	"github.com/kestrel-bridge/kestrel/internal/ledger"
+)
+
+const (
+	usualWithdrawals = 100
+	maxWithdrawals   = 1000
+)
+
+// Withdrawal implements api.LedgerHandler.
+func (r *Replica) Withdrawal(ctx context.Context, request *api.WithdrawalRequest) (*api.WithdrawalResponse, error) {
+	id, err := parseHex[chain.MoveID]("id", request.Id)
+	if err != nil {
+		return nil, err
+	}
+	var now outlook
+	if err := r.read(ctx, func(l *ledger.Ledger) { now = newOutlook(l) }); err != nil {
+		return nil, err
+	}
+	answer := &api.WithdrawalResponse{Height: now.head.Height}
+	w, ok, err := r.state.archive.Withdrawal(id)
+	if ok && w.Height <= now.head.Height {
+		answer.Withdrawal, err = r.describeWithdrawal(now, w)
+	}
+	return answer, err
+}
+
+// Withdrawals implements api.LedgerHandler.
+func (r *Replica) Withdrawals(ctx context.Context, request *api.WithdrawalsRequest) (*api.WithdrawalsResponse, error) {
+	key, err := parseHex[chain.Key]("key", request.Key)
+	if err != nil {
+		return nil, err
+	}
+	var now outlook
+	var account ledger.Account
+	var known bool
+	err = r.read(ctx, func(l *ledger.Ledger) {
+		now = newOutlook(l)
+		account, known = l.Account(key)
+	})
+	answer := &api.WithdrawalsResponse{Height: now.head.Height}
+	if err != nil || !known {
+		return answer, err
+	}
+	before, err := r.startOfList(now, request.Before)
+	if err != nil {
+		return nil, err
+	}
+	limit := int(min(cmp.Or(request.Limit, usualWithdrawals), maxWithdrawals))
+	list, err := r.state.archive.Withdrawals(account.Index, before, limit+1)
+	if err != nil {
+		return nil, err
+	}
+	answer.More = len(list) > limit
+	for _, w := range list[:min(len(list), limit)] {
+		described, err := r.describeWithdrawal(now, w)
+		if err != nil {
+			return nil, err
+		}
+		answer.Withdrawals = append(answer.Withdrawals, described)
+	}
+	return answer, nil
+}
+
+// startOfList is the withdrawal before which a list begins.
+func (r *Replica) startOfList(now outlook, before string) (archive.Serial, error) {
+	if before == "" {
+		return archive.Serial{Epoch: now.open.Number, Number: now.open.Withdrawals}, nil
+	}
+	id, err := parseHex[chain.MoveID]("before", before)
+	if err != nil {
+		return archive.Serial{}, err
+	}
+	w, ok, err := r.state.archive.Withdrawal(id)
+	if err == nil && (!ok || w.Height > now.head.Height) {
+		err = connect.NewError(connect.CodeInvalidArgument, errors.New("before must be the id of a saved withdrawal"))
+	}
+	return w.Serial, err
+}
+
+// describeWithdrawal tells a withdrawal's story as of the outlook's block,
+// although the archive may have moved on since.
+func (r *Replica) describeWithdrawal(now outlook, w archive.Withdrawal) (*api.Withdrawal, error) {
+	settled, err := r.state.archive.Settlement(w.Serial)
+	if err != nil {
+		return nil, err
+	}
+	if settled.Height > now.head.Height {
+		settled = archive.Settlement{}
+	}
+	e := r.epochAsOf(now, w.Epoch)
+	p := now.progress(e, settled)
+	moment := func(height uint64) *api.Moment {
+		if height == 0 {
+			return nil
+		}
+		at := now.estimate(height)
+		if height < now.head.Height && err == nil {
+			at, err = r.state.archive.Time(height)
+		}
+		return &api.Moment{Height: height, Time: timestamppb.New(at)}
+	}
+	described := &api.Withdrawal{
+		Id: w.ID.String(), Sender: w.Sender.String(), To: w.To.String(), Amount: w.Amount,
+		Epoch: w.Epoch, Number: w.Number, Page: w.Page(),
+		Stage: p.stage, Rejection: p.rejection, Why: p.why,
+		Saved: moment(w.Height), Closed: moment(e.ClosedAt), Confirmed: moment(e.ConfirmedAt), Settled: moment(settled.Height),
+		Expected: moment(p.expected), Latest: moment(p.latest),
+	}
+	return described, err
+}
+
+func (r *Replica) epochAsOf(now outlook, number uint64) ledger.Epoch {
+	switch number {
+	case now.open.Number:
+		return now.open
+	case now.inPlay.Number:
+		return now.inPlay
+	}
+	r.state.mu.RLock()
+	defer r.state.mu.RUnlock()
+	e, _ := r.state.ledger.Epoch(number) // it was confirmed, so its close and confirmation are final
+	return e
+}
