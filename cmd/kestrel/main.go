@@ -16,6 +16,16 @@ import (
 // Run(context.Context) error; the context ends on SIGINT or SIGTERM.
 type commands struct {
 	// Using the bridge.
+	Key      keyCmd      `cmd:"" help:"Make or read a key file."`
+	Balance  balanceCmd  `cmd:"" help:"Show what an account holds, on the ledger and in Kestrel."`
+	Pay      payCmd      `cmd:"" help:"Pay someone on the ledger, opening their account if they have none."`
+	Deposit  depositCmd  `cmd:"" help:"Move money from the ledger into Kestrel."`
+	Transfer transferCmd `cmd:"" help:"Pay someone within Kestrel."`
+	Withdraw withdrawCmd `cmd:"" help:"Move money from Kestrel to the ledger."`
+	Status   statusCmd   `cmd:"" help:"Show the chain, a withdrawal, or an account's withdrawals."`
+	Bond     bondCmd     `cmd:"" help:"Stake money, and so take a validator's seat."`
+	Unbond   unbondCmd   `cmd:"" help:"Take stake back."`
+	PayPage  payPageCmd  `cmd:"" help:"Pay a page of withdrawals by hand, if no validator has."`
 
 	// Running it.
 	Ledger    ledgerCmd    `cmd:"" help:"Run a replica of the ledger."`

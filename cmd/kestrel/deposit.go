@@ -1,0 +1,25 @@
+package main
+
+import (
+	"context"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+type depositCmd struct {
+	Amount uint64     `arg:"" help:"In cents."`
+	To     *chain.Key `placeholder:"ACCOUNT" help:"Whom to credit in Kestrel, if not yourself."`
+	signFlags
+}
+
+func (c *depositCmd) Run(ctx context.Context) error {
+	w, err := c.signer()
+	if err != nil {
+		return err
+	}
+	to, err := c.orOwn(c.To)
+	if err != nil {
+		return err
+	}
+	return w.Send(ctx, chain.Deposit{To: to, Amount: c.Amount})
+}

@@ -1,0 +1,19 @@
+package main
+
+import "context"
+
+type payPageCmd struct {
+	Epoch uint64 `arg:"" help:"A confirmed epoch."`
+	Page  uint32 `arg:"" help:"A page of its outbox; kestrel status says which holds a withdrawal."`
+	watcherFlag
+	signFlags
+}
+
+func (c *payPageCmd) Run(ctx context.Context) error {
+	w, err := c.signer()
+	if err != nil {
+		return err
+	}
+	w.Watchers = c.Watchers
+	return w.PayPage(ctx, c.Epoch, c.Page)
+}

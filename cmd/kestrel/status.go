@@ -1,0 +1,32 @@
+package main
+
+import (
+	"context"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+type statusCmd struct {
+	ID      *chain.MoveID `arg:"" optional:"" help:"A withdrawal's id. Without it, or a flag below, the chain is shown."`
+	Wait    bool          `help:"Show each stage of the withdrawal until it is paid or rejected."`
+	Account *chain.Key    `xor:"list" help:"List the withdrawals of this account."`
+	Mine    bool          `xor:"list" help:"List your own withdrawals."`
+	walletFlags
+}
+
+func (c *statusCmd) Run(ctx context.Context) error {
+	w, err := c.reader()
+	switch {
+	case err != nil:
+		return err
+	case c.ID != nil:
+		return w.Track(ctx, *c.ID, c.Wait)
+	case c.Account == nil && !c.Mine:
+		return w.Chain(ctx)
+	}
+	key, err := c.orOwn(c.Account)
+	if err != nil {
+		return err
+	}
+	return w.Withdrawals(ctx, key)
+}

@@ -1,0 +1,21 @@
+package main
+
+import (
+	"context"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+type transferCmd struct {
+	To     chain.Key `arg:"" help:"The recipient's account."`
+	Amount uint64    `arg:"" help:"In cents."`
+	signFlags
+}
+
+func (c *transferCmd) Run(ctx context.Context) error {
+	w, err := c.signer()
+	if err != nil {
+		return err
+	}
+	return w.Send(ctx, chain.Transfer{To: c.To, Amount: c.Amount})
+}

@@ -1,0 +1,93 @@
+package wallet
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+)
+
+type balance struct {
+	Key    chain.Key `json:"key"`
+	Height uint64    `json:"height"`
+	Ledger uint64    `json:"ledger"`
+	Stake  uint64    `json:"stake"`
+	Locked uint64    `json:"locked"`
+
+	// If a watcher was named: the balance in Kestrel, and the epoch that it is from.
+	Kestrel *uint64 `json:"kestrel,omitempty"`
+	Epoch   *uint64 `json:"epoch,omitempty"`
+}
+
+// Balance reports what an account holds on the ledger and in Kestrel.
+func (w *Wallet) Balance(ctx context.Context, key chain.Key) error {
+	answer, err := w.account(ctx, key)
+	if err != nil {
+		return err
+	}
+	a := answer.Account
+	b := balance{Key: key, Height: answer.Height, Ledger: a.Balance, Stake: a.Seat.GetStake(), Locked: a.Seat.GetLocked()}
+	text := fmt.Sprintf("Account  %s\nLedger   %d cents, at block %d\n", key, b.Ledger, b.Height)
+	if b.Stake > 0 {
+		text += fmt.Sprintf("Stake    %d cents, of which claims lock %d\n", b.Stake, b.Locked)
+	}
+	inKestrel, err := askWatchers(ctx, w, func(ctx context.Context, watcher *client.Watcher) (*api.BalanceResponse, error) {
+		return watcher.Balance(ctx, chain.Account(a.Index))
+	})
+	switch {
+	case len(w.Watchers) == 0:
+		return w.report(b, text+fmt.Sprintf("Kestrel  unknown: %v\n", err))
+	case err != nil:
+		return err
+	}
+	b.Kestrel, b.Epoch = &inKestrel.Balance, &inKestrel.Epoch
+	since := "at genesis; no epoch is confirmed yet"
+	if inKestrel.Epoch > 0 {
+		since = fmt.Sprintf("after epoch %d, the last confirmed", inKestrel.Epoch)
+	}
+	return w.report(b, text+fmt.Sprintf("Kestrel  %d cents, %s\n", inKestrel.Balance, since))
+}
+
+// Chain reports how the chain stands.
+func (w *Wallet) Chain(ctx context.Context) error {
+	s, err := ask(ctx, w, w.Ledger.Status)
+	if err != nil {
+		return err
+	}
+	var text strings.Builder
+	fmt.Fprintf(&text, "Chain    %s %q\nBlock    %d, at %s\n", s.Chain, s.Name, s.Height, clock(s.Time.AsTime()))
+	fmt.Fprintf(&text, "Epochs   %d is open, and %d confirmed", s.OpenEpoch, s.ConfirmedEpoch)
+	if s.ConfirmedEpoch+1 < s.OpenEpoch {
+		fmt.Fprintf(&text, "; %d is being decided", s.ConfirmedEpoch+1)
+	}
+	if len(s.UnpaidEpochs) > 0 {
+		fmt.Fprintf(&text, "; pages are still to be paid in %v", s.UnpaidEpochs)
+	}
+	fmt.Fprintf(&text, "\nEscrow   %d cents, for %d accounts\n", s.Escrow, s.Accounts)
+	fmt.Fprintf(&text, "Promise  paid within %d + %d blocks of an epoch's close, if one honest validator keeps within its budgets\n",
+		s.Constants.Window, s.DisputeBound)
+	return w.report(s, text.String())
+}
+
+// Withdrawals reports the newest withdrawals that an account sent.
+func (w *Wallet) Withdrawals(ctx context.Context, key chain.Key) error {
+	answer, err := ask(ctx, w, func(ctx context.Context) (*api.WithdrawalsResponse, error) {
+		return w.Ledger.Withdrawals(ctx, key, chain.MoveID{}, 0)
+	})
+	if err != nil {
+		return err
+	}
+	var text strings.Builder
+	for _, d := range answer.Withdrawals {
+		fmt.Fprintf(&text, "%s  epoch %d  %d cents  %s\n", d.Id, d.Epoch, d.Amount, strings.TrimSpace(d.Stage.Word()+" "+d.Rejection))
+	}
+	if answer.More {
+		text.WriteString("There are older ones, which the API's Withdrawals lists.\n")
+	} else if len(answer.Withdrawals) == 0 {
+		text.WriteString("The account has sent no withdrawals.\n")
+	}
+	return w.report(answer, text.String())
+}

@@ -1,0 +1,182 @@
+// Package wallet is what the users' commands do and print. It adds nothing to
+// package client but words: each method makes a few calls, and reports them in
+// sentences or as JSON, one value to a line.
+package wallet
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/node"
+)
+
+// Wallet acts for one user.
+type Wallet struct {
+	Ledger   *client.Client
+	Watchers []string
+	Secret   ed25519.PrivateKey // nil if it only reads
+	// Timeout bounds each call, but not the wait for a payout.
+	Timeout time.Duration
+
+	Out  io.Writer
+	JSON bool
+	// PrintOnly prints each signed request, as the body for curl, and sends none.
+	PrintOnly bool
+}
+
+// Key is the wallet's own account.
+func (w *Wallet) Key() chain.Key { return chain.KeyOf(w.Secret) }
+
+// Send makes a move. A refusal is reported, and is also the error.
+func (w *Wallet) Send(ctx context.Context, move chain.Move) error {
+	receipt, err := w.deliver(ctx, move)
+	if err != nil || w.PrintOnly {
+		return err
+	}
+	return w.reportSaved(move.Kind(), receipt)
+}
+
+func (w *Wallet) reportSaved(kind chain.Kind, receipt chain.Receipt) error {
+	text := fmt.Sprintf("Saved in block %d, with id %s.\n", receipt.Height, receipt.ID)
+	if kind == chain.KindDeposit || kind == chain.KindTransfer {
+		text += "It shows in Kestrel's balances once its epoch is confirmed.\n"
+	}
+	return w.report(receipt, text)
+}
+
+func (w *Wallet) deliver(ctx context.Context, move chain.Move) (chain.Receipt, error) {
+	ctx, cancel := context.WithTimeout(ctx, w.Timeout)
+	defer cancel()
+	envelope, err := w.Ledger.Sign(ctx, w.Secret, move)
+	if err != nil {
+		return chain.Receipt{}, fmt.Errorf("nothing was sent: %w", explain(err))
+	}
+	request, err := encode(&api.SubmitRequest{Envelope: envelope.Encode()})
+	if err != nil {
+		return chain.Receipt{}, err
+	}
+	if w.PrintOnly {
+		_, err := fmt.Fprintf(w.Out, "%s\n", request)
+		return chain.Receipt{}, err
+	}
+	receipt, err := w.Ledger.Deliver(ctx, envelope)
+	if _, refused := errors.AsType[chain.Reason](err); refused {
+		return receipt, errors.Join(fmt.Errorf("refused as %w", err), w.report(receipt, ""))
+	} else if err != nil {
+		return receipt, fmt.Errorf("move %s may or may not be saved: %w\n"+
+			"Running the command again would make a second move. To ask about this one, submit it again as docs/api.md shows:\n%s",
+			receipt.ID, err, request)
+	}
+	receipt.Reason = chain.OK // even if it was a retry that learnt of it
+	return receipt, nil
+}
+
+// Bond stakes an amount; 0 means one bond.
+func (w *Wallet) Bond(ctx context.Context, amount uint64) error {
+	if amount == 0 {
+		status, err := ask(ctx, w, w.Ledger.Status)
+		if err != nil {
+			return err
+		}
+		amount = status.Constants.Bond
+	}
+	return w.Send(ctx, chain.Stake{Amount: amount})
+}
+
+// Unbond takes back an amount of stake; 0 means all of it.
+func (w *Wallet) Unbond(ctx context.Context, amount uint64) error {
+	if amount == 0 {
+		answer, err := w.account(ctx, w.Key())
+		if err != nil {
+			return err
+		}
+		if amount = answer.Account.Seat.GetStake(); amount == 0 {
+			return fmt.Errorf("account %s holds no seat", w.Key())
+		}
+	}
+	return w.Send(ctx, chain.Unstake{Amount: amount})
+}
+
+// PayPage fetches a page and its proof from a watcher, and pays it.
+func (w *Wallet) PayPage(ctx context.Context, epoch uint64, number uint32) error {
+	move, err := askWatchers(ctx, w, func(ctx context.Context, watcher *client.Watcher) (chain.PayPage, error) {
+		return watcher.Page(ctx, epoch, number)
+	})
+	if err != nil {
+		return err
+	}
+	return w.Send(ctx, move)
+}
+
+func (w *Wallet) account(ctx context.Context, key chain.Key) (*api.AccountResponse, error) {
+	answer, err := ask(ctx, w, func(ctx context.Context) (*api.AccountResponse, error) { return w.Ledger.Account(ctx, key) })
+	if err == nil && answer.Account == nil {
+		err = fmt.Errorf("%s has no account; anyone who has one can open it with kestrel pay", key)
+	}
+	return answer, err
+}
+
+func ask[T any](ctx context.Context, w *Wallet, call func(context.Context) (T, error)) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, w.Timeout)
+	defer cancel()
+	answer, err := call(ctx)
+	return answer, explain(err)
+}
+
+func explain(err error) error {
+	if errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("no replica answered; check --replicas or KESTREL_REPLICAS (%w)", err)
+	}
+	return err
+}
+
+func askWatchers[T any](ctx context.Context, w *Wallet, call func(context.Context, *client.Watcher) (T, error)) (answer T, err error) {
+	err = errors.New("only a watcher knows Kestrel's state; name one with --watchers or KESTREL_WATCHERS")
+	for _, addr := range w.Watchers {
+		watcher := client.DialWatcher(addr)
+		limited, cancel := context.WithTimeout(ctx, w.Timeout/time.Duration(len(w.Watchers)))
+		answer, err = call(limited, watcher)
+		cancel()
+		watcher.Close()
+		if err == nil {
+			break
+		}
+		err = fmt.Errorf("the watcher at %s: %w", addr, err)
+	}
+	return answer, err
+}
+
+// report prints value as JSON, or else the text.
+func (w *Wallet) report(value any, text string) error {
+	if w.JSON {
+		line, err := encode(value)
+		if err != nil {
+			return err
+		}
+		text = string(line) + "\n"
+	}
+	_, err := io.WriteString(w.Out, text)
+	return err
+}
+
+// encode writes the API's messages as the API does, and without spaces.
+func encode(value any) ([]byte, error) {
+	if m, ok := value.(proto.Message); ok {
+		spaced, err := node.JSON.Marshal(m)
+		if err != nil {
+			return nil, err
+		}
+		value = json.RawMessage(spaced)
+	}
+	return json.Marshal(value)
+}
