@@ -9,6 +9,7 @@ import (
 
 type benchCmd struct {
 	Commit benchCommitCmd `cmd:"" help:"Time executing an epoch and hashing its history."`
+	Defend benchDefendCmd `cmd:"" help:"Time a validator that comes back in the middle of a dispute."`
 }
 
 type benchCommitCmd struct {
@@ -34,5 +35,35 @@ func (c *benchCommitCmd) Run(ctx context.Context) error {
 	fmt.Printf("committing  %.2f ns a step (%.3f hashes), and %.2f s on %d cores\n", r.CommitNsPerStep, r.CommitNsPerStep/r.HashNs, r.WallS, r.Cores)
 	fmt.Printf("one lie     %.2f ms\n", r.LieMs)
 	fmt.Printf("kept        %.0f MiB\n", r.KeptMiB)
+	return nil
+}
+
+type benchDefendCmd struct {
+	Lies      int    `default:"3184" help:"False claims, each wrong at a step of its own."`
+	Cores     int    `default:"8" help:"The validator's cores. Setting up uses all."`
+	Cold      bool   `help:"Start from an empty disk."`
+	Worst     bool   `help:"Use the epoch that costs the most to hash."`
+	StepsLog2 int    `name:"steps-log2" default:"32" help:"The history has 2^this leaves."`
+	Accounts  int    `default:"3000000" help:"Funded accounts."`
+	Seed      uint64 `default:"1" help:"Seed of the accounts, messages and lies."`
+	jsonFlag
+}
+
+func (c *benchDefendCmd) Run(ctx context.Context) error {
+	r, err := bench.Defend(ctx, bench.Defence{
+		Workload: bench.Workload{Bits: c.StepsLog2, Accounts: c.Accounts, Seed: c.Seed, Worst: c.Worst},
+		Lies:     c.Lies, Cores: c.Cores, Cold: c.Cold,
+	})
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		return printJSON(r)
+	}
+	fmt.Printf("ready       %.2f s after its start, with %d moves due\n", r.ReadyS, r.Due)
+	fmt.Printf("answering   %.0f moves a second on %d cores\n", r.MovesPerS, r.Cores)
+	fmt.Printf("one lie     %.2f ms of CPU\n", r.LieCPUMs)
+	fmt.Printf("the game    %d honest moves, %d of them proofs; the true claim won\n", r.HonestMoves, r.Proofs)
+	fmt.Printf("memory      %.0f MiB, of which the ledger and the liars held %.0f\n", r.RSSMiB, r.HarnessMiB)
 	return nil
 }

@@ -47,7 +47,7 @@ func (w Workload) inbox(random *rand.Rand) []merkle.Hash {
 	const callSteps = 1 << 20
 	kind, basics, callAmount := uint32(abi.Withdraw), uint64(40_000), uint64(0)
 	if w.Worst {
-		kind, basics, callAmount = abi.Transfer, abi.MaxMessages-1<<32/callSteps, guest.CostliestCall
+		kind, basics, callAmount = abi.Transfer, chain.Reference().EpochMessages()-1<<32/callSteps, guest.CostliestCall
 	}
 	basics >>= 32 - w.Bits
 	account := func() chain.Account { return chain.Account(random.IntN(w.Accounts)) }

@@ -28,6 +28,9 @@ const (
 
 var errWrongRoot = errors.New("its root is not the confirmed one")
 
+// HistoryDir is where a validator keeps the history of an epoch.
+func HistoryDir(dataDir string, epoch uint64) string { return disk(dataDir).path(historyName, epoch) }
+
 func (d disk) path(name string, epoch uint64) string {
 	return filepath.Join(string(d), fmt.Sprintf("%s-%d", name, epoch))
 }

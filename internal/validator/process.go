@@ -18,20 +18,13 @@ func Open(c Config, log *slog.Logger) (*Validator, error) {
 	if err := c.validate(); err != nil {
 		return nil, err
 	}
-	o := Options{DataDir: c.DataDir, Cores: runtime.GOMAXPROCS(0), Log: log}
+	o := Options{Balances: BalancesIn(c.Genesis), DataDir: c.DataDir, Cores: runtime.GOMAXPROCS(0), Log: log}
 	if c.Cores > 0 {
 		o.Cores = min(c.Cores, runtime.NumCPU())
 	}
 	var err error
 	if o.Genesis, err = genesis.ReadManifest(c.Genesis); err != nil {
 		return nil, node.BadKey("genesis", "%v", err)
-	}
-	o.Balances = func() ([]uint64, error) {
-		g, err := genesis.Read(c.Genesis)
-		if err != nil {
-			return nil, err
-		}
-		return g.Balances(), nil
 	}
 	if c.Key != "" {
 		if o.Secret, err = client.ReadKey(c.Key); err != nil {
@@ -47,6 +40,17 @@ func Open(c Config, log *slog.Logger) (*Validator, error) {
 		o.Peers = append(o.Peers, client.DialWatcher(addr))
 	}
 	return New(o), nil
+}
+
+// BalancesIn is the Balances of the genesis in a directory.
+func BalancesIn(dir string) func() ([]uint64, error) {
+	return func() ([]uint64, error) {
+		g, err := genesis.Read(dir)
+		if err != nil {
+			return nil, err
+		}
+		return g.Balances(), nil
+	}
 }
 
 // LimitProcess keeps this process to some cores, and its garbage collector to

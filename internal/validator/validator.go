@@ -97,7 +97,7 @@ func (v *Validator) Run(ctx context.Context) error {
 
 // historyDir is where an epoch's history is kept, or "" for nowhere.
 func (v *Validator) historyDir(epoch uint64) string {
-	dir := v.store.disk.path(historyName, epoch)
+	dir := HistoryDir(v.DataDir, epoch)
 	if epoch == v.suspect && os.RemoveAll(dir) != nil {
 		return ""
 	}

@@ -1,0 +1,93 @@
+package sparring
+
+import (
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/game"
+	"github.com/kestrel-bridge/kestrel/internal/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/strategy"
+	"github.com/kestrel-bridge/kestrel/internal/trace"
+)
+
+// Liar claims a history that is true but for one leaf, and bisects toward that
+// leaf whenever it may. Its moves are worked out in advance.
+type Liar struct {
+	key     chain.Key
+	Claim   chain.Claim
+	path    []chain.Bisect // from the claim down
+	offered int            // how many moves it has sent
+}
+
+// NewLiar returns a liar about the leaf at a position of the true history h.
+func NewLiar(key chain.Key, closed chain.Close, bits int, h strategy.History, at uint64) *Liar {
+	f := forgery{h, at, []chain.Hash{falseLeaf(at, h.Span(at, 0))}}
+	for height := 1; height <= bits; height++ {
+		start := at >> height << height
+		span, _ := trace.Join(start, height, f.Span(start, height-1), f.Span(start+1<<(height-1), height-1))
+		f.spans = append(f.spans, span)
+	}
+	l := &Liar{key: key, Claim: strategy.Claim(closed.Epoch, bits, f)}
+	for n := (chain.Node{Epoch: closed.Epoch, Height: bits, Base: closed.Start, Span: l.Claim.Span}); n.Height > 0; {
+		bisect := strategy.Answer(n, f).(chain.Bisect)
+		l.path = append(l.path, bisect)
+		left, right := bisect.Children()
+		if n = left; at >= right.Start {
+			n = right
+		}
+	}
+	return l
+}
+
+// forgery is a history with one false leaf.
+type forgery struct {
+	strategy.History
+	at    uint64
+	spans []chain.Hash // of the nodes that hold that leaf, by height
+}
+
+func (f forgery) Span(start uint64, height int) chain.Hash {
+	if f.at>>height<<height == start {
+		return f.spans[height]
+	}
+	return f.History.Span(start, height)
+}
+
+func falseLeaf(at uint64, leaf chain.Hash) chain.Hash {
+	if trace.IsSeal(at) {
+		leaf[0]++
+		return leaf
+	}
+	effect, _ := trace.ParseEffect(leaf)
+	effect.PC ^= 4
+	return effect.Leaf()
+}
+
+// Play has each liar send its next move, if that can be made in the next block.
+func (l *Ledger) Play(liars []*Liar) {
+	moves := make([]chain.Move, len(liars))
+	l.Look(func(rules *ledger.Ledger) {
+		for i, liar := range liars {
+			if g := rules.Game(); g != nil {
+				moves[i] = liar.next(g)
+			}
+		}
+	})
+	for i, move := range moves {
+		if move != nil && l.Offer(liars[i].key, move) == chain.OK {
+			liars[i].offered++
+		}
+	}
+}
+
+func (l *Liar) next(g *game.Game) chain.Move {
+	switch {
+	case l.offered == 0:
+		return l.Claim
+	case l.offered > len(l.path):
+		return nil
+	}
+	bisect := l.path[l.offered-1]
+	if info, exists := g.Info(bisect.Node); exists && info.Rivaled {
+		return bisect
+	}
+	return nil
+}
