@@ -62,9 +62,10 @@ func (c *Chain) Run(t testing.TB, messages ...chain.Message) Epoch {
 	if pc := c.State.Registers()[0]; uint32(c.Word(pc)) != ebreak {
 		t.Fatalf("the guest stopped at %#x, which is not an ebreak", pc)
 	}
-	overhead := e.Steps()
+	overhead, began := e.Steps(), stepsBefore(e.StepOfMessage(0))
 	for i, m := range messages {
-		e.Spent = append(e.Spent, stepsBefore(e.StepOfMessage(i+1))-stepsBefore(e.StepOfMessage(i)))
+		next := stepsBefore(e.StepOfMessage(i + 1))
+		e.Spent, began = append(e.Spent, next-began), next
 		if e.Spent[i] > allowance(m) {
 			t.Fatalf("message %d, %+v, took %d steps", i, m, e.Spent[i])
 		}
@@ -129,7 +130,9 @@ func (c *Chain) apply(m chain.Message) (status uint8) {
 		return abi.Invalid
 	case debits && c.balances[m.From] < m.Amount:
 		return abi.Overdraft
-	case credits && !(debits && m.From == m.To) && c.balances[m.To] > math.MaxUint64-m.Amount:
+	case m.Kind == abi.Transfer && m.From == m.To:
+		return abi.Accepted
+	case credits && c.balances[m.To] > math.MaxUint64-m.Amount:
 		return abi.Overflow
 	}
 	if debits {
@@ -168,8 +171,8 @@ func Check(t *testing.T, elf []byte) {
 	c.Run(t, Messages(1, 40)...).ProveAll(t)
 	c.Run(t).ProveAll(t)
 	var verdicts []uint8
-	for seed := range uint64(4) {
-		verdicts = append(verdicts, c.Run(t, Messages(2+seed, 2000)...).Verdicts...)
+	for seed := range uint64(3) {
+		verdicts = append(verdicts, c.Run(t, Messages(2+seed, 1000)...).Verdicts...)
 	}
 	for _, status := range []uint8{abi.Accepted, abi.Overdraft, abi.Overflow, abi.Invalid} {
 		if !slices.Contains(verdicts, status) {

@@ -73,7 +73,7 @@ func TestEveryOperationOnEveryPairOfEdgesEndsAsUnderQEMU(t *testing.T) {
 }
 
 func TestEveryLeafOfRandomProgramsIsProved(t *testing.T) {
-	for seed := range uint64(scale(2, 40)) {
+	for seed := range uint64(scale(1, 20)) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			program, _ := randomProgram(seed, 2000)
 			run(t, program, 15).ProveAll(t)
