@@ -253,3 +253,17 @@ func edgeProgram(i int) (program []byte, size int) {
 	}
 	return g.finish()
 }
+
+// farProgram jumps forwards and backwards over each power of two that jal can span.
+func farProgram() (program []byte, size int) {
+	g := newGenerator(0)
+	for n := 4; n < 1<<20; n *= 2 {
+		g.emit(jal(1, n+8), jal(2, n+8))
+		g.emit(make([]uint32, n/4)...)
+		g.emit(jal(3, -n-4))
+		g.log(1)
+		g.log(2)
+		g.log(3)
+	}
+	return g.finish()
+}

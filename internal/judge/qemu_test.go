@@ -95,3 +95,9 @@ func TestEveryOperationOnEveryPairOfEdgesIsProved(t *testing.T) {
 		})
 	}
 }
+
+func TestFarJumpsEndAsUnderQEMUAndAreProved(t *testing.T) {
+	program, size := farProgram()
+	run(t, program, 10).ProveAll(t)
+	compareWithQEMU(t, program, size)
+}
