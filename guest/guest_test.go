@@ -9,12 +9,15 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/guest/guesttest"
+	"github.com/kestrel-bridge/kestrel/internal/machine"
+	"github.com/kestrel-bridge/kestrel/internal/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/trace"
 )
 
@@ -136,5 +139,31 @@ func TestCallsStoreOnlyToScratchAndNoFasterThanTheCap(t *testing.T) {
 		if stores != want || len(chunks) != want || e.Spent[0] < allowance*99/100 {
 			t.Errorf("amount %d: %d stores to %d chunks in %d steps, want %d", amount, stores, len(chunks), e.Spent[0], want)
 		}
+	}
+}
+
+// A full inbox has no End, and its withdrawals fill the outbox to the last record.
+func TestAFullInboxIsHandledToItsLastMessage(t *testing.T) {
+	if os.Getenv("KESTREL_LONG") != "1" {
+		t.Skip("set KESTREL_LONG=1")
+	}
+	start, program, err := machine.Genesis(guest.ELF(), []uint64{abi.MaxMessages - 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	inbox := slices.Repeat([]merkle.Hash{chain.Message{Kind: abi.Withdraw, To: 9, Amount: 1}.Chunk()}, abi.MaxMessages)
+	end, _, err := machine.Epoch{Start: start, Program: program, Inbox: inbox, Bits: 30}.Execute(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	page, _ := end.Page(abi.MaxMessages/abi.PageRecords - 1)
+	for i, status := range map[int]uint32{abi.PageRecords - 2: abi.Accepted, abi.PageRecords - 1: abi.Overdraft} {
+		if got, want := chain.RecordAt(&page, i), (chain.Record{Status: status, To: 9, Amount: 1}); got != want {
+			t.Errorf("record %d of the last page is %+v, want %+v", i, got, want)
+		}
+	}
+	var instruction [4]byte
+	if end.Read(end.Registers()[0], instruction[:]); instruction != [4]byte{0x73, 0, 0x10, 0} {
+		t.Errorf("the guest stopped at %x, which is not an ebreak", instruction)
 	}
 }

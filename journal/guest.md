@@ -16,3 +16,14 @@ file was 1,530,269 bytes, of which the guest's own code was under 1,000. All of 
 state, and would change with every release of Go. `guest/build` keeps only package main's functions,
 and refuses code that refers to anything else. The file is 1,172 bytes. The price is that the guest can
 have no globals and no 64-bit constants, which the compiler puts in read-only data.
+
+**The costliest epoch is not only calls.** Calls are capped at 3.9 million scattered stores an epoch, but
+a transfer makes two in 128 steps of allowance, and is limited only by the ledger's 2,048 moves a block.
+One run each of a 2^32 history with 3 million accounts, on 8 cores of a busy machine, before any tuning:
+
+| epoch | steps | wall | CPU | memory |
+|---|---|---|---|---|
+| the costliest calls alone | 4.23 billion | 50 s | 376 s | 577 MiB |
+| 3.7 million transfers, and the costliest calls in the rest | 3.97 billion | 68 s | 405 s | 1,209 MiB |
+
+`kestrel bench commit --worst` uses an epoch of the second kind.

@@ -24,3 +24,14 @@ leaves 32 bits for the pc, but `jalr` can compute any 64-bit target.
 
 **Opening the base.** The base is a chain of up to 32 spans. Only the last link before the frame is
 opened: the hash before it is given bare, since the chain's last hash already binds it.
+
+**Size.** The largest witness that the judge accepts is 38,898 bytes (`trace.MaxWitnessSize`), against a
+limit of 64 KiB for a proof. A test builds it.
+
+**What testing found.** Putting every leaf of short programs to the judge found one bug at once, in the
+history: asked for the root of memory it gave zeros, so no seal of a frame without stores could be proved.
+That is most seals of a real epoch, and a liar who chose one could not have been refuted.
+
+To see whether the tests can fail, 23 faults were planted in the judge and the witness by hand. Twenty
+were caught. One showed that no program jumped further than 4 KiB, and is now caught too. The other two
+change no verdict: a check that repeats another, and the unused chunk shown for a load from x0, which halts.
