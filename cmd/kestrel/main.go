@@ -32,11 +32,13 @@ type commands struct {
 	Validator validatorCmd `cmd:"" help:"Run a validator or, without a key, a watcher."`
 
 	// Testing it.
-	Load  loadCmd  `cmd:"" help:"Send users' traffic to a cluster, and record it."`
-	Check checkCmd `cmd:"" help:"Judge a record against the promises."`
-	Bench benchCmd `cmd:"" help:"Measure the costly parts."`
+	Load   loadCmd   `cmd:"" help:"Send users' traffic to a cluster, and record it."`
+	Attack attackCmd `cmd:"" help:"Play dishonest validators against a cluster."`
+	Check  checkCmd  `cmd:"" help:"Judge a record against the promises."`
+	Bench  benchCmd  `cmd:"" help:"Measure the costly parts."`
 
 	// Looking inside.
+	Params  paramsCmd  `cmd:"" help:"Derive the bounds and the bond from the constants."`
 	Machine machineCmd `cmd:"" help:"Try a program on the machine."`
 }
 

@@ -36,17 +36,18 @@ type Plan struct {
 // Group is an [[attack]] table of a scenario. A count of 0 is inferred: as many
 // claims as lies, as many lies as claims, and as few members as can make them.
 // Without either, each member lies once, unless tactics are all that is given.
+// An epoch of 0 is taken for the first.
 type Group struct {
-	Epoch   uint64 `toml:"epoch"` // 0 is taken for 1
-	Members int    `toml:"members"`
-	Claims  int    `toml:"claims"` // distinct false claims
-	Lies    int    `toml:"lies"`   // distinct steps at which they first go wrong
+	Epoch   uint64 `toml:"epoch" help:"The epoch to attack. The default is the one that is open."`
+	Members int    `toml:"members" help:"Validators who collude."`
+	Claims  int    `toml:"claims" help:"Distinct false claims."`
+	Lies    int    `toml:"lies" help:"Distinct steps at which they first go wrong."`
 
-	LieAt   []Place  `toml:"lie_at"`   // used in turn, lie by lie
-	LieKind []Kind   `toml:"lie_kind"` // used in turn, claim by claim
-	Start   Start    `toml:"start"`
-	Timing  Timing   `toml:"timing"`
-	Tactics []Tactic `toml:"tactics"` // all used together
+	LieAt   []Place  `toml:"lie_at" placeholder:"PLACE" help:"In turn: uniform, first, last, clustered, pow2, after_halt, withdrawal, spread, costliest."`
+	LieKind []Kind   `toml:"lie_kind" placeholder:"KIND" help:"In turn: steal, omit, redirect, history_only, outbox_only, wrong_length, wrong_input, garbage."`
+	Start   Start    `toml:"start" placeholder:"WHEN" help:"soonest, before_honest, after_honest, mid_window or last_block."`
+	Timing  Timing   `toml:"timing" placeholder:"WHEN" help:"at_once, last_moment, trickle or on_fault."`
+	Tactics []Tactic `toml:"tactics" placeholder:"TACTIC" help:"Any of copy, claim_abandon, copy_abandon, self_play, borrow_time, build_on_false, walk_away, illegal, double_bond, forged_payout."`
 }
 
 func (g Group) uses(tactics ...Tactic) bool {
@@ -82,6 +83,18 @@ func (p Plan) Validate() error {
 	return nil
 }
 
+// Needed is how many dishonest validators it takes to give every group members
+// of its own.
+func (p Plan) Needed(c chain.Constants) int {
+	needed, inEpoch := 0, map[uint64]int{}
+	for _, g := range p.Groups {
+		g = g.inferred(c)
+		inEpoch[g.Epoch] += g.Members
+		needed = max(needed, inEpoch[g.Epoch])
+	}
+	return needed
+}
+
 // Lies is at how many steps an epoch's groups mean to lie.
 func (p Plan) Lies(c chain.Constants, epoch uint64) int {
 	lies := 0
@@ -109,6 +122,19 @@ func Secret(seed uint64, i int) ed25519.PrivateKey {
 	material.U64(uint64(i))
 	digest := sha256.Sum256(material)
 	return ed25519.NewKeyFromSeed(digest[:])
+}
+
+// Dishonest counts the validators with this seed that a genesis seats.
+func Dishonest(seed uint64, g *genesis.Genesis) int {
+	seated := map[chain.Key]bool{}
+	for _, seat := range g.Seats {
+		seated[g.Accounts[seat.Account].Key] = true
+	}
+	n := 0
+	for seated[chain.KeyOf(Secret(seed, n))] {
+		n++
+	}
+	return n
 }
 
 // Account is an account that the attack needs, with a seat if it has a stake.

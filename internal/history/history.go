@@ -255,6 +255,18 @@ func (h *History) HaltLeaf() uint64 {
 	return leafOfStep(h.result.last.steps)
 }
 
+// Checkpoints are the positions from which a replay can start, in order.
+func (h *History) Checkpoints() []uint64 {
+	if !h.done() {
+		return nil
+	}
+	var positions []uint64
+	for _, c := range h.result.checkpoints {
+		positions = append(positions, uint64(c.stretch)<<h.result.stretchBits)
+	}
+	return positions
+}
+
 // StepOfMessage is the position of the first step that loads from the i'th
 // message or a later one, or HaltLeaf if none does.
 func (h *History) StepOfMessage(i int) uint64 {

@@ -1,0 +1,119 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/attack"
+	"github.com/kestrel-bridge/kestrel/internal/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/record"
+)
+
+type attackCmd struct {
+	Genesis  string       `required:"" type:"path" placeholder:"DIR" help:"The chain's genesis."`
+	Replicas []string     `required:"" placeholder:"ADDR" help:"The ledger's replicas."`
+	Record   string       `type:"path" placeholder:"DIR" help:"A record to start or to add to, for kestrel check."`
+	Seed     uint64       `default:"1" help:"The seed from which the genesis drew its dishonest validators."`
+	Group    attack.Group `embed:""`
+	Fill     bool         `help:"Meanwhile, fill the blocks with the cheapest legal traffic."`
+	Garbage  bool         `help:"Meanwhile, flood the API with garbage."`
+	Cores    int          `help:"Cores for the true history. The default is all."`
+	jsonFlag
+}
+
+func (*attackCmd) Help() string {
+	return "Attacks one epoch, and returns when it is decided. With --timing=on_fault, send SIGHUP when the honest validator fails."
+}
+
+func (c *attackCmd) Run(ctx context.Context) (err error) {
+	g, err := genesis.Read(c.Genesis)
+	if err != nil {
+		return err
+	}
+	if c.Group.Epoch == 0 {
+		if c.Group.Epoch, err = openEpoch(ctx, c.Replicas); err != nil {
+			return err
+		}
+	}
+	options := attack.Options{Cores: c.Cores, Log: slog.Default()}
+	if c.Record != "" {
+		if err := record.Create(c.Record, g); err != nil {
+			return err
+		}
+		if options.Record, err = record.Open(c.Record, "attack"); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, options.Record.Close()) }()
+	}
+	plan := attack.Plan{Seed: c.Seed, Dishonest: attack.Dishonest(c.Seed, g), Groups: []attack.Group{c.Group}}
+	if plan.Dishonest == 0 {
+		return fmt.Errorf("the genesis seats no dishonest validators with seed %d; make one with kestrel init --dishonest", c.Seed)
+	}
+	attacker, err := attack.New(plan, g, options)
+	if err != nil {
+		return err
+	}
+	slog.Info("attacking", "epoch", c.Group.Epoch)
+	if err := c.attack(ctx, attacker, attack.NewStuffer(c.Seed, g, options.Record)); err != nil {
+		return err
+	}
+	return c.print(attacker.Report()[0])
+}
+
+func openEpoch(ctx context.Context, replicas []string) (uint64, error) {
+	ledger, err := client.Dial(replicas)
+	if err != nil {
+		return 0, err
+	}
+	defer ledger.Close()
+	status, err := ledger.Status(ctx)
+	return status.GetOpenEpoch(), err
+}
+
+func (c *attackCmd) attack(ctx context.Context, attacker *attack.Attacker, stuffer *attack.Stuffer) error {
+	ctx, stop := context.WithCancel(ctx)
+	faults := make(chan os.Signal, 1)
+	signal.Notify(faults, syscall.SIGHUP)
+	defer signal.Stop(faults)
+	stuffer.Fill(c.Fill)
+	stuffer.Garbage(c.Garbage)
+	stuffed, attacked := make(chan error), make(chan error)
+	go func() { stuffed <- stuffer.Run(ctx, c.Replicas) }()
+	go func() { attacked <- attacker.Run(ctx, c.Replicas) }()
+	for {
+		select {
+		case <-faults:
+			attacker.Fault()
+		case err := <-attacked:
+			stop()
+			return errors.Join(err, <-stuffed)
+		}
+	}
+}
+
+func (c *attackCmd) print(o attack.Outcome) error {
+	if c.JSON {
+		return printJSON(o)
+	}
+	fmt.Printf("epoch %d: %d validators made %d false claims, lying at %d steps, in %d moves\n", o.Epoch, o.Members, o.Claims, o.Lies, o.Moves)
+	if o.Won {
+		fmt.Printf("a lie was confirmed, and paid the thief %d\n", o.Stolen)
+	} else {
+		fmt.Println("no lie was confirmed")
+	}
+	if len(o.Refused) > 0 {
+		refused, _ := json.Marshal(o.Refused) // reasons and counts always marshal
+		fmt.Printf("refused: %s\n", refused)
+	}
+	for _, note := range o.Notes {
+		fmt.Println("note:", note)
+	}
+	return nil
+}

@@ -1,0 +1,53 @@
+package main
+
+import (
+	"context"
+	"os"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/params"
+)
+
+type paramsCmd struct {
+	Constants constantFlags  `embed:"" group:"Constants"`
+	Economy   params.Economy `embed:"" group:"Economic inputs"`
+	jsonFlag
+}
+
+// constantFlags is chain.Constants, with the reference constants as defaults.
+type constantFlags struct {
+	BlockTime  chain.Duration `default:"2s" help:"Time between blocks."`
+	BlockMoves uint64         `default:"2048" help:"Moves in a block."`
+	LaneMoves  uint64         `default:"1536" help:"Game moves in a block."`
+	LaneBytes  uint64         `default:"8388608" help:"Bytes of game moves in a block."`
+
+	EpochBlocks         uint64 `default:"1800" help:"Blocks in an epoch."`
+	TraceBits           int    `default:"32" help:"A history has 2^N leaves."`
+	BlockSteps          uint64 `default:"67108864" help:"Steps admitted in a block."`
+	ReservedWithdrawals uint64 `default:"512" help:"Withdrawals for which each block to come keeps steps."`
+
+	Seats      uint64 `default:"200" help:"Validators."`
+	ClaimQuota uint64 `default:"16" help:"Claims for each seat and epoch."`
+
+	Window           uint64 `default:"300" help:"Ticks that confirm a claim."`
+	TicksPerMove     uint64 `default:"2" help:"Ticks allowed for each honest move."`
+	CensorshipBudget uint64 `default:"90" help:"Ticks in which honest moves may be kept out."`
+	AbsenceBudget    uint64 `default:"120" help:"Ticks in which the honest validator may be away."`
+
+	Bond       uint64 `default:"10000000" help:"The bond in force, in cents."`
+	MoveFee    uint64 `default:"1" help:"The fee for a user's move, in cents."`
+	AccountFee uint64 `default:"100" help:"The fee for opening an account, in cents."`
+
+	MoveLifetime uint64 `default:"1000" help:"How many blocks ahead an expiry may lie."`
+}
+
+func (c *paramsCmd) Run(context.Context) error {
+	p, err := params.Derive(chain.Constants(c.Constants), c.Economy)
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		return printJSON(p)
+	}
+	return p.Explain(os.Stdout)
+}

@@ -1,0 +1,72 @@
+package attack
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+// Outcome is what one group has done so far.
+type Outcome struct {
+	Epoch   uint64 `json:"epoch"`
+	Members int    `json:"members"`
+	Claims  int    `json:"claims"` // false claims that the ledger took
+	Lies    int    `json:"lies"`   // distinct steps at which those first go wrong
+	Moves   int    `json:"moves"`  // that the ledger took in its game lane
+	Won     bool   `json:"won"`    // one of the false claims was confirmed
+	Stolen  uint64 `json:"stolen"` // and paid the thief this much
+
+	Refused map[chain.Reason]int `json:"refused,omitempty"`
+	Notes   []string             `json:"notes,omitempty"` // where it fell short of its plan
+}
+
+// squad is a group in the field.
+type squad struct {
+	roster
+	outcome  Outcome
+	unposted map[int]int     // how many false claims each member has yet to post
+	steps    map[uint64]bool // at which its posted claims go wrong
+
+	started                bool
+	startHeight, startTick uint64
+	probed, sentLate       bool
+	doubled                map[int]bool // members who have tried to double their bond
+	illegal                int          // illegal moves so far
+}
+
+func newSquad(r roster) *squad {
+	unposted := map[int]int{}
+	for _, member := range r.claimants {
+		unposted[member]++
+	}
+	return &squad{
+		roster: r, unposted: unposted, steps: map[uint64]bool{}, doubled: map[int]bool{},
+		outcome: Outcome{Epoch: r.Epoch, Members: r.Members, Refused: map[chain.Reason]int{}, Notes: r.notes},
+	}
+}
+
+func (s *squad) note(format string, args ...any) {
+	if note := fmt.Sprintf(format, args...); !slices.Contains(s.outcome.Notes, note) {
+		s.outcome.Notes = append(s.outcome.Notes, note)
+	}
+}
+
+func (s *squad) report() Outcome {
+	o := s.outcome
+	o.Refused, o.Notes = maps.Clone(o.Refused), slices.Clone(o.Notes)
+	return o
+}
+
+// lie is one false claim.
+type lie struct {
+	*forgery
+	squad *squad
+	index int // among its squad's claims
+
+	posted     bool
+	postedTick uint64
+}
+
+func (l *lie) member() int { return l.squad.claimants[l.index] }

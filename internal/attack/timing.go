@@ -1,0 +1,125 @@
+package attack
+
+import (
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+// reaction is what it may take to see a block and get a move to the leader. Where
+// blocks are no slower than this, the last moment comes that many blocks sooner.
+const reaction = 100 * time.Millisecond
+
+// faultSlack is how many blocks before a squad's start a fault may have begun and
+// still count as its next. Often the same event sets off both.
+const faultSlack = 3
+
+// lastCall reports whether the next block is the last before a timer reaches the window.
+func (c *campaign) lastCall(timer uint64) bool {
+	return timer+1+uint64(reaction/time.Duration(c.constants.BlockTime)) >= c.constants.Window
+}
+
+// start marks the squads whose time to claim has come.
+func (c *campaign) start() {
+	ticks := c.game.Ticks()
+	deserted := !c.opposed && c.height-c.closed > c.constants.Bounds().StallTicks
+	for _, s := range c.squads {
+		if s.started {
+			continue
+		}
+		switch s.Start {
+		case Soonest, BeforeHonest:
+			s.started = true
+		case AfterHonest:
+			s.started = c.opposed || c.trulyClaimed()
+		case MidWindow:
+			s.started = ticks >= c.constants.Window/2
+		case LastBlock:
+		}
+		if !s.started && deserted && c.game.Len() == 0 {
+			s.started = true
+			s.note("started without waiting any longer for an honest claim")
+		}
+		s.started = s.started || c.lastCall(ticks)
+		s.startHeight, s.startTick = c.height, ticks
+	}
+}
+
+func (c *campaign) trulyClaimed() bool {
+	if c.truth == nil {
+		return false
+	}
+	_, claimed := c.game.Info(c.game.Root(c.truth.span))
+	return claimed
+}
+
+func (c *campaign) mayClaim(l *lie) bool {
+	s, ticks := l.squad, c.game.Ticks()
+	if !s.started || !c.game.EntryOpen() {
+		return false
+	}
+	return s.Timing != Trickle || c.lastCall(ticks) || ticks >= c.along(s.startTick, l.index, s.Claims)
+}
+
+// along is the tick that lies i/n of the way from a tick to the window's end.
+func (c *campaign) along(from uint64, i, n int) uint64 {
+	return from + (max(c.constants.Window, from)-from)*uint64(i)/uint64(n)
+}
+
+// plays reports whether the lie will ever answer its node n.
+func (l *lie) plays(n chain.Node) bool {
+	if n.Height == 0 && n.Start >= l.at {
+		return false // no witness proves it
+	}
+	s, bits := l.squad, l.truth.bits
+	if !s.uses(WalkAway) {
+		return true
+	}
+	depth := bits / 2
+	if s.Claims > 1 {
+		depth = bits * l.index / (s.Claims - 1)
+	}
+	return bits-n.Height < depth
+}
+
+// mayMove reports whether the time has come for the lie to answer its node n.
+func (c *campaign) mayMove(l *lie, n chain.Node) bool {
+	s, ticks, bits := l.squad, c.game.Ticks(), l.truth.bits
+	var released bool
+	switch s.Timing {
+	case AtOnce:
+		released = true
+	case Trickle:
+		released = ticks >= c.along(l.postedTick, bits-n.Height+1, bits+1)
+	case OnFault:
+		released = c.faulted(s)
+	case LastMoment:
+	}
+	if s.uses(BorrowTime) && l.index%2 == 0 && ticks < c.along(l.postedTick, 1, 4) {
+		released = false // until the nodes that it will share have aged
+	}
+	return released || c.lastMoment(l)
+}
+
+func (c *campaign) faulted(s *squad) bool {
+	return s.started && c.fault > 0 && c.fault+faultSlack >= s.startHeight
+}
+
+// lastMoment reports whether the true path to the lie's first false leaf is
+// running, and about to reach the window.
+func (c *campaign) lastMoment(l *lie) bool {
+	if !c.lastCall(c.game.Ticks()) {
+		return false // no path is older than the game
+	}
+	if !c.contested() {
+		return true
+	}
+	var timer uint64
+	for n := c.game.Root(c.truth.span); ; {
+		info, _ := c.game.Info(n)
+		if timer += info.Local; !info.Bisected {
+			return !info.Rivaled && c.lastCall(timer)
+		}
+		n = l.onPath(info.Children())
+	}
+}

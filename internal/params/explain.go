@@ -1,0 +1,68 @@
+package params
+
+import (
+	"fmt"
+	"io"
+	"text/tabwriter"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+// Explain writes each figure beside the arithmetic that gives it.
+func (p Params) Explain(w io.Writer) error {
+	t := table{tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)}
+	p.explainSafety(t)
+	p.explainDelay(t)
+	p.explainBond(t)
+	return t.Flush()
+}
+
+type table struct{ *tabwriter.Writer }
+
+func (t table) row(name string, value any, format string, args ...any) {
+	fmt.Fprintf(t, "  %s\t%v\t%s\n", name, value, fmt.Sprintf(format, args...))
+}
+
+func (p Params) explainSafety(t table) {
+	c := p.Constants
+	fmt.Fprintln(t, "Why a lie cannot win, in ticks")
+	t.row("path_moves", p.PathMoves, "1 claim + %d bisections + 1 proof", c.TraceBits)
+	t.row("censorship_budget", p.CensorshipBudget, "in which honest moves are kept out")
+	t.row("absence_budget", p.AbsenceBudget, "in which the honest validator is down, cut off or computing")
+	t.row("stall_ticks", p.StallTicks, "%d x %d + %d + %d: the highest total that a lie can reach",
+		p.PathMoves, c.TicksPerMove, p.CensorshipBudget, p.AbsenceBudget)
+	t.row("window", p.Window, "confirms a claim (%s), which leaves a margin of %d", p.time(p.Window), p.Window-p.StallTicks)
+}
+
+func (p Params) explainDelay(t table) {
+	c, n := p.Constants, p.MaxClaims
+	fills := func(name string, blocks uint64, moves any, size int) {
+		t.row(name, blocks, "%v moves of at most %d bytes", moves, size)
+	}
+	fmt.Fprintf(t, "\nWhy the delay is bounded, in blocks; %d game moves or %d bytes fill one\n", c.LaneMoves, c.LaneBytes-chain.MaxProofSize)
+	t.row("max_claims", n, "%d seats x %d claims", c.Seats, c.ClaimQuota)
+	t.row("small_moves", p.SmallMoves, "2 x %d + 2 x %d x %d claims and bisections, by everyone together", n, c.TraceBits-1, n-1)
+	t.row("proofs", p.Proofs, "2 x %d", n-1)
+	fills("small_move_blocks", p.SmallMoveBlocks, p.SmallMoves, chain.MaxMoveSize)
+	fills("proof_blocks", p.ProofBlocks, p.Proofs, chain.MaxProofSize)
+	fills("payout_blocks", p.PayoutBlocks, fmt.Sprint("2 epochs x ", chain.Pages(uint32(c.EpochMessages()))), chain.MaxMoveSize)
+	t.row("worst_delay", p.WorstDelay, "%d stalled + %d + %d + %d full + %d to send the payouts",
+		p.StallTicks, p.SmallMoveBlocks, p.ProofBlocks, p.PayoutBlocks, p.SendTicks)
+	t.row("dispute_bound", p.DisputeBound, "the same with some slack, rounded up (%s)", p.time(p.DisputeBound))
+	t.row("longest_wait", p.LongestWait, "%d + %d, from an epoch's close to its last payout (%s)", p.Window, p.DisputeBound, p.time(p.LongestWait))
+}
+
+func (p Params) explainBond(t table) {
+	e, inForce := p.Economy, float64(p.Constants.Bond)/100
+	dollars := func(v float64) string { return fmt.Sprintf("$%.2f", v) }
+	fmt.Fprintln(t, "\nThe bond, from assumed inputs")
+	t.row("bond_for_cost", dollars(p.BondForCost), "%g x (%d slots x $%g + %g core-seconds at $%g an hour)",
+		e.SafetyRatio, p.slotsPerLie(), e.SlotCost, e.LieCPU, e.CoreHourCost)
+	t.row("bond_for_delay", dollars(p.BondForDelay), "$%.0f held up for %s, at %g%% a year", p.heldUp(), p.time(p.DisputeBound), 100*e.Interest)
+	t.row("bond_for_gamble", dollars(p.BondForGamble), "$%.0f in escrow x a chance of %g that nobody defends", e.Escrow, e.AbsenceChance)
+	verdict := "is enough"
+	if inForce < p.Bond-0.005 {
+		verdict = "is TOO LITTLE"
+	}
+	t.row("bond", dollars(p.Bond), "the largest of the three; the %s in force %s", dollars(inForce), verdict)
+}

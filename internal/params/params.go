@@ -1,0 +1,102 @@
+// Package params derives a chain's bounds and its bond, and shows the arithmetic.
+//
+// A bond has three jobs, and must be large enough for each: to prepay all that
+// a lie costs the ledger and the honest validator, with a margin; to make delay
+// dearer than the interest on what is delayed; and to make it a losing bet that
+// nobody is defending. The number of liars enters into none of them, and the
+// honest side locks one bond however many there are.
+package params
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+// Economy is what must be assumed about the world. Money is in dollars.
+type Economy struct {
+	SlotCost      float64 `json:"slot_cost" default:"0.01" help:"What one move's slot in a block costs, in dollars."`
+	LieCPU        float64 `json:"lie_cpu" name:"lie-cpu" default:"0.01" help:"Honest core-seconds spent on one more lie."`
+	CoreHourCost  float64 `json:"core_hour_cost" default:"0.05" help:"What a core costs an hour, in dollars."`
+	SafetyRatio   float64 `json:"safety_ratio" default:"10" help:"How many times its cost a lie must forfeit."`
+	HourlyOutflow float64 `json:"hourly_outflow" default:"100e6" help:"Dollars withdrawn in an hour."`
+	Interest      float64 `json:"interest" default:"0.1" help:"The yearly rate on money that is held up."`
+	Escrow        float64 `json:"escrow" default:"1e9" help:"Dollars that a confirmed lie could take."`
+	AbsenceChance float64 `json:"absence_chance" default:"1e-4" help:"The chance that no honest validator defends an epoch."`
+}
+
+// Params is what follows from some constants and an economy.
+type Params struct {
+	Window           uint64 `json:"window"`
+	CensorshipBudget uint64 `json:"censorship_budget"`
+	AbsenceBudget    uint64 `json:"absence_budget"`
+	chain.Bounds
+	LongestWait uint64 `json:"longest_wait"` // in blocks, from an epoch's close to its last payout
+
+	// Bond is the least that does all three jobs, in dollars.
+	Bond          float64 `json:"bond"`
+	BondForCost   float64 `json:"bond_for_cost"`
+	BondForDelay  float64 `json:"bond_for_delay"`
+	BondForGamble float64 `json:"bond_for_gamble"`
+
+	Constants chain.Constants `json:"constants"`
+	Economy   Economy         `json:"economy"`
+}
+
+const hoursPerYear = 365 * 24
+
+// Derive fails on inputs that are out of range, and on constants that are unsafe.
+func Derive(c chain.Constants, e Economy) (Params, error) {
+	if err := c.Validate(); err != nil {
+		return Params{}, err
+	}
+	if err := e.validate(); err != nil {
+		return Params{}, err
+	}
+	p := Params{
+		Window: c.Window, CensorshipBudget: c.CensorshipBudget, AbsenceBudget: c.AbsenceBudget,
+		Bounds: c.Bounds(), Constants: c, Economy: e,
+	}
+	p.LongestWait = c.Window + p.DisputeBound
+	p.BondForCost = e.SafetyRatio * (float64(p.slotsPerLie())*e.SlotCost + e.LieCPU/3600*e.CoreHourCost)
+	p.BondForDelay = p.heldUp() * e.Interest * p.time(p.DisputeBound).Hours() / hoursPerYear
+	p.BondForGamble = e.Escrow * e.AbsenceChance
+	p.Bond = max(p.BondForCost, p.BondForDelay, p.BondForGamble)
+	return p, nil
+}
+
+// slotsPerLie counts the lie's own path, and the honest one against it.
+func (p Params) slotsPerLie() uint64 { return 2 * p.PathMoves }
+
+// heldUp is one epoch's withdrawals, in dollars.
+func (p Params) heldUp() float64 {
+	return p.Economy.HourlyOutflow * p.time(p.Constants.EpochBlocks).Hours()
+}
+
+func (p Params) time(blocks uint64) time.Duration {
+	return time.Duration(p.Constants.BlockTime) * time.Duration(blocks)
+}
+
+func (e Economy) validate() error {
+	const most = 1e15
+	for _, r := range []struct {
+		key       string
+		value, up float64
+	}{
+		{"slot_cost", e.SlotCost, most},
+		{"lie_cpu", e.LieCPU, most},
+		{"core_hour_cost", e.CoreHourCost, most},
+		{"safety_ratio", e.SafetyRatio, most},
+		{"hourly_outflow", e.HourlyOutflow, most},
+		{"interest", e.Interest, most},
+		{"escrow", e.Escrow, most},
+		{"absence_chance", e.AbsenceChance, 1},
+	} {
+		if math.IsNaN(r.value) || r.value < 0 || r.value > r.up {
+			return fmt.Errorf("%s is %g; set it between 0 and %g", r.key, r.value, r.up)
+		}
+	}
+	return nil
+}
