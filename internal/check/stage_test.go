@@ -1,0 +1,247 @@
+package check
+
+import (
+	"crypto/ed25519"
+	"testing"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest"
+	"github.com/kestrel-bridge/kestrel/internal/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/history"
+	"github.com/kestrel-bridge/kestrel/internal/machine"
+	"github.com/kestrel-bridge/kestrel/internal/record"
+	"github.com/kestrel-bridge/kestrel/internal/trace"
+)
+
+// The people on the stage, by their accounts.
+const (
+	alice = iota
+	bob
+	honest
+	liar
+	lateLiar
+	people
+)
+
+const (
+	bits   = 12
+	window = 20
+	bond   = 1000
+)
+
+func secret(who int) ed25519.PrivateKey {
+	return ed25519.NewKeyFromSeed(append(make([]byte, ed25519.SeedSize-1), byte(who)))
+}
+
+func key(who int) chain.Key { return chain.KeyOf(secret(who)) }
+
+// at is the time of a block.
+func at(height uint64) time.Time { return time.Unix(1_700_000_000+2*int64(height), 0) }
+
+// stage writes records block by block. The model makes the outcomes, so a test
+// that wants to pin one down says what it expects in numbers of its own.
+type stage struct {
+	*record.Record
+	t     *testing.T
+	start *machine.State
+	model *model
+	users *record.Client
+	salt  uint64
+}
+
+func newStage(t *testing.T) *stage {
+	t.Helper()
+	c := chain.Reference()
+	c.TraceBits, c.EpochBlocks, c.BlockMoves, c.LaneMoves, c.Seats, c.ClaimQuota = bits, 3, 12, 4, 3, 2
+	c.Window, c.TicksPerMove, c.CensorshipBudget, c.AbsenceBudget, c.Bond = window, 1, 2, 2, bond
+	g := &genesis.Genesis{Constants: c, Guest: guest.ELF(), Seats: []genesis.Seat{
+		{Account: honest, Stake: bond}, {Account: liar, Stake: bond + 5}, {Account: lateLiar, Stake: 3 * bond},
+	}}
+	for who := range people {
+		g.Accounts = append(g.Accounts, genesis.Account{Key: key(who), Ledger: 5000, Kestrel: 100})
+	}
+	start, program, err := machine.Genesis(g.Guest, g.Balances())
+	must(t, err)
+	g.Program, g.Start = program, start.Root()
+	must(t, g.Seal())
+	s := &stage{t: t, start: start, model: newModel(g, nil), users: &record.Client{Name: record.Users}}
+	s.Record = &record.Record{
+		Genesis: g, Clients: []*record.Client{s.users},
+		Note: record.Note{Honest: []chain.Key{key(honest)}, Complete: true},
+	}
+	return s
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (s *stage) height() uint64 { return uint64(len(s.Blocks)) }
+
+func (s *stage) sign(who int, move chain.Move) chain.Envelope {
+	s.salt++
+	return chain.Envelope{Chain: s.Genesis.ID(), Expiry: s.height() + 500, Salt: s.salt, Moves: []chain.Move{move}}.Sign(secret(who))
+}
+
+// block adds a block that holds the envelopes, legal or not, and records each
+// as sent and acknowledged unless the honest validator sent it.
+func (s *stage) block(envelopes ...chain.Envelope) *chain.Block {
+	b := &chain.Block{Header: chain.Header{Height: s.height() + 1}}
+	b.Time = at(b.Height).UnixMilli()
+	for _, e := range envelopes {
+		b.Entries = append(b.Entries, e.Entries()...)
+		if e.Sender != key(honest) {
+			s.submit(e, chain.Receipt{Height: b.Height})
+		}
+	}
+	b.Outcome = s.model.step(b.Entries, func(chain.Entry, *breach) {})
+	s.Blocks = append(s.Blocks, b)
+	return b
+}
+
+// submit records an envelope as sent before the next block and answered after it.
+func (s *stage) submit(e chain.Envelope, r chain.Receipt) {
+	r.ID = e.Entries()[0].ID(e.Chain)
+	s.users.Submissions = append(s.users.Submissions, record.Submission{
+		Envelope: e.Encode(), Sent: at(s.height() + 1).Add(-time.Second), Answered: at(s.height() + 1).Add(time.Millisecond),
+		Replica: "r1", Attempts: 1, Receipts: []chain.Receipt{r},
+	})
+}
+
+func (s *stage) idleUntil(height uint64) {
+	for s.height() < height {
+		s.block()
+	}
+}
+
+func (s *stage) idleUntilConfirmed() {
+	for s.block().Outcome.Confirmed == nil {
+	}
+}
+
+// link makes the headers fit the blocks, as a ledger that erred would have.
+func (s *stage) link() {
+	parent := chain.Hash(s.Genesis.ID())
+	for _, b := range s.Blocks {
+		b.Parent, b.Body, b.Results = parent, chain.BodyDigest(b.Entries), b.Outcome.Digest()
+		parent = b.Hash()
+	}
+}
+
+func (s *stage) judge() *Report {
+	s.t.Helper()
+	report, err := Record(s.t.Context(), s.Record)
+	must(s.t, err)
+	return report
+}
+
+// execute is the history of the closed epoch 1, after edit has been at its inbox.
+func (s *stage) execute(edit func(*chain.Message)) *history.History {
+	h, err := history.New(s.start, s.Genesis.Program, history.Options{Bits: bits, Cores: 1})
+	must(s.t, err)
+	s.t.Cleanup(func() { h.Close() })
+	for _, b := range s.Blocks[:3] {
+		for _, m := range b.Outcome.Messages {
+			edit(&m)
+			h.Append([]chain.Hash{m.Chunk()})
+		}
+	}
+	h.CloseInbox()
+	must(s.t, h.Wait(s.t.Context()))
+	return h
+}
+
+// spans is a history, true or not.
+type spans func(start uint64, height int) chain.Hash
+
+// lieAt is a history that differs from h only in the seal of one frame.
+func lieAt(h *history.History, frame uint64) spans {
+	leaf := (frame+1)*trace.FrameLeaves - 1
+	var span spans
+	span = func(start uint64, height int) chain.Hash {
+		switch {
+		case leaf < start || leaf >= start+1<<height:
+			return h.Span(start, height)
+		case height == 0:
+			return chain.Hash{1, 2, 3}
+		}
+		joined, _ := trace.Join(start, height, span(start, height-1), span(start+1<<(height-1), height-1))
+		return joined
+	}
+	return span
+}
+
+func (span spans) claim() chain.Claim {
+	c := chain.Claim{Epoch: 1, Span: span(0, bits), End: span(1<<bits-1, 0)}
+	for height := range bits {
+		c.Path = append(c.Path, span(1<<bits-2<<height, height))
+	}
+	return c
+}
+
+// path is the bisections from the root down to a leaf, and that leaf's node.
+func (s *stage) path(span spans, leaf uint64) (moves []chain.Bisect, n chain.Node) {
+	n = chain.Node{Epoch: 1, Height: bits, Base: s.Genesis.Start, Span: span(0, bits)}
+	for n.Height > 0 {
+		m := chain.Bisect{Node: n, Left: span(n.Start, n.Height-1), Right: span(n.Start+1<<(n.Height-1), n.Height-1)}
+		moves = append(moves, m)
+		left, right := m.Children()
+		if n = left; leaf >= right.Start {
+			n = right
+		}
+	}
+	return moves, n
+}
+
+func payPage(h *history.History) chain.PayPage {
+	page, path := h.End().Page(0)
+	return chain.PayPage{Epoch: 1, Page: &page, Path: path}
+}
+
+// fill plays blocks 1 to 3, in which epoch 1 gets three withdrawals and
+// closes. Alice's second is an overdraft, and Bob's is covered only by her
+// transfer. It returns the true history.
+func (s *stage) fill() *history.History {
+	s.block(
+		s.sign(alice, chain.Withdraw{To: key(alice), Amount: 60}),
+		s.sign(alice, chain.Withdraw{To: key(bob), Amount: 41}),
+	)
+	s.block(
+		s.sign(alice, chain.Deposit{To: key(alice), Amount: 10}),
+		s.sign(alice, chain.Transfer{To: key(bob), Amount: 50}),
+		s.sign(bob, chain.Withdraw{To: key(bob), Amount: 150}),
+		s.sign(bob, chain.Call{Allowance: 1000, Seed: 7}),
+	)
+	s.block()
+	return s.execute(func(*chain.Message) {})
+}
+
+// dispute plays on to block 20: the liar claims in block 4 and the honest
+// validator in block 7, they bisect together, and the true leaf is proved.
+func (s *stage) dispute(truth *history.History) {
+	const leaf = trace.FrameLeaves - 1
+	lie := lieAt(truth, 0)
+	s.block(s.sign(liar, lie.claim()))
+	s.idleUntil(6)
+	s.block(s.sign(honest, spans(truth.Span).claim()))
+	ours, last := s.path(truth.Span, leaf)
+	theirs, _ := s.path(lie, leaf)
+	for i := range ours {
+		s.block(s.sign(honest, ours[i]), s.sign(liar, theirs[i]))
+	}
+	s.block(s.sign(honest, chain.Prove{Node: last, Witness: truth.Witness(leaf)}))
+}
+
+// play is a whole epoch, from its first request to its payout.
+func (s *stage) play() *history.History {
+	truth := s.fill()
+	s.dispute(truth)
+	s.idleUntilConfirmed()
+	s.block(s.sign(honest, payPage(truth)))
+	s.Note.Epochs = 1
+	return truth
+}
