@@ -24,8 +24,8 @@ func TestASoundRecordPassesWithItsFigures(t *testing.T) {
 	s.read(s.height(), record.Read{Head: new(s.Blocks[s.height()-1].Hash())})
 	s.read(s.height(), record.Read{Account: &record.Account{Key: key(alice), Balance: 5000 - 3 - 10 + 60}})
 	s.read(s.height(), record.Read{Account: &record.Account{Key: key(liar), Balance: 5005}})
-	s.read(2, record.Read{Withdrawal: &record.Withdrawal{ID: s.id(1, 0), Saved: 1}})
-	s.read(s.height(), record.Read{Withdrawal: &record.Withdrawal{ID: s.id(1, 0), Saved: 1, Settled: confirmedAt + 1, Paid: true}})
+	s.read(2, record.Read{Withdrawal: &record.Withdrawal{ID: s.firstID(), Saved: 1}})
+	s.read(s.height(), record.Read{Withdrawal: &record.Withdrawal{ID: s.firstID(), Saved: 1, Settled: confirmedAt + 1, Paid: true}})
 
 	report := s.judge()
 	if !report.OK {
@@ -46,8 +46,9 @@ func TestASoundRecordPassesWithItsFigures(t *testing.T) {
 	}
 }
 
-func (s *stage) id(height uint64, entry int) chain.MoveID {
-	return s.Blocks[height-1].Entries[entry].ID(s.Genesis.ID())
+// firstID names the first move of block 1.
+func (s *stage) firstID() chain.MoveID {
+	return s.Blocks[0].Entries[0].ID(s.Genesis.ID())
 }
 
 // read records a read that began just after a block.
@@ -162,7 +163,7 @@ var doctored = []struct {
 	}},
 	{"a refused request is applied", RefusalApplied, func(s *stage) {
 		s.play()
-		s.users.Submissions[0].Receipts[0] = chain.Receipt{ID: s.id(1, 0), Reason: chain.Busy}
+		s.users.Submissions[0].Receipts[0] = chain.Receipt{ID: s.firstID(), Reason: chain.Busy}
 	}},
 	{"a request that nobody sent is applied", Unsigned, func(s *stage) { s.play(); s.users.Submissions = s.users.Submissions[1:] }},
 	{"a wrongly signed request is applied in silence", Unsigned, func(s *stage) {
@@ -193,7 +194,7 @@ var doctored = []struct {
 	}},
 	{"a read misses a saved withdrawal", WrongRead, func(s *stage) {
 		s.fill()
-		s.read(1, record.Read{Withdrawal: &record.Withdrawal{ID: s.id(1, 0)}})
+		s.read(1, record.Read{Withdrawal: &record.Withdrawal{ID: s.firstID()}})
 	}},
 }
 
@@ -246,7 +247,7 @@ func TestRecordsAtTheEdgePass(t *testing.T) {
 		},
 		"a refusal after an attempt whose answer was lost": func(s *stage) {
 			s.play()
-			s.users.Submissions[0].Receipts[0] = chain.Receipt{ID: s.id(1, 0), Reason: chain.Busy}
+			s.users.Submissions[0].Receipts[0] = chain.Receipt{ID: s.firstID(), Reason: chain.Busy}
 			s.users.Submissions[0].Attempts = 2
 		},
 		"a request that was never answered": func(s *stage) {
