@@ -191,11 +191,14 @@ func (r *run) count(a answer) {
 }
 
 // launch spreads a batch over most of a block's time. An overdraft waits for
-// its sender's earlier requests, or it might be covered in their place.
+// its sender's earlier requests, or it might be covered in their place. Nothing
+// waits for an overdraft, or a busy user could send only one a block.
 func (r *run) launch(ctx context.Context, batch []dispatch) {
 	for i, d := range batch {
 		earlier, answered := r.inFlight[d.from], make(chan struct{})
-		r.inFlight[d.from] = answered
+		if d.role != overdraft {
+			r.inFlight[d.from] = answered
+		}
 		delay := r.blockTime * 4 / 5 * time.Duration(i) / time.Duration(len(batch))
 		r.senders.Go(func() {
 			defer close(answered)
