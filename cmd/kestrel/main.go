@@ -28,10 +28,14 @@ type commands struct {
 	PayPage  payPageCmd  `cmd:"" help:"Pay a page of withdrawals by hand, if no validator has."`
 
 	// Running it.
+	Demo      demoCmd      `cmd:"" help:"Watch a withdrawal get paid, through a dispute and a crash."`
+	Devnet    devnetCmd    `cmd:"" help:"Run a whole bridge on this machine, until interrupted."`
+	Init      initCmd      `cmd:"" help:"Write the genesis, keys and certificates for nodes on separate machines."`
 	Ledger    ledgerCmd    `cmd:"" help:"Run a replica of the ledger."`
 	Validator validatorCmd `cmd:"" help:"Run a validator or, without a key, a watcher."`
 
 	// Testing it.
+	Drill  drillCmd  `cmd:"" help:"Play a scenario of load, attacks and faults against a real cluster, and check every promise."`
 	Load   loadCmd   `cmd:"" help:"Send users' traffic to a cluster, and record it."`
 	Attack attackCmd `cmd:"" help:"Play dishonest validators against a cluster."`
 	Check  checkCmd  `cmd:"" help:"Judge a record against the promises."`

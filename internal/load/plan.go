@@ -97,8 +97,8 @@ type KeyError struct {
 
 func (e *KeyError) Error() string { return e.Key + " " + e.Problem }
 
-// maxEpochs bounds a plan, which is held in memory whole.
-const maxEpochs = 10_000
+// MaxEpochs bounds a plan, which is held in memory whole.
+const MaxEpochs = 10_000
 
 // Validate returns a *KeyError for the first key that is out of range.
 func (p Plan) Validate() error {
@@ -108,7 +108,7 @@ func (p Plan) Validate() error {
 	}
 	limits := []limit{
 		{"accounts", float64(p.Accounts), 1, abi.MaxAccounts},
-		{"epochs", float64(p.Epochs), 1, maxEpochs},
+		{"epochs", float64(p.Epochs), 1, MaxEpochs},
 		{"load.zipf", p.Zipf, 0, 100},
 		{"load.burst_share", p.BurstShare, 0, 1},
 		{"load.burst_s", p.BurstS, 0, 1e6},

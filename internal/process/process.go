@@ -22,6 +22,7 @@ import (
 // Options describe a child.
 type Options struct {
 	Argv []string
+	Env []string // nil means the parent's
 	Log  string // the file to which its output is appended
 	// Cores are the only cores on which it runs. Empty means the parent's.
 	Cores []int
@@ -52,7 +53,7 @@ func Start(o Options) (*Process, error) {
 	}
 	defer log.Close()
 	p := &Process{cmd: exec.Command(o.Argv[0], o.Argv[1:]...), done: make(chan struct{})}
-	p.cmd.Stdout, p.cmd.Stderr, p.cmd.SysProcAttr = log, log, attributes()
+	p.cmd.Env, p.cmd.Stdout, p.cmd.Stderr, p.cmd.SysProcAttr = o.Env, log, log, attributes()
 	started := make(chan error)
 	go func() {
 		runtime.LockOSThread() // never unlocked, so the thread ends with this goroutine

@@ -132,6 +132,17 @@ func Create(dir string, g *genesis.Genesis) error {
 	return nil
 }
 
+// Remove deletes the record in dir, if there is one, and nothing else.
+func Remove(dir string) error {
+	entries, err := os.ReadDir(dir)
+	for _, e := range entries {
+		if filepath.Ext(e.Name()) == eventsSuffix {
+			err = errors.Join(err, os.Remove(filepath.Join(dir, e.Name())), os.RemoveAll(genesisDir(dir)))
+		}
+	}
+	return err
+}
+
 // placeGenesis makes the genesis appear all at once, unless another process's
 // copy gets there first.
 func placeGenesis(dir string, g *genesis.Genesis) error {

@@ -1,0 +1,88 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/genesis"
+)
+
+type devnetCmd struct {
+	Dir        string `type:"path" default:"devnet" help:"Where it keeps its data. If a chain is there already, that is run, and the other flags do not apply."`
+	Port       int    `default:"7401" help:"The first replica's port. The others follow it; peers start 100 higher, and validators 200."`
+	Validators int    `default:"1" help:"Honest validators."`
+	chainFlags
+	jsonFlag
+}
+
+func (c *devnetCmd) Run(ctx context.Context) (err error) {
+	devnet, err := c.open()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, devnet.Stop()) }()
+	if err := devnet.Start(ctx, devnet.Nodes()); err != nil {
+		return err
+	}
+	if err := c.announce(devnet); err != nil {
+		return err
+	}
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case crash := <-devnet.Crashes(): // killing a node is a fair thing to try on a devnet
+			fmt.Fprintln(os.Stderr, crash)
+		}
+	}
+}
+
+func (c *devnetCmd) open() (*cluster.Cluster, error) {
+	if devnet, err := cluster.Open(c.Dir); !errors.Is(err, fs.ErrNotExist) {
+		return devnet, err
+	}
+	c.Accounts, c.Dishonest = cmp.Or(c.Accounts, 1000), cmp.Or(c.Dishonest, 10)
+	plan, err := c.plan("devnet", cluster.DevnetConstants())
+	if err != nil {
+		return nil, err
+	}
+	if _, err := cluster.Init(c.Dir, plan, cluster.DevnetLayout(c.Port, c.Validators)); err != nil {
+		return nil, err
+	}
+	return cluster.Open(c.Dir)
+}
+
+func (c *devnetCmd) announce(devnet *cluster.Cluster) error {
+	g, err := genesis.ReadManifest(filepath.Join(c.Dir, cluster.GenesisDir))
+	if err != nil {
+		return err
+	}
+	replicas, validators := cluster.Addrs(devnet.Replicas), cluster.Addrs(devnet.Validators)
+	explorer, key := client.URL(replicas[0]), filepath.Join(c.Dir, cluster.TreasuryKey)
+	if c.JSON {
+		return printJSON(map[string]any{"chain": g.ID(), "replicas": replicas, "validators": validators, "explorer": explorer, "key": key})
+	}
+	fmt.Printf(`The devnet is up, with a block every %s and a window of %d. Its data and logs are in %s.
+
+  explorer    %s
+  replicas    %s
+  validators  %s
+  funded key  %s
+
+In another terminal, try:
+
+  export KESTREL_REPLICAS=%[5]s KESTREL_WATCHERS=%[8]s KESTREL_KEY=%[7]s
+  kestrel withdraw 2500 --wait
+
+Ctrl-C stops it. Run it again to go on from where it stopped.
+`, g.Constants.BlockTime, g.Constants.Window, c.Dir, explorer, strings.Join(replicas, ","), strings.Join(validators, ","), key, append(validators, "")[0])
+	return nil
+}

@@ -1,0 +1,79 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"path/filepath"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/attack"
+	"github.com/kestrel-bridge/kestrel/internal/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/scenario"
+)
+
+type initCmd struct {
+	Dir        string   `type:"path" default:"cluster" help:"Where to write a directory for each node."`
+	Replicas   []string `required:"" aliases:"replica" placeholder:"HOST:PORT" help:"Where clients will reach each replica."`
+	Peers      []string `aliases:"peer" placeholder:"HOST:PORT" help:"Where the replicas will reach each other. By default, 100 ports higher."`
+	Validators []string `aliases:"validator" placeholder:"HOST:PORT" help:"Where each validator will serve its status. Each gets a seat and one bond."`
+	chainFlags
+}
+
+func (c *initCmd) Run(context.Context) error {
+	plan, err := c.plan("kestrel", chain.Reference())
+	if err != nil {
+		return err
+	}
+	id, err := cluster.Init(c.Dir, plan, cluster.Layout{Replicas: c.Replicas, Peers: c.Peers, Validators: c.Validators})
+	if err != nil {
+		return err
+	}
+	written, err := cluster.Open(c.Dir)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("Chain %s is in %s.\nCopy each directory to its machine, and start the node there:\n\n", id, c.Dir)
+	for _, n := range written.Nodes() {
+		fmt.Printf("  %-24s kestrel %s --config %s/config.toml\n", n.API, n.Command, n.Name)
+	}
+	fmt.Printf("\nThe chain's money is held by %s. Keep it secret, like each node's key.\n", filepath.Join(c.Dir, cluster.TreasuryKey))
+	return nil
+}
+
+// chainFlags describe a new chain.
+type chainFlags struct {
+	Name      string            `help:"The chain's name."`
+	Constants []byte            `type:"filecontent" placeholder:"FILE" help:"A TOML file of constants, as in a scenario's [chain]."`
+	Set       map[string]string `placeholder:"KEY=VALUE" help:"One constant, such as block_time=500ms."`
+	Funds     uint64            `default:"10000000000" help:"The cents that the treasury's key holds on the ledger, and again in Kestrel."`
+	guestFlag
+
+	Scenario  string `group:"For tests; anyone can work out these keys:" type:"existingfile" help:"Take the constants, the users and the dishonest validators from this scenario."`
+	Seed      uint64 `group:"For tests; anyone can work out these keys:" default:"1" help:"The seed of the keys, for kestrel load and kestrel attack."`
+	Accounts  int    `group:"For tests; anyone can work out these keys:" help:"Funded users."`
+	Dishonest int    `group:"For tests; anyone can work out these keys:" help:"Seats for attackers."`
+}
+
+func (f chainFlags) plan(name string, constants chain.Constants) (cluster.Plan, error) {
+	p := cluster.Plan{
+		Name: cmp.Or(f.Name, name), Constants: constants, Guest: f.elf(), Funds: f.Funds,
+		Accounts: f.Accounts, Attack: attack.Plan{Seed: f.Seed, Dishonest: f.Dishonest},
+	}
+	if f.Scenario != "" {
+		s, err := scenario.ReadFile(f.Scenario)
+		if err != nil {
+			return p, err
+		}
+		p.Constants, p.Accounts, p.Attack = s.Chain, s.Accounts, s.AttackPlan()
+	}
+	if err := scenario.ParseConstants(f.Constants, &p.Constants); err != nil {
+		return p, fmt.Errorf("--constants: %w", err)
+	}
+	for key, value := range f.Set {
+		if err := scenario.SetConstant(&p.Constants, key, value); err != nil {
+			return p, fmt.Errorf("--set: %w", err)
+		}
+	}
+	return p, p.Constants.Validate()
+}

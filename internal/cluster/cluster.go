@@ -1,0 +1,121 @@
+// Package cluster founds a chain, lays out a directory for each of its nodes,
+// and runs those nodes on this machine with their ordinary commands.
+//
+// A node's directory holds all that it needs, under relative paths, so it can
+// be copied to another machine:
+//
+//	replica1/    config.toml  genesis/  credentials/   data/
+//	validator1/  config.toml  genesis/  validator.key  data/
+//
+// Beside them lie genesis/, for clients, and cluster.json, which lists the
+// nodes and is written last.
+package cluster
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/client"
+)
+
+const manifestFile = "cluster.json"
+
+// Cluster is the nodes of one chain.
+type Cluster struct {
+	Replicas   []*Node `json:"replicas"`
+	Validators []*Node `json:"validators"`
+
+	crashes chan error
+}
+
+// Open reads the cluster that Write laid out in dir. Its nodes will be run by
+// this very program. The error is fs.ErrNotExist if there is no cluster.
+func Open(dir string) (*Cluster, error) {
+	manifest, err := os.ReadFile(filepath.Join(dir, manifestFile))
+	if err != nil {
+		return nil, err
+	}
+	c := &Cluster{crashes: make(chan error, 1)}
+	if err := json.Unmarshal(manifest, c); err != nil {
+		return nil, fmt.Errorf("%s: %w", filepath.Join(dir, manifestFile), err)
+	}
+	program, err := os.Executable()
+	for _, n := range c.Nodes() {
+		n.dir, n.program, n.crashes = filepath.Join(dir, n.Name), program, c.crashes
+		n.Log = filepath.Join(n.dir, "log")
+	}
+	return c, err
+}
+
+// Nodes lists the replicas and then the validators.
+func (c *Cluster) Nodes() []*Node { return slices.Concat(c.Replicas, c.Validators) }
+
+// Addrs lists the addresses of the nodes' APIs.
+func Addrs(nodes []*Node) []string {
+	addrs := make([]string, len(nodes))
+	for i, n := range nodes {
+		addrs[i] = n.API
+	}
+	return addrs
+}
+
+// Crashes tells of a node that ended without being told to.
+func (c *Cluster) Crashes() <-chan error { return c.crashes }
+
+// Start starts some of the nodes and waits until all of them are ready.
+func (c *Cluster) Start(ctx context.Context, nodes []*Node) error {
+	for _, n := range nodes {
+		if err := n.Start(); err != nil {
+			return err
+		}
+	}
+	for _, n := range nodes {
+		for !n.Ready(ctx) {
+			select {
+			case err := <-c.crashes:
+				return err
+			case <-ctx.Done():
+				return fmt.Errorf("%s is not ready (see %s): %w", n.Name, n.Log, context.Cause(ctx))
+			case <-time.After(20 * time.Millisecond):
+			}
+		}
+	}
+	return nil
+}
+
+// Stop stops the validators and then the replicas.
+func (c *Cluster) Stop() error { return errors.Join(stopAll(c.Validators), stopAll(c.Replicas)) }
+
+func stopAll(nodes []*Node) error {
+	errs := make([]error, len(nodes))
+	var stopping sync.WaitGroup
+	for i, n := range nodes {
+		stopping.Go(func() { errs[i] = n.Stop() })
+	}
+	stopping.Wait()
+	return errors.Join(errs...)
+}
+
+// Ready asks the node whether it is ready.
+func (n *Node) Ready(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, client.URL(n.API)+"/readyz", nil)
+	if err != nil {
+		return false
+	}
+	answer, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return false
+	}
+	defer answer.Body.Close()
+	return answer.StatusCode == http.StatusOK
+}

@@ -1,0 +1,28 @@
+package cluster
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+// DevnetConstants are shrunk so that a withdrawal is paid in about half a minute.
+func DevnetConstants() chain.Constants {
+	c := chain.Reference()
+	c.BlockTime, c.EpochBlocks, c.TraceBits = chain.Duration(250*time.Millisecond), 20, 24
+	c.Window, c.CensorshipBudget, c.AbsenceBudget = 100, 10, 35
+	return c
+}
+
+// DevnetLayout puts five replicas on loopback from a port up, and the
+// validators from 200 ports higher.
+func DevnetLayout(port, validators int) Layout {
+	row := func(first, n int) (addrs []string) {
+		for i := range n {
+			addrs = append(addrs, fmt.Sprintf("127.0.0.1:%d", first+i))
+		}
+		return addrs
+	}
+	return Layout{Replicas: row(port, 5), Validators: row(port+2*PeerOffset, validators)}
+}

@@ -1,0 +1,294 @@
+package drill
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/scenario"
+)
+
+// cue is one trigger of one epoch.
+type cue struct {
+	epoch   uint64
+	trigger scenario.Trigger
+}
+
+// director plays a scenario's censors and faults. It hears of every block and
+// of every honest submission, fires the triggers, and keeps the figures that
+// only someone who caused the trouble can know.
+type director struct {
+	*stage
+	ctx  context.Context // of the run
+	stop context.CancelCauseFunc
+	busy sync.WaitGroup // faults and copies of disks
+
+	mu       sync.Mutex
+	now      moment
+	disputes []*dispute // of the epochs that have closed, from the first
+	fired    map[cue]bool
+	notes    []string
+
+	censors []*censor
+	held    int           // honest submissions that wait at a tap
+	changed chan struct{} // closed when a hold may have ended
+	imposed []uint64
+
+	outage     outage
+	pending    int    // faults that have fired and not ended
+	calm       moment // when the last of them ended
+	casts      map[uint64]func() ([]*victim, error)
+	oldDisks   map[uint64]chan struct{} // closed once the epoch's stale disks are copied
+	recoveries []*recovery
+	cpu        [][]time.Duration // of each honest validator, as each epoch was settled
+}
+
+// fail ends the run, unless err is nil or the run has ended already.
+func (d *director) fail(err error) {
+	if err != nil {
+		d.stop(err)
+	}
+}
+
+func (d *director) present() moment { return moment{d.now.height, time.Now()} }
+
+// watch follows one replica directly. All are watched, so that no fault
+// delays the news of a block.
+func (d *director) watch(i int) error {
+	for b, err := range d.direct.Pin(i).Follow(d.ctx, 1, client.GameOnly()) {
+		if err == nil {
+			err = d.block(b)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *director) block(b *chain.Block) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if b.Height <= d.now.height {
+		return nil
+	}
+	d.now = moment{b.Height, time.Now()}
+	d.impose(b)
+	for _, p := range d.disputes {
+		if p.settled == 0 {
+			if err := d.advance(p, b); err != nil {
+				return fmt.Errorf("block %d does not fit the game: %w", b.Height, err)
+			}
+		}
+	}
+	if c := b.Outcome.Closed; c != nil && c.Epoch <= uint64(d.Epochs) {
+		p := newDispute(d.Chain, b, d.AttackPlan().Lies(d.Chain, c.Epoch))
+		d.disputes = append(d.disputes, p)
+		d.narrator.closed(b.Height, p)
+		d.keepOldDisks(c.Epoch + 1)
+		d.fire(cue{c.Epoch, scenario.Close})
+	}
+	d.censor()
+	d.narrator.show(b.Height, d.scene())
+	return nil
+}
+
+// impose charges a block to the censors, and notes whether the scenario kept
+// every honest validator out of it.
+func (d *director) impose(b *chain.Block) {
+	imposed := d.outage.holdsDown()
+	for _, c := range d.censors {
+		imposed = c.endBlock(b.Outcome.Tick, d.held > 0) || imposed
+	}
+	if imposed && d.Validators.Honest > 0 {
+		d.imposed = append(d.imposed, b.Height)
+	}
+}
+
+// advance takes an epoch through a block.
+func (d *director) advance(p *dispute, b *chain.Block) error {
+	if span, ok := d.attack.Truth(p.Epoch); ok && !p.knowsTruth {
+		p.truth, p.knowsTruth = span, true
+	}
+	if err := p.follow(b); err != nil {
+		return err
+	}
+	d.narrator.played(b, p, d.genesis.Program)
+	d.discharge(p, b)
+	for _, trigger := range p.reached() {
+		d.fire(cue{p.Epoch, trigger})
+	}
+	if many := (cue{p.Epoch, scenario.Games500}); d.awaited(many) && p.peaked(b.Outcome.Tick) {
+		d.note("games_500 fired in epoch %d with %d honest nodes under dispute", p.Epoch, p.peak)
+		d.fire(many)
+	}
+	if p.confirmed > 0 {
+		p.game = nil
+	}
+	if p.settled > 0 {
+		d.settle(p)
+	}
+	return nil
+}
+
+// discharge credits the recoveries with what a block did for an epoch.
+func (d *director) discharge(p *dispute, b *chain.Block) {
+	for _, r := range d.recoveries {
+		if r.open == 0 {
+			continue
+		}
+		for _, e := range b.Entries {
+			if e.Move.Kind() != chain.KindClaim {
+				r.discharge(dutyOf(e.Move), d.now)
+			}
+		}
+		if p.claimed() {
+			r.discharge(claimDuty(p.Epoch), d.now)
+		}
+		if p.confirmed == b.Height {
+			r.waive(p.Epoch, d.now)
+		}
+	}
+}
+
+func (d *director) settle(p *dispute) {
+	d.censors = slices.DeleteFunc(d.censors, func(c *censor) bool {
+		if c.Epoch == p.Epoch {
+			d.note("the %s censor of epoch %d spent %d of its %d ticks", c.Pattern, c.Epoch, c.spent, c.budget)
+		}
+		return c.Epoch == p.Epoch
+	})
+	var cpu []time.Duration
+	for _, v := range d.honest {
+		cpu = append(cpu, v.Usage().CPU)
+	}
+	d.cpu = append(d.cpu, cpu)
+}
+
+func (d *director) note(format string, args ...any) {
+	d.notes = append(d.notes, fmt.Sprintf(format, args...))
+}
+
+// cues lists what the scenario's censors and faults wait for.
+func (d *director) cues() []cue {
+	var cues []cue
+	for _, c := range d.Censors {
+		cues = append(cues, cue{c.Epoch, c.On})
+	}
+	for _, f := range d.Faults {
+		cues = append(cues, cue{f.Epoch, f.On})
+	}
+	return cues
+}
+
+// awaited reports whether something waits for a trigger that has not fired.
+func (d *director) awaited(c cue) bool { return !d.fired[c] && slices.Contains(d.cues(), c) }
+
+// fire starts whatever waits for a trigger, the first time only.
+func (d *director) fire(c cue) {
+	if d.fired[c] || d.ctx.Err() != nil {
+		return
+	}
+	d.fired[c] = true
+	for _, plan := range d.Censors {
+		if (cue{plan.Epoch, plan.On}) == c {
+			d.startCensor(plan)
+		}
+	}
+	for _, f := range d.Faults {
+		if (cue{f.Epoch, f.On}) == c {
+			d.pending++
+			d.busy.Go(func() { d.fail(d.play(f)) })
+		}
+	}
+}
+
+func (d *director) startCensor(plan scenario.Censor) {
+	p := d.disputes[plan.Epoch-1]
+	if p.settled > 0 {
+		d.note("the %s censor of epoch %d started after its last payout, and had nothing to hold back", plan.Pattern, plan.Epoch)
+		return
+	}
+	c := newCensor(plan, d.Chain.CensorshipBudget, p.windowLeft())
+	d.censors = append(d.censors, c)
+	d.narrator.say(d.now.height, attackers, "censors fill the blocks and hold back honest moves: %d ticks, %s", c.budget, c.Pattern)
+	d.censor()
+}
+
+// censor brings the taps and the stuffing in line with the censors.
+func (d *director) censor() {
+	close(d.changed)
+	d.changed = make(chan struct{})
+	d.stuff()
+}
+
+func (d *director) stuff() {
+	d.stuffer.Fill(d.Stuffing.Blocks || slices.ContainsFunc(d.censors, func(c *censor) bool { return c.censors(d.held > 0) }))
+}
+
+// pass is called with each honest submission. It returns when the censors let
+// that go on to the ledger.
+func (d *director) pass(ctx context.Context, moves []chain.Move) (moment, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	holds := func() bool { return slices.ContainsFunc(d.censors, (*censor).holds) }
+	held := holds() // a censor that waits for this very claim comes too late for it
+	for _, m := range moves {
+		if claim, ok := m.(chain.Claim); ok {
+			d.claimSent(claim)
+		}
+	}
+	for ; held && ctx.Err() == nil; held = holds() {
+		changed := d.changed
+		d.held++
+		d.stuff()
+		d.mu.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+		d.mu.Lock()
+		d.held--
+	}
+	if held {
+		return never, ctx.Err()
+	}
+	return d.present(), nil
+}
+
+// claimSent waits a little for the epoch's close, in case the validator heard of it first.
+func (d *director) claimSent(claim chain.Claim) {
+	for range 100 {
+		if claim.Epoch > uint64(d.Epochs) {
+			return
+		}
+		if claim.Epoch <= uint64(len(d.disputes)) {
+			p := d.disputes[claim.Epoch-1]
+			p.truth, p.knowsTruth = claim.Span, true
+			d.fire(cue{claim.Epoch, scenario.ClaimSent})
+			return
+		}
+		d.mu.Unlock()
+		time.Sleep(10 * time.Millisecond)
+		d.mu.Lock()
+	}
+}
+
+// answered is called with the receipts of an honest submission. A move that
+// was not refused has been in the pool since it passed the tap.
+func (d *director) answered(moves []chain.Move, receipts []*api.Receipt, passed moment) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, r := range d.recoveries {
+		for i, receipt := range receipts[:min(len(receipts), len(moves))] {
+			if receipt.Reason == chain.OK.String() || receipt.Reason == chain.Duplicate.String() {
+				r.discharge(dutyOf(moves[i]), passed)
+			}
+		}
+	}
+}

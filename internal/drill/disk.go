@@ -1,0 +1,93 @@
+package drill
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+// diskUsed is the size of the files under dir, which may be changing.
+func diskUsed(dir string) (size uint64) {
+	for _, stamp := range stamps(dir) {
+		size += uint64(stamp.size)
+	}
+	return size
+}
+
+// stamp tells one version of a file from another.
+type stamp struct {
+	dir      bool
+	size     int64
+	modified time.Time
+}
+
+// stamps lists what is under dir, by relative path.
+func stamps(dir string) map[string]stamp {
+	found := map[string]stamp{}
+	_ = fs.WalkDir(os.DirFS(dir), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err == nil {
+			if info, err := entry.Info(); err == nil && info.IsDir() {
+				found[path] = stamp{dir: true}
+			} else if err == nil {
+				found[path] = stamp{false, info.Size(), info.ModTime()}
+			}
+		}
+		return nil // a file that has just gone is not listed
+	})
+	return found
+}
+
+// backup is a copy of a directory that can be brought up to date cheaply.
+type backup struct {
+	from, to string
+	copied   map[string]stamp
+}
+
+// refresh copies what has changed. The copy is exact if the original stood still.
+func (b *backup) refresh() error {
+	const clockGrain = 20 * time.Millisecond // within which a file can change and keep its stamp
+	settled, now := time.Now().Add(-clockGrain), stamps(b.from)
+	for path := range b.copied {
+		if _, ok := now[path]; !ok {
+			if err := os.RemoveAll(filepath.Join(b.to, path)); err != nil {
+				return err
+			}
+		}
+	}
+	for path, s := range now {
+		var err error
+		if s.dir {
+			err = os.MkdirAll(filepath.Join(b.to, path), 0o700)
+		} else if b.copied[path] != s {
+			err = copyFile(filepath.Join(b.from, path), filepath.Join(b.to, path))
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		if err != nil || s.modified.After(settled) {
+			now[path] = stamp{}
+		}
+	}
+	b.copied = now
+	return os.MkdirAll(b.to, 0o700)
+}
+
+func copyFile(from, to string) error {
+	source, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	if err := os.MkdirAll(filepath.Dir(to), 0o700); err != nil {
+		return err
+	}
+	target, err := os.Create(to)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(target, source)
+	return errors.Join(err, target.Close())
+}

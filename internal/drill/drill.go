@@ -1,0 +1,204 @@
+// Package drill plays a scenario against a real cluster, and has the checker
+// judge what happened.
+//
+// The replicas and the honest validators are separate processes, started by
+// their ordinary commands, with no fault code in them. The users and the
+// attackers run in this process, and use only the public API. Every link
+// between any two of them goes through a proxy, and each honest validator's
+// submissions go through a tap as well.
+//
+// A director follows the blocks, and mirrors each epoch's game to fire the
+// triggers (director.go). What it decides is pure: how far a dispute has come
+// (mirror.go), when a censor holds (censor.go), who can reach whom
+// (outage.go), and how long a recovery took (recovery.go).
+package drill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/check"
+	"github.com/kestrel-bridge/kestrel/internal/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/record"
+	"github.com/kestrel-bridge/kestrel/internal/scenario"
+)
+
+// Besides the record, a drill's directory holds these.
+const (
+	ReportFile = "report.json"
+	logsDir    = "logs"
+	scratchDir = "drill-nodes" // deleted at the end
+)
+
+// bootTime is how long the nodes may take to read the genesis and elect a leader.
+const bootTime = 5 * time.Minute
+
+var errOver = errors.New("the run is over")
+
+// Run plays a scenario on a chain that runs guest, and leaves the report, the
+// record and the nodes' logs in out. Whatever went wrong in the run is among
+// the report's violations. An error means that there was no run to judge.
+func Run(ctx context.Context, s *scenario.Scenario, guest []byte, out string, narrator *Narrator) (*Report, error) {
+	st := &stage{Scenario: s, out: out, scratch: filepath.Join(out, scratchDir), narrator: narrator}
+	d := newDirector(ctx, st)
+	narrator.introduce(s)
+	if err := d.prepare(guest); err != nil {
+		d.close()
+		return nil, err
+	}
+	failures := d.perform()
+	narrator.show(0, "")
+	d.close()
+	if ctx.Err() != nil {
+		return nil, fmt.Errorf("interrupted: %w", context.Cause(ctx))
+	}
+	report := d.report()
+	narrator.say(d.now.height, checker, "replaying the record with a model of its own")
+	debug.FreeOSMemory()
+	verdict, err := check.Dir(ctx, out)
+	if err != nil {
+		verdict, failures = new(check.Report), append(failures, fmt.Errorf("the record could not be checked: %w", err))
+	}
+	if err := report.conclude(verdict, failures, s.Expect); err != nil {
+		return nil, err
+	}
+	narrator.conclude(report)
+	return report, report.write(filepath.Join(out, ReportFile))
+}
+
+func newDirector(ctx context.Context, s *stage) *director {
+	d := &director{
+		stage: s, fired: map[cue]bool{}, changed: make(chan struct{}),
+		casts: map[uint64]func() ([]*victim, error){}, oldDisks: map[uint64]chan struct{}{},
+	}
+	d.ctx, d.stop = context.WithCancelCause(ctx)
+	s.onClose(func() { d.stop(errOver) })
+	for _, f := range s.Faults {
+		d.casts[f.Epoch], d.oldDisks[f.Epoch] = sync.OnceValues(d.castReplicas), make(chan struct{})
+	}
+	return d
+}
+
+// prepare does all that can be done before the first node starts.
+func (d *director) prepare(guest []byte) error {
+	if err := os.MkdirAll(filepath.Join(d.out, logsDir), 0o755); err != nil {
+		return err
+	}
+	if err := errors.Join(os.RemoveAll(d.scratch), os.RemoveAll(filepath.Join(d.out, ReportFile))); err != nil {
+		return err
+	}
+	d.onClose(func() { os.RemoveAll(d.scratch) })
+	if err := d.found(guest); err != nil {
+		return err
+	}
+	if err := d.layOut(d); err != nil {
+		return err
+	}
+	d.outage = outage{replicas: names(d.replicas), honest: names(d.honest)}
+	if err := errors.Join(d.equip(), d.shareCores()); err != nil {
+		return err
+	}
+	return d.hire()
+}
+
+// perform runs the cluster from its start to its stop, and lists what went wrong.
+func (d *director) perform() (failures []error) {
+	failed := func(err error) {
+		if err != nil {
+			failures = append(failures, err)
+		}
+	}
+	defer func() { failed(d.cluster.Stop()) }()
+	observer, err := record.Observe(d.out, cluster.Addrs(d.cluster.Replicas))
+	if err != nil {
+		return []error{err}
+	}
+	var running sync.WaitGroup
+	if err = d.boot(); err == nil {
+		err = d.act(&running)
+	}
+	if failed(err); err == nil {
+		for _, c := range d.cues() {
+			if d.awaited(c) {
+				failed(fmt.Errorf("the trigger %s never fired in epoch %d", c.trigger, c.epoch))
+			}
+		}
+	}
+	d.mu.Lock() // so that no fault starts from here on
+	d.stop(errOver)
+	d.mu.Unlock()
+	running.Wait()
+	d.busy.Wait()
+	failed(d.closeRecord(observer))
+	return failures
+}
+
+// boot starts the validators first, so that they are there when block 1 is.
+func (d *director) boot() error {
+	ctx, cancel := context.WithTimeout(d.ctx, bootTime)
+	defer cancel()
+	for _, v := range d.honest {
+		if err := v.Start(); err != nil {
+			return err
+		}
+	}
+	if err := d.cluster.Start(ctx, d.cluster.Replicas); err != nil {
+		return err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.now.time = time.Now()
+	d.keepOldDisks(1)
+	return nil
+}
+
+// act sets the clients going, and returns when the scenario is played out.
+func (d *director) act(running *sync.WaitGroup) error {
+	start := func(who string, run func() error) <-chan struct{} {
+		done := make(chan struct{})
+		running.Go(func() {
+			defer close(done)
+			if err := run(); err != nil {
+				d.fail(fmt.Errorf("%s: %w", who, err))
+			}
+		})
+		return done
+	}
+	for i := range d.replicas {
+		start("following the ledger", func() error { return d.watch(i) })
+	}
+	d.stuffer.Garbage(d.Stuffing.Garbage)
+	start("the stuffers", func() error { return d.stuffer.Run(d.ctx, d.public) })
+	users := start("the users", func() error { return d.load.Run(d.ctx, d.public, d.out) })
+	attackers := start("the attackers", func() error { return d.attack.Run(d.ctx, d.public) })
+	if err := d.supervise(); err != nil {
+		return err
+	}
+	timeout := time.After(patience + 10*time.Duration(d.Chain.BlockTime))
+	for who, done := range map[string]<-chan struct{}{"users": users, "attackers": attackers} {
+		select {
+		case <-done:
+		case <-timeout:
+			return fmt.Errorf("every epoch is paid, but the %s are still waiting for something", who)
+		}
+	}
+	return context.Cause(d.ctx)
+}
+
+// closeRecord waits until the record holds every block that a client can have seen.
+func (d *director) closeRecord(observer *record.Observer) error {
+	d.record.Note(record.Note{Honest: d.honestKeys(), Complete: true, Epochs: uint64(d.Epochs), Imposed: d.imposed})
+	ctx, cancel := context.WithTimeout(context.Background(), patience/2)
+	defer cancel()
+	head := d.now.height
+	if status, err := d.direct.Status(ctx); err == nil {
+		head = status.Height
+	}
+	return errors.Join(d.record.Close(), observer.Stop(ctx, head))
+}

@@ -1,0 +1,295 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/internal/scenario"
+)
+
+// play carries out one fault, from its trigger to its end.
+func (d *director) play(f scenario.Fault) error {
+	defer func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.pending--
+		d.calm = d.present()
+	}()
+	if f.Action == scenario.Stale {
+		select {
+		case <-d.oldDisks[f.Epoch]:
+		case <-d.ctx.Done():
+		}
+	}
+	if !d.sleep(time.Duration(f.After)) {
+		return nil
+	}
+	victims, err := d.victims(f)
+	if err != nil || len(victims) == 0 {
+		return err
+	}
+	h, ends := d.begin(f, victims), time.Now().Add(f.Lasts(d.Chain))
+	syncDelay := time.Duration(d.Chain.BlockTime) / 2
+	err = each(victims, func(v *victim) error { return v.harm(f.Action, syncDelay, d.oldDisk(f.Epoch, v)) })
+	if f.HitsHonest() {
+		d.attack.Fault()
+	}
+	defer d.load.AskAgain()
+	if err != nil || f.Action == scenario.Destroy || !d.sleep(time.Until(ends)) {
+		return err
+	}
+	return d.end(f.Epoch, h, victims)
+}
+
+// sleep reports false if the run ends first.
+func (d *director) sleep(duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+	case <-d.ctx.Done():
+	}
+	return d.ctx.Err() == nil
+}
+
+// each does something to all the victims at once.
+func each(victims []*victim, do func(*victim) error) error {
+	errs := make([]error, len(victims))
+	var all sync.WaitGroup
+	for i, v := range victims {
+		all.Go(func() { errs[i] = do(v) })
+	}
+	all.Wait()
+	return errors.Join(errs...)
+}
+
+func names(victims []*victim) []string {
+	list := make([]string, len(victims))
+	for i, v := range victims {
+		list[i] = v.Name
+	}
+	return list
+}
+
+// setHarms replaces the list, which the network's rule may still be reading.
+func (d *director) setHarms(harms []*harm) {
+	d.outage.harms = harms
+	d.network.SetRule(d.outage.passes)
+}
+
+func (d *director) begin(f scenario.Fault, victims []*victim) *harm {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	h := &harm{f.Action, names(victims)}
+	d.setHarms(append(slices.Clone(d.outage.harms), h))
+	d.narrator.fault(d.now.height, f, h.nodes, f.Lasts(d.Chain))
+	return h
+}
+
+func (d *director) end(epoch uint64, h *harm, victims []*victim) error {
+	restarted := make([]bool, len(victims))
+	err := each(victims, func(v *victim) (err error) {
+		restarted[slices.Index(victims, v)], err = v.heal(h.action)
+		return err
+	})
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.setHarms(slices.DeleteFunc(slices.Clone(d.outage.harms), func(other *harm) bool { return other == h }))
+	d.narrator.healed(d.now.height, h.action, h.nodes)
+	for i, v := range victims {
+		if restarted[i] && h.action.Restarts() {
+			d.restarted(epoch, v)
+		}
+	}
+	return err
+}
+
+// restarted starts the clock of a recovery, and fires the trigger. In an epoch
+// that restarts an honest validator, the trigger waits for that restart.
+func (d *director) restarted(epoch uint64, v *victim) {
+	if v.honest {
+		var duties []duty
+		for _, p := range d.disputes {
+			duties = append(duties, p.duties()...)
+		}
+		d.recoveries = append(d.recoveries, newRecovery(epoch, v.Name, d.present(), duties))
+	}
+	restartsHonest := func(f scenario.Fault) bool {
+		return f.Epoch == epoch && f.On != scenario.Restart && f.Action.Restarts() && f.HitsHonest()
+	}
+	if v.honest || !slices.ContainsFunc(d.Faults, restartsHonest) {
+		d.fire(cue{epoch, scenario.Restart})
+	}
+}
+
+// victims turns a fault's names into nodes. Those already destroyed are left out.
+func (d *director) victims(f scenario.Fault) ([]*victim, error) {
+	var victims, cast []*victim
+	if f.HitsReplica() {
+		var err error
+		if cast, err = d.casts[f.Epoch](); err != nil {
+			return nil, err
+		}
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, who := range f.Who {
+		var v *victim
+		if who.Role == scenario.Honest {
+			v = d.honest[who.Number-1]
+		} else {
+			v = cast[who.Number]
+		}
+		if d.outage.destroyed(v.Name) {
+			d.note("%s of epoch %d left out %s (%s), which is destroyed", f.Action, f.Epoch, who, v.Name)
+		} else if !slices.Contains(victims, v) {
+			victims = append(victims, v)
+		}
+	}
+	return victims, nil
+}
+
+// castReplicas gives the replicas their names: the leader, then the follower
+// that serves honest1, then the others, with the destroyed ones last. If
+// honest1 follows the leader, it is first made to move.
+func (d *director) castReplicas() ([]*victim, error) {
+	leader := leaderOf(d.survey())
+	for ; leader < 0; leader = leaderOf(d.survey()) {
+		if !d.sleep(pollTime) {
+			return nil, fmt.Errorf("no replica leads, so a fault cannot name them: %w", context.Cause(d.ctx))
+		}
+	}
+	o := d.currentOutage()
+	serving := func() int { return -1 }
+	if len(d.honest) > 0 && len(o.heard(d.honest[0].Name)) > 1 {
+		taps := d.honest[0].taps
+		serving = func() int {
+			return slices.IndexFunc(taps, func(t *tap) bool { return t != taps[leader] && t.serving() })
+		}
+		for tries := 0; serving() < 0 && tries < 50; tries++ {
+			taps[leader].hangUp()
+			d.sleep(10 * time.Millisecond)
+		}
+	}
+	rank := map[*victim]int{}
+	for i, r := range d.replicas {
+		switch {
+		case i == leader:
+			rank[r] = -2
+		case o.destroyed(r.Name):
+			rank[r] = 1
+		case i == serving():
+			rank[r] = -1
+		}
+	}
+	return slices.SortedStableFunc(slices.Values(d.replicas), func(a, b *victim) int { return rank[a] - rank[b] }), nil
+}
+
+func (d *director) currentOutage() outage {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.outage
+}
+
+// survey asks each replica about itself. The answer is nil from one that gives none.
+func (d *director) survey() []*api.ReplicaResponse {
+	ctx, cancel := context.WithTimeout(d.ctx, time.Second)
+	defer cancel()
+	o, answers := d.currentOutage(), make([]*api.ReplicaResponse, len(d.replicas))
+	var asking sync.WaitGroup
+	for i, r := range d.replicas {
+		if o.runs(r.Name) {
+			asking.Go(func() { answers[i], _ = d.direct.Pin(i).Replica(ctx) })
+		}
+	}
+	asking.Wait()
+	return answers
+}
+
+// leaderOf is the index of the replica that leads in the highest term, or -1.
+func leaderOf(survey []*api.ReplicaResponse) int {
+	leader := -1
+	for i, r := range survey {
+		if r.GetGateOpen() && r.Leader == r.Id && (leader < 0 || r.Term > survey[leader].Term) {
+			leader = i
+		}
+	}
+	return leader
+}
+
+// replaceDestroyed follows the runbook: if too few replicas are past their
+// boot gates for the others to pass, each destroyed one is replaced by an empty one.
+func (d *director) replaceDestroyed(o outage, survey []*api.ReplicaResponse) error {
+	open := 0
+	for i, r := range d.replicas {
+		if survey[i] == nil && !o.destroyed(r.Name) {
+			return nil // it may yet turn out to be enough
+		}
+		if survey[i].GetGateOpen() {
+			open++
+		}
+	}
+	if 2*open > len(d.replicas) {
+		return nil
+	}
+	for _, r := range d.replicas {
+		if o.destroyed(r.Name) {
+			if _, err := r.heal(scenario.Destroy); err != nil {
+				return err
+			}
+			d.replaced(r.Name, open)
+		}
+	}
+	return nil
+}
+
+func (d *director) replaced(name string, open int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	var harms []*harm
+	for _, h := range d.outage.harms {
+		if h.action == scenario.Destroy {
+			h = &harm{h.action, slices.DeleteFunc(slices.Clone(h.nodes), func(n string) bool { return n == name })}
+		}
+		harms = append(harms, h)
+	}
+	d.setHarms(harms)
+	d.calm = d.present()
+	d.note("at block %d only %d replicas were past their boot gates, so the destroyed %s was replaced by an empty one", d.now.height, open, name)
+	d.narrator.say(d.now.height, faults, "the boot gate cannot pass without %s, so an empty one takes its place", name)
+}
+
+func (d *director) oldDisk(epoch uint64, v *victim) string {
+	return filepath.Join(d.scratch, fmt.Sprintf("%s-before-epoch%d", v.Name, epoch))
+}
+
+// keepOldDisks copies the disks to which the epoch's stale faults go back. It
+// is called when the epoch opens: at the close of the one before, or at the start.
+func (d *director) keepOldDisks(epoch uint64) {
+	var victims []*victim
+	for _, f := range d.Faults {
+		if f.Epoch != epoch || f.Action != scenario.Stale {
+			continue
+		}
+		for _, who := range f.Who {
+			nodes := d.replicas // whose names are not yet fixed
+			if who.Role == scenario.Honest {
+				nodes = d.honest[who.Number-1 : who.Number]
+			}
+			victims = append(victims, slices.DeleteFunc(slices.Clone(nodes), func(v *victim) bool { return slices.Contains(victims, v) })...)
+		}
+	}
+	if len(victims) == 0 || d.ctx.Err() != nil {
+		return
+	}
+	d.busy.Go(func() {
+		defer close(d.oldDisks[epoch])
+		for _, v := range victims {
+			d.fail(v.copyDisk(d.oldDisk(epoch, v)))
+		}
+	})
+}

@@ -1,0 +1,136 @@
+package drill
+
+import (
+	"encoding/json"
+	"os"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/attack"
+	"github.com/kestrel-bridge/kestrel/internal/check"
+	"github.com/kestrel-bridge/kestrel/internal/process"
+	"github.com/kestrel-bridge/kestrel/internal/scenario"
+)
+
+// Report is the checker's report, with what only the drill can know.
+// docs/scenarios.md describes each key.
+type Report struct {
+	check.Report
+	Seed      uint64          `json:"seed"`
+	Constants chain.Constants `json:"constants"`
+	Bounds    chain.Bounds    `json:"bounds"`
+	Machine   Machine         `json:"machine"`
+
+	// These are of the honest validator that used most. CPU time is that of the
+	// worst epoch, from the last payout of the one before to its own.
+	HonestCPUS    float64 `json:"honest_cpu_s"`
+	HonestRSSMiB  uint64  `json:"honest_rss_mib"`
+	HonestDiskMiB uint64  `json:"honest_disk_mib"`
+
+	RecoveryBlocks uint64     `json:"recovery_blocks"` // of the slowest recovery
+	Recoveries     []Recovery `json:"recoveries"`
+
+	Attacks []attack.Outcome `json:"attacks"`
+	Nodes   []NodeUsage      `json:"nodes"`
+	Notes   []string         `json:"notes"`
+}
+
+// Machine is where a drill ran.
+type Machine struct {
+	Cores     int    `json:"cores"`
+	Processor string `json:"processor"`
+	// HonestCores is how many each honest validator really had, and Exclusive
+	// whether the rest of the drill kept off them.
+	HonestCores int  `json:"honest_cores"`
+	Exclusive   bool `json:"exclusive"`
+}
+
+func thisMachine() Machine { return Machine{Cores: runtime.NumCPU(), Processor: process.Processor()} }
+
+// Recovery is one restart of an honest validator.
+type Recovery struct {
+	Epoch    uint64  `json:"epoch"`
+	Node     string  `json:"node"`
+	Height   uint64  `json:"height"` // the newest block at the restart
+	MovesDue int     `json:"moves_due"`
+	Blocks   uint64  `json:"blocks"`
+	Seconds  float64 `json:"seconds"`
+}
+
+// NodeUsage is what a node consumed over the whole run.
+type NodeUsage struct {
+	Name   string  `json:"name"`
+	CPUS   float64 `json:"cpu_s"`
+	RSSMiB uint64  `json:"rss_mib"`
+}
+
+func mebibytes(size uint64) uint64 { return (size + 1<<20 - 1) >> 20 }
+
+func seconds(d time.Duration) float64 { return float64(d.Milliseconds()) / 1000 }
+
+// report holds all but the checker's part.
+func (d *director) report() *Report {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	r := &Report{
+		Seed: d.Seed, Constants: d.Chain, Bounds: d.Chain.Bounds(), Machine: d.machine,
+		HonestDiskMiB: mebibytes(d.diskPeak), Attacks: d.attack.Report(),
+		Recoveries: []Recovery{}, Notes: []string{},
+	}
+	for _, derived := range d.Derived {
+		r.Notes = append(r.Notes, "derived "+derived)
+	}
+	for _, a := range r.Attacks {
+		r.Notes = append(r.Notes, a.Notes...)
+	}
+	r.Notes = append(r.Notes, d.notes...)
+	for _, v := range slices.Concat(d.replicas, d.honest) {
+		u := v.Usage()
+		r.Nodes = append(r.Nodes, NodeUsage{v.Name, seconds(u.CPU), mebibytes(u.PeakRSS)})
+	}
+	for i, v := range d.honest {
+		var before time.Duration
+		for _, cpu := range d.cpu {
+			r.HonestCPUS, before = max(r.HonestCPUS, seconds(cpu[i]-before)), cpu[i]
+		}
+		r.HonestRSSMiB = max(r.HonestRSSMiB, mebibytes(v.Usage().PeakRSS))
+	}
+	for _, recovery := range d.recoveries {
+		blocks, elapsed := recovery.took(d.now)
+		r.Recoveries = append(r.Recoveries,
+			Recovery{recovery.epoch, recovery.who, recovery.from.height, len(recovery.done), blocks, seconds(elapsed)})
+		r.RecoveryBlocks = max(r.RecoveryBlocks, blocks)
+	}
+	return r
+}
+
+// conclude adds the checker's verdict, the run's own failures and the missed limits.
+func (r *Report) conclude(verdict *check.Report, failures []error, expect scenario.Expect) error {
+	r.Report = *verdict
+	for _, err := range failures {
+		r.Violations = append(r.Violations, check.Violation{Rule: "drill", Evidence: err.Error()})
+	}
+	text, err := json.Marshal(r)
+	if err != nil {
+		return err
+	}
+	var figures map[string]any
+	if err := json.Unmarshal(text, &figures); err != nil {
+		return err
+	}
+	for _, missed := range expect.Missed(figures) {
+		r.Violations = append(r.Violations, check.Violation{Rule: "expect", Evidence: missed})
+	}
+	r.OK = len(r.Violations) == 0
+	return nil
+}
+
+func (r *Report) write(path string) error {
+	text, err := json.MarshalIndent(r, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(text, '\n'), 0o644)
+}

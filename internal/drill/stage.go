@@ -1,0 +1,190 @@
+package drill
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/attack"
+	"github.com/kestrel-bridge/kestrel/internal/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/load"
+	"github.com/kestrel-bridge/kestrel/internal/process"
+	"github.com/kestrel-bridge/kestrel/internal/proxy"
+	"github.com/kestrel-bridge/kestrel/internal/record"
+	"github.com/kestrel-bridge/kestrel/internal/scenario"
+)
+
+// stage is everything that a scenario is played with.
+type stage struct {
+	*scenario.Scenario
+	out, scratch string
+	narrator     *Narrator
+	teardown     []func() // to be run from the last to the first
+
+	genesis *genesis.Genesis
+	keys    []ed25519.PrivateKey // of the honest validators
+	record  *record.Writer       // of the attackers, and for notes
+	load    *load.Load
+	attack  *attack.Attacker
+	stuffer *attack.Stuffer
+
+	network          *proxy.Network
+	cluster          *cluster.Cluster
+	replicas, honest []*victim
+	public           []string       // the replicas' addresses for clients, whose links can fail
+	direct           *client.Client // the director's, whose links cannot
+	machine          Machine
+
+	sampled  int // by measureHonest
+	diskPeak uint64
+}
+
+func (s *stage) onClose(undo func()) { s.teardown = append(s.teardown, undo) }
+
+func (s *stage) close() {
+	for _, undo := range slices.Backward(s.teardown) {
+		undo()
+	}
+}
+
+func (s *stage) honestKeys() []chain.Key {
+	var keys []chain.Key
+	for _, secret := range s.keys {
+		keys = append(keys, chain.KeyOf(secret))
+	}
+	return keys
+}
+
+// found makes the chain, and starts its record in place of any earlier one.
+func (s *stage) found(guest []byte) (err error) {
+	for i := range s.Validators.Honest {
+		seed := sha256.Sum256(fmt.Appendf(nil, "kestrel honest validator %d of seed %d", i+1, s.Seed))
+		s.keys = append(s.keys, ed25519.NewKeyFromSeed(seed[:]))
+	}
+	s.genesis, err = cluster.Founding{
+		Name: "drill", Constants: s.Chain, Guest: guest,
+		Users: load.Accounts(s.Seed, s.Accounts), Validators: s.honestKeys(), Attackers: s.AttackPlan().Accounts(s.Chain),
+	}.Genesis()
+	if err != nil {
+		return err
+	}
+	if err := record.Remove(s.out); err != nil {
+		return err
+	}
+	if err := record.Create(s.out, s.genesis); err != nil {
+		return err
+	}
+	s.record, err = record.Open(s.out, "attackers")
+	return err
+}
+
+// hire prepares the users and the attackers.
+func (s *stage) hire() error {
+	log, err := os.Create(filepath.Join(s.out, logsDir, "attackers.log"))
+	if err != nil {
+		return err
+	}
+	s.onClose(func() { log.Close() })
+	if s.load, err = load.New(s.LoadPlan(), s.genesis); err != nil {
+		return err
+	}
+	s.stuffer = attack.NewStuffer(s.Seed, s.genesis, s.record)
+	s.attack, err = attack.New(s.AttackPlan(), s.genesis, attack.Options{
+		Record: s.record, Log: slog.New(slog.NewTextHandler(log, nil)),
+	})
+	return err
+}
+
+// layOut writes the cluster's files, with a proxy on every link.
+func (s *stage) layOut(d *director) error {
+	var ports cluster.Ports
+	s.onClose(ports.Release)
+	addrs, err := ports.Take(2*scenario.Replicas + len(s.keys))
+	if err != nil {
+		return err
+	}
+	s.network = proxy.New()
+	s.onClose(s.network.Close)
+	taps := map[string][]*tap{}
+	route := func(from, to *cluster.Node, addr string) (_ string, err error) {
+		if i := slices.Index(addrs, addr); i < scenario.Replicas { // a validator's link to a replica's API
+			if taps[from.Name] == nil {
+				taps[from.Name] = make([]*tap, scenario.Replicas)
+			}
+			if taps[from.Name][i], addr, err = openTap(d, addr); err != nil {
+				return "", err
+			}
+		}
+		return s.network.Link(from.Name, to.Name, addr)
+	}
+	const n = scenario.Replicas
+	layout := cluster.Layout{Replicas: addrs[:n], Peers: addrs[n : 2*n], Validators: addrs[2*n:], Keys: s.keys, Route: route}
+	if err := cluster.Write(s.scratch, s.genesis, layout); err != nil {
+		return err
+	}
+	if s.cluster, err = cluster.Open(s.scratch); err != nil {
+		return err
+	}
+	for _, node := range s.cluster.Validators {
+		s.honest = append(s.honest, &victim{Node: node, honest: true, taps: taps[node.Name]})
+	}
+	for _, node := range s.cluster.Replicas {
+		s.replicas = append(s.replicas, &victim{Node: node})
+		addr, err := s.network.Link(clients, node.Name, node.API)
+		if err != nil {
+			return err
+		}
+		s.public = append(s.public, addr)
+	}
+	s.direct, err = client.Dial(layout.Replicas)
+	return err
+}
+
+// equip tells each node where to log, and lets the disks be slowed that a fault may slow.
+func (s *stage) equip() error {
+	for _, v := range slices.Concat(s.replicas, s.honest) {
+		v.Log = filepath.Join(s.out, logsDir, v.Name+".log")
+		if err := os.RemoveAll(v.Log); err != nil {
+			return err
+		}
+		if slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool {
+			return f.Action == scenario.SlowDisk && (v.honest && f.HitsHonest() || !v.honest && f.HitsReplica())
+		}) {
+			v.SyncDelay = new(atomic.Int64)
+		}
+	}
+	return nil
+}
+
+// shareCores holds each honest validator to its cores, out of those that the
+// drill was given. If at least as many are left over, the validators have
+// theirs to themselves.
+func (s *stage) shareCores() error {
+	all, err := process.Cores()
+	s.machine = thisMachine()
+	if err != nil {
+		s.narrator.say(0, setting, "honest validators are not held to their cores: %v", err)
+		return nil
+	}
+	each := min(s.Validators.HonestCores, len(all))
+	s.machine.HonestCores = each
+	for i, v := range s.honest {
+		for j := range each {
+			v.Cores = append(v.Cores, all[len(all)-1-(i*each+j)%len(all)])
+		}
+	}
+	taken := each * len(s.honest)
+	if s.machine.Exclusive = taken > 0 && 2*taken <= len(all); !s.machine.Exclusive {
+		return nil
+	}
+	s.onClose(func() { _ = process.Confine(all) }) // they were ours a moment ago
+	return process.Confine(all[:len(all)-taken])
+}

@@ -1,0 +1,89 @@
+package drill
+
+import (
+	"errors"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/scenario"
+)
+
+// victim is a node, and what faults are doing to its process and its disk.
+// Faults may overlap: it runs again when the last that holds it down has ended.
+type victim struct {
+	*cluster.Node
+	honest bool
+	taps   []*tap // of an honest validator, one for each replica
+
+	mu                   sync.Mutex
+	downs, pauses, slows int
+}
+
+// harm starts a fault. A stale disk comes from oldDisk.
+func (v *victim) harm(action scenario.Action, syncDelay time.Duration, oldDisk string) error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	switch action {
+	case scenario.Pause:
+		v.pauses++
+		v.Pause()
+	case scenario.SlowDisk:
+		v.slows++
+		v.SyncDelay.Store(int64(syncDelay))
+	case scenario.Kill:
+		v.downs++
+		v.Kill()
+	case scenario.Wipe, scenario.Destroy, scenario.Stale:
+		v.downs++
+		v.Kill()
+		if err := os.RemoveAll(v.Data()); err != nil || action != scenario.Stale {
+			return err
+		}
+		return (&backup{from: oldDisk, to: v.Data()}).refresh()
+	default: // the network's rule does the rest
+	}
+	return nil
+}
+
+// heal ends a fault, and reports whether that started the node again.
+func (v *victim) heal(action scenario.Action) (restarted bool, err error) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	switch {
+	case action == scenario.Pause:
+		if v.pauses--; v.pauses == 0 {
+			v.Resume()
+		}
+	case action == scenario.SlowDisk:
+		if v.slows--; v.slows == 0 {
+			v.SyncDelay.Store(0)
+		}
+	case action.Restarts(), action == scenario.Destroy:
+		if v.downs--; v.downs > 0 {
+			return false, nil
+		}
+		if err = v.Start(); v.pauses > 0 {
+			v.Pause()
+		}
+		return err == nil, err
+	}
+	return false, nil
+}
+
+// copyDisk keeps the node's disk as it stands at one instant. Most of it is
+// copied while the node runs; the node is frozen only to copy what changed.
+func (v *victim) copyDisk(to string) error {
+	b := &backup{from: v.Data(), to: to}
+	if err := b.refresh(); err != nil {
+		return err
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.Pause()
+	if v.pauses == 0 {
+		defer v.Resume()
+	}
+	return errors.Join(b.refresh(), b.refresh()) // again, for a write that was under way
+}

@@ -1,0 +1,88 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+	"strconv"
+	"strings"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+// settleConstants keeps every constant that the file states. Of the rest, it
+// moves from the reference only those that would be unsafe or unusable.
+func (s *Scenario) settleConstants(d *document) error {
+	c := &s.Chain
+	derive := func(key string, constant *uint64, value uint64, why string) {
+		if !d.has("chain."+key) && *constant != value {
+			*constant = value
+			s.Derived = append(s.Derived, fmt.Sprintf("%s = %d, %s", key, value, why))
+		}
+	}
+	validators := uint64(s.Validators.Honest + s.Validators.Dishonest)
+	derive("seats", &c.Seats, max(c.Seats, validators), "to seat every validator")
+	if validators > c.Seats {
+		return d.errorf("chain.seats", "is %d, but there are %d validators", c.Seats, validators)
+	}
+	if c.LaneMoves >= c.BlockMoves {
+		derive("lane_moves", &c.LaneMoves, c.BlockMoves*3/4, "three quarters of a block")
+		derive("block_moves", &c.BlockMoves, c.LaneMoves*4/3+1, "a third more than the game lane")
+	}
+
+	// The two budgets share what the window leaves as they do in the
+	// reference, 3 to 4, with a fifteenth of the window to spare.
+	path := uint64(c.TraceBits+2) * c.TicksPerMove
+	stall := func() uint64 { return path + c.CensorshipBudget + c.AbsenceBudget }
+	if stall() >= c.Window {
+		derive("window", &c.Window, stall()+stall()/14+1, "to exceed the longest stall")
+	}
+	if stall() >= c.Window {
+		room := func(taken uint64) uint64 { return c.Window - min(c.Window, path+taken+c.Window/15+1) }
+		censorship := room(0) * 3 / 7
+		if d.has("chain.absence_budget") {
+			censorship = room(c.AbsenceBudget)
+		}
+		derive("censorship_budget", &c.CensorshipBudget, censorship, "to fit the window")
+		derive("absence_budget", &c.AbsenceBudget, room(c.CensorshipBudget), "to fit the window")
+	}
+	if stall() >= c.Window {
+		derive("ticks_per_move", &c.TicksPerMove, 1, "to fit the window")
+	}
+	if err := checkConstants(d, *c); err != nil {
+		return err
+	}
+	derive("epoch_blocks", &c.EpochBlocks, s.LoadPlan().Blocks(*c), "what the load needs")
+	return nil
+}
+
+func checkConstants(d *document, c chain.Constants) error {
+	err := c.Validate()
+	if err == nil {
+		return nil
+	}
+	key, _, _ := strings.Cut(err.Error(), " ") // any other complaint starts with its key
+	if errors.Is(err, chain.ErrUnsafe) {
+		key = "window"
+	}
+	return &Error{Line: d.line("chain." + key), Problem: err.Error()}
+}
+
+// ParseConstants reads the keys of a [chain] table, written at the top of a
+// text of their own, over the given constants. It does not validate them.
+func ParseConstants(text []byte, c *chain.Constants) error {
+	d, err := readDocument(text)
+	if err != nil {
+		return err
+	}
+	return d.decode("", d.root, reflect.ValueOf(c).Elem())
+}
+
+// SetConstant sets one constant by its key in a [chain] table.
+func SetConstant(c *chain.Constants, key, value string) error {
+	d := &document{root: map[string]any{key: value}}
+	if number, err := strconv.ParseFloat(value, 64); err == nil {
+		d.root[key] = number
+	}
+	return d.decode("", d.root, reflect.ValueOf(c).Elem())
+}

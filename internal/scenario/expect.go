@@ -1,0 +1,56 @@
+package scenario
+
+import (
+	"fmt"
+	"reflect"
+)
+
+// Expect is the [expect] table: limits on the report's figures, which the run
+// must meet besides keeping every promise.
+type Expect struct {
+	AtMost  Limits `toml:"at_most"`
+	AtLeast Limits `toml:"at_least"`
+}
+
+// Limits are named after the report's keys. Nil sets no limit.
+type Limits struct {
+	StepsExecuted   *float64 `toml:"steps_executed"`
+	Paid            *float64 `toml:"paid"`
+	Rejected        *float64 `toml:"rejected"`
+	WaitP50         *float64 `toml:"wait_p50"`
+	WaitP99         *float64 `toml:"wait_p99"`
+	WaitMax         *float64 `toml:"wait_max"`
+	PayoutBlocks    *float64 `toml:"payout_blocks"`
+	ImposedBlocks   *float64 `toml:"imposed_blocks"`
+	ExcessBlocks    *float64 `toml:"excess_blocks"`
+	FalseTimerMax   *float64 `toml:"false_timer_max"`
+	FalseClaims     *float64 `toml:"false_claims"`
+	GameMoves       *float64 `toml:"game_moves"`
+	Proofs          *float64 `toml:"proofs"`
+	FullBlocks      *float64 `toml:"full_blocks"`
+	HonestMoves     *float64 `toml:"honest_moves"`
+	HonestBondsPeak *float64 `toml:"honest_bonds_peak"`
+	HonestCPUS      *float64 `toml:"honest_cpu_s"`
+	HonestRSSMiB    *float64 `toml:"honest_rss_mib"`
+	HonestDiskMiB   *float64 `toml:"honest_disk_mib"`
+	RecoveryBlocks  *float64 `toml:"recovery_blocks"`
+	SaveP99MS       *float64 `toml:"save_p99_ms"`
+	BlockGapMaxMS   *float64 `toml:"block_gap_max_ms"`
+}
+
+// Missed says which limits a report, decoded from its JSON, does not meet.
+func (e Expect) Missed(report map[string]any) []string {
+	var missed []string
+	check := func(limits Limits, bound string, sign float64) {
+		for field, value := range reflect.ValueOf(limits).Fields() {
+			key := field.Tag.Get("toml")
+			figure, ok := report[key].(float64)
+			if !value.IsNil() && (!ok || sign*figure > sign*value.Elem().Float()) {
+				missed = append(missed, fmt.Sprintf("%s is %.10g, and should be %s %.10g", key, figure, bound, value.Elem().Float()))
+			}
+		}
+	}
+	check(e.AtMost, "at most", 1)
+	check(e.AtLeast, "at least", -1)
+	return missed
+}

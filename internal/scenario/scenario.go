@@ -1,0 +1,240 @@
+// Package scenario reads the TOML file that says what a drill is to do: the
+// chain, the users' load, the attacks, the censorship and the faults.
+// docs/scenarios.md describes every key.
+//
+// It is strict about meaning and liberal about spelling. An unknown key or
+// value is an *Error that names the line. But one value may stand for a list,
+// 4e9 for an integer, and the last entry of a list for all later epochs.
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/attack"
+	"github.com/kestrel-bridge/kestrel/internal/load"
+)
+
+// Replicas is the size of the ledger in every scenario.
+const Replicas = 5
+
+// Scenario is a whole file, with every default filled in.
+type Scenario struct {
+	Seed       uint64   `toml:"seed"`
+	Accounts   int      `toml:"accounts"`
+	Epochs     int      `toml:"epochs"`
+	TraceSteps []uint64 `toml:"trace_steps"`
+
+	Chain      chain.Constants `toml:"chain"`
+	Validators Validators      `toml:"validators"`
+	Load       load.Config     `toml:"load"`
+	Attacks    []attack.Group  `toml:"attack"`
+	Censors    []Censor        `toml:"censor"`
+	Faults     []Fault         `toml:"fault"`
+	Stuffing   Stuffing        `toml:"stuffing"`
+	Expect     Expect          `toml:"expect"`
+
+	// Derived says which constants are neither stated nor the reference's, and why.
+	Derived []string
+}
+
+// Validators is the [validators] table.
+type Validators struct {
+	Honest      int `toml:"honest"`
+	HonestCores int `toml:"honest_cores"`
+	Dishonest   int `toml:"dishonest"`
+}
+
+// Censor is one [[censor]] table.
+type Censor struct {
+	Epoch       uint64  `toml:"epoch"`
+	On          Trigger `toml:"on"`
+	BudgetShare float64 `toml:"budget_share"`
+	Pattern     Pattern `toml:"pattern"`
+}
+
+// Fault is one [[fault]] table.
+type Fault struct {
+	Epoch     uint64         `toml:"epoch"`
+	On        Trigger        `toml:"on"`
+	After     chain.Duration `toml:"after_s"`
+	Who       []Who          `toml:"who"`
+	Action    Action         `toml:"action"`
+	For       chain.Duration `toml:"for_s"`
+	ForBudget float64        `toml:"for_budget"`
+}
+
+// Lasts is how long the fault lasts. A share of the budget is turned into time
+// at one block a tick, since the fault may itself stop the ticks.
+func (f Fault) Lasts(c chain.Constants) time.Duration {
+	return time.Duration(f.For) + time.Duration(f.ForBudget*float64(c.CensorshipBudget)*float64(c.BlockTime))
+}
+
+// HitsHonest reports whether the fault names an honest validator.
+func (f Fault) HitsHonest() bool {
+	return slices.ContainsFunc(f.Who, func(w Who) bool { return w.Role == Honest })
+}
+
+// HitsReplica reports whether the fault names a replica.
+func (f Fault) HitsReplica() bool {
+	return slices.ContainsFunc(f.Who, func(w Who) bool { return w.Role != Honest })
+}
+
+// Stuffing is the [stuffing] table: traffic that lasts the whole run, while
+// nothing is held back.
+type Stuffing struct {
+	Blocks  bool `toml:"blocks"`  // fill them with the cheapest legal moves
+	Garbage bool `toml:"garbage"` // send junk to the API
+}
+
+// LoadPlan is the users' part of the scenario.
+func (s *Scenario) LoadPlan() load.Plan {
+	return load.Plan{Seed: s.Seed, Accounts: s.Accounts, Epochs: s.Epochs, TraceSteps: s.TraceSteps, Config: s.Load}
+}
+
+// AttackPlan is the attackers' part of the scenario.
+func (s *Scenario) AttackPlan() attack.Plan {
+	return attack.Plan{Seed: s.Seed, Dishonest: s.Validators.Dishonest, Groups: s.Attacks}
+}
+
+// ReadFile reads the scenario in a file.
+func ReadFile(path string) (*Scenario, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	s, err := Parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return s, nil
+}
+
+// Parse reads a scenario. A mistake in it is an *Error.
+func Parse(text []byte) (*Scenario, error) {
+	d, err := readDocument(text)
+	if err != nil {
+		return nil, err
+	}
+	s := &Scenario{Accounts: 1000, Chain: chain.Reference(), Validators: Validators{Honest: 1, HonestCores: 8}}
+	if err := d.decode("", d.root, reflect.ValueOf(s).Elem()); err != nil {
+		return nil, err
+	}
+	s.fillIn(d)
+	for _, step := range []func(*document) error{s.checkLoad, s.checkAttacks, s.checkCensors, s.checkFaults, s.settleConstants} {
+		if err := step(d); err != nil {
+			return nil, err
+		}
+	}
+	return s, nil
+}
+
+// fillIn supplies the defaults that depend on other keys.
+func (s *Scenario) fillIn(d *document) {
+	needed := uint64(max(1, len(s.TraceSteps), len(s.Load.Withdrawals)))
+	defaultEpoch := func(list string, i int, epoch *uint64) {
+		if !d.has(member(item(list, i), "epoch")) {
+			*epoch = 1
+		}
+		needed = max(needed, *epoch)
+	}
+	for i := range s.Attacks {
+		defaultEpoch("attack", i, &s.Attacks[i].Epoch)
+	}
+	for i := range s.Censors {
+		defaultEpoch("censor", i, &s.Censors[i].Epoch)
+	}
+	for i := range s.Faults {
+		defaultEpoch("fault", i, &s.Faults[i].Epoch)
+	}
+	if !d.has("epochs") {
+		s.Epochs = int(needed)
+	}
+	if v := &s.Validators; !d.has("validators.dishonest") && len(s.Attacks) > 0 {
+		v.Dishonest = max(1, int(min(s.Chain.Seats, chain.Reference().Seats))-v.Honest)
+	}
+	s.TraceSteps, s.Load.Withdrawals = repeatLast(s.TraceSteps, s.Epochs), repeatLast(s.Load.Withdrawals, s.Epochs)
+}
+
+func repeatLast[T any](list []T, n int) []T {
+	for len(list) > 0 && len(list) < min(n, load.MaxEpochs) {
+		list = append(list, list[len(list)-1])
+	}
+	return list
+}
+
+func (s *Scenario) checkLoad(d *document) error {
+	err := s.LoadPlan().Validate()
+	if bad, ok := errors.AsType[*load.KeyError](err); ok {
+		return d.errorf(bad.Key, "%s", bad.Problem)
+	}
+	return err
+}
+
+func (s *Scenario) checkAttacks(d *document) error {
+	if s.Validators.HonestCores == 0 {
+		return d.errorf("validators.honest_cores", "must be 1 or more")
+	}
+	for i, a := range s.Attacks {
+		if err := s.checkEpoch(d, item("attack", i), a.Epoch); err != nil {
+			return err
+		}
+	}
+	err := s.AttackPlan().Validate()
+	if bad, ok := errors.AsType[*attack.KeyError](err); ok {
+		return d.errorf(member(item("attack", bad.Group), bad.Key), "%s", bad.Problem)
+	}
+	return err
+}
+
+func (s *Scenario) checkEpoch(d *document, table string, epoch uint64) error {
+	if epoch < 1 || epoch > uint64(s.Epochs) {
+		return d.errorf(member(table, "epoch"), "is %d, but the epochs run from 1 to %d", epoch, s.Epochs)
+	}
+	return nil
+}
+
+func (s *Scenario) checkCensors(d *document) error {
+	for i, c := range s.Censors {
+		table := item("censor", i)
+		if c.BudgetShare > 1 {
+			return d.errorf(member(table, "budget_share"), "is %v; shares run from 0 to 1", c.BudgetShare)
+		}
+		if err := s.checkEpoch(d, table, c.Epoch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Scenario) checkFaults(d *document) error {
+	for i, f := range s.Faults {
+		table := item("fault", i)
+		switch {
+		case !d.has(member(table, "action")):
+			return d.errorf(member(table, "action"), "is missing")
+		case len(f.Who) == 0:
+			return d.errorf(member(table, "who"), "names nobody")
+		case f.After < 0:
+			return d.errorf(member(table, "after_s"), "is negative")
+		case f.For < 0:
+			return d.errorf(member(table, "for_s"), "is negative")
+		case f.For > 0 && f.ForBudget > 0:
+			return d.errorf(member(table, "for_budget"), "give either for_s or for_budget")
+		}
+		for j, who := range f.Who {
+			if who.Role == Honest && who.Number > s.Validators.Honest {
+				return d.errorf(item(member(table, "who"), j), "there is no %s, since validators.honest is %d", who, s.Validators.Honest)
+			}
+		}
+		if err := s.checkEpoch(d, table, f.Epoch); err != nil {
+			return err
+		}
+	}
+	return nil
+}

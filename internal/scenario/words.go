@@ -1,0 +1,122 @@
+package scenario
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// Trigger is the event on which a censor or a fault starts.
+type Trigger uint8
+
+// Each fires once an epoch, at its first occurrence.
+const (
+	Close      Trigger = iota
+	ClaimSent          // an honest validator sends its claim, or someone else has posted it
+	FirstRival         // the true claim has a rival
+	Games500           // 500 honest nodes are under dispute, or as many as the attack reaches
+	StepProof          // a proof is committed
+	Restart            // a node is started again after a fault
+	Confirm
+	PayoutHalf // half of the withdrawals are settled
+)
+
+var triggerNames = []string{
+	"close", "claim_sent", "first_rival", "games_500", "step_proof", "restart", "confirm", "payout_half",
+}
+
+func (t Trigger) String() string { return triggerNames[t] }
+
+// UnmarshalText reads a trigger's name.
+func (t *Trigger) UnmarshalText(text []byte) error { return parseWord(t, triggerNames, text) }
+
+// Pattern is how a censor spends its budget.
+type Pattern uint8
+
+// The patterns.
+const (
+	Burst    Pattern = iota
+	Spread           // over what is left of the window
+	Targeted         // only while an honest move waits, and at most 3 ticks in a row
+)
+
+var patternNames = []string{"burst", "spread", "targeted"}
+
+func (p Pattern) String() string { return patternNames[p] }
+
+// UnmarshalText reads a pattern's name.
+func (p *Pattern) UnmarshalText(text []byte) error { return parseWord(p, patternNames, text) }
+
+// Action is what a fault does.
+type Action uint8
+
+// The actions.
+const (
+	Kill Action = iota
+	Pause
+	CutOff       // from everyone but each other
+	Mute         // cannot send
+	Deaf         // cannot hear
+	IsolatePeers // a replica loses the other replicas; a validator, every node
+	Wipe         // killed, and left with only its keys and configuration
+	Stale        // killed, and given its disk as of the close of the epoch before
+	Destroy      // killed for good, disk and all
+	SlowDisk
+)
+
+var actionNames = []string{
+	"kill", "pause", "cut_off", "mute", "deaf", "isolate_peers", "wipe", "stale", "destroy", "slow_disk",
+}
+
+func (a Action) String() string { return actionNames[a] }
+
+// UnmarshalText reads an action's name.
+func (a *Action) UnmarshalText(text []byte) error { return parseWord(a, actionNames, text) }
+
+// Restarts reports whether the action ends a process and later starts another.
+func (a Action) Restarts() bool { return a == Kill || a == Wipe || a == Stale }
+
+func parseWord[T ~uint8](v *T, words []string, text []byte) error {
+	i := slices.Index(words, string(text))
+	if i < 0 {
+		return fmt.Errorf("unknown value %q; use one of %s", text, strings.Join(words, ", "))
+	}
+	*v = T(i)
+	return nil
+}
+
+// Role is the part that a node plays.
+type Role string
+
+// The roles.
+const (
+	Honest   Role = "honest"
+	Leader   Role = "leader"
+	Follower Role = "follower"
+)
+
+// Who names a node by its role. Numbers count from 1; the leader has none.
+type Who struct {
+	Role   Role
+	Number int
+}
+
+func (w Who) String() string {
+	if w.Role == Leader {
+		return string(Leader)
+	}
+	return string(w.Role) + strconv.Itoa(w.Number)
+}
+
+// UnmarshalText reads a name such as honest1, leader or follower2.
+func (w *Who) UnmarshalText(text []byte) error {
+	role := strings.TrimRight(string(text), "0123456789")
+	w.Role = Role(role)
+	w.Number, _ = strconv.Atoi(string(text[len(role):]))
+	known := w.Role == Leader || w.Number > 0 && (w.Role == Honest || w.Role == Follower && w.Number < Replicas)
+	if !known || w.String() != string(text) {
+		return fmt.Errorf("unknown value %q; use leader, follower1 to follower%d, or honest1 and up", text, Replicas-1)
+	}
+	return nil
+}
