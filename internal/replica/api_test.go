@@ -1,0 +1,207 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+)
+
+func TestEveryReplicaRefusesWithTheReason(t *testing.T) {
+	c := startCluster(t, 3, testConstants())
+	pay := chain.Pay{To: account(2), Amount: 1}
+	resigned := func(change func(*chain.Envelope)) []byte {
+		e := c.sign(1, pay)
+		change(&e)
+		return e.Sign(secret(1)).Encode()
+	}
+	forged := c.sign(1, pay)
+	forged.Signature[0]++
+	cases := []struct {
+		envelope []byte
+		whole    bool
+		want     chain.Reason
+	}{
+		{nil, true, chain.Malformed},
+		{append(c.sign(1, pay).Encode(), 0), true, chain.Malformed},
+		{make([]byte, chain.MaxEnvelopeSize+1), true, chain.Oversized},
+		{make([]byte, 2*chain.MaxEnvelopeSize), true, chain.Oversized},
+		{forged.Encode(), true, chain.BadSignature},
+		{resigned(func(e *chain.Envelope) { e.Chain[0]++ }), true, chain.WrongChain},
+		{resigned(func(e *chain.Envelope) { e.Expiry = 0 }), false, chain.Expired},
+		{resigned(func(e *chain.Envelope) { e.Expiry = 1 << 40 }), false, chain.FarExpiry},
+		{c.sign(stranger, pay).Encode(), false, chain.UnknownAccount},
+		{c.sign(1, chain.Pay{To: account(2), Amount: testFunds + 1}).Encode(), false, chain.NoFunds},
+		{c.sign(1, chain.Claim{Epoch: 1}).Encode(), false, chain.Unbonded},
+		{c.sign(seated, chain.Claim{Epoch: 1}).Encode(), false, chain.Early},
+	}
+	for _, m := range c.members {
+		cl := c.dial(m)
+		for _, tc := range cases {
+			receipts, err := cl.SubmitRaw(c.ctx, tc.envelope)
+			if tc.whole && !errors.Is(err, tc.want) || !tc.whole && (err != nil || receipts[0].Reason != tc.want || receipts[0].Saved()) {
+				t.Errorf("%s answered %v, %v; want %s", m.name, receipts, err, tc.want.String())
+			}
+		}
+	}
+	cl := c.dial()
+	status, err := cl.Status(c.ctx)
+	must(t, err)
+	for _, b := range c.blocks(cl, status.Height+1) {
+		if len(b.Entries) > 0 {
+			t.Errorf("block %d holds a refused move", b.Height)
+		}
+	}
+}
+
+func TestEachMoveOfAnEnvelopeIsAnswered(t *testing.T) {
+	c := startCluster(t, 3, testConstants())
+	_, followers := c.roles()
+	e := c.sign(1, chain.Bisect{}, chain.PayPage{Epoch: 1, Page: new(chain.Page)}, chain.PayPage{Page: new(chain.Page)})
+	receipts, err := c.dial(followers[0]).Submit(c.ctx, e)
+	must(t, err)
+	var want []chain.Receipt
+	for i, reason := range []chain.Reason{chain.Unbonded, chain.Early, chain.Malformed} {
+		want = append(want, chain.Receipt{ID: e.Entries()[i].ID(e.Chain), Reason: reason})
+	}
+	if !slices.Equal(receipts, want) {
+		t.Fatalf("got %v, want %v", receipts, want)
+	}
+}
+
+func TestARetryLearnsItsBlockEvenAfterExpiry(t *testing.T) {
+	constants := testConstants()
+	constants.MoveLifetime = 30
+	c := startCluster(t, 3, constants)
+	cl := c.dial()
+	e, err := cl.Sign(c.ctx, secret(1), chain.Withdraw{To: account(1), Amount: 5})
+	must(t, err)
+	first, err := cl.Deliver(c.ctx, e)
+	must(t, err)
+	for _, height := range []uint64{first.Height, e.Expiry + 1} {
+		c.blocks(cl, height)
+		for _, m := range c.members {
+			again, err := c.dial(m).Submit(c.ctx, e)
+			if want := (chain.Receipt{ID: first.ID, Reason: chain.Duplicate, Height: first.Height}); err != nil || again[0] != want {
+				t.Errorf("after block %d, %s answered %v, %v; want %v", height, m.name, again, err, want)
+			}
+		}
+	}
+}
+
+func TestQueriesAgreeWithTheBlocks(t *testing.T) {
+	constants := testConstants()
+	constants.BlockMoves, constants.LaneMoves, constants.Seats = 7, 4, 1
+	c := startCluster(t, 1, constants)
+	cl := c.dial()
+	var sending sync.WaitGroup
+	for i := range 30 {
+		var move chain.Move = chain.Withdraw{To: account(3), Amount: uint64(i + 1)}
+		switch i % 5 {
+		case 0:
+			move = chain.Transfer{To: account(4), Amount: 1}
+		case 1:
+			move = chain.Pay{To: account(4), Amount: 1}
+		}
+		sending.Go(func() {
+			if _, err := cl.Deliver(c.ctx, c.sign(1+i%2, move)); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	sending.Wait()
+
+	var messages []chain.Message
+	var ofFirst []string // the ids of account 1's withdrawals
+	var number uint32
+	height := cl.Height()
+	gameOnly := c.blocks(cl, height, client.GameOnly())
+	for i, b := range c.blocks(cl, height) {
+		must(t, b.Verify())
+		if g := gameOnly[i]; len(g.Entries) > 0 || g.Header != b.Header || g.Outcome.Digest() != b.Results {
+			t.Errorf("block %d without its users is %+v", b.Height, g)
+		}
+		messages = append(messages, b.Outcome.Messages...)
+		for _, e := range b.Entries {
+			answer, err := cl.Withdrawal(c.ctx, e.ID(c.genesis.ID()))
+			must(t, err)
+			w := answer.Withdrawal
+			m, ok := e.Move.(chain.Withdraw)
+			if ok != (w != nil) {
+				t.Fatalf("a %s is described as %v", e.Move.Kind(), w)
+			} else if !ok {
+				continue
+			}
+			if w.Number != number || w.Amount != m.Amount || w.Sender != e.Sender.String() || w.To != m.To.String() ||
+				w.Stage != api.Stage_STAGE_SAVED || w.Saved.Height != b.Height || w.Saved.Time.AsTime().UnixMilli() != b.Time {
+				t.Errorf("withdrawal %d of block %d is described as %v", number, b.Height, w)
+			}
+			if number++; e.Sender == account(1) {
+				ofFirst = append(ofFirst, w.Id)
+			}
+		}
+	}
+	for first := range len(messages) + 1 {
+		answer, err := cl.Inbox(c.ctx, 1, uint32(first), 9)
+		must(t, err)
+		want := messages[first:min(first+9, len(messages))]
+		if !slices.EqualFunc(answer.Messages, want, func(a *api.Message, b chain.Message) bool { return a.Chain() == b }) || answer.Total != 24 {
+			t.Errorf("the inbox from %d is %v, want %v", first, answer, want)
+		}
+	}
+	slices.Reverse(ofFirst)
+	if listed := listWithdrawals(c, cl, account(1)); !slices.Equal(listed, ofFirst) || len(listed) != 9 {
+		t.Errorf("the account's withdrawals are %v, want %v", listed, ofFirst)
+	}
+}
+
+func listWithdrawals(c *cluster, cl *client.Client, key chain.Key) (ids []string) {
+	var before chain.MoveID
+	for {
+		answer, err := cl.Withdrawals(c.ctx, key, before, 2)
+		must(c.t, err)
+		for _, w := range answer.Withdrawals {
+			ids = append(ids, w.Id)
+			must(c.t, before.UnmarshalText([]byte(w.Id)))
+		}
+		if !answer.More {
+			return ids
+		}
+	}
+}
+
+func TestThousandsWaitAtOneFollower(t *testing.T) {
+	constants := testConstants()
+	constants.BlockTime, constants.BlockMoves = chain.Duration(2*time.Second), 4096
+	c := startCluster(t, 3, constants)
+	_, followers := c.roles()
+	cl := c.dial(followers[0])
+	const moves = 5000
+	var sending sync.WaitGroup
+	for i := range moves {
+		e := c.sign(i%testAccounts, chain.Transfer{To: account(1), Amount: 1})
+		sending.Go(func() {
+			if _, err := cl.Deliver(c.ctx, e); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	sending.Wait()
+	entries := 0
+	mine, theirs := c.blocks(cl, cl.Height()), c.blocks(c.dial(followers[1]), cl.Height())
+	for i, b := range mine {
+		must(t, b.Verify())
+		if entries += len(b.Entries); i < len(theirs) && !bytes.Equal(b.Encode(), theirs[i].Encode()) {
+			t.Errorf("the replicas differ on block %d", b.Height)
+		}
+	}
+	if entries != moves {
+		t.Errorf("the blocks hold %d moves, want %d", entries, moves)
+	}
+}

@@ -1,0 +1,280 @@
+package replica
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/proxy"
+)
+
+const (
+	testAccounts = 16
+	testFunds    = 1_000_000
+	seated       = 0 // the account that holds a seat
+	stranger     = testAccounts
+)
+
+func secret(i int) ed25519.PrivateKey {
+	seed := sha256.Sum256(fmt.Append(nil, i))
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
+func account(i int) chain.Key { return chain.KeyOf(secret(i)) }
+
+func testConstants() chain.Constants {
+	c := chain.Reference()
+	c.BlockTime, c.MoveFee = chain.Duration(50*time.Millisecond), 0
+	return c
+}
+
+func testGenesis(t testing.TB, c chain.Constants) *genesis.Genesis {
+	g := &genesis.Genesis{Name: t.Name(), Constants: c, Seats: []genesis.Seat{{Account: seated, Stake: c.Bond}}}
+	for i := range testAccounts {
+		g.Accounts = append(g.Accounts, genesis.Account{Key: account(i), Ledger: testFunds, Kestrel: testFunds})
+	}
+	must(t, g.Seal())
+	return g
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// cluster is real replicas on real sockets, joined by a network that can be
+// cut, with disks that can lose what was not synced.
+type cluster struct {
+	t       *testing.T
+	ctx     context.Context
+	genesis *genesis.Genesis
+	network *proxy.Network
+	members []*member
+	salt    atomic.Uint64
+}
+
+type member struct {
+	name      string
+	cfg       Config
+	api, peer *port
+	addr      string // where clients reach it
+	disk      *vfs.MemFS
+	stop      func()
+}
+
+func startCluster(t *testing.T, size int, constants chain.Constants) *cluster {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	c := &cluster{t: t, ctx: ctx, genesis: testGenesis(t, constants), network: proxy.New()}
+	t.Cleanup(cancel)
+	t.Cleanup(c.network.Close)
+	dir := t.TempDir()
+	must(t, c.genesis.Write(dir))
+	credentials, err := consensus.NewCredentials(size)
+	must(t, err)
+	for i, papers := range credentials {
+		m := &member{name: fmt.Sprint("replica", i+1), api: newPort(t), peer: newPort(t), disk: vfs.NewCrashableMem()}
+		m.cfg = Config{
+			Genesis: dir, Credentials: filepath.Join(dir, m.name), DataDir: "/data", Listen: "api", PeerListen: "peer",
+			ElectionTimeout: chain.Duration(400 * time.Millisecond), RetainEntries: 4,
+		}
+		must(t, papers.Save(m.cfg.Credentials))
+		m.addr = c.link("client", m, m.api)
+		c.members = append(c.members, m)
+	}
+	for _, m := range c.members {
+		for _, to := range c.members {
+			m.cfg.Peers = append(m.cfg.Peers, c.link(m.name, to, to.peer))
+		}
+		c.start(m)
+		t.Cleanup(func() { m.stop() })
+	}
+	for _, m := range c.members {
+		c.awaitServing(m, true)
+	}
+	return c
+}
+
+func (c *cluster) link(from string, to *member, p *port) string {
+	addr, err := c.network.Link(from, to.name, p.Addr().String())
+	must(c.t, err)
+	return addr
+}
+
+func (c *cluster) start(m *member) {
+	ctx, cancel := context.WithCancel(context.Background())
+	h := host{m.disk, func(_, addr string) (net.Listener, error) {
+		return map[string]*port{"api": m.api, "peer": m.peer}[addr].lease(), nil
+	}}
+	log := slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("replica", m.name)
+	ended := make(chan error, 1)
+	go func() { ended <- run(ctx, m.cfg, h, log) }()
+	m.stop = sync.OnceFunc(func() {
+		cancel()
+		if err := <-ended; err != nil {
+			c.t.Errorf("%s: %v", m.name, err)
+		}
+	})
+}
+
+// cutPower stops replicas at one instant, and leaves each only what it had synced.
+func (c *cluster) cutPower(members ...*member) {
+	c.silence(members...)
+	for _, m := range members {
+		m.disk = m.disk.CrashClone(vfs.CrashCloneCfg{})
+	}
+	for _, m := range members {
+		m.stop()
+	}
+	c.heal()
+}
+
+// silence cuts replicas off from everyone.
+func (c *cluster) silence(members ...*member) {
+	c.network.SetRule(func(from, to string) bool {
+		return !slices.ContainsFunc(members, func(m *member) bool { return m.name == from || m.name == to })
+	})
+}
+
+// isolate cuts a replica off from its peers, but not from its clients.
+func (c *cluster) isolate(m *member) {
+	c.network.SetRule(func(from, to string) bool {
+		return from == "client" || to == "client" || from != m.name && to != m.name
+	})
+}
+
+func (c *cluster) heal() { c.silence() }
+
+// dial returns a client of the given replicas, or of all.
+func (c *cluster) dial(members ...*member) *client.Client {
+	if len(members) == 0 {
+		members = c.members
+	}
+	var addrs []string
+	for _, m := range members {
+		addrs = append(addrs, m.addr)
+	}
+	cl, err := client.Dial(addrs)
+	must(c.t, err)
+	c.t.Cleanup(cl.Close)
+	return cl
+}
+
+func (c *cluster) await(what string, done func() bool) {
+	c.t.Helper()
+	for !done() {
+		if sleep(c.ctx, 20*time.Millisecond) != nil {
+			c.t.Fatalf("still waiting for %s", what)
+		}
+	}
+}
+
+func (c *cluster) awaitServing(m *member, want bool) {
+	c.t.Helper()
+	cl := c.dial(m)
+	c.await(fmt.Sprint(m.name, " to have serving ", want), func() bool {
+		status, err := cl.Replica(c.ctx)
+		return err == nil && status.Serving == want
+	})
+}
+
+// roles returns the leader, and the other replicas.
+func (c *cluster) roles() (leader *member, followers []*member) {
+	cl := c.dial()
+	c.await("a leader", func() bool {
+		_, err := cl.Status(c.ctx)
+		must(c.t, err)
+		status, err := cl.Replica(c.ctx)
+		if err == nil && status.Leader != 0 {
+			leader = c.members[status.Leader-1]
+		}
+		return leader != nil
+	})
+	return leader, slices.DeleteFunc(slices.Clone(c.members), func(m *member) bool { return m == leader })
+}
+
+func (c *cluster) sign(sender int, moves ...chain.Move) chain.Envelope {
+	expiry := c.genesis.Constants.MoveLifetime
+	return chain.Envelope{Chain: c.genesis.ID(), Expiry: expiry, Salt: c.salt.Add(1), Moves: moves}.Sign(secret(sender))
+}
+
+// blocks reads the chain from its start up to a height.
+func (c *cluster) blocks(cl *client.Client, height uint64, options ...client.FollowOption) (blocks []*chain.Block) {
+	for b, err := range cl.Follow(c.ctx, 1, options...) {
+		must(c.t, err)
+		if blocks = append(blocks, b); b.Height >= height {
+			break
+		}
+	}
+	return blocks
+}
+
+// port keeps an address across a replica's restarts, and hangs up on those who
+// call while the replica is down.
+type port struct {
+	net.Listener
+	holder atomic.Pointer[lease]
+}
+
+type lease struct {
+	net.Listener
+	conns  chan net.Conn
+	closed chan struct{}
+	close  sync.Once
+}
+
+func newPort(t *testing.T) *port {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	t.Cleanup(func() { l.Close() })
+	p := &port{Listener: l}
+	p.lease().Close()
+	go func() {
+		for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
+			holder := p.holder.Load()
+			select {
+			case holder.conns <- conn:
+			case <-holder.closed:
+				conn.Close()
+			}
+		}
+	}()
+	return p
+}
+
+func (p *port) lease() *lease {
+	l := &lease{Listener: p, conns: make(chan net.Conn), closed: make(chan struct{})}
+	p.holder.Store(l)
+	return l
+}
+
+func (l *lease) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.conns:
+		return conn, nil
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *lease) Close() error {
+	l.close.Do(func() { close(l.closed) })
+	return nil
+}

@@ -1,0 +1,71 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+func TestBulkDoesNotHoldUpOtherSenders(t *testing.T) {
+	var q fairQueue
+	push := func(sender byte, serial uint64, size int) *forwarded {
+		item := &forwarded{serial: serial, encoded: make([]byte, size)}
+		q.push(chain.Key{sender}, item)
+		return item
+	}
+	push('a', 1, 1000)
+	push('a', 2, 1)
+	cancelled := push('a', 3, 1000)
+	push('a', 4, 1000)
+	push('b', 5, 600)
+	push('b', 6, 600)
+	push('c', 7, 10)
+	q.remove(cancelled)
+	var order []uint64
+	for item, ok := q.pop(); ok; item, ok = q.pop() {
+		order = append(order, item.serial)
+	}
+	if want := []uint64{7, 5, 1, 2, 6, 4}; !slices.Equal(order, want) || len(q.last) > 0 {
+		t.Fatalf("the order is %v, want %v; %d senders are remembered", order, want, len(q.last))
+	}
+}
+
+func TestAFullLobbyStillHasRoomForTheHonest(t *testing.T) {
+	l := newLobby()
+	var leaves []func()
+	enter := func(c class, sender, size int) bool {
+		_, leave, ok := l.enter(t.Context(), visitor{c, chain.Key{byte(sender), byte(sender >> 8)}}, size, 1)
+		if ok {
+			leaves = append(leaves, leave)
+		}
+		return ok
+	}
+	flood := func(c class, senders, size int) {
+		for sender := 1; sender <= senders; sender++ {
+			for enter(c, sender, size) {
+			}
+		}
+	}
+	flood(classStranger, 1000, chain.MaxEnvelopeSize)
+	flood(classPublic, 1000, chain.MaxEnvelopeSize)
+	flood(classSeat, 199, chain.MaxEnvelopeSize)
+	flood(classUser, 1000, 200)
+	if enter(classStranger, 0, 200) || l.byClass[classStranger] > 2*rooms[classStranger].shared+chain.MaxEnvelopeSize+callCost {
+		t.Error("there is no bound on strangers")
+	}
+	if !enter(classUser, 0, 200) {
+		t.Error("a new user is kept out")
+	}
+	for range 2 {
+		if !enter(classSeat, 0, chain.MaxEnvelopeSize) {
+			t.Error("a seat has no room for a full lane")
+		}
+	}
+	for _, leave := range leaves {
+		leave()
+	}
+	if len(l.bySender) > 0 || l.byClass != [classes]int{} || l.waiting() != 0 {
+		t.Errorf("the empty lobby holds %v", l.byClass)
+	}
+}

@@ -1,0 +1,52 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/archive"
+	"github.com/kestrel-bridge/kestrel/internal/ledger"
+)
+
+// The reference constants give epochs of 1,800 blocks, a window of 300, and a promise of 840.
+func TestStagesAndForecasts(t *testing.T) {
+	open := ledger.Epoch{Number: 1, OpenedAt: 1}
+	closed := ledger.Epoch{Number: 1, OpenedAt: 1, ClosedAt: 1800}
+	confirmed := ledger.Epoch{Number: 1, OpenedAt: 1, ClosedAt: 1800, ConfirmedAt: 2101}
+	second := ledger.Epoch{Number: 2, OpenedAt: 1801}
+	at := func(height uint64, inPlay ledger.Epoch, claims int, best uint64) outlook {
+		return outlook{constants: chain.Reference(), head: chain.Header{Height: height}, inPlay: inPlay, claims: claims, bestTotal: best}
+	}
+	short := at(1900, closed, 1, 99)
+	short.constants.EpochBlocks = 10
+	shortPromise := 300 + short.constants.Bounds().DisputeBound
+
+	for _, tc := range []struct {
+		now              outlook
+		epoch            ledger.Epoch
+		status           uint32
+		want             string
+		expected, latest uint64
+	}{
+		{at(5, ledger.Epoch{}, 0, 0), open, 0, "saved", 2102, 2640},
+		{at(1800, closed, 0, 0), closed, 0, "saved", 2102, 2640},
+		{at(1801, closed, 1, 0), closed, 0, "claimed", 2102, 2640},
+		{at(1900, closed, 2, 50), closed, 0, "disputed", 2151, 2640},
+		{at(1900, closed, 2, 50), second, 0, "saved", 3902, 4440},
+		{short, second, 0, "saved", 2403, 1800 + 2*shortPromise},
+		{at(3000, closed, 0, 0), closed, 0, "saved", 3302, 2640},
+		{at(2101, ledger.Epoch{}, 0, 0), confirmed, 0, "confirmed", 2102, 2640},
+		{at(2102, ledger.Epoch{}, 0, 0), confirmed, abi.Accepted, "paid", 0, 0},
+		{at(2102, ledger.Epoch{}, 0, 0), confirmed, abi.Overdraft, "rejectedoverdraft", 0, 0},
+	} {
+		settled := archive.Settlement{Status: tc.status}
+		if tc.status != 0 {
+			settled.Height = tc.now.head.Height
+		}
+		p := tc.now.progress(tc.epoch, settled)
+		if p.stage.Word()+p.rejection != tc.want || p.expected != tc.expected || p.latest != tc.latest {
+			t.Errorf("epoch %d at block %d: got %+v, want %s, %d, %d", tc.epoch.Number, tc.now.head.Height, p, tc.want, tc.expected, tc.latest)
+		}
+	}
+}

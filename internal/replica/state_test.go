@@ -1,0 +1,146 @@
+package replica
+
+import (
+	"bytes"
+	"log/slog"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/archive"
+	"github.com/kestrel-bridge/kestrel/internal/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/judge"
+	"github.com/kestrel-bridge/kestrel/internal/ledger"
+)
+
+func openOn(t *testing.T, disk *vfs.MemFS, g *genesis.Genesis) *state {
+	log := slog.New(slog.DiscardHandler)
+	l, err := ledger.New(g, judge.Check)
+	must(t, err)
+	a, err := archive.Open(disk, "/archive", g.ID(), log)
+	must(t, err)
+	t.Cleanup(func() { must(t, a.Close()) })
+	s, err := openState(t.Context(), l, a, newMetrics(), log)
+	must(t, err)
+	return s
+}
+
+func crash(disk *vfs.MemFS) *vfs.MemFS { return disk.CrashClone(vfs.CrashCloneCfg{}) }
+
+// extend applies blocks that each hold the given number of transfers.
+func extend(t *testing.T, s *state, blocks, moves int) {
+	sender, move := account(1), chain.Transfer{To: account(2), Amount: 1}
+	for range blocks {
+		height := s.height() + 1
+		d := s.ledger.Draft()
+		for i := range moves {
+			d.Try(chain.Entry{Sender: sender, Expiry: height, Salt: uint64(i), Move: move})
+		}
+		must(t, s.Apply(consensus.Position{Term: 1, Index: 2 * height}, proposal(d.Finish(int64(height)))))
+	}
+}
+
+func expectSame(t *testing.T, got, want *state) {
+	t.Helper()
+	if got.mark != want.mark || got.Saved() != want.mark.Position || !bytes.Equal(got.ledger.Snapshot(), want.ledger.Snapshot()) {
+		t.Fatalf("the state is at %v and saved at %v, and should equal the one at %v", got.mark, got.Saved(), want.mark)
+	}
+}
+
+func TestRestartsWhereItWasSaved(t *testing.T) {
+	g, disk := testGenesis(t, testConstants()), vfs.NewCrashableMem()
+	s := openOn(t, disk, g)
+	extend(t, s, 3, 2)
+	must(t, s.archive.SaveSnapshot(s.ledger.Snapshot()))
+	extend(t, s, 2, 2)
+	if s.Saved() != (consensus.Position{}) {
+		t.Fatalf("it says that %v is saved, before any sync", s.Saved())
+	}
+	must(t, s.sync())
+
+	restarted := openOn(t, crash(disk), g)
+	expectSame(t, restarted, s)
+	if cost := restarted.replayCost.Load(); cost/blockCost != 2 {
+		t.Errorf("it replayed %d blocks, but only 2 follow the snapshot", cost/blockCost)
+	}
+
+	f, err := disk.OpenReadWrite("/archive/snapshot", vfs.WriteCategoryUnspecified)
+	must(t, err)
+	_, err = f.WriteAt([]byte("rot"), 300)
+	must(t, err)
+	must(t, f.Sync())
+	expectSame(t, openOn(t, crash(disk), g), s)
+}
+
+func TestABrokenImportChangesNothingAndIsResumed(t *testing.T) {
+	g, disk := testGenesis(t, testConstants()), vfs.NewCrashableMem()
+	source, target, twin := openOn(t, vfs.NewMem(), g), openOn(t, disk, g), openOn(t, vfs.NewMem(), g)
+	extend(t, source, 10, 3)
+	extend(t, target, 2, 3)
+	extend(t, twin, 2, 3)
+	must(t, target.sync())
+
+	var whole, rest bytes.Buffer
+	must(t, source.Export(&whole, target.Have()))
+	if target.Import(bytes.NewReader(whole.Bytes()[:whole.Len()/2])) == nil {
+		t.Fatal("half a stream was imported")
+	}
+	expectSame(t, target, twin)
+	must(t, target.archive.Sync())
+	expectSame(t, openOn(t, crash(disk), g), twin)
+
+	must(t, source.Export(&rest, target.Have()))
+	if rest.Len() >= whole.Len() {
+		t.Error("the blocks that had arrived were sent again")
+	}
+	must(t, target.Import(&rest))
+	expectSame(t, target, source)
+	expectSame(t, openOn(t, crash(disk), g), source)
+}
+
+func TestAnotherChainIsRefused(t *testing.T) {
+	g, disk := testGenesis(t, testConstants()), vfs.NewCrashableMem()
+	s := openOn(t, disk, g)
+	extend(t, s, 1, 1)
+	other := *g
+	other.Name = "other"
+	if _, err := archive.Open(crash(disk), "/archive", other.ID(), slog.New(slog.DiscardHandler)); err == nil {
+		t.Error("its archive was opened")
+	}
+	var stream bytes.Buffer
+	must(t, s.Export(&stream, nil))
+	if openOn(t, vfs.NewMem(), &other).Import(&stream) == nil {
+		t.Error("its state was imported")
+	}
+}
+
+func TestADivergedReplicaStops(t *testing.T) {
+	s := openOn(t, vfs.NewMem(), testGenesis(t, testConstants()))
+	b := s.ledger.Draft().Finish(0)
+	b.Results[0]++
+	if s.Apply(consensus.Position{Term: 1, Index: 1}, proposal(b)) == nil || s.archive.Height() != 0 {
+		t.Fatal("a block with the wrong results was applied")
+	}
+}
+
+func TestALargeBlockIsServedInParts(t *testing.T) {
+	constants := testConstants()
+	constants.BlockMoves = 5000
+	s := openOn(t, vfs.NewMem(), testGenesis(t, constants))
+	extend(t, s, 1, 5000)
+	want, err := s.archive.Block(1)
+	must(t, err)
+	for _, cache := range []*blockCache{s.blocks, newBlockCache(s.archive)} {
+		var got, part []byte
+		for more := true; more; got = append(got, part...) {
+			if part, more, err = cache.part(1, false, len(got)); err != nil || len(part) > partSize {
+				t.Fatalf("a part of %d bytes, %v", len(part), err)
+			}
+		}
+		if !bytes.Equal(got, want) || len(got) <= 2*partSize {
+			t.Errorf("the parts make %d bytes, which are not the block's %d", len(got), len(want))
+		}
+	}
+}
