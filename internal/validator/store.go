@@ -6,9 +6,12 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/kestrel-bridge/kestrel/internal/machine"
 )
+
+const stopPatience = 2 * time.Second
 
 // store holds the states that are in use, by the epoch that they end, and
 // copies them to the disk on a goroutine of its own. No method waits for the
@@ -76,8 +79,25 @@ func (s *store) update(change func()) {
 	}
 }
 
-// run keeps the disk up to date until ctx ends. What fails is tried again at
-// the next change.
+// start keeps the disk up to date until stop is called, which waits only
+// briefly for a write that has begun.
+func (s *store) start() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		s.run(ctx)
+	}()
+	return func() {
+		cancel()
+		select {
+		case <-stopped:
+		case <-time.After(stopPatience):
+		}
+	}
+}
+
+// run tries whatever failed again at the next change.
 func (s *store) run(ctx context.Context) {
 	for {
 		select {

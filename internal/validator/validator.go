@@ -68,9 +68,7 @@ func New(o Options) *Validator {
 // on could do harm: if its genesis is not the ledger's, if the ledger forks, or
 // if a history that it computed afresh cannot be proved.
 func (v *Validator) Run(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go v.store.run(ctx) // not waited for, since the disk may hang
+	defer v.store.start()()
 	for {
 		err := v.runSession(ctx)
 		unprovable, isUnprovable := errors.AsType[*UnprovableError](err)

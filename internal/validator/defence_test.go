@@ -1,0 +1,230 @@
+package validator_test
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/strategy"
+	"github.com/kestrel-bridge/kestrel/internal/validator"
+)
+
+func answered(b *chain.Block, n chain.Node) bool {
+	return slices.ContainsFunc(b.Entries, func(e chain.Entry) bool {
+		bisect, isBisect := e.Move.(chain.Bisect)
+		prove, isProve := e.Move.(chain.Prove)
+		return isBisect && bisect.Node == n || isProve && prove.Node == n
+	})
+}
+
+func TestLosesNoBlock(t *testing.T) {
+	w := newWorld(t)
+	p := w.start(w.options())
+	for range 3 {
+		w.closeEpoch(p)
+		b := w.block(p)
+		if len(b.Entries) != 1 || b.Entries[0].Move.(chain.Claim).Span != w.truth.Span(0, bits) {
+			t.Fatalf("the block after the close holds %v, not the true claim", b.Entries)
+		}
+		w.lieEverywhere()
+		w.block(p)
+		rounds := 0
+		for due := w.due(); len(due) > 0; due, rounds = w.due(), rounds+1 {
+			b := w.block(p)
+			if i := slices.IndexFunc(due, func(n chain.Node) bool { return !answered(b, n) }); i >= 0 {
+				t.Fatalf("block %d does not answer %+v", b.Height, due[i])
+			}
+		}
+		if s := p.Status(); rounds == 0 || s.FalseClaims != 5 {
+			t.Fatalf("after %d rounds it reports %d false claims, want 5", rounds, s.FalseClaims)
+		}
+		w.win(p)
+	}
+	if s := p.Status(); s.MovesMissed > 0 || s.Alarm != "" {
+		t.Fatalf("status: %v", s)
+	}
+}
+
+func TestExecutesTheNextEpochWhileItDefends(t *testing.T) {
+	w := newWorld(t)
+	p := w.start(w.options())
+	w.closeEpoch(p)
+	w.lieEverywhere()
+	w.traffic()
+	w.decide(p) // which closes the next epoch in the same block
+	b := w.block(p)
+	claimed := slices.ContainsFunc(b.Entries, func(e chain.Entry) bool {
+		c, ok := e.Move.(chain.Claim)
+		return ok && c.Epoch == 2 && c.Span == w.truth.Span(0, bits)
+	})
+	if !claimed || len(b.Outcome.Payouts) != withdrawals {
+		t.Fatalf("claimed: %v; paid %d", claimed, len(b.Outcome.Payouts))
+	}
+	w.win(p)
+}
+
+func TestDefendsATrueClaimThatALiarAbandons(t *testing.T) {
+	w := newWorld(t)
+	w.closeEpoch()
+	w.offer(firstLiar, strategy.Claim(1, bits, w.truth))
+	w.lieEverywhere()
+	w.block()
+	p := w.start(w.options())
+	w.block(p)
+	w.Look(func(l *ledger.Ledger) {
+		if seat, _ := l.Seat(w.key(0)); seat.Free != w.genesis.Constants.Bond {
+			t.Errorf("it locked a bond: %+v", seat)
+		}
+	})
+	w.win(p)
+}
+
+func TestAnswersSeveralHeightsWhereRivalsExist(t *testing.T) {
+	w := newWorld(t)
+	w.closeEpoch()
+	w.lie(1000, 1001)
+	for range bits + 1 { // the liars play each other to the bottom
+		w.block()
+	}
+	p := w.start(w.options())
+	w.await(p, func(s *api.WatcherStatus) bool { return s.MovesSent > bits+1 })
+	w.win(p)
+}
+
+func TestSendsEachMoveOnceThoughBlocksAreFull(t *testing.T) {
+	w := newWorld(t, func(c *chain.Constants) { c.LaneMoves = 3 })
+	p := w.start(w.options())
+	w.closeEpoch(p)
+	w.block(p)
+	w.lie(5, 20_000, 40_000, 70_000, 100_000, 130_000)
+	full, applied := 0, uint64(1)
+	for range 150 {
+		b := w.block(p)
+		for _, e := range b.Entries {
+			if e.Sender == w.key(0) {
+				applied++
+			}
+		}
+		if !b.Outcome.Tick {
+			full++
+		}
+	}
+	if sent := p.Status().MovesSent; full < 20 || sent != applied {
+		t.Fatalf("sent %d moves for %d applied, over %d full blocks", sent, applied, full)
+	}
+}
+
+// blackHole is a replica that takes moves and says nothing, until it is left.
+type blackHole struct {
+	validator.Ledger
+	swallowing atomic.Bool
+	swallowed  atomic.Int64
+}
+
+func (h *blackHole) Submit(ctx context.Context, e chain.Envelope) ([]chain.Receipt, error) {
+	if !h.swallowing.Load() {
+		return h.Ledger.Submit(ctx, e)
+	}
+	h.swallowed.Add(int64(len(e.Moves)))
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func (h *blackHole) Switch() { h.swallowing.Store(false) }
+
+func TestLeavesAReplicaThatLosesMoves(t *testing.T) {
+	w := newWorld(t)
+	hole := &blackHole{Ledger: w.Ledger}
+	hole.swallowing.Store(true)
+	o := w.options()
+	o.Ledger = hole
+	w.start(o)
+	w.closeEpoch()
+	w.eventually("the claim", func() bool { return hole.swallowed.Load() == 1 })
+	time.Sleep(time.Duration(w.genesis.Constants.BlockTime)) // so that it left in good time
+	w.block()
+	w.eventually("the claim again", func() bool { return w.Received() == 1 })
+	if b := w.block(); len(b.Entries) != 1 || b.Entries[0].Move.Kind() != chain.KindClaim {
+		t.Fatalf("the second block holds %v, not the claim", b.Entries)
+	}
+}
+
+func TestTwoValidatorsMakeEachMoveOnce(t *testing.T) {
+	w := newWorld(t)
+	o := w.options()
+	o.Secret = w.secrets[1]
+	first, second := w.start(w.options()), w.start(o)
+	w.closeEpoch()
+	w.lieEverywhere()
+	for confirmed := false; !confirmed; {
+		w.await(first, first.Idle)
+		w.await(second, second.Idle)
+		w.eventually("their moves", func() bool { return w.Received() == first.Status().MovesSent+second.Status().MovesSent })
+		if c := w.block().Outcome.Confirmed; c != nil {
+			if confirmed = true; c.Span != w.truth.Span(0, bits) {
+				t.Fatal("a false claim won")
+			}
+		}
+	}
+	w.Look(func(l *ledger.Ledger) {
+		if !l.Seated(w.key(0)) || !l.Seated(w.key(1)) {
+			t.Error("an honest validator lost its bond")
+		}
+	})
+}
+
+func TestSaysSoWhenALieWins(t *testing.T) {
+	for name, at := range map[string]uint64{"false end": 1<<bits - 1, "false history": 1000} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			p, watcher := w.watcher(w.Ledger)
+			w.closeEpoch(p)
+			w.lie(at)
+			w.block(p)
+			w.block(p)
+			w.must(p.Settle(w.ctx))
+			if s := p.Status(); s.Agrees || s.FalseClaims != 1 || s.TicksLeft != w.genesis.Constants.Window-1 || s.MovesSent > 0 {
+				t.Fatalf("with a lie one tick ahead: %v", s)
+			}
+			w.decide(p)
+			w.await(p, func(s *api.WatcherStatus) bool { return s.ConfirmedEpoch == 1 })
+			_, err := watcher.Balance(w.ctx, firstUser)
+			s, stateIsTrue := p.Status(), at != 1<<bits-1
+			if !strings.Contains(s.Alarm, w.key(firstLiar).String()) || s.Ready != stateIsTrue || (err == nil) != stateIsTrue {
+				t.Fatalf("status: %v; balance: %v", s, err)
+			}
+		})
+	}
+}
+
+func TestMakesNoClaimOnAFalseStateItFindsConfirmed(t *testing.T) {
+	w := newWorld(t)
+	w.closeEpoch()
+	w.lie(1<<bits - 1)
+	w.decide()
+	w.closeEpoch()
+	p := w.start(w.options())
+	w.await(p, func(s *api.WatcherStatus) bool { return s.Alarm != "" })
+	w.block()
+	w.await(p, func(s *api.WatcherStatus) bool { return s.Height == w.Height() })
+	if s := p.Status(); s.Ready || s.Agrees || s.MovesSent > 0 {
+		t.Fatalf("status: %v", s)
+	}
+}
+
+func TestStopsOnAnotherChain(t *testing.T) {
+	w := newWorld(t)
+	o, other := w.options(), *w.genesis
+	other.Name = "another"
+	o.Genesis = &other
+	err := w.start(o).Await(w.ctx, func(*api.WatcherStatus) bool { return false })
+	if err == nil || !strings.Contains(err.Error(), w.genesis.ID().String()) {
+		t.Fatalf("got %v, want an error that names the ledger's chain", err)
+	}
+}

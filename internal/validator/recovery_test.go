@@ -1,0 +1,271 @@
+package validator_test
+
+import (
+	"bytes"
+	"context"
+	"iter"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/machine"
+	"github.com/kestrel-bridge/kestrel/internal/validator"
+)
+
+func names(dir string) (all []string) {
+	entries, _ := os.ReadDir(dir)
+	for _, e := range entries {
+		all = append(all, e.Name())
+	}
+	return all
+}
+
+// damage changes every file under dir.
+func damage(w *world, dir string, change func([]byte) []byte) {
+	w.must(filepath.WalkDir(dir, func(path string, e os.DirEntry, err error) error {
+		if err != nil || e.IsDir() {
+			return err
+		}
+		data, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		return os.WriteFile(path, change(data), 0o600)
+	}))
+}
+
+// holds waits until a data directory holds these, and no more.
+func (w *world) holds(dir string, want ...string) {
+	w.Helper()
+	w.eventually("the disk to hold "+want[0], func() bool { return slices.Equal(names(dir), want) })
+}
+
+func TestComesBackInMidGameWithAnyDisk(t *testing.T) {
+	for name, spoil := range map[string]func(w *world, dir, old string){
+		"intact": func(*world, string, string) {},
+		"empty":  func(w *world, dir, _ string) { w.must(os.RemoveAll(dir)) },
+		"old": func(w *world, dir, old string) {
+			w.must(os.RemoveAll(dir))
+			w.must(os.Rename(old, dir))
+		},
+		"old under new names": func(w *world, dir, old string) {
+			w.must(os.RemoveAll(dir))
+			w.must(os.Rename(old, dir))
+			w.must(os.Rename(filepath.Join(dir, "state-1"), filepath.Join(dir, "state-2")))
+			w.must(os.Rename(filepath.Join(dir, "history-2"), filepath.Join(dir, "history-3")))
+		},
+		"torn": func(w *world, dir, _ string) { damage(w, dir, func(b []byte) []byte { return b[:len(b)/2] }) },
+		"flipped": func(w *world, dir, _ string) {
+			damage(w, dir, func(b []byte) []byte {
+				if len(b) > 0 {
+					b[len(b)/2] ^= 1
+				}
+				return b
+			})
+		},
+		"unwritable": func(w *world, dir, _ string) {
+			w.must(os.RemoveAll(dir))
+			w.must(os.WriteFile(dir, nil, 0o600))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			o, old := w.options(), filepath.Join(t.TempDir(), "old")
+			p := w.start(o)
+			w.closeEpoch(p)
+			w.win(p)
+			w.closeEpoch(p)
+			w.holds(o.DataDir, "history-2", "history-3", "state-1", "state-2")
+			w.must(p.Stop())
+			w.must(os.CopyFS(old, os.DirFS(o.DataDir)))
+			w.must(os.RemoveAll(filepath.Join(old, "history-3")))
+
+			p = w.start(o)
+			w.win(p)
+			w.closeEpoch(p)
+			w.lieEverywhere()
+			for range 8 {
+				w.block(p)
+			}
+			w.holds(o.DataDir, "history-3", "history-4", "state-2", "state-3")
+			w.must(p.Stop())
+			w.block()
+			spoil(w, o.DataDir, old)
+
+			p = w.start(o)
+			due, height := w.due(), w.Height()
+			b := w.block(p)
+			if len(due) == 0 || slices.ContainsFunc(due, func(n chain.Node) bool { return !answered(b, n) }) {
+				t.Fatalf("its first block does not answer all %d due nodes", len(due))
+			}
+			if got := p.Status().RecoveredHeight; got != height {
+				t.Errorf("recovered at %d, want %d", got, height)
+			}
+			w.win(p)
+		})
+	}
+}
+
+// noOldInboxes is a ledger that is too slow to replay from.
+type noOldInboxes struct {
+	validator.Ledger
+	confirmed uint64
+}
+
+func (l noOldInboxes) Inbox(ctx context.Context, epoch uint64, first uint32) ([]chain.Message, error) {
+	if epoch <= l.confirmed {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return l.Ledger.Inbox(ctx, epoch, first)
+}
+
+// badPeer serves some bytes as a snapshot, and then hangs if told to.
+type badPeer struct {
+	api.UnimplementedWatcherHandler
+	snapshot []byte
+	hang     bool
+	asked    atomic.Bool
+}
+
+func (p *badPeer) Snapshot(ctx context.Context, _ *api.SnapshotRequest, stream *connect.ServerStream[api.SnapshotResponse]) error {
+	p.asked.Store(true)
+	err := stream.Send(&api.SnapshotResponse{Part: p.snapshot})
+	if p.hang {
+		<-ctx.Done()
+	}
+	return err
+}
+
+func (w *world) servePeer(p *badPeer) *client.Watcher {
+	mux := http.NewServeMux()
+	mux.Handle(api.NewWatcherHandler(p))
+	return w.serve(mux)
+}
+
+func (w *world) snapshot(state *machine.State) []byte {
+	var b bytes.Buffer
+	_, err := state.WriteTo(&b)
+	w.must(err)
+	return b.Bytes()
+}
+
+func TestTakesOnlyATrueSnapshot(t *testing.T) {
+	w := newWorld(t)
+	peer, honest := w.watcher(w.Ledger)
+	w.confirmUnpaid(peer)
+	w.must(peer.Settle(w.ctx))
+	theft := w.state.Clone()
+	theft.Write(abi.Balances, []byte("all mine"))
+	forger, noise := &badPeer{snapshot: w.snapshot(theft)}, &badPeer{snapshot: []byte("noise")}
+
+	o := w.options()
+	o.Ledger, o.Peers = noOldInboxes{w.Ledger, 1}, []*client.Watcher{w.servePeer(forger), w.servePeer(noise), honest}
+	p := w.start(o)
+	if paid := len(w.block(p).Outcome.Payouts); paid != withdrawals || !forger.asked.Load() || !noise.asked.Load() {
+		t.Fatalf("paid %d; asked the forger: %v", paid, forger.asked.Load())
+	}
+	w.closeEpoch(p)
+	w.win(p)
+}
+
+func TestDoesNotWaitForAPeerThatHangs(t *testing.T) {
+	w := newWorld(t)
+	w.confirmUnpaid()
+	snapshot := w.snapshot(w.state)
+	hung := &badPeer{snapshot: snapshot[:len(snapshot)-1], hang: true}
+	o := w.options()
+	for range 10 { // longer in all than the test may take
+		o.Peers = append(o.Peers, w.servePeer(hung))
+	}
+	if paid := len(w.block(w.start(o)).Outcome.Payouts); paid != withdrawals {
+		t.Fatalf("paid %d, want %d", paid, withdrawals)
+	}
+}
+
+func TestKeepsAndPaysThePagesOfOlderEpochs(t *testing.T) {
+	w := newWorld(t)
+	peer, watcher := w.watcher(w.Ledger)
+	for range 3 {
+		w.confirmUnpaid(peer)
+	}
+	page, err := watcher.Page(w.ctx, 1, 1)
+	w.must(err)
+	w.offer(firstUser, page)
+	if paid := len(w.block().Outcome.Payouts); paid != withdrawals-128 {
+		t.Fatalf("the watcher's page paid %d", paid)
+	}
+	for _, missing := range []struct {
+		epoch uint64
+		page  uint32
+	}{{1, 2}, {3, 1 << 31}, {4, 0}, {0, 0}} {
+		if _, err := watcher.Page(w.ctx, missing.epoch, missing.page); connect.CodeOf(err) != connect.CodeNotFound {
+			t.Errorf("page %v: got %v, want not_found", missing, err)
+		}
+	}
+
+	o := w.options()
+	p := w.start(o)
+	w.eventually("five pages", func() bool { return w.Received() == 5 })
+	if paid := len(w.block(p).Outcome.Payouts); paid != 2*withdrawals+128 {
+		t.Fatalf("a validator with an empty disk paid %d", paid)
+	}
+	w.holds(o.DataDir, "history-4", "state-3")
+	if _, err := watcher.Page(w.ctx, 3, 0); err != nil {
+		t.Errorf("a paid page of the last epoch: %v", err)
+	}
+}
+
+// gate is a ledger whose blocks wait while its lock is held.
+type gate struct {
+	validator.Ledger
+	sync.Mutex
+}
+
+func (g *gate) Follow(ctx context.Context, from uint64) iter.Seq2[*chain.Block, error] {
+	return func(yield func(*chain.Block, error) bool) {
+		for b, err := range g.Ledger.Follow(ctx, from) {
+			g.Lock()
+			more := yield(b, err)
+			g.Unlock()
+			if !more {
+				return
+			}
+		}
+	}
+}
+
+func TestGivesNoBalanceUntilItHasCaughtUp(t *testing.T) {
+	w := newWorld(t)
+	w.confirmUnpaid()
+	_, restoring := w.watcher(noOldInboxes{w.Ledger, 1})
+	if b, err := restoring.Balance(w.ctx, firstUser); connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Fatalf("while restoring: got %v, %v", b, err)
+	}
+
+	g := &gate{Ledger: w.Ledger}
+	p, watcher := w.watcher(g)
+	w.must(p.Settle(w.ctx))
+	g.Lock()
+	w.confirmUnpaid()
+	w.confirmUnpaid()
+	b, err := watcher.Balance(w.ctx, firstUser)
+	g.Unlock()
+	if connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Fatalf("two epochs behind: got %v, %v", b, err)
+	}
+	w.must(p.Settle(w.ctx))
+	if b, err := watcher.Balance(w.ctx, firstUser); err != nil || b.Epoch != 3 || b.Balance != funds-3*withdrawals {
+		t.Fatalf("caught up: got %v, %v", b, err)
+	}
+}
