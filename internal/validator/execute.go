@@ -103,7 +103,7 @@ func (s *session) derive(ctx context.Context, epoch uint64, start *machine.State
 	case t.context.Inbox != closed.Inbox:
 		return nil, wrongInbox(epoch)
 	}
-	if err := t.rehearse(h.HaltLeaf()); err != nil {
+	if err := t.rehearse(h.HaltLeaf(), s.Cores); err != nil {
 		return nil, err
 	}
 	t.outbox = outboxOf(*closed, t.end)

@@ -1,11 +1,11 @@
 package validator
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/judge"
@@ -72,7 +72,7 @@ func (t *truth) answer(n chain.Node) (chain.Move, error) {
 // rehearse plays the game against nobody: from the claim down to each of a
 // sample of leaves, and then to the judge. The sample holds the edges of the
 // history and of its execution, and random leaves up to the halt.
-func (t *truth) rehearse(halt uint64) error {
+func (t *truth) rehearse(halt uint64, cores int) error {
 	if t.claim.End != t.end.Root() || !trace.EndsWith(t.claim.Span, 0, t.claim.End, t.claim.Path) {
 		return &UnprovableError{t.claim.Epoch, errors.New("it does not end in the state that was executed")}
 	}
@@ -82,13 +82,12 @@ func (t *truth) rehearse(halt uint64) error {
 	for len(sample) < sampleSize {
 		sample = append(sample, rand.Uint64N(halt+1))
 	}
-	errs := make([]error, len(sample))
-	var wg sync.WaitGroup
-	for i, at := range sample {
-		wg.Go(func() { errs[i] = t.descend(at) })
+	var g errgroup.Group
+	g.SetLimit(cores)
+	for _, at := range sample {
+		g.Go(func() error { return t.descend(at) })
 	}
-	wg.Wait()
-	return cmp.Or(errs...)
+	return g.Wait()
 }
 
 func (t *truth) descend(at uint64) error {

@@ -1,0 +1,71 @@
+# Prometheus alert rules for replicas and validators. They assume the reference
+# constants, and scrape jobs whose names start with "kestrel". docs/runbook.md
+# says what to do about each. Check them with:
+#
+#   promtool test rules deploy/alerts_test.yml
+groups:
+  - name: kestrel-validator
+    interval: 10s
+    rules:
+      - alert: FalseClaimConfirmed
+        expr: kestrel_validator_false_confirmed == 1
+        labels: {severity: page}
+        annotations:
+          summary: The ledger has confirmed a false claim. The escrow may be being robbed.
+
+      - alert: LieGaining
+        expr: kestrel_validator_false_claims > 0 and kestrel_validator_ticks_left < kestrel_validator_window_ticks * 2 / 3
+        labels: {severity: page}
+        annotations:
+          summary: A false claim has come a third of the way to confirmation.
+
+      # The absence budget is 4 minutes, and a rebuild takes part of it.
+      - alert: ValidatorNotReady
+        expr: kestrel_validator_ready == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is not defending. Its /readyz says why."
+
+      - alert: MovesNotLanding
+        expr: increase(kestrel_validator_moves_missed_total[20s]) > 0
+        for: 40s
+        labels: {severity: page}
+        annotations:
+          summary: Ticks are passing without the moves of {{ $labels.instance }}. It is being censored or cannot send.
+
+      - alert: FalseClaimLeading
+        expr: kestrel_validator_agrees == 0
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: A false claim has been ahead of the true one for 3 minutes.
+
+      - alert: FalseClaimMade
+        expr: kestrel_validator_false_claims > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: An epoch is under dispute. Nothing need be done while no other alert fires.
+
+  - name: kestrel-ledger
+    interval: 10s
+    rules:
+      - alert: NodeDown
+        expr: up{job=~"kestrel.*"} == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+
+      - alert: LedgerStalled
+        expr: min(kestrel_ledger_block_age_seconds) > 20
+        labels: {severity: page}
+        annotations:
+          summary: No replica has applied a block for 20 seconds. All clocks stand still, and nobody is paid.
+
+      - alert: ReplicaNotServing
+        expr: kestrel_ledger_serving == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is behind its boot gate or cut off. Its /readyz says why."

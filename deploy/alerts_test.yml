@@ -1,0 +1,43 @@
+rule_files: [alerts.yml]
+evaluation_interval: 10s
+tests:
+  - name: a dispute that is being won pages nobody, and one that is being lost does
+    interval: 10s
+    input_series:
+      - {series: 'kestrel_validator_false_claims{instance="v"}', values: 0 5x30}
+      - {series: 'kestrel_validator_window_ticks{instance="v"}', values: 300x31}
+      - {series: 'kestrel_validator_ticks_left{instance="v"}', values: 300-5x31}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="FalseClaimMade"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="LieGaining"}', value: 1}
+
+  - name: one missed tick pages nobody, and censorship does
+    interval: 10s
+    input_series:
+      - {series: 'kestrel_validator_moves_missed_total{instance="once"}', values: 0 0 500x10}
+      - {series: 'kestrel_validator_moves_missed_total{instance="censored"}', values: 0+500x12}
+    promql_expr_test:
+      - expr: count by (instance) (max_over_time(ALERTS{alertstate="firing"}[2m]))
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{instance="censored"}', value: 1}
+
+  - name: the ledger is stalled only if every replica is
+    interval: 10s
+    input_series:
+      - {series: 'kestrel_ledger_block_age_seconds{instance="a"}', values: 1+10x9}
+      - {series: 'kestrel_ledger_block_age_seconds{instance="b"}', values: 1x5 11 21 31 41}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="LedgerStalled"})
+        eval_time: 50s
+        exp_samples: []
+      - expr: count(ALERTS{alertname="LedgerStalled"})
+        eval_time: 80s
+        exp_samples:
+          - {labels: '{}', value: 1}
