@@ -38,14 +38,13 @@ type Start struct {
 
 // CPU is the interpreter. It serves one goroutine at a time.
 type CPU struct {
-	x      [256]uint64 // only 32 are used; a byte indexes 256 without a bounds check
+	x      registerFile
 	pc     uint32
 	code   Code
 	steps  uint64
 	halted bool
 
-	stored    [trace.FrameLeaves]uint8 // the steps of the current frame that stored
-	numStored uint8
+	stored bool // in the current frame
 
 	start Start
 	tiles [Tiles]*Tile // nil until touched
@@ -80,8 +79,12 @@ func (c *CPU) Run(t *Tape, frames int) {
 	for f := first; f < end; f++ {
 		frame := &t.Frames[f]
 		c.runFrame(frame)
-		for _, i := range c.stored[:c.numStored] {
-			t.Stores = append(t.Stores, Store{Frame: uint32(f), Word: frame[i].Word, Value: frame[i].Value})
+		if c.stored {
+			for _, effect := range frame[:trace.FrameSteps] {
+				if effect.Word.IsMemory() {
+					t.Stores = append(t.Stores, Store{Frame: uint32(f), Word: effect.Word, Value: effect.Value})
+				}
+			}
 		}
 		t.Registers[f] = trace.Registers(c.x[:32])
 		t.Registers[f][0] = uint64(c.pc)
@@ -89,7 +92,7 @@ func (c *CPU) Run(t *Tape, frames int) {
 }
 
 func (c *CPU) runFrame(frame *Frame) {
-	c.numStored = 0
+	c.stored = false
 	before, i := c.steps, uint(0)
 	for !c.halted {
 		i = c.execute(frame, i)
@@ -125,13 +128,9 @@ func (c *CPU) assist(effect *trace.Effect) outcome {
 		return halted
 	}
 	in := c.code.instructions[c.pc/4]
-	access := in.op
-	if access == opProbe {
-		access = op(in.rs2)
-	}
-	address := c.x[in.rs1] + uint64(in.imm)
-	size, isLoad := accessSize[access], access <= opLwu
-	if size == 0 || address%uint64(size) != 0 {
+	address := c.x.a(in) + in.imm()
+	isLoad := in.op() == opLoad || in.op() == opProbe
+	if !isLoad && in.op() != opStore || address%in.size() != 0 {
 		return halted
 	}
 	lowest := c.code.program.DataStart
@@ -140,43 +139,42 @@ func (c *CPU) assist(effect *trace.Effect) outcome {
 	}
 	var value uint64
 	switch inMemory := address >= lowest && address < abi.MemoryEnd; {
-	case inMemory && in.op != opProbe:
+	case inMemory && in.op() != opProbe:
 		c.touch(TileOf(address))
 		return retry
 	case isLoad && address >= abi.Inbox && address < abi.InboxEnd:
 		message := c.start.Message(uint32((address - abi.Inbox) / abi.MessageSize))
-		if in.op != opProbe {
-			value = extend(access, binary.LittleEndian.Uint64(message[address&24:])>>(address%8*8))
+		if in.op() == opLoad {
+			value = extract(in, binary.LittleEndian.Uint64(message[address&(abi.MessageSize-8):]), address)
 		}
 	case !inMemory:
 		return halted
 	}
-	c.pc += 4
-	c.x[in.rd] = value
-	*effect = trace.Effect{PC: c.pc, Word: trace.Word(in.rd), Value: value}
+	c.x.put(effect, in, value)
+	c.pc = in.next
 	return completed
 }
 
-var accessSize = [256]uint8{
-	opLb: 1, opLh: 2, opLw: 4, opLd: 8, opLbu: 1, opLhu: 2, opLwu: 4,
-	opSb: 1, opSh: 2, opSw: 4, opSd: 8,
-}
-
-// extend is what a load makes of the low bytes of raw.
-func extend(load op, raw uint64) uint64 {
-	unused := 64 - 8*accessSize[load]
-	if load >= opLbu {
-		return raw << unused >> unused
-	}
-	return uint64(int64(raw<<unused) >> unused)
-}
-
 func (c *CPU) touch(id TileID) {
-	if n := len(c.spare); n > 0 {
-		c.tiles[id], c.spare = c.spare[n-1], c.spare[:n-1]
-	} else {
-		c.tiles[id] = new(Tile)
+	if len(c.spare) == 0 {
+		tiles := newTiles(len(c.used))
+		for i := range tiles {
+			c.spare = append(c.spare, &tiles[i])
+		}
 	}
+	last := len(c.spare) - 1
+	c.tiles[id], c.spare = c.spare[last], c.spare[:last]
 	c.start.Tile(id, c.tiles[id])
 	c.used = append(c.used, id)
+}
+
+// newTiles is more space for a CPU that is using some already. A large working
+// set goes into huge pages, or every scattered load would also miss the TLB.
+func newTiles(using int) []Tile {
+	if using < 1<<10 {
+		return make([]Tile, 16)
+	}
+	tiles := make([]Tile, 16<<20/TileSize)
+	adviseHugePages(tiles)
+	return tiles
 }

@@ -12,13 +12,9 @@ import (
 type op uint8
 
 const (
-	opHalt     op = iota // ebreak, and every encoding outside RV64IM
-	opNop                // fence, and arithmetic into x0
-	opConstant           // lui
-	opAuipc
-	opJ // jal into x0
+	opHalt op = iota // ebreak, and every encoding outside RV64IM
+	opNop            // fence, and arithmetic into x0
 	opJal
-	opJr // jalr into x0
 	opJalr
 	opBeq
 	opBne
@@ -26,18 +22,12 @@ const (
 	opBge
 	opBltu
 	opBgeu
-	opLb
-	opLh
-	opLw
-	opLd
-	opLbu
-	opLhu
-	opLwu
-	opProbe // a load into x0; rs2 holds the load's own op
-	opSb
-	opSh
-	opSw
-	opSd
+	opLoad
+	opProbe // a load into x0
+	opStore
+	opLui // this and all after it are arithmetic
+	opAuipc
+	opRotate // an srli that starts a rotation; see isRotation
 	opAddi
 	opSlti
 	opSltiu
@@ -81,13 +71,35 @@ const (
 	opRemuw
 )
 
-// instruction is one instruction, decoded. rd is zero unless it writes a
-// register. The imm of jal or a branch is its target, or zero if that is not code.
-type instruction struct {
+// fields is one instruction, decoded.
+type fields struct {
 	op           op
-	rd, rs1, rs2 uint8
-	imm          int32
+	rd, rs1, rs2 uint8 // rd is zero unless it writes a register
+	funct3       uint8
+	imm          int32 // for jal or a branch the target, or zero if that is not code
 }
+
+// instruction is fields as the interpreter wants them: in so few words that
+// they stay in registers, and with the first half of the step's effect ready.
+type instruction struct {
+	packed uint64
+	next   uint32 // its address, plus 4
+	rd     trace.Word
+}
+
+func (f fields) pack(pc uint64) instruction {
+	packed := uint64(f.op) | uint64(f.rs1)<<8 | uint64(f.rs2)<<16 | uint64(f.funct3)<<24 | uint64(f.imm)<<32
+	return instruction{packed: packed, next: uint32(pc + 4), rd: trace.Word(f.rd)}
+}
+
+func (in instruction) op() op      { return op(in.packed) }
+func (in instruction) rs1() uint8  { return uint8(in.packed >> 8) }
+func (in instruction) rs2() uint8  { return uint8(in.packed >> 16) }
+func (in instruction) imm() uint64 { return uint64(int64(in.packed) >> 32) }
+
+// size and unsigned describe a load or a store.
+func (in instruction) size() uint64   { return 1 << (in.packed >> 24 & 3) }
+func (in instruction) unsigned() bool { return in.packed>>24&4 != 0 }
 
 // Code is a program, decoded once. No store can reach code, so it stays valid
 // for a whole epoch, and any number of CPUs may share it.
@@ -111,10 +123,25 @@ func Decode(s *State, p trace.Program) (*Code, error) {
 	image := make([]byte, end)
 	s.Read(0, image)
 	code := &Code{program: p, instructions: make([]instruction, end/4)}
-	for pc := uint64(abi.MemoryStart); pc < end; pc += 4 {
-		code.instructions[pc/4] = decode(binary.LittleEndian.Uint32(image[pc:]), pc, p)
+	var next, afterNext fields
+	for pc := end - 4; end > 0 && pc >= abi.MemoryStart; pc -= 4 {
+		in := decode(binary.LittleEndian.Uint32(image[pc:]), pc, p)
+		if isRotation(in, next, afterNext) {
+			in.op = opRotate
+		}
+		code.instructions[pc/4], next, afterNext = in.pack(pc), in, next
 	}
 	return code, nil
+}
+
+// isRotation reports whether three instructions in a row rotate a register.
+// RV64IM has no instruction for that, and hashing is mostly rotations. The three
+// remain three steps; the interpreter only saves on dispatching the last two.
+func isRotation(right, left, or fields) bool {
+	shifts := right.op == opSrli && left.op == opSlli && right.imm+left.imm == 64
+	oneSource := right.rs1 == left.rs1 && right.rd != right.rs1
+	joined := or.rs1 == right.rd && or.rs2 == left.rd || or.rs1 == left.rd && or.rs2 == right.rd
+	return shifts && oneSource && or.op == opOr && joined && right.rd != left.rd
 }
 
 // Major opcodes.
@@ -136,8 +163,6 @@ const (
 // Ops by funct3. A gap is opHalt.
 var (
 	branches = [8]op{opBeq, opBne, 4: opBlt, opBge, opBltu, opBgeu}
-	loads    = [8]op{opLb, opLh, opLw, opLd, opLbu, opLhu, opLwu}
-	stores   = [8]op{opSb, opSh, opSw, opSd}
 	withImm  = [8]op{opAddi, 2: opSlti, opSltiu, opXori, 6: opOri, opAndi}
 	withImmW = [8]op{opAddiw}
 )
@@ -158,9 +183,9 @@ var withFunct7 = map[[2]uint32][8]op{
 	{majorReg32, 0x20}: {opSubw, 5: opSraw},
 }
 
-func decode(word uint32, pc uint64, p trace.Program) instruction {
+func decode(word uint32, pc uint64, p trace.Program) fields {
 	major, funct3, signed := word&0x7f, word>>12&7, int32(word)
-	in := instruction{rd: uint8(word >> 7 & 31), rs1: uint8(word >> 15 & 31), rs2: uint8(word >> 20 & 31), imm: signed >> 20}
+	in := fields{rd: uint8(word >> 7 & 31), rs1: uint8(word >> 15 & 31), rs2: uint8(word >> 20 & 31), funct3: uint8(funct3), imm: signed >> 20}
 	target := func(offset int32) int32 {
 		if address := pc + uint64(offset); p.IsCode(address) {
 			return int32(address)
@@ -168,10 +193,10 @@ func decode(word uint32, pc uint64, p trace.Program) instruction {
 		return 0
 	}
 	switch {
-	case major == majorLoad:
-		in.op = loads[funct3]
-	case major == majorStore:
-		in.op, in.rd, in.imm = stores[funct3], 0, in.imm&^31|int32(in.rd)
+	case major == majorLoad && funct3 < 7:
+		in.op = opLoad
+	case major == majorStore && funct3 < 4:
+		in.op, in.rd, in.imm = opStore, 0, in.imm&^31|int32(in.rd)
 	case major == majorBranch:
 		offset := signed>>31<<12 | signed>>7&1<<11 | signed>>25&0x3f<<5 | signed>>8&0xf<<1
 		in.op, in.rd, in.imm = branches[funct3], 0, target(offset)
@@ -181,7 +206,7 @@ func decode(word uint32, pc uint64, p trace.Program) instruction {
 	case major == majorJalr && funct3 == 0:
 		in.op = opJalr
 	case major == majorLui:
-		in.op, in.imm = opConstant, signed&^0xfff
+		in.op, in.imm = opLui, signed&^0xfff
 	case major == majorAuipc:
 		in.op, in.imm = opAuipc, signed&^0xfff
 	case major == majorFence && funct3 == 0:
@@ -193,24 +218,11 @@ func decode(word uint32, pc uint64, p trace.Program) instruction {
 	default:
 		in.op = withFunct7[[2]uint32{major, word >> 25}][funct3]
 	}
-	if in.rd == 0 {
-		in = discardResult(in)
-	}
-	return in
-}
-
-// discardResult turns an instruction whose destination is x0 into one that
-// produces nothing, so that the interpreter never has to test for x0.
-func discardResult(in instruction) instruction {
-	switch {
-	case in.op == opJal:
-		in.op = opJ
-	case in.op == opJalr:
-		in.op = opJr
-	case in.op >= opLb && in.op <= opLwu:
-		in.op, in.rs2 = opProbe, uint8(in.op)
-	case in.op == opConstant || in.op == opAuipc || in.op >= opAddi:
+	// Whatever would write x0 gets an op of its own, so that no step has to test for it.
+	if in.rd == 0 && in.op >= opLui {
 		in.op = opNop
+	} else if in.rd == 0 && in.op == opLoad {
+		in.op = opProbe
 	}
 	return in
 }

@@ -11,215 +11,225 @@ import (
 // execute runs the steps of a frame from the i'th, and returns the number of
 // the first that it did not run. It stops at the seal, or at a step that needs
 // assist, which it leaves unstarted.
+func (c *CPU) execute(frame *Frame, i uint) uint {
+	for jumped := true; jumped && int(c.pc/4) < len(c.code.instructions); {
+		code := c.code.instructions[c.pc/4:]
+		var ran uint
+		ran, jumped = c.straight(code[:min(uint(len(code)), trace.FrameSteps-i)], frame[i:])
+		if i += ran; ran > 0 {
+			c.pc = frame[i-1].PC
+		}
+	}
+	return i
+}
+
+// straight runs instructions until it jumps, needs assist, or comes to their
+// end. It returns how many it ran, and whether the last was a jump.
 //
 // Every step of every epoch passes through this loop, so it is one flat switch
-// that calls nothing: a single call would move its variables out of registers.
-func (c *CPU) execute(frame *Frame, i uint) uint {
-	code, pc := c.code.instructions, uint(c.pc)
-steps:
-	for ; i < trace.FrameSteps && pc/4 < uint(len(code)); i++ {
-		in := &code[pc/4]
-		a, imm := c.x[in.rs1], uint64(in.imm)
-		var v uint64
-		switch in.op {
+// in which everything is inlined: one call would move its variables to the stack.
+func (c *CPU) straight(code []instruction, effects []trace.Effect) (i uint, jumped bool) {
+	effects = effects[:len(code)]
+	x := &c.x
+	for ; i < uint(len(code)); i++ {
+		in, e := code[i], &effects[i]
+		switch in.op() {
 		case opNop:
-		case opConstant:
-			v = imm
+			x.put(e, in, 0)
+		case opLui:
+			x.put(e, in, in.imm())
 		case opAuipc:
-			v = uint64(pc) + imm
-		case opJ:
-			goto jump
+			x.put(e, in, uint64(in.next)-4+in.imm())
 		case opJal:
-			v = uint64(pc) + 4
-			goto jump
+			return x.jump(e, in, in.imm(), i)
 		case opJalr:
-			v = uint64(pc) + 4
-			fallthrough
-		case opJr:
-			if imm = (a + imm) &^ 1; !c.code.program.IsCode(imm) {
-				break steps
+			if target := (x.a(in) + in.imm()) &^ 1; c.code.program.IsCode(target) {
+				return x.jump(e, in, target, i)
 			}
-			goto jump
+			return i, false
 		case opBeq:
-			if a == c.x[in.rs2] {
-				goto jump
+			if x.a(in) == x.b(in) {
+				return x.jump(e, in, in.imm(), i)
 			}
+			x.put(e, in, 0)
 		case opBne:
-			if a != c.x[in.rs2] {
-				goto jump
+			if x.a(in) != x.b(in) {
+				return x.jump(e, in, in.imm(), i)
 			}
+			x.put(e, in, 0)
 		case opBlt:
-			if int64(a) < int64(c.x[in.rs2]) {
-				goto jump
+			if int64(x.a(in)) < int64(x.b(in)) {
+				return x.jump(e, in, in.imm(), i)
 			}
+			x.put(e, in, 0)
 		case opBge:
-			if int64(a) >= int64(c.x[in.rs2]) {
-				goto jump
+			if int64(x.a(in)) >= int64(x.b(in)) {
+				return x.jump(e, in, in.imm(), i)
 			}
+			x.put(e, in, 0)
 		case opBltu:
-			if a < c.x[in.rs2] {
-				goto jump
+			if x.a(in) < x.b(in) {
+				return x.jump(e, in, in.imm(), i)
 			}
+			x.put(e, in, 0)
 		case opBgeu:
-			if a >= c.x[in.rs2] {
-				goto jump
+			if x.a(in) >= x.b(in) {
+				return x.jump(e, in, in.imm(), i)
 			}
-		case opLb:
-			t := c.tiles[TileOf(a+imm)]
-			if t == nil || !aligned(a+imm, 1) {
-				break steps
+			x.put(e, in, 0)
+		case opLoad:
+			address := x.a(in) + in.imm()
+			tile := c.tiles[TileOf(address)]
+			if tile == nil || !aligned(address, in.size()) {
+				return i, false
 			}
-			v = uint64(int8(t[(a+imm)%TileSize]))
-		case opLh:
-			t := c.tiles[TileOf(a+imm)]
-			if t == nil || !aligned(a+imm, 2) {
-				break steps
+			x.put(e, in, extract(in, binary.LittleEndian.Uint64(tile[address&(TileSize-8):]), address))
+		case opStore:
+			address := x.a(in) + in.imm()
+			tile := c.tiles[TileOf(address)]
+			if tile == nil || !aligned(address, in.size()) || address < c.code.program.DataStart {
+				return i, false
 			}
-			v = uint64(int16(binary.LittleEndian.Uint16(t[(a+imm)&(TileSize-2):])))
-		case opLw:
-			t := c.tiles[TileOf(a+imm)]
-			if t == nil || !aligned(a+imm, 4) {
-				break steps
+			word := tile[address&(TileSize-8):]
+			value := insert(in, binary.LittleEndian.Uint64(word), address, x.b(in))
+			binary.LittleEndian.PutUint64(word, value)
+			*e, c.stored = trace.Effect{PC: in.next, Word: trace.Word(address / 8), Value: value}, true
+		case opRotate:
+			a := x.a(in)
+			right, left := a>>(in.imm()&63), a<<(-in.imm()&63)
+			x.put(e, in, right)
+			if last := i + 2; last < uint(len(code)) {
+				x.put(&effects[last-1], code[last-1], left)
+				x.put(&effects[last], code[last], left|right)
+				i = last
 			}
-			v = uint64(int32(binary.LittleEndian.Uint32(t[(a+imm)&(TileSize-4):])))
-		case opLd:
-			t := c.tiles[TileOf(a+imm)]
-			if t == nil || !aligned(a+imm, 8) {
-				break steps
-			}
-			v = binary.LittleEndian.Uint64(t[(a+imm)&(TileSize-8):])
-		case opLbu:
-			t := c.tiles[TileOf(a+imm)]
-			if t == nil || !aligned(a+imm, 1) {
-				break steps
-			}
-			v = uint64(t[(a+imm)%TileSize])
-		case opLhu:
-			t := c.tiles[TileOf(a+imm)]
-			if t == nil || !aligned(a+imm, 2) {
-				break steps
-			}
-			v = uint64(binary.LittleEndian.Uint16(t[(a+imm)&(TileSize-2):]))
-		case opLwu:
-			t := c.tiles[TileOf(a+imm)]
-			if t == nil || !aligned(a+imm, 4) {
-				break steps
-			}
-			v = uint64(binary.LittleEndian.Uint32(t[(a+imm)&(TileSize-4):]))
-		case opSb, opSh, opSw, opSd:
-			a += imm
-			t, size := c.tiles[TileOf(a)], uint64(1)<<((in.op-opSb)&3)
-			if t == nil || !aligned(a, size) || a < c.code.program.DataStart {
-				break steps
-			}
-			word, shift := t[a&(TileSize-8):], a%8*8
-			v = binary.LittleEndian.Uint64(word)
-			v ^= (v ^ c.x[in.rs2]<<shift) & (^uint64(0) >> ((64 - 8*size) & 63) << shift)
-			binary.LittleEndian.PutUint64(word, v)
-			c.stored[c.numStored%trace.FrameLeaves] = uint8(i)
-			c.numStored++
-			pc += 4
-			frame[i] = trace.Effect{PC: uint32(pc), Word: trace.Word(a / 8), Value: v}
-			continue
 		case opAddi:
-			v = a + imm
+			x.put(e, in, x.a(in)+in.imm())
 		case opSlti:
-			v = bit(int64(a) < int64(imm))
+			x.put(e, in, bit(int64(x.a(in)) < int64(in.imm())))
 		case opSltiu:
-			v = bit(a < imm)
+			x.put(e, in, bit(x.a(in) < in.imm()))
 		case opXori:
-			v = a ^ imm
+			x.put(e, in, x.a(in)^in.imm())
 		case opOri:
-			v = a | imm
+			x.put(e, in, x.a(in)|in.imm())
 		case opAndi:
-			v = a & imm
+			x.put(e, in, x.a(in)&in.imm())
 		case opSlli:
-			v = a << (imm & 63)
+			x.put(e, in, x.a(in)<<(in.imm()&63))
 		case opSrli:
-			v = a >> (imm & 63)
+			x.put(e, in, x.a(in)>>(in.imm()&63))
 		case opSrai:
-			v = uint64(int64(a) >> (imm & 63))
+			x.put(e, in, uint64(int64(x.a(in))>>(in.imm()&63)))
 		case opAddiw:
-			v = low(a + imm)
+			x.put(e, in, low(x.a(in)+in.imm()))
 		case opSlliw:
-			v = low(a << (imm & 31))
+			x.put(e, in, low(x.a(in)<<(in.imm()&31)))
 		case opSrliw:
-			v = low(uint64(uint32(a) >> (imm & 31)))
+			x.put(e, in, low(uint64(uint32(x.a(in))>>(in.imm()&31))))
 		case opSraiw:
-			v = uint64(int32(a) >> (imm & 31))
+			x.put(e, in, uint64(int32(x.a(in))>>(in.imm()&31)))
 		case opAdd:
-			v = a + c.x[in.rs2]
+			x.put(e, in, x.a(in)+x.b(in))
 		case opSub:
-			v = a - c.x[in.rs2]
+			x.put(e, in, x.a(in)-x.b(in))
 		case opSll:
-			v = a << (c.x[in.rs2] & 63)
+			x.put(e, in, x.a(in)<<(x.b(in)&63))
 		case opSlt:
-			v = bit(int64(a) < int64(c.x[in.rs2]))
+			x.put(e, in, bit(int64(x.a(in)) < int64(x.b(in))))
 		case opSltu:
-			v = bit(a < c.x[in.rs2])
+			x.put(e, in, bit(x.a(in) < x.b(in)))
 		case opXor:
-			v = a ^ c.x[in.rs2]
+			x.put(e, in, x.a(in)^x.b(in))
 		case opSrl:
-			v = a >> (c.x[in.rs2] & 63)
+			x.put(e, in, x.a(in)>>(x.b(in)&63))
 		case opSra:
-			v = uint64(int64(a) >> (c.x[in.rs2] & 63))
+			x.put(e, in, uint64(int64(x.a(in))>>(x.b(in)&63)))
 		case opOr:
-			v = a | c.x[in.rs2]
+			x.put(e, in, x.a(in)|x.b(in))
 		case opAnd:
-			v = a & c.x[in.rs2]
+			x.put(e, in, x.a(in)&x.b(in))
 		case opAddw:
-			v = low(a + c.x[in.rs2])
+			x.put(e, in, low(x.a(in)+x.b(in)))
 		case opSubw:
-			v = low(a - c.x[in.rs2])
+			x.put(e, in, low(x.a(in)-x.b(in)))
 		case opSllw:
-			v = low(a << (c.x[in.rs2] & 31))
+			x.put(e, in, low(x.a(in)<<(x.b(in)&31)))
 		case opSrlw:
-			v = low(uint64(uint32(a) >> (c.x[in.rs2] & 31)))
+			x.put(e, in, low(uint64(uint32(x.a(in))>>(x.b(in)&31))))
 		case opSraw:
-			v = uint64(int32(a) >> (c.x[in.rs2] & 31))
+			x.put(e, in, uint64(int32(x.a(in))>>(x.b(in)&31)))
 		case opMul:
-			v = a * c.x[in.rs2]
+			x.put(e, in, x.a(in)*x.b(in))
 		case opMulh:
-			v = high(a, c.x[in.rs2]) - ifNegative(a, c.x[in.rs2]) - ifNegative(c.x[in.rs2], a)
+			x.put(e, in, high(x.a(in), x.b(in))-ifNegative(x.a(in), x.b(in))-ifNegative(x.b(in), x.a(in)))
 		case opMulhsu:
-			v = high(a, c.x[in.rs2]) - ifNegative(a, c.x[in.rs2])
+			x.put(e, in, high(x.a(in), x.b(in))-ifNegative(x.a(in), x.b(in)))
 		case opMulhu:
-			v = high(a, c.x[in.rs2])
+			x.put(e, in, high(x.a(in), x.b(in)))
 		case opMulw:
-			v = low(a * c.x[in.rs2])
+			x.put(e, in, low(x.a(in)*x.b(in)))
 		case opDiv:
-			v = uint64(quotient(int64(a), int64(c.x[in.rs2])))
+			x.put(e, in, uint64(quotient(int64(x.a(in)), int64(x.b(in)))))
 		case opDivu:
-			v = quotient(a, c.x[in.rs2])
+			x.put(e, in, quotient(x.a(in), x.b(in)))
 		case opRem:
-			v = uint64(remainder(int64(a), int64(c.x[in.rs2])))
+			x.put(e, in, uint64(remainder(int64(x.a(in)), int64(x.b(in)))))
 		case opRemu:
-			v = remainder(a, c.x[in.rs2])
+			x.put(e, in, remainder(x.a(in), x.b(in)))
 		case opDivw:
-			v = uint64(quotient(int32(a), int32(c.x[in.rs2])))
+			x.put(e, in, uint64(quotient(int32(x.a(in)), int32(x.b(in)))))
 		case opDivuw:
-			v = low(uint64(quotient(uint32(a), uint32(c.x[in.rs2]))))
+			x.put(e, in, low(uint64(quotient(uint32(x.a(in)), uint32(x.b(in))))))
 		case opRemw:
-			v = uint64(remainder(int32(a), int32(c.x[in.rs2])))
+			x.put(e, in, uint64(remainder(int32(x.a(in)), int32(x.b(in)))))
 		case opRemuw:
-			v = low(uint64(remainder(uint32(a), uint32(c.x[in.rs2]))))
+			x.put(e, in, low(uint64(remainder(uint32(x.a(in)), uint32(x.b(in))))))
 		default:
-			break steps
+			return i, false
 		}
-		pc += 4
-		c.x[in.rd] = v
-		frame[i] = trace.Effect{PC: uint32(pc), Word: trace.Word(in.rd), Value: v}
-		continue
-	jump:
-		if imm == 0 {
-			break
-		}
-		pc = uint(imm)
-		c.x[in.rd] = v
-		frame[i] = trace.Effect{PC: uint32(pc), Word: trace.Word(in.rd), Value: v}
 	}
-	c.pc = uint32(pc)
-	return i
+	return i, false
+}
+
+// registerFile uses only 32 places, but a byte indexes 256 without a bounds check.
+type registerFile [256]uint64
+
+// a and b are an instruction's source registers.
+func (x *registerFile) a(in instruction) uint64 { return x[in.rs1()] }
+func (x *registerFile) b(in instruction) uint64 { return x[in.rs2()] }
+
+// put ends a step that goes on to the next instruction. If rd is x0, value must be zero.
+func (x *registerFile) put(e *trace.Effect, in instruction, value uint64) {
+	x[uint8(in.rd)] = value
+	*e = trace.Effect{PC: in.next, Word: in.rd, Value: value}
+}
+
+// jump ends straight with its i'th step, which jumps. A target of zero is not code.
+func (x *registerFile) jump(e *trace.Effect, in instruction, target uint64, i uint) (ran uint, jumped bool) {
+	if target == 0 {
+		return i, false
+	}
+	x.put(e, in, uint64(in.next)*bit(in.rd != 0))
+	e.PC = uint32(target)
+	return i + 1, true
+}
+
+// extract is what a load from address makes of the word that holds it.
+func extract(load instruction, word, address uint64) uint64 {
+	unused := (64 - 8*load.size()) & 63
+	word = word >> (address % 8 * 8) << unused
+	if load.unsigned() {
+		return word >> unused
+	}
+	return uint64(int64(word) >> unused)
+}
+
+// insert is what a store to address makes of the word that holds it.
+func insert(store instruction, word, address, value uint64) uint64 {
+	shift := address % 8 * 8
+	mask := ^uint64(0) >> ((64 - 8*store.size()) & 63) << shift
+	return word&^mask | value<<shift&mask
 }
 
 // aligned reports whether address is a multiple of size and below the end of memory.
