@@ -276,16 +276,5 @@ func (h *History) StepOfMessage(i int) uint64 {
 	return leafOfStep(h.result.firstRead(i))
 }
 
-// Checkpoints is the position of each checkpoint, in order. The further a leaf
-// lies past one, the more its span and witness cost.
-func (h *History) Checkpoints() (positions []uint64) {
-	if h.done() {
-		for _, c := range h.result.checkpoints {
-			positions = append(positions, uint64(c.stretch)<<h.epoch.stretchBits)
-		}
-	}
-	return positions
-}
-
 // leafOfStep is the position of the step that has n before it.
 func leafOfStep(n uint64) uint64 { return n + n/trace.FrameSteps }
