@@ -90,6 +90,21 @@ func (a *Attacker) Report() []Outcome {
 	return outcomes
 }
 
+// Lies is at how many steps an epoch's groups mean to lie or, once they have
+// made all their claims, did lie.
+func (a *Attacker) Lies(epoch uint64) (lies int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, s := range a.squads {
+		if s.Epoch == epoch && s.outcome.Claims < s.Claims {
+			lies += s.Lies
+		} else if s.Epoch == epoch {
+			lies += s.outcome.Lies
+		}
+	}
+	return lies
+}
+
 // Truth is the span of an attacked epoch's true history, once it is computed.
 func (a *Attacker) Truth(epoch uint64) (chain.Hash, bool) {
 	a.mu.Lock()

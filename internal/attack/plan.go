@@ -95,17 +95,6 @@ func (p Plan) Needed(c chain.Constants) int {
 	return needed
 }
 
-// Lies is at how many steps an epoch's groups mean to lie.
-func (p Plan) Lies(c chain.Constants, epoch uint64) int {
-	lies := 0
-	for _, r := range p.rosters(c) {
-		if r.Epoch == epoch {
-			lies += r.Lies
-		}
-	}
-	return lies
-}
-
 // Besides its validators, who count from 0, the attack has these keys.
 const (
 	thief    = -1 // has an account and no seat

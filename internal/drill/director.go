@@ -87,7 +87,7 @@ func (d *director) block(b *chain.Block) error {
 		}
 	}
 	if c := b.Outcome.Closed; c != nil && c.Epoch <= uint64(d.Epochs) {
-		p := newDispute(d.Chain, b, d.AttackPlan().Lies(d.Chain, c.Epoch))
+		p := newDispute(d.Chain, b)
 		d.disputes = append(d.disputes, p)
 		d.narrator.closed(b.Height, p)
 		d.keepOldDisks(c.Epoch + 1)
@@ -123,7 +123,7 @@ func (d *director) advance(p *dispute, b *chain.Block) error {
 	for _, trigger := range p.reached() {
 		d.fire(cue{p.Epoch, trigger})
 	}
-	if many := (cue{p.Epoch, scenario.Games500}); d.awaited(many) && p.peaked(b.Outcome.Tick) {
+	if many := (cue{p.Epoch, scenario.Games500}); d.awaited(many) && p.peaked(b.Outcome.Tick, d.attack.Lies(p.Epoch)) {
 		d.note("games_500 fired in epoch %d with %d honest nodes under dispute", p.Epoch, p.peak)
 		d.fire(many)
 	}

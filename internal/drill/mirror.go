@@ -31,16 +31,15 @@ type dispute struct {
 	told     tally // by the narrator
 	liesTold int
 
-	lies int // distinct lies that the scenario asks for
 	// peak is the most honest nodes that have been under dispute at once, and
 	// lull the ticks for which the attack has since let the honest side rest.
 	peak, lull int
 }
 
-func newDispute(c chain.Constants, b *chain.Block, lies int) *dispute {
+func newDispute(c chain.Constants, b *chain.Block) *dispute {
 	closing := *b.Outcome.Closed
 	return &dispute{
-		Close: closing, closed: b.Height, lies: lies, paidPages: map[uint32]bool{},
+		Close: closing, closed: b.Height, paidPages: map[uint32]bool{},
 		game: game.New(closing.Epoch, closing.Start, c.TraceBits, c.Window),
 	}
 }
@@ -142,7 +141,7 @@ func (d *dispute) reached() []scenario.Trigger {
 // under dispute or else as many as the attack reaches. An attack has gone as
 // far as it will when all its lies are in play, when their number starts to
 // fall, or when it leaves the honest side with nothing to do for a while.
-func (d *dispute) peaked(tick bool) bool {
+func (d *dispute) peaked(tick bool, lies int) bool {
 	if !d.claimed() {
 		return false
 	}
@@ -154,7 +153,7 @@ func (d *dispute) peaked(tick bool) bool {
 	case now > 0 && tick && len(d.game.Due(root)) == 0:
 		d.lull++
 	}
-	return now >= min(manyGames, max(d.lies, 1)) || now < before ||
+	return now >= min(manyGames, max(lies, 1)) || now < before ||
 		d.lull > int(d.game.Window()/8) || d.confirmed > 0 && now > 0
 }
 

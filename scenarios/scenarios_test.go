@@ -1,0 +1,151 @@
+package scenarios_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/internal/check"
+	"github.com/kestrel-bridge/kestrel/internal/drill"
+	"github.com/kestrel-bridge/kestrel/internal/scenario"
+)
+
+var binDir string
+
+func TestMain(m *testing.M) {
+	var err error
+	if binDir, err = os.MkdirTemp("", "kestrel-test-"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(binDir)
+	m.Run()
+}
+
+var build = sync.OnceValues(func() ([]byte, error) {
+	return exec.Command("go", "build", "-o", binDir, "../cmd/kestrel").CombinedOutput()
+})
+
+// kestrel prepares a command of the real binary.
+func kestrel(t *testing.T, args ...string) *exec.Cmd {
+	t.Helper()
+	if output, err := build(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	return exec.CommandContext(t.Context(), filepath.Join(binDir, "kestrel"), args...)
+}
+
+// run runs a command that ends with JSON, and reports whether it exited 0.
+func run(t *testing.T, answer any, args ...string) bool {
+	t.Helper()
+	cmd, narration := kestrel(t, append(args, "--json")...), new(bytes.Buffer)
+	cmd.Stderr = narration
+	output, err := cmd.Output()
+	t.Logf("kestrel %s\n%s", args, narration)
+	if err := json.Unmarshal(output, answer); err != nil {
+		t.Fatalf("%v in %q", err, output)
+	}
+	return err == nil
+}
+
+func play(t *testing.T, file string) (r drill.Report, out string, passed bool) {
+	t.Helper()
+	out = t.TempDir()
+	passed = run(t, &r, "drill", file, "--out", out)
+	return r, out, passed
+}
+
+func long(t *testing.T) {
+	if os.Getenv("KESTREL_LONG") == "" {
+		t.Skip("set KESTREL_LONG=1 to run it")
+	}
+}
+
+func TestEveryScenarioParses(t *testing.T) {
+	files, _ := filepath.Glob("*.toml")
+	if len(files) < 10 {
+		t.Fatalf("found only %v", files)
+	}
+	for _, file := range files {
+		if _, err := scenario.ReadFile(file); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestDemo(t *testing.T) {
+	t.Parallel()
+	for name, flags := range map[string][]string{"kestrel": nil, "miner": {"--guest", "../examples/miner/miner.elf"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var got struct {
+				OK           bool
+				Paid, Proofs int
+				FalseClaims  int `json:"false_claims"`
+			}
+			if !run(t, &got, append([]string{"demo"}, flags...)...) || !got.OK || got.Paid != 480 || got.FalseClaims != 3 || got.Proofs < 3 {
+				t.Errorf("got %+v", got)
+			}
+		})
+	}
+}
+
+func TestSmoke(t *testing.T) {
+	t.Parallel()
+	r, out, passed := play(t, "smoke.toml")
+	if !passed || !r.OK {
+		t.Fatalf("violations: %v", r.Violations)
+	}
+	if len(r.Recoveries) != 1 || r.Recoveries[0].MovesDue == 0 || r.ImposedBlocks == 0 || r.HonestCPUS == 0 || r.HonestRSSMiB == 0 {
+		t.Errorf("the wipe and the censor left no mark on the report: %+v", r)
+	}
+	var again check.Report
+	if !run(t, &again, "check", out) || again.Figures != r.Figures {
+		t.Errorf("the record gives %+v, but the report says %+v", again.Figures, r.Figures)
+	}
+}
+
+func TestWithNoHonestValidatorTheTheftIsPaidAndReported(t *testing.T) {
+	t.Parallel()
+	r, _, passed := play(t, "control.toml")
+	if passed || r.OK {
+		t.Error("the drill passed")
+	}
+	if a := r.Attacks[0]; !a.Won || a.Stolen == 0 {
+		t.Errorf("the thief was not paid: %+v", a)
+	}
+	for _, rule := range []check.Rule{"false_claim", "wrong_payout"} {
+		if !slices.ContainsFunc(r.Violations, func(v check.Violation) bool { return v.Rule == rule }) {
+			t.Errorf("no %s among %v", rule, r.Violations)
+		}
+	}
+}
+
+func TestATriggerThatNeverFiresAndAMissedLimitFailTheRun(t *testing.T) {
+	t.Parallel()
+	r, _, passed := play(t, write(t, `
+		chain = { block_time = "20ms", trace_bits = 16, window = 50 }
+		load.withdrawals = 10
+		fault = [{ on = "first_rival", who = "leader", action = "kill" }]
+		expect.at_most.wait_max = 49`))
+	var rules []check.Rule
+	for _, v := range r.Violations {
+		rules = append(rules, v.Rule)
+	}
+	if passed || r.Paid != 10 || !slices.Equal(rules, []check.Rule{"drill", "expect"}) {
+		t.Errorf("passed: %v; paid %d; violations: %v", passed, r.Paid, r.Violations)
+	}
+}
+
+func write(t *testing.T, text string) string {
+	t.Helper()
+	file := filepath.Join(t.TempDir(), "scenario.toml")
+	if err := os.WriteFile(file, []byte(text), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	return file
+}
