@@ -130,14 +130,14 @@ func (c *campaign) orders() []order {
 		return nil
 	}
 	var b batch
+	for _, s := range c.squads {
+		c.copyHonest(&b, s) // first, since it is a race
+	}
 	c.postClaims(&b)
 	if c.contested() {
 		c.defendLies(&b)
 	} else {
 		c.pushChampion(&b)
-	}
-	for _, s := range c.squads {
-		c.copyHonest(&b, s)
 	}
 	return append(b.orders, c.tricks(b.orders)...)
 }

@@ -101,14 +101,8 @@ func (a *Attacker) execute(ctx context.Context, c *client.Client) error {
 		if err != nil {
 			return err
 		}
-		squads := a.squadsOf(b.Outcome.Epoch)
-		t, ok, err := a.executor.take(ctx, &b.Outcome, len(squads) > 0)
-		if err != nil {
+		if err := a.executeBlock(ctx, b); err != nil {
 			return err
-		}
-		if ok {
-			a.update(func() { a.spans[t.epoch], a.campaignOf(b).truth = t.span, t })
-			a.forgeAll(ctx, t, squads, func(l *lie) { a.update(func() { a.campaignOf(b).add(l) }) })
 		}
 		if b.Outcome.Closed != nil && b.Outcome.Epoch == a.lastEpoch {
 			break
@@ -117,18 +111,29 @@ func (a *Attacker) execute(ctx context.Context, c *client.Client) error {
 	return nil
 }
 
-func (a *Attacker) forgeAll(ctx context.Context, t *truth, squads []*squad, forged func(*lie)) {
+func (a *Attacker) executeBlock(ctx context.Context, b *chain.Block) error {
+	squads := a.squadsOf(b.Outcome.Epoch)
+	t, ok, err := a.executor.take(ctx, &b.Outcome, len(squads) > 0)
+	if !ok {
+		return err
+	}
+	var c *campaign
+	a.update(func() {
+		c = a.campaignOf(b)
+		c.truth, a.spans[t.epoch] = t, t.span
+	})
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	cores := make(chan struct{}, a.executor.options.Cores)
 	for l, s := range sketches(a.plan.Seed, t, squads) {
 		if cores <- struct{}{}; ctx.Err() != nil {
-			return
+			break
 		}
 		wg.Go(func() {
 			l.forgery = forge(t, s)
-			forged(l)
+			a.update(func() { c.add(l) })
 			<-cores
 		})
 	}
+	return ctx.Err()
 }

@@ -98,7 +98,7 @@ func (c *campaign) mayMove(l *lie, n chain.Node) bool {
 	if s.uses(BorrowTime) && l.index%2 == 0 && ticks < c.along(l.postedTick, 1, 4) {
 		released = false // until the nodes that it will share have aged
 	}
-	return released || c.lastMoment(l)
+	return released || c.lastMoment(l, n)
 }
 
 func (c *campaign) faulted(s *squad) bool {
@@ -106,8 +106,8 @@ func (c *campaign) faulted(s *squad) bool {
 }
 
 // lastMoment reports whether the true path to the lie's first false leaf is
-// running, and about to reach the window.
-func (c *campaign) lastMoment(l *lie) bool {
+// running below the lie's node n, and about to reach the window.
+func (c *campaign) lastMoment(l *lie, n chain.Node) bool {
 	if !c.lastCall(c.game.Ticks()) {
 		return false // no path is older than the game
 	}
@@ -115,11 +115,11 @@ func (c *campaign) lastMoment(l *lie) bool {
 		return true
 	}
 	var timer uint64
-	for n := c.game.Root(c.truth.span); ; {
-		info, _ := c.game.Info(n)
+	for next := c.game.Root(c.truth.span); ; {
+		info, _ := c.game.Info(next)
 		if timer += info.Local; !info.Bisected {
-			return !info.Rivaled && c.lastCall(timer)
+			return !info.Rivaled && info.Height < n.Height && c.lastCall(timer)
 		}
-		n = l.onPath(info.Children())
+		next = l.onPath(info.Children())
 	}
 }
