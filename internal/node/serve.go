@@ -27,7 +27,7 @@ const (
 	bodyTimeout   = 20 * time.Second
 	writeTimeout  = 30 * time.Second // for each write, so that a stream can last
 	idleTimeout   = 2 * time.Minute
-	stopTimeout   = time.Second
+	stopTimeout   = 250 * time.Millisecond
 )
 
 // NewRegistry returns a registry that holds the metrics of the process itself.

@@ -1,0 +1,113 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest"
+	"github.com/kestrel-bridge/kestrel/internal/cluster"
+)
+
+// TestMain lets the test binary stand in for kestrel, so that the tests can
+// run real commands without building them.
+func TestMain(m *testing.M) {
+	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
+		main()
+		return
+	}
+	m.Run()
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+const treasury = 1_000_000_00
+
+// terminal is a shell that has kestrel on its path, and a running chain of
+// three replicas and a validator in its variables.
+type terminal struct {
+	t     *testing.T
+	ctx   context.Context
+	dir   string
+	env   []string
+	chain *cluster.Cluster
+}
+
+func startChain(t *testing.T) *terminal {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	t.Cleanup(cancel)
+	var ports cluster.Ports
+	t.Cleanup(ports.Release)
+	addrs, err := ports.Take(7)
+	must(t, err)
+
+	c := chain.Reference()
+	c.BlockTime, c.EpochBlocks, c.TraceBits = chain.Duration(100*time.Millisecond), 5, 16
+	c.Window, c.TicksPerMove, c.CensorshipBudget, c.AbsenceBudget = 30, 1, 1, 10
+	dir := t.TempDir()
+	plan := cluster.Plan{Name: t.Name(), Constants: c, Guest: guest.ELF(), Funds: treasury}
+	_, err = cluster.Init(dir, plan, cluster.Layout{Replicas: addrs[:3], Peers: addrs[3:6], Validators: addrs[6:]})
+	must(t, err)
+	nodes, err := cluster.Open(dir)
+	must(t, err)
+	t.Cleanup(func() { must(t, nodes.Stop()) })
+	must(t, nodes.Start(ctx, nodes.Nodes()))
+
+	program, err := os.Executable()
+	must(t, err)
+	must(t, os.Symlink(program, filepath.Join(dir, "kestrel")))
+	return &terminal{t, ctx, dir, append(os.Environ(),
+		"PATH="+dir+string(os.PathListSeparator)+os.Getenv("PATH"),
+		"KESTREL_REPLICAS="+strings.Join(addrs[:3], ","), "KESTREL_WATCHERS="+addrs[6], "KESTREL_KEY="+cluster.TreasuryKey,
+	), nodes}
+}
+
+func (term *terminal) try(script string) (stdout, stderr string, err error) {
+	var out, complaints bytes.Buffer
+	cmd := exec.CommandContext(term.ctx, "bash", "-euo", "pipefail", "-c", script)
+	cmd.Dir, cmd.Env, cmd.Stdout, cmd.Stderr, cmd.WaitDelay = term.dir, term.env, &out, &complaints, time.Second
+	err = cmd.Run()
+	return strings.TrimSpace(out.String()), complaints.String(), err
+}
+
+// run fails the test unless the script succeeds and prints each of the wanted pieces.
+func (term *terminal) run(script string, want ...string) string {
+	term.t.Helper()
+	stdout, stderr, err := term.try(script)
+	if err != nil {
+		term.t.Fatalf("%s: %v\n%s\n%s", script, err, stdout, stderr)
+	}
+	term.expect(script, stdout, want)
+	return stdout
+}
+
+// fail is run for a script that must not succeed.
+func (term *terminal) fail(script string, want ...string) {
+	term.t.Helper()
+	stdout, stderr, err := term.try(script)
+	if err == nil {
+		term.t.Fatalf("%s succeeded:\n%s", script, stdout)
+	}
+	term.expect(script, stdout+stderr, want)
+}
+
+func (term *terminal) expect(script, output string, want []string) {
+	term.t.Helper()
+	for _, piece := range want {
+		if !strings.Contains(output, piece) {
+			term.t.Fatalf("%s did not print %q:\n%s", script, piece, output)
+		}
+	}
+}

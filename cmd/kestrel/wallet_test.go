@@ -1,0 +1,80 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+func TestAUserDepositsWithdrawsAndIsPaid(t *testing.T) {
+	term := startChain(t)
+	alice := term.run("kestrel key new alice.key")
+	term.run("kestrel key show alice.key --json", alice)
+	term.fail("kestrel key new alice.key", "exists")
+	term.fail("cp alice.key open.key; chmod 644 open.key; kestrel withdraw 1 --key open.key", "chmod 600")
+	term.fail("kestrel balance "+alice, "has no account")
+
+	term.run("kestrel pay "+alice+" 1000", "Saved in block")
+	term.env = append(term.env, "KESTREL_KEY=alice.key")
+	term.fail("kestrel deposit 1000 --json", `"reason":"no_funds"`, "does not cover")
+	term.run("kestrel deposit 600 --json", `"reason":"ok"`)
+	term.run("kestrel transfer $(kestrel key show treasury.key) 100")
+
+	term.chain.Replicas[0].Kill()
+	term.run("kestrel withdraw 200 --wait", "\nclaimed ", "at the latest", "\npaid ")
+	term.run("kestrel balance --json", `"ledger":598`, `"kestrel":300`) // two fees; the first withdrawal is free
+	term.fail("kestrel withdraw 301 --wait --json", `"stage":"STAGE_REJECTED"`, "rejected: overdraft")
+	term.run("kestrel status --mine", "301 cents  rejected overdraft\n", "200 cents  paid")
+	term.run("kestrel balance", "598 cents", "300 cents")
+	term.run("kestrel status", "Escrow   100000400 cents")
+}
+
+func TestAPageIsPaidByHand(t *testing.T) {
+	term := startChain(t)
+	term.run("kestrel bond", "Saved")
+	term.run("kestrel balance --json", `"stake":10000000`)
+	term.run("kestrel unbond; kestrel balance --json", `"stake":0`, fmt.Sprintf(`"ledger":%d`, treasury-2))
+	term.fail("kestrel unbond", "holds no seat")
+
+	// The validator claims, and comes back as a watcher, which pays nothing.
+	var w struct{ ID, Stage string }
+	must(t, json.Unmarshal([]byte(term.run("kestrel withdraw 2 --json")), &w))
+	await := func(stage string) {
+		term.run(fmt.Sprintf("until [[ $(kestrel status %s --json) == *%s* ]]; do sleep 0.1; done", w.ID, stage))
+	}
+	await("STAGE_CLAIMED")
+	validator := term.chain.Validators[0]
+	validator.Kill()
+	term.run("grep -v '^key' validator1/config.toml >watcher.toml; mv watcher.toml validator1/config.toml")
+	must(t, term.chain.Start(term.ctx, term.chain.Validators))
+	await("STAGE_CONFIRMED")
+
+	term.run("kestrel pay-page 1 0; kestrel status "+w.ID, "\npaid ")
+	term.fail("kestrel pay-page 1 0", "duplicate")
+	term.run("kestrel balance --json", fmt.Sprintf(`"ledger":%d`, treasury))
+}
+
+// TestTheAPIsExamples runs the shell blocks of docs/api.md, and compares what
+// they print with the blocks after them, all but the numbers.
+func TestTheAPIsExamples(t *testing.T) {
+	for _, tool := range []string{"curl", "jq"} {
+		if _, err := exec.LookPath(tool); err != nil && os.Getenv("CI") != "true" {
+			t.Skip(err)
+		}
+	}
+	page, err := os.ReadFile("../../docs/api.md")
+	must(t, err)
+	var script, want string
+	for _, example := range regexp.MustCompile("(?s)```sh\n(.*?)```\n```json\n(.*?)```").FindAllStringSubmatch(string(page), -1) {
+		script, want = script+example[1], want+example[2]
+	}
+	got := startChain(t).run(script)
+	numbers := regexp.MustCompile(`\d[\d.]*`)
+	if script == "" || numbers.ReplaceAllString(got, "0") != numbers.ReplaceAllString(strings.TrimSpace(want), "0") {
+		t.Fatalf("the examples print\n%s\nbut the page says\n%s", got, want)
+	}
+}
