@@ -85,7 +85,7 @@ func Defend(ctx context.Context, d Defence) (DefendReport, error) {
 // the liars have nothing left to do.
 func (r *DefendReport) openGame(ctx context.Context, a *arena, height int) error {
 	p := a.ledger.Start(ctx, a.options)
-	defer p.Stop()
+	defer p.Stop() //nolint:errcheck // it matters only where it is returned
 	for lowest := a.options.Genesis.Constants.TraceBits; lowest > height; {
 		if err := p.Settle(ctx); err != nil {
 			return err
@@ -113,7 +113,7 @@ func (r *DefendReport) openGame(ctx context.Context, a *arena, height int) error
 func (r *DefendReport) finishGame(ctx context.Context, a *arena) error {
 	began := time.Now()
 	p := a.ledger.Start(ctx, a.options)
-	defer p.Stop()
+	defer p.Stop() //nolint:errcheck // it matters only where it is returned
 	if err := p.Settle(ctx); err != nil {
 		return err
 	}
