@@ -101,7 +101,7 @@ func (r replicas) survey(ctx context.Context) (s Survey, ok bool, err error) {
 }
 
 func (r replicas) Follow(ctx context.Context, from uint64) iter.Seq2[*chain.Block, error] {
-	return r.Client.Follow(ctx, from, client.GameOnly())
+	return r.Client.Follow(ctx, from, client.GameOnly(), client.Impatient())
 }
 
 func (r replicas) Confirmed(ctx context.Context) (uint64, error) {
