@@ -4,17 +4,27 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 
 	"github.com/kestrel-bridge/kestrel/internal/check"
+	"github.com/kestrel-bridge/kestrel/internal/record"
 )
 
 type checkCmd struct {
-	Dir string `arg:"" type:"existingdir" help:"The record, or the output of a drill."`
+	Dir  string `arg:"" type:"existingdir" help:"The record, or the output of a drill."`
+	Dump bool   `help:"Print the record as lines of JSON, and judge nothing."`
 	jsonFlag
 }
 
 func (c *checkCmd) Run(ctx context.Context) error {
-	report, err := check.Dir(ctx, c.Dir)
+	r, err := record.Load(c.Dir)
+	if err != nil {
+		return err
+	}
+	if c.Dump {
+		return r.Dump(os.Stdout)
+	}
+	report, err := check.Record(ctx, r)
 	if err != nil {
 		return err
 	}

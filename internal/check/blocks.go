@@ -36,14 +36,18 @@ func (c *checker) holds(height uint64, header chain.Hash) bool {
 	return height >= 1 && height <= c.height() && c.block(height).Hash() == header
 }
 
-func (c *checker) checkReplicas() {
+// checkReplicas returns the highest block that each replica served.
+func (c *checker) checkReplicas() map[string]uint64 {
+	served := map[string]uint64{}
 	for _, client := range c.Clients {
 		for _, s := range client.Served {
+			served[s.Replica] = max(served[s.Replica], s.Height)
 			if !c.holds(s.Height, s.Hash) {
 				c.report(Fork, s.Height, "replica %s served header %s at %s, which the chain does not hold", s.Replica, s.Hash, clock(s.At))
 			}
 		}
 	}
+	return served
 }
 
 // epoch is what the blocks say of one epoch.

@@ -57,7 +57,7 @@ func Record(ctx context.Context, r *record.Record) (*Report, error) {
 		c.honest[key] = true
 	}
 	c.linkBlocks()
-	c.checkReplicas()
+	served := c.checkReplicas()
 	epochs := c.splitEpochs()
 
 	var (
@@ -77,7 +77,7 @@ func Record(ctx context.Context, r *record.Record) (*Report, error) {
 		return nil, truthErr
 	}
 
-	report := &Report{Blocks: c.height(), Refused: traffic.refused}
+	report := &Report{Blocks: c.height(), Served: served, Refused: traffic.refused}
 	for i, e := range epochs {
 		figures := c.measure(e, settled[e.number], traffic.saving[e.number])
 		if i < len(truths) {

@@ -20,7 +20,10 @@ type Report struct {
 	Figures
 	Refused map[string]int `json:"refused"` // the recorded refusals, by reason
 	Blocks  uint64         `json:"blocks"`
-	Epochs  []Epoch        `json:"epochs"`
+	// Served is the last block that each replica was seen to serve, and so
+	// how far it is known to agree.
+	Served map[string]uint64 `json:"served"`
+	Epochs []Epoch           `json:"epochs"`
 }
 
 // Epoch is the figures of one epoch. A height is 0 until it has come.

@@ -97,7 +97,7 @@ func (d *director) sawPaid(m chain.PayPage) {
 	if r := d.collectors[p]; r != nil {
 		delete(d.collectors, p)
 		again := d.author.newRequest(collect, r.from)
-		again.move = m
+		again.move, again.original = m, r
 		d.paidPages = append(d.paidPages, again)
 	}
 }

@@ -39,7 +39,7 @@ type request struct {
 	from         int
 	move         chain.Move
 	salt         uint64   // distinct, but for a replay
-	original     *request // that a replay copies
+	original     *request // that a replay copies, or whose payout is asked for again
 	collectTwice bool
 
 	expiry uint64 // with which it was last sent

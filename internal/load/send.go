@@ -218,12 +218,12 @@ func (r *run) launch(ctx context.Context, batch []dispatch) {
 func (r *run) deliver(ctx context.Context, d dispatch) chain.Receipt {
 	e := chain.Envelope{Chain: r.chain, Expiry: d.expiry, Salt: d.salt, Moves: []chain.Move{d.move}}
 	e = e.Sign(Secret(r.seed, d.from))
-	via := int(d.salt)
-	switch d.role {
-	case badSignature:
+	if d.role == badSignature {
 		e = missign(e, Secret(r.seed, d.from+1))
-	case replay:
-		via++
+	}
+	via := int(d.salt)
+	if d.original != nil {
+		via = int(d.original.salt) + 1 // another replica than the first time
 	}
 	for encoded := e.Encode(); ctx.Err() == nil; sleep(ctx, r.blockTime/2) {
 		receipts, err := r.writer.Submit(ctx, r.clients[via%len(r.clients)], encoded)

@@ -84,10 +84,10 @@ type Withdrawal struct {
 
 // Served says that a replica served a block.
 type Served struct {
-	Replica string
-	At      time.Time
-	Height  uint64
-	Hash    chain.Hash // of its header
+	Replica string     `json:"replica"`
+	At      time.Time  `json:"at"`
+	Height  uint64     `json:"height"`
+	Hash    chain.Hash `json:"hash"` // of its header
 }
 
 // Note tells the checker what the ledger's API cannot.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -206,5 +207,20 @@ func TestTheObserverKeepsEachBlockOnceAndEveryFork(t *testing.T) {
 	must(t, err)
 	if !reflect.DeepEqual(r.Blocks, turncoat) || len(r.Clients[0].Served) < 3 {
 		t.Errorf("blocks %+v, served %+v", r.Blocks, r.Clients[0].Served)
+	}
+}
+
+func TestADumpLinksARequestToItsBlock(t *testing.T) {
+	g := sealed(t, "test")
+	e := chain.Envelope{Chain: g.ID(), Moves: []chain.Move{chain.Withdraw{Amount: 25}}}
+	r := &Record{
+		Genesis: g, Blocks: []*chain.Block{{Entries: e.Entries()}},
+		Clients: []*Client{{Submissions: []Submission{{Envelope: e.Encode()}, {Envelope: []byte("garbage")}}}},
+	}
+	var text strings.Builder
+	must(t, r.Dump(&text))
+	dump, id := text.String(), e.Entries()[0].ID(e.Chain)
+	if strings.Count(dump, "\n") != 4 || strings.Count(dump, `"amount":25,"expiry":0,"id":"`+id.String()) != 2 {
+		t.Error(dump)
 	}
 }
