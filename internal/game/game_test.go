@@ -1,0 +1,207 @@
+package game
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+const window = 10
+
+var (
+	truth     = story{1, 2, 3, 4}
+	lieAtOne  = story{1, 9, 3, 4}
+	lieAtTwo  = story{1, 2, 9, 4}
+	lieAtLast = story{1, 2, 3, 9}
+)
+
+// table is a game of four leaves, and a way to tell what happens in it.
+type table struct {
+	*testing.T
+	*Game
+}
+
+func newTable(t *testing.T) table { return table{t, New(1, chain.Hash{}, 2, window)} }
+
+func (s story) split(start uint64, height int) chain.Move { return s.bisect(s.node(start, height)) }
+
+func (s story) prove(at uint64) chain.Move { return chain.Prove{Node: s.node(at, 0)} }
+
+// block is a tick in which all the moves are taken.
+func (t table) block(moves ...chain.Move) {
+	t.Helper()
+	for _, m := range moves {
+		t.want(m, chain.OK)
+	}
+	t.EndBlock(true)
+}
+
+func (t table) idle(ticks int) {
+	for range ticks {
+		t.EndBlock(true)
+	}
+}
+
+func (t table) want(m chain.Move, want chain.Reason) {
+	t.Helper()
+	if got := t.Play(m); got != want {
+		t.Fatalf("%s: got %s, want %s", m.Kind(), got.String(), want.String())
+	}
+}
+
+func (t table) timers(n chain.Node, local, total uint64) {
+	t.Helper()
+	if info, _ := t.Info(n); info.Local != local || info.Total != total {
+		t.Fatalf("local %d and total %d, want %d and %d", info.Local, info.Total, local, total)
+	}
+}
+
+// winner checks who has won; nil means nobody.
+func (t table) winner(want story) {
+	t.Helper()
+	if i, ok := t.Winner(); ok != (want != nil) || ok && t.Claims()[i].Span != want.claim().Span {
+		t.Fatalf("at tick %d the winner is claim %d, want %v", t.Ticks(), i, want)
+	}
+}
+
+func TestALoneClaimWinsAfterTheWindow(t *testing.T) {
+	g := newTable(t)
+	g.idle(5) // no clock runs before the first claim
+	g.block(truth.claim())
+	g.idle(window - 1)
+	g.winner(nil)
+	g.idle(1)
+	g.winner(truth)
+}
+
+func TestAFullBlockIsNotATick(t *testing.T) {
+	g := newTable(t)
+	g.block(lieAtOne.claim())
+	for range 3 * window {
+		g.EndBlock(false)
+	}
+	g.timers(lieAtOne.node(0, 2), 0, 0)
+	g.block(truth.claim())
+}
+
+func TestARivalInTheLastBlockStopsTheTimer(t *testing.T) {
+	g := newTable(t)
+	g.block(lieAtOne.claim())
+	g.idle(window - 1)
+	g.block(truth.claim())
+	g.timers(lieAtOne.node(0, 2), window-1, window-1)
+	g.winner(nil)
+	g.want(lieAtTwo.claim(), chain.Late)
+}
+
+func TestTimersAddUpAlongTheWeakestPath(t *testing.T) {
+	g := newTable(t)
+	g.block(truth.claim())
+	g.idle(3)
+	g.block(lieAtOne.claim(), truth.split(0, 2))
+	g.idle(2)
+	g.block(lieAtOne.split(0, 2))
+	g.idle(2)
+	g.timers(truth.node(0, 1), 2, 2)
+	g.timers(truth.node(2, 1), 5, 5)
+	g.timers(truth.node(0, 2), 3, 5)
+
+	g.block(truth.split(0, 1), lieAtOne.split(0, 1), truth.prove(1))
+	g.timers(truth.node(1, 0), Infinite, Infinite)
+	g.timers(lieAtOne.node(0, 2), 0, 0)
+	g.timers(truth.node(0, 2), 3, 5) // by way of the first leaf, which is new
+}
+
+func TestANodeCanBeBornRivaled(t *testing.T) {
+	g := newTable(t)
+	g.block(truth.claim(), lieAtOne.claim(), truth.split(0, 2))
+	g.idle(4)
+	g.block(lieAtOne.split(0, 2))
+	g.idle(4)
+	g.timers(lieAtOne.node(0, 1), 0, 0)
+}
+
+func TestANodeCanHaveManyParents(t *testing.T) {
+	g := newTable(t)
+	g.block(truth.claim(), lieAtTwo.claim(), lieAtLast.claim(), lieAtOne.claim())
+	g.block(truth.split(0, 2), lieAtTwo.split(0, 2), lieAtLast.split(0, 2))
+	if g.Len() != 4+1+3 {
+		t.Fatalf("%d nodes; the three left halves should be one", g.Len())
+	}
+	g.block(lieAtOne.split(0, 2), truth.split(0, 1))
+	g.want(lieAtTwo.split(0, 1), chain.Duplicate) // one move served all three
+}
+
+func TestANodeCanBeOlderThanItsParent(t *testing.T) {
+	g := newTable(t)
+	g.block(lieAtTwo.claim(), lieAtOne.claim(), lieAtTwo.split(0, 2))
+	g.idle(5)
+	g.block(truth.claim(), truth.split(0, 2))
+	g.timers(truth.node(0, 1), 6, 6)
+	// The lie's age is borrowed on one side only, and the weaker side counts.
+	g.timers(truth.node(0, 2), 0, 0)
+	g.timers(lieAtTwo.node(0, 2), 0, 5)
+}
+
+func TestOnATieTheEarliestWins(t *testing.T) {
+	g := newTable(t)
+	g.block(lieAtLast.claim(), truth.claim())
+	g.block(truth.split(0, 2), lieAtLast.split(0, 2), truth.split(2, 1), lieAtLast.split(2, 1))
+	g.block(truth.prove(3), lieAtLast.prove(3)) // as only a broken judge would allow
+	g.idle(window - 1)
+	g.winner(lieAtLast)
+}
+
+func TestEntryReopensIfNobodyWins(t *testing.T) {
+	g := newTable(t)
+	g.block(lieAtOne.claim(), lieAtTwo.claim())
+	g.idle(2*window - 1)
+	g.want(truth.claim(), chain.Late)
+	g.idle(1)
+	g.block(truth.claim(), truth.split(0, 2))
+	g.idle(window)
+	g.winner(truth)
+}
+
+func TestRefusalsChangeNothing(t *testing.T) {
+	g := newTable(t)
+	g.block(truth.claim())
+	g.want(truth.split(0, 2), chain.Unrivaled)
+	g.block(lieAtOne.claim(), truth.split(0, 2), lieAtOne.split(0, 2), truth.split(0, 1))
+	before := string(snapshot(g.Game))
+
+	swapped := lieAtOne.bisect(lieAtOne.node(0, 1))
+	swapped.Left, swapped.Right = swapped.Right, swapped.Left
+	g.want(swapped, chain.BadProof)
+	g.want(truth.claim(), chain.Duplicate)
+	g.want(truth.split(0, 2), chain.Duplicate)
+	g.want(lieAtTwo.split(0, 2), chain.UnknownNode)
+	g.want(chain.Bisect{Node: chain.Node{Epoch: 1, Height: 200}}, chain.UnknownNode)
+	g.want(chain.Bisect{Node: truth.node(1, 0)}, chain.Malformed)
+	g.want(chain.Prove{Node: truth.node(0, 1)}, chain.Malformed)
+	g.want(truth.prove(1), chain.Unrivaled)
+	if string(snapshot(g.Game)) != before {
+		t.Error("a refusal changed the game")
+	}
+}
+
+func TestADecidedGameTakesNoMoves(t *testing.T) {
+	g := newTable(t)
+	g.block(truth.claim(), lieAtOne.claim(), truth.split(0, 2))
+	g.idle(3 * window)
+	g.winner(truth)
+	g.want(lieAtOne.split(0, 2), chain.Late)
+	g.want(lieAtTwo.claim(), chain.Late)
+}
+
+func TestAMirrorNoticesAMissedBlock(t *testing.T) {
+	g := newTable(t)
+	block := func(m chain.Move) *chain.Block { return &chain.Block{Entries: []chain.Entry{{Move: m}}} }
+	if err := g.Follow(block(chain.Claim{Epoch: 2})); err != nil || g.Len() > 0 {
+		t.Errorf("another epoch's claim gave %v", err)
+	}
+	if err := g.Follow(block(truth.split(0, 2))); !errors.Is(err, chain.UnknownNode) {
+		t.Errorf("got %v", err)
+	}
+}

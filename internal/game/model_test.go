@@ -1,0 +1,263 @@
+package game
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/trace"
+)
+
+// story is a short history, with a number for each leaf.
+type story []uint64
+
+func (s story) span(start uint64, height int) chain.Hash {
+	if height == 0 {
+		return trace.Effect{Word: 1, Value: s[start]}.Leaf()
+	}
+	span, _ := trace.Join(start, height, s.span(start, height-1), s.span(start+1<<(height-1), height-1))
+	return span
+}
+
+// node is the story's node at a position, in a game from the zero state.
+func (s story) node(start uint64, height int) chain.Node {
+	n := chain.Node{Epoch: 1, Height: s.bits(), Span: s.span(0, s.bits())}
+	for n.Height > height {
+		left, right := s.bisect(n).Children()
+		if n = left; start >= right.Start {
+			n = right
+		}
+	}
+	return n
+}
+
+func (s story) bisect(n chain.Node) chain.Bisect {
+	half := n.Height - 1
+	return chain.Bisect{Node: n, Left: s.span(n.Start, half), Right: s.span(n.Start+1<<half, half)}
+}
+
+func (s story) claim() chain.Claim { return chain.Claim{Epoch: 1, Span: s.span(0, s.bits())} }
+
+func (s story) bits() (bits int) {
+	for 1<<bits < len(s) {
+		bits++
+	}
+	return bits
+}
+
+// naive keeps the timers as the rules state them: it ticks every node in every
+// block, and sums every path whenever it is asked.
+type naive struct {
+	nodes []*naiveNode
+}
+
+type naiveNode struct {
+	chain.Node
+	local       uint64
+	old, proved bool
+	children    []*naiveNode
+}
+
+func (m *naive) add(n chain.Node) *naiveNode {
+	if i := slices.IndexFunc(m.nodes, func(x *naiveNode) bool { return x.Node == n }); i >= 0 {
+		return m.nodes[i]
+	}
+	m.nodes = append(m.nodes, &naiveNode{Node: n})
+	return m.nodes[len(m.nodes)-1]
+}
+
+func (m *naive) rivals(n *naiveNode) []*naiveNode {
+	return slices.DeleteFunc(slices.Clone(m.nodes), func(x *naiveNode) bool {
+		return x == n || x.Start != n.Start || x.Height != n.Height || x.Base != n.Base
+	})
+}
+
+func (m *naive) apply(g *Game, move chain.Move) {
+	switch move := move.(type) {
+	case chain.Claim:
+		m.add(g.Root(move.Span))
+	case chain.Bisect:
+		left, right := move.Children()
+		m.add(move.Node).children = []*naiveNode{m.add(left), m.add(right)}
+	case chain.Prove:
+		m.add(move.Node).proved = true
+	}
+}
+
+func (m *naive) endBlock(tick bool) {
+	for _, n := range m.nodes {
+		if tick && n.old && len(m.rivals(n)) == 0 {
+			n.local++
+		}
+		n.old = true
+	}
+}
+
+func (n *naiveNode) total() uint64 {
+	switch {
+	case n.proved:
+		return Infinite
+	case n.children == nil:
+		return n.local
+	}
+	return min(n.local+min(n.children[0].total(), n.children[1].total()), Infinite)
+}
+
+func (m *naive) refuted(n *naiveNode) bool {
+	return slices.ContainsFunc(m.rivals(n), func(r *naiveNode) bool { return r.proved }) || slices.ContainsFunc(n.children, m.refuted)
+}
+
+// due lists the due nodes from n down, each with its path's timer.
+func (m *naive) due(n *naiveNode, path uint64) []Due {
+	path += n.local
+	switch {
+	case n.children != nil:
+		return append(m.due(n.children[0], path), m.due(n.children[1], path)...)
+	case n.proved || len(m.rivals(n)) == 0:
+		return nil
+	}
+	return []Due{{n.Node, path}}
+}
+
+func (m *naive) compare(t *testing.T, g *Game) {
+	t.Helper()
+	if g.Len() != len(m.nodes) {
+		t.Fatalf("%d nodes, want %d", g.Len(), len(m.nodes))
+	}
+	_, decided := g.Winner()
+	for _, n := range m.nodes {
+		info, _ := g.Info(n.Node)
+		rivals := len(m.rivals(n))
+		if info.Total != n.total() || !n.proved && info.Local != n.local || info.Refuted != m.refuted(n) {
+			t.Fatalf("got %+v, want local %d, total %d, refuted %t", info, n.local, n.total(), m.refuted(n))
+		}
+		if len(slices.Collect(g.Rivals(n.Node))) != rivals || info.Rivaled != (rivals > 0) || g.Rivaled(n.Node) != info.Rivaled {
+			t.Fatalf("got %+v, want %d rivals", info, rivals)
+		}
+		if !decided && !slices.Equal(g.Due(n.Node), m.due(n, 0)) {
+			t.Fatalf("due: got %v, want %v", g.Due(n.Node), m.due(n, 0))
+		}
+	}
+}
+
+// scribbler makes moves at random, legal or not, for stories that have much in common.
+type scribbler struct {
+	*rand.Rand
+	stories []story
+}
+
+func newScribbler(seed uint64) (scribbler, *Game) {
+	s := scribbler{Rand: rand.New(rand.NewPCG(seed, 0))}
+	bits := 1 + s.IntN(3)
+	for range 2 + s.IntN(7) {
+		leaves := make(story, 1<<bits)
+		for range s.IntN(4) {
+			leaves[s.IntN(len(leaves))] = s.Uint64N(3)
+		}
+		s.stories = append(s.stories, leaves)
+	}
+	return s, New(1, chain.Hash{}, bits, 4+s.Uint64N(20))
+}
+
+// block plays one, and tells a model that may be nil.
+func (s scribbler) block(g *Game, m *naive) {
+	for range s.IntN(10) {
+		by := s.stories[s.IntN(len(s.stories))]
+		n := by.node(s.Uint64N(uint64(len(by))), s.IntN(by.bits()+1))
+		var move chain.Move = chain.Prove{Node: n}
+		if s.IntN(6) == 0 {
+			move = by.claim()
+		} else if n.Height > 0 {
+			move = by.bisect(n)
+		}
+		if g.Play(move) == chain.OK && m != nil {
+			m.apply(g, move)
+		}
+	}
+	tick := s.IntN(4) > 0
+	if g.EndBlock(tick); m != nil {
+		m.endBlock(tick)
+	}
+}
+
+func snapshot(g *Game) []byte {
+	b, _ := g.AppendBinary(nil)
+	return b
+}
+
+// The game is also put through trials and snapshots at random, which must make
+// no difference.
+func TestTimersEqualANaiveRecomputation(t *testing.T) {
+	for seed := range uint64(400) {
+		s, g := newScribbler(seed)
+		m := new(naive)
+		for range 60 {
+			switch s.IntN(4) {
+			case 0:
+				g.Begin()
+				for range s.IntN(4) {
+					s.block(g, nil)
+				}
+				g.Rollback()
+				m.compare(t, g)
+			case 1:
+				saved := snapshot(g)
+				if g = new(Game); g.UnmarshalBinary(saved) != nil {
+					t.Fatalf("seed %d: the snapshot does not load", seed)
+				}
+				m.compare(t, g)
+			}
+			s.block(g, m)
+			m.compare(t, g)
+			if _, decided := g.Winner(); decided {
+				break
+			}
+		}
+	}
+}
+
+func TestRollbackEqualsNeverHavingTried(t *testing.T) {
+	for seed := range uint64(300) {
+		plain, want := newScribbler(seed)
+		same, got := newScribbler(seed)
+		other := scribbler{rand.New(rand.NewPCG(seed, 1)), same.stories}
+		for range 60 {
+			got.Begin()
+			for range other.IntN(30) {
+				other.block(got, nil)
+			}
+			got.Rollback()
+			plain.block(want, nil)
+			same.block(got, nil)
+			if !bytes.Equal(snapshot(got), snapshot(want)) || !slices.Equal(got.Claims(), want.Claims()) {
+				t.Fatalf("seed %d: a trial left a mark", seed)
+			}
+		}
+	}
+}
+
+func FuzzSnapshot(f *testing.F) {
+	for seed := range uint64(4) {
+		s, g := newScribbler(seed)
+		for range 12 {
+			s.block(g, nil)
+		}
+		f.Add(snapshot(g))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var g, again Game
+		if g.UnmarshalBinary(data) != nil {
+			return
+		}
+		g.EndBlock(true)
+		for info := range g.Nodes(0) {
+			g.Due(info.Node)
+		}
+		if err := again.UnmarshalBinary(snapshot(&g)); err != nil && g.ticks >= 0 {
+			t.Fatal(err)
+		}
+	})
+}
+

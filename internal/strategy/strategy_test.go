@@ -1,0 +1,177 @@
+package strategy
+
+import (
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/game"
+	"github.com/kestrel-bridge/kestrel/internal/trace"
+)
+
+// blank is a history of 2^32 equal leaves, but for a false one if it lies.
+type blank struct {
+	lies  bool
+	at    uint64
+	spans []chain.Hash // that hold the false leaf, by height
+}
+
+const bits, window = 32, 100
+
+var (
+	truth      = blank{}
+	blankSpans = tower(0, trace.Effect{}.Leaf(), func(_ int, below chain.Hash) chain.Hash { return below })
+)
+
+func tower(at uint64, leaf chain.Hash, sibling func(height int, below chain.Hash) chain.Hash) []chain.Hash {
+	spans := []chain.Hash{leaf}
+	for height := range bits {
+		left, right := spans[height], sibling(height, spans[height])
+		if at>>height&1 == 1 {
+			left, right = right, left
+		}
+		span, _ := trace.Join(at>>(height+1)<<(height+1), height+1, left, right)
+		spans = append(spans, span)
+	}
+	return spans
+}
+
+func lieAt(at uint64) blank {
+	sibling := func(height int, _ chain.Hash) chain.Hash { return blankSpans[height] }
+	return blank{true, at, tower(at, trace.Effect{PC: 4}.Leaf(), sibling)}
+}
+
+func (b blank) Span(start uint64, height int) chain.Hash {
+	if b.lies && b.at>>height == start>>height {
+		return b.spans[height]
+	}
+	return blankSpans[height]
+}
+
+func (blank) Witness(uint64) []byte { return nil }
+
+func newGame() *game.Game { return game.New(1, chain.Hash{}, bits, window) }
+
+// play makes one block of all that the players can do, and counts the moves. A
+// liar's false leaf does not get past the judge.
+func play(tb testing.TB, g *game.Game, players ...blank) (moves int) {
+	tb.Helper()
+	var block []chain.Move
+	for _, h := range players {
+		for m := range Moves(g, h) {
+			if p, ok := m.(chain.Prove); !ok || !h.lies || p.Node.Start != h.at {
+				block = append(block, m)
+			}
+		}
+	}
+	for _, m := range block {
+		if reason := g.Play(m); reason == chain.OK {
+			moves++
+		} else if reason != chain.Duplicate {
+			tb.Fatalf("%+v: %v", m, reason)
+		}
+	}
+	g.EndBlock(true)
+	return moves
+}
+
+func finish(t *testing.T, g *game.Game, players ...blank) (moves int) {
+	t.Helper()
+	for range 2 * window {
+		moves += play(t, g, players...)
+	}
+	if i, ok := g.Winner(); !ok || g.Claims()[i].Span != truth.Span(0, bits) {
+		t.Fatalf("the winner is claim %d of %+v", i, g.Claims())
+	}
+	return moves
+}
+
+func TestTheClaimShowsItsLastLeaf(t *testing.T) {
+	h := lieAt(1<<bits - 1)
+	if c := Claim(1, bits, h); c.End != h.spans[0] || !trace.EndsWith(c.Span, 0, c.End, c.Path) {
+		t.Errorf("%+v does not hold", c)
+	}
+}
+
+func TestOneLieCostsOnePath(t *testing.T) {
+	for _, at := range []uint64{0, 1 << 31, 0x1234_5678, 1<<bits - 1} {
+		if moves := finish(t, newGame(), truth, lieAt(at)); moves != (bits+2)+(bits+1) {
+			t.Errorf("a lie at %d took %d moves", at, moves)
+		}
+	}
+}
+
+func TestATrueClaimThatALiarPostedAndLeftIsDefended(t *testing.T) {
+	g, liar := newGame(), lieAt(77)
+	g.Claim(truth.Span(0, bits))
+	g.Claim(liar.Span(0, bits))
+	g.EndBlock(true)
+	if moves := slices.Collect(Moves(g, truth)); len(moves) != 1 || moves[0].Kind() != chain.KindBisect {
+		t.Fatalf("got %+v, want one bisection and no claim", moves)
+	}
+	finish(t, g, truth, liar)
+}
+
+func TestALatecomerCatchesUpInOneBlock(t *testing.T) {
+	g, liars := newGame(), []blank{lieAt(1000), lieAt(1001)}
+	for range bits + 2 {
+		play(t, g, liars...)
+	}
+	if moves := play(t, g, truth); moves != bits+2 {
+		t.Errorf("%d moves; want the claim, each bisection, and the proof that the liars left", moves)
+	}
+	if due := Due(g, truth.Span(0, bits)); len(due) > 0 {
+		t.Errorf("still due: %+v", due)
+	}
+	finish(t, g, truth)
+}
+
+func TestTheWeakestPathComesFirst(t *testing.T) {
+	g, early, late := newGame(), lieAt(1<<31), lieAt(0)
+	play(t, g, truth, early, late)
+	play(t, g, truth, early) // the true right half is rivaled at once
+	for range 5 {
+		play(t, g)
+	}
+	play(t, g, late) // and the left half only now
+	due := Due(g, truth.Span(0, bits))
+	if len(due) != 2 || due[0].Node.Start != early.at || due[0].Path != 0 || due[1].Path != 5 {
+		t.Errorf("got %+v", due)
+	}
+}
+
+// BenchmarkLargestGame times the draft of a block, which sums the timers twice,
+// in a game of 3,200 claims that has been played to its leaves.
+func BenchmarkLargestGame(b *testing.B) {
+	random, g := rand.New(rand.NewPCG(1, 1)), newGame()
+	for range 3199 {
+		liar := lieAt(uint64(random.Uint32()))
+		nodes := [...]chain.Node{g.Root(truth.Span(0, bits)), g.Root(liar.Span(0, bits))}
+		g.Claim(nodes[0].Span)
+		g.Claim(nodes[1].Span)
+		for range bits {
+			for i, h := range [...]blank{truth, liar} {
+				bisect := Answer(nodes[i], h).(chain.Bisect)
+				g.Bisect(bisect)
+				left, right := bisect.Children()
+				if nodes[i] = left; liar.at >= right.Start {
+					nodes[i] = right
+				}
+			}
+		}
+	}
+	g.EndBlock(true)
+	for b.Loop() {
+		g.Begin()
+		g.Claim(chain.Hash{1})
+		g.EndBlock(true)
+		g.Rollback()
+	}
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&memory)
+	b.ReportMetric(float64(memory.HeapAlloc)/(1<<20), "MiB")
+	b.ReportMetric(float64(g.Len()), "nodes")
+}
