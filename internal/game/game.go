@@ -12,6 +12,10 @@
 // only while an honest move is due, so a lie gains no more than the honest side
 // dawdles.
 //
+// A proof also refutes the leaf's rivals and every node above them, which can
+// never happen to the truth. So when entry has closed and only one claim is left
+// unrefuted, it wins without waiting for its total.
+//
 // This file holds the rules, and timers.go the arithmetic. Seats, bonds and the
 // judge are the ledger's business. A Game may be read by many goroutines at
 // once, but not while it is changed.
@@ -133,13 +137,21 @@ func (g *Game) EndBlock(tick bool) {
 	g.winner = g.decide()
 }
 
-// decide picks the earliest claim whose total has reached the window.
+// decide picks the earliest claim whose total has reached the window. Failing
+// that, once entry has closed, it picks the only claim that is not refuted.
 func (g *Game) decide() nodeID {
 	claims := g.claims().states
-	for id := range claims {
+	standing, last := 0, none
+	for id := range nodeID(len(claims)) {
 		if claims[id].total(g.ticks) >= g.window {
-			return nodeID(id)
+			return id
 		}
+		if !claims[id].refuted {
+			standing, last = standing+1, id
+		}
+	}
+	if standing == 1 && !g.EntryOpen() {
+		return last
 	}
 	return none
 }

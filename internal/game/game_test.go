@@ -153,6 +153,64 @@ func TestOnATieTheEarliestWins(t *testing.T) {
 	g.winner(lieAtLast)
 }
 
+// disprove plays a lie at leaf 1 or 3 down to the proof, in one block.
+func (t table) disprove(lie story, at uint64) {
+	t.Helper()
+	t.Play(truth.split(0, 2))
+	t.block(lie.split(0, 2), truth.split(at-1, 1), lie.split(at-1, 1), truth.prove(at))
+}
+
+func TestTheLastClaimStandingWinsWhenEntryCloses(t *testing.T) {
+	g := newTable(t)
+	g.block(lieAtOne.claim(), truth.claim())
+	g.idle(5)
+	g.disprove(lieAtOne, 1)
+	g.idle(window - 7)
+	g.winner(nil) // the true claim might be yet to come
+	g.idle(1)
+	g.winner(truth)
+	g.timers(truth.node(0, 2), 0, window-6)
+}
+
+func TestEliminationWaitsForEveryLie(t *testing.T) {
+	g := newTable(t)
+	g.block(lieAtOne.claim(), truth.claim(), lieAtLast.claim())
+	g.idle(5)
+	g.disprove(lieAtOne, 1)
+	g.idle(window - 5)
+	g.winner(nil)
+	g.disprove(lieAtLast, 3)
+	g.winner(truth)
+}
+
+func TestALiarWhoWalksAwayIsWaitedOut(t *testing.T) {
+	g := newTable(t)
+	g.block(lieAtOne.claim(), truth.claim())
+	g.idle(5)
+	g.block(truth.split(0, 2))
+	g.idle(window - 1)
+	g.winner(nil)
+	g.idle(1)
+	g.winner(truth)
+}
+
+func TestOneProofRefutesEveryClaimThatSharesTheLeaf(t *testing.T) {
+	g, twin := newTable(t), story{1, 9, 8, 4}
+	g.block(lieAtOne.claim(), twin.claim(), truth.claim(), twin.split(0, 2))
+	g.idle(5)
+	g.disprove(lieAtOne, 1)
+	g.idle(window - 6)
+	g.winner(truth)
+}
+
+func TestNobodyIsEliminatedOnceEntryHasReopened(t *testing.T) {
+	g := newTable(t)
+	g.block(lieAtOne.claim(), lieAtLast.claim())
+	g.idle(2 * window)
+	g.block(lieAtOne.split(0, 2), lieAtLast.split(0, 2), lieAtOne.split(0, 1), lieAtLast.split(0, 1), lieAtLast.prove(1))
+	g.winner(nil) // one lie has refuted the other, but the truth may still come
+}
+
 func TestEntryReopensIfNobodyWins(t *testing.T) {
 	g := newTable(t)
 	g.block(lieAtOne.claim(), lieAtTwo.claim())
