@@ -11,9 +11,22 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/record"
 )
 
-// confirmedAt is worked out by hand: the true claim's weakest path ends at the
-// sibling of the proved leaf, which is made in block 19.
-const confirmedAt = 19 + window
+// confirmedAt is worked out by hand: the lie is refuted in block 20, so the
+// true claim wins as soon as entry closes, a window after the claim of block 4.
+const confirmedAt = 4 + window
+
+func TestAnUnrefutedLieLosesOnlyByTime(t *testing.T) {
+	s := newStage(t)
+	truth := s.fill()
+	s.block(s.sign(liar, lieAt(truth, 0).claim()))
+	s.idleUntil(6)
+	s.block(s.sign(honest, spans(truth.Span).claim()))
+	ours, _ := s.path(truth.Span, 0)
+	s.block(s.sign(honest, ours[0])) // and the liar walks away
+	if s.idleUntilConfirmed(); s.height() != 8+window {
+		t.Errorf("confirmed in block %d, want a window after the bisection of block 8", s.height())
+	}
+}
 
 func TestASoundRecordPassesWithItsFigures(t *testing.T) {
 	s := newStage(t)

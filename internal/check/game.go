@@ -157,12 +157,21 @@ func (g *game) endBlock(height uint64, tick bool) {
 	}
 }
 
-// winner is the claim to confirm at the end of this block, or nil.
+// winner is the claim to confirm at the end of this block, or nil: the first
+// whose total has reached the window, or else, while entry is closed, the only
+// one that is not refuted.
 func (g *game) winner() *claim {
+	var standing []*claim
 	for _, c := range g.claims {
 		if c.root.total >= g.window {
 			return c
 		}
+		if !c.root.refuted {
+			standing = append(standing, c)
+		}
+	}
+	if g.entryClosed() && len(standing) == 1 {
+		return standing[0]
 	}
 	return nil
 }
