@@ -33,7 +33,7 @@ type Layout struct {
 	Replicas   []string // their APIs
 	Peers      []string // where they reach each other, in the same order
 	Validators []string
-	Keys       []ed25519.PrivateKey // of the validators, in the same order
+	Keys       []ed25519.PrivateKey // of the first validators; the rest are watchers
 
 	// Route, if set, gives the address that one node dials to reach another at addr.
 	Route func(from, to *Node, addr string) (string, error)
@@ -61,8 +61,8 @@ func Write(dir string, g *genesis.Genesis, l Layout) error {
 	for i, papers := range credentials {
 		w.writeReplica(i, papers)
 	}
-	for i, key := range l.Keys {
-		w.writeValidator(i, key)
+	for i := range l.Validators {
+		w.writeValidator(i)
 	}
 	manifest, err := json.MarshalIndent(&w.cluster, "", "  ")
 	if w.keep(err); w.err != nil {
@@ -108,10 +108,10 @@ func (w *writer) writeReplica(i int, papers consensus.Credentials) {
 }
 
 // writeValidator starts each validator's lists at a different place, to spread the load.
-func (w *writer) writeValidator(i int, key ed25519.PrivateKey) {
+func (w *writer) writeValidator(i int) {
 	replicas, validators := w.cluster.Replicas, w.cluster.Validators
 	n := validators[i]
-	config := validator.Config{Genesis: GenesisDir, Key: keyFile, DataDir: dataDir, Listen: listenAddr(n.API)}
+	config := validator.Config{Genesis: GenesisDir, DataDir: dataDir, Listen: listenAddr(n.API)}
 	for j := range replicas {
 		r := replicas[(i+j)%len(replicas)]
 		config.Replicas = append(config.Replicas, w.route(n, r, r.API))
@@ -120,8 +120,12 @@ func (w *writer) writeValidator(i int, key ed25519.PrivateKey) {
 		peer := validators[(i+1+j)%len(validators)]
 		config.Peers = append(config.Peers, w.route(n, peer, peer.API))
 	}
+	if i < len(w.Keys) {
+		config.Key = keyFile
+		w.keep(os.MkdirAll(filepath.Join(w.dir, n.Name), 0o755))
+		w.keep(client.WriteKey(filepath.Join(w.dir, n.Name, keyFile), w.Keys[i]))
+	}
 	w.writeNode(n, config)
-	w.keep(client.WriteKey(filepath.Join(w.dir, n.Name, keyFile), key))
 }
 
 func (w *writer) writeNode(n *Node, config any) {

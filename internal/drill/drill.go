@@ -143,7 +143,7 @@ func (d *director) perform() (failures []error) {
 func (d *director) boot() error {
 	ctx, cancel := context.WithTimeout(d.ctx, bootTime)
 	defer cancel()
-	for _, v := range d.honest {
+	for _, v := range d.cluster.Validators {
 		if err := v.Start(); err != nil {
 			return err
 		}

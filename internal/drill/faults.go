@@ -99,12 +99,16 @@ func (d *director) end(epoch uint64, h *harm, victims []*victim) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.setHarms(slices.DeleteFunc(slices.Clone(d.outage.harms), func(other *harm) bool { return other == h }))
-	d.narrator.healed(d.now.height, h.action, h.nodes)
+	var back []string
 	for i, v := range victims {
-		if restarted[i] && h.action.Restarts() {
+		if restarted[i] {
 			d.restarted(epoch, v)
 		}
+		if restarted[i] || !h.action.Restarts() {
+			back = append(back, v.Name)
+		}
 	}
+	d.narrator.healed(d.now.height, h.action, back)
 	return err
 }
 

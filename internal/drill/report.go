@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"os"
 	"runtime"
-	"slices"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -20,6 +19,7 @@ type Report struct {
 	check.Report
 	Seed      uint64          `json:"seed"`
 	Constants chain.Constants `json:"constants"`
+	Derived   []string        `json:"derived"` // the constants that are neither stated nor the reference's
 	Bounds    chain.Bounds    `json:"bounds"`
 	Machine   Machine         `json:"machine"`
 
@@ -77,16 +77,13 @@ func (d *director) report() *Report {
 	r := &Report{
 		Seed: d.Seed, Constants: d.Chain, Bounds: d.Chain.Bounds(), Machine: d.machine,
 		HonestDiskMiB: mebibytes(d.diskPeak), Attacks: d.attack.Report(),
-		Recoveries: []Recovery{}, Notes: []string{},
-	}
-	for _, derived := range d.Derived {
-		r.Notes = append(r.Notes, "derived "+derived)
+		Recoveries: []Recovery{}, Notes: []string{}, Derived: append([]string{}, d.Derived...),
 	}
 	for _, a := range r.Attacks {
 		r.Notes = append(r.Notes, a.Notes...)
 	}
 	r.Notes = append(r.Notes, d.notes...)
-	for _, v := range slices.Concat(d.replicas, d.honest) {
+	for _, v := range d.cluster.Nodes() {
 		u := v.Usage()
 		r.Nodes = append(r.Nodes, NodeUsage{v.Name, seconds(u.CPU), mebibytes(u.PeakRSS)})
 	}

@@ -105,44 +105,41 @@ func (s *stage) hire() error {
 
 // layOut writes the cluster's files, with a proxy on every link.
 func (s *stage) layOut(d *director) error {
+	const n = scenario.Replicas
 	var ports cluster.Ports
 	s.onClose(ports.Release)
-	addrs, err := ports.Take(2*scenario.Replicas + len(s.keys))
+	addrs, err := ports.Take(2*n + s.Validators.Honest + s.Validators.Watchers)
 	if err != nil {
 		return err
 	}
 	s.network = proxy.New()
 	s.onClose(s.network.Close)
-	taps := map[string][]*tap{}
-	route := func(from, to *cluster.Node, addr string) (_ string, err error) {
-		if i := slices.Index(addrs, addr); i < scenario.Replicas { // a validator's link to a replica's API
-			if taps[from.Name] == nil {
-				taps[from.Name] = make([]*tap, scenario.Replicas)
-			}
-			if taps[from.Name][i], addr, err = openTap(d, addr); err != nil {
+	layout := cluster.Layout{Replicas: addrs[:n], Peers: addrs[n : 2*n], Validators: addrs[2*n:], Keys: s.keys}
+	taps := make([][n]*tap, s.Validators.Honest)
+	layout.Route = func(from, to *cluster.Node, addr string) (_ string, err error) {
+		v, r := slices.Index(layout.Validators[:len(taps)], from.API), slices.Index(layout.Replicas, addr)
+		if v >= 0 && r >= 0 {
+			if taps[v][r], addr, err = openTap(d, addr); err != nil {
 				return "", err
 			}
 		}
 		return s.network.Link(from.Name, to.Name, addr)
 	}
-	const n = scenario.Replicas
-	layout := cluster.Layout{Replicas: addrs[:n], Peers: addrs[n : 2*n], Validators: addrs[2*n:], Keys: s.keys, Route: route}
 	if err := cluster.Write(s.scratch, s.genesis, layout); err != nil {
 		return err
 	}
 	if s.cluster, err = cluster.Open(s.scratch); err != nil {
 		return err
 	}
-	for _, node := range s.cluster.Validators {
-		s.honest = append(s.honest, &victim{Node: node, honest: true, taps: taps[node.Name]})
+	for i := range taps {
+		s.honest = append(s.honest, &victim{Node: s.cluster.Validators[i], honest: true, taps: taps[i][:]})
 	}
 	for _, node := range s.cluster.Replicas {
-		s.replicas = append(s.replicas, &victim{Node: node})
 		addr, err := s.network.Link(clients, node.Name, node.API)
 		if err != nil {
 			return err
 		}
-		s.public = append(s.public, addr)
+		s.replicas, s.public = append(s.replicas, &victim{Node: node}), append(s.public, addr)
 	}
 	s.direct, err = client.Dial(layout.Replicas)
 	return err
@@ -150,11 +147,13 @@ func (s *stage) layOut(d *director) error {
 
 // equip tells each node where to log, and lets the disks be slowed that a fault may slow.
 func (s *stage) equip() error {
-	for _, v := range slices.Concat(s.replicas, s.honest) {
-		v.Log = filepath.Join(s.out, logsDir, v.Name+".log")
-		if err := os.RemoveAll(v.Log); err != nil {
+	for _, node := range s.cluster.Nodes() {
+		node.Log = filepath.Join(s.out, logsDir, node.Name+".log")
+		if err := os.RemoveAll(node.Log); err != nil {
 			return err
 		}
+	}
+	for _, v := range slices.Concat(s.replicas, s.honest) {
 		if slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool {
 			return f.Action == scenario.SlowDisk && (v.honest && f.HitsHonest() || !v.honest && f.HitsReplica())
 		}) {

@@ -71,8 +71,8 @@ func (n *Narrator) played(b *chain.Block, p *dispute, program trace.Program) {
 	case p.knowsTruth && p.winner != p.truth:
 		n.say(b.Height, attackers, "a FALSE claim, %s, is confirmed", short(p.winner))
 	case now.lies > 0:
-		n.say(b.Height, defender, "the true claim is confirmed after %s; the best lie reached %d of %d ticks, and the bonds of %s are burnt",
-			count(now.proofs, "one-step proof"), now.falseTotal, p.game.Window(), count(now.lies, "false claim"))
+		n.say(b.Height, defender, "the true claim is confirmed after %s, and the bonds of %s are burnt",
+			count(now.proofs, "one-step proof"), count(now.lies, "false claim"))
 	default:
 		n.say(b.Height, defender, "the claim is confirmed, unopposed")
 	}
@@ -123,7 +123,9 @@ func (n *Narrator) healed(height uint64, action scenario.Action, nodes []string)
 	if action.Restarts() {
 		text = "started again"
 	}
-	n.say(height, faults, "%s: %s", strings.Join(nodes, " "), text)
+	if len(nodes) > 0 {
+		n.say(height, faults, "%s: %s", strings.Join(nodes, " "), text)
+	}
 }
 
 // scene says how the oldest unsettled epoch stands.
@@ -158,7 +160,7 @@ func (n *Narrator) conclude(r *Report) {
 	n.say(0, checker, "%s paid and %s rejected, each matched with an independent replay; the longest wait was %s (%.1f s)",
 		count(r.Paid, "withdrawal"), commas(uint64(r.Rejected)), count(r.WaitMax, "block"), r.WaitMaxS)
 	if r.FalseClaims > 0 {
-		n.say(0, checker, "against %s the honest side made %s and locked %s; no lie got past %d of %d ticks",
+		n.say(0, checker, "against %s the honest side made %s and locked %s; the best lie reached %d of %d ticks",
 			count(r.FalseClaims, "false claim"), count(r.HonestMoves, "move"), count(r.HonestBondsPeak, "bond"), r.FalseTimerMax, r.Constants.Window)
 	}
 	for _, v := range r.Violations {

@@ -91,6 +91,7 @@ func (p *Process) Kill() {
 
 // Stop asks the child to end, and kills it if it has not within grace.
 func (p *Process) Stop(grace time.Duration) error {
+	p.Usage()
 	p.signal(syscall.SIGTERM)
 	p.Resume()
 	select {

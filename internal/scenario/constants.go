@@ -30,14 +30,17 @@ func (s *Scenario) settleConstants(d *document) error {
 		derive("block_moves", &c.BlockMoves, c.LaneMoves*4/3+1, "a third more than the game lane")
 	}
 
-	// The two budgets share what the window leaves as they do in the
-	// reference, 3 to 4, with a fifteenth of the window to spare.
+	if uint64(c.TraceBits+2)*c.TicksPerMove >= c.Window && d.has("chain.window") {
+		derive("ticks_per_move", &c.TicksPerMove, 1, "to fit the window")
+	}
 	path := uint64(c.TraceBits+2) * c.TicksPerMove
 	stall := func() uint64 { return path + c.CensorshipBudget + c.AbsenceBudget }
 	if stall() >= c.Window {
 		derive("window", &c.Window, stall()+stall()/14+1, "to exceed the longest stall")
 	}
 	if stall() >= c.Window {
+		// The budgets share what the window leaves as they do in the
+		// reference, 3 to 4, with a fifteenth of the window to spare.
 		room := func(taken uint64) uint64 { return c.Window - min(c.Window, path+taken+c.Window/15+1) }
 		censorship := room(0) * 3 / 7
 		if d.has("chain.absence_budget") {
@@ -45,9 +48,6 @@ func (s *Scenario) settleConstants(d *document) error {
 		}
 		derive("censorship_budget", &c.CensorshipBudget, censorship, "to fit the window")
 		derive("absence_budget", &c.AbsenceBudget, room(c.CensorshipBudget), "to fit the window")
-	}
-	if stall() >= c.Window {
-		derive("ticks_per_move", &c.TicksPerMove, 1, "to fit the window")
 	}
 	if err := checkConstants(d, *c); err != nil {
 		return err

@@ -48,6 +48,7 @@ type Validators struct {
 	Honest      int `toml:"honest"`
 	HonestCores int `toml:"honest_cores"`
 	Dishonest   int `toml:"dishonest"`
+	Watchers    int `toml:"watchers"` // validator processes with no key
 }
 
 // Censor is one [[censor]] table.
