@@ -1,0 +1,238 @@
+package consensus
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// among passes the messages between the given replicas.
+func among(ids ...ID) func(packet) bool {
+	return func(p packet) bool { return slices.Contains(ids, p.from) && slices.Contains(ids, p.to) }
+}
+
+// recovering passes the gate's messages between a replica and the given peers.
+func recovering(id ID, peers ...ID) func(packet) bool {
+	return func(p packet) bool {
+		switch p.m.(type) {
+		case probe, fetch:
+			return p.from == id && slices.Contains(peers, p.to)
+		case report, fetched, nil:
+			return p.to == id && slices.Contains(peers, p.from)
+		}
+		return false
+	}
+}
+
+// found boots every replica, and makes replica 1 lead.
+func (w *world) found() {
+	for _, r := range w.replicas {
+		w.boot(r)
+	}
+	w.settle(func(p packet) bool {
+		m, isRaft := p.m.(*pb.Message)
+		return !isRaft || m.GetType() != pb.MsgPreVote
+	})
+	w.network = nil
+	w.step(w.at(1), func(c *core) { _ = c.raft.Campaign() })
+	w.settle(everything)
+	if !w.at(1).core.view().Leading {
+		panic(errors.New("replica 1 does not lead"))
+	}
+}
+
+func (w *world) wipe(id ID) {
+	w.swapDisk(w.at(id), blankDisk())
+	w.boot(w.at(id))
+}
+
+// askAMajority is the shortcut of not waiting for everyone, and not committing
+// a Rejoin either: those who have not answered are taken to have nothing.
+func askAMajority(c *core) {
+	g := c.gate
+	if g.stage != stageProbing || len(g.reports) <= len(c.peers)/2 {
+		return
+	}
+	for _, id := range c.peers {
+		if _, ok := g.reports[id]; !ok {
+			c.receive(id, report{Probe: c.currentProbe()})
+			return
+		}
+	}
+}
+
+// probeOnce is the shortcut of one round: the first is heard again as the second.
+func probeOnce() func(*core) {
+	var first map[ID]report
+	return func(c *core) {
+		if c.id != 2 || c.gate.stage != stageProbing {
+			return
+		}
+		if c.gate.first == nil {
+			first = c.gate.reports
+			return
+		}
+		for _, id := range c.peers {
+			r := first[id]
+			r.Probe = c.currentProbe()
+			c.receive(id, r)
+		}
+	}
+}
+
+// withAndWithout checks that a story breaks a promise under a shortcut, and
+// none without it.
+func withAndWithout(t *testing.T, shortcut func(*core), promise error, story func(*world)) {
+	t.Helper()
+	if err := play(t, 5, 1, func(w *world) { w.found(); story(w); w.recover() }); err != nil {
+		t.Errorf("with the gate as it is: %v", err)
+	}
+	if err := play(t, 5, 1, func(w *world) { w.found(); w.tamper = shortcut; story(w) }); !errors.Is(err, promise) {
+		t.Errorf("with the shortcut: got %v, want %v", err, promise)
+	}
+}
+
+func TestAskingAMajorityLosesAnEntry(t *testing.T) {
+	withAndWithout(t, askAMajority, errForked, func(w *world) {
+		w.propose(w.at(1), 8)
+		w.settle(among(1, 2)) // 2 acknowledges the entry
+		w.wipe(2)
+		w.settle(recovering(2, 3, 4, 5)) // and recovers from those who lack it.
+		w.settle(among(1, 3))            // 3 acknowledges, and 1 commits.
+		w.network = nil
+		w.pass(10*electionTicks, among(2, 4, 5))
+	})
+}
+
+func TestOneRoundOfProbesLosesAnEntry(t *testing.T) {
+	withAndWithout(t, probeOnce(), errForked, func(w *world) {
+		w.propose(w.at(1), 8)
+		w.settle(among(1, 2, 3)) // 1, 2 and 3 hold the entry.
+		w.network = nil
+		w.wipe(2)
+		w.wipe(3)
+		w.settle(recovering(2, 3, 4, 5))    // 2 finds it on none of these.
+		w.settle(recovering(3, 1, 2, 4, 5)) // 3 takes it from 1,
+		w.wipe(1)                           // which then loses it.
+		w.settle(recovering(2, 1, 4, 5))
+		w.network = nil
+		w.pass(10*electionTicks, among(2, 4, 5))
+	})
+}
+
+// The leader keeps counting an acknowledgement after its sender has forgotten
+// it, and sends entries before its own disk has them.
+func TestAWipedFollowerRegainsWhatTheLeaderHasNotSynced(t *testing.T) {
+	must(t, play(t, 5, 1, func(w *world) {
+		w.found()
+		leader := w.at(1)
+		at := w.propose(leader, 8)
+		leader.diskHangs = true
+		w.settle(among(1, 2))
+		w.network = nil
+		w.wipe(2)
+		w.settle(recovering(2, 1, 3, 4, 5))
+		leader.diskHangs = false
+		if c := w.at(2).core; leader.log.holds(at) || c.raft == nil || !c.log.holds(at) {
+			t.Errorf("replica 2 should be open with entry %v: %+v", at, c.status())
+		}
+		w.recover()
+	}))
+}
+
+func TestAnAnswerToAnEarlierBootFreesNoReader(t *testing.T) {
+	must(t, play(t, 3, 1, func(w *world) {
+		w.found()
+		follower := w.at(2)
+		noAnswers := func(p packet) bool {
+			m, isRaft := p.m.(*pb.Message)
+			return !isRaft || m.GetType() != pb.MsgReadIndexResp
+		}
+		w.read(follower)
+		w.settle(noAnswers)
+		old := w.network[0]
+		w.network = nil
+		w.crash(follower, 0)
+		w.boot(follower)
+		w.pass(3, everything)
+
+		w.propose(w.at(1), 8)
+		w.settle(among(1, 3))
+		w.read(follower)
+		w.deliver(old)
+		w.recover()
+	}))
+}
+
+func TestALoneReplicaAnswersNoReadBeforeItHasReplayedItsLog(t *testing.T) {
+	must(t, play(t, 1, 1, func(w *world) {
+		w.found()
+		r := w.at(1)
+		w.propose(r, 8)
+		w.settle(everything)
+		w.crash(r, 0)
+		w.boot(r)
+		for r.core.view().Leader == 0 {
+			w.sync(r, 1)
+		}
+		w.read(r)
+		w.recover()
+	}))
+}
+
+func TestTwoReplicasRecoverAtOnceAndCrashHalfway(t *testing.T) {
+	for steps := range 60 {
+		must(t, play(t, 5, 1, func(w *world) {
+			w.retain = 4
+			w.found()
+			for range 20 {
+				w.propose(w.at(1), 8)
+				w.settle(everything)
+			}
+			w.wipe(1)
+			w.wipe(2)
+			left := steps
+			w.settle(func(packet) bool { left--; return left >= 0 })
+			for _, r := range w.replicas {
+				w.crash(r, 0)
+			}
+			w.recover()
+		}))
+	}
+}
+
+func TestAMuteDeafOrRestartedFollowerLeavesTheLeaderAlone(t *testing.T) {
+	must(t, play(t, 5, 1, func(w *world) {
+		w.found()
+		before := w.at(1).core.view()
+		w.pass(10*electionTicks, func(p packet) bool { return p.from != 2 && p.to != 3 })
+		w.pass(electionTicks, everything)
+		w.wipe(4)
+		w.recover()
+		if after := w.at(1).core.view(); after != before {
+			t.Errorf("the leader went from %+v to %+v", before, after)
+		}
+	}))
+}
+
+func TestALargeEntryIsNotRepeatedToAFollowerThatIsBeingProbed(t *testing.T) {
+	must(t, play(t, 3, 1, func(w *world) {
+		w.found()
+		w.step(w.at(1), func(c *core) { c.raft.ReportUnreachable(2) })
+		w.propose(w.at(1), maxBatchBytes)
+		var sent int
+		for range electionTicks {
+			w.step(w.at(1), (*core).tick)
+			w.settle(func(p packet) bool { return p.to != 2 || !bulky(p.m) })
+		}
+		for _, p := range w.network {
+			sent += weight(p.m)
+		}
+		if sent > 2*maxBatchBytes {
+			t.Errorf("%d bytes wait on a slow link, for an entry of %d", sent, maxBatchBytes)
+		}
+		w.recover()
+	}))
+}
