@@ -20,10 +20,12 @@ import (
 // cluster is real nodes on real sockets, with Pebble on a filesystem that
 // loses unsynced writes. Each node reaches each other through a proxy.
 type cluster struct {
-	t       *testing.T
+	t       testing.TB
 	timeout time.Duration
 	members map[ID]*member
 	values  atomic.Uint64
+	// delay is the time that bytes take one way.
+	delay atomic.Int64
 
 	mu    sync.Mutex
 	saved []uint64 // values whose proposals succeeded
@@ -63,7 +65,7 @@ type incarnation struct {
 // testPatience only keeps a broken test from hanging.
 const testPatience = 60 * time.Second
 
-func newCluster(t *testing.T, n int, timeout time.Duration) *cluster {
+func newCluster(t testing.TB, n int, timeout time.Duration) *cluster {
 	all, err := NewCredentials(n)
 	must(t, err)
 	c := &cluster{t: t, timeout: timeout, members: make(map[ID]*member)}
@@ -89,7 +91,7 @@ func must(t testing.TB, err error) {
 	}
 }
 
-func listen(t *testing.T) net.Listener {
+func listen(t testing.TB) net.Listener {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	return listener
@@ -113,8 +115,8 @@ func (c *cluster) proxy(from, to *member) string {
 				_ = near.Close()
 				continue
 			}
-			go relay(far, near, from, to)
-			go relay(near, far, to, from)
+			go c.relay(far, near, from, to)
+			go c.relay(near, far, to, from)
 		}
 	}()
 	return listener.Addr().String()
@@ -122,16 +124,28 @@ func (c *cluster) proxy(from, to *member) string {
 
 // relay copies bytes, until it is cut. From then on it swallows them, like a
 // link that never comes back for this connection.
-func relay(dst, src net.Conn, sender, receiver *member) {
-	defer dst.Close()
+func (c *cluster) relay(dst, src net.Conn, sender, receiver *member) {
+	type chunk struct {
+		bytes []byte
+		due   time.Time
+	}
+	link := make(chan chunk, 256)
+	defer close(link)
+	go func() {
+		defer dst.Close()
+		for next := range link {
+			time.Sleep(time.Until(next.due))
+			_, _ = dst.Write(next.bytes)
+		}
+	}()
 	buffer := make([]byte, 64<<10)
 	for cut := false; ; {
 		n, err := src.Read(buffer)
-		if cut = cut || sender.mute.Load() || receiver.deaf.Load(); !cut && err == nil {
-			_, err = dst.Write(buffer[:n])
-		}
 		if err != nil {
 			return
+		}
+		if cut = cut || sender.mute.Load() || receiver.deaf.Load(); !cut {
+			link <- chunk{slices.Clone(buffer[:n]), time.Now().Add(time.Duration(c.delay.Load()))}
 		}
 	}
 }
@@ -148,13 +162,20 @@ func (c *cluster) start(id ID) {
 		})),
 		Handler:         http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { _, _ = io.WriteString(w, id.host()+r.URL.Path) }),
 		ElectionTimeout: c.timeout, RetainEntries: 8,
-		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("replica", id),
+		Logger: c.logger().With("replica", id),
 	}, m.disk.archive)
 	must(c.t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan error, 1)
 	go func() { ended <- node.Run(ctx) }()
 	m.running.Store(&incarnation{node, m.disk.archive, listener.Addr().String(), cancel, sync.OnceValue(func() error { return <-ended })})
+}
+
+func (c *cluster) logger() *slog.Logger {
+	if _, quiet := c.t.(*testing.B); quiet {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(c.t.Output(), nil))
 }
 
 // cutPower stops members at one moment, and drops what they had not synced.

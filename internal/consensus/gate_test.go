@@ -26,15 +26,31 @@ func recovering(id ID, peers ...ID) func(packet) bool {
 	}
 }
 
+// ofType passes the given kinds of Raft message.
+func ofType(types ...pb.MessageType) func(packet) bool {
+	return func(p packet) bool {
+		m, isRaft := p.m.(*pb.Message)
+		return isRaft && slices.Contains(types, m.GetType())
+	}
+}
+
+func not(pass func(packet) bool) func(packet) bool { return func(p packet) bool { return !pass(p) } }
+
+func both(a, b func(packet) bool) func(packet) bool {
+	return func(p packet) bool { return a(p) && b(p) }
+}
+
+// stand makes a follower a candidate at once, whoever leads.
+func (w *world) stand(id ID) {
+	w.step(w.at(id), func(c *core) { c.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum()}) })
+}
+
 // found boots every replica, and makes replica 1 lead.
 func (w *world) found() {
 	for _, r := range w.replicas {
 		w.boot(r)
 	}
-	w.settle(func(p packet) bool {
-		m, isRaft := p.m.(*pb.Message)
-		return !isRaft || m.GetType() != pb.MsgPreVote
-	})
+	w.settle(not(ofType(pb.MsgPreVote)))
 	w.network = nil
 	w.step(w.at(1), func(c *core) { _ = c.raft.Campaign() })
 	w.settle(everything)
@@ -142,16 +158,96 @@ func TestAWipedFollowerRegainsWhatTheLeaderHasNotSynced(t *testing.T) {
 	}))
 }
 
+func TestAWipedVoterDoesNotVoteTwice(t *testing.T) {
+	must(t, play(t, 5, 1, func(w *world) {
+		w.found()
+		w.stand(2)
+		w.stand(5)
+		w.settle(both(among(2, 3, 4), ofType(pb.MsgVote))) // The votes of 3 and 4 are on their way to 2,
+		w.settle(both(among(1, 5), ofType(pb.MsgVote)))    // and that of 1 to 5.
+		w.wipe(3)
+		w.settle(recovering(3, 1, 2, 4, 5))
+		w.settle(both(among(1, 3, 5), ofType(pb.MsgVote, pb.MsgVoteResp)))
+		w.settle(ofType(pb.MsgVoteResp))
+		if leader := w.at(2).core.view().Leader; leader != 2 {
+			t.Errorf("replica %d leads, want 2", leader)
+		}
+		w.recover()
+	}))
+}
+
+func TestADeposedLeaderCannotOpenTheGate(t *testing.T) {
+	must(t, play(t, 5, 1, func(w *world) {
+		w.found()
+		w.stand(3)
+		w.settle(among(2, 3, 4)) // 3 leads and commits. 1 and 5 do not know.
+		w.network = nil
+		w.wipe(2)
+		w.pass(3, among(1, 2, 5))
+		if w.at(2).core.view().Open {
+			t.Error("the gate opened on the word of a minority")
+		}
+		w.recover()
+	}))
+}
+
+func TestReportsToAnEarlierBootAreIgnored(t *testing.T) {
+	must(t, play(t, 3, 1, func(w *world) {
+		w.found()
+		r := w.at(2)
+		var heard []packet
+		w.wipe(2)
+		w.settle(func(p packet) bool {
+			if p.to == 2 {
+				heard = append(heard, p)
+			}
+			return true
+		})
+		old := r.afterCrash()
+		w.propose(w.at(1), 8)
+		w.settle(among(1, 2))
+
+		w.swapDisk(r, old)
+		w.boot(r)
+		w.network = heard
+		w.settle(func(p packet) bool { return p.to == 2 })
+		if r.core.view().Open {
+			t.Error("the gate opened on old reports")
+		}
+		w.recover()
+	}))
+}
+
+// A fetch that starts far back passes over entries that the replica holds.
+func TestACrashDuringAFetchLosesNoCommittedEntry(t *testing.T) {
+	must(t, play(t, 3, 1, func(w *world) {
+		w.found()
+		r := w.at(1)
+		w.propose(r, maxBatchBytes)
+		committed := w.propose(r, maxBatchBytes)
+		w.settle(everything)
+		w.propose(r, 8) // Only 1 has this, and the next leader overwrites it.
+		w.stand(2)
+		w.settle(among(2, 3))
+		w.network = nil
+		w.crash(r, 0)
+		w.boot(r)
+		w.settle(func(p packet) bool {
+			if !r.log.holds(committed) {
+				fail(errForked, "the disk has lost %v", committed)
+			}
+			return recovering(1, 2, 3)(p)
+		})
+		w.recover()
+	}))
+}
+
 func TestAnAnswerToAnEarlierBootFreesNoReader(t *testing.T) {
 	must(t, play(t, 3, 1, func(w *world) {
 		w.found()
 		follower := w.at(2)
-		noAnswers := func(p packet) bool {
-			m, isRaft := p.m.(*pb.Message)
-			return !isRaft || m.GetType() != pb.MsgReadIndexResp
-		}
 		w.read(follower)
-		w.settle(noAnswers)
+		w.settle(not(ofType(pb.MsgReadIndexResp)))
 		old := w.network[0]
 		w.network = nil
 		w.crash(follower, 0)

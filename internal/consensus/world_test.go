@@ -279,7 +279,10 @@ func (w *world) checkArchive(r *replica) {
 // settle finishes all work and delivers the messages that pass, until there
 // is none of either. Other messages stay in flight.
 func (w *world) settle(pass func(packet) bool) {
-	for busy := true; busy; {
+	for rounds, busy := 0, true; busy; rounds++ {
+		if rounds > 1000 {
+			fail(errStuck, "the replicas never fall quiet")
+		}
 		busy = false
 		for _, r := range w.replicas {
 			if len(r.writes) > 0 && !r.diskHangs {
