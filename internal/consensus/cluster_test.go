@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -39,8 +40,22 @@ type member struct {
 	running atomic.Pointer[incarnation]
 	// mute and deaf stop the bytes that leave and reach this member.
 	mute, deaf atomic.Bool
-	// diskFault, if set, runs before each write to the log's disk.
-	diskFault atomic.Pointer[func() error]
+	// full fails each write to the log's disk, and drag, if set, runs before it.
+	full atomic.Bool
+	drag atomic.Pointer[func()]
+}
+
+func (m *member) diskFault(op errorfs.Op) error {
+	if op.Kind.ReadOrWrite() != errorfs.OpIsWrite {
+		return nil
+	}
+	if drag := m.drag.Load(); drag != nil {
+		(*drag)()
+	}
+	if m.full.Load() {
+		return syscall.ENOSPC
+	}
+	return nil
 }
 
 type disk struct {
@@ -154,12 +169,7 @@ func (c *cluster) start(id ID) {
 	m, listener := c.members[id], listen(c.t)
 	node, err := Open(Config{
 		Credentials: m.credentials, Peers: m.peers, Listener: listener, Dir: "log",
-		FS: errorfs.Wrap(m.disk.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if fault := m.diskFault.Load(); fault != nil && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-				return (*fault)()
-			}
-			return nil
-		})),
+		FS:              errorfs.Wrap(m.disk.fs, errorfs.InjectorFunc(m.diskFault)),
 		Handler:         http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { _, _ = io.WriteString(w, id.host()+r.URL.Path) }),
 		ElectionTimeout: c.timeout, RetainEntries: 8,
 		Logger: c.logger().With("replica", id),

@@ -32,6 +32,9 @@ type Node struct {
 	// life ends when the node fails or is told to stop, with the reason.
 	life context.Context
 	stop context.CancelCauseFunc
+	// disk ends when the log's disk fails, with the reason.
+	disk     context.Context
+	loseDisk context.CancelCauseFunc
 
 	// mu guards the core. Nothing waits for a disk or a socket while holding it.
 	mu   sync.Mutex
@@ -70,6 +73,7 @@ func Open(cfg Config, machine StateMachine) (*Node, error) {
 		viewChanged: make(chan struct{}), progressed: make(chan struct{}),
 	}
 	n.life, n.stop = context.WithCancelCause(context.Background())
+	n.disk, n.loseDisk = context.WithCancelCause(context.Background())
 	n.transport = newTransport(tlsConfig, peers, timeout, n.logger)
 	var log memLog
 	if n.store, log, err = openStore(cfg.FS, cfg.Dir, n.logger, n.diskFailed); err != nil {
@@ -104,22 +108,35 @@ func (n *Node) Run(ctx context.Context) error {
 	n.publish(progress{view: View{Term: n.seen.view.Term}})
 	n.mu.Unlock()
 
-	var closing error
-	select {
-	case closing = <-closed:
-	case <-time.After(closePatience):
-		closing = errors.New("the log's disk does not answer")
-	}
+	closing := n.awaitClose(closed)
 	if err := context.Cause(n.life); !errors.Is(err, ErrStopped) {
 		return err
 	}
 	return closing
 }
 
-// closePatience bounds the wait for Pebble, which waits for ever on a full disk.
-const closePatience = 5 * time.Second
+// awaitClose waits for a slow disk, but not long for one that has failed:
+// Pebble retries a full disk for ever.
+func (n *Node) awaitClose(closed <-chan error) error {
+	const patience = 2 * time.Second
+	select {
+	case err := <-closed:
+		return err
+	case <-n.disk.Done():
+	}
+	select {
+	case err := <-closed:
+		return errors.Join(context.Cause(n.disk), err)
+	case <-time.After(patience):
+		return context.Cause(n.disk)
+	}
+}
 
-func (n *Node) diskFailed(err error) { n.stop(fmt.Errorf("storing the log: %w", err)) }
+func (n *Node) diskFailed(err error) {
+	err = fmt.Errorf("storing the log: %w", err)
+	n.stop(err)
+	n.loseDisk(err)
+}
 
 // step gives the core one input and hands out the work that follows.
 func (n *Node) step(input func(*core)) {

@@ -10,7 +10,6 @@ import (
 	"os"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 )
@@ -115,7 +114,7 @@ func TestAFullDiskStopsTheNodeBeforeItAcknowledges(t *testing.T) {
 	c := newCluster(t, 1, testTimeout)
 	c.write(5, 100)
 	m := c.members[1]
-	m.diskFault.Store(new(func() error { return syscall.ENOSPC }))
+	m.full.Store(true)
 	if c.tryWrite(100) != 0 {
 		t.Error("a write to a full disk succeeded")
 	}
@@ -123,7 +122,7 @@ func TestAFullDiskStopsTheNodeBeforeItAcknowledges(t *testing.T) {
 		t.Errorf("the node ended with: %v", err)
 	}
 	m.disk = m.disk.afterCrash()
-	m.diskFault.Store(nil)
+	m.full.Store(false)
 	c.start(1)
 	c.checkAll()
 }
@@ -150,7 +149,7 @@ func TestALeaderWhoseDiskHangsHandsOver(t *testing.T) {
 	old, release := c.write(1, 100), make(chan struct{})
 	free := sync.OnceFunc(func() { close(release) })
 	defer free()
-	c.members[old].diskFault.Store(new(func() error { <-release; return nil }))
+	c.members[old].drag.Store(new(func() { <-release }))
 	if c.write(1, 100) == old {
 		t.Error("the leader applied an entry that its disk does not hold")
 	}
@@ -273,7 +272,7 @@ var faults = []func(c *cluster, leader, follower ID){
 		c.members[follower].deaf.Store(false)
 	},
 	func(c *cluster, leader, follower ID) { // a slow disk, and a power cut during recovery
-		c.members[leader].diskFault.Store(new(func() error { time.Sleep(10 * time.Millisecond); return nil }))
+		c.members[leader].drag.Store(new(func() { time.Sleep(10 * time.Millisecond) }))
 		c.cutPower(follower)
 		c.members[follower].disk = emptyDisk()
 		for range 3 {
@@ -282,6 +281,6 @@ var faults = []func(c *cluster, leader, follower ID){
 			c.cutPower(follower)
 		}
 		c.start(follower)
-		c.members[leader].diskFault.Store(nil)
+		c.members[leader].drag.Store(nil)
 	},
 }
