@@ -12,7 +12,7 @@ import (
 // hasher does what trace.Registers.Root and trace.Join do, for many frames in
 // each batch of hashes. What it returns lasts until the same method's next call.
 type hasher struct {
-	states, leaves []merkle.Hash
+	states, ends, row []merkle.Hash
 }
 
 // seals is the seal of each frame, given its registers and its memory's root.
@@ -31,17 +31,24 @@ func (h *hasher) seals(registers []trace.Registers, memory []merkle.Hash) []merk
 	return reduce(h.states[:2*len(registers)], 1)
 }
 
-// spans is the span of each frame.
+// spans is the span of each frame. It starts at height 1, where effects are packed in twos.
 func (h *hasher) spans(frames []machine.Frame, seals []merkle.Hash) []merkle.Hash {
-	h.leaves = resize(h.leaves, len(frames)*trace.FrameLeaves)
+	const width = trace.FrameLeaves / 2
+	h.ends = resize(h.ends, 2*len(frames))
 	for f := range frames {
-		leaves := h.leaves[f*trace.FrameLeaves:]
-		for i, effect := range frames[f][:trace.FrameSteps] {
-			leaves[i] = effect.Leaf()
-		}
-		leaves[trace.FrameSteps] = seals[f]
+		h.ends[2*f], h.ends[2*f+1] = frames[f][trace.FrameSteps-1].Leaf(), seals[f]
 	}
-	return reduce(h.leaves, trace.FrameBits)
+	ends := reduce(h.ends, 1)
+	h.row = resize(h.row, len(frames)*width)
+	for f := range frames {
+		frame, row := &frames[f], (*[width]merkle.Hash)(h.row[f*width:])
+		for i := range width - 1 {
+			frame[2*i].Put((*[trace.EffectSize]byte)(row[i][:]))
+			frame[2*i+1].Put((*[trace.EffectSize]byte)(row[i][trace.EffectSize:]))
+		}
+		row[width-1] = ends[f]
+	}
+	return reduce(h.row, trace.FrameBits-1)
 }
 
 // reduce replaces a row of nodes by the row that lies some heights above it.

@@ -18,7 +18,7 @@ import (
 // The file is a record for each segment: a 4-byte length, the contents, and a
 // CRC-32C of both that goes on from the record before. docs/machine.md lists
 // the contents. Change fileFormat whenever the same inputs would give other bytes.
-const fileFormat = "kestrel history 1"
+const fileFormat = "kestrel history 2"
 
 var (
 	errDamaged = errors.New("a record is damaged")

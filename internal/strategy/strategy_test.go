@@ -22,8 +22,22 @@ const bits, window = 32, 100
 
 var (
 	truth      = blank{}
-	blankSpans = tower(0, trace.Effect{}.Leaf(), func(_ int, below chain.Hash) chain.Hash { return below })
+	blankSpans = tower(0, trace.Effect{}.Leaf(), func(height int, below chain.Hash) chain.Hash {
+		if height < trace.FrameBits {
+			return inFrame(1<<height, height)
+		}
+		return below
+	})
 )
+
+// inFrame is a blank span below a frame's, which depends on whether it holds the seal.
+func inFrame(start uint64, height int) chain.Hash {
+	if height == 0 {
+		return trace.Effect{}.Leaf()
+	}
+	span, _ := trace.Join(start, height, inFrame(start, height-1), inFrame(start+1<<(height-1), height-1))
+	return span
+}
 
 func tower(at uint64, leaf chain.Hash, sibling func(height int, below chain.Hash) chain.Hash) []chain.Hash {
 	spans := []chain.Hash{leaf}
@@ -39,13 +53,16 @@ func tower(at uint64, leaf chain.Hash, sibling func(height int, below chain.Hash
 }
 
 func lieAt(at uint64) blank {
-	sibling := func(height int, _ chain.Hash) chain.Hash { return blankSpans[height] }
+	sibling := func(height int, _ chain.Hash) chain.Hash { return truth.Span((at>>height^1)<<height, height) }
 	return blank{true, at, tower(at, trace.Effect{PC: 4}.Leaf(), sibling)}
 }
 
 func (b blank) Span(start uint64, height int) chain.Hash {
 	if b.lies && b.at>>height == start>>height {
 		return b.spans[height]
+	}
+	if height < trace.FrameBits {
+		return inFrame(start, height)
 	}
 	return blankSpans[height]
 }

@@ -4,6 +4,8 @@
 package trace
 
 import (
+	"bytes"
+
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/merkle"
 )
@@ -44,8 +46,21 @@ func Steps(bits int) uint64 { return FrameSteps << (bits - FrameBits) }
 // Join is the span of the 2^height leaves from start, given the spans of its
 // halves. It reports false if no history has such halves. A span has at most
 // one pair of halves that anyone can find, which the game relies on.
-func Join(_ uint64, _ int, left, right merkle.Hash) (merkle.Hash, bool) {
-	return merkle.Pair(left, right), true
+//
+// An effect fills half a leaf, so two of them are not hashed but packed side
+// by side, which halves the work of committing to a history. Their leaves must
+// then be zero in the half that is dropped. Every other span is a hash, and that
+// includes a frame's last effect with its seal.
+func Join(start uint64, height int, left, right merkle.Hash) (merkle.Hash, bool) {
+	if height != 1 || IsSeal(start+1) {
+		return merkle.Pair(left, right), true
+	}
+	var unused [len(left) - EffectSize]byte
+	if !bytes.Equal(left[EffectSize:], unused[:]) || !bytes.Equal(right[EffectSize:], unused[:]) {
+		return merkle.Hash{}, false
+	}
+	copy(left[EffectSize:], right[:EffectSize])
+	return left, true
 }
 
 // RightBase is the base of a node's right child.
