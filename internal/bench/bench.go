@@ -65,17 +65,17 @@ func (w Workload) inbox(random *rand.Rand) []merkle.Hash {
 	return inbox
 }
 
-// timeHash is the nanoseconds that one node takes in a batch, for each of many batches.
-func timeHash() []float64 {
+// hashTimer finds the nanoseconds that one node takes in a batch, by each
+// routine of merkle.TimeBatch.
+type hashTimer struct{ stock, used []float64 }
+
+func (t *hashTimer) sample() {
 	const batch = 2048
-	children, parents := make([]merkle.Hash, 2*batch), make([]merkle.Hash, batch)
-	samples := make([]float64, 500)
-	for i := range samples {
-		began := time.Now()
-		merkle.Pairs(parents, children)
-		samples[i] = float64(time.Since(began)) / batch
+	row := make([]merkle.Hash, 2*batch)
+	for range 500 {
+		stock, used := merkle.TimeBatch(row)
+		t.stock, t.used = append(t.stock, float64(stock)/batch), append(t.used, float64(used)/batch)
 	}
-	return samples
 }
 
 func median(samples []float64) float64 {

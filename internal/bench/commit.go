@@ -17,7 +17,8 @@ import (
 type CommitReport struct {
 	Steps           uint64      `json:"steps"`
 	Cores           int         `json:"cores"`
-	HashNs          float64     `json:"hash_ns"`            // one 64-byte SHA-256 node, in a batch
+	HashNs          float64     `json:"hash_ns"`            // one 64-byte SHA-256 node in a batch, by the library's stock routine
+	UsedHashNs      float64     `json:"used_hash_ns"`       // the same by the routine that the history uses, which may be quicker
 	ExecNsPerStep   float64     `json:"exec_ns_per_step"`   // executing alone, on one core
 	CommitNsPerStep float64     `json:"commit_ns_per_step"` // executing and hashing; CPU time over all cores
 	WallS           float64     `json:"wall_s"`             // from nothing to the claim's span
@@ -36,7 +37,8 @@ func Commit(ctx context.Context, w Workload, cores int) (CommitReport, error) {
 		return CommitReport{}, err
 	}
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(cores))
-	hashSamples := timeHash()
+	var hashes hashTimer
+	hashes.sample()
 
 	began := cpuTime()
 	end, steps, err := epoch.Execute(ctx)
@@ -51,7 +53,8 @@ func Commit(ctx context.Context, w Workload, cores int) (CommitReport, error) {
 	if err != nil {
 		return CommitReport{}, err
 	}
-	report.HashNs = median(append(hashSamples, timeHash()...))
+	hashes.sample()
+	report.HashNs, report.UsedHashNs = median(hashes.stock), median(hashes.used)
 	report.KeptMiB = liveMiB() - heapBefore
 	runtime.KeepAlive(epoch)
 	if h.Steps() != steps || h.Span(1<<w.Bits-1, 0) != endRoot {

@@ -9,9 +9,6 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
-	"unsafe"
-
-	"github.com/prysmaticlabs/gohashtree"
 )
 
 // Hash is a node of a tree: a digest, or at height 0 the data itself.
@@ -37,19 +34,6 @@ func Pair(left, right Hash) Hash {
 	copy(both[:32], left[:])
 	copy(both[32:], right[:])
 	return sha256.Sum256(both[:])
-}
-
-// Pairs sets parents[i] to the parent of children[2i] and children[2i+1].
-// The two slices may start at the same element.
-func Pairs(parents, children []Hash) {
-	if len(children) == 0 {
-		return
-	}
-	gohashtree.HashChunks(arrays(parents[:len(children)/2]), arrays(children))
-}
-
-func arrays(hashes []Hash) [][32]byte {
-	return unsafe.Slice((*[32]byte)(&hashes[0]), len(hashes))
 }
 
 // MaxHeight bounds every tree.
