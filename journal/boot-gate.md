@@ -47,3 +47,8 @@ synced. Every vote and acknowledgement waits behind that write anyway.
 
 The first versions of two scripts passed *with* the rule taken out, because they lost a fetch or let a
 `Rejoin` lengthen a log. A script proves nothing until it has been seen to fail.
+
+**The first start counts too.** `TestFaultsUnderLoad` once stalled for good. Three replicas had elected a
+leader and committed within milliseconds, and the test killed two replicas while another was still behind its
+first gate. That is three faults, and the stall is the design's price. The test now first requires all five to
+answer, as it already did between faults. A drill or an operator must wait for the same.

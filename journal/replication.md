@@ -27,7 +27,7 @@ syncs), at the default timeout of 800 ms. Median and worst of 20, on a shared 32
 | | no delay | 80 ms round trips |
 |---|---|---|
 | from a leader's death to the next entry | 892 ms, 1,155 ms | 1,127 ms, 1,656 ms |
-| from an empty disk to the first read (a few hundred small entries) | 150 ms, 152 ms | 1,005 ms, 1,045 ms |
+| from an empty disk to the first read (up to 200 small entries) | 150 ms, 152 ms | 1,005 ms, 1,045 ms |
 | a 9 MiB entry, from proposal to applied | 94 ms, 478 ms | 141 ms, 423 ms |
 
 No large entry cost a leader its post. The delay is added by a proxy, so TCP's slow start is not in these figures.

@@ -237,6 +237,7 @@ func TestFaultsUnderLoad(t *testing.T) {
 	if long() {
 		rounds = 10
 	}
+	c.checkAll() // a replica counts as a fault until it has passed its first gate
 	for range rounds {
 		for _, fault := range faults {
 			leader := c.write(5, 100)
