@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
+	"github.com/kestrel-bridge/kestrel/internal/attack"
 	"github.com/kestrel-bridge/kestrel/internal/cluster"
 )
 
@@ -44,7 +45,10 @@ type terminal struct {
 	chain *cluster.Cluster
 }
 
-func startChain(t *testing.T) *terminal {
+func startChain(t *testing.T) *terminal { return startChainWith(t, 0) }
+
+// startChainWith also funds that many users of kestrel load.
+func startChainWith(t *testing.T, users int) *terminal {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
@@ -57,7 +61,7 @@ func startChain(t *testing.T) *terminal {
 	c.BlockTime, c.EpochBlocks, c.TraceBits = chain.Duration(100*time.Millisecond), 5, 16
 	c.Window, c.TicksPerMove, c.CensorshipBudget, c.AbsenceBudget = 30, 1, 1, 10
 	dir := t.TempDir()
-	plan := cluster.Plan{Name: t.Name(), Constants: c, Guest: guest.ELF(), Funds: treasury}
+	plan := cluster.Plan{Name: t.Name(), Constants: c, Guest: guest.ELF(), Funds: treasury, Accounts: users, Attack: attack.Plan{Seed: 1}}
 	_, err = cluster.Init(dir, plan, cluster.Layout{Replicas: addrs[:3], Peers: addrs[3:6], Validators: addrs[6:]})
 	must(t, err)
 	nodes, err := cluster.Open(dir)

@@ -32,6 +32,8 @@ type Progress struct {
 	Planned int    `json:"planned"` // requests of all kinds, but those in the background
 	Saved   int    `json:"saved"`
 	Refused int    `json:"refused"` // as replays and wrongly signed requests should be
+
+	window float64 // the share that has passed, of the game being played
 }
 
 // New writes the plan's script. The first accounts of g must be those that
@@ -73,7 +75,7 @@ func (l *Load) Task() (label string, share float64) {
 	if share = float64(p.Saved+p.Refused) / float64(p.Planned); share < 1 {
 		return "sending", share
 	}
-	return "awaiting the payouts", share
+	return "waiting out the window", p.window
 }
 
 // run is the shell around the director.
@@ -161,7 +163,7 @@ func (r *run) direct(ctx context.Context, blocks <-chan followed) error {
 			if f.newest {
 				r.launch(ctx, d.release())
 			}
-			r.counts.Height = f.block.Height
+			r.counts.Height, r.counts.window = f.block.Height, min(float64(d.calendar.ticks)/float64(d.author.limits.Window), 1)
 			r.progress.Store(new(r.counts))
 		}
 	}
