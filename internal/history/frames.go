@@ -1,8 +1,10 @@
+//go:build !(mips || mips64 || ppc64 || s390x)
+
 package history
 
 import (
-	"encoding/binary"
 	"slices"
+	"unsafe"
 
 	"github.com/kestrel-bridge/kestrel/internal/machine"
 	"github.com/kestrel-bridge/kestrel/internal/merkle"
@@ -15,40 +17,40 @@ type hasher struct {
 	states, ends, row []merkle.Hash
 }
 
+// chunks is the same memory as values. On a little-endian processor, which the
+// build constraint above insists on, registers and effects lie there just as
+// they are encoded, and not copying them saves a tenth of all the work.
+func chunks[T trace.Registers | machine.Frame](values []T) []merkle.Hash {
+	perValue := int(unsafe.Sizeof(values[0]) / unsafe.Sizeof(merkle.Hash{}))
+	return unsafe.Slice((*merkle.Hash)(unsafe.Pointer(&values[0])), len(values)*perValue)
+}
+
 // seals is the seal of each frame, given its registers and its memory's root.
 func (h *hasher) seals(registers []trace.Registers, memory []merkle.Hash) []merkle.Hash {
-	h.states = resize(h.states, len(registers)<<trace.RegistersHeight)
-	for f := range registers {
-		chunks := h.states[f<<trace.RegistersHeight:]
-		for i, value := range &registers[f] {
-			binary.LittleEndian.PutUint64(chunks[i/4][i%4*8:], value)
-		}
-	}
-	reduce(h.states, trace.RegistersHeight)
+	h.states = resize(h.states, len(registers)<<(trace.RegistersHeight-1))
+	merkle.Pairs(h.states, chunks(registers))
+	reduce(h.states, trace.RegistersHeight-1)
 	for f := len(registers) - 1; f >= 0; f-- {
 		h.states[2*f], h.states[2*f+1] = h.states[f], memory[f]
 	}
 	return reduce(h.states[:2*len(registers)], 1)
 }
 
-// spans is the span of each frame. It starts at height 1, where effects are packed in twos.
+// spans is the span of each frame. Effects lie packed in twos already, so the
+// frames are the row at height 1, once the last chunk of each is overwritten
+// with the hash of its last effect and its seal.
 func (h *hasher) spans(frames []machine.Frame, seals []merkle.Hash) []merkle.Hash {
-	const width = trace.FrameLeaves / 2
 	h.ends = resize(h.ends, 2*len(frames))
 	for f := range frames {
 		h.ends[2*f], h.ends[2*f+1] = frames[f][trace.FrameSteps-1].Leaf(), seals[f]
 	}
-	ends := reduce(h.ends, 1)
-	h.row = resize(h.row, len(frames)*width)
-	for f := range frames {
-		frame, row := &frames[f], (*[width]merkle.Hash)(h.row[f*width:])
-		for i := range width - 1 {
-			frame[2*i].Put((*[trace.EffectSize]byte)(row[i][:]))
-			frame[2*i+1].Put((*[trace.EffectSize]byte)(row[i][trace.EffectSize:]))
-		}
-		row[width-1] = ends[f]
+	packed := chunks(frames)
+	for f, end := range reduce(h.ends, 1) {
+		packed[(f+1)*trace.FrameLeaves/2-1] = end
 	}
-	return reduce(h.row, trace.FrameBits-1)
+	h.row = resize(h.row, len(packed)/2)
+	merkle.Pairs(h.row, packed)
+	return reduce(h.row, trace.FrameBits-2)
 }
 
 // reduce replaces a row of nodes by the row that lies some heights above it.

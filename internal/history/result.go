@@ -85,8 +85,13 @@ func (r *result) frameEffects(frame int) *machine.Frame {
 	return r.effects.get(frame, func() *machine.Frame {
 		replay := r.replayer()
 		defer r.replayers.Put(replay)
-		replay.seek(frame, false)
+		replay.seek(max(frame-1, 0), false)
 		replay.run(1)
+		if frame > 0 { // a witness in this frame will need the one before
+			before := replay.tape.Frames[0]
+			r.effects.get(frame-1, func() *machine.Frame { return &before })
+			replay.run(1)
+		}
 		return new(replay.tape.Frames[0])
 	})
 }
@@ -147,7 +152,7 @@ type cache[V any] struct {
 
 // cacheKeys is enough for every path of the largest game: a path goes into one
 // stretch, which takes 4 KiB here, and needs two frames, which take 1 KiB each.
-const cacheKeys = 1 << 12
+const cacheKeys = 1 << 13
 
 func (c *cache[V]) get(key int, compute func() V) V {
 	c.mu.Lock()

@@ -65,15 +65,11 @@ type Effect struct {
 // EffectSize is the size of an encoded effect: PC, Word and Value, little-endian.
 const EffectSize = 16
 
-// Put encodes the effect.
-func (e Effect) Put(b *[EffectSize]byte) {
-	binary.LittleEndian.PutUint64(b[0:], uint64(e.PC)|uint64(e.Word)<<32)
-	binary.LittleEndian.PutUint64(b[8:], e.Value)
-}
-
 // Leaf is the leaf of a step: the encoded effect, then zeros.
 func (e Effect) Leaf() (leaf merkle.Hash) {
-	e.Put((*[EffectSize]byte)(leaf[:]))
+	binary.LittleEndian.PutUint32(leaf[0:], e.PC)
+	binary.LittleEndian.PutUint32(leaf[4:], uint32(e.Word))
+	binary.LittleEndian.PutUint64(leaf[8:], e.Value)
 	return leaf
 }
 
