@@ -40,6 +40,7 @@ type commands struct {
 	Attack attackCmd `cmd:"" help:"Play dishonest validators against a cluster."`
 	Check  checkCmd  `cmd:"" help:"Judge a record against the promises."`
 	Bench  benchCmd  `cmd:"" help:"Measure the costly parts."`
+	Sim    simCmd    `cmd:"" help:"Play random disputes in memory, and check each against the bounds."`
 
 	// Looking inside.
 	Params  paramsCmd  `cmd:"" help:"Derive the bounds and the bond from the constants."`

@@ -1,0 +1,76 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/kestrel-bridge/kestrel/internal/sim"
+)
+
+type simCmd struct {
+	Games          int     `default:"10000" help:"How many games to play."`
+	Seed           uint64  `default:"1" help:"Seed of the games."`
+	Replay         *uint64 `placeholder:"GAME" help:"Play only this game of the seed, and print its scenario and its blocks."`
+	Overspend      bool    `help:"Censor beyond the budget, to see a lie win."`
+	FullBlocksTick bool    `help:"Let full blocks tick, to see a lie win."`
+	jsonFlag
+}
+
+var errViolated = errors.New("a rule was broken")
+
+func (c *simCmd) Validate() error {
+	if c.Games < 1 {
+		return errors.New("--games must be at least 1")
+	}
+	return nil
+}
+
+func (c *simCmd) Run(ctx context.Context) error {
+	flaws := sim.Flaws{Overspend: c.Overspend, FullBlocksTick: c.FullBlocksTick}
+	if c.Replay != nil {
+		return c.replay(sim.Draw(c.Seed, *c.Replay, flaws))
+	}
+	r, err := sim.Run(ctx, c.Seed, c.Games, flaws)
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		err = printJSON(r)
+	} else {
+		printSimReport(r)
+	}
+	if r.Violations > 0 {
+		return fmt.Errorf("%w; to see how, add --replay %d", errViolated, r.Examples[0].Game)
+	}
+	return err
+}
+
+func printSimReport(r *sim.Report) {
+	fmt.Printf("games       %d, with %d false claims\n", r.Games, r.FalseClaims)
+	fmt.Printf("blocks      %d, of which %d were full\n", r.Blocks, r.FullBlocks)
+	fmt.Printf("moves       %d, of which %d were honest; %d more were refused\n", r.Moves, r.HonestMoves, r.Refused)
+	fmt.Printf("the limits  a lie got all it could in %d games, and the truth lost all it could in %d\n", r.AtFalseBound, r.AtTickBound)
+	fmt.Printf("violations  %d\n", r.Violations)
+	for _, v := range r.Examples {
+		fmt.Printf("  %s in %d games, first in game %d, block %d: %s\n", v.Rule, r.ByRule[v.Rule], v.Game, v.Block, v.Evidence)
+	}
+}
+
+// replay prints the scenario and the result as JSON and, without --json, the blocks between them.
+func (c *simCmd) replay(s sim.Scenario) error {
+	if err := printJSON(s); err != nil {
+		return err
+	}
+	var result sim.Result
+	if c.JSON {
+		result = sim.Play(s, nil)
+	} else {
+		result = sim.Play(s, os.Stdout)
+	}
+	if err := printJSON(result); err != nil || len(result.Violations) == 0 {
+		return err
+	}
+	return errViolated
+}
