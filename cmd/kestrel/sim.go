@@ -51,7 +51,8 @@ func printSimReport(r *sim.Report) {
 	fmt.Printf("games       %d, with %d false claims\n", r.Games, r.FalseClaims)
 	fmt.Printf("blocks      %d, of which %d were full\n", r.Blocks, r.FullBlocks)
 	fmt.Printf("moves       %d, of which %d were honest; %d more were refused\n", r.Moves, r.HonestMoves, r.Refused)
-	fmt.Printf("the limits  a lie got all it could in %d games, and the truth lost all it could in %d\n", r.AtFalseBound, r.AtTickBound)
+	fmt.Printf("eliminated  %d epochs, which lacked %d ticks in all\n", r.Eliminated, r.Spared)
+	fmt.Printf("least room  %d ticks under the bound on false totals, %d under the bound on confirmation\n", r.FalseRoom, r.TickRoom)
 	fmt.Printf("violations  %d\n", r.Violations)
 	for _, v := range r.Examples {
 		fmt.Printf("  %s in %d games, first in game %d, block %d: %s\n", v.Rule, r.ByRule[v.Rule], v.Game, v.Block, v.Evidence)

@@ -146,7 +146,7 @@ func claimTicks(w *world) (ticks []uint64) {
 
 func TestStarts(t *testing.T) {
 	c := small(12)
-	for start, want := range map[Start]uint64{BeforeHonest: 0, AfterHonest: 0, MidWindow: c.Window / 2, LastBlock: c.Window - 1} {
+	for start, want := range map[Start]uint64{BeforeHonest: 0, AfterHonest: 0, MidWindow: c.Window / 2, LastBlock: c.Window - 2} {
 		w := newWorld(t, c, Group{Claims: 2, Start: start})
 		if ticks := claimTicks(w); !slices.Equal(ticks, []uint64{want, want}) {
 			t.Errorf("%s claimed after %v ticks, want %d", start, ticks, want)
@@ -158,12 +158,12 @@ func TestStarts(t *testing.T) {
 	}
 }
 
-func TestTheLastMomentCostsTwoBlocksAHeight(t *testing.T) {
+func TestTheLastMomentCostsABlockAHeight(t *testing.T) {
 	c := small(12)
 	w := newWorld(t, c, Group{Claims: 3, Start: AfterHonest, Timing: LastMoment})
 	w.truthWon(w.run())
-	if wait := w.wait(1); wait < c.Window+2*12 {
-		t.Errorf("the wait was only %d blocks", wait)
+	if wait := w.wait(1); wait != c.Window+12+3 {
+		t.Errorf("the wait was %d blocks; want the window, a block for each height, the claim, the proof and the payout", wait)
 	}
 }
 

@@ -14,9 +14,10 @@ const reaction = 100 * time.Millisecond
 // still count as its next. Often the same event sets off both.
 const faultSlack = 3
 
-// lastCall reports whether the next block is the last before a timer reaches the window.
+// lastCall reports whether the next block is the last that can stop a timer short
+// of the window. The block that brings a rival still adds its tick.
 func (c *campaign) lastCall(timer uint64) bool {
-	return timer+1+uint64(reaction/time.Duration(c.constants.BlockTime)) >= c.constants.Window
+	return timer+2+uint64(reaction/time.Duration(c.constants.BlockTime)) >= c.constants.Window
 }
 
 // start marks the squads whose time to claim has come.
@@ -106,15 +107,16 @@ func (c *campaign) faulted(s *squad) bool {
 }
 
 // lastMoment reports whether the true path to the lie's first false leaf is
-// running below the lie's node n, and about to reach the window.
+// running below the lie's node n, and about to reach the window. It will gain a
+// tick at each height that is still to come, so the lie leaves room for those.
 func (c *campaign) lastMoment(l *lie, n chain.Node) bool {
-	if !c.lastCall(c.game.Ticks()) {
+	timer := uint64(max(n.Height-1, 0))
+	if !c.lastCall(timer + c.game.Ticks()) {
 		return false // no path is older than the game
 	}
 	if !c.contested() {
-		return true
+		return c.lastCall(c.game.Ticks())
 	}
-	var timer uint64
 	for next := c.game.Root(c.truth.span); ; {
 		info, _ := c.game.Info(next)
 		if timer += info.Local; !info.Bisected {

@@ -48,7 +48,7 @@ func TestASoundRecordPassesWithItsFigures(t *testing.T) {
 	want := Figures{
 		StepsExecuted: truth.Steps(), Paid: 2, Rejected: 1,
 		WaitP50: wait, WaitP99: wait, WaitMax: wait, WaitMaxS: 2 * wait, ImposedBlocks: 2, ExcessBlocks: wait - window - 2, PayoutBlocks: 1,
-		FalseTimerMax: 2, FalseClaims: 1, GameMoves: 2*(1+bits) + 1, Proofs: 1, HonestMoves: bits + 2, HonestBondsPeak: 1,
+		FalseTimerMax: 3, FalseClaims: 1, GameMoves: 2*(1+bits) + 1, Proofs: 1, HonestMoves: bits + 2, HonestBondsPeak: 1,
 		SaveP99Ms: 1001, BlockGapMaxMs: 2000,
 	}
 	if report.Figures != want || report.Refused["busy"] != 1 {

@@ -37,6 +37,7 @@ type node struct {
 
 	// As of the last block's end.
 	total   uint64
+	running bool
 	refuted bool
 }
 
@@ -134,17 +135,18 @@ func (g *game) prove(m chain.Prove) *breach {
 	return nil
 }
 
-// endBlock runs the timers, from the leaves up. A node gets no tick from the
-// block that made it, nor from the one that gave it a rival.
+// endBlock runs the timers, from the leaves up. A block's tick goes to the
+// nodes that were there, without a rival, at the end of the block before.
 func (g *game) endBlock(height uint64, tick bool) {
 	if tick && len(g.claims) > 0 && g.claims[0].root.made < height {
 		g.ticks++
 	}
 	for _, nodes := range g.byHeight {
 		for _, n := range nodes {
-			if tick && n.made < height && !n.rivaled() {
+			if tick && n.running {
 				n.timer++
 			}
+			n.running = !n.rivaled()
 			n.total, n.refuted = n.timer, n.position.proved > 0
 			switch {
 			case n.proved:

@@ -127,8 +127,8 @@ func (g *Game) due(n chain.Node) (nodeID, chain.Reason) {
 }
 
 // EndBlock follows a block's last move. If the block is a tick, every node that
-// is older than the block and still has no rival gains one. Then a claim may
-// win, after which nothing changes.
+// stood without a rival when the block began gains one. Then a claim may win,
+// after which nothing changes.
 func (g *Game) EndBlock(tick bool) {
 	if g.winner != none {
 		return

@@ -85,14 +85,27 @@ func TestAFullBlockIsNotATick(t *testing.T) {
 	g.block(truth.claim())
 }
 
-func TestARivalInTheLastBlockStopsTheTimer(t *testing.T) {
+func TestARivalStopsTheTimerAfterItsBlock(t *testing.T) {
 	g := newTable(t)
 	g.block(lieAtOne.claim())
-	g.idle(window - 1)
+	g.idle(window - 2)
 	g.block(truth.claim())
+	g.idle(1)
 	g.timers(lieAtOne.node(0, 2), window-1, window-1)
 	g.winner(nil)
 	g.want(lieAtTwo.claim(), chain.Late)
+}
+
+// Whoever is waited for, each tick goes to exactly one of two rival paths. A tick
+// that went to neither would be a delay that no bound accounts for.
+func TestTakingTurnsWastesNoTick(t *testing.T) {
+	g := newTable(t)
+	g.block(truth.claim())
+	g.block(lieAtOne.claim())
+	g.block(truth.split(0, 2))
+	g.block(lieAtOne.split(0, 2))
+	g.block(truth.split(0, 1))
+	g.timers(truth.node(0, 2), 1, 2) // it has lost one tick to each of its two bisections
 }
 
 func TestTimersAddUpAlongTheWeakestPath(t *testing.T) {
@@ -103,14 +116,14 @@ func TestTimersAddUpAlongTheWeakestPath(t *testing.T) {
 	g.idle(2)
 	g.block(lieAtOne.split(0, 2))
 	g.idle(2)
-	g.timers(truth.node(0, 1), 2, 2)
+	g.timers(truth.node(0, 1), 3, 3)
 	g.timers(truth.node(2, 1), 5, 5)
-	g.timers(truth.node(0, 2), 3, 5)
+	g.timers(truth.node(0, 2), 4, 7)
 
 	g.block(truth.split(0, 1), lieAtOne.split(0, 1), truth.prove(1))
 	g.timers(truth.node(1, 0), Infinite, Infinite)
 	g.timers(lieAtOne.node(0, 2), 0, 0)
-	g.timers(truth.node(0, 2), 3, 5) // by way of the first leaf, which is new
+	g.timers(truth.node(0, 2), 4, 7) // by way of the first leaf, which is new
 }
 
 func TestANodeCanBeBornRivaled(t *testing.T) {
@@ -141,7 +154,7 @@ func TestANodeCanBeOlderThanItsParent(t *testing.T) {
 	g.timers(truth.node(0, 1), 6, 6)
 	// The lie's age is borrowed on one side only, and the weaker side counts.
 	g.timers(truth.node(0, 2), 0, 0)
-	g.timers(lieAtTwo.node(0, 2), 0, 5)
+	g.timers(lieAtTwo.node(0, 2), 0, 6)
 }
 
 func TestOnATieTheEarliestWins(t *testing.T) {

@@ -55,9 +55,10 @@ type naive struct {
 
 type naiveNode struct {
 	chain.Node
-	local       uint64
-	old, proved bool
-	children    []*naiveNode
+	local    uint64
+	alone    bool // at the end of the last block
+	proved   bool
+	children []*naiveNode
 }
 
 func (m *naive) add(n chain.Node) *naiveNode {
@@ -88,10 +89,10 @@ func (m *naive) apply(g *Game, move chain.Move) {
 
 func (m *naive) endBlock(tick bool) {
 	for _, n := range m.nodes {
-		if tick && n.old && len(m.rivals(n)) == 0 {
+		if tick && n.alone {
 			n.local++
 		}
-		n.old = true
+		n.alone = len(m.rivals(n)) == 0
 	}
 }
 
@@ -260,4 +261,3 @@ func FuzzSnapshot(f *testing.F) {
 		}
 	})
 }
-

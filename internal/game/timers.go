@@ -45,7 +45,8 @@ func (s *state) timer(ticks int32) int32 {
 	return ticks - s.born
 }
 
-// advance ends a block. Nodes made in it do not get its tick.
+// advance ends a block. Its tick goes to the nodes that had no rival when it
+// began: not to those made in it, but to those that got their first rival in it.
 func (g *Game) advance(tick bool) {
 	if tick && g.claims().old > 0 {
 		g.ticks++
@@ -55,9 +56,14 @@ func (g *Game) advance(tick bool) {
 	}
 	for h := range g.levels {
 		l := &g.levels[h]
-		for ; int(l.old) < len(l.states); l.old++ {
-			l.states[l.old].born = g.ticks
+		for id := l.old; int(id) < len(l.states); id++ {
+			l.states[id].born = g.ticks
+			// The first rival is last in the eldest's list.
+			if eldest := l.facts[id].eldest; tick && eldest < l.old && l.states[id].next == none {
+				g.edit(h, eldest).local++
+			}
 		}
+		l.old = nodeID(len(l.states))
 	}
 	g.sum()
 }

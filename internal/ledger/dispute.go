@@ -29,6 +29,7 @@ func (d *Draft) claim(sender chain.Account, m chain.Claim) chain.Reason {
 	if reason := l.inPlay(m.Epoch); reason != chain.OK {
 		return reason
 	}
+	_, exists := l.game.Info(l.game.Root(m.Span))
 	switch {
 	case len(m.Path) != l.constants.TraceBits:
 		return chain.Malformed
@@ -36,6 +37,9 @@ func (d *Draft) claim(sender chain.Account, m chain.Claim) chain.Reason {
 		return chain.BadProof
 	case !l.game.EntryOpen():
 		return chain.Late
+	case exists:
+		// Before the bond, which a validator that sends its claim again has locked.
+		return chain.Duplicate
 	case seat.Claims >= l.constants.ClaimQuota:
 		return chain.OverQuota
 	case seat.Free < l.constants.Bond:

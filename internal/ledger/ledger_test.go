@@ -123,7 +123,8 @@ func TestRefusalsOfClaims(t *testing.T) {
 	w.expect(chain.BadProof, liar, bent)
 	w.expect(chain.OK, honest, anyStory('t').claim(1))
 	w.expect(chain.Duplicate, liar, anyStory('t').claim(1))
-	w.expect(chain.Unbonded, honest, anyStory('x').claim(1)) // one bond backs one claim
+	w.expect(chain.Duplicate, honest, anyStory('t').claim(1)) // a retry is no reason to ask for a second bond
+	w.expect(chain.Unbonded, honest, anyStory('x').claim(1))  // one bond backs one claim
 	w.expect(chain.OK, liar, anyStory('x').claim(1))
 	w.expect(chain.OK, liar, anyStory('y').claim(1))
 	w.expect(chain.OverQuota, liar, anyStory('z').claim(1))

@@ -8,9 +8,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/strategy"
 )
 
-// attacker sends a group's moves for the next block.
-type attacker func()
-
 // band is a group at work in one round.
 type band struct {
 	Group
@@ -18,12 +15,13 @@ type band struct {
 	r       *round
 	outbox  *outbox
 	stories []*story
+	act     func()
 	turn    int // seats take turns, to get the most of a full lane
 }
 
-func (w *world) muster(g Group, r *round) attacker {
+func (w *world) muster(g Group, r *round) *band {
 	b := &band{Group: g, w: w, r: r, outbox: newOutbox()}
-	act := b.play
+	b.act = b.play
 	switch g.Tactic {
 	case Lie:
 		for range g.Lies {
@@ -32,13 +30,21 @@ func (w *world) muster(g Group, r *round) attacker {
 	case Copy:
 		b.stories = []*story{r.truth}
 	case Vandalize:
-		b.outbox.illegal, act = true, b.vandalize
+		b.outbox.illegal, b.act = true, b.vandalize
 	case Churn:
-		act = b.churn
+		b.act = b.churn
 	}
-	return func() {
-		if r.game.Ticks() >= g.Start {
-			act()
+	return b
+}
+
+// attack lets the eager bands, or all the others, send their moves for the next block.
+func (w *world) attack(eager bool) {
+	if w.disputed == nil {
+		return
+	}
+	for _, b := range w.disputed.bands {
+		if (b.Timing == Eager) == eager && b.r.game.Ticks() >= b.Start {
+			b.act()
 		}
 	}
 }
@@ -70,6 +76,14 @@ func (b *band) invent() *story {
 func (b *band) play() {
 	var moves []chain.Move
 	ready := b.ready()
+	if g := b.r.game; b.Timing == Eager {
+		g.Begin()
+		defer g.Rollback()
+		for _, move := range b.w.defender.arrived {
+			g.Play(move)
+		}
+		g.EndBlock(false)
+	}
 	for _, s := range b.stories {
 		for move := range strategy.Moves(b.r.game, s) {
 			about := subjectOf(move)
@@ -143,7 +157,7 @@ func (b *band) vandalize() {
 	w, r := b.w, b.r
 	moves := []chain.Move{
 		chain.PayPage{Epoch: max(r.Epoch-1, 1), Page: r.truth.paying(theft).page},
-		strategy.Claim(r.Epoch+1, r.truth.bits, r.truth),
+		strategy.Claim(r.Epoch+2, r.truth.bits, r.truth),
 	}
 	for _, f := range w.defender.flying {
 		if spoiled, ok := spoil(f.entry.Move); ok {

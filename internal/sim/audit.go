@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/game"
 )
 
 // Rule is something that must hold in every game that stays within the budgets.
@@ -15,6 +16,7 @@ const (
 	TruthWins    Rule = "truth_wins"    // only the true claim is confirmed, and only its record is paid
 	FalseTotal   Rule = "false_total"   // no false total passes the stall bound
 	NeverRefuted Rule = "never_refuted" // the true claim is not refuted
+	Elimination  Rule = "elimination"   // short of the window, it is confirmed just when it is left alone after entry
 	TickBound    Rule = "tick_bound"    // it is confirmed within the window and the stall bound, in ticks
 	WaitBound    Rule = "wait_bound"    // and paid within the window and the worst delay, in blocks
 	MoveBound    Rule = "move_bound"    // N claims cause no more moves than the bound for N
@@ -42,6 +44,7 @@ type Tally struct {
 	HonestMoves uint64 `json:"honest_moves"`
 	Refused     uint64 `json:"refused"`
 	Eliminated  uint64 `json:"eliminated"` // epochs decided before the winner's total reached the window
+	Spared      uint64 `json:"spared"`     // the ticks that those winners still lacked
 }
 
 func (t *Tally) add(u Tally) {
@@ -52,6 +55,7 @@ func (t *Tally) add(u Tally) {
 	t.HonestMoves += u.HonestMoves
 	t.Refused += u.Refused
 	t.Eliminated += u.Eliminated
+	t.Spared += u.Spared
 }
 
 // Result is what came of one game. The figures beside the tally are the worst of any epoch.
@@ -105,12 +109,6 @@ func (w *world) audit(b *chain.Block) {
 }
 
 func (w *world) auditGame(r *round, b *chain.Block) {
-	for _, e := range b.Entries {
-		if kind := e.Move.Kind(); kind.Game() && kind != chain.KindPayPage {
-			r.moves++
-			w.result.Moves++
-		}
-	}
 	stall := w.Constants.Bounds().StallTicks
 	if _, lie := r.totals(); lie > w.result.FalseTotal {
 		if w.result.FalseTotal = lie; lie > stall {
@@ -125,12 +123,22 @@ func (w *world) auditGame(r *round, b *chain.Block) {
 	if decided {
 		w.auditVerdict(r, winner)
 	}
+	if !decided && r.eliminated() {
+		w.broke(Elimination, "entry has closed and every lie is refuted, but epoch %d is not confirmed", r.Epoch)
+	}
 	if decided != (confirmed != nil) || decided && r.game.Claims()[winner].Span != confirmed.Span {
 		w.over = true
 		if !w.FullBlocksTick {
 			w.broke(Agreement, "the ledger and the mirror do not confirm the same claim")
 		}
 	}
+}
+
+// eliminated reports whether entry has closed with one claim left standing.
+func (r *round) eliminated() bool {
+	ticks, window := r.game.Ticks(), r.game.Window()
+	return ticks >= window && ticks < 2*window &&
+		len(slices.DeleteFunc(r.game.Claims(), func(c game.Claim) bool { return c.Refuted })) == 1
 }
 
 func (w *world) auditVerdict(r *round, winner int) {
@@ -141,23 +149,25 @@ func (w *world) auditVerdict(r *round, winner int) {
 	}
 	if claims[winner].Total < c.Window {
 		w.result.Eliminated++
+		w.result.Spared += c.Window - claims[winner].Total
+		if !r.eliminated() {
+			w.broke(Elimination, "epoch %d is confirmed with a total of %d, though entry is open or a rival stands", r.Epoch, claims[winner].Total)
+		}
 	}
+	w.result.Moves += r.moves
 	w.result.FalseClaims += uint64(len(claims) - 1)
 	w.result.Ticks = max(w.result.Ticks, r.ticks)
 	if bound := c.Window + c.Bounds().StallTicks; r.ticks > bound {
 		w.broke(TickBound, "epoch %d took %d ticks, and the bound is %d", r.Epoch, r.ticks, bound)
 	}
-	if bound := moveBound(c.TraceBits, len(claims)); r.moves > bound || uint64(len(claims)) > c.Bounds().MaxClaims {
+	if bound := moveBound(c.TraceBits, len(claims)); r.moves > min(bound, c.Bounds().SmallMoves+c.Bounds().Proofs) {
 		w.broke(MoveBound, "%d claims caused %d moves, and the bound is %d", len(claims), r.moves, bound)
 	}
 }
 
-// moveBound is the bound of a chain that admits just so many claims.
-func moveBound(bits, claims int) uint64 {
-	c := chain.Reference()
-	c.TraceBits, c.Seats, c.ClaimQuota = bits, uint64(claims), 1
-	return c.Bounds().SmallMoves + c.Bounds().Proofs
-}
+// moveBound counts each claim and its bisection, and at every lower height a
+// move on both sides of each of the n - 1 places where n histories part.
+func moveBound(bits, n int) uint64 { return uint64(2*n + 2*bits*(n-1)) }
 
 func (w *world) auditPayouts(payouts []chain.Payout) {
 	c, height := w.Constants, w.ledger.Height()
@@ -183,7 +193,7 @@ func (w *world) auditMoney() {
 	if money := w.money(); money != w.supply {
 		w.broke(Money, "there was %d, and now there is %d", w.supply, money)
 	}
-	if burnt := w.ledger.Totals().Burnt; burnt != w.result.FalseClaims*bond && !w.over {
+	if burnt := w.ledger.Totals().Burnt; burnt != w.result.FalseClaims*bond && !w.over && !w.FullBlocksTick {
 		w.broke(Money, "%d claims have lost, and %d is burnt", w.result.FalseClaims, burnt)
 	}
 	if seat, _ := w.ledger.Seat(keyOf(honestAccount)); seat.Claims > 1 || seat.Free+seat.Claims*bond != honestBonds*bond {

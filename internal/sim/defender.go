@@ -8,8 +8,9 @@ import (
 // defender is the one honest validator.
 type defender struct {
 	*outbox
-	flying []flight // oldest first
-	pooled int      // how many of its moves are in the pool
+	flying  []flight     // oldest first
+	arrived []chain.Move // for the block being made
+	pooled  int          // how many of its moves are in the pool
 
 	absent, censored bool // in the block being made
 }
@@ -49,7 +50,9 @@ func (w *world) honestMoves() []chain.Move {
 			continue
 		}
 		for move := range strategy.Moves(r.game, r.truth) {
-			moves = append(moves, move)
+			if _, exists := r.game.Info(subjectOf(move).node); exists || w.Ahead || move.Kind() == chain.KindClaim {
+				moves = append(moves, move)
+			}
 		}
 	}
 	return moves
@@ -90,9 +93,10 @@ func (w *world) spend(tick bool) {
 // is censored, takes out even those that were there.
 func (w *world) deliver() {
 	d := &w.defender
-	if !d.censored {
+	if d.arrived = nil; !d.censored {
 		for ; len(d.flying) > 0 && d.flying[0].arrives <= w.ledger.Height()+1; d.flying = d.flying[1:] {
 			w.offer(d.flying[0].ticket)
+			d.arrived = append(d.arrived, d.flying[0].entry.Move)
 		}
 		return
 	}

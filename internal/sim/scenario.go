@@ -16,6 +16,7 @@ type Scenario struct {
 	// Lag is how many blocks the honest validator takes over a move: with 1, it
 	// answers in the next block.
 	Lag       uint64 `json:"lag"`
+	Ahead     bool   `json:"ahead"`      // it also answers nodes that its own moves will make due
 	ProofSize int    `json:"proof_size"` // of every witness
 
 	Groups     []Group `json:"groups"`
@@ -61,6 +62,7 @@ type Timing string
 // The timings.
 const (
 	AtOnce      Timing = "at_once"
+	Eager       Timing = "eager"        // it sees the honest moves in the pool, and answers them in the same block
 	AfterHonest Timing = "after_honest" // when the true rival has been answered
 	Trickle     Timing = "trickle"      // at random
 	OnFault     Timing = "on_fault"     // while the honest validator is censored or absent
@@ -102,7 +104,7 @@ func Draw(seed, game uint64, flaws Flaws) Scenario {
 	c := drawConstants(rng)
 	s := Scenario{
 		Seed: seed, Game: game, Constants: c, Epochs: pick[uint64](rng, 1, 1, 2),
-		Lag: pick(rng, 1, c.TicksPerMove, c.TicksPerMove), ProofSize: 1,
+		Lag: pick(rng, 1, c.TicksPerMove, c.TicksPerMove), Ahead: rng.IntN(2) == 0, ProofSize: 1,
 		Censorship:     drawOutage(rng, c.CensorshipBudget, c.Window),
 		Absence:        drawOutage(rng, c.AbsenceBudget, c.Window),
 		FullBlocksTick: flaws.FullBlocksTick,
@@ -142,7 +144,7 @@ func drawGroup(rng *rand.Rand, c chain.Constants) Group {
 	g := Group{
 		Tactic: pick(rng, Lie, Lie, Lie, Lie, Lie, Copy, Vandalize, Churn),
 		Start:  pick(rng, 0, 0, 0, rng.Uint64N(c.Window), c.Window-1),
-		Timing: pick(rng, AtOnce, AtOnce, AfterHonest, Trickle, OnFault, LastMoment, Hoard),
+		Timing: pick(rng, AtOnce, Eager, Eager, AfterHonest, Trickle, OnFault, LastMoment, Hoard),
 		Floor:  pick(rng, 0, 0, 0, 2, rng.IntN(c.TraceBits+2)),
 	}
 	if g.Tactic == Lie {

@@ -13,6 +13,7 @@ package sim
 import (
 	"cmp"
 	"context"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -27,17 +28,16 @@ type Report struct {
 	Examples   []Violation  `json:"examples"` // the first of each rule
 	Tally
 
-	// AtFalseBound counts the games in which a lie got all that the budgets
-	// allow, and AtTickBound those in which the truth lost all that they allow.
-	// If either is zero, the attackers are too weak to test that bound.
-	AtFalseBound int `json:"at_false_bound"`
-	AtTickBound  int `json:"at_tick_bound"`
+	// How near any game came to the bound on false totals, and to the one on
+	// the true claim's ticks. Much room here would mean weak attackers.
+	FalseRoom int64 `json:"false_room"`
+	TickRoom  int64 `json:"tick_room"`
 }
 
 // Run plays games 0 to n-1 of a seed on all cores. The report does not depend
 // on how many there are.
 func Run(ctx context.Context, seed uint64, n int, flaws Flaws) (*Report, error) {
-	report := &Report{ByRule: map[Rule]int{}, Examples: []Violation{}}
+	report := &Report{ByRule: map[Rule]int{}, Examples: []Violation{}, FalseRoom: math.MaxInt32, TickRoom: math.MaxInt32}
 	var (
 		mu      sync.Mutex
 		taken   atomic.Int64
@@ -63,12 +63,8 @@ func (r *Report) add(s Scenario, result Result) {
 	r.Games++
 	r.Tally.add(result.Tally)
 	stall := s.Constants.Bounds().StallTicks
-	if result.FalseTotal+s.Constants.TicksPerMove*unusedMoves >= stall {
-		r.AtFalseBound++
-	}
-	if result.Ticks >= s.Constants.Window+stall {
-		r.AtTickBound++
-	}
+	r.FalseRoom = min(r.FalseRoom, int64(stall-result.FalseTotal))
+	r.TickRoom = min(r.TickRoom, int64(s.Constants.Window+stall-result.Ticks))
 	for _, v := range result.Violations {
 		r.Violations++
 		r.ByRule[v.Rule]++
@@ -80,7 +76,3 @@ func (r *Report) add(s Scenario, result Result) {
 		}
 	}
 }
-
-// unusedMoves is the proof. A false leaf's timer has stopped by the time that
-// it is due, so a lie gains from every honest move on a path but that one.
-const unusedMoves = 1

@@ -58,8 +58,8 @@ type round struct {
 	lies     []*story
 	// game follows the blocks, as a validator's mirror does. The players read
 	// it, and the audit holds the ledger to it.
-	game      *game.Game
-	attackers []attacker
+	game  *game.Game
+	bands []*band
 
 	ticks            uint64 // since the close
 	moves            uint64
@@ -108,18 +108,16 @@ func (w *world) judge(ctx trace.Context, at uint64, base, leaf chain.Hash, witne
 	return w.disputed.truth.judge(ctx.Start, at, base, leaf, witness)
 }
 
-// step makes one block. Attackers send first, and know what the outages will be.
+// step makes one block. Attackers know what the outages will be, and send
+// before the honest validator unless they are eager to see its moves.
 func (w *world) step(log io.Writer) {
 	if open, _ := w.ledger.Epoch(w.ledger.OpenEpoch()); open.Messages == 0 && open.Number <= w.Epochs {
 		w.send(w.user, userAccount, chain.Withdraw{To: keyOf(userAccount), Amount: withdrawal})
 	}
 	w.look()
-	if w.disputed != nil {
-		for _, attack := range w.disputed.attackers {
-			attack()
-		}
-	}
+	w.attack(false)
 	w.deliver()
+	w.attack(true)
 
 	b, answers := w.pool.Build(w.ledger, 0)
 	if err := w.ledger.Apply(b); err != nil {
@@ -143,8 +141,11 @@ func (w *world) follow(b *chain.Block) {
 	if r := w.disputed; r != nil {
 		for _, e := range b.Entries {
 			// With FullBlocksTick, entry closes here before it does on the ledger.
-			if reason := r.game.Play(e.Move); reason != chain.OK && !w.FullBlocksTick {
-				w.broke(Agreement, "the mirror refuses a %s: %s", e.Move.Kind(), reason.String())
+			switch reason, kind := r.game.Play(e.Move), e.Move.Kind(); {
+			case reason == chain.OK && kind.Game() && kind != chain.KindPayPage:
+				r.moves++
+			case reason != chain.OK && !w.FullBlocksTick:
+				w.broke(Agreement, "the mirror refuses a %s: %s", kind, reason.String())
 			}
 		}
 		r.game.EndBlock(tick)
@@ -170,7 +171,7 @@ func (w *world) begin(closed chain.Close) {
 	}
 	w.disputed, w.rounds = r, append(w.rounds, r)
 	for _, g := range w.Groups {
-		r.attackers = append(r.attackers, w.muster(g, r))
+		r.bands = append(r.bands, w.muster(g, r))
 	}
 }
 

@@ -154,7 +154,7 @@ func TestTheWeakestPathComesFirst(t *testing.T) {
 	}
 	play(t, g, late) // and the left half only now
 	due := Due(g, truth.Span(0, bits))
-	if len(due) != 2 || due[0].Node.Start != early.at || due[0].Path != 0 || due[1].Path != 5 {
+	if len(due) != 2 || due[0].Node.Start != early.at || due[0].Path != 0 || due[1].Path != 6 {
 		t.Errorf("got %+v", due)
 	}
 }
