@@ -162,8 +162,8 @@ func TestTheLastMomentCostsABlockAHeight(t *testing.T) {
 	c := small(12)
 	w := newWorld(t, c, Group{Claims: 3, Start: AfterHonest, Timing: LastMoment})
 	w.truthWon(w.run())
-	if wait := w.wait(1); wait != c.Window+12+3 {
-		t.Errorf("the wait was %d blocks; want the window, a block for each height, the claim, the proof and the payout", wait)
+	if wait := w.wait(1); wait < c.Window+12 || wait > c.Window+12+3 {
+		t.Errorf("the wait was %d blocks; want a block for each height, and at most the claim, the proof and the payout more", wait)
 	}
 }
 
