@@ -1,6 +1,7 @@
 package attack
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -189,6 +190,15 @@ func TestOnFaultHoldsUntilTheFault(t *testing.T) {
 	}
 }
 
+func TestOneOfManyLiesGainsFromAnAbsence(t *testing.T) {
+	const absence = 8
+	w := newWorld(t, small(20), Group{Claims: 8, LieAt: []Place{First}})
+	w.away = func(tick uint64) bool { return tick >= 3 && tick < 3+absence }
+	if w.truthWon(w.run()); w.falseMax < absence-2 {
+		t.Errorf("the best lie reached only %d", w.falseMax)
+	}
+}
+
 func TestTactics(t *testing.T) {
 	const bits = 12
 	plain := newWorld(t, small(bits), Group{Epoch: 2, Members: 2, Claims: 8, Lies: 4})
@@ -278,14 +288,29 @@ func TestAlteredLeavesAreWellFormed(t *testing.T) {
 	}
 }
 
-func TestTheLargestGame(t *testing.T) {
+// With -v this prints the figures of journal/elimination.md.
+func TestAtTheReferenceConstants(t *testing.T) {
 	if os.Getenv("KESTREL_LONG") == "" {
 		t.Skip("set KESTREL_LONG=1")
 	}
 	c := chain.Reference()
 	c.EpochBlocks = 2
-	w := newWorld(t, c, Group{Claims: 3184, LieAt: []Place{Spread}, Start: LastBlock, Tactics: []Tactic{SelfPlay}})
-	outcomes := w.run()
-	w.truthWon(outcomes)
-	t.Logf("confirmed after %d blocks, with %d honest moves and %d others", w.wait(1), w.honestMoves, outcomes[0].Moves)
+	for name, g := range map[string]Group{
+		"one lie":   {Claims: 1},
+		"flood":     {Claims: 2400},
+		"walk away": {Claims: 2400, Tactics: []Tactic{WalkAway}},
+		"siege":     {Claims: 3184, Start: LastBlock, Tactics: []Tactic{SelfPlay}},
+	} {
+		for _, absence := range []uint64{0, 100} {
+			t.Run(fmt.Sprint(name, " absence ", absence), func(t *testing.T) {
+				t.Parallel()
+				g := g
+				g.LieAt, g.Start = []Place{Spread}, cmp.Or(g.Start, AfterHonest)
+				w := newWorld(t, c, g)
+				w.away = func(uint64) bool { return w.honestMoves >= 10 && w.missed < absence }
+				w.truthWon(w.run())
+				t.Logf("confirmed after %d blocks; best lie %d; %d honest moves", w.wait(1), w.falseMax, w.honestMoves)
+			})
+		}
+	}
 }

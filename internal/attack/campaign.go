@@ -24,6 +24,10 @@ type campaign struct {
 	truth  *truth // nil until it is computed
 	lies   []*lie // as they are forged
 	bySpan map[chain.Hash]*lie
+	// foremost is the posted lie that goes wrong first. No other lie rivals its
+	// nodes off that path, so it is the best placed to gain while the honest
+	// side is away.
+	foremost *lie
 
 	owners  map[chain.Node]*lie // of the nodes that a lie means to defend
 	pending []chain.Node        // owned and rivaled; some may have been answered since
@@ -79,6 +83,9 @@ func (c *campaign) sawClaim(sender chain.Key, m chain.Claim) {
 		s := l.squad
 		l.posted, l.postedTick, s.steps[l.at] = true, c.game.Ticks(), true
 		s.unposted[l.member()]--
+		if c.foremost == nil || l.at < c.foremost.at {
+			c.foremost = l
+		}
 		s.outcome.Claims, s.outcome.Lies = s.outcome.Claims+1, len(s.steps)
 	}
 	if member, ours := c.ours[sender]; ours {
@@ -104,10 +111,14 @@ func (c *campaign) sawNode(n chain.Node, l *lie) {
 	}
 }
 
-// adopt makes l answer for n and all below it. Without SelfPlay, a lie answers
-// only for the path to its first false leaf.
+// adopt makes l answer for n and below it: for the path to its first false leaf
+// and, under SelfPlay, for all that follows too. The true nodes before that path
+// are left to the honest side, which it would only help to answer for them.
 func (c *campaign) adopt(n chain.Node, l *lie) {
-	if l == nil || c.owners[n] != nil || !l.squad.uses(SelfPlay) && !positionOf(n).holds(l.at) {
+	if l == nil || c.owners[n] != nil {
+		return
+	}
+	if follows := n.Start > l.at && l.squad.uses(SelfPlay); !follows && !positionOf(n).holds(l.at) {
 		return
 	}
 	c.owners[n] = l
@@ -180,7 +191,7 @@ func (c *campaign) defendLies(b *batch) {
 	seen := make(map[chain.Node]bool, len(c.pending))
 	c.pending = slices.DeleteFunc(c.pending, func(n chain.Node) bool {
 		info, _ := c.game.Info(n)
-		if seen[n] || info.Bisected || info.Proved || !c.owners[n].plays(n) {
+		if seen[n] || info.Bisected || !c.owners[n].plays(n) {
 			return true
 		}
 		seen[n] = true
@@ -191,11 +202,12 @@ func (c *campaign) defendLies(b *batch) {
 	})
 }
 
-// defend answers n. On the path to the lie it goes on down for as long as the
-// true rival exists already, and so catches up in one block.
+// defend answers n if it has a true rival, and goes on down for as long as those
+// exist already. A rival that is only another lie is left alone, so that the
+// foremost lie can run ahead of them all.
 func (c *campaign) defend(b *batch, l *lie, n chain.Node) {
 	by := signer{l.squad, l.member()}
-	if l.squad.uses(SelfPlay) && c.mayMove(l, n) {
+	if (l == c.foremost || l.squad.uses(SelfPlay)) && c.mayMove(l, n) {
 		c.enqueue(b, by, taskKey{node: n}, l)
 	}
 	for positionOf(n).holds(l.at) && l.plays(n) && c.mayMove(l, n) {

@@ -69,7 +69,7 @@ func (c *campaign) along(from uint64, i, n int) uint64 {
 
 // plays reports whether the lie will ever answer its node n.
 func (l *lie) plays(n chain.Node) bool {
-	if n.Height == 0 && n.Start >= l.at {
+	if n.Height == 0 {
 		return false // no witness proves it
 	}
 	s, bits := l.squad, l.truth.bits

@@ -69,7 +69,7 @@ const (
 	Copy         Tactic = iota // race the honest side to each of its moves
 	ClaimAbandon               // post the true claim, leave it, and ask for the bond back
 	CopyAbandon                // copy, but only the upper half of the heights
-	SelfPlay                   // play the lies against one another too, proofs included
+	SelfPlay                   // play false nodes against one another too
 	BorrowTime                 // every other lie waits, then takes aged nodes as its children
 	BuildOnFalse               // play the next epoch from a false end state
 	WalkAway                   // each lie stops at a depth of its own, from the claim to the leaf

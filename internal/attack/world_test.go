@@ -33,6 +33,7 @@ type world struct {
 	truths      map[uint64]*truth
 	inFlight    map[chain.Node]bool
 	honestMoves int
+	missed      uint64 // blocks
 	falseMax    uint64
 	confirmed   []chain.Confirmation
 	lies        []*lie // of the last campaign
@@ -194,6 +195,7 @@ func (w *world) defend(b *chain.Block) {
 		}
 	}
 	if w.away(g.Ticks()) {
+		w.missed++
 		return
 	}
 	for m := range strategy.Moves(g, t) {
