@@ -19,7 +19,7 @@ import (
 
 // Options are the attacker's means. None is needed.
 type Options struct {
-	Cores  int // for the true history and the forgeries; zero means all
+	Cores  int // for the true history, the forgeries and the moves; zero means all
 	Record *record.Writer
 	Log    *slog.Logger
 }
@@ -127,7 +127,7 @@ func (a *Attacker) Run(ctx context.Context, addrs []string) error {
 		return err
 	}
 	defer c.Close()
-	s := &sender{Attacker: a, client: c}
+	s := &sender{Attacker: a, client: c, cores: make(chan struct{}, a.executor.options.Cores)}
 	defer s.sending.Wait()
 
 	working, stop := context.WithCancelCause(ctx)

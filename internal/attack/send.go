@@ -22,6 +22,7 @@ type sender struct {
 	*Attacker
 	client  *client.Client
 	sending sync.WaitGroup
+	cores   chan struct{} // holds a token for each move that is being worked out
 }
 
 func (s *sender) dispatch(ctx context.Context, orders []order) {
@@ -43,7 +44,9 @@ func (s *sender) send(ctx context.Context, o order) {
 	var moves []chain.Move
 	size := 0
 	for i, t := range o.tasks {
+		s.cores <- struct{}{}
 		m := t.move()
+		<-s.cores
 		moves, size = append(moves, m), size+chain.Size(m)
 		// A user's move travels alone, and so comes first in an order.
 		if !m.Kind().Game() || i == len(o.tasks)-1 || len(moves) == chain.MaxEnvelopeMoves || size > envelopeBytes {

@@ -16,6 +16,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -73,7 +74,12 @@ func (c *Cluster) Crashes() <-chan error { return c.crashes }
 // Start starts some of the nodes and waits until all of them are ready.
 func (c *Cluster) Start(ctx context.Context, nodes []*Node) error {
 	for _, n := range nodes {
-		if err := n.Start(); err != nil {
+		// Whatever held the port would answer in the node's place.
+		listener, err := net.Listen("tcp", n.API)
+		if err != nil {
+			return fmt.Errorf("%s cannot start; is it running already? %w", n.Name, err)
+		}
+		if err := errors.Join(listener.Close(), n.Start()); err != nil {
 			return err
 		}
 	}

@@ -46,6 +46,12 @@ type director struct {
 	oldDisks   map[uint64]chan struct{} // closed once the epoch's stale disks are copied
 	recoveries []*recovery
 	cpu        [][]time.Duration // of each honest validator, as each epoch was settled
+	acting     []string          // the clients who have more to do
+
+	// These are supervise's alone.
+	sampled, saved    int
+	savedAt, diskPeak uint64
+	lags              []time.Duration
 }
 
 // fail ends the run, unless err is nil or the run has ended already.
@@ -92,6 +98,11 @@ func (d *director) block(b *chain.Block) error {
 		d.narrator.closed(b.Height, p)
 		d.keepOldDisks(c.Epoch + 1)
 		d.fire(cue{c.Epoch, scenario.Close})
+	}
+	if c := b.Outcome.Closed; c != nil && c.Epoch == uint64(d.Epochs) {
+		if sent := d.load.Progress(); sent.Saved+sent.Refused < sent.Planned {
+			d.note("%d requests were still unanswered when the last epoch closed", sent.Planned-sent.Saved-sent.Refused)
+		}
 	}
 	d.censor()
 	d.narrator.show(b.Height, d.scene())

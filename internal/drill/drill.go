@@ -14,12 +14,14 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"time"
 
@@ -160,35 +162,26 @@ func (d *director) boot() error {
 
 // act sets the clients going, and returns when the scenario is played out.
 func (d *director) act(running *sync.WaitGroup) error {
-	start := func(who string, run func() error) <-chan struct{} {
-		done := make(chan struct{})
+	const users, attackers = "the users", "the attackers"
+	d.acting = []string{users, attackers}
+	start := func(who string, run func() error) {
 		running.Go(func() {
-			defer close(done)
 			if err := run(); err != nil {
 				d.fail(fmt.Errorf("%s: %w", who, err))
 			}
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			d.acting = slices.DeleteFunc(d.acting, func(other string) bool { return other == who })
 		})
-		return done
 	}
 	for i := range d.replicas {
 		start("following the ledger", func() error { return d.watch(i) })
 	}
 	d.stuffer.Garbage(d.Stuffing.Garbage)
 	start("the stuffers", func() error { return d.stuffer.Run(d.ctx, d.public) })
-	users := start("the users", func() error { return d.load.Run(d.ctx, d.public, d.out) })
-	attackers := start("the attackers", func() error { return d.attack.Run(d.ctx, d.public) })
-	if err := d.supervise(); err != nil {
-		return err
-	}
-	timeout := time.After(patience + 10*time.Duration(d.Chain.BlockTime))
-	for who, done := range map[string]<-chan struct{}{"users": users, "attackers": attackers} {
-		select {
-		case <-done:
-		case <-timeout:
-			return fmt.Errorf("every epoch is paid, but the %s are still waiting for something", who)
-		}
-	}
-	return context.Cause(d.ctx)
+	start(users, func() error { return d.load.Run(d.ctx, d.public, d.out) })
+	start(attackers, func() error { return d.attack.Run(d.ctx, d.public) })
+	return cmp.Or(d.supervise(), context.Cause(d.ctx))
 }
 
 // closeRecord waits until the record holds every block that a client can have seen.

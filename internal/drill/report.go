@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"os"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -45,6 +46,9 @@ type Machine struct {
 	// whether the rest of the drill kept off them.
 	HonestCores int  `json:"honest_cores"`
 	Exclusive   bool `json:"exclusive"`
+	// LagP99MS is how late the drill's own process woke. The proxies live in
+	// it, so more than a small part of a block means that it disturbed the run.
+	LagP99MS int64 `json:"lag_p99_ms"`
 }
 
 func thisMachine() Machine { return Machine{Cores: runtime.NumCPU(), Processor: process.Processor()} }
@@ -78,6 +82,9 @@ func (d *director) report() *Report {
 		Seed: d.Seed, Constants: d.Chain, Bounds: d.Chain.Bounds(), Machine: d.machine,
 		HonestDiskMiB: mebibytes(d.diskPeak), Attacks: d.attack.Report(),
 		Recoveries: []Recovery{}, Notes: []string{}, Derived: append([]string{}, d.Derived...),
+	}
+	if slices.Sort(d.lags); len(d.lags) > 0 {
+		r.Machine.LagP99MS = d.lags[len(d.lags)*99/100].Milliseconds()
 	}
 	for _, a := range r.Attacks {
 		r.Notes = append(r.Notes, a.Notes...)

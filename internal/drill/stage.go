@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync/atomic"
 
@@ -42,9 +43,6 @@ type stage struct {
 	public           []string       // the replicas' addresses for clients, whose links can fail
 	direct           *client.Client // the director's, whose links cannot
 	machine          Machine
-
-	sampled  int // by measureHonest
-	diskPeak uint64
 }
 
 func (s *stage) onClose(undo func()) { s.teardown = append(s.teardown, undo) }
@@ -96,9 +94,18 @@ func (s *stage) hire() error {
 	if s.load, err = load.New(s.LoadPlan(), s.genesis); err != nil {
 		return err
 	}
+	// The attackers can keep every core busy, twice over. With threads to
+	// spare, the proxies wait for the kernel's scheduler, which favours them,
+	// and not in Go's queue behind that work.
+	cores := runtime.GOMAXPROCS(0)
+	if left, err := process.Cores(); err == nil {
+		cores = min(cores, len(left))
+	}
+	runtime.GOMAXPROCS(4 * cores)
+	s.onClose(runtime.SetDefaultGOMAXPROCS)
 	s.stuffer = attack.NewStuffer(s.Seed, s.genesis, s.record)
 	s.attack, err = attack.New(s.AttackPlan(), s.genesis, attack.Options{
-		Record: s.record, Log: slog.New(slog.NewTextHandler(log, nil)),
+		Cores: cores, Record: s.record, Log: slog.New(slog.NewTextHandler(log, nil)),
 	})
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
@@ -19,6 +20,7 @@ const (
 // it waits for has a deadline, so a run always ends.
 func (d *director) supervise() error {
 	for leader := -1; ; {
+		due := time.Now().Add(pollTime)
 		select {
 		case err := <-d.cluster.Crashes():
 			return err
@@ -26,6 +28,7 @@ func (d *director) supervise() error {
 			return context.Cause(d.ctx)
 		case <-time.After(pollTime):
 		}
+		d.lags = append(d.lags, time.Since(due))
 		d.measureHonest()
 		o := d.currentOutage()
 		survey := d.survey()
@@ -76,6 +79,9 @@ func (d *director) over(survey []*api.ReplicaResponse) (bool, error) {
 	if d.pending > 0 {
 		return false, nil
 	}
+	if len(d.acting) > 0 {
+		return false, d.unfinished()
+	}
 	last := d.disputes[len(d.disputes)-1].settled
 	behind := slices.IndexFunc(d.replicas, func(r *victim) bool {
 		answer := survey[slices.Index(d.replicas, r)]
@@ -95,6 +101,19 @@ func (d *director) overdue(p *dispute) error {
 		return nil
 	}
 	return fmt.Errorf("epoch %d is still not paid, %d blocks after its close", p.Epoch, d.now.height-p.closed)
+}
+
+// unfinished waits for the users and the attackers. A load that its epochs
+// could not hold goes on into later ones, for as long as more of it is saved.
+func (d *director) unfinished() error {
+	if saved := d.load.Progress().Saved; saved != d.saved {
+		d.saved, d.savedAt = saved, d.now.height
+	}
+	limit := 2 * (d.Chain.EpochBlocks + d.Chain.Window + d.Chain.Bounds().DisputeBound)
+	if d.now.height <= max(d.savedAt, d.calm.height)+limit {
+		return nil
+	}
+	return fmt.Errorf("every epoch is paid, but %s still wait for something", strings.Join(d.acting, " and "))
 }
 
 func (d *director) unclosed() error {
