@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -54,7 +56,7 @@ func (n *Node) Start() error {
 		Argv: []string{n.program, n.Command, "--config", filepath.Join(n.dir, configFile)},
 		// A variable meant for another command would beat the node's file.
 		Env: slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "KESTREL_") }),
-		Log:  n.Log, Cores: n.Cores, SyncDelay: n.SyncDelay,
+		Log: n.Log, Cores: n.Cores, SyncDelay: n.SyncDelay,
 	})
 	if err != nil {
 		return fmt.Errorf("starting %s: %w", n.Name, err)
@@ -65,7 +67,7 @@ func (n *Node) Start() error {
 }
 
 func (n *Node) reportCrash(p *process.Process) {
-	err := p.Err()
+	err := cmp.Or(p.Err(), errors.New("exit status 0"))
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.running != p {
@@ -73,7 +75,7 @@ func (n *Node) reportCrash(p *process.Process) {
 	}
 	n.ended()
 	select {
-	case n.crashes <- fmt.Errorf("%s ended by itself (%v); %s says: %s", n.Name, err, n.Log, lastWords(n.Log)):
+	case n.crashes <- fmt.Errorf("%s ended by itself (%w); %s says: %s", n.Name, err, n.Log, lastWords(n.Log)):
 	default: // an earlier crash is still unread
 	}
 }

@@ -23,6 +23,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/internal/check"
@@ -92,6 +93,9 @@ func (d *director) prepare(guest []byte) error {
 	if err := os.MkdirAll(filepath.Join(d.out, logsDir), 0o755); err != nil {
 		return err
 	}
+	if err := d.lockOut(); err != nil {
+		return err
+	}
 	if err := errors.Join(os.RemoveAll(d.scratch), os.RemoveAll(filepath.Join(d.out, ReportFile))); err != nil {
 		return err
 	}
@@ -107,6 +111,19 @@ func (d *director) prepare(guest []byte) error {
 		return err
 	}
 	return d.hire()
+}
+
+// lockOut keeps a second drill out of the directory, whose nodes' files it would replace.
+func (d *director) lockOut() error {
+	dir, err := os.Open(d.out)
+	if err != nil {
+		return err
+	}
+	d.onClose(func() { dir.Close() })
+	if errors.Is(syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK) {
+		return fmt.Errorf("another drill is running in %s; name another directory", d.out)
+	}
+	return nil
 }
 
 // perform runs the cluster from its start to its stop, and lists what went wrong.

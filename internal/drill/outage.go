@@ -67,7 +67,7 @@ func (o outage) passing() bool {
 // heard lists the replicas that a node can talk with.
 func (o outage) heard(node string) []string {
 	return slices.DeleteFunc(slices.Clone(o.replicas), func(r string) bool {
-		return !o.runs(node) || !o.runs(r) || r != node && !(o.passes(node, r) && o.passes(r, node))
+		return !o.runs(node) || !o.runs(r) || r != node && (!o.passes(node, r) || !o.passes(r, node))
 	})
 }
 

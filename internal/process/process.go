@@ -22,8 +22,8 @@ import (
 // Options describe a child.
 type Options struct {
 	Argv []string
-	Env []string // nil means the parent's
-	Log  string // the file to which its output is appended
+	Env  []string // nil means the parent's
+	Log  string   // the file to which its output is appended
 	// Cores are the only cores on which it runs. Empty means the parent's.
 	Cores []int
 	// SyncDelay, if set, is a time.Duration for which each of the child's
