@@ -83,7 +83,7 @@ type layout struct {
 }
 
 var defaultLayout = layout{
-	stretchBits: 12, batchStretches: 32,
+	stretchBits: 12, batchStretches: 64,
 	gapStretches: 8, gapTiles: 64,
 	baseBytes: 640 << 20, bytesPerStretch: 256,
 }

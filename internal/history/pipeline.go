@@ -15,8 +15,8 @@ import (
 // A worker takes one batch all the way: it executes it, carries its stores up
 // the memory's tree, and then hashes its seals and leaves. Only that last part,
 // which is most of the work, is free of order. The rest is a line of stations,
-// the CPU and then each row of the tree, and a worker locks the next before it
-// unlocks the last. So batches never overtake, and every station can be busy.
+// the CPU and then each few rows of the tree, and a worker locks the next before
+// it unlocks the last. So batches never overtake, and every station can be busy.
 type pipeline struct {
 	*epoch
 	batches chan chan *batch // promised in order, kept in any order
@@ -28,9 +28,13 @@ type pipeline struct {
 	read     int  // as in mark
 	messages []merkle.Hash
 
-	rowLocks [trace.MemoryHeight]sync.Mutex
+	rowLocks [(trace.MemoryHeight + rowsPerLock - 1) / rowsPerLock]sync.Mutex
 	tree     *tree
 }
+
+// rowsPerLock is a compromise: more stations share out a store-heavy epoch
+// better, but a worker that has caught up with another sleeps at each one.
+const rowsPerLock = 4
 
 // batch is what is left of some consecutive stretches once they are hashed.
 type batch struct {
@@ -134,9 +138,11 @@ func (w *worker) execute(p *pipeline) *batch {
 func (w *worker) climbTree(p *pipeline, b *batch, held *sync.Mutex) {
 	c := &w.climb
 	for height := range trace.MemoryHeight {
-		p.rowLocks[height].Lock()
-		held.Unlock()
-		held = &p.rowLocks[height]
+		if next := &p.rowLocks[height/rowsPerLock]; next != held {
+			next.Lock()
+			held.Unlock()
+			held = next
+		}
 		if height == machine.TileHeight {
 			b.tileChanges, b.tileRoots = slices.Clone(c.changes), slices.Clone(c.hashes)
 		}
