@@ -82,6 +82,8 @@ type WatcherStatus struct {
 	// The moves that are owed now, and how many of them are on their way.
 	MovesDue      uint32 `protobuf:"varint,12,opt,name=moves_due,json=movesDue,proto3" json:"moves_due,omitempty"`
 	MovesInFlight uint32 `protobuf:"varint,13,opt,name=moves_in_flight,json=movesInFlight,proto3" json:"moves_in_flight,omitempty"`
+	// Those that it has yet to work out or send, counting answers in advance.
+	MovesPending uint32 `protobuf:"varint,18,opt,name=moves_pending,json=movesPending,proto3" json:"moves_pending,omitempty"`
 	// Since this start, counting those that were sent again.
 	MovesSent   uint64 `protobuf:"varint,14,opt,name=moves_sent,json=movesSent,proto3" json:"moves_sent,omitempty"`
 	MovesMissed uint64 `protobuf:"varint,15,opt,name=moves_missed,json=movesMissed,proto3" json:"moves_missed,omitempty"`
@@ -211,6 +213,13 @@ func (x *WatcherStatus) GetMovesDue() uint32 {
 func (x *WatcherStatus) GetMovesInFlight() uint32 {
 	if x != nil {
 		return x.MovesInFlight
+	}
+	return 0
+}
+
+func (x *WatcherStatus) GetMovesPending() uint32 {
+	if x != nil {
+		return x.MovesPending
 	}
 	return 0
 }
@@ -540,7 +549,7 @@ const file_watcher_proto_rawDesc = "" +
 	"\n" +
 	"\rwatcher.proto\x12\n" +
 	"kestrel.v1\"\x16\n" +
-	"\x14WatcherStatusRequest\"\xf0\x03\n" +
+	"\x14WatcherStatusRequest\"\x95\x04\n" +
 	"\rWatcherStatus\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12'\n" +
@@ -556,7 +565,8 @@ const file_watcher_proto_rawDesc = "" +
 	" \x01(\x04R\tticksLeft\x12\x14\n" +
 	"\x05alarm\x18\v \x01(\tR\x05alarm\x12\x1b\n" +
 	"\tmoves_due\x18\f \x01(\rR\bmovesDue\x12&\n" +
-	"\x0fmoves_in_flight\x18\r \x01(\rR\rmovesInFlight\x12\x1d\n" +
+	"\x0fmoves_in_flight\x18\r \x01(\rR\rmovesInFlight\x12#\n" +
+	"\rmoves_pending\x18\x12 \x01(\rR\fmovesPending\x12\x1d\n" +
 	"\n" +
 	"moves_sent\x18\x0e \x01(\x04R\tmovesSent\x12!\n" +
 	"\fmoves_missed\x18\x0f \x01(\x04R\vmovesMissed\x12\x18\n" +

@@ -120,9 +120,8 @@ func (r *DefendReport) finishGame(ctx context.Context, a *arena) error {
 	r.ReadyS, r.Due = time.Since(began).Seconds(), p.Status().MovesDue
 
 	var busy, cpu time.Duration
-	var moves uint64
+	untimed := r.HonestMoves + uint64(r.Due)
 	for !a.paid() {
-		before := p.Status().MovesSent
 		if _, err := r.playBlock(a); err != nil {
 			return err
 		}
@@ -130,11 +129,11 @@ func (r *DefendReport) finishGame(ctx context.Context, a *arena) error {
 		if err := p.Settle(ctx); err != nil {
 			return err
 		}
-		if s := p.Status(); s.ConfirmedEpoch == 0 && r.Proofs < r.Lies {
-			busy, cpu, moves = busy+time.Since(began), cpu+cpuTime()-cpuBefore, moves+s.MovesSent-before
+		if r.Proofs < r.Lies {
+			busy, cpu = busy+time.Since(began), cpu+cpuTime()-cpuBefore
 		}
 	}
-	r.MovesPerS, r.LieCPUMs = float64(moves)/busy.Seconds(), cpu.Seconds()*1000/float64(r.Lies)
+	r.MovesPerS, r.LieCPUMs = float64(r.HonestMoves-untimed)/busy.Seconds(), cpu.Seconds()*1000/float64(r.Lies)
 	return p.Stop()
 }
 

@@ -114,11 +114,17 @@ func (d *director) block(b *chain.Block) error {
 func (d *director) impose(b *chain.Block) {
 	imposed := d.outage.holdsDown()
 	for _, c := range d.censors {
-		imposed = c.endBlock(b.Outcome.Tick, d.held > 0) || imposed
+		imposed = c.endBlock(b.Outcome.Tick, d.waiting()) || imposed
 	}
 	if imposed && d.Validators.Honest > 0 {
 		d.imposed = append(d.imposed, b.Height)
 	}
+}
+
+// waiting reports whether an honest move that is due is being held back. Answers
+// sent in advance are held too, but cost a targeted censor nothing.
+func (d *director) waiting() bool {
+	return d.held > 0 && slices.ContainsFunc(d.disputes, func(p *dispute) bool { return p.settled == 0 && len(p.duties()) > 0 })
 }
 
 // advance takes an epoch through a block.
@@ -239,7 +245,7 @@ func (d *director) censor() {
 }
 
 func (d *director) stuff() {
-	d.stuffer.Fill(d.Stuffing.Blocks || slices.ContainsFunc(d.censors, func(c *censor) bool { return c.censors(d.held > 0) }))
+	d.stuffer.Fill(d.Stuffing.Blocks || slices.ContainsFunc(d.censors, func(c *censor) bool { return c.censors(d.waiting()) }))
 }
 
 // pass is called with each honest submission. It returns when the censors let

@@ -42,7 +42,11 @@ func (b *builder[T]) takeTurn(c *class[T], q *queue[T]) bool {
 
 		reason := chain.Busy
 		if q.wasted <= maxWaste {
-			if reason = b.draft.Try(w.entry); reason == chain.Busy {
+			reason = b.draft.Try(w.entry)
+			// A move may be waiting for a later one of this block, such as the lie
+			// that it answers. So it gets one more try, after all the others.
+			putOff := !w.putOff && (reason == chain.Unrivaled || reason == chain.UnknownNode)
+			if w.putOff = w.putOff || putOff; putOff || reason == chain.Busy {
 				q.held = append(q.held, w)
 				continue
 			}

@@ -9,6 +9,7 @@ import (
 type waiting[T any] struct {
 	entry  chain.Entry
 	ticket T
+	putOff bool // it came too soon in a block once already
 }
 
 // limits bound a class. Once it holds `shared` moves, only a sender with

@@ -54,7 +54,7 @@ func (p *Pool[T]) Add(l *ledger.Ledger, e chain.Entry, ticket T) chain.Reason {
 	if reason := l.Screen(e); reason != chain.OK {
 		return reason
 	}
-	w := waiting[T]{e, ticket}
+	w := waiting[T]{entry: e, ticket: ticket}
 	var added bool
 	switch kind := e.Move.Kind(); {
 	case kind == chain.KindPayPage && l.Seated(e.Sender):
@@ -95,6 +95,7 @@ func (p *Pool[T]) Build(l *ledger.Ledger, timeMillis int64) (*chain.Block, []Ans
 	b.serve(p.seatPages, b.draft.LaneFull)
 	b.serve(p.publicPages, b.draft.LaneFull)
 	b.serve(p.disputes, b.draft.LaneFull)
+	b.serve(p.disputes, b.draft.LaneFull) // those that were put off
 	b.serve(p.firsts, b.draft.Full)
 	b.serve(p.users, b.draft.Full)
 	return b.draft.Finish(timeMillis), b.answers

@@ -58,7 +58,7 @@ func (p *Player) Await(ctx context.Context, condition func(*api.WatcherStatus) b
 func (p *Player) Idle(s *api.WatcherStatus) bool {
 	disputed := false
 	p.ledger.Look(func(rules *ledger.Ledger) { disputed = rules.Game() != nil })
-	return s.RecoveredHeight > 0 && s.Rebuild == 1 && s.Height == p.ledger.Height() && (s.Span != "" || !disputed) && s.MovesInFlight == s.MovesDue
+	return s.RecoveredHeight > 0 && s.Rebuild == 1 && s.Height == p.ledger.Height() && (s.Span != "" || !disputed) && s.MovesPending == 0
 }
 
 // Settle waits until the validator is idle and its moves are in the pool. It

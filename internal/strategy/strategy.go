@@ -112,6 +112,30 @@ func dueOnceMade(g *game.Game, n chain.Node, path uint64) []game.Due {
 	return due
 }
 
+// Threatened lists the true nodes that are not due, but that one move of a liar
+// would make so. Their answers need not be sent for the promises to hold. But a
+// block that holds the liar's move can hold the answer too, if that is waiting,
+// and then the true claim's timer does not stand still at all.
+func Threatened(g *game.Game, span chain.Hash) []game.Due {
+	root := g.Root(span)
+	if g.EntryOpen() && !g.Rivaled(root) {
+		return []game.Due{{Node: root}}
+	}
+	return Sort(g.Threatened(root))
+}
+
+// ThreatenedAfter lists the nodes that will be threatened as soon as the answer
+// to a due node is applied.
+func ThreatenedAfter(g *game.Game, due game.Due, answer chain.Move) []game.Due {
+	bisect, ok := answer.(chain.Bisect)
+	if !ok || !g.Threatens(due.Node) {
+		return nil
+	}
+	left, right := bisect.Children()
+	children := []game.Due{{Node: left, Path: due.Path}, {Node: right, Path: due.Path}}
+	return slices.DeleteFunc(children, func(child game.Due) bool { return g.Rivaled(child.Node) })
+}
+
 // Sort orders due nodes by Urgency, in place.
 func Sort(due []game.Due) []game.Due {
 	slices.SortFunc(due, Urgency)

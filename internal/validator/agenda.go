@@ -15,7 +15,12 @@ const (
 	flightMoves = chain.MaxEnvelopeMoves
 	flightBytes = chain.MaxEnvelopeSize / 2
 	pageLanes   = 2 // lanes' worth of pages that may be on their way
-	aheadLanes  = 3 // no node is answered ahead of its parent once this many lanes' worth are listed
+	afterLanes  = 3 // no node is answered along with its parent once this many lanes' worth are listed
+
+	// Threats are met in advance only up to this many lanes' worth. If more liars
+	// than that move at once, they fill the lane, and no clock runs.
+	threatLanes = 2
+	proofWeight = 8 // a proof counts as this many bisections
 )
 
 // agenda lists the moves that the validator owes, and how far each has come:
@@ -26,6 +31,7 @@ type agenda struct {
 	constants chain.Constants
 
 	plans   uint64 // how often it has been drawn up
+	wary    bool   // threats are met in advance
 	errands map[errandID]*errand
 	waiting []*errand // for a core, the most urgent first
 	working int
@@ -39,17 +45,27 @@ type errandID struct {
 	page uint32
 }
 
-// errand is one move that is owed.
+// timing says when a move falls due.
+type timing int
+
+const (
+	dueNow       timing = iota
+	dueAfter            // an earlier errand, which makes a node whose rival exists
+	dueIfRivaled        // which a liar may bring about in the next block
+)
+
+// errand is one move.
 type errand struct {
-	id    errandID
-	due   game.Due
-	ahead bool // it falls due only once an earlier errand is applied
+	id   errandID
+	due  game.Due
+	when timing
 
 	started bool
 	move    chain.Move // nil until it is worked out
 	flight  *flight    // nil unless it is on its way
 	taken   bool       // the ledger has it, though the mirror has yet to show that
 	sent    bool       // at least once
+	sentDue bool       // it was due when it last left
 }
 
 // flight is one envelope on its way to a block.
@@ -69,7 +85,7 @@ func (f *flight) moves() []chain.Move {
 }
 
 // plan draws up the agenda after a block, keeping the progress of errands that
-// are still owed. Without a game, or before the truth is known, claim is nil.
+// are still on it. Without a game, or before the truth is known, claim is nil.
 func (a *agenda) plan(g *game.Game, claim *chain.Claim, pages []*chain.PayPage) {
 	old := a.errands
 	a.plans++
@@ -77,30 +93,63 @@ func (a *agenda) plan(g *game.Game, claim *chain.Claim, pages []*chain.PayPage) 
 	if claim != nil && strategy.Unclaimed(g, claim.Span) {
 		a.list(old, &errand{id: errandID{kind: chain.KindClaim, node: chain.Node{Epoch: claim.Epoch}}, move: *claim})
 	}
-	for _, p := range pages[:min(len(pages), int(pageLanes*a.constants.LaneMoves))] {
+	for _, p := range pages[:min(len(pages), a.lanes(pageLanes))] {
 		a.list(old, &errand{id: errandID{chain.KindPayPage, chain.Node{Epoch: p.Epoch}, p.Number}, move: *p})
 	}
-	if claim != nil {
-		a.listNodes(old, g, strategy.Due(g, claim.Span), false)
+	if claim == nil {
+		return
+	}
+	due, threatened := strategy.Due(g, claim.Span), strategy.Threatened(g, claim.Span)
+	// One path that stands still stops the claim, so threats are met all or not at all.
+	a.wary = weight(threatened, 0)+2*weight(due, 1) <= a.lanes(threatLanes)
+	a.listNodes(old, g, due, dueNow)
+	a.listThreatened(old, threatened)
+}
+
+func (a *agenda) lanes(n int) int { return n * int(a.constants.LaneMoves) }
+
+// weight is the cost, in bisections, of answering nodes some heights below these.
+func weight(nodes []game.Due, below int) (sum int) {
+	for _, due := range nodes {
+		if height := due.Node.Height - below; height > 0 {
+			sum++
+		} else if height == 0 {
+			sum += proofWeight
+		}
+	}
+	return sum
+}
+
+// listNodes lists a wave of nodes, then what follows from their known answers.
+func (a *agenda) listNodes(old map[errandID]*errand, g *game.Game, wave []game.Due, when timing) {
+	for ; len(wave) > 0; when = dueAfter {
+		var next, threatened []game.Due
+		for _, due := range wave {
+			if when == dueAfter && len(a.errands) >= a.lanes(afterLanes) {
+				return
+			}
+			if e := a.listNode(old, due, when); e.move != nil {
+				next = append(next, strategy.After(g, due, e.move)...)
+				threatened = append(threatened, strategy.ThreatenedAfter(g, due, e.move)...)
+			}
+		}
+		a.listThreatened(old, threatened)
+		wave = strategy.Sort(next)
 	}
 }
 
-// listNodes lists a wave of nodes, then those that their known answers make due.
-func (a *agenda) listNodes(old map[errandID]*errand, g *game.Game, wave []game.Due, ahead bool) {
-	for ; len(wave) > 0; ahead = true {
-		var next []game.Due
-		for _, due := range wave {
-			if ahead && len(a.errands) >= int(aheadLanes*a.constants.LaneMoves) {
-				return
-			}
-			e := a.list(old, &errand{id: errandID{kind: chain.KindBisect, node: due.Node}})
-			e.due, e.ahead = due, ahead
-			if e.move != nil {
-				next = append(next, strategy.After(g, due, e.move)...)
-			}
+func (a *agenda) listThreatened(old map[errandID]*errand, nodes []game.Due) {
+	if a.wary {
+		for _, due := range nodes {
+			a.listNode(old, due, dueIfRivaled)
 		}
-		wave = strategy.Sort(next)
 	}
+}
+
+func (a *agenda) listNode(old map[errandID]*errand, due game.Due, when timing) *errand {
+	e := a.list(old, &errand{id: errandID{kind: chain.KindBisect, node: due.Node}})
+	e.due, e.when = due, when
+	return e
 }
 
 // list puts e on the agenda, or the errand like it that is already under way.
@@ -137,10 +186,14 @@ func (a *agenda) start() (*errand, bool) {
 // finish records the move of an errand that start returned.
 func (a *agenda) finish(g *game.Game, e *errand, move chain.Move) {
 	a.working--
-	if a.owes(e) {
-		e.move = move
-		a.ready = append(a.ready, e)
-		a.listNodes(nil, g, strategy.After(g, e.due, move), true)
+	if !a.owes(e) {
+		return
+	}
+	e.move = move
+	a.ready = append(a.ready, e)
+	if e.when != dueIfRivaled {
+		a.listNodes(nil, g, strategy.After(g, e.due, move), dueAfter)
+		a.listThreatened(nil, strategy.ThreatenedAfter(g, e.due, move))
 	}
 }
 
@@ -155,7 +208,7 @@ func (a *agenda) launch(now time.Time) (*flight, bool) {
 	f := &flight{left: now, plan: a.plans}
 	for size := 0; len(a.ready) > 0 && len(f.errands) < flightMoves && size < flightBytes; a.ready = a.ready[1:] {
 		e := a.ready[0]
-		e.flight, e.sent = f, true
+		e.flight, e.sent, e.sentDue = f, true, e.when == dueNow
 		f.errands = append(f.errands, e)
 		size += chain.Size(e.move)
 	}
@@ -181,37 +234,41 @@ func (a *agenda) land(f *flight, receipts []chain.Receipt) {
 	}
 }
 
-// tick follows plan, when the block was not full. Such a block holds every move
-// that was waiting, so one that left in good time and is still owed never
-// arrived: it is made ready again, and counted as missed. A flight that two
-// ticks have passed over is returned, to be given up.
+// tick follows plan, when the block was not full. Such a block answers every
+// move that was waiting. So one that was sent in advance is made ready again.
+// So is one that was due and left in good time, which cannot have arrived, and
+// is counted as missed. A flight that two ticks have passed over is returned,
+// to be given up.
 func (a *agenda) tick(now time.Time) (missed int, abandoned []*flight) {
-	goodTime := time.Duration(a.constants.BlockTime) / 2
 	for _, f := range a.flights {
-		switch {
-		case f.overdue:
+		if f.overdue {
 			abandoned = append(abandoned, f)
-		case now.Sub(f.left) >= goodTime:
-			f.overdue = true
-			for _, e := range f.errands {
-				if a.owes(e) && !e.taken {
-					e.flight = nil
-					a.ready = append(a.ready, e)
-					missed++
-				}
+		}
+		f.overdue = now.Sub(f.left) >= time.Duration(a.constants.BlockTime)/2
+		for _, e := range f.errands {
+			if e.flight != f || e.taken || !a.owes(e) || e.sentDue && !f.overdue {
+				continue
+			}
+			e.flight = nil
+			a.ready = append(a.ready, e)
+			if e.sentDue {
+				missed++
 			}
 		}
 	}
 	return missed, abandoned
 }
 
-// workload counts the moves that are due now.
-type workload struct{ due, inFlight, neverSent int }
+// workload counts moves.
+type workload struct {
+	due, inFlight, neverSent int // of those that are due now
+	pending                  int // of all: being worked out, or about to leave
+}
 
 func (a *agenda) workload() workload {
-	var w workload
+	w := workload{pending: len(a.waiting) + a.working + len(a.ready)}
 	for _, e := range a.errands {
-		if e.ahead {
+		if e.when != dueNow {
 			continue
 		}
 		w.due++

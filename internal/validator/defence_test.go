@@ -97,26 +97,66 @@ func TestAnswersSeveralHeightsWhereRivalsExist(t *testing.T) {
 	w.win(p)
 }
 
+// The liars enter late, move slowly, and in the end walk away.
+func TestAnswersALieInItsOwnBlock(t *testing.T) {
+	w := newWorld(t)
+	p := w.start(w.options())
+	w.closeEpoch(p)
+	claimed := w.block(p).Height
+	for range 10 {
+		w.block(p)
+	}
+	w.lieEverywhere()
+	liars := w.liars
+	for i := range 2 * (bits + 1) {
+		if w.liars = nil; i%2 == 0 {
+			w.liars = liars
+		}
+		if i > bits {
+			liars = liars[:3]
+		}
+		if b := w.block(p); len(w.due()) > 0 {
+			t.Fatalf("block %d leaves %d nodes due", b.Height, len(w.due()))
+		}
+	}
+	w.win(p)
+	if waited, most := w.Height()-1-claimed, w.genesis.Constants.Window; waited != most {
+		t.Fatalf("confirmed %d blocks after the claim, want %d", waited, most)
+	}
+}
+
+// duplicates is a ledger that counts the moves that it refuses as such.
+type duplicates struct {
+	validator.Ledger
+	count atomic.Int64
+}
+
+func (d *duplicates) Submit(ctx context.Context, e chain.Envelope) ([]chain.Receipt, error) {
+	receipts, err := d.Ledger.Submit(ctx, e)
+	for _, r := range receipts {
+		if r.Reason == chain.Duplicate {
+			d.count.Add(1)
+		}
+	}
+	return receipts, err
+}
+
 func TestSendsEachMoveOnceThoughBlocksAreFull(t *testing.T) {
 	w := newWorld(t, func(c *chain.Constants) { c.LaneMoves = 3 })
-	p := w.start(w.options())
+	o, counter := w.options(), &duplicates{Ledger: w.Ledger}
+	o.Ledger = counter
+	p := w.start(o)
 	w.closeEpoch(p)
 	w.block(p)
 	w.lie(5, 20_000, 40_000, 70_000, 100_000, 130_000)
-	full, applied := 0, uint64(1)
-	for range 150 {
-		b := w.block(p)
-		for _, e := range b.Entries {
-			if e.Sender == w.key(0) {
-				applied++
-			}
-		}
-		if !b.Outcome.Tick {
+	full := 0
+	for p.Status().ConfirmedEpoch == 0 {
+		if !w.block(p).Outcome.Tick {
 			full++
 		}
 	}
-	if sent := p.Status().MovesSent; full < 20 || sent != applied {
-		t.Fatalf("sent %d moves for %d applied, over %d full blocks", sent, applied, full)
+	if n := counter.count.Load(); full < 20 || n > 0 {
+		t.Fatalf("sent %d moves twice, over %d full blocks", n, full)
 	}
 }
 
@@ -146,10 +186,10 @@ func TestLeavesAReplicaThatLosesMoves(t *testing.T) {
 	o.Ledger = hole
 	w.start(o)
 	w.closeEpoch()
-	w.eventually("the claim", func() bool { return hole.swallowed.Load() == 1 })
+	w.eventually("the claim, and its bisection in advance", func() bool { return hole.swallowed.Load() == 2 })
 	time.Sleep(time.Duration(w.genesis.Constants.BlockTime)) // so that it left in good time
 	w.block()
-	w.eventually("the claim again", func() bool { return w.Received() == 1 })
+	w.eventually("both again", func() bool { return w.Received() == 2 })
 	if b := w.block(); len(b.Entries) != 1 || b.Entries[0].Move.Kind() != chain.KindClaim {
 		t.Fatalf("the second block holds %v, not the claim", b.Entries)
 	}

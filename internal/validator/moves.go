@@ -29,12 +29,13 @@ func (s *session) work() {
 
 // send puts every move that is ready in flight.
 func (s *session) send() {
-	sent := false
+	shown, _ := s.view.load()
+	changed := shown.pending > 0
 	for f, ok := s.agenda.launch(time.Now()); ok; f, ok = s.agenda.launch(time.Now()) {
 		s.submit(f)
-		sent = true
+		changed = true
 	}
-	if sent {
+	if changed {
 		s.batched = time.Now()
 		s.publish()
 	}

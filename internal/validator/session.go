@@ -89,6 +89,7 @@ func (s *session) post(event func()) {
 	s.tell(func() {
 		event()
 		s.plan()
+		s.publish()
 	})
 }
 
@@ -156,6 +157,7 @@ func (s *session) advance(b *chain.Block, blocks <-chan *chain.Block) error {
 	if b.Outcome.Tick {
 		s.chase()
 	}
+	s.publish()
 	return nil
 }
 
@@ -224,5 +226,4 @@ func (s *session) plan() {
 		s.agenda.plan(s.mirror.game, claim, s.mirror.payable(s.outboxes))
 	}
 	s.batched = time.Now()
-	s.publish()
 }

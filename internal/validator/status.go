@@ -89,7 +89,8 @@ func (v *Validator) Status() *api.WatcherStatus {
 	status := &api.WatcherStatus{
 		Height: w.height, Epoch: w.epoch, ConfirmedEpoch: w.confirmed, Ready: true,
 		Agrees: !w.diverged && (w.leads || w.heard.IsZero()), FalseClaims: uint32(w.falseClaims), TicksLeft: window - min(w.falseTotal, window),
-		MovesDue: uint32(w.due), MovesInFlight: uint32(w.inFlight), MovesSent: v.sent.Load(), MovesMissed: v.missed.Load(),
+		MovesDue: uint32(w.due), MovesInFlight: uint32(w.inFlight), MovesPending: uint32(w.pending),
+		MovesSent: v.sent.Load(), MovesMissed: v.missed.Load(),
 		RecoveredHeight: v.recoveredAt.Load(),
 	}
 	status.Alarm, _ = v.alarm.load()
