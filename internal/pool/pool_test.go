@@ -153,8 +153,23 @@ func TestGarbageTakesNoSlotAndAFullLaneKeepsTheRest(t *testing.T) {
 	b.add("honest", 0, claim('t'))
 	b.add("user", 3, payment)
 	b.add("next user", 4, payment)
-	b.expect("garbage unknown_node", "x", "honest", "user")
-	b.expect("y", "next user")
+	b.expect("x", "honest", "user")
+	b.expect("garbage unknown_node", "y", "next user")
+}
+
+func TestMoveThatComesTooSoonGetsOneMoreTryInTheSameBlock(t *testing.T) {
+	b := newBench(t, 8, 6)
+	b.closeEpoch()
+	truth := claim('t')
+	b.add("truth", 0, truth)
+	b.block()
+	// With no halves that fit, the answer fails only once its node has a rival.
+	answer := chain.Bisect{Node: b.ledger.Game().Root(truth.Span)}
+	b.add("answer", 0, answer)
+	b.expect("answer unrivaled")
+	b.add("answer", 0, answer)
+	b.add("lie", 1, claim('x'))
+	b.expect("lie", "answer bad_proof")
 }
 
 func TestBadProofsUseUpOnlyTheirSendersWelcome(t *testing.T) {

@@ -106,7 +106,7 @@ func (l *Ledger) Commit() (*chain.Block, error) {
 	return b, nil
 }
 
-// Drain empties the pool of moves that were offered.
+// Drain empties the pool, and answers nobody.
 func (l *Ledger) Drain() {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -88,6 +88,13 @@ func (f *flight) moves() []chain.Move {
 // are still on it. Without a game, or before the truth is known, claim is nil.
 func (a *agenda) plan(g *game.Game, claim *chain.Claim, pages []*chain.PayPage) {
 	old := a.errands
+	for _, f := range a.flights {
+		for _, e := range f.errands {
+			if e.flight == f && old[e.id] == nil {
+				old[e.id] = e // struck off while on its way, and perhaps wanted again
+			}
+		}
+	}
 	a.plans++
 	a.errands, a.waiting, a.ready = make(map[errandID]*errand, len(old)), nil, nil
 	if claim != nil && strategy.Unclaimed(g, claim.Span) {

@@ -33,15 +33,21 @@ func TestLosesNoBlock(t *testing.T) {
 			t.Fatalf("the block after the close holds %v, not the true claim", b.Entries)
 		}
 		w.lieEverywhere()
-		w.block(p)
 		rounds := 0
-		for due := w.due(); len(due) > 0; due, rounds = w.due(), rounds+1 {
+		for ; ; rounds++ {
+			w.must(p.Settle(w.ctx))
+			w.Drain() // the answers in advance are lost, so nodes fall due
+			w.block()
+			due := w.due()
+			if len(due) == 0 {
+				break
+			}
 			b := w.block(p)
 			if i := slices.IndexFunc(due, func(n chain.Node) bool { return !answered(b, n) }); i >= 0 {
 				t.Fatalf("block %d does not answer %+v", b.Height, due[i])
 			}
 		}
-		if s := p.Status(); rounds == 0 || s.FalseClaims != 5 {
+		if s := p.Status(); rounds < bits/2 || s.FalseClaims != 5 {
 			t.Fatalf("after %d rounds it reports %d false claims, want 5", rounds, s.FalseClaims)
 		}
 		w.win(p)

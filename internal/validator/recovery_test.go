@@ -99,6 +99,7 @@ func TestComesBackInMidGameWithAnyDisk(t *testing.T) {
 			}
 			w.holds(o.DataDir, "history-3", "history-4", "state-2", "state-3")
 			w.must(p.Stop())
+			w.block() // which holds its last answers in advance
 			w.block()
 			spoil(w, o.DataDir, old)
 
