@@ -144,6 +144,11 @@ func (d *director) advance(p *dispute, b *chain.Block) error {
 		d.note("games_500 fired in epoch %d with %d honest nodes under dispute", p.Epoch, p.peak)
 		d.fire(many)
 	}
+	// Answered in advance, a late lie cannot hold the true claim up for as long as it takes to reach a leaf.
+	if proof := (cue{p.Epoch, scenario.StepProof}); p.confirmed == b.Height && d.awaited(proof) && p.tally().lies > 0 {
+		d.note("step_proof fired at the confirmation of epoch %d, whose dispute was decided before any proof", p.Epoch)
+		d.fire(proof)
+	}
 	if p.confirmed > 0 {
 		p.game = nil
 	}
