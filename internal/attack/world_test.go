@@ -212,9 +212,10 @@ func (w *world) defend(b *chain.Block) {
 		w.inFlight[n] = true
 		w.sendSoon(honestKey, m, func(reason chain.Reason) {
 			delete(w.inFlight, n)
-			if reason == chain.OK {
+			switch reason {
+			case chain.OK:
 				w.honestMoves++
-			} else if reason == chain.BadProof {
+			case chain.BadProof:
 				w.Errorf("an honest %s was a bad proof: %+v", m.Kind(), n)
 			}
 		})

@@ -169,7 +169,7 @@ func TestOnATieTheEarliestWins(t *testing.T) {
 // disprove plays a lie at leaf 1 or 3 down to the proof, in one block.
 func (t table) disprove(lie story, at uint64) {
 	t.Helper()
-	t.Play(truth.split(0, 2))
+	_ = t.Play(truth.split(0, 2)) // unless it is split already
 	t.block(lie.split(0, 2), truth.split(at-1, 1), lie.split(at-1, 1), truth.prove(at))
 }
 

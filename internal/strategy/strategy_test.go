@@ -122,8 +122,8 @@ func TestOneLieCostsOnePath(t *testing.T) {
 
 func TestATrueClaimThatALiarPostedAndLeftIsDefended(t *testing.T) {
 	g, liar := newGame(), lieAt(77)
-	g.Claim(truth.Span(0, bits))
-	g.Claim(liar.Span(0, bits))
+	_ = g.Claim(truth.Span(0, bits))
+	_ = g.Claim(liar.Span(0, bits))
 	g.EndBlock(true)
 	if moves := slices.Collect(Moves(g, truth)); len(moves) != 1 || moves[0].Kind() != chain.KindBisect {
 		t.Fatalf("got %+v, want one bisection and no claim", moves)
@@ -166,12 +166,12 @@ func BenchmarkLargestGame(b *testing.B) {
 	for range 3199 {
 		liar := lieAt(uint64(random.Uint32()))
 		nodes := [...]chain.Node{g.Root(truth.Span(0, bits)), g.Root(liar.Span(0, bits))}
-		g.Claim(nodes[0].Span)
-		g.Claim(nodes[1].Span)
+		_ = g.Claim(nodes[0].Span)
+		_ = g.Claim(nodes[1].Span)
 		for range bits {
 			for i, h := range [...]blank{truth, liar} {
 				bisect := Answer(nodes[i], h).(chain.Bisect)
-				g.Bisect(bisect)
+				_ = g.Bisect(bisect)
 				left, right := bisect.Children()
 				if nodes[i] = left; liar.at >= right.Start {
 					nodes[i] = right
@@ -182,7 +182,7 @@ func BenchmarkLargestGame(b *testing.B) {
 	g.EndBlock(true)
 	for b.Loop() {
 		g.Begin()
-		g.Claim(chain.Hash{1})
+		_ = g.Claim(chain.Hash{1})
 		g.EndBlock(true)
 		g.Rollback()
 	}
