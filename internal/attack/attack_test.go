@@ -168,6 +168,18 @@ func TestTheLastMomentCostsABlockAHeight(t *testing.T) {
 	}
 }
 
+func TestEveryStartAndTimingIsPlayedToTheProof(t *testing.T) {
+	for _, start := range all[Start](startWords) {
+		for _, timing := range all[Timing](timingWords) {
+			w := newWorld(t, small(12), Group{Claims: 1, Start: start, Timing: timing})
+			outcomes := w.run()
+			if w.truthWon(outcomes); outcomes[0].Moves != 1+12 || w.honestMoves != 1+12+1 {
+				t.Errorf("%s and %s: %d moves, and %d honest ones", start, timing, outcomes[0].Moves, w.honestMoves)
+			}
+		}
+	}
+}
+
 func TestOnFaultHoldsUntilTheFault(t *testing.T) {
 	const fault, absence = 10, 8
 	w := newWorld(t, small(12), Group{Claims: 1, Timing: OnFault})

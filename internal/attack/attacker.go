@@ -188,12 +188,15 @@ func (a *Attacker) campaignOf(closing *chain.Block) *campaign {
 	return c
 }
 
-// orders are those of the game being played, unless there are blocks to catch up on.
+// staleBlocks is how far behind the ledger the attacker may be, and still move.
+const staleBlocks = 20
+
+// orders are those of the game being played.
 func (a *Attacker) orders() []order {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	c := a.campaigns[a.decided+1]
-	if c == nil || a.height+1 < a.head {
+	if c == nil || a.height+staleBlocks < a.head {
 		return nil
 	}
 	c.fault = a.fault

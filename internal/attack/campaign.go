@@ -13,6 +13,7 @@ import (
 type campaign struct {
 	constants chain.Constants
 	squads    []*squad
+	squadOf   map[int]*squad    // the first to which each member belongs
 	ours      map[chain.Key]int // the dishonest validators
 	game      *game.Game
 
@@ -39,8 +40,14 @@ type campaign struct {
 
 func newCampaign(c chain.Constants, closing *chain.Block, squads []*squad, ours map[chain.Key]int) *campaign {
 	closed := closing.Outcome.Closed
+	squadOf := map[int]*squad{}
+	for _, s := range slices.Backward(squads) {
+		for _, member := range s.members {
+			squadOf[member] = s
+		}
+	}
 	return &campaign{
-		constants: c, squads: squads, ours: ours,
+		constants: c, squads: squads, squadOf: squadOf, ours: ours,
 		game:   game.New(closed.Epoch, closed.Start, c.TraceBits, c.Window),
 		closed: closing.Height, height: closing.Height,
 		bySpan: map[chain.Hash]*lie{}, owners: map[chain.Node]*lie{}, sent: map[taskKey]bool{},
@@ -69,10 +76,14 @@ func (c *campaign) follow(b *chain.Block) error {
 			left, right := m.Children()
 			c.sawNode(left, c.owners[m.Node])
 			c.sawNode(right, c.owners[m.Node])
+		case chain.Prove:
 		default:
 			continue
 		}
-		_, ours := c.ours[e.Sender]
+		member, ours := c.ours[e.Sender]
+		if s := c.squadOf[member]; ours && s != nil {
+			s.outcome.Moves++
+		}
 		c.lastMove, c.opposed = e.Move, c.opposed || !ours
 	}
 	return nil
@@ -156,7 +167,7 @@ func (c *campaign) orders() []order {
 func (c *campaign) postClaims(b *batch) {
 	for _, l := range c.lies {
 		if !l.posted && c.mayClaim(l) {
-			c.enqueue(b, signer{l.squad, l.member()}, taskKey{c.game.Root(l.span), true}, l)
+			c.enqueue(b, l.signer(), taskKey{c.game.Root(l.span), true}, l)
 		}
 	}
 }
@@ -180,7 +191,7 @@ func (c *campaign) pushChampion(b *batch) {
 	l := c.lies[i]
 	for _, due := range c.game.Due(c.game.Root(l.span)) {
 		if n := due.Node; (n.Height > 0 || n.Start < l.at) && c.mayMove(l, n) {
-			c.enqueue(b, signer{l.squad, l.member()}, taskKey{node: n}, l)
+			c.enqueue(b, l.signer(), taskKey{node: n}, l)
 		}
 	}
 }
@@ -206,15 +217,14 @@ func (c *campaign) defendLies(b *batch) {
 // exist already. A rival that is only another lie is left alone, so that the
 // foremost lie can run ahead of them all.
 func (c *campaign) defend(b *batch, l *lie, n chain.Node) {
-	by := signer{l.squad, l.member()}
 	if (l == c.foremost || l.squad.uses(SelfPlay)) && c.mayMove(l, n) {
-		c.enqueue(b, by, taskKey{node: n}, l)
+		c.enqueue(b, l.signer(), taskKey{node: n}, l)
 	}
 	for positionOf(n).holds(l.at) && l.plays(n) && c.mayMove(l, n) {
 		if _, opposed := c.game.Info(l.trueRival(n)); !opposed {
 			return
 		}
-		c.enqueue(b, by, taskKey{node: n}, l)
+		c.enqueue(b, l.signer(), taskKey{node: n}, l)
 		n = l.onPath(strategy.Answer(n, l).(chain.Bisect).Children())
 	}
 }

@@ -84,13 +84,10 @@ func (c *campaign) stamp(orders []order) []order {
 // answered takes the ledger's answer to one task of an order.
 func (c *campaign) answered(o order, t task, m chain.Move, reason chain.Reason) {
 	s := o.squad
-	switch {
-	case reason != chain.OK:
+	if reason != chain.OK {
 		s.outcome.Refused[reason]++
-	case o.illegal:
+	} else if o.illegal {
 		s.note("the ledger took a %s that was meant to be illegal", m.Kind())
-	case m.Kind().Game():
-		s.outcome.Moves++
 	}
 	if page, ok := m.(chain.PayPage); ok && s.outcome.Won && (reason == chain.OK || reason == chain.Duplicate) {
 		s.outcome.Stolen += c.truth.loot(page)

@@ -106,21 +106,24 @@ func (c *campaign) faulted(s *squad) bool {
 	return s.started && c.fault > 0 && c.fault+faultSlack >= s.startHeight
 }
 
-// lastMoment reports whether the true path to the lie's first false leaf is
-// running below the lie's node n, and about to reach the window. It will gain a
-// tick at each height that is still to come, so the lie leaves room for those.
+// lastMoment reports whether the lie must answer its node n now, or see the true
+// path to its first false leaf reach the window. A lie that follows a block behind
+// gives that path a tick at each height, and so leaves room for those to come.
+// Once there is no room, it moves in the same block as the honest side.
 func (c *campaign) lastMoment(l *lie, n chain.Node) bool {
-	timer := uint64(max(n.Height-1, 0))
-	if !c.lastCall(timer + c.game.Ticks()) {
+	room := uint64(max(n.Height-1, 0))
+	if !c.lastCall(c.game.Ticks() + room) {
 		return false // no path is older than the game
 	}
 	if !c.contested() {
 		return c.lastCall(c.game.Ticks())
 	}
+	var timer uint64
 	for next := c.game.Root(c.truth.span); ; {
 		info, _ := c.game.Info(next)
 		if timer += info.Local; !info.Bisected {
-			return !info.Rivaled && info.Height < n.Height && c.lastCall(timer)
+			running := !info.Rivaled && info.Height < n.Height
+			return running && c.lastCall(timer+room) || c.lastCall(timer)
 		}
 		next = l.onPath(info.Children())
 	}

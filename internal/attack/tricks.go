@@ -92,7 +92,7 @@ func (c *campaign) falseProofs() []order {
 	var b batch
 	for _, n := range c.falseLeaves {
 		l := c.owners[n]
-		c.enqueue(&b, signer{l.squad, l.member()}, taskKey{node: n}, l)
+		c.enqueue(&b, l.signer(), taskKey{node: n}, l)
 	}
 	c.falseLeaves = nil
 	for i := range b.orders {
