@@ -15,15 +15,23 @@ import (
 )
 
 // read calls look with a ledger that holds every block committed before the
-// call. No block is applied meanwhile, so look must not wait for the disk.
+// call, and returns once the archive holds them too. No block is applied
+// during look, so it must not wait for the disk.
 func (r *Replica) read(ctx context.Context, look func(*ledger.Ledger)) error {
 	if err := r.barrier(ctx); err != nil {
 		return err
 	}
-	r.state.mu.RLock()
-	defer r.state.mu.RUnlock()
-	look(r.state.ledger)
-	return nil
+	var height uint64
+	err := r.reading.take(ctx, callerOf(ctx), func() {
+		r.state.mu.RLock()
+		defer r.state.mu.RUnlock()
+		height = r.state.ledger.Height()
+		look(r.state.ledger)
+	})
+	if err == nil && r.state.reach(ctx, height) != nil {
+		return r.unavailable()
+	}
+	return err
 }
 
 func parseHex[T ~[32]byte](field, text string) (T, error) {

@@ -58,6 +58,8 @@ type Replica struct {
 	node    *consensus.Node
 	lobby   *lobby
 
+	checking, reading *turns // of envelopes, and of the ledger
+
 	route     signal[route] // nil while no leader is known
 	touch     signal[touch]
 	followers atomic.Int64
@@ -91,7 +93,7 @@ func run(ctx context.Context, cfg Config, h host, log *slog.Logger) (err error) 
 	if err != nil {
 		return node.BadKey("credentials", "%v; name the directory that holds this replica's cert.pem", err)
 	}
-	r := &Replica{replicas: len(cfg.Peers), log: log, metrics: newMetrics(), lobby: newLobby()}
+	r := &Replica{replicas: len(cfg.Peers), log: log, metrics: newMetrics(), lobby: newLobby(), checking: newTurns(), reading: newTurns()}
 	l, err := r.readGenesis(cfg.Genesis)
 	if err != nil {
 		return node.BadKey("genesis", "%v", err)

@@ -29,21 +29,26 @@ const syncInterval = time.Second
 
 // state is the ledger and its archive: the machine that consensus drives.
 type state struct {
+	chain   chain.ID
 	archive *archive.Archive
 	blocks  *blockCache
 	metrics *metrics
 	log     *slog.Logger
 
+	// mu guards the ledger, and is never held while waiting for the disk. So
+	// the ledger can be a block ahead of the archive, and of head.
 	mu     sync.RWMutex
 	ledger *ledger.Ledger
-	mark   archive.Mark
+	// advancing is held from a change to the ledger until the archive has it.
+	advancing sync.Mutex
+	mark      archive.Mark
 
 	head       signal[head]
 	saved      atomic.Pointer[consensus.Position]
 	replayCost atomic.Int64
 }
 
-// head is the last block applied, and when by this replica's own clock.
+// head is the last block applied and archived, and when by this replica's own clock.
 type head struct {
 	height    uint64
 	appliedAt time.Time
@@ -55,7 +60,7 @@ func openState(ctx context.Context, l *ledger.Ledger, a *archive.Archive, m *met
 	if err != nil {
 		return nil, err
 	}
-	s := &state{archive: a, blocks: newBlockCache(a), metrics: m, log: log, ledger: l, mark: mark}
+	s := &state{chain: l.ID(), archive: a, blocks: newBlockCache(a), metrics: m, log: log, ledger: l, mark: mark}
 	snapshot, err := a.Snapshot()
 	if err == nil && mark.Height > 0 {
 		err = l.Restore(snapshot)
@@ -120,9 +125,11 @@ func (s *state) Apply(at consensus.Position, data []byte) error {
 }
 
 func (s *state) execute(at consensus.Position, proposed *chain.Block) (*chain.Block, error) {
+	s.advancing.Lock()
+	defer s.advancing.Unlock()
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	b, err := s.ledger.Execute(proposed.Header, proposed.Entries)
+	s.mu.Unlock()
 	if err != nil {
 		return nil, err
 	}
@@ -158,9 +165,9 @@ func (s *state) keepSynced(ctx context.Context) error {
 }
 
 func (s *state) sync() error {
-	s.mu.RLock()
+	s.advancing.Lock()
 	at := s.mark.Position
-	s.mu.RUnlock()
+	s.advancing.Unlock()
 	if at == s.Saved() {
 		return nil
 	}
@@ -195,6 +202,8 @@ func (s *state) keepSnapshots(ctx context.Context) error {
 }
 
 func (s *state) snapshot() (archive.Mark, []byte) {
+	s.advancing.Lock()
+	defer s.advancing.Unlock()
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return s.mark, s.ledger.Snapshot()

@@ -20,6 +20,7 @@ type verdict struct {
 type submission struct {
 	encoded []byte
 	entries []chain.Entry
+	ids     []chain.MoveID
 }
 
 // route takes submissions to the pool of one leader in one term.
@@ -36,19 +37,28 @@ func (r *Replica) Submit(ctx context.Context, request *api.SubmitRequest) (*api.
 	if view, _ := r.node.View(); !view.Open {
 		return nil, r.unavailable()
 	}
-	envelope, reason := chain.Open(request.Envelope, r.chain)
+	var s submission
+	var reason chain.Reason
+	var first screening
+	err := r.checking.take(ctx, callerOf(ctx), func() {
+		if s, reason = r.open(request.Envelope); reason == chain.OK {
+			first = r.screen(s)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
 	if reason != chain.OK {
 		r.metrics.refused(reason)
 		return &api.SubmitResponse{Refusal: reason.String()}, nil
 	}
-	s := submission{request.Envelope, envelope.Entries()}
-	v, err := r.decide(ctx, s)
+	v, err := r.decide(ctx, s, first)
 	if err != nil {
 		return nil, r.unavailable()
 	}
 	answer := &api.SubmitResponse{Height: v.height, Receipts: make([]*api.Receipt, len(v.receipts))}
 	for i, receipt := range v.receipts {
-		receipt.ID = s.entries[i].ID(r.chain)
+		receipt.ID = s.ids[i]
 		answer.Receipts[i] = api.NewReceipt(receipt)
 		r.metrics.refused(receipt.Reason)
 	}
@@ -56,34 +66,42 @@ func (r *Replica) Submit(ctx context.Context, request *api.SubmitRequest) (*api.
 	return answer, nil
 }
 
+func (r *Replica) open(encoded []byte) (submission, chain.Reason) {
+	envelope, reason := chain.Open(encoded, r.chain)
+	s := submission{encoded: encoded, entries: envelope.Entries()}
+	for _, e := range s.entries {
+		s.ids = append(s.ids, e.ID(r.chain))
+	}
+	return s, reason
+}
+
 // decide takes a submission to the leader, unless this replica can answer it.
-func (r *Replica) decide(ctx context.Context, s submission) (verdict, error) {
+func (r *Replica) decide(ctx context.Context, s submission, seen screening) (verdict, error) {
 	if v, ok, err := r.recall(s); ok || err != nil {
 		return v, err
 	}
-	who, v, refused := r.screen(s)
-	ctx, leave, ok := r.lobby.enter(ctx, who, len(s.encoded), len(s.entries))
+	ctx, leave, ok := r.lobby.enter(ctx, seen.visitor, len(s.encoded), len(s.entries))
 	if !ok {
-		return verdict{v.height, slices.Repeat([]chain.Receipt{{Reason: chain.Busy}}, len(s.entries))}, nil
+		return verdict{seen.height, slices.Repeat([]chain.Receipt{{Reason: chain.Busy}}, len(s.entries))}, nil
 	}
 	defer leave()
 
 	// Garbage stops here, and never reaches the leader. But the state that
 	// refused it may have been old, so it is screened again behind a barrier.
-	var err error
-	if refused {
+	if seen.refused {
 		if err := r.barrier(ctx); err != nil {
 			return verdict{}, err
 		}
-		_, v, refused = r.screen(s)
-	}
-	if !refused {
-		if v, err = r.relay(ctx, s); err != nil {
+		if err := r.checking.take(ctx, callerOf(ctx), func() { seen = r.screen(s) }); err != nil {
 			return verdict{}, err
 		}
 	}
-	if v.receipts[0].Saved() || s.entries[0].Move.Kind().Game() {
-		return v, nil
+	v, err := seen.verdict, error(nil)
+	if !seen.refused {
+		v, err = r.relay(ctx, s)
+	}
+	if err != nil || v.receipts[0].Saved() || s.entries[0].Move.Kind().Game() {
+		return v, err
 	}
 
 	// An earlier copy may have been applied meanwhile, and the ledger forgets
@@ -102,35 +120,40 @@ func (r *Replica) recall(s submission) (verdict, bool, error) {
 	if s.entries[0].Move.Kind().Game() {
 		return verdict{}, false, nil
 	}
-	height, err := r.state.archive.HeightOf(s.entries[0].ID(r.chain))
+	height, err := r.state.archive.HeightOf(s.ids[0])
 	return verdict{height, []chain.Receipt{{Reason: chain.Duplicate, Height: height}}}, height > 0, err
 }
 
-// screen says who the sender is, and whether the state refuses every move.
-func (r *Replica) screen(s submission) (who visitor, v verdict, refused bool) {
+// screening is what this replica's own state makes of a submission.
+type screening struct {
+	visitor
+	verdict      // with receipts only if it is refused
+	refused bool // every move of it
+}
+
+func (r *Replica) screen(s submission) screening {
 	r.state.mu.RLock()
 	defer r.state.mu.RUnlock()
 	l, first := r.state.ledger, s.entries[0]
-	who.sender = first.Sender
+	seen := screening{visitor: visitor{classPublic, first.Sender}, verdict: verdict{height: l.Height()}}
 	switch _, known := l.Account(first.Sender); {
 	case !known:
-		who.class = classStranger
+		seen.class = classStranger
 	case !first.Move.Kind().Game():
-		who.class = classUser
+		seen.class = classUser
 	case l.Seated(first.Sender):
-		who.class = classSeat
-	default:
-		who.class = classPublic
+		seen.class = classSeat
 	}
-	v.height = l.Height()
+	var receipts []chain.Receipt
 	for _, e := range s.entries {
 		reason := l.Screen(e)
 		if reason == chain.OK {
-			return who, v, false
+			return seen
 		}
-		v.receipts = append(v.receipts, chain.Receipt{Reason: reason})
+		receipts = append(receipts, chain.Receipt{Reason: reason})
 	}
-	return who, v, true
+	seen.receipts, seen.refused = receipts, true
+	return seen
 }
 
 // relay sends a submission to each leader in turn until one decides it.

@@ -32,7 +32,7 @@ func (s *state) Export(to io.Writer, have []byte) error {
 	mark, snapshot := s.snapshot()
 	first := min(wire.NewReader(have).U64(), mark.Height) + 1
 	var opening wire.Writer
-	opening.B32(s.ledgerID())
+	opening.B32(s.chain)
 	for _, n := range []uint64{mark.Height, mark.Term, mark.Index, first} {
 		opening.U64(n)
 	}
@@ -67,7 +67,7 @@ func (s *state) Import(from io.Reader) error {
 	mark := archive.Mark{Height: opening.U64(), Position: consensus.Position{Term: opening.U64(), Index: opening.U64()}}
 	first := opening.U64()
 	switch {
-	case opening.Done() != nil || id != s.ledgerID():
+	case opening.Done() != nil || id != s.chain:
 		return errors.New("the peer runs another chain; give every replica the same genesis")
 	case mark.Height < s.height() || first > s.archive.Height()+1:
 		return fmt.Errorf("the peer sent blocks %d to %d, which do not extend this replica's", first, mark.Height)
@@ -105,13 +105,15 @@ func (s *state) importBlock(r io.Reader, height uint64) error {
 
 // adopt moves the ledger to a mark whose blocks are all in the archive.
 func (s *state) adopt(mark archive.Mark, snapshot []byte) error {
+	s.advancing.Lock()
 	s.mu.Lock()
 	err := s.ledger.Restore(snapshot)
+	s.mu.Unlock()
 	if err == nil {
 		s.mark = mark
 		err = s.archive.SetMark(mark)
 	}
-	s.mu.Unlock()
+	s.advancing.Unlock()
 	if err != nil {
 		return err
 	}
@@ -121,10 +123,4 @@ func (s *state) adopt(mark archive.Mark, snapshot []byte) error {
 	s.replayCost.Store(alwaysWorthwhile)
 	s.head.set(head{mark.Height, time.Now()})
 	return nil
-}
-
-func (s *state) ledgerID() chain.ID {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return s.ledger.ID()
 }
