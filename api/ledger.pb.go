@@ -319,8 +319,8 @@ type FollowResponse struct {
 	// The replica's newest block.
 	Head        uint64 `protobuf:"varint,2,opt,name=head,proto3" json:"head,omitempty"`
 	BlockTimeMs uint64 `protobuf:"varint,3,opt,name=block_time_ms,json=blockTimeMs,proto3" json:"block_time_ms,omitempty"`
-	// The block goes on in the next message.
-	More          bool `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`
+	// How many more bytes of the block the next messages bring.
+	Rest          uint32 `protobuf:"varint,4,opt,name=rest,proto3" json:"rest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,11 +376,11 @@ func (x *FollowResponse) GetBlockTimeMs() uint64 {
 	return 0
 }
 
-func (x *FollowResponse) GetMore() bool {
+func (x *FollowResponse) GetRest() uint32 {
 	if x != nil {
-		return x.More
+		return x.Rest
 	}
-	return false
+	return 0
 }
 
 type StatusRequest struct {
@@ -2478,7 +2478,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05block\x18\x01 \x01(\fR\x05block\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\"\n" +
 	"\rblock_time_ms\x18\x03 \x01(\x04R\vblockTimeMs\x12\x12\n" +
-	"\x04more\x18\x04 \x01(\bR\x04more\"\x0f\n" +
+	"\x04rest\x18\x04 \x01(\rR\x04rest\"\x0f\n" +
 	"\rStatusRequest\"\xbb\x03\n" +
 	"\x0eStatusResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +

@@ -79,14 +79,14 @@ func (h Header) Hash() Hash {
 
 // BodyDigest commits to a block's entries.
 func BodyDigest(entries []Entry) Hash {
-	var w wire.Writer
+	w := make(wire.Writer, 0, bodySize(entries))
 	wire.WriteList(&w, entries, Entry.write)
 	return sha256.Sum256(w)
 }
 
 // Digest commits to the outcome.
 func (o *Outcome) Digest() Hash {
-	var w wire.Writer
+	w := make(wire.Writer, 0, o.size())
 	o.write(&w)
 	return sha256.Sum256(w)
 }
@@ -101,7 +101,7 @@ func (b *Block) Verify() error {
 
 // Encode is the block as it is stored and served.
 func (b *Block) Encode() []byte {
-	var w wire.Writer
+	w := make(wire.Writer, 0, bodySize(b.Entries)+b.Outcome.size())
 	b.write(&w)
 	wire.WriteList(&w, b.Entries, Entry.write)
 	b.Outcome.write(&w)
@@ -120,6 +120,20 @@ func DecodeBlock(data []byte) (*Block, error) {
 		return nil, err
 	}
 	return b, nil
+}
+
+// bodySize and size are enough room to encode in, header and all, so that a
+// block of megabytes is not copied again and again as its buffer grows.
+func bodySize(entries []Entry) int {
+	size := 4
+	for _, e := range entries {
+		size += minEntrySize - minMoveSize + Size(e.Move)
+	}
+	return size
+}
+
+func (o *Outcome) size() int {
+	return 512 + abi.MessageSize*len(o.Messages) + (12+abi.RecordSize)*len(o.Payouts)
 }
 
 func (h Header) write(w *wire.Writer) {

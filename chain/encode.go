@@ -12,8 +12,12 @@ func AppendMove(b []byte, m Move) []byte {
 // Size is the length of m's encoding, which is what it takes of the game lane.
 func Size(m Move) int {
 	switch m := m.(type) {
+	case Pay, Deposit, Transfer, Withdraw:
+		return 1 + 32 + 8
 	case Bisect:
 		return 1 + nodeSize + 64
+	case PayPage:
+		return 1 + 8 + 4 + len(Page{}) + 32*len(m.Path)
 	case Prove:
 		return 1 + nodeSize + 4 + len(m.Witness)
 	}

@@ -89,7 +89,7 @@ func TestFollowResumesMidBlockAndStopsAtAFork(t *testing.T) {
 	one := &chain.Block{Header: chain.Header{Height: 1}}
 	two := &chain.Block{Header: chain.Header{Height: 2, Parent: one.Hash()}}
 	forked := &chain.Block{Header: chain.Header{Height: 3, Parent: one.Hash()}}
-	front, back := &api.FollowResponse{Block: two.Encode()[:50], More: true}, &api.FollowResponse{Block: two.Encode()[50:]}
+	front, back := &api.FollowResponse{Block: two.Encode()[:50], Rest: uint32(len(two.Encode()) - 50)}, &api.FollowResponse{Block: two.Encode()[50:]}
 	whole := func(b *chain.Block) *api.FollowResponse { return &api.FollowResponse{Block: b.Encode()} }
 	last := &scripted{stream: []*api.FollowResponse{front, back, {}, whole(forked)}}
 	c := dial(t,

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
@@ -116,10 +117,10 @@ func (f *follower) patience() time.Duration {
 func (f *follower) receive(m *api.FollowResponse) error {
 	f.client.heard(m.BlockTimeMs)
 	f.client.saw(m.Head)
-	if f.parts = append(f.parts, m.Block...); len(f.parts) > maxAnswer {
+	if len(f.parts)+len(m.Block)+int(m.Rest) > maxAnswer {
 		return errors.New("the replica sent a block that is too large")
 	}
-	if m.More {
+	if f.parts = append(slices.Grow(f.parts, len(m.Block)+int(m.Rest)), m.Block...); m.Rest > 0 {
 		return nil
 	}
 	f.onHead(m.Head)

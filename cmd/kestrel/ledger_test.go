@@ -1,9 +1,11 @@
-package replica
+package main
 
 import (
 	"context"
+	"crypto/ed25519"
 	"encoding/binary"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,6 +16,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/cluster"
 	"github.com/kestrel-bridge/kestrel/internal/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/machine"
 	"github.com/kestrel-bridge/kestrel/internal/trace"
@@ -31,31 +34,29 @@ const (
 // TestFullLoad checks the answers, and logs the times, which journal/replica.md
 // quotes. Its blocks are eight times the reference's, so that it ends in minutes.
 func TestFullLoad(t *testing.T) {
-	if os.Getenv("KESTREL_LONG") == "" {
-		t.Skip("set KESTREL_LONG=1")
+	if os.Getenv("KESTREL_LONG") == "" || runtime.NumCPU() < 16 {
+		t.Skip("it needs KESTREL_LONG=1, and 16 cores for five replicas and all their clients")
 	}
-	c := startClusterFrom(t, 5, loadGenesis(t))
-	l := &load{cluster: c, start: time.Now()}
-	for i := range c.members {
-		l.clients = append(l.clients, c.dial(slices.Concat(c.members[i:], c.members[:i])...))
-	}
+	l := startFullLoad(t)
 	var following sync.WaitGroup
+	defer following.Wait()
+	defer l.cancel()
 	for i := range loadFollowers {
-		cl := c.dial(c.members[i%len(c.members)])
+		cl := l.dial(i)
 		following.Go(func() { l.follow(cl, i == 0) })
 	}
 	l.withdraw()
 	l.pay(l.claim())
 	following.Wait()
 
-	answer, err := l.clients[0].Account(c.ctx, account(0))
+	answer, err := l.clients[0].Account(l.ctx, l.genesis.Accounts[0].Key)
 	must(t, err)
 	if answer.Account.Balance != loadWithdrawals {
 		t.Errorf("%d cents were paid, want %d", answer.Account.Balance, loadWithdrawals)
 	}
 }
 
-func loadGenesis(t *testing.T) *genesis.Genesis {
+func loadGenesis(t *testing.T, secrets []ed25519.PrivateKey) *genesis.Genesis {
 	c := chain.Reference()
 	c.BlockMoves, c.EpochBlocks, c.TraceBits, c.MoveFee = 8*c.BlockMoves, 25, 26, 0
 	c.Window, c.TicksPerMove, c.CensorshipBudget, c.AbsenceBudget = 29, 1, 0, 0
@@ -63,7 +64,7 @@ func loadGenesis(t *testing.T) *genesis.Genesis {
 	for i := range g.Accounts {
 		binary.LittleEndian.PutUint64(g.Accounts[i].Key[:], uint64(i))
 		if g.Accounts[i].Kestrel = 100; i < loadUsers {
-			g.Accounts[i].Key = account(i)
+			g.Accounts[i].Key = chain.KeyOf(secrets[i])
 		}
 		if i < loadSenders {
 			g.Seats = append(g.Seats, genesis.Seat{Account: chain.Account(i), Stake: c.Bond})
@@ -73,14 +74,64 @@ func loadGenesis(t *testing.T) *genesis.Genesis {
 	return g
 }
 
-type load struct {
-	*cluster
-	start   time.Time
+type fullLoad struct {
+	t       *testing.T
+	ctx     context.Context
+	cancel  func()
+	secrets []ed25519.PrivateKey
+	genesis *genesis.Genesis
+	id      chain.ID
+	addrs   []string
 	clients []*client.Client
+	salt    atomic.Uint64
+}
+
+func startFullLoad(t *testing.T) *fullLoad {
+	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Minute)
+	t.Cleanup(cancel)
+	l := &fullLoad{t: t, ctx: ctx, cancel: cancel}
+	for range loadUsers {
+		_, secret, _ := ed25519.GenerateKey(nil)
+		l.secrets = append(l.secrets, secret)
+	}
+	l.genesis = loadGenesis(t, l.secrets)
+	var ports cluster.Ports
+	t.Cleanup(ports.Release)
+	addrs, err := ports.Take(10)
+	must(t, err)
+	dir := t.TempDir()
+	must(t, cluster.Write(dir, l.genesis, cluster.Layout{Replicas: addrs[:5], Peers: addrs[5:]}))
+	nodes, err := cluster.Open(dir)
+	must(t, err)
+	t.Cleanup(func() {
+		for _, n := range nodes.Replicas {
+			t.Logf("%s used %+v", n.Name, n.Usage())
+		}
+		must(t, nodes.Stop())
+	})
+	must(t, nodes.Start(ctx, nodes.Replicas))
+	l.id, l.addrs = l.genesis.ID(), addrs[:5]
+	for i := range l.addrs {
+		l.clients = append(l.clients, l.dial(i))
+	}
+	return l
+}
+
+// dial returns a client that prefers the i'th replica, counting round.
+func (l *fullLoad) dial(i int) *client.Client {
+	i %= len(l.addrs)
+	c, err := client.Dial(slices.Concat(l.addrs[i:], l.addrs[:i]))
+	must(l.t, err)
+	l.t.Cleanup(c.Close)
+	return c
+}
+
+func (l *fullLoad) sign(sender int, moves ...chain.Move) chain.Envelope {
+	return chain.Envelope{Chain: l.id, Expiry: 1000, Salt: l.salt.Add(1), Moves: moves}.Sign(l.secrets[sender])
 }
 
 // follow reads until it has seen every payout, and the block after.
-func (l *load) follow(cl *client.Client, log bool) {
+func (l *fullLoad) follow(cl *client.Client, log bool) {
 	payouts, last := 0, time.Now()
 	for b, err := range cl.Follow(l.ctx, 1, client.GameOnly()) {
 		if err != nil {
@@ -98,12 +149,12 @@ func (l *load) follow(cl *client.Client, log bool) {
 	}
 }
 
-func (l *load) withdraw() {
+func (l *fullLoad) withdraw() {
 	var users sync.WaitGroup
 	for i := range loadUsers {
 		users.Go(func() {
 			for range loadWithdrawals / loadUsers {
-				if _, err := l.clients[i%len(l.clients)].Deliver(l.ctx, l.sign(i, chain.Withdraw{To: loadPayee, Amount: 1})); err != nil {
+				if _, err := l.clients[i%len(l.clients)].Deliver(l.ctx, l.sign(i, chain.Withdraw{To: l.genesis.Accounts[0].Key, Amount: 1})); err != nil {
 					l.t.Error(err)
 					return
 				}
@@ -113,10 +164,8 @@ func (l *load) withdraw() {
 	users.Wait()
 }
 
-var loadPayee = account(0)
-
 // claim has the first epoch confirmed, with no history behind it, and returns the pages.
-func (l *load) claim() (pages []chain.Move) {
+func (l *fullLoad) claim() (pages []chain.Move) {
 	end, _, err := machine.Load(guest.ELF())
 	must(l.t, err)
 	end.Write(abi.Outbox, slices.Repeat(chain.Record{Status: abi.Accepted, Amount: 1}.Append(nil), loadWithdrawals))
@@ -141,11 +190,11 @@ func (l *load) claim() (pages []chain.Move) {
 	return pages
 }
 
-func (l *load) pay(pages []chain.Move) {
+func (l *fullLoad) pay(pages []chain.Move) {
 	var paid atomic.Int64
 	var senders sync.WaitGroup
 	for i := range loadSenders {
-		cl := l.dial(l.members[i%len(l.members)])
+		cl := l.dial(i)
 		for batch := range slices.Chunk(pages, 256) {
 			senders.Go(func() { paid.Add(l.submit(l.ctx, cl, l.sign(i, batch...))) })
 		}
@@ -156,7 +205,7 @@ func (l *load) pay(pages []chain.Move) {
 	}
 }
 
-func (l *load) submit(ctx context.Context, cl *client.Client, e chain.Envelope) (applied int64) {
+func (l *fullLoad) submit(ctx context.Context, cl *client.Client, e chain.Envelope) (applied int64) {
 	receipts, err := cl.Submit(ctx, e)
 	if err != nil {
 		l.t.Error(err)

@@ -64,12 +64,14 @@ func (b *builder[T]) takeTurn(c *class[T], q *queue[T]) bool {
 }
 
 func (b *builder[T]) answer(w waiting[T], reason chain.Reason) {
-	receipt := chain.Receipt{ID: w.entry.ID(b.ledger.ID()), Reason: reason}
+	receipt := chain.Receipt{Reason: reason}
 	switch reason {
 	case chain.OK:
 		receipt.Height = b.ledger.Height() + 1
 	case chain.Duplicate:
-		receipt.Height = b.ledger.AppliedAt(receipt.ID)
+		if !w.entry.Move.Kind().Game() {
+			receipt.Height = b.ledger.AppliedAt(w.entry.ID(b.ledger.ID()))
+		}
 	}
 	b.answers = append(b.answers, Answer[T]{w.ticket, receipt})
 }

@@ -29,7 +29,8 @@ type Pool[T any] struct {
 	epoch uint64 // for which firsts was chosen
 }
 
-// Answer is the receipt for a move that has left the pool.
+// Answer is the receipt for a move that has left the pool, without its id:
+// hashing fifty copies of every proof would hold up the block.
 type Answer[T any] struct {
 	Ticket  T
 	Receipt chain.Receipt

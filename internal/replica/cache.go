@@ -80,14 +80,15 @@ func (c *blockCache) load(height uint64, gameOnly bool) ([]byte, error) {
 	return b.whole, nil
 }
 
-// part copies out the part of an encoded block that starts at an offset.
-func (c *blockCache) part(height uint64, gameOnly bool, offset int) (part []byte, more bool, err error) {
+// part copies out the part of an encoded block that starts at an offset, and
+// says how many bytes follow it.
+func (c *blockCache) part(height uint64, gameOnly bool, offset int) (part []byte, rest uint32, err error) {
 	encoded, err := c.load(height, gameOnly)
 	if err != nil || len(encoded) <= partSize {
-		return encoded, false, err
+		return encoded, 0, err
 	}
 	end := min(offset+partSize, len(encoded))
-	return bytes.Clone(encoded[offset:end]), end < len(encoded), nil
+	return bytes.Clone(encoded[offset:end]), uint32(len(encoded) - end), nil
 }
 
 func withoutUsers(encoded []byte) ([]byte, error) {

@@ -63,10 +63,10 @@ func (r *Replica) heartbeat(head uint64) *api.FollowResponse {
 func (r *Replica) sendBlock(stream *connect.ServerStream[api.FollowResponse], height uint64, gameOnly bool) (err error) {
 	for offset := 0; ; offset += partSize {
 		m := r.heartbeat(r.state.height())
-		if m.Block, m.More, err = r.state.blocks.part(height, gameOnly, offset); err != nil {
+		if m.Block, m.Rest, err = r.state.blocks.part(height, gameOnly, offset); err != nil {
 			return err
 		}
-		if err := stream.Send(m); err != nil || !m.More {
+		if err := stream.Send(m); err != nil || m.Rest == 0 {
 			return err
 		}
 	}

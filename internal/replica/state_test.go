@@ -134,8 +134,8 @@ func TestALargeBlockIsServedInParts(t *testing.T) {
 	must(t, err)
 	for _, cache := range []*blockCache{s.blocks, newBlockCache(s.archive)} {
 		var got, part []byte
-		for more := true; more; got = append(got, part...) {
-			if part, more, err = cache.part(1, false, len(got)); err != nil || len(part) > partSize {
+		for rest := uint32(1); rest > 0; got = append(got, part...) {
+			if part, rest, err = cache.part(1, false, len(got)); err != nil || len(part) > partSize {
 				t.Fatalf("a part of %d bytes, %v", len(part), err)
 			}
 		}
