@@ -128,7 +128,7 @@ func TestWithNoHonestValidatorTheTheftIsPaidAndReported(t *testing.T) {
 func TestATriggerThatNeverFiresAndAMissedLimitFailTheRun(t *testing.T) {
 	t.Parallel()
 	r, _, passed := play(t, write(t, `
-		chain = { block_time = "20ms", trace_bits = 16, window = 50 }
+		chain = { block_time = "50ms", trace_bits = 16, window = 50 }
 		load.withdrawals = 10
 		fault = [{ on = "first_rival", who = "leader", action = "kill" }]
 		expect.at_most.wait_max = 49`))

@@ -38,10 +38,9 @@ func (n *Narrator) introduce(s *scenario.Scenario) {
 	c, v := s.Chain, s.Validators
 	n.say(0, setting, "%d replicas, %s, %s and %s",
 		scenario.Replicas, count(v.Honest, "honest validator"), count(v.Dishonest, "dishonest one"), count(s.Accounts, "user"))
-	n.say(0, setting, "a block every %s; epochs of %s; histories of 2^%d steps; a bond of %s",
-		c.BlockTime, count(c.EpochBlocks, "block"), c.TraceBits, dollars(c.Bond))
-	n.say(0, setting, "a window of %d ticks, with budgets of %d for censorship and %d for absence; a dispute bound of %d blocks",
-		c.Window, c.CensorshipBudget, c.AbsenceBudget, c.Bounds().DisputeBound)
+	n.say(0, setting, "blocks of %s, epochs of %s, 2^%d steps", c.BlockTime, count(c.EpochBlocks, "block"), c.TraceBits)
+	n.say(0, setting, "a window of %d ticks; budgets: censorship %d, absence %d", c.Window, c.CensorshipBudget, c.AbsenceBudget)
+	n.say(0, setting, "a dispute bound of %d blocks; a bond of %s", c.Bounds().DisputeBound, dollars(c.Bond))
 }
 
 func (n *Narrator) closed(height uint64, p *dispute) {
@@ -56,8 +55,12 @@ func (n *Narrator) played(b *chain.Block, p *dispute, program trace.Program) {
 		n.say(b.Height, defender, "the true claim, %s, is posted, and its timer starts", short(p.truth))
 	}
 	if now.lies > 2*p.liesTold {
+		text := count(now.lies, "false claim") + " so far"
+		if p.liesTold == 0 {
+			text += ". Rivals stop each other's timers, and each side must now halve its history until one step is left"
+		}
 		p.liesTold = now.lies
-		n.say(b.Height, attackers, "%s now posted; rivals stop each other's timers, and must be bisected", count(now.lies, "false claim"))
+		n.say(b.Height, attackers, "%s", text)
 	}
 	told := before.proofs
 	for _, e := range b.Entries {
@@ -66,6 +69,14 @@ func (n *Narrator) played(b *chain.Block, p *dispute, program trace.Program) {
 			n.say(b.Height, judging, "%s", p.describe(proof, program))
 		}
 	}
+	if p.confirmed == 0 && now.refuted == now.lies && before.refuted < now.refuted {
+		n.say(b.Height, defender, "every lie so far is refuted; anyone may still object until the window ends")
+	}
+	n.ended(b, p, now)
+}
+
+// ended tells of a block that confirms or settles an epoch.
+func (n *Narrator) ended(b *chain.Block, p *dispute, now tally) {
 	switch {
 	case p.confirmed != b.Height:
 	case p.knowsTruth && p.winner != p.truth:
