@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/attack"
 	"github.com/kestrel-bridge/kestrel/internal/scenario"
 )
 
@@ -144,8 +145,7 @@ func (d *director) advance(p *dispute, b *chain.Block) error {
 		d.note("games_500 fired in epoch %d with %d honest nodes under dispute", p.Epoch, p.peak)
 		d.fire(many)
 	}
-	// Answered in advance, a late lie cannot hold the true claim up for as long as it takes to reach a leaf.
-	if proof := (cue{p.Epoch, scenario.StepProof}); p.confirmed == b.Height && d.awaited(proof) && p.tally().lies > 0 {
+	if proof := (cue{p.Epoch, scenario.StepProof}); p.confirmed == b.Height && d.awaited(proof) && d.cutShort(p) {
 		d.note("step_proof fired at the confirmation of epoch %d, whose dispute was decided before any proof", p.Epoch)
 		d.fire(proof)
 	}
@@ -156,6 +156,14 @@ func (d *director) advance(p *dispute, b *chain.Block) error {
 		d.settle(p)
 	}
 	return nil
+}
+
+// cutShort reports whether liars who meant to play on to a proof were beaten
+// before they got there, as those who come late are.
+func (d *director) cutShort(p *dispute) bool {
+	return p.tally().lies > 0 && slices.ContainsFunc(d.Attacks, func(g attack.Group) bool {
+		return g.Epoch == p.Epoch && !slices.Contains(g.Tactics, attack.WalkAway)
+	})
 }
 
 // discharge credits the recoveries with what a block did for an epoch.
