@@ -211,3 +211,25 @@ func TestFullPoolStillTakesANewcomer(t *testing.T) {
 	b.add("first withdrawal", 3, withdrawal)
 	b.add("claim", 0, claim('t'))
 }
+
+// A seat can change hands while its queue waits behind a full lane, and the new
+// holder has a queue too. Together they must not take an honest seat's room.
+func TestSeatsThatChangeHandsTakeNoRoomFromAnother(t *testing.T) {
+	b := newBench(t, 8, 1)
+	c := b.ledger.Constants()
+	c.Seats = 3
+	b.pool = pool.New[string](c)
+	b.closeEpoch()
+	for i := range 8 {
+		b.add("stuffing", 1, claim(byte(i))) // keeps the lane full
+	}
+	for holder := 2; holder < 9; holder++ {
+		for b.offer("garbage", holder, chain.Bisect{}) == chain.OK {
+		}
+		b.add("leave", holder, chain.Unstake{Amount: 1})
+		b.add("enter", holder+1, chain.Stake{Amount: 1})
+		b.add("honest", 0, claim('a'+byte(holder)))
+		b.add("honest", 0, claim('A'+byte(holder)))
+		b.block()
+	}
+}

@@ -80,7 +80,7 @@ func (b *band) play() {
 		g.Begin()
 		defer g.Rollback()
 		for _, move := range b.w.defender.arrived {
-			g.Play(move)
+			_ = g.Play(move) // some are duplicates
 		}
 		g.EndBlock(false)
 	}
@@ -114,7 +114,9 @@ func (b *band) ready() bool {
 func (b *band) wants(n chain.Node) bool {
 	rival, contested := b.r.trueRival(n)
 	switch {
-	case n.Height < b.Floor, !contested && !b.SelfPlay, n.Height == 0 && contested && rival != n:
+	case n.Height < b.Floor, n.Height == 0 && contested && rival != n:
+		return false
+	case b.Tactic == Lie && !b.SelfPlay && (!contested || rival == n):
 		return false
 	case b.Timing == Trickle:
 		return b.w.rng.IntN(3) == 0

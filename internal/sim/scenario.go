@@ -42,7 +42,7 @@ type Group struct {
 
 	Lies     int   `json:"lies"`
 	Place    Place `json:"place"`
-	SelfPlay bool  `json:"self_play"` // it also moves where no true node is a rival
+	SelfPlay bool  `json:"self_play"` // it also answers true nodes, and false ones that have no true rival
 }
 
 // Tactic is what a group does.
