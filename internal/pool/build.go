@@ -63,6 +63,22 @@ func (b *builder[T]) takeTurn(c *class[T], q *queue[T]) bool {
 	return false
 }
 
+// dismissUnseated refuses the moves of those who have left their seats. Behind
+// a full lane their turn might not come, and their queues would pile up.
+func (b *builder[T]) dismissUnseated(c *class[T], reason chain.Reason) {
+	for _, q := range c.turns {
+		if b.ledger.Seated(q.sender) {
+			continue
+		}
+		for _, w := range q.moves {
+			c.release(q, w)
+			b.answer(w, reason)
+		}
+		q.moves = nil
+	}
+	c.tidy()
+}
+
 func (b *builder[T]) answer(w waiting[T], reason chain.Reason) {
 	receipt := chain.Receipt{Reason: reason}
 	switch reason {

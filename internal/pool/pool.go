@@ -38,8 +38,9 @@ type Answer[T any] struct {
 
 // New returns an empty pool.
 func New[T any](c chain.Constants) *Pool[T] {
-	// A seat's queue holds several lanes' worth, and no seat can take room from another.
-	seat := limits{senderMoves: 8192, senderBytes: 12 << 20, shared: int(c.Seats) * 8192}
+	// A seat's queue holds several lanes' worth, and no seat can take room from another:
+	// there is enough for those who hold the seats, and for those who held them a block ago.
+	seat := limits{senderMoves: 8192, senderBytes: 12 << 20, shared: 2 * int(c.Seats) * 8192}
 	return &Pool[T]{
 		seatPages:   newClass[T](seat),
 		publicPages: newClass[T](limits{senderMoves: 2048, senderBytes: 8 << 20, shared: 8192}),
@@ -93,6 +94,8 @@ func (p *Pool[T]) Build(l *ledger.Ledger, timeMillis int64) (*chain.Block, []Ans
 		p.users.remove(func(w waiting[T]) bool { return p.addFirst(l, w) })
 	}
 	b := builder[T]{ledger: l, draft: l.Draft()}
+	b.dismissUnseated(p.seatPages, chain.Busy) // a page needs no seat, and can be sent again
+	b.dismissUnseated(p.disputes, chain.Unbonded)
 	b.serve(p.seatPages, b.draft.LaneFull)
 	b.serve(p.publicPages, b.draft.LaneFull)
 	b.serve(p.disputes, b.draft.LaneFull)

@@ -86,11 +86,22 @@ func (w *world) auditAnswer(from *outbox, s subject, reason chain.Reason) {
 	case reason == chain.OK && honest && s.kind != chain.KindPayPage:
 		w.result.HonestMoves++
 	case reason == chain.OK:
-	case honest && reason != chain.Duplicate && (reason != chain.Late || s.node.Epoch > w.ledger.ConfirmedEpoch()):
+	case honest && !w.needless(s, reason):
 		w.broke(Refusal, "an honest %s was refused as %s", s, reason.String())
 	default:
 		w.result.Refused++
 	}
+}
+
+// needless reports whether a refusal only says that an honest move was not needed.
+func (w *world) needless(s subject, reason chain.Reason) bool {
+	switch reason {
+	case chain.Late:
+		return s.node.Epoch <= w.ledger.ConfirmedEpoch()
+	case chain.Unrivaled:
+		return w.Foresight == Wary
+	}
+	return reason == chain.Duplicate
 }
 
 // audit checks the world after a block.

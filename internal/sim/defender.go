@@ -1,7 +1,10 @@
 package sim
 
 import (
+	"slices"
+
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/game"
 	"github.com/kestrel-bridge/kestrel/internal/strategy"
 )
 
@@ -47,12 +50,28 @@ func (w *world) honestMoves() []chain.Move {
 	for _, r := range w.rounds {
 		if r.confirmed {
 			moves = append(moves, chain.PayPage{Epoch: r.Epoch, Page: r.truth.page})
-			continue
+		} else {
+			moves = append(moves, r.defence(w.Foresight)...)
 		}
-		for move := range strategy.Moves(r.game, r.truth) {
-			if _, exists := r.game.Info(subjectOf(move).node); exists || w.Ahead || move.Kind() == chain.KindClaim {
-				moves = append(moves, move)
-			}
+	}
+	return moves
+}
+
+func (r *round) defence(f Foresight) []chain.Move {
+	g, moves := r.game, slices.Collect(strategy.Moves(r.game, r.truth))
+	switch f {
+	case Plain:
+		return slices.DeleteFunc(moves, func(move chain.Move) bool {
+			_, exists := g.Info(subjectOf(move).node)
+			return !exists && move.Kind() != chain.KindClaim
+		})
+	case Wary:
+		threatened := strategy.Threatened(g, r.truth.Span(0, r.truth.bits))
+		for _, move := range moves {
+			threatened = append(threatened, strategy.ThreatenedAfter(g, game.Due{Node: subjectOf(move).node}, move)...)
+		}
+		for _, due := range threatened {
+			moves = append(moves, strategy.Answer(due.Node, r.truth))
 		}
 	}
 	return moves
