@@ -2,7 +2,9 @@ package replica
 
 import (
 	"slices"
+	"sync"
 	"testing"
+	"testing/synctest"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 )
@@ -68,4 +70,28 @@ func TestAFullLobbyStillHasRoomForTheHonest(t *testing.T) {
 	if len(l.bySender) > 0 || l.byClass != [classes]int{} || l.waiting() != 0 {
 		t.Errorf("the empty lobby holds %v", l.byClass)
 	}
+}
+
+func TestAFloodingConnectionGetsOneTurnLikeAnyOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		desk := &turns{cores: make(chan struct{}, 1), lines: map[string]*line{}}
+		open, err := desk.begin(t.Context(), "flood")
+		must(t, err)
+		var order []string
+		var calls sync.WaitGroup
+		for _, caller := range append(slices.Repeat([]string{"flood"}, 100), "honest") {
+			calls.Go(func() {
+				if end, err := desk.begin(t.Context(), caller); err == nil {
+					order = append(order, caller)
+					end()
+				}
+			})
+			synctest.Wait()
+		}
+		open()
+		calls.Wait()
+		if at := slices.Index(order, "honest"); at != 1 || len(order) != 101 || len(desk.lines) > 0 {
+			t.Fatalf("the honest call was served after %d of %d others", at, len(order)-1)
+		}
+	})
 }

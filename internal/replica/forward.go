@@ -64,13 +64,6 @@ func (f *forwarder) submit(ctx context.Context, s submission) (verdict, error) {
 	return await(ctx, item.answer, f.closed)
 }
 
-func poke(wake chan<- struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
-}
-
 // run carries submissions to the leader at url until ctx ends or the stream breaks.
 func (f *forwarder) run(ctx context.Context, client *http.Client, url string) error {
 	defer close(f.closed)

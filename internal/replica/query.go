@@ -22,7 +22,7 @@ func (r *Replica) read(ctx context.Context, look func(*ledger.Ledger)) error {
 		return err
 	}
 	var height uint64
-	err := r.reading.take(ctx, callerOf(ctx), func() {
+	err := r.reading.takeAndKeep(ctx, func() {
 		r.state.mu.RLock()
 		defer r.state.mu.RUnlock()
 		height = r.state.ledger.Height()

@@ -62,6 +62,8 @@ type Replica struct {
 
 	route     signal[route] // nil while no leader is known
 	touch     signal[touch]
+	gateOpen  atomic.Bool
+	barriers  barriers
 	followers atomic.Int64
 	games     [2]struct { // without the graph, and with it
 		sync.Mutex
@@ -94,6 +96,7 @@ func run(ctx context.Context, cfg Config, h host, log *slog.Logger) (err error) 
 		return node.BadKey("credentials", "%v; name the directory that holds this replica's cert.pem", err)
 	}
 	r := &Replica{replicas: len(cfg.Peers), log: log, metrics: newMetrics(), lobby: newLobby(), checking: newTurns(), reading: newTurns()}
+	r.barriers.wanted = make(chan struct{}, 1)
 	l, err := r.readGenesis(cfg.Genesis)
 	if err != nil {
 		return node.BadKey("genesis", "%v", err)
@@ -157,7 +160,8 @@ func (r *Replica) join(cfg Config, credentials consensus.Credentials, h host) er
 func (r *Replica) serve(ctx context.Context, clients net.Listener) error {
 	r.metrics.watch(r)
 	mux := node.NewMux(r.metrics.registry, r.ready)
-	mux.Handle(api.NewLedgerHandler(r, node.RPCOptions(maxRequest)))
+	path, calls := api.NewLedgerHandler(r, node.RPCOptions(maxRequest))
+	mux.Handle(path, keepTurns(calls))
 
 	tasks, ctx := errgroup.WithContext(ctx)
 	for _, task := range []func(context.Context) error{
@@ -175,6 +179,7 @@ func (r *Replica) serve(ctx context.Context, clients net.Listener) error {
 func (r *Replica) keepRoute(ctx context.Context) error {
 	for ctx.Err() == nil {
 		view, changed := r.node.View()
+		r.gateOpen.Store(view.Open)
 		during, cancel := context.WithCancel(ctx)
 		go func() {
 			defer cancel()

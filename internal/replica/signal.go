@@ -32,6 +32,29 @@ func (s *signal[T]) set(value T) {
 	s.value, s.replaced = value, nil
 }
 
+// await waits until the value is good enough.
+func (s *signal[T]) await(ctx context.Context, enough func(T) bool) error {
+	for {
+		value, replaced := s.get()
+		if enough(value) {
+			return nil
+		}
+		select {
+		case <-replaced:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// poke wakes the goroutine that waits on a channel of capacity 1, now or when it next looks.
+func poke(wake chan<- struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}
+
 func sleep(ctx context.Context, d time.Duration) error {
 	timer := time.NewTimer(d)
 	defer timer.Stop()

@@ -217,15 +217,5 @@ func (s *state) height() uint64 {
 
 // reach waits until the block at a height is applied.
 func (s *state) reach(ctx context.Context, height uint64) error {
-	for {
-		h, applied := s.head.get()
-		if h.height >= height {
-			return nil
-		}
-		select {
-		case <-applied:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
+	return s.head.await(ctx, func(h head) bool { return h.height >= height })
 }

@@ -36,7 +36,9 @@ func extend(t *testing.T, s *state, blocks, moves int) {
 		height := s.height() + 1
 		d := s.ledger.Draft()
 		for i := range moves {
-			d.Try(chain.Entry{Sender: sender, Expiry: height, Salt: uint64(i), Move: move})
+			if reason := d.Try(chain.Entry{Sender: sender, Expiry: height, Salt: uint64(i), Move: move}); reason != chain.OK {
+				t.Fatal(reason)
+			}
 		}
 		must(t, s.Apply(consensus.Position{Term: 1, Index: 2 * height}, proposal(d.Finish(int64(height)))))
 	}

@@ -34,13 +34,13 @@ var errRouteClosed = errors.New("the leader has changed")
 // Submit implements api.LedgerHandler.
 func (r *Replica) Submit(ctx context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
 	start := time.Now()
-	if view, _ := r.node.View(); !view.Open {
+	if !r.gateOpen.Load() {
 		return nil, r.unavailable()
 	}
 	var s submission
 	var reason chain.Reason
 	var first screening
-	err := r.checking.take(ctx, callerOf(ctx), func() {
+	err := r.checking.take(ctx, func() {
 		if s, reason = r.open(request.Envelope); reason == chain.OK {
 			first = r.screen(s)
 		}
@@ -92,7 +92,7 @@ func (r *Replica) decide(ctx context.Context, s submission, seen screening) (ver
 		if err := r.barrier(ctx); err != nil {
 			return verdict{}, err
 		}
-		if err := r.checking.take(ctx, callerOf(ctx), func() { seen = r.screen(s) }); err != nil {
+		if err := r.checking.take(ctx, func() { seen = r.screen(s) }); err != nil {
 			return verdict{}, err
 		}
 	}

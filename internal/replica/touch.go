@@ -3,24 +3,20 @@ package replica
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
-
-	"github.com/kestrel-bridge/kestrel/internal/consensus"
 )
 
 // A replica that is cut off looks, from inside, just like a ledger on which
 // nothing happens. So it passes a read barrier several times a block, and is
 // in touch only while those succeed.
 
-// touch is the result of the latest such barrier.
-type touch struct {
-	passed bool
-	at     time.Time // of the latest that passed
-}
+// touch is when such a barrier last passed, or zero once one is overdue.
+type touch struct{ at time.Time }
 
-func (t touch) lost() bool { return !t.passed }
+func (t touch) lost() bool { return t.at.IsZero() }
 
 // touchTimeout is how long a barrier may take before clients are sent elsewhere.
 func (r *Replica) touchTimeout() time.Duration { return max(r.blockTime*3/4, 500*time.Millisecond) }
@@ -29,38 +25,57 @@ func (r *Replica) touchTimeout() time.Duration { return max(r.blockTime*3/4, 500
 // covers an election, for callers that know no other replica.
 func (r *Replica) callTimeout() time.Duration { return max(2*r.blockTime, 4*time.Second) }
 
+// keepInTouch passes one barrier after another: at once for the calls that
+// wait, and otherwise at the pace of heartbeats.
 func (r *Replica) keepInTouch(ctx context.Context) error {
-	var t touch
-	for ctx.Err() == nil {
-		limited, cancel := context.WithTimeout(ctx, r.touchTimeout())
-		err := r.node.Barrier(limited)
-		cancel()
-		switch {
-		case err == nil && t.lost():
-			r.log.Info("serving", "height", r.state.height())
-		case err != nil && !t.lost() && ctx.Err() == nil:
-			r.log.Warn("not serving", "why", r.whyNot())
+	beat := time.NewTicker(r.touchTimeout() / 6)
+	defer beat.Stop()
+	for announce := true; ; {
+		if r.passBarrier(ctx) {
+			if t, _ := r.touch.get(); t.lost() {
+				r.log.Info("serving", "height", r.state.height())
+				announce = true
+			}
+			if announce {
+				r.touch.set(touch{time.Now()})
+			}
 		}
-		if t.passed = err == nil; t.passed {
-			t.at = time.Now()
+		select {
+		case <-beat.C:
+			announce = true
+		case <-r.barriers.wanted:
+			announce = false
+		case <-ctx.Done():
+			return nil
 		}
-		r.touch.set(t)
-		if time.Since(t.at) > r.callTimeout() {
-			r.lobby.dismiss()
-		}
-		pause := r.touchTimeout() / 6
-		if t.lost() {
-			pause = 10 * time.Millisecond
-		}
-		_ = sleep(ctx, pause) // the loop's condition sees the end
 	}
-	return nil
+}
+
+// passBarrier reports whether a barrier passed in time. One that passes late
+// still frees the calls that waited for it.
+func (r *Replica) passBarrier(ctx context.Context) bool {
+	late := time.AfterFunc(r.touchTimeout(), func() {
+		if t, _ := r.touch.get(); !t.lost() {
+			r.log.Warn("not serving", "why", r.whyNot())
+			r.touch.set(touch{})
+		}
+	})
+	defer late.Stop()
+	ctx, cancel := context.WithTimeout(ctx, r.callTimeout())
+	defer cancel()
+	number := r.barriers.begun.Add(1)
+	if r.node.Barrier(ctx) != nil {
+		r.lobby.dismiss()
+		return false
+	}
+	r.barriers.passed.set(number)
+	return late.Stop()
 }
 
 // ready is nil while the replica is in touch.
 func (r *Replica) ready() error {
 	// The age matters to a process that has just been paused.
-	if t, _ := r.touch.get(); t.lost() || time.Since(t.at) > 2*r.touchTimeout() {
+	if t, _ := r.touch.get(); time.Since(t.at) > 2*r.touchTimeout() {
 		return errors.New(r.whyNot())
 	}
 	return nil
@@ -82,14 +97,33 @@ func (r *Replica) unavailable() error {
 	return connect.NewError(connect.CodeUnavailable, errors.New(r.whyNot()))
 }
 
+// maxReaders bounds the calls that wait for a barrier.
+const maxReaders = 1 << 15
+
+// barriers numbers the barriers, so that one can serve every call that came
+// before it began. Thousands of calls then never contend with the log.
+type barriers struct {
+	wanted  chan struct{}
+	begun   atomic.Uint64
+	passed  signal[uint64]
+	readers atomic.Int64
+}
+
 // barrier returns once the state holds every block that was committed before the call.
 func (r *Replica) barrier(ctx context.Context) error {
+	b := &r.barriers
+	defer b.readers.Add(-1)
+	if b.readers.Add(1) > maxReaders {
+		return errOverloaded()
+	}
+	if !r.gateOpen.Load() {
+		return r.unavailable()
+	}
 	ctx, cancel := context.WithTimeout(ctx, r.callTimeout())
 	defer cancel()
-	switch err := r.node.Barrier(ctx); {
-	case errors.Is(err, consensus.ErrStopped):
-		return connect.NewError(connect.CodeUnavailable, err)
-	case err != nil:
+	next := b.begun.Load() + 1
+	poke(b.wanted)
+	if b.passed.await(ctx, func(passed uint64) bool { return passed >= next }) != nil {
 		return r.unavailable()
 	}
 	return nil

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"net/http"
 	"runtime"
 	"sync"
 
@@ -25,7 +26,7 @@ type turns struct {
 }
 
 type line struct {
-	front chan struct{} // those who may wait for a core
+	front chan struct{} // held by the one call that waits for a core
 	calls int
 }
 
@@ -40,21 +41,55 @@ func callerOf(ctx context.Context) string {
 	return ""
 }
 
-// take runs work when it is the caller's turn.
-func (t *turns) take(ctx context.Context, caller string, work func()) error {
+func errOverloaded() error {
+	return connect.NewError(connect.CodeUnavailable, errors.New("the replica is overloaded"))
+}
+
+// begin waits for the caller's turn, and returns the function that ends it.
+func (t *turns) begin(ctx context.Context, caller string) (end func(), err error) {
 	l, ok := t.join(caller)
 	if !ok {
-		return connect.NewError(connect.CodeUnavailable, errors.New("the replica is overloaded"))
+		return nil, errOverloaded()
 	}
 	defer t.leave(caller, l)
-	for _, gate := range []chan struct{}{l.front, t.cores} {
-		select {
-		case gate <- struct{}{}:
-			defer func() { <-gate }()
-		case <-ctx.Done():
-			return connect.NewError(connect.CodeUnavailable, ctx.Err())
-		}
+	select {
+	case l.front <- struct{}{}:
+		defer func() { <-l.front }()
+	case <-ctx.Done():
+		return nil, errOverloaded()
 	}
+	select {
+	case t.cores <- struct{}{}:
+		return func() { <-t.cores }, nil
+	case <-ctx.Done():
+		return nil, errOverloaded()
+	}
+}
+
+// take runs work in a turn of the call's connection.
+func (t *turns) take(ctx context.Context, work func()) error {
+	end, err := t.begin(ctx, callerOf(ctx))
+	if err != nil {
+		return err
+	}
+	defer end()
+	work()
+	return nil
+}
+
+// takeAndKeep is take, but the turn lasts until the call's answer is encoded.
+// Otherwise a flood of small questions could hold any number of large answers.
+func (t *turns) takeAndKeep(ctx context.Context, work func()) error {
+	k, ok := ctx.Value(keeperKey{}).(*keeper)
+	if !ok {
+		return t.take(ctx, work)
+	}
+	k.release()
+	end, err := t.begin(ctx, callerOf(ctx))
+	if err != nil {
+		return err
+	}
+	k.end = end
 	work()
 	return nil
 }
@@ -64,7 +99,7 @@ func (t *turns) join(caller string) (*line, bool) {
 	defer t.mu.Unlock()
 	l := t.lines[caller]
 	if l == nil {
-		l = &line{front: make(chan struct{}, min(cap(t.cores), 4))}
+		l = &line{front: make(chan struct{}, 1)}
 		t.lines[caller] = l
 	} else if t.inLine >= maxInLine {
 		return nil, false
@@ -81,4 +116,43 @@ func (t *turns) leave(caller string, l *line) {
 	if l.calls--; l.calls == 0 {
 		delete(t.lines, caller)
 	}
+}
+
+// keeper ends a kept turn at the first byte of the answer, so that it never
+// waits for the client.
+type keeper struct {
+	http.ResponseWriter
+	end func()
+}
+
+type keeperKey struct{}
+
+func keepTurns(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		k := &keeper{ResponseWriter: w}
+		defer k.release()
+		next.ServeHTTP(k, r.WithContext(context.WithValue(r.Context(), keeperKey{}, k)))
+	})
+}
+
+func (k *keeper) release() {
+	if k.end != nil {
+		k.end()
+		k.end = nil
+	}
+}
+
+func (k *keeper) WriteHeader(status int) {
+	k.release()
+	k.ResponseWriter.WriteHeader(status)
+}
+
+func (k *keeper) Write(p []byte) (int, error) {
+	k.release()
+	return k.ResponseWriter.Write(p)
+}
+
+func (k *keeper) Flush() {
+	k.release()
+	_ = http.NewResponseController(k.ResponseWriter).Flush() // the next write sees any error
 }
