@@ -13,8 +13,8 @@ import (
 type Liar struct {
 	key     chain.Key
 	Claim   chain.Claim
-	path    []chain.Bisect // from the claim down
-	offered int            // how many moves it has sent
+	claimed bool
+	path    []chain.Bisect // those that it has yet to send, from the top down
 }
 
 // NewLiar returns a liar about the leaf at a position of the true history h.
@@ -61,9 +61,9 @@ func falseLeaf(at uint64, leaf chain.Hash) chain.Hash {
 	return effect.Leaf()
 }
 
-// Play has each liar send its next move, if that can be made in the next block.
+// Play has each liar send every move that it knows can be made in the next block.
 func (l *Ledger) Play(liars []*Liar) {
-	moves := make([]chain.Move, len(liars))
+	moves := make([][]chain.Move, len(liars))
 	l.Look(func(rules *ledger.Ledger) {
 		for i, liar := range liars {
 			if g := rules.Game(); g != nil {
@@ -71,23 +71,20 @@ func (l *Ledger) Play(liars []*Liar) {
 			}
 		}
 	})
-	for i, move := range moves {
-		if move != nil && l.Offer(liars[i].key, move) == chain.OK {
-			liars[i].offered++
+	for i, liar := range liars {
+		for _, move := range moves[i] {
+			l.Offer(liar.key, move) // one that is refused only ends the lie early
 		}
 	}
 }
 
-func (l *Liar) next(g *game.Game) chain.Move {
-	switch {
-	case l.offered == 0:
-		return l.Claim
-	case l.offered > len(l.path):
-		return nil
+func (l *Liar) next(g *game.Game) (moves []chain.Move) {
+	if !l.claimed {
+		l.claimed = true
+		return []chain.Move{l.Claim}
 	}
-	bisect := l.path[l.offered-1]
-	if info, exists := g.Info(bisect.Node); exists && info.Rivaled {
-		return bisect
+	for ; len(l.path) > 0 && g.Rivaled(l.path[0].Node); l.path = l.path[1:] {
+		moves = append(moves, l.path[0])
 	}
-	return nil
+	return moves
 }

@@ -91,12 +91,11 @@ func Answer(n chain.Node, h History) chain.Move {
 // same envelope, so a validator that has fallen behind liars who play each other
 // catches up in one block rather than one block a height.
 func After(g *game.Game, due game.Due, answer chain.Move) []game.Due {
-	bisect, ok := answer.(chain.Bisect)
-	if !ok {
-		return nil
+	var after []game.Due
+	for _, child := range Below(due, answer) {
+		after = append(after, dueOnceMade(g, child.Node, child.Path)...)
 	}
-	left, right := bisect.Children()
-	return append(dueOnceMade(g, left, due.Path), dueOnceMade(g, right, due.Path)...)
+	return after
 }
 
 // dueOnceMade is what will be due from n down, once n hangs from a path with the
@@ -127,13 +126,20 @@ func Threatened(g *game.Game, span chain.Hash) []game.Due {
 // ThreatenedAfter lists the nodes that will be threatened as soon as the answer
 // to a due node is applied.
 func ThreatenedAfter(g *game.Game, due game.Due, answer chain.Move) []game.Due {
+	if !g.Threatens(due.Node) {
+		return nil
+	}
+	return slices.DeleteFunc(Below(due, answer), func(child game.Due) bool { return g.Rivaled(child.Node) })
+}
+
+// Below lists the nodes that an answer makes: two for a bisection, or else none.
+func Below(due game.Due, answer chain.Move) []game.Due {
 	bisect, ok := answer.(chain.Bisect)
-	if !ok || !g.Threatens(due.Node) {
+	if !ok {
 		return nil
 	}
 	left, right := bisect.Children()
-	children := []game.Due{{Node: left, Path: due.Path}, {Node: right, Path: due.Path}}
-	return slices.DeleteFunc(children, func(child game.Due) bool { return g.Rivaled(child.Node) })
+	return []game.Due{{Node: left, Path: due.Path}, {Node: right, Path: due.Path}}
 }
 
 // Sort orders due nodes by Urgency, in place.

@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -31,11 +32,11 @@ type agenda struct {
 	constants chain.Constants
 
 	plans   uint64 // how often it has been drawn up
-	wary    bool   // threats are met in advance
+	reach   timing // the latest that it lists
 	errands map[errandID]*errand
 	waiting []*errand // for a core, the most urgent first
 	working int
-	ready   []*errand // in an order in which they can be applied
+	ready   []*errand
 	flights []*flight
 }
 
@@ -52,6 +53,9 @@ const (
 	dueNow       timing = iota
 	dueAfter            // an earlier errand, which makes a node whose rival exists
 	dueIfRivaled        // which a liar may bring about in the next block
+	// A liar who sees that its next node will be born rivaled can bisect that in
+	// the same block, and so reach one height further.
+	dueIfRivaledTwice
 )
 
 // errand is one move.
@@ -108,9 +112,18 @@ func (a *agenda) plan(g *game.Game, claim *chain.Claim, pages []*chain.PayPage) 
 	}
 	due, threatened := strategy.Due(g, claim.Span), strategy.Threatened(g, claim.Span)
 	// One path that stands still stops the claim, so threats are met all or not at all.
-	a.wary = weight(threatened, 0)+2*weight(due, 1) <= a.lanes(threatLanes)
+	first := weight(threatened, 0) + 2*weight(due, 1)
+	second := 2*weight(threatened, 1) + 4*weight(due, 2)
+	switch room := a.lanes(threatLanes); {
+	case first+second <= room:
+		a.reach = dueIfRivaledTwice
+	case first <= room:
+		a.reach = dueIfRivaled
+	default:
+		a.reach = dueAfter
+	}
 	a.listNodes(old, g, due, dueNow)
-	a.listThreatened(old, threatened)
+	a.listThreatened(old, threatened, dueIfRivaled)
 }
 
 func (a *agenda) lanes(n int) int { return n * int(a.constants.LaneMoves) }
@@ -140,16 +153,18 @@ func (a *agenda) listNodes(old map[errandID]*errand, g *game.Game, wave []game.D
 				threatened = append(threatened, strategy.ThreatenedAfter(g, due, e.move)...)
 			}
 		}
-		a.listThreatened(old, threatened)
+		a.listThreatened(old, threatened, dueIfRivaled)
 		wave = strategy.Sort(next)
 	}
 }
 
-func (a *agenda) listThreatened(old map[errandID]*errand, nodes []game.Due) {
-	if a.wary {
-		for _, due := range nodes {
-			a.listNode(old, due, dueIfRivaled)
-		}
+func (a *agenda) listThreatened(old map[errandID]*errand, nodes []game.Due, when timing) {
+	if when > a.reach {
+		return
+	}
+	for _, due := range nodes {
+		e := a.listNode(old, due, when)
+		a.listThreatened(old, strategy.Below(due, e.move), when+1)
 	}
 }
 
@@ -198,10 +213,12 @@ func (a *agenda) finish(g *game.Game, e *errand, move chain.Move) {
 	}
 	e.move = move
 	a.ready = append(a.ready, e)
-	if e.when != dueIfRivaled {
-		a.listNodes(nil, g, strategy.After(g, e.due, move), dueAfter)
-		a.listThreatened(nil, strategy.ThreatenedAfter(g, e.due, move))
+	if e.when >= dueIfRivaled {
+		a.listThreatened(nil, strategy.Below(e.due, move), e.when+1)
+		return
 	}
+	a.listNodes(nil, g, strategy.After(g, e.due, move), dueAfter)
+	a.listThreatened(nil, strategy.ThreatenedAfter(g, e.due, move), dueIfRivaled)
 }
 
 // busy reports whether more moves are about to be ready.
@@ -212,6 +229,8 @@ func (a *agenda) launch(now time.Time) (*flight, bool) {
 	if len(a.ready) == 0 {
 		return nil, false
 	}
+	// A move that goes out again may have been overtaken by one that needs it.
+	slices.SortStableFunc(a.ready, func(x, y *errand) int { return cmp.Compare(x.when, y.when) })
 	f := &flight{left: now, plan: a.plans}
 	for size := 0; len(a.ready) > 0 && len(f.errands) < flightMoves && size < flightBytes; a.ready = a.ready[1:] {
 		e := a.ready[0]

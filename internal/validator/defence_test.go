@@ -185,17 +185,17 @@ func (h *blackHole) Submit(ctx context.Context, e chain.Envelope) ([]chain.Recei
 func (h *blackHole) Switch() { h.swallowing.Store(false) }
 
 func TestLeavesAReplicaThatLosesMoves(t *testing.T) {
-	w := newWorld(t)
+	w := newWorld(t, func(c *chain.Constants) { c.BlockTime = chain.Duration(time.Millisecond) })
 	hole := &blackHole{Ledger: w.Ledger}
 	hole.swallowing.Store(true)
 	o := w.options()
 	o.Ledger = hole
 	w.start(o)
 	w.closeEpoch()
-	w.eventually("the claim, and its bisection in advance", func() bool { return hole.swallowed.Load() == 2 })
+	w.eventually("the claim, and three bisections in advance", func() bool { return hole.swallowed.Load() == 4 })
 	time.Sleep(time.Duration(w.genesis.Constants.BlockTime)) // so that it left in good time
 	w.block()
-	w.eventually("both again", func() bool { return w.Received() == 2 })
+	w.eventually("them again", func() bool { return w.Received() == 4 })
 	if b := w.block(); len(b.Entries) != 1 || b.Entries[0].Move.Kind() != chain.KindClaim {
 		t.Fatalf("the second block holds %v, not the claim", b.Entries)
 	}

@@ -52,7 +52,7 @@ type world struct {
 func newWorld(t *testing.T, changes ...func(*chain.Constants)) *world {
 	t.Parallel()
 	c := chain.Reference()
-	c.BlockTime, c.TraceBits, c.EpochBlocks = chain.Duration(time.Millisecond), bits, 1
+	c.TraceBits, c.EpochBlocks = bits, 1
 	c.Window, c.CensorshipBudget, c.AbsenceBudget = 50, 5, 5
 	for _, change := range changes {
 		change(&c)

@@ -1,0 +1,40 @@
+# Answering a lie in its own block
+
+**Problem.** A validator that answers every due node in the next block still loses one tick at each
+height, because the true claim's timer stands still from the block that rivals a node to the block that
+answers it. Confirmation by elimination hides that only when every lie is refuted inside the window. A
+liar who enters late, moves at the last moment or walks away cost every user 32 or 33 blocks.
+
+**Options.**
+
+1. *Hold moves back, so that blocks stay just short of full and count as ticks.* On paper it saves about
+   42 of the flood's 86 full blocks and gives each lie the same 42 ticks. Not built: it sells the safety
+   margin, and does nothing about a single lie.
+2. *Let an unrivaled node be bisected.* That changes the rules, and breaks the bound on moves.
+3. *Send the answer before it is due.* Which true nodes a liar can rival in the next block is plain from
+   the graph: the claim while entry is open, and the children of a node whose rival is yet to be bisected.
+   The validator sends their answers in every block, and the pool gives a move that is refused as
+   `unrivaled` or `unknown_node` one more try after all the others. No rule changes. A refusal takes no
+   slot, and if the answers are censored the node falls due as before.
+
+We chose 3.
+
+**Measured** with `kestrel drill` on five replicas, 2^32 leaves, a window of 100 ticks and 300 ms blocks,
+one run each on a busy machine. The figure is `excess_blocks`, of which 2 (to claim and to pay) is the floor.
+
+| attack | next block | one height in advance | two heights |
+|---|---|---|---|
+| 1 lie, `last_block` | 34 | 3 | 2 |
+| 300 lies, `last_block` | 35 | 2 | 3 |
+| 20 lies, `last_moment` | 35 | 3 | 2 |
+| 20 lies, `walk_away` | 34 | 12 | 2 |
+
+**A wrong guess.** One height looked like enough, and the 12 looked like a busy machine, until three more
+runs gave exactly 12. The attacker sees that its next node will be born rivaled by ours and bisects that in
+the same block, which caught us up at every third height. Two heights cost 6 moves a lie in each block
+instead of 2, and keep us ahead of anything that the attacker can see.
+
+**Limits.** A liar who also guesses ahead, and has the last word in a block, can still cost a tick; at worst
+it is back to one a height. The claim's total is its weakest path, so answering some threats is worth
+nothing: above two lanes' worth the validator goes one height ahead, and then none. By then liars who move
+together fill the lane, and no clock runs. Very many liars who move a few at a time are not covered.
