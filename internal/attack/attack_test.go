@@ -159,22 +159,29 @@ func TestStarts(t *testing.T) {
 	}
 }
 
-func TestTheLastMomentCostsABlockAHeight(t *testing.T) {
-	c := small(12)
-	w := newWorld(t, c, Group{Claims: 3, Start: AfterHonest, Timing: LastMoment})
-	w.truthWon(w.run())
-	if wait := w.wait(1); wait < c.Window+12 || wait > c.Window+12+3 {
-		t.Errorf("the wait was %d blocks; want a block for each height, and at most the claim, the proof and the payout more", wait)
+// Even a validator that answers in advance gets only two heights into a block.
+func TestTheLastMomentCostsABlockForEveryTwoHeights(t *testing.T) {
+	c := small(32)
+	for _, g := range []Group{{Claims: 3, Start: AfterHonest, Timing: LastMoment}, {Claims: 3, Start: LastBlock}} {
+		w := newWorld(t, c, g)
+		w.inAdvance = true
+		w.truthWon(w.run())
+		if wait := w.wait(1); wait < c.Window+32/2 || wait > c.Window+32/2+2 {
+			t.Errorf("%s and %s: the wait was %d blocks more than the window", g.Start, g.Timing, wait-c.Window)
+		}
 	}
 }
 
 func TestEveryStartAndTimingIsPlayedToTheProof(t *testing.T) {
-	for _, start := range all[Start](startWords) {
-		for _, timing := range all[Timing](timingWords) {
-			w := newWorld(t, small(12), Group{Claims: 1, Start: start, Timing: timing})
-			outcomes := w.run()
-			if w.truthWon(outcomes); outcomes[0].Moves != 1+12 || w.honestMoves != 1+12+1 {
-				t.Errorf("%s and %s: %d moves, and %d honest ones", start, timing, outcomes[0].Moves, w.honestMoves)
+	for _, inAdvance := range []bool{false, true} {
+		for _, start := range all[Start](startWords) {
+			for _, timing := range all[Timing](timingWords) {
+				w := newWorld(t, small(12), Group{Claims: 1, Start: start, Timing: timing})
+				w.inAdvance = inAdvance
+				outcomes := w.run()
+				if w.truthWon(outcomes); outcomes[0].Moves != 1+12 || w.honestMoves != 1+12+1 {
+					t.Errorf("%s and %s, in advance %t: %d moves, and %d honest ones", start, timing, inAdvance, outcomes[0].Moves, w.honestMoves)
+				}
 			}
 		}
 	}
@@ -262,6 +269,7 @@ func TestAnyCombination(t *testing.T) {
 			}
 			w := newWorld(t, c, groups...)
 			from := 1 + r.Uint64N(c.Window)
+			w.inAdvance = seed%2 == 0
 			w.away = func(tick uint64) bool { return tick >= from && tick < from+c.AbsenceBudget }
 			w.truthWon(w.run())
 			if w.falseMax > c.Bounds().StallTicks || t.Failed() {
@@ -308,10 +316,11 @@ func TestAtTheReferenceConstants(t *testing.T) {
 	c := chain.Reference()
 	c.EpochBlocks = 2
 	for name, g := range map[string]Group{
-		"one lie":   {Claims: 1},
-		"flood":     {Claims: 2400},
-		"walk away": {Claims: 2400, Tactics: []Tactic{WalkAway}},
-		"siege":     {Claims: 3184, Start: LastBlock, Tactics: []Tactic{SelfPlay}},
+		"one lie":     {Claims: 1},
+		"last moment": {Claims: 1, Timing: LastMoment},
+		"flood":       {Claims: 2400},
+		"walk away":   {Claims: 2400, Tactics: []Tactic{WalkAway}},
+		"siege":       {Claims: 3184, Start: LastBlock, Tactics: []Tactic{SelfPlay}},
 	} {
 		for _, absence := range []uint64{0, 100} {
 			t.Run(fmt.Sprint(name, " absence ", absence), func(t *testing.T) {
@@ -319,6 +328,7 @@ func TestAtTheReferenceConstants(t *testing.T) {
 				g := g
 				g.LieAt, g.Start = []Place{Spread}, cmp.Or(g.Start, AfterHonest)
 				w := newWorld(t, c, g)
+				w.inAdvance = g.Claims == 1 // a validator gives that up in a flood
 				w.away = func(uint64) bool { return w.honestMoves >= 10 && w.missed < absence }
 				w.truthWon(w.run())
 				t.Logf("confirmed after %d blocks; best lie %d; %d honest moves", w.wait(1), w.falseMax, w.honestMoves)

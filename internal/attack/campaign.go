@@ -31,7 +31,7 @@ type campaign struct {
 	foremost *lie
 
 	owners  map[chain.Node]*lie // of the nodes that a lie means to defend
-	pending []chain.Node        // owned and rivaled; some may have been answered since
+	pending []chain.Node        // owned, and rivaled or on a lie's path; some have been answered
 	sent    map[taskKey]bool
 
 	falseLeaves []chain.Node // reached by lies that will try to prove them
@@ -140,7 +140,7 @@ func (c *campaign) adopt(n chain.Node, l *lie) {
 		c.adopt(right, l)
 	case n.Height == 0 && n.Start == l.at && l.squad.uses(Illegal):
 		c.falseLeaves = append(c.falseLeaves, n)
-	case info.Rivaled:
+	case info.Rivaled || positionOf(n).holds(l.at):
 		c.pending = append(c.pending, n)
 	}
 }
@@ -166,8 +166,13 @@ func (c *campaign) orders() []order {
 
 func (c *campaign) postClaims(b *batch) {
 	for _, l := range c.lies {
-		if !l.posted && c.mayClaim(l) {
-			c.enqueue(b, l.signer(), taskKey{c.game.Root(l.span), true}, l)
+		if l.posted || !c.mayClaim(l) {
+			continue
+		}
+		root := c.game.Root(l.span)
+		c.enqueue(b, l.signer(), taskKey{root, true}, l)
+		if l.plays(root) && c.trulyClaimed() && c.lastMoment(l) {
+			c.enqueue(b, l.signer(), taskKey{node: root}, l) // the honest answer is waiting already
 		}
 	}
 }
@@ -207,21 +212,25 @@ func (c *campaign) defendLies(b *batch) {
 		}
 		seen[n] = true
 		if !c.sent[taskKey{node: n}] {
-			c.defend(b, c.owners[n], n)
+			c.defend(b, c.owners[n], info)
 		}
 		return false
 	})
 }
 
-// defend answers n if it has a true rival, and goes on down for as long as those
-// exist already. A rival that is only another lie is left alone, so that the
+// defend answers a node if it has a true rival, and goes on down for as long as
+// those exist already. A rival that is only another lie is left alone, so that the
 // foremost lie can run ahead of them all.
-func (c *campaign) defend(b *batch, l *lie, n chain.Node) {
-	if (l == c.foremost || l.squad.uses(SelfPlay)) && c.mayMove(l, n) {
+func (c *campaign) defend(b *batch, l *lie, info game.Info) {
+	n := info.Node
+	if info.Rivaled && (l == c.foremost || l.squad.uses(SelfPlay)) && c.mayMove(l, n) {
 		c.enqueue(b, l.signer(), taskKey{node: n}, l)
 	}
-	for positionOf(n).holds(l.at) && l.plays(n) && c.mayMove(l, n) {
-		if _, opposed := c.game.Info(l.trueRival(n)); !opposed {
+	// An honest validator answers what is due and one height in advance. A lie
+	// with no tick to spare must count on that, and match both.
+	const honestPace = 2
+	for sent := 0; positionOf(n).holds(l.at) && l.plays(n) && c.mayMove(l, n); sent++ {
+		if _, opposed := c.game.Info(l.trueRival(n)); !opposed && (sent >= honestPace || !c.lastMoment(l)) {
 			return
 		}
 		c.enqueue(b, l.signer(), taskKey{node: n}, l)

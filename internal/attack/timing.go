@@ -99,32 +99,29 @@ func (c *campaign) mayMove(l *lie, n chain.Node) bool {
 	if s.uses(BorrowTime) && l.index%2 == 0 && ticks < c.along(l.postedTick, 1, 4) {
 		released = false // until the nodes that it will share have aged
 	}
-	return released || c.lastMoment(l, n)
+	return released || c.lastMoment(l)
 }
 
 func (c *campaign) faulted(s *squad) bool {
 	return s.started && c.fault > 0 && c.fault+faultSlack >= s.startHeight
 }
 
-// lastMoment reports whether the lie must answer its node n now, or see the true
-// path to its first false leaf reach the window. A lie that follows a block behind
-// gives that path a tick at each height, and so leaves room for those to come.
-// Once there is no room, it moves in the same block as the honest side.
-func (c *campaign) lastMoment(l *lie, n chain.Node) bool {
-	room := uint64(max(n.Height-1, 0))
-	if !c.lastCall(c.game.Ticks() + room) {
+// lastMoment reports whether the true path to the lie's first false leaf has no
+// more than one tick to go after the next. From then on the lie can hold it up
+// only by matching each honest bisection within the same block.
+func (c *campaign) lastMoment(l *lie) bool {
+	if !c.lastCall(c.game.Ticks()) {
 		return false // no path is older than the game
 	}
 	if !c.contested() {
-		return c.lastCall(c.game.Ticks())
+		return true
 	}
 	var timer uint64
-	for next := c.game.Root(c.truth.span); ; {
-		info, _ := c.game.Info(next)
+	for n := c.game.Root(c.truth.span); ; {
+		info, _ := c.game.Info(n)
 		if timer += info.Local; !info.Bisected {
-			running := !info.Rivaled && info.Height < n.Height
-			return running && c.lastCall(timer+room) || c.lastCall(timer)
+			return c.lastCall(timer)
 		}
-		next = l.onPath(info.Children())
+		n = l.onPath(info.Children())
 	}
 }

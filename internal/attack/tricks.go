@@ -139,12 +139,15 @@ func (c *campaign) stretchBonds() []order {
 	var orders []order
 	for _, s := range c.squads {
 		for _, member := range s.members {
-			abandons := s.uses(ClaimAbandon) && len(s.truthTeller) > 0 && member == s.truthTeller[0]
+			abandons := s.uses(ClaimAbandon) && slices.Contains(s.truthTeller, member)
 			if s.doubled[member] || !abandons && !s.uses(DoubleBond) || !c.hasPosted(member) {
 				continue
 			}
 			o := s.trick(chain.Unstake{Amount: c.constants.Bond})
 			o.signer, o.bare, s.doubled[member] = member, true, true
+			if slices.Contains(s.truthTeller, member) && c.lastCall(c.game.Ticks()) {
+				o.illegal = false // its claim may have won by then, which frees the bond
+			}
 			if s.uses(DoubleBond) {
 				epoch := c.truth.epoch
 				o.tasks = append(o.tasks, ready(c.decoyClaim(s, 2*member+1, epoch), c.decoyClaim(s, 2*member+2, epoch))...)

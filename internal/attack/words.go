@@ -47,7 +47,7 @@ const (
 	BeforeHonest              // the same, with a note if the honest claim wins the race
 	AfterHonest               // once the true claim is posted
 	MidWindow                 // half a window after the first claim
-	LastBlock                 // in the last block of entry
+	LastBlock                 // in the last block in which a rival still stops a lone claim
 )
 
 // Timing is when a group makes its moves.
@@ -56,7 +56,7 @@ type Timing uint8
 // Under any timing, a move is made at its last moment if it has not been yet.
 const (
 	AtOnce     Timing = iota
-	LastMoment        // when one more tick would give the true path the window
+	LastMoment        // when the true path is about to reach the window
 	Trickle           // claims and moves alike, spread over what is left of the window
 	OnFault           // at once, after the honest validator's next fault
 )

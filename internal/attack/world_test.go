@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
+	"github.com/kestrel-bridge/kestrel/internal/game"
 	"github.com/kestrel-bridge/kestrel/internal/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/judge"
 	"github.com/kestrel-bridge/kestrel/internal/ledger"
@@ -27,6 +28,7 @@ type world struct {
 
 	withdrawals int                    // in each epoch
 	away        func(tick uint64) bool // whether the honest validator is
+	inAdvance   bool                   // whether it also answers the nodes that are only threatened
 	onBlock     func(*chain.Block)
 
 	honest      executor
@@ -198,28 +200,43 @@ func (w *world) defend(b *chain.Block) {
 		w.missed++
 		return
 	}
+	var advance []game.Due
 	for m := range strategy.Moves(g, t) {
-		var n chain.Node
-		switch m := m.(type) {
-		case chain.Bisect:
-			n = m.Node
-		case chain.Prove:
-			n = m.Node
-		}
-		if w.inFlight[n] {
-			continue
-		}
-		w.inFlight[n] = true
-		w.sendSoon(honestKey, m, func(reason chain.Reason) {
-			delete(w.inFlight, n)
-			switch reason {
-			case chain.OK:
-				w.honestMoves++
-			case chain.BadProof:
-				w.Errorf("an honest %s was a bad proof: %+v", m.Kind(), n)
-			}
-		})
+		w.sendHonest(m)
+		advance = append(advance, strategy.ThreatenedAfter(g, game.Due{Node: answers(m)}, m)...)
 	}
+	if advance = append(advance, strategy.Threatened(g, t.span)...); w.inAdvance {
+		for _, due := range advance {
+			w.sendHonest(strategy.Answer(due.Node, t))
+		}
+	}
+}
+
+func answers(m chain.Move) (n chain.Node) {
+	switch m := m.(type) {
+	case chain.Bisect:
+		return m.Node
+	case chain.Prove:
+		return m.Node
+	}
+	return n
+}
+
+func (w *world) sendHonest(m chain.Move) {
+	n := answers(m)
+	if w.inFlight[n] {
+		return
+	}
+	w.inFlight[n] = true
+	w.sendSoon(honestKey, m, func(reason chain.Reason) {
+		delete(w.inFlight, n)
+		switch reason {
+		case chain.OK:
+			w.honestMoves++
+		case chain.BadProof:
+			w.Errorf("an honest %s was a bad proof: %+v", m.Kind(), n)
+		}
+	})
 }
 
 // truthWon fails unless the true claim won every epoch, and the attackers made
