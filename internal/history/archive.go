@@ -17,7 +17,7 @@ type archive struct {
 	spans       []merkle.Hash
 	checkpoints []checkpoint // the first is the epoch's start
 	last        mark         // of the last checkpoint
-	logs        map[machine.TileID]*tileLog
+	logs        [machine.Tiles]tileLog
 	roots       rootLog
 	size        int // of the changes, in bytes
 }
@@ -30,7 +30,7 @@ type checkpoint struct {
 }
 
 func newArchive(e *epoch) *archive {
-	a := &archive{epoch: e, logs: make(map[machine.TileID]*tileLog)}
+	a := &archive{epoch: e}
 	a.last.registers = e.start.Registers()
 	a.last.registers[0] = e.program.Entry
 	for id, root := range e.start.TileRoots() {
@@ -47,11 +47,7 @@ func (a *archive) add(s *segment) {
 	for _, word := range s.words {
 		address := uint64(word.key) * 8
 		id := machine.TileOf(address)
-		log := a.logs[id]
-		if log == nil {
-			log = new(tileLog)
-			a.logs[id] = log
-		}
+		log := &a.logs[id]
 		log.append(newStamp(len(a.checkpoints), address), word.value)
 		if log.len%writesPerCopy == 0 {
 			tile := new(machine.Tile)
@@ -76,14 +72,10 @@ func (a *archive) checkpointBefore(stretch int) int {
 
 // readTile is a tile as it was at a checkpoint.
 func (a *archive) readTile(checkpoint int, id machine.TileID, into *machine.Tile) {
-	log := a.logs[id]
-	if log == nil {
-		a.start.ReadTile(id, into)
-		return
-	}
+	log := &a.logs[id]
 	later := newStamp(checkpoint+1, 0)
 	copies := sort.Search(len(log.copies), func(i int) bool {
-		return log.pages[(i+1)*writesPerCopy/writesPerPage-1].stamps[writesPerPage-1] >= later
+		return log.pages[(i+1)*writesPerCopy/writesPerPage-1][writesPerPage-1].stamp >= later
 	})
 	if copies == 0 {
 		a.start.ReadTile(id, into)
@@ -92,11 +84,11 @@ func (a *archive) readTile(checkpoint int, id machine.TileID, into *machine.Tile
 	}
 	for i := copies * writesPerCopy; i < log.len; i += writesPerPage {
 		page := log.pages[i/writesPerPage]
-		for j, at := range page.stamps[:min(writesPerPage, log.len-i)] {
-			if at >= later {
+		for j := range min(writesPerPage, log.len-i) {
+			if page[j].stamp >= later {
 				return
 			}
-			binary.LittleEndian.PutUint64(into[at.offset():], page.values[j])
+			*(*[8]byte)(into[page[j].stamp.offset():]) = page[j].value
 		}
 	}
 }
@@ -106,9 +98,11 @@ func (a *archive) lastState() *machine.State {
 	state := a.start.Clone()
 	state.SetRegisters(a.last.registers)
 	var tile machine.Tile
-	for id := range a.logs {
-		a.readTile(len(a.checkpoints)-1, id, &tile)
-		state.Write(id.Address(), tile[:])
+	for i := range a.logs {
+		if id := machine.TileID(i); a.logs[id].len > 0 {
+			a.readTile(len(a.checkpoints)-1, id, &tile)
+			state.Write(id.Address(), tile[:])
+		}
 	}
 	return state
 }
@@ -117,6 +111,7 @@ func (a *archive) lastState() *machine.State {
 // after every writesPerCopy of them, which bounds the work of readTile.
 type tileLog struct {
 	len    int
+	tail   *logPage // the last of pages; appends are scattered, and this saves each a cache miss
 	pages  []*logPage
 	copies []*machine.Tile
 }
@@ -127,18 +122,19 @@ const (
 	bytesPerWrite = 12 + machine.TileSize/writesPerCopy
 )
 
-type logPage struct {
-	stamps [writesPerPage]stamp
-	values [writesPerPage]uint64
+type logPage [writesPerPage]struct {
+	stamp stamp
+	value [8]byte
 }
 
 func (l *tileLog) append(at stamp, value uint64) {
 	i := l.len % writesPerPage
 	if i == 0 {
-		l.pages = append(l.pages, new(logPage))
+		l.tail = new(logPage)
+		l.pages = append(l.pages, l.tail)
 	}
-	page := l.pages[len(l.pages)-1]
-	page.stamps[i], page.values[i] = at, value
+	l.tail[i].stamp = at
+	binary.LittleEndian.PutUint64(l.tail[i].value[:], value)
 	l.len++
 }
 

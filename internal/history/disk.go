@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"iter"
 	"os"
 	"path/filepath"
 	"sync"
@@ -20,6 +21,7 @@ import (
 // is synced: what a power cut damages fails its checksum and is computed again.
 const (
 	fileName   = "checkpoints"
+	readSize   = 256 << 10
 	writeEvery = 100 * time.Millisecond
 	maxBacklog = 64 << 20 // bytes not yet written, beyond which the file is given up
 
@@ -58,46 +60,65 @@ func (h *History) restore(ctx context.Context) (*archive, *machine.State, *file)
 // load adds the file's records to the archive up to the first that is wrong,
 // and returns where they end. It goes no faster than the inbox arrives.
 func (h *History) load(ctx context.Context, a *archive) (end position, err error) {
-	reading, stop := context.WithCancel(ctx)
-	defer stop()
-	records := make(chan *record, 256)
-	var readErr error
-	go func() {
-		defer close(records)
-		readErr = readFile(reading, filepath.Join(a.Dir, fileName), records)
-	}()
-
-	inputs, credit := newInputDigest(a.epoch), patience
-	timer := time.NewTimer(credit)
-	defer timer.Stop()
-	for !a.complete() {
-		var r *record
-		began := time.Now()
-		select {
-		case r = <-records:
-		case <-timer.C:
-			return end, errSlow
-		case <-ctx.Done():
-			return end, nil
-		}
-		credit -= time.Since(began)
+	inputs := newInputDigest(a.epoch)
+	for r, err := range readAhead(ctx, a.epoch) {
 		switch {
-		case r == nil:
-			return end, readErr
-		case r.end.read < a.last.read || r.end.read > abi.MaxMessages || len(r.spans) > a.stretches()-len(a.spans):
+		case err != nil:
+			return end, err
+		case a.complete() || len(r.spans) > a.stretches()-len(a.spans) || r.end.read < a.last.read || r.end.read > abi.MaxMessages:
 			return end, errDamaged
 		case r.inputs != inputs.upTo(ctx, r.end.read):
 			return end, errStale
 		}
 		a.add(&r.segment)
 		h.report(len(a.spans), &a.last)
-		end, credit = r.next, credit+time.Duration(len(r.spans))<<a.stretchBits*patiencePerLeaf
-		timer.Reset(credit)
+		end = r.next
 	}
 	return end, nil
 }
 
-func readFile(ctx context.Context, path string, records chan<- *record) error {
+// readAhead yields the file's records, until ctx ends or patience runs out.
+func readAhead(ctx context.Context, e *epoch) iter.Seq2[*record, error] {
+	return func(yield func(*record, error) bool) {
+		ctx, stop := context.WithCancel(ctx)
+		defer stop()
+		groups := make(chan []*record, 4)
+		var err error
+		go func() {
+			defer close(groups)
+			err = readFile(ctx, filepath.Join(e.Dir, fileName), groups)
+		}()
+		// Each wait is charged at most one slice, so that being paused costs nothing.
+		const slice = patience / 20
+		for credit := patience; credit > 0; {
+			began := time.Now()
+			var group []*record
+			open := true
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(slice):
+			case group, open = <-groups:
+			}
+			if !open {
+				if err != nil {
+					yield(nil, err)
+				}
+				return
+			}
+			credit -= min(time.Since(began), slice)
+			for _, r := range group {
+				if !yield(r, nil) {
+					return
+				}
+				credit += time.Duration(len(r.spans)) << e.stretchBits * patiencePerLeaf
+			}
+		}
+		yield(nil, errSlow)
+	}
+}
+
+func readFile(ctx context.Context, path string, groups chan<- []*record) error {
 	f, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -109,20 +130,25 @@ func readFile(ctx context.Context, path string, records chan<- *record) error {
 	if err != nil {
 		return err
 	}
-	reader := recordReader{from: bufio.NewReaderSize(f, 1<<18), size: info.Size()}
-	for {
-		r, err := reader.next()
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
+	reader := recordReader{from: bufio.NewReaderSize(f, readSize), size: info.Size()}
+	for err == nil {
+		var group []*record
+		for until := reader.at.offset + readSize; err == nil && reader.at.offset < until; {
+			var r *record
+			if r, err = reader.next(); err == nil {
+				group = append(group, r)
+			}
 		}
 		select {
-		case records <- r:
+		case groups <- group:
 		case <-ctx.Done():
 			return nil
 		}
 	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
 }
 
 // file writes records behind the history's back. A nil *file discards them.

@@ -19,7 +19,7 @@ type result struct {
 	inboxTree func() pyramid
 	end       func() *machine.State
 
-	replayers sync.Pool
+	replayers chan *replayer // idle ones; a sync.Pool would keep the whole archive alive after its last use
 	hashes    cache[stretchHashes]
 	effects   cache[*machine.Frame]
 }
@@ -40,7 +40,7 @@ func newResult(a *archive, messages []merkle.Hash, end *machine.State) *result {
 		}
 		return newPyramid(bottom, merkle.Zero(inboxKept), trace.InboxHeight-inboxKept)
 	})
-	r.replayers.New = func() any { return newReplayer(a, messages) }
+	r.replayers = make(chan *replayer, 2*a.Cores) // a witness can need two
 	var idle merkle.Hash
 	if len(a.spans) < a.stretches() {
 		idle = merkle.Root(r.stretchHashes(len(a.spans)).spans, a.stretchBits-trace.FrameBits)
@@ -76,7 +76,7 @@ func (r *result) span(start uint64, height int) merkle.Hash {
 func (r *result) stretchHashes(stretch int) stretchHashes {
 	return r.hashes.get(stretch, func() stretchHashes {
 		replay := r.replayer()
-		defer r.replayers.Put(replay)
+		defer r.release(replay)
 		return replay.hashStretch(stretch)
 	})
 }
@@ -84,7 +84,7 @@ func (r *result) stretchHashes(stretch int) stretchHashes {
 func (r *result) frameEffects(frame int) *machine.Frame {
 	return r.effects.get(frame, func() *machine.Frame {
 		replay := r.replayer()
-		defer r.replayers.Put(replay)
+		defer r.release(replay)
 		replay.seek(max(frame-1, 0), false)
 		replay.run(1)
 		if frame > 0 { // a witness in this frame will need the one before
@@ -96,14 +96,28 @@ func (r *result) frameEffects(frame int) *machine.Frame {
 	})
 }
 
-func (r *result) replayer() *replayer { return r.replayers.Get().(*replayer) }
+func (r *result) replayer() *replayer {
+	select {
+	case replay := <-r.replayers:
+		return replay
+	default:
+		return newReplayer(r.archive, r.messages)
+	}
+}
+
+func (r *result) release(replay *replayer) {
+	select {
+	case r.replayers <- replay:
+	default:
+	}
+}
 
 // witnesses yields the witnesses of the leaves from one position up to
 // another, which must lie in one frame.
 func (r *result) witnesses(from, to uint64) iter.Seq2[uint64, []byte] {
 	return func(yield func(uint64, []byte) bool) {
 		replay := r.replayer()
-		defer r.replayers.Put(replay)
+		defer r.release(replay)
 		replay.seek(r.frameOf(from), true)
 		replay.run(1)
 		ctx := trace.Context{Program: r.program, Start: r.start.Root()}
@@ -139,7 +153,7 @@ func (r *result) firstRead(i int) uint64 {
 		return r.last.steps
 	}
 	replay := r.replayer()
-	defer r.replayers.Put(replay)
+	defer r.release(replay)
 	return replay.firstRead(before, i)
 }
 
