@@ -12,7 +12,7 @@ import (
 
 // A frame is FrameSteps steps followed by a seal.
 const (
-	FrameBits   = 6
+	FrameBits   = 7
 	FrameLeaves = 1 << FrameBits
 	FrameSteps  = FrameLeaves - 1
 )
