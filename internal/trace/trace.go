@@ -12,7 +12,7 @@ import (
 
 // A frame is FrameSteps steps followed by a seal.
 const (
-	FrameBits   = 7
+	FrameBits   = 6
 	FrameLeaves = 1 << FrameBits
 	FrameSteps  = FrameLeaves - 1
 )
