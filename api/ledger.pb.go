@@ -439,6 +439,7 @@ type StatusResponse struct {
 	Burnt          uint64 `protobuf:"varint,13,opt,name=burnt,proto3" json:"burnt,omitempty"`
 	// The confirmed epochs that have pages still to be paid, oldest first.
 	UnpaidEpochs  []uint64 `protobuf:"varint,14,rep,packed,name=unpaid_epochs,json=unpaidEpochs,proto3" json:"unpaid_epochs,omitempty"`
+	Program       *Program `protobuf:"bytes,15,opt,name=program,proto3" json:"program,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -571,6 +572,67 @@ func (x *StatusResponse) GetUnpaidEpochs() []uint64 {
 	return nil
 }
 
+func (x *StatusResponse) GetProgram() *Program {
+	if x != nil {
+		return x.Program
+	}
+	return nil
+}
+
+// Program is what it takes, besides a proof, to read the step that it proves.
+type Program struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The pc of an epoch's first step, and the end of the guest's code.
+	Entry         uint64 `protobuf:"varint,1,opt,name=entry,proto3" json:"entry,omitempty"`
+	DataStart     uint64 `protobuf:"varint,2,opt,name=data_start,json=dataStart,proto3" json:"data_start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Program) Reset() {
+	*x = Program{}
+	mi := &file_ledger_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Program) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Program) ProtoMessage() {}
+
+func (x *Program) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Program.ProtoReflect.Descriptor instead.
+func (*Program) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Program) GetEntry() uint64 {
+	if x != nil {
+		return x.Entry
+	}
+	return 0
+}
+
+func (x *Program) GetDataStart() uint64 {
+	if x != nil {
+		return x.DataStart
+	}
+	return 0
+}
+
 type Constants struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	BlockTimeNs         uint64                 `protobuf:"varint,1,opt,name=block_time_ns,json=blockTimeNs,proto3" json:"block_time_ns,omitempty"`
@@ -597,7 +659,7 @@ type Constants struct {
 
 func (x *Constants) Reset() {
 	*x = Constants{}
-	mi := &file_ledger_proto_msgTypes[7]
+	mi := &file_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +671,7 @@ func (x *Constants) String() string {
 func (*Constants) ProtoMessage() {}
 
 func (x *Constants) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[7]
+	mi := &file_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +684,7 @@ func (x *Constants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Constants.ProtoReflect.Descriptor instead.
 func (*Constants) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Constants) GetBlockTimeNs() uint64 {
@@ -759,7 +821,7 @@ type ReplicaRequest struct {
 
 func (x *ReplicaRequest) Reset() {
 	*x = ReplicaRequest{}
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +833,7 @@ func (x *ReplicaRequest) String() string {
 func (*ReplicaRequest) ProtoMessage() {}
 
 func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +846,7 @@ func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRequest.ProtoReflect.Descriptor instead.
 func (*ReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 type ReplicaResponse struct {
@@ -812,7 +874,7 @@ type ReplicaResponse struct {
 
 func (x *ReplicaResponse) Reset() {
 	*x = ReplicaResponse{}
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +886,7 @@ func (x *ReplicaResponse) String() string {
 func (*ReplicaResponse) ProtoMessage() {}
 
 func (x *ReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +899,7 @@ func (x *ReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaResponse.ProtoReflect.Descriptor instead.
 func (*ReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplicaResponse) GetHeight() uint64 {
@@ -930,7 +992,7 @@ type AccountRequest struct {
 
 func (x *AccountRequest) Reset() {
 	*x = AccountRequest{}
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +1004,7 @@ func (x *AccountRequest) String() string {
 func (*AccountRequest) ProtoMessage() {}
 
 func (x *AccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1017,7 @@ func (x *AccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountRequest.ProtoReflect.Descriptor instead.
 func (*AccountRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AccountRequest) GetBy() isAccountRequest_By {
@@ -1009,7 +1071,7 @@ type AccountResponse struct {
 
 func (x *AccountResponse) Reset() {
 	*x = AccountResponse{}
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1083,7 @@ func (x *AccountResponse) String() string {
 func (*AccountResponse) ProtoMessage() {}
 
 func (x *AccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1096,7 @@ func (x *AccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountResponse.ProtoReflect.Descriptor instead.
 func (*AccountResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AccountResponse) GetHeight() uint64 {
@@ -1064,7 +1126,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1138,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1151,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Account) GetKey() string {
@@ -1135,7 +1197,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1209,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1222,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Seat) GetKey() string {
@@ -1206,7 +1268,7 @@ type SeatsRequest struct {
 
 func (x *SeatsRequest) Reset() {
 	*x = SeatsRequest{}
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1280,7 @@ func (x *SeatsRequest) String() string {
 func (*SeatsRequest) ProtoMessage() {}
 
 func (x *SeatsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1293,7 @@ func (x *SeatsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeatsRequest.ProtoReflect.Descriptor instead.
 func (*SeatsRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 type SeatsResponse struct {
@@ -1244,7 +1306,7 @@ type SeatsResponse struct {
 
 func (x *SeatsResponse) Reset() {
 	*x = SeatsResponse{}
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1318,7 @@ func (x *SeatsResponse) String() string {
 func (*SeatsResponse) ProtoMessage() {}
 
 func (x *SeatsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1331,7 @@ func (x *SeatsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeatsResponse.ProtoReflect.Descriptor instead.
 func (*SeatsResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SeatsResponse) GetHeight() uint64 {
@@ -1296,7 +1358,7 @@ type EpochRequest struct {
 
 func (x *EpochRequest) Reset() {
 	*x = EpochRequest{}
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1370,7 @@ func (x *EpochRequest) String() string {
 func (*EpochRequest) ProtoMessage() {}
 
 func (x *EpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1383,7 @@ func (x *EpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRequest.ProtoReflect.Descriptor instead.
 func (*EpochRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EpochRequest) GetNumber() uint64 {
@@ -1341,7 +1403,7 @@ type EpochResponse struct {
 
 func (x *EpochResponse) Reset() {
 	*x = EpochResponse{}
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1415,7 @@ func (x *EpochResponse) String() string {
 func (*EpochResponse) ProtoMessage() {}
 
 func (x *EpochResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1428,7 @@ func (x *EpochResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochResponse.ProtoReflect.Descriptor instead.
 func (*EpochResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *EpochResponse) GetHeight() uint64 {
@@ -1410,7 +1472,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1484,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1497,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -1546,7 +1608,7 @@ type GameRequest struct {
 
 func (x *GameRequest) Reset() {
 	*x = GameRequest{}
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1558,7 +1620,7 @@ func (x *GameRequest) String() string {
 func (*GameRequest) ProtoMessage() {}
 
 func (x *GameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1571,7 +1633,7 @@ func (x *GameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GameRequest.ProtoReflect.Descriptor instead.
 func (*GameRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GameRequest) GetGraph() bool {
@@ -1591,7 +1653,7 @@ type GameResponse struct {
 
 func (x *GameResponse) Reset() {
 	*x = GameResponse{}
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1665,7 @@ func (x *GameResponse) String() string {
 func (*GameResponse) ProtoMessage() {}
 
 func (x *GameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1678,7 @@ func (x *GameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GameResponse.ProtoReflect.Descriptor instead.
 func (*GameResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GameResponse) GetHeight() uint64 {
@@ -1650,7 +1712,7 @@ type Game struct {
 
 func (x *Game) Reset() {
 	*x = Game{}
-	mi := &file_ledger_proto_msgTypes[21]
+	mi := &file_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1662,7 +1724,7 @@ func (x *Game) String() string {
 func (*Game) ProtoMessage() {}
 
 func (x *Game) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[21]
+	mi := &file_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1675,7 +1737,7 @@ func (x *Game) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Game.ProtoReflect.Descriptor instead.
 func (*Game) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{21}
+	return file_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Game) GetEpoch() uint64 {
@@ -1735,7 +1797,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +1809,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +1822,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{22}
+	return file_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Claim) GetSpan() string {
@@ -1810,7 +1872,7 @@ type InboxRequest struct {
 
 func (x *InboxRequest) Reset() {
 	*x = InboxRequest{}
-	mi := &file_ledger_proto_msgTypes[23]
+	mi := &file_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +1884,7 @@ func (x *InboxRequest) String() string {
 func (*InboxRequest) ProtoMessage() {}
 
 func (x *InboxRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[23]
+	mi := &file_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +1897,7 @@ func (x *InboxRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboxRequest.ProtoReflect.Descriptor instead.
 func (*InboxRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{23}
+	return file_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *InboxRequest) GetEpoch() uint64 {
@@ -1872,7 +1934,7 @@ type InboxResponse struct {
 
 func (x *InboxResponse) Reset() {
 	*x = InboxResponse{}
-	mi := &file_ledger_proto_msgTypes[24]
+	mi := &file_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +1946,7 @@ func (x *InboxResponse) String() string {
 func (*InboxResponse) ProtoMessage() {}
 
 func (x *InboxResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[24]
+	mi := &file_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +1959,7 @@ func (x *InboxResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboxResponse.ProtoReflect.Descriptor instead.
 func (*InboxResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{24}
+	return file_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *InboxResponse) GetHeight() uint64 {
@@ -1944,7 +2006,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_ledger_proto_msgTypes[25]
+	mi := &file_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1956,7 +2018,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[25]
+	mi := &file_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1969,7 +2031,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{25}
+	return file_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Message) GetKind() uint32 {
@@ -2023,7 +2085,7 @@ type WithdrawalRequest struct {
 
 func (x *WithdrawalRequest) Reset() {
 	*x = WithdrawalRequest{}
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2035,7 +2097,7 @@ func (x *WithdrawalRequest) String() string {
 func (*WithdrawalRequest) ProtoMessage() {}
 
 func (x *WithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2048,7 +2110,7 @@ func (x *WithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{26}
+	return file_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WithdrawalRequest) GetId() string {
@@ -2068,7 +2130,7 @@ type WithdrawalResponse struct {
 
 func (x *WithdrawalResponse) Reset() {
 	*x = WithdrawalResponse{}
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2142,7 @@ func (x *WithdrawalResponse) String() string {
 func (*WithdrawalResponse) ProtoMessage() {}
 
 func (x *WithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2155,7 @@ func (x *WithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{27}
+	return file_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *WithdrawalResponse) GetHeight() uint64 {
@@ -2123,7 +2185,7 @@ type WithdrawalsRequest struct {
 
 func (x *WithdrawalsRequest) Reset() {
 	*x = WithdrawalsRequest{}
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2197,7 @@ func (x *WithdrawalsRequest) String() string {
 func (*WithdrawalsRequest) ProtoMessage() {}
 
 func (x *WithdrawalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2210,7 @@ func (x *WithdrawalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalsRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawalsRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{28}
+	return file_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WithdrawalsRequest) GetKey() string {
@@ -2183,7 +2245,7 @@ type WithdrawalsResponse struct {
 
 func (x *WithdrawalsResponse) Reset() {
 	*x = WithdrawalsResponse{}
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2195,7 +2257,7 @@ func (x *WithdrawalsResponse) String() string {
 func (*WithdrawalsResponse) ProtoMessage() {}
 
 func (x *WithdrawalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2208,7 +2270,7 @@ func (x *WithdrawalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalsResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawalsResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{29}
+	return file_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WithdrawalsResponse) GetHeight() uint64 {
@@ -2262,7 +2324,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2274,7 +2336,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2287,7 +2349,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{30}
+	return file_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Withdrawal) GetId() string {
@@ -2413,7 +2475,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_ledger_proto_msgTypes[31]
+	mi := &file_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2425,7 +2487,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[31]
+	mi := &file_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2438,7 +2500,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{31}
+	return file_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Moment) GetHeight() uint64 {
@@ -2479,7 +2541,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\"\n" +
 	"\rblock_time_ms\x18\x03 \x01(\x04R\vblockTimeMs\x12\x12\n" +
 	"\x04rest\x18\x04 \x01(\rR\x04rest\"\x0f\n" +
-	"\rStatusRequest\"\xbb\x03\n" +
+	"\rStatusRequest\"\xea\x03\n" +
 	"\x0eStatusResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\tR\x04head\x12.\n" +
@@ -2496,7 +2558,12 @@ const file_ledger_proto_rawDesc = "" +
 	"\x06escrow\x18\v \x01(\x04R\x06escrow\x12\x12\n" +
 	"\x04fees\x18\f \x01(\x04R\x04fees\x12\x14\n" +
 	"\x05burnt\x18\r \x01(\x04R\x05burnt\x12#\n" +
-	"\runpaid_epochs\x18\x0e \x03(\x04R\funpaidEpochs\"\xe2\x04\n" +
+	"\runpaid_epochs\x18\x0e \x03(\x04R\funpaidEpochs\x12-\n" +
+	"\aprogram\x18\x0f \x01(\v2\x13.kestrel.v1.ProgramR\aprogram\">\n" +
+	"\aProgram\x12\x14\n" +
+	"\x05entry\x18\x01 \x01(\x04R\x05entry\x12\x1d\n" +
+	"\n" +
+	"data_start\x18\x02 \x01(\x04R\tdataStart\"\xe2\x04\n" +
 	"\tConstants\x12\"\n" +
 	"\rblock_time_ns\x18\x01 \x01(\x04R\vblockTimeNs\x12\x1f\n" +
 	"\vblock_moves\x18\x02 \x01(\x04R\n" +
@@ -2689,7 +2756,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_ledger_proto_goTypes = []any{
 	(Stage)(0),                    // 0: kestrel.v1.Stage
 	(*SubmitRequest)(nil),         // 1: kestrel.v1.SubmitRequest
@@ -2699,81 +2766,83 @@ var file_ledger_proto_goTypes = []any{
 	(*FollowResponse)(nil),        // 5: kestrel.v1.FollowResponse
 	(*StatusRequest)(nil),         // 6: kestrel.v1.StatusRequest
 	(*StatusResponse)(nil),        // 7: kestrel.v1.StatusResponse
-	(*Constants)(nil),             // 8: kestrel.v1.Constants
-	(*ReplicaRequest)(nil),        // 9: kestrel.v1.ReplicaRequest
-	(*ReplicaResponse)(nil),       // 10: kestrel.v1.ReplicaResponse
-	(*AccountRequest)(nil),        // 11: kestrel.v1.AccountRequest
-	(*AccountResponse)(nil),       // 12: kestrel.v1.AccountResponse
-	(*Account)(nil),               // 13: kestrel.v1.Account
-	(*Seat)(nil),                  // 14: kestrel.v1.Seat
-	(*SeatsRequest)(nil),          // 15: kestrel.v1.SeatsRequest
-	(*SeatsResponse)(nil),         // 16: kestrel.v1.SeatsResponse
-	(*EpochRequest)(nil),          // 17: kestrel.v1.EpochRequest
-	(*EpochResponse)(nil),         // 18: kestrel.v1.EpochResponse
-	(*Epoch)(nil),                 // 19: kestrel.v1.Epoch
-	(*GameRequest)(nil),           // 20: kestrel.v1.GameRequest
-	(*GameResponse)(nil),          // 21: kestrel.v1.GameResponse
-	(*Game)(nil),                  // 22: kestrel.v1.Game
-	(*Claim)(nil),                 // 23: kestrel.v1.Claim
-	(*InboxRequest)(nil),          // 24: kestrel.v1.InboxRequest
-	(*InboxResponse)(nil),         // 25: kestrel.v1.InboxResponse
-	(*Message)(nil),               // 26: kestrel.v1.Message
-	(*WithdrawalRequest)(nil),     // 27: kestrel.v1.WithdrawalRequest
-	(*WithdrawalResponse)(nil),    // 28: kestrel.v1.WithdrawalResponse
-	(*WithdrawalsRequest)(nil),    // 29: kestrel.v1.WithdrawalsRequest
-	(*WithdrawalsResponse)(nil),   // 30: kestrel.v1.WithdrawalsResponse
-	(*Withdrawal)(nil),            // 31: kestrel.v1.Withdrawal
-	(*Moment)(nil),                // 32: kestrel.v1.Moment
-	(*timestamppb.Timestamp)(nil), // 33: google.protobuf.Timestamp
+	(*Program)(nil),               // 8: kestrel.v1.Program
+	(*Constants)(nil),             // 9: kestrel.v1.Constants
+	(*ReplicaRequest)(nil),        // 10: kestrel.v1.ReplicaRequest
+	(*ReplicaResponse)(nil),       // 11: kestrel.v1.ReplicaResponse
+	(*AccountRequest)(nil),        // 12: kestrel.v1.AccountRequest
+	(*AccountResponse)(nil),       // 13: kestrel.v1.AccountResponse
+	(*Account)(nil),               // 14: kestrel.v1.Account
+	(*Seat)(nil),                  // 15: kestrel.v1.Seat
+	(*SeatsRequest)(nil),          // 16: kestrel.v1.SeatsRequest
+	(*SeatsResponse)(nil),         // 17: kestrel.v1.SeatsResponse
+	(*EpochRequest)(nil),          // 18: kestrel.v1.EpochRequest
+	(*EpochResponse)(nil),         // 19: kestrel.v1.EpochResponse
+	(*Epoch)(nil),                 // 20: kestrel.v1.Epoch
+	(*GameRequest)(nil),           // 21: kestrel.v1.GameRequest
+	(*GameResponse)(nil),          // 22: kestrel.v1.GameResponse
+	(*Game)(nil),                  // 23: kestrel.v1.Game
+	(*Claim)(nil),                 // 24: kestrel.v1.Claim
+	(*InboxRequest)(nil),          // 25: kestrel.v1.InboxRequest
+	(*InboxResponse)(nil),         // 26: kestrel.v1.InboxResponse
+	(*Message)(nil),               // 27: kestrel.v1.Message
+	(*WithdrawalRequest)(nil),     // 28: kestrel.v1.WithdrawalRequest
+	(*WithdrawalResponse)(nil),    // 29: kestrel.v1.WithdrawalResponse
+	(*WithdrawalsRequest)(nil),    // 30: kestrel.v1.WithdrawalsRequest
+	(*WithdrawalsResponse)(nil),   // 31: kestrel.v1.WithdrawalsResponse
+	(*Withdrawal)(nil),            // 32: kestrel.v1.Withdrawal
+	(*Moment)(nil),                // 33: kestrel.v1.Moment
+	(*timestamppb.Timestamp)(nil), // 34: google.protobuf.Timestamp
 }
 var file_ledger_proto_depIdxs = []int32{
 	3,  // 0: kestrel.v1.SubmitResponse.receipts:type_name -> kestrel.v1.Receipt
-	33, // 1: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
-	8,  // 2: kestrel.v1.StatusResponse.constants:type_name -> kestrel.v1.Constants
-	13, // 3: kestrel.v1.AccountResponse.account:type_name -> kestrel.v1.Account
-	14, // 4: kestrel.v1.Account.seat:type_name -> kestrel.v1.Seat
-	14, // 5: kestrel.v1.SeatsResponse.seats:type_name -> kestrel.v1.Seat
-	19, // 6: kestrel.v1.EpochResponse.epoch:type_name -> kestrel.v1.Epoch
-	22, // 7: kestrel.v1.GameResponse.game:type_name -> kestrel.v1.Game
-	23, // 8: kestrel.v1.Game.claims:type_name -> kestrel.v1.Claim
-	26, // 9: kestrel.v1.InboxResponse.messages:type_name -> kestrel.v1.Message
-	31, // 10: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
-	31, // 11: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
-	0,  // 12: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
-	32, // 13: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
-	32, // 14: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
-	32, // 15: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
-	32, // 16: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
-	32, // 17: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
-	32, // 18: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
-	33, // 19: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
-	1,  // 20: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
-	4,  // 21: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
-	6,  // 22: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
-	9,  // 23: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
-	11, // 24: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
-	15, // 25: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
-	17, // 26: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
-	20, // 27: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
-	24, // 28: kestrel.v1.Ledger.Inbox:input_type -> kestrel.v1.InboxRequest
-	27, // 29: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
-	29, // 30: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
-	2,  // 31: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
-	5,  // 32: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
-	7,  // 33: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
-	10, // 34: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
-	12, // 35: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
-	16, // 36: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
-	18, // 37: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
-	21, // 38: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
-	25, // 39: kestrel.v1.Ledger.Inbox:output_type -> kestrel.v1.InboxResponse
-	28, // 40: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
-	30, // 41: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
-	31, // [31:42] is the sub-list for method output_type
-	20, // [20:31] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	34, // 1: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
+	9,  // 2: kestrel.v1.StatusResponse.constants:type_name -> kestrel.v1.Constants
+	8,  // 3: kestrel.v1.StatusResponse.program:type_name -> kestrel.v1.Program
+	14, // 4: kestrel.v1.AccountResponse.account:type_name -> kestrel.v1.Account
+	15, // 5: kestrel.v1.Account.seat:type_name -> kestrel.v1.Seat
+	15, // 6: kestrel.v1.SeatsResponse.seats:type_name -> kestrel.v1.Seat
+	20, // 7: kestrel.v1.EpochResponse.epoch:type_name -> kestrel.v1.Epoch
+	23, // 8: kestrel.v1.GameResponse.game:type_name -> kestrel.v1.Game
+	24, // 9: kestrel.v1.Game.claims:type_name -> kestrel.v1.Claim
+	27, // 10: kestrel.v1.InboxResponse.messages:type_name -> kestrel.v1.Message
+	32, // 11: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
+	32, // 12: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
+	0,  // 13: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
+	33, // 14: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
+	33, // 15: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
+	33, // 16: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
+	33, // 17: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
+	33, // 18: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
+	33, // 19: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
+	34, // 20: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
+	1,  // 21: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
+	4,  // 22: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
+	6,  // 23: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
+	10, // 24: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
+	12, // 25: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
+	16, // 26: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
+	18, // 27: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
+	21, // 28: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
+	25, // 29: kestrel.v1.Ledger.Inbox:input_type -> kestrel.v1.InboxRequest
+	28, // 30: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
+	30, // 31: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
+	2,  // 32: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
+	5,  // 33: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
+	7,  // 34: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
+	11, // 35: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
+	13, // 36: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
+	17, // 37: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
+	19, // 38: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
+	22, // 39: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
+	26, // 40: kestrel.v1.Ledger.Inbox:output_type -> kestrel.v1.InboxResponse
+	29, // 41: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
+	31, // 42: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
+	32, // [32:43] is the sub-list for method output_type
+	21, // [21:32] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -2781,7 +2850,7 @@ func file_ledger_proto_init() {
 	if File_ledger_proto != nil {
 		return
 	}
-	file_ledger_proto_msgTypes[10].OneofWrappers = []any{
+	file_ledger_proto_msgTypes[11].OneofWrappers = []any{
 		(*AccountRequest_Key)(nil),
 		(*AccountRequest_Index)(nil),
 	}
@@ -2791,7 +2860,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

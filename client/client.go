@@ -108,6 +108,9 @@ func NewTransport() *http.Transport {
 	}
 }
 
+// Len counts c's addresses.
+func (c *Client) Len() int { return len(c.replicas) }
+
 // Pin returns a client that uses only the i'th of c's addresses, counting from
 // 0. It shares c's connections, but not the height that c has seen.
 func (c *Client) Pin(i int) *Client {

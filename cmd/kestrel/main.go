@@ -43,6 +43,7 @@ type commands struct {
 	Sim    simCmd    `cmd:"" help:"Play random disputes in memory, and check each against the bounds."`
 
 	// Looking inside.
+	Game    gameCmd    `cmd:"" help:"Show an epoch's game, live or finished, and how validators are doing in it."`
 	Params  paramsCmd  `cmd:"" help:"Derive the bounds and the bond from the constants."`
 	Machine machineCmd `cmd:"" help:"Try a program on the machine."`
 }

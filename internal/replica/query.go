@@ -61,6 +61,7 @@ func (r *Replica) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 	answer := &api.StatusResponse{
 		Chain: r.chain.String(), Name: r.name,
 		Constants: api.NewConstants(r.constants), DisputeBound: r.constants.Bounds().DisputeBound,
+		Program: &api.Program{Entry: r.program.Entry, DataStart: r.program.DataStart},
 	}
 	return answer, r.read(ctx, func(l *ledger.Ledger) {
 		if answer.Height = l.Height(); answer.Height > 0 {

@@ -27,6 +27,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
@@ -38,6 +39,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/judge"
 	"github.com/kestrel-bridge/kestrel/internal/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/node"
+	"github.com/kestrel-bridge/kestrel/internal/trace"
 )
 
 // maxRequest holds the largest envelope in JSON, with room to tell its sender
@@ -49,6 +51,7 @@ type Replica struct {
 	chain     chain.ID
 	name      string
 	constants chain.Constants
+	program   trace.Program
 	blockTime time.Duration
 	replicas  int
 
@@ -132,6 +135,7 @@ func (r *Replica) readGenesis(dir string) (*ledger.Ledger, error) {
 		return nil, err
 	}
 	r.chain, r.name, r.constants, r.blockTime = g.ID(), g.Name, g.Constants, time.Duration(g.Constants.BlockTime)
+	r.program = g.Program
 	return ledger.New(g, judge.Check)
 }
 
@@ -146,6 +150,7 @@ func (r *Replica) join(cfg Config, credentials consensus.Credentials, h host) er
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST "+forwardPath, r.serveForward)
+	mux.Handle(api.LedgerReplicaProcedure, connect.NewUnaryHandlerSimple(api.LedgerReplicaProcedure, r.Replica)) // for their explorers
 	r.node, err = consensus.Open(consensus.Config{
 		Credentials: credentials, Peers: peers, Listener: listener, Handler: mux,
 		Dir: filepath.Join(cfg.DataDir, "log"), FS: h.fs, Logger: r.log,
@@ -164,6 +169,9 @@ func (r *Replica) serve(ctx context.Context, clients net.Listener) error {
 	mux.Handle(path, keepTurns(calls))
 
 	tasks, ctx := errgroup.WithContext(ctx)
+	if err := r.mountExplorer(ctx, mux, clients.Addr()); err != nil {
+		return err
+	}
 	for _, task := range []func(context.Context) error{
 		r.node.Run, r.keepRoute, r.keepInTouch, r.state.keepSynced, r.state.keepSnapshots,
 	} {

@@ -8,7 +8,7 @@ type Config struct {
 	Key     string `toml:"key,omitempty" type:"path" placeholder:"FILE" help:"The key of its seat. Without one it is a watcher, and makes no moves."`
 	DataDir string `toml:"data_dir" type:"path" placeholder:"DIR" help:"Where it keeps states and histories. All of it can be recomputed."`
 
-	Listen   string   `toml:"listen" default:"127.0.0.1:7601" help:"The address of its API and metrics."`
+	Listen   string   `toml:"listen" default:"127.0.0.1:7601" help:"The address of its API, metrics and explorer."`
 	Replicas []string `toml:"replicas" placeholder:"ADDR" help:"The ledger's replicas, in order of preference."`
 	Peers    []string `toml:"peers,omitempty" placeholder:"ADDR" help:"Validators or watchers to ask for a snapshot. They need not be honest."`
 

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"net/http"
 	"runtime"
 	"runtime/debug"
 
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/explorer"
 	"github.com/kestrel-bridge/kestrel/internal/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/node"
 )
@@ -36,6 +38,7 @@ func Open(c Config, log *slog.Logger) (*Validator, error) {
 		return nil, node.BadKey("replicas", "%v; write each as host:port", err)
 	}
 	o.Ledger = replicas{ledger}
+	o.Onlooker, _ = client.Dial(c.Replicas) // they were good a moment ago
 	for _, addr := range c.Peers {
 		o.Peers = append(o.Peers, client.DialWatcher(addr))
 	}
@@ -64,7 +67,7 @@ func LimitProcess(cores, memoryMiB int) {
 	}
 }
 
-// Serve is Run, with the API served at an address.
+// Serve is Run, with the API and the explorer served at an address.
 func (v *Validator) Serve(ctx context.Context, addr string) error {
 	listener, err := net.Listen("tcp", addr)
 	if err != nil {
@@ -74,12 +77,26 @@ func (v *Validator) Serve(ctx context.Context, addr string) error {
 	go v.checkSpeed()
 
 	ctx, cancel := context.WithCancel(ctx)
+	mux := v.Handler()
+	v.mountExplorer(ctx, mux, listener.Addr())
 	served := make(chan error, 1)
 	go func() {
 		defer cancel()
-		served <- node.Serve(ctx, listener, v.Handler(), v.Log)
+		served <- node.Serve(ctx, listener, mux, v.Log)
 	}()
 	err = v.Run(ctx)
 	cancel()
 	return errors.Join(err, <-served)
+}
+
+// mountExplorer serves the explorer, as one more client of the public APIs.
+func (v *Validator) mountExplorer(ctx context.Context, mux *http.ServeMux, self net.Addr) {
+	if v.Onlooker == nil {
+		return
+	}
+	o := explorer.Options{Ledger: v.Onlooker, Watcher: client.DialWatcher(self.String())}
+	for i := range v.Onlooker.Len() {
+		o.Replicas = append(o.Replicas, v.Onlooker.Pin(i))
+	}
+	explorer.New(ctx, o).Mount(mux)
 }

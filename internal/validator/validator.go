@@ -39,6 +39,10 @@ type Options struct {
 	Ledger Ledger
 	Peers  []*client.Watcher
 	Log    *slog.Logger
+
+	// Onlooker, if set, is the explorer's way to the ledger. It shares no
+	// connection with the moves.
+	Onlooker *client.Client
 }
 
 // Validator is a validator or a watcher. Its methods are safe for concurrent use.

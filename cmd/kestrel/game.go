@@ -1,0 +1,31 @@
+package main
+
+import (
+	"context"
+	"os"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/explorer"
+)
+
+type gameCmd struct {
+	Epoch    uint64        `arg:"" optional:"" help:"The epoch. By default, the last that closed."`
+	Wait     bool          `help:"Go on showing it until it is decided."`
+	Replicas []string      `default:"127.0.0.1:7401" placeholder:"ADDR" help:"The ledger's replicas; any of them will do."`
+	Watchers []string      `placeholder:"ADDR" help:"Validators or watchers, each of which is asked how it is doing."`
+	Timeout  time.Duration `default:"30s" help:"How long to try for an answer."`
+	jsonFlag
+}
+
+func (c *gameCmd) Run(ctx context.Context) error {
+	ledger, err := client.Dial(c.Replicas)
+	if err != nil {
+		return err
+	}
+	t := explorer.Terminal{Ledger: ledger, Timeout: c.Timeout, Out: os.Stdout, JSON: c.JSON}
+	for _, addr := range c.Watchers {
+		t.Watchers = append(t.Watchers, client.DialWatcher(addr))
+	}
+	return t.Show(ctx, c.Epoch, c.Wait)
+}

@@ -1,0 +1,60 @@
+// Package explorer shows the bridge to people: where a withdrawal is, how an
+// epoch's game stands, and how the ledger is. It serves a web page, and draws
+// the same game in a terminal.
+//
+// It knows only what the public client can ask. To show a game it follows the
+// blocks from the epoch's close into a mirror (mirror.go), so a finished game
+// is shown just as a live one is. It does not know the true history, and calls
+// a claim false only once a proof has refuted it.
+//
+// It is a guest in a process that has deadlines, and strangers decide how much
+// it is asked. So it does nothing until someone looks, keeps at most two mirrors
+// (stage.go), shares each answer among all who ask at about the same time, and
+// does its work one piece at a time, with rests between (thrift.go).
+package explorer
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/client"
+)
+
+// patience is how long a question to a node may take.
+const patience = 2 * time.Second
+
+// Options are all that an Explorer is given.
+type Options struct {
+	Ledger   *client.Client
+	Replicas []*client.Client // one for each replica, which is asked only how it is
+	Watcher  *client.Watcher  // the validator that serves the page, if one does
+}
+
+// Explorer answers questions about one chain. It is safe for concurrent use.
+type Explorer struct {
+	Options
+	ctx    context.Context
+	worker worker
+	desks  chan struct{} // one for each request that is being worked on
+
+	status   memo[*api.StatusResponse]
+	overview memo[document]
+
+	mu            sync.Mutex
+	newest, older *stage
+}
+
+// New returns an explorer, whose mirrors last no longer than ctx.
+func New(ctx context.Context, o Options) *Explorer {
+	return &Explorer{Options: o, ctx: ctx, worker: make(worker, 1), desks: make(chan struct{}, maxDesks)}
+}
+
+func (e *Explorer) chainStatus() (*api.StatusResponse, error) {
+	return e.status.get(func() (*api.StatusResponse, error) {
+		ctx, cancel := context.WithTimeout(e.ctx, patience)
+		defer cancel()
+		return e.Ledger.Status(ctx)
+	})
+}

@@ -1,0 +1,176 @@
+package explorer
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"embed"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+)
+
+//go:embed web
+var embedded embed.FS
+
+// policy lets the page load only its own files. Trusted types make the browser
+// refuse every way of turning a string into markup, so the page cannot be made
+// to run what it shows, even by a mistake in it.
+const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
+	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
+
+// Answers that cannot be shared are worked out at maxDesks desks, each of which
+// serves one request in deskTime at most.
+const (
+	maxDesks = 4
+	deskTime = 40 * time.Millisecond
+)
+
+var errBadRequest = errors.New("epoch, at and height must be numbers, and lie within the history")
+
+// Mount serves the page at /, and all that it needs under /explorer/. Those
+// paths are the page's own, and no part of the API.
+func (e *Explorer) Mount(mux *http.ServeMux) {
+	web, _ := fs.Sub(embedded, "web") // the name is valid
+	for pattern, serve := range map[string]http.HandlerFunc{
+		"/{$}":             func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, web, "index.html") },
+		"/explorer/{file}": func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, web, r.PathValue("file")) },
+
+		"/explorer/overview": answer(e.serveOverview),
+		"/explorer/search":   answer(e.serveSearch),
+		"/explorer/game":     answer(e.serveGame),
+		"/explorer/closeup":  answer(e.serveCloseup),
+	} {
+		mux.HandleFunc("GET "+pattern, func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Content-Security-Policy", policy)
+			w.Header().Set("X-Content-Type-Options", "nosniff")
+			w.Header().Set("Referrer-Policy", "no-referrer")
+			w.Header().Set("Cache-Control", "no-cache")
+			serve(w, r)
+		})
+	}
+}
+
+func (e *Explorer) serveOverview(*http.Request) (document, error) {
+	return e.overview.get(func() (document, error) { return encode(e.survey()) })
+}
+
+func (e *Explorer) serveSearch(r *http.Request) (d document, err error) {
+	err = e.atDesk(r.Context(), func(ctx context.Context) error {
+		f, err := e.search(ctx, r.FormValue("q"))
+		if err == nil {
+			d, err = encode(f)
+		}
+		return err
+	})
+	return d, err
+}
+
+func (e *Explorer) serveGame(r *http.Request) (document, error) {
+	s, err := e.requestedStage(r)
+	if err != nil {
+		return document{}, err
+	}
+	return s.document.get(func() (d document, err error) {
+		err = e.look(e.ctx, s, func(m *mirror) (err error) {
+			d, err = encode(m.describe())
+			return err
+		})
+		return d, err
+	})
+}
+
+func (e *Explorer) serveCloseup(r *http.Request) (d document, err error) {
+	at, badAt := strconv.ParseUint(r.FormValue("at"), 10, 64)
+	height, badHeight := strconv.ParseUint(r.FormValue("height"), 10, 8)
+	if badAt != nil || badHeight != nil {
+		return d, errBadRequest
+	}
+	s, err := e.requestedStage(r)
+	if err != nil {
+		return d, err
+	}
+	err = e.atDesk(r.Context(), func(ctx context.Context) error {
+		return e.look(ctx, s, func(m *mirror) (err error) {
+			if bits := m.constants.TraceBits; int(height) > bits || at>>bits != 0 {
+				return errBadRequest
+			}
+			d, err = encode(m.closeup(at, int(height)))
+			return err
+		})
+	})
+	return d, err
+}
+
+func (e *Explorer) requestedStage(r *http.Request) (*stage, error) {
+	epoch, err := strconv.ParseUint(r.FormValue("epoch"), 10, 64)
+	if err != nil {
+		return nil, errBadRequest
+	}
+	return e.stageOf(r.Context(), epoch)
+}
+
+// atDesk waits for a free desk, and does a job there.
+func (e *Explorer) atDesk(ctx context.Context, job func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*patience)
+	defer cancel()
+	select {
+	case e.desks <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	defer func(free time.Time) { time.AfterFunc(time.Until(free), func() { <-e.desks }) }(time.Now().Add(deskTime))
+	return job(ctx)
+}
+
+// document is JSON that is ready to send to any number of browsers.
+type document struct{ plain, zipped []byte }
+
+// zipAbove is the size from which a document is worth compressing.
+const zipAbove = 16 << 10
+
+func encode(v any) (document, error) {
+	plain, err := json.Marshal(v)
+	if err != nil || len(plain) < zipAbove {
+		return document{plain: plain}, err
+	}
+	var zipped bytes.Buffer
+	w, _ := gzip.NewWriterLevel(&zipped, gzip.BestSpeed) // the level is valid
+	_, err = w.Write(plain)
+	err = errors.Join(err, w.Close())
+	return document{plain, zipped.Bytes()}, err
+}
+
+// answer sends a document, or else a sentence for the page to show.
+func answer(work func(*http.Request) (document, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		d, err := work(r)
+		switch {
+		case errors.Is(err, errBadRequest):
+			http.Error(w, err.Error(), http.StatusBadRequest)
+		case errors.Is(err, errNoGame):
+			http.Error(w, err.Error(), http.StatusNotFound)
+		case errors.Is(err, errBusy):
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		case err != nil: // which may name addresses that are not for strangers
+			http.Error(w, "this node is busy, or cannot reach the ledger", http.StatusServiceUnavailable)
+		default:
+			d.send(w, r)
+		}
+	}
+}
+
+func (d document) send(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Vary", "Accept-Encoding")
+	body := d.plain
+	if d.zipped != nil && strings.Contains(r.Header.Get("Accept-Encoding"), "gzip") {
+		w.Header().Set("Content-Encoding", "gzip")
+		body = d.zipped
+	}
+	_, _ = w.Write(body) // if the browser has gone, there is nobody to tell
+}

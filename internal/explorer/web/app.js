@@ -1,0 +1,91 @@
+// The explorer's page. The address after # picks a page, which asks the node
+// for what it needs and is drawn afresh each second.
+
+import { capital, h, lead, number, show } from './dom.js';
+import { epochPage } from './game.js';
+import { homePage } from './home.js';
+import { findPage } from './find.js';
+
+const REFRESH_MS = 1000;
+const main = document.querySelector('main');
+
+// ask throws an Error whose message is fit to show.
+async function ask(what, parameters = {}) {
+  const signal = AbortSignal.timeout(10_000);
+  const response = await fetch(`explorer/${what}?${new URLSearchParams(parameters)}`, { signal }).catch(() => {
+    throw new Error('this node does not answer; any other replica or validator serves the same page');
+  });
+  if (response.ok) return response.json();
+  throw Object.assign(new Error((await response.text()).trim()), { status: response.status });
+}
+
+function route() {
+  const [path, query] = location.hash.slice(1).split('?');
+  const [, name, argument = ''] = path.split('/');
+  const page = name === 'epoch' ? epochPage : name === 'find' ? findPage : homePage;
+  return { path, page, argument, choices: new URLSearchParams(query) };
+}
+
+function notices(overview, failure) {
+  const { status, watcher } = overview ?? {};
+  const stale = 'What is shown may be out of date.';
+  show(document.querySelector('#notices'),
+    watcher?.alarm && h('p.notice.bad', `Alarm: ${watcher.alarm}`),
+    overview && !status
+      ? h('p.notice', `This node cannot reach the ledger. ${stale} While the ledger itself is stalled, every clock stands still and nothing is lost.`)
+      : failure && h('p.notice', `${capital(failure.message)}. ${main.hasChildNodes() ? stale : ''}`));
+  show(document.querySelector('#pulse'), status && `${status.name} · block ${number(status.height)}`);
+}
+
+let latest = 0; // only the last refresh that was begun may draw
+let timer, drawnPath, overview;
+
+// refresh draws the page. After a click it makes do with the overview that it has.
+async function refresh(clicked) {
+  const mine = ++latest;
+  clearTimeout(timer);
+  const { path, page, argument, choices } = route();
+  let content, failure;
+  try {
+    if (!clicked || !overview) overview = await ask('overview');
+    content = await page({ ask, overview, argument, choices, width: main.clientWidth });
+  } catch (error) {
+    failure = error;
+  }
+  if (mine !== latest) return;
+  if (path !== drawnPath) {
+    main.replaceChildren();
+    scrollTo(0, 0);
+  }
+  drawnPath = path;
+  if (failure?.status === 400) [content, failure] = [lead('There is no such page.', capital(failure.message) + '.')];
+  if (content) show(main, content);
+  notices(overview, failure);
+  if (!document.hidden) timer = setTimeout(refresh, REFRESH_MS);
+}
+
+// choose changes what the page looks at, without a step in the browser's history.
+function choose(changes) {
+  const { path, choices } = route();
+  for (const [name, value] of new URLSearchParams(changes)) choices.set(name, value);
+  history.replaceState(null, '', `#${path}?${choices}`);
+  refresh(true);
+}
+
+main.addEventListener('click', event => {
+  const target = event.target.closest('[data-choose], [data-point]');
+  if (target?.dataset.choose) choose(target.dataset.choose);
+  if (target?.dataset.point) {
+    const box = target.getBoundingClientRect();
+    choose({ at: Math.floor((event.clientX - box.left) / box.width * target.dataset.point) });
+  }
+});
+main.addEventListener('input', event => choose({ [event.target.name]: event.target.value }));
+
+document.querySelector('#search').addEventListener('submit', event => {
+  event.preventDefault();
+  location.hash = `#/find/${encodeURIComponent(event.target.elements.q.value.trim())}`;
+});
+addEventListener('hashchange', () => refresh(true));
+document.addEventListener('visibilitychange', () => document.hidden || refresh());
+refresh();

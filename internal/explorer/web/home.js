@@ -1,0 +1,88 @@
+// The front page: how the bridge is, at a glance.
+
+import { capital, card, count, dollars, facts, h, lead, meter, number, span, tag } from './dom.js';
+
+export function homePage({ overview }) {
+  const { status, epochs, bonds, replicas, watcher } = overview;
+  return [
+    status ? summary(overview) : lead('The ledger does not answer.', 'It makes blocks while most of its replicas are running and can reach each other.'),
+    status && card('Epochs', h('ul.rows', epochs.map(epoch => epochRow(epoch, overview)))),
+    h('div.pair', status && money(status, bonds), replicaCard(replicas)),
+    watcher && watcherCard(watcher),
+  ];
+}
+
+function summary({ status, bonds }) {
+  const promise = span(Number(status.constants.window) + Number(status.dispute_bound), status);
+  const inPlay = Number(status.confirmed_epoch) + 1;
+  if (bonds?.claims > 1 && inPlay < status.open_epoch) {
+    return lead(`Epoch ${inPlay} is disputed.`, [
+      `Validators have made ${count(bonds.claims, 'rival claim')}. You need do nothing: with one honest validator online, the true claim wins, `,
+      `and its withdrawals are paid within ${promise} of the epoch’s close. `, h('a', { href: `#/epoch/${inPlay}` }, 'Watch the game'), '.']);
+  }
+  return lead('All is calm.',
+    `A withdrawal waits for its epoch to close, and is usually paid ${span(status.constants.window, status)} later. ` +
+    `Under attack that can take up to ${promise}, as long as one honest validator is online. To see where yours is, search for its id or your account.`);
+}
+
+function epochRow(epoch, { status, bonds }) {
+  const [tone, word, sentence] = epochStanding(epoch, status, bonds);
+  return h('li', h('a.row', { href: `#/epoch/${epoch.number}` },
+    h('b', `Epoch ${number(epoch.number)}`), h('span.grow', `${count(epoch.withdrawals, 'withdrawal')}. ${sentence}`), tag(tone, word)));
+}
+
+export function epochStanding(epoch, status, bonds) {
+  const beat = epoch.claims > 1 ? `The winner beat ${count(epoch.claims - 1, 'rival claim')}.` : 'Nobody disputed it.';
+  if (epoch.paid > 0) return ['good', 'paid', beat];
+  if (epoch.confirmed > 0) return ['good', 'confirmed', `${beat} Payouts are being sent.`];
+  if (epoch.closed > 0 && bonds?.claims > 1) return ['warn', 'disputed', `${count(bonds.claims, 'claim')} disagree.`];
+  if (epoch.closed > 0 && bonds?.claims) return ['live', 'claimed', 'Its one claim is waiting out the window.'];
+  if (epoch.closed > 0) return ['live', 'closed', 'It waits for a claim.'];
+
+  const left = Number(epoch.opened) + Number(status.constants.epoch_blocks) - 1 - status.height;
+  if (left > 0) return ['plain', 'open', `It is due to close in ${span(left, status)}.`];
+  if (!epoch.messages) return ['plain', 'open', 'It stays open until it holds a request.'];
+  return ['plain', 'open', 'It closes as soon as the epoch before it is confirmed.'];
+}
+
+function money(status, bonds) {
+  return card('Money',
+    h('p.figure', dollars(status.escrow)),
+    h('p.note', `is in escrow, behind the balances of ${count(status.accounts, 'account')}.`),
+    facts([
+      bonds && [`Staked by ${count(bonds.seats, 'validator')}`, dollars(bonds.stake)],
+      bonds && [`Locked by ${count(bonds.claims, 'claim')}`, dollars(bonds.locked)],
+      ['Bonds burnt so far', dollars(status.burnt)],
+      ['One bond', dollars(status.constants.bond)],
+    ]));
+}
+
+function replicaCard(answers) {
+  const heard = answers.filter(Boolean);
+  const all = heard[0]?.replicas ?? answers.length;
+  const serving = heard.filter(r => r.serving).length;
+  const rows = Array.from({ length: all }, (_, i) => {
+    const r = heard.find(r => Number(r.id) === i + 1);
+    const [tone, word, text] = !r ? ['bad', 'silent', 'No answer reaches this node.']
+      : !r.serving ? ['warn', 'waiting', capital(r.why) + '.']
+        : ['good', r.leader === r.id ? 'leader' : 'serving', `Block ${number(r.height)}`];
+    return h('li.row', h('b', `Replica ${i + 1}`), h('span.grow', text), tag(tone, word));
+  });
+  return card('Ledger', h('p', `${serving} of ${count(all, 'replica')} serving. It takes ${Math.floor(all / 2) + 1} to make blocks.`), h('ul.rows', rows));
+}
+
+export function watcherCard(w) {
+  const [tone, word, sentence] = w.alarm ? ['bad', 'alarm', capital(w.alarm) + '.']
+    : !w.ready ? ['warn', 'not ready', capital(w.why) + '.']
+      : !w.agrees ? ['warn', 'behind', 'A false claim is ahead of the true one.']
+        : w.span ? ['good', 'agrees', `It has run epoch ${w.epoch} itself, and no false claim is ahead of the true one, ${w.span.slice(0, 8)}.`]
+          : ['good', 'ready', 'It follows the ledger, and has no claim to defend yet.'];
+  return card(w.key ? 'This validator' : 'This watcher',
+    h('p.row', h('span.grow', sentence), tag(tone, word)),
+    w.rebuild < 1 && meter('live', w.rebuild, 1, 'Rebuilt so far'),
+    facts([
+      ['False claims that it knows of', number(w.false_claims)],
+      ['Ticks left before a lie could win', number(w.ticks_left)],
+      w.key && ['Moves due', number(w.moves_due)],
+    ]));
+}

@@ -1,0 +1,23 @@
+// Package phrase writes numbers as people read them in a sentence.
+package phrase
+
+import "fmt"
+
+// Count writes "1 claim" or "2,400 claims".
+func Count[N int | uint32 | uint64](n N, noun string) string {
+	if n != 1 {
+		noun += "s"
+	}
+	return Number(n) + " " + noun
+}
+
+// Number writes "2,400".
+func Number[N int | uint32 | uint64](n N) string {
+	if n < 1000 {
+		return fmt.Sprint(n)
+	}
+	return fmt.Sprintf("%s,%03d", Number(n/1000), n%1000)
+}
+
+// Dollars writes "$2,400.05".
+func Dollars(cents uint64) string { return fmt.Sprintf("$%s.%02d", Number(cents/100), cents%100) }

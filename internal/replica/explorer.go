@@ -1,0 +1,33 @@
+package replica
+
+import (
+	"context"
+	"net"
+	"net/http"
+
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/explorer"
+)
+
+// mountExplorer serves the explorer, as one more client of this replica's API.
+// A replica knows its peers only by their peer addresses, so it is there that
+// the explorer asks how they are.
+func (r *Replica) mountExplorer(ctx context.Context, mux *http.ServeMux, api net.Addr) error {
+	self, err := client.Dial([]string{api.String()})
+	if err != nil {
+		return err
+	}
+	o := explorer.Options{Ledger: self}
+	for id := consensus.ID(1); int(id) <= r.replicas; id++ {
+		peer := self
+		if id != r.node.ID() {
+			if peer, err = client.Dial([]string{id.URL()}, client.WithHTTPClient(r.node.Client())); err != nil {
+				return err
+			}
+		}
+		o.Replicas = append(o.Replicas, peer)
+	}
+	explorer.New(ctx, o).Mount(mux)
+	return nil
+}
