@@ -3,6 +3,7 @@ package check
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -56,6 +57,37 @@ func TestASoundRecordPassesWithItsFigures(t *testing.T) {
 	}
 	if o := s.Blocks[s.height()-1].Outcome; o.Escrow != 500+10-60-150 || o.Fees != 4 || o.Burnt != bond {
 		t.Errorf("escrow %d, fees %d, burnt %d", o.Escrow, o.Fees, o.Burnt)
+	}
+}
+
+func TestSeatsAndNewAccountsMoveLedgerMoney(t *testing.T) {
+	const newcomer = people
+	s := newStage(t)
+	s.block(
+		s.sign(liar, chain.Unstake{Amount: 6}), // leaves less than a bond, so it all returns
+		s.sign(alice, chain.Pay{To: key(newcomer), Amount: 3 * bond}),
+		s.sign(newcomer, chain.Stake{Amount: 2 * bond}),
+		s.sign(newcomer, chain.Unstake{Amount: bond}),
+	)
+	s.link()
+	for who, balance := range map[int]uint64{liar: 5000 - 1 + bond + 5, alice: 5000 - 101 - 3*bond, newcomer: 2*bond - 2} {
+		s.read(1, record.Read{Account: &record.Account{Key: key(who), Balance: balance}})
+	}
+	if report := s.judge(); !report.OK {
+		t.Error(report)
+	}
+}
+
+func TestAFloodOfViolationsIsCounted(t *testing.T) {
+	s := newStage(t)
+	for range maxListed + 3 {
+		s.submit(s.sign(bob, chain.Withdraw{To: key(bob), Amount: 1}), chain.Receipt{Height: 1})
+	}
+	s.block()
+	s.link()
+	report := s.judge()
+	if len(report.Violations) != maxListed || !strings.HasSuffix(report.String(), "no block up to 1 holds it (and 3 more)\n") {
+		t.Error(report)
 	}
 }
 
@@ -135,6 +167,23 @@ var doctored = []struct {
 	}},
 	{"a locked bond is taken back", UnbondedMove, func(s *stage) {
 		s.block(s.sign(liar, lieAt(s.fill(), 0).claim()), s.sign(liar, chain.Unstake{Amount: 6}))
+	}},
+	{"a seat is taken with less than a bond", UnbondedMove, func(s *stage) { s.block(s.sign(bob, chain.Stake{Amount: bond - 1})) }},
+	{"a seat is taken when none is free", Overfull, func(s *stage) { s.block(s.sign(bob, chain.Stake{Amount: bond})) }},
+	{"a vacated seat plays on", UnbondedMove, func(s *stage) {
+		s.block(s.sign(liar, lieAt(s.fill(), 0).claim()), s.sign(lateLiar, chain.Unstake{Amount: 2*bond + 1}))
+		s.block(s.sign(lateLiar, chain.Bisect{Node: chain.Node{Epoch: 1}}))
+	}},
+	{"a claim's end is not its last leaf", IllegalMove, func(s *stage) {
+		claim := lieAt(s.fill(), 0).claim()
+		claim.End[0] ^= 1
+		s.block(s.sign(liar, claim))
+	}},
+	{"a node is bisected twice", AppliedTwice, func(s *stage) {
+		truth := s.fill()
+		s.dispute(truth)
+		moves, _ := s.path(truth.Span, 0)
+		s.block(s.sign(lateLiar, moves[0]))
 	}},
 	{"a claim over the quota is applied", IllegalMove, func(s *stage) {
 		truth := s.fill()

@@ -181,7 +181,7 @@ func (c *checker) checkReceipt(s *opened, r chain.Receipt, applied map[chain.Mov
 	case s.fault != chain.OK:
 		c.report(Unsigned, r.Height, acknowledged+"its envelope is %s", s.Replica, r.ID, clock(s.Answered), s.fault.String())
 	case !ok:
-		c.report(Lost, r.Height, acknowledged+"none of the %d blocks holds it", s.Replica, r.ID, clock(s.Answered), c.height())
+		c.report(Lost, r.Height, acknowledged+"no block up to %d holds it", s.Replica, r.ID, clock(s.Answered), c.height())
 	case at.height != r.Height:
 		c.report(Lost, r.Height, acknowledged+"it is in block %d", s.Replica, r.ID, clock(s.Answered), at.height)
 	}

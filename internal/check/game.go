@@ -21,7 +21,8 @@ type game struct {
 	byHeight  [][]*node
 	claims    []*claim
 
-	ticks      uint64 // after the first claim's block
+	started    bool   // the first claim's block has ended
+	ticks      uint64 // since then
 	honestPeak uint64 // the most bonds that honest validators had locked
 }
 
@@ -30,7 +31,6 @@ type position struct{ nodes, proved int }
 
 type node struct {
 	position    *position
-	made        uint64 // in this block
 	left, right *node
 	proved      bool
 	timer       uint64
@@ -57,7 +57,7 @@ func newGame(epoch uint64, context trace.Context, window uint64) *game {
 }
 
 // add returns the node that n names, which may be older than this move.
-func (g *game) add(n chain.Node, height uint64) *node {
+func (g *game) add(n chain.Node) *node {
 	if g.nodes[n] != nil {
 		return g.nodes[n]
 	}
@@ -66,7 +66,7 @@ func (g *game) add(n chain.Node, height uint64) *node {
 	if g.positions[at] == nil {
 		g.positions[at] = new(position)
 	}
-	added := &node{position: g.positions[at], made: height}
+	added := &node{position: g.positions[at]}
 	added.position.nodes++
 	g.nodes[n] = added
 	g.byHeight[n.Height] = append(g.byHeight[n.Height], added)
@@ -75,7 +75,7 @@ func (g *game) add(n chain.Node, height uint64) *node {
 
 func (g *game) entryClosed() bool { return g.window <= g.ticks && g.ticks < 2*g.window }
 
-func (g *game) claim(m chain.Claim, claimant chain.Key, height uint64) *breach {
+func (g *game) claim(m chain.Claim, claimant chain.Key) *breach {
 	root := chain.Node{Epoch: g.epoch, Height: g.context.Bits, Base: g.context.Start, Span: m.Span}
 	switch {
 	case g.entryClosed():
@@ -85,7 +85,7 @@ func (g *game) claim(m chain.Claim, claimant chain.Key, height uint64) *breach {
 	case len(m.Path) != g.context.Bits || !trace.EndsWith(m.Span, 0, m.End, m.Path):
 		return broke(IllegalMove, "span %s does not end with %s", m.Span, m.End)
 	}
-	g.claims = append(g.claims, &claim{m, claimant, g.add(root, height)})
+	g.claims = append(g.claims, &claim{m, claimant, g.add(root)})
 	return nil
 }
 
@@ -103,7 +103,7 @@ func (g *game) disputed(name chain.Node) (*node, *breach) {
 	return n, nil
 }
 
-func (g *game) bisect(m chain.Bisect, height uint64) *breach {
+func (g *game) bisect(m chain.Bisect) *breach {
 	n, b := g.disputed(m.Node)
 	if b != nil {
 		return b
@@ -115,7 +115,7 @@ func (g *game) bisect(m chain.Bisect, height uint64) *breach {
 		return broke(IllegalMove, "%s and %s are not the halves of node %+v", m.Left, m.Right, m.Node)
 	}
 	left, right := m.Children()
-	n.left, n.right = g.add(left, height), g.add(right, height)
+	n.left, n.right = g.add(left), g.add(right)
 	return nil
 }
 
@@ -137,10 +137,11 @@ func (g *game) prove(m chain.Prove) *breach {
 
 // endBlock runs the timers, from the leaves up. A block's tick goes to the
 // nodes that were there, without a rival, at the end of the block before.
-func (g *game) endBlock(height uint64, tick bool) {
-	if tick && len(g.claims) > 0 && g.claims[0].root.made < height {
+func (g *game) endBlock(tick bool) {
+	if tick && g.started {
 		g.ticks++
 	}
+	g.started = len(g.claims) > 0
 	for _, nodes := range g.byHeight {
 		for _, n := range nodes {
 			if tick && n.running {

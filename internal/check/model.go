@@ -86,7 +86,7 @@ func (m *model) step(entries []chain.Entry, refuse func(chain.Entry, *breach)) c
 	}
 	m.outcome.Tick = laneMoves < m.LaneMoves && laneBytes+chain.MaxProofSize <= m.LaneBytes
 	if m.game != nil {
-		m.game.endBlock(m.height, m.outcome.Tick)
+		m.game.endBlock(m.outcome.Tick)
 		if winner := m.game.winner(); winner != nil {
 			m.confirm(winner)
 		}
@@ -115,7 +115,7 @@ func (m *model) apply(e chain.Entry) *breach {
 		if b := m.mayPlay(e.Sender, move.Node.Epoch); b != nil {
 			return b
 		}
-		return m.game.bisect(move, m.height)
+		return m.game.bisect(move)
 	case chain.Prove:
 		if b := m.mayPlay(e.Sender, move.Node.Epoch); b != nil {
 			return b
@@ -150,7 +150,7 @@ func (m *model) claim(sender chain.Key, move chain.Claim) *breach {
 	case s.claims == m.ClaimQuota:
 		return broke(IllegalMove, "its seat has made its %d claims", s.claims)
 	}
-	if b := m.game.claim(move, sender, m.height); b != nil {
+	if b := m.game.claim(move, sender); b != nil {
 		return b
 	}
 	s.claims++
