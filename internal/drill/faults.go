@@ -40,7 +40,7 @@ func (d *director) play(f scenario.Fault) error {
 	if f.HitsHonest() {
 		d.attack.Fault()
 	}
-	defer d.load.AskAgain()
+	defer d.load.AskAgain() // before the fault stops being pending
 	if err != nil || f.Action == scenario.Destroy || !d.sleep(time.Until(ends)) {
 		return err
 	}
@@ -241,10 +241,9 @@ func (d *director) replaceDestroyed(o outage, survey []*api.ReplicaResponse) err
 		return nil
 	}
 	for _, r := range d.replicas {
-		if o.destroyed(r.Name) {
-			if _, err := r.heal(scenario.Destroy); err != nil {
-				return err
-			}
+		if replaced, err := r.replace(); err != nil {
+			return err
+		} else if replaced {
 			d.replaced(r.Name, open)
 		}
 	}

@@ -34,6 +34,7 @@ type stage struct {
 	keys    []ed25519.PrivateKey // of the honest validators
 	record  *record.Writer       // of the attackers, and for notes
 	load    *load.Load
+	dismiss func() // lets the users go, once they are paid
 	attack  *attack.Attacker
 	stuffer *attack.Stuffer
 
@@ -94,6 +95,7 @@ func (s *stage) hire() error {
 	if s.load, err = load.New(s.LoadPlan(), s.genesis); err != nil {
 		return err
 	}
+	s.dismiss = s.load.Linger()
 	// The attackers can keep every core busy, twice over. With threads to
 	// spare, the proxies wait for the kernel's scheduler, which favours them,
 	// and not in Go's queue behind that work.

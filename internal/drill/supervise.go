@@ -79,7 +79,7 @@ func (d *director) over(survey []*api.ReplicaResponse) (bool, error) {
 	if d.pending > 0 {
 		return false, nil
 	}
-	if len(d.acting) > 0 {
+	if d.dismiss(); len(d.acting) > 0 {
 		return false, d.unfinished()
 	}
 	last := d.disputes[len(d.disputes)-1].settled

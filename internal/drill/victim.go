@@ -19,6 +19,7 @@ type victim struct {
 
 	mu                   sync.Mutex
 	downs, pauses, slows int
+	gone                 bool // destroyed, and not replaced
 }
 
 // harm starts a fault. A stale disk comes from oldDisk.
@@ -36,7 +37,10 @@ func (v *victim) harm(action scenario.Action, syncDelay time.Duration, oldDisk s
 		v.downs++
 		v.Kill()
 	case scenario.Wipe, scenario.Destroy, scenario.Stale:
-		v.downs++
+		if !v.gone || action != scenario.Destroy {
+			v.downs++
+		}
+		v.gone = v.gone || action == scenario.Destroy
 		v.Kill()
 		if err := os.RemoveAll(v.Data()); err != nil || action != scenario.Stale {
 			return err
@@ -60,16 +64,33 @@ func (v *victim) heal(action scenario.Action) (restarted bool, err error) {
 		if v.slows--; v.slows == 0 {
 			v.SyncDelay.Store(0)
 		}
-	case action.Restarts(), action == scenario.Destroy:
-		if v.downs--; v.downs > 0 {
-			return false, nil
-		}
-		if err = v.Start(); v.pauses > 0 {
-			v.Pause()
-		}
-		return err == nil, err
+	case action.Restarts():
+		return v.raise()
 	}
 	return false, nil
+}
+
+// replace puts an empty node in the place of a destroyed one, and reports
+// whether there was one.
+func (v *victim) replace() (bool, error) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if !v.gone {
+		return false, nil
+	}
+	v.gone = false
+	_, err := v.raise()
+	return true, err
+}
+
+func (v *victim) raise() (restarted bool, err error) {
+	if v.downs--; v.downs > 0 {
+		return false, nil
+	}
+	if err = v.Start(); v.pauses > 0 {
+		v.Pause()
+	}
+	return err == nil, err
 }
 
 // copyDisk keeps the node's disk as it stands at one instant. Most of it is

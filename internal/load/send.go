@@ -22,6 +22,7 @@ type Load struct {
 	blockTime time.Duration
 	director  *director
 	faults    chan struct{}
+	linger    chan struct{} // nil unless Run is to wait for it
 
 	progress atomic.Pointer[Progress]
 }
@@ -64,6 +65,13 @@ func (l *Load) AskAgain() {
 	case l.faults <- struct{}{}:
 	default:
 	}
+}
+
+// Linger keeps Run going until release is called, so that the users are still
+// there after a fault that outlasts their last payout. Call it before Run.
+func (l *Load) Linger() (release func()) {
+	l.linger = make(chan struct{})
+	return sync.OnceFunc(func() { close(l.linger) })
 }
 
 // Progress may be called while Run runs.
@@ -148,8 +156,10 @@ func (r *run) follow(ctx context.Context, blocks chan<- followed) error {
 }
 
 func (r *run) direct(ctx context.Context, blocks <-chan followed) error {
-	for d := r.director; !d.done(); {
+	for d, linger := r.director, r.linger; !d.done() || linger != nil || len(r.faults) > 0; {
 		select {
+		case <-linger:
+			linger = nil
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-r.faults:
