@@ -44,7 +44,8 @@ fault of its own. The drill copies while the node runs, then freezes it only to 
 A parent that is killed runs no cleanup, so Linux's parent-death signal does it. That signal follows the
 *thread* that started the child, and Go moves goroutines between threads, so each child has a locked thread
 for its whole life. The same thread passes on its cores and its seccomp filter. Other systems get only the
-ordinary cleanup.
+ordinary cleanup. On two cores a test then caught Go handing us the *main* thread, which never ends and
+whose cores stand for the whole process; a child is now never started from that one.
 
 Peak memory is read from `/proc` while a node runs and just before it is killed. The figure that the kernel
 gives for an ended child starts from the parent's own peak, and the drill can hold gigabytes.
@@ -53,7 +54,9 @@ gives for an ended child starts from the parent's own peak, and the drill can ho
 
 - **`games_500` fired too late.** It waited for as many nodes under dispute as the scenario asked for lies.
   In `smoke` only 14 of 16 lies could be distinct, so it fired by its fallback, at the first proof. It now
-  asks the attackers how many they really made.
+  asks the attackers how many they really made. That was still too late, and the smoke test caught it
+  once the validator had become quicker: lies at neighbouring steps part only in the block that proves
+  them, so the wipe found the games over. Lies within four steps now count as one game.
 - **Our first flood was too easy.** With `self_play` the liars made most of the honest side's moves, since
   equal nodes merge, and the wipe fell inside the censored ticks. Now the honest validator must make 50,000
   moves itself, and the censorship comes at the first proof, where the lies' paths have parted and their

@@ -90,19 +90,22 @@ func (a *Attacker) Report() []Outcome {
 	return outcomes
 }
 
-// Lies is at how many steps an epoch's groups mean to lie or, once they have
-// made all their claims, did lie.
-func (a *Attacker) Lies(epoch uint64) (lies int) {
+// Paths is how many true nodes of a height an epoch's lies put under dispute.
+// A group that has claims still to make counts one for each lie that it plans.
+func (a *Attacker) Paths(epoch uint64, height int) int {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	planned, nodes := 0, map[uint64]bool{}
 	for _, s := range a.squads {
 		if s.Epoch == epoch && s.outcome.Claims < s.Claims {
-			lies += s.Lies
+			planned += s.Lies
 		} else if s.Epoch == epoch {
-			lies += s.outcome.Lies
+			for step := range s.steps {
+				nodes[step>>height] = true
+			}
 		}
 	}
-	return lies
+	return planned + len(nodes)
 }
 
 // Truth is the span of an attacked epoch's true history, once it is computed.

@@ -7,8 +7,14 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/scenario"
 )
 
-// manyGames is the 500 of games_500.
-const manyGames = 500
+const (
+	// manyGames is the 500 of games_500.
+	manyGames = 500
+	// lastParting is the least height at which lies count as different games.
+	// Those that part lower down are proved as they part, and a fault that
+	// waited for them would find the games over.
+	lastParting = 2
+)
 
 // dispute mirrors one epoch from its close to its last payout.
 type dispute struct {
@@ -139,9 +145,9 @@ func (d *dispute) reached() []scenario.Trigger {
 
 // peaked is called once a block, and reports whether 500 honest nodes are
 // under dispute or else as many as the attack reaches. An attack has gone as
-// far as it will when all its lies are in play, when their number starts to
+// far as it will when all its paths are in play, when their number starts to
 // fall, or when it leaves the honest side with nothing to do for a while.
-func (d *dispute) peaked(tick bool, lies int) bool {
+func (d *dispute) peaked(tick bool, paths int) bool {
 	if !d.claimed() {
 		return false
 	}
@@ -153,7 +159,7 @@ func (d *dispute) peaked(tick bool, lies int) bool {
 	case now > 0 && tick && len(d.game.Due(root)) == 0:
 		d.lull++
 	}
-	return now >= min(manyGames, max(lies, 1)) || now < before ||
+	return now >= min(manyGames, max(paths, 1)) || now < before ||
 		d.lull > int(d.game.Window()/8) || d.confirmed > 0 && now > 0
 }
 

@@ -55,8 +55,7 @@ func Start(o Options) (*Process, error) {
 	p := &Process{cmd: exec.Command(o.Argv[0], o.Argv[1:]...), done: make(chan struct{})}
 	p.cmd.Env, p.cmd.Stdout, p.cmd.Stderr, p.cmd.SysProcAttr = o.Env, log, log, attributes()
 	started := make(chan error)
-	go func() {
-		runtime.LockOSThread() // never unlocked, so the thread ends with this goroutine
+	go onOwnThread(func() {
 		err := prepareThread(o)
 		if err == nil {
 			err = p.cmd.Start()
@@ -66,11 +65,28 @@ func Start(o Options) (*Process, error) {
 			p.err = p.cmd.Wait()
 			close(p.done)
 		}
-	}()
+	})
 	if err := <-started; err != nil {
 		return nil, err
 	}
 	return p, nil
+}
+
+// onOwnThread runs f on a thread that ends when f does. That rules out the main
+// thread, which is kept busy meanwhile so that the next try gets another.
+func onOwnThread(f func()) {
+	runtime.LockOSThread()
+	if !onMainThread() {
+		f()
+		return
+	}
+	defer runtime.UnlockOSThread()
+	moved := make(chan struct{})
+	go onOwnThread(func() {
+		close(moved)
+		f()
+	})
+	<-moved
 }
 
 // Done is closed once the child has ended.

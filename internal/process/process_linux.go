@@ -18,6 +18,8 @@ func attributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 }
 
+func onMainThread() bool { return unix.Gettid() == os.Getpid() }
+
 func prepareThread(o Options) error {
 	if len(o.Cores) > 0 {
 		if err := unix.SchedSetaffinity(0, coreSet(o.Cores)); err != nil {

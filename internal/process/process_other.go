@@ -12,6 +12,9 @@ var errNotLinux = errors.New("only Linux can do this")
 
 func attributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
 
+// onMainThread does not matter here, since no thread is changed.
+func onMainThread() bool { return false }
+
 func prepareThread(o Options) error {
 	if len(o.Cores) > 0 || o.SyncDelay != nil {
 		return errNotLinux
