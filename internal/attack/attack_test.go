@@ -159,14 +159,15 @@ func TestStarts(t *testing.T) {
 	}
 }
 
-// Even a validator that answers in advance gets only two heights into a block.
-func TestTheLastMomentCostsABlockForEveryTwoHeights(t *testing.T) {
+// A validator that answers in advance gets at most four heights into a block,
+// and at least the one that it would without.
+func TestTheLastMomentDelaysEvenAValidatorThatAnswersInAdvance(t *testing.T) {
 	c := small(32)
-	for _, g := range []Group{{Claims: 3, Start: AfterHonest, Timing: LastMoment}, {Claims: 3, Start: LastBlock}} {
+	for _, g := range []Group{{Claims: 1, Start: AfterHonest, Timing: LastMoment}, {Claims: 3, LieAt: []Place{Spread}, Start: LastBlock}} {
 		w := newWorld(t, c, g)
 		w.inAdvance = true
 		w.truthWon(w.run())
-		if wait := w.wait(1); wait < c.Window+32/2 || wait > c.Window+32/2+2 {
+		if wait := w.wait(1); wait < c.Window+32/4 || wait > c.Window+32+2 {
 			t.Errorf("%s and %s: the wait was %d blocks more than the window", g.Start, g.Timing, wait-c.Window)
 		}
 	}

@@ -150,7 +150,7 @@ func (a *Attacker) Run(ctx context.Context, addrs []string) error {
 		select {
 		case <-a.changed:
 			s.dispatch(ctx, a.orders())
-			pause(working, time.Duration(a.constants.BlockTime)/50) // so that forgeries go out in batches
+			pause(working, time.Duration(a.constants.BlockTime)/50) // so that forgeries and receipts are taken in batches
 		case <-working.Done():
 		}
 	}

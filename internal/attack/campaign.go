@@ -32,7 +32,9 @@ type campaign struct {
 
 	owners  map[chain.Node]*lie // of the nodes that a lie means to defend
 	pending []chain.Node        // owned, and rivaled or on a lie's path; some have been answered
-	sent    map[taskKey]bool
+	// sent holds back each task until after a height: for good, unless it is
+	// refused, and then so that it is sent at most once a block.
+	sent map[taskKey]uint64
 
 	falseLeaves []chain.Node // reached by lies that will try to prove them
 	bonded      map[int]bool // validators who have a bond locked
@@ -50,7 +52,7 @@ func newCampaign(c chain.Constants, closing *chain.Block, squads []*squad, ours 
 		constants: c, squads: squads, squadOf: squadOf, ours: ours,
 		game:   game.New(closed.Epoch, closed.Start, c.TraceBits, c.Window),
 		closed: closing.Height, height: closing.Height,
-		bySpan: map[chain.Hash]*lie{}, owners: map[chain.Node]*lie{}, sent: map[taskKey]bool{},
+		bySpan: map[chain.Hash]*lie{}, owners: map[chain.Node]*lie{}, sent: map[taskKey]uint64{},
 		bonded: map[int]bool{},
 	}
 }
@@ -171,8 +173,8 @@ func (c *campaign) postClaims(b *batch) {
 		}
 		root := c.game.Root(l.span)
 		c.enqueue(b, l.signer(), taskKey{root, true}, l)
-		if l.plays(root) && c.trulyClaimed() && c.lastMoment(l) {
-			c.enqueue(b, l.signer(), taskKey{node: root}, l) // the honest answer is waiting already
+		if c.trulyClaimed() && c.lastMoment(l) {
+			c.descend(b, l, root) // the honest answers are waiting already
 		}
 	}
 }
@@ -211,30 +213,37 @@ func (c *campaign) defendLies(b *batch) {
 			return true
 		}
 		seen[n] = true
-		if !c.sent[taskKey{node: n}] {
+		if !c.isSent(taskKey{node: n}) {
 			c.defend(b, c.owners[n], info)
 		}
 		return false
 	})
 }
 
-// defend answers a node if it has a true rival, and goes on down for as long as
-// those exist already. A rival that is only another lie is left alone, so that the
-// foremost lie can run ahead of them all.
+// defend answers a node if it has a true rival. A rival that is only another lie
+// is left alone, so that the foremost lie can run ahead of them all.
 func (c *campaign) defend(b *batch, l *lie, info game.Info) {
 	n := info.Node
 	if info.Rivaled && (l == c.foremost || l.squad.uses(SelfPlay)) && c.mayMove(l, n) {
 		c.enqueue(b, l.signer(), taskKey{node: n}, l)
 	}
-	// An honest validator answers what is due and one height in advance. A lie
-	// with no tick to spare must count on that, and match both.
-	const honestPace = 2
-	for sent := 0; positionOf(n).holds(l.at) && l.plays(n) && c.mayMove(l, n); sent++ {
-		if _, opposed := c.game.Info(l.trueRival(n)); !opposed && (sent >= honestPace || !c.lastMoment(l)) {
-			return
+	if positionOf(n).holds(l.at) {
+		c.descend(b, l, n)
+	}
+}
+
+// descend bisects down a lie's path for as long as the true rivals exist. A lie
+// with no tick to spare goes on, guessing that the next block will bring more.
+func (c *campaign) descend(b *batch, l *lie, n chain.Node) {
+	// An honest validator answers a few heights in advance, and fewer in a flood.
+	guesses := min(max(2*int(c.constants.LaneMoves)/len(c.lies), 2), 6)
+	for ; l.plays(n) && c.mayMove(l, n); n = l.onPath(strategy.Answer(n, l).(chain.Bisect).Children()) {
+		if _, opposed := c.game.Info(l.trueRival(n)); !opposed {
+			if guesses--; guesses == 0 || !c.lastMoment(l) {
+				return
+			}
 		}
 		c.enqueue(b, l.signer(), taskKey{node: n}, l)
-		n = l.onPath(strategy.Answer(n, l).(chain.Bisect).Children())
 	}
 }
 

@@ -2,6 +2,7 @@ package attack
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -10,11 +11,14 @@ import (
 
 // order is some moves for one key to sign and send.
 type order struct {
-	squad    *squad
-	signer   int
-	tasks    []task
-	expiry   uint64    // stamp fills it in, unless it is set
-	campaign *campaign // which takes the answers; stamp fills it in
+	squad  *squad
+	signer int
+	tasks  []task
+
+	// stamp fills these in.
+	campaign *campaign // which takes the answers
+	height   uint64    // of the block after which it was given
+	expiry   uint64    // unless it is set
 
 	illegal bool // the ledger must refuse them all
 	bare    bool // take back all free stake first, and restore it afterwards
@@ -52,11 +56,13 @@ type signer struct {
 	member int
 }
 
+func (c *campaign) isSent(key taskKey) bool { return c.sent[key] >= c.height }
+
 func (c *campaign) enqueue(b *batch, by signer, key taskKey, h strategy.History) {
-	if c.sent[key] {
+	if c.isSent(key) {
 		return
 	}
-	c.sent[key] = true
+	c.sent[key] = math.MaxUint64
 	if _, ok := b.index[by]; !ok {
 		if b.index == nil {
 			b.index = map[signer]int{}
@@ -76,7 +82,8 @@ func (c *campaign) enqueue(b *batch, by signer, key taskKey, h strategy.History)
 func (c *campaign) stamp(orders []order) []order {
 	orders = slices.DeleteFunc(orders, func(o order) bool { return len(o.tasks) == 0 })
 	for i := range orders {
-		orders[i].campaign, orders[i].expiry = c, cmp.Or(orders[i].expiry, expiry(c.constants, c.height))
+		o := &orders[i]
+		o.campaign, o.height, o.expiry = c, c.height, cmp.Or(o.expiry, expiry(c.constants, c.height))
 	}
 	return orders
 }
@@ -94,7 +101,7 @@ func (c *campaign) answered(o order, t task, m chain.Move, reason chain.Reason) 
 	}
 	switch reason {
 	case chain.Busy, chain.Expired, chain.FarExpiry, chain.Unbonded, chain.UnknownNode, chain.Unrivaled:
-		delete(c.sent, t.key)
+		c.sent[t.key] = o.height
 	default: // it is done, or never can be
 	}
 }

@@ -66,16 +66,14 @@ func (s *sender) submit(ctx context.Context, o order, tasks []task, moves []chai
 		}
 		return
 	}
-	// The next block will have the campaign think again. To do so now would send
-	// a refused move round and round.
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for i, t := range tasks {
-		if i < len(receipts) {
-			refusal = receipts[i].Reason
+	s.update(func() {
+		for i, t := range tasks {
+			if i < len(receipts) {
+				refusal = receipts[i].Reason
+			}
+			o.campaign.answered(o, t, moves[i], refusal)
 		}
-		o.campaign.answered(o, t, moves[i], refusal)
-	}
+	})
 }
 
 func (s *sender) sign(signer int, expiry uint64, moves ...chain.Move) []byte {

@@ -28,7 +28,7 @@ type world struct {
 
 	withdrawals int                    // in each epoch
 	away        func(tick uint64) bool // whether the honest validator is
-	inAdvance   bool                   // whether it also answers the nodes that are only threatened
+	inAdvance   bool                   // whether it also answers two heights that are only threatened
 	onBlock     func(*chain.Block)
 
 	honest      executor
@@ -206,7 +206,13 @@ func (w *world) defend(b *chain.Block) {
 		advance = append(advance, strategy.ThreatenedAfter(g, game.Due{Node: answers(m)}, m)...)
 	}
 	if advance = append(advance, strategy.Threatened(g, t.span)...); w.inAdvance {
+		var second []game.Due
 		for _, due := range advance {
+			m := strategy.Answer(due.Node, t)
+			w.sendHonest(m)
+			second = append(second, strategy.Below(due, m)...)
+		}
+		for _, due := range second {
 			w.sendHonest(strategy.Answer(due.Node, t))
 		}
 	}
