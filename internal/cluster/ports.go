@@ -15,7 +15,7 @@ type Ports struct{ marks []net.PacketConn }
 
 // Take returns n addresses.
 func (p *Ports) Take(n int) ([]string, error) {
-	const lowest, count = 10_000, 22_000
+	const lowest, count = 10_000, 6_384 // some systems pick from 16,384 up
 	var addrs []string
 	for tries := 0; len(addrs) < n; tries++ {
 		if tries == count {
