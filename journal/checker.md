@@ -1,0 +1,40 @@
+# A checker that shares nothing with the rules
+
+**Problem.** A drill is only as good as its verdict. A checker that calls the ledger's code agrees with
+the ledger's bugs, and one that only adds up totals misses a payout sent to the wrong user.
+
+**The model.** It was written from the design and `docs/guest.md`, without reading the ledger, the game,
+the pool or the guest. It sees a block's entries and must reach the same outcome, byte for byte. It
+visits every node in every block to run the timers, where the game keeps them up to date. On its first
+real record the two agreed. When the clock rule was corrected ([clock.md](clock.md)) both were changed
+together, so for that one rule they are not independent; a test holds it to figures worked by hand.
+
+After the first outcome that it cannot reach, the model stops, since every later block would differ
+for the same reason. Payouts are matched by a separate pass that does not stop, so a theft is still
+listed payout by payout.
+
+**Finding the true claim.**
+
+| option | cost | why not |
+|---|---|---|
+| ask the honest validator | none | it is what is being checked |
+| execute without hashing | a small part of the next | a `history_only` lie has the right end state, and would pass |
+| *chosen:* rebuild the whole history | 121 CPU-seconds for the whole check | |
+
+That is `kestrel check` on 3 million accounts, 40,000 withdrawals and 3.8 billion steps: 42 s on 8
+cores that others were using, and 1.1 GiB. Before two leaves were packed to a chunk, a bank run of
+400,000 took 341 CPU-seconds and 1.7 GiB. Its record was 341 MB, of which 138 MB is the genesis.
+
+**"A refusal changes nothing" needs the attempts.** The first design recorded each call to the client.
+But the client asks again by itself when a replica fails, so a `busy` may follow an unseen attempt that
+is later applied. Excusing every such refusal would check nothing, and a client without failover would
+not be the one that users have. So the record counts the HTTP requests behind each call, and a refusal
+binds only if it was the only attempt.
+
+**Stale reads need a forgetful client.** The client discards an answer older than one it has seen, which
+would hide a replica that serves old state. Each sampled read therefore has a client of its own. To see
+that this can fail, the read barrier was taken out of the replica and one follower was cut off from its
+peers for 3 s: 44 stale reads were reported, and none with the barrier back.
+
+**Doctored records.** The tests stage a real dispute and then spoil it in some 50 ways, each of which
+must be reported under its own rule. Seven more records stop just short of a breach, and must pass.
