@@ -53,7 +53,7 @@ func (m *mirror) closeup(at uint64, height int) closeup {
 	c := closeup{Start: at >> height << height, Height: height, Replaying: m.replaying(), Rivals: []rival{}, Halves: [2][]half{{}, {}}, Step: m.step(at)}
 	rivals := m.rivalsAt(c.Start, height)
 	c.All = len(rivals)
-	for _, n := range rivals[:min(len(rivals), maxRivals)] {
+	for _, n := range sample(rivals) {
 		r := rival{State: state(n)}
 		if n.Bisected {
 			left, right := n.Children()
@@ -72,6 +72,21 @@ func (m *mirror) closeup(at uint64, height int) closeup {
 		c.Halves[0][i].Shared = parents[left.node.Span] - 1
 	}
 	return c
+}
+
+// sample picks the rivals to show: the first, then those that merge with it as
+// far as they leave room for two that do not.
+func sample(rivals []game.Info) []game.Info {
+	var merged, apart []game.Info
+	for _, n := range rivals {
+		if n.Left == rivals[0].Left {
+			merged = append(merged, n)
+		} else {
+			apart = append(apart, n)
+		}
+	}
+	shown := append(merged[:min(len(merged), maxRivals-min(len(apart), 2))], apart...)
+	return shown[:min(len(shown), maxRivals)]
 }
 
 // place finds a node in a list of halves, to which it adds it if need be.

@@ -3,6 +3,7 @@ package explorer
 import (
 	"cmp"
 	"fmt"
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -34,8 +35,7 @@ func draw(g Game, steps []*step) string {
 		fmt.Fprintf(&b, "and %s more, none above %d\n", phrase.Number(len(rest)), best.Total)
 	}
 	if len(g.Marks) > 0 {
-		fmt.Fprintf(&b, "\nTrace   |%s|\n        %s; x is a proved lie, and ? one that is not pinned down\n",
-			traceLine(g), phrase.Count(uint64(1)<<g.TraceBits, "step"))
+		fmt.Fprintf(&b, "\nTrace   %s\n", traceLine(g))
 		fmt.Fprintf(&b, "Tree    %s, %s, %s, %s\n",
 			phrase.Count(g.Nodes, "node"), phrase.Count(g.Bisections, "bisection"), phrase.Count(g.Merges, "merge"), phrase.Count(g.Proofs, "proof"))
 	}
@@ -55,18 +55,24 @@ func draw(g Game, steps []*step) string {
 	return b.String()
 }
 
-// traceLine shows in each column the least settled of the marks there.
+// traceLine draws the least stretch that holds all of several marks, and in
+// each column the least settled of those there.
 func traceLine(g Game) string {
-	line := []byte(strings.Repeat("-", columns))
+	height, first := g.TraceBits, g.Marks[0]
+	if len(g.Marks) > 1 {
+		height = max(first.Height, bits.Len64(first.Start^g.Marks[len(g.Marks)-1].Start))
+	}
+	start, line := first.Start>>height<<height, []byte(strings.Repeat("-", columns))
 	for _, m := range g.Marks {
 		middle := m.Start + uint64(1)<<m.Height/2
-		if at := &line[middle*columns>>g.TraceBits]; !m.Proved {
+		if at := &line[(middle-start)*columns>>height]; !m.Proved {
 			*at = '?'
 		} else if *at != '?' {
 			*at = 'x'
 		}
 	}
-	return string(line)
+	return fmt.Sprintf("|%s|\n        steps %s to %s; x is a proved lie, ? is not pinned down",
+		line, phrase.Number(start), phrase.Number(start+1<<height-1))
 }
 
 // blockLine shows in each column the fullest game lane of the blocks there.

@@ -73,11 +73,12 @@ function choose(changes) {
 }
 
 main.addEventListener('click', event => {
-  const target = event.target.closest('[data-choose], [data-point]');
-  if (target?.dataset.choose) choose(target.dataset.choose);
-  if (target?.dataset.point) {
+  const target = event.target.closest('[data-choose], [data-steps]');
+  const { choose: changes, first, steps } = target?.dataset ?? {};
+  if (changes) choose(changes);
+  if (steps) {
     const box = target.getBoundingClientRect();
-    choose({ at: Math.floor((event.clientX - box.left) / box.width * target.dataset.point) });
+    choose({ at: Number(first) + Math.floor((event.clientX - box.left) / box.width * steps) });
   }
 });
 main.addEventListener('input', event => choose({ [event.target.name]: event.target.value }));

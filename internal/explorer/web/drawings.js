@@ -3,50 +3,53 @@
 
 import { count, h, number, svg } from './dom.js';
 
-// tree draws the trace as a line, and above it the path from the claims to each mark.
-export function tree({ marks, trace_bits: bits }, focus, width) {
-  const top = 10, floor = width < 600 ? 170 : 210, margin = 7;
-  const x = step => margin + Math.round(step / 2 ** bits * (width - 2 * margin));
+// tree draws a stretch of the trace as a line, and above it the path to each mark there.
+export function tree(allMarks, { mark: chosen, start: first, height: tall }, width) {
+  const top = 10, floor = width < 600 ? 160 : 190, margin = 7, steps = 2 ** tall;
+  const marks = allMarks.filter(m => m.start >= first && m.start < first + steps && m.height <= tall);
+  const x = step => margin + Math.round((step - first) / steps * (width - 2 * margin));
   // Deep halves are narrower than a pixel, so the first levels get most of the room.
-  const y = height => Math.round(top + (floor - top) * (0.55 * (1 - 0.8 ** (bits - height)) / (1 - 0.8 ** bits) + 0.45 * (1 - height / bits)));
+  const fall = depth => 0.7 * (1 - 0.82 ** depth) / (1 - 0.82 ** tall) + 0.3 * depth / tall;
+  const y = height => Math.round(top + (floor - top) * fall(tall - height));
   const centre = (start, height) => x(start - start % 2 ** height + 2 ** height / 2);
   const edge = (start, height) => {
     const [x0, y0, x1, y1] = [centre(start, height + 1), y(height + 1), centre(start, height), y(height)];
     return x0 === x1 ? `M${x0} ${y0}V${y1}` : `M${x0} ${y0}C${x0} ${y1} ${x1} ${y0} ${x1} ${y1}`;
   };
 
-  const shared = new Map(); // each edge, by height and column, and how many paths use it
-  const dots = { bad: new Set(), warn: new Set() }, ranges = new Set();
-  const crowded = marks.length > width / 6;
+  const edges = new Map(); // by column and height, with the number of paths that share each
+  const dots = { warn: new Set(), bad: new Set() }, ranges = new Set();
   for (const { start, height, proved } of marks) {
-    for (let level = height; level < bits; level++) {
+    for (let level = height; level < tall; level++) {
       const key = centre(start, level) * 64 + level;
-      if (shared.has(key)) shared.get(key).paths++;
-      else shared.set(key, { start, level, paths: 1 });
+      if (edges.has(key)) edges.get(key).paths++;
+      else edges.set(key, { start, level, paths: 1 });
     }
     dots[proved ? 'bad' : 'warn'].add(`M${centre(start, height)} ${y(height)}h0`);
     if (!proved) ranges.add(`M${x(start)} ${floor}H${Math.max(x(start + 2 ** height), x(start) + 2)}`);
   }
-  const byWeight = Map.groupBy(shared.values(), e => Math.round(Math.log2(e.paths) / Math.log2(marks.length + 3) * 5));
-  const { start, height } = focus.mark;
-  const path = Array.from({ length: bits - height }, (_, i) => edge(start, height + i));
+  const crowded = dots.bad.size + dots.warn.size > width / 8;
+  const byWeight = Map.groupBy(edges.values(), e => Math.floor(Math.log2(e.paths) / Math.log2(marks.length + 3) * 5));
+  const path = Array.from({ length: tall - chosen.height }, (_, i) => edge(chosen.start, chosen.height + i));
 
-  return svg('svg.tree', { viewBox: `0 0 ${width} ${floor + 28}`, role: 'img', 'aria-label': `The bisection tree, with ${count(marks.length, 'disagreement')}`, 'data-point': 2 ** bits },
-    svg('g.branches', [...byWeight].map(([weight, edges]) => svg('path', {
-      d: edges.map(e => edge(e.start, e.level)).join(''), 'stroke-width': (crowded ? 0.4 : 1.2) + weight * 0.7,
-    }))),
-    svg('path.line', { d: `M${x(0)} ${floor}H${x(2 ** bits)}` }),
-    svg('path.range', { d: [...ranges].join('') }),
-    svg('path.chosen', { d: path.join('') }),
-    Object.entries(dots).map(([tone, at]) => svg(`path.dots.${tone}`, { d: [...at].join(''), 'stroke-width': crowded ? 5 : 10 })),
-    svg('circle.ring', { cx: centre(start, height), cy: y(height), r: 6 }),
-    svg('circle.place', { cx: centre(start, focus.height), cy: y(focus.height), r: 4 }),
-    svg('text', { x: x(0), y: floor + 24 }, 'step 0'),
-    svg('text', { x: x(2 ** bits), y: floor + 24, 'text-anchor': 'end' }, number(2 ** bits - 1)));
+  return svg('svg.tree', {
+    viewBox: `0 0 ${width} ${floor + 28}`, role: 'img', 'aria-label': `The bisection tree, with ${count(marks.length, 'disagreement')}`,
+    'data-first': first, 'data-steps': steps,
+  },
+  svg('g.branches', [...byWeight].map(([weight, alike]) => svg('path', {
+    d: alike.map(e => edge(e.start, e.level)).join(''), 'stroke-width': (crowded ? 0.35 : 1.2) + weight * 0.7,
+  }))),
+  svg('path.line', { d: `M${x(first)} ${floor}H${x(first + steps)}` }),
+  svg('path.range', { d: [...ranges].join('') }),
+  svg('path.chosen', { d: path.join('') }),
+  Object.entries(dots).map(([tone, at]) => svg(`path.dots.${tone}`, { d: [...at].join(''), 'stroke-width': crowded ? 4 : 9 })),
+  svg('circle.ring', { cx: centre(chosen.start, chosen.height), cy: y(chosen.height), r: 6 }),
+  svg('text', { x: x(first), y: floor + 24 }, `step ${number(first)}`),
+  svg('text', { x: x(first + steps), y: floor + 24, 'text-anchor': 'end' }, number(first + steps - 1)));
 }
 
 const STATES = {
-  unrivaled: ['good', half => `no rival · ${number(half.timer)}`],
+  unrivaled: ['plain', half => `timer at ${number(half.timer)}`],
   proved: ['good', () => 'proved'],
   bisected: ['live', () => 'bisected'],
   due: ['warn', () => 'move due'],
@@ -71,7 +74,7 @@ export function bisection({ rivals, halves }) {
   return svg('svg.bisection', { viewBox: `-1 0 392 ${top + height}`, role: 'img', 'aria-label': 'Rivals and their halves' },
     ['first half', 'the rivals', 'second half'].map((label, i) => svg('text', { x: columns[i] + box / 2, y: 12 }, label)),
     svg('g.branches', svg('path', { d: edges.join(''), 'stroke-width': 1.5 })),
-    rivals.map((r, i) => node(1, top + i * row, `Rival ${i + 1}`, r)),
+    rivals.map((r, i) => node(1, top + i * row, rivals.length > 1 ? `Rival ${i + 1}` : 'No rival', r)),
     halves.map((list, side) => list.map((half, i) =>
       node(2 * side, halfY(side, i), half.shared ? `${number(half.shared + 1)} merged` : 'Its own', half))));
 }
@@ -84,7 +87,7 @@ export function blockChart({ blocks, block_moves: most, lane_moves: lane, height
     if (own) bars[full ? 'warn' : 'live'] += `M${i} ${most}v${-own}h1v${own}z`;
     if (users) bars.plain += `M${i} ${most - own}v${-users}h1v${users}z`;
   });
-  const width = Math.max(blocks.length, 60);
+  const width = Math.max(blocks.length, 1);
   return [
     svg('svg.blocks', { viewBox: `0 0 ${width} ${most}`, preserveAspectRatio: 'none', role: 'img', 'aria-label': 'Moves in each block' },
       Object.entries(bars).map(([tone, d]) => svg(`path.${tone}`, { d })),

@@ -54,9 +54,18 @@ function focusOf({ marks, trace_bits: bits }, choices) {
     const distance = mark => Math.abs(middle(mark) - choices.get('at'));
     marks.forEach((mark, i) => { if (distance(mark) < distance(marks[index])) index = i; });
   }
-  const mark = marks[index], deepest = Math.min(bits - mark.height, bits - 1);
-  const depth = Math.max(0, Math.min(Math.floor(choices.get('depth')) || 0, deepest));
-  return { index, mark, depth, deepest, height: bits - depth };
+  const mark = marks[index], deepest = bits - Math.max(mark.height, 1);
+  const wanted = choices.has('depth') ? Math.floor(choices.get('depth')) || 0 : firstFork(marks, bits);
+  const depth = Math.max(0, Math.min(wanted, deepest)), height = bits - depth;
+  return { index, mark, depth, deepest, height, start: mark.start - mark.start % 2 ** height };
+}
+
+// firstFork is the depth at which the marks' paths first part. An epoch often
+// fills little of its trace, and its lies would otherwise share one pixel.
+function firstFork(marks, bits) {
+  if (marks.length < 2) return 0;
+  const height = Math.max(marks[0].height, 32 - Math.clz32(marks[0].start ^ marks.at(-1).start));
+  return bits - height;
 }
 
 const middle = mark => mark.start + (2 ** mark.height - 1) / 2;
@@ -72,13 +81,16 @@ async function closeupOf(ask, game, { mark, height }) {
 function traceCard(game, focus, width) {
   const proved = game.marks.filter(mark => mark.proved).length, open = game.marks.length - proved;
   return card('Where the lies are',
-    h('p.note', `The line is the epoch’s ${count(2 ** game.trace_bits, 'step')}. Rivals halve what they disagree on, from the whole at the top down to one step. ` +
-      `Their paths share ${count(game.bisections, 'bisection')}, and ${count(game.merges, 'half', 'halves')} merged. Choose a place to look closer.`),
-    tree(game, focus, width),
+    h('p.note', `The line is ${focus.depth ? `${number(2 ** focus.height)} of ` : ''}the epoch’s ${count(2 ** game.trace_bits, 'step')}. ` +
+      'Rivals halve what they disagree on, down to one step. ' +
+      `That has taken ${count(game.bisections, 'bisection')}, in which ${count(game.merges, 'half', 'halves')} merged. Choose a place to look closer.`),
+    tree(game.marks, focus, width),
+    h('label.pager', h('span.note', 'Whole epoch'),
+      h('input', { type: 'range', name: 'depth', min: 0, max: focus.deepest, value: focus.depth, 'aria-label': 'Zoom' }), h('span.note', 'One place')),
     h('p.legend',
       h('span.key.bad', `${count(proved, 'lie')} proved`),
       open > 0 && h('span.key.warn', `${count(open, 'disagreement')} ${game.decided ? 'never played out' : 'still being narrowed'}`),
-      h('span.key.live', 'the path shown below')));
+      h('span.key.live', 'the chosen one')));
 }
 
 const stretch = (start, height) => height ? `steps ${number(start)} to ${number(start + 2 ** height - 1)}` : `step ${number(start)}`;
@@ -104,20 +116,18 @@ function contrast(text, other) {
   return h('code', words(text).map(word => theirs.includes(word) ? word : h('mark', word)));
 }
 
-function bisectionCard(game, { depth, deepest }, closeup) {
+function bisectionCard(game, { depth }, closeup) {
   const hidden = closeup.all - closeup.rivals.length;
-  return card(`Bisection ${depth + 1} of ${game.trace_bits} on its path`,
+  return card(`Bisection ${depth + 1} of ${game.trace_bits}`,
     h('p.note', `${count(closeup.all, 'rival')} for ${stretch(closeup.start, closeup.height)}${hidden ? `, of which ${closeup.rivals.length} are shown` : ''}. ` +
       'Equal halves merge into one node, which is answered once.'),
-    bisection(closeup),
-    h('label.pager', h('span.note', 'Whole epoch'),
-      h('input', { type: 'range', name: 'depth', min: 0, max: deepest, value: depth, 'aria-label': 'Depth' }), h('span.note', 'The lie')));
+    bisection(closeup));
 }
 
 function claimsCard({ claims, window }, shown) {
   const rest = claims.slice(shown), refuted = rest.filter(c => c.verdict === 'refuted').length;
   return card('Timers',
-    h('p.note', `A claim gains ticks only while nobody answers it. It wins at ${number(window)}, or when entry has closed and all the others are refuted.`),
+    h('p.note', `A claim’s timer stops while it has a rival to answer. It wins at ${number(window)}, or when entry has closed and all the others are refuted.`),
     h('ul.claims', claims.slice(0, shown).map(c => h('li',
       h('div.row', h('b', { title: c.span }, `Claim ${number(c.number)}`), h('span.grow', 'by ', findLink(c.claimant)),
         h('span.note', `${number(c.total)} of ${number(window)}`), tag(TONES[c.verdict], c.verdict)),
