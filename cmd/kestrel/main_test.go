@@ -45,10 +45,10 @@ type terminal struct {
 	chain *cluster.Cluster
 }
 
-func startChain(t *testing.T) *terminal { return startChainWith(t, 0) }
+func startChain(t *testing.T) *terminal { return startChainWith(t, func(*cluster.Plan) {}) }
 
-// startChainWith also funds that many users of kestrel load.
-func startChainWith(t *testing.T, users int) *terminal {
+// startChainWith lets the test change the chain first.
+func startChainWith(t *testing.T, change func(*cluster.Plan)) *terminal {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
@@ -61,7 +61,8 @@ func startChainWith(t *testing.T, users int) *terminal {
 	c.BlockTime, c.EpochBlocks, c.TraceBits = chain.Duration(100*time.Millisecond), 5, 16
 	c.Window, c.TicksPerMove, c.CensorshipBudget, c.AbsenceBudget = 30, 1, 1, 10
 	dir := t.TempDir()
-	plan := cluster.Plan{Name: t.Name(), Constants: c, Guest: guest.ELF(), Funds: treasury, Accounts: users, Attack: attack.Plan{Seed: 1}}
+	plan := cluster.Plan{Name: t.Name(), Constants: c, Guest: guest.ELF(), Funds: treasury, Attack: attack.Plan{Seed: 1}}
+	change(&plan)
 	_, err = cluster.Init(dir, plan, cluster.Layout{Replicas: addrs[:3], Peers: addrs[3:6], Validators: addrs[6:]})
 	must(t, err)
 	nodes, err := cluster.Open(dir)

@@ -26,6 +26,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/check"
 	"github.com/kestrel-bridge/kestrel/internal/cluster"
 	"github.com/kestrel-bridge/kestrel/internal/record"
@@ -170,6 +171,8 @@ func (d *director) boot() error {
 	if err := d.cluster.Start(ctx, d.cluster.Replicas); err != nil {
 		return err
 	}
+	nodes := d.cluster.Nodes()
+	d.narrator.say(0, setting, "watch it in the explorer, at %s", client.URL(nodes[len(nodes)-1].API))
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.now.time = time.Now()

@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/disasm"
 	"github.com/kestrel-bridge/kestrel/internal/judge"
+	"github.com/kestrel-bridge/kestrel/internal/phrase"
 	"github.com/kestrel-bridge/kestrel/internal/scenario"
 	"github.com/kestrel-bridge/kestrel/internal/trace"
 )
@@ -15,36 +16,19 @@ import (
 // proofsTold is how many of an epoch's proofs are told one by one.
 const proofsTold = 4
 
-// count writes "1 claim" or "2,400 claims".
-func count[N int | uint32 | uint64](n N, noun string) string {
-	if n != 1 {
-		noun += "s"
-	}
-	return commas(uint64(n)) + " " + noun
-}
-
-func commas(n uint64) string {
-	if n < 1000 {
-		return fmt.Sprint(n)
-	}
-	return fmt.Sprintf("%s,%03d", commas(n/1000), n%1000)
-}
-
-func dollars(cents uint64) string { return fmt.Sprintf("$%s.%02d", commas(cents/100), cents%100) }
-
 func short(h chain.Hash) string { return h.String()[:8] }
 
 func (n *Narrator) introduce(s *scenario.Scenario) {
 	c, v := s.Chain, s.Validators
 	n.say(0, setting, "%d replicas, %s, %s and %s",
-		scenario.Replicas, count(v.Honest, "honest validator"), count(v.Dishonest, "dishonest one"), count(s.Accounts, "user"))
-	n.say(0, setting, "blocks of %s, epochs of %s, 2^%d steps", c.BlockTime, count(c.EpochBlocks, "block"), c.TraceBits)
+		scenario.Replicas, phrase.Count(v.Honest, "honest validator"), phrase.Count(v.Dishonest, "dishonest one"), phrase.Count(s.Accounts, "user"))
+	n.say(0, setting, "blocks of %s, epochs of %s, 2^%d steps", c.BlockTime, phrase.Count(c.EpochBlocks, "block"), c.TraceBits)
 	n.say(0, setting, "a window of %d ticks; budgets: censorship %d, absence %d", c.Window, c.CensorshipBudget, c.AbsenceBudget)
-	n.say(0, setting, "a dispute bound of %d blocks; a bond of %s", c.Bounds().DisputeBound, dollars(c.Bond))
+	n.say(0, setting, "a dispute bound of %d blocks; a bond of %s", c.Bounds().DisputeBound, phrase.Dollars(c.Bond))
 }
 
 func (n *Narrator) closed(height uint64, p *dispute) {
-	n.say(height, users, "epoch %d closes, with %s saved among %s", p.Epoch, count(p.Withdrawals, "withdrawal"), count(p.Messages, "message"))
+	n.say(height, users, "epoch %d closes, with %s saved among %s", p.Epoch, phrase.Count(p.Withdrawals, "withdrawal"), phrase.Count(p.Messages, "message"))
 }
 
 // played tells what a block did to an epoch.
@@ -55,7 +39,7 @@ func (n *Narrator) played(b *chain.Block, p *dispute, program trace.Program) {
 		n.say(b.Height, defender, "the true claim, %s, is posted, and its timer starts", short(p.truth))
 	}
 	if now.lies > 2*p.liesTold {
-		text := count(now.lies, "false claim") + " so far"
+		text := phrase.Count(now.lies, "false claim") + " so far"
 		if p.liesTold == 0 {
 			text += ". Rivals stop each other's timers, and each side must now halve its history until one step is left"
 		}
@@ -83,13 +67,13 @@ func (n *Narrator) ended(b *chain.Block, p *dispute, now tally) {
 		n.say(b.Height, attackers, "a FALSE claim, %s, is confirmed", short(p.winner))
 	case now.lies > 0:
 		n.say(b.Height, defender, "the true claim is confirmed after %s, and the bonds of %s are burnt",
-			count(now.proofs, "one-step proof"), count(now.lies, "false claim"))
+			phrase.Count(now.proofs, "one-step proof"), phrase.Count(now.lies, "false claim"))
 	default:
 		n.say(b.Height, defender, "the claim is confirmed, unopposed")
 	}
 	if p.settled > 0 {
 		n.say(b.Height, users, "epoch %d is settled, %s after its close: %s paid, %s in all, and %s rejected",
-			p.Epoch, count(p.settled-p.closed, "block"), count(p.paid, "withdrawal"), dollars(p.money), commas(uint64(p.rejected)))
+			p.Epoch, phrase.Count(p.settled-p.closed, "block"), phrase.Count(p.paid, "withdrawal"), phrase.Dollars(p.money), phrase.Number(uint64(p.rejected)))
 	}
 }
 
@@ -97,7 +81,7 @@ func (n *Narrator) ended(b *chain.Block, p *dispute, now tally) {
 func (d *dispute) describe(proof chain.Prove, program trace.Program) string {
 	step, err := judge.Describe(program, proof.Node.Start, proof.Witness)
 	if err != nil {
-		return fmt.Sprintf("step %s is proved", commas(proof.Node.Start))
+		return fmt.Sprintf("step %s is proved", phrase.Number(proof.Node.Start))
 	}
 	leaf := func(h chain.Hash) string {
 		if effect, ok := trace.ParseEffect(h); ok && !step.Seal {
@@ -105,9 +89,9 @@ func (d *dispute) describe(proof chain.Prove, program trace.Program) string {
 		}
 		return short(h)
 	}
-	text := fmt.Sprintf("step %s seals the state as %s", commas(proof.Node.Start), leaf(step.Leaf))
+	text := fmt.Sprintf("step %s seals the state as %s", phrase.Number(proof.Node.Start), leaf(step.Leaf))
 	if !step.Seal {
-		text = fmt.Sprintf("step %s, `%s`, gives %s", commas(proof.Node.Start), disasm.Instruction(step.Registers[0], step.Instruction), leaf(step.Leaf))
+		text = fmt.Sprintf("step %s, `%s`, gives %s", phrase.Number(proof.Node.Start), disasm.Instruction(step.Registers[0], step.Instruction), leaf(step.Leaf))
 	}
 	for rival := range d.game.Rivals(proof.Node) {
 		return text + "; the lie said " + leaf(rival.Span)
@@ -145,7 +129,7 @@ func (d *director) scene() string {
 		if t := p.told; p.settled == 0 && p.game != nil {
 			window := d.Chain.Window
 			return fmt.Sprintf("truth %s %d/%d  best lie %d  refuted %d/%d  nodes %s",
-				bar(t.trueTotal, window), min(t.trueTotal, window), window, t.falseTotal, t.refuted, t.lies, commas(uint64(p.game.Len())))
+				bar(t.trueTotal, window), min(t.trueTotal, window), window, t.falseTotal, t.refuted, t.lies, phrase.Number(uint64(p.game.Len())))
 		} else if p.settled == 0 {
 			return fmt.Sprintf("paying %s %d/%d", bar(uint64(p.paid+p.rejected), uint64(p.Withdrawals)), p.paid+p.rejected, p.Withdrawals)
 		}
@@ -155,7 +139,7 @@ func (d *director) scene() string {
 	}
 	sent := d.load.Progress()
 	return fmt.Sprintf("users %s %s of %s saved", bar(uint64(sent.Saved+sent.Refused), uint64(sent.Planned)),
-		commas(uint64(sent.Saved)), count(sent.Planned, "request"))
+		phrase.Number(uint64(sent.Saved)), phrase.Count(sent.Planned, "request"))
 }
 
 func bar(done, all uint64) string {
@@ -169,10 +153,10 @@ func (n *Narrator) conclude(r *Report) {
 		n.say(0, status, "%s", note)
 	}
 	n.say(0, checker, "%s paid and %s rejected, each matched with an independent replay; the longest wait was %s (%.1f s)",
-		count(r.Paid, "withdrawal"), commas(uint64(r.Rejected)), count(r.WaitMax, "block"), r.WaitMaxS)
+		phrase.Count(r.Paid, "withdrawal"), phrase.Number(uint64(r.Rejected)), phrase.Count(r.WaitMax, "block"), r.WaitMaxS)
 	if r.FalseClaims > 0 {
 		n.say(0, checker, "against %s the honest side made %s and locked %s; the best lie reached %d of %d ticks",
-			count(r.FalseClaims, "false claim"), count(r.HonestMoves, "move"), count(r.HonestBondsPeak, "bond"), r.FalseTimerMax, r.Constants.Window)
+			phrase.Count(r.FalseClaims, "false claim"), phrase.Count(r.HonestMoves, "move"), phrase.Count(r.HonestBondsPeak, "bond"), r.FalseTimerMax, r.Constants.Window)
 	}
 	for _, v := range r.Violations {
 		n.say(0, topic{"BROKEN", "1;31"}, "%s", v)

@@ -1,0 +1,163 @@
+package explorer
+
+import (
+	"encoding/binary"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/elfimage"
+	"github.com/kestrel-bridge/kestrel/internal/judge/judgetest"
+	"github.com/kestrel-bridge/kestrel/internal/machine"
+	"github.com/kestrel-bridge/kestrel/internal/strategy"
+	"github.com/kestrel-bridge/kestrel/internal/trace"
+)
+
+const testBits = 10
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func equal[T any](t *testing.T, what string, got, want T) {
+	t.Helper()
+	if !reflect.DeepEqual(got, want) {
+		t.Fatalf("%s:\n got %+v\nwant %+v", what, got, want)
+	}
+}
+
+// lie is a history with one false leaf.
+type lie struct {
+	strategy.History
+	at   uint64
+	leaf chain.Hash
+}
+
+func (l lie) Span(start uint64, height int) chain.Hash {
+	switch {
+	case l.at>>height<<height != start:
+		return l.History.Span(start, height)
+	case height == 0:
+		return l.leaf
+	}
+	span, _ := trace.Join(start, height, l.Span(start, height-1), l.Span(start+1<<(height-1), height-1))
+	return span
+}
+
+// table is a mirror of a game about a program that sets a0 to 42, adds 1 and halts.
+type table struct {
+	*testing.T
+	*mirror
+	truth *judgetest.Epoch
+}
+
+func newTable(t *testing.T) table {
+	code, _ := binary.Append(nil, binary.LittleEndian, []uint32{0x02a00513, 0x00150513, 0x00100073})
+	state, program, err := machine.Load(elfimage.Build(abi.MemoryStart, elfimage.Segment{Address: abi.MemoryStart, Bytes: code}))
+	must(t, err)
+	c := chain.Reference()
+	c.TraceBits, c.Window = testBits, 50
+	m, err := newMirror(
+		&api.StatusResponse{Height: 7, Constants: api.NewConstants(c), Program: &api.Program{Entry: program.Entry, DataStart: program.DataStart}},
+		&api.Epoch{Number: 1, Closed: 7, Start: state.Root().String(), Inbox: chain.Hash{}.String()})
+	must(t, err)
+	return table{t, m, judgetest.Run(t, state, program, testBits, nil)}
+}
+
+// round is a block with every move that the players have due, but for the liars' proofs.
+func (t table) round(players ...strategy.History) {
+	b := &chain.Block{Header: chain.Header{Height: t.height + 1}, Outcome: chain.Outcome{Tick: true}}
+	for i, h := range players {
+		for move := range strategy.Moves(t.game, h) {
+			_, liar := h.(lie)
+			made := slices.ContainsFunc(b.Entries, func(e chain.Entry) bool { return reflect.DeepEqual(e.Move, move) })
+			if !made && (!liar || move.Kind() != chain.KindProve) {
+				b.Entries = append(b.Entries, chain.Entry{Sender: chain.Key{byte(i)}, Move: move})
+			}
+		}
+	}
+	must(t.T, t.follow(b))
+}
+
+func (t table) says(want string) {
+	t.Helper()
+	if g := t.describe(); !strings.Contains(g.Headline+" "+g.Story, want) {
+		t.Fatalf("the game says %q and %q, not %q", g.Headline, g.Story, want)
+	}
+}
+
+func (t table) verdicts() (verdicts []Verdict) {
+	for _, c := range t.describe().Claims {
+		verdicts = append(verdicts, c.Verdict)
+	}
+	return verdicts
+}
+
+func TestALieIsNarrowedDownAndProved(test *testing.T) {
+	t := newTable(test)
+	step1 := lie{t.truth, 1, trace.Effect{PC: abi.MemoryStart + 8, Word: 10, Value: 0x99}.Leaf()}
+	seal := lie{t.truth, 639, chain.Hash{0xba, 0xd0}}
+	t.says("waits for a claim")
+	t.round(step1)
+	t.says("nobody disputes it. Unless a rival comes, it is confirmed in 50 more ticks")
+	t.round(step1)
+	for range 4 {
+		t.round(step1, t.truth, seal)
+	}
+	t.says("3 claims disagree")
+	equal(test, "verdicts before any proof", t.verdicts(), []Verdict{Standing, Standing, Standing})
+	for _, m := range t.describe().Marks {
+		if holds := func(at uint64) bool { return at>>m.Height<<m.Height == m.Start }; m.Proved || m.Height == testBits || !holds(1) && !holds(639) {
+			t.Fatalf("the mark %+v is not on the way to a lie", m)
+		}
+	}
+
+	for range testBits {
+		t.round(step1, t.truth, seal)
+	}
+	t.says("refuted all but claim 2")
+	equal(test, "marks", t.describe().Marks, []Mark{{1, 0, true}, {639, 0, true}})
+	equal(test, "the step", t.step(1), &step{
+		At: 1, Instruction: "addi a0, a0, 1", PC: "0x1004", Did: "a0 = 0x2b, pc = 0x1008", Said: []string{"a0 = 0x99, pc = 0x1008"},
+	})
+	equal(test, "the seal", t.step(639), &step{At: 639, Did: "root = " + t.truth.Span(639, 0).String(), Said: []string{"root = " + seal.leaf.String()}})
+
+	// The later lie shares a first half with the truth for each 1 in its position,
+	// which is 1001111111 in binary. The earlier lie shares only leaf 0.
+	equal(test, "merges", t.describe().Merges, 8+1)
+	top := t.closeup(639, testBits)
+	equal(test, "the claims", top.Rivals, []rival{{"bisected", []int{0, 0}}, {"refuted", []int{0, 1}}, {"refuted", []int{1, 2}}})
+	equal(test, "sharers of each first half", []int{top.Halves[0][0].Shared, top.Halves[0][1].Shared}, []int{1, 0})
+}
+
+func TestALiarWhoWalksAwayLosesWithoutBeingCalledRefuted(test *testing.T) {
+	t := newTable(test)
+	t.round(lie{t.truth, 1, trace.Effect{PC: 4}.Leaf()})
+	t.round()
+	t.round()
+	for !t.describe().Decided {
+		t.round(t.truth)
+	}
+	t.says("Claim 2 beat 1 rival in")
+	t.says("$100,000.00 in bonds was burnt. No rival gained more than 3 of the 50 ticks")
+	equal(test, "verdicts", t.verdicts(), []Verdict{Confirmed, Lost})
+	equal(test, "marks", t.describe().Marks, []Mark{{0, testBits, false}})
+	if text := draw(t.describe(), nil); !strings.Contains(text, "|"+strings.Repeat("-", 32)+"?"+strings.Repeat("-", 31)+"|") {
+		t.Fatalf("the lie is not drawn in the middle of the trace:\n%s", text)
+	}
+}
+
+func TestAGameThatNobodyClaimsDoesNotGrow(test *testing.T) {
+	t := newTable(test)
+	for range 3 * maxBlocks {
+		t.round()
+	}
+	equal(test, "blocks kept", len(t.describe().Blocks), maxBlocks)
+}
