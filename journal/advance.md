@@ -38,3 +38,6 @@ instead of 2, and keep us ahead of anything that the attacker can see.
 it is back to one a height. The claim's total is its weakest path, so answering some threats is worth
 nothing: above two lanes' worth the validator goes one height ahead, and then none. By then liars who move
 together fill the lane, and no clock runs. Very many liars who move a few at a time are not covered.
+
+The attacker has since learnt to guess ahead. Against it the first three rows are 10, 16 and 16 rather than 2 or 3
+([attacker.md](attacker.md)).

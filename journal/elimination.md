@@ -41,3 +41,18 @@ small games (`kestrel sim --games 5000`), 1,406 epochs ended by elimination, 8.8
 So it helps against lies that are played out, and against mistakes, such as a validator with a bug. It helps
 most when they come with censorship or a crash, which it hides entirely. It is kept because it is eight lines
 of the rules and cannot lengthen a wait. No promise rests on it.
+
+**In a flood.** With the real ledger, pool and attacker, the truth beats 2,400 lies in 388 blocks with or
+without the rule, since all but the window is full blocks. With the defender away for 100 blocks it is 386 with the
+rule and 483 without, and 442 either way if the liars walk off part-way down. The figures without it are from a
+build with the rule taken out.
+
+    KESTREL_LONG=1 go test ./internal/attack -run ReferenceConstants -v
+
+**Rejected,** on paper:
+
+- *Also eliminating a claim that lags T ticks behind.* A lie could then win with a low total, so the highest
+  false total would stop saying how close a lie came.
+- *Closing entry by blocks rather than ticks.* It would hide full blocks inside the window, but the budgets are
+  in ticks: full blocks could then keep the true claim out.
+- *Pacing honest moves so that blocks stay short of full.* Each tick won that way is a tick for the lies too.

@@ -164,20 +164,27 @@ func (w *world) attack(b *chain.Block) (over bool) {
 // deliver does what the sender would.
 func (w *world) deliver(o order) {
 	key := chain.KeyOf(w.attacker.keys[o.signer].secret)
-	send := func() {
+	send := func(then func()) {
+		waiting := len(o.tasks)
 		for _, t := range o.tasks {
 			m := t.move()
-			w.send(key, o.expiry, m, func(reason chain.Reason) { o.campaign.answered(o, t, m, reason) })
+			w.send(key, o.expiry, m, func(reason chain.Reason) {
+				o.campaign.answered(o, t, m, reason)
+				if waiting--; waiting == 0 {
+					then()
+				}
+			})
 		}
 	}
-	seat, _ := w.ledger.Seat(key)
 	if !o.bare {
-		send()
+		send(func() {})
 		return
 	}
-	w.sendSoon(key, chain.Unstake{Amount: seat.Free}, func(chain.Reason) {
-		send()
-		w.sendSoon(key, chain.Stake{Amount: seat.Free}, ignore)
+	seat, _ := w.ledger.Seat(key)
+	w.sendSoon(key, chain.Unstake{Amount: seat.Free}, func(reason chain.Reason) {
+		if reason == chain.OK {
+			send(func() { w.sendSoon(key, chain.Stake{Amount: seat.Free}, ignore) })
+		}
 	})
 }
 

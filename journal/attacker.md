@@ -1,0 +1,52 @@
+# An opponent with 3,184 histories
+
+**The problem.** A real false history costs as much as the true one, which is minutes of CPU, and the drills
+need 3,184 of them within a few blocks of the close.
+
+**Options.** Executing each lie from its first false step is thousands of times too slow. Random hashes cost
+nothing, but can be bisected only if they were built from the bottom, and could never pay a thief, so the
+control (no honest validator, and the theft is paid) would show nothing. We chose an overlay: the true history
+with one or two false leaves, and either the true leaves after them or an idle tail. A lie is then a few hundred
+hashes and one replay. Its end state is the true one with a record of the outbox rewritten, held as the proof of
+that one page, from which the proofs of all the others follow.
+
+What this gives up: after its first false leaf, a lie is no execution of anything. `wrong_input` has the end
+state of a misread amount, but not the steps between. The honest side never looks past that leaf, so its work is
+the same. Proofs in false contexts are left to the simulator and the judge's fuzzing.
+
+**It agrees with the abstract model.** On the real ledger, pool and judge, with lies spread over 2^32 leaves:
+
+| lies | honest moves | the design's model | blocks to confirm |
+|---|---|---|---|
+| 1 | 34 | 34 | 301 |
+| 2,400 | 54,496 | 54,496 | 388 |
+| 3,184, in the last block, with `self_play` | 70,960 | 70,960 | 415 |
+
+    KESTREL_LONG=1 go test ./internal/attack -run ReferenceConstants -v
+
+Against five real replicas at four times the reference pace (500 ms blocks), 199 keys with 3,184 lies made
+105,072 moves, and 101 blocks were full.
+
+**Three times it was too kind,** and each time the bridge's figures looked better than they were.
+
+1. *It made the honest side's moves.* `self_play` first answered every due node under a lie, the true ones
+   included. With 199 queues to one it nearly always got there first, and the honest validator made 1,005 moves
+   of its 70,960. Now only `copy` does that.
+2. *Its lies held one another back.* While the honest validator was away, lies that shared a path rivaled one
+   another and stopped, and none gained a tick. Now the lie that goes wrong first runs ahead, and the rest wait.
+3. *It moved only on nodes that it could see.* A validator that answers in advance then beat any late lie
+   within three blocks, before a single proof. But a liar can send in advance too. Once it has no tick to spare
+   it now sends up to five heights on a guess. In one drill each (2^32 leaves, a window of 100, 300 ms blocks):
+
+   | attack | blocks beyond the window, of which 2 is the floor | best lie, in ticks |
+   |---|---|---|
+   | 1 lie, `last_block` | 10 | 8 |
+   | 300 lies, `last_block` | 16 | 4 |
+   | 20 lies, `last_moment` | 16 | 14 |
+
+   Its first guesses failed for a dull reason: a refusal arrived just after the block that caused it, and the
+   move was not sent again until the block after that, by when the truth had won.
+
+**Limits.** `before_honest` is a fair race between two machines that hash the same history, and the report says
+when it was lost. A late lie that misses one block has lost, so on a starved machine such attacks end early.
+Nothing here shows that no better attack exists; the bounds rest on the argument and the simulator.
