@@ -137,6 +137,9 @@ func (w *worker) execute(p *pipeline) *batch {
 // of the station that the worker is at.
 func (w *worker) climbTree(p *pipeline, b *batch, held *sync.Mutex) {
 	c := &w.climb
+	if p.coarse {
+		w.coarsen(p)
+	}
 	for height := range trace.MemoryHeight {
 		if next := &p.rowLocks[height/rowsPerLock]; next != held {
 			next.Lock()
@@ -159,6 +162,10 @@ func (w *worker) climbTree(p *pipeline, b *batch, held *sync.Mutex) {
 }
 
 func (w *worker) hash(p *pipeline, b *batch) {
+	if p.coarse {
+		w.sealStretches(p, b)
+		return
+	}
 	frames := p.stretchFrames()
 	frameSpans := make([]merkle.Hash, 0, len(w.tape.Frames))
 	for i := range b.marks {
