@@ -75,7 +75,7 @@ func (e *Explorer) serveGame(r *http.Request) (document, error) {
 	if err != nil {
 		return document{}, err
 	}
-	return s.document.get(func() (d document, err error) {
+	return s.game.get(func() (d document, err error) {
 		err = e.look(e.ctx, s, func(m *mirror) (err error) {
 			d, err = encode(m.describe())
 			return err
@@ -84,26 +84,28 @@ func (e *Explorer) serveGame(r *http.Request) (document, error) {
 	})
 }
 
-func (e *Explorer) serveCloseup(r *http.Request) (d document, err error) {
+func (e *Explorer) serveCloseup(r *http.Request) (document, error) {
 	at, badAt := strconv.ParseUint(r.FormValue("at"), 10, 64)
 	height, badHeight := strconv.ParseUint(r.FormValue("height"), 10, 8)
 	if badAt != nil || badHeight != nil {
-		return d, errBadRequest
+		return document{}, errBadRequest
 	}
 	s, err := e.requestedStage(r)
 	if err != nil {
-		return d, err
+		return document{}, err
 	}
-	err = e.atDesk(r.Context(), func(ctx context.Context) error {
-		return e.look(ctx, s, func(m *mirror) (err error) {
-			if bits := m.constants.TraceBits; int(height) > bits || at>>bits != 0 {
-				return errBadRequest
-			}
-			d, err = encode(m.closeup(at, int(height)))
-			return err
+	return s.closeups.of([2]uint64{at, height}).get(func() (d document, err error) {
+		err = e.atDesk(e.ctx, func(ctx context.Context) error {
+			return e.look(ctx, s, func(m *mirror) (err error) {
+				if bits := m.constants.TraceBits; int(height) > bits || at>>bits != 0 {
+					return errBadRequest
+				}
+				d, err = encode(m.closeup(at, int(height)))
+				return err
+			})
 		})
+		return d, err
 	})
-	return d, err
 }
 
 func (e *Explorer) requestedStage(r *http.Request) (*stage, error) {

@@ -30,7 +30,8 @@ type stage struct {
 	end      context.CancelCauseFunc
 	idle     *time.Timer
 	awaited  time.Time // Explorer.mu guards this
-	document memo[document]
+	game     memo[document]
+	closeups memos[[2]uint64, document] // by position and height
 
 	mirror *mirror // only jobs of the worker touch this
 }

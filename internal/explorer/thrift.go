@@ -11,6 +11,7 @@ const (
 	restsPerWork = 3
 	// freshFor is how long an answer is shared before it is worked out again.
 	freshFor = 500 * time.Millisecond
+	maxMemos = 256
 )
 
 // worker does jobs one at a time, in the order in which they came, and rests
@@ -45,4 +46,22 @@ func (m *memo[T]) get(work func() (T, error)) (T, error) {
 		m.made = time.Now()
 	}
 	return m.value, m.err
+}
+
+// memos holds a memo for each of many questions. When it is full it forgets them all.
+type memos[Q comparable, T any] struct {
+	mu  sync.Mutex
+	all map[Q]*memo[T]
+}
+
+func (m *memos[Q, T]) of(question Q) *memo[T] {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.all[question] == nil {
+		if m.all == nil || len(m.all) == maxMemos {
+			m.all = map[Q]*memo[T]{}
+		}
+		m.all[question] = new(memo[T])
+	}
+	return m.all[question]
 }

@@ -73,8 +73,8 @@ const middle = mark => mark.start + (2 ** mark.height - 1) / 2;
 async function closeupOf(ask, game, { mark, height }) {
   const key = `${mark.start} ${height}`;
   if (game.closeup?.key === key) return game.closeup;
-  const closeup = await ask('closeup', { epoch: game.epoch, at: mark.start, height });
-  if (closeup.replaying) return null;
+  const closeup = await ask('closeup', { epoch: game.epoch, at: mark.start, height }).catch(() => null);
+  if (!closeup || closeup.replaying) return null; // the rest of the page can do without it
   return game.closeup = { ...closeup, key };
 }
 
