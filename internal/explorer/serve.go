@@ -77,7 +77,11 @@ func (e *Explorer) serveGame(r *http.Request) (document, error) {
 	}
 	return s.game.get(func() (d document, err error) {
 		err = e.look(e.ctx, s, func(m *mirror) (err error) {
-			d, err = encode(m.describe())
+			if s.described.plain == nil || s.describedAt != m.height {
+				s.described, err = encode(m.describe())
+				s.describedAt = m.height
+			}
+			d = s.described
 			return err
 		})
 		return d, err

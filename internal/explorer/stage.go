@@ -33,7 +33,10 @@ type stage struct {
 	game     memo[document]
 	closeups memos[[2]uint64, document] // by position and height
 
-	mirror *mirror // only jobs of the worker touch this
+	// Only jobs of the worker touch these.
+	mirror      *mirror
+	described   document // the game as of a height, which is worked out once
+	describedAt uint64
 }
 
 // look runs a job on a stage's mirror.

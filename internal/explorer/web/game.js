@@ -112,7 +112,7 @@ function stepCard({ marks, decided }, { index, mark }, step) {
 
 // contrast marks the words of one text that the other lacks.
 function contrast(text, other) {
-  const words = t => t.split(/([ ,]+)/), theirs = words(other);
+  const words = t => t.replaceAll(' = ', '\u00a0=\u00a0').split(/([\s,]+)/), theirs = words(other);
   return h('code', words(text).map(word => theirs.includes(word) ? word : h('mark', word)));
 }
 
