@@ -13,7 +13,7 @@ type Config struct {
 	Peers    []string `toml:"peers,omitempty" placeholder:"ADDR" help:"Validators or watchers to ask for a snapshot. They need not be honest."`
 
 	Cores     int `toml:"cores,omitempty" help:"How many cores to use; 0 means all."`
-	MemoryMiB int `toml:"memory_mib,omitempty" name:"memory-mib" default:"1536" help:"The memory within which it tries to stay."`
+	MemoryMiB int `toml:"memory_mib,omitempty" name:"memory-mib" default:"1900" help:"The memory within which it tries to stay."`
 
 	node.Logging
 }

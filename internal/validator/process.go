@@ -61,7 +61,7 @@ func BalancesIn(dir string) func() ([]uint64, error) {
 // collecting often costs little.
 func LimitProcess(cores, memoryMiB int) {
 	runtime.GOMAXPROCS(cores)
-	debug.SetGCPercent(50)
+	debug.SetGCPercent(25)
 	if memoryMiB > 0 {
 		debug.SetMemoryLimit(int64(memoryMiB) << 20)
 	}

@@ -21,7 +21,8 @@ import (
 // Limits on what strangers can take from the defence.
 const (
 	maxRequest   = 1 << 10
-	maxSnapshots = 2 // being sent at once
+	maxQueries   = 64 // being put to the ledger at once
+	maxSnapshots = 2  // being sent at once
 	snapshotPart = 1 << 20
 )
 
@@ -30,13 +31,14 @@ func (v *Validator) Handler() *http.ServeMux {
 	registry := node.NewRegistry()
 	registry.MustRegister(metrics{v})
 	mux := node.NewMux(registry, v.Ready)
-	mux.Handle(api.NewWatcherHandler(&service{v, make(chan struct{}, maxSnapshots)}, node.RPCOptions(maxRequest)))
+	s := &service{v: v, queries: make(chan struct{}, maxQueries), snapshots: make(chan struct{}, maxSnapshots)}
+	mux.Handle(api.NewWatcherHandler(s, node.RPCOptions(maxRequest)))
 	return mux
 }
 
 type service struct {
-	v         *Validator
-	snapshots chan struct{}
+	v                  *Validator
+	queries, snapshots chan struct{}
 }
 
 func (s *service) Status(context.Context, *api.WatcherStatusRequest) (*api.WatcherStatus, error) {
@@ -49,7 +51,7 @@ func (s *service) Status(context.Context, *api.WatcherStatusRequest) (*api.Watch
 func (s *service) current(ctx context.Context) (view, error) {
 	ctx, cancel := context.WithTimeout(ctx, max(time.Duration(s.v.Genesis.Constants.BlockTime), time.Second))
 	defer cancel()
-	confirmed, err := s.v.Ledger.Confirmed(ctx)
+	confirmed, err := s.confirmed(ctx)
 	if err != nil {
 		return view{}, connect.NewError(connect.CodeUnavailable, errors.New("cannot reach the ledger"))
 	}
@@ -66,6 +68,16 @@ func (s *service) current(ctx context.Context) (view, error) {
 		case <-ctx.Done():
 			return view{}, connect.NewError(connect.CodeUnavailable, fmt.Errorf("has yet to see epoch %d confirmed", confirmed))
 		}
+	}
+}
+
+func (s *service) confirmed(ctx context.Context) (uint64, error) {
+	select {
+	case s.queries <- struct{}{}:
+		defer func() { <-s.queries }()
+		return s.v.Ledger.Confirmed(ctx)
+	case <-ctx.Done():
+		return 0, ctx.Err()
 	}
 }
 
