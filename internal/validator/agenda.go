@@ -17,11 +17,6 @@ const (
 	flightBytes = chain.MaxEnvelopeSize / 2
 	pageLanes   = 2 // lanes' worth of pages that may be on their way
 	afterLanes  = 3 // no node is answered along with its parent once this many lanes' worth are listed
-
-	// Threats are met in advance only up to this many lanes' worth. If more liars
-	// than that move at once, they fill the lane, and no clock runs.
-	threatLanes = 2
-	proofWeight = 8 // a proof counts as this many bisections
 )
 
 // agenda lists the moves that the validator owes, and how far each has come:
@@ -32,7 +27,7 @@ type agenda struct {
 	constants chain.Constants
 
 	plans   uint64 // how often it has been drawn up
-	reach   timing // the latest that it lists
+	reach   int    // how many heights in advance threats are met
 	errands map[errandID]*errand
 	waiting []*errand // for a core, the most urgent first
 	working int
@@ -45,18 +40,6 @@ type errandID struct {
 	node chain.Node // of a claim or a page, only the epoch
 	page uint32
 }
-
-// timing says when a move falls due.
-type timing int
-
-const (
-	dueNow       timing = iota
-	dueAfter            // an earlier errand, which makes a node whose rival exists
-	dueIfRivaled        // which a liar may bring about in the next block
-	// A liar who sees that its next node will be born rivaled can bisect that in
-	// the same block, and so reach one height further.
-	dueIfRivaledTwice
-)
 
 // errand is one move.
 type errand struct {
@@ -89,8 +72,9 @@ func (f *flight) moves() []chain.Move {
 }
 
 // plan draws up the agenda after a block, keeping the progress of errands that
-// are still on it. Without a game, or before the truth is known, claim is nil.
-func (a *agenda) plan(g *game.Game, claim *chain.Claim, pages []*chain.PayPage) {
+// are still on it. Traffic is the game moves in that block. Without
+// a game, or before the truth is known, claim is nil.
+func (a *agenda) plan(g *game.Game, claim *chain.Claim, pages []*chain.PayPage, traffic int) {
 	old := a.errands
 	for _, f := range a.flights {
 		for _, e := range f.errands {
@@ -111,34 +95,12 @@ func (a *agenda) plan(g *game.Game, claim *chain.Claim, pages []*chain.PayPage) 
 		return
 	}
 	due, threatened := strategy.Due(g, claim.Span), strategy.Threatened(g, claim.Span)
-	// One path that stands still stops the claim, so threats are met all or not at all.
-	first := weight(threatened, 0) + 2*weight(due, 1)
-	second := 2*weight(threatened, 1) + 4*weight(due, 2)
-	switch room := a.lanes(threatLanes); {
-	case first+second <= room:
-		a.reach = dueIfRivaledTwice
-	case first <= room:
-		a.reach = dueIfRivaled
-	default:
-		a.reach = dueAfter
-	}
+	a.reach = reach(a.constants, pressure{due, threatened, g.Ticks(), traffic, a.reach})
 	a.listNodes(old, g, due, dueNow)
 	a.listThreatened(old, threatened, dueIfRivaled)
 }
 
 func (a *agenda) lanes(n int) int { return n * int(a.constants.LaneMoves) }
-
-// weight is the cost, in bisections, of answering nodes some heights below these.
-func weight(nodes []game.Due, below int) (sum int) {
-	for _, due := range nodes {
-		if height := due.Node.Height - below; height > 0 {
-			sum++
-		} else if height == 0 {
-			sum += proofWeight
-		}
-	}
-	return sum
-}
 
 // listNodes lists a wave of nodes, then what follows from their known answers.
 func (a *agenda) listNodes(old map[errandID]*errand, g *game.Game, wave []game.Due, when timing) {
@@ -159,7 +121,7 @@ func (a *agenda) listNodes(old map[errandID]*errand, g *game.Game, wave []game.D
 }
 
 func (a *agenda) listThreatened(old map[errandID]*errand, nodes []game.Due, when timing) {
-	if when > a.reach {
+	if int(when-dueAfter) > a.reach {
 		return
 	}
 	for _, due := range nodes {

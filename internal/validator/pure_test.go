@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
+	"github.com/kestrel-bridge/kestrel/internal/game"
 	"github.com/kestrel-bridge/kestrel/internal/history"
 	"github.com/kestrel-bridge/kestrel/internal/machine"
 	"github.com/kestrel-bridge/kestrel/internal/strategy"
@@ -18,7 +19,7 @@ func TestAgendaSendsAgainOnlyWhatWasLost(t *testing.T) {
 	const early, late = 2 * time.Second, 100 * time.Millisecond // before the block
 	pages := []*chain.PayPage{{Epoch: 1, Page: new(chain.Page)}}
 	left := time.Unix(0, 0)
-	block := func(a *agenda) { a.plan(nil, nil, pages) }
+	block := func(a *agenda) { a.plan(nil, nil, pages, 0) }
 	tick := func(after time.Duration) func(*agenda, *flight) {
 		return func(a *agenda, _ *flight) { block(a); a.tick(left.Add(after)) }
 	}
@@ -42,7 +43,7 @@ func TestAgendaSendsAgainOnlyWhatWasLost(t *testing.T) {
 		"refused by a block already seen":     {script{full, answer(chain.Busy)}, true},
 		"missed, and then refused":            {script{tick(early), answer(chain.Busy)}, true},
 		"paid by another while it was lost": {script{func(a *agenda, _ *flight) {
-			a.plan(nil, nil, nil)
+			a.plan(nil, nil, nil, 0)
 			a.tick(left.Add(early))
 		}}, false},
 	} {
@@ -60,7 +61,7 @@ func TestAgendaSendsAgainOnlyWhatWasLost(t *testing.T) {
 
 func TestAgendaGivesUpAFlightAtItsSecondTick(t *testing.T) {
 	a := &agenda{constants: chain.Reference()}
-	a.plan(nil, nil, []*chain.PayPage{{Page: new(chain.Page)}})
+	a.plan(nil, nil, []*chain.PayPage{{Page: new(chain.Page)}}, 0)
 	f, _ := a.launch(time.Unix(0, 0))
 	_, first := a.tick(time.Unix(2, 0))
 	_, second := a.tick(time.Unix(4, 0))
@@ -75,7 +76,7 @@ func TestEveryFlightFitsAnEnvelope(t *testing.T) {
 		pages[i] = &chain.PayPage{Number: uint32(i), Page: new(chain.Page)}
 	}
 	a, sent := &agenda{constants: chain.Reference()}, 0
-	a.plan(nil, nil, pages)
+	a.plan(nil, nil, pages, 0)
 	for f, ok := a.launch(time.Time{}); ok; f, ok = a.launch(time.Time{}) {
 		if _, reason := chain.DecodeEnvelope(chain.Envelope{Moves: f.moves()}.Encode()); reason != chain.OK {
 			t.Fatal(reason)
@@ -84,6 +85,30 @@ func TestEveryFlightFitsAnEnvelope(t *testing.T) {
 	}
 	if want := pageLanes * int(a.constants.LaneMoves); sent != want {
 		t.Fatalf("sent %d pages, want %d", sent, want)
+	}
+}
+
+func TestReach(t *testing.T) {
+	nodes := func(n, height int) []game.Due {
+		return slices.Repeat([]game.Due{{Node: chain.Node{Height: height}}}, n)
+	}
+	for name, c := range map[string]struct {
+		pressure
+		want int
+	}{
+		"one lie":                         {pressure{due: nodes(1, 20), traffic: 2}, 2},
+		"300 lies at full speed":          {pressure{threatened: nodes(600, 20), traffic: 1200, reach: 2}, 2},
+		"400 would fill the lane at two":  {pressure{due: nodes(400, 20), traffic: 800}, 1},
+		"500 would fill it at one":        {pressure{due: nodes(500, 20), traffic: 1000}, 0},
+		"500 too late to be refuted":      {pressure{due: nodes(500, 20), traffic: 1000, ticks: 290}, 2},
+		"500 who are biding their time":   {pressure{threatened: nodes(1000, 20)}, 2},
+		"1,000 are too many to cover two": {pressure{threatened: nodes(2000, 20)}, 1},
+		"3,000 are too many to cover":     {pressure{threatened: nodes(6000, 20), ticks: 290}, 0},
+		"500 whose answers are proofs":    {pressure{threatened: nodes(1000, 0)}, 0},
+	} {
+		if got := reach(chain.Reference(), c.pressure); got != c.want {
+			t.Errorf("%s: %d heights ahead, want %d", name, got, c.want)
+		}
 	}
 }
 

@@ -223,7 +223,7 @@ func (s *session) plan() {
 		claim = &s.truth.claim
 	}
 	if s.Secret != nil {
-		s.agenda.plan(s.mirror.game, claim, s.mirror.payable(s.outboxes))
+		s.agenda.plan(s.mirror.game, claim, s.mirror.payable(s.outboxes), s.mirror.traffic)
 	}
 	s.batched = time.Now()
 }

@@ -8,7 +8,7 @@
 // disk only saves time: a state is checked against the ledger's root before it
 // is used (restore.go), and a move as the ledger will check it (truth.go).
 //
-// The decisions are pure: mirror.go and agenda.go here, and package strategy.
+// The decisions are pure: mirror.go, agenda.go, advance.go and package strategy.
 // One loop drives them (session.go). Beside it run the execution of epochs
 // (execute.go), the working out and sending of moves (moves.go), the writing of
 // states (store.go), and the API (serve.go).

@@ -1,0 +1,73 @@
+package validator
+
+import (
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/game"
+)
+
+// An answer that is waiting in the pool when the lie arrives lands in the same
+// block, and the true claim's timer never stops. This file decides how far
+// ahead to send such answers. No promise depends on it; journal/advance.md has
+// the measurements.
+
+// timing says when a move falls due.
+type timing int
+
+const (
+	dueNow       timing = iota
+	dueAfter            // an earlier errand, which makes a node whose rival exists
+	dueIfRivaled        // which a liar may bring about in the next block
+	// A liar who sees that its next node will be born rivaled can bisect that in
+	// the same block, and so reach one height further.
+	dueIfRivaledTwice
+)
+
+const (
+	maxReach = int(dueIfRivaledTwice - dueAfter)
+	// Answers in advance, most of which are refused, may come to this many lanes'
+	// worth. If more liars than that move at once, they fill the lane, and no
+	// clock runs.
+	advanceLanes = 2
+	proofWeight  = 8 // a proof counts as this many bisections
+)
+
+// pressure is how the game stands after a block.
+type pressure struct {
+	due, threatened []game.Due
+	ticks           uint64
+	traffic         int // game moves in that block
+	reach           int // with which it was played
+}
+
+// reach is how many heights ahead to answer. It holds for every path, since
+// one that stands still stops the whole claim.
+//
+// Playing ahead also lets the liars play faster: a path that is in motion makes
+// 2 + reach moves a block. A full block is a sure loss, while a timer that stops
+// costs nothing if every lie is refuted before entry closes. So as long as there
+// is time for that, the lane is kept from filling.
+func reach(c chain.Constants, p pressure) int {
+	lane := int(c.LaneMoves)
+	late := p.ticks+c.Bounds().PathMoves*c.TicksPerMove >= c.Window
+	cost := 0
+	for r := 1; r <= maxReach; r++ {
+		cost += weight(p.threatened, r-1) + weight(p.due, r)
+		crowded := p.traffic*(2+r)/(2+p.reach) >= lane-lane/8
+		if cost > advanceLanes*lane || crowded && !late {
+			return r - 1
+		}
+	}
+	return maxReach
+}
+
+// weight is the cost, in bisections, of answering all that lies some heights below these nodes.
+func weight(nodes []game.Due, below int) (sum int) {
+	for _, due := range nodes {
+		if height := due.Node.Height - below; height > 0 {
+			sum++
+		} else if height == 0 {
+			sum += proofWeight
+		}
+	}
+	return sum << below
+}
