@@ -34,10 +34,31 @@ runs gave exactly 12. The attacker sees that its next node will be born rivaled 
 the same block, which caught us up at every third height. Two heights cost 6 moves a lie in each block
 instead of 2, and keep us ahead of anything that the attacker can see.
 
-**Limits.** A liar who also guesses ahead, and has the last word in a block, can still cost a tick; at worst
-it is back to one a height. The claim's total is its weakest path, so answering some threats is worth
-nothing: above two lanes' worth the validator goes one height ahead, and then none. By then liars who move
-together fill the lane, and no clock runs. Very many liars who move a few at a time are not covered.
+**A second wrong guess: that it is free.** Playing ahead lets the liars play ahead too, so 500 lies that
+used to fit the lane (1,000 moves a block) now filled it. Blocks from the claim to its confirmation, beyond
+the window, for 500 lies over 2^26 leaves:
 
-The attacker has since learnt to guess ahead. Against it the first three rows are 10, 16 and 16 rather than 2 or 3
-([attacker.md](attacker.md)).
+| attack | never ahead | always ahead | ahead unless it would fill the lane |
+|---|---|---|---|
+| played out at once | 0 | 6 | 1 |
+| `last_block` | 18 | 0 | 0 |
+| `walk_away` | 26 | 0 | 2 |
+
+So while there is still time to refute every lie, the reach is cut to what the last block's traffic allows.
+Against 2,400 lies all three took 63 to 65 blocks (70 or 71 from `last_block`): the lane is full whatever we do.
+
+**The attacker then learnt to guess ahead** (see [attacker.md](attacker.md)), which stops the timer once for
+every reach + 1 heights. So late in the window, when refuting comes too late, the validator goes up to eight
+heights ahead, as far as two lanes' worth of moves allows. `excess_blocks` as in the first table, at 500 ms:
+
+| attack | two heights | up to eight |
+|---|---|---|
+| 1 lie, `last_block` | 9 | 3 |
+| 20 lies, `last_moment` | 10 | 3 |
+| 300 lies, `last_block` | 12 | 12 |
+
+**Limits.** This is a race that the promises do not rest on. Our attacker guesses five heights; one that
+guessed nine would cost a single lie about 4 blocks, and many lies more. The claim's total is its weakest
+path, so answering some threats is worth nothing, and above about 1,500 lies none is answered in advance.
+Liars who move together then fill the lane, and no clock runs; those who move a few at a time still cost up
+to a tick a height.

@@ -16,14 +16,17 @@ type timing int
 const (
 	dueNow       timing = iota
 	dueAfter            // an earlier errand, which makes a node whose rival exists
-	dueIfRivaled        // which a liar may bring about in the next block
-	// A liar who sees that its next node will be born rivaled can bisect that in
-	// the same block, and so reach one height further.
-	dueIfRivaledTwice
+	dueIfRivaled        // by a liar's next move; dueIfRivaled + k is k heights below such a node
 )
 
 const (
-	maxReach = int(dueIfRivaledTwice - dueAfter)
+	// A liar who sees that its next node will be born rivaled can bisect that in
+	// the same block. Two heights stay ahead of all that it can see.
+	usualReach = 2
+	// A liar who guesses further stops the timer once for every reach + 1 heights.
+	// That matters only once it is too late to refute every lie.
+	lateReach = 8
+
 	// Answers in advance, most of which are refused, may come to this many lanes'
 	// worth. If more liars than that move at once, they fill the lane, and no
 	// clock runs.
@@ -34,6 +37,7 @@ const (
 // pressure is how the game stands after a block.
 type pressure struct {
 	due, threatened []game.Due
+	rivaled         bool // the true claim is
 	ticks           uint64
 	traffic         int // game moves in that block
 	reach           int // with which it was played
@@ -49,15 +53,18 @@ type pressure struct {
 func reach(c chain.Constants, p pressure) int {
 	lane := int(c.LaneMoves)
 	late := p.ticks+c.Bounds().PathMoves*c.TicksPerMove >= c.Window
-	cost := 0
-	for r := 1; r <= maxReach; r++ {
+	most, cost := usualReach, 0
+	if late && p.rivaled {
+		most = lateReach
+	}
+	for r := 1; r <= most; r++ {
 		cost += weight(p.threatened, r-1) + weight(p.due, r)
 		crowded := p.traffic*(2+r)/(2+p.reach) >= lane-lane/8
 		if cost > advanceLanes*lane || crowded && !late {
 			return r - 1
 		}
 	}
-	return maxReach
+	return most
 }
 
 // weight is the cost, in bisections, of answering all that lies some heights below these nodes.

@@ -72,8 +72,8 @@ func (f *flight) moves() []chain.Move {
 }
 
 // plan draws up the agenda after a block, keeping the progress of errands that
-// are still on it. Traffic is the game moves in that block. Without
-// a game, or before the truth is known, claim is nil.
+// are still on it. Traffic is the game moves in that block. Without a game, or
+// before the truth is known, claim is nil.
 func (a *agenda) plan(g *game.Game, claim *chain.Claim, pages []*chain.PayPage, traffic int) {
 	old := a.errands
 	for _, f := range a.flights {
@@ -95,7 +95,7 @@ func (a *agenda) plan(g *game.Game, claim *chain.Claim, pages []*chain.PayPage, 
 		return
 	}
 	due, threatened := strategy.Due(g, claim.Span), strategy.Threatened(g, claim.Span)
-	a.reach = reach(a.constants, pressure{due, threatened, g.Ticks(), traffic, a.reach})
+	a.reach = reach(a.constants, pressure{due, threatened, g.Rivaled(g.Root(claim.Span)), g.Ticks(), traffic, a.reach})
 	a.listNodes(old, g, due, dueNow)
 	a.listThreatened(old, threatened, dueIfRivaled)
 }

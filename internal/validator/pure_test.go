@@ -97,10 +97,13 @@ func TestReach(t *testing.T) {
 		want int
 	}{
 		"one lie":                         {pressure{due: nodes(1, 20), traffic: 2}, 2},
+		"one late lie":                    {pressure{due: nodes(1, 20), rivaled: true, ticks: 290}, 8},
+		"20 late lies":                    {pressure{due: nodes(20, 20), rivaled: true, ticks: 290}, 6},
+		"no lie, late in the window":      {pressure{threatened: nodes(1, 32), ticks: 290}, 2},
 		"300 lies at full speed":          {pressure{threatened: nodes(600, 20), traffic: 1200, reach: 2}, 2},
 		"400 would fill the lane at two":  {pressure{due: nodes(400, 20), traffic: 800}, 1},
 		"500 would fill it at one":        {pressure{due: nodes(500, 20), traffic: 1000}, 0},
-		"500 too late to be refuted":      {pressure{due: nodes(500, 20), traffic: 1000, ticks: 290}, 2},
+		"500 too late to be refuted":      {pressure{due: nodes(500, 20), traffic: 1000, rivaled: true, ticks: 290}, 2},
 		"500 who are biding their time":   {pressure{threatened: nodes(1000, 20)}, 2},
 		"1,000 are too many to cover two": {pressure{threatened: nodes(2000, 20)}, 1},
 		"3,000 are too many to cover":     {pressure{threatened: nodes(6000, 20), ticks: 290}, 0},
