@@ -47,6 +47,6 @@ Against five real replicas at four times the reference pace (500 ms blocks), 199
    Its first guesses failed for a dull reason: a refusal arrived just after the block that caused it, and the
    move was not sent again until the block after that, by when the truth had won.
 
-**Limits.** `before_honest` is a fair race between two machines that hash the same history, and the report says
-when it was lost. A late lie that misses one block has lost, so on a starved machine such attacks end early.
+**Limits.** `before_honest` is a race between two machines that hash the same history, which the attacker
+sometimes lost; so the drill holds the honest claim for up to two blocks, and says if that was not enough. A late lie that misses one block has lost, so on a starved machine such attacks end early.
 Nothing here shows that no better attack exists; the bounds rest on the argument and the simulator.

@@ -116,6 +116,16 @@ func (a *Attacker) Truth(epoch uint64) (chain.Hash, bool) {
 	return span, ok
 }
 
+// Racing reports whether a group that is to claim an epoch before the honest side
+// has yet to send its first claim.
+func (a *Attacker) Racing(epoch uint64) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return slices.ContainsFunc(a.squads, func(s *squad) bool {
+		return s.Epoch == epoch && s.Start == BeforeHonest && s.Claims > 0 && !s.claiming
+	})
+}
+
 // errOver ends a run that has nothing left to do.
 var errOver = errors.New("the attack is over")
 

@@ -107,7 +107,7 @@ func (c *campaign) sawClaim(sender chain.Key, m chain.Claim) {
 	}
 	for _, s := range c.squads {
 		if s.Start == BeforeHonest && s.outcome.Claims == 0 && s.Claims > 0 {
-			s.note("the honest claim came first, %d blocks after the close", c.height-c.closed)
+			s.note("the honest claim came first, in block %d", c.height)
 		}
 	}
 }
@@ -172,6 +172,7 @@ func (c *campaign) postClaims(b *batch) {
 			continue
 		}
 		root := c.game.Root(l.span)
+		l.squad.claiming = true
 		c.enqueue(b, l.signer(), taskKey{root, true}, l)
 		if c.trulyClaimed() && c.lastMoment(l) {
 			c.descend(b, l, root) // the honest answers are waiting already

@@ -29,7 +29,7 @@ type squad struct {
 	unposted map[int]int     // how many false claims each member has yet to post
 	steps    map[uint64]bool // at which its posted claims go wrong
 
-	started                bool
+	started, claiming      bool
 	startHeight, startTick uint64
 	probed, sentLate       bool
 	doubled                map[int]bool // members who have tried to double their bond

@@ -264,6 +264,7 @@ func (d *director) stuff() {
 // pass is called with each honest submission. It returns when the censors let
 // that go on to the ledger.
 func (d *director) pass(ctx context.Context, moves []chain.Move) (moment, error) {
+	d.giveHeadStart(moves)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	holds := func() bool { return slices.ContainsFunc(d.censors, (*censor).holds) }
@@ -289,6 +290,23 @@ func (d *director) pass(ctx context.Context, moves []chain.Move) (moment, error)
 		return never, ctx.Err()
 	}
 	return d.present(), nil
+}
+
+// giveHeadStart holds an honest claim until the liars who are to claim first have
+// sent theirs, but no longer than a move is allowed. This is not counted as imposed.
+func (d *director) giveHeadStart(moves []chain.Move) {
+	blockTime := time.Duration(d.Chain.BlockTime)
+	deadline := time.Now().Add(blockTime * time.Duration(d.Chain.TicksPerMove))
+	for _, m := range moves {
+		claim, ok := m.(chain.Claim)
+		if !ok || !d.attack.Racing(claim.Epoch) {
+			continue
+		}
+		for d.attack.Racing(claim.Epoch) && time.Now().Before(deadline) {
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(min(blockTime/4, 25*time.Millisecond)) // for their claim to reach the leader
+	}
 }
 
 // claimSent waits a little for the epoch's close, in case the validator heard of it first.
