@@ -38,7 +38,7 @@ func NewCredentials(n int) ([]Credentials, error) {
 	}
 	all := make([]Credentials, n)
 	for i := range all {
-		if all[i], err = issue(ID(i+1), ca, caKey); err != nil {
+		if all[i], err = issue(ID(i+1), n, ca, caKey); err != nil {
 			return nil, err
 		}
 		all[i].CA = pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: caDER})
@@ -46,8 +46,9 @@ func NewCredentials(n int) ([]Credentials, error) {
 	return all, nil
 }
 
-func issue(id ID, ca *x509.Certificate, caKey ed25519.PrivateKey) (Credentials, error) {
+func issue(id ID, replicas int, ca *x509.Certificate, caKey ed25519.PrivateKey) (Credentials, error) {
 	cert := certificate(id.host())
+	cert.Subject.SerialNumber = strconv.Itoa(replicas)
 	cert.DNSNames = []string{id.host()}
 	cert.KeyUsage = x509.KeyUsageDigitalSignature
 	cert.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
@@ -103,6 +104,20 @@ func LoadCredentials(dir string) (c Credentials, err error) {
 		}
 	}
 	return c, nil
+}
+
+// Replicas is how many replicas the ledger has, as the certificate says. A
+// replica that was told of fewer would take a minority for a quorum.
+func (c Credentials) Replicas() (int, error) {
+	_, config, err := c.identity()
+	if err != nil {
+		return 0, err
+	}
+	n, err := strconv.Atoi(config.Certificates[0].Leaf.Subject.SerialNumber)
+	if err != nil {
+		return 0, errors.New("the certificate does not say how many replicas there are")
+	}
+	return n, nil
 }
 
 // identity checks the papers. It returns their owner, and TLS settings that

@@ -52,6 +52,9 @@ type progress struct {
 	freed uint64
 }
 
+// MinElectionTimeout is the least [Config.ElectionTimeout].
+const MinElectionTimeout = electionTicks * time.Millisecond
+
 // Open reads a replica's log. Nothing else happens until [Node.Run], which
 // must be called, since it is what closes the log and the listener again.
 func Open(cfg Config, machine StateMachine) (*Node, error) {
@@ -62,8 +65,8 @@ func Open(cfg Config, machine StateMachine) (*Node, error) {
 	peers := maps.Clone(cfg.Peers)
 	delete(peers, id)
 	timeout := cmp.Or(cfg.ElectionTimeout, DefaultElectionTimeout)
-	if timeout < electionTicks*time.Millisecond {
-		return nil, fmt.Errorf("an election timeout of %v is less than %v", timeout, electionTicks*time.Millisecond)
+	if timeout < MinElectionTimeout {
+		return nil, fmt.Errorf("an election timeout of %v is less than %v", timeout, MinElectionTimeout)
 	}
 	n := &Node{
 		id: id, logger: cmp.Or(cfg.Logger, slog.Default()), tickEvery: timeout / electionTicks,

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"net"
+	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/consensus"
@@ -35,6 +36,10 @@ func (c Config) validate() error {
 		return node.BadKey("data_dir", "is not set; name a directory on a disk of this replica's own")
 	case len(c.Peers) == 0:
 		return node.BadKey("peers", "is empty; list the peer address of every replica, this one included, in order")
+	case c.ElectionTimeout != 0 && time.Duration(c.ElectionTimeout) < consensus.MinElectionTimeout:
+		return node.BadKey("election_timeout", "is less than %v; leave it out, or make it more than five round trips", consensus.MinElectionTimeout)
+	case c.RetainEntries < 0:
+		return node.BadKey("retain_entries", "is negative; leave it out, or give a number of blocks")
 	}
 	for _, addr := range c.Peers {
 		if _, _, err := net.SplitHostPort(addr); err != nil {
@@ -42,6 +47,23 @@ func (c Config) validate() error {
 		}
 	}
 	return nil
+}
+
+// credentials reads the replica's papers. It holds Peers to them, since replicas
+// that disagree on their number could each make a ledger of their own.
+func (c Config) credentials() (consensus.Credentials, error) {
+	var replicas int
+	credentials, err := consensus.LoadCredentials(c.Credentials)
+	if err == nil {
+		replicas, err = credentials.Replicas()
+	}
+	switch {
+	case err != nil:
+		err = node.BadKey("credentials", "%v; name the directory that holds this replica's cert.pem", err)
+	case replicas != len(c.Peers):
+		err = node.BadKey("peers", "lists %d, but this ledger has %d replicas; list them all in order, even one that is down or gone", len(c.Peers), replicas)
+	}
+	return credentials, err
 }
 
 // fitsLog refuses constants under which a block could outgrow an entry of the log.

@@ -94,15 +94,15 @@ func run(ctx context.Context, cfg Config, h host, log *slog.Logger) (err error) 
 	if err := cfg.validate(); err != nil {
 		return err
 	}
-	credentials, err := consensus.LoadCredentials(cfg.Credentials)
+	credentials, err := cfg.credentials()
 	if err != nil {
-		return node.BadKey("credentials", "%v; name the directory that holds this replica's cert.pem", err)
+		return err
 	}
 	r := &Replica{replicas: len(cfg.Peers), log: log, metrics: newMetrics(), lobby: newLobby(), checking: newTurns(), reading: newTurns()}
 	r.barriers.wanted = make(chan struct{}, 1)
 	l, err := r.readGenesis(cfg.Genesis)
 	if err != nil {
-		return node.BadKey("genesis", "%v", err)
+		return node.BadKey("genesis", "%v; name the genesis directory that kestrel init wrote", err)
 	}
 	a, err := archive.Open(h.fs, filepath.Join(cfg.DataDir, "archive"), r.chain, log)
 	if err != nil {

@@ -1,6 +1,12 @@
 package validator
 
-import "github.com/kestrel-bridge/kestrel/internal/node"
+import (
+	"cmp"
+	"net/url"
+
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/node"
+)
 
 // Config is a validator's settings; see package node.
 type Config struct {
@@ -30,6 +36,16 @@ func (c Config) validate() error {
 		return node.BadKey("cores", "is negative; give a number of cores, or 0 for all")
 	case c.MemoryMiB < 0:
 		return node.BadKey("memory_mib", "is negative; give a number of MiB, or 0 for no limit")
+	}
+	return cmp.Or(validateAddrs("replicas", c.Replicas), validateAddrs("peers", c.Peers))
+}
+
+// validateAddrs catches what would otherwise look like a node that never answers.
+func validateAddrs(key string, addrs []string) error {
+	for _, addr := range addrs {
+		if u, err := url.Parse(client.URL(addr)); err != nil || u.Host == "" || u.Port() == "" && u.Host == addr {
+			return node.BadKey(key, "%q is not an address; write each as host:port, or as a URL", addr)
+		}
 	}
 	return nil
 }

@@ -26,11 +26,11 @@ func Open(c Config, log *slog.Logger) (*Validator, error) {
 	}
 	var err error
 	if o.Genesis, err = genesis.ReadManifest(c.Genesis); err != nil {
-		return nil, node.BadKey("genesis", "%v", err)
+		return nil, node.BadKey("genesis", "%v; name the genesis directory that kestrel init wrote", err)
 	}
 	if c.Key != "" {
 		if o.Secret, err = client.ReadKey(c.Key); err != nil {
-			return nil, node.BadKey("key", "%v", err)
+			return nil, node.BadKey("key", "%v; name the file, of mode 600, that holds its seat's key, or leave it out for a watcher", err)
 		}
 	}
 	ledger, err := client.Dial(c.Replicas)

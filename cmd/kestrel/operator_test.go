@@ -1,0 +1,21 @@
+package main
+
+import "testing"
+
+func TestAMistakeNamesItsKeyAndItsRemedy(t *testing.T) {
+	term := startChain(t)
+	const (
+		ledger    = "timeout 20 kestrel ledger --config replica1/config.toml --data-dir spare --listen 127.0.0.1:0 --peer-listen 127.0.0.1:0 "
+		validator = "timeout 20 kestrel validator --config validator1/config.toml --data-dir spare --listen 127.0.0.1:0 "
+	)
+	// Told of no others, a replica would elect itself and fork the ledger.
+	term.fail(ledger+"--peers 127.0.0.1:1", "peers (--peers, KESTREL_PEERS): lists 1, but this ledger has 3 replicas; list them all")
+	term.fail(ledger+"--election-timeout 1ms", "election_timeout (", "; leave it out")
+	term.fail("KESTREL_RETAIN_ENTRIES=-1 "+ledger, "retain_entries (", "; leave it out")
+	term.fail(ledger+"--genesis nowhere", "genesis (", "; name the genesis directory")
+	term.fail(ledger+"--credentials nowhere", "credentials (", "; name the directory")
+	term.fail(validator+"--replicas localhost", "replicas (", "; write each as host:port")
+	term.fail(validator+"--peers 'a b:1'", "peers (", "; write each as host:port")
+	term.fail(validator+"--key nowhere", "key (", "for a watcher")
+	term.fail("kestrel ledger --config validator1/config.toml", `unknown key "key"; the keys are credentials`)
+}
