@@ -27,6 +27,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is not defending. Its /readyz says why."
 
+      - alert: ValidatorSeatless
+        expr: kestrel_validator_seatless == 1
+        labels: {severity: page}
+        annotations:
+          summary: The key of {{ $labels.instance }} has no seat, so all its moves will be refused.
+
       - alert: MovesNotLanding
         expr: increase(kestrel_validator_moves_missed_total[20s]) > 0
         for: 40s

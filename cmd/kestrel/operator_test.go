@@ -2,6 +2,17 @@ package main
 
 import "testing"
 
+func TestAValidatorSaysAtOnceThatItHasNoSeat(t *testing.T) {
+	term := startChain(t)
+	term.run(`kestrel validator --config validator1/config.toml --key $KESTREL_KEY --data-dir spare --listen 127.0.0.1:0 2>log &
+		trap "kill $!" EXIT
+		until grep -q 'has no seat' log; do sleep 0.1; done
+		metrics=$(grep -oP 'listen=\K\S+' log)/metrics
+		curl -s $metrics | grep seatless
+		kestrel bond 10000000
+		until curl -s $metrics | grep '^kestrel_validator_seatless 0'; do sleep 0.1; done`, "kestrel_validator_seatless 1")
+}
+
 func TestAMistakeNamesItsKeyAndItsRemedy(t *testing.T) {
 	term := startChain(t)
 	const (

@@ -16,6 +16,7 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
 	s := m.v.Status()
 	add(gauge, "ready", "1 if it has caught up and hears the ledger.", flag(s.Ready))
+	add(gauge, "seatless", "1 if it has a key, and the key has no seat.", flag(m.v.seatless.Load()))
 	add(gauge, "height", "The last block that it has seen.", float64(s.Height))
 	add(gauge, "confirmed_epoch", "The last confirmed epoch that it has seen.", float64(s.ConfirmedEpoch))
 	add(gauge, "rebuild_ratio", "How much of the work of catching up is done.", s.Rebuild)

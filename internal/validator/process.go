@@ -78,7 +78,10 @@ func (v *Validator) Serve(ctx context.Context, addr string) error {
 
 	ctx, cancel := context.WithCancel(ctx)
 	mux := v.Handler()
-	v.mountExplorer(ctx, mux, listener.Addr())
+	if v.Onlooker != nil {
+		v.mountExplorer(ctx, mux, listener.Addr())
+		go v.watchSeat(ctx)
+	}
 	served := make(chan error, 1)
 	go func() {
 		defer cancel()
@@ -91,9 +94,6 @@ func (v *Validator) Serve(ctx context.Context, addr string) error {
 
 // mountExplorer serves the explorer, as one more client of the public APIs.
 func (v *Validator) mountExplorer(ctx context.Context, mux *http.ServeMux, self net.Addr) {
-	if v.Onlooker == nil {
-		return
-	}
 	o := explorer.Options{Ledger: v.Onlooker, Watcher: client.DialWatcher(self.String())}
 	for i := range v.Onlooker.Len() {
 		o.Replicas = append(o.Replicas, v.Onlooker.Pin(i))

@@ -40,8 +40,8 @@ type Options struct {
 	Peers  []*client.Watcher
 	Log    *slog.Logger
 
-	// Onlooker, if set, is the explorer's way to the ledger. It shares no
-	// connection with the moves.
+	// Onlooker, if set, is the way to the ledger for the explorer and for
+	// watchSeat. It shares no connection with the moves.
 	Onlooker *client.Client
 }
 
@@ -57,6 +57,7 @@ type Validator struct {
 	alarm    latest[string]
 
 	sent, missed, recoveredAt atomic.Uint64
+	seatless                  atomic.Bool
 
 	// suspect is an epoch whose history has failed a check. It changes only
 	// between sessions.

@@ -66,7 +66,7 @@ function replicaCard(answers) {
     const [tone, word, text] = !r ? ['bad', 'silent', 'No answer reaches this node.']
       : !r.serving ? ['warn', 'waiting', capital(r.why) + '.']
         : ['good', r.leader === r.id ? 'leader' : 'serving', `Block ${number(r.height)}`];
-    return h('li.row', h('b', `Replica ${i + 1}`), h('span.grow', text), tag(tone, word));
+    return h('li.row', h('b', `Replica ${i + 1}`), h(tone === 'warn' ? 'span.grow.below' : 'span.grow', text), tag(tone, word));
   });
   return card('Ledger', h('p', `${serving} of ${count(all, 'replica')} serving. It takes ${Math.floor(all / 2) + 1} to make blocks.`), h('ul.rows', rows));
 }
