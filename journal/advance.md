@@ -57,8 +57,8 @@ heights ahead, as far as two lanes' worth of moves allows. `excess_blocks` as in
 | 20 lies, `last_moment` | 10 | 3 |
 | 300 lies, `last_block` | 12 | 12 |
 
-**Limits.** This is a race that the promises do not rest on. Our attacker guesses five heights; one that
-guessed nine would cost a single lie about 4 blocks, and many lies more. The claim's total is its weakest
+**Limits.** This is a race that the promises do not rest on. That attacker guessed five heights; now that
+it guesses its whole path, the three rows are 5, 3 and 15. The claim's total is its weakest
 path, so answering some threats is worth nothing, and above about 1,500 lies none is answered in advance.
 Liars who move together then fill the lane, and no clock runs; those who move a few at a time still cost up
 to a tick a height.

@@ -36,13 +36,18 @@ Against five real replicas at four times the reference pace (500 ms blocks), 199
    another and stopped, and none gained a tick. Now the lie that goes wrong first runs ahead, and the rest wait.
 3. *It moved only on nodes that it could see.* A validator that answers in advance then beat any late lie
    within three blocks, before a single proof. But a liar can send in advance too. Once it has no tick to spare
-   it now sends up to five heights on a guess. In one drill each (2^32 leaves, a window of 100, 300 ms blocks):
+   it now sends the heights below on a guess, and the validator has answered by going further ahead
+   ([advance.md](advance.md)). Blocks beyond the window, of which 2 is the floor, and in brackets the best lie's
+   total, in one drill each on a busy machine (2^32 leaves, a window of 100, 300 ms blocks):
 
-   | attack | blocks beyond the window, of which 2 is the floor | best lie, in ticks |
+   | attack | guessing 5 heights, against 2 in advance | guessing its whole path, against up to 8 |
    |---|---|---|
-   | 1 lie, `last_block` | 10 | 8 |
-   | 300 lies, `last_block` | 16 | 4 |
-   | 20 lies, `last_moment` | 16 | 14 |
+   | 1 lie, `last_block` | 10 (8) | 5 (3) |
+   | 300 lies, `last_block` | 16 (4) | 15 (4) |
+   | 20 lies, `last_moment` | 16 (14) | 2 or 3 (0), in four drills |
+
+   In the last case the validator had the last word in a block on every path, and won before any proof. A liar
+   who spread its guesses over more keys might do better; we did not try.
 
    Its first guesses failed for a dull reason: a refusal arrived just after the block that caused it, and the
    move was not sent again until the block after that, by when the truth had won.

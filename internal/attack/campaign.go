@@ -236,8 +236,7 @@ func (c *campaign) defend(b *batch, l *lie, info game.Info) {
 // descend bisects down a lie's path for as long as the true rivals exist. A lie
 // with no tick to spare goes on, guessing that the next block will bring more.
 func (c *campaign) descend(b *batch, l *lie, n chain.Node) {
-	// An honest validator answers a few heights in advance, and fewer in a flood.
-	guesses := min(max(2*int(c.constants.LaneMoves)/len(c.lies), 2), 6)
+	guesses := max(4*int(c.constants.LaneMoves)/len(c.lies), 2) // the lies share a few lanes' worth
 	for ; l.plays(n) && c.mayMove(l, n); n = l.onPath(strategy.Answer(n, l).(chain.Bisect).Children()) {
 		if _, opposed := c.game.Info(l.trueRival(n)); !opposed {
 			if guesses--; guesses == 0 || !c.lastMoment(l) {
