@@ -73,7 +73,7 @@ func (l *Ledger) Play(liars []*Liar) {
 	})
 	for i, liar := range liars {
 		for _, move := range moves[i] {
-			l.Offer(liar.key, move) // one that is refused only ends the lie early
+			_ = l.Offer(liar.key, move) // one that is refused only ends the lie early
 		}
 	}
 }

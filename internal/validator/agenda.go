@@ -60,7 +60,7 @@ type flight struct {
 	errands []*errand
 	left    time.Time
 	plan    uint64 // under which it left
-	overdue bool   // a tick has passed that should have answered it
+	missed  int    // due moves of its that a tick should have held
 }
 
 func (f *flight) moves() []chain.Move {
@@ -223,28 +223,27 @@ func (a *agenda) land(f *flight, receipts []chain.Receipt) {
 }
 
 // tick follows plan, when the block was not full. Such a block answers every
-// move that was waiting. So one that was sent in advance is made ready again.
-// So is one that was due and left in good time, which cannot have arrived, and
-// is counted as missed. A flight that two ticks have passed over is returned,
-// to be given up.
-func (a *agenda) tick(now time.Time) (missed int, abandoned []*flight) {
+// move that was waiting, so the flights that left in good time are overdue, and
+// are returned. What they carried and is still owed is made ready again, as is
+// every answer in advance.
+func (a *agenda) tick(now time.Time) (overdue []*flight) {
 	for _, f := range a.flights {
-		if f.overdue {
-			abandoned = append(abandoned, f)
+		inTime := now.Sub(f.left) >= time.Duration(a.constants.BlockTime)/2
+		if inTime {
+			overdue = append(overdue, f)
 		}
-		f.overdue = now.Sub(f.left) >= time.Duration(a.constants.BlockTime)/2
 		for _, e := range f.errands {
-			if e.flight != f || e.taken || !a.owes(e) || e.sentDue && !f.overdue {
+			if e.flight != f || e.taken || !a.owes(e) || e.sentDue && !inTime {
 				continue
 			}
 			e.flight = nil
 			a.ready = append(a.ready, e)
 			if e.sentDue {
-				missed++
+				f.missed++
 			}
 		}
 	}
-	return missed, abandoned
+	return overdue
 }
 
 // workload counts moves.

@@ -169,35 +169,38 @@ func TestSendsEachMoveOnceThoughBlocksAreFull(t *testing.T) {
 // blackHole is a replica that takes moves and says nothing, until it is left.
 type blackHole struct {
 	validator.Ledger
-	swallowing atomic.Bool
-	swallowed  atomic.Int64
+	swallowed atomic.Int64
+	left      context.Context
+	leave     context.CancelFunc
 }
 
 func (h *blackHole) Submit(ctx context.Context, e chain.Envelope) ([]chain.Receipt, error) {
-	if !h.swallowing.Load() {
-		return h.Ledger.Submit(ctx, e)
-	}
 	h.swallowed.Add(int64(len(e.Moves)))
-	<-ctx.Done()
-	return nil, ctx.Err()
+	select {
+	case <-h.left.Done():
+	case <-ctx.Done():
+	}
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	return h.Ledger.Submit(ctx, e)
 }
 
-func (h *blackHole) Switch() { h.swallowing.Store(false) }
+func (h *blackHole) Switch() { h.leave() }
 
 func TestLeavesAReplicaThatLosesMoves(t *testing.T) {
 	w := newWorld(t, func(c *chain.Constants) { c.BlockTime = chain.Duration(time.Millisecond) })
-	hole := &blackHole{Ledger: w.Ledger}
-	hole.swallowing.Store(true)
-	o := w.options()
+	o, hole := w.options(), &blackHole{Ledger: w.Ledger}
+	hole.left, hole.leave = context.WithCancel(w.ctx)
 	o.Ledger = hole
-	w.start(o)
+	p := w.start(o)
 	w.closeEpoch()
 	w.eventually("the claim, and three bisections in advance", func() bool { return hole.swallowed.Load() == 4 })
-	time.Sleep(time.Duration(w.genesis.Constants.BlockTime)) // so that it left in good time
+	time.Sleep(time.Duration(w.genesis.Constants.BlockTime)) // so that they left in good time
 	w.block()
 	w.eventually("them again", func() bool { return w.Received() == 4 })
-	if b := w.block(); len(b.Entries) != 1 || b.Entries[0].Move.Kind() != chain.KindClaim {
-		t.Fatalf("the second block holds %v, not the claim", b.Entries)
+	if b := w.block(); len(b.Entries) != 1 || b.Entries[0].Move.Kind() != chain.KindClaim || p.Status().MovesMissed != 1 {
+		t.Fatalf("the second block holds %v, not the claim; status %v", b.Entries, p.Status())
 	}
 }
 

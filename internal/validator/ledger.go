@@ -21,7 +21,7 @@ type Ledger interface {
 	Follow(ctx context.Context, from uint64) iter.Seq2[*chain.Block, error]
 	// Submit returns once every move of the envelope is applied or refused.
 	Submit(ctx context.Context, e chain.Envelope) ([]chain.Receipt, error)
-	// Switch makes calls go through another replica.
+	// Switch sends calls through another replica, those that are waiting too.
 	Switch()
 	// Height is the highest block that is known to be committed.
 	Height() uint64

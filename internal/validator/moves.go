@@ -62,14 +62,29 @@ func (s *session) submit(f *flight) {
 // height is the highest block known, which the mirror may have yet to reach.
 func (s *session) height() uint64 { return max(s.mirror.height, s.Ledger.Height()) }
 
-// chase follows a tick. The replica that lost moves is not trusted with them again.
+// chase follows a tick. Receipts come at about the same time as their block, so
+// a replica is given a moment more, but not so long that the next block is lost.
 func (s *session) chase() {
-	missed, abandoned := s.agenda.tick(time.Now())
-	for _, f := range abandoned {
-		s.recalls[f]()
+	if overdue := s.agenda.tick(time.Now()); len(overdue) > 0 {
+		time.AfterFunc(time.Duration(s.Genesis.Constants.BlockTime)/4, func() {
+			s.tell(func() { s.giveUp(overdue) })
+		})
 	}
-	if missed > 0 {
-		s.Log.Warn("a tick passed without our moves; trying another replica", "height", s.mirror.height, "moves", missed)
+}
+
+// giveUp leaves the replica if it has not answered these flights. Answers in
+// advance keep some in the air, so this mostly happens before anything is due.
+func (s *session) giveUp(flights []*flight) {
+	lost, missed := 0, 0
+	for _, f := range flights {
+		if recall, ok := s.recalls[f]; ok {
+			recall()
+			delete(s.recalls, f)
+			lost, missed = lost+len(f.errands), missed+f.missed
+		}
+	}
+	if lost > 0 {
+		s.Log.Warn("a tick passed without an answer to our moves; trying another replica", "height", s.mirror.height, "moves", lost, "due", missed)
 		s.missed.Add(uint64(missed))
 		s.Ledger.Switch()
 	}

@@ -59,17 +59,6 @@ func TestAgendaSendsAgainOnlyWhatWasLost(t *testing.T) {
 	}
 }
 
-func TestAgendaGivesUpAFlightAtItsSecondTick(t *testing.T) {
-	a := &agenda{constants: chain.Reference()}
-	a.plan(nil, nil, []*chain.PayPage{{Page: new(chain.Page)}}, 0)
-	f, _ := a.launch(time.Unix(0, 0))
-	_, first := a.tick(time.Unix(2, 0))
-	_, second := a.tick(time.Unix(4, 0))
-	if len(first) != 0 || !slices.Equal(second, []*flight{f}) {
-		t.Fatalf("gave up %d flights, and then %d", len(first), len(second))
-	}
-}
-
 func TestEveryFlightFitsAnEnvelope(t *testing.T) {
 	pages := make([]*chain.PayPage, 5000)
 	for i := range pages {

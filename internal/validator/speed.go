@@ -8,9 +8,8 @@ import (
 )
 
 // worstHashesPerStep is the cost of a leaf of the costliest epoch that the
-// ledger admits, in batched hashes, as kestrel bench defend --cold --worst
-// measures it, with some margin.
-const worstHashesPerStep = 2.5
+// ledger admits, in batched hashes. kestrel bench commit --worst measures 1.6.
+const worstHashesPerStep = 2
 
 // timeHash is the time of one batched hash, in nanoseconds. It takes a few
 // milliseconds, and the best of its rounds is safe from a busy start.
