@@ -1,6 +1,7 @@
 package genesis_test
 
 import (
+	"errors"
 	"math"
 	"os"
 	"path/filepath"
@@ -47,4 +48,23 @@ func TestMoneyMustFitInAWord(t *testing.T) {
 	if g.Seal() == nil {
 		t.Fatal("sealed")
 	}
+}
+
+// FuzzRead checks that any manifest is either refused or has safe constants.
+func FuzzRead(f *testing.F) {
+	dir, g := f.TempDir(), sample()
+	if err := errors.Join(g.Seal(), g.Write(dir)); err != nil {
+		f.Fatal(err)
+	}
+	path := filepath.Join(dir, "genesis.json")
+	manifest, _ := os.ReadFile(path)
+	f.Add(manifest)
+	f.Fuzz(func(t *testing.T, manifest []byte) {
+		if err := os.WriteFile(path, manifest, 0o644); err != nil {
+			t.Fatal(err)
+		}
+		if g, err := genesis.Read(dir); err == nil && g.Constants.Bounds().StallTicks >= g.Constants.Window {
+			t.Fatalf("chain %s was read with unsafe constants", g.ID())
+		}
+	})
 }

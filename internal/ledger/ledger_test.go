@@ -285,3 +285,59 @@ func TestRestoreRefusesADamagedSnapshot(t *testing.T) {
 		}
 	}
 }
+
+// FuzzRestore checks that a snapshot is either refused, and changes nothing, or
+// gives a state whose own snapshot is a fixed point.
+func FuzzRestore(f *testing.F) {
+	w := disputing(f, small(), 1)
+	w.expect(chain.OK, honest, anyStory('t').claim(1))
+	f.Add(w.Snapshot())
+	f.Fuzz(func(t *testing.T, snapshot []byte) {
+		l := w.fresh()
+		before := l.Snapshot()
+		if l.Restore(snapshot) != nil {
+			if !bytes.Equal(l.Snapshot(), before) {
+				t.Fatal("a snapshot that was refused changed the ledger")
+			}
+			return
+		}
+		once := l.Snapshot()
+		if err := l.Restore(once); err != nil || !bytes.Equal(l.Snapshot(), once) {
+			t.Fatalf("its own snapshot does not restore it: %v", err)
+		}
+	})
+}
+
+// FuzzMoves tries any envelope's moves, from a seat, in the middle of a dispute.
+// A block of them must apply, and must keep the money whole.
+func FuzzMoves(f *testing.F) {
+	w := disputing(f, small(), 1)
+	truth, page := outbox(1, accepted(1, 1))
+	w.expect(chain.OK, honest, truth.claim(1))
+	w.expect(chain.OK, liar, anyStory('f').claim(1))
+	root := w.Game().Root(truth.claim(1).Span)
+	for _, m := range []chain.Move{
+		anyStory('g').claim(1), truth.bisect(root), chain.Prove{Node: root}, page, chain.Call{Allowance: 1000},
+		chain.Pay{To: liar, Amount: 1}, chain.Withdraw{To: liar, Amount: 1}, chain.Stake{Amount: 1}, chain.Unstake{Amount: 1},
+	} {
+		f.Add(chain.Envelope{Expiry: w.Height() + 1, Moves: []chain.Move{m}}.Encode())
+	}
+	snapshot, money := w.Snapshot(), w.money()
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		e, reason := chain.DecodeEnvelope(encoded)
+		if reason != chain.OK {
+			return
+		}
+		if err := w.Restore(snapshot); err != nil {
+			t.Fatal(err)
+		}
+		e.Sender = honest
+		d := w.Draft()
+		for _, entry := range e.Entries() {
+			d.Try(entry)
+		}
+		if err := w.Apply(d.Finish(0)); err != nil || w.money() != money {
+			t.Fatalf("%v; the money went from %d to %d", err, money, w.money())
+		}
+	})
+}

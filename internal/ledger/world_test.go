@@ -153,7 +153,7 @@ func (w *world) balance(key chain.Key) uint64 {
 }
 
 // disputing returns a world whose first epoch has just closed with this many withdrawals.
-func disputing(t *testing.T, c chain.Constants, withdrawals int) *world {
+func disputing(t testing.TB, c chain.Constants, withdrawals int) *world {
 	w := newWorld(t, c)
 	var entries []chain.Entry
 	for range withdrawals {

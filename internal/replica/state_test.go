@@ -15,7 +15,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/ledger"
 )
 
-func openOn(t *testing.T, disk *vfs.MemFS, g *genesis.Genesis) *state {
+func openOn(t testing.TB, disk *vfs.MemFS, g *genesis.Genesis) *state {
 	log := slog.New(slog.DiscardHandler)
 	l, err := ledger.New(g, judge.Check)
 	must(t, err)
@@ -30,7 +30,7 @@ func openOn(t *testing.T, disk *vfs.MemFS, g *genesis.Genesis) *state {
 func crash(disk *vfs.MemFS) *vfs.MemFS { return disk.CrashClone(vfs.CrashCloneCfg{}) }
 
 // extend applies blocks that each hold the given number of transfers.
-func extend(t *testing.T, s *state, blocks, moves int) {
+func extend(t testing.TB, s *state, blocks, moves int) {
 	sender, move := account(1), chain.Transfer{To: account(2), Amount: 1}
 	for range blocks {
 		height := s.height() + 1
@@ -145,4 +145,35 @@ func TestALargeBlockIsServedInParts(t *testing.T) {
 			t.Errorf("the parts make %d bytes, which are not the block's %d", len(got), len(want))
 		}
 	}
+}
+
+// FuzzImport feeds a replica any stream in place of a peer's state.
+func FuzzImport(f *testing.F) {
+	g := testGenesis(f, testConstants())
+	source := openOn(f, vfs.NewMem(), g)
+	extend(f, source, 2, 1)
+	var stream bytes.Buffer
+	must(f, source.Export(&stream, nil))
+	f.Add(stream.Bytes())
+	f.Fuzz(func(t *testing.T, stream []byte) {
+		s := openOn(t, vfs.NewMem(), g)
+		before := s.ledger.Snapshot()
+		if s.Import(bytes.NewReader(stream)) != nil && !bytes.Equal(s.ledger.Snapshot(), before) {
+			t.Fatal("a stream that was refused changed the ledger")
+		}
+	})
+}
+
+// FuzzVerdicts feeds a follower any stream in place of its leader's answers.
+func FuzzVerdicts(f *testing.F) {
+	out := &replies{}
+	out.add(1, verdict{7, []chain.Receipt{{Reason: chain.Late}}})
+	f.Add(out.take())
+	f.Fuzz(func(t *testing.T, stream []byte) {
+		forwarder := newForwarder()
+		forwarder.waiting[1] = &forwarded{answer: make(chan verdict, 1)}
+		if forwarder.receive(bytes.NewReader(stream)) == nil {
+			t.Fatal("the stream ended without an error")
+		}
+	})
 }

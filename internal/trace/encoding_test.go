@@ -1,0 +1,25 @@
+package trace_test
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/internal/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/trace"
+)
+
+// FuzzParseWitness checks that a witness, and a leaf, each have one encoding.
+func FuzzParseWitness(f *testing.F) {
+	f.Add(uint32(0), new(trace.Witness).Bytes())
+	f.Add(uint32(2), (&trace.Witness{Effects: []trace.Effect{{PC: 4}, {PC: 8, Word: 1, Value: 2}}}).Bytes())
+	f.Fuzz(func(t *testing.T, at uint32, encoded []byte) {
+		if w, err := trace.ParseWitness(uint64(at), encoded); err == nil && !bytes.Equal(w.Bytes(), encoded) {
+			t.Errorf("%x was read as %x", encoded, w.Bytes())
+		}
+		var leaf merkle.Hash
+		copy(leaf[:], encoded)
+		if e, ok := trace.ParseEffect(leaf); ok && e.Leaf() != leaf {
+			t.Errorf("%s was read as %s", leaf, e.Leaf())
+		}
+	})
+}
