@@ -2,6 +2,7 @@ package node
 
 import (
 	"container/list"
+	"context"
 	"io"
 	"net"
 	"net/http"
@@ -39,7 +40,7 @@ func (c *crowd) track(conn net.Conn, state http.ConnState) {
 		if len(c.guests) >= c.limit {
 			c.evict()
 		}
-		host, _, _ := net.SplitHostPort(conn.RemoteAddr().String())
+		host := Host(conn.RemoteAddr().String())
 		c.guests[conn] = &guest{host: host, since: time.Now()}
 		c.byHost[host]++
 	case http.StateActive, http.StateIdle:
@@ -97,7 +98,7 @@ type guard struct {
 }
 
 type transfer struct {
-	setDeadline func(time.Time) error
+	drop func() // fails its read or write
 
 	// guard.mu guards these.
 	place *list.Element // nil once it has ended or been dropped
@@ -110,16 +111,30 @@ const transferCost = 16 << 10
 func (g *guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	control := http.NewResponseController(w)
 	if r.ContentLength != 0 {
-		t := g.begin(control.SetReadDeadline, transferCost)
+		t := g.begin(func() { _ = control.SetReadDeadline(time.Unix(1, 0)) }, transferCost)
 		defer g.end(t)
 		r = r.WithContext(r.Context())
 		r.Body = &guardedBody{r.Body, g, t}
 	}
-	g.next.ServeHTTP(&guardedWriter{ResponseWriter: w, guard: g, control: control}, r)
+	// Nothing less than hanging up frees a call whose client has stopped reading.
+	conn := r.Context().Value(connKey{}).(net.Conn)
+	guarded := &guardedWriter{ResponseWriter: w, guard: g, control: control, hangUp: func() { _ = conn.Close() }}
+	g.next.ServeHTTP(guarded, r)
+	if r.ProtoMajor > 1 {
+		// The server would flush it anyway, but uncounted, and thousands can wait on one connection.
+		guarded.Flush()
+	}
 }
 
-func (g *guard) begin(setDeadline func(time.Time) error, bytes int) *transfer {
-	t := &transfer{setDeadline: setDeadline}
+type connKey struct{}
+
+// withConn lets a guard find the connection of each request.
+func withConn(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, connKey{}, conn)
+}
+
+func (g *guard) begin(drop func(), bytes int) *transfer {
+	t := &transfer{drop: drop}
 	g.mu.Lock()
 	t.place = g.transfers.PushBack(t)
 	g.mu.Unlock()
@@ -138,7 +153,7 @@ func (g *guard) charge(t *transfer, bytes int) {
 	for g.held > g.budget {
 		oldest := g.transfers.Front().Value.(*transfer)
 		g.remove(oldest)
-		_ = oldest.setDeadline(time.Unix(1, 0)) // which fails its read or write
+		oldest.drop()
 	}
 }
 
@@ -176,20 +191,26 @@ type guardedWriter struct {
 	http.ResponseWriter
 	guard    *guard
 	control  *http.ResponseController
+	hangUp   func()
 	extended time.Time
 }
 
 func (w *guardedWriter) Write(p []byte) (int, error) {
+	defer w.guard.end(w.begin(2 * len(p))) // as a message, and encoded
+	return w.ResponseWriter.Write(p)
+}
+
+func (w *guardedWriter) Flush() {
+	defer w.guard.end(w.begin(0))
+	_ = w.control.Flush() // the next write sees any error
+}
+
+func (w *guardedWriter) begin(bytes int) *transfer {
 	if now := time.Now(); now.Sub(w.extended) > time.Second {
 		w.extended = now
 		_ = w.control.SetWriteDeadline(now.Add(writeTimeout)) // both protocols support it
 	}
-	if len(p) > transferCost {
-		defer w.guard.end(w.guard.begin(w.control.SetWriteDeadline, 2*len(p))) // as a message, and encoded
-	}
-	return w.ResponseWriter.Write(p)
+	return w.guard.begin(w.hangUp, max(bytes, transferCost))
 }
-
-func (w *guardedWriter) Flush() { _ = w.control.Flush() } // the next write sees any error
 
 func (w *guardedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

@@ -1,11 +1,13 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -64,8 +66,7 @@ func TestSlowTransfersMakeWayForANewcomer(t *testing.T) {
 				ended <- err
 			})
 			g := &guard{next: mux, budget: budget}
-			server := httptest.NewServer(g)
-			t.Cleanup(server.Close)
+			server := serveGuarded(t, g)
 			if _, err := io.WriteString(dial(t, server), request); err != nil {
 				t.Fatal(err)
 			}
@@ -80,6 +81,60 @@ func TestSlowTransfersMakeWayForANewcomer(t *testing.T) {
 				t.Error("the slow transfer was not dropped")
 			}
 		})
+	}
+}
+
+func serveGuarded(t *testing.T, g *guard) *httptest.Server {
+	server := httptest.NewUnstartedServer(g)
+	server.Config.ConnContext, server.Config.Protocols = withConn, new(http.Protocols)
+	server.Config.Protocols.SetHTTP1(true)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	t.Cleanup(server.Close)
+	return server
+}
+
+func TestSmallAnswersThatAreNeverReadCount(t *testing.T) {
+	const calls = 50
+	answer := func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "ok") }
+	server := serveGuarded(t, &guard{next: http.HandlerFunc(answer), budget: (calls - 1) * transferCost})
+
+	// HTTP/2: the settings give each answer a window of 0 bytes, and each call is GET /.
+	frames := []byte("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + "\x00\x00\x06\x04\x00\x00\x00\x00\x00\x00\x04\x00\x00\x00\x00")
+	for i := range byte(calls) {
+		frames = append(frames, 0, 0, 6, 1, 5, 0, 0, 0, 2*i+1, 0x82, 0x86, 0x84, 1, 1, 'x')
+	}
+	conn := dial(t, server)
+	_, err := conn.Write(frames)
+	if err := errors.Join(err, conn.SetReadDeadline(time.Now().Add(writeTimeout/2))); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := io.Copy(io.Discard, conn); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatal("more calls wait than the budget holds, and their connection is still open")
+	}
+	expectServed(t, server)
+}
+
+func TestAQuotaKeepsAReserveForEachNewcomer(t *testing.T) {
+	q := &Quota{Shared: 10, Reserve: 2, Most: 13}
+	var releases []func()
+	for _, step := range []struct {
+		holder string
+		n      int
+		want   bool
+	}{{"hog", 10, true}, {"hog", 1, false}, {"a", 3, false}, {"a", 2, true}, {"a", 1, false}, {"b", 1, true}, {"c", 1, false}} {
+		release, ok := q.Take(step.holder, step.n)
+		if ok != step.want {
+			t.Fatalf("%+v, with %v held", step, q.held)
+		} else if ok {
+			releases = append(releases, release)
+		}
+	}
+	for _, release := range releases {
+		release()
+	}
+	if q.total != 0 || len(q.held) != 0 {
+		t.Errorf("%v is still held", q.held)
 	}
 }
 

@@ -88,6 +88,7 @@ func Serve(ctx context.Context, l net.Listener, handler http.Handler, log *slog.
 		Handler:           &guard{next: handler, budget: maxInTransit},
 		Protocols:         &protocols,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnContext:       withConn,
 		ConnState:         newCrowd(maxConnections).track,
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 		ReadHeaderTimeout: headerTimeout,

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"errors"
+	"net/http"
 	"slices"
 	"sync"
 	"testing"
@@ -204,4 +205,22 @@ func TestThousandsWaitAtOneFollower(t *testing.T) {
 	if entries != moves {
 		t.Errorf("the blocks hold %d moves, want %d", entries, moves)
 	}
+}
+
+func TestAStrangerWhoHoldsEveryStreamDoesNotBlindAValidator(t *testing.T) {
+	constants := testConstants()
+	constants.BlockTime = chain.Duration(2 * time.Second) // for few heartbeats
+	c := startCluster(t, 1, constants)
+	transport := client.NewTransport()
+	t.Cleanup(transport.CloseIdleConnections)
+	hog := api.NewLedgerClient(&http.Client{Transport: transport}, client.URL(c.members[0].addr))
+	for held := 0; ; held++ {
+		stream, err := hog.Follow(c.ctx, &api.FollowRequest{From: 1 << 40})
+		must(t, err)
+		if !stream.Receive() {
+			t.Logf("refused after %d streams: %v", held, stream.Err())
+			break
+		}
+	}
+	c.blocks(c.dial(), 1)
 }

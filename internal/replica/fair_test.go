@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -94,4 +95,49 @@ func TestAFloodingConnectionGetsOneTurnLikeAnyOther(t *testing.T) {
 			t.Fatalf("the honest call was served after %d of %d others", at, len(order)-1)
 		}
 	})
+}
+
+func TestAHostWithManyConnectionsGetsOneTurnLikeAnyOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		desk := &turns{cores: make(chan struct{}, 1), lines: map[string]*line{}}
+		open, err := desk.begin(t.Context(), "flood:0")
+		must(t, err)
+		var order []string
+		var calls sync.WaitGroup
+		for port := range 101 {
+			caller := fmt.Sprint("flood:", port)
+			if port == 100 {
+				caller = "honest:1"
+			}
+			calls.Go(func() {
+				if end, err := desk.begin(t.Context(), caller); err == nil {
+					order = append(order, caller)
+					end()
+				}
+			})
+			synctest.Wait()
+		}
+		open()
+		calls.Wait()
+		if at := slices.Index(order, "honest:1"); at != 1 || len(order) != 101 || len(desk.lines) > 0 {
+			t.Fatalf("the honest call was served after %d of %d others", at, len(order)-1)
+		}
+	})
+}
+
+func TestUncheckedEnvelopesAreBoundedAndLeaveRoomForAnotherHost(t *testing.T) {
+	p, held := newPorch(), 0
+	for port := range 4096 {
+		if _, ok := p.enter(fmt.Sprint("flood:", port), chain.MaxEnvelopeSize); ok {
+			held += chain.MaxEnvelopeSize
+		}
+	}
+	if held > 300<<20 {
+		t.Errorf("one host has %d MiB waiting", held>>20)
+	}
+	for range 2 {
+		if _, ok := p.enter("honest:1", chain.MaxEnvelopeSize); !ok {
+			t.Error("another host has no room for a full lane")
+		}
+	}
 }

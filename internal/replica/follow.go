@@ -7,16 +7,23 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/internal/node"
 )
 
-const maxFollowers = 16384
+// Once sharedFollowers streams are open, each connection may still open a few.
+// So nobody can keep a validator from seeing the blocks by holding streams open.
+const (
+	sharedFollowers   = 4096
+	reservedFollowers = 4
+)
 
 // Follow implements api.LedgerHandler.
 func (r *Replica) Follow(ctx context.Context, request *api.FollowRequest, stream *connect.ServerStream[api.FollowResponse]) error {
-	defer r.followers.Add(-1)
-	if r.followers.Add(1) > maxFollowers {
+	release, ok := r.followers.Take(node.Caller(ctx), 1)
+	if !ok {
 		return connect.NewError(connect.CodeUnavailable, errors.New("this replica has too many followers"))
 	}
+	defer release()
 	if err := r.barrier(ctx); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/node"
 )
 
 // The pool bounds what waits at the leader; the lobby bounds the calls that
@@ -103,4 +104,26 @@ func (l *lobby) waiting() int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.moves
+}
+
+// porch bounds the envelopes that have been read, and wait for their signatures
+// to be checked. Nothing is known of their senders yet but where they call from.
+type porch struct{ byConnection, byHost node.Quota }
+
+func newPorch() *porch {
+	const reserve = 2 * chain.MaxEnvelopeSize // a full lane
+	return &porch{
+		byConnection: node.Quota{Shared: 64 << 20, Reserve: reserve, Most: 256 << 20},
+		byHost:       node.Quota{Reserve: reserve, Most: 512 << 20},
+	}
+}
+
+func (p *porch) enter(caller string, size int) (leave func(), ok bool) {
+	if size <= callCost {
+		return func() {}, true // maxInLine bounds these
+	}
+	if leave, ok = p.byConnection.Take(caller, size); ok {
+		return leave, true
+	}
+	return p.byHost.Take(node.Host(caller), size)
 }

@@ -20,6 +20,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"path/filepath"
@@ -60,6 +61,7 @@ type Replica struct {
 	state   *state
 	node    *consensus.Node
 	lobby   *lobby
+	porch   *porch
 
 	checking, reading *turns // of envelopes, and of the ledger
 
@@ -67,7 +69,7 @@ type Replica struct {
 	touch     signal[touch]
 	gateOpen  atomic.Bool
 	barriers  barriers
-	followers atomic.Int64
+	followers node.Quota
 	games     [2]struct { // without the graph, and with it
 		sync.Mutex
 		answer *api.GameResponse
@@ -99,6 +101,8 @@ func run(ctx context.Context, cfg Config, h host, log *slog.Logger) (err error) 
 		return err
 	}
 	r := &Replica{replicas: len(cfg.Peers), log: log, metrics: newMetrics(), lobby: newLobby(), checking: newTurns(), reading: newTurns()}
+	r.porch = newPorch()
+	r.followers = node.Quota{Shared: sharedFollowers, Reserve: reservedFollowers, Most: math.MaxInt} // the connections are bounded
 	r.barriers.wanted = make(chan struct{}, 1)
 	l, err := r.readGenesis(cfg.Genesis)
 	if err != nil {

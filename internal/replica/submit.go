@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/node"
 )
 
 // verdict answers each move of an envelope. It is true as of a committed block.
@@ -37,6 +38,10 @@ func (r *Replica) Submit(ctx context.Context, request *api.SubmitRequest) (*api.
 	if !r.gateOpen.Load() {
 		return nil, r.unavailable()
 	}
+	leave, ok := r.porch.enter(node.Caller(ctx), len(request.Envelope))
+	if !ok {
+		return nil, errOverloaded()
+	}
 	var s submission
 	var reason chain.Reason
 	var first screening
@@ -45,6 +50,7 @@ func (r *Replica) Submit(ctx context.Context, request *api.SubmitRequest) (*api.
 			first = r.screen(s)
 		}
 	})
+	leave()
 	if err != nil {
 		return nil, err
 	}

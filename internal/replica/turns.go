@@ -8,6 +8,8 @@ import (
 	"sync"
 
 	"connectrpc.com/connect"
+
+	"github.com/kestrel-bridge/kestrel/internal/node"
 )
 
 // maxInLine bounds the calls that wait for a turn. Beyond it, only a
@@ -15,30 +17,24 @@ import (
 const maxInLine = 1 << 16
 
 // turns shares out work that anyone can ask for, such as checking a signature.
-// It runs on half of the cores at most, so that a flood cannot starve the log,
-// and connections take turns, so that one's flood does not delay another's call.
+// It runs on half of the cores at most, so that a flood cannot starve the log.
+// Hosts take turns, and so do each host's connections, so that one's flood does
+// not delay another's call.
 type turns struct {
 	cores chan struct{}
 
 	mu     sync.Mutex
-	lines  map[string]*line // by the connection's far address
+	lines  map[string]*line // by a connection's far address, and by its host
 	inLine int
 }
 
 type line struct {
-	front chan struct{} // held by the one call that waits for a core
+	front chan struct{} // held by the one call that has gone on to wait for more
 	calls int
 }
 
 func newTurns() *turns {
 	return &turns{cores: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)), lines: map[string]*line{}}
-}
-
-func callerOf(ctx context.Context) string {
-	if call, ok := connect.CallInfoForHandlerContext(ctx); ok {
-		return call.Peer().Addr
-	}
-	return ""
 }
 
 func errOverloaded() error {
@@ -47,16 +43,18 @@ func errOverloaded() error {
 
 // begin waits for the caller's turn, and returns the function that ends it.
 func (t *turns) begin(ctx context.Context, caller string) (end func(), err error) {
-	l, ok := t.join(caller)
-	if !ok {
-		return nil, errOverloaded()
-	}
-	defer t.leave(caller, l)
-	select {
-	case l.front <- struct{}{}:
-		defer func() { <-l.front }()
-	case <-ctx.Done():
-		return nil, errOverloaded()
+	for _, name := range []string{caller, "host " + node.Host(caller)} {
+		l, ok := t.join(name, name == caller)
+		if !ok {
+			return nil, errOverloaded()
+		}
+		defer t.leave(name, l)
+		select {
+		case l.front <- struct{}{}:
+			defer func() { <-l.front }()
+		case <-ctx.Done():
+			return nil, errOverloaded()
+		}
 	}
 	select {
 	case t.cores <- struct{}{}:
@@ -68,7 +66,7 @@ func (t *turns) begin(ctx context.Context, caller string) (end func(), err error
 
 // take runs work in a turn of the call's connection.
 func (t *turns) take(ctx context.Context, work func()) error {
-	end, err := t.begin(ctx, callerOf(ctx))
+	end, err := t.begin(ctx, node.Caller(ctx))
 	if err != nil {
 		return err
 	}
@@ -85,7 +83,7 @@ func (t *turns) takeAndKeep(ctx context.Context, work func()) error {
 		return t.take(ctx, work)
 	}
 	k.release()
-	end, err := t.begin(ctx, callerOf(ctx))
+	end, err := t.begin(ctx, node.Caller(ctx))
 	if err != nil {
 		return err
 	}
@@ -94,14 +92,14 @@ func (t *turns) takeAndKeep(ctx context.Context, work func()) error {
 	return nil
 }
 
-func (t *turns) join(caller string) (*line, bool) {
+func (t *turns) join(caller string, bounded bool) (*line, bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	l := t.lines[caller]
 	if l == nil {
 		l = &line{front: make(chan struct{}, 1)}
 		t.lines[caller] = l
-	} else if t.inLine >= maxInLine {
+	} else if bounded && t.inLine >= maxInLine {
 		return nil, false
 	}
 	l.calls++

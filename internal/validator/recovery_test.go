@@ -136,11 +136,14 @@ type badPeer struct {
 	api.UnimplementedWatcherHandler
 	snapshot []byte
 	hang     bool
+	busy     bool // when it is first asked
 	asked    atomic.Bool
 }
 
 func (p *badPeer) Snapshot(ctx context.Context, _ *api.SnapshotRequest, stream *connect.ServerStream[api.SnapshotResponse]) error {
-	p.asked.Store(true)
+	if again := p.asked.Swap(true); p.busy && !again {
+		return connect.NewError(connect.CodeResourceExhausted, nil)
+	}
 	err := stream.Send(&api.SnapshotResponse{Part: p.snapshot})
 	if p.hang {
 		<-ctx.Done()
@@ -178,6 +181,16 @@ func TestTakesOnlyATrueSnapshot(t *testing.T) {
 	}
 	w.closeEpoch(p)
 	w.win(p)
+}
+
+func TestAsksABusyPeerAgain(t *testing.T) {
+	w := newWorld(t)
+	w.confirmUnpaid()
+	o := w.options()
+	o.Ledger, o.Peers = noOldInboxes{w.Ledger, 1}, []*client.Watcher{w.servePeer(&badPeer{snapshot: w.snapshot(w.state), busy: true})}
+	if paid := len(w.block(w.start(o)).Outcome.Payouts); paid != withdrawals {
+		t.Fatalf("paid %d, want %d", paid, withdrawals)
+	}
 }
 
 func TestDoesNotWaitForAPeerThatHangs(t *testing.T) {

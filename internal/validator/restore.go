@@ -19,6 +19,7 @@ import (
 const (
 	diskHeadStart = time.Second      // before peers and a replay are tried as well
 	peerPatience  = 30 * time.Second // for one peer's whole snapshot
+	peerPause     = time.Second      // before they are all asked again
 )
 
 // ErrFalseConfirmed reports that the ledger has confirmed a claim that is not
@@ -48,9 +49,13 @@ func (v *Validator) stateAfter(ctx context.Context, epoch uint64) (*machine.Stat
 	f, err := race(ctx, diskHeadStart,
 		func(context.Context) (found, error) { return v.load(epoch, root) },
 		func(ctx context.Context) (found, error) {
+			replayed := make(chan struct{})
 			return race(ctx, 0,
-				func(ctx context.Context) (found, error) { return v.replay(ctx, epoch) },
-				func(ctx context.Context) (found, error) { return v.askPeers(ctx, epoch, root) })
+				func(ctx context.Context) (found, error) {
+					defer close(replayed)
+					return v.replay(ctx, epoch)
+				},
+				func(ctx context.Context) (found, error) { return v.keepAsking(ctx, epoch, root, replayed) })
 		})
 	if err != nil {
 		return nil, err
@@ -110,6 +115,24 @@ func (v *Validator) load(epoch uint64, root chain.Hash) (found, error) {
 		v.Log.Warn("cannot use a saved state", "epoch", epoch, "error", err)
 	}
 	return found{state, fromDisk}, err
+}
+
+// keepAsking goes round the peers until told to stop. One that is busy or
+// restarting now may still be far quicker than the replay of an old chain.
+func (v *Validator) keepAsking(ctx context.Context, epoch uint64, root chain.Hash, stop <-chan struct{}) (found, error) {
+	for {
+		f, err := v.askPeers(ctx, epoch, root)
+		if err == nil {
+			return f, nil
+		}
+		select {
+		case <-time.After(peerPause):
+		case <-stop:
+			return found{}, err
+		case <-ctx.Done():
+			return found{}, err
+		}
+	}
 }
 
 // askPeers asks one at a time, so that false snapshots cannot fill the memory.

@@ -22,8 +22,11 @@ import (
 const (
 	maxRequest   = 1 << 10
 	maxQueries   = 64 // being put to the ledger at once
-	maxSnapshots = 2  // being sent at once
 	snapshotPart = 1 << 20
+
+	// Once sharedSnapshots are being sent, a host that is getting none may still ask.
+	sharedSnapshots = 2
+	maxSnapshots    = 64
 )
 
 // Handler serves the watcher's API, the metrics, and health and readiness.
@@ -31,14 +34,16 @@ func (v *Validator) Handler() *http.ServeMux {
 	registry := node.NewRegistry()
 	registry.MustRegister(metrics{v})
 	mux := node.NewMux(registry, v.Ready)
-	s := &service{v: v, queries: make(chan struct{}, maxQueries), snapshots: make(chan struct{}, maxSnapshots)}
+	s := &service{v: v, queries: make(chan struct{}, maxQueries)}
+	s.snapshots = node.Quota{Shared: sharedSnapshots, Reserve: 1, Most: maxSnapshots}
 	mux.Handle(api.NewWatcherHandler(s, node.RPCOptions(maxRequest)))
 	return mux
 }
 
 type service struct {
-	v                  *Validator
-	queries, snapshots chan struct{}
+	v         *Validator
+	queries   chan struct{}
+	snapshots node.Quota
 }
 
 func (s *service) Status(context.Context, *api.WatcherStatusRequest) (*api.WatcherStatus, error) {
@@ -136,17 +141,16 @@ func pageResponse(page *chain.Page, path []chain.Hash) *api.PageResponse {
 }
 
 // Snapshot needs no word from the ledger, since its taker checks the root.
-func (s *service) Snapshot(_ context.Context, r *api.SnapshotRequest, stream *connect.ServerStream[api.SnapshotResponse]) error {
+func (s *service) Snapshot(ctx context.Context, r *api.SnapshotRequest, stream *connect.ServerStream[api.SnapshotResponse]) error {
 	state, ok := s.v.store.get(r.Epoch)
 	if !ok {
 		return connect.NewError(connect.CodeNotFound, fmt.Errorf("does not hold the state after epoch %d", r.Epoch))
 	}
-	select {
-	case s.snapshots <- struct{}{}:
-		defer func() { <-s.snapshots }()
-	default:
+	release, ok := s.snapshots.Take(node.Host(node.Caller(ctx)), 1)
+	if !ok {
 		return connect.NewError(connect.CodeResourceExhausted, errors.New("is sending other snapshots; ask again later"))
 	}
+	defer release()
 	w := bufio.NewWriterSize(partWriter{stream}, snapshotPart)
 	_, err := state.WriteTo(w)
 	return errors.Join(err, w.Flush())
