@@ -14,6 +14,7 @@ type builder[T any] struct {
 	ledger  *ledger.Ledger
 	draft   *ledger.Draft
 	answers []Answer[T]
+	early   []waiting[T] // pages that have left their queues unanswered
 }
 
 // serve gives a class's senders one slot each in turn, until the block is full
@@ -52,6 +53,10 @@ func (b *builder[T]) takeTurn(c *class[T], q *queue[T]) bool {
 			}
 		}
 		c.release(q, w)
+		if reason == chain.Early && w.entry.Move.Kind() == chain.KindPayPage {
+			b.early = append(b.early, w)
+			continue
+		}
 		b.answer(w, reason)
 		switch reason {
 		case chain.OK:

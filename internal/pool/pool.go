@@ -102,7 +102,20 @@ func (p *Pool[T]) Build(l *ledger.Ledger, timeMillis int64) (*chain.Block, []Ans
 	b.serve(p.disputes, b.draft.LaneFull) // those that were put off
 	b.serve(p.firsts, b.draft.Full)
 	b.serve(p.users, b.draft.Full)
-	return b.draft.Finish(timeMillis), b.answers
+	block := b.draft.Finish(timeMillis)
+	for _, w := range b.early {
+		if !p.keepPage(l, w, block.Outcome.Confirmed) {
+			b.answer(w, chain.Early)
+		}
+	}
+	return block, b.answers
+}
+
+// keepPage lets a page that came too early wait for the next block, if this one
+// confirms its epoch. It is then paid whatever has become of its sender.
+func (p *Pool[T]) keepPage(l *ledger.Ledger, w waiting[T], confirmed *chain.Confirmation) bool {
+	page, _ := w.entry.Move.(chain.PayPage)
+	return confirmed != nil && confirmed.Epoch == page.Epoch && p.Add(l, w.entry, w.ticket) == chain.OK
 }
 
 // Drain empties the pool, and returns the tickets of the moves that waited.

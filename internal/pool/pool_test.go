@@ -41,7 +41,7 @@ func newBench(t *testing.T, blockMoves, laneMoves uint64) *bench {
 
 func (b *bench) offer(label string, sender int, m chain.Move) chain.Reason {
 	b.salt++
-	return b.pool.Add(b.ledger, chain.Entry{Sender: key(sender), Expiry: 100, Salt: b.salt, Move: m}, label)
+	return b.pool.Add(b.ledger, chain.Entry{Sender: key(sender), Expiry: b.ledger.Height() + 100, Salt: b.salt, Move: m}, label)
 }
 
 func (b *bench) add(label string, sender int, m chain.Move) {
@@ -232,4 +232,20 @@ func TestSeatsThatChangeHandsTakeNoRoomFromAnother(t *testing.T) {
 		b.add("honest", 0, claim('A'+byte(holder)))
 		b.block()
 	}
+}
+
+func TestAnEarlyPageWaitsOnlyInTheBlockThatConfirmsItsEpoch(t *testing.T) {
+	b := newBench(t, 8, 4)
+	b.closeEpoch()
+	b.add("claim", 0, claim('t'))
+	b.expect("claim")
+	page := func(epoch uint64) chain.PayPage { return chain.PayPage{Epoch: epoch, Page: new(chain.Page)} }
+	for range b.ledger.Constants().Window - 1 {
+		b.add("page", 0, page(1))
+		b.expect("page early")
+	}
+	b.add("page", 0, page(1))
+	b.add("of a later epoch", 0, page(2))
+	b.expect("of a later epoch early")
+	b.expect("page malformed") // the epoch has no withdrawals
 }

@@ -132,6 +132,26 @@ func ThreatenedAfter(g *game.Game, due game.Due, answer chain.Move) []game.Due {
 	return slices.DeleteFunc(Below(due, answer), func(child game.Due) bool { return g.Rivaled(child.Node) })
 }
 
+// Imminent reports whether the next tick may confirm the claim of span: its total
+// is one short of the window, or entry is closing and every other claim is refuted.
+func Imminent(g *game.Game, span chain.Hash) bool {
+	if g.Ticks()+1 < g.Window() {
+		return false // no total is older than the game
+	}
+	claimed, alone := false, true
+	for _, c := range g.Claims() {
+		switch {
+		case c.Span != span:
+			alone = alone && c.Refuted
+		case c.Total+1 >= g.Window():
+			return true
+		default:
+			claimed = true
+		}
+	}
+	return claimed && alone
+}
+
 // Below lists the nodes that an answer makes: two for a bisection, or else none.
 func Below(due game.Due, answer chain.Move) []game.Due {
 	bisect, ok := answer.(chain.Bisect)

@@ -3,12 +3,14 @@ package validator
 import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/game"
+	"github.com/kestrel-bridge/kestrel/internal/strategy"
 )
 
 // An answer that is waiting in the pool when the lie arrives lands in the same
-// block, and the true claim's timer never stops. This file decides how far
-// ahead to send such answers. No promise depends on it; journal/advance.md has
-// the measurements.
+// block, and the true claim's timer never stops. Likewise a page that is waiting
+// when its epoch is confirmed is paid in the next block. This file decides how far
+// ahead to send such moves. No promise depends on it; journal/advance.md has the
+// measurements.
 
 // timing says when a move falls due.
 type timing int
@@ -17,6 +19,8 @@ const (
 	dueNow       timing = iota
 	dueAfter            // an earlier errand, which makes a node whose rival exists
 	dueIfRivaled        // by a liar's next move; dueIfRivaled + k is k heights below such a node
+
+	dueIfConfirmed = dueIfRivaled + lateReach // a page, after the next block
 )
 
 const (
@@ -65,6 +69,17 @@ func reach(c chain.Constants, p pressure) int {
 		}
 	}
 	return most
+}
+
+// listPayouts lists the first lane's worth of the disputed epoch's pages,
+// if the next tick may confirm it. While the lane is busy, the dispute comes first.
+func (a *agenda) listPayouts(old map[errandID]*errand, g *game.Game, t *truth, traffic int) {
+	if traffic >= a.lanes(1)/2 || !strategy.Imminent(g, t.claim.Span) {
+		return
+	}
+	for i := range min(len(t.outbox), a.lanes(1)) {
+		a.listPage(old, &t.outbox[i], dueIfConfirmed)
+	}
 }
 
 // weight is the cost, in bisections, of answering all that lies some heights below these nodes.

@@ -73,8 +73,8 @@ func (f *flight) moves() []chain.Move {
 
 // plan draws up the agenda after a block, keeping the progress of errands that
 // are still on it. Traffic is the game moves in that block. Without a game, or
-// before the truth is known, claim is nil.
-func (a *agenda) plan(g *game.Game, claim *chain.Claim, pages []*chain.PayPage, traffic int) {
+// before the truth is known, t is nil.
+func (a *agenda) plan(g *game.Game, t *truth, pages []*chain.PayPage, traffic int) {
 	old := a.errands
 	for _, f := range a.flights {
 		for _, e := range f.errands {
@@ -85,19 +85,25 @@ func (a *agenda) plan(g *game.Game, claim *chain.Claim, pages []*chain.PayPage, 
 	}
 	a.plans++
 	a.errands, a.waiting, a.ready = make(map[errandID]*errand, len(old)), nil, nil
-	if claim != nil && strategy.Unclaimed(g, claim.Span) {
-		a.list(old, &errand{id: errandID{kind: chain.KindClaim, node: chain.Node{Epoch: claim.Epoch}}, move: *claim})
+	if t != nil && strategy.Unclaimed(g, t.claim.Span) {
+		a.list(old, &errand{id: errandID{kind: chain.KindClaim, node: chain.Node{Epoch: t.claim.Epoch}}, move: t.claim})
 	}
 	for _, p := range pages[:min(len(pages), a.lanes(pageLanes))] {
-		a.list(old, &errand{id: errandID{chain.KindPayPage, chain.Node{Epoch: p.Epoch}, p.Number}, move: *p})
+		a.listPage(old, p, dueNow)
 	}
-	if claim == nil {
+	if t == nil {
 		return
 	}
-	due, threatened := strategy.Due(g, claim.Span), strategy.Threatened(g, claim.Span)
-	a.reach = reach(a.constants, pressure{due, threatened, g.Rivaled(g.Root(claim.Span)), g.Ticks(), traffic, a.reach})
+	span := t.claim.Span
+	due, threatened := strategy.Due(g, span), strategy.Threatened(g, span)
+	a.reach = reach(a.constants, pressure{due, threatened, g.Rivaled(g.Root(span)), g.Ticks(), traffic, a.reach})
 	a.listNodes(old, g, due, dueNow)
 	a.listThreatened(old, threatened, dueIfRivaled)
+	a.listPayouts(old, g, t, traffic)
+}
+
+func (a *agenda) listPage(old map[errandID]*errand, p *chain.PayPage, when timing) {
+	a.list(old, &errand{id: errandID{chain.KindPayPage, chain.Node{Epoch: p.Epoch}, p.Number}, move: *p}).when = when
 }
 
 func (a *agenda) lanes(n int) int { return n * int(a.constants.LaneMoves) }
@@ -196,6 +202,9 @@ func (a *agenda) launch(now time.Time) (*flight, bool) {
 	f := &flight{left: now, plan: a.plans}
 	for size := 0; len(a.ready) > 0 && len(f.errands) < flightMoves && size < flightBytes; a.ready = a.ready[1:] {
 		e := a.ready[0]
+		if e.when == dueIfConfirmed && len(f.errands) > 0 && f.errands[0].when != e.when {
+			break // so many bytes would hold up the moves of the dispute
+		}
 		e.flight, e.sent, e.sentDue = f, true, e.when == dueNow
 		f.errands = append(f.errands, e)
 		size += chain.Size(e.move)
@@ -234,6 +243,10 @@ func (a *agenda) tick(now time.Time) (overdue []*flight) {
 		}
 		for _, e := range f.errands {
 			if e.flight != f || e.taken || !a.owes(e) || e.sentDue && !inTime {
+				continue
+			}
+			if e.id.kind == chain.KindPayPage && e.when == dueNow && !e.sentDue {
+				e.sentDue = true // this block confirmed its epoch, so the pool has kept it
 				continue
 			}
 			e.flight = nil

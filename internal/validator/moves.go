@@ -103,7 +103,7 @@ func (s *session) noteRefusals(receipts []chain.Receipt, err error) {
 	for reason, n := range counts {
 		switch reason {
 		case chain.OK:
-		case chain.Duplicate, chain.Late, chain.UnknownNode, chain.Unrivaled, chain.Busy, chain.Expired:
+		case chain.Duplicate, chain.Early, chain.Late, chain.UnknownNode, chain.Unrivaled, chain.Busy, chain.Expired:
 			s.Log.Debug("moves were refused", "moves", n, "reason", reason.String())
 		case chain.Unbonded, chain.UnknownAccount:
 			s.Log.Error("moves were refused; this key needs a seat and a free bond (kestrel bond)", "moves", n, "key", chain.KeyOf(s.Secret))

@@ -59,6 +59,20 @@ func TestAgendaSendsAgainOnlyWhatWasLost(t *testing.T) {
 	}
 }
 
+func TestAPageSentInAdvanceIsMissedOnlyAfterTheBlockThatShouldPayIt(t *testing.T) {
+	page := &chain.PayPage{Epoch: 1, Page: new(chain.Page)}
+	a := &agenda{constants: chain.Reference()}
+	a.plan(nil, nil, nil, 0)
+	a.listPage(nil, page, dueIfConfirmed)
+	a.launch(time.Unix(0, 0))
+	for block, want := range []int{0, 1} {
+		a.plan(nil, nil, []*chain.PayPage{page}, 0)
+		if missed, _ := a.tick(time.Unix(int64(2*block+2), 0)); missed != want || len(a.ready) != want {
+			t.Fatalf("%d blocks after the confirmation: %d missed and %d ready, want %d", block, missed, len(a.ready), want)
+		}
+	}
+}
+
 func TestEveryFlightFitsAnEnvelope(t *testing.T) {
 	pages := make([]*chain.PayPage, 5000)
 	for i := range pages {

@@ -283,3 +283,19 @@ func TestGivesNoBalanceUntilItHasCaughtUp(t *testing.T) {
 		t.Fatalf("caught up: got %v, %v", b, err)
 	}
 }
+
+func TestPagesSentInAdvanceArePaidThoughTheValidatorDies(t *testing.T) {
+	for name, lies := range map[string][]uint64{"undisputed": nil, "with every lie refuted": {0, 63}} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			p := w.start(w.options())
+			w.closeEpoch(p)
+			w.lie(lies...)
+			w.decide(p)
+			w.must(p.Stop())
+			if b := w.block(); len(b.Outcome.Payouts) != withdrawals {
+				t.Fatalf("paid %d, want %d", len(b.Outcome.Payouts), withdrawals)
+			}
+		})
+	}
+}

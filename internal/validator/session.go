@@ -218,12 +218,8 @@ func (v *Validator) raise(err error) {
 
 // plan draws up the agenda. A watcher's stays empty.
 func (s *session) plan() {
-	var claim *chain.Claim
-	if s.truth != nil {
-		claim = &s.truth.claim
-	}
 	if s.Secret != nil {
-		s.agenda.plan(s.mirror.game, claim, s.mirror.payable(s.outboxes), s.mirror.traffic)
+		s.agenda.plan(s.mirror.game, s.truth, s.mirror.payable(s.outboxes), s.mirror.traffic)
 	}
 	s.batched = time.Now()
 }
