@@ -20,7 +20,11 @@ would take a day. *Chosen:* a valid request spends only what its sender had when
 an overdraft asks for more than that and all the epoch's credits, less the requests before it. Only an
 overdraft waits, for its sender's earlier requests. `paid` and `rejected` then come out exactly.
 
-*A mistake.* At first an overdraft also waited for earlier overdrafts, so the busiest account could send
+*A mistake.* An overdraft was priced as if its sender's transfers of that epoch had all been made. One
+that came before such a transfer was covered and emptied the account, and every later request of that user
+was rejected: 160 rejections an epoch in place of 50, once the busiest account had drawn a transfer.
+
+*Another.* At first an overdraft also waited for earlier overdrafts, so the busiest account could send
 one a block. On the first real run, one request of 3,000 spilt into the next epoch. The tests had not
 shown it, because they drive the pure core and the waiting is in the shell. In a bank run it would have
 been hundreds.

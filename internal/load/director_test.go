@@ -186,6 +186,21 @@ func TestRequestsThatExpireOrMissTheirEpochAreStillPaidOnce(t *testing.T) {
 	}
 }
 
+func TestAShortEpochGetsOnlyTheCallsThatItAdmits(t *testing.T) {
+	c, p := chain.Reference(), Plan{Accounts: 50, Epochs: 1, TraceSteps: []uint64{1 << 32}}
+	g := genesisFor(p, c)
+	g.Constants.EpochBlocks = 10
+	var steps uint64
+	for _, r := range newAuthor(p, g).write()[0].requests {
+		if call, ok := r.move.(chain.Call); ok {
+			steps += uint64(call.Allowance)
+		}
+	}
+	if steps < 7*c.BlockSteps || steps > 10*c.BlockSteps {
+		t.Errorf("10 blocks are offered %d blocks' worth of steps", steps/c.BlockSteps)
+	}
+}
+
 func TestPaidPagesAreAskedForAgain(t *testing.T) {
 	l, _ := play(t, Plan{Accounts: 50, Epochs: 1, Config: Config{Withdrawals: []int{300}, CollectTwice: 0.5}}, shrunken(), nil)
 	if l.repeats != 3 {

@@ -55,6 +55,16 @@ func (c capacity) blocksFor(requests int, steps uint64) uint64 {
 	return max(ceilDiv(uint64(requests), c.requests), ceilDiv(steps, c.steps))
 }
 
+// admits is the most steps that an epoch's blocks are sure to take, counting
+// from 0. A later epoch stays open while the one before it is fought over.
+func (c capacity) admits(epoch int) uint64 {
+	blocks := c.EpochBlocks
+	if epoch > 0 {
+		blocks = max(blocks, c.Window)
+	}
+	return (max(blocks, c.landing+1) - c.landing) * (c.BlockSteps / 16 * 15)
+}
+
 // burstBlocks is how many blocks an epoch's burst is spread over.
 func (c capacity) burstBlocks(p Plan, m mix) uint64 {
 	if m.burst == 0 {

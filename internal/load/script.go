@@ -71,6 +71,7 @@ type author struct {
 type purse struct {
 	balance   uint64
 	incoming  uint64 // credited in this epoch, and not to be counted on yet
+	outgoing  uint64 // transferred in this epoch: gone from the balance, though perhaps not yet sent
 	lastDebit uint64
 	toCome    int // valid withdrawals that have no amount yet
 }
@@ -87,7 +88,9 @@ func newAuthor(p Plan, g *genesis.Genesis) *author {
 func (a *author) write() []epochScript {
 	script := make([]epochScript, a.Epochs)
 	for epoch := range script {
-		script[epoch] = a.cast(a.mix(epoch))
+		m := a.mix(epoch)
+		m.steps = min(m.steps, a.limits.admits(epoch))
+		script[epoch] = a.cast(m)
 	}
 	for _, s := range script {
 		a.price(s.requests)
@@ -183,10 +186,10 @@ func (a *author) purse(user int) *purse {
 
 // price gives an epoch's requests their recipients and amounts.
 func (a *author) price(requests []*request) {
-	var credited []*purse
+	var touched []*purse
 	for _, r := range requests {
 		if r.role == deposit || r.role == transfer {
-			credited = append(credited, a.priceCredit(r))
+			touched = append(touched, a.priceCredit(r), a.purse(r.from))
 		}
 	}
 	seen := 0
@@ -199,7 +202,7 @@ func (a *author) price(requests []*request) {
 			r.move = chain.Withdraw{To: a.recipient(r.from), Amount: amount}
 			seen++
 		case overdraft:
-			most := p.balance + p.incoming
+			most := p.balance + p.incoming + p.outgoing
 			tooMuch := []uint64{most + 1, math.MaxUint64, most + max(p.lastDebit, 1)}
 			r.move = chain.Withdraw{To: a.recipient(r.from), Amount: tooMuch[a.random.IntN(len(tooMuch))]}
 		case badSignature:
@@ -208,8 +211,8 @@ func (a *author) price(requests []*request) {
 			r.move = r.original.move
 		}
 	}
-	for _, p := range credited {
-		p.balance, p.incoming = p.balance+p.incoming, 0
+	for _, p := range touched {
+		p.balance, p.incoming, p.outgoing = p.balance+p.incoming, 0, 0
 	}
 }
 
@@ -220,7 +223,7 @@ func (a *author) priceCredit(r *request) *purse {
 	amount := lognormal(a.random, medianAmount)
 	if spare := from.balance / uint64(from.toCome+2); r.role == transfer && spare > 0 {
 		amount = min(amount, spare)
-		from.balance -= amount
+		from.balance, from.outgoing = from.balance-amount, from.outgoing+amount
 		r.move = chain.Transfer{To: a.accounts[to].Key, Amount: amount}
 	} else {
 		amount = min(amount, 1+a.accounts[r.from].Ledger/1000)

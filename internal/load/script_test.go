@@ -84,6 +84,21 @@ func TestValidRequestsAreCoveredAndOverdraftsAreNot(t *testing.T) {
 	}
 }
 
+// With few users, the sender of an overdraft has transfers still to make.
+func TestAnOverdraftIsNotCoveredByMoneyThatIsYetToBeTransferred(t *testing.T) {
+	p := mixedPlan(Drain)
+	p.Accounts = 2
+	g, balances := genesisFor(p, chain.Reference()), map[chain.Key]uint64{}
+	for _, a := range g.Accounts {
+		balances[a.Key] = a.Kestrel
+	}
+	for _, r := range newAuthor(p, g).write()[0].requests {
+		if covered := spend(balances, g.Accounts[r.from].Key, r); covered == (r.role == overdraft) {
+			t.Fatalf("%+v, covered: %v", r, covered)
+		}
+	}
+}
+
 func spend(balances map[chain.Key]uint64, from chain.Key, r *request) (covered bool) {
 	var debit uint64
 	switch m := r.move.(type) {
