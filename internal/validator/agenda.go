@@ -71,6 +71,13 @@ func (f *flight) moves() []chain.Move {
 	return moves
 }
 
+// kept reports whether the flight's pages left in advance and have now fallen
+// due, in which case the pool has kept them for the next block.
+func (f *flight) kept() bool {
+	e := f.errands[0]
+	return e.flight == f && e.id.kind == chain.KindPayPage && e.when == dueNow && !e.sentDue
+}
+
 // plan draws up the agenda after a block, keeping the progress of errands that
 // are still on it. Traffic is the game moves in that block. Without a game, or
 // before the truth is known, t is nil.
@@ -237,16 +244,18 @@ func (a *agenda) land(f *flight, receipts []chain.Receipt) {
 // every answer in advance.
 func (a *agenda) tick(now time.Time) (overdue []*flight) {
 	for _, f := range a.flights {
+		if f.kept() {
+			for _, e := range f.errands {
+				e.sentDue = true
+			}
+			continue
+		}
 		inTime := now.Sub(f.left) >= time.Duration(a.constants.BlockTime)/2
 		if inTime {
 			overdue = append(overdue, f)
 		}
 		for _, e := range f.errands {
 			if e.flight != f || e.taken || !a.owes(e) || e.sentDue && !inTime {
-				continue
-			}
-			if e.id.kind == chain.KindPayPage && e.when == dueNow && !e.sentDue {
-				e.sentDue = true // this block confirmed its epoch, so the pool has kept it
 				continue
 			}
 			e.flight = nil

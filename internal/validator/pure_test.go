@@ -67,8 +67,8 @@ func TestAPageSentInAdvanceIsMissedOnlyAfterTheBlockThatShouldPayIt(t *testing.T
 	a.launch(time.Unix(0, 0))
 	for block, want := range []int{0, 1} {
 		a.plan(nil, nil, []*chain.PayPage{page}, 0)
-		if missed, _ := a.tick(time.Unix(int64(2*block+2), 0)); missed != want || len(a.ready) != want {
-			t.Fatalf("%d blocks after the confirmation: %d missed and %d ready, want %d", block, missed, len(a.ready), want)
+		if overdue := a.tick(time.Unix(int64(2*block+2), 0)); len(overdue) != want || len(a.ready) != want {
+			t.Fatalf("%d blocks after the confirmation: %d overdue and %d ready, want %d", block, len(overdue), len(a.ready), want)
 		}
 	}
 }
