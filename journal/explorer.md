@@ -23,7 +23,7 @@ got to, a proof or a due node, which needs no side to be taken.
 tree now opens at the depth where the paths first part.
 
 **Under load.** All on a shared machine, at a load average of 65 to 170 on 32 cores, so the times are
-poor evidence. 200 clients asking once a second for the overview, the game and a random close-up cost a
+poor evidence. 200 clients asking, a second apart, for the overview, the game and a random close-up cost a
 validator half a core, HTTP included; with no pause at all, 0.43 of one.
 
 `scenarios/stuffing.toml` was run twice, with 100 such clients on the validator and 100 on a replica.
@@ -35,7 +35,7 @@ what gave way: up to 3% were refused after four seconds, and the page does witho
 
 # Trying it as a new operator
 
-Twenty mistakes in the settings, and the runbook's recoveries, were tried by hand. Two results mattered.
+Some twenty mistakes in the settings, and the runbook's recoveries, were tried by hand. Two results mattered.
 
 - A replica whose `peers` listed only itself **elected itself and became leader of a ledger of its own**.
   Nothing else said how many replicas there are. The count could go in the genesis or in the certificate;
