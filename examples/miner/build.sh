@@ -4,4 +4,3 @@
 here=$(dirname "$0")
 exec riscv64-unknown-elf-gcc -march=rv64im -mabi=lp64 -mno-relax -O2 -Wall -Wextra -Werror \
 	-ffreestanding -nostdlib -s -o "${1:-$here/miner.elf}" "$here/miner.c"
-chmod a-x miner.elf # it is not for this machine
