@@ -61,6 +61,8 @@ gives for an ended child starts from the parent's own peak, and the drill can ho
   equal nodes merge, and the wipe fell inside the censored ticks. Now the honest validator must make 50,000
   moves itself, and the censorship comes at the first proof, where the lies' paths have parted and their
   timers run.
+- **Two epochs' faults can share one restart.** Random scenario 65 killed the validator in epoch 1 while
+  epoch 2 had it down already, and only epoch 2's `restart` fired. Now both do.
 - **A free port did not stay free.** Nodes took ports below 32,768, where Linux usually starts the ports of
   outgoing connections. On a machine whose range starts lower, one of those took a replica's port while a
   large genesis loaded. They now lie between 10,000 and 16,383.

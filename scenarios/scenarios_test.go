@@ -141,6 +141,22 @@ func TestATriggerThatNeverFiresAndAMissedLimitFailTheRun(t *testing.T) {
 	}
 }
 
+func TestOneRestartFiresForEachEpochThatHadTheNodeDown(t *testing.T) {
+	long(t)
+	t.Parallel()
+	r, _, passed := play(t, write(t, `
+		chain = { block_time = "50ms", trace_bits = 16, window = 120 }
+		fault = [
+			{ epoch = 2, on = "close", who = "honest1", action = "kill", for_s = 1 },
+			{ epoch = 1, on = "confirm", after_s = 0.3, who = "honest1", action = "kill" },
+			{ epoch = 1, on = "restart", who = "follower4", action = "pause" },
+		]
+		load.withdrawals = 10`))
+	if !passed || len(r.Recoveries) != 1 {
+		t.Errorf("violations: %v; recoveries: %v", r.Violations, r.Recoveries)
+	}
+}
+
 func write(t *testing.T, text string) string {
 	t.Helper()
 	file := filepath.Join(t.TempDir(), "scenario.toml")

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
@@ -28,6 +29,8 @@ type director struct {
 	ctx  context.Context // of the run
 	stop context.CancelCauseFunc
 	busy sync.WaitGroup // faults and copies of disks
+
+	heldAtStart atomic.Int32 // honest claims that wait for the liars' head start
 
 	mu       sync.Mutex
 	now      moment
@@ -113,7 +116,7 @@ func (d *director) block(b *chain.Block) error {
 // impose charges a block to the censors, and notes whether the scenario kept
 // every honest validator out of it.
 func (d *director) impose(b *chain.Block) {
-	imposed := d.outage.holdsDown()
+	imposed := d.outage.holdsDown() || d.heldAtStart.Load() > 0
 	for _, c := range d.censors {
 		imposed = c.endBlock(b.Outcome.Tick, d.waiting()) || imposed
 	}
@@ -293,7 +296,7 @@ func (d *director) pass(ctx context.Context, moves []chain.Move) (moment, error)
 }
 
 // giveHeadStart holds an honest claim until the liars who are to claim first have
-// sent theirs, but no longer than a move is allowed. This is not counted as imposed.
+// sent theirs, but no longer than a move is allowed.
 func (d *director) giveHeadStart(moves []chain.Move) {
 	blockTime := time.Duration(d.Chain.BlockTime)
 	deadline := time.Now().Add(blockTime * time.Duration(d.Chain.TicksPerMove))
@@ -302,10 +305,12 @@ func (d *director) giveHeadStart(moves []chain.Move) {
 		if !ok || !d.attack.Racing(claim.Epoch) {
 			continue
 		}
+		d.heldAtStart.Add(1)
 		for d.attack.Racing(claim.Epoch) && time.Now().Before(deadline) {
 			time.Sleep(time.Millisecond)
 		}
 		time.Sleep(min(blockTime/4, 25*time.Millisecond)) // for their claim to reach the leader
+		d.heldAtStart.Add(-1)
 	}
 }
 

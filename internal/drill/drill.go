@@ -144,8 +144,9 @@ func (d *director) perform() (failures []error) {
 		err = d.act(&running)
 	}
 	if failed(err); err == nil {
-		for _, c := range d.cues() {
-			if d.awaited(c) {
+		cues := d.cues()
+		for i, c := range cues {
+			if d.awaited(c) && slices.Index(cues, c) == i {
 				failed(fmt.Errorf("the trigger %s never fired in epoch %d", c.trigger, c.epoch))
 			}
 		}

@@ -91,9 +91,9 @@ func (d *director) begin(f scenario.Fault, victims []*victim) *harm {
 }
 
 func (d *director) end(epoch uint64, h *harm, victims []*victim) error {
-	restarted := make([]bool, len(victims))
+	restarted := make([][]uint64, len(victims))
 	err := each(victims, func(v *victim) (err error) {
-		restarted[slices.Index(victims, v)], err = v.heal(h.action)
+		restarted[slices.Index(victims, v)], err = v.heal(h.action, epoch)
 		return err
 	})
 	d.mu.Lock()
@@ -101,10 +101,10 @@ func (d *director) end(epoch uint64, h *harm, victims []*victim) error {
 	d.setHarms(slices.DeleteFunc(slices.Clone(d.outage.harms), func(other *harm) bool { return other == h }))
 	var back []string
 	for i, v := range victims {
-		if restarted[i] {
-			d.restarted(epoch, v)
+		if len(restarted[i]) > 0 {
+			d.restarted(v, restarted[i])
 		}
-		if restarted[i] || !h.action.Restarts() {
+		if len(restarted[i]) > 0 || !h.action.Restarts() {
 			back = append(back, v.Name)
 		}
 	}
@@ -112,21 +112,24 @@ func (d *director) end(epoch uint64, h *harm, victims []*victim) error {
 	return err
 }
 
-// restarted starts the clock of a recovery, and fires the trigger. In an epoch
-// that restarts an honest validator, the trigger waits for that restart.
-func (d *director) restarted(epoch uint64, v *victim) {
+// restarted starts the clock of a recovery, and fires the trigger of each epoch
+// whose faults had the node down. In an epoch that restarts an honest
+// validator, the trigger waits for that restart.
+func (d *director) restarted(v *victim, epochs []uint64) {
 	if v.honest {
 		var duties []duty
 		for _, p := range d.disputes {
 			duties = append(duties, p.duties()...)
 		}
-		d.recoveries = append(d.recoveries, newRecovery(epoch, v.Name, d.present(), duties))
+		d.recoveries = append(d.recoveries, newRecovery(slices.Max(epochs), v.Name, d.present(), duties))
 	}
-	restartsHonest := func(f scenario.Fault) bool {
-		return f.Epoch == epoch && f.On != scenario.Restart && f.Action.Restarts() && f.HitsHonest()
-	}
-	if v.honest || !slices.ContainsFunc(d.Faults, restartsHonest) {
-		d.fire(cue{epoch, scenario.Restart})
+	for _, epoch := range epochs {
+		restartsHonest := func(f scenario.Fault) bool {
+			return f.Epoch == epoch && f.On != scenario.Restart && f.Action.Restarts() && f.HitsHonest()
+		}
+		if v.honest || !slices.ContainsFunc(d.Faults, restartsHonest) {
+			d.fire(cue{epoch, scenario.Restart})
+		}
 	}
 }
 

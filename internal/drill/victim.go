@@ -19,7 +19,8 @@ type victim struct {
 
 	mu                   sync.Mutex
 	downs, pauses, slows int
-	gone                 bool // destroyed, and not replaced
+	downIn               []uint64 // the epochs of the faults that have ended since it last started
+	gone                 bool     // destroyed, and not replaced
 }
 
 // harm starts a fault. A stale disk comes from oldDisk.
@@ -51,8 +52,8 @@ func (v *victim) harm(action scenario.Action, syncDelay time.Duration, oldDisk s
 	return nil
 }
 
-// heal ends a fault, and reports whether that started the node again.
-func (v *victim) heal(action scenario.Action) (restarted bool, err error) {
+// heal ends a fault. If that starts the node again, it returns the epochs whose faults had it down.
+func (v *victim) heal(action scenario.Action, epoch uint64) (restarted []uint64, err error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	switch {
@@ -65,9 +66,10 @@ func (v *victim) heal(action scenario.Action) (restarted bool, err error) {
 			v.SyncDelay.Store(0)
 		}
 	case action.Restarts():
+		v.downIn = append(v.downIn, epoch)
 		return v.raise()
 	}
-	return false, nil
+	return nil, nil
 }
 
 // replace puts an empty node in the place of a destroyed one, and reports
@@ -83,14 +85,15 @@ func (v *victim) replace() (bool, error) {
 	return true, err
 }
 
-func (v *victim) raise() (restarted bool, err error) {
+func (v *victim) raise() (restarted []uint64, err error) {
 	if v.downs--; v.downs > 0 {
-		return false, nil
+		return nil, nil
 	}
+	restarted, v.downIn = v.downIn, nil
 	if err = v.Start(); v.pauses > 0 {
 		v.Pause()
 	}
-	return err == nil, err
+	return restarted, err
 }
 
 // copyDisk keeps the node's disk as it stands at one instant. Most of it is
