@@ -16,8 +16,8 @@ func (c *CPU) execute(frame *Frame, i uint) uint {
 		code := c.code.instructions[c.pc/4:]
 		var ran uint
 		ran, jumped = c.straight(code[:min(uint(len(code)), trace.FrameSteps-i)], frame[i:])
-		if i += ran; ran > 0 {
-			c.pc = frame[i-1].PC
+		if i += ran; !jumped {
+			c.pc += 4 * uint32(ran)
 		}
 	}
 	return i
@@ -41,40 +41,40 @@ func (c *CPU) straight(code []instruction, effects []trace.Effect) (i uint, jump
 		case opAuipc:
 			x.put(e, in, uint64(in.next)-4+in.imm())
 		case opJal:
-			return x.jump(e, in, in.imm(), i)
+			return c.jump(e, in, in.imm(), i)
 		case opJalr:
 			if target := (x.a(in) + in.imm()) &^ 1; c.code.program.IsCode(target) {
-				return x.jump(e, in, target, i)
+				return c.jump(e, in, target, i)
 			}
 			return i, false
 		case opBeq:
 			if x.a(in) == x.b(in) {
-				return x.jump(e, in, in.imm(), i)
+				return c.jump(e, in, in.imm(), i)
 			}
 			x.put(e, in, 0)
 		case opBne:
 			if x.a(in) != x.b(in) {
-				return x.jump(e, in, in.imm(), i)
+				return c.jump(e, in, in.imm(), i)
 			}
 			x.put(e, in, 0)
 		case opBlt:
 			if int64(x.a(in)) < int64(x.b(in)) {
-				return x.jump(e, in, in.imm(), i)
+				return c.jump(e, in, in.imm(), i)
 			}
 			x.put(e, in, 0)
 		case opBge:
 			if int64(x.a(in)) >= int64(x.b(in)) {
-				return x.jump(e, in, in.imm(), i)
+				return c.jump(e, in, in.imm(), i)
 			}
 			x.put(e, in, 0)
 		case opBltu:
 			if x.a(in) < x.b(in) {
-				return x.jump(e, in, in.imm(), i)
+				return c.jump(e, in, in.imm(), i)
 			}
 			x.put(e, in, 0)
 		case opBgeu:
 			if x.a(in) >= x.b(in) {
-				return x.jump(e, in, in.imm(), i)
+				return c.jump(e, in, in.imm(), i)
 			}
 			x.put(e, in, 0)
 		case opLoad:
@@ -206,12 +206,13 @@ func (x *registerFile) put(e *trace.Effect, in instruction, value uint64) {
 }
 
 // jump ends straight with its i'th step, which jumps. A target of zero is not code.
-func (x *registerFile) jump(e *trace.Effect, in instruction, target uint64, i uint) (ran uint, jumped bool) {
+func (c *CPU) jump(e *trace.Effect, in instruction, target uint64, i uint) (ran uint, jumped bool) {
 	if target == 0 {
 		return i, false
 	}
-	x.put(e, in, uint64(in.next)*bit(in.rd != 0))
-	e.PC = uint32(target)
+	link := uint64(in.next) * bit(in.rd != 0)
+	c.x[uint8(in.rd)], c.pc = link, uint32(target)
+	*e = trace.Effect{PC: c.pc, Word: in.rd, Value: link}
 	return i + 1, true
 }
 
