@@ -37,7 +37,7 @@ var ErrClosed = errors.New("the history was closed before it was finished")
 // Options says how to compute a history. Only Bits changes the result.
 type Options struct {
 	Bits  int          // the history has 2^Bits leaves
-	Cores int          // how many to hash on; zero means all
+	Cores int          // how many to hash on, besides one that executes; zero means all
 	Dir   string       // where this history alone keeps its file; empty means nowhere
 	Log   *slog.Logger // told of trouble with Dir; may be nil
 }

@@ -12,22 +12,18 @@ import (
 
 // pipeline computes stretches on several cores.
 //
-// A worker takes one batch all the way: it executes it, carries its stores up
-// the memory's tree, and then hashes its seals and leaves. Only that last part,
-// which is most of the work, is free of order. The rest is a line of stations,
-// the CPU and then each few rows of the tree, and a worker locks the next before
-// it unlocks the last. So batches never overtake, and every station can be busy.
+// One goroutine executes, and fills tapes. A worker takes a tape, carries its
+// stores up the memory's tree, and then hashes its seals and leaves. Only that
+// last part, which is most of the work, is free of order. The climb is a line of
+// stations, each a few rows of the tree, and a worker locks the next before it
+// unlocks the last. So batches never overtake, and every station can be busy.
 type pipeline struct {
 	*epoch
-	batches chan chan *batch // promised in order, kept in any order
+	blank    chan *machine.Tape
+	executed chan *batch // for the workers
+	ordered  chan *batch // the same, for the archive
 
-	cpuLock  sync.Mutex
-	cpu      *machine.CPU
-	executed int  // stretches
-	from     mark // where the CPU started
-	read     int  // as in mark
-	messages []merkle.Hash
-
+	entrance sync.Mutex // the station at which a worker takes a batch
 	rowLocks [(trace.MemoryHeight + rowsPerLock - 1) / rowsPerLock]sync.Mutex
 	tree     *tree
 }
@@ -36,9 +32,12 @@ type pipeline struct {
 // better, but a worker that has caught up with another sleeps at each one.
 const rowsPerLock = 4
 
-// batch is what is left of some consecutive stretches once they are hashed.
+// batch is some consecutive stretches.
 type batch struct {
-	marks       []mark // at the end of each
+	tape  *machine.Tape // until it is hashed
+	marks []mark        // at the end of each stretch
+
+	hashed      chan struct{} // closed once the rest, and the marks' seals, are filled in
 	spans       []merkle.Hash
 	stores      []machine.Store
 	tileChanges []change
@@ -48,18 +47,16 @@ type batch struct {
 // compute extends the archive from its last checkpoint, whose state is given,
 // until it is complete or ctx ends.
 func (h *History) compute(ctx context.Context, a *archive, state *machine.State, file *file) {
-	p := newPipeline(ctx, a, state)
-	var workers sync.WaitGroup
+	p, r := newPipeline(a.epoch, state), newRecorder(a)
+	var running sync.WaitGroup
+	defer running.Wait()
+	from, stretch := a.last, len(a.spans)
+	running.Go(func() { p.execute(ctx, from, stretch, state) })
 	for range p.Cores {
-		workers.Go(func() { new(worker).run(ctx, p) })
+		running.Go(func() { new(worker).run(p) })
 	}
-	go func() {
-		workers.Wait()
-		close(p.batches)
-	}()
-	r := newRecorder(a)
-	for promise := range p.batches {
-		b := <-promise
+	for b := range p.ordered {
+		<-b.hashed
 		for s := range r.segments(b) {
 			a.add(s)
 			file.append(ctx, s)
@@ -68,19 +65,15 @@ func (h *History) compute(ctx context.Context, a *archive, state *machine.State,
 	}
 }
 
-func newPipeline(ctx context.Context, a *archive, state *machine.State) *pipeline {
+func newPipeline(e *epoch, state *machine.State) *pipeline {
+	tapes := e.Cores + 2
 	p := &pipeline{
-		epoch: a.epoch, batches: make(chan chan *batch, 16*a.Cores),
-		cpu: machine.NewCPU(a.code), executed: len(a.spans), from: a.last, read: a.last.read,
-		tree: newTree(),
+		epoch: e, tree: newTree(),
+		blank: make(chan *machine.Tape, tapes), executed: make(chan *batch, tapes), ordered: make(chan *batch, 8*tapes),
 	}
-	p.cpu.Reset(machine.Start{Registers: a.last.registers, Tile: state.ReadTile, Message: func(index uint32) merkle.Hash {
-		p.read = max(p.read, int(index)+1)
-		if p.read > len(p.messages) {
-			p.messages = p.inbox.await(ctx, p.read)
-		}
-		return machine.Message(p.messages, index)
-	}})
+	for range tapes {
+		p.blank <- new(machine.Tape)
+	}
 	var c climb
 	c.startAtTiles()
 	for id, root := range state.TileRoots() {
@@ -91,54 +84,65 @@ func newPipeline(ctx context.Context, a *archive, state *machine.State) *pipelin
 	return p
 }
 
+// execute runs from the start of a stretch to the halt or the last leaf.
+func (p *pipeline) execute(ctx context.Context, from mark, stretch int, state *machine.State) {
+	defer close(p.ordered)
+	defer close(p.executed)
+	var messages []merkle.Hash
+	cpu, read := machine.NewCPU(p.code), from.read
+	cpu.Reset(machine.Start{Registers: from.registers, Tile: state.ReadTile, Message: func(index uint32) merkle.Hash {
+		if read = max(read, int(index)+1); read > len(messages) {
+			messages = p.inbox.await(ctx, read)
+		}
+		return machine.Message(messages, index)
+	}})
+	more := func() bool { return stretch < p.stretches() && !cpu.Halted() }
+	for more() {
+		b := &batch{tape: <-p.blank, marks: make([]mark, 0, p.batchStretches), hashed: make(chan struct{})}
+		b.tape.Reset()
+		for ; len(b.marks) < p.batchStretches && more(); stretch++ {
+			cpu.Run(b.tape, p.stretchFrames())
+			b.marks = append(b.marks, mark{
+				registers: b.tape.Registers[len(b.tape.Registers)-1],
+				steps:     from.steps + cpu.Steps(), read: read, halted: cpu.Halted(),
+			})
+		}
+		if ctx.Err() != nil {
+			return // the batch may have read zeros for messages that were yet to come
+		}
+		p.executed <- b
+		p.ordered <- b
+	}
+}
+
 // worker is one core's scratch space.
 type worker struct {
-	tape   machine.Tape
 	climb  climb
 	roots  []merkle.Hash // of memory, at the end of each frame
 	hasher hasher
 }
 
-func (w *worker) run(ctx context.Context, p *pipeline) {
+func (w *worker) run(p *pipeline) {
 	for {
-		p.cpuLock.Lock()
-		b := w.execute(p)
-		if len(b.marks) == 0 || ctx.Err() != nil {
-			p.cpuLock.Unlock()
+		p.entrance.Lock()
+		b, ok := <-p.executed
+		if !ok {
+			p.entrance.Unlock()
 			return
 		}
-		promise := make(chan *batch, 1)
-		p.batches <- promise
-		w.climbTree(p, b, &p.cpuLock)
+		w.climbTree(p, b)
 		w.hash(p, b)
-		promise <- b
+		p.blank <- b.tape
+		b.tape = nil
+		close(b.hashed)
 	}
 }
 
-// execute runs the next batch, which is empty after the halt or the last leaf.
-func (w *worker) execute(p *pipeline) *batch {
-	b := new(batch)
-	w.tape.Reset()
-	for len(b.marks) < p.batchStretches && p.executed < p.stretches() && !p.cpu.Halted() {
-		if b.marks == nil {
-			b.marks = make([]mark, 0, p.batchStretches)
-		}
-		p.cpu.Run(&w.tape, p.stretchFrames())
-		p.executed++
-		b.marks = append(b.marks, mark{
-			registers: w.tape.Registers[len(w.tape.Registers)-1],
-			steps:     p.from.steps + p.cpu.Steps(), read: p.read, halted: p.cpu.Halted(),
-		})
-	}
-	return b
-}
-
-// climbTree finds the root of memory after each frame. It takes over the lock
-// of the station that the worker is at.
-func (w *worker) climbTree(p *pipeline, b *batch, held *sync.Mutex) {
-	c := &w.climb
+// climbTree finds the root of memory after each frame. It unlocks the entrance.
+func (w *worker) climbTree(p *pipeline, b *batch) {
+	c, held := &w.climb, &p.entrance
 	if p.coarse {
-		w.coarsen(p)
+		w.coarsen(p, b)
 	}
 	for height := range trace.MemoryHeight {
 		if next := &p.rowLocks[height/rowsPerLock]; next != held {
@@ -150,15 +154,15 @@ func (w *worker) climbTree(p *pipeline, b *batch, held *sync.Mutex) {
 			b.tileChanges, b.tileRoots = slices.Clone(c.changes), slices.Clone(c.hashes)
 		}
 		if height == 0 {
-			p.tree.store(c, w.tape.Stores)
+			p.tree.store(c, b.tape.Stores)
 		} else {
 			p.tree.lift(c)
 		}
 	}
-	w.roots = resize(w.roots, len(w.tape.Frames))
+	w.roots = resize(w.roots, len(b.tape.Frames))
 	p.tree.finish(c, w.roots)
 	held.Unlock()
-	b.stores = slices.Clone(w.tape.Stores)
+	b.stores = slices.Clone(b.tape.Stores)
 }
 
 func (w *worker) hash(p *pipeline, b *batch) {
@@ -167,12 +171,12 @@ func (w *worker) hash(p *pipeline, b *batch) {
 		return
 	}
 	frames := p.stretchFrames()
-	frameSpans := make([]merkle.Hash, 0, len(w.tape.Frames))
+	frameSpans := make([]merkle.Hash, 0, len(b.tape.Frames))
 	for i := range b.marks {
 		from, to := i*frames, (i+1)*frames
-		seals := w.hasher.seals(w.tape.Registers[from:to], w.roots[from:to])
+		seals := w.hasher.seals(b.tape.Registers[from:to], w.roots[from:to])
 		b.marks[i].seal = seals[frames-1]
-		frameSpans = append(frameSpans, w.hasher.spans(w.tape.Frames[from:to], seals)...)
+		frameSpans = append(frameSpans, w.hasher.spans(b.tape.Frames[from:to], seals)...)
 	}
 	b.spans = reduce(frameSpans, p.stretchBits-trace.FrameBits)
 }

@@ -47,9 +47,9 @@ func NewTwoLevel(ctx context.Context, e machine.Epoch, lower, cores int) (*TwoLe
 }
 
 // coarsen moves each store to its stretch's last frame, so that they share their paths.
-func (w *worker) coarsen(p *pipeline) {
-	for i := range w.tape.Stores {
-		w.tape.Stores[i].Frame |= uint32(p.stretchFrames() - 1)
+func (w *worker) coarsen(p *pipeline, b *batch) {
+	for i := range b.tape.Stores {
+		b.tape.Stores[i].Frame |= uint32(p.stretchFrames() - 1)
 	}
 }
 

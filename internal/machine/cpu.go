@@ -156,25 +156,11 @@ func (c *CPU) assist(effect *trace.Effect) outcome {
 }
 
 func (c *CPU) touch(id TileID) {
-	if len(c.spare) == 0 {
-		tiles := newTiles(len(c.used))
-		for i := range tiles {
-			c.spare = append(c.spare, &tiles[i])
-		}
+	if n := len(c.spare); n > 0 {
+		c.tiles[id], c.spare = c.spare[n-1], c.spare[:n-1]
+	} else {
+		c.tiles[id] = new(Tile)
 	}
-	last := len(c.spare) - 1
-	c.tiles[id], c.spare = c.spare[last], c.spare[:last]
 	c.start.Tile(id, c.tiles[id])
 	c.used = append(c.used, id)
-}
-
-// newTiles is more space for a CPU that is using some already. A large working
-// set goes into huge pages, or every scattered load would also miss the TLB.
-func newTiles(using int) []Tile {
-	if using < 1<<10 {
-		return make([]Tile, 16)
-	}
-	tiles := make([]Tile, 16<<20/TileSize)
-	adviseHugePages(tiles)
-	return tiles
 }
