@@ -76,4 +76,5 @@ that a censor holds is not in the pool.
 
 One goes the other way. Since honest validators answer in advance, liars who enter late can lose before any
 proof exists, and `step_proof` would never fire through no fault of the scenario. It then fires at the
-confirmation, with a note in the report. With no attack, or one that walks away, it still fails the run.
+confirmation, with a note in the report. With no attack, one that walks away, or one that starts early and
+moves at once, it still fails the run.

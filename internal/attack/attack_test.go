@@ -159,16 +159,19 @@ func TestStarts(t *testing.T) {
 	}
 }
 
-// A validator that answers in advance gets at most four heights into a block,
-// and at least the one that it would without.
+// A validator that answers in advance gets at most four heights into a block.
+// Without, the first of these would cost it a block for each of the 32.
 func TestTheLastMomentDelaysEvenAValidatorThatAnswersInAdvance(t *testing.T) {
 	c := small(32)
-	for _, g := range []Group{{Claims: 1, Start: AfterHonest, Timing: LastMoment}, {Claims: 3, LieAt: []Place{Spread}, Start: LastBlock}} {
+	for delay, g := range map[uint64]Group{
+		8:  {Claims: 1, Start: AfterHonest, Timing: LastMoment},
+		14: {Claims: 3, LieAt: []Place{Spread}, Start: LastBlock},
+	} {
 		w := newWorld(t, c, g)
 		w.inAdvance = true
 		w.truthWon(w.run())
-		if wait := w.wait(1); wait < c.Window+32/4 || wait > c.Window+32+2 {
-			t.Errorf("%s and %s: the wait was %d blocks more than the window", g.Start, g.Timing, wait-c.Window)
+		if wait := w.wait(1); wait != c.Window+delay {
+			t.Errorf("%s and %s: the wait was %d blocks more than the window, want %d", g.Start, g.Timing, wait-c.Window, delay)
 		}
 	}
 }

@@ -20,7 +20,7 @@ func seeds() (first, end uint64) {
 	case *seedCount > 0:
 		return *firstSeed, *firstSeed + *seedCount
 	case long():
-		return 0, 1000
+		return 0, 2000
 	}
 	return 0, 100
 }

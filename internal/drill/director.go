@@ -162,10 +162,13 @@ func (d *director) advance(p *dispute, b *chain.Block) error {
 }
 
 // cutShort reports whether liars who meant to play on to a proof were beaten
-// before they got there, as those who come late are.
+// before they got there because they came late. Any others must reach one.
 func (d *director) cutShort(p *dispute) bool {
-	return p.tally().lies > 0 && slices.ContainsFunc(d.Attacks, func(g attack.Group) bool {
-		return g.Epoch == p.Epoch && !slices.Contains(g.Tactics, attack.WalkAway)
+	playing := slices.DeleteFunc(slices.Clone(d.Attacks), func(g attack.Group) bool {
+		return g.Epoch != p.Epoch || slices.Contains(g.Tactics, attack.WalkAway)
+	})
+	return p.tally().lies > 0 && len(playing) > 0 && !slices.ContainsFunc(playing, func(g attack.Group) bool {
+		return g.Start != attack.MidWindow && g.Start != attack.LastBlock && g.Timing == attack.AtOnce
 	})
 }
 
