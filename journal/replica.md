@@ -98,3 +98,15 @@ that a validator whose moves are censored can still watch.
   that is what the censorship budget is for.
 - A retried *game* move whose first answer was lost is `duplicate` with no height.
 - The archive is never pruned, so a wiped replica's return takes longer as the chain ages.
+
+## A refusal that was not true
+
+The first full-size flood that killed its leader with the lane full was failed by the checker: 55
+bisections had been answered `duplicate`, and were in the block all the same. The block had committed, its
+answers had died with the leader, and the follower had sent the moves again on its own. No money was at
+risk, but "a refusal changes nothing" was false, and the next flood passed only by the luck of its timing.
+
+Indexing every game move would mend it at the price of a lookup for each refusal, of which fifty honest
+validators cause tens of thousands a block. Instead a follower that has sent a second copy looks through
+the few blocks committed meanwhile, and answers `ok` with the height
+(`TestAMoveWhoseAnswerDiedWithTheLeaderIsNotRefused`, which failed six times in six before).

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/trace"
 )
 
 // briefly is a context for a call that must not be answered.
@@ -245,5 +246,43 @@ func (u *users) check(m *member) {
 	}
 	if want := len(u.saved); found != want || len(messages) != want || indexed != want {
 		c.t.Errorf("%d moves were saved, but %s has %d in blocks, %d in the inbox and %d by account", want, m.name, found, len(messages), indexed)
+	}
+}
+
+// The follower sends the move again to the next leader, to whom it is a duplicate.
+func TestAMoveWhoseAnswerDiedWithTheLeaderIsNotRefused(t *testing.T) {
+	constants := testConstants()
+	constants.EpochBlocks = 1
+	claim := chain.Claim{Epoch: 1, Path: make([]chain.Hash, constants.TraceBits)}
+	for h, left := range claim.Path {
+		claim.Span, _ = trace.Join(1<<constants.TraceBits-2<<h, h+1, left, claim.Span)
+	}
+	for _, move := range []chain.Move{claim, chain.Pay{To: account(2), Amount: 1}} {
+		t.Run(move.Kind().String(), func(t *testing.T) {
+			c := startCluster(t, 3, constants)
+			leader, followers := c.roles()
+			sender, reader := c.dial(followers[0]), c.dial(followers[1])
+			closed, err := sender.Deliver(c.ctx, c.sign(1, chain.Deposit{To: account(1), Amount: 1}))
+			must(t, err)
+
+			c.network.SetRule(func(from, to string) bool { return from != leader.name || to != followers[0].name })
+			answer := make(chan []chain.Receipt)
+			go func() {
+				receipts, _ := sender.Submit(c.ctx, c.sign(seated, move))
+				answer <- receipts
+			}()
+			for b, err := range reader.Follow(c.ctx, closed.Height+1) {
+				must(t, err)
+				if len(b.Entries) == 0 {
+					continue
+				}
+				c.silence(leader)
+				want := chain.Receipt{ID: b.Entries[0].ID(c.genesis.ID()), Reason: chain.OK, Height: b.Height}
+				if got := <-answer; len(got) != 1 || got[0] != want {
+					t.Errorf("answered %+v, want %+v", got, want)
+				}
+				return
+			}
+		})
 	}
 }

@@ -104,7 +104,7 @@ func (r *Replica) decide(ctx context.Context, s submission, seen screening) (ver
 	}
 	v, err := seen.verdict, error(nil)
 	if !seen.refused {
-		v, err = r.relay(ctx, s)
+		v, err = r.relay(ctx, s, seen.height)
 	}
 	if err != nil || v.receipts[0].Saved() || s.entries[0].Move.Kind().Game() {
 		return v, err
@@ -160,21 +160,4 @@ func (r *Replica) screen(s submission) screening {
 	}
 	seen.receipts, seen.refused = receipts, true
 	return seen
-}
-
-// relay sends a submission to each leader in turn until one decides it.
-func (r *Replica) relay(ctx context.Context, s submission) (verdict, error) {
-	for {
-		route, replaced := r.route.get()
-		if route != nil {
-			if v, err := route.submit(ctx, s); !errors.Is(err, errRouteClosed) {
-				return v, err
-			}
-		}
-		select {
-		case <-replaced:
-		case <-ctx.Done():
-			return verdict{}, ctx.Err()
-		}
-	}
 }

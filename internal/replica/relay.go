@@ -1,0 +1,80 @@
+package replica
+
+import (
+	"context"
+	"errors"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+// relay sends a submission to each leader in turn until one decides it. The
+// replica had reached height since before it sent the first copy.
+func (r *Replica) relay(ctx context.Context, s submission, since uint64) (verdict, error) {
+	for resent := false; ; {
+		route, replaced := r.route.get()
+		if route != nil {
+			switch v, err := route.submit(ctx, s); {
+			case errors.Is(err, errRouteClosed):
+				resent = true
+			case err == nil && resent:
+				return r.reconcile(ctx, s, since, v)
+			default:
+				return v, err
+			}
+		}
+		select {
+		case <-replaced:
+		case <-ctx.Done():
+			return verdict{}, ctx.Err()
+		}
+	}
+}
+
+var errUndecided = errors.New("an earlier copy of the move may still be waiting")
+
+// reconcile corrects the verdict on a second copy, of which the sender knows
+// nothing. A move may have been refused only because the first copy was applied.
+func (r *Replica) reconcile(ctx context.Context, s submission, since uint64, v verdict) (verdict, error) {
+	if err := r.state.reach(ctx, v.height); err != nil {
+		return verdict{}, err
+	}
+	heights, err := r.heightsOf(s, since, v.height)
+	if err != nil {
+		return verdict{}, err
+	}
+	for i, id := range s.ids {
+		if height := heights[id]; height > since {
+			v.receipts[i] = chain.Receipt{Reason: chain.OK, Height: height}
+		} else if v.receipts[i].Reason == chain.Busy {
+			return verdict{}, errUndecided
+		}
+	}
+	return v, nil
+}
+
+// heightsOf finds the blocks that hold a submission's moves. Game moves have no
+// index, so they are looked for in the blocks after since, up to until.
+func (r *Replica) heightsOf(s submission, since, until uint64) (map[chain.MoveID]uint64, error) {
+	first := s.entries[0]
+	if !first.Move.Kind().Game() {
+		height, err := r.state.archive.HeightOf(s.ids[0])
+		return map[chain.MoveID]uint64{s.ids[0]: height}, err
+	}
+	heights := map[chain.MoveID]uint64{}
+	for height := since + 1; height <= until; height++ {
+		encoded, err := r.state.blocks.load(height, true)
+		if err != nil {
+			return nil, err
+		}
+		b, err := chain.DecodeBlock(encoded)
+		if err != nil {
+			return nil, err
+		}
+		for _, e := range b.Entries {
+			if e.Sender == first.Sender {
+				heights[e.ID(r.chain)] = height
+			}
+		}
+	}
+	return heights, nil
+}
