@@ -148,7 +148,7 @@ func (d *director) advance(p *dispute, b *chain.Block) error {
 		d.note("games_500 fired in epoch %d with %d honest nodes under dispute", p.Epoch, p.peak)
 		d.fire(many)
 	}
-	if proof := (cue{p.Epoch, scenario.StepProof}); p.confirmed == b.Height && d.awaited(proof) && d.cutShort(p) {
+	if proof := (cue{p.Epoch, scenario.StepProof}); p.confirmed == b.Height && d.awaited(proof) && cutShort(p.Epoch, d.Attacks, p.tally().lies) {
 		d.note("step_proof fired at the confirmation of epoch %d, whose dispute was decided before any proof", p.Epoch)
 		d.fire(proof)
 	}
@@ -162,14 +162,21 @@ func (d *director) advance(p *dispute, b *chain.Block) error {
 }
 
 // cutShort reports whether liars who meant to play on to a proof were beaten
-// before they got there because they came late. Any others must reach one.
-func (d *director) cutShort(p *dispute) bool {
-	playing := slices.DeleteFunc(slices.Clone(d.Attacks), func(g attack.Group) bool {
-		return g.Epoch != p.Epoch || slices.Contains(g.Tactics, attack.WalkAway)
-	})
-	return p.tally().lies > 0 && len(playing) > 0 && !slices.ContainsFunc(playing, func(g attack.Group) bool {
-		return g.Start != attack.MidWindow && g.Start != attack.LastBlock && g.Timing == attack.AtOnce
-	})
+// before they got there because they came late. Any others must reach one. Of a
+// group that walks away, the last of several claims is played to the end.
+func cutShort(epoch uint64, groups []attack.Group, falseClaims int) bool {
+	beaten := false
+	for _, g := range groups {
+		walks := slices.Contains(g.Tactics, attack.WalkAway)
+		switch {
+		case g.Epoch != epoch:
+		case g.Start == attack.MidWindow || g.Start == attack.LastBlock || g.Timing != attack.AtOnce:
+			beaten = beaten || !walks || falseClaims > 1
+		case !walks:
+			return false
+		}
+	}
+	return beaten && falseClaims > 0
 }
 
 // discharge credits the recoveries with what a block did for an epoch.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/attack"
 	"github.com/kestrel-bridge/kestrel/internal/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/scenario"
 )
@@ -32,6 +33,27 @@ func TestACensorSpendsItsBudgetInTicks(t *testing.T) {
 		}, c.blocks)
 		if got != c.censored {
 			t.Errorf("%s over %q: censored %q, want %q", c.pattern, c.blocks, got, c.censored)
+		}
+	}
+}
+
+func TestOnlyLateLiarsWhoMeantToReachAProofAreCutShort(t *testing.T) {
+	early, late := attack.Group{Epoch: 1}, attack.Group{Epoch: 1, Start: attack.LastBlock}
+	walker := attack.Group{Epoch: 1, Timing: attack.LastMoment, Tactics: []attack.Tactic{attack.WalkAway}}
+	for name, c := range map[string]struct {
+		groups []attack.Group
+		claims int
+		want   bool
+	}{
+		"late":                     {[]attack.Group{late}, 1, true},
+		"too late to claim at all": {[]attack.Group{late}, 0, false},
+		"late, with early friends": {[]attack.Group{late, early}, 1, false},
+		"one claim walks away":     {[]attack.Group{walker}, 1, false},
+		"the last of two plays on": {[]attack.Group{walker}, 2, true},
+		"no attack":                {nil, 0, false},
+	} {
+		if got := cutShort(1, c.groups, c.claims); got != c.want {
+			t.Errorf("%s: got %v", name, got)
 		}
 	}
 }
