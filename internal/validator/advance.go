@@ -71,10 +71,15 @@ func reach(c chain.Constants, p pressure) int {
 	return most
 }
 
-// listPayouts lists the first lane's worth of the disputed epoch's pages,
-// if the next tick may confirm it. While the lane is busy, the dispute comes first.
+// listPayouts lists the first lane's worth of the disputed epoch's pages, if the
+// next tick may confirm it. Once entry is closing, any block of a dispute may be
+// its last, but the dispute comes first: only a few pages go, beside few moves.
 func (a *agenda) listPayouts(old map[errandID]*errand, g *game.Game, t *truth, traffic int) {
-	if traffic >= a.lanes(1)/2 || !strategy.Imminent(g, t.claim.Span) {
+	soon := strategy.Imminent(g, t.claim.Span)
+	if traffic > 0 {
+		soon = g.Ticks()+1 >= g.Window() && len(t.outbox) <= a.lanes(1)/4 && traffic < a.lanes(1)/2
+	}
+	if !soon {
 		return
 	}
 	for i := range min(len(t.outbox), a.lanes(1)) {

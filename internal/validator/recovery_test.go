@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/machine"
+	"github.com/kestrel-bridge/kestrel/internal/strategy"
 	"github.com/kestrel-bridge/kestrel/internal/validator"
 )
 
@@ -281,6 +282,22 @@ func TestGivesNoBalanceUntilItHasCaughtUp(t *testing.T) {
 	w.must(p.Settle(w.ctx))
 	if b, err := watcher.Balance(w.ctx, firstUser); err != nil || b.Epoch != 3 || b.Balance != funds-3*withdrawals {
 		t.Fatalf("caught up: got %v, %v", b, err)
+	}
+}
+
+func TestPagesAreSentInAdvanceOfTheProofThatEndsADispute(t *testing.T) {
+	w := newWorld(t)
+	w.closeEpoch()
+	w.offer(firstLiar, strategy.Claim(w.closed.Epoch, bits, w.truth))
+	w.lie(63)
+	for range w.genesis.Constants.Window - 3 {
+		w.block()
+	}
+	p := w.start(w.options())
+	w.decide(p)
+	w.must(p.Stop())
+	if b := w.block(); len(b.Outcome.Payouts) != withdrawals {
+		t.Fatalf("paid %d, want %d", len(b.Outcome.Payouts), withdrawals)
 	}
 }
 
