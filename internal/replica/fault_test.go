@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"net/http"
 	"strings"
 	"sync"
 	"testing"
@@ -10,6 +11,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/trace"
@@ -266,10 +270,12 @@ func TestAMoveWhoseAnswerDiedWithTheLeaderIsNotRefused(t *testing.T) {
 			must(t, err)
 
 			c.network.SetRule(func(from, to string) bool { return from != leader.name || to != followers[0].name })
-			answer := make(chan []chain.Receipt)
+			answer := make(chan []*api.Receipt)
 			go func() {
-				receipts, _ := sender.Submit(c.ctx, c.sign(seated, move))
-				answer <- receipts
+				// One call only: a client that sent a copy of its own would rightly hear "duplicate".
+				once := api.NewLedgerClient(http.DefaultClient, "http://"+followers[0].addr)
+				response, _ := once.Submit(c.ctx, &api.SubmitRequest{Envelope: c.sign(seated, move).Encode()})
+				answer <- response.GetReceipts()
 			}()
 			for b, err := range reader.Follow(c.ctx, closed.Height+1) {
 				must(t, err)
@@ -278,7 +284,7 @@ func TestAMoveWhoseAnswerDiedWithTheLeaderIsNotRefused(t *testing.T) {
 				}
 				c.silence(leader)
 				want := chain.Receipt{ID: b.Entries[0].ID(c.genesis.ID()), Reason: chain.OK, Height: b.Height}
-				if got := <-answer; len(got) != 1 || got[0] != want {
+				if got := <-answer; len(got) != 1 || !proto.Equal(got[0], api.NewReceipt(want)) {
 					t.Errorf("answered %+v, want %+v", got, want)
 				}
 				return
