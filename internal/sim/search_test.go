@@ -241,19 +241,23 @@ func lieSets(bits, lies int) [][]uint {
 func TestEverySmallGameBreaksNoRule(t *testing.T) {
 	for _, c := range []struct {
 		tiny
-		lies int
-		long bool
+		lies  int
+		long  bool
+		oneIn int // of the sets of lies; all 105 pairs would take half an hour of CPU
 	}{
-		{tiny{bits: 1, lane: 2, perMove: 2, spare: 1}, 2, false},
-		{tiny{bits: 1, lane: 3, perMove: 1, spare: 1}, 3, false},
-		{tiny{bits: 2, lane: 3, perMove: 1, spare: 1}, 1, false},
-		{tiny{bits: 2, lane: 4, perMove: 2, spare: 2}, 1, true},
-		{tiny{bits: 2, lane: 2, perMove: 1, spare: 1}, 2, true},
+		{tiny{bits: 1, lane: 2, perMove: 2, spare: 1}, 2, false, 1},
+		{tiny{bits: 1, lane: 3, perMove: 1, spare: 1}, 3, false, 1},
+		{tiny{bits: 2, lane: 3, perMove: 1, spare: 1}, 1, false, 1},
+		{tiny{bits: 2, lane: 4, perMove: 2, spare: 2}, 1, true, 1},
+		{tiny{bits: 2, lane: 2, perMove: 1, spare: 1}, 2, true, 8},
 	} {
 		if c.long && !long() {
 			continue
 		}
-		for _, lies := range lieSets(c.bits, c.lies) {
+		for i, lies := range lieSets(c.bits, c.lies) {
+			if i%c.oneIn != 0 {
+				continue
+			}
 			t.Run(fmt.Sprint(c.tiny, lies), func(t *testing.T) {
 				t.Parallel()
 				f := explore(c.tiny, lies...)
