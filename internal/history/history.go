@@ -69,9 +69,8 @@ type epoch struct {
 
 // layout is the spacing of the work. No answer depends on it.
 type layout struct {
-	coarse         bool // a span is just the stretch's end state, as in TwoLevel
-	stretchBits    int  // a stretch has 2^stretchBits leaves
-	batchStretches int  // a core takes this many at a time
+	stretchBits    int // a stretch has 2^stretchBits leaves
+	batchStretches int // a core takes this many at a time
 
 	// A checkpoint is due after this many stretches, or once this many tiles
 	// have changed. They bound the executing and the hashing of a replay.

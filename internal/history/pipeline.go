@@ -141,9 +141,6 @@ func (w *worker) run(p *pipeline) {
 // climbTree finds the root of memory after each frame. It unlocks the entrance.
 func (w *worker) climbTree(p *pipeline, b *batch) {
 	c, held := &w.climb, &p.entrance
-	if p.coarse {
-		w.coarsen(p, b)
-	}
 	for height := range trace.MemoryHeight {
 		if next := &p.rowLocks[height/rowsPerLock]; next != held {
 			next.Lock()
@@ -166,10 +163,6 @@ func (w *worker) climbTree(p *pipeline, b *batch) {
 }
 
 func (w *worker) hash(p *pipeline, b *batch) {
-	if p.coarse {
-		w.sealStretches(p, b)
-		return
-	}
 	frames := p.stretchFrames()
 	frameSpans := make([]merkle.Hash, 0, len(b.tape.Frames))
 	for i := range b.marks {

@@ -18,7 +18,6 @@ type replayer struct {
 	tape      machine.Tape
 	registers trace.Registers // where seek left the CPU
 	hasher    hasher
-	steps     stepHasher
 
 	tree       *tree
 	climb      climb
