@@ -6,7 +6,9 @@ drill: the reference constants have 22 ticks to spare, and a drill plays one gam
 **Two searches.** `kestrel sim` plays the real ledger, pool, game and strategy on constants drawn so that only
 1 to 3 ticks are spare, with lanes of 1 to 64 moves. `TestEverySmallGameBreaksNoRule` visits every position of
 histories with two or four leaves, letting one adversary write each block. The first covers the pool and the
-money. The second depends on nobody having thought of the right attack.
+money. The second does not need anyone to think of the right attack. Run once with all 105 pairs of lies
+about four leaves, it made 139 searches of 77 million positions in 38 CPU-minutes, and broke no rule. `KESTREL_LONG=1` takes
+one pair in eight, and plays 100,000 random games, which take about 15 CPU-minutes.
 
 **Can they fail?** Both find a winning lie when the budgets are overspent, and when full blocks tick. The second
 fault is made by a mirror of the game that is told that every block was a tick, so the rules hold no switch for it.
@@ -26,6 +28,9 @@ it in the same block, and the defender must not look ahead. With both added the 
   full lane the old and the new holder both had one. The honest seat could then add at most one move, and the next block
   would be a tick without the rest: censorship outside the budget. Queues of the unseated are now dropped at each
   block, and there is room for twice the seats (`TestSeatsThatChangeHandsTakeNoRoomFromAnother`).
+- **A validator's own copies could fill its queue.** In 2 of 100,000 games (the first is 7848 of seed 1) it restarted again and
+  again behind a full lane, sent its proofs each time, and then had a proof refused as busy. Copies of a proof in one
+  queue now share their bytes (`TestCopiesOfAProofLeaveRoomForOthers`). They still count toward its 8,192 moves.
 
 ## What was argued and left
 

@@ -249,3 +249,20 @@ func TestAnEarlyPageWaitsOnlyInTheBlockThatConfirmsItsEpoch(t *testing.T) {
 	b.expect("of a later epoch early")
 	b.expect("page malformed") // the epoch has no withdrawals
 }
+
+func TestCopiesOfAProofLeaveRoomForOthers(t *testing.T) {
+	b := newBench(t, 8, 6)
+	proof := func(at uint64) chain.Prove {
+		return chain.Prove{Node: chain.Node{Epoch: 1, Start: at}, Witness: make([]byte, 60<<10)}
+	}
+	for range 1000 {
+		b.add("copy", 0, proof(0))
+	}
+	others := uint64(0)
+	for b.offer("other", 0, proof(1+others)) == chain.OK {
+		others++
+	}
+	if others != 12<<20/uint64(chain.Size(proof(0)))-1 {
+		t.Errorf("there was room for %d other proofs", others)
+	}
+}

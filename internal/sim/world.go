@@ -73,6 +73,7 @@ func Play(s Scenario, log io.Writer) Result {
 		Scenario: s, rng: rand.New(rand.NewPCG(s.Seed, ^s.Game)), pool: pool.New[ticket](s.Constants),
 		user: newOutbox(), defender: defender{outbox: newOutbox()}, witness: make([]byte, s.ProofSize),
 	}
+	w.result.Violations = []Violation{}
 	var err error
 	if w.ledger, err = ledger.New(w.genesis(), w.judge); err != nil {
 		w.broke(Agreement, "%v", err)
