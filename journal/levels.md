@@ -35,7 +35,8 @@ on another seed or a slightly older build, took 121 to 141 s for one level, and 
 and the block counts and false totals that depend on them, are too noisy to rank the designs: recovery at 500 games
 took 31 and 35 s for one level, and 22, 24 and 26 s for two. Two levels cannot go below the time of executing on one core, while
 one level divides its hashing by the cores. An interpreter that recorded no effects would speed up two levels further.
-They were also spared checking liars' sub-claims under true leaves, which this flood does not post.
+The single level's pipeline has been tuned since that commit.
+Two levels were also spared checking liars' sub-claims under true leaves, which this flood does not post.
 
 **A wrong guess.** We expected two levels to lose on recovery, having 2,356 stretches to hash again. But those are
 3.6% of the trace. Two levels need less CPU in all, in every run, and a quarter as much in a quiet epoch.

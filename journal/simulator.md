@@ -8,7 +8,8 @@ drill: the reference constants have 22 ticks to spare, and a drill plays one gam
 histories with two or four leaves, letting one adversary write each block. The first covers the pool and the
 money. The second does not need anyone to think of the right attack. Run once with all 105 pairs of lies
 about four leaves, it made 139 searches of 77 million positions in 38 CPU-minutes, and broke no rule. `KESTREL_LONG=1` takes
-one pair in eight, and plays 100,000 random games, which take about 15 CPU-minutes.
+one pair in eight, and plays 100,000 random games, which take 15 CPU-minutes with `GOGC=400` and about twice that without.
+Since the last fix below, those of seed 1 break no rule: 544,791 false claims, 8.3 million moves, 2.9 million full blocks.
 
 **Can they fail?** Both find a winning lie when the budgets are overspent, and when full blocks tick. The second
 fault is made by a mirror of the game that is told that every block was a tick, so the rules hold no switch for it.
