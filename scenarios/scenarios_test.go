@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -154,6 +155,18 @@ func TestOneRestartFiresForEachEpochThatHadTheNodeDown(t *testing.T) {
 		load.withdrawals = 10`))
 	if !passed || len(r.Recoveries) != 1 {
 		t.Errorf("violations: %v; recoveries: %v", r.Violations, r.Recoveries)
+	}
+}
+
+func TestAFaultThatOutlastsTheScenarioIsEndedWithANote(t *testing.T) {
+	long(t)
+	t.Parallel()
+	r, _, passed := play(t, write(t, `
+		chain = { block_time = "50ms", trace_bits = 16, window = 50 }
+		load.withdrawals = 10
+		fault = [{ on = "close", who = "leader", action = "kill", for_s = 86400 }]`))
+	if !passed || len(r.Notes) != 1 || !strings.Contains(r.Notes[0], "early") {
+		t.Errorf("passed: %v; notes: %q; violations: %v", passed, r.Notes, r.Violations)
 	}
 }
 

@@ -46,6 +46,8 @@ type director struct {
 	outage     outage
 	pending    int    // faults that have fired and not ended
 	calm       moment // when the last of them ended
+	allPaid    sync.Once
+	longPaid   chan struct{} // closed once every epoch has been paid for a while
 	casts      map[uint64]func() ([]*victim, error)
 	oldDisks   map[uint64]chan struct{} // closed once the epoch's stale disks are copied
 	recoveries []*recovery

@@ -78,7 +78,7 @@ func Run(ctx context.Context, s *scenario.Scenario, guest []byte, out string, na
 
 func newDirector(ctx context.Context, s *stage) *director {
 	d := &director{
-		stage: s, fired: map[cue]bool{}, changed: make(chan struct{}),
+		stage: s, fired: map[cue]bool{}, changed: make(chan struct{}), longPaid: make(chan struct{}),
 		casts: map[uint64]func() ([]*victim, error){}, oldDisks: map[uint64]chan struct{}{},
 	}
 	d.ctx, d.stop = context.WithCancelCause(ctx)

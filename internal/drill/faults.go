@@ -41,7 +41,7 @@ func (d *director) play(f scenario.Fault) error {
 		d.attack.Fault()
 	}
 	defer d.load.AskAgain() // before the fault stops being pending
-	if err != nil || f.Action == scenario.Destroy || !d.sleep(time.Until(ends)) {
+	if err != nil || f.Action == scenario.Destroy || !d.endure(f, ends) {
 		return err
 	}
 	return d.end(f.Epoch, h, victims)
@@ -52,6 +52,20 @@ func (d *director) sleep(duration time.Duration) bool {
 	select {
 	case <-time.After(duration):
 	case <-d.ctx.Done():
+	}
+	return d.ctx.Err() == nil
+}
+
+// endure waits for the end of a fault, and reports false if the run ends first.
+// A fault that was meant to outlast the scenario does not keep the run going.
+func (d *director) endure(f scenario.Fault, ends time.Time) bool {
+	select {
+	case <-time.After(time.Until(ends)):
+	case <-d.ctx.Done():
+	case <-d.longPaid:
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.note("%s of epoch %d was ended %s early, a minute after the last payout", f.Action, f.Epoch, time.Until(ends).Round(time.Second))
 	}
 	return d.ctx.Err() == nil
 }

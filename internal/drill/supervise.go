@@ -76,6 +76,7 @@ func (d *director) over(survey []*api.ReplicaResponse) (bool, error) {
 	if len(d.disputes) < d.Epochs {
 		return false, d.unclosed()
 	}
+	d.allPaid.Do(func() { time.AfterFunc(patience, func() { close(d.longPaid) }) })
 	if d.pending > 0 {
 		return false, nil
 	}
