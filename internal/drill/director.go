@@ -105,10 +105,8 @@ func (d *director) block(b *chain.Block) error {
 		d.keepOldDisks(c.Epoch + 1)
 		d.fire(cue{c.Epoch, scenario.Close})
 	}
-	if c := b.Outcome.Closed; c != nil && c.Epoch == uint64(d.Epochs) {
-		if sent := d.load.Progress(); sent.Saved+sent.Refused < sent.Planned {
-			d.note("%d requests were still unanswered when the last epoch closed", sent.Planned-sent.Saved-sent.Refused)
-		}
+	if c := b.Outcome.Closed; c != nil && c.Epoch > uint64(d.Epochs) && c.Withdrawals > 0 && d.Load.Background == 0 {
+		d.note("%d withdrawals did not fit the scenario's epochs, and were saved in epoch %d", c.Withdrawals, c.Epoch)
 	}
 	d.censor()
 	d.narrator.show(b.Height, d.scene())
