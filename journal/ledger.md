@@ -41,3 +41,18 @@ which a block may take only some. The replica that receives an envelope checks i
   is already more than 2^20. The reserves are capped at half of an epoch's steps.
 - **Bad proofs are free to send and not free to check.** A seat could queue 12 MiB of them for each
   block. After 512 KiB of failed proofs, the rest of that sender's queue is refused unread.
+
+## Taking turns slows the busiest accounts under stuffing
+
+`bank-run.toml` sends 222 withdrawals a block, with zipf 1.1, all through the flood. Its first report gave
+`save_p99_ms` 86,370 against a target of 2,500. The record showed who waited and when. Outside the 90
+censored ticks the 99th percentile was at most 2.02 s in every stretch of 25 blocks. Inside them 256
+stuffers filled the users' lane, so each account's turn came 2 to 8 times a block, and the three busiest
+accounts, which send more than that, fell behind by up to 131 s. They made 4,377 of the 4,398 requests that
+took over 5 s. No account's first withdrawal took more than 2.1 s.
+
+Two changes would make the figure pass: a class of their own for all withdrawals, or 16 withdrawals to a
+turn. Neither was made. A withdrawal costs a stuffer the same cent as a payment, so both would beat only our
+own stuffer, and the second would let a real one delay light users sixteen times as long. Serving the oldest
+move first would let a stuffer's backlog delay everyone. What would really help a busy account is to let it
+bid for slots, and there is no fee market yet.
