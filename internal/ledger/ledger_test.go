@@ -225,7 +225,7 @@ func TestPageNeverPaysMoreThanTheEscrow(t *testing.T) {
 func TestApplyRefusesABlockWithOtherResults(t *testing.T) {
 	w := newWorld(t, small())
 	d := w.Draft()
-	d.Try(w.entry(alice, chain.Pay{To: stranger, Amount: 1}))
+	_ = d.Try(w.entry(alice, chain.Pay{To: stranger, Amount: 1}))
 	b, before := d.Finish(0), w.Snapshot()
 	b.Results[0] ^= 1
 	if w.Apply(b) == nil || !bytes.Equal(before, w.Snapshot()) {
@@ -334,7 +334,7 @@ func FuzzMoves(f *testing.F) {
 		e.Sender = honest
 		d := w.Draft()
 		for _, entry := range e.Entries() {
-			d.Try(entry)
+			_ = d.Try(entry)
 		}
 		if err := w.Apply(d.Finish(0)); err != nil || w.money() != money {
 			t.Fatalf("%v; the money went from %d to %d", err, money, w.money())

@@ -16,7 +16,7 @@ import (
 func (l *Ledger) Snapshot() []byte {
 	w := make(wire.Writer, 0, 8*l.Accounts()+40*len(l.applied.heights)+4096)
 	w.B32(l.id)
-	l.counters.write(&w)
+	writeCounters(&w, &l.counters)
 	wire.WriteList(&w, l.accounts.keys[l.accounts.founders:], func(k chain.Key, w *wire.Writer) { w.B32(k) })
 	wire.WriteList(&w, l.accounts.balances, func(b uint64, w *wire.Writer) { w.U64(b) })
 	wire.WriteList(&w, l.Seats(), Seat.write)
@@ -75,7 +75,7 @@ func (l *Ledger) Restore(snapshot []byte) error {
 	return nil
 }
 
-func (c *counters) write(w *wire.Writer) {
+func writeCounters(w *wire.Writer, c *counters) {
 	w.U64(c.head.Height)
 	w.U64(uint64(c.head.Time))
 	for _, h := range []chain.Hash{c.head.Parent, c.head.Body, c.head.Results, c.state} {
