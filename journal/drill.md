@@ -78,3 +78,17 @@ One goes the other way. Since honest validators answer in advance, liars who ent
 proof exists, and `step_proof` would never fire through no fault of the scenario. It then fires at the
 confirmation, with a note in the report. With no attack, one that walks away, or one that starts early and
 moves at once, it still fails the run.
+
+## Stuffing, and a crowd
+
+`kestrel drill scenarios/stuffing.toml` and `scenarios/crowd.toml`, on 16 cores of an AMD EPYC, one run each:
+
+| | longest wait (window 100) | full blocks | best lie | `save_p99_ms` | CPU of each replica |
+|---|---|---|---|---|---|
+| stuffing: 3,184 lies that play each other, full blocks and garbage | 183 | 81 | 0 | 552 | 71 to 238 s |
+| crowd: 200 validator processes, 50 honest, 600 lies | 103 | 0 | 0 | 1,763 | 16 to 22 s |
+
+The first run of `stuffing` failed its limit of 1,500 ms, with 2,956. It had 8 cores that it shared at a load
+average near 100, and came before the replicas learnt to take turns among a flood of calls. The limit was
+not changed; we did not separate the two causes. It is a limit on time, so the scenario needs a quiet machine.
+The first run of `crowd` was stopped unfinished on the same crowded cores.
