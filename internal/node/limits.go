@@ -109,6 +109,10 @@ type transfer struct {
 const transferCost = 16 << 10
 
 func (g *guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	conn := r.Context().Value(connKey{}).(net.Conn)
+	if paced, ok := conn.(*pacedConn); ok {
+		paced.spend(callBytes)
+	}
 	control := http.NewResponseController(w)
 	if r.ContentLength != 0 {
 		t := g.begin(func() { _ = control.SetReadDeadline(time.Unix(1, 0)) }, transferCost)
@@ -117,7 +121,6 @@ func (g *guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		r.Body = &guardedBody{r.Body, g, t}
 	}
 	// Nothing less than hanging up frees a call whose client has stopped reading.
-	conn := r.Context().Value(connKey{}).(net.Conn)
 	guarded := &guardedWriter{ResponseWriter: w, guard: g, control: control, hangUp: func() { _ = conn.Close() }}
 	g.next.ServeHTTP(guarded, r)
 	if r.ProtoMajor > 1 {
