@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"encoding/binary"
+	"net/http/httptrace"
 	"os"
 	"runtime"
 	"slices"
@@ -34,8 +35,8 @@ const (
 // TestFullLoad checks the answers, and logs the times, which journal/replica.md
 // quotes. Its blocks are eight times the reference's, so that it ends in minutes.
 func TestFullLoad(t *testing.T) {
-	if os.Getenv("KESTREL_LONG") == "" || runtime.NumCPU() < 16 {
-		t.Skip("it needs KESTREL_LONG=1, and 16 cores for five replicas and all their clients")
+	if os.Getenv("KESTREL_LONG") == "" || runtime.NumCPU() < 8 {
+		t.Skip("it needs KESTREL_LONG=1, and 8 cores for five replicas and all their clients")
 	}
 	l := startFullLoad(t)
 	var following sync.WaitGroup
@@ -190,33 +191,46 @@ func (l *fullLoad) claim() (pages []chain.Move) {
 	return pages
 }
 
+// pay has every seat send every page. Just one copy of each may be answered as
+// paid, and one must be, unless a client left its replica and so lost an answer.
 func (l *fullLoad) pay(pages []chain.Move) {
-	var paid atomic.Int64
+	paid, resent := make([]atomic.Int64, len(pages)), make([]atomic.Bool, len(pages))
 	var senders sync.WaitGroup
 	for i := range loadSenders {
 		cl := l.dial(i)
 		for batch := range slices.Chunk(pages, 256) {
-			senders.Go(func() { paid.Add(l.submit(l.ctx, cl, l.sign(i, batch...))) })
+			senders.Go(func() {
+				receipts, again := l.submit(cl, l.sign(i, batch...))
+				for j, r := range receipts {
+					page := batch[j].(chain.PayPage).Number
+					if resent[page].CompareAndSwap(false, again); r.Reason == chain.OK {
+						paid[page].Add(1)
+					} else if r.Reason != chain.Duplicate {
+						l.t.Errorf("a page was refused: %v", r.Reason)
+						return
+					}
+				}
+			})
 		}
 	}
 	senders.Wait()
-	if paid.Load() != int64(len(pages)) {
-		l.t.Fatalf("%d pages were answered as paid, want %d", paid.Load(), len(pages))
+	for page := range pages {
+		if n := paid[page].Load(); n > 1 || n == 0 && !resent[page].Load() {
+			l.t.Fatalf("page %d was answered as paid %d times", page, n)
+		}
 	}
 }
 
-func (l *fullLoad) submit(ctx context.Context, cl *client.Client, e chain.Envelope) (applied int64) {
+// submit also reports whether the envelope was sent more than once.
+func (l *fullLoad) submit(cl *client.Client, e chain.Envelope) (_ []chain.Receipt, again bool) {
+	var sent atomic.Int64
+	ctx := httptrace.WithClientTrace(l.ctx, &httptrace.ClientTrace{WroteHeaders: func() { sent.Add(1) }})
 	receipts, err := cl.Submit(ctx, e)
 	if err != nil {
 		l.t.Error(err)
 	}
-	for _, r := range receipts {
-		if r.Reason == chain.OK {
-			applied++
-		} else if r.Reason != chain.Duplicate {
-			l.t.Errorf("a page was refused: %v", r.Reason)
-			break
-		}
+	if sent.Load() > 1 {
+		l.t.Logf("an envelope was sent %d times", sent.Load())
 	}
-	return applied
+	return receipts, sent.Load() > 1
 }
