@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/pause"
 )
 
 // A call may rightly take many blocks, so no timeout can tell a silent replica
@@ -94,7 +95,7 @@ func (c *Client) patience() time.Duration {
 func (c *Client) watch(v *visit) {
 	for first := true; ; first = false {
 		if known := c.blockTime.Load() > 0; known || !first {
-			_ = sleep(v.ctx, c.patience()/3) // if the visit ended, so does the probe
+			pause.For(v.ctx, c.patience()/3) // if the visit ended, so does the probe
 		}
 		c.mu.Lock()
 		idle := v.calls == 0 && !first
@@ -182,7 +183,8 @@ func (c *Client) backOff(ctx context.Context, failures int) error {
 	if failures%len(c.replicas) != 0 {
 		return ctx.Err()
 	}
-	return sleep(ctx, max(c.pace()/10, 20*time.Millisecond))
+	pause.For(ctx, max(c.pace()/10, 20*time.Millisecond))
+	return ctx.Err()
 }
 
 // final reports whether every replica would give the same error.
@@ -196,14 +198,4 @@ func final(err error) bool {
 func over(ctx context.Context) bool {
 	deadline, ok := ctx.Deadline()
 	return ctx.Err() != nil || ok && time.Until(deadline) < 2*time.Millisecond
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-ctx.Done():
-	}
-	return ctx.Err()
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/pause"
 )
 
 // query asks until it gets an answer that is no older than any seen before.
@@ -129,8 +130,8 @@ func (c *Client) AwaitWithdrawal(ctx context.Context, id chain.MoveID, onStage f
 		if stage = w.Stage; stage.Final() {
 			return w, nil
 		}
-		if err := sleep(ctx, c.pace()/2); err != nil {
-			return nil, err
+		if !pause.For(ctx, c.pace()/2) {
+			return nil, ctx.Err()
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/pause"
 )
 
 // Submit sends a signed envelope, and returns a receipt for each of its moves.
@@ -98,8 +99,8 @@ func (c *Client) Deliver(ctx context.Context, e chain.Envelope) (chain.Receipt, 
 			errors.As(err, &receipt.Reason)
 			return receipt, err
 		}
-		if err := sleep(ctx, c.pace()); err != nil {
-			return receipt, err
+		if !pause.For(ctx, c.pace()) {
+			return receipt, ctx.Err()
 		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/pause"
 	"github.com/kestrel-bridge/kestrel/internal/record"
 )
 
@@ -160,7 +161,7 @@ func (a *Attacker) Run(ctx context.Context, addrs []string) error {
 		select {
 		case <-a.changed:
 			s.dispatch(ctx, a.orders())
-			pause(working, time.Duration(a.constants.BlockTime)/50) // so that forgeries and receipts are taken in batches
+			pause.For(working, time.Duration(a.constants.BlockTime)/50) // so that forgeries and receipts are taken in batches
 		case <-working.Done():
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/pause"
 )
 
 // envelopeBytes leaves room in an envelope for its largest move and its signature.
@@ -113,7 +114,7 @@ func (s *sender) move(ctx context.Context, signer int, m chain.Move) error {
 		if !errors.Is(err, chain.Busy) && !errors.Is(err, chain.Expired) {
 			return err
 		}
-		pause(ctx, s.blockTime())
+		pause.For(ctx, s.blockTime())
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/pause"
 	"github.com/kestrel-bridge/kestrel/internal/record"
 )
 
@@ -100,7 +101,7 @@ func (s *Stuffer) fillBlocks(ctx context.Context, c *client.Client) {
 		n := salt.Uint64()
 		wg.Go(func() {
 			if _, err := s.record.Submit(ctx, c, s.payment(n, c.Height()).Encode()); err != nil {
-				pause(ctx, s.blockTime())
+				pause.For(ctx, s.blockTime())
 			}
 			<-slots
 		})
@@ -116,7 +117,7 @@ func (s *Stuffer) payment(salt, height uint64) chain.Envelope {
 }
 
 func (s *Stuffer) sendGarbage(ctx context.Context, c *client.Client, web *http.Client, random *rand.Rand) {
-	for n := 1; s.garbage.wait(ctx) && pause(ctx, garbagePause); n++ {
+	for n := 1; s.garbage.wait(ctx) && pause.For(ctx, garbagePause); n++ {
 		ctx, cancel := context.WithTimeout(ctx, 4*s.blockTime()+time.Second)
 		switch {
 		case n%oversizedOneIn == 0:
@@ -176,7 +177,7 @@ func (s *Stuffer) stall(ctx context.Context, addr string) {
 		if err == nil {
 			_, _ = conn.Write([]byte("POST " + api.LedgerSubmitProcedure + " HTTP/1.1\r\nHost: ledger\r\n"))
 		}
-		pause(ctx, 10*s.blockTime())
+		pause.For(ctx, 10*s.blockTime())
 		if err == nil {
 			conn.Close()
 		}
@@ -194,16 +195,6 @@ func noise(random *rand.Rand, size int) []byte {
 		b[i] = byte(random.Uint32())
 	}
 	return b
-}
-
-// pause sleeps, and reports false if ctx ended first.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }
 
 // toggle is a switch for which goroutines can wait. The zero value is off.

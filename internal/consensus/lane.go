@@ -11,6 +11,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/pause"
 )
 
 // lane carries messages one way, to one peer, over a connection that it keeps
@@ -62,7 +64,7 @@ func (l *lane) run(ctx context.Context, failed func(error)) {
 		}
 		l.connected.Store(false)
 		l.take()
-		sleep(ctx, l.pulse)
+		pause.For(ctx, l.pulse)
 	}
 }
 
@@ -193,11 +195,4 @@ func (c patientConn) Write(b []byte) (int, error) {
 		return 0, err
 	}
 	return c.Conn.Write(b)
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
 }

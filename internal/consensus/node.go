@@ -13,6 +13,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/pause"
 )
 
 // Node is one replica of the log. Its methods are safe for concurrent use.
@@ -243,7 +245,7 @@ func (n *Node) runJob(j job) {
 	n.logger.Info("copying a peer's state", "peer", j.source)
 	if err := n.importState(n.life, j.source); err != nil {
 		n.logger.Warn("could not copy a peer's state", "peer", j.source, "error", err)
-		sleep(n.life, electionTicks*n.tickEvery/2)
+		pause.For(n.life, electionTicks*n.tickEvery/2)
 	}
 	saved := n.applier.machine.Saved()
 	n.step(func(c *core) { c.imported(saved) })

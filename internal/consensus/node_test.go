@@ -12,6 +12,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/pause"
 )
 
 const testTimeout = 300 * time.Millisecond
@@ -221,12 +223,12 @@ func TestFaultsUnderLoad(t *testing.T) {
 	defer cancel()
 	for id := range c.members {
 		load.Go(func() {
-			for ; ctx.Err() == nil; sleep(ctx, 10*time.Millisecond) {
+			for ; ctx.Err() == nil; pause.For(ctx, 10*time.Millisecond) {
 				c.tryWrite(2000)
 			}
 		})
 		load.Go(func() {
-			for ; ctx.Err() == nil; sleep(ctx, 10*time.Millisecond) {
+			for ; ctx.Err() == nil; pause.For(ctx, 10*time.Millisecond) {
 				if r := c.node(id); r != nil {
 					_ = c.tryRead(r, testTimeout) // only an answer can be wrong
 				}

@@ -10,6 +10,8 @@ import (
 	"net"
 	"slices"
 	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/pause"
 )
 
 // A state is pulled by the replica that needs it, over a connection of its
@@ -51,8 +53,8 @@ func (n *Node) importState(ctx context.Context, source ID) error {
 // closeWhenLost ends a transfer when ctx does, or as soon as the lanes find the
 // peer gone, so that another source can be tried.
 func (n *Node) closeWhenLost(ctx context.Context, peer ID, conn net.Conn) {
-	for sleep(ctx, n.transport.patience); ctx.Err() == nil && n.transport.connected(peer); {
-		sleep(ctx, n.transport.pulse)
+	for pause.For(ctx, n.transport.patience); ctx.Err() == nil && n.transport.connected(peer); {
+		pause.For(ctx, n.transport.pulse)
 	}
 	_ = conn.Close()
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/internal/pause"
 	"github.com/kestrel-bridge/kestrel/internal/scenario"
 )
 
@@ -27,7 +28,7 @@ func (d *director) play(f scenario.Fault) error {
 		case <-d.ctx.Done():
 		}
 	}
-	if !d.sleep(time.Duration(f.After)) {
+	if !pause.For(d.ctx, time.Duration(f.After)) {
 		return nil
 	}
 	victims, err := d.victims(f)
@@ -45,15 +46,6 @@ func (d *director) play(f scenario.Fault) error {
 		return err
 	}
 	return d.end(f.Epoch, h, victims)
-}
-
-// sleep reports false if the run ends first.
-func (d *director) sleep(duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-	case <-d.ctx.Done():
-	}
-	return d.ctx.Err() == nil
 }
 
 // endure waits for the end of a fault, and reports false if the run ends first.
@@ -180,7 +172,7 @@ func (d *director) victims(f scenario.Fault) ([]*victim, error) {
 func (d *director) castReplicas() ([]*victim, error) {
 	leader := leaderOf(d.survey())
 	for ; leader < 0; leader = leaderOf(d.survey()) {
-		if !d.sleep(pollTime) {
+		if !pause.For(d.ctx, pollTime) {
 			return nil, fmt.Errorf("no replica leads, so a fault cannot name them: %w", context.Cause(d.ctx))
 		}
 	}
@@ -193,7 +185,7 @@ func (d *director) castReplicas() ([]*victim, error) {
 		}
 		for tries := 0; serving() < 0 && tries < 50; tries++ {
 			taps[leader].hangUp()
-			d.sleep(10 * time.Millisecond)
+			pause.For(d.ctx, 10*time.Millisecond)
 		}
 	}
 	rank := map[*victim]int{}

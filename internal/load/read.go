@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/pause"
 	"github.com/kestrel-bridge/kestrel/internal/record"
 )
 
@@ -23,7 +24,7 @@ const (
 type reader struct {
 	writer  *record.Writer
 	cluster *client.Client
-	pause   time.Duration
+	every   time.Duration
 
 	latest atomic.Pointer[subject]
 	firsts map[page]subject // the first withdrawal of each unpaid page
@@ -32,8 +33,8 @@ type reader struct {
 	height uint64 // the highest in any answer
 }
 
-func newReader(w *record.Writer, cluster *client.Client, pause time.Duration) *reader {
-	return &reader{writer: w, cluster: cluster, pause: pause, firsts: map[page]subject{}}
+func newReader(w *record.Writer, cluster *client.Client, every time.Duration) *reader {
+	return &reader{writer: w, cluster: cluster, every: every, firsts: map[page]subject{}}
 }
 
 // saw raises the highest block that an answer has shown, and returns it.
@@ -80,7 +81,7 @@ type question func(context.Context, *client.Client, subject) (record.Read, error
 // run reads from one replica until ctx ends. Each read has a client of its
 // own, since one that had seen a newer block would hide a stale answer.
 func (r *reader) run(ctx context.Context, replica int) {
-	for ; ctx.Err() == nil; sleep(ctx, r.pause) {
+	for ; ctx.Err() == nil; pause.For(ctx, r.every) {
 		for _, ask := range []question{askHead, askAccount, askWithdrawal} {
 			var s subject
 			if latest := r.latest.Load(); latest != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/pause"
 	"github.com/kestrel-bridge/kestrel/internal/record"
 )
 
@@ -214,7 +215,7 @@ func (r *run) launch(ctx context.Context, batch []dispatch) {
 		delay := r.blockTime * 4 / 5 * time.Duration(i) / time.Duration(len(batch))
 		r.senders.Go(func() {
 			defer close(answered)
-			sleep(ctx, delay)
+			pause.For(ctx, delay)
 			if d.role == overdraft {
 				await(earlier)
 			}
@@ -237,7 +238,7 @@ func (r *run) deliver(ctx context.Context, d dispatch) chain.Receipt {
 	if d.original != nil {
 		via = int(d.original.salt) + 1 // another replica than the first time
 	}
-	for encoded := e.Encode(); ctx.Err() == nil; sleep(ctx, r.blockTime/2) {
+	for encoded := e.Encode(); ctx.Err() == nil; pause.For(ctx, r.blockTime/2) {
 		receipts, err := r.writer.Submit(ctx, r.clients[via%len(r.clients)], encoded)
 		var receipt chain.Receipt
 		if len(receipts) == 1 {
@@ -255,12 +256,5 @@ func (r *run) deliver(ctx context.Context, d dispatch) chain.Receipt {
 func await(done <-chan struct{}) {
 	if done != nil {
 		<-done
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
 	}
 }

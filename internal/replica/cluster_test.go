@@ -20,6 +20,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/pause"
 	"github.com/kestrel-bridge/kestrel/internal/proxy"
 )
 
@@ -180,7 +181,7 @@ func (c *cluster) dial(members ...*member) *client.Client {
 func (c *cluster) await(what string, done func() bool) {
 	c.t.Helper()
 	for !done() {
-		if sleep(c.ctx, 20*time.Millisecond) != nil {
+		if !pause.For(c.ctx, 20*time.Millisecond) {
 			c.t.Fatalf("still waiting for %s", what)
 		}
 	}

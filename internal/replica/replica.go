@@ -40,6 +40,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/judge"
 	"github.com/kestrel-bridge/kestrel/internal/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/node"
+	"github.com/kestrel-bridge/kestrel/internal/pause"
 	"github.com/kestrel-bridge/kestrel/internal/trace"
 )
 
@@ -207,7 +208,7 @@ func (r *Replica) keepRoute(ctx context.Context) error {
 			return err
 		}
 		r.log.Debug("the route to the leader closed", "leader", view.Leader, "term", view.Term, "error", err)
-		_ = sleep(during, 20*time.Millisecond) // unless the view has changed
+		pause.For(during, 20*time.Millisecond) // unless the view has changed
 		cancel()
 	}
 	return nil

@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"sync"
-	"time"
 )
 
 // signal is a value that any number of goroutines can wait to see replaced.
@@ -53,14 +52,4 @@ func poke(wake chan<- struct{}) {
 	case wake <- struct{}{}:
 	default:
 	}
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-ctx.Done():
-	}
-	return ctx.Err()
 }

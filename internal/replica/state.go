@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/archive"
 	"github.com/kestrel-bridge/kestrel/internal/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/pause"
 )
 
 // A snapshot is taken once replaying the blocks since the last would cost more
@@ -156,7 +157,7 @@ func (s *state) markSaved(at consensus.Position) {
 
 // keepSynced syncs the archive behind the blocks that are applied to it.
 func (s *state) keepSynced(ctx context.Context) error {
-	for sleep(ctx, syncInterval) == nil {
+	for pause.For(ctx, syncInterval) {
 		if err := s.sync(); err != nil {
 			return fmt.Errorf("syncing the archive: %w", err)
 		}
