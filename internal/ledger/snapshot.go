@@ -32,6 +32,13 @@ func (l *Ledger) Snapshot() []byte {
 	return w
 }
 
+// SnapshotHead is the header of the block after which a snapshot was taken.
+func SnapshotHead(snapshot []byte) chain.Header {
+	r := wire.NewReader(snapshot)
+	r.B32() // the chain's id
+	return readCounters(r).head
+}
+
 // Restore replaces the state with a snapshot of the same chain. After an
 // error the ledger is unchanged.
 func (l *Ledger) Restore(snapshot []byte) error {

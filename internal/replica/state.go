@@ -62,17 +62,10 @@ func openState(ctx context.Context, l *ledger.Ledger, a *archive.Archive, m *met
 		return nil, err
 	}
 	s := &state{chain: l.ID(), archive: a, blocks: newBlockCache(a), metrics: m, log: log, ledger: l, mark: mark}
-	snapshot, err := a.Snapshot()
-	if err == nil && mark.Height > 0 {
-		err = l.Restore(snapshot)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := s.restore(); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		log.Warn("replaying every block, since the snapshot is of no use", "error", err)
 	}
 	from := l.Height()
-	if from > mark.Height {
-		return nil, fmt.Errorf("the snapshot is of block %d but the archive ends at %d; empty data_dir, and the replica will fetch everything from its peers", from, mark.Height)
-	}
 	for l.Height() < mark.Height && ctx.Err() == nil {
 		if err := s.replay(l.Height() + 1); err != nil {
 			return nil, err
@@ -84,17 +77,44 @@ func openState(ctx context.Context, l *ledger.Ledger, a *archive.Archive, m *met
 	return s, ctx.Err()
 }
 
+// restore moves the ledger to the snapshot, if that is of one of the blocks up
+// to the mark. In a copy of a running replica's directory it may be newer.
+func (s *state) restore() error {
+	snapshot, err := s.archive.Snapshot()
+	if err != nil {
+		return err
+	}
+	taken := ledger.SnapshotHead(snapshot)
+	if taken.Height > s.mark.Height {
+		return fmt.Errorf("it is of block %d, but the archive ends at %d", taken.Height, s.mark.Height)
+	}
+	b, _, err := s.stored(taken.Height)
+	if err != nil {
+		return err
+	}
+	if b.Header != taken {
+		return fmt.Errorf("it is of another block %d than the archive's", taken.Height)
+	}
+	return s.ledger.Restore(snapshot)
+}
+
 func (s *state) replay(height uint64) error {
+	b, size, err := s.stored(height)
+	if err != nil {
+		return err
+	}
+	s.replayCost.Add(int64(blockCost + size))
+	return s.ledger.Apply(b)
+}
+
+// stored reads a block from the archive.
+func (s *state) stored(height uint64) (b *chain.Block, size int, err error) {
 	encoded, err := s.archive.Block(height)
 	if err != nil {
-		return err
+		return nil, 0, err
 	}
-	b, err := chain.DecodeBlock(encoded)
-	if err != nil {
-		return err
-	}
-	s.replayCost.Add(int64(blockCost + len(encoded)))
-	return s.ledger.Apply(b)
+	b, err = chain.DecodeBlock(encoded)
+	return b, len(encoded), err
 }
 
 // proposal is a block as the log holds it. Each replica works out the outcome

@@ -76,6 +76,21 @@ func TestRestartsWhereItWasSaved(t *testing.T) {
 	expectSame(t, openOn(t, crash(disk), g), s)
 }
 
+func TestASnapshotOfABlockThatTheArchiveLacksIsPassedOver(t *testing.T) {
+	g := testGenesis(t, testConstants())
+	for name, other := range map[string]struct{ blocks, moves int }{"newer": {5, 2}, "of another history": {3, 1}} {
+		t.Run(name, func(t *testing.T) {
+			disk := vfs.NewCrashableMem()
+			s, source := openOn(t, disk, g), openOn(t, vfs.NewMem(), g)
+			extend(t, s, 3, 2)
+			extend(t, source, other.blocks, other.moves)
+			must(t, s.sync())
+			must(t, s.archive.SaveSnapshot(source.ledger.Snapshot()))
+			expectSame(t, openOn(t, crash(disk), g), s)
+		})
+	}
+}
+
 func TestABrokenImportChangesNothingAndIsResumed(t *testing.T) {
 	g, disk := testGenesis(t, testConstants()), vfs.NewCrashableMem()
 	source, target, twin := openOn(t, vfs.NewMem(), g), openOn(t, disk, g), openOn(t, vfs.NewMem(), g)
