@@ -106,6 +106,3 @@ func (d *Draft) fits(m chain.Message) bool {
 		d.steps+allowance <= c.BlockSteps &&
 		l.inbox.steps+allowance+reservedBlocks*c.BlockReserve() <= c.EpochSteps()
 }
-
-// InboxSteps is the sum of the allowances in the open inbox.
-func (l *Ledger) InboxSteps() uint64 { return l.inbox.steps }

@@ -37,8 +37,8 @@ func (r *Replica) Follow(ctx context.Context, request *api.FollowRequest, stream
 		}
 	}
 	for {
-		touch, checked := r.touch.get()
-		head, applied := r.state.head.get()
+		touch, checked := r.touch.Get()
+		head, applied := r.state.head.Get()
 		if next <= head.height {
 			if err := r.sendBlock(stream, next, request.GameOnly); err != nil {
 				return err
@@ -52,7 +52,7 @@ func (r *Replica) Follow(ctx context.Context, request *api.FollowRequest, stream
 		select {
 		case <-applied:
 		case <-checked:
-			if touch, _ := r.touch.get(); !touch.lost() {
+			if touch, _ := r.touch.Get(); !touch.lost() {
 				if err := stream.Send(r.heartbeat(r.state.height())); err != nil {
 					return err
 				}

@@ -135,7 +135,7 @@ func (f *forwarder) receive(from io.Reader) error {
 
 // serveForward is the leader's end of a follower's stream.
 func (r *Replica) serveForward(w http.ResponseWriter, request *http.Request) {
-	current, _ := r.route.get()
+	current, _ := r.route.Get()
 	l, ok := current.(*leader)
 	if !ok {
 		http.Error(w, "not the leader", http.StatusServiceUnavailable)

@@ -89,7 +89,7 @@ func (l *leader) run(ctx context.Context) error {
 	// in the last leader's pool.
 	wait := max(r.blockTime/4, 100*time.Millisecond)
 	for {
-		head, _ := r.state.head.get()
+		head, _ := r.state.head.Get()
 		if err := l.gather(ctx, max(wait, r.blockTime-time.Since(head.appliedAt))); err != nil {
 			return err
 		}

@@ -102,7 +102,7 @@ func (m *metrics) watch(r *Replica) {
 	gauge("waiting_moves", "Moves taken from clients and not yet answered.", func() float64 { return float64(r.lobby.waiting()) })
 	gauge("followers", "Open streams of blocks.", func() float64 { return float64(r.followers.Held()) })
 	gauge("block_age_seconds", "Time since a block was applied.", func() float64 {
-		h, _ := r.state.head.get()
+		h, _ := r.state.head.Get()
 		return time.Since(h.appliedAt).Seconds()
 	})
 }

@@ -11,7 +11,7 @@ import (
 // replica had reached height since before it sent the first copy.
 func (r *Replica) relay(ctx context.Context, s submission, since uint64) (verdict, error) {
 	for resent := false; ; {
-		route, replaced := r.route.get()
+		route, replaced := r.route.Get()
 		if route != nil {
 			switch v, err := route.submit(ctx, s); {
 			case errors.Is(err, errRouteClosed):

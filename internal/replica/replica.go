@@ -38,6 +38,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/judge"
+	"github.com/kestrel-bridge/kestrel/internal/latest"
 	"github.com/kestrel-bridge/kestrel/internal/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/node"
 	"github.com/kestrel-bridge/kestrel/internal/pause"
@@ -66,8 +67,8 @@ type Replica struct {
 
 	checking, reading *turns // of envelopes, and of the ledger
 
-	route     signal[route] // nil while no leader is known
-	touch     signal[touch]
+	route     latest.Value[route] // nil while no leader is known
+	touch     latest.Value[touch]
 	gateOpen  atomic.Bool
 	barriers  barriers
 	followers node.Quota
@@ -202,7 +203,7 @@ func (r *Replica) keepRoute(ctx context.Context) error {
 			}
 		}()
 		err := r.runRoute(during, view)
-		r.route.set(nil)
+		r.route.Set(nil)
 		if errors.Is(err, consensus.ErrTooLarge) {
 			cancel()
 			return err
@@ -221,11 +222,11 @@ func (r *Replica) runRoute(ctx context.Context, view consensus.View) error {
 		// follows, since it fails only when the term does, and the next term's
 		// leader first applies all that went before.
 		l := newLeader(r, view.Term)
-		r.route.set(l)
+		r.route.Set(l)
 		return l.run(ctx)
 	case view.Open && view.Leader != 0 && view.Leader != r.node.ID():
 		f := newForwarder()
-		r.route.set(f)
+		r.route.Set(f)
 		return f.run(ctx, r.node.Client(), view.Leader.URL())
 	}
 	<-ctx.Done()

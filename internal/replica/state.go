@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/archive"
 	"github.com/kestrel-bridge/kestrel/internal/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/latest"
 	"github.com/kestrel-bridge/kestrel/internal/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/pause"
 )
@@ -44,7 +45,7 @@ type state struct {
 	advancing sync.Mutex
 	mark      archive.Mark
 
-	head       signal[head]
+	head       latest.Value[head]
 	saved      atomic.Pointer[consensus.Position]
 	replayCost atomic.Int64
 }
@@ -73,7 +74,7 @@ func openState(ctx context.Context, l *ledger.Ledger, a *archive.Archive, m *met
 	}
 	log.Info("read the disk", "height", l.Height(), "replayed", l.Height()-from)
 	s.saved.Store(&mark.Position)
-	s.head.set(head{mark.Height, time.Now()})
+	s.head.Set(head{mark.Height, time.Now()})
 	return s, ctx.Err()
 }
 
@@ -134,7 +135,7 @@ func (s *state) Apply(at consensus.Position, data []byte) error {
 	if err != nil {
 		return err
 	}
-	s.head.set(head{b.Height, time.Now()})
+	s.head.Set(head{b.Height, time.Now()})
 	s.metrics.applied(b, time.Since(start))
 	if c := b.Outcome.Confirmed; c != nil {
 		s.log.Info("confirmed", "epoch", c.Epoch, "height", b.Height, "end", c.End)
@@ -204,7 +205,7 @@ func (s *state) sync() error {
 func (s *state) keepSnapshots(ctx context.Context) error {
 	worthwhile := int64(leastReplayCost)
 	for {
-		_, applied := s.head.get()
+		_, applied := s.head.Get()
 		select {
 		case <-applied:
 		case <-ctx.Done():
@@ -232,11 +233,11 @@ func (s *state) snapshot() (archive.Mark, []byte) {
 
 // height is the last block applied.
 func (s *state) height() uint64 {
-	h, _ := s.head.get()
+	h, _ := s.head.Get()
 	return h.height
 }
 
 // reach waits until the block at a height is applied.
 func (s *state) reach(ctx context.Context, height uint64) error {
-	return s.head.await(ctx, func(h head) bool { return h.height >= height })
+	return s.head.Await(ctx, func(h head) bool { return h.height >= height })
 }

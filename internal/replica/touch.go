@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+
+	"github.com/kestrel-bridge/kestrel/internal/latest"
 )
 
 // A replica that is cut off looks, from inside, just like a ledger on which
@@ -32,12 +34,12 @@ func (r *Replica) keepInTouch(ctx context.Context) error {
 	defer beat.Stop()
 	for announce := true; ; {
 		if r.passBarrier(ctx) {
-			if t, _ := r.touch.get(); t.lost() {
+			if t, _ := r.touch.Get(); t.lost() {
 				r.log.Info("serving", "height", r.state.height())
 				announce = true
 			}
 			if announce {
-				r.touch.set(touch{time.Now()})
+				r.touch.Set(touch{time.Now()})
 			}
 		}
 		select {
@@ -55,9 +57,9 @@ func (r *Replica) keepInTouch(ctx context.Context) error {
 // still frees the calls that waited for it.
 func (r *Replica) passBarrier(ctx context.Context) bool {
 	late := time.AfterFunc(r.touchTimeout(), func() {
-		if t, _ := r.touch.get(); !t.lost() {
+		if t, _ := r.touch.Get(); !t.lost() {
 			r.log.Warn("not serving", "why", r.whyNot())
-			r.touch.set(touch{})
+			r.touch.Set(touch{})
 		}
 	})
 	defer late.Stop()
@@ -68,14 +70,14 @@ func (r *Replica) passBarrier(ctx context.Context) bool {
 		r.lobby.dismiss()
 		return false
 	}
-	r.barriers.passed.set(number)
+	r.barriers.passed.Set(number)
 	return late.Stop()
 }
 
 // ready is nil while the replica is in touch.
 func (r *Replica) ready() error {
 	// The age matters to a process that has just been paused.
-	if t, _ := r.touch.get(); time.Since(t.at) > 2*r.touchTimeout() {
+	if t, _ := r.touch.Get(); time.Since(t.at) > 2*r.touchTimeout() {
 		return errors.New(r.whyNot())
 	}
 	return nil
@@ -105,7 +107,7 @@ const maxReaders = 1 << 15
 type barriers struct {
 	wanted  chan struct{}
 	begun   atomic.Uint64
-	passed  signal[uint64]
+	passed  latest.Value[uint64]
 	readers atomic.Int64
 }
 
@@ -123,8 +125,16 @@ func (r *Replica) barrier(ctx context.Context) error {
 	defer cancel()
 	next := b.begun.Load() + 1
 	poke(b.wanted)
-	if b.passed.await(ctx, func(passed uint64) bool { return passed >= next }) != nil {
+	if b.passed.Await(ctx, func(passed uint64) bool { return passed >= next }) != nil {
 		return r.unavailable()
 	}
 	return nil
+}
+
+// poke wakes the goroutine that waits on a channel of capacity 1, now or when it next looks.
+func poke(wake chan<- struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
 }

@@ -121,6 +121,6 @@ func (s *state) adopt(mark archive.Mark, snapshot []byte) error {
 		return err
 	}
 	s.replayCost.Store(alwaysWorthwhile)
-	s.head.set(head{mark.Height, time.Now()})
+	s.head.Set(head{mark.Height, time.Now()})
 	return nil
 }

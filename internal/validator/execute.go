@@ -85,8 +85,8 @@ func (s *session) derive(ctx context.Context, epoch uint64, start *machine.State
 		return nil, err
 	}
 	defer s.tasks.Go(h.Close) // which may wait for the disk
-	s.progress.set(h.Progress)
-	defer s.progress.set(nil)
+	s.progress.Set(h.Progress)
+	defer s.progress.Set(nil)
 
 	closed, err := s.feed(ctx, epoch, h)
 	if err != nil {
@@ -115,7 +115,7 @@ func (s *session) derive(ctx context.Context, epoch uint64, start *machine.State
 // feed gives a history its inbox, up to the close.
 func (s *session) feed(ctx context.Context, epoch uint64, h *history.History) (*chain.Close, error) {
 	for fed := uint32(0); ; {
-		inboxes, changed := s.inboxes.load()
+		inboxes, changed := s.inboxes.Get()
 		in := inboxes.of(epoch)
 		if in.count > fed {
 			messages, ok := in.from(fed)

@@ -29,7 +29,7 @@ func (s *session) work() {
 
 // send puts every move that is ready in flight.
 func (s *session) send() {
-	shown, _ := s.view.load()
+	shown, _ := s.view.Get()
 	changed := shown.pending > 0
 	for f, ok := s.agenda.launch(time.Now()); ok; f, ok = s.agenda.launch(time.Now()) {
 		s.submit(f)

@@ -167,7 +167,7 @@ func download(ctx context.Context, peer *client.Watcher, epoch uint64, root chai
 func (v *Validator) replay(ctx context.Context, epoch uint64) (found, error) {
 	base, state, err := v.stateBefore(ctx, epoch)
 	for n := base + 1; n <= epoch && err == nil; n++ {
-		v.progress.set(func() float64 { return float64(n-1-base) / float64(epoch-base) })
+		v.progress.Set(func() float64 { return float64(n-1-base) / float64(epoch-base) })
 		if state, err = v.replayEpoch(ctx, n, state); err == nil {
 			v.store.put(n, state, false)
 		}

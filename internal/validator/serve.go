@@ -61,7 +61,7 @@ func (s *service) current(ctx context.Context) (view, error) {
 		return view{}, connect.NewError(connect.CodeUnavailable, errors.New("cannot reach the ledger"))
 	}
 	for {
-		w, changed := s.v.view.load()
+		w, changed := s.v.view.Get()
 		if w.state == nil {
 			return view{}, connect.NewError(connect.CodeUnavailable, s.v.readiness(w))
 		}

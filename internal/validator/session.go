@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/latest"
 	"github.com/kestrel-bridge/kestrel/internal/machine"
 )
 
@@ -26,7 +27,7 @@ type session struct {
 	tasks sync.WaitGroup
 
 	events    chan func()
-	inboxes   latest[inboxes]
+	inboxes   latest.Value[inboxes]
 	recovered chan struct{} // closed once every move that was due has been sent
 
 	// The loop's own.
@@ -60,12 +61,12 @@ func (v *Validator) runSession(ctx context.Context) error {
 	s.ctx, s.end = context.WithCancelCause(ctx)
 	defer s.tasks.Wait()
 	defer s.end(nil)
-	defer v.view.set(view{height: survey.Height})
+	defer v.view.Set(view{height: survey.Height})
 	v.Log.Info("following the ledger", "height", survey.Height, "confirmed_epoch", s.mirror.confirmed(), "disputed", survey.Game != nil)
 
 	p := s.position()
 	s.store.moveTo(p)
-	s.inboxes.set(s.mirror.inboxes)
+	s.inboxes.Set(s.mirror.inboxes)
 	s.spawn(func() error { return s.execute(s.ctx, p) })
 	blocks := make(chan *chain.Block, 8)
 	s.spawn(func() error { return s.follow(survey.Height+1, blocks) })
@@ -152,7 +153,7 @@ func (s *session) advance(b *chain.Block, blocks <-chan *chain.Block) error {
 		b = <-blocks
 	}
 	s.heard = time.Now()
-	s.inboxes.set(s.mirror.inboxes)
+	s.inboxes.Set(s.mirror.inboxes)
 	s.plan()
 	if b.Outcome.Tick {
 		s.chase()
@@ -213,7 +214,7 @@ func (s *session) diverge(err error) {
 
 func (v *Validator) raise(err error) {
 	v.Log.Error("ALARM: the bridge's promises no longer hold; see the runbook", "error", err)
-	v.alarm.set(err.Error())
+	v.alarm.Set(err.Error())
 }
 
 // plan draws up the agenda. A watcher's stays empty.

@@ -57,12 +57,12 @@ func (s *session) publish() {
 		s.Log.Info("caught up", "height", s.height(), "moves_sent", w.due, "since_start", since(s.started))
 	}
 	w.caughtUp = s.caughtUp
-	s.view.set(w)
+	s.view.Set(w)
 }
 
 // Ready returns nil if the validator has caught up and hears the ledger.
 func (v *Validator) Ready() error {
-	w, _ := v.view.load()
+	w, _ := v.view.Get()
 	return v.readiness(w)
 }
 
@@ -84,7 +84,7 @@ func (v *Validator) readiness(w view) error {
 
 // Status says how the validator is.
 func (v *Validator) Status() *api.WatcherStatus {
-	w, _ := v.view.load()
+	w, _ := v.view.Get()
 	window := v.Genesis.Constants.Window
 	status := &api.WatcherStatus{
 		Height: w.height, Epoch: w.epoch, ConfirmedEpoch: w.confirmed, Ready: true,
@@ -93,7 +93,7 @@ func (v *Validator) Status() *api.WatcherStatus {
 		MovesSent: v.sent.Load(), MovesMissed: v.missed.Load(),
 		RecoveredHeight: v.recoveredAt.Load(),
 	}
-	status.Alarm, _ = v.alarm.load()
+	status.Alarm, _ = v.alarm.Get()
 	if err := v.readiness(w); err != nil {
 		status.Ready, status.Why = false, err.Error()
 	}
@@ -103,7 +103,7 @@ func (v *Validator) Status() *api.WatcherStatus {
 	if w.span != nil {
 		status.Span = w.span.String()
 	}
-	if progress, _ := v.progress.load(); w.caughtUp || w.span != nil {
+	if progress, _ := v.progress.Get(); w.caughtUp || w.span != nil {
 		status.Rebuild = 1
 	} else if progress != nil {
 		status.Rebuild = progress()
@@ -114,7 +114,7 @@ func (v *Validator) Status() *api.WatcherStatus {
 // Rebuilding says what keeps the validator from its first moves, if anything
 // does, and how much of that is done.
 func (v *Validator) Rebuilding() (label string, share float64) {
-	if w, _ := v.view.load(); w.caughtUp || w.diverged {
+	if w, _ := v.view.Get(); w.caughtUp || w.diverged {
 		return "", 1
 	}
 	status := v.Status()

@@ -26,6 +26,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/latest"
 )
 
 // Options are all that a Validator is given.
@@ -52,9 +53,9 @@ type Validator struct {
 	started time.Time
 	store   *store
 
-	view     latest[view]
-	progress latest[func() float64]
-	alarm    latest[string]
+	view     latest.Value[view]
+	progress latest.Value[func() float64]
+	alarm    latest.Value[string]
 
 	sent, missed, recoveredAt atomic.Uint64
 	seatless                  atomic.Bool

@@ -1,0 +1,51 @@
+// Package latest hands a value from the goroutine that replaces it to any
+// number that watch it. A watcher sees only the newest, so a slow one holds
+// nobody up, and nothing queues.
+package latest
+
+import (
+	"context"
+	"sync"
+)
+
+// Value holds a T, at first the zero one. It is safe for concurrent use.
+type Value[T any] struct {
+	mu       sync.Mutex
+	value    T
+	replaced chan struct{} // nil while nobody watches
+}
+
+// Get returns the value, and a channel that is closed at the next Set.
+func (v *Value[T]) Get() (T, <-chan struct{}) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.replaced == nil {
+		v.replaced = make(chan struct{})
+	}
+	return v.value, v.replaced
+}
+
+// Set replaces the value.
+func (v *Value[T]) Set(value T) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.replaced != nil {
+		close(v.replaced)
+	}
+	v.value, v.replaced = value, nil
+}
+
+// Await waits until the value is good enough, or ctx ends.
+func (v *Value[T]) Await(ctx context.Context, enough func(T) bool) error {
+	for {
+		value, replaced := v.Get()
+		if enough(value) {
+			return nil
+		}
+		select {
+		case <-replaced:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
