@@ -3,12 +3,9 @@ package main
 import (
 	"context"
 	"fmt"
-	"io"
-	"os"
 	"path/filepath"
 	"time"
 
-	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/internal/drill"
 	"github.com/kestrel-bridge/kestrel/internal/scenario"
 )
@@ -36,24 +33,4 @@ func (c *drillCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("the drill failed; see %s", filepath.Join(c.Out, drill.ReportFile))
 	}
 	return err
-}
-
-// narration is where words for people go: out of the way of any JSON.
-func (f jsonFlag) narration() io.Writer {
-	if f.JSON {
-		return os.Stderr
-	}
-	return os.Stdout
-}
-
-// guestFlag gives a command --guest.
-type guestFlag struct {
-	Guest []byte `type:"filecontent" placeholder:"FILE.elf" help:"The chain's program, in place of Kestrel's own; see examples/."`
-}
-
-func (f guestFlag) elf() []byte {
-	if f.Guest == nil {
-		return guest.ELF()
-	}
-	return f.Guest
 }

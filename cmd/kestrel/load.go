@@ -38,7 +38,7 @@ func (c *loadCmd) Run(ctx context.Context) error {
 		return err
 	}
 	display := progress.New(os.Stderr)
-	stop := display.Show(l.Task, func(label string, percent int) { fmt.Fprintf(display, "%s: %d%%\n", label, percent) })
+	stop := display.Show(l.Task, display.Line)
 	err = l.Run(ctx, c.Replicas, c.Record)
 	stop()
 

@@ -4,7 +4,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"os"
 	"os/signal"
 	"syscall"
@@ -60,10 +59,3 @@ func main() {
 	)
 	cli.FatalIfErrorf(cli.Run())
 }
-
-// jsonFlag gives a command --json.
-type jsonFlag struct {
-	JSON bool `help:"Print JSON."`
-}
-
-func printJSON(v any) error { return json.NewEncoder(os.Stdout).Encode(v) }

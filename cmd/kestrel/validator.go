@@ -10,7 +10,7 @@ import (
 )
 
 type validatorCmd struct {
-	Config   node.ConfigFile  `placeholder:"FILE" help:"A TOML file whose keys stand in for these flags."`
+	Config   node.ConfigFile  `placeholder:"FILE" help:"A TOML file of settings, named as the flags are but with underscores."`
 	Settings validator.Config `embed:""`
 }
 

@@ -7,8 +7,8 @@
 // history once, and each lie is a thin overlay on it: a few false leaves, and
 // an end state that would really pay the thief (forgery.go).
 //
-// A Plan and the constants fix who claims what (this file) and where it
-// goes wrong (places.go). A campaign turns each block of one epoch's game into
+// A Plan and the constants fix who claims what (this file) and where it goes
+// wrong (places.go). A campaign turns each block of one epoch's game into
 // the next moves, without sending any (campaign.go, timing.go and tricks.go),
 // and a thin shell signs and sends them (attacker.go). The Stuffer fills blocks
 // and floods the API.
@@ -23,6 +23,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/setting"
 	"github.com/kestrel-bridge/kestrel/internal/wire"
 )
 
@@ -54,45 +55,25 @@ func (g Group) uses(tactics ...Tactic) bool {
 	return slices.ContainsFunc(tactics, func(t Tactic) bool { return slices.Contains(g.Tactics, t) })
 }
 
-// KeyError is a mistake in one key of a group.
-type KeyError struct {
-	Group   int // its index in the plan
-	Key     string
-	Problem string
-}
-
-func (e *KeyError) Error() string {
-	return fmt.Sprintf("attack %d: %s %s", e.Group+1, e.Key, e.Problem)
-}
-
-// Validate returns a *KeyError for the first key that is out of range. To ask
-// for more than the rules allow is no mistake: the outcome has a note on it.
+// Validate returns a *setting.Error for the first key that is out of range. To
+// ask for more than the rules allow is no mistake: the outcome has a note on it.
 func (p Plan) Validate() error {
 	for i, g := range p.Groups {
+		bad := func(key, problem string) error {
+			return &setting.Error{Key: fmt.Sprintf("attack[%d].%s", i+1, key), Problem: problem}
+		}
 		switch {
 		case p.Dishonest < 1:
-			return &KeyError{i, "members", "must be dishonest validators, and there are none"}
+			return bad("members", "must be dishonest validators, and there are none")
 		case g.Members < 0:
-			return &KeyError{i, "members", "is negative"}
+			return bad("members", "is negative")
 		case g.Claims < 0:
-			return &KeyError{i, "claims", "is negative"}
+			return bad("claims", "is negative")
 		case g.Lies < 0:
-			return &KeyError{i, "lies", "is negative"}
+			return bad("lies", "is negative")
 		}
 	}
 	return nil
-}
-
-// Needed is how many dishonest validators it takes to give every group members
-// of its own.
-func (p Plan) Needed(c chain.Constants) int {
-	needed, inEpoch := 0, map[uint64]int{}
-	for _, g := range p.Groups {
-		g = g.inferred(c)
-		inEpoch[g.Epoch] += g.Members
-		needed = max(needed, inEpoch[g.Epoch])
-	}
-	return needed
 }
 
 // Besides its validators, who count from 0, the attack has these keys.

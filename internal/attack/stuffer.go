@@ -172,7 +172,10 @@ func post(ctx context.Context, web *http.Client, addr string, body []byte) {
 // stall holds a connection with a request that never ends.
 func (s *Stuffer) stall(ctx context.Context, addr string) {
 	u, err := url.Parse(client.URL(addr))
-	for err == nil && s.garbage.wait(ctx) {
+	if err != nil {
+		return
+	}
+	for s.garbage.wait(ctx) {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", u.Host)
 		if err == nil {
 			_, _ = conn.Write([]byte("POST " + api.LedgerSubmitProcedure + " HTTP/1.1\r\nHost: ledger\r\n"))

@@ -1,9 +1,7 @@
 package attack
 
 import (
-	"fmt"
-	"slices"
-	"strings"
+	"github.com/kestrel-bridge/kestrel/internal/setting"
 )
 
 // Place is where a lie first goes wrong.
@@ -96,25 +94,16 @@ func (t Timing) String() string { return timingWords[t] }
 func (t Tactic) String() string { return tacticWords[t] }
 
 // UnmarshalText reads a scenario's word for a place.
-func (p *Place) UnmarshalText(text []byte) error { return parseWord(p, placeWords, text) }
+func (p *Place) UnmarshalText(text []byte) error { return setting.ParseWord(p, placeWords, text) }
 
 // UnmarshalText reads a scenario's word for a kind of lie.
-func (k *Kind) UnmarshalText(text []byte) error { return parseWord(k, kindWords, text) }
+func (k *Kind) UnmarshalText(text []byte) error { return setting.ParseWord(k, kindWords, text) }
 
 // UnmarshalText reads a scenario's word for a start.
-func (s *Start) UnmarshalText(text []byte) error { return parseWord(s, startWords, text) }
+func (s *Start) UnmarshalText(text []byte) error { return setting.ParseWord(s, startWords, text) }
 
 // UnmarshalText reads a scenario's word for a timing.
-func (t *Timing) UnmarshalText(text []byte) error { return parseWord(t, timingWords, text) }
+func (t *Timing) UnmarshalText(text []byte) error { return setting.ParseWord(t, timingWords, text) }
 
 // UnmarshalText reads a scenario's word for a tactic.
-func (t *Tactic) UnmarshalText(text []byte) error { return parseWord(t, tacticWords, text) }
-
-func parseWord[T ~uint8](v *T, words []string, text []byte) error {
-	i := slices.Index(words, string(text))
-	if i < 0 {
-		return fmt.Errorf("unknown value %q; use one of %s", text, strings.Join(words, ", "))
-	}
-	*v = T(i)
-	return nil
-}
+func (t *Tactic) UnmarshalText(text []byte) error { return setting.ParseWord(t, tacticWords, text) }

@@ -54,10 +54,22 @@ func small(bits int) chain.Constants {
 	return c
 }
 
+// needed is how many dishonest validators it takes to give every group members
+// of its own.
+func needed(p Plan, c chain.Constants) int {
+	most, inEpoch := 0, map[uint64]int{}
+	for _, g := range p.Groups {
+		g = g.inferred(c)
+		inEpoch[g.Epoch] += g.Members
+		most = max(most, inEpoch[g.Epoch])
+	}
+	return most
+}
+
 func newWorld(t *testing.T, c chain.Constants, groups ...Group) *world {
 	t.Helper()
 	p := Plan{Seed: 7, Groups: groups}
-	p.Dishonest = min(p.Needed(c), int(c.Seats)-1)
+	p.Dishonest = min(needed(p, c), int(c.Seats)-1)
 	g := &genesis.Genesis{Constants: c, Guest: guest.ELF(), Accounts: []genesis.Account{{Key: honestKey}}}
 	g.Seats = []genesis.Seat{{Stake: c.Bond}}
 	for i := range users {

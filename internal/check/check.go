@@ -1,6 +1,6 @@
 // Package check judges a record against the bridge's promises.
 //
-// It is written from the design, and shares no logic with what it checks: it
+// It follows docs/protocol.md, and shares no logic with what it checks: it
 // imports neither the ledger, the game nor the guest. Its models are the
 // plainest that will do, and recompute what the real ones keep up to date.
 // Four witnesses each read the committed blocks:

@@ -108,7 +108,7 @@ func (d *director) block(b *chain.Block) error {
 	if c := b.Outcome.Closed; c != nil && c.Epoch > uint64(d.Epochs) && c.Withdrawals > 0 && d.Load.Background == 0 {
 		d.note("%d withdrawals did not fit the scenario's epochs, and were saved in epoch %d", c.Withdrawals, c.Epoch)
 	}
-	d.censor()
+	d.enforce()
 	d.narrator.show(b.Height, d.scene())
 	return nil
 }
@@ -260,11 +260,11 @@ func (d *director) startCensor(plan scenario.Censor) {
 	c := newCensor(plan, d.Chain.CensorshipBudget, p.windowLeft())
 	d.censors = append(d.censors, c)
 	d.narrator.say(d.now.height, attackers, "censors fill the blocks and hold back honest moves: %d ticks, %s", c.budget, c.Pattern)
-	d.censor()
+	d.enforce()
 }
 
-// censor brings the taps and the stuffing in line with the censors.
-func (d *director) censor() {
+// enforce brings the taps and the stuffing in line with the censors.
+func (d *director) enforce() {
 	close(d.changed)
 	d.changed = make(chan struct{})
 	d.stuff()

@@ -9,7 +9,7 @@
 //
 // A director follows the blocks, and mirrors each epoch's game to fire the
 // triggers (director.go). What it decides is pure: how far a dispute has come
-// (mirror.go), when a censor holds (censor.go), who can reach whom
+// (dispute.go), when a censor holds (censor.go), who can reach whom
 // (outage.go), and how long a recovery took (recovery.go).
 package drill
 

@@ -37,7 +37,7 @@ func (d *director) play(f scenario.Fault) error {
 	}
 	h, ends := d.begin(f, victims), time.Now().Add(f.Lasts(d.Chain))
 	syncDelay := time.Duration(d.Chain.BlockTime) / 2
-	err = each(victims, func(v *victim) error { return v.harm(f.Action, syncDelay, d.oldDisk(f.Epoch, v)) })
+	err = each(victims, func(_ int, v *victim) error { return v.harm(f.Action, syncDelay, d.oldDisk(f.Epoch, v)) })
 	if f.HitsHonest() {
 		d.attack.Fault()
 	}
@@ -63,11 +63,11 @@ func (d *director) endure(f scenario.Fault, ends time.Time) bool {
 }
 
 // each does something to all the victims at once.
-func each(victims []*victim, do func(*victim) error) error {
+func each(victims []*victim, do func(int, *victim) error) error {
 	errs := make([]error, len(victims))
 	var all sync.WaitGroup
 	for i, v := range victims {
-		all.Go(func() { errs[i] = do(v) })
+		all.Go(func() { errs[i] = do(i, v) })
 	}
 	all.Wait()
 	return errors.Join(errs...)
@@ -98,8 +98,8 @@ func (d *director) begin(f scenario.Fault, victims []*victim) *harm {
 
 func (d *director) end(epoch uint64, h *harm, victims []*victim) error {
 	restarted := make([][]uint64, len(victims))
-	err := each(victims, func(v *victim) (err error) {
-		restarted[slices.Index(victims, v)], err = v.heal(h.action, epoch)
+	err := each(victims, func(i int, v *victim) (err error) {
+		restarted[i], err = v.heal(h.action, epoch)
 		return err
 	})
 	d.mu.Lock()

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/term"
+
+	"github.com/kestrel-bridge/kestrel/internal/phrase"
 )
 
 // topic says whom a line is about, and in what colour.
@@ -71,21 +73,11 @@ func (n *Narrator) line(height uint64, t topic, text string) {
 		block = fmt.Sprintf("#%d", height)
 	}
 	when := fmt.Sprintf("%2d:%02d %-5s", elapsed/60, elapsed%60, block)
-	const margin = 20
-	text = strings.Join(wrap(text, n.width-margin-1), "\n"+strings.Repeat(" ", margin))
-	n.print(fmt.Sprintf("%s %s %s\n", n.paint("2", when), n.paint(t.colour, fmt.Sprintf("%-7s", t.name)), text))
-}
-
-// wrap breaks text into lines of at most width, unless that is too narrow to be of use.
-func wrap(text string, width int) (lines []string) {
-	for width >= 30 && len(text) > width {
-		cut := strings.LastIndexByte(text[:width+1], ' ')
-		if cut <= 0 {
-			break
-		}
-		lines, text = append(lines, text[:cut]), text[cut+1:]
+	const margin, narrowest = 20, 30
+	if width := n.width - margin - 1; width >= narrowest && len(text) > width {
+		text = strings.Join(phrase.Wrap(text, width), "\n"+strings.Repeat(" ", margin))
 	}
-	return append(lines, text)
+	n.print(fmt.Sprintf("%s %s %s\n", n.paint("2", when), n.paint(t.colour, fmt.Sprintf("%-7s", t.name)), text))
 }
 
 // print writes text above the footer.

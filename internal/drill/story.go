@@ -16,8 +16,6 @@ import (
 // proofsTold is how many of an epoch's proofs are told one by one.
 const proofsTold = 4
 
-func short(h chain.Hash) string { return h.String()[:8] }
-
 func (n *Narrator) introduce(s *scenario.Scenario) {
 	c, v := s.Chain, s.Validators
 	n.say(0, setting, "%d replicas, %s, %s and %s",
@@ -36,7 +34,7 @@ func (n *Narrator) played(b *chain.Block, p *dispute, program trace.Program) {
 	before, now := p.told, p.tally()
 	p.told = now
 	if now.claimed && !before.claimed {
-		n.say(b.Height, defender, "the true claim, %s, is posted, and its timer starts", short(p.truth))
+		n.say(b.Height, defender, "the true claim, %.8s, is posted, and its timer starts", p.truth)
 	}
 	if now.lies > 2*p.liesTold {
 		text := phrase.Count(now.lies, "false claim") + " so far"
@@ -64,7 +62,7 @@ func (n *Narrator) ended(b *chain.Block, p *dispute, now tally) {
 	switch {
 	case p.confirmed != b.Height:
 	case p.knowsTruth && p.winner != p.truth:
-		n.say(b.Height, attackers, "a FALSE claim, %s, is confirmed", short(p.winner))
+		n.say(b.Height, attackers, "a FALSE claim, %.8s, is confirmed", p.winner)
 	case now.lies > 0:
 		n.say(b.Height, defender, "the true claim is confirmed after %s, and the bonds of %s are burnt",
 			phrase.Count(now.proofs, "one-step proof"), phrase.Count(now.lies, "false claim"))
@@ -73,7 +71,7 @@ func (n *Narrator) ended(b *chain.Block, p *dispute, now tally) {
 	}
 	if p.settled > 0 {
 		n.say(b.Height, users, "epoch %d is settled, %s after its close: %s paid, %s in all, and %s rejected",
-			p.Epoch, phrase.Count(p.settled-p.closed, "block"), phrase.Count(p.paid, "withdrawal"), phrase.Dollars(p.money), phrase.Number(uint64(p.rejected)))
+			p.Epoch, phrase.Count(p.settled-p.closed, "block"), phrase.Count(p.paid, "withdrawal"), phrase.Dollars(p.money), phrase.Number(p.rejected))
 	}
 }
 
@@ -87,7 +85,7 @@ func (d *dispute) describe(proof chain.Prove, program trace.Program) string {
 		if effect, ok := trace.ParseEffect(h); ok && !step.Seal {
 			return disasm.Effect(effect)
 		}
-		return short(h)
+		return fmt.Sprintf("%.8s", h)
 	}
 	text := fmt.Sprintf("step %s seals the state as %s", phrase.Number(proof.Node.Start), leaf(step.Leaf))
 	if !step.Seal {
@@ -129,7 +127,7 @@ func (d *director) scene() string {
 		if t := p.told; p.settled == 0 && p.game != nil {
 			window := d.Chain.Window
 			return fmt.Sprintf("truth %s %d/%d  best lie %d  refuted %d/%d  nodes %s",
-				bar(t.trueTotal, window), min(t.trueTotal, window), window, t.falseTotal, t.refuted, t.lies, phrase.Number(uint64(p.game.Len())))
+				bar(t.trueTotal, window), min(t.trueTotal, window), window, t.falseTotal, t.refuted, t.lies, phrase.Number(p.game.Len()))
 		} else if p.settled == 0 {
 			return fmt.Sprintf("paying %s %d/%d", bar(uint64(p.paid+p.rejected), uint64(p.Withdrawals)), p.paid+p.rejected, p.Withdrawals)
 		}
@@ -139,7 +137,7 @@ func (d *director) scene() string {
 	}
 	sent := d.load.Progress()
 	return fmt.Sprintf("users %s %s of %s saved", bar(uint64(sent.Saved+sent.Refused), uint64(sent.Planned)),
-		phrase.Number(uint64(sent.Saved)), phrase.Count(sent.Planned, "request"))
+		phrase.Number(sent.Saved), phrase.Count(sent.Planned, "request"))
 }
 
 func bar(done, all uint64) string {
@@ -153,7 +151,7 @@ func (n *Narrator) conclude(r *Report) {
 		n.say(0, status, "%s", note)
 	}
 	n.say(0, checker, "%s paid and %s rejected, each matched with an independent replay; the longest wait was %s (%.1f s)",
-		phrase.Count(r.Paid, "withdrawal"), phrase.Number(uint64(r.Rejected)), phrase.Count(r.WaitMax, "block"), r.WaitMaxS)
+		phrase.Count(r.Paid, "withdrawal"), phrase.Number(r.Rejected), phrase.Count(r.WaitMax, "block"), r.WaitMaxS)
 	if r.FalseClaims > 0 {
 		n.say(0, checker, "against %s the honest side made %s and locked %s; the best lie reached %d of %d ticks",
 			phrase.Count(r.FalseClaims, "false claim"), phrase.Count(r.HonestMoves, "move"), phrase.Count(r.HonestBondsPeak, "bond"), r.FalseTimerMax, r.Constants.Window)

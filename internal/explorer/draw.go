@@ -114,14 +114,4 @@ func drawWatcher(addr string, s *api.WatcherStatus) string {
 	return wrap(text) + "\n"
 }
 
-func wrap(text string) string {
-	var lines []string
-	for word := range strings.FieldsSeq(text) {
-		if last := len(lines) - 1; last >= 0 && len(lines[last])+len(word) < 80 {
-			lines[last] += " " + word
-		} else {
-			lines = append(lines, word)
-		}
-	}
-	return strings.Join(lines, "\n")
-}
+func wrap(text string) string { return strings.Join(phrase.Wrap(text, 80), "\n") }

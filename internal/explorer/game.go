@@ -99,7 +99,7 @@ func (m *mirror) claims() []Claim {
 		case decided:
 			verdict = Lost
 		}
-		claims[i] = Claim{i + 1, short(c.Span), m.claimants[i], min(c.Total, m.constants.Window), verdict}
+		claims[i] = Claim{i + 1, fmt.Sprintf("%.8s", c.Span), m.claimants[i], min(c.Total, m.constants.Window), verdict}
 	}
 	order := []Verdict{Confirmed, Standing, Lost, Refuted}
 	slices.SortStableFunc(claims, func(a, b Claim) int {
@@ -107,8 +107,6 @@ func (m *mirror) claims() []Claim {
 	})
 	return claims
 }
-
-func short(h chain.Hash) string { return h.String()[:8] }
 
 // marks finds where each disagreement has got to. Rivals that are both bisected
 // have rival halves, so a disagreement ends only at a proof or at a due node.

@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/elfimage"
 	"github.com/kestrel-bridge/kestrel/internal/judge/judgetest"
 	"github.com/kestrel-bridge/kestrel/internal/machine"
+	"github.com/kestrel-bridge/kestrel/internal/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/strategy"
 	"github.com/kestrel-bridge/kestrel/internal/trace"
 )
@@ -31,24 +32,6 @@ func equal[T any](t *testing.T, what string, got, want T) {
 	if !reflect.DeepEqual(got, want) {
 		t.Fatalf("%s:\n got %+v\nwant %+v", what, got, want)
 	}
-}
-
-// lie is a history with one false leaf.
-type lie struct {
-	strategy.History
-	at   uint64
-	leaf chain.Hash
-}
-
-func (l lie) Span(start uint64, height int) chain.Hash {
-	switch {
-	case l.at>>height<<height != start:
-		return l.History.Span(start, height)
-	case height == 0:
-		return l.leaf
-	}
-	span, _ := trace.Join(start, height, l.Span(start, height-1), l.Span(start+1<<(height-1), height-1))
-	return span
 }
 
 // table is a mirror of a game about a program that sets a0 to 42, adds 1 and halts.
@@ -71,14 +54,18 @@ func newTable(t *testing.T) table {
 	return table{t, m, judgetest.Run(t, state, program, testBits, nil)}
 }
 
+// lie is the true history with one false leaf.
+func (t table) lie(at uint64, leaf chain.Hash) strategy.History {
+	return overlay.Leaf(t.truth, testBits, at, leaf)
+}
+
 // round is a block with every move that the players have due, but for the liars' proofs.
 func (t table) round(players ...strategy.History) {
 	b := &chain.Block{Header: chain.Header{Height: t.height + 1}, Outcome: chain.Outcome{Tick: true}}
 	for i, h := range players {
 		for move := range strategy.Moves(t.game, h) {
-			_, liar := h.(lie)
 			made := slices.ContainsFunc(b.Entries, func(e chain.Entry) bool { return reflect.DeepEqual(e.Move, move) })
-			if !made && (!liar || move.Kind() != chain.KindProve) {
+			if !made && (h == t.truth || move.Kind() != chain.KindProve) {
 				b.Entries = append(b.Entries, chain.Entry{Sender: chain.Key{byte(i)}, Move: move})
 			}
 		}
@@ -102,8 +89,8 @@ func (t table) verdicts() (verdicts []Verdict) {
 
 func TestALieIsNarrowedDownAndProved(test *testing.T) {
 	t := newTable(test)
-	step1 := lie{t.truth, 1, trace.Effect{PC: abi.MemoryStart + 8, Word: 10, Value: 0x99}.Leaf()}
-	seal := lie{t.truth, 639, chain.Hash{0xba, 0xd0}}
+	step1 := t.lie(1, trace.Effect{PC: abi.MemoryStart + 8, Word: 10, Value: 0x99}.Leaf())
+	seal := t.lie(639, chain.Hash{0xba, 0xd0})
 	t.says("waits for a claim")
 	t.round(step1)
 	t.says("nobody disputes it. Unless a rival comes, it is confirmed in 50 more ticks")
@@ -127,7 +114,7 @@ func TestALieIsNarrowedDownAndProved(test *testing.T) {
 	equal(test, "the step", t.step(1), &step{
 		At: 1, Instruction: "addi a0, a0, 1", PC: "0x1004", Did: "a0 = 0x2b, pc = 0x1008", Said: []string{"a0 = 0x99, pc = 0x1008"},
 	})
-	equal(test, "the seal", t.step(639), &step{At: 639, Did: "root = " + t.truth.Span(639, 0).String(), Said: []string{"root = " + seal.leaf.String()}})
+	equal(test, "the seal", t.step(639), &step{At: 639, Did: "root = " + t.truth.Span(639, 0).String(), Said: []string{"root = " + seal.Span(639, 0).String()}})
 
 	// The later lie shares a first half with the truth for each 1 in its position,
 	// which is 1001111111 in binary. The earlier lie shares only leaf 0.
@@ -139,7 +126,7 @@ func TestALieIsNarrowedDownAndProved(test *testing.T) {
 
 func TestALiarWhoWalksAwayLosesWithoutBeingCalledRefuted(test *testing.T) {
 	t := newTable(test)
-	t.round(lie{t.truth, 1, trace.Effect{PC: 4}.Leaf()})
+	t.round(t.lie(1, trace.Effect{PC: 4}.Leaf()))
 	t.round()
 	t.round()
 	for !t.describe().Decided {

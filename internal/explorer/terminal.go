@@ -45,9 +45,8 @@ func (t Terminal) Show(ctx context.Context, epoch uint64, wait bool) error {
 	}
 	var height atomic.Uint64
 	height.Store(m.height)
-	stopBar := progress.New(os.Stderr).Show(
-		func() (string, float64) { return "replaying the game's blocks", m.share(height.Load()) },
-		func(label string, percent int) { fmt.Fprintf(os.Stderr, "%s: %d%%\n", label, percent) })
+	display := progress.New(os.Stderr)
+	stopBar := display.Show(func() (string, float64) { return "replaying the game's blocks", m.share(height.Load()) }, display.Line)
 	defer stopBar()
 
 	var drawn time.Time

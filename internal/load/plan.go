@@ -11,10 +11,9 @@ package load
 import (
 	"fmt"
 	"math"
-	"slices"
-	"strings"
 
 	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/setting"
 )
 
 // Plan is all the traffic of a run. Its users are the first accounts of the genesis.
@@ -57,12 +56,12 @@ const (
 	Extreme          // 1 unit, exact balances, and a few whales
 )
 
-var amountNames = []string{"lognormal", "dust", "drain", "identical", "extreme"}
+var amountWords = []string{"lognormal", "dust", "drain", "identical", "extreme"}
 
-func (a Amount) String() string { return amountNames[a] }
+func (a Amount) String() string { return amountWords[a] }
 
 // UnmarshalText reads a scenario's word for an amount.
-func (a *Amount) UnmarshalText(text []byte) error { return parseWord(a, amountNames, text) }
+func (a *Amount) UnmarshalText(text []byte) error { return setting.ParseWord(a, amountWords, text) }
 
 // Calls is the kind of call that makes up the trace.
 type Calls uint8
@@ -73,34 +72,17 @@ const (
 	Costliest       // the dearest to hash that the guest allows
 )
 
-var callsNames = []string{"ordinary", "costliest"}
+var callsWords = []string{"ordinary", "costliest"}
 
-func (c Calls) String() string { return callsNames[c] }
+func (c Calls) String() string { return callsWords[c] }
 
 // UnmarshalText reads a scenario's word for a kind of call.
-func (c *Calls) UnmarshalText(text []byte) error { return parseWord(c, callsNames, text) }
-
-func parseWord[T ~uint8](v *T, words []string, text []byte) error {
-	i := slices.Index(words, string(text))
-	if i < 0 {
-		return fmt.Errorf("unknown value %q; use one of %s", text, strings.Join(words, ", "))
-	}
-	*v = T(i)
-	return nil
-}
-
-// KeyError is a mistake in one key of a scenario.
-type KeyError struct {
-	Key     string // dotted, such as "load.zipf"
-	Problem string
-}
-
-func (e *KeyError) Error() string { return e.Key + " " + e.Problem }
+func (c *Calls) UnmarshalText(text []byte) error { return setting.ParseWord(c, callsWords, text) }
 
 // MaxEpochs bounds a plan, which is held in memory whole.
 const MaxEpochs = 10_000
 
-// Validate returns a *KeyError for the first key that is out of range.
+// Validate returns a *setting.Error for the first key that is out of range.
 func (p Plan) Validate() error {
 	type limit struct {
 		key            string
@@ -123,17 +105,17 @@ func (p Plan) Validate() error {
 	}
 	for _, l := range limits {
 		if math.IsNaN(l.value) || l.value < l.low || l.value > l.up {
-			return &KeyError{l.key, fmt.Sprintf("is %v; set it between %.0f and %.0f", l.value, l.low, l.up)}
+			return &setting.Error{Key: l.key, Problem: fmt.Sprintf("is %v; set it between %.0f and %.0f", l.value, l.low, l.up)}
 		}
 	}
 	const perEpoch = "has %d entries; give one for each of the %d epochs"
 	switch {
 	case p.Overdraft+p.Replay+p.BadSignature > 1+1e-9:
-		return &KeyError{"load.overdraft", "with replay and bad_signature comes to more than 1"}
+		return &setting.Error{Key: "load.overdraft", Problem: "with replay and bad_signature comes to more than 1"}
 	case len(p.Withdrawals) > 0 && len(p.Withdrawals) != p.Epochs:
-		return &KeyError{"load.withdrawals", fmt.Sprintf(perEpoch, len(p.Withdrawals), p.Epochs)}
+		return &setting.Error{Key: "load.withdrawals", Problem: fmt.Sprintf(perEpoch, len(p.Withdrawals), p.Epochs)}
 	case len(p.TraceSteps) > 0 && len(p.TraceSteps) != p.Epochs:
-		return &KeyError{"trace_steps", fmt.Sprintf(perEpoch, len(p.TraceSteps), p.Epochs)}
+		return &setting.Error{Key: "trace_steps", Problem: fmt.Sprintf(perEpoch, len(p.TraceSteps), p.Epochs)}
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/setting"
 )
 
 func genesisFor(p Plan, c chain.Constants) *genesis.Genesis {
@@ -51,7 +52,7 @@ func TestSharesAreExact(t *testing.T) {
 // Kestrel must accept exactly the requests that the script calls valid, in the
 // script's order and in any other that sends no overdraft early.
 func TestValidRequestsAreCoveredAndOverdraftsAreNot(t *testing.T) {
-	for amount := range Amount(len(amountNames)) {
+	for amount := range Amount(len(amountWords)) {
 		for _, shuffle := range []bool{false, true} {
 			p := mixedPlan(amount)
 			g := genesisFor(p, chain.Reference())
@@ -153,7 +154,7 @@ func TestAMistakeNamesItsKey(t *testing.T) {
 	} {
 		p := mixedPlan(Dust)
 		spoil(&p)
-		if err, ok := errors.AsType[*KeyError](p.Validate()); !ok || err.Key != key {
+		if err, ok := errors.AsType[*setting.Error](p.Validate()); !ok || err.Key != key {
 			t.Errorf("%s: got %v", key, err)
 		}
 	}

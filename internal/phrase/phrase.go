@@ -1,7 +1,10 @@
-// Package phrase writes numbers as people read them in a sentence.
+// Package phrase writes numbers and lines as people read them.
 package phrase
 
-import "fmt"
+import (
+	"fmt"
+	"strings"
+)
 
 // Count writes "1 claim" or "2,400 claims".
 func Count[N int | uint32 | uint64](n N, noun string) string {
@@ -21,3 +24,15 @@ func Number[N int | uint32 | uint64](n N) string {
 
 // Dollars writes "$2,400.05".
 func Dollars(cents uint64) string { return fmt.Sprintf("$%s.%02d", Number(cents/100), cents%100) }
+
+// Wrap breaks text at its spaces into lines of at most width bytes.
+func Wrap(text string, width int) (lines []string) {
+	for word := range strings.FieldsSeq(text) {
+		if last := len(lines) - 1; last >= 0 && len(lines[last])+len(word) < width {
+			lines[last] += " " + word
+		} else {
+			lines = append(lines, word)
+		}
+	}
+	return lines
+}

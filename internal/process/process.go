@@ -89,9 +89,6 @@ func onOwnThread(f func()) {
 	<-moved
 }
 
-// Done is closed once the child has ended.
-func (p *Process) Done() <-chan struct{} { return p.done }
-
 // Err says how the child ended. It waits until it has.
 func (p *Process) Err() error {
 	<-p.done

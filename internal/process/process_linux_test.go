@@ -25,7 +25,7 @@ func TestMain(m *testing.M) {
 			os.Exit(1)
 		}
 		fmt.Println(p.cmd.Process.Pid)
-		<-p.Done()
+		<-p.done
 	default:
 		m.Run()
 	}

@@ -79,6 +79,9 @@ func (d *Display) Show(task Task, line func(label string, percent int)) (stop fu
 	}
 }
 
+// Line writes a plain line of progress. It is for Show, where there is no log.
+func (d *Display) Line(label string, percent int) { fmt.Fprintf(d, "%s: %d%%\n", label, percent) }
+
 func (d *Display) draw(bar string) {
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -14,6 +14,8 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
+
+	"github.com/kestrel-bridge/kestrel/internal/setting"
 )
 
 // Error is a mistake in a scenario.
@@ -120,6 +122,14 @@ func (d *document) line(path string) int {
 
 func (d *document) errorf(path, format string, args ...any) error {
 	return &Error{d.line(path), path, fmt.Sprintf(format, args...)}
+}
+
+// locate gives a mistake that another package found its line.
+func (d *document) locate(err error) error {
+	if bad, ok := errors.AsType[*setting.Error](err); ok {
+		return d.errorf(bad.Key, "%s", bad.Problem)
+	}
+	return err
 }
 
 // decode stores a value in what out points to. Absent keys are left as they are.

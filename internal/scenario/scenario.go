@@ -8,7 +8,6 @@
 package scenario
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"reflect"
@@ -169,13 +168,7 @@ func repeatLast[T any](list []T, n int) []T {
 	return list
 }
 
-func (s *Scenario) checkLoad(d *document) error {
-	err := s.LoadPlan().Validate()
-	if bad, ok := errors.AsType[*load.KeyError](err); ok {
-		return d.errorf(bad.Key, "%s", bad.Problem)
-	}
-	return err
-}
+func (s *Scenario) checkLoad(d *document) error { return d.locate(s.LoadPlan().Validate()) }
 
 func (s *Scenario) checkAttacks(d *document) error {
 	if s.Validators.HonestCores == 0 {
@@ -186,11 +179,7 @@ func (s *Scenario) checkAttacks(d *document) error {
 			return err
 		}
 	}
-	err := s.AttackPlan().Validate()
-	if bad, ok := errors.AsType[*attack.KeyError](err); ok {
-		return d.errorf(member(item("attack", bad.Group), bad.Key), "%s", bad.Problem)
-	}
-	return err
+	return d.locate(s.AttackPlan().Validate())
 }
 
 func (s *Scenario) checkEpoch(d *document, table string, epoch uint64) error {

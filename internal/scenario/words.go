@@ -2,9 +2,10 @@ package scenario
 
 import (
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/kestrel-bridge/kestrel/internal/setting"
 )
 
 // Trigger is the event on which a censor or a fault starts.
@@ -22,14 +23,14 @@ const (
 	PayoutHalf // half of the withdrawals are settled
 )
 
-var triggerNames = []string{
+var triggerWords = []string{
 	"close", "claim_sent", "first_rival", "games_500", "step_proof", "restart", "confirm", "payout_half",
 }
 
-func (t Trigger) String() string { return triggerNames[t] }
+func (t Trigger) String() string { return triggerWords[t] }
 
 // UnmarshalText reads a trigger's name.
-func (t *Trigger) UnmarshalText(text []byte) error { return parseWord(t, triggerNames, text) }
+func (t *Trigger) UnmarshalText(text []byte) error { return setting.ParseWord(t, triggerWords, text) }
 
 // Pattern is how a censor spends its budget.
 type Pattern uint8
@@ -41,12 +42,12 @@ const (
 	Targeted         // only while an honest move waits, and at most 3 ticks in a row
 )
 
-var patternNames = []string{"burst", "spread", "targeted"}
+var patternWords = []string{"burst", "spread", "targeted"}
 
-func (p Pattern) String() string { return patternNames[p] }
+func (p Pattern) String() string { return patternWords[p] }
 
 // UnmarshalText reads a pattern's name.
-func (p *Pattern) UnmarshalText(text []byte) error { return parseWord(p, patternNames, text) }
+func (p *Pattern) UnmarshalText(text []byte) error { return setting.ParseWord(p, patternWords, text) }
 
 // Action is what a fault does.
 type Action uint8
@@ -65,26 +66,17 @@ const (
 	SlowDisk
 )
 
-var actionNames = []string{
+var actionWords = []string{
 	"kill", "pause", "cut_off", "mute", "deaf", "isolate_peers", "wipe", "stale", "destroy", "slow_disk",
 }
 
-func (a Action) String() string { return actionNames[a] }
+func (a Action) String() string { return actionWords[a] }
 
 // UnmarshalText reads an action's name.
-func (a *Action) UnmarshalText(text []byte) error { return parseWord(a, actionNames, text) }
+func (a *Action) UnmarshalText(text []byte) error { return setting.ParseWord(a, actionWords, text) }
 
 // Restarts reports whether the action ends a process and later starts another.
 func (a Action) Restarts() bool { return a == Kill || a == Wipe || a == Stale }
-
-func parseWord[T ~uint8](v *T, words []string, text []byte) error {
-	i := slices.Index(words, string(text))
-	if i < 0 {
-		return fmt.Errorf("unknown value %q; use one of %s", text, strings.Join(words, ", "))
-	}
-	*v = T(i)
-	return nil
-}
 
 // Role is the part that a node plays.
 type Role string

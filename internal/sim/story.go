@@ -6,36 +6,31 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/overlay"
+	"github.com/kestrel-bridge/kestrel/internal/strategy"
 	"github.com/kestrel-bridge/kestrel/internal/trace"
 )
 
-// story is a toy history: another story with one leaf changed. The first, which
-// has no parent, repeats one frame. So a story of any length costs one path, and
-// equal spans turn up at many places, as they do after a real machine halts.
+// story is a toy history: a blank one, with some leaves changed.
 type story struct {
-	parent  *story
-	bits    int
-	at      uint64
-	spans   []chain.Hash // of the nodes that hold that leaf, by height
-	page    *chain.Page  // the outbox of its end state
-	witness []byte
+	strategy.History
+	bits int
+	at   uint64      // the leaf that was changed last
+	page *chain.Page // the outbox of its end state
 }
 
-func blankStory(bits int, witness []byte) *story { return &story{bits: bits, witness: witness} }
+func blankStory(bits int, witness []byte) *story { return &story{History: blank{witness}, bits: bits} }
 
-// Span implements strategy.History.
-func (s *story) Span(start uint64, height int) chain.Hash {
-	for ; s.parent != nil; s = s.parent {
-		if s.at>>height == start>>height {
-			return s.spans[height]
-		}
-	}
+// blank is a history that repeats one frame. So it costs nothing, and equal
+// spans turn up at many places, as they do after a real machine halts.
+type blank struct{ witness []byte }
+
+func (blank) Span(start uint64, height int) chain.Hash {
 	row := blankSpans()[height]
 	return row[start>>height%uint64(len(row))]
 }
 
-// Witness implements strategy.History.
-func (s *story) Witness(uint64) []byte { return s.witness }
+func (b blank) Witness(uint64) []byte { return b.witness }
 
 // fork gives the leaf at a position another of its possible values. Variant 0
 // is the blank story's.
@@ -51,13 +46,7 @@ func (s *story) paying(r chain.Record) *story {
 }
 
 func (s *story) with(at uint64, leaf chain.Hash) *story {
-	t := *s
-	t.parent, t.at, t.spans = s, at, append(make([]chain.Hash, 0, s.bits+1), leaf)
-	for height := 1; height <= s.bits; height++ {
-		start, half := at>>height<<height, height-1
-		t.spans = append(t.spans, join(start, height, t.Span(start, half), t.Span(start+1<<half, half)))
-	}
-	return &t
+	return &story{overlay.Leaf(s.History, s.bits, at, leaf), s.bits, at, s.page}
 }
 
 // base is the base of the story's node at a place, in a game from the state first.
@@ -89,7 +78,8 @@ var blankSpans = sync.OnceValue(func() (rows [merkle.MaxHeight + 1][]chain.Hash)
 	for height := 1; height < len(rows); height++ {
 		below := rows[height-1]
 		for i := 0; i < len(below); i += 2 {
-			rows[height] = append(rows[height], join(uint64(i)<<(height-1), height, below[i], below[(i+1)%len(below)]))
+			span, _ := trace.Join(uint64(i)<<(height-1), height, below[i], below[(i+1)%len(below)]) // toy leaves are well formed
+			rows[height] = append(rows[height], span)
 		}
 	}
 	return rows
@@ -101,12 +91,4 @@ func toyLeaf(at, variant uint64) chain.Hash {
 		return merkle.Pair(leaf, leaf)
 	}
 	return leaf
-}
-
-func join(start uint64, height int, left, right chain.Hash) chain.Hash {
-	span, ok := trace.Join(start, height, left, right)
-	if !ok {
-		panic("sim: a toy history is not well formed")
-	}
-	return span
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/game"
 	"github.com/kestrel-bridge/kestrel/internal/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/strategy"
 	"github.com/kestrel-bridge/kestrel/internal/trace"
 )
@@ -19,12 +20,7 @@ type Liar struct {
 
 // NewLiar returns a liar about the leaf at a position of the true history h.
 func NewLiar(key chain.Key, closed chain.Close, bits int, h strategy.History, at uint64) *Liar {
-	f := forgery{h, at, []chain.Hash{falseLeaf(at, h.Span(at, 0))}}
-	for height := 1; height <= bits; height++ {
-		start := at >> height << height
-		span, _ := trace.Join(start, height, f.Span(start, height-1), f.Span(start+1<<(height-1), height-1))
-		f.spans = append(f.spans, span)
-	}
+	f := overlay.Leaf(h, bits, at, falseLeaf(at, h.Span(at, 0)))
 	l := &Liar{key: key, Claim: strategy.Claim(closed.Epoch, bits, f)}
 	for n := (chain.Node{Epoch: closed.Epoch, Height: bits, Base: closed.Start, Span: l.Claim.Span}); n.Height > 0; {
 		bisect := strategy.Answer(n, f).(chain.Bisect)
@@ -35,20 +31,6 @@ func NewLiar(key chain.Key, closed chain.Close, bits int, h strategy.History, at
 		}
 	}
 	return l
-}
-
-// forgery is a history with one false leaf.
-type forgery struct {
-	strategy.History
-	at    uint64
-	spans []chain.Hash // of the nodes that hold that leaf, by height
-}
-
-func (f forgery) Span(start uint64, height int) chain.Hash {
-	if f.at>>height<<height == start {
-		return f.spans[height]
-	}
-	return f.History.Span(start, height)
 }
 
 func falseLeaf(at uint64, leaf chain.Hash) chain.Hash {

@@ -1,0 +1,36 @@
+package main
+
+import (
+	"encoding/json"
+	"io"
+	"os"
+
+	"github.com/kestrel-bridge/kestrel/guest"
+)
+
+// jsonFlag gives a command --json.
+type jsonFlag struct {
+	JSON bool `help:"Print JSON."`
+}
+
+func printJSON(v any) error { return json.NewEncoder(os.Stdout).Encode(v) }
+
+// narration is where words for people go: out of the way of any JSON.
+func (f jsonFlag) narration() io.Writer {
+	if f.JSON {
+		return os.Stderr
+	}
+	return os.Stdout
+}
+
+// guestFlag gives a command --guest.
+type guestFlag struct {
+	Guest []byte `type:"filecontent" placeholder:"FILE.elf" help:"The chain's program, in place of Kestrel's own; see examples/."`
+}
+
+func (f guestFlag) elf() []byte {
+	if f.Guest == nil {
+		return guest.ELF()
+	}
+	return f.Guest
+}
