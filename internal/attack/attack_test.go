@@ -60,7 +60,9 @@ func TestPlaces(t *testing.T) {
 		First:     func(_ *truth, s []uint64, i int) bool { return s[i] == uint64(i) },
 		Last:      func(_ *truth, s []uint64, i int) bool { return s[i] == 1<<bits-lies+uint64(i) },
 		Clustered: func(_ *truth, s []uint64, i int) bool { return s[i]-s[0] < clusterSteps },
-		Pow2:      func(_ *truth, s []uint64, i int) bool { return s[i]%2 == 0 || s[i]%4 != 0 },
+		Pow2: func(_ *truth, s []uint64, _ int) bool { // most are within a step of a multiple of 32, as few would be by chance
+			return len(slices.DeleteFunc(slices.Clone(s), func(at uint64) bool { return (at+1)%32 > 2 })) > lies/2
+		},
 		AfterHalt: func(t *truth, s []uint64, i int) bool { return s[i] > t.HaltLeaf() },
 		Withdrawal: func(t *truth, s []uint64, i int) bool {
 			return s[i] >= t.StepOfMessage(0) && s[i] < t.StepOfMessage(len(t.withdrawals))
@@ -238,7 +240,7 @@ func TestTactics(t *testing.T) {
 			return w.confirmed[1].Claimant != honestKey && o.Refused[chain.Locked] == 1
 		},
 		SelfPlay:     func(_ *world, o Outcome) bool { return o.Moves > plainMoves },
-		BorrowTime:   func(w *world, _ Outcome) bool { return w.falseMax <= 1 },
+		BorrowTime:   func(w *world, _ Outcome) bool { return w.falseMax <= 1 && w.lastLie > plain.lastLie },
 		WalkAway:     func(_ *world, o Outcome) bool { return o.Moves < plainMoves && o.Moves > o.Claims },
 		BuildOnFalse: refused(chain.Early),
 		Illegal:      refused(chain.Unbonded, chain.Late, chain.Expired, chain.Malformed, chain.Duplicate, chain.BadProof),

@@ -37,6 +37,7 @@ type world struct {
 	honestMoves int
 	missed      uint64 // blocks
 	falseMax    uint64
+	lastLie     uint64 // the last block that held an attacker's bisection
 	confirmed   []chain.Confirmation
 	lies        []*lie // of the last campaign
 }
@@ -152,6 +153,11 @@ func (w *world) commit() *chain.Block {
 	}
 	if b.Outcome.Confirmed != nil {
 		w.confirmed = append(w.confirmed, *b.Outcome.Confirmed)
+	}
+	for _, e := range b.Entries {
+		if e.Move.Kind() == chain.KindBisect && e.Sender != honestKey {
+			w.lastLie = b.Height
+		}
 	}
 	w.onBlock(b)
 	return b
