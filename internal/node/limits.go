@@ -17,19 +17,19 @@ import (
 type crowd struct {
 	limit int
 
-	mu     sync.Mutex
-	guests map[net.Conn]*guest
-	byHost map[string]int
+	mu      sync.Mutex
+	members map[net.Conn]*member
+	byHost  map[string]int
 }
 
-type guest struct {
+type member struct {
 	host   string
 	active bool
 	since  time.Time
 }
 
 func newCrowd(limit int) *crowd {
-	return &crowd{limit: limit, guests: map[net.Conn]*guest{}, byHost: map[string]int{}}
+	return &crowd{limit: limit, members: map[net.Conn]*member{}, byHost: map[string]int{}}
 }
 
 func (c *crowd) track(conn net.Conn, state http.ConnState) {
@@ -37,15 +37,15 @@ func (c *crowd) track(conn net.Conn, state http.ConnState) {
 	defer c.mu.Unlock()
 	switch state {
 	case http.StateNew:
-		if len(c.guests) >= c.limit {
+		if len(c.members) >= c.limit {
 			c.evict()
 		}
 		host := Host(conn.RemoteAddr().String())
-		c.guests[conn] = &guest{host: host, since: time.Now()}
+		c.members[conn] = &member{host: host, since: time.Now()}
 		c.byHost[host]++
 	case http.StateActive, http.StateIdle:
-		if g := c.guests[conn]; g != nil {
-			g.active, g.since = state == http.StateActive, time.Now()
+		if m := c.members[conn]; m != nil {
+			m.active, m.since = state == http.StateActive, time.Now()
 		}
 	default:
 		c.forget(conn)
@@ -56,8 +56,8 @@ func (c *crowd) track(conn net.Conn, state http.ConnState) {
 // or if none is idle, the one that has been busy for the shortest time.
 func (c *crowd) evict() {
 	var victim net.Conn
-	for conn, g := range c.guests {
-		if victim == nil || c.worse(g, c.guests[victim]) {
+	for conn, m := range c.members {
+		if victim == nil || c.worse(m, c.members[victim]) {
 			victim = conn
 		}
 	}
@@ -65,7 +65,7 @@ func (c *crowd) evict() {
 	_ = victim.Close() // its goroutine sees the error
 }
 
-func (c *crowd) worse(a, b *guest) bool {
+func (c *crowd) worse(a, b *member) bool {
 	switch {
 	case a.host != b.host && c.byHost[a.host] != c.byHost[b.host]:
 		return c.byHost[a.host] > c.byHost[b.host]
@@ -76,13 +76,13 @@ func (c *crowd) worse(a, b *guest) bool {
 }
 
 func (c *crowd) forget(conn net.Conn) {
-	g := c.guests[conn]
-	if g == nil {
+	m := c.members[conn]
+	if m == nil {
 		return
 	}
-	delete(c.guests, conn)
-	if c.byHost[g.host]--; c.byHost[g.host] == 0 {
-		delete(c.byHost, g.host)
+	delete(c.members, conn)
+	if c.byHost[m.host]--; c.byHost[m.host] == 0 {
+		delete(c.byHost, m.host)
 	}
 }
 
@@ -92,13 +92,23 @@ type guard struct {
 	next   http.Handler
 	budget int
 
-	mu        sync.Mutex
+	mu    sync.Mutex
+	held  int
+	hosts map[string]*traffic // those that have a transfer
+}
+
+// traffic is one host's transfers.
+type traffic struct {
 	held      int
 	transfers list.List // of *transfer, the oldest first
 }
 
+func (t *traffic) oldest() *transfer { return t.transfers.Front().Value.(*transfer) }
+
 type transfer struct {
-	drop func() // fails its read or write
+	host  string
+	began time.Time
+	drop  func() // fails its read or write
 
 	// guard.mu guards these.
 	place *list.Element // nil once it has ended or been dropped
@@ -113,15 +123,15 @@ func (g *guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if paced, ok := conn.(*pacedConn); ok {
 		paced.spend(callBytes)
 	}
-	control := http.NewResponseController(w)
+	control, host := http.NewResponseController(w), Host(r.RemoteAddr)
 	if r.ContentLength != 0 {
-		t := g.begin(func() { _ = control.SetReadDeadline(time.Unix(1, 0)) }, transferCost)
+		t := g.begin(host, func() { _ = control.SetReadDeadline(time.Unix(1, 0)) }, transferCost)
 		defer g.end(t)
 		r = r.WithContext(r.Context())
 		r.Body = &guardedBody{r.Body, g, t}
 	}
 	// Nothing less than hanging up frees a call whose client has stopped reading.
-	guarded := &guardedWriter{ResponseWriter: w, guard: g, control: control, hangUp: func() { _ = conn.Close() }}
+	guarded := &guardedWriter{ResponseWriter: w, guard: g, host: host, control: control, hangUp: func() { _ = conn.Close() }}
 	g.next.ServeHTTP(guarded, r)
 	if r.ProtoMajor > 1 {
 		// The server would flush it anyway, but uncounted, and thousands can wait on one connection.
@@ -136,10 +146,16 @@ func withConn(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, connKey{}, conn)
 }
 
-func (g *guard) begin(drop func(), bytes int) *transfer {
-	t := &transfer{drop: drop}
+func (g *guard) begin(host string, drop func(), bytes int) *transfer {
+	t := &transfer{host: host, began: time.Now(), drop: drop}
 	g.mu.Lock()
-	t.place = g.transfers.PushBack(t)
+	if g.hosts == nil {
+		g.hosts = map[string]*traffic{}
+	}
+	if g.hosts[host] == nil {
+		g.hosts[host] = new(traffic)
+	}
+	t.place = g.hosts[host].transfers.PushBack(t)
 	g.mu.Unlock()
 	g.charge(t, bytes)
 	return t
@@ -153,11 +169,26 @@ func (g *guard) charge(t *transfer, bytes int) {
 	}
 	t.held += bytes
 	g.held += bytes
+	g.hosts[t.host].held += bytes
 	for g.held > g.budget {
-		oldest := g.transfers.Front().Value.(*transfer)
-		g.remove(oldest)
-		oldest.drop()
+		victim := g.victim()
+		g.remove(victim)
+		victim.drop()
 	}
+}
+
+// victim is the oldest transfer, but hosts that hold over a quarter of the
+// budget lose theirs first. Otherwise one stranger, by asking for answers and
+// reading none, could break off every long transfer, such as a validator's survey.
+func (g *guard) victim() (victim *transfer) {
+	var greedy bool
+	for _, host := range g.hosts {
+		t, over := host.oldest(), host.held > g.budget/4
+		if victim == nil || over && !greedy || over == greedy && t.began.Before(victim.began) {
+			victim, greedy = t, over
+		}
+	}
+	return victim
 }
 
 func (g *guard) end(t *transfer) {
@@ -169,9 +200,14 @@ func (g *guard) end(t *transfer) {
 }
 
 func (g *guard) remove(t *transfer) {
-	g.transfers.Remove(t.place)
+	host := g.hosts[t.host]
+	host.transfers.Remove(t.place)
+	host.held -= t.held
 	g.held -= t.held
 	t.place = nil
+	if host.transfers.Len() == 0 {
+		delete(g.hosts, t.host)
+	}
 }
 
 type guardedBody struct {
@@ -193,6 +229,7 @@ func (b *guardedBody) Read(p []byte) (int, error) {
 type guardedWriter struct {
 	http.ResponseWriter
 	guard    *guard
+	host     string
 	control  *http.ResponseController
 	hangUp   func()
 	extended time.Time
@@ -213,7 +250,7 @@ func (w *guardedWriter) begin(bytes int) *transfer {
 		w.extended = now
 		_ = w.control.SetWriteDeadline(now.Add(writeTimeout)) // both protocols support it
 	}
-	return w.guard.begin(w.hangUp, max(bytes, transferCost))
+	return w.guard.begin(w.host, w.hangUp, max(bytes, transferCost))
 }
 
 func (w *guardedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

@@ -84,6 +84,52 @@ func TestSlowTransfersMakeWayForANewcomer(t *testing.T) {
 	}
 }
 
+func TestOneHostCannotPushOutAnothersTransfer(t *testing.T) {
+	const answer = 1 << 20
+	g := &guard{budget: 8 * answer}
+	stalled, dropped := make(chan struct{}), make(chan string, 100)
+	defer close(stalled)
+	g.next = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(make([]byte, answer/2)) })
+	ask := func(addr string) {
+		w := stalledWriter{httptest.NewRecorder(), make(chan struct{}), stalled}
+		r := httptest.NewRequestWithContext(withConn(t.Context(), closer{name: addr, closed: dropped}), http.MethodGet, "/", nil)
+		r.RemoteAddr = addr
+		go g.ServeHTTP(w, r)
+		<-w.writing
+	}
+	ask("validator:1")
+	for i := range 20 {
+		ask(fmt.Sprint("stranger:", i))
+	}
+	for i := range 1 + 20 - 8 {
+		if got, want := <-dropped, fmt.Sprint("stranger:", i); got != want {
+			t.Fatalf("the answer to %s was dropped, want the one to %s", got, want)
+		}
+	}
+}
+
+type stalledWriter struct {
+	http.ResponseWriter
+	writing, stalled chan struct{}
+}
+
+func (w stalledWriter) Write([]byte) (int, error) {
+	close(w.writing)
+	<-w.stalled
+	return 0, net.ErrClosed
+}
+
+type closer struct {
+	net.Conn
+	name   string
+	closed chan<- string
+}
+
+func (c closer) Close() error {
+	c.closed <- c.name
+	return nil
+}
+
 func serveGuarded(t *testing.T, g *guard) *httptest.Server {
 	server := httptest.NewUnstartedServer(g)
 	server.Config.ConnContext, server.Config.Protocols = withConn, new(http.Protocols)
