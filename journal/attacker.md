@@ -55,3 +55,9 @@ Against five real replicas at four times the reference pace (500 ms blocks), 199
 **Limits.** `before_honest` is a race between two machines that hash the same history, which the attacker
 sometimes lost; so the drill holds the honest claim for up to two blocks, and says if that was not enough. A late lie that misses one block has lost, so on a starved machine such attacks end early.
 Nothing here shows that no better attack exists; the bounds rest on the argument and the simulator.
+
+**Envelopes cost more than moves.** With `illegal`, each of 199 members sent three more envelopes in every
+block. On two cores with 300 ms blocks, half of the drill's time went into HTTP calls, the attack fell behind,
+and the true claim was confirmed before any proof, so a fault on `step_proof` never fired. A group's illegal
+twins now share three envelopes. The same scenario (3,183 claims, every tactic) then passed six runs of six,
+and `lag_p99_ms` fell from 82 to between 10 and 15.

@@ -12,12 +12,10 @@ import (
 // tricks are the illegal orders that go along with some legal ones.
 func (c *campaign) tricks(legal []order) []order {
 	var orders []order
-	for _, o := range legal {
-		if o.squad.uses(Illegal) {
-			orders = append(orders, c.shadow(o)...)
-		}
-	}
 	for _, s := range c.squads {
+		if s.uses(Illegal) {
+			orders = append(orders, c.shadow(s, legal)...)
+		}
 		if !s.probed && c.game.Len() > 0 {
 			s.probed, orders = true, append(orders, c.jumpTheGun(s)...)
 		}
@@ -32,14 +30,20 @@ func (s *squad) trick(moves ...chain.Move) order {
 	return order{squad: s, signer: s.members[0], tasks: ready(moves...), illegal: true}
 }
 
-// shadow gives each move of an order an illegal twin: unbonded, late, malformed
-// and replayed, in turn.
-func (c *campaign) shadow(o order) []order {
-	s := o.squad
-	seated := order{squad: s, signer: o.signer, illegal: true}
+// shadow gives each of a squad's legal moves an illegal twin: unbonded, late,
+// malformed and replayed, in turn. They share three orders, since three for each
+// member would cost the attack more time than its own moves do.
+func (c *campaign) shadow(s *squad, legal []order) []order {
+	var tasks []task
+	seated := order{squad: s, illegal: true}
+	for _, o := range legal {
+		if o.squad == s {
+			tasks, seated.signer = append(tasks, o.tasks...), o.signer
+		}
+	}
 	unbonded, expired := seated, seated
 	unbonded.signer, expired.expiry = thief, c.height
-	for _, t := range o.tasks {
+	for _, t := range tasks {
 		switch s.illegal++; {
 		case s.illegal%4 == 1:
 			unbonded.tasks = append(unbonded.tasks, task{move: t.move})
