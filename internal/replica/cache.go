@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"sync"
 
@@ -10,9 +11,9 @@ import (
 )
 
 const (
-	cacheBytes  = 96 << 20
-	cacheBlocks = 1024
-	cacheLoads  = 4 // at once, however many followers are catching up
+	cacheBytes  = 96 << 20 // on each shelf
+	cacheBlocks = 1024     // likewise
+	cacheLoads  = 4        // at once, however many followers are catching up
 
 	// partSize is the most of a block that a follower is handed at a time, and
 	// so the most that one who does not read can keep in memory.
@@ -20,11 +21,16 @@ const (
 )
 
 // blockCache holds the blocks last applied or asked for, so that each is
-// encoded once however many follow the chain.
+// encoded once however many follow the chain. The two are shelved apart, so that
+// those who read old blocks cannot make a validator wait behind them for a new one.
 type blockCache struct {
-	archive *archive.Archive
-	loads   chan struct{}
+	archive         *archive.Archive
+	loads           chan struct{}
+	applied, loaded shelf
+}
 
+// shelf holds the blocks last added to it.
+type shelf struct {
 	mu     sync.Mutex
 	blocks map[uint64]*cachedBlock
 	order  []uint64 // their heights, the first to be evicted first
@@ -37,30 +43,37 @@ type cachedBlock struct {
 }
 
 func newBlockCache(a *archive.Archive) *blockCache {
-	return &blockCache{archive: a, loads: make(chan struct{}, cacheLoads), blocks: map[uint64]*cachedBlock{}}
+	return &blockCache{archive: a, loads: make(chan struct{}, cacheLoads)}
 }
 
-func (c *blockCache) add(height uint64, encoded []byte) *cachedBlock {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if b := c.blocks[height]; b != nil {
+func (s *shelf) add(height uint64, encoded []byte) *cachedBlock {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if b := s.blocks[height]; b != nil {
 		return b
 	}
-	for len(c.order) >= cacheBlocks || len(c.order) > 0 && c.bytes > cacheBytes {
-		c.bytes -= 2 * len(c.blocks[c.order[0]].whole)
-		delete(c.blocks, c.order[0])
-		c.order = c.order[1:]
+	if s.blocks == nil {
+		s.blocks = map[uint64]*cachedBlock{}
+	}
+	for len(s.order) >= cacheBlocks || len(s.order) > 0 && s.bytes > cacheBytes {
+		s.bytes -= 2 * len(s.blocks[s.order[0]].whole)
+		delete(s.blocks, s.order[0])
+		s.order = s.order[1:]
 	}
 	b := &cachedBlock{encoded, sync.OnceValues(func() ([]byte, error) { return withoutUsers(encoded) })}
-	c.blocks[height], c.order = b, append(c.order, height)
-	c.bytes += 2 * len(encoded) // for both forms
+	s.blocks[height], s.order = b, append(s.order, height)
+	s.bytes += 2 * len(encoded) // for both forms
 	return b
 }
 
+func (s *shelf) find(height uint64) *cachedBlock {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.blocks[height]
+}
+
 func (c *blockCache) find(height uint64) *cachedBlock {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.blocks[height]
+	return cmp.Or(c.applied.find(height), c.loaded.find(height))
 }
 
 func (c *blockCache) load(height uint64, gameOnly bool) ([]byte, error) {
@@ -72,7 +85,7 @@ func (c *blockCache) load(height uint64, gameOnly bool) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		b = c.add(height, encoded)
+		b = c.loaded.add(height, encoded)
 	}
 	if gameOnly {
 		return b.gameOnly()

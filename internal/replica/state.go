@@ -159,7 +159,7 @@ func (s *state) execute(at consensus.Position, proposed *chain.Block) (*chain.Bl
 	if err := s.archive.Append(b, encoded); err != nil {
 		return nil, err
 	}
-	s.blocks.add(b.Height, encoded)
+	s.blocks.applied.add(b.Height, encoded)
 	s.replayCost.Add(int64(blockCost + len(encoded)))
 	s.mark = archive.Mark{Height: b.Height, Position: at}
 	return b, s.archive.SetMark(s.mark)

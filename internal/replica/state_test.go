@@ -162,6 +162,19 @@ func TestALargeBlockIsServedInParts(t *testing.T) {
 	}
 }
 
+func TestThoseWhoReadOldBlocksCannotPushOutTheNewest(t *testing.T) {
+	s := openOn(t, vfs.NewMem(), testGenesis(t, testConstants()))
+	const newest = 2*cacheBlocks + 1
+	extend(t, s, newest, 0)
+	for height := uint64(1); height <= cacheBlocks; height++ {
+		_, err := s.blocks.load(height, true)
+		must(t, err)
+	}
+	if s.blocks.find(newest) == nil {
+		t.Fatal("a validator must wait for the newest block behind everyone who reads from the disk")
+	}
+}
+
 // FuzzImport feeds a replica any stream in place of a peer's state.
 func FuzzImport(f *testing.F) {
 	g := testGenesis(f, testConstants())
