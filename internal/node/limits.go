@@ -121,7 +121,7 @@ const transferCost = 16 << 10
 func (g *guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	conn := r.Context().Value(connKey{}).(net.Conn)
 	if paced, ok := conn.(*pacedConn); ok {
-		paced.spend(callBytes)
+		paced.in.spend(callBytes)
 	}
 	control, host := http.NewResponseController(w), Host(r.RemoteAddr)
 	if r.ContentLength != 0 {

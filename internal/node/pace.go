@@ -9,10 +9,11 @@ import (
 
 // Every limit on what a node holds comes too late for its processor: a call has
 // a goroutine before it can be refused, and enough of those starve the log. So
-// each host is read from only so fast, and the rest waits in the host's own
-// buffers. Callers on the node's own machine are its operator's, and are not paced.
+// each host is read from, and written to, only so fast. Callers on the node's
+// own machine are its operator's, and are not paced.
 const (
-	hostRate  = 32 << 20 // bytes a second: eight times a full lane
+	readRate  = 32 << 20 // bytes a second: eight times a full lane
+	writeRate = 64 << 20
 	hostBurst = 2 * time.Second
 	callBytes = 8 << 10 // what a call or a connection counts as, beside its bytes
 	maxRead   = 64 << 10
@@ -21,7 +22,7 @@ const (
 // pacer is a listener whose connections share an allowance with the others from their host.
 type pacer struct {
 	net.Listener
-	hosts map[string]*allowance // only Accept uses it
+	hosts map[string]*link // only Accept uses it
 }
 
 func (p *pacer) Accept() (net.Conn, error) {
@@ -35,19 +36,27 @@ func (p *pacer) Accept() (net.Conn, error) {
 	}
 	if p.hosts[host] == nil {
 		if len(p.hosts) >= 2*maxConnections {
-			maps.DeleteFunc(p.hosts, func(_ string, a *allowance) bool { return a.spend(0) <= 0 })
+			maps.DeleteFunc(p.hosts, func(_ string, l *link) bool { return max(l.in.spend(0), l.out.spend(0)) <= 0 })
 		}
-		p.hosts[host] = &allowance{turn: make(chan struct{}, 1)}
+		p.hosts[host] = &link{newAllowance(readRate), newAllowance(writeRate)}
 	}
-	p.hosts[host].spend(callBytes)
+	p.hosts[host].in.spend(callBytes)
 	return &pacedConn{conn, p.hosts[host]}, nil
 }
 
+// link is what one host may send, and be sent.
+type link struct{ in, out *allowance }
+
 type allowance struct {
+	rate int64         // bytes a second
 	turn chan struct{} // held by the connection that waits for the debt to pass
 
 	mu   sync.Mutex
 	paid time.Time // when all that has been spent will have been earned
+}
+
+func newAllowance(rate int64) *allowance {
+	return &allowance{rate: rate, turn: make(chan struct{}, 1)}
 }
 
 // spend counts some bytes, and returns how long the host must now wait.
@@ -58,21 +67,31 @@ func (a *allowance) spend(bytes int) time.Duration {
 	if earliest := now.Add(-hostBurst); a.paid.Before(earliest) {
 		a.paid = earliest
 	}
-	a.paid = a.paid.Add(time.Duration(bytes) * time.Second / hostRate)
+	a.paid = a.paid.Add(time.Duration(bytes) * time.Second / time.Duration(a.rate))
 	return a.paid.Sub(now)
+}
+
+// wait counts some bytes, and returns once the host has earned them.
+func (a *allowance) wait(bytes int) {
+	a.turn <- struct{}{}
+	time.Sleep(a.spend(bytes))
+	<-a.turn
 }
 
 type pacedConn struct {
 	net.Conn
-	*allowance
+	*link
 }
 
 func (c *pacedConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p[:min(len(p), maxRead)])
 	if n > 0 {
-		c.turn <- struct{}{}
-		time.Sleep(c.spend(n))
-		<-c.turn
+		c.in.wait(n)
 	}
 	return n, err
+}
+
+func (c *pacedConn) Write(p []byte) (int, error) {
+	c.out.wait(len(p))
+	return c.Conn.Write(p)
 }

@@ -105,7 +105,7 @@ func Serve(ctx context.Context, l net.Listener, handler http.Handler, log *slog.
 		},
 	}
 	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(&pacer{l, map[string]*allowance{}}) }()
+	go func() { failed <- server.Serve(&pacer{l, map[string]*link{}}) }()
 	select {
 	case err := <-failed:
 		return errors.Join(err, server.Close())

@@ -17,6 +17,9 @@ const (
 	reservedFollowers = 4
 )
 
+// A follower that is more than recentBlocks behind takes turns, as a query does.
+const recentBlocks = 64
+
 // Follow implements api.LedgerHandler.
 func (r *Replica) Follow(ctx context.Context, request *api.FollowRequest, stream *connect.ServerStream[api.FollowResponse]) error {
 	release, ok := r.followers.Take(node.Caller(ctx), 1)
@@ -40,7 +43,7 @@ func (r *Replica) Follow(ctx context.Context, request *api.FollowRequest, stream
 		touch, checked := r.touch.Get()
 		head, applied := r.state.head.Get()
 		if next <= head.height {
-			if err := r.sendBlock(stream, next, request.GameOnly); err != nil {
+			if err := r.sendBlock(ctx, stream, next, request.GameOnly); err != nil {
 				return err
 			}
 			next++
@@ -67,10 +70,16 @@ func (r *Replica) heartbeat(head uint64) *api.FollowResponse {
 	return &api.FollowResponse{Head: head, BlockTimeMs: uint64(r.blockTime.Milliseconds())}
 }
 
-func (r *Replica) sendBlock(stream *connect.ServerStream[api.FollowResponse], height uint64, gameOnly bool) (err error) {
+func (r *Replica) sendBlock(ctx context.Context, stream *connect.ServerStream[api.FollowResponse], height uint64, gameOnly bool) (err error) {
 	for offset := 0; ; offset += partSize {
 		m := r.heartbeat(r.state.height())
-		if m.Block, m.Rest, err = r.state.blocks.part(height, gameOnly, offset); err != nil {
+		read := func() { m.Block, m.Rest, err = r.state.blocks.part(height, gameOnly, offset) }
+		if height+recentBlocks >= m.Head {
+			read()
+		} else if refused := r.reading.take(ctx, read); refused != nil {
+			return refused
+		}
+		if err != nil {
 			return err
 		}
 		if err := stream.Send(m); err != nil || m.Rest == 0 {
