@@ -35,11 +35,11 @@ func OnHead(report func(head uint64)) FollowOption { return func(f *follower) { 
 func Impatient() FollowOption { return func(f *follower) { f.impatient = true } }
 
 type follower struct {
-	impatient bool
-	client    *Client
-	gameOnly  bool
-	onHead    func(uint64)
-	yield     func(*chain.Block, error) bool
+	client *Client
+	yield  func(*chain.Block, error) bool
+
+	gameOnly, impatient bool
+	onHead              func(uint64)
 
 	next   uint64
 	parent chain.Hash // zero before the first block

@@ -30,13 +30,13 @@ type entry[K, V any] struct {
 	value V
 }
 
-// latest is the last value set for each key, in the order of their first setting.
-type latest[K comparable, V any] struct {
+// changes is the last value set for each key, in the order of their first setting.
+type changes[K comparable, V any] struct {
 	entries []entry[K, V]
 	index   map[K]int32
 }
 
-func (l *latest[K, V]) set(key K, value V) {
+func (l *changes[K, V]) set(key K, value V) {
 	if i, ok := l.index[key]; ok {
 		l.entries[i].value = value
 		return
@@ -48,9 +48,9 @@ func (l *latest[K, V]) set(key K, value V) {
 	l.entries = append(l.entries, entry[K, V]{key, value})
 }
 
-func (l *latest[K, V]) reset() {
+func (l *changes[K, V]) reset() {
 	if len(l.entries) > 1<<10 {
-		*l = latest[K, V]{} // or every later reset would pay for the size of this one
+		*l = changes[K, V]{} // or every later reset would pay for the size of this one
 	}
 	clear(l.index)
 	l.entries = l.entries[:0]
@@ -63,8 +63,8 @@ type recorder struct {
 
 	// Since the last checkpoint.
 	spans []merkle.Hash
-	words latest[trace.Word, uint64]
-	tiles latest[machine.TileID, merkle.Hash]
+	words changes[trace.Word, uint64]
+	tiles changes[machine.TileID, merkle.Hash]
 }
 
 func newRecorder(a *archive) *recorder { return &recorder{archive: a, stretches: len(a.spans)} }

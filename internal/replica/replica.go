@@ -102,10 +102,7 @@ func run(ctx context.Context, cfg Config, h host, log *slog.Logger) (err error) 
 	if err != nil {
 		return err
 	}
-	r := &Replica{replicas: len(cfg.Peers), log: log, metrics: newMetrics(), lobby: newLobby(), checking: newTurns(), reading: newTurns()}
-	r.porch = newPorch()
-	r.followers = node.Quota{Shared: sharedFollowers, Reserve: reservedFollowers, Most: math.MaxInt} // the connections are bounded
-	r.barriers.wanted = make(chan struct{}, 1)
+	r := newReplica(len(cfg.Peers), log)
 	l, err := r.readGenesis(cfg.Genesis)
 	if err != nil {
 		return node.BadKey("genesis", "%v; name the genesis directory that kestrel init wrote", err)
@@ -130,6 +127,15 @@ func run(ctx context.Context, cfg Config, h host, log *slog.Logger) (err error) 
 	}
 	log.Info("listening", "replica", r.node.ID(), "chain", r.chain, "api", clients.Addr().String())
 	return r.serve(ctx, clients)
+}
+
+func newReplica(replicas int, log *slog.Logger) *Replica {
+	return &Replica{
+		replicas: replicas, log: log, metrics: newMetrics(),
+		lobby: newLobby(), porch: newPorch(), checking: newTurns(), reading: newTurns(),
+		barriers:  barriers{wanted: make(chan struct{}, 1)},
+		followers: node.Quota{Shared: sharedFollowers, Reserve: reservedFollowers, Most: math.MaxInt}, // the connections are bounded
+	}
 }
 
 func (r *Replica) readGenesis(dir string) (*ledger.Ledger, error) {
