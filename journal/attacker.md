@@ -16,7 +16,7 @@ the same. Proofs in false contexts are left to the simulator and the judge's fuz
 
 **It agrees with the abstract model.** On the real ledger, pool and judge, with lies spread over 2^32 leaves:
 
-| lies | honest moves | the design's model | blocks to confirm |
+| lies | honest moves | the first design's model | blocks to confirm |
 |---|---|---|---|
 | 1 | 34 | 34 | 301 |
 | 2,400 | 54,496 | 54,496 | 388 |
@@ -53,7 +53,8 @@ Against five real replicas at four times the reference pace (500 ms blocks), 199
    move was not sent again until the block after that, by when the truth had won.
 
 **Limits.** `before_honest` is a race between two machines that hash the same history, which the attacker
-sometimes lost; so the drill holds the honest claim for up to two blocks, and says if that was not enough. A late lie that misses one block has lost, so on a starved machine such attacks end early.
+sometimes lost; so the drill holds the honest claim for up to two blocks, counts them as imposed, and says if
+that was not enough. A late lie that misses one block has lost, so on a starved machine such attacks end early.
 Nothing here shows that no better attack exists; the bounds rest on the argument and the simulator.
 
 **Envelopes cost more than moves.** With `illegal`, each of 199 members sent three more envelopes in every

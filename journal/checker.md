@@ -3,7 +3,7 @@
 **Problem.** A drill is only as good as its verdict. A checker that calls the ledger's code agrees with
 the ledger's bugs, and one that only adds up totals misses a payout sent to the wrong user.
 
-**The model.** It was written from the design and `docs/guest.md`, without reading the ledger, the game,
+**The model.** It was written from the first design and `docs/guest.md`, without reading the ledger, the game,
 the pool or the guest. It sees a block's entries and must reach the same outcome, byte for byte. It
 visits every node in every block to run the timers, where the game keeps them up to date. On its first
 real record the two agreed. When the clock rule was corrected ([clock.md](clock.md)) both were changed
@@ -22,10 +22,10 @@ listed payout by payout.
 | *chosen:* rebuild the whole history | 121 CPU-seconds for the whole check | |
 
 That is `kestrel check` on 3 million accounts, 40,000 withdrawals and 3.8 billion steps: 42 s on 8
-cores that others were using, and 1.1 GiB. Before two leaves were packed to a chunk, a bank run of
+cores that were busy with other work, and 1.1 GiB. Before two leaves were packed to a chunk, a bank run of
 400,000 took 341 CPU-seconds and 1.7 GiB. Its record was 341 MB, of which 138 MB is the genesis.
 
-**"A refusal changes nothing" needs the attempts.** The first design recorded each call to the client.
+**"A refusal changes nothing" needs the attempts.** At first the record held each call to the client.
 But the client asks again by itself when a replica fails, so a `busy` may follow an unseen attempt that
 is later applied. Excusing every such refusal would check nothing, and a client without failover would
 not be the one that users have. So the record counts the HTTP requests behind each call, and a refusal

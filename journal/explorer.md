@@ -33,7 +33,7 @@ with 1,429. That difference is within this machine's noise, so it does not show 
 cure. In both, every withdrawal was paid, and the best lie reached 10 and 5 of 100 ticks. Close-ups were
 what gave way: up to 3% were refused after four seconds, and the page does without them.
 
-# Trying it as a new operator
+## Trying it as a new operator
 
 Some twenty mistakes in the settings, and the runbook's recoveries, were tried by hand. Two results mattered.
 

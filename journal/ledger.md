@@ -45,7 +45,7 @@ which a block may take only some. The replica that receives an envelope checks i
 ## Taking turns slows the busiest accounts under stuffing
 
 `bank-run.toml` sends 222 withdrawals a block, with zipf 1.1, all through the flood. Its first report gave
-`save_p99_ms` 86,370 against a target of 2,500. The record showed who waited and when. Outside the 90
+`save_p99_ms` 86,370 against our target of 2,500. The record showed who waited and when. Outside the 90
 censored ticks the 99th percentile was at most 2.02 s in every stretch of 25 blocks. Inside them 256
 stuffers filled the users' lane, so each account's turn came 2 to 8 times a block, and the three busiest
 accounts, which send more than that, fell behind by up to 131 s. They made 4,377 of the 4,398 requests that

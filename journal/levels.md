@@ -6,7 +6,7 @@ state roots as leaves, and a bonded sub-claim under each disputed stretch. It is
 `9ba7b7a24ae1a6872aa55862df30fb045659485c`, and has since been taken out.
 
     git checkout 9ba7b7a
-    taskset -c 24-31 go run ./internal/levels -levels 2    # or 1; add -wipe-width 32768, and -worst
+    taskset -c 0-7 go run ./internal/levels -levels 2    # or 1; add -wipe-width 32768, and -worst
 
 Both designs share the interpreter, the checkpoints and the batched hashing, and the real judge checks every
 proof. One process plays the flood: the real guest with 3 million accounts, 2^32 leaves, 2,400 lies at uniform steps

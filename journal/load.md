@@ -10,7 +10,7 @@ first, which gives that number during a dispute too. Blocks are planned 90% full
 length at no more than 1,000 requests and 2^25 steps a second, so that short blocks do not ask more of
 a machine than the reference chain does.
 
-The target load then needs under 65 blocks. A bank run with a burst of a tenth took 224, on five
+An epoch of 40,000 withdrawals and a full trace then needs under 65 blocks. A bank run with a burst of a tenth took 224, on five
 replicas with 2-second blocks: all 394,000 valid requests landed in the epoch, none was answered
 `busy`, and `save_p99_ms` was 2,138.
 

@@ -41,4 +41,5 @@ it in the same block, and the defender must not look ahead. With both added the 
 - *Liars can copy proofs that wait in the honest queue,* so that its 12 MiB hold duplicates and the next block is
   not full. That wastes at most a tick for each 12 MiB of proofs, about 10 if all 3,199 are of the largest size. It
   adds nothing to a false total, since a false leaf has stopped before its rival's proof is due, and it fits D's slack.
-- *The simulated defender has no limit on throughput.* `kestrel bench defend` measures the real one.
+- *The simulated defender has no limit on throughput.* `kestrel bench defend` measures the real one. It also answers
+  only one height in advance, and sends no page before the confirmation; the validator's tests and the drills cover those.

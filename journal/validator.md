@@ -36,7 +36,7 @@ the judge sees it. So every validator sends everything.
 
     kestrel bench defend --lies 3184 --cores 8 [--cold] [--worst] --json
 
-These are from a machine that others were loading (load average 60 to 90 on 32 cores), so the times are upper
+These are from a machine that was busy with other work (load average 60 to 90 on 32 cores), so the times are upper
 bounds. Memory is the whole process, of which the in-process ledger and the liars held 270 MiB (398 with `--worst`).
 
 | start | `ready_s` | `moves_per_s` | CPU a lie | `rss_mib` |

@@ -1,0 +1,42 @@
+# Journal
+
+Each entry gives a problem, the options with their numbers, what went wrong, and the choice. Its figures are
+from when it was written; [docs/results.md](../docs/results.md) has the current ones. "The first design" is the plan
+that preceded the code, and "the baseline" is `6287170`, the first commit that worked from end to end.
+
+**The game**
+
+- [levels](levels.md): one level of bisection or two; both were built.
+- [clock](clock.md): which tick a node gets when its rival arrives, and how the first rule broke the bound.
+- [timers](timers.md): every claim's total, in every block, by summing the whole graph again.
+- [elimination](elimination.md): confirming the last unrefuted claim, and against whom that gains nothing.
+
+**The machine**
+
+- [witness](witness.md): what a leaf and its witness hold.
+- [frames](frames.md): frames of 32, 64 or 128 leaves, and two effects to a chunk.
+- [history](history.md): answering for 2^32 leaves without keeping them.
+- [commit-speed](commit-speed.md): what made hashing cheaper, and the two targets that were missed.
+- [guest](guest.md): how Kestrel's program meters itself, and is built without a runtime.
+
+**The ledger**
+
+- [ledger](ledger.md): drafting blocks with an undo log, and five holes in the first design.
+- [replica](replica.md): when a refusal is true, and what broke under load.
+- [replication](replication.md): carrying 9 MiB blocks on Raft.
+- [boot-gate](boot-gate.md): letting a replica with an old or empty disk back in.
+
+**The validator**
+
+- [validator](validator.md): one way back from every failure.
+- [advance](advance.md): answering a lie in its own block.
+- [payouts](payouts.md): sending the pages before the confirmation.
+- [explorer](explorer.md): a web page inside a process with deadlines.
+
+**Trying to break it**
+
+- [attacker](attacker.md): 3,184 false histories for the price of one, and three times that it was too kind.
+- [load](load.md): landing a load in its epoch, with exact counts.
+- [drill](drill.md): causing faults from outside, with no privilege.
+- [checker](checker.md): a verdict that shares nothing with the rules.
+- [simulator](simulator.md): random and exhaustive games, and what they found.
