@@ -29,7 +29,7 @@ func imports(t *testing.T, name string, all map[string]bool) map[string]bool {
 }
 
 func TestTheBridgeImportsNothingThatAttacksIt(t *testing.T) {
-	attacking := strings.Fields("attack bench check cluster drill load process proxy record scenario sim sparring")
+	attacking := strings.Fields("attack bench check cluster drill load overlay process proxy record scenario sim sparring")
 	for _, name := range []string{"client", "internal/replica", "internal/validator", "internal/wallet"} {
 		all := imports(t, name, map[string]bool{})
 		for _, attacker := range attacking {
