@@ -1,0 +1,83 @@
+# The baseline, and what has changed since
+
+The baseline is commit **`6287170`**, the first in which `kestrel demo` paid everyone through a real dispute.
+Later versions are measured against it. The two commits took turns, three runs each, with fresh seeds and no
+warm-up. Every run is given, in the order in which it ran, with the range in brackets.
+
+**The machine**, unless a section says otherwise: a virtual machine of 32 AMD EPYC cores (family 25, without
+AVX-512) and 125 GiB, which ran nothing else, on a shared host. Go 1.26.8. In a checkout of each commit:
+
+    CGO_ENABLED=0 go build -o kestrel ./cmd/kestrel
+
+## Committing and defending, at 2^32 steps
+
+Three groups of 8 cores worked side by side, so they shared the memory's bandwidth.
+
+    s=$RANDOM
+    bench() { c=$1; shift; taskset -c $c ./kestrel bench "$@" --cores 8 --seed $s --json; }
+    (bench 0-7 commit --steps-log2 32; bench 0-7 defend --lies 3184) &
+    bench 8-15 defend --lies 3184 --cold &
+    bench 16-23 defend --lies 3184 --cold --worst &
+    wait
+
+Each command checks its own answers, and all 24 passed. `commit` compares the history's end with plain execution,
+and has the judge check 100 leaves. `defend` plays under the ledger's rules to the last payout, and fails unless
+the true claim won and each lie met a proof.
+
+| | `6287170` | `f83c1b1` | target |
+|---|---|---|---|
+| seeds | 27214, 18273, 9460 | 13934, 9381, 20693 | |
+| **commit** | | | |
+| `wall_s` | 43.9; 42.0; 43.3 (42.0 to 43.9) | 23.2; 23.3; 22.6 (22.6 to 23.3) | |
+| `commit_ns_per_step` | 72.6; 70.4; 73.2 (70.4 to 73.2) | 36.0; 38.3; 36.5 (36.0 to 38.3) | |
+| `hash_ns` | 37.2; 41.1; 37.2 (37.2 to 41.1) | 37.2; 37.3; 40.9 (37.2 to 40.9) | |
+| the one over the other | 1.95; 1.71; 1.97 (1.71 to 1.97) | 0.97; 1.03; 0.89 (0.89 to 1.03) | 1.0: **missed once** |
+| `exec_ns_per_step` | 6.9; 6.1; 6.4 (6.1 to 6.9) | 3.1; 3.7; 3.5 (3.1 to 3.7) | |
+| `kept_mib` | 158; 158; 158 (158 to 158) | 181; 181; 181 (181 to 181) | |
+| **defend, disk intact** | | | |
+| `ready_s` | 1.3; 1.2; 1.1 (1.1 to 1.3) | 1.1; 1.1; 1.2 (1.1 to 1.2) | |
+| `moves_per_s` | 20,300; 19,188; 19,768 (19,188 to 20,300) | 17,914; 16,390; 16,258 (16,258 to 17,914) | 768 |
+| `lie_cpu_ms` | 3.9; 4.1; 4.1 (3.9 to 4.1) | 3.0; 3.4; 3.5 (3.0 to 3.5) | 10 |
+| `rss_mib` | 1,219; 1,183; 1,191 (1,183 to 1,219) | 953; 980; 971 (953 to 980) | 2,048 |
+| **defend `--cold`** | | | |
+| `ready_s` | 44.9; 42.7; 41.2 (41.2 to 44.9) | 23.6; 25.1; 23.2 (23.2 to 25.1) | |
+| `moves_per_s` | 17,986; 19,104; 19,350 (17,986 to 19,350) | 16,382; 14,871; 18,344 (14,871 to 18,344) | 768 |
+| `lie_cpu_ms` | 4.2; 4.4; 4.3 (4.2 to 4.4) | 3.7; 3.7; 3.3 (3.3 to 3.7) | 10 |
+| `rss_mib` | 1,215; 1,222; 1,170 (1,170 to 1,222) | 989; 995; 996 (989 to 996) | 2,048 |
+| **defend `--cold --worst`** | | | |
+| `ready_s` | 51.6; 50.8; 51.6 (50.8 to 51.6) | 30.9; 30.9; 31.8 (30.9 to 31.8) | |
+| `moves_per_s` | 14,044; 13,401; 13,222 (13,222 to 14,044) | 13,796; 13,908; 11,872 (11,872 to 13,908) | 768 |
+| `lie_cpu_ms` | 7.3; 7.5; 7.4 (7.3 to 7.5) | 5.4; 5.4; 6.5 (5.4 to 6.5) | 10 |
+| `rss_mib` | 2,373; 2,333; 2,411 (2,333 to 2,411) | 1,861; 1,868; 1,859 (1,859 to 1,868) | 2,048 |
+
+Committing costs half of what it did, and a wiped validator is ready in 24 s rather than 43. On this processor
+committing is at its target and no better: one run was 3% over. The 0.6 of [commit-speed.md](commit-speed.md) needs
+AVX-512. Two things got worse. With the disk intact, `moves_per_s` fell by a sixth, which we have not
+traced; it is still twenty times what a full lane needs. And a finished history holds 23 MiB more.
+`ready_s` with the disk intact has not moved beyond the baseline's range. `rss_mib` includes the ledger and the
+liars, which hold about 265 MiB (395 with `--worst`).
+
+## Eight cores against one
+
+    for c in 8 1; do taskset -c 16-23 ./kestrel bench commit --steps-log2 30 --cores $c --seed $s --json; done
+
+These are from another machine of 32 cores (family 26, with AVX-512), which was busy: its load average was 16 to 51.
+Both commits had seeds 4901, 28270 and 22470. In each pair, one core and eight gave the same span.
+
+| `wall_s` | `6287170` | `f83c1b1` |
+|---|---|---|
+| 1 core | 77.3; 81.8; 78.0 | 31.4; 34.2; 31.0 |
+| 8 cores | 18.1; 13.2; 12.1 | 7.3; 6.8; 6.4 |
+| ratio (target 6.5: **missed**) | 4.3; 6.2; 6.4 | 4.3; 5.1; 4.9 |
+
+## The baseline in the full-size flood
+
+One run of `kestrel drill scenarios/flood.toml`, seed 12, on 16 cores of that busy machine. The scenario is
+today's; the file in `6287170` was easier, since its liars made most of the honest moves.
+
+| `wait_max` | `excess_blocks` | `false_timer_max` | `recovery_blocks` | `full_blocks` | `honest_moves` | `honest_cpu_s` | `honest_rss_mib` |
+|---|---|---|---|---|---|---|---|
+| 506 (1,018 s) | 104 | 119 | 22 | 84 | 52,227 | 660 | 910 |
+
+It paid 39,000 withdrawals and no lie won, but **the run failed**: when the leader was killed, 55 moves that had been
+applied were answered `duplicate` (`refusal_applied`; see [replica.md](replica.md#a-refusal-that-was-not-true)).
