@@ -116,7 +116,7 @@ func hold(conn net.Conn, window uint32, calls int, path string, body []byte) {
 		frame(headers, endHeaders, 2*i+1, head)
 		frame(data, endStream, 2*i+1, body)
 	}
-	go conn.Write(out) // if it fails, so does the read
+	go conn.Write(out) //nolint:errcheck // if it fails, so does the read
 	_ = conn.SetDeadline(time.Now().Add(29 * time.Second))
 	_, _ = io.Copy(io.Discard, conn)
 }
