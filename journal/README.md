@@ -40,4 +40,5 @@ that preceded the code, and "the baseline" is `6287170`, the first commit that w
 - [load](load.md): landing a load in its epoch, with exact counts.
 - [drill](drill.md): causing faults from outside, with no privilege.
 - [checker](checker.md): a verdict that shares nothing with the rules.
+- [outside](outside.md): what a stranger with no key could do to a node.
 - [simulator](simulator.md): random and exhaustive games, and what they found.

@@ -95,6 +95,10 @@ type host struct {
 }
 
 func run(ctx context.Context, cfg Config, h host, log *slog.Logger) (err error) {
+	// At some points Pebble meets a failed write with a panic that does not name its cause.
+	h.fs = vfs.OnDiskFull(h.fs, sync.OnceFunc(func() {
+		log.Error("the disk is full; make room, and start the replica again if it stops", "data_dir", cfg.DataDir)
+	}))
 	if err := cfg.validate(); err != nil {
 		return err
 	}
