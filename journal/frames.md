@@ -27,8 +27,15 @@ really happen and none off D as it is promised, for 23% more CPU in every rebuil
 packing costs nothing on either count.
 
 The loser is commit `0560260`. `kestrel drill scenarios/smoke.toml` passes on it, with 24 false claims;
-the judge's test of a seal of scattered stores, written for 63, does not. The
-full flood was not run on it: the frame's size changes neither the number of moves nor their order.
+the judge's test of a seal of scattered stores, written for 63, does not.
+
+**In the flood.** `kestrel drill scenarios/flood.toml` at that commit and at its parent, once each, on two
+8-core machines that also ran the replicas and the liars. Both passed. The size of a frame changes CPU and nothing that a user sees.
+
+| frames | `wait_max` | `false_timer_max` | `recovery_blocks` | `honest_cpu_s` | `honest_rss_mib` |
+|---|---|---|---|---|---|
+| 64 | 385 | 107 | 13 | 297 | 799 |
+| 128 | 385 | 106 | 13 | 263 | 867 |
 
 **Packing must not let a span have two pairs of halves**, or a liar could bisect a true node into
 false children. `Join` refuses a leaf that is not zero where it is dropped, and a test flips each of
