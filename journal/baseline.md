@@ -70,6 +70,47 @@ Both commits had seeds 4901, 28270 and 22470. In each pair, one core and eight g
 | 8 cores | 18.1; 13.2; 12.1 | 7.3; 6.8; 6.4 |
 | ratio (target 6.5: **missed**) | 4.3; 6.2; 6.4 | 4.3; 5.1; 4.9 |
 
+## The flood, at a quarter of the time
+
+This is `scenarios/flood.toml` with blocks, trace and outages a quarter as long, and as many lies and withdrawals.
+Both commits played the same text, with the whole machine. Make it from the later commit's file:
+
+    { sed -e "s/^seed = .*/seed = $RANDOM/" -e 's/3_800_000_000/950_000_000/' -e 's/for_s = 20/for_s = 5/' \
+          -e '/^\[expect/,$d' scenarios/flood.toml
+      printf '[chain]\nblock_time = "500ms"\ntrace_bits = 30\n'; } > /tmp/quarter.toml
+    ./kestrel drill /tmp/quarter.toml --out /tmp/quarter
+
+| | `6287170` | `3532b19` |
+|---|---|---|
+| seeds | 25137, 13530, 32404 | 31328, 7858, 9376 |
+| `ok` | all, with no violation | all, with no violation |
+| `wait_max`, blocks | 496; 409; 406 (406 to 496) | 379; 379; 380 (379 to 380) |
+| `wait_max_s` | 254; 210; 208 (208 to 254) | 194; 194; 194 |
+| `imposed_blocks` | 102; 99; 99 (99 to 102) | 100; 98; 99 (98 to 100) |
+| `excess_blocks` | 94; 10; 7 (7 to 94) | -21; -19; -19 (-21 to -19) |
+| `false_timer_max`, of 300 | 116; 29; 26 (26 to 116) | 107; 108; 107 (107 to 108) |
+| `recovery_blocks` | 21; 23; 19 (19 to 23) | 12; 13; 12 (12 to 13) |
+| `full_blocks` | 77; 77; 77 | 77; 77; 78 (77 to 78) |
+| `honest_moves` | 47,382; 47,239; 47,344 (47,239 to 47,382) | 47,412; 47,521; 47,443 (47,412 to 47,521) |
+| `honest_cpu_s` | 165; 155; 145 (145 to 165) | 92; 92; 87 (87 to 92) |
+| `honest_rss_mib` | 704; 602; 612 (602 to 704) | 530; 483; 469 (469 to 530) |
+| `save_p99_ms` | 519; 508; 508 (508 to 519) | 509; 511; 509 (509 to 511) |
+| `block_gap_max_ms` | 1,216; 1,034; 1,003 (1,003 to 1,216) | 1,232; 1,025; 1,103 (1,025 to 1,232) |
+
+Every run executed 952 million steps, met 2,400 false claims with 2,400 proofs, paid 39,000 withdrawals and rejected
+400, each matched with an independent replay. The censor spent all of its 90 ticks in each.
+
+The wait is now the window, the full blocks and two more, whatever the best lie reached, because the true claim is
+confirmed by [elimination](elimination.md). The outage and the censorship fall inside the window, which is why
+`excess_blocks` is negative. The baseline also waited out the best lie's total. So the gain is 117 blocks against
+its worst run, and about 30 against the other two.
+
+**Lies came no less close.** The best reached 107 or 108 in every run, and in two of the baseline's only 26 and 29.
+We did not trace why the censor gained so little in those two. Each commit brings its own attacker, and the later
+one [is stronger](attacker.md), so this row does not compare the defenders alone.
+
+The baseline's wrong answer, below, did not show in these three runs. It depends on when the leader dies.
+
 ## The baseline in the full-size flood
 
 One run of `kestrel drill scenarios/flood.toml`, seed 12, on 16 cores of that busy machine. The scenario is
