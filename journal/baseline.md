@@ -59,16 +59,28 @@ liars, which hold about 265 MiB (395 with `--worst`).
 
 ## Eight cores against one
 
-    for c in 8 1; do taskset -c 16-23 ./kestrel bench commit --steps-log2 30 --cores $c --seed $s --json; done
+These ran alone, at 2^29 steps. In each pair, here and below, one core and eight gave the same span.
 
-These are from another machine of 32 cores (family 26, with AVX-512), which was busy: its load average was 16 to 51.
-Both commits had seeds 4901, 28270 and 22470. In each pair, one core and eight gave the same span.
+    s=$RANDOM
+    for c in 8 1; do taskset -c 16-23 ./kestrel bench commit --steps-log2 29 --cores $c --seed $s --json; done
+
+| `wall_s` | `6287170` | `7d15980` |
+|---|---|---|
+| seeds | 12592, 6178, 24877 | 8122, 11823, 29227 |
+| 1 core | 32.3; 31.5; 32.1 (31.5 to 32.3) | 17.3; 16.3; 16.3 (16.3 to 17.3) |
+| 8 cores | 5.46; 5.41; 5.34 (5.34 to 5.46) | 3.13; 3.13; 3.31 (3.13 to 3.31) |
+| ratio (target 6.5: **missed**) | 5.9; 5.8; 6.0 (5.8 to 6.0) | 5.5; 5.2; 4.9 (4.9 to 5.5) |
+
+Both times fell, and the ratio with them; [commit-speed.md](commit-speed.md) says what limits it.
+
+At 2^30 steps we have only another machine of 32 cores (family 26, with AVX-512), whose load average was 16 to 51.
+Both commits had seeds 4901, 28270 and 22470.
 
 | `wall_s` | `6287170` | `f83c1b1` |
 |---|---|---|
 | 1 core | 77.3; 81.8; 78.0 | 31.4; 34.2; 31.0 |
 | 8 cores | 18.1; 13.2; 12.1 | 7.3; 6.8; 6.4 |
-| ratio (target 6.5: **missed**) | 4.3; 6.2; 6.4 | 4.3; 5.1; 4.9 |
+| ratio | 4.3; 6.2; 6.4 | 4.3; 5.1; 4.9 |
 
 ## The flood, at a quarter of the time
 
@@ -113,7 +125,7 @@ The baseline's wrong answer, below, did not show in these three runs. It depends
 
 ## The baseline in the full-size flood
 
-One run of `kestrel drill scenarios/flood.toml`, seed 12, on 16 cores of that busy machine. The scenario is
+One run of `kestrel drill scenarios/flood.toml`, seed 12, on 16 cores of the busy machine above. The scenario is
 today's; the file in `6287170` was easier, since its liars made most of the honest moves.
 
 | `wait_max` | `excess_blocks` | `false_timer_max` | `recovery_blocks` | `full_blocks` | `honest_moves` | `honest_cpu_s` | `honest_rss_mib` |
