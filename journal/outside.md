@@ -29,6 +29,7 @@ and its buffers, and Go gives Raft's heartbeats no priority over those.
 
 The seventh asked for the whole chain on 2,000 streams. It sends almost nothing, and still stalled the
 ledger for 15 s. With writes paced too, and followers that are far behind taking turns, it cost no block.
+Of two later runs of all seven, one had a single change of leader, under the flood of streams.
 
 **What is left.** Callers on the node's own machine are not paced, so a proxy there must limit its clients
 itself. Many hosts together, or enough bytes to fill the link, can still stall the ledger. That stops every
