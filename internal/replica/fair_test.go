@@ -73,14 +73,16 @@ func TestAFullLobbyStillHasRoomForTheHonest(t *testing.T) {
 	}
 }
 
-func TestAFloodingConnectionGetsOneTurnLikeAnyOther(t *testing.T) {
+// expectSecondTurn lines up a flood's calls behind its first, which holds the
+// only core, and then an honest call, which must be the second to be served.
+func expectSecondTurn(t *testing.T, flood []string, honest string) {
 	synctest.Test(t, func(t *testing.T) {
 		desk := &turns{cores: make(chan struct{}, 1), lines: map[string]*line{}}
-		open, err := desk.begin(t.Context(), "flood")
+		open, err := desk.begin(t.Context(), flood[0])
 		must(t, err)
 		var order []string
 		var calls sync.WaitGroup
-		for _, caller := range append(slices.Repeat([]string{"flood"}, 100), "honest") {
+		for _, caller := range append(flood, honest) {
 			calls.Go(func() {
 				if end, err := desk.begin(t.Context(), caller); err == nil {
 					order = append(order, caller)
@@ -91,38 +93,22 @@ func TestAFloodingConnectionGetsOneTurnLikeAnyOther(t *testing.T) {
 		}
 		open()
 		calls.Wait()
-		if at := slices.Index(order, "honest"); at != 1 || len(order) != 101 || len(desk.lines) > 0 {
+		if at := slices.Index(order, honest); at != 1 || len(order) != len(flood)+1 || len(desk.lines) > 0 {
 			t.Fatalf("the honest call was served after %d of %d others", at, len(order)-1)
 		}
 	})
 }
 
+func TestAFloodingConnectionGetsOneTurnLikeAnyOther(t *testing.T) {
+	expectSecondTurn(t, slices.Repeat([]string{"flood"}, 100), "honest")
+}
+
 func TestAHostWithManyConnectionsGetsOneTurnLikeAnyOther(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		desk := &turns{cores: make(chan struct{}, 1), lines: map[string]*line{}}
-		open, err := desk.begin(t.Context(), "flood:0")
-		must(t, err)
-		var order []string
-		var calls sync.WaitGroup
-		for port := range 101 {
-			caller := fmt.Sprint("flood:", port)
-			if port == 100 {
-				caller = "honest:1"
-			}
-			calls.Go(func() {
-				if end, err := desk.begin(t.Context(), caller); err == nil {
-					order = append(order, caller)
-					end()
-				}
-			})
-			synctest.Wait()
-		}
-		open()
-		calls.Wait()
-		if at := slices.Index(order, "honest:1"); at != 1 || len(order) != 101 || len(desk.lines) > 0 {
-			t.Fatalf("the honest call was served after %d of %d others", at, len(order)-1)
-		}
-	})
+	var flood []string
+	for port := range 100 {
+		flood = append(flood, fmt.Sprint("flood:", port))
+	}
+	expectSecondTurn(t, flood, "honest:1")
 }
 
 func TestUncheckedEnvelopesAreBoundedAndLeaveRoomForAnotherHost(t *testing.T) {
