@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
 )
 
 var (
@@ -73,6 +74,15 @@ func TestOpenRefuses(t *testing.T) {
 	}
 }
 
+func TestTheSameMoveFromTwoSendersHasTwoIDs(t *testing.T) {
+	ours := envelope(moves[0]).Entries()[0]
+	theirs := ours
+	theirs.Sender[0]++
+	if ours.ID(here) == theirs.ID(here) {
+		t.Fatal("a stranger's copy would make the move a duplicate")
+	}
+}
+
 func FuzzDecodeEnvelope(f *testing.F) {
 	for _, m := range moves {
 		f.Add(envelope(m).Encode())
@@ -105,6 +115,17 @@ func TestBlockSurvives(t *testing.T) {
 	}
 }
 
+func TestVerifyRefusesAFalseOutcome(t *testing.T) {
+	b := sampleBlock()
+	b.Body, b.Results = chain.BodyDigest(b.Entries), b.Outcome.Digest()
+	if err := b.Verify(); err != nil {
+		t.Fatal(err)
+	}
+	if b.Outcome.Tick = false; b.Verify() == nil {
+		t.Fatal("a false outcome passed")
+	}
+}
+
 func FuzzDecodeBlock(f *testing.F) {
 	f.Add(sampleBlock().Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -112,6 +133,19 @@ func FuzzDecodeBlock(f *testing.F) {
 			t.Fatal("a block has two encodings")
 		}
 	})
+}
+
+func TestALaneIsFullOnceAProofMightNotFit(t *testing.T) {
+	c := chain.Reference()
+	if room := c.LaneBytes - chain.MaxProofSize; c.LaneFull(1, room) || !c.LaneFull(1, room+1) {
+		t.Fatal("the lane fills elsewhere")
+	}
+}
+
+func TestAFullPageIsOnePage(t *testing.T) {
+	if got := chain.Pages(abi.PageRecords); got != 1 {
+		t.Fatalf("it takes %d pages", got)
+	}
 }
 
 func TestReferenceBoundsAreThoseOfTheProtocol(t *testing.T) {

@@ -257,6 +257,36 @@ func TestRefusalsChangeNothing(t *testing.T) {
 	}
 }
 
+// atTheLeaves is a game in which the first pair of true leaves has a rival.
+func atTheLeaves(t *testing.T) table {
+	g := newTable(t)
+	g.block(truth.claim(), lieAtOne.claim(), truth.split(0, 2), lieAtOne.split(0, 2))
+	return g
+}
+
+// Effects are packed, so their unused bytes must be zero. Otherwise a node could
+// be split into halves that it never committed to, and a lie could win.
+func TestHalvesThatDoNotPackAreRefused(t *testing.T) {
+	g := atTheLeaves(t)
+	dirty := truth.bisect(truth.node(0, 1))
+	dirty.Left[31] = 1
+	g.want(dirty, chain.BadProof)
+}
+
+func TestALeafIsProvedOnce(t *testing.T) {
+	g := atTheLeaves(t)
+	g.block(truth.split(0, 1), lieAtOne.split(0, 1), truth.prove(1))
+	g.want(truth.prove(1), chain.Duplicate)
+}
+
+func TestANodeOfAnotherEpochIsUnknown(t *testing.T) {
+	n := truth.node(0, 1)
+	n.Epoch++
+	if _, ok := atTheLeaves(t).Info(n); ok {
+		t.Fatal("it was found")
+	}
+}
+
 func TestADecidedGameTakesNoMoves(t *testing.T) {
 	g := newTable(t)
 	g.block(truth.claim(), lieAtOne.claim(), truth.split(0, 2))

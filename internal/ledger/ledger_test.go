@@ -92,6 +92,25 @@ func TestCallsCannotUseTheStepsReservedForWithdrawals(t *testing.T) {
 	}
 }
 
+func TestABlockAdmitsOnlyItsSteps(t *testing.T) {
+	c := small()
+	c.BlockSteps = 2 * abi.BasicAllowance
+	w, m := newWorld(t, c), chain.Withdraw{To: bob, Amount: 1}
+	if b, _ := w.try(w.entry(alice, m), w.entry(alice, m), w.entry(alice, m)); len(b.Entries) != 2 {
+		t.Fatalf("it took %d", len(b.Entries))
+	}
+}
+
+func TestAnOverdueEpochAdmitsOnlyItsMessages(t *testing.T) {
+	c := small()
+	c.LaneMoves, c.BlockMoves = 1, 2
+	w, m := disputing(t, c, 1), chain.Withdraw{To: bob, Amount: 1}
+	for range c.EpochMessages() {
+		w.expect(chain.OK, alice, m)
+	}
+	w.expect(chain.Busy, alice, m)
+}
+
 func TestEpochClosesWhenDueAndNotEmptyAndAlone(t *testing.T) {
 	w := newWorld(t, small())
 	for range 10 {
@@ -188,6 +207,45 @@ func TestFullLaneIsNotATick(t *testing.T) {
 	}
 }
 
+func TestABlockFullOfUserMovesIsATick(t *testing.T) {
+	c := small()
+	c.LaneMoves, c.BlockMoves = 1, 2
+	w, pay := newWorld(t, c), chain.Pay{To: bob, Amount: 1}
+	if b, _ := w.try(w.entry(alice, pay), w.entry(alice, pay)); !b.Outcome.Tick {
+		t.Fatal("users have stopped the clock")
+	}
+}
+
+func TestAProofIsJudgedInItsEpochsContextAndItsBytesFillTheLane(t *testing.T) {
+	c := small()
+	c.LaneBytes = 2 * chain.MaxProofSize
+	w := newWorld(t, c)
+	var judged trace.Context
+	w.Ledger, _ = ledger.New(w.genesis, func(ctx trace.Context, _ uint64, _, _ chain.Hash, _ []byte) error {
+		judged = ctx
+		return nil
+	})
+	w.expect(chain.OK, alice, chain.Withdraw{To: bob, Amount: 1})
+	epoch := w.until(closed).Outcome.Closed
+	truth, lie := anyStory('t'), anyStory('x')
+	w.try(w.entry(liar, lie.claim(1)), w.entry(honest, truth.claim(1)))
+	ours, theirs := w.Game().Root(truth.claim(1).Span), w.Game().Root(lie.claim(1).Span)
+	for ours.Height > 0 {
+		a, b := truth.bisect(ours), lie.bisect(theirs)
+		w.try(w.entry(honest, a), w.entry(liar, b))
+		_, ours = a.Children()
+		_, theirs = b.Children()
+	}
+	large := make([]byte, 40<<10)
+	b, _ := w.try(w.entry(honest, chain.Prove{Node: ours, Witness: large}), w.entry(liar, chain.Prove{Node: theirs, Witness: large}))
+	if judged.Start != epoch.Start || judged.Inbox != epoch.Inbox {
+		t.Errorf("judged in %+v", judged)
+	}
+	if b.Outcome.Tick {
+		t.Error("a lane with no room for a proof is a tick")
+	}
+}
+
 func TestPagePaysItsOwnRecordsOnce(t *testing.T) {
 	w := disputing(t, small(), 3)
 	overdraft := chain.Record{Status: abi.Overdraft, To: 1, Amount: 50}
@@ -209,6 +267,31 @@ func TestPagePaysItsOwnRecordsOnce(t *testing.T) {
 	w.expect(chain.Duplicate, honest, page)
 	if len(payouts) != 3 || payouts[2].Status != abi.Invalid || w.balance(bob) != funds+7 {
 		t.Fatalf("bob holds %d after %+v", w.balance(bob), payouts)
+	}
+}
+
+func TestEachOfTwoPagesPaysItsOwnRecordsOnce(t *testing.T) {
+	c := small()
+	c.TraceBits, c.Window = 24, 30
+	w := disputing(t, c, abi.PageRecords+1)
+	page, chunks := new(chain.Page), []chain.Hash{}
+	for i := range abi.PageRecords { // on the second page, all but the first are stale
+		accepted(1, 1).Append(page[:i*abi.RecordSize])
+	}
+	for chunk := range slices.Chunk(page[:], 32) {
+		chunks = append(chunks, chain.Hash(chunk))
+	}
+	first := chain.PayPage{Epoch: 1, Page: page}
+	first.Path[0] = merkle.Root(chunks, trace.PageHeight)
+	second := first
+	second.Number = 1
+	w.expect(chain.OK, honest, story{c.TraceBits, trace.SealWithPage(0, page, &first.Path)}.claim(1))
+	w.until(confirmed)
+	w.expect(chain.OK, stranger, first)
+	w.expect(chain.Duplicate, stranger, first)
+	w.expect(chain.OK, stranger, second)
+	if got := w.balance(bob) - funds; got != abi.PageRecords+1 {
+		t.Fatalf("%d withdrawals of 1 paid %d", abi.PageRecords+1, got)
 	}
 }
 

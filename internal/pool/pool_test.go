@@ -120,6 +120,16 @@ func TestFirstWithdrawalGoesAheadAndTheSecondDoesNot(t *testing.T) {
 	b.expect("stuffing", "second")
 }
 
+func TestASecondWithdrawalInALaterBlockWaitsItsTurn(t *testing.T) {
+	b := newBench(t, 2, 1)
+	b.add("first", 5, withdrawal)
+	b.block()
+	b.add("payment", 3, payment)
+	b.add("payment", 4, payment)
+	b.add("second", 5, withdrawal)
+	b.expect("payment", "payment")
+}
+
 func TestWaitingWithdrawalGoesAheadInANewEpoch(t *testing.T) {
 	b := newBench(t, 2, 1)
 	b.add("first", 5, withdrawal)
@@ -157,6 +167,15 @@ func TestGarbageTakesNoSlotAndAFullLaneKeepsTheRest(t *testing.T) {
 	b.expect("garbage unknown_node", "y", "next user")
 }
 
+func TestABankRunDoesNotKeepOutAGameMove(t *testing.T) {
+	b := newBench(t, 2, 1)
+	b.closeEpoch()
+	b.add("first", 3, withdrawal)
+	b.add("first", 4, withdrawal)
+	b.add("honest", 0, claim('t'))
+	b.expect("honest", "first")
+}
+
 func TestMoveThatComesTooSoonGetsOneMoreTryInTheSameBlock(t *testing.T) {
 	b := newBench(t, 8, 6)
 	b.closeEpoch()
@@ -187,6 +206,35 @@ func TestBadProofsUseUpOnlyTheirSendersWelcome(t *testing.T) {
 	}
 }
 
+func TestDuplicatesDoNotCountAsBadProofs(t *testing.T) {
+	b := newBench(t, 8, 6)
+	b.closeEpoch()
+	for range 2000 {
+		b.add("again", 0, claim('t'))
+	}
+	b.add("new", 0, claim('u'))
+	if got := b.block(); got[len(got)-1] != "new" {
+		t.Fatalf("the last answer is %q", got[len(got)-1])
+	}
+}
+
+func TestBadProofsAreCountedForOneBlockEvenInAQueueThatNeverEmpties(t *testing.T) {
+	b := newBench(t, 2, 1)
+	b.closeEpoch()
+	bad := claim('x')
+	bad.End[0]++
+	for round := range byte(12) {
+		for range 600 { // under maxWaste in each block, and over it in two
+			b.add("bad", 0, bad)
+		}
+		b.add("good", 0, claim(round))
+		b.add("stays", 0, chain.Bisect{})
+		if got := b.block(); !slices.Contains(got, "good") {
+			t.Fatalf("round %d ends with %q", round, got[len(got)-1])
+		}
+	}
+}
+
 func TestCallThatMustWaitDoesNotBlockItsSender(t *testing.T) {
 	b := newBench(t, 8, 6)
 	b.add("call", 3, chain.Call{Allowance: 400_000})
@@ -195,6 +243,16 @@ func TestCallThatMustWaitDoesNotBlockItsSender(t *testing.T) {
 	b.expect("call", "payment")
 	if got := b.pool.Drain(); !slices.Equal(got, []string{"waits"}) || b.pool.Len() != 0 {
 		t.Fatalf("drained %q, leaving %d", got, b.pool.Len())
+	}
+}
+
+func TestKeysWithoutAccountsShareOneQueue(t *testing.T) {
+	b := newBench(t, 8, 6)
+	page := chain.PayPage{Epoch: 1, Page: new(chain.Page)}
+	for b.offer("page", accounts, page) == chain.OK {
+	}
+	if b.offer("page", accounts+1, page) != chain.Busy {
+		t.Fatal("a fresh key got a fresh queue")
 	}
 }
 
@@ -264,5 +322,27 @@ func TestCopiesOfAProofLeaveRoomForOthers(t *testing.T) {
 	}
 	if others != 12<<20/uint64(chain.Size(proof(0)))-1 {
 		t.Errorf("there was room for %d other proofs", others)
+	}
+}
+
+func TestAProofWithAnotherWitnessIsNotACopy(t *testing.T) {
+	b := newBench(t, 8, 6)
+	for i := 0; b.offer("proof", 0, chain.Prove{Witness: slices.Repeat([]byte{byte(i)}, 60<<10)}) == chain.OK; i++ {
+		if i == 255 {
+			t.Fatal("different witnesses took no room")
+		}
+	}
+}
+
+func TestAQueueThatNeverEmptiesGetsItsBytesBack(t *testing.T) {
+	b := newBench(t, 2, 1)
+	b.closeEpoch()
+	for round := range byte(12) {
+		for at := range uint64(100) {
+			b.add("late", 0, chain.Prove{Node: chain.Node{Start: at}, Witness: make([]byte, 60<<10)})
+		}
+		b.add("good", 0, claim(round))
+		b.add("stays", 0, chain.Bisect{})
+		b.block()
 	}
 }
