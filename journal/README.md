@@ -17,6 +17,7 @@ that preceded the code, and "the baseline" is `6287170`, the first commit that w
 - [frames](frames.md): frames of 32, 64 or 128 leaves, and two effects to a chunk.
 - [history](history.md): answering for 2^32 leaves without keeping them.
 - [commit-speed](commit-speed.md): what made hashing cheaper, and the two targets that were missed.
+- [upper-registers](upper-registers.md): a missing instruction that made execution seven times as slow on Intel processors.
 - [baseline](baseline.md): the first version that worked, timed in turn with a later one.
 - [guest](guest.md): how Kestrel's program meters itself, and is built without a runtime.
 

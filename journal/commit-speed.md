@@ -17,7 +17,7 @@ the quicker routine that we now use (`used_hash_ns`), committing is 1.1 to 1.3 o
 **What helped.**
 - Packing effects in twos ([frames.md](frames.md)): 82 ns a step to 49.
 - gohashtree prefers the SHA extensions to AVX-512, and on this processor is wrong to: 47 ns a node
-  against 24. It has no option for it, so package `merkle` times both at start and sets the library's
+  against 24. It has no option for it, so package `batchhash` times both at start and sets the library's
   own switch. If a later version renames the switch, we get the stock routine back and nothing
   breaks. The other binding of the same code ships prebuilt binaries, which we did not want.
 - Hashing effects where the interpreter wrote them, where copying had been a tenth of the profile.

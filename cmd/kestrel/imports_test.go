@@ -43,8 +43,8 @@ func TestTheBridgeImportsNothingThatAttacksIt(t *testing.T) {
 func TestTheRulesImportNoNetworkStorageOrInterpreter(t *testing.T) {
 	pure := strings.Fields(`
 		bytes cmp crypto/ed25519 crypto/sha256 encoding/binary encoding/hex errors fmt hash/maphash
-		iter maps math math/bits slices strconv time unsafe
-		github.com/hdevalence/ed25519consensus github.com/prysmaticlabs/gohashtree
+		iter maps math math/bits slices strconv time
+		github.com/hdevalence/ed25519consensus
 		chain guest/abi internal/game internal/merkle internal/trace internal/wire`)
 	for _, name := range []string{"internal/judge", "internal/game", "internal/ledger"} {
 		// The ledger takes a Genesis, and leaves it to others to read one from its files.
@@ -53,5 +53,11 @@ func TestTheRulesImportNoNetworkStorageOrInterpreter(t *testing.T) {
 				t.Errorf("%s imports %s", name, path)
 			}
 		}
+	}
+}
+
+func TestTheClientImportsNoBatchedHashing(t *testing.T) {
+	if imports(t, "client", map[string]bool{})["internal/batchhash"] {
+		t.Error("every program that uses the client would link to a library's private switch, and time the processor at its start")
 	}
 }

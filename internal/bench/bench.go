@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/batchhash"
 	"github.com/kestrel-bridge/kestrel/internal/machine"
 	"github.com/kestrel-bridge/kestrel/internal/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/trace"
@@ -66,14 +67,14 @@ func (w Workload) inbox(random *rand.Rand) []merkle.Hash {
 }
 
 // hashTimer finds the nanoseconds that one node takes in a batch, by each
-// routine of merkle.TimeBatch.
+// routine of batchhash.Time.
 type hashTimer struct{ stock, used []float64 }
 
 func (t *hashTimer) sample() {
 	const batch = 2048
 	row := make([]merkle.Hash, 2*batch)
 	for range 500 {
-		stock, used := merkle.TimeBatch(row)
+		stock, used := batchhash.Time(row)
 		t.stock, t.used = append(t.stock, float64(stock)/batch), append(t.used, float64(used)/batch)
 	}
 }

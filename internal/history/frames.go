@@ -6,6 +6,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/kestrel-bridge/kestrel/internal/batchhash"
 	"github.com/kestrel-bridge/kestrel/internal/machine"
 	"github.com/kestrel-bridge/kestrel/internal/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/trace"
@@ -28,7 +29,7 @@ func chunks[T trace.Registers | machine.Frame](values []T) []merkle.Hash {
 // seals is the seal of each frame, given its registers and its memory's root.
 func (h *hasher) seals(registers []trace.Registers, memory []merkle.Hash) []merkle.Hash {
 	h.states = resize(h.states, len(registers)<<(trace.RegistersHeight-1))
-	merkle.Pairs(h.states, chunks(registers))
+	batchhash.Pairs(h.states, chunks(registers))
 	reduce(h.states, trace.RegistersHeight-1)
 	for f := len(registers) - 1; f >= 0; f-- {
 		h.states[2*f], h.states[2*f+1] = h.states[f], memory[f]
@@ -49,14 +50,14 @@ func (h *hasher) spans(frames []machine.Frame, seals []merkle.Hash) []merkle.Has
 		packed[(f+1)*trace.FrameLeaves/2-1] = end
 	}
 	h.row = resize(h.row, len(packed)/2)
-	merkle.Pairs(h.row, packed)
+	batchhash.Pairs(h.row, packed)
 	return reduce(h.row, trace.FrameBits-2)
 }
 
 // reduce replaces a row of nodes by the row that lies some heights above it.
 func reduce(row []merkle.Hash, heights int) []merkle.Hash {
 	for range heights {
-		merkle.Pairs(row, row)
+		batchhash.Pairs(row, row)
 		row = row[:len(row)/2]
 	}
 	return row

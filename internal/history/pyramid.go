@@ -1,6 +1,9 @@
 package history
 
-import "github.com/kestrel-bridge/kestrel/internal/merkle"
+import (
+	"github.com/kestrel-bridge/kestrel/internal/batchhash"
+	"github.com/kestrel-bridge/kestrel/internal/merkle"
+)
 
 // pyramid is every node of a tree whose bottom row is some hashes and then one
 // filler over and over. The filler's part takes no space and no time.
@@ -17,7 +20,7 @@ func newPyramid(bottom []merkle.Hash, filler merkle.Hash, height int) pyramid {
 		below := p[h]
 		pairs := len(below.nodes) / 2
 		nodes := make([]merkle.Hash, pairs, pairs+1)
-		merkle.Pairs(nodes, below.nodes[:2*pairs])
+		batchhash.Pairs(nodes, below.nodes[:2*pairs])
 		if len(below.nodes)%2 == 1 {
 			nodes = append(nodes, merkle.Pair(below.nodes[2*pairs], below.filler))
 		}

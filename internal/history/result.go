@@ -6,6 +6,7 @@ import (
 	"sort"
 	"sync"
 
+	"github.com/kestrel-bridge/kestrel/internal/batchhash"
 	"github.com/kestrel-bridge/kestrel/internal/machine"
 	"github.com/kestrel-bridge/kestrel/internal/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/trace"
@@ -36,14 +37,14 @@ func newResult(a *archive, messages []merkle.Hash, end *machine.State) *result {
 	r.inboxTree = sync.OnceValue(func() pyramid {
 		var bottom []merkle.Hash
 		for group := range slices.Chunk(messages, 1<<inboxKept) {
-			bottom = append(bottom, merkle.Root(group, inboxKept))
+			bottom = append(bottom, batchhash.Root(group, inboxKept))
 		}
 		return newPyramid(bottom, merkle.Zero(inboxKept), trace.InboxHeight-inboxKept)
 	})
 	r.replayers = make(chan *replayer, 2*a.Cores) // a witness can need two
 	var idle merkle.Hash
 	if len(a.spans) < a.stretches() {
-		idle = merkle.Root(r.stretchHashes(len(a.spans)).spans, a.stretchBits-trace.FrameBits)
+		idle = batchhash.Root(r.stretchHashes(len(a.spans)).spans, a.stretchBits-trace.FrameBits)
 	}
 	r.top = newPyramid(a.spans, idle, a.Bits-a.stretchBits)
 	return r
@@ -63,7 +64,7 @@ func (r *result) span(start uint64, height int) merkle.Hash {
 	switch {
 	case height >= trace.FrameBits:
 		height -= trace.FrameBits
-		return merkle.Root(r.stretchHashes(stretch).spans[inStretch:][:1<<height], height)
+		return batchhash.Root(r.stretchHashes(stretch).spans[inStretch:][:1<<height], height)
 	case height > 0:
 		span, _ := trace.Join(start, height, r.span(start, height-1), r.span(start+1<<(height-1), height-1))
 		return span
@@ -142,7 +143,7 @@ func (r *result) inboxNode(height int, index uint64) merkle.Hash {
 		return r.inboxTree().node(height-inboxKept, index)
 	}
 	n := uint64(len(r.messages))
-	return merkle.Root(r.messages[min(index<<height, n):min((index+1)<<height, n)], height)
+	return batchhash.Root(r.messages[min(index<<height, n):min((index+1)<<height, n)], height)
 }
 
 // firstRead is the number of steps before the first load from the i'th message

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/kestrel-bridge/kestrel/internal/batchhash"
 	"github.com/kestrel-bridge/kestrel/internal/machine"
 	"github.com/kestrel-bridge/kestrel/internal/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/trace"
@@ -138,7 +139,7 @@ func (t *tree) lift(c *climb) {
 
 func (c *climb) hashPairs() {
 	c.hashes = slices.Grow(c.hashes[:0], len(c.changes))[:len(c.changes)]
-	merkle.Pairs(c.hashes, c.pairs)
+	batchhash.Pairs(c.hashes, c.pairs)
 	c.height++
 }
 

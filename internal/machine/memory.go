@@ -2,6 +2,7 @@ package machine
 
 import (
 	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/batchhash"
 	"github.com/kestrel-bridge/kestrel/internal/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/trace"
 )
@@ -37,7 +38,7 @@ func (t *TileTree) Build(tile *Tile) {
 		t[TileChunks+i] = merkle.Hash(tile[32*i:])
 	}
 	for width := TileChunks; width > 1; width /= 2 {
-		merkle.Pairs(t[width/2:width], t[width:2*width])
+		batchhash.Pairs(t[width/2:width], t[width:2*width])
 	}
 }
 

@@ -51,7 +51,17 @@ func Zero(height int) Hash { return zeros[height] }
 
 // Root is the root of the tree of the given height that starts with chunks
 // and is zero after them.
-func Root(chunks []Hash, height int) Hash {
+func Root(chunks []Hash, height int) Hash { return RootBy(eachPair, chunks, height) }
+
+func eachPair(parents, children []Hash) {
+	for i := range len(children) / 2 {
+		parents[i] = Pair(children[2*i], children[2*i+1])
+	}
+}
+
+// RootBy is Root for a caller that has a quicker way to hash a level. That
+// function must allow the parents to start at the same element as the children.
+func RootBy(pairs func(parents, children []Hash), chunks []Hash, height int) Hash {
 	if len(chunks) == 0 {
 		return Zero(height)
 	}
@@ -60,7 +70,7 @@ func Root(chunks []Hash, height int) Hash {
 		if len(level)%2 == 1 {
 			level = append(level, Zero(h))
 		}
-		Pairs(level, level)
+		pairs(level, level)
 		level = level[:len(level)/2]
 	}
 	return level[0]

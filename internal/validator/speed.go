@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/batchhash"
 	"github.com/kestrel-bridge/kestrel/internal/merkle"
 )
 
@@ -19,7 +20,7 @@ func timeHash() float64 {
 	best := time.Hour
 	for range rounds {
 		began := time.Now()
-		merkle.Pairs(level, level)
+		batchhash.Pairs(level, level)
 		best = min(best, time.Since(began))
 	}
 	return float64(best) / hashes
