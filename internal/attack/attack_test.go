@@ -161,16 +161,15 @@ func TestStarts(t *testing.T) {
 	}
 }
 
-// A validator that answers in advance gets at most four heights into a block.
-// Without, the first of these would cost it a block for each of the 32.
-func TestTheLastMomentDelaysEvenAValidatorThatAnswersInAdvance(t *testing.T) {
+// Lies that move at the last moment cost a block for each height.
+func TestTheLastMomentDelaysTheTrueClaim(t *testing.T) {
+	const delay = 33
 	c := small(32)
-	for delay, g := range map[uint64]Group{
-		8:  {Claims: 1, Start: AfterHonest, Timing: LastMoment},
-		14: {Claims: 3, LieAt: []Place{Spread}, Start: LastBlock},
+	for _, g := range []Group{
+		{Claims: 1, Start: AfterHonest, Timing: LastMoment},
+		{Claims: 3, LieAt: []Place{Spread}, Start: LastBlock},
 	} {
 		w := newWorld(t, c, g)
-		w.inAdvance = true
 		w.truthWon(w.run())
 		if wait := w.wait(1); wait != c.Window+delay {
 			t.Errorf("%s and %s: the wait was %d blocks more than the window, want %d", g.Start, g.Timing, wait-c.Window, delay)
@@ -179,15 +178,12 @@ func TestTheLastMomentDelaysEvenAValidatorThatAnswersInAdvance(t *testing.T) {
 }
 
 func TestEveryStartAndTimingIsPlayedToTheProof(t *testing.T) {
-	for _, inAdvance := range []bool{false, true} {
-		for _, start := range all[Start](startWords) {
-			for _, timing := range all[Timing](timingWords) {
-				w := newWorld(t, small(12), Group{Claims: 1, Start: start, Timing: timing})
-				w.inAdvance = inAdvance
-				outcomes := w.run()
-				if w.truthWon(outcomes); outcomes[0].Moves != 1+12 || w.honestMoves != 1+12+1 {
-					t.Errorf("%s and %s, in advance %t: %d moves, and %d honest ones", start, timing, inAdvance, outcomes[0].Moves, w.honestMoves)
-				}
+	for _, start := range all[Start](startWords) {
+		for _, timing := range all[Timing](timingWords) {
+			w := newWorld(t, small(12), Group{Claims: 1, Start: start, Timing: timing})
+			outcomes := w.run()
+			if w.truthWon(outcomes); outcomes[0].Moves != 1+12 || w.honestMoves != 1+12+1 {
+				t.Errorf("%s and %s: %d moves, and %d honest ones", start, timing, outcomes[0].Moves, w.honestMoves)
 			}
 		}
 	}
@@ -275,7 +271,6 @@ func TestAnyCombination(t *testing.T) {
 			}
 			w := newWorld(t, c, groups...)
 			from := 1 + r.Uint64N(c.Window)
-			w.inAdvance = seed%2 == 0
 			w.away = func(tick uint64) bool { return tick >= from && tick < from+c.AbsenceBudget }
 			w.truthWon(w.run())
 			if w.falseMax > c.Bounds().StallTicks || t.Failed() {
@@ -334,7 +329,6 @@ func TestAtTheReferenceConstants(t *testing.T) {
 				g := g
 				g.LieAt, g.Start = []Place{Spread}, cmp.Or(g.Start, AfterHonest)
 				w := newWorld(t, c, g)
-				w.inAdvance = g.Claims == 1 // a validator gives that up in a flood
 				w.away = func(uint64) bool { return w.honestMoves >= 10 && w.missed < absence }
 				w.truthWon(w.run())
 				t.Logf("confirmed after %d blocks; best lie %d; %d honest moves", w.wait(1), w.falseMax, w.honestMoves)

@@ -257,7 +257,7 @@ func (c *campaign) copyHonest(b *batch, s *squad) {
 	if !s.uses(Copy, CopyAbandon) {
 		return
 	}
-	for i, due := range strategy.Sort(c.game.Due(c.game.Root(t.span))) {
+	for i, due := range strategy.Due(c.game, t.span) {
 		if s.uses(Copy) || due.Node.Height > t.bits/2 {
 			c.enqueue(b, signer{s, inTurn(s.members, i)}, taskKey{node: due.Node}, t)
 		}

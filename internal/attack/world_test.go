@@ -7,7 +7,6 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
-	"github.com/kestrel-bridge/kestrel/internal/game"
 	"github.com/kestrel-bridge/kestrel/internal/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/judge"
 	"github.com/kestrel-bridge/kestrel/internal/ledger"
@@ -28,7 +27,6 @@ type world struct {
 
 	withdrawals int                    // in each epoch
 	away        func(tick uint64) bool // whether the honest validator is
-	inAdvance   bool                   // whether it also answers two heights that are only threatened
 	onBlock     func(*chain.Block)
 
 	honest      executor
@@ -225,21 +223,8 @@ func (w *world) defend(b *chain.Block) {
 		w.missed++
 		return
 	}
-	var advance []game.Due
-	for m := range strategy.Moves(g, t) {
+	for _, m := range strategy.Moves(g, t) {
 		w.sendHonest(m)
-		advance = append(advance, strategy.ThreatenedAfter(g, game.Due{Node: answers(m)}, m)...)
-	}
-	if advance = append(advance, strategy.Threatened(g, t.span)...); w.inAdvance {
-		var second []game.Due
-		for _, due := range advance {
-			m := strategy.Answer(due.Node, t)
-			w.sendHonest(m)
-			second = append(second, strategy.Below(due, m)...)
-		}
-		for _, due := range second {
-			w.sendHonest(strategy.Answer(due.Node, t))
-		}
 	}
 }
 

@@ -125,8 +125,7 @@ func (d *director) impose(b *chain.Block) {
 	}
 }
 
-// waiting reports whether an honest move that is due is being held back. Answers
-// sent in advance are held too, but cost a targeted censor nothing.
+// waiting reports whether an honest move that is due is being held back.
 func (d *director) waiting() bool {
 	return d.held > 0 && slices.ContainsFunc(d.disputes, func(p *dispute) bool { return p.settled == 0 && len(p.duties()) > 0 })
 }

@@ -63,7 +63,7 @@ func (t table) lie(at uint64, leaf chain.Hash) strategy.History {
 func (t table) round(players ...strategy.History) {
 	b := &chain.Block{Header: chain.Header{Height: t.height + 1}, Outcome: chain.Outcome{Tick: true}}
 	for i, h := range players {
-		for move := range strategy.Moves(t.game, h) {
+		for _, move := range strategy.Moves(t.game, h) {
 			made := slices.ContainsFunc(b.Entries, func(e chain.Entry) bool { return reflect.DeepEqual(e.Move, move) })
 			if !made && (h == t.truth || move.Kind() != chain.KindProve) {
 				b.Entries = append(b.Entries, chain.Entry{Sender: chain.Key{byte(i)}, Move: move})

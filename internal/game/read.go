@@ -143,52 +143,6 @@ func (g *Game) Due(top chain.Node) []Due {
 	return due
 }
 
-// Threatens reports whether n has a rival that is yet to be bisected. Only such
-// a bisection can give a child of n a rival.
-func (g *Game) Threatens(n chain.Node) bool {
-	l := g.level(n)
-	if l == nil {
-		return false
-	}
-	return l.threatens(l.find(question{n.Start, n.Base}, n.Span))
-}
-
-func (l *level) threatens(eldest, self nodeID) bool {
-	for id := range l.rivals(eldest) {
-		if id != self && !l.states[id].bisected() {
-			return true
-		}
-	}
-	return false
-}
-
-// Threatened lists the nodes below top, left to right, that have no rival but
-// could get one from a single bisection.
-func (g *Game) Threatened(top chain.Node) []Due {
-	var threatened []Due
-	var visit func(height int, id nodeID, path uint64)
-	visit = func(height int, id nodeID, path uint64) {
-		l := &g.levels[height]
-		s := &l.states[id]
-		if !s.bisected() {
-			return
-		}
-		path += uint64(s.local)
-		threatens := l.threatens(l.facts[id].eldest, id)
-		for _, child := range [...]nodeID{s.left, s.right} {
-			if c := &g.levels[height-1].states[child]; c.rivaled {
-				visit(height-1, child, path)
-			} else if threatens {
-				threatened = append(threatened, Due{g.node(height-1, child), path + uint64(c.timer(g.ticks))})
-			}
-		}
-	}
-	if id := g.find(top); id != none && g.winner == none {
-		visit(top.Height, id, 0)
-	}
-	return threatened
-}
-
 func (g *Game) node(height int, id nodeID) chain.Node {
 	f := &g.levels[height].facts[id]
 	return chain.Node{Epoch: g.epoch, Start: f.start, Height: height, Base: f.base, Span: f.span}

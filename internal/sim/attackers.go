@@ -85,7 +85,7 @@ func (b *band) play() {
 		g.EndBlock(false)
 	}
 	for _, s := range b.stories {
-		for move := range strategy.Moves(b.r.game, s) {
+		for _, move := range strategy.Moves(b.r.game, s) {
 			about := subjectOf(move)
 			if !b.outbox.waiting[about] && (about.kind == chain.KindClaim || ready && b.wants(about.node)) {
 				moves = append(moves, move)

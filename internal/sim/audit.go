@@ -95,13 +95,7 @@ func (w *world) auditAnswer(from *outbox, s subject, reason chain.Reason) {
 
 // needless reports whether a refusal only says that an honest move was not needed.
 func (w *world) needless(s subject, reason chain.Reason) bool {
-	switch reason {
-	case chain.Late:
-		return s.node.Epoch <= w.ledger.ConfirmedEpoch()
-	case chain.Unrivaled:
-		return w.Foresight == Wary
-	}
-	return reason == chain.Duplicate
+	return reason == chain.Duplicate || reason == chain.Late && s.node.Epoch <= w.ledger.ConfirmedEpoch()
 }
 
 // audit checks the world after a block.

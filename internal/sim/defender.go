@@ -4,13 +4,13 @@ import (
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/game"
 	"github.com/kestrel-bridge/kestrel/internal/strategy"
 )
 
 // defender is the one honest validator.
 type defender struct {
 	*outbox
+	agenda  strategy.Agenda
 	flying  []flight     // oldest first
 	arrived []chain.Move // for the block being made
 	pooled  int          // how many of its moves are in the pool
@@ -34,7 +34,7 @@ func (w *world) look() {
 	}
 	if d.absent = w.strikes(w.Absence, anyNew, func(r *round) uint64 { return r.absent }); d.absent {
 		clear(d.waiting)
-		moves = nil
+		d.agenda, moves = strategy.Agenda{}, nil
 	}
 	for _, move := range moves {
 		if t, ok := w.stamp(d.outbox, honestAccount, move); ok {
@@ -51,30 +51,24 @@ func (w *world) honestMoves() []chain.Move {
 		if r.confirmed {
 			moves = append(moves, chain.PayPage{Epoch: r.Epoch, Page: r.truth.page})
 		} else {
-			moves = append(moves, r.defence(w.Foresight)...)
+			moves = append(moves, w.defender.answer(r)...)
 		}
 	}
 	return moves
 }
 
-func (r *round) defence(f Foresight) []chain.Move {
-	g, moves := r.game, slices.Collect(strategy.Moves(r.game, r.truth))
-	switch f {
-	case Plain:
-		return slices.DeleteFunc(moves, func(move chain.Move) bool {
-			_, exists := g.Info(subjectOf(move).node)
-			return !exists && move.Kind() != chain.KindClaim
-		})
-	case Wary:
-		threatened := strategy.Threatened(g, r.truth.Span(0, r.truth.bits))
-		for _, move := range moves {
-			threatened = append(threatened, strategy.ThreatenedAfter(g, game.Due{Node: subjectOf(move).node}, move)...)
-		}
-		for _, due := range threatened {
-			moves = append(moves, strategy.Answer(due.Node, r.truth))
-		}
+// answer plays the validator's own agenda. As on many cores, the answers do not
+// finish in the order in which they were started.
+func (d *defender) answer(r *round) []chain.Move {
+	d.agenda.Plan(r.game, &r.claim)
+	var started []chain.Node
+	for n, ok := d.agenda.Start(); ok; n, ok = d.agenda.Start() {
+		started = append(started, n)
 	}
-	return moves
+	for _, n := range slices.Backward(started) {
+		d.agenda.Finish(n, strategy.Answer(n, r.truth))
+	}
+	return d.agenda.Ready()
 }
 
 // strikes reports whether an outage takes the next block. It needs budget left

@@ -30,17 +30,15 @@ func TestEliminationSparesOnlyThoseWhoseLiarsPlayOn(t *testing.T) {
 		{"1 eager lie, left above its leaf", []Group{{Tactic: Lie, Lies: 1, Timing: Eager, Floor: 2}}, false, false},
 		{"1 eager lie, entered late", []Group{{Tactic: Lie, Lies: 1, Timing: Eager, Start: c.Window - 2}}, false, false},
 	} {
-		s := Scenario{Seed: 1, Constants: c, Epochs: 1, Lag: 1, Foresight: Ahead, ProofSize: 1, Groups: row.groups}
+		s := Scenario{Seed: 1, Constants: c, Epochs: 1, Lag: 1, ProofSize: 1, Groups: row.groups}
 		if row.outages {
 			s.Censorship = Outage{Ticks: c.CensorshipBudget, From: 5, Pattern: Targeted}
 			s.Absence = Outage{Ticks: c.AbsenceBudget, From: 5, Pattern: Targeted}
 		}
 		r := Play(s, nil)
-		s.Foresight = Wary
-		wary := Play(s, nil)
-		t.Logf("| %s | %d | %d | %d | %d |", row.name, r.Wait+r.Spared, r.Wait, wary.Wait+wary.Spared, wary.Wait)
-		if len(r.Violations)+len(wary.Violations) > 0 || row.spares != (r.Spared > 1) {
-			t.Errorf("%s: %+v; wary: %+v", row.name, r, wary)
+		t.Logf("| %s | %d | %d |", row.name, r.Wait+r.Spared, r.Wait)
+		if len(r.Violations) > 0 || row.spares != (r.Spared > 1) {
+			t.Errorf("%s: %+v", row.name, r)
 		}
 	}
 }

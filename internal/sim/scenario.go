@@ -15,9 +15,8 @@ type Scenario struct {
 
 	// Lag is how many blocks the honest validator takes over a move: with 1, it
 	// answers in the next block.
-	Lag       uint64    `json:"lag"`
-	Foresight Foresight `json:"foresight"`
-	ProofSize int       `json:"proof_size"` // of every witness
+	Lag       uint64 `json:"lag"`
+	ProofSize int    `json:"proof_size"` // of every witness
 
 	Groups     []Group `json:"groups"`
 	Censorship Outage  `json:"censorship"` // honest moves are kept out of blocks
@@ -25,17 +24,6 @@ type Scenario struct {
 
 	FullBlocksTick bool `json:"full_blocks_tick"`
 }
-
-// Foresight is how much the honest validator sends before it is due. A real one
-// is wary while that is cheap, but the promises must hold with any of these.
-type Foresight string
-
-// The degrees of foresight. Each includes those before it.
-const (
-	Plain Foresight = "plain"
-	Ahead Foresight = "ahead" // it answers the nodes that its own moves will make due
-	Wary  Foresight = "wary"  // and those that one move of a liar would
-)
 
 // Flaws break an assumption on purpose, to show that the simulator can fail.
 type Flaws struct {
@@ -115,7 +103,7 @@ func Draw(seed, game uint64, flaws Flaws) Scenario {
 	c := drawConstants(rng)
 	s := Scenario{
 		Seed: seed, Game: game, Constants: c, Epochs: pick[uint64](rng, 1, 1, 2),
-		Lag: pick(rng, 1, c.TicksPerMove, c.TicksPerMove), Foresight: pick(rng, Plain, Ahead, Wary), ProofSize: 1,
+		Lag: pick(rng, 1, c.TicksPerMove, c.TicksPerMove), ProofSize: 1,
 		Censorship:     drawOutage(rng, c.CensorshipBudget, c.Window),
 		Absence:        drawOutage(rng, c.AbsenceBudget, c.Window),
 		FullBlocksTick: flaws.FullBlocksTick,

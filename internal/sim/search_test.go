@@ -126,16 +126,11 @@ func (s *search) expand(p position) {
 	try(nil, p.made)
 }
 
-// wanted lists the honest moves that are legal by themselves. Asking for no more
-// than these covers a validator that answers ahead, and one that does not.
+// wanted lists the moves on the honest validator's agenda.
 func (s *search) wanted(g *game.Game) []int {
-	span := s.truth.Span(0, s.bits)
-	if strategy.Unclaimed(g, span) {
-		return []int{0}
-	}
 	var wanted []int
-	for _, due := range strategy.Due(g, span) {
-		wanted = append(wanted, s.index[subjectOf(strategy.Answer(due.Node, s.truth))])
+	for _, move := range strategy.Moves(g, s.truth) {
+		wanted = append(wanted, s.index[subjectOf(move)])
 	}
 	return wanted
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/pool"
+	"github.com/kestrel-bridge/kestrel/internal/strategy"
 	"github.com/kestrel-bridge/kestrel/internal/trace"
 )
 
@@ -55,6 +56,7 @@ type round struct {
 	chain.Close
 	closedAt uint64
 	truth    *story
+	claim    chain.Claim // of the truth
 	lies     []*story
 	// game follows the blocks, as a validator's mirror does. The players read
 	// it, and the audit holds the ledger to it.
@@ -170,6 +172,7 @@ func (w *world) begin(closed chain.Close) {
 		truth: blankStory(c.TraceBits, w.witness).paying(truePayout),
 		game:  game.New(closed.Epoch, closed.Start, c.TraceBits, c.Window),
 	}
+	r.claim = strategy.Claim(closed.Epoch, c.TraceBits, r.truth)
 	w.disputed, w.rounds = r, append(w.rounds, r)
 	for _, g := range w.Groups {
 		r.bands = append(r.bands, w.muster(g, r))

@@ -3,7 +3,6 @@ package strategy
 import (
 	"math/rand/v2"
 	"runtime"
-	"slices"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -77,7 +76,7 @@ func play(tb testing.TB, g *game.Game, players ...blank) (moves int) {
 	tb.Helper()
 	var block []chain.Move
 	for _, h := range players {
-		for m := range Moves(g, h) {
+		for _, m := range Moves(g, h) {
 			if p, ok := m.(chain.Prove); !ok || !h.lies || p.Node.Start != h.at {
 				block = append(block, m)
 			}
@@ -125,24 +124,10 @@ func TestATrueClaimThatALiarPostedAndLeftIsDefended(t *testing.T) {
 	_ = g.Claim(truth.Span(0, bits))
 	_ = g.Claim(liar.Span(0, bits))
 	g.EndBlock(true)
-	if moves := slices.Collect(Moves(g, truth)); len(moves) != 1 || moves[0].Kind() != chain.KindBisect {
+	if moves := Moves(g, truth); len(moves) != 1 || moves[0].Kind() != chain.KindBisect {
 		t.Fatalf("got %+v, want one bisection and no claim", moves)
 	}
 	finish(t, g, truth, liar)
-}
-
-func TestALatecomerCatchesUpInOneBlock(t *testing.T) {
-	g, liars := newGame(), []blank{lieAt(1000), lieAt(1001)}
-	for range bits + 2 {
-		play(t, g, liars...)
-	}
-	if moves := play(t, g, truth); moves != bits+2 {
-		t.Errorf("%d moves; want the claim, each bisection, and the proof that the liars left", moves)
-	}
-	if due := Due(g, truth.Span(0, bits)); len(due) > 0 {
-		t.Errorf("still due: %+v", due)
-	}
-	finish(t, g, truth)
 }
 
 func TestTheWeakestPathComesFirst(t *testing.T) {

@@ -35,9 +35,9 @@ func TestLosesNoBlock(t *testing.T) {
 		w.lieEverywhere()
 		rounds := 0
 		for ; ; rounds++ {
-			w.must(p.Settle(w.ctx))
-			w.Drain() // the answers in advance are lost, so nodes fall due
-			w.block()
+			if len(w.due()) == 0 {
+				w.block(p) // the liars move
+			}
 			due := w.due()
 			if len(due) == 0 {
 				break
@@ -89,46 +89,6 @@ func TestDefendsATrueClaimThatALiarAbandons(t *testing.T) {
 		}
 	})
 	w.win(p)
-}
-
-func TestAnswersSeveralHeightsWhereRivalsExist(t *testing.T) {
-	w := newWorld(t)
-	w.closeEpoch()
-	w.lie(1000, 1001)
-	for range bits + 1 { // the liars play each other to the bottom
-		w.block()
-	}
-	p := w.start(w.options())
-	w.await(p, func(s *api.WatcherStatus) bool { return s.MovesSent > bits+1 })
-	w.win(p)
-}
-
-// The liars enter late, move slowly, and in the end walk away.
-func TestAnswersALieInItsOwnBlock(t *testing.T) {
-	w := newWorld(t)
-	p := w.start(w.options())
-	w.closeEpoch(p)
-	claimed := w.block(p).Height
-	for range 10 {
-		w.block(p)
-	}
-	w.lieEverywhere()
-	liars := w.liars
-	for i := range 2 * (bits + 1) {
-		if w.liars = nil; i%2 == 0 {
-			w.liars = liars
-		}
-		if i > bits {
-			liars = liars[:3]
-		}
-		if b := w.block(p); len(w.due()) > 0 {
-			t.Fatalf("block %d leaves %d nodes due", b.Height, len(w.due()))
-		}
-	}
-	w.win(p)
-	if waited, most := w.Height()-1-claimed, w.genesis.Constants.Window; waited != most {
-		t.Fatalf("confirmed %d blocks after the claim, want %d", waited, most)
-	}
 }
 
 // duplicates is a ledger that counts the moves that it refuses as such.
@@ -195,10 +155,10 @@ func TestLeavesAReplicaThatLosesMoves(t *testing.T) {
 	o.Ledger = hole
 	p := w.start(o)
 	w.closeEpoch()
-	w.eventually("the claim, and three bisections in advance", func() bool { return hole.swallowed.Load() == 4 })
-	time.Sleep(time.Duration(w.genesis.Constants.BlockTime)) // so that they left in good time
+	w.eventually("the claim", func() bool { return hole.swallowed.Load() == 1 })
+	time.Sleep(time.Duration(w.genesis.Constants.BlockTime)) // so that it left in good time
 	w.block()
-	w.eventually("them again", func() bool { return w.Received() == 4 })
+	w.eventually("the claim again", func() bool { return w.Received() == 1 })
 	if b := w.block(); len(b.Entries) != 1 || b.Entries[0].Move.Kind() != chain.KindClaim || p.Status().MovesMissed != 1 {
 		t.Fatalf("the second block holds %v, not the claim; status %v", b.Entries, p.Status())
 	}

@@ -13,7 +13,6 @@ import (
 type mirror struct {
 	constants chain.Constants
 	height    uint64
-	traffic   int        // the claims, bisections and proofs in that block
 	game      *game.Game // nil between a confirmation and the next close
 	inboxes
 	unpaid map[uint64]map[uint32]bool // pages, by confirmed epoch; no set is empty
@@ -59,7 +58,7 @@ func (m *mirror) follow(b *chain.Block) error {
 	if b.Height != m.height+1 || o.Epoch != m.open.epoch {
 		return fmt.Errorf("block %d of epoch %d does not follow block %d of epoch %d", b.Height, o.Epoch, m.height, m.open.epoch)
 	}
-	m.height, m.traffic = b.Height, 0
+	m.height = b.Height
 	if m.game != nil {
 		if err := m.game.Follow(b); err != nil {
 			return err
@@ -68,8 +67,6 @@ func (m *mirror) follow(b *chain.Block) error {
 	for _, e := range b.Entries {
 		if p, ok := e.Move.(chain.PayPage); ok {
 			m.pay(p.Epoch, p.Number)
-		} else if e.Move.Kind().Game() {
-			m.traffic++
 		}
 	}
 	if len(o.Messages) > 0 {

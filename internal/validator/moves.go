@@ -11,16 +11,20 @@ import (
 // work gives every idle core a node to answer, the most urgent first. Twice as
 // many are out as there are cores, so that none idles while the loop is busy.
 func (s *session) work() {
-	for s.agenda.working < 2*s.Cores {
-		e, ok := s.agenda.start()
+	for s.agenda.Working() < 2*s.Cores {
+		node, ok := s.agenda.Start()
 		if !ok {
 			return
 		}
-		t, node := s.truth, e.due.Node
+		t := s.truth
 		s.spawn(func() error {
 			move, err := t.answer(node)
 			if err == nil {
-				s.tell(func() { s.agenda.finish(s.mirror.game, e, move) })
+				s.tell(func() {
+					if s.agenda.Finish(node, move) {
+						s.flights.add(move)
+					}
+				})
 			}
 			return err
 		})
@@ -31,7 +35,7 @@ func (s *session) work() {
 func (s *session) send() {
 	shown, _ := s.view.Get()
 	changed := shown.pending > 0
-	for f, ok := s.agenda.launch(time.Now()); ok; f, ok = s.agenda.launch(time.Now()) {
+	for f, ok := s.flights.launch(time.Now()); ok; f, ok = s.flights.launch(time.Now()) {
 		s.submit(f)
 		changed = true
 	}
@@ -54,7 +58,7 @@ func (s *session) submit(f *flight) {
 		s.noteRefusals(receipts, err)
 		s.tell(func() {
 			delete(s.recalls, f)
-			s.agenda.land(f, receipts)
+			s.flights.land(f, receipts)
 		})
 	})
 }
@@ -65,15 +69,14 @@ func (s *session) height() uint64 { return max(s.mirror.height, s.Ledger.Height(
 // chase follows a tick. Receipts come at about the same time as their block, so
 // a replica is given a moment more, but not so long that the next block is lost.
 func (s *session) chase() {
-	if overdue := s.agenda.tick(time.Now()); len(overdue) > 0 {
+	if overdue := s.flights.tick(time.Now()); len(overdue) > 0 {
 		time.AfterFunc(time.Duration(s.Genesis.Constants.BlockTime)/4, func() {
 			s.tell(func() { s.giveUp(overdue) })
 		})
 	}
 }
 
-// giveUp leaves the replica if it has not answered these flights. Answers in
-// advance keep some in the air, so this mostly happens before anything is due.
+// giveUp leaves the replica if it has not answered these flights.
 func (s *session) giveUp(flights []*flight) {
 	lost, missed := 0, 0
 	for _, f := range flights {

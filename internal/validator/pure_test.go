@@ -8,7 +8,6 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
-	"github.com/kestrel-bridge/kestrel/internal/game"
 	"github.com/kestrel-bridge/kestrel/internal/history"
 	"github.com/kestrel-bridge/kestrel/internal/machine"
 	"github.com/kestrel-bridge/kestrel/internal/strategy"
@@ -17,17 +16,17 @@ import (
 // TestAgendaSendsAgainOnlyWhatWasLost follows one page through each fate.
 func TestAgendaSendsAgainOnlyWhatWasLost(t *testing.T) {
 	const early, late = 2 * time.Second, 100 * time.Millisecond // before the block
-	pages := []*chain.PayPage{{Epoch: 1, Page: new(chain.Page)}}
+	pages := []chain.Move{chain.PayPage{Epoch: 1, Page: new(chain.Page)}}
 	left := time.Unix(0, 0)
-	block := func(a *agenda) { a.plan(nil, nil, pages, 0) }
-	tick := func(after time.Duration) func(*agenda, *flight) {
-		return func(a *agenda, _ *flight) { block(a); a.tick(left.Add(after)) }
+	block := func(a *flights) { a.plan(pages) }
+	tick := func(after time.Duration) func(*flights, *flight) {
+		return func(a *flights, _ *flight) { block(a); a.tick(left.Add(after)) }
 	}
-	full := func(a *agenda, _ *flight) { block(a) }
-	answer := func(r chain.Reason) func(*agenda, *flight) {
-		return func(a *agenda, f *flight) { a.land(f, []chain.Receipt{{Reason: r}}) }
+	full := func(a *flights, _ *flight) { block(a) }
+	answer := func(r chain.Reason) func(*flights, *flight) {
+		return func(a *flights, f *flight) { a.land(f, []chain.Receipt{{Reason: r}}) }
 	}
-	type script []func(*agenda, *flight)
+	type script []func(*flights, *flight)
 	for name, c := range map[string]struct {
 		script script
 		again  bool
@@ -42,12 +41,12 @@ func TestAgendaSendsAgainOnlyWhatWasLost(t *testing.T) {
 		"refused at once, and a block passes": {script{answer(chain.Busy), full}, true},
 		"refused by a block already seen":     {script{full, answer(chain.Busy)}, true},
 		"missed, and then refused":            {script{tick(early), answer(chain.Busy)}, true},
-		"paid by another while it was lost": {script{func(a *agenda, _ *flight) {
-			a.plan(nil, nil, nil, 0)
+		"paid by another while it was lost": {script{func(a *flights, _ *flight) {
+			a.plan(nil)
 			a.tick(left.Add(early))
 		}}, false},
 	} {
-		a := &agenda{constants: chain.Reference()}
+		a := &flights{blockTime: 2 * time.Second}
 		block(a)
 		f, _ := a.launch(left)
 		for _, step := range c.script {
@@ -59,62 +58,21 @@ func TestAgendaSendsAgainOnlyWhatWasLost(t *testing.T) {
 	}
 }
 
-func TestAPageSentInAdvanceIsMissedOnlyAfterTheBlockThatShouldPayIt(t *testing.T) {
-	page := &chain.PayPage{Epoch: 1, Page: new(chain.Page)}
-	a := &agenda{constants: chain.Reference()}
-	a.plan(nil, nil, nil, 0)
-	a.listPage(nil, page, dueIfConfirmed)
-	a.launch(time.Unix(0, 0))
-	for block, want := range []int{0, 1} {
-		a.plan(nil, nil, []*chain.PayPage{page}, 0)
-		if overdue := a.tick(time.Unix(int64(2*block+2), 0)); len(overdue) != want || len(a.ready) != want {
-			t.Fatalf("%d blocks after the confirmation: %d overdue and %d ready, want %d", block, len(overdue), len(a.ready), want)
-		}
-	}
-}
-
 func TestEveryFlightFitsAnEnvelope(t *testing.T) {
-	pages := make([]*chain.PayPage, 5000)
+	pages := make([]chain.Move, 5000)
 	for i := range pages {
-		pages[i] = &chain.PayPage{Number: uint32(i), Page: new(chain.Page)}
+		pages[i] = chain.PayPage{Number: uint32(i), Page: new(chain.Page)}
 	}
-	a, sent := &agenda{constants: chain.Reference()}, 0
-	a.plan(nil, nil, pages, 0)
+	a, sent := &flights{blockTime: 2 * time.Second}, 0
+	a.plan(pages)
 	for f, ok := a.launch(time.Time{}); ok; f, ok = a.launch(time.Time{}) {
 		if _, reason := chain.DecodeEnvelope(chain.Envelope{Moves: f.moves()}.Encode()); reason != chain.OK {
 			t.Fatal(reason)
 		}
 		sent += len(f.errands)
 	}
-	if want := pageLanes * int(a.constants.LaneMoves); sent != want {
+	if want := len(pages); sent != want {
 		t.Fatalf("sent %d pages, want %d", sent, want)
-	}
-}
-
-func TestReach(t *testing.T) {
-	nodes := func(n, height int) []game.Due {
-		return slices.Repeat([]game.Due{{Node: chain.Node{Height: height}}}, n)
-	}
-	for name, c := range map[string]struct {
-		pressure
-		want int
-	}{
-		"one lie":                         {pressure{due: nodes(1, 20), traffic: 2}, 2},
-		"one late lie":                    {pressure{due: nodes(1, 20), rivaled: true, ticks: 290}, 8},
-		"20 late lies":                    {pressure{due: nodes(20, 20), rivaled: true, ticks: 290}, 6},
-		"no lie, late in the window":      {pressure{threatened: nodes(1, 32), ticks: 290}, 2},
-		"300 lies at full speed":          {pressure{threatened: nodes(600, 20), traffic: 1200, reach: 2}, 2},
-		"400 would fill the lane at two":  {pressure{due: nodes(400, 20), traffic: 800}, 1},
-		"500 would fill it at one":        {pressure{due: nodes(500, 20), traffic: 1000}, 0},
-		"500 too late to be refuted":      {pressure{due: nodes(500, 20), traffic: 1000, rivaled: true, ticks: 290}, 2},
-		"500 who are biding their time":   {pressure{threatened: nodes(1000, 20)}, 2},
-		"1,000 are too many to cover two": {pressure{threatened: nodes(2000, 20)}, 1},
-		"3,000 are too many to cover":     {pressure{threatened: nodes(6000, 20), ticks: 290}, 0},
-		"500 whose answers are proofs":    {pressure{threatened: nodes(1000, 0)}, 0},
-	} {
-		if got := reach(chain.Reference(), c.pressure); got != c.want {
-			t.Errorf("%s: %d heights ahead, want %d", name, got, c.want)
-		}
 	}
 }
 

@@ -19,7 +19,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/machine"
-	"github.com/kestrel-bridge/kestrel/internal/strategy"
 	"github.com/kestrel-bridge/kestrel/internal/validator"
 )
 
@@ -100,7 +99,7 @@ func TestComesBackInMidGameWithAnyDisk(t *testing.T) {
 			}
 			w.holds(o.DataDir, "history-3", "history-4", "state-2", "state-3")
 			w.must(p.Stop())
-			w.block() // which holds its last answers in advance
+			w.block() // which holds its last answers
 			w.block()
 			spoil(w, o.DataDir, old)
 
@@ -282,37 +281,5 @@ func TestGivesNoBalanceUntilItHasCaughtUp(t *testing.T) {
 	w.must(p.Settle(w.ctx))
 	if b, err := watcher.Balance(w.ctx, firstUser); err != nil || b.Epoch != 3 || b.Balance != funds-3*withdrawals {
 		t.Fatalf("caught up: got %v, %v", b, err)
-	}
-}
-
-func TestPagesAreSentInAdvanceOfTheProofThatEndsADispute(t *testing.T) {
-	w := newWorld(t)
-	w.closeEpoch()
-	w.offer(firstLiar, strategy.Claim(w.closed.Epoch, bits, w.truth))
-	w.lie(63)
-	for range w.genesis.Constants.Window - 3 {
-		w.block()
-	}
-	p := w.start(w.options())
-	w.decide(p)
-	w.must(p.Stop())
-	if b := w.block(); len(b.Outcome.Payouts) != withdrawals {
-		t.Fatalf("paid %d, want %d", len(b.Outcome.Payouts), withdrawals)
-	}
-}
-
-func TestPagesSentInAdvanceArePaidThoughTheValidatorDies(t *testing.T) {
-	for name, lies := range map[string][]uint64{"undisputed": nil, "with every lie refuted": {0, 63}} {
-		t.Run(name, func(t *testing.T) {
-			w := newWorld(t)
-			p := w.start(w.options())
-			w.closeEpoch(p)
-			w.lie(lies...)
-			w.decide(p)
-			w.must(p.Stop())
-			if b := w.block(); len(b.Outcome.Payouts) != withdrawals {
-				t.Fatalf("paid %d, want %d", len(b.Outcome.Payouts), withdrawals)
-			}
-		})
 	}
 }

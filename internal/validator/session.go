@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/latest"
 	"github.com/kestrel-bridge/kestrel/internal/machine"
+	"github.com/kestrel-bridge/kestrel/internal/strategy"
 )
 
 // errOutrun ends a session that was still executing an epoch when others had
@@ -36,7 +37,8 @@ type session struct {
 	state     *machine.State // after the last confirmed epoch; nil until restored
 	truth     *truth         // of the epoch under dispute; nil until derived
 	outboxes  map[uint64]outbox
-	agenda    agenda
+	agenda    strategy.Agenda
+	flights   flights
 	recalls   map[*flight]context.CancelFunc
 	batched   time.Time // since when ready moves have been gathering
 	caughtUp  bool      // recovered is closed
@@ -56,7 +58,7 @@ func (v *Validator) runSession(ctx context.Context) error {
 	s := &session{
 		Validator: v, events: make(chan func(), 4*v.Cores), recovered: make(chan struct{}),
 		mirror: newMirror(v.Genesis.Constants, survey), heard: time.Now(), outboxes: map[uint64]outbox{},
-		agenda: agenda{constants: v.Genesis.Constants}, recalls: map[*flight]context.CancelFunc{},
+		flights: flights{blockTime: time.Duration(v.Genesis.Constants.BlockTime)}, recalls: map[*flight]context.CancelFunc{},
 	}
 	s.ctx, s.end = context.WithCancelCause(ctx)
 	defer s.tasks.Wait()
@@ -133,7 +135,7 @@ func (s *session) loop(blocks <-chan *chain.Block) error {
 		case <-pacer.C:
 		}
 		s.work()
-		if wait := pace - time.Since(s.batched); s.agenda.busy() && wait > 0 {
+		if wait := pace - time.Since(s.batched); s.agenda.Working() > 0 && wait > 0 {
 			pacer.Reset(wait)
 		} else {
 			s.send()
@@ -219,8 +221,19 @@ func (v *Validator) raise(err error) {
 
 // plan draws up the agenda. A watcher's stays empty.
 func (s *session) plan() {
-	if s.Secret != nil {
-		s.agenda.plan(s.mirror.game, s.truth, s.mirror.payable(s.outboxes), s.mirror.traffic)
-	}
 	s.batched = time.Now()
+	if s.Secret == nil {
+		return
+	}
+	if s.truth != nil {
+		s.agenda.Plan(s.mirror.game, &s.truth.claim)
+	} else {
+		s.agenda.Clear()
+	}
+	var owed []chain.Move
+	pages := s.mirror.payable(s.outboxes)
+	for _, p := range pages[:min(len(pages), pageLanes*int(s.Genesis.Constants.LaneMoves))] {
+		owed = append(owed, *p)
+	}
+	s.flights.plan(append(owed, s.agenda.Ready()...))
 }

@@ -37,7 +37,7 @@ func (s *session) publish() {
 	m := s.mirror
 	w := view{
 		height: m.height, epoch: m.confirmed() + 1, confirmed: m.confirmed(), heard: s.heard, diverged: s.diverged,
-		state: s.state, outboxes: maps.Clone(s.outboxes), workload: s.agenda.workload(), standing: standing{leads: true},
+		state: s.state, outboxes: maps.Clone(s.outboxes), workload: s.flights.workload(s.agenda.Unanswered()), standing: standing{leads: true},
 	}
 	switch {
 	case s.truth != nil:

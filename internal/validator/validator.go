@@ -3,12 +3,12 @@
 // pays the outbox. Without a key it is a watcher, which does all but the moves.
 //
 // It remembers nothing that matters. What it owes is a function of the ledger
-// and the true history, worked out again after every block (agenda.go), so a
+// and the true history, worked out again after every block (package strategy), so a
 // lost message, a failed replica and a crash are all mended the same way. The
 // disk only saves time: a state is checked against the ledger's root before it
 // is used (restore.go), and a move as the ledger will check it (truth.go).
 //
-// The decisions are pure: mirror.go, agenda.go, advance.go and package strategy.
+// The decisions are pure: mirror.go, flights.go and package strategy.
 // One loop drives them (session.go). Beside it run the execution of epochs
 // (execute.go), the working out and sending of moves (moves.go), the writing of
 // states (store.go), and the API (serve.go).
