@@ -26,7 +26,7 @@ func NewConstants(c chain.Constants) *Constants {
 		Seats: c.Seats, ClaimQuota: c.ClaimQuota,
 		Window: c.Window, TicksPerMove: c.TicksPerMove, CensorshipBudget: c.CensorshipBudget, AbsenceBudget: c.AbsenceBudget,
 		Bond: c.Bond, MoveFee: c.MoveFee, AccountFee: c.AccountFee,
-		MoveLifetime: c.MoveLifetime,
+		MoveLifetime: c.MoveLifetime, SplitLevels: uint32(c.SplitLevels),
 	}
 }
 
@@ -38,7 +38,7 @@ func (c *Constants) Chain() chain.Constants {
 		Seats: c.Seats, ClaimQuota: c.ClaimQuota,
 		Window: c.Window, TicksPerMove: c.TicksPerMove, CensorshipBudget: c.CensorshipBudget, AbsenceBudget: c.AbsenceBudget,
 		Bond: c.Bond, MoveFee: c.MoveFee, AccountFee: c.AccountFee,
-		MoveLifetime: c.MoveLifetime,
+		MoveLifetime: c.MoveLifetime, SplitLevels: int(c.SplitLevels),
 	}
 }
 

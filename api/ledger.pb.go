@@ -262,7 +262,8 @@ type FollowRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first height wanted; 0 means the next block to be committed.
 	From uint64 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	// Leave out the entries of the users' lane. The outcome stays whole.
+	// Leave out the entries. The outcome stays whole, and holds all that a
+	// validator needs: the messages, the changes to the game and the payouts.
 	GameOnly      bool `protobuf:"varint,2,opt,name=game_only,json=gameOnly,proto3" json:"game_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -653,6 +654,7 @@ type Constants struct {
 	MoveFee             uint64                 `protobuf:"varint,16,opt,name=move_fee,json=moveFee,proto3" json:"move_fee,omitempty"`
 	AccountFee          uint64                 `protobuf:"varint,17,opt,name=account_fee,json=accountFee,proto3" json:"account_fee,omitempty"`
 	MoveLifetime        uint64                 `protobuf:"varint,18,opt,name=move_lifetime,json=moveLifetime,proto3" json:"move_lifetime,omitempty"`
+	SplitLevels         uint32                 `protobuf:"varint,19,opt,name=split_levels,json=splitLevels,proto3" json:"split_levels,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -809,6 +811,13 @@ func (x *Constants) GetAccountFee() uint64 {
 func (x *Constants) GetMoveLifetime() uint64 {
 	if x != nil {
 		return x.MoveLifetime
+	}
+	return 0
+}
+
+func (x *Constants) GetSplitLevels() uint32 {
+	if x != nil {
+		return x.SplitLevels
 	}
 	return 0
 }
@@ -2563,7 +2572,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\aProgram\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\x04R\x05entry\x12\x1d\n" +
 	"\n" +
-	"data_start\x18\x02 \x01(\x04R\tdataStart\"\xe2\x04\n" +
+	"data_start\x18\x02 \x01(\x04R\tdataStart\"\x85\x05\n" +
 	"\tConstants\x12\"\n" +
 	"\rblock_time_ns\x18\x01 \x01(\x04R\vblockTimeNs\x12\x1f\n" +
 	"\vblock_moves\x18\x02 \x01(\x04R\n" +
@@ -2590,7 +2599,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\bmove_fee\x18\x10 \x01(\x04R\amoveFee\x12\x1f\n" +
 	"\vaccount_fee\x18\x11 \x01(\x04R\n" +
 	"accountFee\x12#\n" +
-	"\rmove_lifetime\x18\x12 \x01(\x04R\fmoveLifetime\"\x10\n" +
+	"\rmove_lifetime\x18\x12 \x01(\x04R\fmoveLifetime\x12!\n" +
+	"\fsplit_levels\x18\x13 \x01(\rR\vsplitLevels\"\x10\n" +
 	"\x0eReplicaRequest\"\x9e\x02\n" +
 	"\x0fReplicaResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x0e\n" +

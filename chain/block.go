@@ -34,6 +34,7 @@ type Outcome struct {
 	FirstWithdrawal uint32    // and how many of those were withdrawals
 	Messages        []Message // one for each entry whose kind is a message, in order
 
+	Game      GameChanges
 	Payouts   []Payout
 	Confirmed *Confirmation
 	Closed    *Close
@@ -133,7 +134,7 @@ func bodySize(entries []Entry) int {
 }
 
 func (o *Outcome) size() int {
-	return 512 + abi.MessageSize*len(o.Messages) + (12+abi.RecordSize)*len(o.Payouts)
+	return 512 + o.Game.size() + abi.MessageSize*len(o.Messages) + (12+abi.RecordSize)*len(o.Payouts)
 }
 
 func (h Header) write(w *wire.Writer) {
@@ -150,6 +151,7 @@ func (o *Outcome) write(w *wire.Writer) {
 	w.U32(o.FirstMessage)
 	w.U32(o.FirstWithdrawal)
 	wire.WriteList(w, o.Messages, func(m Message, w *wire.Writer) { w.B32(m.Chunk()) })
+	o.Game.write(w)
 	wire.WriteList(w, o.Payouts, func(p Payout, w *wire.Writer) {
 		w.U64(p.Epoch)
 		w.U32(p.Number)
@@ -178,6 +180,7 @@ func (o *Outcome) write(w *wire.Writer) {
 func readOutcome(r *wire.Reader) Outcome {
 	o := Outcome{Tick: r.Bool(), Epoch: r.U64(), FirstMessage: r.U32(), FirstWithdrawal: r.U32()}
 	o.Messages = wire.ReadList(r, abi.MessageSize, func(r *wire.Reader) Message { return ParseMessage(r.B32()) })
+	o.Game = readGameChanges(r)
 	o.Payouts = wire.ReadList(r, 12+abi.RecordSize, func(r *wire.Reader) Payout {
 		return Payout{r.U64(), r.U32(), Record{r.U32(), Account(r.U32()), r.U64()}}
 	})

@@ -12,9 +12,13 @@ import (
 
 // Limits on the encoding of one move, on every chain.
 const (
-	MaxProofSize = 64 << 10
-	MaxMoveSize  = 5400 // of any move but a proof
+	MaxProofSize = 40 << 10 // the largest witness that the judge accepts has 38,898 bytes
+	MaxMoveSize  = 5400     // of any move but a proof
 )
+
+// MaxSplitLevels is as many levels as fit in a move: a claim with 2^7 spans and
+// the path to its last leaf takes up to 4,977 bytes.
+const MaxSplitLevels = 7
 
 // Constants are fixed when a chain is created.
 type Constants struct {
@@ -25,6 +29,7 @@ type Constants struct {
 
 	EpochBlocks         uint64 `json:"epoch_blocks" toml:"epoch_blocks"`
 	TraceBits           int    `json:"trace_bits" toml:"trace_bits"`                     // a history has 2^TraceBits leaves
+	SplitLevels         int    `json:"split_levels" toml:"split_levels"`                 // the most levels of halves that one move publishes
 	BlockSteps          uint64 `json:"block_steps" toml:"block_steps"`                   // allowance admitted in one block
 	ReservedWithdrawals uint64 `json:"reserved_withdrawals" toml:"reserved_withdrawals"` // for each block still to come
 
@@ -51,7 +56,7 @@ type Constants struct {
 func Reference() Constants {
 	return Constants{
 		BlockTime: Duration(2 * time.Second), BlockMoves: 2048, LaneMoves: 1536, LaneBytes: 8 << 20,
-		EpochBlocks: 1800, TraceBits: 32, BlockSteps: 1 << 26, ReservedWithdrawals: 512,
+		EpochBlocks: 1800, TraceBits: 32, SplitLevels: MaxSplitLevels, BlockSteps: 1 << 26, ReservedWithdrawals: 512,
 		Seats: 200, ClaimQuota: 16,
 		Window: 300, TicksPerMove: 2, CensorshipBudget: 90, AbsenceBudget: 120,
 		Bond: 100_000_00, MoveFee: 1, AccountFee: 100,
@@ -64,6 +69,17 @@ func Reference() Constants {
 func (c Constants) LaneFull(moves, bytes uint64) bool {
 	return moves >= c.LaneMoves || bytes > c.LaneBytes-MaxProofSize
 }
+
+// SplitWidth is how many levels of halves a claim or a split publishes below a
+// node of a positive height. The levels are shared as evenly as possible among the
+// fewest moves that reach a leaf, so at the reference constants the moves publish
+// the spans at heights 25, 18, 12, 6 and 0.
+func (c Constants) SplitWidth(height int) int { return ceilDiv(height, c.movesToLeaf(height)) }
+
+// PathMoves counts the honest moves on one path: the claim, the splits and the proof.
+func (c Constants) PathMoves() uint64 { return uint64(c.movesToLeaf(c.TraceBits)) + 1 }
+
+func (c Constants) movesToLeaf(height int) int { return ceilDiv(height, c.SplitLevels) }
 
 // EpochSteps is the sum of the allowances that one epoch admits.
 func (c Constants) EpochSteps() uint64 { return trace.Steps(c.TraceBits) - abi.EpochOverhead }
@@ -87,7 +103,7 @@ type Bounds struct {
 	// the highest total that a false claim can reach.
 	StallTicks uint64 `json:"stall_ticks"`
 	MaxClaims  uint64 `json:"max_claims"`
-	SmallMoves uint64 `json:"small_moves"` // claims and bisections, by everyone together
+	SmallMoves uint64 `json:"small_moves"` // claims and splits, by everyone together
 	Proofs     uint64 `json:"proofs"`
 
 	// The blocks that each kind of move can fill.
@@ -104,12 +120,12 @@ type Bounds struct {
 
 // Bounds derives the bounds from constants that are in range.
 func (c Constants) Bounds() Bounds {
-	bits, n := uint64(c.TraceBits), c.Seats*c.ClaimQuota
+	splits, n := c.PathMoves()-2, c.Seats*c.ClaimQuota
 	b := Bounds{
-		PathMoves:  bits + 2,
+		PathMoves:  c.PathMoves(),
 		MaxClaims:  n,
-		SmallMoves: 2*n + 2*(bits-1)*(n-1),
-		Proofs:     2 * (n - 1),
+		SmallMoves: n + splits*2*(n-1),
+		Proofs:     n - 1,
 		SendTicks:  2 * c.TicksPerMove,
 	}
 	b.StallTicks = b.PathMoves*c.TicksPerMove + c.CensorshipBudget + c.AbsenceBudget
@@ -125,7 +141,7 @@ func (c Constants) blocksFilled(moves, size uint64) uint64 {
 	return max(ceilDiv(moves, c.LaneMoves), ceilDiv(moves*size, c.LaneBytes-MaxProofSize))
 }
 
-func ceilDiv(a, b uint64) uint64 { return (a + b - 1) / b }
+func ceilDiv[N int | uint64](a, b N) N { return (a + b - 1) / b }
 
 // ErrUnsafe marks constants under which a lie could win within the budgets.
 var ErrUnsafe = errors.New("unsafe constants")
@@ -138,6 +154,7 @@ func (c Constants) Validate() error {
 		value, low, up uint64
 	}{
 		{"trace_bits", uint64(c.TraceBits), 10, 32},
+		{"split_levels", uint64(c.SplitLevels), 1, MaxSplitLevels},
 		{"lane_moves", c.LaneMoves, 1, most},
 		{"block_moves", c.BlockMoves, c.LaneMoves + 1, most},
 		{"lane_bytes", c.LaneBytes, 2 * MaxProofSize, 8 << 20},

@@ -14,8 +14,10 @@ func Size(m Move) int {
 	switch m := m.(type) {
 	case Pay, Deposit, Transfer, Withdraw:
 		return 1 + 32 + 8
-	case Bisect:
-		return 1 + nodeSize + 64
+	case Claim:
+		return 1 + 8 + 32 + 4 + 32*len(m.Spans) + 32 + 4 + 32*len(m.Path)
+	case Split:
+		return 1 + nodeSize + 4 + 32*len(m.Spans)
 	case PayPage:
 		return 1 + 8 + 4 + len(Page{}) + 32*len(m.Path)
 	case Prove:
@@ -59,9 +61,9 @@ func readMove(r *wire.Reader) Move {
 	case KindCall:
 		return Call{r.U32(), r.U64(), r.U64()}
 	case KindClaim:
-		return Claim{r.U64(), r.B32(), r.B32(), wire.ReadList(r, len(Hash{}), readHash)}
-	case KindBisect:
-		return Bisect{readNode(r), r.B32(), r.B32()}
+		return Claim{r.U64(), r.B32(), readHashes(r), r.B32(), readHashes(r)}
+	case KindSplit:
+		return Split{readNode(r), readHashes(r)}
 	case KindProve:
 		return Prove{readNode(r), r.Bytes()}
 	case KindPayPage:
@@ -83,12 +85,13 @@ func (m Deposit) write(w *wire.Writer)  { Pay(m).write(w) }
 func (m Transfer) write(w *wire.Writer) { Pay(m).write(w) }
 func (m Withdraw) write(w *wire.Writer) { Pay(m).write(w) }
 func (m Call) write(w *wire.Writer)     { w.U32(m.Allowance); w.U64(m.Argument); w.U64(m.Seed) }
-func (m Bisect) write(w *wire.Writer)   { m.Node.write(w); w.B32(m.Left); w.B32(m.Right) }
+func (m Split) write(w *wire.Writer)    { m.Node.write(w); wire.WriteList(w, m.Spans, writeHash) }
 func (m Prove) write(w *wire.Writer)    { m.Node.write(w); w.Bytes(m.Witness) }
 
 func (m Claim) write(w *wire.Writer) {
 	w.U64(m.Epoch)
 	w.B32(m.Span)
+	wire.WriteList(w, m.Spans, writeHash)
 	w.B32(m.End)
 	wire.WriteList(w, m.Path, writeHash)
 }
@@ -103,14 +106,28 @@ func (m PayPage) write(w *wire.Writer) {
 }
 
 func (n Node) write(w *wire.Writer) {
+	n.writePlace(w)
+	w.B32(n.Span)
+}
+
+// writePlace writes what a node has in common with its rivals.
+func (n Node) writePlace(w *wire.Writer) {
 	w.U64(n.Epoch)
 	w.U64(n.Start)
 	w.U8(uint8(n.Height))
 	w.B32(n.Base)
-	w.B32(n.Span)
 }
 
-func readNode(r *wire.Reader) Node { return Node{r.U64(), r.U64(), int(r.U8()), r.B32(), r.B32()} }
+func readNode(r *wire.Reader) Node {
+	n := readPlace(r)
+	n.Span = r.B32()
+	return n
+}
+
+func readPlace(r *wire.Reader) Node {
+	return Node{Epoch: r.U64(), Start: r.U64(), Height: int(r.U8()), Base: r.B32()}
+}
 
 func writeHash(h Hash, w *wire.Writer) { w.B32(h) }
 func readHash(r *wire.Reader) Hash     { return r.B32() }
+func readHashes(r *wire.Reader) []Hash { return wire.ReadList(r, len(Hash{}), readHash) }

@@ -34,13 +34,13 @@ const (
 	KindWithdraw
 	KindCall
 	KindClaim
-	KindBisect
+	KindSplit
 	KindProve
 	KindPayPage
 )
 
 var kindNames = [...]string{
-	"", "pay", "stake", "unstake", "deposit", "transfer", "withdraw", "call", "claim", "bisect", "prove", "pay_page",
+	"", "pay", "stake", "unstake", "deposit", "transfer", "withdraw", "call", "claim", "split", "prove", "pay_page",
 }
 
 func (k Kind) String() string { return kindNames[k] }
@@ -89,12 +89,14 @@ type Call struct {
 	Seed      uint64
 }
 
-// Claim asserts an epoch's history, and so its end state.
+// Claim asserts an epoch's history, and so its end state. Like a Split, it
+// publishes the spans that lie some levels below its own.
 type Claim struct {
 	Epoch uint64
 	Span  Hash
+	Spans []Hash // from left to right
 	End   Hash   // the last leaf
-	Path  []Hash // its siblings, from the bottom up
+	Path  []Hash // its siblings from the bottom up, as far as the last of Spans
 }
 
 // Node is a statement about a stretch of an epoch's history. It has no author:
@@ -107,18 +109,11 @@ type Node struct {
 	Span   Hash   `json:"span"` // the root of the 2^Height leaves from Start
 }
 
-// Bisect splits a rivaled node into its halves.
-type Bisect struct {
-	Node        Node
-	Left, Right Hash
-}
-
-// Children are the nodes that the bisection asserts. Node.Height must be positive.
-func (b Bisect) Children() (left, right Node) {
-	n := b.Node
-	h := n.Height - 1
-	return Node{n.Epoch, n.Start, h, n.Base, b.Left},
-		Node{n.Epoch, n.Start + 1<<h, h, trace.RightBase(n.Base, b.Left), b.Right}
+// Split publishes the spans that lie some levels below a rivaled node.
+// Constants.SplitWidth says how many levels.
+type Split struct {
+	Node  Node
+	Spans []Hash // from left to right
 }
 
 // Prove asks the judge to check a rivaled node of height 0.
@@ -163,7 +158,7 @@ func (Call) Kind() Kind { return KindCall }
 func (Claim) Kind() Kind { return KindClaim }
 
 // Kind implements Move.
-func (Bisect) Kind() Kind { return KindBisect }
+func (Split) Kind() Kind { return KindSplit }
 
 // Kind implements Move.
 func (Prove) Kind() Kind { return KindProve }

@@ -21,7 +21,7 @@ var ErrFork = errors.New("a block does not extend the one before it")
 // FollowOption changes what Follow does.
 type FollowOption func(*follower)
 
-// GameOnly leaves the entries of the users' lane out of each block. The
+// GameOnly leaves the entries out of each block. The
 // outcome stays whole, but the block no longer passes Verify.
 func GameOnly() FollowOption { return func(f *follower) { f.gameOnly = true } }
 

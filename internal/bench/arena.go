@@ -161,7 +161,7 @@ func (a *arena) recruit(ctx context.Context, d Defence, epoch machine.Epoch) err
 	for worker, workers := 0, runtime.GOMAXPROCS(0); worker < workers; worker++ {
 		wg.Go(func() {
 			for i := worker; i < d.Lies; i += workers {
-				a.liars[i] = sparring.NewLiar(keyOf(chain.Account(1+i%(seats-1))), a.closed, d.Bits, h, positions[i])
+				a.liars[i] = sparring.NewLiar(keyOf(chain.Account(1+i%(seats-1))), a.options.Genesis.Constants, a.closed, h, positions[i])
 			}
 		})
 	}

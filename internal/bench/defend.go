@@ -63,7 +63,7 @@ func Defend(ctx context.Context, d Defence) (DefendReport, error) {
 		return DefendReport{}, err
 	}
 	r := DefendReport{Lies: d.Lies, Cores: d.Cores, Messages: a.closed.Messages, Steps: a.steps}
-	if err := r.openGame(ctx, a, d.Bits/2); err != nil {
+	if err := r.openGame(ctx, a, d.Bits*3/5); err != nil {
 		return DefendReport{}, err
 	}
 	if d.Cold {
@@ -81,7 +81,7 @@ func Defend(ctx context.Context, d Defence) (DefendReport, error) {
 	return r, errors.Join(err, r.check(a))
 }
 
-// openGame plays until the validator has bisected a node of some height, and
+// openGame plays until the validator has split a node of at most some height, and
 // the liars have nothing left to do.
 func (r *DefendReport) openGame(ctx context.Context, a *arena, height int) error {
 	p := a.ledger.Start(ctx, a.options)
@@ -95,8 +95,8 @@ func (r *DefendReport) openGame(ctx context.Context, a *arena, height int) error
 			return err
 		}
 		for _, e := range b.Entries {
-			if bisect, ok := e.Move.(chain.Bisect); ok && e.Sender == keyOf(0) {
-				lowest = min(lowest, bisect.Node.Height)
+			if split, ok := e.Move.(chain.Split); ok && e.Sender == keyOf(0) {
+				lowest = min(lowest, split.Node.Height)
 			}
 		}
 	}

@@ -73,8 +73,6 @@ func (m *mirror) follow(b *chain.Block) error {
 		switch move := e.Move.(type) {
 		case chain.Claim:
 			m.claimants = append(m.claimants, e.Sender)
-		case chain.Bisect:
-			m.bisections++
 		case chain.Prove:
 			d, err := judge.Describe(m.program, move.Node.Start, move.Witness)
 			if err != nil {
@@ -83,6 +81,7 @@ func (m *mirror) follow(b *chain.Block) error {
 			m.proofs[move.Node] = instruction{d.Registers[0], d.Instruction}
 		}
 	}
+	m.bisections += len(b.Outcome.Game.Bisections)
 	if block.Full {
 		m.fullBlocks++
 	}

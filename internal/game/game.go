@@ -2,8 +2,13 @@
 //
 // A node says what a stretch of the history holds, given everything before it.
 // It has no author, so equal statements merge, whoever makes them. Nodes that
-// give different answers to the same question are rivals. A rivaled node can
-// be bisected into its halves or, if it is a single leaf, proved to the judge.
+// give different answers to the same question are rivals. A rivaled node is
+// bisected into its halves or, if it is a single leaf, proved to the judge.
+//
+// Players do not bisect. A claim or a split publishes the spans that lie several
+// levels below a node, and the game bisects by itself every rivaled node whose
+// halves it holds. So one move takes a dispute down many levels of the tree of
+// halves, and only the nodes that have a rival, and their siblings, are ever made.
 //
 // A node's local timer runs while it has no rival. Its total is its local timer
 // plus the smaller of its children's totals, so a claim is as strong as its
@@ -16,9 +21,9 @@
 // never happen to the truth. So when entry has closed and only one claim is left
 // unrefuted, it wins without waiting for its total.
 //
-// This file holds the rules, and timers.go the arithmetic. Seats, bonds and the
-// judge are the ledger's business. A Game may be read by many goroutines at
-// once, but not while it is changed.
+// This file holds the rules, and timers.go the arithmetic. Seats, bonds, the
+// width of a move and the judge are the ledger's business. A Game may be read by
+// many goroutines at once, but not while it is changed.
 package game
 
 import (
@@ -29,14 +34,16 @@ import (
 )
 
 // Game is the graph of one epoch. The ledger's quota of N claims bounds it to
-// 4N nodes at each height.
+// 4N nodes at each height, and the published spans to those of 2N moves at each
+// height at which one is legal.
 type Game struct {
 	epoch  uint64
 	start  chain.Hash
 	window uint64
 	levels []level // by height; the last holds the claims, oldest first
 	clock
-	trial *trial // nil outside Begin and Rollback
+	changes chain.GameChanges // since the last block
+	trial   *trial            // nil outside Begin and Rollback
 }
 
 // New returns a game without claims, about a history of 2^traceBits leaves
@@ -56,37 +63,80 @@ func (g *Game) EntryOpen() bool {
 	return g.winner == none && (g.Ticks() < g.window || g.Ticks() >= 2*g.window)
 }
 
-// Claim adds a root.
-func (g *Game) Claim(span chain.Hash) chain.Reason {
-	root := g.Root(span)
+// CanClaim reports whether a claim of span is worth checking.
+func (g *Game) CanClaim(span chain.Hash) chain.Reason {
 	switch {
 	case !g.EntryOpen():
 		return chain.Late
-	case g.find(root) != none:
+	case g.find(g.Root(span)) != none:
 		return chain.Duplicate
 	}
-	g.add(root)
 	return chain.OK
 }
 
-// Bisect gives a rivaled node its two children, which may exist already.
-func (g *Game) Bisect(b chain.Bisect) chain.Reason {
-	n := b.Node
+// Claim adds a root, with the spans that it publishes.
+func (g *Game) Claim(span chain.Hash, spans []chain.Hash) chain.Reason {
+	root := g.Root(span)
+	if reason := g.CanClaim(span); reason != chain.OK {
+		return reason
+	}
+	if !foldsTo(root, spans) {
+		return chain.BadProof
+	}
+	g.changes.Claims = append(g.changes.Claims, span)
+	g.bisectRivals(root.Height, g.add(root, spans))
+	return chain.OK
+}
+
+// CanSplit reports whether a split of n is worth checking.
+func (g *Game) CanSplit(n chain.Node) chain.Reason {
 	if n.Height == 0 {
 		return chain.Malformed
 	}
-	id, reason := g.due(n)
-	if reason != chain.OK {
+	return g.due(n)
+}
+
+// Split publishes spans below a rivaled node whose halves the game lacks.
+func (g *Game) Split(s chain.Split) chain.Reason {
+	if reason := g.CanSplit(s.Node); reason != chain.OK {
 		return reason
 	}
-	if span, ok := trace.Join(n.Start, n.Height, b.Left, b.Right); !ok || span != n.Span {
+	if len(s.Spans) < 2 || !foldsTo(s.Node, s.Spans) {
 		return chain.BadProof
 	}
-	left, right := b.Children()
-	l, r := g.add(left), g.add(right)
-	parent := g.edit(n.Height, id)
-	parent.left, parent.right = l, r
+	g.bisect(s.Node.Height, g.find(s.Node), s.Spans)
 	return chain.OK
+}
+
+func foldsTo(n chain.Node, spans []chain.Hash) bool {
+	span, ok := trace.Fold(n.Start, n.Height, spans)
+	return ok && span == n.Span
+}
+
+// bisect gives a rivaled node its two children, which may exist already, and
+// goes on down wherever that makes rivals. Each child inherits its half of the
+// published spans. They must never be looked up by span instead: effects are
+// packed, so the same 32 bytes have other halves at another position.
+func (g *Game) bisect(height int, id nodeID, spans []chain.Hash) {
+	n, half := g.node(height, id), len(spans)/2
+	b := chain.Bisection{Node: n}
+	b.Left, _ = trace.Fold(n.Start, height-1, spans[:half]) // the spans folded when they were published
+	b.Right, _ = trace.Fold(n.Start+1<<(height-1), height-1, spans[half:])
+	g.changes.Bisections = append(g.changes.Bisections, b)
+	left, right := g.addChildren(id, b, spans[:half], spans[half:])
+	g.bisectRivals(height-1, left)
+	g.bisectRivals(height-1, right)
+}
+
+// bisectRivals follows the adding of a node. If it has a rival, then so has the
+// eldest answer to its question. Any other rival was dealt with when it was made.
+func (g *Game) bisectRivals(height int, id nodeID) {
+	l := &g.levels[height]
+	for _, id := range [...]nodeID{l.facts[id].eldest, id} {
+		if s, spans := &l.states[id], l.published[id]; s.rivaled && !s.bisected() && len(spans) > 1 {
+			g.bisect(height, id, spans)
+		}
+	}
 }
 
 // CanProve reports whether a proof of n is worth showing to the judge.
@@ -94,8 +144,7 @@ func (g *Game) CanProve(n chain.Node) chain.Reason {
 	if n.Height != 0 {
 		return chain.Malformed
 	}
-	_, reason := g.due(n)
-	return reason
+	return g.due(n)
 }
 
 // Prove records that the judge agreed with a rivaled leaf. Its timer becomes
@@ -104,37 +153,44 @@ func (g *Game) Prove(n chain.Node) chain.Reason {
 	if reason := g.CanProve(n); reason != chain.OK {
 		return reason
 	}
-	g.edit(0, g.find(n)).proved = true
+	g.markProved(g.find(n))
+	g.changes.Proofs = append(g.changes.Proofs, n)
 	return chain.OK
 }
 
-// due finds n if it waits for a move: it is rivaled, childless and unproved.
-func (g *Game) due(n chain.Node) (nodeID, chain.Reason) {
+// due reports whether n waits for a move: it is rivaled and childless, and
+// neither it nor a rival is proved.
+func (g *Game) due(n chain.Node) chain.Reason {
 	if g.winner != none {
-		return none, chain.Late
+		return chain.Late
 	}
 	id := g.find(n)
 	if id == none {
-		return none, chain.UnknownNode
+		return chain.UnknownNode
 	}
-	switch s := &g.levels[n.Height].states[id]; {
+	l := &g.levels[n.Height]
+	switch s := &l.states[id]; {
 	case !s.rivaled:
-		return none, chain.Unrivaled
+		return chain.Unrivaled
 	case s.proved || s.bisected():
-		return none, chain.Duplicate
+		return chain.Duplicate
+	case l.states[l.facts[id].eldest].settled:
+		return chain.Refuted
 	}
-	return id, chain.OK
+	return chain.OK
 }
 
-// EndBlock follows a block's last move. If the block is a tick, every node that
-// stood without a rival when the block began gains one. Then a claim may win,
-// after which nothing changes.
-func (g *Game) EndBlock(tick bool) {
-	if g.winner != none {
-		return
+// EndBlock follows a block's last move, and returns what the block changed. If
+// the block is a tick, every node that stood without a rival when the block began
+// gains one. Then a claim may win, after which nothing changes.
+func (g *Game) EndBlock(tick bool) chain.GameChanges {
+	changes := g.changes
+	g.changes = chain.GameChanges{}
+	if g.winner == none {
+		g.advance(tick)
+		g.winner = g.decide()
 	}
-	g.advance(tick)
-	g.winner = g.decide()
+	return changes
 }
 
 // decide picks the earliest claim whose total has reached the window. Failing
@@ -159,17 +215,37 @@ func (g *Game) decide() nodeID {
 // Winner is the index in Claims of the confirmed claim, if there is one.
 func (g *Game) Winner() (claim int, ok bool) { return int(g.winner), g.winner != none }
 
-// Follow keeps a mirror of the ledger's game. It applies a committed block's
-// moves for this epoch and ends the block. An error means that the mirror has
-// missed a block or seen one twice, and is of no more use.
+// Follow keeps a mirror of the ledger's game, from the outcome of each block
+// after the one that closed its epoch. A mirror holds no published spans, so it
+// can be read but not played on. An error means that the mirror has missed a
+// block or seen one twice, and is of no more use.
 func (g *Game) Follow(b *chain.Block) error {
-	for _, e := range b.Entries {
-		if reason := g.Play(e.Move); reason != chain.OK {
-			return fmt.Errorf("the game of epoch %d refuses a %s in block %d: %w", g.epoch, e.Move.Kind(), b.Height, reason)
-		}
+	if reason := g.replay(b.Outcome.Game); reason != chain.OK {
+		return fmt.Errorf("the game of epoch %d cannot follow block %d: %w", g.epoch, b.Height, reason)
 	}
 	g.EndBlock(b.Outcome.Tick)
 	return nil
+}
+
+func (g *Game) replay(changes chain.GameChanges) chain.Reason {
+	for _, span := range changes.Claims {
+		if reason := g.CanClaim(span); reason != chain.OK {
+			return reason
+		}
+		g.add(g.Root(span), nil)
+	}
+	for _, b := range changes.Bisections {
+		if reason := g.CanSplit(b.Node); reason != chain.OK {
+			return reason
+		}
+		g.addChildren(g.find(b.Node), b, nil, nil)
+	}
+	for _, n := range changes.Proofs {
+		if reason := g.Prove(n); reason != chain.OK {
+			return reason
+		}
+	}
+	return chain.OK
 }
 
 // Play makes a move on trust, asking for neither a seat nor the judge's word.
@@ -178,11 +254,11 @@ func (g *Game) Play(move chain.Move) chain.Reason {
 	switch m := move.(type) {
 	case chain.Claim:
 		if m.Epoch == g.epoch {
-			return g.Claim(m.Span)
+			return g.Claim(m.Span, m.Spans)
 		}
-	case chain.Bisect:
+	case chain.Split:
 		if m.Node.Epoch == g.epoch {
-			return g.Bisect(m)
+			return g.Split(m)
 		}
 	case chain.Prove:
 		if m.Node.Epoch == g.epoch {

@@ -16,9 +16,12 @@ const none nodeID = -1
 type level struct {
 	facts  []fact
 	states []state
-	eldest map[question]nodeID
-	later  map[answer]nodeID // all but the eldest
-	old    nodeID            // nodes from this one on were made in the current block
+	// published holds, for each node, the spans below it that it was made with.
+	// With fewer than two, the game lacks its halves.
+	published [][]chain.Hash
+	eldest    map[question]nodeID
+	later     map[answer]nodeID // all but the eldest
+	old       nodeID            // nodes from this one on were made in the current block
 }
 
 // question is what rivals have in common.
@@ -46,6 +49,7 @@ type state struct {
 	paths
 
 	rivaled, proved bool
+	settled         bool // kept by the eldest answer to a leaf's question: one of the answers is proved
 }
 
 func (s *state) bisected() bool { return s.left != none }
@@ -93,7 +97,7 @@ func (l *level) rivals(eldest nodeID) iter.Seq[nodeID] {
 
 // add makes n unless it exists. If its question has been answered before, n is
 // born rivaled, and the timer of the eldest answer stops.
-func (g *Game) add(n chain.Node) nodeID {
+func (g *Game) add(n chain.Node, published []chain.Hash) nodeID {
 	l, q := &g.levels[n.Height], question{n.Start, n.Base}
 	eldest, id := l.find(q, n.Span)
 	if id != none {
@@ -108,11 +112,25 @@ func (g *Game) add(n chain.Node) nodeID {
 		e.local, e.rivaled = e.timer(g.ticks), true
 		s.next, e.next, s.rivaled = e.next, id, true
 	}
-	l.push(fact{q, answer{eldest, n.Span}}, s)
+	l.push(fact{q, answer{eldest, n.Span}}, s, published)
 	return id
 }
 
-func (l *level) push(f fact, s state) {
+// addChildren makes the children that a bisection asserts, and gives them to their parent.
+func (g *Game) addChildren(parent nodeID, b chain.Bisection, underLeft, underRight []chain.Hash) (left, right nodeID) {
+	leftNode, rightNode := b.Children()
+	left, right = g.add(leftNode, underLeft), g.add(rightNode, underRight)
+	s := g.edit(b.Node.Height, parent)
+	s.left, s.right = left, right
+	return left, right
+}
+
+func (g *Game) markProved(leaf nodeID) {
+	g.edit(0, leaf).proved = true
+	g.edit(0, g.levels[0].facts[leaf].eldest).settled = true
+}
+
+func (l *level) push(f fact, s state, published []chain.Hash) {
 	if l.eldest == nil {
 		l.eldest, l.later = map[question]nodeID{}, map[answer]nodeID{}
 	}
@@ -121,7 +139,7 @@ func (l *level) push(f fact, s state) {
 	} else {
 		l.later[f.answer] = id
 	}
-	l.facts, l.states = append(l.facts, f), append(l.states, s)
+	l.facts, l.states, l.published = append(l.facts, f), append(l.states, s), append(l.published, published)
 }
 
 // truncate forgets the nodes from n on.
@@ -133,7 +151,8 @@ func (l *level) truncate(n nodeID) {
 			delete(l.later, f.answer)
 		}
 	}
-	l.facts, l.states, l.old = l.facts[:n], l.states[:n], n
+	clear(l.published[n:])
+	l.facts, l.states, l.published, l.old = l.facts[:n], l.states[:n], l.published[:n], n
 }
 
 // edit returns a node's state for changing.
@@ -183,7 +202,7 @@ func (g *Game) Rollback() {
 	for h, size := range t.sizes {
 		g.levels[h].truncate(size)
 	}
-	g.clock, g.trial = t.clock, nil
+	g.clock, g.changes, g.trial = t.clock, chain.GameChanges{}, nil
 	if moved {
 		g.sum()
 	}

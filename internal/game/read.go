@@ -29,10 +29,11 @@ type Info struct {
 
 // Children are the halves of a bisected node.
 func (i Info) Children() (left, right chain.Node) {
-	return chain.Bisect{Node: i.Node, Left: i.Left, Right: i.Right}.Children()
+	return chain.Bisection{Node: i.Node, Left: i.Left, Right: i.Right}.Children()
 }
 
-// Due is a node that waits for a move: it is rivaled, childless and unproved.
+// Due is a node that waits for a move: it is rivaled and childless, and neither
+// it nor a rival is proved.
 type Due struct {
 	Node chain.Node
 	Path uint64 // the sum of the local timers on the way down to it, and its own
@@ -133,7 +134,7 @@ func (g *Game) Due(top chain.Node) []Due {
 		case s.bisected():
 			visit(height-1, s.left, path)
 			visit(height-1, s.right, path)
-		default:
+		case !s.refuted:
 			due = append(due, Due{g.node(height, id), path})
 		}
 	}

@@ -5,11 +5,17 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/wire"
 )
 
-const nodeSize = 8 + 32 + 32 + 3*4 + 1
+const nodeSize = 8 + 32 + 32 + 3*4 + 1 + 4
 
 // AppendBinary appends a snapshot of the game, taken between two blocks. The
 // same blocks always give the same bytes. It never fails.
-func (g *Game) AppendBinary(b []byte) ([]byte, error) {
+func (g *Game) AppendBinary(b []byte) ([]byte, error) { return g.appendSnapshot(b, true), nil }
+
+// AppendMirror appends a snapshot without the published spans, which make up
+// most of a large game. It can be read and can Follow, but cannot be played on.
+func (g *Game) AppendMirror(b []byte) []byte { return g.appendSnapshot(b, false) }
+
+func (g *Game) appendSnapshot(b []byte, withPublished bool) []byte {
 	w := wire.Writer(b)
 	w.U64(g.epoch)
 	w.B32(g.start)
@@ -29,9 +35,15 @@ func (g *Game) AppendBinary(b []byte) ([]byte, error) {
 			w.U32(uint32(s.right))
 			w.U32(uint32(s.timer(g.ticks)))
 			w.Bool(s.proved)
+			// A bisected node has passed its spans on, and a single span says nothing new.
+			published := l.published[id]
+			if !withPublished || s.bisected() || len(published) < 2 {
+				published = nil
+			}
+			wire.WriteList(&w, published, func(span merkle.Hash, w *wire.Writer) { w.B32(span) })
 		}
 	}
-	return w, nil
+	return w
 }
 
 // UnmarshalBinary replaces the game with a snapshot. The game may be the zero value.
@@ -66,15 +78,21 @@ func (g *Game) readNode(r *wire.Reader, height int) bool {
 	n := g.Root(merkle.Hash{})
 	n.Height, n.Start, n.Base, n.Span = height, r.U64(), r.B32(), r.B32()
 	left, right, timer, proved := nodeID(r.U32()), nodeID(r.U32()), int32(r.U32()), r.Bool()
+	published := wire.ReadList(r, len(merkle.Hash{}), func(r *wire.Reader) merkle.Hash { return r.B32() })
+	if published != nil && !foldsTo(n, published) {
+		return false
+	}
 
 	l := &g.levels[height]
-	if want := nodeID(len(l.facts)); g.add(n) != want || timer < 0 || timer > g.ticks {
+	if want := nodeID(len(l.facts)); g.add(n, published) != want || timer < 0 || timer > g.ticks {
 		return false
 	}
 	s := &l.states[len(l.states)-1]
-	s.left, s.right, s.born, s.proved = left, right, g.ticks-timer, proved
-	if left == none && right == none {
-		return !proved || height == 0
+	s.left, s.right, s.born = left, right, g.ticks-timer
+	if proved && height == 0 {
+		g.markProved(nodeID(len(l.states) - 1))
+	} else if proved {
+		return false
 	}
-	return height > 0 && !proved && min(left, right) >= 0 && max(left, right) < g.levels[height-1].old
+	return left == none && right == none || height > 0 && min(left, right) >= 0 && max(left, right) < g.levels[height-1].old
 }

@@ -110,22 +110,10 @@ func plus(local, path int32) int32 {
 	return local + path
 }
 
-// refute marks each leaf that has a proved rival. In a false context the judge
-// may accept several rivals, which then refute one another.
+// refute marks each leaf that has a proved rival.
 func (l *level) refute() {
-	for eldest := range nodeID(len(l.facts)) {
-		if l.facts[eldest].eldest != eldest {
-			continue
-		}
-		proved := 0
-		for id := range l.rivals(eldest) {
-			if l.states[id].proved {
-				proved++
-			}
-		}
-		for id := range l.rivals(eldest) {
-			s := &l.states[id]
-			s.refuted = proved > 1 || proved == 1 && !s.proved
-		}
+	for id := range l.states {
+		s := &l.states[id]
+		s.refuted = !s.proved && l.states[l.facts[id].eldest].settled
 	}
 }

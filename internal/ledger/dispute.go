@@ -29,23 +29,20 @@ func (d *Draft) claim(sender chain.Account, m chain.Claim) chain.Reason {
 	if reason := l.inPlay(m.Epoch); reason != chain.OK {
 		return reason
 	}
-	_, exists := l.game.Info(l.game.Root(m.Span))
+	if reason := l.checkEnd(m); reason != chain.OK {
+		return reason
+	}
+	// This comes before the bond, which a validator that sends its claim again has locked.
+	if reason := l.game.CanClaim(m.Span); reason != chain.OK {
+		return reason
+	}
 	switch {
-	case len(m.Path) != l.constants.TraceBits:
-		return chain.Malformed
-	case !trace.EndsWith(m.Span, 0, m.End, m.Path):
-		return chain.BadProof
-	case !l.game.EntryOpen():
-		return chain.Late
-	case exists:
-		// Before the bond, which a validator that sends its claim again has locked.
-		return chain.Duplicate
 	case seat.Claims >= l.constants.ClaimQuota:
 		return chain.OverQuota
 	case seat.Free < l.constants.Bond:
 		return chain.Unbonded
 	}
-	if reason := l.game.Claim(m.Span); reason != chain.OK {
+	if reason := l.game.Claim(m.Span, m.Spans); reason != chain.OK {
 		return reason
 	}
 	seat.Free -= l.constants.Bond
@@ -56,11 +53,34 @@ func (d *Draft) claim(sender chain.Account, m chain.Claim) chain.Reason {
 	return chain.OK
 }
 
-func (d *Draft) bisect(m chain.Bisect) chain.Reason {
-	if reason := d.l.inPlay(m.Node.Epoch); reason != chain.OK {
+// checkEnd makes sure that a claim has the right width, and that the last span
+// that it publishes ends in the state that it asserts.
+func (l *Ledger) checkEnd(m chain.Claim) chain.Reason {
+	bits := l.constants.TraceBits
+	width := l.constants.SplitWidth(bits)
+	switch {
+	case len(m.Spans) != 1<<width, len(m.Path) != bits-width:
+		return chain.Malformed
+	case !trace.EndsWith(m.Spans[len(m.Spans)-1], 1<<bits-1<<len(m.Path), m.End, m.Path):
+		return chain.BadProof
+	}
+	return chain.OK
+}
+
+// split insists on the full width. Narrower splits would let the liars make more
+// moves, and so fill more blocks, than the bound on the wait allows for.
+func (d *Draft) split(m chain.Split) chain.Reason {
+	l := d.l
+	if reason := l.inPlay(m.Node.Epoch); reason != chain.OK {
 		return reason
 	}
-	return d.l.game.Bisect(m)
+	if reason := l.game.CanSplit(m.Node); reason != chain.OK {
+		return reason
+	}
+	if len(m.Spans) != 1<<l.constants.SplitWidth(m.Node.Height) {
+		return chain.Malformed
+	}
+	return l.game.Split(m)
 }
 
 // prove asks the game first, so that the judge works only on moves that count.

@@ -86,8 +86,8 @@ func (d *Draft) tryGameMove(e chain.Entry) (reason chain.Reason) {
 	case chain.Claim:
 		sender, _ := d.l.accounts.find(e.Sender)
 		reason = d.claim(sender, m)
-	case chain.Bisect:
-		reason = d.bisect(m)
+	case chain.Split:
+		reason = d.split(m)
 	case chain.Prove:
 		reason = d.prove(m)
 	case chain.PayPage:
@@ -145,7 +145,7 @@ func (d *Draft) seal(timeMillis int64) *chain.Block {
 	l, out := d.l, &d.outcome
 	out.Tick = !d.LaneFull()
 	if l.game != nil {
-		l.game.EndBlock(out.Tick)
+		out.Game = l.game.EndBlock(out.Tick)
 		if winner, ok := l.game.Winner(); ok {
 			d.confirm(winner)
 		}

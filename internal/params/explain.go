@@ -26,7 +26,7 @@ func (t table) row(name string, value any, format string, args ...any) {
 func (p Params) explainSafety(t table) {
 	c := p.Constants
 	fmt.Fprintln(t, "Why a lie cannot win, in ticks")
-	t.row("path_moves", p.PathMoves, "1 claim + %d bisections + 1 proof", c.TraceBits)
+	t.row("path_moves", p.PathMoves, "1 claim + %d splits + 1 proof, with up to %d levels of halves in a move", p.PathMoves-2, c.SplitLevels)
 	t.row("censorship_budget", p.CensorshipBudget, "in which honest moves are kept out")
 	t.row("absence_budget", p.AbsenceBudget, "in which the honest validator is down, cut off or computing")
 	t.row("stall_ticks", p.StallTicks, "%d x %d + %d + %d: the highest total that a lie can reach",
@@ -41,8 +41,8 @@ func (p Params) explainDelay(t table) {
 	}
 	fmt.Fprintf(t, "\nWhy the delay is bounded, in blocks; %d game moves or %d bytes fill one\n", c.LaneMoves, c.LaneBytes-chain.MaxProofSize)
 	t.row("max_claims", n, "%d seats x %d claims", c.Seats, c.ClaimQuota)
-	t.row("small_moves", p.SmallMoves, "2 x %d + 2 x %d x %d claims and bisections, by everyone together", n, c.TraceBits-1, n-1)
-	t.row("proofs", p.Proofs, "2 x %d", n-1)
+	t.row("small_moves", p.SmallMoves, "%d claims + %d x 2 x %d splits, by everyone together", n, p.PathMoves-2, n-1)
+	t.row("proofs", p.Proofs, "one for each place at which %d histories part", n)
 	fills("small_move_blocks", p.SmallMoveBlocks, p.SmallMoves, chain.MaxMoveSize)
 	fills("proof_blocks", p.ProofBlocks, p.Proofs, chain.MaxProofSize)
 	fills("payout_blocks", p.PayoutBlocks, fmt.Sprint("2 epochs x ", chain.Pages(uint32(c.EpochMessages()))), chain.MaxMoveSize)

@@ -82,9 +82,9 @@ func describeEntries(entries []chain.Entry, id chain.ID) []object {
 		case chain.Call:
 			d["allowance"], d["argument"], d["seed"] = m.Allowance, m.Argument, m.Seed
 		case chain.Claim:
-			d["epoch"], d["span"], d["end"] = m.Epoch, m.Span, m.End
-		case chain.Bisect:
-			d["node"], d["left"], d["right"] = m.Node, m.Left, m.Right
+			d["epoch"], d["span"], d["spans"], d["end"] = m.Epoch, m.Span, m.Spans, m.End
+		case chain.Split:
+			d["node"], d["spans"] = m.Node, m.Spans
 		case chain.Prove:
 			d["node"] = m.Node
 		case chain.PayPage:

@@ -3,7 +3,6 @@ package replica
 import (
 	"bytes"
 	"cmp"
-	"slices"
 	"sync"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -60,7 +59,7 @@ func (s *shelf) add(height uint64, encoded []byte) *cachedBlock {
 		delete(s.blocks, s.order[0])
 		s.order = s.order[1:]
 	}
-	b := &cachedBlock{encoded, sync.OnceValues(func() ([]byte, error) { return withoutUsers(encoded) })}
+	b := &cachedBlock{encoded, sync.OnceValues(func() ([]byte, error) { return withoutEntries(encoded) })}
 	s.blocks[height], s.order = b, append(s.order, height)
 	s.bytes += 2 * len(encoded) // for both forms
 	return b
@@ -104,15 +103,11 @@ func (c *blockCache) part(height uint64, gameOnly bool, offset int) (part []byte
 	return bytes.Clone(encoded[offset:end]), uint32(len(encoded) - end), nil
 }
 
-func withoutUsers(encoded []byte) ([]byte, error) {
+func withoutEntries(encoded []byte) ([]byte, error) {
 	b, err := chain.DecodeBlock(encoded)
 	if err != nil {
 		return nil, err
 	}
-	all := len(b.Entries)
-	b.Entries = slices.DeleteFunc(b.Entries, func(e chain.Entry) bool { return !e.Move.Kind().Game() })
-	if len(b.Entries) == all {
-		return encoded, nil
-	}
+	b.Entries = nil
 	return b.Encode(), nil
 }

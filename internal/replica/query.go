@@ -173,7 +173,7 @@ func describeGame(l *ledger.Ledger, withGraph bool) *api.GameResponse {
 		})
 	}
 	if withGraph {
-		answer.Game.Graph, _ = g.AppendBinary(nil) // it cannot fail
+		answer.Game.Graph = g.AppendMirror(nil)
 	}
 	return answer
 }

@@ -30,10 +30,13 @@ func (s *Scenario) settleConstants(d *document) error {
 		derive("block_moves", &c.BlockMoves, c.LaneMoves*4/3+1, "a third more than the game lane")
 	}
 
-	if uint64(c.TraceBits+2)*c.TicksPerMove >= c.Window && d.has("chain.window") {
+	if c.SplitLevels < 1 {
+		return checkConstants(d, *c) // the length of a path cannot be worked out
+	}
+	if pathTicks(*c) >= c.Window && d.has("chain.window") {
 		derive("ticks_per_move", &c.TicksPerMove, 1, "to fit the window")
 	}
-	path := uint64(c.TraceBits+2) * c.TicksPerMove
+	path := pathTicks(*c)
 	stall := func() uint64 { return path + c.CensorshipBudget + c.AbsenceBudget }
 	if stall() >= c.Window {
 		derive("window", &c.Window, stall()+stall()/14+1, "to exceed the longest stall")
@@ -55,6 +58,9 @@ func (s *Scenario) settleConstants(d *document) error {
 	derive("epoch_blocks", &c.EpochBlocks, s.LoadPlan().Blocks(*c), "what the load needs")
 	return nil
 }
+
+// pathTicks is the time that the honest moves on one path may take.
+func pathTicks(c chain.Constants) uint64 { return c.PathMoves() * c.TicksPerMove }
 
 func checkConstants(d *document, c chain.Constants) error {
 	err := c.Validate()

@@ -85,7 +85,7 @@ func (b *band) play() {
 		g.EndBlock(false)
 	}
 	for _, s := range b.stories {
-		for _, move := range strategy.Moves(b.r.game, s) {
+		for _, move := range strategy.Moves(b.w.Constants, b.r.game, s) {
 			about := subjectOf(move)
 			if !b.outbox.waiting[about] && (about.kind == chain.KindClaim || ready && b.wants(about.node)) {
 				moves = append(moves, move)
@@ -159,7 +159,7 @@ func (b *band) vandalize() {
 	w, r := b.w, b.r
 	moves := []chain.Move{
 		chain.PayPage{Epoch: max(r.Epoch-1, 1), Page: r.truth.paying(theft).page},
-		strategy.Claim(r.Epoch+2, r.truth.bits, r.truth),
+		strategy.Claim(w.Constants, r.Epoch+2, r.truth),
 	}
 	for _, f := range w.defender.flying {
 		if spoiled, ok := spoil(f.entry.Move); ok {
@@ -168,7 +168,7 @@ func (b *band) vandalize() {
 	}
 	// These two would be legal, but for the time and for the sender. A move that
 	// waits may become legal, so they are sent only to an empty pool.
-	fresh := strategy.Claim(r.Epoch, r.truth.bits, r.truth.fork(0, 3+w.salt))
+	fresh := strategy.Claim(w.Constants, r.Epoch, r.truth.fork(0, 3+w.salt))
 	switch ticks := r.game.Ticks(); {
 	case w.pool.Len() > 0:
 	case ticks >= w.Constants.Window && ticks < 2*w.Constants.Window && !w.FullBlocksTick:
@@ -184,8 +184,9 @@ func spoil(move chain.Move) (chain.Move, bool) {
 	case chain.Claim:
 		m.End[0]++
 		return m, true
-	case chain.Bisect:
-		m.Left[8]++
+	case chain.Split:
+		m.Spans = slices.Clone(m.Spans)
+		m.Spans[len(m.Spans)/2][8]++
 		return m, true
 	case chain.Prove:
 		m.Witness = nil

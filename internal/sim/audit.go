@@ -40,7 +40,7 @@ type Tally struct {
 	Blocks      uint64 `json:"blocks"`
 	FullBlocks  uint64 `json:"full_blocks"`
 	FalseClaims uint64 `json:"false_claims"`
-	Moves       uint64 `json:"moves"` // claims, bisections and proofs
+	Moves       uint64 `json:"moves"` // claims, splits and proofs
 	HonestMoves uint64 `json:"honest_moves"`
 	Refused     uint64 `json:"refused"`
 	Eliminated  uint64 `json:"eliminated"` // epochs decided before the winner's total reached the window
@@ -165,14 +165,17 @@ func (w *world) auditVerdict(r *round, winner int) {
 	if bound := c.Window + c.Bounds().StallTicks; r.ticks > bound {
 		w.broke(TickBound, "epoch %d took %d ticks, and the bound is %d", r.Epoch, r.ticks, bound)
 	}
-	if bound := moveBound(c.TraceBits, len(claims)); r.moves > min(bound, c.Bounds().SmallMoves+c.Bounds().Proofs) {
+	if bound := moveBound(c, len(claims)); r.moves > min(bound, c.Bounds().SmallMoves+c.Bounds().Proofs) {
 		w.broke(MoveBound, "%d claims caused %d moves, and the bound is %d", len(claims), r.moves, bound)
 	}
 }
 
-// moveBound counts each claim and its bisection, and at every lower height a
-// move on both sides of each of the n - 1 places where n histories part.
-func moveBound(bits, n int) uint64 { return uint64(2*n + 2*bits*(n-1)) }
+// moveBound counts n claims, and what follows from each of the n - 1 places where
+// n histories part: a split on both sides at every height that has one, and a proof.
+func moveBound(c chain.Constants, n int) uint64 {
+	splits := (c.TraceBits - 1) / c.SplitLevels
+	return uint64(n + (2*splits+1)*(n-1))
+}
 
 func (w *world) auditPayouts(payouts []chain.Payout) {
 	c, height := w.Constants, w.ledger.Height()

@@ -51,7 +51,7 @@ func (w *world) honestMoves() []chain.Move {
 		if r.confirmed {
 			moves = append(moves, chain.PayPage{Epoch: r.Epoch, Page: r.truth.page})
 		} else {
-			moves = append(moves, w.defender.answer(r)...)
+			moves = append(moves, w.defender.answer(w.Constants, r)...)
 		}
 	}
 	return moves
@@ -59,14 +59,14 @@ func (w *world) honestMoves() []chain.Move {
 
 // answer plays the validator's own agenda. As on many cores, the answers do not
 // finish in the order in which they were started.
-func (d *defender) answer(r *round) []chain.Move {
+func (d *defender) answer(c chain.Constants, r *round) []chain.Move {
 	d.agenda.Plan(r.game, &r.claim)
 	var started []chain.Node
 	for n, ok := d.agenda.Start(); ok; n, ok = d.agenda.Start() {
 		started = append(started, n)
 	}
 	for _, n := range slices.Backward(started) {
-		d.agenda.Finish(n, strategy.Answer(n, r.truth))
+		d.agenda.Finish(n, strategy.Answer(c, n, r.truth))
 	}
 	return d.agenda.Ready()
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math/bits"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 )
@@ -16,8 +17,8 @@ func subjectOf(move chain.Move) subject {
 	s := subject{kind: move.Kind()}
 	switch m := move.(type) {
 	case chain.Claim:
-		s.node = chain.Node{Epoch: m.Epoch, Height: len(m.Path), Span: m.Span}
-	case chain.Bisect:
+		s.node = chain.Node{Epoch: m.Epoch, Height: len(m.Path) + bits.Len(uint(len(m.Spans))) - 1, Span: m.Span}
+	case chain.Split:
 		s.node = m.Node
 	case chain.Prove:
 		s.node = m.Node

@@ -122,7 +122,8 @@ func Draw(seed, game uint64, flaws Flaws) Scenario {
 
 func drawConstants(rng *rand.Rand) chain.Constants {
 	c := chain.Reference()
-	c.TraceBits, c.EpochBlocks = 10+rng.IntN(3), 1+rng.Uint64N(3)
+	c.TraceBits, c.EpochBlocks = 10+rng.IntN(7), 1+rng.Uint64N(3)
+	c.SplitLevels = 1 + rng.IntN(chain.MaxSplitLevels)
 	c.LaneMoves, c.LaneBytes = pick[uint64](rng, 1, 2, 3, 4, 8, 64), chain.MaxProofSize*(2+rng.Uint64N(3))
 	c.BlockMoves = c.LaneMoves + 1 + rng.Uint64N(2)
 	c.Seats, c.ClaimQuota, c.Bond = 2+rng.Uint64N(6), 1+rng.Uint64N(5), 1000

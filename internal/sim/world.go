@@ -172,7 +172,7 @@ func (w *world) begin(closed chain.Close) {
 		truth: blankStory(c.TraceBits, w.witness).paying(truePayout),
 		game:  game.New(closed.Epoch, closed.Start, c.TraceBits, c.Window),
 	}
-	r.claim = strategy.Claim(closed.Epoch, c.TraceBits, r.truth)
+	r.claim = strategy.Claim(c, closed.Epoch, r.truth)
 	w.disputed, w.rounds = r, append(w.rounds, r)
 	for _, g := range w.Groups {
 		r.bands = append(r.bands, w.muster(g, r))

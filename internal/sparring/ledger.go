@@ -28,7 +28,7 @@ type Ledger struct {
 	mu       sync.Mutex
 	rules    *ledger.Ledger
 	pool     *pool.Pool[ticket]
-	blocks   []*chain.Block // without their users' entries and messages
+	blocks   []*chain.Block // without their entries and messages
 	inboxes  map[uint64][]chain.Message
 	grew     chan struct{} // closed by the next block
 	salt     uint64
@@ -92,11 +92,6 @@ func (l *Ledger) Commit() (*chain.Block, error) {
 	kept := *b
 	kept.Outcome.Messages = nil
 	kept.Entries = nil
-	for _, e := range b.Entries {
-		if e.Move.Kind().Game() {
-			kept.Entries = append(kept.Entries, e)
-		}
-	}
 	l.blocks = append(l.blocks, &kept)
 	close(l.grew)
 	l.grew = make(chan struct{})
@@ -208,13 +203,9 @@ func (l *Ledger) Survey(context.Context) (validator.Survey, error) {
 	if r.Game() == nil {
 		return s, nil
 	}
-	graph, err := r.Game().AppendBinary(nil)
-	if err != nil {
-		return s, err
-	}
 	disputed, _ := r.Epoch(r.Game().Epoch())
 	s.Game, s.Close = new(game.Game), closeOf(disputed)
-	return s, s.Game.UnmarshalBinary(graph)
+	return s, s.Game.UnmarshalBinary(r.Game().AppendMirror(nil))
 }
 
 func closeOf(e ledger.Epoch) chain.Close {

@@ -9,25 +9,23 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/trace"
 )
 
-// Liar claims a history that is true but for one leaf, and bisects toward that
+// Liar claims a history that is true but for one leaf, and splits toward that
 // leaf whenever it may. Its moves are worked out in advance.
 type Liar struct {
 	key     chain.Key
 	Claim   chain.Claim
 	claimed bool
-	path    []chain.Bisect // those that it has yet to send, from the top down
+	path    []chain.Split // those that it has yet to send, from the top down
 }
 
 // NewLiar returns a liar about the leaf at a position of the true history h.
-func NewLiar(key chain.Key, closed chain.Close, bits int, h strategy.History, at uint64) *Liar {
-	f := overlay.Leaf(h, bits, at, falseLeaf(at, h.Span(at, 0)))
-	l := &Liar{key: key, Claim: strategy.Claim(closed.Epoch, bits, f)}
-	for n := (chain.Node{Epoch: closed.Epoch, Height: bits, Base: closed.Start, Span: l.Claim.Span}); n.Height > 0; {
-		bisect := strategy.Answer(n, f).(chain.Bisect)
-		l.path = append(l.path, bisect)
-		left, right := bisect.Children()
-		if n = left; at >= right.Start {
-			n = right
+func NewLiar(key chain.Key, c chain.Constants, closed chain.Close, h strategy.History, at uint64) *Liar {
+	f := overlay.Leaf(h, c.TraceBits, at, falseLeaf(at, h.Span(at, 0)))
+	l := &Liar{key: key, Claim: strategy.Claim(c, closed.Epoch, f)}
+	root := chain.Node{Epoch: closed.Epoch, Height: c.TraceBits, Base: closed.Start, Span: l.Claim.Span}
+	for _, n := range strategy.Path(c, root, f, at) {
+		if n.Height > 0 {
+			l.path = append(l.path, strategy.Answer(c, n, f).(chain.Split))
 		}
 	}
 	return l

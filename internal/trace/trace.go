@@ -63,6 +63,23 @@ func Join(start uint64, height int, left, right merkle.Hash) (merkle.Hash, bool)
 	return left, true
 }
 
+// Fold is the span of the 2^height leaves from start, given the spans of its
+// equal parts from left to right. It reports false if their number is not a power
+// of two that fits the height, or if any Join on the way up fails.
+func Fold(start uint64, height int, spans []merkle.Hash) (merkle.Hash, bool) {
+	if len(spans) == 1 {
+		return spans[0], true
+	}
+	if len(spans) == 0 || len(spans)%2 == 1 || height <= 0 {
+		return merkle.Hash{}, false
+	}
+	half := len(spans) / 2
+	left, leftOK := Fold(start, height-1, spans[:half])
+	right, rightOK := Fold(start+1<<(height-1), height-1, spans[half:])
+	span, ok := Join(start, height, left, right)
+	return span, leftOK && rightOK && ok
+}
+
 // RightBase is the base of a node's right child.
 func RightBase(base, left merkle.Hash) merkle.Hash { return merkle.Pair(base, left) }
 

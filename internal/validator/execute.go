@@ -77,9 +77,9 @@ func (s *session) restoreOlder(ctx context.Context, p position) error {
 // derive executes an epoch as its messages arrive, and returns once it is
 // closed, hashed and rehearsed.
 func (s *session) derive(ctx context.Context, epoch uint64, start *machine.State) (*truth, error) {
-	bits := s.Genesis.Constants.TraceBits
+	c := s.Genesis.Constants
 	h, err := history.New(start, s.Genesis.Program, history.Options{
-		Bits: bits, Cores: s.Cores, Dir: s.historyDir(epoch), Log: s.Log,
+		Bits: c.TraceBits, Cores: s.Cores, Dir: s.historyDir(epoch), Log: s.Log,
 	})
 	if err != nil {
 		return nil, err
@@ -96,7 +96,7 @@ func (s *session) derive(ctx context.Context, epoch uint64, start *machine.State
 	if err := h.Wait(ctx); err != nil {
 		return nil, err
 	}
-	t := &truth{context: h.Context(), history: h, claim: strategy.Claim(epoch, bits, h), end: h.End()}
+	t := &truth{constants: c, context: h.Context(), history: h, claim: strategy.Claim(c, epoch, h), end: h.End()}
 	switch {
 	case t.context.Start != closed.Start:
 		return nil, fmt.Errorf("%w: epoch %d starts in %s, not in %s", ErrFalseConfirmed, epoch, closed.Start, t.context.Start)

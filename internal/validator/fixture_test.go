@@ -178,7 +178,7 @@ func (w *world) closeEpoch(players ...*sparring.Player) {
 func (w *world) lie(positions ...uint64) {
 	for i, at := range positions {
 		key := w.key(chain.Account(firstLiar + i%(firstUser-firstLiar)))
-		w.liars = append(w.liars, sparring.NewLiar(key, w.closed, bits, w.truth, at))
+		w.liars = append(w.liars, sparring.NewLiar(key, w.genesis.Constants, w.closed, w.truth, at))
 	}
 }
 

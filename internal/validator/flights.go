@@ -36,7 +36,7 @@ func idOf(move chain.Move) errandID {
 	switch m := move.(type) {
 	case chain.Claim:
 		id.node.Epoch = m.Epoch
-	case chain.Bisect:
+	case chain.Split:
 		id.node = m.Node
 	case chain.Prove:
 		id.node = m.Node

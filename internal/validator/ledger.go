@@ -17,7 +17,7 @@ import (
 type Ledger interface {
 	// Survey describes the ledger as it is now.
 	Survey(ctx context.Context) (Survey, error)
-	// Follow yields the blocks from a height on. Users' entries may be left out.
+	// Follow yields the blocks from a height on. Their entries may be left out.
 	Follow(ctx context.Context, from uint64) iter.Seq2[*chain.Block, error]
 	// Submit returns once every move of the envelope is applied or refused.
 	Submit(ctx context.Context, e chain.Envelope) ([]chain.Receipt, error)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/game"
 )
 
@@ -64,10 +65,8 @@ func (m *mirror) follow(b *chain.Block) error {
 			return err
 		}
 	}
-	for _, e := range b.Entries {
-		if p, ok := e.Move.(chain.PayPage); ok {
-			m.pay(p.Epoch, p.Number)
-		}
+	for _, p := range o.Payouts {
+		m.pay(p.Epoch, p.Number/abi.PageRecords)
 	}
 	if len(o.Messages) > 0 {
 		m.open.count, m.open.newest = o.FirstMessage+uint32(len(o.Messages)), chunks(o.Messages)

@@ -32,11 +32,12 @@ func (e *UnprovableError) Unwrap() error { return e.Err }
 
 // truth is a closed epoch, executed, with every move for it ready to be made.
 type truth struct {
-	context trace.Context
-	history strategy.History
-	claim   chain.Claim
-	end     *machine.State
-	outbox  outbox
+	constants chain.Constants
+	context   trace.Context
+	history   strategy.History
+	claim     chain.Claim
+	end       *machine.State
+	outbox    outbox
 }
 
 // outbox is the moves that pay an epoch's withdrawals, by page.
@@ -53,14 +54,14 @@ func outboxOf(c chain.Close, end *machine.State) outbox {
 
 // answer works out the move for a true node, and checks it as the ledger will.
 func (t *truth) answer(n chain.Node) (chain.Move, error) {
-	move := strategy.Answer(n, t.history)
+	move := strategy.Answer(t.constants, n, t.history)
 	var err error
 	switch m := move.(type) {
 	case chain.Prove:
 		err = judge.Check(t.context, n.Start, n.Base, n.Span, m.Witness)
-	case chain.Bisect:
-		if span, ok := trace.Join(n.Start, n.Height, m.Left, m.Right); !ok || span != n.Span {
-			err = errors.New("the halves do not make the span")
+	case chain.Split:
+		if span, ok := trace.Fold(n.Start, n.Height, m.Spans); !ok || span != n.Span {
+			err = errors.New("the published spans do not make the span")
 		}
 	}
 	if err != nil {
@@ -73,8 +74,8 @@ func (t *truth) answer(n chain.Node) (chain.Move, error) {
 // sample of leaves, and then to the judge. The sample holds the edges of the
 // history and of its execution, and random leaves up to the halt.
 func (t *truth) rehearse(halt uint64, cores int) error {
-	if t.claim.End != t.end.Root() || !trace.EndsWith(t.claim.Span, 0, t.claim.End, t.claim.Path) {
-		return &UnprovableError{t.claim.Epoch, errors.New("it does not end in the state that was executed")}
+	if err := t.checkClaim(); err != nil {
+		return &UnprovableError{t.claim.Epoch, err}
 	}
 	last := uint64(1)<<t.context.Bits - 1
 	halt = min(halt, last)
@@ -90,17 +91,23 @@ func (t *truth) rehearse(halt uint64, cores int) error {
 	return g.Wait()
 }
 
+func (t *truth) checkClaim() error {
+	c, bits := t.claim, t.context.Bits
+	if span, ok := trace.Fold(0, bits, c.Spans); !ok || span != c.Span {
+		return errors.New("the spans that its claim publishes do not make the claim")
+	}
+	if c.End != t.end.Root() || !trace.EndsWith(c.Spans[len(c.Spans)-1], 1<<bits-1<<len(c.Path), c.End, c.Path) {
+		return errors.New("it does not end in the state that was executed")
+	}
+	return nil
+}
+
 func (t *truth) descend(at uint64) error {
-	n := chain.Node{Epoch: t.claim.Epoch, Height: t.context.Bits, Base: t.context.Start, Span: t.claim.Span}
-	for {
-		move, err := t.answer(n)
-		bisect, ok := move.(chain.Bisect)
-		if !ok {
+	root := chain.Node{Epoch: t.claim.Epoch, Height: t.context.Bits, Base: t.context.Start, Span: t.claim.Span}
+	for _, n := range strategy.Path(t.constants, root, t.history, at) {
+		if _, err := t.answer(n); err != nil {
 			return err
 		}
-		left, right := bisect.Children()
-		if n = left; at >= right.Start {
-			n = right
-		}
 	}
+	return nil
 }
