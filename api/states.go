@@ -1,0 +1,21 @@
+package api
+
+import (
+	"github.com/kestrel-bridge/kestrel/internal/parts"
+)
+
+// MaxParts is the most parts that one call of the service States may name.
+const MaxParts = 64
+
+// MaxPartMessage holds any message of the service States, even in JSON.
+const MaxPartMessage = parts.MaxSize*4/3 + 1<<10
+
+// NewPartID is id in the schema's form.
+func NewPartID(id parts.ID) *PartID { return &PartID{Hash: id.Hash.String(), Index: id.Index} }
+
+// Parse is the inverse of NewPartID.
+func (p *PartID) Parse() (parts.ID, error) {
+	id := parts.ID{Index: p.GetIndex()}
+	err := id.Hash.UnmarshalText([]byte(p.GetHash()))
+	return id, err
+}
