@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/guest/guesttest"
+	"github.com/kestrel-bridge/kestrel/internal/needs"
 )
 
 //go:embed miner/miner.elf
@@ -22,9 +23,7 @@ func FuzzMiner(f *testing.F) { guesttest.Fuzz(f, miner) }
 // Compilers differ, so a new build is held to the rules and not to the committed bytes.
 func TestANewBuildOfTheMinerKeepsTheRules(t *testing.T) {
 	const gcc = "riscv64-unknown-elf-gcc"
-	if _, err := exec.LookPath(gcc); err != nil && os.Getenv("CI") != "true" {
-		t.Skip("needs " + gcc)
-	}
+	needs.Program(t, gcc)
 	file := filepath.Join(t.TempDir(), "miner.elf")
 	if out, err := exec.Command("sh", "miner/build.sh", file).CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)

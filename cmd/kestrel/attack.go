@@ -12,7 +12,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/attack"
-	"github.com/kestrel-bridge/kestrel/internal/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/genesis/genesisdir"
 	"github.com/kestrel-bridge/kestrel/internal/record"
 )
 
@@ -33,7 +33,7 @@ func (*attackCmd) Help() string {
 }
 
 func (c *attackCmd) Run(ctx context.Context) (err error) {
-	g, err := genesis.Read(c.Genesis)
+	g, err := genesisdir.Read(c.Genesis)
 	if err != nil {
 		return err
 	}

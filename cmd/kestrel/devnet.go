@@ -12,7 +12,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/cluster"
-	"github.com/kestrel-bridge/kestrel/internal/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/genesis/genesisdir"
 )
 
 type devnetCmd struct {
@@ -61,7 +61,7 @@ func (c *devnetCmd) open() (*cluster.Cluster, error) {
 }
 
 func (c *devnetCmd) announce(devnet *cluster.Cluster) error {
-	g, err := genesis.ReadManifest(filepath.Join(c.Dir, cluster.GenesisDir))
+	g, err := genesisdir.ReadManifest(filepath.Join(c.Dir, cluster.GenesisDir))
 	if err != nil {
 		return err
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"os/exec"
 	"regexp"
 	"strings"
 	"testing"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/needs"
 )
 
 const markup = `<img src=x onerror="alert(1)">`
@@ -21,10 +21,7 @@ const markup = `<img src=x onerror="alert(1)">`
 // TestTheExplorerInABrowser follows two withdrawals through a real dispute, on
 // a chain whose name is markup, and then through the ledger's failure.
 func TestTheExplorerInABrowser(t *testing.T) {
-	program, err := exec.LookPath("chromium")
-	if err != nil && os.Getenv("CI") != "true" {
-		t.Skip("chromium is not installed")
-	}
+	program := needs.Program(t, "chromium")
 	term := startChainWith(t, func(p *cluster.Plan) {
 		p.Name, p.Attack.Dishonest = markup, 2
 		p.Constants.Window, p.Constants.AbsenceBudget = 200, 150

@@ -7,7 +7,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/kestrel-bridge/kestrel/internal/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/genesis/genesisdir"
 	"github.com/kestrel-bridge/kestrel/internal/load"
 	"github.com/kestrel-bridge/kestrel/internal/progress"
 	"github.com/kestrel-bridge/kestrel/internal/record"
@@ -22,7 +22,7 @@ type loadCmd struct {
 }
 
 func (c *loadCmd) Run(ctx context.Context) error {
-	g, err := genesis.Read(c.Genesis)
+	g, err := genesisdir.Read(c.Genesis)
 	if err != nil {
 		return err
 	}

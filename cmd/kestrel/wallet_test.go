@@ -4,10 +4,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"os/exec"
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/kestrel-bridge/kestrel/internal/needs"
 )
 
 func TestAUserDepositsWithdrawsAndIsPaid(t *testing.T) {
@@ -61,11 +62,8 @@ func TestAPageIsPaidByHand(t *testing.T) {
 // TestTheAPIsExamples runs the shell blocks of docs/api.md, and compares what
 // they print with the blocks after them, all but the numbers.
 func TestTheAPIsExamples(t *testing.T) {
-	for _, tool := range []string{"curl", "jq"} {
-		if _, err := exec.LookPath(tool); err != nil && os.Getenv("CI") != "true" {
-			t.Skip(err)
-		}
-	}
+	needs.Program(t, "curl")
+	needs.Program(t, "jq")
 	page, err := os.ReadFile("../../docs/api.md")
 	must(t, err)
 	var script, want string

@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/genesis/genesisdir"
 	"github.com/kestrel-bridge/kestrel/internal/history"
 	"github.com/kestrel-bridge/kestrel/internal/machine"
 	"github.com/kestrel-bridge/kestrel/internal/merkle"
@@ -60,7 +61,7 @@ func newArena(ctx context.Context, d Defence, dir string) (*arena, error) {
 		return nil, err
 	}
 	genesisDir := filepath.Join(dir, "genesis")
-	if err := g.Write(genesisDir); err != nil {
+	if err := genesisdir.Write(genesisDir, g); err != nil {
 		return nil, err
 	}
 	a := new(arena)

@@ -119,7 +119,7 @@ func (c *checker) checkDeadline(e *epoch, withdrawals []settlement) {
 	}
 	_, imposedTicks := c.imposed(e.closed, c.finish(e, withdrawals))
 	budgets := c.constants.CensorshipBudget + c.constants.AbsenceBudget
-	deadline := e.closed + c.constants.Window + c.constants.Bounds().DisputeBound + imposedTicks - min(imposedTicks, budgets)
+	deadline := e.closed + c.constants.Window + disputeBound(c.constants) + imposedTicks - min(imposedTicks, budgets)
 	for number, s := range withdrawals {
 		switch {
 		case s.settled > deadline:

@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/internal/attack"
 	"github.com/kestrel-bridge/kestrel/internal/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/genesis/genesisdir"
 	"github.com/kestrel-bridge/kestrel/internal/load"
 	"github.com/kestrel-bridge/kestrel/internal/replica"
 )
@@ -52,7 +53,7 @@ func TestEachNodesDirectoryStandsAlone(t *testing.T) {
 	if config.Listen != ":7401" || !slices.Equal(config.Peers, []string{"10.0.0.1:7501", "two.example:7501"}) {
 		t.Errorf("got %+v", config)
 	}
-	g := must(genesis.Read(filepath.Join(elsewhere, "replica2", config.Genesis)))
+	g := must(genesisdir.Read(filepath.Join(elsewhere, "replica2", config.Genesis)))
 	if g.ID() != id || g.Accounts[2].Key != chain.KeyOf(load.Secret(5, 2)) || attack.Dishonest(5, g) != 2 {
 		t.Error("the genesis is not the one that was asked for")
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/genesis/genesisdir"
 	"github.com/kestrel-bridge/kestrel/internal/replica"
 	"github.com/kestrel-bridge/kestrel/internal/validator"
 )
@@ -55,7 +56,7 @@ func Write(dir string, g *genesis.Genesis, l Layout) error {
 	if err != nil {
 		return err
 	}
-	if err := g.Write(filepath.Join(dir, GenesisDir)); err != nil {
+	if err := genesisdir.Write(filepath.Join(dir, GenesisDir), g); err != nil {
 		return err
 	}
 	for i, papers := range credentials {

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/internal/disasm"
+	"github.com/kestrel-bridge/kestrel/internal/needs"
 	"github.com/kestrel-bridge/kestrel/internal/trace"
 )
 
@@ -39,9 +40,7 @@ func TestEffects(t *testing.T) {
 
 func TestLegalInstructionsReadAsInObjdump(t *testing.T) {
 	const objdump, origin = "riscv64-unknown-elf-objdump", 0x40_0000
-	if _, err := exec.LookPath(objdump); err != nil && os.Getenv("CI") != "true" {
-		t.Skip("needs " + objdump)
-	}
+	needs.Program(t, objdump)
 	var code []byte
 	var ours []string
 	names, random := map[string]bool{}, rand.New(rand.NewPCG(1, 1))

@@ -1,7 +1,6 @@
 // Package genesis is a chain's starting point, which every node is given as
-// part of its configuration. On disk it is a directory of three files:
-// genesis.json, which pins the other two by their digests; guest.elf; and
-// accounts.bin, with 48 bytes for each account.
+// part of its configuration. The rules import it, so it opens no files: package
+// genesisdir does that.
 package genesis
 
 import (
@@ -40,7 +39,8 @@ type Account struct {
 	Kestrel uint64 // backed by the escrow
 }
 
-const accountSize = 48
+// AccountSize is the length of one account in EncodeAccounts.
+const AccountSize = 48
 
 // Seat is a seat that is taken from the start.
 type Seat struct {
@@ -50,8 +50,8 @@ type Seat struct {
 
 // Seal checks the genesis, and pins its guest and its accounts.
 func (g *Genesis) Seal() error {
-	g.GuestDigest, g.AccountsDigest = sha256.Sum256(g.Guest), sha256.Sum256(g.encodeAccounts())
-	return g.validate()
+	g.GuestDigest, g.AccountsDigest = sha256.Sum256(g.Guest), sha256.Sum256(g.EncodeAccounts())
+	return g.Validate()
 }
 
 // ID is the id of the chain that starts from a sealed genesis.
@@ -72,9 +72,9 @@ func (g *Genesis) Balances() []uint64 {
 	return balances
 }
 
-// validate makes sure, among other things, that all the money there is fits
+// Validate makes sure, among other things, that all the money there is fits
 // in a uint64, so that no sum of balances can overflow.
-func (g *Genesis) validate() error {
+func (g *Genesis) Validate() error {
 	if err := g.Constants.Validate(); err != nil {
 		return err
 	}
@@ -108,8 +108,9 @@ func (g *Genesis) validate() error {
 	return nil
 }
 
-func (g *Genesis) encodeAccounts() []byte {
-	w := make(wire.Writer, 0, accountSize*len(g.Accounts))
+// EncodeAccounts returns the bytes that AccountsDigest pins.
+func (g *Genesis) EncodeAccounts() []byte {
+	w := make(wire.Writer, 0, AccountSize*len(g.Accounts))
 	for _, a := range g.Accounts {
 		w.B32(a.Key)
 		w.U64(a.Ledger)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/genesis/genesisdir"
 )
 
 func sample() *genesis.Genesis {
@@ -27,16 +28,16 @@ func TestReadsWhatWasWrittenAndNothingElse(t *testing.T) {
 		if err := g.Seal(); err != nil {
 			t.Fatal(err)
 		}
-		if err := g.Write(dir); err != nil {
+		if err := genesisdir.Write(dir, g); err != nil {
 			t.Fatal(err)
 		}
-		if got, err := genesis.Read(dir); err != nil || !reflect.DeepEqual(got, g) || got.ID() != g.ID() {
+		if got, err := genesisdir.Read(dir); err != nil || !reflect.DeepEqual(got, g) || got.ID() != g.ID() {
 			t.Fatalf("%v, %+v", err, got)
 		}
 		if err := os.WriteFile(filepath.Join(dir, file), make([]byte, 48), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := genesis.Read(dir); err == nil {
+		if _, err := genesisdir.Read(dir); err == nil {
 			t.Errorf("a changed %s went unnoticed", file)
 		}
 	}
@@ -53,7 +54,7 @@ func TestMoneyMustFitInAWord(t *testing.T) {
 // FuzzRead checks that any manifest is either refused or has safe constants.
 func FuzzRead(f *testing.F) {
 	dir, g := f.TempDir(), sample()
-	if err := errors.Join(g.Seal(), g.Write(dir)); err != nil {
+	if err := errors.Join(g.Seal(), genesisdir.Write(dir, g)); err != nil {
 		f.Fatal(err)
 	}
 	path := filepath.Join(dir, "genesis.json")
@@ -63,7 +64,7 @@ func FuzzRead(f *testing.F) {
 		if err := os.WriteFile(path, manifest, 0o644); err != nil {
 			t.Fatal(err)
 		}
-		if g, err := genesis.Read(dir); err == nil && g.Constants.Bounds().StallTicks >= g.Constants.Window {
+		if g, err := genesisdir.Read(dir); err == nil && g.Constants.Bounds().StallTicks >= g.Constants.Window {
 			t.Fatalf("chain %s was read with unsafe constants", g.ID())
 		}
 	})

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/internal/judge/judgetest"
 	"github.com/kestrel-bridge/kestrel/internal/machine"
+	"github.com/kestrel-bridge/kestrel/internal/needs"
 )
 
 // The machine must end as qemu does, and the judge must accept each of the
@@ -34,9 +35,7 @@ func run(t testing.TB, program []byte, bits int) *judgetest.Epoch {
 func compareWithQEMU(t *testing.T, program []byte, size int) {
 	t.Helper()
 	const qemu = "qemu-riscv64"
-	if _, err := exec.LookPath(qemu); err != nil && os.Getenv("CI") != "true" {
-		t.Skip("needs " + qemu)
-	}
+	needs.Program(t, qemu)
 	file := filepath.Join(t.TempDir(), "program")
 	if err := os.WriteFile(file, program, 0o700); err != nil {
 		t.Fatal(err)

@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/elfimage"
 	"github.com/kestrel-bridge/kestrel/internal/machine"
+	"github.com/kestrel-bridge/kestrel/internal/needs"
 )
 
 func segment(address uint64, flags elf.ProgFlag) elfimage.Segment {
@@ -79,9 +80,7 @@ void _start(void) {
 
 func TestLayoutsOfGCC(t *testing.T) {
 	const gcc = "riscv64-unknown-elf-gcc"
-	if _, err := exec.LookPath(gcc); err != nil && os.Getenv("CI") != "true" {
-		t.Skip("needs " + gcc)
-	}
+	needs.Program(t, gcc)
 	for flag, wantError := range map[string]string{
 		"-O0": "", "-O2": "", "-Wl,-N": "", "-Wl,-n": "", "-Wl,-Ttext=0x200000": "", "-Wl,-z,separate-code": "",
 		"-march=rv64imc": "-march=rv64im", "-Wl,-Tdata=0x20000000,--no-relax": "lies outside",

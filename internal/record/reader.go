@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/genesis/genesisdir"
 	"github.com/kestrel-bridge/kestrel/internal/wire"
 )
 
@@ -23,7 +23,7 @@ var ErrDamaged = errors.New("damaged record")
 // Load reads the record in dir. An event cut short at the end of a file is
 // left out, since its writer was killed before it could act on it.
 func Load(dir string) (*Record, error) {
-	g, err := genesis.Read(genesisDir(dir))
+	g, err := genesisdir.Read(genesisDir(dir))
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a record: %w", dir, err)
 	}

@@ -19,6 +19,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/genesis/genesisdir"
 )
 
 // Users is the client name under which ordinary users' traffic is recorded.
@@ -122,7 +123,7 @@ func Create(dir string, g *genesis.Genesis) error {
 			return err
 		}
 	}
-	there, err := genesis.ReadManifest(genesisDir(dir))
+	there, err := genesisdir.ReadManifest(genesisDir(dir))
 	if err != nil {
 		return err
 	}
@@ -151,7 +152,7 @@ func placeGenesis(dir string, g *genesis.Genesis) error {
 		return err
 	}
 	defer os.RemoveAll(draft)
-	if err := g.Write(genesisDir(draft)); err != nil {
+	if err := genesisdir.Write(genesisDir(draft), g); err != nil {
 		return err
 	}
 	if err := os.Rename(genesisDir(draft), genesisDir(dir)); !errors.Is(err, fs.ErrExist) {

@@ -20,6 +20,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/genesis/genesisdir"
 	"github.com/kestrel-bridge/kestrel/internal/pause"
 	"github.com/kestrel-bridge/kestrel/internal/proxy"
 )
@@ -87,7 +88,7 @@ func startCluster(t *testing.T, size int, constants chain.Constants) *cluster {
 	t.Cleanup(cancel)
 	t.Cleanup(c.network.Close)
 	dir := t.TempDir()
-	must(t, c.genesis.Write(dir))
+	must(t, genesisdir.Write(dir, c.genesis))
 	credentials, err := consensus.NewCredentials(size)
 	must(t, err)
 	for i, papers := range credentials {

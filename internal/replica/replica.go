@@ -36,7 +36,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/archive"
 	"github.com/kestrel-bridge/kestrel/internal/consensus"
-	"github.com/kestrel-bridge/kestrel/internal/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/genesis/genesisdir"
 	"github.com/kestrel-bridge/kestrel/internal/judge"
 	"github.com/kestrel-bridge/kestrel/internal/latest"
 	"github.com/kestrel-bridge/kestrel/internal/ledger"
@@ -143,7 +143,7 @@ func newReplica(replicas int, log *slog.Logger) *Replica {
 }
 
 func (r *Replica) readGenesis(dir string) (*ledger.Ledger, error) {
-	g, err := genesis.Read(dir)
+	g, err := genesisdir.Read(dir)
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kestrel-bridge/kestrel/internal/needs"
 	"github.com/kestrel-bridge/kestrel/internal/validator"
 )
 
@@ -47,9 +48,7 @@ func TestAlertsReadMetricsThatExist(t *testing.T) {
 }
 
 func TestAlertsPassPromtool(t *testing.T) {
-	if _, err := exec.LookPath("promtool"); err != nil && os.Getenv("CI") != "true" {
-		t.Skip("promtool is not installed")
-	}
+	needs.Program(t, "promtool")
 	if out, err := exec.Command("promtool", "test", "rules", "../../deploy/alerts_test.yml").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}

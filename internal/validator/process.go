@@ -11,7 +11,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/explorer"
-	"github.com/kestrel-bridge/kestrel/internal/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/genesis/genesisdir"
 	"github.com/kestrel-bridge/kestrel/internal/node"
 )
 
@@ -25,7 +25,7 @@ func Open(c Config, log *slog.Logger) (*Validator, error) {
 		o.Cores = min(c.Cores, runtime.NumCPU())
 	}
 	var err error
-	if o.Genesis, err = genesis.ReadManifest(c.Genesis); err != nil {
+	if o.Genesis, err = genesisdir.ReadManifest(c.Genesis); err != nil {
 		return nil, node.BadKey("genesis", "%v; name the genesis directory that kestrel init wrote", err)
 	}
 	if c.Key != "" {
@@ -48,7 +48,7 @@ func Open(c Config, log *slog.Logger) (*Validator, error) {
 // BalancesIn is the Balances of the genesis in a directory.
 func BalancesIn(dir string) func() ([]uint64, error) {
 	return func() ([]uint64, error) {
-		g, err := genesis.Read(dir)
+		g, err := genesisdir.Read(dir)
 		if err != nil {
 			return nil, err
 		}

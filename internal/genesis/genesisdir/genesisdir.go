@@ -1,4 +1,7 @@
-package genesis
+// Package genesisdir keeps a genesis on disk, as a directory of three files:
+// genesis.json, which pins the other two by their digests; guest.elf; and
+// accounts.bin, with 48 bytes for each account.
+package genesisdir
 
 import (
 	"bufio"
@@ -14,6 +17,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/genesis"
 )
 
 const (
@@ -23,7 +27,7 @@ const (
 )
 
 // Write stores a sealed genesis in dir.
-func (g *Genesis) Write(dir string) error {
+func Write(dir string, g *genesis.Genesis) error {
 	manifest, err := json.MarshalIndent(g, "", "  ")
 	if err != nil {
 		return err
@@ -31,7 +35,7 @@ func (g *Genesis) Write(dir string) error {
 	return errors.Join(
 		os.MkdirAll(dir, 0o755),
 		writeSynced(filepath.Join(dir, guestFile), g.Guest),
-		writeSynced(filepath.Join(dir, accountsFile), g.encodeAccounts()),
+		writeSynced(filepath.Join(dir, accountsFile), g.EncodeAccounts()),
 		writeSynced(filepath.Join(dir, manifestFile), append(manifest, '\n')),
 	)
 }
@@ -46,12 +50,12 @@ func writeSynced(path string, data []byte) error {
 }
 
 // ReadManifest reads everything but the accounts, which can be large.
-func ReadManifest(dir string) (*Genesis, error) {
+func ReadManifest(dir string) (*genesis.Genesis, error) {
 	manifest, err := os.ReadFile(filepath.Join(dir, manifestFile))
 	if err != nil {
 		return nil, err
 	}
-	g := new(Genesis)
+	g := new(genesis.Genesis)
 	decoder := json.NewDecoder(bytes.NewReader(manifest))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(g); err != nil {
@@ -67,7 +71,7 @@ func ReadManifest(dir string) (*Genesis, error) {
 }
 
 // Read reads and checks the genesis in dir.
-func Read(dir string) (*Genesis, error) {
+func Read(dir string) (*genesis.Genesis, error) {
 	g, err := ReadManifest(dir)
 	if err != nil {
 		return nil, err
@@ -80,10 +84,10 @@ func Read(dir string) (*Genesis, error) {
 		return nil, mismatch(dir, accountsFile)
 	}
 	g.Accounts = accounts
-	return g, g.validate()
+	return g, g.Validate()
 }
 
-func readAccounts(path string) ([]Account, chain.Hash, error) {
+func readAccounts(path string) ([]genesis.Account, chain.Hash, error) {
 	f, err := os.Open(path)
 	if err != nil {
 		return nil, chain.Hash{}, err
@@ -95,13 +99,13 @@ func readAccounts(path string) ([]Account, chain.Hash, error) {
 	}
 	digest := sha256.New()
 	r := bufio.NewReaderSize(io.TeeReader(f, digest), 1<<20)
-	accounts := make([]Account, min(info.Size()/accountSize, abi.MaxAccounts))
-	var b [accountSize]byte
+	accounts := make([]genesis.Account, min(info.Size()/genesis.AccountSize, abi.MaxAccounts))
+	var b [genesis.AccountSize]byte
 	for i := range accounts {
 		if _, err := io.ReadFull(r, b[:]); err != nil {
 			return nil, chain.Hash{}, err
 		}
-		accounts[i] = Account{chain.Key(b[:]), binary.LittleEndian.Uint64(b[32:]), binary.LittleEndian.Uint64(b[40:])}
+		accounts[i] = genesis.Account{Key: chain.Key(b[:]), Ledger: binary.LittleEndian.Uint64(b[32:]), Kestrel: binary.LittleEndian.Uint64(b[40:])}
 	}
 	return accounts, chain.Hash(digest.Sum(nil)), nil
 }

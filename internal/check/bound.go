@@ -1,0 +1,47 @@
+package check
+
+import (
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+)
+
+// The sizes that docs/protocol.md allows a move, in bytes.
+const (
+	largestProof = 64 << 10
+	largestOther = 5400
+)
+
+// disputeBound is D, from the table under "Why the wait is bounded" in
+// docs/protocol.md. It reads only the chain's constants, and none of the sums
+// that the bridge makes of them: a bridge that promised too much time by
+// mistake must not be given that time.
+func disputeBound(c chain.Constants) uint64 {
+	heights, claims := uint64(c.TraceBits), c.Seats*c.ClaimQuota
+	rivaled := 2 * (claims - 1) // at each height below the claims
+
+	pathMoves := 1 + heights + 1 // a claim, the bisections and a proof
+	stalled := pathMoves*c.TicksPerMove + c.CensorshipBudget + c.AbsenceBudget
+	bisections := claims + (heights-1)*rivaled
+	sending := 2 * c.TicksPerMove
+
+	sum := stalled + sending +
+		filled(c, claims+bisections, largestOther) +
+		filled(c, rivaled, largestProof) +
+		filled(c, 2*mostPages(c), largestOther) // this epoch's and the last one's
+	return 10 * roundUp(sum+sum/15, 10) // a fifteenth is the slack
+}
+
+// filled is how many blocks so many game moves of one size can keep from ticking.
+func filled(c chain.Constants, moves, size uint64) uint64 {
+	return max(roundUp(moves, c.LaneMoves), roundUp(moves*size, c.LaneBytes-largestProof))
+}
+
+// mostPages is the size of an outbox when every message that an epoch can admit is a withdrawal.
+func mostPages(c chain.Constants) uint64 {
+	leaves := uint64(1) << c.TraceBits
+	steps := leaves - leaves/64 - abi.EpochOverhead // every 64th leaf is a seal
+	return roundUp(min(abi.MaxMessages, c.BlockMoves*c.EpochBlocks, steps/abi.BasicAllowance), abi.PageRecords)
+}
+
+// roundUp divides, and counts a remainder as one more.
+func roundUp(a, b uint64) uint64 { return (a + b - 1) / b }
