@@ -20,8 +20,8 @@ var (
 		chain.Pay{To: chain.Key{1}, Amount: 2}, chain.Stake{Amount: 3}, chain.Unstake{Amount: 4},
 		chain.Deposit{To: chain.Key{5}, Amount: 6}, chain.Transfer{To: chain.Key{7}, Amount: 8},
 		chain.Withdraw{To: chain.Key{9}, Amount: 10}, chain.Call{Allowance: 11, Argument: 12, Seed: 13},
-		chain.Claim{Epoch: 1, Span: chain.Hash{2}, End: chain.Hash{3}, Path: []chain.Hash{{4}, {5}}},
-		chain.Bisect{Node: node, Left: chain.Hash{6}, Right: chain.Hash{7}},
+		chain.Claim{Epoch: 1, Span: chain.Hash{2}, Spans: []chain.Hash{{8}, {9}}, End: chain.Hash{3}, Path: []chain.Hash{{4}, {5}}},
+		chain.Split{Node: node, Spans: []chain.Hash{{6}, {7}}},
 		chain.Prove{Node: node, Witness: []byte("witness")},
 		chain.PayPage{Epoch: 1, Number: 2, Page: &chain.Page{3}},
 	}
@@ -101,8 +101,15 @@ func sampleBlock() *chain.Block {
 		Entries: envelope(moves...).Entries(),
 		Outcome: chain.Outcome{
 			Tick: true, Epoch: 1, FirstMessage: 2, FirstWithdrawal: 3, Escrow: 4, Fees: 5, Burnt: 6,
-			Messages:  []chain.Message{{Kind: 1, Allowance: 2, From: 3, To: 4, Amount: 5, Seed: 6}},
-			Payouts:   []chain.Payout{{Epoch: 1, Number: 2, Record: chain.Record{Status: 3, To: 4, Amount: 5}}},
+			Messages: []chain.Message{{Kind: 1, Allowance: 2, From: 3, To: 4, Amount: 5, Seed: 6}},
+			Payouts:  []chain.Payout{{Epoch: 1, Number: 2, Record: chain.Record{Status: 3, To: 4, Amount: 5}}},
+			Game: chain.GameChanges{
+				Claims: []chain.Hash{{1}}, Proofs: []chain.Node{{Epoch: 1, Start: 2, Base: chain.Hash{3}, Span: chain.Hash{4}}},
+				Bisections: []chain.Bisection{{
+					Node: chain.Node{Epoch: 1, Start: 2, Height: 1, Base: chain.Hash{3}, Span: chain.Hash{0: 4, 16: 5}},
+					Left: chain.Hash{4}, Right: chain.Hash{5},
+				}},
+			},
 			Confirmed: &chain.Confirmation{Epoch: 1, Span: chain.Hash{2}, End: chain.Hash{3}, Claimant: chain.Key{4}},
 			Closed:    &chain.Close{Epoch: 1, Start: chain.Hash{2}, Inbox: chain.Hash{3}, Messages: 4, Withdrawals: 5},
 		},
@@ -150,21 +157,54 @@ func TestAFullPageIsOnePage(t *testing.T) {
 
 func TestReferenceBoundsAreThoseOfTheProtocol(t *testing.T) {
 	want := chain.Bounds{
-		PathMoves: 34, StallTicks: 278, MaxClaims: 3200, SmallMoves: 204_738, Proofs: 6398,
-		SmallMoveBlocks: 134, ProofBlocks: 51, PayoutBlocks: 38, SendTicks: 4, WorstDelay: 505, DisputeBound: 540,
+		PathMoves: 6, StallTicks: 222, MaxClaims: 3200, SmallMoves: 28_792, Proofs: 3199,
+		SmallMoveBlocks: 19, ProofBlocks: 16, PayoutBlocks: 38, SendTicks: 4, WorstDelay: 299, DisputeBound: 320,
 	}
 	if got := chain.Reference().Bounds(); got != want {
 		t.Fatalf("%+v", got)
 	}
 }
 
+func TestTheLevelsAreSharedEvenlyAmongTheFewestMoves(t *testing.T) {
+	for _, tc := range []struct {
+		bits, levels int
+		want         []int
+	}{
+		{32, 7, []int{25, 18, 12, 6, 0}},
+		{32, 4, []int{28, 24, 20, 16, 12, 8, 4, 0}},
+		{15, 7, []int{10, 5, 0}},
+		{14, 7, []int{7, 0}},
+		{3, 1, []int{2, 1, 0}},
+	} {
+		c := chain.Constants{TraceBits: tc.bits, SplitLevels: tc.levels}
+		var heights []int
+		for height := tc.bits; height > 0; heights = append(heights, height) {
+			height -= c.SplitWidth(height)
+		}
+		if !reflect.DeepEqual(heights, tc.want) || c.PathMoves() != uint64(len(tc.want)+1) {
+			t.Errorf("%+v: heights %v, and %d moves on a path", tc, heights, c.PathMoves())
+		}
+	}
+}
+
+func TestTheWidestMovesFitTheirSlots(t *testing.T) {
+	spans := make([]chain.Hash, 1<<chain.MaxSplitLevels)
+	for _, m := range []chain.Move{
+		chain.Claim{Spans: spans, Path: make([]chain.Hash, 32-chain.MaxSplitLevels)}, chain.Split{Spans: spans},
+	} {
+		if size := len(chain.AppendMove(nil, m)); !chain.Fits(m) || chain.Size(m) != size {
+			t.Errorf("a %s takes %d bytes, and is counted as %d", m.Kind(), size, chain.Size(m))
+		}
+	}
+}
+
 func TestUnsafeConstantsSayWhichSumBroke(t *testing.T) {
 	c := chain.Reference()
-	if c.Window = 279; c.Validate() != nil {
+	if c.Window = 223; c.Validate() != nil {
 		t.Fatal(c.Validate())
 	}
-	c.Window = 278
-	if err := c.Validate(); !errors.Is(err, chain.ErrUnsafe) || !strings.Contains(err.Error(), "= 278") {
+	c.Window = 222
+	if err := c.Validate(); !errors.Is(err, chain.ErrUnsafe) || !strings.Contains(err.Error(), "= 222") {
 		t.Fatal(err)
 	}
 }

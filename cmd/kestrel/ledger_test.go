@@ -20,7 +20,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/cluster"
 	"github.com/kestrel-bridge/kestrel/internal/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/machine"
-	"github.com/kestrel-bridge/kestrel/internal/trace"
+	"github.com/kestrel-bridge/kestrel/internal/overlay"
 )
 
 // The sizes that a ledger must carry all at once.
@@ -170,8 +170,7 @@ func (l *fullLoad) claim() (pages []chain.Move) {
 	end, _, err := machine.Load(guest.ELF())
 	must(l.t, err)
 	end.Write(abi.Outbox, slices.Repeat(chain.Record{Status: abi.Accepted, Amount: 1}.Append(nil), loadWithdrawals))
-	claim := chain.Claim{Epoch: 1, End: end.Root(), Path: make([]chain.Hash, l.genesis.Constants.TraceBits)}
-	claim.Span, _ = trace.SpanEndingWith(0, claim.End, claim.Path)
+	claim := overlay.BlankClaim(l.genesis.Constants, 1, end.Root())
 	for b, err := range l.clients[0].Follow(l.ctx, 1, client.GameOnly()) {
 		must(l.t, err)
 		if closed := b.Outcome.Closed; closed != nil && closed.Withdrawals != loadWithdrawals {

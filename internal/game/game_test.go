@@ -2,6 +2,7 @@ package game
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -24,7 +25,9 @@ type table struct {
 
 func newTable(t *testing.T) table { return table{t, New(1, chain.Hash{}, 2, window)} }
 
-func (s story) split(start uint64, height int) chain.Move { return s.bisect(s.node(start, height)) }
+func (s story) split(start uint64, height int) chain.Split {
+	return s.splitOf(s.node(start, height), 1)
+}
 
 func (s story) prove(at uint64) chain.Move { return chain.Prove{Node: s.node(at, 0)} }
 
@@ -160,9 +163,12 @@ func TestANodeCanBeOlderThanItsParent(t *testing.T) {
 func TestOnATieTheEarliestWins(t *testing.T) {
 	g := newTable(t)
 	g.block(lieAtLast.claim(), truth.claim())
-	g.block(truth.split(0, 2), lieAtLast.split(0, 2), truth.split(2, 1), lieAtLast.split(2, 1))
-	g.block(truth.prove(3), lieAtLast.prove(3)) // as only a broken judge would allow
-	g.idle(window - 1)
+	// Two rivals never gain in the same tick, so a tie has to be set up by hand.
+	for id := range g.claims().states {
+		g.claims().states[id].local = window
+	}
+	g.sum()
+	g.idle(1)
 	g.winner(lieAtLast)
 }
 
@@ -242,14 +248,14 @@ func TestRefusalsChangeNothing(t *testing.T) {
 	g.block(lieAtOne.claim(), truth.split(0, 2), lieAtOne.split(0, 2), truth.split(0, 1))
 	before := string(snapshot(g.Game))
 
-	swapped := lieAtOne.bisect(lieAtOne.node(0, 1))
-	swapped.Left, swapped.Right = swapped.Right, swapped.Left
+	swapped := lieAtOne.split(0, 1)
+	slices.Reverse(swapped.Spans)
 	g.want(swapped, chain.BadProof)
 	g.want(truth.claim(), chain.Duplicate)
 	g.want(truth.split(0, 2), chain.Duplicate)
 	g.want(lieAtTwo.split(0, 2), chain.UnknownNode)
-	g.want(chain.Bisect{Node: chain.Node{Epoch: 1, Height: 200}}, chain.UnknownNode)
-	g.want(chain.Bisect{Node: truth.node(1, 0)}, chain.Malformed)
+	g.want(chain.Split{Node: chain.Node{Epoch: 1, Height: 200}}, chain.UnknownNode)
+	g.want(chain.Split{Node: truth.node(1, 0)}, chain.Malformed)
 	g.want(chain.Prove{Node: truth.node(0, 1)}, chain.Malformed)
 	g.want(truth.prove(1), chain.Unrivaled)
 	if string(snapshot(g.Game)) != before {
@@ -268,8 +274,8 @@ func atTheLeaves(t *testing.T) table {
 // be split into halves that it never committed to, and a lie could win.
 func TestHalvesThatDoNotPackAreRefused(t *testing.T) {
 	g := atTheLeaves(t)
-	dirty := truth.bisect(truth.node(0, 1))
-	dirty.Left[31] = 1
+	dirty := truth.split(0, 1)
+	dirty.Spans[0][31] = 1
 	g.want(dirty, chain.BadProof)
 }
 
@@ -296,13 +302,16 @@ func TestADecidedGameTakesNoMoves(t *testing.T) {
 	g.want(lieAtTwo.claim(), chain.Late)
 }
 
-func TestAMirrorNoticesAMissedBlock(t *testing.T) {
-	g := newTable(t)
-	block := func(m chain.Move) *chain.Block { return &chain.Block{Entries: []chain.Entry{{Move: m}}} }
-	if err := g.Follow(block(chain.Claim{Epoch: 2})); err != nil || g.Len() > 0 {
-		t.Errorf("another epoch's claim gave %v", err)
+func TestAMirrorNoticesABlockThatItMissedOrSawTwice(t *testing.T) {
+	g, root := newTable(t), truth.node(0, 2)
+	follow := func(changes chain.GameChanges, want error) {
+		t.Helper()
+		if err := g.Follow(&chain.Block{Outcome: chain.Outcome{Game: changes}}); !errors.Is(err, want) {
+			t.Errorf("%+v: got %v, want %v", changes, err, want)
+		}
 	}
-	if err := g.Follow(block(truth.split(0, 2))); !errors.Is(err, chain.UnknownNode) {
-		t.Errorf("got %v", err)
-	}
+	follow(chain.GameChanges{Bisections: []chain.Bisection{truth.bisect(root)}}, chain.UnknownNode)
+	follow(chain.GameChanges{Proofs: []chain.Node{truth.node(0, 0)}}, chain.UnknownNode)
+	follow(chain.GameChanges{Claims: []chain.Hash{root.Span}}, nil)
+	follow(chain.GameChanges{Claims: []chain.Hash{root.Span}}, chain.Duplicate)
 }

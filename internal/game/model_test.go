@@ -2,6 +2,7 @@ package game
 
 import (
 	"bytes"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -33,12 +34,29 @@ func (s story) node(start uint64, height int) chain.Node {
 	return n
 }
 
-func (s story) bisect(n chain.Node) chain.Bisect {
+func (s story) bisect(n chain.Node) chain.Bisection {
 	half := n.Height - 1
-	return chain.Bisect{Node: n, Left: s.span(n.Start, half), Right: s.span(n.Start+1<<half, half)}
+	return chain.Bisection{Node: n, Left: s.span(n.Start, half), Right: s.span(n.Start+1<<half, half)}
 }
 
-func (s story) claim() chain.Claim { return chain.Claim{Epoch: 1, Span: s.span(0, s.bits())} }
+func (s story) below(n chain.Node, width int) (spans []chain.Hash) {
+	for i := range uint64(1) << width {
+		spans = append(spans, s.span(n.Start+i<<(n.Height-width), n.Height-width))
+	}
+	return spans
+}
+
+func (s story) splitOf(n chain.Node, width int) chain.Split {
+	return chain.Split{Node: n, Spans: s.below(n, width)}
+}
+
+func (s story) claimOf(width int) chain.Claim {
+	root := s.node(0, s.bits())
+	return chain.Claim{Epoch: 1, Span: root.Span, Spans: s.below(root, width)}
+}
+
+// claim publishes nothing but itself, so that a test can make every bisection by hand.
+func (s story) claim() chain.Claim { return s.claimOf(0) }
 
 func (s story) bits() (bits int) {
 	for 1<<bits < len(s) {
@@ -59,6 +77,8 @@ type naiveNode struct {
 	alone    bool // at the end of the last block
 	proved   bool
 	children []*naiveNode
+	teller   story // who has published what lies below it
+	width    int   // and for how many levels
 }
 
 func (m *naive) add(n chain.Node) *naiveNode {
@@ -75,16 +95,33 @@ func (m *naive) rivals(n *naiveNode) []*naiveNode {
 	})
 }
 
-func (m *naive) apply(g *Game, move chain.Move) {
+// apply notes what a move has published, and then bisects until nothing is left
+// to bisect. It reads the halves from the story, and not from the move.
+func (m *naive) apply(g *Game, move chain.Move, by story) {
 	switch move := move.(type) {
 	case chain.Claim:
-		m.add(g.Root(move.Span))
-	case chain.Bisect:
-		left, right := move.Children()
-		m.add(move.Node).children = []*naiveNode{m.add(left), m.add(right)}
+		m.add(g.Root(move.Span)).publish(by, bits.TrailingZeros(uint(len(move.Spans))))
+	case chain.Split:
+		m.add(move.Node).publish(by, bits.TrailingZeros(uint(len(move.Spans))))
 	case chain.Prove:
 		m.add(move.Node).proved = true
 	}
+	for {
+		i := slices.IndexFunc(m.nodes, func(n *naiveNode) bool { return n.width > 0 && n.children == nil && len(m.rivals(n)) > 0 })
+		if i < 0 {
+			return
+		}
+		n := m.nodes[i]
+		left, right := n.teller.bisect(n.Node).Children()
+		n.children = []*naiveNode{m.add(left).publish(n.teller, n.width-1), m.add(right).publish(n.teller, n.width-1)}
+	}
+}
+
+func (n *naiveNode) publish(by story, width int) *naiveNode {
+	if width > n.width {
+		n.teller, n.width = by, width
+	}
+	return n
 }
 
 func (m *naive) endBlock(tick bool) {
@@ -116,7 +153,7 @@ func (m *naive) due(n *naiveNode, path uint64) []Due {
 	switch {
 	case n.children != nil:
 		return append(m.due(n.children[0], path), m.due(n.children[1], path)...)
-	case n.proved || len(m.rivals(n)) == 0:
+	case n.proved || m.refuted(n) || len(m.rivals(n)) == 0:
 		return nil
 	}
 	return []Due{{n.Node, path}}
@@ -146,12 +183,14 @@ func (m *naive) compare(t *testing.T, g *Game) {
 // scribbler makes moves at random, legal or not, for stories that have much in common.
 type scribbler struct {
 	*rand.Rand
-	stories []story
+	stories   []story
+	constants chain.Constants
 }
 
 func newScribbler(seed uint64) (scribbler, *Game) {
 	s := scribbler{Rand: rand.New(rand.NewPCG(seed, 0))}
-	bits := 1 + s.IntN(3)
+	bits := 1 + s.IntN(5)
+	s.constants.SplitLevels = 1 + s.IntN(3)
 	for range 2 + s.IntN(7) {
 		leaves := make(story, 1<<bits)
 		for range s.IntN(4) {
@@ -162,25 +201,26 @@ func newScribbler(seed uint64) (scribbler, *Game) {
 	return s, New(1, chain.Hash{}, bits, 4+s.Uint64N(20))
 }
 
-// block plays one, and tells a model that may be nil.
-func (s scribbler) block(g *Game, m *naive) {
-	for range s.IntN(10) {
+// block plays one, tells a model that may be nil, and returns what a mirror would be sent.
+func (s scribbler) block(g *Game, m *naive) *chain.Block {
+	for range s.IntN(20) {
 		by := s.stories[s.IntN(len(s.stories))]
 		n := by.node(s.Uint64N(uint64(len(by))), s.IntN(by.bits()+1))
 		var move chain.Move = chain.Prove{Node: n}
 		if s.IntN(6) == 0 {
-			move = by.claim()
+			move = by.claimOf(s.constants.SplitWidth(by.bits()))
 		} else if n.Height > 0 {
-			move = by.bisect(n)
+			move = by.splitOf(n, s.constants.SplitWidth(n.Height))
 		}
 		if g.Play(move) == chain.OK && m != nil {
-			m.apply(g, move)
+			m.apply(g, move, by)
 		}
 	}
 	tick := s.IntN(4) > 0
-	if g.EndBlock(tick); m != nil {
+	if m != nil {
 		m.endBlock(tick)
 	}
+	return &chain.Block{Outcome: chain.Outcome{Tick: tick, Game: g.EndBlock(tick)}}
 }
 
 func snapshot(g *Game) []byte {
@@ -191,7 +231,7 @@ func snapshot(g *Game) []byte {
 // The game is also put through trials and snapshots at random, which must make
 // no difference.
 func TestTimersEqualANaiveRecomputation(t *testing.T) {
-	for seed := range uint64(400) {
+	for seed := range uint64(250) {
 		s, g := newScribbler(seed)
 		m := new(naive)
 		for range 60 {
@@ -223,7 +263,7 @@ func TestRollbackEqualsNeverHavingTried(t *testing.T) {
 	for seed := range uint64(300) {
 		plain, want := newScribbler(seed)
 		same, got := newScribbler(seed)
-		other := scribbler{rand.New(rand.NewPCG(seed, 1)), same.stories}
+		other := scribbler{rand.New(rand.NewPCG(seed, 1)), same.stories, same.constants}
 		for range 60 {
 			got.Begin()
 			for range other.IntN(30) {
@@ -234,6 +274,28 @@ func TestRollbackEqualsNeverHavingTried(t *testing.T) {
 			same.block(got, nil)
 			if !bytes.Equal(snapshot(got), snapshot(want)) || !slices.Equal(got.Claims(), want.Claims()) {
 				t.Fatalf("seed %d: a trial left a mark", seed)
+			}
+		}
+	}
+}
+
+func TestAMirrorEqualsTheGameThatItFollows(t *testing.T) {
+	for seed := range uint64(300) {
+		s, g := newScribbler(seed)
+		mirror := new(Game)
+		for block := range 40 {
+			if block%20 == 0 && mirror.UnmarshalBinary(g.AppendMirror(nil)) != nil {
+				t.Fatalf("seed %d: the mirror does not load", seed)
+			}
+			g.Begin() // a draft that is given up must leave nothing in the next block's changes
+			g.Play(s.stories[0].claimOf(1))
+			g.Rollback()
+			sent, err := chain.DecodeBlock(s.block(g, nil).Encode())
+			if err != nil || mirror.Follow(sent) != nil {
+				t.Fatalf("seed %d: the mirror cannot follow: %v", seed, err)
+			}
+			if !bytes.Equal(snapshot(mirror), g.AppendMirror(nil)) || !slices.Equal(mirror.Claims(), g.Claims()) {
+				t.Fatalf("seed %d: the mirror differs", seed)
 			}
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/strategy"
 	"github.com/kestrel-bridge/kestrel/internal/trace"
 )
 
@@ -155,6 +156,36 @@ func TestRefusalsOfClaims(t *testing.T) {
 	w.expect(chain.Late, alice, anyStory('z').claim(1))
 }
 
+// The spans of these moves fold rightly. But narrower moves would let liars fill
+// more blocks than the bound on the wait allows for, and wider ones would leave
+// due nodes at heights that the bound does not count.
+func TestAMoveMustHaveExactlyItsWidth(t *testing.T) {
+	w := disputing(t, small(), 1)
+	truth, narrow, wide := anyStory('t'), small(), small()
+	narrow.SplitLevels = 5
+	w.expect(chain.Malformed, honest, strategy.Claim(narrow, 1, truth.history()))
+	fewer := truth.claim(1)
+	fewer.Spans = strategy.Claim(narrow, 1, truth.history()).Spans
+	w.expect(chain.Malformed, honest, fewer)
+	w.try(w.entry(honest, truth.claim(1)), w.entry(liar, anyStory('x').claim(1)))
+	splits, _ := truth.path(w)
+	w.expect(chain.Malformed, honest, strategy.Answer(narrow, splits[0].Node, truth.history()))
+	w.expect(chain.OK, honest, splits[0])
+
+	wide.SplitLevels = 5
+	w = disputing(t, wide, 1)
+	w.expect(chain.Malformed, honest, truth.claim(1))
+}
+
+func TestAClaimsSpansMustMakeItsSpan(t *testing.T) {
+	w, claim := disputing(t, small(), 1), anyStory('x').claim(1)
+	claim.Spans[0][0]++
+	w.expect(chain.BadProof, liar, claim)
+	if seat, _ := w.Seat(liar); seat.Claims > 0 {
+		t.Errorf("a refused claim locked a bond: %+v", seat)
+	}
+}
+
 func TestSeatThatHasClaimedCannotLeave(t *testing.T) {
 	w := disputing(t, small(), 1)
 	w.expect(chain.OK, liar, anyStory('t').claim(1))
@@ -172,15 +203,14 @@ func TestDisputeBurnsTheLosersBond(t *testing.T) {
 	w := disputing(t, small(), 1)
 	truth, lie := anyStory('t'), anyStory('x')
 	w.try(w.entry(liar, lie.claim(1)), w.entry(honest, truth.claim(1)))
-	ours, theirs := w.Game().Root(truth.claim(1).Span), w.Game().Root(lie.claim(1).Span)
-	w.expect(chain.Unbonded, alice, truth.bisect(ours))
-	for ours.Height > 0 {
-		a, b := truth.bisect(ours), lie.bisect(theirs)
+	ourSplits, ours := truth.path(w)
+	theirSplits, theirs := lie.path(w)
+	w.expect(chain.Unbonded, alice, ourSplits[0])
+	for i, a := range ourSplits {
+		b := theirSplits[i]
 		if _, got := w.try(w.entry(honest, a), w.entry(liar, b), w.entry(liar, a)); !slices.Equal(got, []chain.Reason{chain.OK, chain.OK, chain.Duplicate}) {
-			t.Fatalf("height %d: %v", ours.Height, got)
+			t.Fatalf("height %d: %v", a.Node.Height, got)
 		}
-		_, ours = a.Children()
-		_, theirs = b.Children()
 	}
 	w.expect(chain.BadProof, liar, chain.Prove{Node: theirs, Witness: truth.end[:]})
 	w.expect(chain.Oversized, honest, chain.Prove{Node: ours, Witness: make([]byte, chain.MaxProofSize)})
@@ -229,15 +259,18 @@ func TestAProofIsJudgedInItsEpochsContextAndItsBytesFillTheLane(t *testing.T) {
 	epoch := w.until(closed).Outcome.Closed
 	truth, lie := anyStory('t'), anyStory('x')
 	w.try(w.entry(liar, lie.claim(1)), w.entry(honest, truth.claim(1)))
-	ours, theirs := w.Game().Root(truth.claim(1).Span), w.Game().Root(lie.claim(1).Span)
-	for ours.Height > 0 {
-		a, b := truth.bisect(ours), lie.bisect(theirs)
+	ourSplits, ours := truth.path(w)
+	theirSplits, theirs := lie.path(w)
+	for i, a := range ourSplits {
+		b := theirSplits[i]
 		w.try(w.entry(honest, a), w.entry(liar, b))
-		_, ours = a.Children()
-		_, theirs = b.Children()
 	}
-	large := make([]byte, 40<<10)
-	b, _ := w.try(w.entry(honest, chain.Prove{Node: ours, Witness: large}), w.entry(liar, chain.Prove{Node: theirs, Witness: large}))
+	b, got := w.try(
+		w.entry(honest, chain.Prove{Node: ours, Witness: make([]byte, chain.MaxProofSize-100)}),
+		w.entry(liar, chain.Prove{Node: theirs}), w.entry(liar, anyStory('y').claim(1)))
+	if !slices.Equal(got, []chain.Reason{chain.OK, chain.Refuted, chain.OK}) {
+		t.Errorf("answers %v", got)
+	}
 	if judged.Start != epoch.Start || judged.Inbox != epoch.Inbox {
 		t.Errorf("judged in %+v", judged)
 	}
@@ -398,9 +431,9 @@ func FuzzMoves(f *testing.F) {
 	truth, page := outbox(1, accepted(1, 1))
 	w.expect(chain.OK, honest, truth.claim(1))
 	w.expect(chain.OK, liar, anyStory('f').claim(1))
-	root := w.Game().Root(truth.claim(1).Span)
+	splits, leaf := truth.path(w)
 	for _, m := range []chain.Move{
-		anyStory('g').claim(1), truth.bisect(root), chain.Prove{Node: root}, page, chain.Call{Allowance: 1000},
+		anyStory('g').claim(1), splits[0], chain.Prove{Node: leaf}, page, chain.Call{Allowance: 1000},
 		chain.Pay{To: liar, Amount: 1}, chain.Withdraw{To: liar, Amount: 1}, chain.Stake{Amount: 1}, chain.Unstake{Amount: 1},
 	} {
 		f.Add(chain.Envelope{Expiry: w.Height() + 1, Moves: []chain.Move{m}}.Encode())

@@ -9,7 +9,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/ledger"
-	"github.com/kestrel-bridge/kestrel/internal/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/overlay"
+	"github.com/kestrel-bridge/kestrel/internal/strategy"
 	"github.com/kestrel-bridge/kestrel/internal/trace"
 )
 
@@ -164,38 +165,34 @@ func disputing(t testing.TB, c chain.Constants, withdrawals int) *world {
 	return w
 }
 
-// story is a history of identical steps that ends in a chosen seal.
+// story is a history of blank leaves that ends in a chosen seal.
 type story struct {
 	bits int
 	end  chain.Hash
 }
 
-func (s story) span(start uint64, height int) chain.Hash {
-	size := uint64(1) << height
-	switch {
-	case height == 0 && start == 1<<s.bits-1:
-		return s.end
-	case height == 0:
-		return chain.Hash{}
-	case height > trace.FrameBits && start+size < 1<<s.bits:
-		half := s.span(start, height-1)
-		return merkle.Pair(half, half)
-	}
-	span, _ := trace.Join(start, height, s.span(start, height-1), s.span(start+size/2, height-1))
-	return span
+func (s story) history() strategy.History {
+	return overlay.Leaf(overlay.Blank{}, s.bits, 1<<s.bits-1, s.end)
 }
 
-func (s story) claim(epoch uint64) chain.Claim {
-	c := chain.Claim{Epoch: epoch, Span: s.span(0, s.bits), End: s.end}
-	for h := range s.bits {
-		c.Path = append(c.Path, s.span(1<<s.bits-2<<h, h))
-	}
+func (s story) constants() chain.Constants {
+	c := small()
+	c.TraceBits = s.bits
 	return c
 }
 
-func (s story) bisect(n chain.Node) chain.Bisect {
-	h := n.Height - 1
-	return chain.Bisect{Node: n, Left: s.span(n.Start, h), Right: s.span(n.Start+1<<h, h)}
+func (s story) claim(epoch uint64) chain.Claim {
+	return overlay.BlankClaim(s.constants(), epoch, s.end)
+}
+
+// path is the splits that lead from the story's claim to its last leaf, and that leaf.
+func (s story) path(w *world) (splits []chain.Split, leaf chain.Node) {
+	c, h := s.constants(), s.history()
+	nodes := strategy.Path(c, w.Game().Root(h.Span(0, s.bits)), h, 1<<s.bits-1)
+	for _, n := range nodes[:len(nodes)-1] {
+		splits = append(splits, strategy.Answer(c, n, h).(chain.Split))
+	}
+	return splits, nodes[len(nodes)-1]
 }
 
 // outbox makes an end state whose first page holds these records.

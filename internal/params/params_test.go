@@ -17,7 +17,7 @@ func TestTheReferenceBond(t *testing.T) {
 		t.Fatal(err)
 	}
 	got := [...]float64{math.Round(p.BondForCost), math.Round(p.BondForDelay), p.BondForGamble, p.Bond}
-	if want := [...]float64{7, 342, 100_000, 100_000}; got != want {
+	if want := [...]float64{1, 203, 100_000, 100_000}; got != want {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
@@ -41,8 +41,8 @@ func TestBadInputs(t *testing.T) {
 		}
 	}
 	c := chain.Reference()
-	c.Window = 278
+	c.Window = 222
 	if _, err := Derive(c, assumed); !errors.Is(err, chain.ErrUnsafe) {
-		t.Errorf("a window of 278 gave %v", err)
+		t.Errorf("a window of 222 gave %v", err)
 	}
 }

@@ -8,8 +8,9 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/ledger"
-	"github.com/kestrel-bridge/kestrel/internal/pool"
+	"github.com/kestrel-bridge/kestrel/internal/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/trace"
+	"github.com/kestrel-bridge/kestrel/internal/pool"
 )
 
 const accounts = 40
@@ -85,12 +86,7 @@ func (b *bench) closeEpoch() {
 }
 
 func claim(name byte) chain.Claim {
-	c := chain.Claim{Epoch: 1, End: chain.Hash{name}, Path: make([]chain.Hash, 20)}
-	c.Span = c.End
-	for h, left := range c.Path {
-		c.Span, _ = trace.Join(1<<20-2<<h, h+1, left, c.Span)
-	}
-	return c
+	return overlay.BlankClaim(chain.Constants{TraceBits: 20, SplitLevels: chain.MaxSplitLevels}, 1, chain.Hash{name})
 }
 
 var (
@@ -157,7 +153,7 @@ func TestAttackersFailingCopyDoesNotCensorTheHonestOne(t *testing.T) {
 func TestGarbageTakesNoSlotAndAFullLaneKeepsTheRest(t *testing.T) {
 	b := newBench(t, 3, 2)
 	b.closeEpoch()
-	b.add("garbage", 1, chain.Bisect{Node: chain.Node{Epoch: 1, Height: 3}})
+	b.add("garbage", 1, chain.Split{Node: chain.Node{Epoch: 1, Height: 3}})
 	b.add("x", 1, claim('x'))
 	b.add("y", 1, claim('y'))
 	b.add("honest", 0, claim('t'))
@@ -182,13 +178,13 @@ func TestMoveThatComesTooSoonGetsOneMoreTryInTheSameBlock(t *testing.T) {
 	truth := claim('t')
 	b.add("truth", 0, truth)
 	b.block()
-	// With no halves that fit, the answer fails only once its node has a rival.
-	answer := chain.Bisect{Node: b.ledger.Game().Root(truth.Span)}
+	// A root is bisected by the ledger, as soon as it has a rival.
+	answer := chain.Split{Node: b.ledger.Game().Root(truth.Span)}
 	b.add("answer", 0, answer)
 	b.expect("answer unrivaled")
 	b.add("answer", 0, answer)
 	b.add("lie", 1, claim('x'))
-	b.expect("lie", "answer bad_proof")
+	b.expect("lie", "answer duplicate")
 }
 
 func TestBadProofsUseUpOnlyTheirSendersWelcome(t *testing.T) {
@@ -224,11 +220,11 @@ func TestBadProofsAreCountedForOneBlockEvenInAQueueThatNeverEmpties(t *testing.T
 	bad := claim('x')
 	bad.End[0]++
 	for round := range byte(12) {
-		for range 600 { // under maxWaste in each block, and over it in two
+		for range 80 { // under maxWaste in each block, and over it in two
 			b.add("bad", 0, bad)
 		}
 		b.add("good", 0, claim(round))
-		b.add("stays", 0, chain.Bisect{})
+		b.add("stays", 0, chain.Split{})
 		if got := b.block(); !slices.Contains(got, "good") {
 			t.Fatalf("round %d ends with %q", round, got[len(got)-1])
 		}
@@ -282,7 +278,7 @@ func TestSeatsThatChangeHandsTakeNoRoomFromAnother(t *testing.T) {
 		b.add("stuffing", 1, claim(byte(i))) // keeps the lane full
 	}
 	for holder := 2; holder < 9; holder++ {
-		for b.offer("garbage", holder, chain.Bisect{}) == chain.OK {
+		for b.offer("garbage", holder, chain.Split{}) == chain.OK {
 		}
 		b.add("leave", holder, chain.Unstake{Amount: 1})
 		b.add("enter", holder+1, chain.Stake{Amount: 1})
@@ -311,7 +307,7 @@ func TestAnEarlyPageWaitsOnlyInTheBlockThatConfirmsItsEpoch(t *testing.T) {
 func TestCopiesOfAProofLeaveRoomForOthers(t *testing.T) {
 	b := newBench(t, 8, 6)
 	proof := func(at uint64) chain.Prove {
-		return chain.Prove{Node: chain.Node{Epoch: 1, Start: at}, Witness: make([]byte, 60<<10)}
+		return chain.Prove{Node: chain.Node{Epoch: 1, Start: at}, Witness: make([]byte, 39<<10)}
 	}
 	for range 1000 {
 		b.add("copy", 0, proof(0))
@@ -327,8 +323,8 @@ func TestCopiesOfAProofLeaveRoomForOthers(t *testing.T) {
 
 func TestAProofWithAnotherWitnessIsNotACopy(t *testing.T) {
 	b := newBench(t, 8, 6)
-	for i := 0; b.offer("proof", 0, chain.Prove{Witness: slices.Repeat([]byte{byte(i)}, 60<<10)}) == chain.OK; i++ {
-		if i == 255 {
+	for i := 0; b.offer("proof", 0, chain.Prove{Witness: slices.Repeat([]byte{byte(i), byte(i >> 8)}, 19<<10)}) == chain.OK; i++ {
+		if i == 400 {
 			t.Fatal("different witnesses took no room")
 		}
 	}
@@ -338,11 +334,11 @@ func TestAQueueThatNeverEmptiesGetsItsBytesBack(t *testing.T) {
 	b := newBench(t, 2, 1)
 	b.closeEpoch()
 	for round := range byte(12) {
-		for at := range uint64(100) {
-			b.add("late", 0, chain.Prove{Node: chain.Node{Start: at}, Witness: make([]byte, 60<<10)})
+		for at := range uint64(154) {
+			b.add("late", 0, chain.Prove{Node: chain.Node{Start: at}, Witness: make([]byte, 39<<10)})
 		}
 		b.add("good", 0, claim(round))
-		b.add("stays", 0, chain.Bisect{})
+		b.add("stays", 0, chain.Split{})
 		b.block()
 	}
 }

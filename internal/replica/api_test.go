@@ -64,7 +64,7 @@ func TestEveryReplicaRefusesWithTheReason(t *testing.T) {
 func TestEachMoveOfAnEnvelopeIsAnswered(t *testing.T) {
 	c := startCluster(t, 3, testConstants())
 	_, followers := c.roles()
-	e := c.sign(1, chain.Bisect{}, chain.PayPage{Epoch: 1, Page: new(chain.Page)}, chain.PayPage{Page: new(chain.Page)})
+	e := c.sign(1, chain.Split{}, chain.PayPage{Epoch: 1, Page: new(chain.Page)}, chain.PayPage{Page: new(chain.Page)})
 	receipts, err := c.dial(followers[0]).Submit(c.ctx, e)
 	must(t, err)
 	var want []chain.Receipt

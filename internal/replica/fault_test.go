@@ -16,7 +16,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
-	"github.com/kestrel-bridge/kestrel/internal/trace"
+	"github.com/kestrel-bridge/kestrel/internal/overlay"
 )
 
 // briefly is a context for a call that must not be answered.
@@ -257,10 +257,7 @@ func (u *users) check(m *member) {
 func TestAMoveWhoseAnswerDiedWithTheLeaderIsNotRefused(t *testing.T) {
 	constants := testConstants()
 	constants.EpochBlocks = 1
-	claim := chain.Claim{Epoch: 1, Path: make([]chain.Hash, constants.TraceBits)}
-	for h, left := range claim.Path {
-		claim.Span, _ = trace.Join(1<<constants.TraceBits-2<<h, h+1, left, claim.Span)
-	}
+	claim := overlay.BlankClaim(constants, 1, chain.Hash{})
 	for _, move := range []chain.Move{claim, chain.Pay{To: account(2), Amount: 1}} {
 		t.Run(move.Kind().String(), func(t *testing.T) {
 			c := startCluster(t, 3, constants)

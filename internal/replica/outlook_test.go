@@ -29,14 +29,14 @@ func TestStagesAndForecasts(t *testing.T) {
 		want             string
 		expected, latest uint64
 	}{
-		{at(5, ledger.Epoch{}, 0, 0), open, 0, "saved", 2102, 2640},
-		{at(1800, closed, 0, 0), closed, 0, "saved", 2102, 2640},
-		{at(1801, closed, 1, 0), closed, 0, "claimed", 2102, 2640},
-		{at(1900, closed, 2, 50), closed, 0, "disputed", 2151, 2640},
-		{at(1900, closed, 2, 50), second, 0, "saved", 3902, 4440},
+		{at(5, ledger.Epoch{}, 0, 0), open, 0, "saved", 2102, 2420},
+		{at(1800, closed, 0, 0), closed, 0, "saved", 2102, 2420},
+		{at(1801, closed, 1, 0), closed, 0, "claimed", 2102, 2420},
+		{at(1900, closed, 2, 50), closed, 0, "disputed", 2151, 2420},
+		{at(1900, closed, 2, 50), second, 0, "saved", 3902, 4220},
 		{short, second, 0, "saved", 2403, 1800 + 2*shortPromise},
-		{at(3000, closed, 0, 0), closed, 0, "saved", 3302, 2640},
-		{at(2101, ledger.Epoch{}, 0, 0), confirmed, 0, "confirmed", 2102, 2640},
+		{at(3000, closed, 0, 0), closed, 0, "saved", 3302, 2420},
+		{at(2101, ledger.Epoch{}, 0, 0), confirmed, 0, "confirmed", 2102, 2420},
 		{at(2102, ledger.Epoch{}, 0, 0), confirmed, abi.Accepted, "paid", 0, 0},
 		{at(2102, ledger.Epoch{}, 0, 0), confirmed, abi.Overdraft, "rejectedoverdraft", 0, 0},
 	} {

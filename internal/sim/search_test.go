@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math/bits"
@@ -30,13 +32,17 @@ type search struct {
 
 // tiny is the constants of a search.
 type tiny struct {
-	bits, lane     int
-	perMove, spare uint64 // ticks for each honest move, and in the budgets
-	overspend      uint64
-	fullBlocksTick bool
+	bits, levels, lane int
+	perMove, spare     uint64 // ticks for each honest move, and in the budgets
+	overspend          uint64
+	fullBlocksTick     bool
 }
 
-func (c tiny) stall() uint64  { return uint64(c.bits+2)*c.perMove + c.spare }
+func (c tiny) constants() chain.Constants {
+	return chain.Constants{TraceBits: c.bits, SplitLevels: c.levels}
+}
+
+func (c tiny) stall() uint64  { return c.constants().PathMoves()*c.perMove + c.spare }
 func (c tiny) window() uint64 { return c.stall() + 1 }
 
 // position is the state between two blocks.
@@ -67,8 +73,7 @@ func explore(c tiny, lies ...uint) findings {
 				told = told.fork(at, 1)
 			}
 		}
-		s.list(strategy.Claim(1, c.bits, told))
-		s.listFrom(told, g.Root(told.Span(0, c.bits)))
+		s.listAll(told, g.Root(told.Span(0, c.bits)))
 	}
 	s.reach(g, position{waited: make([]byte, len(s.moves))})
 	for len(s.stack) > 0 && !s.found.broken[TruthWins] {
@@ -86,17 +91,19 @@ func (s *search) list(move chain.Move) {
 	}
 }
 
-func (s *search) listFrom(told *story, n chain.Node) {
-	switch move := strategy.Answer(n, told).(type) {
-	case chain.Bisect:
-		s.list(move)
-		left, right := move.Children()
-		s.listFrom(told, left)
-		s.listFrom(told, right)
-	case chain.Prove:
-		if s.truth.judge(chain.Hash{}, n.Start, n.Base, n.Span, move.Witness) == nil {
-			s.list(move)
+// listAll lists a story's claim, and every split and proof that could follow it.
+func (s *search) listAll(told *story, root chain.Node) {
+	s.list(strategy.Claim(s.constants(), 1, told))
+	for at := range uint64(1) << s.bits {
+		for _, n := range strategy.Path(s.constants(), root, told, at) {
+			move := strategy.Answer(s.constants(), n, told)
+			if proof, ok := move.(chain.Prove); !ok || s.truth.judge(chain.Hash{}, n.Start, n.Base, n.Span, proof.Witness) == nil {
+				s.list(move)
+			}
 		}
+	}
+	if len(s.moves) > 64 {
+		panic("a position has one bit for each move")
 	}
 }
 
@@ -129,7 +136,7 @@ func (s *search) expand(p position) {
 // wanted lists the moves on the honest validator's agenda.
 func (s *search) wanted(g *game.Game) []int {
 	var wanted []int
-	for _, move := range strategy.Moves(g, s.truth) {
+	for _, move := range strategy.Moves(s.constants(), g, s.truth) {
 		wanted = append(wanted, s.index[subjectOf(move)])
 	}
 	return wanted
@@ -179,7 +186,7 @@ func (s *search) reach(g *game.Game, p position) {
 	f.note(TruthWins, decided && claims[winner].Span != span)
 	f.note(FalseTotal, f.falseTotal > s.stall())
 	f.note(TickBound, late)
-	f.note(MoveBound, len(claims) > 0 && uint64(bits.OnesCount64(p.made)) > moveBound(s.bits, len(claims)))
+	f.note(MoveBound, len(claims) > 0 && uint64(bits.OnesCount64(p.made)) > moveBound(s.constants(), len(claims)))
 	if !decided && !late {
 		p.game, _ = g.AppendBinary(nil)
 		s.stack = append(s.stack, p)
@@ -197,20 +204,12 @@ func (f *findings) note(rule Rule, broken bool) {
 func (s *search) key(g *game.Game, p position) string {
 	key := binary.LittleEndian.AppendUint64(nil, p.made)
 	key = append(append(key, byte(p.ticks), byte(p.spent), byte(g.Ticks())), p.waited...)
-	local := func(n chain.Node) byte {
-		info, _ := g.Info(n)
-		return byte(info.Local)
-	}
-	for i, move := range s.moves {
-		if p.made>>i&1 == 0 {
-			continue
-		}
-		switch m := move.(type) {
-		case chain.Claim:
-			key = append(key, local(g.Root(m.Span)))
-		case chain.Bisect:
-			left, right := m.Children()
-			key = append(key, local(left), local(right))
+	for height := range s.bits + 1 {
+		nodes := slices.SortedFunc(g.Nodes(height), func(a, b game.Info) int {
+			return cmp.Or(cmp.Compare(a.Start, b.Start), bytes.Compare(a.Base[:], b.Base[:]), bytes.Compare(a.Span[:], b.Span[:]))
+		})
+		for _, n := range nodes {
+			key = append(key, byte(n.Local))
 		}
 	}
 	return string(key)
@@ -238,13 +237,18 @@ func TestEverySmallGameBreaksNoRule(t *testing.T) {
 		tiny
 		lies  int
 		long  bool
-		oneIn int // of the sets of lies; all 105 pairs would take half an hour of CPU
+		oneIn int // of the sets of lies
 	}{
-		{tiny{bits: 1, lane: 2, perMove: 2, spare: 1}, 2, false, 1},
-		{tiny{bits: 1, lane: 3, perMove: 1, spare: 1}, 3, false, 1},
-		{tiny{bits: 2, lane: 3, perMove: 1, spare: 1}, 1, false, 1},
-		{tiny{bits: 2, lane: 4, perMove: 2, spare: 2}, 1, true, 1},
-		{tiny{bits: 2, lane: 2, perMove: 1, spare: 1}, 2, true, 8},
+		{tiny{bits: 1, levels: 1, lane: 2, perMove: 2, spare: 1}, 2, false, 1},
+		{tiny{bits: 1, levels: 1, lane: 3, perMove: 1, spare: 1}, 3, false, 1},
+		{tiny{bits: 2, levels: 1, lane: 3, perMove: 1, spare: 1}, 1, false, 1},
+		{tiny{bits: 2, levels: 1, lane: 4, perMove: 2, spare: 2}, 1, false, 1},
+		{tiny{bits: 2, levels: 2, lane: 2, perMove: 1, spare: 1}, 2, false, 1},
+		{tiny{bits: 3, levels: 2, lane: 3, perMove: 1, spare: 1}, 1, false, 1},
+		{tiny{bits: 4, levels: 2, lane: 3, perMove: 1, spare: 1}, 1, false, 1021},
+		{tiny{bits: 2, levels: 1, lane: 2, perMove: 1, spare: 1}, 2, true, 1},
+		{tiny{bits: 2, levels: 2, lane: 2, perMove: 1, spare: 1}, 3, true, 8},
+		{tiny{bits: 3, levels: 2, lane: 2, perMove: 1, spare: 1}, 2, true, 509},
 	} {
 		if c.long && !long() {
 			continue
@@ -267,8 +271,8 @@ func TestEverySmallGameBreaksNoRule(t *testing.T) {
 
 func TestTheSearchFindsAWinningLieWith(t *testing.T) {
 	for name, c := range map[string]tiny{
-		"an overspent budget":   {bits: 2, lane: 3, perMove: 1, spare: 1, overspend: 3},
-		"full blocks that tick": {bits: 2, lane: 1, perMove: 1, spare: 1, fullBlocksTick: true},
+		"an overspent budget":   {bits: 2, levels: 1, lane: 3, perMove: 1, spare: 1, overspend: 3},
+		"full blocks that tick": {bits: 2, levels: 1, lane: 1, perMove: 1, spare: 1, fullBlocksTick: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if f := explore(c, 0b0001, 0b0101); !f.broken[TruthWins] {

@@ -19,6 +19,8 @@ type blank struct {
 
 const bits, window = 32, 100
 
+var reference = chain.Reference()
+
 var (
 	truth      = blank{}
 	blankSpans = tower(0, trace.Effect{}.Leaf(), func(height int, below chain.Hash) chain.Hash {
@@ -76,7 +78,7 @@ func play(tb testing.TB, g *game.Game, players ...blank) (moves int) {
 	tb.Helper()
 	var block []chain.Move
 	for _, h := range players {
-		for _, m := range Moves(g, h) {
+		for _, m := range Moves(reference, g, h) {
 			if p, ok := m.(chain.Prove); !ok || !h.lies || p.Node.Start != h.at {
 				block = append(block, m)
 			}
@@ -106,14 +108,15 @@ func finish(t *testing.T, g *game.Game, players ...blank) (moves int) {
 
 func TestTheClaimShowsItsLastLeaf(t *testing.T) {
 	h := lieAt(1<<bits - 1)
-	if c := Claim(1, bits, h); c.End != h.spans[0] || !trace.EndsWith(c.Span, 0, c.End, c.Path) {
+	c := Claim(reference, 1, h)
+	if span, _ := trace.Fold(0, bits, c.Spans); span != c.Span || c.End != h.spans[0] || !trace.EndsWith(c.Spans[127], 127<<25, c.End, c.Path) {
 		t.Errorf("%+v does not hold", c)
 	}
 }
 
 func TestOneLieCostsOnePath(t *testing.T) {
 	for _, at := range []uint64{0, 1 << 31, 0x1234_5678, 1<<bits - 1} {
-		if moves := finish(t, newGame(), truth, lieAt(at)); moves != (bits+2)+(bits+1) {
+		if moves := finish(t, newGame(), truth, lieAt(at)); moves != 6+5 {
 			t.Errorf("a lie at %d took %d moves", at, moves)
 		}
 	}
@@ -121,18 +124,15 @@ func TestOneLieCostsOnePath(t *testing.T) {
 
 func TestATrueClaimThatALiarPostedAndLeftIsDefended(t *testing.T) {
 	g, liar := newGame(), lieAt(77)
-	_ = g.Claim(truth.Span(0, bits))
-	_ = g.Claim(liar.Span(0, bits))
-	g.EndBlock(true)
-	if moves := Moves(g, truth); len(moves) != 1 || moves[0].Kind() != chain.KindBisect {
-		t.Fatalf("got %+v, want one bisection and no claim", moves)
+	play(t, g, truth, liar)
+	if moves := Moves(reference, g, truth); len(moves) != 1 || moves[0].Kind() != chain.KindSplit {
+		t.Fatalf("got %+v, want one split and no claim", moves)
 	}
 	finish(t, g, truth, liar)
 }
 
 func TestTheWeakestPathComesFirst(t *testing.T) {
 	g, early, late := newGame(), lieAt(1<<31), lieAt(0)
-	play(t, g, truth, early, late)
 	play(t, g, truth, early) // the true right half is rivaled at once
 	for range 5 {
 		play(t, g)
@@ -150,24 +150,19 @@ func BenchmarkLargestGame(b *testing.B) {
 	random, g := rand.New(rand.NewPCG(1, 1)), newGame()
 	for range 3199 {
 		liar := lieAt(uint64(random.Uint32()))
-		nodes := [...]chain.Node{g.Root(truth.Span(0, bits)), g.Root(liar.Span(0, bits))}
-		_ = g.Claim(nodes[0].Span)
-		_ = g.Claim(nodes[1].Span)
-		for range bits {
-			for i, h := range [...]blank{truth, liar} {
-				bisect := Answer(nodes[i], h).(chain.Bisect)
-				_ = g.Bisect(bisect)
-				left, right := bisect.Children()
-				if nodes[i] = left; liar.at >= right.Start {
-					nodes[i] = right
-				}
-			}
+		for _, h := range [...]blank{truth, liar} {
+			_ = g.Play(Claim(reference, 1, h))
+		}
+		ours, theirs := Path(reference, g.Root(truth.Span(0, bits)), truth, liar.at), Path(reference, g.Root(liar.Span(0, bits)), liar, liar.at)
+		for i := range len(ours) - 1 {
+			_ = g.Play(Answer(reference, ours[i], truth))
+			_ = g.Play(Answer(reference, theirs[i], liar))
 		}
 	}
 	g.EndBlock(true)
 	for b.Loop() {
 		g.Begin()
-		_ = g.Claim(chain.Hash{1})
+		_ = g.Claim(chain.Hash{1}, []chain.Hash{{1}})
 		g.EndBlock(true)
 		g.Rollback()
 	}

@@ -17,9 +17,9 @@ import (
 
 func answered(b *chain.Block, n chain.Node) bool {
 	return slices.ContainsFunc(b.Entries, func(e chain.Entry) bool {
-		bisect, isBisect := e.Move.(chain.Bisect)
+		split, isSplit := e.Move.(chain.Split)
 		prove, isProve := e.Move.(chain.Prove)
-		return isBisect && bisect.Node == n || isProve && prove.Node == n
+		return isSplit && split.Node == n || isProve && prove.Node == n
 	})
 }
 
@@ -47,7 +47,7 @@ func TestLosesNoBlock(t *testing.T) {
 				t.Fatalf("block %d does not answer %+v", b.Height, due[i])
 			}
 		}
-		if s := p.Status(); rounds < bits/2 || s.FalseClaims != 5 {
+		if s := p.Status(); uint64(rounds) < w.genesis.Constants.PathMoves()-1 || s.FalseClaims != 5 {
 			t.Fatalf("after %d rounds it reports %d false claims, want 5", rounds, s.FalseClaims)
 		}
 		w.win(p)
@@ -78,7 +78,7 @@ func TestExecutesTheNextEpochWhileItDefends(t *testing.T) {
 func TestDefendsATrueClaimThatALiarAbandons(t *testing.T) {
 	w := newWorld(t)
 	w.closeEpoch()
-	w.offer(firstLiar, strategy.Claim(1, bits, w.truth))
+	w.offer(firstLiar, strategy.Claim(w.genesis.Constants, 1, w.truth))
 	w.lieEverywhere()
 	w.block()
 	p := w.start(w.options())
@@ -108,7 +108,7 @@ func (d *duplicates) Submit(ctx context.Context, e chain.Envelope) ([]chain.Rece
 }
 
 func TestSendsEachMoveOnceThoughBlocksAreFull(t *testing.T) {
-	w := newWorld(t, func(c *chain.Constants) { c.LaneMoves = 3 })
+	w := newWorld(t, func(c *chain.Constants) { c.LaneMoves, c.SplitLevels = 3, 2 })
 	o, counter := w.options(), &duplicates{Ledger: w.Ledger}
 	o.Ledger = counter
 	p := w.start(o)

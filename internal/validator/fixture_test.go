@@ -215,7 +215,7 @@ func (w *world) win(players ...*sparring.Player) {
 // confirmUnpaid has a stranger claim the truth, and pays nothing.
 func (w *world) confirmUnpaid(players ...*sparring.Player) {
 	w.closeEpoch(players...)
-	w.offer(firstLiar, strategy.Claim(w.closed.Epoch, bits, w.truth))
+	w.offer(firstLiar, strategy.Claim(w.genesis.Constants, w.closed.Epoch, w.truth))
 	w.decide(players...)
 }
 

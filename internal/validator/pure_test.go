@@ -114,6 +114,7 @@ func (f faulty) Span(start uint64, height int) chain.Hash {
 
 func TestRehearsalFindsAHistoryThatCannotBeProved(t *testing.T) {
 	const bits, nowhere = 12, 1 << 12
+	constants := chain.Constants{TraceBits: bits, SplitLevels: 2}
 	start, program, err := machine.Genesis(guest.ELF(), []uint64{1})
 	if err != nil {
 		t.Fatal(err)
@@ -135,7 +136,7 @@ func TestRehearsalFindsAHistoryThatCannotBeProved(t *testing.T) {
 		"a midpoint":    {faulty{h, nowhere, 256}, h.End()},
 		"the end state": {faulty{h, nowhere, nowhere}, start},
 	} {
-		truth := &truth{context: h.Context(), history: c.history, claim: strategy.Claim(1, bits, h), end: c.end}
+		truth := &truth{constants: constants, context: h.Context(), history: c.history, claim: strategy.Claim(constants, 1, h), end: c.end}
 		err := truth.rehearse(h.HaltLeaf(), 2)
 		if _, unprovable := errors.AsType[*UnprovableError](err); unprovable != (name != "sound") {
 			t.Errorf("%s: got %v", name, err)

@@ -94,7 +94,7 @@ func TestComesBackInMidGameWithAnyDisk(t *testing.T) {
 			w.win(p)
 			w.closeEpoch(p)
 			w.lieEverywhere()
-			for range 8 {
+			for range 2 { // the lies enter, and the first splits are made
 				w.block(p)
 			}
 			w.holds(o.DataDir, "history-3", "history-4", "state-2", "state-3")
