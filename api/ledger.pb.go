@@ -438,8 +438,11 @@ type StatusResponse struct {
 	Fees           uint64 `protobuf:"varint,12,opt,name=fees,proto3" json:"fees,omitempty"`
 	Burnt          uint64 `protobuf:"varint,13,opt,name=burnt,proto3" json:"burnt,omitempty"`
 	// The confirmed epochs that have pages still to be paid, oldest first.
-	UnpaidEpochs  []uint64 `protobuf:"varint,14,rep,packed,name=unpaid_epochs,json=unpaidEpochs,proto3" json:"unpaid_epochs,omitempty"`
-	Program       *Program `protobuf:"bytes,15,opt,name=program,proto3" json:"program,omitempty"`
+	UnpaidEpochs []uint64 `protobuf:"varint,14,rep,packed,name=unpaid_epochs,json=unpaidEpochs,proto3" json:"unpaid_epochs,omitempty"`
+	Program      *Program `protobuf:"bytes,15,opt,name=program,proto3" json:"program,omitempty"`
+	// The newest epoch whose end state a majority of the replicas has stored, or
+	// 0. The open epoch cannot close while it is more than two ahead of this.
+	RecordedEpoch uint64 `protobuf:"varint,16,opt,name=recorded_epoch,json=recordedEpoch,proto3" json:"recorded_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -577,6 +580,13 @@ func (x *StatusResponse) GetProgram() *Program {
 		return x.Program
 	}
 	return nil
+}
+
+func (x *StatusResponse) GetRecordedEpoch() uint64 {
+	if x != nil {
+		return x.RecordedEpoch
+	}
+	return 0
 }
 
 // Program is what it takes, besides a proof, to read the step that it proves.
@@ -1465,7 +1475,9 @@ type Epoch struct {
 	// The height at which its last page was paid.
 	Paid uint64 `protobuf:"varint,13,opt,name=paid,proto3" json:"paid,omitempty"`
 	// Once it is confirmed: how many claims were made, the winner included.
-	Claims        uint32 `protobuf:"varint,14,opt,name=claims,proto3" json:"claims,omitempty"`
+	Claims uint32 `protobuf:"varint,14,opt,name=claims,proto3" json:"claims,omitempty"`
+	// The height at which its end state was recorded. It stays 0 if a later one was first.
+	Recorded      uint64 `protobuf:"varint,15,opt,name=recorded,proto3" json:"recorded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1594,6 +1606,13 @@ func (x *Epoch) GetPaid() uint64 {
 func (x *Epoch) GetClaims() uint32 {
 	if x != nil {
 		return x.Claims
+	}
+	return 0
+}
+
+func (x *Epoch) GetRecorded() uint64 {
+	if x != nil {
+		return x.Recorded
 	}
 	return 0
 }
@@ -2541,7 +2560,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\"\n" +
 	"\rblock_time_ms\x18\x03 \x01(\x04R\vblockTimeMs\x12\x12\n" +
 	"\x04rest\x18\x04 \x01(\rR\x04rest\"\x0f\n" +
-	"\rStatusRequest\"\xea\x03\n" +
+	"\rStatusRequest\"\x91\x04\n" +
 	"\x0eStatusResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\tR\x04head\x12.\n" +
@@ -2559,7 +2578,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04fees\x18\f \x01(\x04R\x04fees\x12\x14\n" +
 	"\x05burnt\x18\r \x01(\x04R\x05burnt\x12#\n" +
 	"\runpaid_epochs\x18\x0e \x03(\x04R\funpaidEpochs\x12-\n" +
-	"\aprogram\x18\x0f \x01(\v2\x13.kestrel.v1.ProgramR\aprogram\">\n" +
+	"\aprogram\x18\x0f \x01(\v2\x13.kestrel.v1.ProgramR\aprogram\x12%\n" +
+	"\x0erecorded_epoch\x18\x10 \x01(\x04R\rrecordedEpoch\">\n" +
 	"\aProgram\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\x04R\x05entry\x12\x1d\n" +
 	"\n" +
@@ -2631,7 +2651,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\"P\n" +
 	"\rEpochResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12'\n" +
-	"\x05epoch\x18\x02 \x01(\v2\x11.kestrel.v1.EpochR\x05epoch\"\xe8\x02\n" +
+	"\x05epoch\x18\x02 \x01(\v2\x11.kestrel.v1.EpochR\x05epoch\"\x84\x03\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06opened\x18\x02 \x01(\x04R\x06opened\x12\x16\n" +
@@ -2647,7 +2667,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\bclaimant\x18\v \x01(\tR\bclaimant\x12!\n" +
 	"\funpaid_pages\x18\f \x03(\rR\vunpaidPages\x12\x12\n" +
 	"\x04paid\x18\r \x01(\x04R\x04paid\x12\x16\n" +
-	"\x06claims\x18\x0e \x01(\rR\x06claims\"#\n" +
+	"\x06claims\x18\x0e \x01(\rR\x06claims\x12\x1a\n" +
+	"\brecorded\x18\x0f \x01(\x04R\brecorded\"#\n" +
 	"\vGameRequest\x12\x14\n" +
 	"\x05graph\x18\x01 \x01(\bR\x05graph\"L\n" +
 	"\fGameResponse\x12\x16\n" +

@@ -22,6 +22,10 @@ type Header struct {
 	Parent  Hash   `json:"parent"`  // the last header's hash, or the chain's id
 	Body    Hash   `json:"body"`    // BodyDigest of the entries
 	Results Hash   `json:"results"` // the outcome's Digest
+
+	// Recorded is the newest epoch whose end state a majority of the replicas
+	// has held on disk, on the leader's word. It is 0 for the genesis.
+	Recorded uint64 `json:"recorded"`
 }
 
 // Outcome is what a block did, besides applying its entries. After the entries
@@ -112,7 +116,7 @@ func (b *Block) Encode() []byte {
 func DecodeBlock(data []byte) (*Block, error) {
 	r := wire.NewReader(data)
 	b := &Block{
-		Header:  Header{r.U64(), int64(r.U64()), r.B32(), r.B32(), r.B32()},
+		Header:  Header{r.U64(), int64(r.U64()), r.B32(), r.B32(), r.B32(), r.U64()},
 		Entries: wire.ReadList(r, minEntrySize, readEntry),
 		Outcome: readOutcome(r),
 	}
@@ -142,6 +146,7 @@ func (h Header) write(w *wire.Writer) {
 	w.B32(h.Parent)
 	w.B32(h.Body)
 	w.B32(h.Results)
+	w.U64(h.Recorded)
 }
 
 func (o *Outcome) write(w *wire.Writer) {

@@ -97,7 +97,7 @@ func FuzzDecodeEnvelope(f *testing.F) {
 
 func sampleBlock() *chain.Block {
 	return &chain.Block{
-		Header:  chain.Header{Height: 1, Time: 2, Parent: chain.Hash{3}, Body: chain.Hash{4}, Results: chain.Hash{5}},
+		Header:  chain.Header{Height: 1, Time: 2, Parent: chain.Hash{3}, Body: chain.Hash{4}, Results: chain.Hash{5}, Recorded: 6},
 		Entries: envelope(moves...).Entries(),
 		Outcome: chain.Outcome{
 			Tick: true, Epoch: 1, FirstMessage: 2, FirstWithdrawal: 3, Escrow: 4, Fees: 5, Burnt: 6,

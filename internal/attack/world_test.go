@@ -144,6 +144,7 @@ func (w *world) run() []Outcome {
 }
 
 func (w *world) commit() *chain.Block {
+	w.pool.Record(w.ledger.ConfirmedEpoch())
 	b, answers := w.pool.Build(w.ledger, 0)
 	w.must(w.ledger.Apply(b))
 	for _, a := range answers {

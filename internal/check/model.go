@@ -29,6 +29,7 @@ type model struct {
 	games     []*game    // of every closed epoch
 	outboxes  []*outbox  // likewise
 	confirmed uint64
+	recorded  uint64 // the newest epoch whose end state the replicas hold
 }
 
 type seat struct{ stake, claims uint64 }
@@ -91,10 +92,21 @@ func (m *model) step(entries []chain.Entry, refuse func(chain.Entry, *breach)) c
 			m.confirm(winner)
 		}
 	}
-	if m.game == nil && m.height >= m.scheduledClose() && len(m.open.chunks) > 0 {
+	stateIsKept := m.open.epoch <= 2 || m.recorded >= m.open.epoch-2
+	if m.game == nil && m.height >= m.scheduledClose() && len(m.open.chunks) > 0 && stateIsKept {
 		m.close()
 	}
 	return m.outcome
+}
+
+// record takes the next header's word on which state the replicas hold, and
+// reports false if no leader could have said that.
+func (m *model) record(epoch uint64) bool {
+	if epoch < m.recorded || epoch > m.confirmed {
+		return false
+	}
+	m.recorded = epoch
+	return true
 }
 
 func (m *model) scheduledClose() uint64 { return m.open.opened + m.EpochBlocks - 1 }

@@ -22,6 +22,9 @@ func (c *checker) replay() []*game {
 	m := newModel(c.Genesis, c.honest)
 	c.checkBalances(m, reads[0])
 	for _, b := range c.blocks {
+		if !m.record(b.Recorded) {
+			c.report(WrongOutcome, b.Height, "it records the state after epoch %d, but %d is recorded and %d confirmed", b.Recorded, m.recorded, m.confirmed)
+		}
 		want := m.step(b.Entries, func(e chain.Entry, broken *breach) {
 			c.report(broken.rule, b.Height, "%s %s from %s was applied, but %s", e.Move.Kind(), e.ID(c.id), e.Sender, broken.why)
 		})

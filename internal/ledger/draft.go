@@ -16,12 +16,13 @@ type Draft struct {
 
 	laneMoves, laneBytes uint64
 	steps                uint64 // allowances admitted in this block
+	recorded             uint64 // for the header
 }
 
 // Draft starts the next block.
 func (l *Ledger) Draft() *Draft {
 	open := l.open()
-	d := &Draft{l: l, height: l.head.Height + 1, before: l.counters}
+	d := &Draft{l: l, height: l.head.Height + 1, before: l.counters, recorded: l.RecordedEpoch()}
 	d.outcome = chain.Outcome{Epoch: open.Number, FirstMessage: open.Messages, FirstWithdrawal: open.Withdrawals}
 	d.remember(open.Number)
 	if l.game != nil {
@@ -140,7 +141,8 @@ func (d *Draft) Finish(timeMillis int64) *chain.Block {
 	return b
 }
 
-// seal ends the block: the clock ticks, a claim may win, an epoch may close.
+// seal ends the block: the clock ticks, a claim may win, a state may be
+// recorded, an epoch may close.
 func (d *Draft) seal(timeMillis int64) *chain.Block {
 	l, out := d.l, &d.outcome
 	out.Tick = !d.LaneFull()
@@ -150,7 +152,10 @@ func (d *Draft) seal(timeMillis int64) *chain.Block {
 			d.confirm(winner)
 		}
 	}
-	if l.mayClose(d.height, out.Confirmed != nil) {
+	if d.recorded > l.RecordedEpoch() {
+		d.remember(d.recorded).RecordedAt = d.height
+	}
+	if l.mayClose(d.height, out.Confirmed != nil) && !tooOld(d.recorded, l.OpenEpoch()) {
 		d.close()
 	}
 	out.Escrow, out.Fees, out.Burnt = l.totals.Escrow, l.totals.Fees, l.totals.Burnt
@@ -161,7 +166,7 @@ func (d *Draft) seal(timeMillis int64) *chain.Block {
 	}
 	l.head = chain.Header{
 		Height: d.height, Time: timeMillis,
-		Parent: parent, Body: chain.BodyDigest(d.entries), Results: out.Digest(),
+		Parent: parent, Body: chain.BodyDigest(d.entries), Results: out.Digest(), Recorded: d.recorded,
 	}
 	return &chain.Block{Header: l.head, Entries: d.entries, Outcome: *out}
 }

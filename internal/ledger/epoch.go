@@ -10,6 +10,7 @@ import (
 type Epoch struct {
 	Number                                  uint64
 	OpenedAt, ClosedAt, ConfirmedAt, PaidAt uint64
+	RecordedAt                              uint64 // of its end state; it stays 0 if a later one is recorded first
 	Messages, Withdrawals                   uint32
 
 	Start, Inbox chain.Hash // from the close

@@ -87,6 +87,7 @@ func (l *Ledger) Apply(b *chain.Block) error {
 // Execute is Apply for a block that came without its outcome. It returns the whole block.
 func (l *Ledger) Execute(h chain.Header, entries []chain.Entry) (*chain.Block, error) {
 	d := l.Draft()
+	d.Record(h.Recorded)
 	for i, e := range entries {
 		if reason := d.Try(e); reason != chain.OK {
 			d.rollBack()

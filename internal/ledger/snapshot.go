@@ -85,6 +85,7 @@ func (l *Ledger) Restore(snapshot []byte) error {
 func writeCounters(w *wire.Writer, c *counters) {
 	w.U64(c.head.Height)
 	w.U64(uint64(c.head.Time))
+	w.U64(c.head.Recorded)
 	for _, h := range []chain.Hash{c.head.Parent, c.head.Body, c.head.Results, c.state} {
 		w.B32(h)
 	}
@@ -97,7 +98,7 @@ func writeCounters(w *wire.Writer, c *counters) {
 }
 
 func readCounters(r *wire.Reader) (c counters) {
-	c.head = chain.Header{Height: r.U64(), Time: int64(r.U64()), Parent: r.B32(), Body: r.B32(), Results: r.B32()}
+	c.head = chain.Header{Height: r.U64(), Time: int64(r.U64()), Recorded: r.U64(), Parent: r.B32(), Body: r.B32(), Results: r.B32()}
 	c.state = r.B32()
 	c.totals = Totals{r.U64(), r.U64(), r.U64()}
 	c.inbox.steps, c.inbox.tree.Len = r.U64(), r.U64()
@@ -117,7 +118,7 @@ func (s Seat) write(w *wire.Writer) {
 func readSeat(r *wire.Reader) Seat { return Seat{chain.Account(r.U32()), r.B32(), r.U64(), r.U64()} }
 
 func (e Epoch) write(w *wire.Writer) {
-	for _, n := range []uint64{e.Number, e.OpenedAt, e.ClosedAt, e.ConfirmedAt, e.PaidAt} {
+	for _, n := range []uint64{e.Number, e.OpenedAt, e.ClosedAt, e.ConfirmedAt, e.PaidAt, e.RecordedAt} {
 		w.U64(n)
 	}
 	for _, n := range []uint32{e.Messages, e.Withdrawals, e.Claims, e.PagesLeft} {
@@ -131,7 +132,7 @@ func (e Epoch) write(w *wire.Writer) {
 
 func readEpoch(r *wire.Reader) Epoch {
 	return Epoch{
-		Number: r.U64(), OpenedAt: r.U64(), ClosedAt: r.U64(), ConfirmedAt: r.U64(), PaidAt: r.U64(),
+		Number: r.U64(), OpenedAt: r.U64(), ClosedAt: r.U64(), ConfirmedAt: r.U64(), PaidAt: r.U64(), RecordedAt: r.U64(),
 		Messages: r.U32(), Withdrawals: r.U32(), Claims: r.U32(), PagesLeft: r.U32(),
 		Start: r.B32(), Inbox: r.B32(), Span: r.B32(), End: r.B32(), Claimant: r.B32(),
 		paid: wire.ReadList(r, 1, (*wire.Reader).Bool),

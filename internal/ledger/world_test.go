@@ -48,6 +48,8 @@ type world struct {
 	*ledger.Ledger
 	genesis *genesis.Genesis
 	salt    uint64
+
+	noRecords bool // otherwise each state is recorded in the block after its confirmation
 }
 
 func newWorld(t testingT, c chain.Constants) *world {
@@ -94,6 +96,9 @@ func (w *world) try(entries ...chain.Entry) (*chain.Block, []chain.Reason) {
 	before := w.Snapshot()
 	var reasons []chain.Reason
 	d := w.Draft()
+	if !w.noRecords {
+		d.Record(w.ConfirmedEpoch())
+	}
 	for _, e := range entries {
 		reasons = append(reasons, d.Try(e))
 	}

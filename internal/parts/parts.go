@@ -59,8 +59,9 @@ func (id ID) String() string {
 	return "part " + id.Hash.String()
 }
 
-// Check returns nil if data is the one encoding of the part that id names.
-func (id ID) Check(data []byte) error {
+// Check returns nil if data is the one encoding of the part that id names. It
+// hashes with root, which is merkle.Root or a faster function like it.
+func (id ID) Check(data []byte, root func([]merkle.Hash, int) merkle.Hash) error {
 	if id.Index {
 		_, err := DecodeIndex(id.Hash, data)
 		return err
@@ -73,7 +74,7 @@ func (id ID) Check(data []byte) error {
 	for i := range chunks {
 		copy(chunks[i][:], memory[32*i:])
 	}
-	if merkle.Root(chunks, Height) != id.Hash {
+	if root(chunks, Height) != id.Hash {
 		return ErrFalse
 	}
 	return nil

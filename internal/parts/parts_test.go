@@ -56,18 +56,18 @@ func TestAStateIsAssembledFromItsParts(t *testing.T) {
 func TestOnlyTheOneEncodingOfAPartPasses(t *testing.T) {
 	_, all := sample()
 	for id, data := range all {
-		if err := id.Check(data); err != nil {
+		if err := id.Check(data, merkle.Root); err != nil {
 			t.Fatalf("%s: %v", id, err)
 		}
 		for at := 0; at < len(data); at += 1 + len(data)/500 {
 			flipped := slices.Clone(data)
 			flipped[at] ^= 1 << (at % 8)
-			if err := id.Check(flipped); err == nil || errors.Is(err, parts.ErrVersion) != (at == 0) {
+			if err := id.Check(flipped, merkle.Root); err == nil || errors.Is(err, parts.ErrVersion) != (at == 0) {
 				t.Fatalf("%s with a bit flipped in byte %d gave %v", id, at, err)
 			}
 		}
 		for _, wrong := range [][]byte{nil, data[:1], data[:len(data)-1], append(slices.Clone(data), 0), append(slices.Clone(data), 1)} {
-			if id.Check(wrong) == nil {
+			if id.Check(wrong, merkle.Root) == nil {
 				t.Errorf("%s passes at %d bytes in place of %d", id, len(wrong), len(data))
 			}
 		}
@@ -86,7 +86,7 @@ func TestAnIndexListsEachPlaceOnceAndNoZeros(t *testing.T) {
 	} {
 		x := s.Index()
 		x.Entries = change(x.Entries)
-		if parts.IndexOf(s.Root()).Check(x.Encode()) == nil {
+		if parts.IndexOf(s.Root()).Check(x.Encode(), merkle.Root) == nil {
 			t.Errorf("an index passes with an entry that is %s", name)
 		}
 	}
@@ -111,7 +111,7 @@ func TestAnIndexCannotStandInForAPartWithTheSameHash(t *testing.T) {
 	if forged.Root() != id.Hash || len(forged.Encode()) > parts.MaxSize {
 		t.Fatal("the forgery has another hash, or the largest index is larger than a part")
 	}
-	if id.Check(forged.Encode()) == nil {
+	if id.Check(forged.Encode(), merkle.Root) == nil {
 		t.Error("an index passes for a part of memory")
 	}
 }
@@ -123,7 +123,7 @@ func FuzzCheck(f *testing.F) {
 	f.Add(all[parts.IndexOf(s.Root())])
 	f.Fuzz(func(t *testing.T, data []byte) {
 		for id, want := range all {
-			if (id.Check(data) == nil) != bytes.Equal(data, want) {
+			if (id.Check(data, merkle.Root) == nil) != bytes.Equal(data, want) {
 				t.Errorf("%s is misjudged", id)
 			}
 		}

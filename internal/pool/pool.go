@@ -27,6 +27,7 @@ type Pool[T any] struct {
 	users       *class[T]
 
 	epoch uint64 // for which firsts was chosen
+	held  uint64 // the epoch whose end state the next block is to record
 }
 
 // Answer is the receipt for a move that has left the pool, without its id:
@@ -85,6 +86,10 @@ func (p *Pool[T]) addFirst(l *ledger.Ledger, w waiting[T]) bool {
 	return !account.Withdrew && p.firsts.add(account.Key, w)
 }
 
+// Record has the blocks to come record the state after an epoch. The caller
+// vouches that a majority of the replicas holds it.
+func (p *Pool[T]) Record(epoch uint64) { p.held = epoch }
+
 // Build drafts the next block, leaving l unchanged. The moves that it answers
 // leave the pool. No answer is true until the block is committed; if it never
 // is, the caller must send those moves again.
@@ -94,6 +99,7 @@ func (p *Pool[T]) Build(l *ledger.Ledger, timeMillis int64) (*chain.Block, []Ans
 		p.users.remove(func(w waiting[T]) bool { return p.addFirst(l, w) })
 	}
 	b := builder[T]{ledger: l, draft: l.Draft()}
+	b.draft.Record(p.held)
 	b.dismissUnseated(p.seatPages, chain.Busy) // a page needs no seat, and can be sent again
 	b.dismissUnseated(p.disputes, chain.Unbonded)
 	b.serve(p.seatPages, b.draft.LaneFull)

@@ -142,6 +142,7 @@ func (l *leader) admit(p *pending) {
 func (l *leader) commitBlock(ctx context.Context) error {
 	r, start := l.replica, time.Now()
 	r.state.mu.Lock()
+	l.pool.Record(r.state.ledger.ConfirmedEpoch())
 	b, answers := l.pool.Build(r.state.ledger, start.UnixMilli())
 	r.state.mu.Unlock()
 	data := proposal(b)

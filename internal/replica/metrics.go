@@ -86,6 +86,7 @@ func (m *metrics) watch(r *Replica) {
 	ofLedger("height", "The last block applied.", (*ledger.Ledger).Height)
 	ofLedger("open_epoch", "The epoch whose inbox is open.", (*ledger.Ledger).OpenEpoch)
 	ofLedger("confirmed_epoch", "The last epoch confirmed.", (*ledger.Ledger).ConfirmedEpoch)
+	ofLedger("recorded_epoch", "The newest epoch whose end state a majority of the replicas has stored.", (*ledger.Ledger).RecordedEpoch)
 	ofLedger("escrow_cents", "The money that backs Kestrel's balances.", func(l *ledger.Ledger) uint64 { return l.Totals().Escrow })
 	ofLedger("seats", "The seats that are taken.", func(l *ledger.Ledger) uint64 { return uint64(len(l.Seats())) })
 	ofLedger("claims", "The claims in the game being played.", func(l *ledger.Ledger) uint64 { return uint64(newOutlook(l).claims) })

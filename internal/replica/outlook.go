@@ -19,10 +19,12 @@ type outlook struct {
 	inPlay    ledger.Epoch // zero if no game is being played
 	claims    int
 	bestTotal uint64
+
+	awaitsRecord bool // the open epoch cannot close until a state is recorded
 }
 
 func newOutlook(l *ledger.Ledger) outlook {
-	o := outlook{constants: l.Constants(), head: l.Head()}
+	o := outlook{constants: l.Constants(), head: l.Head(), awaitsRecord: l.AwaitsRecord()}
 	o.open, _ = l.Epoch(l.OpenEpoch())
 	if g := l.Game(); g != nil {
 		o.inPlay, _ = l.Epoch(g.Epoch())
@@ -60,6 +62,9 @@ func (o outlook) progress(e ledger.Epoch, settled archive.Settlement) progress {
 			p.latest = max(due, o.inPlay.ClosedAt+promise) + promise
 		}
 		p.why = fmt.Sprintf("The request is saved, and waits for epoch %d to close.", e.Number)
+		if o.awaitsRecord && o.inPlay.Number == 0 && due == next {
+			p.why += fmt.Sprintf(" That is overdue, and comes once a validator has given the ledger the state after epoch %d. These times count from now.", e.Number-2)
+		}
 	case o.claims == 0:
 		p.why = fmt.Sprintf("Epoch %d has closed, and waits for a validator's claim.", e.Number)
 	case o.claims == 1:

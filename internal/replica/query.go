@@ -68,6 +68,7 @@ func (r *Replica) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 			answer.Head, answer.Time = l.Head().Hash().String(), timestamppb.New(time.UnixMilli(l.Head().Time))
 		}
 		answer.OpenEpoch, answer.ConfirmedEpoch, answer.Accounts = l.OpenEpoch(), l.ConfirmedEpoch(), uint32(l.Accounts())
+		answer.RecordedEpoch = l.RecordedEpoch()
 		totals := l.Totals()
 		answer.Escrow, answer.Fees, answer.Burnt = totals.Escrow, totals.Fees, totals.Burnt
 		for n := uint64(1); n <= l.ConfirmedEpoch(); n++ {
@@ -129,7 +130,7 @@ func (r *Replica) Epoch(ctx context.Context, request *api.EpochRequest) (*api.Ep
 			return
 		}
 		epoch := &api.Epoch{
-			Number: e.Number, Opened: e.OpenedAt, Closed: e.ClosedAt, Confirmed: e.ConfirmedAt, Paid: e.PaidAt,
+			Number: e.Number, Opened: e.OpenedAt, Closed: e.ClosedAt, Confirmed: e.ConfirmedAt, Paid: e.PaidAt, Recorded: e.RecordedAt,
 			Messages: e.Messages, Withdrawals: e.Withdrawals, Claims: e.Claims, UnpaidPages: l.UnpaidPages(e.Number),
 		}
 		if e.ClosedAt > 0 {

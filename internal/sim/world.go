@@ -122,6 +122,7 @@ func (w *world) step(log io.Writer) {
 	w.deliver()
 	w.attack(true)
 
+	w.pool.Record(w.ledger.ConfirmedEpoch()) // there are no replicas to wait for
 	b, answers := w.pool.Build(w.ledger, 0)
 	if err := w.ledger.Apply(b); err != nil {
 		w.broke(Agreement, "%v", err)

@@ -84,6 +84,7 @@ func (l *Ledger) Offer(sender chain.Key, move chain.Move) chain.Reason {
 func (l *Ledger) Commit() (*chain.Block, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.pool.Record(l.rules.ConfirmedEpoch()) // there are no replicas to wait for
 	b, answers := l.pool.Build(l.rules, 0)
 	if err := l.rules.Apply(b); err != nil {
 		return nil, err

@@ -63,6 +63,9 @@ func (w *Wallet) Chain(ctx context.Context) error {
 	if s.ConfirmedEpoch+1 < s.OpenEpoch {
 		fmt.Fprintf(&text, "; %d is being decided", s.ConfirmedEpoch+1)
 	}
+	if s.RecordedEpoch > 0 {
+		fmt.Fprintf(&text, "; the state after %d is recorded", s.RecordedEpoch)
+	}
 	if len(s.UnpaidEpochs) > 0 {
 		fmt.Fprintf(&text, "; pages are still to be paid in %v", s.UnpaidEpochs)
 	}
