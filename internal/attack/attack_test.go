@@ -309,11 +309,15 @@ func TestAlteredLeavesAreWellFormed(t *testing.T) {
 	}
 }
 
-// With -v this prints the figures of journal/elimination.md.
-func TestAtTheReferenceConstants(t *testing.T) {
+func long(t *testing.T) {
 	if os.Getenv("KESTREL_LONG") == "" {
 		t.Skip("set KESTREL_LONG=1")
 	}
+}
+
+// With -v this prints the figures of journal/elimination.md.
+func TestAtTheReferenceConstants(t *testing.T) {
+	long(t)
 	c := chain.Reference()
 	c.EpochBlocks = 2
 	for name, g := range map[string]Group{

@@ -99,7 +99,7 @@ func (a *Attacker) Paths(epoch uint64, height int) int {
 	planned, nodes := 0, map[uint64]bool{}
 	for _, s := range a.squads {
 		if s.Epoch == epoch && s.outcome.Claims < s.Claims {
-			planned += s.Lies
+			planned += s.plannedSteps()
 		} else if s.Epoch == epoch {
 			for step := range s.steps {
 				nodes[step>>height] = true

@@ -25,6 +25,7 @@ type campaign struct {
 	truth  *truth // nil until it is computed
 	lies   []*lie // as they are forged
 	bySpan map[chain.Hash]*lie
+	fronts int // the lies that face the truth: of a nest, only the first
 	// foremost is the posted lie that goes wrong first. No other lie rivals its
 	// nodes off that path, so it is the best placed to gain while the honest
 	// side is away.
@@ -60,6 +61,9 @@ func newCampaign(c chain.Constants, closing *chain.Block, squads []*squad, ours 
 func (c *campaign) add(l *lie) {
 	if c.bySpan[l.span] == nil {
 		c.lies, c.bySpan[l.span] = append(c.lies, l), l
+		if l.inNest == 0 {
+			c.fronts++
+		}
 	}
 }
 
@@ -125,13 +129,13 @@ func (c *campaign) sawNode(n chain.Node, l *lie) {
 }
 
 // adopt makes l answer for n and below it: for the path to its first false leaf
-// and, under SelfPlay, for all that follows too. The true nodes before that path
-// are left to the honest side, which it would only help to answer for them.
+// and, if it plays other lies, for all that follows too. The true nodes before that
+// path are left to the honest side, which it would only help to answer for them.
 func (c *campaign) adopt(n chain.Node, l *lie) {
 	if l == nil || c.owners[n] != nil {
 		return
 	}
-	if follows := n.Start > l.at && l.squad.uses(SelfPlay); !follows && !positionOf(n).holds(l.at) {
+	if follows := n.Start > l.at && l.playsLies(); !follows && !positionOf(n).holds(l.at) {
 		return
 	}
 	c.owners[n] = l
@@ -174,8 +178,8 @@ func (c *campaign) postClaims(b *batch) {
 		root := c.game.Root(l.span)
 		l.squad.claiming = true
 		c.enqueue(b, l.signer(), taskKey{root, true}, l)
-		if c.trulyClaimed() && c.lastMoment(l) {
-			c.descend(b, l, root) // the honest answers are waiting already
+		if c.trulyClaimed() && c.lastCall(c.game.Ticks()) {
+			c.descend(b, l, root) // the true root may have children, whose timers a claim alone would not stop
 		}
 	}
 }
@@ -205,27 +209,42 @@ func (c *campaign) pushChampion(b *batch) {
 }
 
 // defendLies answers the pending nodes whose time has come, and forgets those
-// that need no answer any more.
+// that need no answer any more. Proofs wait until the other answers no longer
+// fill the lane, since a block that is full of both wastes their size.
 func (c *campaign) defendLies(b *batch) {
 	seen := make(map[chain.Node]bool, len(c.pending))
+	var leaves []game.Info
+	var answers uint64
 	c.pending = slices.DeleteFunc(c.pending, func(n chain.Node) bool {
 		info, _ := c.game.Info(n)
-		if seen[n] || info.Bisected || !c.owners[n].plays(n) {
+		if seen[n] || info.Bisected || info.Proved || !c.owners[n].plays(n) {
 			return true
 		}
 		seen[n] = true
+		if n.Height == 0 {
+			leaves = append(leaves, info)
+			return false
+		}
 		if !c.isSent(taskKey{node: n}) {
 			c.defend(b, c.owners[n], info)
 		}
+		if c.isSent(taskKey{node: n}) {
+			answers++
+		}
 		return false
 	})
+	if answers < c.constants.LaneMoves {
+		for _, leaf := range leaves {
+			c.defend(b, c.owners[leaf.Node], leaf)
+		}
+	}
 }
 
 // defend answers a node if it has a true rival. A rival that is only another lie
 // is left alone, so that the foremost lie can run ahead of them all.
 func (c *campaign) defend(b *batch, l *lie, info game.Info) {
 	n := info.Node
-	if info.Rivaled && (l == c.foremost || l.squad.uses(SelfPlay)) && c.mayMove(l, n) {
+	if info.Rivaled && (l == c.foremost || l.playsLies()) && c.mayMove(l, n) {
 		c.enqueue(b, l.signer(), taskKey{node: n}, l)
 	}
 	if positionOf(n).holds(l.at) {
@@ -236,7 +255,10 @@ func (c *campaign) defend(b *batch, l *lie, info game.Info) {
 // descend bisects down a lie's path for as long as the true rivals exist. A lie
 // with no tick to spare goes on, guessing that the next block will bring more.
 func (c *campaign) descend(b *batch, l *lie, n chain.Node) {
-	guesses := max(4*int(c.constants.LaneMoves)/len(c.lies), 2) // the lies share a few lanes' worth
+	guesses := max(4*int(c.constants.LaneMoves)/max(c.fronts, 1), 2) // the lies share a few lanes' worth
+	if l.inNest > 0 {
+		guesses = 1 // the nest's first claim guesses for all
+	}
 	for ; l.plays(n) && c.mayMove(l, n); n = l.onPath(strategy.Answer(n, l).(chain.Bisect).Children()) {
 		if _, opposed := c.game.Info(l.trueRival(n)); !opposed {
 			if guesses--; guesses == 0 || !c.lastMoment(l) {
@@ -269,8 +291,11 @@ func (c *campaign) decided(confirmed *chain.Confirmation) []order {
 	for _, s := range c.squads {
 		if o := s.outcome; o.Claims < s.Claims {
 			s.note("only %d of %d claims were made in time", o.Claims, s.Claims)
-		} else if o.Lies < s.Lies {
-			s.note("only %d of %d lies are distinct, as some must fall on the same leaf", o.Lies, s.Lies)
+		} else if o.Lies < s.plannedSteps() {
+			s.note("only %d of %d lies are distinct, as some must fall on the same leaf", o.Lies, s.plannedSteps())
+		}
+		if s.uses(Prove) && !slices.ContainsFunc(c.lies, func(l *lie) bool { return l.squad == s && l.nest != nil }) {
+			s.note("there was nothing to prove, since no two claims share a false prefix")
 		}
 		if s.Timing == OnFault && !c.faulted(s) {
 			s.note("no fault came, so the moves were held until their last moment")

@@ -24,10 +24,13 @@ type sketch struct {
 	repeat   bool
 	salt     uint64 // unique in the epoch
 	draw     uint64 // random
+
+	nest   *nest // nil unless it shares forged frames with other claims
+	inNest int   // its number among those
 }
 
 // forgery is a false history. It is the true one up to a false leaf, and then
-// either the true one again or an idle tail, but for at most two more leaves.
+// the true one again, an idle tail or its nest's history, but for a few leaves.
 // It implements strategy.History, and is safe for concurrent use.
 type forgery struct {
 	truth *truth
@@ -54,6 +57,10 @@ func positionOf(n chain.Node) position { return position{n.Start, n.Height} }
 func forge(t *truth, s sketch) *forgery {
 	last := t.lastLeaf()
 	switch {
+	case s.nest != nil && s.kind == OutboxOnly:
+		s.kind = Steal // a nest's claims agree up to their forks, so they keep only the end of their kind
+	case s.nest != nil && (s.kind == WrongLength || s.kind == Garbage):
+		s.kind = HistoryOnly
 	case s.kind == OutboxOnly, s.kind == WrongLength && s.at == last:
 		s.kind, s.at = OutboxOnly, last
 	case s.kind == HistoryOnly:
@@ -62,8 +69,12 @@ func forge(t *truth, s sketch) *forgery {
 	if s.at+1 >= last {
 		s.leafSalt, s.repeat = s.salt, false // there is no room for a second leaf
 	}
-	f := &forgery{truth: t, sketch: s, spans: map[position]chain.Hash{}}
-	f.leaves = map[uint64]chain.Hash{s.at: altered(s.at, t.Span(s.at, 0), s.leafSalt)}
+	f := &forgery{truth: t, sketch: s}
+	if s.nest != nil {
+		f.leaves = s.nest.ownLeaves(s.inNest)
+	} else {
+		f.leaves = map[uint64]chain.Hash{s.at: altered(s.at, t.Span(s.at, 0), s.leafSalt)}
+	}
 	f.tell()
 	if f.ending != nil {
 		f.leaves[last] = f.ending.seal()
@@ -72,7 +83,7 @@ func forge(t *truth, s sketch) *forgery {
 		second := s.at + 1 + s.draw%(last-s.at-1)
 		f.leaves[second] = altered(second, f.underlay(position{second, 0}), s.salt)
 	}
-	f.span = f.build(position{0, t.bits}, slices.Collect(maps.Keys(f.leaves)))
+	f.buildSpans()
 	for height := range t.bits + 1 {
 		f.trueSpans = append(f.trueSpans, t.Span(s.at>>height<<height, height))
 	}
@@ -134,6 +145,12 @@ func altered(at uint64, leaf chain.Hash, salt uint64) chain.Hash {
 	return effect.Leaf()
 }
 
+// buildSpans follows the last change to the forgery's leaves.
+func (f *forgery) buildSpans() {
+	f.spans = map[position]chain.Hash{}
+	f.span = f.build(position{0, f.truth.bits}, slices.Collect(maps.Keys(f.leaves)))
+}
+
 // build works out and keeps the span at p, given where the false leaves are.
 func (f *forgery) build(p position, forged []uint64) (span chain.Hash) {
 	switch {
@@ -150,7 +167,10 @@ func (f *forgery) build(p position, forged []uint64) (span chain.Hash) {
 
 // underlay is a span with none of the forgery's own leaves in it.
 func (f *forgery) underlay(p position) chain.Hash {
-	if f.tail != nil && p.start > f.at {
+	switch {
+	case f.nest != nil:
+		return f.nest.shared().Span(p.start, p.height)
+	case f.tail != nil && p.start > f.at:
 		return f.tail.span(p)
 	}
 	return f.truth.Span(p.start, p.height)
@@ -165,8 +185,13 @@ func (f *forgery) Span(start uint64, height int) chain.Hash {
 }
 
 // Witness implements strategy.History. It convinces the judge only of the leaves
-// before the first false one.
-func (f *forgery) Witness(at uint64) []byte { return f.truth.Witness(at) }
+// before the first false one, and of the seals of forged frames.
+func (f *forgery) Witness(at uint64) []byte {
+	if f.nest != nil && slices.Contains(f.nest.forks, at) {
+		return largestFrame().witness(f, at)
+	}
+	return f.truth.Witness(at)
+}
 
 // onPath picks the half that holds the first false leaf.
 func (f *forgery) onPath(left, right chain.Node) chain.Node {

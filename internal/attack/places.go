@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 )
 
 // clusterSteps is the width of a cluster of lies.
@@ -35,7 +36,10 @@ type placer struct {
 	random *rand.Rand
 	taken  map[uint64]bool // by any group of the epoch
 	steps  []uint64        // of each lie so far
-	uses   map[Place]uint64
+	aimed  map[Place]uint64
+
+	nests  map[uint64]*nest // by the step that their claims share
+	nested map[uint64]int   // how many claims each has so far
 
 	executed    uint64 // leaves before the halt, or as many more as the lies need
 	centre      uint64 // of the cluster, and of the spread
@@ -45,7 +49,10 @@ type placer struct {
 
 func newPlacer(seed uint64, t *truth, r roster, taken map[uint64]bool) *placer {
 	random := rand.New(rand.NewPCG(seed, uint64(r.index)))
-	p := &placer{roster: r, truth: t, random: random, taken: taken, uses: map[Place]uint64{}}
+	p := &placer{
+		roster: r, truth: t, random: random, taken: taken, aimed: map[Place]uint64{},
+		nests: map[uint64]*nest{}, nested: map[uint64]int{},
+	}
 	p.executed = min(max(t.HaltLeaf(), 2*uint64(r.Lies), 1), t.lastLeaf()+1)
 	p.centre = random.Uint64N(p.executed)
 	p.cluster = random.Perm(int(min(clusterSteps, t.lastLeaf()+1)))
@@ -59,24 +66,45 @@ func newPlacer(seed uint64, t *truth, r roster, taken map[uint64]bool) *placer {
 func (p *placer) sketch(i int) sketch {
 	kind, number, round := inTurn(p.LieKind, i), i%p.Lies, i/p.Lies
 	if round == 0 {
-		at := p.next(inTurn(p.LieAt, number))
-		if kind == HistoryOnly && at == p.truth.lastLeaf() {
-			at = p.next(inTurn(p.LieAt, number))
-		}
-		p.steps = append(p.steps, at)
+		p.steps = append(p.steps, p.place(number, kind))
 	}
-	salt := func(claim int) uint64 { return uint64(p.index)<<32 | uint64(claim) }
-	return sketch{
+	s := sketch{
 		kind: kind, at: p.steps[number], repeat: round > 0,
-		leafSalt: salt(i - round%2*p.Lies), salt: salt(i), draw: p.random.Uint64(),
+		leafSalt: p.salt(i - round%2*p.Lies), salt: p.salt(i), draw: p.random.Uint64(),
 	}
+	if s.nest = p.nests[s.at]; s.nest != nil {
+		s.repeat, s.inNest = false, p.nested[s.at]
+		p.nested[s.at]++
+	}
+	return s
+}
+
+func (p *placer) salt(claim int) uint64 { return uint64(p.index)<<32 | uint64(claim) }
+
+// place chooses the step of the group's next lie, and gives it a nest if its
+// claims are to dispute one another. All the nested lies of a group are one.
+func (p *placer) place(number int, kind Kind) uint64 {
+	place := inTurn(p.LieAt, number)
+	if first := slices.Index(p.LieAt, Nested); place == Nested && number > first {
+		return p.steps[first]
+	}
+	at := p.next(place)
+	if kind == HistoryOnly && at == p.truth.lastLeaf() {
+		at = p.next(place)
+	}
+	if place == Nested || p.uses(Prove) {
+		if n, ok := newNest(p.truth, at, p.salt(number), p.claimsOf(number)); ok {
+			p.nests[at] = n
+		}
+	}
+	return at
 }
 
 // next is a step of the place that no lie has yet, or the nearest that is free.
 func (p *placer) next(place Place) uint64 {
 	last := p.truth.lastLeaf()
-	at, step := p.aim(place, p.uses[place])&last, uint64(1)
-	p.uses[place]++
+	at, step := p.aim(place, p.aimed[place])&last, uint64(1)
+	p.aimed[place]++
 	if place == Last || place == Costliest {
 		step = last // which is -1
 	}
@@ -92,7 +120,7 @@ func (p *placer) aim(place Place, n uint64) uint64 {
 	t := p.truth
 	last, halt := t.lastLeaf(), t.HaltLeaf()
 	switch place {
-	case First:
+	case First, Nested:
 		return n
 	case Last:
 		return last - n

@@ -8,8 +8,8 @@
 // an end state that would really pay the thief (forgery.go).
 //
 // A Plan and the constants fix who claims what (this file) and where it goes
-// wrong (places.go). A campaign turns each block of one epoch's game into
-// the next moves, without sending any (campaign.go, timing.go and tricks.go),
+// wrong (places.go and nest.go). A campaign turns each block of one epoch's game
+// into the next moves, without sending any (campaign.go, timing.go and tricks.go),
 // and a thin shell signs and sends them (attacker.go). The Stuffer fills blocks
 // and floods the API.
 package attack
@@ -44,11 +44,11 @@ type Group struct {
 	Claims  int    `toml:"claims" help:"Distinct false claims."`
 	Lies    int    `toml:"lies" help:"Distinct steps at which they first go wrong."`
 
-	LieAt   []Place  `toml:"lie_at" placeholder:"PLACE" help:"In turn: uniform, first, last, clustered, pow2, after_halt, withdrawal, spread, costliest."`
+	LieAt   []Place  `toml:"lie_at" placeholder:"PLACE" help:"In turn: uniform, first, last, clustered, pow2, after_halt, withdrawal, spread, costliest, nested."`
 	LieKind []Kind   `toml:"lie_kind" placeholder:"KIND" help:"In turn: steal, omit, redirect, history_only, outbox_only, wrong_length, wrong_input, garbage."`
 	Start   Start    `toml:"start" placeholder:"WHEN" help:"soonest, before_honest, after_honest, mid_window or last_block."`
 	Timing  Timing   `toml:"timing" placeholder:"WHEN" help:"at_once, last_moment, trickle or on_fault."`
-	Tactics []Tactic `toml:"tactics" placeholder:"TACTIC" help:"Any of copy, claim_abandon, copy_abandon, self_play, borrow_time, build_on_false, walk_away, illegal, double_bond, forged_payout."`
+	Tactics []Tactic `toml:"tactics" placeholder:"TACTIC" help:"Any of copy, claim_abandon, copy_abandon, self_play, borrow_time, build_on_false, walk_away, illegal, double_bond, forged_payout, prove."`
 }
 
 func (g Group) uses(tactics ...Tactic) bool {
@@ -219,6 +219,34 @@ func (r *roster) shareClaims(made []uint64, quota uint64) {
 	if r.truthTeller == nil && r.uses(Copy, CopyAbandon) {
 		r.truthTeller = deal(1)
 	}
+}
+
+// claimsOf counts the claims that go wrong at the same step as a lie's first.
+func (r *roster) claimsOf(lie int) int {
+	if !r.nests(lie) {
+		return (r.Claims - lie + r.Lies - 1) / r.Lies
+	}
+	n := 0
+	for i := range r.Claims {
+		if r.nests(i % r.Lies) {
+			n++
+		}
+	}
+	return n
+}
+
+func (r *roster) nests(lie int) bool { return inTurn(r.LieAt, lie) == Nested }
+
+// plannedSteps counts the steps at which the claims are to go wrong. The nested
+// lies share one.
+func (r *roster) plannedSteps() int {
+	nested := 0
+	for lie := range r.Lies {
+		if r.nests(lie) {
+			nested++
+		}
+	}
+	return r.Lies - max(nested-1, 0)
 }
 
 func (r *roster) limit(key string, count *int, most int, why string) {

@@ -71,4 +71,7 @@ type lie struct {
 
 func (l *lie) member() int { return l.squad.claimants[l.index] }
 
+// playsLies reports whether the lie answers nodes that only other lies rival.
+func (l *lie) playsLies() bool { return l.nest != nil || l.squad.uses(SelfPlay) }
+
 func (l *lie) signer() signer { return signer{l.squad, l.member()} }

@@ -14,11 +14,13 @@ const reaction = 100 * time.Millisecond
 // still count as its next. Often the same event sets off both.
 const faultSlack = 3
 
-// lastCall reports whether the next block is the last that can stop a timer short
-// of the window. The block that brings a rival still adds its tick.
-func (c *campaign) lastCall(timer uint64) bool {
-	return timer+2+uint64(reaction/time.Duration(c.constants.BlockTime)) >= c.constants.Window
+// LastCall reports whether the next block is the last that can stop a timer short
+// of the window, or is later still. The block that brings a rival adds its tick.
+func LastCall(c chain.Constants, timer uint64) bool {
+	return timer+2+uint64(reaction/time.Duration(c.BlockTime)) >= c.Window
 }
+
+func (c *campaign) lastCall(timer uint64) bool { return LastCall(c.constants, timer) }
 
 // start marks the squads whose time to claim has come.
 func (c *campaign) start() {
@@ -70,7 +72,7 @@ func (c *campaign) along(from uint64, i, n int) uint64 {
 // plays reports whether the lie will ever answer its node n.
 func (l *lie) plays(n chain.Node) bool {
 	if n.Height == 0 {
-		return false // no witness proves it
+		return l.nest != nil && l.squad.uses(Prove) && l.nest.provable(n)
 	}
 	s, bits := l.squad, l.truth.bits
 	if !s.uses(WalkAway) {

@@ -18,6 +18,7 @@ const (
 	Withdrawal              // a step that handles one
 	Spread                  // so that the paths share as little as they can
 	Costliest               // just before a checkpoint, each in a stretch of its own
+	Nested                  // the exception: all share an early step, and dispute one another after it
 )
 
 // Kind is what a lie says.
@@ -74,16 +75,17 @@ const (
 	Illegal                    // with each move, one that is unbonded, late, malformed or replayed
 	DoubleBond                 // claim again on a locked bond, and try to withdraw it
 	ForgedPayout               // ask for pages that are forged, early, past the end or paid
+	Prove                      // claims that share a step prove forged frames after it, with the largest witnesses
 )
 
 var (
-	placeWords  = []string{"uniform", "first", "last", "clustered", "pow2", "after_halt", "withdrawal", "spread", "costliest"}
+	placeWords  = []string{"uniform", "first", "last", "clustered", "pow2", "after_halt", "withdrawal", "spread", "costliest", "nested"}
 	kindWords   = []string{"steal", "omit", "redirect", "history_only", "outbox_only", "wrong_length", "wrong_input", "garbage"}
 	startWords  = []string{"soonest", "before_honest", "after_honest", "mid_window", "last_block"}
 	timingWords = []string{"at_once", "last_moment", "trickle", "on_fault"}
 	tacticWords = []string{
 		"copy", "claim_abandon", "copy_abandon", "self_play", "borrow_time",
-		"build_on_false", "walk_away", "illegal", "double_bond", "forged_payout",
+		"build_on_false", "walk_away", "illegal", "double_bond", "forged_payout", "prove",
 	}
 )
 

@@ -3,6 +3,7 @@ package drill
 import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/attack"
 	"github.com/kestrel-bridge/kestrel/internal/game"
 	"github.com/kestrel-bridge/kestrel/internal/scenario"
 )
@@ -19,7 +20,8 @@ const (
 // dispute mirrors one epoch from its close to its last payout.
 type dispute struct {
 	chain.Close
-	game *game.Game // dropped once the epoch is confirmed
+	constants chain.Constants
+	game      *game.Game // dropped once the epoch is confirmed
 
 	// truth is the honest side's span, once it has shown it.
 	truth      chain.Hash
@@ -29,6 +31,7 @@ type dispute struct {
 	// Heights, each 0 until it has come.
 	closed, confirmed, settled uint64
 
+	lateRival      bool // a false claim has entered in the last block that stops a lone claim, or after it
 	proofs         int
 	paid, rejected uint32
 	money          uint64 // paid
@@ -45,7 +48,7 @@ type dispute struct {
 func newDispute(c chain.Constants, b *chain.Block) *dispute {
 	closing := *b.Outcome.Closed
 	return &dispute{
-		Close: closing, closed: b.Height, paidPages: map[uint32]bool{},
+		Close: closing, constants: c, closed: b.Height, paidPages: map[uint32]bool{},
 		game: game.New(closing.Epoch, closing.Start, c.TraceBits, c.Window),
 	}
 }
@@ -53,12 +56,18 @@ func newDispute(c chain.Constants, b *chain.Block) *dispute {
 // follow takes in the next block.
 func (d *dispute) follow(b *chain.Block) error {
 	if d.game != nil {
+		late := d.claimed() && attack.LastCall(d.constants, d.game.Ticks())
 		if err := d.game.Follow(b); err != nil {
 			return err
 		}
 		for _, e := range b.Entries {
-			if p, ok := e.Move.(chain.Prove); ok && p.Node.Epoch == d.Epoch {
-				d.proofs++
+			switch m := e.Move.(type) {
+			case chain.Claim:
+				d.lateRival = d.lateRival || late && m.Epoch == d.Epoch
+			case chain.Prove:
+				if m.Node.Epoch == d.Epoch {
+					d.proofs++
+				}
 			}
 		}
 	}
@@ -137,6 +146,7 @@ func (d *dispute) reached() []scenario.Trigger {
 	}
 	add(scenario.ClaimSent, d.claimed())
 	add(scenario.FirstRival, d.claimed() && d.game.Rivaled(d.game.Root(d.truth)))
+	add(scenario.LateRival, d.lateRival)
 	add(scenario.StepProof, d.proofs > 0)
 	add(scenario.Confirm, d.confirmed > 0)
 	add(scenario.PayoutHalf, d.Withdrawals > 0 && 2*(d.paid+d.rejected) >= d.Withdrawals)

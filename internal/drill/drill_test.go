@@ -3,6 +3,7 @@ package drill
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -190,6 +191,22 @@ func TestGames500WaitsUntilTheAttackReachesNoFurther(t *testing.T) {
 		}
 		if int(b.height) != c.block || b.peak != c.fronts {
 			t.Errorf("%s: fired in block %d with %d nodes under dispute", c.name, b.height, b.peak)
+		}
+	}
+}
+
+func TestLateRivalWaitsForTheLastBlockThatStopsALoneClaim(t *testing.T) {
+	for ticks, want := range map[int]bool{1: false, 77: false, 78: true} {
+		b := newBout(0)
+		for range 1 + ticks {
+			b.play(t, 1)
+		}
+		rival := chain.Entry{Move: chain.Claim{Epoch: 1, Span: merkle.Root(b.leaves[1], 10)}}
+		if err := b.follow(&chain.Block{Entries: []chain.Entry{rival}, Outcome: chain.Outcome{Tick: true}}); err != nil {
+			t.Fatal(err)
+		}
+		if _, won := b.game.Winner(); won || slices.Contains(b.reached(), scenario.LateRival) != want {
+			t.Errorf("a rival after %d of %d ticks reached %v", ticks, b.game.Window(), b.reached())
 		}
 	}
 }

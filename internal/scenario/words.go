@@ -21,10 +21,11 @@ const (
 	Restart            // a node is started again after a fault
 	Confirm
 	PayoutHalf // half of the withdrawals are settled
+	LateRival  // a rival of the true claim enters in the last block that still stops a lone claim
 )
 
 var triggerWords = []string{
-	"close", "claim_sent", "first_rival", "games_500", "step_proof", "restart", "confirm", "payout_half",
+	"close", "claim_sent", "first_rival", "games_500", "step_proof", "restart", "confirm", "payout_half", "late_rival",
 }
 
 func (t Trigger) String() string { return triggerWords[t] }
