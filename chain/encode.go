@@ -9,6 +9,9 @@ func AppendMove(b []byte, m Move) []byte {
 	return w
 }
 
+// ReadMove reads what AppendMove wrote. If r has failed afterwards, the move may be nil.
+func ReadMove(r *wire.Reader) Move { return readMove(r) }
+
 // Size is the length of m's encoding, which is what it takes of the game lane.
 func Size(m Move) int {
 	switch m := m.(type) {

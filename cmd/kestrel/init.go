@@ -16,6 +16,7 @@ type initCmd struct {
 	Dir        string   `type:"path" default:"cluster" help:"Where to write a directory for each node."`
 	Replicas   []string `required:"" aliases:"replica" placeholder:"HOST:PORT" help:"Where clients will reach each replica."`
 	Peers      []string `aliases:"peer" placeholder:"HOST:PORT" help:"Where the replicas will reach each other. By default, 100 ports higher."`
+	Doors      []string `aliases:"door" placeholder:"HOST:PORT" help:"Where seats will reach each replica. By default, 300 ports higher."`
 	Validators []string `aliases:"validator" placeholder:"HOST:PORT" help:"Where each validator will serve its status. Each gets a seat and one bond."`
 	chainFlags
 }
@@ -25,7 +26,7 @@ func (c *initCmd) Run(context.Context) error {
 	if err != nil {
 		return err
 	}
-	id, err := cluster.Init(c.Dir, plan, cluster.Layout{Replicas: c.Replicas, Peers: c.Peers, Validators: c.Validators})
+	id, err := cluster.Init(c.Dir, plan, cluster.Layout{Replicas: c.Replicas, Peers: c.Peers, Doors: c.Doors, Validators: c.Validators})
 	if err != nil {
 		return err
 	}

@@ -57,11 +57,11 @@ func TestFullLoad(t *testing.T) {
 	}
 }
 
-func loadGenesis(t *testing.T, secrets []ed25519.PrivateKey) *genesis.Genesis {
+func loadGenesis(t *testing.T, secrets []ed25519.PrivateKey, authority chain.Key) *genesis.Genesis {
 	c := chain.Reference()
 	c.BlockMoves, c.EpochBlocks, c.TraceBits, c.MoveFee = 8*c.BlockMoves, 25, 26, 0
 	c.Window, c.TicksPerMove, c.CensorshipBudget, c.AbsenceBudget = 29, 1, 0, 0
-	g := &genesis.Genesis{Constants: c, Accounts: make([]genesis.Account, loadAccounts)}
+	g := &genesis.Genesis{Constants: c, Authority: authority, Accounts: make([]genesis.Account, loadAccounts)}
 	for i := range g.Accounts {
 		binary.LittleEndian.PutUint64(g.Accounts[i].Key[:], uint64(i))
 		if g.Accounts[i].Kestrel = 100; i < loadUsers {
@@ -95,13 +95,16 @@ func startFullLoad(t *testing.T) *fullLoad {
 		_, secret, _ := ed25519.GenerateKey(nil)
 		l.secrets = append(l.secrets, secret)
 	}
-	l.genesis = loadGenesis(t, l.secrets)
 	var ports cluster.Ports
 	t.Cleanup(ports.Release)
-	addrs, err := ports.Take(10)
+	addrs, err := ports.Take(15)
 	must(t, err)
 	dir := t.TempDir()
-	must(t, cluster.Write(dir, l.genesis, cluster.Layout{Replicas: addrs[:5], Peers: addrs[5:]}))
+	layout := cluster.Layout{Replicas: addrs[:5], Peers: addrs[5:10], Doors: addrs[10:]}
+	authority, err := layout.Certify()
+	must(t, err)
+	l.genesis = loadGenesis(t, l.secrets, authority)
+	must(t, cluster.Write(dir, l.genesis, layout))
 	nodes, err := cluster.Open(dir)
 	must(t, err)
 	t.Cleanup(func() {

@@ -54,7 +54,7 @@ func startChainWith(t *testing.T, change func(*cluster.Plan)) *terminal {
 	t.Cleanup(cancel)
 	var ports cluster.Ports
 	t.Cleanup(ports.Release)
-	addrs, err := ports.Take(7)
+	addrs, err := ports.Take(10)
 	must(t, err)
 
 	c := chain.Reference()
@@ -63,7 +63,7 @@ func startChainWith(t *testing.T, change func(*cluster.Plan)) *terminal {
 	dir := t.TempDir()
 	plan := cluster.Plan{Name: t.Name(), Constants: c, Guest: guest.ELF(), Funds: treasury, Attack: attack.Plan{Seed: 1}}
 	change(&plan)
-	_, err = cluster.Init(dir, plan, cluster.Layout{Replicas: addrs[:3], Peers: addrs[3:6], Validators: addrs[6:]})
+	_, err = cluster.Init(dir, plan, cluster.Layout{Replicas: addrs[:3], Peers: addrs[3:6], Doors: addrs[6:9], Validators: addrs[9:]})
 	must(t, err)
 	nodes, err := cluster.Open(dir)
 	must(t, err)

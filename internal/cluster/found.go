@@ -14,6 +14,7 @@ type Founding struct {
 	Name      string
 	Constants chain.Constants
 	Guest     []byte
+	Authority chain.Key // from Layout.Certify
 
 	Users      []genesis.Account // they come first, so they keep their indexes
 	Validators []chain.Key       // each gets a seat and exactly one bond
@@ -22,7 +23,7 @@ type Founding struct {
 
 // Genesis loads the guest, and returns the sealed genesis.
 func (f Founding) Genesis() (*genesis.Genesis, error) {
-	g := &genesis.Genesis{Name: f.Name, Constants: f.Constants, Guest: f.Guest, Accounts: f.Users}
+	g := &genesis.Genesis{Name: f.Name, Constants: f.Constants, Guest: f.Guest, Authority: f.Authority, Accounts: f.Users}
 	add := func(a genesis.Account, stake uint64) {
 		if stake > 0 {
 			g.Seats = append(g.Seats, genesis.Seat{Account: chain.Account(len(g.Accounts)), Stake: stake})

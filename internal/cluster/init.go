@@ -19,8 +19,11 @@ import (
 // TreasuryKey is the file of the key that Init funds.
 const TreasuryKey = "treasury.key"
 
-// PeerOffset is how far above a replica's API port its peer port lies, by default.
-const PeerOffset = 100
+// By default, a replica's other ports lie this far above that of its API.
+const (
+	PeerOffset = 100
+	DoorOffset = 300
+)
 
 // Plan describes the chain that Init founds.
 type Plan struct {
@@ -43,8 +46,12 @@ func Init(dir string, p Plan, l Layout) (chain.ID, error) {
 	if p.Accounts < 0 || p.Accounts > abi.MaxAccounts || p.Attack.Dishonest < 0 {
 		return chain.ID{}, fmt.Errorf("there can be from 0 to %d accounts, and 0 or more dishonest validators", abi.MaxAccounts)
 	}
+	authority, err := l.Certify()
+	if err != nil {
+		return chain.ID{}, err
+	}
 	treasury := newKey()
-	f := Founding{Name: p.Name, Constants: p.Constants, Guest: p.Guest}
+	f := Founding{Name: p.Name, Constants: p.Constants, Guest: p.Guest, Authority: authority}
 	f.Users = append(load.Accounts(p.Attack.Seed, p.Accounts), genesis.Account{Key: chain.KeyOf(treasury), Ledger: p.Funds, Kestrel: p.Funds})
 	for range l.Validators {
 		key := newKey()
@@ -68,27 +75,38 @@ func newKey() ed25519.PrivateKey {
 	return key
 }
 
-// complete supplies the peer addresses if there are none, and checks all of them.
+// complete supplies the peer and door addresses if there are none, and checks all of them.
 func (l *Layout) complete() error {
 	if len(l.Peers) == 0 {
-		for _, addr := range l.Replicas {
-			host, port, _ := splitAddr(addr)
-			l.Peers = append(l.Peers, net.JoinHostPort(host, strconv.Itoa(port+PeerOffset)))
-		}
+		l.Peers = raisePorts(l.Replicas, PeerOffset)
+	}
+	if len(l.Doors) == 0 {
+		l.Doors = raisePorts(l.Replicas, DoorOffset)
 	}
 	if len(l.Peers) != len(l.Replicas) {
 		return fmt.Errorf("%d replicas need as many peer addresses, not %d", len(l.Replicas), len(l.Peers))
 	}
-	all := slices.Concat(l.Replicas, l.Peers, l.Validators)
+	if len(l.Doors) != len(l.Replicas) {
+		return fmt.Errorf("%d replicas need as many addresses for seats, not %d", len(l.Replicas), len(l.Doors))
+	}
+	all := slices.Concat(l.Replicas, l.Peers, l.Doors, l.Validators)
 	for i, addr := range all {
 		if _, _, ok := splitAddr(addr); !ok {
 			return fmt.Errorf("%q is not an address; write host:port", addr)
 		}
 		if slices.Contains(all[:i], addr) {
-			return fmt.Errorf("%s is given to two nodes, or to both ports of one", addr)
+			return fmt.Errorf("%s is given to two nodes, or to two ports of one", addr)
 		}
 	}
 	return nil
+}
+
+func raisePorts(addrs []string, offset int) (raised []string) {
+	for _, addr := range addrs {
+		host, port, _ := splitAddr(addr)
+		raised = append(raised, net.JoinHostPort(host, strconv.Itoa(port+offset)))
+	}
+	return raised
 }
 
 func splitAddr(addr string) (host string, port int, ok bool) {

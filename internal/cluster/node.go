@@ -28,6 +28,7 @@ type Node struct {
 	Command string `json:"command"` // ledger or validator
 	API     string `json:"api"`
 	Peer    string `json:"peer,omitempty"` // where the other replicas reach a replica
+	Door    string `json:"door,omitempty"` // where seats reach a replica
 
 	// These take effect at the next start; see process.Options.
 	Log       string        `json:"-"`

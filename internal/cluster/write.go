@@ -10,6 +10,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/genesis"
@@ -33,11 +34,25 @@ const (
 type Layout struct {
 	Replicas   []string // their APIs
 	Peers      []string // where they reach each other, in the same order
+	Doors      []string // where seats reach them, likewise
 	Validators []string
 	Keys       []ed25519.PrivateKey // of the first validators; the rest are watchers
 
+	Credentials []consensus.Credentials // of the replicas, from Certify
+
 	// Route, if set, gives the address that one node dials to reach another at addr.
 	Route func(from, to *Node, addr string) (string, error)
+}
+
+// Certify makes the replicas' credentials, and returns the authority that the genesis must carry.
+func (l *Layout) Certify() (authority chain.Key, err error) {
+	if l.Credentials, err = consensus.NewCredentials(len(l.Replicas)); err != nil {
+		return chain.Key{}, err
+	}
+	if len(l.Credentials) == 0 {
+		return chain.Key{}, errors.New("a chain needs at least one replica")
+	}
+	return l.Credentials[0].Authority()
 }
 
 // Write lays out a cluster in dir, which must not hold one already.
@@ -47,19 +62,17 @@ func Write(dir string, g *genesis.Genesis, l Layout) error {
 	}
 	w := writer{dir: dir, Layout: l}
 	for i, addr := range l.Replicas {
-		w.cluster.Replicas = append(w.cluster.Replicas, &Node{Name: fmt.Sprint("replica", i+1), Command: "ledger", API: addr, Peer: l.Peers[i]})
+		w.cluster.Replicas = append(w.cluster.Replicas, &Node{
+			Name: fmt.Sprint("replica", i+1), Command: "ledger", API: addr, Peer: l.Peers[i], Door: l.Doors[i],
+		})
 	}
 	for i, addr := range l.Validators {
 		w.cluster.Validators = append(w.cluster.Validators, &Node{Name: fmt.Sprint("validator", i+1), Command: "validator", API: addr})
 	}
-	credentials, err := consensus.NewCredentials(len(l.Replicas))
-	if err != nil {
-		return err
-	}
 	if err := genesisdir.Write(filepath.Join(dir, GenesisDir), g); err != nil {
 		return err
 	}
-	for i, papers := range credentials {
+	for i, papers := range l.Credentials {
 		w.writeReplica(i, papers)
 	}
 	for i := range l.Validators {
@@ -99,7 +112,7 @@ func (w *writer) writeReplica(i int, papers consensus.Credentials) {
 	n := w.cluster.Replicas[i]
 	config := replica.Config{
 		Genesis: GenesisDir, Credentials: credentialsDir, DataDir: dataDir,
-		Listen: listenAddr(n.API), PeerListen: listenAddr(n.Peer),
+		Listen: listenAddr(n.API), PeerListen: listenAddr(n.Peer), SeatListen: listenAddr(n.Door),
 	}
 	for _, peer := range w.cluster.Replicas {
 		config.Peers = append(config.Peers, w.route(n, peer, peer.Peer))

@@ -120,6 +120,23 @@ func (c Credentials) Replicas() (int, error) {
 	return n, nil
 }
 
+// Authority is the public key that signed the certificate.
+func (c Credentials) Authority() (key [ed25519.PublicKeySize]byte, err error) {
+	block, _ := pem.Decode(c.CA)
+	if block == nil {
+		return key, errors.New("the authority's file holds no certificate")
+	}
+	ca, err := x509.ParseCertificate(block.Bytes)
+	if err != nil {
+		return key, fmt.Errorf("authority's certificate: %w", err)
+	}
+	public, ok := ca.PublicKey.(ed25519.PublicKey)
+	if !ok {
+		return key, errors.New("the authority's key is not an Ed25519 key")
+	}
+	return [ed25519.PublicKeySize]byte(public), nil
+}
+
 // identity checks the papers. It returns their owner, and TLS settings that
 // serve for both ends of a connection.
 func (c Credentials) identity() (ID, *tls.Config, error) {

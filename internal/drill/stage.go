@@ -38,6 +38,7 @@ type stage struct {
 	attack  *attack.Attacker
 	stuffer *attack.Stuffer
 
+	layout           cluster.Layout
 	network          *proxy.Network
 	cluster          *cluster.Cluster
 	replicas, honest []*victim
@@ -68,8 +69,13 @@ func (s *stage) found(guest []byte) (err error) {
 		seed := sha256.Sum256(fmt.Appendf(nil, "kestrel honest validator %d of seed %d", i+1, s.Seed))
 		s.keys = append(s.keys, ed25519.NewKeyFromSeed(seed[:]))
 	}
+	s.layout.Replicas = make([]string, scenario.Replicas) // layOut fills them in
+	authority, err := s.layout.Certify()
+	if err != nil {
+		return err
+	}
 	s.genesis, err = cluster.Founding{
-		Name: "drill", Constants: s.Chain, Guest: guest,
+		Name: "drill", Constants: s.Chain, Guest: guest, Authority: authority,
 		Users: load.Accounts(s.Seed, s.Accounts), Validators: s.honestKeys(), Attackers: s.AttackPlan().Accounts(s.Chain),
 	}.Genesis()
 	if err != nil {
@@ -117,13 +123,15 @@ func (s *stage) layOut(d *director) error {
 	const n = scenario.Replicas
 	var ports cluster.Ports
 	s.onClose(ports.Release)
-	addrs, err := ports.Take(2*n + s.Validators.Honest + s.Validators.Watchers)
+	addrs, err := ports.Take(3*n + s.Validators.Honest + s.Validators.Watchers)
 	if err != nil {
 		return err
 	}
 	s.network = proxy.New()
 	s.onClose(s.network.Close)
-	layout := cluster.Layout{Replicas: addrs[:n], Peers: addrs[n : 2*n], Validators: addrs[2*n:], Keys: s.keys}
+	layout := &s.layout
+	layout.Replicas, layout.Peers, layout.Doors, layout.Validators = addrs[:n], addrs[n:2*n], addrs[2*n:3*n], addrs[3*n:]
+	layout.Keys = s.keys
 	taps := make([][n]*tap, s.Validators.Honest)
 	layout.Route = func(from, to *cluster.Node, addr string) (_ string, err error) {
 		v, r := slices.Index(layout.Validators[:len(taps)], from.API), slices.Index(layout.Replicas, addr)
@@ -134,7 +142,7 @@ func (s *stage) layOut(d *director) error {
 		}
 		return s.network.Link(from.Name, to.Name, addr)
 	}
-	if err := cluster.Write(s.scratch, s.genesis, layout); err != nil {
+	if err := cluster.Write(s.scratch, s.genesis, *layout); err != nil {
 		return err
 	}
 	if s.cluster, err = cluster.Open(s.scratch); err != nil {

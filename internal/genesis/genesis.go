@@ -23,6 +23,9 @@ type Genesis struct {
 	Program   trace.Program   `json:"program"`
 	Start     chain.Hash      `json:"start"` // the machine's root, with Guest loaded and Balances filled in
 	Seats     []Seat          `json:"seats"`
+	// Authority is the key that signed the replicas' certificates. It lets a
+	// seat tell a replica from anyone else who answers at its address.
+	Authority chain.Key `json:"authority"`
 
 	// Seal sets these.
 	GuestDigest    chain.Hash `json:"guest_digest"`

@@ -17,6 +17,7 @@ type Config struct {
 	DataDir     string `toml:"data_dir" type:"path" placeholder:"DIR" help:"Where it keeps its log and its blocks."`
 
 	Listen     string   `toml:"listen" default:"127.0.0.1:7401" help:"The address of its API, metrics and explorer."`
+	SeatListen string   `toml:"seat_listen" default:"127.0.0.1:7701" help:"The address at which it listens for validators that hold seats."`
 	PeerListen string   `toml:"peer_listen" default:"127.0.0.1:7501" help:"The address at which it listens for the other replicas."`
 	Peers      []string `toml:"peers" placeholder:"ADDR" help:"The addresses at which it dials replicas 1, 2, 3 and so on. Its own is listed, but not dialled."`
 
