@@ -24,7 +24,7 @@ func NameOf(m Move) Name {
 	switch m := m.(type) {
 	case Claim:
 		name.Node = Node{Epoch: m.Epoch, Span: m.Span}
-	case Bisect:
+	case Split:
 		name.Node = m.Node
 	case Prove:
 		name.Node = m.Node
@@ -72,7 +72,7 @@ func readName(r *wire.Reader) Name {
 		n.Node = Node{Epoch: r.U64(), Span: r.B32()}
 	case KindPayPage:
 		n.Node, n.Page = Node{Epoch: r.U64()}, r.U32()
-	case KindBisect, KindProve:
+	case KindSplit, KindProve:
 		n.Node = readNode(r)
 	default:
 		r.Fail()

@@ -9,6 +9,7 @@ that preceded the code, and "the baseline" is `6287170`, the first commit that w
 - [levels](levels.md): one level of bisection or two; both were built.
 - [clock](clock.md): which tick a node gets when its rival arrives, and how the first rule broke the bound.
 - [timers](timers.md): every claim's total, in every block, by summing the whole graph again.
+- [wide-splits](wide-splits.md): six moves on a path instead of 34, and the widths that were compared.
 - [elimination](elimination.md): confirming the last unrefuted claim, and against whom that gains nothing.
 
 **The machine**
@@ -31,8 +32,8 @@ that preceded the code, and "the baseline" is `6287170`, the first commit that w
 **The validator**
 
 - [validator](validator.md): one way back from every failure.
-- [advance](advance.md): answering a lie in its own block.
-- [payouts](payouts.md): sending the pages before the confirmation.
+- [advance](advance.md): answering a lie in its own block, which wide splits made needless.
+- [payouts](payouts.md): sending the pages before the confirmation, which was later taken out.
 - [explorer](explorer.md): a web page inside a process with deadlines.
 
 **Trying to break it**

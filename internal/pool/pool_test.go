@@ -9,8 +9,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/overlay"
-	"github.com/kestrel-bridge/kestrel/internal/trace"
 	"github.com/kestrel-bridge/kestrel/internal/pool"
+	"github.com/kestrel-bridge/kestrel/internal/trace"
 )
 
 const accounts = 40

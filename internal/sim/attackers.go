@@ -86,8 +86,8 @@ func (b *band) play() {
 	}
 	for _, s := range b.stories {
 		for _, move := range strategy.Moves(b.w.Constants, b.r.game, s) {
-			about := subjectOf(move)
-			if !b.outbox.waiting[about] && (about.kind == chain.KindClaim || ready && b.wants(about.node)) {
+			about := chain.NameOf(move)
+			if !b.outbox.waiting[about] && (about.Kind == chain.KindClaim || ready && b.wants(about.Node)) {
 				moves = append(moves, move)
 			}
 		}

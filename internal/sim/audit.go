@@ -78,24 +78,24 @@ func (w *world) broke(rule Rule, format string, args ...any) {
 	w.result.Violations = append(w.result.Violations, v)
 }
 
-func (w *world) auditAnswer(from *outbox, s subject, reason chain.Reason) {
+func (w *world) auditAnswer(from *outbox, s chain.Name, reason chain.Reason) {
 	honest := from == w.defender.outbox
 	switch {
 	case reason == chain.OK && from.illegal:
-		w.broke(Refusal, "an illegal %s was applied", s)
-	case reason == chain.OK && honest && s.kind != chain.KindPayPage:
+		w.broke(Refusal, "an illegal %s was applied", describeMove(s))
+	case reason == chain.OK && honest && s.Kind != chain.KindPayPage:
 		w.result.HonestMoves++
 	case reason == chain.OK:
 	case honest && !w.needless(s, reason):
-		w.broke(Refusal, "an honest %s was refused as %s", s, reason.String())
+		w.broke(Refusal, "an honest %s was refused as %s", describeMove(s), reason.String())
 	default:
 		w.result.Refused++
 	}
 }
 
 // needless reports whether a refusal only says that an honest move was not needed.
-func (w *world) needless(s subject, reason chain.Reason) bool {
-	return reason == chain.Duplicate || reason == chain.Late && s.node.Epoch <= w.ledger.ConfirmedEpoch()
+func (w *world) needless(s chain.Name, reason chain.Reason) bool {
+	return reason == chain.Duplicate || reason == chain.Late && s.Node.Epoch <= w.ledger.ConfirmedEpoch()
 }
 
 // audit checks the world after a block.

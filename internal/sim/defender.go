@@ -30,7 +30,7 @@ func (w *world) look() {
 	d, next := &w.defender, w.ledger.Height()+1
 	moves, anyNew := w.honestMoves(), false
 	for _, move := range moves {
-		anyNew = anyNew || !d.waiting[subjectOf(move)]
+		anyNew = anyNew || !d.waiting[chain.NameOf(move)]
 	}
 	if d.absent = w.strikes(w.Absence, anyNew, func(r *round) uint64 { return r.absent }); d.absent {
 		clear(d.waiting)

@@ -2,47 +2,28 @@ package sim
 
 import (
 	"fmt"
-	"math/bits"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 )
 
-// subject is what a move is about, in a form that can be compared.
-type subject struct {
-	kind chain.Kind
-	node chain.Node
-}
-
-func subjectOf(move chain.Move) subject {
-	s := subject{kind: move.Kind()}
-	switch m := move.(type) {
-	case chain.Claim:
-		s.node = chain.Node{Epoch: m.Epoch, Height: len(m.Path) + bits.Len(uint(len(m.Spans))) - 1, Span: m.Span}
-	case chain.Split:
-		s.node = m.Node
-	case chain.Prove:
-		s.node = m.Node
-	case chain.PayPage:
-		s.node.Epoch = m.Epoch
+// describeMove says what a move is about, for a person who reads a replay.
+func describeMove(name chain.Name) string {
+	switch n := name.Node; name.Kind {
+	case chain.KindClaim:
+		return fmt.Sprintf("claim of span %.12x", n.Span[:])
+	case chain.KindSplit, chain.KindProve:
+		return fmt.Sprintf("%s height %d, start %d, base %.3x, span %.12x", name.Kind, n.Height, n.Start, n.Base[:], n.Span[:])
 	}
-	return s
-}
-
-func (s subject) String() string {
-	if !s.kind.Game() || s.kind == chain.KindPayPage {
-		return s.kind.String()
-	}
-	n := s.node
-	return fmt.Sprintf("%s height %d, start %d, base %.3x, span %.12x", s.kind, n.Height, n.Start, n.Base[:], n.Span[:])
+	return name.Kind.String()
 }
 
 // outbox is a sender's memory of the moves that have had no answer yet.
 type outbox struct {
-	waiting map[subject]bool
+	waiting map[chain.Name]bool
 	illegal bool // the ledger must refuse whatever is sent through it
 }
 
-func newOutbox() *outbox { return &outbox{waiting: map[subject]bool{}} }
+func newOutbox() *outbox { return &outbox{waiting: map[chain.Name]bool{}} }
 
 // ticket is a move on its way through the pool.
 type ticket struct {
@@ -52,7 +33,7 @@ type ticket struct {
 
 // stamp makes a ticket for a move, unless one like it is waiting.
 func (w *world) stamp(from *outbox, sender chain.Account, move chain.Move) (ticket, bool) {
-	s := subjectOf(move)
+	s := chain.NameOf(move)
 	if from.waiting[s] {
 		return ticket{}, false
 	}
@@ -78,7 +59,7 @@ func (w *world) offer(t ticket) {
 }
 
 func (w *world) answered(t ticket, reason chain.Reason) {
-	s := subjectOf(t.entry.Move)
+	s := chain.NameOf(t.entry.Move)
 	delete(t.from.waiting, s)
 	if t.from == w.defender.outbox {
 		w.defender.pooled--

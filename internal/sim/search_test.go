@@ -23,7 +23,7 @@ type search struct {
 	tiny
 	truth *story
 	moves []chain.Move
-	index map[subject]int
+	index map[chain.Name]int
 
 	seen  map[string]bool
 	stack []position
@@ -63,7 +63,7 @@ type findings struct {
 func explore(c tiny, lies ...uint) findings {
 	s := &search{
 		tiny: c, truth: blankStory(c.bits, []byte{1}),
-		index: map[subject]int{}, seen: map[string]bool{}, found: findings{broken: map[Rule]bool{}},
+		index: map[chain.Name]int{}, seen: map[string]bool{}, found: findings{broken: map[Rule]bool{}},
 	}
 	g := game.New(1, chain.Hash{}, c.bits, c.window())
 	for _, leaves := range append([]uint{0}, lies...) {
@@ -86,8 +86,8 @@ func explore(c tiny, lies ...uint) findings {
 }
 
 func (s *search) list(move chain.Move) {
-	if _, listed := s.index[subjectOf(move)]; !listed {
-		s.index[subjectOf(move)], s.moves = len(s.moves), append(s.moves, move)
+	if _, listed := s.index[chain.NameOf(move)]; !listed {
+		s.index[chain.NameOf(move)], s.moves = len(s.moves), append(s.moves, move)
 	}
 }
 
@@ -137,7 +137,7 @@ func (s *search) expand(p position) {
 func (s *search) wanted(g *game.Game) []int {
 	var wanted []int
 	for _, move := range strategy.Moves(s.constants(), g, s.truth) {
-		wanted = append(wanted, s.index[subjectOf(move)])
+		wanted = append(wanted, s.index[chain.NameOf(move)])
 	}
 	return wanted
 }

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"errors"
-	"sync"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/merkle"
@@ -19,21 +18,20 @@ type story struct {
 	page *chain.Page // the outbox of its end state
 }
 
-func blankStory(bits int, witness []byte) *story { return &story{History: blank{witness}, bits: bits} }
+func blankStory(bits int, witness []byte) *story {
+	return &story{History: blank{witness: witness}, bits: bits}
+}
 
-// blank is a history that repeats one frame. So it costs nothing, and equal
-// spans turn up at many places, as they do after a real machine halts.
-type blank struct{ witness []byte }
-
-func (blank) Span(start uint64, height int) chain.Hash {
-	row := blankSpans()[height]
-	return row[start>>height%uint64(len(row))]
+// blank costs nothing, and equal spans turn up at many places in it, as they do
+// after a real machine halts.
+type blank struct {
+	overlay.Blank
+	witness []byte
 }
 
 func (b blank) Witness(uint64) []byte { return b.witness }
 
-// fork gives the leaf at a position another of its possible values. Variant 0
-// is the blank story's.
+// fork gives the leaf at a position another of its possible values.
 func (s *story) fork(at, variant uint64) *story { return s.with(at, toyLeaf(at, variant)) }
 
 // paying ends the story in a state whose outbox holds one record.
@@ -69,21 +67,6 @@ func (s *story) judge(first chain.Hash, at uint64, base, leaf chain.Hash, witnes
 	}
 	return nil
 }
-
-// blankSpans holds, for each height, the spans within one frame or the one span above it.
-var blankSpans = sync.OnceValue(func() (rows [merkle.MaxHeight + 1][]chain.Hash) {
-	for at := range uint64(trace.FrameLeaves) {
-		rows[0] = append(rows[0], toyLeaf(at, 0))
-	}
-	for height := 1; height < len(rows); height++ {
-		below := rows[height-1]
-		for i := 0; i < len(below); i += 2 {
-			span, _ := trace.Join(uint64(i)<<(height-1), height, below[i], below[(i+1)%len(below)]) // toy leaves are well formed
-			rows[height] = append(rows[height], span)
-		}
-	}
-	return rows
-})
 
 func toyLeaf(at, variant uint64) chain.Hash {
 	leaf := trace.Effect{PC: 0x1000, Word: 1, Value: variant}.Leaf()

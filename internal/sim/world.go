@@ -228,6 +228,6 @@ func (w *world) describe(log io.Writer, b *chain.Block, r *round) {
 		if account.Index <= honestAccount {
 			who = [...]string{userAccount: "user", honestAccount: "honest"}[account.Index]
 		}
-		fmt.Fprintf(log, "  %-12s %s\n", who, subjectOf(e.Move))
+		fmt.Fprintf(log, "  %-12s %s\n", who, describeMove(chain.NameOf(e.Move)))
 	}
 }
