@@ -7,7 +7,7 @@ import (
 
 // The sizes that docs/protocol.md allows a move, in bytes.
 const (
-	largestProof = 64 << 10
+	largestProof = 40 << 10
 	largestOther = 5400
 )
 
@@ -16,17 +16,19 @@ const (
 // that the bridge makes of them: a bridge that promised too much time by
 // mistake must not be given that time.
 func disputeBound(c chain.Constants) uint64 {
-	heights, claims := uint64(c.TraceBits), c.Seats*c.ClaimQuota
-	rivaled := 2 * (claims - 1) // at each height below the claims
-
-	pathMoves := 1 + heights + 1 // a claim, the bisections and a proof
+	claims := c.Seats * c.ClaimQuota
+	forks := claims - 1 // the most places at one height that have rivals
+	splits := uint64(0) // on one path
+	for height := c.TraceBits - width(c.TraceBits, c.SplitLevels); height > 0; height -= width(height, c.SplitLevels) {
+		splits++
+	}
+	pathMoves := 1 + splits + 1 // with the claim and the proof
 	stalled := pathMoves*c.TicksPerMove + c.CensorshipBudget + c.AbsenceBudget
-	bisections := claims + (heights-1)*rivaled
 	sending := 2 * c.TicksPerMove
 
 	sum := stalled + sending +
-		filled(c, claims+bisections, largestOther) +
-		filled(c, rivaled, largestProof) +
+		filled(c, claims+splits*2*forks, largestOther) +
+		filled(c, forks, largestProof) + // of each set of rivals, only one is proved
 		filled(c, 2*mostPages(c), largestOther) // this epoch's and the last one's
 	return 10 * roundUp(sum+sum/15, 10) // a fifteenth is the slack
 }

@@ -9,7 +9,7 @@ import (
 )
 
 func TestTheDisputeBoundIsTheOneInTheREADME(t *testing.T) {
-	if got := disputeBound(chain.Reference()); got != 540 {
+	if got := disputeBound(chain.Reference()); got != 320 {
 		t.Fatalf("it is %d blocks", got)
 	}
 }
@@ -19,6 +19,7 @@ func TestTheBridgePromisesWhatTheCheckerHoldsItTo(t *testing.T) {
 		c := chain.Reference()
 		draw := func(name string, low, high uint64) uint64 { return rapid.Uint64Range(low, high).Draw(t, name) }
 		c.TraceBits = int(draw("trace_bits", 10, 32))
+		c.SplitLevels = int(draw("split_levels", 1, 7))
 		c.Seats, c.ClaimQuota = draw("seats", 1, 400), draw("claim_quota", 1, 32)
 		c.LaneMoves, c.LaneBytes = draw("lane_moves", 1, 2047), draw("lane_bytes", 128<<10, 8<<20)
 		c.EpochBlocks, c.TicksPerMove = draw("epoch_blocks", 1, 3600), draw("ticks_per_move", 1, 5)

@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/record"
 )
 
-// confirmedAt is worked out by hand: the lie is refuted in block 20, so the
+// confirmedAt is worked out by hand: the lie is refuted in block 10, so the
 // true claim wins as soon as entry closes, a window after the claim of block 4.
 const confirmedAt = 4 + window
 
@@ -25,7 +25,7 @@ func TestAnUnrefutedLieLosesOnlyByTime(t *testing.T) {
 	ours, _ := s.path(truth.Span, 0)
 	s.block(s.sign(honest, ours[0])) // and the liar walks away
 	if s.idleUntilConfirmed(); s.height() != 8+window {
-		t.Errorf("confirmed in block %d, want a window after the bisection of block 8", s.height())
+		t.Errorf("confirmed in block %d, want a window after the split of block 8", s.height())
 	}
 }
 
@@ -49,7 +49,7 @@ func TestASoundRecordPassesWithItsFigures(t *testing.T) {
 	want := Figures{
 		StepsExecuted: truth.Steps(), Paid: 2, Rejected: 1,
 		WaitP50: wait, WaitP99: wait, WaitMax: wait, WaitMaxS: 2 * wait, ImposedBlocks: 2, ExcessBlocks: wait - window - 2, PayoutBlocks: 1,
-		FalseTimerMax: 3, FalseClaims: 1, GameMoves: 2*(1+bits) + 1, Proofs: 1, HonestMoves: bits + 2, HonestBondsPeak: 1,
+		FalseTimerMax: 3, FalseClaims: 1, GameMoves: 2*3 + 1, Proofs: 1, HonestMoves: 4, HonestBondsPeak: 1,
 		SaveP99Ms: 1001, BlockGapMaxMs: 2000,
 	}
 	if report.Figures != want || report.Refused["busy"] != 1 {
@@ -150,7 +150,7 @@ var doctored = []struct {
 	{"a message is not what was signed", WrongOutcome, func(s *stage) { s.play(); s.Blocks[0].Outcome.Messages[0].To = bob }},
 
 	{"a claim is applied after entry has closed", LateMove, func(s *stage) { claimAt(s, 4+window+1) }},
-	{"a bisection is applied after the decision", LateMove, func(s *stage) {
+	{"a split is applied after the decision", LateMove, func(s *stage) {
 		moves, _ := s.path(s.play().Span, 1<<bits-1)
 		s.block(s.sign(lateLiar, moves[1]))
 	}},
@@ -172,14 +172,14 @@ var doctored = []struct {
 	{"a seat is taken when none is free", Overfull, func(s *stage) { s.block(s.sign(bob, chain.Stake{Amount: bond})) }},
 	{"a vacated seat plays on", UnbondedMove, func(s *stage) {
 		s.block(s.sign(liar, lieAt(s.fill(), 0).claim()), s.sign(lateLiar, chain.Unstake{Amount: 2*bond + 1}))
-		s.block(s.sign(lateLiar, chain.Bisect{Node: chain.Node{Epoch: 1}}))
+		s.block(s.sign(lateLiar, chain.Split{Node: chain.Node{Epoch: 1}}))
 	}},
 	{"a claim's end is not its last leaf", IllegalMove, func(s *stage) {
 		claim := lieAt(s.fill(), 0).claim()
 		claim.End[0] ^= 1
 		s.block(s.sign(liar, claim))
 	}},
-	{"a node is bisected twice", AppliedTwice, func(s *stage) {
+	{"a node is split twice", AppliedTwice, func(s *stage) {
 		truth := s.fill()
 		s.dispute(truth)
 		moves, _ := s.path(truth.Span, 0)
@@ -191,14 +191,41 @@ var doctored = []struct {
 			s.block(s.sign(lateLiar, lieAt(truth, frame).claim()))
 		}
 	}},
-	{"an unrivaled node is bisected", IllegalMove, func(s *stage) {
+	{"an unrivaled node is split", IllegalMove, func(s *stage) {
 		truth := s.fill()
 		moves, _ := s.path(truth.Span, 0)
 		s.block(s.sign(honest, spans(truth.Span).claim()), s.sign(honest, moves[0]))
 	}},
+	{"a claim publishes too few levels", IllegalMove, func(s *stage) { s.block(s.sign(liar, lieAt(s.fill(), 0).claimOfWidth(levels-1))) }},
+	{"a claim's spans are another claim's", IllegalMove, func(s *stage) {
+		truth := s.fill()
+		claim := lieAt(truth, 0).claim()
+		claim.Spans = spans(truth.Span).claim().Spans
+		s.block(s.sign(liar, claim))
+	}},
+	{"a split publishes too many levels", IllegalMove, func(s *stage) {
+		truth := rivalClaims(s)
+		s.block(s.sign(honest, chain.Split{Node: s.node(truth, 0, 8), Spans: truth.below(0, 8, levels+1)}))
+	}},
+	{"a split's leaves fold only if a failed join is ignored", IllegalMove, func(s *stage) {
+		truth := s.fill()
+		ours, _ := s.path(truth.Span, 0)
+		lie := lieAtLeaf(truth, 0, chain.Hash{31: 1}) // its first pair does not pack, and counts as zeros
+		theirs, _ := s.path(lie, 0)
+		s.block(s.sign(liar, lie.claim()), s.sign(honest, spans(truth.Span).claim()))
+		s.block(s.sign(honest, ours[0]), s.sign(liar, theirs[0]), s.sign(liar, theirs[1]))
+	}},
+	{"a bisection is left out", WrongOutcome, func(s *stage) { rivalClaims(s); s.last().Game.Bisections = s.last().Game.Bisections[:7] }},
+	{"a bisection is listed twice", WrongOutcome, func(s *stage) {
+		rivalClaims(s)
+		s.last().Game.Bisections = append(s.last().Game.Bisections, s.last().Game.Bisections[0])
+	}},
+	{"a node is bisected before it exists", WrongOutcome, func(s *stage) { rivalClaims(s); slices.Reverse(s.last().Game.Bisections) }},
+	{"a claim is left out of the outcome", WrongOutcome, func(s *stage) { rivalClaims(s); s.last().Game.Claims = s.last().Game.Claims[:1] }},
+	{"a proof is left out of the outcome", WrongOutcome, func(s *stage) { s.dispute(s.fill()); s.last().Game.Proofs = nil }},
 	{"a false leaf is proved", IllegalMove, func(s *stage) {
 		truth := s.fill()
-		s.dispute(truth)
+		s.narrow(truth)
 		_, leaf := s.path(lieAt(truth, 0), 63)
 		s.block(s.sign(liar, chain.Prove{Node: leaf, Witness: truth.Witness(63)}))
 	}},
@@ -261,6 +288,13 @@ var doctored = []struct {
 }
 
 func deadline(s *stage) uint64 { return 3 + window + s.Genesis.Constants.Bounds().DisputeBound }
+
+// rivalClaims plays to block 4, in which a lie and the truth are claimed, and bisected four times each.
+func rivalClaims(s *stage) spans {
+	truth := s.fill()
+	s.block(s.sign(liar, lieAt(truth, 0).claim()), s.sign(honest, spans(truth.Span).claim()))
+	return truth.Span
+}
 
 // payAt plays an undisputed epoch, whose page is paid in the given block.
 func payAt(s *stage, height uint64) {

@@ -85,8 +85,9 @@ func (m *model) step(entries []chain.Entry, refuse func(chain.Entry, *breach)) c
 			refuse(e, b)
 		}
 	}
-	m.outcome.Tick = laneMoves < m.LaneMoves && laneBytes+chain.MaxProofSize <= m.LaneBytes
+	m.outcome.Tick = laneMoves < m.LaneMoves && laneBytes+largestProof <= m.LaneBytes
 	if m.game != nil {
+		m.outcome.Game, m.game.changes = m.game.changes, chain.GameChanges{}
 		m.game.endBlock(m.outcome.Tick)
 		if winner := m.game.winner(); winner != nil {
 			m.confirm(winner)
@@ -117,17 +118,17 @@ func (m *model) apply(e chain.Entry) *breach {
 		return broke(LateMove, "it expired at block %d", e.Expiry)
 	case e.Expiry > m.height+m.MoveLifetime:
 		return broke(IllegalMove, "its expiry, %d, is too far ahead", e.Expiry)
-	case !chain.Fits(e.Move):
+	case chain.Size(e.Move) > largestProof, chain.Size(e.Move) > largestOther && e.Move.Kind() != chain.KindProve:
 		return broke(IllegalMove, "it takes %d bytes", chain.Size(e.Move))
 	}
 	switch move := e.Move.(type) {
 	case chain.Claim:
 		return m.claim(e.Sender, move)
-	case chain.Bisect:
+	case chain.Split:
 		if b := m.mayPlay(e.Sender, move.Node.Epoch); b != nil {
 			return b
 		}
-		return m.game.bisect(move)
+		return m.game.split(move)
 	case chain.Prove:
 		if b := m.mayPlay(e.Sender, move.Node.Epoch); b != nil {
 			return b
@@ -202,7 +203,7 @@ func (m *model) close() {
 	m.outcome.Closed = &chain.Close{
 		Epoch: in.epoch, Start: m.state, Inbox: root, Messages: uint32(len(in.chunks)), Withdrawals: in.withdrawals,
 	}
-	m.game = newGame(in.epoch, trace.Context{Program: m.program, Start: m.state, Inbox: root, Bits: m.TraceBits}, m.Window)
+	m.game = newGame(in.epoch, trace.Context{Program: m.program, Start: m.state, Inbox: root, Bits: m.TraceBits}, m.Constants)
 	m.games = append(m.games, m.game)
 	m.outboxes = append(m.outboxes, &outbox{withdrawals: in.withdrawals, paid: map[uint32]uint64{}})
 	m.open = inbox{epoch: in.epoch + 1, opened: m.height + 1, withdrawers: map[chain.Key]bool{}}

@@ -25,9 +25,13 @@ func (c *checker) replay() []*game {
 		if !m.record(b.Recorded) {
 			c.report(WrongOutcome, b.Height, "it records the state after epoch %d, but %d is recorded and %d confirmed", b.Recorded, m.recorded, m.confirmed)
 		}
+		playing := m.game
 		want := m.step(b.Entries, func(e chain.Entry, broken *breach) {
 			c.report(broken.rule, b.Height, "%s %s from %s was applied, but %s", e.Move.Kind(), e.ID(c.id), e.Sender, broken.why)
 		})
+		if listed := b.Outcome.Game.Bisections; playing != nil && playing.mayList(listed, want.Game.Bisections) {
+			want.Game.Bisections = listed
+		}
 		if want.Digest() != b.Outcome.Digest() {
 			c.compareOutcomes(b.Height, &b.Outcome, &want)
 			break
@@ -64,17 +68,21 @@ func (c *checker) compareOutcomes(height uint64, got, want *chain.Outcome) {
 	compare(Conservation, "the escrow", got.Escrow, want.Escrow)
 	compare(Conservation, "the sum of the fees", got.Fees, want.Fees)
 	compare(Conservation, "the sum of the burnt bonds", got.Burnt, want.Burnt)
-	i := commonPrefix(got.Messages, want.Messages)
-	compare(WrongOutcome, fmt.Sprint("message ", i), itemAt(got.Messages, i), itemAt(want.Messages, i))
-	i = commonPrefix(got.Payouts, want.Payouts)
-	compare(WrongOutcome, fmt.Sprint("payout ", i), itemAt(got.Payouts, i), itemAt(want.Payouts, i))
+	compareLists(c, height, "message", got.Messages, want.Messages)
+	compareLists(c, height, "payout", got.Payouts, want.Payouts)
+	compareLists(c, height, "claim", got.Game.Claims, want.Game.Claims)
+	compareLists(c, height, "bisection", got.Game.Bisections, want.Game.Bisections)
+	compareLists(c, height, "proof", got.Game.Proofs, want.Game.Proofs)
 }
 
-func commonPrefix[T comparable](a, b []T) (n int) {
-	for n < min(len(a), len(b)) && a[n] == b[n] {
-		n++
+// compareLists reports the first place at which two lists differ.
+func compareLists[T comparable](c *checker, height uint64, what string, got, want []T) {
+	for i := range max(len(got), len(want)) {
+		if g, w := itemAt(got, i), itemAt(want, i); g != w {
+			c.report(WrongOutcome, height, "%s %d is %+v, but the rules give %+v; later blocks were not replayed", what, i, g, w)
+			return
+		}
 	}
-	return n
 }
 
 func itemAt[T any](list []T, i int) any {

@@ -53,7 +53,7 @@ type Figures struct {
 
 	FalseTimerMax   uint64 `json:"false_timer_max"`
 	FalseClaims     int    `json:"false_claims"`
-	GameMoves       int    `json:"game_moves"` // claims, bisections and proofs
+	GameMoves       int    `json:"game_moves"` // claims, splits and proofs
 	Proofs          int    `json:"proofs"`
 	FullBlocks      int    `json:"full_blocks"`
 	HonestMoves     int    `json:"honest_moves"` // those of GameMoves that honest validators made

@@ -26,6 +26,7 @@ const (
 
 const (
 	bits   = 12
+	levels = 4 // so the claim publishes height 8, and two splits the heights 4 and 0
 	window = 20
 	bond   = 1000
 )
@@ -55,6 +56,7 @@ func newStage(t *testing.T) *stage {
 	c := chain.Reference()
 	c.TraceBits, c.EpochBlocks, c.BlockMoves, c.LaneMoves, c.Seats, c.ClaimQuota = bits, 3, 12, 4, 3, 2
 	c.Window, c.TicksPerMove, c.CensorshipBudget, c.AbsenceBudget, c.Bond = window, 1, 2, 2, bond
+	c.SplitLevels = levels
 	g := &genesis.Genesis{Constants: c, Guest: guest.ELF(), Seats: []genesis.Seat{
 		{Account: honest, Stake: bond}, {Account: liar, Stake: bond + 5}, {Account: lateLiar, Stake: 3 * bond},
 	}}
@@ -158,16 +160,21 @@ func (s *stage) execute(edit func(*chain.Message)) *history.History {
 // spans is a history, true or not.
 type spans func(start uint64, height int) chain.Hash
 
+func (span spans) Span(start uint64, height int) chain.Hash { return span(start, height) }
+
 // lieAt is a history that differs from h only in the seal of one frame.
 func lieAt(h *history.History, frame uint64) spans {
-	leaf := (frame+1)*trace.FrameLeaves - 1
+	return lieAtLeaf(h, (frame+1)*trace.FrameLeaves-1, chain.Hash{1, 2, 3})
+}
+
+func lieAtLeaf(h interface{ Span(uint64, int) chain.Hash }, leaf uint64, value chain.Hash) spans {
 	var span spans
 	span = func(start uint64, height int) chain.Hash {
 		switch {
 		case leaf < start || leaf >= start+1<<height:
 			return h.Span(start, height)
 		case height == 0:
-			return chain.Hash{1, 2, 3}
+			return value
 		}
 		joined, _ := trace.Join(start, height, span(start, height-1), span(start+1<<(height-1), height-1))
 		return joined
@@ -175,26 +182,44 @@ func lieAt(h *history.History, frame uint64) spans {
 	return span
 }
 
-func (span spans) claim() chain.Claim {
-	c := chain.Claim{Epoch: 1, Span: span(0, bits), End: span(1<<bits-1, 0)}
-	for height := range bits {
+// below lists the spans that lie so many levels under a place.
+func (span spans) below(start uint64, height, levels int) (parts []chain.Hash) {
+	for i := range uint64(1) << levels {
+		parts = append(parts, span(start+i<<(height-levels), height-levels))
+	}
+	return parts
+}
+
+func (span spans) claim() chain.Claim { return span.claimOfWidth(levels) }
+
+func (span spans) claimOfWidth(levels int) chain.Claim {
+	c := chain.Claim{Epoch: 1, Span: span(0, bits), Spans: span.below(0, bits, levels), End: span(1<<bits-1, 0)}
+	for height := range bits - levels {
 		c.Path = append(c.Path, span(1<<bits-2<<height, height))
 	}
 	return c
 }
 
-// path is the bisections from the root down to a leaf, and that leaf's node.
-func (s *stage) path(span spans, leaf uint64) (moves []chain.Bisect, n chain.Node) {
-	n = chain.Node{Epoch: 1, Height: bits, Base: s.Genesis.Start, Span: span(0, bits)}
-	for n.Height > 0 {
-		m := chain.Bisect{Node: n, Left: span(n.Start, n.Height-1), Right: span(n.Start+1<<(n.Height-1), n.Height-1)}
-		moves = append(moves, m)
-		left, right := m.Children()
+// node is the node of a history that has a height and holds a leaf.
+func (s *stage) node(span spans, leaf uint64, height int) chain.Node {
+	n := chain.Node{Epoch: 1, Height: bits, Base: s.Genesis.Start, Span: span(0, bits)}
+	for n.Height > height {
+		halves := span.below(n.Start, n.Height, 1)
+		left, right := chain.Bisection{Node: n, Left: halves[0], Right: halves[1]}.Children()
 		if n = left; leaf >= right.Start {
 			n = right
 		}
 	}
-	return moves, n
+	return n
+}
+
+// path is the splits from the claim down to a leaf, and that leaf's node.
+func (s *stage) path(span spans, leaf uint64) (moves []chain.Split, last chain.Node) {
+	for height := bits - levels; height > 0; height -= levels {
+		n := s.node(span, leaf, height)
+		moves = append(moves, chain.Split{Node: n, Spans: span.below(n.Start, height, levels)})
+	}
+	return moves, s.node(span, leaf, 0)
 }
 
 func payPage(h *history.History) chain.PayPage {
@@ -220,9 +245,15 @@ func (s *stage) fill() *history.History {
 	return s.execute(func(*chain.Message) {})
 }
 
-// dispute plays on to block 20: the liar claims in block 4 and the honest
-// validator in block 7, they bisect together, and the true leaf is proved.
+// dispute plays on to block 10: the liar claims in block 4 and the honest
+// validator in block 7, they split together, and the true leaf is proved.
 func (s *stage) dispute(truth *history.History) {
+	last := s.narrow(truth)
+	s.block(s.sign(honest, chain.Prove{Node: last, Witness: truth.Witness(last.Start)}))
+}
+
+// narrow is dispute without the proof. It returns the true leaf that is disputed.
+func (s *stage) narrow(truth *history.History) chain.Node {
 	const leaf = trace.FrameLeaves - 1
 	lie := lieAt(truth, 0)
 	s.block(s.sign(liar, lie.claim()))
@@ -233,7 +264,7 @@ func (s *stage) dispute(truth *history.History) {
 	for i := range ours {
 		s.block(s.sign(honest, ours[i]), s.sign(liar, theirs[i]))
 	}
-	s.block(s.sign(honest, chain.Prove{Node: last, Witness: truth.Witness(leaf)}))
+	return last
 }
 
 // play is a whole epoch, from its first request to its payout.

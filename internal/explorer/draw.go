@@ -36,8 +36,9 @@ func draw(g Game, steps []*step) string {
 	}
 	if len(g.Marks) > 0 {
 		fmt.Fprintf(&b, "\nTrace   %s\n", traceLine(g))
-		fmt.Fprintf(&b, "Tree    %s, %s, %s, %s\n",
-			phrase.Count(g.Nodes, "node"), phrase.Count(g.Bisections, "bisection"), phrase.Count(g.Merges, "merge"), phrase.Count(g.Proofs, "proof"))
+		fmt.Fprintf(&b, "Tree    %s, after %s by the ledger and %s\n",
+			phrase.Count(g.Nodes, "node"), phrase.Count(g.Bisections, "bisection"), phrase.Count(g.Merges, "merge"))
+		fmt.Fprintf(&b, "Moves   %s, %s, %s\n", phrase.Count(len(g.Claims), "claim"), phrase.Count(g.Splits, "split"), phrase.Count(g.Proofs, "proof"))
 	}
 	fmt.Fprintf(&b, "\nBlocks  |%s|\n        %s; # is a full game lane, which stops the clock (%s so far)\n",
 		blockLine(g), phrase.Count(g.Ticks, "tick"), phrase.Number(g.FullBlocks))

@@ -19,14 +19,18 @@ type Game struct {
 	Headline string `json:"headline"`
 	Story    string `json:"story"`
 
-	TraceBits int    `json:"trace_bits"`
-	Window    uint64 `json:"window"`
-	Ticks     uint64 `json:"ticks"`
+	TraceBits int `json:"trace_bits"`
+	// MoveHeights are the heights at which rivals must move: the claim's, each
+	// split's, and 0 for the proof. In between, the ledger bisects by itself.
+	MoveHeights []int  `json:"move_heights"`
+	Window      uint64 `json:"window"`
+	Ticks       uint64 `json:"ticks"`
 
 	Claims []Claim `json:"claims"` // the winner, then those that stand, then the refuted; the highest total first
 	Marks  []Mark  `json:"marks"`  // from left to right
 
 	Nodes      int `json:"nodes"`
+	Splits     int `json:"splits"`
 	Bisections int `json:"bisections"`
 	Merges     int `json:"merges"` // how often a bisection named a half that was there already
 	Proofs     int `json:"proofs"`
@@ -77,13 +81,20 @@ func (m *mirror) describe() Game {
 	c := m.constants
 	g := Game{
 		Epoch: m.game.Epoch(), Height: m.height, Replayed: m.share(m.height), Decided: decided,
-		TraceBits: c.TraceBits, Window: c.Window, Ticks: m.game.Ticks(), Claims: m.claims(), Marks: m.marks(),
-		Nodes: m.game.Len(), Bisections: m.bisections, Proofs: len(m.proofs),
+		TraceBits: c.TraceBits, MoveHeights: moveHeights(c), Window: c.Window, Ticks: m.game.Ticks(), Claims: m.claims(), Marks: m.marks(),
+		Nodes: m.game.Len(), Splits: m.splits, Bisections: m.bisections, Proofs: len(m.proofs),
 		Merges: len(m.claimants) + 2*m.bisections - m.game.Len(),
 		Blocks: append([]Block{}, m.blocks...), FullBlocks: m.fullBlocks, BlockMoves: c.BlockMoves, LaneMoves: c.LaneMoves,
 	}
 	g.Headline, g.Story = m.tell(g.Claims)
 	return g
+}
+
+func moveHeights(c chain.Constants) (heights []int) {
+	for height := c.TraceBits; height > 0; height -= c.SplitWidth(height) {
+		heights = append(heights, height)
+	}
+	return append(heights, 0)
 }
 
 func (m *mirror) claims() []Claim {
@@ -149,7 +160,7 @@ func (m *mirror) tell(claims []Claim) (headline, story string) {
 		story += fmt.Sprintf("Proofs have refuted all but claim %d. Unless a new rival comes, it is confirmed in %s.",
 			claims[0].Number, phrase.Count(window-ticks, "more tick"))
 	case standing == len(claims):
-		story += "They are being halved, again and again, until the ledger can check a single step."
+		story += "They are being split into ever smaller parts, until the ledger can check a single step."
 	default:
 		story += fmt.Sprintf("Proofs have refuted %s so far.", phrase.Number(len(claims)-standing))
 	}

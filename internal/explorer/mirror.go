@@ -26,7 +26,8 @@ type mirror struct {
 
 	game       *game.Game
 	claimants  []chain.Key
-	bisections int
+	splits     int
+	bisections int // which the ledger made from the spans that claims and splits published
 	proofs     map[chain.Node]instruction
 	blocks     []Block
 	fullBlocks int
@@ -73,6 +74,8 @@ func (m *mirror) follow(b *chain.Block) error {
 		switch move := e.Move.(type) {
 		case chain.Claim:
 			m.claimants = append(m.claimants, e.Sender)
+		case chain.Split:
+			m.splits++
 		case chain.Prove:
 			d, err := judge.Describe(m.program, move.Node.Start, move.Witness)
 			if err != nil {

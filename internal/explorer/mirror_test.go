@@ -3,7 +3,6 @@ package explorer
 import (
 	"encoding/binary"
 	"reflect"
-	"slices"
 	"strings"
 	"testing"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/elfimage"
+	"github.com/kestrel-bridge/kestrel/internal/game"
 	"github.com/kestrel-bridge/kestrel/internal/judge/judgetest"
 	"github.com/kestrel-bridge/kestrel/internal/machine"
 	"github.com/kestrel-bridge/kestrel/internal/overlay"
@@ -38,7 +38,8 @@ func equal[T any](t *testing.T, what string, got, want T) {
 type table struct {
 	*testing.T
 	*mirror
-	truth *judgetest.Epoch
+	truth  *judgetest.Epoch
+	played *game.Game // the ledger's game, which holds the published spans
 }
 
 func newTable(t *testing.T) table {
@@ -47,11 +48,12 @@ func newTable(t *testing.T) table {
 	must(t, err)
 	c := chain.Reference()
 	c.TraceBits, c.Window = testBits, 50
+	c.SplitLevels = 3 // so the moves are at heights 10, 7, 4, 2 and 0
 	m, err := newMirror(
 		&api.StatusResponse{Height: 7, Constants: api.NewConstants(c), Program: &api.Program{Entry: program.Entry, DataStart: program.DataStart}},
 		&api.Epoch{Number: 1, Closed: 7, Start: state.Root().String(), Inbox: chain.Hash{}.String()})
 	must(t, err)
-	return table{t, m, judgetest.Run(t, state, program, testBits, nil)}
+	return table{t, m, judgetest.Run(t, state, program, testBits, nil), game.New(1, state.Root(), testBits, c.Window)}
 }
 
 // lie is the true history with one false leaf.
@@ -62,14 +64,20 @@ func (t table) lie(at uint64, leaf chain.Hash) strategy.History {
 // round is a block with every move that the players have due, but for the liars' proofs.
 func (t table) round(players ...strategy.History) {
 	b := &chain.Block{Header: chain.Header{Height: t.height + 1}, Outcome: chain.Outcome{Tick: true}}
+	var due []chain.Entry
 	for i, h := range players {
-		for _, move := range strategy.Moves(t.game, h) {
-			made := slices.ContainsFunc(b.Entries, func(e chain.Entry) bool { return reflect.DeepEqual(e.Move, move) })
-			if !made && (h == t.truth || move.Kind() != chain.KindProve) {
-				b.Entries = append(b.Entries, chain.Entry{Sender: chain.Key{byte(i)}, Move: move})
+		for _, move := range strategy.Moves(t.constants, t.game, h) {
+			if h == t.truth || move.Kind() != chain.KindProve {
+				due = append(due, chain.Entry{Sender: chain.Key{byte(i)}, Move: move})
 			}
 		}
 	}
+	for _, e := range due {
+		if t.played.Play(e.Move) == chain.OK { // two players may owe the same move
+			b.Entries = append(b.Entries, e)
+		}
+	}
+	b.Outcome.Game = t.played.EndBlock(true)
 	must(t.T, t.follow(b))
 }
 
@@ -95,16 +103,12 @@ func TestALieIsNarrowedDownAndProved(test *testing.T) {
 	t.round(step1)
 	t.says("nobody disputes it. Unless a rival comes, it is confirmed in 50 more ticks")
 	t.round(step1)
-	for range 4 {
-		t.round(step1, t.truth, seal)
-	}
+	t.round(step1, t.truth, seal)
+	t.round(step1, t.truth, seal)
 	t.says("3 claims disagree")
 	equal(test, "verdicts before any proof", t.verdicts(), []Verdict{Standing, Standing, Standing})
-	for _, m := range t.describe().Marks {
-		if holds := func(at uint64) bool { return at>>m.Height<<m.Height == m.Start }; m.Proved || m.Height == testBits || !holds(1) && !holds(639) {
-			t.Fatalf("the mark %+v is not on the way to a lie", m)
-		}
-	}
+	equal(test, "the heights of moves", t.describe().MoveHeights, []int{10, 7, 4, 2, 0})
+	equal(test, "marks after the claims and one split", t.describe().Marks, []Mark{{0, 4, false}, {624, 4, false}})
 
 	for range testBits {
 		t.round(step1, t.truth, seal)
@@ -119,6 +123,11 @@ func TestALieIsNarrowedDownAndProved(test *testing.T) {
 	// The later lie shares a first half with the truth for each 1 in its position,
 	// which is 1001111111 in binary. The earlier lie shares only leaf 0.
 	equal(test, "merges", t.describe().Merges, 8+1)
+	// Each lie and the truth beside it are split three times. The three roots are
+	// bisected, and then a true node and a false one for each lie at nine heights.
+	if text := draw(t.describe(), nil); !strings.Contains(text, "after 39 bisections by the ledger") || !strings.Contains(text, "3 claims, 12 splits, 2 proofs") {
+		t.Fatalf("the moves are miscounted:\n%s", text)
+	}
 	top := t.closeup(639, testBits)
 	equal(test, "the claims", top.Rivals, []rival{{"bisected", []int{0, 0}}, {"refuted", []int{0, 1}}, {"refuted", []int{1, 2}}})
 	equal(test, "sharers of each first half", []int{top.Halves[0][0].Shared, top.Halves[0][1].Shared}, []int{1, 0})
@@ -135,9 +144,9 @@ func TestALiarWhoWalksAwayLosesWithoutBeingCalledRefuted(test *testing.T) {
 	t.says("Claim 2 beat 1 rival in")
 	t.says("$100,000.00 in bonds was burnt. No rival gained more than 3 of the 50 ticks")
 	equal(test, "verdicts", t.verdicts(), []Verdict{Confirmed, Lost})
-	equal(test, "marks", t.describe().Marks, []Mark{{0, testBits, false}})
-	if text := draw(t.describe(), nil); !strings.Contains(text, "|"+strings.Repeat("-", 32)+"?"+strings.Repeat("-", 31)+"|") {
-		t.Fatalf("the lie is not drawn in the middle of the trace:\n%s", text)
+	equal(test, "marks", t.describe().Marks, []Mark{{0, 7, false}})
+	if text := draw(t.describe(), nil); !strings.Contains(text, "|"+strings.Repeat("-", 4)+"?"+strings.Repeat("-", 59)+"|") {
+		t.Fatalf("the lie is not drawn in the middle of the first eighth:\n%s", text)
 	}
 }
 

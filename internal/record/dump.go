@@ -43,10 +43,15 @@ func describeBlock(b *chain.Block, id chain.ID) object {
 	for i, p := range o.Payouts {
 		payouts[i] = object{"epoch": p.Epoch, "number": p.Number, "status": p.Status, "to": p.To, "amount": p.Amount}
 	}
+	bisections := make([]object, len(o.Game.Bisections))
+	for i, made := range o.Game.Bisections {
+		bisections[i] = object{"node": made.Node, "left": made.Left, "right": made.Right}
+	}
 	return object{
 		"header": b.Header, "hash": b.Hash(), "entries": describeEntries(b.Entries, id),
 		"tick": o.Tick, "epoch": o.Epoch, "payouts": payouts, "confirmed": o.Confirmed, "closed": o.Closed,
-		"escrow": o.Escrow, "fees": o.Fees, "burnt": o.Burnt,
+		"bisections": bisections,
+		"escrow":     o.Escrow, "fees": o.Fees, "burnt": o.Burnt,
 	}
 }
 

@@ -25,7 +25,7 @@ const (
 	stake    = 2
 	transfer = 5
 	withdraw = 6
-	bisect   = 9
+	split    = 9
 )
 
 const (
@@ -164,11 +164,11 @@ func (p *probe) misbehave(seated ed25519.PrivateKey) {
 		"wrong_chain":   envelope(strings.Repeat("ab", 32), u.key, expiry, move),
 		"malformed":     envelope(p.status.Chain, u.key, expiry, append(move, 0)),
 		"bad_signature": envelope(p.status.Chain, u.key, expiry, move),
-		"unbonded":      envelope(p.status.Chain, u.key, expiry, bisection(p.confirmed.Load()+1)),
+		"unbonded":      envelope(p.status.Chain, u.key, expiry, madeUpSplit(p.confirmed.Load()+1)),
 	}
 	bad["bad_signature"][120] ^= 1
 	if decided := p.confirmed.Load(); decided > 0 {
-		bad["late"] = envelope(p.status.Chain, seated, expiry, bisection(decided))
+		bad["late"] = envelope(p.status.Chain, seated, expiry, madeUpSplit(decided))
 	}
 	for reason, e := range bad {
 		p.call(p.anyReplica(), "Ledger/Submit", intent{Refuse: reason}, map[string]any{"envelope": e})
@@ -258,9 +258,10 @@ func money(kind byte, to ed25519.PrivateKey, amount uint64) []byte {
 	return binary.LittleEndian.AppendUint64(append([]byte{kind}, public(to)...), amount)
 }
 
-// bisection splits a made-up node of height 8 at the start of an epoch.
-func bisection(epoch uint64) []byte {
-	return slices.Concat([]byte{bisect}, binary.LittleEndian.AppendUint64(nil, epoch), make([]byte, 8), []byte{8}, make([]byte, 4*32))
+// madeUpSplit publishes two spans below a made-up node of height 1 at the start of an epoch.
+func madeUpSplit(epoch uint64) []byte {
+	node := slices.Concat(binary.LittleEndian.AppendUint64(nil, epoch), make([]byte, 8), []byte{1}, make([]byte, 2*32))
+	return slices.Concat([]byte{split}, node, binary.LittleEndian.AppendUint32(nil, 2), make([]byte, 2*32))
 }
 
 func newKey() ed25519.PrivateKey {

@@ -4,7 +4,8 @@
 import { count, h, number, svg } from './dom.js';
 
 // tree draws a stretch of the trace as a line, and above it the path to each mark there.
-export function tree(allMarks, { mark: chosen, start: first, height: tall }, width) {
+// A dashed line crosses each height at which a split is needed.
+export function tree({ marks: allMarks, move_heights: moveHeights }, { mark: chosen, start: first, height: tall }, width) {
   const top = 10, floor = width < 600 ? 160 : 190, margin = 7, steps = 2 ** tall;
   const marks = allMarks.filter(m => m.start >= first && m.start < first + steps && m.height <= tall);
   const x = step => margin + Math.round((step - first) / steps * (width - 2 * margin));
@@ -36,6 +37,7 @@ export function tree(allMarks, { mark: chosen, start: first, height: tall }, wid
     viewBox: `0 0 ${width} ${floor + 28}`, role: 'img', 'aria-label': `The bisection tree, with ${count(marks.length, 'disagreement')}`,
     'data-first': first, 'data-steps': steps,
   },
+  svg('path.splits', { d: moveHeights.slice(1, -1).filter(height => height <= tall).map(height => `M${margin} ${y(height)}H${width - margin}`).join('') }),
   svg('g.branches', [...byWeight].map(([weight, alike]) => svg('path', {
     d: alike.map(e => edge(e.start, e.level)).join(''), 'stroke-width': (crowded ? 0.35 : 1.2) + weight * 0.7,
   }))),

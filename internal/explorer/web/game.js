@@ -82,9 +82,10 @@ function traceCard(game, focus, width) {
   const proved = game.marks.filter(mark => mark.proved).length, open = game.marks.length - proved;
   return card('Where the lies are',
     h('p.note', `The line is ${focus.depth ? `${number(2 ** focus.height)} of ` : ''}the epoch’s ${count(2 ** game.trace_bits, 'step')}. ` +
-      'Rivals halve what they disagree on, down to one step. ' +
-      `That has taken ${count(game.bisections, 'bisection')}, in which ${count(game.merges, 'half', 'halves')} merged. Choose a place to look closer.`),
-    tree(game.marks, focus, width),
+      'At each dashed line rivals must split what they disagree on, and between the lines the ledger halves it for them, down to one step. ' +
+      `That has taken ${count(game.splits, 'split')} and ${count(game.bisections, 'bisection')}, in which ${count(game.merges, 'half', 'halves')} merged. ` +
+      'Choose a place to look closer.'),
+    tree(game, focus, width),
     h('label.pager', h('span.note', 'Whole epoch'),
       h('input', { type: 'range', name: 'depth', min: 0, max: focus.deepest, value: focus.depth, 'aria-label': 'Zoom' }), h('span.note', 'One place')),
     h('p.legend',
@@ -95,12 +96,20 @@ function traceCard(game, focus, width) {
 
 const stretch = (start, height) => height ? `steps ${number(start)} to ${number(start + 2 ** height - 1)}` : `step ${number(start)}`;
 
-function stepCard({ marks, decided }, { index, mark }, step) {
+// moveOver is the move that publishes the halves of a node of this height: its name, and how many parts it gives.
+function moveOver({ move_heights: heights }, height) {
+  const i = heights.findLastIndex(from => from >= height);
+  return { name: i ? `split ${i} of ${heights.length - 2}` : 'claim', parts: 2 ** (heights[i] - heights[i + 1]) };
+}
+
+function stepCard(game, { index, mark }, step) {
+  const { marks, decided } = game;
   const button = (label, i) => h('button.quiet', marks[i] ? { 'data-choose': `at=${middle(marks[i])}` } : { disabled: '' }, label);
   const pager = h('div.pager', button('← Earlier', index - 1), h('span.note', `${number(index + 1)} of ${number(marks.length)}`), button('Later →', index + 1));
   if (!mark.proved || !step) {
     return card('A disagreement', h('p', `Rivals disagree about ${stretch(mark.start, mark.height)}. `,
-      decided ? 'The game was decided without going further.' : mark.height ? 'The next move halves that.' : 'The next move proves what it did.'), pager);
+      decided ? 'The game was decided without going further.'
+        : mark.height ? `The next move splits that into ${count(moveOver(game, mark.height).parts, 'part')}.` : 'The next move proves what it did.'), pager);
   }
   return card(`A lie at step ${number(step.at)}`,
     h('p.note', step.instruction ? `The ledger ran this one instruction, at ${step.pc}:` : 'This step seals a frame, and the ledger hashed the machine itself.'),
@@ -117,9 +126,10 @@ function contrast(text, other) {
 }
 
 function bisectionCard(game, { depth }, closeup) {
-  const hidden = closeup.all - closeup.rivals.length;
+  const hidden = closeup.all - closeup.rivals.length, move = moveOver(game, closeup.height);
   return card(`Bisection ${depth + 1} of ${game.trace_bits}`,
     h('p.note', `${count(closeup.all, 'rival')} for ${stretch(closeup.start, closeup.height)}${hidden ? `, of which ${closeup.rivals.length} are shown` : ''}. ` +
+      `The ledger takes each one’s halves from the ${count(move.parts, 'part')} that are published in its ${move.name}. ` +
       'Equal halves merge into one node, which is answered once.'),
     bisection(closeup));
 }
