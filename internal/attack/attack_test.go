@@ -3,6 +3,7 @@ package attack
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -38,14 +39,16 @@ func TestEveryKindAtEveryPlaceIsDisproved(t *testing.T) {
 	for _, bits := range []int{10, 16, 32} {
 		for _, place := range all[Place](placeWords) {
 			t.Run(fmt.Sprint(bits, place), func(t *testing.T) {
-				w := newWorld(t, small(bits), Group{Claims: 24, Lies: 8, LieAt: []Place{place}, LieKind: all[Kind](kindWords)[:7+bits/16%2]})
+				c := small(bits)
+				c.SplitLevels = 1 + (bits+int(place))%chain.MaxSplitLevels
+				w := newWorld(t, c, Group{Claims: 24, Lies: 8, LieAt: []Place{place}, LieKind: all[Kind](kindWords)[:7+bits/16%2]})
 				w.truthWon(w.run())
 				for _, l := range w.lies {
 					if at := firstFalseLeaf(l); at != l.at {
 						t.Errorf("a %s lie meant for leaf %d first goes wrong at %d", l.kind, l.at, at)
 					}
 				}
-				if w.falseMax > 1 || w.honestMoves < bits+2 {
+				if w.falseMax > 1 || w.honestMoves < int(c.PathMoves()) {
 					t.Errorf("a lie reached %d, against %d honest moves", w.falseMax, w.honestMoves)
 				}
 			})
@@ -161,32 +164,54 @@ func TestStarts(t *testing.T) {
 	}
 }
 
-// Lies that move at the last moment cost a block for each height.
+// Lies that move at the last moment cost a block for each honest move after the claim.
 func TestTheLastMomentDelaysTheTrueClaim(t *testing.T) {
-	const delay = 33
-	c := small(32)
-	for _, g := range []Group{
-		{Claims: 1, Start: AfterHonest, Timing: LastMoment},
-		{Claims: 3, LieAt: []Place{Spread}, Start: LastBlock},
-	} {
-		w := newWorld(t, c, g)
-		w.truthWon(w.run())
-		if wait := w.wait(1); wait != c.Window+delay {
-			t.Errorf("%s and %s: the wait was %d blocks more than the window, want %d", g.Start, g.Timing, wait-c.Window, delay)
+	everyWidth(t, small(32), func(t *testing.T, c chain.Constants) {
+		for _, g := range []Group{
+			{Claims: 1, Start: AfterHonest, Timing: LastMoment},
+			{Claims: 3, LieAt: []Place{Spread}, Start: LastBlock},
+		} {
+			w := newWorld(t, c, g)
+			w.truthWon(w.run())
+			if delay := w.wait(1) - c.Window; delay != c.PathMoves()-1 {
+				t.Errorf("%s and %s: the wait was %d blocks more than the window, want %d", g.Start, g.Timing, delay, c.PathMoves()-1)
+			}
 		}
-	}
+	})
+}
+
+// Another lie has had the true path split down to its leaves, and the timers
+// that the late one must stop are all down there.
+func TestALateLieCatchesUpWithAPathThatIsSplitAlready(t *testing.T) {
+	everyWidth(t, small(32), func(t *testing.T, c chain.Constants) {
+		first := []Place{First}
+		w := newWorld(t, c, Group{Claims: 1, LieAt: first, Start: AfterHonest}, Group{Claims: 1, LieAt: first, Start: LastBlock})
+		moves := map[uint64]int{}
+		w.onBlock = func(b *chain.Block) {
+			for _, e := range b.Entries {
+				if member, ours := w.attacker.ours[e.Sender]; ours && member == 1 {
+					moves[b.Height]++
+				}
+			}
+		}
+		if w.truthWon(w.run()); !slices.Equal(slices.Collect(maps.Values(moves)), []int{int(c.PathMoves()) - 1}) {
+			t.Errorf("its moves were in these blocks: %v", moves)
+		}
+	})
 }
 
 func TestEveryStartAndTimingIsPlayedToTheProof(t *testing.T) {
-	for _, start := range all[Start](startWords) {
-		for _, timing := range all[Timing](timingWords) {
-			w := newWorld(t, small(12), Group{Claims: 1, Start: start, Timing: timing})
-			outcomes := w.run()
-			if w.truthWon(outcomes); outcomes[0].Moves != 1+12 || w.honestMoves != 1+12+1 {
-				t.Errorf("%s and %s: %d moves, and %d honest ones", start, timing, outcomes[0].Moves, w.honestMoves)
+	everyWidth(t, small(16), func(t *testing.T, c chain.Constants) {
+		for _, start := range all[Start](startWords) {
+			for _, timing := range all[Timing](timingWords) {
+				w := newWorld(t, c, Group{Claims: 1, Start: start, Timing: timing})
+				outcomes, path := w.run(), int(c.PathMoves())
+				if w.truthWon(outcomes); outcomes[0].Moves != path-1 || w.honestMoves != path {
+					t.Errorf("%s and %s: %d moves, and %d honest ones", start, timing, outcomes[0].Moves, w.honestMoves)
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestOnFaultHoldsUntilTheFault(t *testing.T) {
@@ -200,7 +225,7 @@ func TestOnFaultHoldsUntilTheFault(t *testing.T) {
 			w.attacker.Fault()
 		}
 		for _, e := range b.Entries {
-			if e.Move.Kind() == chain.KindBisect && e.Sender != honestKey && firstMove == 0 {
+			if e.Move.Kind() == chain.KindSplit && e.Sender != honestKey && firstMove == 0 {
 				firstMove = g.Ticks()
 			}
 		}
@@ -213,16 +238,20 @@ func TestOnFaultHoldsUntilTheFault(t *testing.T) {
 
 func TestOneOfManyLiesGainsFromAnAbsence(t *testing.T) {
 	const absence = 8
-	w := newWorld(t, small(20), Group{Claims: 8, LieAt: []Place{First}})
-	w.away = func(tick uint64) bool { return tick >= 3 && tick < 3+absence }
-	if w.truthWon(w.run()); w.falseMax < absence-2 {
-		t.Errorf("the best lie reached only %d", w.falseMax)
-	}
+	everyWidth(t, small(32), func(t *testing.T, c chain.Constants) {
+		w := newWorld(t, c, Group{Claims: 8, LieAt: []Place{First}})
+		w.away = func(tick uint64) bool { return tick >= 1 && tick < 1+absence }
+		if w.truthWon(w.run()); w.falseMax < absence-2 {
+			t.Errorf("the best lie reached only %d", w.falseMax)
+		}
+	})
 }
 
-func TestTactics(t *testing.T) {
-	const bits = 12
-	plain := newWorld(t, small(bits), Group{Epoch: 2, Members: 2, Claims: 8, Lies: 4})
+func TestTactics(t *testing.T) { everyWidth(t, small(32), testTactics) }
+
+func testTactics(t *testing.T, c chain.Constants) {
+	path := int(c.PathMoves())
+	plain := newWorld(t, c, Group{Epoch: 2, Members: 2, Claims: 8, Lies: 4})
 	plainMoves := plain.run()[0].Moves
 	refused := func(reasons ...chain.Reason) func(*world, Outcome) bool {
 		return func(_ *world, o Outcome) bool {
@@ -230,8 +259,8 @@ func TestTactics(t *testing.T) {
 		}
 	}
 	for tactic, shows := range map[Tactic]func(*world, Outcome) bool{
-		Copy:        func(w *world, o Outcome) bool { return o.Moves > plainMoves+bits && w.honestMoves < plain.honestMoves },
-		CopyAbandon: func(w *world, o Outcome) bool { return o.Moves > plainMoves && w.honestMoves > bits/2 },
+		Copy:        func(w *world, o Outcome) bool { return o.Moves > plainMoves+path && w.honestMoves < plain.honestMoves },
+		CopyAbandon: func(w *world, o Outcome) bool { return o.Moves > plainMoves && w.honestMoves > path/2 },
 		ClaimAbandon: func(w *world, o Outcome) bool {
 			return w.confirmed[1].Claimant != honestKey && o.Refused[chain.Locked] == 1
 		},
@@ -243,7 +272,7 @@ func TestTactics(t *testing.T) {
 		DoubleBond:   refused(chain.Unbonded, chain.Locked),
 		ForgedPayout: refused(chain.Early, chain.BadProof, chain.Malformed, chain.Duplicate),
 	} {
-		w := newWorld(t, small(bits), Group{Epoch: 2, Members: 2, Claims: 8, Lies: 4, Tactics: []Tactic{tactic}})
+		w := newWorld(t, c, Group{Epoch: 2, Members: 2, Claims: 8, Lies: 4, Tactics: []Tactic{tactic}})
 		outcomes := w.run()
 		if w.truthWon(outcomes); !shows(w, outcomes[0]) {
 			t.Errorf("%s does not show against %d honest moves: %+v", tactic, w.honestMoves, outcomes[0])
@@ -261,6 +290,7 @@ func TestAnyCombination(t *testing.T) {
 			r := rand.New(rand.NewPCG(seed, 0))
 			c := small(10 + r.IntN(23))
 			c.ClaimQuota, c.LaneMoves = 1+r.Uint64N(8), 16+r.Uint64N(100)
+			c.SplitLevels = 1 + r.IntN(chain.MaxSplitLevels)
 			var groups []Group
 			for range 1 + r.IntN(3) {
 				groups = append(groups, Group{
@@ -333,7 +363,7 @@ func TestAtTheReferenceConstants(t *testing.T) {
 				g := g
 				g.LieAt, g.Start = []Place{Spread}, cmp.Or(g.Start, AfterHonest)
 				w := newWorld(t, c, g)
-				w.away = func(uint64) bool { return w.honestMoves >= 10 && w.missed < absence }
+				w.away = func(uint64) bool { return w.honestMoves >= 3 && w.missed < absence }
 				w.truthWon(w.run())
 				t.Logf("confirmed after %d blocks; best lie %d; %d honest moves", w.wait(1), w.falseMax, w.honestMoves)
 			})

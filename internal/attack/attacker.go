@@ -224,7 +224,7 @@ func (a *Attacker) follow(ctx context.Context, c *client.Client, dispatch func([
 		defer a.mu.Unlock()
 		a.head = max(a.head, head)
 	})
-	for b, err := range c.Follow(ctx, 1, client.GameOnly(), onHead) {
+	for b, err := range c.Follow(ctx, 1, onHead) {
 		var last []order
 		if err == nil {
 			a.update(func() { last, err = a.take(b) })

@@ -25,14 +25,13 @@ type campaign struct {
 	truth  *truth // nil until it is computed
 	lies   []*lie // as they are forged
 	bySpan map[chain.Hash]*lie
-	fronts int // the lies that face the truth: of a nest, only the first
 	// foremost is the posted lie that goes wrong first. No other lie rivals its
 	// nodes off that path, so it is the best placed to gain while the honest
 	// side is away.
 	foremost *lie
 
 	owners  map[chain.Node]*lie // of the nodes that a lie means to defend
-	pending []chain.Node        // owned, and rivaled or on a lie's path; some have been answered
+	pending []chain.Node        // owned and rivaled; some have been answered
 	// sent holds back each task until after a height: for good, unless it is
 	// refused, and then so that it is sent at most once a block.
 	sent map[taskKey]uint64
@@ -61,9 +60,6 @@ func newCampaign(c chain.Constants, closing *chain.Block, squads []*squad, ours 
 func (c *campaign) add(l *lie) {
 	if c.bySpan[l.span] == nil {
 		c.lies, c.bySpan[l.span] = append(c.lies, l), l
-		if l.inNest == 0 {
-			c.fronts++
-		}
 	}
 }
 
@@ -77,12 +73,7 @@ func (c *campaign) follow(b *chain.Block) error {
 		switch m := e.Move.(type) {
 		case chain.Claim:
 			c.sawClaim(e.Sender, m)
-			c.sawNode(c.game.Root(m.Span), c.bySpan[m.Span])
-		case chain.Bisect:
-			left, right := m.Children()
-			c.sawNode(left, c.owners[m.Node])
-			c.sawNode(right, c.owners[m.Node])
-		case chain.Prove:
+		case chain.Split, chain.Prove:
 		default:
 			continue
 		}
@@ -91,6 +82,14 @@ func (c *campaign) follow(b *chain.Block) error {
 			s.outcome.Moves++
 		}
 		c.lastMove, c.opposed = e.Move, c.opposed || !ours
+	}
+	for _, span := range b.Outcome.Game.Claims {
+		c.sawNode(c.game.Root(span), c.bySpan[span])
+	}
+	for _, bisection := range b.Outcome.Game.Bisections {
+		left, right := bisection.Children()
+		c.sawNode(left, c.owners[bisection.Node])
+		c.sawNode(right, c.owners[bisection.Node])
 	}
 	return nil
 }
@@ -116,7 +115,7 @@ func (c *campaign) sawClaim(sender chain.Key, m chain.Claim) {
 	}
 }
 
-// sawNode handles a node that a move has just made or linked, under the lie l
+// sawNode handles a node that a block has just made or linked, under the lie l
 // if there is one. It may be due, and so may the rival that had been alone.
 func (c *campaign) sawNode(n chain.Node, l *lie) {
 	c.adopt(n, l)
@@ -146,7 +145,7 @@ func (c *campaign) adopt(n chain.Node, l *lie) {
 		c.adopt(right, l)
 	case n.Height == 0 && n.Start == l.at && l.squad.uses(Illegal):
 		c.falseLeaves = append(c.falseLeaves, n)
-	case info.Rivaled || positionOf(n).holds(l.at):
+	case info.Rivaled:
 		c.pending = append(c.pending, n)
 	}
 }
@@ -178,8 +177,8 @@ func (c *campaign) postClaims(b *batch) {
 		root := c.game.Root(l.span)
 		l.squad.claiming = true
 		c.enqueue(b, l.signer(), taskKey{root, true}, l)
-		if c.trulyClaimed() && c.lastCall(c.game.Ticks()) {
-			c.descend(b, l, root) // the true root may have children, whose timers a claim alone would not stop
+		if c.lastCall(c.game.Ticks()) {
+			c.catchUp(b, l, root)
 		}
 	}
 }
@@ -213,20 +212,20 @@ func (c *campaign) pushChampion(b *batch) {
 // fill the lane, since a block that is full of both wastes their size.
 func (c *campaign) defendLies(b *batch) {
 	seen := make(map[chain.Node]bool, len(c.pending))
-	var leaves []game.Info
+	var leaves []chain.Node
 	var answers uint64
 	c.pending = slices.DeleteFunc(c.pending, func(n chain.Node) bool {
 		info, _ := c.game.Info(n)
-		if seen[n] || info.Bisected || info.Proved || !c.owners[n].plays(n) {
+		if seen[n] || info.Bisected || info.Proved || n.Height == 0 && info.Refuted || !c.owners[n].plays(n) {
 			return true
 		}
 		seen[n] = true
 		if n.Height == 0 {
-			leaves = append(leaves, info)
+			leaves = append(leaves, n)
 			return false
 		}
 		if !c.isSent(taskKey{node: n}) {
-			c.defend(b, c.owners[n], info)
+			c.defend(b, c.owners[n], n)
 		}
 		if c.isSent(taskKey{node: n}) {
 			answers++
@@ -235,35 +234,35 @@ func (c *campaign) defendLies(b *batch) {
 	})
 	if answers < c.constants.LaneMoves {
 		for _, leaf := range leaves {
-			c.defend(b, c.owners[leaf.Node], leaf)
+			c.defend(b, c.owners[leaf], leaf)
 		}
 	}
 }
 
-// defend answers a node if it has a true rival. A rival that is only another lie
-// is left alone, so that the foremost lie can run ahead of them all.
-func (c *campaign) defend(b *batch, l *lie, info game.Info) {
-	n := info.Node
-	if info.Rivaled && (l == c.foremost || l.playsLies()) && c.mayMove(l, n) {
-		c.enqueue(b, l.signer(), taskKey{node: n}, l)
-	}
+// defend answers a rivaled node if it has a true rival. A rival that is only another
+// lie is left alone, so that the foremost lie can run ahead of them all.
+func (c *campaign) defend(b *batch, l *lie, n chain.Node) {
+	opposed := false
 	if positionOf(n).holds(l.at) {
-		c.descend(b, l, n)
+		_, opposed = c.game.Info(l.trueRival(n))
+	}
+	if !(opposed || l == c.foremost || l.playsLies()) || !c.mayMove(l, n) {
+		return
+	}
+	c.enqueue(b, l.signer(), taskKey{node: n}, l)
+	if opposed {
+		c.catchUp(b, l, n)
 	}
 }
 
-// descend bisects down a lie's path for as long as the true rivals exist. A lie
-// with no tick to spare goes on, guessing that the next block will bring more.
-func (c *campaign) descend(b *batch, l *lie, n chain.Node) {
-	guesses := max(4*int(c.constants.LaneMoves)/max(c.fronts, 1), 2) // the lies share a few lanes' worth
-	if l.inNest > 0 {
-		guesses = 1 // the nest's first claim guesses for all
-	}
-	for ; l.plays(n) && c.mayMove(l, n); n = l.onPath(strategy.Answer(n, l).(chain.Bisect).Children()) {
-		if _, opposed := c.game.Info(l.trueRival(n)); !opposed {
-			if guesses--; guesses == 0 || !c.lastMoment(l) {
-				return
-			}
+// catchUp follows a lie's move at n with the next ones on its path, for as long as
+// the honest side has split their rivals already. The true timers run further down,
+// so these moves must share a block to stop them, though each needs the one before.
+func (c *campaign) catchUp(b *batch, l *lie, n chain.Node) {
+	for n.Height > 0 {
+		n = strategy.Descend(n, l, l.at, n.Height-c.constants.SplitWidth(n.Height))
+		if rival, _ := c.game.Info(l.trueRival(n)); !rival.Bisected || !l.plays(n) || !c.mayMove(l, n) {
+			return
 		}
 		c.enqueue(b, l.signer(), taskKey{node: n}, l)
 	}
@@ -280,7 +279,7 @@ func (c *campaign) copyHonest(b *batch, s *squad) {
 		return
 	}
 	for i, due := range strategy.Due(c.game, t.span) {
-		if s.uses(Copy) || due.Node.Height > t.bits/2 {
+		if s.uses(Copy) || due.Node.Height >= t.bits/2 {
 			c.enqueue(b, signer{s, inTurn(s.members, i)}, taskKey{node: due.Node}, t)
 		}
 	}

@@ -31,11 +31,11 @@ func TestNestedLiesProveTheLargestWitnessAtEveryFork(t *testing.T) {
 	if len(sizes) != claims-1 || slices.Max(sizes) != trace.MaxWitnessSize || slices.Min(sizes) < trace.MaxWitnessSize-5*32 {
 		t.Errorf("the liars proved %d leaves, with witnesses of %v bytes; the largest possible has %d", len(sizes), sizes, trace.MaxWitnessSize)
 	}
-	o, most := outcomes[0], int(w.constants.Bounds().PathMoves)*2*(claims-1)
+	o, most := outcomes[0], int(w.constants.PathMoves()-1)*2*(claims-1)
 	if o.Lies != 1 || len(o.Notes) > 0 || o.Refused[chain.BadProof] > 0 || o.Moves < most*3/4 {
 		t.Errorf("they could make up to %d moves: %+v", most, o)
 	}
-	if w.honestMoves > int(w.constants.Bounds().PathMoves) {
+	if w.honestMoves > int(w.constants.PathMoves()) {
 		t.Errorf("the honest side made %d moves, which is more than one path", w.honestMoves)
 	}
 }
@@ -89,19 +89,26 @@ func playWorst(t *testing.T, c chain.Constants, claims int) (wait, fullBlocks ui
 
 func TestTheWorstAttackAddsFullBlocksAndBothBudgetsToTheWindow(t *testing.T) {
 	const claims = 64
-	c := small(32)
-	c.LaneMoves = claims / 2
-	wait, full := playWorst(t, c, claims)
-	if least := c.Window + c.CensorshipBudget + c.AbsenceBudget + full; wait < least || full < 3*c.Bounds().PathMoves {
-		t.Errorf("the wait was %d blocks, want %d or more; %d were full", wait, least, full)
-	}
+	everyWidth(t, small(32), func(t *testing.T, c chain.Constants) {
+		c.LaneMoves = claims / 2 // so that the splits of each height fill nearly four blocks
+		wait, full := playWorst(t, c, claims)
+		least := c.Window + c.CensorshipBudget + c.AbsenceBudget + full + c.PathMoves() - 1
+		if wait < least || full < 3*(c.PathMoves()-1) {
+			t.Errorf("the wait was %d blocks, want %d or more; %d were full", wait, least, full)
+		}
+	})
 }
 
+// With -v this prints the figures of journal/worst-attack.md.
 func TestTheWorstAttackAtTheReferenceConstants(t *testing.T) {
 	long(t)
-	c := chain.Reference()
-	c.EpochBlocks = 2
-	if wait, _ := playWorst(t, c, 3184); wait < 640 {
-		t.Errorf("the wait was only %d blocks", wait)
+	for levels, least := range map[int]uint64{1: 640, 4: 560, 7: 545} {
+		t.Run(fmt.Sprint("split_levels=", levels), func(t *testing.T) {
+			c := chain.Reference()
+			c.EpochBlocks, c.SplitLevels = 2, levels
+			if wait, _ := playWorst(t, c, 3184); wait < least || wait > c.Window+c.Bounds().DisputeBound {
+				t.Errorf("the wait was %d blocks, want %d or more, within the promise", wait, least)
+			}
+		})
 	}
 }

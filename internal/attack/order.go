@@ -72,9 +72,9 @@ func (c *campaign) enqueue(b *batch, by signer, key taskKey, h strategy.History)
 	o := &b.orders[b.index[by]]
 	o.tasks = append(o.tasks, task{key, func() chain.Move {
 		if key.claim {
-			return strategy.Claim(key.node.Epoch, key.node.Height, h)
+			return strategy.Claim(c.constants, key.node.Epoch, h)
 		}
-		return strategy.Answer(key.node, h)
+		return strategy.Answer(c.constants, key.node, h)
 	}})
 }
 

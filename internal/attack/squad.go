@@ -14,7 +14,7 @@ type Outcome struct {
 	Members int    `json:"members"`
 	Claims  int    `json:"claims"` // false claims that the ledger took
 	Lies    int    `json:"lies"`   // distinct steps at which those first go wrong
-	Moves   int    `json:"moves"`  // claims, bisections and proofs that it took
+	Moves   int    `json:"moves"`  // claims, splits and proofs that it took
 	Won     bool   `json:"won"`    // one of the false claims was confirmed
 	Stolen  uint64 `json:"stolen"` // and paid the thief this much
 

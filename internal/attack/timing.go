@@ -110,7 +110,7 @@ func (c *campaign) faulted(s *squad) bool {
 
 // lastMoment reports whether the true path to the lie's first false leaf has no
 // more than one tick to go after the next. From then on the lie can hold it up
-// only by matching each honest bisection within the same block.
+// only by matching each honest split within the same block.
 func (c *campaign) lastMoment(l *lie) bool {
 	if !c.lastCall(c.game.Ticks()) {
 		return false // no path is older than the game

@@ -1,10 +1,12 @@
 package attack
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/strategy"
+	"github.com/kestrel-bridge/kestrel/internal/trace"
 )
 
 // This file holds the moves that a correct ledger refuses.
@@ -65,7 +67,7 @@ func inEpoch(move chain.Move, epoch uint64) chain.Move {
 	case chain.Claim:
 		m.Epoch = epoch
 		return m
-	case chain.Bisect:
+	case chain.Split:
 		m.Node.Epoch = epoch
 		return m
 	case chain.Prove:
@@ -80,14 +82,24 @@ func mangled(move chain.Move) chain.Move {
 	case chain.Claim:
 		m.Path = m.Path[1:]
 		return m
-	case chain.Bisect:
-		m.Node.Height = 0
-		return m
+	case chain.Split:
+		return narrowed(m)
 	case chain.Prove:
 		m.Node.Height = 1
 		return m
 	}
 	return move
+}
+
+// narrowed publishes one level less than a split must. Its spans are right, and if
+// the ledger took such splits, the liars could fill more blocks than the bound allows.
+func narrowed(m chain.Split) chain.Split {
+	spans := make([]chain.Hash, len(m.Spans)/2)
+	height := m.Node.Height - bits.TrailingZeros(uint(len(spans)))
+	for i := range spans {
+		spans[i], _ = trace.Join(m.Node.Start+uint64(i)<<height, height, m.Spans[2*i], m.Spans[2*i+1])
+	}
+	return chain.Split{Node: m.Node, Spans: spans}
 }
 
 // falseProofs shows the judge each first false leaf that has been reached, with
@@ -112,14 +124,14 @@ func (c *campaign) decoy(s *squad, kind Kind, number int) *forgery {
 }
 
 func (c *campaign) decoyClaim(s *squad, number int, epoch uint64) chain.Claim {
-	return strategy.Claim(epoch, c.truth.bits, c.decoy(s, Garbage, number))
+	return strategy.Claim(c.constants, epoch, c.decoy(s, Garbage, number))
 }
 
 // onFalseState is a move of the next epoch's game, as if a theft had been confirmed.
 func (c *campaign) onFalseState(s *squad) chain.Move {
 	t, next := c.truth, c.decoy(s, Garbage, 0)
 	root := chain.Node{Epoch: t.epoch + 1, Height: t.bits, Base: c.decoy(s, Steal, 0).ending.seal(), Span: next.span}
-	return strategy.Answer(root, next)
+	return strategy.Answer(c.constants, root, next)
 }
 
 // jumpTheGun acts as if a theft had been confirmed, when the game has only begun.
@@ -181,7 +193,7 @@ func (c *campaign) lastTricks() []order {
 	for _, s := range c.squads {
 		if s.uses(Illegal) {
 			root := c.game.Root(t.span)
-			orders = append(orders, s.trick(c.decoyClaim(s, 0, t.epoch), strategy.Answer(root, t)))
+			orders = append(orders, s.trick(c.decoyClaim(s, 0, t.epoch), strategy.Answer(c.constants, root, t)))
 		}
 		if s.uses(BuildOnFalse) {
 			orders = append(orders, s.trick(c.onFalseState(s)))

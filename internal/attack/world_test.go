@@ -2,6 +2,7 @@ package attack
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -35,7 +36,7 @@ type world struct {
 	honestMoves int
 	missed      uint64 // blocks
 	falseMax    uint64
-	lastLie     uint64 // the last block that held an attacker's bisection
+	lastLie     uint64 // the last block that held an attacker's split
 	confirmed   []chain.Confirmation
 	lies        []*lie // of the last campaign
 }
@@ -51,6 +52,13 @@ func small(bits int) chain.Constants {
 	c.TraceBits, c.EpochBlocks = bits, 2
 	c.CensorshipBudget, c.AbsenceBudget, c.Window = 4, 4, uint64(2*bits+20)
 	return c
+}
+
+// everyWidth runs a test with each number of levels that a split may have.
+func everyWidth(t *testing.T, c chain.Constants, test func(*testing.T, chain.Constants)) {
+	for c.SplitLevels = 1; c.SplitLevels <= chain.MaxSplitLevels; c.SplitLevels++ {
+		t.Run(fmt.Sprint("split_levels=", c.SplitLevels), func(t *testing.T) { test(t, c) })
+	}
 }
 
 // needed is how many dishonest validators it takes to give every group members
@@ -154,7 +162,7 @@ func (w *world) commit() *chain.Block {
 		w.confirmed = append(w.confirmed, *b.Outcome.Confirmed)
 	}
 	for _, e := range b.Entries {
-		if e.Move.Kind() == chain.KindBisect && e.Sender != honestKey {
+		if e.Move.Kind() == chain.KindSplit && e.Sender != honestKey {
 			w.lastLie = b.Height
 		}
 	}
@@ -224,14 +232,14 @@ func (w *world) defend(b *chain.Block) {
 		w.missed++
 		return
 	}
-	for _, m := range strategy.Moves(g, t) {
+	for _, m := range strategy.Moves(w.constants, g, t) {
 		w.sendHonest(m)
 	}
 }
 
 func answers(m chain.Move) (n chain.Node) {
 	switch m := m.(type) {
-	case chain.Bisect:
+	case chain.Split:
 		return m.Node
 	case chain.Prove:
 		return m.Node

@@ -74,13 +74,32 @@ func (d *director) present() moment { return moment{d.now.height, time.Now()} }
 func (d *director) watch(i int) error {
 	for b, err := range d.direct.Pin(i).Follow(d.ctx, 1, client.GameOnly()) {
 		if err == nil {
-			err = d.block(b)
+			err = d.block(d.withWitnesses(i, b))
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// withWitnesses fetches the whole of a block whose proofs the narrator will tell.
+// For any other, the outcome is enough, and is far smaller.
+func (d *director) withWitnesses(replica int, b *chain.Block) *chain.Block {
+	if proofs := b.Outcome.Game.Proofs; len(proofs) > 0 && d.tellsProofs(proofs[0].Epoch) {
+		for whole, err := range d.direct.Pin(replica).Follow(d.ctx, b.Height) {
+			if err == nil {
+				return whole
+			}
+		}
+	}
+	return b
+}
+
+func (d *director) tellsProofs(epoch uint64) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return epoch <= uint64(len(d.disputes)) && d.disputes[epoch-1].proofs < proofsTold
 }
 
 func (d *director) block(b *chain.Block) error {
@@ -184,10 +203,8 @@ func (d *director) discharge(p *dispute, b *chain.Block) {
 		if r.open == 0 {
 			continue
 		}
-		for _, e := range b.Entries {
-			if e.Move.Kind() != chain.KindClaim {
-				r.discharge(dutyOf(e.Move), d.now)
-			}
+		for _, done := range dutiesDone(&b.Outcome) {
+			r.discharge(done, d.now)
 		}
 		if p.claimed() {
 			r.discharge(claimDuty(p.Epoch), d.now)

@@ -60,16 +60,8 @@ func (d *dispute) follow(b *chain.Block) error {
 		if err := d.game.Follow(b); err != nil {
 			return err
 		}
-		for _, e := range b.Entries {
-			switch m := e.Move.(type) {
-			case chain.Claim:
-				d.lateRival = d.lateRival || late && m.Epoch == d.Epoch
-			case chain.Prove:
-				if m.Node.Epoch == d.Epoch {
-					d.proofs++
-				}
-			}
-		}
+		d.lateRival = d.lateRival || late && len(b.Outcome.Game.Claims) > 0
+		d.proofs += len(b.Outcome.Game.Proofs)
 	}
 	if c := b.Outcome.Confirmed; c != nil && c.Epoch == d.Epoch {
 		d.confirmed, d.winner = b.Height, c.Span
@@ -204,14 +196,14 @@ func (d *dispute) duties() []duty {
 		duties = append(duties, claimDuty(d.Epoch))
 	default:
 		for _, due := range d.game.Due(d.game.Root(d.truth)) {
-			duties = append(duties, duty{kind: chain.KindBisect, node: due.Node})
+			duties = append(duties, duty{kind: chain.KindSplit, node: due.Node})
 		}
 	}
 	return duties
 }
 
 // duty names an honest move by what it answers. Whoever makes the move
-// discharges the duty. Proofs count as bisections, and of a claim's or a
+// discharges the duty. Proofs count as splits, and of a claim's or a
 // page's node only the epoch is set.
 type duty struct {
 	kind chain.Kind
@@ -226,14 +218,29 @@ func dutyOf(m chain.Move) duty {
 	switch m := m.(type) {
 	case chain.Claim:
 		return claimDuty(m.Epoch)
-	case chain.Bisect:
-		return duty{kind: chain.KindBisect, node: m.Node}
+	case chain.Split:
+		return duty{kind: chain.KindSplit, node: m.Node}
 	case chain.Prove:
-		return duty{kind: chain.KindBisect, node: m.Node}
+		return duty{kind: chain.KindSplit, node: m.Node}
 	case chain.PayPage:
 		return duty{chain.KindPayPage, chain.Node{Epoch: m.Epoch}, m.Number}
 	}
 	return duty{}
+}
+
+// dutiesDone lists the duties that a block discharged, apart from a claim's.
+func dutiesDone(o *chain.Outcome) []duty {
+	var done []duty
+	for _, b := range o.Game.Bisections {
+		done = append(done, duty{kind: chain.KindSplit, node: b.Node})
+	}
+	for _, n := range o.Game.Proofs {
+		done = append(done, duty{kind: chain.KindSplit, node: n})
+	}
+	for _, p := range o.Payouts {
+		done = append(done, duty{chain.KindPayPage, chain.Node{Epoch: p.Epoch}, p.Number / abi.PageRecords})
+	}
+	return done
 }
 
 func (d duty) inGame() bool { return d.kind != chain.KindPayPage }

@@ -157,17 +157,17 @@ func (b *bout) play(t *testing.T, sides int) {
 	t.Helper()
 	b.height++
 	block := &chain.Block{Header: chain.Header{Height: b.height}, Outcome: chain.Outcome{Tick: true}}
-	made := map[chain.Node]bool{}
+	changes, made := &block.Outcome.Game, map[chain.Node]bool{}
 	for _, leaves := range b.leaves[:sides] {
 		root := b.game.Root(merkle.Root(leaves, 10))
 		if b.height == 1 {
-			block.Entries = append(block.Entries, chain.Entry{Move: chain.Claim{Epoch: 1, Span: root.Span}})
+			changes.Claims = append(changes.Claims, root.Span)
 		}
 		for _, due := range b.game.Due(root) {
 			if n, h := due.Node, due.Node.Height-1; h >= 0 && !made[n] {
 				made[n] = true
 				half := func(start uint64) chain.Hash { return merkle.Root(leaves[start:start+1<<h], h) }
-				block.Entries = append(block.Entries, chain.Entry{Move: chain.Bisect{Node: n, Left: half(n.Start), Right: half(n.Start + 1<<h)}})
+				changes.Bisections = append(changes.Bisections, chain.Bisection{Node: n, Left: half(n.Start), Right: half(n.Start + 1<<h)})
 			}
 		}
 	}
@@ -201,8 +201,8 @@ func TestLateRivalWaitsForTheLastBlockThatStopsALoneClaim(t *testing.T) {
 		for range 1 + ticks {
 			b.play(t, 1)
 		}
-		rival := chain.Entry{Move: chain.Claim{Epoch: 1, Span: merkle.Root(b.leaves[1], 10)}}
-		if err := b.follow(&chain.Block{Entries: []chain.Entry{rival}, Outcome: chain.Outcome{Tick: true}}); err != nil {
+		rival := chain.GameChanges{Claims: []chain.Hash{merkle.Root(b.leaves[1], 10)}}
+		if err := b.follow(&chain.Block{Outcome: chain.Outcome{Tick: true, Game: rival}}); err != nil {
 			t.Fatal(err)
 		}
 		if _, won := b.game.Winner(); won || slices.Contains(b.reached(), scenario.LateRival) != want {

@@ -39,7 +39,7 @@ func (n *Narrator) played(b *chain.Block, p *dispute, program trace.Program) {
 	if now.lies > 2*p.liesTold {
 		text := phrase.Count(now.lies, "false claim") + " so far"
 		if p.liesTold == 0 {
-			text += ". Rivals stop each other's timers, and each side must now halve its history until one step is left"
+			text += ". Rivals stop each other's timers, and each side must now split its history until one step is left"
 		}
 		p.liesTold = now.lies
 		n.say(b.Height, attackers, "%s", text)
