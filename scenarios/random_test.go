@@ -53,7 +53,7 @@ func randomScenario(seed uint64) string {
 	a.linef("seed = %d\nepochs = %d\naccounts = %s", seed, epochs, a.one("1 7 1000 50_000"))
 	a.linef("trace_steps = [%s, %s]", a.one("0 5000 1e6 4e9"), a.one("0 5000 1e6 4e9"))
 	a.linef("[chain]\nblock_time = 0.1\ntrace_bits = %s\nwindow = 160\ncensorship_budget = 20\nabsence_budget = 90", a.one("17 20 22"))
-	a.linef("lane_moves = %s", a.one("1536 1536 96"))
+	a.linef("lane_moves = %s\nsplit_levels = %d", a.one("1536 1536 96"), 7-seed%7)
 	a.linef("[validators]\nhonest = %s\ndishonest = 12", honest)
 	a.linef("[load]\nwithdrawals = [%s, %s]\nzipf = %s", a.one("1 128 300"), a.one("2 129 400"), a.one("0 1.1 3"))
 	a.linef("amount = %q\nburst_s = 1", a.one("lognormal dust drain identical extreme"))
@@ -68,7 +68,7 @@ func randomScenario(seed uint64) string {
 		}
 		for range a.IntN(3) {
 			a.attack(epoch, "before_honest after_honest mid_window last_block", "at_once last_moment trickle on_fault",
-				"copy claim_abandon copy_abandon self_play borrow_time build_on_false walk_away illegal double_bond forged_payout")
+				"copy claim_abandon copy_abandon self_play borrow_time build_on_false walk_away illegal double_bond forged_payout prove")
 		}
 		for range a.IntN(3) {
 			a.linef("[[censor]]\nepoch = %d\non = %q\nbudget_share = 0.5\npattern = %q", epoch, a.one(triggers), a.one("burst spread targeted"))
@@ -80,7 +80,7 @@ func randomScenario(seed uint64) string {
 
 func (a *author) attack(epoch int, starts, timings, tactics string) {
 	a.linef("[[attack]]\nepoch = %d\nmembers = %s\nclaims = %s\nlies = %s", epoch, a.one("1 4"), a.one("1 5 60"), a.one("1 3 60"))
-	a.linef("lie_at = %s", a.some("first last uniform clustered pow2 after_halt withdrawal spread costliest", 1, 3))
+	a.linef("lie_at = %s", a.some("first last uniform clustered pow2 after_halt withdrawal spread costliest nested", 1, 3))
 	a.linef("lie_kind = %s", a.some("steal omit redirect history_only outbox_only wrong_length wrong_input garbage", 1, 3))
 	a.linef("start = %q\ntiming = %q\ntactics = %s", a.one(starts), a.one(timings), a.some(tactics, 0, 3))
 }

@@ -162,7 +162,7 @@ func (d *director) advance(p *dispute, b *chain.Block) error {
 	for _, trigger := range p.reached() {
 		d.fire(cue{p.Epoch, trigger})
 	}
-	if many := (cue{p.Epoch, scenario.Games500}); d.awaited(many) && p.peaked(b.Outcome.Tick, d.attack.Paths(p.Epoch, lastParting)) {
+	if many := (cue{p.Epoch, scenario.Games500}); d.awaited(many) && p.peaked(b.Outcome.Tick, d.attack.Paths(p.Epoch, lastParting(d.Chain))) {
 		d.note("games_500 fired in epoch %d with %d honest nodes under dispute", p.Epoch, p.peak)
 		d.fire(many)
 	}

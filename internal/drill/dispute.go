@@ -8,14 +8,19 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/scenario"
 )
 
-const (
-	// manyGames is the 500 of games_500.
-	manyGames = 500
-	// lastParting is the least height at which lies count as different games.
-	// Those that part lower down are proved as they part, and a fault that
-	// waited for them would find the games over.
-	lastParting = 2
-)
+// manyGames is the 500 of games_500.
+const manyGames = 500
+
+// lastParting is the least height at which lies count as different games: that of
+// the last split, and at least 2. Those that part lower down are proved as they
+// part, and a fault that waited for them would find the games over.
+func lastParting(c chain.Constants) int {
+	height := c.TraceBits
+	for height-c.SplitWidth(height) >= 2 {
+		height -= c.SplitWidth(height)
+	}
+	return height
+}
 
 // dispute mirrors one epoch from its close to its last payout.
 type dispute struct {

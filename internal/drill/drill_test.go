@@ -195,6 +195,15 @@ func TestGames500WaitsUntilTheAttackReachesNoFurther(t *testing.T) {
 	}
 }
 
+func TestLiesCountAsGamesIfTheyPartAboveTheLastSplit(t *testing.T) {
+	c := chain.Reference()
+	for levels, want := range map[int]int{1: 2, 4: 4, 7: 6} {
+		if c.SplitLevels = levels; lastParting(c) != want {
+			t.Errorf("with %d levels they must part by height %d, want %d", levels, lastParting(c), want)
+		}
+	}
+}
+
 func TestLateRivalWaitsForTheLastBlockThatStopsALoneClaim(t *testing.T) {
 	for ticks, want := range map[int]bool{1: false, 77: false, 78: true} {
 		b := newBout(0)

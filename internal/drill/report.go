@@ -30,6 +30,9 @@ type Report struct {
 	HonestRSSMiB  uint64  `json:"honest_rss_mib"`
 	HonestDiskMiB uint64  `json:"honest_disk_mib"`
 
+	ReplicaRSSMiB uint64 `json:"replica_rss_mib"` // of the replica that used most
+
+	RecoveryMoves  int        `json:"recovery_moves"`  // the most that were due at a restart
 	RecoveryBlocks uint64     `json:"recovery_blocks"` // of the slowest recovery
 	Recoveries     []Recovery `json:"recoveries"`
 
@@ -94,6 +97,9 @@ func (d *director) report() *Report {
 		u := v.Usage()
 		r.Nodes = append(r.Nodes, NodeUsage{v.Name, seconds(u.CPU), mebibytes(u.PeakRSS)})
 	}
+	for _, v := range d.replicas {
+		r.ReplicaRSSMiB = max(r.ReplicaRSSMiB, mebibytes(v.Usage().PeakRSS))
+	}
 	for i, v := range d.honest {
 		var before time.Duration
 		for _, cpu := range d.cpu {
@@ -105,7 +111,7 @@ func (d *director) report() *Report {
 		blocks, elapsed := recovery.took(d.now)
 		r.Recoveries = append(r.Recoveries,
 			Recovery{recovery.epoch, recovery.who, recovery.from.height, len(recovery.done), blocks, seconds(elapsed)})
-		r.RecoveryBlocks = max(r.RecoveryBlocks, blocks)
+		r.RecoveryBlocks, r.RecoveryMoves = max(r.RecoveryBlocks, blocks), max(r.RecoveryMoves, len(recovery.done))
 	}
 	return r
 }

@@ -33,6 +33,8 @@ type Limits struct {
 	HonestCPUS      *float64 `toml:"honest_cpu_s"`
 	HonestRSSMiB    *float64 `toml:"honest_rss_mib"`
 	HonestDiskMiB   *float64 `toml:"honest_disk_mib"`
+	ReplicaRSSMiB   *float64 `toml:"replica_rss_mib"`
+	RecoveryMoves   *float64 `toml:"recovery_moves"`
 	RecoveryBlocks  *float64 `toml:"recovery_blocks"`
 	SaveP99MS       *float64 `toml:"save_p99_ms"`
 	BlockGapMaxMS   *float64 `toml:"block_gap_max_ms"`

@@ -114,7 +114,8 @@ func TestOnlyWhatWouldBeUnsafeOrUnusableIsDerived(t *testing.T) {
 		"absence_budget = 500":                 {"window"},
 		"block_moves = 100":                    {"lane_moves"},
 		"lane_moves = 3000":                    {"block_moves"},
-		"window = 60":                          {"ticks_per_move", "censorship_budget", "absence_budget"},
+		"window = 60":                          {"censorship_budget", "absence_budget"},
+		"window = 60, split_levels = 1":        {"ticks_per_move", "censorship_budget", "absence_budget"},
 	} {
 		s := parse(t, "chain = { epoch_blocks = 9, "+stated+" }")
 		var got []string
