@@ -23,6 +23,7 @@ type constantFlags struct {
 
 	EpochBlocks         uint64 `default:"1800" help:"Blocks in an epoch."`
 	TraceBits           int    `default:"32" help:"A history has 2^N leaves."`
+	SplitLevels         int    `default:"7" help:"Levels of halves that one move publishes."`
 	BlockSteps          uint64 `default:"67108864" help:"Steps admitted in a block."`
 	ReservedWithdrawals uint64 `default:"512" help:"Withdrawals for which each block to come keeps steps."`
 
