@@ -878,6 +878,7 @@ type ReplicaResponse struct {
 	BlockTimeMs uint64 `protobuf:"varint,10,opt,name=block_time_ms,json=blockTimeMs,proto3" json:"block_time_ms,omitempty"`
 	// Moves that it has taken and not yet answered.
 	Waiting       uint64 `protobuf:"varint,11,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Disk          *Disk  `protobuf:"bytes,20,opt,name=disk,proto3" json:"disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -989,6 +990,95 @@ func (x *ReplicaResponse) GetWaiting() uint64 {
 	return 0
 }
 
+func (x *ReplicaResponse) GetDisk() *Disk {
+	if x != nil {
+		return x.Disk
+	}
+	return nil
+}
+
+// What a replica knows of its own disk. The counts start at 0 with the process.
+type Disk struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Whether it counts as a lost disk: it may vote and serve, but it does not yet
+	// hold all that it should. At most two replicas may be so at a time.
+	Lost bool `protobuf:"varint,1,opt,name=lost,proto3" json:"lost,omitempty"`
+	// Blocks that it has still to fetch or to index.
+	BlocksLacking uint64 `protobuf:"varint,2,opt,name=blocks_lacking,json=blocksLacking,proto3" json:"blocks_lacking,omitempty"`
+	BlocksFetched uint64 `protobuf:"varint,3,opt,name=blocks_fetched,json=blocksFetched,proto3" json:"blocks_fetched,omitempty"`
+	// Files and runs of blocks that it has found damaged.
+	DamageFound uint64 `protobuf:"varint,4,opt,name=damage_found,json=damageFound,proto3" json:"damage_found,omitempty"`
+	// How often it has read and checked every block.
+	Scrubs        uint64 `protobuf:"varint,5,opt,name=scrubs,proto3" json:"scrubs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Disk) Reset() {
+	*x = Disk{}
+	mi := &file_ledger_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Disk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Disk) ProtoMessage() {}
+
+func (x *Disk) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Disk.ProtoReflect.Descriptor instead.
+func (*Disk) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Disk) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
+func (x *Disk) GetBlocksLacking() uint64 {
+	if x != nil {
+		return x.BlocksLacking
+	}
+	return 0
+}
+
+func (x *Disk) GetBlocksFetched() uint64 {
+	if x != nil {
+		return x.BlocksFetched
+	}
+	return 0
+}
+
+func (x *Disk) GetDamageFound() uint64 {
+	if x != nil {
+		return x.DamageFound
+	}
+	return 0
+}
+
+func (x *Disk) GetScrubs() uint64 {
+	if x != nil {
+		return x.Scrubs
+	}
+	return 0
+}
+
 type AccountRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to By:
@@ -1002,7 +1092,7 @@ type AccountRequest struct {
 
 func (x *AccountRequest) Reset() {
 	*x = AccountRequest{}
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1104,7 @@ func (x *AccountRequest) String() string {
 func (*AccountRequest) ProtoMessage() {}
 
 func (x *AccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1117,7 @@ func (x *AccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountRequest.ProtoReflect.Descriptor instead.
 func (*AccountRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AccountRequest) GetBy() isAccountRequest_By {
@@ -1081,7 +1171,7 @@ type AccountResponse struct {
 
 func (x *AccountResponse) Reset() {
 	*x = AccountResponse{}
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1183,7 @@ func (x *AccountResponse) String() string {
 func (*AccountResponse) ProtoMessage() {}
 
 func (x *AccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1196,7 @@ func (x *AccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountResponse.ProtoReflect.Descriptor instead.
 func (*AccountResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AccountResponse) GetHeight() uint64 {
@@ -1136,7 +1226,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1238,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1251,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Account) GetKey() string {
@@ -1207,7 +1297,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1309,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1322,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Seat) GetKey() string {
@@ -1278,7 +1368,7 @@ type SeatsRequest struct {
 
 func (x *SeatsRequest) Reset() {
 	*x = SeatsRequest{}
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1380,7 @@ func (x *SeatsRequest) String() string {
 func (*SeatsRequest) ProtoMessage() {}
 
 func (x *SeatsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1393,7 @@ func (x *SeatsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeatsRequest.ProtoReflect.Descriptor instead.
 func (*SeatsRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 type SeatsResponse struct {
@@ -1316,7 +1406,7 @@ type SeatsResponse struct {
 
 func (x *SeatsResponse) Reset() {
 	*x = SeatsResponse{}
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1418,7 @@ func (x *SeatsResponse) String() string {
 func (*SeatsResponse) ProtoMessage() {}
 
 func (x *SeatsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1431,7 @@ func (x *SeatsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeatsResponse.ProtoReflect.Descriptor instead.
 func (*SeatsResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SeatsResponse) GetHeight() uint64 {
@@ -1368,7 +1458,7 @@ type EpochRequest struct {
 
 func (x *EpochRequest) Reset() {
 	*x = EpochRequest{}
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1470,7 @@ func (x *EpochRequest) String() string {
 func (*EpochRequest) ProtoMessage() {}
 
 func (x *EpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1483,7 @@ func (x *EpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRequest.ProtoReflect.Descriptor instead.
 func (*EpochRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *EpochRequest) GetNumber() uint64 {
@@ -1413,7 +1503,7 @@ type EpochResponse struct {
 
 func (x *EpochResponse) Reset() {
 	*x = EpochResponse{}
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1515,7 @@ func (x *EpochResponse) String() string {
 func (*EpochResponse) ProtoMessage() {}
 
 func (x *EpochResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1528,7 @@ func (x *EpochResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochResponse.ProtoReflect.Descriptor instead.
 func (*EpochResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *EpochResponse) GetHeight() uint64 {
@@ -1484,7 +1574,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1586,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1599,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -1627,7 +1717,7 @@ type GameRequest struct {
 
 func (x *GameRequest) Reset() {
 	*x = GameRequest{}
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +1729,7 @@ func (x *GameRequest) String() string {
 func (*GameRequest) ProtoMessage() {}
 
 func (x *GameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +1742,7 @@ func (x *GameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GameRequest.ProtoReflect.Descriptor instead.
 func (*GameRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GameRequest) GetGraph() bool {
@@ -1672,7 +1762,7 @@ type GameResponse struct {
 
 func (x *GameResponse) Reset() {
 	*x = GameResponse{}
-	mi := &file_ledger_proto_msgTypes[21]
+	mi := &file_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +1774,7 @@ func (x *GameResponse) String() string {
 func (*GameResponse) ProtoMessage() {}
 
 func (x *GameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[21]
+	mi := &file_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +1787,7 @@ func (x *GameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GameResponse.ProtoReflect.Descriptor instead.
 func (*GameResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{21}
+	return file_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GameResponse) GetHeight() uint64 {
@@ -1731,7 +1821,7 @@ type Game struct {
 
 func (x *Game) Reset() {
 	*x = Game{}
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1833,7 @@ func (x *Game) String() string {
 func (*Game) ProtoMessage() {}
 
 func (x *Game) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1846,7 @@ func (x *Game) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Game.ProtoReflect.Descriptor instead.
 func (*Game) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{22}
+	return file_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Game) GetEpoch() uint64 {
@@ -1816,7 +1906,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_ledger_proto_msgTypes[23]
+	mi := &file_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +1918,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[23]
+	mi := &file_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +1931,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{23}
+	return file_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Claim) GetSpan() string {
@@ -1891,7 +1981,7 @@ type InboxRequest struct {
 
 func (x *InboxRequest) Reset() {
 	*x = InboxRequest{}
-	mi := &file_ledger_proto_msgTypes[24]
+	mi := &file_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +1993,7 @@ func (x *InboxRequest) String() string {
 func (*InboxRequest) ProtoMessage() {}
 
 func (x *InboxRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[24]
+	mi := &file_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +2006,7 @@ func (x *InboxRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboxRequest.ProtoReflect.Descriptor instead.
 func (*InboxRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{24}
+	return file_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *InboxRequest) GetEpoch() uint64 {
@@ -1953,7 +2043,7 @@ type InboxResponse struct {
 
 func (x *InboxResponse) Reset() {
 	*x = InboxResponse{}
-	mi := &file_ledger_proto_msgTypes[25]
+	mi := &file_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2055,7 @@ func (x *InboxResponse) String() string {
 func (*InboxResponse) ProtoMessage() {}
 
 func (x *InboxResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[25]
+	mi := &file_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2068,7 @@ func (x *InboxResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboxResponse.ProtoReflect.Descriptor instead.
 func (*InboxResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{25}
+	return file_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *InboxResponse) GetHeight() uint64 {
@@ -2025,7 +2115,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2037,7 +2127,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2050,7 +2140,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{26}
+	return file_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Message) GetKind() uint32 {
@@ -2104,7 +2194,7 @@ type WithdrawalRequest struct {
 
 func (x *WithdrawalRequest) Reset() {
 	*x = WithdrawalRequest{}
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2116,7 +2206,7 @@ func (x *WithdrawalRequest) String() string {
 func (*WithdrawalRequest) ProtoMessage() {}
 
 func (x *WithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2129,7 +2219,7 @@ func (x *WithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{27}
+	return file_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *WithdrawalRequest) GetId() string {
@@ -2149,7 +2239,7 @@ type WithdrawalResponse struct {
 
 func (x *WithdrawalResponse) Reset() {
 	*x = WithdrawalResponse{}
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2251,7 @@ func (x *WithdrawalResponse) String() string {
 func (*WithdrawalResponse) ProtoMessage() {}
 
 func (x *WithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2264,7 @@ func (x *WithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{28}
+	return file_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WithdrawalResponse) GetHeight() uint64 {
@@ -2204,7 +2294,7 @@ type WithdrawalsRequest struct {
 
 func (x *WithdrawalsRequest) Reset() {
 	*x = WithdrawalsRequest{}
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2216,7 +2306,7 @@ func (x *WithdrawalsRequest) String() string {
 func (*WithdrawalsRequest) ProtoMessage() {}
 
 func (x *WithdrawalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2229,7 +2319,7 @@ func (x *WithdrawalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalsRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawalsRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{29}
+	return file_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WithdrawalsRequest) GetKey() string {
@@ -2264,7 +2354,7 @@ type WithdrawalsResponse struct {
 
 func (x *WithdrawalsResponse) Reset() {
 	*x = WithdrawalsResponse{}
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2276,7 +2366,7 @@ func (x *WithdrawalsResponse) String() string {
 func (*WithdrawalsResponse) ProtoMessage() {}
 
 func (x *WithdrawalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2289,7 +2379,7 @@ func (x *WithdrawalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalsResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawalsResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{30}
+	return file_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WithdrawalsResponse) GetHeight() uint64 {
@@ -2343,7 +2433,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_ledger_proto_msgTypes[31]
+	mi := &file_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2355,7 +2445,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[31]
+	mi := &file_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2368,7 +2458,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{31}
+	return file_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Withdrawal) GetId() string {
@@ -2494,7 +2584,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_ledger_proto_msgTypes[32]
+	mi := &file_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2506,7 +2596,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[32]
+	mi := &file_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2519,7 +2609,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{32}
+	return file_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Moment) GetHeight() uint64 {
@@ -2611,7 +2701,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\vaccount_fee\x18\x11 \x01(\x04R\n" +
 	"accountFee\x12#\n" +
 	"\rmove_lifetime\x18\x12 \x01(\x04R\fmoveLifetime\"\x10\n" +
-	"\x0eReplicaRequest\"\x9e\x02\n" +
+	"\x0eReplicaRequest\"\xc4\x02\n" +
 	"\x0fReplicaResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +
@@ -2624,7 +2714,14 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05chain\x18\t \x01(\tR\x05chain\x12\"\n" +
 	"\rblock_time_ms\x18\n" +
 	" \x01(\x04R\vblockTimeMs\x12\x18\n" +
-	"\awaiting\x18\v \x01(\x04R\awaiting\"B\n" +
+	"\awaiting\x18\v \x01(\x04R\awaiting\x12$\n" +
+	"\x04disk\x18\x14 \x01(\v2\x10.kestrel.v1.DiskR\x04disk\"\xa3\x01\n" +
+	"\x04Disk\x12\x12\n" +
+	"\x04lost\x18\x01 \x01(\bR\x04lost\x12%\n" +
+	"\x0eblocks_lacking\x18\x02 \x01(\x04R\rblocksLacking\x12%\n" +
+	"\x0eblocks_fetched\x18\x03 \x01(\x04R\rblocksFetched\x12!\n" +
+	"\fdamage_found\x18\x04 \x01(\x04R\vdamageFound\x12\x16\n" +
+	"\x06scrubs\x18\x05 \x01(\x04R\x06scrubs\"B\n" +
 	"\x0eAccountRequest\x12\x12\n" +
 	"\x03key\x18\x01 \x01(\tH\x00R\x03key\x12\x16\n" +
 	"\x05index\x18\x02 \x01(\rH\x00R\x05indexB\x04\n" +
@@ -2777,7 +2874,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_ledger_proto_goTypes = []any{
 	(Stage)(0),                    // 0: kestrel.v1.Stage
 	(*SubmitRequest)(nil),         // 1: kestrel.v1.SubmitRequest
@@ -2791,79 +2888,81 @@ var file_ledger_proto_goTypes = []any{
 	(*Constants)(nil),             // 9: kestrel.v1.Constants
 	(*ReplicaRequest)(nil),        // 10: kestrel.v1.ReplicaRequest
 	(*ReplicaResponse)(nil),       // 11: kestrel.v1.ReplicaResponse
-	(*AccountRequest)(nil),        // 12: kestrel.v1.AccountRequest
-	(*AccountResponse)(nil),       // 13: kestrel.v1.AccountResponse
-	(*Account)(nil),               // 14: kestrel.v1.Account
-	(*Seat)(nil),                  // 15: kestrel.v1.Seat
-	(*SeatsRequest)(nil),          // 16: kestrel.v1.SeatsRequest
-	(*SeatsResponse)(nil),         // 17: kestrel.v1.SeatsResponse
-	(*EpochRequest)(nil),          // 18: kestrel.v1.EpochRequest
-	(*EpochResponse)(nil),         // 19: kestrel.v1.EpochResponse
-	(*Epoch)(nil),                 // 20: kestrel.v1.Epoch
-	(*GameRequest)(nil),           // 21: kestrel.v1.GameRequest
-	(*GameResponse)(nil),          // 22: kestrel.v1.GameResponse
-	(*Game)(nil),                  // 23: kestrel.v1.Game
-	(*Claim)(nil),                 // 24: kestrel.v1.Claim
-	(*InboxRequest)(nil),          // 25: kestrel.v1.InboxRequest
-	(*InboxResponse)(nil),         // 26: kestrel.v1.InboxResponse
-	(*Message)(nil),               // 27: kestrel.v1.Message
-	(*WithdrawalRequest)(nil),     // 28: kestrel.v1.WithdrawalRequest
-	(*WithdrawalResponse)(nil),    // 29: kestrel.v1.WithdrawalResponse
-	(*WithdrawalsRequest)(nil),    // 30: kestrel.v1.WithdrawalsRequest
-	(*WithdrawalsResponse)(nil),   // 31: kestrel.v1.WithdrawalsResponse
-	(*Withdrawal)(nil),            // 32: kestrel.v1.Withdrawal
-	(*Moment)(nil),                // 33: kestrel.v1.Moment
-	(*timestamppb.Timestamp)(nil), // 34: google.protobuf.Timestamp
+	(*Disk)(nil),                  // 12: kestrel.v1.Disk
+	(*AccountRequest)(nil),        // 13: kestrel.v1.AccountRequest
+	(*AccountResponse)(nil),       // 14: kestrel.v1.AccountResponse
+	(*Account)(nil),               // 15: kestrel.v1.Account
+	(*Seat)(nil),                  // 16: kestrel.v1.Seat
+	(*SeatsRequest)(nil),          // 17: kestrel.v1.SeatsRequest
+	(*SeatsResponse)(nil),         // 18: kestrel.v1.SeatsResponse
+	(*EpochRequest)(nil),          // 19: kestrel.v1.EpochRequest
+	(*EpochResponse)(nil),         // 20: kestrel.v1.EpochResponse
+	(*Epoch)(nil),                 // 21: kestrel.v1.Epoch
+	(*GameRequest)(nil),           // 22: kestrel.v1.GameRequest
+	(*GameResponse)(nil),          // 23: kestrel.v1.GameResponse
+	(*Game)(nil),                  // 24: kestrel.v1.Game
+	(*Claim)(nil),                 // 25: kestrel.v1.Claim
+	(*InboxRequest)(nil),          // 26: kestrel.v1.InboxRequest
+	(*InboxResponse)(nil),         // 27: kestrel.v1.InboxResponse
+	(*Message)(nil),               // 28: kestrel.v1.Message
+	(*WithdrawalRequest)(nil),     // 29: kestrel.v1.WithdrawalRequest
+	(*WithdrawalResponse)(nil),    // 30: kestrel.v1.WithdrawalResponse
+	(*WithdrawalsRequest)(nil),    // 31: kestrel.v1.WithdrawalsRequest
+	(*WithdrawalsResponse)(nil),   // 32: kestrel.v1.WithdrawalsResponse
+	(*Withdrawal)(nil),            // 33: kestrel.v1.Withdrawal
+	(*Moment)(nil),                // 34: kestrel.v1.Moment
+	(*timestamppb.Timestamp)(nil), // 35: google.protobuf.Timestamp
 }
 var file_ledger_proto_depIdxs = []int32{
 	3,  // 0: kestrel.v1.SubmitResponse.receipts:type_name -> kestrel.v1.Receipt
-	34, // 1: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
+	35, // 1: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
 	9,  // 2: kestrel.v1.StatusResponse.constants:type_name -> kestrel.v1.Constants
 	8,  // 3: kestrel.v1.StatusResponse.program:type_name -> kestrel.v1.Program
-	14, // 4: kestrel.v1.AccountResponse.account:type_name -> kestrel.v1.Account
-	15, // 5: kestrel.v1.Account.seat:type_name -> kestrel.v1.Seat
-	15, // 6: kestrel.v1.SeatsResponse.seats:type_name -> kestrel.v1.Seat
-	20, // 7: kestrel.v1.EpochResponse.epoch:type_name -> kestrel.v1.Epoch
-	23, // 8: kestrel.v1.GameResponse.game:type_name -> kestrel.v1.Game
-	24, // 9: kestrel.v1.Game.claims:type_name -> kestrel.v1.Claim
-	27, // 10: kestrel.v1.InboxResponse.messages:type_name -> kestrel.v1.Message
-	32, // 11: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
-	32, // 12: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
-	0,  // 13: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
-	33, // 14: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
-	33, // 15: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
-	33, // 16: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
-	33, // 17: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
-	33, // 18: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
-	33, // 19: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
-	34, // 20: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
-	1,  // 21: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
-	4,  // 22: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
-	6,  // 23: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
-	10, // 24: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
-	12, // 25: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
-	16, // 26: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
-	18, // 27: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
-	21, // 28: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
-	25, // 29: kestrel.v1.Ledger.Inbox:input_type -> kestrel.v1.InboxRequest
-	28, // 30: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
-	30, // 31: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
-	2,  // 32: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
-	5,  // 33: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
-	7,  // 34: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
-	11, // 35: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
-	13, // 36: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
-	17, // 37: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
-	19, // 38: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
-	22, // 39: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
-	26, // 40: kestrel.v1.Ledger.Inbox:output_type -> kestrel.v1.InboxResponse
-	29, // 41: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
-	31, // 42: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
-	32, // [32:43] is the sub-list for method output_type
-	21, // [21:32] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	12, // 4: kestrel.v1.ReplicaResponse.disk:type_name -> kestrel.v1.Disk
+	15, // 5: kestrel.v1.AccountResponse.account:type_name -> kestrel.v1.Account
+	16, // 6: kestrel.v1.Account.seat:type_name -> kestrel.v1.Seat
+	16, // 7: kestrel.v1.SeatsResponse.seats:type_name -> kestrel.v1.Seat
+	21, // 8: kestrel.v1.EpochResponse.epoch:type_name -> kestrel.v1.Epoch
+	24, // 9: kestrel.v1.GameResponse.game:type_name -> kestrel.v1.Game
+	25, // 10: kestrel.v1.Game.claims:type_name -> kestrel.v1.Claim
+	28, // 11: kestrel.v1.InboxResponse.messages:type_name -> kestrel.v1.Message
+	33, // 12: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
+	33, // 13: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
+	0,  // 14: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
+	34, // 15: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
+	34, // 16: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
+	34, // 17: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
+	34, // 18: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
+	34, // 19: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
+	34, // 20: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
+	35, // 21: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
+	1,  // 22: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
+	4,  // 23: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
+	6,  // 24: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
+	10, // 25: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
+	13, // 26: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
+	17, // 27: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
+	19, // 28: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
+	22, // 29: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
+	26, // 30: kestrel.v1.Ledger.Inbox:input_type -> kestrel.v1.InboxRequest
+	29, // 31: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
+	31, // 32: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
+	2,  // 33: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
+	5,  // 34: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
+	7,  // 35: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
+	11, // 36: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
+	14, // 37: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
+	18, // 38: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
+	20, // 39: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
+	23, // 40: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
+	27, // 41: kestrel.v1.Ledger.Inbox:output_type -> kestrel.v1.InboxResponse
+	30, // 42: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
+	32, // 43: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
+	33, // [33:44] is the sub-list for method output_type
+	22, // [22:33] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -2871,7 +2970,7 @@ func file_ledger_proto_init() {
 	if File_ledger_proto != nil {
 		return
 	}
-	file_ledger_proto_msgTypes[11].OneofWrappers = []any{
+	file_ledger_proto_msgTypes[12].OneofWrappers = []any{
 		(*AccountRequest_Key)(nil),
 		(*AccountRequest_Index)(nil),
 	}
@@ -2881,7 +2980,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

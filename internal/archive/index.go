@@ -2,7 +2,6 @@ package archive
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -13,6 +12,27 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/wire"
 )
+
+// indexVersion must change whenever index does. An index of another version is built anew.
+const indexVersion = 1
+
+// A key is one of these bytes, then big-endian numbers or an id.
+const (
+	keyAccount = 'a' // account, epoch, number: the id of a withdrawal that it sent
+	keyCovered = 'c' // indexVersion, and the blocks that have been indexed
+	keyInbox   = 'i' // epoch, count of messages so far: one block's messages
+	keyMove    = 'm' // id: the height of a user move, and the rest of a Withdrawal
+	keyPage    = 'p' // epoch, page: the height that paid it, and its statuses
+	keyTime    = 't' // height: the block's time
+)
+
+func key(kind byte, numbers ...uint64) []byte {
+	k := append(make([]byte, 0, 1+8*len(numbers)), kind)
+	for _, n := range numbers {
+		k = binary.BigEndian.AppendUint64(k, n)
+	}
+	return k
+}
 
 // Serial orders all withdrawals: the Number'th of an epoch, counting from 0.
 type Serial struct {
@@ -40,6 +60,9 @@ type Settlement struct {
 
 func moveKey(id chain.MoveID) []byte { return append([]byte{keyMove}, id[:]...) }
 
+// index makes all of a block's keys. Blocks are indexed in any order, so the
+// keys must follow from the block alone, and no two blocks may share one.
+// Queries read them with find and scan, which refuse to guess.
 func index(chainID chain.ID, b *chain.Block, put func(key, value []byte)) {
 	out := &b.Outcome
 	put(key(keyTime, b.Height), binary.LittleEndian.AppendUint64(nil, uint64(b.Time)))
@@ -94,19 +117,20 @@ func indexMoves(chainID chain.ID, b *chain.Block, put func(key, value []byte)) {
 
 // Time is the time of a stored block.
 func (a *Archive) Time(height uint64) (time.Time, error) {
-	value, err := a.get(key(keyTime, height))
+	value, err := a.find(key(keyTime, height), height)
 	return time.UnixMilli(int64(wire.NewReader(value).U64())), err
 }
 
-// HeightOf is the height of the block that holds a user move, or 0.
-func (a *Archive) HeightOf(id chain.MoveID) (uint64, error) {
-	value, err := a.get(moveKey(id))
+// HeightOf is the height of the block that holds a user move, or 0. The caller
+// knows that no block before since holds it.
+func (a *Archive) HeightOf(id chain.MoveID, since uint64) (uint64, error) {
+	value, err := a.find(moveKey(id), since)
 	return wire.NewReader(value).U64(), err
 }
 
 // Withdrawal finds a withdrawal by its id.
 func (a *Archive) Withdrawal(id chain.MoveID) (Withdrawal, bool, error) {
-	value, err := a.get(moveKey(id))
+	value, err := a.find(moveKey(id), 1)
 	r := wire.NewReader(value)
 	w := Withdrawal{id, r.U64(), Serial{r.U64(), r.U32()}, r.B32(), chain.Withdraw{To: r.B32(), Amount: r.U64()}}
 	return w, r.Done() == nil, err
@@ -114,29 +138,25 @@ func (a *Archive) Withdrawal(id chain.MoveID) (Withdrawal, bool, error) {
 
 // Withdrawals lists at most limit of those that an account sent before the
 // given one, newest first.
-func (a *Archive) Withdrawals(sender chain.Account, before Serial, limit int) (list []Withdrawal, err error) {
-	it, err := a.db.NewIter(&pebble.IterOptions{
-		LowerBound: key(keyAccount, uint64(sender)),
-		UpperBound: key(keyAccount, uint64(sender), before.Epoch, uint64(before.Number)),
-	})
-	if err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, it.Close()) }()
-	for it.Last(); it.Valid() && len(list) < limit; it.Prev() {
-		w, _, err := a.Withdrawal(wire.NewReader(it.Value()).B32())
-		if err != nil {
-			return nil, err
+func (a *Archive) Withdrawals(sender chain.Account, before Serial, limit int) ([]Withdrawal, error) {
+	var ids []chain.MoveID
+	lower, upper := key(keyAccount, uint64(sender)), key(keyAccount, uint64(sender), before.Epoch, uint64(before.Number))
+	err := a.scan(1, lower, upper, func(it *pebble.Iterator) {
+		for it.Last(); it.Valid() && len(ids) < limit; it.Prev() {
+			ids = append(ids, wire.NewReader(it.Value()).B32())
 		}
-		list = append(list, w)
+	})
+	list := make([]Withdrawal, len(ids))
+	for i := 0; i < len(ids) && err == nil; i++ {
+		list[i], _, err = a.Withdrawal(ids[i])
 	}
-	return list, nil
+	return list, err
 }
 
 // Settlement finds how a withdrawal ended.
-func (a *Archive) Settlement(s Serial) (Settlement, error) {
-	value, err := a.get(key(keyPage, s.Epoch, uint64(s.Page())))
-	at := 8 + 4*int(s.Number%abi.PageRecords)
+func (a *Archive) Settlement(w Withdrawal) (Settlement, error) {
+	value, err := a.find(key(keyPage, w.Epoch, uint64(w.Page())), w.Height)
+	at := 8 + 4*int(w.Number%abi.PageRecords)
 	if err != nil || len(value) < at+4 {
 		return Settlement{}, err
 	}
@@ -144,22 +164,19 @@ func (a *Archive) Settlement(s Serial) (Settlement, error) {
 }
 
 // Messages reads count of an epoch's messages, from the first'th on. All of
-// them must be in stored blocks.
-func (a *Archive) Messages(epoch uint64, first, count uint32) (messages []chain.Message, err error) {
-	it, err := a.db.NewIter(&pebble.IterOptions{
-		LowerBound: key(keyInbox, epoch, uint64(first)+1),
-		UpperBound: key(keyInbox, epoch+1),
+// them must be in blocks that the ledger has applied, from opened on.
+func (a *Archive) Messages(epoch, opened uint64, first, count uint32) (messages []chain.Message, err error) {
+	err = a.scan(opened, key(keyInbox, epoch, uint64(first)+1), key(keyInbox, epoch+1), func(it *pebble.Iterator) {
+		for it.First(); it.Valid() && len(messages) < int(count); it.Next() {
+			end, chunks := binary.BigEndian.Uint64(it.Key()[1+8:]), it.Value()
+			wanted := (end - uint64(first) - uint64(len(messages))) * abi.MessageSize
+			for chunk := range slices.Chunk(chunks[max(len(chunks)-int(wanted), 0):], abi.MessageSize) {
+				messages = append(messages, chain.ParseMessage(chain.Hash(chunk)))
+			}
+		}
 	})
 	if err != nil {
 		return nil, err
-	}
-	defer func() { err = errors.Join(err, it.Close()) }()
-	for it.First(); it.Valid() && len(messages) < int(count); it.Next() {
-		end, chunks := binary.BigEndian.Uint64(it.Key()[1+8:]), it.Value()
-		wanted := (end - uint64(first) - uint64(len(messages))) * abi.MessageSize
-		for chunk := range slices.Chunk(chunks[max(len(chunks)-int(wanted), 0):], abi.MessageSize) {
-			messages = append(messages, chain.ParseMessage(chain.Hash(chunk)))
-		}
 	}
 	if len(messages) < int(count) {
 		return nil, fmt.Errorf("the archive lacks messages of epoch %d", epoch)

@@ -1,66 +1,95 @@
 package archive
 
 import (
-	"crypto/sha256"
+	"cmp"
 	"errors"
-	"io"
+	"io/fs"
+	"slices"
+	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/kestrel-bridge/kestrel/internal/storage"
+	"github.com/kestrel-bridge/kestrel/internal/wire"
 )
 
-// The snapshot is a file of its own, its digest and then its bytes, because
-// Pebble would copy so large a value at every compaction.
-const snapshotFile = "snapshot"
+// The two newest snapshots are kept, so that the loss of one does not mean a
+// replay from the genesis. Each is a file of its own, because Pebble would copy
+// so large a value at every compaction.
+var snapshotFiles = [2]string{"snapshot-a", "snapshot-b"}
 
-// ErrCorruptSnapshot reports a snapshot that is not as it was written.
-var ErrCorruptSnapshot = errors.New("the snapshot does not match its digest")
+type snapshots struct {
+	mu      sync.Mutex // held while a file is read or written
+	heights [2]uint64  // of each file, or 0 if it is absent or damaged
+}
 
-// SaveSnapshot replaces the snapshot. It first syncs the blocks and the mark,
-// so that no crash can leave a snapshot that is ahead of them.
-func (a *Archive) SaveSnapshot(snapshot []byte) error {
+// Snapshot is the ledger's state after a block.
+type Snapshot struct {
+	Mark
+	Ledger []byte
+}
+
+// SaveSnapshot replaces the older snapshot, or a damaged one. It first syncs
+// the blocks, since the log need not keep those that a snapshot has passed.
+func (a *Archive) SaveSnapshot(s Snapshot) error {
 	if err := a.Sync(); err != nil {
 		return err
 	}
-	path := a.fs.PathJoin(a.dir, snapshotFile)
-	f, err := a.fs.Create(path+".new", vfs.WriteCategoryUnspecified)
-	if err != nil {
+	a.flushIndex()
+	a.snapshots.mu.Lock()
+	defer a.snapshots.mu.Unlock()
+	heights := a.snapshots.heights[:]
+	older := slices.Index(heights, slices.Min(heights))
+	var mark wire.Writer
+	s.Write(&mark)
+	if err := storage.Write(a.fs, a.fs.PathJoin(a.dir, snapshotFiles[older]), mark, s.Ledger); err != nil {
 		return err
 	}
-	// Syncing as it goes keeps the log's own syncs from queueing behind one long flush.
-	f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: 1 << 20})
-	digest := sha256.Sum256(snapshot)
-	_, err = f.Write(digest[:])
-	for rest := snapshot; len(rest) > 0 && err == nil; {
-		var n int
-		n, err = f.Write(rest[:min(len(rest), 1<<20)])
-		rest = rest[n:]
-	}
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	if err := a.fs.Rename(path+".new", path); err != nil {
-		return err
-	}
-	dir, err := a.fs.OpenDir(a.dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	heights[older] = s.Height
+	return nil
 }
 
-// Snapshot reads the snapshot. If there is none, the error is fs.ErrNotExist.
-func (a *Archive) Snapshot() ([]byte, error) {
-	f, err := a.fs.Open(a.fs.PathJoin(a.dir, snapshotFile))
-	if err != nil {
-		return nil, err
+// Restore offers the snapshots to load, the newer first, until it takes one. The
+// archive then stands at that snapshot's mark, which is zero if it took none.
+func (a *Archive) Restore(load func(Snapshot) error) Mark {
+	a.snapshots.mu.Lock()
+	defer a.snapshots.mu.Unlock()
+	var found [2]Snapshot
+	for i, name := range snapshotFiles {
+		if data, err := storage.Read(a.fs, a.fs.PathJoin(a.dir, name)); err == nil && len(data) >= MarkSize {
+			found[i] = Snapshot{ReadMark(wire.NewReader(data)), data[MarkSize:]}
+			a.snapshots.heights[i] = found[i].Height
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			a.Found(name, err)
+		}
 	}
-	defer f.Close()
-	data, err := io.ReadAll(f)
-	if err != nil {
-		return nil, err
+	order := []int{0, 1}
+	slices.SortFunc(order, func(i, j int) int { return cmp.Compare(found[j].Height, found[i].Height) })
+	for _, i := range order {
+		if found[i].Height == 0 {
+			break
+		}
+		err := load(found[i])
+		if err == nil {
+			a.Reach(found[i].Height)
+			return found[i].Mark
+		}
+		a.Found(snapshotFiles[i], err)
+		a.snapshots.heights[i] = 0
 	}
-	if len(data) < sha256.Size || [sha256.Size]byte(data) != sha256.Sum256(data[sha256.Size:]) {
-		return nil, ErrCorruptSnapshot
+	return Mark{}
+}
+
+// checkSnapshots returns the height of the older snapshot, which is 0 unless both are good.
+func (a *Archive) checkSnapshots() uint64 {
+	a.snapshots.mu.Lock()
+	defer a.snapshots.mu.Unlock()
+	for i, name := range snapshotFiles {
+		if a.snapshots.heights[i] == 0 {
+			continue
+		}
+		if err := storage.Check(a.fs, a.fs.PathJoin(a.dir, name)); storage.IsDamage(err) {
+			a.Found(name, err)
+			a.snapshots.heights[i] = 0
+		}
 	}
-	return data[sha256.Size:], nil
+	return slices.Min(a.snapshots.heights[:])
 }

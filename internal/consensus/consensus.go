@@ -74,6 +74,7 @@ type StateMachine interface {
 	// Import replaces the state with the one that Export wrote. On success
 	// the new state is durable and Saved is its position. After an error or a
 	// crash the machine stands where it stood, though Have may have grown.
+	// It may ask the peers' Handlers for more than the stream holds.
 	// A stream that breaks off gives a read error, never a clean io.EOF.
 	Import(r io.Reader) error
 }
@@ -87,7 +88,7 @@ type Config struct {
 	Peers map[ID]string
 	// Listener accepts the peers' TCP connections. The node closes it.
 	Listener net.Listener
-	// Dir holds the log, and nothing else.
+	// Dir holds the log, and nothing else. A damaged log is moved to a name beside it.
 	Dir string
 	// Handler, if set, serves the requests that peers make with [Node.Client].
 	Handler http.Handler
@@ -99,6 +100,10 @@ type Config struct {
 	// RetainEntries is how many saved entries are kept for peers that lag, so
 	// long as they fit in 64 MiB. Zero means 4,096.
 	RetainEntries int
+	// AcceptLossAfter is an operator's word that the ledger may go on although
+	// a majority has lost its logs. It counts, for all the replicas, only while
+	// the best log ends at this index, so it cannot excuse a later loss.
+	AcceptLossAfter uint64
 	// Logger defaults to [slog.Default].
 	Logger *slog.Logger
 	// FS defaults to the operating system's files.
@@ -126,6 +131,10 @@ type Status struct {
 	ID ID
 	// Waiting says in a sentence why the gate is shut. It is empty once open.
 	Waiting string
+	// Lost says that the replica started without its log, and has not yet passed the gate.
+	Lost bool
+	// Damage is how many damaged logs the node has moved aside.
+	Damage uint64
 	// The log holds the entries after Compacted, up to Last.
 	Compacted, Applied, Committed, Last uint64
 	// Peers is in order of ID.

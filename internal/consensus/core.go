@@ -56,6 +56,8 @@ type coreConfig struct {
 	nonce  nonce
 	retain int // saved entries to keep in the log
 	logger *slog.Logger
+
+	acceptLossAfter uint64
 }
 
 // output is work for the shell. Writes are made in order, and so are jobs.
@@ -384,7 +386,7 @@ func (c *core) view() View {
 
 func (c *core) status() Status {
 	s := Status{
-		View: c.view(), ID: c.id,
+		View: c.view(), ID: c.id, Lost: !c.log.vouched,
 		Compacted: c.log.base.Index, Applied: c.done.Index, Committed: c.done.Index, Last: c.log.last().Index,
 	}
 	if s.Open {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
+	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 )
@@ -24,6 +25,12 @@ import (
 // moment between the rounds when each was in the boot that reported. The
 // highest log and the highest term of the second round then cover whatever
 // had been promised by that moment, even while other replicas are recovering.
+//
+// That holds only while those that have forgotten are a minority. A replica
+// cannot know that its disk is old, but it does know that its log is empty or
+// was set aside, and reports so until its gate opens. While a majority report
+// that, the cold exit stays shut, unless no log has ever had an entry or an
+// operator accepts the loss.
 type gate struct {
 	stage stage
 	round uint64
@@ -31,6 +38,9 @@ type gate struct {
 	first   map[ID]nonce
 	reports map[ID]report
 	heardAt map[ID]uint64
+
+	// lost is the majority that kept the cold exit shut in the last full round, if one did.
+	lost []ID
 
 	goal  goal
 	asked fetch
@@ -61,11 +71,12 @@ const maxPatience = 32 * electionTicks
 // the state machine, which has a disk of its own and may be older or newer.
 func (c *core) shutGate() {
 	if !c.log.holds(c.saved) {
+		w := c.log.unchanged()
 		if c.saved.Index < c.log.base.Index {
+			w.vouched = false
 			c.logger.Warn("the state is older than the log can repair; recovering as from an old disk",
 				"state", c.saved.Index, "compacted", c.log.base.Index)
 		}
-		w := c.log.unchanged()
 		w.base, w.keep = c.saved, c.saved.Index
 		c.store(w)
 	}
@@ -77,7 +88,7 @@ func (c *core) shutGate() {
 // probeAfresh forgets the goal and every report. An old goal must never be
 // taken up again: on the way to it, newer entries could be overwritten.
 func (c *core) probeAfresh() {
-	c.gate.stage, c.gate.first = stageProbing, nil
+	c.gate.stage, c.gate.first, c.gate.lost = stageProbing, nil, nil
 	c.nextRound()
 }
 
@@ -134,12 +145,41 @@ func (c *core) endRound() {
 			best.source, best.last = id, r.Last
 		}
 	}
-	if maps.Equal(nonces, g.first) {
+	if !maps.Equal(nonces, g.first) {
+		g.first, g.lost = nonces, nil
+		c.nextRound()
+		return
+	}
+	if g.lost = c.lostMajority(best.last); g.lost == nil {
 		c.pursue(best)
 		return
 	}
-	g.first = nonces
-	c.nextRound()
+	// Some may have been on their way through the gate, so the next tick asks again.
+	g.goal, g.round, g.reports = best, g.round+1, make(map[ID]report)
+}
+
+// lostMajority lists the replicas that have lost their logs, if there are so
+// many that the best log of this round may lack a committed entry.
+func (c *core) lostMajority(best Position) (lost []ID) {
+	all := maps.Clone(c.gate.reports)
+	all[c.id] = c.report(probe{})
+	accepted := false
+	for _, id := range slices.Sorted(maps.Keys(all)) {
+		if all[id].Lost {
+			lost = append(lost, id)
+		}
+		accepted = accepted || all[id].AcceptLossAfter == best.Index
+	}
+	// At the first start every log is empty. By the time that one has an entry, a
+	// majority has voted, and so has passed the gate and synced that it has.
+	if begun := best.Index > 0; !begun || 2*len(lost) <= len(all) {
+		return nil
+	}
+	if accepted {
+		c.logger.Error("going on without the entries that may be lost, as an operator allowed", "after", best.Index, "lost", lost)
+		return nil
+	}
+	return lost
 }
 
 func (c *core) pursue(to goal) {
@@ -153,7 +193,7 @@ func (c *core) fetchAfter(after Position) {
 	g := c.gate
 	if c.log.holds(g.goal.last) {
 		w := c.log.unchanged()
-		w.term, w.vote = max(c.term(), g.goal.term), c.id
+		w.term, w.vote, w.vouched = max(c.term(), g.goal.term), c.id, true
 		c.store(w)
 		g.stage = stageSealing
 		return
@@ -220,6 +260,10 @@ func (c *core) waiting() string {
 			recovering = append(recovering, id)
 		}
 	}
+	if g.lost != nil && len(silent) == 0 {
+		return fmt.Sprintf("replicas %v have lost their logs, which is a majority, so entries after %d may be missing: "+
+			"restore a disk, or else start one replica with --accept-loss-after %[2]d", g.lost, g.goal.last.Index)
+	}
 	quorum, running := (len(c.peers)+1)/2+1, len(c.peers)-len(silent)-len(recovering)
 	if running >= quorum || len(silent) == 0 {
 		return "waiting for the other replicas to vouch for its log"
@@ -240,18 +284,23 @@ type prober struct {
 
 func (c *core) answerProbe(from ID, p probe) {
 	c.probers[from].recoveringUntil = c.now + electionTicks
-	r := report{Probe: p, Nonce: c.nonce}
+	var rejoin Position
 	switch c.view().Leader {
 	case c.id:
-		r.Rejoin = c.rejoin(from, p.Nonce)
+		rejoin = c.rejoin(from, p.Nonce)
 	case from:
 		// The leader has rebooted. There is no need to wait out its lease.
 		c.out.err = c.raft.ForgetLeader()
 	}
-	// The report counts entries that are still on their way to the disk: a
-	// leader sends those, and may hold the prober's old acknowledgement.
-	r.Term, r.Last = c.term(), c.log.last()
+	r := c.report(p)
+	r.Rejoin = rejoin
 	c.send(from, r)
+}
+
+// report counts entries that are still on their way to the disk: a leader
+// sends those, and may hold the prober's old acknowledgement.
+func (c *core) report(p probe) report {
+	return report{Probe: p, Nonce: c.nonce, Term: c.term(), Last: c.log.last(), Lost: !c.log.vouched, AcceptLossAfter: c.acceptLossAfter}
 }
 
 // rejoin proposes a peer's Rejoin, once a term. It returns the position once

@@ -22,6 +22,9 @@ func positionOf(e *pb.Entry) Position { return Position{Term: e.GetTerm(), Index
 type memLog struct {
 	term uint64
 	vote ID
+	// vouched says that the gate has opened since the log was last empty or
+	// dropped. Until then the replica reports that it has lost its disk.
+	vouched bool
 	// base is the last entry that was compacted away. The state machine has
 	// saved it.
 	base    Position
@@ -30,8 +33,9 @@ type memLog struct {
 
 // write is one atomic change to a memLog, and to its copy on disk.
 type write struct {
-	term uint64
-	vote ID
+	term    uint64
+	vote    ID
+	vouched bool
 	// The entries after base and up to keep stay, and these entries follow.
 	base    Position
 	keep    uint64
@@ -40,7 +44,7 @@ type write struct {
 
 // unchanged is the write that changes nothing, from which others are made.
 func (l *memLog) unchanged() write {
-	return write{term: l.term, vote: l.vote, base: l.base, keep: l.last().Index}
+	return write{term: l.term, vote: l.vote, vouched: l.vouched, base: l.base, keep: l.last().Index}
 }
 
 func (l *memLog) change(w write) {
@@ -48,7 +52,7 @@ func (l *memLog) change(w write) {
 	if len(kept) < len(l.entries) {
 		kept = slices.Clone(kept) // frees what is dropped, and spares slices that were lent out
 	}
-	*l = memLog{term: w.term, vote: w.vote, base: w.base, entries: append(kept, w.entries...)}
+	*l = memLog{term: w.term, vote: w.vote, vouched: w.vouched, base: w.base, entries: append(kept, w.entries...)}
 }
 
 func (l *memLog) last() Position { return l.at(l.base.Index + uint64(len(l.entries))) }

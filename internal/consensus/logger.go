@@ -29,12 +29,3 @@ type formatted struct {
 }
 
 func (f formatted) LogValue() slog.Value { return slog.StringValue(fmt.Sprintf(f.format, f.args...)) }
-
-// pebbleLogger passes on what Pebble has to say.
-type pebbleLogger struct{ to *slog.Logger }
-
-func (l pebbleLogger) Infof(f string, v ...any)  { l.to.Debug("pebble", "says", formatted{f, v}) }
-func (l pebbleLogger) Errorf(f string, v ...any) { l.to.Error("pebble", "says", formatted{f, v}) }
-
-// Fatalf must not return, or Pebble would report a failed write as a success.
-func (pebbleLogger) Fatalf(f string, v ...any) { panic(fmt.Errorf(f, v...)) }

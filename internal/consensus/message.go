@@ -32,6 +32,10 @@ type report struct {
 	// Rejoin is where the reporter, as leader, committed the prober's Rejoin.
 	// It is zero if it has not.
 	Rejoin Position
+	// Lost says that the reporter may have forgotten anything that it promised.
+	Lost bool
+	// AcceptLossAfter is its operator's [Config.AcceptLossAfter].
+	AcceptLossAfter uint64
 }
 
 // fetch asks for the entries that lead from After towards Target.

@@ -14,6 +14,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/kestrel-bridge/kestrel/internal/pause"
 )
 
@@ -81,12 +83,12 @@ func Open(cfg Config, machine StateMachine) (*Node, error) {
 	n.disk, n.loseDisk = context.WithCancelCause(context.Background())
 	n.transport = newTransport(tlsConfig, peers, timeout, n.logger)
 	var log memLog
-	if n.store, log, err = openStore(cfg.FS, cfg.Dir, n.logger, n.diskFailed); err != nil {
+	if n.store, log, err = openStore(cmp.Or[vfs.FS](cfg.FS, vfs.Default), cfg.Dir, n.logger, n.diskFailed); err != nil {
 		return nil, fmt.Errorf("opening the log in %s: %w", cfg.Dir, err)
 	}
 	n.core = newCore(coreConfig{
 		id: id, peers: slices.Sorted(maps.Keys(peers)), nonce: nonce(rand.Uint64()),
-		retain: cmp.Or(cfg.RetainEntries, 4096), logger: n.logger,
+		retain: cmp.Or(cfg.RetainEntries, 4096), logger: n.logger, acceptLossAfter: cfg.AcceptLossAfter,
 	}, log, n.applier.at)
 	return n, nil
 }
@@ -206,6 +208,12 @@ func (n *Node) runWrites() {
 		select {
 		case <-n.life.Done():
 			return
+		case damage := <-n.store.damaged:
+			if err := n.store.rewrite(damage); err != nil {
+				n.diskFailed(err)
+				return
+			}
+			continue
 		case <-n.writes.filled:
 		}
 		writes := n.writes.take()
@@ -251,6 +259,11 @@ func (n *Node) runJob(j job) {
 	n.step(func(c *core) { c.imported(saved) })
 }
 
+// Scrub reads the log as a boot would. Nothing else reads it while the node
+// runs, so without this a majority could rot one by one, unnoticed until a power
+// cut. A log that fails is written again from memory.
+func (n *Node) Scrub() { n.store.check() }
+
 // ID is the replica that the credentials name.
 func (n *Node) ID() ID { return n.id }
 
@@ -270,7 +283,7 @@ func (n *Node) Status() Status {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	s := n.core.status()
-	s.View = n.seen.view
+	s.View, s.Damage = n.seen.view, n.store.damage.Load()
 	for i, peer := range s.Peers {
 		s.Peers[i].Connected = n.transport.connected(peer.ID)
 	}

@@ -5,79 +5,167 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
 	"log/slog"
+	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kestrel-bridge/kestrel/internal/storage"
 )
 
 // store keeps a memLog in Pebble: one header, and each entry's term and data
-// under its index.
+// under its index. One goroutine writes, and any other may call check.
+//
+// A damaged log is moved aside. If that happens at a boot, the store starts
+// empty. If it happens later, the log is written again from memory.
 type store struct {
+	fs     vfs.FS
+	dir    string
+	logger *slog.Logger
+	failed func(error)
+
 	db     *pebble.DB
+	log    memLog // as written
 	header header
+
+	synced  atomic.Uint64 // the Serial of the last header that is durable
+	damaged chan error    // holds news of damage until the writer calls rewrite
+	damage  atomic.Uint64 // how many logs have been moved aside
 }
+
+const storeFormat = 2
 
 type header struct {
-	Term uint64
-	Vote ID
-	Base Position
-	Last uint64
+	Format  uint8
+	Serial  uint64 // counts the writes
+	Term    uint64
+	Vote    ID
+	Vouched bool
+	Base    Position
+	Last    uint64
+	// Terms is a checksum of the entries' terms. When Pebble loses a table, an
+	// entry that had been overwritten can come back under a newer header.
+	Terms uint32
 }
 
-var headerKey = []byte("header")
+func headerOf(log *memLog, serial uint64) header {
+	terms := make([]byte, 0, 8*len(log.entries))
+	for _, e := range log.entries {
+		terms = binary.BigEndian.AppendUint64(terms, e.GetTerm())
+	}
+	return header{storeFormat, serial, log.term, log.vote, log.vouched, log.base, log.last().Index, crc32.ChecksumIEEE(terms)}
+}
+
+var (
+	headerKey = []byte("header")
+	errFormat = fmt.Errorf("this program knows only format %d", storeFormat)
+)
 
 func entryKey(index uint64) []byte { return binary.BigEndian.AppendUint64([]byte("entry"), index) }
 
-// openStore reads the log in dir, which is empty if there is none. Errors
-// that Pebble meets in the background, such as a full disk, go to failed.
-func openStore(fs vfs.FS, dir string, logger *slog.Logger, failed func(error)) (s *store, log memLog, err error) {
-	defer catch(&err)
-	options := &pebble.Options{
-		FS:                 fs,
-		Logger:             pebbleLogger{logger},
-		EventListener:      &pebble.EventListener{BackgroundError: failed},
-		FormatMajorVersion: pebble.FormatNewest, // tells a torn end of the WAL from corruption
-		MemTableSize:       2 * MaxEntry,
+// openStore reads the log in dir, which is empty if there is none or it is
+// damaged. Failures in the background that are not damage, such as a full disk, go to failed.
+func openStore(disk vfs.FS, dir string, logger *slog.Logger, failed func(error)) (*store, memLog, error) {
+	s := &store{fs: disk, dir: dir, logger: logger, failed: failed, damaged: make(chan error, 1)}
+	// It is read before it is opened for writing, since that deletes whatever a damaged manifest does not list.
+	var err error
+	if s.header, s.log, err = s.read(); err == nil {
+		err = s.open()
 	}
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	s = new(store)
-	if s.db, err = pebble.Open(dir, options); err != nil {
-		return nil, memLog{}, err
+	if storage.IsDamage(err) && !errors.Is(err, errFormat) {
+		s.header, s.log = header{}, memLog{}
+		err = s.replace(err)
 	}
-	if log, err = s.load(); err != nil {
-		return nil, memLog{}, errors.Join(err, s.close())
-	}
-	return s, log, nil
+	s.synced.Store(s.header.Serial)
+	log := s.log
+	log.entries = slices.Clone(log.entries)
+	return s, log, err
 }
 
-func (s *store) load() (memLog, error) {
-	value, err := s.get(headerKey)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return memLog{}, nil
-	} else if err != nil {
-		return memLog{}, err
+func (s *store) options(failed func(error)) *pebble.Options {
+	options := storage.PebbleOptions(s.fs, s.logger, failed)
+	options.MemTableSize = 2 * MaxEntry
+	return options
+}
+
+func (s *store) open() (err error) {
+	defer storage.Catch(&err)
+	s.db, err = pebble.Open(s.dir, s.options(func(err error) {
+		if storage.IsDamage(err) {
+			s.report(err)
+		} else {
+			s.failed(err)
+		}
+	}))
+	return err
+}
+
+func (s *store) report(damage error) {
+	select {
+	case s.damaged <- damage:
+	default:
 	}
-	if s.header, err = parseFixed[header](value); err != nil {
-		return memLog{}, fmt.Errorf("header: %w", err)
+}
+
+// unlocked lets a second Pebble read the files that the first has open.
+type unlocked struct{ vfs.FS }
+
+func (unlocked) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
+
+// read reads the log as a boot would find it, and changes no file.
+func (s *store) read() (h header, log memLog, err error) {
+	if names, err := s.fs.List(s.dir); errors.Is(err, fs.ErrNotExist) || err == nil && len(names) == 0 {
+		return h, log, nil
 	}
-	log := memLog{term: s.header.Term, vote: s.header.Vote, base: s.header.Base}
-	for index := log.base.Index + 1; index <= s.header.Last; index++ {
-		value, err := s.get(entryKey(index))
+	defer storage.Catch(&err)
+	options := s.options(func(error) {}) // load meets the same damage, if it matters
+	options.ReadOnly, options.FS = true, unlocked{s.fs}
+	db, err := pebble.Open(s.dir, options)
+	if err != nil {
+		return h, log, err
+	}
+	h, log, err = load(db)
+	return h, log, errors.Join(err, db.Close())
+}
+
+func load(db *pebble.DB) (h header, log memLog, err error) {
+	value, err := get(db, headerKey)
+	switch {
+	case errors.Is(err, pebble.ErrNotFound):
+		return h, log, nil
+	case err != nil:
+		return h, log, err
+	case len(value) > 0 && value[0] != storeFormat:
+		return h, log, fmt.Errorf("the log has format %d, and %w", value[0], errFormat)
+	}
+	if h, err = parseFixed[header](value); err != nil {
+		return h, log, fmt.Errorf("header: %w", err)
+	}
+	log = memLog{term: h.Term, vote: h.Vote, vouched: h.Vouched, base: h.Base}
+	for index := log.base.Index + 1; index <= h.Last; index++ {
+		value, err := get(db, entryKey(index))
 		if err != nil {
-			return memLog{}, fmt.Errorf("entry %d: %w", index, err)
+			return h, log, fmt.Errorf("entry %d: %w", index, err)
 		}
 		if len(value) < 8 {
-			return memLog{}, fmt.Errorf("entry %d has no term", index)
+			return h, log, fmt.Errorf("entry %d has no term", index)
 		}
 		log.entries = append(log.entries, &pb.Entry{Index: new(index), Term: new(binary.BigEndian.Uint64(value)), Data: value[8:]})
 	}
-	return log, nil
+	if headerOf(&log, h.Serial) != h {
+		return h, log, errors.New("the entries are not those that the header describes")
+	}
+	return h, log, nil
 }
 
-func (s *store) get(key []byte) ([]byte, error) {
-	value, closer, err := s.db.Get(key)
+func get(db *pebble.DB, key []byte) ([]byte, error) {
+	value, closer, err := db.Get(key)
 	if err != nil {
 		return nil, err
 	}
@@ -85,39 +173,98 @@ func (s *store) get(key []byte) ([]byte, error) {
 	return value, closer.Close()
 }
 
+// check reports damage if a boot would not now find every write that has been
+// synced. Files change while they are read, so a failure counts only if no file
+// came or went meanwhile, and only the second time.
+func (s *store) check() {
+	list := func() []string {
+		names, _ := s.fs.List(s.dir) // read reports the error
+		return slices.Sorted(slices.Values(names))
+	}
+	var err error
+	moved, before := s.damage.Load(), list()
+	for range 2 {
+		synced := s.synced.Load()
+		var h header
+		if h, _, err = s.read(); err == nil && h.Serial < synced {
+			err = fmt.Errorf("it ends at write %d, but write %d was synced", h.Serial, synced)
+		}
+		if !storage.IsDamage(err) || !slices.Equal(before, list()) || s.damage.Load() != moved {
+			return
+		}
+	}
+	s.report(err)
+}
+
+// replace moves a damaged log aside, and opens an empty store. What is moved
+// aside may be the last copy of an entry, so only an operator deletes it.
+func (s *store) replace(damage error) error {
+	s.synced.Store(0)
+	s.damage.Add(1)
+	aside := s.dir + ".damaged-1"
+	for n := 2; s.exists(aside); n++ {
+		aside = fmt.Sprint(s.dir, ".damaged-", n)
+	}
+	s.logger.Warn("found damage", "in", "the log", "error", damage, "moved_to", aside)
+	if err := s.fs.Rename(s.dir, aside); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return s.open() // which syncs the directory that holds both
+}
+
+func (s *store) exists(path string) bool {
+	_, err := s.fs.Stat(path)
+	return err == nil
+}
+
+// rewrite replaces a log that was found damaged while it was open.
+func (s *store) rewrite(damage error) error {
+	_ = s.close() // it may repeat the damage
+	whole := s.log.unchanged()
+	whole.keep, whole.entries = s.log.base.Index, s.log.entries
+	s.header, s.log = header{Serial: s.header.Serial}, memLog{}
+	if err := s.replace(damage); err != nil {
+		return err
+	}
+	err := s.write([]write{whole})
+	select {
+	case <-s.damaged: // news of the old files
+	default:
+	}
+	return err
+}
+
 // write makes the writes durable, all or none. After an error the store must
 // not be written to again.
 func (s *store) write(writes []write) (err error) {
-	defer catch(&err)
+	defer storage.Catch(&err)
 	batch := s.db.NewBatch()
 	for _, w := range writes {
 		if err := s.stage(batch, w); err != nil {
 			return err
 		}
 	}
-	if !batch.Empty() {
-		if err := batch.Commit(pebble.Sync); err != nil {
-			return err
-		}
+	if batch.Empty() && headerOf(&s.log, s.header.Serial) == s.header {
+		return batch.Close()
 	}
+	s.header = headerOf(&s.log, s.header.Serial+1)
+	value, err := binary.Append(nil, binary.BigEndian, s.header)
+	if err := errors.Join(err, batch.Set(headerKey, value, nil)); err != nil {
+		return err
+	}
+	if err := batch.Commit(pebble.Sync); err != nil {
+		return err
+	}
+	s.synced.Store(s.header.Serial)
 	return batch.Close()
 }
 
 func (s *store) stage(batch *pebble.Batch, w write) error {
-	old := s.header
-	s.header = header{Term: w.term, Vote: w.vote, Base: w.base, Last: w.keep + uint64(len(w.entries))}
-	if s.header == old && len(w.entries) == 0 {
-		return nil
-	}
-	value, err := binary.Append(nil, binary.BigEndian, s.header)
-	if err != nil {
-		return err
-	}
-	err = errors.Join(
-		batch.Set(headerKey, value, nil),
-		deleteEntries(batch, old.Base.Index, w.base.Index),
-		deleteEntries(batch, w.keep, old.Last),
+	err := errors.Join(
+		deleteEntries(batch, s.log.base.Index, w.base.Index),
+		deleteEntries(batch, w.keep, s.log.last().Index),
 	)
+	s.log.change(w)
 	for _, e := range w.entries {
 		key := entryKey(e.GetIndex())
 		op := batch.SetDeferred(len(key), 8+len(e.Data))
@@ -137,13 +284,11 @@ func deleteEntries(batch *pebble.Batch, after, through uint64) error {
 }
 
 func (s *store) close() (err error) {
-	defer catch(&err)
-	return s.db.Close()
-}
-
-// catch turns a panic, which is how Pebble reports a failed write, into an error.
-func catch(err *error) {
-	if r := recover(); r != nil {
-		*err = fmt.Errorf("%v", r)
+	if s.db == nil {
+		return nil
 	}
+	defer storage.Catch(&err)
+	db := s.db
+	s.db = nil
+	return db.Close()
 }

@@ -15,8 +15,8 @@ import (
 
 // One port serves three protocols, which the TLS handshake chooses between.
 const (
-	protocolLane  = "kestrel-lane/1"
-	protocolState = "kestrel-state/1"
+	protocolLane  = "kestrel-lane/2"
+	protocolState = "kestrel-state/2"
 	protocolHTTP  = "h2"
 )
 

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/ledger"
@@ -99,6 +100,15 @@ func (m *metrics) watch(r *Replica) {
 		}
 		return n
 	})
+	counter := func(name, help string, value func(*api.Disk) uint64) {
+		options := prometheus.CounterOpts{Name: metricPrefix + name + "_total", Help: help}
+		promauto.With(m.registry).NewCounterFunc(options, func() float64 { return float64(value(r.disk())) })
+	}
+	counter("damage", "Damaged files and blocks that were found.", (*api.Disk).GetDamageFound)
+	counter("fetched_blocks", "Blocks that the archive took from peers.", (*api.Disk).GetBlocksFetched)
+	counter("scrubs", "Times that every block was read and checked.", (*api.Disk).GetScrubs)
+	gauge("lacking_blocks", "Blocks that are still to be fetched or indexed.", func() float64 { return float64(r.disk().BlocksLacking) })
+	gauge("disk_lost", "1 while the replica counts as a lost disk.", func() float64 { return float64(oneIf(r.disk().Lost)) })
 	gauge("serving", "1 while the replica is in touch with a leader.", func() float64 { return float64(oneIf(r.ready() == nil)) })
 	gauge("waiting_moves", "Moves taken from clients and not yet answered.", func() float64 { return float64(r.lobby.waiting()) })
 	gauge("followers", "Open streams of blocks.", func() float64 { return float64(r.followers.Held()) })

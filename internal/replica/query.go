@@ -50,6 +50,7 @@ func (r *Replica) Replica(context.Context, *api.ReplicaRequest) (*api.ReplicaRes
 		Replicas: uint32(r.replicas), GateOpen: view.Open, Serving: true,
 		Chain: r.chain.String(), BlockTimeMs: uint64(r.blockTime.Milliseconds()), Waiting: uint64(r.lobby.waiting()),
 	}
+	answer.Disk = r.disk()
 	if err := r.ready(); err != nil {
 		answer.Serving, answer.Why = false, err.Error()
 	}
@@ -182,15 +183,16 @@ func describeGame(l *ledger.Ledger, withGraph bool) *api.GameResponse {
 // Inbox implements api.LedgerHandler.
 func (r *Replica) Inbox(ctx context.Context, request *api.InboxRequest) (*api.InboxResponse, error) {
 	answer := new(api.InboxResponse)
+	var e ledger.Epoch
 	err := r.read(ctx, func(l *ledger.Ledger) {
-		e, _ := l.Epoch(request.Epoch)
+		e, _ = l.Epoch(request.Epoch)
 		answer.Height, answer.Total, answer.Closed = l.Height(), e.Messages, e.ClosedAt > 0
 	})
 	if err != nil || request.First >= answer.Total {
 		return answer, err
 	}
 	count := min(cmp.Or(request.Limit, api.MaxInboxMessages), api.MaxInboxMessages, answer.Total-request.First)
-	messages, err := r.state.archive.Messages(request.Epoch, request.First, count)
+	messages, err := r.state.archive.Messages(e.Number, e.OpenedAt, request.First, count)
 	answer.Messages = make([]*api.Message, len(messages))
 	for i, m := range messages {
 		answer.Messages[i] = api.NewMessage(m)

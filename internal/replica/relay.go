@@ -57,7 +57,7 @@ func (r *Replica) reconcile(ctx context.Context, s submission, since uint64, v v
 func (r *Replica) heightsOf(s submission, since, until uint64) (map[chain.MoveID]uint64, error) {
 	first := s.entries[0]
 	if !first.Move.Kind().Game() {
-		height, err := r.state.archive.HeightOf(s.ids[0])
+		height, err := r.state.archive.HeightOf(s.ids[0], since+1)
 		return map[chain.MoveID]uint64{s.ids[0]: height}, err
 	}
 	heights := map[chain.MoveID]uint64{}

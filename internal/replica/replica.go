@@ -166,11 +166,12 @@ func (r *Replica) join(cfg Config, credentials consensus.Credentials, h host) er
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST "+forwardPath, r.serveForward)
+	mux.HandleFunc("GET "+blocksPath, r.state.serveBlocks)
 	mux.Handle(api.LedgerReplicaProcedure, connect.NewUnaryHandlerSimple(api.LedgerReplicaProcedure, r.Replica)) // for their explorers
 	r.node, err = consensus.Open(consensus.Config{
 		Credentials: credentials, Peers: peers, Listener: listener, Handler: mux,
 		Dir: filepath.Join(cfg.DataDir, "log"), FS: h.fs, Logger: r.log,
-		ElectionTimeout: time.Duration(cfg.ElectionTimeout), RetainEntries: cfg.RetainEntries,
+		ElectionTimeout: time.Duration(cfg.ElectionTimeout), RetainEntries: cfg.RetainEntries, AcceptLossAfter: cfg.AcceptLossAfter,
 	}, r.state)
 	if err != nil {
 		_ = listener.Close() // the node may have closed it already
@@ -188,8 +189,9 @@ func (r *Replica) serve(ctx context.Context, clients net.Listener) error {
 	if err := r.mountExplorer(ctx, mux, clients.Addr()); err != nil {
 		return err
 	}
+	r.state.fetch = func(blocks archive.Range) error { return r.state.archive.Mend(ctx, blocks, r.archivePeers()) }
 	for _, task := range []func(context.Context) error{
-		r.node.Run, r.keepRoute, r.keepInTouch, r.state.keepSynced, r.state.keepSnapshots,
+		r.node.Run, r.keepRoute, r.keepInTouch, r.state.keepSynced, r.state.keepSnapshots, r.keepArchive, r.keepScrubbing,
 	} {
 		tasks.Go(func() error { return task(ctx) })
 	}

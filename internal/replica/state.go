@@ -1,10 +1,9 @@
 package replica
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -36,6 +35,8 @@ type state struct {
 	blocks  *blockCache
 	metrics *metrics
 	log     *slog.Logger
+	// fetch returns once the archive holds a range of blocks. It is set before consensus starts.
+	fetch func(archive.Range) error
 
 	// mu guards the ledger, and is never held while waiting for the disk. So
 	// the ledger can be a block ahead of the archive, and of head.
@@ -56,66 +57,35 @@ type head struct {
 	appliedAt time.Time
 }
 
-// openState brings a ledger at its genesis to where the archive says it stood.
+// openState brings a ledger at its genesis as far as the archive can take it:
+// to its newest good snapshot, and through the good blocks that follow. If
+// damage leaves it short, consensus treats it like any replica with an old disk.
 func openState(ctx context.Context, l *ledger.Ledger, a *archive.Archive, m *metrics, log *slog.Logger) (*state, error) {
-	mark, err := a.Mark()
-	if err != nil {
-		return nil, err
-	}
-	s := &state{chain: l.ID(), archive: a, blocks: newBlockCache(a), metrics: m, log: log, ledger: l, mark: mark}
-	if err := s.restore(); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		log.Warn("replaying every block, since the snapshot is of no use", "error", err)
-	}
+	s := &state{chain: l.ID(), archive: a, blocks: newBlockCache(a), metrics: m, log: log, ledger: l}
+	s.mark = a.Restore(s.restore)
 	from := l.Height()
-	for l.Height() < mark.Height && ctx.Err() == nil {
-		if err := s.replay(l.Height() + 1); err != nil {
-			return nil, err
-		}
+	err := a.Replay(func(b *chain.Block, r archive.Record) error {
+		s.mark = r.Mark
+		s.replayCost.Add(int64(blockCost + len(r.Encoded)))
+		return cmp.Or(ctx.Err(), l.Apply(b))
+	})
+	if err != nil {
+		return nil, fmt.Errorf("replaying the archive: %w", err)
 	}
 	log.Info("read the disk", "height", l.Height(), "replayed", l.Height()-from)
-	s.saved.Store(&mark.Position)
-	s.head.Set(head{mark.Height, time.Now()})
-	return s, ctx.Err()
+	s.saved.Store(new(s.mark.Position))
+	s.head.Set(head{s.mark.Height, time.Now()})
+	return s, nil
 }
 
-// restore moves the ledger to the snapshot, if that is of one of the blocks up
-// to the mark. In a copy of a running replica's directory it may be newer.
-func (s *state) restore() error {
-	snapshot, err := s.archive.Snapshot()
-	if err != nil {
-		return err
+// restore moves the ledger to a snapshot, unless the archive has another block at its height.
+func (s *state) restore(snapshot archive.Snapshot) error {
+	if encoded, err := s.archive.Block(snapshot.Height); err == nil {
+		if b, err := chain.DecodeBlock(encoded); err != nil || b.Header != ledger.SnapshotHead(snapshot.Ledger) {
+			return fmt.Errorf("it is of another block %d than the archive's", snapshot.Height)
+		}
 	}
-	taken := ledger.SnapshotHead(snapshot)
-	if taken.Height > s.mark.Height {
-		return fmt.Errorf("it is of block %d, but the archive ends at %d", taken.Height, s.mark.Height)
-	}
-	b, _, err := s.stored(taken.Height)
-	if err != nil {
-		return err
-	}
-	if b.Header != taken {
-		return fmt.Errorf("it is of another block %d than the archive's", taken.Height)
-	}
-	return s.ledger.Restore(snapshot)
-}
-
-func (s *state) replay(height uint64) error {
-	b, size, err := s.stored(height)
-	if err != nil {
-		return err
-	}
-	s.replayCost.Add(int64(blockCost + size))
-	return s.ledger.Apply(b)
-}
-
-// stored reads a block from the archive.
-func (s *state) stored(height uint64) (b *chain.Block, size int, err error) {
-	encoded, err := s.archive.Block(height)
-	if err != nil {
-		return nil, 0, err
-	}
-	b, err = chain.DecodeBlock(encoded)
-	return b, len(encoded), err
+	return s.ledger.Restore(snapshot.Ledger)
 }
 
 // proposal is a block as the log holds it. Each replica works out the outcome
@@ -155,14 +125,14 @@ func (s *state) execute(at consensus.Position, proposed *chain.Block) (*chain.Bl
 	if err != nil {
 		return nil, err
 	}
-	encoded := b.Encode()
-	if err := s.archive.Append(b, encoded); err != nil {
+	encoded, mark := b.Encode(), archive.Mark{Height: b.Height, Position: at}
+	if err := s.archive.Append(b, archive.Record{Mark: mark, Encoded: encoded}); err != nil {
 		return nil, err
 	}
 	s.blocks.applied.add(b.Height, encoded)
 	s.replayCost.Add(int64(blockCost + len(encoded)))
-	s.mark = archive.Mark{Height: b.Height, Position: at}
-	return b, s.archive.SetMark(s.mark)
+	s.mark = mark
+	return b, nil
 }
 
 // Saved implements consensus.StateMachine.
@@ -215,20 +185,21 @@ func (s *state) keepSnapshots(ctx context.Context) error {
 			continue
 		}
 		s.replayCost.Store(0)
-		_, snapshot := s.snapshot()
+		snapshot, _ := s.snapshot()
 		if err := s.archive.SaveSnapshot(snapshot); err != nil {
 			s.log.Warn("could not save a snapshot, so a restart will take longer", "error", err)
 		}
-		worthwhile = max(leastReplayCost, 2*int64(len(snapshot)))
+		worthwhile = max(leastReplayCost, 2*int64(len(snapshot.Ledger)))
 	}
 }
 
-func (s *state) snapshot() (archive.Mark, []byte) {
+// snapshot is the ledger as it stands, and the first block that a replica which takes it must hold before it votes.
+func (s *state) snapshot() (archive.Snapshot, uint64) {
 	s.advancing.Lock()
 	defer s.advancing.Unlock()
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.mark, s.ledger.Snapshot()
+	return archive.Snapshot{Mark: s.mark, Ledger: s.ledger.Snapshot()}, firstNeeded(s.ledger)
 }
 
 // height is the last block applied.

@@ -2,6 +2,8 @@ package replica
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"log/slog"
 	"testing"
 
@@ -24,6 +26,25 @@ func openOn(t testing.TB, disk *vfs.MemFS, g *genesis.Genesis) *state {
 	t.Cleanup(func() { must(t, a.Close()) })
 	s, err := openState(t.Context(), l, a, newMetrics(), log)
 	must(t, err)
+	return s
+}
+
+// saveSnapshot gives one state's archive a snapshot of another, or of itself.
+func saveSnapshot(t testing.TB, to, of *state) {
+	snapshot, _ := of.snapshot()
+	must(t, to.archive.SaveSnapshot(snapshot))
+}
+
+// peerOf is a state as its peers see it, without the network.
+func peerOf(s *state) archive.Peer {
+	return func(ctx context.Context, want archive.Range, take func(archive.Record) error) error {
+		var stream bytes.Buffer
+		return errors.Join(s.sendBlocks(ctx, &stream, want), readBlocks(&stream, take))
+	}
+}
+
+func fetchFrom(t testing.TB, s *state, peers ...archive.Peer) *state {
+	s.fetch = func(blocks archive.Range) error { return s.archive.Mend(t.Context(), blocks, peers) }
 	return s
 }
 
@@ -55,7 +76,7 @@ func TestRestartsWhereItWasSaved(t *testing.T) {
 	g, disk := testGenesis(t, testConstants()), vfs.NewCrashableMem()
 	s := openOn(t, disk, g)
 	extend(t, s, 3, 2)
-	must(t, s.archive.SaveSnapshot(s.ledger.Snapshot()))
+	saveSnapshot(t, s, s)
 	extend(t, s, 2, 2)
 	if s.Saved() != (consensus.Position{}) {
 		t.Fatalf("it says that %v is saved, before any sync", s.Saved())
@@ -68,7 +89,7 @@ func TestRestartsWhereItWasSaved(t *testing.T) {
 		t.Errorf("it replayed %d blocks, but only 2 follow the snapshot", cost/blockCost)
 	}
 
-	f, err := disk.OpenReadWrite("/archive/snapshot", vfs.WriteCategoryUnspecified)
+	f, err := disk.OpenReadWrite("/archive/snapshot-a", vfs.WriteCategoryUnspecified)
 	must(t, err)
 	_, err = f.WriteAt([]byte("rot"), 300)
 	must(t, err)
@@ -76,18 +97,27 @@ func TestRestartsWhereItWasSaved(t *testing.T) {
 	expectSame(t, openOn(t, crash(disk), g), s)
 }
 
-func TestASnapshotOfABlockThatTheArchiveLacksIsPassedOver(t *testing.T) {
-	g := testGenesis(t, testConstants())
-	for name, other := range map[string]struct{ blocks, moves int }{"newer": {5, 2}, "of another history": {3, 1}} {
-		t.Run(name, func(t *testing.T) {
-			disk := vfs.NewCrashableMem()
-			s, source := openOn(t, disk, g), openOn(t, vfs.NewMem(), g)
-			extend(t, s, 3, 2)
-			extend(t, source, other.blocks, other.moves)
-			must(t, s.sync())
-			must(t, s.archive.SaveSnapshot(source.ledger.Snapshot()))
-			expectSame(t, openOn(t, crash(disk), g), s)
-		})
+func TestASnapshotOfAnotherHistoryIsPassedOver(t *testing.T) {
+	g, disk := testGenesis(t, testConstants()), vfs.NewCrashableMem()
+	s, other := openOn(t, disk, g), openOn(t, vfs.NewMem(), g)
+	extend(t, s, 3, 2)
+	extend(t, other, 3, 1)
+	must(t, s.sync())
+	saveSnapshot(t, s, other)
+	expectSame(t, openOn(t, crash(disk), g), s)
+}
+
+// In a copy of a running replica's directory, the snapshot may be newer than the blocks.
+func TestASnapshotAheadOfTheBlocksLeavesThemToBeFetched(t *testing.T) {
+	g, disk := testGenesis(t, testConstants()), vfs.NewCrashableMem()
+	s, source := openOn(t, disk, g), openOn(t, vfs.NewMem(), g)
+	extend(t, s, 3, 2)
+	extend(t, source, 5, 2)
+	saveSnapshot(t, s, source)
+	restarted := openOn(t, crash(disk), g)
+	expectSame(t, restarted, source)
+	if _, _, err := restarted.archive.Withdrawal(chain.MoveID{1}); !errors.Is(err, archive.ErrIncomplete) {
+		t.Errorf("without blocks 4 and 5, a search ended with %v", err)
 	}
 }
 
@@ -99,20 +129,24 @@ func TestABrokenImportChangesNothingAndIsResumed(t *testing.T) {
 	extend(t, twin, 2, 3)
 	must(t, target.sync())
 
-	var whole, rest bytes.Buffer
+	var whole bytes.Buffer
 	must(t, source.Export(&whole, target.Have()))
-	if target.Import(bytes.NewReader(whole.Bytes()[:whole.Len()/2])) == nil {
-		t.Fatal("half a stream was imported")
+	fetchFrom(t, target, func(ctx context.Context, want archive.Range, take func(archive.Record) error) error {
+		return peerOf(source)(ctx, archive.Range{First: 6, Last: want.Last}, take)
+	})
+	for name, stream := range map[string][]byte{"half a stream": whole.Bytes()[:whole.Len()/2], "half the blocks": whole.Bytes()} {
+		if target.Import(bytes.NewReader(stream)) == nil {
+			t.Fatalf("%s was imported", name)
+		}
+		expectSame(t, target, twin)
+		must(t, target.archive.Sync())
+		expectSame(t, openOn(t, crash(disk), g), twin)
 	}
-	expectSame(t, target, twin)
-	must(t, target.archive.Sync())
-	expectSame(t, openOn(t, crash(disk), g), twin)
 
-	must(t, source.Export(&rest, target.Have()))
-	if rest.Len() >= whole.Len() {
-		t.Error("the blocks that had arrived were sent again")
+	must(t, fetchFrom(t, target, peerOf(source)).Import(&whole))
+	if fetched := target.archive.Health().Fetched; fetched != 8 {
+		t.Errorf("it lacked 8 blocks, and fetched %d", fetched)
 	}
-	must(t, target.Import(&rest))
 	expectSame(t, target, source)
 	expectSame(t, openOn(t, crash(disk), g), source)
 }
@@ -128,7 +162,7 @@ func TestAnotherChainIsRefused(t *testing.T) {
 	}
 	var stream bytes.Buffer
 	must(t, s.Export(&stream, nil))
-	if openOn(t, vfs.NewMem(), &other).Import(&stream) == nil {
+	if fetchFrom(t, openOn(t, vfs.NewMem(), &other), peerOf(s)).Import(&stream) == nil {
 		t.Error("its state was imported")
 	}
 }
@@ -184,10 +218,34 @@ func FuzzImport(f *testing.F) {
 	must(f, source.Export(&stream, nil))
 	f.Add(stream.Bytes())
 	f.Fuzz(func(t *testing.T, stream []byte) {
-		s := openOn(t, vfs.NewMem(), g)
+		s := fetchFrom(t, openOn(t, vfs.NewMem(), g), peerOf(source))
 		before := s.ledger.Snapshot()
 		if s.Import(bytes.NewReader(stream)) != nil && !bytes.Equal(s.ledger.Snapshot(), before) {
 			t.Fatal("a stream that was refused changed the ledger")
+		}
+	})
+}
+
+// FuzzBlocks feeds an archive any stream in place of a peer's blocks.
+func FuzzBlocks(f *testing.F) {
+	g := testGenesis(f, testConstants())
+	source := openOn(f, vfs.NewMem(), g)
+	extend(f, source, 2, 1)
+	var stream bytes.Buffer
+	must(f, source.sendBlocks(f.Context(), &stream, archive.Range{First: 1, Last: 1}))
+	f.Add(stream.Bytes())
+	want, err := source.archive.Block(1)
+	must(f, err)
+	f.Fuzz(func(t *testing.T, stream []byte) {
+		s := fetchFrom(t, openOn(t, vfs.NewMem(), g), peerOf(source))
+		must(t, s.fetch(archive.Range{First: 2, Last: 2}))
+		err := s.archive.Mend(t.Context(), archive.Range{First: 1, Last: 1}, []archive.Peer{
+			func(_ context.Context, _ archive.Range, take func(archive.Record) error) error {
+				return readBlocks(bytes.NewReader(stream), take)
+			},
+		})
+		if got, _ := s.archive.Block(1); (err == nil || got != nil) && !bytes.Equal(got, want) {
+			t.Fatal("the archive took a block that is not the parent of the next")
 		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/archive"
 	"github.com/kestrel-bridge/kestrel/internal/node"
 )
 
@@ -59,7 +60,9 @@ func (r *Replica) Submit(ctx context.Context, request *api.SubmitRequest) (*api.
 		return &api.SubmitResponse{Refusal: reason.String()}, nil
 	}
 	v, err := r.decide(ctx, s, first)
-	if err != nil {
+	if errors.Is(err, archive.ErrIncomplete) {
+		return nil, err
+	} else if err != nil {
 		return nil, r.unavailable()
 	}
 	answer := &api.SubmitResponse{Height: v.height, Receipts: make([]*api.Receipt, len(v.receipts))}
@@ -83,8 +86,8 @@ func (r *Replica) open(encoded []byte) (submission, chain.Reason) {
 
 // decide takes a submission to the leader, unless this replica can answer it.
 func (r *Replica) decide(ctx context.Context, s submission, seen screening) (verdict, error) {
-	if v, ok, err := r.recall(s); ok || err != nil {
-		return v, err
+	if v, ok, _ := r.recall(s); ok { // if the archive cannot tell, the ledger still applies no move twice
+		return v, nil
 	}
 	ctx, leave, ok := r.lobby.enter(ctx, seen.visitor, len(s.encoded), len(s.entries))
 	if !ok {
@@ -126,7 +129,8 @@ func (r *Replica) recall(s submission) (verdict, bool, error) {
 	if s.entries[0].Move.Kind().Game() {
 		return verdict{}, false, nil
 	}
-	height, err := r.state.archive.HeightOf(s.ids[0])
+	expiry := s.entries[0].Expiry
+	height, err := r.state.archive.HeightOf(s.ids[0], expiry-min(expiry, r.constants.MoveLifetime))
 	return verdict{height, []chain.Receipt{{Reason: chain.Duplicate, Height: height}}}, height > 0, err
 }
 

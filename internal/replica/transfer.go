@@ -1,126 +1,95 @@
 package replica
 
 import (
-	"bufio"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"time"
 
-	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/archive"
-	"github.com/kestrel-bridge/kestrel/internal/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/wire"
 )
 
-// A replica that the log has left behind is sent three things: a mark, every
-// block up to it that the replica lacks, and the ledger's snapshot at the mark.
-// It indexes the blocks but need not execute them, and it keeps those that it
-// got if the stream breaks.
+// A replica that the log has left behind is sent the ledger's snapshot, which
+// the sender takes from memory and so cannot be damaged. Before it votes, it
+// fetches the blocks that a validator could need, from any peer. It fetches the
+// older ones afterwards, so the time that it takes does not grow with the chain.
 
-const (
-	maxBlock    = 64 << 20
-	maxSnapshot = 2 << 30
-)
+const maxSnapshot = 2 << 30
 
-// Have implements consensus.StateMachine.
-func (s *state) Have() []byte { return binary.LittleEndian.AppendUint64(nil, s.archive.Height()) }
+// firstNeeded is the first block after the older of the two recorded states.
+// A validator that has lost its disk needs none before it.
+func firstNeeded(l *ledger.Ledger) uint64 {
+	var recorded []ledger.Epoch
+	for _, e := range l.KeptStates() {
+		if e.RecordedAt > 0 {
+			recorded = append(recorded, e)
+		}
+	}
+	if len(recorded) < 2 {
+		return 1 // the genesis is one of the two
+	}
+	return recorded[0].ClosedAt + 1
+}
+
+// Have implements consensus.StateMachine. The snapshot is sent whole.
+func (s *state) Have() []byte { return nil }
 
 // Export implements consensus.StateMachine.
-func (s *state) Export(to io.Writer, have []byte) error {
-	mark, snapshot := s.snapshot()
-	first := min(wire.NewReader(have).U64(), mark.Height) + 1
+func (s *state) Export(to io.Writer, _ []byte) error {
+	snapshot, first := s.snapshot()
 	var opening wire.Writer
 	opening.B32(s.chain)
-	for _, n := range []uint64{mark.Height, mark.Term, mark.Index, first} {
-		opening.U64(n)
-	}
-	w := bufio.NewWriterSize(to, 256<<10)
-	if err := writeFrame(w, opening); err != nil {
+	snapshot.Write(&opening)
+	opening.U64(first)
+	if err := writeFrame(to, opening); err != nil {
 		return err
 	}
-	for height := first; height <= mark.Height; height++ {
-		encoded, err := s.archive.Block(height)
-		if err != nil {
-			return err
-		}
-		if err := writeFrame(w, encoded); err != nil {
-			return err
-		}
-	}
-	if err := writeFrame(w, snapshot); err != nil {
-		return err
-	}
-	return w.Flush()
+	return writeFrame(to, snapshot.Ledger)
 }
 
 // Import implements consensus.StateMachine.
 func (s *state) Import(from io.Reader) error {
-	r := bufio.NewReaderSize(from, 256<<10)
-	frame, err := readFrame(r, 1<<10)
+	frame, err := readFrame(from, 1<<10)
 	if err != nil {
 		return err
 	}
 	opening := wire.NewReader(frame)
-	id := opening.B32()
-	mark := archive.Mark{Height: opening.U64(), Position: consensus.Position{Term: opening.U64(), Index: opening.U64()}}
-	first := opening.U64()
-	switch {
-	case opening.Done() != nil || id != s.chain:
+	id, snapshot, first := opening.B32(), archive.Snapshot{Mark: archive.ReadMark(opening)}, opening.U64()
+	if opening.Done() != nil || id != s.chain {
 		return errors.New("the peer runs another chain; give every replica the same genesis")
-	case mark.Height < s.height() || first > s.archive.Height()+1:
-		return fmt.Errorf("the peer sent blocks %d to %d, which do not extend this replica's", first, mark.Height)
 	}
-	s.log.Info("fetching blocks from a peer", "from", first, "to", mark.Height)
-	for height := first; height <= mark.Height; height++ {
-		if err := s.importBlock(r, height); err != nil {
-			return fmt.Errorf("block %d: %w", height, err)
-		}
-	}
-	snapshot, err := readFrame(r, maxSnapshot)
-	if err != nil {
+	if snapshot.Ledger, err = readFrame(from, maxSnapshot); err != nil {
 		return err
 	}
-	return s.adopt(mark, snapshot)
+	if snapshot.Height < s.height() || snapshot.Height != ledger.SnapshotHead(snapshot.Ledger).Height {
+		return fmt.Errorf("the peer's snapshot of block %d does not extend this replica's chain", snapshot.Height)
+	}
+	s.log.Info("fetching blocks from the peers", "from", first, "to", snapshot.Height)
+	if err := s.fetch(archive.Range{First: first, Last: snapshot.Height}); err != nil {
+		return err
+	}
+	return s.adopt(snapshot)
 }
 
-func (s *state) importBlock(r io.Reader, height uint64) error {
-	encoded, err := readFrame(r, maxBlock)
-	if err != nil {
+// adopt moves the ledger to a snapshot, once that is durable.
+func (s *state) adopt(snapshot archive.Snapshot) error {
+	if err := s.archive.SaveSnapshot(snapshot); err != nil {
 		return err
 	}
-	b, err := chain.DecodeBlock(encoded)
-	if err != nil {
-		return err
-	}
-	if b.Height != height {
-		return fmt.Errorf("the peer sent block %d", b.Height)
-	}
-	if err := b.Verify(); err != nil {
-		return err
-	}
-	return s.archive.Append(b, encoded)
-}
-
-// adopt moves the ledger to a mark whose blocks are all in the archive.
-func (s *state) adopt(mark archive.Mark, snapshot []byte) error {
 	s.advancing.Lock()
+	defer s.advancing.Unlock()
 	s.mu.Lock()
-	err := s.ledger.Restore(snapshot)
+	err := s.ledger.Restore(snapshot.Ledger)
 	s.mu.Unlock()
-	if err == nil {
-		s.mark = mark
-		err = s.archive.SetMark(mark)
-	}
-	s.advancing.Unlock()
 	if err != nil {
 		return err
 	}
-	if err := s.sync(); err != nil {
-		return err
-	}
-	s.replayCost.Store(alwaysWorthwhile)
-	s.head.Set(head{mark.Height, time.Now()})
+	s.mark = snapshot.Mark
+	s.archive.Reach(snapshot.Height)
+	s.markSaved(snapshot.Position)
+	s.replayCost.Store(alwaysWorthwhile) // the other snapshot is old, or missing
+	s.head.Set(head{snapshot.Height, time.Now()})
 	return nil
 }

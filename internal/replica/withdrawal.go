@@ -93,7 +93,7 @@ func (r *Replica) startOfList(now outlook, before string) (archive.Serial, error
 // describeWithdrawal tells a withdrawal's story as of the outlook's block,
 // although the archive may have moved on since.
 func (r *Replica) describeWithdrawal(now outlook, w archive.Withdrawal) (*api.Withdrawal, error) {
-	settled, err := r.state.archive.Settlement(w.Serial)
+	settled, err := r.state.archive.Settlement(w)
 	if err != nil {
 		return nil, err
 	}

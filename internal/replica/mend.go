@@ -1,0 +1,142 @@
+package replica
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/internal/archive"
+	"github.com/kestrel-bridge/kestrel/internal/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/pause"
+	"github.com/kestrel-bridge/kestrel/internal/wire"
+)
+
+// Replicas mend their archives from each other, whether or not their gates are
+// open: a block in an archive is committed. The answer to a request for a range
+// is a frame for each block that the peer can read, the newest first. A frame
+// holds the block's mark, and then the block.
+const blocksPath = "/blocks/1"
+
+const (
+	// fetchPatience is how long a peer may take over one block before another is asked.
+	fetchPatience = 5 * time.Second
+	// Rounds of scrubbing are scrubBlocks block times apart, and take at most one part in scrubShare of the time.
+	scrubBlocks = 30
+	scrubShare  = 20
+)
+
+func (s *state) serveBlocks(w http.ResponseWriter, request *http.Request) {
+	first, err1 := strconv.ParseUint(request.FormValue("first"), 10, 64)
+	last, err2 := strconv.ParseUint(request.FormValue("last"), 10, 64)
+	if err := errors.Join(err1, err2); err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	_ = s.sendBlocks(request.Context(), w, archive.Range{First: first, Last: last}) // the peer asks another for the rest
+}
+
+func (s *state) sendBlocks(ctx context.Context, to io.Writer, want archive.Range) error {
+	w := bufio.NewWriterSize(to, 64<<10)
+	for height := min(want.Last, s.archive.Height()); height >= max(want.First, 1) && ctx.Err() == nil; height-- {
+		record, err := s.archive.Read(height)
+		if err != nil {
+			continue
+		}
+		var mark wire.Writer
+		record.Write(&mark)
+		if err := writeFrame(w, mark, record.Encoded); err != nil {
+			return err
+		}
+	}
+	return w.Flush()
+}
+
+// readBlocks reads what sendBlocks wrote.
+func readBlocks(from io.Reader, take func(archive.Record) error) error {
+	r := bufio.NewReaderSize(from, 64<<10)
+	for {
+		frame, err := readFrame(r, archive.MarkSize+archive.MaxBlock)
+		switch {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		case len(frame) < archive.MarkSize:
+			return wire.ErrMalformed
+		}
+		if err := take(archive.Record{Mark: archive.ReadMark(wire.NewReader(frame)), Encoded: frame[archive.MarkSize:]}); err != nil {
+			return err
+		}
+	}
+}
+
+// archivePeers lists the other replicas, from the next one on, so that no two ask the same one first.
+func (r *Replica) archivePeers() (peers []archive.Peer) {
+	for i := range r.replicas - 1 {
+		id := consensus.ID((int(r.node.ID())+i)%r.replicas + 1)
+		peers = append(peers, func(ctx context.Context, want archive.Range, take func(archive.Record) error) error {
+			if err := r.fetchBlocks(ctx, id, want, take); err != nil {
+				return fmt.Errorf("replica %d: %w", id, err)
+			}
+			return nil
+		})
+	}
+	return peers
+}
+
+func (r *Replica) fetchBlocks(ctx context.Context, peer consensus.ID, want archive.Range, take func(archive.Record) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silent := time.AfterFunc(fetchPatience, cancel)
+	defer silent.Stop()
+	url := fmt.Sprintf("%s%s?first=%d&last=%d", peer.URL(), blocksPath, want.First, want.Last)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	response, err := r.node.Client().Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return errors.New(response.Status)
+	}
+	return readBlocks(response.Body, func(record archive.Record) error {
+		silent.Stop() // this replica's own disk may be the slow one
+		defer silent.Reset(fetchPatience)
+		return take(record)
+	})
+}
+
+func (r *Replica) keepArchive(ctx context.Context) error {
+	return r.state.archive.Keep(ctx, r.archivePeers())
+}
+
+// keepScrubbing looks for damage in every store, before a client or a restart meets it.
+func (r *Replica) keepScrubbing(ctx context.Context) error {
+	var took time.Duration
+	for pause.For(ctx, max(scrubBlocks*r.blockTime, scrubShare*took)) {
+		start := time.Now()
+		r.node.Scrub()
+		if wantsSnapshot := r.state.archive.Scrub(ctx); wantsSnapshot {
+			r.state.replayCost.Store(alwaysWorthwhile)
+		}
+		took = time.Since(start)
+	}
+	return nil
+}
+
+func (r *Replica) disk() *api.Disk {
+	status, health := r.node.Status(), r.state.archive.Health()
+	return &api.Disk{
+		Lost: status.Lost || health.Lacking > 0, BlocksLacking: health.Lacking, BlocksFetched: health.Fetched,
+		DamageFound: status.Damage + health.Damage, Scrubs: health.Scrubs,
+	}
+}

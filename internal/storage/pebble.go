@@ -1,0 +1,54 @@
+package storage
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// PebbleOptions are the options from which a store's own begin. Whatever goes
+// wrong in Pebble's background work goes to failed, which must not block.
+func PebbleOptions(disk vfs.FS, log *slog.Logger, failed func(error)) *pebble.Options {
+	options := &pebble.Options{
+		FS: Forgiving{disk}, Logger: pebbleLogger{log},
+		FormatMajorVersion: pebble.FormatNewest, // has a checksum on every part of a table
+		EventListener: &pebble.EventListener{
+			BackgroundError: failed,
+			// Left to itself, Pebble would end the process.
+			DataCorruption: func(info pebble.DataCorruptionInfo) { failed(fmt.Errorf("%s: %w", info.Path, info.Details)) },
+		},
+	}
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone }) // the data is mostly hashes
+	return options
+}
+
+// Catch, when deferred, turns a panic into an error. That is how Pebble
+// reports a failed write, and some kinds of damage.
+func Catch(err *error) {
+	switch r := recover().(type) {
+	case nil:
+	case error:
+		*err = r
+	default:
+		*err = fmt.Errorf("%v", r)
+	}
+}
+
+// pebbleLogger passes on what Pebble has to say.
+type pebbleLogger struct{ to *slog.Logger }
+
+func (l pebbleLogger) Infof(f string, v ...any)  { l.to.Debug("pebble", "says", fmt.Sprintf(f, v...)) }
+func (l pebbleLogger) Errorf(f string, v ...any) { l.to.Error("pebble", "says", fmt.Sprintf(f, v...)) }
+
+// Fatalf must not return, or Pebble would report a failed write as a success.
+// The panic keeps the cause, by which IsDamage tells a full disk from a damaged one.
+func (pebbleLogger) Fatalf(f string, v ...any) {
+	for _, arg := range v {
+		if cause, ok := arg.(error); ok {
+			panic(fmt.Errorf("%s: %w", fmt.Sprintf(f, v...), cause))
+		}
+	}
+	panic(fmt.Errorf(f, v...))
+}
