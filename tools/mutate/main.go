@@ -1,0 +1,145 @@
+// Command mutate asks whether the tests would notice a mistake. It makes
+// thousands of small wrong edits to the code that must be right, one at a time,
+// and runs the tests on each. The files on disk are never changed.
+//
+//	go run -C tools ./mutate                  # every package in the table below
+//	go run -C tools ./mutate -only payPage ledger
+//
+// It fails if an edit passes the tests and the package's testdata/survivors.txt
+// does not say why that is harmless, or if that file explains an edit that no
+// longer survives. docs/mutation.md says how to work with it.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"os/signal"
+	"regexp"
+	"runtime"
+	"slices"
+	"strings"
+	"syscall"
+)
+
+// guarded names the packages that are edited, each with the other packages whose
+// tests get a turn when its own pass. Names are the last part of an import path,
+// so a package may move to another folder.
+var guarded = map[string][]string{
+	"chain":  {"ledger"},
+	"door":   nil,
+	"game":   {"ledger"},
+	"judge":  nil,
+	"ledger": nil,
+	"merkle": {"judge"},
+	"pool":   nil,
+	"trace":  {"ledger", "judge"},
+	"wire":   {"chain"},
+}
+
+type options struct {
+	root          string
+	jobs          int
+	only          *regexp.Regexp
+	again         string // an earlier run's output
+	shard, shards int
+	list          bool
+}
+
+func main() {
+	o := options{only: regexp.MustCompile(""), shard: 1, shards: 1}
+	flag.StringVar(&o.root, "root", "..", "the `folder` of the module to edit")
+	flag.IntVar(&o.jobs, "jobs", runtime.NumCPU(), "how many edits to try at once")
+	flag.BoolVar(&o.list, "list", false, "print the edits, and try none")
+	flag.Func("only", "try only the edits whose names match this `regexp`", func(s string) (err error) {
+		o.only, err = regexp.Compile(s)
+		return err
+	})
+	flag.Func("again", "try only the edits that an earlier run printed to this `file`", func(path string) error {
+		text, err := os.ReadFile(path)
+		o.again = "\n" + string(text)
+		return err
+	})
+	flag.Func("shard", "try only share `i/n` of the edits, so that n machines can divide them", func(s string) error {
+		if _, err := fmt.Sscanf(s, "%d/%d", &o.shard, &o.shards); err != nil || o.shard < 1 || o.shard > o.shards {
+			return errors.New("want a share such as 1/4 or 4/4")
+		}
+		return nil
+	})
+	flag.Parse()
+	names := flag.Args()
+	if len(names) == 0 {
+		names = slices.Sorted(maps.Keys(guarded))
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	if err := run(ctx, o, names, os.Stdout); err != nil {
+		fmt.Fprintln(os.Stderr, "mutate:", err)
+		os.Exit(1)
+	}
+}
+
+var errUnexplained = errors.New("the edits that survive are not the ones that are explained")
+
+func run(ctx context.Context, o options, names []string, out io.Writer) error {
+	m, err := openModule(ctx, o.root)
+	if err != nil {
+		return err
+	}
+	defer m.close()
+	var failure error
+	for _, name := range names {
+		switch err := runPackage(ctx, o, m, name, out); {
+		case errors.Is(err, errUnexplained):
+			failure = err // the other packages are still worth a report
+		case err != nil:
+			return fmt.Errorf("package %s: %w", name, err)
+		}
+	}
+	return failure
+}
+
+func runPackage(ctx context.Context, o options, m *module, name string, out io.Writer) error {
+	p, err := m.find(name)
+	if err != nil {
+		return err
+	}
+	all, err := m.edits(ctx, p)
+	if err != nil {
+		return err
+	}
+	chosen := o.choose(all)
+	if o.list {
+		for _, e := range chosen {
+			fmt.Fprintf(out, "%s\n%s\n", e.place, e.name)
+		}
+		return nil
+	}
+	explained, err := readSurvivors(p.Dir)
+	if err != nil {
+		return err
+	}
+	suites, err := m.suites(ctx, append([]string{name}, guarded[name]...))
+	if err != nil {
+		return err
+	}
+	fates, err := m.tryAll(ctx, chosen, suites, o.jobs)
+	if err != nil {
+		return err
+	}
+	return report(out, name, all, fates, explained)
+}
+
+func (o options) choose(all []*edit) (chosen []*edit) {
+	for i, e := range all {
+		printed := o.again == "" || strings.Contains(o.again, "\n"+e.name+"\n")
+		if printed && i%o.shards == o.shard-1 && o.only.MatchString(e.name) {
+			chosen = append(chosen, e)
+		}
+	}
+	return chosen
+}

@@ -1,0 +1,147 @@
+package main
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+)
+
+// fate is what became of an edit.
+type fate int
+
+const (
+	untried fate = iota
+	caught
+	survived
+	doesNotCompile
+)
+
+// suite is one package's tests, as they are built and run with no edit.
+type suite struct {
+	goPackage
+	digest [sha256.Size]byte
+	// An edit that loops for ever is caught when it has used this much processor
+	// time. A limit on the clock would catch harmless edits on a busy machine.
+	cpuLimit time.Duration
+}
+
+// suites builds and runs the tests of some packages, which must pass.
+func (m *module) suites(ctx context.Context, names []string) (suites []suite, err error) {
+	for _, name := range names {
+		s, program := suite{cpuLimit: time.Hour}, filepath.Join(m.scratch, "test")
+		if s.goPackage, err = m.find(name); err != nil {
+			return nil, err
+		}
+		if s.digest, err = m.build(ctx, s, "", program); err != nil {
+			return nil, err
+		}
+		cmd := s.command(ctx, program)
+		if out, err := cmd.CombinedOutput(); err != nil {
+			return nil, fmt.Errorf("the tests of %s fail with no edit: %w\n%s", name, err, out)
+		}
+		s.cpuLimit = 3*(cmd.ProcessState.UserTime()+cmd.ProcessState.SystemTime()) + 5*time.Second
+		suites = append(suites, s)
+	}
+	return suites, nil
+}
+
+var errDoesNotCompile = errors.New("it does not compile")
+
+// build leaves out debugging information and the build's id. That is quicker,
+// and two sources that compile to the same instructions then give the same file.
+func (m *module) build(ctx context.Context, s suite, overlay, program string) (digest [sha256.Size]byte, err error) {
+	cmd := exec.CommandContext(ctx, "go", "test", "-c", "-o", program, "-overlay="+overlay, "-vet=off",
+		"-gcflags=all=-dwarf=false", "-ldflags=-s -w -buildid=", s.ImportPath)
+	cmd.Dir, cmd.Env = m.root, append(os.Environ(), "GOCACHE="+filepath.Join(m.scratch, "cache"), "GOGC=400")
+	if overlay != "" {
+		cmd.Env = append(cmd.Env, "GOMAXPROCS=1") // the other cores have edits of their own
+	}
+	if out, err := cmd.CombinedOutput(); err != nil {
+		if strings.Contains(string(out), ".go:") { // and not, say, a full disk
+			err = errDoesNotCompile
+		}
+		return digest, fmt.Errorf("building the tests of %s: %w\n%s", s.ImportPath, err, out)
+	}
+	built, err := os.ReadFile(program)
+	return sha256.Sum256(built), err
+}
+
+// command runs the tests up to the first failure, in at most 3 GiB. Tests that
+// draw their cases at random get a fixed seed, so that two runs give one report.
+func (s suite) command(ctx context.Context, program string) *exec.Cmd {
+	seconds := int(s.cpuLimit.Seconds())
+	script := fmt.Sprintf(`ulimit -t %d; ulimit -d %d; exec "$0" -test.failfast -test.timeout=%ds`, seconds, 3<<20, 60+4*seconds)
+	cmd := exec.CommandContext(ctx, "sh", "-c", script, program)
+	cmd.Dir = s.Dir
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=2", "RAPID_SEED=1", "RAPID_NOFAILFILE=true", "RAPID_SHRINKTIME=0s")
+	return cmd
+}
+
+// tryAll tries so many edits at a time, and stops at the first that cannot be tried.
+func (m *module) tryAll(ctx context.Context, edits []*edit, suites []suite, jobs int) (map[*edit]fate, error) {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	var workers sync.WaitGroup
+	fates, next := make([]fate, len(edits)), make(chan int)
+	for range max(1, jobs) {
+		workers.Go(func() {
+			for i := range next {
+				var err error
+				if fates[i], err = m.try(ctx, edits[i], suites); err != nil {
+					stop(fmt.Errorf("trying %s: %w", edits[i].name, err))
+				}
+			}
+		})
+	}
+	for i := 0; i < len(edits) && ctx.Err() == nil; i++ {
+		if next <- i; i%200 == 199 {
+			fmt.Fprintf(os.Stderr, "%s: %d of %d edits\n", suites[0].ImportPath, i+1, len(edits))
+		}
+	}
+	close(next)
+	workers.Wait()
+	byEdit := map[*edit]fate{}
+	for i, e := range edits {
+		byEdit[e] = fates[i]
+	}
+	return byEdit, context.Cause(ctx)
+}
+
+func (m *module) try(ctx context.Context, e *edit, suites []suite) (fate, error) {
+	dir, err := os.MkdirTemp(m.scratch, "edit")
+	if err != nil {
+		return untried, err
+	}
+	defer os.RemoveAll(dir)
+	edited, overlay, program := filepath.Join(dir, "edited.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "test")
+	replace, _ := json.Marshal(map[string]any{"Replace": map[string]string{e.path: edited}}) // strings always marshal
+	if err := errors.Join(os.WriteFile(edited, e.apply(), 0o600), os.WriteFile(overlay, replace, 0o600)); err != nil {
+		return untried, err
+	}
+	for _, s := range suites {
+		digest, err := m.build(ctx, s, overlay, program)
+		switch {
+		case errors.Is(err, errDoesNotCompile):
+			return doesNotCompile, nil
+		case err != nil:
+			return untried, err
+		case digest == s.digest:
+			continue // these tests are the same program as before, so they pass
+		}
+		var failure *exec.ExitError
+		if err := s.command(ctx, program).Run(); errors.As(err, &failure) {
+			return caught, nil
+		} else if err != nil {
+			return untried, err
+		}
+	}
+	return survived, nil
+}
