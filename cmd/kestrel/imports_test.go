@@ -45,14 +45,12 @@ func TestTheRulesImportNoNetworkStorageOrInterpreter(t *testing.T) {
 		bytes cmp crypto/ed25519 crypto/sha256 encoding/binary encoding/hex encoding/json errors fmt hash/maphash
 		iter maps math math/bits slices strconv strings time unsafe
 		chain guest/abi internal/game internal/genesis internal/merkle internal/trace internal/wire
-		github.com/hdevalence/ed25519consensus filippo.io/edwards25519 github.com/prysmaticlabs/gohashtree`)
+		github.com/hdevalence/ed25519consensus filippo.io/edwards25519`)
 	// These libraries may import a little more than the rules themselves.
 	also := map[string]string{
 		"github.com/hdevalence/ed25519consensus": "crypto/rand crypto/sha512",
 		"filippo.io/edwards25519":                "crypto/subtle sync filippo.io/edwards25519/field",
 		"filippo.io/edwards25519/field":          "crypto/subtle",
-		"github.com/prysmaticlabs/gohashtree":    "reflect github.com/klauspost/cpuid/v2",
-		"github.com/klauspost/cpuid/v2":          "flag os runtime",
 	}
 	for _, name := range []string{"internal/judge", "internal/game", "internal/ledger"} {
 		for importer, paths := range imports(t, name) {

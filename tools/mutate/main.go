@@ -32,7 +32,7 @@ import (
 var guarded = map[string][]string{
 	"chain":  {"ledger"},
 	"door":   nil,
-	"game":   {"ledger"},
+	"game":   {"ledger", "check"},
 	"judge":  nil,
 	"ledger": nil,
 	"merkle": {"judge"},
