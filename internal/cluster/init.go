@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/attack"
 	"github.com/kestrel-bridge/kestrel/internal/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/load"
+	"github.com/kestrel-bridge/kestrel/internal/seat"
 )
 
 // TreasuryKey is the file of the key that Init funds.
@@ -22,7 +23,7 @@ const TreasuryKey = "treasury.key"
 // By default, a replica's other ports lie this far above that of its API.
 const (
 	PeerOffset = 100
-	DoorOffset = 300
+	DoorOffset = seat.PortOffset
 )
 
 // Plan describes the chain that Init founds.
