@@ -38,6 +38,9 @@ type Outcome struct {
 	FirstWithdrawal uint32    // and how many of those were withdrawals
 	Messages        []Message // one for each entry whose kind is a message, in order
 
+	Offers []Offer // made by those of the messages that are withdrawals
+	Sales  []Sale
+
 	Game      GameChanges
 	Payouts   []Payout
 	Confirmed *Confirmation
@@ -53,7 +56,12 @@ type Payout struct {
 	Epoch  uint64
 	Number uint32
 	Record
+	// Payee is who got the money, if any moved: the record's To, or else the
+	// buyer who had paid To already.
+	Payee Account
 }
+
+const payoutSize = 8 + 4 + abi.RecordSize + 4
 
 // Paid reports whether money moved. Otherwise the status says why not.
 func (p Payout) Paid() bool { return p.Status == abi.Accepted }
@@ -138,7 +146,8 @@ func bodySize(entries []Entry) int {
 }
 
 func (o *Outcome) size() int {
-	return 512 + o.Game.size() + abi.MessageSize*len(o.Messages) + (12+abi.RecordSize)*len(o.Payouts)
+	return 512 + o.Game.size() + abi.MessageSize*len(o.Messages) + payoutSize*len(o.Payouts) +
+		offerSize*len(o.Offers) + SaleSize*len(o.Sales)
 }
 
 func (h Header) write(w *wire.Writer) {
@@ -156,11 +165,14 @@ func (o *Outcome) write(w *wire.Writer) {
 	w.U32(o.FirstMessage)
 	w.U32(o.FirstWithdrawal)
 	wire.WriteList(w, o.Messages, func(m Message, w *wire.Writer) { w.B32(m.Chunk()) })
+	wire.WriteList(w, o.Offers, Offer.write)
+	wire.WriteList(w, o.Sales, WriteSale)
 	o.Game.write(w)
 	wire.WriteList(w, o.Payouts, func(p Payout, w *wire.Writer) {
 		w.U64(p.Epoch)
 		w.U32(p.Number)
 		*w = p.Append(*w)
+		w.U32(uint32(p.Payee))
 	})
 	w.Bool(o.Confirmed != nil)
 	if c := o.Confirmed; c != nil {
@@ -185,9 +197,10 @@ func (o *Outcome) write(w *wire.Writer) {
 func readOutcome(r *wire.Reader) Outcome {
 	o := Outcome{Tick: r.Bool(), Epoch: r.U64(), FirstMessage: r.U32(), FirstWithdrawal: r.U32()}
 	o.Messages = wire.ReadList(r, abi.MessageSize, func(r *wire.Reader) Message { return ParseMessage(r.B32()) })
+	o.Offers, o.Sales = wire.ReadList(r, offerSize, readOffer), wire.ReadList(r, SaleSize, ReadSale)
 	o.Game = readGameChanges(r)
-	o.Payouts = wire.ReadList(r, 12+abi.RecordSize, func(r *wire.Reader) Payout {
-		return Payout{r.U64(), r.U32(), Record{r.U32(), Account(r.U32()), r.U64()}}
+	o.Payouts = wire.ReadList(r, payoutSize, func(r *wire.Reader) Payout {
+		return Payout{r.U64(), r.U32(), Record{r.U32(), Account(r.U32()), r.U64()}, Account(r.U32())}
 	})
 	if r.Bool() {
 		o.Confirmed = &Confirmation{r.U64(), r.B32(), r.B32(), r.B32()}

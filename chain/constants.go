@@ -30,7 +30,7 @@ type Constants struct {
 	EpochBlocks         uint64 `json:"epoch_blocks" toml:"epoch_blocks"`
 	TraceBits           int    `json:"trace_bits" toml:"trace_bits"`                     // a history has 2^TraceBits leaves
 	SplitLevels         int    `json:"split_levels" toml:"split_levels"`                 // the most levels of halves that one move publishes
-	BlockSteps          uint64 `json:"block_steps" toml:"block_steps"`                   // allowance admitted in one block
+	BlockSteps          uint64 `json:"block_steps" toml:"block_steps"`                   // the allowance of the calls in one block
 	ReservedWithdrawals uint64 `json:"reserved_withdrawals" toml:"reserved_withdrawals"` // for each block still to come
 
 	Seats      uint64 `json:"seats" toml:"seats"`
@@ -83,6 +83,12 @@ func (c Constants) movesToLeaf(height int) int { return ceilDiv(height, c.SplitL
 
 // EpochSteps is the sum of the allowances that one epoch admits.
 func (c Constants) EpochSteps() uint64 { return trace.Steps(c.TraceBits) - abi.EpochOverhead }
+
+// ReleasedSteps is how many of an epoch's steps may have been used for a call to
+// be admitted, once the epoch has run some of its blocks. Unused steps carry over.
+func (c Constants) ReleasedSteps(blocks uint64) uint64 {
+	return c.EpochSteps() * blocks / c.EpochBlocks
+}
 
 // EpochMessages is how many messages one epoch admits.
 func (c Constants) EpochMessages() uint64 {

@@ -15,8 +15,10 @@ func ReadMove(r *wire.Reader) Move { return readMove(r) }
 // Size is the length of m's encoding, which is what it takes of the game lane.
 func Size(m Move) int {
 	switch m := m.(type) {
-	case Pay, Deposit, Transfer, Withdraw:
+	case Pay, Deposit, Transfer:
 		return 1 + 32 + 8
+	case Withdraw:
+		return 1 + 32 + 8 + 8
 	case Claim:
 		return 1 + 8 + 32 + 4 + 32*len(m.Spans) + 32 + 4 + 32*len(m.Path)
 	case Split:
@@ -31,11 +33,17 @@ func Size(m Move) int {
 
 // Fits reports whether m is within the size limit for its kind.
 func Fits(m Move) bool {
-	if m.Kind() == KindProve {
+	switch m := m.(type) {
+	case Prove:
 		return Size(m) <= MaxProofSize
+	case Buy:
+		return len(m.Numbers) <= MaxBuy
 	}
 	return Size(m) <= MaxMoveSize
 }
+
+// MaxUserMoveSize is the length of the longest move of the users' lane, which is a Buy.
+const MaxUserMoveSize = 1 + 8 + 32 + 8 + 4 + 4*MaxBuy
 
 const (
 	nodeSize    = 8 + 8 + 1 + 32 + 32
@@ -60,9 +68,11 @@ func readMove(r *wire.Reader) Move {
 	case KindTransfer:
 		return Transfer{r.B32(), r.U64()}
 	case KindWithdraw:
-		return Withdraw{r.B32(), r.U64()}
+		return Withdraw{r.B32(), r.U64(), r.U64()}
 	case KindCall:
 		return Call{r.U32(), r.U64(), r.U64()}
+	case KindBuy:
+		return readBuy(r)
 	case KindClaim:
 		return Claim{r.U64(), r.B32(), readHashes(r), r.B32(), readHashes(r)}
 	case KindSplit:
@@ -86,7 +96,7 @@ func (m Stake) write(w *wire.Writer)    { w.U64(m.Amount) }
 func (m Unstake) write(w *wire.Writer)  { w.U64(m.Amount) }
 func (m Deposit) write(w *wire.Writer)  { Pay(m).write(w) }
 func (m Transfer) write(w *wire.Writer) { Pay(m).write(w) }
-func (m Withdraw) write(w *wire.Writer) { Pay(m).write(w) }
+func (m Withdraw) write(w *wire.Writer) { w.B32(m.To); w.U64(m.Amount); w.U64(m.Offer) }
 func (m Call) write(w *wire.Writer)     { w.U32(m.Allowance); w.U64(m.Argument); w.U64(m.Seed) }
 func (m Split) write(w *wire.Writer)    { m.Node.write(w); wire.WriteList(w, m.Spans, writeHash) }
 func (m Prove) write(w *wire.Writer)    { m.Node.write(w); w.Bytes(m.Witness) }

@@ -33,6 +33,7 @@ type Envelope struct {
 	Sender    Key
 	Expiry    uint64 // the last height at which the moves may be applied
 	Salt      uint64 // tells apart moves that are otherwise the same
+	Tip       uint64 // a user move's bid for its place in a block, paid on top of its fee
 	Moves     []Move
 	Signature [ed25519.SignatureSize]byte
 }
@@ -53,6 +54,7 @@ func (e Envelope) body() []byte {
 	w.B32(e.Sender)
 	w.U64(e.Expiry)
 	w.U64(e.Salt)
+	w.U64(e.Tip)
 	wire.WriteList(&w, e.Moves, writeMove)
 	return w
 }
@@ -68,7 +70,7 @@ func DecodeEnvelope(data []byte) (Envelope, Reason) {
 		return Envelope{}, Oversized
 	}
 	r := wire.NewReader(data)
-	e := Envelope{Chain: r.B32(), Sender: r.B32(), Expiry: r.U64(), Salt: r.U64()}
+	e := Envelope{Chain: r.B32(), Sender: r.B32(), Expiry: r.U64(), Salt: r.U64(), Tip: r.U64()}
 	n := r.Len(minMoveSize)
 	if n > MaxEnvelopeMoves {
 		return Envelope{}, Oversized
@@ -108,7 +110,7 @@ func Open(data []byte, chain ID) (Envelope, Reason) {
 func (e Envelope) Entries() []Entry {
 	entries := make([]Entry, len(e.Moves))
 	for i, m := range e.Moves {
-		entries[i] = Entry{e.Sender, e.Expiry, e.Salt, m}
+		entries[i] = Entry{e.Sender, e.Expiry, e.Salt, e.Tip, m}
 	}
 	return entries
 }
@@ -118,6 +120,7 @@ type Entry struct {
 	Sender Key
 	Expiry uint64
 	Salt   uint64
+	Tip    uint64
 	Move   Move
 }
 
@@ -129,13 +132,14 @@ func (e Entry) ID(chain ID) MoveID {
 	return sha256.Sum256(w)
 }
 
-const minEntrySize = 32 + 8 + 8 + minMoveSize
+const minEntrySize = 32 + 8 + 8 + 8 + minMoveSize
 
 func (e Entry) write(w *wire.Writer) {
 	w.B32(e.Sender)
 	w.U64(e.Expiry)
 	w.U64(e.Salt)
+	w.U64(e.Tip)
 	writeMove(e.Move, w)
 }
 
-func readEntry(r *wire.Reader) Entry { return Entry{r.B32(), r.U64(), r.U64(), readMove(r)} }
+func readEntry(r *wire.Reader) Entry { return Entry{r.B32(), r.U64(), r.U64(), r.U64(), readMove(r)} }

@@ -33,6 +33,7 @@ const (
 	KindTransfer
 	KindWithdraw
 	KindCall
+	KindBuy
 	KindClaim
 	KindSplit
 	KindProve
@@ -40,7 +41,7 @@ const (
 )
 
 var kindNames = [...]string{
-	"", "pay", "stake", "unstake", "deposit", "transfer", "withdraw", "call", "claim", "split", "prove", "pay_page",
+	"", "pay", "stake", "unstake", "deposit", "transfer", "withdraw", "call", "buy", "claim", "split", "prove", "pay_page",
 }
 
 func (k Kind) String() string { return kindNames[k] }
@@ -80,6 +81,9 @@ type Transfer struct {
 type Withdraw struct {
 	To     Key
 	Amount uint64
+	// Offer is what the sender will give up to have To paid at once, by a Buy. It
+	// is less than Amount. Zero makes no offer.
+	Offer uint64
 }
 
 // Call runs an application in Kestrel for at most Allowance steps.
@@ -87,6 +91,18 @@ type Call struct {
 	Allowance uint32
 	Argument  uint64 // the message's amount
 	Seed      uint64
+}
+
+// UnitSteps is the allowance that a call gets for one fee.
+const UnitSteps = 1 << 20
+
+// Units is how much of the users' lane a move counts for, in fees and in bids: a
+// call has one for each UnitSteps of its allowance, and any other move has one.
+func Units(m Move) uint64 {
+	if call, ok := m.(Call); ok {
+		return max(1, ceilDiv(uint64(call.Allowance), UnitSteps))
+	}
+	return 1
 }
 
 // Claim asserts an epoch's history, and so its end state. Like a Split, it

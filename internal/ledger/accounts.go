@@ -13,6 +13,9 @@ import (
 type accounts struct {
 	keys     []chain.Key
 	balances []uint64
+	// lastFree is the epoch of each account's last free withdrawal. A new account
+	// starts at the epoch before its own, so that it jumps no queue by being new.
+	lastFree []uint32
 	founders int // how many came with the genesis
 
 	seed  maphash.Seed
@@ -21,8 +24,9 @@ type accounts struct {
 
 func newAccounts(founders int) *accounts {
 	return &accounts{
-		keys: make([]chain.Key, 0, founders), balances: make([]uint64, 0, founders), founders: founders,
-		seed: maphash.MakeSeed(), slots: make([]uint32, 2<<bits.Len(uint(founders))),
+		keys: make([]chain.Key, 0, founders), balances: make([]uint64, 0, founders), lastFree: make([]uint32, 0, founders),
+		founders: founders,
+		seed:     maphash.MakeSeed(), slots: make([]uint32, 2<<bits.Len(uint(founders))),
 	}
 }
 
@@ -41,14 +45,14 @@ func (a *accounts) find(key chain.Key) (chain.Account, bool) {
 	return chain.Account(s - 1), s != 0
 }
 
-func (a *accounts) open(key chain.Key, balance uint64) chain.Account {
+func (a *accounts) open(key chain.Key, balance uint64, lastFree uint32) chain.Account {
 	if 2*(len(a.keys)+1) > len(a.slots) {
 		a.slots = make([]uint32, 2*len(a.slots))
 		for i, k := range a.keys {
 			*a.slot(k) = uint32(i + 1)
 		}
 	}
-	a.keys, a.balances = append(a.keys, key), append(a.balances, balance)
+	a.keys, a.balances, a.lastFree = append(a.keys, key), append(a.balances, balance), append(a.lastFree, lastFree)
 	*a.slot(key) = uint32(len(a.keys))
 	return chain.Account(len(a.keys) - 1)
 }
@@ -59,7 +63,7 @@ func (a *accounts) truncate(n int) {
 	for i := len(a.keys) - 1; i >= n; i-- {
 		*a.slot(a.keys[i]) = 0
 	}
-	a.keys, a.balances = a.keys[:n], a.balances[:n]
+	a.keys, a.balances, a.lastFree = a.keys[:n], a.balances[:n], a.lastFree[:n]
 }
 
 // Account is an account as the ledger knows it. Only the guest knows its
@@ -70,6 +74,8 @@ type Account struct {
 	Balance uint64
 	// Withdrew says that it has used the open epoch's free withdrawal.
 	Withdrew bool
+	// LastFree is the epoch since which it has had no free withdrawal.
+	LastFree uint64
 }
 
 // Account finds an account by its key.
@@ -83,7 +89,8 @@ func (l *Ledger) Account(key chain.Key) (Account, bool) {
 
 // AccountAt finds an account by an index less than Accounts.
 func (l *Ledger) AccountAt(index chain.Account) Account {
-	return Account{index, l.accounts.keys[index], l.accounts.balances[index], l.withdrew[index]}
+	lastFree := uint64(l.accounts.lastFree[index])
+	return Account{index, l.accounts.keys[index], l.accounts.balances[index], lastFree == l.OpenEpoch(), lastFree}
 }
 
 // Accounts is how many accounts there are.
@@ -100,37 +107,26 @@ func (d *Draft) setBalance(a chain.Account, balance uint64) {
 	d.onUndo(func() { accounts.balances[a] = old })
 }
 
-// charge takes an amount and a fee from an account, if it holds both. The
-// caller puts the amount somewhere, and may refuse nothing afterwards.
-func (d *Draft) charge(a chain.Account, amount, fee uint64) chain.Reason {
-	balance := d.l.accounts.balances[a]
-	if amount > balance || fee > balance-amount {
-		return chain.NoFunds
-	}
-	d.setBalance(a, balance-amount-fee)
-	d.l.totals.Fees += fee
-	return chain.OK
-}
-
-func (d *Draft) pay(sender chain.Account, m chain.Pay) chain.Reason {
-	l := d.l
-	fee := l.constants.MoveFee
-	to, exists := l.accounts.find(m.To)
+func (l *Ledger) checkPay(t *terms, m chain.Pay) chain.Reason {
+	_, exists := l.accounts.find(m.To)
 	switch {
 	case m.Amount == 0:
 		return chain.Malformed
 	case !exists && l.Accounts() == abi.MaxAccounts:
 		return chain.AccountsFull
 	case !exists:
-		fee += l.constants.AccountFee
+		t.fee += l.constants.AccountFee
 	}
-	if reason := d.charge(sender, m.Amount, fee); reason != chain.OK {
-		return reason
-	}
+	t.amount = m.Amount
+	return chain.OK
+}
+
+func (d *Draft) pay(m chain.Pay) {
+	l := d.l
+	to, exists := l.accounts.find(m.To)
 	if !exists {
-		to = l.accounts.open(m.To, 0)
+		to = l.accounts.open(m.To, 0, uint32(l.OpenEpoch()-1))
 		d.onUndo(func() { l.accounts.truncate(int(to)) })
 	}
 	d.credit(to, m.Amount)
-	return chain.OK
 }

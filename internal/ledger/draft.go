@@ -15,7 +15,7 @@ type Draft struct {
 	outcome chain.Outcome
 
 	laneMoves, laneBytes uint64
-	steps                uint64 // allowances admitted in this block
+	callSteps            uint64 // the allowances of the calls in this block
 	recorded             uint64 // for the header
 }
 
@@ -32,7 +32,10 @@ func (l *Ledger) Draft() *Draft {
 }
 
 // Full reports whether the block has room for no move at all.
-func (d *Draft) Full() bool { return uint64(len(d.entries)) >= d.l.constants.BlockMoves }
+func (d *Draft) Full() bool { return d.Room() <= 0 }
+
+// Room is how many more moves the block can hold.
+func (d *Draft) Room() int { return int(d.l.constants.BlockMoves) - len(d.entries) }
 
 // LaneFull reports whether the block has room for no more game moves.
 func (d *Draft) LaneFull() bool { return d.l.constants.LaneFull(d.laneMoves, d.laneBytes) }
@@ -61,6 +64,8 @@ func (l *Ledger) Screen(e chain.Entry) chain.Reason {
 	switch {
 	case !chain.Fits(e.Move):
 		return chain.Oversized
+	case e.Tip > 0 && e.Move.Kind().Game():
+		return chain.Malformed
 	case e.Expiry < next:
 		return chain.Expired
 	case e.Expiry > next+l.constants.MoveLifetime:
@@ -101,39 +106,6 @@ func (d *Draft) tryGameMove(e chain.Entry) (reason chain.Reason) {
 	return reason
 }
 
-func (d *Draft) tryUserMove(e chain.Entry) (reason chain.Reason) {
-	l := d.l
-	id := e.ID(l.id)
-	if l.AppliedAt(id) != 0 {
-		return chain.Duplicate
-	}
-	if d.Full() {
-		return chain.Busy
-	}
-	sender, _ := l.accounts.find(e.Sender)
-	switch m := e.Move.(type) {
-	case chain.Pay:
-		reason = d.pay(sender, m)
-	case chain.Stake:
-		reason = d.stake(sender, m.Amount)
-	case chain.Unstake:
-		reason = d.unstake(sender, m.Amount)
-	case chain.Deposit:
-		reason = d.deposit(sender, m)
-	case chain.Transfer:
-		reason = d.transfer(sender, m)
-	case chain.Withdraw:
-		reason = d.withdraw(sender, m)
-	case chain.Call:
-		reason = d.call(sender, m)
-	}
-	if reason == chain.OK {
-		l.applied.add(id, d.height, e.Expiry)
-		d.onUndo(func() { l.applied.removeLast(e.Expiry) })
-	}
-	return reason
-}
-
 // Finish returns the block, and leaves the ledger as it was before the draft.
 func (d *Draft) Finish(timeMillis int64) *chain.Block {
 	b := d.seal(timeMillis)
@@ -168,6 +140,7 @@ func (d *Draft) seal(timeMillis int64) *chain.Block {
 		Height: d.height, Time: timeMillis,
 		Parent: parent, Body: chain.BodyDigest(d.entries), Results: out.Digest(), Recorded: d.recorded,
 	}
+	l.recent[d.height%chain.OfferBlocks] = l.head.Hash()
 	return &chain.Block{Header: l.head, Entries: d.entries, Outcome: *out}
 }
 
@@ -198,4 +171,5 @@ func (d *Draft) keep() {
 		l.startGame(*closed)
 	}
 	l.applied.expire(d.height)
+	l.market.lapse(d.height)
 }

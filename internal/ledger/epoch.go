@@ -68,10 +68,10 @@ func (d *Draft) close() {
 	d.outcome.Closed = &chain.Close{
 		Epoch: e.Number, Start: e.Start, Inbox: e.Inbox, Messages: e.Messages, Withdrawals: e.Withdrawals,
 	}
-	epochs, withdrew := l.epochs, l.withdrew
-	d.onUndo(func() { l.epochs, l.withdrew = epochs, withdrew })
+	epochs := l.epochs
+	d.onUndo(func() { l.epochs = epochs })
 	l.epochs = append(l.epochs, Epoch{Number: e.Number + 1, OpenedAt: d.height + 1})
-	l.inbox, l.withdrew = inbox{}, map[chain.Account]bool{}
+	l.inbox = inbox{}
 }
 
 func (l *Ledger) startGame(c chain.Close) {

@@ -35,13 +35,14 @@ type Ledger struct {
 	epochs   []Epoch // all of them; the last is open
 	game     *game.Game
 	claims   []claimed // in the order of the game's
-	withdrew map[chain.Account]bool
+	market   market
 	applied  appliedMoves
 }
 
 // counters is the part of the state that a draft saves by copying.
 type counters struct {
 	head   chain.Header
+	recent recentBlocks
 	totals Totals
 	state  chain.Hash // the last confirmed end state
 	inbox  inbox
@@ -61,14 +62,14 @@ func New(g *genesis.Genesis, judge Judge) (*Ledger, error) {
 		accounts: newAccounts(len(g.Accounts)),
 		seats:    map[chain.Account]Seat{},
 		epochs:   []Epoch{{Number: 1, OpenedAt: 1}},
-		withdrew: map[chain.Account]bool{},
+		market:   newMarket(),
 		applied:  newAppliedMoves(),
 	}
 	for _, a := range g.Accounts {
 		if _, taken := l.accounts.find(a.Key); taken {
 			return nil, fmt.Errorf("the genesis lists account %s twice", a.Key)
 		}
-		l.accounts.open(a.Key, a.Ledger)
+		l.accounts.open(a.Key, a.Ledger, 0)
 		l.totals.Escrow += a.Kestrel
 	}
 	for _, s := range g.Seats {

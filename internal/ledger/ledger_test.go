@@ -76,15 +76,38 @@ func TestFirstWithdrawalOfEachEpochIsFree(t *testing.T) {
 func TestCallsCannotUseTheStepsReservedForWithdrawals(t *testing.T) {
 	c := small()
 	w := newWorld(t, c)
-	rest := uint32(c.EpochSteps() - c.EpochBlocks*c.BlockReserve())
-	_, got := w.try(w.entry(alice, chain.Call{Allowance: rest + 1}), w.entry(alice, chain.Call{Allowance: rest}))
-	if !slices.Equal(got, []chain.Reason{chain.Busy, chain.OK}) {
+	for range c.EpochBlocks - 1 {
+		w.try()
+	}
+	rest := uint32(c.EpochSteps() - c.BlockReserve())
+	withdrawal := func() chain.Entry { return w.entry(bob, chain.Withdraw{To: bob, Amount: 1}) }
+	_, got := w.try(
+		w.entry(alice, chain.Call{Allowance: rest - abi.BasicAllowance + 1}), w.entry(alice, chain.Call{Allowance: abi.BasicAllowance}),
+		w.entry(alice, chain.Transfer{To: bob, Amount: 1}), withdrawal(), withdrawal(), withdrawal())
+	if !slices.Equal(got, []chain.Reason{chain.OK, chain.Busy, chain.Busy, chain.OK, chain.OK, chain.Busy}) {
 		t.Fatal(got)
 	}
-	// The first block left its reserve unused, so the second has room for two blocks' worth.
-	for _, room := range []int{4, 2, 2} {
+}
+
+func TestAnEpochsStepsAreReleasedEvenlyAndCarryOver(t *testing.T) {
+	c := small()
+	w, quarter := newWorld(t, c), uint32(c.EpochSteps()/4)
+	w.expect(chain.Busy, alice, chain.Call{Allowance: quarter + 1})
+	w.expect(chain.OK, alice, chain.Call{Allowance: 2 * quarter})
+	_, got := w.try(w.entry(alice, chain.Call{Allowance: quarter}), w.entry(alice, chain.Call{Allowance: abi.BasicAllowance}),
+		w.entry(alice, chain.Transfer{To: bob, Amount: 1}))
+	if !slices.Equal(got, []chain.Reason{chain.OK, chain.Busy, chain.OK}) {
+		t.Fatal(got)
+	}
+}
+
+func TestWithdrawalsCannotUseTheStepsReservedForLaterBlocks(t *testing.T) {
+	c := small()
+	c.TraceBits, c.EpochBlocks, c.ReservedWithdrawals = 11, 2, 3 // which leaves room for 13 messages
+	w := newWorld(t, c)
+	for _, room := range []int{10, 3} {
 		var entries []chain.Entry
-		for range 5 {
+		for range 20 {
 			entries = append(entries, w.entry(bob, chain.Withdraw{To: bob, Amount: 1}))
 		}
 		if b, _ := w.try(entries...); len(b.Entries) != room {
@@ -96,8 +119,8 @@ func TestCallsCannotUseTheStepsReservedForWithdrawals(t *testing.T) {
 func TestABlockAdmitsOnlyItsSteps(t *testing.T) {
 	c := small()
 	c.BlockSteps = 2 * abi.BasicAllowance
-	w, m := newWorld(t, c), chain.Withdraw{To: bob, Amount: 1}
-	if b, _ := w.try(w.entry(alice, m), w.entry(alice, m), w.entry(alice, m)); len(b.Entries) != 2 {
+	w, m := newWorld(t, c), chain.Call{Allowance: abi.BasicAllowance}
+	if b, _ := w.try(w.entry(bob, chain.Withdraw{To: bob, Amount: 1}), w.entry(alice, m), w.entry(alice, m), w.entry(alice, m)); len(b.Entries) != 3 {
 		t.Fatalf("it took %d", len(b.Entries))
 	}
 }

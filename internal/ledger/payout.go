@@ -46,8 +46,9 @@ func (d *Draft) payPage(m chain.PayPage) chain.Reason {
 	}
 	for _, p := range payouts {
 		if p.Paid() {
-			d.credit(p.To, p.Amount)
+			d.credit(p.Payee, p.Amount)
 		}
+		d.closeOffer(withdrawalID{p.Epoch, p.Number})
 	}
 	l.totals.Escrow = escrow
 	d.outcome.Payouts = append(d.outcome.Payouts, payouts...)
@@ -64,7 +65,8 @@ func (l *Ledger) payouts(e Epoch, m chain.PayPage) []chain.Payout {
 		if record.Status == abi.Accepted && int(record.To) >= l.Accounts() {
 			record.Status = abi.Invalid
 		}
-		payouts[i] = chain.Payout{Epoch: e.Number, Number: first + uint32(i), Record: record}
+		id := withdrawalID{e.Number, first + uint32(i)}
+		payouts[i] = chain.Payout{Epoch: id.epoch, Number: id.number, Record: record, Payee: l.payee(id, record)}
 	}
 	return payouts
 }

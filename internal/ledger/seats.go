@@ -56,10 +56,8 @@ func (d *Draft) putSeat(seat Seat) {
 	d.credit(seat.Account, seat.Free)
 }
 
-func (d *Draft) stake(sender chain.Account, amount uint64) chain.Reason {
-	l := d.l
-	seat, seated := l.seats[sender]
-	switch {
+func (l *Ledger) checkStake(t *terms, amount uint64) chain.Reason {
+	switch _, seated := l.seats[t.sender]; {
 	case amount == 0:
 		return chain.Malformed
 	case !seated && amount < l.constants.Bond:
@@ -67,32 +65,31 @@ func (d *Draft) stake(sender chain.Account, amount uint64) chain.Reason {
 	case !seated && uint64(len(l.seats)) >= l.constants.Seats:
 		return chain.SeatsFull
 	}
-	if reason := d.charge(sender, amount, l.constants.MoveFee); reason != chain.OK {
-		return reason
-	}
-	d.putSeat(Seat{sender, l.accounts.keys[sender], seat.Free + amount, seat.Claims})
+	t.amount = amount
 	return chain.OK
 }
 
-// unstake may take its fee out of the stake that it returns, so that a
+// checkUnstake lets the fee come out of the stake that is returned, so that a
 // validator with an empty account can still leave.
-func (d *Draft) unstake(sender chain.Account, amount uint64) chain.Reason {
-	l := d.l
-	seat, seated := l.seats[sender]
-	switch {
+func (l *Ledger) checkUnstake(t *terms, amount uint64) chain.Reason {
+	switch seat, seated := l.seats[t.sender]; {
 	case amount == 0:
 		return chain.Malformed
 	case !seated:
 		return chain.Unbonded
 	case amount > seat.Free && seat.Claims > 0:
 		return chain.Locked
-	case amount > seat.Free, l.accounts.balances[sender]+amount < l.constants.MoveFee:
+	case amount > seat.Free:
 		return chain.NoFunds
 	}
-	seat.Free -= amount
-	d.credit(sender, amount)
-	d.putSeat(seat)
-	return d.charge(sender, 0, l.constants.MoveFee)
+	t.refund = amount
+	return chain.OK
+}
+
+// restake moves money into or out of the sender's seat.
+func (d *Draft) restake(t terms) {
+	seat := d.l.seats[t.sender]
+	d.putSeat(Seat{t.sender, d.l.accounts.keys[t.sender], seat.Free + t.amount - t.refund, seat.Claims})
 }
 
 // settleBonds frees the winning claim's bond and burns all the others.

@@ -14,7 +14,7 @@ import (
 // Snapshot encodes all that does not follow from the genesis. Equal states
 // have equal snapshots.
 func (l *Ledger) Snapshot() []byte {
-	w := make(wire.Writer, 0, 8*l.Accounts()+40*len(l.applied.heights)+4096)
+	w := make(wire.Writer, 0, 12*l.Accounts()+40*len(l.applied.heights)+4096)
 	w.B32(l.id)
 	writeCounters(&w, &l.counters)
 	wire.WriteList(&w, l.accounts.keys[l.accounts.founders:], func(k chain.Key, w *wire.Writer) { w.B32(k) })
@@ -22,7 +22,8 @@ func (l *Ledger) Snapshot() []byte {
 	wire.WriteList(&w, l.Seats(), Seat.write)
 	wire.WriteList(&w, l.epochs, Epoch.write)
 	wire.WriteList(&w, l.claims, func(c claimed, w *wire.Writer) { w.U32(uint32(c.by)); w.B32(c.end) })
-	wire.WriteList(&w, slices.Sorted(maps.Keys(l.withdrew)), func(a chain.Account, w *wire.Writer) { w.U32(uint32(a)) })
+	wire.WriteList(&w, l.accounts.lastFree, func(epoch uint32, w *wire.Writer) { w.U32(epoch) })
+	l.market.write(&w)
 	l.applied.write(&w)
 	var graph []byte
 	if l.game != nil {
@@ -56,13 +57,11 @@ func (l *Ledger) Restore(snapshot []byte) error {
 	}
 	next.epochs = wire.ReadList(r, 200, readEpoch)
 	next.claims = wire.ReadList(r, 36, func(r *wire.Reader) claimed { return claimed{chain.Account(r.U32()), r.B32()} })
-	next.withdrew = map[chain.Account]bool{}
-	for range r.Len(4) {
-		next.withdrew[chain.Account(r.U32())] = true
-	}
+	lastFree := wire.ReadList(r, 4, (*wire.Reader).U32)
+	next.market = readMarket(r)
 	next.applied = readAppliedMoves(r)
 	graph := r.Bytes()
-	if len(balances) != l.accounts.founders+len(opened) || len(next.epochs) == 0 {
+	if len(balances) != l.accounts.founders+len(opened) || len(lastFree) != len(balances) || len(next.epochs) == 0 {
 		r.Fail()
 	}
 	err := r.Done()
@@ -76,9 +75,9 @@ func (l *Ledger) Restore(snapshot []byte) error {
 	*l = next
 	l.accounts.truncate(l.accounts.founders)
 	for _, key := range opened {
-		l.accounts.open(key, 0)
+		l.accounts.open(key, 0, 0)
 	}
-	l.accounts.balances = balances
+	l.accounts.balances, l.accounts.lastFree = balances, lastFree
 	return nil
 }
 
@@ -92,8 +91,8 @@ func writeCounters(w *wire.Writer, c *counters) {
 	for _, n := range []uint64{c.totals.Escrow, c.totals.Fees, c.totals.Burnt, c.inbox.steps, c.inbox.tree.Len} {
 		w.U64(n)
 	}
-	for _, peak := range c.inbox.tree.Peaks {
-		w.B32(peak)
+	for _, h := range slices.Concat(c.inbox.tree.Peaks[:], c.recent[:]) {
+		w.B32(h)
 	}
 }
 
@@ -104,6 +103,9 @@ func readCounters(r *wire.Reader) (c counters) {
 	c.inbox.steps, c.inbox.tree.Len = r.U64(), r.U64()
 	for i := range c.inbox.tree.Peaks {
 		c.inbox.tree.Peaks[i] = r.B32()
+	}
+	for i := range c.recent {
+		c.recent[i] = r.B32()
 	}
 	return c
 }
@@ -137,6 +139,35 @@ func readEpoch(r *wire.Reader) Epoch {
 		Start: r.B32(), Inbox: r.B32(), Span: r.B32(), End: r.B32(), Claimant: r.B32(),
 		paid: wire.ReadList(r, 1, (*wire.Reader).Bool),
 	}
+}
+
+func sortedIDs[V any](m map[withdrawalID]V) []withdrawalID {
+	return slices.SortedFunc(maps.Keys(m), withdrawalID.compare)
+}
+
+func (m market) write(w *wire.Writer) {
+	wire.WriteList(w, sortedIDs(m.open), func(id withdrawalID, w *wire.Writer) {
+		o := m.open[id]
+		w.U64(id.epoch)
+		w.U32(id.number)
+		w.U64(o.height)
+		w.U32(uint32(o.to))
+		w.U64(o.amount)
+		w.U64(o.price)
+	})
+	wire.WriteList(w, sortedIDs(m.sold), func(id withdrawalID, w *wire.Writer) { chain.WriteSale(m.sold[id], w) })
+}
+
+func readMarket(r *wire.Reader) market {
+	m := newMarket()
+	for range r.Len(40) {
+		id := withdrawalID{r.U64(), r.U32()}
+		m.open[id] = offer{r.U64(), chain.Account(r.U32()), r.U64(), r.U64()}
+	}
+	for _, sale := range wire.ReadList(r, chain.SaleSize, chain.ReadSale) {
+		m.sold[withdrawalID{sale.Epoch, sale.Number}] = sale
+	}
+	return m
 }
 
 func (a appliedMoves) write(w *wire.Writer) {

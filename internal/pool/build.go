@@ -86,13 +86,8 @@ func (b *builder[T]) dismissUnseated(c *class[T], reason chain.Reason) {
 
 func (b *builder[T]) answer(w waiting[T], reason chain.Reason) {
 	receipt := chain.Receipt{Reason: reason}
-	switch reason {
-	case chain.OK:
+	if reason == chain.OK {
 		receipt.Height = b.ledger.Height() + 1
-	case chain.Duplicate:
-		if !w.entry.Move.Kind().Game() {
-			receipt.Height = b.ledger.AppliedAt(w.entry.ID(b.ledger.ID()))
-		}
 	}
 	b.answers = append(b.answers, Answer[T]{w.ticket, receipt})
 }

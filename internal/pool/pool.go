@@ -2,7 +2,8 @@
 //
 // Two things matter. A block whose game lane is not full must hold every valid
 // game move that was waiting, or a tick would pass unfairly. And no sender may
-// keep out another, so each has a bounded queue of its own and they take turns.
+// keep out another for free: in the game lane each has a bounded queue of its own
+// and they take turns, and in the users' lane they bid (users.go).
 //
 // The pool never compares one sender's moves with another's. If it dropped the
 // honest copy of a move because an attacker's copy was waiting, and that copy
@@ -23,11 +24,9 @@ type Pool[T any] struct {
 	seatPages   *class[T]
 	publicPages *class[T]
 	disputes    *class[T]
-	firsts      *class[T] // each account's first withdrawal of the epoch
-	users       *class[T]
+	users       *userLane[T]
 
-	epoch uint64 // for which firsts was chosen
-	held  uint64 // the epoch whose end state the next block is to record
+	held uint64 // the epoch whose end state the next block is to record
 }
 
 // Answer is the receipt for a move that has left the pool, without its id:
@@ -46,8 +45,7 @@ func New[T any](c chain.Constants) *Pool[T] {
 		seatPages:   newClass[T](seat),
 		publicPages: newClass[T](limits{senderMoves: 2048, senderBytes: 8 << 20, shared: 8192}),
 		disputes:    newClass[T](seat),
-		firsts:      newClass[T](limits{senderMoves: 1, senderBytes: chain.MaxMoveSize, shared: 1 << 18}),
-		users:       newClass[T](limits{senderMoves: 4096, senderBytes: 1 << 20, shared: 1 << 16}),
+		users:       newUserLane[T](),
 	}
 }
 
@@ -69,21 +67,12 @@ func (p *Pool[T]) Add(l *ledger.Ledger, e chain.Entry, ticket T) chain.Reason {
 	case kind.Game():
 		added = p.disputes.add(e.Sender, w)
 	default:
-		added = p.addFirst(l, w) || p.users.add(e.Sender, w)
+		return p.users.add(l, e, ticket)
 	}
 	if !added {
 		return chain.Busy
 	}
 	return chain.OK
-}
-
-// addFirst puts a withdrawal ahead of other user traffic, if it is its account's first.
-func (p *Pool[T]) addFirst(l *ledger.Ledger, w waiting[T]) bool {
-	if w.entry.Move.Kind() != chain.KindWithdraw {
-		return false
-	}
-	account, _ := l.Account(w.entry.Sender)
-	return !account.Withdrew && p.firsts.add(account.Key, w)
 }
 
 // Record has the blocks to come record the state after an epoch. The caller
@@ -94,10 +83,6 @@ func (p *Pool[T]) Record(epoch uint64) { p.held = epoch }
 // leave the pool. No answer is true until the block is committed; if it never
 // is, the caller must send those moves again.
 func (p *Pool[T]) Build(l *ledger.Ledger, timeMillis int64) (*chain.Block, []Answer[T]) {
-	if p.epoch != l.OpenEpoch() {
-		p.epoch = l.OpenEpoch()
-		p.users.remove(func(w waiting[T]) bool { return p.addFirst(l, w) })
-	}
 	b := builder[T]{ledger: l, draft: l.Draft()}
 	b.draft.Record(p.held)
 	b.dismissUnseated(p.seatPages, chain.Busy) // a page needs no seat, and can be sent again
@@ -106,8 +91,7 @@ func (p *Pool[T]) Build(l *ledger.Ledger, timeMillis int64) (*chain.Block, []Ans
 	b.serve(p.publicPages, b.draft.LaneFull)
 	b.serve(p.disputes, b.draft.LaneFull)
 	b.serve(p.disputes, b.draft.LaneFull) // those that were put off
-	b.serve(p.firsts, b.draft.Full)
-	b.serve(p.users, b.draft.Full)
+	b.answers = append(b.answers, p.users.fill(l, b.draft)...)
 	block := b.draft.Finish(timeMillis)
 	for _, w := range b.early {
 		if !p.keepPage(l, w, block.Outcome.Confirmed) {
@@ -126,7 +110,7 @@ func (p *Pool[T]) keepPage(l *ledger.Ledger, w waiting[T], confirmed *chain.Conf
 
 // Drain empties the pool, and returns the tickets of the moves that waited.
 func (p *Pool[T]) Drain() []T {
-	var tickets []T
+	tickets := p.users.drain()
 	for _, c := range p.classes() {
 		c.remove(func(w waiting[T]) bool {
 			tickets = append(tickets, w.ticket)
@@ -138,7 +122,7 @@ func (p *Pool[T]) Drain() []T {
 
 // Len is how many moves wait.
 func (p *Pool[T]) Len() int {
-	n := 0
+	n := len(p.users.byID)
 	for _, c := range p.classes() {
 		n += c.moves
 	}
@@ -146,5 +130,5 @@ func (p *Pool[T]) Len() int {
 }
 
 func (p *Pool[T]) classes() []*class[T] {
-	return []*class[T]{p.seatPages, p.publicPages, p.disputes, p.firsts, p.users}
+	return []*class[T]{p.seatPages, p.publicPages, p.disputes}
 }

@@ -231,17 +231,6 @@ func TestBadProofsAreCountedForOneBlockEvenInAQueueThatNeverEmpties(t *testing.T
 	}
 }
 
-func TestCallThatMustWaitDoesNotBlockItsSender(t *testing.T) {
-	b := newBench(t, 8, 6)
-	b.add("call", 3, chain.Call{Allowance: 400_000})
-	b.add("waits", 3, chain.Call{Allowance: 600_000})
-	b.add("payment", 3, payment)
-	b.expect("call", "payment")
-	if got := b.pool.Drain(); !slices.Equal(got, []string{"waits"}) || b.pool.Len() != 0 {
-		t.Fatalf("drained %q, leaving %d", got, b.pool.Len())
-	}
-}
-
 func TestKeysWithoutAccountsShareOneQueue(t *testing.T) {
 	b := newBench(t, 8, 6)
 	page := chain.PayPage{Epoch: 1, Page: new(chain.Page)}
@@ -250,20 +239,6 @@ func TestKeysWithoutAccountsShareOneQueue(t *testing.T) {
 	if b.offer("page", accounts+1, page) != chain.Busy {
 		t.Fatal("a fresh key got a fresh queue")
 	}
-}
-
-func TestFullPoolStillTakesANewcomer(t *testing.T) {
-	b := newBench(t, 8, 6)
-	for sender := 3; sender < accounts-1; sender++ {
-		for b.offer("stuffing", sender, payment) == chain.OK {
-			if b.pool.Len() > 1<<17 {
-				t.Fatal("the pool has no bound")
-			}
-		}
-	}
-	b.add("newcomer", accounts-1, payment)
-	b.add("first withdrawal", 3, withdrawal)
-	b.add("claim", 0, claim('t'))
 }
 
 // A seat can change hands while its queue waits behind a full lane, and the new

@@ -70,7 +70,7 @@ func (c Config) credentials() (consensus.Credentials, error) {
 
 // fitsLog refuses constants under which a block could outgrow an entry of the log.
 func fitsLog(c chain.Constants) error {
-	const mostPerUserMove = 32 + 8 + 8 + 1 + 32 + 8 // and more than a game move takes outside the lane
+	const mostPerUserMove = 32 + 8 + 8 + 8 + chain.MaxUserMoveSize // and more than a game move takes outside the lane
 	if most := (consensus.MaxEntry - c.LaneBytes - 1<<10) / mostPerUserMove; c.BlockMoves > most {
 		return fmt.Errorf("block_moves is %d, but a replica can carry at most %d", c.BlockMoves, most)
 	}
