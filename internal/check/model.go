@@ -17,6 +17,7 @@ type model struct {
 
 	// Of the block being replayed.
 	height, blockSteps uint64
+	used               room
 	outcome            chain.Outcome
 
 	accounts map[chain.Key]chain.Account
@@ -31,6 +32,8 @@ type model struct {
 	confirmed uint64
 	recorded  uint64 // the newest epoch whose end state the replicas hold
 }
+
+type room struct{ moves, laneMoves, laneBytes uint64 }
 
 type seat struct{ stake, claims uint64 }
 
@@ -69,23 +72,37 @@ func newModel(g *genesis.Genesis, honest map[chain.Key]bool) *model {
 // step replays the next block's entries. It leaves out each one that is
 // illegal, and passes it to refuse.
 func (m *model) step(entries []chain.Entry, refuse func(chain.Entry, *breach)) chain.Outcome {
-	m.height, m.blockSteps = m.height+1, 0
+	m.beginBlock()
+	for _, e := range entries {
+		if b := m.take(e); b != nil {
+			refuse(e, b)
+		}
+	}
+	return m.endBlock()
+}
+
+func (m *model) beginBlock() {
+	m.height, m.blockSteps, m.used = m.height+1, 0, room{}
 	m.outcome = chain.Outcome{
 		Epoch: m.open.epoch, FirstMessage: uint32(len(m.open.chunks)), FirstWithdrawal: m.open.withdrawals,
 		Escrow: m.outcome.Escrow, Fees: m.outcome.Fees, Burnt: m.outcome.Burnt,
 	}
-	var moves, laneMoves, laneBytes uint64
-	for _, e := range entries {
-		if moves++; e.Move.Kind().Game() {
-			laneMoves, laneBytes = laneMoves+1, laneBytes+uint64(chain.Size(e.Move))
-		}
-		if moves > m.BlockMoves || e.Move.Kind().Game() && (laneMoves > m.LaneMoves || laneBytes > m.LaneBytes) {
-			refuse(e, broke(Overfull, "it makes %d moves, with %d moves and %d bytes in the game lane", moves, laneMoves, laneBytes))
-		} else if b := m.apply(e); b != nil {
-			refuse(e, b)
-		}
+}
+
+// take counts an entry against the block's room, legal or not, and applies it if it is legal.
+func (m *model) take(e chain.Entry) *breach {
+	u, inLane := &m.used, e.Move.Kind().Game()
+	if u.moves++; inLane {
+		u.laneMoves, u.laneBytes = u.laneMoves+1, u.laneBytes+uint64(chain.Size(e.Move))
 	}
-	m.outcome.Tick = laneMoves < m.LaneMoves && laneBytes+largestProof <= m.LaneBytes
+	if u.moves > m.BlockMoves || inLane && (u.laneMoves > m.LaneMoves || u.laneBytes > m.LaneBytes) {
+		return broke(Overfull, "it makes %d moves, with %d moves and %d bytes in the game lane", u.moves, u.laneMoves, u.laneBytes)
+	}
+	return m.apply(e)
+}
+
+func (m *model) endBlock() chain.Outcome {
+	m.outcome.Tick = m.used.laneMoves < m.LaneMoves && m.used.laneBytes+largestProof <= m.LaneBytes
 	if m.game != nil {
 		m.outcome.Game, m.game.changes = m.game.changes, chain.GameChanges{}
 		m.game.endBlock(m.outcome.Tick)

@@ -35,7 +35,14 @@ func secret(who int) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(append(make([]byte, ed25519.SeedSize-1), byte(who)))
 }
 
-func key(who int) chain.Key { return chain.KeyOf(secret(who)) }
+var keys = func() (keys [30]chain.Key) {
+	for who := range keys {
+		keys[who] = chain.KeyOf(secret(who))
+	}
+	return keys
+}()
+
+func key(who int) chain.Key { return keys[who] }
 
 // at is the time of a block.
 func at(height uint64) time.Time { return time.Unix(1_700_000_000+2*int64(height), 0) }

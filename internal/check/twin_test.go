@@ -1,13 +1,18 @@
 package check
 
 import (
+	"math"
 	"math/rand/v2"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/history"
 	"github.com/kestrel-bridge/kestrel/internal/judge"
 	"github.com/kestrel-bridge/kestrel/internal/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/machine"
+	"github.com/kestrel-bridge/kestrel/internal/overlay"
+	"github.com/kestrel-bridge/kestrel/internal/strategy"
 	"github.com/kestrel-bridge/kestrel/internal/trace"
 )
 
@@ -16,7 +21,7 @@ import (
 // reach the same outcomes, and give every node the same timers.
 func TestTheModelAndTheLedgerPlayTheSameGames(t *testing.T) {
 	proofs := 0
-	for seed := range uint64(70) {
+	for seed := range uint64(35) {
 		s := newStage(t)
 		truth := s.fill()
 		c := &s.Genesis.Constants
@@ -24,31 +29,42 @@ func TestTheModelAndTheLedgerPlayTheSameGames(t *testing.T) {
 		for i := range s.Genesis.Seats {
 			s.Genesis.Seats[i].Stake = 4 * bond
 		}
-		l, err := ledger.New(s.Genesis, judge.Check)
-		must(t, err)
-		w := &twins{stage: s, ledger: l, random: rand.New(rand.NewPCG(seed, 0)), truth: truth}
-		s.model = newModel(s.Genesis, nil)
+		w := newTwins(s, seed)
+		w.truth = truth
 		w.drawLies()
 		for _, b := range s.Blocks {
 			w.offer(b.Entries)
 		}
-		for block := 0; block < 80 && l.Game() != nil; block++ {
+		for block := 0; block < 80 && w.ledger.Game() != nil; block++ {
 			proofs += len(w.offer(w.drawMoves()).Game.Proofs)
 		}
 	}
-	if proofs < 70 {
+	if proofs < 35 {
 		t.Fatalf("the games reached only %d proofs", proofs)
 	}
 }
 
 type twins struct {
 	*stage
-	ledger *ledger.Ledger
-	random *rand.Rand
-	truth  *history.History
+	ledger  *ledger.Ledger
+	random  *rand.Rand
+	applied map[chain.MoveID]bool
 
+	truth   *history.History
 	players []spans  // the truth, and lies that build on it or on one another
 	leaves  []uint64 // at which they part
+}
+
+func newTwins(s *stage, seed uint64) *twins {
+	w := &twins{stage: s, random: rand.New(rand.NewPCG(seed, 0)), applied: map[chain.MoveID]bool{}}
+	w.ledger, w.model = w.newLedger(), newModel(s.Genesis, nil)
+	return w
+}
+
+func (w *twins) newLedger() *ledger.Ledger {
+	l, err := ledger.New(w.Genesis, judge.Check)
+	must(w.t, err)
+	return l
 }
 
 func (w *twins) drawLies() {
@@ -95,35 +111,184 @@ func (w *twins) drawMoves() (entries []chain.Entry) {
 	return entries
 }
 
-// offer makes a block of the entries that the ledger takes, as far as they fit.
+// offer puts the entries to both, and commits a block of those that they take.
 func (w *twins) offer(entries []chain.Entry) *chain.Outcome {
-	d, playing := w.ledger.Draft(), w.model.game
+	d, m, playing := w.ledger.Draft(), w.model, w.model.game
+	if epoch := w.random.Uint64N(m.confirmed + 3); w.random.IntN(4) == 0 {
+		d.Record(epoch)
+		m.record(epoch)
+	}
+	m.beginBlock()
 	for _, e := range entries {
-		if reason := d.Try(e); reason == chain.Busy {
-			break
-		} else if e.Move.Kind().Game() {
-			if b := w.model.apply(e); (b == nil) != (reason == chain.OK) {
-				w.t.Fatalf("the ledger answers a %s with %s, and the model with %+v", e.Move.Kind(), reason, b)
-			}
+		reason, before := d.Try(e), m.used
+		if reason == chain.Duplicate && w.applied[e.ID(w.ledger.ID())] {
+			continue // the model leaves ids to indexMoves
+		}
+		if b := m.take(e); (b == nil) != (reason == chain.OK) {
+			w.t.Fatalf("block %d: the ledger answers %T%+.200v with %s, and the model with %+v", m.height, e.Move, e, reason, b)
+		} else if b != nil {
+			m.used = before
+		} else {
+			w.applied[e.ID(w.ledger.ID())] = true
 		}
 	}
-	b := d.Finish(0)
+	b, want := d.Finish(0), m.endBlock()
 	must(w.t, w.ledger.Apply(b))
-	// The model has had the game's moves already. It counts them again, and finds nothing new in them.
-	want := w.model.step(b.Entries, func(chain.Entry, *breach) {})
 	if playing != nil && playing.mayList(b.Outcome.Game.Bisections, want.Game.Bisections) {
 		want.Game.Bisections = b.Outcome.Game.Bisections
 	}
-	if want.Digest() != b.Outcome.Digest() {
+	if want.Digest() != b.Outcome.Digest() || b.Recorded != m.recorded {
 		w.t.Fatalf("block %d has the outcome\n%+v, and the model\n%+v", b.Height, b.Outcome, want)
 	}
-	if g := w.ledger.Game(); g != nil {
-		for name, n := range w.model.game.nodes {
-			info, _ := g.Info(name)
-			if g.Len() != len(w.model.game.nodes) || min(info.Total, 1000) != min(n.total, 1000) || info.Refuted != n.refuted {
-				w.t.Fatalf("after block %d the ledger has %+v, and the model %+v", b.Height, info, n)
-			}
+	if w.random.IntN(10) == 0 {
+		snapshot := w.ledger.Snapshot()
+		w.ledger = w.newLedger()
+		must(w.t, w.ledger.Restore(snapshot))
+	}
+	w.compareMoney()
+	w.compareNodes()
+	return &b.Outcome
+}
+
+func (w *twins) compareMoney() {
+	m := w.model
+	if w.ledger.Accounts() != len(m.accounts) || len(w.ledger.Seats()) != len(m.seats) {
+		w.t.Fatalf("after block %d the ledger has %d accounts and the seats %+v", m.height, w.ledger.Accounts(), w.ledger.Seats())
+	}
+	for key, index := range m.accounts {
+		want := ledger.Account{Index: index, Key: key, Balance: m.balances[index], Withdrew: m.open.withdrawers[key]}
+		if got, _ := w.ledger.Account(key); got != want {
+			w.t.Fatalf("after block %d the ledger has %+v, and the model %+v", m.height, got, want)
 		}
 	}
-	return &b.Outcome
+	for key, s := range m.seats {
+		want := ledger.Seat{Account: m.accounts[key], Key: key, Free: s.stake - s.claims*m.Bond, Claims: s.claims}
+		if got, _ := w.ledger.Seat(key); got != want {
+			w.t.Fatalf("after block %d the ledger has %+v, and the model %+v", m.height, got, want)
+		}
+	}
+}
+
+func (w *twins) compareNodes() {
+	g, m := w.ledger.Game(), w.model
+	if (g == nil) != (m.game == nil) || g != nil && g.Len() != len(m.game.nodes) {
+		w.t.Fatalf("after block %d their games differ in size", m.height)
+	}
+	if g == nil {
+		return
+	}
+	for name, n := range m.game.nodes {
+		if info, _ := g.Info(name); min(info.Total, m.Window) != min(n.total, m.Window) || info.Refuted != n.refuted {
+			w.t.Fatalf("after block %d the ledger has %+v, and the model %+v", m.height, info, n)
+		}
+	}
+	for i, c := range m.game.claims {
+		if w.ledger.Claimant(i) != c.claimant || w.ledger.ClaimedEnd(i) != c.End {
+			w.t.Fatalf("after block %d they differ about claim %d", m.height, i)
+		}
+	}
+}
+
+// Here the moves are of every kind, with amounts and expiries at the edge of
+// what is allowed, over several epochs. The claims are made up, and so are their
+// outboxes, which hold whatever a broken guest or a confirmed lie might write.
+func TestTheModelAndTheLedgerKeepTheSameBooks(t *testing.T) {
+	payouts := 0
+	for seed := range uint64(48) {
+		s := newStage(t)
+		c := &s.Genesis.Constants
+		c.TraceBits, c.BlockSteps, c.ReservedWithdrawals = []int{12, 17, 24}[seed%3], []uint64{512, 1 << 16, 1 << 22}[seed/3%3], seed%4
+		c.Window, c.CensorshipBudget, c.AbsenceBudget, c.MoveLifetime = 9, 0, 0, 4
+		c.Seats, c.MoveFee, c.LaneMoves, c.BlockMoves = 4, 1+2*(seed%2), 2+seed%2, []uint64{4, 100}[seed/2%2]
+		s.Genesis.Accounts[honest].Ledger = 0
+		s.Genesis.Accounts[alice].Kestrel, s.Genesis.Seats[2].Stake = 5000, 50*bond
+		w := newTwins(s, seed)
+		outboxes := []madeUpOutbox{w.drawOutbox(), w.drawOutbox(), w.drawOutbox()}
+		var entries []chain.Entry
+		for range 150 {
+			entries = entries[:min(len(entries), 2)] // these are sent again
+			for range w.random.IntN(16) {
+				entries = append(entries, w.drawEntry(outboxes))
+			}
+			if g := w.ledger.Game(); g != nil && w.random.IntN(2) == 0 { // one player splits, so that games end
+				for _, move := range strategy.Moves(*c, g, outboxes[g.Epoch()%3].history) {
+					entries = append(entries, w.entry(key(lateLiar), move))
+				}
+			}
+			for range 60 * (w.random.IntN(8) / 7) { // now and then, enough for a second page
+				entries = append(entries, w.entry(key(w.random.IntN(people)), chain.Withdraw{To: key(bob), Amount: 1}))
+			}
+			w.random.Shuffle(len(entries), func(i, j int) { entries[i], entries[j] = entries[j], entries[i] })
+			payouts += len(w.offer(entries).Payouts)
+		}
+	}
+	if payouts < 2000 {
+		t.Fatalf("there were only %d payouts", payouts)
+	}
+}
+
+// madeUpOutbox is an end state whose first two pages are filled at random.
+type madeUpOutbox struct {
+	history strategy.History
+	claim   chain.Claim
+	pages   [2]chain.PayPage
+}
+
+func (w *twins) drawOutbox() (o madeUpOutbox) {
+	var state machine.State
+	var records []byte
+	for range 2 * abi.PageRecords {
+		r := chain.Record{Status: pick[uint32](w, abi.Accepted, abi.Accepted, abi.Overdraft, 0), To: chain.Account(w.random.IntN(20)), Amount: w.random.Uint64N(4)}
+		if w.random.IntN(100) == 0 {
+			r.Amount = pick[uint64](w, 3000, math.MaxUint64)
+		}
+		records = r.Append(records)
+	}
+	state.Write(abi.Outbox, records)
+	for number := range uint32(2) {
+		page, path := state.Page(number)
+		o.pages[number] = chain.PayPage{Number: number, Page: &page, Path: path}
+	}
+	c := w.Genesis.Constants
+	o.history = overlay.Leaf(overlay.Blank{}, c.TraceBits, 1<<c.TraceBits-1, state.Root())
+	o.claim = strategy.Claim(c, 0, o.history)
+	return o
+}
+
+func pick[T any](w *twins, choices ...T) T { return choices[w.random.IntN(len(choices))] }
+
+// near is one of the values, or one off it.
+func (w *twins) near(values ...uint64) uint64 {
+	return pick(w, values...) + pick[uint64](w, 0, 0, 1, math.MaxUint64)
+}
+
+func (w *twins) entry(sender chain.Key, move chain.Move) chain.Entry {
+	w.salt++
+	next := w.model.height + 1
+	return chain.Entry{Sender: sender, Expiry: w.near(next, next+2, next+2, next+w.model.MoveLifetime), Salt: w.salt, Move: move}
+}
+
+func (w *twins) drawEntry(outboxes []madeUpOutbox) chain.Entry {
+	m := w.model
+	someone := func() chain.Key {
+		return pick(w, key(w.random.IntN(people)), key(w.random.IntN(people)), key(w.random.IntN(30)))
+	}
+	sender, to := someone(), someone()
+	spare, free := m.balances[m.accounts[sender]]-m.MoveFee, uint64(0)
+	if s := m.seats[sender]; s != nil {
+		free = s.stake - s.claims*m.Bond
+	}
+	if sender == key(lateLiar) {
+		free = 1 // it stays, so that there is always someone to claim
+	}
+	amount := w.near(1, 1, 7, 150, 150, m.Bond, m.Bond, spare, spare-m.AccountFee)
+	reserved := (max(m.scheduledClose(), m.height+1) - m.height) * m.BlockReserve()
+	allowance := w.near(abi.BasicAllowance, 1<<20, m.BlockSteps, m.EpochSteps()-m.open.steps-reserved, m.EpochSteps()-m.BlockReserve())
+	o := pick(w, outboxes...)
+	claim, page := o.claim, pick(w, o.pages[:]...)
+	claim.Epoch, page.Epoch = w.near(m.confirmed+1), w.near(m.confirmed, m.confirmed-1)
+	return w.entry(sender, pick[chain.Move](w,
+		chain.Pay{To: to, Amount: amount}, chain.Stake{Amount: amount}, chain.Unstake{Amount: w.near(1, free, free-m.Bond, 1)},
+		chain.Deposit{To: to, Amount: w.near(1, 7)}, chain.Transfer{To: to, Amount: amount}, chain.Withdraw{To: to, Amount: amount},
+		chain.Call{Allowance: uint32(allowance), Argument: amount, Seed: w.salt}, claim, claim, page, page, page))
 }

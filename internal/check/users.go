@@ -97,14 +97,13 @@ func (m *model) unstake(sender chain.Key, amount uint64) *breach {
 		return broke(UnbondedMove, "its sender has no seat")
 	case amount > s.stake-s.claims*m.Bond:
 		return broke(UnbondedMove, "it takes %d from a stake of %d, of which %d is locked", amount, s.stake, s.claims*m.Bond)
-	}
-	if b := m.charge(m.accounts[sender], m.MoveFee, 0); b != nil {
-		return b
+	case m.balances[m.accounts[sender]]+amount < m.MoveFee:
+		return broke(IllegalMove, "its sender's balance and the %d that it takes do not cover the fee", amount)
 	}
 	s.stake -= amount
 	m.balances[m.accounts[sender]] += amount
 	m.vacateIfShort(sender)
-	return nil
+	return m.charge(m.accounts[sender], m.MoveFee, 0)
 }
 
 // send admits a deposit, a transfer or a withdrawal.

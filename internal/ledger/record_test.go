@@ -21,6 +21,7 @@ func (w *world) record(epoch uint64) *chain.Block {
 	if err := w.Apply(b); err != nil {
 		w.t.Fatalf("%v", err)
 	}
+	w.checkEpochs(b)
 	return b
 }
 

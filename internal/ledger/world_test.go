@@ -50,6 +50,10 @@ type world struct {
 	genesis *genesis.Genesis
 	salt    uint64
 
+	// What the blocks so far have told.
+	head   chain.Header
+	epochs []toldEpoch
+
 	noRecords bool // otherwise each state is recorded in the block after its confirmation
 }
 
@@ -114,6 +118,7 @@ func (w *world) try(entries ...chain.Entry) (*chain.Block, []chain.Reason) {
 	if got := w.money(); got != supply {
 		w.t.Fatalf("after block %d there is %d in all, not %d", b.Height, got, supply)
 	}
+	w.checkEpochs(b)
 	return b, reasons
 }
 

@@ -1,0 +1,101 @@
+package chain_test
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+)
+
+func TestTheReferenceConstantsAreThoseOfTheProtocol(t *testing.T) {
+	var want chain.Constants
+	must(t, json.Unmarshal([]byte(`{
+		"block_time": "2s", "block_moves": 2048, "lane_moves": 1536, "lane_bytes": 8388608, "epoch_blocks": 1800,
+		"trace_bits": 32, "split_levels": 7, "block_steps": 67108864, "reserved_withdrawals": 512, "seats": 200,
+		"claim_quota": 16, "window": 300, "ticks_per_move": 2, "censorship_budget": 90, "absence_budget": 120,
+		"bond": 10000000, "move_fee": 1, "account_fee": 100, "move_lifetime": 1000}`), &want))
+	if got := chain.Reference(); got != want {
+		t.Fatalf("%+v", got)
+	}
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestEachConstantIsTakenInItsRangeAndNowhereElse(t *testing.T) {
+	const most = 1 << 24
+	for key, limits := range map[string][2]int64{
+		"trace_bits": {10, 32}, "split_levels": {1, 7}, "lane_moves": {1, most}, "block_moves": {1537, most},
+		"lane_bytes": {80 << 10, 8 << 20}, "epoch_blocks": {1, most}, "block_steps": {256, 1 << 32},
+		"seats": {1, 4096}, "claim_quota": {1, 4096}, "window": {1, most}, "ticks_per_move": {1, most},
+		"censorship_budget": {0, most}, "absence_budget": {0, most},
+		"bond": {1, 1 << 48}, "move_fee": {0, 1 << 32}, "account_fee": {0, 1 << 32}, "move_lifetime": {2, most},
+	} {
+		low, high := limits[0], limits[1]
+		for _, value := range []int64{max(low-1, 0), low, high, high + 1} {
+			c := chain.Reference()
+			must(t, json.Unmarshal(fmt.Appendf(nil, `{%q: %d}`, key, value), &c))
+			err := c.Validate()
+			if refused := err != nil && strings.HasPrefix(err.Error(), key+" is "); refused != (value < low || value > high) {
+				t.Errorf("%s = %d: %v", key, value, err)
+			}
+		}
+	}
+	c := chain.Reference()
+	c.BlockTime = chain.Duration(time.Millisecond)
+	must(t, c.Validate())
+	if c.BlockTime--; c.Validate() == nil {
+		t.Error("a block time under a millisecond was taken")
+	}
+	c = chain.Reference()
+	if c.Window = 100; !errors.Is(c.Validate(), chain.ErrUnsafe) {
+		t.Errorf("a window far too short: %v", c.Validate())
+	}
+}
+
+func TestAnEpochAdmitsWhatItsTightestLimitAllows(t *testing.T) {
+	for name, want := range map[string]struct {
+		traceBits                int
+		epochBlocks              uint64
+		steps, messages, reserve uint64
+	}{
+		"its blocks":     {32, 1800, 63<<26 - 256, 1800 * 2048, 512 * 128},
+		"the inbox":      {32, 3000, 63<<26 - 256, abi.MaxMessages, 512 * 128},
+		"a small trace":  {24, 1800, 63<<18 - 256, 129022, 35 * 128},
+		"one long block": {16, 1, 63<<10 - 256, 502, 251 * 128},
+	} {
+		c := chain.Reference()
+		c.TraceBits, c.EpochBlocks = want.traceBits, want.epochBlocks
+		if c.EpochSteps() != want.steps || c.EpochMessages() != want.messages || c.BlockReserve() != want.reserve {
+			t.Errorf("%s: %d steps, %d messages, and %d steps in reserve", name, c.EpochSteps(), c.EpochMessages(), c.BlockReserve())
+		}
+	}
+}
+
+func TestALaneIsFullAtItsLastMove(t *testing.T) {
+	if c := chain.Reference(); c.LaneFull(1535, 0) || !c.LaneFull(1536, 0) || !c.LaneFull(1537, 0) {
+		t.Fatal("the lane fills elsewhere")
+	}
+}
+
+func TestADurationWithoutAUnitIsInSeconds(t *testing.T) {
+	for text, want := range map[string]string{"2": "2s", "0.25": "250ms", "100ms": "100ms"} {
+		var d chain.Duration
+		must(t, d.UnmarshalText([]byte(text)))
+		if got, _ := d.MarshalText(); string(got) != want {
+			t.Errorf("%s was read as %s", text, got)
+		}
+	}
+	if new(chain.Duration).UnmarshalText([]byte("soon")) == nil {
+		t.Error("a word was read as a duration")
+	}
+}

@@ -1,0 +1,222 @@
+package chain_test
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding"
+	"encoding/binary"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/wire"
+)
+
+// littleEndian lays out fixed-size values one after another.
+func littleEndian(values ...any) (b []byte) {
+	for _, v := range values {
+		b, _ = binary.Append(b, binary.LittleEndian, v)
+	}
+	return b
+}
+
+func TestAnEnvelopeIsLaidOutAsTheAPISays(t *testing.T) {
+	to, sender := chain.Key{7}, secret.Public().(ed25519.PublicKey)
+	e := envelope(chain.Withdraw{To: to, Amount: 2500})
+	withdrawal := littleEndian(uint8(6), to, uint64(2500))
+	body := littleEndian(here, []byte(sender), e.Expiry, e.Salt, uint32(1), withdrawal)
+	digest := sha256.Sum256(body)
+	if want := append(body, ed25519.Sign(secret, append([]byte("kestrel envelope\x00"), digest[:]...))...); !bytes.Equal(e.Encode(), want) {
+		t.Errorf("it is\n%x, not\n%x", e.Encode(), want)
+	}
+	if e.Entries()[0].ID(here) != sha256.Sum256(littleEndian(here, []byte(sender), e.Expiry, e.Salt, withdrawal)) {
+		t.Error("its id does not cover the chain, the sender, the expiry, the salt and the move")
+	}
+}
+
+func TestMessagesAndRecordsAreLaidOutAsTheGuestReadsThem(t *testing.T) {
+	m := chain.Message{Kind: 0x04030201, Allowance: 0x08070605, From: 0x0c0b0a09, To: 0x100f0e0d, Amount: 1<<63 + 17, Seed: 1<<62 + 18}
+	if chunk := m.Chunk(); !bytes.Equal(chunk[:], littleEndian(m)) || chain.ParseMessage(chunk) != m {
+		t.Errorf("the message is %s", chunk)
+	}
+	r, page := chain.Record{Status: 0x04030201, To: 0x08070605, Amount: 1<<63 + 9}, new(chain.Page)
+	if copy(page[3*16:], littleEndian(r)); chain.RecordAt(page, 3) != r || !bytes.Equal(r.Append(nil), littleEndian(r)) {
+		t.Errorf("the record is %x", r.Append(nil))
+	}
+	for withdrawals, want := range map[uint32]uint32{0: 0, 1: 1, 129: 2} {
+		if got := chain.Pages(withdrawals); got != want {
+			t.Errorf("%d withdrawals take %d pages", withdrawals, got)
+		}
+	}
+	for status := range uint32(5) {
+		if paid := (chain.Payout{Record: chain.Record{Status: status}}).Paid(); paid != (status == 1) {
+			t.Errorf("with status %d, paid is %v", status, paid)
+		}
+	}
+}
+
+func TestEachKindHasItsNumberNameAndLane(t *testing.T) {
+	var got []string
+	for _, m := range moves {
+		k := m.Kind()
+		got = append(got, fmt.Sprint(uint8(k), " ", k, map[bool]string{true: " game"}[k.Game()], map[bool]string{true: " message"}[k.Message()]))
+	}
+	want := "1 pay, 2 stake, 3 unstake, 4 deposit message, 5 transfer message, 6 withdraw message, 7 call message, " +
+		"8 claim game, 9 split game, 10 prove game, 11 pay_page game"
+	if strings.Join(got, ", ") != want {
+		t.Errorf("%q", got)
+	}
+}
+
+func TestEveryReasonHasANameOfItsOwnAndAMeaning(t *testing.T) {
+	r := chain.OK
+	for ; !strings.HasPrefix(r.String(), "reason_"); r++ {
+		read := r + 1
+		text, _ := r.MarshalText()
+		meaning, named := strings.CutPrefix(r.Error(), r.String()+": ")
+		if err := read.UnmarshalText(text); err != nil || read != r || !named || !strings.Contains(meaning, " ") || strings.Contains(r.String(), " ") {
+			t.Errorf("reason %d, %q, is read back as %d: %v", r, r.Error(), read, err)
+		}
+	}
+	if r <= chain.Refuted || chain.Reason(200).String() != "reason_200" || new(chain.Reason).UnmarshalText([]byte("no such")) == nil {
+		t.Errorf("the names end at %d, or an unknown reason is taken for a known one", r)
+	}
+	if (chain.Receipt{}).Saved() || !(chain.Receipt{Height: 1}).Saved() {
+		t.Error("a move is saved exactly when its receipt names a block")
+	}
+}
+
+func TestKeysAndIDsAreReadBackFromTheirText(t *testing.T) {
+	type text interface {
+		encoding.TextMarshaler
+		encoding.TextUnmarshaler
+		fmt.Stringer
+	}
+	for written, read := range map[text]text{new(chain.KeyOf(secret)): new(chain.Key), &chain.ID{1}: new(chain.ID), &chain.MoveID{2}: new(chain.MoveID)} {
+		b, _ := written.MarshalText()
+		if err := read.UnmarshalText(b); err != nil || !reflect.DeepEqual(read, written) || written.String() != string(b) {
+			t.Errorf("%s was read as %s: %v", written, read, err)
+		}
+		if read.UnmarshalText(b[1:]) == nil {
+			t.Errorf("%s was read", b[1:])
+		}
+	}
+}
+
+func TestEnvelopesAndMovesAreTakenUpToTheirLimits(t *testing.T) {
+	proof := func(size int) chain.Move { return chain.Prove{Witness: make([]byte, size-chain.Size(chain.Prove{}))} }
+	ofSize := func(size int) []chain.Move {
+		size -= len(envelope().Encode())
+		return append(slices.Repeat([]chain.Move{proof(40 << 10)}, size/(40<<10)), proof(size%(40<<10)))
+	}
+	for name, c := range map[string]struct{ most, tooMuch []chain.Move }{
+		"a proof":      {[]chain.Move{proof(40 << 10)}, []chain.Move{proof(40<<10 + 1)}},
+		"another move": {[]chain.Move{chain.Split{Spans: make([]chain.Hash, 166)}}, []chain.Move{chain.Split{Spans: make([]chain.Hash, 167)}}},
+		"moves":        {slices.Repeat(moves[8:9], 2048), slices.Repeat(moves[8:9], 2049)},
+		"bytes":        {ofSize(4 << 20), ofSize(4<<20 + 1)},
+	} {
+		if e, reason := chain.Open(envelope(c.most...).Encode(), here); reason != chain.OK || len(e.Entries()) != len(c.most) {
+			t.Errorf("%s, at the limit: %v", name, reason)
+		}
+		if _, reason := chain.Open(envelope(c.tooMuch...).Encode(), here); reason != chain.Oversized {
+			t.Errorf("%s, past the limit: %v", name, reason)
+		}
+	}
+	unknown := envelope(moves[1]).Encode()
+	unknown[32+32+8+8+4] = 200
+	if _, reason := chain.DecodeEnvelope(unknown); reason != chain.Malformed {
+		t.Errorf("a move of no known kind: %v", reason)
+	}
+}
+
+// A decoder refuses a list that is longer than the rest of its input could hold.
+// If it took the items to be larger than they are, it would refuse only long lists.
+func TestBlocksOfManySmallItemsSurvive(t *testing.T) {
+	const n = 1000
+	sample := sampleBlock()
+	o := sample.Outcome
+	for i, b := range []chain.Block{
+		{},
+		{Entries: slices.Repeat(sample.Entries[1:2], n)},
+		{Outcome: chain.Outcome{Messages: slices.Repeat(o.Messages, n)}},
+		{Outcome: chain.Outcome{Payouts: slices.Repeat(o.Payouts, n)}},
+		{Outcome: chain.Outcome{Game: chain.GameChanges{Claims: slices.Repeat(o.Game.Claims, n)}}},
+		{Outcome: chain.Outcome{Game: chain.GameChanges{Bisections: slices.Repeat(o.Game.Bisections, n)}}},
+		{Outcome: chain.Outcome{Game: chain.GameChanges{Proofs: slices.Repeat(o.Game.Proofs, n)}}},
+	} {
+		if got, err := chain.DecodeBlock(b.Encode()); err != nil || !reflect.DeepEqual(*got, b) {
+			t.Errorf("block %d: %v", i, err)
+		}
+	}
+}
+
+func TestNoByteOfABlockChangesUnnoticed(t *testing.T) {
+	b := sampleBlock()
+	b.Entries = b.Entries[:len(b.Entries)-1] // a page is long, and an envelope's test covers it
+	b.Body, b.Results = chain.BodyDigest(b.Entries), b.Outcome.Digest()
+	data := b.Encode()
+	for i := range data {
+		data[i] ^= 1
+		if got, err := chain.DecodeBlock(data); err == nil && got.Verify() == nil && got.Hash() == b.Hash() {
+			t.Fatalf("byte %d can be changed", i)
+		}
+		data[i] ^= 1
+		if _, err := chain.DecodeBlock(data[:i]); err == nil {
+			t.Fatalf("its first %d bytes are a block", i)
+		}
+	}
+}
+
+func TestABlockHoldsOnlyBisectionsThatCanBeMade(t *testing.T) {
+	for name, made := range map[string]chain.Bisection{
+		"of a leaf":                    {},
+		"into halves that do not pack": {Node: chain.Node{Height: 1}, Left: chain.Hash{31: 1}},
+	} {
+		b := chain.Block{Outcome: chain.Outcome{Game: chain.GameChanges{Bisections: []chain.Bisection{made}}}}
+		if _, err := chain.DecodeBlock(b.Encode()); err == nil {
+			t.Errorf("a bisection %s was read", name)
+		}
+	}
+}
+
+func TestTheRightChildsBaseCommitsToTheLeft(t *testing.T) {
+	b := chain.Bisection{Node: chain.Node{Epoch: 5, Start: 64, Height: 4, Base: chain.Hash{1}}, Left: chain.Hash{2}, Right: chain.Hash{3}}
+	left, right := b.Children()
+	if left != (chain.Node{Epoch: 5, Start: 64, Height: 3, Base: b.Node.Base, Span: b.Left}) ||
+		right != (chain.Node{Epoch: 5, Start: 72, Height: 3, Base: merkle.Pair(b.Node.Base, b.Left), Span: b.Right}) {
+		t.Errorf("the children are %+v and %+v", left, right)
+	}
+}
+
+func TestANameSaysWhatAMoveIsAboutAndIsReadBack(t *testing.T) {
+	for i, want := range []chain.Name{
+		{Kind: chain.KindClaim, Node: chain.Node{Epoch: 1, Span: chain.Hash{2}}},
+		{Kind: chain.KindSplit, Node: node},
+		{Kind: chain.KindProve, Node: node},
+		{Kind: chain.KindPayPage, Node: chain.Node{Epoch: 1}, Page: 2},
+	} {
+		if got := chain.NameOf(moves[7+i]); got != want {
+			t.Errorf("the name is %+v, not %+v", got, want)
+		}
+		names, w := slices.Repeat([]chain.Name{want}, 20), wire.Writer{}
+		chain.WriteNames(&w, names)
+		if size := (len(w) - 4) / 20; size > chain.MaxNameSize || want.Kind == chain.KindSplit && size != chain.MaxNameSize {
+			t.Errorf("the name of a %s takes %d bytes", want.Kind, size)
+		}
+		if r := wire.NewReader(w); !slices.Equal(chain.ReadNames(r, 20), names) || r.Done() != nil {
+			t.Errorf("names of a %s are not read back", want.Kind)
+		}
+		if r := wire.NewReader(w); chain.ReadNames(r, 19) != nil || r.Done() == nil {
+			t.Error("more names were read than the limit allows")
+		}
+	}
+	r := wire.NewReader(littleEndian(uint32(13), bytes.Repeat([]byte{byte(chain.KindPay)}, 13*13)))
+	if chain.ReadNames(r, 20); r.Len(0) != 0 {
+		t.Error("reading went on after the name of a user's move")
+	}
+}
