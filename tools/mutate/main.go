@@ -30,14 +30,14 @@ import (
 // tests get a turn when its own pass. Names are the last part of an import path,
 // so a package may move to another folder.
 var guarded = map[string][]string{
-	"chain":  {"ledger"},
+	"chain":  {"check", "ledger"},
 	"door":   nil,
 	"game":   {"ledger", "check"},
 	"judge":  nil,
-	"ledger": nil,
+	"ledger": {"check"},
 	"merkle": {"judge"},
 	"pool":   nil,
-	"trace":  {"ledger", "judge"},
+	"trace":  {"judge"},
 	"wire":   {"chain"},
 }
 

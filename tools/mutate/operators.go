@@ -44,6 +44,10 @@ func (e *editor) visit(node ast.Node) bool {
 	case *ast.BranchStmt:
 		e.operator(n.TokPos, n.Tok)
 	case *ast.ReturnStmt:
+		if last := len(n.Results) - 1; last > 0 && e.text(n.Results[last]) == "false" {
+			e.expression(n.Results[last])
+			return false // nobody reads the values that come with a refusal
+		}
 		e.results(n.Results)
 	case ast.Expr:
 		return e.expression(n)

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -36,7 +37,7 @@ type suite struct {
 // suites builds and runs the tests of some packages, which must pass.
 func (m *module) suites(ctx context.Context, names []string) (suites []suite, err error) {
 	for _, name := range names {
-		s, program := suite{cpuLimit: time.Hour}, filepath.Join(m.scratch, "test")
+		s, program := suite{cpuLimit: time.Hour}, filepath.Join(m.scratch, name+".test")
 		if s.goPackage, err = m.find(name); err != nil {
 			return nil, err
 		}
@@ -71,6 +72,9 @@ func (m *module) build(ctx context.Context, s suite, overlay, program string) (d
 		return digest, fmt.Errorf("building the tests of %s: %w\n%s", s.ImportPath, err, out)
 	}
 	built, err := os.ReadFile(program)
+	if errors.Is(err, fs.ErrNotExist) {
+		return digest, fmt.Errorf("%s has no tests", s.ImportPath)
+	}
 	return sha256.Sum256(built), err
 }
 
