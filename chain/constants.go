@@ -42,10 +42,6 @@ type Constants struct {
 	CensorshipBudget uint64 `json:"censorship_budget" toml:"censorship_budget"`
 	AbsenceBudget    uint64 `json:"absence_budget" toml:"absence_budget"`
 
-	// TickingFullBlocks is how many full blocks of a game are ticks all the same.
-	// They shorten the wait, and each may be a tick for the lies.
-	TickingFullBlocks uint64 `json:"ticking_full_blocks" toml:"ticking_full_blocks"`
-
 	// Money is counted in cents.
 	Bond       uint64 `json:"bond" toml:"bond"`
 	MoveFee    uint64 `json:"move_fee" toml:"move_fee"`
@@ -132,7 +128,7 @@ func (c Constants) Bounds() Bounds {
 		Proofs:     n - 1,
 		SendTicks:  2 * c.TicksPerMove,
 	}
-	b.StallTicks = b.PathMoves*c.TicksPerMove + c.CensorshipBudget + c.AbsenceBudget + c.TickingFullBlocks
+	b.StallTicks = b.PathMoves*c.TicksPerMove + c.CensorshipBudget + c.AbsenceBudget
 	b.SmallMoveBlocks = c.blocksFilled(b.SmallMoves, MaxMoveSize)
 	b.ProofBlocks = c.blocksFilled(b.Proofs, MaxProofSize)
 	b.PayoutBlocks = c.blocksFilled(2*ceilDiv(c.EpochMessages(), abi.PageRecords), MaxMoveSize)

@@ -35,8 +35,6 @@ type constantFlags struct {
 	CensorshipBudget uint64 `default:"90" help:"Ticks in which honest moves may be kept out."`
 	AbsenceBudget    uint64 `default:"120" help:"Ticks in which the honest validator may be away."`
 
-	TickingFullBlocks uint64 `default:"0" help:"Full blocks of a game that are ticks all the same."`
-
 	Bond       uint64 `default:"10000000" help:"The bond in force, in cents."`
 	MoveFee    uint64 `default:"1" help:"The fee for a user's move, in cents."`
 	AccountFee uint64 `default:"100" help:"The fee for opening an account, in cents."`

@@ -16,7 +16,6 @@ type game struct {
 	context     trace.Context
 	window      uint64
 	splitLevels int
-	tickedFull  uint64
 
 	nodes     map[chain.Node]*node
 	positions map[chain.Node]*position // keyed by a node without its span

@@ -104,10 +104,6 @@ func (m *model) take(e chain.Entry) *breach {
 func (m *model) endBlock() chain.Outcome {
 	m.outcome.Tick = m.used.laneMoves < m.LaneMoves && m.used.laneBytes+largestProof <= m.LaneBytes
 	if m.game != nil {
-		if !m.outcome.Tick && m.game.tickedFull < m.TickingFullBlocks {
-			m.outcome.Tick = true
-			m.game.tickedFull++
-		}
 		m.outcome.Game, m.game.changes = m.game.changes, chain.GameChanges{}
 		m.game.endBlock(m.outcome.Tick)
 		if winner := m.game.winner(); winner != nil {

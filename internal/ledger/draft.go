@@ -147,9 +147,6 @@ func (d *Draft) seal(timeMillis int64) *chain.Block {
 	l, out := d.l, &d.outcome
 	out.Tick = !d.LaneFull()
 	if l.game != nil {
-		if !out.Tick && l.tickedFull < l.constants.TickingFullBlocks {
-			out.Tick, l.tickedFull = true, l.tickedFull+1
-		}
 		out.Game = l.game.EndBlock(out.Tick)
 		if winner, ok := l.game.Winner(); ok {
 			d.confirm(winner)

@@ -68,7 +68,6 @@ func (d *Draft) close() {
 	d.outcome.Closed = &chain.Close{
 		Epoch: e.Number, Start: e.Start, Inbox: e.Inbox, Messages: e.Messages, Withdrawals: e.Withdrawals,
 	}
-	l.tickedFull = 0
 	epochs, withdrew := l.epochs, l.withdrew
 	d.onUndo(func() { l.epochs, l.withdrew = epochs, withdrew })
 	l.epochs = append(l.epochs, Epoch{Number: e.Number + 1, OpenedAt: d.height + 1})

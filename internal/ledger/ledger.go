@@ -41,11 +41,10 @@ type Ledger struct {
 
 // counters is the part of the state that a draft saves by copying.
 type counters struct {
-	head       chain.Header
-	tickedFull uint64 // full blocks of this game that were ticks
-	totals     Totals
-	state      chain.Hash // the last confirmed end state
-	inbox      inbox
+	head   chain.Header
+	totals Totals
+	state  chain.Hash // the last confirmed end state
+	inbox  inbox
 }
 
 // Totals is the money that is in no account and no seat.

@@ -89,7 +89,7 @@ func writeCounters(w *wire.Writer, c *counters) {
 	for _, h := range []chain.Hash{c.head.Parent, c.head.Body, c.head.Results, c.state} {
 		w.B32(h)
 	}
-	for _, n := range []uint64{c.tickedFull, c.totals.Escrow, c.totals.Fees, c.totals.Burnt, c.inbox.steps, c.inbox.tree.Len} {
+	for _, n := range []uint64{c.totals.Escrow, c.totals.Fees, c.totals.Burnt, c.inbox.steps, c.inbox.tree.Len} {
 		w.U64(n)
 	}
 	for _, peak := range c.inbox.tree.Peaks {
@@ -100,7 +100,6 @@ func writeCounters(w *wire.Writer, c *counters) {
 func readCounters(r *wire.Reader) (c counters) {
 	c.head = chain.Header{Height: r.U64(), Time: int64(r.U64()), Recorded: r.U64(), Parent: r.B32(), Body: r.B32(), Results: r.B32()}
 	c.state = r.B32()
-	c.tickedFull = r.U64()
 	c.totals = Totals{r.U64(), r.U64(), r.U64()}
 	c.inbox.steps, c.inbox.tree.Len = r.U64(), r.U64()
 	for i := range c.inbox.tree.Peaks {
