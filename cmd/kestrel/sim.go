@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/sim"
 )
 
@@ -13,6 +14,8 @@ type simCmd struct {
 	Games          int     `default:"10000" help:"How many games to play."`
 	Seed           uint64  `default:"1" help:"Seed of the games."`
 	Replay         *uint64 `placeholder:"GAME" help:"Play only this game of the seed, and print its scenario and its blocks."`
+	Longest        bool    `help:"Search for the attack that makes the wait longest, at the reference constants with a fiftieth of the claims and of the lane."`
+	Lag            uint64  `default:"1" help:"With --longest, the blocks that the honest validator takes over a move: 1 or 2."`
 	Overspend      bool    `help:"Censor beyond the budget, to see a lie win."`
 	FullBlocksTick bool    `help:"Let full blocks tick, to see a lie win."`
 	jsonFlag
@@ -24,6 +27,9 @@ func (c *simCmd) Validate() error {
 	if c.Games < 1 {
 		return errors.New("--games must be at least 1")
 	}
+	if most := chain.Reference().TicksPerMove; c.Lag < 1 || c.Lag > most {
+		return fmt.Errorf("--lag must be between 1 and %d", most)
+	}
 	return nil
 }
 
@@ -31,6 +37,9 @@ func (c *simCmd) Run(ctx context.Context) error {
 	flaws := sim.Flaws{Overspend: c.Overspend, FullBlocksTick: c.FullBlocksTick}
 	if c.Replay != nil {
 		return c.replay(sim.Draw(c.Seed, *c.Replay, flaws))
+	}
+	if c.Longest {
+		return c.search(ctx)
 	}
 	r, err := sim.Run(ctx, c.Seed, c.Games, flaws)
 	if err != nil {
@@ -45,6 +54,18 @@ func (c *simCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("%w; to see how, add --replay %d", errViolated, r.Examples[0].Game)
 	}
 	return err
+}
+
+// search prints the worst plan that it finds, and its result, as JSON.
+func (c *simCmd) search(ctx context.Context) error {
+	worst, err := sim.Longest(ctx, sim.Miniature(c.Seed, c.Lag), c.Games)
+	if err != nil {
+		return err
+	}
+	if err := printJSON(worst); err != nil || len(worst.Result.Violations) == 0 {
+		return err
+	}
+	return errViolated
 }
 
 func printSimReport(r *sim.Report) {

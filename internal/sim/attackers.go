@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -62,6 +63,8 @@ func (b *band) invent() *story {
 		at = r.lies[0].at ^ at%8
 	case b.Place == Nested && len(r.lies) > 0:
 		from = pick(rng, r.lies...)
+	case b.Place == Paired:
+		from, at = b.nextPair()
 	}
 	if rng.IntN(2) == 0 {
 		from = from.paying(theft)
@@ -69,6 +72,17 @@ func (b *band) invent() *story {
 	lie := from.fork(at, 1+rng.Uint64N(2))
 	r.lies = append(r.lies, lie)
 	return lie
+}
+
+// nextPair says which story the next paired lie leaves, and where. Each time that
+// the lies double, they part twice as far into the history.
+func (b *band) nextPair() (from *story, at uint64) {
+	made := len(b.stories)
+	if made == 0 {
+		return b.r.truth, 0
+	}
+	doublings, toCome := bits.Len(uint(made))-1, bits.Len(uint(b.Lies-1))-bits.Len(uint(made))
+	return b.stories[made-1<<doublings], 1 << (b.r.truth.bits - 1) >> toCome
 }
 
 // play defends the band's stories as the honest strategy would, but only with
@@ -114,7 +128,7 @@ func (b *band) ready() bool {
 func (b *band) wants(n chain.Node) bool {
 	rival, contested := b.r.trueRival(n)
 	switch {
-	case n.Height < b.Floor, n.Height == 0 && contested && rival != n:
+	case n.Height < b.Floor, n.Height == 0 && (contested && rival != n || b.r.game.Ticks() < b.ProofsFrom):
 		return false
 	case b.Tactic == Lie && !b.SelfPlay && (!contested || rival == n):
 		return false

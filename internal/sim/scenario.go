@@ -42,6 +42,8 @@ type Group struct {
 	Lies     int   `json:"lies"`
 	Place    Place `json:"place"`
 	SelfPlay bool  `json:"self_play"` // it also answers true nodes, and false ones that have no true rival
+
+	ProofsFrom uint64 `json:"proofs_from"` // it proves nothing until the game's clock shows this
 }
 
 // Tactic is what a group does.
@@ -78,6 +80,7 @@ const (
 	Clustered Place = "clustered" // within eight leaves
 	Edges     Place = "edges"     // at a multiple of a power of two, or just before it
 	Nested    Place = "nested"    // each lie is an earlier lie with one more leaf changed
+	Paired    Place = "paired"    // all share the first leaf, and then part two by two, which allows the most moves
 )
 
 // Outage is how one budget is spent in each epoch.

@@ -7,7 +7,8 @@
 //
 // A Scenario is plain data: the constants, the groups that attack, and how the
 // two budgets are spent. Draw makes one from a seed and a number, and Play gives
-// the same Result for it every time.
+// the same Result for it every time. Longest changes one step by step instead, in
+// search of the longest wait.
 package sim
 
 import (
