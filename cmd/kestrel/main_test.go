@@ -75,7 +75,7 @@ func startChainWith(t *testing.T, change func(*cluster.Plan)) *terminal {
 	must(t, os.Symlink(program, filepath.Join(dir, "kestrel")))
 	return &terminal{t, ctx, dir, append(os.Environ(),
 		"PATH="+dir+string(os.PathListSeparator)+os.Getenv("PATH"),
-		"KESTREL_REPLICAS="+strings.Join(addrs[:3], ","), "KESTREL_WATCHERS="+addrs[6], "KESTREL_KEY="+cluster.TreasuryKey,
+		"KESTREL_REPLICAS="+strings.Join(addrs[:3], ","), "KESTREL_WATCHERS="+addrs[9], "KESTREL_KEY="+cluster.TreasuryKey,
 	), nodes}
 }
 
