@@ -14,10 +14,14 @@
 package client
 
 import (
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"net/url"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -34,8 +38,7 @@ const maxAnswer = 64 << 20
 // Client talks to the ledger. It is safe for concurrent use.
 type Client struct {
 	replicas []replica
-	http     *http.Client
-	ownsHTTP bool
+	link
 
 	height    atomic.Uint64 // the highest in any answer
 	blockTime atomic.Int64  // 0 until a replica has said
@@ -50,12 +53,57 @@ type replica struct {
 	api.LedgerClient
 }
 
-// Option changes what Dial returns.
-type Option func(*Client)
+// link is how nodes are reached.
+type link struct {
+	http     *http.Client
+	ownsHTTP bool
+	roots    *x509.CertPool
+}
+
+// Option changes what Dial or DialWatcher returns.
+type Option func(*link)
 
 // WithHTTPClient sends all requests through h, which should speak HTTP/2.
-func WithHTTPClient(h *http.Client) Option {
-	return func(c *Client) { c.http, c.ownsHTTP = h, false }
+func WithHTTPClient(h *http.Client) Option { return func(l *link) { l.http = h } }
+
+// WithRoots trusts only nodes for which one of roots vouches, and dials every
+// host:port with TLS. Without it, only https:// addresses are dialled with TLS,
+// and the system's roots are trusted.
+func WithRoots(roots *x509.CertPool) Option { return func(l *link) { l.roots = roots } }
+
+// WithCAFile is WithRoots for the certificates in a PEM file. An empty path changes nothing.
+func WithCAFile(path string) (Option, error) {
+	if path == "" {
+		return func(*link) {}, nil
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("reading the certificates to trust: %w", err)
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(text) {
+		return nil, fmt.Errorf("%s holds no certificate in PEM", path)
+	}
+	return WithRoots(roots), nil
+}
+
+func newLink(options []Option) (l link) {
+	for _, option := range options {
+		option(&l)
+	}
+	if l.http == nil {
+		transport := NewTransport()
+		transport.TLSClientConfig = &tls.Config{RootCAs: l.roots}
+		l.http, l.ownsHTTP = &http.Client{Transport: transport}, true
+	}
+	return l
+}
+
+func (l link) url(addr string) string {
+	if l.roots != nil && !strings.Contains(addr, "://") {
+		return "https://" + addr
+	}
+	return URL(addr)
 }
 
 // Dial returns a client of the replicas at addrs, each a host:port or a URL,
@@ -64,15 +112,12 @@ func Dial(addrs []string, options ...Option) (*Client, error) {
 	if len(addrs) == 0 {
 		return nil, errors.New("no replica's address was given")
 	}
-	c := &Client{http: &http.Client{Transport: NewTransport()}, ownsHTTP: true}
-	for _, option := range options {
-		option(c)
-	}
+	c := &Client{link: newLink(options)}
 	for _, addr := range addrs {
-		if _, err := url.Parse(URL(addr)); err != nil {
+		if _, err := url.Parse(c.url(addr)); err != nil {
 			return nil, err
 		}
-		rpc := api.NewLedgerClient(c.http, URL(addr),
+		rpc := api.NewLedgerClient(c.http, c.url(addr),
 			connect.WithReadMaxBytes(maxAnswer), connect.WithAcceptCompression("gzip", nil, nil))
 		c.replicas = append(c.replicas, replica{addr, rpc})
 	}
@@ -95,11 +140,12 @@ func NewTransport() *http.Transport {
 	protocols.SetUnencryptedHTTP2(true)
 	protocols.SetHTTP2(true)
 	return &http.Transport{
-		Protocols:          &protocols,
-		DialContext:        (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
-		MaxConnsPerHost:    32, // or a burst of first calls would each dial
-		IdleConnTimeout:    time.Minute,
-		DisableCompression: true,
+		Protocols:           &protocols,
+		DialContext:         (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
+		TLSHandshakeTimeout: 10 * time.Second,
+		MaxConnsPerHost:     32, // or a burst of first calls would each dial
+		IdleConnTimeout:     time.Minute,
+		DisableCompression:  true,
 		HTTP2: &http.HTTP2Config{
 			MaxReadFrameSize: 1 << 20,
 			SendPingTimeout:  5 * time.Second,
@@ -114,7 +160,7 @@ func (c *Client) Len() int { return len(c.replicas) }
 // Pin returns a client that uses only the i'th of c's addresses, counting from
 // 0. It shares c's connections, but not the height that c has seen.
 func (c *Client) Pin(i int) *Client {
-	pinned := &Client{replicas: c.replicas[i : i+1], http: c.http, visit: newVisit(0)}
+	pinned := &Client{replicas: c.replicas[i : i+1], link: link{http: c.http}, visit: newVisit(0)}
 	pinned.blockTime.Store(c.blockTime.Load())
 	return pinned
 }

@@ -25,9 +25,9 @@ type Watcher struct {
 
 // DialWatcher returns a client of the watcher at addr, a host:port or a URL.
 // It connects only when it is first used.
-func DialWatcher(addr string) *Watcher {
-	h := &http.Client{Transport: NewTransport()}
-	return &Watcher{addr, h, api.NewWatcherClient(h, URL(addr),
+func DialWatcher(addr string, options ...Option) *Watcher {
+	l := newLink(options)
+	return &Watcher{addr, l.http, api.NewWatcherClient(l.http, l.url(addr),
 		connect.WithReadMaxBytes(maxWatcherAnswer), connect.WithAcceptCompression("gzip", nil, nil))}
 }
 

@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 
+	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/guest"
 )
 
@@ -21,6 +22,21 @@ func (f jsonFlag) narration() io.Writer {
 		return os.Stderr
 	}
 	return os.Stdout
+}
+
+// caFlag gives a command --ca.
+type caFlag struct {
+	CA string `type:"path" placeholder:"FILE" help:"The certificate, in PEM, that vouches for the nodes. With it, they are dialled with TLS."`
+}
+
+// dial returns a client of the replicas, and the option with which to dial other nodes.
+func (f caFlag) dial(replicas []string) (*client.Client, client.Option, error) {
+	trust, err := client.WithCAFile(f.CA)
+	if err != nil {
+		return nil, nil, err
+	}
+	c, err := client.Dial(replicas, trust)
+	return c, trust, err
 }
 
 // guestFlag gives a command --guest.

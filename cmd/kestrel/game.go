@@ -15,17 +15,18 @@ type gameCmd struct {
 	Replicas []string      `default:"127.0.0.1:7401" placeholder:"ADDR" help:"The ledger's replicas; any of them will do."`
 	Watchers []string      `placeholder:"ADDR" help:"Validators or watchers, each of which is asked how it is doing."`
 	Timeout  time.Duration `default:"30s" help:"How long to try for an answer."`
+	caFlag
 	jsonFlag
 }
 
 func (c *gameCmd) Run(ctx context.Context) error {
-	ledger, err := client.Dial(c.Replicas)
+	ledger, trust, err := c.dial(c.Replicas)
 	if err != nil {
 		return err
 	}
 	t := explorer.Terminal{Ledger: ledger, Timeout: c.Timeout, Out: os.Stdout, JSON: c.JSON}
 	for _, addr := range c.Watchers {
-		t.Watchers = append(t.Watchers, client.DialWatcher(addr))
+		t.Watchers = append(t.Watchers, client.DialWatcher(addr, trust))
 	}
 	return t.Show(ctx, c.Epoch, c.Wait)
 }

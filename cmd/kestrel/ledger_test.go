@@ -100,7 +100,7 @@ func startFullLoad(t *testing.T) *fullLoad {
 	addrs, err := ports.Take(15)
 	must(t, err)
 	dir := t.TempDir()
-	layout := cluster.Layout{Replicas: addrs[:5], Peers: addrs[5:10], Doors: addrs[10:]}
+	layout := cluster.Layout{Replicas: addrs[:5], Peers: addrs[5:10], Doors: addrs[10:], Exempt: []string{"127.0.0.1"}}
 	authority, err := layout.Certify()
 	must(t, err)
 	l.genesis = loadGenesis(t, l.secrets, authority)

@@ -15,6 +15,7 @@ type walletFlags struct {
 	Replicas []string      `default:"127.0.0.1:7401" placeholder:"ADDR" help:"The ledger's replicas; any of them will do."`
 	Key      string        `type:"path" placeholder:"FILE" help:"Your key file."`
 	Timeout  time.Duration `default:"30s" help:"How long to try for an answer."`
+	caFlag
 	jsonFlag
 }
 
@@ -31,8 +32,8 @@ type watcherFlag struct {
 var errNoKey = errors.New("name your key file with --key or KESTREL_KEY; kestrel key new makes one")
 
 func (f walletFlags) reader() (*wallet.Wallet, error) {
-	c, err := client.Dial(f.Replicas)
-	return &wallet.Wallet{Ledger: c, Timeout: f.Timeout, Out: os.Stdout, JSON: f.JSON}, err
+	c, trust, err := f.dial(f.Replicas)
+	return &wallet.Wallet{Ledger: c, Dialling: []client.Option{trust}, Timeout: f.Timeout, Out: os.Stdout, JSON: f.JSON}, err
 }
 
 func (f signFlags) signer() (*wallet.Wallet, error) {

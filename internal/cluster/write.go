@@ -39,6 +39,8 @@ type Layout struct {
 	Keys       []ed25519.PrivateKey // of the first validators; the rest are watchers
 
 	Credentials []consensus.Credentials // of the replicas, from Certify
+	// Exempt lists the callers that no node's public port limits.
+	Exempt []string
 
 	// Route, if set, gives the address that one node dials to reach another at addr.
 	Route func(from, to *Node, addr string) (string, error)
@@ -114,6 +116,7 @@ func (w *writer) writeReplica(i int, papers consensus.Credentials) {
 		Genesis: GenesisDir, Credentials: credentialsDir, DataDir: dataDir,
 		Listen: listenAddr(n.API), PeerListen: listenAddr(n.Peer), SeatListen: listenAddr(n.Door),
 	}
+	config.Exempt = w.Exempt
 	for _, peer := range w.cluster.Replicas {
 		config.Peers = append(config.Peers, w.route(n, peer, peer.Peer))
 	}
@@ -126,6 +129,7 @@ func (w *writer) writeValidator(i int) {
 	replicas, validators := w.cluster.Replicas, w.cluster.Validators
 	n := validators[i]
 	config := validator.Config{Genesis: GenesisDir, DataDir: dataDir, Listen: listenAddr(n.API)}
+	config.Exempt = w.Exempt
 	for j := range replicas {
 		r := replicas[(i+j)%len(replicas)]
 		config.Replicas = append(config.Replicas, w.route(n, r, r.API))

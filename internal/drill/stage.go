@@ -132,6 +132,8 @@ func (s *stage) layOut(d *director) error {
 	layout := &s.layout
 	layout.Replicas, layout.Peers, layout.Doors, layout.Validators = addrs[:n], addrs[n:2*n], addrs[2*n:3*n], addrs[3*n:]
 	layout.Keys = s.keys
+	// The proxies stand for all the users' hosts at once. Floods come from other addresses.
+	layout.Exempt = []string{"127.0.0.1"}
 	taps := make([][n]*tap, s.Validators.Honest)
 	layout.Route = func(from, to *cluster.Node, addr string) (_ string, err error) {
 		v, r := slices.Index(layout.Validators[:len(taps)], from.API), slices.Index(layout.Replicas, addr)

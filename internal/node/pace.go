@@ -1,97 +1,220 @@
 package node
 
 import (
-	"maps"
+	"context"
+	"crypto/tls"
 	"net"
-	"sync"
+	"net/netip"
 	"time"
 )
 
-// Every limit on what a node holds comes too late for its processor: a call has
-// a goroutine before it can be refused, and enough of those starve the log. So
-// each host is read from, and written to, only so fast. Callers on the node's
-// own machine are its operator's, and are not paced.
+// A limit on memory comes too late for the processor: a call has a goroutine
+// before it can be refused, and Go gives consensus no priority over it. So the
+// port paces the sockets themselves. What net/http does cannot be timed, and has
+// fixed prices instead, each somewhat above what it was measured to cost.
 const (
-	readRate  = 32 << 20 // bytes a second: eight times a full lane
-	writeRate = 64 << 20
-	hostBurst = 2 * time.Second
-	callBytes = 8 << 10 // what a call or a connection counts as, beside its bytes
-	maxRead   = 64 << 10
+	connectionPrice = 100 * time.Microsecond
+	handshakePrice  = time.Millisecond
+	callPrice       = 60 * time.Microsecond
+	// HTTP/2 reads each frame separately, so this also prices pings, resets and the like.
+	transferPrice = 6 * time.Microsecond
+	// This is dear enough for JSON, and keeps a core's worth of callers to 500 Mbit/s.
+	bytePrice = 16 * time.Nanosecond
 )
 
-// pacer is a listener whose connections share an allowance with the others from their host.
-type pacer struct {
-	net.Listener
-	hosts map[string]*link // only Accept uses it
-}
+const (
+	topUp = 500 * time.Microsecond // a host's turn: enough for a call or two
+	// burst is for how long an idle port saves up its time.
+	burst = 500 * time.Millisecond
+	// A host that owes more than maxDebt gets no new connection.
+	maxDebt = 200 * time.Millisecond
+)
 
-func (p *pacer) Accept() (net.Conn, error) {
-	conn, err := p.Listener.Accept()
-	if err != nil {
-		return nil, err
+// charge takes from a host's balance, which may go below zero: some costs are
+// known only afterwards.
+func (t *hosts) charge(h *host, price time.Duration) {
+	if h.balance -= price; h.balance <= 0 && h.turn == nil {
+		h.turn = t.spent.PushBack(h)
+		t.handOut()
 	}
-	host := Host(conn.RemoteAddr().String())
-	if net.ParseIP(host).IsLoopback() {
-		return conn, nil
-	}
-	if p.hosts[host] == nil {
-		if len(p.hosts) >= 2*maxConnections {
-			maps.DeleteFunc(p.hosts, func(_ string, l *link) bool { return max(l.in.spend(0), l.out.spend(0)) <= 0 })
-		}
-		p.hosts[host] = &link{newAllowance(readRate), newAllowance(writeRate)}
-	}
-	p.hosts[host].in.spend(callBytes)
-	return &pacedConn{conn, p.hosts[host]}, nil
 }
 
-// link is what one host may send, and be sent.
-type link struct{ in, out *allowance }
-
-type allowance struct {
-	rate int64         // bytes a second
-	turn chan struct{} // held by the connection that waits for the debt to pass
-
-	mu   sync.Mutex
-	paid time.Time // when all that has been spent will have been earned
-}
-
-func newAllowance(rate int64) *allowance {
-	return &allowance{rate: rate, turn: make(chan struct{}, 1)}
-}
-
-// spend counts some bytes, and returns how long the host must now wait.
-func (a *allowance) spend(bytes int) time.Duration {
-	a.mu.Lock()
-	defer a.mu.Unlock()
+// handOut tops up the spent hosts in turn, as far as the port has earned the time.
+func (t *hosts) handOut() {
 	now := time.Now()
-	if earliest := now.Add(-hostBurst); a.paid.Before(earliest) {
-		a.paid = earliest
+	if earliest := now.Add(-burst); t.earned.Before(earliest) {
+		t.earned = earliest
 	}
-	a.paid = a.paid.Add(time.Duration(bytes) * time.Second / time.Duration(a.rate))
-	return a.paid.Sub(now)
+	for t.spent.Len() > 0 && !t.earned.After(now) {
+		t.earned = t.earned.Add(time.Duration(float64(topUp) / t.cores))
+		t.handed += topUp
+		h := t.spent.Front().Value.(*host)
+		if h.balance += topUp; h.balance <= 0 {
+			t.spent.MoveToBack(h.turn)
+			continue
+		}
+		t.spent.Remove(h.turn)
+		if h.turn = nil; h.connections.Len() == 0 {
+			t.forget(h)
+		}
+		select {
+		case h.toppedUp <- struct{}{}:
+		default:
+		}
+	}
+	if t.spent.Len() > 0 && t.timer == nil {
+		t.timer = time.AfterFunc(t.earned.Sub(now), func() {
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			t.timer = nil
+			t.handOut()
+		})
+	}
 }
 
-// wait counts some bytes, and returns once the host has earned them.
-func (a *allowance) wait(bytes int) {
-	a.turn <- struct{}{}
-	time.Sleep(a.spend(bytes))
-	<-a.turn
+// spend pays for something that has been done already.
+func (c *connection) spend(price time.Duration) {
+	if c.host == nil {
+		return
+	}
+	t := c.hosts
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	// A call can outlast its connection, and so its host's account. Hanging up must not cancel the debt.
+	h := t.byAddr[c.host.addr]
+	if h == nil {
+		h = c.host
+		t.byAddr[h.addr] = h
+	}
+	if t.charge(h, price); h.turn == nil && h.connections.Len() == 0 {
+		t.forget(h)
+	}
 }
 
-type pacedConn struct {
+// pay waits until the host has a balance, and then pays for something that is
+// about to be done. The connections of one host take turns.
+func (c *connection) pay(ctx context.Context, price time.Duration) error {
+	if c.host == nil {
+		return nil
+	}
+	return holding(ctx, c.host.waiting, func() error {
+		for !c.tryPay(price) {
+			select {
+			case <-c.host.toppedUp:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		return nil
+	})
+}
+
+func (c *connection) tryPay(price time.Duration) bool {
+	t := c.hosts
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if c.place == nil || c.host.balance <= 0 {
+		return false
+	}
+	t.charge(c.host, price)
+	return true
+}
+
+// holding runs do with a place in a channel. Those who wait for one get it in order.
+func holding(ctx context.Context, places chan struct{}, do func() error) error {
+	select {
+	case places <- struct{}{}:
+		defer func() { <-places }()
+		return do()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// meteredListener accepts connections into their hosts' accounts. It is not
+// paced itself, or a flood would fill the kernel's queue, which is first come,
+// first served. Being one goroutine, it takes one core at most.
+type meteredListener struct {
+	net.Listener
+	port *Port
+}
+
+func (l meteredListener) Accept() (net.Conn, error) {
+	for {
+		socket, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		if conn, ok := l.port.admit(socket); ok {
+			return conn, nil
+		}
+		_ = socket.Close() // nothing was written
+	}
+}
+
+func (p *Port) admit(socket net.Conn) (net.Conn, bool) {
+	open, closed := context.WithCancel(context.Background())
+	c := &connection{hosts: p.hosts, open: open, working: make(chan struct{}, 1)}
+	c.hangUp = func() {
+		closed()
+		_ = socket.Close() // its reader sees the error
+	}
+	from, _ := netip.ParseAddrPort(socket.RemoteAddr().String()) // those with no address are one host
+	if addr := from.Addr().Unmap().WithZone(""); !p.exempts(addr) {
+		if !p.hosts.admit(c, addr) {
+			return nil, false
+		}
+		if tcp, ok := socket.(*net.TCPConn); ok {
+			_, _ = tcp.SetReadBuffer(socketReadBuffer), tcp.SetWriteBuffer(socketWriteBuffer) // they fail only once it is closed
+		}
+	}
+	conn := &meteredConn{Conn: socket, account: c, perByte: bytePrice}
+	if p.tls == nil {
+		return conn, true
+	}
+	// One record of TLS can hold a thousand frames, so reads are paid for on both sides of it.
+	conn.due = handshakePrice
+	return &meteredConn{Conn: tls.Server(conn, p.tls), account: c}, true
+}
+
+// meteredConn waits for its host's turn at each read and write.
+type meteredConn struct {
 	net.Conn
-	*link
+	account *connection
+	perByte time.Duration // that is read; the call pays for those that it writes
+	due     time.Duration // with the first read
 }
 
-func (c *pacedConn) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p[:min(len(p), maxRead)])
-	if n > 0 {
-		c.in.wait(n)
+func (c *meteredConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p[:min(len(p), socketReadBuffer)])
+	if n == 0 {
+		return 0, err
+	}
+	price := transferPrice + time.Duration(n)*c.perByte + c.due
+	if c.due = 0; c.account.pay(c.account.open, price) != nil {
+		return 0, net.ErrClosed
 	}
 	return n, err
 }
 
-func (c *pacedConn) Write(p []byte) (int, error) {
-	c.out.wait(len(p))
+func (c *meteredConn) Write(p []byte) (int, error) {
+	if c.account.pay(c.account.open, transferPrice) != nil {
+		return 0, net.ErrClosed
+	}
 	return c.Conn.Write(p)
+}
+
+// Close sends no last word of TLS, for which it would have to wait its turn.
+func (c *meteredConn) Close() error {
+	c.account.closed()
+	c.account.hangUp()
+	return nil
+}
+
+// CloseWrite lets the server's refusal of a request reach a caller who is still sending it.
+func (c *meteredConn) CloseWrite() error {
+	if conn, ok := c.Conn.(interface{ CloseWrite() error }); ok {
+		return conn.CloseWrite()
+	}
+	return nil
 }

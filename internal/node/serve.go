@@ -1,33 +1,18 @@
 package node
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"log/slog"
-	"net"
 	"net/http"
-	"time"
 
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	dto "github.com/prometheus/client_model/go"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
-)
-
-// Limits on what strangers can make a node hold.
-const (
-	maxConnections = 4096
-	maxStreams     = 8192      // calls at once on one connection
-	maxInTransit   = 512 << 20 // bytes of requests and answers that are on their way
-
-	headerTimeout = 5 * time.Second
-	bodyTimeout   = 20 * time.Second
-	writeTimeout  = 30 * time.Second // for each write, so that a stream can last
-	idleTimeout   = 2 * time.Minute
-	stopTimeout   = 250 * time.Millisecond
 )
 
 // NewRegistry returns a registry that holds the metrics of the process itself.
@@ -37,11 +22,38 @@ func NewRegistry() *prometheus.Registry {
 	return r
 }
 
+// Register adds the port's metrics to a registry.
+func (p *Port) Register(r prometheus.Registerer) {
+	const prefix = "kestrel_public_"
+	t, with := p.hosts, promauto.With(r)
+	locked := func(value func() float64) func() float64 {
+		return func() float64 {
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			return value()
+		}
+	}
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "held_bytes", Help: "Memory that is counted against callers."},
+		locked(func() float64 { return float64(t.held + t.leaving) }))
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "paced_hosts", Help: "Hosts that wait for their turn."},
+		locked(func() float64 { return float64(t.spent.Len()) }))
+	with.NewCounterFunc(prometheus.CounterOpts{Name: prefix + "work_seconds_total", Help: "Processor time handed out to callers."},
+		locked(func() float64 { return t.handed.Seconds() }))
+	with.NewCounterFunc(prometheus.CounterOpts{Name: prefix + "dropped_total", Help: "Connections closed to make room."},
+		locked(func() float64 { return float64(t.dropped) }))
+}
+
 // NewMux returns a mux that serves /metrics, /healthz, and /readyz, which
 // fails with ready's error while there is one.
 func NewMux(metrics prometheus.Gatherer, ready func() error) *http.ServeMux {
 	mux := http.NewServeMux()
-	mux.Handle("/metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
+	mux.HandleFunc("/metrics", func(w http.ResponseWriter, r *http.Request) {
+		gather := prometheus.GathererFunc(func() (families []*dto.MetricFamily, err error) {
+			refused := Work(r.Context(), func() { families, err = metrics.Gather() })
+			return families, errors.Join(refused, err)
+		})
+		promhttp.HandlerFor(gather, promhttp.HandlerOpts{DisableCompression: true}).ServeHTTP(w, r)
+	})
 	mux.HandleFunc("/healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("/readyz", func(w http.ResponseWriter, _ *http.Request) {
 		if err := ready(); err != nil {
@@ -76,45 +88,4 @@ func (jsonCodec) Marshal(m any) ([]byte, error) { return JSON.Marshal(m.(proto.M
 
 func (jsonCodec) Unmarshal(data []byte, m any) error {
 	return protojson.Unmarshal(data, m.(proto.Message))
-}
-
-// Serve serves HTTP/1.1 and HTTP/2 in the clear until ctx ends, which also
-// ends the context of every request. It then returns nil.
-func Serve(ctx context.Context, l net.Listener, handler http.Handler, log *slog.Logger) error {
-	var protocols http.Protocols
-	protocols.SetHTTP1(true)
-	protocols.SetUnencryptedHTTP2(true)
-	server := &http.Server{
-		Handler:           &guard{next: handler, budget: maxInTransit},
-		Protocols:         &protocols,
-		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ConnContext:       withConn,
-		ConnState:         newCrowd(maxConnections).track,
-		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),
-		ReadHeaderTimeout: headerTimeout,
-		ReadTimeout:       bodyTimeout,
-		IdleTimeout:       idleTimeout,
-		MaxHeaderBytes:    8 << 10,
-		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams:          maxStreams,
-			MaxReceiveBufferPerConnection: 4<<20 - 1,
-			MaxReceiveBufferPerStream:     2 << 20,
-			SendPingTimeout:               writeTimeout,
-			PingTimeout:                   writeTimeout,
-			WriteByteTimeout:              writeTimeout,
-		},
-	}
-	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(&pacer{l, map[string]*link{}}) }()
-	select {
-	case err := <-failed:
-		return errors.Join(err, server.Close())
-	case <-ctx.Done():
-	}
-	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopTimeout)
-	defer cancel()
-	if server.Shutdown(grace) != nil {
-		return server.Close()
-	}
-	return nil
 }

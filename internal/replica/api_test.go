@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"net/http"
 	"slices"
@@ -207,20 +208,31 @@ func TestThousandsWaitAtOneFollower(t *testing.T) {
 	}
 }
 
-func TestAStrangerWhoHoldsEveryStreamDoesNotBlindAValidator(t *testing.T) {
+func TestAStrangerWhoHoldsEveryStreamDoesNotBlindAWatcher(t *testing.T) {
 	constants := testConstants()
-	constants.BlockTime = chain.Duration(2 * time.Second) // for few heartbeats
+	constants.BlockTime = chain.Duration(8 * time.Second) // for few heartbeats
 	c := startCluster(t, 1, constants)
 	transport := client.NewTransport()
 	t.Cleanup(transport.CloseIdleConnections)
 	hog := api.NewLedgerClient(&http.Client{Transport: transport}, client.URL(c.members[0].addr))
-	for held := 0; ; held++ {
-		stream, err := hog.Follow(c.ctx, &api.FollowRequest{From: 1 << 40})
-		must(t, err)
-		if !stream.Receive() {
-			t.Logf("refused after %d streams: %v", held, stream.Err())
-			break
+	ctx, dropped := context.WithCancel(c.ctx)
+	defer dropped()
+	var streams sync.WaitGroup
+	const moreThanFit = 17_000
+	for i := 0; i < moreThanFit && ctx.Err() == nil; i++ {
+		opened := make(chan struct{})
+		streams.Go(func() {
+			defer dropped()
+			stream, err := hog.Follow(c.ctx, &api.FollowRequest{From: 1 << 40})
+			for close(opened); err == nil && stream.Receive(); {
+			}
+		})
+		if i%256 == 0 {
+			<-opened
 		}
+	}
+	if <-ctx.Done(); c.ctx.Err() != nil {
+		t.Fatal("the stranger may hold any number of streams")
 	}
 	c.blocks(c.dial(), 1)
 }

@@ -25,6 +25,7 @@ type Config struct {
 	RetainEntries   int            `toml:"retain_entries,omitempty" default:"4096" help:"How many blocks the log keeps for a replica that lags; one further behind is sent a snapshot."`
 	AcceptLossAfter uint64         `toml:"accept_loss_after,omitempty" placeholder:"ENTRY" help:"Go on although most replicas have lost their logs, if the best log ends at this entry. /readyz gives the number."`
 
+	node.Public
 	node.Logging
 }
 

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"errors"
 
 	"connectrpc.com/connect"
 
@@ -10,23 +9,10 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/node"
 )
 
-// Once sharedFollowers streams are open, each connection may still open a few.
-// So nobody can keep a validator from seeing the blocks by holding streams open.
-const (
-	sharedFollowers   = 4096
-	reservedFollowers = 4
-)
-
-// A follower that is more than recentBlocks behind takes turns, as a query does.
-const recentBlocks = 64
-
 // Follow implements api.LedgerHandler.
 func (r *Replica) Follow(ctx context.Context, request *api.FollowRequest, stream *connect.ServerStream[api.FollowResponse]) error {
-	release, ok := r.followers.Take(node.Caller(ctx), 1)
-	if !ok {
-		return connect.NewError(connect.CodeUnavailable, errors.New("this replica has too many followers"))
-	}
-	defer release()
+	r.followers.Add(1)
+	defer r.followers.Add(-1)
 	if err := r.barrier(ctx); err != nil {
 		return err
 	}
@@ -74,9 +60,7 @@ func (r *Replica) sendBlock(ctx context.Context, stream *connect.ServerStream[ap
 	for offset := 0; ; offset += partSize {
 		m := r.heartbeat(r.state.height())
 		read := func() { m.Block, m.Rest, err = r.state.blocks.part(height, gameOnly, offset) }
-		if height+recentBlocks >= m.Head {
-			read()
-		} else if refused := r.reading.take(ctx, read); refused != nil {
+		if refused := node.Work(ctx, read); refused != nil {
 			return refused
 		}
 		if err != nil {

@@ -26,24 +26,22 @@ const (
 
 // forwarder is the follower's end of one such stream.
 type forwarder struct {
-	wake   chan struct{}
-	closed chan struct{}
+	outgoing chan *forwarded // calls wait here in order, and the public port bounds them
+	closed   chan struct{}
 
 	mu      sync.Mutex
 	serial  uint64
 	waiting map[uint64]*forwarded
-	queue   fairQueue
 }
 
 type forwarded struct {
 	serial  uint64
 	encoded []byte
 	answer  chan verdict
-	turn    turn
 }
 
 func newForwarder() *forwarder {
-	return &forwarder{wake: make(chan struct{}, 1), closed: make(chan struct{}), waiting: map[uint64]*forwarded{}}
+	return &forwarder{outgoing: make(chan *forwarded), closed: make(chan struct{}), waiting: map[uint64]*forwarded{}}
 }
 
 func (f *forwarder) submit(ctx context.Context, s submission) (verdict, error) {
@@ -52,15 +50,17 @@ func (f *forwarder) submit(ctx context.Context, s submission) (verdict, error) {
 	f.serial++
 	item.serial = f.serial
 	f.waiting[item.serial] = item
-	f.queue.push(s.entries[0].Sender, item)
 	f.mu.Unlock()
 	defer func() {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		delete(f.waiting, item.serial)
-		f.queue.remove(item)
 	}()
-	poke(f.wake)
+	select {
+	case f.outgoing <- item:
+	case <-f.closed:
+	case <-ctx.Done():
+	}
 	return await(ctx, item.answer, f.closed)
 }
 
@@ -88,24 +88,24 @@ func (f *forwarder) run(ctx context.Context, client *http.Client, url string) er
 	return f.receive(bufio.NewReaderSize(response.Body, 64<<10))
 }
 
+// send flushes whenever no other submission is waiting.
 func (f *forwarder) send(ctx context.Context, w *bufio.Writer) error {
 	for {
-		f.mu.Lock()
-		item, ok := f.queue.pop()
-		f.mu.Unlock()
-		if ok {
-			if err := writeFrame(w, binary.LittleEndian.AppendUint64(nil, item.serial), item.encoded); err != nil {
+		var item *forwarded
+		select {
+		case item = <-f.outgoing:
+		default:
+			if err := w.Flush(); err != nil {
 				return err
 			}
-			continue
+			select {
+			case item = <-f.outgoing:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
 		}
-		if err := w.Flush(); err != nil {
+		if err := writeFrame(w, binary.LittleEndian.AppendUint64(nil, item.serial), item.encoded); err != nil {
 			return err
-		}
-		select {
-		case <-f.wake:
-		case <-ctx.Done():
-			return ctx.Err()
 		}
 	}
 }
@@ -181,7 +181,7 @@ func takeForwarded(ctx context.Context, from io.Reader, l *leader, out *replies)
 }
 
 // replies holds the frames that wait to go down to a follower. The follower's
-// lobby bounds them, since each answers one call.
+// public port bounds them, since each answers one call.
 type replies struct {
 	wake chan struct{}
 

@@ -71,6 +71,7 @@ func (m *metrics) refused(reason chain.Reason) {
 
 // watch adds the gauges that are read off a replica when it is scraped.
 func (m *metrics) watch(r *Replica) {
+	r.public.Register(m.registry)
 	gauge := func(name, help string, value func() float64) {
 		promauto.With(m.registry).NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, value)
 	}
@@ -110,8 +111,8 @@ func (m *metrics) watch(r *Replica) {
 	gauge("lacking_blocks", "Blocks that are still to be fetched or indexed.", func() float64 { return float64(r.disk().BlocksLacking) })
 	gauge("disk_lost", "1 while the replica counts as a lost disk.", func() float64 { return float64(oneIf(r.disk().Lost)) })
 	gauge("serving", "1 while the replica is in touch with a leader.", func() float64 { return float64(oneIf(r.ready() == nil)) })
-	gauge("waiting_moves", "Moves taken from clients and not yet answered.", func() float64 { return float64(r.lobby.waiting()) })
-	gauge("followers", "Open streams of blocks.", func() float64 { return float64(r.followers.Held()) })
+	gauge("waiting_moves", "Moves taken from clients and not yet answered.", func() float64 { return float64(r.waiting.count.Load()) })
+	gauge("followers", "Open streams of blocks.", func() float64 { return float64(r.followers.Load()) })
 	gauge("block_age_seconds", "Time since a block was applied.", func() float64 {
 		h, _ := r.state.head.Get()
 		return time.Since(h.appliedAt).Seconds()

@@ -12,7 +12,12 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/node"
 )
+
+// bytesPerItem is the memory that a call is charged for each move, message or
+// claim that it handles.
+const bytesPerItem = 400
 
 // read calls look with a ledger that holds every block committed before the
 // call, and returns once the archive holds them too. No block is applied
@@ -22,7 +27,7 @@ func (r *Replica) read(ctx context.Context, look func(*ledger.Ledger)) error {
 		return err
 	}
 	var height uint64
-	err := r.reading.takeAndKeep(ctx, func() {
+	err := node.Work(ctx, func() {
 		r.state.mu.RLock()
 		defer r.state.mu.RUnlock()
 		height = r.state.ledger.Height()
@@ -48,7 +53,7 @@ func (r *Replica) Replica(context.Context, *api.ReplicaRequest) (*api.ReplicaRes
 	answer := &api.ReplicaResponse{
 		Height: r.state.height(), Id: uint64(r.node.ID()), Leader: uint64(view.Leader), Term: view.Term,
 		Replicas: uint32(r.replicas), GateOpen: view.Open, Serving: true,
-		Chain: r.chain.String(), BlockTimeMs: uint64(r.blockTime.Milliseconds()), Waiting: uint64(r.lobby.waiting()),
+		Chain: r.chain.String(), BlockTimeMs: uint64(r.blockTime.Milliseconds()), Waiting: uint64(r.waiting.count.Load()),
 	}
 	answer.Disk = r.disk()
 	if err := r.ready(); err != nil {
@@ -160,7 +165,11 @@ func (r *Replica) Game(ctx context.Context, request *api.GameRequest) (*api.Game
 		}
 		answer = cache.answer
 	})
-	return answer, err
+	if err != nil {
+		return nil, err
+	}
+	// The description is shared, but each caller is sent a copy of its own.
+	return answer, node.Hold(ctx, len(answer.Game.GetGraph())+bytesPerItem*len(answer.Game.GetClaims()))
 }
 
 func describeGame(l *ledger.Ledger, withGraph bool) *api.GameResponse {
@@ -192,10 +201,16 @@ func (r *Replica) Inbox(ctx context.Context, request *api.InboxRequest) (*api.In
 		return answer, err
 	}
 	count := min(cmp.Or(request.Limit, api.MaxInboxMessages), api.MaxInboxMessages, answer.Total-request.First)
-	messages, err := r.state.archive.Messages(e.Number, e.OpenedAt, request.First, count)
-	answer.Messages = make([]*api.Message, len(messages))
-	for i, m := range messages {
-		answer.Messages[i] = api.NewMessage(m)
+	if err := node.Hold(ctx, bytesPerItem*int(count)); err != nil {
+		return nil, err
 	}
-	return answer, err
+	refused := node.Work(ctx, func() {
+		var messages []chain.Message
+		messages, err = r.state.archive.Messages(e.Number, e.OpenedAt, request.First, count)
+		answer.Messages = make([]*api.Message, len(messages))
+		for i, m := range messages {
+			answer.Messages[i] = api.NewMessage(m)
+		}
+	})
+	return answer, cmp.Or(refused, err)
 }

@@ -3,7 +3,7 @@
 //
 // A move takes this way:
 //
-//	client -> any replica (signature, screen, lobby) -> the leader's pool
+//	client -> any replica (public port, signature, screen) -> the leader's pool
 //	       -> a block -> the log -> every replica's ledger and archive -> answer
 //
 // The leader builds a block one block time after the last one committed. Every
@@ -20,7 +20,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"math"
 	"net"
 	"net/http"
 	"path/filepath"
@@ -62,16 +61,14 @@ type Replica struct {
 	metrics *metrics
 	state   *state
 	node    *consensus.Node
-	lobby   *lobby
-	porch   *porch
-
-	checking, reading *turns // of envelopes, and of the ledger
+	public  *node.Port
 
 	route     latest.Value[route] // nil while no leader is known
 	touch     latest.Value[touch]
 	gateOpen  atomic.Bool
 	barriers  barriers
-	followers node.Quota
+	waiting   waitingMoves
+	followers atomic.Int64
 	games     [2]struct { // without the graph, and with it
 		sync.Mutex
 		answer *api.GameResponse
@@ -107,6 +104,9 @@ func run(ctx context.Context, cfg Config, h host, log *slog.Logger) (err error) 
 		return err
 	}
 	r := newReplica(len(cfg.Peers), log)
+	if r.public, err = node.NewPort(cfg.Public, log); err != nil {
+		return err
+	}
 	l, err := r.readGenesis(cfg.Genesis)
 	if err != nil {
 		return node.BadKey("genesis", "%v; name the genesis directory that kestrel init wrote", err)
@@ -136,9 +136,7 @@ func run(ctx context.Context, cfg Config, h host, log *slog.Logger) (err error) 
 func newReplica(replicas int, log *slog.Logger) *Replica {
 	return &Replica{
 		replicas: replicas, log: log, metrics: newMetrics(),
-		lobby: newLobby(), porch: newPorch(), checking: newTurns(), reading: newTurns(),
-		barriers:  barriers{wanted: make(chan struct{}, 1)},
-		followers: node.Quota{Shared: sharedFollowers, Reserve: reservedFollowers, Most: math.MaxInt}, // the connections are bounded
+		barriers: barriers{wanted: make(chan struct{}, 1)},
 	}
 }
 
@@ -182,11 +180,10 @@ func (r *Replica) join(cfg Config, credentials consensus.Credentials, h host) er
 func (r *Replica) serve(ctx context.Context, clients net.Listener) error {
 	r.metrics.watch(r)
 	mux := node.NewMux(r.metrics.registry, r.ready)
-	path, calls := api.NewLedgerHandler(r, node.RPCOptions(maxRequest))
-	mux.Handle(path, keepTurns(calls))
+	mux.Handle(api.NewLedgerHandler(r, node.RPCOptions(maxRequest)))
 
 	tasks, ctx := errgroup.WithContext(ctx)
-	if err := r.mountExplorer(ctx, mux, clients.Addr()); err != nil {
+	if err := r.mountExplorer(ctx, mux); err != nil {
 		return err
 	}
 	r.state.fetch = func(blocks archive.Range) error { return r.state.archive.Mend(ctx, blocks, r.archivePeers()) }
@@ -195,7 +192,7 @@ func (r *Replica) serve(ctx context.Context, clients net.Listener) error {
 	} {
 		tasks.Go(func() error { return task(ctx) })
 	}
-	tasks.Go(func() error { return node.Serve(ctx, clients, mux, r.log) })
+	tasks.Go(func() error { return r.public.Serve(ctx, clients, mux) })
 	err := tasks.Wait()
 	r.log.Info("stopped", "height", r.state.height())
 	return err

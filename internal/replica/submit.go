@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
@@ -25,6 +24,13 @@ type submission struct {
 	ids     []chain.MoveID
 }
 
+// relayPrice is what a caller pays for the leader's part in a submission. It is
+// set high, since every replica's callers share one leader: a core's worth of
+// them can send it 20,000 moves a second, or 20 MB.
+func (s submission) relayPrice() time.Duration {
+	return time.Duration(len(s.entries))*50*time.Microsecond + time.Duration(len(s.encoded))*50*time.Nanosecond
+}
+
 // route takes submissions to the pool of one leader in one term.
 type route interface {
 	// submit fails with errRouteClosed if the moves must be sent again.
@@ -39,25 +45,23 @@ func (r *Replica) Submit(ctx context.Context, request *api.SubmitRequest) (*api.
 	if !r.gateOpen.Load() {
 		return nil, r.unavailable()
 	}
-	leave, ok := r.porch.enter(node.Caller(ctx), len(request.Envelope))
-	if !ok {
-		return nil, errOverloaded()
-	}
 	var s submission
 	var reason chain.Reason
 	var first screening
-	err := r.checking.take(ctx, func() {
+	err := node.Work(ctx, func() {
 		if s, reason = r.open(request.Envelope); reason == chain.OK {
 			first = r.screen(s)
 		}
 	})
-	leave()
 	if err != nil {
 		return nil, err
 	}
 	if reason != chain.OK {
 		r.metrics.refused(reason)
 		return &api.SubmitResponse{Refusal: reason.String()}, nil
+	}
+	if err := node.Hold(ctx, bytesPerItem*len(s.entries)); err != nil {
+		return nil, err
 	}
 	v, err := r.decide(ctx, s, first)
 	if errors.Is(err, archive.ErrIncomplete) {
@@ -89,11 +93,8 @@ func (r *Replica) decide(ctx context.Context, s submission, seen screening) (ver
 	if v, ok, _ := r.recall(s); ok { // if the archive cannot tell, the ledger still applies no move twice
 		return v, nil
 	}
-	ctx, leave, ok := r.lobby.enter(ctx, seen.visitor, len(s.encoded), len(s.entries))
-	if !ok {
-		return verdict{seen.height, slices.Repeat([]chain.Receipt{{Reason: chain.Busy}}, len(s.entries))}, nil
-	}
-	defer leave()
+	ctx, done := r.waiting.add(ctx, len(s.entries))
+	defer done()
 
 	// Garbage stops here, and never reaches the leader. But the state that
 	// refused it may have been old, so it is screened again behind a barrier.
@@ -101,12 +102,15 @@ func (r *Replica) decide(ctx context.Context, s submission, seen screening) (ver
 		if err := r.barrier(ctx); err != nil {
 			return verdict{}, err
 		}
-		if err := r.checking.take(ctx, func() { seen = r.screen(s) }); err != nil {
+		if err := node.Work(ctx, func() { seen = r.screen(s) }); err != nil {
 			return verdict{}, err
 		}
 	}
 	v, err := seen.verdict, error(nil)
 	if !seen.refused {
+		if err := node.Pay(ctx, s.relayPrice()); err != nil {
+			return verdict{}, err
+		}
 		v, err = r.relay(ctx, s, seen.height)
 	}
 	if err != nil || v.receipts[0].Saved() || s.entries[0].Move.Kind().Game() {
@@ -136,7 +140,6 @@ func (r *Replica) recall(s submission) (verdict, bool, error) {
 
 // screening is what this replica's own state makes of a submission.
 type screening struct {
-	visitor
 	verdict      // with receipts only if it is refused
 	refused bool // every move of it
 }
@@ -144,16 +147,8 @@ type screening struct {
 func (r *Replica) screen(s submission) screening {
 	r.state.mu.RLock()
 	defer r.state.mu.RUnlock()
-	l, first := r.state.ledger, s.entries[0]
-	seen := screening{visitor: visitor{classPublic, first.Sender}, verdict: verdict{height: l.Height()}}
-	switch _, known := l.Account(first.Sender); {
-	case !known:
-		seen.class = classStranger
-	case !first.Move.Kind().Game():
-		seen.class = classUser
-	case l.Seated(first.Sender):
-		seen.class = classSeat
-	}
+	l := r.state.ledger
+	seen := screening{verdict: verdict{height: l.Height()}}
 	var receipts []chain.Receipt
 	for _, e := range s.entries {
 		reason := l.Screen(e)

@@ -67,7 +67,7 @@ func (r *Replica) passBarrier(ctx context.Context) bool {
 	defer cancel()
 	number := r.barriers.begun.Add(1)
 	if r.node.Barrier(ctx) != nil {
-		r.lobby.dismiss()
+		r.waiting.dismiss()
 		return false
 	}
 	r.barriers.passed.Set(number)
@@ -99,25 +99,17 @@ func (r *Replica) unavailable() error {
 	return connect.NewError(connect.CodeUnavailable, errors.New(r.whyNot()))
 }
 
-// maxReaders bounds the calls that wait for a barrier.
-const maxReaders = 1 << 15
-
 // barriers numbers the barriers, so that one can serve every call that came
 // before it began. Thousands of calls then never contend with the log.
 type barriers struct {
-	wanted  chan struct{}
-	begun   atomic.Uint64
-	passed  latest.Value[uint64]
-	readers atomic.Int64
+	wanted chan struct{}
+	begun  atomic.Uint64
+	passed latest.Value[uint64]
 }
 
 // barrier returns once the state holds every block that was committed before the call.
 func (r *Replica) barrier(ctx context.Context) error {
 	b := &r.barriers
-	defer b.readers.Add(-1)
-	if b.readers.Add(1) > maxReaders {
-		return errOverloaded()
-	}
 	if !r.gateOpen.Load() {
 		return r.unavailable()
 	}

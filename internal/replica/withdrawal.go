@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -12,11 +13,15 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/archive"
 	"github.com/kestrel-bridge/kestrel/internal/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/node"
 )
 
 const (
 	usualWithdrawals = 100
 	maxWithdrawals   = 1000
+
+	// withdrawalPrice is what a caller pays for each withdrawal that it asks to have listed.
+	withdrawalPrice = 20 * time.Microsecond
 )
 
 // Withdrawal implements api.LedgerHandler.
@@ -59,6 +64,9 @@ func (r *Replica) Withdrawals(ctx context.Context, request *api.WithdrawalsReque
 		return nil, err
 	}
 	limit := int(min(cmp.Or(request.Limit, usualWithdrawals), maxWithdrawals))
+	if err := node.Pay(ctx, time.Duration(limit)*withdrawalPrice); err != nil {
+		return nil, err
+	}
 	list, err := r.state.archive.Withdrawals(account.Index, before, limit+1)
 	if err != nil {
 		return nil, err

@@ -18,9 +18,12 @@ type Config struct {
 	Replicas []string `toml:"replicas" placeholder:"ADDR" help:"The ledger's replicas, in order of preference."`
 	Peers    []string `toml:"peers,omitempty" placeholder:"ADDR" help:"Validators or watchers to ask for a snapshot. They need not be honest."`
 
+	CA string `toml:"ca,omitempty" type:"path" placeholder:"FILE" help:"The certificate, in PEM, that vouches for other nodes' public ports. With it, those are dialled with TLS."`
+
 	Cores     int `toml:"cores,omitempty" help:"How many cores to use; 0 means all."`
 	MemoryMiB int `toml:"memory_mib,omitempty" name:"memory-mib" default:"1900" help:"The memory within which it tries to stay."`
 
+	node.Public
 	node.Logging
 }
 

@@ -33,14 +33,21 @@ func Open(c Config, log *slog.Logger) (*Validator, error) {
 			return nil, node.BadKey("key", "%v; name the file, of mode 600, that holds its seat's key, or leave it out for a watcher", err)
 		}
 	}
-	ledger, err := client.Dial(c.Replicas)
+	if o.Port, err = node.NewPort(c.Public, log); err != nil {
+		return nil, err
+	}
+	trust, err := client.WithCAFile(c.CA)
+	if err != nil {
+		return nil, node.BadKey("ca", "%v; name a file of certificates in PEM, or leave it out", err)
+	}
+	ledger, err := client.Dial(c.Replicas, trust)
 	if err != nil {
 		return nil, node.BadKey("replicas", "%v; write each as host:port", err)
 	}
 	o.Ledger = replicas{ledger}
-	o.Onlooker, _ = client.Dial(c.Replicas) // they were good a moment ago
+	o.Onlooker, _ = client.Dial(c.Replicas, trust) // they were good a moment ago
 	for _, addr := range c.Peers {
-		o.Peers = append(o.Peers, client.DialWatcher(addr))
+		o.Peers = append(o.Peers, client.DialWatcher(addr, trust))
 	}
 	return New(o), nil
 }
@@ -79,13 +86,13 @@ func (v *Validator) Serve(ctx context.Context, addr string) error {
 	ctx, cancel := context.WithCancel(ctx)
 	mux := v.Handler()
 	if v.Onlooker != nil {
-		v.mountExplorer(ctx, mux, listener.Addr())
+		v.mountExplorer(ctx, mux)
 		go v.watchSeat(ctx)
 	}
 	served := make(chan error, 1)
 	go func() {
 		defer cancel()
-		served <- node.Serve(ctx, listener, mux, v.Log)
+		served <- v.Port.Serve(ctx, listener, mux)
 	}()
 	err = v.Run(ctx)
 	cancel()
@@ -93,8 +100,8 @@ func (v *Validator) Serve(ctx context.Context, addr string) error {
 }
 
 // mountExplorer serves the explorer, as one more client of the public APIs.
-func (v *Validator) mountExplorer(ctx context.Context, mux *http.ServeMux, self net.Addr) {
-	o := explorer.Options{Ledger: v.Onlooker, Watcher: client.DialWatcher(self.String())}
+func (v *Validator) mountExplorer(ctx context.Context, mux *http.ServeMux) {
+	o := explorer.Options{Ledger: v.Onlooker, Watcher: client.DialWatcher(node.SelfAddr, client.WithHTTPClient(v.Port.Self()))}
 	for i := range v.Onlooker.Len() {
 		o.Replicas = append(o.Replicas, v.Onlooker.Pin(i))
 	}

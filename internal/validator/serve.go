@@ -33,6 +33,9 @@ const (
 func (v *Validator) Handler() *http.ServeMux {
 	registry := node.NewRegistry()
 	registry.MustRegister(metrics{v})
+	if v.Port != nil {
+		v.Port.Register(registry)
+	}
 	mux := node.NewMux(registry, v.Ready)
 	s := &service{v: v, queries: make(chan struct{}, maxQueries)}
 	s.snapshots = node.Quota{Shared: sharedSnapshots, Reserve: 1, Most: maxSnapshots}

@@ -27,6 +27,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/latest"
+	"github.com/kestrel-bridge/kestrel/internal/node"
 )
 
 // Options are all that a Validator is given.
@@ -44,6 +45,8 @@ type Options struct {
 	// Onlooker, if set, is the way to the ledger for the explorer and for
 	// watchSeat. It shares no connection with the moves.
 	Onlooker *client.Client
+	// Port is where Serve serves the API.
+	Port *node.Port
 }
 
 // Validator is a validator or a watcher. Its methods are safe for concurrent use.

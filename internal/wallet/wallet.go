@@ -24,6 +24,7 @@ import (
 type Wallet struct {
 	Ledger   *client.Client
 	Watchers []string
+	Dialling []client.Option    // for the watchers
 	Secret   ed25519.PrivateKey // nil if it only reads
 	// Timeout bounds each call, but not the wait for a payout.
 	Timeout time.Duration
@@ -143,7 +144,7 @@ func explain(err error) error {
 func askWatchers[T any](ctx context.Context, w *Wallet, call func(context.Context, *client.Watcher) (T, error)) (answer T, err error) {
 	err = errors.New("only a watcher knows Kestrel's state; name one with --watchers or KESTREL_WATCHERS")
 	for _, addr := range w.Watchers {
-		watcher := client.DialWatcher(addr)
+		watcher := client.DialWatcher(addr, w.Dialling...)
 		limited, cancel := context.WithTimeout(ctx, w.Timeout/time.Duration(len(w.Watchers)))
 		answer, err = call(limited, watcher)
 		cancel()
