@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -28,9 +29,9 @@ func serve(t *testing.T, p *Port, handler http.Handler) (addr string) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	served := make(chan error)
-	go func() { served <- p.Serve(t.Context(), l, handler) }()
-	t.Cleanup(func() { <-served })
+	var serving sync.WaitGroup
+	serving.Go(func() { _ = p.Serve(t.Context(), l, handler) }) // if it fails, so do the calls
+	t.Cleanup(serving.Wait)
 	return l.Addr().String()
 }
 
@@ -115,8 +116,7 @@ func TestSlowTransfersMakeWayForANewcomer(t *testing.T) {
 }
 
 // unread opens calls over HTTP/2, and gives their answers a window of 0 bytes.
-// A body must fit one frame.
-func unread(calls int, path string, fields int, body []byte) []byte {
+func unread(calls int, path string, fields int) []byte {
 	const data, headers, settings, endStream, endHeaders = 0, 1, 4, 1, 4
 	out := []byte("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n")
 	frame := func(kind, flags byte, stream int, payload []byte) {
@@ -131,7 +131,7 @@ func unread(calls int, path string, fields int, body []byte) []byte {
 	}
 	for i := range calls {
 		frame(headers, endHeaders, 2*i+1, head)
-		frame(data, endStream, 2*i+1, body)
+		frame(data, endStream, 2*i+1, nil)
 	}
 	return out
 }
@@ -139,7 +139,7 @@ func unread(calls int, path string, fields int, body []byte) []byte {
 func TestSmallAnswersThatAreNeverReadCount(t *testing.T) {
 	const calls = 50
 	addr := serve(t, smallPort(t, connectionBytes+(calls-1)*callBytes), ok)
-	expectHungUp(t, send(t, addr, unread(calls, "/", 0, nil)), writeTimeout/2)
+	expectHungUp(t, send(t, addr, unread(calls, "/", 0)), writeTimeout/2)
 	expectServed(t, addr)
 }
 
@@ -163,11 +163,11 @@ func TestTheCountedMemoryCoversTheRealMemory(t *testing.T) {
 		connections int
 		calls       int
 	}{
-		"connections":    {unread(1, "/wait", 0, nil), 200, 200},
-		"calls":          {unread(calls, "/wait", 0, nil), 1, calls},
-		"headers":        {unread(calls, "/wait", 190, nil), 1, calls},
+		"connections":    {unread(1, "/wait", 0), 200, 200},
+		"calls":          {unread(calls, "/wait", 0), 1, calls},
+		"headers":        {unread(calls, "/wait", 190), 1, calls},
 		"large requests": {post("/wait", envelope), 20, 20},
-		"large answers":  {unread(20, "/answer", 0, nil), 1, 20},
+		"large answers":  {unread(20, "/answer", 0), 1, 20},
 	} {
 		t.Run(name, func(t *testing.T) {
 			arrived := make(chan struct{}, c.calls)
