@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"encoding/pem"
 	"errors"
 	"net"
@@ -17,7 +18,7 @@ import (
 // Certificate writes a certificate for 127.0.0.1 that vouches for itself, and its key.
 func Certificate(t testing.TB) (certFile, keyFile string) {
 	public, secret, _ := ed25519.GenerateKey(nil) // the system's randomness cannot fail
-	template := &x509.Certificate{NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
+	template := &x509.Certificate{Subject: pkix.Name{CommonName: "test"}, NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
 	cert, certErr := x509.CreateCertificate(rand.Reader, template, template, public, secret)
 	key, keyErr := x509.MarshalPKCS8PrivateKey(secret)
 	dir := t.TempDir()
