@@ -25,6 +25,8 @@ that preceded the code, and "the baseline" is `6287170`, the first commit that w
 **The ledger**
 
 - [ledger](ledger.md): drafting blocks with an undo log, and five holes in the first design.
+- [bids](bids.md): giving the users' lane to the highest bid, and keeping a free way out.
+- [fast-exits](fast-exits.md): letting anyone who executes the inbox buy a withdrawal.
 - [replica](replica.md): when a refusal is true, and what broke under load.
 - [public-port](public-port.md): one account for each host, in place of eight limiters.
 - [replication](replication.md): carrying 9 MiB blocks on Raft.

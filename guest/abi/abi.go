@@ -4,7 +4,10 @@
 //
 // A guest starts each epoch at its entry point, handles the inbox's messages
 // in order up to the first of kind End, and halts. For the epoch's n'th
-// withdrawal it writes the n'th record of the outbox.
+// withdrawal it writes the n'th record of the outbox, with that withdrawal's own
+// recipient and amount. It writes that record, and a message's verdict, before it
+// reads the next message, and does not change them again in that epoch: those who
+// buy withdrawals pay on the strength of them.
 package abi
 
 // The machine's address space. Everything else is a bad address.

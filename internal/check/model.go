@@ -244,6 +244,7 @@ func (m *model) payPage(move chain.PayPage) *breach {
 	escrow := m.outcome.Escrow
 	for i := range min(abi.PageRecords, out.withdrawals-uint32(first)) {
 		p := chain.Payout{Epoch: move.Epoch, Number: uint32(first) + i, Record: chain.RecordAt(move.Page, int(i))}
+		p.Payee = p.To
 		switch {
 		case p.Status != abi.Accepted:
 		case int(p.To) >= len(m.balances):

@@ -162,6 +162,9 @@ func TestParkedCallsKeepOutNoOtherMove(t *testing.T) {
 	m.bid("deposit", 2, 0, chain.Deposit{To: userKey(1), Amount: 1}) // from a sender whose calls wait
 	m.bid("higher call", 1, 2, chain.Call{Allowance: 1000})
 	m.expect("parked busy", "higher call", "deposit")
+	if m.pool.Len() != maxCalls-1 || len(m.pool.Drain()) != maxCalls-1 || m.pool.Len() != 0 {
+		t.Errorf("%d moves are left after the pool was drained", m.pool.Len())
+	}
 }
 
 func TestALargeCallIsNotStarvedByLowerBidsOrFreeWithdrawals(t *testing.T) {
