@@ -29,3 +29,38 @@ func TestRootsAgreeWithANaiveTreeAtEveryLength(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryChunkClimbsToTheRoot(t *testing.T) {
+	const height = 4
+	chunks := randomChunks(1 << height)
+	for index := range uint64(len(chunks)) {
+		var path []merkle.Hash
+		for h := range height {
+			path = append(path, nodesOf(chunks)(h, index>>h^1))
+		}
+		if merkle.Climb(chunks[index], index, path) != naiveRoot(chunks) {
+			t.Fatalf("chunk %d climbs elsewhere", index)
+		}
+	}
+}
+
+func TestAnEmptyTreeIsTwoEmptyHalves(t *testing.T) {
+	for height := range merkle.MaxHeight {
+		if half := merkle.Zero(height); merkle.Zero(height+1) != merkle.Pair(half, half) {
+			t.Fatalf("not at height %d", height+1)
+		}
+	}
+}
+
+func TestAHashIsReadOnlyFrom64HexadecimalDigits(t *testing.T) {
+	want, got := randomChunks(1)[0], merkle.Hash{}
+	text, _ := want.MarshalText()
+	if err := got.UnmarshalText(text); err != nil || got != want || want.String() != string(text) {
+		t.Errorf("%s was read as %s: %v", text, got, err)
+	}
+	for _, bad := range []string{"", string(text[2:]), string(text[1:]) + "g"} {
+		if got.UnmarshalText([]byte(bad)) == nil {
+			t.Errorf("%q was read", bad)
+		}
+	}
+}

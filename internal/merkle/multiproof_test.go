@@ -64,3 +64,9 @@ func TestMisshapenMultiproofsHaveNoRoot(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIndexWithoutItsChunkIsHidden(t *testing.T) {
+	if p := (merkle.Multiproof{Indexes: []uint32{3}}); p.Chunk(3) != nil || p.Chunk(4) != nil {
+		t.Fatal("it is shown")
+	}
+}
