@@ -137,7 +137,7 @@ func (w *twins) offer(entries []chain.Entry) *chain.Outcome {
 	if playing != nil && playing.mayList(b.Outcome.Game.Bisections, want.Game.Bisections) {
 		want.Game.Bisections = b.Outcome.Game.Bisections
 	}
-	if want.Digest() != b.Outcome.Digest() || b.Recorded != m.recorded {
+	if want.Digest() != b.Outcome.Digest() || b.Recorded != m.recorded || w.ledger.AwaitsRecord() != (m.recorded+2 < m.open.epoch) {
 		w.t.Fatalf("block %d has the outcome\n%+v, and the model\n%+v", b.Height, b.Outcome, want)
 	}
 	if w.random.IntN(10) == 0 {
@@ -157,7 +157,7 @@ func (w *twins) compareMoney() {
 	}
 	for key, index := range m.accounts {
 		want := ledger.Account{Index: index, Key: key, Balance: m.balances[index], Withdrew: m.open.withdrawers[key]}
-		if got, _ := w.ledger.Account(key); got != want {
+		if got, ok := w.ledger.Account(key); !ok || got != want {
 			w.t.Fatalf("after block %d the ledger has %+v, and the model %+v", m.height, got, want)
 		}
 	}

@@ -45,6 +45,33 @@ func TestAFullBlockLeavesAMoveForLater(t *testing.T) {
 	}
 }
 
+// A draft is undone as a whole, so a trace of a refusal would show only inside it.
+func TestARefusedMoveIsNotRemembered(t *testing.T) {
+	c := small()
+	c.BlockSteps = 2 * abi.BasicAllowance
+	w := newWorld(t, c)
+	ours, theirs := w.entry(pauper, chain.Withdraw{To: bob, Amount: 1}), chain.Withdraw{To: bob, Amount: 1}
+	d := w.Draft()
+	got := []chain.Reason{d.Try(w.entry(alice, theirs)), d.Try(w.entry(alice, theirs)), d.Try(ours), d.Try(ours)}
+	account, _ := w.Account(pauper)
+	if d.Finish(0); !slices.Equal(got[2:], []chain.Reason{chain.Busy, chain.Busy}) || account.Withdrew {
+		t.Fatalf("the answers are %v; the free withdrawal is used: %v", got, account.Withdrew)
+	}
+}
+
+func TestEveryMoveIsForgottenWhenItExpires(t *testing.T) {
+	w, pay := newWorld(t, small()), chain.Pay{To: bob, Amount: 1}
+	first, second := w.entry(alice, pay), w.entry(alice, pay)
+	for w.try(first, second); w.Height() < second.Expiry; w.try() {
+		if w.AppliedAt(first.ID(w.ID())) != 1 || w.AppliedAt(second.ID(w.ID())) != 1 {
+			t.Fatalf("one is forgotten after block %d", w.Height())
+		}
+	}
+	if w.AppliedAt(first.ID(w.ID()))+w.AppliedAt(second.ID(w.ID())) != 0 {
+		t.Fatal("one is remembered")
+	}
+}
+
 func TestACallIsOversizedOnlyIfNoBlockCouldTakeIt(t *testing.T) {
 	c := small()
 	for _, blockSteps := range []uint64{1000, c.BlockSteps} {

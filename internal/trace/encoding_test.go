@@ -8,6 +8,15 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/trace"
 )
 
+func TestACountOfSiblingsThatAreNotThereCostsNothing(t *testing.T) {
+	witness := new(trace.Witness).Bytes()
+	witness[len(witness)-2], witness[len(witness)-1] = 0xff, 0xff
+	witness = append(witness, make([]byte, 100_000)...)
+	if n := testing.AllocsPerRun(1, func() { _, _ = trace.ParseWitness(0, witness) }); n > 10 {
+		t.Fatalf("it took %v allocations", n)
+	}
+}
+
 // FuzzParseWitness checks that a witness, and a leaf, each have one encoding.
 func FuzzParseWitness(f *testing.F) {
 	f.Add(uint32(0), new(trace.Witness).Bytes())

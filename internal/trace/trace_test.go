@@ -119,7 +119,7 @@ func TestAnEffectWritesARegisterAWordOfMemoryOrNothing(t *testing.T) {
 func TestAWitnessShowsTheInstructionAndItsOperandAndNothingElse(t *testing.T) {
 	const pc, loadOpcode, storeOpcode = abi.MemoryStart + 36, 0x03, 0x23
 	p := trace.Program{Entry: pc, DataStart: pc + 4}
-	for _, base := range []uint64{0, abi.MemoryStart, abi.MemoryEnd, abi.Inbox, abi.InboxEnd} {
+	for _, base := range []uint64{0, abi.MemoryStart, abi.MemoryEnd - 1, abi.Inbox + 13, abi.InboxEnd} {
 		for offset := int32(-2048); offset < 2048; offset++ {
 			imm, address := uint32(offset)&0xfff, base+uint64(offset)
 			wantMemory, wantInbox := []uint32{pc / 32}, []uint32(nil)
