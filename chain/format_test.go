@@ -160,6 +160,12 @@ func TestNoByteOfABlockChangesUnnoticed(t *testing.T) {
 	b.Entries = b.Entries[:len(b.Entries)-1] // a page is long, and an envelope's test covers it
 	b.Body, b.Results = chain.BodyDigest(b.Entries), b.Outcome.Digest()
 	data := b.Encode()
+	header := littleEndian(b.Header)
+	outcome := (&chain.Block{Outcome: b.Outcome}).Encode()[len(header)+4:] // after an empty list of entries
+	entries := data[len(header) : len(data)-len(outcome)]
+	if b.Hash() != sha256.Sum256(header) || b.Body != sha256.Sum256(entries) || b.Results != sha256.Sum256(outcome) {
+		t.Fatal("the digests are not those of the encoded header, entries and outcome")
+	}
 	for i := range data {
 		data[i] ^= 1
 		if got, err := chain.DecodeBlock(data); err == nil && got.Verify() == nil && got.Hash() == b.Hash() {
@@ -211,12 +217,12 @@ func TestANameSaysWhatAMoveIsAboutAndIsReadBack(t *testing.T) {
 		if r := wire.NewReader(w); !slices.Equal(chain.ReadNames(r, 20), names) || r.Done() != nil {
 			t.Errorf("names of a %s are not read back", want.Kind)
 		}
-		if r := wire.NewReader(w); chain.ReadNames(r, 19) != nil || r.Done() == nil {
+		if r := wire.NewReader(w); chain.ReadNames(r, 19) != nil || r.U8() != 0 {
 			t.Error("more names were read than the limit allows")
 		}
 	}
-	r := wire.NewReader(littleEndian(uint32(13), bytes.Repeat([]byte{byte(chain.KindPay)}, 13*13)))
-	if chain.ReadNames(r, 20); r.Len(0) != 0 {
+	r := wire.NewReader(littleEndian(uint32(1), chain.KindPay, bytes.Repeat([]byte{1}, 100)))
+	if chain.ReadNames(r, 20); r.U8() != 0 {
 		t.Error("reading went on after the name of a user's move")
 	}
 }

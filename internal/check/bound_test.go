@@ -1,9 +1,8 @@
 package check
 
 import (
+	"math/rand/v2"
 	"testing"
-
-	"pgregory.net/rapid"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 )
@@ -15,17 +14,18 @@ func TestTheDisputeBoundIsTheOneInTheREADME(t *testing.T) {
 }
 
 func TestTheBridgePromisesWhatTheCheckerHoldsItTo(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	draw := func(low, high uint64) uint64 { return low + random.Uint64N(high-low+1) }
+	for range 100_000 {
 		c := chain.Reference()
-		draw := func(name string, low, high uint64) uint64 { return rapid.Uint64Range(low, high).Draw(t, name) }
-		c.TraceBits = int(draw("trace_bits", 10, 32))
-		c.SplitLevels = int(draw("split_levels", 1, 7))
-		c.Seats, c.ClaimQuota = draw("seats", 1, 400), draw("claim_quota", 1, 32)
-		c.LaneMoves, c.LaneBytes = draw("lane_moves", 1, 2047), draw("lane_bytes", 128<<10, 8<<20)
-		c.EpochBlocks, c.TicksPerMove = draw("epoch_blocks", 1, 3600), draw("ticks_per_move", 1, 5)
-		c.CensorshipBudget, c.AbsenceBudget = draw("censorship_budget", 0, 200), draw("absence_budget", 0, 200)
+		c.TraceBits = int(draw(10, 32))
+		c.SplitLevels = int(draw(1, 7))
+		c.Seats, c.ClaimQuota = draw(1, 400), draw(1, 32)
+		c.LaneMoves, c.LaneBytes = draw(1, 2047), draw(80<<10, 128<<draw(10, 16))
+		c.EpochBlocks, c.TicksPerMove = draw(1, 3600), draw(1, 5)
+		c.CensorshipBudget, c.AbsenceBudget = draw(0, 200), draw(0, 200)
 		if ours, theirs := disputeBound(c), c.Bounds().DisputeBound; ours != theirs {
-			t.Fatalf("the checker allows %d blocks, and the bridge promises %d", ours, theirs)
+			t.Fatalf("the checker allows %d blocks, and the bridge promises %d, with %+v", ours, theirs, c)
 		}
-	})
+	}
 }

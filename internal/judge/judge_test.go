@@ -141,33 +141,35 @@ func TestBadWitnessesAreRefused(t *testing.T) {
 		spoil func(w *witness)
 		want  error
 	}{
-		"false register at the start":  {firstLeaf, func(w *witness) { w.Registers[1]++ }, judge.ErrBase},
-		"false pc at the start":        {firstLeaf, func(w *witness) { w.Registers[0] += 4 }, judge.ErrBase},
-		"false register":               {storeLeaf, func(w *witness) { w.Registers[2] += 8 }, judge.ErrBase},
-		"false instruction":            {storeLeaf, func(w *witness) { w.Memory.Chunks[0][22] ^= 0x10 }, judge.ErrBase},
-		"false word of memory":         {loadLeaf, func(w *witness) { w.Memory.Chunks[1][0]++ }, judge.ErrBase},
-		"false neighbour under a seal": {sealLeaf, func(w *witness) { w.Memory.Chunks[0][31]++ }, judge.ErrBase},
-		"false sibling under a seal":   {sealLeaf, func(w *witness) { w.Memory.Siblings[0][0]++ }, judge.ErrBase},
-		"false earlier leaf":           {storeLeaf, func(w *witness) { w.Effects[10].Value++ }, judge.ErrBase},
-		"earlier leaves out of order":  {storeLeaf, func(w *witness) { w.Effects[0], w.Effects[5] = w.Effects[5], w.Effects[0] }, judge.ErrBase},
-		"earlier store left out":       {loadLeaf, func(w *witness) { w.Effects[6] = trace.Effect{PC: w.Effects[6].PC} }, judge.ErrBase},
-		"false path":                   {storeLeaf, func(w *witness) { w.Path[3][0]++ }, judge.ErrBase},
-		"false outer base":             {storeLeaf, func(w *witness) { w.Base[0]++ }, judge.ErrBase},
-		"sibling missing":              {loadLeaf, func(w *witness) { w.Memory.Siblings = w.Memory.Siblings[1:] }, judge.ErrBase},
-		"padded with a sibling":        {loadLeaf, func(w *witness) { w.Memory.Siblings = append(w.Memory.Siblings, merkle.Hash{}) }, judge.ErrBase},
-		"an older seal":                {sealLeaf, func(w *witness) { *w = *parse(sealLeaf - 128) }, judge.ErrBase},
-		"false message":                {inboxLoadLeaf, func(w *witness) { w.Inbox.Chunks[0][0]++ }, judge.ErrInbox},
-		"another message":              {inboxLoadLeaf, func(w *witness) { w.Inbox.Indexes[0]++ }, judge.ErrChunks},
-		"message hidden":               {inboxLoadLeaf, func(w *witness) { w.Inbox = parse(loadLeaf).Inbox }, judge.ErrChunks},
-		"padded with a message":        {loadLeaf, func(w *witness) { w.Inbox = parse(inboxLoadLeaf).Inbox }, judge.ErrChunks},
-		"data hidden":                  {loadLeaf, func(w *witness) { w.Memory = parse(inboxLoadLeaf).Memory }, judge.ErrChunks},
-		"instruction hidden":           {loadLeaf, func(w *witness) { w.Memory = parse(sealLeaf).Memory }, judge.ErrChunks},
-		"padded with a chunk":          {sealLeaf, func(w *witness) { w.Memory = parse(loadLeaf).Memory }, judge.ErrChunks},
-		"store hidden from a seal":     {sealLeaf, func(w *witness) { w.Memory = parse(inboxLoadLeaf).Memory }, judge.ErrChunks},
-		"path too short":               {storeLeaf, func(w *witness) { w.Path = w.Path[1:] }, judge.ErrEncoding},
-		"one leaf too few":             {storeLeaf, func(w *witness) { w.Effects = w.Effects[1:] }, judge.ErrEncoding},
-		"write to no such word":        {storeLeaf, func(w *witness) { w.Effects[0].Word = 32 }, judge.ErrEncoding},
-		"value without a write":        {storeLeaf, func(w *witness) { w.Effects[0].Word = trace.NoWord }, judge.ErrEncoding},
+		"false register at the start":       {firstLeaf, func(w *witness) { w.Registers[1]++ }, judge.ErrBase},
+		"false pc at the start":             {firstLeaf, func(w *witness) { w.Registers[0] += 4 }, judge.ErrBase},
+		"false register in the first frame": {5, func(w *witness) { w.Registers[9]++ }, judge.ErrBase},
+		"inbox padded with a sibling":       {loadLeaf, func(w *witness) { w.Inbox.Siblings = append(w.Inbox.Siblings, merkle.Hash{}) }, judge.ErrInbox},
+		"false register":                    {storeLeaf, func(w *witness) { w.Registers[2] += 8 }, judge.ErrBase},
+		"false instruction":                 {storeLeaf, func(w *witness) { w.Memory.Chunks[0][22] ^= 0x10 }, judge.ErrBase},
+		"false word of memory":              {loadLeaf, func(w *witness) { w.Memory.Chunks[1][0]++ }, judge.ErrBase},
+		"false neighbour under a seal":      {sealLeaf, func(w *witness) { w.Memory.Chunks[0][31]++ }, judge.ErrBase},
+		"false sibling under a seal":        {sealLeaf, func(w *witness) { w.Memory.Siblings[0][0]++ }, judge.ErrBase},
+		"false earlier leaf":                {storeLeaf, func(w *witness) { w.Effects[10].Value++ }, judge.ErrBase},
+		"earlier leaves out of order":       {storeLeaf, func(w *witness) { w.Effects[0], w.Effects[5] = w.Effects[5], w.Effects[0] }, judge.ErrBase},
+		"earlier store left out":            {loadLeaf, func(w *witness) { w.Effects[6] = trace.Effect{PC: w.Effects[6].PC} }, judge.ErrBase},
+		"false path":                        {storeLeaf, func(w *witness) { w.Path[3][0]++ }, judge.ErrBase},
+		"false outer base":                  {storeLeaf, func(w *witness) { w.Base[0]++ }, judge.ErrBase},
+		"sibling missing":                   {loadLeaf, func(w *witness) { w.Memory.Siblings = w.Memory.Siblings[1:] }, judge.ErrBase},
+		"padded with a sibling":             {loadLeaf, func(w *witness) { w.Memory.Siblings = append(w.Memory.Siblings, merkle.Hash{}) }, judge.ErrBase},
+		"an older seal":                     {sealLeaf, func(w *witness) { *w = *parse(sealLeaf - 128) }, judge.ErrBase},
+		"false message":                     {inboxLoadLeaf, func(w *witness) { w.Inbox.Chunks[0][0]++ }, judge.ErrInbox},
+		"another message":                   {inboxLoadLeaf, func(w *witness) { w.Inbox.Indexes[0]++ }, judge.ErrChunks},
+		"message hidden":                    {inboxLoadLeaf, func(w *witness) { w.Inbox = parse(loadLeaf).Inbox }, judge.ErrChunks},
+		"padded with a message":             {loadLeaf, func(w *witness) { w.Inbox = parse(inboxLoadLeaf).Inbox }, judge.ErrChunks},
+		"data hidden":                       {loadLeaf, func(w *witness) { w.Memory = parse(inboxLoadLeaf).Memory }, judge.ErrChunks},
+		"instruction hidden":                {loadLeaf, func(w *witness) { w.Memory = parse(sealLeaf).Memory }, judge.ErrChunks},
+		"padded with a chunk":               {sealLeaf, func(w *witness) { w.Memory = parse(loadLeaf).Memory }, judge.ErrChunks},
+		"store hidden from a seal":          {sealLeaf, func(w *witness) { w.Memory = parse(inboxLoadLeaf).Memory }, judge.ErrChunks},
+		"path too short":                    {storeLeaf, func(w *witness) { w.Path = w.Path[1:] }, judge.ErrEncoding},
+		"one leaf too few":                  {storeLeaf, func(w *witness) { w.Effects = w.Effects[1:] }, judge.ErrEncoding},
+		"write to no such word":             {storeLeaf, func(w *witness) { w.Effects[0].Word = 32 }, judge.ErrEncoding},
+		"value without a write":             {storeLeaf, func(w *witness) { w.Effects[0].Word = trace.NoWord }, judge.ErrEncoding},
 	} {
 		w := parse(c.at)
 		c.spoil(w)
@@ -179,7 +181,7 @@ func TestBadWitnessesAreRefused(t *testing.T) {
 
 func TestNoByteOfAWitnessCanChange(t *testing.T) {
 	e := accumulate(t)
-	for _, at := range []uint64{firstLeaf, inboxLoadLeaf, storeLeaf, sealLeaf} {
+	for _, at := range []uint64{firstLeaf, 5, 63, 64, inboxLoadLeaf, storeLeaf, sealLeaf} {
 		base, leaf, witness := e.Base(at), e.Span(at, 0), e.Witness(at)
 		for i := range witness {
 			altered := bytes.Clone(witness)

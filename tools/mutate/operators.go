@@ -220,8 +220,10 @@ func (e *editor) call(n *ast.CallExpr) bool {
 
 // literal swaps the elements of a literal, or leaves out one that has a key.
 func (e *editor) literal(n *ast.CompositeLit) {
-	e.swap(n.Elts)
-	for _, element := range n.Elts {
+	for i, element := range n.Elts {
+		if _, row := element.(*ast.CompositeLit); i > 0 && !row { // the order of a table's rows seldom matters
+			e.swap(n.Elts[i-1 : i+1])
+		}
 		if pair, ok := element.(*ast.KeyValueExpr); ok {
 			rest := string(e.source[e.file.Offset(pair.End()):])
 			e.add(pair.Pos(), pair.End()+token.Pos(len(rest)-len(strings.TrimPrefix(rest, ","))), "", "dropped")
