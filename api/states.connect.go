@@ -46,9 +46,9 @@ type StatesClient interface {
 	Holdings(context.Context, *HoldingsRequest) (*HoldingsResponse, error)
 	// Download sends the parts that are asked for, in order.
 	Download(context.Context, *DownloadRequest) (*connect.ServerStreamForClient[Part], error)
-	// Upload gives the replica up to 64 parts. It ignores those that it does not
-	// lack, and fails with "invalid_argument" at the first that is false. Only
-	// the seats' port takes uploads.
+	// Upload gives the replica parts that it lacks. It answers at the first that it
+	// does not lack, and fails with "invalid_argument" at the first that is false.
+	// Only the seats' port takes uploads.
 	Upload(context.Context) (*connect.ClientStreamForClientSimple[Part, UploadResponse], error)
 }
 
@@ -116,9 +116,9 @@ type StatesHandler interface {
 	Holdings(context.Context, *HoldingsRequest) (*HoldingsResponse, error)
 	// Download sends the parts that are asked for, in order.
 	Download(context.Context, *DownloadRequest, *connect.ServerStream[Part]) error
-	// Upload gives the replica up to 64 parts. It ignores those that it does not
-	// lack, and fails with "invalid_argument" at the first that is false. Only
-	// the seats' port takes uploads.
+	// Upload gives the replica parts that it lacks. It answers at the first that it
+	// does not lack, and fails with "invalid_argument" at the first that is false.
+	// Only the seats' port takes uploads.
 	Upload(context.Context, *connect.ClientStream[Part]) (*UploadResponse, error)
 }
 

@@ -38,8 +38,6 @@ const (
 	WatcherBalanceProcedure = "/kestrel.v1.Watcher/Balance"
 	// WatcherPageProcedure is the fully-qualified name of the Watcher's Page RPC.
 	WatcherPageProcedure = "/kestrel.v1.Watcher/Page"
-	// WatcherSnapshotProcedure is the fully-qualified name of the Watcher's Snapshot RPC.
-	WatcherSnapshotProcedure = "/kestrel.v1.Watcher/Snapshot"
 )
 
 // WatcherClient is a client for the kestrel.v1.Watcher service.
@@ -51,9 +49,6 @@ type WatcherClient interface {
 	// Page proves a page of an outbox: of the last confirmed epoch, or of an
 	// older one that is not paid in full. Otherwise it fails with "not_found".
 	Page(context.Context, *PageRequest) (*PageResponse, error)
-	// Snapshot streams the state after the last confirmed epoch. Whoever takes
-	// it must check its root against the ledger's.
-	Snapshot(context.Context, *SnapshotRequest) (*connect.ServerStreamForClient[SnapshotResponse], error)
 }
 
 // NewWatcherClient constructs a client for the kestrel.v1.Watcher service. By default, it uses the
@@ -85,21 +80,14 @@ func NewWatcherClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(watcherMethods.ByName("Page")),
 			connect.WithClientOptions(opts...),
 		),
-		snapshot: connect.NewClient[SnapshotRequest, SnapshotResponse](
-			httpClient,
-			baseURL+WatcherSnapshotProcedure,
-			connect.WithSchema(watcherMethods.ByName("Snapshot")),
-			connect.WithClientOptions(opts...),
-		),
 	}
 }
 
 // watcherClient implements WatcherClient.
 type watcherClient struct {
-	status   *connect.Client[WatcherStatusRequest, WatcherStatus]
-	balance  *connect.Client[BalanceRequest, BalanceResponse]
-	page     *connect.Client[PageRequest, PageResponse]
-	snapshot *connect.Client[SnapshotRequest, SnapshotResponse]
+	status  *connect.Client[WatcherStatusRequest, WatcherStatus]
+	balance *connect.Client[BalanceRequest, BalanceResponse]
+	page    *connect.Client[PageRequest, PageResponse]
 }
 
 // Status calls kestrel.v1.Watcher.Status.
@@ -129,11 +117,6 @@ func (c *watcherClient) Page(ctx context.Context, req *PageRequest) (*PageRespon
 	return nil, err
 }
 
-// Snapshot calls kestrel.v1.Watcher.Snapshot.
-func (c *watcherClient) Snapshot(ctx context.Context, req *SnapshotRequest) (*connect.ServerStreamForClient[SnapshotResponse], error) {
-	return c.snapshot.CallServerStream(ctx, connect.NewRequest(req))
-}
-
 // WatcherHandler is an implementation of the kestrel.v1.Watcher service.
 type WatcherHandler interface {
 	// Status says how the watcher is, and is answered at any time.
@@ -143,9 +126,6 @@ type WatcherHandler interface {
 	// Page proves a page of an outbox: of the last confirmed epoch, or of an
 	// older one that is not paid in full. Otherwise it fails with "not_found".
 	Page(context.Context, *PageRequest) (*PageResponse, error)
-	// Snapshot streams the state after the last confirmed epoch. Whoever takes
-	// it must check its root against the ledger's.
-	Snapshot(context.Context, *SnapshotRequest, *connect.ServerStream[SnapshotResponse]) error
 }
 
 // NewWatcherHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -173,12 +153,6 @@ func NewWatcherHandler(svc WatcherHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(watcherMethods.ByName("Page")),
 		connect.WithHandlerOptions(opts...),
 	)
-	watcherSnapshotHandler := connect.NewServerStreamHandlerSimple(
-		WatcherSnapshotProcedure,
-		svc.Snapshot,
-		connect.WithSchema(watcherMethods.ByName("Snapshot")),
-		connect.WithHandlerOptions(opts...),
-	)
 	return "/kestrel.v1.Watcher/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case WatcherStatusProcedure:
@@ -187,8 +161,6 @@ func NewWatcherHandler(svc WatcherHandler, opts ...connect.HandlerOption) (strin
 			watcherBalanceHandler.ServeHTTP(w, r)
 		case WatcherPageProcedure:
 			watcherPageHandler.ServeHTTP(w, r)
-		case WatcherSnapshotProcedure:
-			watcherSnapshotHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -208,8 +180,4 @@ func (UnimplementedWatcherHandler) Balance(context.Context, *BalanceRequest) (*B
 
 func (UnimplementedWatcherHandler) Page(context.Context, *PageRequest) (*PageResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Watcher.Page is not implemented"))
-}
-
-func (UnimplementedWatcherHandler) Snapshot(context.Context, *SnapshotRequest, *connect.ServerStream[SnapshotResponse]) error {
-	return connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Watcher.Snapshot is not implemented"))
 }

@@ -92,8 +92,11 @@ type WatcherStatus struct {
 	// The ledger's height when, after this start, every due move had first been
 	// sent. Until then it is 0.
 	RecoveredHeight uint64 `protobuf:"varint,17,opt,name=recovered_height,json=recoveredHeight,proto3" json:"recovered_height,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Since this start, the most confirmed epochs that it executed in one recovery
+	// because neither its disk nor the replicas had the state.
+	ReplayedEpochs uint32 `protobuf:"varint,30,opt,name=replayed_epochs,json=replayedEpochs,proto3" json:"replayed_epochs,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WatcherStatus) Reset() {
@@ -248,6 +251,13 @@ func (x *WatcherStatus) GetRebuild() float64 {
 func (x *WatcherStatus) GetRecoveredHeight() uint64 {
 	if x != nil {
 		return x.RecoveredHeight
+	}
+	return 0
+}
+
+func (x *WatcherStatus) GetReplayedEpochs() uint32 {
+	if x != nil {
+		return x.ReplayedEpochs
 	}
 	return 0
 }
@@ -455,101 +465,13 @@ func (x *PageResponse) GetPath() []string {
 	return nil
 }
 
-type SnapshotRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SnapshotRequest) Reset() {
-	*x = SnapshotRequest{}
-	mi := &file_watcher_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SnapshotRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SnapshotRequest) ProtoMessage() {}
-
-func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_watcher_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
-func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_watcher_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *SnapshotRequest) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-type SnapshotResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Part          []byte                 `protobuf:"bytes,1,opt,name=part,proto3" json:"part,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SnapshotResponse) Reset() {
-	*x = SnapshotResponse{}
-	mi := &file_watcher_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SnapshotResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SnapshotResponse) ProtoMessage() {}
-
-func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_watcher_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SnapshotResponse.ProtoReflect.Descriptor instead.
-func (*SnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_watcher_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *SnapshotResponse) GetPart() []byte {
-	if x != nil {
-		return x.Part
-	}
-	return nil
-}
-
 var File_watcher_proto protoreflect.FileDescriptor
 
 const file_watcher_proto_rawDesc = "" +
 	"\n" +
 	"\rwatcher.proto\x12\n" +
 	"kestrel.v1\"\x16\n" +
-	"\x14WatcherStatusRequest\"\x95\x04\n" +
+	"\x14WatcherStatusRequest\"\xbe\x04\n" +
 	"\rWatcherStatus\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12'\n" +
@@ -571,7 +493,8 @@ const file_watcher_proto_rawDesc = "" +
 	"moves_sent\x18\x0e \x01(\x04R\tmovesSent\x12!\n" +
 	"\fmoves_missed\x18\x0f \x01(\x04R\vmovesMissed\x12\x18\n" +
 	"\arebuild\x18\x10 \x01(\x01R\arebuild\x12)\n" +
-	"\x10recovered_height\x18\x11 \x01(\x04R\x0frecoveredHeight\"*\n" +
+	"\x10recovered_height\x18\x11 \x01(\x04R\x0frecoveredHeight\x12'\n" +
+	"\x0freplayed_epochs\x18\x1e \x01(\rR\x0ereplayedEpochs\"*\n" +
 	"\x0eBalanceRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\"A\n" +
 	"\x0fBalanceResponse\x12\x18\n" +
@@ -582,16 +505,11 @@ const file_watcher_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\rR\x06number\"6\n" +
 	"\fPageResponse\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x12\x12\n" +
-	"\x04path\x18\x02 \x03(\tR\x04path\"'\n" +
-	"\x0fSnapshotRequest\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"&\n" +
-	"\x10SnapshotResponse\x12\x12\n" +
-	"\x04part\x18\x01 \x01(\fR\x04part2\x98\x02\n" +
+	"\x04path\x18\x02 \x03(\tR\x04path2\xcf\x01\n" +
 	"\aWatcher\x12E\n" +
 	"\x06Status\x12 .kestrel.v1.WatcherStatusRequest\x1a\x19.kestrel.v1.WatcherStatus\x12B\n" +
 	"\aBalance\x12\x1a.kestrel.v1.BalanceRequest\x1a\x1b.kestrel.v1.BalanceResponse\x129\n" +
-	"\x04Page\x12\x17.kestrel.v1.PageRequest\x1a\x18.kestrel.v1.PageResponse\x12G\n" +
-	"\bSnapshot\x12\x1b.kestrel.v1.SnapshotRequest\x1a\x1c.kestrel.v1.SnapshotResponse0\x01B'Z%github.com/kestrel-bridge/kestrel/apib\x06proto3"
+	"\x04Page\x12\x17.kestrel.v1.PageRequest\x1a\x18.kestrel.v1.PageResponseB'Z%github.com/kestrel-bridge/kestrel/apib\x06proto3"
 
 var (
 	file_watcher_proto_rawDescOnce sync.Once
@@ -605,7 +523,7 @@ func file_watcher_proto_rawDescGZIP() []byte {
 	return file_watcher_proto_rawDescData
 }
 
-var file_watcher_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_watcher_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_watcher_proto_goTypes = []any{
 	(*WatcherStatusRequest)(nil), // 0: kestrel.v1.WatcherStatusRequest
 	(*WatcherStatus)(nil),        // 1: kestrel.v1.WatcherStatus
@@ -613,20 +531,16 @@ var file_watcher_proto_goTypes = []any{
 	(*BalanceResponse)(nil),      // 3: kestrel.v1.BalanceResponse
 	(*PageRequest)(nil),          // 4: kestrel.v1.PageRequest
 	(*PageResponse)(nil),         // 5: kestrel.v1.PageResponse
-	(*SnapshotRequest)(nil),      // 6: kestrel.v1.SnapshotRequest
-	(*SnapshotResponse)(nil),     // 7: kestrel.v1.SnapshotResponse
 }
 var file_watcher_proto_depIdxs = []int32{
 	0, // 0: kestrel.v1.Watcher.Status:input_type -> kestrel.v1.WatcherStatusRequest
 	2, // 1: kestrel.v1.Watcher.Balance:input_type -> kestrel.v1.BalanceRequest
 	4, // 2: kestrel.v1.Watcher.Page:input_type -> kestrel.v1.PageRequest
-	6, // 3: kestrel.v1.Watcher.Snapshot:input_type -> kestrel.v1.SnapshotRequest
-	1, // 4: kestrel.v1.Watcher.Status:output_type -> kestrel.v1.WatcherStatus
-	3, // 5: kestrel.v1.Watcher.Balance:output_type -> kestrel.v1.BalanceResponse
-	5, // 6: kestrel.v1.Watcher.Page:output_type -> kestrel.v1.PageResponse
-	7, // 7: kestrel.v1.Watcher.Snapshot:output_type -> kestrel.v1.SnapshotResponse
-	4, // [4:8] is the sub-list for method output_type
-	0, // [0:4] is the sub-list for method input_type
+	1, // 3: kestrel.v1.Watcher.Status:output_type -> kestrel.v1.WatcherStatus
+	3, // 4: kestrel.v1.Watcher.Balance:output_type -> kestrel.v1.BalanceResponse
+	5, // 5: kestrel.v1.Watcher.Page:output_type -> kestrel.v1.PageResponse
+	3, // [3:6] is the sub-list for method output_type
+	0, // [0:3] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -643,7 +557,7 @@ func file_watcher_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_watcher_proto_rawDesc), len(file_watcher_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

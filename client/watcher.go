@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"io"
 	"net/http"
 
 	"connectrpc.com/connect"
@@ -12,8 +11,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 )
 
-// maxWatcherAnswer holds one part of a snapshot.
-const maxWatcherAnswer = 4 << 20
+// maxWatcherAnswer is far more than a page and its path take.
+const maxWatcherAnswer = 1 << 20
 
 // Watcher talks to one validator or watcher, and tries each call once. It is
 // safe for concurrent use.
@@ -64,22 +63,4 @@ func (w *Watcher) Page(ctx context.Context, epoch uint64, number uint32) (chain.
 		}
 	}
 	return move, nil
-}
-
-// Snapshot copies the state after an epoch to out. Nothing in it is checked.
-func (w *Watcher) Snapshot(ctx context.Context, epoch uint64, out io.Writer) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	stream, err := w.rpc.Snapshot(ctx, &api.SnapshotRequest{Epoch: epoch})
-	if err != nil {
-		return err
-	}
-	defer stream.Close()
-	defer cancel() // before Close, which would wait for the stream's end
-	for stream.Receive() {
-		if _, err := out.Write(stream.Msg().Part); err != nil {
-			return err
-		}
-	}
-	return stream.Err()
 }

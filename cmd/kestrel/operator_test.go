@@ -26,7 +26,7 @@ func TestAMistakeNamesItsKeyAndItsRemedy(t *testing.T) {
 	term.fail(ledger+"--genesis nowhere", "genesis (", "; name the genesis directory")
 	term.fail(ledger+"--credentials nowhere", "credentials (", "; name the directory")
 	term.fail(validator+"--replicas localhost", "replicas (", "; write each as host:port")
-	term.fail(validator+"--peers 'a b:1'", "peers (", "; write each as host:port")
+	term.fail(validator+"--replicas 'a b:1'", "replicas (", "; write each as host:port")
 	term.fail(validator+"--key nowhere", "key (", "for a watcher")
 	term.fail("kestrel ledger --config validator1/config.toml", `unknown key "key"; the keys are credentials`)
 }

@@ -25,9 +25,6 @@ const (
 
 	credentialsDir = "credentials"
 	keyFile        = "validator.key"
-
-	// snapshotPeers is how many other validators each may ask for a snapshot.
-	snapshotPeers = 3
 )
 
 // Layout says where a chain's nodes are to be found. Addresses are host:port.
@@ -124,7 +121,7 @@ func (w *writer) writeReplica(i int, papers consensus.Credentials) {
 	w.keep(papers.Save(filepath.Join(w.dir, n.Name, credentialsDir)))
 }
 
-// writeValidator starts each validator's lists at a different place, to spread the load.
+// writeValidator starts each validator's list at a different place, to spread the load.
 func (w *writer) writeValidator(i int) {
 	replicas, validators := w.cluster.Replicas, w.cluster.Validators
 	n := validators[i]
@@ -133,10 +130,6 @@ func (w *writer) writeValidator(i int) {
 	for j := range replicas {
 		r := replicas[(i+j)%len(replicas)]
 		config.Replicas = append(config.Replicas, w.route(n, r, r.API))
-	}
-	for j := range min(snapshotPeers, len(validators)-1) {
-		peer := validators[(i+1+j)%len(validators)]
-		config.Peers = append(config.Peers, w.route(n, peer, peer.API))
 	}
 	if i < len(w.Keys) {
 		config.Key = keyFile

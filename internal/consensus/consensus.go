@@ -93,6 +93,11 @@ type Config struct {
 	// Handler, if set, serves the requests that peers make with [Node.Client].
 	Handler http.Handler
 
+	// Held keeps the gate shut until [Node.Release], for a program that must first
+	// fetch something from the peers that the log does not hold. Handler and
+	// [Node.Client] work meanwhile. A ledger of one is never held.
+	Held bool
+
 	// ElectionTimeout is the least silence after which a leader is replaced;
 	// each follower waits up to twice as long. Heartbeats go ten times as
 	// often. Zero means [DefaultElectionTimeout].

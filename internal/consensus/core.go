@@ -58,6 +58,7 @@ type coreConfig struct {
 	logger *slog.Logger
 
 	acceptLossAfter uint64
+	held            bool // the gate pursues no goal; see [Config.Held]
 }
 
 // output is work for the shell. Writes are made in order, and so are jobs.

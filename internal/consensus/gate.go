@@ -183,6 +183,9 @@ func (c *core) lostMajority(best Position) (lost []ID) {
 }
 
 func (c *core) pursue(to goal) {
+	if c.held {
+		return // the next reports give a goal again
+	}
 	c.gate.goal = to
 	c.fetchAfter(c.log.last())
 }
@@ -266,6 +269,9 @@ func (c *core) waiting() string {
 	}
 	quorum, running := (len(c.peers)+1)/2+1, len(c.peers)-len(silent)-len(recovering)
 	if running >= quorum || len(silent) == 0 {
+		if c.held {
+			return "fetching what it must hold besides its log"
+		}
 		return "waiting for the other replicas to vouch for its log"
 	}
 	return fmt.Sprintf("needs %d other replicas running, or an answer from all; %d are running and replicas %v do not answer: "+

@@ -89,6 +89,7 @@ func Open(cfg Config, machine StateMachine) (*Node, error) {
 	n.core = newCore(coreConfig{
 		id: id, peers: slices.Sorted(maps.Keys(peers)), nonce: nonce(rand.Uint64()),
 		retain: cmp.Or(cfg.RetainEntries, 4096), logger: n.logger, acceptLossAfter: cfg.AcceptLossAfter,
+		held: cfg.Held && len(peers) > 0,
 	}, log, n.applier.at)
 	return n, nil
 }
@@ -263,6 +264,16 @@ func (n *Node) runJob(j job) {
 // runs, so without this a majority could rot one by one, unnoticed until a power
 // cut. A log that fails is written again from memory.
 func (n *Node) Scrub() { n.store.check() }
+
+// Release lets the gate open; see [Config.Held].
+func (n *Node) Release() {
+	n.step(func(c *core) {
+		if c.held {
+			c.held = false
+			c.probeAll()
+		}
+	})
+}
 
 // ID is the replica that the credentials name.
 func (n *Node) ID() ID { return n.id }

@@ -51,6 +51,7 @@ type director struct {
 	casts      map[uint64]func() ([]*victim, error)
 	oldDisks   map[uint64]chan struct{} // closed once the epoch's stale disks are copied
 	recoveries []*recovery
+	replayed   uint32            // epochs, the most in one recovery
 	cpu        [][]time.Duration // of each honest validator, as each epoch was settled
 	acting     []string          // the clients who have more to do
 

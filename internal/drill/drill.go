@@ -198,6 +198,9 @@ func (d *director) act(running *sync.WaitGroup) error {
 	for i := range d.replicas {
 		start("following the ledger", func() error { return d.watch(i) })
 	}
+	for _, v := range d.honest {
+		start("asking a validator", func() error { return d.watchReplays(v) })
+	}
 	d.stuffer.Garbage(d.Stuffing.Garbage)
 	start("the stuffers", func() error { return d.stuffer.Run(d.ctx, d.public) })
 	start(users, func() error { return d.load.Run(d.ctx, d.public, d.out) })

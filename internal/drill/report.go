@@ -32,6 +32,8 @@ type Report struct {
 
 	RecoveryBlocks uint64     `json:"recovery_blocks"` // of the slowest recovery
 	Recoveries     []Recovery `json:"recoveries"`
+	// ReplayedEpochs is the most confirmed epochs that an honest validator executed again in one recovery.
+	ReplayedEpochs uint32 `json:"replayed_epochs"`
 
 	Attacks []attack.Outcome `json:"attacks"`
 	Nodes   []NodeUsage      `json:"nodes"`
@@ -80,7 +82,7 @@ func (d *director) report() *Report {
 	defer d.mu.Unlock()
 	r := &Report{
 		Seed: d.Seed, Constants: d.Chain, Bounds: d.Chain.Bounds(), Machine: d.machine,
-		HonestDiskMiB: mebibytes(d.diskPeak), Attacks: d.attack.Report(),
+		ReplayedEpochs: d.replayed, HonestDiskMiB: mebibytes(d.diskPeak), Attacks: d.attack.Report(),
 		Recoveries: []Recovery{}, Notes: []string{}, Derived: append([]string{}, d.Derived...),
 	}
 	if slices.Sort(d.lags); len(d.lags) > 0 {

@@ -32,6 +32,10 @@ const (
 	MaxSize = 1 + Span
 )
 
+// ServingRate is how many parts a second one replica sends to all the seats
+// together: 256 MiB. A validator counts on its share of that to be back in time.
+const ServingRate = 2048
+
 // version is the first byte of every encoded part.
 const version = 1
 

@@ -136,7 +136,7 @@ func (r *Replica) keepScrubbing(ctx context.Context) error {
 func (r *Replica) disk() *api.Disk {
 	status, health := r.node.Status(), r.state.archive.Health()
 	return &api.Disk{
-		Lost: status.Lost || health.Lacking > 0, BlocksLacking: health.Lacking, BlocksFetched: health.Fetched,
-		DamageFound: status.Damage + health.Damage, Scrubs: health.Scrubs,
+		Lost: status.Lost || health.Lacking > 0 || !r.states.store.Whole(), BlocksLacking: health.Lacking, BlocksFetched: health.Fetched,
+		DamageFound: status.Damage + health.Damage + r.states.store.Damaged(), Scrubs: health.Scrubs,
 	}
 }

@@ -110,6 +110,7 @@ func (m *metrics) watch(r *Replica) {
 	counter("scrubs", "Times that every block was read and checked.", (*api.Disk).GetScrubs)
 	gauge("lacking_blocks", "Blocks that are still to be fetched or indexed.", func() float64 { return float64(r.disk().BlocksLacking) })
 	gauge("disk_lost", "1 while the replica counts as a lost disk.", func() float64 { return float64(oneIf(r.disk().Lost)) })
+	gauge("state_parts_lacking", "Parts of the recorded states that this replica lacks.", func() float64 { return float64(len(r.states.store.Lacking(true))) })
 	gauge("serving", "1 while the replica is in touch with a leader.", func() float64 { return float64(oneIf(r.ready() == nil)) })
 	gauge("waiting_moves", "Moves taken from clients and not yet answered.", func() float64 { return float64(r.waiting.count.Load()) })
 	gauge("followers", "Open streams of blocks.", func() float64 { return float64(r.followers.Load()) })

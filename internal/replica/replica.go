@@ -40,6 +40,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/latest"
 	"github.com/kestrel-bridge/kestrel/internal/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/node"
+	"github.com/kestrel-bridge/kestrel/internal/partstore"
 	"github.com/kestrel-bridge/kestrel/internal/pause"
 	"github.com/kestrel-bridge/kestrel/internal/trace"
 )
@@ -60,6 +61,7 @@ type Replica struct {
 	log     *slog.Logger
 	metrics *metrics
 	state   *state
+	states  *keptStates
 	node    *consensus.Node
 	public  *node.Port
 
@@ -119,6 +121,12 @@ func run(ctx context.Context, cfg Config, h host, log *slog.Logger) (err error) 
 	if r.state, err = openState(ctx, l, a, r.metrics, log); err != nil {
 		return err
 	}
+	store, err := partstore.Open(h.fs, filepath.Join(cfg.DataDir, "states"), log)
+	if err != nil {
+		return node.BadKey("data_dir", "%v; name a directory that this replica may write to", err)
+	}
+	r.states = newKeptStates(r, store)
+	r.states.update() // before a peer can ask
 
 	// The ports open only now, so that nobody waits on a replica that is still reading.
 	clients, err := h.listen("tcp", cfg.Listen)
@@ -165,9 +173,10 @@ func (r *Replica) join(cfg Config, credentials consensus.Credentials, h host) er
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST "+forwardPath, r.serveForward)
 	mux.HandleFunc("GET "+blocksPath, r.state.serveBlocks)
+	mux.Handle(partstore.ReadOnly(r.states.store))
 	mux.Handle(api.LedgerReplicaProcedure, connect.NewUnaryHandlerSimple(api.LedgerReplicaProcedure, r.Replica)) // for their explorers
 	r.node, err = consensus.Open(consensus.Config{
-		Credentials: credentials, Peers: peers, Listener: listener, Handler: mux,
+		Credentials: credentials, Peers: peers, Listener: listener, Handler: mux, Held: true,
 		Dir: filepath.Join(cfg.DataDir, "log"), FS: h.fs, Logger: r.log,
 		ElectionTimeout: time.Duration(cfg.ElectionTimeout), RetainEntries: cfg.RetainEntries, AcceptLossAfter: cfg.AcceptLossAfter,
 	}, r.state)
@@ -181,6 +190,7 @@ func (r *Replica) serve(ctx context.Context, clients net.Listener) error {
 	r.metrics.watch(r)
 	mux := node.NewMux(r.metrics.registry, r.ready)
 	mux.Handle(api.NewLedgerHandler(r, node.RPCOptions(maxRequest)))
+	mux.Handle(partstore.ReadOnly(r.states.store))
 
 	tasks, ctx := errgroup.WithContext(ctx)
 	if err := r.mountExplorer(ctx, mux); err != nil {
@@ -189,6 +199,7 @@ func (r *Replica) serve(ctx context.Context, clients net.Listener) error {
 	r.state.fetch = func(blocks archive.Range) error { return r.state.archive.Mend(ctx, blocks, r.archivePeers()) }
 	for _, task := range []func(context.Context) error{
 		r.node.Run, r.keepRoute, r.keepInTouch, r.state.keepSynced, r.state.keepSnapshots, r.keepArchive, r.keepScrubbing,
+		r.states.run,
 	} {
 		tasks.Go(func() error { return task(ctx) })
 	}

@@ -34,6 +34,7 @@ type Limits struct {
 	HonestRSSMiB    *float64 `toml:"honest_rss_mib"`
 	HonestDiskMiB   *float64 `toml:"honest_disk_mib"`
 	RecoveryBlocks  *float64 `toml:"recovery_blocks"`
+	ReplayedEpochs  *float64 `toml:"replayed_epochs"`
 	SaveP99MS       *float64 `toml:"save_p99_ms"`
 	BlockGapMaxMS   *float64 `toml:"block_gap_max_ms"`
 }

@@ -1,7 +1,6 @@
 package validator
 
 import (
-	"cmp"
 	"net/url"
 
 	"github.com/kestrel-bridge/kestrel/client"
@@ -16,7 +15,6 @@ type Config struct {
 
 	Listen   string   `toml:"listen" default:"127.0.0.1:7601" help:"The address of its API, metrics and explorer."`
 	Replicas []string `toml:"replicas" placeholder:"ADDR" help:"The ledger's replicas, in order of preference."`
-	Peers    []string `toml:"peers,omitempty" placeholder:"ADDR" help:"Validators or watchers to ask for a snapshot. They need not be honest."`
 
 	CA string `toml:"ca,omitempty" type:"path" placeholder:"FILE" help:"The certificate, in PEM, that vouches for other nodes' public ports. With it, those are dialled with TLS."`
 
@@ -40,7 +38,7 @@ func (c Config) validate() error {
 	case c.MemoryMiB < 0:
 		return node.BadKey("memory_mib", "is negative; give a number of MiB, or 0 for no limit")
 	}
-	return cmp.Or(validateAddrs("replicas", c.Replicas), validateAddrs("peers", c.Peers))
+	return validateAddrs("replicas", c.Replicas)
 }
 
 // validateAddrs catches what would otherwise look like a node that never answers.

@@ -4,12 +4,12 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/machine"
@@ -53,24 +53,43 @@ func (d disk) epochs(name string) []uint64 {
 
 // load reads the state after an epoch, if it has the given root.
 func (d disk) load(epoch uint64, root chain.Hash) (*machine.State, error) {
+	state, err := d.read(epoch)
+	if err == nil && state.Root() != root {
+		return nil, fmt.Errorf("%s: %w", d.path(stateName, epoch), errWrongRoot)
+	}
+	return state, err
+}
+
+func (d disk) read(epoch uint64) (*machine.State, error) {
 	f, err := os.Open(d.path(stateName, epoch))
 	if err != nil {
 		return nil, err
 	}
 	defer f.Close()
-	state, err := readState(f, root)
+	state, err := machine.ReadState(bufio.NewReaderSize(f, 1<<20))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", f.Name(), err)
 	}
 	return state, nil
 }
 
-func readState(r io.Reader, root chain.Hash) (*machine.State, error) {
-	state, err := machine.ReadState(bufio.NewReaderSize(r, 1<<20))
-	if err == nil && state.Root() != root {
-		return nil, errWrongRoot
+// newest returns the newest state on the disk, or none if that cannot be read in time.
+func (d disk) newest(patience time.Duration) []*machine.State {
+	read := make(chan []*machine.State, 1)
+	go func() {
+		defer close(read)
+		if epochs := d.epochs(stateName); len(epochs) > 0 {
+			if state, err := d.read(epochs[len(epochs)-1]); err == nil {
+				read <- []*machine.State{state}
+			}
+		}
+	}()
+	select {
+	case states := <-read:
+		return states
+	case <-time.After(patience):
+		return nil
 	}
-	return state, err
 }
 
 func (d disk) save(epoch uint64, state *machine.State) error {

@@ -1,6 +1,8 @@
 package validator
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 )
 
@@ -27,6 +29,9 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	add(gauge, "window_ticks", "The total that confirms a claim.", float64(m.v.Genesis.Constants.Window))
 	add(gauge, "moves_due", "Moves that are owed now.", float64(s.MovesDue))
 	add(gauge, "moves_in_flight", "Moves that are owed and on their way.", float64(s.MovesInFlight))
+	add(gauge, "replayed_epochs", "The most confirmed epochs that one recovery had to execute again.", float64(s.ReplayedEpochs))
+	add(gauge, "rebuild_seconds", "Its estimate of its slowest return from an empty disk.", time.Duration(m.v.rebuildTime.Load()).Seconds())
+	add(counter, "parts_uploaded_total", "Parts of states that replicas lacked and took from it.", float64(m.v.uploaded.Load()))
 	add(counter, "moves_sent_total", "Moves sent, counting those sent again.", float64(s.MovesSent))
 	add(counter, "moves_missed_total", "Moves that a tick should have held and did not.", float64(s.MovesMissed))
 }

@@ -46,9 +46,8 @@ func Open(c Config, log *slog.Logger) (*Validator, error) {
 	}
 	o.Ledger = replicas{ledger}
 	o.Onlooker, _ = client.Dial(c.Replicas, trust) // they were good a moment ago
-	for _, addr := range c.Peers {
-		o.Peers = append(o.Peers, client.DialWatcher(addr, trust))
-	}
+	transfers, _ := client.Dial(c.Replicas, trust)
+	o.States = transfers.States()
 	return New(o), nil
 }
 
@@ -81,9 +80,9 @@ func (v *Validator) Serve(ctx context.Context, addr string) error {
 		return node.BadKey("listen", "%v; choose a free address of this machine", err)
 	}
 	v.Log.Info("serving", "listen", listener.Addr().String(), "chain", v.chain, "watcher", v.Secret == nil)
-	go v.checkSpeed()
 
 	ctx, cancel := context.WithCancel(ctx)
+	go v.watchSpeed(ctx)
 	mux := v.Handler()
 	if v.Onlooker != nil {
 		v.mountExplorer(ctx, mux)

@@ -1,24 +1,17 @@
 package validator_test
 
 import (
-	"bytes"
 	"context"
 	"iter"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	"connectrpc.com/connect"
 
-	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/client"
-	"github.com/kestrel-bridge/kestrel/guest/abi"
-	"github.com/kestrel-bridge/kestrel/internal/machine"
 	"github.com/kestrel-bridge/kestrel/internal/validator"
 )
 
@@ -129,82 +122,6 @@ func (l noOldInboxes) Inbox(ctx context.Context, epoch uint64, first uint32) ([]
 		return nil, ctx.Err()
 	}
 	return l.Ledger.Inbox(ctx, epoch, first)
-}
-
-// badPeer serves some bytes as a snapshot, and then hangs if told to.
-type badPeer struct {
-	api.UnimplementedWatcherHandler
-	snapshot []byte
-	hang     bool
-	busy     bool // when it is first asked
-	asked    atomic.Bool
-}
-
-func (p *badPeer) Snapshot(ctx context.Context, _ *api.SnapshotRequest, stream *connect.ServerStream[api.SnapshotResponse]) error {
-	if again := p.asked.Swap(true); p.busy && !again {
-		return connect.NewError(connect.CodeResourceExhausted, nil)
-	}
-	err := stream.Send(&api.SnapshotResponse{Part: p.snapshot})
-	if p.hang {
-		<-ctx.Done()
-	}
-	return err
-}
-
-func (w *world) servePeer(p *badPeer) *client.Watcher {
-	mux := http.NewServeMux()
-	mux.Handle(api.NewWatcherHandler(p))
-	return w.serve(mux)
-}
-
-func (w *world) snapshot(state *machine.State) []byte {
-	var b bytes.Buffer
-	_, err := state.WriteTo(&b)
-	w.must(err)
-	return b.Bytes()
-}
-
-func TestTakesOnlyATrueSnapshot(t *testing.T) {
-	w := newWorld(t)
-	peer, honest := w.watcher(w.Ledger)
-	w.confirmUnpaid(peer)
-	w.must(peer.Settle(w.ctx))
-	theft := w.state.Clone()
-	theft.Write(abi.Balances, []byte("all mine"))
-	forger, noise := &badPeer{snapshot: w.snapshot(theft)}, &badPeer{snapshot: []byte("noise")}
-
-	o := w.options()
-	o.Ledger, o.Peers = noOldInboxes{w.Ledger, 1}, []*client.Watcher{w.servePeer(forger), w.servePeer(noise), honest}
-	p := w.start(o)
-	if paid := len(w.block(p).Outcome.Payouts); paid != withdrawals || !forger.asked.Load() || !noise.asked.Load() {
-		t.Fatalf("paid %d; asked the forger: %v", paid, forger.asked.Load())
-	}
-	w.closeEpoch(p)
-	w.win(p)
-}
-
-func TestAsksABusyPeerAgain(t *testing.T) {
-	w := newWorld(t)
-	w.confirmUnpaid()
-	o := w.options()
-	o.Ledger, o.Peers = noOldInboxes{w.Ledger, 1}, []*client.Watcher{w.servePeer(&badPeer{snapshot: w.snapshot(w.state), busy: true})}
-	if paid := len(w.block(w.start(o)).Outcome.Payouts); paid != withdrawals {
-		t.Fatalf("paid %d, want %d", paid, withdrawals)
-	}
-}
-
-func TestDoesNotWaitForAPeerThatHangs(t *testing.T) {
-	w := newWorld(t)
-	w.confirmUnpaid()
-	snapshot := w.snapshot(w.state)
-	hung := &badPeer{snapshot: snapshot[:len(snapshot)-1], hang: true}
-	o := w.options()
-	for range 10 { // longer in all than the test may take
-		o.Peers = append(o.Peers, w.servePeer(hung))
-	}
-	if paid := len(w.block(w.start(o)).Outcome.Payouts); paid != withdrawals {
-		t.Fatalf("paid %d, want %d", paid, withdrawals)
-	}
 }
 
 func TestKeepsAndPaysThePagesOfOlderEpochs(t *testing.T) {

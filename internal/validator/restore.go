@@ -4,22 +4,26 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/batchhash"
 	"github.com/kestrel-bridge/kestrel/internal/machine"
-	"github.com/kestrel-bridge/kestrel/internal/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/partclient"
+	"github.com/kestrel-bridge/kestrel/internal/pause"
 	"github.com/kestrel-bridge/kestrel/internal/trace"
 )
 
 const (
-	diskHeadStart = time.Second      // before peers and a replay are tried as well
-	peerPatience  = 30 * time.Second // for one peer's whole snapshot
-	peerPause     = time.Second      // before they are all asked again
+	diskHeadStart = time.Second            // before the replicas are asked as well
+	fetchPause    = 500 * time.Millisecond // before they are asked again for a state that they lacked
+
+	// keptBack is how many epochs before the last confirmed one the oldest state
+	// on the replicas can be. Each of the two that are recorded may skip an epoch.
+	keptBack = 4
 )
 
 // ErrFalseConfirmed reports that the ledger has confirmed a claim that is not
@@ -35,9 +39,16 @@ type found struct {
 const fromDisk = "disk"
 
 // stateAfter returns the confirmed state after an epoch, or for 0 the genesis.
-// The ledger's root decides, so it does not matter who supplies it, and every
-// source is raced against the one that cannot fail: replaying the inboxes.
+// The ledger's root decides, so it does not matter where it comes from. The
+// sources, from the quickest, are memory, the disk, the replicas, and a replay
+// from the state before, which is found in the same way. A source that is slow
+// goes on while the next is tried, and the first to finish is used.
 func (v *Validator) stateAfter(ctx context.Context, epoch uint64) (*machine.State, error) {
+	return v.search(ctx, epoch, epoch-min(epoch, keptBack), v.newFetcher())
+}
+
+// search is stateAfter, asking the replicas for no state before the oldest.
+func (v *Validator) search(ctx context.Context, epoch, oldest uint64, from *fetcher) (*machine.State, error) {
 	root, err := v.rootAfter(ctx, epoch)
 	if err != nil {
 		return nil, err
@@ -49,13 +60,11 @@ func (v *Validator) stateAfter(ctx context.Context, epoch uint64) (*machine.Stat
 	f, err := race(ctx, diskHeadStart,
 		func(context.Context) (found, error) { return v.load(epoch, root) },
 		func(ctx context.Context) (found, error) {
-			replayed := make(chan struct{})
-			return race(ctx, 0,
-				func(ctx context.Context) (found, error) {
-					defer close(replayed)
-					return v.replay(ctx, epoch)
-				},
-				func(ctx context.Context) (found, error) { return v.keepAsking(ctx, epoch, root, replayed) })
+			if epoch == 0 {
+				state, err := v.genesisState()
+				return found{state, "genesis"}, err
+			}
+			return v.fetchOrReplay(ctx, epoch, oldest, root, from)
 		})
 	if err != nil {
 		return nil, err
@@ -63,6 +72,40 @@ func (v *Validator) stateAfter(ctx context.Context, epoch uint64) (*machine.Stat
 	v.Log.Info("has the confirmed state", "epoch", epoch, "from", f.source, "took", since(began))
 	v.store.put(epoch, f.state, f.source == fromDisk)
 	return f.state, nil
+}
+
+// fetchOrReplay starts the replay only once the replicas have failed to give
+// the state, since it would take the cores that the defence needs.
+func (v *Validator) fetchOrReplay(ctx context.Context, epoch, oldest uint64, root chain.Hash, from *fetcher) (found, error) {
+	fetching, stopFetching := context.WithCancel(ctx)
+	defer stopFetching()
+	lacking := make(chan struct{})
+	giveWay := sync.OnceFunc(func() { close(lacking) })
+	return race(ctx, 0,
+		func(context.Context) (found, error) {
+			for logged := false; ; logged = true {
+				state, err := from.fetch(fetching, root)
+				if err == nil {
+					return found{state, "replicas"}, nil
+				}
+				if !logged && errors.Is(err, partclient.ErrSilent) {
+					v.Log.Warn("cannot fetch a state, so it tries an older one too", "epoch", epoch, "error", err)
+				}
+				if giveWay(); !pause.For(fetching, fetchPause) {
+					return found{}, errors.New("the replicas did not supply the state")
+				}
+			}
+		},
+		func(ctx context.Context) (found, error) {
+			defer stopFetching() // so that an error here is the race's
+			select {
+			case <-lacking:
+			case <-ctx.Done():
+				return found{}, ctx.Err()
+			}
+			state, err := v.replay(ctx, epoch, oldest, from)
+			return found{state, "replay"}, err
+		})
 }
 
 func (v *Validator) rootAfter(ctx context.Context, epoch uint64) (chain.Hash, error) {
@@ -117,62 +160,50 @@ func (v *Validator) load(epoch uint64, root chain.Hash) (found, error) {
 	return found{state, fromDisk}, err
 }
 
-// keepAsking goes round the peers until told to stop. One that is busy or
-// restarting now may still be far quicker than the replay of an old chain.
-func (v *Validator) keepAsking(ctx context.Context, epoch uint64, root chain.Hash, stop <-chan struct{}) (found, error) {
-	for {
-		f, err := v.askPeers(ctx, epoch, root)
-		if err == nil {
-			return f, nil
-		}
-		select {
-		case <-time.After(peerPause):
-		case <-stop:
-			return found{}, err
-		case <-ctx.Done():
-			return found{}, err
-		}
+// replay executes the inboxes since an older state. It hashes no histories, and
+// keeps each state that it reaches, so no work is done twice.
+func (v *Validator) replay(ctx context.Context, epoch, oldest uint64, from *fetcher) (state *machine.State, err error) {
+	base := epoch - 1
+	if epoch > oldest {
+		state, err = v.search(ctx, base, oldest, from)
+	} else {
+		base, state, err = v.stateBefore(ctx, epoch)
 	}
-}
-
-// askPeers asks one at a time, so that false snapshots cannot fill the memory.
-func (v *Validator) askPeers(ctx context.Context, epoch uint64, root chain.Hash) (found, error) {
-	for _, peer := range v.Peers {
-		state, err := download(ctx, peer, epoch, root)
-		switch {
-		case err == nil:
-			return found{state, peer.Addr()}, nil
-		case ctx.Err() != nil:
-			return found{}, ctx.Err()
-		case errors.Is(err, errWrongRoot), errors.Is(err, machine.ErrSnapshot):
-			v.Log.Warn("refused a peer's snapshot", "peer", peer.Addr(), "epoch", epoch, "error", err)
-		default:
-			v.Log.Debug("a peer gave no snapshot", "peer", peer.Addr(), "epoch", epoch, "error", err)
-		}
-	}
-	return found{}, errors.New("no peer supplied the state")
-}
-
-func download(ctx context.Context, peer *client.Watcher, epoch uint64, root chain.Hash) (*machine.State, error) {
-	ctx, cancel := context.WithTimeout(ctx, peerPatience)
-	defer cancel()
-	r, w := io.Pipe()
-	defer r.Close()
-	go func() { w.CloseWithError(peer.Snapshot(ctx, epoch, w)) }()
-	return readState(r, root)
-}
-
-// replay executes the inboxes since the newest state at hand. It hashes no
-// histories, and keeps each state that it reaches, so no work is done twice.
-func (v *Validator) replay(ctx context.Context, epoch uint64) (found, error) {
-	base, state, err := v.stateBefore(ctx, epoch)
 	for n := base + 1; n <= epoch && err == nil; n++ {
 		v.progress.Set(func() float64 { return float64(n-1-base) / float64(epoch-base) })
 		if state, err = v.replayEpoch(ctx, n, state); err == nil {
 			v.store.put(n, state, false)
+			v.replays.count()
 		}
 	}
-	return found{state, "replay"}, err
+	return state, err
+}
+
+// replayCount counts the confirmed epochs that were executed only to get a state.
+type replayCount struct {
+	mu            sync.Mutex
+	current, most uint32
+}
+
+func (r *replayCount) count() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.current++
+	r.most = max(r.most, r.current)
+}
+
+// restart begins the count for another recovery.
+func (r *replayCount) restart() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.current = 0
+}
+
+// highest is the count of the recovery that replayed most.
+func (r *replayCount) highest() uint32 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.most
 }
 
 // stateBefore returns the newest confirmed state before an epoch that is in
@@ -225,7 +256,7 @@ func (v *Validator) replayEpoch(ctx context.Context, epoch uint64, start *machin
 	if err != nil {
 		return nil, err
 	}
-	if merkle.Root(inbox, trace.InboxHeight) != closed.Inbox {
+	if batchhash.Root(inbox, trace.InboxHeight) != closed.Inbox {
 		return nil, wrongInbox(epoch)
 	}
 	end, _, err := machine.Epoch{Start: start, Program: v.Genesis.Program, Inbox: inbox, Bits: v.Genesis.Constants.TraceBits}.Execute(ctx)
@@ -246,4 +277,4 @@ func falseEnd(c chain.Confirmation, trueEnd chain.Hash) error {
 	return fmt.Errorf("%w: epoch %d ends in %s, not in %s as %s claimed", ErrFalseConfirmed, c.Epoch, trueEnd, c.End, c.Claimant)
 }
 
-func since(t time.Time) time.Duration { return time.Since(t).Round(time.Millisecond) }
+func since(t time.Time) time.Duration { return round(time.Since(t)) }

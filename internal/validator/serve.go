@@ -1,13 +1,11 @@
 package validator
 
 import (
-	"bufio"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -20,13 +18,8 @@ import (
 
 // Limits on what strangers can take from the defence.
 const (
-	maxRequest   = 1 << 10
-	maxQueries   = 64 // being put to the ledger at once
-	snapshotPart = 1 << 20
-
-	// Once sharedSnapshots are being sent, a host that is getting none may still ask.
-	sharedSnapshots = 2
-	maxSnapshots    = 64
+	maxRequest = 1 << 10
+	maxQueries = 64 // being put to the ledger at once
 )
 
 // Handler serves the watcher's API, the metrics, and health and readiness.
@@ -38,15 +31,13 @@ func (v *Validator) Handler() *http.ServeMux {
 	}
 	mux := node.NewMux(registry, v.Ready)
 	s := &service{v: v, queries: make(chan struct{}, maxQueries)}
-	s.snapshots = node.Quota{Shared: sharedSnapshots, Reserve: 1, Most: maxSnapshots}
 	mux.Handle(api.NewWatcherHandler(s, node.RPCOptions(maxRequest)))
 	return mux
 }
 
 type service struct {
-	v         *Validator
-	queries   chan struct{}
-	snapshots node.Quota
+	v       *Validator
+	queries chan struct{}
 }
 
 func (s *service) Status(context.Context, *api.WatcherStatusRequest) (*api.WatcherStatus, error) {
@@ -141,33 +132,4 @@ func pageResponse(page *chain.Page, path []chain.Hash) *api.PageResponse {
 		answer.Path = append(answer.Path, sibling.String())
 	}
 	return answer
-}
-
-// Snapshot needs no word from the ledger, since its taker checks the root.
-func (s *service) Snapshot(ctx context.Context, r *api.SnapshotRequest, stream *connect.ServerStream[api.SnapshotResponse]) error {
-	state, ok := s.v.store.get(r.Epoch)
-	if !ok {
-		return connect.NewError(connect.CodeNotFound, fmt.Errorf("does not hold the state after epoch %d", r.Epoch))
-	}
-	release, ok := s.snapshots.Take(node.Host(node.Caller(ctx)), 1)
-	if !ok {
-		return connect.NewError(connect.CodeResourceExhausted, errors.New("is sending other snapshots; ask again later"))
-	}
-	defer release()
-	w := bufio.NewWriterSize(partWriter{stream}, snapshotPart)
-	_, err := state.WriteTo(w)
-	return errors.Join(err, w.Flush())
-}
-
-type partWriter struct {
-	stream *connect.ServerStream[api.SnapshotResponse]
-}
-
-func (w partWriter) Write(p []byte) (int, error) {
-	for part := range slices.Chunk(p, snapshotPart) {
-		if err := w.stream.Send(&api.SnapshotResponse{Part: part}); err != nil {
-			return 0, err
-		}
-	}
-	return len(p), nil
 }

@@ -61,6 +61,11 @@ func (v *Validator) runSession(ctx context.Context) error {
 		flights: flights{blockTime: time.Duration(v.Genesis.Constants.BlockTime)}, recalls: map[*flight]context.CancelFunc{},
 	}
 	s.ctx, s.end = context.WithCancelCause(ctx)
+	defer func() {
+		if s.caughtUp {
+			v.replays.restart()
+		}
+	}()
 	defer s.tasks.Wait()
 	defer s.end(nil)
 	defer v.view.Set(view{height: survey.Height})

@@ -1,45 +1,116 @@
 package validator
 
 import (
+	"context"
+	"encoding/binary"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/batchhash"
+	"github.com/kestrel-bridge/kestrel/internal/machine"
 	"github.com/kestrel-bridge/kestrel/internal/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/parts"
+	"github.com/kestrel-bridge/kestrel/internal/trace"
 )
 
-// worstHashesPerStep is the cost of a leaf of the costliest epoch that the
-// ledger admits, in batched hashes. kestrel bench commit --worst measures 1.6.
-const worstHashesPerStep = 2
+const (
+	// worstHashesPerStep is the cost of a leaf of the costliest epoch that the
+	// ledger admits, in batched hashes. kestrel bench commit --worst measures 1.6.
+	worstHashesPerStep = 2
+	// worstStepRatio allows for a guest that misses the caches, as the timed loop does not.
+	worstStepRatio = 2
+)
 
-// timeHash is the time of one batched hash, in nanoseconds. It takes a few
-// milliseconds, and the best of its rounds is safe from a busy start.
-func timeHash() float64 {
-	const rounds, hashes = 32, 1024
+// speed is this machine's, in nanoseconds on one core.
+type speed struct{ hash, step float64 }
+
+// measureSpeed takes some tens of milliseconds.
+func measureSpeed(ctx context.Context) speed {
+	const hashes, bits = 1024, 16
 	level := make([]merkle.Hash, 2*hashes)
+	loop := timedLoop(bits)
+	return speed{
+		hash: bestTime(func() { batchhash.Pairs(level, level) }) / hashes,
+		step: bestTime(func() { _, _, _ = loop.Execute(ctx) }) / (1 << bits), // it fails only if ctx has ended
+	}
+}
+
+// bestTime takes the best of many rounds, which is safe from a busy moment.
+func bestTime(work func()) (nanos float64) {
 	best := time.Hour
-	for range rounds {
+	for range 32 {
 		began := time.Now()
-		batchhash.Pairs(level, level)
+		work()
 		best = min(best, time.Since(began))
 	}
-	return float64(best) / hashes
+	return float64(best)
 }
 
-// rebuildTime estimates how long the costliest epoch takes from an empty disk.
-func rebuildTime(c chain.Constants, hashNanos float64, cores int) time.Duration {
-	return time.Duration(float64(uint64(1)<<c.TraceBits) * worstHashesPerStep * hashNanos / float64(cores))
+// timedLoop is an epoch that counts, stores and loads without end.
+func timedLoop(bits int) machine.Epoch {
+	var code []byte
+	for _, instruction := range []uint32{
+		0x00002137, // lui  x2, 2
+		0x00108093, // addi x1, x1, 1
+		0x00113023, // sd   x1, 0(x2)
+		0x00013183, // ld   x3, 0(x2)
+		0xff5ff06f, // j    back to the addi
+	} {
+		code = binary.LittleEndian.AppendUint32(code, instruction)
+	}
+	start := new(machine.State)
+	start.Write(abi.MemoryStart, code)
+	program := trace.Program{Entry: abi.MemoryStart, DataStart: abi.MemoryStart + uint64(len(code))}
+	return machine.Epoch{Start: start, Program: program, Bits: bits}
 }
 
-// checkSpeed warns if this machine could not rebuild within the absence budget.
-func (v *Validator) checkSpeed() {
-	c, nanos := v.Genesis.Constants, timeHash()
-	need := rebuildTime(c, nanos, v.Cores).Round(time.Millisecond)
-	budget := time.Duration(c.AbsenceBudget) * time.Duration(c.BlockTime)
-	log := v.Log.With("cores", v.Cores, "hash_ns", int(nanos), "rebuild", need, "absence_budget", budget)
-	if need > budget {
-		log.Warn("this machine could not rebuild the costliest epoch within the absence budget; give it more cores")
-	} else {
-		log.Info("this machine can rebuild the costliest epoch within the absence budget")
+// rebuild is how long each stage of the worst return from an empty disk takes.
+type rebuild struct {
+	download time.Duration // of a state, from a bare majority of the replicas, while every seat downloads too
+	replay   time.Duration // of the costliest epoch, on one core, since the state may be an epoch old
+	history  time.Duration // executing the disputed epoch on one core, while all of them hash it
+}
+
+func (r rebuild) total() time.Duration { return r.download + r.replay + r.history }
+
+func estimateRebuild(c chain.Constants, s speed, cores, replicas, stateParts int) rebuild {
+	leaves := float64(uint64(1) << c.TraceBits)
+	execution, hashing := leaves*worstStepRatio*s.step, leaves*worstHashesPerStep*s.hash
+	share := parts.ServingRate * float64(replicas/2+1) / float64(c.Seats)
+	assembly := float64(stateParts) * 2 * (1 << parts.Height) * s.hash // each part is hashed when it comes, and in the state
+	return rebuild{
+		download: time.Duration(float64(stateParts)/share*float64(time.Second) + assembly),
+		replay:   time.Duration(execution),
+		history:  time.Duration(max(execution, (execution+hashing)/float64(cores))),
 	}
 }
+
+// watchSpeed says whether this machine could rebuild within the absence budget.
+// That depends on the size of the state, so it looks again at each new one, and
+// speaks up if the answer has changed.
+func (v *Validator) watchSpeed(ctx context.Context) {
+	c, s := v.Genesis.Constants, measureSpeed(ctx)
+	budget := time.Duration(c.AbsenceBudget) * time.Duration(c.BlockTime)
+	var state *machine.State
+	for v.view.Await(ctx, func(w view) bool { return w.state != nil && w.state != state }) == nil {
+		w, _ := v.view.Get()
+		if w.state == nil {
+			continue
+		}
+		state = w.state
+		r := estimateRebuild(c, s, v.Cores, len(v.States), 1+len(state.Index().Entries))
+		if before := time.Duration(v.rebuildTime.Swap(int64(r.total()))); before > 0 && (before > budget) == (r.total() > budget) {
+			continue
+		}
+		log := v.Log.With("cores", v.Cores, "hash_ns", int(s.hash), "step_ns", float32(s.step), "download", round(r.download),
+			"replay", round(r.replay), "history", round(r.history), "rebuild", round(r.total()), "absence_budget", budget)
+		if r.total() > budget {
+			log.Warn("this machine could not rebuild the costliest epoch within the absence budget; give it more cores, or faster ones")
+		} else {
+			log.Info("this machine can rebuild the costliest epoch within the absence budget")
+		}
+	}
+}
+
+func round(d time.Duration) time.Duration { return d.Round(time.Millisecond) }

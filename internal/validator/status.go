@@ -91,7 +91,7 @@ func (v *Validator) Status() *api.WatcherStatus {
 		Agrees: !w.diverged && (w.leads || w.heard.IsZero()), FalseClaims: uint32(w.falseClaims), TicksLeft: window - min(w.falseTotal, window),
 		MovesDue: uint32(w.due), MovesInFlight: uint32(w.inFlight), MovesPending: uint32(w.pending),
 		MovesSent: v.sent.Load(), MovesMissed: v.missed.Load(),
-		RecoveredHeight: v.recoveredAt.Load(),
+		RecoveredHeight: v.recoveredAt.Load(), ReplayedEpochs: v.replays.highest(),
 	}
 	status.Alarm, _ = v.alarm.Get()
 	if err := v.readiness(w); err != nil {

@@ -22,7 +22,7 @@ type store struct {
 	dirty chan struct{}
 
 	mu       sync.Mutex
-	states   map[uint64]*stored
+	held     map[uint64]*stored
 	position *position // nil until the ledger has been heard
 }
 
@@ -32,29 +32,39 @@ type stored struct {
 }
 
 func newStore(d disk, log *slog.Logger) *store {
-	return &store{disk: d, log: log, dirty: make(chan struct{}, 1), states: map[uint64]*stored{}}
+	return &store{disk: d, log: log, dirty: make(chan struct{}, 1), held: map[uint64]*stored{}}
 }
 
 // put keeps a state, which nobody may change any more.
 func (s *store) put(epoch uint64, state *machine.State, saved bool) {
-	s.update(func() { s.states[epoch] = &stored{state, saved} })
+	s.update(func() { s.held[epoch] = &stored{state, saved} })
 }
 
 // get is the state held for an epoch. The caller must check its root.
 func (s *store) get(epoch uint64) (*machine.State, bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if held, ok := s.states[epoch]; ok {
+	if held, ok := s.held[epoch]; ok {
 		return held.state, true
 	}
 	return nil, false
+}
+
+// states lists those that are held.
+func (s *store) states() (all []*machine.State) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, held := range s.held {
+		all = append(all, held.state)
+	}
+	return all
 }
 
 // epochs lists those whose states are held, in order.
 func (s *store) epochs() []uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.Sorted(maps.Keys(s.states))
+	return slices.Sorted(maps.Keys(s.held))
 }
 
 // moveTo lets go of what the ledger has left behind.
@@ -67,9 +77,9 @@ func (s *store) update(change func()) {
 	if s.position != nil {
 		// Unpaid pages are held apart, so memory need not keep their states.
 		p := position{confirmed: s.position.confirmed}
-		for _, epoch := range p.obsoleteStates(slices.Sorted(maps.Keys(s.states))) {
+		for _, epoch := range p.obsoleteStates(slices.Sorted(maps.Keys(s.held))) {
 			if epoch <= p.confirmed {
-				delete(s.states, epoch)
+				delete(s.held, epoch)
 			}
 		}
 	}
@@ -115,7 +125,7 @@ func (s *store) run(ctx context.Context) {
 
 func (s *store) save(epoch uint64) {
 	s.mu.Lock()
-	held := s.states[epoch]
+	held := s.held[epoch]
 	s.mu.Unlock()
 	if held == nil || held.saved {
 		return

@@ -11,7 +11,7 @@
 // The decisions are pure: mirror.go, flights.go and package strategy.
 // One loop drives them (session.go). Beside it run the execution of epochs
 // (execute.go), the working out and sending of moves (moves.go), the writing of
-// states (store.go), and the API (serve.go).
+// states (store.go), their upload to the replicas (supply.go), and the API (serve.go).
 package validator
 
 import (
@@ -23,6 +23,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/genesis"
@@ -39,7 +40,7 @@ type Options struct {
 	Cores    int                // at least 1
 
 	Ledger Ledger
-	Peers  []*client.Watcher
+	States []api.StatesClient // one for each replica, on connections that no move uses
 	Log    *slog.Logger
 
 	// Onlooker, if set, is the way to the ledger for the explorer and for
@@ -63,6 +64,10 @@ type Validator struct {
 	sent, missed, recoveredAt atomic.Uint64
 	seatless                  atomic.Bool
 
+	replays     replayCount
+	uploaded    atomic.Uint64 // parts that a replica stored
+	rebuildTime atomic.Int64  // the estimate, or 0 until there is a state
+
 	// suspect is an epoch whose history has failed a check. It changes only
 	// between sessions.
 	suspect uint64
@@ -78,6 +83,7 @@ func New(o Options) *Validator {
 // if a history that it computed afresh cannot be proved.
 func (v *Validator) Run(ctx context.Context) error {
 	defer v.store.start()()
+	defer v.startSupplying(ctx)()
 	for {
 		err := v.runSession(ctx)
 		unprovable, isUnprovable := errors.AsType[*UnprovableError](err)

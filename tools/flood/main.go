@@ -38,10 +38,6 @@ var floods = map[string]func(conn net.Conn){
 	"history": func(c net.Conn) { hold(c, 1<<30, 100, ledger+"Follow", part(`{"from":"1","game_only":true}`)) },
 	// Calls whose small answers are never read.
 	"unread": func(c net.Conn) { hold(c, 0, streams, ledger+"Replica", []byte("{}")) },
-	// A validator's snapshots, never read.
-	"snapshots": func(c net.Conn) {
-		hold(c, 0, 100, "/kestrel.v1.Watcher/Snapshot", part(fmt.Sprintf(`{"epoch":%d}`, *epoch)))
-	},
 	// A request whose body comes a byte a second.
 	"slow": func(c net.Conn) {
 		_, err := fmt.Fprintf(c, "POST %sSubmit HTTP/1.1\r\nHost: x\r\nContent-Type: application/proto\r\nContent-Length: 4000000\r\n\r\n", ledger)
@@ -61,12 +57,12 @@ var floods = map[string]func(conn net.Conn){
 }
 
 var (
-	epoch = flag.Int("epoch", 0, "the last confirmed epoch, for snapshots and explorer")
+	epoch = flag.Int("epoch", 0, "the last confirmed epoch, for explorer")
 	bulk  []byte
 )
 
 func main() {
-	how := flag.String("how", "", "followers, history, unread, snapshots, slow, bulk, queries or explorer")
+	how := flag.String("how", "", "followers, history, unread, slow, bulk, queries or explorer")
 	conns := flag.Int("conns", 4, "connections to each node")
 	span := flag.Duration("for", 30*time.Second, "how long")
 	flag.Parse()

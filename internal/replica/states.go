@@ -1,0 +1,282 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/partclient"
+	"github.com/kestrel-bridge/kestrel/internal/parts"
+	"github.com/kestrel-bridge/kestrel/internal/partstore"
+	"github.com/kestrel-bridge/kestrel/internal/pause"
+)
+
+const (
+	// peerPatience is how long the peers may be silent before they are asked afresh.
+	peerPatience = 2 * time.Second
+	// bootPause spaces the calls to peers that may be about to start too.
+	bootPause = 50 * time.Millisecond
+	// leastMendPause gives a validator's upload time to come first, even when blocks are quick.
+	leastMendPause = 500 * time.Millisecond
+)
+
+// keptStates keeps the store of Kestrel's states in step with the ledger, and
+// tells the leader when one may be recorded. Each of the methods that run
+// starts has a goroutine of its own, and no block waits for any of them.
+type keptStates struct {
+	replica *Replica
+	store   *partstore.Store
+	peers   func() []api.StatesClient
+	held    atomic.Uint64 // see heldByMajority
+
+	// ahead is what the peers kept at this replica's boot, which counts until its ledger has got as far.
+	ahead    atomic.Pointer[[]partstore.State]
+	updating sync.Mutex // so that an older list cannot overtake a newer one
+}
+
+func newKeptStates(r *Replica, store *partstore.Store) *keptStates {
+	k := &keptStates{replica: r, store: store}
+	k.peers = sync.OnceValue(func() []api.StatesClient { // the node opens later
+		var urls []string
+		for id := consensus.ID(1); int(id) <= r.replicas; id++ {
+			if id != r.node.ID() {
+				urls = append(urls, id.URL())
+			}
+		}
+		peers, err := client.Dial(urls, client.WithHTTPClient(r.node.Client()))
+		if err != nil {
+			return nil // a ledger of one has no peers
+		}
+		return peers.States()
+	})
+	return k
+}
+
+func (k *keptStates) run(ctx context.Context) error {
+	var tasks sync.WaitGroup
+	for _, task := range []func(context.Context){k.catchUp, k.follow, k.prune, k.mend, k.poll} {
+		tasks.Go(func() { task(ctx) })
+	}
+	k.store.Scrub(ctx, k.replica.blockTime/4)
+	tasks.Wait()
+	return nil
+}
+
+// update tells the store which states the ledger wants now, and returns them.
+func (k *keptStates) update() []partstore.State {
+	k.updating.Lock()
+	defer k.updating.Unlock()
+	states := k.replica.state.statesToKeep()
+	if ahead := k.ahead.Load(); ahead != nil && lastRecorded(*ahead) > lastRecorded(states) {
+		states = *ahead
+	}
+	k.store.Keep(states)
+	return states
+}
+
+func (s *state) statesToKeep() (states []partstore.State) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, e := range s.ledger.KeptStates() {
+		states = append(states, partstore.State{Epoch: e.Number, Root: e.End, Recorded: e.RecordedAt > 0})
+	}
+	return states
+}
+
+func (k *keptStates) follow(ctx context.Context) {
+	for ctx.Err() == nil {
+		_, applied := k.replica.state.head.Get()
+		k.update()
+		select {
+		case <-applied:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// prune first passes a barrier. After a crash the ledger may be some blocks
+// behind, and not yet know of a state that this replica has said that it holds.
+func (k *keptStates) prune(ctx context.Context) {
+	var pruned []partstore.State
+	for pause.For(ctx, k.replica.blockTime) {
+		if slices.Equal(k.update(), pruned) || k.replica.barrier(ctx) != nil {
+			continue
+		}
+		current := k.update()
+		if done, err := k.store.Prune(); done || err != nil {
+			if pruned = current; err != nil {
+				k.replica.log.Warn("cannot delete an old state", "error", err)
+			}
+		}
+	}
+}
+
+// mend fetches from the peers whatever has been lacking for a while.
+func (k *keptStates) mend(ctx context.Context) {
+	before := map[parts.ID]bool{}
+	for pause.For(ctx, max(k.replica.blockTime, leastMendPause)) {
+		overdue := slices.DeleteFunc(k.store.Lacking(false), func(id parts.ID) bool { return !before[id] })
+		if len(overdue) > 0 {
+			if err := k.fetch(ctx, overdue); err != nil && ctx.Err() == nil && !notOnPeers(err) {
+				k.replica.log.Warn("cannot store a part of a state", "error", err)
+			}
+		}
+		clear(before)
+		for _, id := range k.store.Lacking(false) {
+			before[id] = true
+		}
+	}
+}
+
+func notOnPeers(err error) bool {
+	return errors.Is(err, partclient.ErrLacking) || errors.Is(err, partclient.ErrSilent)
+}
+
+func (k *keptStates) fetch(ctx context.Context, ids []parts.ID) error {
+	return partclient.Download(ctx, k.peers(), ids, peerPatience, func(id parts.ID, data []byte) error {
+		if err := k.store.Put(id, data); !errors.Is(err, partstore.ErrNotLacking) {
+			return err
+		}
+		return nil
+	})
+}
+
+// catchUp lets the boot gate open once the store holds the recorded states.
+// This replica may have been one of the majority that held them, and cannot know
+// from its own ledger, which may be old or empty. So it asks the peers.
+//
+// It gives up on parts that a majority of the peers lacks too. Only a validator
+// can supply those, and waiting for one would keep it out of the ledger for nothing.
+func (k *keptStates) catchUp(ctx context.Context) {
+	defer k.replica.node.Release()
+	var unobtainable []parts.ID
+	for len(k.peers()) > 0 && ctx.Err() == nil {
+		if !k.learnFromPeers(ctx) {
+			pause.For(ctx, bootPause)
+			continue
+		}
+		lacking := k.store.Lacking(true)
+		if isSubset(lacking, unobtainable) {
+			if len(lacking) > 0 {
+				k.replica.log.Warn("the peers lack parts of a recorded state too, so a validator must upload them", "parts", len(lacking))
+			}
+			return
+		}
+		k.replica.log.Info("fetching the recorded states from the peers", "parts", len(lacking))
+		if err := k.fetch(ctx, lacking); errors.Is(err, partclient.ErrLacking) {
+			unobtainable = lacking
+		} else if err != nil && ctx.Err() == nil {
+			k.replica.log.Warn("cannot fetch the recorded states, and will try again", "error", err)
+			pause.For(ctx, peerPatience)
+		}
+	}
+}
+
+func isSubset(some, all []parts.ID) bool {
+	return !slices.ContainsFunc(some, func(id parts.ID) bool { return !slices.Contains(all, id) })
+}
+
+// learnFromPeers has the store keep the newest states that any of a majority of
+// the peers keeps. It reports false if too few answer. The gate needs as many.
+func (k *keptStates) learnFromPeers(ctx context.Context) bool {
+	var newest []partstore.State
+	heard := 0
+	for answer := range k.askPeers(ctx) {
+		var states []partstore.State
+		for _, h := range answer {
+			state := partstore.State{Epoch: h.Epoch, Recorded: h.Recorded}
+			if state.Root.UnmarshalText([]byte(h.Root)) == nil {
+				states = append(states, state)
+			}
+		}
+		if lastRecorded(states) > lastRecorded(newest) {
+			newest = states
+		}
+		if heard++; heard > len(k.peers())/2 {
+			k.ahead.Store(&newest)
+			k.update()
+			return true
+		}
+	}
+	return false
+}
+
+func lastRecorded(states []partstore.State) (epoch uint64) {
+	for _, state := range states {
+		if state.Recorded {
+			epoch = state.Epoch
+		}
+	}
+	return epoch
+}
+
+// askPeers yields the holdings of each peer that answers, as the answers come.
+func (k *keptStates) askPeers(ctx context.Context) iter.Seq[[]*api.Holding] {
+	return func(yield func([]*api.Holding) bool) {
+		ctx, cancel := context.WithTimeout(ctx, peerPatience)
+		defer cancel()
+		answers := make(chan *api.HoldingsResponse, len(k.peers()))
+		for _, peer := range k.peers() {
+			go func() {
+				answer, _ := peer.Holdings(ctx, &api.HoldingsRequest{}) // consensus logs a peer that cannot be reached
+				answers <- answer
+			}()
+		}
+		for range k.peers() {
+			if answer := <-answers; answer != nil && !yield(answer.States) {
+				return
+			}
+		}
+	}
+}
+
+// heldByMajority is the newest epoch whose state a majority of the replicas had
+// on disk a moment ago, or 0. It is known only to the leader, and only until it is recorded.
+func (k *keptStates) heldByMajority() uint64 { return k.held.Load() }
+
+func (k *keptStates) poll(ctx context.Context) {
+	for pause.For(ctx, k.replica.blockTime/2) {
+		var held uint64
+		view, _ := k.replica.node.View()
+		if states := k.update(); view.Leading && len(states) > 0 && !states[len(states)-1].Recorded {
+			held = k.askWhoHolds(ctx)
+		}
+		k.held.Store(held)
+	}
+}
+
+// askWhoHolds returns as soon as it has counted a majority for a state that is
+// not yet recorded, so a peer that hangs delays nothing.
+func (k *keptStates) askWhoHolds(ctx context.Context) uint64 {
+	heard := [][]*api.Holding{k.store.Describe().States}
+	for answer := range k.askPeers(ctx) {
+		if heard = append(heard, answer); newestHeld(heard, k.replica.replicas) > 0 {
+			break
+		}
+	}
+	return newestHeld(heard, k.replica.replicas)
+}
+
+// newestHeld is the newest state that the first replica lists as not yet
+// recorded, and of which a majority of all the replicas lacks nothing. It is 0 if there is none.
+func newestHeld(heard [][]*api.Holding, replicas int) uint64 {
+	for _, state := range slices.Backward(heard[0]) {
+		holders := 0
+		for _, states := range heard {
+			if slices.ContainsFunc(states, func(h *api.Holding) bool { return h.Root == state.Root && h.Lacking == 0 }) {
+				holders++
+			}
+		}
+		if !state.Recorded && holders > replicas/2 {
+			return state.Epoch
+		}
+	}
+	return 0
+}
