@@ -20,13 +20,12 @@ import (
 // socket. So each seat is sure of an equal share, whatever the others do.
 //
 // Everything else is an allowance of the seat's own, which no other can use up.
-// A seat may download two whole states at once, and two more every refillTime.
-// That is more than a recovery needs. Seats that download without end soon have
-// only the refill, and leave nearly all of the rate to the one that needs it.
+// A seat may download a whole state from each replica at once, and another every
+// refillTime, though a recovery takes only a share from each. Seats that download
+// without end soon have only the refill, and leave most of the rate to the others.
 const (
-	burstStates = 2
-	leastBurst  = 256 // parts; those of a small state are short, and cost little
-	refillTime  = 3 * time.Minute
+	leastBurst = 256 // parts; those of a small state are short, and cost little
+	refillTime = 3 * time.Minute
 
 	// A validator asks what a replica lacks up to four times a second, and
 	// downloads the largest state in 128 calls.
@@ -65,7 +64,7 @@ func newAllowances(s *Store) *allowances {
 
 func (a *allowances) of(ctx context.Context) *allowance {
 	key, _ := door.SeatOf(ctx)
-	now, burst := time.Now(), max(leastBurst, burstStates*a.store.largest())
+	now, burst := time.Now(), max(leastBurst, a.store.largest())
 	refill := rate.Limit(float64(burst) / refillTime.Seconds())
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -17,7 +17,7 @@ import (
 
 // These tests run on a simulated clock, so their times are exact on any machine.
 
-const stateParts = 400
+const stateParts = leastBurst
 
 func testAllowances() *allowances {
 	return newAllowances(&Store{kept: []State{{}}, lists: map[merkle.Hash][]parts.ID{{}: make([]parts.ID, stateParts)}})
@@ -38,7 +38,7 @@ func TestASeatGetsItsShareWhile199DownloadOnEveryConnection(t *testing.T) {
 				for ctx.Err() == nil {
 					// Hanging up in the queue must not be a way to hold more places in it.
 					call, hangUp := context.WithCancel(as(ctx, 1+i%199))
-					timer := time.AfterFunc(time.Duration(1+i%2*1000)*20*time.Millisecond, hangUp)
+					timer := time.AfterFunc([]time.Duration{80 * time.Millisecond, time.Hour}[i%2], hangUp)
 					if a.awaitDownload(call) == nil {
 						served.Add(1)
 					}
@@ -60,7 +60,7 @@ func TestASeatGetsItsShareWhile199DownloadOnEveryConnection(t *testing.T) {
 		if took := downloadTime(); took > share+share/20 || served.Load() > int64(parts.ServingRate*(took.Seconds()+0.1)) {
 			t.Errorf("as the flood began it took %v, with a share that gives %v, and the others got %d parts", took, share, served.Load())
 		}
-		pause.For(ctx, 2*time.Minute)
+		pause.For(ctx, 25*time.Second)
 		if took := downloadTime(); took > share/20 {
 			t.Errorf("once the others had used their allowances it took %v", took)
 		}
