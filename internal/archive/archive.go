@@ -19,6 +19,7 @@ package archive
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -155,7 +156,10 @@ func (a *Archive) checkLabel() error {
 }
 
 // Close closes the archive, which nothing may be using.
-func (a *Archive) Close() error { return errors.Join(a.closeIndex(), a.lock.Close()) }
+func (a *Archive) Close() error {
+	a.flushIndex()(context.Background())
+	return errors.Join(a.index.current.Load().close(), a.lock.Close())
+}
 
 // Found logs and counts a piece of damage.
 func (a *Archive) Found(in string, err error) {

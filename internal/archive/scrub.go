@@ -11,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/kestrel-bridge/kestrel/internal/storage"
 )
 
 const (
@@ -50,7 +52,8 @@ func (a *Archive) Scrub(ctx context.Context) (wantsSnapshot bool) {
 	if s.block = a.scrubBlocks(ctx, Range{1, s.block}); s.block == 0 && s.whole {
 		s.passes.Add(1)
 	}
-	a.scrubIndex(ctx)
+	a.scrubManifest(ctx)
+	a.scrubTables(ctx)
 	return older == 0 && newest > 0
 }
 
@@ -64,8 +67,28 @@ func (a *Archive) scrubBlocks(ctx context.Context, r Range) uint64 {
 	return height
 }
 
-// scrubIndex reads tables from their files, since Pebble's cache would hide damage until a restart.
-func (a *Archive) scrubIndex(ctx context.Context) {
+// scrubManifest checks that a restart would find all that the index now holds.
+func (a *Archive) scrubManifest(ctx context.Context) {
+	d := a.index.current.Load()
+	covered := d.coverage()
+	if flushed := a.flushIndex(); !flushed(ctx) {
+		return
+	}
+	damage := storage.Confirm(a.fs, a.indexDir(), func() error {
+		again := newDatabase()
+		err := again.open(a.indexDir(), storage.ReadOnly(a.indexOptions(func(error) {})))
+		if err == nil && slices.ContainsFunc(covered, func(r Range) bool { return !again.coverage().covers(r) }) {
+			err = errors.New("its manifest has lost tables")
+		}
+		return errors.Join(err, again.close())
+	})
+	if damage != nil {
+		a.indexFailed(d, damage)
+	}
+}
+
+// scrubTables reads tables from their files, since Pebble's cache would hide damage until a restart.
+func (a *Archive) scrubTables(ctx context.Context) {
 	d := a.index.current.Load()
 	budget := scrubBytes
 	for _, t := range a.tables() {
@@ -77,7 +100,7 @@ func (a *Archive) scrubIndex(ctx context.Context) {
 		}
 		a.scrubber.table, budget = uint64(t.FileNum), budget-int(t.Size)
 		// A compaction may have deleted the table meanwhile.
-		err := a.checkTable(d, t)
+		err := a.checkTable(t)
 		if err != nil && slices.ContainsFunc(a.tables(), func(live pebble.SSTableInfo) bool { return live.FileNum == t.FileNum }) {
 			a.indexFailed(d, err)
 		}
@@ -96,7 +119,7 @@ func (a *Archive) tables() (tables []pebble.SSTableInfo) {
 	return tables
 }
 
-func (a *Archive) checkTable(d *database, t pebble.SSTableInfo) error {
+func (a *Archive) checkTable(t pebble.SSTableInfo) error {
 	path := a.fs.PathJoin(a.indexDir(), fmt.Sprintf("%s.sst", t.BackingSSTNum))
 	f, err := a.fs.Open(path)
 	if err != nil {
@@ -106,7 +129,7 @@ func (a *Archive) checkTable(d *database, t pebble.SSTableInfo) error {
 	if err != nil {
 		return errors.Join(err, f.Close())
 	}
-	table, err := sstable.NewReader(context.Background(), file, d.options.MakeReaderOptions())
+	table, err := sstable.NewReader(context.Background(), file, a.indexOptions(func(error) {}).MakeReaderOptions())
 	if err != nil {
 		return errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
 	}

@@ -2,10 +2,12 @@ package archive
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -34,7 +36,6 @@ type indexStore struct {
 // database is one life of the index, from its opening until it is found damaged.
 type database struct {
 	db      *pebble.DB // nil if it could not be opened
-	options *pebble.Options
 	covered atomic.Pointer[heights]
 	damaged atomic.Bool
 }
@@ -58,46 +59,48 @@ func (a *Archive) openIndex() error {
 	return a.discardIndex()
 }
 
-func (a *Archive) loadIndex() (err error) {
+func (a *Archive) indexOptions(failed func(error)) *pebble.Options {
+	options := storage.PebbleOptions(a.fs, a.log, failed)
+	options.DisableWAL, options.CacheSize = true, 64<<20
+	// A block that fills half a memtable would make its writer wait for the disk.
+	options.MemTableSize, options.MemTableStopWritesThreshold, options.L0StopWritesThreshold = 32<<20, 4, 64
+	for i := range options.Levels {
+		options.Levels[i].FilterPolicy = bloom.FilterPolicy(10)
+	}
+	options.EnsureDefaults()
+	return options
+}
+
+func newDatabase() *database {
 	d := new(database)
 	d.covered.Store(new(heights))
-	d.options = storage.PebbleOptions(a.fs, a.log, func(err error) { a.indexFailed(d, err) })
-	d.options.DisableWAL, d.options.CacheSize = true, 64<<20
-	// A block that fills half a memtable would make its writer wait for the disk.
-	d.options.MemTableSize, d.options.MemTableStopWritesThreshold, d.options.L0StopWritesThreshold = 32<<20, 4, 64
-	for i := range d.options.Levels {
-		d.options.Levels[i].FilterPolicy = bloom.FilterPolicy(10)
-	}
-	d.options.EnsureDefaults()
+	return d
+}
+
+func (a *Archive) loadIndex() error {
+	d := newDatabase()
 	a.index.current.Store(d)
+	return d.open(a.indexDir(), a.indexOptions(func(err error) { a.indexFailed(d, err) }))
+}
+
+func (d *database) open(dir string, options *pebble.Options) (err error) {
 	defer storage.Catch(&err)
-	if d.db, err = pebble.Open(a.indexDir(), d.options); err != nil {
+	if d.db, err = pebble.Open(dir, options); err != nil {
 		return err
 	}
 	value, err := d.get(key(keyCovered))
-	if r := wire.NewReader(value); value != nil {
-		if version := r.U32(); version != indexVersion {
-			return fmt.Errorf("it has version %d, not %d", version, indexVersion)
-		}
-		d.covered.Store(new(heights(wire.ReadList(r, 16, func(r *wire.Reader) Range { return Range{r.U64(), r.U64()} }))))
-		return r.Done()
-	}
-	return err
-}
-
-// discardIndex replaces the index with an empty one, which Keep then fills.
-func (a *Archive) discardIndex() error {
-	a.index.replacing.Lock()
-	defer a.index.replacing.Unlock()
-	_ = a.closeIndex() // it is known to be damaged
-	if err := a.fs.RemoveAll(a.indexDir()); err != nil {
+	if value == nil {
 		return err
 	}
-	return a.loadIndex()
+	r := wire.NewReader(value)
+	if version := r.U32(); version != indexVersion {
+		return fmt.Errorf("it has version %d, not %d", version, indexVersion)
+	}
+	d.covered.Store(new(heights(wire.ReadList(r, 16, func(r *wire.Reader) Range { return Range{r.U64(), r.U64()} }))))
+	return r.Done()
 }
 
-func (a *Archive) closeIndex() (err error) {
-	d := a.index.current.Load()
+func (d *database) close() (err error) {
 	if d.db == nil {
 		return nil
 	}
@@ -109,6 +112,17 @@ func (a *Archive) closeIndex() (err error) {
 		return nil
 	}
 	return db.Close()
+}
+
+// discardIndex replaces the index with an empty one, which Keep then fills.
+func (a *Archive) discardIndex() error {
+	a.index.replacing.Lock()
+	defer a.index.replacing.Unlock()
+	_ = a.index.current.Load().close() // it is known to be damaged
+	if err := a.fs.RemoveAll(a.indexDir()); err != nil {
+		return err
+	}
+	return a.loadIndex()
 }
 
 func (a *Archive) indexFailed(d *database, err error) {
@@ -162,13 +176,31 @@ func (a *Archive) addToIndex(b *chain.Block) {
 	})
 }
 
-// flushIndex starts to write the index to the disk, so that a restart need not index the same blocks again.
-func (a *Archive) flushIndex() {
-	_ = a.withIndex(func(d *database) error {
-		_, err := d.db.AsyncFlush()
+// flushIndex starts to write the index to the disk, so that a restart need not
+// index the same blocks again. The function that it returns waits for that, and
+// reports whether it came about: on a full disk, Pebble would retry for ever.
+func (a *Archive) flushIndex() (wait func(context.Context) bool) {
+	var flushed <-chan struct{}
+	err := a.withIndex(func(d *database) (err error) {
+		flushed, err = d.db.AsyncFlush()
 		return err
 	})
+	return func(ctx context.Context) bool {
+		if err != nil {
+			return false
+		}
+		ctx, cancel := context.WithTimeout(ctx, flushPatience)
+		defer cancel()
+		select {
+		case <-flushed:
+			return true
+		case <-ctx.Done():
+			return false
+		}
+	}
 }
+
+const flushPatience = 3 * time.Second
 
 func (d *database) get(key []byte) ([]byte, error) {
 	value, closer, err := d.db.Get(key)

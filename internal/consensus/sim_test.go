@@ -40,6 +40,8 @@ type storm struct {
 	backups     map[ID][]simDisk
 	// absent does not boot. While it is down, only the warm exit is left.
 	absent ID
+	// anyNumberLost lets a majority lose its logs.
+	anyNumberLost bool
 }
 
 const stormMoments = 2500
@@ -76,6 +78,13 @@ func (s *storm) run() {
 			}
 		}
 		s.carry()
+	}
+	if s.anyNumberLost {
+		s.bootAll()
+		if s.pass(recoveryTicks/4, everything); s.mostlyLost() {
+			s.tally["stalls"]++
+			return
+		}
 	}
 	s.recover()
 }
@@ -168,6 +177,10 @@ func (s *storm) strike() {
 // have lost one and not yet recovered stay a minority.
 func (s *storm) fell(r *replica) {
 	s.crash(r, s.IntN(len(r.writes)+1))
+	if s.anyNumberLost {
+		s.loseLog(r)
+		return
+	}
 	forgetful := 1
 	for _, other := range s.replicas {
 		if other != r && other.forgetful {
@@ -177,7 +190,7 @@ func (s *storm) fell(r *replica) {
 	if 2*forgetful < len(s.replicas) && s.chance(s.lossOfDisks) {
 		// The log and the state need not go back to the same moment.
 		some := pick(s, s.backups[r.id]...)
-		s.swapDisk(r, pick(s, blankDisk(), some, some, simDisk{some.log, r.archive}, simDisk{r.log, some.archive}))
+		s.swapDisk(r, pick(s, blankDisk(), some, some, simDisk{some.log, r.archive}, simDisk{r.log, some.archive}, simDisk{archive: r.archive}))
 		s.tally["lost disks"]++
 	}
 }

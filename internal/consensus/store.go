@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"io/fs"
 	"log/slog"
 	"slices"
@@ -113,20 +112,13 @@ func (s *store) report(damage error) {
 	}
 }
 
-// unlocked lets a second Pebble read the files that the first has open.
-type unlocked struct{ vfs.FS }
-
-func (unlocked) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
-
 // read reads the log as a boot would find it, and changes no file.
 func (s *store) read() (h header, log memLog, err error) {
 	if names, err := s.fs.List(s.dir); errors.Is(err, fs.ErrNotExist) || err == nil && len(names) == 0 {
 		return h, log, nil
 	}
 	defer storage.Catch(&err)
-	options := s.options(func(error) {}) // load meets the same damage, if it matters
-	options.ReadOnly, options.FS = true, unlocked{s.fs}
-	db, err := pebble.Open(s.dir, options)
+	db, err := pebble.Open(s.dir, storage.ReadOnly(s.options(func(error) {}))) // load meets any damage that matters
 	if err != nil {
 		return h, log, err
 	}
@@ -173,27 +165,20 @@ func get(db *pebble.DB, key []byte) ([]byte, error) {
 	return value, closer.Close()
 }
 
-// check reports damage if a boot would not now find every write that has been
-// synced. Files change while they are read, so a failure counts only if no file
-// came or went meanwhile, and only the second time.
+// check reports damage if a boot would not now find every write that has been synced.
 func (s *store) check() {
-	list := func() []string {
-		names, _ := s.fs.List(s.dir) // read reports the error
-		return slices.Sorted(slices.Values(names))
-	}
-	var err error
-	moved, before := s.damage.Load(), list()
-	for range 2 {
+	moved := s.damage.Load()
+	damage := storage.Confirm(s.fs, s.dir, func() error {
 		synced := s.synced.Load()
-		var h header
-		if h, _, err = s.read(); err == nil && h.Serial < synced {
+		h, _, err := s.read()
+		if err == nil && h.Serial < synced {
 			err = fmt.Errorf("it ends at write %d, but write %d was synced", h.Serial, synced)
 		}
-		if !storage.IsDamage(err) || !slices.Equal(before, list()) || s.damage.Load() != moved {
-			return
-		}
+		return err
+	})
+	if damage != nil && s.damage.Load() == moved {
+		s.report(damage)
 	}
-	s.report(err)
 }
 
 // replace moves a damaged log aside, and opens an empty store. What is moved

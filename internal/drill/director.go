@@ -51,11 +51,13 @@ type director struct {
 	casts      map[uint64]func() ([]*victim, error)
 	oldDisks   map[uint64]chan struct{} // closed once the epoch's stale disks are copied
 	recoveries []*recovery
-	replayed   uint32            // epochs, the most in one recovery
+	replayed   uint32 // epochs, the most in one recovery
+	damaged    []Damage
 	cpu        [][]time.Duration // of each honest validator, as each epoch was settled
 	acting     []string          // the clients who have more to do
 
 	// These are supervise's alone.
+	wholeArchives     int
 	sampled, saved    int
 	savedAt, diskPeak uint64
 	lags              []time.Duration
@@ -243,10 +245,10 @@ func (d *director) fire(c cue) {
 			d.startCensor(plan)
 		}
 	}
-	for _, f := range d.Faults {
+	for i, f := range d.Faults {
 		if (cue{f.Epoch, f.On}) == c {
 			d.pending++
-			d.busy.Go(func() { d.fail(d.play(f)) })
+			d.busy.Go(func() { d.fail(d.play(i)) })
 		}
 	}
 }

@@ -26,6 +26,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/check"
 	"github.com/kestrel-bridge/kestrel/internal/cluster"
@@ -134,7 +135,12 @@ func (d *director) perform() (failures []error) {
 			failures = append(failures, err)
 		}
 	}
-	defer func() { failed(d.cluster.Stop()) }()
+	var head *api.StatusResponse // set if the archives are to be audited
+	defer func() {
+		if failed(d.cluster.Stop()); head != nil {
+			failures = append(failures, d.auditArchives(head)...)
+		}
+	}()
 	observer, err := record.Observe(d.out, cluster.Addrs(d.cluster.Replicas))
 	if err != nil {
 		return []error{err}
@@ -142,6 +148,9 @@ func (d *director) perform() (failures []error) {
 	var running sync.WaitGroup
 	if err = d.boot(); err == nil {
 		err = d.act(&running)
+	}
+	if err == nil && d.auditsArchives() {
+		head, err = d.awaitMending()
 	}
 	if failed(err); err == nil {
 		cues := d.cues()

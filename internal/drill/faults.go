@@ -14,8 +14,9 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/scenario"
 )
 
-// play carries out one fault, from its trigger to its end.
-func (d *director) play(f scenario.Fault) error {
+// play carries out one of the scenario's faults, from its trigger to its end.
+func (d *director) play(number int) error {
+	f := d.Faults[number]
 	defer func() {
 		d.mu.Lock()
 		defer d.mu.Unlock()
@@ -38,6 +39,9 @@ func (d *director) play(f scenario.Fault) error {
 	h, ends := d.begin(f, victims), time.Now().Add(f.Lasts(d.Chain))
 	syncDelay := time.Duration(d.Chain.BlockTime) / 2
 	err = each(victims, func(_ int, v *victim) error { return v.harm(f.Action, syncDelay, d.oldDisk(f.Epoch, v)) })
+	if err == nil && f.Action.Damages() {
+		err = each(victims, func(i int, v *victim) error { return d.damage(number, i, v) })
+	}
 	if f.HitsHonest() {
 		d.attack.Fault()
 	}

@@ -35,6 +35,10 @@ type Report struct {
 	// ReplayedEpochs is the most confirmed epochs that an honest validator executed again in one recovery.
 	ReplayedEpochs uint32 `json:"replayed_epochs"`
 
+	DamagedFiles  int      `json:"damaged_files"`
+	Damage        []Damage `json:"damage"`
+	WholeArchives int      `json:"whole_archives"` // 0 unless they were audited
+
 	Attacks []attack.Outcome `json:"attacks"`
 	Nodes   []NodeUsage      `json:"nodes"`
 	Notes   []string         `json:"notes"`
@@ -83,6 +87,7 @@ func (d *director) report() *Report {
 	r := &Report{
 		Seed: d.Seed, Constants: d.Chain, Bounds: d.Chain.Bounds(), Machine: d.machine,
 		ReplayedEpochs: d.replayed, HonestDiskMiB: mebibytes(d.diskPeak), Attacks: d.attack.Report(),
+		DamagedFiles: len(d.damaged), Damage: append([]Damage{}, d.damaged...), WholeArchives: d.wholeArchives,
 		Recoveries: []Recovery{}, Notes: []string{}, Derived: append([]string{}, d.Derived...),
 	}
 	if slices.Sort(d.lags); len(d.lags) > 0 {

@@ -101,11 +101,12 @@ var harmWords = map[scenario.Action]string{
 	scenario.Kill: "killed", scenario.Pause: "frozen", scenario.CutOff: "cut off", scenario.Mute: "unable to send",
 	scenario.Deaf: "unable to hear", scenario.IsolatePeers: "cut off from all but clients", scenario.Wipe: "killed and wiped",
 	scenario.Stale: "killed and given an old disk", scenario.Destroy: "destroyed", scenario.SlowDisk: "on a slow disk",
+	scenario.Corrupt: "killed, with a bit flipped on its disk,", scenario.Truncate: "killed, with a file cut short,", scenario.Rot: "a bit flips on its disk",
 }
 
 func (n *Narrator) fault(height uint64, f scenario.Fault, nodes []string, lasts time.Duration) {
 	text := fmt.Sprintf("%s (%s): %s", strings.Trim(fmt.Sprint(f.Who), "[]"), strings.Join(nodes, " "), harmWords[f.Action])
-	if f.Action != scenario.Destroy {
+	if f.Action != scenario.Destroy && f.Action != scenario.Rot {
 		text += " for " + lasts.Round(time.Millisecond).String()
 	}
 	n.say(height, faults, "%s", text)
@@ -116,7 +117,7 @@ func (n *Narrator) healed(height uint64, action scenario.Action, nodes []string)
 	if action.Restarts() {
 		text = "started again"
 	}
-	if len(nodes) > 0 {
+	if len(nodes) > 0 && action != scenario.Rot {
 		n.say(height, faults, "%s: %s", strings.Join(nodes, " "), text)
 	}
 }

@@ -34,7 +34,7 @@ func (v *victim) harm(action scenario.Action, syncDelay time.Duration, oldDisk s
 	case scenario.SlowDisk:
 		v.slows++
 		v.SyncDelay.Store(int64(syncDelay))
-	case scenario.Kill:
+	case scenario.Kill, scenario.Corrupt, scenario.Truncate:
 		v.downs++
 		v.Kill()
 	case scenario.Wipe, scenario.Destroy, scenario.Stale:
@@ -47,7 +47,7 @@ func (v *victim) harm(action scenario.Action, syncDelay time.Duration, oldDisk s
 			return err
 		}
 		return (&backup{from: oldDisk, to: v.Data()}).refresh()
-	default: // the network's rule does the rest
+	default: // the network's rule or the director does the rest
 	}
 	return nil
 }

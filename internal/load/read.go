@@ -2,6 +2,8 @@ package load
 
 import (
 	"context"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,10 +19,13 @@ import (
 const (
 	readPause   = 200 * time.Millisecond // at least, between rounds of reads on one replica
 	readTimeout = 5 * time.Second
+	oldReads    = 4       // in each round
+	maxOld      = 1 << 16 // withdrawals that are remembered for them
 )
 
 // reader asks each replica about whatever changed last, which is where a
-// stale answer would show.
+// stale answer would show, and about withdrawals of any age, which is where a
+// damaged disk would.
 type reader struct {
 	writer  *record.Writer
 	cluster *client.Client
@@ -30,7 +35,9 @@ type reader struct {
 	firsts map[page]subject // the first withdrawal of each unpaid page
 
 	mu     sync.Mutex
-	height uint64 // the highest in any answer
+	height uint64         // the highest in any answer
+	old    []chain.MoveID // an even sample of all the withdrawals seen
+	seen   int
 }
 
 func newReader(w *record.Writer, cluster *client.Client, every time.Duration) *reader {
@@ -43,6 +50,25 @@ func (r *reader) saw(height uint64) uint64 {
 	defer r.mu.Unlock()
 	r.height = max(r.height, height)
 	return r.height
+}
+
+func (r *reader) remember(id chain.MoveID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.seen++; len(r.old) < maxOld {
+		r.old = append(r.old, id)
+	} else if i := rand.IntN(r.seen); i < maxOld {
+		r.old[i] = id
+	}
+}
+
+func (r *reader) askOld(ctx context.Context, c *client.Client, s subject) (record.Read, error) {
+	r.mu.Lock()
+	if len(r.old) > 0 {
+		s.id = r.old[rand.IntN(len(r.old))]
+	}
+	r.mu.Unlock()
+	return askWithdrawal(ctx, c, s)
 }
 
 // subject is a withdrawal to ask about, and its recipient.
@@ -59,6 +85,7 @@ func (r *reader) follow(b *chain.Block, id chain.ID) {
 		if !ok {
 			continue
 		}
+		r.remember(e.ID(id))
 		if opensPage := number%abi.PageRecords == 0; opensPage || number == b.Outcome.FirstWithdrawal {
 			s := subject{e.ID(id), w.To}
 			r.latest.Store(&s)
@@ -81,8 +108,9 @@ type question func(context.Context, *client.Client, subject) (record.Read, error
 // run reads from one replica until ctx ends. Each read has a client of its
 // own, since one that had seen a newer block would hide a stale answer.
 func (r *reader) run(ctx context.Context, replica int) {
+	round := append([]question{askHead, askAccount, askWithdrawal}, slices.Repeat([]question{r.askOld}, oldReads)...)
 	for ; ctx.Err() == nil; pause.For(ctx, r.every) {
-		for _, ask := range []question{askHead, askAccount, askWithdrawal} {
+		for _, ask := range round {
 			var s subject
 			if latest := r.latest.Load(); latest != nil {
 				s = *latest

@@ -35,6 +35,8 @@ type Limits struct {
 	HonestDiskMiB   *float64 `toml:"honest_disk_mib"`
 	RecoveryBlocks  *float64 `toml:"recovery_blocks"`
 	ReplayedEpochs  *float64 `toml:"replayed_epochs"`
+	DamagedFiles    *float64 `toml:"damaged_files"`
+	WholeArchives   *float64 `toml:"whole_archives"`
 	SaveP99MS       *float64 `toml:"save_p99_ms"`
 	BlockGapMaxMS   *float64 `toml:"block_gap_max_ms"`
 }

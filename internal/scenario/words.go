@@ -65,10 +65,14 @@ const (
 	Stale        // killed, and given its disk as of the close of the epoch before
 	Destroy      // killed for good, disk and all
 	SlowDisk
+	Corrupt  // killed, and a bit is flipped in one of its files
+	Truncate // killed, and one of its files is cut short
+	Rot      // a bit is flipped in one of its files while it runs
 )
 
 var actionWords = []string{
 	"kill", "pause", "cut_off", "mute", "deaf", "isolate_peers", "wipe", "stale", "destroy", "slow_disk",
+	"corrupt", "truncate", "rot",
 }
 
 func (a Action) String() string { return actionWords[a] }
@@ -77,7 +81,12 @@ func (a Action) String() string { return actionWords[a] }
 func (a *Action) UnmarshalText(text []byte) error { return setting.ParseWord(a, actionWords, text) }
 
 // Restarts reports whether the action ends a process and later starts another.
-func (a Action) Restarts() bool { return a == Kill || a == Wipe || a == Stale }
+func (a Action) Restarts() bool {
+	return a == Kill || a == Wipe || a == Stale || a == Corrupt || a == Truncate
+}
+
+// Damages reports whether the action changes a file that is drawn from the seed.
+func (a Action) Damages() bool { return a == Corrupt || a == Truncate || a == Rot }
 
 // Role is the part that a node plays.
 type Role string

@@ -2,7 +2,9 @@ package storage
 
 import (
 	"fmt"
+	"io"
 	"log/slog"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -51,4 +53,31 @@ func (pebbleLogger) Fatalf(f string, v ...any) {
 		}
 	}
 	panic(fmt.Errorf(f, v...))
+}
+
+// ReadOnly makes options open a second Pebble on files that the first may have open.
+func ReadOnly(options *pebble.Options) *pebble.Options {
+	options.ReadOnly, options.FS = true, unlocked{options.FS}
+	return options
+}
+
+type unlocked struct{ vfs.FS }
+
+func (unlocked) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
+
+// Confirm returns the damage that read meets in a directory to which Pebble is
+// writing. Files change while they are read, so a failure counts only if no
+// file came or went meanwhile, and only the second time.
+func Confirm(disk vfs.FS, dir string, read func() error) (damage error) {
+	list := func() []string {
+		names, _ := disk.List(dir) // read reports the error
+		return slices.Sorted(slices.Values(names))
+	}
+	before := list()
+	for range 2 {
+		if damage = read(); !IsDamage(damage) || !slices.Equal(before, list()) {
+			return nil
+		}
+	}
+	return damage
 }
