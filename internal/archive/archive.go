@@ -164,7 +164,7 @@ func (a *Archive) Close() error {
 // Found logs and counts a piece of damage.
 func (a *Archive) Found(in string, err error) {
 	a.damage.Add(1)
-	a.log.Warn("found damage", "in", in, "error", err)
+	a.log.Warn("found damage", "in", in, "error", fmt.Sprint(err)) // Pebble's errors would log their stacks
 }
 
 // Height is the height of the ledger's last block. Any block up to it may be missing.

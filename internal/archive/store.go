@@ -85,7 +85,7 @@ func (a *Archive) loadIndex() error {
 
 func (d *database) open(dir string, options *pebble.Options) (err error) {
 	defer storage.Catch(&err)
-	if d.db, err = pebble.Open(dir, options); err != nil {
+	if d.db, err = storage.OpenPebble(dir, options); err != nil {
 		return err
 	}
 	value, err := d.get(key(keyCovered))

@@ -282,6 +282,16 @@ func (n *Node) ID() ID { return n.id }
 // they are addressed to, over HTTP/2.
 func (n *Node) Client() *http.Client { return n.transport.client }
 
+// Dial is [Node.Client] for a replica that cannot open its node yet. It also lists the other replicas.
+func Dial(credentials Credentials, peers map[ID]string) (*http.Client, []ID, error) {
+	id, tlsConfig, err := credentials.identity()
+	if err != nil {
+		return nil, nil, err
+	}
+	others := slices.DeleteFunc(slices.Sorted(maps.Keys(peers)), func(peer ID) bool { return peer == id })
+	return newTransport(tlsConfig, peers, DefaultElectionTimeout, slog.Default()).client, others, nil
+}
+
 // View returns the current view, and a channel that is closed when it changes.
 func (n *Node) View() (View, <-chan struct{}) {
 	n.mu.Lock()

@@ -94,8 +94,7 @@ func (s *store) options(failed func(error)) *pebble.Options {
 }
 
 func (s *store) open() (err error) {
-	defer storage.Catch(&err)
-	s.db, err = pebble.Open(s.dir, s.options(func(err error) {
+	s.db, err = storage.OpenPebble(s.dir, s.options(func(err error) {
 		if storage.IsDamage(err) {
 			s.report(err)
 		} else {
@@ -118,7 +117,7 @@ func (s *store) read() (h header, log memLog, err error) {
 		return h, log, nil
 	}
 	defer storage.Catch(&err)
-	db, err := pebble.Open(s.dir, storage.ReadOnly(s.options(func(error) {}))) // load meets any damage that matters
+	db, err := storage.OpenPebble(s.dir, storage.ReadOnly(s.options(func(error) {}))) // load meets any damage that matters
 	if err != nil {
 		return h, log, err
 	}
@@ -190,7 +189,7 @@ func (s *store) replace(damage error) error {
 	for n := 2; s.exists(aside); n++ {
 		aside = fmt.Sprint(s.dir, ".damaged-", n)
 	}
-	s.logger.Warn("found damage", "in", "the log", "error", damage, "moved_to", aside)
+	s.logger.Warn("found damage", "in", "the log", "error", damage.Error(), "moved_to", aside)
 	if err := s.fs.Rename(s.dir, aside); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

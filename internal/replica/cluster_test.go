@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -83,16 +84,21 @@ type member struct {
 
 func startCluster(t *testing.T, size int, constants chain.Constants) *cluster {
 	t.Parallel()
+	return startOn(t, testGenesis(t, constants), make([]*vfs.MemFS, size))
+}
+
+// startOn starts a replica on each disk, or on an empty one in place of nil.
+func startOn(t *testing.T, g *genesis.Genesis, disks []*vfs.MemFS) *cluster {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	c := &cluster{t: t, ctx: ctx, genesis: testGenesis(t, constants), network: proxy.New()}
+	c := &cluster{t: t, ctx: ctx, genesis: g, network: proxy.New()}
 	t.Cleanup(cancel)
 	t.Cleanup(c.network.Close)
 	dir := t.TempDir()
 	must(t, genesisdir.Write(dir, c.genesis))
-	credentials, err := consensus.NewCredentials(size)
+	credentials, err := consensus.NewCredentials(len(disks))
 	must(t, err)
 	for i, papers := range credentials {
-		m := &member{name: fmt.Sprint("replica", i+1), api: newPort(t), peer: newPort(t), disk: vfs.NewCrashableMem()}
+		m := &member{name: fmt.Sprint("replica", i+1), api: newPort(t), peer: newPort(t), disk: cmp.Or(disks[i], vfs.NewCrashableMem())}
 		m.cfg = Config{
 			Genesis: dir, Credentials: filepath.Join(dir, m.name), DataDir: "/data", Listen: "api", PeerListen: "peer",
 			ElectionTimeout: chain.Duration(400 * time.Millisecond), RetainEntries: 4,

@@ -52,6 +52,14 @@ func (c Config) validate() error {
 	return nil
 }
 
+func (c Config) peers() map[consensus.ID]string {
+	peers := map[consensus.ID]string{}
+	for i, addr := range c.Peers {
+		peers[consensus.ID(i+1)] = addr
+	}
+	return peers
+}
+
 // credentials reads the replica's papers. It holds Peers to them, since replicas
 // that disagree on their number could each make a ledger of their own.
 func (c Config) credentials() (consensus.Credentials, error) {

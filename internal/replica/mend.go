@@ -95,20 +95,12 @@ func (r *Replica) fetchBlocks(ctx context.Context, peer consensus.ID, want archi
 	defer cancel()
 	silent := time.AfterFunc(fetchPatience, cancel)
 	defer silent.Stop()
-	url := fmt.Sprintf("%s%s?first=%d&last=%d", peer.URL(), blocksPath, want.First, want.Last)
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	body, err := get(ctx, r.node.Client(), fmt.Sprintf("%s%s?first=%d&last=%d", peer.URL(), blocksPath, want.First, want.Last))
 	if err != nil {
 		return err
 	}
-	response, err := r.node.Client().Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return errors.New(response.Status)
-	}
-	return readBlocks(response.Body, func(record archive.Record) error {
+	defer body.Close()
+	return readBlocks(body, func(record archive.Record) error {
 		silent.Stop() // this replica's own disk may be the slow one
 		defer silent.Reset(fetchPatience)
 		return take(record)

@@ -35,7 +35,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/archive"
 	"github.com/kestrel-bridge/kestrel/internal/consensus"
-	"github.com/kestrel-bridge/kestrel/internal/genesis/genesisdir"
+	"github.com/kestrel-bridge/kestrel/internal/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/judge"
 	"github.com/kestrel-bridge/kestrel/internal/latest"
 	"github.com/kestrel-bridge/kestrel/internal/ledger"
@@ -109,7 +109,14 @@ func run(ctx context.Context, cfg Config, h host, log *slog.Logger) (err error) 
 	if r.public, err = node.NewPort(cfg.Public, log); err != nil {
 		return err
 	}
-	l, err := r.readGenesis(cfg.Genesis)
+	g, damage, err := r.loadGenesis(ctx, cfg, credentials)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	var l *ledger.Ledger
+	if err == nil {
+		l, err = r.found(g)
+	}
 	if err != nil {
 		return node.BadKey("genesis", "%v; name the genesis directory that kestrel init wrote", err)
 	}
@@ -118,6 +125,9 @@ func run(ctx context.Context, cfg Config, h host, log *slog.Logger) (err error) 
 		return node.BadKey("data_dir", "%v; name a directory that is empty or was this replica's, and that no other process uses", err)
 	}
 	defer func() { err = errors.Join(err, a.Close()) }()
+	if damage != nil {
+		a.Found("the genesis; a peer's is used until it is copied again", damage)
+	}
 	if r.state, err = openState(ctx, l, a, r.metrics, log); err != nil {
 		return err
 	}
@@ -148,11 +158,8 @@ func newReplica(replicas int, log *slog.Logger) *Replica {
 	}
 }
 
-func (r *Replica) readGenesis(dir string) (*ledger.Ledger, error) {
-	g, err := genesisdir.Read(dir)
-	if err != nil {
-		return nil, err
-	}
+// found makes the ledger as it stood before its first block.
+func (r *Replica) found(g *genesis.Genesis) (*ledger.Ledger, error) {
 	if err := fitsLog(g.Constants); err != nil {
 		return nil, err
 	}
@@ -166,17 +173,14 @@ func (r *Replica) join(cfg Config, credentials consensus.Credentials, h host) er
 	if err != nil {
 		return node.BadKey("peer_listen", "%v; choose a free address of this machine", err)
 	}
-	peers := map[consensus.ID]string{}
-	for i, addr := range cfg.Peers {
-		peers[consensus.ID(i+1)] = addr
-	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST "+forwardPath, r.serveForward)
+	mux.HandleFunc("GET "+genesisPath, serveGenesis(cfg.Genesis))
 	mux.HandleFunc("GET "+blocksPath, r.state.serveBlocks)
 	mux.Handle(partstore.ReadOnly(r.states.store))
 	mux.Handle(api.LedgerReplicaProcedure, connect.NewUnaryHandlerSimple(api.LedgerReplicaProcedure, r.Replica)) // for their explorers
 	r.node, err = consensus.Open(consensus.Config{
-		Credentials: credentials, Peers: peers, Listener: listener, Handler: mux, Held: true,
+		Credentials: credentials, Peers: cfg.peers(), Listener: listener, Handler: mux, Held: true,
 		Dir: filepath.Join(cfg.DataDir, "log"), FS: h.fs, Logger: r.log,
 		ElectionTimeout: time.Duration(cfg.ElectionTimeout), RetainEntries: cfg.RetainEntries, AcceptLossAfter: cfg.AcceptLossAfter,
 	}, r.state)

@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -25,6 +26,23 @@ func PebbleOptions(disk vfs.FS, log *slog.Logger, failed func(error)) *pebble.Op
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone }) // the data is mostly hashes
 	return options
 }
+
+// OpenPebble opens a database whatever its file of options holds. Pebble would
+// refuse a damaged one, though it reads it only to compare it with the options given.
+func OpenPebble(dir string, options *pebble.Options) (db *pebble.DB, err error) {
+	defer Catch(&err)
+	names, _ := options.FS.List(dir) // Pebble reports the error, if it is one
+	for _, name := range names {
+		if isOptions(name) && !options.ReadOnly {
+			if err := options.FS.Remove(options.FS.PathJoin(dir, name)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return pebble.Open(dir, options)
+}
+
+func isOptions(name string) bool { return strings.HasPrefix(name, "OPTIONS-") }
 
 // Catch, when deferred, turns a panic into an error. That is how Pebble
 // reports a failed write, and some kinds of damage.
@@ -64,6 +82,11 @@ func ReadOnly(options *pebble.Options) *pebble.Options {
 type unlocked struct{ vfs.FS }
 
 func (unlocked) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
+
+func (u unlocked) List(dir string) ([]string, error) {
+	names, err := u.FS.List(dir)
+	return slices.DeleteFunc(names, isOptions), err
+}
 
 // Confirm returns the damage that read meets in a directory to which Pebble is
 // writing. Files change while they are read, so a failure counts only if no

@@ -4,6 +4,7 @@
 package genesisdir
 
 import (
+	"archive/zip"
 	"bufio"
 	"bytes"
 	"crypto/sha256"
@@ -12,8 +13,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
@@ -26,9 +29,18 @@ const (
 	accountsFile = "accounts.bin"
 )
 
+var files = []string{manifestFile, guestFile, accountsFile}
+
+// manifest names the chain that the genesis founds. Otherwise a flipped bit
+// could make it the genesis of another chain, and no less valid.
+type manifest struct {
+	Chain *chain.Hash `json:"chain"`
+	*genesis.Genesis
+}
+
 // Write stores a sealed genesis in dir.
 func Write(dir string, g *genesis.Genesis) error {
-	manifest, err := json.MarshalIndent(g, "", "  ")
+	text, err := json.MarshalIndent(manifest{new(chain.Hash(g.ID())), g}, "", "  ")
 	if err != nil {
 		return err
 	}
@@ -36,7 +48,7 @@ func Write(dir string, g *genesis.Genesis) error {
 		os.MkdirAll(dir, 0o755),
 		writeSynced(filepath.Join(dir, guestFile), g.Guest),
 		writeSynced(filepath.Join(dir, accountsFile), g.EncodeAccounts()),
-		writeSynced(filepath.Join(dir, manifestFile), append(manifest, '\n')),
+		writeSynced(filepath.Join(dir, manifestFile), append(text, '\n')),
 	)
 }
 
@@ -49,46 +61,94 @@ func writeSynced(path string, data []byte) error {
 	return errors.Join(err, f.Sync(), f.Close())
 }
 
+// Exists reports whether dir holds any file of a genesis, damaged or not.
+func Exists(dir string) bool {
+	return slices.ContainsFunc(files, func(name string) bool {
+		_, err := os.Stat(filepath.Join(dir, name))
+		return err == nil
+	})
+}
+
+// Zip writes the files of the genesis in dir as a zip file, without checking them.
+func Zip(to io.Writer, dir string) error {
+	z := zip.NewWriter(to)
+	for _, name := range files {
+		w, err := z.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Store})
+		if err != nil {
+			return err
+		}
+		f, err := os.Open(filepath.Join(dir, name))
+		if err != nil {
+			return err
+		}
+		_, err = io.Copy(w, f)
+		if err := errors.Join(err, f.Close()); err != nil {
+			return err
+		}
+	}
+	return z.Close()
+}
+
 // ReadManifest reads everything but the accounts, which can be large.
-func ReadManifest(dir string) (*genesis.Genesis, error) {
-	manifest, err := os.ReadFile(filepath.Join(dir, manifestFile))
+func ReadManifest(dir string) (*genesis.Genesis, error) { return inDir(dir, readManifest) }
+
+// Read reads and checks the genesis in dir.
+func Read(dir string) (*genesis.Genesis, error) { return inDir(dir, ReadFS) }
+
+func inDir(dir string, read func(fs.FS) (*genesis.Genesis, error)) (*genesis.Genesis, error) {
+	g, err := read(os.DirFS(filepath.Clean(dir)))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", dir, err)
+	}
+	return g, nil
+}
+
+func readManifest(dir fs.FS) (*genesis.Genesis, error) {
+	text, err := fs.ReadFile(dir, manifestFile)
 	if err != nil {
 		return nil, err
 	}
 	g := new(genesis.Genesis)
-	decoder := json.NewDecoder(bytes.NewReader(manifest))
+	m := manifest{Genesis: g}
+	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(g); err != nil {
-		return nil, fmt.Errorf("%s: %w", filepath.Join(dir, manifestFile), err)
+	if err := decoder.Decode(&m); err != nil {
+		return nil, fmt.Errorf("%s: %w", manifestFile, err)
 	}
-	if g.Guest, err = os.ReadFile(filepath.Join(dir, guestFile)); err != nil {
+	if g.Guest, err = fs.ReadFile(dir, guestFile); err != nil {
 		return nil, err
 	}
 	if sha256.Sum256(g.Guest) != g.GuestDigest {
-		return nil, mismatch(dir, guestFile)
+		return nil, mismatch(guestFile)
 	}
-	return g, g.Constants.Validate()
+	if err := g.Constants.Validate(); err != nil {
+		return nil, err
+	}
+	if m.Chain != nil && *m.Chain != chain.Hash(g.ID()) {
+		return nil, fmt.Errorf(`%s has changed since it was written; copy the genesis again, or delete its "chain" to found another chain`, manifestFile)
+	}
+	return g, nil
 }
 
-// Read reads and checks the genesis in dir.
-func Read(dir string) (*genesis.Genesis, error) {
-	g, err := ReadManifest(dir)
+// ReadFS is Read for files that are not in a directory.
+func ReadFS(dir fs.FS) (*genesis.Genesis, error) {
+	g, err := readManifest(dir)
 	if err != nil {
 		return nil, err
 	}
-	accounts, digest, err := readAccounts(filepath.Join(dir, accountsFile))
+	accounts, digest, err := readAccounts(dir)
 	if err != nil {
 		return nil, err
 	}
 	if digest != g.AccountsDigest {
-		return nil, mismatch(dir, accountsFile)
+		return nil, mismatch(accountsFile)
 	}
 	g.Accounts = accounts
 	return g, g.Validate()
 }
 
-func readAccounts(path string) ([]genesis.Account, chain.Hash, error) {
-	f, err := os.Open(path)
+func readAccounts(dir fs.FS) ([]genesis.Account, chain.Hash, error) {
+	f, err := dir.Open(accountsFile)
 	if err != nil {
 		return nil, chain.Hash{}, err
 	}
@@ -110,6 +170,6 @@ func readAccounts(path string) ([]genesis.Account, chain.Hash, error) {
 	return accounts, chain.Hash(digest.Sum(nil)), nil
 }
 
-func mismatch(dir, file string) error {
-	return fmt.Errorf("%s is not the file that %s names; copy the genesis again", filepath.Join(dir, file), manifestFile)
+func mismatch(file string) error {
+	return fmt.Errorf("%s is not the file that %s names; copy the genesis again", file, manifestFile)
 }
