@@ -19,6 +19,7 @@ package archive
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -155,12 +156,15 @@ func (a *Archive) checkLabel() error {
 }
 
 // Close closes the archive, which nothing may be using.
-func (a *Archive) Close() error { return errors.Join(a.closeIndex(), a.lock.Close()) }
+func (a *Archive) Close() error {
+	a.flushIndex()(context.Background())
+	return errors.Join(a.index.current.Load().close(), a.lock.Close())
+}
 
 // Found logs and counts a piece of damage.
 func (a *Archive) Found(in string, err error) {
 	a.damage.Add(1)
-	a.log.Warn("found damage", "in", in, "error", err)
+	a.log.Warn("found damage", "in", in, "error", fmt.Sprint(err)) // Pebble's errors would log their stacks
 }
 
 // Height is the height of the ledger's last block. Any block up to it may be missing.

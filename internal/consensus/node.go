@@ -89,6 +89,7 @@ func Open(cfg Config, machine StateMachine) (*Node, error) {
 	n.core = newCore(coreConfig{
 		id: id, peers: slices.Sorted(maps.Keys(peers)), nonce: nonce(rand.Uint64()),
 		retain: cmp.Or(cfg.RetainEntries, 4096), logger: n.logger, acceptLossAfter: cfg.AcceptLossAfter,
+		held: cfg.Held && len(peers) > 0,
 	}, log, n.applier.at)
 	return n, nil
 }
@@ -264,12 +265,32 @@ func (n *Node) runJob(j job) {
 // cut. A log that fails is written again from memory.
 func (n *Node) Scrub() { n.store.check() }
 
+// Release lets the gate open; see [Config.Held].
+func (n *Node) Release() {
+	n.step(func(c *core) {
+		if c.held {
+			c.held = false
+			c.probeAll()
+		}
+	})
+}
+
 // ID is the replica that the credentials name.
 func (n *Node) ID() ID { return n.id }
 
 // Client carries requests to the [Config.Handler] of the peer whose [ID.URL]
 // they are addressed to, over HTTP/2.
 func (n *Node) Client() *http.Client { return n.transport.client }
+
+// Dial is [Node.Client] for a replica that cannot open its node yet. It also lists the other replicas.
+func Dial(credentials Credentials, peers map[ID]string) (*http.Client, []ID, error) {
+	id, tlsConfig, err := credentials.identity()
+	if err != nil {
+		return nil, nil, err
+	}
+	others := slices.DeleteFunc(slices.Sorted(maps.Keys(peers)), func(peer ID) bool { return peer == id })
+	return newTransport(tlsConfig, peers, DefaultElectionTimeout, slog.Default()).client, others, nil
+}
 
 // View returns the current view, and a channel that is closed when it changes.
 func (n *Node) View() (View, <-chan struct{}) {

@@ -35,6 +35,12 @@ type Report struct {
 	RecoveryMoves  int        `json:"recovery_moves"`  // the most that were due at a restart
 	RecoveryBlocks uint64     `json:"recovery_blocks"` // of the slowest recovery
 	Recoveries     []Recovery `json:"recoveries"`
+	// ReplayedEpochs is the most confirmed epochs that an honest validator executed again in one recovery.
+	ReplayedEpochs uint32 `json:"replayed_epochs"`
+
+	DamagedFiles  int      `json:"damaged_files"`
+	Damage        []Damage `json:"damage"`
+	WholeArchives int      `json:"whole_archives"` // 0 unless they were audited
 
 	Attacks []attack.Outcome `json:"attacks"`
 	Nodes   []NodeUsage      `json:"nodes"`
@@ -83,7 +89,8 @@ func (d *director) report() *Report {
 	defer d.mu.Unlock()
 	r := &Report{
 		Seed: d.Seed, Constants: d.Chain, Bounds: d.Chain.Bounds(), Machine: d.machine,
-		HonestDiskMiB: mebibytes(d.diskPeak), Attacks: d.attack.Report(),
+		ReplayedEpochs: d.replayed, HonestDiskMiB: mebibytes(d.diskPeak), Attacks: d.attack.Report(),
+		DamagedFiles: len(d.damaged), Damage: append([]Damage{}, d.damaged...), WholeArchives: d.wholeArchives,
 		Recoveries: []Recovery{}, Notes: []string{}, Derived: append([]string{}, d.Derived...),
 	}
 	if slices.Sort(d.lags); len(d.lags) > 0 {
