@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/overlay"
 )
 
 // Which moves are taken, and what they do, is also set against a second model in
@@ -33,6 +34,17 @@ func TestGameMovesAreRefusedOutsideTheDisputedEpoch(t *testing.T) {
 	}
 	w.expect(chain.Malformed, stranger, chain.PayPage{Epoch: 1, Number: 2, Page: new(chain.Page)})
 	w.expect(chain.Unbonded, stranger, anyStory('x').claim(3))
+}
+
+// On a short trace the last span of a claim can be half a frame.
+func TestAClaimIsTakenAtEverySizeOfTraceAndWidth(t *testing.T) {
+	c := small()
+	c.Window = 40
+	for c.TraceBits = 10; c.TraceBits <= 32; c.TraceBits++ {
+		for c.SplitLevels = 1; c.SplitLevels <= chain.MaxSplitLevels; c.SplitLevels++ {
+			disputing(t, c, 1).expect(chain.OK, honest, overlay.BlankClaim(c, 1, chain.Hash{31: 't'}))
+		}
+	}
 }
 
 func TestAFullBlockLeavesAMoveForLater(t *testing.T) {
