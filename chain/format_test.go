@@ -188,6 +188,12 @@ func TestABlockHoldsOnlyBisectionsThatCanBeMade(t *testing.T) {
 			t.Errorf("a bisection %s was read", name)
 		}
 	}
+	sealed := chain.Bisection{Node: chain.Node{Epoch: 1, Start: 62, Height: 1}, Right: chain.Hash{31: 1}}
+	sealed.Node.Span = merkle.Pair(sealed.Left, sealed.Right)
+	b := chain.Block{Outcome: chain.Outcome{Game: chain.GameChanges{Bisections: []chain.Bisection{sealed}}}}
+	if got, err := chain.DecodeBlock(b.Encode()); err != nil || got.Outcome.Game.Bisections[0] != sealed {
+		t.Errorf("a bisection into a frame's last step and its seal is not read back: %v", err)
+	}
 }
 
 func TestTheRightChildsBaseCommitsToTheLeft(t *testing.T) {
