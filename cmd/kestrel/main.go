@@ -37,6 +37,7 @@ type commands struct {
 	Drill  drillCmd  `cmd:"" help:"Play a scenario of load, attacks and faults against a real cluster, and check every promise."`
 	Load   loadCmd   `cmd:"" help:"Send users' traffic to a cluster, and record it."`
 	Attack attackCmd `cmd:"" help:"Play dishonest validators against a cluster."`
+	Flood  floodCmd  `cmd:"" help:"Flood both ports of a cluster's replicas."`
 	Check  checkCmd  `cmd:"" help:"Judge a record against the promises."`
 	Bench  benchCmd  `cmd:"" help:"Measure the costly parts."`
 	Sim    simCmd    `cmd:"" help:"Play random disputes in memory, and check each against the bounds."`

@@ -46,6 +46,12 @@ type Node struct {
 // Data is the node's data directory: all that it has besides keys and configuration.
 func (n *Node) Data() string { return filepath.Join(n.dir, dataDir) }
 
+// Environment is this process's, for a child that is another command. A variable
+// that was meant for this one would beat the child's own settings.
+func Environment() []string {
+	return slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "KESTREL_") })
+}
+
 // Start starts the node, unless it is running.
 func (n *Node) Start() error {
 	n.mu.Lock()
@@ -55,9 +61,8 @@ func (n *Node) Start() error {
 	}
 	p, err := process.Start(process.Options{
 		Argv: []string{n.program, n.Command, "--config", filepath.Join(n.dir, configFile)},
-		// A variable meant for another command would beat the node's file.
-		Env: slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "KESTREL_") }),
-		Log: n.Log, Cores: n.Cores, SyncDelay: n.SyncDelay,
+		Env:  Environment(),
+		Log:  n.Log, Cores: n.Cores, SyncDelay: n.SyncDelay,
 	})
 	if err != nil {
 		return fmt.Errorf("starting %s: %w", n.Name, err)

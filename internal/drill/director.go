@@ -56,6 +56,10 @@ type director struct {
 	cpu        [][]time.Duration // of each honest validator, as each epoch was settled
 	acting     []string          // the clients who have more to do
 
+	flooding  int                 // floods that have started and not ended
+	floodEnds map[uint64][]func() // of those that last until an epoch is paid
+	floods    []FloodReport
+
 	// These are supervise's alone.
 	wholeArchives     int
 	sampled, saved    int
@@ -202,6 +206,9 @@ func (d *director) discharge(p *dispute, b *chain.Block) {
 }
 
 func (d *director) settle(p *dispute) {
+	for _, end := range d.floodEnds[p.Epoch] {
+		end()
+	}
 	d.censors = slices.DeleteFunc(d.censors, func(c *censor) bool {
 		if c.Epoch == p.Epoch {
 			d.note("the %s censor of epoch %d spent %d of its %d ticks", c.Pattern, c.Epoch, c.spent, c.budget)
@@ -219,13 +226,16 @@ func (d *director) note(format string, args ...any) {
 	d.notes = append(d.notes, fmt.Sprintf(format, args...))
 }
 
-// cues lists what the scenario's censors and faults wait for.
+// cues lists what the scenario's censors, faults and floods wait for.
 func (d *director) cues() []cue {
 	var cues []cue
 	for _, c := range d.Censors {
 		cues = append(cues, cue{c.Epoch, c.On})
 	}
 	for _, f := range d.Faults {
+		cues = append(cues, cue{f.Epoch, f.On})
+	}
+	for _, f := range d.Floods {
 		cues = append(cues, cue{f.Epoch, f.On})
 	}
 	return cues
@@ -249,6 +259,11 @@ func (d *director) fire(c cue) {
 		if (cue{f.Epoch, f.On}) == c {
 			d.pending++
 			d.busy.Go(func() { d.fail(d.play(i)) })
+		}
+	}
+	for i, f := range d.Floods {
+		if (cue{f.Epoch, f.On}) == c {
+			d.startFlood(i, f)
 		}
 	}
 }

@@ -80,7 +80,7 @@ func Run(ctx context.Context, s *scenario.Scenario, guest []byte, out string, na
 func newDirector(ctx context.Context, s *stage) *director {
 	d := &director{
 		stage: s, fired: map[cue]bool{}, changed: make(chan struct{}), longPaid: make(chan struct{}),
-		casts: map[uint64]func() ([]*victim, error){}, oldDisks: map[uint64]chan struct{}{},
+		casts: map[uint64]func() ([]*victim, error){}, oldDisks: map[uint64]chan struct{}{}, floodEnds: map[uint64][]func(){},
 	}
 	d.ctx, d.stop = context.WithCancelCause(ctx)
 	s.onClose(func() { d.stop(errOver) })
@@ -112,7 +112,7 @@ func (d *director) prepare(guest []byte) error {
 	if err := errors.Join(d.equip(), d.shareCores()); err != nil {
 		return err
 	}
-	return d.hire()
+	return errors.Join(d.hire(), d.hireOracle())
 }
 
 // lockOut keeps a second drill out of the directory, whose nodes' files it would replace.
@@ -209,6 +209,9 @@ func (d *director) act(running *sync.WaitGroup) error {
 	}
 	for _, v := range d.honest {
 		start("asking a validator", func() error { return d.watchReplays(v) })
+	}
+	if d.oracle != nil {
+		start("working out the truth for a flood", func() error { return d.oracle.Run(d.ctx, d.public, d.needsOracle) })
 	}
 	d.stuffer.Garbage(d.Stuffing.Garbage)
 	start("the stuffers", func() error { return d.stuffer.Run(d.ctx, d.public) })

@@ -30,6 +30,10 @@ type Report struct {
 	HonestRSSMiB  uint64  `json:"honest_rss_mib"`
 	HonestDiskMiB uint64  `json:"honest_disk_mib"`
 
+	ReplicaRSSMiB uint64 `json:"replica_rss_mib"` // of the replica that used most
+	// WaitSPerBlock is the longest wait in seconds over the longest in blocks.
+	WaitSPerBlock float64 `json:"wait_s_per_block"`
+
 	RecoveryBlocks uint64     `json:"recovery_blocks"` // of the slowest recovery
 	Recoveries     []Recovery `json:"recoveries"`
 	// ReplayedEpochs is the most confirmed epochs that an honest validator executed again in one recovery.
@@ -40,6 +44,7 @@ type Report struct {
 	WholeArchives int      `json:"whole_archives"` // 0 unless they were audited
 
 	Attacks []attack.Outcome `json:"attacks"`
+	Floods  []FloodReport    `json:"floods"`
 	Nodes   []NodeUsage      `json:"nodes"`
 	Notes   []string         `json:"notes"`
 }
@@ -88,6 +93,7 @@ func (d *director) report() *Report {
 		Seed: d.Seed, Constants: d.Chain, Bounds: d.Chain.Bounds(), Machine: d.machine,
 		ReplayedEpochs: d.replayed, HonestDiskMiB: mebibytes(d.diskPeak), Attacks: d.attack.Report(),
 		DamagedFiles: len(d.damaged), Damage: append([]Damage{}, d.damaged...), WholeArchives: d.wholeArchives,
+		Floods:     append([]FloodReport{}, d.floods...),
 		Recoveries: []Recovery{}, Notes: []string{}, Derived: append([]string{}, d.Derived...),
 	}
 	if slices.Sort(d.lags); len(d.lags) > 0 {
@@ -100,6 +106,9 @@ func (d *director) report() *Report {
 	for _, v := range d.cluster.Nodes() {
 		u := v.Usage()
 		r.Nodes = append(r.Nodes, NodeUsage{v.Name, seconds(u.CPU), mebibytes(u.PeakRSS)})
+	}
+	for _, v := range d.replicas {
+		r.ReplicaRSSMiB = max(r.ReplicaRSSMiB, mebibytes(v.Usage().PeakRSS))
 	}
 	for i, v := range d.honest {
 		var before time.Duration
@@ -120,6 +129,7 @@ func (d *director) report() *Report {
 // conclude adds the checker's verdict, the run's own failures and the missed limits.
 func (r *Report) conclude(verdict *check.Report, failures []error, expect scenario.Expect) error {
 	r.Report = *verdict
+	r.WaitSPerBlock = r.WaitMaxS / float64(max(r.WaitMax, 1))
 	for _, err := range failures {
 		r.Violations = append(r.Violations, check.Violation{Rule: "drill", Evidence: err.Error()})
 	}

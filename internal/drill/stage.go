@@ -37,6 +37,7 @@ type stage struct {
 	dismiss func() // lets the users go, once they are paid
 	attack  *attack.Attacker
 	stuffer *attack.Stuffer
+	oracle  *attack.Oracle // nil unless a flood needs one
 
 	layout           cluster.Layout
 	network          *proxy.Network

@@ -77,7 +77,7 @@ func (d *director) over(survey []*api.ReplicaResponse) (bool, error) {
 		return false, d.unclosed()
 	}
 	d.allPaid.Do(func() { time.AfterFunc(patience, func() { close(d.longPaid) }) })
-	if d.pending > 0 {
+	if d.pending+d.flooding > 0 {
 		return false, nil
 	}
 	if d.dismiss(); len(d.acting) > 0 {

@@ -20,6 +20,8 @@ type Limits struct {
 	WaitP50         *float64 `toml:"wait_p50"`
 	WaitP99         *float64 `toml:"wait_p99"`
 	WaitMax         *float64 `toml:"wait_max"`
+	WaitMaxS        *float64 `toml:"wait_max_s"`
+	WaitSPerBlock   *float64 `toml:"wait_s_per_block"`
 	PayoutBlocks    *float64 `toml:"payout_blocks"`
 	ImposedBlocks   *float64 `toml:"imposed_blocks"`
 	ExcessBlocks    *float64 `toml:"excess_blocks"`
@@ -33,6 +35,7 @@ type Limits struct {
 	HonestCPUS      *float64 `toml:"honest_cpu_s"`
 	HonestRSSMiB    *float64 `toml:"honest_rss_mib"`
 	HonestDiskMiB   *float64 `toml:"honest_disk_mib"`
+	ReplicaRSSMiB   *float64 `toml:"replica_rss_mib"`
 	RecoveryBlocks  *float64 `toml:"recovery_blocks"`
 	ReplayedEpochs  *float64 `toml:"replayed_epochs"`
 	DamagedFiles    *float64 `toml:"damaged_files"`

@@ -16,6 +16,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/attack"
+	"github.com/kestrel-bridge/kestrel/internal/flood"
 	"github.com/kestrel-bridge/kestrel/internal/load"
 )
 
@@ -35,6 +36,7 @@ type Scenario struct {
 	Attacks    []attack.Group  `toml:"attack"`
 	Censors    []Censor        `toml:"censor"`
 	Faults     []Fault         `toml:"fault"`
+	Floods     []Flood         `toml:"flood"`
 	Stuffing   Stuffing        `toml:"stuffing"`
 	Expect     Expect          `toml:"expect"`
 
@@ -85,6 +87,14 @@ func (f Fault) HitsReplica() bool {
 	return slices.ContainsFunc(f.Who, func(w Who) bool { return w.Role != Honest })
 }
 
+// Flood is one [[flood]] table.
+type Flood struct {
+	Epoch uint64         `toml:"epoch"`
+	On    Trigger        `toml:"on"`
+	For   chain.Duration `toml:"for_s"` // 0 means until the epoch is paid
+	flood.Plan
+}
+
 // Stuffing is the [stuffing] table: traffic that lasts the whole run, while
 // nothing is held back.
 type Stuffing struct {
@@ -126,7 +136,7 @@ func Parse(text []byte) (*Scenario, error) {
 		return nil, err
 	}
 	s.fillIn(d)
-	for _, step := range []func(*document) error{s.checkLoad, s.checkAttacks, s.checkCensors, s.checkFaults, s.settleConstants} {
+	for _, step := range []func(*document) error{s.checkLoad, s.checkAttacks, s.checkCensors, s.checkFaults, s.checkFloods, s.settleConstants} {
 		if err := step(d); err != nil {
 			return nil, err
 		}
@@ -152,10 +162,16 @@ func (s *Scenario) fillIn(d *document) {
 	for i := range s.Faults {
 		defaultEpoch("fault", i, &s.Faults[i].Epoch)
 	}
+	for i := range s.Floods {
+		defaultEpoch("flood", i, &s.Floods[i].Epoch)
+		if !d.has(member(item("flood", i), "hosts")) {
+			s.Floods[i].Hosts = 16
+		}
+	}
 	if !d.has("epochs") {
 		s.Epochs = int(needed)
 	}
-	if v := &s.Validators; !d.has("validators.dishonest") && len(s.Attacks) > 0 {
+	if v := &s.Validators; !d.has("validators.dishonest") && len(s.Attacks)+len(s.Floods) > 0 {
 		v.Dishonest = max(1, int(min(s.Chain.Seats, chain.Reference().Seats))-v.Honest)
 	}
 	s.TraceSteps, s.Load.Withdrawals = repeatLast(s.TraceSteps, s.Epochs), repeatLast(s.Load.Withdrawals, s.Epochs)
@@ -196,6 +212,24 @@ func (s *Scenario) checkCensors(d *document) error {
 			return d.errorf(member(table, "budget_share"), "is %v; shares run from 0 to 1", c.BudgetShare)
 		}
 		if err := s.checkEpoch(d, table, c.Epoch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Scenario) checkFloods(d *document) error {
+	for i, f := range s.Floods {
+		table := item("flood", i)
+		switch {
+		case len(f.How) == 0:
+			return d.errorf(member(table, "how"), "names no kind of flood")
+		case f.Hosts < 1 || f.Hosts > flood.MaxHosts:
+			return d.errorf(member(table, "hosts"), "is %d; there can be from 1 to %d", f.Hosts, flood.MaxHosts)
+		case f.For <= 0 && d.has(member(table, "for_s")):
+			return d.errorf(member(table, "for_s"), "must be more than 0; leave it out to flood until the epoch is paid")
+		}
+		if err := s.checkEpoch(d, table, f.Epoch); err != nil {
 			return err
 		}
 	}

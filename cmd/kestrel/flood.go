@@ -1,0 +1,97 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/attack"
+	"github.com/kestrel-bridge/kestrel/internal/flood"
+	"github.com/kestrel-bridge/kestrel/internal/genesis/genesisdir"
+	"github.com/kestrel-bridge/kestrel/internal/seat"
+)
+
+type floodCmd struct {
+	Genesis  string        `required:"" type:"path" placeholder:"DIR" help:"The chain's genesis."`
+	Replicas []string      `required:"" placeholder:"ADDR" help:"The replicas' public ports."`
+	Doors    []string      `placeholder:"ADDR" help:"Their seats' ports, in the same order. By default, where kestrel init puts them."`
+	Seed     uint64        `default:"1" help:"The seed from which the genesis drew its dishonest validators."`
+	Plan     flood.Plan    `embed:""`
+	For      time.Duration `help:"How long to flood. By default, until it is interrupted."`
+
+	Machines int          `default:"1" help:"How many machines flood together, and share out the seats."`
+	Machine  int          `default:"1" help:"Which of them this is, counting from 1."`
+	Except   []flood.Kind `placeholder:"KIND" help:"Kinds whose seats and hosts are left to another process."`
+	jsonFlag
+}
+
+func (*floodCmd) Help() string {
+	return "Attacks both ports of every replica. Use it only on a cluster of your own. " +
+		"For copies and withhold it also executes the chain, as a validator does, to learn the true moves."
+}
+
+func (c *floodCmd) Run(ctx context.Context) error {
+	o, err := c.options()
+	if err != nil {
+		return err
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	if c.For > 0 {
+		time.AfterFunc(c.For, stop)
+	}
+	executed := make(chan error, 1)
+	if slices.ContainsFunc(c.Plan.How, func(k flood.Kind) bool { return k.NeedsTruth() && !slices.Contains(c.Except, k) }) {
+		oracle, run, err := c.oracle(ctx)
+		if err != nil {
+			return err
+		}
+		o.Truth = oracle.TrueHistory
+		go func() { executed <- run(); stop() }()
+	} else {
+		executed <- nil
+	}
+	outcomes, err := flood.Run(ctx, c.Plan, o)
+	stop()
+	if err := errors.Join(err, <-executed); err != nil {
+		return err
+	}
+	if c.JSON {
+		return printJSON(outcomes)
+	}
+	for _, o := range outcomes {
+		fmt.Println(o.Describe())
+	}
+	return nil
+}
+
+func (c *floodCmd) options() (o flood.Options, err error) {
+	if c.Machine < 1 || c.Machine > c.Machines {
+		return o, fmt.Errorf("--machine must be from 1 to %d, which is --machines", c.Machines)
+	}
+	o = flood.Options{Seed: c.Seed, Replicas: c.Replicas, Doors: c.Doors, Except: c.Except, Machine: c.Machine - 1, Machines: c.Machines}
+	if len(o.Doors) == 0 {
+		if o.Doors, err = seat.DefaultDoors(c.Replicas); err != nil {
+			return o, err
+		}
+	}
+	o.Genesis, err = genesisdir.ReadManifest(c.Genesis)
+	return o, err
+}
+
+// oracle works out the true history of each epoch that is not yet confirmed.
+func (c *floodCmd) oracle(ctx context.Context) (_ *attack.Oracle, run func() error, _ error) {
+	g, err := genesisdir.Read(c.Genesis)
+	if err != nil {
+		return nil, nil, err
+	}
+	open, err := openEpoch(ctx, c.Replicas)
+	if err != nil {
+		return nil, nil, err
+	}
+	oracle, err := attack.NewOracle(c.Seed, g, runtime.GOMAXPROCS(0))
+	return oracle, func() error { return oracle.Run(ctx, c.Replicas, func(epoch uint64) bool { return epoch+1 >= open }) }, err
+}

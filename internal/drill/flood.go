@@ -1,0 +1,163 @@
+package drill
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/attack"
+	"github.com/kestrel-bridge/kestrel/internal/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/flood"
+	"github.com/kestrel-bridge/kestrel/internal/process"
+	"github.com/kestrel-bridge/kestrel/internal/scenario"
+)
+
+// A flood goes straight to the replicas, since a proxy would hide its hosts'
+// addresses. It runs as kestrel flood, in a process that is held to a quarter
+// of the cores, so that it cannot starve the proxies and pass for a censor. Only
+// the kinds that need the true history stay in this process, which has it. They
+// send little but what the leader asks for.
+
+// FloodReport is what one [[flood]] table really did.
+type FloodReport struct {
+	Epoch   uint64          `json:"epoch"`
+	Height  uint64          `json:"height"` // the newest block when it began
+	Seconds float64         `json:"seconds"`
+	CPUS    float64         `json:"cpu_s"` // of its own process
+	Did     []flood.Outcome `json:"did"`
+}
+
+// needsOracle reports whether a flood needs the true history of an epoch that no attacker computes.
+func (s *stage) needsOracle(epoch uint64) bool {
+	return !slices.ContainsFunc(s.Attacks, func(g attack.Group) bool { return g.Epoch == epoch }) &&
+		slices.ContainsFunc(s.Floods, func(f scenario.Flood) bool {
+			return f.Epoch == epoch && slices.ContainsFunc(f.How, flood.Kind.NeedsTruth)
+		})
+}
+
+func (s *stage) hireOracle() (err error) {
+	if slices.ContainsFunc(s.Floods, func(f scenario.Flood) bool { return s.needsOracle(f.Epoch) }) {
+		s.oracle, err = attack.NewOracle(s.Seed, s.genesis, runtime.NumCPU())
+	}
+	return err
+}
+
+func (s *stage) trueHistory(epoch uint64) (attack.Truth, bool) {
+	if s.needsOracle(epoch) {
+		return s.oracle.TrueHistory(epoch)
+	}
+	return s.attack.TrueHistory(epoch)
+}
+
+// startFlood is called with the lock held.
+func (d *director) startFlood(number int, f scenario.Flood) {
+	if f.For == 0 && d.disputes[f.Epoch-1].settled > 0 {
+		d.note("the flood of epoch %d was to start after its last payout, and so to end at once", f.Epoch)
+		return
+	}
+	ctx, end := context.WithCancel(d.ctx)
+	if f.For == 0 {
+		d.floodEnds[f.Epoch] = append(d.floodEnds[f.Epoch], end)
+	} else {
+		time.AfterFunc(time.Duration(f.For), end)
+	}
+	d.flooding++
+	began := d.present()
+	d.narrator.say(began.height, attackers, "%d hosts and the dishonest seats flood every port: %s", f.Hosts, kinds(f.How))
+	go func() {
+		select {
+		case <-d.longPaid:
+		case <-ctx.Done():
+		}
+		end()
+	}()
+	d.busy.Go(func() {
+		report, err := d.flood(ctx, number, f)
+		report.Height = began.height
+		d.fail(err)
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.flooding--
+		d.floods = append(d.floods, report)
+		for _, o := range report.Did {
+			d.narrator.say(d.now.height, attackers, "%s", o.Describe())
+			if o.Sent == 0 {
+				d.note("the %s flood of epoch %d sent nothing to the %s port", o.How, f.Epoch, o.Port)
+			}
+		}
+	})
+}
+
+func kinds(how []flood.Kind) string {
+	return strings.ReplaceAll(strings.Trim(fmt.Sprint(how), "[]"), " ", ",")
+}
+
+// flood plays one table until ctx ends.
+func (d *director) flood(ctx context.Context, number int, f scenario.Flood) (FloodReport, error) {
+	report, began := FloodReport{Epoch: f.Epoch, Did: []flood.Outcome{}}, time.Now()
+	here := slices.DeleteFunc(slices.Clone(f.How), func(k flood.Kind) bool { return !k.NeedsTruth() })
+	apart := slices.DeleteFunc(slices.Clone(f.How), flood.Kind.NeedsTruth)
+	finish := func() ([]flood.Outcome, time.Duration, error) { return nil, 0, nil }
+	var err error
+	if len(apart) > 0 {
+		if finish, err = d.floodApart(number, f, here); err != nil {
+			return report, fmt.Errorf("starting the flood of epoch %d: %w", f.Epoch, err)
+		}
+	}
+	if len(here) > 0 {
+		report.Did, err = flood.Run(ctx, f.Plan, flood.Options{
+			Genesis: d.genesis, Seed: d.Seed, Replicas: d.layout.Replicas, Doors: d.layout.Doors, Truth: d.trueHistory, Except: apart,
+		})
+	}
+	if err == nil {
+		<-ctx.Done()
+	}
+	report.Seconds = seconds(time.Since(began))
+	did, cpu, failure := finish()
+	report.Did, report.CPUS = append(report.Did, did...), seconds(cpu)
+	flood.Sort(report.Did)
+	if err := errors.Join(err, failure); err != nil {
+		return report, fmt.Errorf("the flood of epoch %d: %w", f.Epoch, err)
+	}
+	return report, nil
+}
+
+// floodApart starts kestrel flood, and returns the function that stops it and reads its report.
+func (d *director) floodApart(number int, f scenario.Flood, except []flood.Kind) (func() ([]flood.Outcome, time.Duration, error), error) {
+	program, err := os.Executable()
+	log := filepath.Join(d.out, logsDir, fmt.Sprintf("flood%d.log", number+1))
+	if err := errors.Join(err, os.RemoveAll(log)); err != nil {
+		return nil, err
+	}
+	o := process.Options{Log: log, Env: cluster.Environment(), Argv: []string{
+		program, "flood", "--json", "--genesis", filepath.Join(d.scratch, cluster.GenesisDir), "--seed", fmt.Sprint(d.Seed),
+		"--replicas", strings.Join(d.layout.Replicas, ","), "--doors", strings.Join(d.layout.Doors, ","),
+		"--hosts", fmt.Sprint(f.Hosts), "--how", kinds(f.How),
+	}}
+	if len(except) > 0 {
+		o.Argv = append(o.Argv, "--except", kinds(except))
+	}
+	if cores, err := process.Cores(); err == nil {
+		o.Cores = cores[:max(len(cores)/4, 1)]
+	}
+	p, err := process.Start(o)
+	began := time.Now()
+	return func() (did []flood.Outcome, _ time.Duration, _ error) {
+		time.Sleep(time.Second - time.Since(began)) // until it has set itself up, a signal would kill it
+		err := p.Stop(patience)
+		text, _ := os.ReadFile(log)
+		text = bytes.TrimSpace(text)
+		if last := text[bytes.LastIndexByte(text, '\n')+1:]; err != nil || json.Unmarshal(last, &did) != nil {
+			return nil, 0, errors.Join(err, fmt.Errorf("%s says: %s", log, last))
+		}
+		return did, p.Usage().CPU, nil
+	}, err
+}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package flood
+
+import "syscall"
+
+func pickPortLate(_, _ string, _ syscall.RawConn) error { return nil }

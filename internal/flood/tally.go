@@ -1,0 +1,122 @@
+package flood
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// Port is one of a replica's two ports.
+type Port string
+
+// The ports.
+const (
+	Public Port = "public"
+	Seats  Port = "seats"
+)
+
+// Outcome is what one kind of flood did to one port of all the replicas.
+type Outcome struct {
+	How  Kind `json:"how"`
+	Port Port `json:"port"`
+
+	// Hosts and Seats count those that made a connection.
+	Hosts       int   `json:"hosts"`
+	Seats       int   `json:"seats"`
+	Connections int64 `json:"connections"`
+	Sent        int64 `json:"sent_bytes"`
+	Received    int64 `json:"received_bytes"`
+	// Calls were begun, and of those Answered had an answer, if only a refusal of what they carried.
+	Calls    int64 `json:"calls"`
+	Answered int64 `json:"answered"`
+	// Offers named a move to the leader, which Requested some. Bodies were sent, and of those Accepted.
+	Offers    int64 `json:"offers"`
+	Requested int64 `json:"requested"`
+	Bodies    int64 `json:"bodies"`
+	Accepted  int64 `json:"accepted"`
+}
+
+// Describe says what was done, for people.
+func (o Outcome) Describe() string {
+	text := fmt.Sprintf("%s at the %s port: %d connections from %d hosts and %d seats; %.1f MB sent, %.1f received",
+		o.How, o.Port, o.Connections, o.Hosts, o.Seats, float64(o.Sent)/1e6, float64(o.Received)/1e6)
+	if o.Calls > 0 {
+		text += fmt.Sprintf("; %d calls, %d answered", o.Calls, o.Answered)
+	}
+	if o.Offers > 0 {
+		text += fmt.Sprintf("; %d offers, %d requested, %d sent, %d accepted", o.Offers, o.Requested, o.Bodies, o.Accepted)
+	}
+	return text
+}
+
+// Sort orders outcomes by kind, and then by port.
+func Sort(outcomes []Outcome) {
+	slices.SortFunc(outcomes, func(a, b Outcome) int { return cmp.Or(cmp.Compare(a.How, b.How), cmp.Compare(a.Port, b.Port)) })
+}
+
+// counts is an Outcome in the making.
+type counts struct {
+	connections, sent, received, calls, answered atomic.Int64
+	offers, requested, bodies, accepted          atomic.Int64
+
+	mu    sync.Mutex
+	hosts map[string]bool
+	seats map[*seat]bool
+}
+
+func (c *counts) connected(from net.Addr, s *seat) {
+	c.connections.Add(1)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.hosts[string(from.(*net.TCPAddr).IP)] = true; s != nil {
+		c.seats[s] = true
+	}
+}
+
+// tally has the counts of each kind and port. Only Run's goroutine uses the map.
+type tally map[Outcome]*counts
+
+func (t *tally) of(kind Kind, port Port) *counts {
+	key := Outcome{How: kind, Port: port}
+	if *t == nil {
+		*t = tally{}
+	}
+	if (*t)[key] == nil {
+		(*t)[key] = &counts{hosts: map[string]bool{}, seats: map[*seat]bool{}}
+	}
+	return (*t)[key]
+}
+
+func (t *tally) outcomes() (outcomes []Outcome) {
+	for o, c := range *t {
+		c.mu.Lock()
+		o.Hosts, o.Seats = len(c.hosts), len(c.seats)
+		c.mu.Unlock()
+		o.Connections, o.Sent, o.Received = c.connections.Load(), c.sent.Load(), c.received.Load()
+		o.Calls, o.Answered = c.calls.Load(), c.answered.Load()
+		o.Offers, o.Requested, o.Bodies, o.Accepted = c.offers.Load(), c.requested.Load(), c.bodies.Load(), c.accepted.Load()
+		outcomes = append(outcomes, o)
+	}
+	Sort(outcomes)
+	return outcomes
+}
+
+type countedConn struct {
+	net.Conn
+	counts *counts
+}
+
+func (c countedConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.counts.received.Add(int64(n))
+	return n, err
+}
+
+func (c countedConn) Write(p []byte) (int, error) {
+	n, err := c.Conn.Write(p)
+	c.counts.sent.Add(int64(n))
+	return n, err
+}
