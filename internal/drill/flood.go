@@ -13,6 +13,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kestrel-bridge/kestrel/internal/attack"
 	"github.com/kestrel-bridge/kestrel/internal/cluster"
 	"github.com/kestrel-bridge/kestrel/internal/flood"
@@ -28,11 +30,12 @@ import (
 
 // FloodReport is what one [[flood]] table really did.
 type FloodReport struct {
-	Epoch   uint64          `json:"epoch"`
-	Height  uint64          `json:"height"` // the newest block when it began
-	Seconds float64         `json:"seconds"`
-	CPUS    float64         `json:"cpu_s"` // of its own process
-	Did     []flood.Outcome `json:"did"`
+	Epoch     uint64          `json:"epoch"`
+	Height    uint64          `json:"height"` // the newest block when it began
+	Seconds   float64         `json:"seconds"`
+	CPUS      float64         `json:"cpu_s"` // of its own process
+	Bystander Bystander       `json:"bystander"`
+	Did       []flood.Outcome `json:"did"`
 }
 
 // needsOracle reports whether a flood needs the true history of an epoch that no attacker computes.
@@ -97,7 +100,11 @@ func (d *director) startFlood(number int, f scenario.Flood) {
 }
 
 func kinds(how []flood.Kind) string {
-	return strings.ReplaceAll(strings.Trim(fmt.Sprint(how), "[]"), " ", ",")
+	var words []string
+	for _, kind := range how {
+		words = append(words, kind.String())
+	}
+	return strings.Join(words, ",")
 }
 
 // flood plays one table until ctx ends.
@@ -112,14 +119,22 @@ func (d *director) flood(ctx context.Context, number int, f scenario.Flood) (Flo
 			return report, fmt.Errorf("starting the flood of epoch %d: %w", f.Epoch, err)
 		}
 	}
-	if len(here) > 0 {
+	both, ctx := errgroup.WithContext(ctx)
+	both.Go(func() (err error) {
+		report.Bystander, err = d.standBy(ctx)
+		return err
+	})
+	both.Go(func() (err error) {
+		if len(here) == 0 {
+			return nil
+		}
 		report.Did, err = flood.Run(ctx, f.Plan, flood.Options{
-			Genesis: d.genesis, Seed: d.Seed, Replicas: d.layout.Replicas, Doors: d.layout.Doors, Truth: d.trueHistory, Except: apart,
+			Genesis: d.genesis, Seed: d.Seed, Replicas: d.layout.Replicas, Doors: d.layout.Doors,
+			Truth: d.trueHistory, Record: d.record, Except: apart,
 		})
-	}
-	if err == nil {
-		<-ctx.Done()
-	}
+		return err
+	})
+	err = both.Wait()
 	report.Seconds = seconds(time.Since(began))
 	did, cpu, failure := finish()
 	report.Did, report.CPUS = append(report.Did, did...), seconds(cpu)

@@ -30,7 +30,8 @@ type Report struct {
 	HonestRSSMiB  uint64  `json:"honest_rss_mib"`
 	HonestDiskMiB uint64  `json:"honest_disk_mib"`
 
-	ReplicaRSSMiB uint64 `json:"replica_rss_mib"` // of the replica that used most
+	ReplicaRSSMiB  uint64 `json:"replica_rss_mib"`  // of the replica that used most
+	BystanderMaxMS int64  `json:"bystander_max_ms"` // in the worst flood
 	// WaitSPerBlock is the longest wait in seconds over the longest in blocks.
 	WaitSPerBlock float64 `json:"wait_s_per_block"`
 
@@ -106,6 +107,9 @@ func (d *director) report() *Report {
 	for _, v := range d.cluster.Nodes() {
 		u := v.Usage()
 		r.Nodes = append(r.Nodes, NodeUsage{v.Name, seconds(u.CPU), mebibytes(u.PeakRSS)})
+	}
+	for _, f := range d.floods {
+		r.BystanderMaxMS = max(r.BystanderMaxMS, f.Bystander.MaxMS)
 	}
 	for _, v := range d.replicas {
 		r.ReplicaRSSMiB = max(r.ReplicaRSSMiB, mebibytes(v.Usage().PeakRSS))

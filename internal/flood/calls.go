@@ -49,10 +49,10 @@ func (l *line) connect(ctx context.Context) (caller, error) {
 	}}}, err
 }
 
-// post makes a call, and copies at most limit bytes of its answer. After a
+// post makes a call, and copies its answer. After a
 // refusal of the call itself it rests a moment, to leave the flood's cores to
 // the calls that get through.
-func (c caller) post(ctx context.Context, k call, body io.Reader, answer io.Writer, limit int64) error {
+func (c caller) post(ctx context.Context, k call, body io.Reader, answer io.Writer) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, anyURL+k.path, body)
 	if err != nil {
 		return err
@@ -69,7 +69,7 @@ func (c caller) post(ctx context.Context, k call, body io.Reader, answer io.Writ
 		return nil
 	}
 	c.counts.answered.Add(1)
-	_, err = io.Copy(answer, io.LimitReader(response.Body, limit))
+	_, err = io.Copy(answer, io.LimitReader(response.Body, mostOfAnAnswer))
 	return err
 }
 
@@ -77,7 +77,7 @@ func (c caller) post(ctx context.Context, k call, body io.Reader, answer io.Writ
 const mostOfAnAnswer = 64 << 20
 
 func (c caller) call(ctx context.Context, k call) error {
-	return c.post(ctx, k, bytes.NewReader(k.body), io.Discard, mostOfAnAnswer)
+	return c.post(ctx, k, bytes.NewReader(k.body), io.Discard)
 }
 
 // keepCalling has so many calls open at once, until one fails.
@@ -102,9 +102,15 @@ func submission(request []byte) call {
 	return call{api.LedgerSubmitProcedure, "application/proto", request}
 }
 
-func (l *line) submitGarbage(ctx context.Context) error {
-	sort := l.number % junkSorts
-	atOnce := [junkSorts]int{emptyClaims: 256, unpaidMoves: 512, falsePages: 8, falseProofs: 8, badSignature: 64}[sort]
+// sendGarbage sends one sort of junk for a while, and on its next connection another.
+func (l *line) sendGarbage(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 10*l.blockTime())
+	defer cancel()
+	sort := (l.number%len(l.hosts) + l.earlier + l.replica) % (junkSorts + 1)
+	if sort == junkSorts {
+		return l.sendEmptyFrames(ctx)
+	}
+	atOnce := [junkSorts]int{emptyClaims: 512, unpaidMoves: 4096, falsePages: 8, falseProofs: 8, badSignature: 64}[sort]
 	if l.seat != nil {
 		atOnce /= 8 // there are more of these lines
 	}
@@ -119,7 +125,7 @@ func (l *line) submitCopies(ctx context.Context) error {
 	return l.keepCalling(ctx, 1, func(ctx context.Context, c caller) error {
 		v, changed := l.view.Get()
 		for moves := range slices.Chunk(v.moves, 60) { // as many of the largest as an envelope holds
-			if err := c.call(ctx, submission(l.request(l.anySeat(), v, moves...))); err != nil {
+			if err := c.submitTrue(ctx, l.sign(l.anySeat(), v, moves...)); err != nil {
 				return err
 			}
 		}
@@ -130,6 +136,19 @@ func (l *line) submitCopies(ctx context.Context) error {
 			return ctx.Err()
 		}
 	})
+}
+
+// submitTrue records the envelope, unless its answer shows that none of it was taken.
+func (c caller) submitTrue(ctx context.Context, envelope []byte) error {
+	var body bytes.Buffer
+	var answer api.SubmitResponse
+	k := submission(request(envelope))
+	err := c.post(ctx, k, bytes.NewReader(k.body), &body)
+	if err != nil || proto.Unmarshal(body.Bytes(), &answer) != nil || len(answer.Receipts) == 0 ||
+		slices.ContainsFunc(answer.Receipts, func(r *api.Receipt) bool { return r.Reason == chain.OK.String() }) {
+		c.Record.Sent(envelope)
+	}
+	return err
 }
 
 // dearCalls have the longest answers of the Ledger service.
@@ -170,7 +189,7 @@ func (l *line) download(ctx context.Context) error {
 func (c caller) holdings(ctx context.Context) ([]*api.Holding, error) {
 	var body bytes.Buffer
 	var answer api.HoldingsResponse
-	if err := c.post(ctx, unary(api.StatesHoldingsProcedure, new(api.HoldingsRequest)), http.NoBody, &body, mostOfAnAnswer); err != nil {
+	if err := c.post(ctx, unary(api.StatesHoldingsProcedure, new(api.HoldingsRequest)), http.NoBody, &body); err != nil {
 		return nil, err
 	}
 	err := proto.Unmarshal(body.Bytes(), &answer)
@@ -204,7 +223,7 @@ func (c caller) partsOf(ctx context.Context, state string) (ids []*api.PartID) {
 	var body bytes.Buffer
 	var root chain.Hash
 	var part api.Part
-	if c.post(ctx, k, bytes.NewReader(k.body), &body, mostOfAnAnswer) != nil || body.Len() < envelope || root.UnmarshalText([]byte(state)) != nil {
+	if c.post(ctx, k, bytes.NewReader(k.body), &body) != nil || body.Len() < envelope || root.UnmarshalText([]byte(state)) != nil {
 		return nil
 	}
 	head := body.Next(envelope)
@@ -242,7 +261,7 @@ func (l *line) uploadFalseParts(ctx context.Context) error {
 		for i := range copies {
 			copies[i] = bytes.NewReader(k.body)
 		}
-		return c.post(ctx, k, io.MultiReader(copies...), io.Discard, mostOfAnAnswer)
+		return c.post(ctx, k, io.MultiReader(copies...), io.Discard)
 	})
 }
 
@@ -258,6 +277,6 @@ func (l *line) stallUpload(ctx context.Context) error {
 		defer context.AfterFunc(ctx, func() { _ = body.Close() })()
 		go w.Write(k.body[:len(k.body)-1]) //nolint:errcheck // it fails only once the call has ended
 		defer pause.For(ctx, soon)
-		return c.post(ctx, k, body, io.Discard, mostOfAnAnswer)
+		return c.post(ctx, k, body, io.Discard)
 	})
 }

@@ -30,6 +30,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/latest"
 	"github.com/kestrel-bridge/kestrel/internal/pause"
+	"github.com/kestrel-bridge/kestrel/internal/record"
 	"github.com/kestrel-bridge/kestrel/internal/setting"
 )
 
@@ -78,6 +79,8 @@ type Options struct {
 
 	// Truth gives an epoch's true history, once that is known. It may be nil.
 	Truth func(epoch uint64) (attack.Truth, bool)
+	// Record, if set, is told of the moves that may have reached a block. The rest would fill a disk.
+	Record *record.Writer
 	// Except lists kinds whose seats and hosts are left to another process.
 	Except []Kind
 	// Of Machines that flood together, this is the Machine'th, counting from 0.
@@ -169,18 +172,30 @@ func (f *flood) launch(ctx context.Context, running *sync.WaitGroup, place int) 
 	for _, t := range tactics[kind] {
 		for replica := range f.Replicas {
 			l := line{flood: f, port: t.port, replica: replica, hosts: hosts, counts: f.tally.of(kind, t.port)}
-			lines := t.lines
-			if lines == eachSeat {
-				lines = len(seats)
-			}
-			for i := range lines {
-				if l.number, l.stride = i, lines; t.lines == eachSeat {
-					l.seat, l.number, l.stride = seats[i], seats[i].number, 0
-				}
+			for _, l := range l.multiply(t.lines, seats) {
 				running.Go(l.repeat(ctx, t))
 			}
 		}
 	}
+}
+
+// multiply makes the lines of one tactic to one replica.
+func (l line) multiply(count int, seats []*seat) (lines []line) {
+	switch count {
+	case eachSeat:
+		for _, s := range seats {
+			l.seat, l.number = s, s.number
+			lines = append(lines, l)
+		}
+		return lines
+	case eachHost:
+		count = min(len(l.hosts), mostHostsAtOnce)
+	}
+	for i := range count {
+		l.number, l.stride = i, count
+		lines = append(lines, l)
+	}
+	return lines
 }
 
 // line is one connection to one port after another, each made when the last has ended.
@@ -195,13 +210,14 @@ type line struct {
 	// number picks the host of the next connection, and varies the tactic. It
 	// grows by stride each time, so that a few lines get round many hosts.
 	number, stride int
+	earlier        int // connections
 }
 
 func (l line) repeat(ctx context.Context, t tactic) func() {
 	return func() {
 		// Every tactic needs to know the height.
 		_ = l.view.Await(ctx, func(v view) bool { return v.current })
-		for ; ctx.Err() == nil; l.number += l.stride {
+		for ; ctx.Err() == nil; l.number, l.earlier = l.number+l.stride, l.earlier+1 {
 			attempt, hangUp := context.WithCancel(ctx)
 			began := time.Now()
 			err := t.run(&l, attempt)

@@ -61,10 +61,13 @@ func (f *flood) falseMove(name chain.Name) chain.Move {
 	return falseAnswer(name.Node)
 }
 
-// request is a call of Submit, as it is sent.
-func (f *flood) request(secret ed25519.PrivateKey, v view, moves ...chain.Move) []byte {
-	e := chain.Envelope{Chain: f.id, Expiry: f.expiry(v), Salt: rand.Uint64(), Moves: moves}
-	encoded, _ := proto.Marshal(&api.SubmitRequest{Envelope: e.Sign(secret).Encode()}) // bytes always marshal
+func (f *flood) sign(secret ed25519.PrivateKey, v view, moves ...chain.Move) []byte {
+	return chain.Envelope{Chain: f.id, Expiry: f.expiry(v), Salt: rand.Uint64(), Moves: moves}.Sign(secret).Encode()
+}
+
+// request is the body of a call of Submit.
+func request(envelope []byte) []byte {
+	encoded, _ := proto.Marshal(&api.SubmitRequest{Envelope: envelope}) // bytes always marshal
 	return encoded
 }
 
@@ -100,7 +103,7 @@ func (f *flood) junkRequests(sort int) [][]byte {
 			senders = min(senders, 4) // these take 4 MiB each
 		}
 		for i := range senders {
-			j.requests[sort] = append(j.requests[sort], f.makeJunk(sort, attack.Secret(f.Seed, i), v))
+			j.requests[sort] = append(j.requests[sort], request(f.makeJunk(sort, attack.Secret(f.Seed, i), v)))
 		}
 	}
 	return j.requests[sort]
@@ -112,15 +115,15 @@ func (f *flood) makeJunk(sort int, secret ed25519.PrivateKey, v view) []byte {
 	}
 	switch sort {
 	case emptyClaims:
-		return f.request(secret, v, slices.Repeat([]chain.Move{chain.Claim{Epoch: v.epoch}}, 200)...)
+		return f.sign(secret, v, slices.Repeat([]chain.Move{chain.Claim{Epoch: v.epoch}}, 200)...)
 	case falsePages:
-		return f.request(secret, v, fill(f.falseMove(pageName(v.epoch, 0)))...)
+		return f.sign(secret, v, fill(f.falseMove(pageName(v.epoch, 0)))...)
 	case falseProofs:
-		return f.request(secret, v, fill(falseAnswer(chain.Node{Epoch: v.epoch}))...)
+		return f.sign(secret, v, fill(falseAnswer(chain.Node{Epoch: v.epoch}))...)
 	}
-	request := f.request(secret, v, chain.Pay{To: chain.KeyOf(attack.Secret(f.Seed, 0)), Amount: math.MaxInt64})
+	envelope := f.sign(secret, v, chain.Pay{To: chain.KeyOf(attack.Secret(f.Seed, 0)), Amount: math.MaxInt64})
 	if sort == badSignature {
-		request[len(request)-ed25519.SignatureSize/2]++ // which is found out only at the end of the check
+		envelope[len(envelope)-ed25519.SignatureSize/2]++ // which is found out only at the end of the check
 	}
-	return request
+	return envelope
 }

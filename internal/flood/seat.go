@@ -29,6 +29,7 @@ type session struct {
 	mu      sync.Mutex
 	offered map[uint64]offer // those without a receipt, by number
 	next    uint64
+	sent    map[uint64]door.Body // the true moves among them whose bodies have gone
 }
 
 type offer struct {
@@ -71,13 +72,14 @@ func (l *line) play(ctx context.Context, c conduct, wrap func(net.Conn) net.Conn
 		conn = wrap(conn)
 	}
 	s := &session{
-		line: l, conduct: c, conn: conn, offered: map[uint64]offer{},
+		line: l, conduct: c, conn: conn, offered: map[uint64]offer{}, sent: map[uint64]door.Body{},
 		requests: make(chan []uint64, door.MaxOffers), blocks: make(chan uint64, 1),
 	}
 	ctx, stop := context.WithCancelCause(ctx)
 	var both sync.WaitGroup
 	both.Go(func() { stop(s.sendBodies(ctx)) })
 	both.Go(func() { stop(s.makeOffers(ctx)) })
+	defer s.recordUnanswered()
 	defer both.Wait()
 	context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Now()) })
 	stop(s.read())
@@ -123,9 +125,28 @@ func (s *session) settle(r door.Receipts) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i, reason := range r.Reasons {
-		if delete(s.offered, r.First+uint64(i)); reason == chain.OK {
+		number := r.First + uint64(i)
+		if body, ok := s.sent[number]; ok && reason == chain.OK {
+			s.record(body)
+		}
+		if reason == chain.OK {
 			s.counts.accepted.Add(1)
 		}
+		delete(s.offered, number)
+		delete(s.sent, number)
+	}
+}
+
+func (s *session) recordUnanswered() {
+	for _, body := range s.sent {
+		s.record(body)
+	}
+}
+
+// record signs a body, since that is how the record tells who sent it.
+func (s *session) record(b door.Body) {
+	if s.Record != nil {
+		s.Record.Sent(chain.Envelope{Chain: s.id, Expiry: b.Expiry, Salt: b.Salt, Moves: []chain.Move{b.Move}}.Sign(s.seat.secret).Encode())
 	}
 }
 
@@ -154,10 +175,13 @@ func (s *session) bodies(numbers []uint64) (bodies []door.Body) {
 		if !ok {
 			continue
 		}
+		body := door.Body{Number: number, Expiry: s.expiry(v), Salt: rand.Uint64(), Move: o.move}
 		if o.move == nil {
-			o.move = s.falseMove(o.name)
+			body.Move = s.falseMove(o.name)
+		} else {
+			s.sent[number] = body
 		}
-		bodies = append(bodies, door.Body{Number: number, Expiry: s.expiry(v), Salt: rand.Uint64(), Move: o.move})
+		bodies = append(bodies, body)
 	}
 	return bodies
 }

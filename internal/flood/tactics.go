@@ -13,8 +13,14 @@ type tactic struct {
 	run   func(*line, context.Context) error
 }
 
-// eachSeat gives a tactic one line for each of its kind's seats, which proves its key.
-const eachSeat = -1
+const (
+	// eachSeat gives a tactic one line for each of its kind's seats, which proves its key.
+	eachSeat = -1
+	// eachHost gives it one for each host, up to mostHostsAtOnce. A host's
+	// connections share its turn, so more lines would each get less done.
+	eachHost        = -2
+	mostHostsAtOnce = 256
+)
 
 const (
 	atOnce = 0
@@ -28,13 +34,12 @@ const (
 var tactics = [...][]tactic{
 	Garbage: {
 		{Seats, eachSeat, soon, (*line).offerGarbage},
-		{Seats, eachSeat, soon, (*line).submitGarbage},
-		{Public, 32, soon, (*line).submitGarbage},
-		{Public, 16, soon, (*line).sendEmptyFrames},
+		{Seats, eachSeat, soon, (*line).sendGarbage},
+		{Public, eachHost, soon, (*line).sendGarbage},
 	},
 	Copies: {
 		{Seats, eachSeat, soon, (*line).offerCopies},
-		{Public, 16, soon, (*line).submitCopies},
+		{Public, eachHost, soon, (*line).submitCopies},
 	},
 	Withhold: {
 		{Seats, eachSeat, soon, (*line).offerAndWithhold},
@@ -59,12 +64,12 @@ var tactics = [...][]tactic{
 	Downloads: {
 		{Seats, eachSeat, later, (*line).joinFromTheStart},
 		{Seats, eachSeat, soon, (*line).download},
-		{Public, 64, soon, (*line).download},
+		{Public, eachHost, soon, (*line).download},
 	},
 	Uploads: {
 		{Seats, eachSeat, soon, (*line).uploadFalseParts},
 		{Seats, eachSeat, soon, (*line).stallUpload},
-		{Public, 16, soon, (*line).uploadFalseParts},
+		{Public, eachHost, soon, (*line).uploadFalseParts},
 		{Public, 16, later, (*line).stallUpload},
 	},
 }

@@ -115,6 +115,13 @@ func (a *attempts) write(e *wire.Writer) {
 	e.Bytes([]byte(a.last))
 }
 
+// Sent records an envelope whose answer its sender will not write down.
+func (w *Writer) Sent(envelope []byte) {
+	if w != nil {
+		w.write(kindSent, func(e *wire.Writer) { e.U64(w.submissions.Add(1)); writeNow(e); e.Bytes(envelope) })
+	}
+}
+
 // Read records an answered query.
 func (w *Writer) Read(r Read) { w.writeJSON(kindRead, r) }
 

@@ -41,6 +41,7 @@ type Limits struct {
 	DamagedFiles    *float64 `toml:"damaged_files"`
 	WholeArchives   *float64 `toml:"whole_archives"`
 	SaveP99MS       *float64 `toml:"save_p99_ms"`
+	BystanderMaxMS  *float64 `toml:"bystander_max_ms"`
 	BlockGapMaxMS   *float64 `toml:"block_gap_max_ms"`
 }
 

@@ -52,6 +52,11 @@ func TestAMistakeNamesItsLine(t *testing.T) {
 		{"[[fault]]\naction = 'kill'\nwho = ['leader1'] #!", "unknown value"},
 		{"[fault]\naction = 'kill'\nwho = 'honest2' #!", "no honest2"},
 		{"[[fault]]\naction = 'kill'\nwho = 'leader'\nfor_s = 1\nfor_budget = 1 #!", "either"},
+		{"seed = 1\n[[flood]] #!\nhosts = 2", "how: names no kind"},
+		{"[[flood]]\nhow = ['slow', 'fast'] #!", "flood[1].how[2]"},
+		{"[[flood]]\nhow = 'slow'\nhosts = 0 #!", "from 1 to"},
+		{"[[flood]]\nhow = 'slow'\nfor_s = 0 #!", "leave it out"},
+		{"epochs = 1\n[[flood]]\nhow = 'slow'\nepoch = 2 #!", "from 1 to 1"},
 		{"[expect.at_most]\nwait_max = 1\nwait_min = 1 #!", "unknown key"},
 	} {
 		line := strings.Count(c.text[:strings.Index(c.text, "#!")], "\n") + 1
