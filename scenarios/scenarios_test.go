@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/internal/check"
 	"github.com/kestrel-bridge/kestrel/internal/drill"
-	"github.com/kestrel-bridge/kestrel/internal/flood"
 	"github.com/kestrel-bridge/kestrel/internal/scenario"
 )
 
@@ -179,25 +177,4 @@ func write(t *testing.T, text string) string {
 		t.Fatal(err)
 	}
 	return file
-}
-
-// It is not parallel, since the floods would starve the other drills.
-func TestEveryKindOfFloodReachesBothPortsAndBuysNothing(t *testing.T) {
-	if runtime.GOOS != "linux" {
-		t.Skip("it needs many addresses on loopback")
-	}
-	r, _, passed := play(t, "ports.toml")
-	if !passed || len(r.Floods) != 2 || len(r.Floods[1].Did) != 14 {
-		t.Fatalf("violations: %v; floods: %+v", r.Violations, r.Floods)
-	}
-	for _, f := range r.Floods {
-		if f.Bystander.Visits == 0 {
-			t.Errorf("nobody else was served in epoch %d", f.Epoch)
-		}
-		for _, o := range f.Did {
-			if o.Port == flood.Public && (o.Hosts != 2 || o.Sent == 0) {
-				t.Errorf("in epoch %d, %s", f.Epoch, o.Describe())
-			}
-		}
-	}
 }

@@ -167,7 +167,7 @@ func (l *line) dearCalls() []call {
 // download fetches states, and meanwhile blocks, inboxes and graphs.
 func (l *line) download(ctx context.Context) error {
 	var fetching atomic.Bool // a connection carries one state at a time
-	return l.keepCalling(ctx, 4, func(ctx context.Context, c caller) error {
+	return l.keepCalling(ctx, 8, func(ctx context.Context, c caller) error {
 		if !fetching.Swap(true) {
 			defer fetching.Store(false)
 			if fetched, err := c.downloadStates(ctx); fetched || err != nil {
@@ -176,7 +176,7 @@ func (l *line) download(ctx context.Context) error {
 		}
 		calls := l.dearCalls()
 		// A stream that has caught up would cost the replica next to nothing.
-		brief, cancel := context.WithTimeout(ctx, 5*later)
+		brief, cancel := context.WithTimeout(ctx, later)
 		defer cancel()
 		if err := c.call(brief, calls[rand.N(len(calls))]); brief.Err() == nil {
 			return err
