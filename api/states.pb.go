@@ -78,7 +78,8 @@ func (x *PartID) GetIndex() bool {
 type Part struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    *PartID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// At most 131,073 bytes. In a download it is empty if the replica lacks the part.
+	// At most 131,073 bytes. In a download a part of memory is compressed with
+	// Zstandard, and the field is empty if the replica lacks the part.
 	Data          []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

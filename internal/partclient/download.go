@@ -7,14 +7,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
-	"github.com/kestrel-bridge/kestrel/internal/batchhash"
 	"github.com/kestrel-bridge/kestrel/internal/parts"
 	"github.com/kestrel-bridge/kestrel/internal/pause"
 )
@@ -174,9 +172,10 @@ func (d *download) count(batch []parts.ID, change int) {
 }
 
 // take checks a part from the i'th replica, and keeps it unless another was quicker.
-func (d *download) take(i int, id parts.ID, data []byte) error {
-	if err := id.Check(data, batchhash.Root); err != nil {
-		return fmt.Errorf("%s: %w", id, err)
+func (d *download) take(i int, id parts.ID, packed []byte) error {
+	data, err := Unpack(id, packed)
+	if err != nil {
+		return err
 	}
 	var first bool
 	d.update(func() {

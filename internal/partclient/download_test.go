@@ -11,6 +11,8 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/machine"
 	"github.com/kestrel-bridge/kestrel/internal/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/parts"
 	"github.com/kestrel-bridge/kestrel/internal/partstore"
@@ -27,7 +29,7 @@ type forger struct{ api.UnimplementedStatesHandler }
 
 func (forger) Download(_ context.Context, r *api.DownloadRequest, stream *connect.ServerStream[api.Part]) (err error) {
 	for _, id := range r.Ids {
-		err = stream.Send(&api.Part{Id: id, Data: []byte{1, 1}})
+		err = stream.Send(&api.Part{Id: id, Data: partclient.Pack(parts.ID{}, []byte{1, 1})})
 	}
 	return err
 }
@@ -98,4 +100,17 @@ func TestDownloadFailsIfAPartCannotBeKept(t *testing.T) {
 	if !errors.Is(err, full) {
 		t.Errorf("got %v", err)
 	}
+}
+
+func FuzzUnpack(f *testing.F) {
+	small := new(machine.State)
+	small.Write(abi.Balances, []byte("a short part"))
+	ids, data := partstoretest.Parts(small)
+	f.Add(partclient.Pack(ids[1], data[ids[1]]))
+	f.Add(partclient.Pack(ids[1], make([]byte, 64<<20)))
+	f.Fuzz(func(t *testing.T, packed []byte) {
+		if got, err := partclient.Unpack(ids[1], packed); err == nil && !bytes.Equal(got, data[ids[1]]) {
+			t.Errorf("it took %q for the part", got)
+		}
+	})
 }

@@ -14,18 +14,19 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/parts"
 )
 
-// Seats share one thing: the rate at which a replica sends parts, which is
-// parts.ServingRate. They take turns at it, one part for each seat however many
-// connections that has, and a turn is over before the part is written to the
-// socket. So each seat is sure of an equal share, whatever the others do.
+// Seats share the rate at which a replica sends parts, parts.ServingRate. They
+// take turns at it. A turn buys the same number of bytes for each seat, however
+// many connections that has, and is over before anything is written to a socket.
+// So each seat is sure of an equal share, whatever the others do.
 //
-// Everything else is an allowance of the seat's own, which no other can use up.
-// A seat may download a whole state from each replica at once, and another every
-// refillTime, though a recovery takes only a share from each. Seats that download
-// without end soon have only the refill, and leave most of the rate to the others.
+// A seat may download a whole state from each replica at that rate, though a
+// recovery takes only a share from each. The allowance comes back in refillTime.
+// Seats that have used theirs take turns at the lower spareRate as well. So a
+// flood that lasts costs the replica little, and leaves most of the rate free.
 const (
-	leastBurst = 256 // parts; those of a small state are short, and cost little
-	refillTime = 3 * time.Minute
+	leastBurst = 32 // turns
+	refillTime = 10 * time.Minute
+	spareRate  = parts.ServingRate / 8
 
 	// A validator asks what a replica lacks up to four times a second, and
 	// downloads the largest state in 128 calls.
@@ -36,18 +37,23 @@ const (
 
 // allowances is safe for concurrent use.
 type allowances struct {
-	store   *Store
-	serving *rate.Limiter // it grants in the order of asking
+	store          *Store
+	serving, spare *rate.Limiter // each grants in the order of asking
 
 	mu          sync.Mutex
 	seats       map[chain.Key]*allowance // those that have called within refillTime
 	connections map[string]*connection   // by far address, those that have a call
 }
 
+// allowance is one seat's.
 type allowance struct {
-	calls, downloads, waste *rate.Limiter
-	turn                    chan struct{} // held by the seat's one download that waits for a part
-	used                    time.Time     // allowances.mu guards it
+	calls, waste *rate.Limiter
+	used         time.Time // allowances.mu guards it
+
+	// turn is held by the seat's one download that waits for a part, and guards the rest.
+	turn      chan struct{}
+	downloads *rate.Limiter // of turns
+	credit    int           // bytes that are left of the last turn
 }
 
 type connection struct {
@@ -57,15 +63,14 @@ type connection struct {
 
 func newAllowances(s *Store) *allowances {
 	return &allowances{
-		store: s, serving: rate.NewLimiter(parts.ServingRate, parts.ServingRate/32),
+		store: s, serving: rate.NewLimiter(parts.ServingRate, parts.ServingRate/32), spare: rate.NewLimiter(spareRate, spareRate/8),
 		seats: map[chain.Key]*allowance{}, connections: map[string]*connection{},
 	}
 }
 
 func (a *allowances) of(ctx context.Context) *allowance {
 	key, _ := door.SeatOf(ctx)
-	now, burst := time.Now(), max(leastBurst, a.store.largest())
-	refill := rate.Limit(float64(burst) / refillTime.Seconds())
+	now := time.Now()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	seat := a.seats[key]
@@ -73,16 +78,12 @@ func (a *allowances) of(ctx context.Context) *allowance {
 		maps.DeleteFunc(a.seats, func(_ chain.Key, old *allowance) bool { return now.Sub(old.used) > refillTime })
 		seat = &allowance{
 			calls: rate.NewLimiter(callRate, callBurst), waste: rate.NewLimiter(wasteRate, wasteBurst),
-			turn: make(chan struct{}, 1), downloads: rate.NewLimiter(refill, burst),
+			turn: make(chan struct{}, 1), downloads: new(rate.Limiter),
 		}
 		a.seats[key] = seat
 	}
-	if seat.used = now; burst > seat.downloads.Burst() {
-		// The state has grown, and the seat may need all of it at once.
-		seat.downloads = rate.NewLimiter(refill, burst)
-	}
-	snapshot := *seat
-	return &snapshot
+	seat.used = now
+	return seat
 }
 
 // admit lets each connection make one call at a time, which bounds the memory
@@ -130,16 +131,30 @@ func holding(ctx context.Context, place chan struct{}, f func() error) error {
 	}
 }
 
-// awaitDownload returns when the caller's seat may be sent one more part.
-func (a *allowances) awaitDownload(ctx context.Context) error {
-	seat := a.of(ctx)
+// awaitDownload returns when the caller's seat may be sent a part of some size.
+func (a *allowances) awaitDownload(ctx context.Context, size int) error {
+	seat, cost := a.of(ctx), size+parts.ServingOverhead
 	return holding(ctx, seat.turn, func() error {
-		if err := seat.downloads.Wait(ctx); err != nil {
-			return err
+		for ; seat.credit < cost; seat.credit += parts.Span {
+			a.takeTurn(seat)
 		}
-		// A caller that hangs up must not free its seat to queue a second time.
-		return a.serving.Wait(context.WithoutCancel(ctx))
+		seat.credit -= cost
+		return nil
 	})
+}
+
+// takeTurn cannot be cut short, or a seat could hang up and queue a second time.
+// It takes a second or so at most, since each seat has one place in each queue.
+func (a *allowances) takeTurn(seat *allowance) {
+	// A state that has grown by much renews the allowance, since the seat may need all of it.
+	if need := max(leastBurst, a.store.largest()/parts.Span); need > seat.downloads.Burst() {
+		burst := need + need/8
+		seat.downloads = rate.NewLimiter(rate.Limit(float64(burst)/refillTime.Seconds()), burst)
+	}
+	if !seat.downloads.Allow() {
+		time.Sleep(a.spare.Reserve().Delay())
+	}
+	time.Sleep(a.serving.Reserve().Delay())
 }
 
 // awaitUpload returns when the caller's seat has paid for its useless uploads.

@@ -1,23 +1,29 @@
 package partstore
 
 import (
+	"bytes"
 	"errors"
-	"io"
+	"fmt"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-bridge/kestrel/internal/parts"
+	"github.com/kestrel-bridge/kestrel/internal/storage"
 )
 
 // files is a directory with one file for each part. A file is named after its
-// hash, so it needs no checksum, and there is no list of files to be damaged.
+// part, so there is no list of files to be damaged. It holds a version, the name
+// again, the packed part, and the digest that package storage adds.
 type files struct {
 	fs  vfs.FS
 	dir string
 }
 
-const draftSuffix = ".new"
+const (
+	fileVersion = 1
+	draftSuffix = ".new" // as storage.Write has it
+)
 
 func fileName(id parts.ID) string {
 	if id.Index {
@@ -39,15 +45,7 @@ func (f files) create() error {
 	if err := f.fs.MkdirAll(f.dir, 0o755); err != nil {
 		return err
 	}
-	return f.syncDir(f.fs.PathDir(f.dir))
-}
-
-func (f files) syncDir(path string) error {
-	dir, err := f.fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return storage.SyncDir(f.fs, f.fs.PathDir(f.dir))
 }
 
 // list names the parts that have a file. It first syncs the directory, since a
@@ -60,39 +58,29 @@ func (f files) list() ([]parts.ID, error) {
 			ids = append(ids, id)
 		}
 	}
-	return ids, errors.Join(err, f.syncDir(f.dir))
+	return ids, errors.Join(err, storage.SyncDir(f.fs, f.dir))
 }
 
-func (f files) read(id parts.ID) ([]byte, error) {
-	file, err := f.fs.Open(f.path(id))
+func header(id parts.ID) []byte { return append([]byte{fileVersion}, fileName(id)...) }
+
+func (f files) read(id parts.ID) (packed []byte, err error) {
+	data, err := storage.Read(f.fs, f.path(id))
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
+	if len(data) > 0 && data[0] != fileVersion {
+		return nil, fmt.Errorf("%s: %w: version %d", f.path(id), parts.ErrVersion, data[0])
 	}
-	data := make([]byte, min(info.Size(), parts.MaxSize+1)) // one byte too many fails the check
-	_, err = io.ReadFull(file, data)
-	return data, err
+	packed, ok := bytes.CutPrefix(data, header(id))
+	if !ok {
+		return nil, fmt.Errorf("%s holds another part", f.path(id))
+	}
+	return packed, nil
 }
 
 // write replaces a part's file, durably. Only one may run for each part.
-func (f files) write(id parts.ID, data []byte) error {
-	draft := f.path(id) + draftSuffix
-	file, err := f.fs.Create(draft, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(append([]byte(nil), data...)) // a vfs.File may change what it is given
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := f.fs.Rename(draft, f.path(id)); err != nil {
-		return err
-	}
-	return f.syncDir(f.dir)
+func (f files) write(id parts.ID, packed []byte) error {
+	return storage.Write(f.fs, f.path(id), header(id), packed)
 }
 
 // removeAllBut deletes drafts and the parts that are not needed. It leaves any

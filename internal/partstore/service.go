@@ -82,8 +82,8 @@ func (s service) Download(ctx context.Context, r *api.DownloadRequest, stream *c
 
 // read returns no data for a part that the store lacks.
 func (s service) read(ctx context.Context, id parts.ID) (data []byte, err error) {
-	if s.seats != nil && s.store.holds(id) {
-		if err := s.seats.awaitDownload(ctx); err != nil {
+	if size := s.store.size(id); s.seats != nil && size > 0 {
+		if err := s.seats.awaitDownload(ctx, size); err != nil {
 			return nil, err
 		}
 	}

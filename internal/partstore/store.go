@@ -19,6 +19,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -26,8 +27,10 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/internal/batchhash"
 	"github.com/kestrel-bridge/kestrel/internal/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/parts"
 	"github.com/kestrel-bridge/kestrel/internal/pause"
+	"github.com/kestrel-bridge/kestrel/internal/storage"
 )
 
 // ErrNotLacking reports a part that the store holds already, or that belongs to
@@ -49,26 +52,27 @@ type Holding struct {
 
 // Store is safe for concurrent use, and runs no goroutine of its own.
 type Store struct {
-	files  files
-	log    *slog.Logger
-	writes singleflight.Group // by the file's name
+	files   files
+	log     *slog.Logger
+	damaged atomic.Uint64
+	writes  singleflight.Group // by the file's name
 
 	// pruning is shared by those who write a file, and held alone to delete some.
 	pruning sync.RWMutex
 
 	// mu guards the rest, and is never held while waiting for the disk.
-	mu      sync.Mutex
-	kept    []State
-	held    map[parts.ID]bool          // checked and synced, and not found damaged since
-	lists   map[merkle.Hash][]parts.ID // by root, what each index that was seen lists
-	needed  map[parts.ID]bool          // by the kept states, as far as their indexes are known
-	damaged uint64
+	mu       sync.Mutex
+	kept     []State
+	held     map[parts.ID]int           // the packed size of each part that is synced, and not found damaged since
+	lists    map[merkle.Hash][]parts.ID // by root, what each index that was seen lists
+	needed   map[parts.ID]bool          // by the kept states, as far as their indexes are known
+	mostCost int                        // see largest; 0 until it is worked out again
 }
 
 // Open checks every file in a directory, which it makes if need be. The store
 // takes and deletes nothing until Keep has told it what the ledger wants.
 func Open(fs vfs.FS, dir string, log *slog.Logger) (*Store, error) {
-	s := &Store{files: files{fs, dir}, log: log, held: map[parts.ID]bool{}, lists: map[merkle.Hash][]parts.ID{}}
+	s := &Store{files: files{fs, dir}, log: log, held: map[parts.ID]int{}, lists: map[merkle.Hash][]parts.ID{}}
 	if err := s.files.create(); err != nil {
 		return nil, fmt.Errorf("making the directory for states: %w", err)
 	}
@@ -77,9 +81,14 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*Store, error) {
 		return nil, fmt.Errorf("listing the stored states: %w", err)
 	}
 	for _, id := range ids {
-		s.held[id] = true
-		if data, ok := s.Get(id); ok {
-			s.add(id, data)
+		packed, err := s.files.read(id)
+		if err == nil {
+			err = s.add(id, packed)
+		}
+		if errors.Is(err, parts.ErrVersion) {
+			return nil, fmt.Errorf("reading the stored states: %w", err)
+		} else if err != nil {
+			s.report(id, err)
 		}
 	}
 	return s, nil
@@ -96,7 +105,7 @@ func (s *Store) Keep(states []State) {
 }
 
 func (s *Store) findNeeded() {
-	s.needed = map[parts.ID]bool{}
+	s.needed, s.mostCost = map[parts.ID]bool{}, 0
 	for _, state := range s.kept {
 		for _, id := range s.partsOf(state) {
 			s.needed[id] = true
@@ -114,7 +123,7 @@ func (s *Store) Holdings() []Holding {
 	defer s.mu.Unlock()
 	holdings := make([]Holding, len(s.kept))
 	for i, state := range s.kept {
-		holdings[i] = Holding{state, slices.DeleteFunc(s.partsOf(state), func(id parts.ID) bool { return s.held[id] })}
+		holdings[i] = Holding{state, slices.DeleteFunc(s.partsOf(state), func(id parts.ID) bool { return s.held[id] > 0 })}
 	}
 	return holdings
 }
@@ -136,23 +145,26 @@ func (s *Store) Lacking(recordedOnly bool) []parts.ID {
 func (s *Store) Whole() bool { return len(s.Lacking(true)) == 0 }
 
 // Damaged counts the times that a file was found damaged or gone.
-func (s *Store) Damaged() uint64 {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.damaged
-}
+func (s *Store) Damaged() uint64 { return s.damaged.Load() }
 
-// largest is how many parts the largest kept state has.
-func (s *Store) largest() (most int) {
+// largest is what it costs to send all that the store holds of one state, at most, in bytes.
+func (s *Store) largest() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, state := range s.kept {
-		most = max(most, 1+len(s.lists[state.Root]))
+	if s.mostCost == 0 {
+		for _, state := range s.kept {
+			cost := 0
+			for _, id := range s.partsOf(state) {
+				cost += s.held[id] + parts.ServingOverhead
+			}
+			s.mostCost = max(s.mostCost, cost)
+		}
 	}
-	return most
+	return s.mostCost
 }
 
-func (s *Store) holds(id parts.ID) bool {
+// size is that of a packed part, or 0 if the store does not hold it.
+func (s *Store) size(id parts.ID) int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.held[id]
@@ -161,37 +173,40 @@ func (s *Store) holds(id parts.ID) bool {
 func (s *Store) lacks(id parts.ID) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.needed[id] && !s.held[id]
+	return s.needed[id] && s.held[id] == 0
 }
 
-// Get reads a part and checks it. One that fails is lacking from then on.
-func (s *Store) Get(id parts.ID) (data []byte, ok bool) {
-	if !s.holds(id) {
+// Get reads a part, packed, and checks it against the digest that it was stored
+// with. One that fails is lacking from then on.
+func (s *Store) Get(id parts.ID) (packed []byte, ok bool) {
+	if s.size(id) == 0 {
 		return nil, false
 	}
-	data, err := s.files.read(id)
-	if err == nil {
-		err = id.Check(data, batchhash.Root)
+	packed, err := s.files.read(id)
+	if err != nil {
+		s.forget(id, err)
 	}
-	if err == nil {
-		return data, true
-	}
-	if s.forget(id) {
-		s.log.Warn("a stored part of a state is damaged, and will be fetched again", "file", s.files.path(id), "error", err)
-	}
-	return nil, false
+	return packed, err == nil
 }
 
-// forget reports false if the part was pruned, or found damaged, meanwhile.
-func (s *Store) forget(id parts.ID) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !s.held[id] {
-		return false
+// forget stops holding a part that could not be read, unless it was pruned meanwhile.
+func (s *Store) forget(id parts.ID, why error) {
+	if !storage.IsDamage(why) {
+		s.log.Warn("cannot read a part of a state just now", "error", why)
+		return
 	}
+	s.mu.Lock()
+	held := s.held[id] > 0
 	delete(s.held, id)
-	s.damaged++
-	return true
+	s.mu.Unlock()
+	if held {
+		s.report(id, why)
+	}
+}
+
+func (s *Store) report(id parts.ID, damage error) {
+	s.damaged.Add(1)
+	s.log.Warn("a stored part of a state is damaged, and will be fetched again", "file", s.files.path(id), "error", damage)
 }
 
 // Put stores a part that is lacking, and returns once it would survive a power cut.
@@ -212,26 +227,30 @@ func (s *Store) write(id parts.ID, data []byte) error {
 	if !s.lacks(id) {
 		return ErrNotLacking
 	}
-	if err := s.files.write(id, data); err != nil {
+	packed := partclient.Pack(id, data)
+	if err := s.files.write(id, packed); err != nil {
 		return fmt.Errorf("storing %s: %w", id, err)
 	}
-	s.add(id, data)
-	return nil
+	return s.add(id, packed)
 }
 
-// add counts a part that has been checked as held.
-func (s *Store) add(id parts.ID, data []byte) {
+// add counts a part that is on the disk as held.
+func (s *Store) add(id parts.ID, packed []byte) error {
 	var list []parts.ID
 	if id.Index {
-		index, _ := parts.DecodeIndex(id.Hash, data) // as the check did
+		index, err := parts.DecodeIndex(id.Hash, packed)
+		if err != nil {
+			return err
+		}
 		list = index.IDs()
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.held[id] = true; id.Index {
+	if s.held[id], s.mostCost = len(packed), 0; id.Index {
 		s.lists[id.Hash] = list
 		s.findNeeded()
 	}
+	return nil
 }
 
 // Prune deletes the parts of states that are no longer kept, and reports whether
@@ -258,13 +277,14 @@ func (s *Store) release() (needed map[parts.ID]bool, ok bool) {
 			return nil, false
 		}
 	}
-	maps.DeleteFunc(s.held, func(id parts.ID, _ bool) bool { return !s.needed[id] })
+	maps.DeleteFunc(s.held, func(id parts.ID, _ int) bool { return !s.needed[id] })
 	maps.DeleteFunc(s.lists, func(root merkle.Hash, _ []parts.ID) bool { return !s.needed[parts.IndexOf(root)] })
 	return s.needed, true // findNeeded replaces the map, and never changes it
 }
 
 // Scrub reads every part again and again, with a pause before each, until ctx
 // ends. Otherwise damage would be found only when a validator needs the part.
+// It also checks each against its hash, which Get leaves to whoever receives it.
 func (s *Store) Scrub(ctx context.Context, between time.Duration) {
 	for pause.For(ctx, between) {
 		s.mu.Lock()
@@ -274,7 +294,11 @@ func (s *Store) Scrub(ctx context.Context, between time.Duration) {
 			if !pause.For(ctx, between) {
 				return
 			}
-			s.Get(id)
+			if packed, ok := s.Get(id); ok {
+				if _, err := partclient.Unpack(id, packed); err != nil {
+					s.forget(id, err)
+				}
+			}
 		}
 	}
 }

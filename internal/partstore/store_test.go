@@ -3,7 +3,10 @@ package partstore_test
 import (
 	"context"
 	"errors"
+	"io"
+	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,6 +21,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/parts"
 	"github.com/kestrel-bridge/kestrel/internal/partstore"
 	"github.com/kestrel-bridge/kestrel/internal/partstore/partstoretest"
+	"github.com/kestrel-bridge/kestrel/internal/storage"
 )
 
 func must(t *testing.T, err error) {
@@ -105,10 +109,12 @@ func TestKeepsWhatStatesShareAndDeletesTheRest(t *testing.T) {
 func TestFindsEveryKindOfDamageAndTakesThePartAgain(t *testing.T) {
 	state := partstoretest.Noise(1, 2)
 	ids, data := partstoretest.Parts(state)
+	var other []byte // the whole file of another part
 	kinds := map[string]func([]byte) []byte{
 		"flipped": func(b []byte) []byte { b[len(b)/2] ^= 1; return b },
 		"cut":     func(b []byte) []byte { return b[:len(b)/2] },
 		"longer":  func(b []byte) []byte { return append(b, 1) },
+		"another": func([]byte) []byte { return other },
 		"gone":    func([]byte) []byte { return nil },
 	}
 	finders := map[string]func(*testing.T, *partstore.Store, vfs.FS, parts.ID) *partstore.Store{
@@ -138,7 +144,8 @@ func TestFindsEveryKindOfDamageAndTakesThePartAgain(t *testing.T) {
 					s := partstoretest.Open(t, disk)
 					s.Keep(recorded(state))
 					partstoretest.Fill(t, s, state)
-					replace(t, disk, partstoretest.Dir+name+id.Hash.String(), spoil(slices.Clone(data[id])))
+					other = contents(t, disk, partstoretest.Dir+"/part-"+ids[2].Hash.String())
+					replace(t, disk, partstoretest.Dir+name+id.Hash.String(), spoil(contents(t, disk, partstoretest.Dir+name+id.Hash.String())))
 					if s = find(t, s, disk, id); !slices.Equal(s.Lacking(true), []parts.ID{id}) {
 						t.Fatalf("%s is %s, and after %s it lacks %v", id, kind, finder, s.Lacking(true))
 					}
@@ -150,6 +157,24 @@ func TestFindsEveryKindOfDamageAndTakesThePartAgain(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestSaysSoAndChangesNothingIfAFileIsOfALaterRelease(t *testing.T) {
+	disk := vfs.NewMem()
+	partstoretest.Open(t, disk)
+	must(t, storage.Write(disk, partstoretest.Dir+"/part-"+strings.Repeat("0", 64), []byte{2}))
+	if _, err := partstore.Open(disk, partstoretest.Dir, slog.Default()); !errors.Is(err, parts.ErrVersion) || countFiles(t, disk) != 1 {
+		t.Errorf("got %v", err)
+	}
+}
+
+func contents(t *testing.T, disk vfs.FS, path string) []byte {
+	f, err := disk.Open(path)
+	must(t, err)
+	defer f.Close()
+	data, err := io.ReadAll(f)
+	must(t, err)
+	return data
 }
 
 func replace(t *testing.T, disk vfs.FS, path string, data []byte) {

@@ -133,7 +133,7 @@ func run(ctx context.Context, cfg Config, h host, log *slog.Logger) (err error) 
 	}
 	store, err := partstore.Open(h.fs, filepath.Join(cfg.DataDir, "states"), log)
 	if err != nil {
-		return node.BadKey("data_dir", "%v; name a directory that this replica may write to", err)
+		return node.BadKey("data_dir", "%v; name a directory that this replica may write to, and run the release that wrote it", err)
 	}
 	r.states = newKeptStates(r, store)
 	r.states.update() // before a peer can ask

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/internal/machine"
+	"github.com/kestrel-bridge/kestrel/internal/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/parts"
 	"github.com/kestrel-bridge/kestrel/internal/partstore"
 	"github.com/kestrel-bridge/kestrel/internal/partstore/partstoretest"
@@ -108,9 +109,9 @@ func TestDownloadsOnlyThePartsThatItsOldStateLacks(t *testing.T) {
 	var changed, same int
 	for _, id := range ids {
 		if slices.Contains(old, id) {
-			same += len(data[id])
+			same += len(partclient.Pack(id, data[id]))
 		} else {
-			changed += len(data[id])
+			changed += len(partclient.Pack(id, data[id]))
 		}
 	}
 	if sent := int(replicas[0].Sent.Load()); sent < changed || sent >= changed+same {

@@ -78,9 +78,10 @@ func estimateRebuild(c chain.Constants, s speed, cores, replicas, stateParts int
 	leaves := float64(uint64(1) << c.TraceBits)
 	execution, hashing := leaves*worstStepRatio*s.step, leaves*worstHashesPerStep*s.hash
 	share := parts.ServingRate * float64(replicas/2+1) / float64(c.Seats)
-	assembly := float64(stateParts) * 2 * (1 << parts.Height) * s.hash // each part is hashed when it comes, and in the state
+	turns := float64(stateParts) * (parts.Span + parts.ServingOverhead) / parts.Span // as if nothing compressed
+	assembly := float64(stateParts) * 2 * (1 << parts.Height) * s.hash               // each part is hashed when it comes, and in the state
 	return rebuild{
-		download: time.Duration(float64(stateParts)/share*float64(time.Second) + assembly),
+		download: time.Duration(turns/share*float64(time.Second) + assembly),
 		replay:   time.Duration(execution),
 		history:  time.Duration(max(execution, (execution+hashing)/float64(cores))),
 	}
