@@ -45,6 +45,13 @@ A connection is counted so high because HTTP/2 may buffer its whole window for c
 - *The old limits left out the kernel and HTTP/2.* Each of 4,096 connections could have 4 MiB of window, a buffer for a
   frame of 1 MiB, and socket buffers of several megabytes. They are now 128 KiB, 16 KiB and 384 KiB.
 
+**The count was still wrong, and only a flood showed it.** Under `slow`, a replica with an empty ledger grew steadily to
+1,633 MiB, while the port counted 512. ConnectRPC keeps its buffers in a pool. A request of 4 MiB leaves one of 8 there, the
+next call is handed it, and a call that then dribbles nine bytes keeps all of it. The old limiters had the same hole. We
+could have counted each buffer's capacity, but then an honest caller who happened to be handed a large one would hold the
+most, and be dropped. Instead no handler waits for a stranger in the middle of a message: the port reads a request before
+the handler starts, and copies what it writes. The same flood then peaked at 283 MiB (one run each, on loopback).
+
 **What it costs.** Those buffers hold one connection to about 3 MB a second over a round trip of 80 ms. Under a flood, a
 caller who asks for an answer of many megabytes is likely to hold the most, and be dropped. Accepting is not paced, since
 the kernel's queue is first come first served, so a flood of connections can take up to one more core.

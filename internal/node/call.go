@@ -1,8 +1,12 @@
 package node
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"runtime"
@@ -104,45 +108,48 @@ type call struct {
 	connection *connection
 	cores      chan struct{}
 
-	mu    sync.Mutex
-	held  int
-	ended bool
+	mu   sync.Mutex
+	held int
 }
 
 func (k *call) hold(bytes int) error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.ended {
-		return http.ErrBodyReadAfterClose
-	}
 	k.held += bytes
 	return k.connection.hold(bytes)
 }
 
-func (k *call) end() {
+func (k *call) release(bytes int) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.ended = true
-	k.connection.release(k.held)
+	bytes = min(bytes, k.held)
+	k.held -= bytes
+	k.connection.release(bytes)
 }
 
 // meter charges each request, its body and its answer to its connection.
+//
+// A handler is never kept waiting for a stranger in the middle of a message: its
+// request is read before it starts, and what it writes leaves when it flushes or
+// returns. ConnectRPC reuses its buffers, so a call that waited there with a few
+// bytes could keep the megabytes of an earlier one, and they would not be counted.
 func (p *Port) meter(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		k := &call{connection: r.Context().Value(connectionKey{}).(*connection), cores: p.cores}
-		defer k.end()
+		defer k.release(math.MaxInt)
 		k.connection.spend(callPrice)
-		if k.hold(callBytes+headerBytes(r)) != nil {
-			return
-		}
 		r = r.WithContext(context.WithValue(r.Context(), callKey{}, k))
-		r.Body = meteredBody{r.Body, k}
-		metered := &meteredWriter{ResponseWriter: w, connection: k.connection, control: http.NewResponseController(w)}
-		next.ServeHTTP(metered, r)
-		if r.ProtoMajor > 1 {
-			// The server would flush it anyway, but uncounted, and thousands can wait on one connection.
-			metered.Flush()
+		err := k.hold(callBytes + headerBytes(r))
+		if err == nil && k.connection.host != nil {
+			r.Body, err = k.readBody(r)
 		}
+		if err != nil {
+			panic(http.ErrAbortHandler)
+		}
+		metered := &meteredWriter{ResponseWriter: w, call: k, control: http.NewResponseController(w)}
+		next.ServeHTTP(metered, r)
+		// The server would flush HTTP/2 anyway, but uncounted, and thousands can wait on one connection.
+		metered.send(r.ProtoMajor > 1)
 	})
 }
 
@@ -157,48 +164,73 @@ func headerBytes(r *http.Request) int {
 	return size
 }
 
-type meteredBody struct {
-	io.ReadCloser
-	call *call
-}
+// maxBodyBytes is more than any handler takes. The rest of a longer body is
+// thrown away, and the handler refuses what is left as too large.
+const maxBodyBytes = 8 << 20
 
-func (b meteredBody) Read(p []byte) (int, error) {
-	n, err := b.ReadCloser.Read(p)
-	if n > 0 && b.call.hold(requestFactor*n) != nil {
-		return 0, errDropped
+// readBody counts each piece of a body before it makes room for it.
+func (k *call) readBody(r *http.Request) (io.ReadCloser, error) {
+	var pieces net.Buffers
+	for total, size := 0, 512; r.ContentLength != 0; total, size = total+size, min(2*size, 32<<10) {
+		if total >= maxBodyBytes {
+			_, err := io.Copy(io.Discard, r.Body)
+			return io.NopCloser(&pieces), err
+		}
+		if err := k.hold(requestFactor * size); err != nil {
+			return nil, err
+		}
+		piece := make([]byte, 0, size)
+		for len(piece) < size {
+			n, err := r.Body.Read(piece[len(piece):size])
+			if piece = piece[:len(piece)+n]; errors.Is(err, io.EOF) {
+				pieces = append(pieces, piece)
+				return io.NopCloser(&pieces), nil
+			} else if err != nil {
+				return nil, err
+			}
+		}
+		pieces = append(pieces, piece)
 	}
-	return n, err
+	return http.NoBody, nil
 }
 
-// meteredWriter counts each part of an answer until it has left, and bounds
-// the time that this may take.
+// meteredWriter keeps what a handler writes, and counts it until it has left.
 type meteredWriter struct {
 	http.ResponseWriter
-	connection *connection
-	control    *http.ResponseController
-	extended   time.Time
+	call     *call
+	control  *http.ResponseController
+	unsent   net.Buffers
+	counted  int
+	failure  error
+	extended time.Time
 }
 
 func (w *meteredWriter) Write(p []byte) (int, error) {
-	w.connection.spend(transferPrice + time.Duration(len(p))*bytePrice)
-	defer w.connection.release(answerFactor * len(p))
-	if err := w.connection.hold(answerFactor * len(p)); err != nil {
-		return 0, err
+	w.call.connection.spend(transferPrice + time.Duration(len(p))*bytePrice)
+	w.counted += answerFactor * len(p)
+	if w.failure = cmp.Or(w.failure, w.call.hold(answerFactor*len(p))); w.failure != nil {
+		return 0, w.failure
 	}
-	w.extendDeadline()
-	return w.ResponseWriter.Write(p)
+	w.unsent = append(w.unsent, bytes.Clone(p))
+	return len(p), nil
 }
 
-func (w *meteredWriter) Flush() {
-	w.extendDeadline()
-	_ = w.control.Flush() // the next write sees any error
-}
+func (w *meteredWriter) Flush() { w.send(true) }
 
-func (w *meteredWriter) extendDeadline() {
+// send leaves any error for the next write to return.
+func (w *meteredWriter) send(flush bool) {
 	if now := time.Now(); now.Sub(w.extended) > time.Second {
 		w.extended = now
 		_ = w.control.SetWriteDeadline(now.Add(writeTimeout)) // both protocols support it
 	}
+	if w.failure == nil {
+		_, w.failure = w.unsent.WriteTo(w.ResponseWriter)
+	}
+	if w.failure == nil && flush {
+		w.failure = w.control.Flush()
+	}
+	w.call.release(w.counted)
+	w.unsent, w.counted = nil, 0
 }
 
 func (w *meteredWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

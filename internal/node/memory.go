@@ -20,7 +20,7 @@ const (
 	// stacks, which TestTheCountedMemoryCoversTheRealMemory compares them with.
 	connectionBytes = 256 << 10 // so there are at most 2,048
 	callBytes       = 32 << 10
-	requestFactor   = 5 // a request is held in a buffer that grows, as a message, and decoded
+	requestFactor   = 5 // a request is held as it came, in a buffer that grows, as a message, and decoded
 	answerFactor    = 3 // an answer is held as a message, and encoded in a buffer that grows
 
 	// Hosts are ranked by what they hold in whole units of this size. Otherwise,

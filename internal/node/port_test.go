@@ -92,25 +92,15 @@ func TestSlowTransfersMakeWayForANewcomer(t *testing.T) {
 		"reader": "GET /write HTTP/1.1\r\nHost: x\r\n\r\n",
 	} {
 		t.Run(name, func(t *testing.T) {
-			ended := make(chan error, 1)
 			mux := http.NewServeMux()
-			mux.Handle("/{$}", ok)
-			mux.HandleFunc("/read", func(_ http.ResponseWriter, r *http.Request) {
-				_, err := io.Copy(io.Discard, r.Body)
-				ended <- err
-			})
-			mux.HandleFunc("/write", func(w http.ResponseWriter, _ *http.Request) {
-				_, err := w.Write(make([]byte, size/answerFactor))
-				ended <- err
-			})
-			p := smallPort(t, size+connectionBytes+2*callBytes)
+			mux.Handle("/", ok)
+			mux.HandleFunc("/write", func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(make([]byte, size/answerFactor)) })
+			p := smallPort(t, size+2*connectionBytes)
 			addr := serve(t, p, mux)
-			send(t, addr, []byte(request))
+			slow := send(t, addr, []byte(request))
 			awaitHolding(t, p, size+connectionBytes+callBytes)
 			expectServed(t, addr)
-			if err := <-ended; err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
-				t.Errorf("the slow transfer ended with %v", err)
-			}
+			expectHungUp(t, slow, bodyTimeout/2)
 		})
 	}
 }
@@ -202,6 +192,32 @@ func TestTheCountedMemoryCoversTheRealMemory(t *testing.T) {
 				t.Fail()
 			}
 		})
+	}
+}
+
+func TestWaitingCallsDoNotKeepTheBuffersOfEarlierOnes(t *testing.T) {
+	const large, calls = 4_000_000, 40
+	p := smallPort(t, memoryBudget)
+	addr := serve(t, p, connect.NewUnaryHandlerSimple("/", func(context.Context, *api.SubmitRequest) (*api.SubmitRequest, error) {
+		return &api.SubmitRequest{Envelope: make([]byte, 10_000)}, nil
+	}))
+	body := append(binary.AppendUvarint([]byte{10}, large), make([]byte, large)...)
+	before := realMemory()
+	for i := range calls {
+		answer, err := http.Post("http://"+addr, "application/proto", bytes.NewReader(body))
+		if err != nil {
+			t.Fatal(err)
+		}
+		answer.Body.Close()
+		slow := unread(1, "/", 0)
+		if i%2 == 0 {
+			slow = []byte("POST / HTTP/1.1\r\nHost: x\r\nContent-Type: application/proto\r\nContent-Length: 9\r\n\r\n")
+		}
+		send(t, addr, slow)
+		time.Sleep(5 * time.Millisecond) // for it to be handed the buffer, if it can be
+	}
+	if held, counted := realMemory()-before, p.hosts.holding(); held > counted {
+		t.Errorf("%d KiB are held, and %d counted", held>>10, counted>>10)
 	}
 }
 
