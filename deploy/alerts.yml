@@ -75,3 +75,24 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is behind its boot gate or cut off. Its /readyz says why."
+
+      # Damage that is found at a start is counted before the first scrape, so it shows no increase.
+      - alert: DamageFound
+        expr: kestrel_ledger_damage_total > 0 unless kestrel_ledger_damage_total == kestrel_ledger_damage_total offset 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has found damage on its disk. It mends that by itself, but the disk may be failing."
+
+      - alert: DiskLost
+        expr: kestrel_ledger_disk_lost == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not yet hold all that it should, and counts as a lost disk."
+
+      - alert: TwoDisksLost
+        expr: sum(kestrel_ledger_disk_lost) >= 2
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: Two replicas or more count as lost disks. One more could lose blocks.

@@ -41,3 +41,21 @@ tests:
         eval_time: 80s
         exp_samples:
           - {labels: '{}', value: 1}
+
+  - name: damage raises a ticket for an hour, even if it was found at a start, and two lost disks page
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_ledger_damage_total{instance="at start"}', values: 1x90}
+      - {series: 'kestrel_ledger_damage_total{instance="sound"}', values: 0x90}
+      - {series: 'kestrel_ledger_disk_lost{instance="a"}', values: 1x30 0x59}
+      - {series: 'kestrel_ledger_disk_lost{instance="b"}', values: 0x20 1x5 0x63}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 24m
+        exp_samples:
+          - {labels: '{alertname="DamageFound", instance="at start"}', value: 1}
+          - {labels: '{alertname="DiskLost", instance="a"}', value: 1}
+          - {labels: '{alertname="TwoDisksLost"}', value: 1}
+      - expr: count(ALERTS)
+        eval_time: 70m
+        exp_samples: []

@@ -28,6 +28,8 @@ that preceded the code, and "the baseline" is `6287170`, the first commit that w
 - [public-port](public-port.md): one account for each host, in place of eight limiters.
 - [replication](replication.md): carrying 9 MiB blocks on Raft.
 - [boot-gate](boot-gate.md): letting a replica with an old or empty disk back in.
+- [damage](damage.md): an archive that knows what it has lost, and a return that does not grow with the chain.
+- [lost-logs](lost-logs.md): setting a damaged log aside, and when that needs an operator.
 
 **The validator**
 

@@ -97,7 +97,7 @@ that a validator whose moves are censored can still watch.
 - Fairness is by sender and by connection. Thousands of connections still get thousands of turns;
   that is what the censorship budget is for.
 - A retried *game* move whose first answer was lost is `duplicate` with no height.
-- The archive is never pruned, so a wiped replica's return takes longer as the chain ages.
+- The archive is never pruned, so a wiped replica's return takes longer as the chain ages. (No longer: see [damage](damage.md).)
 
 ## A refusal that was not true
 

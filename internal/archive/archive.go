@@ -106,7 +106,7 @@ type Archive struct {
 	wake     chan struct{} // tells Keep that there may be work
 
 	mu      sync.Mutex
-	damaged heights // blocks that the index covers, but that failed to be read
+	doubted heights // blocks that the index covers, but that the disk may not hold
 }
 
 // Open opens the archive in dir, or creates it. Damage is no reason to fail.
@@ -186,7 +186,7 @@ func (a *Archive) Append(b *chain.Block, r Record) error {
 }
 
 func (a *Archive) extend(b *chain.Block) {
-	a.addToIndex(b)
+	a.mended(b)
 	a.height.Store(b.Height)
 }
 
@@ -198,6 +198,9 @@ func (a *Archive) Replay(apply func(*chain.Block, Record) error) error {
 		if storage.IsDamage(err) {
 			if !errors.Is(err, fs.ErrNotExist) {
 				a.Found(fmt.Sprint("block ", a.Height()+1, ", unless a power cut tore it"), err)
+			}
+			for _, covered := range a.index.current.Load().coverage() { // the index may have outlived later blocks
+				a.doubt(Range{max(covered.First, a.Height()+1), covered.Last})
 			}
 			return a.Sync()
 		} else if err != nil {

@@ -256,6 +256,19 @@ func TestTheScrubberFindsWhatNobodyReads(t *testing.T) {
 	}
 }
 
+func TestBlocksThatTheIndexOutlivedAreFetchedAgain(t *testing.T) {
+	h := newHistory()
+	disk := h.stored(t, 500)
+	must(t, disk.Remove("/archive/blocks/000000001024.blocks"))
+	a := open(t, disk)
+	defer a.Close()
+	must(t, a.Mend(t.Context(), Range{1100, historyBlocks}, []Peer{h.peer(Range{})}))
+	a.Reach(historyBlocks)
+	if got, want := a.Health(), (Health{Lacking: 1100 - 1024, Fetched: historyBlocks - 1099}); got != want {
+		t.Errorf("it says %+v, not %+v", got, want)
+	}
+}
+
 func TestABlockThatNoPeerHasHoldsUpNoOther(t *testing.T) {
 	h, a := newHistory(), open(t, vfs.NewMem())
 	defer a.Close()

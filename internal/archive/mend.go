@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -31,17 +32,24 @@ func (a *Archive) poke() {
 	}
 }
 
-// wanted is the blocks that are to be mended: those that have never been read
-// into the present index, and those that have since failed to be read.
-func (a *Archive) wanted() heights {
-	all := Range{1, a.Height()}
-	wanted := a.index.current.Load().coverage().lacking(all)
+func (a *Archive) wanted() heights { return a.wantedIn(Range{1, a.Height()}) }
+
+// wantedIn is the blocks of a range that are to be mended: those that have
+// never been read into the present index, and those that are in doubt.
+func (a *Archive) wantedIn(r Range) heights {
+	held := a.index.current.Load().coverage()
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for _, r := range a.damaged {
-		wanted = wanted.with(r)
+	for _, doubted := range a.doubted {
+		held = held.without(doubted)
 	}
-	return wanted
+	return held.lacking(r)
+}
+
+func (a *Archive) doubt(r Range) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.doubted = a.doubted.with(r)
 }
 
 // condemn notes that a block could not be read. It reports whether that is
@@ -52,9 +60,7 @@ func (a *Archive) condemn(height uint64) (news bool) {
 	if wanted.covers(only(height)) {
 		return false
 	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.damaged = a.damaged.with(only(height))
+	a.doubt(only(height))
 	a.poke()
 	return !wanted.covers(only(height-1)) && !wanted.covers(only(height+1))
 }
@@ -101,18 +107,15 @@ func (a *Archive) Keep(ctx context.Context, peers []Peer) error {
 	return nil
 }
 
-// Mend returns nil once every block of a range is on the disk and in the
-// index. It asks each peer in turn for those that it cannot read.
+// Mend returns nil once no block of a range is known to be missing from the
+// disk or the index. It asks each peer in turn for those that it cannot read.
 func (a *Archive) Mend(ctx context.Context, r Range, peers []Peer) error {
-	var lacking heights
-	for height := r.Last; height >= max(r.First, 1) && ctx.Err() == nil; height-- {
-		if record, err := a.blocks.read(height); err != nil {
-			lacking = lacking.with(only(height))
-		} else if b, err := chain.DecodeBlock(record.Encoded); err != nil {
-			return fmt.Errorf("block %d: %w", height, err)
-		} else {
-			a.blocks.distrust(height)
-			a.mended(b)
+	lacking := a.wantedIn(Range{max(r.First, 1), r.Last})
+	for _, wanted := range slices.Backward(lacking) {
+		for height := wanted.Last; height >= wanted.First && ctx.Err() == nil; height-- {
+			if a.takeStored(height) {
+				lacking = lacking.without(only(height))
+			}
 		}
 	}
 	failure, first := ctx.Err(), int(a.lastPeer.Load())
@@ -128,6 +131,20 @@ func (a *Archive) Mend(ctx context.Context, r Range, peers []Peer) error {
 		return errors.Join(fmt.Errorf("no peer supplied block %d", lacking[len(lacking)-1].Last), failure)
 	}
 	return errors.Join(ctx.Err(), a.Sync())
+}
+
+// takeStored reports whether a wanted block is on the disk after all.
+func (a *Archive) takeStored(height uint64) bool {
+	r, err := a.blocks.read(height)
+	if err != nil {
+		return false
+	}
+	b, err := chain.DecodeBlock(r.Encoded)
+	if err == nil {
+		a.blocks.distrust(height)
+		a.mended(b)
+	}
+	return err == nil
 }
 
 // fetch takes what one peer has of the blocks that are lacking, and returns the rest.
@@ -177,9 +194,10 @@ func (a *Archive) accept(r Record) error {
 	return nil
 }
 
+// mended takes note of a block that has just been written, or read.
 func (a *Archive) mended(b *chain.Block) {
 	a.addToIndex(b)
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.damaged = a.damaged.without(only(b.Height))
+	a.doubted = a.doubted.without(only(b.Height))
 }

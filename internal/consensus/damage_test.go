@@ -276,6 +276,31 @@ func TestALogThatRotsWhileOpenIsWrittenAgain(t *testing.T) {
 	})
 }
 
+// Left to itself, Pebble would end the process.
+func TestACompactionThatMeetsDamageStopsNothing(t *testing.T) {
+	for _, harm := range []storagetest.Harm{storagetest.Flip, storagetest.Halve, storagetest.Delete} {
+		disk := vfs.NewMem()
+		s, _ := filledStore(t, disk)
+		must(t, s.db.Compact(t.Context(), nil, []byte("z"), false))
+		must(t, s.close())
+		s, log := quietStore(t, disk)
+		for _, table := range filesOf(disk, ".sst") {
+			must(t, harm.Do(disk, table))
+		}
+		must(t, s.write([]write{{term: 20, keep: 1}, {term: 20, keep: 1, entries: log.entries[1:2]}}))
+		_ = s.db.Compact(t.Context(), nil, []byte("z"), false) // it fails, unless Pebble has the table in memory
+		if s.check(); len(s.damaged) == 0 && harm.Name == storagetest.Flip.Name {
+			t.Error("the damage went unnoticed")
+		} else if len(s.damaged) > 0 {
+			must(t, s.rewrite(<-s.damaged))
+		}
+		must(t, s.close())
+		if s, log = quietStore(t, disk); log.last() != (Position{2, 2}) || s.close() != nil {
+			t.Errorf("%s: the log ends at %v", harm.Name, log.last())
+		}
+	}
+}
+
 func TestALogOfAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
 	disk := vfs.NewMem()
 	s, _ := filledStore(t, disk)

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -77,28 +76,30 @@ type member struct {
 	name      string
 	cfg       Config
 	api, peer *port
-	addr      string // where clients reach it
-	disk      *vfs.MemFS
+	addr      string     // where clients reach it
+	disk      *vfs.MemFS // nil for the real one
 	stop      func()
 }
 
 func startCluster(t *testing.T, size int, constants chain.Constants) *cluster {
 	t.Parallel()
-	return startOn(t, testGenesis(t, constants), make([]*vfs.MemFS, size))
+	c := newCluster(t, testGenesis(t, constants), size)
+	c.startAll()
+	return c
 }
 
-// startOn starts a replica on each disk, or on an empty one in place of nil.
-func startOn(t *testing.T, g *genesis.Genesis, disks []*vfs.MemFS) *cluster {
+// newCluster lays out replicas with empty disks, and starts none.
+func newCluster(t *testing.T, g *genesis.Genesis, size int) *cluster {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	c := &cluster{t: t, ctx: ctx, genesis: g, network: proxy.New()}
 	t.Cleanup(cancel)
 	t.Cleanup(c.network.Close)
 	dir := t.TempDir()
 	must(t, genesisdir.Write(dir, c.genesis))
-	credentials, err := consensus.NewCredentials(len(disks))
+	credentials, err := consensus.NewCredentials(size)
 	must(t, err)
 	for i, papers := range credentials {
-		m := &member{name: fmt.Sprint("replica", i+1), api: newPort(t), peer: newPort(t), disk: cmp.Or(disks[i], vfs.NewCrashableMem())}
+		m := &member{name: fmt.Sprint("replica", i+1), api: newPort(t), peer: newPort(t), disk: vfs.NewCrashableMem()}
 		m.cfg = Config{
 			Genesis: dir, Credentials: filepath.Join(dir, m.name), DataDir: "/data", Listen: "api", PeerListen: "peer",
 			ElectionTimeout: chain.Duration(400 * time.Millisecond), RetainEntries: 4,
@@ -111,13 +112,18 @@ func startOn(t *testing.T, g *genesis.Genesis, disks []*vfs.MemFS) *cluster {
 		for _, to := range c.members {
 			m.cfg.Peers = append(m.cfg.Peers, c.link(m.name, to, to.peer))
 		}
+	}
+	return c
+}
+
+func (c *cluster) startAll() {
+	for _, m := range c.members {
 		c.start(m)
-		t.Cleanup(func() { m.stop() })
+		c.t.Cleanup(func() { m.stop() })
 	}
 	for _, m := range c.members {
 		c.awaitServing(m, true)
 	}
-	return c
 }
 
 func (c *cluster) link(from string, to *member, p *port) string {
@@ -131,6 +137,9 @@ func (c *cluster) start(m *member) {
 	h := host{m.disk, func(_, addr string) (net.Listener, error) {
 		return map[string]*port{"api": m.api, "peer": m.peer}[addr].lease(), nil
 	}}
+	if m.disk == nil {
+		h.fs = vfs.Default
+	}
 	log := slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("replica", m.name)
 	ended := make(chan error, 1)
 	go func() { ended <- run(ctx, m.cfg, h, log) }()

@@ -1,0 +1,338 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/archive"
+	"github.com/kestrel-bridge/kestrel/internal/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/genesis/genesisdir"
+	"github.com/kestrel-bridge/kestrel/internal/judge"
+	"github.com/kestrel-bridge/kestrel/internal/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/storage/storagetest"
+	"github.com/kestrel-bridge/kestrel/internal/trace"
+)
+
+// blankClaim is a well-formed claim with no execution behind it.
+func blankClaim(c chain.Constants, epoch uint64) chain.Claim {
+	claim := chain.Claim{Epoch: epoch, Path: make([]chain.Hash, c.TraceBits)}
+	for h, left := range claim.Path {
+		claim.Span, _ = trace.Join(1<<c.TraceBits-2<<h, h+1, left, claim.Span)
+	}
+	return claim
+}
+
+// oldWithdrawal is the i'th withdrawal in a block of an aged chain.
+func oldWithdrawal(g *genesis.Genesis, height uint64, i int) chain.Envelope {
+	return chain.Envelope{Chain: g.ID(), Expiry: height, Salt: uint64(i), Moves: []chain.Move{chain.Withdraw{Amount: 1, To: g.Accounts[1].Key}}, Sender: g.Accounts[1].Key}
+}
+
+// age writes the archive of a chain that has run for some blocks, with
+// withdrawals in each, and with every epoch confirmed and recorded on time.
+func age(t testing.TB, disk vfs.FS, dir string, g *genesis.Genesis, blocks uint64, withdrawals int) {
+	log := slog.New(slog.DiscardHandler)
+	l, err := ledger.New(g, judge.Check)
+	must(t, err)
+	a, err := archive.Open(disk, filepath.Join(dir, "archive"), g.ID(), log)
+	must(t, err)
+	s, err := openState(t.Context(), l, a, newMetrics(), log)
+	must(t, err)
+	template := oldWithdrawal(g, 0, 0).Entries()[0]
+	for height := uint64(1); height <= blocks; height++ {
+		d := l.Draft()
+		d.Record(l.ConfirmedEpoch())
+		var entries []chain.Entry
+		if game := l.Game(); game != nil && len(game.Claims()) == 0 {
+			entries = append(entries, chain.Entry{Sender: account(seated), Move: blankClaim(g.Constants, game.Epoch())})
+		}
+		for i := range withdrawals {
+			template.Salt = uint64(i)
+			entries = append(entries, template)
+		}
+		for _, e := range entries {
+			e.Expiry = height
+			if reason := d.Try(e); reason != chain.OK {
+				t.Fatalf("block %d: %v", height, reason)
+			}
+		}
+		must(t, s.Apply(consensus.Position{Term: 1, Index: height}, proposal(d.Finish(int64(height)))))
+		if height+1 >= blocks {
+			saveSnapshot(t, s, s)
+		}
+	}
+	must(t, a.Close())
+}
+
+// agedBlocks fills more than one file of blocks, and several epochs lie between the first file and the recorded states.
+const agedBlocks = 2500
+
+// startAged starts a cluster on a chain that has been running for a while.
+func startAged(t *testing.T, size int) *cluster {
+	t.Parallel()
+	constants := testConstants()
+	constants.EpochBlocks = 310
+	g, disk := testGenesis(t, constants), vfs.NewCrashableMem()
+	age(t, disk, "/data", g, agedBlocks, 1)
+	c := newCluster(t, g, size)
+	for _, m := range c.members {
+		m.disk, m.cfg.AcceptLossAfter = crash(disk), agedBlocks // they have no logs
+	}
+	c.startAll()
+	return c
+}
+
+// once is a client that makes each call one time, and shows its error.
+func once(m *member) api.LedgerClient {
+	return api.NewLedgerClient(http.DefaultClient, "http://"+m.addr)
+}
+
+// askOld asks a replica about withdrawals of every age, and sends one again. It
+// fails at a wrong answer, and returns how many were answered with "unavailable".
+func (c *cluster) askOld(m *member) (unavailable int) {
+	c.t.Helper()
+	judge := func(right bool, answer any, err error) {
+		c.t.Helper()
+		if connect.CodeOf(err) == connect.CodeUnavailable {
+			unavailable++
+		} else if err != nil || !right {
+			c.t.Fatalf("%s answered %v, %v", m.name, answer, err)
+		}
+	}
+	for height := uint64(1); height <= agedBlocks; height += 249 {
+		e := oldWithdrawal(c.genesis, height, 0).Sign(secret(1))
+		found, err := once(m).Withdrawal(c.ctx, &api.WithdrawalRequest{Id: e.Entries()[0].ID(c.genesis.ID()).String()})
+		judge(found.GetWithdrawal().GetSaved().GetHeight() == height, found, err)
+		again, err := once(m).Submit(c.ctx, &api.SubmitRequest{Envelope: e.Encode()})
+		judge(len(again.GetReceipts()) == 1 && again.Receipts[0].Height == height, again, err)
+	}
+	list, err := once(m).Withdrawals(c.ctx, &api.WithdrawalsRequest{Key: account(1).String(), Limit: 5})
+	judge(len(list.GetWithdrawals()) == 5 && list.Withdrawals[0].Saved.Height == agedBlocks, list, err)
+	inbox, err := once(m).Inbox(c.ctx, &api.InboxRequest{Epoch: 1})
+	judge(len(inbox.GetMessages()) == int(c.genesis.Constants.EpochBlocks), len(inbox.GetMessages()), err)
+	return unavailable
+}
+
+func (c *cluster) diskOf(m *member) *api.Disk {
+	status, _ := once(m).Replica(c.ctx, &api.ReplicaRequest{})
+	return status.GetDisk()
+}
+
+// awaitWhole checks a replica's answers until it has mended its disk and gives them all.
+func (c *cluster) awaitWhole(m *member) {
+	c.t.Helper()
+	c.await(m.name+" to be whole", func() bool {
+		disk := c.diskOf(m)
+		return disk != nil && c.askOld(m) == 0 && disk.BlocksLacking == 0
+	})
+}
+
+// fileOfKind is the largest file whose path has the given part.
+func fileOfKind(t *testing.T, m *member, kind string) (largest string) {
+	size := int64(-1)
+	for _, path := range storagetest.Files(m.disk, "/data") {
+		if info, err := m.disk.Stat(path); err == nil && info.Size() > size && regexp.MustCompile(kind).MatchString(path) {
+			largest, size = path, info.Size()
+		}
+	}
+	if largest == "" {
+		t.Fatalf("%s has no file like %s", m.name, kind)
+	}
+	return largest
+}
+
+func TestEveryKindOfFileDamagedInTurnNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	for _, harm := range []storagetest.Harm{storagetest.Flip, storagetest.Halve, storagetest.Delete} {
+		t.Run(harm.Name, func(t *testing.T) {
+			c := startAged(t, 3)
+			for i, kind := range []string{
+				`archive/label`, `archive/LOCK`, `snapshot-a`, `snapshot-b`, `0000\.blocks`, `2048\.blocks`,
+				`index/.*\.sst`, `index/MANIFEST`, `index/OPTIONS`, `index/marker\.manifest`, `index/marker\.format`, `index/LOCK`,
+				`log/.*\.log`, `log/.*\.sst`, `log/MANIFEST`, `log/OPTIONS`, `log/marker\.manifest`, `log/marker\.format`, `log/LOCK`,
+			} {
+				m := c.members[i%len(c.members)]
+				m.stop()
+				must(t, harm.Do(m.disk, fileOfKind(t, m, kind)))
+				c.start(m)
+				c.awaitServing(m, true)
+				c.awaitWhole(m)
+			}
+			for _, m := range c.members {
+				c.blocks(c.dial(m), agedBlocks) // the client checks that each follows the last
+			}
+		})
+	}
+}
+
+func TestRotInARunningLeaderIsFoundAndMended(t *testing.T) {
+	c := startAged(t, 3)
+	leader, _ := c.roles()
+	kinds := []string{`archive/label`, `snapshot-a`, `1024\.blocks`, `index/.*\.sst`, `log/.*\.log`}
+	for _, kind := range kinds {
+		must(t, storagetest.Harms[0].Do(leader.disk, fileOfKind(t, leader, kind)))
+	}
+	c.await("the scrubber to find it all", func() bool { return c.diskOf(leader).GetDamageFound() >= uint64(len(kinds)) })
+	c.awaitWhole(leader)
+	scrubs := c.diskOf(leader).Scrubs
+	c.await("more scrubbing", func() bool { return c.diskOf(leader).Scrubs > scrubs })
+
+	c.cutPower(leader)
+	c.start(leader)
+	c.awaitServing(leader, true)
+	c.awaitWhole(leader)
+	if disk := c.diskOf(leader); disk.DamageFound > 0 {
+		t.Errorf("after a restart: %v", disk)
+	}
+}
+
+func TestAWipedReplicaServesBeforeItHasTheOldBlocks(t *testing.T) {
+	c := startAged(t, 3)
+	wiped, first := c.members[0], "/data/archive/blocks/000000000000.blocks"
+	wiped.stop()
+	backup := wiped.disk
+	for _, m := range c.members[1:] {
+		must(t, m.disk.Remove(first))
+	}
+	wiped.disk = vfs.NewCrashableMem()
+	for range 2 { // and it remembers what it lacks
+		c.start(wiped)
+		c.awaitServing(wiped, true)
+		c.await("all that the peers have", func() bool { return c.diskOf(wiped).GetBlocksLacking() == 1023 })
+		if unavailable, disk := c.askOld(wiped), c.diskOf(wiped); unavailable == 0 || !disk.Lost {
+			t.Errorf("without its first blocks, it answers all but %d questions, and says %v", unavailable, disk)
+		}
+		c.cutPower(wiped)
+	}
+	c.start(wiped)
+	must(t, vfs.CopyAcrossFS(backup, first, c.members[1].disk, first))
+	for _, m := range c.members {
+		c.awaitWhole(m)
+	}
+}
+
+func TestAWipedReplicaDoesNotDependOnADamagedLeader(t *testing.T) {
+	c := startAged(t, 5)
+	leader, followers := c.roles()
+	followers[0].stop()
+	followers[0].disk = vfs.NewCrashableMem()
+	ctx, stopRotting := context.WithCancel(c.ctx)
+	defer stopRotting()
+	go func() { // faster than it can be mended
+		for ; ctx.Err() == nil; time.Sleep(2 * time.Millisecond) {
+			for _, name := range []string{"000000000000", "000000001024", "000000002048"} {
+				_ = leader.disk.Remove("/data/archive/blocks/" + name + ".blocks")
+			}
+		}
+	}()
+	c.start(followers[0])
+	c.awaitWhole(followers[0])
+}
+
+func TestBadLogsAfterATotalOutage(t *testing.T) {
+	c := startAged(t, 5)
+	outage := func(badLogs int) {
+		c.cutPower(c.members...)
+		for i, m := range c.members {
+			if i < badLogs {
+				must(t, storagetest.Delete.Do(m.disk, fileOfKind(t, m, `log/MANIFEST`)))
+			}
+			c.start(m)
+		}
+	}
+	saved := c.sign(2, chain.Pay{To: account(3), Amount: 1})
+	saved.Expiry = agedBlocks + c.genesis.Constants.MoveLifetime
+	receipt, err := c.dial().Deliver(c.ctx, saved.Sign(secret(2)))
+	must(t, err)
+	outage(2)
+	for _, m := range c.members {
+		c.awaitServing(m, true)
+		if blocks := c.blocks(c.dial(m), receipt.Height); len(blocks[receipt.Height-1].Entries) != 1 {
+			t.Errorf("%s has lost a saved move", m.name)
+		}
+	}
+	if aside := storagetest.Files(c.members[0].disk, "/data/log.damaged-1"); len(aside) == 0 {
+		t.Error("the damaged log was not kept")
+	}
+
+	outage(3)
+	last := c.members[4]
+	c.await("the gate to ask for an operator", func() bool {
+		status, _ := once(last).Replica(c.ctx, &api.ReplicaRequest{})
+		_, number, _ := strings.Cut(status.GetWhy(), "--accept-loss-after ")
+		_, err := fmt.Sscan(number, &last.cfg.AcceptLossAfter)
+		return err == nil
+	})
+	last.stop()
+	c.start(last)
+	for _, m := range c.members {
+		c.awaitServing(m, true)
+	}
+}
+
+func TestAReplicaWithADamagedGenesisRunsOnAPeers(t *testing.T) {
+	c := startCluster(t, 3, testConstants())
+	m := c.members[0]
+	m.stop()
+	m.cfg.Genesis = t.TempDir()
+	must(t, genesisdir.Write(m.cfg.Genesis, c.genesis))
+	path := filepath.Join(m.cfg.Genesis, "genesis.json")
+	text, err := os.ReadFile(path)
+	// One bit makes it a valid genesis of another chain.
+	must(t, errors.Join(err, os.WriteFile(path, []byte(strings.Replace(string(text), "TestA", "TestC", 1)), 0o600)))
+	c.start(m)
+	c.awaitServing(m, true)
+	if disk := c.diskOf(m); disk.DamageFound != 1 {
+		t.Errorf("it says %v", disk)
+	}
+}
+
+var rejoinHours = flag.Uint64("hours", 0, "the age of the chain in TestTimeToRejoin")
+
+// TestTimeToRejoin is a measurement, on real disks, of a chain with the reference constants and 40,000 withdrawals an hour.
+func TestTimeToRejoin(t *testing.T) {
+	if *rejoinHours == 0 {
+		t.Skip("give -hours to run it")
+	}
+	constants := chain.Reference()
+	constants.MoveFee = 0
+	g, dir, blocks := testGenesis(t, constants), t.TempDir(), *rejoinHours*constants.EpochBlocks
+	age(t, vfs.Default, dir, g, blocks, 22)
+	c := newCluster(t, g, 3)
+	c.ctx = t.Context()
+	for _, m := range c.members {
+		m.disk, m.cfg.DataDir, m.cfg.AcceptLossAfter = nil, t.TempDir(), blocks
+		must(t, os.CopyFS(m.cfg.DataDir, os.DirFS(dir)))
+	}
+	c.startAll()
+	_, followers := c.roles()
+	m := followers[0]
+	for range 3 {
+		m.stop()
+		must(t, os.RemoveAll(m.cfg.DataDir))
+		start := time.Now()
+		c.start(m)
+		c.await("the gate", func() bool {
+			status, _ := once(m).Replica(c.ctx, &api.ReplicaRequest{})
+			return status.GetGateOpen()
+		})
+		voting := time.Since(start)
+		c.await("the old blocks", func() bool { return c.diskOf(m).GetBlocksLacking() == 0 })
+		t.Logf("measured: %d blocks; it votes after %.2f s, and is whole after %.2f s", blocks, voting.Seconds(), time.Since(start).Seconds())
+	}
+}
