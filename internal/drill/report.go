@@ -30,7 +30,10 @@ type Report struct {
 	HonestRSSMiB  uint64  `json:"honest_rss_mib"`
 	HonestDiskMiB uint64  `json:"honest_disk_mib"`
 
-	ReplicaRSSMiB uint64 `json:"replica_rss_mib"` // of the replica that used most
+	ReplicaRSSMiB  uint64 `json:"replica_rss_mib"`  // of the replica that used most
+	BystanderMaxMS int64  `json:"bystander_max_ms"` // in the worst flood
+	// WaitSPerBlock is the longest wait in seconds over the longest in blocks.
+	WaitSPerBlock float64 `json:"wait_s_per_block"`
 
 	RecoveryMoves  int        `json:"recovery_moves"`  // the most that were due at a restart
 	RecoveryBlocks uint64     `json:"recovery_blocks"` // of the slowest recovery
@@ -43,6 +46,7 @@ type Report struct {
 	WholeArchives int      `json:"whole_archives"` // 0 unless they were audited
 
 	Attacks []attack.Outcome `json:"attacks"`
+	Floods  []FloodReport    `json:"floods"`
 	Nodes   []NodeUsage      `json:"nodes"`
 	Notes   []string         `json:"notes"`
 }
@@ -91,6 +95,7 @@ func (d *director) report() *Report {
 		Seed: d.Seed, Constants: d.Chain, Bounds: d.Chain.Bounds(), Machine: d.machine,
 		ReplayedEpochs: d.replayed, HonestDiskMiB: mebibytes(d.diskPeak), Attacks: d.attack.Report(),
 		DamagedFiles: len(d.damaged), Damage: append([]Damage{}, d.damaged...), WholeArchives: d.wholeArchives,
+		Floods:     append([]FloodReport{}, d.floods...),
 		Recoveries: []Recovery{}, Notes: []string{}, Derived: append([]string{}, d.Derived...),
 	}
 	if slices.Sort(d.lags); len(d.lags) > 0 {
@@ -103,6 +108,9 @@ func (d *director) report() *Report {
 	for _, v := range d.cluster.Nodes() {
 		u := v.Usage()
 		r.Nodes = append(r.Nodes, NodeUsage{v.Name, seconds(u.CPU), mebibytes(u.PeakRSS)})
+	}
+	for _, f := range d.floods {
+		r.BystanderMaxMS = max(r.BystanderMaxMS, f.Bystander.MaxMS)
 	}
 	for _, v := range d.replicas {
 		r.ReplicaRSSMiB = max(r.ReplicaRSSMiB, mebibytes(v.Usage().PeakRSS))
@@ -126,6 +134,7 @@ func (d *director) report() *Report {
 // conclude adds the checker's verdict, the run's own failures and the missed limits.
 func (r *Report) conclude(verdict *check.Report, failures []error, expect scenario.Expect) error {
 	r.Report = *verdict
+	r.WaitSPerBlock = r.WaitMaxS / float64(max(r.WaitMax, 1))
 	for _, err := range failures {
 		r.Violations = append(r.Violations, check.Violation{Rule: "drill", Evidence: err.Error()})
 	}
