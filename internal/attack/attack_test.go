@@ -173,7 +173,7 @@ func TestTheLastMomentDelaysTheTrueClaim(t *testing.T) {
 		} {
 			w := newWorld(t, c, g)
 			w.truthWon(w.run())
-			if delay := w.wait(1) - c.Window; delay != c.PathMoves()-1 {
+			if delay := w.wait() - c.Window; delay != c.PathMoves()-1 {
 				t.Errorf("%s and %s: the wait was %d blocks more than the window, want %d", g.Start, g.Timing, delay, c.PathMoves()-1)
 			}
 		}
@@ -365,7 +365,7 @@ func TestAtTheReferenceConstants(t *testing.T) {
 				w := newWorld(t, c, g)
 				w.away = func(uint64) bool { return w.honestMoves >= 3 && w.missed < absence }
 				w.truthWon(w.run())
-				t.Logf("confirmed after %d blocks; best lie %d; %d honest moves", w.wait(1), w.falseMax, w.honestMoves)
+				t.Logf("confirmed after %d blocks; best lie %d; %d honest moves", w.wait(), w.falseMax, w.honestMoves)
 			})
 		}
 	}

@@ -246,7 +246,7 @@ func (c *campaign) defend(b *batch, l *lie, n chain.Node) {
 	if positionOf(n).holds(l.at) {
 		_, opposed = c.game.Info(l.trueRival(n))
 	}
-	if !(opposed || l == c.foremost || l.playsLies()) || !c.mayMove(l, n) {
+	if answers := opposed || l == c.foremost || l.playsLies(); !answers || !c.mayMove(l, n) {
 		return
 	}
 	c.enqueue(b, l.signer(), taskKey{node: n}, l)

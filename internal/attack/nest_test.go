@@ -83,8 +83,8 @@ func playWorst(t *testing.T, c chain.Constants, claims int) (wait, fullBlocks ui
 		}
 	}
 	w.truthWon(w.run())
-	t.Logf("confirmed after %d blocks, of which %d were full; best lie %d; %d honest moves", w.wait(1), fullBlocks, w.falseMax, w.honestMoves)
-	return w.wait(1), fullBlocks
+	t.Logf("confirmed after %d blocks, of which %d were full; best lie %d; %d honest moves", w.wait(), fullBlocks, w.falseMax, w.honestMoves)
+	return w.wait(), fullBlocks
 }
 
 func TestTheWorstAttackAddsFullBlocksAndBothBudgetsToTheWindow(t *testing.T) {

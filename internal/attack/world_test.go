@@ -280,8 +280,8 @@ func (w *world) truthWon(outcomes []Outcome) {
 	}
 }
 
-// wait is the blocks from an epoch's close to its confirmation.
-func (w *world) wait(epoch uint64) uint64 {
-	e, _ := w.ledger.Epoch(epoch)
+// wait is the blocks from the first epoch's close to its confirmation.
+func (w *world) wait() uint64 {
+	e, _ := w.ledger.Epoch(1)
 	return e.ConfirmedAt - e.ClosedAt
 }
