@@ -9,7 +9,7 @@ func worstKnown(lag uint64) Scenario {
 	s := Miniature(1, lag)
 	c := s.Constants
 	s.Groups = []Group{
-		{Tactic: Lie, Timing: AtOnce, Lies: int((c.Seats-1)*c.ClaimQuota) - 1, Place: Paired, SelfPlay: true, ProofsFrom: c.Window / 2},
+		{Tactic: Lie, Timing: AtOnce, Lies: int((c.Seats-1)*c.ClaimQuota) - 1, Place: Paired, Start: 1, SelfPlay: true, ProofsFrom: c.Window / 2},
 		{Tactic: Lie, Timing: AtOnce, Lies: 1, Place: Uniform, Start: c.Window - 2},
 	}
 	s.Censorship = Outage{Ticks: c.CensorshipBudget, From: c.Window - 1, Pattern: Targeted}
