@@ -132,6 +132,11 @@ func TestEnvelopesAndMovesAreTakenUpToTheirLimits(t *testing.T) {
 	if _, reason := chain.DecodeEnvelope(unknown); reason != chain.Malformed {
 		t.Errorf("a move of no known kind: %v", reason)
 	}
+	header := littleEndian(chain.Header{})
+	block := littleEndian(header, uint32(1), make([]byte, 32+8+8), uint8(200), new(chain.Block).Encode()[len(header)+4:])
+	if _, err := chain.DecodeBlock(block); err == nil {
+		t.Error("a block with a move of no known kind was read")
+	}
 }
 
 // A decoder refuses a list that is longer than the rest of its input could hold.

@@ -47,3 +47,4 @@ that preceded the code, and "the baseline" is `6287170`, the first commit that w
 - [checker](checker.md): a verdict that shares nothing with the rules.
 - [outside](outside.md): what a stranger with no key could do to a node.
 - [simulator](simulator.md): random and exhaustive games, and what they found.
+- [mutation](mutation.md): thousands of wrong edits to the rules, and the gaps in the tests that they showed.

@@ -203,6 +203,20 @@ var doctored = []struct {
 		claim.Spans = spans(truth.Span).claim().Spans
 		s.block(s.sign(liar, claim))
 	}},
+	{"a claim passes off a span as its last leaf", IllegalMove, func(s *stage) {
+		lie := lieAt(s.fill(), 0)
+		claim := lie.claim()
+		claim.End, claim.Path = lie(1<<bits-2, 1), claim.Path[1:]
+		s.block(s.sign(liar, claim))
+	}},
+	{"a leaf is split", IllegalMove, func(s *stage) {
+		leaf := s.narrow(s.fill())
+		s.block(s.sign(liar, chain.Split{Node: leaf, Spans: []chain.Hash{leaf.Span}}))
+	}},
+	{"a leaf is proved twice", AppliedTwice, func(s *stage) {
+		s.dispute(s.fill())
+		s.block(s.sign(liar, s.Blocks[s.height()-1].Entries[0].Move))
+	}},
 	{"a split publishes too many levels", IllegalMove, func(s *stage) {
 		truth := rivalClaims(s)
 		s.block(s.sign(honest, chain.Split{Node: s.node(truth, 0, 8), Spans: truth.below(0, 8, levels+1)}))
@@ -336,7 +350,17 @@ func TestRecordsAtTheEdgePass(t *testing.T) {
 	for name, script := range map[string]func(*stage){
 		"a payout in the last block allowed": func(s *stage) { payAt(s, deadline(s)) },
 		"a claim in the last block allowed":  func(s *stage) { claimAt(s, 4+window) },
-		"a claim once entry has reopened":    func(s *stage) { claimAt(s, 4+2*window+1) },
+		"a claim a block later, since a block was full": func(s *stage) {
+			truth := s.fill()
+			first, second := lieAt(truth, 0), lieAt(truth, 20)
+			s.block(s.sign(liar, first.claim()), s.sign(honest, spans(truth.Span).claim()))
+			near, _ := s.path(first, 0)
+			nearTruth, _ := s.path(truth.Span, 0)
+			s.block(s.sign(liar, near[0]), s.sign(honest, nearTruth[0]), s.sign(liar, near[1]), s.sign(honest, nearTruth[1]))
+			s.idleUntil(4 + window)
+			s.block(s.sign(lateLiar, second.claim()))
+		},
+		"a claim once entry has reopened": func(s *stage) { claimAt(s, 4+2*window+1) },
 		"a payout as late as the budgets were overspent": func(s *stage) {
 			payAt(s, deadline(s)+1)
 			s.Note.Imposed = []uint64{5, 6, 7, 8, 9}

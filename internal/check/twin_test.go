@@ -3,10 +3,12 @@ package check
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
+	realgame "github.com/kestrel-bridge/kestrel/internal/game"
 	"github.com/kestrel-bridge/kestrel/internal/history"
 	"github.com/kestrel-bridge/kestrel/internal/judge"
 	"github.com/kestrel-bridge/kestrel/internal/ledger"
@@ -113,6 +115,10 @@ func (w *twins) drawMoves() (entries []chain.Entry) {
 
 // offer puts the entries to both, and commits a block of those that they take.
 func (w *twins) offer(entries []chain.Entry) *chain.Outcome {
+	var mirror []byte
+	if g := w.ledger.Game(); g != nil {
+		mirror = g.AppendMirror(nil)
+	}
 	d, m, playing := w.ledger.Draft(), w.model, w.model.game
 	if epoch := w.random.Uint64N(m.confirmed + 3); w.random.IntN(4) == 0 {
 		d.Record(epoch)
@@ -140,6 +146,7 @@ func (w *twins) offer(entries []chain.Entry) *chain.Outcome {
 	if want.Digest() != b.Outcome.Digest() || b.Recorded != m.recorded || w.ledger.AwaitsRecord() != (m.recorded+2 < m.open.epoch) {
 		w.t.Fatalf("block %d has the outcome\n%+v, and the model\n%+v", b.Height, b.Outcome, want)
 	}
+	w.compareOrders(mirror, playing, *b)
 	if w.random.IntN(10) == 0 {
 		snapshot := w.ledger.Snapshot()
 		w.ledger = w.newLedger()
@@ -148,6 +155,22 @@ func (w *twins) offer(entries []chain.Entry) *chain.Outcome {
 	w.compareMoney()
 	w.compareNodes()
 	return &b.Outcome
+}
+
+// compareOrders lists a block's bisections in other orders. The model must allow
+// exactly those that a validator's mirror, as it was before the block, can follow.
+func (w *twins) compareOrders(before []byte, playing *game, b chain.Block) {
+	made := b.Outcome.Game.Bisections
+	for range len(made) {
+		order, i, j := slices.Clone(made), w.random.IntN(len(made)), w.random.IntN(len(made))
+		order[i], order[j] = order[j], order[i]
+		b.Outcome.Game.Bisections = order
+		var mirror realgame.Game
+		must(w.t, mirror.UnmarshalBinary(before))
+		if err := mirror.Follow(&b); playing.mayList(order, made) != (err == nil) {
+			w.t.Fatalf("with bisections %d and %d of block %d swapped, a mirror says %v, and the model the opposite", i, j, b.Height, err)
+		}
+	}
 }
 
 func (w *twins) compareMoney() {

@@ -1,0 +1,61 @@
+# Finding the tests that cannot fail
+
+**The problem.** A reviewer made 95 small wrong edits to the rules by hand, and 18 of them passed `go test ./...`
+together. One paid a page twice, and one let a lie win. Adding 18 tests would leave the next 18 unfound, so the search
+had to become a command.
+
+## The tool
+
+| option | why not, or why |
+|---|---|
+| Go's mutation tools (gremlins, go-mutesting, ooze) | Not tried. We wanted edits like the reviewer's (a dropped undo step, another field, another reason), a second package's tests for one package's edits, and a list of explained survivors that outlives a move to other folders. As far as we know, none of them has all three. |
+| **`go/ast`, `go/types` and `go test -overlay`** | About 900 lines, no dependency, and the tree is never written to. |
+
+- **An edit is named by its function and its line's text,** not by a position. The list then survives moves, and an
+  explanation lapses exactly when its line changes. An explanation that is no longer needed fails the run too, or the
+  list would only grow.
+- **A dropped statement is wrapped in `if false`,** and a forced condition keeps the old one after `true ||`. Otherwise
+  Go refuses the unused variables, and the edit is never tried. About 4% of edits still do not compile.
+- **An endless loop is stopped by processor time.** A limit on the clock would count a harmless edit as caught whenever
+  the machine was busy, and hide it.
+- **Each run has a build cache of its own,** which it deletes. It grew by about 2 MB for each edit of the judge.
+- An edit costs about 4 core-seconds, nearly all in tests, and a survivor costs its whole suite. So a full run takes
+  hours of processor time, and is not part of `.ci/run`. Run it on a package after changing that package.
+
+## What it found
+
+The judge, its formats and its trees were run as they stood, after the reviewer's 18 tests had been added. For `chain` and
+the ledger the tests below were written first, from reading the code, so their first column is after that work.
+
+| package | edits that compile | survived the first run | survive now, all explained |
+|---|---|---|---|
+TABLE
+
+The ones that mattered:
+
+- **A false start state could pass the judge** at every leaf of the first frame but the first, if one `ok &&` was
+  dropped from a loop. The only test of a false start used leaf 0, where that loop does nothing.
+- **An inbox proof padded with a sibling** was not tested, so a leaf could have had many witnesses.
+- **A store's low five offset bits were never needed,** because every test stored through an aligned base. A wrong
+  operand there makes a true step unprovable, which loses the game.
+- **Nothing near `SealWithPage` noticed where a page lay.** The ledger's tests made their seals with the function that
+  they were testing. Only tests with a real guest, in other packages, would have failed.
+- **A refused withdrawal could use up the free one,** and a refused move be remembered as applied, until the end of its
+  block. The tests compared states only between blocks, after the draft had been undone.
+- **A snapshot of 3 million accounts would have been refused** if a balance were taken to be 9 bytes, and no small one
+  would. There is now a snapshot in which each list in turn is most of the bytes.
+
+## Twins, not cases
+
+The checker already had a second model of the ledger, but it saw only blocks that the ledger had accepted, in drills.
+`internal/check/twin_test.go` now offers both the same random moves, most of them illegal, with amounts and expiries drawn
+at the edges, and compares every answer, balance, seat and timer. A third model inside the ledger's own tests was
+considered and left out: every change of the rules would have had to be made three times.
+
+Writing that test showed that the *model* was wrong. It charged an unstake's fee before returning the stake, where the
+ledger lets a validator with an empty account leave, so a sound run could have been called broken.
+
+**Two wrong guesses.** The first version of that test passed while paying 51 withdrawals in 3,600 blocks: three rival
+claims that nobody split never ended a game. It now fails if the games do not get far enough. And eight edits to the start
+of a claim's last span were first explained as harmless, since spans start on frames. On a trace of 2^10 or 2^11 leaves
+that span is half a frame, and four of them refuse every claim. Writing the reason down is what showed it to be false.
