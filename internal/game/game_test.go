@@ -288,8 +288,21 @@ func TestALeafIsProvedOnce(t *testing.T) {
 func TestANodeOfAnotherEpochIsUnknown(t *testing.T) {
 	n := truth.node(0, 1)
 	n.Epoch++
-	if _, ok := atTheLeaves(t).Info(n); ok {
+	g := atTheLeaves(t)
+	if _, ok := g.Info(n); ok || g.Rivaled(n) || len(slices.Collect(g.Rivals(n)))+len(g.Due(n)) > 0 {
 		t.Fatal("it was found")
+	}
+	for _, height := range []int{-1, 3} {
+		if _, ok := g.Info(chain.Node{Epoch: 1, Height: height}); ok {
+			t.Fatalf("a node of height %d was found", height)
+		}
+	}
+	before := snapshot(g.Game)
+	g.want(chain.Claim{Epoch: 2}, chain.OK) // Play passes over them
+	g.want(chain.Split{Node: n}, chain.OK)
+	g.want(chain.Prove{Node: n}, chain.OK)
+	if !slices.Equal(snapshot(g.Game), before) {
+		t.Fatal("another epoch's move changed the game")
 	}
 }
 
@@ -300,6 +313,20 @@ func TestADecidedGameTakesNoMoves(t *testing.T) {
 	g.winner(truth)
 	g.want(lieAtOne.split(0, 2), chain.Late)
 	g.want(lieAtTwo.claim(), chain.Late)
+	if g.Ticks() != window {
+		t.Fatalf("its clock ran on, to %d", g.Ticks())
+	}
+}
+
+func TestAListOfNodesCanBeLeftEarly(t *testing.T) {
+	g := newTable(t)
+	g.block(truth.claim(), lieAtOne.claim(), lieAtTwo.claim())
+	for range g.Nodes(2) {
+		break
+	}
+	for range g.Rivals(truth.node(0, 2)) {
+		break
+	}
 }
 
 func TestAMirrorNoticesABlockThatItMissedOrSawTwice(t *testing.T) {

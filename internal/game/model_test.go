@@ -165,17 +165,58 @@ func (m *naive) compare(t *testing.T, g *Game) {
 		t.Fatalf("%d nodes, want %d", g.Len(), len(m.nodes))
 	}
 	_, decided := g.Winner()
+	listed := map[chain.Node]Info{}
+	for height := range g.TraceBits() + 1 {
+		for info := range g.Nodes(height) {
+			listed[info.Node] = info
+		}
+	}
 	for _, n := range m.nodes {
-		info, _ := g.Info(n.Node)
-		rivals := len(m.rivals(n))
-		if info.Total != n.total() || !n.proved && info.Local != n.local || info.Refuted != m.refuted(n) {
-			t.Fatalf("got %+v, want local %d, total %d, refuted %t", info, n.local, n.total(), m.refuted(n))
+		want := m.info(n)
+		if got, ok := g.Info(n.Node); !ok || got != want || listed[n.Node] != want {
+			t.Fatalf("got %+v, want %+v", got, want)
 		}
-		if len(slices.Collect(g.Rivals(n.Node))) != rivals || info.Rivaled != (rivals > 0) || g.Rivaled(n.Node) != info.Rivaled {
-			t.Fatalf("got %+v, want %d rivals", info, rivals)
+		if want.Bisected {
+			if left, right := want.Children(); left != n.children[0].Node || right != n.children[1].Node {
+				t.Fatalf("the children of %+v are %+v and %+v", want, left, right)
+			}
 		}
-		if !decided && !slices.Equal(g.Due(n.Node), m.due(n, 0)) {
-			t.Fatalf("due: got %v, want %v", g.Due(n.Node), m.due(n, 0))
+		m.compareRivals(t, g, n)
+		due := m.due(n, 0)
+		if decided {
+			due = nil
+		}
+		if !slices.Equal(g.Due(n.Node), due) {
+			t.Fatalf("due: got %v, want %v", g.Due(n.Node), due)
+		}
+	}
+}
+
+func (m *naive) info(n *naiveNode) Info {
+	info := Info{Node: n.Node, Local: n.local, Total: n.total(), Rivaled: len(m.rivals(n)) > 0, Proved: n.proved, Refuted: m.refuted(n)}
+	if n.proved {
+		info.Local = Infinite
+	}
+	if n.children != nil {
+		info.Bisected, info.Left, info.Right = true, n.children[0].Span, n.children[1].Span
+	}
+	return info
+}
+
+// compareRivals asks about a node, and about two that were never made: one at
+// its place, and one at a place of its own.
+func (m *naive) compareRivals(t *testing.T, g *Game, n *naiveNode) {
+	t.Helper()
+	beside, apart := &naiveNode{Node: n.Node}, &naiveNode{Node: n.Node}
+	beside.Span[31]++
+	apart.Base[31]++
+	for _, asked := range []*naiveNode{n, beside, apart} {
+		got, want := slices.Collect(g.Rivals(asked.Node)), m.rivals(asked)
+		missing := func(r *naiveNode) bool {
+			return !slices.ContainsFunc(got, func(i Info) bool { return i.Node == r.Node })
+		}
+		if len(got) != len(want) || slices.ContainsFunc(want, missing) || g.Rivaled(asked.Node) != (len(want) > 0) {
+			t.Fatalf("%+v has the rivals %+v, not %d", asked.Node, got, len(want))
 		}
 	}
 }
