@@ -69,6 +69,14 @@ groups:
         annotations:
           summary: No replica has applied a block for 20 seconds. All clocks stand still, and nobody is paid.
 
+      # An upload takes seconds, and a validator may be absent for 4 minutes.
+      - alert: StateNotRecorded
+        expr: max(kestrel_ledger_confirmed_epoch) > max(kestrel_ledger_recorded_epoch)
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: No validator has given the replicas the last confirmed state. Epochs will stop closing.
+
       - alert: ReplicaNotServing
         expr: kestrel_ledger_serving == 0
         for: 2m

@@ -28,6 +28,21 @@ tests:
         exp_samples:
           - {labels: '{instance="censored"}', value: 1}
 
+  - name: a state that takes a minute to record pages nobody, and one that never comes does
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_ledger_confirmed_epoch{instance="a"}', values: 1x9 2x9}
+      - {series: 'kestrel_ledger_recorded_epoch{instance="a"}', values: 0 1x18}
+      - {series: 'kestrel_ledger_recorded_epoch{instance="behind"}', values: 0x19}
+    promql_expr_test:
+      - expr: count(max_over_time(ALERTS{alertstate="firing"}[9m]))
+        eval_time: 9m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 16m
+        exp_samples:
+          - {labels: '{alertname="StateNotRecorded"}', value: 1}
+
   - name: the ledger is stalled only if every replica is
     interval: 10s
     input_series:

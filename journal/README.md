@@ -34,6 +34,7 @@ that preceded the code, and "the baseline" is `6287170`, the first commit that w
 **The validator**
 
 - [validator](validator.md): one way back from every failure.
+- [states](states.md): getting a state back with no friends, while 199 other seats download it too.
 - [advance](advance.md): answering a lie in its own block.
 - [payouts](payouts.md): sending the pages before the confirmation.
 - [explorer](explorer.md): a web page inside a process with deadlines.

@@ -1,0 +1,68 @@
+# Getting a state back with no friends
+
+**Problem.** A validator that lost its disk asked its peers for a snapshot, and replayed from the genesis meanwhile. On
+a chain of 11 short epochs it was still replaying when a `steal` claim won. It also lost with an honest peer listed: once
+behind two peers that hang, and once because slow readers held all 64 of that peer's slots. One flipped bit in its
+only saved state did as much as a wipe. Each time it had logged that it could rebuild in time, since its estimate counted
+only the hashing. Peers cannot be mended, because the promise allows all 199 of them to be hostile.
+
+**Choice.** The replicas are honest by assumption, so they keep the state, and the ledger does not let a game start
+far from a state that they have. [The protocol](../docs/protocol.md#the-confirmed-state) has the rule.
+
+## The rule
+
+*Why n + 2, and not n + 1.* The next dispute may start in the block that confirms, so waiting for the newest state
+would put an upload into every wait. With one epoch of slack the upload has a whole window, and a wiped validator
+executes one epoch more at worst. That needs no hashing, and takes 17 to 30 s at full size.
+
+*The bound is for games.* With no game running, the last confirmed epoch can be two ahead of the record. A
+validator then replays two, but no clock is running, and none starts until it has uploaded the first.
+
+*The record is in the header,* beside the time, as the leader's word. A move would have needed a sender, and a rule to
+refuse it from everyone else on both ports. The checker can hold the record to the rule, but cannot see the disks. A test on
+five real replicas does that, with the writes of three held back.
+
+*A false claim can stop the chain,* if its end is the root of no state: that can never be recorded. The budgets have been broken by then.
+
+*Unpaid pages.* We thought of keeping every state that has pages unpaid. Within the budgets they are paid two windows
+before their state is dropped. Outside them the genesis still serves, so the store stays bounded at four states.
+
+## Parts
+
+A part is 128 KiB, named by its hash. At 64 KiB the index would be larger than a part, and each part costs two syncs. At
+256 KiB every stalled reader would hold twice the memory. Little is saved between busy epochs at any size, since the calls scatter
+their stores over the whole table. What stays the same is the code, and the balances of a quiet chain.
+
+**A trap.** The trees have no prefixes, so the lower half of any part of memory can be read as a list of 2,048 hashes, and
+its upper half folded into registers. That makes an index with the part's own hash. Had parts been named by hash alone, one
+such upload would have made a state look whole and be useless. So a name also says which kind it is.
+
+**Deleting waits for a barrier.** A replica's archive is synced up to a second late. After a power cut its ledger may not
+know of a state that it has already told the leader that it holds, and it would delete that as a stranger's.
+
+**The gate waits for the states.** We first meant to fetch them when a wiped replica copies the ledger's snapshot. But on a
+young chain it catches up from the log, and copies none. So at every boot it asks a majority of its peers which
+states are recorded, and the gate opens only when it holds those, or the peers lack them too.
+
+## Sharing the downloads
+
+Any seat can act exactly as a wiped validator does, so no rule can promise the honest one more than a 200th. The time is
+then 200 x the bytes / the replicas' rate, and the rest of the design is about reaching that, and doing better when it can.
+
+| option | why not, or why |
+|---|---|
+| slots for transfers | A slow reader keeps its slot. That was the finding. |
+| the seat that has had least goes first | A new key costs two cents and has had nothing, so fresh keys starve a validator that was wiped twice. Dropped on paper. |
+| turns, and a hard allowance for each seat | Built first. A validator that was wiped a few times in a row would wait for its own refill on an idle replica. |
+| **turns by bytes; beyond one state, slower turns** | A turn is over before the socket is written, so nothing is held. A flood that lasts gets a fifth of the rate. |
+
+**A wrong guess: that a state is 24 MB,** the size of the balances. The calls touch every part of a 32 MiB table, so after one
+epoch it is 57 MB, and even a chain of 300,000 accounts has 268 parts. The validator's new estimate showed it, by warning
+in a small drill. Most of those bytes are zeros, so replicas now store and send parts compressed, and share the rate by bytes.
+A read then checks the file's digest, and the tree is hashed on arrival, by the scrubber and by whoever downloads it.
+Uploads are not compressed, so that nobody can choose the size of a stored part.
+
+The downloader asks every replica for different parts, and when none is left unasked, asks for the same ones twice. So it has no
+timeout to tune for a replica that hangs. It starts a replay only when a majority says that it lacks the state.
+
+@@RESULTS@@
