@@ -13,7 +13,7 @@ far from a state that they have. [The protocol](../docs/protocol.md#the-confirme
 
 *Why n + 2, and not n + 1.* The next dispute may start in the block that confirms, so waiting for the newest state
 would put an upload into every wait. With one epoch of slack the upload has a whole window, and a wiped validator
-executes one epoch more at worst. That needs no hashing, and takes 17 to 30 s at full size.
+executes one epoch more at worst. That needs no hashing, so at 4 to 7 ns a step it takes 17 to 30 s at full size.
 
 *The bound is for games.* With no game running, the last confirmed epoch can be two ahead of the record. A
 validator then replays two, but no clock is running, and none starts until it has uploaded the first.
@@ -33,8 +33,8 @@ A part is 128 KiB, named by its hash. At 64 KiB the index would be larger than a
 256 KiB every stalled reader would hold twice the memory. Little is saved between busy epochs at any size, since the calls scatter
 their stores over the whole table. What stays the same is the code, and the balances of a quiet chain.
 
-**A trap.** The trees have no prefixes, so the lower half of any part of memory can be read as a list of 2,048 hashes, and
-its upper half folded into registers. That makes an index with the part's own hash. Had parts been named by hash alone, one
+**A trap.** The trees have no prefixes, so the second half of any part of memory can be read as a list of 2,048 hashes, and
+its first half folded into registers. That makes an index with the part's own hash. Had parts been named by hash alone, one
 such upload would have made a state look whole and be useless. So a name also says which kind it is.
 
 **Deleting waits for a barrier.** A replica's archive is synced up to a second late. After a power cut its ledger may not
@@ -65,4 +65,3 @@ Uploads are not compressed, so that nobody can choose the size of a stored part.
 The downloader asks every replica for different parts, and when none is left unasked, asks for the same ones twice. So it has no
 timeout to tune for a replica that hangs. It starts a replay only when a majority says that it lacks the state.
 
-@@RESULTS@@
