@@ -24,6 +24,7 @@ type floodCmd struct {
 
 	Machines int          `default:"1" help:"How many machines flood together, and share out the seats."`
 	Machine  int          `default:"1" help:"Which of them this is, counting from 1."`
+	Lying    int          `help:"How many of the seats, from the first, kestrel attack is playing. They leave it a connection."`
 	Except   []flood.Kind `placeholder:"KIND" help:"Kinds whose seats and hosts are left to another process."`
 	jsonFlag
 }
@@ -72,7 +73,7 @@ func (c *floodCmd) options() (o flood.Options, err error) {
 	if c.Machine < 1 || c.Machine > c.Machines {
 		return o, fmt.Errorf("--machine must be from 1 to %d, which is --machines", c.Machines)
 	}
-	o = flood.Options{Seed: c.Seed, Replicas: c.Replicas, Doors: c.Doors, Except: c.Except, Machine: c.Machine - 1, Machines: c.Machines}
+	o = flood.Options{Seed: c.Seed, Replicas: c.Replicas, Doors: c.Doors, Lying: c.Lying, Except: c.Except, Machine: c.Machine - 1, Machines: c.Machines}
 	if len(o.Doors) == 0 {
 		if o.Doors, err = seat.DefaultDoors(c.Replicas); err != nil {
 			return o, err

@@ -60,6 +60,17 @@ func (s *stage) trueHistory(epoch uint64) (attack.Truth, bool) {
 	return s.attack.TrueHistory(epoch)
 }
 
+// lying is the most seats that attack an epoch from the given one on. They are the first so many.
+func (s *stage) lying(from uint64) (most int) {
+	members := map[uint64]int{}
+	for _, group := range s.attack.Report() {
+		if members[group.Epoch] += group.Members; group.Epoch >= from {
+			most = max(most, members[group.Epoch])
+		}
+	}
+	return most
+}
+
 // startFlood is called with the lock held.
 func (d *director) startFlood(number int, f scenario.Flood) {
 	if f.For == 0 && d.disputes[f.Epoch-1].settled > 0 {
@@ -130,7 +141,7 @@ func (d *director) flood(ctx context.Context, number int, f scenario.Flood) (Flo
 		}
 		report.Did, err = flood.Run(ctx, f.Plan, flood.Options{
 			Genesis: d.genesis, Seed: d.Seed, Replicas: d.layout.Replicas, Doors: d.layout.Doors,
-			Truth: d.trueHistory, Record: d.record, Except: apart,
+			Truth: d.trueHistory, Record: d.record, Lying: d.lying(f.Epoch), Except: apart,
 		})
 		return err
 	})
@@ -155,7 +166,7 @@ func (d *director) floodApart(number int, f scenario.Flood, except []flood.Kind)
 	o := process.Options{Log: log, Env: cluster.Environment(), Argv: []string{
 		program, "flood", "--json", "--genesis", filepath.Join(d.scratch, cluster.GenesisDir), "--seed", fmt.Sprint(d.Seed),
 		"--replicas", strings.Join(d.layout.Replicas, ","), "--doors", strings.Join(d.layout.Doors, ","),
-		"--hosts", fmt.Sprint(f.Hosts), "--how", kinds(f.How),
+		"--hosts", fmt.Sprint(f.Hosts), "--how", kinds(f.How), "--lying", fmt.Sprint(d.lying(f.Epoch)),
 	}}
 	if len(except) > 0 {
 		o.Argv = append(o.Argv, "--except", kinds(except))

@@ -108,16 +108,27 @@ func (l *line) sendGarbage(ctx context.Context) error {
 	defer cancel()
 	sort := (l.number%len(l.hosts) + l.earlier + l.replica) % (junkSorts + 1)
 	if sort == junkSorts {
-		return l.sendEmptyFrames(ctx)
+		return l.sendIdleCalls(ctx)
 	}
 	atOnce := [junkSorts]int{emptyClaims: 512, unpaidMoves: 4096, falsePages: 8, falseProofs: 8, badSignature: 64}[sort]
-	if l.seat != nil {
-		atOnce /= 8 // there are more of these lines
-	}
 	return l.keepCalling(ctx, atOnce, func(ctx context.Context, c caller) error {
 		requests := l.junkRequests(sort)
 		return c.call(ctx, submission(requests[rand.N(len(requests))]))
 	})
+}
+
+// sendIdleCalls sends small queries for a while, or frames that ask for nothing.
+func (l *line) sendIdleCalls(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 10*l.blockTime())
+	defer cancel()
+	if rand.N(2) == 0 {
+		return l.sendEmptyFrames(ctx)
+	}
+	queries := []call{
+		unary(api.LedgerStatusProcedure, new(api.StatusRequest)), unary(api.LedgerSeatsProcedure, new(api.SeatsRequest)),
+		unary(api.LedgerEpochProcedure, new(api.EpochRequest)), unary(api.LedgerGameProcedure, new(api.GameRequest)),
+	}
+	return l.keepCalling(ctx, 16, func(ctx context.Context, c caller) error { return c.call(ctx, queries[rand.N(len(queries))]) })
 }
 
 // submitCopies sends the due moves in envelopes, as if seats still came by the public port.

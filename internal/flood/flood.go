@@ -81,6 +81,8 @@ type Options struct {
 	Truth func(epoch uint64) (attack.Truth, bool)
 	// Record, if set, is told of the moves that may have reached a block. The rest would fill a disk.
 	Record *record.Writer
+	// Lying is how many seats, from the first, also play lies. Those keep a turn at the leader for that.
+	Lying int
 	// Except lists kinds whose seats and hosts are left to another process.
 	Except []Kind
 	// Of Machines that flood together, this is the Machine'th, counting from 0.
@@ -182,10 +184,12 @@ func (f *flood) launch(ctx context.Context, running *sync.WaitGroup, place int) 
 // multiply makes the lines of one tactic to one replica.
 func (l line) multiply(count int, seats []*seat) (lines []line) {
 	switch count {
-	case eachSeat:
+	case eachSeat, eachTurn:
 		for _, s := range seats {
 			l.seat, l.number = s, s.number
-			lines = append(lines, l)
+			if lines = append(lines, l); count == eachTurn && s.index >= l.Lying {
+				lines = append(lines, l)
+			}
 		}
 		return lines
 	case eachHost:

@@ -81,6 +81,24 @@ func (l *line) shakeHands(ctx context.Context) error {
 	return l.sendAndAwait(conn, newH2(0).out)
 }
 
+// passThrough has one replica connect it to another, which costs them three handshakes, and hangs up.
+func (l *line) passThrough(ctx context.Context) error {
+	conn, err := l.secure(ctx, door.Protocol)
+	if err != nil {
+		return err
+	}
+	config, err := door.SeatTLS(l.seat.secret, l.Genesis.Authority, door.Protocol)
+	if err != nil {
+		return err
+	}
+	other := (l.replica + 1 + rand.N(max(len(l.Doors)-1, 1))) % len(l.Doors)
+	l.counts.calls.Add(1)
+	if _, err = door.PassThrough(ctx, conn, uint64(other+1), config); err == nil {
+		l.counts.answered.Add(1)
+	}
+	return err
+}
+
 func (l *line) replayHello(ctx context.Context) error {
 	conn, err := l.dial(ctx)
 	if err != nil {

@@ -16,9 +16,11 @@ type tactic struct {
 const (
 	// eachSeat gives a tactic one line for each of its kind's seats, which proves its key.
 	eachSeat = -1
+	// eachTurn gives it two, which is as many as the leader reads, unless the seat needs one for its lies.
+	eachTurn = -2
 	// eachHost gives it one for each host, up to mostHostsAtOnce. A host's
 	// connections share its turn, so more lines would each get less done.
-	eachHost        = -2
+	eachHost        = -3
 	mostHostsAtOnce = 256
 )
 
@@ -29,24 +31,23 @@ const (
 )
 
 // tactics has some 3,200 lines to each replica, so that five need 16,000 file
-// descriptors. No seat has more than one that speaks frames, which leaves room
-// for the connection on which it plays its lies.
+// descriptors.
 var tactics = [...][]tactic{
 	Garbage: {
-		{Seats, eachSeat, soon, (*line).offerGarbage},
-		{Seats, eachSeat, soon, (*line).sendGarbage},
+		{Seats, eachTurn, soon, (*line).offerGarbage},
+		{Seats, eachSeat, soon, (*line).sendIdleCalls},
 		{Public, eachHost, soon, (*line).sendGarbage},
 	},
 	Copies: {
-		{Seats, eachSeat, soon, (*line).offerCopies},
+		{Seats, eachTurn, soon, (*line).offerCopies},
 		{Public, eachHost, soon, (*line).submitCopies},
 	},
 	Withhold: {
-		{Seats, eachSeat, soon, (*line).offerAndWithhold},
+		{Seats, eachTurn, soon, (*line).offerAndWithhold},
 		{Public, 64, soon, (*line).withholdRequest},
 	},
 	Slow: {
-		{Seats, eachSeat, soon, (*line).dribbleFrames},
+		{Seats, eachTurn, soon, (*line).dribbleFrames},
 		{Seats, eachSeat, later, (*line).leaveUnread},
 		{Seats, 200, later, (*line).dribbleHello},
 		{Public, 1000, later, (*line).dribbleRequest},
@@ -55,6 +56,7 @@ var tactics = [...][]tactic{
 	},
 	Handshakes: {
 		{Seats, eachSeat, soon, (*line).shakeHands},
+		{Seats, eachSeat, soon, (*line).passThrough},
 		{Seats, 16, atOnce, (*line).shakeHands},
 		{Seats, 64, atOnce, (*line).replayHello},
 		{Seats, 600, later, (*line).stopHalfway},
@@ -62,7 +64,7 @@ var tactics = [...][]tactic{
 		{Public, 400, later, (*line).stopHalfway},
 	},
 	Downloads: {
-		{Seats, eachSeat, later, (*line).joinFromTheStart},
+		{Seats, eachTurn, later, (*line).joinFromTheStart},
 		{Seats, eachSeat, soon, (*line).download},
 		{Public, eachHost, soon, (*line).download},
 	},
