@@ -52,6 +52,11 @@ could have counted each buffer's capacity, but then an honest caller who happene
 most, and be dropped. Instead no handler waits for a stranger in the middle of a message: the port reads a request before
 the handler starts, and copies what it writes. The same flood then peaked at 283 MiB (one run each, on loopback).
 
+**The first prices were too low.** What `net/http` does cannot be timed, so it has fixed prices. Against 64 hosts on loopback
+we compared the time that a replica handed out with the time that it used. For `garbage` it was 10 s and 12 s. For `handshakes`
+it was 4 s and 7 s, and for `downloads` 6 s and 14 s: a stream of small blocks costs most in its flushes, which had no
+price. A flush now costs 80 µs, and a connection 250 in place of 100.
+
 **What it costs.** Those buffers hold one connection to about 3 MB a second over a round trip of 80 ms. Under a flood, a
 caller who asks for an answer of many megabytes is likely to hold the most, and be dropped. Accepting is not paced, since
 the kernel's queue is first come first served, so a flood of connections can take up to one more core.

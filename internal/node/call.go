@@ -215,7 +215,10 @@ func (w *meteredWriter) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-func (w *meteredWriter) Flush() { w.send(true) }
+func (w *meteredWriter) Flush() {
+	w.call.connection.spend(flushPrice)
+	w.send(true)
+}
 
 // send leaves any error for the next write to return.
 func (w *meteredWriter) send(flush bool) {

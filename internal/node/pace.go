@@ -11,11 +11,12 @@ import (
 // A limit on memory comes too late for the processor: a call has a goroutine
 // before it can be refused, and Go gives consensus no priority over it. So the
 // port paces the sockets themselves. What net/http does cannot be timed, and has
-// fixed prices instead, each somewhat above what it was measured to cost.
+// fixed prices instead, near what floods were measured to cost.
 const (
-	connectionPrice = 100 * time.Microsecond
+	connectionPrice = 250 * time.Microsecond
 	handshakePrice  = time.Millisecond
 	callPrice       = 60 * time.Microsecond
+	flushPrice      = 80 * time.Microsecond // each message of a stream passes between three goroutines
 	// HTTP/2 reads each frame separately, so this also prices pings, resets and the like.
 	transferPrice = 6 * time.Microsecond
 	// This is dear enough for JSON, and keeps a core's worth of callers to 500 Mbit/s.

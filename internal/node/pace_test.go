@@ -91,6 +91,21 @@ func TestAFloodCostsTheSameHoweverLargeItIs(t *testing.T) {
 	}
 }
 
+func TestAHostInDebtHoldsUpOnlyItself(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newTestPort(t, Public{PublicCores: 1})
+		debtor := connectFrom(t, p, "192.0.2.1", 1)
+		debtor.account.spend(burst + time.Second)
+		began := time.Now()
+		_ = Work(callOn(t.Context(), p, connectFrom(t, p, "192.0.2.2", 1)), func() {})
+		other := time.Since(began)
+		_ = Work(callOn(t.Context(), p, debtor), func() {})
+		if own := time.Since(began); other > 2*topUp || own < time.Second {
+			t.Errorf("the other host waited %v, and the debtor %v", other, own)
+		}
+	})
+}
+
 func TestOnlyListedCallersAreExempt(t *testing.T) {
 	for host, paced := range map[string]bool{"127.0.0.1": true, "::1": true, "10.0.0.7": false, "::ffff:10.0.0.7": false, "10.0.0.8": true, "10.1.2.3": false} {
 		synctest.Test(t, func(t *testing.T) {

@@ -155,7 +155,7 @@ func TestTheCountedMemoryCoversTheRealMemory(t *testing.T) {
 	}{
 		"connections":    {unread(1, "/wait", 0), 200, 200},
 		"calls":          {unread(calls, "/wait", 0), 1, calls},
-		"headers":        {unread(calls, "/wait", 190), 1, calls},
+		"headers":        {unread(calls, "/wait", 195), 1, calls},
 		"large requests": {post("/wait", envelope), 20, 20},
 		"large answers":  {unread(20, "/answer", 0), 1, 20},
 	} {
@@ -188,6 +188,9 @@ func TestTheCountedMemoryCoversTheRealMemory(t *testing.T) {
 				counted = p.hosts.holding()
 			}
 			held, counted := realMemory()-before, p.hosts.holding()
+			if name == "headers" && counted < calls*(callBytes+195*64) {
+				t.Error("the headers are not counted")
+			}
 			if t.Logf("%d KiB are held, and %d counted", held>>10, counted>>10); held > counted {
 				t.Fail()
 			}
@@ -250,6 +253,42 @@ func TestAPortWithACertificateSpeaksOnlyTLS(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
+}
+
+func TestEachPartOfACallIsPaidFor(t *testing.T) {
+	const calls, messages, size = 200, 3, 2000
+	p := smallPort(t, memoryBudget)
+	addr := serve(t, p, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		for range messages {
+			_, _ = w.Write(make([]byte, size))
+			_ = http.NewResponseController(w).Flush()
+		}
+	}))
+	const request = "GET / HTTP/1.1\r\nHost: x\r\n"
+	conn := send(t, addr, []byte(strings.Repeat(request+"\r\n", calls)+request+"Connection: close\r\n\r\n"))
+	expectHungUp(t, conn, time.Minute)
+	// Each message is also one write by the handler and one to the socket.
+	expectPaid(t, p, calls*(callPrice+messages*(flushPrice+size*bytePrice+2*transferPrice)))
+}
+
+func expectPaid(t *testing.T, p *Port, least time.Duration) {
+	t.Helper()
+	p.hosts.mu.Lock()
+	defer p.hosts.mu.Unlock()
+	paid := p.hosts.handed
+	for _, h := range p.hosts.byAddr {
+		paid -= h.balance
+	}
+	if paid < least {
+		t.Errorf("%v was paid, and not %v", paid, least)
+	}
+}
+
+func TestAHandshakeIsPaidForEvenIfItIsNeverFinished(t *testing.T) {
+	cert, key := nodetest.Certificate(t)
+	p := newTestPort(t, Public{TLSCert: cert, TLSKey: key})
+	expectHungUp(t, send(t, serve(t, p, ok), []byte("no handshake")), time.Minute)
+	expectPaid(t, p, connectionPrice+handshakePrice)
 }
 
 func TestAMistakeInThePortsSettingsNamesItsKey(t *testing.T) {
