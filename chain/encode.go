@@ -27,13 +27,16 @@ func Size(m Move) int {
 	return len(AppendMove(nil, m))
 }
 
-// Fits reports whether m is within the size limit for its kind.
-func Fits(m Move) bool {
-	if m.Kind() == KindProve {
-		return Size(m) <= MaxProofSize
+// MaxSize is the longest encoding that the ledger takes of a move of this kind.
+func (k Kind) MaxSize() int {
+	if k == KindProve {
+		return MaxProofSize
 	}
-	return Size(m) <= MaxMoveSize
+	return MaxMoveSize
 }
+
+// Fits reports whether m is within the size limit for its kind.
+func Fits(m Move) bool { return Size(m) <= m.Kind().MaxSize() }
 
 const (
 	nodeSize    = 8 + 8 + 1 + 32 + 32

@@ -17,6 +17,7 @@
 package consensus
 
 import (
+	"context"
 	"errors"
 	"io"
 	"log/slog"
@@ -92,6 +93,9 @@ type Config struct {
 	Dir string
 	// Handler, if set, serves the requests that peers make with [Node.Client].
 	Handler http.Handler
+	// Tunnel, if set, serves a connection that a peer opened with [Node.Tunnel].
+	// It must return when the context ends.
+	Tunnel func(context.Context, *net.TCPConn)
 
 	// Held keeps the gate shut until [Node.Release], for a program that must first
 	// fetch something from the peers that the log does not hold. Handler and

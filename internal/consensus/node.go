@@ -26,6 +26,7 @@ type Node struct {
 	tickEvery time.Duration
 	listener  net.Listener
 	handler   http.Handler
+	tunnel    func(context.Context, *net.TCPConn)
 	transport *transport
 	store     *store
 	applier   applier
@@ -74,7 +75,7 @@ func Open(cfg Config, machine StateMachine) (*Node, error) {
 	}
 	n := &Node{
 		id: id, logger: cmp.Or(cfg.Logger, slog.Default()), tickEvery: timeout / electionTicks,
-		listener: cfg.Listener, handler: cfg.Handler,
+		listener: cfg.Listener, handler: cfg.Handler, tunnel: cfg.Tunnel,
 		applier: applier{machine: machine, at: machine.Saved()},
 		writes:  newQueue[write](), jobs: newQueue[job](),
 		viewChanged: make(chan struct{}), progressed: make(chan struct{}),
@@ -108,7 +109,7 @@ func (n *Node) Run(ctx context.Context) error {
 	running.Go(n.runClock)
 	running.Go(n.runJobs)
 	n.step(func(*core) {})
-	if err := n.transport.run(n.life, n.listener, handlers{message: n.receive, state: n.serveState, http: n.handler}); err != nil {
+	if err := n.transport.run(n.life, n.listener, handlers{message: n.receive, state: n.serveState, tunnel: n.serveTunnel, http: n.handler}); err != nil {
 		n.stop(err)
 	}
 	running.Wait()

@@ -13,11 +13,12 @@ import (
 	"time"
 )
 
-// One port serves three protocols, which the TLS handshake chooses between.
+// One port serves four protocols, which the TLS handshake chooses between.
 const (
-	protocolLane  = "kestrel-lane/2"
-	protocolState = "kestrel-state/2"
-	protocolHTTP  = "h2"
+	protocolLane   = "kestrel-lane/2"
+	protocolState  = "kestrel-state/2"
+	protocolTunnel = "kestrel-tunnel/1"
+	protocolHTTP   = "h2"
 )
 
 // transport joins a replica to its peers over mutual TLS. Who is at the other
@@ -38,6 +39,7 @@ type lanes struct{ control, bulk *lane }
 type handlers struct {
 	message func(from ID, m message)
 	state   func(from ID, conn net.Conn)
+	tunnel  func(from ID, conn net.Conn)
 	http    http.Handler
 }
 
@@ -152,7 +154,7 @@ func (t *transport) newServer(ctx context.Context, h handlers, serving sync.Lock
 		}
 	}
 	config := t.tls.Clone()
-	config.NextProtos = []string{protocolLane, protocolState, protocolHTTP}
+	config.NextProtos = []string{protocolLane, protocolState, protocolTunnel, protocolHTTP}
 	config.VerifyConnection = func(s tls.ConnectionState) error {
 		if _, ok := t.addresses[callerOf(s)]; !ok {
 			return errors.New("the caller is not a peer")
@@ -171,7 +173,8 @@ func (t *transport) newServer(ctx context.Context, h handlers, serving sync.Lock
 		ReadHeaderTimeout: t.patience, // bounds the handshake too
 		ErrorLog:          slog.NewLogLogger(t.logger.Handler(), slog.LevelDebug),
 		TLSNextProto: map[string]protocol{
-			protocolState: serve(h.state),
+			protocolState:  serve(h.state),
+			protocolTunnel: serve(h.tunnel),
 			protocolLane: serve(func(from ID, conn net.Conn) {
 				err := readFrames(patientConn{conn, t.patience}, t.pulse, func(m message) { h.message(from, m) })
 				t.logger.Debug("a peer's lane closed", "peer", from, "error", err)

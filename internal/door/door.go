@@ -32,8 +32,9 @@
 // other moves get busy for that block.
 //
 // A seat may have [MaxConnections] connections of this protocol to one replica.
-// Another replaces the one that has been silent for longest. A key without a
-// seat is sent a [Refusal].
+// Another replaces the one that has been silent for longest. In each block the
+// leader reads only [MaxTurns] of them, those that it heard from last. A key
+// without a seat is sent a [Refusal].
 //
 // A seat that cannot reach the leader sends [Pass] to a follower, in place of
 // Join. When the follower has echoed it, the connection carries the bytes of a
@@ -57,8 +58,10 @@ const (
 const (
 	// MaxOffers bounds a connection's offers that have no receipt yet.
 	MaxOffers = 4096
-	// MaxConnections of [Protocol] lets two validators share a key.
-	MaxConnections = 2
+	// MaxTurns in one block lets two validators share a key.
+	MaxTurns = 2
+	// MaxConnections of [Protocol] lets each of them try a second way to the leader.
+	MaxConnections = 2 * MaxTurns
 	// MaxHTTPConnections leaves each of them one for queries and one for uploads.
 	// Another replaces the one that has been silent for longest.
 	MaxHTTPConnections = 4

@@ -153,6 +153,15 @@ func Append(b []byte, f Frame) []byte {
 	return w
 }
 
+// BlockHeader is all of a Block frame but its Encoded, which takes size bytes and must follow.
+func BlockHeader(head uint64, size int) []byte {
+	var w wire.Writer
+	w.U8(uint8(tagBlock))
+	w.Len(8 + size)
+	w.U64(head)
+	return w
+}
+
 // Write sends frames. It does not copy a block, so one encoding can serve every seat.
 func Write(w io.Writer, frames ...Frame) error {
 	var pending []byte
@@ -162,8 +171,7 @@ func Write(w io.Writer, frames ...Frame) error {
 			pending = Append(pending, f)
 			continue
 		}
-		pending = Append(pending, Block{Head: block.Head})
-		binary.LittleEndian.PutUint32(pending[len(pending)-8-4:], uint32(8+len(block.Encoded)))
+		pending = append(pending, BlockHeader(block.Head, len(block.Encoded))...)
 		if _, err := w.Write(pending); err != nil {
 			return err
 		}

@@ -69,6 +69,15 @@ func (g *Game) Claim(span chain.Hash) chain.Reason {
 	return chain.OK
 }
 
+// CanBisect reports whether a bisection of n is worth checking.
+func (g *Game) CanBisect(n chain.Node) chain.Reason {
+	if n.Height == 0 {
+		return chain.Malformed
+	}
+	_, reason := g.due(n)
+	return reason
+}
+
 // Bisect gives a rivaled node its two children, which may exist already.
 func (g *Game) Bisect(b chain.Bisect) chain.Reason {
 	n := b.Node

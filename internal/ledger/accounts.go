@@ -95,6 +95,9 @@ func (d *Draft) credit(a chain.Account, amount uint64) {
 }
 
 func (d *Draft) setBalance(a chain.Account, balance uint64) {
+	if d.keepsBalances {
+		return
+	}
 	accounts, old := d.l.accounts, d.l.accounts.balances[a]
 	accounts.balances[a] = balance
 	d.onUndo(func() { accounts.balances[a] = old })

@@ -29,12 +29,29 @@ func (d *Draft) claim(sender chain.Account, m chain.Claim) chain.Reason {
 	if reason := l.inPlay(m.Epoch); reason != chain.OK {
 		return reason
 	}
-	_, exists := l.game.Info(l.game.Root(m.Span))
 	switch {
 	case len(m.Path) != l.constants.TraceBits:
 		return chain.Malformed
 	case !trace.EndsWith(m.Span, 0, m.End, m.Path):
 		return chain.BadProof
+	}
+	if reason := l.canClaim(seat, m.Span); reason != chain.OK {
+		return reason
+	}
+	if reason := l.game.Claim(m.Span); reason != chain.OK {
+		return reason
+	}
+	seat.Free -= l.constants.Bond
+	seat.Claims++
+	d.putSeat(seat)
+	l.claims = append(l.claims, claimed{sender, m.End})
+	d.onUndo(func() { l.claims = l.claims[:len(l.claims)-1] })
+	return chain.OK
+}
+
+// canClaim makes the checks of a claim that need only its span.
+func (l *Ledger) canClaim(seat Seat, span chain.Hash) chain.Reason {
+	switch _, exists := l.game.Info(l.game.Root(span)); {
 	case !l.game.EntryOpen():
 		return chain.Late
 	case exists:
@@ -45,14 +62,6 @@ func (d *Draft) claim(sender chain.Account, m chain.Claim) chain.Reason {
 	case seat.Free < l.constants.Bond:
 		return chain.Unbonded
 	}
-	if reason := l.game.Claim(m.Span); reason != chain.OK {
-		return reason
-	}
-	seat.Free -= l.constants.Bond
-	seat.Claims++
-	d.putSeat(seat)
-	l.claims = append(l.claims, claimed{sender, m.End})
-	d.onUndo(func() { l.claims = l.claims[:len(l.claims)-1] })
 	return chain.OK
 }
 

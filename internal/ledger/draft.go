@@ -17,6 +17,8 @@ type Draft struct {
 	laneMoves, laneBytes uint64
 	steps                uint64 // allowances admitted in this block
 	recorded             uint64 // for the header
+
+	keepsBalances bool // it belongs to a Lane, which shares them with the ledger
 }
 
 // Draft starts the next block.

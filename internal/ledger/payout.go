@@ -18,20 +18,29 @@ func (l *Ledger) UnpaidPages(epoch uint64) []uint32 {
 	return pages
 }
 
-func (d *Draft) payPage(m chain.PayPage) chain.Reason {
-	l := d.l
-	e, _ := l.Epoch(m.Epoch)
-	switch {
-	case m.Epoch == 0:
+// canPay makes the checks of a page that need only its number.
+func (l *Ledger) canPay(epoch uint64, number uint32) chain.Reason {
+	switch e, _ := l.Epoch(epoch); {
+	case epoch == 0:
 		return chain.Malformed
 	case e.ConfirmedAt == 0:
 		return chain.Early
-	case m.Number >= chain.Pages(e.Withdrawals):
+	case number >= chain.Pages(e.Withdrawals):
 		// Memory past the epoch's own records still holds older epochs' records.
 		return chain.Malformed
-	case e.PagesLeft == 0 || e.paid[m.Number]:
+	case e.PagesLeft == 0 || e.paid[number]:
 		return chain.Duplicate
-	case trace.SealWithPage(m.Number, m.Page, &m.Path) != e.End:
+	}
+	return chain.OK
+}
+
+func (d *Draft) payPage(m chain.PayPage) chain.Reason {
+	l := d.l
+	if reason := l.canPay(m.Epoch, m.Number); reason != chain.OK {
+		return reason
+	}
+	e, _ := l.Epoch(m.Epoch)
+	if trace.SealWithPage(m.Number, m.Page, &m.Path) != e.End {
 		return chain.BadProof
 	}
 	payouts, escrow := l.payouts(e, m), l.totals.Escrow

@@ -22,6 +22,9 @@ import (
 // time that it took. It must not wait for another machine. Half of the cores
 // at most are in Work at once. Outside a call to a Port, it only runs do.
 func Work(ctx context.Context, do func()) error {
+	if work, ok := ctx.Value(workKey{}).(func(func()) error); ok {
+		return overloaded(work(do))
+	}
 	k, ok := ctx.Value(callKey{}).(*call)
 	if !ok {
 		do()
@@ -30,7 +33,7 @@ func Work(ctx context.Context, do func()) error {
 	c := k.connection
 	run := func() error {
 		return holding(ctx, k.cores, func() error {
-			c.spend(timed(do))
+			c.spend(Timed(do))
 			return nil
 		})
 	}
@@ -49,9 +52,14 @@ func Work(ctx context.Context, do func()) error {
 	}))
 }
 
-// timed measures the processor time of do. Its wall time would charge a host
+// WithWork has Work hand its jobs to work, for a port that keeps accounts of its own.
+func WithWork(ctx context.Context, work func(do func()) error) context.Context {
+	return context.WithValue(ctx, workKey{}, work)
+}
+
+// Timed measures the processor time of do. Its wall time would charge a host
 // for a lock that it happened to wait for.
-func timed(do func()) time.Duration {
+func Timed(do func()) time.Duration {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	var before, after unix.Timespec
@@ -90,6 +98,7 @@ func overloaded(err error) error {
 type (
 	connectionKey struct{}
 	callKey       struct{}
+	workKey       struct{}
 )
 
 // withConnection lets each request find its connection, and ends it when that is dropped.

@@ -177,7 +177,7 @@ func TestWorkIsChargedForItsProcessorTime(t *testing.T) {
 	const busy, asleep = 20 * time.Millisecond, 200 * time.Millisecond
 	err := Work(ctx, func() {
 		for spent := time.Duration(0); spent < busy; {
-			spent += timed(func() { _ = make([]byte, 1<<20) })
+			spent += Timed(func() { _ = make([]byte, 1<<20) })
 		}
 		time.Sleep(asleep)
 	})

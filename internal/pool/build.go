@@ -17,6 +17,15 @@ type builder[T any] struct {
 	early   []waiting[T] // pages that have left their queues unanswered
 }
 
+// place tries moves in order, and notes those that the block does not take.
+func (b *builder[T]) place(entries []chain.Entry, leftOut map[chain.Name]chain.Reason) {
+	for _, e := range entries {
+		if reason := b.draft.Try(e); reason != chain.OK {
+			leftOut[chain.NameOf(e.Move)] = reason
+		}
+	}
+}
+
 // serve gives a class's senders one slot each in turn, until the block is full
 // or none has a move that fits. The next block starts where this one stopped.
 func (b *builder[T]) serve(c *class[T], full func() bool) {

@@ -28,6 +28,11 @@ type Pool[T any] struct {
 
 	epoch uint64 // for which firsts was chosen
 	held  uint64 // the epoch whose end state the next block is to record
+
+	pulled struct {
+		pages, disputes []chain.Entry
+		leftOut         map[chain.Name]chain.Reason
+	}
 }
 
 // Answer is the receipt for a move that has left the pool, without its id:
@@ -90,6 +95,14 @@ func (p *Pool[T]) addFirst(l *ledger.Ledger, w waiting[T]) bool {
 // vouches that a majority of the replicas holds it.
 func (p *Pool[T]) Record(epoch uint64) { p.held = epoch }
 
+// Pull gives the next Build the moves that the leader has pulled from the seats.
+func (p *Pool[T]) Pull(pages, disputes []chain.Entry) {
+	p.pulled.pages, p.pulled.disputes = pages, disputes
+}
+
+// LeftOut gives the reason for each pulled move that the last Build did not take.
+func (p *Pool[T]) LeftOut() map[chain.Name]chain.Reason { return p.pulled.leftOut }
+
 // Build drafts the next block, leaving l unchanged. The moves that it answers
 // leave the pool. No answer is true until the block is committed; if it never
 // is, the caller must send those moves again.
@@ -100,10 +113,13 @@ func (p *Pool[T]) Build(l *ledger.Ledger, timeMillis int64) (*chain.Block, []Ans
 	}
 	b := builder[T]{ledger: l, draft: l.Draft()}
 	b.draft.Record(p.held)
+	p.pulled.leftOut = map[chain.Name]chain.Reason{}
+	b.place(p.pulled.pages, p.pulled.leftOut)
 	b.dismissUnseated(p.seatPages, chain.Busy) // a page needs no seat, and can be sent again
 	b.dismissUnseated(p.disputes, chain.Unbonded)
 	b.serve(p.seatPages, b.draft.LaneFull)
 	b.serve(p.publicPages, b.draft.LaneFull)
+	b.place(p.pulled.disputes, p.pulled.leftOut)
 	b.serve(p.disputes, b.draft.LaneFull)
 	b.serve(p.disputes, b.draft.LaneFull) // those that were put off
 	b.serve(p.firsts, b.draft.Full)

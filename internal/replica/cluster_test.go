@@ -73,39 +73,48 @@ type cluster struct {
 }
 
 type member struct {
-	name      string
-	cfg       Config
-	api, peer *port
-	addr      string     // where clients reach it
-	disk      *vfs.MemFS // nil for the real one
-	stop      func()
+	name            string
+	cfg             Config
+	api, peer, door *port
+	addr            string // where clients reach it
+	doorAddr        string
+	disk            *vfs.MemFS // nil for the real one
+	stop            func()
 }
 
 func startCluster(t *testing.T, size int, constants chain.Constants) *cluster {
 	t.Parallel()
-	c := newCluster(t, testGenesis(t, constants), size)
+	g := testGenesis(t, constants)
+	c := newCluster(t, g, certify(t, g, size))
 	c.startAll()
 	return c
 }
 
+// certify makes the credentials of a chain's replicas, which changes its id.
+func certify(t *testing.T, g *genesis.Genesis, replicas int) []consensus.Credentials {
+	credentials, err := consensus.NewCredentials(replicas)
+	must(t, err)
+	g.Authority, err = credentials[0].Authority()
+	must(t, err)
+	return credentials
+}
+
 // newCluster lays out replicas with empty disks, and starts none.
-func newCluster(t *testing.T, g *genesis.Genesis, size int) *cluster {
+func newCluster(t *testing.T, g *genesis.Genesis, credentials []consensus.Credentials) *cluster {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	c := &cluster{t: t, ctx: ctx, genesis: g, network: proxy.New()}
 	t.Cleanup(cancel)
 	t.Cleanup(c.network.Close)
 	dir := t.TempDir()
-	must(t, genesisdir.Write(dir, c.genesis))
-	credentials, err := consensus.NewCredentials(size)
-	must(t, err)
+	must(t, genesisdir.Write(dir, g))
 	for i, papers := range credentials {
-		m := &member{name: fmt.Sprint("replica", i+1), api: newPort(t), peer: newPort(t), disk: vfs.NewCrashableMem()}
+		m := &member{name: fmt.Sprint("replica", i+1), api: newPort(t), peer: newPort(t), door: newPort(t), disk: vfs.NewCrashableMem()}
 		m.cfg = Config{
-			Genesis: dir, Credentials: filepath.Join(dir, m.name), DataDir: "/data", Listen: "api", PeerListen: "peer",
+			Genesis: dir, Credentials: filepath.Join(dir, m.name), DataDir: "/data", Listen: "api", PeerListen: "peer", SeatListen: "door",
 			ElectionTimeout: chain.Duration(400 * time.Millisecond), RetainEntries: 4,
 		}
 		must(t, papers.Save(m.cfg.Credentials))
-		m.addr = c.link("client", m, m.api)
+		m.addr, m.doorAddr = c.link("client", m, m.api), c.link("seat", m, m.door)
 		c.members = append(c.members, m)
 	}
 	for _, m := range c.members {
@@ -135,7 +144,7 @@ func (c *cluster) link(from string, to *member, p *port) string {
 func (c *cluster) start(m *member) {
 	ctx, cancel := context.WithCancel(context.Background())
 	h := host{m.disk, func(_, addr string) (net.Listener, error) {
-		return map[string]*port{"api": m.api, "peer": m.peer}[addr].lease(), nil
+		return map[string]*port{"api": m.api, "peer": m.peer, "door": m.door}[addr].lease(), nil
 	}}
 	if m.disk == nil {
 		h.fs = vfs.Default

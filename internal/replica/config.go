@@ -22,6 +22,7 @@ type Config struct {
 	Peers      []string `toml:"peers" placeholder:"ADDR" help:"The addresses at which it dials replicas 1, 2, 3 and so on. Its own is listed, but not dialled."`
 
 	ElectionTimeout chain.Duration `toml:"election_timeout,omitempty" default:"800ms" help:"The least silence after which a leader is replaced."`
+	SeatMbit        int            `toml:"seat_mbit,omitempty" default:"1000" help:"The megabits a second that its link has for seats, each way. Their downloads are held to this, behind new blocks."`
 	RetainEntries   int            `toml:"retain_entries,omitempty" default:"4096" help:"How many blocks the log keeps for a replica that lags; one further behind is sent a snapshot."`
 	AcceptLossAfter uint64         `toml:"accept_loss_after,omitempty" placeholder:"ENTRY" help:"Go on although most replicas have lost their logs, if the best log ends at this entry. /readyz gives the number."`
 
@@ -41,6 +42,8 @@ func (c Config) validate() error {
 		return node.BadKey("peers", "is empty; list the peer address of every replica, this one included, in order")
 	case c.ElectionTimeout != 0 && time.Duration(c.ElectionTimeout) < consensus.MinElectionTimeout:
 		return node.BadKey("election_timeout", "is less than %v; leave it out, or make it more than five round trips", consensus.MinElectionTimeout)
+	case c.SeatMbit < 0:
+		return node.BadKey("seat_mbit", "is negative; leave it out, or give the speed of this machine's link")
 	case c.RetainEntries < 0:
 		return node.BadKey("retain_entries", "is negative; leave it out, or give a number of blocks")
 	}

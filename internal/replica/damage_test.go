@@ -88,8 +88,8 @@ func startAged(t *testing.T, size int) *cluster {
 	constants := testConstants()
 	constants.EpochBlocks = 310
 	g, disk := testGenesis(t, constants), vfs.NewCrashableMem()
+	c := newCluster(t, g, certify(t, g, size))
 	age(t, disk, "/data", g, agedBlocks, 1)
-	c := newCluster(t, g, size)
 	for _, m := range c.members {
 		m.disk, m.cfg.AcceptLossAfter = crash(disk), agedBlocks // they have no logs
 	}
@@ -312,8 +312,8 @@ func TestTimeToRejoin(t *testing.T) {
 	constants := chain.Reference()
 	constants.MoveFee = 0
 	g, dir, blocks := testGenesis(t, constants), t.TempDir(), *rejoinHours*constants.EpochBlocks
+	c := newCluster(t, g, certify(t, g, 3))
 	age(t, vfs.Default, dir, g, blocks, 22)
-	c := newCluster(t, g, 3)
 	c.ctx = t.Context()
 	for _, m := range c.members {
 		m.disk, m.cfg.DataDir, m.cfg.AcceptLossAfter = nil, t.TempDir(), blocks

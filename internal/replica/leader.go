@@ -1,11 +1,14 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/pool"
+	"github.com/kestrel-bridge/kestrel/internal/seatport"
 )
 
 // leader builds the blocks of one term. Its pool lasts no longer than the
@@ -20,6 +23,7 @@ type leader struct {
 	arrivals chan *pending
 	closed   chan struct{}
 
+	lane    *ledger.Lane // the seats' port fills it, except between gather and Committed
 	pool    *pool.Pool[ticket]
 	refused []pool.Answer[ticket] // by the pool at its door, since the last block
 }
@@ -85,44 +89,58 @@ func (l *leader) run(ctx context.Context) error {
 	r := l.replica
 	defer r.metrics.poolMoves.Set(0)
 
-	// A block that came at once would be a tick without the moves that waited
-	// in the last leader's pool.
-	wait := max(r.blockTime/4, 100*time.Millisecond)
+	if err := l.startLane(nil); err != nil {
+		return err
+	}
+	lane := lockedLane{l.lane, &r.state.mu}
+	seats := r.seats.Lead(r.state.height(), lane)
+	defer seats.End()
 	for {
 		head, _ := r.state.head.Get()
-		if err := l.gather(ctx, max(wait, r.blockTime-time.Since(head.appliedAt))); err != nil {
+		if err := l.gather(ctx, seats, head.appliedAt.Add(r.blockTime)); err != nil {
 			return err
 		}
-		if err := l.commitBlock(ctx); err != nil {
+		b, err := l.commitBlock(ctx)
+		if err != nil {
 			return err
 		}
-		wait = 0
+		encoded, err := r.state.blocks.load(b.Height, true)
+		if err := cmp.Or(err, l.startLane(b)); err != nil {
+			return err
+		}
+		seats.Committed(encoded, l.pool.LeftOut(), lane)
 	}
 }
 
-// maxLatecomers bounds the envelopes taken in after a block has fallen due.
-const maxLatecomers = 4096
+// startLane starts the lane of the block after b, or with nil, the term's first.
+func (l *leader) startLane(b *chain.Block) (err error) {
+	s := l.replica.state
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if b == nil {
+		l.lane, err = ledger.NewLane(s.ledger)
+		return err
+	}
+	return l.lane.Advance(s.ledger, b)
+}
 
-// gather takes in moves for a while, and then those that are at the door.
-func (l *leader) gather(ctx context.Context, d time.Duration) error {
-	due := time.NewTimer(d)
-	defer due.Stop()
+// gather takes in the public's moves until the block is due and the seats have
+// had their turns. What the public sends has no say in when that is.
+func (l *leader) gather(ctx context.Context, seats *seatport.Term, due time.Time) error {
+	start, ready := time.Now(), make(chan error)
+	go func() {
+		totals, err := seats.Await(ctx, due)
+		if err == nil {
+			l.replica.metrics.pulled(totals, min(time.Since(due), time.Since(start)))
+		}
+		ready <- err
+	}()
 	for {
 		select {
 		case p := <-l.arrivals:
 			l.admit(p)
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-due.C:
-			for range maxLatecomers {
-				select {
-				case p := <-l.arrivals:
-					l.admit(p)
-				default:
-					return nil
-				}
-			}
-			return nil
+		case err := <-ready:
+			return err
 		}
 	}
 }
@@ -139,10 +157,11 @@ func (l *leader) admit(p *pending) {
 	p.entries = nil
 }
 
-func (l *leader) commitBlock(ctx context.Context) error {
+func (l *leader) commitBlock(ctx context.Context) (*chain.Block, error) {
 	r, start := l.replica, time.Now()
 	r.state.mu.Lock()
 	l.pool.Record(r.state.ledger.ConfirmedEpoch())
+	l.pool.Pull(l.lane.Entries())
 	b, answers := l.pool.Build(r.state.ledger, start.UnixMilli())
 	r.state.mu.Unlock()
 	data := proposal(b)
@@ -150,7 +169,7 @@ func (l *leader) commitBlock(ctx context.Context) error {
 	r.metrics.buildSeconds.Observe(built.Sub(start).Seconds())
 
 	if err := r.node.Propose(ctx, l.term, data); err != nil {
-		return err
+		return nil, err
 	}
 	r.metrics.commitSeconds.Observe(time.Since(built).Seconds())
 	r.metrics.poolMoves.Set(float64(l.pool.Len()))
@@ -165,5 +184,5 @@ func (l *leader) commitBlock(ctx context.Context) error {
 		}
 	}
 	l.refused = nil
-	return nil
+	return b, nil
 }

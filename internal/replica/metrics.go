@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/node"
+	"github.com/kestrel-bridge/kestrel/internal/pull"
 )
 
 const metricPrefix = "kestrel_ledger_"
@@ -23,6 +24,10 @@ type metrics struct {
 	poolMoves           prometheus.Gauge
 
 	buildSeconds, commitSeconds, applySeconds, answerSeconds prometheus.Histogram
+
+	seatBytes, delaySeconds prometheus.Histogram
+	offers, requests        prometheus.Counter
+	turnsEnded              *prometheus.CounterVec
 }
 
 func newMetrics() *metrics {
@@ -49,6 +54,15 @@ func newMetrics() *metrics {
 		commitSeconds: seconds("commit", "Time from proposing a block until it was committed and applied."),
 		applySeconds:  seconds("apply", "Time taken to execute and archive a block."),
 		answerSeconds: seconds("answer", "Time from a submission until its answer."),
+
+		seatBytes: with.NewHistogram(prometheus.HistogramOpts{
+			Name: metricPrefix + "seat_read_bytes", Help: "Bytes that the leader read from the seats for each block.",
+			Buckets: prometheus.ExponentialBuckets(1<<10, 4, 12),
+		}),
+		delaySeconds: seconds("seat_delay", "Time for which a block that was due waited for the seats."),
+		offers:       with.NewCounter(counter("seat_offers", "Moves that seats offered to this replica as leader.")),
+		requests:     with.NewCounter(counter("seat_requests", "Offered moves that it asked for.")),
+		turnsEnded:   with.NewCounterVec(counter("seat_turns_ended", "Seats' turns that ended before the seat had answered."), []string{"why"}),
 	}
 }
 
@@ -61,6 +75,15 @@ func (m *metrics) applied(b *chain.Block, took time.Duration) {
 	if !b.Outcome.Tick {
 		m.fullBlocks.Inc()
 	}
+}
+
+func (m *metrics) pulled(t pull.Totals, delay time.Duration) {
+	m.seatBytes.Observe(float64(t.Bytes))
+	m.delaySeconds.Observe(delay.Seconds())
+	m.offers.Add(float64(t.Offers))
+	m.requests.Add(float64(t.Requests))
+	m.turnsEnded.WithLabelValues("garbage").Add(float64(t.Failed))
+	m.turnsEnded.WithLabelValues("patience").Add(float64(t.Overdue))
 }
 
 func (m *metrics) refused(reason chain.Reason) {
@@ -113,6 +136,7 @@ func (m *metrics) watch(r *Replica) {
 	gauge("state_parts_lacking", "Parts of the recorded states that this replica lacks.", func() float64 { return float64(len(r.states.store.Lacking(true))) })
 	gauge("serving", "1 while the replica is in touch with a leader.", func() float64 { return float64(oneIf(r.ready() == nil)) })
 	gauge("waiting_moves", "Moves taken from clients and not yet answered.", func() float64 { return float64(r.waiting.count.Load()) })
+	gauge("seats_connected", "Seats that have a connection for blocks and moves to this replica.", func() float64 { return float64(r.seats.Connected()) })
 	gauge("followers", "Open streams of blocks.", func() float64 { return float64(r.followers.Load()) })
 	gauge("block_age_seconds", "Time since a block was applied.", func() float64 {
 		h, _ := r.state.head.Get()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/door"
 	"github.com/kestrel-bridge/kestrel/internal/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/node"
 )
@@ -201,6 +202,9 @@ func (r *Replica) Inbox(ctx context.Context, request *api.InboxRequest) (*api.In
 		return answer, err
 	}
 	count := min(cmp.Or(request.Limit, api.MaxInboxMessages), api.MaxInboxMessages, answer.Total-request.First)
+	if _, ok := door.SeatOf(ctx); ok {
+		count = min(count, seatInboxMessages)
+	}
 	if err := node.Hold(ctx, bytesPerItem*int(count)); err != nil {
 		return nil, err
 	}

@@ -42,6 +42,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/node"
 	"github.com/kestrel-bridge/kestrel/internal/partstore"
 	"github.com/kestrel-bridge/kestrel/internal/pause"
+	"github.com/kestrel-bridge/kestrel/internal/seatport"
 	"github.com/kestrel-bridge/kestrel/internal/trace"
 )
 
@@ -53,6 +54,7 @@ const maxRequest = chain.MaxEnvelopeSize*4/3 + 64<<10
 type Replica struct {
 	chain     chain.ID
 	name      string
+	authority chain.Key
 	constants chain.Constants
 	program   trace.Program
 	blockTime time.Duration
@@ -64,6 +66,7 @@ type Replica struct {
 	states  *keptStates
 	node    *consensus.Node
 	public  *node.Port
+	seats   *seatport.Port
 
 	route     latest.Value[route] // nil while no leader is known
 	touch     latest.Value[touch]
@@ -120,6 +123,9 @@ func run(ctx context.Context, cfg Config, h host, log *slog.Logger) (err error) 
 	if err != nil {
 		return node.BadKey("genesis", "%v; name the genesis directory that kestrel init wrote", err)
 	}
+	if r.seats, err = r.newSeatPort(cfg, credentials); err != nil {
+		return err
+	}
 	a, err := archive.Open(h.fs, filepath.Join(cfg.DataDir, "archive"), r.chain, log)
 	if err != nil {
 		return node.BadKey("data_dir", "%v; name a directory that is empty or was this replica's, and that no other process uses", err)
@@ -144,11 +150,16 @@ func run(ctx context.Context, cfg Config, h host, log *slog.Logger) (err error) 
 		return node.BadKey("listen", "%v; choose a free address of this machine", err)
 	}
 	defer clients.Close()
+	seats, err := h.listen("tcp", cfg.SeatListen)
+	if err != nil {
+		return node.BadKey("seat_listen", "%v; choose a free address of this machine", err)
+	}
+	defer seats.Close()
 	if err := r.join(cfg, credentials, h); err != nil {
 		return err
 	}
-	log.Info("listening", "replica", r.node.ID(), "chain", r.chain, "api", clients.Addr().String())
-	return r.serve(ctx, clients)
+	log.Info("listening", "replica", r.node.ID(), "chain", r.chain, "api", clients.Addr().String(), "seats", seats.Addr().String())
+	return r.serve(ctx, clients, seats)
 }
 
 func newReplica(replicas int, log *slog.Logger) *Replica {
@@ -164,7 +175,7 @@ func (r *Replica) found(g *genesis.Genesis) (*ledger.Ledger, error) {
 		return nil, err
 	}
 	r.chain, r.name, r.constants, r.blockTime = g.ID(), g.Name, g.Constants, time.Duration(g.Constants.BlockTime)
-	r.program = g.Program
+	r.program, r.authority = g.Program, g.Authority
 	return ledger.New(g, judge.Check)
 }
 
@@ -180,7 +191,7 @@ func (r *Replica) join(cfg Config, credentials consensus.Credentials, h host) er
 	mux.Handle(partstore.ReadOnly(r.states.store))
 	mux.Handle(api.LedgerReplicaProcedure, connect.NewUnaryHandlerSimple(api.LedgerReplicaProcedure, r.Replica)) // for their explorers
 	r.node, err = consensus.Open(consensus.Config{
-		Credentials: credentials, Peers: cfg.peers(), Listener: listener, Handler: mux, Held: true,
+		Credentials: credentials, Peers: cfg.peers(), Listener: listener, Handler: mux, Tunnel: r.seats.ServePassed, Held: true,
 		Dir: filepath.Join(cfg.DataDir, "log"), FS: h.fs, Logger: r.log,
 		ElectionTimeout: time.Duration(cfg.ElectionTimeout), RetainEntries: cfg.RetainEntries, AcceptLossAfter: cfg.AcceptLossAfter,
 	}, r.state)
@@ -190,7 +201,7 @@ func (r *Replica) join(cfg Config, credentials consensus.Credentials, h host) er
 	return err
 }
 
-func (r *Replica) serve(ctx context.Context, clients net.Listener) error {
+func (r *Replica) serve(ctx context.Context, clients, seats net.Listener) error {
 	r.metrics.watch(r)
 	mux := node.NewMux(r.metrics.registry, r.ready)
 	mux.Handle(api.NewLedgerHandler(r, node.RPCOptions(maxRequest)))
@@ -208,6 +219,7 @@ func (r *Replica) serve(ctx context.Context, clients net.Listener) error {
 		tasks.Go(func() error { return task(ctx) })
 	}
 	tasks.Go(func() error { return r.public.Serve(ctx, clients, mux) })
+	tasks.Go(func() error { return r.seats.Serve(ctx, seats, r.seatHandler()) })
 	err := tasks.Wait()
 	r.log.Info("stopped", "height", r.state.height())
 	return err

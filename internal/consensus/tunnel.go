@@ -1,0 +1,35 @@
+package consensus
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+)
+
+// Tunnel opens a TCP connection of its own to the [Config.Tunnel] of a peer.
+// The two prove who they are, and then leave TLS, so the caller must bring its
+// own encryption. A tunnel shares no queue with the log or with another tunnel.
+func (n *Node) Tunnel(ctx context.Context, to ID) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, 5*n.transport.patience)
+	defer cancel()
+	conn, err := n.transport.dial(ctx, to, protocolTunnel)
+	if err != nil {
+		return nil, fmt.Errorf("opening a tunnel: %w", err)
+	}
+	// The peer's last words in TLS are one byte. It sends nothing more until it is spoken to.
+	bare := conn.(*tls.Conn).NetConn()
+	defer context.AfterFunc(ctx, func() { _ = bare.Close() })()
+	if _, err := io.ReadFull(conn, make([]byte, 1)); err != nil {
+		_ = bare.Close() // the first error says more
+		return nil, fmt.Errorf("opening a tunnel: %w", err)
+	}
+	return bare, nil
+}
+
+func (n *Node) serveTunnel(_ ID, conn net.Conn) {
+	if _, err := conn.Write([]byte{1}); err == nil && n.tunnel != nil {
+		n.tunnel(n.life, conn.(*tls.Conn).NetConn().(*net.TCPConn))
+	}
+}

@@ -1,0 +1,198 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/door"
+	"github.com/kestrel-bridge/kestrel/internal/latest"
+	"github.com/kestrel-bridge/kestrel/internal/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/node"
+	"github.com/kestrel-bridge/kestrel/internal/partstore"
+	"github.com/kestrel-bridge/kestrel/internal/seatport"
+)
+
+const (
+	defaultSeatMbit = 1000
+	// maxSeatRequest is ample for any query.
+	maxSeatRequest = 1 << 10
+	// seatInboxMessages is the most in one answer to a seat, which holds it for as long as it likes.
+	seatInboxMessages = 1 << 13
+)
+
+func (r *Replica) newSeatPort(cfg Config, credentials consensus.Credentials) (*seatport.Port, error) {
+	if authority, err := credentials.Authority(); err != nil || authority != r.authority {
+		return nil, node.BadKey("credentials", "are not those that the genesis vouches for, so no seat would accept them; "+
+			"name the directory that kestrel init wrote with this genesis")
+	}
+	identity, err := door.ReplicaTLS(credentials.Cert, credentials.Key)
+	if err != nil {
+		return nil, err
+	}
+	return seatport.New(seatport.Config{
+		TLS: identity, Constants: r.constants, Rate: cmp.Or(cfg.SeatMbit, defaultSeatMbit) * 1e6 / 8, Log: r.log,
+		Status: r.seatStatus, Seated: r.seated, Barrier: r.barrier,
+		Part: func(height uint64, offset int) ([]byte, uint32, error) {
+			return r.state.blocks.part(height, true, offset)
+		},
+		Dial: func(ctx context.Context, replica uint64) (net.Conn, error) {
+			return r.node.Tunnel(ctx, consensus.ID(replica))
+		},
+	}), nil
+}
+
+func (r *Replica) seatStatus() door.Status {
+	view, _ := r.node.View()
+	status := door.Status{Chain: r.chain, Replica: uint64(r.node.ID()), Term: view.Term, Head: r.state.height()}
+	if view.Leading || r.ready() == nil {
+		status.Leader = uint64(view.Leader)
+	}
+	return status
+}
+
+func (r *Replica) seated(key chain.Key) (height uint64, seated bool) {
+	r.state.mu.RLock()
+	defer r.state.mu.RUnlock()
+	return r.state.ledger.Height(), r.state.ledger.Seated(key)
+}
+
+// lockedLane takes the ledger's lock for the calls that read its accounts. They
+// could otherwise meet a block that a newer leader has committed.
+type lockedLane struct {
+	*ledger.Lane
+	mu *sync.RWMutex
+}
+
+func (l lockedLane) Due(sender chain.Key, name chain.Name) chain.Reason {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.Lane.Due(sender, name)
+}
+
+func (l lockedLane) Try(e chain.Entry) chain.Reason {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.Lane.Try(e)
+}
+
+// seatHandler serves the calls on the seats' port: those that a validator
+// needs, in binary. Each holds about a megabyte at most while its caller reads.
+func (r *Replica) seatHandler() http.Handler {
+	mux := http.NewServeMux()
+	_, queries := api.NewLedgerHandler(r, node.RPCOptions(maxSeatRequest))
+	for _, path := range []string{
+		api.LedgerFollowProcedure, api.LedgerStatusProcedure, api.LedgerReplicaProcedure, api.LedgerAccountProcedure,
+		api.LedgerSeatsProcedure, api.LedgerEpochProcedure, api.LedgerInboxProcedure,
+	} {
+		mux.Handle(path, queries)
+	}
+	mux.Handle(api.LedgerGameProcedure, &seatGames{replica: r, encodings: map[gameKey]*gameEncoding{}})
+	mux.Handle(partstore.ForSeats(r.states.store))
+	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if !strings.HasSuffix(request.Header.Get("Content-Type"), "proto") {
+			http.Error(w, "the seats' port speaks only binary protobuf", http.StatusUnsupportedMediaType)
+			return
+		}
+		mux.ServeHTTP(w, request)
+	})
+}
+
+// A graph can take tens of megabytes, so seats are sent it from shared encodings.
+// Those of old blocks last until their slowest readers are done. While they take
+// more than graphBudget, new callers wait, and then all share the next one.
+const (
+	graphBudget = 256 << 20
+	// A reader that is slower than this is cut off. It is half of a seat's share of a gigabit link.
+	graphRate, graphGrace = 300_000, 10 * time.Second
+)
+
+// seatGames answers Game on the seats' port.
+type seatGames struct {
+	replica *Replica
+
+	mu        sync.Mutex
+	encodings map[gameKey]*gameEncoding
+	held      latest.Value[int] // their bytes; it is set under mu
+}
+
+type gameKey struct {
+	height uint64
+	graph  bool
+}
+
+type gameEncoding struct {
+	bytes   []byte
+	readers int
+}
+
+func (g *seatGames) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	encoded, release, err := g.answer(r)
+	if err != nil {
+		_ = connect.NewErrorWriter().Write(w, r, err) // the caller may have gone
+		return
+	}
+	defer release()
+	w.Header().Set("Content-Type", "application/proto")
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(graphGrace + time.Duration(len(encoded))*time.Second/graphRate))
+	_, _ = w.Write(encoded) // the caller sees the stream break
+}
+
+func (g *seatGames) answer(r *http.Request) (encoded []byte, release func(), err error) {
+	request := new(api.GameRequest)
+	body, err := io.ReadAll(io.LimitReader(r.Body, maxSeatRequest))
+	if err != nil || proto.Unmarshal(body, request) != nil {
+		return nil, nil, connect.NewError(connect.CodeInvalidArgument, errors.New("the request is not a GameRequest in the Connect protocol"))
+	}
+	if err := g.held.Await(r.Context(), func(held int) bool { return !request.Graph || held < graphBudget }); err != nil {
+		return nil, nil, err
+	}
+	answer, err := g.replica.Game(r.Context(), request)
+	if err != nil {
+		return nil, nil, err
+	}
+	key := gameKey{answer.Height, request.Graph}
+	return g.take(key, answer), func() { g.release(key) }, nil
+}
+
+func (g *seatGames) take(key gameKey, answer *api.GameResponse) []byte {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	e := g.encodings[key]
+	if e == nil {
+		e = new(gameEncoding)
+		e.bytes, _ = proto.Marshal(answer) // its strings are all ASCII
+		g.encodings[key] = e
+		held, _ := g.held.Get()
+		g.held.Set(held + len(e.bytes))
+	}
+	e.readers++
+	return e.bytes
+}
+
+// release keeps the newest encodings though nobody reads them, or each call could cost a new one.
+func (g *seatGames) release(done gameKey) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.encodings[done].readers--
+	held, _ := g.held.Get()
+	for key, e := range g.encodings {
+		if e.readers == 0 && (key.height < g.replica.state.height() || held >= graphBudget) {
+			held -= len(e.bytes)
+			delete(g.encodings, key)
+		}
+	}
+	g.held.Set(held)
+}

@@ -1,0 +1,77 @@
+package seatport
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// quantum is what a share is given in one turn: 31 KB of a gigabit link.
+	quantum = 250 * time.Microsecond
+	// burst is how much unused time a limiter saves up.
+	burst = 100 * time.Millisecond
+)
+
+// limiter hands out the time of one thing, such as a link or a core. Those who
+// wait get a quantum each in turn. So a lone caller has it all, and among 200
+// each is sure of a two-hundredth. It favours nobody for having been quiet: the
+// liars could be quiet until the honest seat is halfway through a download.
+type limiter struct {
+	turn chan struct{} // held by the share that is being served
+
+	mu   sync.Mutex
+	paid time.Time // when all that was handed out will have passed
+}
+
+func newLimiter() *limiter { return &limiter{turn: make(chan struct{}, 1)} }
+
+// spend takes time ahead of all who wait, and returns how far ahead the limiter is.
+func (l *limiter) spend(d time.Duration) time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := time.Now()
+	if earliest := now.Add(-burst); l.paid.Before(earliest) {
+		l.paid = earliest
+	}
+	l.paid = l.paid.Add(d)
+	return l.paid.Sub(now)
+}
+
+// share is one holder's place at a limiter.
+type share struct {
+	limiter *limiter
+	turn    chan struct{} // held by the one call that pays, and guards credit
+	credit  time.Duration
+	owed    atomic.Int64 // for work that is done, to be paid with the next
+}
+
+func (l *limiter) share() *share { return &share{limiter: l, turn: make(chan struct{}, 1)} }
+
+// pay waits until the holder has been given price. A debt outlasts a call that gives up.
+func (s *share) pay(ctx context.Context, price time.Duration) error {
+	return holding(ctx, s.turn, func() error {
+		for s.credit -= price + time.Duration(s.owed.Swap(0)); s.credit < 0; s.credit += quantum {
+			err := holding(ctx, s.limiter.turn, func() error {
+				time.Sleep(s.limiter.spend(quantum))
+				return nil
+			})
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// holding runs do in one of the places of a channel. Callers get them in order.
+func holding(ctx context.Context, places chan struct{}, do func() error) error {
+	select {
+	case places <- struct{}{}:
+		defer func() { <-places }()
+		return do()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
