@@ -10,9 +10,11 @@ package api
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
 )
 
 // MaxInboxMessages is the most that one answer to Inbox holds.
@@ -87,3 +89,34 @@ func (s Stage) Word() string { return strings.ToLower(strings.TrimPrefix(s.Strin
 
 // Final reports whether a withdrawal at this stage is settled.
 func (s Stage) Final() bool { return s == Stage_STAGE_PAID || s == Stage_STAGE_REJECTED }
+
+// Rejection is the word for a status other than abi.Accepted, and its reason.
+func Rejection(status uint32) (word, reason string) {
+	switch status {
+	case abi.Overdraft:
+		return "overdraft", "the account held less than the amount"
+	case abi.Overflow:
+		return "overflow", "the recipient would hold more than an account can"
+	}
+	return "invalid", "it was not a valid request"
+}
+
+// NewVerdict is the guest's status for a message, in the schema's form.
+func NewVerdict(status uint32, epoch uint64, confirmed bool) *VerdictResponse {
+	v := &VerdictResponse{Accepted: status == abi.Accepted, Confirmed: confirmed, Why: "Kestrel accepted it."}
+	if !v.Accepted {
+		word, reason := Rejection(status)
+		v.Rejection, v.Why = word, "Kestrel rejected it: "+reason+". No money moved."
+	}
+	if confirmed {
+		v.Why += fmt.Sprintf(" Its epoch, %d, is confirmed.", epoch)
+	} else {
+		v.Why += fmt.Sprintf(" That is a watcher's word, and unconfirmed until epoch %d is confirmed.", epoch)
+	}
+	return v
+}
+
+// Differs reports whether w holds news for someone who has seen old, which may be nil.
+func (w *Withdrawal) Differs(old *Withdrawal) bool {
+	return w.Stage != old.GetStage() || w.Overdue != old.GetOverdue() || (w.Expected == nil) != (old.GetExpected() == nil)
+}

@@ -50,6 +50,8 @@ const (
 	LedgerGameProcedure = "/kestrel.v1.Ledger/Game"
 	// LedgerInboxProcedure is the fully-qualified name of the Ledger's Inbox RPC.
 	LedgerInboxProcedure = "/kestrel.v1.Ledger/Inbox"
+	// LedgerMoveProcedure is the fully-qualified name of the Ledger's Move RPC.
+	LedgerMoveProcedure = "/kestrel.v1.Ledger/Move"
 	// LedgerWithdrawalProcedure is the fully-qualified name of the Ledger's Withdrawal RPC.
 	LedgerWithdrawalProcedure = "/kestrel.v1.Ledger/Withdrawal"
 	// LedgerWithdrawalsProcedure is the fully-qualified name of the Ledger's Withdrawals RPC.
@@ -78,6 +80,8 @@ type LedgerClient interface {
 	Game(context.Context, *GameRequest) (*GameResponse, error)
 	// Inbox reads a range of an epoch's messages.
 	Inbox(context.Context, *InboxRequest) (*InboxResponse, error)
+	// Move finds a saved move of any kind by its id.
+	Move(context.Context, *MoveRequest) (*MoveResponse, error)
 	// Withdrawal says how far a withdrawal has come.
 	Withdrawal(context.Context, *WithdrawalRequest) (*WithdrawalResponse, error)
 	// Withdrawals lists those that an account sent, newest first.
@@ -149,6 +153,12 @@ func NewLedgerClient(httpClient connect.HTTPClient, baseURL string, opts ...conn
 			connect.WithSchema(ledgerMethods.ByName("Inbox")),
 			connect.WithClientOptions(opts...),
 		),
+		move: connect.NewClient[MoveRequest, MoveResponse](
+			httpClient,
+			baseURL+LedgerMoveProcedure,
+			connect.WithSchema(ledgerMethods.ByName("Move")),
+			connect.WithClientOptions(opts...),
+		),
 		withdrawal: connect.NewClient[WithdrawalRequest, WithdrawalResponse](
 			httpClient,
 			baseURL+LedgerWithdrawalProcedure,
@@ -175,6 +185,7 @@ type ledgerClient struct {
 	epoch       *connect.Client[EpochRequest, EpochResponse]
 	game        *connect.Client[GameRequest, GameResponse]
 	inbox       *connect.Client[InboxRequest, InboxResponse]
+	move        *connect.Client[MoveRequest, MoveResponse]
 	withdrawal  *connect.Client[WithdrawalRequest, WithdrawalResponse]
 	withdrawals *connect.Client[WithdrawalsRequest, WithdrawalsResponse]
 }
@@ -256,6 +267,15 @@ func (c *ledgerClient) Inbox(ctx context.Context, req *InboxRequest) (*InboxResp
 	return nil, err
 }
 
+// Move calls kestrel.v1.Ledger.Move.
+func (c *ledgerClient) Move(ctx context.Context, req *MoveRequest) (*MoveResponse, error) {
+	response, err := c.move.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Withdrawal calls kestrel.v1.Ledger.Withdrawal.
 func (c *ledgerClient) Withdrawal(ctx context.Context, req *WithdrawalRequest) (*WithdrawalResponse, error) {
 	response, err := c.withdrawal.CallUnary(ctx, connect.NewRequest(req))
@@ -296,6 +316,8 @@ type LedgerHandler interface {
 	Game(context.Context, *GameRequest) (*GameResponse, error)
 	// Inbox reads a range of an epoch's messages.
 	Inbox(context.Context, *InboxRequest) (*InboxResponse, error)
+	// Move finds a saved move of any kind by its id.
+	Move(context.Context, *MoveRequest) (*MoveResponse, error)
 	// Withdrawal says how far a withdrawal has come.
 	Withdrawal(context.Context, *WithdrawalRequest) (*WithdrawalResponse, error)
 	// Withdrawals lists those that an account sent, newest first.
@@ -363,6 +385,12 @@ func NewLedgerHandler(svc LedgerHandler, opts ...connect.HandlerOption) (string,
 		connect.WithSchema(ledgerMethods.ByName("Inbox")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerMoveHandler := connect.NewUnaryHandlerSimple(
+		LedgerMoveProcedure,
+		svc.Move,
+		connect.WithSchema(ledgerMethods.ByName("Move")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerWithdrawalHandler := connect.NewUnaryHandlerSimple(
 		LedgerWithdrawalProcedure,
 		svc.Withdrawal,
@@ -395,6 +423,8 @@ func NewLedgerHandler(svc LedgerHandler, opts ...connect.HandlerOption) (string,
 			ledgerGameHandler.ServeHTTP(w, r)
 		case LedgerInboxProcedure:
 			ledgerInboxHandler.ServeHTTP(w, r)
+		case LedgerMoveProcedure:
+			ledgerMoveHandler.ServeHTTP(w, r)
 		case LedgerWithdrawalProcedure:
 			ledgerWithdrawalHandler.ServeHTTP(w, r)
 		case LedgerWithdrawalsProcedure:
@@ -442,6 +472,10 @@ func (UnimplementedLedgerHandler) Game(context.Context, *GameRequest) (*GameResp
 
 func (UnimplementedLedgerHandler) Inbox(context.Context, *InboxRequest) (*InboxResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Ledger.Inbox is not implemented"))
+}
+
+func (UnimplementedLedgerHandler) Move(context.Context, *MoveRequest) (*MoveResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Ledger.Move is not implemented"))
 }
 
 func (UnimplementedLedgerHandler) Withdrawal(context.Context, *WithdrawalRequest) (*WithdrawalResponse, error) {

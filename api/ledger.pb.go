@@ -2185,6 +2185,270 @@ func (x *Message) GetSeed() uint64 {
 	return 0
 }
 
+type MoveRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveRequest) Reset() {
+	*x = MoveRequest{}
+	mi := &file_ledger_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveRequest) ProtoMessage() {}
+
+func (x *MoveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
+func (*MoveRequest) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *MoveRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+type MoveResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// Left out if no block up to that height holds the move. A later block still
+	// may, unless the height has reached the move's expiry.
+	Move          *Move `protobuf:"bytes,2,opt,name=move,proto3" json:"move,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveResponse) Reset() {
+	*x = MoveResponse{}
+	mi := &file_ledger_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveResponse) ProtoMessage() {}
+
+func (x *MoveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveResponse.ProtoReflect.Descriptor instead.
+func (*MoveResponse) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *MoveResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *MoveResponse) GetMove() *Move {
+	if x != nil {
+		return x.Move
+	}
+	return nil
+}
+
+type Move struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Such as "pay", "deposit", "transfer", "withdraw" or "pay_page".
+	Kind   string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
+	Sender string `protobuf:"bytes,3,opt,name=sender,proto3" json:"sender,omitempty"`
+	// If its kind has them.
+	To     string  `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
+	Amount uint64  `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
+	Saved  *Moment `protobuf:"bytes,6,opt,name=saved,proto3" json:"saved,omitempty"`
+	// Set if the move is a message to Kestrel, which may yet reject it. The ledger
+	// does not know; pass this to a watcher's Verdict.
+	Message *MessageID `protobuf:"bytes,7,opt,name=message,proto3" json:"message,omitempty"`
+	// Set if the move is a withdrawal.
+	Withdrawal    *Withdrawal `protobuf:"bytes,8,opt,name=withdrawal,proto3" json:"withdrawal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Move) Reset() {
+	*x = Move{}
+	mi := &file_ledger_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Move) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Move) ProtoMessage() {}
+
+func (x *Move) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Move.ProtoReflect.Descriptor instead.
+func (*Move) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *Move) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Move) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Move) GetSender() string {
+	if x != nil {
+		return x.Sender
+	}
+	return ""
+}
+
+func (x *Move) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *Move) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *Move) GetSaved() *Moment {
+	if x != nil {
+		return x.Saved
+	}
+	return nil
+}
+
+func (x *Move) GetMessage() *MessageID {
+	if x != nil {
+		return x.Message
+	}
+	return nil
+}
+
+func (x *Move) GetWithdrawal() *Withdrawal {
+	if x != nil {
+		return x.Withdrawal
+	}
+	return nil
+}
+
+// MessageID names the number'th message of an epoch, counting from 0.
+type MessageID struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Chain         string                 `protobuf:"bytes,1,opt,name=chain,proto3" json:"chain,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Number        uint32                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MessageID) Reset() {
+	*x = MessageID{}
+	mi := &file_ledger_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MessageID) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MessageID) ProtoMessage() {}
+
+func (x *MessageID) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MessageID.ProtoReflect.Descriptor instead.
+func (*MessageID) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *MessageID) GetChain() string {
+	if x != nil {
+		return x.Chain
+	}
+	return ""
+}
+
+func (x *MessageID) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *MessageID) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 type WithdrawalRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -2194,7 +2458,7 @@ type WithdrawalRequest struct {
 
 func (x *WithdrawalRequest) Reset() {
 	*x = WithdrawalRequest{}
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2206,7 +2470,7 @@ func (x *WithdrawalRequest) String() string {
 func (*WithdrawalRequest) ProtoMessage() {}
 
 func (x *WithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +2483,7 @@ func (x *WithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{28}
+	return file_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WithdrawalRequest) GetId() string {
@@ -2239,7 +2503,7 @@ type WithdrawalResponse struct {
 
 func (x *WithdrawalResponse) Reset() {
 	*x = WithdrawalResponse{}
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2251,7 +2515,7 @@ func (x *WithdrawalResponse) String() string {
 func (*WithdrawalResponse) ProtoMessage() {}
 
 func (x *WithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2264,7 +2528,7 @@ func (x *WithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{29}
+	return file_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WithdrawalResponse) GetHeight() uint64 {
@@ -2294,7 +2558,7 @@ type WithdrawalsRequest struct {
 
 func (x *WithdrawalsRequest) Reset() {
 	*x = WithdrawalsRequest{}
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2306,7 +2570,7 @@ func (x *WithdrawalsRequest) String() string {
 func (*WithdrawalsRequest) ProtoMessage() {}
 
 func (x *WithdrawalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2319,7 +2583,7 @@ func (x *WithdrawalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalsRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawalsRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{30}
+	return file_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WithdrawalsRequest) GetKey() string {
@@ -2354,7 +2618,7 @@ type WithdrawalsResponse struct {
 
 func (x *WithdrawalsResponse) Reset() {
 	*x = WithdrawalsResponse{}
-	mi := &file_ledger_proto_msgTypes[31]
+	mi := &file_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2366,7 +2630,7 @@ func (x *WithdrawalsResponse) String() string {
 func (*WithdrawalsResponse) ProtoMessage() {}
 
 func (x *WithdrawalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[31]
+	mi := &file_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2379,7 +2643,7 @@ func (x *WithdrawalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalsResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawalsResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{31}
+	return file_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WithdrawalsResponse) GetHeight() uint64 {
@@ -2425,15 +2689,19 @@ type Withdrawal struct {
 	Settled   *Moment `protobuf:"bytes,14,opt,name=settled,proto3" json:"settled,omitempty"`
 	// Until it is settled: when that is likely, and when it is promised. The
 	// promise is in blocks, and needs one honest validator within the budgets.
-	Expected      *Moment `protobuf:"bytes,15,opt,name=expected,proto3" json:"expected,omitempty"`
-	Latest        *Moment `protobuf:"bytes,16,opt,name=latest,proto3" json:"latest,omitempty"`
+	// Expected is left out when there is no telling.
+	Expected *Moment `protobuf:"bytes,15,opt,name=expected,proto3" json:"expected,omitempty"`
+	Latest   *Moment `protobuf:"bytes,16,opt,name=latest,proto3" json:"latest,omitempty"`
+	// The latest block has passed, or its epoch is kept from closing because
+	// validators are late with an earlier one. Why says which.
+	Overdue       bool `protobuf:"varint,17,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_ledger_proto_msgTypes[32]
+	mi := &file_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2445,7 +2713,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[32]
+	mi := &file_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2458,7 +2726,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{32}
+	return file_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Withdrawal) GetId() string {
@@ -2573,6 +2841,13 @@ func (x *Withdrawal) GetLatest() *Moment {
 	return nil
 }
 
+func (x *Withdrawal) GetOverdue() bool {
+	if x != nil {
+		return x.Overdue
+	}
+	return false
+}
+
 // Moment is a block and its time, which for a block to come is an estimate.
 type Moment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2584,7 +2859,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_ledger_proto_msgTypes[33]
+	mi := &file_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2596,7 +2871,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[33]
+	mi := &file_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2609,7 +2884,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{33}
+	return file_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Moment) GetHeight() uint64 {
@@ -2800,7 +3075,27 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04from\x18\x03 \x01(\rR\x04from\x12\x0e\n" +
 	"\x02to\x18\x04 \x01(\rR\x02to\x12\x16\n" +
 	"\x06amount\x18\x05 \x01(\x04R\x06amount\x12\x12\n" +
-	"\x04seed\x18\x06 \x01(\x04R\x04seed\"#\n" +
+	"\x04seed\x18\x06 \x01(\x04R\x04seed\"\x1d\n" +
+	"\vMoveRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"L\n" +
+	"\fMoveResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12$\n" +
+	"\x04move\x18\x02 \x01(\v2\x10.kestrel.v1.MoveR\x04move\"\xfd\x01\n" +
+	"\x04Move\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x16\n" +
+	"\x06sender\x18\x03 \x01(\tR\x06sender\x12\x0e\n" +
+	"\x02to\x18\x04 \x01(\tR\x02to\x12\x16\n" +
+	"\x06amount\x18\x05 \x01(\x04R\x06amount\x12(\n" +
+	"\x05saved\x18\x06 \x01(\v2\x12.kestrel.v1.MomentR\x05saved\x12/\n" +
+	"\amessage\x18\a \x01(\v2\x15.kestrel.v1.MessageIDR\amessage\x126\n" +
+	"\n" +
+	"withdrawal\x18\b \x01(\v2\x16.kestrel.v1.WithdrawalR\n" +
+	"withdrawal\"O\n" +
+	"\tMessageID\x12\x14\n" +
+	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\rR\x06number\"#\n" +
 	"\x11WithdrawalRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"d\n" +
 	"\x12WithdrawalResponse\x12\x16\n" +
@@ -2815,7 +3110,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x13WithdrawalsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x128\n" +
 	"\vwithdrawals\x18\x02 \x03(\v2\x16.kestrel.v1.WithdrawalR\vwithdrawals\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"\x89\x04\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"\xa3\x04\n" +
 	"\n" +
 	"Withdrawal\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
@@ -2834,7 +3129,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\tconfirmed\x18\r \x01(\v2\x12.kestrel.v1.MomentR\tconfirmed\x12,\n" +
 	"\asettled\x18\x0e \x01(\v2\x12.kestrel.v1.MomentR\asettled\x12.\n" +
 	"\bexpected\x18\x0f \x01(\v2\x12.kestrel.v1.MomentR\bexpected\x12*\n" +
-	"\x06latest\x18\x10 \x01(\v2\x12.kestrel.v1.MomentR\x06latest\"P\n" +
+	"\x06latest\x18\x10 \x01(\v2\x12.kestrel.v1.MomentR\x06latest\x12\x18\n" +
+	"\aoverdue\x18\x11 \x01(\bR\aoverdue\"P\n" +
 	"\x06Moment\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time*\x8f\x01\n" +
@@ -2846,7 +3142,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0fSTAGE_CONFIRMED\x10\x04\x12\x0e\n" +
 	"\n" +
 	"STAGE_PAID\x10\x05\x12\x12\n" +
-	"\x0eSTAGE_REJECTED\x10\x062\xe7\x05\n" +
+	"\x0eSTAGE_REJECTED\x10\x062\xa2\x06\n" +
 	"\x06Ledger\x12?\n" +
 	"\x06Submit\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse\x12A\n" +
 	"\x06Follow\x12\x19.kestrel.v1.FollowRequest\x1a\x1a.kestrel.v1.FollowResponse0\x01\x12?\n" +
@@ -2856,7 +3152,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05Seats\x12\x18.kestrel.v1.SeatsRequest\x1a\x19.kestrel.v1.SeatsResponse\x12<\n" +
 	"\x05Epoch\x12\x18.kestrel.v1.EpochRequest\x1a\x19.kestrel.v1.EpochResponse\x129\n" +
 	"\x04Game\x12\x17.kestrel.v1.GameRequest\x1a\x18.kestrel.v1.GameResponse\x12<\n" +
-	"\x05Inbox\x12\x18.kestrel.v1.InboxRequest\x1a\x19.kestrel.v1.InboxResponse\x12K\n" +
+	"\x05Inbox\x12\x18.kestrel.v1.InboxRequest\x1a\x19.kestrel.v1.InboxResponse\x129\n" +
+	"\x04Move\x12\x17.kestrel.v1.MoveRequest\x1a\x18.kestrel.v1.MoveResponse\x12K\n" +
 	"\n" +
 	"Withdrawal\x12\x1d.kestrel.v1.WithdrawalRequest\x1a\x1e.kestrel.v1.WithdrawalResponse\x12N\n" +
 	"\vWithdrawals\x12\x1e.kestrel.v1.WithdrawalsRequest\x1a\x1f.kestrel.v1.WithdrawalsResponseB'Z%github.com/kestrel-bridge/kestrel/apib\x06proto3"
@@ -2874,7 +3171,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_ledger_proto_goTypes = []any{
 	(Stage)(0),                    // 0: kestrel.v1.Stage
 	(*SubmitRequest)(nil),         // 1: kestrel.v1.SubmitRequest
@@ -2905,17 +3202,21 @@ var file_ledger_proto_goTypes = []any{
 	(*InboxRequest)(nil),          // 26: kestrel.v1.InboxRequest
 	(*InboxResponse)(nil),         // 27: kestrel.v1.InboxResponse
 	(*Message)(nil),               // 28: kestrel.v1.Message
-	(*WithdrawalRequest)(nil),     // 29: kestrel.v1.WithdrawalRequest
-	(*WithdrawalResponse)(nil),    // 30: kestrel.v1.WithdrawalResponse
-	(*WithdrawalsRequest)(nil),    // 31: kestrel.v1.WithdrawalsRequest
-	(*WithdrawalsResponse)(nil),   // 32: kestrel.v1.WithdrawalsResponse
-	(*Withdrawal)(nil),            // 33: kestrel.v1.Withdrawal
-	(*Moment)(nil),                // 34: kestrel.v1.Moment
-	(*timestamppb.Timestamp)(nil), // 35: google.protobuf.Timestamp
+	(*MoveRequest)(nil),           // 29: kestrel.v1.MoveRequest
+	(*MoveResponse)(nil),          // 30: kestrel.v1.MoveResponse
+	(*Move)(nil),                  // 31: kestrel.v1.Move
+	(*MessageID)(nil),             // 32: kestrel.v1.MessageID
+	(*WithdrawalRequest)(nil),     // 33: kestrel.v1.WithdrawalRequest
+	(*WithdrawalResponse)(nil),    // 34: kestrel.v1.WithdrawalResponse
+	(*WithdrawalsRequest)(nil),    // 35: kestrel.v1.WithdrawalsRequest
+	(*WithdrawalsResponse)(nil),   // 36: kestrel.v1.WithdrawalsResponse
+	(*Withdrawal)(nil),            // 37: kestrel.v1.Withdrawal
+	(*Moment)(nil),                // 38: kestrel.v1.Moment
+	(*timestamppb.Timestamp)(nil), // 39: google.protobuf.Timestamp
 }
 var file_ledger_proto_depIdxs = []int32{
 	3,  // 0: kestrel.v1.SubmitResponse.receipts:type_name -> kestrel.v1.Receipt
-	35, // 1: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
+	39, // 1: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
 	9,  // 2: kestrel.v1.StatusResponse.constants:type_name -> kestrel.v1.Constants
 	8,  // 3: kestrel.v1.StatusResponse.program:type_name -> kestrel.v1.Program
 	12, // 4: kestrel.v1.ReplicaResponse.disk:type_name -> kestrel.v1.Disk
@@ -2926,43 +3227,49 @@ var file_ledger_proto_depIdxs = []int32{
 	24, // 9: kestrel.v1.GameResponse.game:type_name -> kestrel.v1.Game
 	25, // 10: kestrel.v1.Game.claims:type_name -> kestrel.v1.Claim
 	28, // 11: kestrel.v1.InboxResponse.messages:type_name -> kestrel.v1.Message
-	33, // 12: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
-	33, // 13: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
-	0,  // 14: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
-	34, // 15: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
-	34, // 16: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
-	34, // 17: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
-	34, // 18: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
-	34, // 19: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
-	34, // 20: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
-	35, // 21: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
-	1,  // 22: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
-	4,  // 23: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
-	6,  // 24: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
-	10, // 25: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
-	13, // 26: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
-	17, // 27: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
-	19, // 28: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
-	22, // 29: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
-	26, // 30: kestrel.v1.Ledger.Inbox:input_type -> kestrel.v1.InboxRequest
-	29, // 31: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
-	31, // 32: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
-	2,  // 33: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
-	5,  // 34: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
-	7,  // 35: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
-	11, // 36: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
-	14, // 37: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
-	18, // 38: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
-	20, // 39: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
-	23, // 40: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
-	27, // 41: kestrel.v1.Ledger.Inbox:output_type -> kestrel.v1.InboxResponse
-	30, // 42: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
-	32, // 43: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
-	33, // [33:44] is the sub-list for method output_type
-	22, // [22:33] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	31, // 12: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
+	38, // 13: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
+	32, // 14: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
+	37, // 15: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
+	37, // 16: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
+	37, // 17: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
+	0,  // 18: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
+	38, // 19: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
+	38, // 20: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
+	38, // 21: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
+	38, // 22: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
+	38, // 23: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
+	38, // 24: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
+	39, // 25: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
+	1,  // 26: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
+	4,  // 27: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
+	6,  // 28: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
+	10, // 29: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
+	13, // 30: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
+	17, // 31: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
+	19, // 32: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
+	22, // 33: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
+	26, // 34: kestrel.v1.Ledger.Inbox:input_type -> kestrel.v1.InboxRequest
+	29, // 35: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
+	33, // 36: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
+	35, // 37: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
+	2,  // 38: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
+	5,  // 39: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
+	7,  // 40: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
+	11, // 41: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
+	14, // 42: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
+	18, // 43: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
+	20, // 44: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
+	23, // 45: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
+	27, // 46: kestrel.v1.Ledger.Inbox:output_type -> kestrel.v1.InboxResponse
+	30, // 47: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
+	34, // 48: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
+	36, // 49: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
+	38, // [38:50] is the sub-list for method output_type
+	26, // [26:38] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -2980,7 +3287,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -36,6 +36,8 @@ const (
 	WatcherStatusProcedure = "/kestrel.v1.Watcher/Status"
 	// WatcherBalanceProcedure is the fully-qualified name of the Watcher's Balance RPC.
 	WatcherBalanceProcedure = "/kestrel.v1.Watcher/Balance"
+	// WatcherVerdictProcedure is the fully-qualified name of the Watcher's Verdict RPC.
+	WatcherVerdictProcedure = "/kestrel.v1.Watcher/Verdict"
 	// WatcherPageProcedure is the fully-qualified name of the Watcher's Page RPC.
 	WatcherPageProcedure = "/kestrel.v1.Watcher/Page"
 )
@@ -46,6 +48,10 @@ type WatcherClient interface {
 	Status(context.Context, *WatcherStatusRequest) (*WatcherStatus, error)
 	// Balance reads an account in the last confirmed state.
 	Balance(context.Context, *BalanceRequest) (*BalanceResponse, error)
+	// Verdict says what Kestrel made of a message, within a block of its saving.
+	// It fails with "not_found" if this watcher did not execute that epoch and
+	// is not going to.
+	Verdict(context.Context, *MessageID) (*VerdictResponse, error)
 	// Page proves a page of an outbox: of the last confirmed epoch, or of an
 	// older one that is not paid in full. Otherwise it fails with "not_found".
 	Page(context.Context, *PageRequest) (*PageResponse, error)
@@ -74,6 +80,12 @@ func NewWatcherClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(watcherMethods.ByName("Balance")),
 			connect.WithClientOptions(opts...),
 		),
+		verdict: connect.NewClient[MessageID, VerdictResponse](
+			httpClient,
+			baseURL+WatcherVerdictProcedure,
+			connect.WithSchema(watcherMethods.ByName("Verdict")),
+			connect.WithClientOptions(opts...),
+		),
 		page: connect.NewClient[PageRequest, PageResponse](
 			httpClient,
 			baseURL+WatcherPageProcedure,
@@ -87,6 +99,7 @@ func NewWatcherClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 type watcherClient struct {
 	status  *connect.Client[WatcherStatusRequest, WatcherStatus]
 	balance *connect.Client[BalanceRequest, BalanceResponse]
+	verdict *connect.Client[MessageID, VerdictResponse]
 	page    *connect.Client[PageRequest, PageResponse]
 }
 
@@ -108,6 +121,15 @@ func (c *watcherClient) Balance(ctx context.Context, req *BalanceRequest) (*Bala
 	return nil, err
 }
 
+// Verdict calls kestrel.v1.Watcher.Verdict.
+func (c *watcherClient) Verdict(ctx context.Context, req *MessageID) (*VerdictResponse, error) {
+	response, err := c.verdict.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Page calls kestrel.v1.Watcher.Page.
 func (c *watcherClient) Page(ctx context.Context, req *PageRequest) (*PageResponse, error) {
 	response, err := c.page.CallUnary(ctx, connect.NewRequest(req))
@@ -123,6 +145,10 @@ type WatcherHandler interface {
 	Status(context.Context, *WatcherStatusRequest) (*WatcherStatus, error)
 	// Balance reads an account in the last confirmed state.
 	Balance(context.Context, *BalanceRequest) (*BalanceResponse, error)
+	// Verdict says what Kestrel made of a message, within a block of its saving.
+	// It fails with "not_found" if this watcher did not execute that epoch and
+	// is not going to.
+	Verdict(context.Context, *MessageID) (*VerdictResponse, error)
 	// Page proves a page of an outbox: of the last confirmed epoch, or of an
 	// older one that is not paid in full. Otherwise it fails with "not_found".
 	Page(context.Context, *PageRequest) (*PageResponse, error)
@@ -147,6 +173,12 @@ func NewWatcherHandler(svc WatcherHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(watcherMethods.ByName("Balance")),
 		connect.WithHandlerOptions(opts...),
 	)
+	watcherVerdictHandler := connect.NewUnaryHandlerSimple(
+		WatcherVerdictProcedure,
+		svc.Verdict,
+		connect.WithSchema(watcherMethods.ByName("Verdict")),
+		connect.WithHandlerOptions(opts...),
+	)
 	watcherPageHandler := connect.NewUnaryHandlerSimple(
 		WatcherPageProcedure,
 		svc.Page,
@@ -159,6 +191,8 @@ func NewWatcherHandler(svc WatcherHandler, opts ...connect.HandlerOption) (strin
 			watcherStatusHandler.ServeHTTP(w, r)
 		case WatcherBalanceProcedure:
 			watcherBalanceHandler.ServeHTTP(w, r)
+		case WatcherVerdictProcedure:
+			watcherVerdictHandler.ServeHTTP(w, r)
 		case WatcherPageProcedure:
 			watcherPageHandler.ServeHTTP(w, r)
 		default:
@@ -176,6 +210,10 @@ func (UnimplementedWatcherHandler) Status(context.Context, *WatcherStatusRequest
 
 func (UnimplementedWatcherHandler) Balance(context.Context, *BalanceRequest) (*BalanceResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Watcher.Balance is not implemented"))
+}
+
+func (UnimplementedWatcherHandler) Verdict(context.Context, *MessageID) (*VerdictResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Watcher.Verdict is not implemented"))
 }
 
 func (UnimplementedWatcherHandler) Page(context.Context, *PageRequest) (*PageResponse, error) {

@@ -9,7 +9,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/wire"
 )
 
-// Key is an Ed25519 public key, and the name of its account.
+// Key is an Ed25519 public key, and the name of its account. People see it as
+// an address.
 type Key [32]byte
 
 // ID names a chain: the digest of its genesis.

@@ -89,6 +89,26 @@ type Call struct {
 	Seed      uint64
 }
 
+// Money is the recipient and the amount that a move names. Either is zero if
+// its kind has none.
+func Money(move Move) (to Key, amount uint64) {
+	switch m := move.(type) {
+	case Pay:
+		return m.To, m.Amount
+	case Deposit:
+		return m.To, m.Amount
+	case Transfer:
+		return m.To, m.Amount
+	case Withdraw:
+		return m.To, m.Amount
+	case Stake:
+		return Key{}, m.Amount
+	case Unstake:
+		return Key{}, m.Amount
+	}
+	return Key{}, 0
+}
+
 // Claim asserts an epoch's history, and so its end state.
 type Claim struct {
 	Epoch uint64

@@ -34,6 +34,7 @@ const (
 	BadProof
 	OverEscrow
 	Busy
+	UnsafeKey
 )
 
 type reasonText struct{ name, meaning string }
@@ -61,6 +62,7 @@ var reasons = []reasonText{
 	BadProof:       {"bad_proof", "the hashes or the witness do not prove what the move says"},
 	OverEscrow:     {"over_escrow", "the page would pay more than the escrow holds"},
 	Busy:           {"busy", "there is no room for the move now; send it again later"},
+	UnsafeKey:      {"unsafe_key", "anyone can sign for the recipient's key, so it may not have an account"},
 }
 
 func (r Reason) text() reasonText {

@@ -1,14 +1,6 @@
 package chain
 
-// Keys and ids are written in hexadecimal, like hashes.
-
-func (k Key) String() string { return Hash(k).String() }
-
-// MarshalText implements encoding.TextMarshaler.
-func (k Key) MarshalText() ([]byte, error) { return Hash(k).MarshalText() }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (k *Key) UnmarshalText(text []byte) error { return (*Hash)(k).UnmarshalText(text) }
+// Ids are written in hexadecimal, like hashes. Keys are written as addresses.
 
 func (id ID) String() string { return Hash(id).String() }
 

@@ -95,6 +95,13 @@ func (c *Client) Messages(ctx context.Context, epoch uint64) ([]chain.Message, e
 	}
 }
 
+// Move finds a saved move of any kind. The answer's Move is nil if no committed
+// block holds it. It is safe to sign another in its place only if the answer's
+// Height has also reached the move's expiry.
+func (c *Client) Move(ctx context.Context, id chain.MoveID) (*api.MoveResponse, error) {
+	return query(ctx, c, api.LedgerClient.Move, &api.MoveRequest{Id: id.String()})
+}
+
 // Withdrawal says how far a withdrawal has come. The answer's Withdrawal is
 // nil if no committed block holds one with this id.
 func (c *Client) Withdrawal(ctx context.Context, id chain.MoveID) (*api.WithdrawalResponse, error) {
@@ -112,9 +119,10 @@ func (c *Client) Withdrawals(ctx context.Context, key chain.Key, before chain.Mo
 }
 
 // AwaitWithdrawal waits until a saved withdrawal is paid or rejected. Unless
-// onStage is nil, it is called with each stage that the withdrawal is seen in.
+// onStage is nil, it is called with each stage that the withdrawal is seen in,
+// and again if it falls overdue or its payout can no longer be foreseen.
 func (c *Client) AwaitWithdrawal(ctx context.Context, id chain.MoveID, onStage func(*api.Withdrawal)) (*api.Withdrawal, error) {
-	var stage api.Stage
+	var last *api.Withdrawal
 	for {
 		answer, err := c.Withdrawal(ctx, id)
 		if err != nil {
@@ -124,10 +132,10 @@ func (c *Client) AwaitWithdrawal(ctx context.Context, id chain.MoveID, onStage f
 		if w == nil {
 			return nil, fmt.Errorf("no block up to %d holds a withdrawal %s", answer.Height, id)
 		}
-		if w.Stage != stage && onStage != nil {
+		if w.Differs(last) && onStage != nil {
 			onStage(w)
 		}
-		if stage = w.Stage; stage.Final() {
+		if last = w; w.Stage.Final() {
 			return w, nil
 		}
 		if !pause.For(ctx, c.pace()/2) {

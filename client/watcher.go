@@ -46,6 +46,12 @@ func (w *Watcher) Balance(ctx context.Context, account chain.Account) (*api.Bala
 	return w.rpc.Balance(ctx, &api.BalanceRequest{Account: uint32(account)})
 }
 
+// Verdict says what Kestrel made of a message, which Client.Move names. A move
+// that is saved may still be rejected, as an overdraft is.
+func (w *Watcher) Verdict(ctx context.Context, message *api.MessageID) (*api.VerdictResponse, error) {
+	return w.rpc.Verdict(ctx, message)
+}
+
 // Page returns the move that pays a page of a confirmed epoch.
 func (w *Watcher) Page(ctx context.Context, epoch uint64, number uint32) (chain.PayPage, error) {
 	answer, err := w.rpc.Page(ctx, &api.PageRequest{Epoch: epoch, Number: number})

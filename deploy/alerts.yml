@@ -77,6 +77,13 @@ groups:
         annotations:
           summary: No validator has given the replicas the last confirmed state. Epochs will stop closing.
 
+      # Promise 2. A replica that lags may not have seen the payouts, so only those that serve count.
+      - alert: WithdrawalsOverdue
+        expr: max(kestrel_ledger_payout_wait_blocks and kestrel_ledger_serving == 1) >= max(kestrel_ledger_payout_promise_blocks)
+        labels: {severity: page}
+        annotations:
+          summary: An epoch was not paid within the window and the dispute bound. kestrel status says what it waits for.
+
       - alert: ReplicaNotServing
         expr: kestrel_ledger_serving == 0
         for: 2m

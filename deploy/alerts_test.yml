@@ -74,3 +74,20 @@ tests:
       - expr: count(ALERTS)
         eval_time: 70m
         exp_samples: []
+
+  - name: withdrawals are overdue once the promise has run out, but not on the word of a replica that is cut off
+    interval: 10s
+    input_series:
+      - {series: 'kestrel_ledger_payout_wait_blocks{instance="a"}', values: 830 835 839 840 845}
+      - {series: 'kestrel_ledger_payout_wait_blocks{instance="b"}', values: 900x4}
+      - {series: 'kestrel_ledger_payout_promise_blocks{instance="a"}', values: 840x4}
+      - {series: 'kestrel_ledger_serving{instance="a"}', values: 1x4}
+      - {series: 'kestrel_ledger_serving{instance="b"}', values: 0x4}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="WithdrawalsOverdue"})
+        eval_time: 20s
+        exp_samples: []
+      - expr: count(ALERTS{alertname="WithdrawalsOverdue", alertstate="firing"})
+        eval_time: 30s
+        exp_samples:
+          - {labels: '{}', value: 1}

@@ -3,7 +3,7 @@ package main
 import "context"
 
 type bondCmd struct {
-	Amount uint64 `arg:"" optional:"" help:"In cents; without it, one bond."`
+	Amount uint64 `arg:"" optional:"" type:"amount" help:"In dollars; without it, one bond."`
 	signFlags
 }
 

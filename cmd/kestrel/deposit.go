@@ -7,8 +7,8 @@ import (
 )
 
 type depositCmd struct {
-	Amount uint64     `arg:"" help:"In cents."`
-	To     *chain.Key `placeholder:"ACCOUNT" help:"Whom to credit in Kestrel, if not yourself."`
+	Amount uint64     `arg:"" type:"amount" help:"In dollars, such as 25.00."`
+	To     *chain.Key `placeholder:"ADDRESS" env:"-" help:"Whom to credit in Kestrel, if not yourself."`
 	signFlags
 }
 

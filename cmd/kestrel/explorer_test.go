@@ -32,13 +32,15 @@ func TestTheExplorerInABrowser(t *testing.T) {
 	b.visit(replica + "/")
 	b.see("All is calm", "3 of 3 replicas serving", "leader", regexp.QuoteMeta(markup), `\$1,000,000\.00\s+is in escrow`)
 	b.find(markup)
-	b.see("No withdrawal or account is called " + regexp.QuoteMeta(markup))
+	b.see("No move or account is called " + regexp.QuoteMeta(markup))
 	b.holds(`document.querySelectorAll('img').length === 1`)
 
 	term.fail("kestrel game", "no epoch has closed")
 	term.run("kestrel attack --genesis genesis --members 2 --claims 7 --lies 7 --lie-at withdrawal,uniform --start after_honest --epoch 1 >attack.log 2>&1 &")
-	withdraw := func(cents int) string { return term.run(fmt.Sprintf("kestrel withdraw %d --json | jq -r .id", cents)) }
-	paid, overdraft := withdraw(2500), withdraw(treasury+1)
+	withdraw := func(dollars string) string {
+		return term.run("kestrel withdraw " + dollars + " --watchers= --json | jq -r .id")
+	}
+	paid, overdraft := withdraw("25.00"), withdraw("1000000.01")
 	b.find(strings.ToUpper(paid))
 	b.see(`\$25\.00 should arrive in`, "8 rival claims", "Expected at", "At the latest")
 	b.click("Watch the dispute")

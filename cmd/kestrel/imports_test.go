@@ -43,9 +43,9 @@ func TestTheBridgeImportsNothingThatAttacksIt(t *testing.T) {
 func TestTheRulesImportNoNetworkStorageOrInterpreter(t *testing.T) {
 	pure := strings.Fields(`
 		bytes cmp crypto/ed25519 crypto/sha256 encoding/binary encoding/hex encoding/json errors fmt hash/maphash
-		iter maps math math/bits slices strconv strings time unsafe
+		iter maps math math/bits slices strconv strings time
 		chain guest/abi internal/game internal/genesis internal/merkle internal/trace internal/wire
-		github.com/hdevalence/ed25519consensus filippo.io/edwards25519`)
+		github.com/hdevalence/ed25519consensus filippo.io/edwards25519 github.com/btcsuite/btcd/btcutil/bech32`)
 	// These libraries may import a little more than the rules themselves.
 	also := map[string]string{
 		"github.com/hdevalence/ed25519consensus": "crypto/rand crypto/sha512",

@@ -14,7 +14,7 @@ import (
 
 type initCmd struct {
 	Dir        string   `type:"path" default:"cluster" help:"Where to write a directory for each node."`
-	Replicas   []string `required:"" aliases:"replica" placeholder:"HOST:PORT" help:"Where clients will reach each replica."`
+	Replicas   []string `required:"" env:"-" aliases:"replica" placeholder:"HOST:PORT" help:"Where clients will reach each replica."`
 	Peers      []string `aliases:"peer" placeholder:"HOST:PORT" help:"Where the replicas will reach each other. By default, 100 ports higher."`
 	Doors      []string `aliases:"door" placeholder:"HOST:PORT" help:"Where seats will reach each replica. By default, 300 ports higher."`
 	Validators []string `aliases:"validator" placeholder:"HOST:PORT" help:"Where each validator will serve its status. Each gets a seat and one bond."`
@@ -46,8 +46,8 @@ func (c *initCmd) Run(context.Context) error {
 type chainFlags struct {
 	Name      string            `help:"The chain's name."`
 	Constants []byte            `type:"filecontent" placeholder:"FILE" help:"A TOML file of constants, as in a scenario's [chain]."`
-	Set       map[string]string `placeholder:"KEY=VALUE" help:"One constant, such as block_time=500ms."`
-	Funds     uint64            `default:"10000000000" help:"The cents that the treasury's key holds on the ledger, and again in Kestrel."`
+	Set       map[string]string `placeholder:"KEY=VALUE" help:"One constant, as that file would have it: block_time=500ms, or money in cents."`
+	Funds     uint64            `type:"dollars" default:"100000000.00" help:"The dollars that the treasury's key holds on the ledger, and again in Kestrel."`
 	guestFlag
 
 	Scenario  string `group:"For tests; anyone can work out these keys:" type:"existingfile" help:"Take the constants, the users and the dishonest validators from this scenario."`

@@ -9,8 +9,8 @@ import (
 )
 
 type keyCmd struct {
-	New  keyNewCmd  `cmd:"" help:"Make a key file that only you can read, and print its account."`
-	Show keyShowCmd `cmd:"" help:"Print the account of a key file."`
+	New  keyNewCmd  `cmd:"" help:"Make a key file that only you can read, and print its address."`
+	Show keyShowCmd `cmd:"" help:"Print the address of a key file."`
 }
 
 type keyFile struct {

@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/kestrel-bridge/kestrel/internal/node"
 )
 
 // commands lists every command. Each has a file of its own and a method
@@ -51,12 +53,13 @@ type commands struct {
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	cli := kong.Parse(&commands{},
+	cli := kong.Parse(&commands{}, append(moneyTypes(),
 		kong.Name("kestrel"),
 		kong.Description("The withdrawal bridge for Kestrel."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.DefaultEnvars("KESTREL"),
+		node.OwnVariables(),
 		kong.BindTo(ctx, (*context.Context)(nil)),
-	)
+	)...)
 	cli.FatalIfErrorf(cli.Run())
 }

@@ -34,9 +34,9 @@ type constantFlags struct {
 	CensorshipBudget uint64 `default:"90" help:"Ticks in which honest moves may be kept out."`
 	AbsenceBudget    uint64 `default:"120" help:"Ticks in which the honest validator may be away."`
 
-	Bond       uint64 `default:"10000000" help:"The bond in force, in cents."`
-	MoveFee    uint64 `default:"1" help:"The fee for a user's move, in cents."`
-	AccountFee uint64 `default:"100" help:"The fee for opening an account, in cents."`
+	Bond       uint64 `type:"dollars" default:"100000.00" help:"The bond in force, in dollars."`
+	MoveFee    uint64 `type:"dollars" default:"0.01" help:"The fee for a user's move, in dollars."`
+	AccountFee uint64 `type:"dollars" default:"1.00" help:"The fee for opening an account, in dollars."`
 
 	MoveLifetime uint64 `default:"1000" help:"How many blocks ahead an expiry may lie."`
 }

@@ -11,7 +11,7 @@ import (
 
 func TestParamsDefaultToTheReference(t *testing.T) {
 	var c paramsCmd
-	if err := kong.ApplyDefaults(&c); err != nil {
+	if err := kong.ApplyDefaults(&c, moneyTypes()...); err != nil {
 		t.Fatal(err)
 	}
 	if got := chain.Constants(c.Constants); got != chain.Reference() {

@@ -7,8 +7,8 @@ import (
 )
 
 type payCmd struct {
-	To     chain.Key `arg:"" help:"The recipient's account."`
-	Amount uint64    `arg:"" help:"In cents."`
+	To     chain.Key `arg:"" help:"The recipient's address."`
+	Amount uint64    `arg:"" type:"amount" help:"In dollars, such as 25.00."`
 	signFlags
 }
 

@@ -3,7 +3,7 @@ package main
 import "context"
 
 type unbondCmd struct {
-	Amount uint64 `arg:"" optional:"" help:"In cents; without it, the whole stake."`
+	Amount uint64 `arg:"" optional:"" type:"amount" help:"In dollars; without it, the whole stake."`
 	signFlags
 }
 

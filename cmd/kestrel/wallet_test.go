@@ -19,19 +19,19 @@ func TestAUserDepositsWithdrawsAndIsPaid(t *testing.T) {
 	term.fail("cp alice.key open.key; chmod 644 open.key; kestrel withdraw 1 --key open.key", "chmod 600")
 	term.fail("kestrel balance "+alice, "has no account")
 
-	term.run("kestrel pay "+alice+" 1000", "Saved in block")
+	term.run("kestrel pay "+alice+" 10", "Saved in block")
 	term.env = append(term.env, "KESTREL_KEY=alice.key")
-	term.fail("kestrel deposit 1000 --json", `"reason":"no_funds"`, "does not cover")
-	term.run("kestrel deposit 600 --json", `"reason":"ok"`)
-	term.run("kestrel transfer $(kestrel key show treasury.key) 100")
+	term.fail("kestrel deposit 10 --json", `"reason":"no_funds"`, "does not cover")
+	term.run("kestrel deposit 6.00 --json", `"reason":"ok"`)
+	term.run("kestrel transfer $(kestrel key show treasury.key) 1")
 
 	term.chain.Replicas[0].Kill()
-	term.run("kestrel withdraw 200 --wait", "\nclaimed ", "at the latest", "\npaid ")
+	term.run("kestrel withdraw 02 --wait", "\nclaimed ", "at the latest", "\npaid ")
 	term.run("kestrel balance --json", `"ledger":598`, `"kestrel":300`) // two fees; the first withdrawal is free
-	term.fail("kestrel withdraw 301 --wait --json", `"stage":"STAGE_REJECTED"`, "rejected: overdraft")
-	term.run("kestrel status --mine", "301 cents  rejected overdraft\n", "200 cents  paid")
-	term.run("kestrel balance", "598 cents", "300 cents")
-	term.run("kestrel status", "Escrow   100000400 cents")
+	term.fail("kestrel withdraw 3.01 --wait --json", `"stage":"STAGE_REJECTED"`, "rejected: overdraft")
+	term.run("kestrel status --mine", "$3.01  rejected overdraft\n", "$2.00  paid")
+	term.run("kestrel balance", "$5.98", "$3.00")
+	term.run("kestrel status", "Escrow   $1,000,004.00")
 }
 
 func TestAPageIsPaidByHand(t *testing.T) {
@@ -43,7 +43,7 @@ func TestAPageIsPaidByHand(t *testing.T) {
 
 	// The validator claims, and comes back as a watcher, which pays nothing.
 	var w struct{ ID, Stage string }
-	must(t, json.Unmarshal([]byte(term.run("kestrel withdraw 2 --json")), &w))
+	must(t, json.Unmarshal([]byte(term.run("kestrel withdraw 0.02 --json")), &w))
 	await := func(stage string) {
 		term.run(fmt.Sprintf("until [[ $(kestrel status %s --json) == *%s* ]]; do sleep 0.1; done", w.ID, stage))
 	}

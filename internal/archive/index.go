@@ -14,14 +14,14 @@ import (
 )
 
 // indexVersion must change whenever index does. An index of another version is built anew.
-const indexVersion = 1
+const indexVersion = 2
 
 // A key is one of these bytes, then big-endian numbers or an id.
 const (
 	keyAccount = 'a' // account, epoch, number: the id of a withdrawal that it sent
 	keyCovered = 'c' // indexVersion, and the blocks that have been indexed
 	keyInbox   = 'i' // epoch, count of messages so far: one block's messages
-	keyMove    = 'm' // id: the height of a user move, and the rest of a Withdrawal
+	keyMove    = 'm' // id: the height of a move, and the rest of a Move
 	keyPage    = 'p' // epoch, page: the height that paid it, and its statuses
 	keyTime    = 't' // height: the block's time
 )
@@ -50,6 +50,26 @@ type Withdrawal struct {
 	Serial
 	Sender chain.Key
 	chain.Withdraw
+}
+
+// Move is a saved move of any kind. A field that its kind lacks is zero.
+type Move struct {
+	ID     chain.MoveID
+	Height uint64
+	Kind   chain.Kind
+	Sender chain.Key
+	To     chain.Key
+	Amount uint64
+
+	// Where the open inbox stood before the move: its epoch, the withdrawals
+	// that it held, and its messages. So a message has these as its numbers.
+	Serial
+	Message uint32
+}
+
+// Withdrawal reports false for a move of another kind.
+func (m Move) Withdrawal() (Withdrawal, bool) {
+	return Withdrawal{m.ID, m.Height, m.Serial, m.Sender, chain.Withdraw{To: m.To, Amount: m.Amount}}, m.Kind == chain.KindWithdraw
 }
 
 // Settlement is how a withdrawal ended. Its height is 0 if it has not.
@@ -90,27 +110,28 @@ func index(chainID chain.ID, b *chain.Block, put func(key, value []byte)) {
 }
 
 func indexMoves(chainID chain.ID, b *chain.Block, put func(key, value []byte)) {
-	messages, serial := b.Outcome.Messages, Serial{b.Outcome.Epoch, b.Outcome.FirstWithdrawal}
+	out := &b.Outcome
+	serial, messages := Serial{out.Epoch, out.FirstWithdrawal}, uint32(0)
 	var w wire.Writer
 	for _, e := range b.Entries {
-		if e.Move.Kind().Game() {
-			continue
-		}
-		id := e.ID(chainID)
+		id, kind := e.ID(chainID), e.Move.Kind()
+		to, amount := chain.Money(e.Move)
 		w = w[:0]
 		w.U64(b.Height)
-		if m, ok := e.Move.(chain.Withdraw); ok {
-			w.U64(serial.Epoch)
-			w.U32(serial.Number)
-			w.B32(e.Sender)
-			w.B32(m.To)
-			w.U64(m.Amount)
-			put(key(keyAccount, uint64(messages[0].From), serial.Epoch, uint64(serial.Number)), id[:])
+		w.U8(uint8(kind))
+		w.B32(e.Sender)
+		w.B32(to)
+		w.U64(amount)
+		w.U64(serial.Epoch)
+		w.U32(serial.Number)
+		w.U32(out.FirstMessage + messages)
+		put(moveKey(id), w)
+		if kind == chain.KindWithdraw {
+			put(key(keyAccount, uint64(out.Messages[messages].From), serial.Epoch, uint64(serial.Number)), id[:])
 			serial.Number++
 		}
-		put(moveKey(id), w)
-		if e.Move.Kind().Message() {
-			messages = messages[1:]
+		if kind.Message() {
+			messages++
 		}
 	}
 }
@@ -121,19 +142,32 @@ func (a *Archive) Time(height uint64) (time.Time, error) {
 	return time.UnixMilli(int64(wire.NewReader(value).U64())), err
 }
 
-// HeightOf is the height of the block that holds a user move, or 0. The caller
+// HeightOf is the height of the block that holds a move, or 0. The caller
 // knows that no block before since holds it.
 func (a *Archive) HeightOf(id chain.MoveID, since uint64) (uint64, error) {
 	value, err := a.find(moveKey(id), since)
 	return wire.NewReader(value).U64(), err
 }
 
+// Move finds a move by its id.
+func (a *Archive) Move(id chain.MoveID) (Move, bool, error) {
+	value, err := a.find(moveKey(id), 1)
+	if err != nil || value == nil {
+		return Move{}, false, err
+	}
+	r := wire.NewReader(value)
+	m := Move{id, r.U64(), chain.Kind(r.U8()), r.B32(), r.B32(), r.U64(), Serial{r.U64(), r.U32()}, r.U32()}
+	if err := r.Done(); err != nil {
+		return Move{}, false, fmt.Errorf("reading move %s from the index: %w", id, err)
+	}
+	return m, true, nil
+}
+
 // Withdrawal finds a withdrawal by its id.
 func (a *Archive) Withdrawal(id chain.MoveID) (Withdrawal, bool, error) {
-	value, err := a.find(moveKey(id), 1)
-	r := wire.NewReader(value)
-	w := Withdrawal{id, r.U64(), Serial{r.U64(), r.U32()}, r.B32(), chain.Withdraw{To: r.B32(), Amount: r.U64()}}
-	return w, r.Done() == nil, err
+	m, _, err := a.Move(id)
+	w, ok := m.Withdrawal()
+	return w, ok, err
 }
 
 // Withdrawals lists at most limit of those that an account sent before the

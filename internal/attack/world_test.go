@@ -44,7 +44,7 @@ const users = 4
 
 var honestKey = chain.Key{0xff}
 
-func userKey(i int) chain.Key { return chain.Key{1, byte(i % users)} }
+func userKey(i int) chain.Key { return chain.Key{2, byte(i % users)} }
 
 func small(bits int) chain.Constants {
 	c := chain.Reference()

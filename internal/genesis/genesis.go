@@ -101,7 +101,10 @@ func (g *Genesis) Validate() error {
 		seated[s.Account] = true
 		add(s.Stake)
 	}
-	for _, a := range g.Accounts {
+	for i, a := range g.Accounts {
+		if a.Key.SmallOrder() {
+			return fmt.Errorf("anyone can sign for the key of account %d, %s", i, a.Key)
+		}
 		add(a.Ledger)
 		add(a.Kestrel)
 	}

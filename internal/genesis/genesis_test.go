@@ -17,7 +17,7 @@ func sample() *genesis.Genesis {
 	c := chain.Reference()
 	return &genesis.Genesis{
 		Name: "test", Constants: c, Guest: []byte("guest"),
-		Accounts: []genesis.Account{{Key: chain.Key{1}, Ledger: 2, Kestrel: 3}},
+		Accounts: []genesis.Account{{Key: chain.Key{9}, Ledger: 2, Kestrel: 3}},
 		Seats:    []genesis.Seat{{Account: 0, Stake: c.Bond}},
 	}
 }

@@ -122,6 +122,8 @@ func (d *Draft) pay(sender chain.Account, m chain.Pay) chain.Reason {
 	switch {
 	case m.Amount == 0:
 		return chain.Malformed
+	case m.To.SmallOrder():
+		return chain.UnsafeKey
 	case !exists && l.Accounts() == abi.MaxAccounts:
 		return chain.AccountsFull
 	case !exists:

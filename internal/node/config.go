@@ -2,8 +2,8 @@
 // how they are configured, how they log, and how they serve HTTP to strangers.
 //
 // A node's settings are the fields of one struct. The field DataDir is the flag
-// --data-dir, the variable KESTREL_DATA_DIR, and the key data_dir of the file
-// that --config names. A flag beats a variable, which beats the file.
+// --data-dir, the variable KESTREL_NODE_DATA_DIR, and the key data_dir of the
+// file that --config names. A flag beats a variable, which beats the file.
 package node
 
 import (
@@ -60,6 +60,28 @@ func (ConfigFile) BeforeResolve(ctx *kong.Context, trace *kong.Path) error {
 	return nil
 }
 
+// OwnVariables gives the settings of each command that takes a ConfigFile
+// variables that no other command reads. Users export KESTREL_KEY and
+// KESTREL_REPLICAS for their wallets, and a node that is started in the same
+// shell must not take their key, or follow their chain.
+func OwnVariables() kong.Option {
+	isConfig := func(flag *kong.Flag) bool { return flag.Target.Type() == reflect.TypeFor[ConfigFile]() }
+	return kong.PostBuild(func(k *kong.Kong) error {
+		for _, command := range k.Model.Children {
+			if !slices.ContainsFunc(command.Flags, isConfig) {
+				continue
+			}
+			for _, flag := range command.Flags {
+				flag.Envs = []string{variableOf(keyOf(flag))}
+				flag.Tag.Envs = flag.Envs
+			}
+		}
+		return nil
+	})
+}
+
+func variableOf(key string) string { return "KESTREL_NODE_" + strings.ToUpper(key) }
+
 func keyOf(flag *kong.Flag) string { return strings.ReplaceAll(flag.Name, "-", "_") }
 
 func readTOML(path string) (map[string]any, error) {
@@ -110,7 +132,7 @@ type KeyError struct {
 }
 
 func (e *KeyError) Error() string {
-	return fmt.Sprintf("%s (--%s, KESTREL_%s): %s", e.Key, strings.ReplaceAll(e.Key, "_", "-"), strings.ToUpper(e.Key), e.Problem)
+	return fmt.Sprintf("%s (--%s, %s): %s", e.Key, strings.ReplaceAll(e.Key, "_", "-"), variableOf(e.Key), e.Problem)
 }
 
 // BadKey returns a KeyError.

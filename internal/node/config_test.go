@@ -40,15 +40,16 @@ func parse(args ...string) (settings, error) {
 	var cli struct {
 		Run, Other command `cmd:""`
 	}
-	_, err := kong.Must(&cli, kong.DefaultEnvars("KESTREL")).Parse(append([]string{"run"}, args...))
+	_, err := kong.Must(&cli, kong.DefaultEnvars("KESTREL"), node.OwnVariables()).Parse(append([]string{"run"}, args...))
 	return cli.Run.Settings, err
 }
 
 func TestFlagBeatsVariableBeatsFile(t *testing.T) {
 	path := writeFile(t, "data_dir = 'data'\nlisten = 'file'\npeers = ['a', 'b']\ncores = 1\ntimeout = 0.5\nlog_level = 'warn'")
-	t.Setenv("KESTREL_CONFIG", path)
-	t.Setenv("KESTREL_LISTEN", "variable")
-	t.Setenv("KESTREL_CORES", "2")
+	t.Setenv("KESTREL_NODE_CONFIG", path)
+	t.Setenv("KESTREL_NODE_LISTEN", "variable")
+	t.Setenv("KESTREL_NODE_CORES", "2")
+	t.Setenv("KESTREL_PEERS", "a user's variable")
 	got, err := parse("--cores=3")
 	want := settings{
 		DataDir: filepath.Join(filepath.Dir(path), "data"), Listen: "variable", Peers: []string{"a", "b"}, Cores: 3,

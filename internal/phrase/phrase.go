@@ -1,4 +1,5 @@
-// Package phrase writes numbers and lines as people read them.
+// Package phrase writes numbers and lines as people read them, and reads the
+// amounts that they type.
 package phrase
 
 import (
@@ -21,9 +22,6 @@ func Number[N int | uint32 | uint64](n N) string {
 	}
 	return fmt.Sprintf("%s,%03d", Number(n/1000), n%1000)
 }
-
-// Dollars writes "$2,400.05".
-func Dollars(cents uint64) string { return fmt.Sprintf("$%s.%02d", Number(cents/100), cents%100) }
 
 // Wrap breaks text at its spaces into lines of at most width bytes.
 func Wrap(text string, width int) (lines []string) {

@@ -14,7 +14,7 @@ import (
 
 const accounts = 40
 
-func key(i int) chain.Key { return chain.Key{1, byte(i)} }
+func key(i int) chain.Key { return chain.Key{2, byte(i)} }
 
 // bench is a ledger and its pool. Accounts 0 to 2 hold seats; a ticket is a label.
 type bench struct {

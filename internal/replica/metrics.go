@@ -115,6 +115,8 @@ func (m *metrics) watch(r *Replica) {
 	ofLedger("escrow_cents", "The money that backs Kestrel's balances.", func(l *ledger.Ledger) uint64 { return l.Totals().Escrow })
 	ofLedger("seats", "The seats that are taken.", func(l *ledger.Ledger) uint64 { return uint64(len(l.Seats())) })
 	ofLedger("claims", "The claims in the game being played.", func(l *ledger.Ledger) uint64 { return uint64(newOutlook(l).claims) })
+	ofLedger("payout_wait_blocks", "Blocks since the close of the oldest epoch that is still to be confirmed or paid.", longestWait)
+	ofLedger("payout_promise_blocks", "The wait within which promise 2 says that an epoch is paid.", func(l *ledger.Ledger) uint64 { return promise(l.Constants()) })
 	ofNode("gate_open", "1 once the boot gate has opened.", func(s consensus.Status) uint64 { return oneIf(s.Open) })
 	ofNode("leading", "1 while this replica leads.", func(s consensus.Status) uint64 { return oneIf(s.Leading) })
 	ofNode("term", "The Raft term.", func(s consensus.Status) uint64 { return s.Term })

@@ -36,50 +36,98 @@ func newOutlook(l *ledger.Ledger) outlook {
 	return o
 }
 
-// progress is how far a withdrawal has come. Its heights are 0 once it is settled.
+// progress is how far a withdrawal has come. Its heights are 0 once it is
+// settled, and expected is also 0 when there is no telling.
 type progress struct {
 	stage            api.Stage
 	rejection, why   string
 	expected, latest uint64
+	overdue          bool
 }
 
-func (o outlook) progress(e ledger.Epoch, settled archive.Settlement) progress {
+// usualPayoutBlocks is more than validators need to pay every page of an epoch.
+const usualPayoutBlocks = 10
+
+func (o outlook) progress(e ledger.Epoch, w archive.Withdrawal, settled archive.Settlement) progress {
 	if settled.Height > 0 {
 		return settledProgress(settled.Status)
 	}
-	next, window := o.head.Height+1, o.constants.Window
-	promise := window + o.constants.Bounds().DisputeBound
-	p := progress{stage: api.Stage_STAGE_SAVED, expected: o.confirmation() + 1, latest: e.ClosedAt + promise}
+	if e.ClosedAt == 0 {
+		return o.awaitingClose(e, w)
+	}
+	next := o.head.Height + 1
+	p := progress{stage: api.Stage_STAGE_SAVED, expected: o.confirmation() + 1, latest: e.ClosedAt + promise(o.constants)}
 	switch {
-	case e.ConfirmedAt > 0:
+	case e.ConfirmedAt > 0 && next <= e.ConfirmedAt+usualPayoutBlocks:
 		p.stage, p.expected = api.Stage_STAGE_CONFIRMED, next
 		p.why = fmt.Sprintf("Epoch %d is confirmed, and the payouts are being sent.", e.Number)
-	case e.ClosedAt == 0:
-		// An epoch stays open until the one before it is confirmed.
-		due := max(e.DueAt(o.constants), next)
-		p.expected = max(due, o.confirmation()) + 1 + window + 1
-		if p.latest = due + promise; o.inPlay.Number > 0 {
-			p.latest = max(due, o.inPlay.ClosedAt+promise) + promise
-		}
-		p.why = fmt.Sprintf("The request is saved, and waits for epoch %d to close.", e.Number)
-		if o.awaitsRecord && o.inPlay.Number == 0 && due == next {
-			p.why += fmt.Sprintf(" That is overdue, and comes once a validator has given the ledger the state after epoch %d. These times count from now.", e.Number-2)
-		}
+	case e.ConfirmedAt > 0:
+		p.stage, p.expected = api.Stage_STAGE_CONFIRMED, 0
+		p.why = fmt.Sprintf("Epoch %d is confirmed, but no validator has paid this page. Anyone can, with: kestrel pay-page %[1]d %d", e.Number, w.Page())
 	case o.claims == 0:
 		p.why = fmt.Sprintf("Epoch %d has closed, and waits for a validator's claim.", e.Number)
+		if next > e.ClosedAt+o.constants.AbsenceBudget+o.constants.CensorshipBudget || p.expected > p.latest {
+			p.expected = 0
+			p.why = fmt.Sprintf("No validator has claimed the result of epoch %d in the %d blocks since it closed, so none seems to be running.", e.Number, o.head.Height-e.ClosedAt)
+		}
 	case o.claims == 1:
 		p.stage = api.Stage_STAGE_CLAIMED
-		p.why = fmt.Sprintf("A validator has claimed the result of epoch %d. It is confirmed after %d ticks without a rival.", e.Number, window)
-	default:
-		p.stage = api.Stage_STAGE_DISPUTED
+		p.why = fmt.Sprintf("A validator has claimed the result of epoch %d. It is confirmed after %d ticks without a rival.", e.Number, o.constants.Window)
+		if p.expected > p.latest {
+			p.why += " The claim came too late for the promised time."
+		}
+	case next <= p.latest:
+		p.stage, p.expected = api.Stage_STAGE_DISPUTED, min(p.expected, p.latest)
 		p.why = fmt.Sprintf("Validators have made %d rival claims about epoch %d. You need do nothing: with one honest validator online, the true claim wins.", o.claims, e.Number)
+	default:
+		p.stage, p.expected = api.Stage_STAGE_DISPUTED, 0
+		p.why = fmt.Sprintf("The %d rival claims about epoch %d are still undecided, so no honest validator has kept within its budgets.", o.claims, e.Number)
 	}
-	if p.latest < next {
-		p.why += " It is overdue, so no honest validator has kept within its budgets."
-	} else {
-		p.expected = min(p.expected, p.latest)
+	if next > p.latest {
+		p.overdue, p.why = true, fmt.Sprintf("It is overdue: it was promised by block %d. %s", p.latest, p.why)
 	}
 	return p
+}
+
+// awaitingClose is the progress of a withdrawal in the open epoch, which stays
+// open until the one before it is confirmed.
+func (o outlook) awaitingClose(e ledger.Epoch, w archive.Withdrawal) progress {
+	next, promised := o.head.Height+1, promise(o.constants)
+	due := max(e.DueAt(o.constants), w.Height)
+	p := progress{
+		stage: api.Stage_STAGE_SAVED, why: fmt.Sprintf("The request is saved, and waits for epoch %d to close.", e.Number),
+		expected: max(due, next, o.confirmation()) + 1 + o.constants.Window + 1, latest: max(due, next) + promised,
+	}
+	if o.inPlay.Number == 0 {
+		if o.awaitsRecord && next > due {
+			p.overdue, p.expected = true, 0
+			p.why = fmt.Sprintf("It is overdue: epoch %d cannot close until a validator has given the ledger the state after epoch %d. "+
+				"The latest time counts from now.", e.Number, e.Number-2)
+		}
+		return p
+	}
+	decidedBy := o.inPlay.ClosedAt + promised
+	p.latest = max(due, decidedBy) + promised
+	if next > max(due, decidedBy) {
+		p.overdue, p.expected = true, 0
+		p.why = fmt.Sprintf("It is overdue: epoch %d cannot close until epoch %d is confirmed, which was promised by block %d. "+
+			"No honest validator has kept within its budgets.", e.Number, o.inPlay.Number, decidedBy)
+	}
+	return p
+}
+
+// promise is the most blocks that promise 2 allows from an epoch's close to its last payout.
+func promise(c chain.Constants) uint64 { return c.Window + c.Bounds().DisputeBound }
+
+// longestWait is how many blocks have passed since the close of the oldest epoch
+// that is still to be confirmed or paid, or 0 if there is none.
+func longestWait(l *ledger.Ledger) uint64 {
+	for n := uint64(1); n < l.OpenEpoch(); n++ {
+		if e, _ := l.Epoch(n); e.ConfirmedAt == 0 || e.PagesLeft > 0 {
+			return l.Height() - e.ClosedAt
+		}
+	}
+	return 0
 }
 
 // confirmation is when the game ends if every block to come is a tick for the
@@ -96,18 +144,11 @@ func (o outlook) confirmation() uint64 {
 }
 
 func settledProgress(status uint32) progress {
-	rejected := func(word, why string) progress {
-		return progress{stage: api.Stage_STAGE_REJECTED, rejection: word, why: "Kestrel rejected it: " + why + ". No money moved."}
-	}
-	switch status {
-	case abi.Accepted:
+	if status == abi.Accepted {
 		return progress{stage: api.Stage_STAGE_PAID, why: "The money is in the recipient's account on the ledger."}
-	case abi.Overdraft:
-		return rejected("overdraft", "the account held less than the amount")
-	case abi.Overflow:
-		return rejected("overflow", "the recipient would hold more than an account can")
 	}
-	return rejected("invalid", "it was not a valid request")
+	word, reason := api.Rejection(status)
+	return progress{stage: api.Stage_STAGE_REJECTED, rejection: word, why: "Kestrel rejected it: " + reason + ". No money moved."}
 }
 
 // estimate is the time of a block at or after the head.

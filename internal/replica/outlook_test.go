@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -20,6 +21,8 @@ func TestStagesAndForecasts(t *testing.T) {
 	}
 	short := at(1900, closed, 1, 99)
 	short.constants.EpochBlocks = 10
+	held := at(3600, ledger.Epoch{}, 0, 0)
+	held.awaitsRecord = true
 	shortPromise := 300 + short.constants.Bounds().DisputeBound
 
 	for _, tc := range []struct {
@@ -35,7 +38,17 @@ func TestStagesAndForecasts(t *testing.T) {
 		{at(1900, closed, 2, 50), closed, 0, "disputed", 2151, 2640},
 		{at(1900, closed, 2, 50), second, 0, "saved", 3902, 4440},
 		{short, second, 0, "saved", 2403, 1800 + 2*shortPromise},
-		{at(3000, closed, 0, 0), closed, 0, "saved", 3302, 2640},
+		{at(3000, closed, 0, 0), closed, 0, "saved overdue", 0, 2640},
+		{at(2010, closed, 0, 0), closed, 0, "saved", 0, 2640},
+		{at(2600, closed, 1, 0), closed, 0, "claimed", 2901, 2640},
+		{at(2639, closed, 2, 50), closed, 0, "disputed", 2640, 2640},
+		{at(2640, closed, 2, 50), closed, 0, "disputed overdue", 0, 2640},
+		{at(2640, closed, 1, 100), closed, 0, "claimed overdue", 2841, 2640},
+		{at(3599, closed, 0, 0), second, 0, "saved", 4202, 4440},
+		{at(3600, closed, 0, 0), second, 0, "saved overdue", 0, 4440},
+		{held, second, 0, "saved overdue", 0, 4441},
+		{at(2200, ledger.Epoch{}, 0, 0), confirmed, 0, "confirmed", 0, 2640},
+		{at(2640, ledger.Epoch{}, 0, 0), confirmed, 0, "confirmed overdue", 0, 2640},
 		{at(2101, ledger.Epoch{}, 0, 0), confirmed, 0, "confirmed", 2102, 2640},
 		{at(2102, ledger.Epoch{}, 0, 0), confirmed, abi.Accepted, "paid", 0, 0},
 		{at(2102, ledger.Epoch{}, 0, 0), confirmed, abi.Overdraft, "rejectedoverdraft", 0, 0},
@@ -44,8 +57,12 @@ func TestStagesAndForecasts(t *testing.T) {
 		if tc.status != 0 {
 			settled.Height = tc.now.head.Height
 		}
-		p := tc.now.progress(tc.epoch, settled)
-		if p.stage.Word()+p.rejection != tc.want || p.expected != tc.expected || p.latest != tc.latest {
+		p := tc.now.progress(tc.epoch, archive.Withdrawal{Height: tc.epoch.OpenedAt}, settled)
+		got := p.stage.Word() + p.rejection
+		if p.overdue && strings.HasPrefix(p.why, "It is overdue: ") {
+			got += " overdue"
+		}
+		if got != tc.want || p.expected != tc.expected || p.latest != tc.latest {
 			t.Errorf("epoch %d at block %d: got %+v, want %s, %d, %d", tc.epoch.Number, tc.now.head.Height, p, tc.want, tc.expected, tc.latest)
 		}
 	}

@@ -40,12 +40,18 @@ func (r *Replica) read(ctx context.Context, look func(*ledger.Ledger)) error {
 	return err
 }
 
-func parseHex[T ~[32]byte](field, text string) (T, error) {
-	var h chain.Hash
-	if h.UnmarshalText([]byte(text)) != nil {
-		return T{}, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("%s must be 64 hexadecimal digits", field))
+func parseID(field, text string) (id chain.MoveID, err error) {
+	if id.UnmarshalText([]byte(text)) != nil {
+		err = connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("%s must be 64 hexadecimal digits", field))
 	}
-	return T(h), nil
+	return id, err
+}
+
+func parseKey(address string) (key chain.Key, err error) {
+	if err = key.UnmarshalText([]byte(address)); err != nil {
+		err = connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("key is %w", err))
+	}
+	return key, err
 }
 
 // Replica implements api.LedgerHandler.
@@ -89,7 +95,7 @@ func (r *Replica) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 // Account implements api.LedgerHandler.
 func (r *Replica) Account(ctx context.Context, request *api.AccountRequest) (*api.AccountResponse, error) {
 	_, byIndex := request.By.(*api.AccountRequest_Index)
-	key, err := parseHex[chain.Key]("key", request.GetKey())
+	key, err := parseKey(request.GetKey())
 	if err != nil && !byIndex {
 		return nil, err
 	}

@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/kestrel-bridge/kestrel/api"
-	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/archive"
 	"github.com/kestrel-bridge/kestrel/internal/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/node"
@@ -26,7 +25,7 @@ const (
 
 // Withdrawal implements api.LedgerHandler.
 func (r *Replica) Withdrawal(ctx context.Context, request *api.WithdrawalRequest) (*api.WithdrawalResponse, error) {
-	id, err := parseHex[chain.MoveID]("id", request.Id)
+	id, err := parseID("id", request.Id)
 	if err != nil {
 		return nil, err
 	}
@@ -44,7 +43,7 @@ func (r *Replica) Withdrawal(ctx context.Context, request *api.WithdrawalRequest
 
 // Withdrawals implements api.LedgerHandler.
 func (r *Replica) Withdrawals(ctx context.Context, request *api.WithdrawalsRequest) (*api.WithdrawalsResponse, error) {
-	key, err := parseHex[chain.Key]("key", request.Key)
+	key, err := parseKey(request.Key)
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +86,7 @@ func (r *Replica) startOfList(now outlook, before string) (archive.Serial, error
 	if before == "" {
 		return archive.Serial{Epoch: now.open.Number, Number: now.open.Withdrawals}, nil
 	}
-	id, err := parseHex[chain.MoveID]("before", before)
+	id, err := parseID("before", before)
 	if err != nil {
 		return archive.Serial{}, err
 	}
@@ -109,7 +108,7 @@ func (r *Replica) describeWithdrawal(now outlook, w archive.Withdrawal) (*api.Wi
 		settled = archive.Settlement{}
 	}
 	e := r.epochAsOf(now, w.Epoch)
-	p := now.progress(e, settled)
+	p := now.progress(e, w, settled)
 	moment := func(height uint64) *api.Moment {
 		if height == 0 {
 			return nil
@@ -123,7 +122,7 @@ func (r *Replica) describeWithdrawal(now outlook, w archive.Withdrawal) (*api.Wi
 	described := &api.Withdrawal{
 		Id: w.ID.String(), Sender: w.Sender.String(), To: w.To.String(), Amount: w.Amount,
 		Epoch: w.Epoch, Number: w.Number, Page: w.Page(),
-		Stage: p.stage, Rejection: p.rejection, Why: p.why,
+		Stage: p.stage, Rejection: p.rejection, Why: p.why, Overdue: p.overdue,
 		Saved: moment(w.Height), Closed: moment(e.ClosedAt), Confirmed: moment(e.ConfirmedAt), Settled: moment(settled.Height),
 		Expected: moment(p.expected), Latest: moment(p.latest),
 	}

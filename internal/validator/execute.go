@@ -118,12 +118,9 @@ func (s *session) feed(ctx context.Context, epoch uint64, h *history.History) (*
 		inboxes, changed := s.inboxes.Get()
 		in := inboxes.of(epoch)
 		if in.count > fed {
-			messages, ok := in.from(fed)
-			if !ok {
-				var err error
-				if messages, err = readInbox(ctx, s.Ledger, epoch, fed, in.count); err != nil {
-					return nil, err
-				}
+			messages, err := in.read(ctx, s.Ledger, fed)
+			if err != nil {
+				return nil, err
 			}
 			h.Append(messages)
 			fed = in.count
@@ -138,4 +135,13 @@ func (s *session) feed(ctx context.Context, epoch uint64, h *history.History) (*
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// read returns the messages from the first'th on, and asks the ledger for them
+// unless they all came in the newest block.
+func (in inbox) read(ctx context.Context, l Ledger, first uint32) ([]chain.Hash, error) {
+	if messages, ok := in.from(first); ok {
+		return messages, nil
+	}
+	return readInbox(ctx, l, in.epoch, first, in.count)
 }

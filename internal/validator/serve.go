@@ -2,7 +2,6 @@ package validator
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/http"
@@ -13,6 +12,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/machine"
 	"github.com/kestrel-bridge/kestrel/internal/node"
 )
 
@@ -88,9 +88,7 @@ func (s *service) Balance(ctx context.Context, r *api.BalanceRequest) (*api.Bala
 	if err != nil {
 		return nil, err
 	}
-	var word [8]byte
-	w.state.Read(abi.Balances+8*uint64(r.Account), word[:])
-	return &api.BalanceResponse{Balance: binary.LittleEndian.Uint64(word[:]), Epoch: w.confirmed}, nil
+	return &api.BalanceResponse{Balance: machine.Balance(w.state, r.Account), Epoch: w.confirmed}, nil
 }
 
 func (s *service) Page(ctx context.Context, r *api.PageRequest) (*api.PageResponse, error) {

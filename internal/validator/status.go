@@ -26,6 +26,7 @@ type view struct {
 
 	state    *machine.State // after the confirmed epoch, or nil
 	outboxes map[uint64]outbox
+	inboxes  inboxes
 
 	span *chain.Hash // of the true history, if it is known
 	standing
@@ -37,7 +38,8 @@ func (s *session) publish() {
 	m := s.mirror
 	w := view{
 		height: m.height, epoch: m.confirmed() + 1, confirmed: m.confirmed(), heard: s.heard, diverged: s.diverged,
-		state: s.state, outboxes: maps.Clone(s.outboxes), workload: s.flights.workload(s.agenda.Unanswered()), standing: standing{leads: true},
+		inboxes: m.inboxes,
+		state:   s.state, outboxes: maps.Clone(s.outboxes), workload: s.flights.workload(s.agenda.Unanswered()), standing: standing{leads: true},
 	}
 	switch {
 	case s.truth != nil:

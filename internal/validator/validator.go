@@ -11,7 +11,8 @@
 // The decisions are pure: mirror.go, flights.go and package strategy.
 // One loop drives them (session.go). Beside it run the execution of epochs
 // (execute.go), the working out and sending of moves (moves.go), the writing of
-// states (store.go), their upload to the replicas (supply.go), and the API (serve.go).
+// states (store.go), their upload to the replicas (supply.go), the API (serve.go),
+// and the verdicts that users ask for (verdicts.go).
 package validator
 
 import (
@@ -20,6 +21,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -57,6 +59,8 @@ type Validator struct {
 	started time.Time
 	store   *store
 
+	verdicts verdicts
+
 	view     latest.Value[view]
 	progress latest.Value[func() float64]
 	alarm    latest.Value[string]
@@ -75,7 +79,9 @@ type Validator struct {
 
 // New returns a validator that has yet to run.
 func New(o Options) *Validator {
-	return &Validator{Options: o, chain: o.Genesis.ID(), started: time.Now(), store: newStore(disk(o.DataDir), o.Log)}
+	v := &Validator{Options: o, chain: o.Genesis.ID(), started: time.Now(), store: newStore(disk(o.DataDir), o.Log)}
+	v.verdicts.v, v.verdicts.files = v, verdictFiles{filepath.Join(o.DataDir, "verdicts"), v.chain}
+	return v
 }
 
 // Run validates until ctx ends, and then returns nil. It gives up only if going
@@ -84,6 +90,7 @@ func New(o Options) *Validator {
 func (v *Validator) Run(ctx context.Context) error {
 	defer v.store.start()()
 	defer v.startSupplying(ctx)()
+	defer v.verdicts.start(ctx)()
 	for {
 		err := v.runSession(ctx)
 		unprovable, isUnprovable := errors.AsType[*UnprovableError](err)

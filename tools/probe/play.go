@@ -17,6 +17,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/btcsuite/btcd/btcutil/bech32"
 )
 
 // The first byte of each move.
@@ -271,5 +273,7 @@ func newKey() ed25519.PrivateKey {
 func public(key ed25519.PrivateKey) []byte { return key.Public().(ed25519.PublicKey) }
 
 func byKey(key ed25519.PrivateKey) map[string]any {
-	return map[string]any{"key": hex.EncodeToString(public(key))}
+	groups, _ := bech32.ConvertBits(public(key), 8, 5, true) // these fail only for wrong widths
+	address, _ := bech32.EncodeM("kes", append([]byte{0}, groups...))
+	return map[string]any{"key": address}
 }

@@ -1,0 +1,32 @@
+package main
+
+import (
+	"errors"
+	"reflect"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/kestrel-bridge/kestrel/internal/phrase"
+)
+
+// moneyTypes read decimal dollars into a uint64 of cents. A field of the type
+// "dollars" may be zero. One of the type "amount" may not, so that a command
+// can never take a 0 for an amount that was left out.
+func moneyTypes() []kong.Option {
+	return []kong.Option{kong.NamedMapper("dollars", dollars{zero: true}), kong.NamedMapper("amount", dollars{})}
+}
+
+type dollars struct{ zero bool }
+
+func (d dollars) Decode(ctx *kong.DecodeContext, target reflect.Value) error {
+	var text string
+	if err := ctx.Scan.PopValueInto("dollars", &text); err != nil {
+		return err
+	}
+	cents, err := phrase.ParseDollars(text)
+	if err == nil && cents == 0 && !d.zero {
+		err = errors.New("the least amount is 0.01")
+	}
+	target.SetUint(cents)
+	return err
+}

@@ -1,0 +1,51 @@
+package replica
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/archive"
+	"github.com/kestrel-bridge/kestrel/internal/ledger"
+)
+
+// Move implements api.LedgerHandler.
+func (r *Replica) Move(ctx context.Context, request *api.MoveRequest) (*api.MoveResponse, error) {
+	id, err := parseID("id", request.Id)
+	if err != nil {
+		return nil, err
+	}
+	var now outlook
+	if err := r.read(ctx, func(l *ledger.Ledger) { now = newOutlook(l) }); err != nil {
+		return nil, err
+	}
+	answer := &api.MoveResponse{Height: now.head.Height}
+	m, ok, err := r.state.archive.Move(id)
+	if ok && m.Height <= now.head.Height {
+		answer.Move, err = r.describeMove(now, m)
+	}
+	return answer, err
+}
+
+func (r *Replica) describeMove(now outlook, m archive.Move) (*api.Move, error) {
+	at, err := r.state.archive.Time(m.Height)
+	if err != nil {
+		return nil, err
+	}
+	described := &api.Move{
+		Id: m.ID.String(), Kind: m.Kind.String(), Sender: m.Sender.String(), Amount: m.Amount,
+		Saved: &api.Moment{Height: m.Height, Time: timestamppb.New(at)},
+	}
+	if m.To != (chain.Key{}) {
+		described.To = m.To.String()
+	}
+	if m.Kind.Message() {
+		described.Message = &api.MessageID{Chain: r.chain.String(), Epoch: m.Epoch, Number: m.Message}
+	}
+	if w, ok := m.Withdrawal(); ok {
+		described.Withdrawal, err = r.describeWithdrawal(now, w)
+	}
+	return described, err
+}
