@@ -8,7 +8,6 @@ import (
 
 type balanceCmd struct {
 	Account *chain.Key `arg:"" optional:"" help:"Whose, if not your own."`
-	watcherFlag
 	walletFlags
 }
 
@@ -21,6 +20,5 @@ func (c *balanceCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	w.Watchers = c.Watchers
 	return w.Balance(ctx, key)
 }

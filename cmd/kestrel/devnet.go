@@ -67,6 +67,9 @@ func (c *devnetCmd) announce(devnet *cluster.Cluster) error {
 	}
 	replicas, validators := cluster.Addrs(devnet.Replicas), cluster.Addrs(devnet.Validators)
 	explorer, key := client.URL(replicas[0]), filepath.Join(c.Dir, cluster.TreasuryKey)
+	if len(validators) > 0 {
+		explorer = client.URL(validators[0]) // which also knows Kestrel's balances and verdicts
+	}
 	if c.JSON {
 		return printJSON(map[string]any{"chain": g.ID(), "replicas": replicas, "validators": validators, "explorer": explorer, "key": key})
 	}

@@ -29,14 +29,26 @@ func (c *machineRunCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("%s: %w", c.File, err)
 	}
 	if c.JSON {
-		return printJSON(r)
+		err = printJSON(r)
+	} else {
+		c.print(r)
 	}
-	fmt.Printf("halted after %d steps, at %#x: %s\n", r.Steps, r.PC, r.HaltedAt)
+	if r.Fault != "" {
+		return fmt.Errorf("%s: fault at %#x: %s", c.File, r.PC, r.Fault)
+	}
+	return err
+}
+
+func (c *machineRunCmd) print(r bare.Report) {
+	ending := "halted"
+	if r.Fault != "" {
+		ending = "faulted"
+	}
+	fmt.Printf("%s after %d steps, at %#x: %s\n", ending, r.Steps, r.PC, r.HaltedAt)
 	for i, value := range r.Registers {
 		fmt.Printf("x%-2d %016x%s", i, value, []string{"   ", "   ", "   ", "\n"}[i%4])
 	}
 	if c.ProveAll {
 		fmt.Printf("the judge accepted all %d leaves\n", r.Proved)
 	}
-	return nil
 }

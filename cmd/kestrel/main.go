@@ -23,7 +23,7 @@ type commands struct {
 	Deposit  depositCmd  `cmd:"" help:"Move money from the ledger into Kestrel."`
 	Transfer transferCmd `cmd:"" help:"Pay someone within Kestrel."`
 	Withdraw withdrawCmd `cmd:"" help:"Move money from Kestrel to the ledger."`
-	Status   statusCmd   `cmd:"" help:"Show the chain, a withdrawal, or an account's withdrawals."`
+	Status   statusCmd   `cmd:"" help:"Show the chain, a move, or an account's withdrawals."`
 	Bond     bondCmd     `cmd:"" help:"Stake money, and so take a validator's seat."`
 	Unbond   unbondCmd   `cmd:"" help:"Take stake back."`
 	PayPage  payPageCmd  `cmd:"" help:"Pay a page of withdrawals by hand, if no validator has."`

@@ -5,7 +5,6 @@ import "context"
 type payPageCmd struct {
 	Epoch uint64 `arg:"" help:"A confirmed epoch."`
 	Page  uint32 `arg:"" help:"A page of its outbox; kestrel status says which holds a withdrawal."`
-	watcherFlag
 	signFlags
 }
 
@@ -14,6 +13,5 @@ func (c *payPageCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	w.Watchers = c.Watchers
 	return w.PayPage(ctx, c.Epoch, c.Page)
 }

@@ -7,8 +7,8 @@ import (
 )
 
 type statusCmd struct {
-	ID      *chain.MoveID `arg:"" optional:"" help:"A withdrawal's id. Without it, or a flag below, the chain is shown."`
-	Wait    bool          `help:"Show each stage of the withdrawal until it is paid or rejected."`
+	ID      *chain.MoveID `arg:"" optional:"" help:"The id of any move. Without it, or a flag below, the chain is shown."`
+	Wait    bool          `help:"Follow it to its end: a withdrawal until it is paid or rejected, another message until its epoch is confirmed."`
 	Account *chain.Key    `xor:"list" help:"List the withdrawals of this account."`
 	Mine    bool          `xor:"list" help:"List your own withdrawals."`
 	walletFlags

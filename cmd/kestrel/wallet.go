@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"time"
@@ -13,6 +14,7 @@ import (
 // walletFlags are shared by the users' commands.
 type walletFlags struct {
 	Replicas []string      `default:"127.0.0.1:7401" placeholder:"ADDR" help:"The ledger's replicas; any of them will do."`
+	Watchers []string      `placeholder:"ADDR" help:"Validators or watchers, which know Kestrel's balances and what it made of a move."`
 	Key      string        `type:"path" placeholder:"FILE" help:"Your key file."`
 	Timeout  time.Duration `default:"30s" help:"How long to try for an answer."`
 	caFlag
@@ -22,18 +24,18 @@ type walletFlags struct {
 // signFlags are for the commands that make a move.
 type signFlags struct {
 	walletFlags
-	Print bool `help:"Print the signed request, as a body for curl, and do not send it."`
-}
-
-type watcherFlag struct {
-	Watchers []string `placeholder:"ADDR" help:"Validators or watchers, which know Kestrel's state."`
+	Print     bool   `help:"Print the signed request, as a body for curl, and do not send it."`
+	SignedDir string `type:"path" placeholder:"DIR" help:"Where to keep a move until its fate is known. By default, beside the key file."`
 }
 
 var errNoKey = errors.New("name your key file with --key or KESTREL_KEY; kestrel key new makes one")
 
 func (f walletFlags) reader() (*wallet.Wallet, error) {
 	c, trust, err := f.dial(f.Replicas)
-	return &wallet.Wallet{Ledger: c, Dialling: []client.Option{trust}, Timeout: f.Timeout, Out: os.Stdout, JSON: f.JSON}, err
+	return &wallet.Wallet{
+		Ledger: c, Watchers: f.Watchers, Dialling: []client.Option{trust}, Timeout: f.Timeout,
+		Out: os.Stdout, Notes: f.narration(), JSON: f.JSON,
+	}, err
 }
 
 func (f signFlags) signer() (*wallet.Wallet, error) {
@@ -44,7 +46,7 @@ func (f signFlags) signer() (*wallet.Wallet, error) {
 	if err != nil {
 		return nil, err
 	}
-	w.PrintOnly = f.Print
+	w.PrintOnly, w.SignedDir = f.Print, cmp.Or(f.SignedDir, f.Key+".signed")
 	w.Secret, err = client.ReadKey(f.Key)
 	return w, err
 }

@@ -5,7 +5,6 @@ package bare
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/bits"
@@ -31,12 +30,14 @@ type Report struct {
 	Steps     uint64      `json:"steps"`     // not counting the instruction that halted
 	Registers [32]uint64  `json:"registers"` // x0 to x31
 	PC        uint64      `json:"pc"`
-	HaltedAt  string      `json:"halted_at"` // the instruction at the pc
+	HaltedAt  string      `json:"halted_at"`       // the instruction at the pc
+	Fault     string      `json:"fault,omitempty"` // why it stopped, unless that was an ebreak or an ecall
 	Root      merkle.Hash `json:"root"`
 	Proved    uint64      `json:"proved"` // leaves that the judge accepted
 }
 
-// Run runs the program in an ELF file until it halts.
+// Run runs the program in an ELF file until it halts. A fault is not an error,
+// since the machine halts there too; the report says what it was.
 func Run(ctx context.Context, file []byte, options Options) (Report, error) {
 	start, program, err := machine.Load(file)
 	if err != nil {
@@ -54,10 +55,9 @@ func Run(ctx context.Context, file []byte, options Options) (Report, error) {
 		return Report{}, fmt.Errorf("%w after %d steps, and is at %#x; end it with ebreak", ErrNoHalt, steps, report.PC)
 	}
 	if program.IsCode(report.PC) {
-		var word [4]byte
-		end.Read(report.PC, word[:])
-		report.HaltedAt = disasm.Instruction(report.PC, binary.LittleEndian.Uint32(word[:]))
+		report.HaltedAt = disasm.Instruction(report.PC, instructionAt(end, report.PC))
 	}
+	report.Fault = fault(end, registers, program)
 	if options.ProveAll {
 		// The shortest history that holds the halt.
 		epoch.Bits = trace.FrameBits + bits.Len64(steps/trace.FrameSteps)

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/attack"
+	"github.com/kestrel-bridge/kestrel/internal/bare"
 	"github.com/kestrel-bridge/kestrel/internal/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/load"
 	"github.com/kestrel-bridge/kestrel/internal/seat"
@@ -38,7 +39,7 @@ type Plan struct {
 	Attack   attack.Plan
 }
 
-// Init draws keys for a treasury and for the layout's validators, founds the
+// Init tries the guest, draws keys for a treasury and for the layout's validators, founds the
 // chain, and writes its cluster in dir.
 func Init(dir string, p Plan, l Layout) (chain.ID, error) {
 	if err := l.complete(); err != nil {
@@ -50,6 +51,9 @@ func Init(dir string, p Plan, l Layout) (chain.ID, error) {
 	authority, err := l.Certify()
 	if err != nil {
 		return chain.ID{}, err
+	}
+	if err := bare.TryGuest(p.Guest); err != nil {
+		return chain.ID{}, fmt.Errorf("no chain was founded, since this guest would lose its users' money: %w", err)
 	}
 	treasury := newKey()
 	f := Founding{Name: p.Name, Constants: p.Constants, Guest: p.Guest, Authority: authority}

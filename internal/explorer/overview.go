@@ -93,29 +93,49 @@ func sumSeats(seats []*api.Seat) *bonds {
 	return b
 }
 
-// found is the answer to a search: a withdrawal, an account, or neither.
+// found is the answer to a search: a move, an account, or neither.
 type found struct {
-	Withdrawal  message `json:"withdrawal"`
+	Move    message `json:"move"`
+	Verdict message `json:"verdict"` // on it, if a watcher serves the page and knows
+
 	Account     message `json:"account"`
 	Withdrawals message `json:"withdrawals"` // the account's last
 	InKestrel   message `json:"in_kestrel"`  // its balance, if a watcher serves the page
+
+	UnsavedAt uint64 `json:"unsaved_at,omitempty,string"` // no block up to this one holds a move with that id
+	Mistake   string `json:"mistake,omitempty"`           // why the query is not an address
 }
 
-// search looks for a withdrawal's id, an account's key or an account's index.
+// search looks for a move's id, an account's address or an account's index.
 func (e *Explorer) search(ctx context.Context, query string) (found, error) {
 	query = strings.TrimPrefix(strings.ToLower(strings.TrimSpace(query)), "0x")
-	var h chain.Hash
-	if h.UnmarshalText([]byte(query)) == nil {
-		w, err := e.Ledger.Withdrawal(ctx, chain.MoveID(h))
-		if err != nil || w.Withdrawal != nil {
-			return found{Withdrawal: message{w.GetWithdrawal()}}, err
-		}
-		return e.account(ctx, func() (*api.AccountResponse, error) { return e.Ledger.Account(ctx, chain.Key(h)) })
+	var id chain.MoveID
+	if id.UnmarshalText([]byte(query)) == nil {
+		return e.move(ctx, id)
 	}
 	if index, err := strconv.ParseUint(query, 10, 32); err == nil {
 		return e.account(ctx, func() (*api.AccountResponse, error) { return e.Ledger.AccountAt(ctx, chain.Account(index)) })
 	}
-	return found{}, nil
+	var key chain.Key
+	if mistake := key.UnmarshalText([]byte(query)); mistake != nil {
+		return found{Mistake: mistake.Error()}, nil
+	}
+	return e.account(ctx, func() (*api.AccountResponse, error) { return e.Ledger.Account(ctx, key) })
+}
+
+func (e *Explorer) move(ctx context.Context, id chain.MoveID) (found, error) {
+	answer, err := e.Ledger.Move(ctx, id)
+	if answer.GetMove() == nil {
+		return found{UnsavedAt: answer.GetHeight()}, err
+	}
+	f := found{Move: message{answer.Move}}
+	if m := answer.Move.Message; m != nil && e.Watcher != nil {
+		// The page asks again each second, so no desk need wait for a verdict.
+		brief, cancel := context.WithTimeout(ctx, patience/4)
+		defer cancel()
+		f.Verdict = orNull(e.Watcher.Verdict(brief, m))
+	}
+	return f, nil
 }
 
 func (e *Explorer) account(ctx context.Context, read func() (*api.AccountResponse, error)) (found, error) {

@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/phrase"
 )
 
 type balance struct {
@@ -30,9 +31,9 @@ func (w *Wallet) Balance(ctx context.Context, key chain.Key) error {
 	}
 	a := answer.Account
 	b := balance{Key: key, Height: answer.Height, Ledger: a.Balance, Stake: a.Seat.GetStake(), Locked: a.Seat.GetLocked()}
-	text := fmt.Sprintf("Account  %s\nLedger   %d cents, at block %d\n", key, b.Ledger, b.Height)
+	text := fmt.Sprintf("Account  %s\nLedger   %s, at block %d\n", key, phrase.Dollars(b.Ledger), b.Height)
 	if b.Stake > 0 {
-		text += fmt.Sprintf("Stake    %d cents, of which claims lock %d\n", b.Stake, b.Locked)
+		text += fmt.Sprintf("Stake    %s, of which claims lock %s\n", phrase.Dollars(b.Stake), phrase.Dollars(b.Locked))
 	}
 	inKestrel, err := askWatchers(ctx, w, func(ctx context.Context, watcher *client.Watcher) (*api.BalanceResponse, error) {
 		return watcher.Balance(ctx, chain.Account(a.Index))
@@ -44,11 +45,11 @@ func (w *Wallet) Balance(ctx context.Context, key chain.Key) error {
 		return err
 	}
 	b.Kestrel, b.Epoch = &inKestrel.Balance, &inKestrel.Epoch
-	since := "at genesis; no epoch is confirmed yet"
+	since := "at genesis, since no epoch is confirmed yet"
 	if inKestrel.Epoch > 0 {
 		since = fmt.Sprintf("after epoch %d, the last confirmed", inKestrel.Epoch)
 	}
-	return w.report(b, text+fmt.Sprintf("Kestrel  %d cents, %s\n", inKestrel.Balance, since))
+	return w.report(b, text+fmt.Sprintf("Kestrel  %s, %s; later moves are not counted\n", phrase.Dollars(inKestrel.Balance), since))
 }
 
 // Chain reports how the chain stands.
@@ -69,7 +70,7 @@ func (w *Wallet) Chain(ctx context.Context) error {
 	if len(s.UnpaidEpochs) > 0 {
 		fmt.Fprintf(&text, "; pages are still to be paid in %v", s.UnpaidEpochs)
 	}
-	fmt.Fprintf(&text, "\nEscrow   %d cents, for %d accounts\n", s.Escrow, s.Accounts)
+	fmt.Fprintf(&text, "\nEscrow   %s, for %d accounts\n", phrase.Dollars(s.Escrow), s.Accounts)
 	fmt.Fprintf(&text, "Promise  paid within %d + %d blocks of an epoch's close, if one honest validator keeps within its budgets\n",
 		s.Constants.Window, s.DisputeBound)
 	return w.report(s, text.String())
@@ -85,7 +86,11 @@ func (w *Wallet) Withdrawals(ctx context.Context, key chain.Key) error {
 	}
 	var text strings.Builder
 	for _, d := range answer.Withdrawals {
-		fmt.Fprintf(&text, "%s  epoch %d  %d cents  %s\n", d.Id, d.Epoch, d.Amount, strings.TrimSpace(d.Stage.Word()+" "+d.Rejection))
+		standing := strings.TrimSpace(d.Stage.Word() + " " + d.Rejection)
+		if d.Overdue {
+			standing += ", overdue"
+		}
+		fmt.Fprintf(&text, "%s  epoch %d  %s  %s\n", d.Id, d.Epoch, phrase.Dollars(d.Amount), standing)
 	}
 	if answer.More {
 		text.WriteString("There are older ones, which the API's Withdrawals lists.\n")

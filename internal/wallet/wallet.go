@@ -1,6 +1,6 @@
-// Package wallet is what the users' commands do and print. It adds nothing to
-// package client but words: each method makes a few calls, and reports them in
-// sentences or as JSON, one value to a line.
+// Package wallet is what the users' commands do and print. Each method makes a
+// few calls, and reports them in sentences or as JSON, one value to a line. The
+// only state that it keeps is the moves whose fate is not yet known (signed.go).
 package wallet
 
 import (
@@ -26,61 +26,21 @@ type Wallet struct {
 	Watchers []string
 	Dialling []client.Option    // for the watchers
 	Secret   ed25519.PrivateKey // nil if it only reads
+	// SignedDir keeps each move that is signed, until its fate is known.
+	SignedDir string
 	// Timeout bounds each call, but not the wait for a payout.
 	Timeout time.Duration
 
-	Out  io.Writer
-	JSON bool
+	Out io.Writer
+	// Notes takes the sentences that must be seen even beside JSON.
+	Notes io.Writer
+	JSON  bool
 	// PrintOnly prints each signed request, as the body for curl, and sends none.
 	PrintOnly bool
 }
 
 // Key is the wallet's own account.
 func (w *Wallet) Key() chain.Key { return chain.KeyOf(w.Secret) }
-
-// Send makes a move. A refusal is reported, and is also the error.
-func (w *Wallet) Send(ctx context.Context, move chain.Move) error {
-	receipt, err := w.deliver(ctx, move)
-	if err != nil || w.PrintOnly {
-		return err
-	}
-	return w.reportSaved(move.Kind(), receipt)
-}
-
-func (w *Wallet) reportSaved(kind chain.Kind, receipt chain.Receipt) error {
-	text := fmt.Sprintf("Saved in block %d, with id %s.\n", receipt.Height, receipt.ID)
-	if kind == chain.KindDeposit || kind == chain.KindTransfer {
-		text += "It shows in Kestrel's balances once its epoch is confirmed.\n"
-	}
-	return w.report(receipt, text)
-}
-
-func (w *Wallet) deliver(ctx context.Context, move chain.Move) (chain.Receipt, error) {
-	ctx, cancel := context.WithTimeout(ctx, w.Timeout)
-	defer cancel()
-	envelope, err := w.Ledger.Sign(ctx, w.Secret, move)
-	if err != nil {
-		return chain.Receipt{}, fmt.Errorf("nothing was sent: %w", explain(err))
-	}
-	request, err := encode(&api.SubmitRequest{Envelope: envelope.Encode()})
-	if err != nil {
-		return chain.Receipt{}, err
-	}
-	if w.PrintOnly {
-		_, err := fmt.Fprintf(w.Out, "%s\n", request)
-		return chain.Receipt{}, err
-	}
-	receipt, err := w.Ledger.Deliver(ctx, envelope)
-	if _, refused := errors.AsType[chain.Reason](err); refused {
-		return receipt, errors.Join(fmt.Errorf("refused as %w", err), w.report(receipt, ""))
-	} else if err != nil {
-		return receipt, fmt.Errorf("move %s may or may not be saved: %w\n"+
-			"Running the command again would make a second move. To ask about this one, submit it again as docs/api.md shows:\n%s",
-			receipt.ID, err, request)
-	}
-	receipt.Reason = chain.OK // even if it was a retry that learnt of it
-	return receipt, nil
-}
 
 // Bond stakes an amount; 0 means one bond.
 func (w *Wallet) Bond(ctx context.Context, amount uint64) error {
@@ -169,6 +129,8 @@ func (w *Wallet) report(value any, text string) error {
 	_, err := io.WriteString(w.Out, text)
 	return err
 }
+
+func (w *Wallet) note(format string, args ...any) { fmt.Fprintf(w.Notes, format+"\n", args...) }
 
 // encode writes the API's messages as the API does, and without spaces.
 func encode(value any) ([]byte, error) {

@@ -75,7 +75,7 @@ export function clock(text) {
   return time.toLocaleString([], { dateStyle: today ? undefined : 'medium', timeStyle: 'medium' });
 }
 
-export const findLink = hex => h('a.hex', { href: `#/find/${encodeURIComponent(hex)}`, title: hex }, hex.slice(0, 8) + '…');
+export const findLink = address => h('a.hex', { href: `#/find/${encodeURIComponent(address)}`, title: address }, `${address.slice(0, 10)}…${address.slice(-6)}`);
 export const lead = (headline, story) => h('section.lead', h('h1', headline), story && h('p', story));
 export const card = (title, ...children) => h('section.card', h('h2', title), ...children);
 export const tag = (tone, word) => h(`span.tag.${tone}`, word);

@@ -1,6 +1,6 @@
-// What a search finds: a withdrawal and its timeline, or an account.
+// What a search finds: a withdrawal and its timeline, another move, or an account.
 
-import { card, clock, count, dollars, facts, findLink, h, lead, number, span, tag } from './dom.js';
+import { capital, card, clock, count, dollars, facts, findLink, h, lead, number, span, tag } from './dom.js';
 
 const TONES = { saved: 'live', claimed: 'live', disputed: 'warn', confirmed: 'good', paid: 'good', rejected: 'bad' };
 const stageOf = w => w.stage.replace('STAGE_', '').toLowerCase();
@@ -8,27 +8,67 @@ const stageOf = w => w.stage.replace('STAGE_', '').toLowerCase();
 export async function findPage({ ask, overview, argument }) {
   const query = new URLSearchParams('q=' + argument).get('q');
   const found = await ask('search', { q: query });
-  if (found.withdrawal) return withdrawal(found.withdrawal, overview.status);
+  if (found.move?.withdrawal) return withdrawal(found.move.withdrawal, found.verdict, overview.status);
+  if (found.move) return move(found.move, found.verdict, overview.watcher);
   if (found.account) return account(found);
+  if (found.unsaved_at) return unsaved(query, found.unsaved_at);
   return [
-    lead('Nothing was found.', ['No withdrawal or account is called ', h('span.hex', query), '.']),
-    h('p.note', 'A withdrawal’s id and an account’s key are each 64 hexadecimal digits; an account’s number works too. ' +
-      'A request shows here as soon as it is saved in a block. If yours does not, it is safe to send the same one again.'),
+    lead('Nothing was found.', ['No move or account is called ', h('span.hex', query), '.']),
+    h('p.note', found.mistake && `That is ${found.mistake}. `, 'A move’s id is 64 hexadecimal digits. An account is found by its address or its number.'),
   ];
 }
 
-function withdrawal(w, status) {
-  const stage = stageOf(w), amount = dollars(w.amount);
+// An id does not tell when its move expires, so the page cannot know that it never will be saved.
+function unsaved(id, height) {
+  return [
+    lead('No block holds this move yet.', ['Up to block ', number(height), ', no move has the id ', h('span.hex', id), '.']),
+    h('p.note', 'It may still be saved, until the expiry that was signed with it, so signing another could pay twice. ' +
+      'If you sent it with the kestrel command, run the same command again: that sends the same move, and signs a new one only after the expiry.'),
+  ];
+}
+
+const NOUNS = { pay: 'payment', withdraw: 'withdrawal', pay_page: 'payout of a page', prove: 'proof', bisect: 'bisection' };
+
+function verdictTag(verdict) {
+  const word = verdict.accepted ? 'accepted' : `rejected: ${verdict.rejection}`;
+  return tag(!verdict.accepted ? 'bad' : verdict.confirmed ? 'good' : 'live', verdict.confirmed ? word : `${word} (unconfirmed)`);
+}
+
+function move(m, verdict, watcher) {
+  const noun = NOUNS[m.kind] ?? m.kind, what = m.amount > 0 ? `${noun} of ${dollars(m.amount)}` : noun;
+  const unknown = 'Kestrel may yet have rejected it, as it does an overdraft. ' +
+    (watcher ? 'This node does not have the verdict now; another watcher may.' : 'The ledger does not know: look it up on the page of a validator or watcher.');
+  return [
+    !m.message ? lead(`This ${what} is done.`, 'It is in a committed block, and so is final.')
+      : verdict ? lead(`This ${what} was ${verdict.accepted ? 'accepted' : 'rejected'}.`, verdict.why)
+        : lead(`This ${what} is saved.`, unknown),
+    card(capital(noun), facts([
+      ['Saved', `${clock(m.saved.time)} · block ${number(m.saved.height)}`],
+      verdict && ['Kestrel’s verdict', verdictTag(verdict)],
+      ['From', findLink(m.sender)],
+      m.to && ['To', findLink(m.to)],
+      m.message && ['Epoch', h('a', { href: `#/epoch/${m.message.epoch}` }, `Epoch ${number(m.message.epoch)}`)],
+    ]), h('p.note', 'Its id is ', h('span.hex', m.id))),
+  ];
+}
+
+function withdrawal(w, verdict, status) {
+  const stage = stageOf(w), amount = dollars(w.amount), doomed = !w.settled && verdict && !verdict.accepted;
   const headline = stage === 'paid' ? `${amount} was paid.`
     : stage === 'rejected' ? `${amount} was not paid.`
-      : status && w.expected.height > Number(status.height) ? `${amount} should arrive in ${span(w.expected.height - status.height, status)}.`
-        : `${amount} is on its way.`;
+      : doomed ? `${amount} will not be paid.`
+        : w.overdue ? `${amount} is overdue.`
+          : !w.expected ? `${amount} is held up.`
+            : status && w.expected.height > Number(status.height) ? `${amount} should arrive in ${span(w.expected.height - status.height, status)}.`
+              : `${amount} is on its way.`;
   return [
-    lead(headline, w.why),
+    lead(headline, doomed ? verdict.why : w.why),
+    !w.settled && !verdict && h('p.note', 'It is paid only if the account held that much in Kestrel. The page of a validator or watcher can tell already.'),
     h('div.pair',
-      card('Timeline', timeline(w, stage)),
+      card('Timeline', timeline(w, stage, doomed)),
       card('Withdrawal', facts([
         ['Stage', tag(TONES[stage], stage)],
+        !w.settled && verdict && ['Kestrel’s verdict', verdictTag(verdict)],
         ['Amount', amount],
         ['From, in Kestrel', findLink(w.sender)],
         ['To, on the ledger', findLink(w.to)],
@@ -38,15 +78,15 @@ function withdrawal(w, status) {
   ];
 }
 
-function timeline(w, stage) {
+function timeline(w, stage, doomed) {
   const when = moment => `${clock(moment.time)} · block ${number(moment.height)}`;
   const game = h('a', { href: `#/epoch/${w.epoch}` }, stage === 'disputed' ? 'Watch the dispute' : 'Watch the game');
   const stops = [
     [w.saved, 'Saved', 'Saved'],
     [w.closed, `Epoch ${w.epoch} closed`, `Epoch ${w.epoch} closes`],
     [w.confirmed, 'Its result was confirmed', 'Its result is confirmed', w.closed && game],
-    [w.settled, stage === 'rejected' ? 'Rejected' : 'Paid', 'Paid', w.expected && [
-      h('div', `Expected at ${when(w.expected)}`), h('div', `At the latest ${when(w.latest)}`)]],
+    [w.settled, stage === 'rejected' ? 'Rejected' : 'Paid', doomed ? 'Rejected' : 'Paid', w.latest && [
+      w.expected && h('div', `Expected at ${when(w.expected)}`), !w.overdue && h('div', `At the latest ${when(w.latest)}`)]],
   ];
   const next = stops.findIndex(([moment]) => !moment);
   return [
@@ -54,7 +94,7 @@ function timeline(w, stage) {
       const state = !moment ? (i === next ? 'next' : 'later') : past === 'Rejected' ? 'failed' : 'done';
       return h(`li.${state}`, h('b', moment ? past : future), h('div.note', moment ? when(moment) : meanwhile));
     })),
-    w.latest && h('p.note', 'The latest time is promised in blocks, as long as one honest validator is online. Times of day to come are estimates.'),
+    w.latest && !w.overdue && h('p.note', 'The latest time is promised in blocks, as long as one honest validator is online. Times of day to come are estimates.'),
   ];
 }
 
@@ -62,7 +102,7 @@ function account({ account, withdrawals: { withdrawals, more }, in_kestrel: inKe
   const waiting = withdrawals.filter(w => !w.settled).length;
   const rows = withdrawals.map(w => h('li', h('a.row', { href: `#/find/${w.id}` },
     h('b', dollars(w.amount)),
-    h('span.grow', w.settled ? `Settled at ${clock(w.settled.time)}` : `Expected at ${clock(w.expected.time)}`),
+    h('span.grow', w.settled ? `Settled at ${clock(w.settled.time)}` : w.overdue ? 'Overdue' : w.expected ? `Expected at ${clock(w.expected.time)}` : 'Held up'),
     tag(TONES[stageOf(w)], stageOf(w)))));
   return [
     lead(`Account ${number(account.index)}`, h('span.hex', account.key)),

@@ -12,7 +12,9 @@ export function homePage({ overview }) {
   ];
 }
 
-function summary({ status, bonds }) {
+function summary({ status, bonds, epochs }) {
+  const late = epochs.findLast(epoch => isOverdue(epoch, status));
+  if (late) return lead(`Epoch ${late.number} is overdue.`, epochStanding(late, status, bonds)[2]);
   const promise = span(Number(status.constants.window) + Number(status.dispute_bound), status);
   const inPlay = Number(status.confirmed_epoch) + 1;
   if (bonds?.claims > 1 && inPlay < status.open_epoch) {
@@ -31,7 +33,16 @@ function epochRow(epoch, { status, bonds }) {
     h('b', `Epoch ${number(epoch.number)}`), h('span.grow', `${count(epoch.withdrawals, 'withdrawal')}. ${sentence}`), tag(tone, word)));
 }
 
+function isOverdue(epoch, status) {
+  const waiting = epoch.closed > 0 && (!(epoch.confirmed > 0) || epoch.unpaid_pages.length > 0);
+  return waiting && status.height - epoch.closed >= Number(status.constants.window) + Number(status.dispute_bound);
+}
+
 export function epochStanding(epoch, status, bonds) {
+  if (isOverdue(epoch, status)) {
+    const why = epoch.confirmed > 0 ? 'no validator has paid all its pages' : !bonds?.claims ? 'no validator has claimed its result' : 'it is still undecided';
+    return ['bad', 'overdue', `The promised time has passed, and ${why}.`];
+  }
   const beat = epoch.claims > 1 ? `The winner beat ${count(epoch.claims - 1, 'rival claim')}.` : 'Nobody disputed it.';
   if (epoch.paid > 0) return ['good', 'paid', beat];
   if (epoch.confirmed > 0) return ['good', 'confirmed', `${beat} Payouts are being sent.`];
