@@ -37,6 +37,8 @@ that preceded the code, and "the baseline" is `6287170`, the first commit that w
 - [states](states.md): getting a state back with no friends, while 199 other seats download it too.
 - [advance](advance.md): answering a lie in its own block.
 - [payouts](payouts.md): sending the pages before the confirmation.
+- [verdicts](verdicts.md): telling users within a block what Kestrel made of a move.
+- [mistakes](mistakes.md): amounts, addresses, and a command that is run twice.
 - [explorer](explorer.md): a web page inside a process with deadlines.
 
 **Trying to break it**

@@ -65,6 +65,10 @@ func TestTheExplorerInABrowser(t *testing.T) {
 	b.find(overdraft)
 	b.see(`\$1,000,000\.01 was not paid`, "the account held less than the amount")
 	b.holds(`document.documentElement.scrollWidth <= 360`)
+	b.find(term.run("kestrel transfer $(kestrel key show $KESTREL_KEY) 2000000 --watchers= --json | jq -r .id"))
+	b.see(`This transfer of \$2,000,000\.00 was rejected`, `rejected: overdraft \(unconfirmed\)`)
+	b.find(strings.Repeat("0", 64))
+	b.see("No block holds this move yet", "signing another could pay twice")
 
 	b.click("Kestrel bridge")
 	b.see("This validator", `Bonds burnt so far\s+\$700,000\.00`)

@@ -69,3 +69,11 @@ func FuzzRead(f *testing.F) {
 		}
 	})
 }
+
+func TestNoAccountHasAKeyOfSmallOrder(t *testing.T) {
+	g := sample()
+	g.Accounts[0].Key = chain.Key{}
+	if g.Seal() == nil {
+		t.Fatal("sealed")
+	}
+}

@@ -26,6 +26,8 @@ func TestRefusalsOfUserMoves(t *testing.T) {
 		"nothing":                 {alice, chain.Transfer{To: bob}, chain.Malformed},
 		"no room for the fee":     {alice, chain.Deposit{To: alice, Amount: funds}, chain.NoFunds},
 		"amount and fee wrap":     {alice, chain.Pay{To: bob, Amount: math.MaxUint64}, chain.NoFunds},
+		"the zero key":            {alice, chain.Pay{Amount: 1}, chain.UnsafeKey},
+		"the identity, negated":   {alice, chain.Pay{To: chain.Key{0: 1, 31: 0x80}, Amount: 1}, chain.UnsafeKey},
 		"no fee for an account":   {alice, chain.Pay{To: stranger, Amount: funds - 1}, chain.NoFunds},
 		"call below the minimum":  {alice, chain.Call{Allowance: abi.BasicAllowance - 1}, chain.Malformed},
 		"call that can never fit": {alice, chain.Call{Allowance: 1 << 20}, chain.Oversized},

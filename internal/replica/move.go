@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -9,6 +10,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/archive"
 	"github.com/kestrel-bridge/kestrel/internal/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/node"
 )
 
 // Move implements api.LedgerHandler.
@@ -22,11 +24,14 @@ func (r *Replica) Move(ctx context.Context, request *api.MoveRequest) (*api.Move
 		return nil, err
 	}
 	answer := &api.MoveResponse{Height: now.head.Height}
-	m, ok, err := r.state.archive.Move(id)
-	if ok && m.Height <= now.head.Height {
-		answer.Move, err = r.describeMove(now, m)
-	}
-	return answer, err
+	refused := node.Work(ctx, func() {
+		var m archive.Move
+		var found bool
+		if m, found, err = r.state.archive.Move(id); found && m.Height <= now.head.Height {
+			answer.Move, err = r.describeMove(now, m)
+		}
+	})
+	return answer, cmp.Or(refused, err)
 }
 
 func (r *Replica) describeMove(now outlook, m archive.Move) (*api.Move, error) {

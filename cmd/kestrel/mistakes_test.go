@@ -1,0 +1,164 @@
+package main
+
+import (
+	"debug/elf"
+	"encoding/binary"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/elfimage"
+)
+
+var anID = regexp.MustCompile(`\b[0-9a-f]{64}\b`)
+
+func TestASlipOfTheHandLosesNoMoney(t *testing.T) {
+	term := startChain(t)
+	alice := term.run("kestrel key new alice.key", "kes1")
+	mistyped := alice[:20] + map[bool]string{true: "p", false: "q"}[alice[20] == 'q'] + alice[21:]
+	term.fail("kestrel pay "+mistyped+" 5", "a character is wrong")
+	term.fail("kestrel withdraw 5 --to "+mistyped, "a character is wrong")
+	term.fail("kestrel pay "+chain.Key{}.String()+" 5", "unsafe_key")
+	term.fail("kestrel pay "+alice+" 1.005", "at most two places")
+	term.fail("kestrel unbond 0", "the least amount is 0.01")
+	term.run("kestrel balance", "Ledger   $1,000,000.00")
+
+	term.run("kestrel pay "+alice+" 0100", "a payment of $100.00 to "+alice)
+	term.run("kestrel balance "+alice, "Ledger   $100.00")
+}
+
+func TestEveryMoveIsFoundByItsIDWithItsVerdict(t *testing.T) {
+	term := startChain(t)
+	alice := term.run("kestrel key new alice.key")
+	payment := anID.FindString(term.run("kestrel pay " + alice + " 5"))
+	term.run("kestrel status "+payment, "a payment of $5.00 to "+alice, "It is final")
+
+	// With no watcher named, the command does not wait for a verdict, or make one up.
+	good := anID.FindString(term.run("kestrel transfer "+alice+" 7 --watchers=", "Whether Kestrel accepted it is not known"))
+	term.run("kestrel status --wait "+good, "a transfer of $7.00", "Kestrel accepted it. Its epoch, 1, is confirmed")
+
+	out, complaint, err := term.try("kestrel transfer $(kestrel key show treasury.key) 7.01 --key alice.key")
+	if err == nil || !strings.Contains(out, "held less than the amount") || !strings.Contains(complaint, "rejected: overdraft") {
+		t.Fatalf("an overdrawn transfer: %v\n%s\n%s", err, out, complaint)
+	}
+	term.fail("kestrel status --wait --json "+anID.FindString(out), `"rejection":"overdraft","confirmed":true`)
+	term.run("kestrel status "+good, "Kestrel accepted it") // from a file, by now
+	term.fail("kestrel status "+strings.Repeat("0", 64), "may still be saved")
+}
+
+// lossyLink is the address of a replica as seen through a link that loses every
+// answer to Submit, and the request too unless it delivers.
+func (term *terminal) lossyLink(delivers bool) string {
+	target, err := url.Parse(client.URL(term.chain.Replicas[0].API))
+	must(term.t, err)
+	replica := httputil.NewSingleHostReverseProxy(target)
+	link := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !strings.HasSuffix(r.URL.Path, "/Submit") {
+			replica.ServeHTTP(w, r)
+			return
+		}
+		if delivers {
+			replica.ServeHTTP(httptest.NewRecorder(), r)
+		}
+		<-r.Context().Done()
+	}))
+	link.Config.Protocols = new(http.Protocols)
+	link.Config.Protocols.SetUnencryptedHTTP2(true)
+	link.Start()
+	term.t.Cleanup(link.Close)
+	return link.Listener.Addr().String()
+}
+
+// interrupt kills a command once it has printed its move's id, and the shell
+// condition holds for that $id.
+func (term *terminal) interrupt(command, condition string) string {
+	term.t.Helper()
+	return term.run(fmt.Sprintf(`: >out; %s >>out &
+		until id=$(grep -oP 'with id \K\w+' out) && %s >/dev/null; do sleep 0.05; done
+		kill -9 $!; wait $! || echo $id`, command, condition))
+}
+
+func TestACommandThatIsRunAgainMakesNoSecondMove(t *testing.T) {
+	term := startChain(t)
+	alice := term.run("kestrel key new alice.key")
+	pay := "kestrel pay " + alice + " 10"
+
+	id := term.interrupt(pay+" --replicas "+term.lossyLink(true), "kestrel status $id")
+	term.run(pay, "already made this move, as "+id, "Saved in block")
+	term.run("kestrel balance "+alice, "Ledger   $10.00")
+
+	id = term.interrupt(pay+" --replicas "+term.lossyLink(false), "true")
+	term.run("kestrel pay " + alice + " 0.50") // another move leaves it be
+	term.run(pay, "The same one is sent again", id, "Saved in block")
+	term.run("kestrel balance "+alice, "Ledger   $20.50")
+
+	// A refused move could be replayed after a top-up, so it too is sent again.
+	refused, _, _ := term.try("kestrel deposit 25 --key alice.key")
+	term.run(pay + " & " + pay + "; wait $!") // at once, and so two moves
+	term.run("kestrel deposit 25 --key alice.key", "with id "+anID.FindString(refused), "Saved in block")
+	term.run("kestrel balance "+alice, "Ledger   $15.49")
+	term.run("test -z $(find *.signed -type f)")
+
+	term.run("echo rubbish >treasury.key.signed/" + id + ".move")
+	term.fail(pay, "sent nothing", "it is damaged")
+	term.fail(pay+" --signed-dir treasury.key/x", "sent nothing")
+}
+
+func TestANewMoveIsSignedOnlyOnceTheOldHasExpired(t *testing.T) {
+	term := startChainWith(t, func(p *cluster.Plan) { p.Constants.MoveLifetime = 60 })
+	pay := "kestrel pay $(kestrel key show treasury.key) 10"
+	id := term.interrupt(pay+" --replicas "+term.lossyLink(false), "true")
+	term.run(`height() { kestrel status --json | grep -oP '"height":"\K\d+'; }
+		past=$(($(height) + 31)); until (($(height) >= past)); do sleep 0.1; done`)
+	term.run(pay, id+", which expired unsaved", "Saved in block")
+	term.fail("kestrel status "+id, "no block up to")
+}
+
+func TestAnOverdueWithdrawalSaysSoAndWhy(t *testing.T) {
+	term := startChainWith(t, func(p *cluster.Plan) { p.Constants.BlockTime /= 2 })
+	term.chain.Validators[0].Kill()
+	id := anID.FindString(term.run("kestrel withdraw 25 --watchers="))
+	term.run("until kestrel status --watchers= "+id+" | grep -A1 ^overdue; do sleep 0.2; done", "No validator has claimed", "no telling")
+	term.run("kestrel status --mine", "saved, overdue")
+
+	metrics := "curl -s " + term.chain.Replicas[0].API + "/metrics | grep -oP '^kestrel_ledger_payout_%s_blocks \\K.*'"
+	alarming := fmt.Sprintf("(( $("+metrics+") >= $("+metrics+") ))", "wait", "promise")
+	term.run("until " + alarming + "; do sleep 0.1; done")
+	must(t, term.chain.Start(term.ctx, term.chain.Validators))
+	term.run("kestrel status --wait "+id, "\npaid ")
+	term.run("until (( $(" + fmt.Sprintf(metrics, "wait") + ") == 0 )); do sleep 0.1; done")
+}
+
+func TestAWatcherDoesNotTakeTheKeyThatAUserExported(t *testing.T) {
+	term := startChain(t)
+	term.run(`grep -v '^key' validator1/config.toml >validator1/watcher.toml
+		KESTREL_REPLICAS=127.0.0.1:1 kestrel validator --config validator1/watcher.toml --data-dir spare --listen 127.0.0.1:0 2>log &
+		trap "kill $!" EXIT
+		until grep -q 'following the ledger' log; do sleep 0.1; done
+		cat log`, "watcher=true")
+}
+
+func TestAProgramThatCannotRunIsAnError(t *testing.T) {
+	term := &terminal{t: t, ctx: t.Context(), dir: t.TempDir()}
+	kestrel, err := os.Executable()
+	must(t, err)
+	for name, word := range map[string]uint32{"halts": 0x00100073, "compressed": 0x45014501} {
+		text := elfimage.Segment{Address: 0x10000, Flags: elf.PF_R | elf.PF_X, Bytes: binary.LittleEndian.AppendUint32(nil, word)}
+		must(t, os.WriteFile(filepath.Join(term.dir, name), elfimage.Build(0x10000, text), 0o600))
+		term.fail(kestrel+" init --replicas 127.0.0.1:7401 --guest "+name, "no chain was founded", "given a deposit")
+	}
+	term.run("test ! -e cluster")
+	term.run(kestrel+" machine run halts", "halted after 0 steps")
+	term.fail(kestrel+" machine run compressed", "faulted after 0 steps", "needs the C extension")
+	term.fail(kestrel+" machine run compressed --json", `"fault":`)
+}
