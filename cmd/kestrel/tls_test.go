@@ -10,10 +10,10 @@ func TestThePublicPortsCanSpeakTLS(t *testing.T) {
 	term := startChain(t)
 	cert, key := nodetest.Certificate(t)
 	must(t, term.chain.Stop())
-	term.env = append(term.env, "KESTREL_TLS_CERT="+cert, "KESTREL_TLS_KEY="+key, "CA="+cert)
+	term.env = append(term.env, "KESTREL_NODE_TLS_CERT="+cert, "KESTREL_NODE_TLS_KEY="+key, "CA="+cert)
 	term.run(`trap 'kill $(jobs -p); wait' EXIT
 		for i in 1 2 3; do kestrel ledger --config replica$i/config.toml 2>replica$i.log & done
-		env -u KESTREL_KEY kestrel validator --config validator1/config.toml --ca $CA 2>validator.log &
+		kestrel validator --config validator1/config.toml --ca $CA 2>validator.log &
 		kestrel withdraw 1 --wait --ca $CA
 		kestrel balance --ca $CA
 		for node in ${KESTREL_REPLICAS%%,*} $KESTREL_WATCHERS; do

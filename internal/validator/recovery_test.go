@@ -37,10 +37,13 @@ func damage(w *world, dir string, change func([]byte) []byte) {
 	}))
 }
 
-// holds waits until a data directory holds these, and no more.
+// holds waits until a data directory holds these, and no more but the
+// verdicts, which are kept for ever.
 func (w *world) holds(dir string, want ...string) {
 	w.Helper()
-	w.eventually("the disk to hold "+want[0], func() bool { return slices.Equal(names(dir), want) })
+	w.eventually("the disk to hold "+want[0], func() bool {
+		return slices.Equal(slices.DeleteFunc(names(dir), func(name string) bool { return name == "verdicts" }), want)
+	})
 }
 
 func TestComesBackInMidGameWithAnyDisk(t *testing.T) {
