@@ -29,17 +29,12 @@ func GameOnly() FollowOption { return func(f *follower) { f.gameOnly = true } }
 // at each heartbeat, on the goroutine that ranges over the blocks.
 func OnHead(report func(head uint64)) FollowOption { return func(f *follower) { f.onHead = report } }
 
-// Impatient leaves a replica after two missed heartbeats rather than a block's
-// silence, and takes the client's waiting calls along. That is early enough to
-// see a block elsewhere, and still answer it in the next.
-func Impatient() FollowOption { return func(f *follower) { f.impatient = true } }
-
 type follower struct {
 	client *Client
 	yield  func(*chain.Block, error) bool
 
-	gameOnly, impatient bool
-	onHead              func(uint64)
+	gameOnly bool
+	onHead   func(uint64)
 
 	next   uint64
 	parent chain.Hash // zero before the first block
@@ -87,7 +82,7 @@ func (f *follower) run(ctx context.Context) error {
 func (f *follower) stream(ctx context.Context, r replica) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	silence := time.AfterFunc(f.patience(), func() { cancel(errSilent) })
+	silence := time.AfterFunc(f.client.patience(), func() { cancel(errSilent) })
 	defer silence.Stop()
 
 	f.parts = f.parts[:0]
@@ -102,16 +97,9 @@ func (f *follower) stream(ctx context.Context, r replica) error {
 		if err := f.receive(stream.Msg()); err != nil {
 			return err
 		}
-		silence.Reset(f.patience() * 5 / 4)
+		silence.Reset(f.client.patience() * 5 / 4)
 	}
 	return cmp.Or(context.Cause(ctx), stream.Err(), io.ErrUnexpectedEOF)
-}
-
-func (f *follower) patience() time.Duration {
-	if f.impatient {
-		return max(f.client.patience()/4, leastPatience)
-	}
-	return f.client.patience()
 }
 
 func (f *follower) receive(m *api.FollowResponse) error {

@@ -35,6 +35,7 @@ that preceded the code, and "the baseline" is `6287170`, the first commit that w
 
 - [validator](validator.md): one way back from every failure.
 - [states](states.md): getting a state back with no friends, while 199 other seats download it too.
+- [seat](seat.md): a seat's end of the door: joining every leader, and never hanging up first.
 - [advance](advance.md): answering a lie in its own block.
 - [payouts](payouts.md): sending the pages before the confirmation.
 - [verdicts](verdicts.md): telling users within a block what Kestrel made of a move.

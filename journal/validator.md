@@ -11,6 +11,8 @@ after a crash. Only checked states are carried over.
 
 ## When to send again
 
+This was before the seats had their own port; [seat](seat.md) has what replaced it.
+
 Sending everything in every block is simplest, but behind full blocks the copies would fill the seat's queue.
 A timeout cannot tell a lost move from one that waits its turn. The ledger has an exact signal: a tick holds
 every move that was waiting. So a move is sent again when a tick passes without it, unless it left in the second

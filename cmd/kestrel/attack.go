@@ -19,6 +19,7 @@ import (
 type attackCmd struct {
 	Genesis  string       `required:"" type:"path" placeholder:"DIR" help:"The chain's genesis."`
 	Replicas []string     `required:"" placeholder:"ADDR" help:"The ledger's replicas."`
+	Doors    []string     `placeholder:"ADDR" help:"Their ports for seats. By default, 300 higher."`
 	Record   string       `type:"path" placeholder:"DIR" help:"A record to start or to add to, for kestrel check."`
 	Seed     uint64       `default:"1" help:"The seed from which the genesis drew its dishonest validators."`
 	Group    attack.Group `embed:""`
@@ -42,7 +43,7 @@ func (c *attackCmd) Run(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	options := attack.Options{Cores: c.Cores, Log: slog.Default()}
+	options := attack.Options{Doors: c.Doors, Cores: c.Cores, Log: slog.Default()}
 	if c.Record != "" {
 		if err := record.Create(c.Record, g); err != nil {
 			return err

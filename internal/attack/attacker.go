@@ -20,7 +20,8 @@ import (
 
 // Options are the attacker's means. None is needed.
 type Options struct {
-	Cores  int // for the true history, the forgeries and the moves; zero means all
+	Doors  []string // the replicas' ports for seats; without them, those at the default distance from the public ones
+	Cores  int      // for the true history, the forgeries and the moves; zero means all
 	Record *record.Writer
 	Log    *slog.Logger
 }
@@ -30,6 +31,8 @@ type Attacker struct {
 	plan      Plan
 	chain     chain.ID
 	constants chain.Constants
+	genesis   *genesis.Genesis
+	doors     []string
 	record    *record.Writer
 	log       *slog.Logger
 	keys      map[int]*key // of the validators and the thief
@@ -58,7 +61,7 @@ func New(p Plan, g *genesis.Genesis, o Options) (*Attacker, error) {
 		return nil, err
 	}
 	a := &Attacker{
-		plan: p, chain: g.ID(), constants: g.Constants, record: o.Record, log: cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
+		plan: p, chain: g.ID(), constants: g.Constants, genesis: g, doors: o.Doors, record: o.Record, log: cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
 		keys: map[int]*key{thief: {secret: Secret(p.Seed, thief)}}, ours: map[chain.Key]int{},
 		changed: make(chan struct{}, 1), campaigns: map[uint64]*campaign{}, spans: map[uint64]chain.Hash{},
 	}
@@ -142,6 +145,10 @@ func (a *Attacker) Run(ctx context.Context, addrs []string) error {
 	}
 	defer c.Close()
 	s := &sender{Attacker: a, client: c, cores: make(chan struct{}, a.executor.options.Cores)}
+	if s.seats, err = a.takeSeats(addrs); err != nil {
+		return err
+	}
+	defer s.seats.close()
 	defer s.sending.Wait()
 
 	working, stop := context.WithCancelCause(ctx)

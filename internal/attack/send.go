@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,6 +23,7 @@ const envelopeBytes = chain.MaxEnvelopeSize - 2*chain.MaxProofSize
 type sender struct {
 	*Attacker
 	client  *client.Client
+	seats   *seats
 	sending sync.WaitGroup
 	cores   chan struct{} // holds a token for each move that is being worked out
 }
@@ -59,7 +61,7 @@ func (s *sender) send(ctx context.Context, o order) {
 }
 
 func (s *sender) submit(ctx context.Context, o order, tasks []task, moves []chain.Move) {
-	receipts, err := s.record.Submit(ctx, s.client, s.sign(o.signer, o.expiry, moves...))
+	receipts, err := s.deliver(ctx, o, s.sign(o.signer, o.expiry, moves...))
 	var refusal chain.Reason
 	if err != nil && !errors.As(err, &refusal) {
 		if ctx.Err() == nil {
@@ -77,9 +79,23 @@ func (s *sender) submit(ctx context.Context, o order, tasks []task, moves []chai
 	})
 }
 
-func (s *sender) sign(signer int, expiry uint64, moves ...chain.Move) []byte {
+// deliver sends the moves of a dispute to the seats' port. The public port takes
+// the rest: users' moves, pages, which need no seat, and all that the thief sends.
+func (s *sender) deliver(ctx context.Context, o order, e chain.Envelope) ([]chain.Receipt, error) {
+	disputes := func(m chain.Move) bool { return m.Kind().Game() && m.Kind() != chain.KindPayPage }
+	if o.signer == thief || !slices.ContainsFunc(e.Moves, disputes) {
+		return s.record.Submit(ctx, s.client, e.Encode())
+	}
+	c, err := s.seats.client(way{o.signer, o.illegal})
+	if err != nil {
+		return nil, err
+	}
+	return s.record.Offer(ctx, c, e)
+}
+
+func (s *sender) sign(signer int, expiry uint64, moves ...chain.Move) chain.Envelope {
 	e := chain.Envelope{Chain: s.chain, Expiry: expiry, Salt: rand.Uint64(), Moves: moves}
-	return e.Sign(s.keys[signer].secret).Encode()
+	return e.Sign(s.keys[signer].secret)
 }
 
 // sendBare sends an order while its signer has only locked bonds.
@@ -107,7 +123,7 @@ func (s *sender) sendBare(ctx context.Context, o order) {
 // move sends one move of the users' lane, and returns nil once it is saved.
 func (s *sender) move(ctx context.Context, signer int, m chain.Move) error {
 	for {
-		receipts, err := s.record.Submit(ctx, s.client, s.sign(signer, expiry(s.constants, s.client.Height()), m))
+		receipts, err := s.record.Submit(ctx, s.client, s.sign(signer, expiry(s.constants, s.client.Height()), m).Encode())
 		if err == nil && !receipts[0].Saved() {
 			err = receipts[0].Reason
 		}

@@ -130,6 +130,9 @@ func (w *writer) writeValidator(i int) {
 	for j := range replicas {
 		r := replicas[(i+j)%len(replicas)]
 		config.Replicas = append(config.Replicas, w.route(n, r, r.API))
+		if i < len(w.Keys) {
+			config.Doors = append(config.Doors, w.route(n, r, r.Door))
+		}
 	}
 	if i < len(w.Keys) {
 		config.Key = keyFile

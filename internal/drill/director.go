@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/attack"
@@ -22,7 +21,7 @@ type cue struct {
 }
 
 // director plays a scenario's censors and faults. It hears of every block and
-// of every honest submission, fires the triggers, and keeps the figures that
+// of every honest offer, fires the triggers, and keeps the figures that
 // only someone who caused the trouble can know.
 type director struct {
 	*stage
@@ -36,10 +35,11 @@ type director struct {
 	now      moment
 	disputes []*dispute // of the epochs that have closed, from the first
 	fired    map[cue]bool
+	full     map[uint64]bool // the heights of the blocks that were not ticks
 	notes    []string
 
 	censors []*censor
-	held    int           // honest submissions that wait at a tap
+	held    int           // honest offers that wait at a tap
 	changed chan struct{} // closed when a hold may have ended
 	imposed []uint64
 
@@ -97,6 +97,9 @@ func (d *director) block(b *chain.Block) error {
 		return nil
 	}
 	d.now = moment{b.Height, time.Now()}
+	if !b.Outcome.Tick {
+		d.full[b.Height] = true
+	}
 	d.impose(b)
 	for _, p := range d.disputes {
 		if p.settled == 0 {
@@ -291,17 +294,17 @@ func (d *director) stuff() {
 	d.stuffer.Fill(d.Stuffing.Blocks || slices.ContainsFunc(d.censors, func(c *censor) bool { return c.censors(d.waiting()) }))
 }
 
-// pass is called with each honest submission. It returns when the censors let
-// that go on to the ledger.
-func (d *director) pass(ctx context.Context, moves []chain.Move) (moment, error) {
-	d.giveHeadStart(moves)
+// pass is called with each honest offer. It returns when the censors let that
+// go on to the ledger.
+func (d *director) pass(ctx context.Context, names []chain.Name) (moment, error) {
+	d.giveHeadStart(names)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	holds := func() bool { return slices.ContainsFunc(d.censors, (*censor).holds) }
-	held := holds() // a censor that waits for this very claim comes too late for it
-	for _, m := range moves {
-		if claim, ok := m.(chain.Claim); ok {
-			d.claimSent(claim)
+	held := holds()
+	for _, name := range names {
+		if name.Kind == chain.KindClaim {
+			d.claimShown(name.Node, held)
 		}
 	}
 	for ; held && ctx.Err() == nil; held = holds() {
@@ -324,16 +327,15 @@ func (d *director) pass(ctx context.Context, moves []chain.Move) (moment, error)
 
 // giveHeadStart holds an honest claim until the liars who are to claim first have
 // sent theirs, but no longer than a move is allowed.
-func (d *director) giveHeadStart(moves []chain.Move) {
+func (d *director) giveHeadStart(names []chain.Name) {
 	blockTime := time.Duration(d.Chain.BlockTime)
 	deadline := time.Now().Add(blockTime * time.Duration(d.Chain.TicksPerMove))
-	for _, m := range moves {
-		claim, ok := m.(chain.Claim)
-		if !ok || !d.attack.Racing(claim.Epoch) {
+	for _, name := range names {
+		if name.Kind != chain.KindClaim || !d.attack.Racing(name.Node.Epoch) {
 			continue
 		}
 		d.heldAtStart.Add(1)
-		for d.attack.Racing(claim.Epoch) && time.Now().Before(deadline) {
+		for d.attack.Racing(name.Node.Epoch) && time.Now().Before(deadline) {
 			time.Sleep(time.Millisecond)
 		}
 		time.Sleep(min(blockTime/4, 25*time.Millisecond)) // for their claim to reach the leader
@@ -341,8 +343,19 @@ func (d *director) giveHeadStart(moves []chain.Move) {
 	}
 }
 
-// claimSent waits a little for the epoch's close, in case the validator heard of it first.
-func (d *director) claimSent(claim chain.Claim) {
+// delivered is called with the name of each honest move whose body has gone to the leader.
+func (d *director) delivered(name chain.Name) {
+	if name.Kind == chain.KindClaim {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.claimShown(name.Node, true)
+	}
+}
+
+// claimShown learns the truth from an honest claim. That counts as sent once its
+// body has left, or a censor holds its offer. It waits a little for the epoch's
+// close, in case the validator heard of it first.
+func (d *director) claimShown(claim chain.Node, sent bool) {
 	for range 100 {
 		if claim.Epoch > uint64(d.Epochs) {
 			return
@@ -350,7 +363,9 @@ func (d *director) claimSent(claim chain.Claim) {
 		if claim.Epoch <= uint64(len(d.disputes)) {
 			p := d.disputes[claim.Epoch-1]
 			p.truth, p.knowsTruth = claim.Span, true
-			d.fire(cue{claim.Epoch, scenario.ClaimSent})
+			if sent {
+				d.fire(cue{claim.Epoch, scenario.ClaimSent})
+			}
 			return
 		}
 		d.mu.Unlock()
@@ -359,16 +374,20 @@ func (d *director) claimSent(claim chain.Claim) {
 	}
 }
 
-// answered is called with the receipts of an honest submission. A move that
-// was not refused has been in the pool since it passed the tap.
-func (d *director) answered(moves []chain.Move, receipts []*api.Receipt, passed moment) {
+// answered is called with the duties that a leader has had on offer, and since when.
+func (d *director) answered(waited map[duty]moment) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, r := range d.recoveries {
-		for i, receipt := range receipts[:min(len(receipts), len(moves))] {
-			if receipt.Reason == chain.OK.String() || receipt.Reason == chain.Duplicate.String() {
-				r.discharge(dutyOf(moves[i]), passed)
-			}
+		for duty, since := range waited {
+			r.discharge(duty, since)
 		}
 	}
+}
+
+// wasFull reports whether the block at a height is known not to be a tick.
+func (d *director) wasFull(height uint64) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.full[height]
 }

@@ -222,16 +222,16 @@ type duty struct {
 func claimDuty(epoch uint64) duty { return duty{kind: chain.KindClaim, node: chain.Node{Epoch: epoch}} }
 
 // dutyOf is the duty that an honest move discharges.
-func dutyOf(m chain.Move) duty {
-	switch m := m.(type) {
-	case chain.Claim:
-		return claimDuty(m.Epoch)
-	case chain.Bisect:
-		return duty{kind: chain.KindBisect, node: m.Node}
-	case chain.Prove:
-		return duty{kind: chain.KindBisect, node: m.Node}
-	case chain.PayPage:
-		return duty{chain.KindPayPage, chain.Node{Epoch: m.Epoch}, m.Number}
+func dutyOf(m chain.Move) duty { return dutyNamed(chain.NameOf(m)) }
+
+func dutyNamed(n chain.Name) duty {
+	switch {
+	case n.Kind == chain.KindClaim:
+		return claimDuty(n.Node.Epoch)
+	case n.Kind == chain.KindPayPage:
+		return duty{chain.KindPayPage, n.Node, n.Page}
+	case n.Kind.Game():
+		return duty{kind: chain.KindBisect, node: n.Node}
 	}
 	return duty{}
 }

@@ -3,9 +3,9 @@
 //
 // The replicas and the honest validators are separate processes, started by
 // their ordinary commands, with no fault code in them. The users and the
-// attackers run in this process, and use only the public API. Every link
+// attackers run in this process, and use only the replicas' two ports. Every link
 // between any two of them goes through a proxy, and each honest validator's
-// submissions go through a tap as well.
+// links to the seats' ports go through a tap as well.
 //
 // A director follows the blocks, and mirrors each epoch's game to fire the
 // triggers (director.go). What it decides is pure: how far a dispute has come
@@ -79,7 +79,7 @@ func Run(ctx context.Context, s *scenario.Scenario, guest []byte, out string, na
 
 func newDirector(ctx context.Context, s *stage) *director {
 	d := &director{
-		stage: s, fired: map[cue]bool{}, changed: make(chan struct{}), longPaid: make(chan struct{}),
+		stage: s, fired: map[cue]bool{}, full: map[uint64]bool{}, changed: make(chan struct{}), longPaid: make(chan struct{}),
 		casts: map[uint64]func() ([]*victim, error){}, oldDisks: map[uint64]chan struct{}{}, floodEnds: map[uint64][]func(){},
 	}
 	d.ctx, d.stop = context.WithCancelCause(ctx)

@@ -170,9 +170,8 @@ func (d *director) victims(f scenario.Fault) ([]*victim, error) {
 	return victims, nil
 }
 
-// castReplicas gives the replicas their names: the leader, then the follower
-// that serves honest1, then the others, with the destroyed ones last. If
-// honest1 follows the leader, it is first made to move.
+// castReplicas gives the replicas their names: the leader, then the followers in
+// the order in which honest1 turns to them, with the destroyed ones last.
 func (d *director) castReplicas() ([]*victim, error) {
 	leader := leaderOf(d.survey())
 	for ; leader < 0; leader = leaderOf(d.survey()) {
@@ -181,26 +180,13 @@ func (d *director) castReplicas() ([]*victim, error) {
 		}
 	}
 	o := d.currentOutage()
-	serving := func() int { return -1 }
-	if len(d.honest) > 0 && len(o.heard(d.honest[0].Name)) > 1 {
-		taps := d.honest[0].taps
-		serving = func() int {
-			return slices.IndexFunc(taps, func(t *tap) bool { return t != taps[leader] && t.serving() })
-		}
-		for tries := 0; serving() < 0 && tries < 50; tries++ {
-			taps[leader].hangUp()
-			pause.For(d.ctx, 10*time.Millisecond)
-		}
-	}
 	rank := map[*victim]int{}
 	for i, r := range d.replicas {
 		switch {
 		case i == leader:
-			rank[r] = -2
+			rank[r] = -1
 		case o.destroyed(r.Name):
 			rank[r] = 1
-		case i == serving():
-			rank[r] = -1
 		}
 	}
 	return slices.SortedStableFunc(slices.Values(d.replicas), func(a, b *victim) int { return rank[a] - rank[b] }), nil

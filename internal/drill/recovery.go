@@ -14,7 +14,7 @@ type moment struct {
 var never = moment{height: math.MaxUint64}
 
 // recovery times an honest validator's return: from its restart until every
-// move then due was committed or waiting in the pool.
+// move then due was committed, or on offer at the leader.
 type recovery struct {
 	epoch uint64
 	who   string
@@ -33,8 +33,8 @@ func newRecovery(epoch uint64, who string, from moment, duties []duty) *recovery
 	return r
 }
 
-// discharge notes that a duty was committed, or was in the pool, at a moment.
-// That a move was in the pool is learnt only later, from its receipt.
+// discharge notes that a duty was committed, or was on offer, at a moment.
+// That an offer reached the leader is learnt only later, from its receipt.
 func (r *recovery) discharge(d duty, at moment) {
 	known, owed := r.done[d]
 	if !owed || known != never && !at.time.Before(known.time) {

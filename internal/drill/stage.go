@@ -3,6 +3,7 @@ package drill
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -43,7 +44,7 @@ type stage struct {
 	network          *proxy.Network
 	cluster          *cluster.Cluster
 	replicas, honest []*victim
-	public           []string       // the replicas' addresses for clients, whose links can fail
+	public, doors    []string       // the replicas' addresses for clients, whose links can fail
 	direct           *client.Client // the director's, whose links cannot
 	machine          Machine
 }
@@ -114,7 +115,7 @@ func (s *stage) hire() error {
 	s.onClose(runtime.SetDefaultGOMAXPROCS)
 	s.stuffer = attack.NewStuffer(s.Seed, s.genesis, s.record)
 	s.attack, err = attack.New(s.AttackPlan(), s.genesis, attack.Options{
-		Cores: cores, Record: s.record, Log: slog.New(slog.NewTextHandler(log, nil)),
+		Doors: s.doors, Cores: cores, Record: s.record, Log: slog.New(slog.NewTextHandler(log, nil)),
 	})
 	return err
 }
@@ -135,11 +136,9 @@ func (s *stage) layOut(d *director) error {
 	layout.Keys = s.keys
 	// The proxies stand for all the users' hosts at once. Floods come from other addresses.
 	layout.Exempt = []string{"127.0.0.1"}
-	taps := make([][n]*tap, s.Validators.Honest)
 	layout.Route = func(from, to *cluster.Node, addr string) (_ string, err error) {
-		v, r := slices.Index(layout.Validators[:len(taps)], from.API), slices.Index(layout.Replicas, addr)
-		if v >= 0 && r >= 0 {
-			if taps[v][r], addr, err = openTap(d, addr); err != nil {
+		if r := slices.Index(layout.Doors, addr); r >= 0 {
+			if addr, err = openTap(d, s.keys[slices.Index(layout.Validators, from.API)], r); err != nil {
 				return "", err
 			}
 		}
@@ -151,15 +150,16 @@ func (s *stage) layOut(d *director) error {
 	if s.cluster, err = cluster.Open(s.scratch); err != nil {
 		return err
 	}
-	for i := range taps {
-		s.honest = append(s.honest, &victim{Node: s.cluster.Validators[i], honest: true, taps: taps[i][:]})
+	for _, node := range s.cluster.Validators[:len(s.keys)] {
+		s.honest = append(s.honest, &victim{Node: node, honest: true})
 	}
 	for _, node := range s.cluster.Replicas {
-		addr, err := s.network.Link(clients, node.Name, node.API)
-		if err != nil {
+		public, publicErr := s.network.Link(clients, node.Name, node.API)
+		door, doorErr := s.network.Link(clients, node.Name, node.Door)
+		if err := errors.Join(publicErr, doorErr); err != nil {
 			return err
 		}
-		s.replicas, s.public = append(s.replicas, &victim{Node: node}), append(s.public, addr)
+		s.replicas, s.public, s.doors = append(s.replicas, &victim{Node: node}), append(s.public, public), append(s.doors, door)
 	}
 	s.direct, err = client.Dial(layout.Replicas)
 	return err

@@ -15,7 +15,6 @@ import (
 type victim struct {
 	*cluster.Node
 	honest bool
-	taps   []*tap // of an honest validator, one for each replica
 
 	mu                   sync.Mutex
 	downs, pauses, slows int

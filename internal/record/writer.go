@@ -7,12 +7,14 @@ import (
 	"hash/crc32"
 	"net/http/httptrace"
 	"os"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/seat"
 	"github.com/kestrel-bridge/kestrel/internal/wire"
 )
 
@@ -67,8 +69,24 @@ func Open(dir, name string) (*Writer, error) {
 
 // Submit is c.SubmitRaw, with the envelope and the answer written down.
 func (w *Writer) Submit(ctx context.Context, c *client.Client, envelope []byte) ([]chain.Receipt, error) {
+	var asked attempts
+	return w.submission(envelope, &asked, func() ([]chain.Receipt, error) { return c.SubmitRaw(asked.trace(ctx), envelope) })
+}
+
+// Offer is c.Submit, with the envelope and the answer written down. The seats'
+// port needs no signature, but the checker tells from it who sent the moves.
+func (w *Writer) Offer(ctx context.Context, c *seat.Client, signed chain.Envelope) ([]chain.Receipt, error) {
+	var asked attempts
+	return w.submission(signed.Encode(), &asked, func() ([]chain.Receipt, error) {
+		answer, err := c.Submit(ctx, signed)
+		asked.count, asked.last = uint32(1+answer.Lost), strconv.FormatUint(answer.Replica, 10)
+		return answer.Receipts, err
+	})
+}
+
+func (w *Writer) submission(envelope []byte, asked *attempts, send func() ([]chain.Receipt, error)) ([]chain.Receipt, error) {
 	if w == nil {
-		return c.SubmitRaw(ctx, envelope)
+		return send()
 	}
 	number := w.submissions.Add(1)
 	w.write(kindSent, func(e *wire.Writer) {
@@ -76,8 +94,7 @@ func (w *Writer) Submit(ctx context.Context, c *client.Client, envelope []byte) 
 		writeNow(e)
 		e.Bytes(envelope)
 	})
-	var asked attempts
-	receipts, err := c.SubmitRaw(asked.trace(ctx), envelope)
+	receipts, err := send()
 	var refusal chain.Reason
 	if err != nil && !errors.As(err, &refusal) {
 		return nil, err

@@ -212,6 +212,15 @@ func NewHTTPClient(secret ed25519.PrivateKey, authority chain.Key) (*http.Client
 	return &http.Client{Transport: transport}, nil
 }
 
+// DialCalls returns a client of the Ledger and States services at some seats' ports.
+func DialCalls(secret ed25519.PrivateKey, authority chain.Key, doors []string) (*client.Client, error) {
+	web, err := NewHTTPClient(secret, authority)
+	if err != nil {
+		return nil, err
+	}
+	return client.Dial(URLs(doors), client.WithHTTPClient(web))
+}
+
 // URLs gives the base URL of each seats' port.
 func URLs(doors []string) []string {
 	urls := make([]string, len(doors))

@@ -25,35 +25,14 @@ const inboxPart = 1 << 16
 
 // Ledger is a validator.Ledger. It is safe for concurrent use.
 type Ledger struct {
-	mu       sync.Mutex
-	rules    *ledger.Ledger
-	pool     *pool.Pool[ticket]
-	blocks   []*chain.Block // without their users' entries and messages
-	inboxes  map[uint64][]chain.Message
-	grew     chan struct{} // closed by the next block
-	salt     uint64
-	received uint64
-}
-
-// ticket is where a move's receipt goes. The zero ticket has nobody waiting.
-type ticket struct {
-	submission *submission
-	index      int
-}
-
-type submission struct {
-	receipts []chain.Receipt
-	open     int
-	answered chan struct{}
-}
-
-func (t ticket) answer(r chain.Receipt) {
-	if s := t.submission; s != nil {
-		s.receipts[t.index] = r
-		if s.open--; s.open == 0 {
-			close(s.answered)
-		}
-	}
+	mu      sync.Mutex
+	rules   *ledger.Ledger
+	pool    *pool.Pool[ticket]
+	blocks  []*chain.Block // without their users' entries and messages
+	inboxes map[uint64][]chain.Message
+	grew    chan struct{} // closed by the next block
+	salt    uint64
+	seats   []*seat
 }
 
 // New returns a ledger before its first block.
@@ -85,6 +64,7 @@ func (l *Ledger) Commit() (*chain.Block, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.pool.Record(l.rules.ConfirmedEpoch()) // there are no replicas to wait for
+	l.pull()
 	b, answers := l.pool.Build(l.rules, 0)
 	if err := l.rules.Apply(b); err != nil {
 		return nil, err
@@ -102,7 +82,7 @@ func (l *Ledger) Commit() (*chain.Block, error) {
 	close(l.grew)
 	l.grew = make(chan struct{})
 	for _, a := range answers {
-		a.Ticket.answer(a.Receipt)
+		a.Ticket.answer()
 	}
 	return b, nil
 }
@@ -119,37 +99,6 @@ func (l *Ledger) Look(read func(*ledger.Ledger)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	read(l.rules)
-}
-
-// Received counts the moves that have come through Submit.
-func (l *Ledger) Received() uint64 {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.received
-}
-
-// Submit implements validator.Ledger.
-func (l *Ledger) Submit(ctx context.Context, e chain.Envelope) ([]chain.Receipt, error) {
-	e, reason := chain.Open(e.Encode(), l.rules.ID())
-	if reason != chain.OK {
-		return nil, reason
-	}
-	s := &submission{make([]chain.Receipt, len(e.Moves)), len(e.Moves), make(chan struct{})}
-	l.mu.Lock()
-	for i, entry := range e.Entries() {
-		t := ticket{s, i}
-		if reason := l.pool.Add(l.rules, entry, t); reason != chain.OK {
-			t.answer(chain.Receipt{Reason: reason})
-		}
-	}
-	l.received += uint64(len(e.Moves))
-	l.mu.Unlock()
-	select {
-	case <-s.answered:
-		return s.receipts, nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
 }
 
 // Follow implements validator.Ledger.

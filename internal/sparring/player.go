@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/validator"
 )
@@ -17,15 +18,17 @@ type Player struct {
 	// Stop stops it, and returns what its Run returned.
 	Stop func() error
 
-	ledger   *Ledger
-	received uint64 // by the ledger, before it started
-	stopped  chan struct{}
+	ledger  *Ledger
+	stopped chan struct{}
 }
 
 // Start runs a validator. Its options' Ledger must lead to l.
 func (l *Ledger) Start(ctx context.Context, o validator.Options) *Player {
 	ctx, cancel := context.WithCancel(ctx)
-	p := &Player{Validator: validator.New(o), ledger: l, received: l.Received(), stopped: make(chan struct{})}
+	if o.Secret != nil && o.Seat == nil {
+		o.Seat = l.Seat(chain.KeyOf(o.Secret))
+	}
+	p := &Player{Validator: validator.New(o), ledger: l, stopped: make(chan struct{})}
 	var err error
 	go func() {
 		defer close(p.stopped)
@@ -53,7 +56,7 @@ func (p *Player) Await(ctx context.Context, condition func(*api.WatcherStatus) b
 	return nil
 }
 
-// Idle reports whether the validator has seen the last block, and sent all that
+// Idle reports whether the validator has seen the last block, and offered all that
 // it owes after it.
 func (p *Player) Idle(s *api.WatcherStatus) bool {
 	disputed := false
@@ -61,10 +64,5 @@ func (p *Player) Idle(s *api.WatcherStatus) bool {
 	return s.RecoveredHeight > 0 && s.Rebuild == 1 && s.Height == p.ledger.Height() && (s.Span != "" || !disputed) && s.MovesPending == 0
 }
 
-// Settle waits until the validator is idle and its moves are in the pool. It
-// must be the only one that has sent any since it started.
-func (p *Player) Settle(ctx context.Context) error {
-	return p.Await(ctx, func(s *api.WatcherStatus) bool {
-		return p.Idle(s) && p.ledger.Received()-p.received >= s.MovesSent
-	})
-}
+// Settle waits until the validator is idle.
+func (p *Player) Settle(ctx context.Context) error { return p.Await(ctx, p.Idle) }

@@ -1,7 +1,9 @@
 package validator
 
 import (
+	"net"
 	"net/url"
+	"strings"
 
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/node"
@@ -14,7 +16,8 @@ type Config struct {
 	DataDir string `toml:"data_dir" type:"path" placeholder:"DIR" help:"Where it keeps states and histories. All of it can be recomputed."`
 
 	Listen   string   `toml:"listen" default:"127.0.0.1:7601" help:"The address of its API, metrics and explorer."`
-	Replicas []string `toml:"replicas" placeholder:"ADDR" help:"The ledger's replicas, in order of preference."`
+	Replicas []string `toml:"replicas" placeholder:"ADDR" help:"The replicas' public ports, in order of preference. With a key, only the explorer uses them."`
+	Doors    []string `toml:"doors,omitempty" placeholder:"ADDR" help:"The replicas' ports for seats, which a validator with a key uses for everything. By default, 300 above the public ones."`
 
 	CA string `toml:"ca,omitempty" type:"path" placeholder:"FILE" help:"The certificate, in PEM, that vouches for other nodes' public ports. With it, those are dialled with TLS."`
 
@@ -37,6 +40,11 @@ func (c Config) validate() error {
 		return node.BadKey("cores", "is negative; give a number of cores, or 0 for all")
 	case c.MemoryMiB < 0:
 		return node.BadKey("memory_mib", "is negative; give a number of MiB, or 0 for no limit")
+	}
+	for _, addr := range c.Doors {
+		if _, _, err := net.SplitHostPort(addr); err != nil || strings.Contains(addr, "/") {
+			return node.BadKey("doors", "%q is not an address; write each as host:port", addr)
+		}
 	}
 	return validateAddrs("replicas", c.Replicas)
 }

@@ -1,7 +1,6 @@
 package validator_test
 
 import (
-	"context"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -91,75 +90,52 @@ func TestDefendsATrueClaimThatALiarAbandons(t *testing.T) {
 	w.win(p)
 }
 
-// duplicates is a ledger that counts the moves that it refuses as such.
-type duplicates struct {
-	validator.Ledger
-	count atomic.Int64
-}
-
-func (d *duplicates) Submit(ctx context.Context, e chain.Envelope) ([]chain.Receipt, error) {
-	receipts, err := d.Ledger.Submit(ctx, e)
-	for _, r := range receipts {
-		if r.Reason == chain.Duplicate {
-			d.count.Add(1)
-		}
-	}
-	return receipts, err
-}
-
-func TestSendsEachMoveOnceThoughBlocksAreFull(t *testing.T) {
+func TestOffersEachMoveUntilABlockHasRoomForIt(t *testing.T) {
 	w := newWorld(t, func(c *chain.Constants) { c.LaneMoves = 3 })
-	o, counter := w.options(), &duplicates{Ledger: w.Ledger}
-	o.Ledger = counter
-	p := w.start(o)
+	p := w.start(w.options())
 	w.closeEpoch(p)
 	w.block(p)
 	w.lie(5, 20_000, 40_000, 70_000, 100_000, 130_000)
 	full := 0
 	for p.Status().ConfirmedEpoch == 0 {
+		w.must(p.Settle(w.ctx))
+		if p.Status().ConfirmedEpoch == 0 && w.OnOffer() != len(w.due()) {
+			t.Fatalf("after block %d it offers %d moves, but %d are due", w.Height(), w.OnOffer(), len(w.due()))
+		}
 		if !w.block(p).Outcome.Tick {
 			full++
 		}
 	}
-	if n := counter.count.Load(); full < 20 || n > 0 {
-		t.Fatalf("sent %d moves twice, over %d full blocks", n, full)
+	if full < 20 {
+		t.Fatalf("only %d blocks were full", full)
 	}
 }
 
-// blackHole is a replica that takes moves and says nothing, until it is left.
+// blackHole is a way to the ledger that loses moves until it is mended.
 type blackHole struct {
-	validator.Ledger
-	swallowed atomic.Int64
-	left      context.Context
-	leave     context.CancelFunc
+	validator.Seat
+	mended atomic.Bool
 }
 
-func (h *blackHole) Submit(ctx context.Context, e chain.Envelope) ([]chain.Receipt, error) {
-	h.swallowed.Add(int64(len(e.Moves)))
-	select {
-	case <-h.left.Done():
-	case <-ctx.Done():
+func (h *blackHole) Owe(after uint64, moves []chain.Move) {
+	if h.mended.Load() {
+		h.Seat.Owe(after, moves)
 	}
-	if ctx.Err() != nil {
-		return nil, ctx.Err()
-	}
-	return h.Ledger.Submit(ctx, e)
 }
 
-func (h *blackHole) Switch() { h.leave() }
-
-func TestLeavesAReplicaThatLosesMoves(t *testing.T) {
+func TestOffersAgainAMoveThatATickMissed(t *testing.T) {
 	w := newWorld(t, func(c *chain.Constants) { c.BlockTime = chain.Duration(time.Millisecond) })
-	o, hole := w.options(), &blackHole{Ledger: w.Ledger}
-	hole.left, hole.leave = context.WithCancel(w.ctx)
-	o.Ledger = hole
+	o, hole := w.options(), &blackHole{Seat: w.Seat(w.key(0))}
+	o.Seat = hole
 	p := w.start(o)
 	w.closeEpoch()
-	w.eventually("the claim", func() bool { return hole.swallowed.Load() == 1 })
-	time.Sleep(time.Duration(w.genesis.Constants.BlockTime)) // so that it left in good time
-	w.block()
-	w.eventually("the claim again", func() bool { return w.Received() == 1 })
-	if b := w.block(); len(b.Entries) != 1 || b.Entries[0].Move.Kind() != chain.KindClaim || p.Status().MovesMissed != 1 {
+	w.must(p.Settle(w.ctx))
+	time.Sleep(time.Duration(w.genesis.Constants.BlockTime)) // so that it was offered in good time
+	hole.mended.Store(true)
+	if b := w.block(); len(b.Entries) != 0 {
+		t.Fatalf("the first block holds %v", b.Entries)
+	}
+	if b := w.block(p); len(b.Entries) != 1 || b.Entries[0].Move.Kind() != chain.KindClaim || p.Status().MovesMissed != 1 {
 		t.Fatalf("the second block holds %v, not the claim; status %v", b.Entries, p.Status())
 	}
 }
@@ -174,7 +150,6 @@ func TestTwoValidatorsMakeEachMoveOnce(t *testing.T) {
 	for confirmed := false; !confirmed; {
 		w.await(first, first.Idle)
 		w.await(second, second.Idle)
-		w.eventually("their moves", func() bool { return w.Received() == first.Status().MovesSent+second.Status().MovesSent })
 		if c := w.block().Outcome.Confirmed; c != nil {
 			if confirmed = true; c.Span != w.truth.Span(0, bits) {
 				t.Fatal("a false claim won")

@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/game"
+	"github.com/kestrel-bridge/kestrel/internal/seat"
 )
 
 // Ledger is the ledger as a validator needs it: its replicas over the network,
@@ -19,9 +20,7 @@ type Ledger interface {
 	Survey(ctx context.Context) (Survey, error)
 	// Follow yields the blocks from a height on. Users' entries may be left out.
 	Follow(ctx context.Context, from uint64) iter.Seq2[*chain.Block, error]
-	// Submit returns once every move of the envelope is applied or refused.
-	Submit(ctx context.Context, e chain.Envelope) ([]chain.Receipt, error)
-	// Switch sends calls through another replica, those that are waiting too.
+	// Switch sends queries through another replica, those that are waiting too.
 	Switch()
 	// Height is the highest block that is known to be committed.
 	Height() uint64
@@ -50,6 +49,19 @@ type Survey struct {
 
 // replicas is the Ledger behind a client, which does the failing over.
 type replicas struct{ *client.Client }
+
+// doors is the Ledger of a validator with a key. Its queries go to the seats'
+// ports too, and its blocks come from the leader, on the connection of its moves.
+type doors struct {
+	replicas
+	seat *seat.Client
+}
+
+func (d doors) Follow(ctx context.Context, from uint64) iter.Seq2[*chain.Block, error] {
+	return d.seat.Follow(ctx, from)
+}
+
+func (d doors) Height() uint64 { return max(d.replicas.Height(), d.seat.Height()) }
 
 func (r replicas) Survey(ctx context.Context) (Survey, error) {
 	for {
@@ -101,7 +113,7 @@ func (r replicas) survey(ctx context.Context) (s Survey, ok bool, err error) {
 }
 
 func (r replicas) Follow(ctx context.Context, from uint64) iter.Seq2[*chain.Block, error] {
-	return r.Client.Follow(ctx, from, client.GameOnly(), client.Impatient())
+	return r.Client.Follow(ctx, from, client.GameOnly())
 }
 
 func (r replicas) Confirmed(ctx context.Context) (uint64, error) {

@@ -1,9 +1,12 @@
 package validator
 
 import (
+	"errors"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/kestrel-bridge/kestrel/chain"
 )
 
 // metrics shows the status to Prometheus. The rules in deploy/ read it.
@@ -18,7 +21,7 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
 	s := m.v.Status()
 	add(gauge, "ready", "1 if it has caught up and hears the ledger.", flag(s.Ready))
-	add(gauge, "seatless", "1 if it has a key, and the key has no seat.", flag(m.v.seatless.Load()))
+	add(gauge, "seatless", "1 if it has a key, and the key has no seat.", flag(errors.Is(m.v.seatErr(), chain.Unbonded)))
 	add(gauge, "height", "The last block that it has seen.", float64(s.Height))
 	add(gauge, "confirmed_epoch", "The last confirmed epoch that it has seen.", float64(s.ConfirmedEpoch))
 	add(gauge, "rebuild_ratio", "How much of the work of catching up is done.", s.Rebuild)
@@ -28,11 +31,11 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	add(gauge, "ticks_left", "The ticks that a lie would still have to gain to be confirmed.", float64(s.TicksLeft))
 	add(gauge, "window_ticks", "The total that confirms a claim.", float64(m.v.Genesis.Constants.Window))
 	add(gauge, "moves_due", "Moves that are owed now.", float64(s.MovesDue))
-	add(gauge, "moves_in_flight", "Moves that are owed and on their way.", float64(s.MovesInFlight))
+	add(gauge, "moves_in_flight", "Moves that are owed and on offer.", float64(s.MovesInFlight))
 	add(gauge, "replayed_epochs", "The most confirmed epochs that one recovery had to execute again.", float64(s.ReplayedEpochs))
 	add(gauge, "rebuild_seconds", "Its estimate of its slowest return from an empty disk.", time.Duration(m.v.rebuildTime.Load()).Seconds())
 	add(counter, "parts_uploaded_total", "Parts of states that replicas lacked and took from it.", float64(m.v.uploaded.Load()))
-	add(counter, "moves_sent_total", "Moves sent, counting those sent again.", float64(s.MovesSent))
+	add(counter, "moves_sent_total", "Moves offered, each counted once.", float64(s.MovesSent))
 	add(counter, "moves_missed_total", "Moves that a tick should have held and did not.", float64(s.MovesMissed))
 }
 

@@ -1,12 +1,38 @@
 package validator
 
 import (
-	"context"
-	"errors"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 )
+
+// pageLanes is how many lanes' worth of pages are offered at once. It leaves
+// room among a seat's offers for the moves of the next dispute.
+const pageLanes = 2
+
+// Seat takes a validator's moves to the ledger. It is a *seat.Client, or the
+// ledger's bare rules in a test or a benchmark.
+type Seat interface {
+	// Owe replaces the moves that are on offer with those that are due after the
+	// block at a height. It does not wait.
+	Owe(after uint64, moves []chain.Move)
+	// Err says why no move could reach the ledger now, if that is so. It is
+	// chain.Unbonded if the key has no seat.
+	Err() error
+}
+
+// plan draws up the agenda. A watcher's stays empty.
+func (s *session) plan() {
+	if s.Seat == nil {
+		return
+	}
+	if s.truth != nil {
+		s.agenda.Plan(s.mirror.game, &s.truth.claim)
+	} else {
+		s.agenda.Clear()
+	}
+	s.offer()
+}
 
 // work gives every idle core a node to answer, the most urgent first. Twice as
 // many are out as there are cores, so that none idles while the loop is busy.
@@ -22,7 +48,7 @@ func (s *session) work() {
 			if err == nil {
 				s.tell(func() {
 					if s.agenda.Finish(node, move) {
-						s.flights.add(move)
+						s.unoffered++
 					}
 				})
 			}
@@ -31,87 +57,62 @@ func (s *session) work() {
 	}
 }
 
-// send puts every move that is ready in flight.
-func (s *session) send() {
-	shown, _ := s.view.Get()
-	changed := shown.pending > 0
-	for f, ok := s.flights.launch(time.Now()); ok; f, ok = s.flights.launch(time.Now()) {
-		s.submit(f)
-		changed = true
+// offer hands the seat every move that is owed and worked out.
+func (s *session) offer() {
+	var owed []chain.Move
+	pages := s.mirror.payable(s.outboxes)
+	for _, p := range pages[:min(len(pages), pageLanes*int(s.Genesis.Constants.LaneMoves))] {
+		owed = append(owed, *p)
 	}
-	if changed {
-		s.batched = time.Now()
-		s.publish()
+	owed = append(owed, s.agenda.Ready()...)
+	s.Seat.Owe(s.mirror.height, owed)
+	s.unoffered, s.lastOffer = 0, time.Now()
+	s.sent.Add(uint64(s.offered.replace(owed, s.lastOffer)))
+}
+
+// noteMissed follows plan, when the block was a tick. Such a block holds every
+// move that reached the ledger in time. Nothing need be done about the others,
+// which are still on offer, but an operator should know.
+func (s *session) noteMissed() {
+	if missed := s.offered.before(time.Now().Add(-time.Duration(s.Genesis.Constants.BlockTime) * 3 / 4)); missed > 0 {
+		s.Log.Warn("a tick passed without moves that were on offer", "height", s.mirror.height, "moves", missed)
+		s.missed.Add(uint64(missed))
 	}
 }
 
-func (s *session) submit(f *flight) {
-	envelope := chain.Envelope{
-		Chain: s.chain, Expiry: s.height() + 1 + s.Genesis.Constants.MoveLifetime/2, Moves: f.moves(),
+// offered says since when each owed move has been on offer.
+type offered map[chain.Name]time.Time
+
+// replace keeps the times of the moves that are still owed, and counts the new ones.
+func (o *offered) replace(owed []chain.Move, now time.Time) (fresh int) {
+	old := *o
+	*o = make(offered, len(owed))
+	for _, move := range owed {
+		name := chain.NameOf(move)
+		since, known := old[name]
+		if !known {
+			since = now
+			fresh++
+		}
+		(*o)[name] = since
 	}
-	s.sent.Add(uint64(len(envelope.Moves)))
-	ctx, recall := context.WithCancel(s.ctx)
-	s.recalls[f] = recall
-	s.tasks.Go(func() {
-		defer recall()
-		receipts, err := s.Ledger.Submit(ctx, envelope.Sign(s.Secret))
-		s.noteRefusals(receipts, err)
-		s.tell(func() {
-			delete(s.recalls, f)
-			s.flights.land(f, receipts)
-		})
-	})
+	return fresh
+}
+
+func (o offered) before(t time.Time) (count int) {
+	for _, since := range o {
+		if since.Before(t) {
+			count++
+		}
+	}
+	return count
+}
+
+// workload counts the moves that are due.
+type workload struct {
+	onOffer int
+	pending int // being worked out, or about to be offered
 }
 
 // height is the highest block known, which the mirror may have yet to reach.
 func (s *session) height() uint64 { return max(s.mirror.height, s.Ledger.Height()) }
-
-// chase follows a tick. Receipts come at about the same time as their block, so
-// a replica is given a moment more, but not so long that the next block is lost.
-func (s *session) chase() {
-	if overdue := s.flights.tick(time.Now()); len(overdue) > 0 {
-		time.AfterFunc(time.Duration(s.Genesis.Constants.BlockTime)/4, func() {
-			s.tell(func() { s.giveUp(overdue) })
-		})
-	}
-}
-
-// giveUp leaves the replica if it has not answered these flights.
-func (s *session) giveUp(flights []*flight) {
-	lost, missed := 0, 0
-	for _, f := range flights {
-		if recall, ok := s.recalls[f]; ok {
-			recall()
-			delete(s.recalls, f)
-			lost, missed = lost+len(f.errands), missed+f.missed
-		}
-	}
-	if lost > 0 {
-		s.Log.Warn("a tick passed without an answer to our moves; trying another replica", "height", s.mirror.height, "moves", lost, "due", missed)
-		s.missed.Add(uint64(missed))
-		s.Ledger.Switch()
-	}
-}
-
-// noteRefusals logs those that an operator must act on. The others come of
-// racing other players, and the next plan sorts them out.
-func (s *session) noteRefusals(receipts []chain.Receipt, err error) {
-	if err != nil && !errors.Is(err, context.Canceled) {
-		s.Log.Warn("an envelope was not answered", "error", err)
-	}
-	counts := map[chain.Reason]int{}
-	for _, r := range receipts {
-		counts[r.Reason]++
-	}
-	for reason, n := range counts {
-		switch reason {
-		case chain.OK:
-		case chain.Duplicate, chain.Early, chain.Late, chain.UnknownNode, chain.Unrivaled, chain.Busy, chain.Expired:
-			s.Log.Debug("moves were refused", "moves", n, "reason", reason.String())
-		case chain.Unbonded, chain.UnknownAccount:
-			s.Log.Error("moves were refused; this key needs a seat and a free bond (kestrel bond)", "moves", n, "key", chain.KeyOf(s.Secret))
-		default:
-			s.Log.Error("moves were refused", "moves", n, "reason", reason.Error())
-		}
-	}
-}

@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -13,6 +14,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/explorer"
 	"github.com/kestrel-bridge/kestrel/internal/genesis/genesisdir"
 	"github.com/kestrel-bridge/kestrel/internal/node"
+	"github.com/kestrel-bridge/kestrel/internal/seat"
 )
 
 // Open returns the validator that the settings describe.
@@ -48,7 +50,36 @@ func Open(c Config, log *slog.Logger) (*Validator, error) {
 	o.Onlooker, _ = client.Dial(c.Replicas, trust) // they were good a moment ago
 	transfers, _ := client.Dial(c.Replicas, trust)
 	o.States = transfers.States()
+	if o.Secret != nil {
+		if err := o.dialDoors(c); err != nil {
+			return nil, node.BadKey("doors", "%v; list the address of every replica's seats' port", err)
+		}
+	}
 	return New(o), nil
+}
+
+// dialDoors gives a validator with a key the seats' ports in place of the public
+// ones. There it can tell a replica from an impostor, and strangers cannot crowd it out.
+func (o *Options) dialDoors(c Config) (err error) {
+	addrs := c.Doors
+	if len(addrs) == 0 {
+		if addrs, err = seat.DefaultDoors(c.Replicas); err != nil {
+			return err
+		}
+	}
+	// Transfers of states have connections of their own, so that no query waits behind one.
+	queries, queriesErr := seat.DialCalls(o.Secret, o.Genesis.Authority, addrs)
+	transfers, transfersErr := seat.DialCalls(o.Secret, o.Genesis.Authority, addrs)
+	if err := cmp.Or(queriesErr, transfersErr); err != nil {
+		return err
+	}
+	moves, err := seat.Dial(seat.Config{Secret: o.Secret, Genesis: o.Genesis, Doors: addrs, Log: o.Log})
+	if err != nil {
+		return err
+	}
+	o.Ledger, o.States = doors{replicas{queries}, moves}, transfers.States()
+	o.Seat, o.hangUp = moves, moves.Close
+	return nil
 }
 
 // BalancesIn is the Balances of the genesis in a directory.
@@ -75,6 +106,9 @@ func LimitProcess(cores, memoryMiB int) {
 
 // Serve is Run, with the API and the explorer served at an address.
 func (v *Validator) Serve(ctx context.Context, addr string) error {
+	if v.hangUp != nil {
+		defer v.hangUp()
+	}
 	listener, err := net.Listen("tcp", addr)
 	if err != nil {
 		return node.BadKey("listen", "%v; choose a free address of this machine", err)
@@ -86,7 +120,6 @@ func (v *Validator) Serve(ctx context.Context, addr string) error {
 	mux := v.Handler()
 	if v.Onlooker != nil {
 		v.mountExplorer(ctx, mux)
-		go v.watchSeat(ctx)
 	}
 	served := make(chan error, 1)
 	go func() {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
@@ -12,69 +11,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/machine"
 	"github.com/kestrel-bridge/kestrel/internal/strategy"
 )
-
-// TestAgendaSendsAgainOnlyWhatWasLost follows one page through each fate.
-func TestAgendaSendsAgainOnlyWhatWasLost(t *testing.T) {
-	const early, late = 2 * time.Second, 100 * time.Millisecond // before the block
-	pages := []chain.Move{chain.PayPage{Epoch: 1, Page: new(chain.Page)}}
-	left := time.Unix(0, 0)
-	block := func(a *flights) { a.plan(pages) }
-	tick := func(after time.Duration) func(*flights, *flight) {
-		return func(a *flights, _ *flight) { block(a); a.tick(left.Add(after)) }
-	}
-	full := func(a *flights, _ *flight) { block(a) }
-	answer := func(r chain.Reason) func(*flights, *flight) {
-		return func(a *flights, f *flight) { a.land(f, []chain.Receipt{{Reason: r}}) }
-	}
-	type script []func(*flights, *flight)
-	for name, c := range map[string]struct {
-		script script
-		again  bool
-	}{
-		"a full block passes":                 {script{full, full}, false},
-		"a tick passes":                       {script{tick(early)}, true},
-		"a tick passes just after it left":    {script{tick(late)}, false},
-		"and then another":                    {script{tick(late), tick(early)}, true},
-		"applied in a block yet to be seen":   {script{answer(chain.OK), tick(early)}, false},
-		"made by another, yet to be seen":     {script{answer(chain.Duplicate), tick(early)}, false},
-		"refused at once":                     {script{answer(chain.Busy)}, false},
-		"refused at once, and a block passes": {script{answer(chain.Busy), full}, true},
-		"refused by a block already seen":     {script{full, answer(chain.Busy)}, true},
-		"missed, and then refused":            {script{tick(early), answer(chain.Busy)}, true},
-		"paid by another while it was lost": {script{func(a *flights, _ *flight) {
-			a.plan(nil)
-			a.tick(left.Add(early))
-		}}, false},
-	} {
-		a := &flights{blockTime: 2 * time.Second}
-		block(a)
-		f, _ := a.launch(left)
-		for _, step := range c.script {
-			step(a, f)
-		}
-		if next, again := a.launch(left); again != c.again || again && len(next.errands) != 1 {
-			t.Errorf("%s: sent again: %v, want %v and once", name, again, c.again)
-		}
-	}
-}
-
-func TestEveryFlightFitsAnEnvelope(t *testing.T) {
-	pages := make([]chain.Move, 5000)
-	for i := range pages {
-		pages[i] = chain.PayPage{Number: uint32(i), Page: new(chain.Page)}
-	}
-	a, sent := &flights{blockTime: 2 * time.Second}, 0
-	a.plan(pages)
-	for f, ok := a.launch(time.Time{}); ok; f, ok = a.launch(time.Time{}) {
-		if _, reason := chain.DecodeEnvelope(chain.Envelope{Moves: f.moves()}.Encode()); reason != chain.OK {
-			t.Fatal(reason)
-		}
-		sent += len(f.errands)
-	}
-	if want := len(pages); sent != want {
-		t.Fatalf("sent %d pages, want %d", sent, want)
-	}
-}
 
 func TestObsoleteStates(t *testing.T) {
 	for _, c := range []struct {

@@ -95,7 +95,7 @@ func TestComesBackInMidGameWithAnyDisk(t *testing.T) {
 			}
 			w.holds(o.DataDir, "history-3", "history-4", "state-2", "state-3")
 			w.must(p.Stop())
-			w.block() // which holds its last answers
+			w.block()
 			w.block()
 			spoil(w, o.DataDir, old)
 
@@ -150,7 +150,7 @@ func TestKeepsAndPaysThePagesOfOlderEpochs(t *testing.T) {
 
 	o := w.options()
 	p := w.start(o)
-	w.eventually("five pages", func() bool { return w.Received() == 5 })
+	w.eventually("five pages", func() bool { return w.OnOffer() == 5 })
 	if paid := len(w.block(p).Outcome.Payouts); paid != 2*withdrawals+128 {
 		t.Fatalf("a validator with an empty disk paid %d", paid)
 	}

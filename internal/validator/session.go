@@ -38,11 +38,11 @@ type session struct {
 	truth     *truth         // of the epoch under dispute; nil until derived
 	outboxes  map[uint64]outbox
 	agenda    strategy.Agenda
-	flights   flights
-	recalls   map[*flight]context.CancelFunc
-	batched   time.Time // since when ready moves have been gathering
-	caughtUp  bool      // recovered is closed
-	diverged  bool      // the confirmed state is false
+	offered   offered
+	unoffered int // answers that have been worked out since the last offer
+	lastOffer time.Time
+	caughtUp  bool // recovered is closed
+	diverged  bool // the confirmed state is false
 	liesNoted int
 }
 
@@ -58,7 +58,6 @@ func (v *Validator) runSession(ctx context.Context) error {
 	s := &session{
 		Validator: v, events: make(chan func(), 4*v.Cores), recovered: make(chan struct{}),
 		mirror: newMirror(v.Genesis.Constants, survey), heard: time.Now(), outboxes: map[uint64]outbox{},
-		flights: flights{blockTime: time.Duration(v.Genesis.Constants.BlockTime)}, recalls: map[*flight]context.CancelFunc{},
 	}
 	s.ctx, s.end = context.WithCancelCause(ctx)
 	defer func() {
@@ -69,6 +68,9 @@ func (v *Validator) runSession(ctx context.Context) error {
 	defer s.tasks.Wait()
 	defer s.end(nil)
 	defer v.view.Set(view{height: survey.Height})
+	if v.Seat != nil {
+		defer v.Seat.Owe(0, nil)
+	}
 	v.Log.Info("following the ledger", "height", survey.Height, "confirmed_epoch", s.mirror.confirmed(), "disputed", survey.Game != nil)
 
 	p := s.position()
@@ -123,7 +125,7 @@ func (s *session) follow(from uint64, blocks chan<- *chain.Block) error {
 }
 
 func (s *session) loop(blocks <-chan *chain.Block) error {
-	// While moves are being worked out, those that are ready leave at this pace.
+	// While moves are being worked out, those that are ready are offered at this pace.
 	pace := time.Duration(s.Genesis.Constants.BlockTime) / 16
 	pacer := time.NewTimer(pace)
 	defer pacer.Stop()
@@ -140,10 +142,14 @@ func (s *session) loop(blocks <-chan *chain.Block) error {
 		case <-pacer.C:
 		}
 		s.work()
-		if wait := pace - time.Since(s.batched); s.agenda.Working() > 0 && wait > 0 {
+		if s.unoffered == 0 {
+			continue
+		}
+		if wait := pace - time.Since(s.lastOffer); s.agenda.Working() > 0 && wait > 0 {
 			pacer.Reset(wait)
 		} else {
-			s.send()
+			s.offer()
+			s.publish()
 		}
 	}
 }
@@ -163,7 +169,7 @@ func (s *session) advance(b *chain.Block, blocks <-chan *chain.Block) error {
 	s.inboxes.Set(s.mirror.inboxes)
 	s.plan()
 	if b.Outcome.Tick {
-		s.chase()
+		s.noteMissed()
 	}
 	s.publish()
 	return nil
@@ -222,23 +228,4 @@ func (s *session) diverge(err error) {
 func (v *Validator) raise(err error) {
 	v.Log.Error("ALARM: the bridge's promises no longer hold; see the runbook", "error", err)
 	v.alarm.Set(err.Error())
-}
-
-// plan draws up the agenda. A watcher's stays empty.
-func (s *session) plan() {
-	s.batched = time.Now()
-	if s.Secret == nil {
-		return
-	}
-	if s.truth != nil {
-		s.agenda.Plan(s.mirror.game, &s.truth.claim)
-	} else {
-		s.agenda.Clear()
-	}
-	var owed []chain.Move
-	pages := s.mirror.payable(s.outboxes)
-	for _, p := range pages[:min(len(pages), pageLanes*int(s.Genesis.Constants.LaneMoves))] {
-		owed = append(owed, *p)
-	}
-	s.flights.plan(append(owed, s.agenda.Ready()...))
 }

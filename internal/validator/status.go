@@ -38,8 +38,8 @@ func (s *session) publish() {
 	m := s.mirror
 	w := view{
 		height: m.height, epoch: m.confirmed() + 1, confirmed: m.confirmed(), heard: s.heard, diverged: s.diverged,
-		inboxes: m.inboxes,
-		state:   s.state, outboxes: maps.Clone(s.outboxes), workload: s.flights.workload(s.agenda.Unanswered()), standing: standing{leads: true},
+		inboxes: m.inboxes, state: s.state, outboxes: maps.Clone(s.outboxes), standing: standing{leads: true},
+		workload: workload{onOffer: len(s.offered), pending: s.agenda.Unanswered() + s.unoffered},
 	}
 	switch {
 	case s.truth != nil:
@@ -52,11 +52,11 @@ func (s *session) publish() {
 		s.Log.Warn("ALARM: false claims", "epoch", w.epoch, "new", w.falseClaims-s.liesNoted, "all", w.falseClaims, "true_claim_made", w.claimed)
 		s.liesNoted = w.falseClaims
 	}
-	if !s.caughtUp && s.state != nil && (m.game == nil || s.truth != nil) && w.neverSent == 0 {
+	if !s.caughtUp && s.state != nil && (m.game == nil || s.truth != nil) && w.pending == 0 {
 		s.caughtUp = true
 		close(s.recovered)
 		s.recoveredAt.CompareAndSwap(0, max(s.height(), 1))
-		s.Log.Info("caught up", "height", s.height(), "moves_sent", w.due, "since_start", since(s.started))
+		s.Log.Info("caught up", "height", s.height(), "moves_offered", w.onOffer, "since_start", since(s.started))
 	}
 	w.caughtUp = s.caughtUp
 	s.view.Set(w)
@@ -69,7 +69,11 @@ func (v *Validator) Ready() error {
 }
 
 func (v *Validator) readiness(w view) error {
-	switch silence := time.Since(w.heard); {
+	switch silence, seatErr := time.Since(w.heard), v.seatErr(); {
+	case errors.Is(seatErr, chain.Unbonded):
+		return errors.New("its key has no seat; take one with kestrel bond")
+	case w.heard.IsZero() && seatErr != nil:
+		return fmt.Errorf("waiting for the ledger: %w", seatErr)
 	case w.heard.IsZero():
 		return errors.New("waiting for the ledger")
 	case w.diverged:
@@ -84,6 +88,13 @@ func (v *Validator) readiness(w view) error {
 	return nil
 }
 
+func (v *Validator) seatErr() error {
+	if v.Seat == nil {
+		return nil
+	}
+	return v.Seat.Err()
+}
+
 // Status says how the validator is.
 func (v *Validator) Status() *api.WatcherStatus {
 	w, _ := v.view.Get()
@@ -91,7 +102,7 @@ func (v *Validator) Status() *api.WatcherStatus {
 	status := &api.WatcherStatus{
 		Height: w.height, Epoch: w.epoch, ConfirmedEpoch: w.confirmed, Ready: true,
 		Agrees: !w.diverged && (w.leads || w.heard.IsZero()), FalseClaims: uint32(w.falseClaims), TicksLeft: window - min(w.falseTotal, window),
-		MovesDue: uint32(w.due), MovesInFlight: uint32(w.inFlight), MovesPending: uint32(w.pending),
+		MovesDue: uint32(w.onOffer + w.pending), MovesInFlight: uint32(w.onOffer), MovesPending: uint32(w.pending),
 		MovesSent: v.sent.Load(), MovesMissed: v.missed.Load(),
 		RecoveredHeight: v.recoveredAt.Load(), ReplayedEpochs: v.replays.highest(),
 	}

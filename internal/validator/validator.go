@@ -8,9 +8,9 @@
 // disk only saves time: a state is checked against the ledger's root before it
 // is used (restore.go), and a move as the ledger will check it (truth.go).
 //
-// The decisions are pure: mirror.go, flights.go and package strategy.
+// The decisions are pure: mirror.go and package strategy.
 // One loop drives them (session.go). Beside it run the execution of epochs
-// (execute.go), the working out and sending of moves (moves.go), the writing of
+// (execute.go), the working out and offering of moves (moves.go), the writing of
 // states (store.go), their upload to the replicas (supply.go), the API (serve.go),
 // and the verdicts that users ask for (verdicts.go).
 package validator
@@ -42,14 +42,16 @@ type Options struct {
 	Cores    int                // at least 1
 
 	Ledger Ledger
+	Seat   Seat               // nil for a watcher
 	States []api.StatesClient // one for each replica, on connections that no move uses
 	Log    *slog.Logger
 
-	// Onlooker, if set, is the way to the ledger for the explorer and for
-	// watchSeat. It shares no connection with the moves.
+	// Onlooker, if set, is the explorer's way to the ledger, by its public port.
 	Onlooker *client.Client
 	// Port is where Serve serves the API.
 	Port *node.Port
+
+	hangUp func() // closes the Seat, if Open dialled it
 }
 
 // Validator is a validator or a watcher. Its methods are safe for concurrent use.
@@ -66,7 +68,6 @@ type Validator struct {
 	alarm    latest.Value[string]
 
 	sent, missed, recoveredAt atomic.Uint64
-	seatless                  atomic.Bool
 
 	replays     replayCount
 	uploaded    atomic.Uint64 // parts that a replica stored

@@ -67,7 +67,7 @@ func judge(calls []call) *verdict {
 func (v *verdict) receipts(calls []call) book {
 	b := book{}
 	for _, c := range calls {
-		if c.Method != "Ledger/Submit" {
+		if c.Method != "Ledger/Submit" && c.Method != "Door/Offer" {
 			continue
 		}
 		reason, height := c.Answer.verdict()

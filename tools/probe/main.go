@@ -1,5 +1,5 @@
 // Probe is a second witness to the promises. It was written from the documents,
-// imports nothing of the bridge, and speaks plain JSON to the public API, so
+// imports nothing of the bridge, and speaks to both ports by itself, so
 // that a mistake which the client and the checker share cannot hide from it.
 //
 //	go -C tools build -o ../bin/ ./probe
@@ -23,13 +23,14 @@ func main() {
 	path := flag.String("record", "probe.jsonl", "the record, a line of JSON for each call")
 	key := flag.String("key", "", "a key with money on the ledger and in Kestrel")
 	replicas := flag.String("replicas", "", "the replicas' addresses; without them the record is only judged")
+	doors := flag.String("doors", "", "their ports for seats; by default, 300 higher")
 	watchers := flag.String("watchers", "", "the addresses of honest validators and watchers")
 	users := flag.Int("users", 8, "how many users to play")
 	span := flag.Duration("for", time.Minute, "how long to send withdrawals; an interrupt ends that early")
 	flag.Parse()
 
 	if *replicas != "" {
-		exitOn(play(*path, *key, list(*replicas), list(*watchers), *users, *span))
+		exitOn(play(*path, *key, list(*replicas), list(*doors), list(*watchers), *users, *span))
 	}
 	calls, err := readRecord(*path)
 	exitOn(err)

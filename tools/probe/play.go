@@ -50,12 +50,13 @@ type user struct {
 type probe struct {
 	*recorder
 	replicas, watchers []string
+	doors              []string
 	status             answer // as it first was
 	height, confirmed  atomic.Uint64
 	users              []*user
 }
 
-func play(path, keyFile string, replicas, watchers []string, users int, span time.Duration) error {
+func play(path, keyFile string, replicas, doors, watchers []string, users int, span time.Duration) error {
 	text, err := os.ReadFile(keyFile)
 	if err != nil {
 		return err
@@ -70,6 +71,9 @@ func play(path, keyFile string, replicas, watchers []string, users int, span tim
 	}
 	defer out.Close()
 	p := &probe{recorder: &recorder{began: time.Now(), out: json.NewEncoder(out)}, replicas: replicas, watchers: watchers}
+	if p.doors = doors; len(doors) == 0 {
+		p.doors = defaultDoors(replicas)
+	}
 	p.http.Timeout = 10 * time.Second
 	p.status = p.ask("Ledger/Status", intent{}, nil)
 	p.height.Store(p.status.Height)
@@ -170,7 +174,12 @@ func (p *probe) misbehave(seated ed25519.PrivateKey) {
 	}
 	bad["bad_signature"][120] ^= 1
 	if decided := p.confirmed.Load(); decided > 0 {
-		bad["late"] = envelope(p.status.Chain, seated, expiry, bisection(decided))
+		late := bisection(decided)
+		for _, door := range p.doors {
+			if p.offer(door, intent{Refuse: "late"}, seated, late) {
+				break
+			}
+		}
 	}
 	for reason, e := range bad {
 		p.call(p.anyReplica(), "Ledger/Submit", intent{Refuse: reason}, map[string]any{"envelope": e})

@@ -96,11 +96,16 @@ func (r *recorder) call(node, method string, about intent, request map[string]an
 	if err := r.post("http://"+node+"/kestrel.v1."+method, request, &c.Answer); err != nil {
 		c.Error = err.Error()
 	}
+	r.write(c)
+	return c.Answer, c.Error == ""
+}
+
+// write records a call that has just ended.
+func (r *recorder) write(c call) {
 	c.Ended = time.Since(r.began)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	exitOn(r.out.Encode(c))
-	return c.Answer, c.Error == ""
 }
 
 func (r *recorder) post(url string, request map[string]any, into *answer) error {
