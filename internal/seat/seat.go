@@ -209,6 +209,7 @@ func NewHTTPClient(secret ed25519.PrivateKey, authority chain.Key) (*http.Client
 	}
 	transport := client.NewTransport()
 	transport.TLSClientConfig, transport.TLSHandshakeTimeout, transport.MaxConnsPerHost = identity, handshakeTime, 1
+	transport.HTTP2.StrictMaxConcurrentRequests = true
 	return &http.Client{Transport: transport}, nil
 }
 

@@ -16,11 +16,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/node"
 )
 
-// Limits on what strangers can take from the defence.
-const (
-	maxRequest = 1 << 10
-	maxQueries = 64 // being put to the ledger at once
-)
+const maxRequest = 1 << 10
 
 // Handler serves the watcher's API, the metrics, and health and readiness.
 func (v *Validator) Handler() *http.ServeMux {
@@ -30,14 +26,20 @@ func (v *Validator) Handler() *http.ServeMux {
 		v.Port.Register(registry)
 	}
 	mux := node.NewMux(registry, v.Ready)
-	s := &service{v: v, queries: make(chan struct{}, maxQueries)}
+	s := &service{v: v, queries: make(chan struct{}, 1)}
 	mux.Handle(api.NewWatcherHandler(s, node.RPCOptions(maxRequest)))
 	return mux
 }
 
 type service struct {
-	v       *Validator
-	queries chan struct{}
+	v *Validator
+
+	// Strangers' queries go to the ledger on the same connection as the defence's,
+	// and count against the same seat. So only one is made at a time, by whoever
+	// holds the token in this channel. The token also guards the last answer.
+	queries       chan struct{}
+	asked         time.Time
+	lastConfirmed uint64
 }
 
 func (s *service) Status(context.Context, *api.WatcherStatusRequest) (*api.WatcherStatus, error) {
@@ -70,13 +72,29 @@ func (s *service) current(ctx context.Context) (view, error) {
 	}
 }
 
-func (s *service) confirmed(ctx context.Context) (uint64, error) {
+// confirmed shares one answer among all the calls that began before it was asked for.
+func (s *service) confirmed(ctx context.Context) (epoch uint64, err error) {
+	began := time.Now()
+	err = s.inTurn(ctx, func() (err error) {
+		if now := time.Now(); !s.asked.After(began) {
+			if epoch, err = s.v.Ledger.Confirmed(ctx); err != nil {
+				return err
+			}
+			s.asked, s.lastConfirmed = now, epoch
+		}
+		epoch = s.lastConfirmed
+		return nil
+	})
+	return epoch, err
+}
+
+func (s *service) inTurn(ctx context.Context, query func() error) error {
 	select {
 	case s.queries <- struct{}{}:
 		defer func() { <-s.queries }()
-		return s.v.Ledger.Confirmed(ctx)
+		return query()
 	case <-ctx.Done():
-		return 0, ctx.Err()
+		return ctx.Err()
 	}
 }
 
@@ -108,7 +126,11 @@ func (s *service) Page(ctx context.Context, r *api.PageRequest) (*api.PageRespon
 
 // paidPage proves a page of the last confirmed epoch from its state.
 func (s *service) paidPage(ctx context.Context, w view, number uint32) (*api.PageResponse, error) {
-	closed, _, err := s.v.Ledger.Decided(ctx, w.confirmed)
+	var closed chain.Close
+	err := s.inTurn(ctx, func() (err error) {
+		closed, _, err = s.v.Ledger.Decided(ctx, w.confirmed)
+		return err
+	})
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, err)
 	}
