@@ -76,6 +76,7 @@ func startChainWith(t *testing.T, change func(*cluster.Plan)) *terminal {
 	return &terminal{t, ctx, dir, append(os.Environ(),
 		"PATH="+dir+string(os.PathListSeparator)+os.Getenv("PATH"),
 		"KESTREL_REPLICAS="+strings.Join(addrs[:3], ","), "KESTREL_WATCHERS="+addrs[9], "KESTREL_KEY="+cluster.TreasuryKey,
+		"KESTREL_DOORS="+strings.Join(addrs[6:9], ","),
 	), nodes}
 }
 

@@ -28,5 +28,5 @@ func TestAMistakeNamesItsKeyAndItsRemedy(t *testing.T) {
 	term.fail(validator+"--replicas localhost", "replicas (", "; write each as host:port")
 	term.fail(validator+"--replicas 'a b:1'", "replicas (", "; write each as host:port")
 	term.fail(validator+"--key nowhere", "key (", "for a watcher")
-	term.fail("kestrel ledger --config validator1/config.toml", `unknown key "key"; the keys are `)
+	term.fail("kestrel ledger --config validator1/config.toml", `unknown key "doors"; the keys are `)
 }
