@@ -32,6 +32,7 @@ func TestAUserDepositsWithdrawsAndIsPaid(t *testing.T) {
 	term.run("kestrel status --mine", "$3.01  rejected overdraft\n", "$2.00  paid")
 	term.run("kestrel balance", "$5.98", "$3.00")
 	term.run("kestrel status", "Escrow   $1,000,004.00")
+	term.fail("kestrel withdraw 9", "held less than the amount", "Expect no payout")
 }
 
 func TestAPageIsPaidByHand(t *testing.T) {

@@ -136,7 +136,10 @@ func (w *Wallet) deliver(ctx context.Context, s *signed) (chain.Receipt, error) 
 	ctx, cancel := context.WithTimeout(ctx, w.Timeout)
 	defer cancel()
 	receipt, err := w.Ledger.Deliver(ctx, s.Envelope)
-	if _, refused := errors.AsType[chain.Reason](err); refused {
+	if reason, refused := errors.AsType[chain.Reason](err); refused {
+		if reason == chain.UnknownAccount {
+			err = fmt.Errorf("%w; anyone who has one can open another with kestrel pay", err)
+		}
 		return receipt, errors.Join(fmt.Errorf("refused as %w", err), w.report(receipt, ""))
 	} else if err != nil {
 		return receipt, fmt.Errorf("move %s may or may not be saved, up to block %d: %w\n"+

@@ -136,11 +136,11 @@ func (w *Wallet) trackWithdrawal(ctx context.Context, id chain.MoveID, m *api.Mo
 		v = w.askVerdict(ctx, m.Message)
 		opening += v.why() + "\n"
 	}
-	err := w.reportWith(shown, v, opening+describeStage(shown))
+	err := w.reportWith(shown, v, opening+describeStage(shown, v))
 	if err == nil && wait {
 		_, waiting := w.Ledger.AwaitWithdrawal(ctx, id, func(d *api.Withdrawal) {
 			if d.Differs(shown) {
-				shown, err = d, w.report(d, describeStage(d))
+				shown, err = d, w.report(d, describeStage(d, v))
 			}
 		})
 		err = errors.Join(err, waiting)
@@ -154,11 +154,13 @@ func (w *Wallet) trackWithdrawal(ctx context.Context, id chain.MoveID, m *api.Mo
 	return v.err()
 }
 
-func describeStage(d *api.Withdrawal) string {
+func describeStage(d *api.Withdrawal, v verdict) string {
 	stage, when := d.Stage.Word(), "There is no telling when it will be settled."
 	switch {
 	case d.Stage.Final():
 		when = fmt.Sprintf("Settled at %s.", moment(d.Settled))
+	case v.err() != nil:
+		when = "Expect no payout: the ledger will record the rejection once the epoch is confirmed."
 	case d.Expected.GetHeight() > d.Latest.GetHeight():
 		when = fmt.Sprintf("Expected at %s, although promised by %s.", moment(d.Expected), moment(d.Latest))
 	case d.Expected != nil:
