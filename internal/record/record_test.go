@@ -30,7 +30,7 @@ func must(t *testing.T, err error) {
 
 func sealed(t *testing.T, name string) *genesis.Genesis {
 	t.Helper()
-	g := &genesis.Genesis{Name: name, Constants: chain.Reference(), Accounts: []genesis.Account{{Ledger: 1}}}
+	g := &genesis.Genesis{Name: name, Constants: chain.Reference(), Accounts: []genesis.Account{{Key: chain.Key{9}, Ledger: 1}}}
 	must(t, g.Seal())
 	return g
 }
