@@ -28,6 +28,21 @@ tests:
         exp_samples:
           - {labels: '{instance="censored"}', value: 1}
 
+  - name: a state that takes a minute to record pages nobody, and one that never comes does
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_ledger_confirmed_epoch{instance="a"}', values: 1x9 2x9}
+      - {series: 'kestrel_ledger_recorded_epoch{instance="a"}', values: 0 1x18}
+      - {series: 'kestrel_ledger_recorded_epoch{instance="behind"}', values: 0x19}
+    promql_expr_test:
+      - expr: count(max_over_time(ALERTS{alertstate="firing"}[9m]))
+        eval_time: 9m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 16m
+        exp_samples:
+          - {labels: '{alertname="StateNotRecorded"}', value: 1}
+
   - name: the ledger is stalled only if every replica is
     interval: 10s
     input_series:
@@ -59,3 +74,20 @@ tests:
       - expr: count(ALERTS)
         eval_time: 70m
         exp_samples: []
+
+  - name: withdrawals are overdue once the promise has run out, but not on the word of a replica that is cut off
+    interval: 10s
+    input_series:
+      - {series: 'kestrel_ledger_payout_wait_blocks{instance="a"}', values: 830 835 839 840 845}
+      - {series: 'kestrel_ledger_payout_wait_blocks{instance="b"}', values: 900x4}
+      - {series: 'kestrel_ledger_payout_promise_blocks{instance="a"}', values: 840x4}
+      - {series: 'kestrel_ledger_serving{instance="a"}', values: 1x4}
+      - {series: 'kestrel_ledger_serving{instance="b"}', values: 0x4}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="WithdrawalsOverdue"})
+        eval_time: 20s
+        exp_samples: []
+      - expr: count(ALERTS{alertname="WithdrawalsOverdue", alertstate="firing"})
+        eval_time: 30s
+        exp_samples:
+          - {labels: '{}', value: 1}

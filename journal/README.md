@@ -35,8 +35,12 @@ that preceded the code, and "the baseline" is `6287170`, the first commit that w
 **The validator**
 
 - [validator](validator.md): one way back from every failure.
+- [states](states.md): getting a state back with no friends, while 199 other seats download it too.
+- [seat](seat.md): a seat's end of the door: joining every leader, and never hanging up first.
 - [advance](advance.md): answering a lie in its own block, which wide splits made needless.
 - [payouts](payouts.md): sending the pages before the confirmation, which was later taken out.
+- [verdicts](verdicts.md): telling users within a block what Kestrel made of a move.
+- [mistakes](mistakes.md): amounts, addresses, and a command that is run twice.
 - [explorer](explorer.md): a web page inside a process with deadlines.
 
 **Trying to break it**

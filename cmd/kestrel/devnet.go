@@ -67,6 +67,9 @@ func (c *devnetCmd) announce(devnet *cluster.Cluster) error {
 	}
 	replicas, validators := cluster.Addrs(devnet.Replicas), cluster.Addrs(devnet.Validators)
 	explorer, key := client.URL(replicas[0]), filepath.Join(c.Dir, cluster.TreasuryKey)
+	if len(validators) > 0 {
+		explorer = client.URL(validators[0]) // which also knows Kestrel's balances and verdicts
+	}
 	if c.JSON {
 		return printJSON(map[string]any{"chain": g.ID(), "replicas": replicas, "validators": validators, "explorer": explorer, "key": key})
 	}
@@ -80,7 +83,7 @@ func (c *devnetCmd) announce(devnet *cluster.Cluster) error {
 In another terminal, try:
 
   export KESTREL_REPLICAS=%[5]s KESTREL_WATCHERS=%[8]s KESTREL_KEY=%[7]s
-  kestrel withdraw 2500 --wait
+  kestrel withdraw 25.00 --wait
 
 Ctrl-C stops it. Run it again to go on from where it stopped.
 `, g.Constants.BlockTime, g.Constants.Window, c.Dir, explorer, strings.Join(replicas, ","), strings.Join(validators, ","), key, append(validators, "")[0])

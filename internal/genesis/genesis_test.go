@@ -17,7 +17,7 @@ func sample() *genesis.Genesis {
 	c := chain.Reference()
 	return &genesis.Genesis{
 		Name: "test", Constants: c, Guest: []byte("guest"),
-		Accounts: []genesis.Account{{Key: chain.Key{1}, Ledger: 2, Kestrel: 3}},
+		Accounts: []genesis.Account{{Key: chain.Key{9}, Ledger: 2, Kestrel: 3}},
 		Seats:    []genesis.Seat{{Account: 0, Stake: c.Bond}},
 	}
 }
@@ -68,4 +68,12 @@ func FuzzRead(f *testing.F) {
 			t.Fatalf("chain %s was read with unsafe constants", g.ID())
 		}
 	})
+}
+
+func TestNoAccountHasAKeyOfSmallOrder(t *testing.T) {
+	g := sample()
+	g.Accounts[0].Key = chain.Key{}
+	if g.Seal() == nil {
+		t.Fatal("sealed")
+	}
 }

@@ -95,6 +95,9 @@ func (d *Draft) credit(a chain.Account, amount uint64) {
 }
 
 func (d *Draft) setBalance(a chain.Account, balance uint64) {
+	if d.keepsBalances {
+		return
+	}
 	accounts, old := d.l.accounts, d.l.accounts.balances[a]
 	accounts.balances[a] = balance
 	d.onUndo(func() { accounts.balances[a] = old })
@@ -119,6 +122,8 @@ func (d *Draft) pay(sender chain.Account, m chain.Pay) chain.Reason {
 	switch {
 	case m.Amount == 0:
 		return chain.Malformed
+	case m.To.SmallOrder():
+		return chain.UnsafeKey
 	case !exists && l.Accounts() == abi.MaxAccounts:
 		return chain.AccountsFull
 	case !exists:

@@ -37,10 +37,13 @@ func damage(w *world, dir string, change func([]byte) []byte) {
 	}))
 }
 
-// holds waits until a data directory holds these, and no more.
+// holds waits until a data directory holds these, and no more but the
+// verdicts, which are kept for ever.
 func (w *world) holds(dir string, want ...string) {
 	w.Helper()
-	w.eventually("the disk to hold "+want[0], func() bool { return slices.Equal(names(dir), want) })
+	w.eventually("the disk to hold "+want[0], func() bool {
+		return slices.Equal(slices.DeleteFunc(names(dir), func(name string) bool { return name == "verdicts" }), want)
+	})
 }
 
 func TestComesBackInMidGameWithAnyDisk(t *testing.T) {
@@ -92,7 +95,7 @@ func TestComesBackInMidGameWithAnyDisk(t *testing.T) {
 			}
 			w.holds(o.DataDir, "history-3", "history-4", "state-2", "state-3")
 			w.must(p.Stop())
-			w.block() // which holds its last answers
+			w.block()
 			w.block()
 			spoil(w, o.DataDir, old)
 
@@ -147,7 +150,7 @@ func TestKeepsAndPaysThePagesOfOlderEpochs(t *testing.T) {
 
 	o := w.options()
 	p := w.start(o)
-	w.eventually("five pages", func() bool { return w.Received() == 5 })
+	w.eventually("five pages", func() bool { return w.OnOffer() == 5 })
 	if paid := len(w.block(p).Outcome.Payouts); paid != 2*withdrawals+128 {
 		t.Fatalf("a validator with an empty disk paid %d", paid)
 	}
