@@ -6,6 +6,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/game"
 	"github.com/kestrel-bridge/kestrel/internal/strategy"
+	"github.com/kestrel-bridge/kestrel/internal/trace"
 )
 
 // campaign is the attack on one epoch, from its close to its decision. Blocks,
@@ -208,40 +209,41 @@ func (c *campaign) pushChampion(b *batch) {
 }
 
 // defendLies answers the pending nodes whose time has come, and forgets those
-// that need no answer any more. Proofs wait until the other answers no longer
-// fill the lane, since a block that is full of both wastes their size.
+// that need no answer any more.
 func (c *campaign) defendLies(b *batch) {
 	seen := make(map[chain.Node]bool, len(c.pending))
-	var leaves []chain.Node
-	var answers uint64
 	c.pending = slices.DeleteFunc(c.pending, func(n chain.Node) bool {
 		info, _ := c.game.Info(n)
-		if seen[n] || info.Bisected || info.Proved || n.Height == 0 && info.Refuted || !c.owners[n].plays(n) {
-			return true
-		}
+		done := seen[n] || info.Bisected || info.Proved || n.Height == 0 && info.Refuted
 		seen[n] = true
+		return done || !c.owners[n].plays(n)
+	})
+	var leaves []chain.Node
+	var splits, bytes uint64 // that are on their way
+	for _, n := range c.pending {
 		if n.Height == 0 {
 			leaves = append(leaves, n)
-			return false
+		} else if c.defend(b, c.owners[n], n); c.isSent(taskKey{node: n}) {
+			splits, bytes = splits+1, bytes+uint64(len(n.Span))<<c.constants.SplitWidth(n.Height)
 		}
-		if !c.isSent(taskKey{node: n}) {
-			c.defend(b, c.owners[n], n)
+	}
+	// Splits fill a block by their number and proofs by their size, so a block that
+	// has both wastes some of each. While there are splits, proofs only top it up.
+	for _, leaf := range leaves {
+		if splits > 0 && c.constants.LaneFull(splits, bytes) {
+			break
 		}
-		if c.isSent(taskKey{node: n}) {
-			answers++
-		}
-		return false
-	})
-	if answers < c.constants.LaneMoves {
-		for _, leaf := range leaves {
-			c.defend(b, c.owners[leaf], leaf)
-		}
+		c.defend(b, c.owners[leaf], leaf)
+		bytes += trace.MaxWitnessSize
 	}
 }
 
 // defend answers a rivaled node if it has a true rival. A rival that is only another
 // lie is left alone, so that the foremost lie can run ahead of them all.
 func (c *campaign) defend(b *batch, l *lie, n chain.Node) {
+	if c.isSent(taskKey{node: n}) {
+		return
+	}
 	opposed := false
 	if positionOf(n).holds(l.at) {
 		_, opposed = c.game.Info(l.trueRival(n))
