@@ -165,6 +165,18 @@ func TestTriesEachFollowerAndNeverHoldsMoreThanTwoWays(t *testing.T) {
 	}
 }
 
+func TestASpareThatIsSlowToConnectIsGivenMoreTime(t *testing.T) {
+	b := newBench(false)
+	silent := []*link{b.direct}
+	for range 600 {
+		silent = append(silent, b.pass(b.pace(), silent...)...)
+		if newest := silent[len(silent)-1]; newest.spare && b.now.Sub(newest.began) > 3*time.Second {
+			return
+		}
+	}
+	t.Fatal("no spare was given three seconds")
+}
+
 func TestOneOfManySeatsKeepsOnlyTheLeader(t *testing.T) {
 	b := newBench(true)
 	if b.pass(time.Minute); len(b.links) != 1 {

@@ -12,8 +12,9 @@ const (
 	leastPatience = 400 * time.Millisecond
 	// standbyPatiences is how many patiences of silence end a connection that has not joined.
 	standbyPatiences = 8
-	// sparePatiences is how many patiences a spare connection has before another is tried.
-	sparePatiences = 2
+	// sparePatiences is the most patiences that a spare connection has before another
+	// is tried. The first has two, and each later one more, since the link may be slow.
+	sparePatiences = 8
 	// refusedPause is how long a key without a seat waits before it asks a replica again.
 	refusedPause = time.Second
 	// maxWays bounds the connections that are joined or on their way to the leader.
@@ -203,7 +204,8 @@ func (r *routes) spare(now time.Time) (*link, bool) {
 			inUse++
 		}
 	}
-	if len(spares) > 0 && now.Sub(spares[len(spares)-1].began) < sparePatiences*r.patience() {
+	allowed := time.Duration(min(1+r.spares, sparePatiences)) * r.patience()
+	if len(spares) > 0 && now.Sub(spares[len(spares)-1].began) < allowed {
 		return nil, false
 	}
 	if len(spares) > 0 && inUse >= maxWays {

@@ -88,6 +88,15 @@ func (s *service) confirmed(ctx context.Context) (epoch uint64, err error) {
 	return epoch, err
 }
 
+// closed describes the close of a confirmed epoch.
+func (s *service) closed(ctx context.Context, epoch uint64) (closed chain.Close, err error) {
+	err = s.inTurn(ctx, func() (err error) {
+		closed, _, err = s.v.Ledger.Decided(ctx, epoch)
+		return err
+	})
+	return closed, err
+}
+
 func (s *service) inTurn(ctx context.Context, query func() error) error {
 	select {
 	case s.queries <- struct{}{}:
@@ -126,11 +135,7 @@ func (s *service) Page(ctx context.Context, r *api.PageRequest) (*api.PageRespon
 
 // paidPage proves a page of the last confirmed epoch from its state.
 func (s *service) paidPage(ctx context.Context, w view, number uint32) (*api.PageResponse, error) {
-	var closed chain.Close
-	err := s.inTurn(ctx, func() (err error) {
-		closed, _, err = s.v.Ledger.Decided(ctx, w.confirmed)
-		return err
-	})
+	closed, err := s.closed(ctx, w.confirmed)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, err)
 	}

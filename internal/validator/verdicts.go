@@ -96,7 +96,7 @@ func (s *service) Verdict(ctx context.Context, m *api.MessageID) (*api.VerdictRe
 	}
 	find, confirmed := s.v.verdicts.findUnconfirmed, m.Epoch <= w.confirmed
 	if confirmed {
-		find = s.v.verdicts.findConfirmed
+		find = s.findConfirmed
 	}
 	ctx, cancel := context.WithTimeout(ctx, max(2*time.Duration(s.v.Genesis.Constants.BlockTime), time.Second))
 	defer cancel()
@@ -123,8 +123,9 @@ func (d *verdicts) findUnconfirmed(ctx context.Context, _ view, m *api.MessageID
 	return statuses[m.Number], nil
 }
 
-func (d *verdicts) findConfirmed(ctx context.Context, w view, m *api.MessageID) (byte, error) {
-	closed, _, err := d.v.Ledger.Decided(ctx, m.Epoch)
+func (s *service) findConfirmed(ctx context.Context, w view, m *api.MessageID) (byte, error) {
+	d := &s.v.verdicts
+	closed, err := s.closed(ctx, m.Epoch)
 	switch {
 	case err != nil:
 		return 0, connect.NewError(connect.CodeUnavailable, errors.New("cannot reach the ledger"))
