@@ -79,6 +79,7 @@ type member struct {
 	addr            string // where clients reach it
 	doorAddr        string
 	disk            *vfs.MemFS // nil for the real one
+	refusesParts    atomic.Bool
 	stop            func()
 }
 
@@ -143,7 +144,7 @@ func (c *cluster) link(from string, to *member, p *port) string {
 
 func (c *cluster) start(m *member) {
 	ctx, cancel := context.WithCancel(context.Background())
-	h := host{m.disk, func(_, addr string) (net.Listener, error) {
+	h := host{refuseParts(m.disk, &m.refusesParts), func(_, addr string) (net.Listener, error) {
 		return map[string]*port{"api": m.api, "peer": m.peer, "door": m.door}[addr].lease(), nil
 	}}
 	if m.disk == nil {

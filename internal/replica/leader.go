@@ -160,7 +160,7 @@ func (l *leader) admit(p *pending) {
 func (l *leader) commitBlock(ctx context.Context) (*chain.Block, error) {
 	r, start := l.replica, time.Now()
 	r.state.mu.Lock()
-	l.pool.Record(r.state.ledger.ConfirmedEpoch())
+	l.pool.Record(r.states.heldByMajority())
 	l.pool.Pull(l.lane.Entries())
 	b, answers := l.pool.Build(r.state.ledger, start.UnixMilli())
 	r.state.mu.Unlock()

@@ -1,0 +1,161 @@
+package replica
+
+import (
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/machine"
+	"github.com/kestrel-bridge/kestrel/internal/partclient"
+	"github.com/kestrel-bridge/kestrel/internal/parts"
+	"github.com/kestrel-bridge/kestrel/internal/partstore/partstoretest"
+	"github.com/kestrel-bridge/kestrel/internal/pause"
+	"github.com/kestrel-bridge/kestrel/internal/seat"
+	"github.com/kestrel-bridge/kestrel/internal/trace"
+)
+
+// refuseParts fails the writing of parts, and of nothing else, while it is set.
+func refuseParts(disk vfs.FS, refuse *atomic.Bool) vfs.FS {
+	return errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if refuse.Load() && op.Kind == errorfs.OpCreate && strings.Contains(op.Path, "/states/part-") {
+			return syscall.EIO
+		}
+		return nil
+	}))
+}
+
+func startQuickEpochs(t *testing.T, retain int) *cluster {
+	t.Parallel()
+	constants := testConstants()
+	constants.EpochBlocks, constants.TraceBits = 1, 12
+	constants.Window, constants.TicksPerMove, constants.CensorshipBudget, constants.AbsenceBudget = 15, 1, 0, 0
+	g := testGenesis(t, constants)
+	c := newCluster(t, g, certify(t, g, 5))
+	for _, m := range c.members {
+		m.cfg.RetainEntries = retain
+	}
+	c.startAll()
+	return c
+}
+
+func (c *cluster) status() *api.StatusResponse {
+	status, err := c.dial().Status(c.ctx)
+	must(c.t, err)
+	return status
+}
+
+// confirm plays the open epoch, which must be free to close, so that it ends in a state.
+func (c *cluster) confirm(s *seat.Client, end *machine.State) {
+	epoch := c.status().OpenEpoch
+	_, err := c.dial().Deliver(c.ctx, c.sign(1, chain.Deposit{To: account(1), Amount: 1}))
+	must(c.t, err)
+	claim := chain.Claim{Epoch: epoch, End: end.Root(), Path: make([]chain.Hash, c.genesis.Constants.TraceBits)}
+	claim.Span, _ = trace.SpanEndingWith(0, claim.End, claim.Path)
+	c.await("the claim", func() bool { return c.play(s, claim).Reason == chain.OK })
+	c.await("the confirmation", func() bool { return c.status().ConfirmedEpoch == epoch })
+}
+
+// upload gives one replica a whole state.
+func (c *cluster) upload(m *member, state *machine.State) {
+	h, err := seat.NewHTTPClient(secret(seated), c.genesis.Authority)
+	must(c.t, err)
+	defer h.CloseIdleConnections()
+	door, err := client.Dial(seat.URLs([]string{m.doorAddr}), client.WithHTTPClient(h))
+	must(c.t, err)
+	_, data := partstoretest.Parts(state)
+	c.await("the upload", func() bool {
+		_, err := partclient.Supply(c.ctx, door.States()[0], func(id parts.ID) []byte { return data[id] })
+		must(c.t, err)
+		return c.serves(m, state)
+	})
+}
+
+// serves reports whether a replica's public port gives all of a state.
+func (c *cluster) serves(m *member, state *machine.State) bool {
+	ids, _ := partstoretest.Parts(state)
+	return partclient.Download(c.ctx, c.dial(m).States(), ids, time.Second, func(parts.ID, []byte) error { return nil }) == nil
+}
+
+func (c *cluster) awaitBlocks(n uint64) {
+	until := c.status().Height + n
+	c.await("some blocks", func() bool { return c.status().Height >= until })
+}
+
+func TestAStateIsRecordedOnlyOnceAMajorityHoldsIt(t *testing.T) {
+	c := startQuickEpochs(t, 4)
+	s, first := c.dialSeat(seated), partstoretest.Noise(1, 3)
+	c.confirm(s, first)
+	c.confirm(s, partstoretest.Noise(2, 3))
+	_, err := c.dial().Deliver(c.ctx, c.sign(1, chain.Deposit{To: account(1), Amount: 1}))
+	must(t, err)
+
+	leader, followers := c.roles()
+	for _, m := range followers[1:] {
+		m.refusesParts.Store(true)
+	}
+	c.upload(followers[0], first)
+	c.await("the leader to fetch it from its peer", func() bool { return c.serves(leader, first) })
+	c.awaitBlocks(20)
+	if status := c.status(); status.RecordedEpoch != 0 || status.OpenEpoch != 3 {
+		t.Fatalf("two replicas hold the state, and yet %d is recorded and %d is open", status.RecordedEpoch, status.OpenEpoch)
+	}
+
+	c.silence(followers[2], followers[3])
+	followers[1].refusesParts.Store(false)
+	majority := c.dial(leader, followers[0], followers[1])
+	c.await("the record and the close", func() bool {
+		status, err := majority.Status(c.ctx)
+		return err == nil && status.RecordedEpoch == 1 && status.OpenEpoch == 4
+	})
+}
+
+func TestAWipedReplicaHoldsTheRecordedStatesBeforeItVotes(t *testing.T) {
+	for name, retain := range map[string]int{"from the log": 4096, "from a snapshot": 4} {
+		t.Run(name, func(t *testing.T) {
+			c := startQuickEpochs(t, retain)
+			s, m := c.dialSeat(seated), c.members[4]
+			var states []*machine.State
+			for epoch := range uint64(3) {
+				states = append(states, partstoretest.Noise(byte(epoch), 2))
+				c.confirm(s, states[epoch])
+				c.upload(c.members[0], states[epoch])
+				c.await("the record", func() bool { return c.status().RecordedEpoch == epoch+1 })
+			}
+			c.await("the oldest state to be deleted", func() bool {
+				names, _ := c.members[0].disk.List("/data/states")
+				return len(names) == 2*3
+			})
+
+			m.stop()
+			m.disk = vfs.NewCrashableMem()
+			m.refusesParts.Store(true)
+			c.start(m)
+			for range 40 {
+				if answer, err := once(m).Replica(c.ctx, &api.ReplicaRequest{}); err == nil && answer.GateOpen {
+					t.Fatal("its gate opened before it had the states")
+				}
+				pause.For(c.ctx, 50*time.Millisecond)
+			}
+			m.refusesParts.Store(false)
+			c.awaitServing(m, true)
+			if !c.serves(m, states[1]) || !c.serves(m, states[2]) {
+				t.Fatal("it serves without the two newest states")
+			}
+
+			lost := "/data/states/index-" + states[1].Root().String()
+			must(t, m.disk.Remove(lost))
+			c.await("the scrubber and the peers to mend it", func() bool {
+				_, err := m.disk.Stat(lost)
+				return err == nil
+			})
+		})
+	}
+}
