@@ -67,6 +67,10 @@ const (
 	MaxHTTPConnections = 4
 )
 
+// DefaultMbit is the rate that the seats share at each replica, unless its
+// operator sets another. A validator counts on its share to be back in time.
+const DefaultMbit = 1000
+
 type seatKey struct{}
 
 // WithSeat marks the context of a call that came by the seats' port.

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	batchParts = 16 // 2 MiB for each round trip
+	batchParts = 16 // up to 2 MiB for each round trip
 	retryPause = 250 * time.Millisecond
 	// grace is how long the rest may stay silent once a majority lacks a part.
 	grace = time.Second

@@ -32,13 +32,6 @@ const (
 	MaxSize = 1 + Span
 )
 
-// ServingRate is how many times a second a replica sends Span bytes to a seat, to
-// all of them together: 256 MiB. A validator counts on its share to be back in time.
-const ServingRate = 2048
-
-// ServingOverhead is what sending a part counts for besides its bytes.
-const ServingOverhead = Span / 8
-
 // version is the first byte of every encoded part.
 const version = 1
 

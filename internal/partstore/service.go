@@ -14,26 +14,28 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/parts"
 )
 
-// ReadOnly serves the store without uploads, and with no limits of its own. It
-// is for the peers' port, and for the public port, which limits every call alike.
+// The service has no limits of its own, and nothing in it for one caller to hold
+// against another. Each port shares its link, its memory and its processor time
+// equally among the seats or hosts that call.
+
+// ReadOnly serves the store without uploads, for the public port and the peers'.
 func ReadOnly(s *Store) (path string, handler http.Handler) {
 	return api.NewStatesHandler(service{store: s}, node.RPCOptions(api.MaxPartMessage))
 }
 
-// ForSeats serves the store on the seats' port, with an allowance for each seat.
+// ForSeats serves the store with uploads, for the seats' port.
 func ForSeats(s *Store) (path string, handler http.Handler) {
-	seats := newAllowances(s)
-	path, handler = api.NewStatesHandler(service{s, seats}, node.RPCOptions(api.MaxPartMessage))
-	return path, seats.admit(handler)
+	return api.NewStatesHandler(service{store: s, uploads: true}, node.RPCOptions(api.MaxPartMessage))
 }
 
 type service struct {
-	store *Store
-	seats *allowances // nil unless the callers are seats
+	store   *Store
+	uploads bool
 }
 
-func (s service) Holdings(context.Context, *api.HoldingsRequest) (*api.HoldingsResponse, error) {
-	return s.store.Describe(), nil
+func (s service) Holdings(ctx context.Context, _ *api.HoldingsRequest) (answer *api.HoldingsResponse, err error) {
+	err = node.Work(ctx, func() { answer = s.store.Describe() })
+	return answer, err
 }
 
 // Describe is Holdings in the schema's form.
@@ -69,8 +71,8 @@ func (s service) Download(ctx context.Context, r *api.DownloadRequest, stream *c
 		if err != nil {
 			return err
 		}
-		data, err := s.read(ctx, id)
-		if err != nil {
+		var data []byte // none, if the store lacks the part
+		if err := node.Work(ctx, func() { data, _ = s.store.Get(id) }); err != nil {
 			return err
 		}
 		if err := stream.Send(&api.Part{Id: name, Data: data}); err != nil {
@@ -80,48 +82,38 @@ func (s service) Download(ctx context.Context, r *api.DownloadRequest, stream *c
 	return nil
 }
 
-// read returns no data for a part that the store lacks.
-func (s service) read(ctx context.Context, id parts.ID) (data []byte, err error) {
-	if size := s.store.size(id); s.seats != nil && size > 0 {
-		if err := s.seats.awaitDownload(ctx, size); err != nil {
-			return nil, err
-		}
-	}
-	err = node.Work(ctx, func() { data, _ = s.store.Get(id) })
-	return data, err
-}
-
-// Upload ends at the first part that is of no use, and charges the seat for that
-// one alone. Useful parts are free: there are only as many as the store lacks.
+// Upload ends at the first part that is of no use. Either the caller lies, or
+// someone else is sending the same parts, and it had better ask again.
 func (s service) Upload(ctx context.Context, stream *connect.ClientStream[api.Part]) (*api.UploadResponse, error) {
-	if s.seats == nil {
+	if !s.uploads {
 		return nil, connect.NewError(connect.CodePermissionDenied, errors.New("only the seats' port takes uploads"))
 	}
-	if err := s.seats.awaitUpload(ctx); err != nil {
-		return nil, err
-	}
 	answer := new(api.UploadResponse)
-	var err error
-	for err == nil && stream.Receive() {
-		if err = s.put(stream.Msg()); err == nil {
-			answer.Stored++
+	for stream.Receive() {
+		if err := s.put(ctx, stream.Msg()); errors.Is(err, ErrNotLacking) {
+			break
+		} else if err != nil {
+			return nil, err
 		}
+		answer.Stored++
 	}
-	if err = errors.Join(err, stream.Err()); err != nil {
-		s.seats.chargeWaste(ctx)
-	}
-	if err != nil && !errors.Is(err, ErrNotLacking) {
-		return nil, err
-	}
-	return answer, nil
+	return answer, stream.Err()
 }
 
-func (s service) put(part *api.Part) error {
+// put charges the caller for the check. The write is free, since there are only
+// as many as the store lacks, and a slow disk must not hold up the port's other work.
+func (s service) put(ctx context.Context, part *api.Part) error {
 	id, err := parseID(part.Id)
 	if err != nil {
 		return err
 	}
-	switch err = s.store.Put(id, part.Data); {
+	if gone := node.Work(ctx, func() { err = s.store.check(id, part.Data) }); gone != nil {
+		return gone
+	}
+	if err == nil {
+		err = s.store.putChecked(id, part.Data)
+	}
+	switch {
 	case errors.Is(err, parts.ErrFalse), errors.Is(err, parts.ErrVersion):
 		return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("%s: %w", id, err))
 	case err != nil && !errors.Is(err, ErrNotLacking):

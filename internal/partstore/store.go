@@ -61,18 +61,17 @@ type Store struct {
 	pruning sync.RWMutex
 
 	// mu guards the rest, and is never held while waiting for the disk.
-	mu       sync.Mutex
-	kept     []State
-	held     map[parts.ID]int           // the packed size of each part that is synced, and not found damaged since
-	lists    map[merkle.Hash][]parts.ID // by root, what each index that was seen lists
-	needed   map[parts.ID]bool          // by the kept states, as far as their indexes are known
-	mostCost int                        // see largest; 0 until it is worked out again
+	mu     sync.Mutex
+	kept   []State
+	held   map[parts.ID]bool          // synced, and not found damaged since
+	lists  map[merkle.Hash][]parts.ID // by root, what each index that was seen lists
+	needed map[parts.ID]bool          // by the kept states, as far as their indexes are known
 }
 
 // Open checks every file in a directory, which it makes if need be. The store
 // takes and deletes nothing until Keep has told it what the ledger wants.
 func Open(fs vfs.FS, dir string, log *slog.Logger) (*Store, error) {
-	s := &Store{files: files{fs, dir}, log: log, held: map[parts.ID]int{}, lists: map[merkle.Hash][]parts.ID{}}
+	s := &Store{files: files{fs, dir}, log: log, held: map[parts.ID]bool{}, lists: map[merkle.Hash][]parts.ID{}}
 	if err := s.files.create(); err != nil {
 		return nil, fmt.Errorf("making the directory for states: %w", err)
 	}
@@ -105,7 +104,7 @@ func (s *Store) Keep(states []State) {
 }
 
 func (s *Store) findNeeded() {
-	s.needed, s.mostCost = map[parts.ID]bool{}, 0
+	s.needed = map[parts.ID]bool{}
 	for _, state := range s.kept {
 		for _, id := range s.partsOf(state) {
 			s.needed[id] = true
@@ -123,7 +122,7 @@ func (s *Store) Holdings() []Holding {
 	defer s.mu.Unlock()
 	holdings := make([]Holding, len(s.kept))
 	for i, state := range s.kept {
-		holdings[i] = Holding{state, slices.DeleteFunc(s.partsOf(state), func(id parts.ID) bool { return s.held[id] > 0 })}
+		holdings[i] = Holding{state, slices.DeleteFunc(s.partsOf(state), func(id parts.ID) bool { return s.held[id] })}
 	}
 	return holdings
 }
@@ -147,24 +146,7 @@ func (s *Store) Whole() bool { return len(s.Lacking(true)) == 0 }
 // Damaged counts the times that a file was found damaged or gone.
 func (s *Store) Damaged() uint64 { return s.damaged.Load() }
 
-// largest is what it costs to send all that the store holds of one state, at most, in bytes.
-func (s *Store) largest() int {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.mostCost == 0 {
-		for _, state := range s.kept {
-			cost := 0
-			for _, id := range s.partsOf(state) {
-				cost += s.held[id] + parts.ServingOverhead
-			}
-			s.mostCost = max(s.mostCost, cost)
-		}
-	}
-	return s.mostCost
-}
-
-// size is that of a packed part, or 0 if the store does not hold it.
-func (s *Store) size(id parts.ID) int {
+func (s *Store) holds(id parts.ID) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.held[id]
@@ -173,13 +155,13 @@ func (s *Store) size(id parts.ID) int {
 func (s *Store) lacks(id parts.ID) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.needed[id] && s.held[id] == 0
+	return s.needed[id] && !s.held[id]
 }
 
 // Get reads a part, packed, and checks it against the digest that it was stored
 // with. One that fails is lacking from then on.
 func (s *Store) Get(id parts.ID) (packed []byte, ok bool) {
-	if s.size(id) == 0 {
+	if !s.holds(id) {
 		return nil, false
 	}
 	packed, err := s.files.read(id)
@@ -196,7 +178,7 @@ func (s *Store) forget(id parts.ID, why error) {
 		return
 	}
 	s.mu.Lock()
-	held := s.held[id] > 0
+	held := s.held[id]
 	delete(s.held, id)
 	s.mu.Unlock()
 	if held {
@@ -211,12 +193,20 @@ func (s *Store) report(id parts.ID, damage error) {
 
 // Put stores a part that is lacking, and returns once it would survive a power cut.
 func (s *Store) Put(id parts.ID, data []byte) error {
+	if err := s.check(id, data); err != nil {
+		return err
+	}
+	return s.putChecked(id, data)
+}
+
+func (s *Store) check(id parts.ID, data []byte) error {
 	if !s.lacks(id) {
 		return ErrNotLacking
 	}
-	if err := id.Check(data, batchhash.Root); err != nil {
-		return err
-	}
+	return id.Check(data, batchhash.Root)
+}
+
+func (s *Store) putChecked(id parts.ID, data []byte) error {
 	_, err, _ := s.writes.Do(fileName(id), func() (any, error) { return nil, s.write(id, data) })
 	return err
 }
@@ -246,7 +236,7 @@ func (s *Store) add(id parts.ID, packed []byte) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.held[id], s.mostCost = len(packed), 0; id.Index {
+	if s.held[id] = true; id.Index {
 		s.lists[id.Hash] = list
 		s.findNeeded()
 	}
@@ -277,7 +267,7 @@ func (s *Store) release() (needed map[parts.ID]bool, ok bool) {
 			return nil, false
 		}
 	}
-	maps.DeleteFunc(s.held, func(id parts.ID, _ int) bool { return !s.needed[id] })
+	maps.DeleteFunc(s.held, func(id parts.ID, _ bool) bool { return !s.needed[id] })
 	maps.DeleteFunc(s.lists, func(root merkle.Hash, _ []parts.ID) bool { return !s.needed[parts.IndexOf(root)] })
 	return s.needed, true // findNeeded replaces the map, and never changes it
 }

@@ -187,8 +187,6 @@ func replace(t *testing.T, disk vfs.FS, path string, data []byte) {
 	}
 }
 
-// All of these come from one seat, which is harder than from many: even a
-// validator's own dead connections must not be in its way.
 func TestFalseAndStalledCallsHoldUpNobody(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()

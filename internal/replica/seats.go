@@ -26,7 +26,6 @@ import (
 )
 
 const (
-	defaultSeatMbit = 1000
 	// maxSeatRequest is ample for any query.
 	maxSeatRequest = 1 << 10
 	// seatInboxMessages is the most in one answer to a seat, which holds it for as long as it likes.
@@ -43,7 +42,7 @@ func (r *Replica) newSeatPort(cfg Config, credentials consensus.Credentials) (*s
 		return nil, err
 	}
 	return seatport.New(seatport.Config{
-		TLS: identity, Constants: r.constants, Rate: cmp.Or(cfg.SeatMbit, defaultSeatMbit) * 1e6 / 8, Log: r.log,
+		TLS: identity, Constants: r.constants, Rate: cmp.Or(cfg.SeatMbit, door.DefaultMbit) * 1e6 / 8, Log: r.log,
 		Status: r.seatStatus, Seated: r.seated, Barrier: r.barrier,
 		Part: func(height uint64, offset int) ([]byte, uint32, error) {
 			return r.state.blocks.part(height, true, offset)

@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/batchhash"
+	"github.com/kestrel-bridge/kestrel/internal/door"
 	"github.com/kestrel-bridge/kestrel/internal/machine"
 	"github.com/kestrel-bridge/kestrel/internal/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/parts"
@@ -77,11 +78,11 @@ func (r rebuild) total() time.Duration { return r.download + r.replay + r.histor
 func estimateRebuild(c chain.Constants, s speed, cores, replicas, stateParts int) rebuild {
 	leaves := float64(uint64(1) << c.TraceBits)
 	execution, hashing := leaves*worstStepRatio*s.step, leaves*worstHashesPerStep*s.hash
-	share := parts.ServingRate * float64(replicas/2+1) / float64(c.Seats)
-	turns := float64(stateParts) * (parts.Span + parts.ServingOverhead) / parts.Span // as if nothing compressed
-	assembly := float64(stateParts) * 2 * (1 << parts.Height) * s.hash               // each part is hashed when it comes, and in the state
+	share := float64(door.DefaultMbit) * 1e6 / 8 * float64(replicas/2+1) / float64(c.Seats) // bytes a second
+	size := float64(stateParts) * parts.Span                                                // as if nothing compressed
+	assembly := float64(stateParts) * 2 * (1 << parts.Height) * s.hash                      // each part is hashed when it comes, and in the state
 	return rebuild{
-		download: time.Duration(turns/share*float64(time.Second) + assembly),
+		download: time.Duration(size/share*float64(time.Second) + assembly),
 		replay:   time.Duration(execution),
 		history:  time.Duration(max(execution, (execution+hashing)/float64(cores))),
 	}

@@ -14,9 +14,9 @@ func TestTheTimedLoopRunsToItsEnd(t *testing.T) {
 }
 
 // By hand: 2^32 steps take 42.9 s at twice 5 ns, and 343.6 s to hash at twice
-// 40 ns. A 200th of three replicas' rate is 30.72 turns a second, and 400 parts are 450 turns.
+// 40 ns. A 200th of three gigabit links is 1.875 MB a second, and 400 parts are 52.4 MB.
 func TestTheEstimateCountsEveryStage(t *testing.T) {
-	for cores, want := range map[int][3]time.Duration{8: {14, 42, 48}, 1: {14, 42, 386}, 64: {14, 42, 42}} {
+	for cores, want := range map[int][3]time.Duration{8: {28, 42, 48}, 1: {28, 42, 386}, 64: {28, 42, 42}} {
 		r := estimateRebuild(chain.Reference(), speed{hash: 40, step: 5}, cores, 5, 400)
 		got := [3]time.Duration{r.download / time.Second, r.replay / time.Second, r.history / time.Second}
 		if got != want || r.total() != r.download+r.replay+r.history {

@@ -11,7 +11,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/pause"
 )
 
-// leastSupplyPause keeps the asking within a seat's allowance when blocks are quick.
+// leastSupplyPause spares the replicas when blocks are quick and validators many.
 const leastSupplyPause = 250 * time.Millisecond
 
 // startSupplying supplies every replica until stop is called. A watcher supplies none.

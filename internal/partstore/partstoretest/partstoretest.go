@@ -3,11 +3,9 @@
 package partstoretest
 
 import (
-	"context"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -16,10 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-bridge/kestrel/api"
-	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
-	"github.com/kestrel-bridge/kestrel/internal/door"
 	"github.com/kestrel-bridge/kestrel/internal/machine"
 	"github.com/kestrel-bridge/kestrel/internal/parts"
 	"github.com/kestrel-bridge/kestrel/internal/partstore"
@@ -28,7 +24,7 @@ import (
 // Dir is where a Replica keeps its files on its Disk.
 const Dir = "/states"
 
-// Replica serves a store as the seats' port does, and takes every caller for one seat.
+// Replica serves a store as the seats' port does, without that port's limits.
 type Replica struct {
 	*partstore.Store
 	Disk   *vfs.MemFS
@@ -54,7 +50,6 @@ func Start(t testing.TB) *Replica {
 		handler.ServeHTTP(countingWriter{w, &r.Sent}, request)
 	}))
 	r.Server.Config.Protocols = client.NewTransport().Protocols
-	r.Server.Config.BaseContext = func(net.Listener) context.Context { return door.WithSeat(t.Context(), chain.Key{1}) }
 	r.Server.Start()
 	t.Cleanup(r.Stop)
 	return r
