@@ -36,10 +36,10 @@ const (
 	WatcherStatusProcedure = "/kestrel.v1.Watcher/Status"
 	// WatcherBalanceProcedure is the fully-qualified name of the Watcher's Balance RPC.
 	WatcherBalanceProcedure = "/kestrel.v1.Watcher/Balance"
+	// WatcherVerdictProcedure is the fully-qualified name of the Watcher's Verdict RPC.
+	WatcherVerdictProcedure = "/kestrel.v1.Watcher/Verdict"
 	// WatcherPageProcedure is the fully-qualified name of the Watcher's Page RPC.
 	WatcherPageProcedure = "/kestrel.v1.Watcher/Page"
-	// WatcherSnapshotProcedure is the fully-qualified name of the Watcher's Snapshot RPC.
-	WatcherSnapshotProcedure = "/kestrel.v1.Watcher/Snapshot"
 )
 
 // WatcherClient is a client for the kestrel.v1.Watcher service.
@@ -48,12 +48,13 @@ type WatcherClient interface {
 	Status(context.Context, *WatcherStatusRequest) (*WatcherStatus, error)
 	// Balance reads an account in the last confirmed state.
 	Balance(context.Context, *BalanceRequest) (*BalanceResponse, error)
+	// Verdict says what Kestrel made of a message, within a block of its saving.
+	// It fails with "not_found" if this watcher did not execute that epoch and
+	// is not going to.
+	Verdict(context.Context, *MessageID) (*VerdictResponse, error)
 	// Page proves a page of an outbox: of the last confirmed epoch, or of an
 	// older one that is not paid in full. Otherwise it fails with "not_found".
 	Page(context.Context, *PageRequest) (*PageResponse, error)
-	// Snapshot streams the state after the last confirmed epoch. Whoever takes
-	// it must check its root against the ledger's.
-	Snapshot(context.Context, *SnapshotRequest) (*connect.ServerStreamForClient[SnapshotResponse], error)
 }
 
 // NewWatcherClient constructs a client for the kestrel.v1.Watcher service. By default, it uses the
@@ -79,16 +80,16 @@ func NewWatcherClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(watcherMethods.ByName("Balance")),
 			connect.WithClientOptions(opts...),
 		),
+		verdict: connect.NewClient[MessageID, VerdictResponse](
+			httpClient,
+			baseURL+WatcherVerdictProcedure,
+			connect.WithSchema(watcherMethods.ByName("Verdict")),
+			connect.WithClientOptions(opts...),
+		),
 		page: connect.NewClient[PageRequest, PageResponse](
 			httpClient,
 			baseURL+WatcherPageProcedure,
 			connect.WithSchema(watcherMethods.ByName("Page")),
-			connect.WithClientOptions(opts...),
-		),
-		snapshot: connect.NewClient[SnapshotRequest, SnapshotResponse](
-			httpClient,
-			baseURL+WatcherSnapshotProcedure,
-			connect.WithSchema(watcherMethods.ByName("Snapshot")),
 			connect.WithClientOptions(opts...),
 		),
 	}
@@ -96,10 +97,10 @@ func NewWatcherClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 
 // watcherClient implements WatcherClient.
 type watcherClient struct {
-	status   *connect.Client[WatcherStatusRequest, WatcherStatus]
-	balance  *connect.Client[BalanceRequest, BalanceResponse]
-	page     *connect.Client[PageRequest, PageResponse]
-	snapshot *connect.Client[SnapshotRequest, SnapshotResponse]
+	status  *connect.Client[WatcherStatusRequest, WatcherStatus]
+	balance *connect.Client[BalanceRequest, BalanceResponse]
+	verdict *connect.Client[MessageID, VerdictResponse]
+	page    *connect.Client[PageRequest, PageResponse]
 }
 
 // Status calls kestrel.v1.Watcher.Status.
@@ -120,6 +121,15 @@ func (c *watcherClient) Balance(ctx context.Context, req *BalanceRequest) (*Bala
 	return nil, err
 }
 
+// Verdict calls kestrel.v1.Watcher.Verdict.
+func (c *watcherClient) Verdict(ctx context.Context, req *MessageID) (*VerdictResponse, error) {
+	response, err := c.verdict.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Page calls kestrel.v1.Watcher.Page.
 func (c *watcherClient) Page(ctx context.Context, req *PageRequest) (*PageResponse, error) {
 	response, err := c.page.CallUnary(ctx, connect.NewRequest(req))
@@ -129,23 +139,19 @@ func (c *watcherClient) Page(ctx context.Context, req *PageRequest) (*PageRespon
 	return nil, err
 }
 
-// Snapshot calls kestrel.v1.Watcher.Snapshot.
-func (c *watcherClient) Snapshot(ctx context.Context, req *SnapshotRequest) (*connect.ServerStreamForClient[SnapshotResponse], error) {
-	return c.snapshot.CallServerStream(ctx, connect.NewRequest(req))
-}
-
 // WatcherHandler is an implementation of the kestrel.v1.Watcher service.
 type WatcherHandler interface {
 	// Status says how the watcher is, and is answered at any time.
 	Status(context.Context, *WatcherStatusRequest) (*WatcherStatus, error)
 	// Balance reads an account in the last confirmed state.
 	Balance(context.Context, *BalanceRequest) (*BalanceResponse, error)
+	// Verdict says what Kestrel made of a message, within a block of its saving.
+	// It fails with "not_found" if this watcher did not execute that epoch and
+	// is not going to.
+	Verdict(context.Context, *MessageID) (*VerdictResponse, error)
 	// Page proves a page of an outbox: of the last confirmed epoch, or of an
 	// older one that is not paid in full. Otherwise it fails with "not_found".
 	Page(context.Context, *PageRequest) (*PageResponse, error)
-	// Snapshot streams the state after the last confirmed epoch. Whoever takes
-	// it must check its root against the ledger's.
-	Snapshot(context.Context, *SnapshotRequest, *connect.ServerStream[SnapshotResponse]) error
 }
 
 // NewWatcherHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -167,16 +173,16 @@ func NewWatcherHandler(svc WatcherHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(watcherMethods.ByName("Balance")),
 		connect.WithHandlerOptions(opts...),
 	)
+	watcherVerdictHandler := connect.NewUnaryHandlerSimple(
+		WatcherVerdictProcedure,
+		svc.Verdict,
+		connect.WithSchema(watcherMethods.ByName("Verdict")),
+		connect.WithHandlerOptions(opts...),
+	)
 	watcherPageHandler := connect.NewUnaryHandlerSimple(
 		WatcherPageProcedure,
 		svc.Page,
 		connect.WithSchema(watcherMethods.ByName("Page")),
-		connect.WithHandlerOptions(opts...),
-	)
-	watcherSnapshotHandler := connect.NewServerStreamHandlerSimple(
-		WatcherSnapshotProcedure,
-		svc.Snapshot,
-		connect.WithSchema(watcherMethods.ByName("Snapshot")),
 		connect.WithHandlerOptions(opts...),
 	)
 	return "/kestrel.v1.Watcher/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -185,10 +191,10 @@ func NewWatcherHandler(svc WatcherHandler, opts ...connect.HandlerOption) (strin
 			watcherStatusHandler.ServeHTTP(w, r)
 		case WatcherBalanceProcedure:
 			watcherBalanceHandler.ServeHTTP(w, r)
+		case WatcherVerdictProcedure:
+			watcherVerdictHandler.ServeHTTP(w, r)
 		case WatcherPageProcedure:
 			watcherPageHandler.ServeHTTP(w, r)
-		case WatcherSnapshotProcedure:
-			watcherSnapshotHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -206,10 +212,10 @@ func (UnimplementedWatcherHandler) Balance(context.Context, *BalanceRequest) (*B
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Watcher.Balance is not implemented"))
 }
 
-func (UnimplementedWatcherHandler) Page(context.Context, *PageRequest) (*PageResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Watcher.Page is not implemented"))
+func (UnimplementedWatcherHandler) Verdict(context.Context, *MessageID) (*VerdictResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Watcher.Verdict is not implemented"))
 }
 
-func (UnimplementedWatcherHandler) Snapshot(context.Context, *SnapshotRequest, *connect.ServerStream[SnapshotResponse]) error {
-	return connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Watcher.Snapshot is not implemented"))
+func (UnimplementedWatcherHandler) Page(context.Context, *PageRequest) (*PageResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Watcher.Page is not implemented"))
 }

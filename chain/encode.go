@@ -31,19 +31,22 @@ func Size(m Move) int {
 	return len(AppendMove(nil, m))
 }
 
-// Fits reports whether m is within the size limit for its kind.
-func Fits(m Move) bool {
-	switch m := m.(type) {
-	case Prove:
-		return Size(m) <= MaxProofSize
-	case Buy:
-		return len(m.Numbers) <= MaxBuy
+// MaxSize is the longest encoding that the ledger takes of a move of this kind.
+func (k Kind) MaxSize() int {
+	switch k {
+	case KindProve:
+		return MaxProofSize
+	case KindBuy:
+		return MaxUserMoveSize
 	}
-	return Size(m) <= MaxMoveSize
+	return MaxMoveSize
 }
 
 // MaxUserMoveSize is the length of the longest move of the users' lane, which is a Buy.
 const MaxUserMoveSize = 1 + 8 + 32 + 8 + 4 + 4*MaxBuy
+
+// Fits reports whether m is within the size limit for its kind.
+func Fits(m Move) bool { return Size(m) <= m.Kind().MaxSize() }
 
 const (
 	nodeSize    = 8 + 8 + 1 + 32 + 32

@@ -132,6 +132,11 @@ func TestEnvelopesAndMovesAreTakenUpToTheirLimits(t *testing.T) {
 	if _, reason := chain.DecodeEnvelope(unknown); reason != chain.Malformed {
 		t.Errorf("a move of no known kind: %v", reason)
 	}
+	header := littleEndian(chain.Header{})
+	block := littleEndian(header, uint32(1), make([]byte, 32+8+8), uint8(200), new(chain.Block).Encode()[len(header)+4:])
+	if _, err := chain.DecodeBlock(block); err == nil {
+		t.Error("a block with a move of no known kind was read")
+	}
 }
 
 // A decoder refuses a list that is longer than the rest of its input could hold.
@@ -160,6 +165,12 @@ func TestNoByteOfABlockChangesUnnoticed(t *testing.T) {
 	b.Entries = b.Entries[:len(b.Entries)-1] // a page is long, and an envelope's test covers it
 	b.Body, b.Results = chain.BodyDigest(b.Entries), b.Outcome.Digest()
 	data := b.Encode()
+	header := littleEndian(b.Header)
+	outcome := (&chain.Block{Outcome: b.Outcome}).Encode()[len(header)+4:] // after an empty list of entries
+	entries := data[len(header) : len(data)-len(outcome)]
+	if b.Hash() != sha256.Sum256(header) || b.Body != sha256.Sum256(entries) || b.Results != sha256.Sum256(outcome) {
+		t.Fatal("the digests are not those of the encoded header, entries and outcome")
+	}
 	for i := range data {
 		data[i] ^= 1
 		if got, err := chain.DecodeBlock(data); err == nil && got.Verify() == nil && got.Hash() == b.Hash() {
@@ -181,6 +192,12 @@ func TestABlockHoldsOnlyBisectionsThatCanBeMade(t *testing.T) {
 		if _, err := chain.DecodeBlock(b.Encode()); err == nil {
 			t.Errorf("a bisection %s was read", name)
 		}
+	}
+	sealed := chain.Bisection{Node: chain.Node{Epoch: 1, Start: 62, Height: 1}, Right: chain.Hash{31: 1}}
+	sealed.Node.Span = merkle.Pair(sealed.Left, sealed.Right)
+	b := chain.Block{Outcome: chain.Outcome{Game: chain.GameChanges{Bisections: []chain.Bisection{sealed}}}}
+	if got, err := chain.DecodeBlock(b.Encode()); err != nil || got.Outcome.Game.Bisections[0] != sealed {
+		t.Errorf("a bisection into a frame's last step and its seal is not read back: %v", err)
 	}
 }
 
@@ -211,12 +228,12 @@ func TestANameSaysWhatAMoveIsAboutAndIsReadBack(t *testing.T) {
 		if r := wire.NewReader(w); !slices.Equal(chain.ReadNames(r, 20), names) || r.Done() != nil {
 			t.Errorf("names of a %s are not read back", want.Kind)
 		}
-		if r := wire.NewReader(w); chain.ReadNames(r, 19) != nil || r.Done() == nil {
+		if r := wire.NewReader(w); chain.ReadNames(r, 19) != nil || r.U8() != 0 {
 			t.Error("more names were read than the limit allows")
 		}
 	}
-	r := wire.NewReader(littleEndian(uint32(13), bytes.Repeat([]byte{byte(chain.KindPay)}, 13*13)))
-	if chain.ReadNames(r, 20); r.Len(0) != 0 {
+	r := wire.NewReader(littleEndian(uint32(1), chain.KindPay, bytes.Repeat([]byte{1}, 100)))
+	if chain.ReadNames(r, 20); r.U8() != 0 {
 		t.Error("reading went on after the name of a user's move")
 	}
 }

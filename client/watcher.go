@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"io"
 	"net/http"
 
 	"connectrpc.com/connect"
@@ -12,8 +11,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 )
 
-// maxWatcherAnswer holds one part of a snapshot.
-const maxWatcherAnswer = 4 << 20
+// maxWatcherAnswer is far more than a page and its path take.
+const maxWatcherAnswer = 1 << 20
 
 // Watcher talks to one validator or watcher, and tries each call once. It is
 // safe for concurrent use.
@@ -47,6 +46,12 @@ func (w *Watcher) Balance(ctx context.Context, account chain.Account) (*api.Bala
 	return w.rpc.Balance(ctx, &api.BalanceRequest{Account: uint32(account)})
 }
 
+// Verdict says what Kestrel made of a message, which Client.Move names. A move
+// that is saved may still be rejected, as an overdraft is.
+func (w *Watcher) Verdict(ctx context.Context, message *api.MessageID) (*api.VerdictResponse, error) {
+	return w.rpc.Verdict(ctx, message)
+}
+
 // Page returns the move that pays a page of a confirmed epoch.
 func (w *Watcher) Page(ctx context.Context, epoch uint64, number uint32) (chain.PayPage, error) {
 	answer, err := w.rpc.Page(ctx, &api.PageRequest{Epoch: epoch, Number: number})
@@ -64,22 +69,4 @@ func (w *Watcher) Page(ctx context.Context, epoch uint64, number uint32) (chain.
 		}
 	}
 	return move, nil
-}
-
-// Snapshot copies the state after an epoch to out. Nothing in it is checked.
-func (w *Watcher) Snapshot(ctx context.Context, epoch uint64, out io.Writer) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	stream, err := w.rpc.Snapshot(ctx, &api.SnapshotRequest{Epoch: epoch})
-	if err != nil {
-		return err
-	}
-	defer stream.Close()
-	defer cancel() // before Close, which would wait for the stream's end
-	for stream.Receive() {
-		if _, err := out.Write(stream.Msg().Part); err != nil {
-			return err
-		}
-	}
-	return stream.Err()
 }

@@ -69,9 +69,45 @@ groups:
         annotations:
           summary: No replica has applied a block for 20 seconds. All clocks stand still, and nobody is paid.
 
+      # An upload takes seconds, and a validator may be absent for 4 minutes.
+      - alert: StateNotRecorded
+        expr: max(kestrel_ledger_confirmed_epoch) > max(kestrel_ledger_recorded_epoch)
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: No validator has given the replicas the last confirmed state. Epochs will stop closing.
+
+      # Promise 2. A replica that lags may not have seen the payouts, so only those that serve count.
+      - alert: WithdrawalsOverdue
+        expr: max(kestrel_ledger_payout_wait_blocks and kestrel_ledger_serving == 1) >= max(kestrel_ledger_payout_promise_blocks)
+        labels: {severity: page}
+        annotations:
+          summary: An epoch was not paid within the window and the dispute bound. kestrel status says what it waits for.
+
       - alert: ReplicaNotServing
         expr: kestrel_ledger_serving == 0
         for: 2m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is behind its boot gate or cut off. Its /readyz says why."
+
+      # Damage that is found at a start is counted before the first scrape, so it shows no increase.
+      - alert: DamageFound
+        expr: kestrel_ledger_damage_total > 0 unless kestrel_ledger_damage_total == kestrel_ledger_damage_total offset 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has found damage on its disk. It mends that by itself, but the disk may be failing."
+
+      - alert: DiskLost
+        expr: kestrel_ledger_disk_lost == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not yet hold all that it should, and counts as a lost disk."
+
+      - alert: TwoDisksLost
+        expr: sum(kestrel_ledger_disk_lost) >= 2
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: Two replicas or more count as lost disks. One more could lose blocks.

@@ -31,12 +31,18 @@ that preceded the code, and "the baseline" is `6287170`, the first commit that w
 - [public-port](public-port.md): one account for each host, in place of eight limiters.
 - [replication](replication.md): carrying 9 MiB blocks on Raft.
 - [boot-gate](boot-gate.md): letting a replica with an old or empty disk back in.
+- [damage](damage.md): an archive that knows what it has lost, and a return that does not grow with the chain.
+- [lost-logs](lost-logs.md): setting a damaged log aside, and when that needs an operator.
 
 **The validator**
 
 - [validator](validator.md): one way back from every failure.
+- [states](states.md): getting a state back with no friends, while 199 other seats download it too.
+- [seat](seat.md): a seat's end of the door: joining every leader, and never hanging up first.
 - [advance](advance.md): answering a lie in its own block, which wide splits made needless.
 - [payouts](payouts.md): sending the pages before the confirmation, which was later taken out.
+- [verdicts](verdicts.md): telling users within a block what Kestrel made of a move.
+- [mistakes](mistakes.md): amounts, addresses, and a command that is run twice.
 - [explorer](explorer.md): a web page inside a process with deadlines.
 
 **Trying to break it**
@@ -47,3 +53,4 @@ that preceded the code, and "the baseline" is `6287170`, the first commit that w
 - [checker](checker.md): a verdict that shares nothing with the rules.
 - [outside](outside.md): what a stranger with no key could do to a node.
 - [simulator](simulator.md): random and exhaustive games, and what they found.
+- [mutation](mutation.md): thousands of wrong edits to the rules, and the gaps in the tests that they showed.

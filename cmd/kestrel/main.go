@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/kestrel-bridge/kestrel/internal/node"
 )
 
 // commands lists every command. Each has a file of its own and a method
@@ -21,7 +23,7 @@ type commands struct {
 	Deposit  depositCmd  `cmd:"" help:"Move money from the ledger into Kestrel."`
 	Transfer transferCmd `cmd:"" help:"Pay someone within Kestrel."`
 	Withdraw withdrawCmd `cmd:"" help:"Move money from Kestrel to the ledger."`
-	Status   statusCmd   `cmd:"" help:"Show the chain, a withdrawal, or an account's withdrawals."`
+	Status   statusCmd   `cmd:"" help:"Show the chain, a move, or an account's withdrawals."`
 	Bond     bondCmd     `cmd:"" help:"Stake money, and so take a validator's seat."`
 	Unbond   unbondCmd   `cmd:"" help:"Take stake back."`
 	PayPage  payPageCmd  `cmd:"" help:"Pay a page of withdrawals by hand, if no validator has."`
@@ -37,6 +39,7 @@ type commands struct {
 	Drill  drillCmd  `cmd:"" help:"Play a scenario of load, attacks and faults against a real cluster, and check every promise."`
 	Load   loadCmd   `cmd:"" help:"Send users' traffic to a cluster, and record it."`
 	Attack attackCmd `cmd:"" help:"Play dishonest validators against a cluster."`
+	Flood  floodCmd  `cmd:"" help:"Flood both ports of a cluster's replicas."`
 	Check  checkCmd  `cmd:"" help:"Judge a record against the promises."`
 	Bench  benchCmd  `cmd:"" help:"Measure the costly parts."`
 	Sim    simCmd    `cmd:"" help:"Play random disputes in memory, and check each against the bounds."`
@@ -50,12 +53,13 @@ type commands struct {
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	cli := kong.Parse(&commands{},
+	cli := kong.Parse(&commands{}, append(moneyTypes(),
 		kong.Name("kestrel"),
 		kong.Description("The withdrawal bridge for Kestrel."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.DefaultEnvars("KESTREL"),
+		node.OwnVariables(),
 		kong.BindTo(ctx, (*context.Context)(nil)),
-	)
+	)...)
 	cli.FatalIfErrorf(cli.Run())
 }

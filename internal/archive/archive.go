@@ -19,6 +19,7 @@ package archive
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -105,7 +106,7 @@ type Archive struct {
 	wake     chan struct{} // tells Keep that there may be work
 
 	mu      sync.Mutex
-	damaged heights // blocks that the index covers, but that failed to be read
+	doubted heights // blocks that the index covers, but that the disk may not hold
 }
 
 // Open opens the archive in dir, or creates it. Damage is no reason to fail.
@@ -155,12 +156,15 @@ func (a *Archive) checkLabel() error {
 }
 
 // Close closes the archive, which nothing may be using.
-func (a *Archive) Close() error { return errors.Join(a.closeIndex(), a.lock.Close()) }
+func (a *Archive) Close() error {
+	a.flushIndex()(context.Background())
+	return errors.Join(a.index.current.Load().close(), a.lock.Close())
+}
 
 // Found logs and counts a piece of damage.
 func (a *Archive) Found(in string, err error) {
 	a.damage.Add(1)
-	a.log.Warn("found damage", "in", in, "error", err)
+	a.log.Warn("found damage", "in", in, "error", fmt.Sprint(err)) // Pebble's errors would log their stacks
 }
 
 // Height is the height of the ledger's last block. Any block up to it may be missing.
@@ -182,7 +186,7 @@ func (a *Archive) Append(b *chain.Block, r Record) error {
 }
 
 func (a *Archive) extend(b *chain.Block) {
-	a.addToIndex(b)
+	a.mended(b)
 	a.height.Store(b.Height)
 }
 
@@ -194,6 +198,9 @@ func (a *Archive) Replay(apply func(*chain.Block, Record) error) error {
 		if storage.IsDamage(err) {
 			if !errors.Is(err, fs.ErrNotExist) {
 				a.Found(fmt.Sprint("block ", a.Height()+1, ", unless a power cut tore it"), err)
+			}
+			for _, covered := range a.index.current.Load().coverage() { // the index may have outlived later blocks
+				a.doubt(Range{max(covered.First, a.Height()+1), covered.Last})
 			}
 			return a.Sync()
 		} else if err != nil {

@@ -3,9 +3,9 @@
 //
 // The replicas and the honest validators are separate processes, started by
 // their ordinary commands, with no fault code in them. The users and the
-// attackers run in this process, and use only the public API. Every link
+// attackers run in this process, and use only the replicas' two ports. Every link
 // between any two of them goes through a proxy, and each honest validator's
-// submissions go through a tap as well.
+// links to the seats' ports go through a tap as well.
 //
 // A director follows the blocks, and mirrors each epoch's game to fire the
 // triggers (director.go). What it decides is pure: how far a dispute has come
@@ -26,6 +26,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/check"
 	"github.com/kestrel-bridge/kestrel/internal/cluster"
@@ -78,8 +79,8 @@ func Run(ctx context.Context, s *scenario.Scenario, guest []byte, out string, na
 
 func newDirector(ctx context.Context, s *stage) *director {
 	d := &director{
-		stage: s, fired: map[cue]bool{}, changed: make(chan struct{}), longPaid: make(chan struct{}),
-		casts: map[uint64]func() ([]*victim, error){}, oldDisks: map[uint64]chan struct{}{},
+		stage: s, fired: map[cue]bool{}, full: map[uint64]bool{}, changed: make(chan struct{}), longPaid: make(chan struct{}),
+		casts: map[uint64]func() ([]*victim, error){}, oldDisks: map[uint64]chan struct{}{}, floodEnds: map[uint64][]func(){},
 	}
 	d.ctx, d.stop = context.WithCancelCause(ctx)
 	s.onClose(func() { d.stop(errOver) })
@@ -111,7 +112,7 @@ func (d *director) prepare(guest []byte) error {
 	if err := errors.Join(d.equip(), d.shareCores()); err != nil {
 		return err
 	}
-	return d.hire()
+	return errors.Join(d.hire(), d.hireOracle())
 }
 
 // lockOut keeps a second drill out of the directory, whose nodes' files it would replace.
@@ -134,7 +135,12 @@ func (d *director) perform() (failures []error) {
 			failures = append(failures, err)
 		}
 	}
-	defer func() { failed(d.cluster.Stop()) }()
+	var head *api.StatusResponse // set if the archives are to be audited
+	defer func() {
+		if failed(d.cluster.Stop()); head != nil {
+			failures = append(failures, d.auditArchives(head)...)
+		}
+	}()
 	observer, err := record.Observe(d.out, cluster.Addrs(d.cluster.Replicas))
 	if err != nil {
 		return []error{err}
@@ -142,6 +148,9 @@ func (d *director) perform() (failures []error) {
 	var running sync.WaitGroup
 	if err = d.boot(); err == nil {
 		err = d.act(&running)
+	}
+	if err == nil && d.auditsArchives() {
+		head, err = d.awaitMending()
 	}
 	if failed(err); err == nil {
 		cues := d.cues()
@@ -197,6 +206,12 @@ func (d *director) act(running *sync.WaitGroup) error {
 	}
 	for i := range d.replicas {
 		start("following the ledger", func() error { return d.watch(i) })
+	}
+	for _, v := range d.honest {
+		start("asking a validator", func() error { return d.watchReplays(v) })
+	}
+	if d.oracle != nil {
+		start("working out the truth for a flood", func() error { return d.oracle.Run(d.ctx, d.public, d.needsOracle) })
 	}
 	d.stuffer.Garbage(d.Stuffing.Garbage)
 	start("the stuffers", func() error { return d.stuffer.Run(d.ctx, d.public) })

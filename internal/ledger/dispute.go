@@ -32,15 +32,8 @@ func (d *Draft) claim(sender chain.Account, m chain.Claim) chain.Reason {
 	if reason := l.checkEnd(m); reason != chain.OK {
 		return reason
 	}
-	// This comes before the bond, which a validator that sends its claim again has locked.
-	if reason := l.game.CanClaim(m.Span); reason != chain.OK {
+	if reason := l.canClaim(seat, m.Span); reason != chain.OK {
 		return reason
-	}
-	switch {
-	case seat.Claims >= l.constants.ClaimQuota:
-		return chain.OverQuota
-	case seat.Free < l.constants.Bond:
-		return chain.Unbonded
 	}
 	if reason := l.game.Claim(m.Span, m.Spans); reason != chain.OK {
 		return reason
@@ -50,6 +43,21 @@ func (d *Draft) claim(sender chain.Account, m chain.Claim) chain.Reason {
 	d.putSeat(seat)
 	l.claims = append(l.claims, claimed{sender, m.End})
 	d.onUndo(func() { l.claims = l.claims[:len(l.claims)-1] })
+	return chain.OK
+}
+
+// canClaim makes the checks of a claim that need only its span.
+func (l *Ledger) canClaim(seat Seat, span chain.Hash) chain.Reason {
+	// This comes before the bond, which a validator that sends its claim again has locked.
+	if reason := l.game.CanClaim(span); reason != chain.OK {
+		return reason
+	}
+	switch {
+	case seat.Claims >= l.constants.ClaimQuota:
+		return chain.OverQuota
+	case seat.Free < l.constants.Bond:
+		return chain.Unbonded
+	}
 	return chain.OK
 }
 

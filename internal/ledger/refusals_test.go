@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/overlay"
 )
 
 // Which moves are taken, and what they do, is also set against a second model in
@@ -35,6 +36,17 @@ func TestGameMovesAreRefusedOutsideTheDisputedEpoch(t *testing.T) {
 	w.expect(chain.Unbonded, stranger, anyStory('x').claim(3))
 }
 
+// On a short trace the last span of a claim can be half a frame.
+func TestAClaimIsTakenAtEverySizeOfTraceAndWidth(t *testing.T) {
+	c := small()
+	c.Window = 40
+	for c.TraceBits = 10; c.TraceBits <= 32; c.TraceBits++ {
+		for c.SplitLevels = 1; c.SplitLevels <= chain.MaxSplitLevels; c.SplitLevels++ {
+			disputing(t, c, 1).expect(chain.OK, honest, overlay.BlankClaim(c, 1, chain.Hash{31: 't'}))
+		}
+	}
+}
+
 func TestAFullBlockLeavesAMoveForLater(t *testing.T) {
 	c := small()
 	c.LaneMoves, c.BlockMoves = 1, 2
@@ -42,6 +54,33 @@ func TestAFullBlockLeavesAMoveForLater(t *testing.T) {
 	_, got := w.try(w.entry(alice, pay), w.entry(alice, pay), w.entry(alice, pay), w.entry(honest, anyStory('t').claim(1)))
 	if !slices.Equal(got, []chain.Reason{chain.OK, chain.OK, chain.Busy, chain.Busy}) {
 		t.Fatal(got)
+	}
+}
+
+// A draft is undone as a whole, so a trace of a refusal would show only inside it.
+func TestARefusedMoveIsNotRemembered(t *testing.T) {
+	c := small()
+	c.BlockSteps = 2 * abi.BasicAllowance
+	w := newWorld(t, c)
+	ours, theirs := w.entry(pauper, chain.Withdraw{To: bob, Amount: 1}), chain.Withdraw{To: bob, Amount: 1}
+	d := w.Draft()
+	got := []chain.Reason{d.Try(w.entry(alice, theirs)), d.Try(w.entry(alice, theirs)), d.Try(ours), d.Try(ours)}
+	account, _ := w.Account(pauper)
+	if d.Finish(0); !slices.Equal(got[2:], []chain.Reason{chain.Busy, chain.Busy}) || account.Withdrew {
+		t.Fatalf("the answers are %v; the free withdrawal is used: %v", got, account.Withdrew)
+	}
+}
+
+func TestEveryMoveIsForgottenWhenItExpires(t *testing.T) {
+	w, pay := newWorld(t, small()), chain.Pay{To: bob, Amount: 1}
+	first, second := w.entry(alice, pay), w.entry(alice, pay)
+	for w.try(first, second); w.Height() < second.Expiry; w.try() {
+		if w.AppliedAt(first.ID(w.ID())) != 1 || w.AppliedAt(second.ID(w.ID())) != 1 {
+			t.Fatalf("one is forgotten after block %d", w.Height())
+		}
+	}
+	if w.AppliedAt(first.ID(w.ID()))+w.AppliedAt(second.ID(w.ID())) != 0 {
+		t.Fatal("one is remembered")
 	}
 }
 

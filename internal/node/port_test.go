@@ -92,25 +92,15 @@ func TestSlowTransfersMakeWayForANewcomer(t *testing.T) {
 		"reader": "GET /write HTTP/1.1\r\nHost: x\r\n\r\n",
 	} {
 		t.Run(name, func(t *testing.T) {
-			ended := make(chan error, 1)
 			mux := http.NewServeMux()
-			mux.Handle("/{$}", ok)
-			mux.HandleFunc("/read", func(_ http.ResponseWriter, r *http.Request) {
-				_, err := io.Copy(io.Discard, r.Body)
-				ended <- err
-			})
-			mux.HandleFunc("/write", func(w http.ResponseWriter, _ *http.Request) {
-				_, err := w.Write(make([]byte, size/answerFactor))
-				ended <- err
-			})
-			p := smallPort(t, size+connectionBytes+2*callBytes)
+			mux.Handle("/", ok)
+			mux.HandleFunc("/write", func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(make([]byte, size/answerFactor)) })
+			p := smallPort(t, size+2*connectionBytes)
 			addr := serve(t, p, mux)
-			send(t, addr, []byte(request))
+			slow := send(t, addr, []byte(request))
 			awaitHolding(t, p, size+connectionBytes+callBytes)
 			expectServed(t, addr)
-			if err := <-ended; err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
-				t.Errorf("the slow transfer ended with %v", err)
-			}
+			expectHungUp(t, slow, bodyTimeout/2)
 		})
 	}
 }
@@ -165,7 +155,7 @@ func TestTheCountedMemoryCoversTheRealMemory(t *testing.T) {
 	}{
 		"connections":    {unread(1, "/wait", 0), 200, 200},
 		"calls":          {unread(calls, "/wait", 0), 1, calls},
-		"headers":        {unread(calls, "/wait", 190), 1, calls},
+		"headers":        {unread(calls, "/wait", 195), 1, calls},
 		"large requests": {post("/wait", envelope), 20, 20},
 		"large answers":  {unread(20, "/answer", 0), 1, 20},
 	} {
@@ -198,10 +188,39 @@ func TestTheCountedMemoryCoversTheRealMemory(t *testing.T) {
 				counted = p.hosts.holding()
 			}
 			held, counted := realMemory()-before, p.hosts.holding()
+			if name == "headers" && counted < calls*(callBytes+195*64) {
+				t.Error("the headers are not counted")
+			}
 			if t.Logf("%d KiB are held, and %d counted", held>>10, counted>>10); held > counted {
 				t.Fail()
 			}
 		})
+	}
+}
+
+func TestWaitingCallsDoNotKeepTheBuffersOfEarlierOnes(t *testing.T) {
+	const large, calls = 4_000_000, 40
+	p := smallPort(t, memoryBudget)
+	addr := serve(t, p, connect.NewUnaryHandlerSimple("/", func(context.Context, *api.SubmitRequest) (*api.SubmitRequest, error) {
+		return &api.SubmitRequest{Envelope: make([]byte, 10_000)}, nil
+	}))
+	body := append(binary.AppendUvarint([]byte{10}, large), make([]byte, large)...)
+	before := realMemory()
+	for i := range calls {
+		answer, err := http.Post("http://"+addr, "application/proto", bytes.NewReader(body))
+		if err != nil {
+			t.Fatal(err)
+		}
+		answer.Body.Close()
+		slow := unread(1, "/", 0)
+		if i%2 == 0 {
+			slow = []byte("POST / HTTP/1.1\r\nHost: x\r\nContent-Type: application/proto\r\nContent-Length: 9\r\n\r\n")
+		}
+		send(t, addr, slow)
+		time.Sleep(5 * time.Millisecond) // for it to be handed the buffer, if it can be
+	}
+	if held, counted := realMemory()-before, p.hosts.holding(); held > counted {
+		t.Errorf("%d KiB are held, and %d counted", held>>10, counted>>10)
 	}
 }
 
@@ -234,6 +253,42 @@ func TestAPortWithACertificateSpeaksOnlyTLS(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
+}
+
+func TestEachPartOfACallIsPaidFor(t *testing.T) {
+	const calls, messages, size = 200, 3, 2000
+	p := smallPort(t, memoryBudget)
+	addr := serve(t, p, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		for range messages {
+			_, _ = w.Write(make([]byte, size))
+			_ = http.NewResponseController(w).Flush()
+		}
+	}))
+	const request = "GET / HTTP/1.1\r\nHost: x\r\n"
+	conn := send(t, addr, []byte(strings.Repeat(request+"\r\n", calls)+request+"Connection: close\r\n\r\n"))
+	expectHungUp(t, conn, time.Minute)
+	// Each message is also one write by the handler and one to the socket.
+	expectPaid(t, p, calls*(callPrice+messages*(flushPrice+size*bytePrice+2*transferPrice)))
+}
+
+func expectPaid(t *testing.T, p *Port, least time.Duration) {
+	t.Helper()
+	p.hosts.mu.Lock()
+	defer p.hosts.mu.Unlock()
+	paid := p.hosts.handed
+	for _, h := range p.hosts.byAddr {
+		paid -= h.balance
+	}
+	if paid < least {
+		t.Errorf("%v was paid, and not %v", paid, least)
+	}
+}
+
+func TestAHandshakeIsPaidForEvenIfItIsNeverFinished(t *testing.T) {
+	cert, key := nodetest.Certificate(t)
+	p := newTestPort(t, Public{TLSCert: cert, TLSKey: key})
+	expectHungUp(t, send(t, serve(t, p, ok), []byte("no handshake")), time.Minute)
+	expectPaid(t, p, connectionPrice+handshakePrice)
 }
 
 func TestAMistakeInThePortsSettingsNamesItsKey(t *testing.T) {

@@ -35,12 +35,14 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/archive"
 	"github.com/kestrel-bridge/kestrel/internal/consensus"
-	"github.com/kestrel-bridge/kestrel/internal/genesis/genesisdir"
+	"github.com/kestrel-bridge/kestrel/internal/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/judge"
 	"github.com/kestrel-bridge/kestrel/internal/latest"
 	"github.com/kestrel-bridge/kestrel/internal/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/node"
+	"github.com/kestrel-bridge/kestrel/internal/partstore"
 	"github.com/kestrel-bridge/kestrel/internal/pause"
+	"github.com/kestrel-bridge/kestrel/internal/seatport"
 	"github.com/kestrel-bridge/kestrel/internal/trace"
 )
 
@@ -52,6 +54,7 @@ const maxRequest = chain.MaxEnvelopeSize*4/3 + 64<<10
 type Replica struct {
 	chain     chain.ID
 	name      string
+	authority chain.Key
 	constants chain.Constants
 	program   trace.Program
 	blockTime time.Duration
@@ -60,8 +63,10 @@ type Replica struct {
 	log     *slog.Logger
 	metrics *metrics
 	state   *state
+	states  *keptStates
 	node    *consensus.Node
 	public  *node.Port
+	seats   *seatport.Port
 
 	route     latest.Value[route] // nil while no leader is known
 	touch     latest.Value[touch]
@@ -107,18 +112,37 @@ func run(ctx context.Context, cfg Config, h host, log *slog.Logger) (err error) 
 	if r.public, err = node.NewPort(cfg.Public, log); err != nil {
 		return err
 	}
-	l, err := r.readGenesis(cfg.Genesis)
+	g, damage, err := r.loadGenesis(ctx, cfg, credentials)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	var l *ledger.Ledger
+	if err == nil {
+		l, err = r.found(g)
+	}
 	if err != nil {
 		return node.BadKey("genesis", "%v; name the genesis directory that kestrel init wrote", err)
+	}
+	if r.seats, err = r.newSeatPort(cfg, credentials); err != nil {
+		return err
 	}
 	a, err := archive.Open(h.fs, filepath.Join(cfg.DataDir, "archive"), r.chain, log)
 	if err != nil {
 		return node.BadKey("data_dir", "%v; name a directory that is empty or was this replica's, and that no other process uses", err)
 	}
 	defer func() { err = errors.Join(err, a.Close()) }()
+	if damage != nil {
+		a.Found("the genesis; a peer's is used until it is copied again", damage)
+	}
 	if r.state, err = openState(ctx, l, a, r.metrics, log); err != nil {
 		return err
 	}
+	store, err := partstore.Open(h.fs, filepath.Join(cfg.DataDir, "states"), log)
+	if err != nil {
+		return node.BadKey("data_dir", "%v; name a directory that this replica may write to, and run the release that wrote it", err)
+	}
+	r.states = newKeptStates(r, store)
+	r.states.update() // before a peer can ask
 
 	// The ports open only now, so that nobody waits on a replica that is still reading.
 	clients, err := h.listen("tcp", cfg.Listen)
@@ -126,11 +150,16 @@ func run(ctx context.Context, cfg Config, h host, log *slog.Logger) (err error) 
 		return node.BadKey("listen", "%v; choose a free address of this machine", err)
 	}
 	defer clients.Close()
+	seats, err := h.listen("tcp", cfg.SeatListen)
+	if err != nil {
+		return node.BadKey("seat_listen", "%v; choose a free address of this machine", err)
+	}
+	defer seats.Close()
 	if err := r.join(cfg, credentials, h); err != nil {
 		return err
 	}
-	log.Info("listening", "replica", r.node.ID(), "chain", r.chain, "api", clients.Addr().String())
-	return r.serve(ctx, clients)
+	log.Info("listening", "replica", r.node.ID(), "chain", r.chain, "api", clients.Addr().String(), "seats", seats.Addr().String())
+	return r.serve(ctx, clients, seats)
 }
 
 func newReplica(replicas int, log *slog.Logger) *Replica {
@@ -140,16 +169,13 @@ func newReplica(replicas int, log *slog.Logger) *Replica {
 	}
 }
 
-func (r *Replica) readGenesis(dir string) (*ledger.Ledger, error) {
-	g, err := genesisdir.Read(dir)
-	if err != nil {
-		return nil, err
-	}
+// found makes the ledger as it stood before its first block.
+func (r *Replica) found(g *genesis.Genesis) (*ledger.Ledger, error) {
 	if err := fitsLog(g.Constants); err != nil {
 		return nil, err
 	}
 	r.chain, r.name, r.constants, r.blockTime = g.ID(), g.Name, g.Constants, time.Duration(g.Constants.BlockTime)
-	r.program = g.Program
+	r.program, r.authority = g.Program, g.Authority
 	return ledger.New(g, judge.Check)
 }
 
@@ -158,16 +184,14 @@ func (r *Replica) join(cfg Config, credentials consensus.Credentials, h host) er
 	if err != nil {
 		return node.BadKey("peer_listen", "%v; choose a free address of this machine", err)
 	}
-	peers := map[consensus.ID]string{}
-	for i, addr := range cfg.Peers {
-		peers[consensus.ID(i+1)] = addr
-	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST "+forwardPath, r.serveForward)
+	mux.HandleFunc("GET "+genesisPath, serveGenesis(cfg.Genesis))
 	mux.HandleFunc("GET "+blocksPath, r.state.serveBlocks)
+	mux.Handle(partstore.ReadOnly(r.states.store))
 	mux.Handle(api.LedgerReplicaProcedure, connect.NewUnaryHandlerSimple(api.LedgerReplicaProcedure, r.Replica)) // for their explorers
 	r.node, err = consensus.Open(consensus.Config{
-		Credentials: credentials, Peers: peers, Listener: listener, Handler: mux,
+		Credentials: credentials, Peers: cfg.peers(), Listener: listener, Handler: mux, Tunnel: r.seats.ServePassed, Held: true,
 		Dir: filepath.Join(cfg.DataDir, "log"), FS: h.fs, Logger: r.log,
 		ElectionTimeout: time.Duration(cfg.ElectionTimeout), RetainEntries: cfg.RetainEntries, AcceptLossAfter: cfg.AcceptLossAfter,
 	}, r.state)
@@ -177,10 +201,11 @@ func (r *Replica) join(cfg Config, credentials consensus.Credentials, h host) er
 	return err
 }
 
-func (r *Replica) serve(ctx context.Context, clients net.Listener) error {
+func (r *Replica) serve(ctx context.Context, clients, seats net.Listener) error {
 	r.metrics.watch(r)
 	mux := node.NewMux(r.metrics.registry, r.ready)
 	mux.Handle(api.NewLedgerHandler(r, node.RPCOptions(maxRequest)))
+	mux.Handle(partstore.ReadOnly(r.states.store))
 
 	tasks, ctx := errgroup.WithContext(ctx)
 	if err := r.mountExplorer(ctx, mux); err != nil {
@@ -189,10 +214,12 @@ func (r *Replica) serve(ctx context.Context, clients net.Listener) error {
 	r.state.fetch = func(blocks archive.Range) error { return r.state.archive.Mend(ctx, blocks, r.archivePeers()) }
 	for _, task := range []func(context.Context) error{
 		r.node.Run, r.keepRoute, r.keepInTouch, r.state.keepSynced, r.state.keepSnapshots, r.keepArchive, r.keepScrubbing,
+		r.states.run,
 	} {
 		tasks.Go(func() error { return task(ctx) })
 	}
 	tasks.Go(func() error { return r.public.Serve(ctx, clients, mux) })
+	tasks.Go(func() error { return r.seats.Serve(ctx, seats, r.seatHandler()) })
 	err := tasks.Wait()
 	r.log.Info("stopped", "height", r.state.height())
 	return err

@@ -20,6 +20,8 @@ type Limits struct {
 	WaitP50         *float64 `toml:"wait_p50"`
 	WaitP99         *float64 `toml:"wait_p99"`
 	WaitMax         *float64 `toml:"wait_max"`
+	WaitMaxS        *float64 `toml:"wait_max_s"`
+	WaitSPerBlock   *float64 `toml:"wait_s_per_block"`
 	PayoutBlocks    *float64 `toml:"payout_blocks"`
 	ImposedBlocks   *float64 `toml:"imposed_blocks"`
 	ExcessBlocks    *float64 `toml:"excess_blocks"`
@@ -36,7 +38,11 @@ type Limits struct {
 	ReplicaRSSMiB   *float64 `toml:"replica_rss_mib"`
 	RecoveryMoves   *float64 `toml:"recovery_moves"`
 	RecoveryBlocks  *float64 `toml:"recovery_blocks"`
+	ReplayedEpochs  *float64 `toml:"replayed_epochs"`
+	DamagedFiles    *float64 `toml:"damaged_files"`
+	WholeArchives   *float64 `toml:"whole_archives"`
 	SaveP99MS       *float64 `toml:"save_p99_ms"`
+	BystanderMaxMS  *float64 `toml:"bystander_max_ms"`
 	BlockGapMaxMS   *float64 `toml:"block_gap_max_ms"`
 }
 

@@ -2,7 +2,10 @@ package storage
 
 import (
 	"fmt"
+	"io"
 	"log/slog"
+	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,6 +26,23 @@ func PebbleOptions(disk vfs.FS, log *slog.Logger, failed func(error)) *pebble.Op
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone }) // the data is mostly hashes
 	return options
 }
+
+// OpenPebble opens a database whatever its file of options holds. Pebble would
+// refuse a damaged one, though it reads it only to compare it with the options given.
+func OpenPebble(dir string, options *pebble.Options) (db *pebble.DB, err error) {
+	defer Catch(&err)
+	names, _ := options.FS.List(dir) // Pebble reports the error, if it is one
+	for _, name := range names {
+		if isOptions(name) && !options.ReadOnly {
+			if err := options.FS.Remove(options.FS.PathJoin(dir, name)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return pebble.Open(dir, options)
+}
+
+func isOptions(name string) bool { return strings.HasPrefix(name, "OPTIONS-") }
 
 // Catch, when deferred, turns a panic into an error. That is how Pebble
 // reports a failed write, and some kinds of damage.
@@ -51,4 +71,36 @@ func (pebbleLogger) Fatalf(f string, v ...any) {
 		}
 	}
 	panic(fmt.Errorf(f, v...))
+}
+
+// ReadOnly makes options open a second Pebble on files that the first may have open.
+func ReadOnly(options *pebble.Options) *pebble.Options {
+	options.ReadOnly, options.FS = true, unlocked{options.FS}
+	return options
+}
+
+type unlocked struct{ vfs.FS }
+
+func (unlocked) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
+
+func (u unlocked) List(dir string) ([]string, error) {
+	names, err := u.FS.List(dir)
+	return slices.DeleteFunc(names, isOptions), err
+}
+
+// Confirm returns the damage that read meets in a directory to which Pebble is
+// writing. Files change while they are read, so a failure counts only if no
+// file came or went meanwhile, and only the second time.
+func Confirm(disk vfs.FS, dir string, read func() error) (damage error) {
+	list := func() []string {
+		names, _ := disk.List(dir) // read reports the error
+		return slices.Sorted(slices.Values(names))
+	}
+	before := list()
+	for range 2 {
+		if damage = read(); !IsDamage(damage) || !slices.Equal(before, list()) {
+			return nil
+		}
+	}
+	return damage
 }

@@ -1,13 +1,10 @@
 package validator
 
 import (
-	"bufio"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -15,19 +12,11 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/machine"
 	"github.com/kestrel-bridge/kestrel/internal/node"
 )
 
-// Limits on what strangers can take from the defence.
-const (
-	maxRequest   = 1 << 10
-	maxQueries   = 64 // being put to the ledger at once
-	snapshotPart = 1 << 20
-
-	// Once sharedSnapshots are being sent, a host that is getting none may still ask.
-	sharedSnapshots = 2
-	maxSnapshots    = 64
-)
+const maxRequest = 1 << 10
 
 // Handler serves the watcher's API, the metrics, and health and readiness.
 func (v *Validator) Handler() *http.ServeMux {
@@ -37,16 +26,20 @@ func (v *Validator) Handler() *http.ServeMux {
 		v.Port.Register(registry)
 	}
 	mux := node.NewMux(registry, v.Ready)
-	s := &service{v: v, queries: make(chan struct{}, maxQueries)}
-	s.snapshots = node.Quota{Shared: sharedSnapshots, Reserve: 1, Most: maxSnapshots}
+	s := &service{v: v, queries: make(chan struct{}, 1)}
 	mux.Handle(api.NewWatcherHandler(s, node.RPCOptions(maxRequest)))
 	return mux
 }
 
 type service struct {
-	v         *Validator
-	queries   chan struct{}
-	snapshots node.Quota
+	v *Validator
+
+	// Strangers' queries go to the ledger on the same connection as the defence's,
+	// and count against the same seat. So only one is made at a time, by whoever
+	// holds the token in this channel. The token also guards the last answer.
+	queries       chan struct{}
+	asked         time.Time
+	lastConfirmed uint64
 }
 
 func (s *service) Status(context.Context, *api.WatcherStatusRequest) (*api.WatcherStatus, error) {
@@ -79,13 +72,38 @@ func (s *service) current(ctx context.Context) (view, error) {
 	}
 }
 
-func (s *service) confirmed(ctx context.Context) (uint64, error) {
+// confirmed shares one answer among all the calls that began before it was asked for.
+func (s *service) confirmed(ctx context.Context) (epoch uint64, err error) {
+	began := time.Now()
+	err = s.inTurn(ctx, func() (err error) {
+		if now := time.Now(); !s.asked.After(began) {
+			if epoch, err = s.v.Ledger.Confirmed(ctx); err != nil {
+				return err
+			}
+			s.asked, s.lastConfirmed = now, epoch
+		}
+		epoch = s.lastConfirmed
+		return nil
+	})
+	return epoch, err
+}
+
+// closed describes the close of a confirmed epoch.
+func (s *service) closed(ctx context.Context, epoch uint64) (closed chain.Close, err error) {
+	err = s.inTurn(ctx, func() (err error) {
+		closed, _, err = s.v.Ledger.Decided(ctx, epoch)
+		return err
+	})
+	return closed, err
+}
+
+func (s *service) inTurn(ctx context.Context, query func() error) error {
 	select {
 	case s.queries <- struct{}{}:
 		defer func() { <-s.queries }()
-		return s.v.Ledger.Confirmed(ctx)
+		return query()
 	case <-ctx.Done():
-		return 0, ctx.Err()
+		return ctx.Err()
 	}
 }
 
@@ -97,9 +115,7 @@ func (s *service) Balance(ctx context.Context, r *api.BalanceRequest) (*api.Bala
 	if err != nil {
 		return nil, err
 	}
-	var word [8]byte
-	w.state.Read(abi.Balances+8*uint64(r.Account), word[:])
-	return &api.BalanceResponse{Balance: binary.LittleEndian.Uint64(word[:]), Epoch: w.confirmed}, nil
+	return &api.BalanceResponse{Balance: machine.Balance(w.state, r.Account), Epoch: w.confirmed}, nil
 }
 
 func (s *service) Page(ctx context.Context, r *api.PageRequest) (*api.PageResponse, error) {
@@ -119,7 +135,7 @@ func (s *service) Page(ctx context.Context, r *api.PageRequest) (*api.PageRespon
 
 // paidPage proves a page of the last confirmed epoch from its state.
 func (s *service) paidPage(ctx context.Context, w view, number uint32) (*api.PageResponse, error) {
-	closed, _, err := s.v.Ledger.Decided(ctx, w.confirmed)
+	closed, err := s.closed(ctx, w.confirmed)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, err)
 	}
@@ -141,33 +157,4 @@ func pageResponse(page *chain.Page, path []chain.Hash) *api.PageResponse {
 		answer.Path = append(answer.Path, sibling.String())
 	}
 	return answer
-}
-
-// Snapshot needs no word from the ledger, since its taker checks the root.
-func (s *service) Snapshot(ctx context.Context, r *api.SnapshotRequest, stream *connect.ServerStream[api.SnapshotResponse]) error {
-	state, ok := s.v.store.get(r.Epoch)
-	if !ok {
-		return connect.NewError(connect.CodeNotFound, fmt.Errorf("does not hold the state after epoch %d", r.Epoch))
-	}
-	release, ok := s.snapshots.Take(node.Host(node.Caller(ctx)), 1)
-	if !ok {
-		return connect.NewError(connect.CodeResourceExhausted, errors.New("is sending other snapshots; ask again later"))
-	}
-	defer release()
-	w := bufio.NewWriterSize(partWriter{stream}, snapshotPart)
-	_, err := state.WriteTo(w)
-	return errors.Join(err, w.Flush())
-}
-
-type partWriter struct {
-	stream *connect.ServerStream[api.SnapshotResponse]
-}
-
-func (w partWriter) Write(p []byte) (int, error) {
-	for part := range slices.Chunk(p, snapshotPart) {
-		if err := w.stream.Send(&api.SnapshotResponse{Part: part}); err != nil {
-			return 0, err
-		}
-	}
-	return len(p), nil
 }

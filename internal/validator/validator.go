@@ -8,10 +8,11 @@
 // disk only saves time: a state is checked against the ledger's root before it
 // is used (restore.go), and a move as the ledger will check it (truth.go).
 //
-// The decisions are pure: mirror.go, flights.go and package strategy.
+// The decisions are pure: mirror.go and package strategy.
 // One loop drives them (session.go). Beside it run the execution of epochs
-// (execute.go), the working out and sending of moves (moves.go), the writing of
-// states (store.go), and the API (serve.go).
+// (execute.go), the working out and offering of moves (moves.go), the writing of
+// states (store.go), their upload to the replicas (supply.go), the API (serve.go),
+// and the verdicts that users ask for (verdicts.go).
 package validator
 
 import (
@@ -20,9 +21,11 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/genesis"
@@ -39,14 +42,16 @@ type Options struct {
 	Cores    int                // at least 1
 
 	Ledger Ledger
-	Peers  []*client.Watcher
+	Seat   Seat               // nil for a watcher
+	States []api.StatesClient // one for each replica, on connections that no move uses
 	Log    *slog.Logger
 
-	// Onlooker, if set, is the way to the ledger for the explorer and for
-	// watchSeat. It shares no connection with the moves.
+	// Onlooker, if set, is the explorer's way to the ledger, by its public port.
 	Onlooker *client.Client
 	// Port is where Serve serves the API.
 	Port *node.Port
+
+	hangUp func() // closes the Seat, if Open dialled it
 }
 
 // Validator is a validator or a watcher. Its methods are safe for concurrent use.
@@ -56,12 +61,17 @@ type Validator struct {
 	started time.Time
 	store   *store
 
+	verdicts verdicts
+
 	view     latest.Value[view]
 	progress latest.Value[func() float64]
 	alarm    latest.Value[string]
 
 	sent, missed, recoveredAt atomic.Uint64
-	seatless                  atomic.Bool
+
+	replays     replayCount
+	uploaded    atomic.Uint64 // parts that a replica stored
+	rebuildTime atomic.Int64  // the estimate, or 0 until there is a state
 
 	// suspect is an epoch whose history has failed a check. It changes only
 	// between sessions.
@@ -70,7 +80,9 @@ type Validator struct {
 
 // New returns a validator that has yet to run.
 func New(o Options) *Validator {
-	return &Validator{Options: o, chain: o.Genesis.ID(), started: time.Now(), store: newStore(disk(o.DataDir), o.Log)}
+	v := &Validator{Options: o, chain: o.Genesis.ID(), started: time.Now(), store: newStore(disk(o.DataDir), o.Log)}
+	v.verdicts.v, v.verdicts.files = v, verdictFiles{filepath.Join(o.DataDir, "verdicts"), v.chain}
+	return v
 }
 
 // Run validates until ctx ends, and then returns nil. It gives up only if going
@@ -78,6 +90,8 @@ func New(o Options) *Validator {
 // if a history that it computed afresh cannot be proved.
 func (v *Validator) Run(ctx context.Context) error {
 	defer v.store.start()()
+	defer v.startSupplying(ctx)()
+	defer v.verdicts.start(ctx)()
 	for {
 		err := v.runSession(ctx)
 		unprovable, isUnprovable := errors.AsType[*UnprovableError](err)

@@ -1,0 +1,56 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/archive"
+	"github.com/kestrel-bridge/kestrel/internal/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/node"
+)
+
+// Move implements api.LedgerHandler.
+func (r *Replica) Move(ctx context.Context, request *api.MoveRequest) (*api.MoveResponse, error) {
+	id, err := parseID("id", request.Id)
+	if err != nil {
+		return nil, err
+	}
+	var now outlook
+	if err := r.read(ctx, func(l *ledger.Ledger) { now = newOutlook(l) }); err != nil {
+		return nil, err
+	}
+	answer := &api.MoveResponse{Height: now.head.Height}
+	refused := node.Work(ctx, func() {
+		var m archive.Move
+		var found bool
+		if m, found, err = r.state.archive.Move(id); found && m.Height <= now.head.Height {
+			answer.Move, err = r.describeMove(now, m)
+		}
+	})
+	return answer, cmp.Or(refused, err)
+}
+
+func (r *Replica) describeMove(now outlook, m archive.Move) (*api.Move, error) {
+	at, err := r.state.archive.Time(m.Height)
+	if err != nil {
+		return nil, err
+	}
+	described := &api.Move{
+		Id: m.ID.String(), Kind: m.Kind.String(), Sender: m.Sender.String(), Amount: m.Amount,
+		Saved: &api.Moment{Height: m.Height, Time: timestamppb.New(at)},
+	}
+	if m.To != (chain.Key{}) {
+		described.To = m.To.String()
+	}
+	if m.Kind.Message() {
+		described.Message = &api.MessageID{Chain: r.chain.String(), Epoch: m.Epoch, Number: m.Message}
+	}
+	if w, ok := m.Withdrawal(); ok {
+		described.Withdrawal, err = r.describeWithdrawal(now, w)
+	}
+	return described, err
+}
