@@ -19,7 +19,8 @@ var (
 	moves  = []chain.Move{
 		chain.Pay{To: chain.Key{1}, Amount: 2}, chain.Stake{Amount: 3}, chain.Unstake{Amount: 4},
 		chain.Deposit{To: chain.Key{5}, Amount: 6}, chain.Transfer{To: chain.Key{7}, Amount: 8},
-		chain.Withdraw{To: chain.Key{9}, Amount: 10}, chain.Call{Allowance: 11, Argument: 12, Seed: 13},
+		chain.Withdraw{To: chain.Key{9}, Amount: 10, Offer: 1}, chain.Call{Allowance: 11, Argument: 12, Seed: 13},
+		chain.Buy{Height: 1, Block: chain.Hash{2}, Epoch: 3, Numbers: []uint32{4, 5}},
 		chain.Claim{Epoch: 1, Span: chain.Hash{2}, Spans: []chain.Hash{{8}, {9}}, End: chain.Hash{3}, Path: []chain.Hash{{4}, {5}}},
 		chain.Split{Node: node, Spans: []chain.Hash{{6}, {7}}},
 		chain.Prove{Node: node, Witness: []byte("witness")},
@@ -28,7 +29,7 @@ var (
 )
 
 func envelope(moves ...chain.Move) chain.Envelope {
-	return chain.Envelope{Chain: here, Expiry: 9, Salt: 8, Moves: moves}.Sign(secret)
+	return chain.Envelope{Chain: here, Expiry: 9, Salt: 8, Tip: 7, Moves: moves}.Sign(secret)
 }
 
 func TestEveryMoveSurvivesAndEveryBitIsSigned(t *testing.T) {
@@ -87,7 +88,7 @@ func FuzzDecodeEnvelope(f *testing.F) {
 	for _, m := range moves {
 		f.Add(envelope(m).Encode())
 	}
-	f.Add(envelope(moves[7:]...).Encode())
+	f.Add(envelope(moves[8:]...).Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if e, reason := chain.DecodeEnvelope(data); reason == chain.OK && !bytes.Equal(e.Encode(), data) {
 			t.Fatal("an envelope has two encodings")
@@ -102,7 +103,9 @@ func sampleBlock() *chain.Block {
 		Outcome: chain.Outcome{
 			Tick: true, Epoch: 1, FirstMessage: 2, FirstWithdrawal: 3, Escrow: 4, Fees: 5, Burnt: 6,
 			Messages: []chain.Message{{Kind: 1, Allowance: 2, From: 3, To: 4, Amount: 5, Seed: 6}},
-			Payouts:  []chain.Payout{{Epoch: 1, Number: 2, Record: chain.Record{Status: 3, To: 4, Amount: 5}}},
+			Payouts:  []chain.Payout{{Epoch: 1, Number: 2, Record: chain.Record{Status: 3, To: 4, Amount: 5}, Payee: 6}},
+			Offers:   []chain.Offer{{Number: 1, Price: 2}},
+			Sales:    []chain.Sale{{Epoch: 1, Number: 2, Buyer: 3, To: 4, Amount: 5, Price: 6}},
 			Game: chain.GameChanges{
 				Claims: []chain.Hash{{1}}, Proofs: []chain.Node{{Epoch: 1, Start: 2, Base: chain.Hash{3}, Span: chain.Hash{4}}},
 				Bisections: []chain.Bisection{{

@@ -27,15 +27,17 @@ func littleEndian(values ...any) (b []byte) {
 
 func TestAnEnvelopeIsLaidOutAsTheAPISays(t *testing.T) {
 	to, sender := chain.Key{7}, secret.Public().(ed25519.PublicKey)
-	e := envelope(chain.Withdraw{To: to, Amount: 2500})
-	withdrawal := littleEndian(uint8(6), to, uint64(2500))
-	body := littleEndian(here, []byte(sender), e.Expiry, e.Salt, uint32(1), withdrawal)
+	e := envelope(chain.Withdraw{To: to, Amount: 2500, Offer: 13})
+	e.Tip = 3
+	e = e.Sign(secret)
+	withdrawal := littleEndian(uint8(6), to, uint64(2500), uint64(13))
+	body := littleEndian(here, []byte(sender), e.Expiry, e.Salt, e.Tip, uint32(1), withdrawal)
 	digest := sha256.Sum256(body)
 	if want := append(body, ed25519.Sign(secret, append([]byte("kestrel envelope\x00"), digest[:]...))...); !bytes.Equal(e.Encode(), want) {
 		t.Errorf("it is\n%x, not\n%x", e.Encode(), want)
 	}
-	if e.Entries()[0].ID(here) != sha256.Sum256(littleEndian(here, []byte(sender), e.Expiry, e.Salt, withdrawal)) {
-		t.Error("its id does not cover the chain, the sender, the expiry, the salt and the move")
+	if e.Entries()[0].ID(here) != sha256.Sum256(littleEndian(here, []byte(sender), e.Expiry, e.Salt, e.Tip, withdrawal)) {
+		t.Error("its id does not cover the chain, the sender, the expiry, the salt, the tip and the move")
 	}
 }
 
@@ -67,7 +69,7 @@ func TestEachKindHasItsNumberNameAndLane(t *testing.T) {
 		got = append(got, fmt.Sprint(uint8(k), " ", k, map[bool]string{true: " game"}[k.Game()], map[bool]string{true: " message"}[k.Message()]))
 	}
 	want := "1 pay, 2 stake, 3 unstake, 4 deposit message, 5 transfer message, 6 withdraw message, 7 call message, " +
-		"8 claim game, 9 split game, 10 prove game, 11 pay_page game"
+		"8 buy, 9 claim game, 10 split game, 11 prove game, 12 pay_page game"
 	if strings.Join(got, ", ") != want {
 		t.Errorf("%q", got)
 	}
@@ -117,7 +119,8 @@ func TestEnvelopesAndMovesAreTakenUpToTheirLimits(t *testing.T) {
 	for name, c := range map[string]struct{ most, tooMuch []chain.Move }{
 		"a proof":      {[]chain.Move{proof(40 << 10)}, []chain.Move{proof(40<<10 + 1)}},
 		"another move": {[]chain.Move{chain.Split{Spans: make([]chain.Hash, 166)}}, []chain.Move{chain.Split{Spans: make([]chain.Hash, 167)}}},
-		"moves":        {slices.Repeat(moves[8:9], 2048), slices.Repeat(moves[8:9], 2049)},
+		"a buy":        {[]chain.Move{chain.Buy{Numbers: make([]uint32, 256)}}, []chain.Move{chain.Buy{Numbers: make([]uint32, 257)}}},
+		"moves":        {slices.Repeat(moves[9:10], 2048), slices.Repeat(moves[9:10], 2049)},
 		"bytes":        {ofSize(4 << 20), ofSize(4<<20 + 1)},
 	} {
 		if e, reason := chain.Open(envelope(c.most...).Encode(), here); reason != chain.OK || len(e.Entries()) != len(c.most) {
@@ -128,12 +131,12 @@ func TestEnvelopesAndMovesAreTakenUpToTheirLimits(t *testing.T) {
 		}
 	}
 	unknown := envelope(moves[1]).Encode()
-	unknown[32+32+8+8+4] = 200
+	unknown[32+32+8+8+8+4] = 200
 	if _, reason := chain.DecodeEnvelope(unknown); reason != chain.Malformed {
 		t.Errorf("a move of no known kind: %v", reason)
 	}
 	header := littleEndian(chain.Header{})
-	block := littleEndian(header, uint32(1), make([]byte, 32+8+8), uint8(200), new(chain.Block).Encode()[len(header)+4:])
+	block := littleEndian(header, uint32(1), make([]byte, 32+8+8+8), uint8(200), new(chain.Block).Encode()[len(header)+4:])
 	if _, err := chain.DecodeBlock(block); err == nil {
 		t.Error("a block with a move of no known kind was read")
 	}

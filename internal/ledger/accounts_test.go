@@ -23,7 +23,7 @@ func TestTheIndexOfAccountsAgreesWithAList(t *testing.T) {
 			a.truncate(len(list))
 		case !ok:
 			list = append(list, key)
-			a.open(key, 0)
+			a.open(key, 0, 0)
 		}
 		used := len(slices.DeleteFunc(slices.Clone(a.slots), func(s uint32) bool { return s == 0 }))
 		if used != len(list) || 2*used > len(a.slots) || bits.OnesCount(uint(len(a.slots))) != 1 {
@@ -36,8 +36,8 @@ func TestTheIndexOfAccountsAgreesWithAList(t *testing.T) {
 func TestEachIndexOfAccountsHashesInItsOwnWay(t *testing.T) {
 	a, b := newAccounts(50), newAccounts(50)
 	for i := range byte(50) {
-		a.open(chain.Key{i}, 0)
-		b.open(chain.Key{i}, 0)
+		a.open(chain.Key{i}, 0, 0)
+		b.open(chain.Key{i}, 0, 0)
 	}
 	if slices.Equal(a.slots, b.slots) {
 		t.Fatal("two indexes put 50 keys in the same slots")

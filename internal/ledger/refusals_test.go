@@ -60,7 +60,7 @@ func TestAFullBlockLeavesAMoveForLater(t *testing.T) {
 // A draft is undone as a whole, so a trace of a refusal would show only inside it.
 func TestARefusedMoveIsNotRemembered(t *testing.T) {
 	c := small()
-	c.BlockSteps = 2 * abi.BasicAllowance
+	c.LaneMoves, c.BlockMoves = 1, 2
 	w := newWorld(t, c)
 	ours, theirs := w.entry(pauper, chain.Withdraw{To: bob, Amount: 1}), chain.Withdraw{To: bob, Amount: 1}
 	d := w.Draft()
