@@ -220,7 +220,7 @@ func TestANameSaysWhatAMoveIsAboutAndIsReadBack(t *testing.T) {
 		{Kind: chain.KindProve, Node: node},
 		{Kind: chain.KindPayPage, Node: chain.Node{Epoch: 1}, Page: 2},
 	} {
-		if got := chain.NameOf(moves[7+i]); got != want {
+		if got := chain.NameOf(moves[8+i]); got != want {
 			t.Errorf("the name is %+v, not %+v", got, want)
 		}
 		names, w := slices.Repeat([]chain.Name{want}, 20), wire.Writer{}
