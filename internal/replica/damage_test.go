@@ -25,18 +25,9 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/genesis/genesisdir"
 	"github.com/kestrel-bridge/kestrel/internal/judge"
 	"github.com/kestrel-bridge/kestrel/internal/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/storage/storagetest"
-	"github.com/kestrel-bridge/kestrel/internal/trace"
 )
-
-// blankClaim is a well-formed claim with no execution behind it.
-func blankClaim(c chain.Constants, epoch uint64) chain.Claim {
-	claim := chain.Claim{Epoch: epoch, Path: make([]chain.Hash, c.TraceBits)}
-	for h, left := range claim.Path {
-		claim.Span, _ = trace.Join(1<<c.TraceBits-2<<h, h+1, left, claim.Span)
-	}
-	return claim
-}
 
 // oldWithdrawal is the i'th withdrawal in a block of an aged chain.
 func oldWithdrawal(g *genesis.Genesis, height uint64, i int) chain.Envelope {
@@ -59,7 +50,7 @@ func age(t testing.TB, disk vfs.FS, dir string, g *genesis.Genesis, blocks uint6
 		d.Record(l.ConfirmedEpoch())
 		var entries []chain.Entry
 		if game := l.Game(); game != nil && len(game.Claims()) == 0 {
-			entries = append(entries, chain.Entry{Sender: account(seated), Move: blankClaim(g.Constants, game.Epoch())})
+			entries = append(entries, chain.Entry{Sender: account(seated), Move: overlay.BlankClaim(g.Constants, game.Epoch(), chain.Hash{})})
 		}
 		for i := range withdrawals {
 			template.Salt = uint64(i)

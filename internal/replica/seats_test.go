@@ -6,8 +6,8 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/seat"
-	"github.com/kestrel-bridge/kestrel/internal/trace"
 )
 
 func (c *cluster) doors() (addrs []string) {
@@ -35,9 +35,7 @@ func startGame(t *testing.T, size int) *cluster {
 }
 
 func (c *cluster) claim(end byte) chain.Claim {
-	claim := chain.Claim{Epoch: 1, End: chain.Hash{end}, Path: make([]chain.Hash, c.genesis.Constants.TraceBits)}
-	claim.Span, _ = trace.SpanEndingWith(0, claim.End, claim.Path)
-	return claim
+	return overlay.BlankClaim(c.genesis.Constants, 1, chain.Hash{end})
 }
 
 // play submits one move by the seats' port, and returns its receipt.

@@ -14,12 +14,12 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/machine"
+	"github.com/kestrel-bridge/kestrel/internal/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/parts"
 	"github.com/kestrel-bridge/kestrel/internal/partstore/partstoretest"
 	"github.com/kestrel-bridge/kestrel/internal/pause"
 	"github.com/kestrel-bridge/kestrel/internal/seat"
-	"github.com/kestrel-bridge/kestrel/internal/trace"
 )
 
 // refuseParts fails the writing of parts, and of nothing else, while it is set.
@@ -57,8 +57,7 @@ func (c *cluster) confirm(s *seat.Client, end *machine.State) {
 	epoch := c.status().OpenEpoch
 	_, err := c.dial().Deliver(c.ctx, c.sign(1, chain.Deposit{To: account(1), Amount: 1}))
 	must(c.t, err)
-	claim := chain.Claim{Epoch: epoch, End: end.Root(), Path: make([]chain.Hash, c.genesis.Constants.TraceBits)}
-	claim.Span, _ = trace.SpanEndingWith(0, claim.End, claim.Path)
+	claim := overlay.BlankClaim(c.genesis.Constants, epoch, end.Root())
 	c.await("the claim", func() bool { return c.play(s, claim).Reason == chain.OK })
 	c.await("the confirmation", func() bool { return c.status().ConfirmedEpoch == epoch })
 }
