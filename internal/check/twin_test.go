@@ -1,8 +1,10 @@
 package check
 
 import (
+	"bytes"
 	"math"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -49,6 +51,7 @@ func TestTheModelAndTheLedgerPlayTheSameGames(t *testing.T) {
 type twins struct {
 	*stage
 	ledger  *ledger.Ledger
+	lane    *ledger.Lane
 	random  *rand.Rand
 	applied map[chain.MoveID]bool
 
@@ -60,6 +63,7 @@ type twins struct {
 func newTwins(s *stage, seed uint64) *twins {
 	w := &twins{stage: s, random: rand.New(rand.NewPCG(seed, 0)), applied: map[chain.MoveID]bool{}}
 	w.ledger, w.model = w.newLedger(), newModel(s.Genesis, nil)
+	w.lane = w.newLane()
 	return w
 }
 
@@ -115,6 +119,7 @@ func (w *twins) drawMoves() (entries []chain.Entry) {
 
 // offer puts the entries to both, and commits a block of those that they take.
 func (w *twins) offer(entries []chain.Entry) *chain.Outcome {
+	w.compareLane(entries)
 	var mirror []byte
 	if g := w.ledger.Game(); g != nil {
 		mirror = g.AppendMirror(nil)
@@ -140,6 +145,7 @@ func (w *twins) offer(entries []chain.Entry) *chain.Outcome {
 	}
 	b, want := d.Finish(0), m.endBlock()
 	must(w.t, w.ledger.Apply(b))
+	must(w.t, w.lane.Advance(w.ledger, b))
 	if playing != nil && playing.mayList(b.Outcome.Game.Bisections, want.Game.Bisections) {
 		want.Game.Bisections = b.Outcome.Game.Bisections
 	}
@@ -151,10 +157,62 @@ func (w *twins) offer(entries []chain.Entry) *chain.Outcome {
 		snapshot := w.ledger.Snapshot()
 		w.ledger = w.newLedger()
 		must(w.t, w.ledger.Restore(snapshot))
+		w.lane = w.newLane()
 	}
 	w.compareMoney()
 	w.compareNodes()
 	return &b.Outcome
+}
+
+func (w *twins) newLane() *ledger.Lane {
+	lane, err := ledger.NewLane(w.ledger)
+	must(w.t, err)
+	return lane
+}
+
+// compareLane puts the entries to the leader's lane, which plays on a copy of the
+// game. It must answer as a draft does while there is room, know from a move's
+// name alone whether it is wanted, and leave the ledger as it was.
+func (w *twins) compareLane(entries []chain.Entry) {
+	before, c := w.ledger.Snapshot(), w.model.Constants
+	var answers []chain.Reason
+	var pages, disputes []chain.Entry
+	for _, e := range entries {
+		due, room := w.lane.Due(e.Sender, chain.NameOf(e.Move)), w.lane.Room()
+		reason, isPage := w.lane.Try(e), e.Move.Kind() == chain.KindPayPage
+		full := uint64(len(pages)) >= c.LaneMoves || !isPage && uint64(len(pages)+len(disputes)) >= c.LaneMoves
+		screened := w.ledger.Screen(e) != chain.OK || !e.Move.Kind().Game()
+		needsBody := slices.Contains([]chain.Reason{chain.OK, chain.Malformed, chain.BadProof, chain.OverEscrow}, reason)
+		if !screened && (full != (reason == chain.Busy) || !full && due != reason && !needsBody || full && due == chain.OK) ||
+			reason == chain.OK && (due != chain.OK || room == 0) {
+			w.t.Fatalf("a %s is answered %s, but was due with %s; the lane had room for %d, and full is %v", e.Move.Kind(), reason, due, room, full)
+		}
+		if answers = append(answers, reason); reason == chain.OK && isPage {
+			pages = append(pages, e)
+		} else if reason == chain.OK {
+			disputes = append(disputes, e)
+		}
+	}
+	room := int(c.LaneMoves) - len(pages) - len(disputes)
+	unpaid := -len(pages)
+	for epoch := range w.ledger.ConfirmedEpoch() {
+		unpaid += len(w.ledger.UnpaidPages(epoch + 1))
+	}
+	if p, d := w.lane.Entries(); !reflect.DeepEqual(p, pages) || !reflect.DeepEqual(d, disputes) ||
+		w.lane.Room() != max(0, room, min(unpaid, int(c.LaneMoves)-len(pages))) || !bytes.Equal(w.ledger.Snapshot(), before) {
+		w.t.Fatalf("the lane holds other moves than it took, or has room for %d, or has changed the ledger", w.lane.Room())
+	}
+	d := w.ledger.Draft()
+	defer d.Finish(0)
+	for i, e := range entries {
+		if !e.Move.Kind().Game() {
+			if answers[i] == chain.OK || w.lane.Due(e.Sender, chain.NameOf(e.Move)) == chain.OK {
+				w.t.Fatalf("the lane wants a %s", e.Move.Kind())
+			}
+		} else if reason := d.Try(e); reason != answers[i] && reason != chain.Busy {
+			w.t.Fatalf("the lane answers a %s with %s, and a draft with %s", e.Move.Kind(), answers[i], reason)
+		}
+	}
 }
 
 // compareOrders lists a block's bisections in other orders. The model must allow

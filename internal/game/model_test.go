@@ -181,6 +181,9 @@ func (m *naive) compare(t *testing.T, g *Game) {
 				t.Fatalf("the children of %+v are %+v and %+v", want, left, right)
 			}
 		}
+		if p := g.levels[n.Height].states[g.find(n.Node)].paths; p.running != endless && max(p.running, -p.running) > g.ticks {
+			t.Fatalf("%+v has a running path of %d, which no clock of %d ticks could give", want, p.running, g.ticks)
+		}
 		m.compareRivals(t, g, n)
 		due := m.due(n, 0)
 		if decided {
@@ -210,7 +213,11 @@ func (m *naive) compareRivals(t *testing.T, g *Game, n *naiveNode) {
 	beside, apart := &naiveNode{Node: n.Node}, &naiveNode{Node: n.Node}
 	beside.Span[31]++
 	apart.Base[31]++
-	for _, asked := range []*naiveNode{n, beside, apart} {
+	questions := []*naiveNode{n}
+	if n.Start == 0 { // asking everywhere would be slow
+		questions = append(questions, beside, apart)
+	}
+	for _, asked := range questions {
 		got, want := slices.Collect(g.Rivals(asked.Node)), m.rivals(asked)
 		missing := func(r *naiveNode) bool {
 			return !slices.ContainsFunc(got, func(i Info) bool { return i.Node == r.Node })

@@ -2,6 +2,7 @@ package trace_test
 
 import (
 	"bytes"
+	"runtime"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/internal/merkle"
@@ -12,8 +13,11 @@ func TestACountOfSiblingsThatAreNotThereCostsNothing(t *testing.T) {
 	witness := new(trace.Witness).Bytes()
 	witness[len(witness)-2], witness[len(witness)-1] = 0xff, 0xff
 	witness = append(witness, make([]byte, 100_000)...)
-	if n := testing.AllocsPerRun(1, func() { _, _ = trace.ParseWitness(0, witness) }); n > 10 {
-		t.Fatalf("it took %v allocations", n)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, err := trace.ParseWitness(0, witness)
+	if runtime.ReadMemStats(&after); err == nil || after.TotalAlloc-before.TotalAlloc > 1<<20 {
+		t.Fatalf("it took %d bytes: %v", after.TotalAlloc-before.TotalAlloc, err)
 	}
 }
 

@@ -60,6 +60,9 @@ func TestFoldingAndClimbingAgreeWithJoiningLevelByLevel(t *testing.T) {
 }
 
 func TestOnlyAPowerOfTwoOfSpansFolds(t *testing.T) {
+	if _, ok := trace.Fold(0, -1, make([]merkle.Hash, 2)); ok {
+		t.Error("two spans fold below a leaf")
+	}
 	for height := range 5 {
 		for n := range 40 {
 			if _, ok := trace.Fold(0, height, make([]merkle.Hash, n)); ok != (n > 0 && n&(n-1) == 0 && n <= 1<<height) {
