@@ -99,3 +99,12 @@ func TestSmallOrderAgreesWithTheCurve(t *testing.T) {
 		t.Errorf("tried %d encodings of small order, but there are 14", len(small))
 	}
 }
+
+func TestASoundChecksumOverTooFewBytesIsNoAddress(t *testing.T) {
+	for _, groups := range []int{0, 1 + 8, 1 + 56} {
+		text, _ := bech32.EncodeM("kes", make([]byte, groups))
+		if new(chain.Key).UnmarshalText([]byte(text)) == nil {
+			t.Errorf("%s was read", text)
+		}
+	}
+}

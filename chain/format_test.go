@@ -73,6 +73,20 @@ func TestEachKindHasItsNumberNameAndLane(t *testing.T) {
 	}
 }
 
+func TestOnlyUsersMovesNameMoney(t *testing.T) {
+	wanted := make([]chain.Pay, len(moves))
+	copy(wanted, []chain.Pay{
+		{To: chain.Key{1}, Amount: 2}, {Amount: 3}, {Amount: 4},
+		{To: chain.Key{5}, Amount: 6}, {To: chain.Key{7}, Amount: 8}, {To: chain.Key{9}, Amount: 10},
+	})
+	for i, m := range moves {
+		want := wanted[i]
+		if to, amount := chain.Money(m); to != want.To || amount != want.Amount {
+			t.Errorf("a %s names %d for %s", m.Kind(), amount, to)
+		}
+	}
+}
+
 func TestEveryReasonHasANameOfItsOwnAndAMeaning(t *testing.T) {
 	r := chain.OK
 	for ; !strings.HasPrefix(r.String(), "reason_"); r++ {
@@ -126,6 +140,9 @@ func TestEnvelopesAndMovesAreTakenUpToTheirLimits(t *testing.T) {
 		if _, reason := chain.Open(envelope(c.tooMuch...).Encode(), here); reason != chain.Oversized {
 			t.Errorf("%s, past the limit: %v", name, reason)
 		}
+	}
+	if size := chain.KindSplit.MaxSize(); size != 5400 {
+		t.Errorf("a split may take %d bytes", size)
 	}
 	unknown := envelope(moves[1]).Encode()
 	unknown[32+32+8+8+4] = 200
