@@ -336,7 +336,7 @@ func TestAMirrorEqualsTheGameThatItFollows(t *testing.T) {
 				t.Fatalf("seed %d: the mirror does not load", seed)
 			}
 			g.Begin() // a draft that is given up must leave nothing in the next block's changes
-			g.Play(s.stories[0].claimOf(1))
+			_ = g.Play(s.stories[0].claimOf(1))
 			g.Rollback()
 			sent, err := chain.DecodeBlock(s.block(g, nil).Encode())
 			if err != nil || mirror.Follow(sent) != nil {

@@ -20,7 +20,7 @@ func sample() (w wire.Writer) {
 
 func read(data []byte) (string, error) {
 	r := wire.NewReader(data)
-	return fmt.Sprint(r.U8(), r.U32(), r.U64(), r.Bool(), r.Bytes(), wire.ReadList(r, 1, (*wire.Reader).Bool)), r.Done()
+	return fmt.Sprintf("%d %d %d %t %d %t", r.U8(), r.U32(), r.U64(), r.Bool(), r.Bytes(), wire.ReadList(r, 1, (*wire.Reader).Bool)), r.Done()
 }
 
 func TestValuesAreLittleEndianAndReadBack(t *testing.T) {
