@@ -211,9 +211,8 @@ func (s *store) rewrite(damage error) error {
 		return err
 	}
 	err := s.write([]write{whole})
-	select {
-	case <-s.damaged: // news of the old files
-	default:
+	if len(s.damaged) > 0 {
+		s.logger.Debug("the old files had more damage", "error", <-s.damaged)
 	}
 	return err
 }
