@@ -190,24 +190,23 @@ func quietStore(t *testing.T, disk vfs.FS) (*store, memLog) {
 }
 
 // filledStore has a table, a manifest of several edits and a write-ahead log.
-// Each write overwrites the last entry in a later term. It returns every state that the log has had.
-func filledStore(t *testing.T, disk vfs.FS) (*store, []header) {
+// Each write overwrites the last entry in a later term.
+func filledStore(t *testing.T, disk vfs.FS) *store {
 	s, _ := quietStore(t, disk)
-	past := []header{headerOf(&memLog{}, 0)}
 	for term := uint64(1); term <= 12; term++ {
 		w := write{term: term, vouched: true, keep: term - 1}
 		for index := term; index <= term+1; index++ {
 			w.entries = append(w.entries, &pb.Entry{Term: new(term), Index: new(index), Data: entryFor(term, 2000)})
 		}
 		must(t, s.write([]write{w}))
-		if past = append(past, s.header); term == 4 || term == 8 {
+		if term == 4 || term == 8 {
 			must(t, s.db.Compact(t.Context(), nil, []byte("z"), false))
 		}
 	}
 	for len(filesOf(disk, ".sst")) > 1 { // Pebble deletes the others in its own time
 		time.Sleep(time.Millisecond)
 	}
-	return s, past
+	return s
 }
 
 func filesOf(disk vfs.FS, kind string) []string {
@@ -215,7 +214,7 @@ func filesOf(disk vfs.FS, kind string) []string {
 }
 
 func eachDamage(t *testing.T, try func(t *testing.T, harm func(vfs.FS))) {
-	for _, kind := range []string{".log", ".sst", "/MANIFEST", "OPTIONS", "marker.manifest", "marker.format", "LOCK"} {
+	for _, kind := range []string{".log", ".sst", "/MANIFEST", "OPTIONS", "marker.manifest", "marker.format", "LOCK", witnessFile} {
 		for _, harm := range storagetest.Harms {
 			t.Run(kind+" "+harm.Name, func(t *testing.T) {
 				try(t, func(disk vfs.FS) { must(t, harm.Do(disk, slices.Max(filesOf(disk, kind)))) })
@@ -225,18 +224,18 @@ func eachDamage(t *testing.T, try func(t *testing.T, harm func(vfs.FS))) {
 	t.Run("the directory deleted", func(t *testing.T) { try(t, func(disk vfs.FS) { must(t, disk.RemoveAll("/log")) }) })
 }
 
-// An old log is safe behind the gate. A mixture of two is not.
-func TestADamagedLogIsAnOldOneOrIsMovedAsideWhole(t *testing.T) {
+func TestADamagedLogIsIntactOrIsMovedAsideWhole(t *testing.T) {
 	eachDamage(t, func(t *testing.T, harm func(vfs.FS)) {
 		disk := vfs.NewMem()
-		s, past := filledStore(t, disk)
+		s := filledStore(t, disk)
 		must(t, s.close())
 		harm(disk)
+		written := s.header
 		files := len(storagetest.Files(disk, "/log"))
 		s, log := quietStore(t, disk)
 		defer s.close()
-		if !slices.Contains(past, headerOf(&log, s.header.Serial)) {
-			t.Errorf("it read a log that never was: %+v", s.header)
+		if headerOf(&log, s.header.Serial) != written && (log.vouched || len(log.entries) > 0) {
+			t.Errorf("it vouches for %+v in place of %+v", s.header, written)
 		}
 		if aside := storagetest.Files(disk, "/log.damaged-1"); s.damage.Load() > 0 && (len(aside) != files || log.vouched) {
 			t.Errorf("of %d files, it kept %v", files, aside)
@@ -246,7 +245,7 @@ func TestADamagedLogIsAnOldOneOrIsMovedAsideWhole(t *testing.T) {
 
 func TestAnOverwrittenEntryThatComesBackIsDamage(t *testing.T) {
 	disk := vfs.NewMem()
-	s, _ := filledStore(t, disk)
+	s := filledStore(t, disk)
 	older, err := get(s.db, entryKey(4))
 	must(t, errors.Join(err, s.db.Set(entryKey(5), older, pebble.Sync), s.close()))
 	s, log := quietStore(t, disk)
@@ -259,7 +258,7 @@ func TestAnOverwrittenEntryThatComesBackIsDamage(t *testing.T) {
 func TestALogThatRotsWhileOpenIsWrittenAgain(t *testing.T) {
 	eachDamage(t, func(t *testing.T, harm func(vfs.FS)) {
 		disk := vfs.NewCrashableMem()
-		s, _ := filledStore(t, disk)
+		s := filledStore(t, disk)
 		defer s.close()
 		if s.check(); len(s.damaged) > 0 {
 			t.Fatalf("a good log is said to be damaged: %v", <-s.damaged)
@@ -280,7 +279,7 @@ func TestALogThatRotsWhileOpenIsWrittenAgain(t *testing.T) {
 func TestACompactionThatMeetsDamageStopsNothing(t *testing.T) {
 	for _, harm := range []storagetest.Harm{storagetest.Flip, storagetest.Halve, storagetest.Delete} {
 		disk := vfs.NewMem()
-		s, _ := filledStore(t, disk)
+		s := filledStore(t, disk)
 		must(t, s.db.Compact(t.Context(), nil, []byte("z"), false))
 		must(t, s.close())
 		s, log := quietStore(t, disk)
@@ -303,7 +302,7 @@ func TestACompactionThatMeetsDamageStopsNothing(t *testing.T) {
 
 func TestALogOfAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
 	disk := vfs.NewMem()
-	s, _ := filledStore(t, disk)
+	s := filledStore(t, disk)
 	must(t, errors.Join(s.db.Set(headerKey, []byte{storeFormat + 1}, pebble.Sync), s.close()))
 	before := disk.String()
 	if _, _, err := openStore(disk, "/log", slog.New(slog.DiscardHandler), func(error) {}); !errors.Is(err, errFormat) || disk.String() != before {

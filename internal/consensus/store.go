@@ -29,9 +29,10 @@ type store struct {
 	logger *slog.Logger
 	failed func(error)
 
-	db     *pebble.DB
-	log    memLog // as written
-	header header
+	db      *pebble.DB
+	witness vfs.File
+	log     memLog // as written
+	header  header
 
 	synced  atomic.Uint64 // the Serial of the last header that is durable
 	damaged chan error    // holds news of damage until the writer calls rewrite
@@ -74,7 +75,7 @@ func openStore(disk vfs.FS, dir string, logger *slog.Logger, failed func(error))
 	s := &store{fs: disk, dir: dir, logger: logger, failed: failed, damaged: make(chan error, 1)}
 	// It is read before it is opened for writing, since that deletes whatever a damaged manifest does not list.
 	var err error
-	if s.header, s.log, err = s.read(); err == nil {
+	if s.header, s.log, err = s.readUpTo(notedSerial(disk, dir)); err == nil {
 		err = s.open()
 	}
 	if storage.IsDamage(err) && !errors.Is(err, errFormat) {
@@ -101,7 +102,13 @@ func (s *store) open() (err error) {
 			s.failed(err)
 		}
 	}))
-	return err
+	if err != nil {
+		return err
+	}
+	if s.witness, err = s.fs.OpenReadWrite(s.fs.PathJoin(s.dir, witnessFile), vfs.WriteCategoryUnspecified); err != nil {
+		return errors.Join(err, s.close())
+	}
+	return nil
 }
 
 func (s *store) report(damage error) {
@@ -109,6 +116,15 @@ func (s *store) report(damage error) {
 	case s.damaged <- damage:
 	default:
 	}
+}
+
+// readUpTo is read for a log of which a write is known to have been synced.
+func (s *store) readUpTo(synced uint64) (header, memLog, error) {
+	h, log, err := s.read()
+	if err == nil && h.Serial < synced {
+		err = fmt.Errorf("it ends at write %d, but write %d was synced", h.Serial, synced)
+	}
+	return h, log, err
 }
 
 // read reads the log as a boot would find it, and changes no file.
@@ -168,11 +184,7 @@ func get(db *pebble.DB, key []byte) ([]byte, error) {
 func (s *store) check() {
 	moved := s.damage.Load()
 	damage := storage.Confirm(s.fs, s.dir, func() error {
-		synced := s.synced.Load()
-		h, _, err := s.read()
-		if err == nil && h.Serial < synced {
-			err = fmt.Errorf("it ends at write %d, but write %d was synced", h.Serial, synced)
-		}
+		_, _, err := s.readUpTo(s.synced.Load())
 		return err
 	})
 	if damage != nil && s.damage.Load() == moved {
@@ -239,7 +251,7 @@ func (s *store) write(writes []write) (err error) {
 		return err
 	}
 	s.synced.Store(s.header.Serial)
-	return batch.Close()
+	return errors.Join(noteSerial(s.witness, s.header.Serial), batch.Close())
 }
 
 func (s *store) stage(batch *pebble.Batch, w write) error {
@@ -271,7 +283,9 @@ func (s *store) close() (err error) {
 		return nil
 	}
 	defer storage.Catch(&err)
-	db := s.db
-	s.db = nil
+	db, witness := s.db, s.witness
+	if s.db, s.witness = nil, nil; witness != nil {
+		defer witness.Close()
+	}
 	return db.Close()
 }
