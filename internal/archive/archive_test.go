@@ -256,6 +256,30 @@ func TestTheScrubberFindsWhatNobodyReads(t *testing.T) {
 	}
 }
 
+// The log may forget a block as soon as a replay or a snapshot has passed it.
+func TestWhatWasReplayedOrPassedByASnapshotSurvivesAPowerCut(t *testing.T) {
+	h := newHistory()
+	for name, settle := range map[string]func(*Archive, vfs.FS) *Archive{
+		"replayed": func(a *Archive, disk vfs.FS) *Archive { must(t, a.Close()); return open(t, disk) },
+		"snapshot": func(a *Archive, _ vfs.FS) *Archive {
+			must(t, a.SaveSnapshot(Snapshot{Mark: h.record(3).Mark}))
+			return a
+		},
+	} {
+		disk := vfs.NewCrashableMem()
+		a := open(t, disk)
+		for _, b := range h[:3] {
+			must(t, a.Append(b, h.record(b.Height)))
+		}
+		a = settle(a, disk)
+		again := open(t, clone(disk))
+		if _, err := again.Read(3); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+		must(t, errors.Join(a.Close(), again.Close()))
+	}
+}
+
 func TestBlocksThatTheIndexOutlivedAreFetchedAgain(t *testing.T) {
 	h := newHistory()
 	disk := h.stored(t, 500)
@@ -273,13 +297,16 @@ func TestABlockThatNoPeerHasHoldsUpNoOther(t *testing.T) {
 	h, a := newHistory(), open(t, vfs.NewMem())
 	defer a.Close()
 	a.Reach(historyBlocks)
-	defer keep(t, a, h.peer(only(1010)))()
+	defer keep(t, a, h.peer(only(1008)))()
 	awaitLacking(t, a, 1)
 	h.question(t, a)
-	if _, err := a.HeightOf(chain.MoveID{1}, 1010); !errors.Is(err, ErrIncomplete) {
+	if _, err := a.Settlement(Withdrawal{Height: 1008 - busyEvery, Serial: Serial{Epoch: 1008/busyEvery - 1}}); !errors.Is(err, ErrIncomplete) {
+		t.Errorf("a withdrawal that the missing block paid gave %v", err)
+	}
+	if _, err := a.HeightOf(chain.MoveID{1}, 1008); !errors.Is(err, ErrIncomplete) {
 		t.Errorf("a move that may be in the missing block gave %v", err)
 	}
-	if height, err := a.HeightOf(chain.MoveID{1}, 1011); height != 0 || err != nil {
+	if height, err := a.HeightOf(chain.MoveID{1}, 1009); height != 0 || err != nil {
 		t.Errorf("a move that cannot be in the missing block gave %d, %v", height, err)
 	}
 }

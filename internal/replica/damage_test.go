@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"flag"
@@ -198,6 +199,39 @@ func TestRotInARunningLeaderIsFoundAndMended(t *testing.T) {
 	c.awaitWhole(leader)
 	if disk := c.diskOf(leader); disk.DamageFound > 0 {
 		t.Errorf("after a restart: %v", disk)
+	}
+}
+
+func TestAReplicaThatTakesASnapshotFirstHoldsTheBlocksSinceTheOlderRecordedState(t *testing.T) {
+	constants := testConstants()
+	constants.EpochBlocks = 310
+	g, disk := testGenesis(t, constants), vfs.NewMem()
+	age(t, disk, "/", g, agedBlocks, 1)
+	source := openOn(t, disk, g)
+	var stream bytes.Buffer
+	must(t, source.Export(&stream, nil))
+	target := fetchFrom(t, openOn(t, vfs.NewMem(), g), peerOf(source))
+	must(t, target.Import(&stream))
+	older, _ := source.ledger.Epoch(source.ledger.RecordedEpoch() - 1)
+	if got, want := target.archive.Health(), (archive.Health{Lacking: older.ClosedAt, Fetched: agedBlocks - older.ClosedAt}); got != want || want.Lacking == 0 {
+		t.Errorf("it says %+v, not %+v", got, want)
+	}
+}
+
+// The ledger has forgotten an expired move, so only the archive can say that it was never applied.
+func TestAnExpiredMoveIsRefusedOnlyByAReplicaThatHoldsItsWholeLifetime(t *testing.T) {
+	g := testGenesis(t, testConstants())
+	source := openOn(t, vfs.NewMem(), g)
+	extend(t, source, 1200, 0)
+	s := fetchFrom(t, openOn(t, vfs.NewMem(), g), peerOf(source))
+	must(t, s.fetch(archive.Range{First: 101, Last: 1200}))
+	s.archive.Reach(1200)
+	r := &Replica{state: s, constants: g.Constants}
+	for expiry, want := range map[uint64]error{100 + g.Constants.MoveLifetime: archive.ErrIncomplete, 101 + g.Constants.MoveLifetime: nil} {
+		move := submission{entries: []chain.Entry{{Expiry: expiry, Move: chain.Pay{}}}, ids: []chain.MoveID{{1}}}
+		if _, _, err := r.recall(move); !errors.Is(err, want) {
+			t.Errorf("a move that expires at %d gave %v, not %v", expiry, err, want)
+		}
 	}
 }
 
