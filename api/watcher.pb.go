@@ -79,12 +79,12 @@ type WatcherStatus struct {
 	TicksLeft uint64 `protobuf:"varint,10,opt,name=ticks_left,json=ticksLeft,proto3" json:"ticks_left,omitempty"`
 	// Set once the ledger has confirmed a false claim.
 	Alarm string `protobuf:"bytes,11,opt,name=alarm,proto3" json:"alarm,omitempty"`
-	// The moves that are owed now, and how many of them are on their way.
+	// The moves that are owed now, and how many of them are on offer to the leader.
 	MovesDue      uint32 `protobuf:"varint,12,opt,name=moves_due,json=movesDue,proto3" json:"moves_due,omitempty"`
 	MovesInFlight uint32 `protobuf:"varint,13,opt,name=moves_in_flight,json=movesInFlight,proto3" json:"moves_in_flight,omitempty"`
-	// Those that it has yet to work out or send, counting answers in advance.
+	// Those that it has yet to work out or offer.
 	MovesPending uint32 `protobuf:"varint,18,opt,name=moves_pending,json=movesPending,proto3" json:"moves_pending,omitempty"`
-	// Since this start, counting those that were sent again.
+	// Since this start: the moves offered, each counted once, and those that a tick left out.
 	MovesSent   uint64 `protobuf:"varint,14,opt,name=moves_sent,json=movesSent,proto3" json:"moves_sent,omitempty"`
 	MovesMissed uint64 `protobuf:"varint,15,opt,name=moves_missed,json=movesMissed,proto3" json:"moves_missed,omitempty"`
 	// How much of the work of catching up is done, from 0 to 1.

@@ -29,7 +29,7 @@ type DefendReport struct {
 	Messages uint32 `json:"messages"`
 	Steps    uint64 `json:"steps"`
 
-	ReadyS float64 `json:"ready_s"` // from its start until every due move is in the pool
+	ReadyS float64 `json:"ready_s"` // from its start until every due move is on offer
 	Due    uint32  `json:"due"`     // how many those were
 
 	// From then on, counting only the time for which a block waited for it.

@@ -110,7 +110,7 @@ func TestOnlyAValidatorThatCannotReachAQuorumIsHeldDown(t *testing.T) {
 	}
 }
 
-func TestARecoveryEndsWhenItsLastMoveIsInThePool(t *testing.T) {
+func TestARecoveryEndsWhenItsLastMoveIsOnOffer(t *testing.T) {
 	at := func(height uint64) moment { return moment{height, time.Unix(2*int64(height), 0)} }
 	first, second, later := claimDuty(1), dutyOf(chain.PayPage{Epoch: 1}), claimDuty(2)
 	r := newRecovery(1, "v1", at(10), []duty{first, second})
@@ -128,7 +128,7 @@ func TestARecoveryEndsWhenItsLastMoveIsInThePool(t *testing.T) {
 	expect("committed", 10)
 	r.discharge(second, at(13))
 	r.discharge(second, at(17))
-	expect("its receipt shows that it waited in the pool", 3)
+	expect("its receipt shows that it was on offer", 3)
 }
 
 // bout is a dispute over 1,024 leaves, between the truth and one lie at each of some steps.
