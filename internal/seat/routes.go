@@ -68,10 +68,11 @@ func newRoutes(doors int, blockTime time.Duration, leaderOnly bool) routes {
 
 // patience is how long a connection may be silent before another way is sought.
 // That is early enough to get the block elsewhere, and still answer it in the next.
-// A process that plays many seats waits longer, since they would all dial at once.
+// A process that plays many seats waits a little longer, since they all dial at
+// once, but not so long that an election would be over before they have.
 func (r *routes) patience() time.Duration {
 	if r.leaderOnly {
-		return max(r.blockTime/2, 3*leastPatience)
+		return max(r.blockTime/4, leastPatience*3/2)
 	}
 	return max(r.blockTime/4, leastPatience)
 }
