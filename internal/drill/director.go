@@ -45,6 +45,7 @@ type director struct {
 
 	outage     outage
 	pending    int    // faults that have fired and not ended
+	striking   int    // those of them that are about to hit an honest validator
 	calm       moment // when the last of them ended
 	allPaid    sync.Once
 	longPaid   chan struct{} // closed once every epoch has been paid for a while
@@ -260,7 +261,9 @@ func (d *director) fire(c cue) {
 	}
 	for i, f := range d.Faults {
 		if (cue{f.Epoch, f.On}) == c {
-			d.pending++
+			if d.pending++; strikesAtOnce(f) {
+				d.striking++
+			}
 			d.busy.Go(func() { d.fail(d.play(i)) })
 		}
 	}
@@ -298,6 +301,7 @@ func (d *director) stuff() {
 // go on to the ledger.
 func (d *director) pass(ctx context.Context, names []chain.Name) (moment, error) {
 	d.giveHeadStart(names)
+	d.letTriggersAct(ctx, names)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	holds := func() bool { return slices.ContainsFunc(d.censors, (*censor).holds) }

@@ -101,6 +101,15 @@ func (d *dispute) claimed() bool {
 	return ok
 }
 
+// sawRival reports whether the block that made a node due has been followed.
+func (d *dispute) sawRival(n chain.Node) bool {
+	if d.game == nil {
+		return true
+	}
+	info, _ := d.game.Info(n)
+	return info.Rivaled
+}
+
 // windowLeft is how many ticks remain until entry closes.
 func (d *dispute) windowLeft() uint64 {
 	if d.game == nil {

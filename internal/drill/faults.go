@@ -17,6 +17,8 @@ import (
 // play carries out one of the scenario's faults, from its trigger to its end.
 func (d *director) play(number int) error {
 	f := d.Faults[number]
+	struck := sync.OnceFunc(func() { d.struck(f) })
+	defer struck()
 	defer func() {
 		d.mu.Lock()
 		defer d.mu.Unlock()
@@ -39,6 +41,7 @@ func (d *director) play(number int) error {
 	h, ends := d.begin(f, victims), time.Now().Add(f.Lasts(d.Chain))
 	syncDelay := time.Duration(d.Chain.BlockTime) / 2
 	err = each(victims, func(_ int, v *victim) error { return v.harm(f.Action, syncDelay, d.oldDisk(f.Epoch, v)) })
+	struck()
 	if err == nil && f.Action.Damages() {
 		err = each(victims, func(i int, v *victim) error { return d.damage(number, i, v) })
 	}
