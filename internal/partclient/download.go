@@ -20,8 +20,7 @@ import (
 const (
 	batchParts = 16 // up to 2 MiB for each round trip
 	retryPause = 250 * time.Millisecond
-	// grace is how long the rest may stay silent once a majority lacks a part.
-	grace = time.Second
+	checkPause = 50 * time.Millisecond // between looks at how long the replicas have been silent
 	// callPatience ends a call that brings nothing, so that it can be made afresh.
 	callPatience = 10 * time.Second
 )
@@ -33,12 +32,22 @@ var (
 	ErrSilent = errors.New("too few replicas answer")
 )
 
+// Patience says when a download is stuck, and what it does then.
+type Patience struct {
+	// Lacking is how long no part may come once a majority lacks those that are
+	// left, and Silent is how long no part may come in any case.
+	Lacking, Silent time.Duration
+	// Stuck, if set, is given ErrLacking or ErrSilent once, and the download goes
+	// on, in case the parts are only slow. Otherwise it ends with that error.
+	Stuck func(error)
+}
+
 // Download asks all the replicas at once for different parts, and passes each
 // part to keep, once, when it has been checked. Calls of keep may overlap.
 //
 // It never waits on one replica. When all that is left has been asked of
 // somebody, a replica that is free is asked for it too.
-func Download(ctx context.Context, replicas []api.StatesClient, ids []parts.ID, patience time.Duration, keep func(parts.ID, []byte) error) error {
+func Download(ctx context.Context, replicas []api.StatesClient, ids []parts.ID, patience Patience, keep func(parts.ID, []byte) error) error {
 	d := &download{keep: keep, asked: map[parts.ID]int{}, said: make([]answer, len(replicas)), arrived: time.Now(), changed: make(chan struct{}, 1)}
 	for _, id := range ids {
 		d.asked[id] = 0
@@ -51,13 +60,19 @@ func Download(ctx context.Context, replicas []api.StatesClient, ids []parts.ID, 
 	for i, replica := range replicas {
 		workers.Go(func() { d.work(ctx, i, replica) })
 	}
-	for {
-		if over, err := d.verdict(patience); over {
+	for told := false; ; {
+		if over, err := d.finished(); over {
 			return err
+		}
+		if err := d.stuck(patience); err != nil && patience.Stuck == nil {
+			return err
+		} else if err != nil && !told {
+			told = true
+			patience.Stuck(err)
 		}
 		select {
 		case <-d.changed:
-		case <-time.After(grace / 4):
+		case <-time.After(checkPause):
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -97,7 +112,13 @@ func (d *download) update(change func()) {
 	}
 }
 
-func (d *download) verdict(patience time.Duration) (over bool, err error) {
+func (d *download) finished() (over bool, err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.err != nil || d.unkept == 0, d.err
+}
+
+func (d *download) stuck(patience Patience) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	count := map[answer]int{}
@@ -105,16 +126,14 @@ func (d *download) verdict(patience time.Duration) (over bool, err error) {
 		count[a]++
 	}
 	switch silence := time.Since(d.arrived); {
-	case d.err != nil || d.unkept == 0:
-		return true, d.err
-	case d.unkept > len(d.asked):
-		return false, nil
-	case len(d.said) == 0, count[lacksAll] > len(d.said)/2 && (count[undecided] == 0 || silence > grace):
-		return true, ErrLacking
-	case silence > patience:
-		return true, errors.Join(ErrSilent, d.failure)
+	case d.unkept == 0, d.unkept > len(d.asked): // keep is done, or is the slow one
+		return nil
+	case len(d.said) == 0, count[lacksAll] > len(d.said)/2 && (count[undecided] == 0 || silence > patience.Lacking):
+		return ErrLacking
+	case silence > patience.Silent:
+		return errors.Join(ErrSilent, d.failure)
 	}
-	return false, nil
+	return nil
 }
 
 // work asks one replica for batches of parts until ctx ends.

@@ -71,9 +71,9 @@ func TestDownloadNeedsEachPartOnOneReplicaAndWaitsForNoOther(t *testing.T) {
 			// This is less than a call to a replica that hangs is given.
 			ctx, cancel := context.WithTimeout(t.Context(), 9*time.Second)
 			defer cancel()
-			patience := time.Minute
+			patience := partclient.Patience{Lacking: time.Second, Silent: time.Minute}
 			if errors.Is(want, partclient.ErrSilent) {
-				patience = 1500 * time.Millisecond
+				patience.Silent = 1500 * time.Millisecond
 			}
 			var got sync.Map
 			err := partclient.Download(ctx, replicas(t, kinds), ids, patience, func(id parts.ID, part []byte) error {
@@ -94,9 +94,23 @@ func TestDownloadNeedsEachPartOnOneReplicaAndWaitsForNoOther(t *testing.T) {
 	}
 }
 
+func TestADownloadThatIsStuckCanGoOn(t *testing.T) {
+	r := partstoretest.Start(t)
+	r.Keep([]partstore.State{{Root: state.Root()}})
+	var told []error
+	patience := partclient.Patience{Silent: time.Minute, Stuck: func(err error) {
+		told = append(told, err)
+		partstoretest.Fill(t, r.Store, state)
+	}}
+	err := partclient.Download(t.Context(), []api.StatesClient{r.Dial()}, ids, patience, func(parts.ID, []byte) error { return nil })
+	if err != nil || len(told) != 1 || !errors.Is(told[0], partclient.ErrLacking) {
+		t.Errorf("it ended with %v, after %v", err, told)
+	}
+}
+
 func TestDownloadFailsIfAPartCannotBeKept(t *testing.T) {
 	full := errors.New("the disk is full")
-	err := partclient.Download(t.Context(), replicas(t, "A"), ids[:1], time.Minute, func(parts.ID, []byte) error { return full })
+	err := partclient.Download(t.Context(), replicas(t, "A"), ids[:1], partclient.Patience{Silent: time.Minute}, func(parts.ID, []byte) error { return full })
 	if !errors.Is(err, full) {
 		t.Errorf("got %v", err)
 	}

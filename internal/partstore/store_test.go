@@ -223,7 +223,7 @@ func TestFalseAndStalledCallsHoldUpNobody(t *testing.T) {
 	if total != len(ids) {
 		t.Errorf("it stored %d parts of %d", total, len(ids))
 	}
-	must(t, partclient.Download(ctx, []api.StatesClient{honest}, ids, time.Minute, func(parts.ID, []byte) error { return nil }))
+	must(t, partclient.Download(ctx, []api.StatesClient{honest}, ids, partclient.Patience{Silent: time.Minute}, func(parts.ID, []byte) error { return nil }))
 }
 
 func TestTheOtherPortsTakeNoUploads(t *testing.T) {

@@ -140,7 +140,8 @@ func notOnPeers(err error) bool {
 }
 
 func (k *keptStates) fetch(ctx context.Context, ids []parts.ID) error {
-	return partclient.Download(ctx, k.peers(), ids, peerPatience, func(id parts.ID, data []byte) error {
+	patience := partclient.Patience{Lacking: peerPatience / 2, Silent: peerPatience}
+	return partclient.Download(ctx, k.peers(), ids, patience, func(id parts.ID, data []byte) error {
 		if err := k.store.Put(id, data); !errors.Is(err, partstore.ErrNotLacking) {
 			return err
 		}

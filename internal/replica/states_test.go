@@ -81,7 +81,7 @@ func (c *cluster) upload(m *member, state *machine.State) {
 // serves reports whether a replica's public port gives all of a state.
 func (c *cluster) serves(m *member, state *machine.State) bool {
 	ids, _ := partstoretest.Parts(state)
-	return partclient.Download(c.ctx, c.dial(m).States(), ids, time.Second, func(parts.ID, []byte) error { return nil }) == nil
+	return partclient.Download(c.ctx, c.dial(m).States(), ids, partclient.Patience{Silent: time.Minute}, func(parts.ID, []byte) error { return nil }) == nil
 }
 
 func (c *cluster) awaitBlocks(n uint64) {

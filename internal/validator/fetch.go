@@ -13,10 +13,10 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/parts"
 )
 
-// fetchPatience is how long replicas that say nothing are waited for, before an
-// older state is tried too. It is long, since a validator that cannot reach a
-// majority cannot replay or move either.
-const fetchPatience = 10 * time.Second
+// An older state is tried too, soon after a majority of the replicas has said that it
+// lacks this one. Replicas that say nothing are given much longer, since a validator
+// that cannot reach a majority could not replay or move either.
+const lackingPatience, silentPatience = 200 * time.Millisecond, 10 * time.Second
 
 // fetcher downloads states for one recovery. It asks for no part twice, and for
 // none that an older state at hand shares. It is safe for concurrent use.
@@ -38,9 +38,11 @@ func (v *Validator) newFetcher() *fetcher {
 	})}
 }
 
-// fetch returns the state with the given root.
-func (f *fetcher) fetch(ctx context.Context, root chain.Hash) (*machine.State, error) {
-	if err := f.download(ctx, []parts.ID{parts.IndexOf(root)}); err != nil {
+// fetch returns the state with the given root. It keeps asking until ctx ends,
+// and calls stuck if the replicas do not seem to have it.
+func (f *fetcher) fetch(ctx context.Context, root chain.Hash, stuck func(error)) (*machine.State, error) {
+	patience := partclient.Patience{Lacking: lackingPatience, Silent: silentPatience, Stuck: stuck}
+	if err := f.download(ctx, []parts.ID{parts.IndexOf(root)}, patience); err != nil {
 		return nil, err
 	}
 	index, err := parts.DecodeIndex(root, f.part(parts.IndexOf(root)))
@@ -53,15 +55,15 @@ func (f *fetcher) fetch(ctx context.Context, root chain.Hash) (*machine.State, e
 			f.keep(id, data)
 		}
 	}
-	if err := f.download(ctx, index.IDs()); err != nil {
+	if err := f.download(ctx, index.IDs(), patience); err != nil {
 		return nil, err
 	}
 	return machine.Assemble(index, f.part)
 }
 
-func (f *fetcher) download(ctx context.Context, ids []parts.ID) error {
+func (f *fetcher) download(ctx context.Context, ids []parts.ID, patience partclient.Patience) error {
 	ids = slices.DeleteFunc(ids, func(id parts.ID) bool { return f.part(id) != nil })
-	return partclient.Download(ctx, f.replicas, ids, fetchPatience, func(id parts.ID, data []byte) error {
+	return partclient.Download(ctx, f.replicas, ids, patience, func(id parts.ID, data []byte) error {
 		f.keep(id, data)
 		return nil
 	})

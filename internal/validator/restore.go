@@ -12,14 +12,11 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/batchhash"
 	"github.com/kestrel-bridge/kestrel/internal/machine"
-	"github.com/kestrel-bridge/kestrel/internal/partclient"
-	"github.com/kestrel-bridge/kestrel/internal/pause"
 	"github.com/kestrel-bridge/kestrel/internal/trace"
 )
 
 const (
-	diskHeadStart = time.Second            // before the replicas are asked as well
-	fetchPause    = 500 * time.Millisecond // before they are asked again for a state that they lacked
+	diskHeadStart = time.Second // before the replicas are asked as well
 
 	// keptBack is how many epochs before the last confirmed one the oldest state
 	// on the replicas can be. Each of the two that are recorded may skip an epoch.
@@ -83,18 +80,15 @@ func (v *Validator) fetchOrReplay(ctx context.Context, epoch, oldest uint64, roo
 	giveWay := sync.OnceFunc(func() { close(lacking) })
 	return race(ctx, 0,
 		func(context.Context) (found, error) {
-			for logged := false; ; logged = true {
-				state, err := from.fetch(fetching, root)
-				if err == nil {
-					return found{state, "replicas"}, nil
-				}
-				if !logged && errors.Is(err, partclient.ErrSilent) {
-					v.Log.Warn("cannot fetch a state, so it tries an older one too", "epoch", epoch, "error", err)
-				}
-				if giveWay(); !pause.For(fetching, fetchPause) {
-					return found{}, errors.New("the replicas did not supply the state")
-				}
+			state, err := from.fetch(fetching, root, func(why error) {
+				v.Log.Info("cannot fetch a state yet, so it tries an older one too", "epoch", epoch, "why", why)
+				giveWay()
+			})
+			if err != nil {
+				giveWay()
+				return found{}, fmt.Errorf("the replicas did not supply the state after epoch %d: %v", epoch, err) //nolint:errorlint // the replay's error is the cause
 			}
+			return found{state, "replicas"}, nil
 		},
 		func(ctx context.Context) (found, error) {
 			defer stopFetching() // so that an error here is the race's
