@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"flag"
@@ -25,18 +26,9 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/genesis/genesisdir"
 	"github.com/kestrel-bridge/kestrel/internal/judge"
 	"github.com/kestrel-bridge/kestrel/internal/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/storage/storagetest"
-	"github.com/kestrel-bridge/kestrel/internal/trace"
 )
-
-// blankClaim is a well-formed claim with no execution behind it.
-func blankClaim(c chain.Constants, epoch uint64) chain.Claim {
-	claim := chain.Claim{Epoch: epoch, Path: make([]chain.Hash, c.TraceBits)}
-	for h, left := range claim.Path {
-		claim.Span, _ = trace.Join(1<<c.TraceBits-2<<h, h+1, left, claim.Span)
-	}
-	return claim
-}
 
 // oldWithdrawal is the i'th withdrawal in a block of an aged chain.
 func oldWithdrawal(g *genesis.Genesis, height uint64, i int) chain.Envelope {
@@ -59,7 +51,7 @@ func age(t testing.TB, disk vfs.FS, dir string, g *genesis.Genesis, blocks uint6
 		d.Record(l.ConfirmedEpoch())
 		var entries []chain.Entry
 		if game := l.Game(); game != nil && len(game.Claims()) == 0 {
-			entries = append(entries, chain.Entry{Sender: account(seated), Move: blankClaim(g.Constants, game.Epoch())})
+			entries = append(entries, chain.Entry{Sender: account(seated), Move: overlay.BlankClaim(g.Constants, game.Epoch(), chain.Hash{})})
 		}
 		for i := range withdrawals {
 			template.Salt = uint64(i)
@@ -164,7 +156,7 @@ func TestEveryKindOfFileDamagedInTurnNeedsNoOperator(t *testing.T) {
 			for i, kind := range []string{
 				`archive/label`, `archive/LOCK`, `snapshot-a`, `snapshot-b`, `0000\.blocks`, `2048\.blocks`,
 				`index/.*\.sst`, `index/MANIFEST`, `index/OPTIONS`, `index/marker\.manifest`, `index/marker\.format`, `index/LOCK`,
-				`log/.*\.log`, `log/.*\.sst`, `log/MANIFEST`, `log/OPTIONS`, `log/marker\.manifest`, `log/marker\.format`, `log/LOCK`,
+				`log/.*\.log`, `log/.*\.sst`, `log/MANIFEST`, `log/OPTIONS`, `log/marker\.manifest`, `log/marker\.format`, `log/LOCK`, `log/witness`,
 			} {
 				m := c.members[i%len(c.members)]
 				m.stop()
@@ -198,6 +190,39 @@ func TestRotInARunningLeaderIsFoundAndMended(t *testing.T) {
 	c.awaitWhole(leader)
 	if disk := c.diskOf(leader); disk.DamageFound > 0 {
 		t.Errorf("after a restart: %v", disk)
+	}
+}
+
+func TestAReplicaThatTakesASnapshotFirstHoldsTheBlocksSinceTheOlderRecordedState(t *testing.T) {
+	constants := testConstants()
+	constants.EpochBlocks = 310
+	g, disk := testGenesis(t, constants), vfs.NewMem()
+	age(t, disk, "/", g, agedBlocks, 1)
+	source := openOn(t, disk, g)
+	var stream bytes.Buffer
+	must(t, source.Export(&stream, nil))
+	target := fetchFrom(t, openOn(t, vfs.NewMem(), g), peerOf(source))
+	must(t, target.Import(&stream))
+	older, _ := source.ledger.Epoch(source.ledger.RecordedEpoch() - 1)
+	if got, want := target.archive.Health(), (archive.Health{Lacking: older.ClosedAt, Fetched: agedBlocks - older.ClosedAt}); got != want || want.Lacking == 0 {
+		t.Errorf("it says %+v, not %+v", got, want)
+	}
+}
+
+// The ledger has forgotten an expired move, so only the archive can say that it was never applied.
+func TestAnExpiredMoveIsRefusedOnlyByAReplicaThatHoldsItsWholeLifetime(t *testing.T) {
+	g := testGenesis(t, testConstants())
+	source := openOn(t, vfs.NewMem(), g)
+	extend(t, source, 1200, 0)
+	s := fetchFrom(t, openOn(t, vfs.NewMem(), g), peerOf(source))
+	must(t, s.fetch(archive.Range{First: 101, Last: 1200}))
+	s.archive.Reach(1200)
+	r := &Replica{state: s, constants: g.Constants}
+	for expiry, want := range map[uint64]error{100 + g.Constants.MoveLifetime: archive.ErrIncomplete, 101 + g.Constants.MoveLifetime: nil} {
+		move := submission{entries: []chain.Entry{{Expiry: expiry, Move: chain.Pay{}}}, ids: []chain.MoveID{{1}}}
+		if _, _, err := r.recall(move); !errors.Is(err, want) {
+			t.Errorf("a move that expires at %d gave %v, not %v", expiry, err, want)
+		}
 	}
 }
 
