@@ -118,5 +118,12 @@ func NewVerdict(status uint32, epoch uint64, confirmed bool) *VerdictResponse {
 
 // Differs reports whether w holds news for someone who has seen old, which may be nil.
 func (w *Withdrawal) Differs(old *Withdrawal) bool {
-	return w.Stage != old.GetStage() || w.Overdue != old.GetOverdue() || (w.Expected == nil) != (old.GetExpected() == nil)
+	return w.Stage != old.GetStage() || w.Overdue != old.GetOverdue() ||
+		(w.Expected == nil) != (old.GetExpected() == nil) || (w.Sale == nil) != (old.GetSale() == nil)
+}
+
+// ChainID is the chain's id. It is zero if the answer is malformed.
+func (s *StatusResponse) ChainID() (id chain.ID) {
+	_ = id.UnmarshalText([]byte(s.GetChain())) // whoever is given a zero id refuses it
+	return id
 }

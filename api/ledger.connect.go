@@ -56,6 +56,10 @@ const (
 	LedgerWithdrawalProcedure = "/kestrel.v1.Ledger/Withdrawal"
 	// LedgerWithdrawalsProcedure is the fully-qualified name of the Ledger's Withdrawals RPC.
 	LedgerWithdrawalsProcedure = "/kestrel.v1.Ledger/Withdrawals"
+	// LedgerPaymentsProcedure is the fully-qualified name of the Ledger's Payments RPC.
+	LedgerPaymentsProcedure = "/kestrel.v1.Ledger/Payments"
+	// LedgerRatesProcedure is the fully-qualified name of the Ledger's Rates RPC.
+	LedgerRatesProcedure = "/kestrel.v1.Ledger/Rates"
 )
 
 // LedgerClient is a client for the kestrel.v1.Ledger service.
@@ -86,6 +90,10 @@ type LedgerClient interface {
 	Withdrawal(context.Context, *WithdrawalRequest) (*WithdrawalResponse, error)
 	// Withdrawals lists those that an account sent, newest first.
 	Withdrawals(context.Context, *WithdrawalsRequest) (*WithdrawalsResponse, error)
+	// Payments lists what an account has been paid on the ledger, oldest first.
+	Payments(context.Context, *PaymentsRequest) (*PaymentsResponse, error)
+	// Rates says what to bid for a place in the next block.
+	Rates(context.Context, *RatesRequest) (*RatesResponse, error)
 }
 
 // NewLedgerClient constructs a client for the kestrel.v1.Ledger service. By default, it uses the
@@ -171,6 +179,18 @@ func NewLedgerClient(httpClient connect.HTTPClient, baseURL string, opts ...conn
 			connect.WithSchema(ledgerMethods.ByName("Withdrawals")),
 			connect.WithClientOptions(opts...),
 		),
+		payments: connect.NewClient[PaymentsRequest, PaymentsResponse](
+			httpClient,
+			baseURL+LedgerPaymentsProcedure,
+			connect.WithSchema(ledgerMethods.ByName("Payments")),
+			connect.WithClientOptions(opts...),
+		),
+		rates: connect.NewClient[RatesRequest, RatesResponse](
+			httpClient,
+			baseURL+LedgerRatesProcedure,
+			connect.WithSchema(ledgerMethods.ByName("Rates")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -188,6 +208,8 @@ type ledgerClient struct {
 	move        *connect.Client[MoveRequest, MoveResponse]
 	withdrawal  *connect.Client[WithdrawalRequest, WithdrawalResponse]
 	withdrawals *connect.Client[WithdrawalsRequest, WithdrawalsResponse]
+	payments    *connect.Client[PaymentsRequest, PaymentsResponse]
+	rates       *connect.Client[RatesRequest, RatesResponse]
 }
 
 // Submit calls kestrel.v1.Ledger.Submit.
@@ -294,6 +316,24 @@ func (c *ledgerClient) Withdrawals(ctx context.Context, req *WithdrawalsRequest)
 	return nil, err
 }
 
+// Payments calls kestrel.v1.Ledger.Payments.
+func (c *ledgerClient) Payments(ctx context.Context, req *PaymentsRequest) (*PaymentsResponse, error) {
+	response, err := c.payments.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Rates calls kestrel.v1.Ledger.Rates.
+func (c *ledgerClient) Rates(ctx context.Context, req *RatesRequest) (*RatesResponse, error) {
+	response, err := c.rates.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // LedgerHandler is an implementation of the kestrel.v1.Ledger service.
 type LedgerHandler interface {
 	// Submit answers each move of an envelope with its committed block or with a
@@ -322,6 +362,10 @@ type LedgerHandler interface {
 	Withdrawal(context.Context, *WithdrawalRequest) (*WithdrawalResponse, error)
 	// Withdrawals lists those that an account sent, newest first.
 	Withdrawals(context.Context, *WithdrawalsRequest) (*WithdrawalsResponse, error)
+	// Payments lists what an account has been paid on the ledger, oldest first.
+	Payments(context.Context, *PaymentsRequest) (*PaymentsResponse, error)
+	// Rates says what to bid for a place in the next block.
+	Rates(context.Context, *RatesRequest) (*RatesResponse, error)
 }
 
 // NewLedgerHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -403,6 +447,18 @@ func NewLedgerHandler(svc LedgerHandler, opts ...connect.HandlerOption) (string,
 		connect.WithSchema(ledgerMethods.ByName("Withdrawals")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerPaymentsHandler := connect.NewUnaryHandlerSimple(
+		LedgerPaymentsProcedure,
+		svc.Payments,
+		connect.WithSchema(ledgerMethods.ByName("Payments")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerRatesHandler := connect.NewUnaryHandlerSimple(
+		LedgerRatesProcedure,
+		svc.Rates,
+		connect.WithSchema(ledgerMethods.ByName("Rates")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/kestrel.v1.Ledger/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case LedgerSubmitProcedure:
@@ -429,6 +485,10 @@ func NewLedgerHandler(svc LedgerHandler, opts ...connect.HandlerOption) (string,
 			ledgerWithdrawalHandler.ServeHTTP(w, r)
 		case LedgerWithdrawalsProcedure:
 			ledgerWithdrawalsHandler.ServeHTTP(w, r)
+		case LedgerPaymentsProcedure:
+			ledgerPaymentsHandler.ServeHTTP(w, r)
+		case LedgerRatesProcedure:
+			ledgerRatesHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -484,4 +544,12 @@ func (UnimplementedLedgerHandler) Withdrawal(context.Context, *WithdrawalRequest
 
 func (UnimplementedLedgerHandler) Withdrawals(context.Context, *WithdrawalsRequest) (*WithdrawalsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Ledger.Withdrawals is not implemented"))
+}
+
+func (UnimplementedLedgerHandler) Payments(context.Context, *PaymentsRequest) (*PaymentsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Ledger.Payments is not implemented"))
+}
+
+func (UnimplementedLedgerHandler) Rates(context.Context, *RatesRequest) (*RatesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Ledger.Rates is not implemented"))
 }

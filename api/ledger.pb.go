@@ -1227,10 +1227,12 @@ type Account struct {
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Index uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	// On the ledger, without the stake.
-	Balance       uint64 `protobuf:"varint,3,opt,name=balance,proto3" json:"balance,omitempty"`
-	Seat          *Seat  `protobuf:"bytes,4,opt,name=seat,proto3" json:"seat,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Balance uint64 `protobuf:"varint,3,opt,name=balance,proto3" json:"balance,omitempty"`
+	Seat    *Seat  `protobuf:"bytes,4,opt,name=seat,proto3" json:"seat,omitempty"`
+	// Whether it still has the open epoch's free withdrawal: its first without a tip.
+	FreeWithdrawal bool `protobuf:"varint,5,opt,name=free_withdrawal,json=freeWithdrawal,proto3" json:"free_withdrawal,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
@@ -1289,6 +1291,13 @@ func (x *Account) GetSeat() *Seat {
 		return x.Seat
 	}
 	return nil
+}
+
+func (x *Account) GetFreeWithdrawal() bool {
+	if x != nil {
+		return x.FreeWithdrawal
+	}
+	return false
 }
 
 type Seat struct {
@@ -2703,7 +2712,14 @@ type Withdrawal struct {
 	Latest   *Moment `protobuf:"bytes,16,opt,name=latest,proto3" json:"latest,omitempty"`
 	// The latest block has passed, or its epoch is kept from closing because
 	// validators are late with an earlier one. Why says which.
-	Overdue       bool `protobuf:"varint,17,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	Overdue bool `protobuf:"varint,17,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	// What its sender will give up to have the recipient paid at once, and the last
+	// block in which anyone can buy it. Both are 0 if it made no offer.
+	Offer      uint64 `protobuf:"varint,18,opt,name=offer,proto3" json:"offer,omitempty"`
+	OfferUntil uint64 `protobuf:"varint,19,opt,name=offer_until,json=offerUntil,proto3" json:"offer_until,omitempty"`
+	// Set once it has been bought. The recipient then has the money for good, and
+	// the stage and the times above concern only the buyer.
+	Sale          *Sale `protobuf:"bytes,20,opt,name=sale,proto3" json:"sale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2857,6 +2873,413 @@ func (x *Withdrawal) GetOverdue() bool {
 	return false
 }
 
+func (x *Withdrawal) GetOffer() uint64 {
+	if x != nil {
+		return x.Offer
+	}
+	return 0
+}
+
+func (x *Withdrawal) GetOfferUntil() uint64 {
+	if x != nil {
+		return x.OfferUntil
+	}
+	return 0
+}
+
+func (x *Withdrawal) GetSale() *Sale {
+	if x != nil {
+		return x.Sale
+	}
+	return nil
+}
+
+// Sale is the purchase of a withdrawal.
+type Sale struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Buyer string                 `protobuf:"bytes,1,opt,name=buyer,proto3" json:"buyer,omitempty"`
+	// What the buyer paid the recipient: the amount, less the offer.
+	Price         uint64  `protobuf:"varint,2,opt,name=price,proto3" json:"price,omitempty"`
+	Bought        *Moment `protobuf:"bytes,3,opt,name=bought,proto3" json:"bought,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sale) Reset() {
+	*x = Sale{}
+	mi := &file_ledger_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sale) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sale) ProtoMessage() {}
+
+func (x *Sale) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sale.ProtoReflect.Descriptor instead.
+func (*Sale) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *Sale) GetBuyer() string {
+	if x != nil {
+		return x.Buyer
+	}
+	return ""
+}
+
+func (x *Sale) GetPrice() uint64 {
+	if x != nil {
+		return x.Price
+	}
+	return 0
+}
+
+func (x *Sale) GetBought() *Moment {
+	if x != nil {
+		return x.Bought
+	}
+	return nil
+}
+
+type PaymentsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// At most 1,000; 0 means 100.
+	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The cursor of the last payment that the caller has seen. Empty starts at the first.
+	After         string `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PaymentsRequest) Reset() {
+	*x = PaymentsRequest{}
+	mi := &file_ledger_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PaymentsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PaymentsRequest) ProtoMessage() {}
+
+func (x *PaymentsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PaymentsRequest.ProtoReflect.Descriptor instead.
+func (*PaymentsRequest) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *PaymentsRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *PaymentsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *PaymentsRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+type PaymentsResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Height   uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Payments []*Payment             `protobuf:"bytes,2,rep,name=payments,proto3" json:"payments,omitempty"`
+	// Whether blocks up to that height hold more.
+	More          bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PaymentsResponse) Reset() {
+	*x = PaymentsResponse{}
+	mi := &file_ledger_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PaymentsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PaymentsResponse) ProtoMessage() {}
+
+func (x *PaymentsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PaymentsResponse.ProtoReflect.Descriptor instead.
+func (*PaymentsResponse) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *PaymentsResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *PaymentsResponse) GetPayments() []*Payment {
+	if x != nil {
+		return x.Payments
+	}
+	return nil
+}
+
+func (x *PaymentsResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+// Payment is money that reached an account's ledger balance. It is final.
+type Payment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its place in the list. It never changes, and is the same at every replica.
+	Cursor string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// "payment": another account paid it. "payout": the escrow paid it a withdrawal,
+	// as the recipient or as the buyer. "sale": a buyer paid it for a withdrawal.
+	Kind   string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
+	Amount uint64 `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	// The id and the sender of the payment, or of the withdrawal.
+	Move          string  `protobuf:"bytes,4,opt,name=move,proto3" json:"move,omitempty"`
+	Sender        string  `protobuf:"bytes,5,opt,name=sender,proto3" json:"sender,omitempty"`
+	Paid          *Moment `protobuf:"bytes,6,opt,name=paid,proto3" json:"paid,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Payment) Reset() {
+	*x = Payment{}
+	mi := &file_ledger_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Payment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Payment) ProtoMessage() {}
+
+func (x *Payment) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Payment.ProtoReflect.Descriptor instead.
+func (*Payment) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *Payment) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *Payment) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Payment) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *Payment) GetMove() string {
+	if x != nil {
+		return x.Move
+	}
+	return ""
+}
+
+func (x *Payment) GetSender() string {
+	if x != nil {
+		return x.Sender
+	}
+	return ""
+}
+
+func (x *Payment) GetPaid() *Moment {
+	if x != nil {
+		return x.Paid
+	}
+	return nil
+}
+
+type RatesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RatesRequest) Reset() {
+	*x = RatesRequest{}
+	mi := &file_ledger_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RatesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RatesRequest) ProtoMessage() {}
+
+func (x *RatesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RatesRequest.ProtoReflect.Descriptor instead.
+func (*RatesRequest) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{41}
+}
+
+// Tips, in cents, that outbid what recent blocks left waiting. They follow from
+// committed blocks alone, so every replica gives the same at the same height. A
+// move that bids the rate is in the next block, unless others raise their bids or
+// a dispute leaves users less room than it did in those blocks.
+type RatesResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// For any move but a call. It is 0 while blocks have room.
+	Slot uint64 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
+	// For each unit of a call, which is 2^20 steps of its allowance. A call may
+	// still have to wait until its steps are released.
+	CallUnit uint64 `protobuf:"varint,3,opt,name=call_unit,json=callUnit,proto3" json:"call_unit,omitempty"`
+	// A slot's rate if the next block were to leave bidders the least room that it can.
+	UrgentSlot    uint64 `protobuf:"varint,4,opt,name=urgent_slot,json=urgentSlot,proto3" json:"urgent_slot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RatesResponse) Reset() {
+	*x = RatesResponse{}
+	mi := &file_ledger_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RatesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RatesResponse) ProtoMessage() {}
+
+func (x *RatesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RatesResponse.ProtoReflect.Descriptor instead.
+func (*RatesResponse) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *RatesResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *RatesResponse) GetSlot() uint64 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *RatesResponse) GetCallUnit() uint64 {
+	if x != nil {
+		return x.CallUnit
+	}
+	return 0
+}
+
+func (x *RatesResponse) GetUrgentSlot() uint64 {
+	if x != nil {
+		return x.UrgentSlot
+	}
+	return 0
+}
+
 // Moment is a block and its time, which for a block to come is an estimate.
 type Moment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2868,7 +3291,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_ledger_proto_msgTypes[37]
+	mi := &file_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2880,7 +3303,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[37]
+	mi := &file_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2893,7 +3316,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{37}
+	return file_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Moment) GetHeight() uint64 {
@@ -3013,12 +3436,13 @@ const file_ledger_proto_rawDesc = "" +
 	"\x02by\"X\n" +
 	"\x0fAccountResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12-\n" +
-	"\aaccount\x18\x02 \x01(\v2\x13.kestrel.v1.AccountR\aaccount\"q\n" +
+	"\aaccount\x18\x02 \x01(\v2\x13.kestrel.v1.AccountR\aaccount\"\x9a\x01\n" +
 	"\aAccount\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x18\n" +
 	"\abalance\x18\x03 \x01(\x04R\abalance\x12$\n" +
-	"\x04seat\x18\x04 \x01(\v2\x10.kestrel.v1.SeatR\x04seat\"t\n" +
+	"\x04seat\x18\x04 \x01(\v2\x10.kestrel.v1.SeatR\x04seat\x12'\n" +
+	"\x0ffree_withdrawal\x18\x05 \x01(\bR\x0efreeWithdrawal\"t\n" +
 	"\x04Seat\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +
@@ -3120,7 +3544,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x13WithdrawalsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x128\n" +
 	"\vwithdrawals\x18\x02 \x03(\v2\x16.kestrel.v1.WithdrawalR\vwithdrawals\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"\xa3\x04\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"\x80\x05\n" +
 	"\n" +
 	"Withdrawal\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
@@ -3140,7 +3564,37 @@ const file_ledger_proto_rawDesc = "" +
 	"\asettled\x18\x0e \x01(\v2\x12.kestrel.v1.MomentR\asettled\x12.\n" +
 	"\bexpected\x18\x0f \x01(\v2\x12.kestrel.v1.MomentR\bexpected\x12*\n" +
 	"\x06latest\x18\x10 \x01(\v2\x12.kestrel.v1.MomentR\x06latest\x12\x18\n" +
-	"\aoverdue\x18\x11 \x01(\bR\aoverdue\"P\n" +
+	"\aoverdue\x18\x11 \x01(\bR\aoverdue\x12\x14\n" +
+	"\x05offer\x18\x12 \x01(\x04R\x05offer\x12\x1f\n" +
+	"\voffer_until\x18\x13 \x01(\x04R\n" +
+	"offerUntil\x12$\n" +
+	"\x04sale\x18\x14 \x01(\v2\x10.kestrel.v1.SaleR\x04sale\"^\n" +
+	"\x04Sale\x12\x14\n" +
+	"\x05buyer\x18\x01 \x01(\tR\x05buyer\x12\x14\n" +
+	"\x05price\x18\x02 \x01(\x04R\x05price\x12*\n" +
+	"\x06bought\x18\x03 \x01(\v2\x12.kestrel.v1.MomentR\x06bought\"O\n" +
+	"\x0fPaymentsRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\tR\x05after\"o\n" +
+	"\x10PaymentsResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12/\n" +
+	"\bpayments\x18\x02 \x03(\v2\x13.kestrel.v1.PaymentR\bpayments\x12\x12\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"\xa1\x01\n" +
+	"\aPayment\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x12\n" +
+	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x16\n" +
+	"\x06amount\x18\x03 \x01(\x04R\x06amount\x12\x12\n" +
+	"\x04move\x18\x04 \x01(\tR\x04move\x12\x16\n" +
+	"\x06sender\x18\x05 \x01(\tR\x06sender\x12&\n" +
+	"\x04paid\x18\x06 \x01(\v2\x12.kestrel.v1.MomentR\x04paid\"\x0e\n" +
+	"\fRatesRequest\"y\n" +
+	"\rRatesResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
+	"\x04slot\x18\x02 \x01(\x04R\x04slot\x12\x1b\n" +
+	"\tcall_unit\x18\x03 \x01(\x04R\bcallUnit\x12\x1f\n" +
+	"\vurgent_slot\x18\x04 \x01(\x04R\n" +
+	"urgentSlot\"P\n" +
 	"\x06Moment\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time*\x8f\x01\n" +
@@ -3152,7 +3606,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0fSTAGE_CONFIRMED\x10\x04\x12\x0e\n" +
 	"\n" +
 	"STAGE_PAID\x10\x05\x12\x12\n" +
-	"\x0eSTAGE_REJECTED\x10\x062\xa2\x06\n" +
+	"\x0eSTAGE_REJECTED\x10\x062\xa7\a\n" +
 	"\x06Ledger\x12?\n" +
 	"\x06Submit\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse\x12A\n" +
 	"\x06Follow\x12\x19.kestrel.v1.FollowRequest\x1a\x1a.kestrel.v1.FollowResponse0\x01\x12?\n" +
@@ -3166,7 +3620,9 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04Move\x12\x17.kestrel.v1.MoveRequest\x1a\x18.kestrel.v1.MoveResponse\x12K\n" +
 	"\n" +
 	"Withdrawal\x12\x1d.kestrel.v1.WithdrawalRequest\x1a\x1e.kestrel.v1.WithdrawalResponse\x12N\n" +
-	"\vWithdrawals\x12\x1e.kestrel.v1.WithdrawalsRequest\x1a\x1f.kestrel.v1.WithdrawalsResponseB'Z%github.com/kestrel-bridge/kestrel/apib\x06proto3"
+	"\vWithdrawals\x12\x1e.kestrel.v1.WithdrawalsRequest\x1a\x1f.kestrel.v1.WithdrawalsResponse\x12E\n" +
+	"\bPayments\x12\x1b.kestrel.v1.PaymentsRequest\x1a\x1c.kestrel.v1.PaymentsResponse\x12<\n" +
+	"\x05Rates\x12\x18.kestrel.v1.RatesRequest\x1a\x19.kestrel.v1.RatesResponseB'Z%github.com/kestrel-bridge/kestrel/apib\x06proto3"
 
 var (
 	file_ledger_proto_rawDescOnce sync.Once
@@ -3181,7 +3637,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_ledger_proto_goTypes = []any{
 	(Stage)(0),                    // 0: kestrel.v1.Stage
 	(*SubmitRequest)(nil),         // 1: kestrel.v1.SubmitRequest
@@ -3221,12 +3677,18 @@ var file_ledger_proto_goTypes = []any{
 	(*WithdrawalsRequest)(nil),    // 35: kestrel.v1.WithdrawalsRequest
 	(*WithdrawalsResponse)(nil),   // 36: kestrel.v1.WithdrawalsResponse
 	(*Withdrawal)(nil),            // 37: kestrel.v1.Withdrawal
-	(*Moment)(nil),                // 38: kestrel.v1.Moment
-	(*timestamppb.Timestamp)(nil), // 39: google.protobuf.Timestamp
+	(*Sale)(nil),                  // 38: kestrel.v1.Sale
+	(*PaymentsRequest)(nil),       // 39: kestrel.v1.PaymentsRequest
+	(*PaymentsResponse)(nil),      // 40: kestrel.v1.PaymentsResponse
+	(*Payment)(nil),               // 41: kestrel.v1.Payment
+	(*RatesRequest)(nil),          // 42: kestrel.v1.RatesRequest
+	(*RatesResponse)(nil),         // 43: kestrel.v1.RatesResponse
+	(*Moment)(nil),                // 44: kestrel.v1.Moment
+	(*timestamppb.Timestamp)(nil), // 45: google.protobuf.Timestamp
 }
 var file_ledger_proto_depIdxs = []int32{
 	3,  // 0: kestrel.v1.SubmitResponse.receipts:type_name -> kestrel.v1.Receipt
-	39, // 1: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
+	45, // 1: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
 	9,  // 2: kestrel.v1.StatusResponse.constants:type_name -> kestrel.v1.Constants
 	8,  // 3: kestrel.v1.StatusResponse.program:type_name -> kestrel.v1.Program
 	12, // 4: kestrel.v1.ReplicaResponse.disk:type_name -> kestrel.v1.Disk
@@ -3238,48 +3700,56 @@ var file_ledger_proto_depIdxs = []int32{
 	25, // 10: kestrel.v1.Game.claims:type_name -> kestrel.v1.Claim
 	28, // 11: kestrel.v1.InboxResponse.messages:type_name -> kestrel.v1.Message
 	31, // 12: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
-	38, // 13: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
+	44, // 13: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
 	32, // 14: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
 	37, // 15: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
 	37, // 16: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
 	37, // 17: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
 	0,  // 18: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
-	38, // 19: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
-	38, // 20: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
-	38, // 21: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
-	38, // 22: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
-	38, // 23: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
-	38, // 24: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
-	39, // 25: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
-	1,  // 26: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
-	4,  // 27: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
-	6,  // 28: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
-	10, // 29: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
-	13, // 30: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
-	17, // 31: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
-	19, // 32: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
-	22, // 33: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
-	26, // 34: kestrel.v1.Ledger.Inbox:input_type -> kestrel.v1.InboxRequest
-	29, // 35: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
-	33, // 36: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
-	35, // 37: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
-	2,  // 38: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
-	5,  // 39: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
-	7,  // 40: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
-	11, // 41: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
-	14, // 42: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
-	18, // 43: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
-	20, // 44: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
-	23, // 45: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
-	27, // 46: kestrel.v1.Ledger.Inbox:output_type -> kestrel.v1.InboxResponse
-	30, // 47: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
-	34, // 48: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
-	36, // 49: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
-	38, // [38:50] is the sub-list for method output_type
-	26, // [26:38] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	44, // 19: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
+	44, // 20: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
+	44, // 21: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
+	44, // 22: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
+	44, // 23: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
+	44, // 24: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
+	38, // 25: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
+	44, // 26: kestrel.v1.Sale.bought:type_name -> kestrel.v1.Moment
+	41, // 27: kestrel.v1.PaymentsResponse.payments:type_name -> kestrel.v1.Payment
+	44, // 28: kestrel.v1.Payment.paid:type_name -> kestrel.v1.Moment
+	45, // 29: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
+	1,  // 30: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
+	4,  // 31: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
+	6,  // 32: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
+	10, // 33: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
+	13, // 34: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
+	17, // 35: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
+	19, // 36: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
+	22, // 37: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
+	26, // 38: kestrel.v1.Ledger.Inbox:input_type -> kestrel.v1.InboxRequest
+	29, // 39: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
+	33, // 40: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
+	35, // 41: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
+	39, // 42: kestrel.v1.Ledger.Payments:input_type -> kestrel.v1.PaymentsRequest
+	42, // 43: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
+	2,  // 44: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
+	5,  // 45: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
+	7,  // 46: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
+	11, // 47: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
+	14, // 48: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
+	18, // 49: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
+	20, // 50: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
+	23, // 51: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
+	27, // 52: kestrel.v1.Ledger.Inbox:output_type -> kestrel.v1.InboxResponse
+	30, // 53: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
+	34, // 54: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
+	36, // 55: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
+	40, // 56: kestrel.v1.Ledger.Payments:output_type -> kestrel.v1.PaymentsResponse
+	43, // 57: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
+	44, // [44:58] is the sub-list for method output_type
+	30, // [30:44] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -3297,7 +3767,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   38,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -46,7 +46,8 @@ const (
 type WatcherClient interface {
 	// Status says how the watcher is, and is answered at any time.
 	Status(context.Context, *WatcherStatusRequest) (*WatcherStatus, error)
-	// Balance reads an account in the last confirmed state.
+	// Balance reads an account in the last confirmed state and, if asked, as of
+	// the newest block.
 	Balance(context.Context, *BalanceRequest) (*BalanceResponse, error)
 	// Verdict says what Kestrel made of a message, within a block of its saving.
 	// It fails with "not_found" if this watcher did not execute that epoch and
@@ -143,7 +144,8 @@ func (c *watcherClient) Page(ctx context.Context, req *PageRequest) (*PageRespon
 type WatcherHandler interface {
 	// Status says how the watcher is, and is answered at any time.
 	Status(context.Context, *WatcherStatusRequest) (*WatcherStatus, error)
-	// Balance reads an account in the last confirmed state.
+	// Balance reads an account in the last confirmed state and, if asked, as of
+	// the newest block.
 	Balance(context.Context, *BalanceRequest) (*BalanceResponse, error)
 	// Verdict says what Kestrel made of a message, within a block of its saving.
 	// It fails with "not_found" if this watcher did not execute that epoch and

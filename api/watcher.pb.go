@@ -265,7 +265,11 @@ func (x *WatcherStatus) GetReplayedEpochs() uint32 {
 type BalanceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The account's index, which the ledger's Account gives for a key.
-	Account       uint32 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	Account uint32 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	// The chain's id, from the ledger's Status. An index means nothing on another chain.
+	Chain string `protobuf:"bytes,2,opt,name=chain,proto3" json:"chain,omitempty"`
+	// Also give the balance as of the newest block.
+	Unconfirmed   bool `protobuf:"varint,3,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -307,11 +311,28 @@ func (x *BalanceRequest) GetAccount() uint32 {
 	return 0
 }
 
+func (x *BalanceRequest) GetChain() string {
+	if x != nil {
+		return x.Chain
+	}
+	return ""
+}
+
+func (x *BalanceRequest) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
+}
+
 type BalanceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In Kestrel, at the end of this epoch. Later messages are not counted.
-	Balance       uint64 `protobuf:"varint,1,opt,name=balance,proto3" json:"balance,omitempty"`
-	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Balance uint64 `protobuf:"varint,1,opt,name=balance,proto3" json:"balance,omitempty"`
+	Epoch   uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Left out unless it was asked for, and the watcher has executed that far. A
+	// validator that is busy with a dispute may not have.
+	Unconfirmed   *UnconfirmedBalance `protobuf:"bytes,3,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -360,6 +381,67 @@ func (x *BalanceResponse) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *BalanceResponse) GetUnconfirmed() *UnconfirmedBalance {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return nil
+}
+
+// UnconfirmedBalance rests only on this watcher's own execution.
+type UnconfirmedBalance struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Balance uint64                 `protobuf:"varint,1,opt,name=balance,proto3" json:"balance,omitempty"`
+	// It counts every message up to this block, and so all that were saved when the call began.
+	Height        uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnconfirmedBalance) Reset() {
+	*x = UnconfirmedBalance{}
+	mi := &file_watcher_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnconfirmedBalance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnconfirmedBalance) ProtoMessage() {}
+
+func (x *UnconfirmedBalance) ProtoReflect() protoreflect.Message {
+	mi := &file_watcher_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnconfirmedBalance.ProtoReflect.Descriptor instead.
+func (*UnconfirmedBalance) Descriptor() ([]byte, []int) {
+	return file_watcher_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *UnconfirmedBalance) GetBalance() uint64 {
+	if x != nil {
+		return x.Balance
+	}
+	return 0
+}
+
+func (x *UnconfirmedBalance) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
 type VerdictResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Accepted bool                   `protobuf:"varint,1,opt,name=accepted,proto3" json:"accepted,omitempty"`
@@ -376,7 +458,7 @@ type VerdictResponse struct {
 
 func (x *VerdictResponse) Reset() {
 	*x = VerdictResponse{}
-	mi := &file_watcher_proto_msgTypes[4]
+	mi := &file_watcher_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -388,7 +470,7 @@ func (x *VerdictResponse) String() string {
 func (*VerdictResponse) ProtoMessage() {}
 
 func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_watcher_proto_msgTypes[4]
+	mi := &file_watcher_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -401,7 +483,7 @@ func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictResponse.ProtoReflect.Descriptor instead.
 func (*VerdictResponse) Descriptor() ([]byte, []int) {
-	return file_watcher_proto_rawDescGZIP(), []int{4}
+	return file_watcher_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *VerdictResponse) GetAccepted() bool {
@@ -442,7 +524,7 @@ type PageRequest struct {
 
 func (x *PageRequest) Reset() {
 	*x = PageRequest{}
-	mi := &file_watcher_proto_msgTypes[5]
+	mi := &file_watcher_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +536,7 @@ func (x *PageRequest) String() string {
 func (*PageRequest) ProtoMessage() {}
 
 func (x *PageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_watcher_proto_msgTypes[5]
+	mi := &file_watcher_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +549,7 @@ func (x *PageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageRequest.ProtoReflect.Descriptor instead.
 func (*PageRequest) Descriptor() ([]byte, []int) {
-	return file_watcher_proto_rawDescGZIP(), []int{5}
+	return file_watcher_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PageRequest) GetEpoch() uint64 {
@@ -495,7 +577,7 @@ type PageResponse struct {
 
 func (x *PageResponse) Reset() {
 	*x = PageResponse{}
-	mi := &file_watcher_proto_msgTypes[6]
+	mi := &file_watcher_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +589,7 @@ func (x *PageResponse) String() string {
 func (*PageResponse) ProtoMessage() {}
 
 func (x *PageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_watcher_proto_msgTypes[6]
+	mi := &file_watcher_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +602,7 @@ func (x *PageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageResponse.ProtoReflect.Descriptor instead.
 func (*PageResponse) Descriptor() ([]byte, []int) {
-	return file_watcher_proto_rawDescGZIP(), []int{6}
+	return file_watcher_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PageResponse) GetPage() []byte {
@@ -566,12 +648,18 @@ const file_watcher_proto_rawDesc = "" +
 	"\fmoves_missed\x18\x0f \x01(\x04R\vmovesMissed\x12\x18\n" +
 	"\arebuild\x18\x10 \x01(\x01R\arebuild\x12)\n" +
 	"\x10recovered_height\x18\x11 \x01(\x04R\x0frecoveredHeight\x12'\n" +
-	"\x0freplayed_epochs\x18\x1e \x01(\rR\x0ereplayedEpochs\"*\n" +
+	"\x0freplayed_epochs\x18\x1e \x01(\rR\x0ereplayedEpochs\"b\n" +
 	"\x0eBalanceRequest\x12\x18\n" +
-	"\aaccount\x18\x01 \x01(\rR\aaccount\"A\n" +
+	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x14\n" +
+	"\x05chain\x18\x02 \x01(\tR\x05chain\x12 \n" +
+	"\vunconfirmed\x18\x03 \x01(\bR\vunconfirmed\"\x83\x01\n" +
 	"\x0fBalanceResponse\x12\x18\n" +
 	"\abalance\x18\x01 \x01(\x04R\abalance\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"{\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12@\n" +
+	"\vunconfirmed\x18\x03 \x01(\v2\x1e.kestrel.v1.UnconfirmedBalanceR\vunconfirmed\"F\n" +
+	"\x12UnconfirmedBalance\x12\x18\n" +
+	"\abalance\x18\x01 \x01(\x04R\abalance\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\"{\n" +
 	"\x0fVerdictResponse\x12\x1a\n" +
 	"\baccepted\x18\x01 \x01(\bR\baccepted\x12\x1c\n" +
 	"\trejection\x18\x02 \x01(\tR\trejection\x12\x1c\n" +
@@ -601,31 +689,33 @@ func file_watcher_proto_rawDescGZIP() []byte {
 	return file_watcher_proto_rawDescData
 }
 
-var file_watcher_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_watcher_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_watcher_proto_goTypes = []any{
 	(*WatcherStatusRequest)(nil), // 0: kestrel.v1.WatcherStatusRequest
 	(*WatcherStatus)(nil),        // 1: kestrel.v1.WatcherStatus
 	(*BalanceRequest)(nil),       // 2: kestrel.v1.BalanceRequest
 	(*BalanceResponse)(nil),      // 3: kestrel.v1.BalanceResponse
-	(*VerdictResponse)(nil),      // 4: kestrel.v1.VerdictResponse
-	(*PageRequest)(nil),          // 5: kestrel.v1.PageRequest
-	(*PageResponse)(nil),         // 6: kestrel.v1.PageResponse
-	(*MessageID)(nil),            // 7: kestrel.v1.MessageID
+	(*UnconfirmedBalance)(nil),   // 4: kestrel.v1.UnconfirmedBalance
+	(*VerdictResponse)(nil),      // 5: kestrel.v1.VerdictResponse
+	(*PageRequest)(nil),          // 6: kestrel.v1.PageRequest
+	(*PageResponse)(nil),         // 7: kestrel.v1.PageResponse
+	(*MessageID)(nil),            // 8: kestrel.v1.MessageID
 }
 var file_watcher_proto_depIdxs = []int32{
-	0, // 0: kestrel.v1.Watcher.Status:input_type -> kestrel.v1.WatcherStatusRequest
-	2, // 1: kestrel.v1.Watcher.Balance:input_type -> kestrel.v1.BalanceRequest
-	7, // 2: kestrel.v1.Watcher.Verdict:input_type -> kestrel.v1.MessageID
-	5, // 3: kestrel.v1.Watcher.Page:input_type -> kestrel.v1.PageRequest
-	1, // 4: kestrel.v1.Watcher.Status:output_type -> kestrel.v1.WatcherStatus
-	3, // 5: kestrel.v1.Watcher.Balance:output_type -> kestrel.v1.BalanceResponse
-	4, // 6: kestrel.v1.Watcher.Verdict:output_type -> kestrel.v1.VerdictResponse
-	6, // 7: kestrel.v1.Watcher.Page:output_type -> kestrel.v1.PageResponse
-	4, // [4:8] is the sub-list for method output_type
-	0, // [0:4] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	4, // 0: kestrel.v1.BalanceResponse.unconfirmed:type_name -> kestrel.v1.UnconfirmedBalance
+	0, // 1: kestrel.v1.Watcher.Status:input_type -> kestrel.v1.WatcherStatusRequest
+	2, // 2: kestrel.v1.Watcher.Balance:input_type -> kestrel.v1.BalanceRequest
+	8, // 3: kestrel.v1.Watcher.Verdict:input_type -> kestrel.v1.MessageID
+	6, // 4: kestrel.v1.Watcher.Page:input_type -> kestrel.v1.PageRequest
+	1, // 5: kestrel.v1.Watcher.Status:output_type -> kestrel.v1.WatcherStatus
+	3, // 6: kestrel.v1.Watcher.Balance:output_type -> kestrel.v1.BalanceResponse
+	5, // 7: kestrel.v1.Watcher.Verdict:output_type -> kestrel.v1.VerdictResponse
+	7, // 8: kestrel.v1.Watcher.Page:output_type -> kestrel.v1.PageResponse
+	5, // [5:9] is the sub-list for method output_type
+	1, // [1:5] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_watcher_proto_init() }
@@ -640,7 +730,7 @@ func file_watcher_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_watcher_proto_rawDesc), len(file_watcher_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

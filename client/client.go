@@ -53,14 +53,15 @@ type replica struct {
 	api.LedgerClient
 }
 
-// link is how nodes are reached.
+// link is what the options set.
 type link struct {
 	http     *http.Client
 	ownsHTTP bool
 	roots    *x509.CertPool
+	maxTip   uint64
 }
 
-// Option changes what Dial or DialWatcher returns.
+// Option changes what Dial, DialWatcher or DialProvider returns.
 type Option func(*link)
 
 // WithHTTPClient sends all requests through h, which should speak HTTP/2.
@@ -87,7 +88,8 @@ func WithCAFile(path string) (Option, error) {
 	return WithRoots(roots), nil
 }
 
-func newLink(options []Option) (l link) {
+func newLink(options []Option) link {
+	l := link{maxTip: DefaultMaxTip}
 	for _, option := range options {
 		option(&l)
 	}
@@ -170,7 +172,7 @@ func (c *Client) Len() int { return len(c.replicas) }
 // Pin returns a client that uses only the i'th of c's addresses, counting from
 // 0. It shares c's connections, but not the height that c has seen.
 func (c *Client) Pin(i int) *Client {
-	pinned := &Client{replicas: c.replicas[i : i+1], link: link{http: c.http}, visit: newVisit(0)}
+	pinned := &Client{replicas: c.replicas[i : i+1], link: link{http: c.http, maxTip: c.maxTip}, visit: newVisit(0)}
 	pinned.blockTime.Store(c.blockTime.Load())
 	return pinned
 }

@@ -53,27 +53,22 @@ func (c *Client) SubmitRaw(ctx context.Context, envelope []byte) ([]chain.Receip
 	return receipts, nil
 }
 
-// Sign puts moves in an envelope for this chain, with a random salt and an
-// expiry half a move's lifetime ahead.
+// Sign puts moves in an envelope for this chain, with no tip, a random salt and
+// an expiry half a move's lifetime ahead. Bid is for a user's move.
 func (c *Client) Sign(ctx context.Context, secret ed25519.PrivateKey, moves ...chain.Move) (chain.Envelope, error) {
 	status, err := c.Status(ctx)
 	if err != nil {
 		return chain.Envelope{}, err
 	}
-	e := chain.Envelope{Expiry: status.Height + 1 + status.Constants.GetMoveLifetime()/2, Salt: rand.Uint64(), Moves: moves}
+	return sign(status, secret, bid{blocks: status.Constants.GetMoveLifetime() / 2}, moves...)
+}
+
+func sign(status *api.StatusResponse, secret ed25519.PrivateKey, b bid, moves ...chain.Move) (chain.Envelope, error) {
+	e := chain.Envelope{Expiry: status.Height + 1 + b.blocks, Salt: rand.Uint64(), Tip: b.tip, Moves: moves}
 	if err := e.Chain.UnmarshalText([]byte(status.Chain)); err != nil {
 		return chain.Envelope{}, err
 	}
 	return e.Sign(secret), nil
-}
-
-// Send signs one move and delivers it.
-func (c *Client) Send(ctx context.Context, secret ed25519.PrivateKey, move chain.Move) (chain.Receipt, error) {
-	e, err := c.Sign(ctx, secret, move)
-	if err != nil {
-		return chain.Receipt{}, err
-	}
-	return c.Deliver(ctx, e)
 }
 
 // Deliver submits an envelope of one move, again and again while the ledger is

@@ -42,8 +42,14 @@ func (w *Watcher) Status(ctx context.Context) (*api.WatcherStatus, error) {
 }
 
 // Balance reads an account in Kestrel, as of the last confirmed epoch.
-func (w *Watcher) Balance(ctx context.Context, account chain.Account) (*api.BalanceResponse, error) {
-	return w.rpc.Balance(ctx, &api.BalanceRequest{Account: uint32(account)})
+func (w *Watcher) Balance(ctx context.Context, id chain.ID, account chain.Account) (*api.BalanceResponse, error) {
+	return w.rpc.Balance(ctx, &api.BalanceRequest{Chain: id.String(), Account: uint32(account)})
+}
+
+// NewestBalance is Balance, with the unconfirmed balance as of the newest block
+// too, unless the watcher has not executed that far.
+func (w *Watcher) NewestBalance(ctx context.Context, id chain.ID, account chain.Account) (*api.BalanceResponse, error) {
+	return w.rpc.Balance(ctx, &api.BalanceRequest{Chain: id.String(), Account: uint32(account), Unconfirmed: true})
 }
 
 // Verdict says what Kestrel made of a message, which Client.Move names. A move

@@ -14,7 +14,7 @@ import (
 )
 
 // indexVersion must change whenever index does. An index of another version is built anew.
-const indexVersion = 2
+const indexVersion = 3
 
 // A key is one of these bytes, then big-endian numbers or an id.
 const (
@@ -24,6 +24,11 @@ const (
 	keyMove    = 'm' // id: the height of a move, and the rest of a Move
 	keyPage    = 'p' // epoch, page: the height that paid it, and its statuses
 	keyTime    = 't' // height: the block's time
+
+	keyCredited   = 'r' // account, place: a payout or a sale that it received
+	keyPaid       = 'y' // an account's key, place: a payment that it received
+	keySale       = 's' // epoch, number: the sale of a withdrawal
+	keyWithdrawal = 'w' // epoch, number: the id of a withdrawal
 )
 
 func key(kind byte, numbers ...uint64) []byte {
@@ -60,6 +65,7 @@ type Move struct {
 	Sender chain.Key
 	To     chain.Key
 	Amount uint64
+	Offer  uint64
 
 	// Where the open inbox stood before the move: its epoch, the withdrawals
 	// that it held, and its messages. So a message has these as its numbers.
@@ -69,7 +75,7 @@ type Move struct {
 
 // Withdrawal reports false for a move of another kind.
 func (m Move) Withdrawal() (Withdrawal, bool) {
-	return Withdrawal{m.ID, m.Height, m.Serial, m.Sender, chain.Withdraw{To: m.To, Amount: m.Amount}}, m.Kind == chain.KindWithdraw
+	return Withdrawal{m.ID, m.Height, m.Serial, m.Sender, chain.Withdraw{To: m.To, Amount: m.Amount, Offer: m.Offer}}, m.Kind == chain.KindWithdraw
 }
 
 // Settlement is how a withdrawal ended. Its height is 0 if it has not.
@@ -87,6 +93,7 @@ func index(chainID chain.ID, b *chain.Block, put func(key, value []byte)) {
 	out := &b.Outcome
 	put(key(keyTime, b.Height), binary.LittleEndian.AppendUint64(nil, uint64(b.Time)))
 	indexMoves(chainID, b, put)
+	indexPayments(chainID, b, put)
 
 	var w wire.Writer
 	for _, m := range out.Messages {
@@ -116,18 +123,21 @@ func indexMoves(chainID chain.ID, b *chain.Block, put func(key, value []byte)) {
 	for _, e := range b.Entries {
 		id, kind := e.ID(chainID), e.Move.Kind()
 		to, amount := chain.Money(e.Move)
+		withdrawal, _ := e.Move.(chain.Withdraw)
 		w = w[:0]
 		w.U64(b.Height)
 		w.U8(uint8(kind))
 		w.B32(e.Sender)
 		w.B32(to)
 		w.U64(amount)
+		w.U64(withdrawal.Offer)
 		w.U64(serial.Epoch)
 		w.U32(serial.Number)
 		w.U32(out.FirstMessage + messages)
 		put(moveKey(id), w)
 		if kind == chain.KindWithdraw {
 			put(key(keyAccount, uint64(out.Messages[messages].From), serial.Epoch, uint64(serial.Number)), id[:])
+			put(key(keyWithdrawal, serial.Epoch, uint64(serial.Number)), id[:])
 			serial.Number++
 		}
 		if kind.Message() {
@@ -156,7 +166,7 @@ func (a *Archive) Move(id chain.MoveID) (Move, bool, error) {
 		return Move{}, false, err
 	}
 	r := wire.NewReader(value)
-	m := Move{id, r.U64(), chain.Kind(r.U8()), r.B32(), r.B32(), r.U64(), Serial{r.U64(), r.U32()}, r.U32()}
+	m := Move{id, r.U64(), chain.Kind(r.U8()), r.B32(), r.B32(), r.U64(), r.U64(), Serial{r.U64(), r.U32()}, r.U32()}
 	if err := r.Done(); err != nil {
 		return Move{}, false, fmt.Errorf("reading move %s from the index: %w", id, err)
 	}

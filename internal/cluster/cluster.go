@@ -6,6 +6,7 @@
 //
 //	replica1/    config.toml  genesis/  credentials/   data/
 //	validator1/  config.toml  genesis/  validator.key  data/
+//	provider1/   config.toml  genesis/  provider.key   data/
 //
 // Beside them lie genesis/, for clients, and cluster.json, which lists the
 // nodes and is written last.
@@ -33,6 +34,7 @@ const manifestFile = "cluster.json"
 type Cluster struct {
 	Replicas   []*Node `json:"replicas"`
 	Validators []*Node `json:"validators"`
+	Providers  []*Node `json:"providers,omitempty"`
 
 	crashes chan error
 }
@@ -56,8 +58,8 @@ func Open(dir string) (*Cluster, error) {
 	return c, err
 }
 
-// Nodes lists the replicas and then the validators.
-func (c *Cluster) Nodes() []*Node { return slices.Concat(c.Replicas, c.Validators) }
+// Nodes lists the replicas, the validators and the providers.
+func (c *Cluster) Nodes() []*Node { return slices.Concat(c.Replicas, c.Validators, c.Providers) }
 
 // Addrs lists the addresses of the nodes' APIs.
 func Addrs(nodes []*Node) []string {
@@ -97,8 +99,10 @@ func (c *Cluster) Start(ctx context.Context, nodes []*Node) error {
 	return nil
 }
 
-// Stop stops the validators and then the replicas.
-func (c *Cluster) Stop() error { return errors.Join(stopAll(c.Validators), stopAll(c.Replicas)) }
+// Stop stops the replicas last.
+func (c *Cluster) Stop() error {
+	return errors.Join(stopAll(slices.Concat(c.Validators, c.Providers)), stopAll(c.Replicas))
+}
 
 func stopAll(nodes []*Node) error {
 	errs := make([]error, len(nodes))

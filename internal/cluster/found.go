@@ -19,6 +19,7 @@ type Founding struct {
 	Users      []genesis.Account // they come first, so they keep their indexes
 	Validators []chain.Key       // each gets a seat and exactly one bond
 	Attackers  []attack.Account
+	Providers  []genesis.Account // they come last
 }
 
 // Genesis loads the guest, and returns the sealed genesis.
@@ -36,6 +37,7 @@ func (f Founding) Genesis() (*genesis.Genesis, error) {
 	for _, a := range f.Attackers {
 		add(a.Account, a.Stake)
 	}
+	g.Accounts = append(g.Accounts, f.Providers...)
 	state, program, err := machine.Genesis(f.Guest, g.Balances())
 	if err != nil {
 		return nil, fmt.Errorf("loading the guest: %w", err)

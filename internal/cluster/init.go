@@ -33,14 +33,15 @@ type Plan struct {
 	Constants chain.Constants
 	Guest     []byte
 	Funds     uint64 // of the treasury, on the ledger and again in Kestrel
+	Capital   uint64 // of each provider, on the ledger
 
 	// For tests: users and attackers, whose keys follow from Attack.Seed.
 	Accounts int
 	Attack   attack.Plan
 }
 
-// Init tries the guest, draws keys for a treasury and for the layout's validators, founds the
-// chain, and writes its cluster in dir.
+// Init tries the guest, draws keys for a treasury and for the layout's validators and
+// providers, founds the chain, and writes its cluster in dir.
 func Init(dir string, p Plan, l Layout) (chain.ID, error) {
 	if err := l.complete(); err != nil {
 		return chain.ID{}, err
@@ -61,6 +62,10 @@ func Init(dir string, p Plan, l Layout) (chain.ID, error) {
 	for range l.Validators {
 		key := newKey()
 		l.Keys, f.Validators = append(l.Keys, key), append(f.Validators, chain.KeyOf(key))
+	}
+	for range l.Providers {
+		key := newKey()
+		l.ProviderKeys, f.Providers = append(l.ProviderKeys, key), append(f.Providers, genesis.Account{Key: chain.KeyOf(key), Ledger: p.Capital})
 	}
 	if p.Attack.Dishonest > 0 {
 		f.Attackers = p.Attack.Accounts(p.Constants)
@@ -94,7 +99,7 @@ func (l *Layout) complete() error {
 	if len(l.Doors) != len(l.Replicas) {
 		return fmt.Errorf("%d replicas need as many addresses for seats, not %d", len(l.Replicas), len(l.Doors))
 	}
-	all := slices.Concat(l.Replicas, l.Peers, l.Doors, l.Validators)
+	all := slices.Concat(l.Replicas, l.Peers, l.Doors, l.Validators, l.Providers)
 	for i, addr := range all {
 		if _, _, ok := splitAddr(addr); !ok {
 			return fmt.Errorf("%q is not an address; write host:port", addr)

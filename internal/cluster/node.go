@@ -22,10 +22,10 @@ const (
 	stopGrace = 10 * time.Second
 )
 
-// Node is a replica or a validator. It is safe for concurrent use.
+// Node is a replica, a validator or a provider. It is safe for concurrent use.
 type Node struct {
 	Name    string `json:"name"`
-	Command string `json:"command"` // ledger or validator
+	Command string `json:"command"` // ledger, validator or provider
 	API     string `json:"api"`
 	Peer    string `json:"peer,omitempty"` // where the other replicas reach a replica
 	Door    string `json:"door,omitempty"` // where seats reach a replica

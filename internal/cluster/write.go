@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/genesis/genesisdir"
+	"github.com/kestrel-bridge/kestrel/internal/provider"
 	"github.com/kestrel-bridge/kestrel/internal/replica"
 	"github.com/kestrel-bridge/kestrel/internal/validator"
 )
@@ -25,6 +26,7 @@ const (
 
 	credentialsDir = "credentials"
 	keyFile        = "validator.key"
+	providerKey    = "provider.key"
 )
 
 // Layout says where a chain's nodes are to be found. Addresses are host:port.
@@ -34,6 +36,9 @@ type Layout struct {
 	Doors      []string // where seats reach them, likewise
 	Validators []string
 	Keys       []ed25519.PrivateKey // of the first validators; the rest are watchers
+
+	Providers    []string
+	ProviderKeys []ed25519.PrivateKey // one for each; the genesis must fund their accounts
 
 	Credentials []consensus.Credentials // of the replicas, from Certify
 	// Exempt lists the callers that no node's public port limits.
@@ -68,6 +73,9 @@ func Write(dir string, g *genesis.Genesis, l Layout) error {
 	for i, addr := range l.Validators {
 		w.cluster.Validators = append(w.cluster.Validators, &Node{Name: fmt.Sprint("validator", i+1), Command: "validator", API: addr})
 	}
+	for i, addr := range l.Providers {
+		w.cluster.Providers = append(w.cluster.Providers, &Node{Name: fmt.Sprint("provider", i+1), Command: "provider", API: addr})
+	}
 	if err := genesisdir.Write(filepath.Join(dir, GenesisDir), g); err != nil {
 		return err
 	}
@@ -76,6 +84,9 @@ func Write(dir string, g *genesis.Genesis, l Layout) error {
 	}
 	for i := range l.Validators {
 		w.writeValidator(i)
+	}
+	for i := range l.Providers {
+		w.writeProvider(i)
 	}
 	manifest, err := json.MarshalIndent(&w.cluster, "", "  ")
 	if w.keep(err); w.err != nil {
@@ -140,6 +151,18 @@ func (w *writer) writeValidator(i int) {
 		w.keep(client.WriteKey(filepath.Join(w.dir, n.Name, keyFile), w.Keys[i]))
 	}
 	w.writeNode(n, config)
+}
+
+func (w *writer) writeProvider(i int) {
+	replicas, n := w.cluster.Replicas, w.cluster.Providers[i]
+	config := provider.Config{Genesis: GenesisDir, Key: providerKey, DataDir: dataDir, Listen: listenAddr(n.API)}
+	config.Exempt = w.Exempt
+	for j := range replicas {
+		r := replicas[(i+j)%len(replicas)]
+		config.Replicas = append(config.Replicas, w.route(n, r, r.API))
+	}
+	w.writeNode(n, config)
+	w.keep(client.WriteKey(filepath.Join(w.dir, n.Name, providerKey), w.ProviderKeys[i]))
 }
 
 func (w *writer) writeNode(n *Node, config any) {

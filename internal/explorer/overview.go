@@ -149,8 +149,8 @@ func (e *Explorer) account(ctx context.Context, read func() (*api.AccountRespons
 	}
 	list, err := e.Ledger.Withdrawals(ctx, key, chain.MoveID{}, recentWithdrawals)
 	f := found{Account: message{answer.Account}, Withdrawals: message{list}}
-	if e.Watcher != nil {
-		f.InKestrel = orNull(e.Watcher.Balance(ctx, chain.Account(answer.Account.Index)))
+	if status, unknown := e.chainStatus(); unknown == nil && e.Watcher != nil {
+		f.InKestrel = orNull(e.Watcher.NewestBalance(ctx, status.ChainID(), chain.Account(answer.Account.Index)))
 	}
 	return f, err
 }

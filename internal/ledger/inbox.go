@@ -96,3 +96,12 @@ func (d *Draft) fits(m chain.Message) bool {
 	return m.Kind != abi.Call ||
 		d.callSteps+uint64(m.Allowance) <= c.BlockSteps && used <= c.ReleasedSteps(c.EpochBlocks-blocksLeft)
 }
+
+// Room is what the open epoch's steps leave for the next block: how many
+// withdrawals, and how many released steps for calls. No rule reads it.
+func (l *Ledger) Room() (withdrawals, callSteps uint64) {
+	c, next, used := l.constants, l.head.Height+1, l.inbox.steps
+	blocksLeft := max(l.open().DueAt(c), next) - next
+	unreserved, released := c.EpochSteps()-blocksLeft*c.BlockReserve(), c.ReleasedSteps(c.EpochBlocks-blocksLeft)
+	return (unreserved - min(used, unreserved)) / abi.BasicAllowance, released - min(used, released)
+}

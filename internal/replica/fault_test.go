@@ -244,7 +244,7 @@ func (u *users) check(m *member) {
 	must(c.t, err)
 	indexed := 0
 	for i := range testAccounts {
-		answer, err := cl.Withdrawals(c.ctx, account(i), chain.MoveID{}, maxWithdrawals)
+		answer, err := cl.Withdrawals(c.ctx, account(i), chain.MoveID{}, maxListed)
 		must(c.t, err)
 		indexed += len(answer.Withdrawals)
 	}

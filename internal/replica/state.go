@@ -46,6 +46,7 @@ type state struct {
 	advancing sync.Mutex
 	mark      archive.Mark
 
+	summaries  summaries
 	head       latest.Value[head]
 	saved      atomic.Pointer[consensus.Position]
 	replayCost atomic.Int64
@@ -130,6 +131,7 @@ func (s *state) execute(at consensus.Position, proposed *chain.Block) (*chain.Bl
 		return nil, err
 	}
 	s.blocks.applied.add(b.Height, encoded)
+	s.summaries.add(s.ledger.Constants(), b)
 	s.replayCost.Add(int64(blockCost + len(encoded)))
 	s.mark = mark
 	return b, nil

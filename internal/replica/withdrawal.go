@@ -4,23 +4,26 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/archive"
 	"github.com/kestrel-bridge/kestrel/internal/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/node"
+	"github.com/kestrel-bridge/kestrel/internal/phrase"
 )
 
 const (
-	usualWithdrawals = 100
-	maxWithdrawals   = 1000
+	usualListed = 100
+	maxListed   = 1000
 
-	// withdrawalPrice is what a caller pays for each withdrawal that it asks to have listed.
-	withdrawalPrice = 20 * time.Microsecond
+	// listingPrice is what a caller pays for each withdrawal or payment that it asks to have listed.
+	listingPrice = 20 * time.Microsecond
 )
 
 // Withdrawal implements api.LedgerHandler.
@@ -62,8 +65,8 @@ func (r *Replica) Withdrawals(ctx context.Context, request *api.WithdrawalsReque
 	if err != nil {
 		return nil, err
 	}
-	limit := int(min(cmp.Or(request.Limit, usualWithdrawals), maxWithdrawals))
-	if err := node.Pay(ctx, time.Duration(limit)*withdrawalPrice); err != nil {
+	limit := int(min(cmp.Or(request.Limit, usualListed), maxListed))
+	if err := node.Pay(ctx, time.Duration(limit)*listingPrice); err != nil {
 		return nil, err
 	}
 	list, err := r.state.archive.Withdrawals(account.Index, before, limit+1)
@@ -107,6 +110,10 @@ func (r *Replica) describeWithdrawal(now outlook, w archive.Withdrawal) (*api.Wi
 	if settled.Height > now.head.Height {
 		settled = archive.Settlement{}
 	}
+	sale, err := r.state.archive.Sale(w)
+	if err != nil {
+		return nil, err
+	}
 	e := r.epochAsOf(now, w.Epoch)
 	p := now.progress(e, w, settled)
 	moment := func(height uint64) *api.Moment {
@@ -126,7 +133,32 @@ func (r *Replica) describeWithdrawal(now outlook, w archive.Withdrawal) (*api.Wi
 		Saved: moment(w.Height), Closed: moment(e.ClosedAt), Confirmed: moment(e.ConfirmedAt), Settled: moment(settled.Height),
 		Expected: moment(p.expected), Latest: moment(p.latest),
 	}
+	if w.Offer > 0 {
+		described.Offer, described.OfferUntil = w.Offer, w.Height+chain.OfferBlocks
+	}
+	if sale.Height > 0 && sale.Height <= now.head.Height {
+		described.Sale = &api.Sale{Buyer: r.keyAt(sale.Buyer).String(), Price: sale.Price, Bought: moment(sale.Height)}
+		described.Why = whyBought(sale, p.stage)
+	}
 	return described, err
+}
+
+// whyBought is for the withdrawal's owner, whom its further stages do not concern.
+func whyBought(sale archive.Sale, stage api.Stage) string {
+	why := fmt.Sprintf("It was bought, and %s is in the recipient's account on the ledger.", phrase.Dollars(sale.Price))
+	switch stage {
+	case api.Stage_STAGE_PAID:
+		return why + " The escrow has since paid the buyer."
+	case api.Stage_STAGE_REJECTED:
+		return why + " Kestrel rejected it, and that is the buyer's loss."
+	}
+	return why + " The buyer waits for the escrow."
+}
+
+func (r *Replica) keyAt(index chain.Account) chain.Key {
+	r.state.mu.RLock()
+	defer r.state.mu.RUnlock()
+	return r.state.ledger.AccountAt(index).Key
 }
 
 func (r *Replica) epochAsOf(now outlook, number uint64) ledger.Epoch {

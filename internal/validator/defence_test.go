@@ -178,7 +178,7 @@ func TestSaysSoWhenALieWins(t *testing.T) {
 			}
 			w.decide(p)
 			w.await(p, func(s *api.WatcherStatus) bool { return s.ConfirmedEpoch == 1 })
-			_, err := watcher.Balance(w.ctx, firstUser)
+			_, err := watcher.Balance(w.ctx, w.genesis.ID(), firstUser)
 			s, stateIsTrue := p.Status(), at != 1<<bits-1
 			if !strings.Contains(s.Alarm, w.key(firstLiar).String()) || s.Ready != stateIsTrue || (err == nil) != stateIsTrue {
 				t.Fatalf("status: %v; balance: %v", s, err)

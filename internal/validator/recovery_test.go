@@ -183,7 +183,7 @@ func TestGivesNoBalanceUntilItHasCaughtUp(t *testing.T) {
 	w := newWorld(t)
 	w.confirmUnpaid()
 	_, restoring := w.watcher(noOldInboxes{w.Ledger, 1})
-	if b, err := restoring.Balance(w.ctx, firstUser); connect.CodeOf(err) != connect.CodeUnavailable {
+	if b, err := restoring.Balance(w.ctx, w.genesis.ID(), firstUser); connect.CodeOf(err) != connect.CodeUnavailable {
 		t.Fatalf("while restoring: got %v, %v", b, err)
 	}
 
@@ -193,13 +193,13 @@ func TestGivesNoBalanceUntilItHasCaughtUp(t *testing.T) {
 	g.Lock()
 	w.confirmUnpaid()
 	w.confirmUnpaid()
-	b, err := watcher.Balance(w.ctx, firstUser)
+	b, err := watcher.Balance(w.ctx, w.genesis.ID(), firstUser)
 	g.Unlock()
 	if connect.CodeOf(err) != connect.CodeUnavailable {
 		t.Fatalf("two epochs behind: got %v, %v", b, err)
 	}
 	w.must(p.Settle(w.ctx))
-	if b, err := watcher.Balance(w.ctx, firstUser); err != nil || b.Epoch != 3 || b.Balance != funds-3*withdrawals {
+	if b, err := watcher.Balance(w.ctx, w.genesis.ID(), firstUser); err != nil || b.Epoch != 3 || b.Balance != funds-3*withdrawals {
 		t.Fatalf("caught up: got %v, %v", b, err)
 	}
 }

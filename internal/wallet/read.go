@@ -21,6 +21,8 @@ type balance struct {
 	// If a watcher was named: the balance in Kestrel, and the epoch that it is from.
 	Kestrel *uint64 `json:"kestrel,omitempty"`
 	Epoch   *uint64 `json:"epoch,omitempty"`
+	// And as of the newest block, if the watcher has executed that far.
+	Unconfirmed *uint64 `json:"unconfirmed,omitempty"`
 }
 
 // Balance reports what an account holds on the ledger and in Kestrel.
@@ -35,9 +37,7 @@ func (w *Wallet) Balance(ctx context.Context, key chain.Key) error {
 	if b.Stake > 0 {
 		text += fmt.Sprintf("Stake    %s, of which claims lock %s\n", phrase.Dollars(b.Stake), phrase.Dollars(b.Locked))
 	}
-	inKestrel, err := askWatchers(ctx, w, func(ctx context.Context, watcher *client.Watcher) (*api.BalanceResponse, error) {
-		return watcher.Balance(ctx, chain.Account(a.Index))
-	})
+	inKestrel, err := w.inKestrel(ctx, a)
 	switch {
 	case len(w.Watchers) == 0:
 		return w.report(b, text+fmt.Sprintf("Kestrel  unknown: %v\n", err))
@@ -49,7 +49,23 @@ func (w *Wallet) Balance(ctx context.Context, key chain.Key) error {
 	if inKestrel.Epoch > 0 {
 		since = fmt.Sprintf("after epoch %d, the last confirmed", inKestrel.Epoch)
 	}
-	return w.report(b, text+fmt.Sprintf("Kestrel  %s, %s; later moves are not counted\n", phrase.Dollars(inKestrel.Balance), since))
+	newest := inKestrel.Unconfirmed
+	if newest == nil {
+		return w.report(b, text+fmt.Sprintf("Kestrel  %s, %s; later moves are not counted\n", phrase.Dollars(inKestrel.Balance), since))
+	}
+	b.Unconfirmed = &newest.Balance
+	return w.report(b, text+fmt.Sprintf("Kestrel  %s, %s\n         %s, unconfirmed, with every move up to block %d\n",
+		phrase.Dollars(inKestrel.Balance), since, phrase.Dollars(newest.Balance), newest.Height))
+}
+
+func (w *Wallet) inKestrel(ctx context.Context, a *api.Account) (*api.BalanceResponse, error) {
+	status, err := ask(ctx, w, w.Ledger.Status)
+	if err != nil {
+		return nil, err
+	}
+	return askWatchers(ctx, w, func(ctx context.Context, watcher *client.Watcher) (*api.BalanceResponse, error) {
+		return watcher.NewestBalance(ctx, status.ChainID(), chain.Account(a.Index))
+	})
 }
 
 // Chain reports how the chain stands.

@@ -206,7 +206,7 @@ func (p *probe) readReplica(node string) {
 func (p *probe) readWatcher(node string) {
 	u := p.users[rand.N(len(p.users))]
 	p.call(node, "Watcher/Status", intent{}, nil)
-	p.call(node, "Watcher/Balance", intent{User: u.number}, map[string]any{"account": u.index})
+	p.call(node, "Watcher/Balance", intent{User: u.number}, map[string]any{"chain": p.status.Chain, "account": u.index})
 }
 
 // deliver sends a move to two replicas at a time until it is saved, and returns

@@ -1,0 +1,38 @@
+package client
+
+import (
+	"context"
+	"net/http"
+
+	"connectrpc.com/connect"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+// Provider talks to one buyer of withdrawals, and tries each call once. It is
+// safe for concurrent use.
+type Provider struct {
+	http *http.Client
+	rpc  api.ProviderClient
+}
+
+// DialProvider returns a client of the provider at addr, a host:port or a URL.
+// It connects only when it is first used.
+func DialProvider(addr string, options ...Option) *Provider {
+	l := newLink(options)
+	return &Provider{l.http, api.NewProviderClient(l.http, l.url(addr), connect.WithReadMaxBytes(maxWatcherAnswer))}
+}
+
+// Close releases the connections that are not in use.
+func (p *Provider) Close() { p.http.CloseIdleConnections() }
+
+// Quote says what offer a withdrawal of an amount must carry to be bought.
+func (p *Provider) Quote(ctx context.Context, id chain.ID, amount uint64) (*api.QuoteResponse, error) {
+	return p.rpc.Quote(ctx, &api.QuoteRequest{Chain: id.String(), Amount: amount})
+}
+
+// Book says how the provider stands.
+func (p *Provider) Book(ctx context.Context) (*api.BookResponse, error) {
+	return p.rpc.Book(ctx, &api.BookRequest{})
+}

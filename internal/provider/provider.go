@@ -1,0 +1,2 @@
+// Package provider buys withdrawals.
+package provider

@@ -1,0 +1,108 @@
+// Package rates works out what a move must bid to get into the next block.
+//
+// Only the leader has a pool, and it loses that with its term. So the rates are
+// worked out from committed blocks, and are the same at every replica. The pool
+// serves the highest bids first, so whatever a full block left waiting bid no
+// more than the lowest that it took, and one cent more is enough.
+//
+// The package is pure.
+package rates
+
+import (
+	"slices"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+const (
+	// Window is how many blocks the rates look back on. It is more than the
+	// largest call waits for its steps at the reference constants.
+	Window = 32
+	// slotWindow is the same for slots. It outlasts a change of leader, whose
+	// first blocks may be empty, and is short enough for rates to fall soon.
+	slotWindow = 8
+)
+
+// Rates are tips in cents; see api.RatesResponse.
+type Rates struct{ Slot, CallUnit, UrgentSlot uint64 }
+
+// Block is what the rates need to know of a block.
+type Block struct {
+	full     bool   // it had no slot left
+	messages uint64 // that it put in the inbox
+	slot     uint64 // the rate that outbids whatever it may have left waiting
+	urgent   uint64 // the rate that would have done with the least room
+
+	callSteps uint64
+	callUnit  uint64 // the rate that outbids its lowest call
+}
+
+// Summarize reads a whole block.
+func Summarize(c chain.Constants, b *chain.Block) Block {
+	s := Block{full: uint64(len(b.Entries)) >= c.BlockMoves, messages: uint64(len(b.Outcome.Messages))}
+	var bids []uint64
+	untipped := 0 // withdrawals, which are free unless their senders have had their free ones
+	for _, e := range b.Entries {
+		if e.Move.Kind().Game() {
+			continue
+		}
+		if e.Move.Kind() == chain.KindWithdraw && e.Tip == 0 {
+			untipped++
+			continue
+		}
+		bid := e.Tip / chain.Units(e.Move)
+		bids = append(bids, bid)
+		if call, ok := e.Move.(chain.Call); ok {
+			if s.callSteps == 0 || bid < s.callUnit {
+				s.callUnit = bid + 1
+			}
+			s.callSteps += uint64(call.Allowance)
+		}
+	}
+	slices.Sort(bids)
+	// Free withdrawals get more than their half only when no bidder is left.
+	if s.slot = 1; len(bids) > 0 && untipped <= len(bids)+1 {
+		s.slot = bids[0] + 1
+	}
+	if least := max(int(c.BlockMoves-c.LaneMoves)/2, 1); len(bids) >= least {
+		s.urgent = bids[len(bids)-least] + 1
+	}
+	return s
+}
+
+// Room is what the open epoch's steps leave for the next block.
+type Room struct {
+	Withdrawals uint64 // how many would fit
+	CallSteps   uint64 // released, and not yet used
+}
+
+// Going gives the rates after some blocks, which come oldest first.
+func Going(c chain.Constants, blocks []Block, room Room) (r Rates) {
+	for _, b := range blocks[max(len(blocks)-slotWindow, 0):] {
+		if b.full || b.messages > 0 && b.messages >= room.Withdrawals {
+			r.Slot = max(r.Slot, b.slot)
+		}
+		r.UrgentSlot = max(r.UrgentSlot, r.Slot, b.urgent)
+	}
+	r.CallUnit = max(r.Slot, callRate(c, blocks, room))
+	return r
+}
+
+// callRate is 0 unless calls may be waiting for steps. One call can be alone in
+// its block, so it goes by the lowest bid in several, or every caller would raise
+// the rate for the next.
+func callRate(c chain.Constants, blocks []Block, room Room) uint64 {
+	var used uint64
+	var lowest []uint64
+	crowded := room.CallSteps < c.BlockSteps
+	for i, b := range blocks {
+		if b.callSteps > 0 {
+			used, lowest = used+b.callSteps, append(lowest, b.callUnit)
+		}
+		crowded = crowded || i >= len(blocks)-slotWindow && 2*b.callSteps > c.BlockSteps
+	}
+	if !crowded || used == 0 || 2*used < min(c.ReleasedSteps(uint64(len(blocks))), c.BlockSteps) {
+		return 0
+	}
+	return slices.Min(lowest[max(len(lowest)-slotWindow, 0):])
+}
