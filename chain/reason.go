@@ -36,6 +36,7 @@ const (
 	Busy
 	UnsafeKey
 	Refuted
+	WrongPort
 )
 
 type reasonText struct{ name, meaning string }
@@ -65,6 +66,7 @@ var reasons = []reasonText{
 	Busy:           {"busy", "there is no room for the move now; send it again later"},
 	UnsafeKey:      {"unsafe_key", "anyone can sign for the recipient's key, so it may not have an account"},
 	Refuted:        {"refuted", "a rival of the leaf has been proved already"},
+	WrongPort:      {"wrong_port", "a seat sends this move to the seats' port (seat_listen), and not to the public one"},
 }
 
 func (r Reason) text() reasonText {

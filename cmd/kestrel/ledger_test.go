@@ -21,6 +21,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/machine"
 	"github.com/kestrel-bridge/kestrel/internal/overlay"
+	"github.com/kestrel-bridge/kestrel/internal/seat"
 )
 
 // The sizes that a ledger must carry all at once.
@@ -83,6 +84,7 @@ type fullLoad struct {
 	genesis *genesis.Genesis
 	id      chain.ID
 	addrs   []string
+	doors   []string
 	clients []*client.Client
 	salt    atomic.Uint64
 }
@@ -114,7 +116,7 @@ func startFullLoad(t *testing.T) *fullLoad {
 		must(t, nodes.Stop())
 	})
 	must(t, nodes.Start(ctx, nodes.Replicas))
-	l.id, l.addrs = l.genesis.ID(), addrs[:5]
+	l.id, l.addrs, l.doors = l.genesis.ID(), layout.Replicas, layout.Doors
 	for i := range l.addrs {
 		l.clients = append(l.clients, l.dial(i))
 	}
@@ -179,7 +181,10 @@ func (l *fullLoad) claim() (pages []chain.Move) {
 		if closed := b.Outcome.Closed; closed != nil && closed.Withdrawals != loadWithdrawals {
 			l.t.Fatalf("the epoch closed with %d withdrawals", closed.Withdrawals)
 		} else if closed != nil {
-			_, err := l.clients[0].Deliver(l.ctx, l.sign(0, claim))
+			s, err := seat.Dial(seat.Config{Secret: l.secrets[0], Genesis: l.genesis, Doors: l.doors, SubmitOnly: true})
+			must(l.t, err)
+			_, err = s.Submit(l.ctx, l.sign(0, claim))
+			s.Close()
 			must(l.t, err)
 		}
 		if b.Outcome.Confirmed != nil {

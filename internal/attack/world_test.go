@@ -9,10 +9,10 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/internal/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/instant"
 	"github.com/kestrel-bridge/kestrel/internal/judge"
 	"github.com/kestrel-bridge/kestrel/internal/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/machine"
-	"github.com/kestrel-bridge/kestrel/internal/pool"
 	"github.com/kestrel-bridge/kestrel/internal/strategy"
 )
 
@@ -22,7 +22,7 @@ type world struct {
 	*testing.T
 	constants chain.Constants
 	ledger    *ledger.Ledger
-	pool      *pool.Pool[func(chain.Reason)]
+	pool      *instant.Pool[func(chain.Reason)]
 	attacker  *Attacker
 	salt      uint64
 
@@ -89,7 +89,7 @@ func newWorld(t *testing.T, c chain.Constants, groups ...Group) *world {
 		g.Accounts = append(g.Accounts, a.Account)
 	}
 	w := &world{
-		T: t, constants: c, pool: pool.New[func(chain.Reason)](c), withdrawals: 3,
+		T: t, constants: c, pool: instant.New[func(chain.Reason)](), withdrawals: 3,
 		away: func(uint64) bool { return false }, onBlock: func(*chain.Block) {},
 		truths: map[uint64]*truth{}, inFlight: map[chain.Node]bool{},
 	}

@@ -45,6 +45,13 @@ func (d *director) play(number int) error {
 	if err == nil && f.Action.Damages() {
 		err = each(victims, func(i int, v *victim) error { return d.damage(number, i, v) })
 	}
+	if f.Action == scenario.Starve {
+		starving, stop := context.WithDeadline(d.ctx, ends)
+		defer stop()
+		for _, v := range victims {
+			d.busy.Go(func() { v.starve(starving) })
+		}
+	}
 	if f.HitsHonest() {
 		d.attack.Fault()
 	}

@@ -1,12 +1,14 @@
 package drill
 
 import (
+	"context"
 	"errors"
 	"os"
 	"sync"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/internal/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/pause"
 	"github.com/kestrel-bridge/kestrel/internal/scenario"
 )
 
@@ -49,6 +51,16 @@ func (v *victim) harm(action scenario.Action, syncDelay time.Duration, oldDisk s
 	default: // the network's rule or the director does the rest
 	}
 	return nil
+}
+
+// starve freezes the node again and again. Each freeze is too short to cause an election.
+func (v *victim) starve(ctx context.Context) {
+	const running, frozen = 10 * time.Millisecond, 150 * time.Millisecond
+	for pause.For(ctx, running) {
+		_ = v.harm(scenario.Pause, 0, "") // a pause cannot fail
+		pause.For(ctx, frozen)
+		_, _ = v.heal(scenario.Pause, 0)
+	}
 }
 
 // heal ends a fault. If that starts the node again, it returns the epochs whose faults had it down.

@@ -1,17 +1,14 @@
 package pool
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 )
 
 type waiting[T any] struct {
-	entry   chain.Entry
-	ticket  T
-	witness *witness // of a proof
-	putOff  bool     // it came too soon in a block once already
+	entry  chain.Entry
+	ticket T
 }
 
 // limits bound a class. Once it holds `shared` moves, only a sender with
@@ -31,28 +28,10 @@ type queue[T any] struct {
 	sender chain.Key
 	moves  []waiting[T]
 	bytes  int
-	proofs map[chain.Node]*witness
 
 	// While a block is built:
 	held   []waiting[T] // taken out, to be put back for a later block
-	wasted int          // bytes of proofs that failed
-}
-
-// witness is held once for all the copies of a proof in one queue. A validator
-// that restarts sends its moves again, and the copies must not crowd out new ones.
-type witness struct {
-	bytes  []byte
-	copies int
-}
-
-// copied returns the witness that a proof has in common with one that waits, or nil.
-func (q *queue[T]) copied(move chain.Move) *witness {
-	if proof, ok := move.(chain.Prove); ok {
-		if held := q.proofs[proof.Node]; held != nil && bytes.Equal(held.bytes, proof.Witness) {
-			return held
-		}
-	}
-	return nil
+	wasted int          // bytes of pages that failed
 }
 
 func newClass[T any](l limits) *class[T] {
@@ -62,9 +41,6 @@ func newClass[T any](l limits) *class[T] {
 func (c *class[T]) add(sender chain.Key, w waiting[T]) bool {
 	size := chain.Size(w.entry.Move)
 	q, ok := c.queues[sender]
-	if ok && q.copied(w.entry.Move) != nil {
-		size = 0
-	}
 	switch {
 	case c.moves >= 2*c.shared:
 		return false
@@ -75,39 +51,15 @@ func (c *class[T]) add(sender chain.Key, w waiting[T]) bool {
 	case c.moves >= c.shared, len(q.moves) >= c.senderMoves, q.bytes+size > c.senderBytes:
 		return false
 	}
-	if proof, ok := w.entry.Move.(chain.Prove); ok {
-		w.witness = q.share(proof)
-		proof.Witness = w.witness.bytes
-		w.entry.Move = proof
-	}
 	q.moves = append(q.moves, w)
 	q.bytes += size
 	c.moves++
 	return true
 }
 
-func (q *queue[T]) share(proof chain.Prove) *witness {
-	held := q.copied(proof)
-	if held == nil {
-		if q.proofs == nil {
-			q.proofs = map[chain.Node]*witness{}
-		}
-		held = &witness{bytes: proof.Witness}
-		q.proofs[proof.Node] = held
-	}
-	held.copies++
-	return held
-}
-
 // release gives back the room of a move that has left its queue.
 func (c *class[T]) release(q *queue[T], w waiting[T]) {
 	c.moves--
-	if proof, ok := w.entry.Move.(chain.Prove); ok {
-		if w.witness.copies--; w.witness.copies > 0 {
-			return
-		}
-		delete(q.proofs, proof.Node)
-	}
 	q.bytes -= chain.Size(w.entry.Move)
 }
 

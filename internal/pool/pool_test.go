@@ -7,9 +7,9 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/instant"
 	"github.com/kestrel-bridge/kestrel/internal/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/overlay"
-	"github.com/kestrel-bridge/kestrel/internal/pool"
 	"github.com/kestrel-bridge/kestrel/internal/trace"
 )
 
@@ -21,7 +21,7 @@ func key(i int) chain.Key { return chain.Key{2, byte(i)} }
 type bench struct {
 	*testing.T
 	ledger *ledger.Ledger
-	pool   *pool.Pool[string]
+	pool   *instant.Pool[string]
 	salt   uint64
 }
 
@@ -37,7 +37,7 @@ func newBench(t *testing.T, blockMoves, laneMoves uint64) *bench {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &bench{T: t, ledger: l, pool: pool.New[string](c)}
+	return &bench{T: t, ledger: l, pool: instant.New[string]()}
 }
 
 func (b *bench) offer(label string, sender int, m chain.Move) chain.Reason {
@@ -139,30 +139,6 @@ func TestWaitingWithdrawalGoesAheadInANewEpoch(t *testing.T) {
 	b.expect("second", "stuffing")
 }
 
-func TestAttackersFailingCopyDoesNotCensorTheHonestOne(t *testing.T) {
-	b := newBench(t, 8, 6)
-	b.closeEpoch()
-	b.add("decoy", 2, claim('x'))
-	b.block()
-	b.add("copy", 2, claim('t')) // its sender's only bond is spent
-	b.add("honest", 0, claim('t'))
-	b.add("another honest", 1, claim('t'))
-	b.expect("copy unbonded", "honest", "another honest duplicate")
-}
-
-func TestGarbageTakesNoSlotAndAFullLaneKeepsTheRest(t *testing.T) {
-	b := newBench(t, 3, 2)
-	b.closeEpoch()
-	b.add("garbage", 1, chain.Split{Node: chain.Node{Epoch: 1, Height: 3}})
-	b.add("x", 1, claim('x'))
-	b.add("y", 1, claim('y'))
-	b.add("honest", 0, claim('t'))
-	b.add("user", 3, payment)
-	b.add("next user", 4, payment)
-	b.expect("x", "honest", "user")
-	b.expect("garbage unknown_node", "y", "next user")
-}
-
 func TestABankRunDoesNotKeepOutAGameMove(t *testing.T) {
 	b := newBench(t, 2, 1)
 	b.closeEpoch()
@@ -170,65 +146,6 @@ func TestABankRunDoesNotKeepOutAGameMove(t *testing.T) {
 	b.add("first", 4, withdrawal)
 	b.add("honest", 0, claim('t'))
 	b.expect("honest", "first")
-}
-
-func TestMoveThatComesTooSoonGetsOneMoreTryInTheSameBlock(t *testing.T) {
-	b := newBench(t, 8, 6)
-	b.closeEpoch()
-	truth := claim('t')
-	b.add("truth", 0, truth)
-	b.block()
-	// A root is bisected by the ledger, as soon as it has a rival.
-	answer := chain.Split{Node: b.ledger.Game().Root(truth.Span)}
-	b.add("answer", 0, answer)
-	b.expect("answer unrivaled")
-	b.add("answer", 0, answer)
-	b.add("lie", 1, claim('x'))
-	b.expect("lie", "answer duplicate")
-}
-
-func TestBadProofsUseUpOnlyTheirSendersWelcome(t *testing.T) {
-	b := newBench(t, 8, 6)
-	b.closeEpoch()
-	bad := claim('x')
-	bad.End[0]++
-	for range 2000 {
-		b.add("bad", 1, bad)
-	}
-	b.add("honest", 0, claim('t'))
-	got := b.block()
-	if checked := slices.Index(got, "bad busy"); checked < 1 || checked > 1000 || got[len(got)-1] != "honest" {
-		t.Fatalf("checked %d bad proofs; the last answer is %q", checked, got[len(got)-1])
-	}
-}
-
-func TestDuplicatesDoNotCountAsBadProofs(t *testing.T) {
-	b := newBench(t, 8, 6)
-	b.closeEpoch()
-	for range 2000 {
-		b.add("again", 0, claim('t'))
-	}
-	b.add("new", 0, claim('u'))
-	if got := b.block(); got[len(got)-1] != "new" {
-		t.Fatalf("the last answer is %q", got[len(got)-1])
-	}
-}
-
-func TestBadProofsAreCountedForOneBlockEvenInAQueueThatNeverEmpties(t *testing.T) {
-	b := newBench(t, 2, 1)
-	b.closeEpoch()
-	bad := claim('x')
-	bad.End[0]++
-	for round := range byte(12) {
-		for range 80 { // under maxWaste in each block, and over it in two
-			b.add("bad", 0, bad)
-		}
-		b.add("good", 0, claim(round))
-		b.add("stays", 0, chain.Split{})
-		if got := b.block(); !slices.Contains(got, "good") {
-			t.Fatalf("round %d ends with %q", round, got[len(got)-1])
-		}
-	}
 }
 
 func TestCallThatMustWaitDoesNotBlockItsSender(t *testing.T) {
@@ -263,82 +180,41 @@ func TestFullPoolStillTakesANewcomer(t *testing.T) {
 	}
 	b.add("newcomer", accounts-1, payment)
 	b.add("first withdrawal", 3, withdrawal)
-	b.add("claim", 0, claim('t'))
 }
 
-// A seat can change hands while its queue waits behind a full lane, and the new
-// holder has a queue too. Together they must not take an honest seat's room.
-func TestSeatsThatChangeHandsTakeNoRoomFromAnother(t *testing.T) {
-	b := newBench(t, 8, 1)
-	c := b.ledger.Constants()
-	c.Seats = 3
-	b.pool = pool.New[string](c)
+func TestThePoolTakesNoMoveOfTheDispute(t *testing.T) {
+	b := newBench(t, 8, 6)
 	b.closeEpoch()
-	for i := range 8 {
-		b.add("stuffing", 1, claim(byte(i))) // keeps the lane full
-	}
-	for holder := 2; holder < 9; holder++ {
-		for b.offer("garbage", holder, chain.Split{}) == chain.OK {
+	for sender, want := range map[int]chain.Reason{0: chain.WrongPort, 9: chain.Unbonded} {
+		e := chain.Entry{Sender: key(sender), Expiry: b.ledger.Height() + 1, Move: claim('t')}
+		if got := b.pool.Pool.Add(b.ledger, e, ""); got != want {
+			t.Errorf("account %d got %v, want %v", sender, got, want)
 		}
-		b.add("leave", holder, chain.Unstake{Amount: 1})
-		b.add("enter", holder+1, chain.Stake{Amount: 1})
-		b.add("honest", 0, claim('a'+byte(holder)))
-		b.add("honest", 0, claim('A'+byte(holder)))
+	}
+}
+
+// confirm has a withdrawal's epoch confirmed, with an end state that no page fits.
+func (b *bench) confirm() {
+	b.add("withdrawal", 9, withdrawal)
+	b.closeEpoch()
+	b.add("claim", 0, claim('t'))
+	for b.ledger.ConfirmedEpoch() == 0 {
 		b.block()
 	}
 }
 
-func TestAnEarlyPageWaitsOnlyInTheBlockThatConfirmsItsEpoch(t *testing.T) {
-	b := newBench(t, 8, 4)
-	b.closeEpoch()
-	b.add("claim", 0, claim('t'))
-	b.expect("claim")
-	page := func(epoch uint64) chain.PayPage { return chain.PayPage{Epoch: epoch, Page: new(chain.Page)} }
-	for range b.ledger.Constants().Window - 1 {
-		b.add("page", 0, page(1))
-		b.expect("page early")
-	}
-	b.add("page", 0, page(1))
-	b.add("of a later epoch", 0, page(2))
-	b.expect("of a later epoch early")
-	b.expect("page malformed") // the epoch has no withdrawals
-}
-
-func TestCopiesOfAProofLeaveRoomForOthers(t *testing.T) {
+func TestFalsePagesUseUpOnlyTheirSendersWelcomeAndOnlyForOneBlock(t *testing.T) {
 	b := newBench(t, 8, 6)
-	proof := func(at uint64) chain.Prove {
-		return chain.Prove{Node: chain.Node{Epoch: 1, Start: at}, Witness: make([]byte, 39<<10)}
-	}
-	for range 1000 {
-		b.add("copy", 0, proof(0))
-	}
-	others := uint64(0)
-	for b.offer("other", 0, proof(1+others)) == chain.OK {
-		others++
-	}
-	if others != 12<<20/uint64(chain.Size(proof(0)))-1 {
-		t.Errorf("there was room for %d other proofs", others)
-	}
-}
-
-func TestAProofWithAnotherWitnessIsNotACopy(t *testing.T) {
-	b := newBench(t, 8, 6)
-	for i := 0; b.offer("proof", 0, chain.Prove{Witness: slices.Repeat([]byte{byte(i), byte(i >> 8)}, 19<<10)}) == chain.OK; i++ {
-		if i == 400 {
-			t.Fatal("different witnesses took no room")
+	b.confirm()
+	page := chain.PayPage{Epoch: 1, Page: new(chain.Page)}
+	for range 12 { // enough to fill the queue, if it did not get its bytes back
+		for range 1000 {
+			b.add("false", 5, page)
 		}
-	}
-}
-
-func TestAQueueThatNeverEmptiesGetsItsBytesBack(t *testing.T) {
-	b := newBench(t, 2, 1)
-	b.closeEpoch()
-	for round := range byte(12) {
-		for at := range uint64(154) {
-			b.add("late", 0, chain.Prove{Node: chain.Node{Start: at}, Witness: make([]byte, 39<<10)})
+		b.add("another", 6, page)
+		got := b.block()
+		if checked := slices.Index(got, "false busy"); checked < 1 || checked > 500 || !slices.Contains(got, "another bad_proof") {
+			t.Fatalf("checked %d false pages; the last answer is %q", checked, got[len(got)-1])
 		}
-		b.add("good", 0, claim(round))
-		b.add("stays", 0, chain.Split{})
-		b.block()
 	}
 }

@@ -41,7 +41,7 @@ func TestEveryReplicaRefusesWithTheReason(t *testing.T) {
 		{c.sign(stranger, pay).Encode(), false, chain.UnknownAccount},
 		{c.sign(1, chain.Pay{To: account(2), Amount: testFunds + 1}).Encode(), false, chain.NoFunds},
 		{c.sign(1, chain.Claim{Epoch: 1}).Encode(), false, chain.Unbonded},
-		{c.sign(seated, chain.Claim{Epoch: 1}).Encode(), false, chain.Early},
+		{c.sign(seated, chain.Claim{Epoch: 1}).Encode(), false, chain.WrongPort},
 	}
 	for _, m := range c.members {
 		cl := c.dial(m)

@@ -16,7 +16,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
-	"github.com/kestrel-bridge/kestrel/internal/overlay"
+	"github.com/kestrel-bridge/kestrel/internal/trace"
 )
 
 // briefly is a context for a call that must not be answered.
@@ -256,15 +256,15 @@ func (u *users) check(m *member) {
 // The follower sends the move again to the next leader, to whom it is a duplicate.
 func TestAMoveWhoseAnswerDiedWithTheLeaderIsNotRefused(t *testing.T) {
 	constants := testConstants()
-	constants.EpochBlocks = 1
-	claim := overlay.BlankClaim(constants, 1, chain.Hash{})
-	for _, move := range []chain.Move{claim, chain.Pay{To: account(2), Amount: 1}} {
+	constants.EpochBlocks, constants.Window = 1, 40
+	constants.TicksPerMove, constants.CensorshipBudget, constants.AbsenceBudget = 1, 0, 0
+	page := chain.PayPage{Epoch: 1, Page: new(chain.Page)}
+	for _, move := range []chain.Move{page, chain.Pay{To: account(2), Amount: 1}} {
 		t.Run(move.Kind().String(), func(t *testing.T) {
 			c := startCluster(t, 3, constants)
+			confirmed := c.confirmFirst(trace.SealWithPage(0, page.Page, &page.Path))
 			leader, followers := c.roles()
-			sender, reader := c.dial(followers[0]), c.dial(followers[1])
-			closed, err := sender.Deliver(c.ctx, c.sign(1, chain.Deposit{To: account(1), Amount: 1}))
-			must(t, err)
+			reader := c.dial(followers[1])
 
 			c.network.SetRule(func(from, to string) bool { return from != leader.name || to != followers[0].name })
 			answer := make(chan []*api.Receipt)
@@ -274,7 +274,7 @@ func TestAMoveWhoseAnswerDiedWithTheLeaderIsNotRefused(t *testing.T) {
 				response, _ := once.Submit(c.ctx, &api.SubmitRequest{Envelope: c.sign(seated, move).Encode()})
 				answer <- response.GetReceipts()
 			}()
-			for b, err := range reader.Follow(c.ctx, closed.Height+1) {
+			for b, err := range reader.Follow(c.ctx, confirmed+1) {
 				must(t, err)
 				if len(b.Entries) == 0 {
 					continue

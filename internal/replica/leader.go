@@ -14,7 +14,8 @@ import (
 // leader builds the blocks of one term. Its pool lasts no longer than the
 // term: whoever still waits for an answer sends the moves to the next leader.
 //
-// One goroutine takes in moves, builds a block, and waits for it to commit. So
+// One goroutine takes in the public's moves while the seats' port fills the lane,
+// then builds a block, and waits for it to commit. So
 // a move is only ever judged against the block that the next one extends, and
 // no answer leaves before that next block has proved the leader current.
 type leader struct {
@@ -23,7 +24,8 @@ type leader struct {
 	arrivals chan *pending
 	closed   chan struct{}
 
-	lane    *ledger.Lane // the seats' port fills it, except between gather and Committed
+	lane    *ledger.Lane                // the seats' port fills it, except between gather and Committed
+	leftOut map[chain.Name]chain.Reason // the moves of the lane that the last block did not take
 	pool    *pool.Pool[ticket]
 	refused []pool.Answer[ticket] // by the pool at its door, since the last block
 }
@@ -45,7 +47,7 @@ type ticket struct {
 func newLeader(r *Replica, term uint64) *leader {
 	return &leader{
 		replica: r, term: term, arrivals: make(chan *pending), closed: make(chan struct{}),
-		pool: pool.New[ticket](r.constants),
+		pool: pool.New[ticket](),
 	}
 }
 
@@ -108,7 +110,7 @@ func (l *leader) run(ctx context.Context) error {
 		if err := cmp.Or(err, l.startLane(b)); err != nil {
 			return err
 		}
-		seats.Committed(encoded, l.pool.LeftOut(), lane)
+		seats.Committed(encoded, l.leftOut, lane)
 	}
 }
 
@@ -157,12 +159,27 @@ func (l *leader) admit(p *pending) {
 	p.entries = nil
 }
 
+// pulled puts the lane's moves into a block, and notes those for which pages leave no room.
+func (l *leader) pulled() pool.Seats {
+	l.leftOut = map[chain.Name]chain.Reason{}
+	place := func(entries []chain.Entry) func(*ledger.Draft) {
+		return func(d *ledger.Draft) {
+			for _, e := range entries {
+				if reason := d.Try(e); reason != chain.OK {
+					l.leftOut[chain.NameOf(e.Move)] = reason
+				}
+			}
+		}
+	}
+	pages, disputes := l.lane.Entries()
+	return pool.Seats{Pages: place(pages), Disputes: place(disputes)}
+}
+
 func (l *leader) commitBlock(ctx context.Context) (*chain.Block, error) {
 	r, start := l.replica, time.Now()
 	r.state.mu.Lock()
 	l.pool.Record(r.states.heldByMajority())
-	l.pool.Pull(l.lane.Entries())
-	b, answers := l.pool.Build(r.state.ledger, start.UnixMilli())
+	b, answers := l.pool.Build(r.state.ledger, start.UnixMilli(), l.pulled())
 	r.state.mu.Unlock()
 	data := proposal(b)
 	built := time.Now()

@@ -1,13 +1,24 @@
 // Package replica is one of the ledger's servers: the shell that puts package
 // ledger behind package consensus, on a disk and a socket.
 //
-// A move takes this way:
+// There are two ways in. A seat's claims, splits, proofs and pages take this one:
 //
-//	client -> any replica (public port, signature, screen) -> the leader's pool
-//	       -> a block -> the log -> every replica's ledger and archive -> answer
+//	seat -> the leader's seats' port (package seatport: its key, once)
+//	     -> an offer, a request and a body (package pull) -> the next block's lane
 //
-// The leader builds a block one block time after the last one committed. Every
-// replica, the leader too, executes each committed block afresh.
+// Any other move, and a page from anyone, takes this one:
+//
+//	client -> any replica's public port (node.Port: its host's account)
+//	       -> signature, screen -> forwarded to the leader -> the pool
+//
+// From there on they share their way:
+//
+//	lane and pool -> a block -> the log -> every replica's ledger and archive -> receipt
+//
+// The leader builds a block one block time after the last one committed, or
+// later if it has yet to hear a seat out. So overload can delay a block, but it
+// cannot make a tick that lacks a seat's move. The public's moves get in when
+// there is room. Every replica, the leader too, executes each committed block afresh.
 //
 // Nothing is said that is not committed, and nothing old is passed off as
 // current. A receipt leaves only once the block that decided it has committed.

@@ -34,8 +34,8 @@ func startGame(t *testing.T, size int) *cluster {
 	return c
 }
 
-func (c *cluster) claim(end byte) chain.Claim {
-	return overlay.BlankClaim(c.genesis.Constants, 1, chain.Hash{end})
+func (c *cluster) claim(end chain.Hash) chain.Claim {
+	return overlay.BlankClaim(c.genesis.Constants, 1, end)
 }
 
 // play submits one move by the seats' port, and returns its receipt.
@@ -44,6 +44,21 @@ func (c *cluster) play(s *seat.Client, m chain.Move) chain.Receipt {
 	answer, err := s.Submit(c.ctx, chain.Envelope{Expiry: s.Height() + c.genesis.Constants.MoveLifetime, Moves: []chain.Move{m}})
 	must(c.t, err)
 	return answer.Receipts[0]
+}
+
+// confirmFirst has the first epoch confirmed, with one withdrawal and a given end
+// state, and returns the height at which it was.
+func (c *cluster) confirmFirst(end chain.Hash) uint64 {
+	cl := c.dial()
+	_, err := cl.Deliver(c.ctx, c.sign(1, chain.Withdraw{To: account(1), Amount: 1}))
+	must(c.t, err)
+	claimed := c.play(c.dialSeat(seated), c.claim(end))
+	for b, err := range cl.Follow(c.ctx, claimed.Height) {
+		if must(c.t, err); b.Outcome.Confirmed != nil {
+			return b.Height
+		}
+	}
+	return 0
 }
 
 // holds fails the test unless a block holds a move of a name.
@@ -60,7 +75,7 @@ func (c *cluster) holds(height uint64, name chain.Name) {
 func TestAKeyIsUnbondedUntilItStakes(t *testing.T) {
 	c := startGame(t, 3)
 	const newcomer = 5
-	claim := c.claim(1)
+	claim := c.claim(chain.Hash{1})
 	if _, err := c.dialSeat(newcomer).Submit(c.ctx, c.sign(newcomer, claim)); !errors.Is(err, chain.Unbonded) {
 		t.Fatalf("a key without a seat got %v", err)
 	}
@@ -73,7 +88,7 @@ func TestAKeyIsUnbondedUntilItStakes(t *testing.T) {
 	}
 	c.holds(receipt.Height, chain.NameOf(claim))
 	for want, m := range map[chain.Reason]chain.Move{
-		chain.Duplicate: claim, chain.Unbonded: c.claim(2), chain.Early: chain.PayPage{Epoch: 1, Page: new(chain.Page)},
+		chain.Duplicate: claim, chain.Unbonded: c.claim(chain.Hash{2}), chain.Early: chain.PayPage{Epoch: 1, Page: new(chain.Page)},
 	} {
 		if got := c.play(s, m).Reason; got != want {
 			t.Errorf("got %v, want %v", got, want)
@@ -87,7 +102,7 @@ func TestASeatThatCannotReachTheLeaderIsPassedThrough(t *testing.T) {
 	c.network.SetRule(func(from, to string) bool {
 		return (from != "seat" || to != leader.name) && (to != "seat" || from != leader.name)
 	})
-	claim := c.claim(1)
+	claim := c.claim(chain.Hash{1})
 	receipt := c.play(c.dialSeat(seated), claim)
 	if !receipt.Saved() {
 		t.Fatalf("got %+v", receipt)
@@ -117,7 +132,7 @@ func TestASeatIsSentEveryBlockAcrossLeaders(t *testing.T) {
 
 func TestOnlyASeatCanQueryOnTheSeatsPort(t *testing.T) {
 	c := startGame(t, 1)
-	c.play(c.dialSeat(seated), c.claim(1))
+	c.play(c.dialSeat(seated), c.claim(chain.Hash{1}))
 	dial := func(account int) *client.Client {
 		h, err := seat.NewHTTPClient(secret(account), c.genesis.Authority)
 		must(t, err)

@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/archive"
 	"github.com/kestrel-bridge/kestrel/internal/node"
+	"github.com/kestrel-bridge/kestrel/internal/pool"
 )
 
 // verdict answers each move of an envelope. It is true as of a committed block.
@@ -151,7 +152,7 @@ func (r *Replica) screen(s submission) screening {
 	seen := screening{verdict: verdict{height: l.Height()}}
 	var receipts []chain.Receipt
 	for _, e := range s.entries {
-		reason := l.Screen(e)
+		reason := pool.Screen(l, e)
 		if reason == chain.OK {
 			return seen
 		}

@@ -68,11 +68,12 @@ const (
 	Corrupt  // killed, and a bit is flipped in one of its files
 	Truncate // killed, and one of its files is cut short
 	Rot      // a bit is flipped in one of its files while it runs
+	Starve   // it runs for a sixteenth of the time, in short bursts
 )
 
 var actionWords = []string{
 	"kill", "pause", "cut_off", "mute", "deaf", "isolate_peers", "wipe", "stale", "destroy", "slow_disk",
-	"corrupt", "truncate", "rot",
+	"corrupt", "truncate", "rot", "starve",
 }
 
 func (a Action) String() string { return actionWords[a] }

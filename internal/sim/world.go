@@ -9,8 +9,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/game"
 	"github.com/kestrel-bridge/kestrel/internal/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/instant"
 	"github.com/kestrel-bridge/kestrel/internal/ledger"
-	"github.com/kestrel-bridge/kestrel/internal/pool"
 	"github.com/kestrel-bridge/kestrel/internal/strategy"
 	"github.com/kestrel-bridge/kestrel/internal/trace"
 )
@@ -37,7 +37,7 @@ type world struct {
 	Scenario
 	rng    *rand.Rand
 	ledger *ledger.Ledger
-	pool   *pool.Pool[ticket]
+	pool   *instant.Pool[ticket]
 	salt   uint64
 
 	user     *outbox
@@ -72,7 +72,7 @@ type round struct {
 // Play plays a scenario to its last payout. It writes each block to log, if there is one.
 func Play(s Scenario, log io.Writer) Result {
 	w := &world{
-		Scenario: s, rng: rand.New(rand.NewPCG(s.Seed, ^s.Game)), pool: pool.New[ticket](s.Constants),
+		Scenario: s, rng: rand.New(rand.NewPCG(s.Seed, ^s.Game)), pool: instant.New[ticket](),
 		user: newOutbox(), defender: defender{outbox: newOutbox()}, witness: make([]byte, s.ProofSize),
 	}
 	w.result.Violations = []Violation{}

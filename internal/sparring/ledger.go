@@ -14,9 +14,9 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/game"
 	"github.com/kestrel-bridge/kestrel/internal/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/instant"
 	"github.com/kestrel-bridge/kestrel/internal/judge"
 	"github.com/kestrel-bridge/kestrel/internal/ledger"
-	"github.com/kestrel-bridge/kestrel/internal/pool"
 	"github.com/kestrel-bridge/kestrel/internal/validator"
 )
 
@@ -27,7 +27,7 @@ const inboxPart = 1 << 16
 type Ledger struct {
 	mu      sync.Mutex
 	rules   *ledger.Ledger
-	pool    *pool.Pool[ticket]
+	pool    *instant.Pool[ticket]
 	blocks  []*chain.Block // without their entries and messages
 	inboxes map[uint64][]chain.Message
 	grew    chan struct{} // closed by the next block
@@ -42,7 +42,7 @@ func New(g *genesis.Genesis) (*Ledger, error) {
 		return nil, err
 	}
 	return &Ledger{
-		rules: rules, pool: pool.New[ticket](g.Constants),
+		rules: rules, pool: instant.New[ticket](),
 		inboxes: map[uint64][]chain.Message{}, grew: make(chan struct{}),
 	}, nil
 }
