@@ -27,6 +27,17 @@ So the client does not try to tell.
 The validator is left with one call, `Owe`, which replaces the set of moves on offer. Its flights, their
 recalls and its changes of replica are gone.
 
+**Measured,** with plain bisection, so that a move was due in every block: 2-second blocks, 32 lies over 2^16
+steps, and a fault of 12 s on the leader in mid-dispute. One drill each, all seven at once on one 8-core machine:
+
+| the leader is | left alone | killed | paused | mute | deaf | cut off | cut off from its peers |
+|---|---|---|---|---|---|---|---|
+| ticks that passed without a move on offer | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| longest gap between blocks, s | 2.0 | 3.0 | 3.2 | 3.2 | 4.6 | 2.9 | 3.4 |
+
+No drill's fault cuts a validator from the leader alone, so the way through a follower is tested apart, on real
+processes, in `scenarios/seat_test.go`. We have not timed it.
+
 ## A key without a seat
 
 The replicas turn such a key away. It could follow the public port as a watcher until it has a seat, and be warm
@@ -47,8 +58,22 @@ through a follower, so the tap also opens the inner TLS of a connection that is 
 A move no longer waits in a pool: it is offered for one block, and again for the next. For `recovery_blocks` it counts
 from its first offer only if every block in between was full.
 
+To see that the censor and the liars had lost nothing, we ran the same drills on the commit before and after, with
+plain bisection. Each pair is before, then after:
+
+| | the best lie in each epoch | `recovery_blocks` | game moves |
+|---|---|---|---|
+| `smoke` | 21, 0; 22, 0 | 2; 3 | 795; 795 |
+| `latecomers` | 90, 59; 90, 58 | 79; 79 | 467; 467 |
+| `rotation` | 21, 1, 53, 21, 0, 36 in both | 28; 28 | 765; 765 |
+| `relay` | 0 in all | 3; 3 | 2,759; 2,759 |
+
 ## 199 liars in one process
 
 Each has its own key, so each needs its own connection. They ask for heights in place of blocks, and keep only the
 leader's connection; the attacker follows the blocks once, on the public port. A bad body ends its connection's turn,
 so illegal moves go on a second connection. Otherwise the tactic `illegal` would slow the lies that it accompanies.
+
+At first they waited 1.2 s before they looked for another leader, so that a busy machine would not make them all dial at
+once. That is longer than an election. In `chaos`, where the leader is paused at a close, they then lost the race that
+`before_honest` should give them. They now wait 600 ms.

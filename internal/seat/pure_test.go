@@ -177,6 +177,13 @@ func TestASpareThatIsSlowToConnectIsGivenMoreTime(t *testing.T) {
 	t.Fatal("no spare was given three seconds")
 }
 
+func TestDoesNotJoinAReplicaThatNamesAnotherLeader(t *testing.T) {
+	b := newBench(false)
+	if b.heardStatus(b.links[1], door.Status{Replica: 2, Leader: 1, Term: 1, Leading: true}, b.now) {
+		t.Fatal("it joined")
+	}
+}
+
 func TestOneOfManySeatsKeepsOnlyTheLeader(t *testing.T) {
 	b := newBench(true)
 	if b.pass(time.Minute); len(b.links) != 1 {

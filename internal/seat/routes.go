@@ -117,6 +117,8 @@ func (r *routes) refusedSince(t time.Time) bool {
 
 // heardStatus takes a heartbeat, and reports whether the link should now join.
 func (r *routes) heardStatus(l *link, s door.Status, now time.Time) (join bool) {
+	// A leader that wakes from a pause may learn of its successor before it stops taking joins.
+	s.Leading = s.Leading && (s.Leader == 0 || s.Leader == s.Replica)
 	l.status, r.refused[l.door] = s, time.Time{}
 	if l.joined && s.Head >= l.next && l.behind.IsZero() {
 		l.behind = now
