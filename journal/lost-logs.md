@@ -12,15 +12,19 @@ file of its own, and lasts through any number of restarts. A replica also clears
 Reports carry the flag. The cold exit stays shut while a majority is lost and some log has an entry. The warm exit needs no
 such rule, since it takes a majority that is already open.
 
-- **The first start.** All five are lost, and no log has an entry, so they pass. An entry needs a leader, a leader needs three votes,
-  and a vote is synced after the flag. So a power cut at any point leaves either no entry or three vouched logs.
+- **The first start.** All five are lost, and no log has an entry to lose. Each then sets its flag, and none opens until all five
+  report that they have synced it. That costs nothing, since the cold exit needs all five anyway.
 - **Reports are not simultaneous.** A round can hear "lost" from three replicas that are about to pass, and an entry from the
   fourth. So a refusal is never final, and the next tick asks again.
 - **The operator's word** is `--accept-loss-after N`, where N is the end of the best log, which the gate prints. A plain switch would be left in
   a unit file, and excuse the next loss too. One replica's word counts for all, since with five lost logs three must pass.
 
-What remains: a disk that is old cannot know it, five empty disks look like a first start, and a log that is lost while two other replicas have never yet passed
-their first gate stalls the ledger, though nothing is missing.
+**A wrong guess.** At first each replica simply opened on a chain that had not begun. I saw that three could then commit while two were still behind
+their first gate, so that one bad log made three lost, and judged that too rare to matter. The simulation's usual 100 seeds agreed. With 1,500 at each size it
+stalled in 12 at three replicas and in 28 at five, waiting for an operator although nothing was missing. Hence the wait for all five.
+`TestAPowerCutAtAnyPointOfTheFirstStart` keeps the case.
+
+What remains: a disk that is old cannot know it, and five empty disks look like a first start.
 
 ## Noticing damage
 

@@ -36,6 +36,8 @@ type core struct {
 	// done is the last entry to have been applied.
 	done      Position
 	importing bool
+	// lost is true until the disk holds a log that is vouched for.
+	lost bool
 
 	// Exactly one of gate and raft is set.
 	gate *gate
@@ -131,8 +133,8 @@ func (c *core) stored(n int) {
 		}
 	}
 	c.unstored = slices.Delete(c.unstored, 0, n)
-	if c.gate != nil && c.gate.stage == stageSealing && len(c.unstored) == 0 {
-		c.startRaft()
+	if c.gate != nil && len(c.unstored) == 0 {
+		c.gateStored()
 	}
 }
 
@@ -387,7 +389,7 @@ func (c *core) view() View {
 
 func (c *core) status() Status {
 	s := Status{
-		View: c.view(), ID: c.id, Lost: !c.log.vouched,
+		View: c.view(), ID: c.id, Lost: c.lost,
 		Compacted: c.log.base.Index, Applied: c.done.Index, Committed: c.done.Index, Last: c.log.last().Index,
 	}
 	if s.Open {

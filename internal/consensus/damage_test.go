@@ -35,7 +35,7 @@ func (w *world) bootAll() {
 }
 
 // hideLosses is the gate as it would be if nobody reported a lost log.
-func hideLosses(c *core) { c.log.vouched = true }
+func hideLosses(c *core) { c.lost = false }
 
 // commitOnThree leaves an entry in the logs of 1, 2 and 3 alone, and then loses those logs.
 func (w *world) commitOnThree() {
@@ -122,7 +122,7 @@ func TestAStateOlderThanTheLogCountsAsALostLog(t *testing.T) {
 	}))
 }
 
-// At the first start every log is empty, and a power cut may leave most of them so.
+// At the first start every log is empty, and a power cut may leave most of them so. It may also damage two.
 func TestAPowerCutAtAnyPointOfTheFirstStart(t *testing.T) {
 	for steps := range 250 {
 		for _, slow := range [][]ID{nil, {4, 5}, {3, 4, 5}} {
@@ -136,6 +136,8 @@ func TestAPowerCutAtAnyPointOfTheFirstStart(t *testing.T) {
 					w.pass(1, func(packet) bool { left--; return left >= 0 })
 				}
 				w.outage()
+				w.setLogAside(1)
+				w.setLogAside(2)
 				w.recover()
 			}))
 		}
@@ -156,7 +158,7 @@ func (s *storm) loseLog(r *replica) {
 func (w *world) mostlyLost() bool {
 	lost, begun := 0, false
 	for _, r := range w.replicas {
-		if r.forgetful || !r.passed {
+		if r.forgetful {
 			lost++
 		}
 		begun = begun || r.log.last().Index > 0 || r.archive.Saved().Index > 0

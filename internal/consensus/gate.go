@@ -29,8 +29,11 @@ import (
 // That holds only while those that have forgotten are a minority. A replica
 // cannot know that its disk is old, but it does know that its log is empty or
 // was set aside, and reports so until its gate opens. While a majority report
-// that, the cold exit stays shut, unless no log has ever had an entry or an
-// operator accepts the loss.
+// that, the cold exit stays shut, unless an operator accepts the loss.
+//
+// At the first start every log is empty, and none has an entry to lose. Each
+// replica then vouches for its own, and none opens until all have synced that.
+// So once a log has an entry, a replica that reports a loss has really had one.
 type gate struct {
 	stage stage
 	round uint64
@@ -80,7 +83,7 @@ func (c *core) shutGate() {
 		w.base, w.keep = c.saved, c.saved.Index
 		c.store(w)
 	}
-	c.done = c.saved
+	c.done, c.lost = c.saved, c.lost || !c.log.vouched
 	c.gate = &gate{heardAt: make(map[ID]uint64), patience: electionTicks}
 	c.probeAfresh()
 }
@@ -150,12 +153,39 @@ func (c *core) endRound() {
 		c.nextRound()
 		return
 	}
-	if g.lost = c.lostMajority(best.last); g.lost == nil {
+	g.lost = nil
+	if begun := best.last.Index > 0; begun {
+		if g.lost = c.lostMajority(best.last); g.lost == nil {
+			c.pursue(best)
+			return
+		}
+	} else if !slices.ContainsFunc(c.peers, func(id ID) bool { return g.reports[id].Lost }) {
 		c.pursue(best)
 		return
+	} else if !c.log.vouched {
+		c.vouch(best.term)
 	}
-	// Some may have been on their way through the gate, so the next tick asks again.
+	// Some may be about to stop reporting a loss, so the next tick asks again.
 	g.goal, g.round, g.reports = best, g.round+1, make(map[ID]report)
+}
+
+// vouch stores that the log holds all that it should, in a term in which this replica can cast no second vote.
+func (c *core) vouch(term uint64) {
+	w := c.log.unchanged()
+	w.term, w.vote, w.vouched = max(c.term(), term), c.id, true
+	c.store(w)
+}
+
+// gateStored is called when a replica behind its gate has no write under way.
+func (c *core) gateStored() {
+	wasLost := c.lost
+	c.lost = !c.log.vouched
+	switch {
+	case c.gate.stage == stageSealing:
+		c.startRaft()
+	case c.gate.stage == stageProbing && wasLost && !c.lost:
+		c.nextRound() // the others may have been waiting only for this one
+	}
 }
 
 // lostMajority lists the replicas that have lost their logs, if there are so
@@ -170,9 +200,7 @@ func (c *core) lostMajority(best Position) (lost []ID) {
 		}
 		accepted = accepted || all[id].AcceptLossAfter == best.Index
 	}
-	// At the first start every log is empty. By the time that one has an entry, a
-	// majority has voted, and so has passed the gate and synced that it has.
-	if begun := best.Index > 0; !begun || 2*len(lost) <= len(all) {
+	if 2*len(lost) <= len(all) {
 		return nil
 	}
 	if accepted {
@@ -195,9 +223,7 @@ func (c *core) pursue(to goal) {
 func (c *core) fetchAfter(after Position) {
 	g := c.gate
 	if c.log.holds(g.goal.last) {
-		w := c.log.unchanged()
-		w.term, w.vote, w.vouched = max(c.term(), g.goal.term), c.id, true
-		c.store(w)
+		c.vouch(g.goal.term)
 		g.stage = stageSealing
 		return
 	}
@@ -306,7 +332,7 @@ func (c *core) answerProbe(from ID, p probe) {
 // report counts entries that are still on their way to the disk: a leader
 // sends those, and may hold the prober's old acknowledgement.
 func (c *core) report(p probe) report {
-	return report{Probe: p, Nonce: c.nonce, Term: c.term(), Last: c.log.last(), Lost: !c.log.vouched, AcceptLossAfter: c.acceptLossAfter}
+	return report{Probe: p, Nonce: c.nonce, Term: c.term(), Last: c.log.last(), Lost: c.lost, AcceptLossAfter: c.acceptLossAfter}
 }
 
 // rejoin proposes a peer's Rejoin, once a term. It returns the position once

@@ -22,8 +22,8 @@ func positionOf(e *pb.Entry) Position { return Position{Term: e.GetTerm(), Index
 type memLog struct {
 	term uint64
 	vote ID
-	// vouched says that the gate has opened since the log was last empty or
-	// dropped. Until then the replica reports that it has lost its disk.
+	// vouched says that the gate has found the log complete since it was last
+	// empty or dropped. Until then the replica reports that it has lost its disk.
 	vouched bool
 	// base is the last entry that was compacted away. The state machine has
 	// saved it.

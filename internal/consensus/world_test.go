@@ -42,8 +42,6 @@ type replica struct {
 	simDisk
 	// forgetful says that the disk was lost and the gate has not opened since.
 	forgetful bool
-	// passed says that the gate has opened at some time.
-	passed bool
 	// diskHangs keeps settle from syncing.
 	diskHangs bool
 
@@ -133,7 +131,7 @@ func (w *world) crash(r *replica, landed int) {
 	for _, write := range r.writes[:landed] {
 		r.log.change(write)
 	}
-	*r = replica{id: r.id, simDisk: r.afterCrash(), forgetful: r.forgetful, passed: r.passed}
+	*r = replica{id: r.id, simDisk: r.afterCrash(), forgetful: r.forgetful}
 }
 
 // swapDisk crashes a replica and gives it an older disk.
@@ -159,7 +157,7 @@ func (w *world) step(r *replica, input func(*core)) {
 		return
 	}
 	if gate != nil {
-		r.forgetful, r.passed = false, true
+		r.forgetful = false
 		w.tally[gate.goal.exit+" exits"]++
 	}
 	w.checkLog(r)

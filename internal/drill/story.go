@@ -135,7 +135,7 @@ func (d *director) scene() string {
 		}
 	}
 	if len(d.disputes) == d.Epochs {
-		return "every epoch is paid; waiting for the faults to end, and for any load that did not fit"
+		return "every epoch is paid; waiting for faults to end, disks to be mended, and any load that did not fit"
 	}
 	sent := d.load.Progress()
 	return fmt.Sprintf("users %s %s of %s saved", bar(uint64(sent.Saved+sent.Refused), uint64(sent.Planned)),

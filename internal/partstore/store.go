@@ -71,7 +71,7 @@ type Store struct {
 // Open checks every file in a directory, which it makes if need be. The store
 // takes and deletes nothing until Keep has told it what the ledger wants.
 func Open(fs vfs.FS, dir string, log *slog.Logger) (*Store, error) {
-	s := &Store{files: files{fs, dir}, log: log, held: map[parts.ID]bool{}, lists: map[merkle.Hash][]parts.ID{}}
+	s := &Store{files: files{storage.Forgiving{FS: fs}, dir}, log: log, held: map[parts.ID]bool{}, lists: map[merkle.Hash][]parts.ID{}}
 	if err := s.files.create(); err != nil {
 		return nil, fmt.Errorf("making the directory for states: %w", err)
 	}

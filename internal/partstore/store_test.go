@@ -159,6 +159,16 @@ func TestFindsEveryKindOfDamageAndTakesThePartAgain(t *testing.T) {
 	}
 }
 
+func TestTakesThePartsAgainIfItsDirectoryIsDeleted(t *testing.T) {
+	state, disk := partstoretest.Noise(1, 2), vfs.NewMem()
+	s := partstoretest.Open(t, disk)
+	s.Keep(recorded(state))
+	must(t, disk.RemoveAll(partstoretest.Dir))
+	if partstoretest.Fill(t, s, state); !s.Whole() {
+		t.Errorf("it lacks %v", s.Lacking(true))
+	}
+}
+
 func TestSaysSoAndChangesNothingIfAFileIsOfALaterRelease(t *testing.T) {
 	disk := vfs.NewMem()
 	partstoretest.Open(t, disk)

@@ -251,6 +251,18 @@ func TestAWipedReplicaServesBeforeItHasTheOldBlocks(t *testing.T) {
 	}
 }
 
+// No state is recorded here, so only the blocks can be what it lacks.
+func TestAReplicaCountsAsALostDiskWhileItLacksABlock(t *testing.T) {
+	c := startCluster(t, 1, testConstants())
+	m := c.members[0]
+	c.blocks(c.dial(), 2)
+	if disk := c.diskOf(m); disk.Lost {
+		t.Errorf("with a whole disk it says %v", disk)
+	}
+	must(t, m.disk.RemoveAll("/data/archive/blocks"))
+	c.await("it to say so", func() bool { return c.diskOf(m).GetLost() })
+}
+
 func TestAWipedReplicaDoesNotDependOnADamagedLeader(t *testing.T) {
 	c := startAged(t, 5)
 	leader, followers := c.roles()
