@@ -82,3 +82,10 @@ it is mended. `TestEveryKindOfFileDamagedInTurnNeedsNoOperator` does the like to
 real processes in a little over four minutes. In its first run the checker judged 27,410 answers about withdrawals, 16,367 of them about one more than 200 blocks old,
 and found none wrong. The replicas logged 79 findings for their 104 damaged files. The rest are presumed to have hit bytes that nothing reads, or
 files that were replaced first. All five archives passed the audit.
+
+The drill's `rot` only flips bits. So one run of the same load had 103 files and whole directories cut short or deleted under running replicas, by a
+script, one every two seconds. Every promise held, and the audit passed. It did show that the store of states could not
+write once its directory was gone, which is now mended.
+
+Thirty-three rules of the archive, the log and the gate were broken by hand, one at a time. The tests missed six, among them
+a payout that is looked for in too few blocks. Each of those now has a test that fails without it.
