@@ -184,3 +184,12 @@ func TestASnapshotWhosePublishedSpansDoNotFoldIsRefused(t *testing.T) {
 		t.Fatal("it was taken")
 	}
 }
+
+// A seal is hashed with the leaf before it, where two steps would be packed. So
+// the halves of a node depend on where it starts.
+func TestPublishedLeavesThatSpanTwoFramesAreBisectedInTheirPlaces(t *testing.T) {
+	g, truth, lie := table{t, New(1, chain.Hash{}, 7, window)}, make(story, 128), make(story, 128)
+	lie[63] = 9
+	g.block(truth.claimOf(7), lie.claimOf(7))
+	g.due(truth, truth.node(63, 0))
+}
