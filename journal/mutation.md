@@ -24,12 +24,17 @@ had to become a command.
 
 ## What it found
 
-The judge, its formats and its trees were run as they stood, after the reviewer's 18 tests had been added. For `chain` and
+The game, the judge, its formats and its trees were run as they stood, after the reviewer's 18 tests had been added. For `chain` and
 the ledger the tests below were written first, from reading the code, so their first column is after that work.
 
 | package | edits that compile | survived the first run | survive now, all explained |
 |---|---|---|---|
-TABLE
+| judge | 1,000 | 67 | 48 |
+| trace | 725 | 88 | 24 |
+| merkle | 269 | 35 | 4 |
+| ledger, without the leader's lane | 1,421 | 66 | 35 |
+| chain | about 1,350 | 134 | 49, and the edits of three functions that size buffers |
+| game | 977 | 138 | 45 |
 
 The ones that mattered:
 
@@ -55,7 +60,7 @@ considered and left out: every change of the rules would have had to be made thr
 Writing that test showed that the *model* was wrong. It charged an unstake's fee before returning the stake, where the
 ledger lets a validator with an empty account leave, so a sound run could have been called broken.
 
-**Two wrong guesses.** The first version of that test passed while paying 51 withdrawals in 3,600 blocks: three rival
-claims that nobody split never ended a game. It now fails if the games do not get far enough. And eight edits to the start
+**Two wrong guesses.** The first version of that test found no difference while it paid only 51 withdrawals in 3,600
+blocks: three rival claims that nobody split never ended a game. It fails if the games do not get far enough. And eight edits to the start
 of a claim's last span were first explained as harmless, since spans start on frames. On a trace of 2^10 or 2^11 leaves
 that span is half a frame, and four of them refuse every claim. Writing the reason down is what showed it to be false.

@@ -192,4 +192,9 @@ func TestPublishedLeavesThatSpanTwoFramesAreBisectedInTheirPlaces(t *testing.T) 
 	lie[63] = 9
 	g.block(truth.claimOf(7), lie.claimOf(7))
 	g.due(truth, truth.node(63, 0))
+	for _, frame := range []chain.Node{truth.node(0, 6), truth.node(64, 6)} {
+		if _, ok := g.Info(frame); !ok {
+			t.Errorf("the frame from leaf %d has another span", frame.Start)
+		}
+	}
 }
