@@ -51,6 +51,7 @@ type Client struct {
 type replica struct {
 	addr string
 	api.LedgerClient
+	received *progress
 }
 
 // link is how nodes are reached.
@@ -117,9 +118,10 @@ func Dial(addrs []string, options ...Option) (*Client, error) {
 		if _, err := url.Parse(c.url(addr)); err != nil {
 			return nil, err
 		}
-		rpc := api.NewLedgerClient(c.http, c.url(addr),
+		received := &progress{http: c.http}
+		rpc := api.NewLedgerClient(received, c.url(addr),
 			connect.WithReadMaxBytes(maxAnswer), connect.WithAcceptCompression("gzip", nil, nil))
-		c.replicas = append(c.replicas, replica{addr, rpc})
+		c.replicas = append(c.replicas, replica{addr, rpc, received})
 	}
 	c.visit = newVisit(0)
 	return c, nil

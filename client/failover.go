@@ -15,7 +15,8 @@ import (
 
 // A call may rightly take many blocks, so no timeout can tell a silent replica
 // from a busy one. Instead, while calls are waiting, one goroutine asks the
-// replica how it is, and ends them all if it does not say that it is serving.
+// replica how it is, and ends them all if it does not say that it is serving,
+// unless their answers are arriving meanwhile.
 
 const (
 	leastPatience = 400 * time.Millisecond
@@ -114,8 +115,12 @@ func (c *Client) watch(v *visit) {
 func (c *Client) probe(v *visit) error {
 	ctx, cancel := context.WithTimeout(v.ctx, c.patience())
 	defer cancel()
-	status, err := c.replicas[v.replica].Replica(ctx, &api.ReplicaRequest{})
+	r := c.replicas[v.replica]
+	before := r.received.bytes.Load()
+	status, err := r.Replica(ctx, &api.ReplicaRequest{})
 	switch {
+	case connect.CodeOf(err) == connect.CodeDeadlineExceeded && r.received.bytes.Load() > before:
+		return nil // it is sending, so the probe may only have waited its turn
 	case connect.CodeOf(err) == connect.CodeDeadlineExceeded:
 		return errSilent
 	case err != nil:
