@@ -184,3 +184,17 @@ func TestASnapshotWhosePublishedSpansDoNotFoldIsRefused(t *testing.T) {
 		t.Fatal("it was taken")
 	}
 }
+
+// A seal is hashed with the leaf before it, where two steps would be packed. So
+// the halves of a node depend on where it starts.
+func TestPublishedLeavesThatSpanTwoFramesAreBisectedInTheirPlaces(t *testing.T) {
+	g, truth, lie := table{t, New(1, chain.Hash{}, 7, window)}, make(story, 128), make(story, 128)
+	lie[63] = 9
+	g.block(truth.claimOf(7), lie.claimOf(7))
+	g.due(truth, truth.node(63, 0))
+	for _, frame := range []chain.Node{truth.node(0, 6), truth.node(64, 6)} {
+		if _, ok := g.Info(frame); !ok {
+			t.Errorf("the frame from leaf %d has another span", frame.Start)
+		}
+	}
+}

@@ -34,15 +34,23 @@ func (l *Ledger) canPay(epoch uint64, number uint32) chain.Reason {
 	return chain.OK
 }
 
-func (d *Draft) payPage(m chain.PayPage) chain.Reason {
-	l := d.l
+// CheckPage says whether a page is unpaid, and proves its records against the confirmed state.
+func (l *Ledger) CheckPage(m chain.PayPage) chain.Reason {
 	if reason := l.canPay(m.Epoch, m.Number); reason != chain.OK {
 		return reason
 	}
-	e, _ := l.Epoch(m.Epoch)
-	if trace.SealWithPage(m.Number, m.Page, &m.Path) != e.End {
+	if e, _ := l.Epoch(m.Epoch); trace.SealWithPage(m.Number, m.Page, &m.Path) != e.End {
 		return chain.BadProof
 	}
+	return chain.OK
+}
+
+func (d *Draft) payPage(m chain.PayPage) chain.Reason {
+	l := d.l
+	if reason := l.CheckPage(m); reason != chain.OK {
+		return reason
+	}
+	e, _ := l.Epoch(m.Epoch)
 	payouts, escrow := l.payouts(e, m), l.totals.Escrow
 	for _, p := range payouts {
 		if !p.Paid() {

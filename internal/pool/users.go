@@ -16,9 +16,6 @@ const (
 	maxBids  = 1 << 16
 	maxCalls = 1 << 14
 	maxFree  = 1 << 18
-
-	// maxTickets is how many copies of one move may wait for its answer.
-	maxTickets = 16
 )
 
 // userLane holds the users' moves. Taking turns is no defence when an account

@@ -7,8 +7,8 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/instant"
 	"github.com/kestrel-bridge/kestrel/internal/ledger"
-	"github.com/kestrel-bridge/kestrel/internal/pool"
 )
 
 // The sizes of the lane's queues.
@@ -37,7 +37,7 @@ func newMarket(t *testing.T, c chain.Constants, paupers int) market {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return market{&bench{T: t, ledger: l, pool: pool.New[string](c)}}
+	return market{&bench{T: t, ledger: l, pool: instant.New[string]()}}
 }
 
 func withSlots(n uint64) chain.Constants {
