@@ -61,6 +61,7 @@ func (n *Lane) start(l *Ledger, g *game.Game) error {
 	*n = Lane{copy: *l}
 	c := &n.copy
 	c.game, c.seats, c.claims, c.epochs = g, maps.Clone(l.seats), slices.Clone(l.claims), slices.Clone(l.epochs)
+	c.market = newMarket() // a page closes its offers, and here it does not matter who is paid
 	for i := range c.epochs {
 		c.epochs[i].paid = slices.Clone(c.epochs[i].paid)
 		n.unpaid += int(c.epochs[i].PagesLeft)
