@@ -6,7 +6,8 @@
 // Four witnesses each read the committed blocks:
 //
 //   - the ledger model replays every entry, and must reach each block's
-//     outcome (model.go; game.go and spans.go for the graph and its timers);
+//     outcome (model.go; game.go and spans.go for the graph and its timers;
+//     users.go and market.go for fees, admission and sales);
 //   - the audit keeps Kestrel's balances, and matches every payout with the
 //     request that it settles (audit.go);
 //   - the machine re-executes each epoch, to find the true claim (truth.go);

@@ -14,15 +14,18 @@ type model struct {
 	chain.Constants
 	program trace.Program
 	honest  map[chain.Key]bool
+	supply  uint64 // all the money
 
 	// Of the block being replayed.
-	height, blockSteps uint64
-	used               room
-	outcome            chain.Outcome
+	height, callSteps uint64
+	used              room
+	outcome           chain.Outcome
 
 	accounts map[chain.Key]chain.Account
 	balances []uint64
 	seats    map[chain.Key]*seat
+	offers   map[withdrawalID]*offer
+	headers  []chain.Hash // of the blocks so far, which the caller adds
 
 	open      inbox
 	state     chain.Hash // the last confirmed
@@ -42,7 +45,7 @@ type inbox struct {
 	epoch, opened uint64
 	chunks        []chain.Hash
 	withdrawals   uint32
-	withdrawers   map[chain.Key]bool
+	withdrawers   map[chain.Key]bool // who have had their free withdrawal
 	steps         uint64
 }
 
@@ -56,15 +59,18 @@ func newModel(g *genesis.Genesis, honest map[chain.Key]bool) *model {
 	m := &model{
 		Constants: g.Constants, program: g.Program, honest: honest, state: g.Start,
 		accounts: make(map[chain.Key]chain.Account, len(g.Accounts)), seats: map[chain.Key]*seat{},
-		open: inbox{epoch: 1, opened: 1, withdrawers: map[chain.Key]bool{}},
+		offers: map[withdrawalID]*offer{},
+		open:   inbox{epoch: 1, opened: 1, withdrawers: map[chain.Key]bool{}},
 	}
 	for i, a := range g.Accounts {
 		m.accounts[a.Key] = chain.Account(i)
 		m.balances = append(m.balances, a.Ledger)
 		m.outcome.Escrow += a.Kestrel
+		m.supply += a.Ledger + a.Kestrel
 	}
 	for _, s := range g.Seats {
 		m.seats[g.Accounts[s.Account].Key] = &seat{stake: s.Stake}
+		m.supply += s.Stake
 	}
 	return m
 }
@@ -82,7 +88,7 @@ func (m *model) step(entries []chain.Entry, refuse func(chain.Entry, *breach)) c
 }
 
 func (m *model) beginBlock() {
-	m.height, m.blockSteps, m.used = m.height+1, 0, room{}
+	m.height, m.callSteps, m.used = m.height+1, 0, room{}
 	m.outcome = chain.Outcome{
 		Epoch: m.open.epoch, FirstMessage: uint32(len(m.open.chunks)), FirstWithdrawal: m.open.withdrawals,
 		Escrow: m.outcome.Escrow, Fees: m.outcome.Fees, Burnt: m.outcome.Burnt,
@@ -137,6 +143,8 @@ func (m *model) apply(e chain.Entry) *breach {
 		return broke(IllegalMove, "its expiry, %d, is too far ahead", e.Expiry)
 	case chain.Size(e.Move) > largestProof, chain.Size(e.Move) > largestOther && e.Move.Kind() != chain.KindProve:
 		return broke(IllegalMove, "it takes %d bytes", chain.Size(e.Move))
+	case e.Tip > 0 && e.Move.Kind().Game():
+		return broke(IllegalMove, "it is a game move with a tip")
 	}
 	switch move := e.Move.(type) {
 	case chain.Claim:
@@ -154,7 +162,7 @@ func (m *model) apply(e chain.Entry) *breach {
 	case chain.PayPage:
 		return m.payPage(move)
 	}
-	return m.userMove(e.Sender, e.Move)
+	return m.userMove(e)
 }
 
 func (m *model) mayPlay(sender chain.Key, epoch uint64) *breach {
@@ -244,7 +252,7 @@ func (m *model) payPage(move chain.PayPage) *breach {
 	escrow := m.outcome.Escrow
 	for i := range min(abi.PageRecords, out.withdrawals-uint32(first)) {
 		p := chain.Payout{Epoch: move.Epoch, Number: uint32(first) + i, Record: chain.RecordAt(move.Page, int(i))}
-		p.Payee = p.To
+		p.Payee = m.payee(p)
 		switch {
 		case p.Status != abi.Accepted:
 		case int(p.To) >= len(m.balances):
@@ -258,7 +266,7 @@ func (m *model) payPage(move chain.PayPage) *breach {
 	}
 	for _, p := range payouts {
 		if p.Status == abi.Accepted {
-			m.balances[p.To] += p.Amount
+			m.balances[p.Payee] += p.Amount
 		}
 	}
 	m.outcome.Escrow, m.outcome.Payouts = escrow, append(m.outcome.Payouts, payouts...)

@@ -36,6 +36,7 @@ func (c *checker) replay() []*game {
 			c.compareOutcomes(b.Height, &b.Outcome, &want)
 			break
 		}
+		m.headers = append(m.headers, b.Hash())
 		c.checkBalances(m, reads[b.Height])
 	}
 	return m.games
@@ -69,6 +70,8 @@ func (c *checker) compareOutcomes(height uint64, got, want *chain.Outcome) {
 	compare(Conservation, "the sum of the fees", got.Fees, want.Fees)
 	compare(Conservation, "the sum of the burnt bonds", got.Burnt, want.Burnt)
 	compareLists(c, height, "message", got.Messages, want.Messages)
+	compareLists(c, height, "offer", got.Offers, want.Offers)
+	compareLists(c, height, "sale", got.Sales, want.Sales)
 	compareLists(c, height, "payout", got.Payouts, want.Payouts)
 	compareLists(c, height, "claim", got.Game.Claims, want.Game.Claims)
 	compareLists(c, height, "bisection", got.Game.Bisections, want.Game.Bisections)

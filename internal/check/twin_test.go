@@ -50,10 +50,11 @@ func TestTheModelAndTheLedgerPlayTheSameGames(t *testing.T) {
 
 type twins struct {
 	*stage
-	ledger  *ledger.Ledger
-	lane    *ledger.Lane
-	random  *rand.Rand
-	applied map[chain.MoveID]bool
+	ledger   *ledger.Ledger
+	lane     *ledger.Lane
+	random   *rand.Rand
+	applied  map[chain.MoveID]bool
+	lastFree map[chain.Key]uint64 // the epoch of each account's last free withdrawal, or else of its opening
 
 	truth   *history.History
 	players []spans  // the truth, and lies that build on it or on one another
@@ -61,7 +62,7 @@ type twins struct {
 }
 
 func newTwins(s *stage, seed uint64) *twins {
-	w := &twins{stage: s, random: rand.New(rand.NewPCG(seed, 0)), applied: map[chain.MoveID]bool{}}
+	w := &twins{stage: s, random: rand.New(rand.NewPCG(seed, 0)), applied: map[chain.MoveID]bool{}, lastFree: map[chain.Key]uint64{}}
 	w.ledger, w.model = w.newLedger(), newModel(s.Genesis, nil)
 	w.lane = w.newLane()
 	return w
@@ -129,6 +130,7 @@ func (w *twins) offer(entries []chain.Entry) *chain.Outcome {
 		d.Record(epoch)
 		m.record(epoch)
 	}
+	known := len(m.balances)
 	m.beginBlock()
 	for _, e := range entries {
 		reason, before := d.Try(e), m.used
@@ -143,8 +145,14 @@ func (w *twins) offer(entries []chain.Entry) *chain.Outcome {
 			w.applied[e.ID(w.ledger.ID())] = true
 		}
 	}
+	for key, index := range m.accounts {
+		if m.open.withdrawers[key] || int(index) >= known {
+			w.lastFree[key] = m.open.epoch
+		}
+	}
 	b, want := d.Finish(0), m.endBlock()
 	must(w.t, w.ledger.Apply(b))
+	m.headers = append(m.headers, b.Hash())
 	must(w.t, w.lane.Advance(w.ledger, b))
 	if playing != nil && playing.mayList(b.Outcome.Game.Bisections, want.Game.Bisections) {
 		want.Game.Bisections = b.Outcome.Game.Bisections
@@ -237,7 +245,7 @@ func (w *twins) compareMoney() {
 		w.t.Fatalf("after block %d the ledger has %d accounts and the seats %+v", m.height, w.ledger.Accounts(), w.ledger.Seats())
 	}
 	for key, index := range m.accounts {
-		want := ledger.Account{Index: index, Key: key, Balance: m.balances[index], Withdrew: m.open.withdrawers[key]}
+		want := ledger.Account{Index: index, Key: key, Balance: m.balances[index], Withdrew: m.open.withdrawers[key], LastFree: w.lastFree[key]}
 		if got, ok := w.ledger.Account(key); !ok || got != want {
 			w.t.Fatalf("after block %d the ledger has %+v, and the model %+v", m.height, got, want)
 		}
@@ -274,7 +282,7 @@ func (w *twins) compareNodes() {
 // what is allowed, over several epochs. The claims are made up, and so are their
 // outboxes, which hold whatever a broken guest or a confirmed lie might write.
 func TestTheModelAndTheLedgerKeepTheSameBooks(t *testing.T) {
-	payouts := 0
+	payouts, sales, toBuyers := 0, 0, 0
 	for seed := range uint64(48) {
 		s := newStage(t)
 		c := &s.Genesis.Constants
@@ -288,7 +296,7 @@ func TestTheModelAndTheLedgerKeepTheSameBooks(t *testing.T) {
 		var entries []chain.Entry
 		for range 150 {
 			entries = entries[:min(len(entries), 2)] // these are sent again
-			for range w.random.IntN(16) {
+			for range w.random.IntN(20) {
 				entries = append(entries, w.drawEntry(outboxes))
 			}
 			if g := w.ledger.Game(); g != nil && w.random.IntN(2) == 0 { // one player splits, so that games end
@@ -297,14 +305,20 @@ func TestTheModelAndTheLedgerKeepTheSameBooks(t *testing.T) {
 				}
 			}
 			for range 60 * (w.random.IntN(8) / 7) { // now and then, enough for a second page
-				entries = append(entries, w.entry(key(w.random.IntN(people)), chain.Withdraw{To: key(bob), Amount: 1}))
+				entries = append(entries, w.entry(key(w.random.IntN(people)), w.drawWithdrawal()))
 			}
 			w.random.Shuffle(len(entries), func(i, j int) { entries[i], entries[j] = entries[j], entries[i] })
-			payouts += len(w.offer(entries).Payouts)
+			o := w.offer(entries)
+			payouts, sales = payouts+len(o.Payouts), sales+len(o.Sales)
+			for _, p := range o.Payouts {
+				if p.Payee != p.To {
+					toBuyers++
+				}
+			}
 		}
 	}
-	if payouts < 2000 {
-		t.Fatalf("there were only %d payouts", payouts)
+	if payouts < 2000 || sales < 500 || toBuyers < 50 {
+		t.Fatalf("there were only %d payouts, %d sales and %d payouts to buyers", payouts, sales, toBuyers)
 	}
 }
 
@@ -320,6 +334,9 @@ func (w *twins) drawOutbox() (o madeUpOutbox) {
 	var records []byte
 	for range 2 * abi.PageRecords {
 		r := chain.Record{Status: pick[uint32](w, abi.Accepted, abi.Accepted, abi.Overdraft, 0), To: chain.Account(w.random.IntN(20)), Amount: w.random.Uint64N(4)}
+		if w.random.IntN(2) == 0 { // these are what most withdrawals ask for
+			r.To, r.Amount = bob, 3
+		}
 		if w.random.IntN(100) == 0 {
 			r.Amount = pick[uint64](w, 3000, math.MaxUint64)
 		}
@@ -364,12 +381,39 @@ func (w *twins) drawEntry(outboxes []madeUpOutbox) chain.Entry {
 	}
 	amount := w.near(1, 1, 7, 150, 150, m.Bond, m.Bond, spare, spare-m.AccountFee)
 	reserved := (max(m.scheduledClose(), m.height+1) - m.height) * m.BlockReserve()
-	allowance := w.near(abi.BasicAllowance, 1<<20, m.BlockSteps, m.EpochSteps()-m.open.steps-reserved, m.EpochSteps()-m.BlockReserve())
+	allowance := w.near(abi.BasicAllowance, 1<<20, m.BlockSteps, m.EpochSteps()-m.open.steps-reserved, m.EpochSteps()-m.BlockReserve(),
+		m.ReleasedSteps(m.height+2-m.open.opened)-m.open.steps)
 	o := pick(w, outboxes...)
 	claim, page := o.claim, pick(w, o.pages[:]...)
 	claim.Epoch, page.Epoch = w.near(m.confirmed+1), w.near(m.confirmed, m.confirmed-1)
-	return w.entry(sender, pick[chain.Move](w,
+	withdrawal := chain.Withdraw{To: to, Amount: amount, Offer: w.near(0, 1, amount-1)}
+	e := w.entry(sender, pick[chain.Move](w,
 		chain.Pay{To: to, Amount: amount}, chain.Stake{Amount: amount}, chain.Unstake{Amount: w.near(1, free, free-m.Bond, 1)},
-		chain.Deposit{To: to, Amount: w.near(1, 7)}, chain.Transfer{To: to, Amount: amount}, chain.Withdraw{To: to, Amount: amount},
+		chain.Deposit{To: to, Amount: w.near(1, 7)}, chain.Transfer{To: to, Amount: amount}, withdrawal, w.drawWithdrawal(), w.drawBuy(), w.drawBuy(),
 		chain.Call{Allowance: uint32(allowance), Argument: amount, Seed: w.salt}, claim, claim, page, page, page))
+	if w.random.IntN(4) == 0 {
+		e.Tip = w.near(1, 1, 5, spare, spare-amount, math.MaxUint64)
+	}
+	return e
+}
+
+// drawWithdrawal often agrees with the record that a made-up outbox has for it.
+func (w *twins) drawWithdrawal() chain.Withdraw {
+	return chain.Withdraw{To: key(bob), Amount: pick[uint64](w, 3, 3, 3, 2), Offer: w.random.Uint64N(2)}
+}
+
+func (w *twins) drawBuy() chain.Buy {
+	m := w.model
+	buy := chain.Buy{Height: w.near(m.height, m.height, m.height-1, m.height+1-offerBlocks), Epoch: w.near(m.open.epoch, m.open.epoch, m.confirmed)}
+	if named := w.near(buy.Height, buy.Height) - 1; named < m.height {
+		buy.Block = m.headers[named]
+	}
+	count := uint64(m.open.withdrawals)
+	if buy.Epoch-1 < uint64(len(m.outboxes)) {
+		count = uint64(m.outboxes[buy.Epoch-1].withdrawals)
+	}
+	for range w.near(1, 1, 4, 4, 4, chain.MaxBuy) {
+		buy.Numbers = append(buy.Numbers, uint32(w.random.Uint64N(count+2)))
+	}
+	return buy
 }

@@ -6,30 +6,32 @@ import (
 )
 
 // userMove applies a move of the users' lane.
-func (m *model) userMove(sender chain.Key, move chain.Move) *breach {
-	from, ok := m.accounts[sender]
-	if !ok {
+func (m *model) userMove(e chain.Entry) *breach {
+	from, ok := m.accounts[e.Sender]
+	switch {
+	case !ok:
 		return broke(IllegalMove, "its sender has no account")
+	case e.Tip > m.supply: // and a sum of fees might wrap
+		return broke(IllegalMove, "its tip of %d is more than all the money there is", e.Tip)
 	}
-	switch move := move.(type) {
+	fee := m.MoveFee + e.Tip
+	switch move := e.Move.(type) {
 	case chain.Pay:
-		return m.pay(from, move)
+		return m.pay(from, move, fee)
 	case chain.Stake:
-		return m.stake(sender, move.Amount)
+		return m.stake(e.Sender, move.Amount, fee)
 	case chain.Unstake:
-		return m.unstake(sender, move.Amount)
+		return m.unstake(e.Sender, move.Amount, fee)
 	case chain.Deposit:
-		return m.send(sender, abi.Deposit, move.To, move.Amount)
+		return m.send(abi.Deposit, from, move.To, move.Amount, fee)
 	case chain.Transfer:
-		return m.send(sender, abi.Transfer, move.To, move.Amount)
+		return m.send(abi.Transfer, from, move.To, move.Amount, fee)
 	case chain.Withdraw:
-		return m.send(sender, abi.Withdraw, move.To, move.Amount)
+		return m.withdraw(e.Sender, move, e.Tip)
 	case chain.Call:
-		if move.Allowance < abi.BasicAllowance {
-			return broke(IllegalMove, "its allowance is only %d", move.Allowance)
-		}
-		message := chain.Message{Kind: abi.Call, Allowance: move.Allowance, From: from, To: from, Amount: move.Argument, Seed: move.Seed}
-		return m.admit(message, m.MoveFee*((uint64(move.Allowance)+1<<20-1)>>20), 0)
+		return m.call(from, move, e.Tip)
+	case chain.Buy:
+		return m.buy(from, move, fee)
 	}
 	return broke(IllegalMove, "the checker does not know its kind")
 }
@@ -46,9 +48,8 @@ func (m *model) charge(from chain.Account, fee, amount uint64) *breach {
 
 var noAmount = broke(IllegalMove, "its amount is 0")
 
-func (m *model) pay(from chain.Account, move chain.Pay) *breach {
+func (m *model) pay(from chain.Account, move chain.Pay, fee uint64) *breach {
 	to, exists := m.accounts[move.To]
-	fee := m.MoveFee
 	if !exists {
 		to, fee = chain.Account(len(m.balances)), fee+m.AccountFee
 	}
@@ -68,7 +69,7 @@ func (m *model) pay(from chain.Account, move chain.Pay) *breach {
 	return nil
 }
 
-func (m *model) stake(sender chain.Key, amount uint64) *breach {
+func (m *model) stake(sender chain.Key, amount, fee uint64) *breach {
 	seated := m.seats[sender] != nil
 	switch {
 	case amount == 0:
@@ -78,7 +79,7 @@ func (m *model) stake(sender chain.Key, amount uint64) *breach {
 	case !seated && uint64(len(m.seats)) == m.Seats:
 		return broke(Overfull, "all %d seats are taken", m.Seats)
 	}
-	if b := m.charge(m.accounts[sender], m.MoveFee, amount); b != nil {
+	if b := m.charge(m.accounts[sender], fee, amount); b != nil {
 		return b
 	}
 	if !seated {
@@ -88,7 +89,7 @@ func (m *model) stake(sender chain.Key, amount uint64) *breach {
 	return nil
 }
 
-func (m *model) unstake(sender chain.Key, amount uint64) *breach {
+func (m *model) unstake(sender chain.Key, amount, fee uint64) *breach {
 	s := m.seats[sender]
 	switch {
 	case amount == 0:
@@ -97,17 +98,17 @@ func (m *model) unstake(sender chain.Key, amount uint64) *breach {
 		return broke(UnbondedMove, "its sender has no seat")
 	case amount > s.stake-s.claims*m.Bond:
 		return broke(UnbondedMove, "it takes %d from a stake of %d, of which %d is locked", amount, s.stake, s.claims*m.Bond)
-	case m.balances[m.accounts[sender]]+amount < m.MoveFee:
+	case m.balances[m.accounts[sender]]+amount < fee:
 		return broke(IllegalMove, "its sender's balance and the %d that it takes do not cover the fee", amount)
 	}
 	s.stake -= amount
 	m.balances[m.accounts[sender]] += amount
 	m.vacateIfShort(sender)
-	return m.charge(m.accounts[sender], m.MoveFee, 0)
+	return m.charge(m.accounts[sender], fee, 0)
 }
 
 // send admits a deposit, a transfer or a withdrawal.
-func (m *model) send(sender chain.Key, kind uint32, recipient chain.Key, amount uint64) *breach {
+func (m *model) send(kind uint32, from chain.Account, recipient chain.Key, amount, fee uint64) *breach {
 	to, ok := m.accounts[recipient]
 	switch {
 	case amount == 0:
@@ -115,21 +116,51 @@ func (m *model) send(sender chain.Key, kind uint32, recipient chain.Key, amount 
 	case !ok:
 		return broke(IllegalMove, "its recipient has no account")
 	}
-	message := chain.Message{Kind: kind, Allowance: abi.BasicAllowance, From: m.accounts[sender], To: to, Amount: amount}
-	fee, escrowed := m.MoveFee, uint64(0)
-	switch {
-	case kind == abi.Deposit:
+	var escrowed uint64
+	if kind == abi.Deposit {
 		escrowed = amount
-	case kind == abi.Withdraw && !m.open.withdrawers[sender]:
+	}
+	return m.admit(chain.Message{Kind: kind, Allowance: abi.BasicAllowance, From: from, To: to, Amount: amount}, fee, escrowed)
+}
+
+// withdraw charges nothing for a sender's first withdrawal of the epoch that has no tip.
+func (m *model) withdraw(sender chain.Key, move chain.Withdraw, tip uint64) *breach {
+	if move.Offer > 0 && move.Offer >= move.Amount {
+		return broke(IllegalMove, "it offers %d of %d", move.Offer, move.Amount)
+	}
+	fee, free := m.MoveFee+tip, tip == 0 && !m.open.withdrawers[sender]
+	if free {
 		fee = 0
 	}
-	if b := m.admit(message, fee, escrowed); b != nil {
+	if b := m.send(abi.Withdraw, m.accounts[sender], move.To, move.Amount, fee); b != nil {
 		return b
 	}
-	if kind == abi.Withdraw {
-		m.open.withdrawals++
+	if free {
 		m.open.withdrawers[sender] = true
 	}
+	if move.Offer > 0 {
+		m.putUpForSale(m.open.withdrawals, move)
+	}
+	m.open.withdrawals++
+	return nil
+}
+
+// call admits a call if the block has room for it, and its steps have been released.
+func (m *model) call(from chain.Account, move chain.Call, tip uint64) *breach {
+	allowance, age := uint64(move.Allowance), min(m.height-m.open.opened+1, m.EpochBlocks)
+	switch {
+	case allowance < abi.BasicAllowance:
+		return broke(IllegalMove, "its allowance is only %d", allowance)
+	case m.callSteps+allowance > m.BlockSteps:
+		return broke(Overfull, "it brings the steps of the block's calls to %d", m.callSteps+allowance)
+	case (m.open.steps+allowance)*m.EpochBlocks > age*m.EpochSteps():
+		return broke(Overfull, "it brings the epoch's steps to %d after only %d of its blocks", m.open.steps+allowance, age)
+	}
+	message := chain.Message{Kind: abi.Call, Allowance: move.Allowance, From: from, To: from, Amount: move.Argument, Seed: move.Seed}
+	if b := m.admit(message, m.MoveFee*((allowance+1<<20-1)>>20)+tip, 0); b != nil {
+		return b
+	}
+	m.callSteps += allowance
 	return nil
 }
 
@@ -144,8 +175,6 @@ func (m *model) admit(message chain.Message, fee, escrowed uint64) *breach {
 	switch {
 	case uint64(len(m.open.chunks)) == m.EpochMessages():
 		return broke(Overfull, "the epoch holds its %d messages", m.EpochMessages())
-	case m.blockSteps+allowance > m.BlockSteps:
-		return broke(Overfull, "it brings the block's steps to %d", m.blockSteps+allowance)
 	case m.open.steps+allowance+reservedBlocks*m.BlockReserve() > m.EpochSteps():
 		return broke(Overfull, "it brings the epoch's steps to %d, with the reserve of %d blocks still to keep",
 			m.open.steps+allowance, reservedBlocks)
@@ -153,7 +182,6 @@ func (m *model) admit(message chain.Message, fee, escrowed uint64) *breach {
 	if b := m.charge(message.From, fee, escrowed); b != nil {
 		return b
 	}
-	m.blockSteps += allowance
 	m.open.steps += allowance
 	m.open.chunks = append(m.open.chunks, message.Chunk())
 	m.outcome.Escrow += escrowed

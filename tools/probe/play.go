@@ -27,7 +27,7 @@ const (
 	stake    = 2
 	transfer = 5
 	withdraw = 6
-	split    = 9
+	split    = 10
 )
 
 const (
@@ -138,7 +138,7 @@ func (p *probe) withdraw(u *user) {
 	if rand.N(10) == 0 {
 		about.Amount += funds
 	}
-	id := p.deliver(about, u.key, money(withdraw, u.sink, about.Amount))
+	id := p.deliver(about, u.key, withdrawal(u.sink, about.Amount))
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.ids = append(u.ids, id)
@@ -164,7 +164,7 @@ func (p *probe) awaitAll(u *user) {
 // all the same would show in the balance of the account that it names.
 func (p *probe) misbehave(seated ed25519.PrivateKey) {
 	u := p.users[rand.N(len(p.users))]
-	move, expiry := money(withdraw, u.sink, 7), p.expiry()
+	move, expiry := withdrawal(u.sink, 7), p.expiry()
 	bad := map[string][]byte{
 		"expired":       envelope(p.status.Chain, u.key, p.height.Load()-1, move),
 		"wrong_chain":   envelope(strings.Repeat("ab", 32), u.key, expiry, move),
@@ -172,7 +172,7 @@ func (p *probe) misbehave(seated ed25519.PrivateKey) {
 		"bad_signature": envelope(p.status.Chain, u.key, expiry, move),
 		"unbonded":      envelope(p.status.Chain, u.key, expiry, madeUpSplit(p.confirmed.Load()+1)),
 	}
-	bad["bad_signature"][120] ^= 1
+	bad["bad_signature"][128] ^= 1
 	if decided := p.confirmed.Load(); decided > 0 {
 		late := madeUpSplit(decided)
 		for _, door := range p.doors {
@@ -260,9 +260,15 @@ func envelope(chain string, key ed25519.PrivateKey, expiry uint64, move []byte) 
 	e := append(id, public(key)...)
 	e = binary.LittleEndian.AppendUint64(e, expiry)
 	e = binary.LittleEndian.AppendUint64(e, rand.Uint64())
+	e = binary.LittleEndian.AppendUint64(e, 0) // no tip
 	e = append(binary.LittleEndian.AppendUint32(e, 1), move...)
 	digest := sha256.Sum256(e)
 	return append(e, ed25519.Sign(key, append([]byte("kestrel envelope\x00"), digest[:]...))...)
+}
+
+// withdrawal makes no offer.
+func withdrawal(to ed25519.PrivateKey, amount uint64) []byte {
+	return binary.LittleEndian.AppendUint64(money(withdraw, to, amount), 0)
 }
 
 func money(kind byte, to ed25519.PrivateKey, amount uint64) []byte {
