@@ -54,7 +54,7 @@ type twins struct {
 	lane     *ledger.Lane
 	random   *rand.Rand
 	applied  map[chain.MoveID]bool
-	lastFree map[chain.Key]uint64 // the epoch of each account's last free withdrawal, or else of its opening
+	lastFree map[chain.Key]uint64 // the epoch of each account's last free withdrawal, or else the last before it was opened
 
 	truth   *history.History
 	players []spans  // the truth, and lies that build on it or on one another
@@ -146,8 +146,10 @@ func (w *twins) offer(entries []chain.Entry) *chain.Outcome {
 		}
 	}
 	for key, index := range m.accounts {
-		if m.open.withdrawers[key] || int(index) >= known {
+		if m.open.withdrawers[key] {
 			w.lastFree[key] = m.open.epoch
+		} else if int(index) >= known {
+			w.lastFree[key] = m.open.epoch - 1
 		}
 	}
 	b, want := d.Finish(0), m.endBlock()
