@@ -48,6 +48,7 @@ that preceded the code, and "the baseline" is `6287170`, the first commit that w
 - [attacker](attacker.md): 3,184 false histories for the price of one, and three times that it was too kind.
 - [load](load.md): landing a load in its epoch, with exact counts.
 - [drill](drill.md): causing faults from outside, with no privilege.
+- [floods](floods.md): attacking both ports from one machine, without passing for a censor.
 - [checker](checker.md): a verdict that shares nothing with the rules.
 - [outside](outside.md): what a stranger with no key could do to a node.
 - [simulator](simulator.md): random and exhaustive games, and what they found.
