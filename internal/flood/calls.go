@@ -112,7 +112,8 @@ func (l *line) sendGarbage(ctx context.Context) error {
 	}
 	atOnce := [junkSorts]int{emptyClaims: 512, unpaidMoves: 4096, falsePages: 8, falseProofs: 8, badSignature: 64}[sort]
 	return l.keepCalling(ctx, atOnce, func(ctx context.Context, c caller) error {
-		requests := l.junkRequests(sort)
+		v, _ := l.view.Get()
+		requests := l.junkRequests(sort, v)
 		return c.call(ctx, submission(requests[rand.N(len(requests))]))
 	})
 }

@@ -257,6 +257,8 @@ func (l *line) dial(ctx context.Context) (net.Conn, error) {
 	}
 	// A reset leaves nothing behind to use up this machine's ports.
 	_ = conn.(*net.TCPConn).SetLinger(0)
+	// Left alone, the kernel would take megabytes that the replica never reads, at the flood's expense.
+	_ = conn.(*net.TCPConn).SetWriteBuffer(128 << 10)
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	l.counts.connected(conn.LocalAddr(), l.seat)
 	return countedConn{conn, l.counts}, nil

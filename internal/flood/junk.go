@@ -92,8 +92,7 @@ const (
 	junkSorts
 )
 
-func (f *flood) junkRequests(sort int) [][]byte {
-	v, _ := f.view.Get()
+func (f *flood) junkRequests(sort int, v view) [][]byte {
 	j := &f.junk
 	j.mu.Lock()
 	defer j.mu.Unlock()

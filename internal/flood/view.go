@@ -47,7 +47,12 @@ func (f *flood) follow(ctx context.Context, ledger *client.Client) error {
 		return err
 	}
 	// The tactics start before the mirror has caught up, or they would miss the honest claim.
-	f.view.Set(view{current: true, height: status.Height, epoch: m.epoch})
+	// Junk is made first, since there will be little time to spare once they have.
+	first := view{current: true, height: status.Height, epoch: m.epoch}
+	for sort := 0; sort < junkSorts && slices.Contains(f.How, Garbage) && !slices.Contains(f.Except, Garbage); sort++ {
+		f.junkRequests(sort, first)
+	}
+	f.view.Set(first)
 	from, head := status.Height, uint64(0)
 	if closed := oldest.Epoch.GetClosed(); closed > 0 {
 		from = min(from, closed)
