@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/internal/check"
 	"github.com/kestrel-bridge/kestrel/internal/drill"
+	"github.com/kestrel-bridge/kestrel/internal/flood"
 	"github.com/kestrel-bridge/kestrel/internal/scenario"
 )
 
@@ -177,4 +179,26 @@ func write(t *testing.T, text string) string {
 		t.Fatal(err)
 	}
 	return file
+}
+
+// It is not parallel, since the floods would starve the other drills.
+func TestEveryKindOfFloodReachesBothPortsAndBuysNothing(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("it needs many addresses on loopback")
+	}
+	r, _, passed := play(t, "ports.toml")
+	if !passed || len(r.Floods) != 2 || len(r.Floods[0].Did) != 12 || len(r.Floods[1].Did) != 14 {
+		t.Fatalf("violations: %v; floods: %+v", r.Violations, r.Floods)
+	}
+	if r.Floods[0].Bystander.Visits == 0 {
+		t.Error("nobody else was served")
+	}
+	// Of the second flood, which may be over before a slow machine has set it going, only copies is new.
+	for _, o := range slices.Concat(r.Floods[0].Did, r.Floods[1].Did[3:4]) {
+		offers := o.Port == flood.Seats && o.How <= flood.Slow
+		answers := !offers && o.How != flood.Withhold && o.How != flood.Slow
+		if o.Hosts != 2 || o.Sent == 0 || offers && o.Requested == 0 || answers && o.Answered == 0 {
+			t.Errorf("it did too little: %s", o.Describe())
+		}
+	}
 }

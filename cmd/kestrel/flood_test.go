@@ -1,0 +1,17 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/internal/cluster"
+)
+
+func TestAFloodOfCopiesWorksOutTheTruthAndPaysAWithdrawal(t *testing.T) {
+	term := startChainWith(t, func(p *cluster.Plan) { p.Attack.Dishonest = 2 })
+	must(t, term.chain.Validators[0].Stop())
+	term.run(`kestrel flood --genesis genesis --how copies --hosts 1 --json >flood.json &
+		trap "kill $! || true" EXIT
+		kestrel withdraw 1 --wait --watchers= >/dev/null
+		kill $!; wait
+		jq -e 'map(.offers) | add > 0' flood.json`)
+}
