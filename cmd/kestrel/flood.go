@@ -41,9 +41,6 @@ func (c *floodCmd) Run(ctx context.Context) error {
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	if c.For > 0 {
-		time.AfterFunc(c.For, stop)
-	}
 	executed := make(chan error, 1)
 	if slices.ContainsFunc(c.Plan.How, func(k flood.Kind) bool { return k.NeedsTruth() && !slices.Contains(c.Except, k) }) {
 		oracle, run, err := c.oracle(ctx)
@@ -73,7 +70,8 @@ func (c *floodCmd) options() (o flood.Options, err error) {
 	if c.Machine < 1 || c.Machine > c.Machines {
 		return o, fmt.Errorf("--machine must be from 1 to %d, which is --machines", c.Machines)
 	}
-	o = flood.Options{Seed: c.Seed, Replicas: c.Replicas, Doors: c.Doors, Lying: c.Lying, Except: c.Except, Machine: c.Machine - 1, Machines: c.Machines}
+	o = flood.Options{Seed: c.Seed, Replicas: c.Replicas, Doors: c.Doors, For: c.For,
+		Lying: c.Lying, Except: c.Except, Machine: c.Machine - 1, Machines: c.Machines}
 	if len(o.Doors) == 0 {
 		if o.Doors, err = seat.DefaultDoors(c.Replicas); err != nil {
 			return o, err

@@ -80,10 +80,10 @@ func (d *director) startFlood(number int, f scenario.Flood) {
 	ctx, end := context.WithCancel(d.ctx)
 	if f.For == 0 {
 		d.floodEnds[f.Epoch] = append(d.floodEnds[f.Epoch], end)
-	} else {
-		time.AfterFunc(time.Duration(f.For), end)
 	}
 	d.flooding++
+	place := len(d.floods)
+	d.floods = append(d.floods, FloodReport{})
 	began := d.present()
 	d.narrator.say(began.height, attackers, "%d hosts and the dishonest seats flood every port: %s", f.Hosts, kinds(f.How))
 	go func() {
@@ -94,13 +94,17 @@ func (d *director) startFlood(number int, f scenario.Flood) {
 		end()
 	}()
 	d.busy.Go(func() {
+		defer end()
 		report, err := d.flood(ctx, number, f)
 		report.Height = began.height
 		d.fail(err)
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		d.flooding--
-		d.floods = append(d.floods, report)
+		d.floods[place] = report
+		if len(report.Did) == 0 {
+			d.note("the flood of epoch %d was over before it had begun", f.Epoch)
+		}
 		for _, o := range report.Did {
 			d.narrator.say(d.now.height, attackers, "%s", o.Describe())
 			if o.Sent == 0 {
@@ -118,54 +122,50 @@ func kinds(how []flood.Kind) string {
 	return strings.Join(words, ",")
 }
 
-// flood plays one table until ctx ends.
+// flood plays one table until its time is up or ctx ends.
 func (d *director) flood(ctx context.Context, number int, f scenario.Flood) (FloodReport, error) {
-	report, began := FloodReport{Epoch: f.Epoch, Did: []flood.Outcome{}}, time.Now()
+	report, began := FloodReport{Epoch: f.Epoch}, time.Now()
 	here := slices.DeleteFunc(slices.Clone(f.How), func(k flood.Kind) bool { return !k.NeedsTruth() })
 	apart := slices.DeleteFunc(slices.Clone(f.How), flood.Kind.NeedsTruth)
-	finish := func() ([]flood.Outcome, time.Duration, error) { return nil, 0, nil }
-	var err error
-	if len(apart) > 0 {
-		if finish, err = d.floodApart(number, f, here); err != nil {
-			return report, fmt.Errorf("starting the flood of epoch %d: %w", f.Epoch, err)
-		}
-	}
-	both, ctx := errgroup.WithContext(ctx)
-	both.Go(func() (err error) {
-		report.Bystander, err = d.standBy(ctx)
-		return err
-	})
-	both.Go(func() (err error) {
-		if len(here) == 0 {
-			return nil
-		}
-		report.Did, err = flood.Run(ctx, f.Plan, flood.Options{
-			Genesis: d.genesis, Seed: d.Seed, Replicas: d.layout.Replicas, Doors: d.layout.Doors,
-			Truth: d.trueHistory, Record: d.record, Lying: d.lying(f.Epoch), Except: apart,
+	var didHere, didApart []flood.Outcome
+	parts, ctx := errgroup.WithContext(ctx) // which ends once both parts have
+	if len(here) > 0 {
+		parts.Go(func() (err error) {
+			didHere, err = flood.Run(ctx, f.Plan, flood.Options{
+				Genesis: d.genesis, Seed: d.Seed, Replicas: d.layout.Replicas, Doors: d.layout.Doors, Truth: d.trueHistory,
+				Record: d.record, For: time.Duration(f.For), Lying: d.lying(f.Epoch), Except: apart,
+			})
+			return err
 		})
-		return err
-	})
-	err = both.Wait()
-	report.Seconds = seconds(time.Since(began))
-	did, cpu, failure := finish()
-	report.Did, report.CPUS = append(report.Did, did...), seconds(cpu)
-	flood.Sort(report.Did)
-	if err := errors.Join(err, failure); err != nil {
+	}
+	if len(apart) > 0 {
+		parts.Go(func() (err error) {
+			didApart, report.CPUS, err = d.floodApart(ctx, number, f, here)
+			return err
+		})
+	}
+	flooded := make(chan error, 1)
+	go func() { flooded <- parts.Wait() }()
+	bystander, err := d.standBy(ctx)
+	report.Bystander, report.Seconds = bystander, seconds(time.Since(began))
+	if err := errors.Join(err, <-flooded); err != nil {
 		return report, fmt.Errorf("the flood of epoch %d: %w", f.Epoch, err)
 	}
+	report.Did = slices.Concat(didHere, didApart)
+	flood.Sort(report.Did)
 	return report, nil
 }
 
-// floodApart starts kestrel flood, and returns the function that stops it and reads its report.
-func (d *director) floodApart(number int, f scenario.Flood, except []flood.Kind) (func() ([]flood.Outcome, time.Duration, error), error) {
+// floodApart runs kestrel flood, and reads its report.
+func (d *director) floodApart(ctx context.Context, number int, f scenario.Flood, except []flood.Kind) (did []flood.Outcome, cpu float64, _ error) {
 	program, err := os.Executable()
 	log := filepath.Join(d.out, logsDir, fmt.Sprintf("flood%d.log", number+1))
 	if err := errors.Join(err, os.RemoveAll(log)); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	o := process.Options{Log: log, Env: cluster.Environment(), Argv: []string{
 		program, "flood", "--json", "--genesis", filepath.Join(d.scratch, cluster.GenesisDir), "--seed", fmt.Sprint(d.Seed),
-		"--replicas", strings.Join(d.layout.Replicas, ","), "--doors", strings.Join(d.layout.Doors, ","),
+		"--replicas", strings.Join(d.layout.Replicas, ","), "--doors", strings.Join(d.layout.Doors, ","), "--for", time.Duration(f.For).String(),
 		"--hosts", fmt.Sprint(f.Hosts), "--how", kinds(f.How), "--lying", fmt.Sprint(d.lying(f.Epoch)),
 	}}
 	if len(except) > 0 {
@@ -175,15 +175,17 @@ func (d *director) floodApart(number int, f scenario.Flood, except []flood.Kind)
 		o.Cores = cores[:max(len(cores)/4, 1)]
 	}
 	p, err := process.Start(o)
-	began := time.Now()
-	return func() (did []flood.Outcome, _ time.Duration, _ error) {
-		time.Sleep(time.Second - time.Since(began)) // until it has set itself up, a signal would kill it
-		err := p.Stop(patience)
-		text, _ := os.ReadFile(log)
-		text = bytes.TrimSpace(text)
-		if last := text[bytes.LastIndexByte(text, '\n')+1:]; err != nil || json.Unmarshal(last, &did) != nil {
-			return nil, 0, errors.Join(err, fmt.Errorf("%s says: %s", log, last))
-		}
-		return did, p.Usage().CPU, nil
-	}, err
+	if err != nil {
+		return nil, 0, err
+	}
+	defer context.AfterFunc(ctx, func() { _ = p.Stop(patience) })() // Err says how it ended
+	err = p.Err()
+	text, _ := os.ReadFile(log)
+	if text = bytes.TrimSpace(text); len(text) == 0 && ctx.Err() != nil {
+		return nil, 0, nil // it was stopped before it could catch the signal
+	}
+	if last := text[bytes.LastIndexByte(text, '\n')+1:]; err != nil || json.Unmarshal(last, &did) != nil {
+		return nil, 0, errors.Join(err, fmt.Errorf("%s says: %s", log, last))
+	}
+	return did, seconds(p.Usage().CPU), nil
 }

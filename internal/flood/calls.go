@@ -110,7 +110,9 @@ func (l *line) sendGarbage(ctx context.Context) error {
 	if sort == junkSorts {
 		return l.sendIdleCalls(ctx)
 	}
-	atOnce := [junkSorts]int{emptyClaims: 512, unpaidMoves: 4096, falsePages: 8, falseProofs: 8, badSignature: 64}[sort]
+	// Enough to use up a host's share, which is smaller the more hosts there are.
+	atOnce := [junkSorts]int{emptyClaims: 2048, unpaidMoves: 16384, falsePages: 16, falseProofs: 16, badSignature: 256}[sort]
+	atOnce = max(atOnce/max(len(l.hosts), 4), 2)
 	return l.keepCalling(ctx, atOnce, func(ctx context.Context, c caller) error {
 		v, _ := l.view.Get()
 		requests := l.junkRequests(sort, v)

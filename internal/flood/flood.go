@@ -81,6 +81,8 @@ type Options struct {
 	Truth func(epoch uint64) (attack.Truth, bool)
 	// Record, if set, is told of the moves that may have reached a block. The rest would fill a disk.
 	Record *record.Writer
+	// For, if set, ends the flood so long after it has got going, for which the ledger must have answered it.
+	For time.Duration
 	// Lying is how many seats, from the first, also play lies. Those keep a turn at the leader for that.
 	Lying int
 	// Except lists kinds whose seats and hosts are left to another process.
@@ -125,6 +127,11 @@ func Run(ctx context.Context, p Plan, o Options) ([]Outcome, error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	var running sync.WaitGroup
+	running.Go(func() {
+		if o.For > 0 && f.awaitStart(ctx) && pause.For(ctx, o.For) {
+			stop()
+		}
+	})
 	for place, kind := range p.How {
 		if !slices.Contains(o.Except, kind) {
 			f.launch(ctx, &running, place)
@@ -217,11 +224,14 @@ type line struct {
 	earlier        int // connections
 }
 
+// awaitStart waits for the first view, since every tactic needs to know the height.
+func (f *flood) awaitStart(ctx context.Context) bool {
+	return f.view.Await(ctx, func(v view) bool { return v.current }) == nil
+}
+
 func (l line) repeat(ctx context.Context, t tactic) func() {
 	return func() {
-		// Every tactic needs to know the height.
-		_ = l.view.Await(ctx, func(v view) bool { return v.current })
-		for ; ctx.Err() == nil; l.number, l.earlier = l.number+l.stride, l.earlier+1 {
+		for l.awaitStart(ctx); ctx.Err() == nil; l.number, l.earlier = l.number+l.stride, l.earlier+1 {
 			attempt, hangUp := context.WithCancel(ctx)
 			began := time.Now()
 			err := t.run(&l, attempt)
