@@ -48,10 +48,11 @@ type Timing struct {
 const leastPatience = 250 * time.Millisecond
 
 // NewTiming divides a block time between offers and patience, so that seats who
-// offer and never send do not slow the chain. The first block of a term leaves
+// offer and never send do not slow the chain. An eighth is left for the leader's
+// own work, during which the clocks stand still. The first block of a term leaves
 // more time for offers, since seats may have to find the new leader.
 func NewTiming(blockTime time.Duration, first bool) Timing {
-	t := Timing{Close: blockTime / 2, Patience: max(blockTime/2, leastPatience)}
+	t := Timing{Close: blockTime * 3 / 8, Patience: max(blockTime/2, leastPatience)}
 	if first {
 		t.Close = max(blockTime*3/4, leastPatience)
 	}
