@@ -177,6 +177,16 @@ func (c *Client) Pin(i int) *Client {
 	return pinned
 }
 
+// Fork returns a client that starts with the i'th of c's addresses, and moves on
+// by itself. It shares c's connections, and its answers are no older than c's so far.
+func (c *Client) Fork(i int) *Client {
+	fork := &Client{link: c.link, replicas: c.replicas, visit: newVisit(i)}
+	fork.ownsHTTP = false
+	fork.blockTime.Store(c.blockTime.Load())
+	fork.height.Store(c.height.Load())
+	return fork
+}
+
 // Addr is the address of the replica in use.
 func (c *Client) Addr() string {
 	c.mu.Lock()

@@ -209,7 +209,7 @@ func (r *Replica) Inbox(ctx context.Context, request *api.InboxRequest) (*api.In
 	}
 	count := min(cmp.Or(request.Limit, api.MaxInboxMessages), api.MaxInboxMessages, answer.Total-request.First)
 	if _, ok := door.SeatOf(ctx); ok {
-		count = min(count, seatInboxMessages)
+		count = min(count, door.MaxInboxMessages)
 	}
 	if err := node.Hold(ctx, bytesPerItem*int(count)); err != nil {
 		return nil, err

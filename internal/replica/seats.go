@@ -28,8 +28,6 @@ import (
 const (
 	// maxSeatRequest is ample for any query.
 	maxSeatRequest = 1 << 10
-	// seatInboxMessages is the most in one answer to a seat, which holds it for as long as it likes.
-	seatInboxMessages = 1 << 13
 )
 
 func (r *Replica) newSeatPort(cfg Config, credentials consensus.Credentials) (*seatport.Port, error) {

@@ -1,13 +1,19 @@
 package validator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
+	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/door"
 	"github.com/kestrel-bridge/kestrel/internal/game"
 	"github.com/kestrel-bridge/kestrel/internal/seat"
 )
@@ -134,13 +140,49 @@ func (r replicas) Decided(ctx context.Context, epoch uint64) (chain.Close, chain
 	return closed, confirmation, errors.Join(closeErr, err)
 }
 
+// inboxPage is how many messages are asked for in one call.
+const inboxPage = door.MaxInboxMessages
+
+// Inbox spreads a long inbox over all the replicas. It can be larger than the
+// state, and while every seat downloads, each replica gives this one only a share.
 func (r replicas) Inbox(ctx context.Context, epoch uint64, first uint32) ([]chain.Message, error) {
-	answer, err := r.Client.Inbox(ctx, epoch, first, 0)
-	messages := make([]chain.Message, len(answer.GetMessages()))
-	for i := range messages {
-		messages[i] = answer.Messages[i].Chain()
+	answer, err := r.Client.Inbox(ctx, epoch, first, inboxPage)
+	if err != nil || answer.Total <= first {
+		return nil, err
 	}
-	return messages, err
+	messages := make([]chain.Message, answer.Total-first)
+	if err := copyPage(messages, answer); err != nil {
+		return nil, err
+	}
+	var pages atomic.Uint32 // the last that has been asked for
+	lanes, ctx := errgroup.WithContext(ctx)
+	for i := range min(r.Len(), (len(messages)-1)/inboxPage) {
+		lanes.Go(func() error {
+			for lane := r.Fork(i); ; {
+				at := pages.Add(1) * inboxPage
+				if int(at) >= len(messages) {
+					return nil
+				}
+				answer, err := lane.Inbox(ctx, epoch, first+at, inboxPage)
+				if err := cmp.Or(err, copyPage(messages[at:], answer)); err != nil {
+					return err
+				}
+			}
+		})
+	}
+	return messages, lanes.Wait()
+}
+
+// copyPage fills a page at the start of into, or all of it if it is shorter.
+func copyPage(into []chain.Message, answer *api.InboxResponse) error {
+	into = into[:min(len(into), inboxPage)]
+	if len(answer.GetMessages()) < len(into) {
+		return fmt.Errorf("a replica gave %d messages of an inbox, and should have given %d", len(answer.GetMessages()), len(into))
+	}
+	for i := range into {
+		into[i] = answer.Messages[i].Chain()
+	}
+	return nil
 }
 
 // readInbox returns an epoch's messages from the first'th up to the end'th.

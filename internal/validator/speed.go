@@ -3,6 +3,7 @@ package validator
 import (
 	"context"
 	"encoding/binary"
+	"math"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -66,25 +67,43 @@ func timedLoop(bits int) machine.Epoch {
 	return machine.Epoch{Start: start, Program: program, Bits: bits}
 }
 
+// What a download takes on the wire, in bytes.
+const (
+	messageBytes = 24
+	nodeBytes    = 89
+)
+
 // rebuild is how long each stage of the worst return from an empty disk takes.
+// Downloads are from a bare majority of the replicas, while every seat downloads too.
 type rebuild struct {
-	download time.Duration // of a state, from a bare majority of the replicas, while every seat downloads too
-	replay   time.Duration // of the costliest epoch, on one core, since the state may be an epoch old
-	history  time.Duration // executing the disputed epoch on one core, while all of them hash it
+	state, inbox, graph time.Duration // to download this state, the longest inbox and the largest game
+
+	replay  time.Duration // of the costliest epoch, on one core
+	history time.Duration // executing the costliest epoch on one core, while all of them hash it
 }
 
-func (r rebuild) total() time.Duration { return r.download + r.replay + r.history }
+// total takes the worse of two moments to lose the disk. Just after a
+// confirmation the replicas lack the newest state, so the epoch before has to be
+// replayed. Later they have it, but the game has had time to grow.
+func (r rebuild) total() time.Duration {
+	return r.state + max(r.inbox+r.replay, r.graph) + r.inbox + r.history
+}
 
 func estimateRebuild(c chain.Constants, s speed, cores, replicas, stateParts int) rebuild {
-	leaves := float64(uint64(1) << c.TraceBits)
+	download := func(bytes uint64, from int) time.Duration {
+		share := float64(door.DefaultMbit) * 1e6 / 8 / float64(c.Seats) // bytes a second
+		return time.Duration(float64(bytes) / share / float64(from) * float64(time.Second))
+	}
+	leaves, majority := float64(uint64(1)<<c.TraceBits), replicas/2+1
 	execution, hashing := leaves*worstStepRatio*s.step, leaves*worstHashesPerStep*s.hash
-	share := float64(door.DefaultMbit) * 1e6 / 8 * float64(replicas/2+1) / float64(c.Seats) // bytes a second
-	size := float64(stateParts) * parts.Span                                                // as if nothing compressed
-	assembly := float64(stateParts) * 2 * (1 << parts.Height) * s.hash                      // each part is hashed when it comes, and in the state
+	assembly := float64(stateParts) * 2 * (1 << parts.Height) * s.hash // each part is hashed when it comes, and in the state
+	nodes := 4 * c.Bounds().MaxClaims * uint64(c.TraceBits)            // each height has 2N that are rivaled, with two children each
 	return rebuild{
-		download: time.Duration(size/share*float64(time.Second) + assembly),
-		replay:   time.Duration(execution),
-		history:  time.Duration(max(execution, (execution+hashing)/float64(cores))),
+		state:   download(uint64(stateParts)*parts.Span, majority) + time.Duration(assembly), // as if nothing compressed
+		inbox:   download(c.EpochMessages()*messageBytes, majority),
+		graph:   download(nodes*nodeBytes, 1),
+		replay:  time.Duration(execution),
+		history: time.Duration(max(execution, (execution+hashing)/float64(cores))),
 	}
 }
 
@@ -105,10 +124,11 @@ func (v *Validator) watchSpeed(ctx context.Context) {
 		if before := time.Duration(v.rebuildTime.Swap(int64(r.total()))); before > 0 && (before > budget) == (r.total() > budget) {
 			continue
 		}
-		log := v.Log.With("cores", v.Cores, "hash_ns", int(s.hash), "step_ns", float32(s.step), "download", round(r.download),
+		log := v.Log.With("cores", v.Cores, "hash_ns", int(s.hash), "step_ns", math.Round(10*s.step)/10,
+			"download_state", round(r.state), "download_inbox", round(r.inbox), "download_graph", round(r.graph),
 			"replay", round(r.replay), "history", round(r.history), "rebuild", round(r.total()), "absence_budget", budget)
 		if r.total() > budget {
-			log.Warn("this machine could not rebuild the costliest epoch within the absence budget; give it more cores, or faster ones")
+			log.Warn("this machine could not rebuild the costliest epoch within the absence budget, while every other seat downloads too; give it faster cores or more, or run a second validator")
 		} else {
 			log.Info("this machine can rebuild the costliest epoch within the absence budget")
 		}

@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -13,14 +14,26 @@ func TestTheTimedLoopRunsToItsEnd(t *testing.T) {
 	}
 }
 
-// By hand: 2^32 steps take 42.9 s at twice 5 ns, and 343.6 s to hash at twice
-// 40 ns. A 200th of three gigabit links is 1.875 MB a second, and 400 parts are 52.4 MB.
+// By hand: 2^32 steps take 42.9 s at twice 5 ns, and 343.6 s to hash at twice 40 ns.
+// A 200th of a gigabit is 0.625 MB a second. From three replicas come 400 parts, 52.4 MB,
+// and 3,686,400 messages, 88.5 MB. From one come 409,600 nodes, 36.5 MB.
 func TestTheEstimateCountsEveryStage(t *testing.T) {
-	for cores, want := range map[int][3]time.Duration{8: {28, 42, 48}, 1: {28, 42, 386}, 64: {28, 42, 42}} {
-		r := estimateRebuild(chain.Reference(), speed{hash: 40, step: 5}, cores, 5, 400)
-		got := [3]time.Duration{r.download / time.Second, r.replay / time.Second, r.history / time.Second}
-		if got != want || r.total() != r.download+r.replay+r.history {
-			t.Errorf("on %d cores: got %d seconds, want %d", cores, got, want)
+	for _, c := range []struct {
+		speed speed
+		cores int
+		want  []time.Duration
+	}{
+		{speed{hash: 40, step: 5}, 8, []time.Duration{28, 47, 58, 42, 48, 213}},
+		{speed{hash: 40, step: 5}, 1, []time.Duration{28, 47, 58, 42, 386, 551}},
+		{speed{hash: 40, step: 1}, 64, []time.Duration{28, 47, 58, 8, 8, 142}},
+	} {
+		r := estimateRebuild(chain.Reference(), c.speed, c.cores, 5, 400)
+		got := []time.Duration{r.state, r.inbox, r.graph, r.replay, r.history, r.total()}
+		for i := range got {
+			got[i] /= time.Second
+		}
+		if !slices.Equal(got, c.want) {
+			t.Errorf("at %v on %d cores: got %d seconds, want %d", c.speed, c.cores, got, c.want)
 		}
 	}
 }
