@@ -54,14 +54,33 @@ then 200 x the bytes / the replicas' rate, and the rest of the design is about r
 | slots for transfers | A slow reader keeps its slot. That was the finding. |
 | the seat that has had least goes first | A new key costs two cents and has had nothing, so fresh keys starve a validator that was wiped twice. Dropped on paper. |
 | turns, and a hard allowance for each seat | Built first. A validator that was wiped a few times in a row would wait for its own refill on an idle replica. |
-| **turns by bytes; beyond one state, slower turns** | A turn is over before the socket is written, so nothing is held. A flood that lasts gets a fifth of the rate. |
+| turns by bytes; beyond one state, slower turns | Built next (`543b638` takes it out). Under our flood the state came in 0.8 s, against 4.0 s without, in one run each. |
+| **no limit of its own** | The seats' port already shares its link and its core equally, and a turn there is over before the socket is written. |
+
+We kept the slower one. The allowance does not improve the worst case, since a flood can fill the same link with inboxes and
+graphs, and it was a second set of queues to get right.
 
 **A wrong guess: that a state is 24 MB,** the size of the balances. The calls touch every part of a 32 MiB table, so after one
 epoch it is 57 MB, and even a chain of 300,000 accounts has 268 parts. The validator's new estimate showed it, by warning
-in a small drill. Most of those bytes are zeros, so replicas now store and send parts compressed, and share the rate by bytes.
+in a small drill. Most of those bytes are zeros, so replicas now store and send parts compressed. After 16 epochs of `alone.toml`, `gzip -1` left a third of them.
 A read then checks the file's digest, and the tree is hashed on arrival, by the scrubber and by whoever downloads it.
 Uploads are not compressed, so that nobody can choose the size of a stored part.
 
 The downloader asks every replica for different parts, and when none is left unasked, asks for the same ones twice. So it has no
 timeout to tune for a replica that hangs. It starts a replay only when a majority says that it lacks the state.
 
+
+## The state is not the only download
+
+**A theft, under the first real flood.** The wiped validator fetched its state in a second or two, but first it needs the game's
+graph, which at its share of the link took 2.7 s. The client's probe waited behind those bytes on the same connection. After 0.4 s
+it called the replica silent, and started the graph again at the next one, for 21 s, until a lie had won in a shrunken
+drill. At full size a large graph would never have arrived. Now bytes that arrive count as a sign of life.
+
+**Inboxes can be larger than the state:** 88 MB for the longest. They came from one replica, and now come from all.
+
+**The estimate** is the worse of two moments to lose the disk. Just after a confirmation it takes the state, two inboxes,
+a replay and a history. Later it takes the state, the graph, one inbox and a history. With everything at its largest, three
+replicas and 199 seats downloading, that is about 31 + 2 x 47 s of downloads, and 43 s twice on a core that takes 5 ns for
+the timed step: 211 s of the 240. At 7 ns it is over the budget, and the validator says so. That is arithmetic, and we have not run it.
+To do better, the second inbox could be fetched during the replay, and the graph from every replica.
