@@ -81,7 +81,8 @@ kernel's cache, so a bad sector under a cached page is found only once the page 
 it is mended. `TestEveryKindOfFileDamagedInTurnNeedsNoOperator` does the like to replicas on sockets. `scenarios/rot.toml` damages 130 files of
 real processes in a little over four minutes. In its first run the checker judged 27,410 answers about withdrawals, 16,367 of them about one more than 200 blocks old,
 and found none wrong. The replicas logged 79 findings for their 104 damaged files. The rest are presumed to have hit bytes that nothing reads, or
-files that were replaced first. All five archives passed the audit.
+files that were replaced first. All five archives passed the audit. With the check of coverage taken out of the index, the same
+scenario fails with ten wrong reads, so it can fail.
 
 The drill's `rot` only flips bits. So one run of the same load had 103 files and whole directories cut short or deleted under running replicas, by a
 script, one every two seconds. Every promise held, and the audit passed. It did show that the store of states could not
