@@ -74,7 +74,7 @@ func TestGarbageIsRefusedByItsNameOrEndsItsTurn(t *testing.T) {
 		chain.Duplicate: made, chain.UnknownNode: chain.Prove{Node: chain.Node{Epoch: 1}}, chain.BadProof: forged,
 	} {
 		round := pull.NewRound(w.newLane(), w.Constants(), pull.Timing{}, rand.New(rand.NewPCG(1, 1)))
-		turn, _ := round.Admit(liar, nil)
+		turn, _ := round.Admit(liar, pull.Carry{})
 		for range door.MaxOffers {
 			_ = turn.Offer([]chain.Name{chain.NameOf(m)})
 		}

@@ -77,20 +77,26 @@ func NewRound(lane Lane, c chain.Constants, timing Timing, random *rand.Rand) *R
 	return &Round{lane: lane, laneBytes: int(c.LaneBytes), timing: timing, random: random, bySeat: map[chain.Key]int{}}
 }
 
-// Admit gives a connection its turn. last is its turn in an earlier round, or
-// nil. A seat that has had all its turns gains nothing by connecting again.
-func (r *Round) Admit(seat chain.Key, last *Turn) (t *Turn, ok bool) {
+// Carry is what a connection takes from one turn to its next. It refers to no
+// round, or connections that sit one out could keep many old ones in memory.
+type Carry struct {
+	next      uint64 // the number of its next offer
+	owedBytes int    // of bodies that were requested too late, and may be on their way
+}
+
+// Carry is for Admit, once the turn's round is over.
+func (t *Turn) Carry() Carry { return Carry{t.first + uint64(len(t.offers)), t.owedBytes} }
+
+// Admit gives a connection its turn. A seat that has had all its turns gains
+// nothing by connecting again.
+func (r *Round) Admit(seat chain.Key, last Carry) (t *Turn, ok bool) {
 	if r.bySeat[seat] == door.MaxTurns {
 		return nil, false
 	}
 	r.bySeat[seat]++
 	t = &Turn{
 		round: r, seat: seat, delivery: r.timing.Delivery, window: firstWindow,
-		allowance: offerAllowance, checks: extraChecks,
-	}
-	if last != nil {
-		// Bodies that were requested too late for that round may be on their way.
-		t.first, t.allowance = last.first+uint64(len(last.offers)), t.allowance+last.owedBytes
+		first: last.next, allowance: offerAllowance + last.owedBytes, checks: extraChecks,
 	}
 	t.Stalled(r.clock) // coming late buys no time
 	r.turns = append(r.turns, t)

@@ -20,7 +20,7 @@ func newRound(slots int, timing Timing, seed uint64) (*Round, *pulltest.Lane) {
 }
 
 func admit(r *Round, seat int) *Turn {
-	t, _ := r.Admit(chain.Key{byte(seat)}, nil)
+	t, _ := r.Admit(chain.Key{byte(seat)}, Carry{})
 	return t
 }
 
@@ -169,7 +169,7 @@ func TestBodiesThatMissedTheirBlockDoNotCostTheNext(t *testing.T) {
 	_ = last.Offer(pulltest.Names(0, firstWindow))
 	owed := last.Requests()
 	r, lane := newRound(1536, reference, 1)
-	turn, _ := r.Admit(last.seat, last)
+	turn, _ := r.Admit(last.seat, last.Carry())
 	for _, n := range owed {
 		turn.Read(chain.MaxProofSize)
 		turn.Body(door.Body{Number: n, Move: pulltest.Good(n)})

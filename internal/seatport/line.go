@@ -36,8 +36,10 @@ type line struct {
 	resume chan struct{} // the reader may have a new turn
 
 	// Port.mu guards the rest.
-	turn, last *pull.Turn // in this round, if it has one, and its newest
-	unjoined   int        // bytes that it may still send before it joins
+	turn     *pull.Turn // in this round, if it has one
+	carry    pull.Carry // from its last
+	timed    bool       // it has had a turn in this term, so its reader wakes for each slice
+	unjoined int        // bytes that it may still send before it joins
 
 	joined, heightsOnly bool
 	next                uint64 // the block to be written next
@@ -100,16 +102,16 @@ func (l *line) beginTurn() {
 		return
 	}
 	var ok bool
-	if l.turn, ok = t.round.Admit(l.seat.key, l.last); !ok {
+	if l.turn, ok = t.round.Admit(l.seat.key, l.carry); !ok {
 		return
 	}
-	if l.last == nil {
+	if !l.timed {
 		_ = l.conn.tcp.SetReadDeadline(time.Now()) // its reader has been waiting without a limit
 	}
 	if !l.joined || l.heightsOnly {
 		l.turn.Seen()
 	}
-	l.last, l.writing = l.turn, !l.downloading()
+	l.timed, l.writing = true, !l.downloading()
 	poke(l.resume)
 }
 
@@ -124,6 +126,7 @@ func (l *line) endTurn(leftOut map[chain.Name]chain.Reason) {
 	if len(l.receipts) > maxUnread {
 		l.conn.hangUp()
 	}
+	l.carry = l.turn.Carry()
 	l.turn, l.requests = nil, nil
 }
 
@@ -342,7 +345,7 @@ func (l *line) spend(bytes int) {
 func (l *line) foundEmpty(w wait) {
 	l.port.mu.Lock()
 	defer l.port.mu.Unlock()
-	if l.turn == nil && l.last == nil {
+	if !l.timed {
 		_ = l.conn.tcp.SetReadDeadline(time.Time{}) // under the lock, or it could undo beginTurn's
 		return
 	}

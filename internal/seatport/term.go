@@ -141,7 +141,7 @@ func (t *Term) End() {
 		if l.joined {
 			l.conn.hangUp()
 		}
-		l.turn, l.last, l.beat = nil, nil, true
+		l.turn, l.timed, l.beat = nil, false, true
 		poke(l.wake)
 		poke(l.resume)
 	}
