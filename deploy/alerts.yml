@@ -69,6 +69,13 @@ groups:
         annotations:
           summary: No replica has applied a block for 20 seconds. All clocks stand still, and nobody is paid.
 
+      - alert: NoSeatConnected
+        expr: kestrel_ledger_seats_connected == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: No validator reaches the seats' port of {{ $labels.instance }}. Check seat_listen and the firewall.
+
       # An upload takes seconds, and a validator may be absent for 4 minutes.
       - alert: StateNotRecorded
         expr: max(kestrel_ledger_confirmed_epoch) > max(kestrel_ledger_recorded_epoch)

@@ -57,6 +57,17 @@ tests:
         exp_samples:
           - {labels: '{}', value: 1}
 
+  - name: a replica that no seat reaches raises a ticket
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_ledger_seats_connected{instance="a"}', values: 0x9}
+      - {series: 'kestrel_ledger_seats_connected{instance="b"}', values: 1x9}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="NoSeatConnected", alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{}', value: 1}
+
   - name: damage raises a ticket for an hour, even if it was found at a start, and two lost disks page
     interval: 1m
     input_series:

@@ -26,6 +26,7 @@ that preceded the code, and "the baseline" is `6287170`, the first commit that w
 
 - [ledger](ledger.md): drafting blocks with an undo log, and five holes in the first design.
 - [replica](replica.md): when a refusal is true, and what broke under load.
+- [door](door.md): pulling the seats' moves, so that overload cannot make a tick.
 - [public-port](public-port.md): one account for each host, in place of eight limiters.
 - [replication](replication.md): carrying 9 MiB blocks on Raft.
 - [boot-gate](boot-gate.md): letting a replica with an old or empty disk back in.

@@ -204,3 +204,36 @@ func TestNoReceiptRestsOnAMoveThatTheBlockLeftOut(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 }
+
+func TestSeatsThatOfferTheSameMovesAreAskedForDifferentOnes(t *testing.T) {
+	r, _ := newRound(1536, reference, 1)
+	asked := map[uint64]bool{}
+	for seat := range 20 {
+		turn := admit(r, seat)
+		_ = turn.Offer(pulltest.Names(0, 1000))
+		for _, n := range turn.Requests() {
+			asked[n] = true
+		}
+	}
+	if len(asked) < 10*firstWindow {
+		t.Errorf("20 seats were asked for only %d moves", len(asked))
+	}
+}
+
+// An accomplice sends each move just ahead, so that the large copies are never checked.
+func TestASeatIsAskedForALanesWorthAtMost(t *testing.T) {
+	r, _ := newRound(1536, reference, 1)
+	accomplice, hostile := admit(r, 0), admit(r, 1)
+	large := chain.Prove{Witness: make([]byte, chain.MaxProofSize-100)}
+	for i := range uint64(1000) {
+		_, _ = accomplice.Offer(pulltest.Names(i, 1)), hostile.Offer(pulltest.Names(i, 1))
+		numbers := hostile.Requests()
+		answer(accomplice, pulltest.Good)
+		for _, n := range numbers {
+			hostile.Body(door.Body{Number: n, Move: large})
+		}
+	}
+	if lanes := float64(hostile.bodyBytes) / float64(r.laneBytes); lanes < 1 || lanes > 1.01 {
+		t.Errorf("it was asked for %.2f lanes", lanes)
+	}
+}

@@ -251,3 +251,24 @@ func TestSharesAreServedInTurnWhateverTheyOwe(t *testing.T) {
 	cancel()
 	greedy.Wait()
 }
+
+func TestALeaderThatWakesLateHasUsedLittleOfASeatsTime(t *testing.T) {
+	f := newFixture(t, time.Hour)
+	f.connect(0)
+	term := f.Lead(0, pulltest.NewLane(8))
+	var l *line
+	for idle := false; !idle; time.Sleep(time.Millisecond) {
+		f.locked(func() {
+			for l = range f.lines {
+				idle = !l.writing
+			}
+		})
+	}
+	day := wait{time.Now(), time.Now().Add(24 * time.Hour)}
+	l.foundEmpty(day)
+	f.locked(func() {
+		if term.round.Slept(time.Hour); term.round.Ready() {
+			t.Error("one wait closed the seat's offers")
+		}
+	})
+}
