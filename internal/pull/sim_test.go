@@ -57,7 +57,7 @@ func (c *caller) serve(now time.Duration) {
 			c.turn.Body(f)
 		}
 	}
-	c.turn.Waited(min(now-c.looked, 20*time.Millisecond))
+	c.turn.Waited(min(now-c.looked, 40*time.Millisecond))
 	c.looked = now
 	for _, n := range c.turn.Requests() {
 		switch number := c.names[n].Node.Start; {

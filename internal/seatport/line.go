@@ -349,13 +349,12 @@ func (l *line) foundEmpty(w wait) {
 		_ = l.conn.tcp.SetReadDeadline(time.Time{}) // under the lock, or it could undo beginTurn's
 		return
 	}
-	slice := l.port.slice()
-	_ = l.conn.tcp.SetReadDeadline(time.Now().Add(slice)) // the read sees any error
+	_ = l.conn.tcp.SetReadDeadline(time.Now().Add(l.port.slice())) // the read sees any error
 	if !l.inTurn() {
 		return
 	}
 	if !l.writing {
-		l.turn.Waited(max(min(w.end.Sub(w.start), w.end.Sub(l.flushed), slice), 0))
+		l.turn.Waited(l.port.counted(min(w.end.Sub(w.start), w.end.Sub(l.flushed))))
 	}
 	l.ask()
 }
@@ -364,6 +363,6 @@ func (l *line) foundFull(w wait) {
 	l.port.mu.Lock()
 	defer l.port.mu.Unlock()
 	if l.inTurn() && l.writing {
-		l.turn.Stalled(min(w.end.Sub(w.start), l.port.slice()))
+		l.turn.Stalled(l.port.counted(w.end.Sub(w.start)))
 	}
 }

@@ -147,8 +147,12 @@ func (t *Term) End() {
 	}
 }
 
-// slice is the most that one wait adds to a clock. A leader that wakes late,
-// because it is starved or was paused, has therefore used up little of anyone's time.
+// slice is how long the leader waits for a socket before it looks at the clock.
 func (p *Port) slice() time.Duration {
 	return min(max(p.blockTime/4, time.Millisecond), 20*time.Millisecond)
 }
+
+// counted is how much of a wait is added to a seat's clock. A busy leader wakes a
+// little late, and that must count, or withholders could stretch every block. One
+// that wakes very late was starved or paused, and that is not the seat's time.
+func (p *Port) counted(waited time.Duration) time.Duration { return min(max(waited, 0), 2*p.slice()) }
