@@ -33,3 +33,6 @@ a lane, 49,152 withdrawals) and the lane is less than half full.
 **Limits.** Only a lane's worth of pages goes ahead, so the second half of a bank run still needs a live
 validator. The pool is the leader's memory, so the pages are lost with the leader. And a validator that is
 already down or censored in the block before gains nothing.
+
+**Later.** The validator no longer sends anything in advance, and seats' pages no longer wait in the pool ([door](door.md)).
+A page that comes before its confirmation is now simply refused as `early`.

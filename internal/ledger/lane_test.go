@@ -93,3 +93,35 @@ func TestGarbageIsRefusedByItsNameOrEndsItsTurn(t *testing.T) {
 		}
 	}
 }
+
+// The lane and the draft must agree on when bytes fill it, or a tick could leave a move out.
+func TestALaneIsFullOfBytesJustWhenItsBlockIsNoTick(t *testing.T) {
+	c := small()
+	c.LaneBytes, c.ClaimQuota, c.Bond = 2*chain.MaxProofSize, 99, 1
+	w := disputing(t, c, 1)
+	lane := w.newLane()
+	for name := byte(0); ; name++ {
+		_, taken := lane.Entries()
+		d := w.Draft()
+		for _, e := range taken {
+			d.Try(e)
+		}
+		tick, reason := d.Finish(0).Outcome.Tick, lane.Try(w.entry(liar, anyStory(name).claim(1)))
+		if tick != (reason == chain.OK) || !tick && (reason != chain.Busy || lane.Room() != 0) {
+			t.Fatalf("after %d claims the block is a tick: %v, but the lane says %v", name, tick, reason)
+		}
+		if !tick {
+			return
+		}
+	}
+}
+
+func TestALaneThatMissedABlockCopiesTheGameAgain(t *testing.T) {
+	w := disputing(t, small(), 1)
+	lane, claim := w.newLane(), anyStory('x').claim(1)
+	w.expect(chain.OK, liar, claim)
+	b, _ := w.try()
+	if err := lane.Advance(w.Ledger, b); err != nil || lane.Due(honest, chain.NameOf(claim)) != chain.Duplicate {
+		t.Errorf("the lane lacks the claim: %v", err)
+	}
+}
