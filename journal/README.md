@@ -28,6 +28,7 @@ that preceded the code, and "the baseline" is `6287170`, the first commit that w
 - [bids](bids.md): giving the users' lane to the highest bid, and keeping a free way out.
 - [fast-exits](fast-exits.md): letting anyone who executes the inbox buy a withdrawal.
 - [replica](replica.md): when a refusal is true, and what broke under load.
+- [door](door.md): pulling the seats' moves, so that overload cannot make a tick.
 - [public-port](public-port.md): one account for each host, in place of eight limiters.
 - [replication](replication.md): carrying 9 MiB blocks on Raft.
 - [boot-gate](boot-gate.md): letting a replica with an old or empty disk back in.
@@ -50,6 +51,7 @@ that preceded the code, and "the baseline" is `6287170`, the first commit that w
 - [attacker](attacker.md): 3,184 false histories for the price of one, and three times that it was too kind.
 - [load](load.md): landing a load in its epoch, with exact counts.
 - [drill](drill.md): causing faults from outside, with no privilege.
+- [floods](floods.md): attacking both ports from one machine, without passing for a censor.
 - [checker](checker.md): a verdict that shares nothing with the rules.
 - [outside](outside.md): what a stranger with no key could do to a node.
 - [simulator](simulator.md): random and exhaustive games, and what they found.

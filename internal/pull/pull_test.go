@@ -20,7 +20,7 @@ func newRound(slots int, timing Timing, seed uint64) (*Round, *pulltest.Lane) {
 }
 
 func admit(r *Round, seat int) *Turn {
-	t, _ := r.Admit(chain.Key{byte(seat)}, nil)
+	t, _ := r.Admit(chain.Key{byte(seat)}, Carry{})
 	return t
 }
 
@@ -169,7 +169,7 @@ func TestBodiesThatMissedTheirBlockDoNotCostTheNext(t *testing.T) {
 	_ = last.Offer(pulltest.Names(0, firstWindow))
 	owed := last.Requests()
 	r, lane := newRound(1536, reference, 1)
-	turn, _ := r.Admit(last.seat, last)
+	turn, _ := r.Admit(last.seat, last.Carry())
 	for _, n := range owed {
 		turn.Read(chain.MaxProofSize)
 		turn.Body(door.Body{Number: n, Move: pulltest.Good(n)})
@@ -202,5 +202,38 @@ func TestNoReceiptRestsOnAMoveThatTheBlockLeftOut(t *testing.T) {
 	got := slices.Concat(first.Receipts(1, leftOut).Reasons, second.Receipts(1, leftOut).Reasons)
 	if !slices.Equal(got, []chain.Reason{chain.OK, chain.Busy, chain.Busy}) {
 		t.Errorf("got %v", got)
+	}
+}
+
+func TestSeatsThatOfferTheSameMovesAreAskedForDifferentOnes(t *testing.T) {
+	r, _ := newRound(1536, reference, 1)
+	asked := map[uint64]bool{}
+	for seat := range 20 {
+		turn := admit(r, seat)
+		_ = turn.Offer(pulltest.Names(0, 1000))
+		for _, n := range turn.Requests() {
+			asked[n] = true
+		}
+	}
+	if len(asked) < 10*firstWindow {
+		t.Errorf("20 seats were asked for only %d moves", len(asked))
+	}
+}
+
+// An accomplice sends each move just ahead, so that the large copies are never checked.
+func TestASeatIsAskedForALanesWorthAtMost(t *testing.T) {
+	r, _ := newRound(1536, reference, 1)
+	accomplice, hostile := admit(r, 0), admit(r, 1)
+	large := chain.Prove{Witness: make([]byte, chain.MaxProofSize-100)}
+	for i := range uint64(1000) {
+		_, _ = accomplice.Offer(pulltest.Names(i, 1)), hostile.Offer(pulltest.Names(i, 1))
+		numbers := hostile.Requests()
+		answer(accomplice, pulltest.Good)
+		for _, n := range numbers {
+			hostile.Body(door.Body{Number: n, Move: large})
+		}
+	}
+	if lanes := float64(hostile.bodyBytes) / float64(r.laneBytes); lanes < 1 || lanes > 1.01 {
+		t.Errorf("it was asked for %.2f lanes", lanes)
 	}
 }
