@@ -189,6 +189,13 @@ func (c *Client) Fork(i int) *Client {
 	return fork
 }
 
+// Afresh returns a client that starts at the next of c's addresses, and has
+// forgotten the height that c has seen. It is for a caller who has been lied to,
+// since one false height would have c refuse every true answer. It takes over c's connections.
+func (c *Client) Afresh() *Client {
+	return &Client{replicas: c.replicas, link: c.link, visit: newVisit((c.current().replica + 1) % len(c.replicas))}
+}
+
 // Addr is the address of the replica in use.
 func (c *Client) Addr() string {
 	c.mu.Lock()

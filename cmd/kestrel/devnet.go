@@ -17,8 +17,9 @@ import (
 
 type devnetCmd struct {
 	Dir        string `type:"path" default:"devnet" help:"Where it keeps its data. If a chain is there already, that is run, and the other flags do not apply."`
-	Port       int    `default:"7401" help:"The first replica's port. The others follow it; peers start 100 higher, and validators 200."`
+	Port       int    `default:"7401" help:"The first replica's port. The others follow it; peers start 100 higher, validators 200, and providers 400."`
 	Validators int    `default:"1" help:"Honest validators."`
+	Providers  int    `default:"1" env:"-" help:"Providers, which buy withdrawals."`
 	chainFlags
 	jsonFlag
 }
@@ -54,7 +55,7 @@ func (c *devnetCmd) open() (*cluster.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := cluster.Init(c.Dir, plan, cluster.DevnetLayout(c.Port, c.Validators)); err != nil {
+	if _, err := cluster.Init(c.Dir, plan, cluster.DevnetLayout(c.Port, c.Validators, c.Providers)); err != nil {
 		return nil, err
 	}
 	return cluster.Open(c.Dir)
@@ -66,26 +67,32 @@ func (c *devnetCmd) announce(devnet *cluster.Cluster) error {
 		return err
 	}
 	replicas, validators := cluster.Addrs(devnet.Replicas), cluster.Addrs(devnet.Validators)
+	providers := strings.Join(cluster.Addrs(devnet.Providers), ",")
 	explorer, key := client.URL(replicas[0]), filepath.Join(c.Dir, cluster.TreasuryKey)
 	if len(validators) > 0 {
 		explorer = client.URL(validators[0]) // which also knows Kestrel's balances and verdicts
 	}
 	if c.JSON {
-		return printJSON(map[string]any{"chain": g.ID(), "replicas": replicas, "validators": validators, "explorer": explorer, "key": key})
+		return printJSON(map[string]any{
+			"chain": g.ID(), "replicas": replicas, "validators": validators,
+			"providers": cluster.Addrs(devnet.Providers), "explorer": explorer, "key": key,
+		})
 	}
 	fmt.Printf(`The devnet is up, with a block every %s and a window of %d. Its data and logs are in %s.
 
   explorer    %s
   replicas    %s
   validators  %s
-  funded key  %s
+  providers   %[9]s
+  funded key  %[7]s
 
 In another terminal, try:
 
-  export KESTREL_REPLICAS=%[5]s KESTREL_WATCHERS=%[8]s KESTREL_KEY=%[7]s
+  export KESTREL_REPLICAS=%[5]s KESTREL_WATCHERS=%[8]s KESTREL_PROVIDERS=%[9]s KESTREL_KEY=%[7]s
+  kestrel withdraw 25.00 --fast
   kestrel withdraw 25.00 --wait
 
 Ctrl-C stops it. Run it again to go on from where it stopped.
-`, g.Constants.BlockTime, g.Constants.Window, c.Dir, explorer, strings.Join(replicas, ","), strings.Join(validators, ","), key, append(validators, "")[0])
+`, g.Constants.BlockTime, g.Constants.Window, c.Dir, explorer, strings.Join(replicas, ","), strings.Join(validators, ","), key, append(validators, "")[0], providers)
 	return nil
 }

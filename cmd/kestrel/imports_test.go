@@ -30,7 +30,7 @@ func imports(t *testing.T, name string) map[string][]string {
 
 func TestTheBridgeImportsNothingThatAttacksIt(t *testing.T) {
 	attacking := strings.Fields("attack bench check cluster drill flood instant load needs overlay process proxy record scenario sim sparring")
-	for _, name := range []string{"client", "internal/replica", "internal/validator", "internal/wallet"} {
+	for _, name := range []string{"client", "internal/replica", "internal/validator", "internal/provider", "internal/wallet"} {
 		all := imports(t, name)
 		for _, attacker := range attacking {
 			if _, ok := all["internal/"+attacker]; ok {

@@ -18,6 +18,7 @@ type initCmd struct {
 	Peers      []string `aliases:"peer" placeholder:"HOST:PORT" help:"Where the replicas will reach each other. By default, 100 ports higher."`
 	Doors      []string `aliases:"door" placeholder:"HOST:PORT" help:"Where seats will reach each replica. By default, 300 ports higher."`
 	Validators []string `aliases:"validator" placeholder:"HOST:PORT" help:"Where each validator will serve its status. Each gets a seat and one bond."`
+	Providers  []string `aliases:"provider" env:"-" placeholder:"HOST:PORT" help:"Where each provider will serve its quotes. Each gets an account with the capital."`
 	chainFlags
 }
 
@@ -26,7 +27,9 @@ func (c *initCmd) Run(context.Context) error {
 	if err != nil {
 		return err
 	}
-	id, err := cluster.Init(c.Dir, plan, cluster.Layout{Replicas: c.Replicas, Peers: c.Peers, Doors: c.Doors, Validators: c.Validators})
+	id, err := cluster.Init(c.Dir, plan, cluster.Layout{
+		Replicas: c.Replicas, Peers: c.Peers, Doors: c.Doors, Validators: c.Validators, Providers: c.Providers,
+	})
 	if err != nil {
 		return err
 	}
@@ -48,6 +51,7 @@ type chainFlags struct {
 	Constants []byte            `type:"filecontent" placeholder:"FILE" help:"A TOML file of constants, as in a scenario's [chain]."`
 	Set       map[string]string `placeholder:"KEY=VALUE" help:"One constant, as that file would have it: block_time=500ms, or money in cents."`
 	Funds     uint64            `type:"dollars" default:"100000000.00" help:"The dollars that the treasury's key holds on the ledger, and again in Kestrel."`
+	Capital   uint64            `type:"dollars" default:"1000000.00" help:"The dollars that each provider holds on the ledger."`
 	guestFlag
 
 	Scenario  string `group:"For tests; anyone can work out these keys:" type:"existingfile" help:"Take the constants, the users and the dishonest validators from this scenario."`
@@ -58,7 +62,7 @@ type chainFlags struct {
 
 func (f chainFlags) plan(name string, constants chain.Constants) (cluster.Plan, error) {
 	p := cluster.Plan{
-		Name: cmp.Or(f.Name, name), Constants: constants, Guest: f.elf(), Funds: f.Funds,
+		Name: cmp.Or(f.Name, name), Constants: constants, Guest: f.elf(), Funds: f.Funds, Capital: f.Capital,
 		Accounts: f.Accounts, Attack: attack.Plan{Seed: f.Seed, Dishonest: f.Dishonest},
 	}
 	if f.Scenario != "" {

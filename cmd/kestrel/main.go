@@ -34,6 +34,7 @@ type commands struct {
 	Init      initCmd      `cmd:"" help:"Write the genesis, keys and certificates for nodes on separate machines."`
 	Ledger    ledgerCmd    `cmd:"" help:"Run a replica of the ledger."`
 	Validator validatorCmd `cmd:"" help:"Run a validator or, without a key, a watcher."`
+	Provider  providerCmd  `cmd:"" help:"Run a provider, which buys withdrawals so that their owners are paid at once."`
 
 	// Testing it.
 	Drill  drillCmd  `cmd:"" help:"Play a scenario of load, attacks and faults against a real cluster, and check every promise."`

@@ -15,14 +15,14 @@ func DevnetConstants() chain.Constants {
 	return c
 }
 
-// DevnetLayout puts five replicas on loopback from a port up, and the
-// validators from 200 ports higher.
-func DevnetLayout(port, validators int) Layout {
+// DevnetLayout puts five replicas on loopback from a port up, the validators
+// from 200 ports higher, and the providers from 400 higher.
+func DevnetLayout(port, validators, providers int) Layout {
 	row := func(first, n int) (addrs []string) {
 		for i := range n {
 			addrs = append(addrs, fmt.Sprintf("127.0.0.1:%d", first+i))
 		}
 		return addrs
 	}
-	return Layout{Replicas: row(port, 5), Validators: row(port+2*PeerOffset, validators)}
+	return Layout{Replicas: row(port, 5), Validators: row(port+2*PeerOffset, validators), Providers: row(port+4*PeerOffset, providers)}
 }

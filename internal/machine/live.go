@@ -10,7 +10,7 @@ import (
 )
 
 // Live executes epoch after epoch while their messages are still arriving. It
-// hashes nothing and keeps no history, so it can prove nothing; it is for
+// hashes nothing on the way and keeps no history, so it can prove nothing; it is for
 // those who want to know now what a confirmed claim will say later.
 //
 // It runs the guest until that asks for a message which has not arrived. A
@@ -129,6 +129,9 @@ func (l *Live) NextEpoch() {
 	c.pc, c.steps, c.halted = uint32(c.code.program.Entry), 0, false
 	l.inbox, l.closed = nil, false
 }
+
+// End hashes the state in which an epoch has ended. That is the last use of l.
+func (l *Live) End() *State { return l.cpu.state(l.start, l.Registers()) }
 
 // Read fills buf from an address, as State.Read does. Until Run reports true,
 // the guest may be half-way through a message.

@@ -53,13 +53,19 @@ func (e Epoch) Execute(ctx context.Context) (end *State, steps uint64, err error
 		cpu.Run(&tape, min(left, 64))
 		registers = tape.Registers[len(tape.Frames)-1]
 	}
-	end = &State{registers: registers, memory: e.Start.memory}
-	for _, id := range cpu.used {
-		if tile := cpu.tiles[id]; *tile != *end.memory.find(id) {
+	return cpu.state(e.Start, registers), cpu.steps, nil
+}
+
+// state is the state that a CPU has reached from start. It takes over the CPU's
+// tiles, so the CPU must not run again.
+func (c *CPU) state(start *State, registers trace.Registers) *State {
+	end := &State{registers: registers, memory: start.memory}
+	for _, id := range c.used {
+		if tile := c.tiles[id]; *tile != *end.memory.find(id) {
 			end.memory = end.memory.with(TreeHeight, id, tile)
 		}
 	}
-	return end, cpu.steps, nil
+	return end
 }
 
 // Message is the index'th chunk of an inbox, which is zero past its end.

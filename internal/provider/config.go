@@ -27,10 +27,26 @@ type Config struct {
 	node.Logging
 }
 
+func (c Config) validate() error {
+	switch {
+	case c.Genesis == "":
+		return node.BadKey("genesis", "is not set; name the genesis directory that kestrel init wrote")
+	case c.Key == "":
+		return node.BadKey("key", "is not set; name the key file of an account that has money on the ledger")
+	case c.DataDir == "":
+		return node.BadKey("data_dir", "is not set; name a directory of this provider's own")
+	case len(c.Replicas) == 0:
+		return node.BadKey("replicas", "is empty; list the API address of every replica, the nearest first")
+	case c.FeeBps >= wholeBps:
+		return node.BadKey("fee_bps", "is the whole amount or more; 10 is a thousandth of it")
+	}
+	return nil
+}
+
 // Price is what a provider asks for buying a withdrawal.
 type Price struct {
 	Flat uint64 // in cents
-	Bps  uint64 // ten-thousandths of the amount, at most all of them
+	Bps  uint64 // ten-thousandths of the amount, less than all of them
 }
 
 const wholeBps = 10_000

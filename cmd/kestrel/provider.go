@@ -1,0 +1,18 @@
+package main
+
+import (
+	"context"
+	"os"
+
+	"github.com/kestrel-bridge/kestrel/internal/node"
+	"github.com/kestrel-bridge/kestrel/internal/provider"
+)
+
+type providerCmd struct {
+	Config   node.ConfigFile `placeholder:"FILE" help:"A TOML file of settings, named as the flags are but with underscores."`
+	Settings provider.Config `embed:""`
+}
+
+func (c *providerCmd) Run(ctx context.Context) error {
+	return provider.Run(ctx, c.Settings, c.Settings.Logger(os.Stderr))
+}

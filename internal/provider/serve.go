@@ -1,0 +1,124 @@
+package provider
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/node"
+	"github.com/kestrel-bridge/kestrel/internal/phrase"
+)
+
+const maxRequest = 1 << 10
+
+// view is what a session shows to the handlers. Nothing in it changes.
+type view struct {
+	height uint64
+	heard  time.Time
+	why    error // it is not buying
+
+	balance, exposure, capacity uint64
+	owed                        []*api.Owed
+	totals
+}
+
+// show is the view between sessions.
+func (p *provider) show(why error) { p.view.Set(view{why: cmp.Or(p.alarm, why)}) }
+
+func (s *session) publish() {
+	b := s.book
+	s.view.Set(view{
+		height: b.height, heard: time.Now(), why: cmp.Or(s.alarm, s.why),
+		balance: s.market.balance, exposure: b.exposure, capacity: b.capacity(s.market), owed: b.describeOwed(), totals: b.totals,
+	})
+}
+
+// standing is the view, which must not pass for current once blocks have stopped coming.
+func (p *provider) standing() view {
+	v, _ := p.view.Get()
+	if silence := time.Since(v.heard); v.why == nil && silence > max(5*p.blockTime(), 3*time.Second) {
+		v.why = fmt.Errorf("it has heard no block for %s", silence.Round(time.Second))
+	}
+	return v
+}
+
+func (p *provider) handler(port *node.Port) http.Handler {
+	registry := node.NewRegistry()
+	registry.MustRegister(metrics{p})
+	port.Register(registry)
+	mux := node.NewMux(registry, func() error { return p.standing().why })
+	mux.Handle(api.NewProviderHandler(p, node.RPCOptions(maxRequest)))
+	return mux
+}
+
+// Quote implements api.ProviderHandler.
+func (p *provider) Quote(_ context.Context, r *api.QuoteRequest) (*api.QuoteResponse, error) {
+	if r.Chain != p.chain.String() {
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("buys on chain %s; pass that as chain", p.chain))
+	}
+	return p.quote(p.standing(), r.Amount), nil
+}
+
+func (p policy) quote(v view, amount uint64) *api.QuoteResponse {
+	q := &api.QuoteResponse{Offer: p.price.Of(amount)}
+	switch {
+	case v.why != nil:
+		q.Why = fmt.Sprintf("It is not buying: %v.", v.why)
+	case q.Offer >= amount:
+		q.Why = fmt.Sprintf("Its price, %s, would leave nothing of the withdrawal.", phrase.Dollars(q.Offer))
+	case !p.takes(amount):
+		q.Why = fmt.Sprintf("It buys no withdrawal of more than %s.", phrase.Dollars(p.maxWithdrawal))
+	case amount-q.Offer > v.capacity:
+		q.Why = fmt.Sprintf("It has run dry: it can pay out only %s until it is repaid.", phrase.Dollars(v.capacity))
+	default:
+		q.Available = true
+	}
+	return q
+}
+
+// Book implements api.ProviderHandler.
+func (p *provider) Book(context.Context, *api.BookRequest) (*api.BookResponse, error) {
+	v := p.standing()
+	answer := &api.BookResponse{
+		Chain: p.chain.String(), Key: chain.KeyOf(p.secret).String(), Height: v.height, Buying: v.why == nil,
+		FlatFee: p.price.Flat, FeeBps: p.price.Bps,
+		Balance: v.balance, Exposure: v.exposure, MaxExposure: p.maxExposure, Capacity: v.capacity, Owed: v.owed,
+	}
+	if v.why != nil {
+		answer.Why, answer.Capacity = fmt.Sprintf("It is not buying: %v.", v.why), 0
+	}
+	return answer, nil
+}
+
+// metrics shows the view to Prometheus. The rules in deploy/ read it.
+type metrics struct{ p *provider }
+
+func (m metrics) Describe(out chan<- *prometheus.Desc) { prometheus.DescribeByCollect(m, out) }
+
+func (m metrics) Collect(out chan<- prometheus.Metric) {
+	add := func(kind prometheus.ValueType, name, help string, value uint64) {
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("kestrel_provider_"+name, help, nil, nil), kind, float64(value))
+	}
+	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
+	v, flag := m.p.standing(), map[bool]uint64{true: 1}
+	add(gauge, "buying", "1 if it has caught up, hears the ledger, and sees no reason to stop.", flag[v.why == nil])
+	add(gauge, "lie_ahead", "1 while a lie's total is above stall_ticks.", flag[errors.Is(v.why, errLieAhead)])
+	add(gauge, "false_confirmed", "1 once the ledger has confirmed a false claim.", flag[errors.Is(v.why, errFalseConfirmed)])
+	add(gauge, "height", "The last block that it has executed.", v.height)
+	add(gauge, "balance_cents", "Its balance on the ledger.", v.balance)
+	add(gauge, "exposure_cents", "What it has paid for withdrawals that the escrow has yet to pay.", v.exposure)
+	add(gauge, "capacity_cents", "The most that it could pay for withdrawals now.", v.capacity)
+	add(counter, "bought_total", "Withdrawals that it bought, in the blocks that it has followed.", v.bought)
+	add(counter, "earned_cents_total", "What the escrow paid it for those, less their prices. Fees and tips are not counted.", v.earned)
+	add(counter, "lost_cents_total", "The prices of those that the escrow did not pay it for.", v.lost)
+	add(counter, "buys_total", "Buys that it sent.", m.p.buysSent.Load())
+	add(counter, "buys_unplaced_total", "Buys that were outbid, refused or not answered.", m.p.buysUnplaced.Load())
+}
