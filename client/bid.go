@@ -18,10 +18,13 @@ import (
 // DefaultMaxTip is the most that a Client tips for one move, in cents, unless it is told otherwise.
 const DefaultMaxTip = 100
 
-// A bid that could still be raised lasts this many blocks after the next, and at least this long.
+// A bid that could still be raised lasts this many blocks after the next, and at
+// least this long. While blocks have room it is seldom outbid, so it lasts
+// longer, and outlives a change of leader.
 const (
 	briefBlocks = 2
 	briefTime   = 4 * time.Second
+	calmTime    = 30 * time.Second
 )
 
 // WithMaxTip limits what Bid and Send tip for one move, in cents. With 0 they never tip.
@@ -68,11 +71,14 @@ func (c *Client) Bid(ctx context.Context, secret ed25519.PrivateKey, move chain.
 type bid struct{ tip, blocks uint64 }
 
 func chooseBid(c chain.Constants, rates *api.RatesResponse, sender *api.Account, move chain.Move, maxTip uint64, expired int) bid {
-	rate, blocks := rates.Slot, max(briefBlocks, uint64(briefTime/time.Duration(max(c.BlockTime, 1))))
+	rate, lasts, blocks := rates.Slot, briefTime, uint64(0)
 	if call, ok := move.(chain.Call); ok {
-		rate = rates.CallUnit
-		blocks += uint64(call.Allowance) / max(c.ReleasedSteps(1), 1) // until its steps are released
+		rate, blocks = rates.CallUnit, uint64(call.Allowance)/max(c.ReleasedSteps(1), 1) // until its steps are released
 	}
+	if rate == 0 {
+		lasts = calmTime
+	}
+	blocks += max(briefBlocks, uint64(lasts/time.Duration(max(c.BlockTime, 1))))
 	// A copy expires because others raised their bids, or because this client is
 	// slow. So each one after the second bids twice as much, and lasts twice as long.
 	doublings := min(max(expired-1, 0), 16)

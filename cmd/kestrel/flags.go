@@ -30,12 +30,12 @@ type caFlag struct {
 }
 
 // dial returns a client of the replicas, and the option with which to dial other nodes.
-func (f caFlag) dial(replicas []string) (*client.Client, client.Option, error) {
+func (f caFlag) dial(replicas []string, options ...client.Option) (*client.Client, client.Option, error) {
 	trust, err := client.WithCAFile(f.CA)
 	if err != nil {
 		return nil, nil, err
 	}
-	c, err := client.Dial(replicas, trust)
+	c, err := client.Dial(replicas, append(options, trust)...)
 	return c, trust, err
 }
 

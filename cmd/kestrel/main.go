@@ -24,6 +24,7 @@ type commands struct {
 	Transfer transferCmd `cmd:"" help:"Pay someone within Kestrel."`
 	Withdraw withdrawCmd `cmd:"" help:"Move money from Kestrel to the ledger."`
 	Status   statusCmd   `cmd:"" help:"Show the chain, a move, or an account's withdrawals."`
+	Payments paymentsCmd `cmd:"" help:"List what an account has been paid on the ledger, oldest first."`
 	Bond     bondCmd     `cmd:"" help:"Stake money, and so take a validator's seat."`
 	Unbond   unbondCmd   `cmd:"" help:"Take stake back."`
 	PayPage  payPageCmd  `cmd:"" help:"Pay a page of withdrawals by hand, if no validator has."`

@@ -47,14 +47,14 @@ type terminal struct {
 
 func startChain(t *testing.T) *terminal { return startChainWith(t, func(*cluster.Plan) {}) }
 
-// startChainWith lets the test change the chain first.
+// startChainWith lets the test change the chain first. With capital, it has two providers.
 func startChainWith(t *testing.T, change func(*cluster.Plan)) *terminal {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
 	var ports cluster.Ports
 	t.Cleanup(ports.Release)
-	addrs, err := ports.Take(10)
+	addrs, err := ports.Take(12)
 	must(t, err)
 
 	c := chain.Reference()
@@ -63,7 +63,11 @@ func startChainWith(t *testing.T, change func(*cluster.Plan)) *terminal {
 	dir := t.TempDir()
 	plan := cluster.Plan{Name: t.Name(), Constants: c, Guest: guest.ELF(), Funds: treasury, Attack: attack.Plan{Seed: 1}}
 	change(&plan)
-	_, err = cluster.Init(dir, plan, cluster.Layout{Replicas: addrs[:3], Peers: addrs[3:6], Doors: addrs[6:9], Validators: addrs[9:]})
+	layout := cluster.Layout{Replicas: addrs[:3], Peers: addrs[3:6], Doors: addrs[6:9], Validators: addrs[9:10]}
+	if plan.Capital > 0 {
+		layout.Providers = addrs[10:]
+	}
+	_, err = cluster.Init(dir, plan, layout)
 	must(t, err)
 	nodes, err := cluster.Open(dir)
 	must(t, err)
@@ -76,7 +80,7 @@ func startChainWith(t *testing.T, change func(*cluster.Plan)) *terminal {
 	return &terminal{t, ctx, dir, append(os.Environ(),
 		"PATH="+dir+string(os.PathListSeparator)+os.Getenv("PATH"),
 		"KESTREL_REPLICAS="+strings.Join(addrs[:3], ","), "KESTREL_WATCHERS="+addrs[9], "KESTREL_KEY="+cluster.TreasuryKey,
-		"KESTREL_DOORS="+strings.Join(addrs[6:9], ","),
+		"KESTREL_DOORS="+strings.Join(addrs[6:9], ","), "KESTREL_PROVIDERS="+strings.Join(addrs[10:], ","),
 	), nodes}
 }
 

@@ -59,6 +59,16 @@ func TestEveryMoveIsFoundByItsIDWithItsVerdict(t *testing.T) {
 // lossyLink is the address of a replica as seen through a link that loses every
 // answer to Submit, and the request too unless it delivers.
 func (term *terminal) lossyLink(delivers bool) string {
+	return term.link(func(_ http.ResponseWriter, r *http.Request, replica http.Handler) {
+		if delivers {
+			replica.ServeHTTP(httptest.NewRecorder(), r)
+		}
+		<-r.Context().Done()
+	})
+}
+
+// link is the address of a replica as seen through a link that leaves each Submit to submit.
+func (term *terminal) link(submit func(w http.ResponseWriter, r *http.Request, replica http.Handler)) string {
 	target, err := url.Parse(client.URL(term.chain.Replicas[0].API))
 	must(term.t, err)
 	replica := httputil.NewSingleHostReverseProxy(target)
@@ -67,10 +77,7 @@ func (term *terminal) lossyLink(delivers bool) string {
 			replica.ServeHTTP(w, r)
 			return
 		}
-		if delivers {
-			replica.ServeHTTP(httptest.NewRecorder(), r)
-		}
-		<-r.Context().Done()
+		submit(w, r, replica)
 	}))
 	link.Config.Protocols = new(http.Protocols)
 	link.Config.Protocols.SetUnencryptedHTTP2(true)

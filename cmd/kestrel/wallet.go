@@ -2,9 +2,14 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
+	"fmt"
 	"os"
+	"strings"
 	"time"
+
+	"golang.org/x/term"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
@@ -25,13 +30,14 @@ type walletFlags struct {
 type signFlags struct {
 	walletFlags
 	Print     bool   `help:"Print the signed request, as a body for curl, and do not send it."`
+	MaxTip    uint64 `type:"dollars" default:"1.00" help:"The most dollars to bid for a place in a crowded block."`
 	SignedDir string `type:"path" placeholder:"DIR" help:"Where to keep a move until its fate is known. By default, beside the key file."`
 }
 
 var errNoKey = errors.New("name your key file with --key or KESTREL_KEY; kestrel key new makes one")
 
-func (f walletFlags) reader() (*wallet.Wallet, error) {
-	c, trust, err := f.dial(f.Replicas)
+func (f walletFlags) reader(options ...client.Option) (*wallet.Wallet, error) {
+	c, trust, err := f.dial(f.Replicas, options...)
 	return &wallet.Wallet{
 		Ledger: c, Watchers: f.Watchers, Dialling: []client.Option{trust}, Timeout: f.Timeout,
 		Out: os.Stdout, Notes: f.narration(), JSON: f.JSON,
@@ -42,13 +48,36 @@ func (f signFlags) signer() (*wallet.Wallet, error) {
 	if f.Key == "" {
 		return nil, errNoKey
 	}
-	w, err := f.reader()
+	w, err := f.reader(client.WithMaxTip(f.MaxTip))
 	if err != nil {
 		return nil, err
 	}
 	w.PrintOnly, w.SignedDir = f.Print, cmp.Or(f.SignedDir, f.Key+".signed")
+	if f.Print {
+		w.Notes = os.Stderr // so that the output is only the request
+	}
+	if term.IsTerminal(int(os.Stdin.Fd())) {
+		w.Confirm = confirm
+	}
 	w.Secret, err = client.ReadKey(f.Key)
 	return w, err
+}
+
+// confirm asks at the terminal. Ctrl-C is a no.
+func confirm(ctx context.Context, question string) bool {
+	fmt.Fprintf(os.Stderr, "%s [y/N] ", question)
+	typed := make(chan string, 1)
+	go func() {
+		var word string
+		_, _ = fmt.Scanln(&word) // an empty line is a no
+		typed <- word
+	}()
+	select {
+	case word := <-typed:
+		return strings.HasPrefix(strings.ToLower(word), "y")
+	case <-ctx.Done():
+		return false
+	}
 }
 
 // orOwn is the account that was named, or else that of the key file.

@@ -24,8 +24,9 @@ func (w view) atLeisure() bool {
 func (d *verdicts) spare(w view) bool { return d.v.Secret == nil || w.atLeisure() }
 
 // preview executes the epochs after the confirmed one as their messages arrive.
-// A validator with a key does so only once somebody has asked it for a verdict.
-// It returns nil if it falls behind the confirmed state, to start again from that.
+// A validator with a key does so only once somebody has asked it for a verdict
+// or an unconfirmed balance. It returns nil if it falls behind the confirmed state,
+// to start again from that.
 func (d *verdicts) preview(ctx context.Context) error {
 	if err := d.asked.Await(ctx, func(asked bool) bool { return asked || d.v.Secret == nil }); err != nil {
 		return err
@@ -39,14 +40,19 @@ func (d *verdicts) preview(ctx context.Context) error {
 		return err
 	}
 	var statuses []byte
+	defer d.newest.takeBack()
 	for epoch := w.confirmed + 1; ; {
-		w, err := d.await(ctx, func(w view) bool {
+		if open := w.inboxes.open; open.epoch == epoch && open.count == live.Messages() {
+			d.newest.lend(live, epoch, w.height)
+		}
+		w, err = d.await(ctx, func(w view) bool {
 			in := w.inboxes.of(epoch)
 			return w.confirmed >= epoch || d.spare(w) && (in.count > live.Messages() || in.close != nil)
 		})
 		if err != nil || w.confirmed >= epoch {
 			return err
 		}
+		d.newest.takeBack()
 		in := w.inboxes.of(epoch)
 		if err := d.execute(ctx, live, in); err != nil {
 			return err

@@ -108,6 +108,9 @@ func (s *service) inTurn(ctx context.Context, query func() error) error {
 }
 
 func (s *service) Balance(ctx context.Context, r *api.BalanceRequest) (*api.BalanceResponse, error) {
+	if r.Chain != s.v.chain.String() {
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("watches chain %s; pass the ledger's chain as chain", s.v.chain))
+	}
 	if r.Account >= abi.MaxAccounts {
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("an account's index is less than %d", abi.MaxAccounts))
 	}
@@ -115,7 +118,11 @@ func (s *service) Balance(ctx context.Context, r *api.BalanceRequest) (*api.Bala
 	if err != nil {
 		return nil, err
 	}
-	return &api.BalanceResponse{Balance: machine.Balance(w.state, r.Account), Epoch: w.confirmed}, nil
+	answer := &api.BalanceResponse{Balance: machine.Balance(w.state, r.Account), Epoch: w.confirmed}
+	if r.Unconfirmed { // the ledger has been asked since the call began, so its height is recent enough
+		answer.Unconfirmed = s.v.verdicts.unconfirmedBalance(ctx, r.Account, s.v.Ledger.Height())
+	}
+	return answer, nil
 }
 
 func (s *service) Page(ctx context.Context, r *api.PageRequest) (*api.PageResponse, error) {

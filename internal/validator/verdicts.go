@@ -29,8 +29,9 @@ type verdicts struct {
 	// unconfirmed holds the verdicts so far of the epoch in dispute and of the
 	// open one. Preview replaces the map, and only appends to its slices.
 	unconfirmed latest.Value[map[uint64][]byte]
-	asked       latest.Value[bool]   // for an unconfirmed verdict, since the start
+	asked       latest.Value[bool]   // for anything unconfirmed, since the start
 	lacking     latest.Value[uint64] // an epoch whose file was asked for in vain, or 0
+	newest      newestState
 }
 
 // start returns a function that stops the goroutines, and waits for them.

@@ -87,6 +87,9 @@ func (w *Wallet) Chain(ctx context.Context) error {
 		fmt.Fprintf(&text, "; pages are still to be paid in %v", s.UnpaidEpochs)
 	}
 	fmt.Fprintf(&text, "\nEscrow   %s, for %d accounts\n", phrase.Dollars(s.Escrow), s.Accounts)
+	if rates, err := ask(ctx, w, w.Ledger.Rates); err == nil { // the rest is worth showing without them
+		fmt.Fprintf(&text, "Tips     %s for a slot, and %s for a call's unit\n", phrase.Dollars(rates.Slot), phrase.Dollars(rates.CallUnit))
+	}
 	fmt.Fprintf(&text, "Promise  paid within %d + %d blocks of an epoch's close, if one honest validator keeps within its budgets\n",
 		s.Constants.Window, s.DisputeBound)
 	return w.report(s, text.String())
@@ -103,7 +106,9 @@ func (w *Wallet) Withdrawals(ctx context.Context, key chain.Key) error {
 	var text strings.Builder
 	for _, d := range answer.Withdrawals {
 		standing := strings.TrimSpace(d.Stage.Word() + " " + d.Rejection)
-		if d.Overdue {
+		if d.Sale != nil {
+			standing = "bought for " + phrase.Dollars(d.Sale.Price)
+		} else if d.Overdue {
 			standing += ", overdue"
 		}
 		fmt.Fprintf(&text, "%s  epoch %d  %s  %s\n", d.Id, d.Epoch, phrase.Dollars(d.Amount), standing)
@@ -114,4 +119,28 @@ func (w *Wallet) Withdrawals(ctx context.Context, key chain.Key) error {
 		text.WriteString("The account has sent no withdrawals.\n")
 	}
 	return w.report(answer, text.String())
+}
+
+// Payments reports all that an account has been paid after a cursor, oldest first.
+func (w *Wallet) Payments(ctx context.Context, key chain.Key, after string) error {
+	for more := true; more; {
+		answer, err := ask(ctx, w, func(ctx context.Context) (*api.PaymentsResponse, error) {
+			return w.Ledger.Payments(ctx, key, after, 0)
+		})
+		if err != nil {
+			return err
+		}
+		for _, p := range answer.Payments {
+			line := fmt.Sprintf("%-12s %s  %-7s %14s  %s\n", p.Cursor, clock(p.Paid.GetTime().AsTime()), p.Kind, phrase.Dollars(p.Amount), p.Move)
+			if err := w.report(p, line); err != nil {
+				return err
+			}
+			after = p.Cursor
+		}
+		more = answer.More
+	}
+	if after == "" {
+		w.note("The account has been paid nothing.")
+	}
+	return nil
 }

@@ -42,8 +42,16 @@ func (s *signed) forget() error {
 	return errors.Join(os.Remove(s.path), syncDir(filepath.Dir(s.path)))
 }
 
+// makes leaves out the tip and the offer, which may differ from one run of a command to the next.
 func (s *signed) makes(move chain.Move) bool {
-	return bytes.Equal(chain.AppendMove(nil, s.Moves[0]), chain.AppendMove(nil, move))
+	encode := func(move chain.Move) []byte {
+		if withdrawal, ok := move.(chain.Withdraw); ok {
+			withdrawal.Offer = 0
+			move = withdrawal
+		}
+		return chain.AppendMove(nil, move)
+	}
+	return bytes.Equal(encode(s.Moves[0]), encode(move))
 }
 
 // keepSigned returns once the envelope would survive a power cut. The file gets

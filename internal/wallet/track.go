@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/pause"
+	"github.com/kestrel-bridge/kestrel/internal/phrase"
 )
 
 // ErrRejected is the error for a move that is saved, but that Kestrel did not accept.
@@ -132,12 +133,20 @@ func (w *Wallet) trackMessage(ctx context.Context, m *api.Move, opening string, 
 func (w *Wallet) trackWithdrawal(ctx context.Context, id chain.MoveID, m *api.Move, opening string, wait bool) error {
 	shown := m.Withdrawal
 	var v verdict
-	if !shown.Stage.Final() {
+	if !arrived(shown) {
 		v = w.askVerdict(ctx, m.Message)
 		opening += v.why() + "\n"
 	}
-	err := w.reportWith(shown, v, opening+describeStage(shown, v))
-	if err == nil && wait {
+	var err error
+	if wait && shown.Offer > 0 && !arrived(shown) && v.err() == nil {
+		w.note("Saved in block %d, and waiting for a buyer.", shown.Saved.GetHeight())
+		if shown, err = w.Ledger.AwaitSale(ctx, id); err != nil {
+			return err
+		}
+	}
+	opening += describeOffer(shown, w.Ledger.Height())
+	err = w.reportWith(shown, v, opening+describeStage(shown, v))
+	if err == nil && wait && !arrived(shown) {
 		_, waiting := w.Ledger.AwaitWithdrawal(ctx, id, func(d *api.Withdrawal) {
 			if d.Differs(shown) {
 				shown, err = d, w.report(d, describeStage(d, v))
@@ -146,7 +155,7 @@ func (w *Wallet) trackWithdrawal(ctx context.Context, id chain.MoveID, m *api.Mo
 		err = errors.Join(err, waiting)
 	}
 	switch {
-	case err != nil || shown.Stage == api.Stage_STAGE_PAID:
+	case err != nil || shown.Sale != nil || shown.Stage == api.Stage_STAGE_PAID:
 		return err
 	case shown.Stage == api.Stage_STAGE_REJECTED:
 		return fmt.Errorf("%w: %s", ErrRejected, shown.Rejection)
@@ -154,9 +163,24 @@ func (w *Wallet) trackWithdrawal(ctx context.Context, id chain.MoveID, m *api.Mo
 	return v.err()
 }
 
+// arrived reports whether a withdrawal's owner has nothing more to wait for.
+func arrived(d *api.Withdrawal) bool { return d.Sale != nil || d.Stage.Final() }
+
+func describeOffer(d *api.Withdrawal, height uint64) string {
+	switch {
+	case d.Offer == 0 || arrived(d):
+		return ""
+	case height < d.OfferUntil:
+		return fmt.Sprintf("It offers %s to whoever buys it by block %d.\n", phrase.Dollars(d.Offer), d.OfferUntil)
+	}
+	return "Nobody bought it, so it gives up nothing, and goes the usual way.\n"
+}
+
 func describeStage(d *api.Withdrawal, v verdict) string {
 	stage, when := d.Stage.Word(), "There is no telling when it will be settled."
 	switch {
+	case d.Sale != nil:
+		stage, when = "bought", fmt.Sprintf("Arrived at %s, for a price of %s.", moment(d.Sale.Bought), phrase.Dollars(d.Offer))
 	case d.Stage.Final():
 		when = fmt.Sprintf("Settled at %s.", moment(d.Settled))
 	case v.err() != nil:
@@ -166,7 +190,7 @@ func describeStage(d *api.Withdrawal, v verdict) string {
 	case d.Expected != nil:
 		when = fmt.Sprintf("Expected at %s, and at the latest %s.", moment(d.Expected), moment(d.Latest))
 	}
-	if d.Overdue {
+	if d.Overdue && d.Sale == nil {
 		stage = "overdue"
 	}
 	return fmt.Sprintf("%-10s %s\n%10s %s\n", stage, d.Why, "", when)

@@ -35,6 +35,8 @@ type Wallet struct {
 	// Notes takes the sentences that must be seen even beside JSON.
 	Notes io.Writer
 	JSON  bool
+	// Confirm, unless it is nil, puts a question to the wallet's owner.
+	Confirm func(ctx context.Context, question string) bool
 	// PrintOnly prints each signed request, as the body for curl, and sends none.
 	PrintOnly bool
 }

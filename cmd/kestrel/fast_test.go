@@ -1,0 +1,250 @@
+package main
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/genesis/genesisdir"
+	"github.com/kestrel-bridge/kestrel/internal/overlay"
+	"github.com/kestrel-bridge/kestrel/internal/seat"
+)
+
+const capital = 100_00
+
+func startWithProviders(t *testing.T) *terminal {
+	return startChainWith(t, func(p *cluster.Plan) { p.Capital = capital })
+}
+
+func (term *terminal) ledger() *client.Client {
+	c, err := client.Dial(cluster.Addrs(term.chain.Replicas))
+	must(term.t, err)
+	return c
+}
+
+func (term *terminal) secret(file string) ed25519.PrivateKey {
+	secret, err := client.ReadKey(filepath.Join(term.dir, file))
+	must(term.t, err)
+	return secret
+}
+
+// awaitBook returns the first book of a provider's that is as wanted.
+func (term *terminal) awaitBook(n *cluster.Node, what string, wanted func(*api.BookResponse) bool) *api.BookResponse {
+	term.t.Helper()
+	provider := client.DialProvider(n.API)
+	defer provider.Close()
+	for ; ; time.Sleep(20 * time.Millisecond) {
+		book, err := provider.Book(term.ctx)
+		if err == nil && wanted(book) {
+			return book
+		}
+		if term.ctx.Err() != nil {
+			log, _ := os.ReadFile(n.Log)
+			term.t.Fatalf("%s never %s:\n%s", n.Name, what, log)
+		}
+	}
+}
+
+func (term *terminal) restart(n *cluster.Node, settings string) {
+	n.Kill()
+	term.run(fmt.Sprintf("printf '%s' >>%s/config.toml", settings, n.Name))
+	must(term.t, n.Start())
+}
+
+func TestAFastWithdrawalIsPaidByAProviderAndTheProviderByTheEscrow(t *testing.T) {
+	term := startWithProviders(t)
+	cheap, dear := term.chain.Providers[0], term.chain.Providers[1]
+	term.restart(dear, `flat_fee = "0.20"\n`)
+	term.awaitBook(dear, "raised its price", func(b *api.BookResponse) bool { return b.Buying && b.FlatFee == 20 })
+	alice := term.run("kestrel key new alice.key")
+	term.run("kestrel pay " + alice + " 1")
+
+	id := anID.FindString(term.run("kestrel withdraw 25.00 --fast --to "+alice, "is $0.08, so $24.92 will arrive", "\nbought "))
+	term.run("kestrel balance "+alice, "Ledger   $25.92")
+	term.run("kestrel status --mine", "$25.00  bought for $24.92")
+	term.run("until kestrel status " + id + " | grep 'has since paid the buyer'; do sleep 0.1; done")
+	term.run("kestrel balance "+alice, "Ledger   $25.92")
+	term.run("kestrel payments --key provider1/provider.key", "payout          $25.00  "+id)
+	term.awaitBook(cheap, "was repaid", func(b *api.BookResponse) bool { return b.Exposure == 0 && b.Balance > capital })
+
+	// An overdraft is warned of, and nobody buys it, however much it offers.
+	term.fail("kestrel withdraw 30 --offer 29 --wait --key alice.key", "Warning: this is an overdraft", "holds $0.00", "rejected: overdraft")
+	term.run("kestrel withdraw 150 --fast", "No provider will buy", "has run dry", "\npaid ")
+	term.run("kestrel withdraw 10 --fast --max-offer 0.05 --to "+alice, "asks $0.06, and --max-offer is $0.05", "\npaid ")
+	term.run("kestrel withdraw 10 --offer 0.05 --wait --to "+alice, "waiting for a buyer", "\npaid ")
+
+	listed := strings.Split(term.run("kestrel payments "+alice, "payment          $1.00", "sale            $24.92  "+id), "\n")
+	rest := term.run("kestrel payments " + alice + " --after " + strings.Fields(listed[1])[0])
+	if len(listed) != 4 || rest != strings.Join(listed[2:], "\n") || strings.Count(rest, "payout          $10.00") != 2 {
+		t.Errorf("the payments are %q, and after the second come %q", listed, rest)
+	}
+	cheap.Kill()
+	dear.Kill()
+	term.run("kestrel withdraw 1 --fast", "No provider will buy", "gave no quote", "\npaid ")
+}
+
+func TestAWatcherShowsTheNewestBalanceOfItsOwnChain(t *testing.T) {
+	term := startChainWith(t, func(p *cluster.Plan) { p.Constants.EpochBlocks, p.Constants.TraceBits = 5000, 22 })
+	alice := term.run("kestrel key new alice.key")
+	term.run("kestrel pay " + alice + " 1; kestrel transfer " + alice + " 7 --watchers=")
+	term.run("until kestrel balance "+alice+" | grep -B1 unconfirmed; do sleep 0.1; done", "$0.00, at genesis", "$7.00, unconfirmed")
+	if out := term.run("kestrel withdraw 7 --key alice.key"); strings.Contains(out, "Warning") {
+		t.Errorf("a good withdrawal was warned of:\n%s", out)
+	}
+	if b, err := client.DialWatcher(term.chain.Validators[0].API).Balance(term.ctx, chain.ID{1}, 0); err == nil {
+		t.Errorf("a watcher gave a balance for another chain: %v", b)
+	}
+}
+
+// The validator is down, so nothing is repaid, and every sale counts against the limit.
+func TestAProviderThatIsWipedAgainAndAgainKeepsItsBookAndItsLimit(t *testing.T) {
+	term := startWithProviders(t)
+	n, ledger, secret := term.chain.Providers[0], term.ledger(), term.secret(cluster.TreasuryKey)
+	term.chain.Providers[1].Kill()
+	term.run("kestrel withdraw 1 --wait; kestrel withdraw 1 --wait") // so that it has a state to download
+	term.chain.Validators[0].Kill()
+	term.restart(n, `max_exposure = "20.00"\n`)
+
+	var sent []chain.MoveID
+	for i := range 40 {
+		receipt, err := ledger.Send(term.ctx, secret, chain.Withdraw{To: chain.KeyOf(secret), Amount: 1_10, Offer: 10})
+		must(t, err)
+		if sent = append(sent, receipt.ID); i%8 == 7 {
+			term.awaitBook(n, "came back", func(b *api.BookResponse) bool { return b.Buying })
+			n.Kill()
+			must(t, os.RemoveAll(n.Data()))
+			must(t, n.Start())
+		}
+	}
+	var paid uint64
+	for _, id := range sent {
+		w, err := ledger.AwaitSale(term.ctx, id)
+		must(t, err)
+		paid += w.Sale.GetPrice()
+	}
+	book := term.awaitBook(n, "caught up", func(b *api.BookResponse) bool { return b.Height >= ledger.Height() })
+	if paid != 20_00 || book.Exposure != paid {
+		t.Fatalf("it paid %d, and its book is %v", paid, book)
+	}
+	must(t, term.chain.Validators[0].Start())
+	term.awaitBook(n, "was repaid", func(b *api.BookResponse) bool { return b.Buying && len(b.Owed) == 0 && b.Balance > capital })
+}
+
+func TestAProviderStopsAsALieRunsAndForGoodOnceItWins(t *testing.T) {
+	term := startChainWith(t, func(p *cluster.Plan) { p.Capital, p.Constants.Window = capital, 60 })
+	n := term.chain.Providers[0]
+	term.chain.Validators[0].Kill()
+	term.run("kestrel withdraw 5 --fast --watchers=", "\nbought ")
+	term.claimFalsely()
+
+	term.awaitBook(n, "saw the lie run", func(b *api.BookResponse) bool { return strings.Contains(b.Why, "a lie has run") })
+	id := anID.FindString(term.run("kestrel withdraw 5 --offer 4 --watchers="))
+	term.run("until kestrel status --watchers= " + id + " | grep 'Nobody bought it'; do sleep 0.1; done")
+	stopped := func(b *api.BookResponse) bool { return strings.Contains(b.Why, "confirmed a false claim") }
+	term.awaitBook(n, "saw the lie win", stopped)
+	term.run("until test -s provider1/data/false-claim; do sleep 0.1; done")
+	term.restart(n, "")
+	term.awaitBook(n, "remembered", func(b *api.BookResponse) bool { return stopped(b) && strings.Contains(b.Why, "delete that") })
+
+	rules, err := os.ReadFile("../../deploy/alerts.yml")
+	must(t, err)
+	metrics := term.run("curl -s "+n.API+"/metrics", "kestrel_provider_false_confirmed 1")
+	term.expect("its metrics", metrics, providerMetric.FindAllString(string(rules), -1))
+}
+
+// claimFalsely has the validator's key claim that the first epoch ends in a state of its invention.
+func (term *terminal) claimFalsely() {
+	term.run(`until kestrel status | grep 'is being decided'; do sleep 0.05; done`)
+	g, err := genesisdir.ReadManifest(filepath.Join(term.dir, cluster.GenesisDir))
+	must(term.t, err)
+	var doors []string
+	for _, r := range term.chain.Replicas {
+		doors = append(doors, r.Door)
+	}
+	liar, err := seat.Dial(seat.Config{Secret: term.secret("validator1/validator.key"), Genesis: g, Doors: doors, Log: slog.New(slog.DiscardHandler)})
+	must(term.t, err)
+	defer liar.Close()
+	e, err := term.ledger().Sign(term.ctx, term.secret("validator1/validator.key"), overlay.BlankClaim(g.Constants, 1, chain.Hash{1}))
+	must(term.t, err)
+	_, err = liar.Submit(term.ctx, e)
+	must(term.t, err)
+}
+
+var providerMetric = regexp.MustCompile(`kestrel_provider_\w+`)
+
+// stuff keeps moves with a tip waiting, many more than a block holds, until the test ends.
+func (term *terminal) stuff(tip *atomic.Uint64) {
+	ledger, secret := term.ledger(), term.secret(cluster.TreasuryKey)
+	ctx, cancel := context.WithCancel(term.ctx)
+	template, err := ledger.Sign(ctx, secret, chain.Pay{To: chain.KeyOf(secret), Amount: 1})
+	must(term.t, err)
+	var stuffers sync.WaitGroup
+	for range 60 {
+		stuffers.Go(func() {
+			for e := template; ctx.Err() == nil; {
+				e.Salt, e.Tip, e.Expiry = rand.Uint64(), tip.Load(), ledger.Height()+500
+				_, _ = ledger.Submit(ctx, e.Sign(secret)) // any answer makes room for another
+			}
+		})
+	}
+	term.t.Cleanup(func() {
+		cancel()
+		stuffers.Wait()
+	})
+}
+
+func TestUsersAndProvidersOutbidStuffers(t *testing.T) {
+	term := startChainWith(t, func(p *cluster.Plan) {
+		c := &p.Constants
+		p.Capital, c.BlockMoves, c.LaneMoves, c.Seats, c.ClaimQuota, c.EpochBlocks, c.TraceBits = capital, 8, 2, 2, 1, 5000, 26
+	})
+	alice, bob := term.run("kestrel key new alice.key"), term.run("kestrel key new bob.key")
+	term.run(fmt.Sprintf("kestrel pay %s 5; kestrel transfer %[1]s 9; kestrel pay %s 0.01; kestrel transfer %[2]s 9", alice, bob))
+	var tip atomic.Uint64
+	tip.Store(7)
+	term.stuff(&tip)
+	term.run("until kestrel status | grep 'Tips     $0.08 for a slot'; do sleep 0.1; done")
+
+	term.run("kestrel withdraw 2 --fast --key alice.key", "a tip of $0.08", "\nbought ")
+	if out := term.run("kestrel withdraw 2 --fast --key bob.key", "\nbought "); strings.Contains(out, "a tip") {
+		t.Errorf("a withdrawal that could not meet the rate was not the free one:\n%s", out)
+	}
+
+	// A move that is signed just before the stuffers raise their bids expires, and is made once, at the new rate.
+	term.run("kestrel balance "+alice, "Ledger   $6.85")
+	link := term.linkThat(func() {
+		tip.Store(20)
+		term.run("until kestrel status | grep 'Tips     $0.21 for a slot'; do sleep 0.1; done")
+	})
+	term.run("kestrel pay "+bob+" 1 --key alice.key --replicas "+link, "a tip of $0.08", "so it is signed again", "a tip of $0.21", "Saved in block")
+	term.run("kestrel balance "+alice, "Ledger   $5.63")
+	term.run("test -z $(find *.signed -type f)")
+
+	// One that may not bid enough keeps trying past its timeout, and is saved when the rate falls.
+	time.AfterFunc(3*time.Second, func() { tip.Store(1) })
+	term.run("kestrel pay "+bob+" 1 --key alice.key --max-tip 0.03 --timeout 2s", "a tip of $0.03", "keeps trying", "Saved in block")
+}
+
+// linkThat is the address of a replica as seen through a link that holds up the first Submit while it does something.
+func (term *terminal) linkThat(first func()) string {
+	once := sync.OnceFunc(first)
+	return term.link(func(w http.ResponseWriter, r *http.Request, replica http.Handler) {
+		once()
+		replica.ServeHTTP(w, r)
+	})
+}
