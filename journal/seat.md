@@ -1,7 +1,7 @@
 # A seat's end of the door
 
 **Problem.** Moves now go straight to the leader, which asks for them by name, and stops waiting for offers
-half a block after it has sent the last block. So a seat must be connected to the right replica, and be heard
+less than half a block after it has sent the last block. So a seat must be connected to the right replica, and be heard
 by it, within a second. The old client used one replica at a time, and moved on when that one had been silent
 for 625 ms. The validator sat on top of it with flights of moves, and sent them again after a tick.
 
@@ -77,3 +77,13 @@ so illegal moves go on a second connection. Otherwise the tactic `illegal` would
 At first they waited 1.2 s before they looked for another leader, so that a busy machine would not make them all dial at
 once. That is longer than an election. In `chaos`, where the leader is paused at a close, they then lost the race that
 `before_honest` should give them. They now wait 600 ms.
+
+## A crowd on one machine
+
+`crowd` starts 206 processes, and on 8 cores its first blocks starve them all. The leader now waits for a starved seat's
+turn and for its own, so the longest gap between blocks was 6 to 9 s, where it had been 1.7. The best lie reached 1 to 3 ticks.
+
+One run on a machine of 32 GiB was killed for want of memory, before the first close. The processes' peaks add up to
+32 to 36 GiB, and a watcher's was about as large before the door. A history used to take all its tapes in turn, so all of them
+grew; it now makes one only when none is free. That took the honest validator's peak in `demo` from 170 to 121 MiB. The next run of `crowd`
+passed, but its watchers' peaks had not fallen, so we do not claim that this cured it. Give it a larger machine.

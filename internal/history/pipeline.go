@@ -19,9 +19,10 @@ import (
 // unlocks the last. So batches never overtake, and every station can be busy.
 type pipeline struct {
 	*epoch
-	blank    chan *machine.Tape
-	executed chan *batch // for the workers
-	ordered  chan *batch // the same, for the archive
+	blank    chan *machine.Tape // has room for every tape that may be made
+	tapes    int                // how many have been; only execute uses it
+	executed chan *batch        // for the workers
+	ordered  chan *batch        // the same, for the archive
 
 	entrance sync.Mutex // the station at which a worker takes a batch
 	rowLocks [(trace.MemoryHeight + rowsPerLock - 1) / rowsPerLock]sync.Mutex
@@ -71,9 +72,6 @@ func newPipeline(e *epoch, state *machine.State) *pipeline {
 		epoch: e, tree: newTree(),
 		blank: make(chan *machine.Tape, tapes), executed: make(chan *batch, tapes), ordered: make(chan *batch, 8*tapes),
 	}
-	for range tapes {
-		p.blank <- new(machine.Tape)
-	}
 	var c climb
 	c.startAtTiles()
 	for id, root := range state.TileRoots() {
@@ -98,7 +96,7 @@ func (p *pipeline) execute(ctx context.Context, from mark, stretch int, state *m
 	}})
 	more := func() bool { return stretch < p.stretches() && !cpu.Halted() }
 	for more() {
-		b := &batch{tape: <-p.blank, marks: make([]mark, 0, p.batchStretches), hashed: make(chan struct{})}
+		b := &batch{tape: p.takeTape(), marks: make([]mark, 0, p.batchStretches), hashed: make(chan struct{})}
 		b.tape.Reset()
 		for ; len(b.marks) < p.batchStretches && more(); stretch++ {
 			cpu.Run(b.tape, p.stretchFrames())
@@ -113,6 +111,16 @@ func (p *pipeline) execute(ctx context.Context, from mark, stretch int, state *m
 		p.executed <- b
 		p.ordered <- b
 	}
+}
+
+// takeTape makes a tape only if none is free. Each grows to megabytes, and an
+// epoch that is executed while its messages arrive needs only one or two.
+func (p *pipeline) takeTape() *machine.Tape {
+	if len(p.blank) == 0 && p.tapes < cap(p.blank) {
+		p.tapes++
+		return new(machine.Tape)
+	}
+	return <-p.blank
 }
 
 // worker is one core's scratch space.
