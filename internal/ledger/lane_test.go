@@ -104,7 +104,7 @@ func TestALaneIsFullOfBytesJustWhenItsBlockIsNoTick(t *testing.T) {
 		_, taken := lane.Entries()
 		d := w.Draft()
 		for _, e := range taken {
-			d.Try(e)
+			_ = d.Try(e) // the lane took it
 		}
 		tick, reason := d.Finish(0).Outcome.Tick, lane.Try(w.entry(liar, anyStory(name).claim(1)))
 		if tick != (reason == chain.OK) || !tick && (reason != chain.Busy || lane.Room() != 0) {

@@ -37,6 +37,7 @@ var guarded = map[string][]string{
 	"ledger": {"check"},
 	"merkle": {"judge"},
 	"pool":   nil,
+	"pull":   {"seatport"},
 	"trace":  {"judge"},
 	"wire":   {"chain"},
 }
