@@ -68,6 +68,9 @@ plain bisection. Each pair is before, then after:
 | `rotation` | 21, 1, 53, 21, 0, 36 in both | 28; 28 | 765; 765 |
 | `relay` | 0 in all | 3; 3 | 2,759; 2,759 |
 
+At full size, still with plain bisection, one run of `flood` through the door had a longest wait of 384 blocks, a best lie of
+111 and a recovery of 11 blocks. The results published before the door were 386 and 108.
+
 ## 199 liars in one process
 
 Each has its own key, so each needs its own connection. They ask for heights in place of blocks, and keep only the
