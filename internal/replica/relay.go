@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/node"
 )
 
 // relay sends a submission to each leader in turn until one decides it. The
@@ -38,8 +39,11 @@ func (r *Replica) reconcile(ctx context.Context, s submission, since uint64, v v
 	if err := r.state.reach(ctx, v.height); err != nil {
 		return verdict{}, err
 	}
-	heights, err := r.heightsOf(s, since, v.height)
-	if err != nil {
+	// After a change of leader every waiting call comes here at once, and each may decode whole blocks.
+	var heights map[chain.MoveID]uint64
+	var failure error
+	refused := node.Work(ctx, func() { heights, failure = r.heightsOf(s, since, v.height) })
+	if err := errors.Join(refused, failure); err != nil {
 		return verdict{}, err
 	}
 	for i, id := range s.ids {
