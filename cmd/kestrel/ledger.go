@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"os"
+	"runtime/debug"
 
 	"github.com/kestrel-bridge/kestrel/internal/node"
 	"github.com/kestrel-bridge/kestrel/internal/replica"
@@ -14,5 +15,10 @@ type ledgerCmd struct {
 }
 
 func (c *ledgerCmd) Run(ctx context.Context) error {
+	// Left alone, the collector doubles whatever a flood makes the replica hold.
+	// Most of the heap is accounts, which have no pointers, so collecting sooner costs little.
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(50)
+	}
 	return replica.Run(ctx, c.Settings, c.Settings.Logger(os.Stderr))
 }

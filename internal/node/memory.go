@@ -13,7 +13,7 @@ import (
 
 const (
 	// memoryBudget is what all strangers together may make a node hold. The
-	// garbage collector can double it.
+	// garbage collector adds to it, in proportion.
 	memoryBudget = 512 << 20
 
 	// What each thing is counted as. They are upper bounds on the real heap and
