@@ -78,6 +78,17 @@ func TestTheExplorerInABrowser(t *testing.T) {
 	b.see("The ledger does not answer", "0 of 3 replicas serving")
 }
 
+func TestTheExplorerShowsAWithdrawalAsBought(t *testing.T) {
+	program := needs.Program(t, "chromium")
+	term := startWithProviders(t)
+	b := openBrowser(term, program)
+	b.visit(client.URL(term.chain.Validators[0].API) + "/")
+	b.find(term.run("kestrel withdraw 25.00 --fast --json | jq -r .id"))
+	b.see(`\$24\.92 was paid by a buyer`, "Bought by", "The buyer was paid")
+	b.find(term.run("kestrel key show $KESTREL_KEY"))
+	b.see("Bought at", `now \(unconfirmed\)\s+\$999,975\.00`)
+}
+
 type browser struct {
 	t   *testing.T
 	ctx context.Context

@@ -54,7 +54,14 @@ func TestLiveAgreesWithWholeExecution(t *testing.T) {
 			if live.Steps() != steps || live.Registers() != end.Registers() {
 				rt.Fatalf("it ends after %d steps in %x, want %d and %x", live.Steps(), live.Registers(), steps, end.Registers())
 			}
-			live.NextEpoch()
+			if rapid.Bool().Draw(rt, "hash") {
+				if live.End().Root() != end.Root() {
+					rt.Fatal("it ends in another state")
+				}
+				live, _ = machine.NewLive(end, program, whole.Bits)
+			} else {
+				live.NextEpoch()
+			}
 			whole.Start, whole.Inbox = end, nil
 		}
 	})

@@ -1,6 +1,7 @@
 package provider
 
 import (
+	"math"
 	"math/bits"
 
 	"github.com/kestrel-bridge/kestrel/internal/node"
@@ -60,5 +61,5 @@ func (p Price) Of(amount uint64) uint64 {
 	high, low := bits.Mul64(amount, p.Bps)
 	share, rest := bits.Div64(high, low, wholeBps)
 	share += min(rest, 1)
-	return max(share+p.Flat, share) // the sum could wrap
+	return share + min(p.Flat, math.MaxUint64-share)
 }

@@ -2,8 +2,8 @@
 
 import { capital, card, clock, count, dollars, facts, findLink, h, lead, number, span, tag } from './dom.js';
 
-const TONES = { saved: 'live', claimed: 'live', disputed: 'warn', confirmed: 'good', paid: 'good', rejected: 'bad' };
-const stageOf = w => w.stage.replace('STAGE_', '').toLowerCase();
+const TONES = { bought: 'good', saved: 'live', claimed: 'live', disputed: 'warn', confirmed: 'good', paid: 'good', rejected: 'bad' };
+const stageOf = w => w.sale ? 'bought' : w.stage.replace('STAGE_', '').toLowerCase();
 
 export async function findPage({ ask, overview, argument }) {
   const query = new URLSearchParams('q=' + argument).get('q');
@@ -27,7 +27,7 @@ function unsaved(id, height) {
   ];
 }
 
-const NOUNS = { pay: 'payment', withdraw: 'withdrawal', pay_page: 'payout of a page', prove: 'proof', bisect: 'bisection' };
+const NOUNS = { pay: 'payment', withdraw: 'withdrawal', pay_page: 'payout of a page', prove: 'proof', buy: 'purchase of withdrawals' };
 
 function verdictTag(verdict) {
   const word = verdict.accepted ? 'accepted' : `rejected: ${verdict.rejection}`;
@@ -54,7 +54,7 @@ function move(m, verdict, watcher) {
 
 function withdrawal(w, verdict, status) {
   const stage = stageOf(w), amount = dollars(w.amount), doomed = !w.settled && verdict && !verdict.accepted;
-  const headline = stage === 'paid' ? `${amount} was paid.`
+  const headline = w.sale ? `${dollars(w.sale.price)} was paid by a buyer.` : stage === 'paid' ? `${amount} was paid.`
     : stage === 'rejected' ? `${amount} was not paid.`
       : doomed ? `${amount} will not be paid.`
         : w.overdue ? `${amount} is overdue.`
@@ -63,13 +63,15 @@ function withdrawal(w, verdict, status) {
               : `${amount} is on its way.`;
   return [
     lead(headline, doomed ? verdict.why : w.why),
-    !w.settled && !verdict && h('p.note', 'It is paid only if the account held that much in Kestrel. The page of a validator or watcher can tell already.'),
+    !w.settled && !w.sale && !verdict && h('p.note', 'It is paid only if the account held that much in Kestrel. The page of a validator or watcher can tell already.'),
     h('div.pair',
       card('Timeline', timeline(w, stage, doomed)),
       card('Withdrawal', facts([
         ['Stage', tag(TONES[stage], stage)],
         !w.settled && verdict && ['Kestrel’s verdict', verdictTag(verdict)],
         ['Amount', amount],
+        w.offer > 0 && [w.sale ? 'Given up to be paid at once' : `Offered to a buyer, until block ${number(w.offer_until)}`, dollars(w.offer)],
+        w.sale && ['Bought by', findLink(w.sale.buyer)],
         ['From, in Kestrel', findLink(w.sender)],
         ['To, on the ledger', findLink(w.to)],
         ['Epoch', h('a', { href: `#/epoch/${w.epoch}` }, `Epoch ${number(w.epoch)}`)],
@@ -83,9 +85,10 @@ function timeline(w, stage, doomed) {
   const game = h('a', { href: `#/epoch/${w.epoch}` }, stage === 'disputed' ? 'Watch the dispute' : 'Watch the game');
   const stops = [
     [w.saved, 'Saved', 'Saved'],
+    ...w.sale ? [[w.sale.bought, 'Bought, and the recipient paid']] : [],
     [w.closed, `Epoch ${w.epoch} closed`, `Epoch ${w.epoch} closes`],
     [w.confirmed, 'Its result was confirmed', 'Its result is confirmed', w.closed && game],
-    [w.settled, stage === 'rejected' ? 'Rejected' : 'Paid', doomed ? 'Rejected' : 'Paid', w.latest && [
+    [w.settled, w.rejection ? 'Rejected' : w.sale ? 'The buyer was paid' : 'Paid', doomed ? 'Rejected' : w.sale ? 'The buyer is paid' : 'Paid', w.latest && [
       w.expected && h('div', `Expected at ${when(w.expected)}`), !w.overdue && h('div', `At the latest ${when(w.latest)}`)]],
   ];
   const next = stops.findIndex(([moment]) => !moment);
@@ -99,10 +102,10 @@ function timeline(w, stage, doomed) {
 }
 
 function account({ account, withdrawals: { withdrawals, more }, in_kestrel: inKestrel }) {
-  const waiting = withdrawals.filter(w => !w.settled).length;
+  const waiting = withdrawals.filter(w => !w.settled && !w.sale).length;
   const rows = withdrawals.map(w => h('li', h('a.row', { href: `#/find/${w.id}` },
     h('b', dollars(w.amount)),
-    h('span.grow', w.settled ? `Settled at ${clock(w.settled.time)}` : w.overdue ? 'Overdue' : w.expected ? `Expected at ${clock(w.expected.time)}` : 'Held up'),
+    h('span.grow', w.sale ? `Bought at ${clock(w.sale.bought.time)}` : w.settled ? `Settled at ${clock(w.settled.time)}` : w.overdue ? 'Overdue' : w.expected ? `Expected at ${clock(w.expected.time)}` : 'Held up'),
     tag(TONES[stageOf(w)], stageOf(w)))));
   return [
     lead(`Account ${number(account.index)}`, h('span.hex', account.key)),
@@ -113,6 +116,7 @@ function account({ account, withdrawals: { withdrawals, more }, in_kestrel: inKe
       card('Balances', facts([
         ['On the ledger', dollars(account.balance)],
         inKestrel && [inKestrel.epoch > 0 ? `In Kestrel, after epoch ${inKestrel.epoch}` : 'In Kestrel, at genesis', dollars(inKestrel.balance)],
+        inKestrel?.unconfirmed && ['In Kestrel now (unconfirmed)', dollars(inKestrel.unconfirmed.balance)],
         account.seat && ['Staked', dollars(account.seat.stake)],
         account.seat && [`Locked by ${count(account.seat.claims, 'claim')}`, dollars(account.seat.locked)],
       ]), !inKestrel && h('p.note', 'The ledger does not know balances in Kestrel. The page of a validator or watcher shows them.'))),

@@ -1,0 +1,186 @@
+package provider
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest"
+	"github.com/kestrel-bridge/kestrel/internal/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/machine"
+	"github.com/kestrel-bridge/kestrel/internal/overlay"
+)
+
+var alice, bob, seated = chain.Key{'a'}, chain.Key{'b'}, chain.Key{'s'}
+
+// world is a real ledger, in which alice starts with 100 in Kestrel.
+type world struct {
+	*testing.T
+	ledger  *ledger.Ledger
+	genesis *genesis.Genesis
+	start   *machine.State
+	blocks  []*chain.Block
+}
+
+func newWorld(t *testing.T) *world {
+	c := chain.Reference()
+	c.TraceBits, c.EpochBlocks, c.Window, c.TicksPerMove, c.CensorshipBudget, c.AbsenceBudget = 16, 2, 12, 1, 1, 1
+	w := &world{T: t, genesis: &genesis.Genesis{
+		Constants: c, Guest: guest.ELF(), Seats: []genesis.Seat{{Account: 2, Stake: 2 * c.Bond}},
+		Accounts: []genesis.Account{{Key: alice, Ledger: 100, Kestrel: 100}, {Key: bob, Ledger: 100}, {Key: seated}},
+	}}
+	var err error
+	w.start, w.genesis.Program, err = machine.Genesis(guest.ELF(), w.genesis.Balances())
+	w.must(err)
+	w.genesis.Start = w.start.Root()
+	w.must(w.genesis.Seal())
+	w.ledger, err = ledger.New(w.genesis, nil)
+	w.must(err)
+	return w
+}
+
+func (w *world) must(err error) {
+	if w.Helper(); err != nil {
+		w.Fatal(err)
+	}
+}
+
+func (w *world) block(sender chain.Key, moves ...chain.Move) *chain.Block {
+	d := w.ledger.Draft()
+	for i, m := range moves {
+		if reason := d.Try(chain.Entry{Sender: sender, Expiry: w.ledger.Height() + 1, Salt: uint64(i), Move: m}); reason != chain.OK {
+			w.Fatal(reason)
+		}
+	}
+	b := d.Finish(0)
+	w.must(w.ledger.Apply(b))
+	w.blocks = append(w.blocks, b)
+	return b
+}
+
+func (w *world) follower(base uint64, state *machine.State) *follower {
+	f, err := newFollower(w.genesis, base, state)
+	w.must(err)
+	return f
+}
+
+// feed returns the numbers of the offers that are sure.
+func (w *world) feed(f *follower, blocks ...*chain.Block) (sure []uint32, err error) {
+	for _, b := range blocks {
+		offers, err := f.follow(w.Context(), b)
+		if err != nil {
+			return nil, err
+		}
+		for _, o := range offers {
+			sure = append(sure, o.number)
+		}
+		w.must(f.finish(w.Context(), b))
+	}
+	return sure, nil
+}
+
+func selling(amount uint64) chain.Withdraw { return chain.Withdraw{To: bob, Amount: amount, Offer: 1} }
+
+// firstEpoch has alice withdraw 60, and returns the true state after that.
+func (w *world) firstEpoch() *machine.State {
+	inbox := []chain.Hash{w.block(alice, selling(60)).Outcome.Messages[0].Chunk()}
+	w.block(alice)
+	end, _, err := machine.Epoch{Start: w.start, Program: w.genesis.Program, Inbox: inbox, Bits: 16}.Execute(w.Context())
+	w.must(err)
+	return end
+}
+
+func (w *world) claim(end chain.Hash) chain.Claim {
+	claim := overlay.BlankClaim(w.genesis.Constants, 1, end)
+	w.block(seated, claim)
+	return claim
+}
+
+func (w *world) confirm() {
+	for w.block(alice).Outcome.Confirmed == nil {
+	}
+}
+
+func TestIsSureOfExactlyTheOffersThatTheGuestAccepts(t *testing.T) {
+	w := newWorld(t)
+	w.block(alice, selling(101), selling(30), chain.Transfer{To: bob, Amount: 30}, chain.Withdraw{To: bob, Amount: 30}, selling(11), selling(5))
+	w.block(alice, selling(6), selling(2)) // this block closes the epoch
+	// The outbox still holds an accepted record of 30 at the second place.
+	w.block(alice, selling(3), selling(30))
+	if sure, err := w.feed(w.follower(0, w.start), w.blocks...); err != nil || !slices.Equal(sure, []uint32{1, 4, 6, 0}) {
+		t.Errorf("it is sure of %v, with error %v", sure, err)
+	}
+}
+
+func TestTakesNoBlockThatItsLastHashDoesNotCommitTo(t *testing.T) {
+	w := newWorld(t)
+	spend, overdraft := w.block(alice, selling(100)), w.block(alice, selling(100))
+	hidden := *spend
+	hidden.Outcome.Messages = []chain.Message{{Kind: spend.Outcome.Messages[0].Kind, From: 1, Amount: 100}}
+	rehashed := hidden
+	rehashed.Results = hidden.Outcome.Digest()
+	for name, blocks := range map[string][]*chain.Block{
+		"a false outcome": {&hidden, overdraft}, "a false block": {&rehashed, overdraft}, "a block left out": {overdraft},
+	} {
+		if sure, err := w.feed(w.follower(0, w.start), blocks...); err == nil {
+			t.Errorf("after %s it is sure of %v", name, sure)
+		}
+	}
+}
+
+func TestBuysOnAStateOnlyOnceABlockHasConfirmedIt(t *testing.T) {
+	w := newWorld(t)
+	end := w.firstEpoch()
+	w.claim(end.Root())
+	w.block(alice, selling(60), selling(40))
+	before := len(w.blocks)
+	w.confirm()
+
+	// The genesis is an old state, in which alice could afford 60.
+	old := w.follower(1, w.start)
+	if _, err := w.feed(old, w.blocks[1:before]...); err != nil || old.doubt() == nil {
+		t.Errorf("it would buy on a state that nothing has confirmed; error %v", err)
+	}
+	if _, err := w.feed(old, w.blocks[before:]...); err == nil {
+		t.Error("it went on from an old state")
+	}
+	if w.follower(0, end).doubt() == nil {
+		t.Error("it took another state for the genesis")
+	}
+	f := w.follower(1, end)
+	if sure, err := w.feed(f, w.blocks[1:]...); err != nil || f.doubt() != nil || !slices.Equal(sure, []uint32{1}) {
+		t.Errorf("on the true state it is sure of %v, with %v and %v", sure, err, f.doubt())
+	}
+}
+
+func TestDoubtsALieFromStallTicksOnButNeverTheTruth(t *testing.T) {
+	for _, lying := range []bool{false, true} {
+		w := newWorld(t)
+		end := w.firstEpoch().Root()
+		if lying {
+			end[0]++
+		}
+		claim, f := w.claim(end), w.follower(0, w.start)
+		_, err := w.feed(f, w.blocks...)
+		for total := uint64(1); err == nil && w.ledger.Game() != nil; total++ {
+			if _, err = w.feed(f, w.block(alice)); f.needsEnds() {
+				if f.doubt() == nil {
+					t.Error("it trusts a claim whose end it does not know")
+				}
+				f.learnEnd(claim.Span, claim.End)
+			}
+			var want error
+			if lying && w.ledger.Game() == nil {
+				want = errFalseConfirmed
+			} else if lying && total > w.genesis.Constants.Bounds().StallTicks {
+				want = errLieAhead
+			}
+			if !errors.Is(f.doubt(), want) {
+				t.Errorf("lying %t, at a total of %d: %v, want %v", lying, total, f.doubt(), want)
+			}
+		}
+		w.must(err)
+	}
+}
