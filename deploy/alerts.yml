@@ -1,5 +1,5 @@
-# Prometheus alert rules for replicas and validators. They assume the reference
-# constants, and scrape jobs whose names start with "kestrel". docs/runbook.md
+# Prometheus alert rules for replicas, validators and providers. They assume the
+# reference constants, and scrape jobs whose names start with "kestrel". docs/runbook.md
 # says what to do about each. Check them with:
 #
 #   promtool test rules deploy/alerts_test.yml
@@ -118,3 +118,33 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Two replicas or more count as lost disks. One more could lose blocks.
+
+  - name: kestrel-provider
+    interval: 10s
+    rules:
+      - alert: ProviderAtRisk
+        expr: kestrel_provider_lie_ahead == 1 or kestrel_provider_false_confirmed == 1
+        labels: {severity: page}
+        annotations:
+          summary: A lie is winning or has won, so {{ $labels.instance }} has stopped buying, and may not be repaid.
+
+      - alert: ProviderLostMoney
+        expr: kestrel_provider_lost_cents_total > 0
+        labels: {severity: page}
+        annotations:
+          summary: The escrow did not pay {{ $labels.instance }} for a withdrawal that it bought.
+
+      # A start executes up to three epochs, at up to half a minute each.
+      - alert: ProviderNotBuying
+        expr: kestrel_provider_buying == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is not buying. Its /readyz says why."
+
+      - alert: ProviderRunningDry
+        expr: kestrel_provider_capacity_cents <= kestrel_provider_exposure_cents / 10
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has little left to buy with until it is repaid."

@@ -102,3 +102,23 @@ tests:
         eval_time: 30s
         exp_samples:
           - {labels: '{}', value: 1}
+
+  - name: a provider may take some minutes to start, and pages only when its money is at risk
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_provider_buying{instance="starting"}', values: 0x3 1x16}
+      - {series: 'kestrel_provider_buying{instance="stopped"}', values: 0x20}
+      - {series: 'kestrel_provider_lie_ahead{instance="stopped"}', values: 1x20}
+      - {series: 'kestrel_provider_false_confirmed{instance="stopped"}', values: 0x20}
+      - {series: 'kestrel_provider_capacity_cents{instance="starting"}', values: 0x3 5000x16}
+      - {series: 'kestrel_provider_exposure_cents{instance="starting"}', values: 9000x20}
+      - {series: 'kestrel_provider_capacity_cents{instance="dry"}', values: 100x20}
+      - {series: 'kestrel_provider_exposure_cents{instance="dry"}', values: 9000x20}
+      - {series: 'kestrel_provider_lost_cents_total{instance="dry"}', values: 0x20}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="ProviderAtRisk", instance="stopped"}', value: 1}
+          - {labels: '{alertname="ProviderNotBuying", instance="stopped"}', value: 1}
+          - {labels: '{alertname="ProviderRunningDry", instance="dry"}', value: 1}

@@ -27,6 +27,8 @@ that preceded the code, and "the baseline" is `6287170`, the first commit that w
 - [ledger](ledger.md): drafting blocks with an undo log, and five holes in the first design.
 - [bids](bids.md): giving the users' lane to the highest bid, and keeping a free way out.
 - [fast-exits](fast-exits.md): letting anyone who executes the inbox buy a withdrawal.
+- [rates](rates.md): telling users what to bid, and bidding again without paying twice.
+- [provider](provider.md): a buyer of withdrawals that remembers nothing.
 - [replica](replica.md): when a refusal is true, and what broke under load.
 - [door](door.md): pulling the seats' moves, so that overload cannot make a tick.
 - [public-port](public-port.md): one account for each host, in place of eight limiters.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"fmt"
@@ -15,6 +16,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -243,8 +246,48 @@ func TestUsersAndProvidersOutbidStuffers(t *testing.T) {
 // linkThat is the address of a replica as seen through a link that holds up the first Submit while it does something.
 func (term *terminal) linkThat(first func()) string {
 	once := sync.OnceFunc(first)
-	return term.link(func(w http.ResponseWriter, r *http.Request, replica http.Handler) {
+	return term.link("/Submit", func(w http.ResponseWriter, r *http.Request, replica http.Handler) {
 		once()
 		replica.ServeHTTP(w, r)
 	})
+}
+
+// forger is the address of a replica as seen through a link that forges blocks,
+// hashes and all, so that the first account seems to pay for every withdrawal.
+func (term *terminal) forger() string {
+	follow := func(ctx context.Context, r *api.FollowRequest, stream *connect.ServerStream[api.FollowResponse]) error {
+		var parent chain.Hash
+		for b, err := range term.ledger().Follow(ctx, 1) {
+			if err != nil {
+				return err
+			}
+			for i := range b.Outcome.Messages {
+				b.Outcome.Messages[i].From = 0
+			}
+			b.Parent, b.Results = cmp.Or(parent, b.Parent), b.Outcome.Digest()
+			if parent = b.Hash(); b.Height >= r.From {
+				_ = stream.Send(&api.FollowResponse{Block: b.Encode(), Head: b.Height, BlockTimeMs: 10_000}) // ctx ends with the stream
+			}
+		}
+		return nil
+	}
+	forged := connect.NewServerStreamHandlerSimple(api.LedgerFollowProcedure, follow)
+	return term.link("/Follow", func(w http.ResponseWriter, r *http.Request, _ http.Handler) { forged.ServeHTTP(w, r) })
+}
+
+func TestAProviderThatIsFedFalseBlocksBuysNoOverdraftAndRecovers(t *testing.T) {
+	term := startChainWith(t, func(p *cluster.Plan) { p.Capital, p.Constants.EpochBlocks, p.Constants.TraceBits = capital, 5000, 22 })
+	n := term.chain.Providers[0]
+	term.chain.Providers[1].Kill()
+	term.run(fmt.Sprintf(`sed -i "s/^replicas = \[/&'%s', /" provider1/config.toml`, term.forger()))
+	defer n.Kill() // or the link would wait for its stream
+	term.restart(n, "")
+	term.awaitBook(n, "followed the forger", func(b *api.BookResponse) bool { return b.Buying })
+
+	term.run("kestrel pay $(kestrel key new alice.key) 1")
+	id := anID.FindString(term.run("kestrel withdraw 50 --offer 1 --key alice.key --watchers="))
+	term.run("until grep -q 'are not the ledger' provider1/log; do sleep 0.1; done")
+	term.awaitBook(n, "found a true replica", func(b *api.BookResponse) bool { return b.Buying })
+	term.run("kestrel withdraw 5 --fast", "\nbought ")
+	term.run("until kestrel status --watchers= " + id + " | grep 'Nobody bought it'; do sleep 0.1; done")
 }

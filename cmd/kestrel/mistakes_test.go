@@ -59,7 +59,7 @@ func TestEveryMoveIsFoundByItsIDWithItsVerdict(t *testing.T) {
 // lossyLink is the address of a replica as seen through a link that loses every
 // answer to Submit, and the request too unless it delivers.
 func (term *terminal) lossyLink(delivers bool) string {
-	return term.link(func(_ http.ResponseWriter, r *http.Request, replica http.Handler) {
+	return term.link("/Submit", func(_ http.ResponseWriter, r *http.Request, replica http.Handler) {
 		if delivers {
 			replica.ServeHTTP(httptest.NewRecorder(), r)
 		}
@@ -67,17 +67,17 @@ func (term *terminal) lossyLink(delivers bool) string {
 	})
 }
 
-// link is the address of a replica as seen through a link that leaves each Submit to submit.
-func (term *terminal) link(submit func(w http.ResponseWriter, r *http.Request, replica http.Handler)) string {
+// link is the address of a replica as seen through a link that leaves the calls of one method to handle.
+func (term *terminal) link(method string, handle func(w http.ResponseWriter, r *http.Request, replica http.Handler)) string {
 	target, err := url.Parse(client.URL(term.chain.Replicas[0].API))
 	must(term.t, err)
 	replica := httputil.NewSingleHostReverseProxy(target)
 	link := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !strings.HasSuffix(r.URL.Path, "/Submit") {
+		if !strings.HasSuffix(r.URL.Path, method) {
 			replica.ServeHTTP(w, r)
 			return
 		}
-		submit(w, r, replica)
+		handle(w, r, replica)
 	}))
 	link.Config.Protocols = new(http.Protocols)
 	link.Config.Protocols.SetUnencryptedHTTP2(true)

@@ -71,7 +71,7 @@ func TestTheAPIsExamples(t *testing.T) {
 	for _, example := range regexp.MustCompile("(?s)```sh\n(.*?)```\n```json\n(.*?)```").FindAllStringSubmatch(string(page), -1) {
 		script, want = script+example[1], want+example[2]
 	}
-	got := startChain(t).run(script)
+	got := startWithProviders(t).run(script)
 	numbers := regexp.MustCompile(`\d[\d.]*`)
 	if script == "" || numbers.ReplaceAllString(got, "0") != numbers.ReplaceAllString(strings.TrimSpace(want), "0") {
 		t.Fatalf("the examples print\n%s\nbut the page says\n%s", got, want)

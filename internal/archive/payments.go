@@ -141,7 +141,7 @@ func readPayment(place, value []byte) Payment {
 }
 
 func (a *Archive) findMoveOf(p *Payment) (err error) {
-	id, found := p.Move.ID, false
+	id := p.Move.ID
 	if p.Kind != Paid {
 		value, err := a.find(key(keyWithdrawal, p.serial.Epoch, uint64(p.serial.Number)), 1)
 		if err != nil {
@@ -149,6 +149,7 @@ func (a *Archive) findMoveOf(p *Payment) (err error) {
 		}
 		id = wire.NewReader(value).B32()
 	}
+	var found bool
 	if p.Move, found, err = a.Move(id); err == nil && !found {
 		err = fmt.Errorf("the index lacks the move behind a payment in block %d", p.Height)
 	}

@@ -175,9 +175,6 @@ func (u *userLane[T]) answer(m *userMove[T], receipt chain.Receipt) {
 // fill gives the rest of a block to users, and returns the answers for every
 // move that has left the lane since the last block.
 func (u *userLane[T]) fill(l *ledger.Ledger, d *ledger.Draft) []Answer[T] {
-	for _, m := range u.expired(l.Height() + 1) {
-		u.answer(m, chain.Receipt{Reason: chain.Expired})
-	}
 	if u.epoch != l.OpenEpoch() {
 		u.epoch = l.OpenEpoch()
 		u.promoteFree(l)
@@ -195,6 +192,10 @@ func (u *userLane[T]) fill(l *ledger.Ledger, d *ledger.Draft) []Answer[T] {
 
 	for _, m := range f.setAside {
 		m.queue.ReplaceOrInsert(m)
+	}
+	// This block was their last chance. Their senders wait to hear that before they bid again.
+	for _, m := range u.expired(f.height + 1) {
+		u.answer(m, chain.Receipt{Reason: chain.Expired})
 	}
 	answers := u.answers
 	u.answers = nil

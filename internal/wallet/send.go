@@ -195,6 +195,8 @@ func (w *Wallet) deliver(ctx context.Context, s *signed) (chain.Receipt, error) 
 	} else if refused {
 		if reason == chain.UnknownAccount {
 			err = fmt.Errorf("%w; anyone who has one can open another with kestrel pay", err)
+		} else if reason == chain.NoFunds && s.Moves[0].Kind() == chain.KindWithdraw {
+			err = fmt.Errorf("%w; an account has one free withdrawal in each epoch, so try again in the next", err)
 		}
 		return receipt, errors.Join(fmt.Errorf("refused as %w", err), w.report(receipt, ""))
 	} else if err != nil {
