@@ -2,7 +2,6 @@ package drill
 
 import (
 	"context"
-	"math"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -16,8 +15,8 @@ import (
 
 // The load's users are exempt from the public port's limits, so they cannot show
 // that a flood leaves room for others. A bystander is not exempt. Again and again
-// it connects afresh, asks for the status, and sends a payment that it cannot
-// afford, which goes all the way to the leader and changes nothing.
+// it connects afresh, asks for the status, and pays itself a cent at the going
+// rate. It takes a real move to get as far as the leader, and wait for a block.
 
 var bystanderHost = net.IPv4(127, 0, 0, 2)
 
@@ -53,11 +52,17 @@ func (s *stage) visit(ctx context.Context, addrs []string) error {
 		return err
 	}
 	secret := load.Secret(s.Seed, rand.N(s.Accounts))
-	e, err := c.Sign(ctx, secret, chain.Pay{To: chain.KeyOf(secret), Amount: math.MaxInt64})
-	for busy := err == nil; busy; {
-		var receipts []chain.Receipt
-		receipts, err = c.Submit(ctx, e)
-		busy = len(receipts) > 0 && receipts[0].Reason == chain.Busy
+	for expired := 0; ; expired++ {
+		e, err := c.Bid(ctx, secret, chain.Pay{To: chain.KeyOf(secret), Amount: 1}, expired)
+		reason := chain.Busy
+		for err == nil && reason == chain.Busy {
+			var receipts []chain.Receipt
+			if receipts, err = s.record.Submit(ctx, c, e.Encode()); len(receipts) > 0 {
+				reason = receipts[0].Reason
+			}
+		}
+		if reason != chain.Expired {
+			return err
+		}
 	}
-	return err
 }

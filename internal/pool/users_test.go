@@ -147,8 +147,8 @@ func TestAMoveThatIsOutbidUntilItExpiresIsAnswered(t *testing.T) {
 		m.bid("high", 2, 1, pay)
 	}
 	m.expect("high", "high")
+	m.expect("high", "high", "low expired")
 	m.expect("high", "high")
-	m.expect("low expired", "high", "high")
 }
 
 func TestParkedCallsKeepOutNoOtherMove(t *testing.T) {
