@@ -71,13 +71,14 @@ func TestCountsWhatTheEscrowPaysAndWhatItDoesNot(t *testing.T) {
 	sale := func(number uint32, buyer chain.Account) chain.Sale {
 		return chain.Sale{Epoch: 1, Number: number, Buyer: buyer, To: 7, Amount: 100, Price: 90}
 	}
-	b.follow(1, &chain.Outcome{Sales: []chain.Sale{sale(0, me), sale(1, me), sale(2, rival), sale(3, me)}}, nil)
+	b.follow(1, &chain.Outcome{Sales: []chain.Sale{sale(0, me), sale(1, me), sale(2, rival), sale(3, me), sale(4, me)}}, nil)
 	b.follow(2, &chain.Outcome{Payouts: []chain.Payout{
 		{Epoch: 1, Number: 0, Record: chain.Record{Status: abi.Accepted, To: 7, Amount: 100}, Payee: me},
 		{Epoch: 1, Number: 1, Record: chain.Record{Status: abi.Overdraft, To: 7, Amount: 100}, Payee: 7},
 		{Epoch: 1, Number: 2, Record: chain.Record{Status: abi.Accepted, To: 7, Amount: 100}, Payee: rival},
+		{Epoch: 1, Number: 4, Record: chain.Record{Status: abi.Accepted, To: 8, Amount: 100}, Payee: 8},
 	}}, nil)
-	if b.totals != (totals{bought: 3, earned: 10, lost: 90}) || b.exposure != 90 || b.byEpoch[1] != (owed{1, 90, 100}) {
+	if b.totals != (totals{bought: 4, earned: 10, lost: 180}) || b.exposure != 90 || b.byEpoch[1] != (owed{1, 90, 100}) {
 		t.Errorf("the book is %+v", b)
 	}
 }
@@ -110,4 +111,28 @@ func TestStaysWithinItsLimitWhateverBecomesOfItsBuys(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestSpendsNoMoreThanItsBalanceOnPricesFeesAndTips(t *testing.T) {
+	const fees = 1 + 2
+	for balance, want := range map[uint64]int{90 + fees - 1: 0, 90 + fees: 1, 180 + fees - 1: 1, 180 + fees: 2, 1 << 40: maxBuys * chain.MaxBuy} {
+		b := newBook(policy{maxTip: 99}, me, 1)
+		b.follow(1, &chain.Outcome{}, offers(1, 0, slices.Repeat([]uint64{100, 90}, 10_000)...))
+		if got := len(numbers(b.plan(market{height: 1, balance: balance}, 2))); got != want {
+			t.Errorf("with %d it buys %d, want %d", balance, got, want)
+		}
+		if more := numbers(b.plan(market{height: 1, balance: 90*uint64(want) + 89}, 2)); len(more) > 0 {
+			t.Errorf("with %d in flight it spends the same money again", want)
+		}
+	}
+}
+
+func TestNamesNoOfferThatIsPaidOrThatLapsedWhileItWasBehind(t *testing.T) {
+	b := newBook(policy{}, me, 1)
+	b.follow(1, &chain.Outcome{}, offers(1, 0, 100, 90))
+	b.follow(2, &chain.Outcome{}, offers(2, 1, 100, 90, 100, 90))
+	b.follow(3, &chain.Outcome{Payouts: []chain.Payout{{Epoch: 1, Number: 2}}}, nil)
+	if got := numbers(b.plan(market{height: 1 + chain.OfferBlocks, balance: 1000}, 99)); !slices.Equal(got, []uint32{1}) {
+		t.Errorf("it names %v", got)
+	}
 }

@@ -176,14 +176,16 @@ func (f *follower) doubt() error {
 	case !f.vouched:
 		return fmt.Errorf("it has yet to see the state after epoch %d confirmed", f.base)
 	}
-	// Of two claims at most one is true, even if both end in the true state.
-	claims := f.longRunning()
-	for _, c := range claims {
-		if len(claims) > 1 || c.Refuted || f.ends[c.Span] != f.end {
-			return fmt.Errorf("%w: a claim about epoch %d has a total of %d", errLieAhead, f.game.Epoch(), c.Total)
-		}
+	if claims := f.longRunning(); holdsLie(claims, f.ends, f.end) {
+		return fmt.Errorf("%w, in the game of epoch %d", errLieAhead, f.game.Epoch())
 	}
 	return nil
+}
+
+// holdsLie counts a claim whose end is not known as a lie. Of two claims at most
+// one is true, even if both end in the true state.
+func holdsLie(claims []game.Claim, ends map[chain.Hash]chain.Hash, trueEnd chain.Hash) bool {
+	return len(claims) > 1 || len(claims) == 1 && (claims[0].Refuted || ends[claims[0].Span] != trueEnd)
 }
 
 var errLieAhead = errors.New("a lie has run for longer than an honest validator would let it")

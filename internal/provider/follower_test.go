@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
+	"github.com/kestrel-bridge/kestrel/internal/game"
 	"github.com/kestrel-bridge/kestrel/internal/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/machine"
@@ -182,5 +183,32 @@ func TestDoubtsALieFromStallTicksOnButNeverTheTruth(t *testing.T) {
 			}
 		}
 		w.must(err)
+	}
+}
+
+func TestIsNotSureOfARecordThatIsLeftFromAnOlderEpoch(t *testing.T) {
+	w := newWorld(t)
+	w.firstEpoch()
+	f := w.follower(0, w.start)
+	_, err := w.feed(f, w.blocks...)
+	w.must(err)
+	// No guest has run, as if it had halted early, so the record of 60 is still there.
+	b := w.block(alice, selling(10))
+	if sure, err := f.accepted(&b.Outcome, b.Outcome.Messages); len(sure) > 0 || err != nil {
+		t.Errorf("it is sure of %v, with error %v", sure, err)
+	}
+	if sure, err := w.feed(w.follower(0, w.start), b); err == nil {
+		t.Errorf("with a whole epoch left out, it is sure of %v", sure)
+	}
+}
+
+func TestALieThatEndsInTheTrueStateShowsByItsProofOrItsRival(t *testing.T) {
+	end, one, other := chain.Hash{9}, game.Claim{Span: chain.Hash{1}}, game.Claim{Span: chain.Hash{2}}
+	ends := map[chain.Hash]chain.Hash{one.Span: end, other.Span: end}
+	if holdsLie([]game.Claim{one}, ends, end) || !holdsLie([]game.Claim{one, other}, ends, end) {
+		t.Error("it is wrong about one claim, or two")
+	}
+	if one.Refuted = true; !holdsLie([]game.Claim{one}, ends, end) {
+		t.Error("it trusts a refuted claim")
 	}
 }

@@ -164,3 +164,27 @@ func TestACallAtTheRateGoesAheadOfThoseThatWaitForSteps(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOddSlotGoesToAFreeWithdrawalWithoutHidingTheBidders(t *testing.T) {
+	m := newMarket(t, func(c *chain.Constants) { c.BlockMoves = 15 })
+	for range 20 {
+		m.send(withdrawal, 0, false)
+		m.send(payment, 5, false)
+	}
+	if m.commit(); m.going().Slot != 6 {
+		t.Errorf("the rate is %d", m.going().Slot)
+	}
+}
+
+func TestCallsNeedNoTipWhileStepsAreToSpare(t *testing.T) {
+	m := newMarket(t, func(*chain.Constants) {})
+	for i := range 200 {
+		if i > 150 {
+			m.send(chain.Call{Allowance: 2 * chain.UnitSteps}, 9, false)
+		}
+		m.commit()
+	}
+	if m.going() != (rates.Rates{}) {
+		t.Errorf("the rates are %+v", m.going())
+	}
+}
