@@ -62,7 +62,7 @@ func (c *attackCmd) Run(ctx context.Context) (err error) {
 		return err
 	}
 	slog.Info("attacking", "epoch", c.Group.Epoch)
-	if err := c.attack(ctx, attacker, attack.NewStuffer(c.Seed, g, options.Record)); err != nil {
+	if err := c.attack(ctx, attacker, attack.NewStuffer(attack.Plan{Seed: c.Seed}, g, options.Record)); err != nil {
 		return err
 	}
 	return c.print(attacker.Report()[0])

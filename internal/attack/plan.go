@@ -32,6 +32,9 @@ type Plan struct {
 	Seed      uint64
 	Dishonest int // validators, from whom the groups draw their members
 	Groups    []Group
+
+	Sybils int    // accounts that attack the users' lane
+	Tip    uint64 // what they and the stuffers bid for each unit
 }
 
 // Group is an [[attack]] table of a scenario. A count of 0 is inferred: as many
@@ -114,7 +117,7 @@ type Account struct {
 }
 
 // Accounts lists what a genesis must hold for the plan: the dishonest
-// validators, then the thief and the stuffers.
+// validators, then the thief, the stuffers and the sybils.
 func (p Plan) Accounts(c chain.Constants) []Account {
 	const (
 		spareEpochs = 16      // of full quotas, for attacks that the plan does not foresee
@@ -122,7 +125,7 @@ func (p Plan) Accounts(c chain.Constants) []Account {
 	)
 	var accounts []Account
 	add := func(i int, ledger, stake uint64) {
-		ledger += spareFees * (c.MoveFee + 1)
+		ledger += spareFees * (c.MoveFee + p.Tip + 1)
 		accounts = append(accounts, Account{genesis.Account{Key: chain.KeyOf(Secret(p.Seed, i)), Ledger: ledger}, stake})
 	}
 	for i, bonds := range p.bonds(c) {
@@ -132,7 +135,7 @@ func (p Plan) Accounts(c chain.Constants) []Account {
 	for i := range stuffers {
 		add(stuffer(i), 0, 0)
 	}
-	return accounts
+	return append(accounts, p.sybilAccounts(c)...)
 }
 
 // bonds is what each validator needs: a bond for each claim of the whole run,

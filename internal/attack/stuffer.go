@@ -23,7 +23,7 @@ import (
 // garbage. It cannot fill the game lane: only moves that change the game get
 // into that, so it takes a Group with SelfPlay.
 type Stuffer struct {
-	seed      uint64
+	seed, tip uint64
 	chain     chain.ID
 	constants chain.Constants
 	record    *record.Writer
@@ -41,11 +41,11 @@ const (
 )
 
 // NewStuffer returns a stuffer that is switched off. The genesis must hold the
-// Accounts of a plan with this seed.
-func NewStuffer(seed uint64, g *genesis.Genesis, w *record.Writer) *Stuffer {
-	s := &Stuffer{seed: seed, chain: g.ID(), constants: g.Constants, record: w}
+// plan's Accounts.
+func NewStuffer(p Plan, g *genesis.Genesis, w *record.Writer) *Stuffer {
+	s := &Stuffer{seed: p.Seed, tip: p.Tip, chain: g.ID(), constants: g.Constants, record: w}
 	for i := range stuffers {
-		s.secrets = append(s.secrets, Secret(seed, stuffer(i)))
+		s.secrets = append(s.secrets, Secret(p.Seed, stuffer(i)))
 	}
 	return s
 }
@@ -112,7 +112,7 @@ func (s *Stuffer) fillBlocks(ctx context.Context, c *client.Client) {
 func (s *Stuffer) payment(salt, height uint64) chain.Envelope {
 	from := salt % stuffers
 	pay := chain.Pay{To: chain.KeyOf(s.secrets[(from+1)%stuffers]), Amount: 1}
-	e := chain.Envelope{Chain: s.chain, Expiry: expiry(s.constants, height), Salt: salt, Moves: []chain.Move{pay}}
+	e := chain.Envelope{Chain: s.chain, Expiry: expiry(s.constants, height), Salt: salt, Tip: s.tip, Moves: []chain.Move{pay}}
 	return e.Sign(s.secrets[from])
 }
 
@@ -151,7 +151,7 @@ func (s *Stuffer) junk(random *rand.Rand, height uint64) []byte {
 	case 5:
 		e = e.Sign(stranger)
 	default:
-		e.Moves = []chain.Move{chain.Prove{Node: chain.Node{Epoch: 1}, Witness: noise(random, 512)}}
+		e.Tip, e.Moves = 0, []chain.Move{chain.Prove{Node: chain.Node{Epoch: 1}, Witness: noise(random, 512)}}
 		e = e.Sign(s.secrets[0])
 	}
 	return e.Encode()

@@ -47,9 +47,11 @@ func (b *bank) handle(m chain.Message) uint32 {
 type settlement struct {
 	from    chain.Account
 	deserve chain.Record
-	saved   uint64 // heights
-	settled uint64
-	paid    bool
+	offer   uint64
+
+	saved, sold, settled uint64 // heights
+	buyer                chain.Account
+	paid                 bool
 }
 
 // settlements are each epoch's withdrawals, by their numbers.
@@ -59,23 +61,35 @@ type settlements map[uint64][]settlement
 // what Kestrel owes: its balances, and the withdrawals accepted but not paid.
 func (c *checker) audit() settlements {
 	bank, all := newBank(c.Genesis.Balances()), settlements{}
-	var owed, gap uint64
+	var owed, gap, confirmed uint64
 	for _, balance := range bank.start {
 		owed += balance
 	}
 	for _, b := range c.blocks {
-		o := &b.Outcome
+		o, offers := &b.Outcome, offersIn(b)
 		for _, m := range o.Messages {
 			switch status := bank.handle(m); {
 			case m.Kind == abi.Withdraw:
 				deserve := chain.Record{Status: status, To: m.To, Amount: m.Amount}
 				all[o.Epoch] = append(all[o.Epoch], settlement{from: m.From, deserve: deserve, saved: b.Height})
+				if len(offers) > 0 {
+					all[o.Epoch][len(all[o.Epoch])-1].offer, offers = offers[0], offers[1:]
+				}
 			case m.Kind == abi.Deposit && status == abi.Accepted:
 				owed += m.Amount
 			}
 		}
+		for _, sale := range o.Sales {
+			c.sell(all[sale.Epoch], sale, b.Height)
+		}
 		for _, p := range o.Payouts {
+			if p.Epoch > confirmed {
+				c.report(PaidEarly, b.Height, "withdrawal %d of epoch %d was settled before that epoch was confirmed", p.Number, p.Epoch)
+			}
 			owed -= c.settle(all[p.Epoch], p, b.Height)
+		}
+		if o.Confirmed != nil {
+			confirmed = o.Confirmed.Epoch
 		}
 		if o.Escrow-owed != gap {
 			gap = o.Escrow - owed
@@ -83,6 +97,16 @@ func (c *checker) audit() settlements {
 		}
 	}
 	return all
+}
+
+// offersIn lists what each of a block's withdrawals was signed to offer.
+func offersIn(b *chain.Block) (offers []uint64) {
+	for _, e := range b.Entries {
+		if w, ok := e.Move.(chain.Withdraw); ok {
+			offers = append(offers, w.Offer)
+		}
+	}
+	return offers
 }
 
 // settle checks one payout, and returns the debt that it should have cleared.
@@ -97,6 +121,7 @@ func (c *checker) settle(withdrawals []settlement, p chain.Payout, height uint64
 		return 0
 	}
 	s.settled, s.paid = height, p.Paid()
+	c.checkPayee(s, p, height)
 	if p.Record != s.deserve {
 		c.report(WrongPayout, height, "withdrawal %d of epoch %d, from account %d and saved in block %d, was settled as %+v, not %+v",
 			p.Number, p.Epoch, s.from, s.saved, p.Record, s.deserve)

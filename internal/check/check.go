@@ -9,9 +9,10 @@
 //     outcome (model.go; game.go and spans.go for the graph and its timers;
 //     users.go and market.go for fees, admission and sales);
 //   - the audit keeps Kestrel's balances, and matches every payout with the
-//     request that it settles (audit.go);
+//     request that it settles (audit.go, sales.go);
 //   - the machine re-executes each epoch, to find the true claim (truth.go);
-//   - the clients' submissions and reads must fit the blocks (clients.go).
+//   - the clients' submissions and reads must fit the blocks (clients.go,
+//     refusals.go, reads.go).
 //
 // The formats, the judge and the machine are taken on trust. Their own tests
 // set them against each other and against qemu.
@@ -36,6 +37,8 @@ type checker struct {
 	id        chain.ID
 	blocks    []*chain.Block // one unbroken chain, from height 1
 	honest    map[chain.Key]bool
+	keys      func() []chain.Key  // of the accounts
+	timelines map[string]timeline // by host
 	findings
 }
 
@@ -58,6 +61,7 @@ func Record(ctx context.Context, r *record.Record) (*Report, error) {
 		c.honest[key] = true
 	}
 	c.linkBlocks()
+	c.keys, c.timelines = sync.OnceValue(c.listKeys), c.gatherTimelines()
 	served := c.checkReplicas()
 	epochs := c.splitEpochs()
 
@@ -80,7 +84,7 @@ func Record(ctx context.Context, r *record.Record) (*Report, error) {
 
 	report := &Report{Blocks: c.height(), Served: served, Refused: traffic.refused}
 	for i, e := range epochs {
-		figures := c.measure(e, settled[e.number], traffic.saving[e.number])
+		figures := c.measure(e, settled[e.number], traffic)
 		if i < len(truths) {
 			figures.StepsExecuted = truths[i].steps
 			c.checkConfirmed(e, truths[i])

@@ -50,7 +50,7 @@ func TestASoundRecordPassesWithItsFigures(t *testing.T) {
 		StepsExecuted: truth.Steps(), Paid: 2, Rejected: 1,
 		WaitP50: wait, WaitP99: wait, WaitMax: wait, WaitMaxS: 2 * wait, ImposedBlocks: 2, ExcessBlocks: wait - window - 2, PayoutBlocks: 1,
 		FalseTimerMax: 3, FalseClaims: 1, GameMoves: 2*3 + 1, Proofs: 1, HonestMoves: 4, HonestBondsPeak: 1,
-		SaveP99Ms: 1001, BlockGapMaxMs: 2000,
+		RequestWaitMaxS: 2*confirmedAt + 1, SaveP99Ms: 1001, BlockGapMaxMs: 2000,
 	}
 	if report.Figures != want || report.Refused["busy"] != 1 {
 		t.Errorf("figures are\n%+v, refused %v, want\n%+v", report.Figures, report.Refused, want)

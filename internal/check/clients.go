@@ -2,6 +2,7 @@ package check
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,8 +15,12 @@ type opened struct {
 	*record.Submission
 	fault chain.Reason // what is wrong with the envelope itself, if anything
 	ids   []chain.MoveID
-	// withdrawal says that the envelope holds one, of more than nothing.
-	withdrawal bool
+	host  string
+
+	// timed says that it is a well-formed withdrawal of an ordinary user.
+	timed     bool
+	sender    chain.Key
+	tip, cost uint64
 }
 
 // open checks every signature of a client, on all cores.
@@ -26,7 +31,7 @@ func (c *checker) open(client *record.Client) []opened {
 	for w := range workers {
 		wg.Go(func() {
 			for i := w; i < len(all); i += workers {
-				all[i] = c.openOne(&client.Submissions[i])
+				all[i] = c.openOne(client, &client.Submissions[i])
 			}
 		})
 	}
@@ -34,16 +39,16 @@ func (c *checker) open(client *record.Client) []opened {
 	return all
 }
 
-func (c *checker) openOne(s *record.Submission) opened {
+func (c *checker) openOne(client *record.Client, s *record.Submission) opened {
 	e, fault := chain.Open(s.Envelope, c.id)
 	if fault != chain.OK {
 		e, _ = chain.DecodeEnvelope(s.Envelope) // empty, if it cannot even be read
 	}
-	o := opened{Submission: s, fault: fault}
+	o := opened{Submission: s, fault: fault, host: client.Host, sender: e.Sender, tip: e.Tip}
 	for _, entry := range e.Entries() {
 		o.ids = append(o.ids, entry.ID(c.id))
 		w, ok := entry.Move.(chain.Withdraw)
-		o.withdrawal = ok && w.Amount > 0
+		o.timed, o.cost = ok && w.Offer < w.Amount && client.Name == record.Users, c.mostCost(entry)
 	}
 	return o
 }
@@ -56,25 +61,40 @@ type fate struct {
 	refusal *opened // one that was
 	reason  chain.Reason
 
-	sent, saved time.Time // the first of each, if it is a user's withdrawal
+	// The first of each, if it is a user's withdrawal.
+	request
+	saved time.Time
+}
+
+// request is when a withdrawal was sent, and by whose clock.
+type request struct {
+	sent time.Time
+	host string
 }
 
 // traffic is the figures that come from the submissions.
 type traffic struct {
-	refused map[string]int
-	saving  map[uint64][]time.Duration // from request to acknowledgement, by epoch
+	refused  map[string]int
+	saving   map[uint64][]time.Duration    // from request to acknowledgement, by epoch
+	requests map[uint64]map[uint32]request // by epoch, and by the withdrawal's number
+	bidding  map[uint64][]uint64           // the blocks that withdrawals with tips waited, by epoch
 }
 
 // checkSubmissions holds each answer against the blocks, and then each applied
 // move against the answers.
 func (c *checker) checkSubmissions(applied map[chain.MoveID]place) traffic {
-	t := traffic{refused: map[string]int{}, saving: map[uint64][]time.Duration{}}
+	t := traffic{
+		refused: map[string]int{}, saving: map[uint64][]time.Duration{},
+		requests: map[uint64]map[uint32]request{}, bidding: map[uint64][]uint64{},
+	}
+	var all []*opened
 	fates := map[chain.MoveID]*fate{}
 	for _, client := range c.Clients {
 		submissions := c.open(client)
 		for i := range submissions {
 			s := &submissions[i]
-			c.checkEnvelopeAnswer(s, client.Name == record.Users)
+			all = append(all, s)
+			c.checkEnvelopeAnswer(s)
 			if s.Refusal != chain.OK {
 				t.refused[s.Refusal.String()]++
 			}
@@ -88,24 +108,45 @@ func (c *checker) checkSubmissions(applied map[chain.MoveID]place) traffic {
 				if fates[id] == nil {
 					fates[id] = new(fate)
 				}
-				fates[id].add(s, move, client.Name == record.Users && s.withdrawal)
+				fates[id].add(s, move)
 			}
 		}
 	}
+	c.checkPoolRefusals(all)
 	for _, b := range c.blocks {
 		for _, e := range b.Entries {
-			f := fates[e.ID(c.id)]
-			c.checkFate(b.Height, e, f)
-			if f != nil && !f.saved.IsZero() {
-				t.saving[b.Outcome.Epoch] = append(t.saving[b.Outcome.Epoch], f.saved.Sub(f.sent))
-			}
+			id := e.ID(c.id)
+			c.checkFate(b.Height, e, fates[id])
+			c.time(&t, e, fates[id], applied[id])
 		}
 	}
 	return t
 }
 
+// time adds an applied move to the figures, if it is a user's withdrawal.
+func (c *checker) time(t *traffic, e chain.Entry, f *fate, at place) {
+	if f == nil || f.sent.IsZero() {
+		return
+	}
+	if t.requests[at.epoch] == nil {
+		t.requests[at.epoch] = map[uint32]request{}
+	}
+	t.requests[at.epoch][at.number] = f.request
+	if !f.saved.IsZero() {
+		t.saving[at.epoch] = append(t.saving[at.epoch], f.saved.Sub(f.sent))
+	}
+	if e.Tip > 0 {
+		t.bidding[at.epoch] = append(t.bidding[at.epoch], c.blocksWaited(f.sent, at.height))
+	}
+}
+
+// unrecorded reports whether a sender is one of the nodes, which keep no record.
+func (c *checker) unrecorded(sender chain.Key) bool {
+	return c.honest[sender] || slices.Contains(c.Note.Providers, sender)
+}
+
 // add takes in a submission whose move'th move this is.
-func (f *fate) add(s *opened, move int, timed bool) {
+func (f *fate) add(s *opened, move int) {
 	if s.fault != chain.OK {
 		return
 	}
@@ -119,10 +160,10 @@ func (f *fate) add(s *opened, move int, timed bool) {
 	} else {
 		f.refusal, f.reason = s, receipt.Reason
 	}
-	if timed && (f.sent.IsZero() || s.Sent.Before(f.sent)) {
-		f.sent = s.Sent
+	if s.timed && (f.sent.IsZero() || s.Sent.Before(f.sent)) {
+		f.request = request{s.Sent, s.host}
 	}
-	if timed && receipt.Saved() && (f.saved.IsZero() || s.Answered.Before(f.saved)) {
+	if s.timed && receipt.Saved() && (f.saved.IsZero() || s.Answered.Before(f.saved)) {
 		f.saved = s.Answered
 	}
 }
@@ -130,9 +171,9 @@ func (f *fate) add(s *opened, move int, timed bool) {
 func (c *checker) checkFate(height uint64, e chain.Entry, f *fate) {
 	kind := e.Move.Kind()
 	switch {
-	case f == nil && c.Note.Complete && !c.honest[e.Sender]:
+	case f == nil && c.Note.Complete && !c.unrecorded(e.Sender):
 		c.report(Unsigned, height, "%s %s from %s was applied, but nobody sent it", kind, e.ID(c.id), e.Sender)
-	case f == nil, c.honest[e.Sender]:
+	case f == nil, c.unrecorded(e.Sender):
 	case !f.signed:
 		c.report(Unsigned, height, "%s %s from %s was applied, but was only ever sent wrongly signed", kind, e.ID(c.id), e.Sender)
 	case !f.open && (c.Note.Complete || !f.sent.IsZero()): // or else an unrecorded client may have sent it too
@@ -143,7 +184,7 @@ func (c *checker) checkFate(height uint64, e chain.Entry, f *fate) {
 
 // checkEnvelopeAnswer checks what can be said of an answer from its envelope.
 // The users of a run have accounts, so little excuses refusing their withdrawals.
-func (c *checker) checkEnvelopeAnswer(s *opened, user bool) {
+func (c *checker) checkEnvelopeAnswer(s *opened) {
 	if s.Answered.IsZero() || s.fault != chain.OK {
 		return
 	}
@@ -165,7 +206,7 @@ func (c *checker) checkEnvelopeAnswer(s *opened, user bool) {
 	case chain.BadSignature, chain.WrongChain:
 		c.report(WrongRefusal, 0, "replica %s refused the well-signed move %s as %s", s.Replica, s.ids[0], answer.String())
 	default:
-		if user && s.withdrawal {
+		if s.timed {
 			c.report(WrongRefusal, 0, "replica %s refused withdrawal %s as %s at %s", s.Replica, s.ids[0], answer.String(), clock(s.Answered))
 		}
 	}

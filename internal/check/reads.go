@@ -18,9 +18,9 @@ type sighting struct {
 // timeline is sightings in order of time, each higher than the last.
 type timeline []sighting
 
-// timelines gathers what the clients of each host had seen. One host has one
+// gatherTimelines finds what the clients of each host had seen. One host has one
 // clock, so whatever one of its clients saw binds the reads of them all.
-func (c *checker) timelines() map[string]timeline {
+func (c *checker) gatherTimelines() map[string]timeline {
 	hosts := map[string]timeline{}
 	for _, client := range c.Clients {
 		t := hosts[client.Host]
@@ -61,10 +61,9 @@ func (t timeline) before(at time.Time) sighting {
 // checkReads makes sure that each read is of a committed block, no older than
 // any seen before it began. The model checks those of accounts as it goes.
 func (c *checker) checkReads(applied map[chain.MoveID]place, settled settlements) {
-	timelines := c.timelines()
 	for _, client := range c.Clients {
 		for _, r := range client.Reads {
-			if seen := timelines[client.Host].before(r.Began); r.Height < seen.height {
+			if seen := c.timelines[client.Host].before(r.Began); r.Height < seen.height {
 				c.report(StaleRead, r.Height, "replica %s gave it as current to a read begun at %s, though replica %s had shown block %d at %s",
 					r.Replica, clock(r.Began), seen.replica, seen.height, clock(seen.at))
 			}
@@ -74,7 +73,7 @@ func (c *checker) checkReads(applied map[chain.MoveID]place, settled settlements
 			case r.Head != nil && r.Height > 0 && !c.holds(r.Height, *r.Head):
 				c.report(WrongRead, r.Height, "replica %s gave its header as %s, not %s", r.Replica, r.Head, c.block(r.Height).Hash())
 			case r.Withdrawal != nil:
-				if want := withdrawalAt(r.Height, r.Withdrawal.ID, applied, settled); *r.Withdrawal != want {
+				if want := c.withdrawalAt(r.Height, r.Withdrawal.ID, applied, settled); *r.Withdrawal != want {
 					c.report(WrongRead, r.Height, "replica %s described a withdrawal as %+v, not %+v", r.Replica, *r.Withdrawal, want)
 				}
 			}
@@ -83,15 +82,22 @@ func (c *checker) checkReads(applied map[chain.MoveID]place, settled settlements
 }
 
 // withdrawalAt is how far a withdrawal had come after the block at height.
-func withdrawalAt(height uint64, id chain.MoveID, applied map[chain.MoveID]place, settled settlements) record.Withdrawal {
+func (c *checker) withdrawalAt(height uint64, id chain.MoveID, applied map[chain.MoveID]place, settled settlements) record.Withdrawal {
 	w := record.Withdrawal{ID: id}
 	at, ok := applied[id]
 	if !ok || at.kind != chain.KindWithdraw || at.height > height {
 		return w
 	}
 	w.Saved = at.height
-	if all := settled[at.epoch]; int(at.number) < len(all) && all[at.number].settled <= height {
-		w.Settled, w.Paid = all[at.number].settled, all[at.number].paid
+	if int(at.number) >= len(settled[at.epoch]) {
+		return w
+	}
+	s := settled[at.epoch][at.number]
+	if w.Offer = s.offer; s.settled <= height {
+		w.Settled, w.Paid = s.settled, s.paid
+	}
+	if s.sold > 0 && s.sold <= height {
+		w.Sale = record.Sale{Height: s.sold, Buyer: c.keyOf(s.buyer), Price: s.deserve.Amount - s.offer}
 	}
 	return w
 }

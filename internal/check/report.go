@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
-	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 )
@@ -15,8 +14,8 @@ import (
 type Report struct {
 	OK         bool        `json:"ok"`
 	Violations []Violation `json:"violations"`
-	// Figures are those of the worst epoch, each for itself, except that Paid
-	// and Rejected are sums over all epochs.
+	// Figures are those of the worst epoch, each for itself, except that the
+	// counts of withdrawals, and BoughtShare, are over all epochs.
 	Figures
 	Refused map[string]int `json:"refused"` // the recorded refusals, by reason
 	Blocks  uint64         `json:"blocks"`
@@ -59,9 +58,21 @@ type Figures struct {
 	HonestMoves     int    `json:"honest_moves"` // those of GameMoves that honest validators made
 	HonestBondsPeak uint64 `json:"honest_bonds_peak"`
 
-	// These two are of the time when the epoch was open.
-	SaveP99Ms     int64 `json:"save_p99_ms"`
-	BlockGapMaxMs int64 `json:"block_gap_max_ms"` // by the times in the headers
+	// These count from the user's request.
+	CashP50Ms       int64   `json:"cash_p50_ms"` // until a buyer has paid the recipient
+	CashP99Ms       int64   `json:"cash_p99_ms"`
+	RequestWaitMaxS float64 `json:"request_wait_max_s"` // until one that is not bought is settled
+
+	Bought           int     `json:"bought"`
+	BoughtOverdrafts int     `json:"bought_overdrafts"`
+	ValidOffers      int     `json:"valid_offers"`
+	BoughtShare      float64 `json:"bought_share"` // of ValidOffers
+
+	// These are of the time when the epoch was open.
+	BidBlocksP99  uint64 `json:"bid_blocks_p99"` // that a withdrawal with a tip waited; 1 is the next block
+	BidBlocksMax  uint64 `json:"bid_blocks_max"`
+	SaveP99Ms     int64  `json:"save_p99_ms"`
+	BlockGapMaxMs int64  `json:"block_gap_max_ms"` // by the times in the headers
 }
 
 // add takes in the next epoch.
@@ -72,6 +83,15 @@ func (r *Report) add(e Epoch) {
 	}
 	r.Paid += e.Paid
 	r.Rejected += e.Rejected
+	r.Bought += e.Bought
+	r.BoughtOverdrafts += e.BoughtOverdrafts
+	r.ValidOffers += e.ValidOffers
+	r.shareOut()
+	raise(&r.CashP50Ms, e.CashP50Ms)
+	raise(&r.CashP99Ms, e.CashP99Ms)
+	raise(&r.RequestWaitMaxS, e.RequestWaitMaxS)
+	raise(&r.BidBlocksP99, e.BidBlocksP99)
+	raise(&r.BidBlocksMax, e.BidBlocksMax)
 	raise(&r.StepsExecuted, e.StepsExecuted)
 	raise(&r.WaitP50, e.WaitP50)
 	raise(&r.WaitP99, e.WaitP99)
@@ -93,9 +113,11 @@ func (r *Report) add(e Epoch) {
 func raise[T cmp.Ordered](worst *T, v T) { *worst = max(*worst, v) }
 
 // measure takes the figures that need neither the truth nor the model.
-func (c *checker) measure(e *epoch, withdrawals []settlement, saving []time.Duration) Epoch {
+func (c *checker) measure(e *epoch, withdrawals []settlement, t traffic) Epoch {
 	f := Epoch{Epoch: e.number, Opened: e.opened, Closed: e.closed, Confirmed: e.confirmed, Withdrawals: len(withdrawals)}
-	f.SaveP99Ms = percentile(saving, 99).Milliseconds()
+	f.SaveP99Ms = percentile(t.saving[e.number], 99).Milliseconds()
+	f.BidBlocksP99, f.BidBlocksMax = percentile(t.bidding[e.number], 99), percentile(t.bidding[e.number], 100)
+	c.measureSales(withdrawals, t.requests[e.number], &f.Figures)
 	for h := max(e.opened, 2); h <= cmp.Or(e.closed, c.height()); h++ {
 		raise(&f.BlockGapMaxMs, c.block(h).Time-c.block(h-1).Time)
 	}

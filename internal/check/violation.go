@@ -15,6 +15,9 @@ const (
 	FalseClaim   Rule = "false_claim"   // a claim other than the true one was confirmed
 	TrueRefuted  Rule = "true_refuted"  // the judge accepted a rival of a true leaf
 	WrongPayout  Rule = "wrong_payout"  // a payout is not what its request deserved
+	PaidEarly    Rule = "paid_early"    // the escrow paid against an epoch that was not confirmed
+	WrongSale    Rule = "wrong_sale"    // a sale is not what its withdrawal offered
+	BadBuy       Rule = "bad_buy"       // an honest provider bought a withdrawal that is not accepted
 	WrongBalance Rule = "wrong_balance" // the guest's balances are not the model's
 	WrongOutcome Rule = "wrong_outcome" // a block's entries do not lead to its outcome
 	Conservation Rule = "conservation"  // money appeared or vanished
@@ -23,7 +26,7 @@ const (
 	WrongRefusal Rule = "wrong_refusal" // a valid request was turned away
 
 	Lost         Rule = "lost"          // an acknowledged move is not in the block named
-	PaidTwice    Rule = "paid_twice"    // a withdrawal was settled twice
+	PaidTwice    Rule = "paid_twice"    // a withdrawal was paid twice, by buyers or by the escrow
 	AppliedTwice Rule = "applied_twice" // a move is in the blocks twice
 	Fork         Rule = "fork"          // the blocks served are not one chain
 
@@ -41,7 +44,7 @@ const (
 // promise is the number, in the README's list, of the promise that r serves.
 func (r Rule) promise() int {
 	switch r {
-	case FalseClaim, TrueRefuted, WrongPayout, WrongBalance, WrongOutcome, Conservation:
+	case FalseClaim, TrueRefuted, WrongPayout, PaidEarly, WrongSale, BadBuy, WrongBalance, WrongOutcome, Conservation:
 		return 1
 	case Deadline, WrongRefusal:
 		return 2

@@ -48,7 +48,8 @@ type director struct {
 	striking   int    // those of them that are about to hit an honest validator
 	calm       moment // when the last of them ended
 	allPaid    sync.Once
-	longPaid   chan struct{} // closed once every epoch has been paid for a while
+	paid       chan struct{} // closed once every epoch has been paid
+	longPaid   chan struct{} // and a while later
 	casts      map[uint64]func() ([]*victim, error)
 	oldDisks   map[uint64]chan struct{} // closed once the epoch's stale disks are copied
 	recoveries []*recovery
@@ -56,6 +57,10 @@ type director struct {
 	damaged    []Damage
 	cpu        [][]time.Duration // of each honest validator, as each epoch was settled
 	acting     []string          // the clients who have more to do
+
+	stopStuffing func()
+	freeWait     uint64 // blocks
+	sales        sales
 
 	flooding  int                 // floods that have started and not ended
 	floodEnds map[uint64][]func() // of those that last until an epoch is paid
@@ -121,6 +126,7 @@ func (d *director) block(b *chain.Block) error {
 		d.full[b.Height] = true
 	}
 	d.impose(b)
+	d.narrator.sold(b, &d.sales)
 	for _, p := range d.disputes {
 		if p.settled == 0 {
 			if err := d.advance(p, b); err != nil {
@@ -135,7 +141,7 @@ func (d *director) block(b *chain.Block) error {
 		d.keepOldDisks(c.Epoch + 1)
 		d.fire(cue{c.Epoch, scenario.Close})
 	}
-	if c := b.Outcome.Closed; c != nil && c.Epoch > uint64(d.Epochs) && c.Withdrawals > 0 && d.Load.Background == 0 {
+	if c := b.Outcome.Closed; c != nil && c.Epoch > uint64(d.Epochs) && c.Withdrawals > 0 && d.Load.Background == 0 && d.sybils == nil {
 		d.note("%d withdrawals did not fit the scenario's epochs, and were saved in epoch %d", c.Withdrawals, c.Epoch)
 	}
 	d.enforce()

@@ -79,7 +79,8 @@ func Run(ctx context.Context, s *scenario.Scenario, guest []byte, out string, na
 
 func newDirector(ctx context.Context, s *stage) *director {
 	d := &director{
-		stage: s, fired: map[cue]bool{}, full: map[uint64]bool{}, changed: make(chan struct{}), longPaid: make(chan struct{}),
+		stage: s, fired: map[cue]bool{}, full: map[uint64]bool{}, changed: make(chan struct{}),
+		paid: make(chan struct{}), longPaid: make(chan struct{}),
 		casts: map[uint64]func() ([]*victim, error){}, oldDisks: map[uint64]chan struct{}{}, floodEnds: map[uint64][]func(){},
 	}
 	d.ctx, d.stop = context.WithCancelCause(ctx)
@@ -169,11 +170,11 @@ func (d *director) perform() (failures []error) {
 	return failures
 }
 
-// boot starts the validators first, so that they are there when block 1 is.
+// boot starts the validators and the providers first, so that they are there when block 1 is.
 func (d *director) boot() error {
 	ctx, cancel := context.WithTimeout(d.ctx, bootTime)
 	defer cancel()
-	for _, v := range d.cluster.Validators {
+	for _, v := range slices.Concat(d.cluster.Validators, d.cluster.Providers) {
 		if err := v.Start(); err != nil {
 			return err
 		}
@@ -181,7 +182,7 @@ func (d *director) boot() error {
 	if err := d.cluster.Start(ctx, d.cluster.Replicas); err != nil {
 		return err
 	}
-	nodes := d.cluster.Nodes()
+	nodes := slices.Concat(d.cluster.Replicas, d.cluster.Validators)
 	d.narrator.say(0, setting, "watch it in the explorer, at %s", client.URL(nodes[len(nodes)-1].API))
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -194,6 +195,9 @@ func (d *director) boot() error {
 func (d *director) act(running *sync.WaitGroup) error {
 	const users, attackers = "the users", "the attackers"
 	d.acting = []string{users, attackers}
+	if d.sybils != nil {
+		d.acting = append(d.acting, freeUser)
+	}
 	start := func(who string, run func() error) {
 		running.Go(func() {
 			if err := run(); err != nil {
@@ -214,7 +218,13 @@ func (d *director) act(running *sync.WaitGroup) error {
 		start("working out the truth for a flood", func() error { return d.oracle.Run(d.ctx, d.public, d.needsOracle) })
 	}
 	d.stuffer.Garbage(d.Stuffing.Garbage)
-	start("the stuffers", func() error { return d.stuffer.Run(d.ctx, d.public) })
+	stuffing, stop := context.WithCancel(d.ctx)
+	d.stopStuffing = stop
+	start("the stuffers", func() error { return d.stuffer.Run(stuffing, d.public) })
+	if d.sybils != nil {
+		start("the sybils", func() error { return d.sybils.Run(stuffing, d.public) })
+		start(freeUser, d.withdrawForFree)
+	}
 	start(users, func() error { return d.load.Run(d.ctx, d.public, d.out) })
 	start(attackers, func() error { return d.attack.Run(d.ctx, d.public) })
 	return cmp.Or(d.supervise(), context.Cause(d.ctx))
@@ -222,7 +232,9 @@ func (d *director) act(running *sync.WaitGroup) error {
 
 // closeRecord waits until the record holds every block that a client can have seen.
 func (d *director) closeRecord(observer *record.Observer) error {
-	d.record.Note(record.Note{Honest: d.honestKeys(), Complete: true, Epochs: uint64(d.Epochs), Imposed: d.imposed})
+	d.record.Note(record.Note{
+		Honest: keysOf(d.keys), Providers: keysOf(d.layout.ProviderKeys), Complete: true, Epochs: uint64(d.Epochs), Imposed: d.imposed,
+	})
 	ctx, cancel := context.WithTimeout(context.Background(), patience/2)
 	defer cancel()
 	head := d.now.height

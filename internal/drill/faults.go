@@ -165,10 +165,8 @@ func (d *director) victims(f scenario.Fault) ([]*victim, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, who := range f.Who {
-		var v *victim
-		if who.Role == scenario.Honest {
-			v = d.honest[who.Number-1]
-		} else {
+		v := d.named(who)
+		if v == nil {
 			v = cast[who.Number]
 		}
 		if d.outage.destroyed(v.Name) {
@@ -287,12 +285,10 @@ func (d *director) keepOldDisks(epoch uint64) {
 		if f.Epoch != epoch || f.Action != scenario.Stale {
 			continue
 		}
-		for _, who := range f.Who {
-			nodes := d.replicas // whose names are not yet fixed
-			if who.Role == scenario.Honest {
-				nodes = d.honest[who.Number-1 : who.Number]
+		for _, v := range d.mayHit(f) {
+			if !slices.Contains(victims, v) {
+				victims = append(victims, v)
 			}
-			victims = append(victims, slices.DeleteFunc(slices.Clone(nodes), func(v *victim) bool { return slices.Contains(victims, v) })...)
 		}
 	}
 	if len(victims) == 0 || d.ctx.Err() != nil {

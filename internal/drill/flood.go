@@ -73,7 +73,7 @@ func (s *stage) lying(from uint64) (most int) {
 
 // startFlood is called with the lock held.
 func (d *director) startFlood(number int, f scenario.Flood) {
-	if f.For == 0 && d.disputes[f.Epoch-1].settled > 0 {
+	if f.For == 0 && f.Epoch <= uint64(len(d.disputes)) && d.disputes[f.Epoch-1].settled > 0 {
 		d.note("the flood of epoch %d was to start after its last payout, and so to end at once", f.Epoch)
 		return
 	}

@@ -20,6 +20,7 @@ var (
 	setting   = topic{"setting", "2"}
 	ledger    = topic{"ledger", "34"}
 	users     = topic{"users", "36"}
+	buyers    = topic{"buyers", "36"}
 	defender  = topic{"honest", "32"}
 	attackers = topic{"liars", "31"}
 	faults    = topic{"fault", "33"}

@@ -41,6 +41,12 @@ type Report struct {
 	// ReplayedEpochs is the most confirmed epochs that an honest validator executed again in one recovery.
 	ReplayedEpochs uint32 `json:"replayed_epochs"`
 
+	// FreeWaitBlocks is how long one free withdrawal took to be saved behind the
+	// sybils, and FullQueues how many of the pool's three queues they filled.
+	FreeWaitBlocks uint64                `json:"free_wait_blocks"`
+	FullQueues     int                   `json:"full_queues"`
+	Sybils         []attack.SybilTraffic `json:"sybils"`
+
 	DamagedFiles  int      `json:"damaged_files"`
 	Damage        []Damage `json:"damage"`
 	WholeArchives int      `json:"whole_archives"` // 0 unless they were audited
@@ -100,6 +106,13 @@ func (d *director) report() *Report {
 	}
 	if slices.Sort(d.lags); len(d.lags) > 0 {
 		r.Machine.LagP99MS = d.lags[len(d.lags)*99/100].Milliseconds()
+	}
+	r.FreeWaitBlocks, r.Sybils = d.freeWait, []attack.SybilTraffic{}
+	if d.sybils != nil {
+		r.Sybils = d.sybils.Traffic()
+	}
+	for _, traffic := range r.Sybils {
+		r.FullQueues += min(traffic.Busy, 1)
 	}
 	for _, a := range r.Attacks {
 		r.Notes = append(r.Notes, a.Notes...)

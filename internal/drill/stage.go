@@ -2,9 +2,7 @@ package drill
 
 import (
 	"crypto/ed25519"
-	"crypto/sha256"
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -38,15 +36,16 @@ type stage struct {
 	dismiss func() // lets the users go, once they are paid
 	attack  *attack.Attacker
 	stuffer *attack.Stuffer
+	sybils  *attack.Sybils // nil unless the scenario has some
 	oracle  *attack.Oracle // nil unless a flood needs one
 
-	layout           cluster.Layout
-	network          *proxy.Network
-	cluster          *cluster.Cluster
-	replicas, honest []*victim
-	public, doors    []string       // the replicas' addresses for clients, whose links can fail
-	direct           *client.Client // the director's, whose links cannot
-	machine          Machine
+	layout                      cluster.Layout
+	network                     *proxy.Network
+	cluster                     *cluster.Cluster
+	replicas, honest, providers []*victim
+	public, doors               []string       // the replicas' addresses for clients, whose links can fail
+	direct                      *client.Client // the director's, whose links cannot
+	machine                     Machine
 }
 
 func (s *stage) onClose(undo func()) { s.teardown = append(s.teardown, undo) }
@@ -57,9 +56,9 @@ func (s *stage) close() {
 	}
 }
 
-func (s *stage) honestKeys() []chain.Key {
+func keysOf(secrets []ed25519.PrivateKey) []chain.Key {
 	var keys []chain.Key
-	for _, secret := range s.keys {
+	for _, secret := range secrets {
 		keys = append(keys, chain.KeyOf(secret))
 	}
 	return keys
@@ -68,17 +67,21 @@ func (s *stage) honestKeys() []chain.Key {
 // found makes the chain, and starts its record in place of any earlier one.
 func (s *stage) found(guest []byte) (err error) {
 	for i := range s.Validators.Honest {
-		seed := sha256.Sum256(fmt.Appendf(nil, "kestrel honest validator %d of seed %d", i+1, s.Seed))
-		s.keys = append(s.keys, ed25519.NewKeyFromSeed(seed[:]))
+		s.keys = append(s.keys, s.secretOf("honest validator", i+1))
 	}
 	s.layout.Replicas = make([]string, scenario.Replicas) // layOut fills them in
 	authority, err := s.layout.Certify()
 	if err != nil {
 		return err
 	}
+	users := s.LoadPlan().Users()
+	providers := s.fundProviders(users)
+	if s.Stuffing.Accounts > 0 {
+		users = append(users, genesis.Account{Key: chain.KeyOf(s.pennilessUser()), Kestrel: pennilessBalance})
+	}
 	s.genesis, err = cluster.Founding{
 		Name: "drill", Constants: s.Chain, Guest: guest, Authority: authority,
-		Users: load.Accounts(s.Seed, s.Accounts), Validators: s.honestKeys(), Attackers: s.AttackPlan().Accounts(s.Chain),
+		Users: users, Validators: keysOf(s.keys), Providers: providers, Attackers: s.AttackPlan().Accounts(s.Chain),
 	}.Genesis()
 	if err != nil {
 		return err
@@ -113,7 +116,12 @@ func (s *stage) hire() error {
 	}
 	runtime.GOMAXPROCS(4 * cores)
 	s.onClose(runtime.SetDefaultGOMAXPROCS)
-	s.stuffer = attack.NewStuffer(s.Seed, s.genesis, s.record)
+	s.stuffer = attack.NewStuffer(s.AttackPlan(), s.genesis, s.record)
+	if s.Stuffing.Accounts > 0 {
+		if s.sybils, err = attack.NewSybils(s.AttackPlan(), s.genesis, s.record); err != nil {
+			return err
+		}
+	}
 	s.attack, err = attack.New(s.AttackPlan(), s.genesis, attack.Options{
 		Doors: s.doors, Cores: cores, Record: s.record, Log: slog.New(slog.NewTextHandler(log, nil)),
 	})
@@ -125,13 +133,14 @@ func (s *stage) layOut(d *director) error {
 	const n = scenario.Replicas
 	var ports cluster.Ports
 	s.onClose(ports.Release)
-	addrs, err := ports.Take(3*n + s.Validators.Honest + s.Validators.Watchers)
+	addrs, err := ports.Take(3*n + s.Validators.Honest + s.Validators.Watchers + s.Providers.Count)
 	if err != nil {
 		return err
 	}
 	s.network = proxy.New()
 	s.onClose(s.network.Close)
 	layout := &s.layout
+	layout.Providers, addrs = addrs[:s.Providers.Count], addrs[s.Providers.Count:]
 	layout.Replicas, layout.Peers, layout.Doors, layout.Validators = addrs[:n], addrs[n:2*n], addrs[2*n:3*n], addrs[3*n:]
 	layout.Keys = s.keys
 	// The proxies stand for all the users' hosts at once. Floods come from other addresses.
@@ -153,6 +162,9 @@ func (s *stage) layOut(d *director) error {
 	for _, node := range s.cluster.Validators[:len(s.keys)] {
 		s.honest = append(s.honest, &victim{Node: node, honest: true})
 	}
+	for _, node := range s.cluster.Providers {
+		s.providers = append(s.providers, &victim{Node: node})
+	}
 	for _, node := range s.cluster.Replicas {
 		public, publicErr := s.network.Link(clients, node.Name, node.API)
 		door, doorErr := s.network.Link(clients, node.Name, node.Door)
@@ -173,14 +185,39 @@ func (s *stage) equip() error {
 			return err
 		}
 	}
-	for _, v := range slices.Concat(s.replicas, s.honest) {
-		if slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool {
-			return f.Action == scenario.SlowDisk && (v.honest && f.HitsHonest() || !v.honest && f.HitsReplica())
-		}) {
-			v.SyncDelay = new(atomic.Int64)
+	for _, f := range s.Faults {
+		if f.Action == scenario.SlowDisk {
+			for _, v := range s.mayHit(f) {
+				v.SyncDelay = new(atomic.Int64)
+			}
 		}
 	}
 	return nil
+}
+
+// mayHit lists the nodes that a fault may turn out to name. The replicas get their names only later.
+func (s *stage) mayHit(f scenario.Fault) (victims []*victim) {
+	if f.HitsReplica() {
+		victims = slices.Clone(s.replicas)
+	}
+	for _, who := range f.Who {
+		if v := s.named(who); v != nil {
+			victims = append(victims, v)
+		}
+	}
+	return victims
+}
+
+// named is the node with a fixed name, or nil for a replica.
+func (s *stage) named(who scenario.Who) *victim {
+	switch who.Role {
+	case scenario.Honest:
+		return s.honest[who.Number-1]
+	case scenario.Provider:
+		return s.providers[who.Number-1]
+	default:
+		return nil
+	}
 }
 
 // shareCores holds each honest validator to its cores, out of those that the

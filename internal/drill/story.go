@@ -29,6 +29,28 @@ func (n *Narrator) closed(height uint64, p *dispute) {
 	n.say(height, users, "epoch %d closes, with %s saved among %s", p.Epoch, phrase.Count(p.Withdrawals, "withdrawal"), phrase.Count(p.Messages, "message"))
 }
 
+// sales counts the withdrawals that have been bought since the narrator last told of them.
+type sales struct {
+	begun bool
+	count int
+	price uint64
+}
+
+// sold tells of the first sale, and sums up the others at each close.
+func (n *Narrator) sold(b *chain.Block, s *sales) {
+	for _, sale := range b.Outcome.Sales {
+		if !s.begun {
+			n.say(b.Height, buyers, "a provider has executed the open epoch, and buys a withdrawal of %s: its recipient has %s now, and the provider will wait for the escrow",
+				phrase.Dollars(sale.Amount), phrase.Dollars(sale.Price))
+		}
+		s.begun, s.count, s.price = true, s.count+1, s.price+sale.Price
+	}
+	if b.Outcome.Closed != nil && s.count > 0 {
+		n.say(b.Height, buyers, "providers have paid %s for %s, without waiting for the game", phrase.Dollars(s.price), phrase.Count(s.count, "withdrawal"))
+		s.count, s.price = 0, 0
+	}
+}
+
 // played tells what a block did to an epoch.
 func (n *Narrator) played(b *chain.Block, p *dispute, program trace.Program) {
 	before, now := p.told, p.tally()
@@ -154,6 +176,10 @@ func (n *Narrator) conclude(r *Report) {
 	}
 	n.say(0, checker, "%s paid and %s rejected, each matched with an independent replay; the longest wait was %s (%.1f s)",
 		phrase.Count(r.Paid, "withdrawal"), phrase.Number(r.Rejected), phrase.Count(r.WaitMax, "block"), r.WaitMaxS)
+	if r.Bought > 0 {
+		n.say(0, checker, "%s bought, %.1f%% of the valid offers; from request to cash took %d ms, and %d ms for the slowest in a hundred",
+			phrase.Count(r.Bought, "withdrawal"), 100*r.BoughtShare, r.CashP50Ms, r.CashP99Ms)
+	}
 	if r.FalseClaims > 0 {
 		n.say(0, checker, "against %s the honest side made %s and locked %s; the best lie reached %d of %d ticks",
 			phrase.Count(r.FalseClaims, "false claim"), phrase.Count(r.HonestMoves, "move"), phrase.Count(r.HonestBondsPeak, "bond"), r.FalseTimerMax, r.Constants.Window)

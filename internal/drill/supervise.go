@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/internal/scenario"
 )
 
 const (
@@ -30,6 +31,7 @@ func (d *director) supervise() error {
 		}
 		d.lags = append(d.lags, time.Since(due))
 		d.measureHonest()
+		d.fireLoadHalves()
 		o := d.currentOutage()
 		survey := d.survey()
 		if err := d.replaceDestroyed(o, survey); err != nil {
@@ -42,6 +44,14 @@ func (d *director) supervise() error {
 		if over, err := d.over(survey); over || err != nil {
 			return err
 		}
+	}
+}
+
+func (d *director) fireLoadHalves() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for epoch := range d.load.Progress().Halves {
+		d.fire(cue{epoch + 1, scenario.LoadHalf})
 	}
 }
 
@@ -76,10 +86,14 @@ func (d *director) over(survey []*api.ReplicaResponse) (bool, error) {
 	if len(d.disputes) < d.Epochs {
 		return false, d.unclosed()
 	}
-	d.allPaid.Do(func() { time.AfterFunc(patience, func() { close(d.longPaid) }) })
-	if d.pending+d.flooding > 0 {
+	d.allPaid.Do(func() {
+		close(d.paid)
+		time.AfterFunc(patience, func() { close(d.longPaid) })
+	})
+	if d.pending+d.flooding > 0 || slices.Contains(d.acting, freeUser) {
 		return false, nil
 	}
+	d.stopStuffing() // or a load that it outbids would never end
 	if d.dismiss(); len(d.acting) > 0 {
 		return false, d.unfinished()
 	}

@@ -54,6 +54,16 @@ func Accounts(seed uint64, n int) []genesis.Account {
 	return accounts
 }
 
+// Users are the plan's Accounts, with money for their tips too.
+func (p Plan) Users() []genesis.Account {
+	const tips = 64 // those who send more have enough already
+	accounts := Accounts(p.Seed, p.Accounts)
+	for i := range accounts {
+		accounts[i].Ledger += tips * p.Tip
+	}
+	return accounts
+}
+
 // userOfRank scatters the ranks, from the busiest user down, over n users. The
 // stride is a prime above any n, so no two ranks meet.
 func userOfRank(rank, n int) int {

@@ -20,6 +20,7 @@ type director struct {
 	awaited    uint64 // the run ends when this epoch is paid
 	confirmed  uint64
 	unpaid     map[uint64]int // withdrawals, by closed epoch
+	halves     uint64         // epochs of the script of which half has been released
 	inbox      uint64         // messages in the open epoch
 
 	released map[uint64]*request // by salt, until a block holds it
@@ -161,7 +162,10 @@ func (d *director) scripted(most int) []*request {
 	burst := min(s.burst, len(s.requests))
 	n := min(most, limits.due(len(s.requests)-burst, burst, s.burstBlocks, left))
 	due := s.requests[:n]
-	if s.requests = s.requests[n:]; len(s.requests) == 0 {
+	if s.requests, s.sent = s.requests[n:], s.sent+n; s.sent >= len(s.requests) {
+		d.halves = uint64(d.author.Epochs - len(d.script) + 1)
+	}
+	if len(s.requests) == 0 {
 		d.script, d.next = d.script[1:], d.next+1
 	}
 	return due

@@ -34,11 +34,14 @@ type capacity struct {
 	landing  uint64 // blocks
 }
 
-func newCapacity(c chain.Constants) capacity {
-	seconds := time.Duration(c.BlockTime).Seconds()
+func (p Plan) capacity(c chain.Constants) capacity {
+	seconds, slots := time.Duration(c.BlockTime).Seconds(), c.BlockMoves
+	if p.Sybils {
+		slots /= 2
+	}
 	return capacity{
 		Constants: c,
-		requests:  max(1, min(c.BlockMoves*9/10, uint64(seconds*requestsPerSecond))),
+		requests:  max(1, min(slots*9/10, uint64(seconds*requestsPerSecond))),
 		steps:     max(abi.BasicAllowance, min(c.BlockSteps/16*15, uint64(seconds*stepsPerSecond))),
 		landing:   max(landingBlocks, blocksIn(landingTime, c)),
 	}
@@ -96,7 +99,7 @@ func (c capacity) calls(m mix, reserved uint64) []uint32 {
 // Blocks is the shortest epoch that takes the load of each of the plan's
 // epochs. It ignores c.EpochBlocks.
 func (p Plan) Blocks(c chain.Constants) uint64 {
-	limits := newCapacity(c)
+	limits := p.capacity(c)
 	var longest uint64
 	for epoch := range p.Epochs {
 		m := p.mix(epoch)
@@ -110,7 +113,13 @@ func (p Plan) Blocks(c chain.Constants) uint64 {
 		// An inbox holds no more messages than its scheduled blocks have moves.
 		longest = max(longest, blocks, ceilDiv(uint64(m.messages()+len(calls)), c.BlockMoves))
 	}
-	return blocksIn(startTime, c) + longest + limits.landing
+	blocks := blocksIn(startTime, c) + longest + limits.landing
+	if p.Sybils && (p.Epochs > 1 || p.Background > 0) {
+		// Sybils use up an epoch's steps and messages by its scheduled close. After that
+		// no bid could get in, so each epoch must outlast the game of the one before.
+		return max(blocks, c.Window*9/8+limits.landing)
+	}
+	return blocks
 }
 
 // calendar follows the blocks, to tell how soon the open epoch can close.

@@ -22,7 +22,9 @@ type Plan struct {
 	Accounts   int      `default:"1000" help:"How many users there are."`
 	Epochs     int      `default:"1" help:"How many epochs to load, and to see paid."`
 	TraceSteps []uint64 `placeholder:"N" help:"For each epoch, the steps that calls are to execute, or as many as it admits."`
-	Config     `embed:""`
+	// Sybils says that others will keep the free withdrawals' half of each block full.
+	Sybils bool `kong:"-"`
+	Config `embed:""`
 }
 
 // Config is the [load] table of a scenario. Shares run from 0 to 1.
@@ -38,6 +40,9 @@ type Config struct {
 	Replay       float64 `toml:"replay" help:"The share that copies an earlier request."`
 	BadSignature float64 `toml:"bad_signature" help:"The share that is wrongly signed."`
 	CollectTwice float64 `toml:"collect_twice" help:"The share whose payout is asked for again."`
+
+	FastShare float64 `toml:"fast_share" help:"The share that offers a provider's usual price, to be paid at once."`
+	Tip       uint64  `toml:"tip" help:"What every request bids for each unit, in cents."`
 
 	Calls Calls `toml:"calls" default:"ordinary" help:"Or costliest."`
 	// These land in an epoch that the run does not wait for.
@@ -82,6 +87,9 @@ func (c *Calls) UnmarshalText(text []byte) error { return setting.ParseWord(c, c
 // MaxEpochs bounds a plan, which is held in memory whole.
 const MaxEpochs = 10_000
 
+// MaxTip keeps the money that a genesis needs for tips far from overflow.
+const MaxTip = 1_000_000
+
 // Validate returns a *setting.Error for the first key that is out of range.
 func (p Plan) Validate() error {
 	type limit struct {
@@ -98,6 +106,8 @@ func (p Plan) Validate() error {
 		{"load.replay", p.Replay, 0, 1},
 		{"load.bad_signature", p.BadSignature, 0, 1},
 		{"load.collect_twice", p.CollectTwice, 0, 1},
+		{"load.fast_share", p.FastShare, 0, 1},
+		{"load.tip", float64(p.Tip), 0, MaxTip},
 		{"load.background", float64(p.Background), 0, maxInFlight},
 	}
 	for _, n := range p.Withdrawals {

@@ -9,13 +9,15 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/internal/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/provider"
 )
 
 // Amounts, in cents.
 const (
 	medianAmount    = 50_00
 	identicalAmount = 1_00
-	whales          = 3 // in each epoch of extreme amounts
+	backgroundOffer = 1_00 // the amount of a withdrawal in the background that is for sale
+	whales          = 3    // in each epoch of extreme amounts
 )
 
 // role is the part that a request plays.
@@ -50,6 +52,7 @@ type epochScript struct {
 	requests    []*request
 	burst       int // how many of them, at the end, are the burst
 	burstBlocks uint64
+	sent        int // how many the director has taken from the front
 }
 
 // author writes a script. A valid request is covered whatever the order in
@@ -65,6 +68,7 @@ type author struct {
 	salt     uint64
 	purses   map[int]*purse
 	valid    []*request // the valid withdrawals so far
+	fastDue  float64    // how many more offers FastShare calls for than have been made
 }
 
 // purse is what the author knows of one user's balance in Kestrel.
@@ -78,7 +82,7 @@ type purse struct {
 
 func newAuthor(p Plan, g *genesis.Genesis) *author {
 	return &author{
-		Plan: p, limits: newCapacity(g.Constants), accounts: g.Accounts[:p.Accounts],
+		Plan: p, limits: p.capacity(g.Constants), accounts: g.Accounts[:p.Accounts],
 		random: rand.New(rand.NewPCG(p.Seed, 1)), zipf: newZipf(p.Accounts, p.Zipf), purses: map[int]*purse{},
 	}
 }
@@ -199,12 +203,12 @@ func (a *author) price(requests []*request) {
 		case withdrawal:
 			amount := a.validAmount(p, seen < whales)
 			p.balance, p.lastDebit, p.toCome = p.balance-min(amount, p.balance), amount, p.toCome-1
-			r.move = chain.Withdraw{To: a.recipient(r.from), Amount: amount}
+			r.move = a.withdraw(a.recipient(r.from), amount)
 			seen++
 		case overdraft:
 			most := p.balance + p.incoming + p.outgoing
 			tooMuch := []uint64{most + 1, math.MaxUint64, most + max(p.lastDebit, 1)}
-			r.move = chain.Withdraw{To: a.recipient(r.from), Amount: tooMuch[a.random.IntN(len(tooMuch))]}
+			r.move = a.withdraw(a.recipient(r.from), tooMuch[a.random.IntN(len(tooMuch))])
 		case badSignature:
 			r.move = chain.Withdraw{To: a.recipient(r.from), Amount: lognormal(a.random, medianAmount)}
 		case replay:
@@ -260,10 +264,45 @@ func (a *author) recipient(from int) chain.Key {
 	return a.accounts[from].Key
 }
 
-// extra is a withdrawal of one unit, for the background.
+// nextIsFast spreads FastShare evenly over the withdrawals.
+func (a *author) nextIsFast() bool {
+	if a.fastDue += a.FastShare; a.fastDue < 0.5 {
+		return false
+	}
+	a.fastDue--
+	return true
+}
+
+// withdraw makes an offer if one is due, unless the amount is too small to sell.
+func (a *author) withdraw(to chain.Key, amount uint64) chain.Withdraw {
+	w := chain.Withdraw{To: to, Amount: amount}
+	if price := provider.DefaultPrice.Of(amount); a.nextIsFast() && price < amount {
+		w.Offer = price
+	}
+	return w
+}
+
+// ForSale adds up the valid withdrawals that will carry offers, given the plan's
+// Users. It counts the background for as long as a game can last.
+func (p Plan) ForSale(c chain.Constants, users []genesis.Account) (sum uint64) {
+	a := newAuthor(p, &genesis.Genesis{Constants: c, Accounts: users})
+	a.write()
+	for _, r := range a.valid {
+		if w := r.move.(chain.Withdraw); w.Offer > 0 {
+			sum += w.Amount
+		}
+	}
+	background := uint64(p.Background) * (c.Window + c.Bounds().DisputeBound)
+	return sum + uint64(p.FastShare*float64(background))*backgroundOffer
+}
+
+// extra is a withdrawal for the background. It is of one unit, unless it is for sale.
 func (a *author) extra() *request {
 	r := a.newRequest(background, a.zipf.user(a.random))
 	r.move = chain.Withdraw{To: a.accounts[r.from].Key, Amount: 1}
+	if a.nextIsFast() {
+		r.move = chain.Withdraw{To: a.accounts[r.from].Key, Amount: backgroundOffer, Offer: provider.DefaultPrice.Of(backgroundOffer)}
+	}
 	return r
 }
 

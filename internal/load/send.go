@@ -18,7 +18,7 @@ import (
 
 // Load is a plan made ready for one run on one chain.
 type Load struct {
-	seed      uint64
+	seed, tip uint64
 	chain     chain.ID
 	blockTime time.Duration
 	director  *director
@@ -35,6 +35,9 @@ type Progress struct {
 	Saved   int    `json:"saved"`
 	Refused int    `json:"refused"` // as replays and wrongly signed requests should be
 
+	// Halves counts the epochs of which at least half of the requests have been sent.
+	Halves uint64 `json:"-"`
+
 	window float64 // the share that has passed, of the game being played
 }
 
@@ -48,7 +51,7 @@ func New(p Plan, g *genesis.Genesis) (*Load, error) {
 		return nil, fmt.Errorf("the genesis does not fund %d users of seed %d; use the seed and accounts that made it", p.Accounts, p.Seed)
 	}
 	l := &Load{
-		seed: p.Seed, chain: g.ID(), blockTime: time.Duration(g.Constants.BlockTime),
+		seed: p.Seed, tip: p.Tip, chain: g.ID(), blockTime: time.Duration(g.Constants.BlockTime),
 		director: newDirector(newAuthor(p, g)), faults: make(chan struct{}, 1),
 	}
 	var start Progress
@@ -175,6 +178,7 @@ func (r *run) direct(ctx context.Context, blocks <-chan followed) error {
 				r.launch(ctx, d.release())
 			}
 			r.counts.Height, r.counts.window = f.block.Height, min(float64(d.calendar.ticks)/float64(d.author.limits.Window), 1)
+			r.counts.Halves = d.halves
 			r.progress.Store(new(r.counts))
 		}
 	}
@@ -230,6 +234,9 @@ func (r *run) launch(ctx context.Context, batch []dispatch) {
 // deliver sends one envelope until it is saved, or refused for good.
 func (r *run) deliver(ctx context.Context, d dispatch) chain.Receipt {
 	e := chain.Envelope{Chain: r.chain, Expiry: d.expiry, Salt: d.salt, Moves: []chain.Move{d.move}}
+	if !d.move.Kind().Game() {
+		e.Tip = r.tip * chain.Units(d.move)
+	}
 	e = e.Sign(Secret(r.seed, d.from))
 	if d.role == badSignature {
 		e = missign(e, Secret(r.seed, d.from+1))

@@ -81,6 +81,15 @@ type Withdrawal struct {
 	Saved   uint64       `json:"saved"`   // the block that holds it, or 0
 	Settled uint64       `json:"settled"` // the block that paid or rejected it, or 0
 	Paid    bool         `json:"paid"`
+	Offer   uint64       `json:"offer,omitzero"`
+	Sale    Sale         `json:"sale,omitzero"`
+}
+
+// Sale is what a replica said of a withdrawal's purchase.
+type Sale struct {
+	Height uint64    `json:"height"`
+	Buyer  chain.Key `json:"buyer"`
+	Price  uint64    `json:"price"`
 }
 
 // Served says that a replica served a block.
@@ -95,6 +104,8 @@ type Served struct {
 type Note struct {
 	// Honest are the honest validators, whose submissions are not recorded.
 	Honest []chain.Key `json:"honest,omitempty"`
+	// Providers are the honest providers, whose submissions are not recorded either.
+	Providers []chain.Key `json:"providers,omitempty"`
 	// Complete says that everyone else's submissions are.
 	Complete bool `json:"complete,omitempty"`
 	// Epochs says that the run lasted until this many epochs should have been
@@ -106,6 +117,7 @@ type Note struct {
 
 func (n *Note) add(more Note) {
 	n.Honest = append(n.Honest, more.Honest...)
+	n.Providers = append(n.Providers, more.Providers...)
 	n.Complete = n.Complete || more.Complete
 	n.Epochs = max(n.Epochs, more.Epochs)
 	n.Imposed = append(n.Imposed, more.Imposed...)

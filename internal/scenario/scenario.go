@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/attack"
 	"github.com/kestrel-bridge/kestrel/internal/flood"
 	"github.com/kestrel-bridge/kestrel/internal/load"
@@ -32,6 +33,7 @@ type Scenario struct {
 
 	Chain      chain.Constants `toml:"chain"`
 	Validators Validators      `toml:"validators"`
+	Providers  Providers       `toml:"providers"`
 	Load       load.Config     `toml:"load"`
 	Attacks    []attack.Group  `toml:"attack"`
 	Censors    []Censor        `toml:"censor"`
@@ -51,6 +53,19 @@ type Validators struct {
 	Dishonest   int `toml:"dishonest"`
 	Watchers    int `toml:"watchers"` // validator processes with no key
 }
+
+// Providers is the [providers] table.
+type Providers struct {
+	Count int `toml:"count"`
+	// CapitalShare is each one's balance, as a share of all the valid amounts for sale.
+	CapitalShare float64 `toml:"capital_share"`
+}
+
+// Bounds on the [providers] table, which keep all the money within a uint64.
+const (
+	maxProviders    = 64
+	maxCapitalShare = 1000
+)
 
 // Censor is one [[censor]] table.
 type Censor struct {
@@ -84,7 +99,7 @@ func (f Fault) HitsHonest() bool {
 
 // HitsReplica reports whether the fault names a replica.
 func (f Fault) HitsReplica() bool {
-	return slices.ContainsFunc(f.Who, func(w Who) bool { return w.Role != Honest })
+	return slices.ContainsFunc(f.Who, func(w Who) bool { return w.Role == Leader || w.Role == Follower })
 }
 
 // Flood is one [[flood]] table.
@@ -100,16 +115,19 @@ type Flood struct {
 type Stuffing struct {
 	Blocks  bool `toml:"blocks"`  // fill them with the cheapest legal moves
 	Garbage bool `toml:"garbage"` // send junk to the API
+
+	Accounts int    `toml:"accounts"` // of sybils, who stuff the users' lane, park calls and send free overdrafts
+	Tip      uint64 `toml:"tip"`      // that stuffers and sybils bid for each unit, in cents
 }
 
 // LoadPlan is the users' part of the scenario.
 func (s *Scenario) LoadPlan() load.Plan {
-	return load.Plan{Seed: s.Seed, Accounts: s.Accounts, Epochs: s.Epochs, TraceSteps: s.TraceSteps, Config: s.Load}
+	return load.Plan{Seed: s.Seed, Accounts: s.Accounts, Epochs: s.Epochs, TraceSteps: s.TraceSteps, Sybils: s.Stuffing.Accounts > 0, Config: s.Load}
 }
 
 // AttackPlan is the attackers' part of the scenario.
 func (s *Scenario) AttackPlan() attack.Plan {
-	return attack.Plan{Seed: s.Seed, Dishonest: s.Validators.Dishonest, Groups: s.Attacks}
+	return attack.Plan{Seed: s.Seed, Dishonest: s.Validators.Dishonest, Groups: s.Attacks, Sybils: s.Stuffing.Accounts, Tip: s.Stuffing.Tip}
 }
 
 // ReadFile reads the scenario in a file.
@@ -136,7 +154,7 @@ func Parse(text []byte) (*Scenario, error) {
 		return nil, err
 	}
 	s.fillIn(d)
-	for _, step := range []func(*document) error{s.checkLoad, s.checkAttacks, s.checkCensors, s.checkFaults, s.checkFloods, s.settleConstants} {
+	for _, step := range []func(*document) error{s.checkMarket, s.checkLoad, s.checkAttacks, s.checkCensors, s.checkFaults, s.checkFloods, s.settleConstants} {
 		if err := step(d); err != nil {
 			return nil, err
 		}
@@ -158,6 +176,9 @@ func (s *Scenario) fillIn(d *document) {
 	}
 	for i := range s.Censors {
 		defaultEpoch("censor", i, &s.Censors[i].Epoch)
+		if s.Censors[i].On == LoadHalf { // no move of the epoch's game can be held back sooner
+			s.Censors[i].On = Close
+		}
 	}
 	for i := range s.Faults {
 		defaultEpoch("fault", i, &s.Faults[i].Epoch)
@@ -174,7 +195,36 @@ func (s *Scenario) fillIn(d *document) {
 	if v := &s.Validators; !d.has("validators.dishonest") && len(s.Attacks)+len(s.Floods) > 0 {
 		v.Dishonest = max(1, int(min(s.Chain.Seats, chain.Reference().Seats))-v.Honest)
 	}
+	s.fillInMarket(d)
 	s.TraceSteps, s.Load.Withdrawals = repeatLast(s.TraceSteps, s.Epochs), repeatLast(s.Load.Withdrawals, s.Epochs)
+}
+
+func (s *Scenario) fillInMarket(d *document) {
+	if d.has("providers") && !d.has("providers.count") {
+		s.Providers.Count = 1
+	}
+	if !d.has("providers.capital_share") {
+		s.Providers.CapitalShare = 1
+	}
+	if !d.has("load.tip") && (s.Stuffing.Tip > 0 || s.Stuffing.Accounts > 0) {
+		s.Load.Tip = min(s.Stuffing.Tip+1, load.MaxTip)
+		s.Derived = append(s.Derived, fmt.Sprintf("load.tip = %d, the going rate against the stuffers", s.Load.Tip))
+	}
+}
+
+func (s *Scenario) checkMarket(d *document) error {
+	const others = 1 << 13 // accounts of validators, stuffers and providers
+	switch room := max(abi.MaxAccounts-others-s.Accounts, 0); {
+	case s.Providers.Count > maxProviders:
+		return d.errorf("providers.count", "is %d; there can be at most %d", s.Providers.Count, maxProviders)
+	case s.Providers.CapitalShare > maxCapitalShare:
+		return d.errorf("providers.capital_share", "is %v; it can be at most %d", s.Providers.CapitalShare, maxCapitalShare)
+	case s.Stuffing.Tip > load.MaxTip:
+		return d.errorf("stuffing.tip", "is %d; it can be at most %d cents", s.Stuffing.Tip, load.MaxTip)
+	case s.Stuffing.Accounts > room:
+		return d.errorf("stuffing.accounts", "is %d, but beside the users there is room for only %d", s.Stuffing.Accounts, room)
+	}
+	return nil
 }
 
 func repeatLast[T any](list []T, n int) []T {
@@ -254,6 +304,9 @@ func (s *Scenario) checkFaults(d *document) error {
 		for j, who := range f.Who {
 			if who.Role == Honest && who.Number > s.Validators.Honest {
 				return d.errorf(item(member(table, "who"), j), "there is no %s, since validators.honest is %d", who, s.Validators.Honest)
+			}
+			if who.Role == Provider && who.Number > s.Providers.Count {
+				return d.errorf(item(member(table, "who"), j), "there is no %s, since providers.count is %d", who, s.Providers.Count)
 			}
 		}
 		if err := s.checkEpoch(d, table, f.Epoch); err != nil {

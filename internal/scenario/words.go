@@ -22,10 +22,11 @@ const (
 	Confirm
 	PayoutHalf // half of the withdrawals are settled
 	LateRival  // a rival of the true claim enters in the last block that still stops a lone claim
+	LoadHalf   // half of the epoch's requests have been sent
 )
 
 var triggerWords = []string{
-	"close", "claim_sent", "first_rival", "games_500", "step_proof", "restart", "confirm", "payout_half", "late_rival",
+	"close", "claim_sent", "first_rival", "games_500", "step_proof", "restart", "confirm", "payout_half", "late_rival", "load_half",
 }
 
 func (t Trigger) String() string { return triggerWords[t] }
@@ -95,6 +96,7 @@ type Role string
 // The roles.
 const (
 	Honest   Role = "honest"
+	Provider Role = "provider"
 	Leader   Role = "leader"
 	Follower Role = "follower"
 )
@@ -112,14 +114,14 @@ func (w Who) String() string {
 	return string(w.Role) + strconv.Itoa(w.Number)
 }
 
-// UnmarshalText reads a name such as honest1, leader or follower2.
+// UnmarshalText reads a name such as honest1, provider1, leader or follower2.
 func (w *Who) UnmarshalText(text []byte) error {
 	role := strings.TrimRight(string(text), "0123456789")
 	w.Role = Role(role)
 	w.Number, _ = strconv.Atoi(string(text[len(role):]))
-	known := w.Role == Leader || w.Number > 0 && (w.Role == Honest || w.Role == Follower && w.Number < Replicas)
+	known := w.Role == Leader || w.Number > 0 && (w.Role == Honest || w.Role == Provider || w.Role == Follower && w.Number < Replicas)
 	if !known || w.String() != string(text) {
-		return fmt.Errorf("unknown value %q; use leader, follower1 to follower%d, or honest1 and up", text, Replicas-1)
+		return fmt.Errorf("unknown value %q; use leader, follower1 to follower%d, honest1 and up, or provider1 and up", text, Replicas-1)
 	}
 	return nil
 }

@@ -1,0 +1,123 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+)
+
+// The audit's part in fast exits. It shares nothing with the model's market: that
+// one says what the rules do, and this one what a user was promised. Each withdrawal
+// is paid exactly once, by a buyer or by the escrow, and never by the escrow early.
+
+// sell checks one sale against the withdrawal that was signed.
+func (c *checker) sell(withdrawals []settlement, sale chain.Sale, height uint64) {
+	if int(sale.Number) >= len(withdrawals) {
+		c.report(WrongSale, height, "epoch %d has no withdrawal %d, yet it was sold as %+v", sale.Epoch, sale.Number, sale)
+		return
+	}
+	s := &withdrawals[sale.Number]
+	switch {
+	case s.sold > 0 || s.settled > 0:
+		c.report(PaidTwice, height, "withdrawal %d of epoch %d was sold or settled in block %d, and then sold as %+v",
+			sale.Number, sale.Epoch, max(s.sold, s.settled), sale)
+		return
+	case s.offer == 0 || height > s.saved+offerBlocks:
+		c.report(WrongSale, height, "withdrawal %d of epoch %d, saved in block %d with an offer of %d, was not for sale", sale.Number, sale.Epoch, s.saved, s.offer)
+	case sale.To != s.deserve.To || sale.Amount != s.deserve.Amount || sale.Price != s.deserve.Amount-s.offer:
+		c.report(WrongSale, height, "withdrawal %d of epoch %d asked for %+v with an offer of %d, but was sold as %+v", sale.Number, sale.Epoch, s.deserve, s.offer, sale)
+	case s.deserve.Status != abi.Accepted && slices.Contains(c.Note.Providers, c.keyOf(sale.Buyer)):
+		c.report(BadBuy, height, "provider %s bought withdrawal %d of epoch %d, which is not accepted", c.keyOf(sale.Buyer), sale.Number, sale.Epoch)
+	}
+	s.sold, s.buyer = height, sale.Buyer
+}
+
+// checkPayee makes sure that the escrow pays whoever is still owed the money.
+func (c *checker) checkPayee(s *settlement, p chain.Payout, height uint64) {
+	switch owed := p.To; {
+	case !p.Paid() || p.Record != s.deserve:
+	case s.sold > 0 && p.Payee != s.buyer && p.Payee == owed:
+		c.report(PaidTwice, height, "withdrawal %d of epoch %d was sold in block %d, and the escrow paid its recipient again", p.Number, p.Epoch, s.sold)
+	case s.sold > 0 && p.Payee != s.buyer, s.sold == 0 && p.Payee != owed:
+		c.report(WrongPayout, height, "withdrawal %d of epoch %d was paid to account %d, which is not owed it", p.Number, p.Epoch, p.Payee)
+	}
+}
+
+// listKeys gives the key of each account, by its index. Only a payment opens one.
+func (c *checker) listKeys() []chain.Key {
+	var keys []chain.Key
+	opened := map[chain.Key]bool{}
+	for _, b := range c.blocks {
+		for _, e := range b.Entries {
+			if pay, ok := e.Move.(chain.Pay); ok && !opened[pay.To] {
+				opened[pay.To], keys = true, append(keys, pay.To)
+			}
+		}
+	}
+	all := make([]chain.Key, len(c.Genesis.Accounts))
+	for i, a := range c.Genesis.Accounts {
+		all[i] = a.Key
+		delete(opened, a.Key)
+	}
+	return append(all, slices.DeleteFunc(keys, func(k chain.Key) bool { return !opened[k] })...)
+}
+
+func (c *checker) keyOf(a chain.Account) chain.Key {
+	if keys := c.keys(); int(a) < len(keys) {
+		return keys[a]
+	}
+	return chain.Key{}
+}
+
+// measureSales takes an epoch's figures that count from a user's request. Money has
+// arrived when the user's host first sees the block that pays it.
+func (c *checker) measureSales(withdrawals []settlement, requests map[uint32]request, f *Figures) {
+	var cash []time.Duration
+	for number, s := range withdrawals {
+		valid := s.deserve.Status == abi.Accepted
+		switch {
+		case s.sold > 0 && !valid:
+			f.Bought, f.BoughtOverdrafts = f.Bought+1, f.BoughtOverdrafts+1
+		case s.sold > 0:
+			f.Bought, f.ValidOffers = f.Bought+1, f.ValidOffers+1
+		case s.offer > 0 && valid && (s.settled > 0 || s.saved+offerBlocks <= c.height()): // or else the run ended too soon to tell
+			f.ValidOffers++
+		}
+		r, timed := requests[uint32(number)]
+		switch {
+		case !timed:
+		case s.sold > 0:
+			cash = append(cash, c.seen(r.host, s.sold).Sub(r.sent))
+		case s.settled > 0:
+			raise(&f.RequestWaitMaxS, float64(c.seen(r.host, s.settled).Sub(r.sent).Milliseconds())/1000)
+		}
+	}
+	f.CashP50Ms, f.CashP99Ms = percentile(cash, 50).Milliseconds(), percentile(cash, 99).Milliseconds()
+	f.shareOut()
+}
+
+func (f *Figures) shareOut() {
+	f.BoughtShare = float64(f.Bought-f.BoughtOverdrafts) / float64(max(f.ValidOffers, 1))
+}
+
+// seen is when a host first knew of a block. If it never did, that is the time in the header.
+func (c *checker) seen(host string, height uint64) time.Time {
+	t := c.timelines[host]
+	i, _ := slices.BinarySearchFunc(t, height, func(s sighting, height uint64) int { return int(s.height) - int(height) })
+	if i == len(t) {
+		return time.UnixMilli(c.block(height).Time)
+	}
+	return t[i].at
+}
+
+// blocksWaited counts the blocks that a move could have been in, up to the one that
+// holds it. It allows a quarter of a block time for the move to reach the leader.
+func (c *checker) blocksWaited(sent time.Time, height uint64) (blocks uint64) {
+	arrived := sent.Add(time.Duration(c.constants.BlockTime) / 4).UnixMilli()
+	for blocks = 1; blocks < height && c.block(height-blocks).Time >= arrived; {
+		blocks++
+	}
+	return blocks
+}
