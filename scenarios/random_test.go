@@ -60,8 +60,9 @@ func randomScenario(seed uint64) string {
 	for _, share := range []string{"burst_share", "overdraft", "replay", "bad_signature", "collect_twice"} {
 		a.linef("%s = %s", share, a.one("0 0.05 0.2"))
 	}
+	providers := a.market()
 	for epoch := 1; epoch <= epochs; epoch++ {
-		triggers := "close claim_sent confirm payout_half"
+		triggers := "load_half close claim_sent confirm payout_half"
 		if a.IntN(4) > 0 { // a plain attack, which is sure to fire the other triggers
 			a.attack(epoch, "before_honest after_honest mid_window", "at_once trickle", "self_play illegal borrow_time")
 			triggers += " first_rival games_500 step_proof first_rival games_500 step_proof"
@@ -73,9 +74,26 @@ func randomScenario(seed uint64) string {
 		for range a.IntN(3) {
 			a.linef("[[censor]]\nepoch = %d\non = %q\nbudget_share = 0.5\npattern = %q", epoch, a.one(triggers), a.one("burst spread targeted"))
 		}
-		a.faults(epoch, triggers, honest != "1" && epoch == epochs)
+		a.faults(epoch, triggers, honest != "1" && epoch == epochs, providers)
 	}
 	return a.String()
+}
+
+// market ends the [load] table, and returns the providers' names.
+func (a *author) market() (providers string) {
+	a.linef("fast_share = %s", a.one("0 0.3 1"))
+	if a.IntN(2) == 0 {
+		a.linef("tip = %s", a.one("0 1 3 500"))
+	}
+	if a.IntN(2) == 0 {
+		a.linef("[stuffing]\naccounts = %s\ntip = %s", a.one("0 1 50 2000"), a.one("0 1 2"))
+	}
+	count := a.IntN(4)
+	a.linef("[providers]\ncount = %d\ncapital_share = %s", count, a.one("0 0.2 1 2"))
+	for i := range count {
+		providers += fmt.Sprint(" provider", i+1)
+	}
+	return providers
 }
 
 func (a *author) attack(epoch int, starts, timings, tactics string) {
@@ -86,7 +104,7 @@ func (a *author) attack(epoch int, starts, timings, tactics string) {
 }
 
 // faults never destroy more than one replica an epoch, nor the last honest validator.
-func (a *author) faults(epoch int, triggers string, spareValidator bool) {
+func (a *author) faults(epoch int, triggers string, spareValidator bool, providers string) {
 	const (
 		actions  = "kill pause cut_off mute deaf isolate_peers wipe stale slow_disk"
 		replicas = "leader follower1 follower2 follower3 follower4"
@@ -109,6 +127,9 @@ func (a *author) faults(epoch int, triggers string, spareValidator bool) {
 		fault(a.one(triggers), a.some(replicas, 1, 1), a.one(actions))
 	}
 	fault(a.one(triggers), a.some(replicas+" honest1", 1, 2), a.one("kill pause cut_off mute deaf isolate_peers"))
+	if providers != "" {
+		fault(a.one("load_half load_half close confirm"), a.some(providers, 1, 1), a.one(actions+" destroy starve corrupt truncate rot"))
+	}
 	if spareValidator && a.IntN(2) == 0 {
 		fault(a.one(triggers), `["honest2"]`, "destroy")
 	}

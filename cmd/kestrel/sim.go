@@ -73,6 +73,7 @@ func printSimReport(r *sim.Report) {
 	fmt.Printf("blocks      %d, of which %d were full\n", r.Blocks, r.FullBlocks)
 	fmt.Printf("moves       %d, of which %d were honest; %d more were refused\n", r.Moves, r.HonestMoves, r.Refused)
 	fmt.Printf("eliminated  %d epochs, which lacked %d ticks in all\n", r.Eliminated, r.Spared)
+	fmt.Printf("bought      %d withdrawals, of which %d were overdrafts\n", r.Sales, r.SoldOverdrafts)
 	fmt.Printf("least room  %d ticks under the bound on false totals, %d under the bound on confirmation\n", r.FalseRoom, r.TickRoom)
 	fmt.Printf("violations  %d\n", r.Violations)
 	for _, v := range r.Examples {

@@ -89,8 +89,8 @@ func (c *crowd) follow(b *chain.Block) {
 		c.epoch++
 	}
 	// A block with room to spare shows that a new leader has an empty pool.
-	if inFlight := uint64(2 * answerBlocks); uint64(len(b.Entries)) < c.BlockMoves && c.height > inFlight {
-		c.lostBefore = c.height - inFlight
+	if uint64(len(b.Entries)) < c.BlockMoves {
+		c.lostBefore = c.height
 	}
 }
 
@@ -135,7 +135,8 @@ func (c *crowd) quota(q queue, filling uint64) uint64 {
 
 // overdrafts come from the next sybils who have a free withdrawal, and none waiting.
 func (c *crowd) overdrafts(most uint64) (batch []shot) {
-	lost := max(c.lostBefore, c.height-min(c.height, c.MoveLifetime), 1)
+	ago := func(blocks uint64) uint64 { return c.height - min(c.height, blocks) }
+	lost := max(min(c.lostBefore, ago(2*answerBlocks)), ago(c.MoveLifetime), 1) // the newest may still be on their way
 	for range c.accounts {
 		if uint64(len(batch)) == most {
 			return batch

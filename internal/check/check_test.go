@@ -32,7 +32,7 @@ func TestAnUnrefutedLieLosesOnlyByTime(t *testing.T) {
 func TestASoundRecordPassesWithItsFigures(t *testing.T) {
 	s := newStage(t)
 	truth := s.play()
-	s.submit(s.sign(bob, chain.Withdraw{To: key(bob), Amount: 1}), chain.Receipt{Reason: chain.Busy})
+	s.submit(s.sign(bob, chain.Withdraw{To: key(bob), Amount: 1}), chain.Receipt{Reason: chain.Expired})
 	s.Note.Imposed = []uint64{2, 5, 6, 6} // one before the close, and one noted twice
 	s.link()
 	s.read(s.height(), record.Read{Head: new(s.Blocks[s.height()-1].Hash())})
@@ -50,9 +50,9 @@ func TestASoundRecordPassesWithItsFigures(t *testing.T) {
 		StepsExecuted: truth.Steps(), Paid: 2, Rejected: 1,
 		WaitP50: wait, WaitP99: wait, WaitMax: wait, WaitMaxS: 2 * wait, ImposedBlocks: 2, ExcessBlocks: wait - window - 2, PayoutBlocks: 1,
 		FalseTimerMax: 3, FalseClaims: 1, GameMoves: 2*3 + 1, Proofs: 1, HonestMoves: 4, HonestBondsPeak: 1,
-		RequestWaitMaxS: 2*confirmedAt + 1, SaveP99Ms: 1001, BlockGapMaxMs: 2000,
+		RequestWaitMaxS: 2 * (confirmedAt + 1), SaveP99Ms: 1001, BlockGapMaxMs: 2000,
 	}
-	if report.Figures != want || report.Refused["busy"] != 1 {
+	if report.Figures != want || report.Refused["expired"] != 1 {
 		t.Errorf("figures are\n%+v, refused %v, want\n%+v", report.Figures, report.Refused, want)
 	}
 	if o := s.Blocks[s.height()-1].Outcome; o.Escrow != 500+10-60-150 || o.Fees != 4 || o.Burnt != bond {
@@ -367,7 +367,7 @@ func TestRecordsAtTheEdgePass(t *testing.T) {
 		},
 		"a refusal after an attempt whose answer was lost": func(s *stage) {
 			s.play()
-			s.users.Submissions[0].Receipts[0] = chain.Receipt{ID: s.firstID(), Reason: chain.Busy}
+			s.users.Submissions[0].Receipts[0] = chain.Receipt{ID: s.firstID(), Reason: chain.Expired}
 			s.users.Submissions[0].Attempts = 2
 		},
 		"a request that was never answered": func(s *stage) {

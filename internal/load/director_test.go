@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/provider"
 )
 
 // toyLedger admits requests in order within the chain's limits, and confirms
@@ -18,6 +19,7 @@ type toyLedger struct {
 	deaf     func(height uint64) bool // blocks that take nothing
 
 	height, opened, steps uint64
+	callSteps             uint64 // in this block
 	outcome               chain.Outcome
 	closed                chain.Close
 	closedAt              uint64
@@ -51,9 +53,9 @@ func (l *toyLedger) block() *chain.Block {
 	l.height++
 	b := &chain.Block{Header: chain.Header{Height: l.height}, Outcome: l.outcome}
 	b.Outcome.Tick = true
-	blockStart := l.steps
+	l.callSteps = 0
 	l.waiting = slices.DeleteFunc(l.waiting, func(d dispatch) bool {
-		receipt, answered := l.try(b, d, blockStart)
+		receipt, answered := l.try(b, d)
 		if answered {
 			l.director.answer(d.request, receipt)
 		}
@@ -84,11 +86,13 @@ func (l *toyLedger) pay(b *chain.Block) {
 	}
 }
 
-func (l *toyLedger) try(b *chain.Block, d dispatch, blockStart uint64) (r chain.Receipt, answered bool) {
+func (l *toyLedger) try(b *chain.Block, d dispatch) (r chain.Receipt, answered bool) {
 	allowance, reserved := uint64(abi.BasicAllowance), max(l.opened+l.EpochBlocks-1, l.height)-l.height
-	if call, ok := d.move.(chain.Call); ok {
+	call, isCall := d.move.(chain.Call)
+	if isCall {
 		allowance = uint64(call.Allowance)
 	}
+	released := l.ReleasedSteps(l.EpochBlocks - reserved)
 	if d.move.Kind() != chain.KindWithdraw {
 		reserved++
 	}
@@ -101,10 +105,11 @@ func (l *toyLedger) try(b *chain.Block, d dispatch, blockStart uint64) (r chain.
 	case d.role == replay, d.role == badSignature:
 		return chain.Receipt{Reason: chain.Duplicate}, true
 	case l.deaf != nil && l.deaf(l.height), uint64(len(b.Entries)) == l.BlockMoves, uint64(l.outcome.FirstMessage) == l.EpochMessages(),
-		l.steps+allowance-blockStart > l.BlockSteps, l.steps+allowance+reserved*l.BlockReserve() > l.EpochSteps():
+		isCall && (l.callSteps+allowance > l.BlockSteps || l.steps+allowance > released),
+		l.steps+allowance+reserved*l.BlockReserve() > l.EpochSteps():
 		return r, false
 	}
-	l.steps += allowance
+	l.steps, l.callSteps = l.steps+allowance, l.callSteps+uint64(call.Allowance)
 	l.outcome.FirstMessage++
 	if d.move.Kind() == chain.KindWithdraw {
 		l.outcome.FirstWithdrawal++
@@ -136,6 +141,10 @@ func TestEachEpochsLoadLandsInIt(t *testing.T) {
 		},
 		"a burst larger than its seconds": {
 			chain.Reference(), Plan{Epochs: 1, Config: Config{Withdrawals: []int{30_000}, BurstShare: 0.9, BurstS: 2}}, 25, []uint64{0},
+		},
+		"calls that wait for their steps through a long burst": {
+			chain.Reference(), Plan{Epochs: 1, TraceSteps: []uint64{1 << 32}, Config: Config{Withdrawals: []int{40_000}, BurstShare: 0.5, BurstS: 60}},
+			105, []uint64{4.2e9},
 		},
 		"a little of everything, shrunken": {shrunken(), mixedPlan(Drain), 170, []uint64{0.5e6, 0, 0.5e6}},
 		"nothing":                          {shrunken(), Plan{Epochs: 2}, 50, []uint64{0, 0}},
@@ -208,6 +217,26 @@ func TestPaidPagesAreAskedForAgain(t *testing.T) {
 	}
 	if l.director.askAgain(); l.director.done() || len(l.director.release()) != 3 {
 		t.Error("the pages are not asked for after a fault")
+	}
+}
+
+func TestOffersMeetThePriceAndAddUpToWhatIsForSale(t *testing.T) {
+	p := Plan{Accounts: 50, Epochs: 2, Config: Config{Withdrawals: []int{300, 100}, Overdraft: 0.1, FastShare: 0.25}}
+	l, _ := play(t, p, shrunken(), nil)
+	var offers int
+	var forSale uint64
+	for r := range l.landed {
+		if w, ok := r.move.(chain.Withdraw); ok && w.Offer > 0 {
+			if offers++; w.Offer != provider.DefaultPrice.Of(w.Amount) {
+				t.Errorf("%+v does not offer the price", w)
+			}
+			if r.role == withdrawal {
+				forSale += w.Amount
+			}
+		}
+	}
+	if want := p.ForSale(l.Constants, p.Users()); offers != 100 || forSale != want || l.director.halves != 2 {
+		t.Errorf("%d offers came to %d, want 100 and %d; %d epochs got half-way", offers, forSale, want, l.director.halves)
 	}
 }
 

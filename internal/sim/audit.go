@@ -23,6 +23,7 @@ const (
 	FairTick     Rule = "fair_tick"     // a tick leaves no honest move in the pool
 	Refusal      Rule = "refusal"       // illegal moves are refused, and honest ones only if they are not needed
 	Money        Rule = "money"         // it is conserved, and exactly the losers' bonds are burnt
+	PaidOnce     Rule = "paid_once"     // a withdrawal is paid by one buyer or by the escrow, which pays only with its page
 	OneBond      Rule = "one_bond"      // the honest side locks one bond, and loses none
 	Agreement    Rule = "agreement"     // the leader, a replica and a mirror see the same game
 )
@@ -45,6 +46,9 @@ type Tally struct {
 	Refused     uint64 `json:"refused"`
 	Eliminated  uint64 `json:"eliminated"` // epochs decided before the winner's total reached the window
 	Spared      uint64 `json:"spared"`     // the ticks that those winners still lacked
+
+	Sales          uint64 `json:"sales"`
+	SoldOverdrafts uint64 `json:"sold_overdrafts"` // to foolish buyers
 }
 
 func (t *Tally) add(u Tally) {
@@ -56,6 +60,8 @@ func (t *Tally) add(u Tally) {
 	t.Refused += u.Refused
 	t.Eliminated += u.Eliminated
 	t.Spared += u.Spared
+	t.Sales += u.Sales
+	t.SoldOverdrafts += u.SoldOverdrafts
 }
 
 // Result is what came of one game. The figures beside the tally are the worst of any epoch.
@@ -110,6 +116,7 @@ func (w *world) audit(b *chain.Block) {
 		w.auditGame(r, b)
 	}
 	w.auditPayouts(b.Outcome.Payouts)
+	w.auditExits(b)
 	w.auditMoney()
 }
 
@@ -188,7 +195,7 @@ func (w *world) auditPayouts(payouts []chain.Payout) {
 	}
 	for _, p := range payouts {
 		i := slices.IndexFunc(w.rounds, func(r *round) bool { return r.Epoch == p.Epoch && r.confirmed })
-		if i < 0 || p.Record != truePayout {
+		if i < 0 || p.Record != w.Market.trueRecord(p.Epoch) {
 			w.broke(TruthWins, "the ledger paid %+v", p)
 			continue
 		}

@@ -22,6 +22,8 @@ type Scenario struct {
 	Censorship Outage  `json:"censorship"` // honest moves are kept out of blocks
 	Absence    Outage  `json:"absence"`    // the honest validator sees nothing, and forgets what it sent
 
+	Market Market `json:"market"`
+
 	FullBlocksTick bool `json:"full_blocks_tick"`
 }
 
@@ -117,6 +119,7 @@ func Draw(seed, game uint64, flaws Flaws) Scenario {
 	for range 1 + rng.IntN(4) {
 		s.Groups = append(s.Groups, drawGroup(rng, c))
 	}
+	s.Market = drawMarket(rng)
 	if flaws.Overspend {
 		s.Censorship.Ticks += 1 + rng.Uint64N(c.Window)
 	}

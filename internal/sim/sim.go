@@ -5,8 +5,8 @@
 // constants are drawn small and tight: lanes of a few moves, and a window
 // barely longer than the budgets, so that a rule that is wrong by one tick shows.
 //
-// A Scenario is plain data: the constants, the groups that attack, and how the
-// two budgets are spent. Draw makes one from a seed and a number, and Play gives
+// A Scenario is plain data: the constants, the groups that attack, the buyers, and how
+// the two budgets are spent. Draw makes one from a seed and a number, and Play gives
 // the same Result for it every time. Longest changes one step by step instead, in
 // search of the longest wait.
 package sim

@@ -19,7 +19,7 @@ func TestRandomGamesBreakNoRule(t *testing.T) {
 	if err != nil || r.Games != games || r.Violations > 0 {
 		t.Fatalf("%+v, %v", r, err)
 	}
-	if r.FullBlocks == 0 || r.Eliminated == 0 || r.Refused == 0 || r.FalseRoom > 2 || r.TickRoom > 2 {
+	if r.FullBlocks == 0 || r.Eliminated == 0 || r.Refused == 0 || r.Sales < 100 || r.SoldOverdrafts == 0 || r.FalseRoom > 2 || r.TickRoom > 2 {
 		t.Errorf("the attackers are too weak to show anything: %+v", r)
 	}
 }

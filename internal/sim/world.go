@@ -15,7 +15,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/trace"
 )
 
-// The cast, by account. The attackers hold every seat but the honest one.
+// The cast, by account. The attackers hold every seat but the honest one. Any buyers come last.
 const (
 	userAccount chain.Account = iota
 	honestAccount
@@ -45,6 +45,12 @@ type world struct {
 	disputed *round   // nil between games
 	rounds   []*round // closed and not yet paid
 	witness  []byte
+
+	traders []*trader
+	exits   []*exit // by epoch, from 1
+	// What the user, the buyers and the escrow should hold.
+	holds       map[chain.Account]uint64
+	escrowHolds uint64
 
 	supply uint64
 	result Result
@@ -104,6 +110,12 @@ func (w *world) genesis() *genesis.Genesis {
 		g.Accounts = append(g.Accounts, genesis.Account{Key: keyOf(a), Ledger: pocketChange})
 		g.Seats = append(g.Seats, genesis.Seat{Account: a, Stake: stake})
 	}
+	w.holds, w.escrowHolds = map[chain.Account]uint64{userAccount: 0}, escrow
+	for _, b := range w.Market.Buyers {
+		a := chain.Account(len(g.Accounts))
+		g.Accounts = append(g.Accounts, genesis.Account{Key: keyOf(a), Ledger: b.Balance})
+		w.traders, w.holds[a] = append(w.traders, &trader{Buyer: b, outbox: newOutbox(), account: a}), b.Balance
+	}
 	return g
 }
 
@@ -115,8 +127,9 @@ func (w *world) judge(ctx trace.Context, at uint64, base, leaf chain.Hash, witne
 // before the honest validator unless they are eager to see its moves.
 func (w *world) step(log io.Writer) {
 	if open, _ := w.ledger.Epoch(w.ledger.OpenEpoch()); open.Messages == 0 && open.Number <= w.Epochs {
-		w.send(w.user, userAccount, chain.Withdraw{To: keyOf(userAccount), Amount: withdrawal})
+		w.send(w.user, userAccount, chain.Withdraw{To: keyOf(userAccount), Amount: withdrawal, Offer: w.Market.Offer})
 	}
+	w.trade()
 	w.look()
 	w.attack(false)
 	w.deliver()
@@ -170,7 +183,7 @@ func (w *world) begin(closed chain.Close) {
 	c := w.Constants
 	r := &round{
 		Close: closed, closedAt: w.ledger.Height(),
-		truth: blankStory(c.TraceBits, w.witness).paying(truePayout),
+		truth: blankStory(c.TraceBits, w.witness).paying(w.Market.trueRecord(closed.Epoch)),
 		game:  game.New(closed.Epoch, closed.Start, c.TraceBits, c.Window),
 	}
 	r.claim = strategy.Claim(c, closed.Epoch, r.truth)
@@ -180,10 +193,7 @@ func (w *world) begin(closed chain.Close) {
 	}
 }
 
-var (
-	truePayout = chain.Record{Status: abi.Accepted, To: userAccount, Amount: withdrawal}
-	theft      = chain.Record{Status: abi.Accepted, To: outsiderAccount, Amount: escrow / 4}
-)
+var theft = chain.Record{Status: abi.Accepted, To: outsiderAccount, Amount: escrow / 4}
 
 // trueRival is the true node that answers the same question as n, if there is one.
 func (r *round) trueRival(n chain.Node) (rival chain.Node, ok bool) {
@@ -227,6 +237,8 @@ func (w *world) describe(log io.Writer, b *chain.Block, r *round) {
 		who := fmt.Sprint("attacker ", account.Index)
 		if account.Index <= honestAccount {
 			who = [...]string{userAccount: "user", honestAccount: "honest"}[account.Index]
+		} else if e.Move.Kind() == chain.KindBuy {
+			who = fmt.Sprint("buyer ", account.Index)
 		}
 		fmt.Fprintf(log, "  %-12s %s\n", who, describeMove(chain.NameOf(e.Move)))
 	}

@@ -1,0 +1,69 @@
+package pool_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+// These are the two attacks that shut the users' lane before it had bids, at the
+// reference constants. See journal/bids.md.
+
+// try sends a move with the longest life, whatever the answer.
+func (m market) try(label string, sender int, tip uint64, move chain.Move) chain.Reason {
+	e := m.entry(sender, tip, move)
+	e.Expiry = m.ledger.Height() + 1 + m.ledger.Constants().MoveLifetime
+	return m.pool.Add(m.ledger, e, label)
+}
+
+// The largest calls never fitted beside a free overdraft, and 131,072 of them filled the pool.
+func TestParkedCallsDoNotShutTheUsersLane(t *testing.T) {
+	const victim, parked, blocks = 1, 1 << 16, 1000
+	c := chain.Reference()
+	m, largest := newMarket(t, c, parked), chain.Call{Allowance: uint32(c.BlockSteps)}
+	for i := range parked {
+		m.try("parked", 2+i%16, 0, largest) // these senders have money, so their calls do wait
+		m.try("parked", firstPauper+i, 0, largest)
+	}
+	moves := []chain.Move{chain.Deposit{To: userKey(victim), Amount: 1}, pay, chain.Transfer{To: userKey(0), Amount: 1}, exit}
+	for i := range blocks {
+		m.try("overdraft", firstPauper+i, 0, exit)
+		for _, move := range moves {
+			m.bid("victim", victim, 0, move)
+		}
+		if saved := len(slices.DeleteFunc(m.block(), func(label string) bool { return label != "victim" })); saved != len(moves) {
+			t.Fatalf("block %d holds %d of the victim's %d moves", i+1, saved, len(moves))
+		}
+	}
+}
+
+// Calls bought all of an epoch's steps for $39, and then 260,000 free overdrafts took those that were kept for withdrawals.
+func TestFreeOverdraftsDoNotKeepARealWithdrawalUnsaved(t *testing.T) {
+	const burner, sybils, victim = 1, 260_000, firstPauper + 260_000
+	c := chain.Reference()
+	m := newMarket(t, c, sybils+1)
+	burn := func() []string {
+		m.try("burn", burner, 0, chain.Call{Allowance: 3 * chain.UnitSteps}) // more than a block releases
+		return m.block()
+	}
+	for range 90 {
+		burn()
+	}
+	for i := range sybils {
+		m.try("overdraft", firstPauper+i, 0, exit)
+	}
+	e := m.entry(victim, 0, exit)
+	e.Expiry = m.ledger.Height() + 1 + c.MoveLifetime/2 // as the client signs it
+	m.send(chain.OK, "victim", e)
+	m.bid("bidder", 2, 1, exit)
+	if !slices.Contains(burn(), "bidder") {
+		t.Error("a withdrawal with a tip of one cent is not in the next block")
+	}
+	for !slices.Contains(burn(), "victim") {
+		if m.ledger.Height() >= e.Expiry {
+			t.Fatal("the victim's free withdrawal expired unsaved")
+		}
+	}
+	t.Logf("it was saved after %d blocks", m.ledger.Height()-90)
+}
