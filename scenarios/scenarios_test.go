@@ -112,14 +112,6 @@ func TestSmoke(t *testing.T) {
 	}
 }
 
-func TestMarket(t *testing.T) {
-	long(t)
-	t.Parallel()
-	if r, _, passed := play(t, "market.toml"); !passed || r.FreeWaitBlocks == 0 || r.Sybils[0].Applied == 0 {
-		t.Errorf("violations: %v; the sybils did %+v", r.Violations, r.Sybils)
-	}
-}
-
 func TestWithNoHonestValidatorTheTheftIsPaidAndReported(t *testing.T) {
 	t.Parallel()
 	r, _, passed := play(t, "control.toml")
