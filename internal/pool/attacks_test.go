@@ -11,10 +11,10 @@ import (
 // reference constants. See journal/bids.md.
 
 // try sends a move with the longest life, whatever the answer.
-func (m market) try(label string, sender int, tip uint64, move chain.Move) chain.Reason {
-	e := m.entry(sender, tip, move)
+func (m market) try(label string, sender int, move chain.Move) {
+	e := m.entry(sender, 0, move)
 	e.Expiry = m.ledger.Height() + 1 + m.ledger.Constants().MoveLifetime
-	return m.pool.Add(m.ledger, e, label)
+	_ = m.pool.Add(m.ledger, e, label)
 }
 
 // The largest calls never fitted beside a free overdraft, and 131,072 of them filled the pool.
@@ -23,12 +23,12 @@ func TestParkedCallsDoNotShutTheUsersLane(t *testing.T) {
 	c := chain.Reference()
 	m, largest := newMarket(t, c, parked), chain.Call{Allowance: uint32(c.BlockSteps)}
 	for i := range parked {
-		m.try("parked", 2+i%16, 0, largest) // these senders have money, so their calls do wait
-		m.try("parked", firstPauper+i, 0, largest)
+		m.try("parked", 2+i%16, largest) // these senders have money, so their calls do wait
+		m.try("parked", firstPauper+i, largest)
 	}
 	moves := []chain.Move{chain.Deposit{To: userKey(victim), Amount: 1}, pay, chain.Transfer{To: userKey(0), Amount: 1}, exit}
 	for i := range blocks {
-		m.try("overdraft", firstPauper+i, 0, exit)
+		m.try("overdraft", firstPauper+i, exit)
 		for _, move := range moves {
 			m.bid("victim", victim, 0, move)
 		}
@@ -44,14 +44,14 @@ func TestFreeOverdraftsDoNotKeepARealWithdrawalUnsaved(t *testing.T) {
 	c := chain.Reference()
 	m := newMarket(t, c, sybils+1)
 	burn := func() []string {
-		m.try("burn", burner, 0, chain.Call{Allowance: 3 * chain.UnitSteps}) // more than a block releases
+		m.try("burn", burner, chain.Call{Allowance: 3 * chain.UnitSteps}) // more than a block releases
 		return m.block()
 	}
 	for range 90 {
 		burn()
 	}
 	for i := range sybils {
-		m.try("overdraft", firstPauper+i, 0, exit)
+		m.try("overdraft", firstPauper+i, exit)
 	}
 	e := m.entry(victim, 0, exit)
 	e.Expiry = m.ledger.Height() + 1 + c.MoveLifetime/2 // as the client signs it
