@@ -47,6 +47,7 @@ that preceded the code, and "the baseline" is `6287170`, the first commit that w
 **Trying to break it**
 
 - [attacker](attacker.md): 3,184 false histories for the price of one, and three times that it was too kind.
+- [worst-attack](worst-attack.md): the longest wait that we can cause, a search for a longer one, and a validator that took 5 GB.
 - [load](load.md): landing a load in its epoch, with exact counts.
 - [drill](drill.md): causing faults from outside, with no privilege.
 - [floods](floods.md): attacking both ports from one machine, without passing for a censor.

@@ -12,7 +12,7 @@ that one page, from which the proofs of all the others follow.
 
 What this gives up: after its first false leaf, a lie is no execution of anything. `wrong_input` has the end
 state of a misread amount, but not the steps between. The honest side never looks past that leaf, so its work is
-the same. Proofs in false contexts are left to the simulator and the judge's fuzzing.
+the same. Only a nested lie has more: a few forged frames that the judge accepts ([worst-attack.md](worst-attack.md)).
 
 **It agrees with the abstract model.** On the real ledger, pool and judge, with lies spread over 2^32 leaves:
 
@@ -51,6 +51,8 @@ Against five real replicas at four times the reference pace (500 ms blocks), 199
 
    Its first guesses failed for a dull reason: a refusal arrived just after the block that caused it, and the
    move was not sent again until the block after that, by when the truth had won.
+
+   The guessing went when the answers in advance did ([worst-attack.md](worst-attack.md)).
 
 **Limits.** `before_honest` is a race between two machines that hash the same history, which the attacker
 sometimes lost; so the drill holds the honest claim for up to two blocks, counts them as imposed, and says if
