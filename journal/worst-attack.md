@@ -47,7 +47,7 @@ With one level the wait is 683 and not 655, because answers in advance took most
 - **Nested lies in the last block too** would overlap the outage: a fault is measured in seconds, and a full block that
   passes while the validator is away adds nothing. Played at the start, every full block counts.
 - **Proofs as soon as they are possible** waste both kinds of move, since splits fill a block by number and proofs by
-  size. The first rule held all proofs until fewer than a lane of splits was left. Seats take turns, so a few seats'
+  size: with no network, that gave 135 full blocks for 141 with one level, and 32 for 33 with seven. The first rule held all proofs until fewer than a lane of splits was left. Seats take turns, so a few seats'
   last splits then trickled in behind the others' proofs, 30 to 80 a block, and the proofs below them came too late to fill
   anything: 31 full blocks at full size, and 32 with one-second blocks. Now proofs only top up a block while there are
   splits. With one-second blocks that still gave 32, against the 33.4 that the sizes allow, so the real attack is one or

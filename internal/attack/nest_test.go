@@ -102,7 +102,7 @@ func TestTheWorstAttackAddsFullBlocksAndBothBudgetsToTheWindow(t *testing.T) {
 // With -v this prints the figures of journal/worst-attack.md.
 func TestTheWorstAttackAtTheReferenceConstants(t *testing.T) {
 	long(t)
-	for levels, least := range map[int]uint64{1: 640, 4: 560, 7: 545} {
+	for levels, least := range map[int]uint64{1: 680, 4: 560, 7: 548} {
 		t.Run(fmt.Sprint("split_levels=", levels), func(t *testing.T) {
 			c := chain.Reference()
 			c.EpochBlocks, c.SplitLevels = 2, levels
