@@ -21,11 +21,11 @@ plain bisection before wide splits replaced it.
 3. **Both budgets.** One more lie enters when the true claim has 298 ticks. The trigger `late_rival` then starts 90
    ticks of censorship, and 120 of absence follow. The lie keeps the true path still through all the remaining moves.
 
-| at full size, on 8 cores | wait | full blocks | imposed | best lie | honest moves | validator, MiB | leader, MiB |
+| at full size, on 8 cores | wait | full blocks | imposed | best lie | honest moves | validator, MiB | replica, MiB |
 |---|---|---|---|---|---|---|---|
 | bisection with answers in advance (`5865837` and this attacker) | **655** | 140 | 209 | 214 | 66 | 593 | 1,590 |
 | wide splits, moves on the public port | **546** | 31 | 208 | 209 | 11 | 549 | 1,968 |
-@WORST@
+| wide splits, with the seats' port | **548** | 32 | 209 | 210 | 11 | 575 | 2,197 |
 
 Each is one run, on an AMD EPYC virtual machine that the validator shared with the replicas, the users and the liars.
 The same attacker on the real ledger, pool and judge, with no network and exactly 210 ticks of outage, gives:
@@ -47,11 +47,11 @@ With one level the wait is 683 and not 655, because answers in advance took most
 - **Nested lies in the last block too** would overlap the outage: a fault is measured in seconds, and a full block that
   passes while the validator is away adds nothing. Played at the start, every full block counts.
 - **Proofs as soon as they are possible** waste both kinds of move, since splits fill a block by number and proofs by
-  size: with no network, that gave 135 full blocks for 141 with one level, and 32 for 33 with seven. The first rule held all proofs until fewer than a lane of splits was left. Seats take turns, so a few seats'
-  last splits then trickled in behind the others' proofs, 30 to 80 a block, and the proofs below them came too late to fill
-  anything: 31 full blocks at full size, and 32 with one-second blocks. Now proofs only top up a block while there are
-  splits. With one-second blocks that still gave 32, against the 33.4 that the sizes allow, so the real attack is one or
-  two blocks short of its best.
+  size. With no network that fills 135 blocks in place of 141 with one level, and 32 in place of 33 with seven.
+- **Holding every proof until fewer than a lane of splits is left** filled 31 blocks at full size. Seats take turns, so a few
+  seats' last splits trickled in behind the others' proofs, 30 to 80 a block, and the proofs below them came too late to
+  fill anything. Now proofs only top up a block while there are splits, and the next run filled 32. The sizes allow 33.4,
+  so the real attack is one block short of its best.
 - **Guessing the honest side's next moves** was needed only against answers in advance, and went with them. Both sides'
   nodes now fall due in the same block, so a late lie keeps the timer still by simply answering. It sends several moves
   at once only to catch up with a path that other lies have had split already.
@@ -103,4 +103,5 @@ the fault was there in every siege, and the seed only decided on which side of t
 A limit on the envelopes would have cured the symptom. Instead both causes are gone. Nothing is sent in advance, so the
 list holds only the nodes that are due, which the game bounds to two for each claim. And a seat no longer sends: it
 replaces its list of offers after each block, at most 4,096 are open, and a move's body leaves only when the leader asks
-for it. Censorship therefore leaves nothing to pile up. @SIEGE@
+for it. Censorship therefore leaves nothing to pile up. The same siege, with seed 10628, now takes
+824 MiB and 313 CPU-seconds.
