@@ -75,7 +75,8 @@ timeout to tune for a replica that hangs. It starts a replay only when a majorit
 **A theft, under the first real flood.** The wiped validator fetched its state in a second or two, but first it needs the game's
 graph, which at its share of the link took 2.7 s. The client's probe waited behind those bytes on the same connection. After 0.4 s
 it called the replica silent, and started the graph again at the next one, for 21 s, until a lie had won in a shrunken
-drill. At full size a large graph would never have arrived. Now bytes that arrive count as a sign of life.
+drill. The first run of `alone.toml` was lost with the same 21 s gap. At full size a large graph would never have arrived. Now
+bytes that arrive count as a sign of life. Wide splits came at the same time, so it is a test in `client`, and not the drill below, that shows this alone.
 
 **Inboxes can be larger than the state:** 88 MB for the longest. They came from one replica, and now come from all.
 
@@ -84,3 +85,17 @@ a replay and a history. Later it takes the state, the graph, one inbox and a his
 replicas and 199 seats downloading, that is about 31 + 2 x 47 s of downloads, and 43 s twice on a core that takes 5 ns for
 the timed step: 211 s of the 240. At 7 ns it is over the budget, and the validator says so. That is arithmetic, and we have not run it.
 To do better, the second inbox could be fetched during the replay, and the graph from every replica.
+
+## Measured
+
+One run each of `kestrel drill scenarios/alone.toml --out out`, on one 8-core machine that also ran the flood. The
+defence was turned off by giving `newFetcher` no replicas.
+
+| | `replayed_epochs` | the two recoveries | best lie, of 300 ticks |
+|---|---|---|---|
+| as built | 1 | 10.5 s and 7.8 s, of which the state took 0.9 s and 1.4 s | 132 |
+| with the defence off | 30 | 55.7 s, and no second | 300: a false claim was confirmed |
+| before the probe was mended, and before wide splits | 1 | 6.9 s and 31.7 s | 300: the theft was paid |
+
+The flood gives half of the seats to `downloads`, so the honest share was about a hundredth. The validator's estimate for
+this chain is above its absence budget of 23 s, and it warns: it allows for a state that does not compress, and a game of 3,200 claims.
