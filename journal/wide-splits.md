@@ -38,3 +38,26 @@ against liars who choose to play each other first, which the worst attack does n
 ([payouts.md](payouts.md)) went too. With all three gone, what the validator owes is a list of the due nodes
 (`strategy.Agenda`), and the simulator plays that same code. One late lie costs 4 blocks
 (`go test ./internal/sim -run Elimination -v`).
+
+## How wide, and whether full blocks should tick
+
+Both were measured on `flood.toml` and `worst.toml` at full size, with a `[chain]` table that sets `split_levels`, or
+`ticking_full_blocks` at commit `68ee0a5`, which lets a game's first 56 full blocks count as ticks. Each figure is one run on an
+8-core AMD EPYC virtual machine. The row for seven levels is from `1757da9`; the others are from before the seats had a port of
+their own, which does not change what a block holds.
+
+| | moves on a path | flood: wait | best lie | full blocks | honest moves | worst: wait | best lie | full blocks | highest total that a lie can reach |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 level | 33 | 379 | 107 | 77 | 52,226 | 681 | 209 | 139 | 276 |
+| 4 levels | 9 | 321 | 110 | 19 | 13,981 | 561 | 208 | 44 | 228 |
+| **7 levels** | 6 | 314 | 112 | 12 | 9,537 | 548 | 210 | 32 | 222 |
+| 7 levels, 56 full blocks tick | 6 | 302 | 114 | | 9,537 | 516 | 210 | | 278 |
+
+Four levels get nine tenths of the gain, with moves of 600 bytes in place of 4,200. Seven still win on both the wait and the
+bound, and the blocks stayed within 3 seconds of each other, so seven it is. A chain whose links are thin could choose four.
+
+Ticking full blocks shorten these two waits by 4% and 6%, and the best lie hardly moves. That is better than we had
+guessed, but only because neither attack aims at the rule: their full blocks do not fall while an honest move is kept out.
+An attack that does can give a lie 56 more ticks, which leaves a margin of 22 where there is now one of 78, and those ticks are
+lost to the true claim, so the wait comes back. We did not build that attack. The promise is what counts, and
+it would be weaker, so the rule was taken out again in `9deab98`.
