@@ -76,8 +76,8 @@ all of the allowance for its delivery, described below. We have not separated th
 
 ## Limits
 
-- Only connected seats are waited for. A validator that restarts at a new address competes with strangers for a handshake, one turn for
-  each host, and more than 2,048 hosts can push it out. Its old address has places of its own, until the replica restarts.
+- Only connected seats are waited for. At first, more than 2,048 hosts could keep a validator from connecting. That was
+  [a theft](stealing-door.md), and a seat now signs the first message of its handshake.
 - A seat that falls more than 64 blocks or 64 MiB behind is a download, and no block waits for it.
 - The leader cannot tell a slow follower from a slow seat, so a connection that is passed through has no protection from that follower's load.
 - A turn may cost a lane of bytes if an accomplice supplies each real move just ahead of it. For 400 turns that is 3.3 GB, in a block that

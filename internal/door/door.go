@@ -3,7 +3,8 @@
 //
 // The port speaks TLS 1.3. The replica shows a certificate signed by the
 // authority in the genesis, and the seat proves its Ed25519 key, so nothing that
-// it sends needs a signature. The handshake chooses one of two protocols. On
+// it sends needs a signature. The seat's first message holds a [Knock], which takes
+// it past any crowd of strangers. The handshake chooses one of two protocols. On
 // [ProtocolHTTP] a seat makes the calls of the Ledger service. On [Protocol] the
 // two ends exchange frames:
 //

@@ -97,3 +97,14 @@ func TestASeatAcceptsOnlyItsChainsReplicasAndItsOwnVersion(t *testing.T) {
 		}
 	}
 }
+
+func FuzzFindKnock(f *testing.F) {
+	secret := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	f.Add(knock(secret, chain.Key{}, 7))
+	f.Fuzz(func(t *testing.T, protocol string) {
+		k, ok := FindKnock([]string{Protocol, protocol})
+		if ok && k.Key == chain.KeyOf(secret) && k.Signed(chain.Key{}) != (protocol == knock(secret, chain.Key{}, k.Time)) {
+			t.Errorf("%q is misjudged", protocol)
+		}
+	})
+}

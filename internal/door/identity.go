@@ -9,12 +9,14 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 )
 
 // SeatTLS is a seat's end of a connection that speaks one protocol. It accepts
 // any replica whose certificate the authority signed, at whatever address.
+// It holds a [Knock] of this moment, so make a new one for each connection.
 func SeatTLS(secret ed25519.PrivateKey, authority chain.Key, protocol string) (*tls.Config, error) {
 	// The certificate only carries the key. The ledger says whether it holds a seat.
 	blank := new(x509.Certificate)
@@ -25,7 +27,7 @@ func SeatTLS(secret ed25519.PrivateKey, authority chain.Key, protocol string) (*
 	return &tls.Config{
 		MinVersion:         tls.VersionTLS13,
 		CurvePreferences:   []tls.CurveID{tls.X25519},
-		NextProtos:         []string{protocol},
+		NextProtos:         []string{protocol, knock(secret, authority, uint64(time.Now().UnixNano()))},
 		Certificates:       []tls.Certificate{{Certificate: [][]byte{cert}, PrivateKey: secret}},
 		InsecureSkipVerify: true, // VerifyConnection checks the signature, and there is no host name to check
 		VerifyConnection: func(s tls.ConnectionState) error {

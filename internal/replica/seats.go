@@ -40,7 +40,7 @@ func (r *Replica) newSeatPort(cfg Config, credentials consensus.Credentials) (*s
 		return nil, err
 	}
 	return seatport.New(seatport.Config{
-		TLS: identity, Constants: r.constants, Rate: cmp.Or(cfg.SeatMbit, door.DefaultMbit) * 1e6 / 8, Log: r.log,
+		TLS: identity, Authority: r.authority, Constants: r.constants, Rate: cmp.Or(cfg.SeatMbit, door.DefaultMbit) * 1e6 / 8, Log: r.log,
 		Status: r.seatStatus, Seated: r.seated, Barrier: r.barrier,
 		Part: func(height uint64, offset int) ([]byte, uint32, error) {
 			return r.state.blocks.part(height, true, offset)

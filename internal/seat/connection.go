@@ -57,12 +57,17 @@ func (c *Client) hangUpDropped() {
 // converse runs one connection from its dialling to its end.
 func (c *Client) converse(ctx context.Context, l *link) error {
 	defer l.hangUp()
+	// This comes first, so that the greeting follows the connecting at once.
+	identity, err := door.SeatTLS(c.config.Secret, c.config.Genesis.Authority, door.Protocol)
+	if err != nil {
+		return err
+	}
 	raw, err := (&net.Dialer{Timeout: dialTime}).DialContext(ctx, "tcp", c.config.Doors[l.door])
 	if err != nil {
 		return err
 	}
 	context.AfterFunc(ctx, func() { _ = raw.Close() }) // TLS's own farewell could wait on a dead link
-	conn, err := c.shakeHands(ctx, raw, l.passTo)
+	conn, err := shakeHands(ctx, raw, identity, l.passTo)
 	if err != nil {
 		return err
 	}
@@ -79,15 +84,15 @@ func (c *Client) converse(ctx context.Context, l *link) error {
 }
 
 // shakeHands also sets a deadline for the first status, which clears it.
-func (c *Client) shakeHands(ctx context.Context, raw net.Conn, passTo uint64) (*tls.Conn, error) {
+func shakeHands(ctx context.Context, raw net.Conn, identity *tls.Config, passTo uint64) (*tls.Conn, error) {
 	if err := raw.SetReadDeadline(time.Now().Add(handshakeTime)); err != nil {
 		return nil, err
 	}
-	conn := tls.Client(raw, c.tls)
+	conn := tls.Client(raw, identity)
 	if err := conn.HandshakeContext(ctx); err != nil || passTo == 0 {
 		return conn, err
 	}
-	return door.PassThrough(ctx, conn, passTo, c.tls)
+	return door.PassThrough(ctx, conn, passTo, identity)
 }
 
 // listener notes the time of every read, so that a large block on a slow link

@@ -54,7 +54,6 @@ type Config struct {
 type Client struct {
 	config Config
 	chain  chain.ID
-	tls    *tls.Config
 
 	ctx     context.Context // ends with Close
 	cancel  context.CancelFunc
@@ -76,13 +75,9 @@ func Dial(config Config) (*Client, error) {
 	if len(config.Doors) == 0 {
 		return nil, errors.New("no address of a seats' port was given")
 	}
-	identity, err := door.SeatTLS(config.Secret, config.Genesis.Authority, door.Protocol)
-	if err != nil {
-		return nil, err
-	}
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	c := &Client{
-		config: config, chain: config.Genesis.ID(), tls: identity, wake: make(chan struct{}, 1),
+		config: config, chain: config.Genesis.ID(), wake: make(chan struct{}, 1),
 		routes:   newRoutes(len(config.Doors), time.Duration(config.Genesis.Constants.BlockTime), config.SubmitOnly),
 		failures: make([]error, len(config.Doors)),
 	}
@@ -203,12 +198,26 @@ func poke(wake chan<- struct{}) {
 // NewHTTPClient returns a client for calls to seats' ports, at URLs of the form
 // https://host:port. It keeps one connection to each, since a seat may have few.
 func NewHTTPClient(secret ed25519.PrivateKey, authority chain.Key) (*http.Client, error) {
-	identity, err := door.SeatTLS(secret, authority, door.ProtocolHTTP)
-	if err != nil {
-		return nil, err
-	}
 	transport := client.NewTransport()
-	transport.TLSClientConfig, transport.TLSHandshakeTimeout, transport.MaxConnsPerHost = identity, handshakeTime, 1
+	transport.MaxConnsPerHost = 1
+	transport.DialTLSContext = func(ctx context.Context, network, addr string) (net.Conn, error) {
+		identity, err := door.SeatTLS(secret, authority, door.ProtocolHTTP)
+		if err != nil {
+			return nil, err
+		}
+		raw, err := transport.DialContext(ctx, network, addr)
+		if err != nil {
+			return nil, err
+		}
+		ctx, cancel := context.WithTimeout(ctx, handshakeTime)
+		defer cancel()
+		conn := tls.Client(raw, identity)
+		if err := conn.HandshakeContext(ctx); err != nil {
+			_ = raw.Close() // the first error says more
+			return nil, err
+		}
+		return conn, nil
+	}
 	transport.HTTP2.StrictMaxConcurrentRequests = true
 	return &http.Client{Transport: transport}, nil
 }

@@ -1,19 +1,24 @@
 package seatport
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 )
 
 const (
-	maxHandshakes    = 2048 // in each table
+	maxHandshakes = 2048 // of strangers
+	// maxKnocks is more handshakes than the two validators of one seat make at once.
+	maxKnocks        = 16
 	handshakeTimeout = 10 * time.Second
-	// handshakePrice is about three times what one costs, so each table uses a third of a core at most.
+	// handshakePrice is about three times what one costs, so strangers use a third of a
+	// core at most, and seats another third.
 	handshakePrice = time.Millisecond
 	// handshakeBytes is several times what a seat sends, up to its first frame.
 	handshakeBytes = 16 << 10
@@ -23,9 +28,9 @@ const (
 // that is known of them is their host. So hosts take turns at the processor, and
 // when the table is full, the host with the most connections loses its oldest.
 //
-// Enough hosts can still push a newcomer out. The port therefore keeps a second
-// table for the hosts from which seats last called. There are few of those, so
-// each is sure of several places there.
+// Enough hosts can keep anyone who waits here from ever having a turn. So a seat
+// does not wait here: its first message holds a knock, and it leaves for a place
+// of its own as soon as that has been read.
 type handshakes struct {
 	limit int
 	cpu   *limiter
@@ -101,6 +106,28 @@ func (t *handshakes) remove(h *handshake) {
 	}
 	h.place = nil
 	t.count--
+}
+
+// knocks holds the handshakes of one seat that are under way.
+type knocks []*knocked
+
+type knocked struct {
+	time   uint64
+	hangUp func()
+}
+
+// add makes room by hanging up on the oldest knock, and of equal ones on the last
+// to come. So whoever repeats a knock that he has overheard cannot keep the seat out.
+func (t *knocks) add(k *knocked) {
+	if *t = slices.Insert(*t, 0, k); len(*t) > maxKnocks {
+		victim := slices.MinFunc(*t, func(a, b *knocked) int { return cmp.Compare(a.time, b.time) })
+		victim.hangUp()
+		t.remove(victim)
+	}
+}
+
+func (t *knocks) remove(k *knocked) {
+	*t = slices.DeleteFunc(*t, func(other *knocked) bool { return other == k })
 }
 
 // hostOf takes all of an IPv6 /64 as one host, since that is what one machine is given.

@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"net/netip"
 	"slices"
 	"testing"
 	"testing/iotest"
@@ -26,7 +25,7 @@ func TestASeatsCallsWaitOnlyForItsOwnOfTheSameKind(t *testing.T) {
 			<-ctx.Done()
 		}))
 		call := func(key byte, path string) {
-			s := p.seatOf(chain.Key{key}, netip.Addr{}, false)
+			s := p.seatOf(chain.Key{key})
 			go handler.ServeHTTP(nil, httptest.NewRequestWithContext(context.WithValue(ctx, connKey{}, s), http.MethodPost, path, nil))
 			synctest.Wait()
 		}

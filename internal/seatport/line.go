@@ -44,6 +44,7 @@ type line struct {
 	joined, heightsOnly bool
 	next                uint64 // the block to be written next
 	liveFrom            uint64 // the first that is not a download
+	paced               bool   // a download is being written, and may be waiting for the seat's share
 	beat                bool   // a Status is to be written
 	receipts            []door.Frame
 	requests            []uint64
@@ -52,6 +53,7 @@ type line struct {
 	// seat needs for its turn. flushed is when it last had nothing more.
 	writing bool
 	flushed time.Time
+	waited  time.Duration // of the seat's time, since its socket was last found empty
 }
 
 // serveLine serves a connection until it fails, or asks to be passed on to another replica.
@@ -111,7 +113,7 @@ func (l *line) beginTurn() {
 	if !l.joined || l.heightsOnly {
 		l.turn.Seen()
 	}
-	l.timed, l.writing = true, !l.downloading()
+	l.timed, l.writing, l.waited = true, !l.downloading(), 0
 	poke(l.resume)
 }
 
@@ -212,8 +214,12 @@ func (l *line) ask() {
 }
 
 // downloading reports whether the line is so far behind that no block waits for it to catch up.
+// That holds to the end of its last download, which the seat can make as slow as it likes.
 func (l *line) downloading() bool {
 	t := l.port.term
+	if l.paced {
+		return true
+	}
 	if !l.joined || l.heightsOnly || t == nil || l.next > t.head {
 		return false
 	}
@@ -260,7 +266,7 @@ func (l *line) write(ctx context.Context) error {
 
 func (l *line) takeOutput() (o output) {
 	t := l.port.term
-	o.frames, l.receipts = l.receipts, nil
+	o.frames, l.receipts, l.paced = l.receipts, nil, false
 	if len(l.requests) > 0 {
 		o.frames, l.requests = append(o.frames, door.Request{Numbers: l.requests}), nil
 	}
@@ -273,6 +279,7 @@ func (l *line) takeOutput() (o output) {
 		l.next, l.beat = t.head+1, true
 	default:
 		o.paced = l.downloading()
+		l.paced = o.paced
 		if block, ok := t.live(l.next); ok && !o.paced {
 			o.frames = append(o.frames, door.Block{Head: t.head, Encoded: block})
 		} else {
@@ -342,7 +349,18 @@ func (l *line) spend(bytes int) {
 	}
 }
 
-func (l *line) foundEmpty(w wait) {
+// endWait is called before the bytes that ended the wait are read. Afterwards the
+// leader might owe the seat a request, and a seat that drew one with each frame
+// would never be charged for the time between them.
+func (l *line) endWait(w wait) {
+	l.port.mu.Lock()
+	defer l.port.mu.Unlock()
+	if l.inTurn() && !l.writing {
+		l.waited += l.port.counted(min(w.end.Sub(w.start), w.end.Sub(l.flushed)))
+	}
+}
+
+func (l *line) foundEmpty() {
 	l.port.mu.Lock()
 	defer l.port.mu.Unlock()
 	if !l.timed {
@@ -353,16 +371,19 @@ func (l *line) foundEmpty(w wait) {
 	if !l.inTurn() {
 		return
 	}
-	if !l.writing {
-		l.turn.Waited(l.port.counted(min(w.end.Sub(w.start), w.end.Sub(l.flushed))))
+	if !l.writing || l.waited > 0 {
+		l.turn.Waited(l.waited)
+		l.waited = 0
 	}
 	l.ask()
 }
 
+// foundFull runs the clock whatever was being written. The reader may be unable
+// to: when TLS has to answer a record, it waits for the writer.
 func (l *line) foundFull(w wait) {
 	l.port.mu.Lock()
 	defer l.port.mu.Unlock()
-	if l.inTurn() && l.writing {
+	if l.inTurn() {
 		l.turn.Stalled(l.port.counted(w.end.Sub(w.start)))
 	}
 }

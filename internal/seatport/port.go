@@ -24,7 +24,6 @@ import (
 	"maps"
 	"net"
 	"net/http"
-	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -39,6 +38,7 @@ import (
 // many goroutines at once.
 type Config struct {
 	TLS       *tls.Config // from door.ReplicaTLS
+	Authority chain.Key   // that signed its certificate
 	Constants chain.Constants
 	// Rate is the bytes a second that the replica's link has for seats, each way.
 	Rate int
@@ -63,26 +63,27 @@ type Port struct {
 	Config
 	blockTime time.Duration
 
-	strangers, regulars *handshakes // regulars call from where a seat last did
-	in, out, cpu        *limiter    // for all but the lines' new blocks and moves
-	cores               chan struct{}
-	queries             *queryListener
-	running             sync.WaitGroup
+	strangers    *handshakes
+	greetings    *limiter // for the handshakes of seats
+	in, out, cpu *limiter // for all but the lines' new blocks and moves
+	cores        chan struct{}
+	queries      *queryListener
+	running      sync.WaitGroup
 
 	mu    sync.Mutex
 	seats map[chain.Key]*seat
-	hosts map[netip.Addr]int // how many seats last called from each
-	term  *Term              // nil unless the replica leads
+	term  *Term // nil unless the replica leads
 }
 
 // seat is the account of a key that holds a seat and has called.
 type seat struct {
 	key          chain.Key
 	in, out, cpu *share
+	greetings    *share
 	calls        callPlaces
 
 	// Port.mu guards these.
-	host                    netip.Addr
+	knocks                  knocks
 	lines                   []*line
 	framed, passed, queries table
 	leaving, dismissed      bool
@@ -123,10 +124,10 @@ func (t *table) remove(m *member) {
 func New(c Config) *Port {
 	return &Port{
 		Config: c, blockTime: time.Duration(c.Constants.BlockTime),
-		strangers: newHandshakes(maxHandshakes), regulars: newHandshakes(maxHandshakes),
+		strangers: newHandshakes(maxHandshakes), greetings: newLimiter(),
 		in: newLimiter(), out: newLimiter(), cpu: newLimiter(),
 		cores: make(chan struct{}, workCores), queries: newQueryListener(),
-		seats: map[chain.Key]*seat{}, hosts: map[netip.Addr]int{},
+		seats: map[chain.Key]*seat{},
 	}
 }
 
@@ -165,33 +166,31 @@ func (p *Port) Serve(ctx context.Context, l net.Listener, handler http.Handler) 
 			pause.For(ctx, 100*time.Millisecond)
 			continue
 		}
-		// It enters a table here, so that no more goroutines start than those hold.
-		c, host, table := newConnection(ctx, conn.(*net.TCPConn)), hostOf(conn.RemoteAddr()), p.strangers
-		p.locked(func() {
-			if p.hosts[host] > 0 {
-				table = p.regulars
-			}
-		})
-		h := table.begin(host, c.hangUp)
-		p.running.Go(func() { p.serve(c, table, h, true) })
+		// It enters the table here, so that no more goroutines start than that holds.
+		c := newConnection(ctx, conn.(*net.TCPConn))
+		h := p.strangers.begin(hostOf(conn.RemoteAddr()), c.hangUp)
+		p.running.Go(func() { p.serve(c, h) })
 	}
 }
 
 // ServePassed serves a seat's connection that another replica has passed on,
-// until it closes or ctx ends.
+// until it closes or ctx ends. That replica bounds how many there are.
 func (p *Port) ServePassed(ctx context.Context, conn *net.TCPConn) {
-	c := newConnection(ctx, conn)
-	p.serve(c, p.regulars, p.regulars.begin(hostOf(conn.RemoteAddr()), c.hangUp), false)
+	p.serve(newConnection(ctx, conn), nil)
 }
 
-func (p *Port) serve(c *connection, table *handshakes, h *handshake, direct bool) {
+// serve is given the connection's place among the strangers, unless it was passed on.
+func (p *Port) serve(c *connection, h *handshake) {
 	defer c.hangUp()
+	direct := h != nil
 	conn, key, err := p.authenticate(c, h)
-	table.end(h)
+	if direct {
+		p.strangers.end(h)
+	}
 	if err != nil {
 		return // and is not logged, since a flood of handshakes would fill the disk
 	}
-	s := p.seatOf(key, h.host, direct)
+	s := p.seatOf(key)
 	if conn.ConnectionState().NegotiatedProtocol == door.ProtocolHTTP {
 		p.handOver(s, c, conn)
 		return
@@ -208,9 +207,20 @@ func (p *Port) authenticate(c *connection, h *handshake) (*tls.Conn, chain.Key, 
 	ctx, cancel := context.WithTimeout(c.open, handshakeTimeout)
 	defer cancel()
 	defer context.AfterFunc(ctx, c.hangUp)()
-	// A caller waits for its host's turn only once it has sent its greeting.
-	conn := tls.Server(c, &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
-		return p.TLS, h.cpu.pay(ctx, handshakePrice)
+	// A caller waits for a turn only once it has sent its greeting.
+	k := &knocked{hangUp: c.hangUp}
+	conn := tls.Server(c, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		s := p.answerKnock(hello, k)
+		switch {
+		case s == nil && h == nil:
+			return nil, errors.New("a connection that was passed on did not knock")
+		case s == nil:
+			return p.TLS, h.cpu.pay(ctx, handshakePrice)
+		case h != nil:
+			p.strangers.end(h)
+		}
+		context.AfterFunc(ctx, func() { p.locked(func() { s.knocks.remove(k) }) })
+		return p.TLS, s.greetings.pay(ctx, handshakePrice)
 	}})
 	if err := conn.Handshake(); err != nil {
 		return nil, chain.Key{}, err
@@ -237,27 +247,32 @@ func (p *Port) authenticate(c *connection, h *handshake) (*tls.Conn, chain.Key, 
 	return nil, key, chain.Unbonded
 }
 
-// seatOf finds or opens a seat's account, and remembers the host from which it calls directly.
-func (p *Port) seatOf(key chain.Key, host netip.Addr, direct bool) *seat {
+// answerKnock gives k a place among the handshakes of the seat that signed a
+// greeting's knock, and returns that seat. It returns nil for a stranger.
+func (p *Port) answerKnock(hello *tls.ClientHelloInfo, k *knocked) *seat {
+	knock, ok := door.FindKnock(hello.SupportedProtos)
+	if !ok {
+		return nil
+	}
+	if _, seated := p.Seated(knock.Key); !seated || !knock.Signed(p.Authority) {
+		return nil
+	}
+	s := p.seatOf(knock.Key)
+	k.time = knock.Time
+	p.locked(func() { s.knocks.add(k) })
+	return s
+}
+
+// seatOf finds or opens a seat's account.
+func (p *Port) seatOf(key chain.Key) *seat {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	s := p.seats[key]
 	if s == nil {
-		s = &seat{key: key, in: p.in.share(), out: p.out.share(), cpu: p.cpu.share()}
+		s = &seat{key: key, in: p.in.share(), out: p.out.share(), cpu: p.cpu.share(), greetings: p.greetings.share()}
 		p.seats[key] = s
 	}
-	if direct {
-		p.forgetHost(s)
-		s.host = host
-		p.hosts[host]++
-	}
 	return s
-}
-
-func (p *Port) forgetHost(s *seat) {
-	if p.hosts[s.host]--; p.hosts[s.host] <= 0 {
-		delete(p.hosts, s.host)
-	}
 }
 
 // keepSeats sends the heartbeats, and hangs up on keys that have left their seats.
@@ -290,7 +305,6 @@ func (p *Port) dismiss(s *seat) {
 	for _, m := range slices.Concat(s.framed, s.passed, s.queries) {
 		m.hangUp()
 	}
-	p.forgetHost(s)
 	s.dismissed = true
 	delete(p.seats, s.key)
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -47,13 +48,14 @@ func newFixture(t *testing.T, blockTime time.Duration) *fixture {
 	c := chain.Reference()
 	c.BlockTime = chain.Duration(blockTime)
 	f.Port = New(Config{
-		TLS: must(door.ReplicaTLS(credentials.Cert, credentials.Key)), Constants: c, Rate: 125e6, Log: slog.New(slog.DiscardHandler),
+		TLS: must(door.ReplicaTLS(credentials.Cert, credentials.Key)), Authority: f.authority, Constants: c, Rate: 125e6, Log: slog.New(slog.DiscardHandler),
 		Status: func() door.Status {
 			f.stall.RLock()
 			defer f.stall.RUnlock()
 			return door.Status{}
 		},
 		Seated:  func(chain.Key) (uint64, bool) { return 1, !f.unseated.Load() },
+		Part:    func(uint64, int) ([]byte, uint32, error) { return make([]byte, 16<<20), 0, nil },
 		Barrier: func(context.Context) error { return nil },
 	})
 	l, served := must(net.Listen("tcp", "127.0.0.1:0")), make(chan error)
@@ -230,11 +232,101 @@ func TestAFloodOfHandshakesPushesOutItsOwnFirst(t *testing.T) {
 	}
 }
 
-func TestASeatsLastHostGetsInWhateverStrangersDo(t *testing.T) {
+func TestASeatGetsInFromAnyHostWhateverStrangersDo(t *testing.T) {
 	f := newFixture(t, time.Second)
-	f.connect(0)
 	f.strangers.cpu.turn <- struct{}{} // no stranger's handshake can go on
 	f.connect(0)
+}
+
+func TestAKnockCountsOnlyIfASeatSignedItForThisChain(t *testing.T) {
+	f := newFixture(t, time.Second)
+	answers := func(authority chain.Key) bool {
+		config := must(door.SeatTLS(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), authority, door.Protocol))
+		return f.answerKnock(&tls.ClientHelloInfo{SupportedProtos: config.NextProtos}, new(knocked)) != nil
+	}
+	if !answers(f.authority) || answers(chain.Key{1}) {
+		t.Error("the knock's signature does not decide")
+	}
+	if f.unseated.Store(true); answers(f.authority) {
+		t.Error("a key without a seat was given an account")
+	}
+}
+
+func TestRepeatsOfAKnockNeverPushItOut(t *testing.T) {
+	var table knocks
+	for time := range uint64(5) {
+		pushedOut := false
+		table.add(&knocked{time, func() { pushedOut = true }})
+		for i := range uint64(10 * maxKnocks) {
+			table.add(&knocked{i % (time + 1), func() {}})
+		}
+		if pushedOut || len(table) != maxKnocks {
+			t.Fatalf("knock %d: pushed out %v, leaving %d", time, pushedOut, len(table))
+		}
+	}
+}
+
+// A seat can run up any debt, and so make its own download wait for as long as it likes.
+func TestNoBlockWaitsForASeatsLastDownload(t *testing.T) {
+	f := newFixture(t, 50*time.Millisecond)
+	c, term := f.connect(0), f.Lead(10, pulltest.NewLane(8))
+	f.locked(func() {
+		for _, s := range f.seats {
+			s.cpu.owed.Add(int64(time.Hour))
+		}
+	})
+	c.send(door.Join{From: 10 - joinBlocks})
+	f.awaitLine(func(l *line) bool { return l.joined && l.next == l.liveFrom })
+	for range 3 {
+		f.awaitBuilt(term)
+		term.Committed([]byte{7}, nil, pulltest.NewLane(8))
+	}
+}
+
+func TestNoBlockWaitsForAReaderThatWaitsForItsWriter(t *testing.T) {
+	f := newFixture(t, 50*time.Millisecond)
+	c, term := f.connect(0), f.Lead(10, pulltest.NewLane(8))
+	c.send(door.Join{From: 1})
+	// Reading a little shows that the leader is in the midst of a write that no socket can hold.
+	must(io.CopyN(io.Discard, c, 1<<20))
+	brokenRecord := append([]byte{23, 3, 3, 0, 32}, make([]byte, 32)...)
+	must(c.NetConn().Write(brokenRecord))
+	for range 3 {
+		f.awaitBuilt(term)
+		term.Committed([]byte{7}, nil, pulltest.NewLane(8))
+	}
+}
+
+func TestAWaitCountsThoughItEndsWithAFrameThatDrawsARequest(t *testing.T) {
+	f := newFixture(t, time.Hour)
+	f.connect(0)
+	term := f.Lead(0, pulltest.NewLane(8))
+	l := f.awaitLine(func(l *line) bool { return !l.writing })
+	for range time.Hour / f.slice() {
+		f.locked(func() { l.writing, l.flushed = false, time.Time{} })
+		l.endWait(wait{time.Now(), time.Now().Add(f.slice())})
+		f.locked(func() { l.writing = true })
+		l.foundEmpty()
+	}
+	f.locked(func() {
+		if term.round.Slept(time.Hour); !term.round.Ready() {
+			t.Error("an hour of waiting has not closed the seat's offers")
+		}
+	})
+}
+
+// awaitLine returns a line, once something holds of it.
+func (f *fixture) awaitLine(holds func(*line) bool) (found *line) {
+	for ; found == nil; time.Sleep(time.Millisecond) {
+		f.locked(func() {
+			for l := range f.lines {
+				if holds(l) {
+					found = l
+				}
+			}
+		})
+	}
+	return found
 }
 
 func TestSharesAreServedInTurnWhateverTheyOwe(t *testing.T) {
@@ -256,16 +348,10 @@ func TestALeaderThatWakesLateHasUsedLittleOfASeatsTime(t *testing.T) {
 	f := newFixture(t, time.Hour)
 	f.connect(0)
 	term := f.Lead(0, pulltest.NewLane(8))
-	var l *line
-	for idle := false; !idle; time.Sleep(time.Millisecond) {
-		f.locked(func() {
-			for l = range f.lines {
-				idle = !l.writing
-			}
-		})
-	}
+	l := f.awaitLine(func(l *line) bool { return !l.writing })
 	day := wait{time.Now(), time.Now().Add(24 * time.Hour)}
-	l.foundEmpty(day)
+	l.endWait(day)
+	l.foundEmpty()
 	f.locked(func() {
 		if term.round.Slept(time.Hour); term.round.Ready() {
 			t.Error("one wait closed the seat's offers")

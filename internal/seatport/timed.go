@@ -28,7 +28,6 @@ type timedConn struct {
 	line *line
 
 	// Only the reader uses these.
-	waited    wait // and not yet reported
 	lastShort time.Time
 	gather    bool
 }
@@ -83,12 +82,12 @@ func (c *timedConn) readOrWait(p []byte) (n int, err error) {
 	return n, err
 }
 
-// await reports the last wait, and makes another.
+// await has the last wait put on the seat's clock, and makes another.
 func (c *timedConn) await(do func()) {
-	c.line.foundEmpty(c.waited)
+	c.line.foundEmpty()
 	start := time.Now()
 	do()
-	c.waited = wait{start, time.Now()}
+	c.line.endWait(wait{start, time.Now()})
 }
 
 // Write reports the times in which the socket had no room.

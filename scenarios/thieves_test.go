@@ -1,0 +1,175 @@
+package scenarios_test
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/attack"
+	"github.com/kestrel-bridge/kestrel/internal/door"
+	"github.com/kestrel-bridge/kestrel/internal/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/genesis/genesisdir"
+	"github.com/kestrel-bridge/kestrel/internal/overlay"
+	"github.com/kestrel-bridge/kestrel/internal/pause"
+	"github.com/kestrel-bridge/kestrel/internal/seat"
+)
+
+// target is a devnet with no validator, whose seats' keys the test holds.
+type target struct {
+	*testing.T
+	*devnet
+	ctx     context.Context
+	dir     string
+	port    int
+	genesis *genesis.Genesis
+	ledger  *client.Client
+	doors   []string
+}
+
+// newTarget is for tests that do not run in parallel, since they share their ports.
+func newTarget(t *testing.T, args ...string) *target {
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	x := &target{T: t, ctx: ctx, dir: t.TempDir(), port: 2000 + os.Getpid()%300*5}
+	x.devnet = startDevnet(t, append(args, "--dir", x.dir, "--port", strconv.Itoa(x.port), "--validators=0", "--seed=1")...)
+	x.Cancel = func() error { return x.Process.Signal(os.Interrupt) }
+	t.Cleanup(func() { cancel(); _ = x.Wait() })
+	x.genesis = must(genesisdir.ReadManifest(filepath.Join(x.dir, "genesis")))
+	x.ledger, x.doors = must(client.Dial(x.Replicas)), must(seat.DefaultDoors(x.Replicas))
+	return x
+}
+
+func (x *target) height() uint64 { return must(x.ledger.Status(x.ctx)).Height }
+
+func (x *target) awaitBlocks(n uint64) {
+	x.Helper()
+	from := x.height()
+	for _, err := range x.ledger.Follow(x.ctx, from+n) {
+		if err != nil {
+			x.Fatalf("the chain has stopped before block %d: %v", from+n, err)
+		}
+		return
+	}
+}
+
+// crowdOut keeps more hosts calling at an address than the port has places for.
+// Each sends a greeting, and calls again as soon as it is pushed out.
+func crowdOut(ctx context.Context, running *sync.WaitGroup, addr string, greeting []byte, calls *atomic.Int64) {
+	for i := range 2200 {
+		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 9, byte(i/250), byte(1+i%250))}}
+		running.Go(func() {
+			for pause.For(ctx, 20*time.Millisecond) {
+				if conn, err := dialer.DialContext(ctx, "tcp", addr); err == nil {
+					stop := context.AfterFunc(ctx, func() { conn.Close() })
+					_ = conn.(*net.TCPConn).SetLinger(0)
+					_, _ = conn.Write(greeting)
+					calls.Add(1)
+					_, _ = io.Copy(io.Discard, conn)
+					stop()
+					conn.Close()
+				}
+			}
+		})
+	}
+}
+
+// greeting is the first message of a handshake.
+func greeting(config *tls.Config) []byte {
+	near, far := net.Pipe()
+	defer far.Close()
+	go tls.Client(near, config).Handshake() //nolint:errcheck // it fails once far is closed
+	message := make([]byte, 16<<10)
+	return message[:must(far.Read(message))]
+}
+
+// No replica has seen the validator's address, as is so when it moves or they restart.
+func TestThousandsOfHostsCannotKeepTheValidatorFromConnecting(t *testing.T) {
+	if long(t); runtime.GOOS != "linux" {
+		t.Skip("only Linux has so many addresses of its own")
+	}
+	x := newTarget(t, "--dishonest=2", "--set=block_time=250ms", "--set=trace_bits=18", "--set=epoch_blocks=4",
+		"--set=window=150", "--set=censorship_budget=10", "--set=absence_budget=100")
+	thief := must(seat.Dial(seat.Config{Secret: attack.Secret(1, 0), Genesis: x.genesis, Doors: x.doors, SubmitOnly: true}))
+	defer thief.Close()
+	secret := must(client.ReadKey(x.Key))
+	must(x.ledger.Send(x.ctx, secret, chain.Withdraw{To: chain.KeyOf(secret), Amount: 2500}))
+	x.awaitBlocks(6)
+	lie := overlay.BlankClaim(x.genesis.Constants, 1, chain.Hash{1})
+	claimed := must(thief.Submit(x.ctx, chain.Envelope{Expiry: x.height() + 100, Moves: []chain.Move{lie}})).Receipts[0]
+	if !claimed.Saved() {
+		t.Fatalf("the lie got %+v", claimed)
+	}
+
+	var running sync.WaitGroup
+	var calls atomic.Int64
+	flooding, stop := context.WithCancel(x.ctx)
+	defer running.Wait()
+	defer stop()
+	// The dearest greeting is a false knock in the validator's name.
+	stranger, began := greeting(must(door.SeatTLS(attack.Secret(1, 1), chain.Key{}, door.Protocol))), time.Now()
+	for _, addr := range x.doors {
+		crowdOut(flooding, &running, addr, stranger, &calls)
+	}
+	x.awaitBlocks(12)
+
+	key := filepath.Join(t.TempDir(), "key")
+	if err := client.WriteKey(key, attack.Secret(1, 1)); err != nil {
+		t.Fatal(err)
+	}
+	v := kestrel(t, "validator", "--genesis", filepath.Join(x.dir, "genesis"), "--key", key, "--data-dir", t.TempDir(),
+		"--listen", "127.0.0.1:"+strconv.Itoa(x.port+200), "--replicas", "127.0.0.1:1", "--doors", x.fromNewHost(x.doors))
+	if err := v.Start(); err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _, _ = v.Process.Kill(), v.Wait() }()
+	started := x.height()
+	for b, err := range x.ledger.Follow(x.ctx, started) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		if len(b.Outcome.Game.Claims) > 0 {
+			t.Logf("the true claim came %d blocks after the validator's start", b.Height-started)
+		}
+		if c := b.Outcome.Confirmed; c != nil {
+			if t.Logf("%.0f calls a second", float64(calls.Load())/time.Since(began).Seconds()); c.Span == lie.Span {
+				t.Errorf("the lie was confirmed, %d blocks after the validator's start", b.Height-started)
+			}
+			return
+		}
+	}
+}
+
+// fromNewHost returns a list of addresses that lead to the same places, from a host that nobody has used.
+func (x *target) fromNewHost(addrs []string) (list string) {
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 8, 0, 1)}}
+	carry := func(to, from net.Conn) {
+		_, _ = io.Copy(to, from)
+		to.Close()
+	}
+	for _, addr := range addrs {
+		l := must(net.Listen("tcp", "127.0.0.1:0"))
+		context.AfterFunc(x.ctx, func() { l.Close() })
+		list += "," + l.Addr().String()
+		go func() {
+			for near, err := l.Accept(); err == nil; near, err = l.Accept() {
+				if far, err := dialer.DialContext(x.ctx, "tcp", addr); err != nil {
+					near.Close()
+				} else {
+					go carry(near, far)
+					go carry(far, near)
+				}
+			}
+		}()
+	}
+	return list[1:]
+}
