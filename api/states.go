@@ -1,7 +1,7 @@
 package api
 
 import (
-	"github.com/kestrel-bridge/kestrel/internal/parts"
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
 // MaxParts is the most parts that one call of the service States may name.

@@ -5,7 +5,7 @@ import (
 	"errors"
 
 	"github.com/kestrel-bridge/kestrel/guest/abi"
-	"github.com/kestrel-bridge/kestrel/internal/wire"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
 // Block is a committed block. Heights count from 1.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/guest/abi"
-	"github.com/kestrel-bridge/kestrel/internal/trace"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 )
 
 // Limits on the encoding of one move, on every chain.

@@ -1,8 +1,8 @@
 package chain
 
 import (
-	"github.com/kestrel-bridge/kestrel/internal/trace"
-	"github.com/kestrel-bridge/kestrel/internal/wire"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
 // Bisection gives a rivaled node its halves as children. It is not a move. The

@@ -1,6 +1,6 @@
 package chain
 
-import "github.com/kestrel-bridge/kestrel/internal/wire"
+import "github.com/kestrel-bridge/kestrel/internal/rules/wire"
 
 // AppendMove appends the one encoding of m: its kind, then its fields in order.
 func AppendMove(b []byte, m Move) []byte {

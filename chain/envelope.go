@@ -6,7 +6,7 @@ import (
 
 	"github.com/hdevalence/ed25519consensus"
 
-	"github.com/kestrel-bridge/kestrel/internal/wire"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
 // Key is an Ed25519 public key, and the name of its account. People see it as

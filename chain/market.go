@@ -1,6 +1,6 @@
 package chain
 
-import "github.com/kestrel-bridge/kestrel/internal/wire"
+import "github.com/kestrel-bridge/kestrel/internal/rules/wire"
 
 // OfferBlocks is how many blocks after its own a withdrawal's offer can be
 // bought in. It bounds the open offers, and nobody earns a fee for saving two seconds.

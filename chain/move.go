@@ -7,9 +7,9 @@
 package chain
 
 import (
-	"github.com/kestrel-bridge/kestrel/internal/merkle"
-	"github.com/kestrel-bridge/kestrel/internal/trace"
-	"github.com/kestrel-bridge/kestrel/internal/wire"
+	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
 // Hash is a SHA-256 digest, or 32 bytes of data at the bottom of a tree.

@@ -1,6 +1,6 @@
 package chain
 
-import "github.com/kestrel-bridge/kestrel/internal/wire"
+import "github.com/kestrel-bridge/kestrel/internal/rules/wire"
 
 // Name says what a game move is about, without the hashes or the witness that
 // make it valid. The ledger can tell from the name alone whether it still needs

@@ -10,7 +10,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
 )
 
 // A call may rightly take many blocks, so no timeout can tell a silent replica

@@ -13,7 +13,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/client"
-	"github.com/kestrel-bridge/kestrel/internal/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
 )
 
 // A validator that restarted under a flood once asked for the graph again and

@@ -10,7 +10,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
 )
 
 // Submit sends a signed envelope, and returns a receipt for each of its moves.

@@ -10,7 +10,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/guest/guesttest"
-	"github.com/kestrel-bridge/kestrel/internal/needs"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
 //go:embed miner/miner.elf

@@ -22,7 +22,7 @@ the same. Only a nested lie has more: a few forged frames that the judge accepts
 | 2,400 | 54,496 | 54,496 | 388 |
 | 3,184, in the last block, with `self_play` | 70,960 | 70,960 | 415 |
 
-    KESTREL_LONG=1 go test ./internal/attack -run ReferenceConstants -v
+    KESTREL_LONG=1 go test ./internal/lab/attack -run ReferenceConstants -v
 
 Against five real replicas at four times the reference pace (500 ms blocks), 199 keys with 3,184 lies made
 105,072 moves, and 101 blocks were full.

@@ -31,7 +31,7 @@ leads again in a term that it may have led, and holds all that it may have ackno
 
 ## Evidence
 
-    go test ./internal/consensus -run 'TestSimulation$' -v -seeds 10200 -timeout 1h
+    go test ./internal/replica/consensus -run 'TestSimulation$' -v -seeds 10200 -timeout 1h
 
 The real core ran under loss, repeats, long delays, one-way partitions, pauses, slow disks, dropped writes
 and lost disks. No seed failed at one, three or five replicas. At five, that was 235,851 lost disks,

@@ -25,7 +25,7 @@ One oddity follows: a rival that enters in the very last legal block is in time 
 too late to stop a lone claim, unless that block is full.
 
 The exhaustive search now comes within one tick of the bound on confirmation and never passes it
-(`go test ./internal/sim -run EverySmall -v`). `TestTakingTurnsWastesNoTick` holds the rule itself.
+(`go test ./internal/lab/sim -run EverySmall -v`). `TestTakingTurnsWastesNoTick` holds the rule itself.
 
 **Found in the same run.** A validator that sent its claim again, having lost the answer, was told
 `unbonded` or `over_quota`, because its one bond was locked by that very claim. It would have logged that its key

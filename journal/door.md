@@ -30,7 +30,7 @@ close costs the honest seat little, since later offers are still taken until the
 
 *The window.* Under `copies`, a window that starts at 16 asked for 3,057 bodies and read 33 MB in all. A fixed one of 512 asked
 for 42,191 and read 121 MB. Blocks took 2.03 s with both. In the other direction, a window that stays at 16 fails the
-simulation in `internal/pull`: at a round trip of 80 ms the honest seat cannot send a lane in time.
+simulation in `internal/replica/pull`: at a round trip of 80 ms the honest seat cannot send a lane in time.
 
 *The clock.* `kestrel drill scenarios/starved.toml` leaves the leader a sixteenth of its processor time for a minute.
 

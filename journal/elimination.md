@@ -25,7 +25,7 @@ would make due; `kestrel validator` goes further still ([advance.md](advance.md)
 | 1 eager lie, left above its leaf | 318 | 318 | 318 | 318 |
 | 1 eager lie, entered late | 318 | 318 | 318 | 317 |
 
-    go test ./internal/sim -run Elimination -v
+    go test ./internal/lab/sim -run Elimination -v
 
 That sum was checked once against a build with the rule taken out, and agreed. Of 5,000 random
 small games (`kestrel sim --games 5000`), 1,406 epochs ended by elimination, 8.8 ticks early on average.
@@ -47,7 +47,7 @@ without the rule, since all but the window is full blocks. With the defender awa
 rule and 483 without, and 442 either way if the liars walk off part-way down. The figures without it are from a
 build with the rule taken out.
 
-    KESTREL_LONG=1 go test ./internal/attack -run ReferenceConstants -v
+    KESTREL_LONG=1 go test ./internal/lab/attack -run ReferenceConstants -v
 
 **Rejected,** on paper:
 

@@ -1,7 +1,7 @@
 # Floods in a drill
 
 **The problem.** A flood of worthless calls had bought a theft, and no scenario could have found it. `stuffing.garbage` sends
-a few hundred requests a second, through the same proxy as the users. [`internal/flood`](../internal/flood/flood.go) attacks both ports from
+a few hundred requests a second, through the same proxy as the users. [`internal/lab/flood`](../internal/lab/flood/flood.go) attacks both ports from
 many addresses. The difficulty is that it shares one machine with its victims and with the drill that judges it.
 
 **Where it runs.** The drill's proxies carry the honest validator's moves. A flood that starved them would be a censor, and

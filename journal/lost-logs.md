@@ -49,7 +49,7 @@ has forgotten nothing, so it goes on voting, and does not report "lost".
 
 ## Evidence
 
-    go test ./internal/consensus -run 'TestSimulation' -v -seeds 2000 -timeout 1h
+    go test ./internal/replica/consensus -run 'TestSimulation' -v -seeds 2000 -timeout 1h
 
 `TestSimulation` now also sets logs aside and keeps the state, on a minority, and must recover with no operator.
 `TestSimulationOfLostMajorities` takes any number of logs. No entry may be lost, and the ledger may stall only if a majority is lost at

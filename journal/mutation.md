@@ -53,7 +53,7 @@ The ones that mattered:
 ## Twins, not cases
 
 The checker already had a second model of the ledger, but it saw only blocks that the ledger had accepted, in drills.
-`internal/check/twin_test.go` now offers both the same random moves, most of them illegal, with amounts and expiries drawn
+`internal/lab/check/twin_test.go` now offers both the same random moves, most of them illegal, with amounts and expiries drawn
 at the edges, and compares every answer, balance, seat and timer. A third model inside the ledger's own tests was
 considered and left out: every change of the rules would have had to be made three times.
 

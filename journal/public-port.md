@@ -10,7 +10,7 @@ Most of them existed because validators shared the port with strangers, and had 
 have a port of their own, the public port need tell nobody apart but by host.
 
 **The choice.** The port has one amount of memory and one rate of processor time, and one account for each host.
-[`node.Port`](../internal/node/port.go) explains it in a paragraph. Handlers have no limits of their own.
+[`node.Port`](../internal/sys/daemon/port.go) explains it in a paragraph. Handlers have no limits of their own.
 
 | option | |
 |---|---|

@@ -34,4 +34,4 @@ can never pay do not reach the leader. A stuffer at the same address as a user s
 full. The rate stayed at 6. Of 2,000 withdrawals made with `client.Send`, 50 a second, the slowest was saved in 2.11 s, against 2.02 s with no stuffers.
 
 **Listing payments** needs a key for each payout, where the index had one for each page. The largest block of payouts, 196,608 of them, now takes 0.13 s to index
-(`go test ./internal/archive -run xxx -bench Indexing`). Scanning the pages for each question would have let any stranger make a replica read them all.
+(`go test ./internal/replica/archive -run xxx -bench Indexing`). Scanning the pages for each question would have let any stranger make a replica read them all.

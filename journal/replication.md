@@ -22,7 +22,7 @@ weighed by argument; only the chosen ones were built and measured.
 Five replicas in one process, on real sockets with TLS and Pebble on a filesystem in memory (so no time for
 syncs), at the default timeout of 800 ms. Median and worst of 20, on a shared 32-core AMD EPYC:
 
-    go test ./internal/consensus -run xxx -bench . -benchtime 20x
+    go test ./internal/replica/consensus -run xxx -bench . -benchtime 20x
 
 | | no delay | 80 ms round trips |
 |---|---|---|

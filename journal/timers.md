@@ -23,7 +23,7 @@ node, so the strategy's search for due nodes skips every subtree that has none.
 **Measured** on a busy AMD EPYC, with 3,200 claims played to their leaves (287,363 nodes): 4.1 to 4.2 ms for a
 draft, which sums twice, and 61 MiB. That is 0.2% of a block's time, so we did not look further.
 
-    go test ./internal/strategy -run xxx -bench LargestGame
+    go test ./internal/validator/strategy -run xxx -bench LargestGame
 
 The tests hold it against a twin that ticks every node and walks every path, with trials and snapshots thrown
-in at random (`internal/game/model_test.go`).
+in at random (`internal/rules/game/model_test.go`).

@@ -37,7 +37,7 @@ of nodes whose rivals existed already. That saved up to 33 blocks after a crash 
 against liars who choose to play each other first, which the worst attack does not. Pages sent before the confirmation
 ([payouts.md](payouts.md)) went too. With all three gone, what the validator owes is a list of the due nodes
 (`strategy.Agenda`), and the simulator plays that same code. One late lie costs 4 blocks
-(`go test ./internal/sim -run Elimination -v`).
+(`go test ./internal/lab/sim -run Elimination -v`).
 
 ## How wide, and whether full blocks should tick
 

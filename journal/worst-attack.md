@@ -35,7 +35,7 @@ The same attacker on the real ledger, pool and judge, with no network and exactl
 | blocks to the confirmation | 683 | 562 | 548 |
 | of which full | 141 | 44 | 33 |
 
-    KESTREL_LONG=1 go test ./internal/attack -run WorstAttackAtTheReference -v
+    KESTREL_LONG=1 go test ./internal/lab/attack -run WorstAttackAtTheReference -v
 
 With one level the wait is 683 and not 655, because answers in advance took most of the late lie's 33 moves off it.
 
@@ -67,7 +67,7 @@ With one level the wait is 683 and not 655, because answers in advance took most
 
 The simulator keeps the reference window, budgets, trace and width, and takes a fiftieth of the claims and of the lane. It
 starts with no attack at all, changes one to three of the attackers' choices at a time, and keeps the eight longest waits.
-`go test ./internal/sim -run WorstKnown -v` plays `worst.toml` on the same scale.
+`go test ./internal/lab/sim -run WorstKnown -v` plays `worst.toml` on the same scale.
 
 | the honest validator takes | `worst.toml` in miniature | the search, 4,096 games a seed |
 |---|---|---|

@@ -12,10 +12,10 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/kestrel-bridge/kestrel/internal/check"
-	"github.com/kestrel-bridge/kestrel/internal/drill"
-	"github.com/kestrel-bridge/kestrel/internal/flood"
-	"github.com/kestrel-bridge/kestrel/internal/scenario"
+	"github.com/kestrel-bridge/kestrel/internal/lab/check"
+	"github.com/kestrel-bridge/kestrel/internal/lab/drill"
+	"github.com/kestrel-bridge/kestrel/internal/lab/flood"
+	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
 )
 
 var binDir string

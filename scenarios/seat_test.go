@@ -12,8 +12,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
-	"github.com/kestrel-bridge/kestrel/internal/pause"
-	"github.com/kestrel-bridge/kestrel/internal/seat"
+	"github.com/kestrel-bridge/kestrel/internal/access/seat"
+	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
 )
 
 // The chain's only validator has no public port that answers, and of the seats'

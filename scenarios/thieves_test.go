@@ -16,13 +16,13 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
-	"github.com/kestrel-bridge/kestrel/internal/attack"
-	"github.com/kestrel-bridge/kestrel/internal/door"
-	"github.com/kestrel-bridge/kestrel/internal/genesis"
-	"github.com/kestrel-bridge/kestrel/internal/genesis/genesisdir"
-	"github.com/kestrel-bridge/kestrel/internal/overlay"
-	"github.com/kestrel-bridge/kestrel/internal/pause"
-	"github.com/kestrel-bridge/kestrel/internal/seat"
+	"github.com/kestrel-bridge/kestrel/internal/access/door"
+	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
+	"github.com/kestrel-bridge/kestrel/internal/access/seat"
+	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
+	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
 )
 
 // target is a devnet with no validator, whose seats' keys the test holds.

@@ -11,9 +11,9 @@ import (
 	"syscall"
 
 	"github.com/kestrel-bridge/kestrel/client"
-	"github.com/kestrel-bridge/kestrel/internal/attack"
-	"github.com/kestrel-bridge/kestrel/internal/genesis/genesisdir"
-	"github.com/kestrel-bridge/kestrel/internal/record"
+	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
+	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
+	"github.com/kestrel-bridge/kestrel/internal/lab/record"
 )
 
 type attackCmd struct {

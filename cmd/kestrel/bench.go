@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/kestrel-bridge/kestrel/internal/bench"
+	"github.com/kestrel-bridge/kestrel/internal/lab/bench"
 )
 
 type benchCmd struct {

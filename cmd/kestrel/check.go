@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/kestrel-bridge/kestrel/internal/check"
-	"github.com/kestrel-bridge/kestrel/internal/record"
+	"github.com/kestrel-bridge/kestrel/internal/lab/check"
+	"github.com/kestrel-bridge/kestrel/internal/lab/record"
 )
 
 type checkCmd struct {

@@ -6,8 +6,8 @@ import (
 	"os"
 	"time"
 
-	"github.com/kestrel-bridge/kestrel/internal/drill"
-	"github.com/kestrel-bridge/kestrel/internal/scenario"
+	"github.com/kestrel-bridge/kestrel/internal/lab/drill"
+	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
 	"github.com/kestrel-bridge/kestrel/scenarios"
 )
 

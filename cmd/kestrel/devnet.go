@@ -11,8 +11,8 @@ import (
 	"strings"
 
 	"github.com/kestrel-bridge/kestrel/client"
-	"github.com/kestrel-bridge/kestrel/internal/cluster"
-	"github.com/kestrel-bridge/kestrel/internal/genesis/genesisdir"
+	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
+	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
 )
 
 type devnetCmd struct {

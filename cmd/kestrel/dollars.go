@@ -6,7 +6,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/kestrel-bridge/kestrel/internal/phrase"
+	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
 
 // moneyTypes read decimal dollars into a uint64 of cents. A field of the type

@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/kestrel-bridge/kestrel/internal/drill"
-	"github.com/kestrel-bridge/kestrel/internal/scenario"
+	"github.com/kestrel-bridge/kestrel/internal/lab/drill"
+	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
 )
 
 type drillCmd struct {

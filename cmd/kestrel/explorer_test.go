@@ -12,8 +12,8 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/kestrel-bridge/kestrel/client"
-	"github.com/kestrel-bridge/kestrel/internal/cluster"
-	"github.com/kestrel-bridge/kestrel/internal/needs"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
+	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
 )
 
 const markup = `<img src=x onerror="alert(1)">`

@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-bridge/kestrel/internal/attack"
-	"github.com/kestrel-bridge/kestrel/internal/flood"
-	"github.com/kestrel-bridge/kestrel/internal/genesis/genesisdir"
-	"github.com/kestrel-bridge/kestrel/internal/seat"
+	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
+	"github.com/kestrel-bridge/kestrel/internal/access/seat"
+	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
+	"github.com/kestrel-bridge/kestrel/internal/lab/flood"
 )
 
 type floodCmd struct {

@@ -3,7 +3,7 @@ package main
 import (
 	"testing"
 
-	"github.com/kestrel-bridge/kestrel/internal/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
 )
 
 func TestAFloodOfCopiesWorksOutTheTruthAndPaysAWithdrawal(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/client"
-	"github.com/kestrel-bridge/kestrel/internal/explorer"
+	"github.com/kestrel-bridge/kestrel/internal/ui/explorer"
 )
 
 type gameCmd struct {

@@ -29,12 +29,10 @@ func imports(t *testing.T, name string) map[string][]string {
 }
 
 func TestTheBridgeImportsNothingThatAttacksIt(t *testing.T) {
-	attacking := strings.Fields("attack bench check cluster drill flood instant load needs overlay process proxy record scenario sim sparring")
-	for _, name := range []string{"client", "internal/replica", "internal/validator", "internal/provider", "internal/wallet"} {
-		all := imports(t, name)
-		for _, attacker := range attacking {
-			if _, ok := all["internal/"+attacker]; ok {
-				t.Errorf("%s imports internal/%s", name, attacker)
+	for _, name := range []string{"client", "internal/replica", "internal/validator", "internal/provider", "internal/ui/wallet"} {
+		for built := range imports(t, name) {
+			if strings.HasPrefix(built, "internal/lab/") {
+				t.Errorf("%s imports %s", name, built)
 			}
 		}
 	}
@@ -44,7 +42,7 @@ func TestTheRulesImportNoNetworkStorageOrInterpreter(t *testing.T) {
 	pure := strings.Fields(`
 		bytes cmp crypto/ed25519 crypto/sha256 encoding/binary encoding/hex encoding/json errors fmt hash/maphash
 		iter maps math math/bits slices strconv strings time
-		chain guest/abi internal/game internal/genesis internal/merkle internal/trace internal/wire
+		chain guest/abi internal/rules/game internal/rules/genesis internal/rules/merkle internal/rules/trace internal/rules/wire
 		github.com/hdevalence/ed25519consensus filippo.io/edwards25519 github.com/btcsuite/btcd/btcutil/bech32`)
 	// These libraries may import a little more than the rules themselves.
 	also := map[string]string{
@@ -52,7 +50,7 @@ func TestTheRulesImportNoNetworkStorageOrInterpreter(t *testing.T) {
 		"filippo.io/edwards25519":                "crypto/subtle sync filippo.io/edwards25519/field",
 		"filippo.io/edwards25519/field":          "crypto/subtle",
 	}
-	for _, name := range []string{"internal/judge", "internal/game", "internal/ledger"} {
+	for _, name := range []string{"internal/rules/judge", "internal/rules/game", "internal/rules/ledger"} {
 		for importer, paths := range imports(t, name) {
 			for _, path := range paths {
 				if !slices.Contains(pure, path) && !slices.Contains(strings.Fields(also[importer]), path) {

@@ -7,9 +7,9 @@ import (
 	"path/filepath"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/attack"
-	"github.com/kestrel-bridge/kestrel/internal/cluster"
-	"github.com/kestrel-bridge/kestrel/internal/scenario"
+	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
+	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
+	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
 )
 
 type initCmd struct {

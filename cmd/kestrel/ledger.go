@@ -5,13 +5,13 @@ import (
 	"os"
 	"runtime/debug"
 
-	"github.com/kestrel-bridge/kestrel/internal/node"
 	"github.com/kestrel-bridge/kestrel/internal/replica"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
 
 type ledgerCmd struct {
-	Config   node.ConfigFile `placeholder:"FILE" help:"A TOML file of settings, named as the flags are but with underscores."`
-	Settings replica.Config  `embed:""`
+	Config   daemon.ConfigFile `placeholder:"FILE" help:"A TOML file of settings, named as the flags are but with underscores."`
+	Settings replica.Config    `embed:""`
 }
 
 func (c *ledgerCmd) Run(ctx context.Context) error {

@@ -7,10 +7,10 @@ import (
 	"os"
 	"time"
 
-	"github.com/kestrel-bridge/kestrel/internal/genesis/genesisdir"
-	"github.com/kestrel-bridge/kestrel/internal/load"
-	"github.com/kestrel-bridge/kestrel/internal/progress"
-	"github.com/kestrel-bridge/kestrel/internal/record"
+	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
+	"github.com/kestrel-bridge/kestrel/internal/lab/load"
+	"github.com/kestrel-bridge/kestrel/internal/lab/record"
+	"github.com/kestrel-bridge/kestrel/internal/ui/progress"
 )
 
 type loadCmd struct {

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/kestrel-bridge/kestrel/internal/bare"
+	"github.com/kestrel-bridge/kestrel/internal/vm/bare"
 )
 
 type machineCmd struct {

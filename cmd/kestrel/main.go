@@ -10,7 +10,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/kestrel-bridge/kestrel/internal/node"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
 
 // commands lists every command. Each has a file of its own and a method
@@ -60,7 +60,7 @@ func main() {
 		kong.Description("The withdrawal bridge for Kestrel."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.DefaultEnvars("KESTREL"),
-		node.OwnVariables(),
+		daemon.OwnVariables(),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)...)
 	cli.FatalIfErrorf(cli.Run())

@@ -12,8 +12,8 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
-	"github.com/kestrel-bridge/kestrel/internal/attack"
-	"github.com/kestrel-bridge/kestrel/internal/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
+	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
 )
 
 // TestMain lets the test binary stand in for kestrel, so that the tests can

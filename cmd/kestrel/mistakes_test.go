@@ -16,8 +16,8 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
-	"github.com/kestrel-bridge/kestrel/internal/cluster"
-	"github.com/kestrel-bridge/kestrel/internal/elfimage"
+	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/vm/elfimage"
 )
 
 var anID = regexp.MustCompile(`\b[0-9a-f]{64}\b`)

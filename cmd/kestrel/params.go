@@ -5,7 +5,7 @@ import (
 	"os"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/params"
+	"github.com/kestrel-bridge/kestrel/internal/ui/params"
 )
 
 type paramsCmd struct {

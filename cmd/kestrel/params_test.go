@@ -6,7 +6,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/params"
+	"github.com/kestrel-bridge/kestrel/internal/ui/params"
 )
 
 func TestParamsDefaultToTheReference(t *testing.T) {

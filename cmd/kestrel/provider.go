@@ -4,13 +4,13 @@ import (
 	"context"
 	"os"
 
-	"github.com/kestrel-bridge/kestrel/internal/node"
 	"github.com/kestrel-bridge/kestrel/internal/provider"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
 
 type providerCmd struct {
-	Config   node.ConfigFile `placeholder:"FILE" help:"A TOML file of settings, named as the flags are but with underscores."`
-	Settings provider.Config `embed:""`
+	Config   daemon.ConfigFile `placeholder:"FILE" help:"A TOML file of settings, named as the flags are but with underscores."`
+	Settings provider.Config   `embed:""`
 }
 
 func (c *providerCmd) Run(ctx context.Context) error {

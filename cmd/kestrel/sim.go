@@ -7,7 +7,7 @@ import (
 	"os"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/sim"
+	"github.com/kestrel-bridge/kestrel/internal/lab/sim"
 )
 
 type simCmd struct {

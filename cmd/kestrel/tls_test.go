@@ -3,12 +3,12 @@ package main
 import (
 	"testing"
 
-	"github.com/kestrel-bridge/kestrel/internal/node/nodetest"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon/daemontest"
 )
 
 func TestThePublicPortsCanSpeakTLS(t *testing.T) {
 	term := startChain(t)
-	cert, key := nodetest.Certificate(t)
+	cert, key := daemontest.Certificate(t)
 	must(t, term.chain.Stop())
 	term.env = append(term.env, "KESTREL_NODE_TLS_CERT="+cert, "KESTREL_NODE_TLS_KEY="+key, "CA="+cert)
 	term.run(`trap 'kill $(jobs -p); wait' EXIT

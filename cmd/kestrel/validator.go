@@ -4,14 +4,14 @@ import (
 	"context"
 	"os"
 
-	"github.com/kestrel-bridge/kestrel/internal/node"
-	"github.com/kestrel-bridge/kestrel/internal/progress"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+	"github.com/kestrel-bridge/kestrel/internal/ui/progress"
 	"github.com/kestrel-bridge/kestrel/internal/validator"
 )
 
 type validatorCmd struct {
-	Config   node.ConfigFile  `placeholder:"FILE" help:"A TOML file of settings, named as the flags are but with underscores."`
-	Settings validator.Config `embed:""`
+	Config   daemon.ConfigFile `placeholder:"FILE" help:"A TOML file of settings, named as the flags are but with underscores."`
+	Settings validator.Config  `embed:""`
 }
 
 func (c *validatorCmd) Run(ctx context.Context) error {

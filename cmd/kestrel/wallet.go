@@ -13,7 +13,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
-	"github.com/kestrel-bridge/kestrel/internal/wallet"
+	"github.com/kestrel-bridge/kestrel/internal/ui/wallet"
 )
 
 // walletFlags are shared by the users' commands.

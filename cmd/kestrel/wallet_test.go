@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kestrel-bridge/kestrel/internal/needs"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
 func TestAUserDepositsWithdrawsAndIsPaid(t *testing.T) {

@@ -17,7 +17,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/kestrel-bridge/kestrel/internal/elfimage"
+	"github.com/kestrel-bridge/kestrel/internal/vm/elfimage"
 )
 
 const (

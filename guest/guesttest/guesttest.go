@@ -13,10 +13,10 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
-	"github.com/kestrel-bridge/kestrel/internal/judge/judgetest"
-	"github.com/kestrel-bridge/kestrel/internal/machine"
-	"github.com/kestrel-bridge/kestrel/internal/merkle"
-	"github.com/kestrel-bridge/kestrel/internal/trace"
+	"github.com/kestrel-bridge/kestrel/internal/lab/judgetest"
+	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
 // Chain is a guest between epochs, and a plain model of its balances.

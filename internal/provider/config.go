@@ -4,10 +4,10 @@ import (
 	"math"
 	"math/bits"
 
-	"github.com/kestrel-bridge/kestrel/internal/node"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
 
-// Config is a provider's settings; see package node. Money is written in dollars.
+// Config is a provider's settings; see package daemon. Money is written in dollars.
 type Config struct {
 	Genesis string `toml:"genesis" type:"path" placeholder:"DIR" help:"The chain's genesis."`
 	Key     string `toml:"key" type:"path" placeholder:"FILE" help:"The key of the account whose ledger balance it buys with."`
@@ -24,22 +24,22 @@ type Config struct {
 	MaxWithdrawal uint64 `toml:"-" type:"dollars" default:"0" help:"The largest withdrawal that it buys; 0 means any."`
 	MaxTip        uint64 `toml:"-" type:"dollars" default:"10.00" help:"The most that it bids for a place in a block."`
 
-	node.Public
-	node.Logging
+	daemon.Public
+	daemon.Logging
 }
 
 func (c Config) validate() error {
 	switch {
 	case c.Genesis == "":
-		return node.BadKey("genesis", "is not set; name the genesis directory that kestrel init wrote")
+		return daemon.BadKey("genesis", "is not set; name the genesis directory that kestrel init wrote")
 	case c.Key == "":
-		return node.BadKey("key", "is not set; name the key file of an account that has money on the ledger")
+		return daemon.BadKey("key", "is not set; name the key file of an account that has money on the ledger")
 	case c.DataDir == "":
-		return node.BadKey("data_dir", "is not set; name a directory of this provider's own")
+		return daemon.BadKey("data_dir", "is not set; name a directory of this provider's own")
 	case len(c.Replicas) == 0:
-		return node.BadKey("replicas", "is empty; list the API address of every replica, the nearest first")
+		return daemon.BadKey("replicas", "is empty; list the API address of every replica, the nearest first")
 	case c.FeeBps >= wholeBps:
-		return node.BadKey("fee_bps", "is the whole amount or more; 10 is a thousandth of it")
+		return daemon.BadKey("fee_bps", "is the whole amount or more; 10 is a thousandth of it")
 	}
 	return nil
 }

@@ -7,9 +7,9 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
-	"github.com/kestrel-bridge/kestrel/internal/game"
-	"github.com/kestrel-bridge/kestrel/internal/genesis"
-	"github.com/kestrel-bridge/kestrel/internal/machine"
+	"github.com/kestrel-bridge/kestrel/internal/rules/game"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
 // follower executes the ledger's blocks, and says which offers are sure to be

@@ -7,11 +7,11 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
-	"github.com/kestrel-bridge/kestrel/internal/game"
-	"github.com/kestrel-bridge/kestrel/internal/genesis"
-	"github.com/kestrel-bridge/kestrel/internal/ledger"
-	"github.com/kestrel-bridge/kestrel/internal/machine"
-	"github.com/kestrel-bridge/kestrel/internal/overlay"
+	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
+	"github.com/kestrel-bridge/kestrel/internal/rules/game"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
 var alice, bob, seated = chain.Key{'a'}, chain.Key{'b'}, chain.Key{'s'}

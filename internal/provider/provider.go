@@ -28,12 +28,12 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
-	"github.com/kestrel-bridge/kestrel/internal/genesis"
-	"github.com/kestrel-bridge/kestrel/internal/genesis/genesisdir"
-	"github.com/kestrel-bridge/kestrel/internal/latest"
-	"github.com/kestrel-bridge/kestrel/internal/node"
-	"github.com/kestrel-bridge/kestrel/internal/pause"
-	"github.com/kestrel-bridge/kestrel/internal/storage"
+	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+	"github.com/kestrel-bridge/kestrel/internal/sys/latest"
+	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 )
 
 // alarmFile stops a provider from buying for as long as it exists, whatever it holds.
@@ -64,13 +64,13 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 		return err
 	}
 	defer p.ledger.Close()
-	port, err := node.NewPort(c.Public, log)
+	port, err := daemon.NewPort(c.Public, log)
 	if err != nil {
 		return err
 	}
 	listener, err := net.Listen("tcp", c.Listen)
 	if err != nil {
-		return node.BadKey("listen", "%v; choose a free address of this machine", err)
+		return daemon.BadKey("listen", "%v; choose a free address of this machine", err)
 	}
 	log.Info("serving", "listen", listener.Addr().String(), "chain", p.chain, "key", chain.KeyOf(p.secret))
 	tasks, ctx := errgroup.WithContext(ctx)
@@ -91,20 +91,20 @@ func open(c Config, log *slog.Logger) (p *provider, err error) {
 		genesisDir: c.Genesis, alarmPath: filepath.Join(c.DataDir, alarmFile), log: log,
 	}
 	if p.genesis, err = genesisdir.ReadManifest(c.Genesis); err != nil {
-		return nil, node.BadKey("genesis", "%v; name the genesis directory that kestrel init wrote", err)
+		return nil, daemon.BadKey("genesis", "%v; name the genesis directory that kestrel init wrote", err)
 	}
 	if p.secret, err = client.ReadKey(c.Key); err != nil {
-		return nil, node.BadKey("key", "%v; name the file, of mode 600, that holds the key of its account", err)
+		return nil, daemon.BadKey("key", "%v; name the file, of mode 600, that holds the key of its account", err)
 	}
 	if err := p.readAlarm(); err != nil {
-		return nil, node.BadKey("data_dir", "%v; name a directory that this provider may write to", err)
+		return nil, daemon.BadKey("data_dir", "%v; name a directory that this provider may write to", err)
 	}
 	trust, err := client.WithCAFile(c.CA)
 	if err != nil {
-		return nil, node.BadKey("ca", "%v; name a file of certificates in PEM, or leave it out", err)
+		return nil, daemon.BadKey("ca", "%v; name a file of certificates in PEM, or leave it out", err)
 	}
 	if p.ledger, err = client.Dial(c.Replicas, trust); err != nil {
-		return nil, node.BadKey("replicas", "%v; write each as host:port", err)
+		return nil, daemon.BadKey("replicas", "%v; write each as host:port", err)
 	}
 	p.chain = p.genesis.ID()
 	p.show(errors.New("it is waiting for the ledger"))

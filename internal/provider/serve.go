@@ -13,8 +13,8 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/node"
-	"github.com/kestrel-bridge/kestrel/internal/phrase"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
 
 const maxRequest = 1 << 10
@@ -50,12 +50,12 @@ func (p *provider) standing() view {
 	return v
 }
 
-func (p *provider) handler(port *node.Port) http.Handler {
-	registry := node.NewRegistry()
+func (p *provider) handler(port *daemon.Port) http.Handler {
+	registry := daemon.NewRegistry()
 	registry.MustRegister(metrics{p})
 	port.Register(registry)
-	mux := node.NewMux(registry, func() error { return p.standing().why })
-	mux.Handle(api.NewProviderHandler(p, node.RPCOptions(maxRequest)))
+	mux := daemon.NewMux(registry, func() error { return p.standing().why })
+	mux.Handle(api.NewProviderHandler(p, daemon.RPCOptions(maxRequest)))
 	return mux
 }
 

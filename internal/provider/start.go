@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/genesis/genesisdir"
-	"github.com/kestrel-bridge/kestrel/internal/machine"
-	"github.com/kestrel-bridge/kestrel/internal/partclient"
-	"github.com/kestrel-bridge/kestrel/internal/parts"
+	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
+	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
 // A download that is stuck ends the session. The next may find a newer state recorded.

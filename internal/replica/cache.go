@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/archive"
+	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 )
 
 const (

@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/consensus"
-	"github.com/kestrel-bridge/kestrel/internal/node"
+	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
 
-// Config is a replica's settings; see package node.
+// Config is a replica's settings; see package daemon.
 type Config struct {
 	Genesis     string `toml:"genesis" type:"path" placeholder:"DIR" help:"The chain's genesis."`
 	Credentials string `toml:"credentials" type:"path" placeholder:"DIR" help:"This replica's certificate and key, which say which replica it is."`
@@ -26,30 +26,30 @@ type Config struct {
 	RetainEntries   int            `toml:"retain_entries,omitempty" default:"4096" help:"How many blocks the log keeps for a replica that lags; one further behind is sent a snapshot."`
 	AcceptLossAfter uint64         `toml:"accept_loss_after,omitempty" placeholder:"ENTRY" help:"Go on although most replicas have lost their logs, if the best log ends at this entry. /readyz gives the number."`
 
-	node.Public
-	node.Logging
+	daemon.Public
+	daemon.Logging
 }
 
 func (c Config) validate() error {
 	switch {
 	case c.Genesis == "":
-		return node.BadKey("genesis", "is not set; name the genesis directory that kestrel init wrote")
+		return daemon.BadKey("genesis", "is not set; name the genesis directory that kestrel init wrote")
 	case c.Credentials == "":
-		return node.BadKey("credentials", "is not set; name the directory that holds this replica's cert.pem")
+		return daemon.BadKey("credentials", "is not set; name the directory that holds this replica's cert.pem")
 	case c.DataDir == "":
-		return node.BadKey("data_dir", "is not set; name a directory on a disk of this replica's own")
+		return daemon.BadKey("data_dir", "is not set; name a directory on a disk of this replica's own")
 	case len(c.Peers) == 0:
-		return node.BadKey("peers", "is empty; list the peer address of every replica, this one included, in order")
+		return daemon.BadKey("peers", "is empty; list the peer address of every replica, this one included, in order")
 	case c.ElectionTimeout != 0 && time.Duration(c.ElectionTimeout) < consensus.MinElectionTimeout:
-		return node.BadKey("election_timeout", "is less than %v; leave it out, or make it more than five round trips", consensus.MinElectionTimeout)
+		return daemon.BadKey("election_timeout", "is less than %v; leave it out, or make it more than five round trips", consensus.MinElectionTimeout)
 	case c.SeatMbit < 0:
-		return node.BadKey("seat_mbit", "is negative; leave it out, or give the speed of this machine's link")
+		return daemon.BadKey("seat_mbit", "is negative; leave it out, or give the speed of this machine's link")
 	case c.RetainEntries < 0:
-		return node.BadKey("retain_entries", "is negative; leave it out, or give a number of blocks")
+		return daemon.BadKey("retain_entries", "is negative; leave it out, or give a number of blocks")
 	}
 	for _, addr := range c.Peers {
 		if _, _, err := net.SplitHostPort(addr); err != nil {
-			return node.BadKey("peers", "%v; write each as host:port", err)
+			return daemon.BadKey("peers", "%v; write each as host:port", err)
 		}
 	}
 	return nil
@@ -73,9 +73,9 @@ func (c Config) credentials() (consensus.Credentials, error) {
 	}
 	switch {
 	case err != nil:
-		err = node.BadKey("credentials", "%v; name the directory that holds this replica's cert.pem", err)
+		err = daemon.BadKey("credentials", "%v; name the directory that holds this replica's cert.pem", err)
 	case replicas != len(c.Peers):
-		err = node.BadKey("peers", "lists %d, but this ledger has %d replicas; list them all in order, even one that is down or gone", len(c.Peers), replicas)
+		err = daemon.BadKey("peers", "lists %d, but this ledger has %d replicas; list them all in order, even one that is down or gone", len(c.Peers), replicas)
 	}
 	return credentials, err
 }

@@ -5,16 +5,16 @@ import (
 	"net/http"
 
 	"github.com/kestrel-bridge/kestrel/client"
-	"github.com/kestrel-bridge/kestrel/internal/consensus"
-	"github.com/kestrel-bridge/kestrel/internal/explorer"
-	"github.com/kestrel-bridge/kestrel/internal/node"
+	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+	"github.com/kestrel-bridge/kestrel/internal/ui/explorer"
 )
 
 // mountExplorer serves the explorer, as one more client of this replica's API.
 // A replica knows its peers only by their peer addresses, so it is there that
 // the explorer asks how they are.
 func (r *Replica) mountExplorer(ctx context.Context, mux *http.ServeMux) error {
-	self, err := client.Dial([]string{node.SelfAddr}, client.WithHTTPClient(r.public.Self()))
+	self, err := client.Dial([]string{daemon.SelfAddr}, client.WithHTTPClient(r.public.Self()))
 	if err != nil {
 		return err
 	}

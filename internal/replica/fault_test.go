@@ -16,7 +16,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
-	"github.com/kestrel-bridge/kestrel/internal/trace"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 )
 
 // briefly is a context for a call that must not be answered.

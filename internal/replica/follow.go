@@ -6,7 +6,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/kestrel-bridge/kestrel/api"
-	"github.com/kestrel-bridge/kestrel/internal/node"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
 
 // Follow implements api.LedgerHandler.
@@ -60,7 +60,7 @@ func (r *Replica) sendBlock(ctx context.Context, stream *connect.ServerStream[ap
 	for offset := 0; ; offset += partSize {
 		m := r.heartbeat(r.state.height())
 		read := func() { m.Block, m.Rest, err = r.state.blocks.part(height, gameOnly, offset) }
-		if refused := node.Work(ctx, read); refused != nil {
+		if refused := daemon.Work(ctx, read); refused != nil {
 			return refused
 		}
 		if err != nil {

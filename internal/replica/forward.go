@@ -11,7 +11,7 @@ import (
 	"sync"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/wire"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
 // A follower checks signatures and keeps one stream open to its leader. Up it

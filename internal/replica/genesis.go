@@ -10,10 +10,10 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/kestrel-bridge/kestrel/internal/consensus"
-	"github.com/kestrel-bridge/kestrel/internal/genesis"
-	"github.com/kestrel-bridge/kestrel/internal/genesis/genesisdir"
-	"github.com/kestrel-bridge/kestrel/internal/pause"
+	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
+	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
 )
 
 // A replica whose copy of the genesis is damaged runs on a peer's, which comes

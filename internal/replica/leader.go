@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/ledger"
-	"github.com/kestrel-bridge/kestrel/internal/pool"
-	"github.com/kestrel-bridge/kestrel/internal/seatport"
+	"github.com/kestrel-bridge/kestrel/internal/replica/pool"
+	"github.com/kestrel-bridge/kestrel/internal/replica/seatport"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
 // leader builds the blocks of one term. Its pool lasts no longer than the

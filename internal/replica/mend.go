@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
-	"github.com/kestrel-bridge/kestrel/internal/archive"
-	"github.com/kestrel-bridge/kestrel/internal/consensus"
-	"github.com/kestrel-bridge/kestrel/internal/pause"
-	"github.com/kestrel-bridge/kestrel/internal/wire"
+	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
+	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
 )
 
 // Replicas mend their archives from each other, whether or not their gates are

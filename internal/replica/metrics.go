@@ -8,10 +8,10 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/consensus"
-	"github.com/kestrel-bridge/kestrel/internal/ledger"
-	"github.com/kestrel-bridge/kestrel/internal/node"
-	"github.com/kestrel-bridge/kestrel/internal/pull"
+	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/replica/pull"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
 
 const metricPrefix = "kestrel_ledger_"
@@ -31,7 +31,7 @@ type metrics struct {
 }
 
 func newMetrics() *metrics {
-	registry := node.NewRegistry()
+	registry := daemon.NewRegistry()
 	with := promauto.With(registry)
 	counter := func(name, help string) prometheus.CounterOpts {
 		return prometheus.CounterOpts{Name: metricPrefix + name + "_total", Help: help}

@@ -8,9 +8,9 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/archive"
-	"github.com/kestrel-bridge/kestrel/internal/ledger"
-	"github.com/kestrel-bridge/kestrel/internal/node"
+	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
 
 // Move implements api.LedgerHandler.
@@ -24,7 +24,7 @@ func (r *Replica) Move(ctx context.Context, request *api.MoveRequest) (*api.Move
 		return nil, err
 	}
 	answer := &api.MoveResponse{Height: now.head.Height}
-	refused := node.Work(ctx, func() {
+	refused := daemon.Work(ctx, func() {
 		var m archive.Move
 		var found bool
 		if m, found, err = r.state.archive.Move(id); found && m.Height <= now.head.Height {

@@ -7,8 +7,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
-	"github.com/kestrel-bridge/kestrel/internal/archive"
-	"github.com/kestrel-bridge/kestrel/internal/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
 // outlook is as much of the ledger as it takes to say when a withdrawal will be paid.

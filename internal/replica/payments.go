@@ -11,9 +11,9 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/kestrel-bridge/kestrel/api"
-	"github.com/kestrel-bridge/kestrel/internal/archive"
-	"github.com/kestrel-bridge/kestrel/internal/ledger"
-	"github.com/kestrel-bridge/kestrel/internal/node"
+	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
 
 var paymentKinds = map[archive.PaymentKind]string{archive.Paid: "payment", archive.PaidOut: "payout", archive.Sold: "sale"}
@@ -36,7 +36,7 @@ func (r *Replica) Payments(ctx context.Context, request *api.PaymentsRequest) (*
 		return answer, err
 	}
 	limit := int(min(cmp.Or(request.Limit, usualListed), maxListed))
-	if err := node.Pay(ctx, time.Duration(limit)*listingPrice); err != nil {
+	if err := daemon.Pay(ctx, time.Duration(limit)*listingPrice); err != nil {
 		return nil, err
 	}
 	list, err := r.state.archive.Payments(key, account.Index, from, answer.Height, limit+1)

@@ -11,9 +11,9 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/door"
-	"github.com/kestrel-bridge/kestrel/internal/ledger"
-	"github.com/kestrel-bridge/kestrel/internal/node"
+	"github.com/kestrel-bridge/kestrel/internal/access/door"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
 
 // bytesPerItem is the memory that a call is charged for each move, message or
@@ -28,7 +28,7 @@ func (r *Replica) read(ctx context.Context, look func(*ledger.Ledger)) error {
 		return err
 	}
 	var height uint64
-	err := node.Work(ctx, func() {
+	err := daemon.Work(ctx, func() {
 		r.state.mu.RLock()
 		defer r.state.mu.RUnlock()
 		height = r.state.ledger.Height()
@@ -176,7 +176,7 @@ func (r *Replica) Game(ctx context.Context, request *api.GameRequest) (*api.Game
 		return nil, err
 	}
 	// The description is shared, but each caller is sent a copy of its own.
-	return answer, node.Hold(ctx, len(answer.Game.GetGraph())+bytesPerItem*len(answer.Game.GetClaims()))
+	return answer, daemon.Hold(ctx, len(answer.Game.GetGraph())+bytesPerItem*len(answer.Game.GetClaims()))
 }
 
 func describeGame(l *ledger.Ledger, withGraph bool) *api.GameResponse {
@@ -211,10 +211,10 @@ func (r *Replica) Inbox(ctx context.Context, request *api.InboxRequest) (*api.In
 	if _, ok := door.SeatOf(ctx); ok {
 		count = min(count, door.MaxInboxMessages)
 	}
-	if err := node.Hold(ctx, bytesPerItem*int(count)); err != nil {
+	if err := daemon.Hold(ctx, bytesPerItem*int(count)); err != nil {
 		return nil, err
 	}
-	refused := node.Work(ctx, func() {
+	refused := daemon.Work(ctx, func() {
 		var messages []chain.Message
 		messages, err = r.state.archive.Messages(e.Number, e.OpenedAt, request.First, count)
 		answer.Messages = make([]*api.Message, len(messages))

@@ -7,9 +7,9 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/ledger"
-	"github.com/kestrel-bridge/kestrel/internal/node"
-	"github.com/kestrel-bridge/kestrel/internal/rates"
+	"github.com/kestrel-bridge/kestrel/internal/replica/rates"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
 
 // Rates implements api.LedgerHandler.
@@ -24,7 +24,7 @@ func (r *Replica) Rates(ctx context.Context, _ *api.RatesRequest) (*api.RatesRes
 		return nil, err
 	}
 	var blocks []rates.Block
-	refused := node.Work(ctx, func() { blocks, err = r.state.summaries.upTo(height, r.constants, r.state.blocks) })
+	refused := daemon.Work(ctx, func() { blocks, err = r.state.summaries.upTo(height, r.constants, r.state.blocks) })
 	going := rates.Going(r.constants, blocks, room)
 	return &api.RatesResponse{Height: height, Slot: going.Slot, CallUnit: going.CallUnit, UrgentSlot: going.UrgentSlot}, cmp.Or(refused, err)
 }

@@ -5,7 +5,7 @@ import (
 	"errors"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/node"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
 
 // relay sends a submission to each leader in turn until one decides it. The
@@ -42,7 +42,7 @@ func (r *Replica) reconcile(ctx context.Context, s submission, since uint64, v v
 	// After a change of leader every waiting call comes here at once, and each may decode whole blocks.
 	var heights map[chain.MoveID]uint64
 	var failure error
-	refused := node.Work(ctx, func() { heights, failure = r.heightsOf(s, since, v.height) })
+	refused := daemon.Work(ctx, func() { heights, failure = r.heightsOf(s, since, v.height) })
 	if err := errors.Join(refused, failure); err != nil {
 		return verdict{}, err
 	}

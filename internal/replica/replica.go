@@ -8,7 +8,7 @@
 //
 // Any other move, and a page from anyone, takes this one:
 //
-//	client -> any replica's public port (node.Port: its host's account)
+//	client -> any replica's public port (daemon.Port: its host's account)
 //	       -> signature, screen -> forwarded to the leader -> the pool
 //
 // From there on they share their way:
@@ -44,17 +44,17 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/archive"
-	"github.com/kestrel-bridge/kestrel/internal/consensus"
-	"github.com/kestrel-bridge/kestrel/internal/genesis"
-	"github.com/kestrel-bridge/kestrel/internal/judge"
-	"github.com/kestrel-bridge/kestrel/internal/latest"
-	"github.com/kestrel-bridge/kestrel/internal/ledger"
-	"github.com/kestrel-bridge/kestrel/internal/node"
-	"github.com/kestrel-bridge/kestrel/internal/partstore"
-	"github.com/kestrel-bridge/kestrel/internal/pause"
-	"github.com/kestrel-bridge/kestrel/internal/seatport"
-	"github.com/kestrel-bridge/kestrel/internal/trace"
+	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
+	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
+	"github.com/kestrel-bridge/kestrel/internal/replica/seatport"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/rules/judge"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+	"github.com/kestrel-bridge/kestrel/internal/sys/latest"
+	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
 )
 
 // maxRequest holds the largest envelope in JSON, with room to tell its sender
@@ -76,7 +76,7 @@ type Replica struct {
 	state   *state
 	states  *keptStates
 	node    *consensus.Node
-	public  *node.Port
+	public  *daemon.Port
 	seats   *seatport.Port
 
 	route     latest.Value[route] // nil while no leader is known
@@ -120,7 +120,7 @@ func run(ctx context.Context, cfg Config, h host, log *slog.Logger) (err error) 
 		return err
 	}
 	r := newReplica(len(cfg.Peers), log)
-	if r.public, err = node.NewPort(cfg.Public, log); err != nil {
+	if r.public, err = daemon.NewPort(cfg.Public, log); err != nil {
 		return err
 	}
 	g, damage, err := r.loadGenesis(ctx, cfg, credentials)
@@ -132,14 +132,14 @@ func run(ctx context.Context, cfg Config, h host, log *slog.Logger) (err error) 
 		l, err = r.found(g)
 	}
 	if err != nil {
-		return node.BadKey("genesis", "%v; name the genesis directory that kestrel init wrote", err)
+		return daemon.BadKey("genesis", "%v; name the genesis directory that kestrel init wrote", err)
 	}
 	if r.seats, err = r.newSeatPort(cfg, credentials); err != nil {
 		return err
 	}
 	a, err := archive.Open(h.fs, filepath.Join(cfg.DataDir, "archive"), r.chain, log)
 	if err != nil {
-		return node.BadKey("data_dir", "%v; name a directory that is empty or was this replica's, and that no other process uses", err)
+		return daemon.BadKey("data_dir", "%v; name a directory that is empty or was this replica's, and that no other process uses", err)
 	}
 	defer func() { err = errors.Join(err, a.Close()) }()
 	if damage != nil {
@@ -150,7 +150,7 @@ func run(ctx context.Context, cfg Config, h host, log *slog.Logger) (err error) 
 	}
 	store, err := partstore.Open(h.fs, filepath.Join(cfg.DataDir, "states"), log)
 	if err != nil {
-		return node.BadKey("data_dir", "%v; name a directory that this replica may write to, and run the release that wrote it", err)
+		return daemon.BadKey("data_dir", "%v; name a directory that this replica may write to, and run the release that wrote it", err)
 	}
 	r.states = newKeptStates(r, store)
 	r.states.update() // before a peer can ask
@@ -158,12 +158,12 @@ func run(ctx context.Context, cfg Config, h host, log *slog.Logger) (err error) 
 	// The ports open only now, so that nobody waits on a replica that is still reading.
 	clients, err := h.listen("tcp", cfg.Listen)
 	if err != nil {
-		return node.BadKey("listen", "%v; choose a free address of this machine", err)
+		return daemon.BadKey("listen", "%v; choose a free address of this machine", err)
 	}
 	defer clients.Close()
 	seats, err := h.listen("tcp", cfg.SeatListen)
 	if err != nil {
-		return node.BadKey("seat_listen", "%v; choose a free address of this machine", err)
+		return daemon.BadKey("seat_listen", "%v; choose a free address of this machine", err)
 	}
 	defer seats.Close()
 	if err := r.join(cfg, credentials, h); err != nil {
@@ -193,7 +193,7 @@ func (r *Replica) found(g *genesis.Genesis) (*ledger.Ledger, error) {
 func (r *Replica) join(cfg Config, credentials consensus.Credentials, h host) error {
 	listener, err := h.listen("tcp", cfg.PeerListen)
 	if err != nil {
-		return node.BadKey("peer_listen", "%v; choose a free address of this machine", err)
+		return daemon.BadKey("peer_listen", "%v; choose a free address of this machine", err)
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST "+forwardPath, r.serveForward)
@@ -214,8 +214,8 @@ func (r *Replica) join(cfg Config, credentials consensus.Credentials, h host) er
 
 func (r *Replica) serve(ctx context.Context, clients, seats net.Listener) error {
 	r.metrics.watch(r)
-	mux := node.NewMux(r.metrics.registry, r.ready)
-	mux.Handle(api.NewLedgerHandler(r, node.RPCOptions(maxRequest)))
+	mux := daemon.NewMux(r.metrics.registry, r.ready)
+	mux.Handle(api.NewLedgerHandler(r, daemon.RPCOptions(maxRequest)))
 	mux.Handle(partstore.ReadOnly(r.states.store))
 
 	tasks, ctx := errgroup.WithContext(ctx)

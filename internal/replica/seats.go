@@ -16,13 +16,13 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/consensus"
-	"github.com/kestrel-bridge/kestrel/internal/door"
-	"github.com/kestrel-bridge/kestrel/internal/latest"
-	"github.com/kestrel-bridge/kestrel/internal/ledger"
-	"github.com/kestrel-bridge/kestrel/internal/node"
-	"github.com/kestrel-bridge/kestrel/internal/partstore"
-	"github.com/kestrel-bridge/kestrel/internal/seatport"
+	"github.com/kestrel-bridge/kestrel/internal/access/door"
+	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
+	"github.com/kestrel-bridge/kestrel/internal/replica/seatport"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+	"github.com/kestrel-bridge/kestrel/internal/sys/latest"
 )
 
 const (
@@ -32,7 +32,7 @@ const (
 
 func (r *Replica) newSeatPort(cfg Config, credentials consensus.Credentials) (*seatport.Port, error) {
 	if authority, err := credentials.Authority(); err != nil || authority != r.authority {
-		return nil, node.BadKey("credentials", "are not those that the genesis vouches for, so no seat would accept them; "+
+		return nil, daemon.BadKey("credentials", "are not those that the genesis vouches for, so no seat would accept them; "+
 			"name the directory that kestrel init wrote with this genesis")
 	}
 	identity, err := door.ReplicaTLS(credentials.Cert, credentials.Key)
@@ -89,7 +89,7 @@ func (l lockedLane) Try(e chain.Entry) chain.Reason {
 // needs, in binary. Each holds about a megabyte at most while its caller reads.
 func (r *Replica) seatHandler() http.Handler {
 	mux := http.NewServeMux()
-	_, queries := api.NewLedgerHandler(r, node.RPCOptions(maxSeatRequest))
+	_, queries := api.NewLedgerHandler(r, daemon.RPCOptions(maxSeatRequest))
 	for _, path := range []string{
 		api.LedgerFollowProcedure, api.LedgerStatusProcedure, api.LedgerReplicaProcedure, api.LedgerAccountProcedure,
 		api.LedgerSeatsProcedure, api.LedgerEpochProcedure, api.LedgerInboxProcedure,

@@ -6,8 +6,8 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
-	"github.com/kestrel-bridge/kestrel/internal/overlay"
-	"github.com/kestrel-bridge/kestrel/internal/seat"
+	"github.com/kestrel-bridge/kestrel/internal/access/seat"
+	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 )
 
 func (c *cluster) doors() (addrs []string) {

@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/archive"
-	"github.com/kestrel-bridge/kestrel/internal/consensus"
-	"github.com/kestrel-bridge/kestrel/internal/latest"
-	"github.com/kestrel-bridge/kestrel/internal/ledger"
-	"github.com/kestrel-bridge/kestrel/internal/pause"
+	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
+	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/sys/latest"
+	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
 )
 
 // A snapshot is taken once replaying the blocks since the last would cost more

@@ -11,11 +11,11 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/client"
-	"github.com/kestrel-bridge/kestrel/internal/consensus"
-	"github.com/kestrel-bridge/kestrel/internal/partclient"
-	"github.com/kestrel-bridge/kestrel/internal/parts"
-	"github.com/kestrel-bridge/kestrel/internal/partstore"
-	"github.com/kestrel-bridge/kestrel/internal/pause"
+	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
+	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
+	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
 const (

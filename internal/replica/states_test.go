@@ -13,13 +13,13 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
-	"github.com/kestrel-bridge/kestrel/internal/machine"
-	"github.com/kestrel-bridge/kestrel/internal/overlay"
-	"github.com/kestrel-bridge/kestrel/internal/partclient"
-	"github.com/kestrel-bridge/kestrel/internal/parts"
-	"github.com/kestrel-bridge/kestrel/internal/partstore/partstoretest"
-	"github.com/kestrel-bridge/kestrel/internal/pause"
-	"github.com/kestrel-bridge/kestrel/internal/seat"
+	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
+	"github.com/kestrel-bridge/kestrel/internal/access/seat"
+	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
+	"github.com/kestrel-bridge/kestrel/internal/replica/partstore/partstoretest"
+	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
 // refuseParts fails the writing of parts, and of nothing else, while it is set.

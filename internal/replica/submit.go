@@ -7,9 +7,9 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/archive"
-	"github.com/kestrel-bridge/kestrel/internal/node"
-	"github.com/kestrel-bridge/kestrel/internal/pool"
+	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
+	"github.com/kestrel-bridge/kestrel/internal/replica/pool"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
 
 // verdict answers each move of an envelope. It is true as of a committed block.
@@ -49,7 +49,7 @@ func (r *Replica) Submit(ctx context.Context, request *api.SubmitRequest) (*api.
 	var s submission
 	var reason chain.Reason
 	var first screening
-	err := node.Work(ctx, func() {
+	err := daemon.Work(ctx, func() {
 		if s, reason = r.open(request.Envelope); reason == chain.OK {
 			first = r.screen(s)
 		}
@@ -61,7 +61,7 @@ func (r *Replica) Submit(ctx context.Context, request *api.SubmitRequest) (*api.
 		r.metrics.refused(reason)
 		return &api.SubmitResponse{Refusal: reason.String()}, nil
 	}
-	if err := node.Hold(ctx, bytesPerItem*len(s.entries)); err != nil {
+	if err := daemon.Hold(ctx, bytesPerItem*len(s.entries)); err != nil {
 		return nil, err
 	}
 	v, err := r.decide(ctx, s, first)
@@ -103,13 +103,13 @@ func (r *Replica) decide(ctx context.Context, s submission, seen screening) (ver
 		if err := r.barrier(ctx); err != nil {
 			return verdict{}, err
 		}
-		if err := node.Work(ctx, func() { seen = r.screen(s) }); err != nil {
+		if err := daemon.Work(ctx, func() { seen = r.screen(s) }); err != nil {
 			return verdict{}, err
 		}
 	}
 	v, err := seen.verdict, error(nil)
 	if !seen.refused {
-		if err := node.Pay(ctx, s.relayPrice()); err != nil {
+		if err := daemon.Pay(ctx, s.relayPrice()); err != nil {
 			return verdict{}, err
 		}
 		v, err = r.relay(ctx, s, seen.height)

@@ -8,7 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/kestrel-bridge/kestrel/internal/latest"
+	"github.com/kestrel-bridge/kestrel/internal/sys/latest"
 )
 
 // A replica that is cut off looks, from inside, just like a ledger on which

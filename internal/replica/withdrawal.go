@@ -12,10 +12,10 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/archive"
-	"github.com/kestrel-bridge/kestrel/internal/ledger"
-	"github.com/kestrel-bridge/kestrel/internal/node"
-	"github.com/kestrel-bridge/kestrel/internal/phrase"
+	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
 
 const (
@@ -66,7 +66,7 @@ func (r *Replica) Withdrawals(ctx context.Context, request *api.WithdrawalsReque
 		return nil, err
 	}
 	limit := int(min(cmp.Or(request.Limit, usualListed), maxListed))
-	if err := node.Pay(ctx, time.Duration(limit)*listingPrice); err != nil {
+	if err := daemon.Pay(ctx, time.Duration(limit)*listingPrice); err != nil {
 		return nil, err
 	}
 	list, err := r.state.archive.Withdrawals(account.Index, before, limit+1)

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kestrel-bridge/kestrel/internal/needs"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/validator"
 )
 

@@ -6,10 +6,10 @@ import (
 	"strings"
 
 	"github.com/kestrel-bridge/kestrel/client"
-	"github.com/kestrel-bridge/kestrel/internal/node"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
 
-// Config is a validator's settings; see package node.
+// Config is a validator's settings; see package daemon.
 type Config struct {
 	Genesis string `toml:"genesis" type:"path" placeholder:"DIR" help:"The chain's genesis."`
 	Key     string `toml:"key,omitempty" type:"path" placeholder:"FILE" help:"The key of its seat. Without one it is a watcher, and makes no moves."`
@@ -24,26 +24,26 @@ type Config struct {
 	Cores     int `toml:"cores,omitempty" help:"How many cores to use; 0 means all."`
 	MemoryMiB int `toml:"memory_mib,omitempty" name:"memory-mib" default:"1900" help:"The memory within which it tries to stay."`
 
-	node.Public
-	node.Logging
+	daemon.Public
+	daemon.Logging
 }
 
 func (c Config) validate() error {
 	switch {
 	case c.Genesis == "":
-		return node.BadKey("genesis", "is not set; name the genesis directory that kestrel init wrote")
+		return daemon.BadKey("genesis", "is not set; name the genesis directory that kestrel init wrote")
 	case c.DataDir == "":
-		return node.BadKey("data_dir", "is not set; name a directory of this validator's own, with 2 GiB free")
+		return daemon.BadKey("data_dir", "is not set; name a directory of this validator's own, with 2 GiB free")
 	case len(c.Replicas) == 0:
-		return node.BadKey("replicas", "is empty; list the API address of every replica, the nearest first")
+		return daemon.BadKey("replicas", "is empty; list the API address of every replica, the nearest first")
 	case c.Cores < 0:
-		return node.BadKey("cores", "is negative; give a number of cores, or 0 for all")
+		return daemon.BadKey("cores", "is negative; give a number of cores, or 0 for all")
 	case c.MemoryMiB < 0:
-		return node.BadKey("memory_mib", "is negative; give a number of MiB, or 0 for no limit")
+		return daemon.BadKey("memory_mib", "is negative; give a number of MiB, or 0 for no limit")
 	}
 	for _, addr := range c.Doors {
 		if _, _, err := net.SplitHostPort(addr); err != nil || strings.Contains(addr, "/") {
-			return node.BadKey("doors", "%q is not an address; write each as host:port", addr)
+			return daemon.BadKey("doors", "%q is not an address; write each as host:port", addr)
 		}
 	}
 	return validateAddrs("replicas", c.Replicas)
@@ -53,7 +53,7 @@ func (c Config) validate() error {
 func validateAddrs(key string, addrs []string) error {
 	for _, addr := range addrs {
 		if u, err := url.Parse(client.URL(addr)); err != nil || u.Host == "" || u.Port() == "" && u.Host == addr {
-			return node.BadKey(key, "%q is not an address; write each as host:port, or as a URL", addr)
+			return daemon.BadKey(key, "%q is not an address; write each as host:port, or as a URL", addr)
 		}
 	}
 	return nil

@@ -9,9 +9,9 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/ledger"
-	"github.com/kestrel-bridge/kestrel/internal/strategy"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/validator"
+	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
 )
 
 func answered(b *chain.Block, n chain.Node) bool {

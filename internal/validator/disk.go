@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/machine"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
 // disk is a validator's data directory. It holds a file state-N for the state

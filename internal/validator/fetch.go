@@ -8,9 +8,9 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/machine"
-	"github.com/kestrel-bridge/kestrel/internal/partclient"
-	"github.com/kestrel-bridge/kestrel/internal/parts"
+	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
 // An older state is tried too, soon after a majority of the replicas has said that it

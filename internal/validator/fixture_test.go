@@ -13,14 +13,14 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/guest"
-	"github.com/kestrel-bridge/kestrel/internal/genesis"
-	"github.com/kestrel-bridge/kestrel/internal/history"
-	"github.com/kestrel-bridge/kestrel/internal/ledger"
-	"github.com/kestrel-bridge/kestrel/internal/machine"
-	"github.com/kestrel-bridge/kestrel/internal/node"
-	"github.com/kestrel-bridge/kestrel/internal/sparring"
-	"github.com/kestrel-bridge/kestrel/internal/strategy"
+	"github.com/kestrel-bridge/kestrel/internal/lab/sparring"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 	"github.com/kestrel-bridge/kestrel/internal/validator"
+	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
+	"github.com/kestrel-bridge/kestrel/internal/vm/history"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
 // Accounts 0 and 1 are honest validators, the next four lie, and the rest are users.
@@ -115,7 +115,7 @@ func (w *world) watcher(l validator.Ledger) (*sparring.Player, *client.Watcher) 
 func (w *world) serve(handler http.Handler) *client.Watcher {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	w.must(err)
-	go func() { _ = node.Serve(w.ctx, listener, handler, slog.New(slog.DiscardHandler)) }() // ends with the test
+	go func() { _ = daemon.Serve(w.ctx, listener, handler, slog.New(slog.DiscardHandler)) }() // ends with the test
 	watcher := client.DialWatcher(listener.Addr().String())
 	w.Cleanup(watcher.Close)
 	return watcher

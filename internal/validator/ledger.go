@@ -13,9 +13,9 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
-	"github.com/kestrel-bridge/kestrel/internal/door"
-	"github.com/kestrel-bridge/kestrel/internal/game"
-	"github.com/kestrel-bridge/kestrel/internal/seat"
+	"github.com/kestrel-bridge/kestrel/internal/access/door"
+	"github.com/kestrel-bridge/kestrel/internal/access/seat"
+	"github.com/kestrel-bridge/kestrel/internal/rules/game"
 )
 
 // Ledger is the ledger as a validator needs it: its replicas over the network,

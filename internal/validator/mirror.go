@@ -7,7 +7,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
-	"github.com/kestrel-bridge/kestrel/internal/game"
+	"github.com/kestrel-bridge/kestrel/internal/rules/game"
 )
 
 // mirror is what a validator knows of the ledger after some block. It is pure.

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
-	"github.com/kestrel-bridge/kestrel/internal/latest"
-	"github.com/kestrel-bridge/kestrel/internal/machine"
+	"github.com/kestrel-bridge/kestrel/internal/sys/latest"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
 // newestState lends preview's machine to those who read balances, whenever it

@@ -3,9 +3,9 @@ package validator
 import (
 	"context"
 
-	"github.com/kestrel-bridge/kestrel/internal/batchhash"
-	"github.com/kestrel-bridge/kestrel/internal/machine"
-	"github.com/kestrel-bridge/kestrel/internal/trace"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/vm/batchhash"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
 // previewSlice is the steps that are executed for users before the defence is

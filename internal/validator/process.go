@@ -11,10 +11,10 @@ import (
 	"runtime/debug"
 
 	"github.com/kestrel-bridge/kestrel/client"
-	"github.com/kestrel-bridge/kestrel/internal/explorer"
-	"github.com/kestrel-bridge/kestrel/internal/genesis/genesisdir"
-	"github.com/kestrel-bridge/kestrel/internal/node"
-	"github.com/kestrel-bridge/kestrel/internal/seat"
+	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
+	"github.com/kestrel-bridge/kestrel/internal/access/seat"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+	"github.com/kestrel-bridge/kestrel/internal/ui/explorer"
 )
 
 // Open returns the validator that the settings describe.
@@ -28,23 +28,23 @@ func Open(c Config, log *slog.Logger) (*Validator, error) {
 	}
 	var err error
 	if o.Genesis, err = genesisdir.ReadManifest(c.Genesis); err != nil {
-		return nil, node.BadKey("genesis", "%v; name the genesis directory that kestrel init wrote", err)
+		return nil, daemon.BadKey("genesis", "%v; name the genesis directory that kestrel init wrote", err)
 	}
 	if c.Key != "" {
 		if o.Secret, err = client.ReadKey(c.Key); err != nil {
-			return nil, node.BadKey("key", "%v; name the file, of mode 600, that holds its seat's key, or leave it out for a watcher", err)
+			return nil, daemon.BadKey("key", "%v; name the file, of mode 600, that holds its seat's key, or leave it out for a watcher", err)
 		}
 	}
-	if o.Port, err = node.NewPort(c.Public, log); err != nil {
+	if o.Port, err = daemon.NewPort(c.Public, log); err != nil {
 		return nil, err
 	}
 	trust, err := client.WithCAFile(c.CA)
 	if err != nil {
-		return nil, node.BadKey("ca", "%v; name a file of certificates in PEM, or leave it out", err)
+		return nil, daemon.BadKey("ca", "%v; name a file of certificates in PEM, or leave it out", err)
 	}
 	ledger, err := client.Dial(c.Replicas, trust)
 	if err != nil {
-		return nil, node.BadKey("replicas", "%v; write each as host:port", err)
+		return nil, daemon.BadKey("replicas", "%v; write each as host:port", err)
 	}
 	o.Ledger = replicas{ledger}
 	o.Onlooker, _ = client.Dial(c.Replicas, trust) // they were good a moment ago
@@ -52,7 +52,7 @@ func Open(c Config, log *slog.Logger) (*Validator, error) {
 	o.States = transfers.States()
 	if o.Secret != nil {
 		if err := o.dialDoors(c); err != nil {
-			return nil, node.BadKey("doors", "%v; list the address of every replica's seats' port", err)
+			return nil, daemon.BadKey("doors", "%v; list the address of every replica's seats' port", err)
 		}
 	}
 	return New(o), nil
@@ -111,7 +111,7 @@ func (v *Validator) Serve(ctx context.Context, addr string) error {
 	}
 	listener, err := net.Listen("tcp", addr)
 	if err != nil {
-		return node.BadKey("listen", "%v; choose a free address of this machine", err)
+		return daemon.BadKey("listen", "%v; choose a free address of this machine", err)
 	}
 	v.Log.Info("serving", "listen", listener.Addr().String(), "chain", v.chain, "watcher", v.Secret == nil)
 
@@ -133,7 +133,7 @@ func (v *Validator) Serve(ctx context.Context, addr string) error {
 
 // mountExplorer serves the explorer, as one more client of the public APIs.
 func (v *Validator) mountExplorer(ctx context.Context, mux *http.ServeMux) {
-	o := explorer.Options{Ledger: v.Onlooker, Watcher: client.DialWatcher(node.SelfAddr, client.WithHTTPClient(v.Port.Self()))}
+	o := explorer.Options{Ledger: v.Onlooker, Watcher: client.DialWatcher(daemon.SelfAddr, client.WithHTTPClient(v.Port.Self()))}
 	for i := range v.Onlooker.Len() {
 		o.Replicas = append(o.Replicas, v.Onlooker.Pin(i))
 	}

@@ -7,9 +7,9 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
-	"github.com/kestrel-bridge/kestrel/internal/history"
-	"github.com/kestrel-bridge/kestrel/internal/machine"
-	"github.com/kestrel-bridge/kestrel/internal/strategy"
+	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
+	"github.com/kestrel-bridge/kestrel/internal/vm/history"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
 func TestObsoleteStates(t *testing.T) {

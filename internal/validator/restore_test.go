@@ -7,12 +7,12 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/api"
-	"github.com/kestrel-bridge/kestrel/internal/machine"
-	"github.com/kestrel-bridge/kestrel/internal/partclient"
-	"github.com/kestrel-bridge/kestrel/internal/parts"
-	"github.com/kestrel-bridge/kestrel/internal/partstore"
-	"github.com/kestrel-bridge/kestrel/internal/partstore/partstoretest"
+	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
+	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
+	"github.com/kestrel-bridge/kestrel/internal/replica/partstore/partstoretest"
 	"github.com/kestrel-bridge/kestrel/internal/validator"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
 // age confirms and pays some epochs. It returns the states from the genesis on,

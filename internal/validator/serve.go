@@ -12,22 +12,22 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
-	"github.com/kestrel-bridge/kestrel/internal/machine"
-	"github.com/kestrel-bridge/kestrel/internal/node"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
 const maxRequest = 1 << 10
 
 // Handler serves the watcher's API, the metrics, and health and readiness.
 func (v *Validator) Handler() *http.ServeMux {
-	registry := node.NewRegistry()
+	registry := daemon.NewRegistry()
 	registry.MustRegister(metrics{v})
 	if v.Port != nil {
 		v.Port.Register(registry)
 	}
-	mux := node.NewMux(registry, v.Ready)
+	mux := daemon.NewMux(registry, v.Ready)
 	s := &service{v: v, queries: make(chan struct{}, 1)}
-	mux.Handle(api.NewWatcherHandler(s, node.RPCOptions(maxRequest)))
+	mux.Handle(api.NewWatcherHandler(s, daemon.RPCOptions(maxRequest)))
 	return mux
 }
 

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-bridge/kestrel/internal/machine"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
 const stopPatience = 2 * time.Second

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
-	"github.com/kestrel-bridge/kestrel/internal/partclient"
-	"github.com/kestrel-bridge/kestrel/internal/parts"
-	"github.com/kestrel-bridge/kestrel/internal/pause"
+	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
+	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
 // leastSupplyPause spares the replicas when blocks are quick and validators many.

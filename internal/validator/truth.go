@@ -8,10 +8,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/judge"
-	"github.com/kestrel-bridge/kestrel/internal/machine"
-	"github.com/kestrel-bridge/kestrel/internal/strategy"
-	"github.com/kestrel-bridge/kestrel/internal/trace"
+	"github.com/kestrel-bridge/kestrel/internal/rules/judge"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
 // sampleSize is how many leaves are proved before a history is claimed.

@@ -28,9 +28,9 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
-	"github.com/kestrel-bridge/kestrel/internal/genesis"
-	"github.com/kestrel-bridge/kestrel/internal/latest"
-	"github.com/kestrel-bridge/kestrel/internal/node"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+	"github.com/kestrel-bridge/kestrel/internal/sys/latest"
 )
 
 // Options are all that a Validator is given.
@@ -49,7 +49,7 @@ type Options struct {
 	// Onlooker, if set, is the explorer's way to the ledger, by its public port.
 	Onlooker *client.Client
 	// Port is where Serve serves the API.
-	Port *node.Port
+	Port *daemon.Port
 
 	hangUp func() // closes the Seat, if Open dialled it
 }

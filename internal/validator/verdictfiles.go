@@ -10,7 +10,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/wire"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
 // verdictFiles is a directory with a file for each confirmed epoch, which holds

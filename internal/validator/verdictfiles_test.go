@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/machine"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
 func FuzzADamagedFileGivesNoWrongVerdict(f *testing.F) {

@@ -11,9 +11,9 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/kestrel-bridge/kestrel/api"
-	"github.com/kestrel-bridge/kestrel/internal/latest"
-	"github.com/kestrel-bridge/kestrel/internal/machine"
-	"github.com/kestrel-bridge/kestrel/internal/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/latest"
+	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
 // verdicts tells users what Kestrel made of their messages. It reads the loop's

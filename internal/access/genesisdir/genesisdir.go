@@ -1,0 +1,175 @@
+// Package genesisdir keeps a genesis on disk, as a directory of three files:
+// genesis.json, which pins the other two by their digests; guest.elf; and
+// accounts.bin, with 48 bytes for each account.
+package genesisdir
+
+import (
+	"archive/zip"
+	"bufio"
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+)
+
+const (
+	manifestFile = "genesis.json"
+	guestFile    = "guest.elf"
+	accountsFile = "accounts.bin"
+)
+
+var files = []string{manifestFile, guestFile, accountsFile}
+
+// manifest names the chain that the genesis founds. Otherwise a flipped bit
+// could make it the genesis of another chain, and no less valid.
+type manifest struct {
+	Chain *chain.Hash `json:"chain"`
+	*genesis.Genesis
+}
+
+// Write stores a sealed genesis in dir.
+func Write(dir string, g *genesis.Genesis) error {
+	text, err := json.MarshalIndent(manifest{new(chain.Hash(g.ID())), g}, "", "  ")
+	if err != nil {
+		return err
+	}
+	return errors.Join(
+		os.MkdirAll(dir, 0o755),
+		writeSynced(filepath.Join(dir, guestFile), g.Guest),
+		writeSynced(filepath.Join(dir, accountsFile), g.EncodeAccounts()),
+		writeSynced(filepath.Join(dir, manifestFile), append(text, '\n')),
+	)
+}
+
+func writeSynced(path string, data []byte) error {
+	f, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(data)
+	return errors.Join(err, f.Sync(), f.Close())
+}
+
+// Exists reports whether dir holds any file of a genesis, damaged or not.
+func Exists(dir string) bool {
+	return slices.ContainsFunc(files, func(name string) bool {
+		_, err := os.Stat(filepath.Join(dir, name))
+		return err == nil
+	})
+}
+
+// Zip writes the files of the genesis in dir as a zip file, without checking them.
+func Zip(to io.Writer, dir string) error {
+	z := zip.NewWriter(to)
+	for _, name := range files {
+		w, err := z.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Store})
+		if err != nil {
+			return err
+		}
+		f, err := os.Open(filepath.Join(dir, name))
+		if err != nil {
+			return err
+		}
+		_, err = io.Copy(w, f)
+		if err := errors.Join(err, f.Close()); err != nil {
+			return err
+		}
+	}
+	return z.Close()
+}
+
+// ReadManifest reads everything but the accounts, which can be large.
+func ReadManifest(dir string) (*genesis.Genesis, error) { return inDir(dir, readManifest) }
+
+// Read reads and checks the genesis in dir.
+func Read(dir string) (*genesis.Genesis, error) { return inDir(dir, ReadFS) }
+
+func inDir(dir string, read func(fs.FS) (*genesis.Genesis, error)) (*genesis.Genesis, error) {
+	g, err := read(os.DirFS(filepath.Clean(dir)))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", dir, err)
+	}
+	return g, nil
+}
+
+func readManifest(dir fs.FS) (*genesis.Genesis, error) {
+	text, err := fs.ReadFile(dir, manifestFile)
+	if err != nil {
+		return nil, err
+	}
+	g := new(genesis.Genesis)
+	m := manifest{Genesis: g}
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&m); err != nil {
+		return nil, fmt.Errorf("%s: %w", manifestFile, err)
+	}
+	if g.Guest, err = fs.ReadFile(dir, guestFile); err != nil {
+		return nil, err
+	}
+	if sha256.Sum256(g.Guest) != g.GuestDigest {
+		return nil, mismatch(guestFile)
+	}
+	if err := g.Constants.Validate(); err != nil {
+		return nil, err
+	}
+	if m.Chain != nil && *m.Chain != chain.Hash(g.ID()) {
+		return nil, fmt.Errorf(`%s has changed since it was written; copy the genesis again, or delete its "chain" to found another chain`, manifestFile)
+	}
+	return g, nil
+}
+
+// ReadFS is Read for files that are not in a directory.
+func ReadFS(dir fs.FS) (*genesis.Genesis, error) {
+	g, err := readManifest(dir)
+	if err != nil {
+		return nil, err
+	}
+	accounts, digest, err := readAccounts(dir)
+	if err != nil {
+		return nil, err
+	}
+	if digest != g.AccountsDigest {
+		return nil, mismatch(accountsFile)
+	}
+	g.Accounts = accounts
+	return g, g.Validate()
+}
+
+func readAccounts(dir fs.FS) ([]genesis.Account, chain.Hash, error) {
+	f, err := dir.Open(accountsFile)
+	if err != nil {
+		return nil, chain.Hash{}, err
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil {
+		return nil, chain.Hash{}, err
+	}
+	digest := sha256.New()
+	r := bufio.NewReaderSize(io.TeeReader(f, digest), 1<<20)
+	accounts := make([]genesis.Account, min(info.Size()/genesis.AccountSize, abi.MaxAccounts))
+	var b [genesis.AccountSize]byte
+	for i := range accounts {
+		if _, err := io.ReadFull(r, b[:]); err != nil {
+			return nil, chain.Hash{}, err
+		}
+		accounts[i] = genesis.Account{Key: chain.Key(b[:]), Ledger: binary.LittleEndian.Uint64(b[32:]), Kestrel: binary.LittleEndian.Uint64(b[40:])}
+	}
+	return accounts, chain.Hash(digest.Sum(nil)), nil
+}
+
+func mismatch(file string) error {
+	return fmt.Errorf("%s is not the file that %s names; copy the genesis again", file, manifestFile)
+}

@@ -1,0 +1,139 @@
+package attack
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/vm/history"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
+)
+
+// executor follows the inbox, as a validator does. It hashes only the epochs
+// that are attacked.
+type executor struct {
+	program trace.Program
+	options history.Options
+	thief   chain.Account
+
+	state   *machine.State // before the open epoch
+	held    uint64         // the money in that state
+	inbox   []chain.Message
+	chunks  []chain.Hash
+	history *history.History // of the open epoch, if it is attacked
+}
+
+func newExecutor(g *genesis.Genesis, thief chain.Key, cores int) (executor, error) {
+	index := slices.IndexFunc(g.Accounts, func(a genesis.Account) bool { return a.Key == thief })
+	if index < 0 {
+		return executor{}, errors.New("the genesis holds no attackers with this seed; use the seed that it was made with")
+	}
+	x := executor{thief: chain.Account(index), options: history.Options{Bits: g.Constants.TraceBits, Cores: cores}}
+	for _, a := range g.Accounts {
+		x.held += a.Kestrel
+	}
+	var err error
+	x.state, x.program, err = machine.Genesis(g.Guest, g.Balances())
+	return x, err
+}
+
+// take handles a block. It returns the truth of an attacked epoch that the block
+// closes, once that is computed.
+func (x *executor) take(ctx context.Context, o *chain.Outcome, attacked bool) (t *truth, ok bool, err error) {
+	if attacked && x.history == nil {
+		if x.history, err = history.New(x.state, x.program, x.options); err != nil {
+			return nil, false, err
+		}
+	}
+	old := len(x.chunks)
+	for _, m := range o.Messages {
+		x.inbox, x.chunks = append(x.inbox, m), append(x.chunks, m.Chunk())
+	}
+	if attacked {
+		x.history.Append(x.chunks[old:])
+	}
+	if o.Closed == nil {
+		return nil, false, nil
+	}
+	end, err := x.finish(ctx)
+	if err != nil {
+		return nil, false, fmt.Errorf("executing epoch %d: %w", o.Epoch, err)
+	}
+	box, in, out := readOutbox(end, x.inbox)
+	t = &truth{History: x.history, outbox: box, epoch: o.Epoch, bits: x.options.Bits, thief: x.thief, held: x.held + in - out}
+	x.state, x.held, x.inbox, x.chunks, x.history = end, t.held, nil, nil, nil
+	if attacked {
+		t.span = t.Span(0, t.bits)
+	}
+	return t, attacked, nil
+}
+
+func (x *executor) finish(ctx context.Context) (*machine.State, error) {
+	if x.history == nil {
+		end, _, err := machine.Epoch{Start: x.state, Program: x.program, Inbox: x.chunks, Bits: x.options.Bits}.Execute(ctx)
+		return end, err
+	}
+	defer x.history.Close()
+	x.history.CloseInbox()
+	if err := x.history.Wait(ctx); err != nil {
+		return nil, err
+	}
+	return x.history.End(), nil
+}
+
+func (x *executor) close() {
+	if x.history != nil {
+		x.history.Close()
+	}
+}
+
+// execute computes the truth of each attacked epoch and forges its lies, and
+// hands each to the campaign as soon as it exists.
+func (a *Attacker) execute(ctx context.Context, c *client.Client) error {
+	defer a.executor.close()
+	for b, err := range c.Follow(ctx, 1, client.GameOnly()) {
+		if err != nil {
+			return err
+		}
+		if err := a.executeBlock(ctx, b); err != nil {
+			return err
+		}
+		if b.Outcome.Closed != nil && b.Outcome.Epoch == a.lastEpoch {
+			break
+		}
+	}
+	return nil
+}
+
+func (a *Attacker) executeBlock(ctx context.Context, b *chain.Block) error {
+	squads := a.squadsOf(b.Outcome.Epoch)
+	t, ok, err := a.executor.take(ctx, &b.Outcome, len(squads) > 0)
+	if !ok {
+		return err
+	}
+	var c *campaign
+	a.update(func() {
+		c = a.campaignOf(b)
+		c.truth, a.spans[t.epoch] = t, t.span
+	})
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	cores := make(chan struct{}, a.executor.options.Cores)
+	for l, s := range sketches(a.plan.Seed, t, squads) {
+		if cores <- struct{}{}; ctx.Err() != nil {
+			break
+		}
+		wg.Go(func() {
+			l.forgery = forge(t, s)
+			a.update(func() { c.add(l) })
+			<-cores
+		})
+	}
+	return ctx.Err()
+}

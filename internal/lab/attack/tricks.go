@@ -1,0 +1,219 @@
+package attack
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
+)
+
+// This file holds the moves that a correct ledger refuses.
+
+// tricks are the illegal orders that go along with some legal ones.
+func (c *campaign) tricks(legal []order) []order {
+	var orders []order
+	for _, s := range c.squads {
+		if s.uses(Illegal) {
+			orders = append(orders, c.shadow(s, legal)...)
+		}
+		if !s.probed && c.game.Len() > 0 {
+			s.probed, orders = true, append(orders, c.jumpTheGun(s)...)
+		}
+		if s.uses(Illegal) && !s.sentLate && !c.game.EntryOpen() {
+			s.sentLate, orders = true, append(orders, s.trick(c.decoyClaim(s, 0, c.truth.epoch)))
+		}
+	}
+	return append(append(orders, c.falseProofs()...), c.stretchBonds()...)
+}
+
+func (s *squad) trick(moves ...chain.Move) order {
+	return order{squad: s, signer: s.members[0], tasks: ready(moves...), illegal: true}
+}
+
+// shadow gives each of a squad's legal moves an illegal twin: unbonded, late,
+// malformed and replayed, in turn. They share three orders, since three for each
+// member would cost the attack more time than its own moves do.
+func (c *campaign) shadow(s *squad, legal []order) []order {
+	var tasks []task
+	seated := order{squad: s, illegal: true}
+	for _, o := range legal {
+		if o.squad == s {
+			tasks, seated.signer = append(tasks, o.tasks...), o.signer
+		}
+	}
+	unbonded, expired := seated, seated
+	unbonded.signer, expired.expiry = thief, c.height
+	for _, t := range tasks {
+		switch s.illegal++; {
+		case s.illegal%4 == 1:
+			unbonded.tasks = append(unbonded.tasks, task{move: t.move})
+		case s.illegal%4 == 2 && (t.key.node.Epoch == 1 || s.illegal%8 == 2):
+			expired.tasks = append(expired.tasks, task{move: t.move})
+		case s.illegal%4 == 2:
+			seated.tasks = append(seated.tasks, task{move: func() chain.Move { return inEpoch(t.move(), t.key.node.Epoch-1) }})
+		case s.illegal%4 == 0 && c.lastMove != nil:
+			seated.tasks = append(seated.tasks, ready(c.lastMove)...)
+		default:
+			seated.tasks = append(seated.tasks, task{move: func() chain.Move { return mangled(t.move()) }})
+		}
+	}
+	return []order{seated, unbonded, expired}
+}
+
+func inEpoch(move chain.Move, epoch uint64) chain.Move {
+	switch m := move.(type) {
+	case chain.Claim:
+		m.Epoch = epoch
+		return m
+	case chain.Split:
+		m.Node.Epoch = epoch
+		return m
+	case chain.Prove:
+		m.Node.Epoch = epoch
+		return m
+	}
+	return move
+}
+
+func mangled(move chain.Move) chain.Move {
+	switch m := move.(type) {
+	case chain.Claim:
+		m.Path = m.Path[1:]
+		return m
+	case chain.Split:
+		return narrowed(m)
+	case chain.Prove:
+		m.Node.Height = 1
+		return m
+	}
+	return move
+}
+
+// narrowed publishes one level less than a split must. Its spans are right, and if
+// the ledger took such splits, the liars could fill more blocks than the bound allows.
+func narrowed(m chain.Split) chain.Split {
+	spans := make([]chain.Hash, len(m.Spans)/2)
+	height := m.Node.Height - bits.TrailingZeros(uint(len(spans)))
+	for i := range spans {
+		spans[i], _ = trace.Join(m.Node.Start+uint64(i)<<height, height, m.Spans[2*i], m.Spans[2*i+1])
+	}
+	return chain.Split{Node: m.Node, Spans: spans}
+}
+
+// falseProofs shows the judge each first false leaf that has been reached, with
+// the witness of the true one.
+func (c *campaign) falseProofs() []order {
+	var b batch
+	for _, n := range c.falseLeaves {
+		l := c.owners[n]
+		c.enqueue(&b, l.signer(), taskKey{node: n}, l)
+	}
+	c.falseLeaves = nil
+	for i := range b.orders {
+		b.orders[i].illegal = true
+	}
+	return b.orders
+}
+
+// decoy is a false history that is never meant to be taken.
+func (c *campaign) decoy(s *squad, kind Kind, number int) *forgery {
+	salt := 1<<63 | uint64(s.index)<<32 | uint64(number)
+	return forge(c.truth, sketch{kind: kind, leafSalt: salt, salt: salt, draw: uint64(max(len(c.truth.accepted), 1) - 1)})
+}
+
+func (c *campaign) decoyClaim(s *squad, number int, epoch uint64) chain.Claim {
+	return strategy.Claim(c.constants, epoch, c.decoy(s, Garbage, number))
+}
+
+// onFalseState is a move of the next epoch's game, as if a theft had been confirmed.
+func (c *campaign) onFalseState(s *squad) chain.Move {
+	t, next := c.truth, c.decoy(s, Garbage, 0)
+	root := chain.Node{Epoch: t.epoch + 1, Height: t.bits, Base: c.decoy(s, Steal, 0).ending.seal(), Span: next.span}
+	return strategy.Answer(c.constants, root, next)
+}
+
+// jumpTheGun acts as if a theft had been confirmed, when the game has only begun.
+func (c *campaign) jumpTheGun(s *squad) []order {
+	var orders []order
+	if s.uses(BuildOnFalse) && !c.lastCall(c.game.Ticks()) {
+		o := s.trick(c.decoyClaim(s, 0, c.truth.epoch+1), c.onFalseState(s))
+		o.expiry = min(c.height+c.constants.Window-c.game.Ticks(), expiry(c.constants, c.height)) // any later, and the claim might be legal
+		orders = append(orders, o)
+	}
+	if s.uses(ForgedPayout) {
+		orders = append(orders, s.trick(chain.PayPage(*c.decoy(s, Steal, 0).ending)))
+	}
+	return orders
+}
+
+// stretchBonds has a member whose bond is locked try to take it back and, under
+// DoubleBond, to claim on it twice more. Each tries once, when it has no more
+// claims to post.
+func (c *campaign) stretchBonds() []order {
+	var orders []order
+	for _, s := range c.squads {
+		for _, member := range s.members {
+			abandons := s.uses(ClaimAbandon) && slices.Contains(s.truthTeller, member)
+			if s.doubled[member] || !abandons && !s.uses(DoubleBond) || !c.hasPosted(member) {
+				continue
+			}
+			o := s.trick(chain.Unstake{Amount: c.constants.Bond})
+			o.signer, o.bare, s.doubled[member] = member, true, true
+			if slices.Contains(s.truthTeller, member) && c.lastCall(c.game.Ticks()) {
+				o.illegal = false // its claim may have won by then, which frees the bond
+			}
+			if s.uses(DoubleBond) {
+				epoch := c.truth.epoch
+				o.tasks = append(o.tasks, ready(c.decoyClaim(s, 2*member+1, epoch), c.decoyClaim(s, 2*member+2, epoch))...)
+			}
+			orders = append(orders, o)
+		}
+	}
+	return orders
+}
+
+// hasPosted reports whether a validator has a bond locked, and needs no more.
+func (c *campaign) hasPosted(member int) bool {
+	needed := 0
+	for _, s := range c.squads {
+		needed += s.unposted[member]
+		if slices.Contains(s.truthTeller, member) && !c.trulyClaimed() {
+			return false
+		}
+	}
+	return needed == 0 && c.bonded[member]
+}
+
+// lastTricks are tried once the truth has been confirmed.
+func (c *campaign) lastTricks() []order {
+	t := c.truth
+	var orders []order
+	for _, s := range c.squads {
+		if s.uses(Illegal) {
+			root := c.game.Root(t.span)
+			orders = append(orders, s.trick(c.decoyClaim(s, 0, t.epoch), strategy.Answer(c.constants, root, t)))
+		}
+		if s.uses(BuildOnFalse) {
+			orders = append(orders, s.trick(c.onFalseState(s)))
+		}
+		if s.uses(ForgedPayout) {
+			orders = append(orders, c.forgePayouts(s)...)
+		}
+	}
+	return orders
+}
+
+// forgePayouts offers a thief's page on the true path and on its own, a true page
+// that lies past the epoch's withdrawals, and then a real one twice.
+func (c *campaign) forgePayouts(s *squad) []order {
+	t := c.truth
+	forged := chain.PayPage(*c.decoy(s, Steal, 0).ending)
+	genuine := t.payPage(forged.Number)
+	grafted := genuine
+	grafted.Page = forged.Page
+	twice := s.trick(genuine, genuine)
+	twice.illegal = false // the first may well be the one that pays
+	return []order{s.trick(grafted, forged, t.payPage(t.pages())), twice}
+}

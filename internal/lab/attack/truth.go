@@ -1,0 +1,136 @@
+package attack
+
+import (
+	"math/bits"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/vm/history"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
+)
+
+// truth is a finished epoch, with all that a forger needs to know of it.
+type truth struct {
+	*history.History
+	outbox
+	epoch uint64
+	bits  int
+	span  chain.Hash
+	thief chain.Account
+	held  uint64 // the money in Kestrel afterwards: escrow that no payout will ask for
+}
+
+// outbox is an end state and its epoch's withdrawals.
+type outbox struct {
+	end         *machine.State
+	withdrawals []int    // the index in the inbox of each
+	accepted    []uint32 // the numbers of those that are to be paid
+}
+
+// readOutbox also returns what the epoch deposited, and what it pays out.
+func readOutbox(end *machine.State, inbox []chain.Message) (o outbox, in, out uint64) {
+	o.end = end
+	var page chain.Page
+	for i, m := range inbox {
+		if m.Kind == abi.Deposit {
+			in += m.Amount
+		}
+		if m.Kind != abi.Withdraw {
+			continue
+		}
+		number := len(o.withdrawals)
+		if number%abi.PageRecords == 0 {
+			end.Read(abi.Outbox+uint64(number)*abi.RecordSize, page[:])
+		}
+		if r := chain.RecordAt(&page, number%abi.PageRecords); r.Status == abi.Accepted {
+			o.accepted, out = append(o.accepted, uint32(number)), out+r.Amount
+		}
+		o.withdrawals = append(o.withdrawals, i)
+	}
+	return o, in, out
+}
+
+func (t *truth) lastLeaf() uint64 { return 1<<t.bits - 1 }
+
+func (t *truth) pages() uint32 { return chain.Pages(uint32(len(t.withdrawals))) }
+
+// payPage is the move that pays a page of the true outbox.
+func (t *truth) payPage(number uint32) chain.PayPage {
+	page, path := t.end.Page(number)
+	return chain.PayPage{Epoch: t.epoch, Number: number, Page: &page, Path: path}
+}
+
+// loot is what a page pays the thief.
+func (t *truth) loot(m chain.PayPage) (sum uint64) {
+	for i := range min(abi.PageRecords, len(t.withdrawals)-int(m.Number)*abi.PageRecords) {
+		if r := chain.RecordAt(m.Page, i); r.Status == abi.Accepted && r.To == t.thief {
+			sum += r.Amount
+		}
+	}
+	return sum
+}
+
+// pcAt is the pc with which the leaf at a position is reached.
+func (t *truth) pcAt(at uint64) uint32 {
+	if at == 0 {
+		return uint32(t.Context().Program.Entry)
+	}
+	if at--; trace.IsSeal(at) {
+		at--
+	}
+	effect, _ := trace.ParseEffect(t.Span(at, 0))
+	return effect.PC
+}
+
+// sealBefore is the state in which the frame of the leaf at a position starts.
+func (t *truth) sealBefore(at uint64) chain.Hash {
+	if at < trace.FrameLeaves {
+		return t.Context().Start
+	}
+	return t.Span(at&^trace.FrameSteps-1, 0)
+}
+
+// ending is an end state that differs from the true one in at most its
+// registers and one page of its outbox. It is held as the proof of that page,
+// which is enough to prove all the others.
+type ending chain.PayPage
+
+// ending rewrites the record of the pick'th accepted withdrawal. The salt goes
+// into a register, so that no two endings are alike.
+func (t *truth) ending(pick, salt uint64, rewrite func(*chain.Record)) *ending {
+	var number uint32
+	if len(t.accepted) > 0 {
+		number = t.accepted[pick%uint64(len(t.accepted))]
+	}
+	e := ending(t.payPage(number / abi.PageRecords))
+	slot := int(number % abi.PageRecords)
+	record := chain.RecordAt(e.Page, slot)
+	rewrite(&record)
+	copy(e.Page[slot*abi.RecordSize:], record.Append(nil))
+
+	registers := t.end.Registers()
+	registers[scratchRegister] += salt + 1
+	e.Path[len(e.Path)-1] = registers.Root()
+	return &e
+}
+
+func (e *ending) seal() chain.Hash { return trace.SealWithPage(e.Number, e.Page, &e.Path) }
+
+// payPage turns the true proof of a page into one against the ending. Only the
+// registers change, and the sibling under which the rewritten page lies.
+func (e *ending) payPage(m chain.PayPage) chain.PayPage {
+	if m.Number == e.Number {
+		return chain.PayPage(*e)
+	}
+	var chunks [1 << trace.PageHeight]chain.Hash
+	for i := range chunks {
+		chunks[i] = chain.Hash(e.Page[32*i:])
+	}
+	const firstPage = abi.Outbox / uint64(len(chain.Page{}))
+	height := bits.Len32(m.Number^e.Number) - 1
+	m.Path[height] = merkle.Climb(merkle.Root(chunks[:], trace.PageHeight), firstPage+uint64(e.Number), e.Path[:height])
+	m.Path[len(m.Path)-1] = e.Path[len(e.Path)-1]
+	return m
+}

@@ -1,0 +1,113 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/vm/history"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
+)
+
+// CommitReport is what it costs to commit to one epoch.
+type CommitReport struct {
+	Steps           uint64      `json:"steps"`
+	Cores           int         `json:"cores"`
+	HashNs          float64     `json:"hash_ns"`            // one 64-byte SHA-256 node in a batch, by the library's stock routine
+	UsedHashNs      float64     `json:"used_hash_ns"`       // the same by the routine that the history uses, which may be quicker
+	ExecNsPerStep   float64     `json:"exec_ns_per_step"`   // executing alone, on one core
+	CommitNsPerStep float64     `json:"commit_ns_per_step"` // executing and hashing; CPU time over all cores
+	WallS           float64     `json:"wall_s"`             // from nothing to the claim's span
+	LieMs           float64     `json:"lie_ms"`             // CPU time for every midpoint on one path, and its witness
+	KeptMiB         float64     `json:"kept_mib"`           // the memory that the finished history holds
+	Span            merkle.Hash `json:"span"`
+}
+
+// Commit executes a workload alone, and then computes its history on some cores.
+func Commit(ctx context.Context, w Workload, cores int) (CommitReport, error) {
+	if w.Bits < 12 || w.Bits > machine.MaxBits || w.Accounts < 1 || cores < 1 {
+		return CommitReport{}, fmt.Errorf("need 2^12 to 2^%d steps, an account and a core", machine.MaxBits)
+	}
+	epoch, err := w.Epoch()
+	if err != nil {
+		return CommitReport{}, err
+	}
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(cores))
+	var hashes hashTimer
+	hashes.sample()
+
+	began := cpuTime()
+	end, steps, err := epoch.Execute(ctx)
+	if err != nil {
+		return CommitReport{}, err
+	}
+	report := CommitReport{Steps: steps, Cores: cores, ExecNsPerStep: float64(cpuTime()-began) / float64(steps)}
+	endRoot := end.Root()
+
+	heapBefore := liveMiB()
+	h, err := report.timeHistory(ctx, epoch)
+	if err != nil {
+		return CommitReport{}, err
+	}
+	hashes.sample()
+	report.HashNs, report.UsedHashNs = median(hashes.stock), median(hashes.used)
+	report.KeptMiB = liveMiB() - heapBefore
+	runtime.KeepAlive(epoch)
+	if h.Steps() != steps || h.Span(1<<w.Bits-1, 0) != endRoot {
+		return CommitReport{}, errors.New("the history does not end as plain execution does")
+	}
+	return report, report.timeLies(ctx, h, w)
+}
+
+// timeHistory returns the history finished and closed.
+func (r *CommitReport) timeHistory(ctx context.Context, epoch machine.Epoch) (*history.History, error) {
+	began, cpuBefore := time.Now(), cpuTime()
+	h, err := history.New(epoch.Start, epoch.Program, history.Options{Bits: epoch.Bits, Cores: r.Cores})
+	if err != nil {
+		return nil, err
+	}
+	defer h.Close()
+	h.Append(epoch.Inbox)
+	h.CloseInbox()
+	if err := h.Wait(ctx); err != nil {
+		return nil, err
+	}
+	r.Span = h.Span(0, epoch.Bits)
+	r.WallS, r.CommitNsPerStep = time.Since(began).Seconds(), float64(cpuTime()-cpuBefore)/float64(r.Steps)
+	return h, nil
+}
+
+// timeLies answers lies at random leaves, and then has the judge check each answer.
+func (r *CommitReport) timeLies(ctx context.Context, h *history.History, w Workload) error {
+	random := rand.New(rand.NewPCG(w.Seed, 1))
+	lies := make([]uint64, 100)
+	began := cpuTime()
+	for i := range lies {
+		at := random.Uint64N(h.HaltLeaf())
+		for height := w.Bits - 1; height >= 0; height-- {
+			start := at >> (height + 1) << (height + 1)
+			h.Span(start, height)
+			h.Span(start+1<<height, height)
+		}
+		h.Witness(at)
+		lies[i] = at
+	}
+	r.LieMs = (cpuTime() - began).Seconds() * 1000 / float64(len(lies))
+	for _, at := range lies {
+		if err := h.Prove(ctx, at, at+1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func liveMiB() float64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return float64(stats.HeapAlloc) / (1 << 20)
+}

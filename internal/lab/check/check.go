@@ -1,0 +1,105 @@
+// Package check judges a record against the bridge's promises.
+//
+// It follows docs/protocol.md, and shares no logic with what it checks: it
+// imports neither the ledger, the game nor the guest. Its models are the
+// plainest that will do, and recompute what the real ones keep up to date.
+// Four witnesses each read the committed blocks:
+//
+//   - the ledger model replays every entry, and must reach each block's
+//     outcome (model.go; game.go and spans.go for the graph and its timers;
+//     users.go and market.go for fees, admission and sales);
+//   - the audit keeps Kestrel's balances, and matches every payout with the
+//     request that it settles (audit.go, sales.go);
+//   - the machine re-executes each epoch, to find the true claim (truth.go);
+//   - the clients' submissions and reads must fit the blocks (clients.go,
+//     refusals.go, reads.go).
+//
+// The formats, the judge and the machine are taken on trust. Their own tests
+// set them against each other and against qemu.
+package check
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/lab/record"
+)
+
+// ErrNoBlocks reports a record that there is no way to judge.
+var ErrNoBlocks = errors.New("the record does not hold block 1; it needs an observer")
+
+// checker is what the witnesses share. Only the findings change once they start.
+type checker struct {
+	*record.Record
+	constants chain.Constants
+	id        chain.ID
+	blocks    []*chain.Block // one unbroken chain, from height 1
+	honest    map[chain.Key]bool
+	keys      func() []chain.Key  // of the accounts
+	timelines map[string]timeline // by host
+	findings
+}
+
+// Dir judges the record in a directory.
+func Dir(ctx context.Context, dir string) (*Report, error) {
+	r, err := record.Load(dir)
+	if err != nil {
+		return nil, err
+	}
+	return Record(ctx, r)
+}
+
+// Record judges r. A broken promise is in the report, and is not an error.
+func Record(ctx context.Context, r *record.Record) (*Report, error) {
+	if len(r.Blocks) == 0 || r.Blocks[0].Height != 1 {
+		return nil, ErrNoBlocks
+	}
+	c := &checker{Record: r, constants: r.Genesis.Constants, id: r.Genesis.ID(), honest: map[chain.Key]bool{}}
+	for _, key := range r.Note.Honest {
+		c.honest[key] = true
+	}
+	c.linkBlocks()
+	c.keys, c.timelines = sync.OnceValue(c.listKeys), c.gatherTimelines()
+	served := c.checkReplicas()
+	epochs := c.splitEpochs()
+
+	var (
+		wg       sync.WaitGroup
+		games    []*game
+		truths   []truth
+		truthErr error
+	)
+	wg.Go(func() { games = c.replay() })
+	wg.Go(func() { truths, truthErr = c.execute(ctx, epochs) })
+	settled := c.audit()
+	applied := c.indexMoves()
+	traffic := c.checkSubmissions(applied)
+	c.checkReads(applied, settled)
+	wg.Wait()
+	if truthErr != nil {
+		return nil, truthErr
+	}
+
+	report := &Report{Blocks: c.height(), Served: served, Refused: traffic.refused}
+	for i, e := range epochs {
+		figures := c.measure(e, settled[e.number], traffic)
+		if i < len(truths) {
+			figures.StepsExecuted = truths[i].steps
+			c.checkConfirmed(e, truths[i])
+		}
+		if i < min(len(truths), len(games)) {
+			c.checkGame(e, games[i], truths[i], &figures.Figures)
+		}
+		c.checkDeadline(e, settled[e.number])
+		report.add(figures)
+	}
+	report.Violations = c.violations()
+	report.OK = len(report.Violations) == 0
+	return report, nil
+}
+
+func (c *checker) height() uint64 { return uint64(len(c.blocks)) }
+
+func (c *checker) block(height uint64) *chain.Block { return c.blocks[height-1] }

@@ -1,0 +1,275 @@
+package check
+
+import (
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+)
+
+// model is the ledger, told over again. It sees only entries, and works out
+// for itself whether each was legal and what the block's outcome must be.
+type model struct {
+	chain.Constants
+	program trace.Program
+	honest  map[chain.Key]bool
+	supply  uint64 // all the money
+
+	// Of the block being replayed.
+	height, callSteps uint64
+	used              room
+	outcome           chain.Outcome
+
+	accounts map[chain.Key]chain.Account
+	balances []uint64
+	seats    map[chain.Key]*seat
+	offers   map[withdrawalID]*offer
+	headers  []chain.Hash // of the blocks so far, which the caller adds
+
+	open      inbox
+	state     chain.Hash // the last confirmed
+	game      *game      // nil unless an epoch is closed and undecided
+	games     []*game    // of every closed epoch
+	outboxes  []*outbox  // likewise
+	confirmed uint64
+	recorded  uint64 // the newest epoch whose end state the replicas hold
+}
+
+type room struct{ moves, laneMoves, laneBytes uint64 }
+
+type seat struct{ stake, claims uint64 }
+
+// inbox is the open epoch.
+type inbox struct {
+	epoch, opened uint64
+	chunks        []chain.Hash
+	withdrawals   uint32
+	withdrawers   map[chain.Key]bool // who have had their free withdrawal
+	steps         uint64
+}
+
+type outbox struct {
+	withdrawals uint32
+	end         chain.Hash // once confirmed
+	paid        map[uint32]uint64
+}
+
+func newModel(g *genesis.Genesis, honest map[chain.Key]bool) *model {
+	m := &model{
+		Constants: g.Constants, program: g.Program, honest: honest, state: g.Start,
+		accounts: make(map[chain.Key]chain.Account, len(g.Accounts)), seats: map[chain.Key]*seat{},
+		offers: map[withdrawalID]*offer{},
+		open:   inbox{epoch: 1, opened: 1, withdrawers: map[chain.Key]bool{}},
+	}
+	for i, a := range g.Accounts {
+		m.accounts[a.Key] = chain.Account(i)
+		m.balances = append(m.balances, a.Ledger)
+		m.outcome.Escrow += a.Kestrel
+		m.supply += a.Ledger + a.Kestrel
+	}
+	for _, s := range g.Seats {
+		m.seats[g.Accounts[s.Account].Key] = &seat{stake: s.Stake}
+		m.supply += s.Stake
+	}
+	return m
+}
+
+// step replays the next block's entries. It leaves out each one that is
+// illegal, and passes it to refuse.
+func (m *model) step(entries []chain.Entry, refuse func(chain.Entry, *breach)) chain.Outcome {
+	m.beginBlock()
+	for _, e := range entries {
+		if b := m.take(e); b != nil {
+			refuse(e, b)
+		}
+	}
+	return m.endBlock()
+}
+
+func (m *model) beginBlock() {
+	m.height, m.callSteps, m.used = m.height+1, 0, room{}
+	m.outcome = chain.Outcome{
+		Epoch: m.open.epoch, FirstMessage: uint32(len(m.open.chunks)), FirstWithdrawal: m.open.withdrawals,
+		Escrow: m.outcome.Escrow, Fees: m.outcome.Fees, Burnt: m.outcome.Burnt,
+	}
+}
+
+// take counts an entry against the block's room, legal or not, and applies it if it is legal.
+func (m *model) take(e chain.Entry) *breach {
+	u, inLane := &m.used, e.Move.Kind().Game()
+	if u.moves++; inLane {
+		u.laneMoves, u.laneBytes = u.laneMoves+1, u.laneBytes+uint64(chain.Size(e.Move))
+	}
+	if u.moves > m.BlockMoves || inLane && (u.laneMoves > m.LaneMoves || u.laneBytes > m.LaneBytes) {
+		return broke(Overfull, "it makes %d moves, with %d moves and %d bytes in the game lane", u.moves, u.laneMoves, u.laneBytes)
+	}
+	return m.apply(e)
+}
+
+func (m *model) endBlock() chain.Outcome {
+	m.outcome.Tick = m.used.laneMoves < m.LaneMoves && m.used.laneBytes+largestProof <= m.LaneBytes
+	if m.game != nil {
+		m.outcome.Game, m.game.changes = m.game.changes, chain.GameChanges{}
+		m.game.endBlock(m.outcome.Tick)
+		if winner := m.game.winner(); winner != nil {
+			m.confirm(winner)
+		}
+	}
+	stateIsKept := m.open.epoch <= 2 || m.recorded >= m.open.epoch-2
+	if m.game == nil && m.height >= m.scheduledClose() && len(m.open.chunks) > 0 && stateIsKept {
+		m.close()
+	}
+	return m.outcome
+}
+
+// record takes the next header's word on which state the replicas hold, and
+// reports false if no leader could have said that.
+func (m *model) record(epoch uint64) bool {
+	if epoch < m.recorded || epoch > m.confirmed {
+		return false
+	}
+	m.recorded = epoch
+	return true
+}
+
+func (m *model) scheduledClose() uint64 { return m.open.opened + m.EpochBlocks - 1 }
+
+func (m *model) apply(e chain.Entry) *breach {
+	switch {
+	case e.Expiry < m.height:
+		return broke(LateMove, "it expired at block %d", e.Expiry)
+	case e.Expiry > m.height+m.MoveLifetime:
+		return broke(IllegalMove, "its expiry, %d, is too far ahead", e.Expiry)
+	case chain.Size(e.Move) > largestProof, chain.Size(e.Move) > largestOther && e.Move.Kind() != chain.KindProve:
+		return broke(IllegalMove, "it takes %d bytes", chain.Size(e.Move))
+	case e.Tip > 0 && e.Move.Kind().Game():
+		return broke(IllegalMove, "it is a game move with a tip")
+	}
+	switch move := e.Move.(type) {
+	case chain.Claim:
+		return m.claim(e.Sender, move)
+	case chain.Split:
+		if b := m.mayPlay(e.Sender, move.Node.Epoch); b != nil {
+			return b
+		}
+		return m.game.split(move)
+	case chain.Prove:
+		if b := m.mayPlay(e.Sender, move.Node.Epoch); b != nil {
+			return b
+		}
+		return m.game.prove(move)
+	case chain.PayPage:
+		return m.payPage(move)
+	}
+	return m.userMove(e)
+}
+
+func (m *model) mayPlay(sender chain.Key, epoch uint64) *breach {
+	switch {
+	case m.seats[sender] == nil:
+		return broke(UnbondedMove, "its sender has no seat")
+	case epoch <= m.confirmed:
+		return broke(LateMove, "epoch %d is decided", epoch)
+	case m.game == nil || epoch != m.game.epoch:
+		return broke(IllegalMove, "epoch %d is not closed", epoch)
+	}
+	return nil
+}
+
+func (m *model) claim(sender chain.Key, move chain.Claim) *breach {
+	if b := m.mayPlay(sender, move.Epoch); b != nil {
+		return b
+	}
+	s := m.seats[sender]
+	switch {
+	case s.stake < (s.claims+1)*m.Bond:
+		return broke(UnbondedMove, "a stake of %d does not cover %d bonds", s.stake, s.claims+1)
+	case s.claims == m.ClaimQuota:
+		return broke(IllegalMove, "its seat has made its %d claims", s.claims)
+	}
+	if b := m.game.claim(move, sender); b != nil {
+		return b
+	}
+	s.claims++
+	if m.honest[sender] {
+		m.game.honestPeak++ // nothing frees a bond before the game ends
+	}
+	return nil
+}
+
+// confirm frees the winner's bond and burns the others.
+func (m *model) confirm(winner *claim) {
+	for _, c := range m.game.claims {
+		if c != winner {
+			m.seats[c.claimant].stake -= m.Bond
+			m.outcome.Burnt += m.Bond
+		}
+	}
+	for key, s := range m.seats {
+		s.claims = 0
+		m.vacateIfShort(key)
+	}
+	m.outcome.Confirmed = &chain.Confirmation{Epoch: m.game.epoch, Span: winner.Span, End: winner.End, Claimant: winner.claimant}
+	m.outboxes[m.game.epoch-1].end = winner.End
+	m.state, m.confirmed, m.game = winner.End, m.game.epoch, nil
+}
+
+func (m *model) vacateIfShort(key chain.Key) {
+	if s := m.seats[key]; s.stake < m.Bond {
+		m.balances[m.accounts[key]] += s.stake
+		delete(m.seats, key)
+	}
+}
+
+func (m *model) close() {
+	in := m.open
+	root := merkle.Root(in.chunks, trace.InboxHeight)
+	m.outcome.Closed = &chain.Close{
+		Epoch: in.epoch, Start: m.state, Inbox: root, Messages: uint32(len(in.chunks)), Withdrawals: in.withdrawals,
+	}
+	m.game = newGame(in.epoch, trace.Context{Program: m.program, Start: m.state, Inbox: root, Bits: m.TraceBits}, m.Constants)
+	m.games = append(m.games, m.game)
+	m.outboxes = append(m.outboxes, &outbox{withdrawals: in.withdrawals, paid: map[uint32]uint64{}})
+	m.open = inbox{epoch: in.epoch + 1, opened: m.height + 1, withdrawers: map[chain.Key]bool{}}
+}
+
+// payPage pays what the confirmed state says. Whether that is right is for the audit.
+func (m *model) payPage(move chain.PayPage) *breach {
+	if move.Epoch == 0 || move.Epoch > m.confirmed {
+		return broke(IllegalMove, "epoch %d is not confirmed", move.Epoch)
+	}
+	out, first := m.outboxes[move.Epoch-1], uint64(move.Number)*abi.PageRecords
+	switch {
+	case first >= uint64(out.withdrawals):
+		return broke(IllegalMove, "page %d lies past the %d withdrawals of epoch %d", move.Number, out.withdrawals, move.Epoch)
+	case out.paid[move.Number] > 0:
+		return broke(AppliedTwice, "page %d of epoch %d was paid in block %d", move.Number, move.Epoch, out.paid[move.Number])
+	case trace.SealWithPage(move.Number, move.Page, &move.Path) != out.end:
+		return broke(IllegalMove, "page %d is not in the confirmed state of epoch %d", move.Number, move.Epoch)
+	}
+	var payouts []chain.Payout
+	escrow := m.outcome.Escrow
+	for i := range min(abi.PageRecords, out.withdrawals-uint32(first)) {
+		p := chain.Payout{Epoch: move.Epoch, Number: uint32(first) + i, Record: chain.RecordAt(move.Page, int(i))}
+		p.Payee = m.payee(p)
+		switch {
+		case p.Status != abi.Accepted:
+		case int(p.To) >= len(m.balances):
+			p.Status = abi.Invalid
+		case p.Amount > escrow:
+			return broke(Conservation, "page %d of epoch %d pays more than the %d in escrow", move.Number, move.Epoch, m.outcome.Escrow)
+		default:
+			escrow -= p.Amount
+		}
+		payouts = append(payouts, p)
+	}
+	for _, p := range payouts {
+		if p.Status == abi.Accepted {
+			m.balances[p.Payee] += p.Amount
+		}
+	}
+	m.outcome.Escrow, m.outcome.Payouts = escrow, append(m.outcome.Payouts, payouts...)
+	out.paid[move.Number] = m.height
+	return nil
+}

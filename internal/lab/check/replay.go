@@ -1,0 +1,96 @@
+package check
+
+import (
+	"fmt"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/lab/record"
+)
+
+// replay runs the model over the blocks, and returns the games that it played.
+// It stops at the first outcome that it cannot reach, since everything after
+// that would differ for the same reason.
+func (c *checker) replay() []*game {
+	reads := map[uint64][]record.Read{}
+	for _, client := range c.Clients {
+		for _, r := range client.Reads {
+			if r.Account != nil {
+				reads[r.Height] = append(reads[r.Height], r)
+			}
+		}
+	}
+	m := newModel(c.Genesis, c.honest)
+	c.checkBalances(m, reads[0])
+	for _, b := range c.blocks {
+		if !m.record(b.Recorded) {
+			c.report(WrongOutcome, b.Height, "it records the state after epoch %d, but %d is recorded and %d confirmed", b.Recorded, m.recorded, m.confirmed)
+		}
+		playing := m.game
+		want := m.step(b.Entries, func(e chain.Entry, broken *breach) {
+			c.report(broken.rule, b.Height, "%s %s from %s was applied, but %s", e.Move.Kind(), e.ID(c.id), e.Sender, broken.why)
+		})
+		if listed := b.Outcome.Game.Bisections; playing != nil && playing.mayList(listed, want.Game.Bisections) {
+			want.Game.Bisections = listed
+		}
+		if want.Digest() != b.Outcome.Digest() {
+			c.compareOutcomes(b.Height, &b.Outcome, &want)
+			break
+		}
+		m.headers = append(m.headers, b.Hash())
+		c.checkBalances(m, reads[b.Height])
+	}
+	return m.games
+}
+
+func (c *checker) checkBalances(m *model, reads []record.Read) {
+	for _, r := range reads {
+		var want uint64
+		if account, ok := m.accounts[r.Account.Key]; ok {
+			want = m.balances[account]
+		}
+		if r.Account.Balance != want {
+			c.report(WrongRead, r.Height, "replica %s said that %s holds %d; the blocks give it %d", r.Replica, r.Account.Key, r.Account.Balance, want)
+		}
+	}
+}
+
+func (c *checker) compareOutcomes(height uint64, got, want *chain.Outcome) {
+	compare := func(rule Rule, what string, got, want any) {
+		if g, w := fmt.Sprintf("%+v", got), fmt.Sprintf("%+v", want); g != w {
+			c.report(rule, height, "%s is %s, but the rules give %s; later blocks were not replayed", what, g, w)
+		}
+	}
+	compare(WrongOutcome, "the tick", got.Tick, want.Tick)
+	compare(WrongOutcome, "the open epoch", got.Epoch, want.Epoch)
+	compare(WrongOutcome, "the first message", got.FirstMessage, want.FirstMessage)
+	compare(WrongOutcome, "the first withdrawal", got.FirstWithdrawal, want.FirstWithdrawal)
+	compare(WrongOutcome, "the confirmation", got.Confirmed, want.Confirmed)
+	compare(WrongOutcome, "the close", got.Closed, want.Closed)
+	compare(Conservation, "the escrow", got.Escrow, want.Escrow)
+	compare(Conservation, "the sum of the fees", got.Fees, want.Fees)
+	compare(Conservation, "the sum of the burnt bonds", got.Burnt, want.Burnt)
+	compareLists(c, height, "message", got.Messages, want.Messages)
+	compareLists(c, height, "offer", got.Offers, want.Offers)
+	compareLists(c, height, "sale", got.Sales, want.Sales)
+	compareLists(c, height, "payout", got.Payouts, want.Payouts)
+	compareLists(c, height, "claim", got.Game.Claims, want.Game.Claims)
+	compareLists(c, height, "bisection", got.Game.Bisections, want.Game.Bisections)
+	compareLists(c, height, "proof", got.Game.Proofs, want.Game.Proofs)
+}
+
+// compareLists reports the first place at which two lists differ.
+func compareLists[T comparable](c *checker, height uint64, what string, got, want []T) {
+	for i := range max(len(got), len(want)) {
+		if g, w := itemAt(got, i), itemAt(want, i); g != w {
+			c.report(WrongOutcome, height, "%s %d is %+v, but the rules give %+v; later blocks were not replayed", what, i, g, w)
+			return
+		}
+	}
+}
+
+func itemAt[T any](list []T, i int) any {
+	if i >= len(list) {
+		return "missing"
+	}
+	return list[i]
+}

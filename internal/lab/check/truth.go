@@ -1,0 +1,105 @@
+package check
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"runtime"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/vm/history"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
+)
+
+// truth is what correct execution of an epoch gives.
+type truth struct {
+	span, end chain.Hash
+	steps     uint64
+}
+
+// execute runs each closed epoch from the genesis on, trusting no claim. The
+// end state alone would be far cheaper, but a lie can have the right end.
+func (c *checker) execute(ctx context.Context, epochs []*epoch) ([]truth, error) {
+	bank := newBank(c.Genesis.Balances())
+	state, program, err := machine.Genesis(c.Genesis.Guest, bank.start)
+	if err != nil {
+		return nil, err
+	}
+	if state.Root() != c.Genesis.Start || program != c.Genesis.Program {
+		return nil, fmt.Errorf("the genesis names the start state %s, but its guest and accounts give %s", c.Genesis.Start, state.Root())
+	}
+	var truths []truth
+	for _, e := range epochs {
+		if e.closed == 0 {
+			break
+		}
+		var t truth
+		if t, state, err = c.executeEpoch(ctx, state, e); err != nil {
+			return nil, fmt.Errorf("executing epoch %d: %w", e.number, err)
+		}
+		truths = append(truths, t)
+		for _, m := range e.messages {
+			bank.handle(m)
+		}
+		c.compareBalances(e, state, bank)
+	}
+	return truths, nil
+}
+
+func (c *checker) executeEpoch(ctx context.Context, start *machine.State, e *epoch) (truth, *machine.State, error) {
+	bits := c.constants.TraceBits
+	h, err := history.New(start, c.Genesis.Program, history.Options{Bits: bits, Cores: runtime.GOMAXPROCS(0)})
+	if err != nil {
+		return truth{}, nil, err
+	}
+	defer h.Close()
+	inbox := make([]chain.Hash, len(e.messages))
+	for i, m := range e.messages {
+		inbox[i] = m.Chunk()
+	}
+	h.Append(inbox)
+	h.CloseInbox()
+	if err := h.Wait(ctx); err != nil {
+		return truth{}, nil, err
+	}
+	end := h.End()
+	return truth{h.Span(0, bits), end.Root(), h.Steps()}, end, nil
+}
+
+// compareBalances finds a guest's mistake before any withdrawal shows it.
+func (c *checker) compareBalances(e *epoch, state *machine.State, bank *bank) {
+	accounts := len(bank.start)
+	for a := range bank.changed {
+		accounts = max(accounts, min(int(a)+1, abi.MaxAccounts))
+	}
+	table := make([]byte, 8*accounts)
+	state.Read(abi.Balances, table)
+	for a := range chain.Account(accounts) {
+		if got, want := binary.LittleEndian.Uint64(table[8*a:]), bank.balance(a); got != want {
+			c.report(WrongBalance, e.closed, "after epoch %d the guest gives account %d a balance of %d, not %d", e.number, a, got, want)
+		}
+	}
+}
+
+func (c *checker) checkConfirmed(e *epoch, t truth) {
+	if got := e.confirmation; got != nil && (got.Span != t.span || got.End != t.end) {
+		c.report(FalseClaim, e.confirmed, "epoch %d confirmed the claim of %s, with span %s and end %s; execution gives span %s and end %s",
+			e.number, got.Claimant, got.Span, got.End, t.span, t.end)
+	}
+}
+
+// checkGame sorts a game's claims into the true one and the lies. A total
+// never falls, so a lie's last is its highest.
+func (c *checker) checkGame(e *epoch, g *game, t truth, f *Figures) {
+	f.HonestBondsPeak = g.honestPeak
+	for _, claim := range g.claims {
+		switch {
+		case claim.Span != t.span:
+			f.FalseClaims++
+			f.FalseTimerMax = max(f.FalseTimerMax, claim.root.total)
+		case claim.root.refuted:
+			c.report(TrueRefuted, e.closed, "in the game of epoch %d, a rival of one of the true claim's leaves was proved", e.number)
+		}
+	}
+}

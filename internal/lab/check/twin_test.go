@@ -1,0 +1,421 @@
+package check
+
+import (
+	"bytes"
+	"math"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
+	realgame "github.com/kestrel-bridge/kestrel/internal/rules/game"
+	"github.com/kestrel-bridge/kestrel/internal/rules/judge"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
+	"github.com/kestrel-bridge/kestrel/internal/vm/history"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
+)
+
+// The model and the ledger were written apart. Here both are offered the same
+// moves, most of them illegal, at every width. They must take the same ones,
+// reach the same outcomes, and give every node the same timers.
+func TestTheModelAndTheLedgerPlayTheSameGames(t *testing.T) {
+	proofs := 0
+	for seed := range uint64(35) {
+		s := newStage(t)
+		truth := s.fill()
+		c := &s.Genesis.Constants
+		c.SplitLevels, c.ClaimQuota, c.LaneMoves, c.Window = 1+int(seed%7), 5, 6, 25
+		for i := range s.Genesis.Seats {
+			s.Genesis.Seats[i].Stake = 4 * bond
+		}
+		w := newTwins(s, seed)
+		w.truth = truth
+		w.drawLies()
+		for _, b := range s.Blocks {
+			w.offer(b.Entries)
+		}
+		for block := 0; block < 80 && w.ledger.Game() != nil; block++ {
+			proofs += len(w.offer(w.drawMoves()).Game.Proofs)
+		}
+	}
+	if proofs < 35 {
+		t.Fatalf("the games reached only %d proofs", proofs)
+	}
+}
+
+type twins struct {
+	*stage
+	ledger   *ledger.Ledger
+	lane     *ledger.Lane
+	random   *rand.Rand
+	applied  map[chain.MoveID]bool
+	lastFree map[chain.Key]uint64 // the epoch of each account's last free withdrawal, or else the last before it was opened
+
+	truth   *history.History
+	players []spans  // the truth, and lies that build on it or on one another
+	leaves  []uint64 // at which they part
+}
+
+func newTwins(s *stage, seed uint64) *twins {
+	w := &twins{stage: s, random: rand.New(rand.NewPCG(seed, 0)), applied: map[chain.MoveID]bool{}, lastFree: map[chain.Key]uint64{}}
+	w.ledger, w.model = w.newLedger(), newModel(s.Genesis, nil)
+	w.lane = w.newLane()
+	return w
+}
+
+func (w *twins) newLedger() *ledger.Ledger {
+	l, err := ledger.New(w.Genesis, judge.Check)
+	must(w.t, err)
+	return l
+}
+
+func (w *twins) drawLies() {
+	w.players = []spans{remembered(w.truth.Span)}
+	for range 5 {
+		leaf, value := w.random.Uint64N(1<<w.random.IntN(bits+1)), trace.Effect{PC: w.random.Uint32()}.Leaf()
+		if w.random.IntN(8) == 0 {
+			value[31] = 1 // no effect, so a split that reaches it may not fold
+		}
+		lie := lieAtLeaf(w.players[w.random.IntN(len(w.players))], leaf, value)
+		w.players, w.leaves = append(w.players, remembered(lie)), append(w.leaves, leaf)
+	}
+}
+
+func remembered(span spans) spans {
+	known := map[[2]uint64]chain.Hash{}
+	return func(start uint64, height int) chain.Hash {
+		place := [2]uint64{start, uint64(height)}
+		if _, ok := known[place]; !ok {
+			known[place] = span(start, height)
+		}
+		return known[place]
+	}
+}
+
+func (w *twins) drawMoves() (entries []chain.Entry) {
+	for range w.random.IntN(60) {
+		player, leaf := w.players[w.random.IntN(len(w.players))], w.leaves[w.random.IntN(len(w.leaves))]
+		n := w.node(player, leaf, w.random.IntN(bits+1))
+		var move chain.Move
+		if n.Height == 0 {
+			move = chain.Prove{Node: n, Witness: w.truth.Witness(leaf)}
+		} else {
+			levels := width(n.Height, w.model.SplitLevels)
+			if w.random.IntN(8) == 0 {
+				levels = 1 + w.random.IntN(min(n.Height, 7))
+			}
+			if move = (chain.Split{Node: n, Spans: player.below(n.Start, n.Height, levels)}); n.Height == bits {
+				move = player.claimOfWidth(levels)
+			}
+		}
+		entries = append(entries, chain.Entry{Sender: key(honest + w.random.IntN(3)), Expiry: 500, Move: move})
+	}
+	return entries
+}
+
+// offer puts the entries to both, and commits a block of those that they take.
+func (w *twins) offer(entries []chain.Entry) *chain.Outcome {
+	w.compareLane(entries)
+	var mirror []byte
+	if g := w.ledger.Game(); g != nil {
+		mirror = g.AppendMirror(nil)
+	}
+	d, m, playing := w.ledger.Draft(), w.model, w.model.game
+	if epoch := w.random.Uint64N(m.confirmed + 3); w.random.IntN(4) == 0 {
+		d.Record(epoch)
+		m.record(epoch)
+	}
+	known := len(m.balances)
+	m.beginBlock()
+	for _, e := range entries {
+		reason, before := d.Try(e), m.used
+		if reason == chain.Duplicate && w.applied[e.ID(w.ledger.ID())] {
+			continue // the model leaves ids to indexMoves
+		}
+		if b := m.take(e); (b == nil) != (reason == chain.OK) {
+			w.t.Fatalf("block %d: the ledger answers %T%+.200v with %s, and the model with %+v", m.height, e.Move, e, reason, b)
+		} else if b != nil {
+			m.used = before
+		} else {
+			w.applied[e.ID(w.ledger.ID())] = true
+		}
+	}
+	for key, index := range m.accounts {
+		if m.open.withdrawers[key] {
+			w.lastFree[key] = m.open.epoch
+		} else if int(index) >= known {
+			w.lastFree[key] = m.open.epoch - 1
+		}
+	}
+	b, want := d.Finish(0), m.endBlock()
+	must(w.t, w.ledger.Apply(b))
+	m.headers = append(m.headers, b.Hash())
+	must(w.t, w.lane.Advance(w.ledger, b))
+	if playing != nil && playing.mayList(b.Outcome.Game.Bisections, want.Game.Bisections) {
+		want.Game.Bisections = b.Outcome.Game.Bisections
+	}
+	if want.Digest() != b.Outcome.Digest() || b.Recorded != m.recorded || w.ledger.AwaitsRecord() != (m.recorded+2 < m.open.epoch) {
+		w.t.Fatalf("block %d has the outcome\n%+v, and the model\n%+v", b.Height, b.Outcome, want)
+	}
+	w.compareOrders(mirror, playing, *b)
+	if w.random.IntN(10) == 0 {
+		snapshot := w.ledger.Snapshot()
+		w.ledger = w.newLedger()
+		must(w.t, w.ledger.Restore(snapshot))
+		w.lane = w.newLane()
+	}
+	w.compareMoney()
+	w.compareNodes()
+	return &b.Outcome
+}
+
+func (w *twins) newLane() *ledger.Lane {
+	lane, err := ledger.NewLane(w.ledger)
+	must(w.t, err)
+	return lane
+}
+
+// compareLane puts the entries to the leader's lane, which plays on a copy of the
+// game. It must answer as a draft does while there is room, know from a move's
+// name alone whether it is wanted, and leave the ledger as it was.
+func (w *twins) compareLane(entries []chain.Entry) {
+	before, c := w.ledger.Snapshot(), w.model.Constants
+	var answers []chain.Reason
+	var pages, disputes []chain.Entry
+	for _, e := range entries {
+		due, room := w.lane.Due(e.Sender, chain.NameOf(e.Move)), w.lane.Room()
+		reason, isPage := w.lane.Try(e), e.Move.Kind() == chain.KindPayPage
+		full := uint64(len(pages)) >= c.LaneMoves || !isPage && uint64(len(pages)+len(disputes)) >= c.LaneMoves
+		screened := w.ledger.Screen(e) != chain.OK || !e.Move.Kind().Game()
+		needsBody := slices.Contains([]chain.Reason{chain.OK, chain.Malformed, chain.BadProof, chain.OverEscrow}, reason)
+		if !screened && (full != (reason == chain.Busy) || !full && due != reason && !needsBody || full && due == chain.OK) ||
+			reason == chain.OK && (due != chain.OK || room == 0) {
+			w.t.Fatalf("a %s is answered %s, but was due with %s; the lane had room for %d, and full is %v", e.Move.Kind(), reason, due, room, full)
+		}
+		if answers = append(answers, reason); reason == chain.OK && isPage {
+			pages = append(pages, e)
+		} else if reason == chain.OK {
+			disputes = append(disputes, e)
+		}
+	}
+	room := int(c.LaneMoves) - len(pages) - len(disputes)
+	unpaid := -len(pages)
+	for epoch := range w.ledger.ConfirmedEpoch() {
+		unpaid += len(w.ledger.UnpaidPages(epoch + 1))
+	}
+	if p, d := w.lane.Entries(); !reflect.DeepEqual(p, pages) || !reflect.DeepEqual(d, disputes) ||
+		w.lane.Room() != max(0, room, min(unpaid, int(c.LaneMoves)-len(pages))) || !bytes.Equal(w.ledger.Snapshot(), before) {
+		w.t.Fatalf("the lane holds other moves than it took, or has room for %d, or has changed the ledger", w.lane.Room())
+	}
+	d := w.ledger.Draft()
+	defer d.Finish(0)
+	for i, e := range entries {
+		if !e.Move.Kind().Game() {
+			if answers[i] == chain.OK || w.lane.Due(e.Sender, chain.NameOf(e.Move)) == chain.OK {
+				w.t.Fatalf("the lane wants a %s", e.Move.Kind())
+			}
+		} else if reason := d.Try(e); reason != answers[i] && reason != chain.Busy {
+			w.t.Fatalf("the lane answers a %s with %s, and a draft with %s", e.Move.Kind(), answers[i], reason)
+		}
+	}
+}
+
+// compareOrders lists a block's bisections in other orders. The model must allow
+// exactly those that a validator's mirror, as it was before the block, can follow.
+func (w *twins) compareOrders(before []byte, playing *game, b chain.Block) {
+	made := b.Outcome.Game.Bisections
+	for range len(made) {
+		order, i, j := slices.Clone(made), w.random.IntN(len(made)), w.random.IntN(len(made))
+		order[i], order[j] = order[j], order[i]
+		b.Outcome.Game.Bisections = order
+		var mirror realgame.Game
+		must(w.t, mirror.UnmarshalBinary(before))
+		if err := mirror.Follow(&b); playing.mayList(order, made) != (err == nil) {
+			w.t.Fatalf("with bisections %d and %d of block %d swapped, a mirror says %v, and the model the opposite", i, j, b.Height, err)
+		}
+	}
+}
+
+func (w *twins) compareMoney() {
+	m := w.model
+	if w.ledger.Accounts() != len(m.accounts) || len(w.ledger.Seats()) != len(m.seats) {
+		w.t.Fatalf("after block %d the ledger has %d accounts and the seats %+v", m.height, w.ledger.Accounts(), w.ledger.Seats())
+	}
+	for key, index := range m.accounts {
+		want := ledger.Account{Index: index, Key: key, Balance: m.balances[index], Withdrew: m.open.withdrawers[key], LastFree: w.lastFree[key]}
+		if got, ok := w.ledger.Account(key); !ok || got != want {
+			w.t.Fatalf("after block %d the ledger has %+v, and the model %+v", m.height, got, want)
+		}
+	}
+	for key, s := range m.seats {
+		want := ledger.Seat{Account: m.accounts[key], Key: key, Free: s.stake - s.claims*m.Bond, Claims: s.claims}
+		if got, _ := w.ledger.Seat(key); got != want {
+			w.t.Fatalf("after block %d the ledger has %+v, and the model %+v", m.height, got, want)
+		}
+	}
+}
+
+func (w *twins) compareNodes() {
+	g, m := w.ledger.Game(), w.model
+	if (g == nil) != (m.game == nil) || g != nil && g.Len() != len(m.game.nodes) {
+		w.t.Fatalf("after block %d their games differ in size", m.height)
+	}
+	if g == nil {
+		return
+	}
+	for name, n := range m.game.nodes {
+		if info, _ := g.Info(name); min(info.Total, m.Window) != min(n.total, m.Window) || info.Refuted != n.refuted {
+			w.t.Fatalf("after block %d the ledger has %+v, and the model %+v", m.height, info, n)
+		}
+	}
+	for i, c := range m.game.claims {
+		if w.ledger.Claimant(i) != c.claimant || w.ledger.ClaimedEnd(i) != c.End {
+			w.t.Fatalf("after block %d they differ about claim %d", m.height, i)
+		}
+	}
+}
+
+// Here the moves are of every kind, with amounts and expiries at the edge of
+// what is allowed, over several epochs. The claims are made up, and so are their
+// outboxes, which hold whatever a broken guest or a confirmed lie might write.
+func TestTheModelAndTheLedgerKeepTheSameBooks(t *testing.T) {
+	payouts, sales, toBuyers := 0, 0, 0
+	for seed := range uint64(48) {
+		s := newStage(t)
+		c := &s.Genesis.Constants
+		c.TraceBits, c.BlockSteps, c.ReservedWithdrawals = []int{12, 17, 24}[seed%3], []uint64{512, 1 << 16, 1 << 22}[seed/3%3], seed%4
+		c.Window, c.CensorshipBudget, c.AbsenceBudget, c.MoveLifetime = 9, 0, 0, 4
+		c.Seats, c.MoveFee, c.LaneMoves, c.BlockMoves = 4, 1+2*(seed%2), 2+seed%2, []uint64{4, 100}[seed/2%2]
+		s.Genesis.Accounts[honest].Ledger = 0
+		s.Genesis.Accounts[alice].Kestrel, s.Genesis.Seats[2].Stake = 5000, 50*bond
+		w := newTwins(s, seed)
+		outboxes := []madeUpOutbox{w.drawOutbox(), w.drawOutbox(), w.drawOutbox()}
+		var entries []chain.Entry
+		for range 150 {
+			entries = entries[:min(len(entries), 2)] // these are sent again
+			for range w.random.IntN(20) {
+				entries = append(entries, w.drawEntry(outboxes))
+			}
+			if g := w.ledger.Game(); g != nil && w.random.IntN(2) == 0 { // one player splits, so that games end
+				for _, move := range strategy.Moves(*c, g, outboxes[g.Epoch()%3].history) {
+					entries = append(entries, w.entry(key(lateLiar), move))
+				}
+			}
+			for range 60 * (w.random.IntN(8) / 7) { // now and then, enough for a second page
+				entries = append(entries, w.entry(key(w.random.IntN(people)), w.drawWithdrawal()))
+			}
+			w.random.Shuffle(len(entries), func(i, j int) { entries[i], entries[j] = entries[j], entries[i] })
+			o := w.offer(entries)
+			payouts, sales = payouts+len(o.Payouts), sales+len(o.Sales)
+			for _, p := range o.Payouts {
+				if p.Payee != p.To {
+					toBuyers++
+				}
+			}
+		}
+	}
+	if payouts < 2000 || sales < 500 || toBuyers < 50 {
+		t.Fatalf("there were only %d payouts, %d sales and %d payouts to buyers", payouts, sales, toBuyers)
+	}
+}
+
+// madeUpOutbox is an end state whose first two pages are filled at random.
+type madeUpOutbox struct {
+	history strategy.History
+	claim   chain.Claim
+	pages   [2]chain.PayPage
+}
+
+func (w *twins) drawOutbox() (o madeUpOutbox) {
+	var state machine.State
+	var records []byte
+	for range 2 * abi.PageRecords {
+		r := chain.Record{Status: pick[uint32](w, abi.Accepted, abi.Accepted, abi.Overdraft, 0), To: chain.Account(w.random.IntN(20)), Amount: w.random.Uint64N(4)}
+		if w.random.IntN(2) == 0 { // these are what most withdrawals ask for
+			r.To, r.Amount = bob, 3
+		}
+		if w.random.IntN(100) == 0 {
+			r.Amount = pick[uint64](w, 3000, math.MaxUint64)
+		}
+		records = r.Append(records)
+	}
+	state.Write(abi.Outbox, records)
+	for number := range uint32(2) {
+		page, path := state.Page(number)
+		o.pages[number] = chain.PayPage{Number: number, Page: &page, Path: path}
+	}
+	c := w.Genesis.Constants
+	o.history = overlay.Leaf(overlay.Blank{}, c.TraceBits, 1<<c.TraceBits-1, state.Root())
+	o.claim = strategy.Claim(c, 0, o.history)
+	return o
+}
+
+func pick[T any](w *twins, choices ...T) T { return choices[w.random.IntN(len(choices))] }
+
+// near is one of the values, or one off it.
+func (w *twins) near(values ...uint64) uint64 {
+	return pick(w, values...) + pick[uint64](w, 0, 0, 1, math.MaxUint64)
+}
+
+func (w *twins) entry(sender chain.Key, move chain.Move) chain.Entry {
+	w.salt++
+	next := w.model.height + 1
+	return chain.Entry{Sender: sender, Expiry: w.near(next, next+2, next+2, next+w.model.MoveLifetime), Salt: w.salt, Move: move}
+}
+
+func (w *twins) drawEntry(outboxes []madeUpOutbox) chain.Entry {
+	m := w.model
+	someone := func() chain.Key {
+		return pick(w, key(w.random.IntN(people)), key(w.random.IntN(people)), key(w.random.IntN(30)))
+	}
+	sender, to := someone(), someone()
+	spare, free := m.balances[m.accounts[sender]]-m.MoveFee, uint64(0)
+	if s := m.seats[sender]; s != nil {
+		free = s.stake - s.claims*m.Bond
+	}
+	if sender == key(lateLiar) {
+		free = 1 // it stays, so that there is always someone to claim
+	}
+	amount := w.near(1, 1, 7, 150, 150, m.Bond, m.Bond, spare, spare-m.AccountFee)
+	reserved := (max(m.scheduledClose(), m.height+1) - m.height) * m.BlockReserve()
+	allowance := w.near(abi.BasicAllowance, 1<<20, m.BlockSteps, m.EpochSteps()-m.open.steps-reserved, m.EpochSteps()-m.BlockReserve(),
+		m.ReleasedSteps(m.height+2-m.open.opened)-m.open.steps)
+	o := pick(w, outboxes...)
+	claim, page := o.claim, pick(w, o.pages[:]...)
+	claim.Epoch, page.Epoch = w.near(m.confirmed+1), w.near(m.confirmed, m.confirmed-1)
+	withdrawal := chain.Withdraw{To: to, Amount: amount, Offer: w.near(0, 1, amount-1)}
+	e := w.entry(sender, pick[chain.Move](w,
+		chain.Pay{To: to, Amount: amount}, chain.Stake{Amount: amount}, chain.Unstake{Amount: w.near(1, free, free-m.Bond, 1)},
+		chain.Deposit{To: to, Amount: w.near(1, 7)}, chain.Transfer{To: to, Amount: amount}, withdrawal, w.drawWithdrawal(), w.drawBuy(), w.drawBuy(),
+		chain.Call{Allowance: uint32(allowance), Argument: amount, Seed: w.salt}, claim, claim, page, page, page))
+	if w.random.IntN(4) == 0 {
+		e.Tip = w.near(1, 1, 5, spare, spare-amount, math.MaxUint64)
+	}
+	return e
+}
+
+// drawWithdrawal often agrees with the record that a made-up outbox has for it.
+func (w *twins) drawWithdrawal() chain.Withdraw {
+	return chain.Withdraw{To: key(bob), Amount: pick[uint64](w, 3, 3, 3, 2), Offer: w.random.Uint64N(2)}
+}
+
+func (w *twins) drawBuy() chain.Buy {
+	m := w.model
+	buy := chain.Buy{Height: w.near(m.height, m.height, m.height-1, m.height+1-offerBlocks), Epoch: w.near(m.open.epoch, m.open.epoch, m.confirmed)}
+	if named := w.near(buy.Height, buy.Height) - 1; named < m.height {
+		buy.Block = m.headers[named]
+	}
+	count := uint64(m.open.withdrawals)
+	if buy.Epoch-1 < uint64(len(m.outboxes)) {
+		count = uint64(m.outboxes[buy.Epoch-1].withdrawals)
+	}
+	for range w.near(1, 1, 4, 4, 4, chain.MaxBuy) {
+		buy.Numbers = append(buy.Numbers, uint32(w.random.Uint64N(count+2)))
+	}
+	return buy
+}

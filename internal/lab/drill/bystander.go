@@ -1,0 +1,68 @@
+package drill
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/lab/load"
+)
+
+// The load's users are exempt from the public port's limits, so they cannot show
+// that a flood leaves room for others. A bystander is not exempt. Again and again
+// it connects afresh, asks for the status, and pays itself a cent at the going
+// rate. It takes a real move to get as far as the leader, and wait for a block.
+
+var bystanderHost = net.IPv4(127, 0, 0, 2)
+
+// Bystander is how a user at a host of its own was served during a flood.
+type Bystander struct {
+	Visits int   `json:"visits"`
+	P50MS  int64 `json:"p50_ms"`
+	MaxMS  int64 `json:"max_ms"` // a visit that the flood outlasted counts up to the flood's end
+}
+
+// standBy visits the replicas in turn until ctx ends.
+func (s *stage) standBy(ctx context.Context) (Bystander, error) {
+	var took []time.Duration
+	for i, addrs := 0, s.layout.Replicas; ctx.Err() == nil; i = (i + 1) % len(addrs) {
+		began := time.Now()
+		if err := s.visit(ctx, slices.Concat(addrs[i:], addrs[:i])); err != nil && ctx.Err() == nil {
+			return Bystander{}, err
+		}
+		took = append(took, time.Since(began))
+	}
+	if slices.Sort(took); len(took) == 0 {
+		return Bystander{}, nil
+	}
+	return Bystander{len(took) - 1, took[len(took)/2].Milliseconds(), took[len(took)-1].Milliseconds()}, nil
+}
+
+func (s *stage) visit(ctx context.Context, addrs []string) error {
+	transport := client.NewTransport()
+	transport.DialContext = (&net.Dialer{Timeout: 3 * time.Second, LocalAddr: &net.TCPAddr{IP: bystanderHost}}).DialContext
+	defer transport.CloseIdleConnections()
+	c, err := client.Dial(addrs, client.WithHTTPClient(&http.Client{Transport: transport}))
+	if err != nil {
+		return err
+	}
+	secret := load.Secret(s.Seed, rand.N(s.Accounts))
+	for expired := 0; ; expired++ {
+		e, err := c.Bid(ctx, secret, chain.Pay{To: chain.KeyOf(secret), Amount: 1}, expired)
+		reason := chain.Busy
+		for err == nil && reason == chain.Busy {
+			var receipts []chain.Receipt
+			if receipts, err = s.record.Submit(ctx, c, e.Encode()); len(receipts) > 0 {
+				reason = receipts[0].Reason
+			}
+		}
+		if reason != chain.Expired {
+			return err
+		}
+	}
+}

@@ -1,0 +1,59 @@
+package drill
+
+import (
+	"math"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
+)
+
+// targetedRun is the most ticks in a row that a targeted censor takes.
+const targetedRun = 3
+
+// censor decides, block by block, whether honest moves are held back. It pays
+// one tick of its budget for each censored block that is a tick.
+type censor struct {
+	scenario.Censor
+	budget, spent uint64
+
+	stretch, elapsed uint64 // spread: the ticks over which to spend, and those gone
+	run              int    // targeted: the ticks taken in a row
+}
+
+func newCensor(c scenario.Censor, censorshipBudget, windowLeft uint64) *censor {
+	budget := uint64(math.Floor(c.BudgetShare*float64(censorshipBudget) + 1e-9))
+	return &censor{Censor: c, budget: budget, stretch: max(windowLeft, budget)}
+}
+
+// holds reports whether an honest move that is sent now is kept from the next block.
+func (c *censor) holds() bool {
+	switch {
+	case c.spent >= c.budget:
+		return false
+	case c.Pattern == scenario.Spread:
+		return c.spent*c.stretch <= c.elapsed*c.budget
+	case c.Pattern == scenario.Targeted:
+		return c.run < targetedRun
+	}
+	return true
+}
+
+// censors reports whether the next block is censored, given whether an honest move is waiting.
+func (c *censor) censors(waiting bool) bool {
+	return c.holds() && (waiting || c.Pattern != scenario.Targeted)
+}
+
+// endBlock accounts for a block, and reports whether it was censored.
+func (c *censor) endBlock(tick, waiting bool) bool {
+	censored := c.censors(waiting)
+	switch {
+	case !censored:
+		c.run = 0
+	case tick:
+		c.spent++
+		c.run++
+	}
+	if tick {
+		c.elapsed++
+	}
+	return censored
+}

@@ -1,0 +1,204 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
+	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
+	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+)
+
+// Damage is one file that a fault damaged.
+type Damage struct {
+	Height uint64 `json:"height"`
+	Node   string `json:"node"`
+	Action string `json:"action"`
+	File   string `json:"file"`
+	Size   int64  `json:"size"`
+	At     int64  `json:"at"` // the byte in which a bit was flipped, or the new size
+}
+
+// serial matches what tells files of one kind apart: numbers and hashes.
+var serial = regexp.MustCompile(`[0-9a-f]{8,}|[0-9]+`)
+
+// drawFile draws a kind of file, and then a file of that kind, so that a
+// manifest is hit as often as all the tables together. It leaves out empty
+// files, and logs that were moved aside.
+func drawFile(random *rand.Rand, files map[string]stamp) (path string, ok bool) {
+	kinds := map[string][]string{}
+	for _, path := range slices.Sorted(maps.Keys(files)) {
+		if files[path].size > 0 && !strings.Contains(path, ".damaged-") {
+			kind := serial.ReplaceAllString(path, "")
+			kinds[kind] = append(kinds[kind], path)
+		}
+	}
+	if len(kinds) == 0 {
+		return "", false
+	}
+	kind := kinds[slices.Sorted(maps.Keys(kinds))[random.IntN(len(kinds))]]
+	return kind[random.IntN(len(kind))], true
+}
+
+// damageFile flips a bit in one of the files under dir, or cuts it short. If
+// there is none, the Damage names no file.
+func damageFile(random *rand.Rand, dir string, action scenario.Action) (Damage, error) {
+	for range 100 { // a running node may delete the file that was drawn
+		files := stamps(dir)
+		path, ok := drawFile(random, files)
+		if !ok {
+			break
+		}
+		d := Damage{Action: action.String(), File: path, Size: files[path].size, At: random.Int64N(files[path].size)}
+		var err error
+		if action == scenario.Truncate {
+			err = os.Truncate(filepath.Join(dir, path), d.At)
+		} else {
+			err = flipBit(filepath.Join(dir, path), d.At, random.IntN(8))
+		}
+		if !errors.Is(err, fs.ErrNotExist) {
+			return d, err
+		}
+	}
+	return Damage{}, nil
+}
+
+func flipBit(path string, at int64, bit int) error {
+	f, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	var b [1]byte
+	if _, err := f.ReadAt(b[:], at); err != nil {
+		return errors.Join(fs.ErrNotExist, f.Close()) // it has just been made shorter
+	}
+	b[0] ^= 1 << bit
+	_, err = f.WriteAt(b[:], at)
+	return errors.Join(err, f.Close())
+}
+
+// damage carries out a damaging fault on its i'th victim. The draws follow from the seed and the fault's place in the scenario.
+func (d *director) damage(fault, i int, v *victim) error {
+	f := d.Faults[fault]
+	done, err := damageFile(rand.New(rand.NewPCG(d.Seed, uint64(fault)<<16|uint64(i))), v.Data(), f.Action)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if done.File == "" {
+		d.note("%s of epoch %d found no file on the disk of %s", f.Action, f.Epoch, v.Name)
+	} else if err == nil {
+		done.Height, done.Node = d.now.height, v.Name
+		d.damaged = append(d.damaged, done)
+		d.narrator.say(d.now.height, faults, "%s: %s, at byte %d of %d", v.Name, done.File, done.At, done.Size)
+	}
+	return err
+}
+
+// auditsArchives reports whether the run ends with a look at the replicas' disks.
+func (d *director) auditsArchives() bool {
+	return d.Expect.AtLeast.WholeArchives != nil ||
+		slices.ContainsFunc(d.Faults, func(f scenario.Fault) bool { return f.Action.Damages() && f.HitsReplica() })
+}
+
+// awaitMending gives the replicas time to find what no client has met: a whole
+// pass of their scrubbers, begun after the last fault. It returns a block that they all must hold.
+func (d *director) awaitMending() (*api.StatusResponse, error) {
+	ctx, cancel := context.WithTimeout(d.ctx, 2*patience+300*time.Duration(d.Chain.BlockTime))
+	defer cancel()
+	head, err := d.direct.Status(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("asking for the last block: %w", err)
+	}
+	d.narrator.say(head.Height, ledger, "waiting for the replicas to scrub their disks")
+	firsts, o := make([]*api.Disk, len(d.replicas)), d.currentOutage()
+	for mended := false; !mended && pause.For(ctx, pollTime); {
+		mended = true
+		for i, r := range d.survey() {
+			if firsts[i] == nil {
+				firsts[i] = r.GetDisk()
+			}
+			done := r != nil && r.Height >= head.Height && !r.Disk.Lost && r.Disk.Scrubs >= firsts[i].Scrubs+2
+			mended = mended && (done || o.destroyed(d.replicas[i].Name))
+		}
+	}
+	return head, nil // if the time ran out, the audit says what is wrong
+}
+
+// auditArchives reads the disks of the replicas, which have stopped.
+func (d *director) auditArchives(head *api.StatusResponse) (failures []error) {
+	for _, r := range d.replicas {
+		if d.outage.destroyed(r.Name) {
+			continue
+		}
+		if err := auditArchive(filepath.Join(r.Data(), "archive"), d.genesis.ID(), head); err != nil {
+			failures = append(failures, fmt.Errorf("the archive of %s is not whole: %w", r.Name, err))
+		} else {
+			d.wholeArchives++
+		}
+	}
+	return failures
+}
+
+// auditArchive checks that an archive's blocks lead by their hashes from the
+// genesis to a known head, that its index finds every user's move in them, and that no file is damaged.
+func auditArchive(dir string, id chain.ID, head *api.StatusResponse) error {
+	var said strings.Builder
+	a, err := archive.Open(vfs.Default, dir, id, slog.New(slog.NewTextHandler(&said, &slog.HandlerOptions{Level: slog.LevelWarn})))
+	if err != nil {
+		return err
+	}
+	defer a.Close()
+	a.Restore(func(archive.Snapshot) error { return nil })
+	a.Reach(head.Height)
+	parent := chain.Hash(id)
+	for height := uint64(1); height <= head.Height; height++ {
+		if parent, err = auditBlock(a, id, height, parent); err != nil {
+			return fmt.Errorf("block %d: %w", height, err)
+		}
+	}
+	if parent.String() != head.Head {
+		return fmt.Errorf("its block %d is %s, not %s", head.Height, parent, head.Head)
+	}
+	a.Scrub(context.Background())
+	if health := a.Health(); health.Damage > 0 || health.Lacking > 0 {
+		return fmt.Errorf("it lacks %d blocks, and logs: %s", health.Lacking, &said)
+	}
+	return nil
+}
+
+func auditBlock(a *archive.Archive, id chain.ID, height uint64, parent chain.Hash) (chain.Hash, error) {
+	encoded, err := a.Block(height)
+	if err != nil {
+		return chain.Hash{}, err
+	}
+	b, err := chain.DecodeBlock(encoded)
+	if err != nil {
+		return chain.Hash{}, err
+	}
+	if b.Parent != parent || b.Verify() != nil {
+		return chain.Hash{}, errors.New("it fails its hashes")
+	}
+	for _, e := range b.Entries {
+		if e.Move.Kind().Game() {
+			continue
+		}
+		if at, err := a.HeightOf(e.ID(id), height); err != nil || at != height {
+			return chain.Hash{}, errors.Join(fmt.Errorf("the index has its move %s in block %d", e.ID(id), at), err)
+		}
+	}
+	return b.Hash(), nil
+}

@@ -1,0 +1,240 @@
+package drill
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
+	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
+	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
+)
+
+func TestACensorSpendsItsBudgetInTicks(t *testing.T) {
+	// In blocks, w is a tick with an honest move waiting, . one without, and F a full block.
+	for _, c := range []struct {
+		pattern          scenario.Pattern
+		blocks, censored string
+	}{
+		{scenario.Burst, "w.FFw.ww....", "xxxxxxx     "},
+		{scenario.Spread, "wwwwwwwwwwwwwwww", "x  x  x  x  x   "},
+		{scenario.Spread, "FwFwwww", "xx   x "},
+		{scenario.Targeted, "..wwww.w.www", "  xxx  x x  "},
+	} {
+		censor := newCensor(scenario.Censor{Pattern: c.pattern, BudgetShare: 0.5}, 10, 15)
+		got := strings.Map(func(block rune) rune {
+			if censor.endBlock(block != 'F', block == 'w') {
+				return 'x'
+			}
+			return ' '
+		}, c.blocks)
+		if got != c.censored {
+			t.Errorf("%s over %q: censored %q, want %q", c.pattern, c.blocks, got, c.censored)
+		}
+	}
+}
+
+func TestOnlyLateLiarsWhoMeantToReachAProofAreCutShort(t *testing.T) {
+	early, late := attack.Group{Epoch: 1}, attack.Group{Epoch: 1, Start: attack.LastBlock}
+	walker := attack.Group{Epoch: 1, Timing: attack.LastMoment, Tactics: []attack.Tactic{attack.WalkAway}}
+	for name, c := range map[string]struct {
+		groups []attack.Group
+		claims int
+		want   bool
+	}{
+		"late":                     {[]attack.Group{late}, 1, true},
+		"too late to claim at all": {[]attack.Group{late}, 0, false},
+		"late, with early friends": {[]attack.Group{late, early}, 1, false},
+		"one claim walks away":     {[]attack.Group{walker}, 1, false},
+		"the last of two plays on": {[]attack.Group{walker}, 2, true},
+		"no attack":                {nil, 0, false},
+	} {
+		if got := cutShort(1, c.groups, c.claims); got != c.want {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}
+
+func outageOf(action scenario.Action, nodes string) outage {
+	return outage{strings.Fields("r1 r2 r3 r4 r5"), []string{"v1"}, []*harm{{action, strings.Fields(nodes)}}}
+}
+
+func TestWhoReachesWhom(t *testing.T) {
+	for _, c := range []struct {
+		action                 scenario.Action
+		nodes, passes, blocked string
+	}{
+		{scenario.CutOff, "v1 r1", "v1>r1 r1>v1 r2>r3", "v1>r2 r2>r1 clients>r1 r1>clients"},
+		{scenario.Mute, "r1 r2", "r3>r1 clients>r1", "r1>r2 r1>r3 r1>clients"},
+		{scenario.Deaf, "v1", "v1>r1", "r1>v1 v2>v1"},
+		{scenario.IsolatePeers, "r1 r2", "v1>r1 r1>v1 clients>r1 r1>clients r3>r4", "r1>r2 r1>r3 r3>r1"},
+		{scenario.IsolatePeers, "v1", "clients>v1 v2>r1", "v1>r1 r1>v1 v1>v2"},
+	} {
+		for links, want := range map[string]bool{c.passes: true, c.blocked: false} {
+			for link := range strings.FieldsSeq(links) {
+				if from, to, _ := strings.Cut(link, ">"); outageOf(c.action, c.nodes).passes(from, to) != want {
+					t.Errorf("%s of %s: %s should pass: %v", c.action, c.nodes, link, want)
+				}
+			}
+		}
+	}
+}
+
+func TestOnlyAValidatorThatCannotReachAQuorumIsHeldDown(t *testing.T) {
+	for _, c := range []struct {
+		action scenario.Action
+		nodes  string
+		want   bool
+	}{
+		{scenario.Wipe, "v1", true},
+		{scenario.Pause, "v1", true},
+		{scenario.Mute, "v1", true},
+		{scenario.Deaf, "v1", true},
+		{scenario.CutOff, "v1 r1 r2", true},
+		{scenario.CutOff, "v1 r1 r2 r3", false},
+		{scenario.CutOff, "r1", false},
+		{scenario.Destroy, "r1 r2", false},
+		{scenario.SlowDisk, "v1", false},
+	} {
+		o := outageOf(c.action, c.nodes)
+		if o.holdsDown() != c.want {
+			t.Errorf("%s of %s: want %v", c.action, c.nodes, c.want)
+		}
+		if o.honest = []string{"v1", "v2"}; o.holdsDown() && c.nodes == "v1" {
+			t.Errorf("%s of one validator holds down two", c.action)
+		}
+	}
+}
+
+func TestARecoveryEndsWhenItsLastMoveIsOnOffer(t *testing.T) {
+	at := func(height uint64) moment { return moment{height, time.Unix(2*int64(height), 0)} }
+	first, second, later := claimDuty(1), dutyOf(chain.PayPage{Epoch: 1}), claimDuty(2)
+	r := newRecovery(1, "v1", at(10), []duty{first, second})
+	expect := func(why string, want uint64) {
+		t.Helper()
+		if blocks, elapsed := r.took(at(50)); blocks != want || elapsed != 2*time.Duration(want)*time.Second {
+			t.Errorf("%s: %d blocks and %s, want %d", why, blocks, elapsed, want)
+		}
+	}
+	r.discharge(first, at(5))
+	r.waive(1, at(11))
+	expect("a page is still owed", 40)
+	r.discharge(second, at(20))
+	r.discharge(later, at(30))
+	expect("committed", 10)
+	r.discharge(second, at(13))
+	r.discharge(second, at(17))
+	expect("its receipt shows that it was on offer", 3)
+}
+
+// bout is a dispute over 1,024 leaves, between the truth and one lie at each of some steps.
+type bout struct {
+	*dispute
+	height uint64
+	leaves [][]chain.Hash // of each side, the true one first
+}
+
+func newBout(lies ...int) *bout {
+	c := chain.Reference()
+	c.TraceBits, c.Window = 10, 80
+	b := &bout{dispute: newDispute(c, &chain.Block{Outcome: chain.Outcome{Closed: &chain.Close{Epoch: 1}}})}
+	for side := range len(lies) + 1 {
+		b.leaves = append(b.leaves, make([]chain.Hash, 1<<c.TraceBits))
+		if side > 0 {
+			b.leaves[side][lies[side-1]][0] = 1
+		}
+	}
+	b.truth, b.knowsTruth = merkle.Root(b.leaves[0], c.TraceBits), true
+	return b
+}
+
+// play commits a block in which the first few sides claim, or bisect all that they can.
+func (b *bout) play(t *testing.T, sides int) {
+	t.Helper()
+	b.height++
+	block := &chain.Block{Header: chain.Header{Height: b.height}, Outcome: chain.Outcome{Tick: true}}
+	changes, made := &block.Outcome.Game, map[chain.Node]bool{}
+	for _, leaves := range b.leaves[:sides] {
+		root := b.game.Root(merkle.Root(leaves, 10))
+		if b.height == 1 {
+			changes.Claims = append(changes.Claims, root.Span)
+		}
+		for _, due := range b.game.Due(root) {
+			if n, h := due.Node, due.Node.Height-1; h >= 0 && !made[n] {
+				made[n] = true
+				half := func(start uint64) chain.Hash { return merkle.Root(leaves[start:start+1<<h], h) }
+				changes.Bisections = append(changes.Bisections, chain.Bisection{Node: n, Left: half(n.Start), Right: half(n.Start + 1<<h)})
+			}
+		}
+	}
+	if err := b.follow(block); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestGames500WaitsUntilTheAttackReachesNoFurther(t *testing.T) {
+	for _, c := range []struct {
+		name          string
+		sides         int // that play on after claiming
+		block, fronts int
+	}{
+		{"the last two lies part at height 7", 4, 4, 3},
+		{"the liars walk away", 1, 12, 1},
+	} {
+		b := newBout(0, 200, 1000)
+		for b.play(t, 4); !b.peaked(true, 3) && b.height < 50; {
+			b.play(t, c.sides)
+		}
+		if int(b.height) != c.block || b.peak != c.fronts {
+			t.Errorf("%s: fired in block %d with %d nodes under dispute", c.name, b.height, b.peak)
+		}
+	}
+}
+
+func TestLiesCountAsGamesIfTheyPartAboveTheLastSplit(t *testing.T) {
+	c := chain.Reference()
+	for levels, want := range map[int]int{1: 2, 4: 4, 7: 6} {
+		if c.SplitLevels = levels; lastParting(c) != want {
+			t.Errorf("with %d levels they must part by height %d, want %d", levels, lastParting(c), want)
+		}
+	}
+}
+
+func TestLateRivalWaitsForTheLastBlockThatStopsALoneClaim(t *testing.T) {
+	for ticks, want := range map[int]bool{1: false, 77: false, 78: true} {
+		b := newBout(0)
+		for range 1 + ticks {
+			b.play(t, 1)
+		}
+		rival := chain.GameChanges{Claims: []chain.Hash{merkle.Root(b.leaves[1], 10)}}
+		if err := b.follow(&chain.Block{Outcome: chain.Outcome{Tick: true, Game: rival}}); err != nil {
+			t.Fatal(err)
+		}
+		if _, won := b.game.Winner(); won || slices.Contains(b.reached(), scenario.LateRival) != want {
+			t.Errorf("a rival after %d of %d ticks reached %v", ticks, b.game.Window(), b.reached())
+		}
+	}
+}
+
+func TestABackupFollowsChangesThatKeepASize(t *testing.T) {
+	b := &backup{from: t.TempDir(), to: filepath.Join(t.TempDir(), "copy")}
+	step := func(errs ...error) {
+		t.Helper()
+		for _, err := range append(errs, b.refresh()) {
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	kept, gone := filepath.Join("dir", "kept"), "gone"
+	step(os.Mkdir(filepath.Join(b.from, "dir"), 0o700),
+		os.WriteFile(filepath.Join(b.from, kept), []byte("old"), 0o600), os.WriteFile(filepath.Join(b.from, gone), nil, 0o600))
+	step(os.WriteFile(filepath.Join(b.from, kept), []byte("new"), 0o600), os.Remove(filepath.Join(b.from, gone)))
+	if text, _ := os.ReadFile(filepath.Join(b.to, kept)); string(text) != "new" || len(stamps(b.to)) != 3 {
+		t.Errorf("the copy has %q, among %v", text, stamps(b.to))
+	}
+}

@@ -1,0 +1,191 @@
+package drill
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
+	"github.com/kestrel-bridge/kestrel/internal/lab/flood"
+	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
+	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/setup/process"
+)
+
+// A flood goes straight to the replicas, since a proxy would hide its hosts'
+// addresses. It runs as kestrel flood, in a process that is held to a quarter
+// of the cores, so that it cannot starve the proxies and pass for a censor. Only
+// the kinds that need the true history stay in this process, which has it. They
+// send little but what the leader asks for.
+
+// FloodReport is what one [[flood]] table really did.
+type FloodReport struct {
+	Epoch     uint64          `json:"epoch"`
+	Height    uint64          `json:"height"` // the newest block when it began
+	Seconds   float64         `json:"seconds"`
+	CPUS      float64         `json:"cpu_s"` // of its own process
+	Bystander Bystander       `json:"bystander"`
+	Did       []flood.Outcome `json:"did"`
+}
+
+// needsOracle reports whether a flood needs the true history of an epoch that no attacker computes.
+func (s *stage) needsOracle(epoch uint64) bool {
+	return !slices.ContainsFunc(s.Attacks, func(g attack.Group) bool { return g.Epoch == epoch }) &&
+		slices.ContainsFunc(s.Floods, func(f scenario.Flood) bool {
+			return f.Epoch == epoch && slices.ContainsFunc(f.How, flood.Kind.NeedsTruth)
+		})
+}
+
+func (s *stage) hireOracle() (err error) {
+	if slices.ContainsFunc(s.Floods, func(f scenario.Flood) bool { return s.needsOracle(f.Epoch) }) {
+		s.oracle, err = attack.NewOracle(s.Seed, s.genesis, runtime.NumCPU())
+	}
+	return err
+}
+
+func (s *stage) trueHistory(epoch uint64) (attack.Truth, bool) {
+	if s.needsOracle(epoch) {
+		return s.oracle.TrueHistory(epoch)
+	}
+	return s.attack.TrueHistory(epoch)
+}
+
+// lying is the most seats that attack an epoch from the given one on. They are the first so many.
+func (s *stage) lying(from uint64) (most int) {
+	members := map[uint64]int{}
+	for _, group := range s.attack.Report() {
+		if members[group.Epoch] += group.Members; group.Epoch >= from {
+			most = max(most, members[group.Epoch])
+		}
+	}
+	return most
+}
+
+// startFlood is called with the lock held.
+func (d *director) startFlood(number int, f scenario.Flood) {
+	if f.For == 0 && f.Epoch <= uint64(len(d.disputes)) && d.disputes[f.Epoch-1].settled > 0 {
+		d.note("the flood of epoch %d was to start after its last payout, and so to end at once", f.Epoch)
+		return
+	}
+	ctx, end := context.WithCancel(d.ctx)
+	if f.For == 0 {
+		d.floodEnds[f.Epoch] = append(d.floodEnds[f.Epoch], end)
+	}
+	d.flooding++
+	place := len(d.floods)
+	d.floods = append(d.floods, FloodReport{})
+	began := d.present()
+	d.narrator.say(began.height, attackers, "%d hosts and the dishonest seats flood every port: %s", f.Hosts, kinds(f.How))
+	go func() {
+		select {
+		case <-d.longPaid:
+		case <-ctx.Done():
+		}
+		end()
+	}()
+	d.busy.Go(func() {
+		defer end()
+		report, err := d.flood(ctx, number, f)
+		report.Height = began.height
+		d.fail(err)
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.flooding--
+		d.floods[place] = report
+		if len(report.Did) == 0 {
+			d.note("the flood of epoch %d was over before it had begun", f.Epoch)
+		}
+		for _, o := range report.Did {
+			d.narrator.say(d.now.height, attackers, "%s", o.Describe())
+			if o.Sent == 0 {
+				d.note("the %s flood of epoch %d sent nothing to the %s port", o.How, f.Epoch, o.Port)
+			}
+		}
+	})
+}
+
+func kinds(how []flood.Kind) string {
+	var words []string
+	for _, kind := range how {
+		words = append(words, kind.String())
+	}
+	return strings.Join(words, ",")
+}
+
+// flood plays one table until its time is up or ctx ends.
+func (d *director) flood(ctx context.Context, number int, f scenario.Flood) (FloodReport, error) {
+	report, began := FloodReport{Epoch: f.Epoch}, time.Now()
+	here := slices.DeleteFunc(slices.Clone(f.How), func(k flood.Kind) bool { return !k.NeedsTruth() })
+	apart := slices.DeleteFunc(slices.Clone(f.How), flood.Kind.NeedsTruth)
+	var didHere, didApart []flood.Outcome
+	parts, ctx := errgroup.WithContext(ctx) // which ends once both parts have
+	if len(here) > 0 {
+		parts.Go(func() (err error) {
+			didHere, err = flood.Run(ctx, f.Plan, flood.Options{
+				Genesis: d.genesis, Seed: d.Seed, Replicas: d.layout.Replicas, Doors: d.layout.Doors, Truth: d.trueHistory,
+				Record: d.record, For: time.Duration(f.For), Lying: d.lying(f.Epoch), Except: apart,
+			})
+			return err
+		})
+	}
+	if len(apart) > 0 {
+		parts.Go(func() (err error) {
+			didApart, report.CPUS, err = d.floodApart(ctx, number, f, here)
+			return err
+		})
+	}
+	flooded := make(chan error, 1)
+	go func() { flooded <- parts.Wait() }()
+	bystander, err := d.standBy(ctx)
+	report.Bystander, report.Seconds = bystander, seconds(time.Since(began))
+	if err := errors.Join(err, <-flooded); err != nil {
+		return report, fmt.Errorf("the flood of epoch %d: %w", f.Epoch, err)
+	}
+	report.Did = slices.Concat(didHere, didApart)
+	flood.Sort(report.Did)
+	return report, nil
+}
+
+// floodApart runs kestrel flood, and reads its report.
+func (d *director) floodApart(ctx context.Context, number int, f scenario.Flood, except []flood.Kind) (did []flood.Outcome, cpu float64, _ error) {
+	program, err := os.Executable()
+	log := filepath.Join(d.out, logsDir, fmt.Sprintf("flood%d.log", number+1))
+	if err := errors.Join(err, os.RemoveAll(log)); err != nil {
+		return nil, 0, err
+	}
+	o := process.Options{Log: log, Env: cluster.Environment(), Argv: []string{
+		program, "flood", "--json", "--genesis", filepath.Join(d.scratch, cluster.GenesisDir), "--seed", fmt.Sprint(d.Seed),
+		"--replicas", strings.Join(d.layout.Replicas, ","), "--doors", strings.Join(d.layout.Doors, ","), "--for", time.Duration(f.For).String(),
+		"--hosts", fmt.Sprint(f.Hosts), "--how", kinds(f.How), "--lying", fmt.Sprint(d.lying(f.Epoch)),
+	}}
+	if len(except) > 0 {
+		o.Argv = append(o.Argv, "--except", kinds(except))
+	}
+	if cores, err := process.Cores(); err == nil {
+		o.Cores = cores[:max(len(cores)/4, 1)]
+	}
+	p, err := process.Start(o)
+	if err != nil {
+		return nil, 0, err
+	}
+	defer context.AfterFunc(ctx, func() { _ = p.Stop(patience) })() // Err says how it ended
+	err = p.Err()
+	text, _ := os.ReadFile(log)
+	if text = bytes.TrimSpace(text); len(text) == 0 && ctx.Err() != nil {
+		return nil, 0, nil // it was stopped before it could catch the signal
+	}
+	if last := text[bytes.LastIndexByte(text, '\n')+1:]; err != nil || json.Unmarshal(last, &did) != nil {
+		return nil, 0, errors.Join(err, fmt.Errorf("%s says: %s", log, last))
+	}
+	return did, seconds(p.Usage().CPU), nil
+}

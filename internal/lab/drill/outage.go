@@ -1,0 +1,79 @@
+package drill
+
+import (
+	"slices"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
+)
+
+// clients is the party of the users and the attackers.
+const clients = "clients"
+
+// harm is a fault in progress.
+type harm struct {
+	action scenario.Action
+	nodes  []string
+}
+
+// outage is the faults in progress at one moment, and what follows from them.
+type outage struct {
+	replicas, honest []string
+	harms            []*harm
+}
+
+// passes reports whether bytes get from one party to another.
+func (o outage) passes(from, to string) bool {
+	return !slices.ContainsFunc(o.harms, func(h *harm) bool {
+		sender, receiver := slices.Contains(h.nodes, from), slices.Contains(h.nodes, to)
+		switch h.action {
+		case scenario.CutOff:
+			return sender != receiver
+		case scenario.Mute:
+			return sender
+		case scenario.Deaf:
+			return receiver
+		case scenario.IsolatePeers:
+			return sender && o.isPeer(to, from) || receiver && o.isPeer(from, to)
+		default:
+			return false
+		}
+	})
+}
+
+// isPeer reports whether a party is not one of a node's clients. Validators
+// are clients of a replica.
+func (o outage) isPeer(party, node string) bool {
+	return party != clients && (slices.Contains(o.replicas, party) || !slices.Contains(o.replicas, node))
+}
+
+func (o outage) suffers(node string, is func(scenario.Action) bool) bool {
+	return slices.ContainsFunc(o.harms, func(h *harm) bool { return is(h.action) && slices.Contains(h.nodes, node) })
+}
+
+// runs reports whether the node's process exists and is not frozen.
+func (o outage) runs(node string) bool {
+	return !o.suffers(node, func(a scenario.Action) bool { return a.Restarts() || a == scenario.Pause || a == scenario.Destroy })
+}
+
+func (o outage) destroyed(node string) bool {
+	return o.suffers(node, func(a scenario.Action) bool { return a == scenario.Destroy })
+}
+
+// passing reports whether some fault is in progress that will end by itself.
+func (o outage) passing() bool {
+	return slices.ContainsFunc(o.harms, func(h *harm) bool { return h.action != scenario.Destroy })
+}
+
+// heard lists the replicas that a node can talk with.
+func (o outage) heard(node string) []string {
+	return slices.DeleteFunc(slices.Clone(o.replicas), func(r string) bool {
+		return !o.runs(node) || !o.runs(r) || r != node && (!o.passes(node, r) || !o.passes(r, node))
+	})
+}
+
+// holdsDown reports whether no honest validator can talk with a replica that
+// has a quorum. A validator that need only fail over is not held down.
+func (o outage) holdsDown() bool {
+	hasQuorum := func(r string) bool { return 2*len(o.heard(r)) > len(o.replicas) }
+	return !slices.ContainsFunc(o.honest, func(v string) bool { return slices.ContainsFunc(o.heard(v), hasQuorum) })
+}

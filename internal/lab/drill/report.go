@@ -1,0 +1,175 @@
+package drill
+
+import (
+	"encoding/json"
+	"os"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
+	"github.com/kestrel-bridge/kestrel/internal/lab/check"
+	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
+	"github.com/kestrel-bridge/kestrel/internal/setup/process"
+)
+
+// Report is the checker's report, with what only the drill can know.
+// docs/scenarios.md describes each key.
+type Report struct {
+	check.Report
+	Seed      uint64          `json:"seed"`
+	Constants chain.Constants `json:"constants"`
+	Derived   []string        `json:"derived"` // the constants that are neither stated nor the reference's
+	Bounds    chain.Bounds    `json:"bounds"`
+	Machine   Machine         `json:"machine"`
+
+	// These are of the honest validator that used most. CPU time is that of the
+	// worst epoch, from the last payout of the one before to its own.
+	HonestCPUS    float64 `json:"honest_cpu_s"`
+	HonestRSSMiB  uint64  `json:"honest_rss_mib"`
+	HonestDiskMiB uint64  `json:"honest_disk_mib"`
+
+	ReplicaRSSMiB  uint64 `json:"replica_rss_mib"`  // of the replica that used most
+	BystanderMaxMS int64  `json:"bystander_max_ms"` // in the worst flood
+	// WaitSPerBlock is the longest wait in seconds over the longest in blocks.
+	WaitSPerBlock float64 `json:"wait_s_per_block"`
+
+	RecoveryMoves  int        `json:"recovery_moves"`  // the most that were due at a restart
+	RecoveryBlocks uint64     `json:"recovery_blocks"` // of the slowest recovery
+	Recoveries     []Recovery `json:"recoveries"`
+	// ReplayedEpochs is the most confirmed epochs that an honest validator executed again in one recovery.
+	ReplayedEpochs uint32 `json:"replayed_epochs"`
+
+	// FreeWaitBlocks is how long one free withdrawal took to be saved behind the
+	// sybils, and FullQueues how many of the pool's three queues they filled.
+	FreeWaitBlocks uint64                `json:"free_wait_blocks"`
+	FullQueues     int                   `json:"full_queues"`
+	Sybils         []attack.SybilTraffic `json:"sybils"`
+
+	DamagedFiles  int      `json:"damaged_files"`
+	Damage        []Damage `json:"damage"`
+	WholeArchives int      `json:"whole_archives"` // 0 unless they were audited
+
+	Attacks []attack.Outcome `json:"attacks"`
+	Floods  []FloodReport    `json:"floods"`
+	Nodes   []NodeUsage      `json:"nodes"`
+	Notes   []string         `json:"notes"`
+}
+
+// Machine is where a drill ran.
+type Machine struct {
+	Cores     int    `json:"cores"`
+	Processor string `json:"processor"`
+	// HonestCores is how many each honest validator really had, and Exclusive
+	// whether the rest of the drill kept off them.
+	HonestCores int  `json:"honest_cores"`
+	Exclusive   bool `json:"exclusive"`
+	// LagP99MS is how late the drill's own process woke. The proxies live in
+	// it, so more than a small part of a block means that it disturbed the run.
+	LagP99MS int64 `json:"lag_p99_ms"`
+}
+
+func thisMachine() Machine { return Machine{Cores: runtime.NumCPU(), Processor: process.Processor()} }
+
+// Recovery is one restart of an honest validator.
+type Recovery struct {
+	Epoch    uint64  `json:"epoch"`
+	Node     string  `json:"node"`
+	Height   uint64  `json:"height"` // the newest block at the restart
+	MovesDue int     `json:"moves_due"`
+	Blocks   uint64  `json:"blocks"`
+	Seconds  float64 `json:"seconds"`
+}
+
+// NodeUsage is what a node consumed over the whole run.
+type NodeUsage struct {
+	Name   string  `json:"name"`
+	CPUS   float64 `json:"cpu_s"`
+	RSSMiB uint64  `json:"rss_mib"`
+}
+
+func mebibytes(size uint64) uint64 { return (size + 1<<20 - 1) >> 20 }
+
+func seconds(d time.Duration) float64 { return float64(d.Milliseconds()) / 1000 }
+
+// report holds all but the checker's part.
+func (d *director) report() *Report {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	r := &Report{
+		Seed: d.Seed, Constants: d.Chain, Bounds: d.Chain.Bounds(), Machine: d.machine,
+		ReplayedEpochs: d.replayed, HonestDiskMiB: mebibytes(d.diskPeak), Attacks: d.attack.Report(),
+		DamagedFiles: len(d.damaged), Damage: append([]Damage{}, d.damaged...), WholeArchives: d.wholeArchives,
+		Floods:     append([]FloodReport{}, d.floods...),
+		Recoveries: []Recovery{}, Notes: []string{}, Derived: append([]string{}, d.Derived...),
+	}
+	if slices.Sort(d.lags); len(d.lags) > 0 {
+		r.Machine.LagP99MS = d.lags[len(d.lags)*99/100].Milliseconds()
+	}
+	r.FreeWaitBlocks, r.Sybils = d.freeWait, []attack.SybilTraffic{}
+	if d.sybils != nil {
+		r.Sybils = d.sybils.Traffic()
+	}
+	for _, traffic := range r.Sybils {
+		r.FullQueues += min(traffic.Busy, 1)
+	}
+	for _, a := range r.Attacks {
+		r.Notes = append(r.Notes, a.Notes...)
+	}
+	r.Notes = append(r.Notes, d.notes...)
+	for _, v := range d.cluster.Nodes() {
+		u := v.Usage()
+		r.Nodes = append(r.Nodes, NodeUsage{v.Name, seconds(u.CPU), mebibytes(u.PeakRSS)})
+	}
+	for _, f := range d.floods {
+		r.BystanderMaxMS = max(r.BystanderMaxMS, f.Bystander.MaxMS)
+	}
+	for _, v := range d.replicas {
+		r.ReplicaRSSMiB = max(r.ReplicaRSSMiB, mebibytes(v.Usage().PeakRSS))
+	}
+	for i, v := range d.honest {
+		var before time.Duration
+		for _, cpu := range d.cpu {
+			r.HonestCPUS, before = max(r.HonestCPUS, seconds(cpu[i]-before)), cpu[i]
+		}
+		r.HonestRSSMiB = max(r.HonestRSSMiB, mebibytes(v.Usage().PeakRSS))
+	}
+	for _, recovery := range d.recoveries {
+		blocks, elapsed := recovery.took(d.now)
+		r.Recoveries = append(r.Recoveries,
+			Recovery{recovery.epoch, recovery.who, recovery.from.height, len(recovery.done), blocks, seconds(elapsed)})
+		r.RecoveryBlocks, r.RecoveryMoves = max(r.RecoveryBlocks, blocks), max(r.RecoveryMoves, len(recovery.done))
+	}
+	return r
+}
+
+// conclude adds the checker's verdict, the run's own failures and the missed limits.
+func (r *Report) conclude(verdict *check.Report, failures []error, expect scenario.Expect) error {
+	r.Report = *verdict
+	r.WaitSPerBlock = r.WaitMaxS / float64(max(r.WaitMax, 1))
+	for _, err := range failures {
+		r.Violations = append(r.Violations, check.Violation{Rule: "drill", Evidence: err.Error()})
+	}
+	text, err := json.Marshal(r)
+	if err != nil {
+		return err
+	}
+	var figures map[string]any
+	if err := json.Unmarshal(text, &figures); err != nil {
+		return err
+	}
+	for _, missed := range expect.Missed(figures) {
+		r.Violations = append(r.Violations, check.Violation{Rule: "expect", Evidence: missed})
+	}
+	r.OK = len(r.Violations) == 0
+	return nil
+}
+
+func (r *Report) write(path string) error {
+	text, err := json.MarshalIndent(r, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(text, '\n'), 0o644)
+}

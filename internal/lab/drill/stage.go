@@ -1,0 +1,246 @@
+package drill
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync/atomic"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
+	"github.com/kestrel-bridge/kestrel/internal/lab/load"
+	"github.com/kestrel-bridge/kestrel/internal/lab/proxy"
+	"github.com/kestrel-bridge/kestrel/internal/lab/record"
+	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/setup/process"
+)
+
+// stage is everything that a scenario is played with.
+type stage struct {
+	*scenario.Scenario
+	out, scratch string
+	narrator     *Narrator
+	teardown     []func() // to be run from the last to the first
+
+	genesis *genesis.Genesis
+	keys    []ed25519.PrivateKey // of the honest validators
+	record  *record.Writer       // of the attackers, and for notes
+	load    *load.Load
+	dismiss func() // lets the users go, once they are paid
+	attack  *attack.Attacker
+	stuffer *attack.Stuffer
+	sybils  *attack.Sybils // nil unless the scenario has some
+	oracle  *attack.Oracle // nil unless a flood needs one
+
+	layout                      cluster.Layout
+	network                     *proxy.Network
+	cluster                     *cluster.Cluster
+	replicas, honest, providers []*victim
+	public, doors               []string       // the replicas' addresses for clients, whose links can fail
+	direct                      *client.Client // the director's, whose links cannot
+	machine                     Machine
+}
+
+func (s *stage) onClose(undo func()) { s.teardown = append(s.teardown, undo) }
+
+func (s *stage) close() {
+	for _, undo := range slices.Backward(s.teardown) {
+		undo()
+	}
+}
+
+func keysOf(secrets []ed25519.PrivateKey) []chain.Key {
+	var keys []chain.Key
+	for _, secret := range secrets {
+		keys = append(keys, chain.KeyOf(secret))
+	}
+	return keys
+}
+
+// found makes the chain, and starts its record in place of any earlier one.
+func (s *stage) found(guest []byte) (err error) {
+	for i := range s.Validators.Honest {
+		s.keys = append(s.keys, s.secretOf("honest validator", i+1))
+	}
+	s.layout.Replicas = make([]string, scenario.Replicas) // layOut fills them in
+	authority, err := s.layout.Certify()
+	if err != nil {
+		return err
+	}
+	users := s.LoadPlan().Users()
+	providers := s.fundProviders(users)
+	if s.Stuffing.Accounts > 0 {
+		users = append(users, genesis.Account{Key: chain.KeyOf(s.pennilessUser()), Kestrel: pennilessBalance})
+	}
+	s.genesis, err = cluster.Founding{
+		Name: "drill", Constants: s.Chain, Guest: guest, Authority: authority,
+		Users: users, Validators: keysOf(s.keys), Providers: providers, Attackers: s.AttackPlan().Accounts(s.Chain),
+	}.Genesis()
+	if err != nil {
+		return err
+	}
+	if err := record.Remove(s.out); err != nil {
+		return err
+	}
+	if err := record.Create(s.out, s.genesis); err != nil {
+		return err
+	}
+	s.record, err = record.Open(s.out, "attackers")
+	return err
+}
+
+// hire prepares the users and the attackers.
+func (s *stage) hire() error {
+	log, err := os.Create(filepath.Join(s.out, logsDir, "attackers.log"))
+	if err != nil {
+		return err
+	}
+	s.onClose(func() { log.Close() })
+	if s.load, err = load.New(s.LoadPlan(), s.genesis); err != nil {
+		return err
+	}
+	s.dismiss = s.load.Linger()
+	// The attackers can keep every core busy, twice over. With threads to
+	// spare, the proxies wait for the kernel's scheduler, which favours them,
+	// and not in Go's queue behind that work.
+	cores := runtime.GOMAXPROCS(0)
+	if left, err := process.Cores(); err == nil {
+		cores = min(cores, len(left))
+	}
+	runtime.GOMAXPROCS(4 * cores)
+	s.onClose(runtime.SetDefaultGOMAXPROCS)
+	s.stuffer = attack.NewStuffer(s.AttackPlan(), s.genesis, s.record)
+	if s.Stuffing.Accounts > 0 {
+		if s.sybils, err = attack.NewSybils(s.AttackPlan(), s.genesis, s.record); err != nil {
+			return err
+		}
+	}
+	s.attack, err = attack.New(s.AttackPlan(), s.genesis, attack.Options{
+		Doors: s.doors, Cores: cores, Record: s.record, Log: slog.New(slog.NewTextHandler(log, nil)),
+	})
+	return err
+}
+
+// layOut writes the cluster's files, with a proxy on every link.
+func (s *stage) layOut(d *director) error {
+	const n = scenario.Replicas
+	var ports cluster.Ports
+	s.onClose(ports.Release)
+	addrs, err := ports.Take(3*n + s.Validators.Honest + s.Validators.Watchers + s.Providers.Count)
+	if err != nil {
+		return err
+	}
+	s.network = proxy.New()
+	s.onClose(s.network.Close)
+	layout := &s.layout
+	layout.Providers, addrs = addrs[:s.Providers.Count], addrs[s.Providers.Count:]
+	layout.Replicas, layout.Peers, layout.Doors, layout.Validators = addrs[:n], addrs[n:2*n], addrs[2*n:3*n], addrs[3*n:]
+	layout.Keys = s.keys
+	// The proxies stand for all the users' hosts at once. Floods come from other addresses.
+	layout.Exempt = []string{"127.0.0.1"}
+	layout.Route = func(from, to *cluster.Node, addr string) (_ string, err error) {
+		if r := slices.Index(layout.Doors, addr); r >= 0 {
+			if addr, err = openTap(d, s.keys[slices.Index(layout.Validators, from.API)], r); err != nil {
+				return "", err
+			}
+		}
+		return s.network.Link(from.Name, to.Name, addr)
+	}
+	if err := cluster.Write(s.scratch, s.genesis, *layout); err != nil {
+		return err
+	}
+	if s.cluster, err = cluster.Open(s.scratch); err != nil {
+		return err
+	}
+	for _, node := range s.cluster.Validators[:len(s.keys)] {
+		s.honest = append(s.honest, &victim{Node: node, honest: true})
+	}
+	for _, node := range s.cluster.Providers {
+		s.providers = append(s.providers, &victim{Node: node})
+	}
+	for _, node := range s.cluster.Replicas {
+		public, publicErr := s.network.Link(clients, node.Name, node.API)
+		door, doorErr := s.network.Link(clients, node.Name, node.Door)
+		if err := errors.Join(publicErr, doorErr); err != nil {
+			return err
+		}
+		s.replicas, s.public, s.doors = append(s.replicas, &victim{Node: node}), append(s.public, public), append(s.doors, door)
+	}
+	s.direct, err = client.Dial(layout.Replicas)
+	return err
+}
+
+// equip tells each node where to log, and lets the disks be slowed that a fault may slow.
+func (s *stage) equip() error {
+	for _, node := range s.cluster.Nodes() {
+		node.Log = filepath.Join(s.out, logsDir, node.Name+".log")
+		if err := os.RemoveAll(node.Log); err != nil {
+			return err
+		}
+	}
+	for _, f := range s.Faults {
+		if f.Action == scenario.SlowDisk {
+			for _, v := range s.mayHit(f) {
+				v.SyncDelay = new(atomic.Int64)
+			}
+		}
+	}
+	return nil
+}
+
+// mayHit lists the nodes that a fault may turn out to name. The replicas get their names only later.
+func (s *stage) mayHit(f scenario.Fault) (victims []*victim) {
+	if f.HitsReplica() {
+		victims = slices.Clone(s.replicas)
+	}
+	for _, who := range f.Who {
+		if v := s.named(who); v != nil {
+			victims = append(victims, v)
+		}
+	}
+	return victims
+}
+
+// named is the node with a fixed name, or nil for a replica.
+func (s *stage) named(who scenario.Who) *victim {
+	switch who.Role {
+	case scenario.Honest:
+		return s.honest[who.Number-1]
+	case scenario.Provider:
+		return s.providers[who.Number-1]
+	default:
+		return nil
+	}
+}
+
+// shareCores holds each honest validator to its cores, out of those that the
+// drill was given. If at least as many are left over, the validators have
+// theirs to themselves.
+func (s *stage) shareCores() error {
+	all, err := process.Cores()
+	s.machine = thisMachine()
+	if err != nil {
+		s.narrator.say(0, setting, "honest validators are not held to their cores: %v", err)
+		return nil
+	}
+	each := min(s.Validators.HonestCores, len(all))
+	s.machine.HonestCores = each
+	for i, v := range s.honest {
+		for j := range each {
+			v.Cores = append(v.Cores, all[len(all)-1-(i*each+j)%len(all)])
+		}
+	}
+	taken := each * len(s.honest)
+	if s.machine.Exclusive = taken > 0 && 2*taken <= len(all); !s.machine.Exclusive {
+		return nil
+	}
+	s.onClose(func() { _ = process.Confine(all) }) // they were ours a moment ago
+	return process.Confine(all[:len(all)-taken])
+}

@@ -1,0 +1,124 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
+	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+)
+
+// victim is a node, and what faults are doing to its process and its disk.
+// Faults may overlap: it runs again when the last that holds it down has ended.
+type victim struct {
+	*cluster.Node
+	honest bool
+
+	mu                   sync.Mutex
+	downs, pauses, slows int
+	downIn               []uint64 // the epochs of the faults that have ended since it last started
+	gone                 bool     // destroyed, and not replaced
+}
+
+// harm starts a fault. A stale disk comes from oldDisk.
+func (v *victim) harm(action scenario.Action, syncDelay time.Duration, oldDisk string) error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	switch action {
+	case scenario.Pause:
+		v.pauses++
+		v.Pause()
+	case scenario.SlowDisk:
+		v.slows++
+		v.SyncDelay.Store(int64(syncDelay))
+	case scenario.Kill, scenario.Corrupt, scenario.Truncate:
+		v.downs++
+		v.Kill()
+	case scenario.Wipe, scenario.Destroy, scenario.Stale:
+		if !v.gone || action != scenario.Destroy {
+			v.downs++
+		}
+		v.gone = v.gone || action == scenario.Destroy
+		v.Kill()
+		if err := os.RemoveAll(v.Data()); err != nil || action != scenario.Stale {
+			return err
+		}
+		return (&backup{from: oldDisk, to: v.Data()}).refresh()
+	default: // the network's rule or the director does the rest
+	}
+	return nil
+}
+
+// starve freezes the node again and again. Each freeze is too short to cause an election.
+func (v *victim) starve(ctx context.Context) {
+	const running, frozen = 10 * time.Millisecond, 150 * time.Millisecond
+	for pause.For(ctx, running) {
+		_ = v.harm(scenario.Pause, 0, "") // a pause cannot fail
+		pause.For(ctx, frozen)
+		_, _ = v.heal(scenario.Pause, 0)
+	}
+}
+
+// heal ends a fault. If that starts the node again, it returns the epochs whose faults had it down.
+func (v *victim) heal(action scenario.Action, epoch uint64) (restarted []uint64, err error) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	switch {
+	case action == scenario.Pause:
+		if v.pauses--; v.pauses == 0 {
+			v.Resume()
+		}
+	case action == scenario.SlowDisk:
+		if v.slows--; v.slows == 0 {
+			v.SyncDelay.Store(0)
+		}
+	case action.Restarts():
+		v.downIn = append(v.downIn, epoch)
+		return v.raise()
+	}
+	return nil, nil
+}
+
+// replace puts an empty node in the place of a destroyed one, and reports
+// whether there was one.
+func (v *victim) replace() (bool, error) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if !v.gone {
+		return false, nil
+	}
+	v.gone = false
+	_, err := v.raise()
+	return true, err
+}
+
+func (v *victim) raise() (restarted []uint64, err error) {
+	if v.downs--; v.downs > 0 {
+		return nil, nil
+	}
+	restarted, v.downIn = v.downIn, nil
+	if err = v.Start(); v.pauses > 0 {
+		v.Pause()
+	}
+	return restarted, err
+}
+
+// copyDisk keeps the node's disk as it stands at one instant. Most of it is
+// copied while the node runs; the node is frozen only to copy what changed.
+func (v *victim) copyDisk(to string) error {
+	b := &backup{from: v.Data(), to: to}
+	if err := b.refresh(); err != nil {
+		return err
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.Pause()
+	if v.pauses == 0 {
+		defer v.Resume()
+	}
+	return errors.Join(b.refresh(), b.refresh()) // again, for a write that was under way
+}

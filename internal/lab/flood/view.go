@@ -1,0 +1,165 @@
+package flood
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
+	"github.com/kestrel-bridge/kestrel/internal/rules/game"
+	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
+)
+
+// view is what the tactics know of the ledger. It is replaced after each block, and never changed.
+type view struct {
+	current bool // false until the first
+	height  uint64
+	epoch   uint64       // that is in play, or will be next
+	due     []chain.Name // of every move that the ledger needs, the true ones first
+	moves   []chain.Move // the true ones, if the truth is known
+}
+
+func (f *flood) expiry(v view) uint64 { return v.height + 1 + f.Genesis.Constants.MoveLifetime/2 }
+
+// mirror follows the epochs that are in play or unpaid.
+type mirror struct {
+	*flood
+	game   *game.Game // nil between a confirmation and the next close
+	epoch  uint64
+	pages  uint32 // of the epoch in play
+	unpaid map[chain.Name]bool
+	truths map[uint64]attack.Truth
+	moves  map[chain.Name]chain.Move // that were due in the last view
+}
+
+// follow keeps the view current until ctx ends.
+func (f *flood) follow(ctx context.Context, ledger *client.Client) error {
+	status, err := ledger.Status(ctx)
+	if err != nil {
+		return err
+	}
+	m := &mirror{flood: f, epoch: status.ConfirmedEpoch + 1, unpaid: map[chain.Name]bool{}, truths: map[uint64]attack.Truth{}}
+	oldest, err := ledger.Epoch(ctx, append(status.UnpaidEpochs, m.epoch)[0])
+	if err != nil {
+		return err
+	}
+	// The tactics start before the mirror has caught up, or they would miss the honest claim.
+	// Junk is made first, since there will be little time to spare once they have.
+	first := view{current: true, height: status.Height, epoch: m.epoch}
+	for sort := 0; sort < junkSorts && slices.Contains(f.How, Garbage) && !slices.Contains(f.Except, Garbage); sort++ {
+		f.junkRequests(sort, first)
+	}
+	f.view.Set(first)
+	from, head := status.Height, uint64(0)
+	if closed := oldest.Epoch.GetClosed(); closed > 0 {
+		from = min(from, closed)
+	}
+	for b, err := range ledger.Follow(ctx, from, client.GameOnly(), client.OnHead(func(h uint64) { head = h })) {
+		if err == nil {
+			err = m.take(b)
+		}
+		if err != nil {
+			return err
+		}
+		if b.Height+1 >= head {
+			f.view.Set(m.describe(b.Height))
+		}
+	}
+	return nil
+}
+
+func (m *mirror) take(b *chain.Block) error {
+	if m.game != nil {
+		if err := m.game.Follow(b); err != nil {
+			return err
+		}
+	}
+	if c := b.Outcome.Confirmed; c != nil {
+		for page := range m.pages {
+			m.unpaid[pageName(c.Epoch, page)] = true
+		}
+		m.game, m.epoch, m.pages = nil, c.Epoch+1, 0
+		maps.DeleteFunc(m.truths, func(epoch uint64, _ attack.Truth) bool { return epoch < c.Epoch })
+	}
+	for _, p := range b.Outcome.Payouts {
+		delete(m.unpaid, pageName(p.Epoch, p.Number/abi.PageRecords))
+	}
+	if c, constants := b.Outcome.Closed, m.Genesis.Constants; c != nil {
+		m.game, m.epoch, m.pages = game.New(c.Epoch, c.Start, constants.TraceBits, constants.Window), c.Epoch, chain.Pages(c.Withdrawals)
+	}
+	return nil
+}
+
+func pageName(epoch uint64, page uint32) chain.Name {
+	return chain.NameOf(chain.PayPage{Epoch: epoch, Number: page})
+}
+
+func nodeName(n chain.Node) chain.Name {
+	if n.Height == 0 {
+		return chain.NameOf(chain.Prove{Node: n})
+	}
+	return chain.NameOf(chain.Split{Node: n})
+}
+
+func (m *mirror) truth(epoch uint64) (attack.Truth, bool) {
+	t, ok := m.truths[epoch]
+	if !ok && m.Truth != nil {
+		if t, ok = m.Truth(epoch); ok {
+			m.truths[epoch] = t
+		}
+	}
+	return t, ok
+}
+
+func (m *mirror) describe(height uint64) view {
+	v, listed := view{current: true, height: height, epoch: m.epoch}, map[chain.Name]bool{}
+	known := m.moves
+	m.moves = map[chain.Name]chain.Move{}
+	list := func(name chain.Name, work func() chain.Move) {
+		if listed[name] {
+			return
+		}
+		if listed[name], v.due = true, append(v.due, name); work != nil {
+			if m.moves[name] = known[name]; m.moves[name] == nil {
+				m.moves[name] = work()
+			}
+			v.moves = append(v.moves, m.moves[name])
+		}
+	}
+	for name := range m.unpaid {
+		if t, ok := m.truth(name.Node.Epoch); ok {
+			list(name, func() chain.Move { return t.PayPage(name.Page) })
+		}
+		list(name, nil)
+	}
+	if m.game == nil {
+		return v
+	}
+	if t, ok := m.truth(m.epoch); ok {
+		m.listTrue(t, list, slices.Contains(m.How, Copies))
+	}
+	for _, c := range m.game.Claims() {
+		for _, due := range m.game.Due(m.game.Root(c.Span)) {
+			list(nodeName(due.Node), nil)
+		}
+	}
+	return v
+}
+
+// listTrue lists the honest side's moves, and works out the answers only if they will be sent.
+func (m *mirror) listTrue(t attack.Truth, list func(chain.Name, func() chain.Move), answer bool) {
+	c := m.Genesis.Constants
+	span := t.Span(0, c.TraceBits)
+	if strategy.Unclaimed(m.game, span) {
+		list(chain.NameOf(chain.Claim{Epoch: m.epoch, Span: span}), func() chain.Move { return strategy.Claim(c, m.epoch, t) })
+	}
+	for _, due := range strategy.Due(m.game, span) {
+		if answer {
+			list(nodeName(due.Node), func() chain.Move { return strategy.Answer(c, due.Node, t) })
+		}
+		list(nodeName(due.Node), nil)
+	}
+}

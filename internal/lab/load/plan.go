@@ -1,0 +1,162 @@
+// Package load plays Kestrel's users against a cluster, through the public
+// API, and writes down what they sent and got back.
+//
+// A Plan and a seed fix every request before the first is sent (script.go).
+// Time is counted in blocks: after each one, a pure rule says how many
+// requests are due, so that an epoch's load lands in that epoch however the
+// ledger stalls (pace.go, director.go). A thin shell sends them, retries until
+// each is saved or refused, and samples every replica's reads.
+package load
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/lab/setting"
+)
+
+// Plan is all the traffic of a run. Its users are the first accounts of the genesis.
+type Plan struct {
+	Seed       uint64   `default:"1" help:"The seed of the users' keys, and of every draw."`
+	Accounts   int      `default:"1000" help:"How many users there are."`
+	Epochs     int      `default:"1" help:"How many epochs to load, and to see paid."`
+	TraceSteps []uint64 `placeholder:"N" help:"For each epoch, the steps that calls are to execute, or as many as it admits."`
+	// Sybils says that others will keep the free withdrawals' half of each block full.
+	Sybils bool `kong:"-"`
+	Config `embed:""`
+}
+
+// Config is the [load] table of a scenario. Shares run from 0 to 1.
+type Config struct {
+	Withdrawals []int   `toml:"withdrawals" placeholder:"N" help:"For each epoch, the requests, the invalid ones included."`
+	Zipf        float64 `toml:"zipf" help:"The skew over accounts; 0 is uniform."`
+	Amount      Amount  `toml:"amount" default:"lognormal" help:"Or dust, drain, identical or extreme."`
+
+	BurstShare float64 `toml:"burst_share" help:"The share that arrives just before the close."`
+	BurstS     float64 `toml:"burst_s" help:"The seconds that it takes, unless the blocks need more to hold it."`
+
+	Overdraft    float64 `toml:"overdraft" help:"The share that asks for too much."`
+	Replay       float64 `toml:"replay" help:"The share that copies an earlier request."`
+	BadSignature float64 `toml:"bad_signature" help:"The share that is wrongly signed."`
+	CollectTwice float64 `toml:"collect_twice" help:"The share whose payout is asked for again."`
+
+	FastShare float64 `toml:"fast_share" help:"The share that offers a provider's usual price, to be paid at once."`
+	Tip       uint64  `toml:"tip" help:"What every request bids for each unit, in cents."`
+
+	Calls Calls `toml:"calls" default:"ordinary" help:"Or costliest."`
+	// These land in an epoch that the run does not wait for.
+	Background int `toml:"background" help:"Withdrawals a block while the last epoch's game is fought."`
+}
+
+// Amount is how much the valid withdrawals ask for.
+type Amount uint8
+
+// The kinds of amount.
+const (
+	Lognormal Amount = iota
+	Dust             // 1 unit
+	Drain            // an account's last request takes all it has
+	Identical        // the same recipient and amount
+	Extreme          // 1 unit, exact balances, and a few whales
+)
+
+var amountWords = []string{"lognormal", "dust", "drain", "identical", "extreme"}
+
+func (a Amount) String() string { return amountWords[a] }
+
+// UnmarshalText reads a scenario's word for an amount.
+func (a *Amount) UnmarshalText(text []byte) error { return setting.ParseWord(a, amountWords, text) }
+
+// Calls is the kind of call that makes up the trace.
+type Calls uint8
+
+// The kinds of call.
+const (
+	Ordinary  Calls = iota
+	Costliest       // the dearest to hash that the guest allows
+)
+
+var callsWords = []string{"ordinary", "costliest"}
+
+func (c Calls) String() string { return callsWords[c] }
+
+// UnmarshalText reads a scenario's word for a kind of call.
+func (c *Calls) UnmarshalText(text []byte) error { return setting.ParseWord(c, callsWords, text) }
+
+// MaxEpochs bounds a plan, which is held in memory whole.
+const MaxEpochs = 10_000
+
+// MaxTip keeps the money that a genesis needs for tips far from overflow.
+const MaxTip = 1_000_000
+
+// Validate returns a *setting.Error for the first key that is out of range.
+func (p Plan) Validate() error {
+	type limit struct {
+		key            string
+		value, low, up float64
+	}
+	limits := []limit{
+		{"accounts", float64(p.Accounts), 1, abi.MaxAccounts},
+		{"epochs", float64(p.Epochs), 1, MaxEpochs},
+		{"load.zipf", p.Zipf, 0, 100},
+		{"load.burst_share", p.BurstShare, 0, 1},
+		{"load.burst_s", p.BurstS, 0, 1e6},
+		{"load.overdraft", p.Overdraft, 0, 1},
+		{"load.replay", p.Replay, 0, 1},
+		{"load.bad_signature", p.BadSignature, 0, 1},
+		{"load.collect_twice", p.CollectTwice, 0, 1},
+		{"load.fast_share", p.FastShare, 0, 1},
+		{"load.tip", float64(p.Tip), 0, MaxTip},
+		{"load.background", float64(p.Background), 0, maxInFlight},
+	}
+	for _, n := range p.Withdrawals {
+		limits = append(limits, limit{"load.withdrawals", float64(n), 0, abi.MaxMessages})
+	}
+	for _, l := range limits {
+		if math.IsNaN(l.value) || l.value < l.low || l.value > l.up {
+			return &setting.Error{Key: l.key, Problem: fmt.Sprintf("is %v; set it between %.0f and %.0f", l.value, l.low, l.up)}
+		}
+	}
+	const perEpoch = "has %d entries; give one for each of the %d epochs"
+	switch {
+	case p.Overdraft+p.Replay+p.BadSignature > 1+1e-9:
+		return &setting.Error{Key: "load.overdraft", Problem: "with replay and bad_signature comes to more than 1"}
+	case len(p.Withdrawals) > 0 && len(p.Withdrawals) != p.Epochs:
+		return &setting.Error{Key: "load.withdrawals", Problem: fmt.Sprintf(perEpoch, len(p.Withdrawals), p.Epochs)}
+	case len(p.TraceSteps) > 0 && len(p.TraceSteps) != p.Epochs:
+		return &setting.Error{Key: "trace_steps", Problem: fmt.Sprintf(perEpoch, len(p.TraceSteps), p.Epochs)}
+	}
+	return nil
+}
+
+// mix is how many of each kind of request an epoch has.
+type mix struct {
+	withdrawals                        int // of all kinds
+	overdrafts, replays, badSignatures int
+	credits                            int // deposits and transfers
+	burst                              int // how many of the withdrawals come last
+	steps                              uint64
+}
+
+// mix describes an epoch, counting from 0. Every epoch has a deposit, since
+// one without a message never closes.
+func (p Plan) mix(epoch int) mix {
+	var m mix
+	if len(p.Withdrawals) > 0 {
+		m.withdrawals = p.Withdrawals[epoch]
+	}
+	if len(p.TraceSteps) > 0 {
+		m.steps = p.TraceSteps[epoch]
+	}
+	share := func(s float64) int { return int(math.Round(s * float64(m.withdrawals))) }
+	m.overdrafts = share(p.Overdraft)
+	m.replays = min(share(p.Replay), m.withdrawals-m.overdrafts)
+	m.badSignatures = min(share(p.BadSignature), m.withdrawals-m.overdrafts-m.replays)
+	m.credits = 2 + share(0.01)
+	m.burst = share(p.BurstShare)
+	return m
+}
+
+// messages is how many messages the epoch's inbox gets, besides calls.
+func (m mix) messages() int { return m.withdrawals - m.replays - m.badSignatures + m.credits }

@@ -1,0 +1,320 @@
+package load
+
+import (
+	"crypto/ed25519"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest"
+	"github.com/kestrel-bridge/kestrel/internal/provider"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+)
+
+// Amounts, in cents.
+const (
+	medianAmount    = 50_00
+	identicalAmount = 1_00
+	backgroundOffer = 1_00 // the amount of a withdrawal in the background that is for sale
+	whales          = 3    // in each epoch of extreme amounts
+)
+
+// role is the part that a request plays.
+type role uint8
+
+const (
+	withdrawal role = iota // a valid one
+	overdraft
+	replay
+	badSignature
+	deposit
+	transfer
+	call
+	background // a withdrawal outside the script
+	collect    // asks again for a page that is paid
+)
+
+// request is one line of the script.
+type request struct {
+	role         role
+	from         int
+	move         chain.Move
+	salt         uint64   // distinct, but for a replay
+	original     *request // that a replay copies, or whose payout is asked for again
+	collectTwice bool
+
+	expiry uint64 // with which it was last sent
+}
+
+// epochScript is an epoch's requests, in the order of sending.
+type epochScript struct {
+	requests    []*request
+	burst       int // how many of them, at the end, are the burst
+	burstBlocks uint64
+	sent        int // how many the director has taken from the front
+}
+
+// author writes a script. A valid request is covered whatever the order in
+// which its epoch's requests land: it spends only what its sender had when the
+// epoch opened. An overdraft is never covered, once its sender's earlier
+// requests have landed.
+type author struct {
+	Plan
+	limits   capacity
+	accounts []genesis.Account
+	random   *rand.Rand
+	zipf     zipf
+	salt     uint64
+	purses   map[int]*purse
+	valid    []*request // the valid withdrawals so far
+	fastDue  float64    // how many more offers FastShare calls for than have been made
+}
+
+// purse is what the author knows of one user's balance in Kestrel.
+type purse struct {
+	balance   uint64
+	incoming  uint64 // credited in this epoch, and not to be counted on yet
+	outgoing  uint64 // transferred in this epoch: gone from the balance, though perhaps not yet sent
+	lastDebit uint64
+	toCome    int // valid withdrawals that have no amount yet
+}
+
+func newAuthor(p Plan, g *genesis.Genesis) *author {
+	return &author{
+		Plan: p, limits: p.capacity(g.Constants), accounts: g.Accounts[:p.Accounts],
+		random: rand.New(rand.NewPCG(p.Seed, 1)), zipf: newZipf(p.Accounts, p.Zipf), purses: map[int]*purse{},
+	}
+}
+
+// write settles who sends what in every epoch, and only then the amounts,
+// which depend on how many requests a user has still to make.
+func (a *author) write() []epochScript {
+	script := make([]epochScript, a.Epochs)
+	for epoch := range script {
+		m := a.mix(epoch)
+		m.steps = min(m.steps, a.limits.admits(epoch))
+		script[epoch] = a.cast(m)
+	}
+	for _, s := range script {
+		a.price(s.requests)
+	}
+	return script
+}
+
+func (a *author) cast(m mix) epochScript {
+	s := epochScript{burst: m.burst, burstBlocks: a.limits.burstBlocks(a.Plan, m)}
+	roles := slices.Concat(
+		slices.Repeat([]role{overdraft}, m.overdrafts),
+		slices.Repeat([]role{replay}, m.replays),
+		slices.Repeat([]role{badSignature}, m.badSignatures),
+	)
+	roles = append(roles, make([]role, m.withdrawals-len(roles))...)
+	a.random.Shuffle(len(roles), func(i, j int) { roles[i], roles[j] = roles[j], roles[i] })
+	if i := slices.Index(roles, withdrawal); i > 0 { // so that the first replay has something to copy
+		roles[0], roles[i] = roles[i], roles[0]
+	}
+	withdrawals := make([]*request, len(roles))
+	for i, role := range roles {
+		withdrawals[i] = a.castWithdrawal(role, i < whales)
+	}
+
+	var others []*request
+	for i := range m.credits {
+		others = append(others, a.newRequest([]role{deposit, transfer}[i%2], a.random.IntN(a.Accounts)))
+	}
+	reserved := (s.burstBlocks + a.limits.landing + 1) * a.limits.BlockReserve()
+	var calls []*request
+	for _, allowance := range a.limits.calls(m, reserved) {
+		calls = append(calls, a.newCall(allowance))
+	}
+	steady := len(withdrawals) - m.burst
+	s.requests = append(interleave(calls, interleave(others, withdrawals[:steady])), withdrawals[steady:]...)
+	return s
+}
+
+func (a *author) castWithdrawal(role role, early bool) *request {
+	if role == replay && len(a.valid) > 0 {
+		original := a.valid[a.random.IntN(len(a.valid))]
+		return &request{role: replay, from: original.from, salt: original.salt, original: original}
+	}
+	if role == replay {
+		role = withdrawal
+	}
+	r := a.newRequest(role, a.zipf.user(a.random))
+	if a.Amount == Extreme && early {
+		r.from = userOfRank(a.random.IntN(min(whales, a.Accounts)), a.Accounts)
+	}
+	r.collectTwice = role != badSignature && a.random.Float64() < a.CollectTwice
+	if role == withdrawal {
+		a.valid = append(a.valid, r)
+		a.purse(r.from).toCome++
+	}
+	return r
+}
+
+func (a *author) newRequest(role role, from int) *request {
+	a.salt++
+	return &request{role: role, from: from, salt: a.salt}
+}
+
+func (a *author) newCall(allowance uint32) *request {
+	move := chain.Call{Allowance: allowance, Seed: a.random.Uint64()}
+	if a.Calls == Costliest {
+		move.Argument = guest.CostliestCall
+	}
+	r := a.newRequest(call, a.random.IntN(a.Accounts))
+	r.move = move
+	return r
+}
+
+// interleave spreads each list evenly through the other, keeping its order.
+func interleave(a, b []*request) []*request {
+	both := make([]*request, 0, len(a)+len(b))
+	for i, j := 0, 0; i < len(a) || j < len(b); {
+		if j == len(b) || i < len(a) && i*len(b) <= j*len(a) {
+			both, i = append(both, a[i]), i+1
+		} else {
+			both, j = append(both, b[j]), j+1
+		}
+	}
+	return both
+}
+
+func (a *author) purse(user int) *purse {
+	if a.purses[user] == nil {
+		a.purses[user] = &purse{balance: a.accounts[user].Kestrel}
+	}
+	return a.purses[user]
+}
+
+// price gives an epoch's requests their recipients and amounts.
+func (a *author) price(requests []*request) {
+	var touched []*purse
+	for _, r := range requests {
+		if r.role == deposit || r.role == transfer {
+			touched = append(touched, a.priceCredit(r), a.purse(r.from))
+		}
+	}
+	seen := 0
+	for _, r := range requests {
+		p := a.purse(r.from)
+		switch r.role {
+		case withdrawal:
+			amount := a.validAmount(p, seen < whales)
+			p.balance, p.lastDebit, p.toCome = p.balance-min(amount, p.balance), amount, p.toCome-1
+			r.move = a.withdraw(a.recipient(r.from), amount)
+			seen++
+		case overdraft:
+			most := p.balance + p.incoming + p.outgoing
+			tooMuch := []uint64{most + 1, math.MaxUint64, most + max(p.lastDebit, 1)}
+			r.move = a.withdraw(a.recipient(r.from), tooMuch[a.random.IntN(len(tooMuch))])
+		case badSignature:
+			r.move = chain.Withdraw{To: a.recipient(r.from), Amount: lognormal(a.random, medianAmount)}
+		case replay:
+			r.move = r.original.move
+		}
+	}
+	for _, p := range touched {
+		p.balance, p.incoming, p.outgoing = p.balance+p.incoming, 0, 0
+	}
+}
+
+// priceCredit prices a deposit or a transfer, and returns the purse credited.
+// A sender who cannot spare anything deposits instead.
+func (a *author) priceCredit(r *request) *purse {
+	to, from := a.random.IntN(a.Accounts), a.purse(r.from)
+	amount := lognormal(a.random, medianAmount)
+	if spare := from.balance / uint64(from.toCome+2); r.role == transfer && spare > 0 {
+		amount = min(amount, spare)
+		from.balance, from.outgoing = from.balance-amount, from.outgoing+amount
+		r.move = chain.Transfer{To: a.accounts[to].Key, Amount: amount}
+	} else {
+		amount = min(amount, 1+a.accounts[r.from].Ledger/1000)
+		r.move = chain.Deposit{To: a.accounts[to].Key, Amount: amount}
+	}
+	a.purse(to).incoming += amount
+	return a.purse(to)
+}
+
+// validAmount leaves enough for the user's withdrawals still to come.
+func (a *author) validAmount(p *purse, early bool) uint64 {
+	amount, last := uint64(1), p.toCome == 1
+	switch {
+	case a.Amount == Identical:
+		amount = identicalAmount
+	case a.Amount == Extreme && early:
+		amount = p.balance / 2
+	case last && (a.Amount == Drain || a.Amount == Extreme && a.random.IntN(2) == 0):
+		amount = p.balance
+	case a.Amount == Lognormal || a.Amount == Drain:
+		amount = min(lognormal(a.random, medianAmount), p.balance/uint64(p.toCome+1))
+	}
+	return max(amount, 1)
+}
+
+// recipient is usually the sender's own account on the ledger.
+func (a *author) recipient(from int) chain.Key {
+	switch {
+	case a.Amount == Identical:
+		return a.accounts[0].Key
+	case a.random.IntN(4) == 0:
+		return a.accounts[a.random.IntN(a.Accounts)].Key
+	}
+	return a.accounts[from].Key
+}
+
+// nextIsFast spreads FastShare evenly over the withdrawals.
+func (a *author) nextIsFast() bool {
+	if a.fastDue += a.FastShare; a.fastDue < 0.5 {
+		return false
+	}
+	a.fastDue--
+	return true
+}
+
+// withdraw makes an offer if one is due, unless the amount is too small to sell.
+func (a *author) withdraw(to chain.Key, amount uint64) chain.Withdraw {
+	w := chain.Withdraw{To: to, Amount: amount}
+	if price := provider.DefaultPrice.Of(amount); a.nextIsFast() && price < amount {
+		w.Offer = price
+	}
+	return w
+}
+
+// ForSale adds up the valid withdrawals that will carry offers, given the plan's
+// Users. It counts the background for as long as a game can last.
+func (p Plan) ForSale(c chain.Constants, users []genesis.Account) (sum uint64) {
+	a := newAuthor(p, &genesis.Genesis{Constants: c, Accounts: users})
+	a.write()
+	for _, r := range a.valid {
+		if w := r.move.(chain.Withdraw); w.Offer > 0 {
+			sum += w.Amount
+		}
+	}
+	background := uint64(p.Background) * (c.Window + c.Bounds().DisputeBound)
+	return sum + uint64(p.FastShare*float64(background))*backgroundOffer
+}
+
+// extra is a withdrawal for the background. It is of one unit, unless it is for sale.
+func (a *author) extra() *request {
+	r := a.newRequest(background, a.zipf.user(a.random))
+	r.move = chain.Withdraw{To: a.accounts[r.from].Key, Amount: 1}
+	if a.nextIsFast() {
+		r.move = chain.Withdraw{To: a.accounts[r.from].Key, Amount: backgroundOffer, Offer: provider.DefaultPrice.Of(backgroundOffer)}
+	}
+	return r
+}
+
+// missign spoils a signed envelope in one of three ways.
+func missign(e chain.Envelope, other ed25519.PrivateKey) chain.Envelope {
+	switch e.Salt % 3 {
+	case 0:
+		e.Signature[e.Salt%ed25519.SignatureSize] ^= 1
+	case 1:
+		e.Signature = e.Sign(other).Signature
+	default: // the signature of another request
+		e.Expiry--
+	}
+	return e
+}

@@ -1,0 +1,267 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/lab/record"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+)
+
+// Load is a plan made ready for one run on one chain.
+type Load struct {
+	seed, tip uint64
+	chain     chain.ID
+	blockTime time.Duration
+	director  *director
+	faults    chan struct{}
+	linger    chan struct{} // nil unless Run is to wait for it
+
+	progress atomic.Pointer[Progress]
+}
+
+// Progress is how far a run has come.
+type Progress struct {
+	Height  uint64 `json:"height"`  // the highest block that any answer has shown
+	Planned int    `json:"planned"` // requests of all kinds, but those in the background
+	Saved   int    `json:"saved"`
+	Refused int    `json:"refused"` // as replays and wrongly signed requests should be
+
+	// Halves counts the epochs of which at least half of the requests have been sent.
+	Halves uint64 `json:"-"`
+
+	window float64 // the share that has passed, of the game being played
+}
+
+// New writes the plan's script. The first accounts of g must be those that
+// Accounts gives for the plan's seed.
+func New(p Plan, g *genesis.Genesis) (*Load, error) {
+	if err := p.Validate(); err != nil {
+		return nil, err
+	}
+	if last := p.Accounts - 1; last >= len(g.Accounts) || g.Accounts[last].Key != chain.KeyOf(Secret(p.Seed, last)) {
+		return nil, fmt.Errorf("the genesis does not fund %d users of seed %d; use the seed and accounts that made it", p.Accounts, p.Seed)
+	}
+	l := &Load{
+		seed: p.Seed, tip: p.Tip, chain: g.ID(), blockTime: time.Duration(g.Constants.BlockTime),
+		director: newDirector(newAuthor(p, g)), faults: make(chan struct{}, 1),
+	}
+	var start Progress
+	for _, s := range l.director.script {
+		start.Planned += len(s.requests)
+	}
+	l.progress.Store(&start)
+	return l, nil
+}
+
+// AskAgain has the users who collect twice ask once more for all that they
+// were paid. Call it when a fault ends.
+func (l *Load) AskAgain() {
+	select {
+	case l.faults <- struct{}{}:
+	default:
+	}
+}
+
+// Linger keeps Run going until release is called, so that the users are still
+// there after a fault that outlasts their last payout. Call it before Run.
+func (l *Load) Linger() (release func()) {
+	l.linger = make(chan struct{})
+	return sync.OnceFunc(func() { close(l.linger) })
+}
+
+// Progress may be called while Run runs.
+func (l *Load) Progress() Progress { return *l.progress.Load() }
+
+// Task is Progress for a progress bar.
+func (l *Load) Task() (label string, share float64) {
+	p := l.Progress()
+	if share = float64(p.Saved+p.Refused) / float64(p.Planned); share < 1 {
+		return "sending", share
+	}
+	return "waiting out the window", p.window
+}
+
+// run is the shell around the director.
+type run struct {
+	*Load
+	writer   *record.Writer
+	clients  []*client.Client // each starts at another replica
+	reader   *reader
+	senders  sync.WaitGroup
+	answers  chan answer
+	inFlight map[int]chan struct{} // closed once all that a user has sent is answered
+	counts   Progress
+}
+
+type answer struct {
+	dispatch
+	receipt chain.Receipt
+}
+
+// Run sends the plan's requests to the replicas at addrs, starting in the
+// epoch that is open, and adds them to the record in dir. It waits out any
+// fault, and returns once its withdrawals are settled or ctx ends.
+func (l *Load) Run(ctx context.Context, addrs []string, dir string) (err error) {
+	r := &run{Load: l, answers: make(chan answer, maxInFlight), inFlight: map[int]chan struct{}{}, counts: l.Progress()}
+	for i := range max(len(addrs), 1) {
+		c, err := client.Dial(slices.Concat(addrs[i:], addrs[:i]))
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		r.clients = append(r.clients, c)
+	}
+	if r.writer, err = record.Open(dir, record.Users); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, r.writer.Close()) }()
+	r.reader = newReader(r.writer, r.clients[0], max(l.blockTime, readPause))
+	defer r.finish()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+
+	for i := range addrs {
+		r.senders.Go(func() { r.reader.run(ctx, i) })
+	}
+	blocks := make(chan followed)
+	r.senders.Go(func() { cancel(r.follow(ctx, blocks)) })
+	return r.direct(ctx, blocks)
+}
+
+type followed struct {
+	block  *chain.Block
+	newest bool
+}
+
+func (r *run) follow(ctx context.Context, blocks chan<- followed) error {
+	var head uint64
+	for b, err := range r.clients[0].Follow(ctx, 1, client.OnHead(func(h uint64) { head = h })) {
+		if err != nil {
+			return err
+		}
+		if b.Height == 1 && b.Parent != chain.Hash(r.chain) {
+			return fmt.Errorf("the replicas run chain %s, but the genesis is that of %s", b.Parent, r.chain)
+		}
+		select {
+		case blocks <- followed{b, b.Height >= head}:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+func (r *run) direct(ctx context.Context, blocks <-chan followed) error {
+	for d, linger := r.director, r.linger; !d.done() || linger != nil || len(r.faults) > 0; {
+		select {
+		case <-linger:
+			linger = nil
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-r.faults:
+			d.askAgain()
+		case a := <-r.answers:
+			d.answer(a.request, a.receipt)
+			r.count(a)
+		case f := <-blocks:
+			d.follow(f.block)
+			r.reader.follow(f.block, r.chain)
+			if f.newest {
+				r.launch(ctx, d.release())
+			}
+			r.counts.Height, r.counts.window = f.block.Height, min(float64(d.calendar.ticks)/float64(d.author.limits.Window), 1)
+			r.counts.Halves = d.halves
+			r.progress.Store(new(r.counts))
+		}
+	}
+	return nil
+}
+
+// finish waits for every call to return, since a late answer may name a block
+// that the director never saw.
+func (r *run) finish() {
+	r.senders.Wait()
+	for _, c := range r.clients {
+		r.counts.Height = r.reader.saw(c.Height())
+	}
+	r.progress.Store(new(r.counts))
+}
+
+func (r *run) count(a answer) {
+	switch {
+	case a.role == background, a.role == collect:
+	case a.role == replay:
+		r.counts.Refused++
+	case a.receipt.Saved():
+		r.counts.Saved++
+	case a.receipt.Reason != chain.Expired:
+		r.counts.Refused++
+	}
+}
+
+// launch spreads a batch over most of a block's time. An overdraft waits for
+// its sender's earlier requests, or it might be covered in their place. Nothing
+// waits for an overdraft, or a busy user could send only one a block.
+func (r *run) launch(ctx context.Context, batch []dispatch) {
+	for i, d := range batch {
+		earlier, answered := r.inFlight[d.from], make(chan struct{})
+		if d.role != overdraft {
+			r.inFlight[d.from] = answered
+		}
+		delay := r.blockTime * 4 / 5 * time.Duration(i) / time.Duration(len(batch))
+		r.senders.Go(func() {
+			defer close(answered)
+			pause.For(ctx, delay)
+			if d.role == overdraft {
+				await(earlier)
+			}
+			if receipt := r.deliver(ctx, d); ctx.Err() == nil {
+				r.answers <- answer{d, receipt}
+			}
+			await(earlier)
+		})
+	}
+}
+
+// deliver sends one envelope until it is saved, or refused for good.
+func (r *run) deliver(ctx context.Context, d dispatch) chain.Receipt {
+	e := chain.Envelope{Chain: r.chain, Expiry: d.expiry, Salt: d.salt, Moves: []chain.Move{d.move}}
+	if !d.move.Kind().Game() {
+		e.Tip = r.tip * chain.Units(d.move)
+	}
+	e = e.Sign(Secret(r.seed, d.from))
+	if d.role == badSignature {
+		e = missign(e, Secret(r.seed, d.from+1))
+	}
+	via := int(d.salt)
+	if d.original != nil {
+		via = int(d.original.salt) + 1 // another replica than the first time
+	}
+	for encoded := e.Encode(); ctx.Err() == nil; pause.For(ctx, r.blockTime/2) {
+		receipts, err := r.writer.Submit(ctx, r.clients[via%len(r.clients)], encoded)
+		var receipt chain.Receipt
+		if len(receipts) == 1 {
+			receipt = receipts[0]
+		} else if !errors.As(err, &receipt.Reason) {
+			continue
+		}
+		if receipt.Reason != chain.Busy {
+			return receipt
+		}
+	}
+	return chain.Receipt{}
+}
+
+func await(done <-chan struct{}) {
+	if done != nil {
+		<-done
+	}
+}

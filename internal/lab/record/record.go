@@ -1,0 +1,174 @@
+// Package record keeps the evidence of a run: what clients sent and got back,
+// the blocks that each replica served, and notes from whoever staged the run.
+// It judges nothing; that is for package check.
+//
+// A record is a directory with the chain's genesis and one file of events for
+// each client, so that several processes can add to it without a lock. A
+// submission is written down before it is sent. A client that is killed may
+// therefore leave a submission without an answer, but never a move on the
+// ledger without a submission.
+package record
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+)
+
+// Users is the client name under which ordinary users' traffic is recorded.
+// The time that saving takes is measured on it alone.
+const Users = "users"
+
+// Record is a whole record in memory.
+type Record struct {
+	Genesis *genesis.Genesis
+	Blocks  []*chain.Block // every distinct block that was served, by height
+	Clients []*Client
+	Note    Note // all the notes, added up
+}
+
+// Client is the events of one file, each kind in the order of writing.
+type Client struct {
+	Name string
+	// Host is where it ran. Times from different hosts are not comparable.
+	Host        string
+	Submissions []Submission
+	Reads       []Read
+	Served      []Served
+}
+
+// Submission is an envelope that a client sent, and what came back.
+type Submission struct {
+	Envelope []byte
+	Sent     time.Time
+
+	// The rest is zero if no answer came.
+	Answered time.Time
+	Replica  string       // that answered
+	Attempts int          // all but the last ended without an answer
+	Refusal  chain.Reason // of the envelope as a whole
+	Receipts []chain.Receipt
+}
+
+// Read is a query that a replica answered. One of its pointers is set.
+type Read struct {
+	Replica string    `json:"replica"`
+	Began   time.Time `json:"began"`
+	Ended   time.Time `json:"ended"`
+	Height  uint64    `json:"height"` // the block after which the answer claims to hold
+
+	Head       *chain.Hash `json:"head,omitempty"`
+	Account    *Account    `json:"account,omitempty"`
+	Withdrawal *Withdrawal `json:"withdrawal,omitempty"`
+}
+
+// Account is what a replica said of an account.
+type Account struct {
+	Key     chain.Key `json:"key"`
+	Balance uint64    `json:"balance"` // on the ledger
+}
+
+// Withdrawal is what a replica said of a withdrawal.
+type Withdrawal struct {
+	ID      chain.MoveID `json:"id"`
+	Saved   uint64       `json:"saved"`   // the block that holds it, or 0
+	Settled uint64       `json:"settled"` // the block that paid or rejected it, or 0
+	Paid    bool         `json:"paid"`
+	Offer   uint64       `json:"offer,omitzero"`
+	Sale    Sale         `json:"sale,omitzero"`
+}
+
+// Sale is what a replica said of a withdrawal's purchase.
+type Sale struct {
+	Height uint64    `json:"height"`
+	Buyer  chain.Key `json:"buyer"`
+	Price  uint64    `json:"price"`
+}
+
+// Served says that a replica served a block.
+type Served struct {
+	Replica string     `json:"replica"`
+	At      time.Time  `json:"at"`
+	Height  uint64     `json:"height"`
+	Hash    chain.Hash `json:"hash"` // of its header
+}
+
+// Note tells the checker what the ledger's API cannot.
+type Note struct {
+	// Honest are the honest validators, whose submissions are not recorded.
+	Honest []chain.Key `json:"honest,omitempty"`
+	// Providers are the honest providers, whose submissions are not recorded either.
+	Providers []chain.Key `json:"providers,omitempty"`
+	// Complete says that everyone else's submissions are.
+	Complete bool `json:"complete,omitempty"`
+	// Epochs says that the run lasted until this many epochs should have been
+	// paid in full.
+	Epochs uint64 `json:"epochs,omitempty"`
+	// Imposed are blocks in which every honest validator was censored or held down.
+	Imposed []uint64 `json:"imposed,omitempty"`
+}
+
+func (n *Note) add(more Note) {
+	n.Honest = append(n.Honest, more.Honest...)
+	n.Providers = append(n.Providers, more.Providers...)
+	n.Complete = n.Complete || more.Complete
+	n.Epochs = max(n.Epochs, more.Epochs)
+	n.Imposed = append(n.Imposed, more.Imposed...)
+}
+
+func genesisDir(dir string) string { return filepath.Join(dir, "genesis") }
+
+// Create starts a record of g's chain in dir, or joins the one that is there.
+func Create(dir string, g *genesis.Genesis) error {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	if _, err := os.Stat(genesisDir(dir)); errors.Is(err, fs.ErrNotExist) {
+		if err := placeGenesis(dir, g); err != nil {
+			return err
+		}
+	}
+	there, err := genesisdir.ReadManifest(genesisDir(dir))
+	if err != nil {
+		return err
+	}
+	if there.ID() != g.ID() {
+		return fmt.Errorf("%s holds the record of another chain; name an empty directory", dir)
+	}
+	return nil
+}
+
+// Remove deletes the record in dir, if there is one, and nothing else.
+func Remove(dir string) error {
+	entries, err := os.ReadDir(dir)
+	for _, e := range entries {
+		if filepath.Ext(e.Name()) == eventsSuffix {
+			err = errors.Join(err, os.Remove(filepath.Join(dir, e.Name())), os.RemoveAll(genesisDir(dir)))
+		}
+	}
+	return err
+}
+
+// placeGenesis makes the genesis appear all at once, unless another process's
+// copy gets there first.
+func placeGenesis(dir string, g *genesis.Genesis) error {
+	draft, err := os.MkdirTemp(dir, "draft-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(draft)
+	if err := genesisdir.Write(genesisDir(draft), g); err != nil {
+		return err
+	}
+	if err := os.Rename(genesisDir(draft), genesisDir(dir)); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,209 @@
+package record
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"hash/crc32"
+	"net/http/httptrace"
+	"os"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/access/seat"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+)
+
+// A file of events is a row of frames: a length, the length's checksum, the
+// event's checksum, and the event, whose first byte is its kind.
+const (
+	eventsSuffix = ".events"
+	frameHeader  = 12
+)
+
+const (
+	kindClient uint8 = iota + 1
+	kindSent
+	kindAnswered
+	kindRead
+	kindServed
+	kindBlock
+	kindNote
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func checksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
+
+// Writer adds one client's events to a record. It is safe for concurrent use,
+// and a nil Writer discards everything. Close reports the first failure.
+type Writer struct {
+	submissions atomic.Uint64
+
+	mu   sync.Mutex
+	file *os.File
+	err  error
+}
+
+// Open adds a file for the named client to the record in dir.
+func Open(dir, name string) (*Writer, error) {
+	host, err := os.Hostname()
+	if err != nil {
+		return nil, err
+	}
+	file, err := os.CreateTemp(dir, name+"-*"+eventsSuffix)
+	if err != nil {
+		return nil, err
+	}
+	w := &Writer{file: file, err: file.Chmod(0o644)}
+	w.write(kindClient, func(e *wire.Writer) {
+		e.Bytes([]byte(name))
+		e.Bytes([]byte(host))
+	})
+	return w, nil
+}
+
+// Submit is c.SubmitRaw, with the envelope and the answer written down.
+func (w *Writer) Submit(ctx context.Context, c *client.Client, envelope []byte) ([]chain.Receipt, error) {
+	var asked attempts
+	return w.submission(envelope, &asked, func() ([]chain.Receipt, error) { return c.SubmitRaw(asked.trace(ctx), envelope) })
+}
+
+// Offer is c.Submit, with the envelope and the answer written down. The seats'
+// port needs no signature, but the checker tells from it who sent the moves.
+func (w *Writer) Offer(ctx context.Context, c *seat.Client, signed chain.Envelope) ([]chain.Receipt, error) {
+	var asked attempts
+	return w.submission(signed.Encode(), &asked, func() ([]chain.Receipt, error) {
+		answer, err := c.Submit(ctx, signed)
+		asked.count, asked.last = uint32(1+answer.Lost), strconv.FormatUint(answer.Replica, 10)
+		return answer.Receipts, err
+	})
+}
+
+func (w *Writer) submission(envelope []byte, asked *attempts, send func() ([]chain.Receipt, error)) ([]chain.Receipt, error) {
+	if w == nil {
+		return send()
+	}
+	number := w.submissions.Add(1)
+	w.write(kindSent, func(e *wire.Writer) {
+		e.U64(number)
+		writeNow(e)
+		e.Bytes(envelope)
+	})
+	receipts, err := send()
+	var refusal chain.Reason
+	if err != nil && !errors.As(err, &refusal) {
+		return nil, err
+	}
+	w.write(kindAnswered, func(e *wire.Writer) {
+		e.U64(number)
+		writeNow(e)
+		asked.write(e)
+		e.U8(uint8(refusal))
+		wire.WriteList(e, receipts, writeReceipt)
+	})
+	return receipts, err
+}
+
+// attempts watches the requests that a client makes for one call, since it
+// asks again by itself when a replica fails.
+type attempts struct {
+	mu    sync.Mutex
+	count uint32
+	last  string
+}
+
+func (a *attempts) trace(ctx context.Context) context.Context {
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.count, a.last = a.count+1, info.Conn.RemoteAddr().String()
+	}})
+}
+
+func (a *attempts) write(e *wire.Writer) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	e.U32(a.count)
+	e.Bytes([]byte(a.last))
+}
+
+// Sent records an envelope whose answer its sender will not write down.
+func (w *Writer) Sent(envelope []byte) {
+	if w != nil {
+		w.write(kindSent, func(e *wire.Writer) { e.U64(w.submissions.Add(1)); writeNow(e); e.Bytes(envelope) })
+	}
+}
+
+// Read records an answered query.
+func (w *Writer) Read(r Read) { w.writeJSON(kindRead, r) }
+
+// Note records what the checker could not otherwise know. Notes add up.
+func (w *Writer) Note(n Note) { w.writeJSON(kindNote, n) }
+
+// Served records that a replica has just served the block with this header.
+func (w *Writer) Served(replica string, h chain.Header) {
+	w.write(kindServed, func(e *wire.Writer) {
+		e.Bytes([]byte(replica))
+		writeNow(e)
+		e.U64(h.Height)
+		e.B32(h.Hash())
+	})
+}
+
+// Block records a block's contents, which is needed only once.
+func (w *Writer) Block(b *chain.Block) {
+	w.write(kindBlock, func(e *wire.Writer) { e.Bytes(b.Encode()) })
+}
+
+// Close ends the file. It fails if any event could not be written.
+func (w *Writer) Close() error {
+	if w == nil {
+		return nil
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return errors.Join(w.err, w.file.Close())
+}
+
+func (w *Writer) writeJSON(kind uint8, v any) {
+	w.write(kind, func(e *wire.Writer) {
+		text, err := json.Marshal(v)
+		if err != nil {
+			panic(err) // no field can fail to marshal
+		}
+		e.Bytes(text)
+	})
+}
+
+// write does not buffer, so that what it wrote outlives the process.
+func (w *Writer) write(kind uint8, fields func(*wire.Writer)) {
+	if w == nil {
+		return
+	}
+	frame := make(wire.Writer, frameHeader, 256)
+	frame.U8(kind)
+	fields(&frame)
+	header, event := frame[:0], frame[frameHeader:]
+	header.Len(len(event))
+	header.U32(checksum(header))
+	header.U32(checksum(event))
+
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.err == nil {
+		_, w.err = w.file.Write(frame)
+	}
+}
+
+func writeNow(e *wire.Writer) { e.U64(uint64(time.Now().UnixNano())) }
+
+func writeReceipt(r chain.Receipt, e *wire.Writer) {
+	e.B32(r.ID)
+	e.U8(uint8(r.Reason))
+	e.U64(r.Height)
+}

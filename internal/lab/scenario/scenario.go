@@ -1,0 +1,317 @@
+// Package scenario reads the TOML file that says what a drill is to do: the
+// chain, the users' load, the attacks, the censorship and the faults.
+// docs/scenarios.md describes every key.
+//
+// It is strict about meaning and liberal about spelling. An unknown key or
+// value is an *Error that names the line. But one value may stand for a list,
+// 4e9 for an integer, and the last entry of a list for all later epochs.
+package scenario
+
+import (
+	"fmt"
+	"os"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
+	"github.com/kestrel-bridge/kestrel/internal/lab/flood"
+	"github.com/kestrel-bridge/kestrel/internal/lab/load"
+)
+
+// Replicas is the size of the ledger in every scenario.
+const Replicas = 5
+
+// Scenario is a whole file, with every default filled in.
+type Scenario struct {
+	Seed       uint64   `toml:"seed"`
+	Accounts   int      `toml:"accounts"`
+	Epochs     int      `toml:"epochs"`
+	TraceSteps []uint64 `toml:"trace_steps"`
+
+	Chain      chain.Constants `toml:"chain"`
+	Validators Validators      `toml:"validators"`
+	Providers  Providers       `toml:"providers"`
+	Load       load.Config     `toml:"load"`
+	Attacks    []attack.Group  `toml:"attack"`
+	Censors    []Censor        `toml:"censor"`
+	Faults     []Fault         `toml:"fault"`
+	Floods     []Flood         `toml:"flood"`
+	Stuffing   Stuffing        `toml:"stuffing"`
+	Expect     Expect          `toml:"expect"`
+
+	// Derived says which constants are neither stated nor the reference's, and why.
+	Derived []string
+}
+
+// Validators is the [validators] table.
+type Validators struct {
+	Honest      int `toml:"honest"`
+	HonestCores int `toml:"honest_cores"`
+	Dishonest   int `toml:"dishonest"`
+	Watchers    int `toml:"watchers"` // validator processes with no key
+}
+
+// Providers is the [providers] table.
+type Providers struct {
+	Count int `toml:"count"`
+	// CapitalShare is each one's balance, as a share of all the valid amounts for sale.
+	CapitalShare float64 `toml:"capital_share"`
+}
+
+// Bounds on the [providers] table, which keep all the money within a uint64.
+const (
+	maxProviders    = 64
+	maxCapitalShare = 1000
+)
+
+// Censor is one [[censor]] table.
+type Censor struct {
+	Epoch       uint64  `toml:"epoch"`
+	On          Trigger `toml:"on"`
+	BudgetShare float64 `toml:"budget_share"`
+	Pattern     Pattern `toml:"pattern"`
+}
+
+// Fault is one [[fault]] table.
+type Fault struct {
+	Epoch     uint64         `toml:"epoch"`
+	On        Trigger        `toml:"on"`
+	After     chain.Duration `toml:"after_s"`
+	Who       []Who          `toml:"who"`
+	Action    Action         `toml:"action"`
+	For       chain.Duration `toml:"for_s"`
+	ForBudget float64        `toml:"for_budget"`
+}
+
+// Lasts is how long the fault lasts. A share of the budget is turned into time
+// at one block a tick, since the fault may itself stop the ticks.
+func (f Fault) Lasts(c chain.Constants) time.Duration {
+	return time.Duration(f.For) + time.Duration(f.ForBudget*float64(c.CensorshipBudget)*float64(c.BlockTime))
+}
+
+// HitsHonest reports whether the fault names an honest validator.
+func (f Fault) HitsHonest() bool {
+	return slices.ContainsFunc(f.Who, func(w Who) bool { return w.Role == Honest })
+}
+
+// HitsReplica reports whether the fault names a replica.
+func (f Fault) HitsReplica() bool {
+	return slices.ContainsFunc(f.Who, func(w Who) bool { return w.Role == Leader || w.Role == Follower })
+}
+
+// Flood is one [[flood]] table.
+type Flood struct {
+	Epoch uint64         `toml:"epoch"`
+	On    Trigger        `toml:"on"`
+	For   chain.Duration `toml:"for_s"` // 0 means until the epoch is paid
+	flood.Plan
+}
+
+// Stuffing is the [stuffing] table: traffic that lasts the whole run, while
+// nothing is held back.
+type Stuffing struct {
+	Blocks  bool `toml:"blocks"`  // fill them with the cheapest legal moves
+	Garbage bool `toml:"garbage"` // send junk to the API
+
+	Accounts int    `toml:"accounts"` // of sybils, who stuff the users' lane, park calls and send free overdrafts
+	Tip      uint64 `toml:"tip"`      // that stuffers and sybils bid for each unit, in cents
+}
+
+// LoadPlan is the users' part of the scenario.
+func (s *Scenario) LoadPlan() load.Plan {
+	return load.Plan{Seed: s.Seed, Accounts: s.Accounts, Epochs: s.Epochs, TraceSteps: s.TraceSteps, Sybils: s.Stuffing.Accounts > 0, Config: s.Load}
+}
+
+// AttackPlan is the attackers' part of the scenario.
+func (s *Scenario) AttackPlan() attack.Plan {
+	return attack.Plan{Seed: s.Seed, Dishonest: s.Validators.Dishonest, Groups: s.Attacks, Sybils: s.Stuffing.Accounts, Tip: s.Stuffing.Tip}
+}
+
+// ReadFile reads the scenario in a file.
+func ReadFile(path string) (*Scenario, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	s, err := Parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return s, nil
+}
+
+// Parse reads a scenario. A mistake in it is an *Error.
+func Parse(text []byte) (*Scenario, error) {
+	d, err := readDocument(text)
+	if err != nil {
+		return nil, err
+	}
+	s := &Scenario{Accounts: 1000, Chain: chain.Reference(), Validators: Validators{Honest: 1, HonestCores: 8}}
+	if err := d.decode("", d.root, reflect.ValueOf(s).Elem()); err != nil {
+		return nil, err
+	}
+	s.fillIn(d)
+	for _, step := range []func(*document) error{s.checkMarket, s.checkLoad, s.checkAttacks, s.checkCensors, s.checkFaults, s.checkFloods, s.settleConstants} {
+		if err := step(d); err != nil {
+			return nil, err
+		}
+	}
+	return s, nil
+}
+
+// fillIn supplies the defaults that depend on other keys.
+func (s *Scenario) fillIn(d *document) {
+	needed := uint64(max(1, len(s.TraceSteps), len(s.Load.Withdrawals)))
+	defaultEpoch := func(list string, i int, epoch *uint64) {
+		if !d.has(member(item(list, i), "epoch")) {
+			*epoch = 1
+		}
+		needed = max(needed, *epoch)
+	}
+	for i := range s.Attacks {
+		defaultEpoch("attack", i, &s.Attacks[i].Epoch)
+	}
+	for i := range s.Censors {
+		defaultEpoch("censor", i, &s.Censors[i].Epoch)
+		if s.Censors[i].On == LoadHalf { // no move of the epoch's game can be held back sooner
+			s.Censors[i].On = Close
+		}
+	}
+	for i := range s.Faults {
+		defaultEpoch("fault", i, &s.Faults[i].Epoch)
+	}
+	for i := range s.Floods {
+		defaultEpoch("flood", i, &s.Floods[i].Epoch)
+		if !d.has(member(item("flood", i), "hosts")) {
+			s.Floods[i].Hosts = 16
+		}
+	}
+	if !d.has("epochs") {
+		s.Epochs = int(needed)
+	}
+	if v := &s.Validators; !d.has("validators.dishonest") && len(s.Attacks)+len(s.Floods) > 0 {
+		v.Dishonest = max(1, int(min(s.Chain.Seats, chain.Reference().Seats))-v.Honest)
+	}
+	s.fillInMarket(d)
+	s.TraceSteps, s.Load.Withdrawals = repeatLast(s.TraceSteps, s.Epochs), repeatLast(s.Load.Withdrawals, s.Epochs)
+}
+
+func (s *Scenario) fillInMarket(d *document) {
+	if d.has("providers") && !d.has("providers.count") {
+		s.Providers.Count = 1
+	}
+	if !d.has("providers.capital_share") {
+		s.Providers.CapitalShare = 1
+	}
+	if !d.has("load.tip") && (s.Stuffing.Tip > 0 || s.Stuffing.Accounts > 0) {
+		s.Load.Tip = min(s.Stuffing.Tip+1, load.MaxTip)
+		s.Derived = append(s.Derived, fmt.Sprintf("load.tip = %d, the going rate against the stuffers", s.Load.Tip))
+	}
+}
+
+func (s *Scenario) checkMarket(d *document) error {
+	const others = 1 << 13 // accounts of validators, stuffers and providers
+	switch room := max(abi.MaxAccounts-others-s.Accounts, 0); {
+	case s.Providers.Count > maxProviders:
+		return d.errorf("providers.count", "is %d; there can be at most %d", s.Providers.Count, maxProviders)
+	case s.Providers.CapitalShare > maxCapitalShare:
+		return d.errorf("providers.capital_share", "is %v; it can be at most %d", s.Providers.CapitalShare, maxCapitalShare)
+	case s.Stuffing.Tip > load.MaxTip:
+		return d.errorf("stuffing.tip", "is %d; it can be at most %d cents", s.Stuffing.Tip, load.MaxTip)
+	case s.Stuffing.Accounts > room:
+		return d.errorf("stuffing.accounts", "is %d, but beside the users there is room for only %d", s.Stuffing.Accounts, room)
+	}
+	return nil
+}
+
+func repeatLast[T any](list []T, n int) []T {
+	for len(list) > 0 && len(list) < min(n, load.MaxEpochs) {
+		list = append(list, list[len(list)-1])
+	}
+	return list
+}
+
+func (s *Scenario) checkLoad(d *document) error { return d.locate(s.LoadPlan().Validate()) }
+
+func (s *Scenario) checkAttacks(d *document) error {
+	if s.Validators.HonestCores == 0 {
+		return d.errorf("validators.honest_cores", "must be 1 or more")
+	}
+	for i, a := range s.Attacks {
+		if err := s.checkEpoch(d, item("attack", i), a.Epoch); err != nil {
+			return err
+		}
+	}
+	return d.locate(s.AttackPlan().Validate())
+}
+
+func (s *Scenario) checkEpoch(d *document, table string, epoch uint64) error {
+	if epoch < 1 || epoch > uint64(s.Epochs) {
+		return d.errorf(member(table, "epoch"), "is %d, but the epochs run from 1 to %d", epoch, s.Epochs)
+	}
+	return nil
+}
+
+func (s *Scenario) checkCensors(d *document) error {
+	for i, c := range s.Censors {
+		table := item("censor", i)
+		if c.BudgetShare > 1 {
+			return d.errorf(member(table, "budget_share"), "is %v; shares run from 0 to 1", c.BudgetShare)
+		}
+		if err := s.checkEpoch(d, table, c.Epoch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Scenario) checkFloods(d *document) error {
+	for i, f := range s.Floods {
+		table := item("flood", i)
+		switch {
+		case len(f.How) == 0:
+			return d.errorf(member(table, "how"), "names no kind of flood")
+		case f.Hosts < 1 || f.Hosts > flood.MaxHosts:
+			return d.errorf(member(table, "hosts"), "is %d; there can be from 1 to %d", f.Hosts, flood.MaxHosts)
+		case f.For <= 0 && d.has(member(table, "for_s")):
+			return d.errorf(member(table, "for_s"), "must be more than 0; leave it out to flood until the epoch is paid")
+		}
+		if err := s.checkEpoch(d, table, f.Epoch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Scenario) checkFaults(d *document) error {
+	for i, f := range s.Faults {
+		table := item("fault", i)
+		switch {
+		case !d.has(member(table, "action")):
+			return d.errorf(member(table, "action"), "is missing")
+		case len(f.Who) == 0:
+			return d.errorf(member(table, "who"), "names nobody")
+		case f.After < 0:
+			return d.errorf(member(table, "after_s"), "is negative")
+		case f.For < 0:
+			return d.errorf(member(table, "for_s"), "is negative")
+		case f.For > 0 && f.ForBudget > 0:
+			return d.errorf(member(table, "for_budget"), "give either for_s or for_budget")
+		}
+		for j, who := range f.Who {
+			if who.Role == Honest && who.Number > s.Validators.Honest {
+				return d.errorf(item(member(table, "who"), j), "there is no %s, since validators.honest is %d", who, s.Validators.Honest)
+			}
+			if who.Role == Provider && who.Number > s.Providers.Count {
+				return d.errorf(item(member(table, "who"), j), "there is no %s, since providers.count is %d", who, s.Providers.Count)
+			}
+		}
+		if err := s.checkEpoch(d, table, f.Epoch); err != nil {
+			return err
+		}
+	}
+	return nil
+}

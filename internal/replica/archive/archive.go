@@ -1,0 +1,256 @@
+// Package archive is a replica's committed blocks on disk, with the index that
+// its queries need and snapshots of the ledger.
+//
+// Any of its files may be flipped, cut short or deleted at any time, and it
+// still gives no wrong answer. The blocks are the truth, and each is checked
+// against a digest whenever it is read (blocks.go). The index follows from
+// them, and knows which blocks it covers (store.go). A snapshot only saves
+// replaying the blocks before it (snapshot.go). What the archive cannot answer
+// for certain, it answers with [ErrIncomplete].
+//
+// A block that is damaged is treated just like one that never arrived: it is
+// fetched from whichever peer has it (mend.go). A scrubber reads everything
+// from time to time, to find damage before a client does (scrub.go).
+//
+// Writes are not synced as they happen: until Sync returns, the consensus log
+// is what keeps a block safe. An archive is safe for concurrent use, with one
+// caller of Append, Replay and Reach, one of Keep, and one of Scrub.
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"connectrpc.com/connect"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
+)
+
+// format is the version of all the files in an archive. The label holds it and
+// the chain's id behind a digest, so that damage is not taken for a newer version.
+const (
+	format    = 2
+	labelFile = "label"
+)
+
+var (
+	// ErrOtherChain reports an archive that was started from another genesis.
+	ErrOtherChain = errors.New("the blocks on disk belong to another chain")
+	// ErrIncomplete means that the answer depends on blocks that the archive
+	// does not hold just now. Another replica may know it.
+	ErrIncomplete error = incomplete{}
+)
+
+type incomplete struct{}
+
+func (incomplete) Error() string { return "this replica is restoring a part of its archive" }
+
+// As makes the error "unavailable" to a client, through whichever handler returns it.
+func (e incomplete) As(target any) bool {
+	coded, ok := target.(**connect.Error)
+	if ok {
+		*coded = connect.NewError(connect.CodeUnavailable, errors.New(e.Error()))
+	}
+	return ok
+}
+
+// Mark is a block's height, and its place in the consensus log.
+type Mark struct {
+	Height uint64
+	consensus.Position
+}
+
+// Write encodes the mark.
+func (m Mark) Write(w *wire.Writer) {
+	w.U64(m.Height)
+	w.U64(m.Term)
+	w.U64(m.Index)
+}
+
+// MarkSize is the length of what Mark.Write writes.
+const MarkSize = 3 * 8
+
+// ReadMark reads what Mark.Write wrote.
+func ReadMark(r *wire.Reader) Mark {
+	return Mark{r.U64(), consensus.Position{Term: r.U64(), Index: r.U64()}}
+}
+
+// Archive is an open archive.
+type Archive struct {
+	chain chain.ID
+	fs    vfs.FS
+	dir   string
+	log   *slog.Logger
+	lock  io.Closer
+
+	blocks    segments
+	index     indexStore
+	snapshots snapshots
+	scrubber  scrubber
+
+	height   atomic.Uint64
+	damage   atomic.Uint64 // how much has been found
+	fetched  atomic.Uint64 // blocks
+	lastPeer atomic.Int64  // the last to have supplied all that was asked
+	wake     chan struct{} // tells Keep that there may be work
+
+	mu      sync.Mutex
+	doubted heights // blocks that the index covers, but that the disk may not hold
+}
+
+// Open opens the archive in dir, or creates it. Damage is no reason to fail.
+// The archive's height is 0 until Reach or Replay raise it.
+func Open(disk vfs.FS, dir string, id chain.ID, log *slog.Logger) (*Archive, error) {
+	disk = storage.Forgiving{FS: disk}
+	a := &Archive{chain: id, fs: disk, dir: dir, log: log, wake: make(chan struct{}, 1)}
+	a.blocks = segments{fs: disk, dir: disk.PathJoin(dir, "blocks"), chain: id, dirty: map[string]bool{}}
+	err := storage.MakeDir(disk, dir)
+	if err != nil {
+		return nil, err
+	}
+	if a.lock, err = disk.Lock(disk.PathJoin(dir, "LOCK")); err != nil {
+		return nil, fmt.Errorf("locking %s: %w", dir, err)
+	}
+	if err = a.checkLabel(); err == nil {
+		err = a.openIndex()
+	}
+	if err != nil {
+		return nil, errors.Join(err, a.lock.Close())
+	}
+	return a, nil
+}
+
+// checkLabel refuses an archive of another format or chain, and writes the label if there is no good one.
+func (a *Archive) checkLabel() error {
+	var want wire.Writer
+	want.U32(format)
+	want.B32(a.chain)
+	path := a.fs.PathJoin(a.dir, labelFile)
+	label, err := storage.Read(a.fs, path)
+	version := wire.NewReader(label).U32()
+	if _, pebbles := a.fs.Stat(a.fs.PathJoin(a.blocks.dir, "LOCK")); pebbles == nil {
+		version, err = 1, nil // it had no label, and kept its blocks in Pebble
+	}
+	switch {
+	case err == nil && version != format:
+		return fmt.Errorf("the archive has format %d, and this program knows only format %d", version, format)
+	case err == nil && !bytes.Equal(label, want):
+		return ErrOtherChain
+	case !storage.IsDamage(err):
+		return err
+	case !errors.Is(err, fs.ErrNotExist) || a.Height() > 0:
+		a.Found("the archive's label", err)
+	}
+	return storage.Write(a.fs, path, want)
+}
+
+// Close closes the archive, which nothing may be using.
+func (a *Archive) Close() error {
+	a.flushIndex()(context.Background())
+	return errors.Join(a.index.current.Load().close(), a.lock.Close())
+}
+
+// Found logs and counts a piece of damage.
+func (a *Archive) Found(in string, err error) {
+	a.damage.Add(1)
+	a.log.Warn("found damage", "in", in, "error", fmt.Sprint(err)) // Pebble's errors would log their stacks
+}
+
+// Height is the height of the ledger's last block. Any block up to it may be missing.
+func (a *Archive) Height() uint64 { return a.height.Load() }
+
+// Reach says that the ledger has moved to a snapshot. Keep then fetches the blocks before it.
+func (a *Archive) Reach(height uint64) {
+	a.height.Store(height)
+	a.poke()
+}
+
+// Append stores the ledger's next block, given in both its forms.
+func (a *Archive) Append(b *chain.Block, r Record) error {
+	if err := a.blocks.write(r); err != nil {
+		return fmt.Errorf("archiving block %d: %w", b.Height, err)
+	}
+	a.extend(b)
+	return nil
+}
+
+func (a *Archive) extend(b *chain.Block) {
+	a.mended(b)
+	a.height.Store(b.Height)
+}
+
+// Replay hands apply each stored block after the archive's height, up to the
+// first that is missing or damaged. Those blocks are durable once it returns.
+func (a *Archive) Replay(apply func(*chain.Block, Record) error) error {
+	for {
+		r, err := a.blocks.read(a.Height() + 1)
+		if storage.IsDamage(err) {
+			if !errors.Is(err, fs.ErrNotExist) {
+				a.Found(fmt.Sprint("block ", a.Height()+1, ", unless a power cut tore it"), err)
+			}
+			for _, covered := range a.index.current.Load().coverage() { // the index may have outlived later blocks
+				a.doubt(Range{max(covered.First, a.Height()+1), covered.Last})
+			}
+			return a.Sync()
+		} else if err != nil {
+			return err
+		}
+		b, err := chain.DecodeBlock(r.Encoded)
+		if err != nil {
+			return err
+		}
+		if err := apply(b, r); err != nil {
+			return err
+		}
+		a.blocks.distrust(b.Height)
+		a.extend(b)
+	}
+}
+
+// Read reads a block and checks it. One that fails is fetched again in the background.
+func (a *Archive) Read(height uint64) (Record, error) {
+	due := height > 0 && height <= a.Height()
+	r, err := a.blocks.read(height)
+	if err == nil {
+		return r, nil
+	}
+	if due && storage.IsDamage(err) && a.condemn(height) {
+		a.Found(fmt.Sprint("block ", height), err)
+	}
+	return Record{}, fmt.Errorf("%w, and lacks block %d", ErrIncomplete, height)
+}
+
+// Block is Read for a caller that wants only the encoded block.
+func (a *Archive) Block(height uint64) ([]byte, error) {
+	r, err := a.Read(height)
+	return r.Encoded, err
+}
+
+// Sync makes the blocks that were written before it survive a power cut.
+func (a *Archive) Sync() error { return a.blocks.sync() }
+
+// Health is how an archive stands. The counts start at 0 when it is opened.
+type Health struct {
+	// Lacking is how many blocks are known to be missing, damaged or not yet indexed.
+	Lacking uint64
+	// Damage counts what was found damaged, and Fetched the blocks that came from peers.
+	Damage, Fetched uint64
+	// Scrubs counts the times that every block has been read and checked.
+	Scrubs uint64
+}
+
+// Health says how the archive stands.
+func (a *Archive) Health() Health {
+	return Health{a.wanted().count(), a.damage.Load(), a.fetched.Load(), a.scrubber.passes.Load()}
+}

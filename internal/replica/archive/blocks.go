@@ -1,0 +1,166 @@
+package archive
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
+)
+
+// A segment is the file that holds segmentBlocks consecutive blocks. It starts
+// with a slot for each: the block's place in the log, where its bytes lie in
+// the file, and a digest. The bytes follow in the order in which they arrived.
+// So each block can be checked, and replaced, without the others, and nothing
+// else records where blocks are.
+const (
+	segmentBlocks = 1024
+	slotSize      = 8 + 8 + 8 + 4 + sha256.Size
+	// MaxBlock is more than the size of any encoded block.
+	MaxBlock = 64 << 20
+)
+
+// Record is a block as the archive keeps it, and as replicas send it to each other.
+type Record struct {
+	Mark
+	Encoded []byte
+}
+
+// segments is the directory of blocks. It keeps no file open, so that it reads
+// what a restart would read.
+type segments struct {
+	fs    vfs.FS
+	dir   string
+	chain chain.ID
+
+	writing sync.Mutex
+	dirty   map[string]bool // the files to sync, and whether each is new
+	// syncing keeps a sync from returning while another still has the files that it was to sync.
+	syncing sync.Mutex
+}
+
+func (s *segments) locate(height uint64) (path string, slot int64) {
+	within := height % segmentBlocks
+	return s.fs.PathJoin(s.dir, fmt.Sprintf("%012d.blocks", height-within)), int64(within * slotSize)
+}
+
+// digest covers the height and the chain too, so that a good block in the wrong place fails it.
+func (s *segments) digest(r Record) [sha256.Size]byte {
+	var w wire.Writer
+	w.U32(format)
+	w.B32(s.chain)
+	r.Write(&w)
+	h := sha256.New()
+	h.Write(w)
+	h.Write(r.Encoded)
+	return [sha256.Size]byte(h.Sum(nil))
+}
+
+// read returns a block exactly as it was written, or else an error.
+func (s *segments) read(height uint64) (Record, error) {
+	path, at := s.locate(height)
+	f, err := s.fs.Open(path)
+	if err != nil {
+		return Record{}, err
+	}
+	defer f.Close()
+	slot := make([]byte, slotSize)
+	if _, err := io.ReadFull(io.NewSectionReader(f, at, slotSize), slot); err != nil {
+		return Record{}, fmt.Errorf("%s: %w", path, err)
+	}
+	fields, r := wire.NewReader(slot), Record{Mark: Mark{Height: height}}
+	r.Term, r.Index = fields.U64(), fields.U64()
+	offset, size, digest := int64(fields.U64()), fields.U32(), fields.B32()
+	switch {
+	case size == 0:
+		return Record{}, fmt.Errorf("%s has no such block: %w", path, fs.ErrNotExist)
+	case size > MaxBlock || offset < 0:
+		return Record{}, fmt.Errorf("%s: %w", path, storage.ErrDigest)
+	}
+	r.Encoded = make([]byte, size)
+	if _, err = io.ReadFull(io.NewSectionReader(f, offset, int64(size)), r.Encoded); err == nil && s.digest(r) != digest {
+		err = storage.ErrDigest
+	}
+	if err != nil {
+		return Record{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return r, nil
+}
+
+// write adds a block at the end of its segment, and points its slot there.
+func (s *segments) write(r Record) (err error) {
+	digest := s.digest(r)
+	path, at := s.locate(r.Height)
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	f, err := s.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, f.Close()) }()
+	info, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	s.dirty[path] = s.dirty[path] || info.Size() == 0
+	end := max(info.Size(), segmentBlocks*slotSize)
+	if _, err := f.WriteAt(r.Encoded, end); err != nil {
+		return err
+	}
+	var slot wire.Writer
+	slot.U64(r.Term)
+	slot.U64(r.Index)
+	slot.U64(uint64(end))
+	slot.Len(len(r.Encoded))
+	slot.B32(digest)
+	_, err = f.WriteAt(slot, at)
+	return err
+}
+
+// distrust has the next sync cover a block that an earlier process wrote, and may not have synced.
+func (s *segments) distrust(height uint64) {
+	path, _ := s.locate(height)
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	s.dirty[path] = true
+}
+
+func (s *segments) sync() error {
+	s.syncing.Lock()
+	defer s.syncing.Unlock()
+	s.writing.Lock()
+	dirty := s.dirty
+	s.dirty = map[string]bool{}
+	s.writing.Unlock()
+	var err error
+	for path, isNew := range dirty {
+		if failure := s.syncFile(path, isNew); failure != nil {
+			err = failure
+			s.writing.Lock()
+			s.dirty[path] = true // so that no later sync succeeds without it
+			s.writing.Unlock()
+		}
+	}
+	return err
+}
+
+func (s *segments) syncFile(path string, isNew bool) error {
+	f, err := s.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(f.SyncData(), f.Close()); err != nil || !isNew {
+		return err
+	}
+	if err := storage.SyncDir(s.fs, s.dir); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil // a directory that has just been deleted is damage, which the scrubber finds
+}

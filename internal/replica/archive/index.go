@@ -1,0 +1,229 @@
+package archive
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+)
+
+// indexVersion must change whenever index does. An index of another version is built anew.
+const indexVersion = 3
+
+// A key is one of these bytes, then big-endian numbers or an id.
+const (
+	keyAccount = 'a' // account, epoch, number: the id of a withdrawal that it sent
+	keyCovered = 'c' // indexVersion, and the blocks that have been indexed
+	keyInbox   = 'i' // epoch, count of messages so far: one block's messages
+	keyMove    = 'm' // id: the height of a move, and the rest of a Move
+	keyPage    = 'p' // epoch, page: the height that paid it, and its statuses
+	keyTime    = 't' // height: the block's time
+
+	keyCredited   = 'r' // account, place: a payout or a sale that it received
+	keyPaid       = 'y' // an account's key, place: a payment that it received
+	keySale       = 's' // epoch, number: the sale of a withdrawal
+	keyWithdrawal = 'w' // epoch, number: the id of a withdrawal
+)
+
+func key(kind byte, numbers ...uint64) []byte {
+	k := append(make([]byte, 0, 1+8*len(numbers)), kind)
+	for _, n := range numbers {
+		k = binary.BigEndian.AppendUint64(k, n)
+	}
+	return k
+}
+
+// Serial orders all withdrawals: the Number'th of an epoch, counting from 0.
+type Serial struct {
+	Epoch  uint64
+	Number uint32
+}
+
+// Page is the page of the outbox that holds the withdrawal's record.
+func (s Serial) Page() uint32 { return s.Number / abi.PageRecords }
+
+// Withdrawal is a saved withdrawal.
+type Withdrawal struct {
+	ID     chain.MoveID
+	Height uint64
+	Serial
+	Sender chain.Key
+	chain.Withdraw
+}
+
+// Move is a saved move of any kind. A field that its kind lacks is zero.
+type Move struct {
+	ID     chain.MoveID
+	Height uint64
+	Kind   chain.Kind
+	Sender chain.Key
+	To     chain.Key
+	Amount uint64
+	Offer  uint64
+
+	// Where the open inbox stood before the move: its epoch, the withdrawals
+	// that it held, and its messages. So a message has these as its numbers.
+	Serial
+	Message uint32
+}
+
+// Withdrawal reports false for a move of another kind.
+func (m Move) Withdrawal() (Withdrawal, bool) {
+	return Withdrawal{m.ID, m.Height, m.Serial, m.Sender, chain.Withdraw{To: m.To, Amount: m.Amount, Offer: m.Offer}}, m.Kind == chain.KindWithdraw
+}
+
+// Settlement is how a withdrawal ended. Its height is 0 if it has not.
+type Settlement struct {
+	Height uint64
+	Status uint32 // abi.Accepted and so on
+}
+
+func moveKey(id chain.MoveID) []byte { return append([]byte{keyMove}, id[:]...) }
+
+// index makes all of a block's keys. Blocks are indexed in any order, so the
+// keys must follow from the block alone, and no two blocks may share one.
+// Queries read them with find and scan, which refuse to guess.
+func index(chainID chain.ID, b *chain.Block, put func(key, value []byte)) {
+	out := &b.Outcome
+	put(key(keyTime, b.Height), binary.LittleEndian.AppendUint64(nil, uint64(b.Time)))
+	indexMoves(chainID, b, put)
+	indexPayments(chainID, b, put)
+
+	var w wire.Writer
+	for _, m := range out.Messages {
+		w.B32(m.Chunk())
+	}
+	if len(w) > 0 {
+		put(key(keyInbox, out.Epoch, uint64(out.FirstMessage)+uint64(len(out.Messages))), w)
+	}
+
+	// A page is paid whole, so its payouts lie together. One key holds them all.
+	for rest := out.Payouts; len(rest) > 0; {
+		page := key(keyPage, rest[0].Epoch, uint64(rest[0].Number/abi.PageRecords))
+		w = w[:0]
+		w.U64(b.Height)
+		for first := true; len(rest) > 0 && (first || rest[0].Number%abi.PageRecords != 0); first = false {
+			w.U32(rest[0].Status)
+			rest = rest[1:]
+		}
+		put(page, w)
+	}
+}
+
+func indexMoves(chainID chain.ID, b *chain.Block, put func(key, value []byte)) {
+	out := &b.Outcome
+	serial, messages := Serial{out.Epoch, out.FirstWithdrawal}, uint32(0)
+	var w wire.Writer
+	for _, e := range b.Entries {
+		id, kind := e.ID(chainID), e.Move.Kind()
+		to, amount := chain.Money(e.Move)
+		withdrawal, _ := e.Move.(chain.Withdraw)
+		w = w[:0]
+		w.U64(b.Height)
+		w.U8(uint8(kind))
+		w.B32(e.Sender)
+		w.B32(to)
+		w.U64(amount)
+		w.U64(withdrawal.Offer)
+		w.U64(serial.Epoch)
+		w.U32(serial.Number)
+		w.U32(out.FirstMessage + messages)
+		put(moveKey(id), w)
+		if kind == chain.KindWithdraw {
+			put(key(keyAccount, uint64(out.Messages[messages].From), serial.Epoch, uint64(serial.Number)), id[:])
+			put(key(keyWithdrawal, serial.Epoch, uint64(serial.Number)), id[:])
+			serial.Number++
+		}
+		if kind.Message() {
+			messages++
+		}
+	}
+}
+
+// Time is the time of a stored block.
+func (a *Archive) Time(height uint64) (time.Time, error) {
+	value, err := a.find(key(keyTime, height), height)
+	return time.UnixMilli(int64(wire.NewReader(value).U64())), err
+}
+
+// HeightOf is the height of the block that holds a move, or 0. The caller
+// knows that no block before since holds it.
+func (a *Archive) HeightOf(id chain.MoveID, since uint64) (uint64, error) {
+	value, err := a.find(moveKey(id), since)
+	return wire.NewReader(value).U64(), err
+}
+
+// Move finds a move by its id.
+func (a *Archive) Move(id chain.MoveID) (Move, bool, error) {
+	value, err := a.find(moveKey(id), 1)
+	if err != nil || value == nil {
+		return Move{}, false, err
+	}
+	r := wire.NewReader(value)
+	m := Move{id, r.U64(), chain.Kind(r.U8()), r.B32(), r.B32(), r.U64(), r.U64(), Serial{r.U64(), r.U32()}, r.U32()}
+	if err := r.Done(); err != nil {
+		return Move{}, false, fmt.Errorf("reading move %s from the index: %w", id, err)
+	}
+	return m, true, nil
+}
+
+// Withdrawal finds a withdrawal by its id.
+func (a *Archive) Withdrawal(id chain.MoveID) (Withdrawal, bool, error) {
+	m, _, err := a.Move(id)
+	w, ok := m.Withdrawal()
+	return w, ok, err
+}
+
+// Withdrawals lists at most limit of those that an account sent before the
+// given one, newest first.
+func (a *Archive) Withdrawals(sender chain.Account, before Serial, limit int) ([]Withdrawal, error) {
+	var ids []chain.MoveID
+	lower, upper := key(keyAccount, uint64(sender)), key(keyAccount, uint64(sender), before.Epoch, uint64(before.Number))
+	err := a.scan(1, lower, upper, func(it *pebble.Iterator) {
+		for it.Last(); it.Valid() && len(ids) < limit; it.Prev() {
+			ids = append(ids, wire.NewReader(it.Value()).B32())
+		}
+	})
+	list := make([]Withdrawal, len(ids))
+	for i := 0; i < len(ids) && err == nil; i++ {
+		list[i], _, err = a.Withdrawal(ids[i])
+	}
+	return list, err
+}
+
+// Settlement finds how a withdrawal ended.
+func (a *Archive) Settlement(w Withdrawal) (Settlement, error) {
+	value, err := a.find(key(keyPage, w.Epoch, uint64(w.Page())), w.Height)
+	at := 8 + 4*int(w.Number%abi.PageRecords)
+	if err != nil || len(value) < at+4 {
+		return Settlement{}, err
+	}
+	return Settlement{binary.LittleEndian.Uint64(value), binary.LittleEndian.Uint32(value[at:])}, nil
+}
+
+// Messages reads count of an epoch's messages, from the first'th on. All of
+// them must be in blocks that the ledger has applied, from opened on.
+func (a *Archive) Messages(epoch, opened uint64, first, count uint32) (messages []chain.Message, err error) {
+	err = a.scan(opened, key(keyInbox, epoch, uint64(first)+1), key(keyInbox, epoch+1), func(it *pebble.Iterator) {
+		for it.First(); it.Valid() && len(messages) < int(count); it.Next() {
+			end, chunks := binary.BigEndian.Uint64(it.Key()[1+8:]), it.Value()
+			wanted := (end - uint64(first) - uint64(len(messages))) * abi.MessageSize
+			for chunk := range slices.Chunk(chunks[max(len(chunks)-int(wanted), 0):], abi.MessageSize) {
+				messages = append(messages, chain.ParseMessage(chain.Hash(chunk)))
+			}
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	if len(messages) < int(count) {
+		return nil, fmt.Errorf("the archive lacks messages of epoch %d", epoch)
+	}
+	return messages[:count], nil
+}

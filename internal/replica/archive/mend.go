@@ -1,0 +1,203 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+)
+
+// Peer hands take those blocks of a range that another replica can read, the
+// newest first, and stops at take's first error.
+type Peer func(ctx context.Context, want Range, take func(Record) error) error
+
+const (
+	// mendBlocks is how many blocks are mended at a time, between looks at what is most urgent.
+	mendBlocks = 512
+	// mendBytes is how much is fetched between syncs, so that the log's syncs never queue behind more.
+	mendBytes = 16 << 20
+	// retryTime is the wait after no peer could supply a block.
+	retryTime = 250 * time.Millisecond
+)
+
+func (a *Archive) poke() {
+	select {
+	case a.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (a *Archive) wanted() heights { return a.wantedIn(Range{1, a.Height()}) }
+
+// wantedIn is the blocks of a range that are to be mended: those that have
+// never been read into the present index, and those that are in doubt.
+func (a *Archive) wantedIn(r Range) heights {
+	held := a.index.current.Load().coverage()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, doubted := range a.doubted {
+		held = held.without(doubted)
+	}
+	return held.lacking(r)
+}
+
+func (a *Archive) doubt(r Range) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.doubted = a.doubted.with(r)
+}
+
+// condemn notes that a block could not be read. It reports whether that is
+// news, which it is not if the block before or after it is wanted as well: one
+// file that is cut short is one piece of damage.
+func (a *Archive) condemn(height uint64) (news bool) {
+	wanted := a.wanted()
+	if wanted.covers(only(height)) {
+		return false
+	}
+	a.doubt(only(height))
+	a.poke()
+	return !wanted.covers(only(height-1)) && !wanted.covers(only(height+1))
+}
+
+// Keep mends whatever the archive lacks, the newest blocks first, until ctx
+// ends. It fails only if it cannot make a new index.
+func (a *Archive) Keep(ctx context.Context, peers []Peer) error {
+	var complained time.Time
+	// No peer could supply some block from ceiling on, so those wait until the older ones have been tried.
+	const none = math.MaxUint64 - 1
+	for ceiling, busy := uint64(none), false; ctx.Err() == nil; {
+		if a.index.current.Load().damaged.Load() {
+			if err := a.discardIndex(); err != nil {
+				return fmt.Errorf("replacing the damaged index: %w", err)
+			}
+		}
+		wanted := a.wanted().without(Range{ceiling, none})
+		switch {
+		case len(wanted) > 0:
+			busy = true
+			next, start := wanted[len(wanted)-1].top(mendBlocks), time.Now()
+			if err := a.Mend(ctx, next, peers); err != nil && ctx.Err() == nil {
+				if ceiling = next.First; time.Since(complained) > 10*time.Second {
+					complained = time.Now()
+					a.log.Warn("cannot mend the archive yet", "error", err)
+				}
+				pause.For(ctx, retryTime)
+			} else if len(wanted) > 1 || next != wanted[0] {
+				pause.For(ctx, time.Since(start)/2) // new blocks share the disk and the index
+			}
+		case ceiling != none:
+			ceiling = none
+		case busy:
+			busy = false
+			a.flushIndex()
+			a.log.Info("the archive is whole", "height", a.Height())
+		default:
+			select {
+			case <-a.wake:
+			case <-ctx.Done():
+			}
+		}
+	}
+	return nil
+}
+
+// Mend returns nil once no block of a range is known to be missing from the
+// disk or the index. It asks each peer in turn for those that it cannot read.
+func (a *Archive) Mend(ctx context.Context, r Range, peers []Peer) error {
+	lacking := a.wantedIn(Range{max(r.First, 1), r.Last})
+	for _, wanted := range slices.Backward(lacking) {
+		for height := wanted.Last; height >= wanted.First && ctx.Err() == nil; height-- {
+			if a.takeStored(height) {
+				lacking = lacking.without(only(height))
+			}
+		}
+	}
+	failure, first := ctx.Err(), int(a.lastPeer.Load())
+	for i := 0; i < len(peers) && len(lacking) > 0 && ctx.Err() == nil; i++ {
+		peer := (first + i) % len(peers)
+		var err error
+		if lacking, err = a.fetch(ctx, lacking, peers[peer]); len(lacking) == 0 {
+			a.lastPeer.Store(int64(peer))
+		}
+		failure = errors.Join(failure, err)
+	}
+	if len(lacking) > 0 {
+		return errors.Join(fmt.Errorf("no peer supplied block %d", lacking[len(lacking)-1].Last), failure)
+	}
+	return errors.Join(ctx.Err(), a.Sync())
+}
+
+// takeStored reports whether a wanted block is on the disk after all.
+func (a *Archive) takeStored(height uint64) bool {
+	r, err := a.blocks.read(height)
+	if err != nil {
+		return false
+	}
+	b, err := chain.DecodeBlock(r.Encoded)
+	if err == nil {
+		a.blocks.distrust(height)
+		a.mended(b)
+	}
+	return err == nil
+}
+
+// fetch takes what one peer has of the blocks that are lacking, and returns the rest.
+func (a *Archive) fetch(ctx context.Context, lacking heights, peer Peer) (rest heights, err error) {
+	rest, unsynced := lacking, 0
+	for i := len(lacking) - 1; i >= 0 && err == nil; i-- {
+		err = peer(ctx, lacking[i], func(r Record) error {
+			if !rest.covers(only(r.Height)) {
+				return fmt.Errorf("the peer sent block %d unasked", r.Height)
+			}
+			if err := a.accept(r); err != nil {
+				return fmt.Errorf("a peer's block %d: %w", r.Height, err)
+			}
+			rest = rest.without(only(r.Height))
+			if unsynced += len(r.Encoded); unsynced < mendBytes {
+				return nil
+			}
+			unsynced = 0
+			return a.Sync()
+		})
+	}
+	return rest, err
+}
+
+// accept stores a peer's block, if it matches its hashes and the block that follows it here.
+func (a *Archive) accept(r Record) error {
+	b, err := chain.DecodeBlock(r.Encoded)
+	if err != nil {
+		return err
+	}
+	if err := b.Verify(); err != nil {
+		return err
+	}
+	if b.Height != r.Height {
+		return fmt.Errorf("its header says %d", b.Height)
+	}
+	if next, err := a.blocks.read(r.Height + 1); err == nil {
+		if child, err := chain.DecodeBlock(next.Encoded); err != nil || child.Parent != b.Hash() {
+			return errors.New("it is not the parent of the next block")
+		}
+	}
+	if err := a.blocks.write(r); err != nil {
+		return err
+	}
+	a.fetched.Add(1)
+	a.mended(b)
+	return nil
+}
+
+// mended takes note of a block that has just been written, or read.
+func (a *Archive) mended(b *chain.Block) {
+	a.addToIndex(b)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.doubted = a.doubted.without(only(b.Height))
+}

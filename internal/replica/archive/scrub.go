@@ -1,0 +1,141 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
+)
+
+const (
+	// scrubBytes is how much one round reads of the recent blocks, of the older ones, and of the index.
+	scrubBytes = 256 << 20
+	// readCost is what reading a block counts for, besides its size.
+	readCost = 4 << 10
+)
+
+// scrubber is where the last round of scrubbing stopped.
+type scrubber struct {
+	started bool
+	block   uint64 // the next to be read, going down
+	whole   bool   // this pass began at the newest block
+	table   uint64 // the number of the last table read, going up
+	passes  atomic.Uint64
+}
+
+// Scrub reads a bounded part of the archive, and has Keep mend what is damaged.
+// Each round reads all that a restart would need, and goes on through the rest
+// from where the last stopped. It reports whether a snapshot should be saved,
+// because there are not two good ones.
+func (a *Archive) Scrub(ctx context.Context) (wantsSnapshot bool) {
+	if err := a.checkLabel(); err != nil {
+		a.log.Error("cannot check the archive's label", "error", err)
+	}
+	older, s := a.checkSnapshots(), &a.scrubber
+	newest := a.Height()
+	unread := a.scrubBlocks(ctx, Range{older + 1, newest})
+	if !s.started {
+		// A replica that restarts more often than a pass takes must still read every block in the end.
+		s.started, s.block = true, rand.Uint64N(unread+1)
+	}
+	if s.block == 0 || s.block >= unread {
+		s.block, s.whole = unread, true
+	}
+	if s.block = a.scrubBlocks(ctx, Range{1, s.block}); s.block == 0 && s.whole {
+		s.passes.Add(1)
+	}
+	a.scrubManifest(ctx)
+	a.scrubTables(ctx)
+	return older == 0 && newest > 0
+}
+
+// scrubBlocks reads blocks from the top of a range down, and returns the height of the first that it did not read.
+func (a *Archive) scrubBlocks(ctx context.Context, r Range) uint64 {
+	height := r.Last
+	for budget := scrubBytes; height >= r.First && budget > 0 && ctx.Err() == nil; height-- {
+		record, _ := a.Read(height) // which reports what it finds
+		budget -= readCost + len(record.Encoded)
+	}
+	return height
+}
+
+// scrubManifest checks that a restart would find all that the index now holds.
+func (a *Archive) scrubManifest(ctx context.Context) {
+	d := a.index.current.Load()
+	covered := d.coverage()
+	if flushed := a.flushIndex(); !flushed(ctx) {
+		return
+	}
+	damage := storage.Confirm(a.fs, a.indexDir(), func() error {
+		again := newDatabase()
+		err := again.open(a.indexDir(), storage.ReadOnly(a.indexOptions(func(error) {})))
+		if err == nil && slices.ContainsFunc(covered, func(r Range) bool { return !again.coverage().covers(r) }) {
+			err = errors.New("its manifest has lost tables")
+		}
+		return errors.Join(err, again.close())
+	})
+	if damage != nil {
+		a.indexFailed(d, damage)
+	}
+}
+
+// scrubTables reads tables from their files, since Pebble's cache would hide damage until a restart.
+func (a *Archive) scrubTables(ctx context.Context) {
+	d := a.index.current.Load()
+	budget := scrubBytes
+	for _, t := range a.tables() {
+		if uint64(t.FileNum) <= a.scrubber.table {
+			continue
+		}
+		if budget <= 0 || ctx.Err() != nil {
+			return
+		}
+		a.scrubber.table, budget = uint64(t.FileNum), budget-int(t.Size)
+		// A compaction may have deleted the table meanwhile.
+		err := a.checkTable(t)
+		if err != nil && slices.ContainsFunc(a.tables(), func(live pebble.SSTableInfo) bool { return live.FileNum == t.FileNum }) {
+			a.indexFailed(d, err)
+		}
+	}
+	a.scrubber.table = 0
+}
+
+// tables lists the index's tables in the order of their numbers.
+func (a *Archive) tables() (tables []pebble.SSTableInfo) {
+	_ = a.withIndex(func(d *database) error { // a damaged index has none to check
+		levels, err := d.db.SSTables()
+		tables = slices.Concat(levels...)
+		return err
+	})
+	slices.SortFunc(tables, func(a, b pebble.SSTableInfo) int { return cmp.Compare(a.FileNum, b.FileNum) })
+	return tables
+}
+
+func (a *Archive) checkTable(t pebble.SSTableInfo) error {
+	path := a.fs.PathJoin(a.indexDir(), fmt.Sprintf("%s.sst", t.BackingSSTNum))
+	f, err := a.fs.Open(path)
+	if err != nil {
+		return err
+	}
+	file, err := sstable.NewSimpleReadable(f)
+	if err != nil {
+		return errors.Join(err, f.Close())
+	}
+	table, err := sstable.NewReader(context.Background(), file, a.indexOptions(func(error) {}).MakeReaderOptions())
+	if err != nil {
+		return errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
+	}
+	defer table.Close()
+	if err := table.ValidateBlockChecksums(); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}

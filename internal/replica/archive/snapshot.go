@@ -1,0 +1,95 @@
+package archive
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"slices"
+	"sync"
+
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
+)
+
+// The two newest snapshots are kept, so that the loss of one does not mean a
+// replay from the genesis. Each is a file of its own, because Pebble would copy
+// so large a value at every compaction.
+var snapshotFiles = [2]string{"snapshot-a", "snapshot-b"}
+
+type snapshots struct {
+	mu      sync.Mutex // held while a file is read or written
+	heights [2]uint64  // of each file, or 0 if it is absent or damaged
+}
+
+// Snapshot is the ledger's state after a block.
+type Snapshot struct {
+	Mark
+	Ledger []byte
+}
+
+// SaveSnapshot replaces the older snapshot, or a damaged one. It first syncs
+// the blocks, since the log need not keep those that a snapshot has passed.
+func (a *Archive) SaveSnapshot(s Snapshot) error {
+	if err := a.Sync(); err != nil {
+		return err
+	}
+	a.flushIndex()
+	a.snapshots.mu.Lock()
+	defer a.snapshots.mu.Unlock()
+	heights := a.snapshots.heights[:]
+	older := slices.Index(heights, slices.Min(heights))
+	var mark wire.Writer
+	s.Write(&mark)
+	if err := storage.Write(a.fs, a.fs.PathJoin(a.dir, snapshotFiles[older]), mark, s.Ledger); err != nil {
+		return err
+	}
+	heights[older] = s.Height
+	return nil
+}
+
+// Restore offers the snapshots to load, the newer first, until it takes one. The
+// archive then stands at that snapshot's mark, which is zero if it took none.
+func (a *Archive) Restore(load func(Snapshot) error) Mark {
+	a.snapshots.mu.Lock()
+	defer a.snapshots.mu.Unlock()
+	var found [2]Snapshot
+	for i, name := range snapshotFiles {
+		if data, err := storage.Read(a.fs, a.fs.PathJoin(a.dir, name)); err == nil && len(data) >= MarkSize {
+			found[i] = Snapshot{ReadMark(wire.NewReader(data)), data[MarkSize:]}
+			a.snapshots.heights[i] = found[i].Height
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			a.Found(name, err)
+		}
+	}
+	order := []int{0, 1}
+	slices.SortFunc(order, func(i, j int) int { return cmp.Compare(found[j].Height, found[i].Height) })
+	for _, i := range order {
+		if found[i].Height == 0 {
+			break
+		}
+		err := load(found[i])
+		if err == nil {
+			a.Reach(found[i].Height)
+			return found[i].Mark
+		}
+		a.Found(snapshotFiles[i], err)
+		a.snapshots.heights[i] = 0
+	}
+	return Mark{}
+}
+
+// checkSnapshots returns the height of the older snapshot, which is 0 unless both are good.
+func (a *Archive) checkSnapshots() uint64 {
+	a.snapshots.mu.Lock()
+	defer a.snapshots.mu.Unlock()
+	for i, name := range snapshotFiles {
+		if a.snapshots.heights[i] == 0 {
+			continue
+		}
+		if err := storage.Check(a.fs, a.fs.PathJoin(a.dir, name)); storage.IsDamage(err) {
+			a.Found(name, err)
+			a.snapshots.heights[i] = 0
+		}
+	}
+	return slices.Min(a.snapshots.heights[:])
+}

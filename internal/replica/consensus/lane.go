@@ -1,0 +1,198 @@
+package consensus
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+)
+
+// lane carries messages one way, to one peer, over a connection that it keeps
+// open. Each peer has two, so that large entries never delay a heartbeat. A
+// lane drops what it cannot deliver, since the core repeats what matters.
+//
+// A frame is a message behind its length; an empty one keeps the lane alive.
+// The receiver sends single bytes back while it is hearing anything. So a
+// connection that has gone dead in either direction is soon noticed and
+// replaced, rather than left to TCP's ever longer retries.
+type lane struct {
+	dial  func(context.Context) (net.Conn, error)
+	pulse time.Duration
+	// patience is the silence after which a connection counts as dead.
+	patience time.Duration
+
+	queue     *queue[message]
+	queued    atomic.Int64
+	connected atomic.Bool
+}
+
+// maxLaneBytes bounds the messages that wait in a lane.
+const maxLaneBytes = 2 * maxInflightBytes
+
+func (l *lane) send(m message) {
+	if l.queued.Load() < maxLaneBytes {
+		l.queued.Add(int64(weight(m)))
+		l.queue.put(m)
+	}
+}
+
+func (l *lane) take() []message {
+	messages := l.queue.take()
+	for _, m := range messages {
+		l.queued.Add(-int64(weight(m)))
+	}
+	return messages
+}
+
+// run connects again and again until ctx ends, and tells failed why.
+func (l *lane) run(ctx context.Context, failed func(error)) {
+	for ctx.Err() == nil {
+		conn, err := l.dial(ctx)
+		if err == nil {
+			err = l.carry(ctx, conn)
+		}
+		if ctx.Err() == nil {
+			failed(err)
+		}
+		l.connected.Store(false)
+		l.take()
+		pause.For(ctx, l.pulse)
+	}
+}
+
+func (l *lane) carry(ctx context.Context, conn net.Conn) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	heard := make(chan struct{})
+	go func() {
+		defer close(heard)
+		cancel(l.hearPulses(conn))
+	}()
+	cancel(l.writeFrames(ctx, conn))
+	<-heard
+	return context.Cause(ctx)
+}
+
+func (l *lane) hearPulses(conn net.Conn) error {
+	var pulses [64]byte
+	for {
+		if _, err := (patientConn{conn, l.patience}).Read(pulses[:]); err != nil {
+			return err
+		}
+		l.connected.Store(true)
+	}
+}
+
+func (l *lane) writeFrames(ctx context.Context, conn net.Conn) error {
+	w := bufio.NewWriterSize(conn, 64<<10)
+	idle := time.NewTicker(l.pulse)
+	defer idle.Stop()
+	var scratch []byte
+	for {
+		var err error
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-idle.C:
+			err = writeFrame(w, nil)
+		case <-l.queue.filled:
+			scratch, err = writeMessages(w, scratch, l.take())
+		}
+		if err := cmp.Or(err, w.Flush()); err != nil {
+			return err
+		}
+	}
+}
+
+// writeMessages encodes in scratch, and returns it for the next call.
+func writeMessages(w io.Writer, scratch []byte, messages []message) (_ []byte, err error) {
+	for _, m := range messages {
+		if scratch, err = appendMessage(scratch[:0], m); err != nil {
+			return nil, err
+		}
+		if err := writeFrame(w, scratch); err != nil {
+			return nil, err
+		}
+	}
+	return scratch, nil
+}
+
+func writeFrame(w io.Writer, body []byte) error {
+	if err := binary.Write(w, binary.BigEndian, uint32(len(body))); err != nil {
+		return err
+	}
+	_, err := w.Write(body)
+	return err
+}
+
+// readFrames is the far end of a lane. It returns when the connection fails.
+func readFrames(conn io.ReadWriter, pulse time.Duration, deliver func(message)) error {
+	r := bufio.NewReaderSize(&pulsingReader{conn: conn, every: pulse}, 64<<10)
+	var body []byte
+	for {
+		var size uint32
+		if err := binary.Read(r, binary.BigEndian, &size); err != nil {
+			return err
+		}
+		if size == 0 {
+			continue
+		}
+		if size > maxMessage {
+			return fmt.Errorf("a message of %d bytes is too large", size)
+		}
+		body = slices.Grow(body[:0], int(size))[:size]
+		if _, err := io.ReadFull(r, body); err != nil {
+			return err
+		}
+		m, err := parseMessage(body)
+		if err != nil {
+			return err
+		}
+		deliver(m)
+	}
+}
+
+// pulsingReader tells the sender that bytes are arriving, even in the middle
+// of a long frame.
+type pulsingReader struct {
+	conn  io.ReadWriter
+	every time.Duration
+	last  time.Time
+}
+
+func (p *pulsingReader) Read(b []byte) (int, error) {
+	n, err := p.conn.Read(b)
+	if err == nil && time.Since(p.last) >= p.every {
+		p.last = time.Now()
+		_, err = p.conn.Write([]byte{0})
+	}
+	return n, err
+}
+
+// patientConn fails a read or a write that takes longer than its patience.
+type patientConn struct {
+	net.Conn
+	patience time.Duration
+}
+
+func (c patientConn) Read(b []byte) (int, error) {
+	if err := c.SetReadDeadline(time.Now().Add(c.patience)); err != nil {
+		return 0, err
+	}
+	return c.Conn.Read(b)
+}
+
+func (c patientConn) Write(b []byte) (int, error) {
+	if err := c.SetWriteDeadline(time.Now().Add(c.patience)); err != nil {
+		return 0, err
+	}
+	return c.Conn.Write(b)
+}

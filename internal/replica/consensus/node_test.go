@@ -1,0 +1,289 @@
+package consensus
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+)
+
+const testTimeout = 300 * time.Millisecond
+
+func long() bool { return os.Getenv("KESTREL_LONG") != "" }
+
+func TestSavedEntriesSurviveAPowerCutEverywhere(t *testing.T) {
+	for _, n := range []int{1, 3, 5} {
+		t.Run(fmt.Sprint(n, " replicas"), func(t *testing.T) {
+			c := newCluster(t, n, testTimeout)
+			for range 2 {
+				c.write(20, 100)
+				c.cutPower(c.others(0)...)
+				for _, id := range c.others(0) {
+					c.start(id)
+				}
+				c.checkAll()
+			}
+		})
+	}
+}
+
+func TestOldAndEmptyDisksCatchUpWhileAReplicaIsGone(t *testing.T) {
+	c := newCluster(t, 5, testTimeout)
+	followers := c.others(c.write(10, 100))
+	gone, stale := followers[0], c.members[followers[1]]
+	c.checkAll()
+	old := stale.disk.afterCrash()
+	c.cutPower(gone) // so only the warm exit is left
+	c.write(40, 100)
+
+	for _, d := range []disk{old, emptyDisk()} {
+		had := len(d.archive.all())
+		c.cutPower(followers[1])
+		stale.disk = d
+		c.start(followers[1])
+		c.checkAll()
+		if got, all := d.archive.imported, len(d.archive.all()); got == 0 || got > all-had {
+			t.Errorf("a disk with %d of %d records imported %d", had, all, got)
+		}
+	}
+}
+
+func TestAThirdRestartStallsAndSaysWhy(t *testing.T) {
+	c := newCluster(t, 5, testTimeout)
+	c.write(10, 100)
+	c.checkAll()
+	c.cutPower(3, 4, 5)
+	c.start(3)
+	c.eventually("the status names the missing", func() bool { return strings.Contains(c.node(3).Status().Waiting, "[4 5] do not answer") })
+	if err := c.node(3).Barrier(t.Context()); !errors.Is(err, ErrGateShut) {
+		t.Errorf("a read behind the gate: %v", err)
+	}
+	for _, id := range []ID{4, 5} {
+		c.members[id].disk = emptyDisk()
+		c.start(id)
+	}
+	c.write(1, 100)
+	c.checkAll()
+}
+
+func TestAMuteOrDeafLeaderIsReplacedAndCatchesUp(t *testing.T) {
+	c := newCluster(t, 3, testTimeout)
+	c.write(1, 100)
+	for _, deaf := range []bool{false, true} {
+		c.checkAll()
+		old, term := c.leading()
+		m := c.members[old.ID()]
+		m.deaf.Store(deaf)
+		m.mute.Store(!deaf)
+		if err := old.Propose(t.Context(), term, entryFor(0, 8)); !errors.Is(err, ErrDeposed) && !errors.Is(err, ErrNotLeader) {
+			t.Errorf("a proposal without a quorum: %v", err)
+		}
+		c.write(30, 100)
+		if err := c.tryRead(old, testTimeout); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("a read without a quorum: %v", err)
+		}
+		m.deaf.Store(false)
+		m.mute.Store(false)
+	}
+	c.checkAll()
+}
+
+func TestLargestEntries(t *testing.T) {
+	c := newCluster(t, 3, DefaultElectionTimeout)
+	follower := c.others(c.write(1, 100))[0]
+	c.checkAll()
+	c.cutPower(follower)
+	c.write(1, MaxEntry)
+	c.start(follower)
+	c.checkAll()
+	c.write(1, MaxEntry)
+	c.checkAll()
+	if err := c.node(1).Propose(t.Context(), 0, make([]byte, MaxEntry+1)); !errors.Is(err, ErrTooLarge) {
+		t.Errorf("one byte more: %v", err)
+	}
+}
+
+func TestAFullDiskStopsTheNodeBeforeItAcknowledges(t *testing.T) {
+	c := newCluster(t, 1, testTimeout)
+	c.write(5, 100)
+	m := c.members[1]
+	m.full.Store(true)
+	if c.tryWrite(100) != 0 {
+		t.Error("a write to a full disk succeeded")
+	}
+	if err := m.running.Swap(nil).ended(); err == nil || !strings.Contains(err.Error(), "no space left") {
+		t.Errorf("the node ended with: %v", err)
+	}
+	m.disk = m.disk.afterCrash()
+	m.full.Store(false)
+	c.start(1)
+	c.checkAll()
+}
+
+func TestAFailedApplyStopsTheNode(t *testing.T) {
+	c := newCluster(t, 1, testTimeout)
+	c.write(1, 100)
+	a, diverged := c.node(1).archive, errors.New("diverged")
+	a.mu.Lock()
+	a.broken = diverged
+	a.mu.Unlock()
+	if c.tryWrite(100) != 0 {
+		t.Error("a write that was not applied succeeded")
+	}
+	if err := c.members[1].running.Swap(nil).ended(); !errors.Is(err, diverged) {
+		t.Errorf("the node ended with: %v", err)
+	}
+}
+
+func TestALeaderWhoseDiskHangsHandsOver(t *testing.T) {
+	c := newCluster(t, 3, testTimeout)
+	c.write(1, 100)
+	c.checkAll()
+	old, release := c.write(1, 100), make(chan struct{})
+	free := sync.OnceFunc(func() { close(release) })
+	defer free()
+	c.members[old].drag.Store(new(func() { <-release }))
+	if c.write(1, 100) == old {
+		t.Error("the leader applied an entry that its disk does not hold")
+	}
+	free()
+	c.checkAll()
+}
+
+func TestPeersCallEachOthersHandlers(t *testing.T) {
+	c := newCluster(t, 3, testTimeout)
+	response, err := c.node(1).Client().Get(ID(3).URL() + "/submit")
+	must(t, err)
+	defer response.Body.Close()
+	if body, _ := io.ReadAll(response.Body); string(body) != "replica-3/submit" || response.ProtoMajor != 2 {
+		t.Errorf("got %q over %s", body, response.Proto)
+	}
+}
+
+func TestStrangersAreRefused(t *testing.T) {
+	c := newCluster(t, 3, testTimeout)
+	foreign, err := NewCredentials(3)
+	must(t, err)
+	_, stranger, err := foreign[0].identity()
+	must(t, err)
+	_, own, err := c.members[1].credentials.identity()
+	must(t, err)
+	for name, test := range map[string]struct {
+		shows   []tls.Certificate
+		expects ID
+		welcome bool
+	}{
+		"a peer":                       {own.Certificates, 2, true},
+		"no certificate":               {nil, 2, false},
+		"another ledger's certificate": {stranger.Certificates, 2, false},
+		"the wrong replica answers":    {own.Certificates, 3, false},
+	} {
+		conn, err := tls.Dial("tcp", c.node(2).address, &tls.Config{
+			RootCAs: own.RootCAs, Certificates: test.shows, ServerName: test.expects.host(), NextProtos: []string{protocolLane},
+		})
+		if err == nil {
+			_ = writeFrame(conn, nil)
+			_, err = patientConn{conn, testPatience}.Read(make([]byte, 1))
+			_ = conn.Close()
+		}
+		if (err == nil) != test.welcome {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestCredentialsRoundTrip(t *testing.T) {
+	all, err := NewCredentials(2)
+	must(t, err)
+	dir := t.TempDir()
+	must(t, all[1].Save(dir))
+	loaded, err := LoadCredentials(dir)
+	must(t, err)
+	if id, _, err := loaded.identity(); id != 2 || err != nil {
+		t.Errorf("loaded replica %d: %v", id, err)
+	}
+}
+
+// Writers and readers run throughout. No read may miss a value that was saved
+// before it began.
+func TestFaultsUnderLoad(t *testing.T) {
+	c := newCluster(t, 5, testTimeout)
+	ctx, cancel := context.WithCancel(t.Context())
+	var load sync.WaitGroup
+	defer load.Wait()
+	defer cancel()
+	for id := range c.members {
+		load.Go(func() {
+			for ; ctx.Err() == nil; pause.For(ctx, 10*time.Millisecond) {
+				c.tryWrite(2000)
+			}
+		})
+		load.Go(func() {
+			for ; ctx.Err() == nil; pause.For(ctx, 10*time.Millisecond) {
+				if r := c.node(id); r != nil {
+					_ = c.tryRead(r, testTimeout) // only an answer can be wrong
+				}
+			}
+		})
+	}
+	rounds, random := 1, rand.New(rand.NewPCG(1, 1))
+	if long() {
+		rounds = 10
+	}
+	c.checkAll() // a replica counts as a fault until it has passed its first gate
+	for range rounds {
+		for _, fault := range faults {
+			leader := c.write(5, 100)
+			fault(c, leader, c.others(leader)[random.IntN(4)])
+			c.checkAll()
+		}
+	}
+}
+
+var faults = []func(c *cluster, leader, follower ID){
+	func(c *cluster, leader, follower ID) { // both are wiped
+		c.cutPower(leader, follower)
+		c.write(20, 100)
+		for _, id := range []ID{leader, follower} {
+			c.members[id].disk = emptyDisk()
+			c.start(id)
+		}
+	},
+	func(c *cluster, leader, follower ID) { // all lose power, one is rolled back and one wiped
+		old := c.members[leader].disk.afterCrash()
+		c.write(20, 100)
+		c.cutPower(c.others(0)...)
+		c.members[leader].disk, c.members[follower].disk = old, emptyDisk()
+		for _, id := range c.others(0) {
+			c.start(id)
+		}
+	},
+	func(c *cluster, leader, follower ID) { // one goes mute and one deaf
+		c.members[leader].mute.Store(true)
+		c.members[follower].deaf.Store(true)
+		c.write(20, 100)
+		c.members[leader].mute.Store(false)
+		c.members[follower].deaf.Store(false)
+	},
+	func(c *cluster, leader, follower ID) { // a slow disk, and a power cut during recovery
+		c.members[leader].drag.Store(new(func() { time.Sleep(10 * time.Millisecond) }))
+		c.cutPower(follower)
+		c.members[follower].disk = emptyDisk()
+		for range 3 {
+			c.start(follower)
+			c.write(2, 100)
+			c.cutPower(follower)
+		}
+		c.start(follower)
+		c.members[leader].drag.Store(nil)
+	},
+}

@@ -1,0 +1,291 @@
+package consensus
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
+)
+
+// store keeps a memLog in Pebble: one header, and each entry's term and data
+// under its index. One goroutine writes, and any other may call check.
+//
+// A damaged log is moved aside. If that happens at a boot, the store starts
+// empty. If it happens later, the log is written again from memory.
+type store struct {
+	fs     vfs.FS
+	dir    string
+	logger *slog.Logger
+	failed func(error)
+
+	db      *pebble.DB
+	witness vfs.File
+	log     memLog // as written
+	header  header
+
+	synced  atomic.Uint64 // the Serial of the last header that is durable
+	damaged chan error    // holds news of damage until the writer calls rewrite
+	damage  atomic.Uint64 // how many logs have been moved aside
+}
+
+const storeFormat = 2
+
+type header struct {
+	Format  uint8
+	Serial  uint64 // counts the writes
+	Term    uint64
+	Vote    ID
+	Vouched bool
+	Base    Position
+	Last    uint64
+	// Terms is a checksum of the entries' terms. When Pebble loses a table, an
+	// entry that had been overwritten can come back under a newer header.
+	Terms uint32
+}
+
+func headerOf(log *memLog, serial uint64) header {
+	terms := make([]byte, 0, 8*len(log.entries))
+	for _, e := range log.entries {
+		terms = binary.BigEndian.AppendUint64(terms, e.GetTerm())
+	}
+	return header{storeFormat, serial, log.term, log.vote, log.vouched, log.base, log.last().Index, crc32.ChecksumIEEE(terms)}
+}
+
+var (
+	headerKey = []byte("header")
+	errFormat = fmt.Errorf("this program knows only format %d", storeFormat)
+)
+
+func entryKey(index uint64) []byte { return binary.BigEndian.AppendUint64([]byte("entry"), index) }
+
+// openStore reads the log in dir, which is empty if there is none or it is
+// damaged. Failures in the background that are not damage, such as a full disk, go to failed.
+func openStore(disk vfs.FS, dir string, logger *slog.Logger, failed func(error)) (*store, memLog, error) {
+	s := &store{fs: disk, dir: dir, logger: logger, failed: failed, damaged: make(chan error, 1)}
+	// It is read before it is opened for writing, since that deletes whatever a damaged manifest does not list.
+	var err error
+	if s.header, s.log, err = s.readUpTo(notedSerial(disk, dir)); err == nil {
+		err = s.open()
+	}
+	if storage.IsDamage(err) && !errors.Is(err, errFormat) {
+		s.header, s.log = header{}, memLog{}
+		err = s.replace(err)
+	}
+	s.synced.Store(s.header.Serial)
+	log := s.log
+	log.entries = slices.Clone(log.entries)
+	return s, log, err
+}
+
+func (s *store) options(failed func(error)) *pebble.Options {
+	options := storage.PebbleOptions(s.fs, s.logger, failed)
+	options.MemTableSize = 2 * MaxEntry
+	return options
+}
+
+func (s *store) open() (err error) {
+	s.db, err = storage.OpenPebble(s.dir, s.options(func(err error) {
+		if storage.IsDamage(err) {
+			s.report(err)
+		} else {
+			s.failed(err)
+		}
+	}))
+	if err != nil {
+		return err
+	}
+	if s.witness, err = s.fs.OpenReadWrite(s.fs.PathJoin(s.dir, witnessFile), vfs.WriteCategoryUnspecified); err != nil {
+		return errors.Join(err, s.close())
+	}
+	return nil
+}
+
+func (s *store) report(damage error) {
+	select {
+	case s.damaged <- damage:
+	default:
+	}
+}
+
+// readUpTo is read for a log of which a write is known to have been synced.
+func (s *store) readUpTo(synced uint64) (header, memLog, error) {
+	h, log, err := s.read()
+	if err == nil && h.Serial < synced {
+		err = fmt.Errorf("it ends at write %d, but write %d was synced", h.Serial, synced)
+	}
+	return h, log, err
+}
+
+// read reads the log as a boot would find it, and changes no file.
+func (s *store) read() (h header, log memLog, err error) {
+	if names, err := s.fs.List(s.dir); errors.Is(err, fs.ErrNotExist) || err == nil && len(names) == 0 {
+		return h, log, nil
+	}
+	defer storage.Catch(&err)
+	db, err := storage.OpenPebble(s.dir, storage.ReadOnly(s.options(func(error) {}))) // load meets any damage that matters
+	if err != nil {
+		return h, log, err
+	}
+	h, log, err = load(db)
+	return h, log, errors.Join(err, db.Close())
+}
+
+func load(db *pebble.DB) (h header, log memLog, err error) {
+	value, err := get(db, headerKey)
+	switch {
+	case errors.Is(err, pebble.ErrNotFound):
+		return h, log, nil
+	case err != nil:
+		return h, log, err
+	case len(value) > 0 && value[0] != storeFormat:
+		return h, log, fmt.Errorf("the log has format %d, and %w", value[0], errFormat)
+	}
+	if h, err = parseFixed[header](value); err != nil {
+		return h, log, fmt.Errorf("header: %w", err)
+	}
+	log = memLog{term: h.Term, vote: h.Vote, vouched: h.Vouched, base: h.Base}
+	for index := log.base.Index + 1; index <= h.Last; index++ {
+		value, err := get(db, entryKey(index))
+		if err != nil {
+			return h, log, fmt.Errorf("entry %d: %w", index, err)
+		}
+		if len(value) < 8 {
+			return h, log, fmt.Errorf("entry %d has no term", index)
+		}
+		log.entries = append(log.entries, &pb.Entry{Index: new(index), Term: new(binary.BigEndian.Uint64(value)), Data: value[8:]})
+	}
+	if headerOf(&log, h.Serial) != h {
+		return h, log, errors.New("the entries are not those that the header describes")
+	}
+	return h, log, nil
+}
+
+func get(db *pebble.DB, key []byte) ([]byte, error) {
+	value, closer, err := db.Get(key)
+	if err != nil {
+		return nil, err
+	}
+	value = bytes.Clone(value)
+	return value, closer.Close()
+}
+
+// check reports damage if a boot would not now find every write that has been synced.
+func (s *store) check() {
+	moved := s.damage.Load()
+	damage := storage.Confirm(s.fs, s.dir, func() error {
+		_, _, err := s.readUpTo(s.synced.Load())
+		return err
+	})
+	if damage != nil && s.damage.Load() == moved {
+		s.report(damage)
+	}
+}
+
+// replace moves a damaged log aside, and opens an empty store. What is moved
+// aside may be the last copy of an entry, so only an operator deletes it.
+func (s *store) replace(damage error) error {
+	s.synced.Store(0)
+	s.damage.Add(1)
+	aside := s.dir + ".damaged-1"
+	for n := 2; s.exists(aside); n++ {
+		aside = fmt.Sprint(s.dir, ".damaged-", n)
+	}
+	s.logger.Warn("found damage", "in", "the log", "error", damage.Error(), "moved_to", aside)
+	if err := s.fs.Rename(s.dir, aside); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return s.open() // which syncs the directory that holds both
+}
+
+func (s *store) exists(path string) bool {
+	_, err := s.fs.Stat(path)
+	return err == nil
+}
+
+// rewrite replaces a log that was found damaged while it was open.
+func (s *store) rewrite(damage error) error {
+	_ = s.close() // it may repeat the damage
+	whole := s.log.unchanged()
+	whole.keep, whole.entries = s.log.base.Index, s.log.entries
+	s.header, s.log = header{Serial: s.header.Serial}, memLog{}
+	if err := s.replace(damage); err != nil {
+		return err
+	}
+	err := s.write([]write{whole})
+	if len(s.damaged) > 0 {
+		s.logger.Debug("the old files had more damage", "error", <-s.damaged)
+	}
+	return err
+}
+
+// write makes the writes durable, all or none. After an error the store must
+// not be written to again.
+func (s *store) write(writes []write) (err error) {
+	defer storage.Catch(&err)
+	batch := s.db.NewBatch()
+	for _, w := range writes {
+		if err := s.stage(batch, w); err != nil {
+			return err
+		}
+	}
+	if batch.Empty() && headerOf(&s.log, s.header.Serial) == s.header {
+		return batch.Close()
+	}
+	s.header = headerOf(&s.log, s.header.Serial+1)
+	value, err := binary.Append(nil, binary.BigEndian, s.header)
+	if err := errors.Join(err, batch.Set(headerKey, value, nil)); err != nil {
+		return err
+	}
+	if err := batch.Commit(pebble.Sync); err != nil {
+		return err
+	}
+	s.synced.Store(s.header.Serial)
+	return errors.Join(noteSerial(s.witness, s.header.Serial), batch.Close())
+}
+
+func (s *store) stage(batch *pebble.Batch, w write) error {
+	err := errors.Join(
+		deleteEntries(batch, s.log.base.Index, w.base.Index),
+		deleteEntries(batch, w.keep, s.log.last().Index),
+	)
+	s.log.change(w)
+	for _, e := range w.entries {
+		key := entryKey(e.GetIndex())
+		op := batch.SetDeferred(len(key), 8+len(e.Data))
+		copy(op.Key, key)
+		binary.BigEndian.PutUint64(op.Value, e.GetTerm())
+		copy(op.Value[8:], e.Data)
+		err = errors.Join(err, op.Finish())
+	}
+	return err
+}
+
+func deleteEntries(batch *pebble.Batch, after, through uint64) error {
+	if after >= through {
+		return nil
+	}
+	return batch.DeleteRange(entryKey(after+1), entryKey(through+1), nil)
+}
+
+func (s *store) close() (err error) {
+	if s.db == nil {
+		return nil
+	}
+	defer storage.Catch(&err)
+	db, witness := s.db, s.witness
+	if s.db, s.witness = nil, nil; witness != nil {
+		defer witness.Close()
+	}
+	return db.Close()
+}

@@ -1,0 +1,134 @@
+package consensus
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+)
+
+// A state is pulled by the replica that needs it, over a connection of its
+// own. The request is one frame: the index that the asker has applied, then
+// its Have. The answer is the export in frames, and an empty frame ends it.
+
+const (
+	maxHave    = 4 << 10
+	stateFrame = 256 << 10
+	// statePatience is the silence that ends a transfer. It leaves time for a
+	// slow disk at either end.
+	statePatience = 20 * time.Second
+)
+
+// importState replaces the machine's state with that of source.
+func (n *Node) importState(ctx context.Context, source ID) error {
+	n.importing.Lock()
+	defer n.importing.Unlock()
+	conn, err := n.transport.dial(ctx, source, protocolState)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go n.closeWhenLost(ctx, source, conn)
+
+	stream := patientConn{conn, statePatience}
+	request := append(binary.BigEndian.AppendUint64(nil, n.applier.at.Index), n.applier.machine.Have()...)
+	if err := writeFrame(stream, request); err != nil {
+		return err
+	}
+	state := bufio.NewReaderSize(&frameReader{r: stream}, stateFrame)
+	if _, err := state.Peek(1); err != nil {
+		return fmt.Errorf("the peer sent no state: %w", err)
+	}
+	return n.applier.install(state)
+}
+
+// closeWhenLost ends a transfer when ctx does, or as soon as the lanes find the
+// peer gone, so that another source can be tried.
+func (n *Node) closeWhenLost(ctx context.Context, peer ID, conn net.Conn) {
+	for pause.For(ctx, n.transport.patience); ctx.Err() == nil && n.transport.connected(peer); {
+		pause.For(ctx, n.transport.pulse)
+	}
+	_ = conn.Close()
+}
+
+func (n *Node) serveState(to ID, conn net.Conn) {
+	if err := n.exportState(patientConn{conn, statePatience}); err != nil {
+		n.logger.Warn("could not send the state to a peer", "peer", to, "error", err)
+	}
+}
+
+func (n *Node) exportState(stream io.ReadWriter) error {
+	var size uint32
+	if err := binary.Read(stream, binary.BigEndian, &size); err != nil {
+		return err
+	}
+	if size < 8 || size > 8+maxHave {
+		return fmt.Errorf("a request of %d bytes", size)
+	}
+	request := make([]byte, size)
+	if _, err := io.ReadFull(stream, request); err != nil {
+		return err
+	}
+	if !n.importing.TryRLock() {
+		return errors.New("this replica is importing a state itself")
+	}
+	defer n.importing.RUnlock()
+	machine := n.applier.machine
+	if machine.Saved().Index <= binary.BigEndian.Uint64(request) {
+		return errors.New("the peer is not behind")
+	}
+	w := bufio.NewWriterSize(frameWriter{stream}, stateFrame)
+	if err := machine.Export(w, request[8:]); err != nil {
+		return err
+	}
+	if err := w.Flush(); err != nil {
+		return err
+	}
+	return writeFrame(stream, nil)
+}
+
+// frameWriter cuts a stream into frames that are never empty.
+type frameWriter struct{ w io.Writer }
+
+func (f frameWriter) Write(b []byte) (written int, err error) {
+	for frame := range slices.Chunk(b, stateFrame) {
+		if err := writeFrame(f.w, frame); err != nil {
+			return written, err
+		}
+		written += len(frame)
+	}
+	return written, nil
+}
+
+// frameReader joins frames into a stream, which ends cleanly only at an empty one.
+type frameReader struct {
+	r     io.Reader
+	left  uint32
+	ended bool
+}
+
+func (f *frameReader) Read(b []byte) (n int, err error) {
+	if f.left == 0 && !f.ended {
+		err = binary.Read(f.r, binary.BigEndian, &f.left)
+		f.ended = err == nil && f.left == 0
+	}
+	if f.ended {
+		return 0, io.EOF
+	}
+	if err == nil {
+		n, err = f.r.Read(b[:min(len(b), int(f.left))])
+		f.left -= uint32(n)
+	}
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	return n, err
+}

@@ -1,0 +1,97 @@
+package partstore
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
+)
+
+// files is a directory with one file for each part. A file is named after its
+// part, so there is no list of files to be damaged. It holds a version, the name
+// again, the packed part, and the digest that package storage adds.
+type files struct {
+	fs  vfs.FS
+	dir string
+}
+
+const (
+	fileVersion = 1
+	draftSuffix = ".new" // as storage.Write has it
+)
+
+func fileName(id parts.ID) string {
+	if id.Index {
+		return "index-" + id.Hash.String()
+	}
+	return "part-" + id.Hash.String()
+}
+
+func parseFileName(name string) (id parts.ID, ok bool) {
+	kind, hash, _ := strings.Cut(name, "-")
+	id.Index = kind == "index"
+	return id, id.Hash.UnmarshalText([]byte(hash)) == nil && fileName(id) == name
+}
+
+func (f files) path(id parts.ID) string { return f.fs.PathJoin(f.dir, fileName(id)) }
+
+// create makes the directory, durably if its parent is durable.
+func (f files) create() error {
+	if err := f.fs.MkdirAll(f.dir, 0o755); err != nil {
+		return err
+	}
+	return storage.SyncDir(f.fs, f.fs.PathDir(f.dir))
+}
+
+// list names the parts that have a file. It first syncs the directory, since a
+// process that was killed may have renamed a file and not synced that.
+func (f files) list() ([]parts.ID, error) {
+	names, err := f.fs.List(f.dir)
+	var ids []parts.ID
+	for _, name := range names {
+		if id, ok := parseFileName(name); ok {
+			ids = append(ids, id)
+		}
+	}
+	return ids, errors.Join(err, storage.SyncDir(f.fs, f.dir))
+}
+
+func header(id parts.ID) []byte { return append([]byte{fileVersion}, fileName(id)...) }
+
+func (f files) read(id parts.ID) (packed []byte, err error) {
+	data, err := storage.Read(f.fs, f.path(id))
+	if err != nil {
+		return nil, err
+	}
+	if len(data) > 0 && data[0] != fileVersion {
+		return nil, fmt.Errorf("%s: %w: version %d", f.path(id), parts.ErrVersion, data[0])
+	}
+	packed, ok := bytes.CutPrefix(data, header(id))
+	if !ok {
+		return nil, fmt.Errorf("%s holds another part", f.path(id))
+	}
+	return packed, nil
+}
+
+// write replaces a part's file, durably. Only one may run for each part.
+func (f files) write(id parts.ID, packed []byte) error {
+	return storage.Write(f.fs, f.path(id), header(id), packed)
+}
+
+// removeAllBut deletes drafts and the parts that are not needed. It leaves any
+// file alone whose name it does not know. No write may run beside it.
+func (f files) removeAllBut(needed map[parts.ID]bool) error {
+	names, err := f.fs.List(f.dir)
+	for _, name := range names {
+		base, draft := strings.CutSuffix(name, draftSuffix)
+		if id, ours := parseFileName(base); ours && (draft || !needed[id]) {
+			err = errors.Join(err, f.fs.Remove(f.fs.PathJoin(f.dir, name)))
+		}
+	}
+	return err
+}

@@ -1,0 +1,294 @@
+// Package partstore is where a replica keeps Kestrel's newest confirmed states,
+// and the service through which they come and go. It hashes and never executes.
+//
+// The ledger says which states to keep, by their roots. A root vouches for an
+// index and an index for its parts (see package parts), so the store takes a
+// part from anyone, at any time, if it lacks it and the hash is right. A new
+// state, a wiped disk and a flipped bit are then all the same case: some parts
+// are lacking, and a validator or a peer supplies them.
+//
+// No upload reserves anything. A part is written only once all of it has
+// arrived and been checked, so a false or stalled upload is in nobody's way.
+package partstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
+	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
+	"github.com/kestrel-bridge/kestrel/internal/vm/batchhash"
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
+)
+
+// ErrNotLacking reports a part that the store holds already, or that belongs to
+// no state that it keeps.
+var ErrNotLacking = errors.New("the replica does not lack this part")
+
+// State names a state that the ledger wants kept.
+type State struct {
+	Epoch    uint64
+	Root     merkle.Hash
+	Recorded bool
+}
+
+// Holding is a kept state, and what the store lacks of it.
+type Holding struct {
+	State
+	Lacking []parts.ID // only the index, until that has come
+}
+
+// Store is safe for concurrent use, and runs no goroutine of its own.
+type Store struct {
+	files   files
+	log     *slog.Logger
+	damaged atomic.Uint64
+	writes  singleflight.Group // by the file's name
+
+	// pruning is shared by those who write a file, and held alone to delete some.
+	pruning sync.RWMutex
+
+	// mu guards the rest, and is never held while waiting for the disk.
+	mu     sync.Mutex
+	kept   []State
+	held   map[parts.ID]bool          // synced, and not found damaged since
+	lists  map[merkle.Hash][]parts.ID // by root, what each index that was seen lists
+	needed map[parts.ID]bool          // by the kept states, as far as their indexes are known
+}
+
+// Open checks every file in a directory, which it makes if need be. The store
+// takes and deletes nothing until Keep has told it what the ledger wants.
+func Open(fs vfs.FS, dir string, log *slog.Logger) (*Store, error) {
+	s := &Store{files: files{storage.Forgiving{FS: fs}, dir}, log: log, held: map[parts.ID]bool{}, lists: map[merkle.Hash][]parts.ID{}}
+	if err := s.files.create(); err != nil {
+		return nil, fmt.Errorf("making the directory for states: %w", err)
+	}
+	ids, err := s.files.list()
+	if err != nil {
+		return nil, fmt.Errorf("listing the stored states: %w", err)
+	}
+	for _, id := range ids {
+		packed, err := s.files.read(id)
+		if err == nil {
+			err = s.add(id, packed)
+		}
+		if errors.Is(err, parts.ErrVersion) {
+			return nil, fmt.Errorf("reading the stored states: %w", err)
+		} else if err != nil {
+			s.report(id, err)
+		}
+	}
+	return s, nil
+}
+
+// Keep replaces the list of the states to keep, which is oldest first.
+func (s *Store) Keep(states []State) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !slices.Equal(s.kept, states) {
+		s.kept = states
+		s.findNeeded()
+	}
+}
+
+func (s *Store) findNeeded() {
+	s.needed = map[parts.ID]bool{}
+	for _, state := range s.kept {
+		for _, id := range s.partsOf(state) {
+			s.needed[id] = true
+		}
+	}
+}
+
+func (s *Store) partsOf(state State) []parts.ID {
+	return append([]parts.ID{parts.IndexOf(state.Root)}, s.lists[state.Root]...)
+}
+
+// Holdings describes the kept states, oldest first.
+func (s *Store) Holdings() []Holding {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	holdings := make([]Holding, len(s.kept))
+	for i, state := range s.kept {
+		holdings[i] = Holding{state, slices.DeleteFunc(s.partsOf(state), func(id parts.ID) bool { return s.held[id] })}
+	}
+	return holdings
+}
+
+// Lacking lists the parts that the store lacks: of the recorded states, or of all that it keeps.
+func (s *Store) Lacking(recordedOnly bool) []parts.ID {
+	lacking := map[parts.ID]bool{}
+	for _, h := range s.Holdings() {
+		if h.Recorded || !recordedOnly {
+			for _, id := range h.Lacking {
+				lacking[id] = true
+			}
+		}
+	}
+	return slices.Collect(maps.Keys(lacking))
+}
+
+// Whole reports whether the store holds all of every recorded state that it keeps.
+func (s *Store) Whole() bool { return len(s.Lacking(true)) == 0 }
+
+// Damaged counts the times that a file was found damaged or gone.
+func (s *Store) Damaged() uint64 { return s.damaged.Load() }
+
+func (s *Store) holds(id parts.ID) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.held[id]
+}
+
+func (s *Store) lacks(id parts.ID) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.needed[id] && !s.held[id]
+}
+
+// Get reads a part, packed, and checks it against the digest that it was stored
+// with. One that fails is lacking from then on.
+func (s *Store) Get(id parts.ID) (packed []byte, ok bool) {
+	if !s.holds(id) {
+		return nil, false
+	}
+	packed, err := s.files.read(id)
+	if err != nil {
+		s.forget(id, err)
+	}
+	return packed, err == nil
+}
+
+// forget stops holding a part that could not be read, unless it was pruned meanwhile.
+func (s *Store) forget(id parts.ID, why error) {
+	if !storage.IsDamage(why) {
+		s.log.Warn("cannot read a part of a state just now", "error", why)
+		return
+	}
+	s.mu.Lock()
+	held := s.held[id]
+	delete(s.held, id)
+	s.mu.Unlock()
+	if held {
+		s.report(id, why)
+	}
+}
+
+func (s *Store) report(id parts.ID, damage error) {
+	s.damaged.Add(1)
+	s.log.Warn("a stored part of a state is damaged, and will be fetched again", "file", s.files.path(id), "error", damage)
+}
+
+// Put stores a part that is lacking, and returns once it would survive a power cut.
+func (s *Store) Put(id parts.ID, data []byte) error {
+	if err := s.check(id, data); err != nil {
+		return err
+	}
+	return s.putChecked(id, data)
+}
+
+func (s *Store) check(id parts.ID, data []byte) error {
+	if !s.lacks(id) {
+		return ErrNotLacking
+	}
+	return id.Check(data, batchhash.Root)
+}
+
+func (s *Store) putChecked(id parts.ID, data []byte) error {
+	_, err, _ := s.writes.Do(fileName(id), func() (any, error) { return nil, s.write(id, data) })
+	return err
+}
+
+func (s *Store) write(id parts.ID, data []byte) error {
+	s.pruning.RLock()
+	defer s.pruning.RUnlock()
+	if !s.lacks(id) {
+		return ErrNotLacking
+	}
+	packed := partclient.Pack(id, data)
+	if err := s.files.write(id, packed); err != nil {
+		return fmt.Errorf("storing %s: %w", id, err)
+	}
+	return s.add(id, packed)
+}
+
+// add counts a part that is on the disk as held.
+func (s *Store) add(id parts.ID, packed []byte) error {
+	var list []parts.ID
+	if id.Index {
+		index, err := parts.DecodeIndex(id.Hash, packed)
+		if err != nil {
+			return err
+		}
+		list = index.IDs()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.held[id] = true; id.Index {
+		s.lists[id.Hash] = list
+		s.findNeeded()
+	}
+	return nil
+}
+
+// Prune deletes the parts of states that are no longer kept, and reports whether
+// it could. The last list given to Keep must be current: a replica that is
+// behind may have promised to hold a state that it has since forgotten about.
+func (s *Store) Prune() (done bool, err error) {
+	s.pruning.Lock()
+	defer s.pruning.Unlock()
+	needed, ok := s.release()
+	if !ok {
+		return false, nil
+	}
+	err = s.files.removeAllBut(needed)
+	return err == nil, err
+}
+
+// release stops holding what is not needed. It waits for the index of every
+// recorded state, since until then any part might turn out to be in one.
+func (s *Store) release() (needed map[parts.ID]bool, ok bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, state := range s.kept {
+		if _, known := s.lists[state.Root]; state.Recorded && !known {
+			return nil, false
+		}
+	}
+	maps.DeleteFunc(s.held, func(id parts.ID, _ bool) bool { return !s.needed[id] })
+	maps.DeleteFunc(s.lists, func(root merkle.Hash, _ []parts.ID) bool { return !s.needed[parts.IndexOf(root)] })
+	return s.needed, true // findNeeded replaces the map, and never changes it
+}
+
+// Scrub reads every part again and again, with a pause before each, until ctx
+// ends. Otherwise damage would be found only when a validator needs the part.
+// It also checks each against its hash, which Get leaves to whoever receives it.
+func (s *Store) Scrub(ctx context.Context, between time.Duration) {
+	for pause.For(ctx, between) {
+		s.mu.Lock()
+		ids := slices.Collect(maps.Keys(s.held))
+		s.mu.Unlock()
+		for _, id := range ids {
+			if !pause.For(ctx, between) {
+				return
+			}
+			if packed, ok := s.Get(id); ok {
+				if _, err := partclient.Unpack(id, packed); err != nil {
+					s.forget(id, err)
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,82 @@
+// Package pool holds the moves that came by the public port, and builds blocks.
+//
+// Users bid for their lane (users.go), and anyone may send a payout page
+// (pages.go). The seats' moves never wait here. The leader pulls those (package
+// pull), and nothing in the pool can keep one out of a tick: pages take room
+// from them only by filling the lane, and then the block is not a tick.
+package pool
+
+import (
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+)
+
+// Pool is not safe for concurrent use. T is whatever the caller needs to
+// deliver an answer.
+type Pool[T any] struct {
+	pages pageQueue[T]
+	users *userLane[T]
+	held  uint64 // the epoch whose end state the next block is to record
+}
+
+// Answer is the receipt for a move that has left the pool, without its id.
+type Answer[T any] struct {
+	Ticket  T
+	Receipt chain.Receipt
+}
+
+// New returns an empty pool.
+func New[T any]() *Pool[T] { return &Pool[T]{users: newUserLane[T]()} }
+
+// maxTickets is how many copies of one move may wait for its answer.
+const maxTickets = 16
+
+// Screen gives the reason why a pool would not keep a move, whatever room it had.
+func Screen(l *ledger.Ledger, e chain.Entry) chain.Reason {
+	if reason := l.Screen(e); reason != chain.OK || !e.Move.Kind().Game() {
+		return reason
+	}
+	if page, ok := e.Move.(chain.PayPage); ok {
+		return l.CheckPage(page)
+	}
+	return chain.WrongPort
+}
+
+// Add keeps a move for a later Build, which will answer it, or refuses it now.
+// A refusal is judged against l, and is only as current as l is.
+func (p *Pool[T]) Add(l *ledger.Ledger, e chain.Entry, ticket T) chain.Reason {
+	if reason := Screen(l, e); reason != chain.OK {
+		return reason
+	}
+	if e.Move.Kind() == chain.KindPayPage {
+		return p.pages.add(e, ticket)
+	}
+	return p.users.add(l, e, ticket)
+}
+
+// Record has the blocks to come record the state after an epoch. The caller
+// vouches that a majority of the replicas holds it.
+func (p *Pool[T]) Record(epoch uint64) { p.held = epoch }
+
+// Seats put the seats' moves into a draft, as far as its lane has room. Payouts go
+// ahead of the dispute: they are few, and a block that they fill is not a tick.
+type Seats struct{ Pages, Disputes func(*ledger.Draft) }
+
+// Build drafts the next block, leaving l unchanged. The moves that it answers
+// leave the pool. No answer is true until the block is committed; if it never
+// is, the caller must send those moves again.
+func (p *Pool[T]) Build(l *ledger.Ledger, timeMillis int64, seats Seats) (*chain.Block, []Answer[T]) {
+	d := l.Draft()
+	d.Record(p.held)
+	seats.Pages(d)
+	answers := p.pages.fill(d, l.Height()+1)
+	seats.Disputes(d)
+	answers = append(answers, p.users.fill(l, d)...)
+	return d.Finish(timeMillis), answers
+}
+
+// Drain empties the pool, and returns the tickets of the moves that waited.
+func (p *Pool[T]) Drain() []T { return append(p.pages.drain(), p.users.drain()...) }
+
+// Len is how many moves wait.
+func (p *Pool[T]) Len() int { return len(p.pages.waiting) + len(p.users.byID) }

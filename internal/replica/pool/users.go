@@ -1,0 +1,305 @@
+package pool
+
+import (
+	"cmp"
+	"math/bits"
+
+	"github.com/google/btree"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+)
+
+// Bounds on the users' lane. A full queue evicts its last move for a better one.
+const (
+	maxBids  = 1 << 16
+	maxCalls = 1 << 14
+	maxFree  = 1 << 18
+)
+
+// userLane holds the users' moves. Taking turns is no defence when an account
+// costs a dollar, so slots and steps go to the highest bid: the tip for each of
+// chain.Units. Only equal bids take turns. A move is let in only if it would
+// succeed now and its sender can pay for it beside all else that it has waiting,
+// so nobody can evict others with bids that will never be paid.
+//
+// Calls have a queue of their own, because they may wait many blocks for steps.
+// So have free withdrawals, whose senders may have nothing to bid with. Those are
+// sure of half of the lane, and the account that has gone longest without one
+// goes first.
+type userLane[T any] struct {
+	bids, calls, free userQueue[T]
+
+	byID     map[chain.MoveID]*userMove[T]
+	senders  map[chain.Key]*sender // of the moves that wait
+	arrivals uint64
+	turn     uint64 // the latest that has been served
+	epoch    uint64 // that was open at the last block
+
+	answers []Answer[T] // for moves that left between two blocks
+}
+
+type userQueue[T any] struct {
+	*btree.BTreeG[*userMove[T]] // the first to be served first
+	limit                       int
+}
+
+type userMove[T any] struct {
+	entry   chain.Entry
+	id      chain.MoveID
+	tickets []T
+	queue   *userQueue[T]
+	cost    uint64
+
+	// These give its place in its queue. The turn of a free withdrawal is the
+	// epoch of its sender's last one.
+	units, turn, arrival uint64
+}
+
+type sender struct {
+	moves    int
+	cost     uint64 // of them all
+	lastTurn uint64
+	hasFree  bool
+}
+
+// before orders moves by their bids, then by their turns, then by their arrival.
+func (m *userMove[T]) before(other *userMove[T]) bool {
+	mineHigh, mineLow := bits.Mul64(m.entry.Tip, other.units)
+	theirsHigh, theirsLow := bits.Mul64(other.entry.Tip, m.units)
+	return cmp.Or(
+		cmp.Compare(theirsHigh, mineHigh), cmp.Compare(theirsLow, mineLow),
+		cmp.Compare(m.turn, other.turn), cmp.Compare(m.arrival, other.arrival),
+	) < 0
+}
+
+func newUserLane[T any]() *userLane[T] {
+	queue := func(limit int) userQueue[T] { return userQueue[T]{btree.NewG(16, (*userMove[T]).before), limit} }
+	return &userLane[T]{
+		bids: queue(maxBids), calls: queue(maxCalls), free: queue(maxFree),
+		byID: map[chain.MoveID]*userMove[T]{}, senders: map[chain.Key]*sender{},
+	}
+}
+
+// add keeps a move that has passed the ledger's Screen, or refuses it.
+func (u *userLane[T]) add(l *ledger.Ledger, e chain.Entry, ticket T) chain.Reason {
+	id := e.ID(l.ID())
+	if height := l.AppliedAt(id); height > 0 {
+		u.answers = append(u.answers, Answer[T]{ticket, chain.Receipt{Reason: chain.Duplicate, Height: height}})
+		return chain.OK
+	}
+	// Anyone can send copies of a move, so they must take nothing of its sender's.
+	if m := u.byID[id]; m != nil {
+		if len(m.tickets) == maxTickets {
+			return chain.Busy
+		}
+		m.tickets = append(m.tickets, ticket)
+		return chain.OK
+	}
+	m := &userMove[T]{entry: e, id: id, tickets: []T{ticket}, units: chain.Units(e.Move)}
+	if reason := u.place(l, m); reason != chain.OK {
+		return reason
+	}
+	if m.queue.Len() >= m.queue.limit {
+		last, _ := m.queue.Max()
+		if !m.before(last) {
+			return chain.Busy
+		}
+		u.answer(last, chain.Receipt{Reason: chain.Busy})
+	}
+	u.insert(m)
+	return chain.OK
+}
+
+// place prices a move, and works out where it would wait.
+func (u *userLane[T]) place(l *ledger.Ledger, m *userMove[T]) chain.Reason {
+	quote, reason := l.Quote(m.entry)
+	if reason != chain.OK {
+		return reason
+	}
+	account, _ := l.Account(m.entry.Sender)
+	s := cmp.Or(u.senders[account.Key], &sender{})
+	u.arrivals++
+	m.arrival = u.arrivals
+	if quote.Free && !s.hasFree {
+		m.queue, m.turn = &u.free, account.LastFree
+		return chain.OK
+	}
+	m.queue, m.turn, m.cost = &u.bids, max(u.turn, s.lastTurn+1), quote.Cost
+	if quote.Free {
+		m.cost = l.Constants().MoveFee // since only one of the two can be free
+	}
+	if m.entry.Move.Kind() == chain.KindCall {
+		m.queue = &u.calls
+	}
+	if s.cost > account.Balance || m.cost > account.Balance-s.cost {
+		return chain.NoFunds
+	}
+	return chain.OK
+}
+
+func (u *userLane[T]) insert(m *userMove[T]) {
+	s := cmp.Or(u.senders[m.entry.Sender], &sender{})
+	s.moves, s.cost = s.moves+1, s.cost+m.cost
+	if m.queue == &u.free {
+		s.hasFree = true
+	} else {
+		s.lastTurn = m.turn
+	}
+	u.senders[m.entry.Sender], u.byID[m.id] = s, m
+	m.queue.ReplaceOrInsert(m)
+}
+
+func (u *userLane[T]) remove(m *userMove[T]) {
+	m.queue.Delete(m)
+	delete(u.byID, m.id)
+	s := u.senders[m.entry.Sender]
+	s.moves, s.cost, s.hasFree = s.moves-1, s.cost-m.cost, s.hasFree && m.queue != &u.free
+	if s.moves == 0 {
+		delete(u.senders, m.entry.Sender)
+	}
+}
+
+// answer takes a move out, and gives each of its copies a receipt.
+func (u *userLane[T]) answer(m *userMove[T], receipt chain.Receipt) {
+	u.remove(m)
+	for _, ticket := range m.tickets {
+		u.answers = append(u.answers, Answer[T]{ticket, receipt})
+		if receipt.Reason == chain.OK {
+			receipt.Reason = chain.Duplicate
+		}
+	}
+}
+
+// fill gives the rest of a block to users, and returns the answers for every
+// move that has left the lane since the last block.
+func (u *userLane[T]) fill(l *ledger.Ledger, d *ledger.Draft) []Answer[T] {
+	if u.epoch != l.OpenEpoch() {
+		u.epoch = l.OpenEpoch()
+		u.promoteFree(l)
+	}
+	f := filling[T]{lane: u, draft: d, height: l.Height() + 1}
+
+	// Half of the steps that are kept for withdrawals go to free ones before any
+	// bidder can take them. The rest of their half of the slots is held for them.
+	half := (d.Room() + 1) / 2
+	sure := min(half, int(l.Constants().BlockReserve()/abi.BasicAllowance+1)/2)
+	taken := f.serve(sure, &u.free)
+	f.serve(d.Room()-min(half-taken, u.free.Len()), &u.bids, &u.calls)
+	f.serve(d.Room(), &u.free)
+	f.serve(d.Room(), &u.bids, &u.calls)
+
+	for _, m := range f.setAside {
+		m.queue.ReplaceOrInsert(m)
+	}
+	// This block was their last chance. Their senders wait to hear that before they bid again.
+	for _, m := range u.expired(f.height + 1) {
+		u.answer(m, chain.Receipt{Reason: chain.Expired})
+	}
+	answers := u.answers
+	u.answers = nil
+	return answers
+}
+
+// promoteFree follows the close of an epoch, after which each account has a free
+// withdrawal again. It moves one that waits among the bids to the free queue.
+func (u *userLane[T]) promoteFree(l *ledger.Ledger) {
+	for _, m := range u.list(func(m *userMove[T]) bool { return m.queue == &u.bids }) {
+		if quote, _ := l.Quote(m.entry); quote.Free && !u.senders[m.entry.Sender].hasFree {
+			u.remove(m)
+			account, _ := l.Account(m.entry.Sender)
+			m.queue, m.turn, m.cost = &u.free, account.LastFree, 0
+			u.insert(m)
+		}
+	}
+}
+
+// expired lists the moves that the block at a height can no longer take. The
+// order is fixed, so that a simulation can be replayed.
+func (u *userLane[T]) expired(height uint64) []*userMove[T] {
+	return u.list(func(m *userMove[T]) bool { return m.entry.Expiry < height })
+}
+
+func (u *userLane[T]) list(wanted func(*userMove[T]) bool) (moves []*userMove[T]) {
+	for _, q := range []*userQueue[T]{&u.free, &u.bids, &u.calls} {
+		q.Ascend(func(m *userMove[T]) bool {
+			if wanted(m) {
+				moves = append(moves, m)
+			}
+			return true
+		})
+	}
+	return moves
+}
+
+// drain empties the lane, and returns the tickets that had no answer yet.
+func (u *userLane[T]) drain() (tickets []T) {
+	for _, a := range u.answers {
+		tickets = append(tickets, a.Ticket)
+	}
+	for _, m := range u.list(func(*userMove[T]) bool { return true }) {
+		tickets = append(tickets, m.tickets...)
+	}
+	*u = *newUserLane[T]()
+	return tickets
+}
+
+// filling is the users' part of one block in the making.
+type filling[T any] struct {
+	lane   *userLane[T]
+	draft  *ledger.Draft
+	height uint64
+
+	setAside []*userMove[T] // that found no room, and wait for the next block
+	waiting  map[*userQueue[T]]bool
+}
+
+// serve gives up to so many slots to the best moves of some queues, and returns how many it gave.
+func (f *filling[T]) serve(slots int, queues ...*userQueue[T]) (taken int) {
+	for taken < slots {
+		m := f.best(queues)
+		if m == nil {
+			break
+		}
+		if f.try(m) {
+			taken++
+		}
+	}
+	return taken
+}
+
+func (f *filling[T]) best(queues []*userQueue[T]) (best *userMove[T]) {
+	for _, q := range queues {
+		if m, ok := q.Min(); ok && !f.waiting[q] && (best == nil || m.before(best)) {
+			best = m
+		}
+	}
+	return best
+}
+
+func (f *filling[T]) try(m *userMove[T]) bool {
+	u := f.lane
+	switch reason := f.draft.Try(m.entry); {
+	case reason == chain.OK:
+		if m.queue != &u.free {
+			u.turn = max(u.turn, m.turn)
+		}
+		u.answer(m, chain.Receipt{Height: f.height})
+		return true
+	case reason != chain.Busy:
+		u.answer(m, chain.Receipt{Reason: reason})
+	case m.queue == &u.bids:
+		// It waits for steps, but a move behind it may need none.
+		m.queue.Delete(m)
+		f.setAside = append(f.setAside, m)
+	default:
+		// The whole queue waits with it. Otherwise small calls with low bids would
+		// use up the steps as they are released, and a large one would never fit.
+		if f.waiting == nil {
+			f.waiting = map[*userQueue[T]]bool{}
+		}
+		f.waiting[m.queue] = true
+	}
+	return false
+}

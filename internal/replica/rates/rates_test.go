@@ -1,0 +1,190 @@
+package rates_test
+
+import (
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/lab/instant"
+	"github.com/kestrel-bridge/kestrel/internal/replica/rates"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+)
+
+const accounts = 2000
+
+// market is a real ledger and pool. Each move comes from another account.
+type market struct {
+	t rapid.TB
+	*ledger.Ledger
+	pool   *instant.Pool[bool] // true for the moves that are watched
+	blocks []rates.Block
+	sent   int
+}
+
+func key(i int) chain.Key { return chain.Key{'k', byte(i), byte(i >> 8)} }
+
+func newMarket(t rapid.TB, change func(*chain.Constants)) *market {
+	g := &genesis.Genesis{Constants: chain.Reference()}
+	g.Constants.BlockMoves, g.Constants.LaneMoves = 16, 8
+	change(&g.Constants)
+	for i := range accounts {
+		g.Accounts = append(g.Accounts, genesis.Account{Key: key(i), Ledger: 1 << 30})
+	}
+	err := g.Seal()
+	m := &market{t: t, pool: instant.New[bool]()}
+	if err == nil {
+		m.Ledger, err = ledger.New(g, nil)
+	}
+	if err != nil {
+		t.Fatalf("%v", err)
+	}
+	return m
+}
+
+func (m *market) send(move chain.Move, tip uint64, watched bool) {
+	m.sent++
+	e := chain.Entry{Sender: key(m.sent % accounts), Expiry: m.Height() + 900, Salt: uint64(m.sent), Tip: tip, Move: move}
+	if reason := m.pool.Add(m.Ledger, e, watched); reason != chain.OK {
+		m.t.Fatalf("%v", reason)
+	}
+}
+
+// commit returns how many watched moves the block took.
+func (m *market) commit() (taken int) {
+	b, answers := m.pool.Build(m.Ledger, 0)
+	if err := m.Apply(b); err != nil {
+		m.t.Fatalf("%v", err)
+	}
+	m.blocks = append(m.blocks[max(len(m.blocks)+1-rates.Window, 0):], rates.Summarize(m.Constants(), b))
+	for _, a := range answers {
+		if a.Ticket && a.Receipt.Saved() {
+			taken++
+		}
+	}
+	return taken
+}
+
+func (m *market) going() rates.Rates {
+	var room rates.Room
+	room.Withdrawals, room.CallSteps = m.Room()
+	return rates.Going(m.Constants(), m.blocks, room)
+}
+
+var withdrawal, payment = chain.Withdraw{To: key(0), Amount: 1}, chain.Pay{To: key(0), Amount: 1}
+
+func TestAMoveAtTheRateBeatsAllThatWait(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		m := newMarket(t, func(*chain.Constants) {})
+		for range 10 {
+			for range rapid.IntRange(0, 30).Draw(t, "bids") {
+				m.send(payment, rapid.Uint64Range(0, 9).Draw(t, "tip"), false)
+			}
+			for range rapid.SampledFrom([]int{0, 0, 3, 8, 30}).Draw(t, "free") {
+				m.send(withdrawal, 0, false)
+			}
+			m.commit()
+			rate := m.going().Slot
+			if m.send(withdrawal, rate, true); m.commit() != 1 {
+				t.Fatalf("a tip of %d was not enough", rate)
+			}
+		}
+	})
+}
+
+func TestTheRateStaysJustAboveTheStuffersAndFallsWhenTheyStop(t *testing.T) {
+	m := newMarket(t, func(*chain.Constants) {})
+	for range 50 {
+		for range 4 {
+			m.send(payment, 5, false)
+		}
+		for rate := m.going().Slot; m.pool.Len() < 16; {
+			m.send(withdrawal, max(rate, 6), false)
+		}
+		if m.commit(); m.going() != (rates.Rates{Slot: 6, CallUnit: 6, UrgentSlot: 7}) {
+			t.Fatalf("the rates are %+v", m.going())
+		}
+	}
+	if m.commit(); m.going().Slot != 6 {
+		t.Errorf("one empty block brought the rate to %d", m.going().Slot)
+	}
+	for range 7 {
+		m.commit()
+	}
+	if m.going() != (rates.Rates{}) {
+		t.Errorf("after a calm, the rates are %+v", m.going())
+	}
+}
+
+func TestFreeWithdrawalsDoNotMakeOthersMatchOneHighBid(t *testing.T) {
+	m := newMarket(t, func(*chain.Constants) {})
+	for range 30 {
+		m.send(withdrawal, 0, false)
+	}
+	m.send(payment, 1000, false)
+	if m.commit(); m.going().Slot != 1 {
+		t.Errorf("the rate is %d", m.going().Slot)
+	}
+}
+
+func TestStepsThatRunOutRaiseTheRateThoughSlotsAreLeft(t *testing.T) {
+	m := newMarket(t, func(c *chain.Constants) { c.TraceBits, c.EpochBlocks, c.ReservedWithdrawals = 14, 20, 2 })
+	for range 300 {
+		m.send(withdrawal, 4, false)
+	}
+	for range 15 {
+		m.commit()
+	}
+	if m.send(withdrawal, m.going().Slot, true); m.commit() != 1 || m.going().Slot != 5 {
+		t.Errorf("the rates are %+v", m.going())
+	}
+}
+
+func TestACallAtTheRateGoesAheadOfThoseThatWaitForSteps(t *testing.T) {
+	m := newMarket(t, func(*chain.Constants) {})
+	small, large := chain.Call{Allowance: abi.BasicAllowance}, chain.Call{Allowance: 4 * chain.UnitSteps}
+	m.send(small, 50, false)
+	if m.commit(); m.going().CallUnit != 0 {
+		t.Errorf("one small call made the rates %+v", m.going())
+	}
+	for range 200 {
+		m.send(large, 4*3, false)
+	}
+	for range 40 {
+		m.commit()
+	}
+	for range 10 {
+		if m.going() != (rates.Rates{CallUnit: 4}) {
+			t.Fatalf("the rates are %+v", m.going())
+		}
+		if m.send(large, 4*4, true); m.commit()+m.commit()+m.commit()+m.commit() != 1 {
+			t.Fatal("a call at the rate waited")
+		}
+	}
+}
+
+func TestAnOddSlotGoesToAFreeWithdrawalWithoutHidingTheBidders(t *testing.T) {
+	m := newMarket(t, func(c *chain.Constants) { c.BlockMoves = 15 })
+	for range 20 {
+		m.send(withdrawal, 0, false)
+		m.send(payment, 5, false)
+	}
+	if m.commit(); m.going().Slot != 6 {
+		t.Errorf("the rate is %d", m.going().Slot)
+	}
+}
+
+func TestCallsNeedNoTipWhileStepsAreToSpare(t *testing.T) {
+	m := newMarket(t, func(*chain.Constants) {})
+	for i := range 200 {
+		if i > 150 {
+			m.send(chain.Call{Allowance: 2 * chain.UnitSteps}, 9, false)
+		}
+		m.commit()
+	}
+	if m.going() != (rates.Rates{}) {
+		t.Errorf("the rates are %+v", m.going())
+	}
+}

@@ -1,0 +1,126 @@
+// Package genesis is a chain's starting point, which every node is given as
+// part of its configuration. The rules import it, so it opens no files: package
+// genesisdir does that.
+package genesis
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/bits"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+)
+
+// Genesis describes a new chain. Treat it as read-only once it is sealed.
+type Genesis struct {
+	Name      string          `json:"name"` // tells apart chains that are otherwise the same
+	Constants chain.Constants `json:"constants"`
+	Program   trace.Program   `json:"program"`
+	Start     chain.Hash      `json:"start"` // the machine's root, with Guest loaded and Balances filled in
+	Seats     []Seat          `json:"seats"`
+	// Authority is the key that signed the replicas' certificates. It lets a
+	// seat tell a replica from anyone else who answers at its address.
+	Authority chain.Key `json:"authority"`
+
+	// Seal sets these.
+	GuestDigest    chain.Hash `json:"guest_digest"`
+	AccountsDigest chain.Hash `json:"accounts_digest"`
+
+	Guest    []byte    `json:"-"`
+	Accounts []Account `json:"-"` // in the order of their indexes
+}
+
+// Account is an account that exists from the start.
+type Account struct {
+	Key     chain.Key
+	Ledger  uint64
+	Kestrel uint64 // backed by the escrow
+}
+
+// AccountSize is the length of one account in EncodeAccounts.
+const AccountSize = 48
+
+// Seat is a seat that is taken from the start.
+type Seat struct {
+	Account chain.Account `json:"account"`
+	Stake   uint64        `json:"stake"`
+}
+
+// Seal checks the genesis, and pins its guest and its accounts.
+func (g *Genesis) Seal() error {
+	g.GuestDigest, g.AccountsDigest = sha256.Sum256(g.Guest), sha256.Sum256(g.EncodeAccounts())
+	return g.Validate()
+}
+
+// ID is the id of the chain that starts from a sealed genesis.
+func (g *Genesis) ID() chain.ID {
+	text, err := json.Marshal(g)
+	if err != nil {
+		panic(err) // no field can fail to marshal
+	}
+	return sha256.Sum256(text)
+}
+
+// Balances are the accounts' balances in Kestrel.
+func (g *Genesis) Balances() []uint64 {
+	balances := make([]uint64, len(g.Accounts))
+	for i, a := range g.Accounts {
+		balances[i] = a.Kestrel
+	}
+	return balances
+}
+
+// Validate makes sure, among other things, that all the money there is fits
+// in a uint64, so that no sum of balances can overflow.
+func (g *Genesis) Validate() error {
+	if err := g.Constants.Validate(); err != nil {
+		return err
+	}
+	if len(g.Accounts) > abi.MaxAccounts {
+		return fmt.Errorf("%d accounts, but the guest holds at most %d", len(g.Accounts), abi.MaxAccounts)
+	}
+	if uint64(len(g.Seats)) > g.Constants.Seats {
+		return fmt.Errorf("%d validators, but there are %d seats", len(g.Seats), g.Constants.Seats)
+	}
+	var supply, overflow uint64
+	add := func(amount uint64) {
+		var carry uint64
+		supply, carry = bits.Add64(supply, amount, 0)
+		overflow |= carry
+	}
+	seated := map[chain.Account]bool{}
+	for _, s := range g.Seats {
+		if int(s.Account) >= len(g.Accounts) || seated[s.Account] || s.Stake < g.Constants.Bond {
+			return fmt.Errorf("the seat of account %d needs an account of its own and a bond", s.Account)
+		}
+		seated[s.Account] = true
+		add(s.Stake)
+	}
+	for i, a := range g.Accounts {
+		if a.Key.SmallOrder() {
+			return fmt.Errorf("anyone can sign for the key of account %d, %s", i, a.Key)
+		}
+		add(a.Ledger)
+		add(a.Kestrel)
+	}
+	if overflow != 0 {
+		return errors.New("the money at genesis does not fit in 64 bits")
+	}
+	return nil
+}
+
+// EncodeAccounts returns the bytes that AccountsDigest pins.
+func (g *Genesis) EncodeAccounts() []byte {
+	w := make(wire.Writer, 0, AccountSize*len(g.Accounts))
+	for _, a := range g.Accounts {
+		w.B32(a.Key)
+		w.U64(a.Ledger)
+		w.U64(a.Kestrel)
+	}
+	return w
+}

@@ -1,0 +1,79 @@
+package ledger
+
+import (
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/rules/game"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+)
+
+// Epoch is what the ledger keeps of an epoch. A height is 0 until it happens.
+type Epoch struct {
+	Number                                  uint64
+	OpenedAt, ClosedAt, ConfirmedAt, PaidAt uint64
+	RecordedAt                              uint64 // of its end state; it stays 0 if a later one is recorded first
+	Messages, Withdrawals                   uint32
+
+	Start, Inbox chain.Hash // from the close
+
+	Span, End chain.Hash // from the confirmation
+	Claimant  chain.Key
+	Claims    uint32 // the winner and all that lost
+	PagesLeft uint32
+	paid      []bool // by page, while any is left
+}
+
+// DueAt is the last block that the epoch is scheduled to run.
+func (e Epoch) DueAt(c chain.Constants) uint64 { return e.OpenedAt + c.EpochBlocks - 1 }
+
+// Epoch finds an epoch that has opened.
+func (l *Ledger) Epoch(number uint64) (Epoch, bool) {
+	if number == 0 || number > l.OpenEpoch() {
+		return Epoch{}, false
+	}
+	return l.epochs[number-1], true
+}
+
+// OpenEpoch is the number of the epoch that takes messages.
+func (l *Ledger) OpenEpoch() uint64 { return uint64(len(l.epochs)) }
+
+// ConfirmedEpoch is the number of the last confirmed epoch, or 0.
+func (l *Ledger) ConfirmedEpoch() uint64 {
+	if l.game != nil {
+		return l.OpenEpoch() - 2
+	}
+	return l.OpenEpoch() - 1
+}
+
+func (l *Ledger) open() *Epoch { return &l.epochs[len(l.epochs)-1] }
+
+// disputed is the epoch whose game is being played.
+func (l *Ledger) disputed() *Epoch { return &l.epochs[len(l.epochs)-2] }
+
+// remember makes changes to an epoch's fields undoable, and returns it.
+func (d *Draft) remember(number uint64) *Epoch {
+	l, old := d.l, d.l.epochs[number-1]
+	d.onUndo(func() { l.epochs[number-1] = old })
+	return &l.epochs[number-1]
+}
+
+// mayClose lets one game run at a time, so that nobody builds on a false claim.
+func (l *Ledger) mayClose(height uint64, justConfirmed bool) bool {
+	open := l.open()
+	return height >= open.DueAt(l.constants) && open.Messages > 0 && (l.game == nil || justConfirmed)
+}
+
+func (d *Draft) close() {
+	l, e := d.l, d.l.open()
+	e.ClosedAt, e.Start, e.Inbox = d.height, l.state, l.inbox.tree.Root(trace.InboxHeight)
+	d.outcome.Closed = &chain.Close{
+		Epoch: e.Number, Start: e.Start, Inbox: e.Inbox, Messages: e.Messages, Withdrawals: e.Withdrawals,
+	}
+	epochs := l.epochs
+	d.onUndo(func() { l.epochs = epochs })
+	l.epochs = append(l.epochs, Epoch{Number: e.Number + 1, OpenedAt: d.height + 1})
+	l.inbox = inbox{}
+}
+
+func (l *Ledger) startGame(c chain.Close) {
+	l.game = game.New(c.Epoch, c.Start, l.constants.TraceBits, l.constants.Window)
+}

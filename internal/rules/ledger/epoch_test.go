@@ -1,0 +1,99 @@
+package ledger_test
+
+import (
+	"cmp"
+	"reflect"
+	"slices"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+)
+
+// toldEpoch is an epoch as its blocks tell it.
+type toldEpoch struct {
+	ledger.Epoch
+	claims uint32 // so far
+	unpaid []uint32
+}
+
+// checkEpochs follows a block, and compares the ledger's account of every epoch
+// with the blocks'. It does so again after a snapshot is restored.
+func (w *world) checkEpochs(b *chain.Block) {
+	w.t.Helper()
+	parent := chain.Hash(w.genesis.ID())
+	if w.head.Height > 0 {
+		parent = w.head.Hash()
+	}
+	if w.head = b.Header; b.Parent != parent || b.Verify() != nil {
+		w.t.Fatalf("block %d does not follow its parent, or does not match its header", b.Height)
+	}
+	w.tell(b)
+	restored, snapshot := w.fresh(), w.Snapshot()
+	if err := restored.Restore(snapshot); err != nil || restored.Head() != b.Header || ledger.SnapshotHead(snapshot) != b.Header {
+		w.t.Fatalf("the snapshot after block %d has another head: %v", b.Height, err)
+	}
+	for _, l := range []*ledger.Ledger{w.Ledger, restored} {
+		for number := range uint64(len(w.epochs)) + 3 {
+			var want toldEpoch
+			if number > 0 && number <= uint64(len(w.epochs)) {
+				want = w.epochs[number-1]
+			}
+			got, ok := l.Epoch(number)
+			if ok != (want.Number > 0) || !sameExportedFields(got, want.Epoch) || !slices.Equal(l.UnpaidPages(number), want.unpaid) {
+				w.t.Fatalf("after block %d the ledger has\n%+v, and the blocks tell\n%+v", b.Height, got, want)
+			}
+		}
+	}
+}
+
+func sameExportedFields(a, b ledger.Epoch) bool {
+	for field, value := range reflect.ValueOf(a).Fields() {
+		if field.IsExported() && !value.Equal(reflect.ValueOf(b).FieldByIndex(field.Index)) {
+			return false
+		}
+	}
+	return true
+}
+
+func (w *world) tell(b *chain.Block) {
+	if b.Height == 1 {
+		w.epochs = []toldEpoch{{Epoch: ledger.Epoch{Number: 1, OpenedAt: 1}}}
+	}
+	epoch := func(number uint64) *toldEpoch { return &w.epochs[number-1] }
+	o, open := b.Outcome, epoch(b.Outcome.Epoch)
+	for _, m := range o.Messages {
+		if open.Messages++; m.Kind == abi.Withdraw {
+			open.Withdrawals++
+		}
+	}
+	for _, entry := range b.Entries {
+		switch m := entry.Move.(type) {
+		case chain.Claim:
+			epoch(m.Epoch).claims++
+		case chain.PayPage:
+			e := epoch(m.Epoch)
+			e.unpaid = slices.DeleteFunc(e.unpaid, func(number uint32) bool { return number == m.Number })
+		}
+	}
+	if c := o.Confirmed; c != nil {
+		e := epoch(c.Epoch)
+		e.ConfirmedAt, e.Span, e.End, e.Claimant, e.Claims = b.Height, c.Span, c.End, c.Claimant, e.claims
+		for first := uint32(0); first < e.Withdrawals; first += abi.PageRecords {
+			e.unpaid = append(e.unpaid, first/abi.PageRecords)
+		}
+	}
+	if b.Recorded > 0 {
+		epoch(b.Recorded).RecordedAt = cmp.Or(epoch(b.Recorded).RecordedAt, b.Height)
+	}
+	for i := range w.epochs {
+		e := &w.epochs[i]
+		if e.PagesLeft = uint32(len(e.unpaid)); e.ConfirmedAt > 0 && e.PagesLeft == 0 {
+			e.PaidAt = cmp.Or(e.PaidAt, b.Height)
+		}
+	}
+	if c := o.Closed; c != nil {
+		open.ClosedAt, open.Start, open.Inbox = b.Height, c.Start, c.Inbox
+		w.epochs = append(w.epochs, toldEpoch{Epoch: ledger.Epoch{Number: c.Epoch + 1, OpenedAt: b.Height + 1}})
+	}
+}

@@ -1,0 +1,127 @@
+package ledger_test
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/door"
+	"github.com/kestrel-bridge/kestrel/internal/replica/pull"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+)
+
+// compareLane holds a Lane to what a Draft made of the game moves that begin a
+// block. Every test of the rules is thereby a test of the lane too.
+func (w *world) compareLane(entries []chain.Entry, drafted []chain.Reason) {
+	w.t.Helper()
+	if w.lane == nil || w.laneHead != w.Head() {
+		w.lane = w.newLane()
+	}
+	for i, e := range entries {
+		if !e.Move.Kind().Game() || drafted[i] == chain.Busy {
+			return
+		}
+		due := w.lane.Due(e.Sender, chain.NameOf(e.Move))
+		if tried := w.lane.Try(e); tried != drafted[i] || tried == chain.OK && due != chain.OK {
+			w.t.Fatalf("the draft says %v to a %s, but the lane says %v to its name and %v to its body", drafted[i], e.Move.Kind(), due, tried)
+		}
+		if drafted[i] == chain.OK && w.lane.Due(e.Sender, chain.NameOf(e.Move)) != chain.Duplicate {
+			w.t.Fatalf("a %s is still due after it was made", e.Move.Kind())
+		}
+	}
+}
+
+func (w *world) newLane() *ledger.Lane {
+	lane, err := ledger.NewLane(w.Ledger)
+	if err != nil {
+		w.t.Fatalf("%v", err)
+	}
+	return lane
+}
+
+func (w *world) advanceLane(b *chain.Block) {
+	if err := w.lane.Advance(w.Ledger, b); err != nil {
+		w.t.Fatalf("%v", err)
+	}
+	w.laneHead = b.Header
+}
+
+func TestALaneThatTheDisputeHasFilledStillWantsPages(t *testing.T) {
+	c := small()
+	c.LaneMoves = 1
+	w := disputing(t, c, 1)
+	truth, page := outbox(1, accepted(1, 1))
+	w.expect(chain.OK, honest, truth.claim(1))
+	w.expect(chain.OK, alice, chain.Withdraw{To: bob, Amount: 1})
+	w.until(confirmed)
+
+	lane, lie := w.newLane(), anyStory('x').claim(2)
+	if lane.Try(w.entry(liar, lie)) != chain.OK || lane.Due(liar, chain.NameOf(anyStory('y').claim(2))) != chain.Busy {
+		t.Fatal("one claim does not fill the lane")
+	}
+	if lane.Room() != 1 || lane.Try(w.entry(honest, page)) != chain.OK || lane.Room() != 0 {
+		t.Errorf("the lane has %d moves, and room for %d", lane.Len(), lane.Room())
+	}
+}
+
+// Such garbage once took the leader 14 s to refuse, for one empty block.
+func TestGarbageIsRefusedByItsNameOrEndsItsTurn(t *testing.T) {
+	w := disputing(t, small(), 1)
+	made, forged := anyStory('x').claim(1), anyStory('y').claim(1)
+	w.expect(chain.OK, liar, made)
+	forged.End[0]++
+	for want, m := range map[chain.Reason]chain.Move{
+		chain.Duplicate: made, chain.UnknownNode: chain.Prove{Node: chain.Node{Epoch: 1}}, chain.BadProof: forged,
+	} {
+		round := pull.NewRound(w.newLane(), w.Constants(), pull.Timing{}, rand.New(rand.NewPCG(1, 1)))
+		turn, _ := round.Admit(liar, pull.Carry{})
+		for range door.MaxOffers {
+			_ = turn.Offer([]chain.Name{chain.NameOf(m)})
+		}
+		for numbers := turn.Requests(); len(numbers) > 0; numbers = turn.Requests() {
+			for _, n := range numbers {
+				turn.Body(door.Body{Number: n, Expiry: w.Height() + 1, Move: m})
+			}
+		}
+		got := map[chain.Reason]int{}
+		for _, reason := range turn.Receipts(1, nil).Reasons {
+			got[reason]++
+		}
+		requests := round.Totals().Requests
+		if byName := want != chain.BadProof; byName && (requests > 0 || got[want] != door.MaxOffers) || !byName && got[want] != 1 {
+			t.Errorf("%v: %d requests, and receipts %v", want, requests, got)
+		}
+	}
+}
+
+// The lane and the draft must agree on when bytes fill it, or a tick could leave a move out.
+func TestALaneIsFullOfBytesJustWhenItsBlockIsNoTick(t *testing.T) {
+	c := small()
+	c.LaneBytes, c.ClaimQuota, c.Bond = 2*chain.MaxProofSize, 99, 1
+	w := disputing(t, c, 1)
+	lane := w.newLane()
+	for name := byte(0); ; name++ {
+		_, taken := lane.Entries()
+		d := w.Draft()
+		for _, e := range taken {
+			_ = d.Try(e) // the lane took it
+		}
+		tick, reason := d.Finish(0).Outcome.Tick, lane.Try(w.entry(liar, anyStory(name).claim(1)))
+		if tick != (reason == chain.OK) || !tick && (reason != chain.Busy || lane.Room() != 0) {
+			t.Fatalf("after %d claims the block is a tick: %v, but the lane says %v", name, tick, reason)
+		}
+		if !tick {
+			return
+		}
+	}
+}
+
+func TestALaneThatMissedABlockCopiesTheGameAgain(t *testing.T) {
+	w := disputing(t, small(), 1)
+	lane, claim := w.newLane(), anyStory('x').claim(1)
+	w.expect(chain.OK, liar, claim)
+	b, _ := w.try()
+	if err := lane.Advance(w.Ledger, b); err != nil || lane.Due(honest, chain.NameOf(claim)) != chain.Duplicate {
+		t.Errorf("the lane lacks the claim: %v", err)
+	}
+}

@@ -1,0 +1,129 @@
+// Package ledger is the settlement ledger's rules: accounts, seats and bonds,
+// the inbox, epochs and payouts. The dispute itself is in package game.
+//
+// The ledger is a pure state machine. It changes in one way only: a Draft
+// tries moves one by one, and is then either kept (Apply) or undone (Finish).
+// The leader drafts a block to learn which waiting moves are valid, and every
+// replica, the leader too, applies it once it is committed. Each rule checks
+// everything before it changes anything, so a refusal leaves no trace.
+//
+// A Ledger is not safe for concurrent use, and drafting counts as writing.
+package ledger
+
+import (
+	"fmt"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/rules/game"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+)
+
+// Judge returns nil if leaf is the true leaf at a position, given its base.
+type Judge func(ctx trace.Context, at uint64, base, leaf chain.Hash, witness []byte) error
+
+// Ledger is the state after some block.
+type Ledger struct {
+	id        chain.ID
+	constants chain.Constants
+	program   trace.Program
+	judge     Judge
+
+	counters
+	accounts *accounts
+	seats    map[chain.Account]Seat
+	epochs   []Epoch // all of them; the last is open
+	game     *game.Game
+	claims   []claimed // in the order of the game's
+	market   market
+	applied  appliedMoves
+}
+
+// counters is the part of the state that a draft saves by copying.
+type counters struct {
+	head   chain.Header
+	recent recentBlocks
+	totals Totals
+	state  chain.Hash // the last confirmed end state
+	inbox  inbox
+}
+
+// Totals is the money that is in no account and no seat.
+type Totals struct{ Escrow, Fees, Burnt uint64 }
+
+// New returns the ledger before its first block.
+func New(g *genesis.Genesis, judge Judge) (*Ledger, error) {
+	if err := g.Constants.Validate(); err != nil {
+		return nil, err
+	}
+	l := &Ledger{
+		id: g.ID(), constants: g.Constants, program: g.Program, judge: judge,
+		counters: counters{state: g.Start},
+		accounts: newAccounts(len(g.Accounts)),
+		seats:    map[chain.Account]Seat{},
+		epochs:   []Epoch{{Number: 1, OpenedAt: 1}},
+		market:   newMarket(),
+		applied:  newAppliedMoves(),
+	}
+	for _, a := range g.Accounts {
+		if _, taken := l.accounts.find(a.Key); taken {
+			return nil, fmt.Errorf("the genesis lists account %s twice", a.Key)
+		}
+		l.accounts.open(a.Key, a.Ledger, 0)
+		l.totals.Escrow += a.Kestrel
+	}
+	for _, s := range g.Seats {
+		l.seats[s.Account] = Seat{Account: s.Account, Key: l.accounts.keys[s.Account], Free: s.Stake}
+	}
+	return l, nil
+}
+
+// Apply advances the ledger by a block. It works out the block's results
+// afresh, and on any difference returns an error and changes nothing.
+func (l *Ledger) Apply(b *chain.Block) error {
+	_, err := l.Execute(b.Header, b.Entries)
+	return err
+}
+
+// Execute is Apply for a block that came without its outcome. It returns the whole block.
+func (l *Ledger) Execute(h chain.Header, entries []chain.Entry) (*chain.Block, error) {
+	d := l.Draft()
+	d.Record(h.Recorded)
+	for i, e := range entries {
+		if reason := d.Try(e); reason != chain.OK {
+			d.rollBack()
+			return nil, fmt.Errorf("block %d, entry %d: %w", h.Height, i, reason)
+		}
+	}
+	ours := d.seal(h.Time)
+	if ours.Header != h {
+		d.rollBack()
+		return nil, fmt.Errorf("diverged: block %d is %s, but applying it gives block %d, %s", h.Height, h.Hash(), ours.Height, ours.Hash())
+	}
+	d.keep()
+	return ours, nil
+}
+
+// ID is the chain's id.
+func (l *Ledger) ID() chain.ID { return l.id }
+
+// Constants are the chain's constants.
+func (l *Ledger) Constants() chain.Constants { return l.constants }
+
+// Head is the last block's header, which is zero before the first.
+func (l *Ledger) Head() chain.Header { return l.head }
+
+// Height is the last block's height.
+func (l *Ledger) Height() uint64 { return l.head.Height }
+
+// Totals are the escrow, the fees and the burnt bonds.
+func (l *Ledger) Totals() Totals { return l.totals }
+
+// Game is the game being played, or nil. It is for reading only.
+func (l *Ledger) Game() *game.Game { return l.game }
+
+// Claimant is who posted the game's i'th claim.
+func (l *Ledger) Claimant(i int) chain.Key { return l.accounts.keys[l.claims[i].by] }
+
+// ClaimedEnd is the end state that the game's i'th claim asserts.
+func (l *Ledger) ClaimedEnd(i int) chain.Hash { return l.claims[i].end }

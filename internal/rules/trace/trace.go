@@ -1,0 +1,120 @@
+// Package trace is the format of a history: what its leaves say, how spans
+// join, and how a machine's state is laid out under a seal. The interpreter
+// writes this format and the judge reads it; they share nothing else.
+package trace
+
+import (
+	"bytes"
+
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
+)
+
+// A frame is FrameSteps steps followed by a seal.
+const (
+	FrameBits   = 6
+	FrameLeaves = 1 << FrameBits
+	FrameSteps  = FrameLeaves - 1
+)
+
+// Heights of trees of 32-byte chunks. A seal is
+// merkle.Pair(registers, memory), with the pc in the place of x0.
+const (
+	RegistersHeight = 3
+	MemoryHeight    = 23
+	InboxHeight     = 22
+	PageHeight      = 6 // one page of the outbox
+)
+
+// Program is what the judge must know of a guest besides its state.
+type Program struct {
+	Entry     uint64 `json:"entry"`      // the pc of an epoch's first step
+	DataStart uint64 `json:"data_start"` // instructions come from below it, and stores go at or above it
+}
+
+// Context is everything that decides an epoch's true history.
+type Context struct {
+	Program Program
+	Start   merkle.Hash // the state before the epoch
+	Inbox   merkle.Hash
+	Bits    int // the history has 2^Bits leaves
+}
+
+// Steps is how many instructions fit in a history of 2^bits leaves.
+func Steps(bits int) uint64 { return FrameSteps << (bits - FrameBits) }
+
+// Join is the span of the 2^height leaves from start, given the spans of its
+// halves. It reports false if no history has such halves. A span has at most
+// one pair of halves that anyone can find, which the game relies on.
+//
+// An effect fills half a leaf, so two of them are not hashed but packed side
+// by side, which halves the work of committing to a history. Their leaves must
+// then be zero in the half that is dropped. Every other span is a hash, and that
+// includes a frame's last effect with its seal.
+func Join(start uint64, height int, left, right merkle.Hash) (merkle.Hash, bool) {
+	if height != 1 || IsSeal(start+1) {
+		return merkle.Pair(left, right), true
+	}
+	var unused [len(left) - EffectSize]byte
+	if !bytes.Equal(left[EffectSize:], unused[:]) || !bytes.Equal(right[EffectSize:], unused[:]) {
+		return merkle.Hash{}, false
+	}
+	copy(left[EffectSize:], right[:EffectSize])
+	return left, true
+}
+
+// Fold is the span of the 2^height leaves from start, given the spans of its
+// equal parts from left to right. It reports false if their number is not a power
+// of two that fits the height, or if any Join on the way up fails.
+func Fold(start uint64, height int, spans []merkle.Hash) (merkle.Hash, bool) {
+	if len(spans) == 1 {
+		return spans[0], true
+	}
+	if len(spans) == 0 || len(spans)%2 == 1 || height <= 0 {
+		return merkle.Hash{}, false
+	}
+	half := len(spans) / 2
+	left, leftOK := Fold(start, height-1, spans[:half])
+	right, rightOK := Fold(start+1<<(height-1), height-1, spans[half:])
+	span, ok := Join(start, height, left, right)
+	return span, leftOK && rightOK && ok
+}
+
+// RightBase is the base of a node's right child.
+func RightBase(base, left merkle.Hash) merkle.Hash { return merkle.Pair(base, left) }
+
+// EndsWith reports whether the span of 2^len(path) leaves from start has seal
+// as its last leaf. The path is that leaf's siblings, from the bottom up.
+func EndsWith(span merkle.Hash, start uint64, seal merkle.Hash, path []merkle.Hash) bool {
+	got, ok := SpanEndingWith(start, seal, path)
+	return ok && got == span
+}
+
+// SpanEndingWith is the span for which EndsWith holds, if there is one.
+func SpanEndingWith(start uint64, seal merkle.Hash, path []merkle.Hash) (span merkle.Hash, ok bool) {
+	span, end := seal, start+1<<len(path)
+	for i, left := range path {
+		if span, ok = Join(end-2<<i, i+1, left, span); !ok {
+			return merkle.Hash{}, false
+		}
+	}
+	return span, true
+}
+
+// Page is one page of the outbox as it lies in memory.
+type Page [abi.PageRecords * abi.RecordSize]byte
+
+// PagePathLen is the length of the path from a page to a seal.
+const PagePathLen = MemoryHeight - PageHeight + 1
+
+// SealWithPage is the seal of a state whose number'th outbox page is page,
+// given the page's siblings from the bottom up.
+func SealWithPage(number uint32, page *Page, path *[PagePathLen]merkle.Hash) merkle.Hash {
+	var chunks [1 << PageHeight]merkle.Hash
+	for i := range chunks {
+		chunks[i] = merkle.Hash(page[32*i:])
+	}
+	const memorySide = 1 << (PagePathLen - 1)
+	index := memorySide + abi.Outbox/uint64(len(page)) + uint64(number)
+	return merkle.Climb(merkle.Root(chunks[:], PageHeight), index, path[:])
+}

@@ -1,0 +1,47 @@
+package cluster
+
+import (
+	"fmt"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
+)
+
+// Founding is what a new chain starts with.
+type Founding struct {
+	Name      string
+	Constants chain.Constants
+	Guest     []byte
+	Authority chain.Key // from Layout.Certify
+
+	Users      []genesis.Account // they come first, so they keep their indexes
+	Validators []chain.Key       // each gets a seat and exactly one bond
+	Attackers  []attack.Account
+	Providers  []genesis.Account // they come last
+}
+
+// Genesis loads the guest, and returns the sealed genesis.
+func (f Founding) Genesis() (*genesis.Genesis, error) {
+	g := &genesis.Genesis{Name: f.Name, Constants: f.Constants, Guest: f.Guest, Authority: f.Authority, Accounts: f.Users}
+	add := func(a genesis.Account, stake uint64) {
+		if stake > 0 {
+			g.Seats = append(g.Seats, genesis.Seat{Account: chain.Account(len(g.Accounts)), Stake: stake})
+		}
+		g.Accounts = append(g.Accounts, a)
+	}
+	for _, key := range f.Validators {
+		add(genesis.Account{Key: key}, f.Constants.Bond)
+	}
+	for _, a := range f.Attackers {
+		add(a.Account, a.Stake)
+	}
+	g.Accounts = append(g.Accounts, f.Providers...)
+	state, program, err := machine.Genesis(f.Guest, g.Balances())
+	if err != nil {
+		return nil, fmt.Errorf("loading the guest: %w", err)
+	}
+	g.Program, g.Start = program, state.Root()
+	return g, g.Seal()
+}

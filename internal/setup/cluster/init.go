@@ -1,0 +1,136 @@
+package cluster
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"net"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/access/seat"
+	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
+	"github.com/kestrel-bridge/kestrel/internal/lab/load"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/vm/bare"
+)
+
+// TreasuryKey is the file of the key that Init funds.
+const TreasuryKey = "treasury.key"
+
+// By default, a replica's other ports lie this far above that of its API.
+const (
+	PeerOffset = 100
+	DoorOffset = seat.PortOffset
+)
+
+// Plan describes the chain that Init founds.
+type Plan struct {
+	Name      string
+	Constants chain.Constants
+	Guest     []byte
+	Funds     uint64 // of the treasury, on the ledger and again in Kestrel
+	Capital   uint64 // of each provider, on the ledger
+
+	// For tests: users and attackers, whose keys follow from Attack.Seed.
+	Accounts int
+	Attack   attack.Plan
+}
+
+// Init tries the guest, draws keys for a treasury and for the layout's validators and
+// providers, founds the chain, and writes its cluster in dir.
+func Init(dir string, p Plan, l Layout) (chain.ID, error) {
+	if err := l.complete(); err != nil {
+		return chain.ID{}, err
+	}
+	if p.Accounts < 0 || p.Accounts > abi.MaxAccounts || p.Attack.Dishonest < 0 {
+		return chain.ID{}, fmt.Errorf("there can be from 0 to %d accounts, and 0 or more dishonest validators", abi.MaxAccounts)
+	}
+	authority, err := l.Certify()
+	if err != nil {
+		return chain.ID{}, err
+	}
+	if err := bare.TryGuest(p.Guest); err != nil {
+		return chain.ID{}, fmt.Errorf("no chain was founded, since this guest would lose its users' money: %w", err)
+	}
+	treasury := newKey()
+	f := Founding{Name: p.Name, Constants: p.Constants, Guest: p.Guest, Authority: authority}
+	f.Users = append(load.Accounts(p.Attack.Seed, p.Accounts), genesis.Account{Key: chain.KeyOf(treasury), Ledger: p.Funds, Kestrel: p.Funds})
+	for range l.Validators {
+		key := newKey()
+		l.Keys, f.Validators = append(l.Keys, key), append(f.Validators, chain.KeyOf(key))
+	}
+	for range l.Providers {
+		key := newKey()
+		l.ProviderKeys, f.Providers = append(l.ProviderKeys, key), append(f.Providers, genesis.Account{Key: chain.KeyOf(key), Ledger: p.Capital})
+	}
+	if p.Attack.Dishonest > 0 {
+		f.Attackers = p.Attack.Accounts(p.Constants)
+	}
+	g, err := f.Genesis()
+	if err != nil {
+		return chain.ID{}, err
+	}
+	if err := Write(dir, g, l); err != nil {
+		return chain.ID{}, err
+	}
+	return g.ID(), client.WriteKey(filepath.Join(dir, TreasuryKey), treasury)
+}
+
+func newKey() ed25519.PrivateKey {
+	_, key, _ := ed25519.GenerateKey(nil) // the system's randomness cannot fail
+	return key
+}
+
+// complete supplies the peer and door addresses if there are none, and checks all of them.
+func (l *Layout) complete() error {
+	if len(l.Peers) == 0 {
+		l.Peers = raisePorts(l.Replicas, PeerOffset)
+	}
+	if len(l.Doors) == 0 {
+		l.Doors = raisePorts(l.Replicas, DoorOffset)
+	}
+	if len(l.Peers) != len(l.Replicas) {
+		return fmt.Errorf("%d replicas need as many peer addresses, not %d", len(l.Replicas), len(l.Peers))
+	}
+	if len(l.Doors) != len(l.Replicas) {
+		return fmt.Errorf("%d replicas need as many addresses for seats, not %d", len(l.Replicas), len(l.Doors))
+	}
+	all := slices.Concat(l.Replicas, l.Peers, l.Doors, l.Validators, l.Providers)
+	for i, addr := range all {
+		if _, _, ok := splitAddr(addr); !ok {
+			return fmt.Errorf("%q is not an address; write host:port", addr)
+		}
+		if slices.Contains(all[:i], addr) {
+			return fmt.Errorf("%s is given to two nodes, or to two ports of one", addr)
+		}
+	}
+	return nil
+}
+
+func raisePorts(addrs []string, offset int) (raised []string) {
+	for _, addr := range addrs {
+		host, port, _ := splitAddr(addr)
+		raised = append(raised, net.JoinHostPort(host, strconv.Itoa(port+offset)))
+	}
+	return raised
+}
+
+func splitAddr(addr string) (host string, port int, ok bool) {
+	host, digits, _ := net.SplitHostPort(addr)
+	port, _ = strconv.Atoi(digits)
+	return host, port, host != "" && port > 0 && port < 1<<16
+}
+
+// listenAddr is where a node listens that others reach at addr. A machine may
+// know its own name by another address than they do, so a name means all of them.
+func listenAddr(addr string) string {
+	host, port, _ := splitAddr(addr)
+	if host == "localhost" || net.ParseIP(host) != nil {
+		return addr
+	}
+	return ":" + strconv.Itoa(port)
+}

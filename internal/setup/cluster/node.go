@@ -1,0 +1,151 @@
+package cluster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/setup/process"
+)
+
+const (
+	configFile = "config.toml"
+	dataDir    = "data"
+
+	stopGrace = 10 * time.Second
+)
+
+// Node is a replica, a validator or a provider. It is safe for concurrent use.
+type Node struct {
+	Name    string `json:"name"`
+	Command string `json:"command"` // ledger, validator or provider
+	API     string `json:"api"`
+	Peer    string `json:"peer,omitempty"` // where the other replicas reach a replica
+	Door    string `json:"door,omitempty"` // where seats reach a replica
+
+	// These take effect at the next start; see process.Options.
+	Log       string        `json:"-"`
+	Cores     []int         `json:"-"`
+	SyncDelay *atomic.Int64 `json:"-"`
+
+	dir, program string
+	crashes      chan<- error
+
+	mu      sync.Mutex
+	running *process.Process // nil while it is down
+	spent   process.Usage    // by the processes that have ended
+}
+
+// Data is the node's data directory: all that it has besides keys and configuration.
+func (n *Node) Data() string { return filepath.Join(n.dir, dataDir) }
+
+// Environment is this process's, for a child that is another command. A variable
+// that was meant for this one would beat the child's own settings.
+func Environment() []string {
+	return slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "KESTREL_") })
+}
+
+// Start starts the node, unless it is running.
+func (n *Node) Start() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.running != nil {
+		return nil
+	}
+	p, err := process.Start(process.Options{
+		Argv: []string{n.program, n.Command, "--config", filepath.Join(n.dir, configFile)},
+		Env:  Environment(),
+		Log:  n.Log, Cores: n.Cores, SyncDelay: n.SyncDelay,
+	})
+	if err != nil {
+		return fmt.Errorf("starting %s: %w", n.Name, err)
+	}
+	n.running = p
+	go n.reportCrash(p)
+	return nil
+}
+
+func (n *Node) reportCrash(p *process.Process) {
+	err := cmp.Or(p.Err(), errors.New("exit status 0"))
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.running != p {
+		return
+	}
+	n.ended()
+	select {
+	case n.crashes <- fmt.Errorf("%s ended by itself (%w); %s says: %s", n.Name, err, n.Log, lastWords(n.Log)):
+	default: // an earlier crash is still unread
+	}
+}
+
+// lastWords finds the last panic in a log, or else its last line.
+func lastWords(log string) string {
+	text, _ := os.ReadFile(log)
+	words := "\n" + strings.TrimSpace(string(text))
+	at := max(strings.LastIndex(words, "\npanic: "), strings.LastIndex(words, "\nfatal error: "))
+	if at < 0 {
+		at = strings.LastIndex(words, "\n")
+	}
+	line, _, _ := strings.Cut(words[at+1:], "\n")
+	return line
+}
+
+func (n *Node) ended() {
+	n.spent, n.running = n.usage(), nil
+}
+
+// Kill ends the node as a crash would.
+func (n *Node) Kill() {
+	n.ifRunning(func(p *process.Process) {
+		p.Kill()
+		n.ended()
+	})
+}
+
+// Stop ends the node cleanly.
+func (n *Node) Stop() (err error) {
+	n.ifRunning(func(p *process.Process) {
+		if err = p.Stop(stopGrace); err != nil {
+			err = fmt.Errorf("%s did not stop cleanly: %w; %s says: %s", n.Name, err, n.Log, lastWords(n.Log))
+		}
+		n.ended()
+	})
+	return err
+}
+
+// Pause freezes the node.
+func (n *Node) Pause() { n.ifRunning((*process.Process).Pause) }
+
+// Resume lets a frozen node run on.
+func (n *Node) Resume() { n.ifRunning((*process.Process).Resume) }
+
+func (n *Node) ifRunning(do func(*process.Process)) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.running != nil {
+		do(n.running)
+	}
+}
+
+// Usage is the CPU time of all the node's processes so far, and the highest of their peaks.
+func (n *Node) Usage() process.Usage {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.usage()
+}
+
+func (n *Node) usage() process.Usage {
+	if n.running == nil {
+		return n.spent
+	}
+	u := n.running.Usage()
+	return process.Usage{CPU: n.spent.CPU + u.CPU, PeakRSS: max(n.spent.PeakRSS, u.PeakRSS)}
+}

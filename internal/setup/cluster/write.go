@@ -1,0 +1,190 @@
+package cluster
+
+import (
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
+	"github.com/kestrel-bridge/kestrel/internal/provider"
+	"github.com/kestrel-bridge/kestrel/internal/replica"
+	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/validator"
+)
+
+const (
+	// GenesisDir holds the genesis, in the cluster's directory and in each node's.
+	GenesisDir = "genesis"
+
+	credentialsDir = "credentials"
+	keyFile        = "validator.key"
+	providerKey    = "provider.key"
+)
+
+// Layout says where a chain's nodes are to be found. Addresses are host:port.
+type Layout struct {
+	Replicas   []string // their APIs
+	Peers      []string // where they reach each other, in the same order
+	Doors      []string // where seats reach them, likewise
+	Validators []string
+	Keys       []ed25519.PrivateKey // of the first validators; the rest are watchers
+
+	Providers    []string
+	ProviderKeys []ed25519.PrivateKey // one for each; the genesis must fund their accounts
+
+	Credentials []consensus.Credentials // of the replicas, from Certify
+	// Exempt lists the callers that no node's public port limits.
+	Exempt []string
+
+	// Route, if set, gives the address that one node dials to reach another at addr.
+	Route func(from, to *Node, addr string) (string, error)
+}
+
+// Certify makes the replicas' credentials, and returns the authority that the genesis must carry.
+func (l *Layout) Certify() (authority chain.Key, err error) {
+	if l.Credentials, err = consensus.NewCredentials(len(l.Replicas)); err != nil {
+		return chain.Key{}, err
+	}
+	if len(l.Credentials) == 0 {
+		return chain.Key{}, errors.New("a chain needs at least one replica")
+	}
+	return l.Credentials[0].Authority()
+}
+
+// Write lays out a cluster in dir, which must not hold one already.
+func Write(dir string, g *genesis.Genesis, l Layout) error {
+	if _, err := os.Stat(filepath.Join(dir, manifestFile)); err == nil {
+		return fmt.Errorf("%s holds a cluster already; name another directory, or delete it with its keys", dir)
+	}
+	w := writer{dir: dir, Layout: l}
+	for i, addr := range l.Replicas {
+		w.cluster.Replicas = append(w.cluster.Replicas, &Node{
+			Name: fmt.Sprint("replica", i+1), Command: "ledger", API: addr, Peer: l.Peers[i], Door: l.Doors[i],
+		})
+	}
+	for i, addr := range l.Validators {
+		w.cluster.Validators = append(w.cluster.Validators, &Node{Name: fmt.Sprint("validator", i+1), Command: "validator", API: addr})
+	}
+	for i, addr := range l.Providers {
+		w.cluster.Providers = append(w.cluster.Providers, &Node{Name: fmt.Sprint("provider", i+1), Command: "provider", API: addr})
+	}
+	if err := genesisdir.Write(filepath.Join(dir, GenesisDir), g); err != nil {
+		return err
+	}
+	for i, papers := range l.Credentials {
+		w.writeReplica(i, papers)
+	}
+	for i := range l.Validators {
+		w.writeValidator(i)
+	}
+	for i := range l.Providers {
+		w.writeProvider(i)
+	}
+	manifest, err := json.MarshalIndent(&w.cluster, "", "  ")
+	if w.keep(err); w.err != nil {
+		return w.err
+	}
+	return os.WriteFile(filepath.Join(dir, manifestFile), append(manifest, '\n'), 0o644)
+}
+
+// writer keeps its first error.
+type writer struct {
+	Layout
+	dir     string
+	cluster Cluster
+	err     error
+}
+
+func (w *writer) keep(err error) {
+	if w.err == nil {
+		w.err = err
+	}
+}
+
+func (w *writer) route(from, to *Node, addr string) string {
+	if w.Route == nil || from == to {
+		return addr
+	}
+	addr, err := w.Route(from, to, addr)
+	w.keep(err)
+	return addr
+}
+
+func (w *writer) writeReplica(i int, papers consensus.Credentials) {
+	n := w.cluster.Replicas[i]
+	config := replica.Config{
+		Genesis: GenesisDir, Credentials: credentialsDir, DataDir: dataDir,
+		Listen: listenAddr(n.API), PeerListen: listenAddr(n.Peer), SeatListen: listenAddr(n.Door),
+	}
+	config.Exempt = w.Exempt
+	for _, peer := range w.cluster.Replicas {
+		config.Peers = append(config.Peers, w.route(n, peer, peer.Peer))
+	}
+	w.writeNode(n, config)
+	w.keep(papers.Save(filepath.Join(w.dir, n.Name, credentialsDir)))
+}
+
+// writeValidator starts each validator's list at a different place, to spread the load.
+func (w *writer) writeValidator(i int) {
+	replicas, validators := w.cluster.Replicas, w.cluster.Validators
+	n := validators[i]
+	config := validator.Config{Genesis: GenesisDir, DataDir: dataDir, Listen: listenAddr(n.API)}
+	config.Exempt = w.Exempt
+	for j := range replicas {
+		r := replicas[(i+j)%len(replicas)]
+		config.Replicas = append(config.Replicas, w.route(n, r, r.API))
+		if i < len(w.Keys) {
+			config.Doors = append(config.Doors, w.route(n, r, r.Door))
+		}
+	}
+	if i < len(w.Keys) {
+		config.Key = keyFile
+		w.keep(os.MkdirAll(filepath.Join(w.dir, n.Name), 0o755))
+		w.keep(client.WriteKey(filepath.Join(w.dir, n.Name, keyFile), w.Keys[i]))
+	}
+	w.writeNode(n, config)
+}
+
+func (w *writer) writeProvider(i int) {
+	replicas, n := w.cluster.Replicas, w.cluster.Providers[i]
+	config := provider.Config{Genesis: GenesisDir, Key: providerKey, DataDir: dataDir, Listen: listenAddr(n.API)}
+	config.Exempt = w.Exempt
+	for j := range replicas {
+		r := replicas[(i+j)%len(replicas)]
+		config.Replicas = append(config.Replicas, w.route(n, r, r.API))
+	}
+	w.writeNode(n, config)
+	w.keep(client.WriteKey(filepath.Join(w.dir, n.Name, providerKey), w.ProviderKeys[i]))
+}
+
+func (w *writer) writeNode(n *Node, config any) {
+	dir := filepath.Join(w.dir, n.Name)
+	w.keep(linkFiles(filepath.Join(w.dir, GenesisDir), filepath.Join(dir, GenesisDir)))
+	text, err := toml.Marshal(config)
+	w.keep(err)
+	header := fmt.Sprintf("# Run with: kestrel %s --config %s\n# Every key is listed by: kestrel %[1]s --help\n\n", n.Command, configFile)
+	w.keep(os.WriteFile(filepath.Join(dir, configFile), append([]byte(header), text...), 0o644))
+}
+
+// linkFiles makes a directory with the same files as another. They are hard
+// links where that works, since a genesis can be large.
+func linkFiles(from, to string) error {
+	files, err := os.ReadDir(from)
+	if err := errors.Join(err, os.RemoveAll(to), os.MkdirAll(to, 0o755)); err != nil {
+		return err
+	}
+	for _, f := range files {
+		if os.Link(filepath.Join(from, f.Name()), filepath.Join(to, f.Name())) != nil {
+			return errors.Join(os.RemoveAll(to), os.CopyFS(to, os.DirFS(from)))
+		}
+	}
+	return nil
+}

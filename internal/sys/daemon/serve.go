@@ -1,0 +1,91 @@
+package daemon
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	dto "github.com/prometheus/client_model/go"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+)
+
+// NewRegistry returns a registry that holds the metrics of the process itself.
+func NewRegistry() *prometheus.Registry {
+	r := prometheus.NewRegistry()
+	r.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return r
+}
+
+// Register adds the port's metrics to a registry.
+func (p *Port) Register(r prometheus.Registerer) {
+	const prefix = "kestrel_public_"
+	t, with := p.hosts, promauto.With(r)
+	locked := func(value func() float64) func() float64 {
+		return func() float64 {
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			return value()
+		}
+	}
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "held_bytes", Help: "Memory that is counted against callers."},
+		locked(func() float64 { return float64(t.held + t.leaving) }))
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "paced_hosts", Help: "Hosts that wait for their turn."},
+		locked(func() float64 { return float64(t.spent.Len()) }))
+	with.NewCounterFunc(prometheus.CounterOpts{Name: prefix + "work_seconds_total", Help: "Processor time handed out to callers."},
+		locked(func() float64 { return t.handed.Seconds() }))
+	with.NewCounterFunc(prometheus.CounterOpts{Name: prefix + "dropped_total", Help: "Connections closed to make room."},
+		locked(func() float64 { return float64(t.dropped) }))
+}
+
+// NewMux returns a mux that serves /metrics, /healthz, and /readyz, which
+// fails with ready's error while there is one.
+func NewMux(metrics prometheus.Gatherer, ready func() error) *http.ServeMux {
+	mux := http.NewServeMux()
+	mux.HandleFunc("/metrics", func(w http.ResponseWriter, r *http.Request) {
+		gather := prometheus.GathererFunc(func() (families []*dto.MetricFamily, err error) {
+			refused := Work(r.Context(), func() { families, err = metrics.Gather() })
+			return families, errors.Join(refused, err)
+		})
+		promhttp.HandlerFor(gather, promhttp.HandlerOpts{DisableCompression: true}).ServeHTTP(w, r)
+	})
+	mux.HandleFunc("/healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("/readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if err := ready(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ready")
+	})
+	return mux
+}
+
+// RPCOptions are the options of a node's ConnectRPC handlers: a limit on the
+// size of a request, no compression, and JSON that spells out every field.
+func RPCOptions(maxRequest int) connect.HandlerOption {
+	return connect.WithHandlerOptions(
+		connect.WithReadMaxBytes(maxRequest),
+		connect.WithCompression("gzip", nil, nil),
+		connect.WithCodec(jsonCodec("json")),
+		connect.WithCodec(jsonCodec("json; charset=utf-8")),
+	)
+}
+
+// JSON is how nodes and commands print a message: with the schema's own
+// names, and with zeros, so that an empty balance reads 0.
+var JSON = protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}
+
+type jsonCodec string
+
+func (c jsonCodec) Name() string { return string(c) }
+
+func (jsonCodec) Marshal(m any) ([]byte, error) { return JSON.Marshal(m.(proto.Message)) }
+
+func (jsonCodec) Unmarshal(data []byte, m any) error {
+	return protojson.Unmarshal(data, m.(proto.Message))
+}

@@ -1,0 +1,179 @@
+package explorer
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
+)
+
+// Game is an epoch's game as people are shown it.
+type Game struct {
+	Epoch    uint64  `json:"epoch"`
+	Height   uint64  `json:"height"`
+	Replayed float64 `json:"replayed"` // below 1, this is how the game stood at some time in the past
+	Decided  bool    `json:"decided"`
+
+	Headline string `json:"headline"`
+	Story    string `json:"story"`
+
+	TraceBits int `json:"trace_bits"`
+	// MoveHeights are the heights at which rivals must move: the claim's, each
+	// split's, and 0 for the proof. In between, the ledger bisects by itself.
+	MoveHeights []int  `json:"move_heights"`
+	Window      uint64 `json:"window"`
+	Ticks       uint64 `json:"ticks"`
+
+	Claims []Claim `json:"claims"` // the winner, then those that stand, then the refuted; the highest total first
+	Marks  []Mark  `json:"marks"`  // from left to right
+
+	Nodes      int `json:"nodes"`
+	Splits     int `json:"splits"`
+	Bisections int `json:"bisections"`
+	Merges     int `json:"merges"` // how often a bisection named a half that was there already
+	Proofs     int `json:"proofs"`
+
+	Blocks     []Block `json:"blocks"` // the last is at Height
+	FullBlocks int     `json:"full_blocks"`
+	BlockMoves uint64  `json:"block_moves"`
+	LaneMoves  uint64  `json:"lane_moves"`
+}
+
+// Claim is a claim and its timer.
+type Claim struct {
+	Number   int       `json:"number"` // in the order of their making, from 1
+	Span     string    `json:"span"`   // its first digits
+	Claimant chain.Key `json:"claimant"`
+	Total    uint64    `json:"total"` // at most the window
+	Verdict  Verdict   `json:"verdict"`
+}
+
+// Verdict is what has become of a claim.
+type Verdict string
+
+// A claim stands until it is refuted or the game is decided.
+const (
+	Confirmed Verdict = "confirmed"
+	Standing  Verdict = "standing"
+	Lost      Verdict = "lost" // without being refuted
+	Refuted   Verdict = "refuted"
+)
+
+// Mark is a place where rivals disagree, so that one of them lies: the
+// 2^Height leaves from Start, which is as far as they have narrowed it down.
+type Mark struct {
+	Start  uint64 `json:"start"`
+	Height int    `json:"height"`
+	Proved bool   `json:"proved"`
+}
+
+// Block counts a block's moves by lane.
+type Block struct {
+	Game  int  `json:"game"`
+	Users int  `json:"users"`
+	Full  bool `json:"full"` // so it was not a tick
+}
+
+func (m *mirror) describe() Game {
+	_, decided := m.game.Winner()
+	c := m.constants
+	g := Game{
+		Epoch: m.game.Epoch(), Height: m.height, Replayed: m.share(m.height), Decided: decided,
+		TraceBits: c.TraceBits, MoveHeights: moveHeights(c), Window: c.Window, Ticks: m.game.Ticks(), Claims: m.claims(), Marks: m.marks(),
+		Nodes: m.game.Len(), Splits: m.splits, Bisections: m.bisections, Proofs: len(m.proofs),
+		Merges: len(m.claimants) + 2*m.bisections - m.game.Len(),
+		Blocks: append([]Block{}, m.blocks...), FullBlocks: m.fullBlocks, BlockMoves: c.BlockMoves, LaneMoves: c.LaneMoves,
+	}
+	g.Headline, g.Story = m.tell(g.Claims)
+	return g
+}
+
+func moveHeights(c chain.Constants) (heights []int) {
+	for height := c.TraceBits; height > 0; height -= c.SplitWidth(height) {
+		heights = append(heights, height)
+	}
+	return append(heights, 0)
+}
+
+func (m *mirror) claims() []Claim {
+	winner, decided := m.game.Winner()
+	claims := make([]Claim, len(m.claimants))
+	for i, c := range m.game.Claims() {
+		verdict := Standing
+		switch {
+		case decided && i == winner:
+			verdict = Confirmed
+		case c.Refuted:
+			verdict = Refuted
+		case decided:
+			verdict = Lost
+		}
+		claims[i] = Claim{i + 1, fmt.Sprintf("%.8s", c.Span), m.claimants[i], min(c.Total, m.constants.Window), verdict}
+	}
+	order := []Verdict{Confirmed, Standing, Lost, Refuted}
+	slices.SortStableFunc(claims, func(a, b Claim) int {
+		return cmp.Or(slices.Index(order, a.Verdict)-slices.Index(order, b.Verdict), cmp.Compare(b.Total, a.Total))
+	})
+	return claims
+}
+
+// marks finds where each disagreement has got to. Rivals that are both bisected
+// have rival halves, so a disagreement ends only at a proof or at a due node.
+func (m *mirror) marks() []Mark {
+	marks := []Mark{}
+	for height := range m.constants.TraceBits + 1 {
+		proved := map[uint64]bool{}
+		for n := range m.game.Nodes(height) {
+			if n.Rivaled && !n.Bisected {
+				proved[n.Start] = proved[n.Start] || n.Proved
+			}
+		}
+		for start := range proved {
+			marks = append(marks, Mark{start, height, proved[start]})
+		}
+	}
+	slices.SortFunc(marks, func(a, b Mark) int { return cmp.Or(cmp.Compare(a.Start, b.Start), b.Height-a.Height) })
+	return marks
+}
+
+// tell says how the game stands, given its claims in order.
+func (m *mirror) tell(claims []Claim) (headline, story string) {
+	epoch, window := m.game.Epoch(), m.constants.Window
+	switch {
+	case len(claims) == 0:
+		return fmt.Sprintf("Epoch %d waits for a claim.", epoch), "It has closed, and validators are working out its result."
+	case claims[0].Verdict == Confirmed:
+		return m.tellDecided(claims[0], claims[1:])
+	case len(claims) == 1:
+		return fmt.Sprintf("Epoch %d has one claim, and nobody disputes it.", epoch),
+			fmt.Sprintf("Unless a rival comes, it is confirmed in %s.", phrase.Count(window-claims[0].Total, "more tick"))
+	}
+	standing := 0
+	for standing < len(claims) && claims[standing].Verdict == Standing {
+		standing++
+	}
+	story = fmt.Sprintf("%s disagree, and at most one is true. ", phrase.Count(len(claims), "claim"))
+	switch ticks := m.game.Ticks(); {
+	case standing == 1 && ticks < window:
+		story += fmt.Sprintf("Proofs have refuted all but claim %d. Unless a new rival comes, it is confirmed in %s.",
+			claims[0].Number, phrase.Count(window-ticks, "more tick"))
+	case standing == len(claims):
+		story += "They are being split into ever smaller parts, until the ledger can check a single step."
+	default:
+		story += fmt.Sprintf("Proofs have refuted %s so far.", phrase.Number(len(claims)-standing))
+	}
+	return fmt.Sprintf("Epoch %d is disputed.", epoch), story
+}
+
+func (m *mirror) tellDecided(winner Claim, losers []Claim) (headline, story string) {
+	headline = fmt.Sprintf("Epoch %d is confirmed.", m.game.Epoch())
+	took := phrase.Count(m.height-m.closed, "block")
+	if len(losers) == 0 {
+		return headline, fmt.Sprintf("Nobody disputed its one claim, which was confirmed %s after the epoch closed.", took)
+	}
+	closest := slices.MaxFunc(losers, func(a, b Claim) int { return cmp.Compare(a.Total, b.Total) })
+	return headline, fmt.Sprintf("Claim %d beat %s in %s, and %s in bonds was burnt. No rival gained more than %d of the %d ticks that it needed.",
+		winner.Number, phrase.Count(len(losers), "rival"), took, phrase.Dollars(uint64(len(losers))*m.constants.Bond), closest.Total, m.constants.Window)
+}

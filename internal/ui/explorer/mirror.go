@@ -1,0 +1,93 @@
+package explorer
+
+import (
+	"cmp"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/rules/game"
+	"github.com/kestrel-bridge/kestrel/internal/rules/judge"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+)
+
+// maxBlocks is how many of a game's last blocks are remembered. Within the
+// budgets, a game at the reference constants has fewer.
+const maxBlocks = 1024
+
+// mirror is an epoch's game, and what the graph forgets: who claimed, what each
+// proof showed, and how full the blocks were. The ledger's quota of claims
+// bounds it. It is pure.
+type mirror struct {
+	constants chain.Constants
+	program   trace.Program
+	closed    uint64 // the block before the game's first
+	present   uint64 // the block at which the replay has caught up
+	height    uint64
+
+	game       *game.Game
+	claimants  []chain.Key
+	splits     int
+	bisections int // which the ledger made from the spans that claims and splits published
+	proofs     map[chain.Node]instruction
+	blocks     []Block
+	fullBlocks int
+}
+
+// instruction is what a proved step ran.
+type instruction struct {
+	pc   uint64
+	word uint32
+}
+
+func newMirror(status *api.StatusResponse, epoch *api.Epoch) (*mirror, error) {
+	closed, err := epoch.Close()
+	c := status.Constants.Chain()
+	return &mirror{
+		constants: c, program: trace.Program{Entry: status.Program.GetEntry(), DataStart: status.Program.GetDataStart()},
+		closed: epoch.Closed, present: cmp.Or(epoch.Confirmed, status.Height), height: epoch.Closed,
+		game:   game.New(closed.Epoch, closed.Start, c.TraceBits, c.Window),
+		proofs: map[chain.Node]instruction{},
+	}, err
+}
+
+func (m *mirror) replaying() bool { return m.height < m.present }
+
+// share is how much of the replay is done at a height.
+func (m *mirror) share(height uint64) float64 {
+	if height >= m.present {
+		return 1
+	}
+	return float64(height-m.closed) / float64(m.present-m.closed)
+}
+
+func (m *mirror) follow(b *chain.Block) error {
+	if err := m.game.Follow(b); err != nil {
+		return err
+	}
+	block := Block{Full: !b.Outcome.Tick}
+	for _, e := range b.Entries {
+		if e.Move.Kind().Game() {
+			block.Game++
+		} else {
+			block.Users++
+		}
+		switch move := e.Move.(type) {
+		case chain.Claim:
+			m.claimants = append(m.claimants, e.Sender)
+		case chain.Split:
+			m.splits++
+		case chain.Prove:
+			d, err := judge.Describe(m.program, move.Node.Start, move.Witness)
+			if err != nil {
+				return err
+			}
+			m.proofs[move.Node] = instruction{d.Registers[0], d.Instruction}
+		}
+	}
+	m.bisections += len(b.Outcome.Game.Bisections)
+	if block.Full {
+		m.fullBlocks++
+	}
+	m.height, m.blocks = b.Height, append(m.blocks[max(0, len(m.blocks)+1-maxBlocks):], block)
+	return nil
+}

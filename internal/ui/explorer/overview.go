@@ -1,0 +1,156 @@
+package explorer
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+)
+
+const (
+	recentEpochs      = 6
+	recentWithdrawals = 20
+)
+
+// message is a message of the API, in the JSON that the API itself speaks.
+type message struct{ proto.Message }
+
+func (m message) MarshalJSON() ([]byte, error) {
+	if m.Message == nil || !m.ProtoReflect().IsValid() {
+		return []byte("null"), nil
+	}
+	return daemon.JSON.Marshal(m.Message)
+}
+
+// overview is how the bridge is. Whatever did not answer is null, since the
+// health of the replicas matters most when the ledger is down.
+type overview struct {
+	Status   message   `json:"status"`
+	Epochs   []message `json:"epochs"` // the newest first
+	Bonds    *bonds    `json:"bonds"`
+	Replicas []message `json:"replicas"`
+	Watcher  message   `json:"watcher"`
+}
+
+// bonds sums up the seats. Money is in strings, which JavaScript does not round.
+type bonds struct {
+	Seats  int    `json:"seats"`
+	Claims uint64 `json:"claims"`
+	Stake  uint64 `json:"stake,string"`
+	Locked uint64 `json:"locked,string"`
+}
+
+func (e *Explorer) survey() overview {
+	// A replica that is down would otherwise hold up every answer for long.
+	brief, cancel := context.WithTimeout(e.ctx, patience/4)
+	defer cancel()
+	o := overview{Replicas: make([]message, len(e.Replicas))}
+	var asking sync.WaitGroup
+	for i := range o.Replicas {
+		asking.Go(func() { o.Replicas[i] = orNull(e.Replicas[i].Replica(brief)) })
+	}
+	if e.Watcher != nil {
+		asking.Go(func() { o.Watcher = orNull(e.Watcher.Status(brief)) })
+	}
+	if status, err := e.chainStatus(); err == nil {
+		ctx, cancel := context.WithTimeout(e.ctx, patience)
+		defer cancel()
+		o.Status, o.Epochs = message{status}, make([]message, min(status.OpenEpoch, recentEpochs))
+		for i := range o.Epochs {
+			asking.Go(func() {
+				answer, err := e.Ledger.Epoch(ctx, status.OpenEpoch-uint64(i))
+				o.Epochs[i] = orNull(answer.GetEpoch(), err)
+			})
+		}
+		if answer, err := e.Ledger.Seats(ctx); err == nil {
+			o.Bonds = sumSeats(answer.Seats)
+		}
+	}
+	asking.Wait()
+	o.Epochs = slices.DeleteFunc(o.Epochs, func(m message) bool { return m.Message == nil })
+	return o
+}
+
+func orNull(m proto.Message, err error) message {
+	if err != nil {
+		return message{}
+	}
+	return message{m}
+}
+
+func sumSeats(seats []*api.Seat) *bonds {
+	b := &bonds{Seats: len(seats)}
+	for _, s := range seats {
+		b.Claims, b.Stake, b.Locked = b.Claims+s.Claims, b.Stake+s.Stake, b.Locked+s.Locked
+	}
+	return b
+}
+
+// found is the answer to a search: a move, an account, or neither.
+type found struct {
+	Move    message `json:"move"`
+	Verdict message `json:"verdict"` // on it, if a watcher serves the page and knows
+
+	Account     message `json:"account"`
+	Withdrawals message `json:"withdrawals"` // the account's last
+	InKestrel   message `json:"in_kestrel"`  // its balance, if a watcher serves the page
+
+	UnsavedAt uint64 `json:"unsaved_at,omitempty,string"` // no block up to this one holds a move with that id
+	Mistake   string `json:"mistake,omitempty"`           // why the query is not an address
+}
+
+// search looks for a move's id, an account's address or an account's index.
+func (e *Explorer) search(ctx context.Context, query string) (found, error) {
+	query = strings.TrimPrefix(strings.ToLower(strings.TrimSpace(query)), "0x")
+	var id chain.MoveID
+	if id.UnmarshalText([]byte(query)) == nil {
+		return e.move(ctx, id)
+	}
+	if index, err := strconv.ParseUint(query, 10, 32); err == nil {
+		return e.account(ctx, func() (*api.AccountResponse, error) { return e.Ledger.AccountAt(ctx, chain.Account(index)) })
+	}
+	var key chain.Key
+	if mistake := key.UnmarshalText([]byte(query)); mistake != nil {
+		return found{Mistake: mistake.Error()}, nil
+	}
+	return e.account(ctx, func() (*api.AccountResponse, error) { return e.Ledger.Account(ctx, key) })
+}
+
+func (e *Explorer) move(ctx context.Context, id chain.MoveID) (found, error) {
+	answer, err := e.Ledger.Move(ctx, id)
+	if answer.GetMove() == nil {
+		return found{UnsavedAt: answer.GetHeight()}, err
+	}
+	f := found{Move: message{answer.Move}}
+	if m := answer.Move.Message; m != nil && e.Watcher != nil {
+		// The page asks again each second, so no desk need wait for a verdict.
+		brief, cancel := context.WithTimeout(ctx, patience/4)
+		defer cancel()
+		f.Verdict = orNull(e.Watcher.Verdict(brief, m))
+	}
+	return f, nil
+}
+
+func (e *Explorer) account(ctx context.Context, read func() (*api.AccountResponse, error)) (found, error) {
+	answer, err := read()
+	if err != nil || answer.Account == nil {
+		return found{}, err
+	}
+	var key chain.Key
+	if err := key.UnmarshalText([]byte(answer.Account.Key)); err != nil {
+		return found{}, err
+	}
+	list, err := e.Ledger.Withdrawals(ctx, key, chain.MoveID{}, recentWithdrawals)
+	f := found{Account: message{answer.Account}, Withdrawals: message{list}}
+	if status, unknown := e.chainStatus(); unknown == nil && e.Watcher != nil {
+		f.InKestrel = orNull(e.Watcher.NewestBalance(ctx, status.ChainID(), chain.Account(answer.Account.Index)))
+	}
+	return f, err
+}

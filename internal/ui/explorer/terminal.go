@@ -1,0 +1,127 @@
+package explorer
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/term"
+
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/ui/progress"
+)
+
+// A game that is waited for is drawn again this often: over the last drawing on
+// a terminal, and below it anywhere else.
+const (
+	redrawEvery  = 500 * time.Millisecond
+	reprintEvery = 5 * time.Second
+	clearScreen  = "\x1b[H\x1b[2J"
+)
+
+// Terminal shows a game as text.
+type Terminal struct {
+	Ledger   *client.Client
+	Watchers []*client.Watcher
+	Timeout  time.Duration // for the ledger's first answers
+	Out      *os.File
+	JSON     bool // one object for each drawing, on a line of its own
+}
+
+// Show draws an epoch's game as it stands; 0 means the last epoch that closed.
+// With wait, it goes on until the game is decided.
+func (t Terminal) Show(ctx context.Context, epoch uint64, wait bool) error {
+	m, err := t.open(ctx, epoch)
+	if err != nil {
+		return err
+	}
+	every, inPlace := reprintEvery, wait && !t.JSON && term.IsTerminal(int(t.Out.Fd()))
+	if inPlace {
+		every = redrawEvery
+	}
+	var height atomic.Uint64
+	height.Store(m.height)
+	display := progress.New(os.Stderr)
+	stopBar := display.Show(func() (string, float64) { return "replaying the game's blocks", m.share(height.Load()) }, display.Line)
+	defer stopBar()
+
+	var drawn time.Time
+	show := func() (done bool, err error) {
+		_, decided := m.game.Winner()
+		if height.Store(m.height); m.replaying() || !decided && time.Since(drawn) < every {
+			return false, nil
+		}
+		stopBar()
+		drawn = time.Now()
+		return decided || !wait, t.print(ctx, m, inPlace)
+	}
+	if done, err := show(); done || err != nil {
+		return err
+	}
+	for b, err := range t.Ledger.Follow(ctx, m.height+1) {
+		if err == nil {
+			err = m.follow(b)
+		}
+		if err != nil {
+			return err
+		}
+		if done, err := show(); done || err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t Terminal) open(ctx context.Context, epoch uint64) (*mirror, error) {
+	ctx, cancel := context.WithTimeout(ctx, t.Timeout)
+	defer cancel()
+	status, err := t.Ledger.Status(ctx)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("no replica answered: %w", err)
+	case status.OpenEpoch == 1:
+		return nil, errors.New("no epoch has closed, so there is no game yet; an epoch closes only once it holds a message")
+	case epoch >= status.OpenEpoch:
+		return nil, fmt.Errorf("%w; the last to close was %d", errNoGame, status.OpenEpoch-1)
+	case epoch == 0:
+		epoch = status.OpenEpoch - 1
+	}
+	answer, err := t.Ledger.Epoch(ctx, epoch)
+	if err != nil {
+		return nil, err
+	}
+	return newMirror(status, answer.Epoch)
+}
+
+func (t Terminal) print(ctx context.Context, m *mirror, inPlace bool) error {
+	g := m.describe()
+	var steps []*step
+	for _, mark := range g.Marks {
+		if mark.Proved && len(steps) < stepsShown {
+			steps = append(steps, m.step(mark.Start))
+		}
+	}
+	text, watchers := draw(g, steps), map[string]message{}
+	for _, w := range t.Watchers {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		status, err := w.Status(ctx)
+		cancel()
+		if watchers[w.Addr()] = orNull(status, err); err != nil {
+			text += fmt.Sprintf("\nValidator %s DOES NOT ANSWER: %v\n", w.Addr(), err)
+		} else {
+			text += "\n" + drawWatcher(w.Addr(), status)
+		}
+	}
+	switch {
+	case t.JSON:
+		return json.NewEncoder(t.Out).Encode(map[string]any{"game": g, "steps": steps, "watchers": watchers})
+	case inPlace:
+		text = clearScreen + text
+	}
+	_, err := fmt.Fprintln(t.Out, text)
+	return err
+}

@@ -1,0 +1,146 @@
+package wallet
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
+)
+
+type balance struct {
+	Key    chain.Key `json:"key"`
+	Height uint64    `json:"height"`
+	Ledger uint64    `json:"ledger"`
+	Stake  uint64    `json:"stake"`
+	Locked uint64    `json:"locked"`
+
+	// If a watcher was named: the balance in Kestrel, and the epoch that it is from.
+	Kestrel *uint64 `json:"kestrel,omitempty"`
+	Epoch   *uint64 `json:"epoch,omitempty"`
+	// And as of the newest block, if the watcher has executed that far.
+	Unconfirmed *uint64 `json:"unconfirmed,omitempty"`
+}
+
+// Balance reports what an account holds on the ledger and in Kestrel.
+func (w *Wallet) Balance(ctx context.Context, key chain.Key) error {
+	answer, err := w.account(ctx, key)
+	if err != nil {
+		return err
+	}
+	a := answer.Account
+	b := balance{Key: key, Height: answer.Height, Ledger: a.Balance, Stake: a.Seat.GetStake(), Locked: a.Seat.GetLocked()}
+	text := fmt.Sprintf("Account  %s\nLedger   %s, at block %d\n", key, phrase.Dollars(b.Ledger), b.Height)
+	if b.Stake > 0 {
+		text += fmt.Sprintf("Stake    %s, of which claims lock %s\n", phrase.Dollars(b.Stake), phrase.Dollars(b.Locked))
+	}
+	inKestrel, err := w.inKestrel(ctx, a)
+	switch {
+	case len(w.Watchers) == 0:
+		return w.report(b, text+fmt.Sprintf("Kestrel  unknown: %v\n", err))
+	case err != nil:
+		return err
+	}
+	b.Kestrel, b.Epoch = &inKestrel.Balance, &inKestrel.Epoch
+	since := "at genesis, since no epoch is confirmed yet"
+	if inKestrel.Epoch > 0 {
+		since = fmt.Sprintf("after epoch %d, the last confirmed", inKestrel.Epoch)
+	}
+	newest := inKestrel.Unconfirmed
+	if newest == nil {
+		return w.report(b, text+fmt.Sprintf("Kestrel  %s, %s; later moves are not counted\n", phrase.Dollars(inKestrel.Balance), since))
+	}
+	b.Unconfirmed = &newest.Balance
+	return w.report(b, text+fmt.Sprintf("Kestrel  %s, %s\n         %s, unconfirmed, with every move up to block %d\n",
+		phrase.Dollars(inKestrel.Balance), since, phrase.Dollars(newest.Balance), newest.Height))
+}
+
+func (w *Wallet) inKestrel(ctx context.Context, a *api.Account) (*api.BalanceResponse, error) {
+	status, err := ask(ctx, w, w.Ledger.Status)
+	if err != nil {
+		return nil, err
+	}
+	return askWatchers(ctx, w, func(ctx context.Context, watcher *client.Watcher) (*api.BalanceResponse, error) {
+		return watcher.NewestBalance(ctx, status.ChainID(), chain.Account(a.Index))
+	})
+}
+
+// Chain reports how the chain stands.
+func (w *Wallet) Chain(ctx context.Context) error {
+	s, err := ask(ctx, w, w.Ledger.Status)
+	if err != nil {
+		return err
+	}
+	var text strings.Builder
+	fmt.Fprintf(&text, "Chain    %s %q\nBlock    %d, at %s\n", s.Chain, s.Name, s.Height, clock(s.Time.AsTime()))
+	fmt.Fprintf(&text, "Epochs   %d is open, and %d confirmed", s.OpenEpoch, s.ConfirmedEpoch)
+	if s.ConfirmedEpoch+1 < s.OpenEpoch {
+		fmt.Fprintf(&text, "; %d is being decided", s.ConfirmedEpoch+1)
+	}
+	if s.RecordedEpoch > 0 {
+		fmt.Fprintf(&text, "; the state after %d is recorded", s.RecordedEpoch)
+	}
+	if len(s.UnpaidEpochs) > 0 {
+		fmt.Fprintf(&text, "; pages are still to be paid in %v", s.UnpaidEpochs)
+	}
+	fmt.Fprintf(&text, "\nEscrow   %s, for %d accounts\n", phrase.Dollars(s.Escrow), s.Accounts)
+	if rates, err := ask(ctx, w, w.Ledger.Rates); err == nil { // the rest is worth showing without them
+		fmt.Fprintf(&text, "Tips     %s for a slot, and %s for a call's unit\n", phrase.Dollars(rates.Slot), phrase.Dollars(rates.CallUnit))
+	}
+	fmt.Fprintf(&text, "Promise  paid within %d + %d blocks of an epoch's close, if one honest validator keeps within its budgets\n",
+		s.Constants.Window, s.DisputeBound)
+	return w.report(s, text.String())
+}
+
+// Withdrawals reports the newest withdrawals that an account sent.
+func (w *Wallet) Withdrawals(ctx context.Context, key chain.Key) error {
+	answer, err := ask(ctx, w, func(ctx context.Context) (*api.WithdrawalsResponse, error) {
+		return w.Ledger.Withdrawals(ctx, key, chain.MoveID{}, 0)
+	})
+	if err != nil {
+		return err
+	}
+	var text strings.Builder
+	for _, d := range answer.Withdrawals {
+		standing := strings.TrimSpace(d.Stage.Word() + " " + d.Rejection)
+		if d.Sale != nil {
+			standing = "bought for " + phrase.Dollars(d.Sale.Price)
+		} else if d.Overdue {
+			standing += ", overdue"
+		}
+		fmt.Fprintf(&text, "%s  epoch %d  %s  %s\n", d.Id, d.Epoch, phrase.Dollars(d.Amount), standing)
+	}
+	if answer.More {
+		text.WriteString("There are older ones, which the API's Withdrawals lists.\n")
+	} else if len(answer.Withdrawals) == 0 {
+		text.WriteString("The account has sent no withdrawals.\n")
+	}
+	return w.report(answer, text.String())
+}
+
+// Payments reports all that an account has been paid after a cursor, oldest first.
+func (w *Wallet) Payments(ctx context.Context, key chain.Key, after string) error {
+	for more := true; more; {
+		answer, err := ask(ctx, w, func(ctx context.Context) (*api.PaymentsResponse, error) {
+			return w.Ledger.Payments(ctx, key, after, 0)
+		})
+		if err != nil {
+			return err
+		}
+		for _, p := range answer.Payments {
+			line := fmt.Sprintf("%-12s %s  %-7s %14s  %s\n", p.Cursor, clock(p.Paid.GetTime().AsTime()), p.Kind, phrase.Dollars(p.Amount), p.Move)
+			if err := w.report(p, line); err != nil {
+				return err
+			}
+			after = p.Cursor
+		}
+		more = answer.More
+	}
+	if after == "" {
+		w.note("The account has been paid nothing.")
+	}
+	return nil
+}

@@ -1,0 +1,209 @@
+package wallet
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
+)
+
+// ErrRejected is the error for a move that is saved, but that Kestrel did not accept.
+var ErrRejected = errors.New("the move was rejected")
+
+const (
+	// verdictPatience is how long a command waits for watchers that are down or behind.
+	verdictPatience = 5 * time.Second
+	askAgainAfter   = 250 * time.Millisecond
+)
+
+// verdict is a watcher's answer, or else the reason that there is none.
+type verdict struct {
+	answer  *api.VerdictResponse
+	unknown error
+}
+
+func (v verdict) why() string {
+	if v.answer == nil {
+		return fmt.Sprintf("Whether Kestrel accepted it is not known: %v.", v.unknown)
+	}
+	return v.answer.Why
+}
+
+func (v verdict) err() error {
+	switch {
+	case v.answer == nil || v.answer.Accepted:
+		return nil
+	case v.answer.Confirmed:
+		return fmt.Errorf("%w: %s", ErrRejected, v.answer.Rejection)
+	}
+	return fmt.Errorf("%w: %s (unconfirmed)", ErrRejected, v.answer.Rejection)
+}
+
+func (w *Wallet) move(ctx context.Context, id chain.MoveID) (*api.MoveResponse, error) {
+	return ask(ctx, w, func(ctx context.Context) (*api.MoveResponse, error) { return w.Ledger.Move(ctx, id) })
+}
+
+func (w *Wallet) verdictOn(ctx context.Context, id chain.MoveID) verdict {
+	answer, err := w.move(ctx, id)
+	if err != nil {
+		return verdict{unknown: err}
+	}
+	return w.askVerdict(ctx, answer.Move.GetMessage())
+}
+
+func (w *Wallet) askVerdict(ctx context.Context, message *api.MessageID) (v verdict) {
+	brief := *w
+	brief.Timeout = min(w.Timeout, verdictPatience*time.Duration(len(w.Watchers)))
+	for giveUp := time.Now().Add(min(w.Timeout, verdictPatience)); ; {
+		v.answer, v.unknown = askWatchers(ctx, &brief, func(ctx context.Context, watcher *client.Watcher) (*api.VerdictResponse, error) {
+			return watcher.Verdict(ctx, message)
+		})
+		if connect.CodeOf(v.unknown) != connect.CodeUnavailable || time.Now().After(giveUp) || !pause.For(ctx, askAgainAfter) {
+			return v
+		}
+	}
+}
+
+// reportWith is report, with the verdict as one more field of the JSON.
+func (w *Wallet) reportWith(value any, v verdict, text string) error {
+	if v.answer == nil {
+		return w.report(value, text)
+	}
+	var fields map[string]json.RawMessage
+	line, err := encode(value)
+	if err := errors.Join(err, json.Unmarshal(line, &fields)); err != nil {
+		return err
+	}
+	if fields["verdict"], err = encode(v.answer); err != nil {
+		return err
+	}
+	return w.report(fields, text)
+}
+
+// Track reports where a move of any kind stands and, if it is to wait, follows
+// it to its end. A rejection is reported, and is also the error.
+func (w *Wallet) Track(ctx context.Context, id chain.MoveID, wait bool) error {
+	answer, err := w.move(ctx, id)
+	if err != nil {
+		return err
+	}
+	m := answer.Move
+	if m == nil {
+		return fmt.Errorf("no block up to %d holds a move with id %s\n"+
+			"It may still be saved until its expiry, so signing another could pay twice. "+
+			"If a kestrel command sent it, run that again: it sends the same move, and signs a new one only after the expiry", answer.Height, id)
+	}
+	text := fmt.Sprintf("Move %s\nis %s,\nfrom %s,\nsaved at %s", m.Id, describe(m), m.Sender, moment(m.Saved))
+	switch {
+	case m.Withdrawal != nil:
+		return w.trackWithdrawal(ctx, id, m, fmt.Sprintf("%s, on page %d of epoch %d.\n\n", text, m.Withdrawal.Page, m.Withdrawal.Epoch), wait)
+	case m.Message != nil:
+		return w.trackMessage(ctx, m, fmt.Sprintf("%s, in epoch %d.\n\n", text, m.Message.Epoch), wait)
+	}
+	return w.report(m, text+". It is final.\n")
+}
+
+func (w *Wallet) trackMessage(ctx context.Context, m *api.Move, opening string, wait bool) error {
+	v := w.askVerdict(ctx, m.Message)
+	if err := w.reportWith(m, v, opening+v.why()+"\n"); err != nil || !wait || v.answer.GetConfirmed() {
+		return errors.Join(err, v.err())
+	}
+	for pause.For(ctx, askAgainAfter) {
+		status, err := w.Ledger.Status(ctx)
+		if err != nil {
+			return err
+		}
+		if status.ConfirmedEpoch >= m.Message.Epoch {
+			v = w.askVerdict(ctx, m.Message)
+			return errors.Join(w.reportWith(m, v, v.why()+"\n"), v.err(), v.unknown)
+		}
+	}
+	return ctx.Err()
+}
+
+func (w *Wallet) trackWithdrawal(ctx context.Context, id chain.MoveID, m *api.Move, opening string, wait bool) error {
+	shown := m.Withdrawal
+	var v verdict
+	if !arrived(shown) {
+		v = w.askVerdict(ctx, m.Message)
+		opening += v.why() + "\n"
+	}
+	var err error
+	if wait && shown.Offer > 0 && !arrived(shown) && v.err() == nil {
+		w.note("Saved in block %d, and waiting for a buyer.", shown.Saved.GetHeight())
+		if shown, err = w.Ledger.AwaitSale(ctx, id); err != nil {
+			return err
+		}
+	}
+	opening += describeOffer(shown, w.Ledger.Height())
+	err = w.reportWith(shown, v, opening+describeStage(shown, v))
+	if err == nil && wait && !arrived(shown) {
+		_, waiting := w.Ledger.AwaitWithdrawal(ctx, id, func(d *api.Withdrawal) {
+			if d.Differs(shown) {
+				shown, err = d, w.report(d, describeStage(d, v))
+			}
+		})
+		err = errors.Join(err, waiting)
+	}
+	switch {
+	case err != nil || shown.Sale != nil || shown.Stage == api.Stage_STAGE_PAID:
+		return err
+	case shown.Stage == api.Stage_STAGE_REJECTED:
+		return fmt.Errorf("%w: %s", ErrRejected, shown.Rejection)
+	}
+	return v.err()
+}
+
+// arrived reports whether a withdrawal's owner has nothing more to wait for.
+func arrived(d *api.Withdrawal) bool { return d.Sale != nil || d.Stage.Final() }
+
+func describeOffer(d *api.Withdrawal, height uint64) string {
+	switch {
+	case d.Offer == 0 || arrived(d):
+		return ""
+	case height < d.OfferUntil:
+		return fmt.Sprintf("It offers %s to whoever buys it by block %d.\n", phrase.Dollars(d.Offer), d.OfferUntil)
+	}
+	return "Nobody bought it, so it gives up nothing, and goes the usual way.\n"
+}
+
+func describeStage(d *api.Withdrawal, v verdict) string {
+	stage, when := d.Stage.Word(), "There is no telling when it will be settled."
+	switch {
+	case d.Sale != nil:
+		stage, when = "bought", fmt.Sprintf("Arrived at %s, for a price of %s.", moment(d.Sale.Bought), phrase.Dollars(d.Offer))
+	case d.Stage.Final():
+		when = fmt.Sprintf("Settled at %s.", moment(d.Settled))
+	case v.err() != nil:
+		when = "Expect no payout: the ledger will record the rejection once the epoch is confirmed."
+	case d.Expected.GetHeight() > d.Latest.GetHeight():
+		when = fmt.Sprintf("Expected at %s, although promised by %s.", moment(d.Expected), moment(d.Latest))
+	case d.Expected != nil:
+		when = fmt.Sprintf("Expected at %s, and at the latest %s.", moment(d.Expected), moment(d.Latest))
+	}
+	if d.Overdue && d.Sale == nil {
+		stage = "overdue"
+	}
+	return fmt.Sprintf("%-10s %s\n%10s %s\n", stage, d.Why, "", when)
+}
+
+func moment(m *api.Moment) string {
+	return fmt.Sprintf("%s (block %d)", clock(m.GetTime().AsTime()), m.GetHeight())
+}
+
+// clock gives the date only if it is not today's.
+func clock(t time.Time) string {
+	if t = t.Local(); t.Format(time.DateOnly) != time.Now().Format(time.DateOnly) {
+		return t.Format(time.DateTime)
+	}
+	return t.Format(time.TimeOnly)
+}

@@ -1,0 +1,147 @@
+// Package wallet is what the users' commands do and print. Each method makes a
+// few calls, and reports them in sentences or as JSON, one value to a line. The
+// only state that it keeps is the moves whose fate is not yet known (signed.go).
+package wallet
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+)
+
+// Wallet acts for one user.
+type Wallet struct {
+	Ledger   *client.Client
+	Watchers []string
+	Dialling []client.Option    // for the watchers
+	Secret   ed25519.PrivateKey // nil if it only reads
+	// SignedDir keeps each move that is signed, until its fate is known.
+	SignedDir string
+	// Timeout bounds each call, but not the wait for a payout.
+	Timeout time.Duration
+
+	Out io.Writer
+	// Notes takes the sentences that must be seen even beside JSON.
+	Notes io.Writer
+	JSON  bool
+	// Confirm, unless it is nil, puts a question to the wallet's owner.
+	Confirm func(ctx context.Context, question string) bool
+	// PrintOnly prints each signed request, as the body for curl, and sends none.
+	PrintOnly bool
+}
+
+// Key is the wallet's own account.
+func (w *Wallet) Key() chain.Key { return chain.KeyOf(w.Secret) }
+
+// Bond stakes an amount; 0 means one bond.
+func (w *Wallet) Bond(ctx context.Context, amount uint64) error {
+	if amount == 0 {
+		status, err := ask(ctx, w, w.Ledger.Status)
+		if err != nil {
+			return err
+		}
+		amount = status.Constants.Bond
+	}
+	return w.Send(ctx, chain.Stake{Amount: amount})
+}
+
+// Unbond takes back an amount of stake; 0 means all of it.
+func (w *Wallet) Unbond(ctx context.Context, amount uint64) error {
+	if amount == 0 {
+		answer, err := w.account(ctx, w.Key())
+		if err != nil {
+			return err
+		}
+		if amount = answer.Account.Seat.GetStake(); amount == 0 {
+			return fmt.Errorf("account %s holds no seat", w.Key())
+		}
+	}
+	return w.Send(ctx, chain.Unstake{Amount: amount})
+}
+
+// PayPage fetches a page and its proof from a watcher, and pays it.
+func (w *Wallet) PayPage(ctx context.Context, epoch uint64, number uint32) error {
+	move, err := askWatchers(ctx, w, func(ctx context.Context, watcher *client.Watcher) (chain.PayPage, error) {
+		return watcher.Page(ctx, epoch, number)
+	})
+	if err != nil {
+		return err
+	}
+	return w.Send(ctx, move)
+}
+
+func (w *Wallet) account(ctx context.Context, key chain.Key) (*api.AccountResponse, error) {
+	answer, err := ask(ctx, w, func(ctx context.Context) (*api.AccountResponse, error) { return w.Ledger.Account(ctx, key) })
+	if err == nil && answer.Account == nil {
+		err = fmt.Errorf("%s has no account; anyone who has one can open it with kestrel pay", key)
+	}
+	return answer, err
+}
+
+func ask[T any](ctx context.Context, w *Wallet, call func(context.Context) (T, error)) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, w.Timeout)
+	defer cancel()
+	answer, err := call(ctx)
+	return answer, explain(err)
+}
+
+func explain(err error) error {
+	if errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("no replica answered; check --replicas or KESTREL_REPLICAS (%w)", err)
+	}
+	return err
+}
+
+func askWatchers[T any](ctx context.Context, w *Wallet, call func(context.Context, *client.Watcher) (T, error)) (answer T, err error) {
+	err = errors.New("only a watcher knows Kestrel's state; name one with --watchers or KESTREL_WATCHERS")
+	for _, addr := range w.Watchers {
+		watcher := client.DialWatcher(addr, w.Dialling...)
+		limited, cancel := context.WithTimeout(ctx, w.Timeout/time.Duration(len(w.Watchers)))
+		answer, err = call(limited, watcher)
+		cancel()
+		watcher.Close()
+		if err == nil {
+			break
+		}
+		err = fmt.Errorf("the watcher at %s: %w", addr, err)
+	}
+	return answer, err
+}
+
+// report prints value as JSON, or else the text.
+func (w *Wallet) report(value any, text string) error {
+	if w.JSON {
+		line, err := encode(value)
+		if err != nil {
+			return err
+		}
+		text = string(line) + "\n"
+	}
+	_, err := io.WriteString(w.Out, text)
+	return err
+}
+
+func (w *Wallet) note(format string, args ...any) { fmt.Fprintf(w.Notes, format+"\n", args...) }
+
+// encode writes the API's messages as the API does, and without spaces.
+func encode(value any) ([]byte, error) {
+	if m, ok := value.(proto.Message); ok {
+		spaced, err := daemon.JSON.Marshal(m)
+		if err != nil {
+			return nil, err
+		}
+		value = json.RawMessage(spaced)
+	}
+	return json.Marshal(value)
+}

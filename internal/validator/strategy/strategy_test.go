@@ -1,0 +1,174 @@
+package strategy
+
+import (
+	"math/rand/v2"
+	"runtime"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/rules/game"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+)
+
+// blank is a history of 2^32 equal leaves, but for a false one if it lies.
+type blank struct {
+	lies  bool
+	at    uint64
+	spans []chain.Hash // that hold the false leaf, by height
+}
+
+const bits, window = 32, 100
+
+var reference = chain.Reference()
+
+var (
+	truth      = blank{}
+	blankSpans = tower(0, trace.Effect{}.Leaf(), func(height int, below chain.Hash) chain.Hash {
+		if height < trace.FrameBits {
+			return inFrame(1<<height, height)
+		}
+		return below
+	})
+)
+
+// inFrame is a blank span below a frame's, which depends on whether it holds the seal.
+func inFrame(start uint64, height int) chain.Hash {
+	if height == 0 {
+		return trace.Effect{}.Leaf()
+	}
+	span, _ := trace.Join(start, height, inFrame(start, height-1), inFrame(start+1<<(height-1), height-1))
+	return span
+}
+
+func tower(at uint64, leaf chain.Hash, sibling func(height int, below chain.Hash) chain.Hash) []chain.Hash {
+	spans := []chain.Hash{leaf}
+	for height := range bits {
+		left, right := spans[height], sibling(height, spans[height])
+		if at>>height&1 == 1 {
+			left, right = right, left
+		}
+		span, _ := trace.Join(at>>(height+1)<<(height+1), height+1, left, right)
+		spans = append(spans, span)
+	}
+	return spans
+}
+
+func lieAt(at uint64) blank {
+	sibling := func(height int, _ chain.Hash) chain.Hash { return truth.Span((at>>height^1)<<height, height) }
+	return blank{true, at, tower(at, trace.Effect{PC: 4}.Leaf(), sibling)}
+}
+
+func (b blank) Span(start uint64, height int) chain.Hash {
+	if b.lies && b.at>>height == start>>height {
+		return b.spans[height]
+	}
+	if height < trace.FrameBits {
+		return inFrame(start, height)
+	}
+	return blankSpans[height]
+}
+
+func (blank) Witness(uint64) []byte { return nil }
+
+func newGame() *game.Game { return game.New(1, chain.Hash{}, bits, window) }
+
+// play makes one block of all that the players can do, and counts the moves. A
+// liar's false leaf does not get past the judge.
+func play(tb testing.TB, g *game.Game, players ...blank) (moves int) {
+	tb.Helper()
+	var block []chain.Move
+	for _, h := range players {
+		for _, m := range Moves(reference, g, h) {
+			if p, ok := m.(chain.Prove); !ok || !h.lies || p.Node.Start != h.at {
+				block = append(block, m)
+			}
+		}
+	}
+	for _, m := range block {
+		if reason := g.Play(m); reason == chain.OK {
+			moves++
+		} else if reason != chain.Duplicate {
+			tb.Fatalf("%+v: %v", m, reason)
+		}
+	}
+	g.EndBlock(true)
+	return moves
+}
+
+func finish(t *testing.T, g *game.Game, players ...blank) (moves int) {
+	t.Helper()
+	for range 2 * window {
+		moves += play(t, g, players...)
+	}
+	if i, ok := g.Winner(); !ok || g.Claims()[i].Span != truth.Span(0, bits) {
+		t.Fatalf("the winner is claim %d of %+v", i, g.Claims())
+	}
+	return moves
+}
+
+func TestTheClaimShowsItsLastLeaf(t *testing.T) {
+	h := lieAt(1<<bits - 1)
+	c := Claim(reference, 1, h)
+	if span, _ := trace.Fold(0, bits, c.Spans); span != c.Span || c.End != h.spans[0] || !trace.EndsWith(c.Spans[127], 127<<25, c.End, c.Path) {
+		t.Errorf("%+v does not hold", c)
+	}
+}
+
+func TestOneLieCostsOnePath(t *testing.T) {
+	for _, at := range []uint64{0, 1 << 31, 0x1234_5678, 1<<bits - 1} {
+		if moves := finish(t, newGame(), truth, lieAt(at)); moves != 6+5 {
+			t.Errorf("a lie at %d took %d moves", at, moves)
+		}
+	}
+}
+
+func TestATrueClaimThatALiarPostedAndLeftIsDefended(t *testing.T) {
+	g, liar := newGame(), lieAt(77)
+	play(t, g, truth, liar)
+	if moves := Moves(reference, g, truth); len(moves) != 1 || moves[0].Kind() != chain.KindSplit {
+		t.Fatalf("got %+v, want one split and no claim", moves)
+	}
+	finish(t, g, truth, liar)
+}
+
+func TestTheWeakestPathComesFirst(t *testing.T) {
+	g, early, late := newGame(), lieAt(1<<31), lieAt(0)
+	play(t, g, truth, early) // the true right half is rivaled at once
+	for range 5 {
+		play(t, g)
+	}
+	play(t, g, late) // and the left half only now
+	due := Due(g, truth.Span(0, bits))
+	if len(due) != 2 || due[0].Node.Start != early.at || due[0].Path != 0 || due[1].Path != 6 {
+		t.Errorf("got %+v", due)
+	}
+}
+
+// BenchmarkLargestGame times the draft of a block, which sums the timers twice,
+// in a game of 3,200 claims that has been played to its leaves.
+func BenchmarkLargestGame(b *testing.B) {
+	random, g := rand.New(rand.NewPCG(1, 1)), newGame()
+	for range 3199 {
+		liar := lieAt(uint64(random.Uint32()))
+		for _, h := range [...]blank{truth, liar} {
+			_ = g.Play(Claim(reference, 1, h))
+		}
+		ours, theirs := Path(reference, g.Root(truth.Span(0, bits)), truth, liar.at), Path(reference, g.Root(liar.Span(0, bits)), liar, liar.at)
+		for i := range len(ours) - 1 {
+			_ = g.Play(Answer(reference, ours[i], truth))
+			_ = g.Play(Answer(reference, theirs[i], liar))
+		}
+	}
+	g.EndBlock(true)
+	for b.Loop() {
+		g.Begin()
+		_ = g.Claim(chain.Hash{1}, []chain.Hash{{1}})
+		g.EndBlock(true)
+		g.Rollback()
+	}
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&memory)
+	b.ReportMetric(float64(memory.HeapAlloc)/(1<<20), "MiB")
+	b.ReportMetric(float64(g.Len()), "nodes")
+}

@@ -1,0 +1,66 @@
+//go:build !(mips || mips64 || ppc64 || s390x)
+
+package history
+
+import (
+	"slices"
+	"unsafe"
+
+	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/vm/batchhash"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
+)
+
+// hasher does what trace.Registers.Root and trace.Join do, for many frames in
+// each batch of hashes. What it returns lasts until the same method's next call.
+type hasher struct {
+	states, ends, row []merkle.Hash
+}
+
+// chunks is the same memory as values. On a little-endian processor, which the
+// build constraint above insists on, registers and effects lie there just as
+// they are encoded, and not copying them saves a tenth of all the work.
+func chunks[T trace.Registers | machine.Frame](values []T) []merkle.Hash {
+	perValue := int(unsafe.Sizeof(values[0]) / unsafe.Sizeof(merkle.Hash{}))
+	return unsafe.Slice((*merkle.Hash)(unsafe.Pointer(&values[0])), len(values)*perValue)
+}
+
+// seals is the seal of each frame, given its registers and its memory's root.
+func (h *hasher) seals(registers []trace.Registers, memory []merkle.Hash) []merkle.Hash {
+	h.states = resize(h.states, len(registers)<<(trace.RegistersHeight-1))
+	batchhash.Pairs(h.states, chunks(registers))
+	reduce(h.states, trace.RegistersHeight-1)
+	for f := len(registers) - 1; f >= 0; f-- {
+		h.states[2*f], h.states[2*f+1] = h.states[f], memory[f]
+	}
+	return reduce(h.states[:2*len(registers)], 1)
+}
+
+// spans is the span of each frame. Effects lie packed in twos already, so the
+// frames are the row at height 1, once the last chunk of each is overwritten
+// with the hash of its last effect and its seal.
+func (h *hasher) spans(frames []machine.Frame, seals []merkle.Hash) []merkle.Hash {
+	h.ends = resize(h.ends, 2*len(frames))
+	for f := range frames {
+		h.ends[2*f], h.ends[2*f+1] = frames[f][trace.FrameSteps-1].Leaf(), seals[f]
+	}
+	packed := chunks(frames)
+	for f, end := range reduce(h.ends, 1) {
+		packed[(f+1)*trace.FrameLeaves/2-1] = end
+	}
+	h.row = resize(h.row, len(packed)/2)
+	batchhash.Pairs(h.row, packed)
+	return reduce(h.row, trace.FrameBits-2)
+}
+
+// reduce replaces a row of nodes by the row that lies some heights above it.
+func reduce(row []merkle.Hash, heights int) []merkle.Hash {
+	for range heights {
+		batchhash.Pairs(row, row)
+		row = row[:len(row)/2]
+	}
+	return row
+}
+
+func resize(s []merkle.Hash, n int) []merkle.Hash { return slices.Grow(s[:0], n)[:n] }

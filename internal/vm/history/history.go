@@ -1,0 +1,280 @@
+// Package history computes an epoch's true history, and then answers for any
+// span or witness in it, without keeping its leaves.
+//
+// The leaves are cut into stretches of 4,096. While the inbox is arriving, a
+// pipeline executes the guest once, in order, and hashes the stretches on every
+// core (pipeline.go). It keeps each stretch's span, and every few stretches a
+// checkpoint: the registers, the words that changed, and the new roots of their
+// tiles. Memory is never copied, because the archive of those changes can show
+// any tile and any tile's root as they were at any checkpoint (archive.go).
+//
+// A span of a stretch or more is then a lookup. For anything deeper, a replay
+// runs from the checkpoint before it, which takes about a millisecond wherever
+// it lies (replay.go). Stretches after the halt are all alike and cost nothing.
+//
+// The same checkpoints, written to a file as they are made, let a restarted
+// validator skip both executing and hashing (disk.go).
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/bits"
+	"runtime"
+	"sync/atomic"
+
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
+)
+
+// ErrClosed is what Wait returns if Close came before the history was finished.
+var ErrClosed = errors.New("the history was closed before it was finished")
+
+// Options says how to compute a history. Only Bits changes the result.
+type Options struct {
+	Bits  int          // the history has 2^Bits leaves
+	Cores int          // how many to hash on, besides one that executes; zero means all
+	Dir   string       // where this history alone keeps its file; empty means nowhere
+	Log   *slog.Logger // told of trouble with Dir; may be nil
+}
+
+// History is one epoch's history. It is safe for concurrent use.
+//
+// The methods that read the result wait until it is finished. They go on
+// working after Close, unless it came first: then they return zero values.
+type History struct {
+	epoch    *epoch
+	progress atomic.Uint64 // leaves hashed
+	steps    atomic.Uint64
+
+	cancel   context.CancelFunc
+	finished chan struct{} // closed once result is final
+	stopped  chan struct{} // closed once nothing runs
+	result   *result       // nil if Close came first
+}
+
+// epoch is the inputs of a history, and how it is cut up.
+type epoch struct {
+	Options
+	layout
+	start   *machine.State
+	program trace.Program
+	code    *machine.Code
+	inbox   *inbox
+}
+
+// layout is the spacing of the work. No answer depends on it.
+type layout struct {
+	stretchBits    int // a stretch has 2^stretchBits leaves
+	batchStretches int // a core takes this many at a time
+
+	// A checkpoint is due after this many stretches, or once this many tiles
+	// have changed. They bound the executing and the hashing of a replay.
+	gapStretches, gapTiles int
+
+	// A due checkpoint is put off while the archive holds more than baseBytes
+	// and bytesPerStretch for each stretch so far. Kestrel's guest never gets
+	// there; a program that stores far more pays in slow replays, not in memory.
+	baseBytes, bytesPerStretch int
+}
+
+var defaultLayout = layout{
+	stretchBits: 12, batchStretches: 64,
+	gapStretches: 8, gapTiles: 64,
+	baseBytes: 640 << 20, bytesPerStretch: 256,
+}
+
+func (e *epoch) stretches() int     { return 1 << (e.Bits - e.stretchBits) }
+func (e *epoch) stretchFrames() int { return 1 << (e.stretchBits - trace.FrameBits) }
+
+// New starts computing the history of the epoch that begins in start. The
+// caller supplies the inbox with Append and CloseInbox, and must call Close.
+func New(start *machine.State, p trace.Program, options Options) (*History, error) {
+	return newWithLayout(start, p, options, defaultLayout)
+}
+
+func newWithLayout(start *machine.State, p trace.Program, options Options, l layout) (*History, error) {
+	if err := machine.CheckBits(options.Bits); err != nil {
+		return nil, err
+	}
+	code, err := machine.Decode(start, p)
+	if err != nil {
+		return nil, err
+	}
+	if options.Cores <= 0 {
+		options.Cores = runtime.GOMAXPROCS(0)
+	}
+	if options.Log == nil {
+		options.Log = slog.New(slog.DiscardHandler)
+	}
+	l.stretchBits = min(l.stretchBits, options.Bits)
+
+	ctx, cancel := context.WithCancel(context.Background())
+	h := &History{
+		epoch:  &epoch{Options: options, layout: l, start: start.Clone(), program: p, code: code, inbox: newInbox()},
+		cancel: cancel, finished: make(chan struct{}), stopped: make(chan struct{}),
+	}
+	go h.run(ctx)
+	return h, nil
+}
+
+// run takes what it can from the disk, computes the rest, and publishes the result.
+func (h *History) run(ctx context.Context) {
+	defer close(h.stopped)
+	e := h.epoch
+	a, state, file := h.restore(ctx)
+	defer file.close()
+	if !a.complete() {
+		h.compute(ctx, a, state, file)
+		state = nil
+	}
+	file.flush()
+	messages := e.inbox.await(ctx, abi.MaxMessages+1)
+	if ctx.Err() == nil {
+		h.result = newResult(a, messages, state)
+	}
+	close(h.finished)
+	if h.result != nil {
+		h.result.inboxTree() // now, rather than in the way of the first witness
+	}
+}
+
+// Append adds messages to the inbox, one chunk each, and returns at once. It
+// panics after CloseInbox, or beyond abi.MaxMessages.
+func (h *History) Append(messages []merkle.Hash) { h.epoch.inbox.append(messages) }
+
+// CloseInbox says that the inbox is whole, and so zero from here on.
+func (h *History) CloseInbox() { h.epoch.inbox.close() }
+
+// Wait returns nil once the history is finished, which is never before CloseInbox.
+func (h *History) Wait(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-h.finished:
+	}
+	if h.result == nil {
+		return ErrClosed
+	}
+	return nil
+}
+
+// Close stops the work, and gives the disk a moment to take what is left to
+// write. The file stays, for the next New with the same Dir.
+func (h *History) Close() {
+	h.cancel()
+	<-h.stopped
+}
+
+// Progress is the share of the leaves hashed so far. It jumps to 1 at the halt.
+func (h *History) Progress() float64 {
+	return float64(h.progress.Load()) / float64(uint64(1)<<h.epoch.Bits)
+}
+
+// Steps is how many instructions have been executed and hashed so far. Once
+// the history is finished, that is all those before the halt.
+func (h *History) Steps() uint64 { return h.steps.Load() }
+
+func (h *History) report(stretches int, end *mark) {
+	if end.halted {
+		stretches = h.epoch.stretches()
+	}
+	h.progress.Store(uint64(stretches) << h.epoch.stretchBits)
+	h.steps.Store(end.steps)
+}
+
+func (h *History) done() bool {
+	<-h.finished
+	return h.result != nil
+}
+
+// Span is the root of the 2^height leaves from start, or at height 0 the leaf.
+// It panics unless that is a node of the history.
+func (h *History) Span(start uint64, height int) merkle.Hash {
+	h.mustHold(start, height)
+	if !h.done() {
+		return merkle.Hash{}
+	}
+	return h.result.span(start, height)
+}
+
+// Witness is what the judge needs to accept the leaf at a position.
+func (h *History) Witness(at uint64) []byte {
+	h.mustHold(at, 0)
+	if h.done() {
+		for _, witness := range h.result.witnesses(at, at+1) {
+			return witness
+		}
+	}
+	return nil
+}
+
+// Base is the base of the nodes that start at a position.
+func (h *History) Base(at uint64) merkle.Hash {
+	base := h.epoch.start.Root()
+	for height := bits.Len64(at) - 1; height >= 0; height-- {
+		if at>>height&1 == 1 {
+			base = trace.RightBase(base, h.Span(at>>(height+1)<<(height+1), height))
+		}
+	}
+	return base
+}
+
+func (h *History) mustHold(start uint64, height int) {
+	if top := h.epoch.Bits; height < 0 || height > top || start>>top != 0 || start%(1<<height) != 0 {
+		panic(fmt.Sprintf("history: no node of height %d starts at %d in 2^%d leaves", height, start, top))
+	}
+}
+
+// Context is what the judge must be given with this history's witnesses.
+func (h *History) Context() trace.Context {
+	if !h.done() {
+		return trace.Context{}
+	}
+	e := h.epoch
+	return trace.Context{Program: e.program, Start: e.start.Root(), Inbox: h.result.inboxNode(trace.InboxHeight, 0), Bits: e.Bits}
+}
+
+// End is a copy of the state under the last seal.
+func (h *History) End() *machine.State {
+	if !h.done() {
+		return nil
+	}
+	return h.result.end().Clone()
+}
+
+// HaltLeaf is the position of the first step that halts, or 2^Bits if none does.
+func (h *History) HaltLeaf() uint64 {
+	if !h.done() {
+		return 0
+	}
+	return leafOfStep(h.result.last.steps)
+}
+
+// Checkpoints are the positions from which a replay can start, in order.
+func (h *History) Checkpoints() []uint64 {
+	if !h.done() {
+		return nil
+	}
+	var positions []uint64
+	for _, c := range h.result.checkpoints {
+		positions = append(positions, uint64(c.stretch)<<h.result.stretchBits)
+	}
+	return positions
+}
+
+// StepOfMessage is the position of the first step that loads from the i'th
+// message or a later one, or HaltLeaf if none does.
+func (h *History) StepOfMessage(i int) uint64 {
+	if !h.done() {
+		return 0
+	}
+	return leafOfStep(h.result.firstRead(i))
+}
+
+// leafOfStep is the position of the step that has n before it.
+func leafOfStep(n uint64) uint64 { return n + n/trace.FrameSteps }

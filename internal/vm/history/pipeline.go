@@ -1,0 +1,183 @@
+package history
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
+)
+
+// pipeline computes stretches on several cores.
+//
+// One goroutine executes, and fills tapes. A worker takes a tape, carries its
+// stores up the memory's tree, and then hashes its seals and leaves. Only that
+// last part, which is most of the work, is free of order. The climb is a line of
+// stations, each a few rows of the tree, and a worker locks the next before it
+// unlocks the last. So batches never overtake, and every station can be busy.
+type pipeline struct {
+	*epoch
+	blank    chan *machine.Tape // has room for every tape that may be made
+	tapes    int                // how many have been; only execute uses it
+	executed chan *batch        // for the workers
+	ordered  chan *batch        // the same, for the archive
+
+	entrance sync.Mutex // the station at which a worker takes a batch
+	rowLocks [(trace.MemoryHeight + rowsPerLock - 1) / rowsPerLock]sync.Mutex
+	tree     *tree
+}
+
+// rowsPerLock is a compromise: more stations share out a store-heavy epoch
+// better, but a worker that has caught up with another sleeps at each one.
+const rowsPerLock = 4
+
+// batch is some consecutive stretches.
+type batch struct {
+	tape  *machine.Tape // until it is hashed
+	marks []mark        // at the end of each stretch
+
+	hashed      chan struct{} // closed once the rest, and the marks' seals, are filled in
+	spans       []merkle.Hash
+	stores      []machine.Store
+	tileChanges []change
+	tileRoots   []merkle.Hash
+}
+
+// compute extends the archive from its last checkpoint, whose state is given,
+// until it is complete or ctx ends.
+func (h *History) compute(ctx context.Context, a *archive, state *machine.State, file *file) {
+	p, r := newPipeline(a.epoch, state), newRecorder(a)
+	var running sync.WaitGroup
+	defer running.Wait()
+	from, stretch := a.last, len(a.spans)
+	running.Go(func() { p.execute(ctx, from, stretch, state) })
+	for range p.Cores {
+		running.Go(func() { new(worker).run(p) })
+	}
+	for b := range p.ordered {
+		<-b.hashed
+		for s := range r.segments(b) {
+			a.add(s)
+			file.append(ctx, s)
+		}
+		h.report(r.stretches, &b.marks[len(b.marks)-1])
+	}
+}
+
+func newPipeline(e *epoch, state *machine.State) *pipeline {
+	tapes := e.Cores + 2
+	p := &pipeline{
+		epoch: e, tree: newTree(),
+		blank: make(chan *machine.Tape, tapes), executed: make(chan *batch, tapes), ordered: make(chan *batch, 8*tapes),
+	}
+	var c climb
+	c.startAtTiles()
+	for id, root := range state.TileRoots() {
+		c.addTile(id, root)
+	}
+	p.tree.readTile = state.ReadTile
+	p.tree.finish(&c, nil)
+	return p
+}
+
+// execute runs from the start of a stretch to the halt or the last leaf.
+func (p *pipeline) execute(ctx context.Context, from mark, stretch int, state *machine.State) {
+	defer close(p.ordered)
+	defer close(p.executed)
+	var messages []merkle.Hash
+	cpu, read := machine.NewCPU(p.code), from.read
+	cpu.Reset(machine.Start{Registers: from.registers, Tile: state.ReadTile, Message: func(index uint32) merkle.Hash {
+		if read = max(read, int(index)+1); read > len(messages) {
+			messages = p.inbox.await(ctx, read)
+		}
+		return machine.Message(messages, index)
+	}})
+	more := func() bool { return stretch < p.stretches() && !cpu.Halted() }
+	for more() {
+		b := &batch{tape: p.takeTape(), marks: make([]mark, 0, p.batchStretches), hashed: make(chan struct{})}
+		b.tape.Reset()
+		for ; len(b.marks) < p.batchStretches && more(); stretch++ {
+			cpu.Run(b.tape, p.stretchFrames())
+			b.marks = append(b.marks, mark{
+				registers: b.tape.Registers[len(b.tape.Registers)-1],
+				steps:     from.steps + cpu.Steps(), read: read, halted: cpu.Halted(),
+			})
+		}
+		if ctx.Err() != nil {
+			return // the batch may have read zeros for messages that were yet to come
+		}
+		p.executed <- b
+		p.ordered <- b
+	}
+}
+
+// takeTape makes a tape only if none is free. Each grows to megabytes, and an
+// epoch that is executed while its messages arrive needs only one or two.
+func (p *pipeline) takeTape() *machine.Tape {
+	if len(p.blank) == 0 && p.tapes < cap(p.blank) {
+		p.tapes++
+		return new(machine.Tape)
+	}
+	return <-p.blank
+}
+
+// worker is one core's scratch space.
+type worker struct {
+	climb  climb
+	roots  []merkle.Hash // of memory, at the end of each frame
+	hasher hasher
+}
+
+func (w *worker) run(p *pipeline) {
+	for {
+		p.entrance.Lock()
+		b, ok := <-p.executed
+		if !ok {
+			p.entrance.Unlock()
+			return
+		}
+		w.climbTree(p, b)
+		w.hash(p, b)
+		p.blank <- b.tape
+		b.tape = nil
+		close(b.hashed)
+	}
+}
+
+// climbTree finds the root of memory after each frame. It unlocks the entrance.
+func (w *worker) climbTree(p *pipeline, b *batch) {
+	c, held := &w.climb, &p.entrance
+	for height := range trace.MemoryHeight {
+		if next := &p.rowLocks[height/rowsPerLock]; next != held {
+			next.Lock()
+			held.Unlock()
+			held = next
+		}
+		if height == machine.TileHeight {
+			b.tileChanges, b.tileRoots = slices.Clone(c.changes), slices.Clone(c.hashes)
+		}
+		if height == 0 {
+			p.tree.store(c, b.tape.Stores)
+		} else {
+			p.tree.lift(c)
+		}
+	}
+	w.roots = resize(w.roots, len(b.tape.Frames))
+	p.tree.finish(c, w.roots)
+	held.Unlock()
+	b.stores = slices.Clone(b.tape.Stores)
+}
+
+func (w *worker) hash(p *pipeline, b *batch) {
+	frames := p.stretchFrames()
+	frameSpans := make([]merkle.Hash, 0, len(b.tape.Frames))
+	for i := range b.marks {
+		from, to := i*frames, (i+1)*frames
+		seals := w.hasher.seals(b.tape.Registers[from:to], w.roots[from:to])
+		b.marks[i].seal = seals[frames-1]
+		frameSpans = append(frameSpans, w.hasher.spans(b.tape.Frames[from:to], seals)...)
+	}
+	b.spans = reduce(frameSpans, p.stretchBits-trace.FrameBits)
+}

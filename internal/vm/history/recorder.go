@@ -1,0 +1,106 @@
+package history
+
+import (
+	"iter"
+
+	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
+)
+
+// mark is the machine between two stretches, but for its memory.
+type mark struct {
+	registers trace.Registers
+	seal      merkle.Hash
+	steps     uint64
+	read      int // every load from the inbox so far was from its first `read` messages
+	halted    bool
+}
+
+// segment is everything that is kept of the way from one checkpoint to the next.
+type segment struct {
+	end   mark
+	spans []merkle.Hash // of each stretch
+	words []entry[trace.Word, uint64]
+	tiles []entry[machine.TileID, merkle.Hash]
+}
+
+type entry[K, V any] struct {
+	key   K
+	value V
+}
+
+// changes is the last value set for each key, in the order of their first setting.
+type changes[K comparable, V any] struct {
+	entries []entry[K, V]
+	index   map[K]int32
+}
+
+func (l *changes[K, V]) set(key K, value V) {
+	if i, ok := l.index[key]; ok {
+		l.entries[i].value = value
+		return
+	}
+	if l.index == nil {
+		l.index = make(map[K]int32)
+	}
+	l.index[key] = int32(len(l.entries))
+	l.entries = append(l.entries, entry[K, V]{key, value})
+}
+
+func (l *changes[K, V]) reset() {
+	if len(l.entries) > 1<<10 {
+		*l = changes[K, V]{} // or every later reset would pay for the size of this one
+	}
+	clear(l.index)
+	l.entries = l.entries[:0]
+}
+
+// recorder decides where the checkpoints go, and sums up what lies between them.
+type recorder struct {
+	archive   *archive
+	stretches int // seen so far, the archive's included
+
+	// Since the last checkpoint.
+	spans []merkle.Hash
+	words changes[trace.Word, uint64]
+	tiles changes[machine.TileID, merkle.Hash]
+}
+
+func newRecorder(a *archive) *recorder { return &recorder{archive: a, stretches: len(a.spans)} }
+
+// segments takes in the next batch, and yields each segment that ends in it.
+// A segment lasts until the next, and must be in the archive by then.
+func (r *recorder) segments(b *batch) iter.Seq[*segment] {
+	return func(yield func(*segment) bool) {
+		store, tile := 0, 0
+		for i := range b.marks {
+			end := uint32((i + 1) * r.archive.stretchFrames())
+			for ; store < len(b.stores) && b.stores[store].Frame < end; store++ {
+				r.words.set(b.stores[store].Word, b.stores[store].Value)
+			}
+			for ; tile < len(b.tileChanges) && b.tileChanges[tile].frame < end; tile++ {
+				r.tiles.set(machine.TileID(b.tileChanges[tile].index), b.tileRoots[tile])
+			}
+			r.spans = append(r.spans, b.spans[i])
+			r.stretches++
+			if !r.checkpointDue(b.marks[i].halted) {
+				continue
+			}
+			if !yield(&segment{end: b.marks[i], spans: r.spans, words: r.words.entries, tiles: r.tiles.entries}) {
+				return
+			}
+			r.spans = r.spans[:0]
+			r.words.reset()
+			r.tiles.reset()
+		}
+	}
+}
+
+func (r *recorder) checkpointDue(halted bool) bool {
+	a := r.archive
+	last := halted || r.stretches == a.stretches()
+	far := len(r.spans) >= a.gapStretches || len(r.tiles.entries) >= a.gapTiles
+	affordable := a.size <= a.baseBytes+a.bytesPerStretch*r.stretches
+	return last || far && affordable
+}

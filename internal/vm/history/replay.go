@@ -1,0 +1,118 @@
+package history
+
+import (
+	"math"
+
+	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
+)
+
+// replayer runs short parts of a finished history again. It is large, and
+// cheaper to move than to make, so replayers are pooled.
+type replayer struct {
+	*archive
+	messages []merkle.Hash
+
+	cpu       *machine.CPU
+	tape      machine.Tape
+	registers trace.Registers // where seek left the CPU
+	hasher    hasher
+
+	tree       *tree
+	climb      climb
+	have, want versions // of the tiles' roots that are in the tree, and that should be
+}
+
+// unknown is the version of a root that a replay may have changed.
+const unknown = version(math.MaxUint32)
+
+func newReplayer(a *archive, messages []merkle.Hash) *replayer {
+	return &replayer{archive: a, messages: messages, cpu: machine.NewCPU(a.code), tree: newTree()}
+}
+
+// run leaves the next frames, and only those, on the tape.
+func (r *replayer) run(frames int) {
+	r.tape.Reset()
+	r.cpu.Run(&r.tape, frames)
+}
+
+// rewindCPU moves the CPU to a checkpoint.
+func (r *replayer) rewindCPU(checkpoint int, message func(uint32) merkle.Hash) {
+	r.registers = r.checkpoints[checkpoint].registers
+	r.cpu.Reset(machine.Start{Registers: r.registers, Tile: r.tilesAt(checkpoint), Message: message})
+}
+
+func (r *replayer) tilesAt(checkpoint int) func(machine.TileID, *machine.Tile) {
+	return func(id machine.TileID, into *machine.Tile) { r.readTile(checkpoint, id, into) }
+}
+
+// rewindTree moves the tree to a checkpoint, rehashing only above tiles that differ.
+func (r *replayer) rewindTree(checkpoint int) {
+	for _, id := range r.tree.opened {
+		r.have[id] = unknown
+	}
+	r.tree.closeTiles()
+	r.tree.readTile = r.tilesAt(checkpoint)
+	r.roots.at(r.checkpoints[checkpoint].roots, &r.want)
+	r.climb.startAtTiles()
+	for id, v := range &r.want {
+		if r.have[id] != v {
+			r.have[id] = v
+			r.climb.addTile(machine.TileID(id), r.roots.root(v))
+		}
+	}
+	r.tree.finish(&r.climb, nil)
+}
+
+// seek moves the CPU to the start of a frame, and the tree too if asked. The
+// frame must be in the archive, or in the first idle stretch.
+func (r *replayer) seek(frame int, withTree bool) {
+	checkpoint := r.checkpointBefore(frame / r.stretchFrames())
+	r.rewindCPU(checkpoint, func(index uint32) merkle.Hash { return machine.Message(r.messages, index) })
+	if withTree {
+		r.rewindTree(checkpoint)
+	}
+	for left := frame - r.checkpoints[checkpoint].stretch*r.stretchFrames(); left > 0; left -= len(r.tape.Frames) {
+		r.run(min(left, 4*r.stretchFrames()))
+		r.registers = r.tape.Registers[len(r.tape.Registers)-1]
+		if withTree {
+			for i := range r.tape.Stores {
+				r.tape.Stores[i].Frame = 0 // only the last root matters, so they can share their paths
+			}
+			r.tree.store(&r.climb, r.tape.Stores)
+			r.tree.finish(&r.climb, nil)
+		}
+	}
+}
+
+// hashStretch replays one stretch, and returns the seal and the span of each of its frames.
+func (r *replayer) hashStretch(stretch int) stretchHashes {
+	frames := r.stretchFrames()
+	r.seek(stretch*frames, true)
+	r.run(frames)
+	hashes := stretchHashes{seals: make([]merkle.Hash, frames), spans: make([]merkle.Hash, frames)}
+	r.tree.store(&r.climb, r.tape.Stores)
+	r.tree.finish(&r.climb, hashes.seals)
+	copy(hashes.seals, r.hasher.seals(r.tape.Registers, hashes.seals))
+	copy(hashes.spans, r.hasher.spans(r.tape.Frames, hashes.seals))
+	return hashes
+}
+
+type stretchHashes struct{ seals, spans []merkle.Hash }
+
+// firstRead is the number of steps before the first load from the i'th message
+// or a later one, which must come between the given checkpoint and the next.
+func (r *replayer) firstRead(checkpoint, i int) uint64 {
+	steps, found := uint64(r.checkpoints[checkpoint].stretch*r.stretchFrames())*trace.FrameSteps, false
+	r.rewindCPU(checkpoint, func(index uint32) merkle.Hash {
+		if !found && int(index) >= i {
+			steps, found = steps+r.cpu.Steps(), true
+		}
+		return machine.Message(r.messages, index)
+	})
+	for s := r.checkpoints[checkpoint].stretch; s < r.checkpoints[checkpoint+1].stretch && !found; s++ {
+		r.run(r.stretchFrames())
+	}
+	return steps
+}

@@ -1,0 +1,186 @@
+package history
+
+import (
+	"iter"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/vm/batchhash"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
+)
+
+// result is a finished history. Only its caches change.
+type result struct {
+	*archive
+	messages  []merkle.Hash
+	top       pyramid // the spans of a stretch and more
+	inboxTree func() pyramid
+	end       func() *machine.State
+
+	replayers chan *replayer // idle ones; a sync.Pool would keep the whole archive alive after its last use
+	hashes    cache[stretchHashes]
+	effects   cache[*machine.Frame]
+}
+
+// inboxKept is the lowest height at which the inbox's tree is kept.
+const inboxKept = 6
+
+// newResult takes a complete archive, and its last state if that is at hand.
+func newResult(a *archive, messages []merkle.Hash, end *machine.State) *result {
+	r := &result{archive: a, messages: messages, end: sync.OnceValue(a.lastState)}
+	if end != nil {
+		r.end = func() *machine.State { return end }
+	}
+	r.inboxTree = sync.OnceValue(func() pyramid {
+		var bottom []merkle.Hash
+		for group := range slices.Chunk(messages, 1<<inboxKept) {
+			bottom = append(bottom, batchhash.Root(group, inboxKept))
+		}
+		return newPyramid(bottom, merkle.Zero(inboxKept), trace.InboxHeight-inboxKept)
+	})
+	r.replayers = make(chan *replayer, 2*a.Cores) // a witness can need two
+	var idle merkle.Hash
+	if len(a.spans) < a.stretches() {
+		idle = batchhash.Root(r.stretchHashes(len(a.spans)).spans, a.stretchBits-trace.FrameBits)
+	}
+	r.top = newPyramid(a.spans, idle, a.Bits-a.stretchBits)
+	return r
+}
+
+// frameOf is the frame of the leaf at a position. The first idle frame stands for all the rest.
+func (r *result) frameOf(at uint64) int {
+	return min(int(at>>trace.FrameBits), len(r.spans)*r.stretchFrames())
+}
+
+func (r *result) span(start uint64, height int) merkle.Hash {
+	if height >= r.stretchBits {
+		return r.top.node(height-r.stretchBits, start>>height)
+	}
+	frame := r.frameOf(start)
+	stretch, inStretch := frame/r.stretchFrames(), frame%r.stretchFrames()
+	switch {
+	case height >= trace.FrameBits:
+		height -= trace.FrameBits
+		return batchhash.Root(r.stretchHashes(stretch).spans[inStretch:][:1<<height], height)
+	case height > 0:
+		span, _ := trace.Join(start, height, r.span(start, height-1), r.span(start+1<<(height-1), height-1))
+		return span
+	case trace.IsSeal(start):
+		return r.stretchHashes(stretch).seals[inStretch]
+	}
+	return r.frameEffects(frame)[start%trace.FrameLeaves].Leaf()
+}
+
+func (r *result) stretchHashes(stretch int) stretchHashes {
+	return r.hashes.get(stretch, func() stretchHashes {
+		replay := r.replayer()
+		defer r.release(replay)
+		return replay.hashStretch(stretch)
+	})
+}
+
+func (r *result) frameEffects(frame int) *machine.Frame {
+	return r.effects.get(frame, func() *machine.Frame {
+		replay := r.replayer()
+		defer r.release(replay)
+		replay.seek(max(frame-1, 0), false)
+		replay.run(1)
+		if frame > 0 { // a witness in this frame will need the one before
+			before := replay.tape.Frames[0]
+			r.effects.get(frame-1, func() *machine.Frame { return &before })
+			replay.run(1)
+		}
+		return new(replay.tape.Frames[0])
+	})
+}
+
+func (r *result) replayer() *replayer {
+	select {
+	case replay := <-r.replayers:
+		return replay
+	default:
+		return newReplayer(r.archive, r.messages)
+	}
+}
+
+func (r *result) release(replay *replayer) {
+	select {
+	case r.replayers <- replay:
+	default:
+	}
+}
+
+// witnesses yields the witnesses of the leaves from one position up to
+// another, which must lie in one frame.
+func (r *result) witnesses(from, to uint64) iter.Seq2[uint64, []byte] {
+	return func(yield func(uint64, []byte) bool) {
+		replay := r.replayer()
+		defer r.release(replay)
+		replay.seek(r.frameOf(from), true)
+		replay.run(1)
+		ctx := trace.Context{Program: r.program, Start: r.start.Root()}
+		source := trace.Source{
+			Span: r.span, Effects: replay.tape.Frames[0][:trace.FrameSteps],
+			Registers: replay.registers, Memory: replay.tree.node, Inbox: r.inboxNode,
+		}
+		if from < trace.FrameLeaves {
+			source.Registers = r.start.Registers()
+		}
+		for at := from; at < to; at++ {
+			if !yield(at, trace.NewWitness(ctx, at, source).Bytes()) {
+				return
+			}
+		}
+	}
+}
+
+// inboxNode is the inbox as a merkle.Nodes.
+func (r *result) inboxNode(height int, index uint64) merkle.Hash {
+	if height >= inboxKept {
+		return r.inboxTree().node(height-inboxKept, index)
+	}
+	n := uint64(len(r.messages))
+	return batchhash.Root(r.messages[min(index<<height, n):min((index+1)<<height, n)], height)
+}
+
+// firstRead is the number of steps before the first load from the i'th message
+// or a later one, or all the steps if there is none.
+func (r *result) firstRead(i int) uint64 {
+	before := sort.Search(len(r.checkpoints)-1, func(c int) bool { return r.checkpoints[c+1].read > i })
+	if before == len(r.checkpoints)-1 {
+		return r.last.steps
+	}
+	replay := r.replayer()
+	defer r.release(replay)
+	return replay.firstRead(before, i)
+}
+
+// cache remembers the values of at least the last cacheKeys keys that were
+// asked for, and at most twice as many. It computes each only once at a time.
+type cache[V any] struct {
+	mu         sync.Mutex
+	young, old map[int]func() V
+}
+
+// cacheKeys is enough for every path of the largest game: a path goes into one
+// stretch, which takes 4 KiB here, and needs two frames, which take 1 KiB each.
+const cacheKeys = 1 << 13
+
+func (c *cache[V]) get(key int, compute func() V) V {
+	c.mu.Lock()
+	value, ok := c.young[key]
+	if !ok {
+		if value, ok = c.old[key]; !ok {
+			value = sync.OnceValue(compute)
+		}
+		if c.young == nil || len(c.young) == cacheKeys {
+			c.young, c.old = make(map[int]func() V), c.young
+		}
+		c.young[key] = value
+	}
+	c.mu.Unlock()
+	return value()
+}

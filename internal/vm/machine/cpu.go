@@ -1,0 +1,166 @@
+package machine
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+)
+
+// Frame is the effects of one frame's steps. The last place, the seal's, is unused.
+type Frame [trace.FrameLeaves]trace.Effect
+
+// Store is one write to memory.
+type Store struct {
+	Frame uint32 // counted from the start of the tape
+	Word  trace.Word
+	Value uint64
+}
+
+// Tape is the record of some consecutive frames.
+type Tape struct {
+	Frames    []Frame
+	Registers []trace.Registers // at the end of each frame
+	Stores    []Store           // in the order in which they happened
+}
+
+// Reset empties the tape and keeps its space.
+func (t *Tape) Reset() { t.Frames, t.Registers, t.Stores = t.Frames[:0], t.Registers[:0], t.Stores[:0] }
+
+// Start is a point between two frames from which a CPU can run.
+type Start struct {
+	Registers trace.Registers                // the pc must be that of the next step
+	Tile      func(id TileID, into *Tile)    // called once for each tile, when it is first touched
+	Message   func(index uint32) merkle.Hash // called for each load from the inbox; may block
+}
+
+// CPU is the interpreter. It serves one goroutine at a time.
+type CPU struct {
+	x      registerFile
+	pc     uint32
+	code   Code
+	steps  uint64
+	halted bool
+
+	stored bool // in the current frame
+
+	start Start
+	tiles [Tiles]*Tile // nil until touched
+	used  []TileID
+	spare []*Tile
+}
+
+// NewCPU is a CPU for code. It must be Reset before it runs.
+func NewCPU(code *Code) *CPU { return &CPU{code: *code} }
+
+// Reset forgets everything, and moves the CPU to start.
+func (c *CPU) Reset(start Start) {
+	for _, id := range c.used {
+		c.spare, c.tiles[id] = append(c.spare, c.tiles[id]), nil
+	}
+	copy(c.x[1:], start.Registers[1:])
+	c.pc, c.start = uint32(start.Registers[0]), start
+	c.used, c.steps, c.halted = c.used[:0], 0, false
+}
+
+// Steps is how many instructions have completed since Reset.
+func (c *CPU) Steps() uint64 { return c.steps }
+
+// Halted reports whether a step has halted since Reset.
+func (c *CPU) Halted() bool { return c.halted }
+
+// Run adds the next frames to the tape, halted or not.
+func (c *CPU) Run(t *Tape, frames int) {
+	first, end := len(t.Frames), len(t.Frames)+frames
+	t.Frames = slices.Grow(t.Frames, frames)[:end]
+	t.Registers = slices.Grow(t.Registers, frames)[:end]
+	for f := first; f < end; f++ {
+		frame := &t.Frames[f]
+		c.runFrame(frame)
+		if c.stored {
+			for _, effect := range frame[:trace.FrameSteps] {
+				if effect.Word.IsMemory() {
+					t.Stores = append(t.Stores, Store{Frame: uint32(f), Word: effect.Word, Value: effect.Value})
+				}
+			}
+		}
+		t.Registers[f] = trace.Registers(c.x[:32])
+		t.Registers[f][0] = uint64(c.pc)
+	}
+}
+
+func (c *CPU) runFrame(frame *Frame) {
+	c.stored = false
+	before, i := c.steps, uint(0)
+	for !c.halted {
+		i = c.execute(frame, i)
+		c.steps = before + uint64(i)
+		if i == trace.FrameSteps {
+			return
+		}
+		switch c.assist(&frame[i]) {
+		case completed:
+			i++
+		case halted:
+			c.halted = true
+		case retry:
+		}
+	}
+	for ; i < trace.FrameSteps; i++ {
+		frame[i] = trace.Effect{PC: c.pc}
+	}
+}
+
+type outcome int
+
+const (
+	halted outcome = iota
+	completed
+	retry
+)
+
+// assist takes over a step that execute gave up on. That is a halt, unless the
+// step touches a new tile, loads from the inbox, or loads into x0.
+func (c *CPU) assist(effect *trace.Effect) outcome {
+	if int(c.pc/4) >= len(c.code.instructions) {
+		return halted
+	}
+	in := c.code.instructions[c.pc/4]
+	address := c.x.a(in) + in.imm()
+	isLoad := in.op() == opLoad || in.op() == opProbe
+	if !isLoad && in.op() != opStore || address%in.size() != 0 {
+		return halted
+	}
+	lowest := c.code.program.DataStart
+	if isLoad {
+		lowest = abi.MemoryStart
+	}
+	var value uint64
+	switch inMemory := address >= lowest && address < abi.MemoryEnd; {
+	case inMemory && in.op() != opProbe:
+		c.touch(TileOf(address))
+		return retry
+	case isLoad && address >= abi.Inbox && address < abi.InboxEnd:
+		message := c.start.Message(uint32((address - abi.Inbox) / abi.MessageSize))
+		if in.op() == opLoad {
+			value = extract(in, binary.LittleEndian.Uint64(message[address&(abi.MessageSize-8):]), address)
+		}
+	case !inMemory:
+		return halted
+	}
+	c.x.put(effect, in, value)
+	c.pc = in.next
+	return completed
+}
+
+func (c *CPU) touch(id TileID) {
+	if n := len(c.spare); n > 0 {
+		c.tiles[id], c.spare = c.spare[n-1], c.spare[:n-1]
+	} else {
+		c.tiles[id] = new(Tile)
+	}
+	c.start.Tile(id, c.tiles[id])
+	c.used = append(c.used, id)
+}

@@ -1,0 +1,168 @@
+package machine
+
+import (
+	"context"
+	"encoding/binary"
+
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+)
+
+// Live executes epoch after epoch while their messages are still arriving. It
+// hashes nothing on the way and keeps no history, so it can prove nothing; it is for
+// those who want to know now what a confirmed claim will say later.
+//
+// It runs the guest until that asks for a message which has not arrived. A
+// guest finishes each message before it reads the next, so memory then holds
+// the balances, verdicts and records that the messages so far lead to.
+//
+// It has no goroutine of its own, and serves one at a time. It holds the open
+// inbox, and a copy of each tile that the guest has touched.
+type Live struct {
+	start *State
+	bits  int
+	cpu   *CPU
+
+	inbox  []merkle.Hash
+	closed bool
+}
+
+// NewLive begins an epoch of 2^bits leaves in a state, which it does not change.
+func NewLive(start *State, p trace.Program, bits int) (*Live, error) {
+	if err := CheckBits(bits); err != nil {
+		return nil, err
+	}
+	code, err := Decode(start, p)
+	if err != nil {
+		return nil, err
+	}
+	l := &Live{start: start, bits: bits, cpu: NewCPU(code)}
+	registers := start.registers
+	registers[0] = p.Entry
+	l.cpu.Reset(Start{Registers: registers, Tile: start.ReadTile, Message: func(index uint32) merkle.Hash {
+		return Message(l.inbox, index)
+	}})
+	return l, nil
+}
+
+// Append adds messages to the open inbox, without executing them.
+func (l *Live) Append(messages ...merkle.Hash) { l.inbox = append(l.inbox, messages...) }
+
+// Messages is how many the epoch holds so far.
+func (l *Live) Messages() uint32 { return uint32(len(l.inbox)) }
+
+// CloseInbox says that the epoch has no more messages, so that it can run to its end.
+func (l *Live) CloseInbox() { l.closed = true }
+
+// Steps is how many instructions the epoch has completed.
+func (l *Live) Steps() uint64 { return l.cpu.steps }
+
+// Ended reports whether the guest has halted, or used up the epoch's steps.
+func (l *Live) Ended() bool { return l.cpu.halted || l.cpu.steps == trace.Steps(l.bits) }
+
+// Registers is the pc, and then x1 to x31.
+func (l *Live) Registers() trace.Registers {
+	registers := trace.Registers(l.cpu.x[:32])
+	registers[0] = uint64(l.cpu.pc)
+	return registers
+}
+
+// Run executes at most the given number of steps. It reports true once there
+// is nothing more to do: the guest waits for a message, or the epoch has ended.
+func (l *Live) Run(steps uint64) (idle bool) {
+	c := l.cpu
+	end := c.steps + min(steps, trace.Steps(l.bits)-c.steps)
+	var frame Frame // of effects that nobody reads
+	for c.steps < end && !c.halted {
+		first := trace.FrameSteps - uint(min(end-c.steps, trace.FrameSteps))
+		stopped := c.execute(&frame, first)
+		if c.steps += uint64(stopped - first); stopped == trace.FrameSteps {
+			continue
+		}
+		if l.waitsForMessage() {
+			return true
+		}
+		switch c.assist(&frame[stopped]) {
+		case completed:
+			c.steps++
+		case halted:
+			c.halted = true
+		case retry:
+		}
+	}
+	return l.Ended()
+}
+
+// waitsForMessage reports whether the next step loads from a part of the inbox
+// that a later block could still fill.
+func (l *Live) waitsForMessage() bool {
+	c := l.cpu
+	if l.closed || int(c.pc/4) >= len(c.code.instructions) {
+		return false
+	}
+	in := c.code.instructions[c.pc/4]
+	address := c.x.a(in) + in.imm()
+	return in.op() == opLoad && address >= abi.Inbox+uint64(len(l.inbox))*abi.MessageSize && address < abi.InboxEnd
+}
+
+// liveSlice is the steps between two looks at a context: a few milliseconds.
+const liveSlice = 1 << 20
+
+// CatchUp calls Run until there is nothing more to do, or ctx ends.
+func (l *Live) CatchUp(ctx context.Context) error {
+	for !l.Run(liveSlice) {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// NextEpoch begins the following epoch, with an empty inbox. It panics unless
+// this one has ended.
+func (l *Live) NextEpoch() {
+	if !l.Ended() {
+		panic("machine: the next epoch cannot begin before this one has ended")
+	}
+	c := l.cpu
+	c.pc, c.steps, c.halted = uint32(c.code.program.Entry), 0, false
+	l.inbox, l.closed = nil, false
+}
+
+// End hashes the state in which an epoch has ended. That is the last use of l.
+func (l *Live) End() *State { return l.cpu.state(l.start, l.Registers()) }
+
+// Read fills buf from an address, as State.Read does. Until Run reports true,
+// the guest may be half-way through a message.
+func (l *Live) Read(address uint64, buf []byte) {
+	for len(buf) > 0 && address < abi.MemoryEnd {
+		tile := l.cpu.tiles[TileOf(address)]
+		if tile == nil {
+			tile = l.start.memory.find(TileOf(address))
+		}
+		n := copy(buf, tile[address%TileSize:])
+		buf, address = buf[n:], address+uint64(n)
+	}
+	clear(buf)
+}
+
+// Memory is a State or a Live.
+type Memory interface {
+	Read(address uint64, buf []byte)
+}
+
+// Balance reads an account's balance in Kestrel.
+func Balance(m Memory, account uint32) uint64 {
+	var word [8]byte
+	m.Read(abi.Balances+8*uint64(account), word[:])
+	return binary.LittleEndian.Uint64(word[:])
+}
+
+// Verdicts reads the statuses of an epoch's messages, from the first'th up to
+// the end'th. Past the messages that were executed lie those of older epochs.
+func Verdicts(m Memory, first, end uint32) []byte {
+	statuses := make([]byte, end-first)
+	m.Read(abi.Verdicts+uint64(first), statuses)
+	return statuses
+}

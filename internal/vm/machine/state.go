@@ -1,0 +1,100 @@
+// Package machine is the RV64IM machine that validators run: its state, the
+// loader that makes a first state from an ELF file, and a fast interpreter.
+//
+// A State is the machine at rest, between epochs. Its memory is an immutable
+// Merkle tree of tiles in which zeros take no space, so a copy is free and a
+// write makes one new path. A CPU is the machine in motion. It hashes nothing:
+// it copies tiles as it first touches them, and writes what each step did onto
+// a Tape, from which package history makes leaves and seals.
+//
+// Package trace states the rules of a step. The judge implements them a second
+// time and shares no code with this package, so that each checks the other.
+package machine
+
+import (
+	"fmt"
+	"iter"
+
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+)
+
+// State is the whole machine between epochs. The zero value is all zeros.
+// Any number of goroutines may read a State that none is changing.
+type State struct {
+	registers trace.Registers
+	memory    *node
+}
+
+// Root is the state's seal.
+func (s *State) Root() merkle.Hash {
+	return merkle.Pair(s.registers.Root(), s.memory.root(TreeHeight))
+}
+
+// Clone is an independent copy, made in constant time.
+func (s *State) Clone() *State {
+	clone := *s
+	return &clone
+}
+
+// Registers is the pc at which the machine stopped, and then x1 to x31.
+func (s *State) Registers() trace.Registers { return s.registers }
+
+// SetRegisters replaces the pc and the registers.
+func (s *State) SetRegisters(r trace.Registers) { s.registers = r }
+
+// Read fills buf from address. Whatever lies past the end of memory is zero.
+func (s *State) Read(address uint64, buf []byte) {
+	for len(buf) > 0 && address < abi.MemoryEnd {
+		n := copy(buf, s.memory.find(TileOf(address))[address%TileSize:])
+		buf, address = buf[n:], address+uint64(n)
+	}
+	clear(buf)
+}
+
+// Write copies buf to address, code or data alike. It rehashes each tile that
+// it touches, so one long write is much cheaper than many short ones. It
+// panics if buf does not lie within memory.
+func (s *State) Write(address uint64, buf []byte) {
+	if address < abi.MemoryStart || address > abi.MemoryEnd || uint64(len(buf)) > abi.MemoryEnd-address {
+		panic(fmt.Sprintf("machine: write of %d bytes at %#x is outside memory", len(buf), address))
+	}
+	for len(buf) > 0 {
+		tile := *s.memory.find(TileOf(address))
+		n := copy(tile[address%TileSize:], buf)
+		s.memory = s.memory.with(TreeHeight, TileOf(address), &tile)
+		buf, address = buf[n:], address+uint64(n)
+	}
+}
+
+// ReadTile copies out one tile.
+func (s *State) ReadTile(id TileID, into *Tile) { *into = *s.memory.find(id) }
+
+// TileRoots yields the root of each tile that is not all zeros, in order.
+func (s *State) TileRoots() iter.Seq2[TileID, merkle.Hash] {
+	return func(yield func(TileID, merkle.Hash) bool) {
+		s.memory.walk(0, func(id TileID, n *node) bool { return yield(id, n.hash) })
+	}
+}
+
+// Page is the number'th page of the outbox, with the path that
+// trace.SealWithPage takes. It panics if the page lies outside memory.
+func (s *State) Page(number uint32) (page trace.Page, path [trace.PagePathLen]merkle.Hash) {
+	address := abi.Outbox + uint64(number)*uint64(len(page))
+	if address >= abi.MemoryEnd {
+		panic(fmt.Sprintf("machine: page %d is outside memory", number))
+	}
+	s.Read(address, page[:])
+
+	const inTile = TileHeight - trace.PageHeight
+	var nodes TileTree
+	nodes.Build(s.memory.find(TileOf(address)))
+	at := (TileSize + address%TileSize) / uint64(len(page))
+	for h := range inTile {
+		path[h] = nodes[at>>h^1]
+	}
+	s.memory.siblings(TileOf(address), path[inTile:inTile+TreeHeight])
+	path[len(path)-1] = s.registers.Root()
+	return page, path
+}

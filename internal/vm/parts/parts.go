@@ -1,0 +1,177 @@
+// Package parts is the format in which a state of Kestrel is stored by the
+// replicas and travels to and from them. Whoever knows the state's root can
+// check each piece as it arrives, by hashing alone and in any order.
+//
+// A root is the parent of the registers' root and the memory's. The memory's
+// tree is cut into 2,048 subtrees of 128 KiB, and each that is not all zeros is
+// a part. One more part, the index, holds the registers and the hashes of those
+// subtrees. So the root vouches for the index, and the index for the rest.
+//
+// A part is named by its hash and not by its place or its epoch. One that two
+// states share is therefore stored once and sent once.
+package parts
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+)
+
+// The shape of a state.
+const (
+	Height      = 12           // of a part's tree of chunks
+	Span        = 32 << Height // the bytes of memory that a part covers
+	IndexHeight = trace.MemoryHeight - Height
+	Places      = 1 << IndexHeight
+
+	// MaxSize is the size of the largest encoded part. Every index is smaller.
+	MaxSize = 1 + Span
+)
+
+// version is the first byte of every encoded part.
+const version = 1
+
+var (
+	// ErrFalse reports bytes that are not the part that they were given for.
+	ErrFalse = errors.New("the part does not match its hash")
+	// ErrVersion reports a part that is damaged or was written by a later release.
+	ErrVersion = errors.New("the part is in a format that this release does not know")
+)
+
+// ID names a part. It says whether the part is an index, because a hash does
+// not: anyone can rewrite a part of memory as an index with the same hash.
+type ID struct {
+	Hash  merkle.Hash
+	Index bool
+}
+
+// IndexOf names the index of the state with the given root.
+func IndexOf(root merkle.Hash) ID { return ID{root, true} }
+
+func (id ID) String() string {
+	if id.Index {
+		return "index " + id.Hash.String()
+	}
+	return "part " + id.Hash.String()
+}
+
+// Check returns nil if data is the one encoding of the part that id names. It
+// hashes with root, which is merkle.Root or a faster function like it.
+func (id ID) Check(data []byte, root func([]merkle.Hash, int) merkle.Hash) error {
+	if id.Index {
+		_, err := DecodeIndex(id.Hash, data)
+		return err
+	}
+	memory, err := Memory(data)
+	if err != nil {
+		return err
+	}
+	chunks := make([]merkle.Hash, (len(memory)+31)/32)
+	for i := range chunks {
+		copy(chunks[i][:], memory[32*i:])
+	}
+	if root(chunks, Height) != id.Hash {
+		return ErrFalse
+	}
+	return nil
+}
+
+// Encode is the part that holds Span bytes of memory. It leaves out the zeros
+// at their end, which keeps the states of a small chain small.
+func Encode(memory *[Span]byte) []byte {
+	return append([]byte{version}, bytes.TrimRight(memory[:], "\x00")...)
+}
+
+// Memory is the inverse of Encode, but for the zeros at the end. It shares
+// data's bytes, and checks no hash.
+func Memory(data []byte) ([]byte, error) {
+	memory, err := payload(data)
+	if err == nil && (len(memory) == 0 || len(memory) > Span || memory[len(memory)-1] == 0) {
+		return nil, ErrFalse
+	}
+	return memory, err
+}
+
+func payload(data []byte) ([]byte, error) {
+	switch {
+	case len(data) == 0:
+		return nil, ErrFalse
+	case data[0] != version:
+		return nil, fmt.Errorf("%w: version %d", ErrVersion, data[0])
+	}
+	return data[1:], nil
+}
+
+// Index lists the parts of a state.
+type Index struct {
+	Registers trace.Registers
+	Entries   []Entry // in order of place, without those that are all zeros
+}
+
+// Entry says which part holds the memory from address Place x Span on.
+type Entry struct {
+	Place uint32
+	Hash  merkle.Hash
+}
+
+// ID names the entry's part.
+func (e Entry) ID() ID { return ID{Hash: e.Hash} }
+
+// Root is the root of the state that x describes.
+func (x *Index) Root() merkle.Hash {
+	level := make([]merkle.Hash, Places)
+	for i := range level {
+		level[i] = merkle.Zero(Height)
+	}
+	for _, e := range x.Entries {
+		level[e.Place] = e.Hash
+	}
+	return merkle.Pair(x.Registers.Root(), merkle.Root(level, IndexHeight))
+}
+
+// IDs names the parts that x lists, each once.
+func (x *Index) IDs() []ID {
+	ids, seen := make([]ID, 0, len(x.Entries)), map[merkle.Hash]bool{}
+	for _, e := range x.Entries {
+		if !seen[e.Hash] {
+			ids, seen[e.Hash] = append(ids, e.ID()), true
+		}
+	}
+	return ids
+}
+
+// Encode is the index as a part.
+func (x *Index) Encode() []byte {
+	w := wire.Writer{version}
+	for _, register := range x.Registers {
+		w.U64(register)
+	}
+	wire.WriteList(&w, x.Entries, func(e Entry, w *wire.Writer) { w.U32(e.Place); w.B32(e.Hash) })
+	return w
+}
+
+// DecodeIndex is the inverse of Encode, for the state with the given root only.
+func DecodeIndex(root merkle.Hash, data []byte) (*Index, error) {
+	encoded, err := payload(data)
+	if err != nil {
+		return nil, err
+	}
+	r, x := wire.NewReader(encoded), new(Index)
+	for i := range x.Registers {
+		x.Registers[i] = r.U64()
+	}
+	x.Entries = wire.ReadList(r, 36, func(r *wire.Reader) Entry { return Entry{r.U32(), r.B32()} })
+	for i, e := range x.Entries {
+		if e.Place >= Places || i > 0 && e.Place <= x.Entries[i-1].Place || e.Hash == merkle.Zero(Height) {
+			return nil, ErrFalse
+		}
+	}
+	if r.Done() != nil || x.Root() != root {
+		return nil, ErrFalse
+	}
+	return x, nil
+}
