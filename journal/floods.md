@@ -28,3 +28,31 @@ records no junk, so junk that reached a block would be reported.
 
 **Liars keep a turn.** The leader reads two connections of each seat. A flooding seat uses both, unless it also plays lies.
 Otherwise the flood would keep the lies out, and the honest validator would have nothing to answer.
+
+**What the floods found.** Each row is one run at the reference constants, with 3 million accounts and 500 lies. All but the last ran
+on one 8-core virtual machine, which most floods kept fully busy. No lie gained a tick in any of them.
+
+| flood | s a block | longest gap | largest replica | bystander's longest visit |
+|---|---|---|---|---|
+| *before wide splits, in epoch 1, with offers closing at half a block* | | | | |
+| `garbage` | 2.25 | 2.7 s | 1,203 MiB | 2.9 s |
+| `copies` | 2.01 | 2.0 s | 683 MiB | 2.1 s |
+| `withhold` | 2.16 | 2.4 s | 676 MiB | 2.5 s |
+| `slow` | 2.21 | 4.3 s | 1,613 MiB | 4.2 s |
+| `handshakes` | 2.01 | 2.1 s | 717 MiB | 2.1 s |
+| *with wide splits, and offers closing at three eighths* | | | | |
+| `uploads`, in epoch 2, stopped after 62 blocks | 2.0 | | 1,444 MiB | |
+| `downloads`, in epoch 2 | 2.08 | **9.9 s** | **3,759 MiB** | 7.1 s |
+| `door.toml` | 2.23 | 5.6 s | 2,598 MiB | 3.3 s |
+| its attack, in epoch 1, from 21 other machines | 2.13 | 2.6 s | 1,080 MiB | |
+
+- *Offers closed too late.* Half a block for offers and half for patience left nothing for the leader's own work, during which the
+  seats' clocks stand still. `garbage` met the limit of 2.25 s by less than a millisecond, and from 21 machines the first 36 blocks took 2.4 s each.
+  With three eighths that run took 2.13.
+- *The collector doubled the flood.* Under `downloads` the live heap levelled off near 1.5 GB, and Go let it grow to twice that. A replica now
+  collects at one and a half times. With that, and later changes to the seats' clocks, 124 blocks of `door.toml`'s attack in epoch 1 took 2.15 s
+  each and 1,851 MiB. `downloads` has not been run again.
+- *The long gap under `downloads` is not explained.* Six blocks waited 1 to 5 s for the seats, most likely the first six, when the game and the payouts
+  made them large, 366 connections were catching up, and the machine had no idle core.
+- *From separate machines the public port's garbage was weak.* Each machine is one host, so its slow connections pushed out its own
+  garbage. Each replica dropped 2.5 million connections, and the leader read 29 million offers. The links were tunnels that use the machines' own cores.
