@@ -124,11 +124,11 @@ func TestAProviderThatIsWipedAgainAndAgainKeepsItsBookAndItsLimit(t *testing.T) 
 	term.restart(n, `max_exposure = "20.00"\n`)
 
 	var sent []chain.MoveID
-	for i := range 40 {
+	for i, atLimit := 0, false; i < 40 || !atLimit; i++ { // on a slow machine, offers lapse while it starts
 		receipt, err := ledger.Send(term.ctx, secret, chain.Withdraw{To: chain.KeyOf(secret), Amount: 1_10, Offer: 10})
 		must(t, err)
 		if sent = append(sent, receipt.ID); i%8 == 7 {
-			term.awaitBook(n, "came back", func(b *api.BookResponse) bool { return b.Buying })
+			atLimit = term.awaitBook(n, "came back", func(b *api.BookResponse) bool { return b.Buying }).Exposure >= 20_00
 			n.Kill()
 			must(t, os.RemoveAll(n.Data()))
 			must(t, n.Start())
