@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/ledger"
-	"github.com/kestrel-bridge/kestrel/internal/rates"
+	"github.com/kestrel-bridge/kestrel/internal/replica/rates"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
 func TestAMoveThatCannotBePaidIsNotForwarded(t *testing.T) {
