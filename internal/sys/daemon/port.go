@@ -20,6 +20,8 @@ type Public struct {
 
 	Exempt      []string `toml:"exempt,omitempty" placeholder:"IP[/BITS]" help:"Callers that the public port does not limit, such as a proxy that limits its own."`
 	PublicCores float64  `toml:"public_cores,omitempty" help:"The processor time that all other callers share; 0 means a quarter of the cores, and one at most."`
+
+	Origins []string `toml:"origins,omitempty" placeholder:"URL" help:"The sites whose pages may call its API, such as https://wallet.example.com; * means any."`
 }
 
 // Limits on one connection. All but the last are chosen so that what a
@@ -59,12 +61,13 @@ const (
 // Handlers need no limits of their own. They only tell the port of costs that
 // it cannot see, with Work, Hold and Pay (call.go).
 type Port struct {
-	log    *slog.Logger
-	tls    *tls.Config // nil in the clear
-	exempt []netip.Prefix
-	hosts  *hosts
-	cores  chan struct{} // one for each call that is in Work
-	self   *pipeListener
+	log     *slog.Logger
+	tls     *tls.Config // nil in the clear
+	exempt  []netip.Prefix
+	origins []string
+	hosts   *hosts
+	cores   chan struct{} // one for each call that is in Work
+	self    *pipeListener
 }
 
 // NewPort returns a port with the given settings.
@@ -88,6 +91,9 @@ func NewPort(c Public, log *slog.Logger) (p *Port, err error) {
 			return nil, BadKey("exempt", "%q is not an address; write each as 10.0.0.7 or 10.0.0.0/24", text)
 		}
 		p.exempt = append(p.exempt, prefix)
+	}
+	if p.origins, err = c.allowedOrigins(); err != nil {
+		return nil, err
 	}
 	p.tls, err = c.loadTLS()
 	return p, err
@@ -145,7 +151,7 @@ func (p *Port) newServer(ctx context.Context, handler http.Handler) *http.Server
 	protocols.SetHTTP1(true)
 	protocols.SetUnencryptedHTTP2(true)
 	return &http.Server{
-		Handler:           p.meter(handler),
+		Handler:           p.meter(allowOrigins(p.origins, handler)),
 		Protocols:         &protocols,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnContext:       withConnection,

@@ -1,11 +1,14 @@
 package daemon
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 
 	"connectrpc.com/connect"
+	"connectrpc.com/grpchealth"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -44,7 +47,7 @@ func (p *Port) Register(r prometheus.Registerer) {
 }
 
 // NewMux returns a mux that serves /metrics, /healthz, and /readyz, which
-// fails with ready's error while there is one.
+// fails with ready's error while there is one. gRPC's health check agrees with /readyz.
 func NewMux(metrics prometheus.Gatherer, ready func() error) *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/metrics", func(w http.ResponseWriter, r *http.Request) {
@@ -62,7 +65,28 @@ func NewMux(metrics prometheus.Gatherer, ready func() error) *http.ServeMux {
 		}
 		fmt.Fprintln(w, "ready")
 	})
+	mux.Handle(grpchealth.NewHandler(health{mux, ready}, RPCOptions(maxHealthRequest)))
 	return mux
+}
+
+const maxHealthRequest = 1 << 10
+
+// health answers for the node as a whole, and for each service on its mux.
+type health struct {
+	mux   *http.ServeMux
+	ready func() error
+}
+
+func (h health) Check(_ context.Context, r *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
+	path := "/" + r.Service + "/"
+	if _, pattern := h.mux.Handler(&http.Request{Method: http.MethodPost, URL: &url.URL{Path: path}}); r.Service != "" && pattern != path {
+		return nil, connect.NewError(connect.CodeNotFound, errors.New("this node has no such service"))
+	}
+	status := grpchealth.StatusNotServing
+	if h.ready() == nil {
+		status = grpchealth.StatusServing
+	}
+	return &grpchealth.CheckResponse{Status: status}, nil
 }
 
 // RPCOptions are the options of a node's ConnectRPC handlers: a limit on the
