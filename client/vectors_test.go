@@ -1,0 +1,159 @@
+package client
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/hex"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/btcsuite/btcd/btcutil/bech32"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/phrase"
+)
+
+var update = flag.Bool("update", false, "write the test vectors of the TypeScript package")
+
+const vectorsFile = "../sdk/test/vectors.jsonl"
+
+// TestTheTypeScriptVectorsAreCurrent holds the TypeScript package to what this
+// client does. Its own tests read the file.
+func TestTheTypeScriptVectorsAreCurrent(t *testing.T) {
+	v := vectors{random: rand.New(rand.NewPCG(1, 1))}
+	v.envelopes()
+	v.addresses()
+	v.amounts()
+	v.bids()
+	if *update {
+		if err := os.WriteFile(vectorsFile, v.text.Bytes(), 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if kept, err := os.ReadFile(vectorsFile); !bytes.Equal(kept, v.text.Bytes()) {
+		t.Fatalf("%s is out of date (%v); run go test ./client -run Vectors -update, and then sdk/check", vectorsFile, err)
+	}
+}
+
+// vectors are JSON objects, one to a line. A 64-bit number is a string that ends in n, as in JavaScript.
+type vectors struct {
+	random *rand.Rand
+	text   bytes.Buffer
+}
+
+type object = map[string]any
+
+func (v *vectors) add(of string, o object) {
+	o["of"] = of
+	line, _ := json.Marshal(o) // it holds only plain values
+	v.text.Write(append(line, '\n'))
+}
+
+func big(n uint64) string { return fmt.Sprint(n, "n") }
+
+func (v *vectors) pick(choices ...uint64) uint64 { return choices[v.random.IntN(len(choices))] }
+
+func (v *vectors) secret() ed25519.PrivateKey {
+	seed := make([]byte, ed25519.SeedSize)
+	for i := range seed {
+		seed[i] = byte(v.random.Uint32())
+	}
+	return ed25519.NewKeyFromSeed(seed)
+}
+
+// move makes each kind of move that the package has, in turn.
+func (v *vectors) move(turn int, to chain.Key, amount uint64) (chain.Move, object) {
+	call := chain.Call{Allowance: uint32(v.pick(1, 1<<20, 1<<20+1, 1<<26, math.MaxUint32)), Argument: amount, Seed: v.random.Uint64()}
+	moves := []chain.Move{
+		chain.Pay{To: to, Amount: amount}, chain.Deposit{To: to, Amount: amount}, chain.Transfer{To: to, Amount: amount},
+		chain.Withdraw{To: to, Amount: amount}, chain.Withdraw{To: to, Amount: amount, Offer: amount / 3},
+		chain.Stake{Amount: amount}, chain.Unstake{Amount: amount}, call,
+	}
+	move := moves[turn%len(moves)]
+	o := object{"kind": move.Kind().String(), "amount": big(amount)}
+	if named, _ := chain.Money(move); named != (chain.Key{}) {
+		o["to"] = to
+	}
+	if w, ok := move.(chain.Withdraw); ok && w.Offer > 0 {
+		o["offer"] = big(w.Offer)
+	} else if move.Kind() == chain.KindCall {
+		o = object{"kind": "call", "allowance": big(uint64(call.Allowance)), "argument": big(amount), "seed": big(call.Seed)}
+	}
+	return move, o
+}
+
+func (v *vectors) envelopes() {
+	for turn := range 24 {
+		secret := v.secret()
+		move, described := v.move(turn, chain.KeyOf(v.secret()), v.pick(1, 25_00, 1<<53+1, math.MaxUint64))
+		e := chain.Envelope{
+			Chain: chain.ID(v.secret().Seed()), Expiry: v.random.Uint64(), Salt: v.random.Uint64(), Tip: v.pick(0, 7, math.MaxUint64), Moves: []chain.Move{move},
+		}.Sign(secret)
+		v.add("envelope", object{
+			"secret": hex.EncodeToString(secret.Seed()) + "\n", "address": e.Sender, "move": described,
+			"terms":    object{"chain": e.Chain, "expiry": big(e.Expiry), "salt": big(e.Salt), "tip": big(e.Tip)},
+			"envelope": hex.EncodeToString(e.Encode()), "id": e.Entries()[0].ID(e.Chain),
+		})
+	}
+}
+
+func (v *vectors) addresses() {
+	good := chain.KeyOf(v.secret()).String()
+	_, groups, _ := bech32.Decode(good)
+	encoded := func(address string, _ error) string { return address }
+	last := len(groups) - 1
+	for _, text := range []string{
+		good, strings.ToUpper(good), "K" + good[1:], "", good[1:], good + "q", good[:20] + good[21:22] + good[20:21] + good[22:], good[:62] + "b",
+		encoded(bech32.Encode("kes", groups)), encoded(bech32.EncodeM("kez", groups)),
+		encoded(bech32.EncodeM("kes", append([]byte{1}, groups[1:]...))),
+		encoded(bech32.EncodeM("kes", append(groups[:last:last], groups[last]|1))),
+	} {
+		var key chain.Key
+		if err := key.UnmarshalText([]byte(text)); err != nil {
+			v.add("address", object{"text": text, "error": err.Error()})
+		} else {
+			v.add("address", object{"text": text, "key": hex.EncodeToString(key[:])})
+		}
+	}
+}
+
+func (v *vectors) amounts() {
+	for text := range strings.SplitSeq("0|25|25.5|25.05|$25.00|007|1,000.00|$1,234,567.89|90071992547409.93|184467440737095516.15|"+
+		"184467440737095516.16||.50|5.|1.005|1,000|1,00.00|-1|+1|1e3|0x10| 1|1\n|٣", "|") {
+		if cents, err := phrase.ParseDollars(text); err != nil {
+			v.add("amount", object{"text": text})
+		} else {
+			v.add("amount", object{"text": text, "cents": big(cents), "written": phrase.Dollars(cents)})
+		}
+	}
+}
+
+func (v *vectors) bids() {
+	to := chain.KeyOf(v.secret())
+	for turn := range 320 {
+		c := chain.Reference()
+		c.BlockTime, c.TraceBits = chain.Duration(time.Duration(v.pick(250, 2000, 5000))*time.Millisecond), int(v.pick(24, 32))
+		rates := &api.RatesResponse{Slot: v.pick(0, 1, 3, 100, 101), CallUnit: v.pick(0, 1, 40)}
+		sender := &api.Account{Balance: v.pick(0, 1, 4, 25_03, 26_04, 1e6, 1e6), FreeWithdrawal: v.pick(0, 1) == 1}
+		move, described := v.move(turn, to, 25_00)
+		maxTip, expired := v.pick(0, 100, 100, 100, 1e6), int(v.pick(0, 1, 2, 3, 5, 30))
+		b := chooseBid(c, rates, sender, move, maxTip, expired)
+		v.add("bid", object{
+			"constants": object{
+				"blockTimeNs": big(uint64(c.BlockTime)), "traceBits": c.TraceBits, "epochBlocks": big(c.EpochBlocks),
+				"moveLifetime": big(c.MoveLifetime), "moveFee": big(c.MoveFee), "accountFee": big(c.AccountFee),
+			},
+			"rates":  object{"slot": big(rates.Slot), "callUnit": big(rates.CallUnit)},
+			"sender": object{"balance": big(sender.Balance), "freeWithdrawal": sender.FreeWithdrawal},
+			"move":   described, "maxTip": big(maxTip), "expired": expired, "bid": object{"tip": big(b.tip), "blocks": big(b.blocks)},
+		})
+	}
+}

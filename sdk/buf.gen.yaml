@@ -1,0 +1,9 @@
+version: v2
+clean: true
+inputs:
+  - directory: ../api
+    exclude_paths: [../api/states.proto]
+plugins:
+  - local: protoc-gen-es
+    out: src/gen
+    opt: [target=ts, import_extension=js]

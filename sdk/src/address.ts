@@ -1,0 +1,29 @@
+// An address is a public key as people see it: the prefix, then in bech32m (BIP 350) a version
+// and the key. The checksum matters, because a payment to a mistyped key opens an account that nobody owns.
+
+import { bech32m } from '@scure/base';
+
+const PREFIX = 'kes';
+const VERSION = 0;
+const LENGTH = 63;
+
+/** Writes a public key of 32 bytes as an address. */
+export function formatAddress(key: Uint8Array): string {
+  if (key.length !== 32) throw new Error(`a public key has 32 bytes, not ${key.length}`);
+  return bech32m.encode(PREFIX, [VERSION, ...bech32m.toWords(key)]);
+}
+
+/** Reads an address, in lower case or in capitals. It never suggests a correction, since a guess could be someone else's. */
+export function parseAddress(text: string): Uint8Array {
+  if (text.length !== LENGTH) {
+    throw new Error(`not an address: one starts with ${PREFIX}1 and has ${LENGTH} characters, but this has ${text.length}`);
+  }
+  const decoded = /^[0-9a-zA-Z]+$/.test(text) && bech32m.decodeUnsafe(text);
+  if (!decoded) throw new Error('not an address: its checksum fails, so a character is wrong; copy it again');
+  const [version, ...words] = decoded.words;
+  if (decoded.prefix !== PREFIX) throw new Error(`not an address of this bridge, whose addresses start with ${PREFIX}1`);
+  if (version !== VERSION) throw new Error(`not an address that this program knows: it is of version ${version}`);
+  const key = bech32m.fromWordsUnsafe(words);
+  if (!key) throw new Error('not an address: it has bits to spare after the key');
+  return key;
+}

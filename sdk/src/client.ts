@@ -1,0 +1,229 @@
+import type { Client as Rpc } from '@connectrpc/connect';
+import { bytesToHex, randomBytes } from '@noble/hashes/utils.js';
+
+import { chooseBid, DEFAULT_MAX_TIP } from './bid.js';
+import { dial, Failover, pause, type CallOptions } from './failover.js';
+import { Ledger, Stage, type MessageID, type StatusResponse, type Withdrawal } from './gen/ledger_pb.js';
+import { Provider, type QuoteResponse } from './gen/provider_pb.js';
+import { Watcher, type BalanceResponse, type VerdictResponse } from './gen/watcher_pb.js';
+import type { Key } from './key.js';
+import { sign, type Move, type Signed } from './move.js';
+
+/** Each address is a host:port or a URL, and each list is in order of preference. */
+export interface ClientOptions {
+  replicas: string[];
+  watchers?: string[];
+  providers?: string[];
+  /** The chain's id. Without it, the client keeps to the first chain that it is told of. */
+  chain?: string;
+  /** Stands in for the global fetch. */
+  fetch?: typeof globalThis.fetch;
+}
+
+export interface SendOptions extends CallOptions {
+  /** The most to tip for the move, in cents. With 0n it never tips. */
+  maxTip?: bigint;
+  /**
+   * Is given each copy before it leaves, and is awaited. Store the copy: after a crash, `deliver` can then
+   * learn its fate, where a second `send` could pay twice. If this throws, the copy is not sent.
+   */
+  keep?: (copy: Signed) => void | Promise<void>;
+}
+
+/** A move that is in a committed block, and so is final. */
+export interface Saved {
+  id: string;
+  height: bigint;
+}
+
+/**
+ * The ledger refused a move, which changed nothing. `expired` is for ever. After a reason that can pass, such
+ * as `no_funds`, anyone who saw the move could send it again until its expiry. So deliver the same one, and sign no other.
+ */
+export class Refusal extends Error {
+  override readonly name = 'Refusal';
+  constructor(
+    /** A name from chain/reason.go. */
+    readonly reason: string,
+    readonly signed: Signed,
+  ) {
+    super(`move ${signed.id} was refused as ${reason}`);
+  }
+}
+
+/** How long a watcher or a provider has to answer. */
+const PATIENCE_MS = 4000;
+
+type Queries = Omit<Rpc<typeof Ledger>, 'submit' | 'follow' | 'replica'>;
+type Failing<F> = F extends (request: infer Request) => infer Answer ? (request: Request, options?: CallOptions) => Answer : never;
+
+/** Talks to one chain. Calls may overlap. No answer of the ledger's is older than one that was given before the call began. */
+export class Client {
+  /** The ledger's queries, as in api/ledger.proto, each of which fails over between the replicas. */
+  readonly ledger: { [Name in keyof Queries]: Failing<Queries[Name]> };
+
+  readonly #replicas: Failover;
+  readonly #watchers: Rpc<typeof Watcher>[];
+  readonly #providers: Rpc<typeof Provider>[];
+  #chain: string | undefined;
+  #height = 0n; // the highest in any answer
+
+  constructor({ replicas, watchers = [], providers = [], chain, fetch }: ClientOptions) {
+    this.#replicas = new Failover(replicas, fetch);
+    this.#watchers = watchers.map((address) => dial(Watcher, address, fetch));
+    this.#providers = providers.map((address) => dial(Provider, address, fetch));
+    this.#chain = chain;
+    const queries = Ledger.methods.map((method) => method.localName).filter((name) => !['submit', 'follow', 'replica'].includes(name));
+    this.ledger = Object.fromEntries(
+      queries.map((name) => [name, (request: object, options?: CallOptions) => this.#query(name as keyof Queries, request, options)]),
+    ) as Client['ledger'];
+  }
+
+  #query(name: keyof Queries, request: object, options?: CallOptions) {
+    const floor = this.#height;
+    return this.#replicas.retry(async (replica, options) => {
+      const answer = await replica[name](request, options);
+      if (answer.height < floor) throw new Error('the replica is behind an earlier answer');
+      if (answer.$typeName === 'kestrel.v1.StatusResponse') this.#learn(answer);
+      this.#saw(answer.height);
+      return answer;
+    }, options);
+  }
+
+  #learn(status: StatusResponse) {
+    if (status.chain !== (this.#chain ??= status.chain)) throw new Error(`the replica is of another chain, ${status.chain}`);
+    this.#replicas.blockMs = Number(status.constants!.blockTimeNs / 1_000_000n);
+  }
+
+  #saw(height: bigint) {
+    if (height > this.#height) this.#height = height;
+  }
+
+  async #chainId(options?: CallOptions): Promise<string> {
+    return this.#chain ?? (await this.ledger.status({}, options)).chain;
+  }
+
+  /**
+   * Makes a move at the going rate, and bids again whenever it expires unsaved. It throws a Refusal if the
+   * ledger refuses it. After any other error the last copy may yet be saved; see `SendOptions.keep`.
+   */
+  async send(key: Key, move: Move, options: SendOptions = {}): Promise<Saved> {
+    for (let expired = 0; ; expired++) {
+      const copy = await this.bid(key, move, { ...options, expired });
+      await options.keep?.(copy);
+      try {
+        return await this.deliver(copy, options);
+      } catch (error) {
+        if (!(error instanceof Refusal && error.reason === 'expired')) throw error;
+      }
+    }
+  }
+
+  /** Signs a move at the going rate, and does not send it. Sign no copy while an earlier one could still be applied. */
+  async bid(key: Key, move: Move, options: Omit<SendOptions, 'keep'> & { expired?: number } = {}): Promise<Signed> {
+    const [{ account: sender }, rates] = await Promise.all([
+      this.ledger.account({ by: { case: 'key', value: key.address } }, options),
+      this.ledger.rates({}, options),
+    ]);
+    const { chain, height, constants } = await this.ledger.status({}, options); // last, since the expiry counts from it
+    const { tip, blocks } = chooseBid({ constants: constants!, rates, sender }, move, options.maxTip ?? DEFAULT_MAX_TIP, options.expired);
+    return sign(key, move, { chain, expiry: height + 1n + blocks, salt: BigInt(`0x${bytesToHex(randomBytes(8))}`), tip });
+  }
+
+  /** Sends a signed move until it is saved, or throws a Refusal. That is safe at any time, and however often. */
+  async deliver(signed: Signed, options: CallOptions = {}): Promise<Saved> {
+    const { id, envelope } = signed;
+    for (; ; await pause(this.#replicas.blockMs, options.signal)) {
+      const { refusal, receipts, height } = await this.#replicas.retry((replica, o) => replica.submit({ envelope }, o), options);
+      if (refusal) throw new Refusal(refusal, signed);
+      const [receipt] = receipts;
+      if (receipt?.id !== id) throw new Error(`the ledger's answer holds no receipt for move ${id}`);
+      this.#saw(height);
+      if (receipt.height > 0n) return { id, height: receipt.height }; // even a duplicate, whose first answer was lost
+      if (receipt.reason === 'expired') {
+        // The caller will sign another on the strength of this, so it is worth a second question.
+        const found = await this.ledger.move({ id }, options);
+        if (found.move) return { id, height: found.move.saved!.height };
+        if (found.height < signed.expiry) continue;
+      }
+      if (receipt.reason !== 'busy') throw new Refusal(receipt.reason, signed);
+    }
+  }
+
+  /** Waits until a saved withdrawal has been bought, or no longer can be. Without a `sale`, it goes the usual way. */
+  awaitSale(id: string, options: CallOptions = {}): Promise<Withdrawal> {
+    return this.#awaitWithdrawal(id, 10, options, (w, height) => w.sale !== undefined || settled(w) || height >= w.offerUntil);
+  }
+
+  /** Waits until a saved withdrawal is paid or rejected. `onChange` is given it whenever its stage, its sale or its being overdue changes. */
+  awaitWithdrawal(id: string, options: CallOptions & { onChange?: (w: Withdrawal) => void } = {}): Promise<Withdrawal> {
+    let last: Withdrawal | undefined;
+    return this.#awaitWithdrawal(id, 2, options, (w) => {
+      if (w.stage !== last?.stage || w.overdue !== last.overdue || !w.sale !== !last.sale) options.onChange?.(w);
+      last = w;
+      return settled(w);
+    });
+  }
+
+  async #awaitWithdrawal(id: string, perBlock: number, options: CallOptions, done: (w: Withdrawal, height: bigint) => boolean) {
+    for (; ; await pause(Math.max(this.#replicas.blockMs / perBlock, 20), options.signal)) {
+      const { withdrawal, height } = await this.ledger.withdrawal({ id }, options);
+      if (!withdrawal) throw new Error(`no block up to ${height} holds a withdrawal ${id}`);
+      if (done(withdrawal, height)) return withdrawal;
+    }
+  }
+
+  /** Asks the watchers for an account's balance in Kestrel: confirmed and, if one has executed that far, as of the newest block. */
+  async balance(account: number, options: CallOptions = {}): Promise<BalanceResponse> {
+    const chain = await this.#chainId(options);
+    const request = { chain, account, unconfirmed: true };
+    return this.#askWatchers(
+      (watcher, o) => watcher.balance(request, o),
+      options,
+      (answer) => answer.unconfirmed !== undefined,
+    );
+  }
+
+  /** Asks the watchers what Kestrel made of a saved message, which `ledger.move` names. It may have rejected it, as it does an overdraft. */
+  verdict(message: MessageID, options: CallOptions = {}): Promise<VerdictResponse> {
+    return this.#askWatchers((watcher, o) => watcher.verdict(message, o), options);
+  }
+
+  // It tries each watcher once, until an answer is whole, and asks that watcher first from then on.
+  async #askWatchers<T>(call: (watcher: Rpc<typeof Watcher>, o: object) => Promise<T>, { signal }: CallOptions, whole = (_: T) => true) {
+    let partial: T | undefined;
+    let failure: unknown = new Error("no watcher's address was given");
+    for (const watcher of [...this.#watchers]) {
+      try {
+        const answer = await call(watcher, { signal, timeoutMs: PATIENCE_MS });
+        partial ??= answer;
+        if (!whole(answer)) continue;
+        this.#watchers.unshift(...this.#watchers.splice(this.#watchers.indexOf(watcher), 1));
+        return answer;
+      } catch (error) {
+        signal?.throwIfAborted();
+        failure = error;
+      }
+    }
+    if (partial === undefined) throw failure;
+    return partial;
+  }
+
+  /**
+   * Asks every provider what it would take to pay a withdrawal at once, and returns the cheapest quote that is
+   * available, or else one that says why it is not. It returns nothing if none answers. Nobody vouches for a
+   * provider, so look at the price before you offer it.
+   */
+  async quote(amount: bigint, { signal }: CallOptions = {}): Promise<QuoteResponse | undefined> {
+    const chain = await this.#chainId({ signal });
+    const answers = await Promise.allSettled(this.#providers.map((p) => p.quote({ chain, amount }, { signal, timeoutMs: PATIENCE_MS })));
+    signal?.throwIfAborted();
+    const quotes = answers.flatMap((answer) => (answer.status === 'fulfilled' ? [answer.value] : []));
+    // An offer of nothing would put nothing up for sale, so a provider that asks for none is offered a cent.
+    for (const quote of quotes) quote.offer ||= 1n;
+    const cheapest = quotes.filter((q) => q.available && q.offer < amount).sort((a, b) => Number(a.offer - b.offer))[0];
+    return cheapest ?? quotes.find((q) => !q.available);
+  }
+}
+
+const settled = (w: Withdrawal) => w.stage === Stage.PAID || w.stage === Stage.REJECTED;

@@ -1,0 +1,124 @@
+// A call may rightly take many blocks, so no timeout can tell a silent replica from a busy one. Instead,
+// while calls are waiting, one loop asks the replica how it is, and ends them all if it does not say that
+// it is serving. They then go to the next replica. That is safe, since the ledger applies a move at most once.
+
+import type { DescService } from '@bufbuild/protobuf';
+import { Code, ConnectError, createClient, type Client } from '@connectrpc/connect';
+import { createConnectTransport } from '@connectrpc/connect-web';
+
+import { Ledger } from './gen/ledger_pb.js';
+
+/** Without a signal, a call to the ledger keeps trying for ever. */
+export interface CallOptions {
+  signal?: AbortSignal;
+}
+
+const LEAST_PATIENCE_MS = 1000;
+const MOST_PATIENCE_MS = 10_000; // unless blocks take longer
+
+/** Returns a client of one node, at a host:port or a URL. */
+export function dial<S extends DescService>(service: S, address: string, fetch?: typeof globalThis.fetch): Client<S> {
+  const baseUrl = new URL(address.includes('://') ? address : `http://${address}`).href;
+  return createClient(service, createConnectTransport({ baseUrl, fetch, useBinaryFormat: true }));
+}
+
+/** Waits for a time, or throws the signal's reason. */
+export function pause(ms: number, signal?: AbortSignal): Promise<void> {
+  return new Promise((resolve, reject) => {
+    signal?.throwIfAborted();
+    const end = () => {
+      clearTimeout(timer);
+      signal?.removeEventListener('abort', end);
+      if (signal?.aborted) reject(signal.reason);
+      else resolve();
+    };
+    const timer = setTimeout(end, ms);
+    signal?.addEventListener('abort', end);
+  });
+}
+
+type Replica = Client<typeof Ledger>;
+type Call<T> = (replica: Replica, options: CallOptions) => Promise<T>;
+
+// A visit is a stretch of time during which one replica is in use.
+class Visit {
+  readonly calls = new Set<AbortController>();
+  watched = false;
+  constructor(readonly index: number) {}
+}
+
+/** Uses one replica at a time, and moves on from one that fails, falls silent or loses touch with its peers. */
+export class Failover {
+  /** The block time, once a replica has said it. */
+  blockMs = 2000;
+
+  readonly #replicas: Replica[];
+  #visit = new Visit(0);
+  #silences = 0; // visits in a row that ended in silence
+
+  constructor(addresses: string[], fetch?: typeof globalThis.fetch) {
+    if (addresses.length === 0) throw new Error("no replica's address was given");
+    this.#replicas = addresses.map((address) => dial(Ledger, address, fetch));
+  }
+
+  /** Repeats a call until it is answered, or is one that no replica would take, or the signal ends. */
+  async retry<T>(call: Call<T>, { signal }: CallOptions = {}): Promise<T> {
+    let last: unknown;
+    for (let failures = 1; !signal?.aborted; failures++) {
+      const visit = this.#visit;
+      try {
+        return await this.#attempt(visit, call, signal);
+      } catch (error) {
+        if (ConnectError.from(error).code === Code.InvalidArgument) throw error;
+        if (signal?.aborted) break;
+        last = error;
+        this.#leave(visit, error);
+      }
+      // The pause stays well under a block, since a new leader waits only briefly for moves to be sent again.
+      if (failures % this.#replicas.length === 0) await pause(Math.max(this.blockMs / 10, 100));
+    }
+    if (last === undefined) throw signal.reason;
+    throw new Error(`no replica answered in time; the last failure was ${ConnectError.from(last).message}`, { cause: signal.reason });
+  }
+
+  async #attempt<T>(visit: Visit, call: Call<T>, signal?: AbortSignal): Promise<T> {
+    const controller = new AbortController();
+    const abort = () => controller.abort();
+    signal?.addEventListener('abort', abort);
+    visit.calls.add(controller);
+    if (!visit.watched) void this.#watch(visit);
+    try {
+      return await call(this.#replicas[visit.index]!, { signal: controller.signal });
+    } finally {
+      visit.calls.delete(controller);
+      signal?.removeEventListener('abort', abort);
+    }
+  }
+
+  async #watch(visit: Visit) {
+    visit.watched = true;
+    try {
+      for (await pause(this.#patience() / 3); visit.calls.size > 0; await pause(this.#patience() / 3)) {
+        const answer = await this.#replicas[visit.index]!.replica({}, { timeoutMs: this.#patience() });
+        if (!answer.serving) throw new Error(answer.why);
+        [this.blockMs, this.#silences] = [Number(answer.blockTimeMs), 0];
+      }
+    } catch (error) {
+      if (visit === this.#visit && ConnectError.from(error).code === Code.DeadlineExceeded) this.#silences++;
+      this.#leave(visit, error);
+    }
+    visit.watched = false;
+  }
+
+  // A replica may be silent for a block time, doubled for each round in which they all were, since then our own link may be slow.
+  #patience(): number {
+    const base = Math.max(this.blockMs, LEAST_PATIENCE_MS);
+    return Math.min(base * 2 ** Math.floor(this.#silences / this.#replicas.length), Math.max(base, MOST_PATIENCE_MS));
+  }
+
+  #leave(visit: Visit, cause: unknown) {
+    if (visit !== this.#visit) return; // another call has moved on already
+    this.#visit = new Visit((visit.index + 1) % this.#replicas.length);
+    for (const call of visit.calls) call.abort(ConnectError.from(cause).rawMessage);
+  }
+}

@@ -1,0 +1,41 @@
+import * as ed25519 from '@noble/ed25519';
+import { sha512 } from '@noble/hashes/sha2.js';
+import { bytesToHex, hexToBytes, randomBytes } from '@noble/hashes/utils.js';
+
+import { formatAddress } from './address.js';
+
+// A browser gives its own hashes only to pages that came by TLS or from the same machine.
+ed25519.hashes.sha512 = sha512;
+
+/** An account's secret key. Logging it, or turning it into JSON, shows only its address. */
+export class Key {
+  readonly address: string;
+  readonly #seed: Uint8Array;
+
+  private constructor(seed: Uint8Array) {
+    this.#seed = seed;
+    this.address = formatAddress(ed25519.getPublicKey(seed));
+  }
+
+  /** Draws a new key. It has no account until somebody pays it. */
+  static generate(): Key {
+    return new Key(randomBytes(32));
+  }
+
+  /** Reads the text of a key file, as `kestrel key new` and `export` write it. */
+  static import(text: string): Key {
+    const digits = text.trim();
+    if (!/^[0-9a-fA-F]{64}$/.test(digits)) throw new Error('that is not a secret key, which is 64 hexadecimal digits');
+    return new Key(hexToBytes(digits));
+  }
+
+  /** Gives the text of a key file. Whoever reads it can spend the account's money. */
+  export(): string {
+    return `${bytesToHex(this.#seed)}\n`;
+  }
+
+  /** Signs bytes with Ed25519. */
+  sign(message: Uint8Array): Uint8Array {
+    return ed25519.sign(message, this.#seed);
+  }
+}

@@ -1,0 +1,197 @@
+// These tests run the package against the processes of a real devnet, which they build and start. They need Go and Linux.
+
+import assert from 'node:assert/strict';
+import { execFileSync, spawn } from 'node:child_process';
+import { once } from 'node:events';
+import { mkdtempSync, readdirSync, readFileSync, rmSync } from 'node:fs';
+import { tmpdir } from 'node:os';
+import { join } from 'node:path';
+import { createInterface } from 'node:readline';
+import { after, before, describe, test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
+
+import { Client, Key, Stage } from '@kestrel-bridge/client';
+
+const root = new URL('..', import.meta.url);
+const dir = mkdtempSync(join(tmpdir(), 'kestrel-sdk-'));
+let devnet, nodes, options, client, treasury;
+
+// The ports lie below those that the system hands out. If one is taken, the devnet ends at once, and others are tried.
+async function start() {
+  execFileSync('go', ['build', '-o', join(dir, 'kestrel'), '../cmd/kestrel'], { cwd: root });
+  for (let port = 21401; port < 21500 && !nodes; port += 10) {
+    const constants = ['--set', 'block_time=100ms', '--set', 'move_lifetime=60'];
+    devnet = spawn(join(dir, 'kestrel'), ['devnet', '--json', '--dir', join(dir, `${port}`), '--port', port, ...constants], {
+      stdio: ['ignore', 'pipe', 'inherit'],
+    });
+    const { value } = await createInterface(devnet.stdout)[Symbol.asyncIterator]().next();
+    nodes = value && JSON.parse(value);
+  }
+  options = { replicas: nodes.replicas, watchers: nodes.validators, providers: nodes.providers };
+  client = new Client(options);
+  treasury = Key.import(readFileSync(nodes.key, 'utf8'));
+}
+
+async function stop() {
+  if (devnet?.kill('SIGINT')) await once(devnet, 'exit');
+  rmSync(dir, { recursive: true });
+}
+
+function pidOf(name) {
+  const tasks = `/proc/${devnet.pid}/task`;
+  const children = readdirSync(tasks).flatMap((task) => readFileSync(`${tasks}/${task}/children`, 'utf8').match(/\d+/g) ?? []);
+  return Number(children.find((pid) => readFileSync(`/proc/${pid}/cmdline`, 'utf8').includes(`/${name}/`)));
+}
+
+const account = async (key) => (await client.ledger.account({ by: { case: 'key', value: key.address } })).account;
+const pay = (key, amount) => ({ kind: 'pay', to: key.address, amount });
+const isSubmit = (url) => url.endsWith('/Submit');
+
+async function until(ask) {
+  for (; ; await sleep(50)) {
+    const answer = await ask().catch(() => undefined);
+    if (answer) return answer;
+  }
+}
+
+async function passHeight(height) {
+  await until(async () => (await client.ledger.status({})).height > height);
+}
+
+async function newUser(inKestrel) {
+  const key = Key.generate();
+  await client.send(treasury, pay(key, 1_00n));
+  await client.send(treasury, { kind: 'deposit', to: key.address, amount: inKestrel });
+  return key;
+}
+
+describe('a devnet', { timeout: 300_000 }, () => {
+  before(start);
+  after(stop);
+
+  describe('that is well', { concurrency: true }, () => {
+    test('pays a fast withdrawal at once, less its price', async () => {
+      const key = await newUser(100_00n);
+      const quote = await until(async () => ((await client.quote(25_00n))?.available ? client.quote(25_00n) : undefined));
+      const { id } = await client.send(key, { kind: 'withdraw', to: key.address, amount: 25_00n, offer: quote.offer });
+      const { sale, settled } = await client.awaitSale(id);
+      assert.deepEqual([sale.price, settled, (await account(key)).balance], [24_92n, undefined, 25_92n]);
+      assert.equal((await until(async () => (await client.balance((await account(key)).index)).unconfirmed)).balance, 75_00n);
+    });
+
+    test('pays in full a withdrawal that nobody buys, and rejects an overdraft', async () => {
+      const key = await newUser(100_00n);
+      const cheap = await client.send(key, { kind: 'withdraw', to: key.address, amount: 60_00n, offer: 1n });
+      const overdraft = await client.send(key, { kind: 'withdraw', to: key.address, amount: 60_00n });
+      const { move } = await client.ledger.move({ id: overdraft.id });
+      assert.equal((await until(() => client.verdict(move.message))).rejection, 'overdraft');
+      const stages = [];
+      const paid = client.awaitWithdrawal(cheap.id, { onChange: (w) => stages.push(w.stage) });
+      assert.equal((await client.awaitSale(cheap.id)).sale, undefined);
+      assert.equal((await paid).stage, Stage.PAID);
+      assert.ok(stages.includes(Stage.CLAIMED) && new Set(stages).size === stages.length);
+      assert.equal((await client.awaitWithdrawal(overdraft.id)).stage, Stage.REJECTED);
+      const { payments } = await client.ledger.payments({ key: key.address });
+      assert.deepEqual(
+        payments.map((p) => `${p.kind} ${p.amount}`),
+        ['payment 100', 'payout 6000'],
+      );
+    });
+
+    test('gives the reason for a refusal, and for a bad question', async () => {
+      const key = await newUser(1n);
+      await assert.rejects(client.send(key, pay(treasury, 5_00n)), { name: 'Refusal', reason: 'no_funds' });
+      await assert.rejects(client.ledger.move({ id: 'x' }), /invalid_argument/);
+      const other = new Client({ ...options, chain: '0'.repeat(64) });
+      await assert.rejects(other.send(key, pay(treasury, 1n), { signal: AbortSignal.timeout(3000) }), /another chain/);
+    });
+
+    test('pays once when the answer is lost until after the expiry', async () => {
+      const [key, copies] = [Key.generate(), []];
+      let lost = false;
+      const lossy = async (url, init) => {
+        const answer = await fetch(url, init);
+        if (lost || !isSubmit(url)) return answer;
+        lost = true;
+        await passHeight(copies[0].expiry);
+        throw new Error('the answer is lost');
+      };
+      await new Client({ ...options, fetch: lossy }).send(treasury, pay(key, 7n), { keep: (copy) => copies.push(copy) });
+      assert.deepEqual([lost, copies.length, (await account(key)).balance], [true, 1, 7n]);
+    });
+
+    test('signs again a move that expired unsaved, and the old copy is dead', async () => {
+      const [key, copies] = [Key.generate(), []];
+      const keep = async (copy) => copies.push(copy) === 1 && (await passHeight(copy.expiry));
+      const { id } = await client.send(treasury, pay(key, 7n), { keep });
+      await assert.rejects(client.deliver(copies[0]), { reason: 'expired' });
+      assert.deepEqual([id, (await account(key)).balance], [copies.at(-1).id, 7n]);
+    });
+
+    test('does not sign again on a false word that the move has expired', async () => {
+      const [key, copies] = [Key.generate(), []];
+      let lies = 0;
+      const field = (number, bytes) => Buffer.concat([Buffer.from([(number << 3) | 2, bytes.length]), Buffer.from(bytes)]);
+      const lying = async (url, init) => {
+        if (!isSubmit(url)) return fetch(url, init);
+        if (++lies > 1) await (await fetch(url, init)).arrayBuffer(); // the first lie comes before it is saved, and the second after
+        const receipt = Buffer.concat([field(1, copies.at(-1).id), field(2, 'expired')]);
+        return lies > 2 ? fetch(url, init) : new Response(field(2, receipt), { headers: { 'Content-Type': 'application/proto' } });
+      };
+      await new Client({ ...options, fetch: lying }).send(treasury, pay(key, 7n), { keep: (copy) => copies.push(copy) });
+      assert.deepEqual([copies.length, (await account(key)).balance], [1, 7n]);
+    });
+
+    test('sends nothing that could not be kept', async () => {
+      let sent = false;
+      const watched = new Client({ ...options, fetch: (url, init) => ((sent ||= isSubmit(url)), fetch(url, init)) });
+      const keep = () => Promise.reject(new Error('the disk is full'));
+      await assert.rejects(watched.send(treasury, pay(treasury, 1n), { keep }), /disk is full/);
+      assert.equal(sent, false);
+    });
+
+    test('takes no answer that is older than an earlier one', async () => {
+      let [old, replay] = [undefined, false];
+      const stale = async (url, init) => {
+        if (!url.endsWith('/Rates') || !url.includes(nodes.replicas[0])) return fetch(url, init);
+        if (!replay) old = await fetch(url, init);
+        return old.clone();
+      };
+      const c = new Client({ ...options, fetch: stale });
+      await passHeight((await c.ledger.rates({})).height);
+      const { height } = await c.ledger.status({});
+      replay = true;
+      assert.ok((await c.ledger.rates({})).height >= height);
+    });
+
+    test("runs the README's example", async () => {
+      const [, example] = readFileSync(new URL('README.md', root), 'utf8').match(/```js\n(.*?)```/s);
+      const code = example
+        .replace(/replicas: \[.*?\],\s*watchers: \[.*?\],\s*providers: \[.*?\]/s, JSON.stringify(options).slice(1, -1))
+        .replace('devnet/treasury.key', nodes.key);
+      const child = spawn(process.execPath, ['--input-type=module', '-e', code], { cwd: root, stdio: ['ignore', 'pipe', 'inherit'] });
+      assert.match((await child.stdout.toArray()).join(''), /^\$(24\.92|25\.00) has arrived/);
+    });
+  });
+
+  test('pays each payment once while the replica in use is paused, and the leader is killed', async () => {
+    const leader = await until(async () => {
+      const request = { method: 'POST', headers: { 'Content-Type': 'application/json' }, body: '{}' };
+      return Number((await (await fetch(`http://${nodes.replicas[0]}/kestrel.v1.Ledger/Replica`, request)).json()).leader);
+    });
+    const inUse = (leader % 5) + 1;
+    const replicas = [inUse, leader, ...[1, 2, 3, 4, 5].filter((n) => n !== inUse && n !== leader)].map((n) => nodes.replicas[n - 1]);
+    const [c, key, paused] = [new Client({ replicas }), Key.generate(), pidOf(`replica${inUse}`)];
+    const ids = [];
+    const sender = async () => {
+      for (let i = 0; i < 10; i++) {
+        const count = ids.push((await c.send(treasury, pay(key, 1n))).id);
+        if (count === 50) process.kill(paused, 'SIGSTOP');
+        if (count === 120) process.kill(pidOf(`replica${leader}`), 'SIGKILL');
+      }
+    };
+    await Promise.all(Array.from({ length: 20 }, sender)).finally(() => process.kill(paused, 'SIGCONT'));
+    const { payments } = await c.ledger.payments({ key: key.address, limit: 1000 });
+    assert.deepEqual(payments.map((p) => p.move).sort(), ids.sort());
+  });
+});

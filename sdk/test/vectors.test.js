@@ -1,0 +1,57 @@
+// The package must do just what the Go client does. client/vectors_test.go writes the vectors.
+
+import assert from 'node:assert/strict';
+import { readFileSync } from 'node:fs';
+import { test } from 'node:test';
+import { inspect } from 'node:util';
+
+import { chooseBid, formatAddress, formatDollars, Key, parseAddress, parseDollars, sign } from '@kestrel-bridge/client';
+
+const hex = (bytes) => Buffer.from(bytes).toString('hex');
+const revive = (_, value) => (typeof value === 'string' && /^\d+n$/.test(value) ? BigInt(value.slice(0, -1)) : value);
+const lines = readFileSync(new URL('vectors.jsonl', import.meta.url), 'utf8')
+  .trim()
+  .split('\n');
+
+function vectors(of) {
+  const found = lines.map((line) => JSON.parse(line, revive)).filter((v) => v.of === of);
+  assert.ok(found.length > 0);
+  return found;
+}
+
+test('envelopes and ids', () => {
+  for (const v of vectors('envelope')) {
+    const key = Key.import(v.secret);
+    const signed = sign(key, v.move, v.terms);
+    assert.deepEqual([key.address, key.export(), hex(signed.envelope), signed.id], [v.address, v.secret, v.envelope, v.id]);
+  }
+});
+
+test('addresses', () => {
+  for (const { text, key, error } of vectors('address')) {
+    if (error) assert.throws(() => parseAddress(text), { message: error });
+    else assert.deepEqual([hex(parseAddress(text)), formatAddress(parseAddress(text))], [key, text.toLowerCase()]);
+  }
+});
+
+test('amounts', () => {
+  for (const { text, cents, written } of vectors('amount')) {
+    if (written) assert.deepEqual([parseDollars(text), formatDollars(cents)], [cents, written]);
+    else assert.throws(() => parseDollars(text), /not an amount|more money/, text);
+  }
+});
+
+test('bids', () => {
+  for (const v of vectors('bid')) assert.deepEqual(chooseBid(v, v.move, v.maxTip, v.expired), v.bid, inspect(v));
+});
+
+test('an amount that does not fit is not signed', () => {
+  const [{ move, terms }] = vectors('envelope');
+  for (const amount of [-1n, 2n ** 64n, 25, '25']) assert.throws(() => sign(Key.generate(), { ...move, amount }, terms), RangeError);
+});
+
+test('a key shows only its address', () => {
+  const key = Key.generate();
+  assert.equal(JSON.stringify(key), `{"address":"${key.address}"}`);
+  assert.doesNotMatch(inspect(key, { showHidden: true }), /Uint8Array|seed/);
+});
