@@ -18,7 +18,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/phrase"
+	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
 
 var update = flag.Bool("update", false, "write the test vectors of the TypeScript package")

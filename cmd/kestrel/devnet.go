@@ -15,6 +15,9 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
 )
 
+// playMoney is what the wallet page of a devnet has to give away, in cents.
+const playMoney = 100_000_000_00
+
 type devnetCmd struct {
 	Dir        string `type:"path" default:"devnet" help:"Where it keeps its data. If a chain is there already, that is run, and the other flags do not apply."`
 	Port       int    `default:"7401" help:"The first replica's port. The others follow it; peers start 100 higher, validators 200, and providers 400."`
@@ -55,6 +58,7 @@ func (c *devnetCmd) open() (*cluster.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	plan.Faucet = playMoney
 	if _, err := cluster.Init(c.Dir, plan, cluster.DevnetLayout(c.Port, c.Validators, c.Providers)); err != nil {
 		return nil, err
 	}
@@ -81,6 +85,7 @@ func (c *devnetCmd) announce(devnet *cluster.Cluster) error {
 	fmt.Printf(`The devnet is up, with a block every %s and a window of %d. Its data and logs are in %s.
 
   explorer    %s
+  wallet      %[4]s/wallet
   replicas    %s
   validators  %s
   providers   %[9]s

@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+	"github.com/kestrel-bridge/kestrel/internal/ui/explorer"
 )
 
 // Config is a replica's settings; see package daemon.
@@ -26,11 +27,15 @@ type Config struct {
 	RetainEntries   int            `toml:"retain_entries,omitempty" default:"4096" help:"How many blocks the log keeps for a replica that lags; one further behind is sent a snapshot."`
 	AcceptLossAfter uint64         `toml:"accept_loss_after,omitempty" placeholder:"ENTRY" help:"Go on although most replicas have lost their logs, if the best log ends at this entry. /readyz gives the number."`
 
+	explorer.WalletConfig
 	daemon.Public
 	daemon.Logging
 }
 
 func (c Config) validate() error {
+	if err := c.CheckWallet(); err != nil {
+		return err
+	}
 	switch {
 	case c.Genesis == "":
 		return daemon.BadKey("genesis", "is not set; name the genesis directory that kestrel init wrote")

@@ -13,12 +13,12 @@ import (
 // mountExplorer serves the explorer, as one more client of this replica's API.
 // A replica knows its peers only by their peer addresses, so it is there that
 // the explorer asks how they are.
-func (r *Replica) mountExplorer(ctx context.Context, mux *http.ServeMux) error {
+func (r *Replica) mountExplorer(ctx context.Context, mux *http.ServeMux, wallet explorer.WalletConfig) error {
 	self, err := client.Dial([]string{daemon.SelfAddr}, client.WithHTTPClient(r.public.Self()))
 	if err != nil {
 		return err
 	}
-	o := explorer.Options{Ledger: self}
+	o := explorer.Options{Ledger: self, Wallet: wallet}
 	for id := consensus.ID(1); int(id) <= r.replicas; id++ {
 		peer := self
 		if id != r.node.ID() {

@@ -55,6 +55,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 	"github.com/kestrel-bridge/kestrel/internal/sys/latest"
 	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/ui/explorer"
 )
 
 // maxRequest holds the largest envelope in JSON, with room to tell its sender
@@ -170,7 +171,7 @@ func run(ctx context.Context, cfg Config, h host, log *slog.Logger) (err error) 
 		return err
 	}
 	log.Info("listening", "replica", r.node.ID(), "chain", r.chain, "api", clients.Addr().String(), "seats", seats.Addr().String())
-	return r.serve(ctx, clients, seats)
+	return r.serve(ctx, clients, seats, cfg.WalletConfig)
 }
 
 func newReplica(replicas int, log *slog.Logger) *Replica {
@@ -212,14 +213,14 @@ func (r *Replica) join(cfg Config, credentials consensus.Credentials, h host) er
 	return err
 }
 
-func (r *Replica) serve(ctx context.Context, clients, seats net.Listener) error {
+func (r *Replica) serve(ctx context.Context, clients, seats net.Listener, wallet explorer.WalletConfig) error {
 	r.metrics.watch(r)
 	mux := daemon.NewMux(r.metrics.registry, r.ready)
 	mux.Handle(api.NewLedgerHandler(r, daemon.RPCOptions(maxRequest)))
 	mux.Handle(partstore.ReadOnly(r.states.store))
 
 	tasks, ctx := errgroup.WithContext(ctx)
-	if err := r.mountExplorer(ctx, mux); err != nil {
+	if err := r.mountExplorer(ctx, mux, wallet); err != nil {
 		return err
 	}
 	r.state.fetch = func(blocks archive.Range) error { return r.state.archive.Mend(ctx, blocks, r.archivePeers()) }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+	"github.com/kestrel-bridge/kestrel/internal/ui/explorer"
 )
 
 // Config is a validator's settings; see package daemon.
@@ -24,11 +25,15 @@ type Config struct {
 	Cores     int `toml:"cores,omitempty" help:"How many cores to use; 0 means all."`
 	MemoryMiB int `toml:"memory_mib,omitempty" name:"memory-mib" default:"1900" help:"The memory within which it tries to stay."`
 
+	explorer.WalletConfig
 	daemon.Public
 	daemon.Logging
 }
 
 func (c Config) validate() error {
+	if err := c.CheckWallet(); err != nil {
+		return err
+	}
 	switch {
 	case c.Genesis == "":
 		return daemon.BadKey("genesis", "is not set; name the genesis directory that kestrel init wrote")

@@ -26,6 +26,7 @@ func Open(c Config, log *slog.Logger) (*Validator, error) {
 	if c.Cores > 0 {
 		o.Cores = min(c.Cores, runtime.NumCPU())
 	}
+	o.Wallet = c.WalletConfig
 	var err error
 	if o.Genesis, err = genesisdir.ReadManifest(c.Genesis); err != nil {
 		return nil, daemon.BadKey("genesis", "%v; name the genesis directory that kestrel init wrote", err)
@@ -134,6 +135,7 @@ func (v *Validator) Serve(ctx context.Context, addr string) error {
 // mountExplorer serves the explorer, as one more client of the public APIs.
 func (v *Validator) mountExplorer(ctx context.Context, mux *http.ServeMux) {
 	o := explorer.Options{Ledger: v.Onlooker, Watcher: client.DialWatcher(daemon.SelfAddr, client.WithHTTPClient(v.Port.Self()))}
+	o.Wallet = v.Wallet
 	for i := range v.Onlooker.Len() {
 		o.Replicas = append(o.Replicas, v.Onlooker.Pin(i))
 	}

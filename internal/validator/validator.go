@@ -31,6 +31,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 	"github.com/kestrel-bridge/kestrel/internal/sys/latest"
+	"github.com/kestrel-bridge/kestrel/internal/ui/explorer"
 )
 
 // Options are all that a Validator is given.
@@ -48,6 +49,8 @@ type Options struct {
 
 	// Onlooker, if set, is the explorer's way to the ledger, by its public port.
 	Onlooker *client.Client
+	// Wallet is what the wallet page is told.
+	Wallet explorer.WalletConfig
 	// Port is where Serve serves the API.
 	Port *daemon.Port
 

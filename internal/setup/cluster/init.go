@@ -34,6 +34,7 @@ type Plan struct {
 	Guest     []byte
 	Funds     uint64 // of the treasury, on the ledger and again in Kestrel
 	Capital   uint64 // of each provider, on the ledger
+	Faucet    uint64 // play money, whose key the wallet page gives to everyone
 
 	// For tests: users and attackers, whose keys follow from Attack.Seed.
 	Accounts int
@@ -59,6 +60,10 @@ func Init(dir string, p Plan, l Layout) (chain.ID, error) {
 	treasury := newKey()
 	f := Founding{Name: p.Name, Constants: p.Constants, Guest: p.Guest, Authority: authority}
 	f.Users = append(load.Accounts(p.Attack.Seed, p.Accounts), genesis.Account{Key: chain.KeyOf(treasury), Ledger: p.Funds, Kestrel: p.Funds})
+	if p.Faucet > 0 {
+		l.Faucet = newKey()
+		f.Users = append(f.Users, genesis.Account{Key: chain.KeyOf(l.Faucet), Ledger: p.Faucet})
+	}
 	for range l.Validators {
 		key := newKey()
 		l.Keys, f.Validators = append(l.Keys, key), append(f.Validators, chain.KeyOf(key))

@@ -2,11 +2,14 @@ package cluster
 
 import (
 	"crypto/ed25519"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -17,6 +20,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+	"github.com/kestrel-bridge/kestrel/internal/ui/explorer"
 	"github.com/kestrel-bridge/kestrel/internal/validator"
 )
 
@@ -43,6 +48,8 @@ type Layout struct {
 	Credentials []consensus.Credentials // of the replicas, from Certify
 	// Exempt lists the callers that no node's public port limits.
 	Exempt []string
+	// Faucet, if set, is a key that the wallet page gives to everyone, for play money.
+	Faucet ed25519.PrivateKey
 
 	// Route, if set, gives the address that one node dials to reach another at addr.
 	Route func(from, to *Node, addr string) (string, error)
@@ -118,13 +125,39 @@ func (w *writer) route(from, to *Node, addr string) string {
 	return addr
 }
 
+// public lets the pages that replicas and validators serve call every node.
+func (w *writer) public() daemon.Public {
+	p := daemon.Public{Exempt: w.Exempt}
+	for _, addr := range slices.Concat(w.Replicas, w.Validators) {
+		p.Origins = append(p.Origins, client.URL(addr))
+		if port, loopback := strings.CutPrefix(addr, "127.0.0.1:"); loopback {
+			p.Origins = append(p.Origins, client.URL("localhost:"+port)) // which a browser takes for another site
+		}
+	}
+	return p
+}
+
+func (w *writer) wallet() explorer.WalletConfig {
+	urls := func(addrs []string) (urls []string) {
+		for _, addr := range addrs {
+			urls = append(urls, client.URL(addr))
+		}
+		return urls
+	}
+	c := explorer.WalletConfig{WalletReplicas: urls(w.Replicas), WalletWatchers: urls(w.Validators), WalletProviders: urls(w.Providers)}
+	if w.Faucet != nil {
+		c.WalletFaucet = hex.EncodeToString(w.Faucet.Seed())
+	}
+	return c
+}
+
 func (w *writer) writeReplica(i int, papers consensus.Credentials) {
 	n := w.cluster.Replicas[i]
 	config := replica.Config{
 		Genesis: GenesisDir, Credentials: credentialsDir, DataDir: dataDir,
 		Listen: listenAddr(n.API), PeerListen: listenAddr(n.Peer), SeatListen: listenAddr(n.Door),
 	}
-	config.Exempt = w.Exempt
+	config.Public, config.WalletConfig = w.public(), w.wallet()
 	for _, peer := range w.cluster.Replicas {
 		config.Peers = append(config.Peers, w.route(n, peer, peer.Peer))
 	}
@@ -137,7 +170,7 @@ func (w *writer) writeValidator(i int) {
 	replicas, validators := w.cluster.Replicas, w.cluster.Validators
 	n := validators[i]
 	config := validator.Config{Genesis: GenesisDir, DataDir: dataDir, Listen: listenAddr(n.API)}
-	config.Exempt = w.Exempt
+	config.Public, config.WalletConfig = w.public(), w.wallet()
 	for j := range replicas {
 		r := replicas[(i+j)%len(replicas)]
 		config.Replicas = append(config.Replicas, w.route(n, r, r.API))
@@ -156,7 +189,7 @@ func (w *writer) writeValidator(i int) {
 func (w *writer) writeProvider(i int) {
 	replicas, n := w.cluster.Replicas, w.cluster.Providers[i]
 	config := provider.Config{Genesis: GenesisDir, Key: providerKey, DataDir: dataDir, Listen: listenAddr(n.API)}
-	config.Exempt = w.Exempt
+	config.Public = w.public()
 	for j := range replicas {
 		r := replicas[(i+j)%len(replicas)]
 		config.Replicas = append(config.Replicas, w.route(n, r, r.API))

@@ -30,6 +30,7 @@ type Options struct {
 	Ledger   *client.Client
 	Replicas []*client.Client // one for each replica, which is asked only how it is
 	Watcher  *client.Watcher  // the validator that serves the page, if one does
+	Wallet   WalletConfig
 }
 
 // Explorer answers questions about one chain. It is safe for concurrent use.

@@ -17,11 +17,12 @@ import (
 //go:embed web
 var embedded embed.FS
 
-// policy lets the page load only its own files. Trusted types make the browser
+// policy lets a page load only its own files, and call only its own node and
+// whatever is written after it. Trusted types make the browser
 // refuse every way of turning a string into markup, so the page cannot be made
 // to run what it shows, even by a mistake in it.
-const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
-	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
+const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; " +
+	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'; connect-src 'self'"
 
 // Answers that cannot be shared are worked out at maxDesks desks, each of which
 // serves one request in deskTime at most.
@@ -32,14 +33,19 @@ const (
 
 var errBadRequest = errors.New("epoch, at and height must be numbers, and lie within the history")
 
-// Mount serves the page at /, and all that it needs under /explorer/. Those
-// paths are the page's own, and no part of the API.
+// Mount serves the explorer at /, the wallet at /wallet, and all that they need
+// under /explorer/. Those paths are the pages' own, and no part of the API.
 func (e *Explorer) Mount(mux *http.ServeMux) {
 	web, _ := fs.Sub(embedded, "web") // the name is valid
 	for pattern, serve := range map[string]http.HandlerFunc{
 		"/{$}":             func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, web, "index.html") },
 		"/explorer/{file}": func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, web, r.PathValue("file")) },
+		"/wallet": func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Content-Security-Policy", e.Wallet.policy())
+			http.ServeFileFS(w, r, web, "wallet.html")
+		},
 
+		"/explorer/nodes":    answer(func(*http.Request) (document, error) { return encode(e.Wallet) }),
 		"/explorer/overview": answer(e.serveOverview),
 		"/explorer/search":   answer(e.serveSearch),
 		"/explorer/game":     answer(e.serveGame),

@@ -1,0 +1,173 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
+	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
+)
+
+// recordRequests notes all that the page sends, with each body in hexadecimal.
+const recordRequests = `(window.sent = [], window.fetch = (real => (url, init) => (
+	sent.push(url + JSON.stringify([...new Headers(init?.headers)]) + [...init?.body ?? []].map(b => b.toString(16).padStart(2, '0')).join('')),
+	real(url, init)))(window.fetch), true)`
+
+// TestTheWalletInABrowser takes a new user from no key to money that has left
+// Kestrel in both ways, on a chain whose name is markup.
+func TestTheWalletInABrowser(t *testing.T) {
+	term, b := openWallet(t)
+	b.see("Make a new key")
+	b.shoot("welcome")
+	b.holds(recordRequests)
+	b.click("Make a new key")
+	b.see("only in this browser", "Your account opens when", regexp.QuoteMeta(markup))
+	b.shoot("new")
+	b.click("Get $1,000")
+	b.see(`On the ledger\s+\$1,000\.00`)
+	b.fill("deposit", "600", "")
+	b.sign("Deposit $600.00")
+	b.see(`In Kestrel\s+\$600\.00`, `On the ledger\s+\$399\.99`, "Kestrel accepted it")
+
+	friend := term.run("kestrel key show $KESTREL_KEY")
+	b.fill("transfer", "1.005", friend[:10]+friend[11:]+"q")
+	b.see("is not an amount", "its checksum fails")
+	b.holds(`document.querySelector('#sign').disabled`)
+	b.fill("transfer", "40", friend)
+	b.sign("Transfer $40.00")
+	b.see(`In Kestrel\s+\$560\.00`)
+
+	b.fill("withdraw", "25", "")
+	b.see(`Fast\s+\$0\.08\s+In about`, `Free\s+\$0\.00\s+In about \d+ seconds`, `You get\s+\$24\.92`)
+	b.sign("Withdraw $25.00 fast")
+	b.see(`\$24\.92 reached your ledger balance`, `On the ledger\s+\$424\.90`, `In Kestrel\s+\$535\.00`)
+
+	b.fill("withdraw", "535.01", "")
+	b.see(`This is an overdraft\. You hold \$535\.00`)
+	b.holds(`document.querySelector('#sign').disabled`)
+	b.do(chromedp.EmulateViewport(360, 740))
+	b.holds(`document.documentElement.scrollWidth <= 360 && document.querySelectorAll('img').length === 1`)
+	b.shoot("phone")
+	b.do(chromedp.EmulateViewport(1040, 740))
+	b.press("[name=anyway]")
+	b.sign("Withdraw $535.01 fast")
+	b.see("the account held less than the amount")
+
+	b.holds(`(indexedDB.open('kestrel-wallet').onsuccess = e => e.target.result.transaction('settings').objectStore('settings').get('key').onsuccess =
+		e => window.secret = e.target.result.secret.trim(), !!window.secret)`)
+	b.holds(`secret.length === 64 && sent.some(r => r.includes('/Submit')) && !sent.some(r => r.includes(secret))`)
+
+	b.fill("withdraw", "100", "")
+	b.press("[value=free]")
+	b.sign("Withdraw $100.00")
+	b.see("It should arrive in about")
+	b.do(chromedp.Reload())
+	term.chain.Replicas[0].Kill()
+	b.see(`\$100\.00 reached your ledger balance at .*, in full`, `In Kestrel\s+\$435\.00`, `\$24\.92 reached`)
+
+	for _, provider := range term.chain.Providers {
+		provider.Kill()
+	}
+	b.fill("withdraw", "30", "")
+	b.see("No provider answers")
+	b.holds(`document.querySelector('#sign').disabled`)
+	b.press("#forget")
+	b.press("#really-forget")
+	b.see("Make a new key")
+}
+
+// TestTheWalletMakesAMoveOnceAcrossAReload reloads the page at each moment when it cannot know a move's fate.
+func TestTheWalletMakesAMoveOnceAcrossAReload(t *testing.T) {
+	term, b := openWallet(t)
+	b.see("Choose its file")
+	b.do(chromedp.SetUploadFiles(chromedp.CSS("#key-file"), []string{filepath.Join(term.dir, cluster.TreasuryKey)}))
+	b.see(term.run("kestrel key show $KESTREL_KEY"), `In Kestrel\s+\$1,000,000\.00`)
+
+	// deposit signs one, and holds up every request to submit it until the page calls release.
+	deposit := func(dollars, meanwhile string) {
+		b.holds(`(window.held = new Promise(r => window.release = r), window.tried = false, window.fetch = (real => async (url, init) => {
+			if (url.endsWith('/Submit')) { ` + meanwhile + `; tried = true; await held }
+			return real(url, init) })(window.fetch), true)`)
+		b.fill("deposit", dollars, "")
+		b.sign("Deposit $" + dollars)
+		b.see("not yet in a block")
+		b.holds("tried")
+	}
+	awaitExpiry := func() {
+		term.run(`height() { kestrel status --json | jq -r .height; }; expiry=$(($(height) + 52)); until (($(height) > expiry)); do sleep 0.2; done`)
+	}
+
+	deposit("1.00", "") // which never leaves
+	b.fill("deposit", "1", "")
+	b.see("Signing another could pay twice")
+	b.do(chromedp.Reload())
+	b.see(`Deposit of \$1\.00\s+(accepted|done)`, `In Kestrel\s+\$1,000,001\.00`)
+
+	deposit("20.00", "await real(url, init)") // whose answer never comes
+	b.do(chromedp.Reload())
+	b.see(`Deposit of \$20\.00\s+(accepted|done)`, `In Kestrel\s+\$1,000,021\.00`)
+
+	deposit("300.00", "") // which expires, and is signed again
+	awaitExpiry()
+	b.holds("(release(), true)")
+	b.see(`Deposit of \$300\.00\s+(accepted|done)`, `In Kestrel\s+\$1,000,321\.00`)
+
+	// Once a second tab has told the user that this one was not made, the first must not sign it again.
+	deposit("4,000.00", "")
+	awaitExpiry()
+	b.holds("!!(window.second = open('wallet'))")
+	b.holds(`/4,000\.00\s+not made/.test(second.document.body?.innerText)`)
+	b.holds("(second.close(), release(), true)")
+	b.fill("deposit", "50000", "")
+	b.sign("Deposit $50,000.00")
+	b.see(`Deposit of \$50,000\.00\s+done`, `Deposit of \$4,000\.00\s+not made`, `In Kestrel\s+\$1,050,321\.00`, `On the ledger\s+\$949,678\.96`)
+}
+
+func openWallet(t *testing.T) (*terminal, browser) {
+	program := needs.Program(t, "chromium")
+	term := startChainWith(t, func(p *cluster.Plan) {
+		p.Name, p.Capital, p.Faucet, p.Constants.MoveLifetime = markup, 10_000_00, 10_000_00, 100
+	})
+	b := openBrowser(term, program)
+	b.do(chromedp.EmulateViewport(1040, 740))
+	b.visit(client.URL(term.chain.Validators[0].API) + "/wallet")
+	return term, b
+}
+
+func (b browser) press(selector string) {
+	b.t.Helper()
+	b.holds(fmt.Sprintf(`(e => (e?.click(), !!e))(document.querySelector(%q))`, selector))
+}
+
+// fill types a move into the wallet's form.
+func (b browser) fill(kind, amount, to string) {
+	b.t.Helper()
+	b.press("[value=" + kind + "]")
+	b.holds(`(document.querySelector('#amount').value = document.querySelector('#to').value = '', true)`)
+	b.do(chromedp.SendKeys(chromedp.CSS("#amount"), amount), chromedp.SendKeys(chromedp.CSS("#to"), to))
+}
+
+// sign waits until the form's button offers a move, and presses it twice, as an impatient user would.
+func (b browser) sign(label string) {
+	b.t.Helper()
+	b.holds(fmt.Sprintf(`(e => !e.disabled && e.innerText === %q && (e.click(), e.click(), true))(document.querySelector('#sign'))`, label))
+	b.holds(`document.querySelector('#amount').value === ''`)
+}
+
+// shoot saves a picture of the page, if KESTREL_SCREENSHOTS names a directory for it.
+func (b browser) shoot(name string) {
+	b.t.Helper()
+	if dir := os.Getenv("KESTREL_SCREENSHOTS"); dir != "" {
+		time.Sleep(time.Second / 2)
+		picture, err := chromedp.Run(b.ctx, chromedp.FullScreenshot(100))
+		must(b.t, err)
+		must(b.t, os.WriteFile(filepath.Join(dir, name+".png"), picture, 0o644))
+	}
+}

@@ -1,0 +1,38 @@
+package explorer
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+)
+
+// WalletConfig is the part of a node's settings that concerns the wallet page,
+// and all of it is published. The page signs in the browser and calls these nodes
+// itself, so the node that serves it sees neither keys nor moves. Its sources are
+// in sdk/wallet, and web/wallet.js is built from them.
+type WalletConfig struct {
+	WalletReplicas  []string `toml:"wallet_replicas,omitempty" json:"replicas" placeholder:"URL" help:"Where the wallet page finds the replicas. Without them there is no wallet."`
+	WalletWatchers  []string `toml:"wallet_watchers,omitempty" json:"watchers" placeholder:"URL" help:"The watchers that the wallet page asks for balances and verdicts."`
+	WalletProviders []string `toml:"wallet_providers,omitempty" json:"providers" placeholder:"URL" help:"The providers that the wallet page asks for quotes."`
+	WalletFaucet    string   `toml:"wallet_faucet,omitempty" json:"faucet" placeholder:"HEX" help:"For play money only: a secret key that the wallet page gives to everyone."`
+}
+
+// CheckWallet reports a setting that is wrong.
+func (c WalletConfig) CheckWallet() error {
+	for key, urls := range map[string][]string{
+		"wallet_replicas": c.WalletReplicas, "wallet_watchers": c.WalletWatchers, "wallet_providers": c.WalletProviders,
+	} {
+		for _, url := range urls {
+			if _, err := daemon.Origin(url); err != nil {
+				return daemon.BadKey(key, "%v", err)
+			}
+		}
+	}
+	return nil
+}
+
+// policy lets the wallet page call these nodes, and no other site.
+func (c WalletConfig) policy() string {
+	return strings.Join(slices.Concat([]string{policy}, c.WalletReplicas, c.WalletWatchers, c.WalletProviders), " ")
+}

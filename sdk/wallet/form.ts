@@ -1,0 +1,200 @@
+// The form that makes a move. What is signed is the move that was last drawn, at the price that was drawn with it.
+
+import { formatDollars as dollars, parseAddress, parseDollars, type Client, type QuoteResponse } from '../src/index.js';
+import { facts, h, show } from './dom.js';
+import { element, on } from './page.js';
+import { preview, usualWait, whyNotFast, type Known } from './preview.js';
+import type { Payment } from './store.js';
+import { duration, sentence } from './words.js';
+
+const KINDS = {
+  withdraw: { verb: 'Withdraw', about: 'From Kestrel to the ledger.', toSelf: true },
+  deposit: { verb: 'Deposit', about: 'From the ledger into Kestrel.', toSelf: true },
+  transfer: { verb: 'Transfer', about: 'To someone else, within Kestrel.', toSelf: false },
+  pay: { verb: 'Pay', about: 'To someone else, on the ledger. This also opens a new account.', toSelf: false },
+};
+
+/** How old a quote may grow before it is asked for again. */
+const QUOTE_MS = 3000;
+/** The button rests this long after a price rises, so that nobody signs one that they have not seen. */
+const NOTICE_MS = 1500;
+
+type Facts = Omit<Known, 'recipientExists'>;
+
+export class Form {
+  readonly #fields = element<HTMLFormElement>('move').elements as unknown as Record<
+    'kind' | 'amount' | 'to' | 'speed' | 'anyway',
+    HTMLInputElement
+  >;
+  #facts?: Facts;
+  #quote?: { amount: bigint; answer?: QuoteResponse };
+  #recipient?: { address: string; exists: boolean };
+  #asked = { about: '', at: 0, pending: false };
+  #drawn?: Payment; // set only while it may be signed
+  #last?: { amount: bigint; offer: bigint };
+  #restUntil = 0;
+  #signing = false;
+
+  constructor(
+    private readonly client: Client,
+    private readonly me: string,
+    private readonly sign: (move: Payment) => Promise<void>,
+  ) {
+    on('move', 'input', 'move-failure', ({ target }) => {
+      const { name } = target as HTMLInputElement;
+      if (name !== 'anyway') this.#fields.anyway.checked = false;
+      if (name === 'kind') this.#fields.to.value = '';
+      this.#last = undefined;
+      this.#draw();
+    });
+    element('move').addEventListener('focusout', () => setTimeout(() => this.#draw()));
+    on('all', 'click', 'move-failure', () => this.#takeAll());
+    on('move', 'submit', 'move-failure', () => this.#submit());
+  }
+
+  update(facts: Facts) {
+    this.#facts = facts;
+    this.#draw();
+  }
+
+  choose(kind: Payment['kind']) {
+    this.#fields.kind.value = kind;
+    this.#draw();
+  }
+
+  get #kind() {
+    return this.#fields.kind.value as keyof typeof KINDS;
+  }
+
+  #takeAll() {
+    if (!this.#facts) return;
+    const { standing, inKestrel } = this.#facts;
+    let amount = inKestrel?.unconfirmed?.balance ?? inKestrel?.balance ?? 0n;
+    if (this.#kind === 'deposit' || this.#kind === 'pay') {
+      const recipientExists = this.#kind === 'deposit' || Boolean(this.#recipient?.exists);
+      const { fee, tip } = preview({ kind: this.#kind, to: this.me, amount: 1n }, { ...this.#facts, recipientExists });
+      amount = (standing.account?.balance ?? 0n) - fee - tip;
+    }
+    this.#fields.amount.value = dollars(amount > 0n ? amount : 0n).slice(1);
+    this.#fields.amount.dispatchEvent(new Event('input', { bubbles: true }));
+  }
+
+  async #submit() {
+    const move = this.#drawn;
+    if (!move) return;
+    this.#signing = true;
+    this.#draw();
+    try {
+      await this.sign(move);
+      this.#fields.amount.value = this.#fields.to.value = '';
+      this.#fields.anyway.checked = false;
+    } catch (error) {
+      throw new Error(`Nothing was sent. ${sentence(error)}`);
+    } finally {
+      this.#signing = false;
+      this.#draw();
+    }
+  }
+
+  // read takes the typed fields, and shows what is wrong with each. An address that is still being typed is left in peace.
+  #read(): { amount?: bigint; to?: string } {
+    const field = <T>(input: HTMLInputElement, typing: boolean, parse: (text: string) => T): T | undefined => {
+      let value, mistake;
+      try {
+        value = parse(input.value.trim());
+      } catch (error) {
+        if (input.value.trim() && !(typing && input === document.activeElement)) mistake = sentence(error);
+      }
+      input.setAttribute('aria-invalid', String(Boolean(mistake)));
+      show(element(`${input.name}-mistake`), mistake);
+      return value;
+    };
+    const { amount, to } = this.#fields;
+    return {
+      amount: field(amount, /^\$?[\d,]*\.?$/.test(amount.value), parseDollars),
+      to: field(to, to.value.length < this.me.length, (text) => {
+        if (!text && KINDS[this.#kind].toSelf) return this.me;
+        parseAddress(text);
+        return text.toLowerCase();
+      }),
+    };
+  }
+
+  // ask keeps the quote and the recipient's account current, with one question out at a time.
+  async #ask(amount?: bigint, address?: string) {
+    const about = `${amount} ${address}`;
+    if (this.#asked.pending || (about === this.#asked.about && Date.now() - this.#asked.at < QUOTE_MS)) return;
+    this.#asked = { about, at: Date.now(), pending: true };
+    await Promise.allSettled([
+      amount && this.client.quote(amount).then((answer) => (this.#quote = { amount, answer })),
+      address &&
+        this.client.ledger
+          .account({ by: { case: 'key', value: address } })
+          .then(({ account }) => (this.#recipient = { address, exists: Boolean(account) })),
+    ]);
+    this.#asked.pending = false;
+    this.#draw();
+  }
+
+  #draw() {
+    const kind = this.#kind;
+    const { amount, to } = this.#read();
+    show(element('about'), KINDS[kind].about);
+    this.#fields.to.placeholder = KINDS[kind].toSelf ? 'Yourself, or an address' : 'An address: kes1…';
+    element('speeds').hidden = kind !== 'withdraw';
+    if (!this.#facts) return;
+    void this.#ask(kind === 'withdraw' ? amount : undefined, to === this.me ? undefined : to);
+
+    const offer = kind === 'withdraw' ? this.#drawSpeeds(this.#facts, amount) : 0n;
+    const recipientExists = to === this.me || (this.#recipient?.address === to ? this.#recipient?.exists : undefined);
+    const whole = amount !== undefined && to !== undefined && offer !== undefined && recipientExists !== undefined;
+    const move: Payment | undefined = whole ? { kind, to, amount, ...(offer > 0n && { offer }) } : undefined;
+    const p = move && preview(move, { ...this.#facts, recipientExists: recipientExists! });
+    const warnings = p && !p.problem ? p.warnings : [];
+    show(
+      element('preview'),
+      p?.problem
+        ? h('p.alert.bad', p.problem)
+        : p && [
+            facts([
+              ['Fee, from your ledger balance', p.fee > 0n ? dollars(p.fee) : 'None'],
+              p.tip > 0n && ['Tip, from your ledger balance', dollars(p.tip)],
+              [to === this.me ? 'You get' : 'They get', h('b', dollars(amount! - offer!))],
+            ]),
+            p.notes.map((note) => h('p.note', note)),
+            warnings.map((warning) => h('p.alert.warn', warning)),
+          ],
+    );
+    element('anyway').hidden = warnings.length === 0;
+
+    if (whole && this.#last?.amount === amount && offer > this.#last.offer) this.#restUntil = Date.now() + NOTICE_MS;
+    if (whole) this.#last = { amount, offer };
+    const agreed = warnings.length === 0 || this.#fields.anyway.checked;
+    this.#drawn = !p?.problem && agreed && !this.#signing && Date.now() >= this.#restUntil ? move : undefined;
+    const button = element<HTMLButtonElement>('sign');
+    button.disabled = !this.#drawn;
+    show(button, this.#signing ? 'Signing…' : [KINDS[kind].verb, amount && ` ${dollars(amount)}`, amount && offer && ' fast']);
+  }
+
+  // drawSpeeds returns the offer to make, or nothing while it is not known.
+  #drawSpeeds({ standing }: Facts, amount?: bigint): bigint | undefined {
+    const quote = amount && this.#quote?.amount === amount ? this.#quote : undefined;
+    const whyNot = quote && whyNotFast(quote.answer);
+    const price = quote && !whyNot ? quote.answer!.offer : undefined;
+    const { expected, latest } = usualWait(standing);
+    const option = (id: string, cost: string, time: string | false, note: string) =>
+      show(element(id), h('span.price', cost), time && h('span', time), h('span.note', note));
+    if (whyNot) option('fast', 'Not now', false, `${whyNot} Choose Free, or wait.`);
+    else {
+      const cost = price ? dollars(price) : amount ? '…' : 'Small fee';
+      option(
+        'fast',
+        cost,
+        `In about ${duration(2n, standing.constants)}`,
+        'A provider pays at once. If none does, you are paid in full, as with Free.',
+      );
+    }
+    option('free', '$0.00', `In about ${expected}`, `The bridge pays in full, in ${latest} at the latest.`);
+    return this.#fields.speed.value === 'fast' ? price : 0n;
+  }
+}

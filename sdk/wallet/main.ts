@@ -1,0 +1,193 @@
+// The wallet page. It signs in the browser, and calls the replicas, watchers and providers that its node names.
+// The fixed parts of the page are in internal/ui/explorer/web/wallet.html.
+
+import { Client, DEFAULT_MAX_TIP, formatDollars as dollars, Key, parseDollars, type BalanceResponse } from '../src/index.js';
+import { activity } from './activity.js';
+import { h, number, show } from './dom.js';
+import { Form } from './form.js';
+import { Outbox, type Followed } from './outbox.js';
+import { element, on, repeat } from './page.js';
+import type { Standing } from './preview.js';
+import { Store, type Payment } from './store.js';
+import { blockMs, sentence } from './words.js';
+
+/** The node's explorer.WalletConfig. */
+interface Nodes {
+  replicas: string[] | null;
+  watchers: string[] | null;
+  providers: string[] | null;
+  faucet: string;
+}
+
+const PLAY_MONEY = 1000_00n;
+/** How long the ledger may be silent before the user is told. */
+const SILENCE_MS = 6000;
+
+/** The page once it has a key. Two loops keep its fields current: one asks the ledger, and one the watchers. */
+class Wallet {
+  readonly #client: Client;
+  readonly #outbox: Outbox;
+  readonly #form: Form;
+  #standing?: Standing;
+  #inKestrel?: BalanceResponse;
+  #watcherFailed = false;
+  #entries: Followed[] = [];
+  #maxTip = DEFAULT_MAX_TIP;
+
+  constructor(
+    private readonly nodes: Nodes,
+    private readonly store: Store,
+    private readonly key: Key,
+  ) {
+    this.#client = new Client({ replicas: nodes.replicas!, watchers: nodes.watchers ?? [], providers: nodes.providers ?? [] });
+    this.#outbox = new Outbox(this.#client, store, key.address, () => void this.#draw());
+    this.#form = new Form(this.#client, key.address, (move) => this.#start(key, move));
+  }
+
+  async run() {
+    this.#maxTip = (await this.store.get('maxTip')) ?? DEFAULT_MAX_TIP;
+    element<HTMLInputElement>('max-tip').value = dollars(this.#maxTip).slice(1);
+    show(element('address'), this.key.address);
+    this.#listen();
+    const rest = () => Math.min(Math.max(this.#standing ? blockMs(this.#standing.constants) / 2 : 0, 250), 1000);
+    await Promise.all([repeat(rest, () => this.#askLedger()), repeat(rest, () => this.#askWatchers())]);
+  }
+
+  async #start(signer: Key, move: Payment) {
+    await this.#outbox.start(signer, move, this.#maxTip);
+    await this.#draw().catch(() => {}); // the move is on its way, so no failure may say that it is not
+    element('activity').querySelector('li')?.scrollIntoView({ block: 'nearest', behavior: 'smooth' });
+  }
+
+  #listen() {
+    on('faucet', 'click', 'key-failure', async () => {
+      if (!this.#standing?.account) this.#form.choose('deposit'); // a new account has nothing in Kestrel to withdraw
+      await this.#start(Key.import(this.nodes.faucet), { kind: 'pay', to: this.key.address, amount: PLAY_MONEY });
+    });
+    on('activity', 'click', 'move-failure', ({ target }) => {
+      const entry = this.#entries.find((e) => String(e.serial) === (target as HTMLElement).dataset.resend);
+      return entry && this.#outbox.resend(entry);
+    });
+    on('copy', 'click', 'key-failure', async () => {
+      getSelection()?.selectAllChildren(element('address'));
+      if (navigator.clipboard) await navigator.clipboard.writeText(this.key.address);
+      else document.execCommand('copy'); // a page that came without TLS has no other way
+      show(element('copy'), 'Copied');
+      setTimeout(() => show(element('copy'), 'Copy'), 2000);
+    });
+    on('max-tip', 'change', 'settings-failure', async ({ target }) => {
+      this.#maxTip = parseDollars((target as HTMLInputElement).value.trim());
+      await this.store.set('maxTip', () => this.#maxTip);
+    });
+    for (const id of ['back-up', 'download']) on(id, 'click', 'settings-failure', () => this.#download());
+    on('forget', 'click', 'settings-failure', () => element<HTMLDialogElement>('forgetting').showModal());
+    on('keep', 'click', 'settings-failure', () => element<HTMLDialogElement>('forgetting').close());
+    on('really-forget', 'click', 'settings-failure', async () => {
+      await this.store.set('key', (stored) => (stored?.secret === this.key.export() ? undefined : stored));
+      location.reload();
+    });
+  }
+
+  async #download() {
+    const href = URL.createObjectURL(new Blob([this.key.export()], { type: 'application/octet-stream' }));
+    h('a', { href, download: `${this.key.address.slice(0, 12)}.key` }).click();
+    setTimeout(() => URL.revokeObjectURL(href), 60_000);
+    await this.store.set('key', (stored) => (stored?.secret === this.key.export() ? { ...stored, backedUp: true } : stored));
+  }
+
+  async #askLedger() {
+    const { ledger } = this.#client;
+    const silent = 'The ledger does not answer, so what is shown may be out of date. This page keeps trying, and signs nothing twice.';
+    const timer = setTimeout(() => show(element('notices'), h('p.notice', silent)), SILENCE_MS);
+    await this.#followKey();
+    const [status, rates, { epoch }, { game }, { account }] = await Promise.all([
+      ledger.status({}),
+      ledger.rates({}),
+      ledger.epoch({}),
+      ledger.game({}),
+      ledger.account({ by: { case: 'key', value: this.key.address } }),
+    ]);
+    clearTimeout(timer);
+    show(element('notices'));
+    this.#standing = { status, constants: status.constants!, rates, open: epoch!, game, account };
+    await this.#draw();
+    this.#outbox.follow(this.#entries);
+  }
+
+  // Another tab may have saved the key's file, or forgotten the key.
+  async #followKey() {
+    const stored = await this.store.get('key');
+    if (stored?.secret !== this.key.export()) location.reload();
+    element('unsaved').hidden = Boolean(stored?.backedUp);
+  }
+
+  async #askWatchers() {
+    const account = this.#standing?.account;
+    if (!account) return;
+    this.#inKestrel = await this.#client.balance(account.index).catch(() => undefined);
+    this.#watcherFailed = !this.#inKestrel;
+    await this.#draw();
+  }
+
+  async #draw() {
+    if (!this.#standing) return;
+    this.#entries = await this.#outbox.list(this.#standing.status.chain);
+    const [standing, inKestrel] = [this.#standing, this.#inKestrel];
+    const { status, account } = standing;
+    show(element('pulse'), `${status.name} · block ${number(status.height)}`);
+    const balance = (id: string, cents: bigint | undefined, note: string) =>
+      show(element(id), h('p.figure', cents === undefined ? '…' : dollars(cents)), h('p.note', note));
+    balance('on-ledger', account?.balance ?? 0n, 'Withdrawals arrive here, and fees come from here.');
+    balance('in-kestrel', account ? (inKestrel?.unconfirmed?.balance ?? inKestrel?.balance) : 0n, this.#kestrelNote());
+    element('unopened').hidden = Boolean(account);
+    element('faucet').hidden = !this.nodes.faucet;
+    element('faucet').classList.toggle('primary', !account);
+    show(element('activity'), activity(this.#entries, standing));
+    this.#form.update({ standing, inKestrel, entries: this.#entries, maxTip: this.#maxTip });
+  }
+
+  #kestrelNote(): string {
+    if (this.#watcherFailed) return 'No watcher answers, so this page cannot warn you of an overdraft.';
+    if (!this.#inKestrel) return 'Deposits arrive here.';
+    const { balance, unconfirmed } = this.#inKestrel;
+    if (!unconfirmed) return 'As of the last confirmed epoch. Later moves are not counted.';
+    if (unconfirmed.balance === 0n && balance === 0n) return 'Deposits arrive here.';
+    return unconfirmed.balance === balance ? 'All of it is confirmed.' : `Unconfirmed. The last confirmed balance is ${dollars(balance)}.`;
+  }
+}
+
+// askForKey returns once a key is stored. It never replaces one that another tab has stored meanwhile.
+function askForKey(store: Store): Promise<void> {
+  element('welcome').hidden = false;
+  return new Promise((resolve) => {
+    const take = (key: Key, backedUp: boolean) => store.set('key', (old) => old ?? { secret: key.export(), backedUp }).then(resolve);
+    on('generate', 'click', 'welcome-failure', () => take(Key.generate(), false));
+    on('choose', 'click', 'welcome-failure', () => element('key-file').click());
+    on('key-file', 'change', 'welcome-failure', async ({ target }) => {
+      const file = (target as HTMLInputElement).files?.[0];
+      if (file) await take(Key.import(await file.slice(0, 1024).text()), true);
+    });
+    on('paste', 'submit', 'welcome-failure', async () => {
+      await take(Key.import(element<HTMLInputElement>('secret').value), true);
+      element<HTMLInputElement>('secret').value = '';
+    });
+  });
+}
+
+async function main() {
+  const nodes: Nodes = await (await fetch('explorer/nodes')).json();
+  if (!nodes.replicas?.length) throw new Error('this node serves no wallet, since its operator has not set wallet_replicas');
+  const store = await Store.open().catch((error) => {
+    throw new Error(`the wallet cannot open its storage in this browser, and has changed nothing: ${error.message}`);
+  });
+  if (!(await store.get('key'))) await askForKey(store);
+  const key = Key.import((await store.get('key'))!.secret);
+  element('welcome').hidden = true;
+  element('wallet').hidden = false;
+  await new Wallet(nodes, store, key).run();
+}
+
+main().catch((error) => {
+  element('wallet').hidden = true;
+  show(element('failure'), h('p.notice.bad', sentence(error), ' Reload the page to try again.'));
+});

@@ -1,0 +1,35 @@
+// Finding the page's fixed elements, and telling the user of failures.
+
+import { h, show } from './dom.js';
+import { sentence } from './words.js';
+
+export const element = <T extends HTMLElement = HTMLElement>(id: string) => document.getElementById(id) as T;
+
+/** Handles an event, and shows any failure in the element named `complaints`. */
+export function on(id: string, type: string, complaints: string, handle: (event: Event) => unknown) {
+  element(id).addEventListener(type, async (event) => {
+    if (type === 'submit') event.preventDefault();
+    show(element(complaints));
+    try {
+      await handle(event);
+    } catch (error) {
+      show(element(complaints), h('p.alert.bad', sentence(error)));
+    }
+  });
+}
+
+/** Calls `work` again and again, with a rest after each call. A hidden tab asks seldom. */
+export async function repeat(restMs: () => number, work: () => Promise<void>) {
+  for (;;) {
+    await work();
+    await new Promise<void>((resolve) => {
+      const wake = () => {
+        clearTimeout(timer);
+        document.removeEventListener('visibilitychange', wake);
+        resolve();
+      };
+      const timer = setTimeout(wake, document.hidden ? 5000 : restMs());
+      document.addEventListener('visibilitychange', wake);
+    });
+  }
+}

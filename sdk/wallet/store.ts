@@ -1,0 +1,92 @@
+// What the page keeps in the browser: the key, and each move from before it is first sent. It is in IndexedDB,
+// because a write there can be awaited until it is on the disk, and is atomic among all the open tabs.
+
+import type { Move, Signed } from '../src/index.js';
+
+/** The moves that the page makes. */
+export type Payment = Extract<Move, { to: string }>;
+
+/** One thing that the user asked for, and the newest copy that was signed for it. */
+export interface Entry {
+  serial: number;
+  /** The address whose list it is in. Only play money has another sender. */
+  owner: string;
+  time: number;
+  signed: Signed & { move: Payment };
+  /** A refused move can still be applied until it expires. The last two states are final. */
+  state: 'sending' | 'refused' | 'expired' | 'saved';
+  refusal?: string;
+  /** Set once a withdrawal is bought, paid or rejected. */
+  ended?: boolean;
+  /** It is kept because watchers forget old epochs. */
+  verdict?: { accepted: boolean; confirmed: boolean; why: string };
+}
+
+interface Settings {
+  key: { secret: string; backedUp: boolean };
+  maxTip: bigint;
+}
+
+const VERSION = 1;
+
+const result = <T>(request: IDBRequest<T>) =>
+  new Promise<T>((resolve, reject) => {
+    request.onsuccess = () => resolve(request.result);
+    request.onerror = () => reject(request.error);
+  });
+
+export class Store {
+  private constructor(private readonly db: IDBDatabase) {}
+
+  /** It fails, and changes nothing, if a newer page has written the database. */
+  static async open(): Promise<Store> {
+    const request = indexedDB.open('kestrel-wallet', VERSION);
+    request.onupgradeneeded = () => {
+      request.result.createObjectStore('settings');
+      request.result.createObjectStore('moves', { keyPath: 'serial', autoIncrement: true }).createIndex('list', ['signed.chain', 'owner']);
+    };
+    return new Store(await result(request));
+  }
+
+  private async write<T>(table: string, work: (table: IDBObjectStore) => Promise<T>): Promise<T> {
+    const transaction = this.db.transaction(table, 'readwrite', { durability: 'strict' });
+    const committed = new Promise((resolve, reject) => {
+      transaction.oncomplete = resolve;
+      transaction.onabort = () => reject(transaction.error);
+    });
+    return (await Promise.all([work(transaction.objectStore(table)), committed]))[0];
+  }
+
+  get<Name extends keyof Settings>(name: Name): Promise<Settings[Name] | undefined> {
+    return result(this.db.transaction('settings').objectStore('settings').get(name));
+  }
+
+  /** Replaces a setting with what `change` makes of it, with no other tab's write in between. */
+  set<Name extends keyof Settings>(name: Name, change: (old?: Settings[Name]) => Settings[Name] | undefined) {
+    return this.write('settings', async (table) => void table.put(change(await result(table.get(name))), name));
+  }
+
+  /** Lists an account's entries, newest first. */
+  async list(chain: string, owner: string): Promise<Entry[]> {
+    return (await result(this.db.transaction('moves').objectStore('moves').index('list').getAll([chain, owner]))).reverse();
+  }
+
+  add(entry: Omit<Entry, 'serial'>): Promise<Entry> {
+    return this.write('moves', async (table) => ({ ...entry, serial: (await result(table.add(entry))) as number }));
+  }
+
+  /**
+   * Changes an entry, unless it holds another copy than `seen` does, or has been declared expired. So one tab
+   * cannot sign a move again while another tells the user that it was not made.
+   */
+  change(seen: Entry, changes: Partial<Entry>): Promise<Entry | undefined> {
+    return this.write('moves', async (table) => {
+      const now: Entry = await result(table.get(seen.serial));
+      if (now.signed.id !== seen.signed.id || now.state === 'expired') return undefined;
+      const next = { ...now, ...changes };
+      if (now.state === 'saved') next.state = 'saved'; // a refusal may be heard after a later success
+      table.put(next);
+      return next;
+    });
+  }
+}
