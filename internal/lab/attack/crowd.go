@@ -22,6 +22,7 @@ type crowd struct {
 	lostBefore    uint64   // moves sent before this height are not in the pool any more
 	cursor        int      // the next sybil to send a free withdrawal
 	parked        bool
+	fullBlocks    uint64
 
 	landed  [queues]uint64 // in the last block
 	fullAt  [queues]uint64 // the height at which each queue last refused a move as busy
@@ -91,6 +92,8 @@ func (c *crowd) follow(b *chain.Block) {
 	// A block with room to spare shows that a new leader has an empty pool.
 	if uint64(len(b.Entries)) < c.BlockMoves {
 		c.lostBefore = c.height
+	} else {
+		c.fullBlocks++
 	}
 }
 

@@ -3,6 +3,7 @@ package attack
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -80,6 +81,11 @@ func (s *Sybils) Parked() <-chan struct{} { return s.parked }
 
 // Traffic says what the sybils did. Call it once Run has returned.
 func (s *Sybils) Traffic() []SybilTraffic { return s.crowd.traffic[:] }
+
+// Note says how much of the lane they took. Call it once Run has returned.
+func (s *Sybils) Note() string {
+	return fmt.Sprintf("while the sybils attacked, %d of %d blocks were full", s.crowd.fullBlocks, s.crowd.height)
+}
 
 // Run attacks the replicas at addrs until ctx ends.
 func (s *Sybils) Run(ctx context.Context, addrs []string) error {

@@ -109,7 +109,7 @@ func (d *director) report() *Report {
 	}
 	r.FreeWaitBlocks, r.Sybils = d.freeWait, []attack.SybilTraffic{}
 	if d.sybils != nil {
-		r.Sybils = d.sybils.Traffic()
+		r.Sybils, r.Notes = d.sybils.Traffic(), append(r.Notes, d.sybils.Note())
 	}
 	for _, traffic := range r.Sybils {
 		r.FullQueues += min(traffic.Busy, 1)

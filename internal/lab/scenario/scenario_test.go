@@ -57,6 +57,9 @@ func TestAMistakeNamesItsLine(t *testing.T) {
 		{"[[flood]]\nhow = 'slow'\nhosts = 0 #!", "from 1 to"},
 		{"[[flood]]\nhow = 'slow'\nfor_s = 0 #!", "leave it out"},
 		{"epochs = 1\n[[flood]]\nhow = 'slow'\nepoch = 2 #!", "from 1 to 1"},
+		{"[load]\ntip = 1\nfast_share = 2 #!", "between 0 and 1"},
+		{"providers.count = 1\n[[fault]]\naction = 'wipe'\nwho = ['provider2'] #!", "no provider2"},
+		{"accounts = 4e6\n[stuffing]\naccounts = 5e5 #!", "room for only"},
 		{"[expect.at_most]\nwait_max = 1\nwait_min = 1 #!", "unknown key"},
 	} {
 		line := strings.Count(c.text[:strings.Index(c.text, "#!")], "\n") + 1
@@ -95,6 +98,17 @@ func TestSpellingsMeanTheSame(t *testing.T) {
 		for_s = "2s"`)
 	if !reflect.DeepEqual(plain, loose) {
 		t.Errorf("\n%+v\n%+v", plain, loose)
+	}
+}
+
+func TestTheMarketsDefaults(t *testing.T) {
+	s := parse(t, "providers.capital_share = 0.5\nstuffing.tip = 4\ncensor.on = 'load_half'")
+	if s.Providers != (Providers{1, 0.5}) || s.Load.Tip != 5 || s.Censors[0].On != Close {
+		t.Errorf("got %+v", s)
+	}
+	s = parse(t, "providers.count = 2\nstuffing.tip = 4\nload.tip = 0")
+	if s.Providers != (Providers{2, 1}) || s.Load.Tip != 0 {
+		t.Errorf("got %+v", s)
 	}
 }
 
