@@ -3,10 +3,10 @@
 **The problem.** A provider pays out its own money within a block, on its own execution. It must survive a kill, a power cut or a wipe at any moment, must know what it is
 owed, and reads the public port, where blocks can be forged.
 
-**No book on disk.** The first plan was a journal of buys, synced before each is sent. It is not needed. The ledger sells an offer once, so a buy that is sent twice pays
+**No book on disk.** The usual way would be a log of buys, synced before each is sent. It was not built, since it is not needed. The ledger sells an offer once, so a buy that is sent twice pays
 once, and every sale and payout is in a block. So each start downloads the recorded state and follows the blocks since, or since the oldest unpaid epoch opened. A saved state
 could be old or damaged, and would need the same check against the chain. The cost is time: a full epoch of the costliest calls and 400,000 withdrawals takes 11.3 s on one
-core of a fast machine (`go test ./internal/provider -run xxx -bench .`), and a start executes three at most. Offers last a minute, so a quick restart delays some, and loses few.
+core of a fast machine (`go test ./internal/provider -run xxx -bench .`), and a start executes three at most. Offers last a minute, so those made during a start that is quicker than that can still be bought.
 
 **Naming a block's hash is not enough by itself.** The ledger checks that hash, but it helps only if all that the provider believed leads up to it. A true header can come with
 a false outcome, and a true chain with a false root for the state to start from, or a first block that skips some messages. So each outcome is checked against its header,
