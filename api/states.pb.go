@@ -168,6 +168,7 @@ func (*HoldingsRequest) Descriptor() ([]byte, []int) {
 type HoldingsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Oldest first: the two newest recorded states, and those confirmed since.
+	// Until one is recorded, the genesis comes first, as epoch 0.
 	States        []*Holding `protobuf:"bytes,1,rep,name=states,proto3" json:"states,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -28,5 +28,17 @@ func TestAMistakeNamesItsKeyAndItsRemedy(t *testing.T) {
 	term.fail(validator+"--replicas localhost", "replicas (", "; write each as host:port")
 	term.fail(validator+"--replicas 'a b:1'", "replicas (", "; write each as host:port")
 	term.fail(validator+"--key nowhere", "key (", "for a watcher")
-	term.fail("kestrel ledger --config validator1/config.toml", `unknown key "doors"; the keys are `)
+	term.fail("kestrel ledger --config validator1/config.toml", `unknown key "authority"; the keys are `)
+}
+
+// A second validator with the first one's key starts on an empty disk and a
+// damaged genesis. It has nothing but its settings and the replicas.
+func TestAValidatorNeedsNoOperatorForADamagedGenesis(t *testing.T) {
+	term := startChain(t)
+	for _, damage := range []string{"sed -i s/name/nbme/ bad/genesis.json", "truncate -s 9 bad/guest.elf", "truncate -s 9 bad/accounts.bin", "rm -r bad"} {
+		term.run(`rm -rf bad spare log; cp -r genesis bad; `+damage+`
+			kestrel validator --config validator1/config.toml --genesis bad --data-dir spare --listen 127.0.0.1:0 2>log &
+			trap "kill $!" EXIT
+			until grep -s 'has the confirmed state' log; do kill -0 $! || exit 1; sleep 0.1; done`, "from=replicas")
+	}
 }

@@ -17,7 +17,7 @@ type validatorCmd struct {
 func (c *validatorCmd) Run(ctx context.Context) error {
 	display := progress.New(os.Stderr)
 	log := c.Settings.Logger(display)
-	v, err := validator.Open(c.Settings, log)
+	v, err := validator.Open(ctx, c.Settings, log)
 	if err != nil {
 		return err
 	}

@@ -339,6 +339,23 @@ func TestAReplicaWithADamagedGenesisRunsOnAPeers(t *testing.T) {
 	}
 }
 
+func TestEveryGenesisRotsInTurnAndThenThePowerIsCut(t *testing.T) {
+	t.Parallel()
+	g := testGenesis(t, testConstants())
+	c := newCluster(t, g, certify(t, g, 3))
+	for _, m := range c.members {
+		m.cfg.Genesis = t.TempDir()
+		must(t, genesisdir.Write(m.cfg.Genesis, g))
+	}
+	c.startAll()
+	for i, file := range []string{"genesis.json", "accounts.bin", ""} {
+		must(t, os.RemoveAll(filepath.Join(c.members[i].cfg.Genesis, file)))
+		c.await("the scrubber to find it", func() bool { return c.diskOf(c.members[i]).GetDamageFound() > 0 })
+	}
+	c.cutPower(c.members...)
+	c.startAll()
+}
+
 var rejoinHours = flag.Uint64("hours", 0, "the age of the chain in TestTimeToRejoin")
 
 // TestTimeToRejoin is a measurement, on real disks, of a chain with the reference constants and 40,000 withdrawals an hour.

@@ -1,76 +1,126 @@
 package replica
 
 import (
-	"archive/zip"
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
+	"path/filepath"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 )
 
-// A replica whose copy of the genesis is damaged runs on a peer's, which comes
-// as a zip file. It leaves its own copy alone: that is the operator's, and is often read-only.
 const (
 	genesisPath     = "/genesis/1"
+	spareGenesis    = "genesis.zip"
+	inGenesis       = "the genesis; a peer's is used until it is copied again"
 	maxGenesis      = 1 << 30
 	genesisPatience = time.Minute
 )
 
-func serveGenesis(dir string) http.HandlerFunc {
-	return func(w http.ResponseWriter, _ *http.Request) {
-		_ = genesisdir.Zip(w, dir) // the peer checks what it gets
+// genesisCopies are a replica's two places for the genesis. The first is the
+// operator's, which is often read-only and is left alone. If that is damaged, a
+// peer's is saved in the data directory. Otherwise the replicas' copies could rot
+// one after another, and after the next power cut none would start.
+type genesisCopies struct {
+	cfg         Config
+	credentials consensus.Credentials
+	fs          vfs.FS
+	log         *slog.Logger
+}
+
+func (c genesisCopies) sparePath() string { return filepath.Join(c.cfg.DataDir, spareGenesis) }
+
+// ServeHTTP gives a peer the genesis as a zip file. The peer checks what it gets.
+func (c genesisCopies) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
+	if zipped, err := storage.Read(c.fs, c.sparePath()); err == nil {
+		_, _ = w.Write(zipped)
+	} else {
+		_ = genesisdir.Zip(w, c.cfg.Genesis)
 	}
 }
 
-// loadGenesis reads the genesis, and says what was wrong if it had to ask the
-// peers for it. Like the boot gate, it waits for them for as long as it takes.
-func (r *Replica) loadGenesis(ctx context.Context, cfg Config, credentials consensus.Credentials) (g *genesis.Genesis, damage, err error) {
-	if g, damage = genesisdir.Read(cfg.Genesis); damage == nil || len(cfg.Peers) == 1 || !genesisdir.Exists(cfg.Genesis) {
-		return g, nil, damage
+// load reads the genesis, and says what was wrong with the operator's copy. Like
+// the boot gate, it waits for the peers for as long as it takes.
+func (c genesisCopies) load(ctx context.Context) (g *genesis.Genesis, damage, err error) {
+	if g, damage = genesisdir.Read(c.cfg.Genesis); damage == nil {
+		return g, nil, nil
 	}
-	client, peers, err := consensus.Dial(credentials, cfg.peers())
-	if err != nil {
-		return nil, nil, err
+	if zipped, err := storage.Read(c.fs, c.sparePath()); err == nil {
+		g, err = genesisdir.Unzip(zipped)
+		return g, damage, err
 	}
-	defer client.CloseIdleConnections()
+	// A directory that is missing at the first start is more likely a wrong setting than damage.
+	_, neverRan := c.fs.Stat(filepath.Join(c.cfg.DataDir, archiveDir))
+	if len(c.cfg.Peers) == 1 || neverRan != nil && !genesisdir.Exists(c.cfg.Genesis) {
+		return nil, nil, damage
+	}
 	for ; ctx.Err() == nil; pause.For(ctx, time.Second) {
-		var failures error
-		for _, peer := range peers {
-			if g, err = fetchGenesis(ctx, client, peer); err == nil {
-				return g, damage, nil
-			}
-			failures = errors.Join(failures, fmt.Errorf("replica %d: %w", peer, err))
+		if g = c.fetch(ctx, damage); g != nil {
+			return g, damage, nil
 		}
-		r.log.Warn("the genesis is damaged, and no peer has supplied it yet", "damage", damage, "error", failures)
 	}
 	return nil, nil, ctx.Err()
 }
 
-func fetchGenesis(ctx context.Context, client *http.Client, peer consensus.ID) (*genesis.Genesis, error) {
+// scrub makes sure that a start would find a good copy. It returns the damage that it has mended.
+func (c genesisCopies) scrub(ctx context.Context) (mended error) {
+	if storage.Check(c.fs, c.sparePath()) == nil {
+		return nil
+	}
+	if damage := genesisdir.Check(c.cfg.Genesis); storage.IsDamage(damage) && c.fetch(ctx, damage) != nil {
+		return damage
+	}
+	return nil
+}
+
+// fetch asks each peer once, and saves the first good copy. It returns nil if none has one.
+func (c genesisCopies) fetch(ctx context.Context, damage error) *genesis.Genesis {
+	client, peers, failures := consensus.Dial(c.credentials, c.cfg.peers())
+	for _, peer := range peers {
+		g, zipped, err := fetchGenesis(ctx, client, peer)
+		client.CloseIdleConnections()
+		if err != nil {
+			failures = errors.Join(failures, fmt.Errorf("replica %d: %w", peer, err))
+			continue
+		}
+		if err := storage.Write(storage.Forgiving{FS: c.fs}, c.sparePath(), zipped); err != nil {
+			c.log.Warn("cannot save a peer's genesis", "error", err)
+		}
+		return g
+	}
+	c.log.Warn("the genesis is damaged, and no peer has supplied it yet", "damage", damage, "error", failures)
+	return nil
+}
+
+func fetchGenesis(ctx context.Context, client *http.Client, peer consensus.ID) (g *genesis.Genesis, zipped []byte, err error) {
 	ctx, cancel := context.WithTimeout(ctx, genesisPatience)
 	defer cancel()
 	body, err := get(ctx, client, peer.URL()+genesisPath)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer body.Close()
-	data, err := io.ReadAll(io.LimitReader(body, maxGenesis))
-	if err != nil {
-		return nil, err
+	if zipped, err = io.ReadAll(io.LimitReader(body, maxGenesis)); err != nil {
+		return nil, nil, err
 	}
-	files, err := zip.NewReader(bytes.NewReader(data), int64(len(data)))
-	if err != nil {
-		return nil, err
-	}
-	return genesisdir.ReadFS(files)
+	g, err = genesisdir.Unzip(zipped)
+	return g, zipped, err
+}
+
+// serveManifest gives a validator all of the genesis but the accounts. It comes
+// from memory, so it is good whatever has become of this replica's files.
+func (r *Replica) serveManifest(w http.ResponseWriter, _ *http.Request) {
+	_, _ = w.Write(r.manifest) // the caller sees the stream break
 }
 
 func get(ctx context.Context, client *http.Client, url string) (io.ReadCloser, error) {

@@ -117,6 +117,9 @@ func (r *Replica) keepScrubbing(ctx context.Context) error {
 	for pause.For(ctx, max(scrubBlocks*r.blockTime, scrubShare*took)) {
 		start := time.Now()
 		r.node.Scrub()
+		if damage := r.genesis.scrub(ctx); damage != nil {
+			r.state.archive.Found(inGenesis, damage)
+		}
 		if wantsSnapshot := r.state.archive.Scrub(ctx); wantsSnapshot {
 			r.state.replayCost.Store(alwaysWorthwhile)
 		}

@@ -44,6 +44,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
@@ -62,6 +63,8 @@ import (
 // that a slightly larger one is oversized.
 const maxRequest = chain.MaxEnvelopeSize*4/3 + 64<<10
 
+const archiveDir = "archive"
+
 // Replica is a running replica, and the handler of its API.
 type Replica struct {
 	chain     chain.ID
@@ -71,6 +74,9 @@ type Replica struct {
 	program   trace.Program
 	blockTime time.Duration
 	replicas  int
+	start     chain.Hash // the root of Kestrel's first state
+	manifest  []byte     // see serveManifest
+	genesis   genesisCopies
 
 	log     *slog.Logger
 	metrics *metrics
@@ -124,7 +130,8 @@ func run(ctx context.Context, cfg Config, h host, log *slog.Logger) (err error) 
 	if r.public, err = daemon.NewPort(cfg.Public, log); err != nil {
 		return err
 	}
-	g, damage, err := r.loadGenesis(ctx, cfg, credentials)
+	r.genesis = genesisCopies{cfg, credentials, h.fs, log}
+	g, damage, err := r.genesis.load(ctx)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
@@ -138,13 +145,13 @@ func run(ctx context.Context, cfg Config, h host, log *slog.Logger) (err error) 
 	if r.seats, err = r.newSeatPort(cfg, credentials); err != nil {
 		return err
 	}
-	a, err := archive.Open(h.fs, filepath.Join(cfg.DataDir, "archive"), r.chain, log)
+	a, err := archive.Open(h.fs, filepath.Join(cfg.DataDir, archiveDir), r.chain, log)
 	if err != nil {
 		return daemon.BadKey("data_dir", "%v; name a directory that is empty or was this replica's, and that no other process uses", err)
 	}
 	defer func() { err = errors.Join(err, a.Close()) }()
 	if damage != nil {
-		a.Found("the genesis; a peer's is used until it is copied again", damage)
+		a.Found(inGenesis, damage)
 	}
 	if r.state, err = openState(ctx, l, a, r.metrics, log); err != nil {
 		return err
@@ -187,7 +194,11 @@ func (r *Replica) found(g *genesis.Genesis) (*ledger.Ledger, error) {
 		return nil, err
 	}
 	r.chain, r.name, r.constants, r.blockTime = g.ID(), g.Name, g.Constants, time.Duration(g.Constants.BlockTime)
-	r.program, r.authority = g.Program, g.Authority
+	r.program, r.authority, r.start = g.Program, g.Authority, g.Start
+	var err error
+	if r.manifest, err = genesisdir.ZipManifest(g); err != nil {
+		return nil, err
+	}
 	return ledger.New(g, judge.Check)
 }
 
@@ -198,7 +209,7 @@ func (r *Replica) join(cfg Config, credentials consensus.Credentials, h host) er
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST "+forwardPath, r.serveForward)
-	mux.HandleFunc("GET "+genesisPath, serveGenesis(cfg.Genesis))
+	mux.Handle("GET "+genesisPath, r.genesis)
 	mux.HandleFunc("GET "+blocksPath, r.state.serveBlocks)
 	mux.Handle(partstore.ReadOnly(r.states.store))
 	mux.Handle(api.LedgerReplicaProcedure, connect.NewUnaryHandlerSimple(api.LedgerReplicaProcedure, r.Replica)) // for their explorers
@@ -217,6 +228,7 @@ func (r *Replica) serve(ctx context.Context, clients, seats net.Listener, wallet
 	r.metrics.watch(r)
 	mux := daemon.NewMux(r.metrics.registry, r.ready)
 	mux.Handle(api.NewLedgerHandler(r, daemon.RPCOptions(maxRequest)))
+	mux.HandleFunc("GET "+genesisdir.ManifestPath, r.serveManifest)
 	mux.Handle(partstore.ReadOnly(r.states.store))
 
 	tasks, ctx := errgroup.WithContext(ctx)

@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/door"
+	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
 	"github.com/kestrel-bridge/kestrel/internal/replica/seatport"
@@ -99,6 +100,10 @@ func (r *Replica) seatHandler() http.Handler {
 	mux.Handle(api.LedgerGameProcedure, &seatGames{replica: r, encodings: map[gameKey]*gameEncoding{}})
 	mux.Handle(partstore.ForSeats(r.states.store))
 	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == genesisdir.ManifestPath {
+			r.serveManifest(w, request)
+			return
+		}
 		if !strings.HasSuffix(request.Header.Get("Content-Type"), "proto") {
 			http.Error(w, "the seats' port speaks only binary protobuf", http.StatusUnsupportedMediaType)
 			return

@@ -77,6 +77,10 @@ func (k *keptStates) update() []partstore.State {
 	if ahead := k.ahead.Load(); ahead != nil && lastRecorded(*ahead) > lastRecorded(states) {
 		states = *ahead
 	}
+	if lastRecorded(states) == 0 {
+		// A validator's own genesis may be damaged, and its accounts are six times the size of this state.
+		states = slices.Insert(states, 0, partstore.State{Root: k.replica.start})
+	}
 	k.store.Keep(states)
 	return states
 }
@@ -246,7 +250,7 @@ func (k *keptStates) poll(ctx context.Context) {
 	for pause.For(ctx, k.replica.blockTime/2) {
 		var held uint64
 		view, _ := k.replica.node.View()
-		if states := k.update(); view.Leading && len(states) > 0 && !states[len(states)-1].Recorded {
+		if states := k.update(); view.Leading && states[len(states)-1].Epoch > lastRecorded(states) {
 			held = k.askWhoHolds(ctx)
 		}
 		k.held.Store(held)

@@ -5,7 +5,9 @@ import (
 	"net/url"
 	"strings"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/access/seat"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 	"github.com/kestrel-bridge/kestrel/internal/ui/explorer"
 )
@@ -15,6 +17,9 @@ type Config struct {
 	Genesis string `toml:"genesis" type:"path" placeholder:"DIR" help:"The chain's genesis."`
 	Key     string `toml:"key,omitempty" type:"path" placeholder:"FILE" help:"The key of its seat. Without one it is a watcher, and makes no moves."`
 	DataDir string `toml:"data_dir" type:"path" placeholder:"DIR" help:"Where it keeps states and histories. All of it can be recomputed."`
+
+	Chain     string `toml:"chain,omitempty" placeholder:"ID" help:"The chain's id, as in genesis.json. With it and the authority, a genesis that is damaged or gone is fetched from the replicas."`
+	Authority string `toml:"authority,omitempty" placeholder:"ADDRESS" help:"The key that vouches for the replicas, as in genesis.json."`
 
 	Listen   string   `toml:"listen" default:"127.0.0.1:7601" help:"The address of its API, metrics and explorer."`
 	Replicas []string `toml:"replicas" placeholder:"ADDR" help:"The replicas' public ports, in order of preference. With a key, only the explorer uses them."`
@@ -37,6 +42,10 @@ func (c Config) validate() error {
 	switch {
 	case c.Genesis == "":
 		return daemon.BadKey("genesis", "is not set; name the genesis directory that kestrel init wrote")
+	case c.Chain != "" && new(chain.ID).UnmarshalText([]byte(c.Chain)) != nil:
+		return daemon.BadKey("chain", "is not 64 hexadecimal digits; copy it from genesis.json")
+	case c.Chain != "" && new(chain.Key).UnmarshalText([]byte(c.Authority)) != nil:
+		return daemon.BadKey("authority", "must be an address when chain is set; copy it from genesis.json")
 	case c.DataDir == "":
 		return daemon.BadKey("data_dir", "is not set; name a directory of this validator's own, with 2 GiB free")
 	case len(c.Replicas) == 0:
@@ -52,6 +61,14 @@ func (c Config) validate() error {
 		}
 	}
 	return validateAddrs("replicas", c.Replicas)
+}
+
+// doors lists the replicas' ports for seats.
+func (c Config) doors() ([]string, error) {
+	if len(c.Doors) > 0 {
+		return c.Doors, nil
+	}
+	return seat.DefaultDoors(c.Replicas)
 }
 
 // validateAddrs catches what would otherwise look like a node that never answers.

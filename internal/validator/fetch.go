@@ -38,6 +38,16 @@ func (v *Validator) newFetcher() *fetcher {
 	})}
 }
 
+// fetchRecorded is fetch, once the ledger has recorded the state. Until then other
+// seats decide which of its parts the replicas have. By uploading all but one, they
+// could make it download a whole state for nothing before it turned to an older one.
+func (f *fetcher) fetchRecorded(ctx context.Context, root chain.Hash, stuck func(error)) (*machine.State, error) {
+	if err := partclient.AwaitRecord(ctx, f.replicas, root, silentPatience, stuck); err != nil {
+		return nil, err
+	}
+	return f.fetch(ctx, root, stuck)
+}
+
 // fetch returns the state with the given root. It keeps asking until ctx ends,
 // and calls stuck if the replicas do not seem to have it.
 func (f *fetcher) fetch(ctx context.Context, root chain.Hash, stuck func(error)) (*machine.State, error) {

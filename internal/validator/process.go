@@ -17,8 +17,9 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/ui/explorer"
 )
 
-// Open returns the validator that the settings describe.
-func Open(c Config, log *slog.Logger) (*Validator, error) {
+// Open returns the validator that the settings describe. If its genesis is
+// damaged, it waits until a replica has supplied another, or ctx ends.
+func Open(ctx context.Context, c Config, log *slog.Logger) (*Validator, error) {
 	if err := c.validate(); err != nil {
 		return nil, err
 	}
@@ -28,13 +29,13 @@ func Open(c Config, log *slog.Logger) (*Validator, error) {
 	}
 	o.Wallet = c.WalletConfig
 	var err error
-	if o.Genesis, err = genesisdir.ReadManifest(c.Genesis); err != nil {
-		return nil, daemon.BadKey("genesis", "%v; name the genesis directory that kestrel init wrote", err)
-	}
 	if c.Key != "" {
 		if o.Secret, err = client.ReadKey(c.Key); err != nil {
 			return nil, daemon.BadKey("key", "%v; name the file, of mode 600, that holds its seat's key, or leave it out for a watcher", err)
 		}
+	}
+	if o.Genesis, err = loadGenesis(ctx, c, o.Secret, log); err != nil {
+		return nil, daemon.BadKey("genesis", "%v; name the genesis directory that kestrel init wrote", err)
 	}
 	if o.Port, err = daemon.NewPort(c.Public, log); err != nil {
 		return nil, err
@@ -61,12 +62,10 @@ func Open(c Config, log *slog.Logger) (*Validator, error) {
 
 // dialDoors gives a validator with a key the seats' ports in place of the public
 // ones. There it can tell a replica from an impostor, and strangers cannot crowd it out.
-func (o *Options) dialDoors(c Config) (err error) {
-	addrs := c.Doors
-	if len(addrs) == 0 {
-		if addrs, err = seat.DefaultDoors(c.Replicas); err != nil {
-			return err
-		}
+func (o *Options) dialDoors(c Config) error {
+	addrs, err := c.doors()
+	if err != nil {
+		return err
 	}
 	// Transfers of states have connections of their own, so that no query waits behind one.
 	queries, queriesErr := seat.DialCalls(o.Secret, o.Genesis.Authority, addrs)

@@ -58,8 +58,7 @@ func (v *Validator) search(ctx context.Context, epoch, oldest uint64, from *fetc
 		func(context.Context) (found, error) { return v.load(epoch, root) },
 		func(ctx context.Context) (found, error) {
 			if epoch == 0 {
-				state, err := v.genesisState()
-				return found{state, "genesis"}, err
+				return v.firstState(ctx, from)
 			}
 			return v.fetchOrReplay(ctx, epoch, oldest, root, from)
 		})
@@ -80,7 +79,7 @@ func (v *Validator) fetchOrReplay(ctx context.Context, epoch, oldest uint64, roo
 	giveWay := sync.OnceFunc(func() { close(lacking) })
 	return race(ctx, 0,
 		func(context.Context) (found, error) {
-			state, err := from.fetch(fetching, root, func(why error) {
+			state, err := from.fetchRecorded(fetching, root, func(why error) {
 				v.Log.Info("cannot fetch a state yet, so it tries an older one too", "epoch", epoch, "why", why)
 				giveWay()
 			})
@@ -161,7 +160,7 @@ func (v *Validator) replay(ctx context.Context, epoch, oldest uint64, from *fetc
 	if epoch > oldest {
 		state, err = v.search(ctx, base, oldest, from)
 	} else {
-		base, state, err = v.stateBefore(ctx, epoch)
+		base, state, err = v.stateBefore(ctx, epoch, from)
 	}
 	for n := base + 1; n <= epoch && err == nil; n++ {
 		v.progress.Set(func() float64 { return float64(n-1-base) / float64(epoch-base) })
@@ -202,7 +201,7 @@ func (r *replayCount) highest() uint32 {
 
 // stateBefore returns the newest confirmed state before an epoch that is in
 // memory or on the disk, or else the genesis.
-func (v *Validator) stateBefore(ctx context.Context, epoch uint64) (uint64, *machine.State, error) {
+func (v *Validator) stateBefore(ctx context.Context, epoch uint64, from *fetcher) (uint64, *machine.State, error) {
 	candidates := append(v.store.epochs(), v.store.disk.epochs(stateName)...)
 	slices.Sort(candidates)
 	for _, n := range slices.Backward(slices.Compact(candidates)) {
@@ -220,8 +219,21 @@ func (v *Validator) stateBefore(ctx context.Context, epoch uint64) (uint64, *mac
 			return n, f.state, nil
 		}
 	}
+	f, err := v.firstState(ctx, from)
+	return 0, f.state, err
+}
+
+// firstState is the state at the genesis. If the genesis is damaged it waits for
+// the replicas, which keep that state for as long as a game can need it. Later
+// it waits in vain, but only beside a download that makes it needless.
+func (v *Validator) firstState(ctx context.Context, from *fetcher) (found, error) {
 	state, err := v.genesisState()
-	return 0, state, err
+	if err == nil || len(v.States) == 0 {
+		return found{state, "genesis"}, err
+	}
+	v.Log.Error("the genesis is damaged, so it asks the replicas for the first state; copy it again", "error", err)
+	state, err = from.fetch(ctx, v.Genesis.Start, func(error) {})
+	return found{state, "replicas"}, err
 }
 
 var errBadGenesis = errors.New("the genesis is unusable")

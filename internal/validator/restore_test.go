@@ -1,10 +1,15 @@
 package validator_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
+
+	"connectrpc.com/connect"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
@@ -141,4 +146,66 @@ func TestSuppliesEveryReplicaWheneverItLacksAPart(t *testing.T) {
 		t.Fatal("the replica still has the index")
 	}
 	w.eventually("the second upload", r.Whole)
+}
+
+// countedDownloads counts the times that a part is asked for.
+type countedDownloads struct {
+	api.StatesClient
+	part  parts.ID
+	asked *atomic.Int32
+}
+
+func (c countedDownloads) Download(ctx context.Context, r *api.DownloadRequest) (*connect.ServerStreamForClient[api.Part], error) {
+	for _, name := range r.Ids {
+		if id, _ := name.Parse(); id == c.part {
+			c.asked.Add(1)
+		}
+	}
+	return c.StatesClient.Download(ctx, r)
+}
+
+// The estimate of a rebuild allows for the download of one state, and not of two.
+func TestDownloadsNothingOfAStateThatOtherSeatsHaveAlmostUploaded(t *testing.T) {
+	w := newWorld(t)
+	states, _ := w.age(2)
+	replicas, clients := w.replicasWith(states, 1)
+	old, _ := partstoretest.Parts(states[1])
+	ids, data := partstoretest.Parts(states[2])
+	ids = slices.DeleteFunc(ids, func(id parts.ID) bool { return slices.Contains(old, id) })
+	var asked atomic.Int32
+	for i, r := range replicas {
+		r.Keep([]partstore.State{{Epoch: 1, Root: states[1].Root(), Recorded: true}, {Epoch: 2, Root: states[2].Root()}})
+		for _, id := range ids[:len(ids)-1] {
+			w.must(r.Put(id, data[id]))
+		}
+		clients[i] = countedDownloads{clients[i], ids[1], &asked}
+	}
+	w.closeEpoch()
+	w.lieEverywhere()
+	o := w.options()
+	o.States = clients
+	if w.win(w.start(o)); asked.Load() > 0 {
+		t.Error("it asked for a part of the state that was not recorded")
+	}
+}
+
+func TestADamagedGenesisEndsNoDefence(t *testing.T) {
+	for name, age := range map[string]int{"in the first game": 0, "with old pages unpaid": 6} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			states := []*machine.State{w.state}
+			for range age {
+				w.confirmUnpaid()
+				states = append(states, w.state)
+			}
+			o := w.options()
+			_, o.States = w.replicasWith(states, uint64(age))
+			o.Balances = func() ([]uint64, error) { return nil, errors.New("a bit has flipped") }
+			w.closeEpoch()
+			w.lieEverywhere()
+			if span := w.truth.Span(0, bits); w.decide(w.start(o)).Span != span {
+				t.Fatal("a lie was confirmed")
+			}
+		})
+	}
 }

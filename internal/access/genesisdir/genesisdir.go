@@ -40,7 +40,7 @@ type manifest struct {
 
 // Write stores a sealed genesis in dir.
 func Write(dir string, g *genesis.Genesis) error {
-	text, err := json.MarshalIndent(manifest{new(chain.Hash(g.ID())), g}, "", "  ")
+	text, err := manifestText(g)
 	if err != nil {
 		return err
 	}
@@ -48,8 +48,13 @@ func Write(dir string, g *genesis.Genesis) error {
 		os.MkdirAll(dir, 0o755),
 		writeSynced(filepath.Join(dir, guestFile), g.Guest),
 		writeSynced(filepath.Join(dir, accountsFile), g.EncodeAccounts()),
-		writeSynced(filepath.Join(dir, manifestFile), append(text, '\n')),
+		writeSynced(filepath.Join(dir, manifestFile), text),
 	)
+}
+
+func manifestText(g *genesis.Genesis) ([]byte, error) {
+	text, err := json.MarshalIndent(manifest{new(chain.Hash(g.ID())), g}, "", "  ")
+	return append(text, '\n'), err
 }
 
 func writeSynced(path string, data []byte) error {
@@ -89,11 +94,78 @@ func Zip(to io.Writer, dir string) error {
 	return z.Close()
 }
 
+// ManifestPath is where a replica serves ZipManifest, on its public port and its
+// seats' port, to validators whose own copy is damaged.
+const ManifestPath = "/genesis/1/manifest"
+
+// ZipManifest is what ReadManifest would read, as a zip file.
+func ZipManifest(g *genesis.Genesis) ([]byte, error) {
+	text, err := manifestText(g)
+	if err != nil {
+		return nil, err
+	}
+	var zipped bytes.Buffer
+	z := zip.NewWriter(&zipped)
+	for name, data := range map[string][]byte{manifestFile: text, guestFile: g.Guest} {
+		w, err := z.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Store})
+		if err == nil {
+			_, err = w.Write(data)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	err = z.Close()
+	return zipped.Bytes(), err
+}
+
+// UnzipManifest is the inverse of ZipManifest. It accepts only the genesis of the given chain.
+func UnzipManifest(zipped []byte, id chain.ID) (*genesis.Genesis, error) {
+	g, err := unzip(zipped, readManifest)
+	if err == nil && g.ID() != id {
+		return nil, fmt.Errorf("it is the genesis of chain %s", g.ID())
+	}
+	return g, err
+}
+
+// Unzip reads and checks what Zip wrote.
+func Unzip(zipped []byte) (*genesis.Genesis, error) { return unzip(zipped, readAll) }
+
+func unzip(zipped []byte, read func(fs.FS) (*genesis.Genesis, error)) (*genesis.Genesis, error) {
+	z, err := zip.NewReader(bytes.NewReader(zipped), int64(len(zipped)))
+	if err != nil {
+		return nil, err
+	}
+	// Nothing is compressed, so a stranger's file cannot grow beyond what was read.
+	if slices.ContainsFunc(z.File, func(f *zip.File) bool { return f.Method != zip.Store || f.UncompressedSize64 > uint64(len(zipped)) }) {
+		return nil, zip.ErrFormat
+	}
+	return read(z)
+}
+
+// Check is Read for a caller that does not want the accounts in memory.
+func Check(dir string) error {
+	g, err := ReadManifest(dir)
+	if err != nil {
+		return err
+	}
+	f, err := os.Open(filepath.Join(dir, accountsFile))
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	digest := sha256.New()
+	if _, err = io.Copy(digest, f); err == nil && chain.Hash(digest.Sum(nil)) != g.AccountsDigest {
+		return mismatch(accountsFile)
+	}
+	return err
+}
+
 // ReadManifest reads everything but the accounts, which can be large.
 func ReadManifest(dir string) (*genesis.Genesis, error) { return inDir(dir, readManifest) }
 
 // Read reads and checks the genesis in dir.
-func Read(dir string) (*genesis.Genesis, error) { return inDir(dir, ReadFS) }
+func Read(dir string) (*genesis.Genesis, error) { return inDir(dir, readAll) }
 
 func inDir(dir string, read func(fs.FS) (*genesis.Genesis, error)) (*genesis.Genesis, error) {
 	g, err := read(os.DirFS(filepath.Clean(dir)))
@@ -130,8 +202,7 @@ func readManifest(dir fs.FS) (*genesis.Genesis, error) {
 	return g, nil
 }
 
-// ReadFS is Read for files that are not in a directory.
-func ReadFS(dir fs.FS) (*genesis.Genesis, error) {
+func readAll(dir fs.FS) (*genesis.Genesis, error) {
 	g, err := readManifest(dir)
 	if err != nil {
 		return nil, err

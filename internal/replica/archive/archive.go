@@ -202,6 +202,7 @@ func (a *Archive) Replay(apply func(*chain.Block, Record) error) error {
 			for _, covered := range a.index.current.Load().coverage() { // the index may have outlived later blocks
 				a.doubt(Range{max(covered.First, a.Height()+1), covered.Last})
 			}
+			a.doubtMissingFiles()
 			return a.Sync()
 		} else if err != nil {
 			return err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -49,6 +50,22 @@ type segments struct {
 func (s *segments) locate(height uint64) (path string, slot int64) {
 	within := height % segmentBlocks
 	return s.fs.PathJoin(s.dir, fmt.Sprintf("%012d.blocks", height-within)), int64(within * slotSize)
+}
+
+// withoutFile is the heights up to last whose segments are not in the directory.
+func (s *segments) withoutFile(last uint64) (missing heights) {
+	names, err := s.fs.List(s.dir)
+	if err != nil && !storage.IsDamage(err) {
+		return nil
+	}
+	slices.Sort(names)
+	for first := uint64(0); first <= last; first += segmentBlocks {
+		path, _ := s.locate(first)
+		if _, listed := slices.BinarySearch(names, s.fs.PathBase(path)); !listed {
+			missing = missing.with(Range{max(first, 1), min(first+segmentBlocks-1, last)})
+		}
+	}
+	return missing
 }
 
 // digest covers the height and the chain too, so that a good block in the wrong place fails it.

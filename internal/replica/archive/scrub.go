@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -39,6 +40,7 @@ func (a *Archive) Scrub(ctx context.Context) (wantsSnapshot bool) {
 	if err := a.checkLabel(); err != nil {
 		a.log.Error("cannot check the archive's label", "error", err)
 	}
+	a.doubtMissingFiles()
 	older, s := a.checkSnapshots(), &a.scrubber
 	newest := a.Height()
 	unread := a.scrubBlocks(ctx, Range{older + 1, newest})
@@ -55,6 +57,23 @@ func (a *Archive) Scrub(ctx context.Context) (wantsSnapshot bool) {
 	a.scrubManifest(ctx)
 	a.scrubTables(ctx)
 	return older == 0 && newest > 0
+}
+
+// doubtMissingFiles finds at once what reading every block of an old chain would
+// take hours to find. Until then the replica would say that its disk is whole.
+func (a *Archive) doubtMissingFiles() {
+	height := a.Height() // before the list, since a block is written before it counts
+	wanted, news := a.wanted(), false
+	for _, missing := range a.blocks.withoutFile(height) {
+		if !wanted.covers(missing) {
+			a.doubt(missing)
+			news = true
+		}
+	}
+	if news {
+		a.Found("the files of blocks", fs.ErrNotExist)
+		a.poke()
+	}
 }
 
 // scrubBlocks reads blocks from the top of a range down, and returns the height of the first that it did not read.
@@ -121,7 +140,8 @@ func (a *Archive) tables() (tables []pebble.SSTableInfo) {
 
 func (a *Archive) checkTable(t pebble.SSTableInfo) error {
 	path := a.fs.PathJoin(a.indexDir(), fmt.Sprintf("%s.sst", t.BackingSSTNum))
-	f, err := a.fs.Open(path)
+	options := a.indexOptions(func(error) {})
+	f, err := options.FS.Open(path)
 	if err != nil {
 		return err
 	}
@@ -129,7 +149,7 @@ func (a *Archive) checkTable(t pebble.SSTableInfo) error {
 	if err != nil {
 		return errors.Join(err, f.Close())
 	}
-	table, err := sstable.NewReader(context.Background(), file, a.indexOptions(func(error) {}).MakeReaderOptions())
+	table, err := sstable.NewReader(context.Background(), file, options.MakeReaderOptions())
 	if err != nil {
 		return errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
 	}

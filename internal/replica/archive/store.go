@@ -24,7 +24,8 @@ import (
 // newest writes, and hide a hole in the middle. So there is no such log. Every
 // state that Pebble can open is then a past state of the whole index, and the
 // set of covered blocks, which is written with each block's keys, is true of it.
-// All other damage fails a checksum, and the index is then built anew.
+// All other damage fails a checksum, as does a table in another's place, and the
+// index is then built anew.
 type indexStore struct {
 	// replacing is shared by all who use the current database.
 	replacing sync.RWMutex
@@ -60,7 +61,7 @@ func (a *Archive) openIndex() error {
 }
 
 func (a *Archive) indexOptions(failed func(error)) *pebble.Options {
-	options := storage.PebbleOptions(a.fs, a.log, failed)
+	options := storage.PebbleOptions(storage.NamedTables{FS: a.fs}, a.log, failed)
 	options.DisableWAL, options.CacheSize = true, 64<<20
 	// A block that fills half a memtable would make its writer wait for the disk.
 	options.MemTableSize, options.MemTableStopWritesThreshold, options.L0StopWritesThreshold = 32<<20, 4, 64

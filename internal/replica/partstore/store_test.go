@@ -178,6 +178,16 @@ func TestSaysSoAndChangesNothingIfAFileIsOfALaterRelease(t *testing.T) {
 	}
 }
 
+func TestAnotherFileInAPartsPlaceIsDamageAndNoNewerFormat(t *testing.T) {
+	disk := vfs.NewMem()
+	partstoretest.Open(t, disk)
+	must(t, storage.Write(disk, "/label", []byte{2}))
+	must(t, disk.Rename("/label", partstoretest.Dir+"/part-"+strings.Repeat("0", 64)))
+	if damaged := partstoretest.Open(t, disk).Damaged(); damaged != 1 {
+		t.Errorf("it found %d damaged files", damaged)
+	}
+}
+
 func contents(t *testing.T, disk vfs.FS, path string) []byte {
 	f, err := disk.Open(path)
 	must(t, err)

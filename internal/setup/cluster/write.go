@@ -71,7 +71,7 @@ func Write(dir string, g *genesis.Genesis, l Layout) error {
 	if _, err := os.Stat(filepath.Join(dir, manifestFile)); err == nil {
 		return fmt.Errorf("%s holds a cluster already; name another directory, or delete it with its keys", dir)
 	}
-	w := writer{dir: dir, Layout: l}
+	w := writer{dir: dir, genesis: g, Layout: l}
 	for i, addr := range l.Replicas {
 		w.cluster.Replicas = append(w.cluster.Replicas, &Node{
 			Name: fmt.Sprint("replica", i+1), Command: "ledger", API: addr, Peer: l.Peers[i], Door: l.Doors[i],
@@ -106,6 +106,7 @@ func Write(dir string, g *genesis.Genesis, l Layout) error {
 type writer struct {
 	Layout
 	dir     string
+	genesis *genesis.Genesis
 	cluster Cluster
 	err     error
 }
@@ -171,6 +172,7 @@ func (w *writer) writeValidator(i int) {
 	n := validators[i]
 	config := validator.Config{Genesis: GenesisDir, DataDir: dataDir, Listen: listenAddr(n.API)}
 	config.Public, config.WalletConfig = w.public(), w.wallet()
+	config.Chain, config.Authority = w.genesis.ID().String(), w.genesis.Authority.String()
 	for j := range replicas {
 		r := replicas[(i+j)%len(replicas)]
 		config.Replicas = append(config.Replicas, w.route(n, r, r.API))

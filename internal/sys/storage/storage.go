@@ -9,6 +9,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"hash"
 	"io"
 	"io/fs"
 	"slices"
@@ -34,6 +35,14 @@ func IsDamage(err error) bool {
 // ErrDigest reports a file that is not as it was written.
 var ErrDigest = errors.New("it does not match its digest")
 
+// digestFor starts a file's digest with its name. A good file in another's place
+// then counts as damage, and is not taken for the work of a newer release.
+func digestFor(disk vfs.FS, path string) hash.Hash {
+	digest := sha256.New()
+	digest.Write(append([]byte(disk.PathBase(path)), 0))
+	return digest
+}
+
 // Write replaces a file with the parts and their digest. A crash leaves the old file or the new.
 func Write(disk vfs.FS, path string, parts ...[]byte) error {
 	f, err := disk.Create(path+".new", vfs.WriteCategoryUnspecified)
@@ -43,7 +52,7 @@ func Write(disk vfs.FS, path string, parts ...[]byte) error {
 	// Syncing as it goes keeps the log's own syncs from queueing behind one long flush.
 	const step = 1 << 20
 	f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: step})
-	digest := sha256.New()
+	digest := digestFor(disk, path)
 	for _, part := range parts {
 		for chunk := range slices.Chunk(part, step) {
 			if digest.Write(chunk); err == nil {
@@ -85,7 +94,7 @@ func copyChecked(disk vfs.FS, path string, to func(size int) io.Writer) error {
 	if err != nil {
 		return err
 	}
-	size, digest := max(info.Size()-sha256.Size, 0), sha256.New()
+	size, digest := max(info.Size()-sha256.Size, 0), digestFor(disk, path)
 	if _, err := io.CopyN(io.MultiWriter(digest, to(int(size))), f, size); err != nil {
 		return err
 	}
