@@ -53,7 +53,7 @@ groups:
         annotations:
           summary: An epoch is under dispute. Nothing need be done while no other alert fires.
 
-  - name: kestrel-ledger
+  - name: kestrel-replica
     interval: 10s
     rules:
       - alert: NodeDown

@@ -33,7 +33,7 @@ func (c *devnetCmd) Run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, devnet.Stop()) }()
-	if err := devnet.Start(ctx, devnet.Nodes()); err != nil {
+	if err := devnet.Start(ctx, devnet.Daemons()); err != nil {
 		return err
 	}
 	if err := c.announce(devnet); err != nil {

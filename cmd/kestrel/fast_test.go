@@ -47,7 +47,7 @@ func (term *terminal) secret(file string) ed25519.PrivateKey {
 }
 
 // awaitBook returns the first book of a provider's that is as wanted.
-func (term *terminal) awaitBook(n *cluster.Node, what string, wanted func(*api.BookResponse) bool) *api.BookResponse {
+func (term *terminal) awaitBook(n *cluster.Daemon, what string, wanted func(*api.BookResponse) bool) *api.BookResponse {
 	term.t.Helper()
 	provider := client.DialProvider(n.API)
 	defer provider.Close()
@@ -63,7 +63,7 @@ func (term *terminal) awaitBook(n *cluster.Node, what string, wanted func(*api.B
 	}
 }
 
-func (term *terminal) restart(n *cluster.Node, settings string) {
+func (term *terminal) restart(n *cluster.Daemon, settings string) {
 	n.Kill()
 	term.run(fmt.Sprintf("printf '%s' >>%s/config.toml", settings, n.Name))
 	must(term.t, n.Start())

@@ -38,7 +38,7 @@ func (c *initCmd) Run(context.Context) error {
 		return err
 	}
 	fmt.Printf("Chain %s is in %s.\nCopy each directory to its machine, and start the node there:\n\n", id, c.Dir)
-	for _, n := range written.Nodes() {
+	for _, n := range written.Daemons() {
 		fmt.Printf("  %-24s kestrel %s --config %s/config.toml\n", n.API, n.Command, n.Name)
 	}
 	fmt.Printf("\nThe chain's money is held by %s. Keep it secret, like each node's key.\n", filepath.Join(c.Dir, cluster.TreasuryKey))

@@ -33,7 +33,7 @@ type commands struct {
 	Demo      demoCmd      `cmd:"" help:"Watch a withdrawal get paid, through a dispute and a crash."`
 	Devnet    devnetCmd    `cmd:"" help:"Run a whole bridge on this machine, until interrupted."`
 	Init      initCmd      `cmd:"" help:"Write the genesis, keys and certificates for nodes on separate machines."`
-	Ledger    ledgerCmd    `cmd:"" help:"Run a replica of the ledger."`
+	Replica   replicaCmd   `cmd:"" aliases:"ledger" help:"Run a replica of the ledger."`
 	Validator validatorCmd `cmd:"" help:"Run a validator or, without a key, a watcher."`
 	Provider  providerCmd  `cmd:"" help:"Run a provider, which buys withdrawals so that their owners are paid at once."`
 

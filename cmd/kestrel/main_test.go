@@ -72,7 +72,7 @@ func startChainWith(t *testing.T, change func(*cluster.Plan)) *terminal {
 	nodes, err := cluster.Open(dir)
 	must(t, err)
 	t.Cleanup(func() { must(t, nodes.Stop()) })
-	must(t, nodes.Start(ctx, nodes.Nodes()))
+	must(t, nodes.Start(ctx, nodes.Daemons()))
 
 	program, err := os.Executable()
 	must(t, err)

@@ -16,7 +16,7 @@ func TestAValidatorSaysAtOnceThatItHasNoSeat(t *testing.T) {
 func TestAMistakeNamesItsKeyAndItsRemedy(t *testing.T) {
 	term := startChain(t)
 	const (
-		ledger    = "timeout 20 kestrel ledger --config replica1/config.toml --data-dir spare --listen 127.0.0.1:0 --peer-listen 127.0.0.1:0 "
+		ledger    = "timeout 20 kestrel replica --config replica1/config.toml --data-dir spare --listen 127.0.0.1:0 --peer-listen 127.0.0.1:0 "
 		validator = "timeout 20 kestrel validator --config validator1/config.toml --data-dir spare --listen 127.0.0.1:0 "
 	)
 	// Told of no others, a replica would elect itself and fork the ledger.
@@ -28,7 +28,7 @@ func TestAMistakeNamesItsKeyAndItsRemedy(t *testing.T) {
 	term.fail(validator+"--replicas localhost", "replicas (", "; write each as host:port")
 	term.fail(validator+"--replicas 'a b:1'", "replicas (", "; write each as host:port")
 	term.fail(validator+"--key nowhere", "key (", "for a watcher")
-	term.fail("kestrel ledger --config validator1/config.toml", `unknown key "authority"; the keys are `)
+	term.fail("kestrel replica --config validator1/config.toml", `unknown key "authority"; the keys are `)
 }
 
 // A second validator with the first one's key starts on an empty disk and a

@@ -12,7 +12,7 @@ func TestThePublicPortsCanSpeakTLS(t *testing.T) {
 	must(t, term.chain.Stop())
 	term.env = append(term.env, "KESTREL_NODE_TLS_CERT="+cert, "KESTREL_NODE_TLS_KEY="+key, "CA="+cert)
 	term.run(`trap 'kill $(jobs -p); wait' EXIT
-		for i in 1 2 3; do kestrel ledger --config replica$i/config.toml 2>replica$i.log & done
+		for i in 1 2 3; do kestrel replica --config replica$i/config.toml 2>replica$i.log & done
 		kestrel validator --config validator1/config.toml --ca $CA 2>validator.log &
 		kestrel withdraw 1 --wait --ca $CA
 		kestrel balance --ca $CA

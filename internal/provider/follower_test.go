@@ -36,7 +36,7 @@ func newWorld(t *testing.T) *world {
 	w.start, w.genesis.Program, err = machine.Genesis(guest.ELF(), w.genesis.Balances())
 	w.must(err)
 	w.genesis.Start = w.start.Root()
-	w.must(w.genesis.Seal())
+	w.must(w.genesis.Finalize())
 	w.ledger, err = ledger.New(w.genesis, nil)
 	w.must(err)
 	return w
@@ -55,7 +55,7 @@ func (w *world) block(sender chain.Key, moves ...chain.Move) *chain.Block {
 			w.Fatal(reason)
 		}
 	}
-	b := d.Finish(0)
+	b := d.BuildAndUndo(0)
 	w.must(w.ledger.Apply(b))
 	w.blocks = append(w.blocks, b)
 	return b

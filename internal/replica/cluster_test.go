@@ -50,7 +50,7 @@ func testGenesis(t testing.TB, c chain.Constants) *genesis.Genesis {
 	for i := range testAccounts {
 		g.Accounts = append(g.Accounts, genesis.Account{Key: account(i), Ledger: testFunds, Kestrel: testFunds})
 	}
-	must(t, g.Seal())
+	must(t, g.Finalize())
 	return g
 }
 

@@ -63,7 +63,7 @@ func age(t testing.TB, disk vfs.FS, dir string, g *genesis.Genesis, blocks uint6
 				t.Fatalf("block %d: %v", height, reason)
 			}
 		}
-		must(t, s.Apply(consensus.Position{Term: 1, Index: height}, proposal(d.Finish(int64(height)))))
+		must(t, s.Apply(consensus.Position{Term: 1, Index: height}, proposal(d.BuildAndUndo(int64(height)))))
 		if height+1 >= blocks {
 			saveSnapshot(t, s, s)
 		}

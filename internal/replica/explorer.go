@@ -21,8 +21,8 @@ func (r *Replica) mountExplorer(ctx context.Context, mux *http.ServeMux, wallet 
 	o := explorer.Options{Ledger: self, Wallet: wallet}
 	for id := consensus.ID(1); int(id) <= r.replicas; id++ {
 		peer := self
-		if id != r.node.ID() {
-			if peer, err = client.Dial([]string{id.URL()}, client.WithHTTPClient(r.node.Client())); err != nil {
+		if id != r.member.ID() {
+			if peer, err = client.Dial([]string{id.URL()}, client.WithHTTPClient(r.member.Client())); err != nil {
 				return err
 			}
 		}

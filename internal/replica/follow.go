@@ -26,7 +26,7 @@ func (r *Replica) Follow(ctx context.Context, request *api.FollowRequest, stream
 		}
 	}
 	for {
-		touch, checked := r.touch.Get()
+		last, checked := r.lastBarrier.Get()
 		head, applied := r.state.head.Get()
 		if next <= head.height {
 			if err := r.sendBlock(ctx, stream, next, request.GameOnly); err != nil {
@@ -35,13 +35,13 @@ func (r *Replica) Follow(ctx context.Context, request *api.FollowRequest, stream
 			next++
 			continue
 		}
-		if touch.lost() {
+		if last.lost() {
 			return r.unavailable()
 		}
 		select {
 		case <-applied:
 		case <-checked:
-			if touch, _ := r.touch.Get(); !touch.lost() {
+			if last, _ := r.lastBarrier.Get(); !last.lost() {
 				if err := stream.Send(r.heartbeat(r.state.height())); err != nil {
 					return err
 				}

@@ -185,7 +185,7 @@ func (l *leader) commitBlock(ctx context.Context) (*chain.Block, error) {
 	built := time.Now()
 	r.metrics.buildSeconds.Observe(built.Sub(start).Seconds())
 
-	if err := r.node.Propose(ctx, l.term, data); err != nil {
+	if err := r.member.Propose(ctx, l.term, data); err != nil {
 		return nil, err
 	}
 	r.metrics.commitSeconds.Observe(time.Since(built).Seconds())

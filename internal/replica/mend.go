@@ -79,7 +79,7 @@ func readBlocks(from io.Reader, take func(archive.Record) error) error {
 // archivePeers lists the other replicas, from the next one on, so that no two ask the same one first.
 func (r *Replica) archivePeers() (peers []archive.Peer) {
 	for i := range r.replicas - 1 {
-		id := consensus.ID((int(r.node.ID())+i)%r.replicas + 1)
+		id := consensus.ID((int(r.member.ID())+i)%r.replicas + 1)
 		peers = append(peers, func(ctx context.Context, want archive.Range, take func(archive.Record) error) error {
 			if err := r.fetchBlocks(ctx, id, want, take); err != nil {
 				return fmt.Errorf("replica %d: %w", id, err)
@@ -95,7 +95,7 @@ func (r *Replica) fetchBlocks(ctx context.Context, peer consensus.ID, want archi
 	defer cancel()
 	silent := time.AfterFunc(fetchPatience, cancel)
 	defer silent.Stop()
-	body, err := get(ctx, r.node.Client(), fmt.Sprintf("%s%s?first=%d&last=%d", peer.URL(), blocksPath, want.First, want.Last))
+	body, err := get(ctx, r.member.Client(), fmt.Sprintf("%s%s?first=%d&last=%d", peer.URL(), blocksPath, want.First, want.Last))
 	if err != nil {
 		return err
 	}
@@ -116,7 +116,7 @@ func (r *Replica) keepScrubbing(ctx context.Context) error {
 	var took time.Duration
 	for pause.For(ctx, max(scrubBlocks*r.blockTime, scrubShare*took)) {
 		start := time.Now()
-		r.node.Scrub()
+		r.member.Scrub()
 		if damage := r.genesis.scrub(ctx); damage != nil {
 			r.state.archive.Found(inGenesis, damage)
 		}
@@ -129,7 +129,7 @@ func (r *Replica) keepScrubbing(ctx context.Context) error {
 }
 
 func (r *Replica) disk() *api.Disk {
-	status, health := r.node.Status(), r.state.archive.Health()
+	status, health := r.member.Status(), r.state.archive.Health()
 	return &api.Disk{
 		Lost: status.Lost || health.Lacking > 0 || !r.states.store.Whole(), BlocksLacking: health.Lacking, BlocksFetched: health.Fetched,
 		DamageFound: status.Damage + health.Damage + r.states.store.Damaged(), Scrubs: health.Scrubs,

@@ -106,7 +106,7 @@ func (m *metrics) watch(r *Replica) {
 		})
 	}
 	ofNode := func(name, help string, value func(consensus.Status) uint64) {
-		gauge(name, help, func() float64 { return float64(value(r.node.Status())) })
+		gauge(name, help, func() float64 { return float64(value(r.member.Status())) })
 	}
 	ofLedger("height", "The last block applied.", (*ledger.Ledger).Height)
 	ofLedger("open_epoch", "The epoch whose inbox is open.", (*ledger.Ledger).OpenEpoch)
@@ -114,7 +114,7 @@ func (m *metrics) watch(r *Replica) {
 	ofLedger("recorded_epoch", "The newest epoch whose end state a majority of the replicas has stored.", (*ledger.Ledger).RecordedEpoch)
 	ofLedger("escrow_cents", "The money that backs Kestrel's balances.", func(l *ledger.Ledger) uint64 { return l.Totals().Escrow })
 	ofLedger("seats", "The seats that are taken.", func(l *ledger.Ledger) uint64 { return uint64(len(l.Seats())) })
-	ofLedger("claims", "The claims in the game being played.", func(l *ledger.Ledger) uint64 { return uint64(newOutlook(l).claims) })
+	ofLedger("claims", "The claims in the game being played.", func(l *ledger.Ledger) uint64 { return uint64(newPayoutForecast(l).claims) })
 	ofLedger("payout_wait_blocks", "Blocks since the close of the oldest epoch that is still to be confirmed or paid.", longestWait)
 	ofLedger("payout_promise_blocks", "The wait within which promise 2 says that an epoch is paid.", func(l *ledger.Ledger) uint64 { return promise(l.Constants()) })
 	ofNode("gate_open", "1 once the boot gate has opened.", func(s consensus.Status) uint64 { return oneIf(s.Open) })

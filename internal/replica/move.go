@@ -19,8 +19,8 @@ func (r *Replica) Move(ctx context.Context, request *api.MoveRequest) (*api.Move
 	if err != nil {
 		return nil, err
 	}
-	var now outlook
-	if err := r.read(ctx, func(l *ledger.Ledger) { now = newOutlook(l) }); err != nil {
+	var now payoutForecast
+	if err := r.read(ctx, func(l *ledger.Ledger) { now = newPayoutForecast(l) }); err != nil {
 		return nil, err
 	}
 	answer := &api.MoveResponse{Height: now.head.Height}
@@ -34,7 +34,7 @@ func (r *Replica) Move(ctx context.Context, request *api.MoveRequest) (*api.Move
 	return answer, cmp.Or(refused, err)
 }
 
-func (r *Replica) describeMove(now outlook, m archive.Move) (*api.Move, error) {
+func (r *Replica) describeMove(now payoutForecast, m archive.Move) (*api.Move, error) {
 	at, err := r.state.archive.Time(m.Height)
 	if err != nil {
 		return nil, err

@@ -56,9 +56,9 @@ func parseKey(address string) (key chain.Key, err error) {
 
 // Replica implements api.LedgerHandler.
 func (r *Replica) Replica(context.Context, *api.ReplicaRequest) (*api.ReplicaResponse, error) {
-	view, _ := r.node.View()
+	view, _ := r.member.View()
 	answer := &api.ReplicaResponse{
-		Height: r.state.height(), Id: uint64(r.node.ID()), Leader: uint64(view.Leader), Term: view.Term,
+		Height: r.state.height(), Id: uint64(r.member.ID()), Leader: uint64(view.Leader), Term: view.Term,
 		Replicas: uint32(r.replicas), GateOpen: view.Open, Serving: true,
 		Chain: r.chain.String(), BlockTimeMs: uint64(r.blockTime.Milliseconds()), Waiting: uint64(r.waiting.count.Load()),
 	}

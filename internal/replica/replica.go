@@ -82,17 +82,17 @@ type Replica struct {
 	metrics *metrics
 	state   *state
 	states  *keptStates
-	node    *consensus.Node
+	member  *consensus.Member
 	public  *daemon.Port
 	seats   *seatport.Port
 
-	route     latest.Value[route] // nil while no leader is known
-	touch     latest.Value[touch]
-	gateOpen  atomic.Bool
-	barriers  barriers
-	waiting   waitingMoves
-	followers atomic.Int64
-	games     [2]struct { // without the graph, and with it
+	route       latest.Value[route] // nil while no leader is known
+	lastBarrier latest.Value[lastBarrier]
+	gateOpen    atomic.Bool
+	barriers    barriers
+	waiting     waitingMoves
+	followers   atomic.Int64
+	games       [2]struct { // without the graph, and with it
 		sync.Mutex
 		answer *api.GameResponse
 	}
@@ -177,7 +177,7 @@ func run(ctx context.Context, cfg Config, h host, log *slog.Logger) (err error) 
 	if err := r.join(cfg, credentials, h); err != nil {
 		return err
 	}
-	log.Info("listening", "replica", r.node.ID(), "chain", r.chain, "api", clients.Addr().String(), "seats", seats.Addr().String())
+	log.Info("listening", "replica", r.member.ID(), "chain", r.chain, "api", clients.Addr().String(), "seats", seats.Addr().String())
 	return r.serve(ctx, clients, seats, cfg.WalletConfig)
 }
 
@@ -213,7 +213,7 @@ func (r *Replica) join(cfg Config, credentials consensus.Credentials, h host) er
 	mux.HandleFunc("GET "+blocksPath, r.state.serveBlocks)
 	mux.Handle(partstore.ReadOnly(r.states.store))
 	mux.Handle(api.LedgerReplicaProcedure, connect.NewUnaryHandlerSimple(api.LedgerReplicaProcedure, r.Replica)) // for their explorers
-	r.node, err = consensus.Open(consensus.Config{
+	r.member, err = consensus.Open(consensus.Config{
 		Credentials: credentials, Peers: cfg.peers(), Listener: listener, Handler: mux, Tunnel: r.seats.ServePassed, Held: true,
 		Dir: filepath.Join(cfg.DataDir, "log"), FS: h.fs, Logger: r.log,
 		ElectionTimeout: time.Duration(cfg.ElectionTimeout), RetainEntries: cfg.RetainEntries, AcceptLossAfter: cfg.AcceptLossAfter,
@@ -237,7 +237,7 @@ func (r *Replica) serve(ctx context.Context, clients, seats net.Listener, wallet
 	}
 	r.state.fetch = func(blocks archive.Range) error { return r.state.archive.Mend(ctx, blocks, r.archivePeers()) }
 	for _, task := range []func(context.Context) error{
-		r.node.Run, r.keepRoute, r.keepInTouch, r.state.keepSynced, r.state.keepSnapshots, r.keepArchive, r.keepScrubbing,
+		r.member.Run, r.keepRoute, r.keepPassingBarriers, r.state.keepSynced, r.state.keepSnapshots, r.keepArchive, r.keepScrubbing,
 		r.states.run,
 	} {
 		tasks.Go(func() error { return task(ctx) })
@@ -252,7 +252,7 @@ func (r *Replica) serve(ctx context.Context, clients, seats net.Listener, wallet
 // keepRoute leads or forwards, whichever the view of the moment calls for.
 func (r *Replica) keepRoute(ctx context.Context) error {
 	for ctx.Err() == nil {
-		view, changed := r.node.View()
+		view, changed := r.member.View()
 		r.gateOpen.Store(view.Open)
 		during, cancel := context.WithCancel(ctx)
 		go func() {
@@ -284,10 +284,10 @@ func (r *Replica) runRoute(ctx context.Context, view consensus.View) error {
 		l := newLeader(r, view.Term)
 		r.route.Set(l)
 		return l.run(ctx)
-	case view.Open && view.Leader != 0 && view.Leader != r.node.ID():
+	case view.Open && view.Leader != 0 && view.Leader != r.member.ID():
 		f := newForwarder()
 		r.route.Set(f)
-		return f.run(ctx, r.node.Client(), view.Leader.URL())
+		return f.run(ctx, r.member.Client(), view.Leader.URL())
 	}
 	<-ctx.Done()
 	return nil

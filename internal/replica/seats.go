@@ -47,14 +47,14 @@ func (r *Replica) newSeatPort(cfg Config, credentials consensus.Credentials) (*s
 			return r.state.blocks.part(height, true, offset)
 		},
 		Dial: func(ctx context.Context, replica uint64) (net.Conn, error) {
-			return r.node.Tunnel(ctx, consensus.ID(replica))
+			return r.member.Tunnel(ctx, consensus.ID(replica))
 		},
 	}), nil
 }
 
 func (r *Replica) seatStatus() door.Status {
-	view, _ := r.node.View()
-	status := door.Status{Chain: r.chain, Replica: uint64(r.node.ID()), Term: view.Term, Head: r.state.height()}
+	view, _ := r.member.View()
+	status := door.Status{Chain: r.chain, Replica: uint64(r.member.ID()), Term: view.Term, Head: r.state.height()}
 	if view.Leading || r.ready() == nil {
 		status.Leader = uint64(view.Leader)
 	}

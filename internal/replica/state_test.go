@@ -61,7 +61,7 @@ func extend(t testing.TB, s *state, blocks, moves int) {
 				t.Fatal(reason)
 			}
 		}
-		must(t, s.Apply(consensus.Position{Term: 1, Index: 2 * height}, proposal(d.Finish(int64(height)))))
+		must(t, s.Apply(consensus.Position{Term: 1, Index: 2 * height}, proposal(d.BuildAndUndo(int64(height)))))
 	}
 }
 
@@ -169,7 +169,7 @@ func TestAnotherChainIsRefused(t *testing.T) {
 
 func TestADivergedReplicaStops(t *testing.T) {
 	s := openOn(t, vfs.NewMem(), testGenesis(t, testConstants()))
-	b := s.ledger.Draft().Finish(0)
+	b := s.ledger.Draft().BuildAndUndo(0)
 	b.Results[0]++
 	if s.Apply(consensus.Position{Term: 1, Index: 1}, proposal(b)) == nil || s.archive.Height() != 0 {
 		t.Fatal("a block with the wrong results was applied")

@@ -46,11 +46,11 @@ func newKeptStates(r *Replica, store *partstore.Store) *keptStates {
 	k.peers = sync.OnceValue(func() []api.StatesClient { // the node opens later
 		var urls []string
 		for id := consensus.ID(1); int(id) <= r.replicas; id++ {
-			if id != r.node.ID() {
+			if id != r.member.ID() {
 				urls = append(urls, id.URL())
 			}
 		}
-		peers, err := client.Dial(urls, client.WithHTTPClient(r.node.Client()))
+		peers, err := client.Dial(urls, client.WithHTTPClient(r.member.Client()))
 		if err != nil {
 			return nil // a ledger of one has no peers
 		}
@@ -160,7 +160,7 @@ func (k *keptStates) fetch(ctx context.Context, ids []parts.ID) error {
 // It gives up on parts that a majority of the peers lacks too. Only a validator
 // can supply those, and waiting for one would keep it out of the ledger for nothing.
 func (k *keptStates) catchUp(ctx context.Context) {
-	defer k.replica.node.Release()
+	defer k.replica.member.Release()
 	var unobtainable []parts.ID
 	for len(k.peers()) > 0 && ctx.Err() == nil {
 		if !k.learnFromPeers(ctx) {
@@ -249,7 +249,7 @@ func (k *keptStates) heldByMajority() uint64 { return k.held.Load() }
 func (k *keptStates) poll(ctx context.Context) {
 	for pause.For(ctx, k.replica.blockTime/2) {
 		var held uint64
-		view, _ := k.replica.node.View()
+		view, _ := k.replica.member.View()
 		if states := k.update(); view.Leading && states[len(states)-1].Epoch > lastRecorded(states) {
 			held = k.askWhoHolds(ctx)
 		}

@@ -32,8 +32,8 @@ func (r *Replica) Withdrawal(ctx context.Context, request *api.WithdrawalRequest
 	if err != nil {
 		return nil, err
 	}
-	var now outlook
-	if err := r.read(ctx, func(l *ledger.Ledger) { now = newOutlook(l) }); err != nil {
+	var now payoutForecast
+	if err := r.read(ctx, func(l *ledger.Ledger) { now = newPayoutForecast(l) }); err != nil {
 		return nil, err
 	}
 	answer := &api.WithdrawalResponse{Height: now.head.Height}
@@ -50,11 +50,11 @@ func (r *Replica) Withdrawals(ctx context.Context, request *api.WithdrawalsReque
 	if err != nil {
 		return nil, err
 	}
-	var now outlook
+	var now payoutForecast
 	var account ledger.Account
 	var known bool
 	err = r.read(ctx, func(l *ledger.Ledger) {
-		now = newOutlook(l)
+		now = newPayoutForecast(l)
 		account, known = l.Account(key)
 	})
 	answer := &api.WithdrawalsResponse{Height: now.head.Height}
@@ -85,7 +85,7 @@ func (r *Replica) Withdrawals(ctx context.Context, request *api.WithdrawalsReque
 }
 
 // startOfList is the withdrawal before which a list begins.
-func (r *Replica) startOfList(now outlook, before string) (archive.Serial, error) {
+func (r *Replica) startOfList(now payoutForecast, before string) (archive.Serial, error) {
 	if before == "" {
 		return archive.Serial{Epoch: now.open.Number, Number: now.open.Withdrawals}, nil
 	}
@@ -100,9 +100,9 @@ func (r *Replica) startOfList(now outlook, before string) (archive.Serial, error
 	return w.Serial, err
 }
 
-// describeWithdrawal tells a withdrawal's story as of the outlook's block,
+// describeWithdrawal tells a withdrawal's story as of the forecast's block,
 // although the archive may have moved on since.
-func (r *Replica) describeWithdrawal(now outlook, w archive.Withdrawal) (*api.Withdrawal, error) {
+func (r *Replica) describeWithdrawal(now payoutForecast, w archive.Withdrawal) (*api.Withdrawal, error) {
 	settled, err := r.state.archive.Settlement(w)
 	if err != nil {
 		return nil, err
@@ -161,7 +161,7 @@ func (r *Replica) keyAt(index chain.Account) chain.Key {
 	return r.state.ledger.AccountAt(index).Key
 }
 
-func (r *Replica) epochAsOf(now outlook, number uint64) ledger.Epoch {
+func (r *Replica) epochAsOf(now payoutForecast, number uint64) ledger.Epoch {
 	switch number {
 	case now.open.Number:
 		return now.open

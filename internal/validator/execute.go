@@ -25,14 +25,14 @@ func (s *session) execute(ctx context.Context, p position) error {
 		return err
 	}
 	confirmed := state
-	s.post(func() { s.state = confirmed })
+	s.runAndReplan(func() { s.state = confirmed })
 	for epoch := p.confirmed + 1; ; epoch++ {
 		t, err := s.derive(ctx, epoch, state)
 		if err != nil {
 			return err
 		}
 		s.store.put(epoch, t.end, false)
-		s.post(func() { s.truth = t })
+		s.runAndReplan(func() { s.truth = t })
 		state = t.end
 
 		// The next epoch can wait until the first answers have had every core.
@@ -56,7 +56,7 @@ func (s *session) restore(ctx context.Context, epoch uint64, unpaid bool) (*mach
 		return nil, err
 	}
 	pages := outboxOf(closed, state)
-	s.post(func() { s.outboxes[epoch] = pages })
+	s.runAndReplan(func() { s.outboxes[epoch] = pages })
 	return state, nil
 }
 
@@ -96,11 +96,11 @@ func (s *session) derive(ctx context.Context, epoch uint64, start *machine.State
 	if err := h.Wait(ctx); err != nil {
 		return nil, err
 	}
-	t := &truth{constants: c, context: h.Context(), history: h, claim: strategy.Claim(c, epoch, h), end: h.End()}
+	t := &truth{constants: c, inputs: h.Inputs(), history: h, claim: strategy.Claim(c, epoch, h), end: h.End()}
 	switch {
-	case t.context.Start != closed.Start:
-		return nil, fmt.Errorf("%w: epoch %d starts in %s, not in %s", ErrFalseConfirmed, epoch, closed.Start, t.context.Start)
-	case t.context.Inbox != closed.Inbox:
+	case t.inputs.Start != closed.Start:
+		return nil, fmt.Errorf("%w: epoch %d starts in %s, not in %s", ErrFalseConfirmed, epoch, closed.Start, t.inputs.Start)
+	case t.inputs.Inbox != closed.Inbox:
 		return nil, wrongInbox(epoch)
 	}
 	if err := t.rehearse(h.HaltLeaf(), s.Cores); err != nil {

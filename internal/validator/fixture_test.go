@@ -74,7 +74,7 @@ func newWorld(t *testing.T, changes ...func(*chain.Constants)) *world {
 	w.state, g.Program, err = machine.Genesis(g.Guest, g.Balances())
 	w.must(err)
 	g.Start = w.state.Root()
-	w.must(g.Seal())
+	w.must(g.Finalize())
 	w.Ledger, err = sparring.New(g)
 	w.must(err)
 	return w

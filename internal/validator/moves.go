@@ -46,7 +46,7 @@ func (s *session) work() {
 		s.spawn(func() error {
 			move, err := t.answer(node)
 			if err == nil {
-				s.tell(func() {
+				s.runOnLoop(func() {
 					if s.agenda.Finish(node, move) {
 						s.unoffered++
 					}

@@ -72,7 +72,7 @@ func TestRehearsalFindsAHistoryThatCannotBeProved(t *testing.T) {
 		"a midpoint":    {faulty{h, nowhere, 256}, h.End()},
 		"the end state": {faulty{h, nowhere, nowhere}, start},
 	} {
-		truth := &truth{constants: constants, context: h.Context(), history: c.history, claim: strategy.Claim(constants, 1, h), end: c.end}
+		truth := &truth{constants: constants, inputs: h.Inputs(), history: c.history, claim: strategy.Claim(constants, 1, h), end: c.end}
 		err := truth.rehearse(h.HaltLeaf(), 2)
 		if _, unprovable := errors.AsType[*UnprovableError](err); unprovable != (name != "sound") {
 			t.Errorf("%s: got %v", name, err)

@@ -87,24 +87,24 @@ func (v *Validator) runSession(ctx context.Context) error {
 func (s *session) spawn(task func() error) {
 	s.tasks.Go(func() {
 		if err := task(); errors.Is(err, ErrFalseConfirmed) {
-			s.post(func() { s.diverge(err) })
+			s.runAndReplan(func() { s.diverge(err) })
 		} else if err != nil {
 			s.end(err)
 		}
 	})
 }
 
-// post has the loop call a function, and then draw up the agenda afresh.
-func (s *session) post(event func()) {
-	s.tell(func() {
+// runAndReplan has the loop call a function, and then draw up the agenda afresh.
+func (s *session) runAndReplan(event func()) {
+	s.runOnLoop(func() {
 		event()
 		s.plan()
 		s.publish()
 	})
 }
 
-// tell has the loop call a function.
-func (s *session) tell(event func()) {
+// runOnLoop has the loop call a function.
+func (s *session) runOnLoop(event func()) {
 	select {
 	case s.events <- event:
 	case <-s.ctx.Done():

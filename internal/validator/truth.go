@@ -33,7 +33,7 @@ func (e *UnprovableError) Unwrap() error { return e.Err }
 // truth is a closed epoch, executed, with every move for it ready to be made.
 type truth struct {
 	constants chain.Constants
-	context   trace.Context
+	inputs    trace.EpochInputs
 	history   strategy.History
 	claim     chain.Claim
 	end       *machine.State
@@ -58,7 +58,7 @@ func (t *truth) answer(n chain.Node) (chain.Move, error) {
 	var err error
 	switch m := move.(type) {
 	case chain.Prove:
-		err = judge.Check(t.context, n.Start, n.Base, n.Span, m.Witness)
+		err = judge.Check(t.inputs, n.Start, n.Base, n.Span, m.Witness)
 	case chain.Split:
 		if span, ok := trace.Fold(n.Start, n.Height, m.Spans); !ok || span != n.Span {
 			err = errors.New("the published spans do not make the span")
@@ -77,7 +77,7 @@ func (t *truth) rehearse(halt uint64, cores int) error {
 	if err := t.checkClaim(); err != nil {
 		return &UnprovableError{t.claim.Epoch, err}
 	}
-	last := uint64(1)<<t.context.Bits - 1
+	last := uint64(1)<<t.inputs.Bits - 1
 	halt = min(halt, last)
 	sample := []uint64{0, trace.FrameSteps, halt, halt | trace.FrameSteps, last}
 	for len(sample) < sampleSize {
@@ -92,7 +92,7 @@ func (t *truth) rehearse(halt uint64, cores int) error {
 }
 
 func (t *truth) checkClaim() error {
-	c, bits := t.claim, t.context.Bits
+	c, bits := t.claim, t.inputs.Bits
 	if span, ok := trace.Fold(0, bits, c.Spans); !ok || span != c.Span {
 		return errors.New("the spans that its claim publishes do not make the claim")
 	}
@@ -103,7 +103,7 @@ func (t *truth) checkClaim() error {
 }
 
 func (t *truth) descend(at uint64) error {
-	root := chain.Node{Epoch: t.claim.Epoch, Height: t.context.Bits, Base: t.context.Start, Span: t.claim.Span}
+	root := chain.Node{Epoch: t.claim.Epoch, Height: t.inputs.Bits, Base: t.inputs.Start, Span: t.claim.Span}
 	for _, n := range strategy.Path(t.constants, root, t.history, at) {
 		if _, err := t.answer(n); err != nil {
 			return err

@@ -120,7 +120,7 @@ func (f *forgedFrame) write(leaves map[uint64]chain.Hash, end uint64) {
 
 // witness proves the frame's seal, at a position of the history that holds it.
 func (f *forgedFrame) witness(in *forgery, at uint64) []byte {
-	epoch := in.truth.Context()
+	epoch := in.truth.Inputs()
 	return trace.NewWitness(epoch, at, trace.Source{
 		Span: in.Span, Effects: f.effects, Memory: forgedMemory,
 		Inbox: func(int, uint64) merkle.Hash { return epoch.Inbox }, // a seal shows only the root

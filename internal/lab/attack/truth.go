@@ -75,7 +75,7 @@ func (t *truth) loot(m chain.PayPage) (sum uint64) {
 // pcAt is the pc with which the leaf at a position is reached.
 func (t *truth) pcAt(at uint64) uint32 {
 	if at == 0 {
-		return uint32(t.Context().Program.Entry)
+		return uint32(t.Inputs().Program.Entry)
 	}
 	if at--; trace.IsSeal(at) {
 		at--
@@ -87,7 +87,7 @@ func (t *truth) pcAt(at uint64) uint32 {
 // sealBefore is the state in which the frame of the leaf at a position starts.
 func (t *truth) sealBefore(at uint64) chain.Hash {
 	if at < trace.FrameLeaves {
-		return t.Context().Start
+		return t.Inputs().Start
 	}
 	return t.Span(at&^trace.FrameSteps-1, 0)
 }

@@ -96,7 +96,7 @@ func newWorld(t *testing.T, c chain.Constants, groups ...Group) *world {
 	state, program, err := machine.Genesis(g.Guest, g.Balances())
 	w.must(err)
 	g.Start, g.Program = state.Root(), program
-	w.must(g.Seal())
+	w.must(g.Finalize())
 	w.ledger, err = ledger.New(g, judge.Check)
 	w.must(err)
 	w.attacker, err = New(p, g, Options{Cores: 1})

@@ -95,7 +95,7 @@ func genesisOf(epoch machine.Epoch, accounts int) (*genesis.Genesis, error) {
 	for i := range chain.Account(c.Seats - 1) {
 		g.Seats = append(g.Seats, genesis.Seat{Account: i + 1, Stake: c.ClaimQuota * c.Bond})
 	}
-	return g, g.Seal()
+	return g, g.Finalize()
 }
 
 // fill sends the messages evenly over the epoch, and returns those that the

@@ -13,7 +13,7 @@ const infinite = 1 << 32
 // every node, to run its timer and to add up its total.
 type game struct {
 	epoch       uint64
-	context     trace.Context
+	inputs      trace.EpochInputs
 	window      uint64
 	splitLevels int
 
@@ -61,10 +61,10 @@ type claim struct {
 	root     *node
 }
 
-func newGame(epoch uint64, context trace.Context, c chain.Constants) *game {
+func newGame(epoch uint64, inputs trace.EpochInputs, c chain.Constants) *game {
 	return &game{
-		epoch: epoch, context: context, window: c.Window, splitLevels: c.SplitLevels,
-		nodes: map[chain.Node]*node{}, positions: map[chain.Node]*position{}, byHeight: make([][]*node, context.Bits+1),
+		epoch: epoch, inputs: inputs, window: c.Window, splitLevels: c.SplitLevels,
+		nodes: map[chain.Node]*node{}, positions: map[chain.Node]*position{}, byHeight: make([][]*node, inputs.Bits+1),
 	}
 }
 
@@ -88,7 +88,7 @@ func (g *game) add(n chain.Node, published []chain.Hash) *node {
 func (g *game) entryClosed() bool { return g.window <= g.ticks && g.ticks < 2*g.window }
 
 func (g *game) claim(m chain.Claim, claimant chain.Key) *breach {
-	root := chain.Node{Epoch: g.epoch, Height: g.context.Bits, Base: g.context.Start, Span: m.Span}
+	root := chain.Node{Epoch: g.epoch, Height: g.inputs.Bits, Base: g.inputs.Start, Span: m.Span}
 	switch {
 	case g.entryClosed():
 		return broke(LateMove, "entry closed %d ticks after the first claim, and %d have passed", g.window, g.ticks)
@@ -150,7 +150,7 @@ func (g *game) prove(m chain.Prove) *breach {
 	if n.position.proved {
 		return broke(IllegalMove, "a rival of node %+v was proved already", m.Node)
 	}
-	if err := judge.Check(g.context, m.Node.Start, m.Node.Base, m.Node.Span, m.Witness); err != nil {
+	if err := judge.Check(g.inputs, m.Node.Start, m.Node.Base, m.Node.Span, m.Witness); err != nil {
 		return broke(IllegalMove, "the judge refuses the proof of node %+v: %v", m.Node, err)
 	}
 	n.proved, n.position.proved = true, true

@@ -228,7 +228,7 @@ func (m *model) close() {
 	m.outcome.Closed = &chain.Close{
 		Epoch: in.epoch, Start: m.state, Inbox: root, Messages: uint32(len(in.chunks)), Withdrawals: in.withdrawals,
 	}
-	m.game = newGame(in.epoch, trace.Context{Program: m.program, Start: m.state, Inbox: root, Bits: m.TraceBits}, m.Constants)
+	m.game = newGame(in.epoch, trace.EpochInputs{Program: m.program, Start: m.state, Inbox: root, Bits: m.TraceBits}, m.Constants)
 	m.games = append(m.games, m.game)
 	m.outboxes = append(m.outboxes, &outbox{withdrawals: in.withdrawals, paid: map[uint32]uint64{}})
 	m.open = inbox{epoch: in.epoch + 1, opened: m.height + 1, withdrawers: map[chain.Key]bool{}}

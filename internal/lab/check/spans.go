@@ -67,7 +67,7 @@ func (g *game) mayList(listed, made []chain.Bisection) bool {
 		missing[b] = true
 	}
 	replayed := map[*node]bool{}
-	exists := func(n *node) bool { return n.born < g.blocks-1 || n.Height == g.context.Bits || replayed[n] }
+	exists := func(n *node) bool { return n.born < g.blocks-1 || n.Height == g.inputs.Bits || replayed[n] }
 	for _, b := range listed {
 		if !missing[b] {
 			return false

@@ -73,7 +73,7 @@ func newStage(t *testing.T) *stage {
 	start, program, err := machine.Genesis(g.Guest, g.Balances())
 	must(t, err)
 	g.Program, g.Start = program, start.Root()
-	must(t, g.Seal())
+	must(t, g.Finalize())
 	s := &stage{t: t, start: start, model: newModel(g, nil), users: &record.Client{Name: record.Users}}
 	s.Record = &record.Record{
 		Genesis: g, Clients: []*record.Client{s.users},

@@ -152,7 +152,7 @@ func (w *twins) offer(entries []chain.Entry) *chain.Outcome {
 			w.lastFree[key] = m.open.epoch - 1
 		}
 	}
-	b, want := d.Finish(0), m.endBlock()
+	b, want := d.BuildAndUndo(0), m.endBlock()
 	must(w.t, w.ledger.Apply(b))
 	m.headers = append(m.headers, b.Hash())
 	must(w.t, w.lane.Advance(w.ledger, b))
@@ -213,7 +213,7 @@ func (w *twins) compareLane(entries []chain.Entry) {
 		w.t.Fatalf("the lane holds other moves than it took, or has room for %d, or has changed the ledger", w.lane.Room())
 	}
 	d := w.ledger.Draft()
-	defer d.Finish(0)
+	defer d.BuildAndUndo(0)
 	for i, e := range entries {
 		if !e.Move.Kind().Game() {
 			if answers[i] == chain.OK || w.lane.Due(e.Sender, chain.NameOf(e.Move)) == chain.OK {

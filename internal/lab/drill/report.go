@@ -118,7 +118,7 @@ func (d *director) report() *Report {
 		r.Notes = append(r.Notes, a.Notes...)
 	}
 	r.Notes = append(r.Notes, d.notes...)
-	for _, v := range d.cluster.Nodes() {
+	for _, v := range d.cluster.Daemons() {
 		u := v.Usage()
 		r.Nodes = append(r.Nodes, NodeUsage{v.Name, seconds(u.CPU), mebibytes(u.PeakRSS)})
 	}

@@ -145,7 +145,7 @@ func (s *stage) layOut(d *director) error {
 	layout.Keys = s.keys
 	// The proxies stand for all the users' hosts at once. Floods come from other addresses.
 	layout.Exempt = []string{"127.0.0.1"}
-	layout.Route = func(from, to *cluster.Node, addr string) (_ string, err error) {
+	layout.Route = func(from, to *cluster.Daemon, addr string) (_ string, err error) {
 		if r := slices.Index(layout.Doors, addr); r >= 0 {
 			if addr, err = openTap(d, s.keys[slices.Index(layout.Validators, from.API)], r); err != nil {
 				return "", err
@@ -160,10 +160,10 @@ func (s *stage) layOut(d *director) error {
 		return err
 	}
 	for _, node := range s.cluster.Validators[:len(s.keys)] {
-		s.honest = append(s.honest, &victim{Node: node, honest: true})
+		s.honest = append(s.honest, &victim{Daemon: node, honest: true})
 	}
 	for _, node := range s.cluster.Providers {
-		s.providers = append(s.providers, &victim{Node: node})
+		s.providers = append(s.providers, &victim{Daemon: node})
 	}
 	for _, node := range s.cluster.Replicas {
 		public, publicErr := s.network.Link(clients, node.Name, node.API)
@@ -171,7 +171,7 @@ func (s *stage) layOut(d *director) error {
 		if err := errors.Join(publicErr, doorErr); err != nil {
 			return err
 		}
-		s.replicas, s.public, s.doors = append(s.replicas, &victim{Node: node}), append(s.public, public), append(s.doors, door)
+		s.replicas, s.public, s.doors = append(s.replicas, &victim{Daemon: node}), append(s.public, public), append(s.doors, door)
 	}
 	s.direct, err = client.Dial(layout.Replicas)
 	return err
@@ -179,7 +179,7 @@ func (s *stage) layOut(d *director) error {
 
 // equip tells each node where to log, and lets the disks be slowed that a fault may slow.
 func (s *stage) equip() error {
-	for _, node := range s.cluster.Nodes() {
+	for _, node := range s.cluster.Daemons() {
 		node.Log = filepath.Join(s.out, logsDir, node.Name+".log")
 		if err := os.RemoveAll(node.Log); err != nil {
 			return err

@@ -15,7 +15,7 @@ import (
 // victim is a node, and what faults are doing to its process and its disk.
 // Faults may overlap: it runs again when the last that holds it down has ended.
 type victim struct {
-	*cluster.Node
+	*cluster.Daemon
 	honest bool
 
 	mu                   sync.Mutex

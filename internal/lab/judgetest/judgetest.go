@@ -15,7 +15,7 @@ import (
 // Epoch is a finished history, and the context in which it is true.
 type Epoch struct {
 	*history.History
-	Context trace.Context
+	EpochInputs trace.EpochInputs
 }
 
 // Run executes an epoch of 2^bits leaves. It is closed when the test ends.
@@ -31,7 +31,7 @@ func Run(t testing.TB, start *machine.State, p trace.Program, bits int, inbox []
 	if err := h.Wait(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	return &Epoch{h, trace.Context{Program: p, Start: start.Root(), Inbox: merkle.Root(inbox, trace.InboxHeight), Bits: bits}}
+	return &Epoch{h, trace.EpochInputs{Program: p, Start: start.Root(), Inbox: merkle.Root(inbox, trace.InboxHeight), Bits: bits}}
 }
 
 // ProveLeaf fails the test unless the judge accepts the true leaf at a position
@@ -39,12 +39,12 @@ func Run(t testing.TB, start *machine.State, p trace.Program, bits int, inbox []
 func (e *Epoch) ProveLeaf(t testing.TB, at uint64) {
 	t.Helper()
 	base, leaf, witness := e.Base(at), e.Span(at, 0), e.Witness(at)
-	if err := judge.Check(e.Context, at, base, leaf, witness); err != nil {
+	if err := judge.Check(e.EpochInputs, at, base, leaf, witness); err != nil {
 		t.Fatalf("leaf %d: the true leaf %v is refused: %v", at, leaf, err)
 	}
 	bit := at % 257 % 256 // a prime, so that seals too have every bit altered
 	leaf[bit/8] ^= 1 << (bit % 8)
-	if err := judge.Check(e.Context, at, base, leaf, witness); !errors.Is(err, judge.ErrLeaf) {
+	if err := judge.Check(e.EpochInputs, at, base, leaf, witness); !errors.Is(err, judge.ErrLeaf) {
 		t.Fatalf("leaf %d with bit %d altered: got %v, want %v", at, bit, err, judge.ErrLeaf)
 	}
 }
@@ -53,7 +53,7 @@ func (e *Epoch) ProveLeaf(t testing.TB, at uint64) {
 // the history's last frame.
 func (e *Epoch) ProveAll(t testing.TB) {
 	t.Helper()
-	leaves := uint64(1) << e.Context.Bits
+	leaves := uint64(1) << e.EpochInputs.Bits
 	busy := min((e.Steps()/trace.FrameSteps+2)*trace.FrameLeaves, leaves)
 	for at := range busy {
 		e.ProveLeaf(t, at)

@@ -31,7 +31,7 @@ func must(t *testing.T, err error) {
 func sealed(t *testing.T, name string) *genesis.Genesis {
 	t.Helper()
 	g := &genesis.Genesis{Name: name, Constants: chain.Reference(), Accounts: []genesis.Account{{Key: chain.Key{9}, Ledger: 1}}}
-	must(t, g.Seal())
+	must(t, g.Finalize())
 	return g
 }
 

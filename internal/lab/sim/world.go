@@ -119,8 +119,8 @@ func (w *world) genesis() *genesis.Genesis {
 	return g
 }
 
-func (w *world) judge(ctx trace.Context, at uint64, base, leaf chain.Hash, witness []byte) error {
-	return w.disputed.truth.judge(ctx.Start, at, base, leaf, witness)
+func (w *world) judge(inputs trace.EpochInputs, at uint64, base, leaf chain.Hash, witness []byte) error {
+	return w.disputed.truth.judge(inputs.Start, at, base, leaf, witness)
 }
 
 // step makes one block. Attackers know what the outages will be, and send

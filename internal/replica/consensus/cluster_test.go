@@ -18,8 +18,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
-// cluster is real nodes on real sockets, with Pebble on a filesystem that
-// loses unsynced writes. Each node reaches each other through a proxy.
+// cluster is real members on real sockets, with Pebble on a filesystem that
+// loses unsynced writes. Each member reaches each other through a proxy.
 type cluster struct {
 	t       testing.TB
 	timeout time.Duration
@@ -70,7 +70,7 @@ func (d disk) afterCrash() disk {
 }
 
 type incarnation struct {
-	*Node
+	*Member
 	archive *archive
 	address string
 	cancel  func()
@@ -222,7 +222,7 @@ func (c *cluster) eventually(what string, holds func() bool) {
 	}
 }
 
-// leading is the node that leads in the highest term, if any does.
+// leading is the member that leads in the highest term, if any does.
 func (c *cluster) leading() (leader *incarnation, term uint64) {
 	for id := range c.members {
 		if r := c.node(id); r != nil {

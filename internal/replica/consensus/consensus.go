@@ -7,13 +7,13 @@
 // the others everything that it could have promised them. See gate.go.
 //
 // Every decision is made by a core that does no I/O. Ticks, messages and
-// finished work go in; things to store, send and apply come out. A [Node]
+// finished work go in; things to store, send and apply come out. A [Member]
 // surrounds the core with a clock, a Pebble store and mutual TLS, and the
 // tests surround the same core with a seeded simulation of all three.
 //
-// A program supplies a [StateMachine], calls [Open] and then [Node.Run]. It
-// watches [Node.View] to learn when it leads, extends the log with
-// [Node.Propose], and calls [Node.Barrier] before it answers a read.
+// A program supplies a [StateMachine], calls [Open] and then [Member.Run]. It
+// watches [Member.View] to learn when it leads, extends the log with
+// [Member.Propose], and calls [Member.Barrier] before it answers a read.
 package consensus
 
 import (
@@ -55,11 +55,11 @@ func (p Position) behind(q Position) bool {
 type StateMachine interface {
 	// Apply applies the next committed entry. Indexes rise, with gaps where
 	// the log holds entries of its own. It may keep data but not change it.
-	// An error stops the node.
+	// An error stops the member.
 	Apply(at Position, data []byte) error
 
 	// Saved is the position of the last entry whose effect would survive a
-	// power cut, or zero. When the node opens, the machine must stand exactly
+	// power cut, or zero. When the member opens, the machine must stand exactly
 	// there. Later entries are held in memory as well as on disk, so Saved
 	// should trail Apply by no more than some tens of megabytes.
 	Saved() Position
@@ -87,19 +87,19 @@ type Config struct {
 	// Peers holds the address at which this replica dials each other one. It
 	// is empty for a ledger of one. An entry for the replica itself is ignored.
 	Peers map[ID]string
-	// Listener accepts the peers' TCP connections. The node closes it.
+	// Listener accepts the peers' TCP connections. The member closes it.
 	Listener net.Listener
 	// Dir holds the log, and nothing else. A damaged log is moved to a name beside it.
 	Dir string
-	// Handler, if set, serves the requests that peers make with [Node.Client].
+	// Handler, if set, serves the requests that peers make with [Member.Client].
 	Handler http.Handler
-	// Tunnel, if set, serves a connection that a peer opened with [Node.Tunnel].
+	// Tunnel, if set, serves a connection that a peer opened with [Member.Tunnel].
 	// It must return when the context ends.
 	Tunnel func(context.Context, *net.TCPConn)
 
-	// Held keeps the gate shut until [Node.Release], for a program that must first
+	// Held keeps the gate shut until [Member.Release], for a program that must first
 	// fetch something from the peers that the log does not hold. Handler and
-	// [Node.Client] work meanwhile. A ledger of one is never held.
+	// [Member.Client] work meanwhile. A ledger of one is never held.
 	Held bool
 
 	// ElectionTimeout is the least silence after which a leader is replaced;
@@ -142,7 +142,7 @@ type Status struct {
 	Waiting string
 	// Lost says that the replica started without its log, and has not yet passed the gate.
 	Lost bool
-	// Damage is how many damaged logs the node has moved aside.
+	// Damage is how many damaged logs the member has moved aside.
 	Damage uint64
 	// The log holds the entries after Compacted, up to Last.
 	Compacted, Applied, Committed, Last uint64
@@ -171,6 +171,6 @@ var (
 	ErrDeposed = errors.New("the replica stopped leading before the entry was applied")
 	// ErrTooLarge means that a proposal is larger than [MaxEntry].
 	ErrTooLarge = errors.New("the entry is too large")
-	// ErrStopped means that [Node.Run] has ended.
+	// ErrStopped means that [Member.Run] has ended.
 	ErrStopped = errors.New("the replica has stopped")
 )

@@ -169,7 +169,7 @@ const hostPrefix = "replica-"
 // host is the name in a replica's certificate.
 func (id ID) host() string { return hostPrefix + strconv.FormatUint(uint64(id), 10) }
 
-// URL is the base of the requests that [Node.Client] carries to this replica.
+// URL is the base of the requests that [Member.Client] carries to this replica.
 func (id ID) URL() string { return "https://" + id.host() }
 
 // parseHost is the inverse of host. It gives zero for any other name.

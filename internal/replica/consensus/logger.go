@@ -6,7 +6,7 @@ import (
 )
 
 // raftLogger passes on what Raft has to say. Its running commentary is for
-// debugging only; a [Node] reports changes of leader itself.
+// debugging only; a [Member] reports changes of leader itself.
 type raftLogger struct{ to *slog.Logger }
 
 func (raftLogger) Debug(...any)                  {}

@@ -64,7 +64,7 @@ const (
 	outcomeLost                     // the log no longer holds Target
 )
 
-// bulky reports whether m travels in the lane for entries, where it cannot
+// bulky reports whether m travels in the stream for entries, where it cannot
 // hold up a heartbeat. Empty appends go there too, to stay in order.
 func bulky(m message) bool {
 	switch m := m.(type) {

@@ -27,7 +27,7 @@ const (
 )
 
 // importState replaces the machine's state with that of source.
-func (n *Node) importState(ctx context.Context, source ID) error {
+func (n *Member) importState(ctx context.Context, source ID) error {
 	n.importing.Lock()
 	defer n.importing.Unlock()
 	conn, err := n.transport.dial(ctx, source, protocolState)
@@ -50,22 +50,22 @@ func (n *Node) importState(ctx context.Context, source ID) error {
 	return n.applier.install(state)
 }
 
-// closeWhenLost ends a transfer when ctx does, or as soon as the lanes find the
+// closeWhenLost ends a transfer when ctx does, or as soon as the streams find the
 // peer gone, so that another source can be tried.
-func (n *Node) closeWhenLost(ctx context.Context, peer ID, conn net.Conn) {
+func (n *Member) closeWhenLost(ctx context.Context, peer ID, conn net.Conn) {
 	for pause.For(ctx, n.transport.patience); ctx.Err() == nil && n.transport.connected(peer); {
 		pause.For(ctx, n.transport.pulse)
 	}
 	_ = conn.Close()
 }
 
-func (n *Node) serveState(to ID, conn net.Conn) {
+func (n *Member) serveState(to ID, conn net.Conn) {
 	if err := n.exportState(patientConn{conn, statePatience}); err != nil {
 		n.logger.Warn("could not send the state to a peer", "peer", to, "error", err)
 	}
 }
 
-func (n *Node) exportState(stream io.ReadWriter) error {
+func (n *Member) exportState(stream io.ReadWriter) error {
 	var size uint32
 	if err := binary.Read(stream, binary.BigEndian, &size); err != nil {
 		return err

@@ -15,7 +15,7 @@ import (
 
 // One port serves four protocols, which the TLS handshake chooses between.
 const (
-	protocolLane   = "kestrel-lane/2"
+	protocolStream = "kestrel-lane/2"
 	protocolState  = "kestrel-state/2"
 	protocolTunnel = "kestrel-tunnel/1"
 	protocolHTTP   = "h2"
@@ -26,14 +26,14 @@ const (
 type transport struct {
 	tls       *tls.Config
 	addresses map[ID]string
-	lanes     map[ID]lanes
+	streams   map[ID]streamPair
 	client    *http.Client
 	logger    *slog.Logger
-	// pulse and patience are as in a lane.
+	// pulse and patience are as in a stream.
 	pulse, patience time.Duration
 }
 
-type lanes struct{ control, bulk *lane }
+type streamPair struct{ control, bulk *peerStream }
 
 // handlers serve what peers send.
 type handlers struct {
@@ -45,11 +45,11 @@ type handlers struct {
 
 func newTransport(config *tls.Config, addresses map[ID]string, electionTimeout time.Duration, logger *slog.Logger) *transport {
 	t := &transport{
-		tls: config, addresses: addresses, lanes: make(map[ID]lanes), logger: logger,
+		tls: config, addresses: addresses, streams: make(map[ID]streamPair), logger: logger,
 		pulse: electionTimeout / electionTicks, patience: max(2*electionTimeout, 2*time.Second),
 	}
 	for id := range addresses {
-		t.lanes[id] = lanes{control: t.newLane(id), bulk: t.newLane(id)}
+		t.streams[id] = streamPair{control: t.newStream(id), bulk: t.newStream(id)}
 	}
 	t.client = &http.Client{Transport: &http.Transport{
 		DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
@@ -63,9 +63,9 @@ func newTransport(config *tls.Config, addresses map[ID]string, electionTimeout t
 	return t
 }
 
-func (t *transport) newLane(to ID) *lane {
-	return &lane{
-		dial:  func(ctx context.Context) (net.Conn, error) { return t.dial(ctx, to, protocolLane) },
+func (t *transport) newStream(to ID) *peerStream {
+	return &peerStream{
+		dial:  func(ctx context.Context) (net.Conn, error) { return t.dial(ctx, to, protocolStream) },
 		pulse: t.pulse, patience: t.patience, queue: newQueue[message](),
 	}
 }
@@ -98,20 +98,20 @@ func (t *transport) dial(ctx context.Context, to ID, protocol string) (net.Conn,
 
 func (t *transport) send(to ID, m message) {
 	if bulky(m) {
-		t.lanes[to].bulk.send(m)
+		t.streams[to].bulk.send(m)
 	} else {
-		t.lanes[to].control.send(m)
+		t.streams[to].control.send(m)
 	}
 }
 
-func (t *transport) connected(to ID) bool { return t.lanes[to].control.connected.Load() }
+func (t *transport) connected(to ID) bool { return t.streams[to].control.connected.Load() }
 
-// run serves the listener and keeps the lanes open until ctx ends. Neither
+// run serves the listener and keeps the streams open until ctx ends. Neither
 // h.message nor h.state is running when it returns.
 func (t *transport) run(ctx context.Context, listener net.Listener, h handlers) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var dialling sync.WaitGroup
-	for id, l := range t.lanes {
+	for id, l := range t.streams {
 		dialling.Go(func() { l.control.run(ctx, t.complainer(id, l.control)) })
 		dialling.Go(func() { l.bulk.run(ctx, func(error) {}) })
 	}
@@ -131,7 +131,7 @@ func (t *transport) run(ctx context.Context, listener net.Listener, h handlers) 
 }
 
 // complainer logs a lost connection at once, and a lasting failure now and then.
-func (t *transport) complainer(peer ID, l *lane) func(error) {
+func (t *transport) complainer(peer ID, l *peerStream) func(error) {
 	const quiet = 30 * time.Second
 	next := time.Now().Add(t.patience) // peers that boot together need not boot in order
 	return func(err error) {
@@ -154,7 +154,7 @@ func (t *transport) newServer(ctx context.Context, h handlers, serving sync.Lock
 		}
 	}
 	config := t.tls.Clone()
-	config.NextProtos = []string{protocolLane, protocolState, protocolTunnel, protocolHTTP}
+	config.NextProtos = []string{protocolStream, protocolState, protocolTunnel, protocolHTTP}
 	config.VerifyConnection = func(s tls.ConnectionState) error {
 		if _, ok := t.addresses[callerOf(s)]; !ok {
 			return errors.New("the caller is not a peer")
@@ -175,9 +175,9 @@ func (t *transport) newServer(ctx context.Context, h handlers, serving sync.Lock
 		TLSNextProto: map[string]protocol{
 			protocolState:  serve(h.state),
 			protocolTunnel: serve(h.tunnel),
-			protocolLane: serve(func(from ID, conn net.Conn) {
+			protocolStream: serve(func(from ID, conn net.Conn) {
 				err := readFrames(patientConn{conn, t.patience}, t.pulse, func(m message) { h.message(from, m) })
-				t.logger.Debug("a peer's lane closed", "peer", from, "error", err)
+				t.logger.Debug("a peer's stream closed", "peer", from, "error", err)
 			}),
 		},
 	}

@@ -11,7 +11,7 @@ import (
 // Tunnel opens a TCP connection of its own to the [Config.Tunnel] of a peer.
 // The two prove who they are, and then leave TLS, so the caller must bring its
 // own encryption. A tunnel shares no queue with the log or with another tunnel.
-func (n *Node) Tunnel(ctx context.Context, to ID) (net.Conn, error) {
+func (n *Member) Tunnel(ctx context.Context, to ID) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, 5*n.transport.patience)
 	defer cancel()
 	conn, err := n.transport.dial(ctx, to, protocolTunnel)
@@ -28,7 +28,7 @@ func (n *Node) Tunnel(ctx context.Context, to ID) (net.Conn, error) {
 	return bare, nil
 }
 
-func (n *Node) serveTunnel(_ ID, conn net.Conn) {
+func (n *Member) serveTunnel(_ ID, conn net.Conn) {
 	if _, err := conn.Write([]byte{1}); err == nil && n.tunnel != nil {
 		n.tunnel(n.life, conn.(*tls.Conn).NetConn().(*net.TCPConn))
 	}

@@ -72,7 +72,7 @@ func (p *Pool[T]) Build(l *ledger.Ledger, timeMillis int64, seats Seats) (*chain
 	answers := p.pages.fill(d, l.Height()+1)
 	seats.Disputes(d)
 	answers = append(answers, p.users.fill(l, d)...)
-	return d.Finish(timeMillis), answers
+	return d.BuildAndUndo(timeMillis), answers
 }
 
 // Drain empties the pool, and returns the tickets of the moves that waited.

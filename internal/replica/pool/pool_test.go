@@ -33,7 +33,7 @@ func newBench(t *testing.T, blockMoves, laneMoves uint64) *bench {
 	for i := range accounts {
 		g.Accounts = append(g.Accounts, genesis.Account{Key: key(i), Ledger: 1e6})
 	}
-	l, err := ledger.New(g, func(trace.Context, uint64, chain.Hash, chain.Hash, []byte) error { return errors.New("no") })
+	l, err := ledger.New(g, func(trace.EpochInputs, uint64, chain.Hash, chain.Hash, []byte) error { return errors.New("no") })
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -33,7 +33,7 @@ func newMarket(t rapid.TB, change func(*chain.Constants)) *market {
 	for i := range accounts {
 		g.Accounts = append(g.Accounts, genesis.Account{Key: key(i), Ledger: 1 << 30})
 	}
-	err := g.Seal()
+	err := g.Finalize()
 	m := &market{t: t, pool: instant.New[bool]()}
 	if err == nil {
 		m.Ledger, err = ledger.New(g, nil)

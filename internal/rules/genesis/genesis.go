@@ -16,7 +16,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
-// Genesis describes a new chain. Treat it as read-only once it is sealed.
+// Genesis describes a new chain. Treat it as read-only once it is finalized.
 type Genesis struct {
 	Name      string          `json:"name"` // tells apart chains that are otherwise the same
 	Constants chain.Constants `json:"constants"`
@@ -27,7 +27,7 @@ type Genesis struct {
 	// seat tell a replica from anyone else who answers at its address.
 	Authority chain.Key `json:"authority"`
 
-	// Seal sets these.
+	// Finalize sets these.
 	GuestDigest    chain.Hash `json:"guest_digest"`
 	AccountsDigest chain.Hash `json:"accounts_digest"`
 
@@ -51,13 +51,13 @@ type Seat struct {
 	Stake   uint64        `json:"stake"`
 }
 
-// Seal checks the genesis, and pins its guest and its accounts.
-func (g *Genesis) Seal() error {
+// Finalize checks the genesis, and pins its guest and its accounts.
+func (g *Genesis) Finalize() error {
 	g.GuestDigest, g.AccountsDigest = sha256.Sum256(g.Guest), sha256.Sum256(g.EncodeAccounts())
 	return g.Validate()
 }
 
-// ID is the id of the chain that starts from a sealed genesis.
+// ID is the id of the chain that starts from a finalized genesis.
 func (g *Genesis) ID() chain.ID {
 	text, err := json.Marshal(g)
 	if err != nil {

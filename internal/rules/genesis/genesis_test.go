@@ -25,7 +25,7 @@ func sample() *genesis.Genesis {
 func TestReadsWhatWasWrittenAndNothingElse(t *testing.T) {
 	for _, file := range []string{"genesis.json", "guest.elf", "accounts.bin"} {
 		g, dir := sample(), t.TempDir()
-		if err := g.Seal(); err != nil {
+		if err := g.Finalize(); err != nil {
 			t.Fatal(err)
 		}
 		if err := genesisdir.Write(dir, g); err != nil {
@@ -46,7 +46,7 @@ func TestReadsWhatWasWrittenAndNothingElse(t *testing.T) {
 func TestMoneyMustFitInAWord(t *testing.T) {
 	g := sample()
 	g.Accounts[0].Kestrel = math.MaxUint64 - g.Constants.Bond - 1
-	if g.Seal() == nil {
+	if g.Finalize() == nil {
 		t.Fatal("sealed")
 	}
 }
@@ -54,7 +54,7 @@ func TestMoneyMustFitInAWord(t *testing.T) {
 // FuzzRead checks that any manifest is either refused or has safe constants.
 func FuzzRead(f *testing.F) {
 	dir, g := f.TempDir(), sample()
-	if err := errors.Join(g.Seal(), genesisdir.Write(dir, g)); err != nil {
+	if err := errors.Join(g.Finalize(), genesisdir.Write(dir, g)); err != nil {
 		f.Fatal(err)
 	}
 	path := filepath.Join(dir, "genesis.json")
@@ -73,7 +73,7 @@ func FuzzRead(f *testing.F) {
 func TestNoAccountHasAKeyOfSmallOrder(t *testing.T) {
 	g := sample()
 	g.Accounts[0].Key = chain.Key{}
-	if g.Seal() == nil {
+	if g.Finalize() == nil {
 		t.Fatal("sealed")
 	}
 }

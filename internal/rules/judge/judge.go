@@ -36,21 +36,21 @@ var (
 )
 
 // Check returns nil if leaf is the true leaf at a position, given base.
-func Check(ctx trace.Context, at uint64, base, leaf merkle.Hash, witness []byte) error {
-	if at>>ctx.Bits != 0 {
+func Check(inputs trace.EpochInputs, at uint64, base, leaf merkle.Hash, witness []byte) error {
+	if at>>inputs.Bits != 0 {
 		return ErrPosition
 	}
-	w, err := parse(ctx.Program, at, witness)
+	w, err := parse(inputs.Program, at, witness)
 	if err != nil {
 		return err
 	}
-	if root, ok := w.Inbox.Root(trace.InboxHeight); !ok || root != ctx.Inbox {
+	if root, ok := w.Inbox.Root(trace.InboxHeight); !ok || root != inputs.Inbox {
 		return ErrInbox
 	}
-	if !opens(w, ctx.Start, at, base) {
+	if !opens(w, inputs.Start, at, base) {
 		return ErrBase
 	}
-	if want := decide(ctx.Program, at, w); want != leaf {
+	if want := decide(inputs.Program, at, w); want != leaf {
 		return fmt.Errorf("%w: want %v", ErrLeaf, want)
 	}
 	return nil

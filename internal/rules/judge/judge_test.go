@@ -48,7 +48,7 @@ func TestASecondEpochStartsAtTheEntryWithTheOldRegistersAndMemory(t *testing.T) 
 	first := run(t, image([]uint32{
 		addi(1, 1, 1), load(double, 3, 2, -8), addi(3, 3, 10), store(double, 3, 2, -8), ebreak,
 	}, nil), 8)
-	second := judgetest.Run(t, first.End(), first.Context.Program, 8, nil)
+	second := judgetest.Run(t, first.End(), first.EpochInputs.Program, 8, nil)
 	if got, want := effectAt(second, 0), (trace.Effect{PC: codeStart + 4, Word: 1, Value: 2}); got != want {
 		t.Errorf("the first step is %+v, want %+v", got, want)
 	}
@@ -101,15 +101,15 @@ func TestTheLargestWitnessIsAcceptedAndFitsAMove(t *testing.T) {
 		src.Effects = append(src.Effects, trace.Effect{Word: trace.Word(address / 8), Value: 1})
 		state.Write(address, []byte{1})
 	}
-	w := trace.NewWitness(e.Context, at, src)
+	w := trace.NewWitness(e.EpochInputs, at, src)
 	span, _ := trace.SpanEndingWith(0, new(machine.State).Root(), w.Path)
-	base, start := trace.RightBase(e.Context.Start, span), uint64(frame)
+	base, start := trace.RightBase(e.EpochInputs.Start, span), uint64(frame)
 	for height := trace.FrameBits - 1; height >= 0; height-- {
 		base = trace.RightBase(base, spanOf(start, height, src.Effects[start-frame:]))
 		start += 1 << height
 	}
 	witness := w.Bytes()
-	if err := judge.Check(e.Context, at, base, state.Root(), witness); err != nil {
+	if err := judge.Check(e.EpochInputs, at, base, state.Root(), witness); err != nil {
 		t.Error(err)
 	}
 	if len(witness) != trace.MaxWitnessSize || len(witness) > chain.MaxProofSize-1024 {
@@ -173,7 +173,7 @@ func TestBadWitnessesAreRefused(t *testing.T) {
 	} {
 		w := parse(c.at)
 		c.spoil(w)
-		if err := judge.Check(e.Context, c.at, e.Base(c.at), e.Span(c.at, 0), w.Bytes()); !errors.Is(err, c.want) {
+		if err := judge.Check(e.EpochInputs, c.at, e.Base(c.at), e.Span(c.at, 0), w.Bytes()); !errors.Is(err, c.want) {
 			t.Errorf("%s: got %v, want %v", name, err, c.want)
 		}
 	}
@@ -186,14 +186,14 @@ func TestNoByteOfAWitnessCanChange(t *testing.T) {
 		for i := range witness {
 			altered := bytes.Clone(witness)
 			altered[i] ^= 1 << (i % 7)
-			if judge.Check(e.Context, at, base, leaf, altered) == nil {
+			if judge.Check(e.EpochInputs, at, base, leaf, altered) == nil {
 				t.Errorf("leaf %d: accepted with byte %d altered", at, i)
 			}
-			if err := judge.Check(e.Context, at, base, leaf, witness[:i]); !errors.Is(err, judge.ErrEncoding) {
+			if err := judge.Check(e.EpochInputs, at, base, leaf, witness[:i]); !errors.Is(err, judge.ErrEncoding) {
 				t.Errorf("leaf %d, cut to %d bytes: got %v", at, i, err)
 			}
 		}
-		if err := judge.Check(e.Context, at, base, leaf, append(witness, 0)); !errors.Is(err, judge.ErrEncoding) {
+		if err := judge.Check(e.EpochInputs, at, base, leaf, append(witness, 0)); !errors.Is(err, judge.ErrEncoding) {
 			t.Errorf("leaf %d, padded: got %v", at, err)
 		}
 	}
@@ -202,21 +202,21 @@ func TestNoByteOfAWitnessCanChange(t *testing.T) {
 func TestAProofHoldsOnlyInItsOwnContext(t *testing.T) {
 	e := accumulate(t)
 	for name, c := range map[string]struct {
-		spoil func(ctx *trace.Context)
+		spoil func(ctx *trace.EpochInputs)
 		want  error
 	}{
-		"another start state": {func(ctx *trace.Context) { ctx.Start[0]++ }, judge.ErrBase},
-		"another inbox":       {func(ctx *trace.Context) { ctx.Inbox[0]++ }, judge.ErrInbox},
-		"another entry point": {func(ctx *trace.Context) { ctx.Program.Entry += 4 }, judge.ErrLeaf},
+		"another start state": {func(ctx *trace.EpochInputs) { ctx.Start[0]++ }, judge.ErrBase},
+		"another inbox":       {func(ctx *trace.EpochInputs) { ctx.Inbox[0]++ }, judge.ErrInbox},
+		"another entry point": {func(ctx *trace.EpochInputs) { ctx.Program.Entry += 4 }, judge.ErrLeaf},
 	} {
-		ctx := e.Context
+		ctx := e.EpochInputs
 		c.spoil(&ctx)
 		if err := judge.Check(ctx, 0, e.Base(0), e.Span(0, 0), e.Witness(0)); !errors.Is(err, c.want) {
 			t.Errorf("%s: got %v, want %v", name, err, c.want)
 		}
 	}
 	const at = storeLeaf
-	if err := judge.Check(e.Context, at+1<<e.Context.Bits, e.Base(at), e.Span(at, 0), e.Witness(at)); !errors.Is(err, judge.ErrPosition) {
+	if err := judge.Check(e.EpochInputs, at+1<<e.EpochInputs.Bits, e.Base(at), e.Span(at, 0), e.Witness(at)); !errors.Is(err, judge.ErrPosition) {
 		t.Errorf("past the history's end: got %v", err)
 	}
 }
@@ -230,12 +230,12 @@ func FuzzCheck(f *testing.F) {
 		f.Add(at, e.Witness(uint64(at)))
 	}
 	f.Fuzz(func(t *testing.T, position uint16, witness []byte) {
-		at := uint64(position) % (1 << e.Context.Bits)
+		at := uint64(position) % (1 << e.EpochInputs.Bits)
 		if w, err := trace.ParseWitness(at, witness); err == nil && !bytes.Equal(w.Bytes(), witness) {
 			t.Fatal("a witness has two encodings")
 		}
-		d, _ := judge.Describe(e.Context.Program, at, witness)
-		accepted := judge.Check(e.Context, at, e.Base(at), d.Leaf, witness) == nil
+		d, _ := judge.Describe(e.EpochInputs.Program, at, witness)
+		accepted := judge.Check(e.EpochInputs, at, e.Base(at), d.Leaf, witness) == nil
 		if genuine := d.Leaf == e.Span(at, 0) && bytes.Equal(witness, e.Witness(at)); accepted != genuine {
 			t.Fatalf("accepted is %v, but genuine is %v", accepted, genuine)
 		}

@@ -69,7 +69,7 @@ func (b bench) compare(t testing.TB, instruction uint32, x1, x2 uint64) trace.Ef
 	cpu.Run(&tape, 1)
 	effect := tape.Frames[0][0]
 
-	witness := trace.NewWitness(trace.Context{Program: b.program}, 0, trace.Source{
+	witness := trace.NewWitness(trace.EpochInputs{Program: b.program}, 0, trace.Source{
 		Registers: registers,
 		Memory:    func(_ int, index uint64) (chunk merkle.Hash) { state.Read(32*index, chunk[:]); return chunk },
 		Inbox:     func(_ int, index uint64) merkle.Hash { return message(uint32(index)) },
@@ -197,17 +197,17 @@ func TestOnlyRV64IMIsLegal(t *testing.T) {
 
 func TestDescribeShowsTheInstructionAndWhatItDid(t *testing.T) {
 	e := newBench(t).run(t, load(double, 10, 1, 0), dataStart, 0)
-	d, err := judge.Describe(e.Context.Program, 0, e.Witness(0))
+	d, err := judge.Describe(e.EpochInputs.Program, 0, e.Witness(0))
 	effect, _ := trace.ParseEffect(d.Leaf)
 	got := disasm.Instruction(d.Registers[0], d.Instruction) + ": " + disasm.Effect(effect)
 	if want := "ld a0, 0(ra): a0 = 0x8877665544332211, pc = 0x10008"; err != nil || d.Seal || got != want {
 		t.Errorf("got %q, %v; want %q", got, err, want)
 	}
-	d, err = judge.Describe(e.Context.Program, 63, e.Witness(63))
+	d, err = judge.Describe(e.EpochInputs.Program, 63, e.Witness(63))
 	if err != nil || !d.Seal || d.Leaf != e.End().Root() || d.Registers[10] != pattern || d.Instruction != 0 {
 		t.Errorf("the seal is described as %+v, %v", d, err)
 	}
-	if _, err := judge.Describe(e.Context.Program, 0, nil); err == nil {
+	if _, err := judge.Describe(e.EpochInputs.Program, 0, nil); err == nil {
 		t.Error("an empty witness was described")
 	}
 }

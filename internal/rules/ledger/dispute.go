@@ -101,8 +101,8 @@ func (d *Draft) prove(m chain.Prove) chain.Reason {
 		return reason
 	}
 	e := l.disputed()
-	ctx := trace.Context{Program: l.program, Start: e.Start, Inbox: e.Inbox, Bits: l.constants.TraceBits}
-	if l.judge(ctx, node.Start, node.Base, node.Span, m.Witness) != nil {
+	inputs := trace.EpochInputs{Program: l.program, Start: e.Start, Inbox: e.Inbox, Bits: l.constants.TraceBits}
+	if l.judge(inputs, node.Start, node.Base, node.Span, m.Witness) != nil {
 		return chain.BadProof
 	}
 	return l.game.Prove(node)

@@ -108,16 +108,16 @@ func (d *Draft) tryGameMove(e chain.Entry) (reason chain.Reason) {
 	return reason
 }
 
-// Finish returns the block, and leaves the ledger as it was before the draft.
-func (d *Draft) Finish(timeMillis int64) *chain.Block {
-	b := d.seal(timeMillis)
+// BuildAndUndo returns the block, and leaves the ledger as it was before the draft.
+func (d *Draft) BuildAndUndo(timeMillis int64) *chain.Block {
+	b := d.endBlock(timeMillis)
 	d.rollBack()
 	return b
 }
 
-// seal ends the block: the clock ticks, a claim may win, a state may be
+// endBlock ends the block: the clock ticks, a claim may win, a state may be
 // recorded, an epoch may close.
-func (d *Draft) seal(timeMillis int64) *chain.Block {
+func (d *Draft) endBlock(timeMillis int64) *chain.Block {
 	l, out := d.l, &d.outcome
 	out.Tick = !d.LaneFull()
 	if l.game != nil {
@@ -159,7 +159,7 @@ func (d *Draft) rollBack() {
 	}
 }
 
-// keep makes a sealed draft final. What it does shows in no block, and so
+// keep makes a draft final, once its block has ended. What it does shows in no block, and so
 // never needs undoing.
 func (d *Draft) keep() {
 	l := d.l

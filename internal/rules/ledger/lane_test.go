@@ -106,7 +106,7 @@ func TestALaneIsFullOfBytesJustWhenItsBlockIsNoTick(t *testing.T) {
 		for _, e := range taken {
 			_ = d.Try(e) // the lane took it
 		}
-		tick, reason := d.Finish(0).Outcome.Tick, lane.Try(w.entry(liar, anyStory(name).claim(1)))
+		tick, reason := d.BuildAndUndo(0).Outcome.Tick, lane.Try(w.entry(liar, anyStory(name).claim(1)))
 		if tick != (reason == chain.OK) || !tick && (reason != chain.Busy || lane.Room() != 0) {
 			t.Fatalf("after %d claims the block is a tick: %v, but the lane says %v", name, tick, reason)
 		}

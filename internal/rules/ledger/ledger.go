@@ -2,7 +2,7 @@
 // the inbox, epochs and payouts. The dispute itself is in package game.
 //
 // The ledger is a pure state machine. It changes in one way only: a Draft
-// tries moves one by one, and is then either kept (Apply) or undone (Finish).
+// tries moves one by one, and is then either kept (Apply) or undone (BuildAndUndo).
 // The leader drafts a block to learn which waiting moves are valid, and every
 // replica, the leader too, applies it once it is committed. Each rule checks
 // everything before it changes anything, so a refusal leaves no trace.
@@ -20,7 +20,7 @@ import (
 )
 
 // Judge returns nil if leaf is the true leaf at a position, given its base.
-type Judge func(ctx trace.Context, at uint64, base, leaf chain.Hash, witness []byte) error
+type Judge func(inputs trace.EpochInputs, at uint64, base, leaf chain.Hash, witness []byte) error
 
 // Ledger is the state after some block.
 type Ledger struct {
@@ -95,7 +95,7 @@ func (l *Ledger) Execute(h chain.Header, entries []chain.Entry) (*chain.Block, e
 			return nil, fmt.Errorf("block %d, entry %d: %w", h.Height, i, reason)
 		}
 	}
-	ours := d.seal(h.Time)
+	ours := d.endBlock(h.Time)
 	if ours.Header != h {
 		d.rollBack()
 		return nil, fmt.Errorf("diverged: block %d is %s, but applying it gives block %d, %s", h.Height, h.Hash(), ours.Height, ours.Hash())

@@ -278,9 +278,9 @@ func TestAProofIsJudgedInItsEpochsContextAndItsBytesFillTheLane(t *testing.T) {
 	c := small()
 	c.LaneBytes = 2 * chain.MaxProofSize
 	w := newWorld(t, c)
-	var judged trace.Context
-	w.Ledger, _ = ledger.New(w.genesis, func(ctx trace.Context, _ uint64, _, _ chain.Hash, _ []byte) error {
-		judged = ctx
+	var judged trace.EpochInputs
+	w.Ledger, _ = ledger.New(w.genesis, func(inputs trace.EpochInputs, _ uint64, _, _ chain.Hash, _ []byte) error {
+		judged = inputs
 		return nil
 	})
 	w.expect(chain.OK, alice, chain.Withdraw{To: bob, Amount: 1})
@@ -370,7 +370,7 @@ func TestApplyRefusesABlockWithOtherResults(t *testing.T) {
 	w := newWorld(t, small())
 	d := w.Draft()
 	_ = d.Try(w.entry(alice, chain.Pay{To: stranger, Amount: 1}))
-	b, before := d.Finish(0), w.Snapshot()
+	b, before := d.BuildAndUndo(0), w.Snapshot()
 	b.Results[0] ^= 1
 	if w.Apply(b) == nil || !bytes.Equal(before, w.Snapshot()) {
 		t.Fatal("a block with false results changed the ledger")
@@ -480,7 +480,7 @@ func FuzzMoves(f *testing.F) {
 		for _, entry := range e.Entries() {
 			_ = d.Try(entry)
 		}
-		if err := w.Apply(d.Finish(0)); err != nil || w.money() != money {
+		if err := w.Apply(d.BuildAndUndo(0)); err != nil || w.money() != money {
 			t.Fatalf("%v; the money went from %d to %d", err, money, w.money())
 		}
 	})

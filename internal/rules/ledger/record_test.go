@@ -14,7 +14,7 @@ func (w *world) record(epoch uint64) *chain.Block {
 	before := w.Snapshot()
 	d := w.Draft()
 	d.Record(epoch)
-	b := d.Finish(0)
+	b := d.BuildAndUndo(0)
 	if !bytes.Equal(before, w.Snapshot()) {
 		w.t.Fatalf("drafting a record changed the ledger")
 	}
@@ -92,7 +92,7 @@ func TestApplyRefusesARecordThatTheRulesWouldNotMake(t *testing.T) {
 	w.playWithoutRecords()
 	w.record(1)
 	for _, epoch := range []uint64{0, 2, 3} {
-		b := w.Draft().Finish(0)
+		b := w.Draft().BuildAndUndo(0)
 		if b.Recorded = epoch; w.Apply(b) == nil {
 			t.Fatalf("a block that records epoch %d was applied", epoch)
 		}

@@ -66,7 +66,7 @@ func TestARefusedMoveIsNotRemembered(t *testing.T) {
 	d := w.Draft()
 	got := []chain.Reason{d.Try(w.entry(alice, theirs)), d.Try(w.entry(alice, theirs)), d.Try(ours), d.Try(ours)}
 	account, _ := w.Account(pauper)
-	if d.Finish(0); !slices.Equal(got[2:], []chain.Reason{chain.Busy, chain.Busy}) || account.Withdrew {
+	if d.BuildAndUndo(0); !slices.Equal(got[2:], []chain.Reason{chain.Busy, chain.Busy}) || account.Withdrew {
 		t.Fatalf("the answers are %v; the free withdrawal is used: %v", got, account.Withdrew)
 	}
 }
@@ -149,7 +149,7 @@ func TestApplyRefusesABlockWithARefusedMove(t *testing.T) {
 	w := newWorld(t, small())
 	d := w.Draft()
 	_ = d.Try(w.entry(alice, chain.Pay{To: bob, Amount: 1}))
-	b, before := d.Finish(7), w.Snapshot()
+	b, before := d.BuildAndUndo(7), w.Snapshot()
 	bad := *b
 	bad.Entries = append(bad.Entries, w.entry(stranger, chain.Pay{To: bob, Amount: 1}))
 	if err := w.Apply(&bad); !errors.Is(err, chain.UnknownAccount) || !bytes.Equal(before, w.Snapshot()) {

@@ -44,7 +44,7 @@ func (c crowd) block(copies int, m chain.Move) {
 			c.Fatal(reason)
 		}
 	}
-	if err := c.Apply(d.Finish(0)); err != nil {
+	if err := c.Apply(d.BuildAndUndo(0)); err != nil {
 		c.Fatal(err)
 	}
 }

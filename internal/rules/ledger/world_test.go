@@ -69,7 +69,7 @@ func newWorld(t testingT, c chain.Constants) *world {
 		},
 		Seats: []genesis.Seat{{Account: 3, Stake: bond}, {Account: 4, Stake: 3 * bond}},
 	}
-	if err := g.Seal(); err != nil {
+	if err := g.Finalize(); err != nil {
 		t.Fatalf("%v", err)
 	}
 	w := &world{t: t, genesis: g}
@@ -78,7 +78,7 @@ func newWorld(t testingT, c chain.Constants) *world {
 }
 
 // toyJudge takes the witness to be the true leaf.
-func toyJudge(_ trace.Context, _ uint64, _, leaf chain.Hash, witness []byte) error {
+func toyJudge(_ trace.EpochInputs, _ uint64, _, leaf chain.Hash, witness []byte) error {
 	if !bytes.Equal(leaf[:], witness) {
 		return errors.New("wrong leaf")
 	}
@@ -110,7 +110,7 @@ func (w *world) try(entries ...chain.Entry) (*chain.Block, []chain.Reason) {
 	for _, e := range entries {
 		reasons = append(reasons, d.Try(e))
 	}
-	b := d.Finish(0)
+	b := d.BuildAndUndo(0)
 	w.compareLane(entries, reasons)
 	if !bytes.Equal(before, w.Snapshot()) {
 		w.t.Fatalf("drafting block %d changed the ledger", b.Height)

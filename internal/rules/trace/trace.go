@@ -32,8 +32,8 @@ type Program struct {
 	DataStart uint64 `json:"data_start"` // instructions come from below it, and stores go at or above it
 }
 
-// Context is everything that decides an epoch's true history.
-type Context struct {
+// EpochInputs is everything that decides an epoch's true history.
+type EpochInputs struct {
 	Program Program
 	Start   merkle.Hash // the state before the epoch
 	Inbox   merkle.Hash

@@ -42,19 +42,19 @@ type Source struct {
 	Effects []Effect // the frame's steps, at least up to the leaf
 
 	// The state as the frame starts. In the first frame that is the state under
-	// Context.Start, whose pc is not yet the entry point.
+	// EpochInputs.Start, whose pc is not yet the entry point.
 	Registers Registers
 	Memory    merkle.Nodes
 	Inbox     merkle.Nodes
 }
 
 // NewWitness builds the witness for the leaf at a position. It uses only the
-// Program and Start of ctx.
-func NewWitness(ctx Context, at uint64, src Source) *Witness {
+// Program and Start of inputs.
+func NewWitness(inputs EpochInputs, at uint64, src Source) *Witness {
 	w := &Witness{Effects: src.Effects[:at%FrameLeaves], Registers: src.Registers}
 	if height := SealHeight(at); height > 0 {
 		frame := at &^ FrameSteps
-		w.Base = ctx.Start
+		w.Base = inputs.Start
 		for h := bits.Len64(frame) - 1; h > height; h-- {
 			if frame>>h&1 == 1 {
 				w.Base = RightBase(w.Base, src.Span(frame>>(h+1)<<(h+1), h))
@@ -64,7 +64,7 @@ func NewWitness(ctx Context, at uint64, src Source) *Witness {
 			w.Path = append(w.Path, src.Span(frame-2<<h, h))
 		}
 	}
-	memory, inbox := w.Needs(ctx.Program, at, func(index uint32) merkle.Hash {
+	memory, inbox := w.Needs(inputs.Program, at, func(index uint32) merkle.Hash {
 		return src.Memory(0, uint64(index))
 	})
 	w.Memory = merkle.Prove(src.Memory, MemoryHeight, memory)

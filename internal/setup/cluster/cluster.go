@@ -32,9 +32,9 @@ const manifestFile = "cluster.json"
 
 // Cluster is the nodes of one chain.
 type Cluster struct {
-	Replicas   []*Node `json:"replicas"`
-	Validators []*Node `json:"validators"`
-	Providers  []*Node `json:"providers,omitempty"`
+	Replicas   []*Daemon `json:"replicas"`
+	Validators []*Daemon `json:"validators"`
+	Providers  []*Daemon `json:"providers,omitempty"`
 
 	crashes chan error
 }
@@ -51,18 +51,18 @@ func Open(dir string) (*Cluster, error) {
 		return nil, fmt.Errorf("%s: %w", filepath.Join(dir, manifestFile), err)
 	}
 	program, err := os.Executable()
-	for _, n := range c.Nodes() {
+	for _, n := range c.Daemons() {
 		n.dir, n.program, n.crashes = filepath.Join(dir, n.Name), program, c.crashes
 		n.Log = filepath.Join(n.dir, "log")
 	}
 	return c, err
 }
 
-// Nodes lists the replicas, the validators and the providers.
-func (c *Cluster) Nodes() []*Node { return slices.Concat(c.Replicas, c.Validators, c.Providers) }
+// Daemons lists the replicas, the validators and the providers.
+func (c *Cluster) Daemons() []*Daemon { return slices.Concat(c.Replicas, c.Validators, c.Providers) }
 
 // Addrs lists the addresses of the nodes' APIs.
-func Addrs(nodes []*Node) []string {
+func Addrs(nodes []*Daemon) []string {
 	addrs := make([]string, len(nodes))
 	for i, n := range nodes {
 		addrs[i] = n.API
@@ -74,7 +74,7 @@ func Addrs(nodes []*Node) []string {
 func (c *Cluster) Crashes() <-chan error { return c.crashes }
 
 // Start starts some of the nodes and waits until all of them are ready.
-func (c *Cluster) Start(ctx context.Context, nodes []*Node) error {
+func (c *Cluster) Start(ctx context.Context, nodes []*Daemon) error {
 	for _, n := range nodes {
 		// Whatever held the port would answer in the node's place.
 		listener, err := net.Listen("tcp", n.API)
@@ -104,7 +104,7 @@ func (c *Cluster) Stop() error {
 	return errors.Join(stopAll(slices.Concat(c.Validators, c.Providers)), stopAll(c.Replicas))
 }
 
-func stopAll(nodes []*Node) error {
+func stopAll(nodes []*Daemon) error {
 	errs := make([]error, len(nodes))
 	var stopping sync.WaitGroup
 	for i, n := range nodes {
@@ -115,7 +115,7 @@ func stopAll(nodes []*Node) error {
 }
 
 // Ready asks the node whether it is ready.
-func (n *Node) Ready(ctx context.Context) bool {
+func (n *Daemon) Ready(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, client.URL(n.API)+"/readyz", nil)

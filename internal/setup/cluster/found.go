@@ -22,7 +22,7 @@ type Founding struct {
 	Providers  []genesis.Account // they come last
 }
 
-// Genesis loads the guest, and returns the sealed genesis.
+// Genesis loads the guest, and returns the finalized genesis.
 func (f Founding) Genesis() (*genesis.Genesis, error) {
 	g := &genesis.Genesis{Name: f.Name, Constants: f.Constants, Guest: f.Guest, Authority: f.Authority, Accounts: f.Users}
 	add := func(a genesis.Account, stake uint64) {
@@ -43,5 +43,5 @@ func (f Founding) Genesis() (*genesis.Genesis, error) {
 		return nil, fmt.Errorf("loading the guest: %w", err)
 	}
 	g.Program, g.Start = program, state.Root()
-	return g, g.Seal()
+	return g, g.Finalize()
 }

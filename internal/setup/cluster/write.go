@@ -52,7 +52,7 @@ type Layout struct {
 	Faucet ed25519.PrivateKey
 
 	// Route, if set, gives the address that one node dials to reach another at addr.
-	Route func(from, to *Node, addr string) (string, error)
+	Route func(from, to *Daemon, addr string) (string, error)
 }
 
 // Certify makes the replicas' credentials, and returns the authority that the genesis must carry.
@@ -73,15 +73,15 @@ func Write(dir string, g *genesis.Genesis, l Layout) error {
 	}
 	w := writer{dir: dir, genesis: g, Layout: l}
 	for i, addr := range l.Replicas {
-		w.cluster.Replicas = append(w.cluster.Replicas, &Node{
-			Name: fmt.Sprint("replica", i+1), Command: "ledger", API: addr, Peer: l.Peers[i], Door: l.Doors[i],
+		w.cluster.Replicas = append(w.cluster.Replicas, &Daemon{
+			Name: fmt.Sprint("replica", i+1), Command: "replica", API: addr, Peer: l.Peers[i], Door: l.Doors[i],
 		})
 	}
 	for i, addr := range l.Validators {
-		w.cluster.Validators = append(w.cluster.Validators, &Node{Name: fmt.Sprint("validator", i+1), Command: "validator", API: addr})
+		w.cluster.Validators = append(w.cluster.Validators, &Daemon{Name: fmt.Sprint("validator", i+1), Command: "validator", API: addr})
 	}
 	for i, addr := range l.Providers {
-		w.cluster.Providers = append(w.cluster.Providers, &Node{Name: fmt.Sprint("provider", i+1), Command: "provider", API: addr})
+		w.cluster.Providers = append(w.cluster.Providers, &Daemon{Name: fmt.Sprint("provider", i+1), Command: "provider", API: addr})
 	}
 	if err := genesisdir.Write(filepath.Join(dir, GenesisDir), g); err != nil {
 		return err
@@ -117,7 +117,7 @@ func (w *writer) keep(err error) {
 	}
 }
 
-func (w *writer) route(from, to *Node, addr string) string {
+func (w *writer) route(from, to *Daemon, addr string) string {
 	if w.Route == nil || from == to {
 		return addr
 	}
@@ -200,7 +200,7 @@ func (w *writer) writeProvider(i int) {
 	w.keep(client.WriteKey(filepath.Join(w.dir, n.Name, providerKey), w.ProviderKeys[i]))
 }
 
-func (w *writer) writeNode(n *Node, config any) {
+func (w *writer) writeNode(n *Daemon, config any) {
 	dir := filepath.Join(w.dir, n.Name)
 	w.keep(linkFiles(filepath.Join(w.dir, GenesisDir), filepath.Join(dir, GenesisDir)))
 	text, err := toml.Marshal(config)

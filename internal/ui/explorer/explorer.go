@@ -10,7 +10,7 @@
 // It is a guest in a process that has deadlines, and strangers decide how much
 // it is asked. So it does nothing until someone looks, keeps at most two mirrors
 // (stage.go), shares each answer among all who ask at about the same time, and
-// does its work one piece at a time, with rests between (thrift.go).
+// does its work one piece at a time, with rests between (throttle.go).
 package explorer
 
 import (

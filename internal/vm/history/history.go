@@ -230,13 +230,13 @@ func (h *History) mustHold(start uint64, height int) {
 	}
 }
 
-// Context is what the judge must be given with this history's witnesses.
-func (h *History) Context() trace.Context {
+// Inputs is what the judge must be given with this history's witnesses.
+func (h *History) Inputs() trace.EpochInputs {
 	if !h.done() {
-		return trace.Context{}
+		return trace.EpochInputs{}
 	}
 	e := h.epoch
-	return trace.Context{Program: e.program, Start: e.start.Root(), Inbox: h.result.inboxNode(trace.InboxHeight, 0), Bits: e.Bits}
+	return trace.EpochInputs{Program: e.program, Start: e.start.Root(), Inbox: h.result.inboxNode(trace.InboxHeight, 0), Bits: e.Bits}
 }
 
 // End is a copy of the state under the last seal.

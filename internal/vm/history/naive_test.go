@@ -88,7 +88,7 @@ func (n *naive) compare(t *testing.T, h *History, lowest int) {
 	if h.End().Root() != n.end.Root() || h.Steps() != n.steps || h.Progress() != 1 {
 		t.Fatalf("ends in %v after %d steps with progress %v, want %v after %d", h.End().Root(), h.Steps(), h.Progress(), n.end.Root(), n.steps)
 	}
-	if got, want := h.Context().Inbox, merkle.Root(n.Inbox, trace.InboxHeight); got != want {
+	if got, want := h.Inputs().Inbox, merkle.Root(n.Inbox, trace.InboxHeight); got != want {
 		t.Fatalf("the inbox's root is %v, want %v", got, want)
 	}
 	for i := 0; i < len(n.firstRead); i += 1 + i/2 {

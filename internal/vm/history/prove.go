@@ -40,9 +40,9 @@ func (h *History) Prove(ctx context.Context, from, to uint64) error {
 }
 
 func (h *History) proveInFrame(from, to uint64) error {
-	ctx := h.Context()
+	inputs := h.Inputs()
 	for at, witness := range h.result.witnesses(from, to) {
-		if err := judge.Check(ctx, at, h.Base(at), h.Span(at, 0), witness); err != nil {
+		if err := judge.Check(inputs, at, h.Base(at), h.Span(at, 0), witness); err != nil {
 			return fmt.Errorf("the judge refuses leaf %d: %w", at, err)
 		}
 	}

@@ -121,7 +121,7 @@ func (r *result) witnesses(from, to uint64) iter.Seq2[uint64, []byte] {
 		defer r.release(replay)
 		replay.seek(r.frameOf(from), true)
 		replay.run(1)
-		ctx := trace.Context{Program: r.program, Start: r.start.Root()}
+		inputs := trace.EpochInputs{Program: r.program, Start: r.start.Root()}
 		source := trace.Source{
 			Span: r.span, Effects: replay.tape.Frames[0][:trace.FrameSteps],
 			Registers: replay.registers, Memory: replay.tree.node, Inbox: r.inboxNode,
@@ -130,7 +130,7 @@ func (r *result) witnesses(from, to uint64) iter.Seq2[uint64, []byte] {
 			source.Registers = r.start.Registers()
 		}
 		for at := from; at < to; at++ {
-			if !yield(at, trace.NewWitness(ctx, at, source).Bytes()) {
+			if !yield(at, trace.NewWitness(inputs, at, source).Bytes()) {
 				return
 			}
 		}

@@ -42,24 +42,24 @@ func (t *TileTree) Build(tile *Tile) {
 	}
 }
 
-// node is an immutable subtree of memory: a tile at height 0, and two halves
+// subtree is an immutable subtree of memory: a tile at height 0, and two halves
 // above. A subtree that is all zeros is always nil.
-type node struct {
+type subtree struct {
 	hash   merkle.Hash
-	halves [2]*node
+	halves [2]*subtree
 	tile   *Tile
 }
 
 var zeroTile Tile
 
-func (n *node) root(height int) merkle.Hash {
+func (n *subtree) root(height int) merkle.Hash {
 	if n == nil {
 		return merkle.Zero(TileHeight + height)
 	}
 	return n.hash
 }
 
-func (n *node) half(side TileID) *node {
+func (n *subtree) half(side TileID) *subtree {
 	if n == nil {
 		return nil
 	}
@@ -67,7 +67,7 @@ func (n *node) half(side TileID) *node {
 }
 
 // find is a tile of the whole tree n. The caller must not change it.
-func (n *node) find(id TileID) *Tile {
+func (n *subtree) find(id TileID) *Tile {
 	for h := TreeHeight - 1; h >= 0; h-- {
 		n = n.half(id >> h)
 	}
@@ -78,7 +78,7 @@ func (n *node) find(id TileID) *Tile {
 }
 
 // siblings fills in the path from a tile to the root of the whole tree n.
-func (n *node) siblings(id TileID, path []merkle.Hash) {
+func (n *subtree) siblings(id TileID, path []merkle.Hash) {
 	for h := TreeHeight - 1; h >= 0; h-- {
 		path[h] = n.half(id>>h ^ 1).root(h)
 		n = n.half(id >> h)
@@ -86,26 +86,26 @@ func (n *node) siblings(id TileID, path []merkle.Hash) {
 }
 
 // with is a tree like n, except for one tile, which it keeps.
-func (n *node) with(height int, id TileID, tile *Tile) *node {
+func (n *subtree) with(height int, id TileID, tile *Tile) *subtree {
 	if height == 0 {
 		if *tile == zeroTile {
 			return nil
 		}
 		var nodes TileTree
 		nodes.Build(tile)
-		return &node{hash: nodes[1], tile: tile}
+		return &subtree{hash: nodes[1], tile: tile}
 	}
-	halves, side := [2]*node{n.half(0), n.half(1)}, id>>(height-1)&1
+	halves, side := [2]*subtree{n.half(0), n.half(1)}, id>>(height-1)&1
 	halves[side] = halves[side].with(height-1, id, tile)
-	if halves == [2]*node{} {
+	if halves == [2]*subtree{} {
 		return nil
 	}
-	return &node{hash: merkle.Pair(halves[0].root(height-1), halves[1].root(height-1)), halves: halves}
+	return &subtree{hash: merkle.Pair(halves[0].root(height-1), halves[1].root(height-1)), halves: halves}
 }
 
 // walk visits the tiles under the index'th node of its level, in order, until
 // visit returns false.
-func (n *node) walk(index TileID, visit func(TileID, *node) bool) bool {
+func (n *subtree) walk(index TileID, visit func(TileID, *subtree) bool) bool {
 	switch {
 	case n == nil:
 		return true

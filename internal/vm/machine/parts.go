@@ -21,7 +21,7 @@ func (s *State) Index() *parts.Index {
 	return x
 }
 
-func (s *State) subtree(place uint32) *node {
+func (s *State) subtree(place uint32) *subtree {
 	n := s.memory
 	for h := parts.IndexHeight - 1; h >= 0; h-- {
 		n = n.half(TileID(place >> h))
@@ -39,7 +39,7 @@ func (s *State) Part(place uint32) []byte {
 // Assemble is the state that an index describes, given a way to its encoded
 // parts. It hashes them afresh, and fails if one is not what the index says.
 func Assemble(x *parts.Index, part func(parts.ID) []byte) (*State, error) {
-	level := make([]*node, parts.Places)
+	level := make([]*subtree, parts.Places)
 	for _, e := range x.Entries {
 		memory, err := parts.Memory(part(e.ID()))
 		if err == nil {
@@ -54,8 +54,8 @@ func Assemble(x *parts.Index, part func(parts.ID) []byte) (*State, error) {
 	return &State{registers: x.Registers, memory: joinLevel(level, partHeight)}, nil
 }
 
-func subtreeOf(memory []byte) *node {
-	level := make([]*node, 1<<partHeight)
+func subtreeOf(memory []byte) *subtree {
+	level := make([]*subtree, 1<<partHeight)
 	for i := 0; len(memory) > 0; i++ {
 		tile := new(Tile)
 		memory = memory[copy(tile[:], memory):]
@@ -65,12 +65,12 @@ func subtreeOf(memory []byte) *node {
 }
 
 // joinLevel is the tree over a whole level of the given height, which it overwrites.
-func joinLevel(level []*node, height int) *node {
+func joinLevel(level []*subtree, height int) *subtree {
 	for ; len(level) > 1; level, height = level[:len(level)/2], height+1 {
 		for i := range len(level) / 2 {
-			halves := [2]*node{level[2*i], level[2*i+1]}
-			if level[i] = nil; halves != [2]*node{} {
-				level[i] = &node{hash: merkle.Pair(halves[0].root(height), halves[1].root(height)), halves: halves}
+			halves := [2]*subtree{level[2*i], level[2*i+1]}
+			if level[i] = nil; halves != [2]*subtree{} {
+				level[i] = &subtree{hash: merkle.Pair(halves[0].root(height), halves[1].root(height)), halves: halves}
 			}
 		}
 	}

@@ -38,7 +38,7 @@ func (s *State) WriteTo(w io.Writer) (int64, error) {
 		n, err = w.Write(buf)
 		written, buf = written+int64(n), buf[:0]
 	}
-	s.memory.walk(0, func(id TileID, n *node) bool {
+	s.memory.walk(0, func(id TileID, n *subtree) bool {
 		buf = append(binary.LittleEndian.AppendUint16(buf, uint16(id)), n.tile[:]...)
 		if len(buf) >= 1<<18 {
 			flush()

@@ -24,7 +24,7 @@ import (
 // Any number of goroutines may read a State that none is changing.
 type State struct {
 	registers trace.Registers
-	memory    *node
+	memory    *subtree
 }
 
 // Root is the state's seal.
@@ -74,7 +74,7 @@ func (s *State) ReadTile(id TileID, into *Tile) { *into = *s.memory.find(id) }
 // TileRoots yields the root of each tile that is not all zeros, in order.
 func (s *State) TileRoots() iter.Seq2[TileID, merkle.Hash] {
 	return func(yield func(TileID, merkle.Hash) bool) {
-		s.memory.walk(0, func(id TileID, n *node) bool { return yield(id, n.hash) })
+		s.memory.walk(0, func(id TileID, n *subtree) bool { return yield(id, n.hash) })
 	}
 }
 

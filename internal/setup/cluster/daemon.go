@@ -22,8 +22,8 @@ const (
 	stopGrace = 10 * time.Second
 )
 
-// Node is a replica, a validator or a provider. It is safe for concurrent use.
-type Node struct {
+// Daemon is a replica, a validator or a provider. It is safe for concurrent use.
+type Daemon struct {
 	Name    string `json:"name"`
 	Command string `json:"command"` // ledger, validator or provider
 	API     string `json:"api"`
@@ -44,7 +44,7 @@ type Node struct {
 }
 
 // Data is the node's data directory: all that it has besides keys and configuration.
-func (n *Node) Data() string { return filepath.Join(n.dir, dataDir) }
+func (n *Daemon) Data() string { return filepath.Join(n.dir, dataDir) }
 
 // Environment is this process's, for a child that is another command. A variable
 // that was meant for this one would beat the child's own settings.
@@ -53,7 +53,7 @@ func Environment() []string {
 }
 
 // Start starts the node, unless it is running.
-func (n *Node) Start() error {
+func (n *Daemon) Start() error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.running != nil {
@@ -72,7 +72,7 @@ func (n *Node) Start() error {
 	return nil
 }
 
-func (n *Node) reportCrash(p *process.Process) {
+func (n *Daemon) reportCrash(p *process.Process) {
 	err := cmp.Or(p.Err(), errors.New("exit status 0"))
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -98,12 +98,12 @@ func lastWords(log string) string {
 	return line
 }
 
-func (n *Node) ended() {
+func (n *Daemon) ended() {
 	n.spent, n.running = n.usage(), nil
 }
 
 // Kill ends the node as a crash would.
-func (n *Node) Kill() {
+func (n *Daemon) Kill() {
 	n.ifRunning(func(p *process.Process) {
 		p.Kill()
 		n.ended()
@@ -111,7 +111,7 @@ func (n *Node) Kill() {
 }
 
 // Stop ends the node cleanly.
-func (n *Node) Stop() (err error) {
+func (n *Daemon) Stop() (err error) {
 	n.ifRunning(func(p *process.Process) {
 		if err = p.Stop(stopGrace); err != nil {
 			err = fmt.Errorf("%s did not stop cleanly: %w; %s says: %s", n.Name, err, n.Log, lastWords(n.Log))
@@ -122,12 +122,12 @@ func (n *Node) Stop() (err error) {
 }
 
 // Pause freezes the node.
-func (n *Node) Pause() { n.ifRunning((*process.Process).Pause) }
+func (n *Daemon) Pause() { n.ifRunning((*process.Process).Pause) }
 
 // Resume lets a frozen node run on.
-func (n *Node) Resume() { n.ifRunning((*process.Process).Resume) }
+func (n *Daemon) Resume() { n.ifRunning((*process.Process).Resume) }
 
-func (n *Node) ifRunning(do func(*process.Process)) {
+func (n *Daemon) ifRunning(do func(*process.Process)) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.running != nil {
@@ -136,13 +136,13 @@ func (n *Node) ifRunning(do func(*process.Process)) {
 }
 
 // Usage is the CPU time of all the node's processes so far, and the highest of their peaks.
-func (n *Node) Usage() process.Usage {
+func (n *Daemon) Usage() process.Usage {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return n.usage()
 }
 
-func (n *Node) usage() process.Usage {
+func (n *Daemon) usage() process.Usage {
 	if n.running == nil {
 		return n.spent
 	}

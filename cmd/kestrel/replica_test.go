@@ -72,7 +72,7 @@ func loadGenesis(t *testing.T, secrets []ed25519.PrivateKey, authority chain.Key
 			g.Seats = append(g.Seats, genesis.Seat{Account: chain.Account(i), Stake: c.Bond})
 		}
 	}
-	must(t, g.Seal())
+	must(t, g.Finalize())
 	return g
 }
 

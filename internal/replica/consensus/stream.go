@@ -15,15 +15,15 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
 )
 
-// lane carries messages one way, to one peer, over a connection that it keeps
+// peerStream carries messages one way, to one peer, over a connection that it keeps
 // open. Each peer has two, so that large entries never delay a heartbeat. A
-// lane drops what it cannot deliver, since the core repeats what matters.
+// peerStream drops what it cannot deliver, since the core repeats what matters.
 //
-// A frame is a message behind its length; an empty one keeps the lane alive.
+// A frame is a message behind its length; an empty one keeps the peerStream alive.
 // The receiver sends single bytes back while it is hearing anything. So a
 // connection that has gone dead in either direction is soon noticed and
 // replaced, rather than left to TCP's ever longer retries.
-type lane struct {
+type peerStream struct {
 	dial  func(context.Context) (net.Conn, error)
 	pulse time.Duration
 	// patience is the silence after which a connection counts as dead.
@@ -34,17 +34,17 @@ type lane struct {
 	connected atomic.Bool
 }
 
-// maxLaneBytes bounds the messages that wait in a lane.
+// maxLaneBytes bounds the messages that wait in a stream.
 const maxLaneBytes = 2 * maxInflightBytes
 
-func (l *lane) send(m message) {
+func (l *peerStream) send(m message) {
 	if l.queued.Load() < maxLaneBytes {
 		l.queued.Add(int64(weight(m)))
 		l.queue.put(m)
 	}
 }
 
-func (l *lane) take() []message {
+func (l *peerStream) take() []message {
 	messages := l.queue.take()
 	for _, m := range messages {
 		l.queued.Add(-int64(weight(m)))
@@ -53,7 +53,7 @@ func (l *lane) take() []message {
 }
 
 // run connects again and again until ctx ends, and tells failed why.
-func (l *lane) run(ctx context.Context, failed func(error)) {
+func (l *peerStream) run(ctx context.Context, failed func(error)) {
 	for ctx.Err() == nil {
 		conn, err := l.dial(ctx)
 		if err == nil {
@@ -68,7 +68,7 @@ func (l *lane) run(ctx context.Context, failed func(error)) {
 	}
 }
 
-func (l *lane) carry(ctx context.Context, conn net.Conn) error {
+func (l *peerStream) carry(ctx context.Context, conn net.Conn) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	heard := make(chan struct{})
@@ -81,7 +81,7 @@ func (l *lane) carry(ctx context.Context, conn net.Conn) error {
 	return context.Cause(ctx)
 }
 
-func (l *lane) hearPulses(conn net.Conn) error {
+func (l *peerStream) hearPulses(conn net.Conn) error {
 	var pulses [64]byte
 	for {
 		if _, err := (patientConn{conn, l.patience}).Read(pulses[:]); err != nil {
@@ -91,7 +91,7 @@ func (l *lane) hearPulses(conn net.Conn) error {
 	}
 }
 
-func (l *lane) writeFrames(ctx context.Context, conn net.Conn) error {
+func (l *peerStream) writeFrames(ctx context.Context, conn net.Conn) error {
 	w := bufio.NewWriterSize(conn, 64<<10)
 	idle := time.NewTicker(l.pulse)
 	defer idle.Stop()
@@ -133,7 +133,7 @@ func writeFrame(w io.Writer, body []byte) error {
 	return err
 }
 
-// readFrames is the far end of a lane. It returns when the connection fails.
+// readFrames is the far end of a stream. It returns when the connection fails.
 func readFrames(conn io.ReadWriter, pulse time.Duration, deliver func(message)) error {
 	r := bufio.NewReaderSize(&pulsingReader{conn: conn, every: pulse}, 64<<10)
 	var body []byte

@@ -9,12 +9,12 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
 
-type ledgerCmd struct {
+type replicaCmd struct {
 	Config   daemon.ConfigFile `placeholder:"FILE" help:"A TOML file of settings, named as the flags are but with underscores."`
 	Settings replica.Config    `embed:""`
 }
 
-func (c *ledgerCmd) Run(ctx context.Context) error {
+func (c *replicaCmd) Run(ctx context.Context) error {
 	// Left alone, the collector doubles whatever a flood makes the replica hold.
 	// Most of the heap is accounts, which have no pointers, so collecting sooner costs little.
 	if os.Getenv("GOGC") == "" {

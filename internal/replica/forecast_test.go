@@ -16,8 +16,8 @@ func TestStagesAndForecasts(t *testing.T) {
 	closed := ledger.Epoch{Number: 1, OpenedAt: 1, ClosedAt: 1800}
 	confirmed := ledger.Epoch{Number: 1, OpenedAt: 1, ClosedAt: 1800, ConfirmedAt: 2101}
 	second := ledger.Epoch{Number: 2, OpenedAt: 1801}
-	at := func(height uint64, inPlay ledger.Epoch, claims int, best uint64) outlook {
-		return outlook{constants: chain.Reference(), head: chain.Header{Height: height}, inPlay: inPlay, claims: claims, bestTotal: best}
+	at := func(height uint64, inPlay ledger.Epoch, claims int, best uint64) payoutForecast {
+		return payoutForecast{constants: chain.Reference(), head: chain.Header{Height: height}, inPlay: inPlay, claims: claims, bestTotal: best}
 	}
 	short := at(1900, closed, 1, 99)
 	short.constants.EpochBlocks = 10
@@ -26,7 +26,7 @@ func TestStagesAndForecasts(t *testing.T) {
 	shortPromise := 300 + short.constants.Bounds().DisputeBound
 
 	for _, tc := range []struct {
-		now              outlook
+		now              payoutForecast
 		epoch            ledger.Epoch
 		status           uint32
 		want             string

@@ -188,7 +188,7 @@ func TestStrangersAreRefused(t *testing.T) {
 		"the wrong replica answers":    {own.Certificates, 3, false},
 	} {
 		conn, err := tls.Dial("tcp", c.node(2).address, &tls.Config{
-			RootCAs: own.RootCAs, Certificates: test.shows, ServerName: test.expects.host(), NextProtos: []string{protocolLane},
+			RootCAs: own.RootCAs, Certificates: test.shows, ServerName: test.expects.host(), NextProtos: []string{protocolStream},
 		})
 		if err == nil {
 			_ = writeFrame(conn, nil)

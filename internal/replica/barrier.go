@@ -15,31 +15,31 @@ import (
 // nothing happens. So it passes a read barrier several times a block, and is
 // in touch only while those succeed.
 
-// touch is when such a barrier last passed, or zero once one is overdue.
-type touch struct{ at time.Time }
+// lastBarrier is when such a barrier last passed, or zero once one is overdue.
+type lastBarrier struct{ at time.Time }
 
-func (t touch) lost() bool { return t.at.IsZero() }
+func (t lastBarrier) lost() bool { return t.at.IsZero() }
 
-// touchTimeout is how long a barrier may take before clients are sent elsewhere.
-func (r *Replica) touchTimeout() time.Duration { return max(r.blockTime*3/4, 500*time.Millisecond) }
+// barrierTimeout is how long a barrier may take before clients are sent elsewhere.
+func (r *Replica) barrierTimeout() time.Duration { return max(r.blockTime*3/4, 500*time.Millisecond) }
 
 // callTimeout is how long a call waits for a replica that is out of touch. It
 // covers an election, for callers that know no other replica.
 func (r *Replica) callTimeout() time.Duration { return max(2*r.blockTime, 4*time.Second) }
 
-// keepInTouch passes one barrier after another: at once for the calls that
+// keepPassingBarriers passes one barrier after another: at once for the calls that
 // wait, and otherwise at the pace of heartbeats.
-func (r *Replica) keepInTouch(ctx context.Context) error {
-	beat := time.NewTicker(r.touchTimeout() / 6)
+func (r *Replica) keepPassingBarriers(ctx context.Context) error {
+	beat := time.NewTicker(r.barrierTimeout() / 6)
 	defer beat.Stop()
 	for announce := true; ; {
 		if r.passBarrier(ctx) {
-			if t, _ := r.touch.Get(); t.lost() {
+			if t, _ := r.lastBarrier.Get(); t.lost() {
 				r.log.Info("serving", "height", r.state.height())
 				announce = true
 			}
 			if announce {
-				r.touch.Set(touch{time.Now()})
+				r.lastBarrier.Set(lastBarrier{time.Now()})
 			}
 		}
 		select {
@@ -56,17 +56,17 @@ func (r *Replica) keepInTouch(ctx context.Context) error {
 // passBarrier reports whether a barrier passed in time. One that passes late
 // still frees the calls that waited for it.
 func (r *Replica) passBarrier(ctx context.Context) bool {
-	late := time.AfterFunc(r.touchTimeout(), func() {
-		if t, _ := r.touch.Get(); !t.lost() {
+	late := time.AfterFunc(r.barrierTimeout(), func() {
+		if t, _ := r.lastBarrier.Get(); !t.lost() {
 			r.log.Warn("not serving", "why", r.whyNot())
-			r.touch.Set(touch{})
+			r.lastBarrier.Set(lastBarrier{})
 		}
 	})
 	defer late.Stop()
 	ctx, cancel := context.WithTimeout(ctx, r.callTimeout())
 	defer cancel()
 	number := r.barriers.begun.Add(1)
-	if r.node.Barrier(ctx) != nil {
+	if r.member.Barrier(ctx) != nil {
 		r.waiting.dismiss()
 		return false
 	}
@@ -77,14 +77,14 @@ func (r *Replica) passBarrier(ctx context.Context) bool {
 // ready is nil while the replica is in touch.
 func (r *Replica) ready() error {
 	// The age matters to a process that has just been paused.
-	if t, _ := r.touch.Get(); time.Since(t.at) > 2*r.touchTimeout() {
+	if t, _ := r.lastBarrier.Get(); time.Since(t.at) > 2*r.barrierTimeout() {
 		return errors.New(r.whyNot())
 	}
 	return nil
 }
 
 func (r *Replica) whyNot() string {
-	switch status := r.node.Status(); {
+	switch status := r.member.Status(); {
 	case !status.Open:
 		return "the boot gate is shut: " + status.Waiting
 	case status.Leader == 0:

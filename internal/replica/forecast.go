@@ -11,8 +11,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
-// outlook is as much of the ledger as it takes to say when a withdrawal will be paid.
-type outlook struct {
+// payoutForecast is as much of the ledger as it takes to say when a withdrawal will be paid.
+type payoutForecast struct {
 	constants chain.Constants
 	head      chain.Header
 	open      ledger.Epoch
@@ -23,8 +23,8 @@ type outlook struct {
 	awaitsRecord bool // the open epoch cannot close until a state is recorded
 }
 
-func newOutlook(l *ledger.Ledger) outlook {
-	o := outlook{constants: l.Constants(), head: l.Head(), awaitsRecord: l.AwaitsRecord()}
+func newPayoutForecast(l *ledger.Ledger) payoutForecast {
+	o := payoutForecast{constants: l.Constants(), head: l.Head(), awaitsRecord: l.AwaitsRecord()}
 	o.open, _ = l.Epoch(l.OpenEpoch())
 	if g := l.Game(); g != nil {
 		o.inPlay, _ = l.Epoch(g.Epoch())
@@ -48,7 +48,7 @@ type progress struct {
 // usualPayoutBlocks is more than validators need to pay every page of an epoch.
 const usualPayoutBlocks = 10
 
-func (o outlook) progress(e ledger.Epoch, w archive.Withdrawal, settled archive.Settlement) progress {
+func (o payoutForecast) progress(e ledger.Epoch, w archive.Withdrawal, settled archive.Settlement) progress {
 	if settled.Height > 0 {
 		return settledProgress(settled.Status)
 	}
@@ -91,7 +91,7 @@ func (o outlook) progress(e ledger.Epoch, w archive.Withdrawal, settled archive.
 
 // awaitingClose is the progress of a withdrawal in the open epoch, which stays
 // open until the one before it is confirmed.
-func (o outlook) awaitingClose(e ledger.Epoch, w archive.Withdrawal) progress {
+func (o payoutForecast) awaitingClose(e ledger.Epoch, w archive.Withdrawal) progress {
 	next, promised := o.head.Height+1, promise(o.constants)
 	due := max(e.DueAt(o.constants), w.Height)
 	p := progress{
@@ -132,7 +132,7 @@ func longestWait(l *ledger.Ledger) uint64 {
 
 // confirmation is when the game ends if every block to come is a tick for the
 // leading claim, or 0 if there is no game.
-func (o outlook) confirmation() uint64 {
+func (o payoutForecast) confirmation() uint64 {
 	switch window := o.constants.Window; {
 	case o.inPlay.Number == 0:
 		return 0
@@ -152,6 +152,6 @@ func settledProgress(status uint32) progress {
 }
 
 // estimate is the time of a block at or after the head.
-func (o outlook) estimate(height uint64) time.Time {
+func (o payoutForecast) estimate(height uint64) time.Time {
 	return time.UnixMilli(o.head.Time).Add(time.Duration(height-o.head.Height) * time.Duration(o.constants.BlockTime))
 }

@@ -19,8 +19,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
 )
 
-// Node is one replica of the log. Its methods are safe for concurrent use.
-type Node struct {
+// Member is one replica of the log. Its methods are safe for concurrent use.
+type Member struct {
 	id        ID
 	logger    *slog.Logger
 	tickEvery time.Duration
@@ -34,7 +34,7 @@ type Node struct {
 	jobs      *queue[job]
 	// importing is held by an import, and shared by exports.
 	importing sync.RWMutex
-	// life ends when the node fails or is told to stop, with the reason.
+	// life ends when the member fails or is told to stop, with the reason.
 	life context.Context
 	stop context.CancelCauseFunc
 	// disk ends when the log's disk fails, with the reason.
@@ -60,9 +60,9 @@ type progress struct {
 // MinElectionTimeout is the least [Config.ElectionTimeout].
 const MinElectionTimeout = electionTicks * time.Millisecond
 
-// Open reads a replica's log. Nothing else happens until [Node.Run], which
+// Open reads a replica's log. Nothing else happens until [Member.Run], which
 // must be called, since it is what closes the log and the listener again.
-func Open(cfg Config, machine StateMachine) (*Node, error) {
+func Open(cfg Config, machine StateMachine) (*Member, error) {
 	id, tlsConfig, err := cfg.Credentials.identity()
 	if err != nil {
 		return nil, err
@@ -73,7 +73,7 @@ func Open(cfg Config, machine StateMachine) (*Node, error) {
 	if timeout < MinElectionTimeout {
 		return nil, fmt.Errorf("an election timeout of %v is less than %v", timeout, MinElectionTimeout)
 	}
-	n := &Node{
+	n := &Member{
 		id: id, logger: cmp.Or(cfg.Logger, slog.Default()), tickEvery: timeout / electionTicks,
 		listener: cfg.Listener, handler: cfg.Handler, tunnel: cfg.Tunnel,
 		applier: applier{machine: machine, at: machine.Saved()},
@@ -98,7 +98,7 @@ func Open(cfg Config, machine StateMachine) (*Node, error) {
 // Run takes part in the ledger until ctx ends, and then returns nil. It
 // returns an error if the disk or the state machine fails, having acknowledged
 // nothing that was not stored. The machine is not called after it returns.
-func (n *Node) Run(ctx context.Context) error {
+func (n *Member) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { n.stop(ErrStopped) })()
 	closed := make(chan error, 1)
 	go func() {
@@ -126,7 +126,7 @@ func (n *Node) Run(ctx context.Context) error {
 
 // awaitClose waits for a slow disk, but not long for one that has failed:
 // Pebble retries a full disk for ever.
-func (n *Node) awaitClose(closed <-chan error) error {
+func (n *Member) awaitClose(closed <-chan error) error {
 	const patience = 2 * time.Second
 	select {
 	case err := <-closed:
@@ -141,14 +141,14 @@ func (n *Node) awaitClose(closed <-chan error) error {
 	}
 }
 
-func (n *Node) diskFailed(err error) {
+func (n *Member) diskFailed(err error) {
 	err = fmt.Errorf("storing the log: %w", err)
 	n.stop(err)
 	n.loseDisk(err)
 }
 
 // step gives the core one input and hands out the work that follows.
-func (n *Node) step(input func(*core)) {
+func (n *Member) step(input func(*core)) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.life.Err() != nil {
@@ -168,7 +168,7 @@ func (n *Node) step(input func(*core)) {
 	n.publish(progress{view: n.core.view(), done: n.core.done, freed: n.core.reads.freed})
 }
 
-func (n *Node) publish(now progress) {
+func (n *Member) publish(now progress) {
 	if now.view.Leader != n.seen.view.Leader && now.view.Leader != 0 {
 		n.logger.Info("leader elected", "leader", now.view.Leader, "term", now.view.Term)
 	}
@@ -182,11 +182,11 @@ func (n *Node) publish(now progress) {
 	}
 }
 
-func (n *Node) receive(from ID, m message) { n.step(func(c *core) { c.receive(from, m) }) }
+func (n *Member) receive(from ID, m message) { n.step(func(c *core) { c.receive(from, m) }) }
 
 // runClock counts ticks and never reads the time, so a wrong clock is harmless
 // and a pause is just a slow tick.
-func (n *Node) runClock() {
+func (n *Member) runClock() {
 	const remindEvery = 5 * electionTicks
 	ticker := time.NewTicker(n.tickEvery)
 	defer ticker.Stop()
@@ -205,7 +205,7 @@ func (n *Node) runClock() {
 }
 
 // runWrites syncs together all the writes that arrived during the last sync.
-func (n *Node) runWrites() {
+func (n *Member) runWrites() {
 	for {
 		select {
 		case <-n.life.Done():
@@ -227,7 +227,7 @@ func (n *Node) runWrites() {
 	}
 }
 
-func (n *Node) runJobs() {
+func (n *Member) runJobs() {
 	for {
 		select {
 		case <-n.life.Done():
@@ -242,7 +242,7 @@ func (n *Node) runJobs() {
 	}
 }
 
-func (n *Node) runJob(j job) {
+func (n *Member) runJob(j job) {
 	if j.entry != nil {
 		if err := n.applier.apply(j.entry); err != nil {
 			n.stop(err)
@@ -261,13 +261,13 @@ func (n *Node) runJob(j job) {
 	n.step(func(c *core) { c.imported(saved) })
 }
 
-// Scrub reads the log as a boot would. Nothing else reads it while the node
+// Scrub reads the log as a boot would. Nothing else reads it while the member
 // runs, so without this a majority could rot one by one, unnoticed until a power
 // cut. A log that fails is written again from memory.
-func (n *Node) Scrub() { n.store.check() }
+func (n *Member) Scrub() { n.store.check() }
 
 // Release lets the gate open; see [Config.Held].
-func (n *Node) Release() {
+func (n *Member) Release() {
 	n.step(func(c *core) {
 		if c.held {
 			c.held = false
@@ -277,13 +277,13 @@ func (n *Node) Release() {
 }
 
 // ID is the replica that the credentials name.
-func (n *Node) ID() ID { return n.id }
+func (n *Member) ID() ID { return n.id }
 
 // Client carries requests to the [Config.Handler] of the peer whose [ID.URL]
 // they are addressed to, over HTTP/2.
-func (n *Node) Client() *http.Client { return n.transport.client }
+func (n *Member) Client() *http.Client { return n.transport.client }
 
-// Dial is [Node.Client] for a replica that cannot open its node yet. It also lists the other replicas.
+// Dial is [Member.Client] for a replica that cannot open its member yet. It also lists the other replicas.
 func Dial(credentials Credentials, peers map[ID]string) (*http.Client, []ID, error) {
 	id, tlsConfig, err := credentials.identity()
 	if err != nil {
@@ -294,14 +294,14 @@ func Dial(credentials Credentials, peers map[ID]string) (*http.Client, []ID, err
 }
 
 // View returns the current view, and a channel that is closed when it changes.
-func (n *Node) View() (View, <-chan struct{}) {
+func (n *Member) View() (View, <-chan struct{}) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return n.seen.view, n.viewChanged
 }
 
 // Status describes the replica as it stands.
-func (n *Node) Status() Status {
+func (n *Member) Status() Status {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	s := n.core.status()
@@ -318,7 +318,7 @@ func (n *Node) Status() Status {
 // After [ErrNotLeader] or [ErrTooLarge] the entry will never be applied. After
 // any other error it still may be. A leader that has lost its quorum steps
 // down within two election timeouts, so ctx needs no deadline.
-func (n *Node) Propose(ctx context.Context, term uint64, data []byte) error {
+func (n *Member) Propose(ctx context.Context, term uint64, data []byte) error {
 	at, err := Position{}, ErrStopped
 	n.step(func(c *core) { at, err = c.propose(term, data) })
 	if err != nil {
@@ -336,7 +336,7 @@ func (n *Node) Propose(ctx context.Context, term uint64, data []byte) error {
 // committed anywhere before the call. Concurrent calls share one round of
 // messages. It fails at once behind the gate, and otherwise waits for a leader
 // with a quorum for as long as ctx allows.
-func (n *Node) Barrier(ctx context.Context) error {
+func (n *Member) Barrier(ctx context.Context) error {
 	ticket, err := uint64(0), ErrStopped
 	n.step(func(c *core) { ticket, err = c.read() })
 	if err != nil {
@@ -346,7 +346,7 @@ func (n *Node) Barrier(ctx context.Context) error {
 }
 
 // await waits until check says that the wait is over, and how it ended.
-func (n *Node) await(ctx context.Context, check func(progress) (over bool, err error)) error {
+func (n *Member) await(ctx context.Context, check func(progress) (over bool, err error)) error {
 	for {
 		n.mu.Lock()
 		seen, progressed := n.seen, n.progressed
