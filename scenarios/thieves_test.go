@@ -41,7 +41,7 @@ type target struct {
 func newTarget(t *testing.T, args ...string) *target {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	x := &target{T: t, ctx: ctx, dir: t.TempDir(), port: 2000 + os.Getpid()%300*5}
-	x.devnet = startDevnet(t, append(args, "--dir", x.dir, "--port", strconv.Itoa(x.port), "--validators=0", "--seed=1")...)
+	x.devnet = startDevnet(t, append([]string{"--dir", x.dir, "--port", strconv.Itoa(x.port), "--validators=0", "--seed=1"}, args...)...)
 	x.Cancel = func() error { return x.Process.Signal(os.Interrupt) }
 	t.Cleanup(func() { cancel(); _ = x.Wait() })
 	x.genesis = must(genesisdir.ReadManifest(filepath.Join(x.dir, "genesis")))

@@ -3,9 +3,11 @@ package replica
 import (
 	"bytes"
 	"cmp"
+	"slices"
 	"sync"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 )
 
@@ -37,9 +39,18 @@ type shelf struct {
 }
 
 type cachedBlock struct {
-	whole    []byte
-	gameOnly func() ([]byte, error)
+	whole              []byte
+	gameOnly, forSeats func() ([]byte, error)
 }
+
+// form says how much of a block is encoded.
+type form int
+
+const (
+	whole    form = iota
+	gameOnly      // without the entries
+	forSeats      // and with one payout for each page; see door.Block
+)
 
 func newBlockCache(a *archive.Archive) *blockCache {
 	return &blockCache{archive: a, loads: make(chan struct{}, cacheLoads)}
@@ -59,9 +70,16 @@ func (s *shelf) add(height uint64, encoded []byte) *cachedBlock {
 		delete(s.blocks, s.order[0])
 		s.order = s.order[1:]
 	}
-	b := &cachedBlock{encoded, sync.OnceValues(func() ([]byte, error) { return withoutEntries(encoded) })}
+	b := &cachedBlock{whole: encoded, gameOnly: sync.OnceValues(func() ([]byte, error) { return withoutEntries(encoded) })}
+	b.forSeats = sync.OnceValues(func() ([]byte, error) {
+		encoded, err := b.gameOnly()
+		if err != nil {
+			return nil, err
+		}
+		return withFirstPayouts(encoded)
+	})
 	s.blocks[height], s.order = b, append(s.order, height)
-	s.bytes += 2 * len(encoded) // for both forms
+	s.bytes += 2 * len(encoded) // for all its forms
 	return b
 }
 
@@ -75,7 +93,7 @@ func (c *blockCache) find(height uint64) *cachedBlock {
 	return cmp.Or(c.applied.find(height), c.loaded.find(height))
 }
 
-func (c *blockCache) load(height uint64, gameOnly bool) ([]byte, error) {
+func (c *blockCache) load(height uint64, f form) ([]byte, error) {
 	b := c.find(height)
 	if b == nil {
 		c.loads <- struct{}{}
@@ -86,16 +104,20 @@ func (c *blockCache) load(height uint64, gameOnly bool) ([]byte, error) {
 		}
 		b = c.loaded.add(height, encoded)
 	}
-	if gameOnly {
+	switch f {
+	case gameOnly:
 		return b.gameOnly()
+	case forSeats:
+		return b.forSeats()
+	default:
+		return b.whole, nil
 	}
-	return b.whole, nil
 }
 
 // part copies out the part of an encoded block that starts at an offset, and
 // says how many bytes follow it.
-func (c *blockCache) part(height uint64, gameOnly bool, offset int) (part []byte, rest uint32, err error) {
-	encoded, err := c.load(height, gameOnly)
+func (c *blockCache) part(height uint64, f form, offset int) (part []byte, rest uint32, err error) {
+	encoded, err := c.load(height, f)
 	if err != nil || len(encoded) <= partSize {
 		return encoded, 0, err
 	}
@@ -109,5 +131,14 @@ func withoutEntries(encoded []byte) ([]byte, error) {
 		return nil, err
 	}
 	b.Entries = nil
+	return b.Encode(), nil
+}
+
+func withFirstPayouts(encoded []byte) ([]byte, error) {
+	b, err := chain.DecodeBlock(encoded)
+	if err != nil || len(b.Outcome.Payouts) == 0 {
+		return encoded, err
+	}
+	b.Outcome.Payouts = slices.DeleteFunc(b.Outcome.Payouts, func(p chain.Payout) bool { return p.Number%abi.PageRecords != 0 })
 	return b.Encode(), nil
 }

@@ -16,7 +16,10 @@ func (r *Replica) Follow(ctx context.Context, request *api.FollowRequest, stream
 	if err := r.barrier(ctx); err != nil {
 		return err
 	}
-	next := request.From
+	next, f := request.From, whole
+	if request.GameOnly {
+		f = gameOnly
+	}
 	if next == 0 {
 		next = r.state.height() + 1
 	}
@@ -29,7 +32,7 @@ func (r *Replica) Follow(ctx context.Context, request *api.FollowRequest, stream
 		last, checked := r.lastBarrier.Get()
 		head, applied := r.state.head.Get()
 		if next <= head.height {
-			if err := r.sendBlock(ctx, stream, next, request.GameOnly); err != nil {
+			if err := r.sendBlock(ctx, stream, next, f); err != nil {
 				return err
 			}
 			next++
@@ -56,10 +59,10 @@ func (r *Replica) heartbeat(head uint64) *api.FollowResponse {
 	return &api.FollowResponse{Head: head, BlockTimeMs: uint64(r.blockTime.Milliseconds())}
 }
 
-func (r *Replica) sendBlock(ctx context.Context, stream *connect.ServerStream[api.FollowResponse], height uint64, gameOnly bool) (err error) {
+func (r *Replica) sendBlock(ctx context.Context, stream *connect.ServerStream[api.FollowResponse], height uint64, f form) (err error) {
 	for offset := 0; ; offset += partSize {
 		m := r.heartbeat(r.state.height())
-		read := func() { m.Block, m.Rest, err = r.state.blocks.part(height, gameOnly, offset) }
+		read := func() { m.Block, m.Rest, err = r.state.blocks.part(height, f, offset) }
 		if refused := daemon.Work(ctx, read); refused != nil {
 			return refused
 		}

@@ -106,7 +106,7 @@ func (l *leader) run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		encoded, err := r.state.blocks.load(b.Height, true)
+		encoded, err := r.state.blocks.load(b.Height, forSeats)
 		if err := cmp.Or(err, l.startLane(b)); err != nil {
 			return err
 		}

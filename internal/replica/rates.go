@@ -61,7 +61,7 @@ func (s *summaries) upTo(height uint64, c chain.Constants, from *blockCache) (bl
 	for h := height - min(height, rates.Window) + 1; h <= height; h++ {
 		block, ok := s.find(h)
 		if !ok {
-			encoded, err := from.load(h, false)
+			encoded, err := from.load(h, whole)
 			if err != nil {
 				return nil, err
 			}

@@ -66,7 +66,7 @@ func (r *Replica) heightsOf(s submission, since, until uint64) (map[chain.MoveID
 	}
 	heights := map[chain.MoveID]uint64{}
 	for height := since + 1; height <= until; height++ {
-		encoded, err := r.state.blocks.load(height, false)
+		encoded, err := r.state.blocks.load(height, whole)
 		if err != nil {
 			return nil, err
 		}

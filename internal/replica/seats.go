@@ -44,7 +44,7 @@ func (r *Replica) newSeatPort(cfg Config, credentials consensus.Credentials) (*s
 		TLS: identity, Authority: r.authority, Constants: r.constants, Rate: cmp.Or(cfg.SeatMbit, door.DefaultMbit) * 1e6 / 8, Log: r.log,
 		Status: r.seatStatus, Seated: r.seated, Barrier: r.barrier,
 		Part: func(height uint64, offset int) ([]byte, uint32, error) {
-			return r.state.blocks.part(height, true, offset)
+			return r.state.blocks.part(height, forSeats, offset)
 		},
 		Dial: func(ctx context.Context, replica uint64) (net.Conn, error) {
 			return r.member.Tunnel(ctx, consensus.ID(replica))
@@ -112,13 +112,14 @@ func (r *Replica) seatHandler() http.Handler {
 	})
 }
 
-// A graph can take tens of megabytes, so seats are sent it from shared encodings.
+// A graph can take ten megabytes, so seats are sent it from shared encodings.
 // Those of old blocks last until their slowest readers are done. While they take
 // more than graphBudget, new callers wait, and then all share the next one.
 const (
 	graphBudget = 256 << 20
-	// A reader that is slower than this is cut off. It is half of a seat's share of a gigabit link.
-	graphRate, graphGrace = 300_000, 10 * time.Second
+	// A reader is cut off once it has taken graphSlack times what its share of the link
+	// would need. New blocks can take half of that share, and a second validator half of the rest.
+	graphSlack, graphGrace = 4, 10 * time.Second
 )
 
 // seatGames answers Game on the seats' port.
@@ -148,7 +149,8 @@ func (g *seatGames) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	defer release()
 	w.Header().Set("Content-Type", "application/proto")
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(graphGrace + time.Duration(len(encoded))*time.Second/graphRate))
+	allowed := graphGrace + graphSlack*g.replica.seats.OnShare(len(encoded))
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(allowed))
 	_, _ = w.Write(encoded) // the caller sees the stream break
 }
 

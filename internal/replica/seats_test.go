@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/access/seat"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 )
@@ -126,6 +127,25 @@ func TestASeatIsSentEveryBlockAcrossLeaders(t *testing.T) {
 			stopAt = s.Height() + 10
 		} else if b.Height == stopAt {
 			break
+		}
+	}
+}
+
+// Every line is sent every block, so whole payouts would keep the honest seat from its blocks.
+func TestASeatIsSentOnePayoutOfEachPage(t *testing.T) {
+	b := &chain.Block{Outcome: chain.Outcome{Payouts: make([]chain.Payout, 2*abi.PageRecords+1)}}
+	for i := range b.Outcome.Payouts {
+		b.Outcome.Payouts[i].Number = uint32(i)
+	}
+	cache := newBlockCache(nil)
+	cache.applied.add(1, b.Encode())
+	for f, want := range map[form]int{gameOnly: len(b.Outcome.Payouts), forSeats: 3} {
+		encoded, err := cache.load(1, f)
+		must(t, err)
+		sent, err := chain.DecodeBlock(encoded)
+		must(t, err)
+		if got := sent.Outcome.Payouts; len(got) != want || got[want-1].Number != 2*abi.PageRecords {
+			t.Errorf("form %d has %d payouts", f, len(got))
 		}
 	}
 }

@@ -186,7 +186,7 @@ func TestALargeBlockIsServedInParts(t *testing.T) {
 	for _, cache := range []*blockCache{s.blocks, newBlockCache(s.archive)} {
 		var got, part []byte
 		for rest := uint32(1); rest > 0; got = append(got, part...) {
-			if part, rest, err = cache.part(1, false, len(got)); err != nil || len(part) > partSize {
+			if part, rest, err = cache.part(1, whole, len(got)); err != nil || len(part) > partSize {
 				t.Fatalf("a part of %d bytes, %v", len(part), err)
 			}
 		}
@@ -201,7 +201,7 @@ func TestThoseWhoReadOldBlocksCannotPushOutTheNewest(t *testing.T) {
 	const newest = 2*cacheBlocks + 1
 	extend(t, s, newest, 0)
 	for height := uint64(1); height <= cacheBlocks; height++ {
-		_, err := s.blocks.load(height, true)
+		_, err := s.blocks.load(height, gameOnly)
 		must(t, err)
 	}
 	if s.blocks.find(newest) == nil {

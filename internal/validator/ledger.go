@@ -109,9 +109,10 @@ func (r replicas) survey(ctx context.Context) (s Survey, ok bool, err error) {
 		if err != nil {
 			return s, false, err
 		}
-		s.Game = new(game.Game)
+		var unreadable error
+		s.Game, unreadable = game.ReadMirror(graph.Game.Graph)
 		s.Close, err = answer.Epoch.Close()
-		if err := errors.Join(err, s.Game.UnmarshalBinary(graph.Game.Graph)); err != nil {
+		if err := errors.Join(err, unreadable); err != nil {
 			return s, false, err
 		}
 	}

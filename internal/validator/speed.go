@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/access/door"
+	"github.com/kestrel-bridge/kestrel/internal/rules/game"
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/vm/batchhash"
@@ -70,7 +71,7 @@ func timedLoop(bits int) machine.Epoch {
 // What a download takes on the wire, in bytes.
 const (
 	messageBytes = 24
-	nodeBytes    = 89
+	nodeBytes    = game.MirrorNodeSize
 )
 
 // rebuild is how long each stage of the worst return from an empty disk takes.

@@ -23,9 +23,9 @@ func TestTheEstimateCountsEveryStage(t *testing.T) {
 		cores int
 		want  []time.Duration
 	}{
-		{speed{hash: 40, step: 5}, 8, []time.Duration{28, 47, 58, 42, 48, 213}},
-		{speed{hash: 40, step: 5}, 1, []time.Duration{28, 47, 58, 42, 386, 551}},
-		{speed{hash: 40, step: 1}, 64, []time.Duration{28, 47, 58, 8, 8, 142}},
+		{speed{hash: 40, step: 5}, 8, []time.Duration{28, 47, 17, 42, 48, 213}},
+		{speed{hash: 40, step: 5}, 1, []time.Duration{28, 47, 17, 42, 386, 551}},
+		{speed{hash: 40, step: 1}, 64, []time.Duration{28, 47, 17, 8, 8, 139}},
 	} {
 		r := estimateRebuild(chain.Reference(), c.speed, c.cores, 5, 400)
 		got := []time.Duration{r.state, r.inbox, r.graph, r.replay, r.history, r.total()}

@@ -55,7 +55,9 @@ type Refusal struct {
 	Height uint64
 }
 
-// Block is the next block, as Follow gives it with game_only.
+// Block is the next block, as Follow gives it with game_only, but with only the
+// first payout of each page. That is enough to tell which pages are paid, and 800
+// copies of the rest could fill the leader's link for a minute.
 type Block struct {
 	Head    uint64 // the replica's newest block
 	Encoded []byte

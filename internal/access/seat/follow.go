@@ -42,7 +42,7 @@ func (f *follower) deliver(ctx context.Context, height uint64, encoded []byte) {
 }
 
 // Follow yields every block from a height on, in order and once each, in the
-// form that client.GameOnly asks for. It ends with an error only when ctx does,
+// form that door.Block describes. It ends with an error only when ctx does,
 // when the client is closed, or if a block does not extend the one before it
 // (client.ErrFork). A client has one follower at a time.
 func (c *Client) Follow(ctx context.Context, from uint64) iter.Seq2[*chain.Block, error] {

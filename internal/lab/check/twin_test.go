@@ -233,8 +233,8 @@ func (w *twins) compareOrders(before []byte, playing *game, b chain.Block) {
 		order, i, j := slices.Clone(made), w.random.IntN(len(made)), w.random.IntN(len(made))
 		order[i], order[j] = order[j], order[i]
 		b.Outcome.Game.Bisections = order
-		var mirror realgame.Game
-		must(w.t, mirror.UnmarshalBinary(before))
+		mirror, err := realgame.ReadMirror(before)
+		must(w.t, err)
 		if err := mirror.Follow(&b); playing.mayList(order, made) != (err == nil) {
 			w.t.Fatalf("with bisections %d and %d of block %d swapped, a mirror says %v, and the model the opposite", i, j, b.Height, err)
 		}

@@ -154,8 +154,9 @@ func (l *Ledger) Survey(context.Context) (validator.Survey, error) {
 		return s, nil
 	}
 	disputed, _ := r.Epoch(r.Game().Epoch())
-	s.Game, s.Close = new(game.Game), closeOf(disputed)
-	return s, s.Game.UnmarshalBinary(r.Game().AppendMirror(nil))
+	mirror, err := game.ReadMirror(r.Game().AppendMirror(nil))
+	s.Game, s.Close = mirror, closeOf(disputed)
+	return s, err
 }
 
 func closeOf(e ledger.Epoch) chain.Close {

@@ -96,7 +96,7 @@ func (r *Round) Admit(seat chain.Key, last Carry) (t *Turn, ok bool) {
 	r.bySeat[seat]++
 	t = &Turn{
 		round: r, seat: seat, delivery: r.timing.Delivery, window: firstWindow,
-		first: last.next, allowance: offerAllowance + last.owedBytes, checks: extraChecks,
+		first: last.next, allowance: offerAllowance + last.owedBytes, checks: extraChecks, asked: map[chain.Name]bool{},
 	}
 	t.Stalled(r.clock) // coming late buys no time
 	r.turns = append(r.turns, t)

@@ -237,3 +237,46 @@ func TestASeatIsAskedForALanesWorthAtMost(t *testing.T) {
 		t.Errorf("it was asked for %.2f lanes", lanes)
 	}
 }
+
+// Otherwise one real move from an accomplice would excuse a whole window of false bodies.
+func TestANameIsRequestedOnceInATurn(t *testing.T) {
+	r, _ := newRound(1536, reference, 1)
+	turn := admit(r, 0)
+	_ = turn.Offer(slices.Repeat(pulltest.Names(0, 1), 100))
+	numbers := turn.Requests()
+	if len(numbers) != 1 {
+		t.Fatalf("it was requested %d times", len(numbers))
+	}
+	turn.Body(door.Body{Number: numbers[0], Move: pulltest.Good(0)})
+	if turn.Requests(); slices.Contains(turn.Receipts(1, nil).Reasons, chain.Busy) {
+		t.Error("a repeated offer was not told that the move has been made")
+	}
+}
+
+// The liars wait until the honest seat has been asked for nearly a lane of large
+// proofs, and then send copies of all but a few. Its link is as slow as it may be.
+func TestCopiesCannotUseUpTheHonestSeatsTime(t *testing.T) {
+	const due, withheld, roundTrip = 200, 10, 80 * time.Millisecond
+	proof := func(number uint64) chain.Move {
+		return chain.Prove{Node: chain.Node{Start: number}, Witness: make([]byte, 39<<10)}
+	}
+	r, lane := newRound(1536, reference, 1)
+	honest, liar := admit(r, 0), admit(r, 1)
+	r.Slept(time.Hour)
+	_ = honest.Offer(pulltest.Names(0, due))
+	honest.Waited(reference.Close + roundTrip)
+	for queue := honest.Requests(); len(queue) > 0; queue = append(queue[1:], honest.Requests()...) {
+		if honest.requests == due && liar.requests == 0 {
+			_ = liar.Offer(pulltest.Names(withheld, due-withheld))
+			answer(liar, proof)
+			liar.Leave()
+		}
+		if honest.Waited(time.Duration(chain.Size(proof(0))) * time.Second / SeatRate); r.Ready() {
+			break
+		}
+		honest.Body(door.Body{Number: queue[0], Move: proof(queue[0])})
+	}
+	if lane.Len() != due {
+		t.Errorf("a tick leaves out %d moves", due-lane.Len())
+	}
+}

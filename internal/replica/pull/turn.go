@@ -19,7 +19,8 @@ const (
 )
 
 // Each move that enters the lane adds to its sender's patience: a millisecond,
-// or the time that it takes at SeatRate if that is more.
+// or the time that it takes at SeatRate if that is more. A move that another seat's
+// copy overtook adds that time too, or copies could use up an honest seat's link.
 const (
 	leastBonus = time.Millisecond
 	// SeatRate is the bytes a second that an honest seat's link must carry, each way.
@@ -50,6 +51,7 @@ type Turn struct {
 	checkedAt int     // the lane's length when the first of those was checked
 	checks    int     // left of extraChecks
 
+	asked     map[chain.Name]bool // each name is requested once, so one real move excuses one false body
 	window    int
 	requests  int
 	owed      int // bodies
@@ -135,7 +137,11 @@ func (t *Turn) Body(b door.Body) {
 	t.allowance -= max(most-size, 0)
 
 	// If another seat's copy has come first, this one is not worth checking.
+	onLink := time.Duration(size) * time.Second / SeatRate
 	if o.reason = lane.Due(t.seat, o.name); o.reason != chain.OK {
+		if o.reason == chain.Duplicate {
+			t.bonus += onLink
+		}
 		return
 	}
 	if o.reason = chain.Malformed; chain.NameOf(b.Move) == o.name {
@@ -143,7 +149,7 @@ func (t *Turn) Body(b door.Body) {
 	}
 	if t.failed = o.reason != chain.OK; !t.failed {
 		t.window = min(t.window+windowGrowth, maxWindow)
-		t.bonus += max(leastBonus, time.Duration(size)*time.Second/SeatRate)
+		t.bonus += max(leastBonus, onLink)
 	}
 }
 
@@ -173,20 +179,30 @@ func (t *Turn) Requests() (numbers []uint64) {
 // check reports whether an offer is due, and if so counts its body as owed.
 func (t *Turn) check(i int32) bool {
 	o, lane := &t.offers[i], t.round.lane
-	switch o.reason = lane.Due(t.seat, o.name); o.reason {
+	if o.reason = lane.Due(t.seat, o.name); o.reason == chain.OK && t.asked[o.name] {
+		o.reason = chain.Busy
+		t.lookAgain(i)
+	}
+	switch o.reason {
 	case chain.OK:
+		t.asked[o.name] = true
 		most := o.name.Kind.MaxSize() + framing
 		o.owed, o.reason = true, chain.Busy
 		t.requests++
 		t.owed, t.owedBytes, t.allowance = t.owed+1, t.owedBytes+most, t.allowance+most
 		return true
 	case chain.UnknownNode, chain.Unrivaled:
-		if len(t.early) == 0 {
-			t.checkedAt = lane.Len()
-		}
-		t.early = append(t.early, i)
+		t.lookAgain(i)
 	}
 	return false
+}
+
+// lookAgain puts an offer aside until the lane has grown.
+func (t *Turn) lookAgain(i int32) {
+	if len(t.early) == 0 {
+		t.checkedAt = t.round.lane.Len()
+	}
+	t.early = append(t.early, i)
 }
 
 // worthChecking reports whether an offer that came too early may be due by now.

@@ -142,6 +142,9 @@ func (p *Port) onLink(bytes int) time.Duration {
 	return time.Duration(float64(bytes) / float64(p.Rate) * float64(time.Second))
 }
 
+// OnShare is how long some bytes take at one seat's share of the link, if every seat is using its own.
+func (p *Port) OnShare(bytes int) time.Duration { return p.onLink(bytes * int(p.Constants.Seats)) }
+
 // Serve serves the TCP connections of a listener until ctx ends. The handler
 // gets the seats' calls in HTTP/2, and door.SeatOf says whose each is.
 func (p *Port) Serve(ctx context.Context, l net.Listener, handler http.Handler) error {

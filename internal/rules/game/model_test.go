@@ -332,8 +332,11 @@ func TestAMirrorEqualsTheGameThatItFollows(t *testing.T) {
 		s, g := newScribbler(seed)
 		mirror := new(Game)
 		for block := range 40 {
-			if block%20 == 0 && mirror.UnmarshalBinary(g.AppendMirror(nil)) != nil {
-				t.Fatalf("seed %d: the mirror does not load", seed)
+			if block%20 == 0 {
+				var err error
+				if mirror, err = ReadMirror(g.AppendMirror(nil)); err != nil {
+					t.Fatalf("seed %d: the mirror does not load: %v", seed, err)
+				}
 			}
 			g.Begin() // a draft that is given up must leave nothing in the next block's changes
 			_ = g.Play(s.stories[0].claimOf(1))
@@ -342,11 +345,43 @@ func TestAMirrorEqualsTheGameThatItFollows(t *testing.T) {
 			if err != nil || mirror.Follow(sent) != nil {
 				t.Fatalf("seed %d: the mirror cannot follow: %v", seed, err)
 			}
-			if !bytes.Equal(snapshot(mirror), g.AppendMirror(nil)) || !slices.Equal(mirror.Claims(), g.Claims()) {
+			if !bytes.Equal(snapshot(mirror), withoutPublished(g)) || !slices.Equal(mirror.Claims(), g.Claims()) {
 				t.Fatalf("seed %d: the mirror differs", seed)
 			}
 		}
 	}
+}
+
+// withoutPublished is the snapshot that a mirror of g should have.
+func withoutPublished(g *Game) []byte {
+	bare := *g
+	bare.levels = slices.Clone(g.levels)
+	for h := range bare.levels {
+		bare.levels[h].published = make([][]chain.Hash, len(bare.levels[h].facts))
+	}
+	return snapshot(&bare)
+}
+
+func FuzzMirror(f *testing.F) {
+	for seed := range uint64(4) {
+		s, g := newScribbler(seed)
+		for range 12 {
+			s.block(g, nil)
+		}
+		f.Add(g.AppendMirror(nil))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		g, err := ReadMirror(data)
+		if err != nil {
+			return
+		}
+		for info := range g.Nodes(g.TraceBits()) {
+			g.Due(info.Node)
+		}
+		if _, err := ReadMirror(g.AppendMirror(nil)); err != nil {
+			t.Fatal(err)
+		}
+	})
 }
 
 func FuzzSnapshot(f *testing.F) {
