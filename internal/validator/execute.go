@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -17,7 +18,15 @@ import (
 // the confirmed state, and then executes one epoch after another, each from the
 // end of the last without waiting for the ledger to confirm that.
 func (s *session) execute(ctx context.Context, p position) error {
-	state, err := s.restore(ctx, p.confirmed, slices.Contains(p.unpaid, p.confirmed))
+	// An inbox can take as long to download as an epoch takes to replay. So the next
+	// one comes during a replay, but not before, when it would slow the replay's own downloads.
+	early := sync.OnceValues(func() ([]chain.Hash, error) {
+		inboxes, _ := s.inboxes.Get()
+		return readInbox(ctx, s.Ledger, p.confirmed+1, 0, inboxes.of(p.confirmed+1).count)
+	})
+	state, err := s.restore(ctx, p.confirmed, slices.Contains(p.unpaid, p.confirmed), func() {
+		go func() { _, _ = early() }() // the call below is given the result
+	})
 	if err == nil || errors.Is(err, ErrFalseConfirmed) {
 		s.spawn(func() error { return s.restoreOlder(ctx, p) })
 	}
@@ -26,8 +35,12 @@ func (s *session) execute(ctx context.Context, p position) error {
 	}
 	confirmed := state
 	s.runAndReplan(func() { s.state = confirmed })
-	for epoch := p.confirmed + 1; ; epoch++ {
-		t, err := s.derive(ctx, epoch, state)
+	first, err := early()
+	if err != nil {
+		return err
+	}
+	for epoch := p.confirmed + 1; ; epoch, first = epoch+1, nil {
+		t, err := s.derive(ctx, epoch, state, first)
 		if err != nil {
 			return err
 		}
@@ -46,8 +59,8 @@ func (s *session) execute(ctx context.Context, p position) error {
 
 // restore returns the state after a confirmed epoch, and gives the loop that
 // epoch's outbox if it is unpaid.
-func (s *session) restore(ctx context.Context, epoch uint64, unpaid bool) (*machine.State, error) {
-	state, err := s.stateAfter(ctx, epoch)
+func (s *session) restore(ctx context.Context, epoch uint64, unpaid bool, linkIdle func()) (*machine.State, error) {
+	state, err := s.stateAfter(ctx, epoch, linkIdle)
 	if err != nil || !unpaid {
 		return state, err
 	}
@@ -65,7 +78,7 @@ func (s *session) restoreOlder(ctx context.Context, p position) error {
 		if epoch == p.confirmed {
 			continue
 		}
-		if _, err := s.restore(ctx, epoch, true); errors.Is(err, ErrFalseConfirmed) {
+		if _, err := s.restore(ctx, epoch, true, func() {}); errors.Is(err, ErrFalseConfirmed) {
 			s.raise(err)
 		} else if err != nil {
 			return err
@@ -75,8 +88,8 @@ func (s *session) restoreOlder(ctx context.Context, p position) error {
 }
 
 // derive executes an epoch as its messages arrive, and returns once it is
-// closed, hashed and rehearsed.
-func (s *session) derive(ctx context.Context, epoch uint64, start *machine.State) (*truth, error) {
+// closed, hashed and rehearsed. It is given those that have been read already.
+func (s *session) derive(ctx context.Context, epoch uint64, start *machine.State, first []chain.Hash) (*truth, error) {
 	c := s.Genesis.Constants
 	h, err := history.New(start, s.Genesis.Program, history.Options{
 		Bits: c.TraceBits, Cores: s.Cores, Dir: s.historyDir(epoch), Log: s.Log,
@@ -88,7 +101,8 @@ func (s *session) derive(ctx context.Context, epoch uint64, start *machine.State
 	s.progress.Set(h.Progress)
 	defer s.progress.Set(nil)
 
-	closed, err := s.feed(ctx, epoch, h)
+	h.Append(first)
+	closed, err := s.feed(ctx, epoch, h, uint32(len(first)))
 	if err != nil {
 		return nil, err
 	}
@@ -112,9 +126,9 @@ func (s *session) derive(ctx context.Context, epoch uint64, start *machine.State
 	return t, nil
 }
 
-// feed gives a history its inbox, up to the close.
-func (s *session) feed(ctx context.Context, epoch uint64, h *history.History) (*chain.Close, error) {
-	for fed := uint32(0); ; {
+// feed gives a history the rest of its inbox, up to the close.
+func (s *session) feed(ctx context.Context, epoch uint64, h *history.History, fed uint32) (*chain.Close, error) {
+	for {
 		inboxes, changed := s.inboxes.Get()
 		in := inboxes.of(epoch)
 		if in.count > fed {

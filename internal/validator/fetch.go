@@ -23,6 +23,7 @@ const lackingPatience, silentPatience = 200 * time.Millisecond, 10 * time.Second
 type fetcher struct {
 	replicas []api.StatesClient
 	atHand   func() partclient.Source
+	gotInbox func(epoch uint64) // is told when a replay has downloaded one
 
 	mu  sync.Mutex
 	got map[parts.ID][]byte // at most the parts of keptBack + 1 states

@@ -47,6 +47,12 @@ func (w *world) holds(dir string, want ...string) {
 }
 
 func TestComesBackInMidGameWithAnyDisk(t *testing.T) {
+	t.Run("after the first wide splits", func(t *testing.T) { comeBackWithAnyDisk(t, chain.Reference().SplitLevels, 2) })
+	t.Run("deep in a game of halves", func(t *testing.T) { comeBackWithAnyDisk(t, 1, 8) })
+}
+
+func comeBackWithAnyDisk(t *testing.T, splitLevels, blocksBeforeCrash int) {
+	t.Parallel()
 	for name, spoil := range map[string]func(w *world, dir, old string){
 		"intact": func(*world, string, string) {},
 		"empty":  func(w *world, dir, _ string) { w.must(os.RemoveAll(dir)) },
@@ -75,7 +81,7 @@ func TestComesBackInMidGameWithAnyDisk(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := newWorld(t)
+			w := newWorld(t, func(c *chain.Constants) { c.SplitLevels = splitLevels })
 			o, old := w.options(), filepath.Join(t.TempDir(), "old")
 			p := w.start(o)
 			w.closeEpoch(p)
@@ -90,7 +96,7 @@ func TestComesBackInMidGameWithAnyDisk(t *testing.T) {
 			w.win(p)
 			w.closeEpoch(p)
 			w.lieEverywhere()
-			for range 2 { // the lies enter, and the first splits are made
+			for range blocksBeforeCrash {
 				w.block(p)
 			}
 			w.holds(o.DataDir, "history-3", "history-4", "state-2", "state-3")

@@ -40,8 +40,16 @@ const fromDisk = "disk"
 // sources, from the quickest, are memory, the disk, the replicas, and a replay
 // from the state before, which is found in the same way. A source that is slow
 // goes on while the next is tried, and the first to finish is used.
-func (v *Validator) stateAfter(ctx context.Context, epoch uint64) (*machine.State, error) {
-	return v.search(ctx, epoch, epoch-min(epoch, keptBack), v.newFetcher())
+//
+// It calls linkIdle if it has downloaded all that it needs, and has yet to execute the last epoch.
+func (v *Validator) stateAfter(ctx context.Context, epoch uint64, linkIdle func()) (*machine.State, error) {
+	from := v.newFetcher()
+	from.gotInbox = func(of uint64) {
+		if of == epoch {
+			linkIdle()
+		}
+	}
+	return v.search(ctx, epoch, epoch-min(epoch, keptBack), from)
 }
 
 // search is stateAfter, asking the replicas for no state before the oldest.
@@ -164,7 +172,7 @@ func (v *Validator) replay(ctx context.Context, epoch, oldest uint64, from *fetc
 	}
 	for n := base + 1; n <= epoch && err == nil; n++ {
 		v.progress.Set(func() float64 { return float64(n-1-base) / float64(epoch-base) })
-		if state, err = v.replayEpoch(ctx, n, state); err == nil {
+		if state, err = v.replayEpoch(ctx, n, state, from); err == nil {
 			v.store.put(n, state, false)
 			v.replays.count()
 		}
@@ -253,7 +261,7 @@ func (v *Validator) genesisState() (*machine.State, error) {
 	return state, nil
 }
 
-func (v *Validator) replayEpoch(ctx context.Context, epoch uint64, start *machine.State) (*machine.State, error) {
+func (v *Validator) replayEpoch(ctx context.Context, epoch uint64, start *machine.State, from *fetcher) (*machine.State, error) {
 	closed, confirmation, err := v.Ledger.Decided(ctx, epoch)
 	if err != nil {
 		return nil, err
@@ -262,6 +270,7 @@ func (v *Validator) replayEpoch(ctx context.Context, epoch uint64, start *machin
 	if err != nil {
 		return nil, err
 	}
+	from.gotInbox(epoch)
 	if batchhash.Root(inbox, trace.InboxHeight) != closed.Inbox {
 		return nil, wrongInbox(epoch)
 	}

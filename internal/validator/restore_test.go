@@ -1,9 +1,11 @@
 package validator_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -12,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
 	"github.com/kestrel-bridge/kestrel/internal/replica/partstore/partstoretest"
@@ -208,4 +211,40 @@ func TestADamagedGenesisEndsNoDefence(t *testing.T) {
 			}
 		})
 	}
+}
+
+// signalledInbox says when an epoch's inbox is asked for.
+type signalledInbox struct {
+	validator.Ledger
+	epoch uint64
+	asked func()
+}
+
+func (l signalledInbox) Inbox(ctx context.Context, epoch uint64, first uint32) ([]chain.Message, error) {
+	if epoch == l.epoch {
+		l.asked()
+	}
+	return l.Ledger.Inbox(ctx, epoch, first)
+}
+
+// heldReplay holds up the line of the log that ends a replay.
+type heldReplay struct{ until context.Context }
+
+func (h heldReplay) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte("from=replay")) {
+		<-h.until.Done()
+	}
+	return len(line), nil
+}
+
+func TestDownloadsTheDisputedInboxDuringAReplay(t *testing.T) {
+	w := newWorld(t)
+	w.age(1)
+	w.closeEpoch()
+	w.lieEverywhere()
+	until, asked := context.WithCancel(w.ctx)
+	defer asked()
+	o := w.options()
+	o.Ledger, o.Log = signalledInbox{w.Ledger, 2, asked}, slog.New(slog.NewTextHandler(heldReplay{until}, nil))
+	w.win(w.start(o))
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -106,6 +107,55 @@ func TestADownloadThatIsStuckCanGoOn(t *testing.T) {
 	if err != nil || len(told) != 1 || !errors.Is(told[0], partclient.ErrLacking) {
 		t.Errorf("it ended with %v, after %v", err, told)
 	}
+}
+
+// busyAtFirst refuses its first call.
+type busyAtFirst struct {
+	api.StatesClient
+	asked atomic.Bool
+}
+
+func (b *busyAtFirst) Download(ctx context.Context, r *api.DownloadRequest) (*connect.ServerStreamForClient[api.Part], error) {
+	if !b.asked.Swap(true) {
+		return nil, connect.NewError(connect.CodeResourceExhausted, nil)
+	}
+	return b.StatesClient.Download(ctx, r)
+}
+
+func TestABusyReplicaIsAskedAgain(t *testing.T) {
+	only := []api.StatesClient{&busyAtFirst{StatesClient: replicas(t, "A")[0]}}
+	if err := partclient.Download(t.Context(), only, ids, partclient.Patience{Silent: time.Minute}, func(parts.ID, []byte) error { return nil }); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAStalledAnswerHoldsUpNoDownload(t *testing.T) {
+	r := partstoretest.Start(t)
+	stalled := make(chan struct{})
+	_, r.Server.Config.Handler = api.NewStatesHandler(staller{stalled: sync.OnceFunc(func() { close(stalled) })})
+	ctx, cancel := context.WithTimeout(t.Context(), 9*time.Second) // less than a silent call is given
+	defer cancel()
+	err := partclient.Download(ctx, append(replicas(t, "A"), r.Dial()), ids, partclient.Patience{Silent: time.Minute}, func(parts.ID, []byte) error {
+		<-stalled
+		return nil
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+// staller sends the first part that it is asked for, and then nothing.
+type staller struct {
+	api.UnimplementedStatesHandler
+	stalled func()
+}
+
+func (s staller) Download(ctx context.Context, r *api.DownloadRequest, stream *connect.ServerStream[api.Part]) error {
+	id, _ := r.Ids[0].Parse()
+	err := stream.Send(&api.Part{Id: r.Ids[0], Data: partclient.Pack(id, data[id])})
+	s.stalled()
+	<-ctx.Done()
+	return err
 }
 
 func TestDownloadFailsIfAPartCannotBeKept(t *testing.T) {

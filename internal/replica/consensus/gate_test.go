@@ -126,19 +126,29 @@ func TestOneRoundOfProbesLosesAnEntry(t *testing.T) {
 	withAndWithout(t, probeOnce(), errForked, func(w *world) {
 		// The disks are old and not empty, or the reports of three lost logs would keep the gate shut.
 		old := map[ID]simDisk{1: w.at(1).afterCrash(), 2: w.at(2).afterCrash(), 3: w.at(3).afterCrash()}
-		rollBack := func(id ID) { w.swapDisk(w.at(id), old[id]); w.boot(w.at(id)) }
-		w.propose(w.at(1), 8)
-		w.settle(among(1, 2, 3)) // 1, 2 and 3 hold the entry.
-		w.network = nil
-		rollBack(2)
-		rollBack(3)
-		w.settle(recovering(2, 3, 4, 5))    // 2 finds it on none of these.
-		w.settle(recovering(3, 1, 2, 4, 5)) // 3 takes it from 1,
-		rollBack(1)                         // which then loses it.
-		w.settle(recovering(2, 1, 4, 5))
-		w.network = nil
-		w.pass(10*electionTicks, among(2, 4, 5))
+		loseThreeInTurn(w, func(id ID) { w.swapDisk(w.at(id), old[id]); w.boot(w.at(id)) })
 	})
+}
+
+// One round hears of three lost logs, though no more than two were ever lost at once.
+func TestThreeWipesInTurnLoseNothingAndNeedNoOperator(t *testing.T) {
+	if err := play(t, 5, 1, func(w *world) { w.found(); loseThreeInTurn(w, w.wipe); w.recover() }); err != nil {
+		t.Error(err)
+	}
+}
+
+func loseThreeInTurn(w *world, lose func(ID)) {
+	w.propose(w.at(1), 8)
+	w.settle(among(1, 2, 3)) // 1, 2 and 3 hold the entry.
+	w.network = nil
+	lose(2)
+	lose(3)
+	w.settle(recovering(2, 3, 4, 5))    // 2 finds it on none of these.
+	w.settle(recovering(3, 1, 2, 4, 5)) // 3 takes it from 1,
+	lose(1)                             // which then loses it.
+	w.settle(recovering(2, 1, 4, 5))
+	w.network = nil
+	w.pass(10*electionTicks, among(2, 4, 5))
 }
 
 // The leader keeps counting an acknowledgement after its sender has forgotten
