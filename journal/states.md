@@ -84,7 +84,7 @@ bytes that arrive count as a sign of life. Wide splits came at the same time, so
 a replay and a history. Later it takes the state, the graph, one inbox and a history. With everything at its largest, three
 replicas and 199 seats downloading, that is about 31 + 2 x 47 s of downloads, and 43 s twice on a core that takes 5 ns for
 the timed step: 211 s of the 240. At 7 ns it is over the budget, and the validator says so. That is arithmetic, and we have not run it.
-To do better, the second inbox could be fetched during the replay, and the graph from every replica.
+That sum was too low, and the second inbox now comes during the replay: see [stealing-disks](stealing-disks.md).
 
 ## Measured
 

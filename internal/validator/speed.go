@@ -83,11 +83,11 @@ type rebuild struct {
 	history time.Duration // executing the costliest epoch on one core, while all of them hash it
 }
 
-// total takes the worse of two moments to lose the disk. Just after a
-// confirmation the replicas lack the newest state, so the epoch before has to be
-// replayed. Later they have it, but the game has had time to grow.
+// total is for a disk that is lost before the replicas have the newest state, so
+// that the epoch before has to be replayed. The second inbox comes during the replay.
+// The game can be at its largest too, since it grows in fewer blocks than an upload may take.
 func (r rebuild) total() time.Duration {
-	return r.state + max(r.inbox+r.replay, r.graph) + r.inbox + r.history
+	return r.graph + r.state + r.inbox + max(r.replay, r.inbox) + r.history
 }
 
 func estimateRebuild(c chain.Constants, s speed, cores, replicas, stateParts int) rebuild {
