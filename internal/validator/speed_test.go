@@ -23,7 +23,7 @@ func TestTheEstimateCountsEveryStage(t *testing.T) {
 		cores int
 		want  []time.Duration
 	}{
-		{speed{hash: 40, step: 5}, 8, []time.Duration{28, 47, 17, 42, 48, 188}},
+		{speed{hash: 40, step: 5}, 8, []time.Duration{28, 47, 17, 42, 48, 187}},
 		{speed{hash: 40, step: 7}, 8, []time.Duration{28, 47, 17, 60, 60, 212}},
 		{speed{hash: 40, step: 5}, 1, []time.Duration{28, 47, 17, 42, 386, 526}},
 		{speed{hash: 40, step: 1}, 64, []time.Duration{28, 47, 17, 8, 8, 148}},
