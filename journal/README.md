@@ -46,6 +46,7 @@ that preceded the code, and "the baseline" is `6287170`, the first commit that w
 - [payouts](payouts.md): sending the pages before the confirmation, which was later taken out.
 - [verdicts](verdicts.md): telling users within a block what Kestrel made of a move.
 - [mistakes](mistakes.md): amounts, addresses, and a command that is run twice.
+- [wallet page](wallet-page.md): signing in a browser, where reloads and second tabs must not pay twice.
 - [explorer](explorer.md): a web page inside a process with deadlines.
 
 **Trying to break it**

@@ -20,7 +20,7 @@ let devnet, nodes, options, client, treasury;
 async function start() {
   execFileSync('go', ['build', '-o', join(dir, 'kestrel'), '../cmd/kestrel'], { cwd: root });
   for (let port = 21401; port < 21500 && !nodes; port += 10) {
-    const constants = ['--set', 'block_time=100ms', '--set', 'move_lifetime=60'];
+    const constants = ['--set', 'block_time=100ms', '--set', 'move_lifetime=60', '--set', 'block_moves=32', '--set', 'lane_moves=24'];
     devnet = spawn(join(dir, 'kestrel'), ['devnet', '--json', '--dir', join(dir, `${port}`), '--port', port, ...constants], {
       stdio: ['ignore', 'pipe', 'inherit'],
     });
@@ -172,6 +172,24 @@ describe('a devnet', { timeout: 300_000 }, () => {
       const child = spawn(process.execPath, ['--input-type=module', '-e', code], { cwd: root, stdio: ['ignore', 'pipe', 'inherit'] });
       assert.match((await child.stdout.toArray()).join(''), /^\$(24\.92|25\.00) has arrived/);
     });
+  });
+
+  test('takes a tip within the limit while a crowd fills its blocks', async () => {
+    const key = await newUser(1n);
+    let done = false;
+    const queue = async () => {
+      while (!done) await client.send(treasury, pay(key, 1n), { maxTip: 0n });
+    };
+    const queues = Array.from({ length: 200 }, queue);
+    const copies = [];
+    await until(async () => {
+      if ((await client.ledger.rates({})).slot === 0n) return false;
+      await client.send(key, pay(treasury, 1n), { maxTip: 10n, keep: (copy) => copies.push(copy) });
+      return copies.at(-1).tip > 0n;
+    });
+    done = true;
+    await Promise.all(queues);
+    assert.ok(copies.every((copy) => copy.tip <= 10n));
   });
 
   test('pays each payment once while the replica in use is paused, and the leader is killed', async () => {

@@ -1,7 +1,15 @@
 // The wallet page. It signs in the browser, and calls the replicas, watchers and providers that its node names.
 // The fixed parts of the page are in internal/ui/explorer/web/wallet.html.
 
-import { Client, DEFAULT_MAX_TIP, formatDollars as dollars, Key, parseDollars, type BalanceResponse } from '../src/index.js';
+import {
+  Client,
+  DEFAULT_MAX_TIP,
+  formatDollars as dollars,
+  Key,
+  parseDollars,
+  type BalanceResponse,
+  type StatusResponse,
+} from '../src/index.js';
 import { activity } from './activity.js';
 import { h, number, show } from './dom.js';
 import { Form } from './form.js';
@@ -96,22 +104,26 @@ class Wallet {
   }
 
   async #askLedger() {
-    const { ledger } = this.#client;
     const silent = 'The ledger does not answer, so what is shown may be out of date. This page keeps trying, and signs nothing twice.';
     const timer = setTimeout(() => show(element('notices'), h('p.notice', silent)), SILENCE_MS);
     await this.#followKey();
-    const [status, rates, { epoch }, { game }, { account }] = await Promise.all([
-      ledger.status({}),
+    const status = await this.#client.ledger.status({});
+    if (status.height !== this.#standing?.status.height) this.#standing = await this.#askStanding(status);
+    clearTimeout(timer);
+    show(element('notices'));
+    await this.#draw();
+    this.#outbox.follow(this.#entries);
+  }
+
+  async #askStanding(status: StatusResponse): Promise<Standing> {
+    const { ledger } = this.#client;
+    const [rates, { epoch }, { game }, { account }] = await Promise.all([
       ledger.rates({}),
       ledger.epoch({}),
       ledger.game({}),
       ledger.account({ by: { case: 'key', value: this.key.address } }),
     ]);
-    clearTimeout(timer);
-    show(element('notices'));
-    this.#standing = { status, constants: status.constants!, rates, open: epoch!, game, account };
-    await this.#draw();
-    this.#outbox.follow(this.#entries);
+    return { status, constants: status.constants!, rates, open: epoch!, game, account };
   }
 
   // Another tab may have saved the key's file, or forgotten the key.
@@ -123,7 +135,7 @@ class Wallet {
 
   async #askWatchers() {
     const account = this.#standing?.account;
-    if (!account) return;
+    if (!account || (this.#inKestrel?.unconfirmed?.height ?? -1n) >= this.#standing!.status.height) return;
     this.#inKestrel = await this.#client.balance(account.index).catch(() => undefined);
     this.#watcherFailed = !this.#inKestrel;
     await this.#draw();

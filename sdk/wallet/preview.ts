@@ -81,7 +81,7 @@ function warnings(move: Payment, { inKestrel, entries }: Known): string[] {
         `${leaving > 0n ? `, of which ${dollars(leaving)} is already being sent` : ''}, so Kestrel would reject it and no money would move.`,
     open.some(({ signed: { move: m } }) => m.kind === move.kind && m.to === move.to && m.amount === move.amount) &&
       'You have signed the same move already, and it could still be made. Signing another could pay twice.',
-    offer > 100n + move.amount / 50n && `The provider’s price, ${dollars(offer)}, is more than 2% of the amount.`,
+    offer > 100n + move.amount / 50n && `The provider’s price, ${dollars(offer)}, is unusually high for this amount.`,
   ].filter(isText);
 }
 
