@@ -153,9 +153,10 @@ describe('a devnet', { timeout: 300_000 }, () => {
     test('takes no answer that is older than an earlier one', async () => {
       let [old, replay] = [undefined, false];
       const stale = async (url, init) => {
-        if (!url.endsWith('/Rates') || !url.includes(nodes.replicas[0])) return fetch(url, init);
-        if (!replay) old = await fetch(url, init);
-        return old.clone();
+        if (!url.endsWith('/Rates')) return fetch(url, init);
+        if (!replay) old = await (await fetch(url, init)).arrayBuffer();
+        replay = false;
+        return new Response(old, { headers: { 'Content-Type': 'application/proto' } });
       };
       const c = new Client({ ...options, fetch: stale });
       await passHeight((await c.ledger.rates({})).height);
