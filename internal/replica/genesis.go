@@ -72,15 +72,12 @@ func (c genesisCopies) load(ctx context.Context) (g *genesis.Genesis, damage, er
 	return nil, nil, ctx.Err()
 }
 
-// scrub makes sure that a start would find a good copy. It returns the damage that it has mended.
-func (c genesisCopies) scrub(ctx context.Context) (mended error) {
+// check returns nil if a start would find a good copy.
+func (c genesisCopies) check() error {
 	if storage.Check(c.fs, c.sparePath()) == nil {
 		return nil
 	}
-	if damage := genesisdir.Check(c.cfg.Genesis); storage.IsDamage(damage) && c.fetch(ctx, damage) != nil {
-		return damage
-	}
-	return nil
+	return genesisdir.Check(c.cfg.Genesis)
 }
 
 // fetch asks each peer once, and saves the first good copy. It returns nil if none has one.

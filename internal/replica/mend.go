@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 )
 
 // Replicas mend their archives from each other, whether or not their gates are
@@ -117,13 +118,14 @@ func (r *Replica) keepScrubbing(ctx context.Context) error {
 	for pause.For(ctx, max(scrubBlocks*r.blockTime, scrubShare*took)) {
 		start := time.Now()
 		r.member.Scrub()
-		if damage := r.genesis.scrub(ctx); damage != nil {
-			r.state.archive.Found(inGenesis, damage)
-		}
+		damage := r.genesis.check()
 		if wantsSnapshot := r.state.archive.Scrub(ctx); wantsSnapshot {
 			r.state.replayCost.Store(alwaysWorthwhile)
 		}
-		took = time.Since(start)
+		took = time.Since(start) // without the wait for a peer, which would lengthen the next pause
+		if storage.IsDamage(damage) && r.genesis.fetch(ctx, damage) != nil {
+			r.state.archive.Found(inGenesis, damage)
+		}
 	}
 	return nil
 }
