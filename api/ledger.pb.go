@@ -886,8 +886,10 @@ type ReplicaResponse struct {
 	Chain       string `protobuf:"bytes,9,opt,name=chain,proto3" json:"chain,omitempty"`
 	BlockTimeMs uint64 `protobuf:"varint,10,opt,name=block_time_ms,json=blockTimeMs,proto3" json:"block_time_ms,omitempty"`
 	// Moves that it has taken and not yet answered.
-	Waiting       uint64 `protobuf:"varint,11,opt,name=waiting,proto3" json:"waiting,omitempty"`
-	Disk          *Disk  `protobuf:"bytes,20,opt,name=disk,proto3" json:"disk,omitempty"`
+	Waiting uint64 `protobuf:"varint,11,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Disk    *Disk  `protobuf:"bytes,20,opt,name=disk,proto3" json:"disk,omitempty"`
+	// The build that it runs, as `kestrel --version` prints it.
+	Version       string `protobuf:"bytes,40,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1004,6 +1006,13 @@ func (x *ReplicaResponse) GetDisk() *Disk {
 		return x.Disk
 	}
 	return nil
+}
+
+func (x *ReplicaResponse) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
 }
 
 // What a replica knows of its own disk. The counts start at 0 with the process.
@@ -3409,7 +3418,7 @@ const file_ledger_proto_rawDesc = "" +
 	"accountFee\x12#\n" +
 	"\rmove_lifetime\x18\x12 \x01(\x04R\fmoveLifetime\x12!\n" +
 	"\fsplit_levels\x18\x13 \x01(\rR\vsplitLevels\"\x10\n" +
-	"\x0eReplicaRequest\"\xc4\x02\n" +
+	"\x0eReplicaRequest\"\xde\x02\n" +
 	"\x0fReplicaResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +
@@ -3423,7 +3432,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\rblock_time_ms\x18\n" +
 	" \x01(\x04R\vblockTimeMs\x12\x18\n" +
 	"\awaiting\x18\v \x01(\x04R\awaiting\x12$\n" +
-	"\x04disk\x18\x14 \x01(\v2\x10.kestrel.v1.DiskR\x04disk\"\xa3\x01\n" +
+	"\x04disk\x18\x14 \x01(\v2\x10.kestrel.v1.DiskR\x04disk\x12\x18\n" +
+	"\aversion\x18( \x01(\tR\aversion\"\xa3\x01\n" +
 	"\x04Disk\x12\x12\n" +
 	"\x04lost\x18\x01 \x01(\bR\x04lost\x12%\n" +
 	"\x0eblocks_lacking\x18\x02 \x01(\x04R\rblocksLacking\x12%\n" +

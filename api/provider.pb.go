@@ -193,7 +193,9 @@ type BookResponse struct {
 	// The dearest withdrawal that it could buy now.
 	Capacity uint64 `protobuf:"varint,11,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	// What it is owed, oldest epoch first.
-	Owed          []*Owed `protobuf:"bytes,12,rep,name=owed,proto3" json:"owed,omitempty"`
+	Owed []*Owed `protobuf:"bytes,12,rep,name=owed,proto3" json:"owed,omitempty"`
+	// The build that it runs, as `kestrel --version` prints it.
+	Version       string `protobuf:"bytes,40,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -312,6 +314,13 @@ func (x *BookResponse) GetOwed() []*Owed {
 	return nil
 }
 
+func (x *BookResponse) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
 // Owed sums up the withdrawals of one epoch that a provider has bought, and that await their pages.
 type Owed struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -395,7 +404,7 @@ const file_provider_proto_rawDesc = "" +
 	"\x05offer\x18\x01 \x01(\x04R\x05offer\x12\x1c\n" +
 	"\tavailable\x18\x02 \x01(\bR\tavailable\x12\x10\n" +
 	"\x03why\x18\x03 \x01(\tR\x03why\"\r\n" +
-	"\vBookRequest\"\xc7\x02\n" +
+	"\vBookRequest\"\xe1\x02\n" +
 	"\fBookResponse\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
@@ -409,7 +418,8 @@ const file_provider_proto_rawDesc = "" +
 	"\fmax_exposure\x18\n" +
 	" \x01(\x04R\vmaxExposure\x12\x1a\n" +
 	"\bcapacity\x18\v \x01(\x04R\bcapacity\x12$\n" +
-	"\x04owed\x18\f \x03(\v2\x10.kestrel.v1.OwedR\x04owed\"l\n" +
+	"\x04owed\x18\f \x03(\v2\x10.kestrel.v1.OwedR\x04owed\x12\x18\n" +
+	"\aversion\x18( \x01(\tR\aversion\"l\n" +
 	"\x04Owed\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12 \n" +
 	"\vwithdrawals\x18\x02 \x01(\x04R\vwithdrawals\x12\x14\n" +

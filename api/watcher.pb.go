@@ -95,8 +95,10 @@ type WatcherStatus struct {
 	// Since this start, the most confirmed epochs that it executed in one recovery
 	// because neither its disk nor the replicas had the state.
 	ReplayedEpochs uint32 `protobuf:"varint,30,opt,name=replayed_epochs,json=replayedEpochs,proto3" json:"replayed_epochs,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The build that it runs, as `kestrel --version` prints it.
+	Version       string `protobuf:"bytes,40,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatcherStatus) Reset() {
@@ -260,6 +262,13 @@ func (x *WatcherStatus) GetReplayedEpochs() uint32 {
 		return x.ReplayedEpochs
 	}
 	return 0
+}
+
+func (x *WatcherStatus) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
 }
 
 type BalanceRequest struct {
@@ -625,7 +634,7 @@ const file_watcher_proto_rawDesc = "" +
 	"\n" +
 	"\rwatcher.proto\x12\n" +
 	"kestrel.v1\x1a\fledger.proto\"\x16\n" +
-	"\x14WatcherStatusRequest\"\xbe\x04\n" +
+	"\x14WatcherStatusRequest\"\xd8\x04\n" +
 	"\rWatcherStatus\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12'\n" +
@@ -648,7 +657,8 @@ const file_watcher_proto_rawDesc = "" +
 	"\fmoves_missed\x18\x0f \x01(\x04R\vmovesMissed\x12\x18\n" +
 	"\arebuild\x18\x10 \x01(\x01R\arebuild\x12)\n" +
 	"\x10recovered_height\x18\x11 \x01(\x04R\x0frecoveredHeight\x12'\n" +
-	"\x0freplayed_epochs\x18\x1e \x01(\rR\x0ereplayedEpochs\"b\n" +
+	"\x0freplayed_epochs\x18\x1e \x01(\rR\x0ereplayedEpochs\x12\x18\n" +
+	"\aversion\x18( \x01(\tR\aversion\"b\n" +
 	"\x0eBalanceRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\tR\x05chain\x12 \n" +

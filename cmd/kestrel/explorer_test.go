@@ -12,6 +12,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
 )
@@ -23,7 +24,7 @@ const markup = `<img src=x onerror="alert(1)">`
 func TestTheExplorerInABrowser(t *testing.T) {
 	program := needs.Program(t, "chromium")
 	term := startChainWith(t, func(p *cluster.Plan) {
-		p.Name, p.Attack.Dishonest = markup, 2
+		p.Name, p.Others = markup, attack.Plan{Seed: 1, Dishonest: 2}.Accounts(p.Constants)
 		p.Constants.Window, p.Constants.AbsenceBudget = 200, 150
 	})
 	b := openBrowser(term, program)

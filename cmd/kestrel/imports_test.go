@@ -1,6 +1,7 @@
 package main
 
 import (
+	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -28,11 +29,42 @@ func imports(t *testing.T, name string) map[string][]string {
 	return all
 }
 
-func TestTheBridgeImportsNothingThatAttacksIt(t *testing.T) {
-	for _, name := range []string{"client", "internal/replica", "internal/validator", "internal/provider", "internal/ui/wallet"} {
+// folders lists those of internal/, each of which may import only those before it.
+var folders = []string{"sys", "rules", "vm", "access", "ui", "replica", "validator", "provider", "setup", "lab"}
+
+// apart lists what a folder may not import although it comes earlier.
+var apart = map[string][]string{
+	"rules":     {"internal/sys"},
+	"replica":   {"internal/vm/machine", "internal/vm/history"}, // it checks hashes, and never executes an epoch
+	"validator": {"internal/replica"},
+	"provider":  {"internal/replica", "internal/validator"},
+}
+
+func within(name, folder string) bool { return name == folder || strings.HasPrefix(name, folder+"/") }
+
+func TestEachFolderIsBuiltOnlyFromThoseBeforeIt(t *testing.T) {
+	found, err := os.ReadDir("../../internal")
+	if err != nil || len(found) != len(folders) {
+		t.Fatalf("internal/ holds %v, but the rule names %v: %v", found, folders, err)
+	}
+	for i, folder := range folders {
+		forbidden := slices.Clone(apart[folder])
+		for _, later := range folders[i+1:] {
+			forbidden = append(forbidden, "internal/"+later)
+		}
+		for built := range imports(t, "internal/"+folder+"/...") {
+			if slices.ContainsFunc(forbidden, func(f string) bool { return within(built, f) }) {
+				t.Errorf("internal/%s is built from %s", folder, built)
+			}
+		}
+	}
+}
+
+func TestWhatOthersBuildOnIsBuiltFromNoServerAndNoLab(t *testing.T) {
+	for _, name := range []string{"api", "chain", "client"} {
 		for built := range imports(t, name) {
-			if strings.HasPrefix(built, "internal/lab/") {
-				t.Errorf("%s imports %s", name, built)
+			if within(built, "internal") && !slices.ContainsFunc(folders[:3], func(f string) bool { return within(built, "internal/"+f) }) {
+				t.Errorf("%s is built from %s", name, built)
 			}
 		}
 	}
@@ -50,7 +82,7 @@ func TestTheRulesImportNoNetworkStorageOrInterpreter(t *testing.T) {
 		"filippo.io/edwards25519":                "crypto/subtle sync filippo.io/edwards25519/field",
 		"filippo.io/edwards25519/field":          "crypto/subtle",
 	}
-	for _, name := range []string{"internal/rules/judge", "internal/rules/game", "internal/rules/ledger"} {
+	for _, name := range []string{"internal/rules/..."} {
 		for importer, paths := range imports(t, name) {
 			for _, path := range paths {
 				if !slices.Contains(pure, path) && !slices.Contains(strings.Fields(also[importer]), path) {

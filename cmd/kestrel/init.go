@@ -7,7 +7,9 @@ import (
 	"path/filepath"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
+	"github.com/kestrel-bridge/kestrel/internal/lab/load"
 	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
 	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
 )
@@ -63,14 +65,14 @@ type chainFlags struct {
 func (f chainFlags) plan(name string, constants chain.Constants) (cluster.Plan, error) {
 	p := cluster.Plan{
 		Name: cmp.Or(f.Name, name), Constants: constants, Guest: f.elf(), Funds: f.Funds, Capital: f.Capital,
-		Accounts: f.Accounts, Attack: attack.Plan{Seed: f.Seed, Dishonest: f.Dishonest},
 	}
+	users, attackers := f.Accounts, attack.Plan{Seed: f.Seed, Dishonest: f.Dishonest}
 	if f.Scenario != "" {
 		s, err := scenario.ReadFile(f.Scenario)
 		if err != nil {
 			return p, err
 		}
-		p.Constants, p.Accounts, p.Attack = s.Chain, s.Accounts, s.AttackPlan()
+		p.Constants, users, attackers = s.Chain, s.Accounts, s.AttackPlan()
 	}
 	if err := scenario.ParseConstants(f.Constants, &p.Constants); err != nil {
 		return p, fmt.Errorf("--constants: %w", err)
@@ -80,5 +82,14 @@ func (f chainFlags) plan(name string, constants chain.Constants) (cluster.Plan, 
 			return p, fmt.Errorf("--set: %w", err)
 		}
 	}
-	return p, p.Constants.Validate()
+	if err := p.Constants.Validate(); err != nil {
+		return p, err
+	}
+	if users < 0 || users > abi.MaxAccounts || attackers.Dishonest < 0 {
+		return p, fmt.Errorf("there can be from 0 to %d accounts, and 0 or more dishonest validators", abi.MaxAccounts)
+	}
+	if p.Users = load.Accounts(attackers.Seed, users); attackers.Dishonest > 0 {
+		p.Others = attackers.Accounts(p.Constants)
+	}
+	return p, nil
 }

@@ -16,40 +16,37 @@ import (
 // commands lists every command. Each has a file of its own and a method
 // Run(context.Context) error; the context ends on SIGINT or SIGTERM.
 type commands struct {
-	// Using the bridge.
-	Key      keyCmd      `cmd:"" help:"Make or read a key file."`
-	Balance  balanceCmd  `cmd:"" help:"Show what an account holds, on the ledger and in Kestrel."`
-	Pay      payCmd      `cmd:"" help:"Pay someone on the ledger, opening their account if they have none."`
-	Deposit  depositCmd  `cmd:"" help:"Move money from the ledger into Kestrel."`
-	Transfer transferCmd `cmd:"" help:"Pay someone within Kestrel."`
-	Withdraw withdrawCmd `cmd:"" help:"Move money from Kestrel to the ledger."`
-	Status   statusCmd   `cmd:"" help:"Show the chain, a move, or an account's withdrawals."`
-	Payments paymentsCmd `cmd:"" help:"List what an account has been paid on the ledger, oldest first."`
-	Bond     bondCmd     `cmd:"" help:"Stake money, and so take a validator's seat."`
-	Unbond   unbondCmd   `cmd:"" help:"Take stake back."`
-	PayPage  payPageCmd  `cmd:"" help:"Pay a page of withdrawals by hand, if no validator has."`
+	Version kong.VersionFlag `env:"-" help:"Print the version of this build."`
 
-	// Running it.
-	Demo      demoCmd      `cmd:"" help:"Watch a withdrawal get paid, through a dispute and a crash."`
-	Devnet    devnetCmd    `cmd:"" help:"Run a whole bridge on this machine, until interrupted."`
-	Init      initCmd      `cmd:"" help:"Write the genesis, keys and certificates for nodes on separate machines."`
-	Replica   replicaCmd   `cmd:"" aliases:"ledger" help:"Run a replica of the ledger."`
-	Validator validatorCmd `cmd:"" help:"Run a validator or, without a key, a watcher."`
-	Provider  providerCmd  `cmd:"" help:"Run a provider, which buys withdrawals so that their owners are paid at once."`
+	Key      keyCmd      `cmd:"" group:"users" help:"Make or read a key file."`
+	Balance  balanceCmd  `cmd:"" group:"users" help:"Show what an account holds, on the ledger and in Kestrel."`
+	Pay      payCmd      `cmd:"" group:"users" help:"Pay someone on the ledger, opening their account if they have none."`
+	Deposit  depositCmd  `cmd:"" group:"users" help:"Move money from the ledger into Kestrel."`
+	Transfer transferCmd `cmd:"" group:"users" help:"Pay someone within Kestrel."`
+	Withdraw withdrawCmd `cmd:"" group:"users" help:"Move money from Kestrel to the ledger."`
+	Status   statusCmd   `cmd:"" group:"users" help:"Show the chain, a move, or an account's withdrawals."`
+	Payments paymentsCmd `cmd:"" group:"users" help:"List what an account has been paid on the ledger, oldest first."`
+	Game     gameCmd     `cmd:"" group:"users" help:"Show an epoch's game, live or finished, and how validators are doing in it."`
 
-	// Testing it.
-	Drill  drillCmd  `cmd:"" help:"Play a scenario of load, attacks and faults against a real cluster, and check every promise."`
-	Load   loadCmd   `cmd:"" help:"Send users' traffic to a cluster, and record it."`
-	Attack attackCmd `cmd:"" help:"Play dishonest validators against a cluster."`
-	Flood  floodCmd  `cmd:"" help:"Flood both ports of a cluster's replicas."`
-	Check  checkCmd  `cmd:"" help:"Judge a record against the promises."`
-	Bench  benchCmd  `cmd:"" help:"Measure the costly parts."`
-	Sim    simCmd    `cmd:"" help:"Play random disputes in memory, and check each against the bounds."`
+	Init      initCmd      `cmd:"" group:"operators" help:"Write the genesis, keys and certificates for nodes on separate machines."`
+	Replica   replicaCmd   `cmd:"" group:"operators" aliases:"ledger" help:"Run a replica of the ledger."`
+	Validator validatorCmd `cmd:"" group:"operators" help:"Run a validator or, without a key, a watcher."`
+	Provider  providerCmd  `cmd:"" group:"operators" help:"Run a provider, which buys withdrawals so that their owners are paid at once."`
+	Bond      bondCmd      `cmd:"" group:"operators" help:"Stake money, and so take a validator's seat."`
+	Unbond    unbondCmd    `cmd:"" group:"operators" help:"Take stake back."`
+	PayPage   payPageCmd   `cmd:"" group:"operators" help:"Pay a page of withdrawals by hand, if no validator has."`
+	Params    paramsCmd    `cmd:"" group:"operators" help:"Derive the bounds and the bond from the constants."`
+	Machine   machineCmd   `cmd:"" group:"operators" help:"Try a program on the machine."`
 
-	// Looking inside.
-	Game    gameCmd    `cmd:"" help:"Show an epoch's game, live or finished, and how validators are doing in it."`
-	Params  paramsCmd  `cmd:"" help:"Derive the bounds and the bond from the constants."`
-	Machine machineCmd `cmd:"" help:"Try a program on the machine."`
+	Demo   demoCmd   `cmd:"" group:"lab" help:"Watch a withdrawal get paid, through a dispute and a crash."`
+	Devnet devnetCmd `cmd:"" group:"lab" help:"Run a whole bridge on this machine, until interrupted."`
+	Drill  drillCmd  `cmd:"" group:"lab" help:"Play a scenario of load, attacks and faults against a real cluster, and check every promise."`
+	Load   loadCmd   `cmd:"" group:"lab" help:"Send users' traffic to a cluster, and record it."`
+	Attack attackCmd `cmd:"" group:"lab" help:"Play dishonest validators against a cluster."`
+	Flood  floodCmd  `cmd:"" group:"lab" help:"Flood both ports of a cluster's replicas."`
+	Check  checkCmd  `cmd:"" group:"lab" help:"Judge a record against the promises."`
+	Bench  benchCmd  `cmd:"" group:"lab" help:"Measure the costly parts."`
+	Sim    simCmd    `cmd:"" group:"lab" help:"Play random disputes in memory, and check each against the bounds."`
 }
 
 func main() {
@@ -59,6 +56,10 @@ func main() {
 		kong.Name("kestrel"),
 		kong.Description("The withdrawal bridge for Kestrel."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.ExplicitGroups([]kong.Group{
+			{Key: "users", Title: "For users:"}, {Key: "operators", Title: "For operators:"}, {Key: "lab", Title: "For the lab:"},
+		}),
+		kong.Vars{"version": "kestrel " + daemon.Version()},
 		kong.DefaultEnvars("KESTREL"),
 		daemon.OwnVariables(),
 		kong.BindTo(ctx, (*context.Context)(nil)),

@@ -12,7 +12,6 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
-	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
 	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
 )
 
@@ -61,7 +60,7 @@ func startChainWith(t *testing.T, change func(*cluster.Plan)) *terminal {
 	c.BlockTime, c.EpochBlocks, c.TraceBits = chain.Duration(100*time.Millisecond), 5, 16
 	c.Window, c.TicksPerMove, c.CensorshipBudget, c.AbsenceBudget = 30, 1, 1, 10
 	dir := t.TempDir()
-	plan := cluster.Plan{Name: t.Name(), Constants: c, Guest: guest.ELF(), Funds: treasury, Attack: attack.Plan{Seed: 1}}
+	plan := cluster.Plan{Name: t.Name(), Constants: c, Guest: guest.ELF(), Funds: treasury}
 	change(&plan)
 	layout := cluster.Layout{Replicas: addrs[:3], Peers: addrs[3:6], Doors: addrs[6:9], Validators: addrs[9:10]}
 	if plan.Capital > 0 {

@@ -89,7 +89,7 @@ func (p *provider) Book(context.Context, *api.BookRequest) (*api.BookResponse, e
 	v := p.standing()
 	answer := &api.BookResponse{
 		Chain: p.chain.String(), Key: chain.KeyOf(p.secret).String(), Height: v.height, Buying: v.why == nil,
-		FlatFee: p.price.Flat, FeeBps: p.price.Bps,
+		FlatFee: p.price.Flat, FeeBps: p.price.Bps, Version: daemon.Version(),
 		Balance: v.balance, Exposure: v.exposure, MaxExposure: p.maxExposure, Capacity: v.capacity, Owed: v.owed,
 	}
 	if v.why != nil {

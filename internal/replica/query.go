@@ -59,7 +59,7 @@ func (r *Replica) Replica(context.Context, *api.ReplicaRequest) (*api.ReplicaRes
 	view, _ := r.member.View()
 	answer := &api.ReplicaResponse{
 		Height: r.state.height(), Id: uint64(r.member.ID()), Leader: uint64(view.Leader), Term: view.Term,
-		Replicas: uint32(r.replicas), GateOpen: view.Open, Serving: true,
+		Replicas: uint32(r.replicas), GateOpen: view.Open, Serving: true, Version: daemon.Version(),
 		Chain: r.chain.String(), BlockTimeMs: uint64(r.blockTime.Milliseconds()), Waiting: uint64(r.waiting.count.Load()),
 	}
 	answer.Disk = r.disk()

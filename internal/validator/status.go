@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
@@ -100,7 +101,7 @@ func (v *Validator) Status() *api.WatcherStatus {
 	w, _ := v.view.Get()
 	window := v.Genesis.Constants.Window
 	status := &api.WatcherStatus{
-		Height: w.height, Epoch: w.epoch, ConfirmedEpoch: w.confirmed, Ready: true,
+		Height: w.height, Epoch: w.epoch, ConfirmedEpoch: w.confirmed, Ready: true, Version: daemon.Version(),
 		Agrees: !w.diverged && (w.leads || w.heard.IsZero()), FalseClaims: uint32(w.falseClaims), TicksLeft: window - min(w.falseTotal, window),
 		MovesDue: uint32(w.onOffer + w.pending), MovesInFlight: uint32(w.onOffer), MovesPending: uint32(w.pending),
 		MovesSent: v.sent.Load(), MovesMissed: v.missed.Load(),

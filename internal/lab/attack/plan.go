@@ -110,23 +110,17 @@ func Dishonest(seed uint64, g *genesis.Genesis) int {
 	return n
 }
 
-// Account is an account that the attack needs, with a seat if it has a stake.
-type Account struct {
-	genesis.Account
-	Stake uint64
-}
-
 // Accounts lists what a genesis must hold for the plan: the dishonest
 // validators, then the thief, the stuffers and the sybils.
-func (p Plan) Accounts(c chain.Constants) []Account {
+func (p Plan) Accounts(c chain.Constants) []genesis.Founder {
 	const (
 		spareEpochs = 16      // of full quotas, for attacks that the plan does not foresee
 		spareFees   = 1 << 20 // moves that an account can pay for
 	)
-	var accounts []Account
+	var accounts []genesis.Founder
 	add := func(i int, ledger, stake uint64) {
 		ledger += spareFees * (c.MoveFee + p.Tip + 1)
-		accounts = append(accounts, Account{genesis.Account{Key: chain.KeyOf(Secret(p.Seed, i)), Ledger: ledger}, stake})
+		accounts = append(accounts, genesis.Founder{Account: genesis.Account{Key: chain.KeyOf(Secret(p.Seed, i)), Ledger: ledger}, Stake: stake})
 	}
 	for i, bonds := range p.bonds(c) {
 		add(i, spareEpochs*c.ClaimQuota*c.Bond, bonds*c.Bond)

@@ -44,8 +44,8 @@ const (
 func sybil(i int) int { return stuffer(stuffers + i) }
 
 // sybilAccounts hold nothing in Kestrel, so each of their withdrawals is an overdraft.
-func (p Plan) sybilAccounts(c chain.Constants) []Account {
-	accounts := make([]Account, p.Sybils)
+func (p Plan) sybilAccounts(c chain.Constants) []genesis.Founder {
+	accounts := make([]genesis.Founder, p.Sybils)
 	moves := max(1<<12, 1<<28/uint64(max(p.Sybils, 1))) // that each can pay for
 	const batch = 1 << 12
 	var deriving sync.WaitGroup

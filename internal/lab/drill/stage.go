@@ -81,7 +81,7 @@ func (s *stage) found(guest []byte) (err error) {
 	}
 	s.genesis, err = cluster.Founding{
 		Name: "drill", Constants: s.Chain, Guest: guest, Authority: authority,
-		Users: users, Validators: keysOf(s.keys), Providers: providers, Attackers: s.AttackPlan().Accounts(s.Chain),
+		Users: users, Validators: keysOf(s.keys), Providers: providers, Others: s.AttackPlan().Accounts(s.Chain),
 	}.Genesis()
 	if err != nil {
 		return err

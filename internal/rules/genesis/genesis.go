@@ -45,6 +45,12 @@ type Account struct {
 // AccountSize is the length of one account in EncodeAccounts.
 const AccountSize = 48
 
+// Founder is an account to be put in a genesis, with a seat if it has a stake.
+type Founder struct {
+	Account
+	Stake uint64
+}
+
 // Seat is a seat that is taken from the start.
 type Seat struct {
 	Account chain.Account `json:"account"`

@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
@@ -18,7 +17,7 @@ type Founding struct {
 
 	Users      []genesis.Account // they come first, so they keep their indexes
 	Validators []chain.Key       // each gets a seat and exactly one bond
-	Attackers  []attack.Account
+	Others     []genesis.Founder // such as the attackers of a drill
 	Providers  []genesis.Account // they come last
 }
 
@@ -34,7 +33,7 @@ func (f Founding) Genesis() (*genesis.Genesis, error) {
 	for _, key := range f.Validators {
 		add(genesis.Account{Key: key}, f.Constants.Bond)
 	}
-	for _, a := range f.Attackers {
+	for _, a := range f.Others {
 		add(a.Account, a.Stake)
 	}
 	g.Accounts = append(g.Accounts, f.Providers...)

@@ -10,10 +10,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
-	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/access/seat"
-	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
-	"github.com/kestrel-bridge/kestrel/internal/lab/load"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/vm/bare"
 )
@@ -36,9 +33,9 @@ type Plan struct {
 	Capital   uint64 // of each provider, on the ledger
 	Faucet    uint64 // play money, whose key the wallet page gives to everyone
 
-	// For tests: users and attackers, whose keys follow from Attack.Seed.
-	Accounts int
-	Attack   attack.Plan
+	// Accounts whose keys the caller has drawn, as in a Founding.
+	Users  []genesis.Account
+	Others []genesis.Founder
 }
 
 // Init tries the guest, draws keys for a treasury and for the layout's validators and
@@ -46,9 +43,6 @@ type Plan struct {
 func Init(dir string, p Plan, l Layout) (chain.ID, error) {
 	if err := l.complete(); err != nil {
 		return chain.ID{}, err
-	}
-	if p.Accounts < 0 || p.Accounts > abi.MaxAccounts || p.Attack.Dishonest < 0 {
-		return chain.ID{}, fmt.Errorf("there can be from 0 to %d accounts, and 0 or more dishonest validators", abi.MaxAccounts)
 	}
 	authority, err := l.Certify()
 	if err != nil {
@@ -58,8 +52,8 @@ func Init(dir string, p Plan, l Layout) (chain.ID, error) {
 		return chain.ID{}, fmt.Errorf("no chain was founded, since this guest would lose its users' money: %w", err)
 	}
 	treasury := newKey()
-	f := Founding{Name: p.Name, Constants: p.Constants, Guest: p.Guest, Authority: authority}
-	f.Users = append(load.Accounts(p.Attack.Seed, p.Accounts), genesis.Account{Key: chain.KeyOf(treasury), Ledger: p.Funds, Kestrel: p.Funds})
+	f := Founding{Name: p.Name, Constants: p.Constants, Guest: p.Guest, Authority: authority, Others: p.Others}
+	f.Users = append(slices.Clip(p.Users), genesis.Account{Key: chain.KeyOf(treasury), Ledger: p.Funds, Kestrel: p.Funds})
 	if p.Faucet > 0 {
 		l.Faucet = newKey()
 		f.Users = append(f.Users, genesis.Account{Key: chain.KeyOf(l.Faucet), Ledger: p.Faucet})
@@ -71,9 +65,6 @@ func Init(dir string, p Plan, l Layout) (chain.ID, error) {
 	for range l.Providers {
 		key := newKey()
 		l.ProviderKeys, f.Providers = append(l.ProviderKeys, key), append(f.Providers, genesis.Account{Key: chain.KeyOf(key), Ledger: p.Capital})
-	}
-	if p.Attack.Dishonest > 0 {
-		f.Attackers = p.Attack.Accounts(p.Constants)
 	}
 	g, err := f.Genesis()
 	if err != nil {

@@ -27,7 +27,7 @@ func must[T any](v T, err error) T {
 }
 
 func testPlan() Plan {
-	return Plan{Constants: DevnetConstants(), Guest: guest.ELF(), Funds: 7, Accounts: 3, Attack: attack.Plan{Seed: 5, Dishonest: 2}}
+	return Plan{Constants: DevnetConstants(), Guest: guest.ELF(), Funds: 7, Users: load.Accounts(5, 3), Others: attack.Plan{Seed: 5, Dishonest: 2}.Accounts(DevnetConstants())}
 }
 
 func TestEachNodesDirectoryStandsAlone(t *testing.T) {

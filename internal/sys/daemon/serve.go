@@ -22,6 +22,9 @@ import (
 func NewRegistry() *prometheus.Registry {
 	r := prometheus.NewRegistry()
 	r.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	promauto.With(r).NewGauge(prometheus.GaugeOpts{
+		Name: "kestrel_build_info", Help: "Always 1. Its label names the build.", ConstLabels: prometheus.Labels{"version": Version()},
+	}).Set(1)
 	return r
 }
 

@@ -1,0 +1,15 @@
+package daemon
+
+import (
+	"runtime/debug"
+	"sync"
+)
+
+// Version names this build: its release, or else the date and the commit that
+// it was built from. It is "devel" if the build recorded neither.
+var Version = sync.OnceValue(func() string {
+	if build, ok := debug.ReadBuildInfo(); ok && build.Main.Version != "" && build.Main.Version != "(devel)" {
+		return build.Main.Version
+	}
+	return "devel"
+})
