@@ -232,6 +232,7 @@ func TestUsersAndProvidersOutbidStuffers(t *testing.T) {
 	term.run("kestrel balance "+alice, "Ledger   $6.85")
 	link := term.linkThat(func() {
 		tip.Store(20)
+		term.stuff(&tip) // most of the others still wait with their old bids, and alone the rest might not fill a block
 		term.run("until kestrel status | grep 'Tips     $0.21 for a slot'; do sleep 0.1; done")
 	})
 	term.run("kestrel pay "+bob+" 1 --key alice.key --replicas "+link, "a tip of $0.08", "so it is signed again", "a tip of $0.21", "Saved in block")

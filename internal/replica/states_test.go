@@ -16,7 +16,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/access/seat"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
-	"github.com/kestrel-bridge/kestrel/internal/replica/partstore/partstoretest"
+	"github.com/kestrel-bridge/kestrel/internal/lab/partstoretest"
 	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
