@@ -56,6 +56,7 @@ that preceded the code, and "the baseline" is `6287170`, the first commit that w
 - [load](load.md): landing a load in its epoch, with exact counts.
 - [drill](drill.md): causing faults from outside, with no privilege.
 - [floods](floods.md): attacking both ports from one machine, without passing for a censor.
+- [stealing-door](stealing-door.md): a theft and two halts at the seats' port, and four lesser attacks.
 - [checker](checker.md): a verdict that shares nothing with the rules.
 - [outside](outside.md): what a stranger with no key could do to a node.
 - [simulator](simulator.md): random and exhaustive games, and what they found.

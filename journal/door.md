@@ -81,4 +81,4 @@ all of the allowance for its delivery, described below. We have not separated th
 - A seat that falls more than 64 blocks or 64 MiB behind is a download, and no block waits for it.
 - The leader cannot tell a slow follower from a slow seat, so a connection that is passed through has no protection from that follower's load.
 - A turn may cost a lane of bytes if an accomplice supplies each real move just ahead of it. For 400 turns that is 3.3 GB, in a block that
-  takes a lane of real moves. It delays the block and no more. We have not built that attack.
+  takes 200 real proofs. It delays the block and no more. We have not built that attack.
