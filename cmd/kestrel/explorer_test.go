@@ -145,7 +145,7 @@ func (b browser) click(label string) {
 func (b browser) see(patterns ...string) {
 	b.t.Helper()
 	for _, pattern := range patterns {
-		b.holds(fmt.Sprintf("new RegExp(%q).test(document.body.innerText)", pattern))
+		b.holds(fmt.Sprintf("new RegExp(%q).test(document.body?.innerText ?? '')", pattern)) // a page that is loading has no body
 	}
 }
 
