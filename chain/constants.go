@@ -20,6 +20,15 @@ const (
 // the path to its last leaf takes up to 4,977 bytes.
 const MaxSplitLevels = 7
 
+// What a lone honest validator can keep up with, on every chain.
+const (
+	// MaxOffers is how many moves a validator can offer to one block.
+	MaxOffers = 4096
+	// MaxClaims bounds seats x claim_quota. With many more, the largest game would
+	// not fit in the one answer from which a validator that restarts must learn it.
+	MaxClaims = 1 << 14
+)
+
 // Constants are fixed when a chain is created.
 type Constants struct {
 	BlockTime  Duration `json:"block_time" toml:"block_time"`
@@ -184,7 +193,19 @@ func (c Constants) Validate() error {
 	if c.BlockTime < Duration(time.Millisecond) {
 		return fmt.Errorf("block_time is %s; set it to 1ms or more", c.BlockTime)
 	}
-	if b := c.Bounds(); b.StallTicks >= c.Window {
+	return c.checkDefensible()
+}
+
+// checkDefensible refuses constants under which one honest validator could lose.
+func (c Constants) checkDefensible() error {
+	switch b := c.Bounds(); {
+	case b.MaxClaims > MaxClaims:
+		return fmt.Errorf("claim_quota x seats is %d; lower either, so that it is at most %d", b.MaxClaims, MaxClaims)
+	case min(b.MaxClaims, c.LaneMoves) > MaxOffers:
+		// Each claim can make one honest move due. Those that a validator cannot offer
+		// must wait behind a full lane, or the lies would gain a tick.
+		return fmt.Errorf("lane_moves must be at most %d, the moves that a validator can offer to one block, since seats x claim_quota is more than that", MaxOffers)
+	case b.StallTicks >= c.Window:
 		return fmt.Errorf("%w: %d moves x %d ticks + censorship_budget %d + absence_budget %d = %d, which must be less than window %d",
 			ErrUnsafe, b.PathMoves, c.TicksPerMove, c.CensorshipBudget, c.AbsenceBudget, b.StallTicks, c.Window)
 	}

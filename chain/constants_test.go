@@ -62,6 +62,32 @@ func TestEachConstantIsTakenInItsRangeAndNowhereElse(t *testing.T) {
 	}
 }
 
+// The first of these was once accepted, and a lie then won against a validator
+// that was never away: its 25,472 due moves took seven ticks to offer.
+func TestConstantsThatOneValidatorCouldNotDefendAreRefused(t *testing.T) {
+	for _, row := range []struct {
+		seats, quota, lane uint64
+		refusedFor         string
+	}{
+		{200, 128, 32768, "claim_quota"},
+		{1024, 16, 4096, ""},
+		{3277, 5, 4096, "claim_quota"},
+		{256, 16, 32768, ""},
+		{241, 17, 4097, "lane_moves"},
+		{1024, 16, 32768, "lane_moves"},
+	} {
+		c := chain.Reference()
+		c.Seats, c.ClaimQuota, c.LaneMoves, c.BlockMoves = row.seats, row.quota, row.lane, row.lane+1
+		var key string
+		if err := c.Validate(); err != nil {
+			key, _, _ = strings.Cut(err.Error(), " ")
+		}
+		if key != row.refusedFor {
+			t.Errorf("%+v: %v", row, c.Validate())
+		}
+	}
+}
+
 func TestAnEpochAdmitsWhatItsTightestLimitAllows(t *testing.T) {
 	for name, want := range map[string]struct {
 		traceBits                int

@@ -58,7 +58,7 @@ const (
 // What one seat may ask of one replica.
 const (
 	// MaxOffers bounds a connection's offers that have no receipt yet.
-	MaxOffers = 4096
+	MaxOffers = chain.MaxOffers
 	// MaxTurns in one block lets two validators share a key.
 	MaxTurns = 2
 	// MaxConnections of [Protocol] lets each of them try a second way to the leader.

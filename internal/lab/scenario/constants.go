@@ -25,6 +25,7 @@ func (s *Scenario) settleConstants(d *document) error {
 	if validators > c.Seats {
 		return d.errorf("chain.seats", "is %d, but there are %d validators", c.Seats, validators)
 	}
+	derive("claim_quota", &c.ClaimQuota, min(c.ClaimQuota, chain.MaxClaims/max(c.Seats, 1)), "as many as so many seats may have")
 	if c.LaneMoves >= c.BlockMoves {
 		derive("lane_moves", &c.LaneMoves, c.BlockMoves*3/4, "three quarters of a block")
 		derive("block_moves", &c.BlockMoves, c.LaneMoves*4/3+1, "a third more than the game lane")

@@ -1,13 +1,16 @@
 package ledger_test
 
 import (
+	"errors"
 	"math/rand/v2"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/access/door"
 	"github.com/kestrel-bridge/kestrel/internal/replica/pull"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
 // compareLane holds a Lane to what a Draft made of the game moves that begin a
@@ -123,5 +126,64 @@ func TestALaneThatMissedABlockCopiesTheGameAgain(t *testing.T) {
 	b, _ := w.try()
 	if err := lane.Advance(w.Ledger, b); err != nil || lane.Due(honest, chain.NameOf(claim)) != chain.Duplicate {
 		t.Errorf("the lane lacks the claim: %v", err)
+	}
+}
+
+// Pages go first, so the dispute's bytes are not counted against them.
+func TestALaneTakesPagesUntilTheyAloneFillIt(t *testing.T) {
+	const pages = 20
+	c := small()
+	c.LaneBytes, c.ClaimQuota, c.BlockMoves, c.MoveFee = 2*chain.MaxProofSize, 3, pages*abi.PageRecords, 0
+	w := disputing(t, c, pages*abi.PageRecords)
+	end := new(machine.State)
+	w.expect(chain.OK, honest, story{c.TraceBits, end.Root()}.claim(1))
+	w.expect(chain.OK, alice, chain.Withdraw{To: bob, Amount: 1})
+	w.until(confirmed)
+
+	lane := w.newLane()
+	for name := byte(0); lane.Try(w.entry(liar, anyStory(name).claim(2))) == chain.OK; name++ {
+	}
+	draft := w.Draft()
+	defer draft.Finish(0)
+	for number := uint32(0); ; number++ {
+		page, path := end.Page(number)
+		e := w.entry(honest, chain.PayPage{Epoch: 1, Number: number, Page: &page, Path: path})
+		room, got, want := lane.Room(), lane.Try(e), draft.Try(e)
+		if got != want || (room > 0) != (want == chain.OK) {
+			t.Fatalf("the draft says %v to page %d, but the lane has room for %d and says %v", want, number, room, got)
+		}
+		if want == chain.Busy {
+			return
+		}
+	}
+}
+
+func TestALaneTakesNoMoveOfAUser(t *testing.T) {
+	w := disputing(t, small(), 1)
+	lane, pay := w.newLane(), chain.Pay{To: bob, Amount: 1}
+	if due, tried := lane.Due(alice, chain.Name{Kind: pay.Kind(), Node: chain.Node{Epoch: 1}}), lane.Try(w.entry(alice, pay)); due != chain.Malformed || tried != chain.Malformed {
+		t.Errorf("the lane says %v to its name and %v to its body", due, tried)
+	}
+}
+
+// Copying the largest game takes most of a second, so a lane must not do it for each block.
+func TestALaneKeepsItsGameAndSaysIfABlockDoesNotFitIt(t *testing.T) {
+	w := disputing(t, small(), 1)
+	w.expect(chain.OK, liar, anyStory('x').claim(1))
+	lane := w.newLane()
+	for range 2 {
+		b, _ := w.try()
+		if err := lane.Advance(w.Ledger, b); err != nil {
+			t.Fatal(err)
+		}
+	}
+	b := w.expect(chain.OK, liar, anyStory('y').claim(1))
+	claim := anyStory('z').claim(1)
+	b.Entries[0].Move = claim // which the ledger has not seen
+	if err := lane.Advance(w.Ledger, b); err != nil || lane.Due(honest, chain.NameOf(claim)) != chain.Duplicate {
+		t.Fatalf("the lane did not play the block on its own game: %v", err)
+	}
+	if b = w.expect(chain.OK, honest, claim); !errors.Is(lane.Advance(w.Ledger, b), chain.Duplicate) {
+		t.Error("the lane does not notice that its game differs")
 	}
 }

@@ -1,0 +1,281 @@
+package ledger_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/door"
+	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
+	"github.com/kestrel-bridge/kestrel/internal/replica/pull"
+	"github.com/kestrel-bridge/kestrel/internal/rules/game"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
+)
+
+// The simulator fills its blocks directly. Here every move goes the way that it
+// goes in a replica: it is offered, pulled into a Lane, drafted, encoded, and
+// applied by a second ledger that keeps restarting from its snapshot. The honest
+// side reads only a mirror, and answers as late as it may.
+func TestNoTheftAtAnyTraceLengthOrWidth(t *testing.T) {
+	for levels := 1; levels <= chain.MaxSplitLevels; levels++ {
+		t.Run(fmt.Sprint(levels, " levels"), func(t *testing.T) {
+			t.Parallel()
+			room, full := uint64(1000), uint64(0)
+			for bits := 10; bits <= 32; bits++ {
+				d := newDuel(t, bits, levels)
+				for d.ConfirmedEpoch() == 0 {
+					d.block()
+				}
+				room, full = min(room, d.bounds.StallTicks-d.bestLie), full+d.full
+			}
+			// A lie cannot gain from the proof's two ticks, or from the block of its own claim.
+			if room != 3 || full == 0 {
+				t.Errorf("the liars are too weak to show anything: %d ticks short of the bound, and %d full blocks", room, full)
+			}
+		})
+	}
+}
+
+// duel is one epoch's game between the seats honest and liar.
+type duel struct {
+	*world
+	t      *testing.T
+	c      chain.Constants
+	bounds chain.Bounds
+	random *rand.Rand
+
+	truth strategy.History
+	lies  []strategy.History
+
+	follower *ledger.Ledger
+	mirror   *game.Game
+	waited   map[chain.Name]uint64 // the ticks for which each honest move has been due
+
+	ticks, full, censored, bestLie uint64
+	moves                          map[chain.Kind]uint64
+}
+
+func newDuel(t *testing.T, bits, levels int) *duel {
+	d := &duel{t: t, random: rand.New(rand.NewPCG(uint64(bits), uint64(levels))), waited: map[chain.Name]uint64{}, moves: map[chain.Kind]uint64{}}
+	c := small()
+	c.TraceBits, c.SplitLevels, c.TicksPerMove, c.CensorshipBudget, c.AbsenceBudget = bits, levels, 2, 5, 0
+	c.Seats, c.ClaimQuota, c.Bond, c.LaneMoves = 2, 12, 1, []uint64{3, 7, 100}[bits%3]
+	c.Window = c.Bounds().StallTicks + 1
+	d.c, d.bounds, d.world = c, c.Bounds(), disputing(t, c, 1)
+	d.truth = d.alter(overlay.Blank{}, 1<<bits-1)
+	d.invent()
+	d.Ledger, d.follower = d.restart(d.Ledger), d.restart(d.Ledger)
+	d.lane, d.mirror = d.newLane(), game.New(1, d.Game().Root(chain.Hash{}).Base, bits, c.Window)
+	return d
+}
+
+// invent makes each lie from the truth or from an earlier lie, so that they share
+// nodes, true and false. They go wrong beside one another, within one packed pair,
+// at a seal, at a frame's last effect, and in the end state.
+func (d *duel) invent() {
+	last := uint64(1)<<d.c.TraceBits - 1
+	for at := d.random.Uint64() & last; uint64(len(d.lies)) < d.c.ClaimQuota; {
+		places := []uint64{at, at ^ 1, at | 63, at | 63 ^ 1, at ^ 1<<d.random.IntN(d.c.TraceBits), d.random.Uint64() & last, 0, last}
+		at = places[d.random.IntN(len(places))]
+		from := d.truth
+		if len(d.lies) > 0 && d.random.IntN(2) == 0 {
+			from = d.lies[d.random.IntN(len(d.lies))]
+		}
+		d.lies = append(d.lies, d.alter(from, at))
+	}
+	if d.c.TraceBits%4 == 0 {
+		d.lies = d.lies[:1] // with no other lie to stop its timers, it gains the most
+	}
+}
+
+func (d *duel) alter(h strategy.History, at uint64) strategy.History {
+	return overlay.Leaf(h, d.c.TraceBits, at, trace.Effect{Word: 1, Value: d.random.Uint64()}.Leaf())
+}
+
+// judge is the weakest that the rules allow for. Under a false base it takes any leaf.
+func (d *duel) judge(ctx trace.Context, at uint64, base, leaf chain.Hash, _ []byte) error {
+	if n := strategy.Descend(chain.Node{Height: ctx.Bits, Base: ctx.Start}, d.truth, at, 0); base == n.Base && leaf != n.Span {
+		return errors.New("wrong leaf")
+	}
+	return nil
+}
+
+func (d *duel) restart(from *ledger.Ledger) *ledger.Ledger {
+	l, err := ledger.New(d.genesis, d.judge)
+	d.must(err)
+	d.must(l.Restore(from.Snapshot()))
+	return l
+}
+
+func (d *duel) must(err error) {
+	d.t.Helper()
+	d.require(err == nil, "%v", err)
+}
+
+func (d *duel) require(ok bool, format string, args ...any) {
+	d.t.Helper()
+	if !ok {
+		d.t.Fatalf("%d bits, block %d: %s", d.c.TraceBits, d.Height(), fmt.Sprintf(format, args...))
+	}
+}
+
+// send gives a seat a turn of its own, and returns the receipts.
+func (d *duel) send(seat chain.Key, moves ...chain.Move) []chain.Reason {
+	turn, _ := pull.NewRound(d.lane, d.c, pull.Timing{}, d.random).Admit(seat, pull.Carry{})
+	for _, m := range moves {
+		d.must(turn.Offer([]chain.Name{chain.NameOf(m)}))
+	}
+	for numbers := turn.Requests(); len(numbers) > 0; numbers = turn.Requests() {
+		for _, n := range numbers {
+			turn.Body(door.Body{Number: n, Expiry: d.Height() + 1, Move: moves[n]})
+		}
+	}
+	return turn.Receipts(0, nil).Reasons
+}
+
+// defend sends each honest move in the last of its ticks, or later while the
+// censorship budget lasts. It returns the moves that are due.
+func (d *duel) defend() (due []chain.Move, reasons []chain.Reason, censored bool) {
+	due = strategy.Moves(d.c, d.mirror, d.truth)
+	ripe := slices.DeleteFunc(slices.Clone(due), func(m chain.Move) bool { return d.waited[chain.NameOf(m)] < d.c.TicksPerMove-1 })
+	if len(ripe) > 0 && d.censored < d.c.CensorshipBudget && (len(d.lies) == 1 || d.random.IntN(2) == 0) {
+		return due, nil, true
+	}
+	return due, d.send(honest, ripe...), false
+}
+
+// attack plays a lie as far down as it can go in this block. The first lie always
+// moves, and enters at once. The others enter late, pause, and walk away.
+func (d *duel) attack(i int) {
+	h := d.lies[i]
+	if i > 0 && d.random.IntN(1+i) > 0 {
+		return
+	}
+	root := d.mirror.Root(h.Span(0, d.c.TraceBits))
+	if strategy.Unclaimed(d.mirror, root.Span) {
+		d.forge(strategy.Claim(d.c, 1, h))
+	}
+	// The mirror does not show this block's nodes, so the lane is asked about each.
+	var visit func(n chain.Node)
+	visit = func(n chain.Node) {
+		name := chain.Name{Node: n, Kind: chain.KindSplit}
+		if n.Height == 0 {
+			name.Kind = chain.KindProve
+		}
+		if d.lane.Due(liar, name) == chain.OK {
+			d.forge(strategy.Answer(d.c, n, h))
+		}
+		if n.Height > 0 && d.lane.Due(liar, name) == chain.Duplicate {
+			visit(strategy.Descend(n, h, n.Start, n.Height-1))
+			visit(strategy.Descend(n, h, n.Start+1<<(n.Height-1), n.Height-1))
+		}
+	}
+	visit(root)
+}
+
+// forge tries each way to spoil a move's spans, and then sends the move itself.
+func (d *duel) forge(move chain.Move) {
+	var forged []chain.Move
+	switch m := move.(type) {
+	case chain.Claim:
+		for _, m.Spans = range d.spoil(m.Spans, 0, d.c.TraceBits) {
+			forged = append(forged, m)
+		}
+	case chain.Split:
+		for _, m.Spans = range d.spoil(m.Spans, m.Node.Start, m.Node.Height) {
+			forged = append(forged, m)
+		}
+	}
+	for _, m := range forged {
+		d.require(d.send(liar, m)[0] != chain.OK, "a forged %s was taken", m.Kind())
+	}
+	d.send(liar, move)
+}
+
+// spoil returns spans that are one level narrower but fold alike, and spans with a
+// bit set where packing two effects would drop it.
+func (d *duel) spoil(spans []chain.Hash, start uint64, height int) [][]chain.Hash {
+	var narrower []chain.Hash
+	for i, size := 0, uint64(1)<<height/uint64(len(spans)); i < len(spans); i += 2 {
+		span, _ := trace.Fold(start+uint64(i)*size, height-d.c.SplitWidth(height)+1, spans[i:i+2])
+		narrower = append(narrower, span)
+	}
+	dirty := slices.Clone(spans)
+	dirty[d.random.IntN(len(dirty))][31] ^= 1
+	return [][]chain.Hash{narrower, dirty}
+}
+
+func (d *duel) block() {
+	// Moving first, the liars can fill the lane. Moving last, they answer at once.
+	attack := func() {
+		for i := range d.lies {
+			d.attack(i)
+		}
+	}
+	if d.random.IntN(2) == 0 {
+		attack()
+	}
+	due, reasons, censored := d.defend()
+	attack()
+	b := d.commit()
+	for _, r := range reasons {
+		d.require(r == chain.OK || r == chain.Duplicate || r == chain.Busy && !b.Outcome.Tick, "an honest move was answered %v", r)
+	}
+	if !b.Outcome.Tick {
+		d.full++
+	} else {
+		if d.ticks++; censored {
+			d.censored++
+		}
+		for _, m := range due {
+			d.waited[chain.NameOf(m)]++
+		}
+	}
+	d.checkBounds(b)
+}
+
+// commit builds the lane's block, and checks that every copy of the game agrees on it.
+func (d *duel) commit() *chain.Block {
+	draft := d.Draft()
+	_, disputes := d.lane.Entries()
+	for _, e := range disputes {
+		d.require(draft.Try(e) == chain.OK, "the draft refuses a %s that the lane took", e.Move.Kind())
+		d.moves[e.Move.Kind()]++
+	}
+	b, err := chain.DecodeBlock(draft.Finish(0).Encode())
+	d.must(err)
+	d.must(errors.Join(d.Apply(b), d.follower.Apply(b), d.lane.Advance(d.Ledger, b), d.mirror.Follow(b)))
+	if d.random.IntN(16) == 0 {
+		d.require(bytes.Equal(d.Snapshot(), d.follower.Snapshot()), "the replicas differ")
+		d.require(d.Game() == nil || bytes.Equal(d.Game().AppendMirror(nil), d.mirror.AppendMirror(nil)), "the mirror differs")
+		d.follower, d.lane = d.restart(d.follower), d.newLane()
+	}
+	return b
+}
+
+func (d *duel) checkBounds(b *chain.Block) {
+	span := d.truth.Span(0, d.c.TraceBits)
+	for _, claim := range d.mirror.Claims() {
+		if claim.Span != span {
+			d.bestLie = max(d.bestLie, claim.Total)
+		}
+		d.require(claim.Span != span || !claim.Refuted, "the true claim is refuted")
+	}
+	// These bounds are for the claims that were made, which may be fewer than the quota.
+	made := d.c
+	made.Seats, made.ClaimQuota = 1, max(1, d.moves[chain.KindClaim])
+	most := made.Bounds()
+	d.require(b.Outcome.Confirmed == nil || b.Outcome.Confirmed.Span == span, "a lie is confirmed")
+	d.require(d.bestLie <= most.StallTicks, "a lie has reached %d", d.bestLie)
+	d.require(d.ticks <= d.c.Window+most.StallTicks, "the wait has reached %d ticks", d.ticks)
+	d.require(d.full <= most.SmallMoveBlocks+most.ProofBlocks, "%d blocks were full", d.full)
+	d.require(d.moves[chain.KindClaim]+d.moves[chain.KindSplit] <= most.SmallMoves && d.moves[chain.KindProve] <= most.Proofs, "the moves are %v", d.moves)
+	// This keeps an outcome small, however many spans were published earlier.
+	d.require(len(b.Outcome.Game.Bisections) <= 2*d.c.SplitLevels*len(b.Entries), "%d moves made %d bisections", len(b.Entries), len(b.Outcome.Game.Bisections))
+}
