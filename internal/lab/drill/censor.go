@@ -3,11 +3,12 @@ package drill
 import (
 	"math"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
 )
 
-// targetedRun is the most ticks in a row that a targeted censor takes.
-const targetedRun = 3
+// leastRun is how many ticks in a row a targeted censor may take, however small its budget.
+const leastRun = 3
 
 // censor decides, block by block, whether honest moves are held back. It pays
 // one tick of its budget for each censored block that is a tick.
@@ -16,12 +17,15 @@ type censor struct {
 	budget, spent uint64
 
 	stretch, elapsed uint64 // spread: the ticks over which to spend, and those gone
-	run              int    // targeted: the ticks taken in a row
+	run, longestRun  uint64 // targeted: the ticks taken in a row, and how many may be
 }
 
-func newCensor(c scenario.Censor, censorshipBudget, windowLeft uint64) *censor {
-	budget := uint64(math.Floor(c.BudgetShare*float64(censorshipBudget) + 1e-9))
-	return &censor{Censor: c, budget: budget, stretch: max(windowLeft, budget)}
+// newCensor shares a targeted censor's budget among the splits of one path, since
+// those are the moves from whose delay a lie gains.
+func newCensor(c scenario.Censor, constants chain.Constants, windowLeft uint64) *censor {
+	budget := uint64(math.Floor(c.BudgetShare*float64(constants.CensorshipBudget) + 1e-9))
+	splits := constants.PathMoves() - 2
+	return &censor{Censor: c, budget: budget, stretch: max(windowLeft, budget), longestRun: max(leastRun, (budget+splits-1)/splits)}
 }
 
 // holds reports whether an honest move that is sent now is kept from the next block.
@@ -32,7 +36,7 @@ func (c *censor) holds() bool {
 	case c.Pattern == scenario.Spread:
 		return c.spent*c.stretch <= c.elapsed*c.budget
 	case c.Pattern == scenario.Targeted:
-		return c.run < targetedRun
+		return c.run < c.longestRun
 	}
 	return true
 }

@@ -303,7 +303,7 @@ func (d *director) startCensor(plan scenario.Censor) {
 		d.note("the %s censor of epoch %d started after its last payout, and had nothing to hold back", plan.Pattern, plan.Epoch)
 		return
 	}
-	c := newCensor(plan, d.Chain.CensorshipBudget, p.windowLeft())
+	c := newCensor(plan, d.Chain, p.windowLeft())
 	d.censors = append(d.censors, c)
 	d.narrator.say(d.now.height, attackers, "censors fill the blocks and hold back honest moves: %d ticks, %s", c.budget, c.Pattern)
 	d.enforce()

@@ -25,7 +25,9 @@ func TestACensorSpendsItsBudgetInTicks(t *testing.T) {
 		{scenario.Spread, "FwFwwww", "xx   x "},
 		{scenario.Targeted, "..wwww.w.www", "  xxx  x x  "},
 	} {
-		censor := newCensor(scenario.Censor{Pattern: c.pattern, BudgetShare: 0.5}, 10, 15)
+		constants := chain.Reference()
+		constants.CensorshipBudget = 10
+		censor := newCensor(scenario.Censor{Pattern: c.pattern, BudgetShare: 0.5}, constants, 15)
 		got := strings.Map(func(block rune) rune {
 			if censor.endBlock(block != 'F', block == 'w') {
 				return 'x'
@@ -34,6 +36,21 @@ func TestACensorSpendsItsBudgetInTicks(t *testing.T) {
 		}, c.blocks)
 		if got != c.censored {
 			t.Errorf("%s over %q: censored %q, want %q", c.pattern, c.blocks, got, c.censored)
+		}
+	}
+}
+
+func TestATargetedCensorSpendsItsWholeBudgetOnOnePath(t *testing.T) {
+	c := chain.Reference()
+	for c.SplitLevels = 1; c.SplitLevels <= chain.MaxSplitLevels; c.SplitLevels++ {
+		censor := newCensor(scenario.Censor{Pattern: scenario.Targeted, BudgetShare: 1}, c, c.Window)
+		for splits := c.PathMoves() - 2; splits > 0; {
+			if !censor.endBlock(true, true) {
+				splits--
+			}
+		}
+		if censor.spent != c.CensorshipBudget {
+			t.Errorf("with %d levels it spent %d ticks", c.SplitLevels, censor.spent)
 		}
 	}
 }

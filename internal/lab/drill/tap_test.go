@@ -52,7 +52,9 @@ var pageOffer = door.Offer{Names: []chain.Name{chain.NameOf(chain.PayPage{Epoch:
 
 func TestACensorHoldsOffersAndNothingElse(t *testing.T) {
 	tap := newTapped(t)
-	tap.censors = []*censor{newCensor(scenario.Censor{Pattern: scenario.Burst, BudgetShare: 1}, 1, 10)}
+	constants := chain.Reference()
+	constants.CensorshipBudget = 1
+	tap.censors = []*censor{newCensor(scenario.Censor{Pattern: scenario.Burst, BudgetShare: 1}, constants, 10)}
 	tap.send(tap.validator, pageOffer)
 	for held, deadline := 0, time.Now().Add(time.Minute); held == 0 && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
 		tap.locked(func() { held = tap.held })
