@@ -144,7 +144,7 @@ func TestALaneTakesPagesUntilTheyAloneFillIt(t *testing.T) {
 	for name := byte(0); lane.Try(w.entry(liar, anyStory(name).claim(2))) == chain.OK; name++ {
 	}
 	draft := w.Draft()
-	defer draft.Finish(0)
+	defer draft.BuildAndUndo(0)
 	for number := uint32(0); ; number++ {
 		page, path := end.Page(number)
 		e := w.entry(honest, chain.PayPage{Epoch: 1, Number: number, Page: &page, Path: path})

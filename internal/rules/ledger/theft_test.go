@@ -99,7 +99,7 @@ func (d *duel) alter(h strategy.History, at uint64) strategy.History {
 }
 
 // judge is the weakest that the rules allow for. Under a false base it takes any leaf.
-func (d *duel) judge(ctx trace.Context, at uint64, base, leaf chain.Hash, _ []byte) error {
+func (d *duel) judge(ctx trace.EpochInputs, at uint64, base, leaf chain.Hash, _ []byte) error {
 	if n := strategy.Descend(chain.Node{Height: ctx.Bits, Base: ctx.Start}, d.truth, at, 0); base == n.Base && leaf != n.Span {
 		return errors.New("wrong leaf")
 	}
@@ -248,7 +248,7 @@ func (d *duel) commit() *chain.Block {
 		d.require(draft.Try(e) == chain.OK, "the draft refuses a %s that the lane took", e.Move.Kind())
 		d.moves[e.Move.Kind()]++
 	}
-	b, err := chain.DecodeBlock(draft.Finish(0).Encode())
+	b, err := chain.DecodeBlock(draft.BuildAndUndo(0).Encode())
 	d.must(err)
 	d.must(errors.Join(d.Apply(b), d.follower.Apply(b), d.lane.Advance(d.Ledger, b), d.mirror.Follow(b)))
 	if d.random.IntN(16) == 0 {
