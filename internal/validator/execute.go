@@ -117,7 +117,11 @@ func (s *session) derive(ctx context.Context, epoch uint64, start *machine.State
 	case t.inputs.Inbox != closed.Inbox:
 		return nil, wrongInbox(epoch)
 	}
-	if err := t.rehearse(h.HaltLeaf(), s.Cores); err != nil {
+	cores := s.Cores
+	if s.Secret == nil {
+		cores = 1 // each would keep megabytes for replays that a watcher never makes again
+	}
+	if err := t.rehearse(h.HaltLeaf(), cores); err != nil {
 		return nil, err
 	}
 	t.outbox = outboxOf(*closed, t.end)

@@ -72,6 +72,10 @@ type layout struct {
 	stretchBits    int // a stretch has 2^stretchBits leaves
 	batchStretches int // a core takes this many at a time
 
+	// A history is hashed on no more cores than it has this many batches for.
+	// Each core needs megabytes of its own, which a short history would not repay.
+	coreBatches int
+
 	// A checkpoint is due after this many stretches, or once this many tiles
 	// have changed. They bound the executing and the hashing of a replay.
 	gapStretches, gapTiles int
@@ -83,13 +87,21 @@ type layout struct {
 }
 
 var defaultLayout = layout{
-	stretchBits: 12, batchStretches: 64,
+	stretchBits: 12, batchStretches: 64, coreBatches: 16,
 	gapStretches: 8, gapTiles: 64,
 	baseBytes: 640 << 20, bytesPerStretch: 256,
 }
 
 func (e *epoch) stretches() int     { return 1 << (e.Bits - e.stretchBits) }
 func (e *epoch) stretchFrames() int { return 1 << (e.stretchBits - trace.FrameBits) }
+
+// workers is how many cores hash the history.
+func (e *epoch) workers() int {
+	if e.coreBatches == 0 {
+		return e.Cores
+	}
+	return min(max(e.stretches()/e.batchStretches/e.coreBatches, 1), e.Cores)
+}
 
 // New starts computing the history of the epoch that begins in start. The
 // caller supplies the inbox with Append and CloseInbox, and must call Close.

@@ -211,3 +211,12 @@ func TestCacheKeepsRecentKeysAndDropsOldOnes(t *testing.T) {
 		t.Fatalf("computed %d values and kept %d", computed, len(c.young)+len(c.old))
 	}
 }
+
+func TestAShortHistoryIsHashedOnFewerCores(t *testing.T) {
+	for bits, want := range map[int]int{16: 1, 22: 1, 23: 2, 25: 8, 32: 8} {
+		e := epoch{Options: Options{Bits: bits, Cores: 8}, layout: defaultLayout}
+		if got := e.workers(); got != want {
+			t.Errorf("2^%d leaves are hashed on %d of 8 cores, not on %d", bits, got, want)
+		}
+	}
+}

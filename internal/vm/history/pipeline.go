@@ -53,7 +53,7 @@ func (h *History) compute(ctx context.Context, a *archive, state *machine.State,
 	defer running.Wait()
 	from, stretch := a.last, len(a.spans)
 	running.Go(func() { p.execute(ctx, from, stretch, state) })
-	for range p.Cores {
+	for range p.workers() {
 		running.Go(func() { new(worker).run(p) })
 	}
 	for b := range p.ordered {
@@ -67,7 +67,7 @@ func (h *History) compute(ctx context.Context, a *archive, state *machine.State,
 }
 
 func newPipeline(e *epoch, state *machine.State) *pipeline {
-	tapes := e.Cores + 2
+	tapes := e.workers() + 2
 	p := &pipeline{
 		epoch: e, tree: newTree(),
 		blank: make(chan *machine.Tape, tapes), executed: make(chan *batch, tapes), ordered: make(chan *batch, 8*tapes),
