@@ -3,7 +3,10 @@ package flood
 import (
 	"context"
 	"maps"
+	"runtime"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
@@ -116,19 +119,44 @@ func (m *mirror) truth(epoch uint64) (attack.Truth, bool) {
 
 func (m *mirror) describe(height uint64) view {
 	v, listed := view{current: true, height: height, epoch: m.epoch}, map[chain.Name]bool{}
-	known := m.moves
-	m.moves = map[chain.Name]chain.Move{}
-	list := func(name chain.Name, work func() chain.Move) {
+	var jobs []func() chain.Move
+	m.listDue(func(name chain.Name, work func() chain.Move) {
 		if listed[name] {
 			return
 		}
-		if listed[name], v.due = true, append(v.due, name); work != nil {
-			if m.moves[name] = known[name]; m.moves[name] == nil {
-				m.moves[name] = work()
-			}
-			v.moves = append(v.moves, m.moves[name])
+		listed[name], v.due = true, append(v.due, name)
+		if known := m.moves[name]; known != nil {
+			work = func() chain.Move { return known }
 		}
+		if work != nil {
+			jobs = append(jobs, work)
+		}
+	})
+	v.moves, m.moves = workOut(jobs), map[chain.Name]chain.Move{}
+	for _, move := range v.moves {
+		m.moves[chain.NameOf(move)] = move
 	}
+	return v
+}
+
+// workOut uses every core. On one, a large game's moves take longer than a
+// block, and the seats would offer only what the ledger has already.
+func workOut(jobs []func() chain.Move) []chain.Move {
+	moves := make([]chain.Move, len(jobs))
+	var g errgroup.Group
+	g.SetLimit(runtime.GOMAXPROCS(0))
+	for i, work := range jobs {
+		g.Go(func() error {
+			moves[i] = work()
+			return nil
+		})
+	}
+	_ = g.Wait() // no job fails
+	return moves
+}
+
+// listDue names every due move, with the way to work it out if it is to be sent.
+func (m *mirror) listDue(list func(chain.Name, func() chain.Move)) {
 	for name := range m.unpaid {
 		if t, ok := m.truth(name.Node.Epoch); ok {
 			list(name, func() chain.Move { return t.PayPage(name.Page) })
@@ -136,7 +164,7 @@ func (m *mirror) describe(height uint64) view {
 		list(name, nil)
 	}
 	if m.game == nil {
-		return v
+		return
 	}
 	if t, ok := m.truth(m.epoch); ok {
 		m.listTrue(t, list, slices.Contains(m.How, Copies))
@@ -146,7 +174,6 @@ func (m *mirror) describe(height uint64) view {
 			list(nodeName(due.Node), nil)
 		}
 	}
-	return v
 }
 
 // listTrue lists the honest side's moves, and works out the answers only if they will be sent.
