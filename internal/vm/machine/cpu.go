@@ -47,7 +47,7 @@ type CPU struct {
 	stored bool // in the current frame
 
 	start Start
-	tiles [Tiles]*Tile // nil until touched
+	tiles [Tiles]*Tile // nil until touched, and &zeroTile while one of zeros has only been read
 	used  []TileID
 	spare []*Tile
 }
@@ -58,7 +58,10 @@ func NewCPU(code *Code) *CPU { return &CPU{code: *code} }
 // Reset forgets everything, and moves the CPU to start.
 func (c *CPU) Reset(start Start) {
 	for _, id := range c.used {
-		c.spare, c.tiles[id] = append(c.spare, c.tiles[id]), nil
+		if c.tiles[id] != &zeroTile {
+			c.spare = append(c.spare, c.tiles[id])
+		}
+		c.tiles[id] = nil
 	}
 	copy(c.x[1:], start.Registers[1:])
 	c.pc, c.start = uint32(start.Registers[0]), start
@@ -122,7 +125,8 @@ const (
 )
 
 // assist takes over a step that execute gave up on. That is a halt, unless the
-// step touches a new tile, loads from the inbox, or loads into x0.
+// step touches a new tile, is the first to store to one of zeros, loads from the
+// inbox, or loads into x0.
 func (c *CPU) assist(effect *trace.Effect) outcome {
 	if int(c.pc/4) >= len(c.code.instructions) {
 		return halted
@@ -140,7 +144,7 @@ func (c *CPU) assist(effect *trace.Effect) outcome {
 	var value uint64
 	switch inMemory := address >= lowest && address < abi.MemoryEnd; {
 	case inMemory && in.op() != opProbe:
-		c.touch(TileOf(address))
+		c.touch(TileOf(address), isLoad)
 		return retry
 	case isLoad && address >= abi.Inbox && address < abi.InboxEnd:
 		message := c.start.Message(uint32((address - abi.Inbox) / abi.MessageSize))
@@ -155,12 +159,23 @@ func (c *CPU) assist(effect *trace.Effect) outcome {
 	return completed
 }
 
-func (c *CPU) touch(id TileID) {
-	if n := len(c.spare); n > 0 {
-		c.tiles[id], c.spare = c.spare[n-1], c.spare[:n-1]
-	} else {
-		c.tiles[id] = new(Tile)
+// touch gives the CPU its own copy of a tile. It keeps none of zeros that are
+// only read, since a guest that looks all over a sparse table reads thousands of those.
+func (c *CPU) touch(id TileID, isLoad bool) {
+	if len(c.spare) == 0 {
+		c.spare = append(c.spare, new(Tile))
 	}
-	c.start.Tile(id, c.tiles[id])
-	c.used = append(c.used, id)
+	last := len(c.spare) - 1
+	tile := c.spare[last]
+	if c.tiles[id] == &zeroTile {
+		*tile = zeroTile
+	} else {
+		c.start.Tile(id, tile)
+		c.used = append(c.used, id)
+	}
+	if isLoad && *tile == zeroTile {
+		c.tiles[id] = &zeroTile
+	} else {
+		c.tiles[id], c.spare = tile, c.spare[:last]
+	}
 }

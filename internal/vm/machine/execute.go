@@ -87,7 +87,7 @@ func (c *CPU) straight(code []instruction, effects []trace.Effect) (i uint, jump
 		case opStore:
 			address := x.a(in) + in.imm()
 			tile := c.tiles[TileOf(address)]
-			if tile == nil || !aligned(address, in.size()) || address < c.code.program.DataStart {
+			if tile == nil || tile == &zeroTile || !aligned(address, in.size()) || address < c.code.program.DataStart {
 				return i, false
 			}
 			word := tile[address&(TileSize-8):]

@@ -18,7 +18,7 @@ import (
 // the balances, verdicts and records that the messages so far lead to.
 //
 // It has no goroutine of its own, and serves one at a time. It holds the open
-// inbox, and a copy of each tile that the guest has touched.
+// inbox, and a copy of each tile that the guest has touched, unless it only read zeros there.
 type Live struct {
 	start *State
 	bits  int
