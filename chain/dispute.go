@@ -30,33 +30,83 @@ type GameChanges struct {
 	Proofs     []Node
 }
 
-// bisectionSize leaves out the node's span, which follows from its halves.
-const bisectionSize = nodeSize - 32 + 2*32
+// A bisection is written as its node's place and its halves, from which the
+// node's span follows. The leader sends thousands in a block to each of 200 seats,
+// and nearly all are of a rival or a child of the node before. So a first byte
+// names such a place, and only any other is written out.
+const (
+	elsewhere = iota
+	samePlace
+	leftChild
+	rightChild
+
+	minBisectionSize = 1 + 2*32
+	maxBisectionSize = minBisectionSize + nodeSize - 32
+)
+
+// placeAfter is the place, with no span, that a first byte names after b.
+func (b Bisection) placeAfter(first uint8) Node {
+	n := b.Node
+	switch first {
+	case leftChild:
+		n.Height--
+	case rightChild:
+		_, n = b.Children()
+	}
+	n.Span = Hash{}
+	return n
+}
+
+// firstByte is the one with which a bisection of n is written after b.
+func (b Bisection) firstByte(n Node) uint8 {
+	n.Span = Hash{}
+	for first := uint8(samePlace); first <= rightChild && b.Node.Height > 0; first++ {
+		if b.placeAfter(first) == n {
+			return first
+		}
+	}
+	return elsewhere
+}
 
 func (c *GameChanges) size() int {
-	return 3*4 + 32*len(c.Claims) + bisectionSize*len(c.Bisections) + nodeSize*len(c.Proofs)
+	return 3*4 + 32*len(c.Claims) + maxBisectionSize*len(c.Bisections) + nodeSize*len(c.Proofs)
 }
 
 func (c *GameChanges) write(w *wire.Writer) {
+	var last Bisection
 	wire.WriteList(w, c.Claims, writeHash)
-	wire.WriteList(w, c.Bisections, Bisection.write)
+	wire.WriteList(w, c.Bisections, func(b Bisection, w *wire.Writer) {
+		first := last.firstByte(b.Node)
+		if w.U8(first); first == elsewhere {
+			b.Node.writePlace(w)
+		}
+		w.B32(b.Left)
+		w.B32(b.Right)
+		last = b
+	})
 	wire.WriteList(w, c.Proofs, Node.write)
 }
 
 func readGameChanges(r *wire.Reader) GameChanges {
-	return GameChanges{readHashes(r), wire.ReadList(r, bisectionSize, readBisection), wire.ReadList(r, nodeSize, readNode)}
+	var last Bisection
+	next := func(r *wire.Reader) Bisection {
+		last = readBisection(r, last)
+		return last
+	}
+	return GameChanges{readHashes(r), wire.ReadList(r, minBisectionSize, next), wire.ReadList(r, nodeSize, readNode)}
 }
 
-func (b Bisection) write(w *wire.Writer) {
-	b.Node.writePlace(w)
-	w.B32(b.Left)
-	w.B32(b.Right)
-}
-
-func readBisection(r *wire.Reader) Bisection {
-	b := Bisection{readPlace(r), r.B32(), r.B32()}
+// readBisection refuses any first byte but the one that would be written, so that a block has one encoding.
+func readBisection(r *wire.Reader, last Bisection) (b Bisection) {
+	first := r.U8()
+	if first == elsewhere {
+		b.Node = readPlace(r)
+	} else if last.Node.Height > 0 {
+		b.Node = last.placeAfter(first)
+	}
+	b.Left, b.Right = r.B32(), r.B32()
 	span, ok := trace.Join(b.Node.Start, b.Node.Height, b.Left, b.Right)
-	if b.Node.Span = span; !ok || b.Node.Height == 0 {
+	if b.Node.Span = span; !ok || b.Node.Height == 0 || last.firstByte(b.Node) != first {
 		r.Fail()
 	}
 	return b

@@ -257,3 +257,57 @@ func TestANameSaysWhatAMoveIsAboutAndIsReadBack(t *testing.T) {
 		t.Error("reading went on after the name of a user's move")
 	}
 }
+
+// bisections makes a chain of them, each of a node that step picks after the last.
+func bisections(steps ...func(chain.Bisection) chain.Node) []chain.Bisection {
+	list := []chain.Bisection{{Node: chain.Node{Epoch: 1, Start: 1 << 20, Height: 20, Base: chain.Hash{1}}}}
+	for _, step := range steps {
+		list = append(list, chain.Bisection{Node: step(list[len(list)-1]), Left: chain.Hash{byte(len(list))}})
+	}
+	for i, b := range list {
+		list[i].Node.Span = merkle.Pair(b.Left, b.Right)
+	}
+	return list
+}
+
+func blockOf(list []chain.Bisection) *chain.Block {
+	return &chain.Block{Outcome: chain.Outcome{Game: chain.GameChanges{Bisections: list}}}
+}
+
+func TestABisectionNextToTheLastLeavesOutItsPlace(t *testing.T) {
+	const short, long = 65, 114
+	rival := func(b chain.Bisection) chain.Node { return b.Node }
+	left := func(b chain.Bisection) chain.Node { n, _ := b.Children(); return n }
+	right := func(b chain.Bisection) chain.Node { _, n := b.Children(); return n }
+	otherBase := func(b chain.Bisection) chain.Node { n := right(b); n.Base[0]++; return n }
+	b := blockOf(bisections(rival, left, right, otherBase, right, rival))
+	data := b.Encode()
+	if size := len(data) - len(blockOf(nil).Encode()); size != 2*long+5*short {
+		t.Errorf("they take %d bytes", size)
+	}
+	if got, err := chain.DecodeBlock(data); err != nil || !reflect.DeepEqual(got, b) {
+		t.Errorf("%v, %+v", err, got)
+	}
+}
+
+func TestABisectionHasOneEncoding(t *testing.T) {
+	const place, halves = 49, 64
+	one := blockOf(bisections()).Encode()
+	two := blockOf(bisections(func(b chain.Bisection) chain.Node { return b.Node })).Encode()
+	count := 0
+	for one[count] == two[count] {
+		count++
+	}
+	first := count + 4
+	second := first + 1 + place + halves
+	for name, data := range map[string][]byte{
+		"a place that could be named": slices.Concat(two[:second], two[first:][:1+place], two[second+1:]),
+		"an unknown first byte":       slices.Concat(two[:second], []byte{4}, two[second+1:]),
+		"the rival of nothing":        slices.Concat(one[:first], []byte{1}, one[first+1+place:]),
+		"the child of nothing":        slices.Concat(one[:first], []byte{3}, one[first+1+place:]),
+	} {
+		if _, err := chain.DecodeBlock(data); err == nil {
+			t.Errorf("%s was read", name)
+		}
+	}
+}
