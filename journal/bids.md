@@ -29,3 +29,42 @@ and eviction takes the tail of the busiest sender first.
 **One function prices a move.** The pool has to know that a move would succeed. Trying it in a draft would need the ledger's write
 lock for every arrival, and a second set of checks would drift from the first. So the ledger's checks for user moves were
 gathered into `terms`, which changes nothing, and both the draft and the pool call it.
+
+## Measured
+
+Both attacks are kept as tests, at the reference constants, in `pool/attacks_test.go`. Beside the parked calls, the user's 4,000 moves are each
+in the next block. Behind 260,000 overdrafts the free withdrawal is saved after 127 blocks.
+
+These are from one 8-core machine a run, with 3 million accounts and 3.8 x 10^9 steps of the users' own calls:
+
+| | `bank-run.toml` | `sybils.toml`, with blocks of 1 s |
+|---|---|---|
+| against the users | stuffers who fill 90 blocks | 500,000 accounts that keep all three queues full, with 344,064 moves |
+| the users' tip; the attackers' | 2 cents; 1 | 2 cents; 1 |
+| from request to saved, 99th percentile | 2.0 s, where it was 80.8 | 1.1 s |
+| the most blocks that a withdrawal with a tip waited | 1 | 1 |
+| one free withdrawal, sent when the free queue was full | | 256 blocks; the bound is 1,954 |
+| the largest replica | 1,638 MiB | 1,936 MiB |
+
+The free withdrawal is so far inside its bound because free ones had half of a whole block, 1,024 slots, and it got into the queue at once.
+The bound is for a game lane that is full in every block, and for a user whom every sybil gets ahead of.
+
+**A sybil hangs up.** The first idea for the attacker was to keep a call open for each move, as the stuffers do. That would be 344,064
+calls. But a move stays in the pool when its sender has gone, so the sybils wait two blocks for a refusal and then leave.
+
+**Free overdrafts do cost others something.** They were 306,000 of the epoch's 346,000 withdrawals, so its pages took two blocks and not one. The dispute bound allows for
+that. `sybils.toml` at first had the limit of `quiet.toml` on the longest wait, 303 blocks, which assumes one block of pages, and failed with 304.
+It now asks for the same 302 blocks until the confirmation, and exactly two of pages.
+
+**On a short trace, free withdrawals could outbid everyone.** They need not wait for steps to be released. That is harmless at the reference constants, where a whole
+block of them takes a ninth of what a block releases. But with 2^22 steps, 50,000 sybils used up every epoch in its first blocks. Of the 32,254 messages of one, 7 were
+not withdrawals, and calls and deposits with higher tips waited for up to six epochs. Two cures were weighed:
+
+- *Free withdrawals get only their sure share while a tipped call waits.* Then one parked call with a tip of a cent would cut them from 1,024
+  a block to 256, at the reference constants too.
+- *While anyone tips, they get an eighth of what a block releases,* or their sure share if that is more. This changes nothing at the reference
+  constants, or on a chain where nobody tips, and was chosen.
+
+**An overdue epoch can still be filled.** Once its scheduled blocks have passed, all its steps are released and none are kept back for later blocks. It can
+then run out of steps or messages, and no tip helps until it closes. At the reference constants an epoch is overdue only if a game lasts three times its
+bound. A drill's short epochs often are, so a drill with sybils makes them longer than the window.

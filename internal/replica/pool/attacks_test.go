@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
 )
 
 // These are the two attacks that shut the users' lane before it had bids, at the
@@ -66,4 +67,25 @@ func TestFreeOverdraftsDoNotKeepARealWithdrawalUnsaved(t *testing.T) {
 		}
 	}
 	t.Logf("it was saved after %d blocks", m.ledger.Height()-90)
+}
+
+// On a short trace, a few blocks of free overdrafts could use up steps that had
+// not even been released, and no bid for a call or a deposit would then be enough.
+func TestFreeOverdraftsLeaveAShortTracesStepsToBidders(t *testing.T) {
+	const bidder, sybils = 1, 50_000
+	c := chain.Reference()
+	c.TraceBits, c.EpochBlocks = 22, 100
+	m := newMarket(t, c, sybils)
+	for i := range sybils {
+		m.try("overdraft", firstPauper+i, exit)
+	}
+	for block := range c.EpochBlocks {
+		m.bid("call", bidder, 1, chain.Call{Allowance: uint32(c.ReleasedSteps(1) * 2 / 3)})
+		m.bid("deposit", bidder, 1, chain.Deposit{To: userKey(bidder), Amount: 1})
+		got := m.block()
+		free := len(got) - 2
+		if !slices.Contains(got, "call") || !slices.Contains(got, "deposit") || uint64(free) < c.BlockReserve()/abi.BasicAllowance/2 {
+			t.Fatalf("block %d holds %d moves, which end with %v", block+1, len(got), got[max(free, 0):])
+		}
+	}
 }

@@ -185,9 +185,10 @@ func (u *userLane[T]) fill(l *ledger.Ledger, d *ledger.Draft) []Answer[T] {
 	// bidder can take them. The rest of their half of the slots is held for them.
 	half := (d.Room() + 1) / 2
 	sure := min(half, int(l.Constants().BlockReserve()/abi.BasicAllowance+1)/2)
+	most := max(sure, u.mostFree(l.Constants()))
 	taken := f.serve(sure, &u.free)
-	f.serve(d.Room()-min(half-taken, u.free.Len()), &u.bids, &u.calls)
-	f.serve(d.Room(), &u.free)
+	f.serve(d.Room()-min(half-taken, most-taken, u.free.Len()), &u.bids, &u.calls)
+	f.serve(min(d.Room(), most-taken), &u.free)
 	f.serve(d.Room(), &u.bids, &u.calls)
 
 	for _, m := range f.setAside {
@@ -200,6 +201,19 @@ func (u *userLane[T]) fill(l *ledger.Ledger, d *ledger.Draft) []Answer[T] {
 	answers := u.answers
 	u.answers = nil
 	return answers
+}
+
+// mostFree is how many free withdrawals the next block may hold. They need not wait
+// for steps to be released, so on a short trace they could use up a whole epoch's in
+// a few blocks. While anyone tips, they get an eighth of what a block releases. At the
+// reference constants that is more than a block of them.
+func (u *userLane[T]) mostFree(c chain.Constants) int {
+	for _, q := range []*userQueue[T]{&u.bids, &u.calls} {
+		if best, ok := q.Min(); ok && best.entry.Tip > 0 {
+			return int(max(c.ReleasedSteps(1)/8/abi.BasicAllowance, 1))
+		}
+	}
+	return int(c.BlockMoves)
 }
 
 // promoteFree follows the close of an epoch, after which each account has a free
