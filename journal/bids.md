@@ -65,6 +65,9 @@ not withdrawals, and calls and deposits with higher tips waited for up to six ep
 - *While anyone tips, they get an eighth of what a block releases,* or their sure share if that is more. This changes nothing at the reference
   constants, or on a chain where nobody tips, and was chosen.
 
+Withdrawals and transfers that pay their fee can still use up a short trace, at a cent each. That needs a `block_moves` whose messages take
+more steps than a block releases, and the reference's take a ninth.
+
 **An overdue epoch can still be filled.** Once its scheduled blocks have passed, all its steps are released and none are kept back for later blocks. It can
 then run out of steps or messages, and no tip helps until it closes. At the reference constants an epoch is overdue only if a game lasts three times its
 bound. A drill's short epochs often are, so a drill with sybils makes them longer than the window.

@@ -89,11 +89,10 @@ func (c *crowd) follow(b *chain.Block) {
 	if b.Outcome.Closed != nil {
 		c.epoch++
 	}
-	// A block with room to spare shows that a new leader has an empty pool.
-	if uint64(len(b.Entries)) < c.BlockMoves {
-		c.lostBefore = c.height
-	} else {
+	if uint64(len(b.Entries)) >= c.BlockMoves {
 		c.fullBlocks++
+	} else if c.landed[free] == 0 { // none can be waiting, so a new leader has an empty pool
+		c.lostBefore = c.height
 	}
 }
 
