@@ -60,7 +60,7 @@ The largest game that we built has 286,000 nodes, and took 25.5 MB. One more lia
 while all of them used their share of the link. The honest seat waited for room and then downloaded, for half of the absence budget in all.
 Also, a reader slower than 300 KB/s was cut off whatever the link, so on a slower one a large graph would never have arrived.
 
-A node's start and base follow from its parent, and its span from its children. Without those the graph takes 6.9 MB, and the liars no longer filled the budget.
+A node's start and base follow from its parent, and its span from its children. Without those the graph takes 6.9 MB, and the seat did not have to wait for room.
 The cut-off is now four times what the seat's share needs.
 
 ## Copies
@@ -69,9 +69,14 @@ A seat's patience grew only with moves that entered the lane. The liars waited u
 then sent copies of 190. Those used its link and earned it nothing, and its last move missed the tick. A body that a copy overtook now earns its time too.
 We showed this with the leader's decisions alone, and not on sockets.
 
+## What the fixes cost
+
+We ran `door.toml` once afterwards on an 8-core machine, with 100,000 accounts, `trace_bits = 25` and a window of 40. Blocks took 2.11 s, the longest gap
+was 3.4 s, the largest replica took 695 MiB, and the best lie reached 0 ticks.
+
 ## What did not work
 
-- *Slowing a validator that catches up,* by pushing each old block out of the cache between its parts. It still got about 440 KB/s, which is most of its share of the link.
+- *Slowing a validator that catches up,* by pushing each old block out of the cache between its parts. It still got 19 MB in 48 s, which is about two thirds of its share of the link.
 
 These we only read for, and found no way in:
 
@@ -82,9 +87,10 @@ These we only read for, and found no way in:
 
 ## Still open
 
-- **Large changes to the game are still sent to 800 connections.** They take up to 1.7 MB a block and about 16 MB in a game. On a gigabit link that is
-  about 100 s, or 50 ticks in which the honest seat has not seen the block. That is arithmetic. Allowing the whole time would close it, but would let seats
-  that never confirm a block stretch it to 14 s. Sending to one connection of each seat first would quarter it. A seat that joins again is also sent two blocks at once, outside its share.
+- **Large changes to the game are still sent to 800 connections.** They take up to 1.7 MB a block and 19 MB in our largest game. On a gigabit link that is
+  about 120 s, or 60 ticks in which the honest seat has not seen the block. That is arithmetic. The window has 78 ticks to spare, so it is no theft,
+  but it breaks the door's rule. Allowing the whole time would let seats that never confirm a block stretch it by 11 s, and would not be enough: a seat that joins again is sent two
+  blocks at once, outside its share and uncounted. Both have to be mended together.
 - **A flood that fills the link, or the kernel's queue of new connections,** looks like a slow seat. A port cannot answer that; a firewall can.
 - **A connection that is passed through** still depends on its follower. We did not attack that.
 - **200 real proofs can still make the leader read 3.3 GB** for one block, in about 16 blocks of a game.
