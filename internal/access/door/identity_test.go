@@ -55,12 +55,13 @@ func TestEachEndRefusesWhatTheOtherMustNotUse(t *testing.T) {
 	otherCert := must(x509.CreateCertificate(rand.Reader, blank, blank, other.Public(), other))
 	old := func(c *tls.Config) { c.MinVersion, c.MaxVersion = tls.VersionTLS12, tls.VersionTLS12 }
 	for name, spoil := range map[string]func(seat, replica *tls.Config){
-		"":                             func(_, _ *tls.Config) {},
-		"an old seat":                  func(seat, _ *tls.Config) { old(seat) },
-		"an old replica":               func(_, replica *tls.Config) { old(replica) },
-		"a seat with another curve":    func(seat, _ *tls.Config) { seat.CurvePreferences = []tls.CurveID{tls.CurveP521} },
-		"a replica with another curve": func(_, replica *tls.Config) { replica.CurvePreferences = []tls.CurveID{tls.CurveP521} },
-		"a replica with no protocol":   func(_, replica *tls.Config) { replica.NextProtos = nil },
+		"":                                func(_, _ *tls.Config) {},
+		"an old seat":                     func(seat, _ *tls.Config) { old(seat) },
+		"an old replica":                  func(_, replica *tls.Config) { old(replica) },
+		"a seat with another curve":       func(seat, _ *tls.Config) { seat.CurvePreferences = []tls.CurveID{tls.CurveP521} },
+		"a replica with another curve":    func(_, replica *tls.Config) { replica.CurvePreferences = []tls.CurveID{tls.CurveP521} },
+		"a replica with no protocol":      func(_, replica *tls.Config) { replica.NextProtos = nil },
+		"a seat with no real certificate": func(seat, _ *tls.Config) { seat.Certificates[0].Certificate = [][]byte{{1}} },
 		"a seat with another kind of key": func(seat, _ *tls.Config) {
 			seat.Certificates = []tls.Certificate{{Certificate: [][]byte{otherCert}, PrivateKey: other}}
 		},
@@ -77,14 +78,12 @@ func TestEachEndRefusesWhatTheOtherMustNotUse(t *testing.T) {
 }
 
 // A session that was resumed would prove no key.
-func TestNoSessionIsResumed(t *testing.T) {
+func TestAReplicaGivesNoTicketToResumeWith(t *testing.T) {
 	seat, replica := ends()
 	seat.ClientSessionCache, seat.ServerName = tls.NewLRUClientSessionCache(1), "replica"
-	for range 2 {
-		conn := tls.Client(connect(t, greet(replica)), seat)
-		if must(Read(conn, MaxFromReplica)); conn.ConnectionState().DidResume {
-			t.Fatal("it was resumed")
-		}
+	must(Read(tls.Client(connect(t, greet(replica)), seat), MaxFromReplica))
+	if _, given := seat.ClientSessionCache.Get("replica"); given {
+		t.Error("it gave one")
 	}
 }
 

@@ -81,6 +81,7 @@ func TestWhatEarnsPatience(t *testing.T) {
 				}
 				turn.Body(door.Body{Number: number, Move: sized(number, c.size)})
 			}
+			turn.Seen()
 			lastsUntil(t, turn, 1750*ms+2*c.eachEarned)
 		})
 	}
@@ -113,7 +114,10 @@ func TestWhatAConnectionMaySend(t *testing.T) {
 		}
 	}
 	expect("at first", offers)
-	_, _ = turn.Offer(pulltest.Names(0, 2)), turn.Offer(pulltest.Names(2, 2))
+	_ = turn.Offer(pulltest.Names(0, 1))
+	turn.Requests()
+	expect("once a proof is requested", offers+proof)
+	_ = turn.Offer(pulltest.Names(1, 3))
 	turn.Requests()
 	expect("once four proofs are requested", offers+4*proof)
 	turn.Read(1000)
@@ -163,7 +167,7 @@ func TestOffersAreNumberedOnFromRoundToRound(t *testing.T) {
 		}
 		turn.Body(door.Body{Number: numbers[1], Expiry: 5, Salt: 6, Move: pulltest.Good(1)})
 		got := turn.Receipts(7, nil)
-		if e := lane.last; e.Sender != turn.seat || e.Expiry != 5 || e.Salt != 6 ||
+		if e := lane.last; e.Sender != (chain.Key{9}) || e.Expiry != 5 || e.Salt != 6 ||
 			got.Height != 7 || got.First != 2*round || !slices.Equal(got.Reasons, []chain.Reason{chain.Busy, chain.OK}) {
 			t.Fatalf("round %d takes %+v, and answers %+v", round, e, got)
 		}
@@ -219,6 +223,81 @@ func TestOnlyARefusalThatHoldsWhateverTheLaneTookIsFinal(t *testing.T) {
 		}
 		if got := turn.Receipts(1, map[chain.Name]chain.Reason{pulltest.Name(1): chain.Busy}).Reasons[0]; got != want {
 			t.Errorf("reason %d becomes %v", reason, got)
+		}
+	}
+}
+
+func TestTheBlockWaitsForEachTurnUntilItsSeatLeaves(t *testing.T) {
+	r, _ := newRound(8, reference, 1)
+	r.Slept(reference.Close)
+	admit(r, 0).Waited(0)
+	second := admit(r, 0)
+	_ = second.Offer(pulltest.Names(0, 1))
+	if second.Requests(); r.Ready() {
+		t.Error("it does not wait for the second turn")
+	}
+	if second.Leave(); !r.Ready() {
+		t.Error("it waits for a seat that has left")
+	}
+	if _, ok := r.Admit(chain.Key{}, Carry{}); ok {
+		t.Error("a seat got a third turn")
+	}
+}
+
+func TestAnEarlyOfferIsLookedAtAgainOnlyOnceTheLaneHasGrown(t *testing.T) {
+	for _, offers := range []int{1, 2, 4096} {
+		r, lane := newRound(10_000, reference, 1)
+		turn := admit(r, 0)
+		_ = turn.Offer(pulltest.Names(2*pulltest.Dependent, offers))
+		for moves := 1; moves < 9000; moves++ {
+			lane.Try(chain.Entry{Move: pulltest.Good(uint64(moves))})
+			_, _ = turn.Requests(), turn.Requests()
+			if want := min(moves*offers, offers+8192); lane.Looks != want {
+				t.Fatalf("after %d moves, %d offers have had %d looks, want %d", moves, offers, lane.Looks, want)
+			}
+		}
+	}
+}
+
+func TestAnEarlyOfferIsRequestedOnceItIsDueAndNoBodyIsOwed(t *testing.T) {
+	r, lane := newRound(8, reference, 1)
+	turn := admit(r, 0)
+	_, _ = turn.Offer(pulltest.Names(pulltest.Dependent, 1)), turn.Offer(pulltest.Names(0, 1))
+	turn.Requests()
+	lane.Try(chain.Entry{Move: pulltest.Good(pulltest.Dependent - 1)})
+	if got := turn.Requests(); len(got) > 0 {
+		t.Fatalf("while it owes a body it is asked for %v", got)
+	}
+	// A later early offer must not hide that the lane has grown since the first.
+	turn.Body(door.Body{Number: 1, Move: pulltest.Good(0)})
+	_ = turn.Offer(pulltest.Names(2*pulltest.Dependent, 1))
+	if got := turn.Requests(); !slices.Equal(got, []uint64{0}) {
+		t.Errorf("it is asked for %v", got)
+	}
+}
+
+func TestReceiptsOfOffersThatCameToNothing(t *testing.T) {
+	r, _ := newRound(8, reference, 1)
+	turn := admit(r, 0)
+	for range 2 {
+		_ = turn.Offer(pulltest.Names(0, 1))
+		turn.Requests()
+	}
+	turn.Body(door.Body{Move: pulltest.Good(1)})
+	if got := turn.Receipts(1, nil).Reasons; !slices.Equal(got, []chain.Reason{chain.Malformed, chain.Busy}) {
+		t.Errorf("another move's body, and a repeated offer, get %v", got)
+	}
+}
+
+func TestNothingIsRequestedOnceALanesBytesHaveCome(t *testing.T) {
+	for size, more := range map[int]int{999: 1, 1000: 0} {
+		r, _ := newRound(8, reference, 1)
+		r.laneBytes = 1000
+		turn := admit(r, 0)
+		_ = turn.Offer(pulltest.Names(0, 1))
+		answer(turn, func(number uint64) chain.Move { return sized(number, size) })
+		if _ = turn.Offer(pulltest.Names(1, 1)); len(turn.Requests()) != more {
+			t.Errorf("after %d bytes it is not asked for %d more", size, more)
 		}
 	}
 }
