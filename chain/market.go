@@ -6,8 +6,12 @@ import "github.com/kestrel-bridge/kestrel/internal/rules/wire"
 // bought in. It bounds the open offers, and nobody earns a fee for saving two seconds.
 const OfferBlocks = 30
 
-// MaxBuy is how many offers one Buy may name. A block of the largest buys is then about 2 MB.
+// MaxBuy is how many offers one Buy may name.
 const MaxBuy = 256
+
+// MaxBlockBuys is how many buys a block may hold. They then take about 2 MB at most,
+// so a chain with a large block_moves need not allow for a block of nothing else.
+const MaxBlockBuys = 2048
 
 // Buy pays the recipients of some withdrawals at once, out of the sender's ledger
 // balance, and takes their place when the escrow pays. The first buyer of an offer

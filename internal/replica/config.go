@@ -87,8 +87,11 @@ func (c Config) credentials() (consensus.Credentials, error) {
 
 // fitsLog refuses constants under which a block could outgrow an entry of the log.
 func fitsLog(c chain.Constants) error {
-	const mostPerUserMove = 32 + 8 + 8 + 8 + chain.MaxUserMoveSize // and more than a game move takes outside the lane
-	if most := (consensus.MaxEntry - c.LaneBytes - 1<<10) / mostPerUserMove; c.BlockMoves > most {
+	// Apart from a buy, a withdrawal is the longest move of a user. This is also
+	// more than a game move takes outside the lane.
+	mostPerMove := uint64(32 + 8 + 8 + 8 + chain.Size(chain.Withdraw{}))
+	const buys = chain.MaxBlockBuys * chain.MaxUserMoveSize
+	if most := (consensus.MaxEntry - c.LaneBytes - buys - 1<<10) / mostPerMove; c.BlockMoves > most {
 		return fmt.Errorf("block_moves is %d, but a replica can carry at most %d", c.BlockMoves, most)
 	}
 	return nil

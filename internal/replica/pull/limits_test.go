@@ -301,3 +301,37 @@ func TestNothingIsRequestedOnceALanesBytesHaveCome(t *testing.T) {
 		}
 	}
 }
+
+// unrivaledLane knows every node already, but some have no rival yet.
+type unrivaledLane struct{ Lane }
+
+func (l unrivaledLane) Due(sender chain.Key, name chain.Name) chain.Reason {
+	if reason := l.Lane.Due(sender, name); reason != chain.UnknownNode {
+		return reason
+	}
+	return chain.Unrivaled
+}
+
+func TestANodeIsAnsweredInTheBlockThatBringsItsRival(t *testing.T) {
+	r, lane := newRound(8, reference, 1)
+	r.lane = unrivaledLane{lane}
+	turn := admit(r, 0)
+	_ = turn.Offer(pulltest.Names(pulltest.Dependent-1, 3))
+	if answer(turn, pulltest.Good); lane.Len() != 3 {
+		t.Errorf("the lane has %d moves", lane.Len())
+	}
+}
+
+func TestOffersThatArriveInPartsAreEachCheckedOnce(t *testing.T) {
+	r, lane := newRound(8, reference, 1)
+	turn := admit(r, 0)
+	for part := range uint64(3) {
+		_ = turn.Offer(pulltest.Names(2*pulltest.Dependent+10*part, 2))
+		if part > 0 {
+			turn.Requests()
+		}
+	}
+	if lane.Try(chain.Entry{Move: pulltest.Good(0)}); len(turn.Requests()) > 0 || lane.Looks != 2*6 {
+		t.Errorf("six offers have had %d looks, want two each", lane.Looks)
+	}
+}

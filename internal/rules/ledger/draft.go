@@ -16,6 +16,7 @@ type Draft struct {
 
 	laneMoves, laneBytes uint64
 	callSteps            uint64 // the allowances of the calls in this block
+	buys                 int
 	recorded             uint64 // for the header
 
 	keepsBalances bool // it belongs to a Lane, which shares them with the ledger

@@ -199,3 +199,18 @@ func TestATipIsPaidOnTopOfTheFee(t *testing.T) {
 	}
 	w.holds(alice, funds-7-fee)
 }
+
+func TestABlockHoldsAtMost2048Buys(t *testing.T) {
+	c := small()
+	c.BlockMoves, c.MoveFee = 3000, 0
+	w := newWorld(t, c)
+	w.expect(chain.OK, pauper, forSale(500, 20))
+	var entries []chain.Entry
+	for range 2049 {
+		entries = append(entries, w.entry(bob, w.buy(0)))
+	}
+	b, reasons := w.try(append(entries, w.entry(bob, chain.Pay{To: alice, Amount: 1}))...)
+	if len(b.Entries) != 2049 || reasons[2048] != chain.Busy {
+		t.Errorf("the block holds %d moves, and the last buy is answered %v", len(b.Entries), reasons[2048])
+	}
+}

@@ -86,7 +86,7 @@ func (d *Draft) tryUserMove(e chain.Entry) chain.Reason {
 	if reason != chain.OK {
 		return reason
 	}
-	if d.Full() || t.message != nil && !d.fits(*t.message) {
+	if d.Full() || t.message != nil && !d.fits(*t.message) || e.Move.Kind() == chain.KindBuy && d.buys == chain.MaxBlockBuys {
 		return chain.Busy
 	}
 	d.setBalance(t.sender, l.accounts.balances[t.sender]+t.refund-t.amount-t.fee)
@@ -109,6 +109,7 @@ func (d *Draft) applyUserMove(t terms, move chain.Move) {
 	case chain.Withdraw:
 		d.withdraw(t, m)
 	case chain.Buy:
+		d.buys++
 		d.buy(t.sender, m)
 	}
 	if t.message != nil {
