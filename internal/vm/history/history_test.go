@@ -220,22 +220,3 @@ func TestAShortHistoryIsHashedOnFewerCores(t *testing.T) {
 		}
 	}
 }
-
-// Seeking for each stretch made a split of 32 stretches several times as slow.
-func TestStretchesInARowAreReplayedWithOneSeek(t *testing.T) {
-	e := scribbler(t, 13, 1000, 0x3ffff)
-	h, want := whole(t, e, Options{}, fine), whole(t, e, Options{}, fine)
-	if err := errors.Join(h.Wait(t.Context()), want.Wait(t.Context())); err != nil {
-		t.Fatal(err)
-	}
-	h.Span(0, trace.FrameBits)
-	for i := range h.result.checkpoints {
-		h.result.checkpoints[i].registers[20]++ // so that any further seek shows
-	}
-	for stretch := range uint64(33) {
-		at := stretch << fine.stretchBits
-		if sought := h.Span(at, trace.FrameBits) != want.Span(at, trace.FrameBits); sought != (stretch == 32) {
-			t.Errorf("it sought stretch %d: %v", stretch, sought)
-		}
-	}
-}

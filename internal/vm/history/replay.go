@@ -18,7 +18,6 @@ type replayer struct {
 	tape      machine.Tape
 	registers trace.Registers // where seek left the CPU
 	hasher    hasher
-	next      int // the stretch at whose start hashStretch left the CPU and the tree, or 0
 
 	tree       *tree
 	climb      climb
@@ -40,7 +39,7 @@ func (r *replayer) run(frames int) {
 
 // rewindCPU moves the CPU to a checkpoint.
 func (r *replayer) rewindCPU(checkpoint int, message func(uint32) merkle.Hash) {
-	r.registers, r.next = r.checkpoints[checkpoint].registers, 0
+	r.registers = r.checkpoints[checkpoint].registers
 	r.cpu.Reset(machine.Start{Registers: r.registers, Tile: r.tilesAt(checkpoint), Message: message})
 }
 
@@ -90,11 +89,8 @@ func (r *replayer) seek(frame int, withTree bool) {
 // hashStretch replays one stretch, and returns the seal and the span of each of its frames.
 func (r *replayer) hashStretch(stretch int) stretchHashes {
 	frames := r.stretchFrames()
-	if !r.leadsTo(stretch) {
-		r.seek(stretch*frames, true)
-	}
+	r.seek(stretch*frames, true)
 	r.run(frames)
-	r.next = stretch + 1
 	hashes := stretchHashes{seals: make([]merkle.Hash, frames), spans: make([]merkle.Hash, frames)}
 	r.tree.store(&r.climb, r.tape.Stores)
 	r.tree.finish(&r.climb, hashes.seals)
@@ -102,11 +98,6 @@ func (r *replayer) hashStretch(stretch int) stretchHashes {
 	copy(hashes.spans, r.hasher.spans(r.tape.Frames, hashes.seals))
 	return hashes
 }
-
-// leadsTo reports whether a stretch can be replayed without seeking, which costs
-// far more than the stretch itself. One split may need 32 stretches in a row. No
-// run is longer than that, since only seeking frees the tiles that a run has opened.
-func (r *replayer) leadsTo(stretch int) bool { return r.next == stretch && stretch%32 != 0 }
 
 type stretchHashes struct{ seals, spans []merkle.Hash }
 

@@ -20,11 +20,9 @@ type result struct {
 	inboxTree func() pyramid
 	end       func() *machine.State
 
-	hashes  cache[stretchHashes]
-	effects cache[*machine.Frame]
-
-	mu   sync.Mutex
-	idle []*replayer // in the order of their release; a sync.Pool would keep the whole archive alive after its last use
+	replayers chan *replayer // idle ones; a sync.Pool would keep the whole archive alive after its last use
+	hashes    cache[stretchHashes]
+	effects   cache[*machine.Frame]
 }
 
 // inboxKept is the lowest height at which the inbox's tree is kept.
@@ -43,6 +41,7 @@ func newResult(a *archive, messages []merkle.Hash, end *machine.State) *result {
 		}
 		return newPyramid(bottom, merkle.Zero(inboxKept), trace.InboxHeight-inboxKept)
 	})
+	r.replayers = make(chan *replayer, 2*a.Cores) // a witness can need two
 	var idle merkle.Hash
 	if len(a.spans) < a.stretches() {
 		idle = batchhash.Root(r.stretchHashes(len(a.spans)).spans, a.stretchBits-trace.FrameBits)
@@ -77,7 +76,7 @@ func (r *result) span(start uint64, height int) merkle.Hash {
 
 func (r *result) stretchHashes(stretch int) stretchHashes {
 	return r.hashes.get(stretch, func() stretchHashes {
-		replay := r.replayerFor(stretch)
+		replay := r.replayer()
 		defer r.release(replay)
 		return replay.hashStretch(stretch)
 	})
@@ -98,27 +97,19 @@ func (r *result) frameEffects(frame int) *machine.Frame {
 	})
 }
 
-func (r *result) replayer() *replayer { return r.replayerFor(0) }
-
-// replayerFor takes an idle replayer that leads to a stretch, or else the one that
-// has been idle for longest, since the others may be wanted for their next stretch.
-func (r *result) replayerFor(stretch int) *replayer {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if len(r.idle) == 0 {
+func (r *result) replayer() *replayer {
+	select {
+	case replay := <-r.replayers:
+		return replay
+	default:
 		return newReplayer(r.archive, r.messages)
 	}
-	i := max(0, slices.IndexFunc(r.idle, func(replay *replayer) bool { return replay.leadsTo(stretch) }))
-	replay := r.idle[i]
-	r.idle = slices.Delete(r.idle, i, i+1)
-	return replay
 }
 
 func (r *result) release(replay *replayer) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if len(r.idle) < 2*r.Cores { // a witness can need two
-		r.idle = append(r.idle, replay)
+	select {
+	case r.replayers <- replay:
+	default:
 	}
 }
 
