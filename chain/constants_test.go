@@ -62,8 +62,7 @@ func TestEachConstantIsTakenInItsRangeAndNowhereElse(t *testing.T) {
 	}
 }
 
-// The first of these was once accepted, and a lie then won against a validator
-// that was never away: its 25,472 due moves took seven ticks to offer.
+// journal/stealing-splits.md tells how a lie won under constants like the last of these.
 func TestConstantsThatOneValidatorCouldNotDefendAreRefused(t *testing.T) {
 	for _, row := range []struct {
 		seats, quota, lane uint64
