@@ -3,14 +3,12 @@ package provider
 import (
 	"context"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
 	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
-	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
 // A download that is stuck ends the session. The next may find a newer state recorded.
@@ -48,7 +46,8 @@ func (p *provider) findStart(ctx context.Context) (s start, err error) {
 	}
 	var root chain.Hash
 	if s.from, root, err = p.firstBlock(ctx, s.base, status.UnpaidEpochs); err == nil {
-		s.state, err = p.download(ctx, root)
+		from := partclient.Fetcher{Replicas: p.ledger.States()}
+		s.state, err = from.Fetch(ctx, root, downloadPatience)
 	}
 	return s, err
 }
@@ -77,30 +76,4 @@ func (p *provider) genesisState() (*machine.State, error) {
 	}
 	state, _, err := machine.Genesis(g.Guest, g.Balances())
 	return state, err
-}
-
-func (p *provider) download(ctx context.Context, root chain.Hash) (*machine.State, error) {
-	var got sync.Map
-	part := func(id parts.ID) []byte {
-		value, _ := got.Load(id)
-		data, _ := value.([]byte)
-		return data
-	}
-	fetch := func(ids ...parts.ID) error {
-		return partclient.Download(ctx, p.ledger.States(), ids, downloadPatience, func(id parts.ID, data []byte) error {
-			got.Store(id, data)
-			return nil
-		})
-	}
-	if err := fetch(parts.IndexOf(root)); err != nil {
-		return nil, fmt.Errorf("downloading the index of state %s: %w", root, err)
-	}
-	index, err := parts.DecodeIndex(root, part(parts.IndexOf(root)))
-	if err == nil {
-		err = fetch(index.IDs()...)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("downloading state %s: %w", root, err)
-	}
-	return machine.Assemble(index, part)
 }

@@ -6,13 +6,15 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 )
 
 const (
-	cacheBytes  = 96 << 20 // on each shelf
+	cacheBytes  = 96 << 20 // for applied blocks, and as much again for loaded ones
 	cacheBlocks = 1024     // likewise
 	cacheLoads  = 4        // at once, however many followers are catching up
 
@@ -21,20 +23,20 @@ const (
 	partSize = 256 << 10
 )
 
-// blockCache holds the blocks last applied or asked for, so that each is
-// encoded once however many follow the chain. The two are shelved apart, so that
-// those who read old blocks cannot make a validator wait behind them for a new one.
+// blockCache holds the blocks last applied and the blocks last read from the
+// archive, so that each is encoded once however many follow the chain. It keeps
+// the two apart, so that readers of old blocks cannot evict the new ones that
+// validators are waiting for. It is safe for concurrent use.
 type blockCache struct {
 	archive         *archive.Archive
 	loads           chan struct{}
-	applied, loaded shelf
+	applied, loaded *recentBlocks
 }
 
-// shelf holds the blocks last added to it.
-type shelf struct {
+// recentBlocks holds the blocks last added to it, within cacheBlocks and cacheBytes.
+type recentBlocks struct {
 	mu     sync.Mutex
-	blocks map[uint64]*cachedBlock
-	order  []uint64 // their heights, the first to be evicted first
+	blocks *simplelru.LRU[uint64, *cachedBlock]
 	bytes  int
 }
 
@@ -52,24 +54,7 @@ const (
 	forSeats      // and with one payout for each page; see door.Block
 )
 
-func newBlockCache(a *archive.Archive) *blockCache {
-	return &blockCache{archive: a, loads: make(chan struct{}, cacheLoads)}
-}
-
-func (s *shelf) add(height uint64, encoded []byte) *cachedBlock {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if b := s.blocks[height]; b != nil {
-		return b
-	}
-	if s.blocks == nil {
-		s.blocks = map[uint64]*cachedBlock{}
-	}
-	for len(s.order) >= cacheBlocks || len(s.order) > 0 && s.bytes > cacheBytes {
-		s.bytes -= 2 * len(s.blocks[s.order[0]].whole)
-		delete(s.blocks, s.order[0])
-		s.order = s.order[1:]
-	}
+func newCachedBlock(encoded []byte) *cachedBlock {
 	b := &cachedBlock{whole: encoded, gameOnly: sync.OnceValues(func() ([]byte, error) { return withoutEntries(encoded) })}
 	b.forSeats = sync.OnceValues(func() ([]byte, error) {
 		encoded, err := b.gameOnly()
@@ -78,15 +63,43 @@ func (s *shelf) add(height uint64, encoded []byte) *cachedBlock {
 		}
 		return withFirstPayouts(encoded)
 	})
-	s.blocks[height], s.order = b, append(s.order, height)
-	s.bytes += 2 * len(encoded) // for all its forms
 	return b
 }
 
-func (s *shelf) find(height uint64) *cachedBlock {
+// size allows for the block's other forms, which are made when they are first asked for.
+func (b *cachedBlock) size() int { return 2 * len(b.whole) }
+
+func newBlockCache(a *archive.Archive) *blockCache {
+	return &blockCache{archive: a, loads: make(chan struct{}, cacheLoads), applied: newRecentBlocks(), loaded: newRecentBlocks()}
+}
+
+func newRecentBlocks() *recentBlocks {
+	s := new(recentBlocks)
+	s.blocks, _ = simplelru.NewLRU(cacheBlocks, func(_ uint64, b *cachedBlock) { s.bytes -= b.size() }) // only a size below 1 is refused
+	return s
+}
+
+func (s *recentBlocks) add(height uint64, encoded []byte) *cachedBlock {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.blocks[height]
+	if b, ok := s.blocks.Peek(height); ok {
+		return b
+	}
+	for s.bytes > cacheBytes {
+		s.blocks.RemoveOldest()
+	}
+	b := newCachedBlock(encoded)
+	s.blocks.Add(height, b)
+	s.bytes += b.size()
+	return b
+}
+
+// find does not count as a use, or a reader could choose which blocks stay.
+func (s *recentBlocks) find(height uint64) *cachedBlock {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	b, _ := s.blocks.Peek(height)
+	return b
 }
 
 func (c *blockCache) find(height uint64) *cachedBlock {

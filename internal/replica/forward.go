@@ -104,7 +104,7 @@ func (f *forwarder) send(ctx context.Context, w *bufio.Writer) error {
 				return ctx.Err()
 			}
 		}
-		if err := writeFrame(w, binary.LittleEndian.AppendUint64(nil, item.serial), item.encoded); err != nil {
+		if err := wire.WriteFrame(w, binary.LittleEndian.AppendUint64(nil, item.serial), item.encoded); err != nil {
 			return err
 		}
 	}
@@ -112,7 +112,7 @@ func (f *forwarder) send(ctx context.Context, w *bufio.Writer) error {
 
 func (f *forwarder) receive(from io.Reader) error {
 	for {
-		frame, err := readFrame(from, maxVerdictSize)
+		frame, err := wire.ReadFrame(from, nil, maxVerdictSize)
 		if err != nil {
 			return err
 		}
@@ -165,7 +165,7 @@ func (r *Replica) serveForward(w http.ResponseWriter, request *http.Request) {
 
 func takeForwarded(ctx context.Context, from io.Reader, l *leader, out *replies) error {
 	for {
-		frame, err := readFrame(from, 8+chain.MaxEnvelopeSize)
+		frame, err := wire.ReadFrame(from, nil, 8+chain.MaxEnvelopeSize)
 		if err != nil {
 			return err
 		}

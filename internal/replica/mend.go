@@ -51,7 +51,7 @@ func (s *state) sendBlocks(ctx context.Context, to io.Writer, want archive.Range
 		}
 		var mark wire.Writer
 		record.Write(&mark)
-		if err := writeFrame(w, mark, record.Encoded); err != nil {
+		if err := wire.WriteFrame(w, mark, record.Encoded); err != nil {
 			return err
 		}
 	}
@@ -62,7 +62,7 @@ func (s *state) sendBlocks(ctx context.Context, to io.Writer, want archive.Range
 func readBlocks(from io.Reader, take func(archive.Record) error) error {
 	r := bufio.NewReaderSize(from, 64<<10)
 	for {
-		frame, err := readFrame(r, archive.MarkSize+archive.MaxBlock)
+		frame, err := wire.ReadFrame(r, nil, archive.MarkSize+archive.MaxBlock)
 		switch {
 		case errors.Is(err, io.EOF):
 			return nil

@@ -43,15 +43,15 @@ func (s *state) Export(to io.Writer, _ []byte) error {
 	opening.B32(s.chain)
 	snapshot.Write(&opening)
 	opening.U64(first)
-	if err := writeFrame(to, opening); err != nil {
+	if err := wire.WriteFrame(to, opening); err != nil {
 		return err
 	}
-	return writeFrame(to, snapshot.Ledger)
+	return wire.WriteFrame(to, snapshot.Ledger)
 }
 
 // Import implements consensus.StateMachine.
 func (s *state) Import(from io.Reader) error {
-	frame, err := readFrame(from, 1<<10)
+	frame, err := wire.ReadFrame(from, nil, 1<<10)
 	if err != nil {
 		return err
 	}
@@ -60,7 +60,7 @@ func (s *state) Import(from io.Reader) error {
 	if opening.Done() != nil || id != s.chain {
 		return errors.New("the peer runs another chain; give every replica the same genesis")
 	}
-	if snapshot.Ledger, err = readFrame(from, maxSnapshot); err != nil {
+	if snapshot.Ledger, err = wire.ReadFrame(from, nil, maxSnapshot); err != nil {
 		return err
 	}
 	if snapshot.Height < s.height() || snapshot.Height != ledger.SnapshotHead(snapshot.Ledger).Height {

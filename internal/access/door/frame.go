@@ -195,12 +195,8 @@ func Read(r io.Reader, limit int) (Frame, error) {
 	if _, err := io.ReadFull(r, header[:]); err != nil {
 		return nil, err
 	}
-	size := binary.LittleEndian.Uint32(header[1:])
-	if uint64(size) > uint64(limit) {
-		return nil, fmt.Errorf("%w: a frame of %d bytes, where the limit is %d", wire.ErrMalformed, size, limit)
-	}
-	fields := make([]byte, size)
-	if _, err := io.ReadFull(r, fields); err != nil {
+	fields, err := wire.ReadFrameBody(r, nil, binary.LittleEndian.Uint32(header[1:]), limit)
+	if err != nil {
 		return nil, err
 	}
 	return decode(tag(header[0]), fields)

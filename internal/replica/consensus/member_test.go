@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
 )
 
@@ -191,7 +192,7 @@ func TestStrangersAreRefused(t *testing.T) {
 			RootCAs: own.RootCAs, Certificates: test.shows, ServerName: test.expects.host(), NextProtos: []string{protocolStream},
 		})
 		if err == nil {
-			_ = writeFrame(conn, nil)
+			_ = wire.WriteFrame(conn)
 			_, err = patientConn{conn, testPatience}.Read(make([]byte, 1))
 			_ = conn.Close()
 		}

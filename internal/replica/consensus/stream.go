@@ -4,22 +4,20 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"encoding/binary"
-	"fmt"
 	"io"
 	"net"
-	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
 )
 
 // peerStream carries messages one way, to one peer, over a connection that it keeps
 // open. Each peer has two, so that large entries never delay a heartbeat. A
-// peerStream drops what it cannot deliver, since the core repeats what matters.
+// stream drops what it cannot deliver, since the core repeats what matters.
 //
-// A frame is a message behind its length; an empty one keeps the peerStream alive.
+// A frame is a message behind its length; an empty one keeps the stream alive.
 // The receiver sends single bytes back while it is hearing anything. So a
 // connection that has gone dead in either direction is soon noticed and
 // replaced, rather than left to TCP's ever longer retries.
@@ -34,11 +32,11 @@ type peerStream struct {
 	connected atomic.Bool
 }
 
-// maxLaneBytes bounds the messages that wait in a stream.
-const maxLaneBytes = 2 * maxInflightBytes
+// maxQueuedBytes bounds the messages that wait in a stream.
+const maxQueuedBytes = 2 * maxInflightBytes
 
 func (l *peerStream) send(m message) {
-	if l.queued.Load() < maxLaneBytes {
+	if l.queued.Load() < maxQueuedBytes {
 		l.queued.Add(int64(weight(m)))
 		l.queue.put(m)
 	}
@@ -102,7 +100,7 @@ func (l *peerStream) writeFrames(ctx context.Context, conn net.Conn) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-idle.C:
-			err = writeFrame(w, nil)
+			err = wire.WriteFrame(w)
 		case <-l.queue.filled:
 			scratch, err = writeMessages(w, scratch, l.take())
 		}
@@ -118,19 +116,11 @@ func writeMessages(w io.Writer, scratch []byte, messages []message) (_ []byte, e
 		if scratch, err = appendMessage(scratch[:0], m); err != nil {
 			return nil, err
 		}
-		if err := writeFrame(w, scratch); err != nil {
+		if err := wire.WriteFrame(w, scratch); err != nil {
 			return nil, err
 		}
 	}
 	return scratch, nil
-}
-
-func writeFrame(w io.Writer, body []byte) error {
-	if err := binary.Write(w, binary.BigEndian, uint32(len(body))); err != nil {
-		return err
-	}
-	_, err := w.Write(body)
-	return err
 }
 
 // readFrames is the far end of a stream. It returns when the connection fails.
@@ -138,19 +128,12 @@ func readFrames(conn io.ReadWriter, pulse time.Duration, deliver func(message)) 
 	r := bufio.NewReaderSize(&pulsingReader{conn: conn, every: pulse}, 64<<10)
 	var body []byte
 	for {
-		var size uint32
-		if err := binary.Read(r, binary.BigEndian, &size); err != nil {
+		var err error
+		if body, err = wire.ReadFrame(r, body, maxMessage); err != nil {
 			return err
 		}
-		if size == 0 {
+		if len(body) == 0 {
 			continue
-		}
-		if size > maxMessage {
-			return fmt.Errorf("a message of %d bytes is too large", size)
-		}
-		body = slices.Grow(body[:0], int(size))[:size]
-		if _, err := io.ReadFull(r, body); err != nil {
-			return err
 		}
 		m, err := parseMessage(body)
 		if err != nil {

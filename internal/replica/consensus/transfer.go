@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
 )
 
@@ -40,7 +41,7 @@ func (n *Member) importState(ctx context.Context, source ID) error {
 
 	stream := patientConn{conn, statePatience}
 	request := append(binary.BigEndian.AppendUint64(nil, n.applier.at.Index), n.applier.machine.Have()...)
-	if err := writeFrame(stream, request); err != nil {
+	if err := wire.WriteFrame(stream, request); err != nil {
 		return err
 	}
 	state := bufio.NewReaderSize(&frameReader{r: stream}, stateFrame)
@@ -66,16 +67,12 @@ func (n *Member) serveState(to ID, conn net.Conn) {
 }
 
 func (n *Member) exportState(stream io.ReadWriter) error {
-	var size uint32
-	if err := binary.Read(stream, binary.BigEndian, &size); err != nil {
-		return err
+	request, err := wire.ReadFrame(stream, nil, 8+maxHave)
+	if err != nil {
+		return fmt.Errorf("reading the request: %w", err)
 	}
-	if size < 8 || size > 8+maxHave {
-		return fmt.Errorf("a request of %d bytes", size)
-	}
-	request := make([]byte, size)
-	if _, err := io.ReadFull(stream, request); err != nil {
-		return err
+	if len(request) < 8 {
+		return fmt.Errorf("reading the request: %w", wire.ErrMalformed)
 	}
 	if !n.importing.TryRLock() {
 		return errors.New("this replica is importing a state itself")
@@ -92,7 +89,7 @@ func (n *Member) exportState(stream io.ReadWriter) error {
 	if err := w.Flush(); err != nil {
 		return err
 	}
-	return writeFrame(stream, nil)
+	return wire.WriteFrame(stream)
 }
 
 // frameWriter cuts a stream into frames that are never empty.
@@ -100,7 +97,7 @@ type frameWriter struct{ w io.Writer }
 
 func (f frameWriter) Write(b []byte) (written int, err error) {
 	for frame := range slices.Chunk(b, stateFrame) {
-		if err := writeFrame(f.w, frame); err != nil {
+		if err := wire.WriteFrame(f.w, frame); err != nil {
 			return written, err
 		}
 		written += len(frame)
@@ -117,7 +114,7 @@ type frameReader struct {
 
 func (f *frameReader) Read(b []byte) (n int, err error) {
 	if f.left == 0 && !f.ended {
-		err = binary.Read(f.r, binary.BigEndian, &f.left)
+		err = binary.Read(f.r, binary.LittleEndian, &f.left)
 		f.ended = err == nil && f.left == 0
 	}
 	if f.ended {

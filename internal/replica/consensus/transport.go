@@ -15,8 +15,8 @@ import (
 
 // One port serves four protocols, which the TLS handshake chooses between.
 const (
-	protocolStream = "kestrel-lane/2"
-	protocolState  = "kestrel-state/2"
+	protocolStream = "kestrel-stream/3"
+	protocolState  = "kestrel-state/3"
 	protocolTunnel = "kestrel-tunnel/1"
 	protocolHTTP   = "h2"
 )

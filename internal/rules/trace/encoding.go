@@ -1,10 +1,10 @@
 package trace
 
 import (
-	"encoding/binary"
 	"errors"
 
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
 // ErrEncoding is the error for bytes that are not the encoding of a witness.
@@ -25,93 +25,84 @@ const MaxWitnessSize = (1+31)*32 + FrameSteps*EffectSize + 32*8 +
 //	memory, inbox   a 1-byte count of chunks; each one's 4-byte index and 32
 //	                bytes; a 2-byte count of siblings; 32 bytes each
 func (w *Witness) Bytes() []byte {
-	var b []byte
+	var out wire.Writer
 	if len(w.Path) > 0 {
-		b = appendHashes(append(b, w.Base[:]...), w.Path)
+		out.B32(w.Base)
+		writeHashes(&out, w.Path)
 	}
 	for _, e := range w.Effects {
 		leaf := e.Leaf()
-		b = append(b, leaf[:EffectSize]...)
+		out.Raw(leaf[:EffectSize])
 	}
 	for _, value := range w.Registers {
-		b = binary.LittleEndian.AppendUint64(b, value)
+		out.U64(value)
 	}
-	return appendMultiproof(appendMultiproof(b, &w.Memory), &w.Inbox)
+	writeMultiproof(&out, &w.Memory)
+	writeMultiproof(&out, &w.Inbox)
+	return out
 }
 
-func appendHashes(b []byte, hashes []merkle.Hash) []byte {
+func writeHashes(out *wire.Writer, hashes []merkle.Hash) {
 	for _, h := range hashes {
-		b = append(b, h[:]...)
+		out.B32(h)
 	}
-	return b
 }
 
-func appendMultiproof(b []byte, p *merkle.Multiproof) []byte {
-	b = append(b, byte(len(p.Indexes)))
+func writeMultiproof(out *wire.Writer, p *merkle.Multiproof) {
+	out.U8(uint8(len(p.Indexes)))
 	for i, index := range p.Indexes {
-		b = append(binary.LittleEndian.AppendUint32(b, index), p.Chunks[i][:]...)
+		out.U32(index)
+		out.B32(p.Chunks[i])
 	}
-	return appendHashes(binary.LittleEndian.AppendUint16(b, uint16(len(p.Siblings))), p.Siblings)
+	out.U16(uint16(len(p.Siblings)))
+	writeHashes(out, p.Siblings)
 }
 
 // ParseWitness undoes Bytes for the leaf at a position, which fixes the length
 // of the path and the number of effects. It checks no hash.
 func ParseWitness(at uint64, b []byte) (*Witness, error) {
-	d, w := decoder{rest: b}, new(Witness)
+	r, w := wire.NewReader(b), new(Witness)
 	if height := SealHeight(at); height > 0 {
-		w.Base = merkle.Hash(d.take(32))
-		w.Path = d.hashes(height)
+		w.Base = r.B32()
+		w.Path = readHashes(r, height)
 	}
 	w.Effects = make([]Effect, at%FrameLeaves)
 	for i := range w.Effects {
 		var leaf merkle.Hash
-		copy(leaf[:], d.take(EffectSize))
-		e, ok := ParseEffect(leaf)
-		w.Effects[i], d.failed = e, d.failed || !ok
+		r.Raw(leaf[:EffectSize])
+		var ok bool
+		if w.Effects[i], ok = ParseEffect(leaf); !ok {
+			r.Fail()
+		}
 	}
 	for i := range w.Registers {
-		w.Registers[i] = binary.LittleEndian.Uint64(d.take(8))
+		w.Registers[i] = r.U64()
 	}
-	w.Memory = d.multiproof()
-	w.Inbox = d.multiproof()
-	if d.failed || len(d.rest) > 0 {
+	w.Memory = readMultiproof(r)
+	w.Inbox = readMultiproof(r)
+	if r.Done() != nil {
 		return nil, ErrEncoding
 	}
 	return w, nil
 }
 
-// decoder reads zeros once it has run out of bytes, and remembers that it did.
-type decoder struct {
-	rest   []byte
-	failed bool
-}
-
-func (d *decoder) take(n int) (field []byte) {
-	if len(d.rest) < n {
-		d.failed = true
-		return make([]byte, n)
-	}
-	field, d.rest = d.rest[:n], d.rest[n:]
-	return field
-}
-
-func (d *decoder) hashes(n int) []merkle.Hash {
-	if len(d.rest) < 32*n {
-		d.failed = true
+func readHashes(r *wire.Reader, n int) []merkle.Hash {
+	if !r.Holds(32 * n) {
+		r.Fail()
 		return nil
 	}
 	hashes := make([]merkle.Hash, n)
 	for i := range hashes {
-		hashes[i] = merkle.Hash(d.take(32))
+		hashes[i] = r.B32()
 	}
 	return hashes
 }
 
-func (d *decoder) multiproof() (p merkle.Multiproof) {
-	for range d.take(1)[0] {
-		p.Indexes = append(p.Indexes, binary.LittleEndian.Uint32(d.take(4)))
-		p.Chunks = append(p.Chunks, merkle.Hash(d.take(32)))
+func readMultiproof(r *wire.Reader) (p merkle.Multiproof) {
+	for range r.U8() {
+		p.Indexes = append(p.Indexes, r.U32())
+		p.Chunks = append(p.Chunks, r.B32())
 	}
-	p.Siblings = d.hashes(int(binary.LittleEndian.Uint16(d.take(2))))
+	p.Siblings = readHashes(r, int(r.U16()))
 	return p
 }

@@ -17,6 +17,9 @@ type Writer []byte
 // U8 writes one byte.
 func (w *Writer) U8(v uint8) { *w = append(*w, v) }
 
+// U16 writes two bytes.
+func (w *Writer) U16(v uint16) { *w = binary.LittleEndian.AppendUint16(*w, v) }
+
 // U32 writes four bytes.
 func (w *Writer) U32(v uint32) { *w = binary.LittleEndian.AppendUint32(*w, v) }
 
@@ -68,6 +71,9 @@ func (r *Reader) Done() error {
 	return nil
 }
 
+// Holds reports whether at least n bytes are left.
+func (r *Reader) Holds(n int) bool { return len(r.rest) >= n }
+
 // Raw fills v.
 func (r *Reader) Raw(v []byte) {
 	if len(r.rest) < len(v) {
@@ -82,6 +88,13 @@ func (r *Reader) U8() uint8 {
 	var b [1]byte
 	r.Raw(b[:])
 	return b[0]
+}
+
+// U16 reads two bytes.
+func (r *Reader) U16() uint16 {
+	var b [2]byte
+	r.Raw(b[:])
+	return binary.LittleEndian.Uint16(b[:])
 }
 
 // U32 reads four bytes.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 )
 
 const (
@@ -48,20 +50,17 @@ func (m *memo[T]) get(work func() (T, error)) (T, error) {
 	return m.value, m.err
 }
 
-// memos holds a memo for each of many questions. When it is full it forgets them all.
+// memos holds a memo for each of the last maxMemos questions.
 type memos[Q comparable, T any] struct {
-	mu  sync.Mutex
-	all map[Q]*memo[T]
+	once sync.Once
+	all  *lru.Cache[Q, *memo[T]]
 }
 
 func (m *memos[Q, T]) of(question Q) *memo[T] {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.all[question] == nil {
-		if m.all == nil || len(m.all) == maxMemos {
-			m.all = map[Q]*memo[T]{}
-		}
-		m.all[question] = new(memo[T])
+	m.once.Do(func() { m.all, _ = lru.New[Q, *memo[T]](maxMemos) }) // only a size below 1 is refused
+	fresh := new(memo[T])
+	if known, ok, _ := m.all.PeekOrAdd(question, fresh); ok {
+		return known
 	}
-	return m.all[question]
+	return fresh
 }

@@ -196,7 +196,7 @@ func TestBadArguments(t *testing.T) {
 }
 
 func TestCacheKeepsRecentKeysAndDropsOldOnes(t *testing.T) {
-	var c cache[int]
+	c := newCache[int]()
 	computed := 0
 	get := func(key int) {
 		if got := c.get(key, func() int { computed++; return -key }); got != -key {
@@ -207,8 +207,8 @@ func TestCacheKeepsRecentKeysAndDropsOldOnes(t *testing.T) {
 		get(key)
 		get(max(0, key-cacheKeys/2))
 	}
-	if computed != 5*cacheKeys || len(c.young)+len(c.old) > 2*cacheKeys {
-		t.Fatalf("computed %d values and kept %d", computed, len(c.young)+len(c.old))
+	if computed != 5*cacheKeys || c.Len() > cacheKeys {
+		t.Fatalf("computed %d values and kept %d", computed, c.Len())
 	}
 }
 

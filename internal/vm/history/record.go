@@ -12,13 +12,14 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
 // The file is a record for each segment: a 4-byte length, the contents, and a
 // CRC-32C of both that goes on from the record before. docs/machine.md lists
 // the contents. Change fileFormat whenever the same inputs would give other bytes.
-const fileFormat = "kestrel history 2"
+const fileFormat = "kestrel history 3"
 
 var (
 	errDamaged = errors.New("a record is damaged")
@@ -68,32 +69,29 @@ func (d *inputDigest) upTo(ctx context.Context, read int) (sum merkle.Hash) {
 
 // appendRecord encodes a segment, and returns the record's checksum.
 func appendRecord(b []byte, s *segment, inputs merkle.Hash, previous uint32) ([]byte, uint32) {
-	le, start := binary.LittleEndian, len(b)
-	b = le.AppendUint32(b, 0)
-	b = append(append(b, inputs[:]...), s.end.seal[:]...)
+	w, start := wire.Writer(b), len(b)
+	w.U32(0) // the length, which is filled in below
+	w.B32(inputs)
+	w.B32(s.end.seal)
 	for _, value := range &s.end.registers {
-		b = le.AppendUint64(b, value)
+		w.U64(value)
 	}
-	b = le.AppendUint64(b, s.end.steps)
-	halted := 0
-	if s.end.halted {
-		halted = 1
-	}
-	for _, n := range [...]int{s.end.read, halted, len(s.spans), len(s.words), len(s.tiles)} {
-		b = le.AppendUint32(b, uint32(n))
-	}
-	for _, span := range s.spans {
-		b = append(b, span[:]...)
-	}
-	for _, word := range s.words {
-		b = le.AppendUint64(le.AppendUint32(b, uint32(word.key)), word.value)
-	}
-	for _, tile := range s.tiles {
-		b = append(le.AppendUint16(b, uint16(tile.key)), tile.value[:]...)
-	}
-	le.PutUint32(b[start:], uint32(len(b)-start-4))
-	checksum := crc32.Update(previous, castagnoli, b[start:])
-	return le.AppendUint32(b, checksum), checksum
+	w.U64(s.end.steps)
+	w.U32(uint32(s.end.read))
+	w.Bool(s.end.halted)
+	wire.WriteList(&w, s.spans, func(span merkle.Hash, w *wire.Writer) { w.B32(span) })
+	wire.WriteList(&w, s.words, func(word entry[trace.Word, uint64], w *wire.Writer) {
+		w.U32(uint32(word.key))
+		w.U64(word.value)
+	})
+	wire.WriteList(&w, s.tiles, func(tile entry[machine.TileID, merkle.Hash], w *wire.Writer) {
+		w.U16(uint16(tile.key))
+		w.B32(tile.value)
+	})
+	binary.LittleEndian.PutUint32(w[start:], uint32(len(w)-start-4))
+	checksum := crc32.Update(previous, castagnoli, w[start:])
+	w.U32(checksum)
+	return w, checksum
 }
 
 // recordReader reads the records of a file of a known size.
@@ -132,41 +130,28 @@ func (r *recordReader) next() (*record, error) {
 }
 
 func parseRecord(b []byte, next position) (*record, error) {
-	const fixedSize = 32 + 32 + 8*len(trace.Registers{}) + 8 + 5*4
-	if len(b) < fixedSize {
-		return nil, errDamaged
-	}
-	le := binary.LittleEndian
-	take := func(n int) (field []byte) {
-		field, b = b[:n], b[n:]
-		return field
-	}
-	count := func() int { return int(le.Uint32(take(4))) }
-
-	r := &record{inputs: merkle.Hash(take(32)), next: next}
-	r.end.seal = merkle.Hash(take(32))
+	from := wire.NewReader(b)
+	r := &record{inputs: from.B32(), next: next}
+	r.end.seal = from.B32()
 	for i := range r.end.registers {
-		r.end.registers[i] = le.Uint64(take(8))
+		r.end.registers[i] = from.U64()
 	}
-	r.end.steps, r.end.read, r.end.halted = le.Uint64(take(8)), count(), count() != 0
-	spans, words, tiles := count(), count(), count()
-	if spans == 0 || len(b) != 32*spans+12*words+34*tiles {
+	r.end.steps, r.end.read, r.end.halted = from.U64(), int(from.U32()), from.Bool()
+	r.spans = wire.ReadList(from, 32, func(from *wire.Reader) merkle.Hash { return from.B32() })
+	r.words = wire.ReadList(from, 4+8, readWord)
+	r.tiles = wire.ReadList(from, 2+32, func(from *wire.Reader) entry[machine.TileID, merkle.Hash] {
+		return entry[machine.TileID, merkle.Hash]{machine.TileID(from.U16()), from.B32()}
+	})
+	if from.Done() != nil || len(r.spans) == 0 {
 		return nil, errDamaged
-	}
-	r.spans = make([]merkle.Hash, spans)
-	for i := range r.spans {
-		r.spans[i] = merkle.Hash(take(32))
-	}
-	r.words = make([]entry[trace.Word, uint64], words)
-	for i := range r.words {
-		r.words[i].key, r.words[i].value = trace.Word(le.Uint32(take(4))), le.Uint64(take(8))
-		if !r.words[i].key.IsMemory() {
-			return nil, errDamaged
-		}
-	}
-	r.tiles = make([]entry[machine.TileID, merkle.Hash], tiles)
-	for i := range r.tiles {
-		r.tiles[i].key, r.tiles[i].value = machine.TileID(le.Uint16(take(2))), merkle.Hash(take(32))
 	}
 	return r, nil
+}
+
+func readWord(from *wire.Reader) entry[trace.Word, uint64] {
+	word := entry[trace.Word, uint64]{trace.Word(from.U32()), from.U64()}
+	if !word.key.IsMemory() {
+		from.Fail()
+	}
+	return word
 }

@@ -6,6 +6,8 @@ import (
 	"sort"
 	"sync"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/vm/batchhash"
@@ -31,6 +33,7 @@ const inboxKept = 6
 // newResult takes a complete archive, and its last state if that is at hand.
 func newResult(a *archive, messages []merkle.Hash, end *machine.State) *result {
 	r := &result{archive: a, messages: messages, end: sync.OnceValue(a.lastState)}
+	r.hashes, r.effects = newCache[stretchHashes](), newCache[*machine.Frame]()
 	if end != nil {
 		r.end = func() *machine.State { return end }
 	}
@@ -158,29 +161,26 @@ func (r *result) firstRead(i int) uint64 {
 	return replay.firstRead(before, i)
 }
 
-// cache remembers the values of at least the last cacheKeys keys that were
-// asked for, and at most twice as many. It computes each only once at a time.
-type cache[V any] struct {
-	mu         sync.Mutex
-	young, old map[int]func() V
-}
+// cache remembers the values of the last cacheKeys keys that were asked for.
+// Callers who ask for one key at the same time share one computation.
+type cache[V any] struct{ *lru.Cache[int, func() V] }
 
 // cacheKeys is enough for every path of the largest game: a path goes into one
 // stretch, which takes 4 KiB here, and needs two frames, which take 1 KiB each.
-const cacheKeys = 1 << 13
+const cacheKeys = 1 << 14
 
-func (c *cache[V]) get(key int, compute func() V) V {
-	c.mu.Lock()
-	value, ok := c.young[key]
-	if !ok {
-		if value, ok = c.old[key]; !ok {
-			value = sync.OnceValue(compute)
-		}
-		if c.young == nil || len(c.young) == cacheKeys {
-			c.young, c.old = make(map[int]func() V), c.young
-		}
-		c.young[key] = value
+func newCache[V any]() cache[V] {
+	values, _ := lru.New[int, func() V](cacheKeys) // only a size below 1 is refused
+	return cache[V]{values}
+}
+
+func (c cache[V]) get(key int, compute func() V) V {
+	if value, ok := c.Get(key); ok {
+		return value()
 	}
-	c.mu.Unlock()
+	value := sync.OnceValue(compute)
+	if other, ok, _ := c.PeekOrAdd(key, value); ok {
+		return other()
+	}
 	return value()
 }

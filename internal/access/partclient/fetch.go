@@ -1,0 +1,62 @@
+package partclient
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
+)
+
+// Fetcher downloads whole states. It keeps every part that it gets, so it asks
+// for none twice, and its memory grows with the states that it is asked for. It
+// is safe for concurrent use.
+type Fetcher struct {
+	Replicas []api.StatesClient
+	// AtHand, if set, supplies parts that need not be downloaded. It is called
+	// only once an index has arrived.
+	AtHand func() Source
+
+	got sync.Map // from parts.ID to []byte
+}
+
+// Fetch returns the state with the given root.
+func (f *Fetcher) Fetch(ctx context.Context, root merkle.Hash, patience Patience) (*machine.State, error) {
+	if err := f.download(ctx, []parts.ID{parts.IndexOf(root)}, patience); err != nil {
+		return nil, fmt.Errorf("downloading the index of state %s: %w", root, err)
+	}
+	index, err := parts.DecodeIndex(root, f.part(parts.IndexOf(root)))
+	if err != nil {
+		return nil, fmt.Errorf("reading the index of state %s: %w", root, err)
+	}
+	if f.AtHand != nil {
+		atHand := f.AtHand()
+		for _, id := range index.IDs() {
+			if data := atHand(id); data != nil {
+				f.got.Store(id, data)
+			}
+		}
+	}
+	if err := f.download(ctx, index.IDs(), patience); err != nil {
+		return nil, fmt.Errorf("downloading state %s: %w", root, err)
+	}
+	return machine.Assemble(index, f.part)
+}
+
+func (f *Fetcher) download(ctx context.Context, ids []parts.ID, patience Patience) error {
+	ids = slices.DeleteFunc(ids, func(id parts.ID) bool { return f.part(id) != nil })
+	return Download(ctx, f.Replicas, ids, patience, func(id parts.ID, data []byte) error {
+		f.got.Store(id, data)
+		return nil
+	})
+}
+
+func (f *Fetcher) part(id parts.ID) []byte {
+	value, _ := f.got.Load(id)
+	data, _ := value.([]byte)
+	return data
+}
