@@ -93,61 +93,61 @@ func flipBit(path string, at int64, bit int) error {
 }
 
 // damage carries out a damaging fault on its i'th victim. The draws follow from the seed and the fault's place in the scenario.
-func (d *director) damage(fault, i int, v *victim) error {
-	f := d.Faults[fault]
-	done, err := damageFile(rand.New(rand.NewPCG(d.Seed, uint64(fault)<<16|uint64(i))), v.Data(), f.Action)
-	d.mu.Lock()
-	defer d.mu.Unlock()
+func (in *injector) damage(fault, i int, v *victim) error {
+	f := in.Faults[fault]
+	done, err := damageFile(rand.New(rand.NewPCG(in.Seed, uint64(fault)<<16|uint64(i))), v.Data(), f.Action)
+	in.mu.Lock()
+	defer in.mu.Unlock()
 	if done.File == "" {
-		d.note("%s of epoch %d found no file on the disk of %s", f.Action, f.Epoch, v.Name)
+		in.note("%s of epoch %d found no file on the disk of %s", f.Action, f.Epoch, v.Name)
 	} else if err == nil {
-		done.Height, done.Node = d.now.height, v.Name
-		d.damaged = append(d.damaged, done)
-		d.narrator.say(d.now.height, faults, "%s: %s, at byte %d of %d", v.Name, done.File, done.At, done.Size)
+		done.Height, done.Node = in.now.height, v.Name
+		in.damaged = append(in.damaged, done)
+		in.narrator.say(in.now.height, faults, "%s: %s, at byte %d of %d", v.Name, done.File, done.At, done.Size)
 	}
 	return err
 }
 
 // auditsArchives reports whether the run ends with a look at the replicas' disks.
-func (d *director) auditsArchives() bool {
-	return d.Expect.AtLeast.WholeArchives != nil ||
-		slices.ContainsFunc(d.Faults, func(f scenario.Fault) bool { return f.Action.Damages() && f.HitsReplica() })
+func (s *supervisor) auditsArchives() bool {
+	return s.Expect.AtLeast.WholeArchives != nil ||
+		slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return f.Action.Damages() && f.HitsReplica() })
 }
 
 // awaitMending gives the replicas time to find what no client has met: a whole
 // pass of their scrubbers, begun after the last fault. It returns a block that they all must hold.
-func (d *director) awaitMending() (*api.StatusResponse, error) {
-	ctx, cancel := context.WithTimeout(d.ctx, 2*patience+300*time.Duration(d.Chain.BlockTime))
+func (s *supervisor) awaitMending() (*api.StatusResponse, error) {
+	ctx, cancel := context.WithTimeout(s.ctx, 2*patience+300*time.Duration(s.Chain.BlockTime))
 	defer cancel()
-	head, err := d.direct.Status(ctx)
+	head, err := s.direct.Status(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("asking for the last block: %w", err)
 	}
-	d.narrator.say(head.Height, ledger, "waiting for the replicas to scrub their disks")
-	firsts, o := make([]*api.Disk, len(d.replicas)), d.currentOutage()
+	s.narrator.say(head.Height, ledger, "waiting for the replicas to scrub their disks")
+	firsts, o := make([]*api.Disk, len(s.replicas)), s.injector.currentOutage()
 	for mended := false; !mended && pause.For(ctx, pollTime); {
 		mended = true
-		for i, r := range d.survey() {
+		for i, r := range s.injector.survey() {
 			if firsts[i] == nil {
 				firsts[i] = r.GetDisk()
 			}
 			done := r != nil && r.Height >= head.Height && !r.Disk.Lost && r.Disk.Scrubs >= firsts[i].Scrubs+2
-			mended = mended && (done || o.destroyed(d.replicas[i].Name))
+			mended = mended && (done || o.destroyed(s.replicas[i].Name))
 		}
 	}
 	return head, nil // if the time ran out, the audit says what is wrong
 }
 
 // auditArchives reads the disks of the replicas, which have stopped.
-func (d *director) auditArchives(head *api.StatusResponse) (failures []error) {
-	for _, r := range d.replicas {
-		if d.outage.destroyed(r.Name) {
+func (s *supervisor) auditArchives(head *api.StatusResponse) (failures []error) {
+	for _, r := range s.replicas {
+		if s.injector.outage.destroyed(r.Name) {
 			continue
 		}
-		if err := auditArchive(filepath.Join(r.Data(), "archive"), d.genesis.ID(), head); err != nil {
+		if err := auditArchive(filepath.Join(r.Data(), "archive"), s.genesis.ID(), head); err != nil {
 			failures = append(failures, fmt.Errorf("the archive of %s is not whole: %w", r.Name, err))
 		} else {
-			d.wholeArchives++
+			s.wholeArchives++
 		}
 	}
 	return failures

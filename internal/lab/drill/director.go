@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -20,67 +18,31 @@ type cue struct {
 	trigger scenario.Trigger
 }
 
-// director plays a scenario's censors and faults. It hears of every block and
-// of every honest offer, fires the triggers, and keeps the figures that
-// only someone who caused the trouble can know.
+// director follows the blocks and fires the scenario's triggers. It leaves what
+// a trigger starts to its four parts. The run's lock guards its fields.
 type director struct {
-	*stage
-	ctx  context.Context // of the run
-	stop context.CancelCauseFunc
-	busy sync.WaitGroup // faults and copies of disks
+	*run
+	censorship *censorship
+	injector   *injector
+	flooder    *flooder
+	recoveries *recoveries
 
-	heldAtStart atomic.Int32 // honest claims that wait for the liars' head start
-
-	mu       sync.Mutex
-	now      moment
-	disputes []*dispute // of the epochs that have closed, from the first
-	fired    map[cue]bool
-	full     map[uint64]bool // the heights of the blocks that were not ticks
-	notes    []string
-
-	censors []*censor
-	held    int           // honest offers that wait at a tap
-	changed chan struct{} // closed when a hold may have ended
-	imposed []uint64
-
-	outage     outage
-	pending    int    // faults that have fired and not ended
-	striking   int    // those of them that are about to hit an honest validator
-	calm       moment // when the last of them ended
-	allPaid    sync.Once
-	paid       chan struct{} // closed once every epoch has been paid
-	longPaid   chan struct{} // and a while later
-	casts      map[uint64]func() ([]*victim, error)
-	oldDisks   map[uint64]chan struct{} // closed once the epoch's stale disks are copied
-	recoveries []*recovery
-	replayed   uint32 // epochs, the most in one recovery
-	damaged    []Damage
-	cpu        [][]time.Duration // of each honest validator, as each epoch was settled
-	acting     []string          // the clients who have more to do
-
-	stopStuffing func()
-	freeWait     uint64 // blocks
-	sales        sales
-
-	flooding  int                 // floods that have started and not ended
-	floodEnds map[uint64][]func() // of those that last until an epoch is paid
-	floods    []FloodReport
-
-	// These are supervise's alone.
-	wholeArchives     int
-	sampled, saved    int
-	savedAt, diskPeak uint64
-	lags              []time.Duration
+	fired map[cue]bool
+	sales sales
+	cpu   [][]time.Duration // of each honest validator, as each epoch was settled
 }
 
-// fail ends the run, unless err is nil or the run has ended already.
-func (d *director) fail(err error) {
-	if err != nil {
-		d.stop(err)
+func newDirector(ctx context.Context, s *stage) *director {
+	rn := newRun(ctx, s)
+	d := &director{
+		run: rn, fired: map[cue]bool{},
+		censorship: &censorship{run: rn, changed: make(chan struct{})},
+		flooder:    &flooder{run: rn, floodEnds: map[uint64][]func(){}},
+		recoveries: &recoveries{run: rn},
 	}
+	d.injector = newInjector(rn, d.restarted, d.censorship.enforce)
+	return d
 }
-
-func (d *director) present() moment { return moment{d.now.height, time.Now()} }
 
 // watch follows one replica directly. All are watched, so that no fault
 // delays the news of a block.
@@ -125,7 +87,7 @@ func (d *director) block(b *chain.Block) error {
 	if !b.Outcome.Tick {
 		d.full[b.Height] = true
 	}
-	d.impose(b)
+	d.censorship.impose(b, d.injector.outage.holdsDown())
 	d.narrator.sold(b, &d.sales)
 	for _, p := range d.disputes {
 		if p.settled == 0 {
@@ -138,32 +100,15 @@ func (d *director) block(b *chain.Block) error {
 		p := newDispute(d.Chain, b)
 		d.disputes = append(d.disputes, p)
 		d.narrator.closed(b.Height, p)
-		d.keepOldDisks(c.Epoch + 1)
+		d.injector.keepOldDisks(c.Epoch + 1)
 		d.fire(cue{c.Epoch, scenario.Close})
 	}
 	if c := b.Outcome.Closed; c != nil && c.Epoch > uint64(d.Epochs) && c.Withdrawals > 0 && d.Load.Background == 0 && d.sybils == nil {
 		d.note("%d withdrawals did not fit the scenario's epochs, and were saved in epoch %d", c.Withdrawals, c.Epoch)
 	}
-	d.enforce()
+	d.censorship.enforce()
 	d.narrator.show(b.Height, d.scene())
 	return nil
-}
-
-// impose charges a block to the censors, and notes whether the scenario kept
-// every honest validator out of it.
-func (d *director) impose(b *chain.Block) {
-	imposed := d.outage.holdsDown() || d.heldAtStart.Load() > 0
-	for _, c := range d.censors {
-		imposed = c.endBlock(b.Outcome.Tick, d.waiting()) || imposed
-	}
-	if imposed && d.Validators.Honest > 0 {
-		d.imposed = append(d.imposed, b.Height)
-	}
-}
-
-// waiting reports whether an honest move that is due is being held back.
-func (d *director) waiting() bool {
-	return d.held > 0 && slices.ContainsFunc(d.disputes, func(p *dispute) bool { return p.settled == 0 && len(p.duties()) > 0 })
 }
 
 // advance takes an epoch through a block.
@@ -175,7 +120,7 @@ func (d *director) advance(p *dispute, b *chain.Block) error {
 		return err
 	}
 	d.narrator.played(b, p, d.genesis.Program)
-	d.discharge(p, b)
+	d.recoveries.discharge(p, b)
 	for _, trigger := range p.reached() {
 		d.fire(cue{p.Epoch, trigger})
 	}
@@ -214,43 +159,14 @@ func cutShort(epoch uint64, groups []attack.Group, falseClaims int) bool {
 	return beaten && falseClaims > 0
 }
 
-// discharge credits the recoveries with what a block did for an epoch.
-func (d *director) discharge(p *dispute, b *chain.Block) {
-	for _, r := range d.recoveries {
-		if r.open == 0 {
-			continue
-		}
-		for _, done := range dutiesDone(&b.Outcome) {
-			r.discharge(done, d.now)
-		}
-		if p.claimed() {
-			r.discharge(claimDuty(p.Epoch), d.now)
-		}
-		if p.confirmed == b.Height {
-			r.waive(p.Epoch, d.now)
-		}
-	}
-}
-
 func (d *director) settle(p *dispute) {
-	for _, end := range d.floodEnds[p.Epoch] {
-		end()
-	}
-	d.censors = slices.DeleteFunc(d.censors, func(c *censor) bool {
-		if c.Epoch == p.Epoch {
-			d.note("the %s censor of epoch %d spent %d of its %d ticks", c.Pattern, c.Epoch, c.spent, c.budget)
-		}
-		return c.Epoch == p.Epoch
-	})
+	d.flooder.endEpoch(p.Epoch)
+	d.censorship.endEpoch(p.Epoch)
 	var cpu []time.Duration
 	for _, v := range d.honest {
 		cpu = append(cpu, v.Usage().CPU)
 	}
 	d.cpu = append(d.cpu, cpu)
-}
-
-func (d *director) note(format string, args ...any) {
-	d.notes = append(d.notes, fmt.Sprintf(format, args...))
 }
 
 // cues lists what the scenario's censors, faults and floods wait for.
@@ -279,142 +195,42 @@ func (d *director) fire(c cue) {
 	d.fired[c] = true
 	for _, plan := range d.Censors {
 		if (cue{plan.Epoch, plan.On}) == c {
-			d.startCensor(plan)
+			d.censorship.start(plan)
 		}
 	}
 	for i, f := range d.Faults {
 		if (cue{f.Epoch, f.On}) == c {
-			if d.pending++; strikesAtOnce(f) {
-				d.striking++
-			}
-			d.busy.Go(func() { d.fail(d.play(i)) })
+			d.injector.start(i)
 		}
 	}
 	for i, f := range d.Floods {
 		if (cue{f.Epoch, f.On}) == c {
-			d.startFlood(i, f)
+			d.flooder.start(i, f)
 		}
 	}
 }
 
-func (d *director) startCensor(plan scenario.Censor) {
-	p := d.disputes[plan.Epoch-1]
-	if p.settled > 0 {
-		d.note("the %s censor of epoch %d started after its last payout, and had nothing to hold back", plan.Pattern, plan.Epoch)
-		return
+// restarted starts the clock of a recovery, and fires the trigger of each epoch
+// whose faults had the node down. In an epoch that restarts an honest
+// validator, the trigger waits for that restart.
+func (d *director) restarted(v *victim, epochs []uint64) {
+	if v.honest {
+		d.recoveries.start(slices.Max(epochs), v.Name)
 	}
-	c := newCensor(plan, d.Chain, p.windowLeft())
-	d.censors = append(d.censors, c)
-	d.narrator.say(d.now.height, attackers, "censors fill the blocks and hold back honest moves: %d ticks, %s", c.budget, c.Pattern)
-	d.enforce()
+	for _, epoch := range epochs {
+		restartsHonest := func(f scenario.Fault) bool {
+			return f.Epoch == epoch && f.On != scenario.Restart && f.Action.Restarts() && f.HitsHonest()
+		}
+		if v.honest || !slices.ContainsFunc(d.Faults, restartsHonest) {
+			d.fire(cue{epoch, scenario.Restart})
+		}
+	}
 }
 
-// enforce brings the taps and the stuffing in line with the censors.
-func (d *director) enforce() {
-	close(d.changed)
-	d.changed = make(chan struct{})
-	d.stuff()
-}
-
-func (d *director) stuff() {
-	d.stuffer.Fill(d.Stuffing.Blocks || slices.ContainsFunc(d.censors, func(c *censor) bool { return c.censors(d.waiting()) }))
-}
-
-// pass is called with each honest offer. It returns when the censors let that
-// go on to the ledger.
-func (d *director) pass(ctx context.Context, names []chain.Name) (moment, error) {
-	d.giveHeadStart(names)
-	d.letTriggersAct(ctx, names)
+func (d *director) fireLoadHalves() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	holds := func() bool { return slices.ContainsFunc(d.censors, (*censor).holds) }
-	held := holds()
-	for _, name := range names {
-		if name.Kind == chain.KindClaim {
-			d.claimShown(name.Node, held)
-		}
+	for epoch := range d.load.Progress().Halves {
+		d.fire(cue{epoch + 1, scenario.LoadHalf})
 	}
-	for ; held && ctx.Err() == nil; held = holds() {
-		changed := d.changed
-		d.held++
-		d.stuff()
-		d.mu.Unlock()
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		}
-		d.mu.Lock()
-		d.held--
-	}
-	if held {
-		return never, ctx.Err()
-	}
-	return d.present(), nil
-}
-
-// giveHeadStart holds an honest claim until the liars who are to claim first have
-// sent theirs, but no longer than a move is allowed.
-func (d *director) giveHeadStart(names []chain.Name) {
-	blockTime := time.Duration(d.Chain.BlockTime)
-	deadline := time.Now().Add(blockTime * time.Duration(d.Chain.TicksPerMove))
-	for _, name := range names {
-		if name.Kind != chain.KindClaim || !d.attack.Racing(name.Node.Epoch) {
-			continue
-		}
-		d.heldAtStart.Add(1)
-		for d.attack.Racing(name.Node.Epoch) && time.Now().Before(deadline) {
-			time.Sleep(time.Millisecond)
-		}
-		time.Sleep(min(blockTime/4, 25*time.Millisecond)) // for their claim to reach the leader
-		d.heldAtStart.Add(-1)
-	}
-}
-
-// delivered is called with the name of each honest move whose body has gone to the leader.
-func (d *director) delivered(name chain.Name) {
-	if name.Kind == chain.KindClaim {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		d.claimShown(name.Node, true)
-	}
-}
-
-// claimShown learns the truth from an honest claim. That counts as sent once its
-// body has left, or a censor holds its offer. It waits a little for the epoch's
-// close, in case the validator heard of it first.
-func (d *director) claimShown(claim chain.Node, sent bool) {
-	for range 100 {
-		if claim.Epoch > uint64(d.Epochs) {
-			return
-		}
-		if claim.Epoch <= uint64(len(d.disputes)) {
-			p := d.disputes[claim.Epoch-1]
-			p.truth, p.knowsTruth = claim.Span, true
-			if sent {
-				d.fire(cue{claim.Epoch, scenario.ClaimSent})
-			}
-			return
-		}
-		d.mu.Unlock()
-		time.Sleep(10 * time.Millisecond)
-		d.mu.Lock()
-	}
-}
-
-// answered is called with the duties that a leader has had on offer, and since when.
-func (d *director) answered(waited map[duty]moment) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for _, r := range d.recoveries {
-		for duty, since := range waited {
-			r.discharge(duty, since)
-		}
-	}
-}
-
-// wasFull reports whether the block at a height is known not to be a tick.
-func (d *director) wasFull(height uint64) bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.full[height]
 }

@@ -7,9 +7,12 @@
 // between any two of them goes through a proxy, and each honest validator's
 // links to the seats' ports go through a tap as well.
 //
-// A director follows the blocks, and mirrors each epoch's game to fire the
-// triggers (director.go). What it decides is pure: how far a dispute has come
-// (dispute.go), when a censor holds (censor.go), who can reach whom
+// A supervisor starts the cluster, and decides when the run is over
+// (supervise.go). A director follows the blocks, and mirrors each epoch's game to
+// fire the triggers (director.go). A trigger starts censors (censorship.go),
+// faults (faults.go) or floods (flood.go), and the taps ask when an honest offer
+// may pass (offers.go). What these parts decide is pure: how far a dispute has
+// come (dispute.go), when a censor holds (censor.go), who can reach whom
 // (outage.go), and how long a recovery took (recovery.go).
 package drill
 
@@ -23,7 +26,6 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
@@ -51,20 +53,20 @@ var errOver = errors.New("the run is over")
 // the report's violations. An error means that there was no run to judge.
 func Run(ctx context.Context, s *scenario.Scenario, guest []byte, out string, narrator *Narrator) (*Report, error) {
 	st := &stage{Scenario: s, out: out, scratch: filepath.Join(out, scratchDir), narrator: narrator}
-	d := newDirector(ctx, st)
+	sv := &supervisor{director: newDirector(ctx, st)}
 	narrator.introduce(s)
-	if err := d.prepare(guest); err != nil {
-		d.close()
+	if err := sv.prepare(guest); err != nil {
+		sv.close()
 		return nil, err
 	}
-	failures := d.perform()
+	failures := sv.perform()
 	narrator.show(0, "")
-	d.close()
+	sv.close()
 	if ctx.Err() != nil {
 		return nil, fmt.Errorf("interrupted: %w", context.Cause(ctx))
 	}
-	report := d.report()
-	narrator.say(d.now.height, checker, "replaying the record with a model of its own")
+	report := sv.report()
+	narrator.say(sv.now.height, checker, "replaying the record with a model of its own")
 	debug.FreeOSMemory()
 	verdict, err := check.Dir(ctx, out)
 	if err != nil {
@@ -77,60 +79,33 @@ func Run(ctx context.Context, s *scenario.Scenario, guest []byte, out string, na
 	return report, report.write(filepath.Join(out, ReportFile))
 }
 
-func newDirector(ctx context.Context, s *stage) *director {
-	d := &director{
-		stage: s, fired: map[cue]bool{}, full: map[uint64]bool{}, changed: make(chan struct{}),
-		paid: make(chan struct{}), longPaid: make(chan struct{}),
-		casts: map[uint64]func() ([]*victim, error){}, oldDisks: map[uint64]chan struct{}{}, floodEnds: map[uint64][]func(){},
-	}
-	d.ctx, d.stop = context.WithCancelCause(ctx)
-	s.onClose(func() { d.stop(errOver) })
-	for _, f := range s.Faults {
-		d.casts[f.Epoch], d.oldDisks[f.Epoch] = sync.OnceValues(d.castReplicas), make(chan struct{})
-	}
-	return d
-}
-
 // prepare does all that can be done before the first node starts.
-func (d *director) prepare(guest []byte) error {
-	if err := os.MkdirAll(filepath.Join(d.out, logsDir), 0o755); err != nil {
+func (s *supervisor) prepare(guest []byte) error {
+	if err := os.MkdirAll(filepath.Join(s.out, logsDir), 0o755); err != nil {
 		return err
 	}
-	if err := d.lockOut(); err != nil {
+	if err := s.lockOut(); err != nil {
 		return err
 	}
-	if err := errors.Join(os.RemoveAll(d.scratch), os.RemoveAll(filepath.Join(d.out, ReportFile))); err != nil {
+	if err := errors.Join(os.RemoveAll(s.scratch), os.RemoveAll(filepath.Join(s.out, ReportFile))); err != nil {
 		return err
 	}
-	d.onClose(func() { os.RemoveAll(d.scratch) })
-	if err := d.found(guest); err != nil {
+	s.onClose(func() { os.RemoveAll(s.scratch) })
+	if err := s.found(guest); err != nil {
 		return err
 	}
-	if err := d.layOut(d); err != nil {
+	if err := s.layOut(offerGate{s.director}); err != nil {
 		return err
 	}
-	d.outage = outage{replicas: names(d.replicas), honest: names(d.honest)}
-	if err := errors.Join(d.equip(), d.shareCores()); err != nil {
+	s.injector.outage = outage{replicas: names(s.replicas), honest: names(s.honest)}
+	if err := errors.Join(s.equip(), s.shareCores()); err != nil {
 		return err
 	}
-	return errors.Join(d.hire(), d.hireOracle())
-}
-
-// lockOut keeps a second drill out of the directory, whose nodes' files it would replace.
-func (d *director) lockOut() error {
-	dir, err := os.Open(d.out)
-	if err != nil {
-		return err
-	}
-	d.onClose(func() { dir.Close() })
-	if errors.Is(syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK) {
-		return fmt.Errorf("another drill is running in %s; name another directory", d.out)
-	}
-	return nil
+	return errors.Join(s.hire(), s.hireOracle())
 }
 
 // perform runs the cluster from its start to its stop, and lists what went wrong.
-func (d *director) perform() (failures []error) {
+func (s *supervisor) perform() (failures []error) {
 	failed := func(err error) {
 		if err != nil {
 			failures = append(failures, err)
@@ -138,108 +113,108 @@ func (d *director) perform() (failures []error) {
 	}
 	var head *api.StatusResponse // set if the archives are to be audited
 	defer func() {
-		if failed(d.cluster.Stop()); head != nil {
-			failures = append(failures, d.auditArchives(head)...)
+		if failed(s.cluster.Stop()); head != nil {
+			failures = append(failures, s.auditArchives(head)...)
 		}
 	}()
-	observer, err := record.Observe(d.out, cluster.Addrs(d.cluster.Replicas))
+	observer, err := record.Observe(s.out, cluster.Addrs(s.cluster.Replicas))
 	if err != nil {
 		return []error{err}
 	}
 	var running sync.WaitGroup
-	if err = d.boot(); err == nil {
-		err = d.act(&running)
+	if err = s.boot(); err == nil {
+		err = s.act(&running)
 	}
-	if err == nil && d.auditsArchives() {
-		head, err = d.awaitMending()
+	if err == nil && s.auditsArchives() {
+		head, err = s.awaitMending()
 	}
 	if failed(err); err == nil {
-		cues := d.cues()
+		cues := s.cues()
 		for i, c := range cues {
-			if d.awaited(c) && slices.Index(cues, c) == i {
+			if s.awaited(c) && slices.Index(cues, c) == i {
 				failed(fmt.Errorf("the trigger %s never fired in epoch %d", c.trigger, c.epoch))
 			}
 		}
 	}
-	d.mu.Lock() // so that no fault starts from here on
-	d.stop(errOver)
-	d.mu.Unlock()
+	s.mu.Lock() // so that no fault starts from here on
+	s.stop(errOver)
+	s.mu.Unlock()
 	running.Wait()
-	d.busy.Wait()
-	failed(d.closeRecord(observer))
+	s.busy.Wait()
+	failed(s.closeRecord(observer))
 	return failures
 }
 
 // boot starts the validators and the providers first, so that they are there when block 1 is.
-func (d *director) boot() error {
-	ctx, cancel := context.WithTimeout(d.ctx, bootTime)
+func (s *supervisor) boot() error {
+	ctx, cancel := context.WithTimeout(s.ctx, bootTime)
 	defer cancel()
-	for _, v := range slices.Concat(d.cluster.Validators, d.cluster.Providers) {
+	for _, v := range slices.Concat(s.cluster.Validators, s.cluster.Providers) {
 		if err := v.Start(); err != nil {
 			return err
 		}
 	}
-	if err := d.cluster.Start(ctx, d.cluster.Replicas); err != nil {
+	if err := s.cluster.Start(ctx, s.cluster.Replicas); err != nil {
 		return err
 	}
-	nodes := slices.Concat(d.cluster.Replicas, d.cluster.Validators)
-	d.narrator.say(0, setting, "watch it in the explorer, at %s", client.URL(nodes[len(nodes)-1].API))
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.now.time = time.Now()
-	d.keepOldDisks(1)
+	nodes := slices.Concat(s.cluster.Replicas, s.cluster.Validators)
+	s.narrator.say(0, setting, "watch it in the explorer, at %s", client.URL(nodes[len(nodes)-1].API))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.now.time = time.Now()
+	s.injector.keepOldDisks(1)
 	return nil
 }
 
 // act sets the clients going, and returns when the scenario is played out.
-func (d *director) act(running *sync.WaitGroup) error {
+func (s *supervisor) act(running *sync.WaitGroup) error {
 	const users, attackers = "the users", "the attackers"
-	d.acting = []string{users, attackers}
-	if d.sybils != nil {
-		d.acting = append(d.acting, freeUser)
+	s.acting = []string{users, attackers}
+	if s.sybils != nil {
+		s.acting = append(s.acting, freeUser)
 	}
 	start := func(who string, run func() error) {
 		running.Go(func() {
 			if err := run(); err != nil {
-				d.fail(fmt.Errorf("%s: %w", who, err))
+				s.fail(fmt.Errorf("%s: %w", who, err))
 			}
-			d.mu.Lock()
-			defer d.mu.Unlock()
-			d.acting = slices.DeleteFunc(d.acting, func(other string) bool { return other == who })
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.acting = slices.DeleteFunc(s.acting, func(other string) bool { return other == who })
 		})
 	}
-	for i := range d.replicas {
-		start("following the ledger", func() error { return d.watch(i) })
+	for i := range s.replicas {
+		start("following the ledger", func() error { return s.watch(i) })
 	}
-	for _, v := range d.honest {
-		start("asking a validator", func() error { return d.watchReplays(v) })
+	for _, v := range s.honest {
+		start("asking a validator", func() error { return s.recoveries.watchReplays(v) })
 	}
-	if d.oracle != nil {
-		start("working out the truth for a flood", func() error { return d.oracle.Run(d.ctx, d.public, d.needsOracle) })
+	if s.oracle != nil {
+		start("working out the truth for a flood", func() error { return s.oracle.Run(s.ctx, s.public, s.needsOracle) })
 	}
-	d.stuffer.Garbage(d.Stuffing.Garbage)
-	stuffing, stop := context.WithCancel(d.ctx)
-	d.stopStuffing = stop
-	start("the stuffers", func() error { return d.stuffer.Run(stuffing, d.public) })
-	if d.sybils != nil {
-		start("the sybils", func() error { return d.sybils.Run(stuffing, d.public) })
-		start(freeUser, d.withdrawForFree)
+	s.stuffer.Garbage(s.Stuffing.Garbage)
+	stuffing, stop := context.WithCancel(s.ctx)
+	s.stopStuffing = stop
+	start("the stuffers", func() error { return s.stuffer.Run(stuffing, s.public) })
+	if s.sybils != nil {
+		start("the sybils", func() error { return s.sybils.Run(stuffing, s.public) })
+		start(freeUser, s.withdrawForFree)
 	}
-	start(users, func() error { return d.load.Run(d.ctx, d.public, d.out) })
-	start(attackers, func() error { return d.attack.Run(d.ctx, d.public) })
-	return cmp.Or(d.supervise(), context.Cause(d.ctx))
+	start(users, func() error { return s.load.Run(s.ctx, s.public, s.out) })
+	start(attackers, func() error { return s.attack.Run(s.ctx, s.public) })
+	return cmp.Or(s.supervise(), context.Cause(s.ctx))
 }
 
 // closeRecord waits until the record holds every block that a client can have seen.
-func (d *director) closeRecord(observer *record.Observer) error {
-	d.record.Note(record.Note{
-		Honest: keysOf(d.keys), Providers: keysOf(d.layout.ProviderKeys), Complete: true, Epochs: uint64(d.Epochs), Imposed: d.imposed,
+func (s *supervisor) closeRecord(observer *record.Observer) error {
+	s.record.Note(record.Note{
+		Honest: keysOf(s.keys), Providers: keysOf(s.layout.ProviderKeys), Complete: true, Epochs: uint64(s.Epochs), Imposed: s.censorship.imposed,
 	})
 	ctx, cancel := context.WithTimeout(context.Background(), patience/2)
 	defer cancel()
-	head := d.now.height
-	if status, err := d.direct.Status(ctx); err == nil {
+	head := s.now.height
+	if status, err := s.direct.Status(ctx); err == nil {
 		head = status.Height
 	}
-	return errors.Join(d.record.Close(), observer.Stop(ctx, head))
+	return errors.Join(s.record.Close(), observer.Stop(ctx, head))
 }

@@ -14,66 +14,103 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
 )
 
+// injector plays the scenario's faults, each on a goroutine of its own. The run's lock guards its fields.
+type injector struct {
+	*run
+	// These two are called with the lock held: when a fault's end has started a
+	// process again, and when a fault that was to strike at once has done so.
+	onRestart func(v *victim, epochs []uint64)
+	onStrike  func()
+
+	casts    map[uint64]func() ([]*victim, error) // for each epoch, which replica has which name
+	oldDisks map[uint64]chan struct{}             // closed once the epoch's stale disks are copied
+
+	outage   outage
+	pending  int    // faults that have fired and not ended
+	striking int    // those of them that are about to hit an honest validator
+	calm     moment // when the last of them ended
+	damaged  []Damage
+}
+
+func newInjector(rn *run, onRestart func(*victim, []uint64), onStrike func()) *injector {
+	in := &injector{
+		run: rn, onRestart: onRestart, onStrike: onStrike,
+		casts: map[uint64]func() ([]*victim, error){}, oldDisks: map[uint64]chan struct{}{},
+	}
+	for _, f := range rn.Faults {
+		in.casts[f.Epoch], in.oldDisks[f.Epoch] = sync.OnceValues(in.castReplicas), make(chan struct{})
+	}
+	return in
+}
+
+// start begins one of the scenario's faults. It is called with the lock held.
+func (in *injector) start(number int) {
+	if in.pending++; strikesAtOnce(in.Faults[number]) {
+		in.striking++
+	}
+	in.busy.Go(func() { in.fail(in.play(number)) })
+}
+
 // play carries out one of the scenario's faults, from its trigger to its end.
-func (d *director) play(number int) error {
-	f := d.Faults[number]
-	struck := sync.OnceFunc(func() { d.struck(f) })
+func (in *injector) play(number int) error {
+	f := in.Faults[number]
+	struck := sync.OnceFunc(func() { in.struck(f) })
 	defer struck()
 	defer func() {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		d.pending--
-		d.calm = d.present()
+		in.mu.Lock()
+		defer in.mu.Unlock()
+		in.pending--
+		in.calm = in.present()
 	}()
 	if f.Action == scenario.Stale {
 		select {
-		case <-d.oldDisks[f.Epoch]:
-		case <-d.ctx.Done():
+		case <-in.oldDisks[f.Epoch]:
+		case <-in.ctx.Done():
 		}
 	}
-	if !pause.For(d.ctx, time.Duration(f.After)) {
+	if !pause.For(in.ctx, time.Duration(f.After)) {
 		return nil
 	}
-	victims, err := d.victims(f)
+	victims, err := in.victims(f)
 	if err != nil || len(victims) == 0 {
 		return err
 	}
-	h, ends := d.begin(f, victims), time.Now().Add(f.Lasts(d.Chain))
-	syncDelay := time.Duration(d.Chain.BlockTime) / 2
-	err = each(victims, func(_ int, v *victim) error { return v.harm(f.Action, syncDelay, d.oldDisk(f.Epoch, v)) })
+	h, ends := in.begin(f, victims), time.Now().Add(f.Lasts(in.Chain))
+	syncDelay := time.Duration(in.Chain.BlockTime) / 2
+	err = each(victims, func(_ int, v *victim) error { return v.harm(f.Action, syncDelay, in.oldDisk(f.Epoch, v)) })
 	struck()
 	if err == nil && f.Action.Damages() {
-		err = each(victims, func(i int, v *victim) error { return d.damage(number, i, v) })
+		err = each(victims, func(i int, v *victim) error { return in.damage(number, i, v) })
 	}
 	if f.Action == scenario.Starve {
-		starving, stop := context.WithDeadline(d.ctx, ends)
+		starving, stop := context.WithDeadline(in.ctx, ends)
 		defer stop()
 		for _, v := range victims {
-			d.busy.Go(func() { v.starve(starving) })
+			in.busy.Go(func() { v.starve(starving) })
 		}
 	}
 	if f.HitsHonest() {
-		d.attack.Fault()
+		in.attack.Fault()
 	}
-	defer d.load.AskAgain() // before the fault stops being pending
-	if err != nil || f.Action == scenario.Destroy || !d.endure(f, ends) {
+	defer in.load.AskAgain() // before the fault stops being pending
+	if err != nil || f.Action == scenario.Destroy || !in.endure(f, ends) {
 		return err
 	}
-	return d.end(f.Epoch, h, victims)
+	return in.end(f.Epoch, h, victims)
 }
 
 // endure waits for the end of a fault, and reports false if the run ends first.
 // A fault that was meant to outlast the scenario does not keep the run going.
-func (d *director) endure(f scenario.Fault, ends time.Time) bool {
+func (in *injector) endure(f scenario.Fault, ends time.Time) bool {
 	select {
 	case <-time.After(time.Until(ends)):
-	case <-d.ctx.Done():
-	case <-d.longPaid:
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		d.note("%s of epoch %d was ended %s early, a minute after the last payout", f.Action, f.Epoch, time.Until(ends).Round(time.Second))
+	case <-in.ctx.Done():
+	case <-in.longPaid:
+		in.mu.Lock()
+		defer in.mu.Unlock()
+		in.note("%s of epoch %d was ended %s early, a minute after the last payout", f.Action, f.Epoch, time.Until(ends).Round(time.Second))
 	}
-	return d.ctx.Err() == nil
+	return in.ctx.Err() == nil
 }
 
 // each does something to all the victims at once.
@@ -96,81 +133,60 @@ func names(victims []*victim) []string {
 }
 
 // setHarms replaces the list, which the network's rule may still be reading.
-func (d *director) setHarms(harms []*harm) {
-	d.outage.harms = harms
-	d.network.SetRule(d.outage.passes)
+func (in *injector) setHarms(harms []*harm) {
+	in.outage.harms = harms
+	in.network.SetRule(in.outage.passes)
 }
 
-func (d *director) begin(f scenario.Fault, victims []*victim) *harm {
-	d.mu.Lock()
-	defer d.mu.Unlock()
+func (in *injector) begin(f scenario.Fault, victims []*victim) *harm {
+	in.mu.Lock()
+	defer in.mu.Unlock()
 	h := &harm{f.Action, names(victims)}
-	d.setHarms(append(slices.Clone(d.outage.harms), h))
-	d.narrator.fault(d.now.height, f, h.nodes, f.Lasts(d.Chain))
+	in.setHarms(append(slices.Clone(in.outage.harms), h))
+	in.narrator.fault(in.now.height, f, h.nodes, f.Lasts(in.Chain))
 	return h
 }
 
-func (d *director) end(epoch uint64, h *harm, victims []*victim) error {
+func (in *injector) end(epoch uint64, h *harm, victims []*victim) error {
 	restarted := make([][]uint64, len(victims))
 	err := each(victims, func(i int, v *victim) (err error) {
 		restarted[i], err = v.heal(h.action, epoch)
 		return err
 	})
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.setHarms(slices.DeleteFunc(slices.Clone(d.outage.harms), func(other *harm) bool { return other == h }))
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.setHarms(slices.DeleteFunc(slices.Clone(in.outage.harms), func(other *harm) bool { return other == h }))
 	var back []string
 	for i, v := range victims {
 		if len(restarted[i]) > 0 {
-			d.restarted(v, restarted[i])
+			in.onRestart(v, restarted[i])
 		}
 		if len(restarted[i]) > 0 || !h.action.Restarts() {
 			back = append(back, v.Name)
 		}
 	}
-	d.narrator.healed(d.now.height, h.action, back)
+	in.narrator.healed(in.now.height, h.action, back)
 	return err
 }
 
-// restarted starts the clock of a recovery, and fires the trigger of each epoch
-// whose faults had the node down. In an epoch that restarts an honest
-// validator, the trigger waits for that restart.
-func (d *director) restarted(v *victim, epochs []uint64) {
-	if v.honest {
-		var duties []duty
-		for _, p := range d.disputes {
-			duties = append(duties, p.duties()...)
-		}
-		d.recoveries = append(d.recoveries, newRecovery(slices.Max(epochs), v.Name, d.present(), duties))
-	}
-	for _, epoch := range epochs {
-		restartsHonest := func(f scenario.Fault) bool {
-			return f.Epoch == epoch && f.On != scenario.Restart && f.Action.Restarts() && f.HitsHonest()
-		}
-		if v.honest || !slices.ContainsFunc(d.Faults, restartsHonest) {
-			d.fire(cue{epoch, scenario.Restart})
-		}
-	}
-}
-
 // victims turns a fault's names into nodes. Those already destroyed are left out.
-func (d *director) victims(f scenario.Fault) ([]*victim, error) {
+func (in *injector) victims(f scenario.Fault) ([]*victim, error) {
 	var victims, cast []*victim
 	if f.HitsReplica() {
 		var err error
-		if cast, err = d.casts[f.Epoch](); err != nil {
+		if cast, err = in.casts[f.Epoch](); err != nil {
 			return nil, err
 		}
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
+	in.mu.Lock()
+	defer in.mu.Unlock()
 	for _, who := range f.Who {
-		v := d.named(who)
+		v := in.named(who)
 		if v == nil {
 			v = cast[who.Number]
 		}
-		if d.outage.destroyed(v.Name) {
-			d.note("%s of epoch %d left out %s (%s), which is destroyed", f.Action, f.Epoch, who, v.Name)
+		if in.outage.destroyed(v.Name) {
+			in.note("%s of epoch %d left out %s (%s), which is destroyed", f.Action, f.Epoch, who, v.Name)
 		} else if !slices.Contains(victims, v) {
 			victims = append(victims, v)
 		}
@@ -180,16 +196,16 @@ func (d *director) victims(f scenario.Fault) ([]*victim, error) {
 
 // castReplicas gives the replicas their names: the leader, then the followers in
 // the order in which honest1 turns to them, with the destroyed ones last.
-func (d *director) castReplicas() ([]*victim, error) {
-	leader := leaderOf(d.survey())
-	for ; leader < 0; leader = leaderOf(d.survey()) {
-		if !pause.For(d.ctx, pollTime) {
-			return nil, fmt.Errorf("no replica leads, so a fault cannot name them: %w", context.Cause(d.ctx))
+func (in *injector) castReplicas() ([]*victim, error) {
+	leader := leaderOf(in.survey())
+	for ; leader < 0; leader = leaderOf(in.survey()) {
+		if !pause.For(in.ctx, pollTime) {
+			return nil, fmt.Errorf("no replica leads, so a fault cannot name them: %w", context.Cause(in.ctx))
 		}
 	}
-	o := d.currentOutage()
+	o := in.currentOutage()
 	rank := map[*victim]int{}
-	for i, r := range d.replicas {
+	for i, r := range in.replicas {
 		switch {
 		case i == leader:
 			rank[r] = -1
@@ -197,24 +213,24 @@ func (d *director) castReplicas() ([]*victim, error) {
 			rank[r] = 1
 		}
 	}
-	return slices.SortedStableFunc(slices.Values(d.replicas), func(a, b *victim) int { return rank[a] - rank[b] }), nil
+	return slices.SortedStableFunc(slices.Values(in.replicas), func(a, b *victim) int { return rank[a] - rank[b] }), nil
 }
 
-func (d *director) currentOutage() outage {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.outage
+func (in *injector) currentOutage() outage {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.outage
 }
 
 // survey asks each replica about itself. The answer is nil from one that gives none.
-func (d *director) survey() []*api.ReplicaResponse {
-	ctx, cancel := context.WithTimeout(d.ctx, time.Second)
+func (in *injector) survey() []*api.ReplicaResponse {
+	ctx, cancel := context.WithTimeout(in.ctx, time.Second)
 	defer cancel()
-	o, answers := d.currentOutage(), make([]*api.ReplicaResponse, len(d.replicas))
+	o, answers := in.currentOutage(), make([]*api.ReplicaResponse, len(in.replicas))
 	var asking sync.WaitGroup
-	for i, r := range d.replicas {
+	for i, r := range in.replicas {
 		if o.runs(r.Name) {
-			asking.Go(func() { answers[i], _ = d.direct.Pin(i).Replica(ctx) })
+			asking.Go(func() { answers[i], _ = in.direct.Pin(i).Replica(ctx) })
 		}
 	}
 	asking.Wait()
@@ -234,9 +250,9 @@ func leaderOf(survey []*api.ReplicaResponse) int {
 
 // replaceDestroyed follows the runbook: if too few replicas are past their
 // boot gates for the others to pass, each destroyed one is replaced by an empty one.
-func (d *director) replaceDestroyed(o outage, survey []*api.ReplicaResponse) error {
+func (in *injector) replaceDestroyed(o outage, survey []*api.ReplicaResponse) error {
 	open := 0
-	for i, r := range d.replicas {
+	for i, r := range in.replicas {
 		if survey[i] == nil && !o.destroyed(r.Name) {
 			return nil // it may yet turn out to be enough
 		}
@@ -244,60 +260,74 @@ func (d *director) replaceDestroyed(o outage, survey []*api.ReplicaResponse) err
 			open++
 		}
 	}
-	if 2*open > len(d.replicas) {
+	if 2*open > len(in.replicas) {
 		return nil
 	}
-	for _, r := range d.replicas {
+	for _, r := range in.replicas {
 		if replaced, err := r.replace(); err != nil {
 			return err
 		} else if replaced {
-			d.replaced(r.Name, open)
+			in.replaced(r.Name, open)
 		}
 	}
 	return nil
 }
 
-func (d *director) replaced(name string, open int) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
+func (in *injector) replaced(name string, open int) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
 	var harms []*harm
-	for _, h := range d.outage.harms {
+	for _, h := range in.outage.harms {
 		if h.action == scenario.Destroy {
 			h = &harm{h.action, slices.DeleteFunc(slices.Clone(h.nodes), func(n string) bool { return n == name })}
 		}
 		harms = append(harms, h)
 	}
-	d.setHarms(harms)
-	d.calm = d.present()
-	d.note("at block %d only %d replicas were past their boot gates, so the destroyed %s was replaced by an empty one", d.now.height, open, name)
-	d.narrator.say(d.now.height, faults, "the boot gate cannot pass without %s, so an empty one takes its place", name)
+	in.setHarms(harms)
+	in.calm = in.present()
+	in.note("at block %d only %d replicas were past their boot gates, so the destroyed %s was replaced by an empty one", in.now.height, open, name)
+	in.narrator.say(in.now.height, faults, "the boot gate cannot pass without %s, so an empty one takes its place", name)
 }
 
-func (d *director) oldDisk(epoch uint64, v *victim) string {
-	return filepath.Join(d.scratch, fmt.Sprintf("%s-before-epoch%d", v.Name, epoch))
+func (in *injector) oldDisk(epoch uint64, v *victim) string {
+	return filepath.Join(in.scratch, fmt.Sprintf("%s-before-epoch%d", v.Name, epoch))
 }
 
 // keepOldDisks copies the disks to which the epoch's stale faults go back. It
 // is called when the epoch opens: at the close of the one before, or at the start.
-func (d *director) keepOldDisks(epoch uint64) {
+func (in *injector) keepOldDisks(epoch uint64) {
 	var victims []*victim
-	for _, f := range d.Faults {
+	for _, f := range in.Faults {
 		if f.Epoch != epoch || f.Action != scenario.Stale {
 			continue
 		}
-		for _, v := range d.mayHit(f) {
+		for _, v := range in.mayHit(f) {
 			if !slices.Contains(victims, v) {
 				victims = append(victims, v)
 			}
 		}
 	}
-	if len(victims) == 0 || d.ctx.Err() != nil {
+	if len(victims) == 0 || in.ctx.Err() != nil {
 		return
 	}
-	d.busy.Go(func() {
-		defer close(d.oldDisks[epoch])
+	in.busy.Go(func() {
+		defer close(in.oldDisks[epoch])
 		for _, v := range victims {
-			d.fail(v.copyDisk(d.oldDisk(epoch, v)))
+			in.fail(v.copyDisk(in.oldDisk(epoch, v)))
 		}
 	})
 }
+
+// struck follows the harm that a fault does, or its failure to do any.
+func (in *injector) struck(f scenario.Fault) {
+	if strikesAtOnce(f) {
+		in.mu.Lock()
+		defer in.mu.Unlock()
+		in.striking--
+		in.onStrike()
+	}
+}
+
+// strikesAtOnce reports whether a fault is to hit an honest validator in the
+// very block that fires its trigger.
+func strikesAtOnce(f scenario.Fault) bool { return f.HitsHonest() && f.After == 0 }

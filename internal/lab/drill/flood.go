@@ -71,44 +71,59 @@ func (s *stage) lying(from uint64) (most int) {
 	return most
 }
 
-// startFlood is called with the lock held.
-func (d *director) startFlood(number int, f scenario.Flood) {
-	if f.For == 0 && f.Epoch <= uint64(len(d.disputes)) && d.disputes[f.Epoch-1].settled > 0 {
-		d.note("the flood of epoch %d was to start after its last payout, and so to end at once", f.Epoch)
+// flooder plays the scenario's floods. The run's lock guards its fields.
+type flooder struct {
+	*run
+	flooding  int                 // floods that have started and not ended
+	floodEnds map[uint64][]func() // of those that last until an epoch is paid
+	floods    []FloodReport
+}
+
+// endEpoch ends the floods that were to last until an epoch was paid. It is called with the lock held.
+func (fl *flooder) endEpoch(epoch uint64) {
+	for _, end := range fl.floodEnds[epoch] {
+		end()
+	}
+}
+
+// start begins one of the scenario's floods. It is called with the lock held.
+func (fl *flooder) start(number int, f scenario.Flood) {
+	if f.For == 0 && f.Epoch <= uint64(len(fl.disputes)) && fl.disputes[f.Epoch-1].settled > 0 {
+		fl.note("the flood of epoch %d was to start after its last payout, and so to end at once", f.Epoch)
 		return
 	}
-	ctx, end := context.WithCancel(d.ctx)
+	ctx, end := context.WithCancel(fl.ctx)
 	if f.For == 0 {
-		d.floodEnds[f.Epoch] = append(d.floodEnds[f.Epoch], end)
+		fl.floodEnds[f.Epoch] = append(fl.floodEnds[f.Epoch], end)
 	}
-	d.flooding++
-	place := len(d.floods)
-	d.floods = append(d.floods, FloodReport{})
-	began := d.present()
-	d.narrator.say(began.height, attackers, "%d hosts and the dishonest seats flood every port: %s", f.Hosts, kinds(f.How))
+	fl.flooding++
+	place := len(fl.floods)
+	fl.floods = append(fl.floods, FloodReport{})
+	began := fl.present()
+	fl.narrator.say(began.height, attackers, "%d hosts and the dishonest seats flood every port: %s", f.Hosts, kinds(f.How))
 	go func() {
 		select {
-		case <-d.longPaid:
+		case <-fl.longPaid:
 		case <-ctx.Done():
 		}
 		end()
 	}()
-	d.busy.Go(func() {
+	fl.busy.Go(func() {
 		defer end()
-		report, err := d.flood(ctx, number, f)
+		report, err := fl.flood(ctx, number, f)
 		report.Height = began.height
-		d.fail(err)
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		d.flooding--
-		d.floods[place] = report
+		fl.fail(err)
+		fl.mu.Lock()
+		defer fl.mu.Unlock()
+		fl.flooding--
+		fl.floods[place] = report
 		if len(report.Did) == 0 {
-			d.note("the flood of epoch %d was over before it had begun", f.Epoch)
+			fl.note("the flood of epoch %d was over before it had begun", f.Epoch)
 		}
 		for _, o := range report.Did {
-			d.narrator.say(d.now.height, attackers, "%s", o.Describe())
+			fl.narrator.say(fl.now.height, attackers, "%s", o.Describe())
 			if o.Sent == 0 {
-				d.note("the %s flood of epoch %d sent nothing to the %s port", o.How, f.Epoch, o.Port)
+				fl.note("the %s flood of epoch %d sent nothing to the %s port", o.How, f.Epoch, o.Port)
 			}
 		}
 	})
@@ -123,7 +138,7 @@ func kinds(how []flood.Kind) string {
 }
 
 // flood plays one table until its time is up or ctx ends.
-func (d *director) flood(ctx context.Context, number int, f scenario.Flood) (FloodReport, error) {
+func (fl *flooder) flood(ctx context.Context, number int, f scenario.Flood) (FloodReport, error) {
 	report, began := FloodReport{Epoch: f.Epoch}, time.Now()
 	here := slices.DeleteFunc(slices.Clone(f.How), func(k flood.Kind) bool { return !k.NeedsTruth() })
 	apart := slices.DeleteFunc(slices.Clone(f.How), flood.Kind.NeedsTruth)
@@ -132,21 +147,21 @@ func (d *director) flood(ctx context.Context, number int, f scenario.Flood) (Flo
 	if len(here) > 0 {
 		parts.Go(func() (err error) {
 			didHere, err = flood.Run(ctx, f.Plan, flood.Options{
-				Genesis: d.genesis, Seed: d.Seed, Replicas: d.layout.Replicas, Doors: d.layout.Doors, Truth: d.trueHistory,
-				Record: d.record, For: time.Duration(f.For), Lying: d.lying(f.Epoch), Except: apart,
+				Genesis: fl.genesis, Seed: fl.Seed, Replicas: fl.layout.Replicas, Doors: fl.layout.Doors, Truth: fl.trueHistory,
+				Record: fl.record, For: time.Duration(f.For), Lying: fl.lying(f.Epoch), Except: apart,
 			})
 			return err
 		})
 	}
 	if len(apart) > 0 {
 		parts.Go(func() (err error) {
-			didApart, report.CPUS, err = d.floodApart(ctx, number, f, here)
+			didApart, report.CPUS, err = fl.floodApart(ctx, number, f, here)
 			return err
 		})
 	}
 	flooded := make(chan error, 1)
 	go func() { flooded <- parts.Wait() }()
-	bystander, err := d.standBy(ctx)
+	bystander, err := fl.standBy(ctx)
 	report.Bystander, report.Seconds = bystander, seconds(time.Since(began))
 	if err := errors.Join(err, <-flooded); err != nil {
 		return report, fmt.Errorf("the flood of epoch %d: %w", f.Epoch, err)
@@ -157,16 +172,16 @@ func (d *director) flood(ctx context.Context, number int, f scenario.Flood) (Flo
 }
 
 // floodApart runs kestrel flood, and reads its report.
-func (d *director) floodApart(ctx context.Context, number int, f scenario.Flood, except []flood.Kind) (did []flood.Outcome, cpu float64, _ error) {
+func (fl *flooder) floodApart(ctx context.Context, number int, f scenario.Flood, except []flood.Kind) (did []flood.Outcome, cpu float64, _ error) {
 	program, err := os.Executable()
-	log := filepath.Join(d.out, logsDir, fmt.Sprintf("flood%d.log", number+1))
+	log := filepath.Join(fl.out, logsDir, fmt.Sprintf("flood%d.log", number+1))
 	if err := errors.Join(err, os.RemoveAll(log)); err != nil {
 		return nil, 0, err
 	}
 	o := process.Options{Log: log, Env: cluster.Environment(), Argv: []string{
-		program, "flood", "--json", "--genesis", filepath.Join(d.scratch, cluster.GenesisDir), "--seed", fmt.Sprint(d.Seed),
-		"--replicas", strings.Join(d.layout.Replicas, ","), "--doors", strings.Join(d.layout.Doors, ","), "--for", time.Duration(f.For).String(),
-		"--hosts", fmt.Sprint(f.Hosts), "--how", kinds(f.How), "--lying", fmt.Sprint(d.lying(f.Epoch)),
+		program, "flood", "--json", "--genesis", filepath.Join(fl.scratch, cluster.GenesisDir), "--seed", fmt.Sprint(fl.Seed),
+		"--replicas", strings.Join(fl.layout.Replicas, ","), "--doors", strings.Join(fl.layout.Doors, ","), "--for", time.Duration(f.For).String(),
+		"--hosts", fmt.Sprint(f.Hosts), "--how", kinds(f.How), "--lying", fmt.Sprint(fl.lying(f.Epoch)),
 	}}
 	if len(except) > 0 {
 		o.Argv = append(o.Argv, "--except", kinds(except))

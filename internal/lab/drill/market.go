@@ -48,39 +48,39 @@ func (s *stage) pennilessUser() ed25519.PrivateKey { return s.secretOf("penniles
 
 // withdrawForFree waits until the sybils have filled the free queue, or every
 // epoch is paid, and then notes how long one free withdrawal takes to be saved.
-func (d *director) withdrawForFree() error {
+func (s *supervisor) withdrawForFree() error {
 	select {
-	case <-d.sybils.Parked():
-	case <-d.paid:
-	case <-d.ctx.Done():
+	case <-s.sybils.Parked():
+	case <-s.paid:
+	case <-s.ctx.Done():
 		return nil
 	}
-	c, err := client.Dial(d.public)
+	c, err := client.Dial(s.public)
 	if err != nil {
 		return err
 	}
 	defer c.Close()
-	began := d.height()
-	d.narrator.say(began, users, "a user with nothing to bid asks for a free withdrawal, behind the sybils' overdrafts")
-	ctx, giveUp := context.WithCancel(d.ctx)
+	began := s.height()
+	s.narrator.say(began, users, "a user with nothing to bid asks for a free withdrawal, behind the sybils' overdrafts")
+	ctx, giveUp := context.WithCancel(s.ctx)
 	defer giveUp()
 	go func() {
-		for d.height() < began+freePatience && pause.For(ctx, pollTime) {
+		for s.height() < began+freePatience && pause.For(ctx, pollTime) {
 		}
 		giveUp()
 	}()
-	saved, err := d.sendUntilSaved(ctx, c)
+	saved, err := s.sendUntilSaved(ctx, c)
 
-	d.mu.Lock()
-	defer d.mu.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if ctx.Err() != nil {
-		d.freeWait = d.now.height - began
-		d.note("the free withdrawal was still not saved after %d blocks", d.freeWait)
+		s.freeWait = s.now.height - began
+		s.note("the free withdrawal was still not saved after %d blocks", s.freeWait)
 		return nil
 	}
 	if err == nil {
-		d.freeWait = saved - began
-		d.narrator.say(saved, users, "the free withdrawal is saved, after %d blocks", d.freeWait)
+		s.freeWait = saved - began
+		s.narrator.say(saved, users, "the free withdrawal is saved, after %d blocks", s.freeWait)
 	}
 	return err
 }
@@ -107,10 +107,4 @@ func (s *stage) sendUntilSaved(ctx context.Context, c *client.Client) (uint64, e
 			}
 		}
 	}
-}
-
-func (d *director) height() uint64 {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.now.height
 }

@@ -94,22 +94,22 @@ func mebibytes(size uint64) uint64 { return (size + 1<<20 - 1) >> 20 }
 func seconds(d time.Duration) float64 { return float64(d.Milliseconds()) / 1000 }
 
 // report holds all but the checker's part.
-func (d *director) report() *Report {
-	d.mu.Lock()
-	defer d.mu.Unlock()
+func (s *supervisor) report() *Report {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	r := &Report{
-		Seed: d.Seed, Constants: d.Chain, Bounds: d.Chain.Bounds(), Machine: d.machine,
-		ReplayedEpochs: d.replayed, HonestDiskMiB: mebibytes(d.diskPeak), Attacks: d.attack.Report(),
-		DamagedFiles: len(d.damaged), Damage: append([]Damage{}, d.damaged...), WholeArchives: d.wholeArchives,
-		Floods:     append([]FloodReport{}, d.floods...),
-		Recoveries: []Recovery{}, Notes: []string{}, Derived: append([]string{}, d.Derived...),
+		Seed: s.Seed, Constants: s.Chain, Bounds: s.Chain.Bounds(), Machine: s.machine,
+		ReplayedEpochs: s.recoveries.replayed, HonestDiskMiB: mebibytes(s.diskPeak), Attacks: s.attack.Report(),
+		DamagedFiles: len(s.injector.damaged), Damage: append([]Damage{}, s.injector.damaged...), WholeArchives: s.wholeArchives,
+		Floods:     append([]FloodReport{}, s.flooder.floods...),
+		Recoveries: []Recovery{}, Notes: []string{}, Derived: append([]string{}, s.Derived...),
 	}
-	if slices.Sort(d.lags); len(d.lags) > 0 {
-		r.Machine.LagP99MS = d.lags[len(d.lags)*99/100].Milliseconds()
+	if slices.Sort(s.lags); len(s.lags) > 0 {
+		r.Machine.LagP99MS = s.lags[len(s.lags)*99/100].Milliseconds()
 	}
-	r.FreeWaitBlocks, r.Sybils = d.freeWait, []attack.SybilTraffic{}
-	if d.sybils != nil {
-		r.Sybils, r.Notes = d.sybils.Traffic(), append(r.Notes, d.sybils.Note())
+	r.FreeWaitBlocks, r.Sybils = s.freeWait, []attack.SybilTraffic{}
+	if s.sybils != nil {
+		r.Sybils, r.Notes = s.sybils.Traffic(), append(r.Notes, s.sybils.Note())
 	}
 	for _, traffic := range r.Sybils {
 		r.FullQueues += min(traffic.Busy, 1)
@@ -117,26 +117,26 @@ func (d *director) report() *Report {
 	for _, a := range r.Attacks {
 		r.Notes = append(r.Notes, a.Notes...)
 	}
-	r.Notes = append(r.Notes, d.notes...)
-	for _, v := range d.cluster.Daemons() {
+	r.Notes = append(r.Notes, s.notes...)
+	for _, v := range s.cluster.Daemons() {
 		u := v.Usage()
 		r.Nodes = append(r.Nodes, NodeUsage{v.Name, seconds(u.CPU), mebibytes(u.PeakRSS)})
 	}
-	for _, f := range d.floods {
+	for _, f := range s.flooder.floods {
 		r.BystanderMaxMS = max(r.BystanderMaxMS, f.Bystander.MaxMS)
 	}
-	for _, v := range d.replicas {
+	for _, v := range s.replicas {
 		r.ReplicaRSSMiB = max(r.ReplicaRSSMiB, mebibytes(v.Usage().PeakRSS))
 	}
-	for i, v := range d.honest {
+	for i, v := range s.honest {
 		var before time.Duration
-		for _, cpu := range d.cpu {
+		for _, cpu := range s.cpu {
 			r.HonestCPUS, before = max(r.HonestCPUS, seconds(cpu[i]-before)), cpu[i]
 		}
 		r.HonestRSSMiB = max(r.HonestRSSMiB, mebibytes(v.Usage().PeakRSS))
 	}
-	for _, recovery := range d.recoveries {
-		blocks, elapsed := recovery.took(d.now)
+	for _, recovery := range s.recoveries.all {
+		blocks, elapsed := recovery.took(s.now)
 		r.Recoveries = append(r.Recoveries,
 			Recovery{recovery.epoch, recovery.who, recovery.from.height, len(recovery.done), blocks, seconds(elapsed)})
 		r.RecoveryBlocks, r.RecoveryMoves = max(r.RecoveryBlocks, blocks), max(r.RecoveryMoves, len(recovery.done))

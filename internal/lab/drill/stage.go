@@ -129,7 +129,7 @@ func (s *stage) hire() error {
 }
 
 // layOut writes the cluster's files, with a proxy on every link.
-func (s *stage) layOut(d *director) error {
+func (s *stage) layOut(gate offerGate) error {
 	const n = scenario.Replicas
 	var ports cluster.Ports
 	s.onClose(ports.Release)
@@ -147,7 +147,7 @@ func (s *stage) layOut(d *director) error {
 	layout.Exempt = []string{"127.0.0.1"}
 	layout.Route = func(from, to *cluster.Daemon, addr string) (_ string, err error) {
 		if r := slices.Index(layout.Doors, addr); r >= 0 {
-			if addr, err = openTap(d, s.keys[slices.Index(layout.Validators, from.API)], r); err != nil {
+			if addr, err = openTap(gate, s.keys[slices.Index(layout.Validators, from.API)], r); err != nil {
 				return "", err
 			}
 		}

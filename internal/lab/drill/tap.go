@@ -18,7 +18,7 @@ import (
 // frames: to hold offers back while a censor says so, and to learn when each
 // move reached the leader.
 type tap struct {
-	director *director
+	gate     offerGate
 	addr     string
 	replicas []*tls.Config // each one's identity, since a follower can pass a connection on
 	replica  int           // which of them is at addr
@@ -26,9 +26,9 @@ type tap struct {
 }
 
 // openTap returns the address of a tap between a validator's key and a replica.
-func openTap(d *director, secret ed25519.PrivateKey, replica int) (string, error) {
-	t := &tap{director: d, addr: d.layout.Doors[replica], replica: replica, seat: map[string]*tls.Config{}}
-	for _, c := range d.layout.Credentials {
+func openTap(gate offerGate, secret ed25519.PrivateKey, replica int) (string, error) {
+	t := &tap{gate: gate, addr: gate.layout.Doors[replica], replica: replica, seat: map[string]*tls.Config{}}
+	for _, c := range gate.layout.Credentials {
 		identity, err := door.ReplicaTLS(c.Cert, c.Key)
 		if err != nil {
 			return "", err
@@ -37,7 +37,7 @@ func openTap(d *director, secret ed25519.PrivateKey, replica int) (string, error
 	}
 	for _, protocol := range []string{door.Protocol, door.ProtocolHTTP} {
 		var err error
-		if t.seat[protocol], err = door.SeatTLS(secret, d.genesis.Authority, protocol); err != nil {
+		if t.seat[protocol], err = door.SeatTLS(secret, gate.genesis.Authority, protocol); err != nil {
 			return "", err
 		}
 	}
@@ -46,7 +46,7 @@ func openTap(d *director, secret ed25519.PrivateKey, replica int) (string, error
 		return "", err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	d.onClose(func() {
+	gate.onClose(func() {
 		cancel()
 		listener.Close()
 	})
@@ -82,7 +82,7 @@ func (t *tap) serve(ctx context.Context, validator net.Conn) {
 			_, _ = io.Copy(near, far)
 			return
 		}
-		w := &wiretap{director: t.director, near: near, far: far, offers: map[uint64]tappedOffer{}}
+		w := &wiretap{gate: t.gate, near: near, far: far, offers: map[uint64]tappedOffer{}}
 		pass, passed := w.run(ctx, hangUp)
 		if !passed || pass.Replica < 1 || pass.Replica > uint64(len(t.replicas)) {
 			return
@@ -93,7 +93,7 @@ func (t *tap) serve(ctx context.Context, validator net.Conn) {
 
 // wiretap reads the frames of one connection.
 type wiretap struct {
-	director  *director
+	gate      offerGate
 	near, far net.Conn // to the validator, and to the replica
 
 	mu      sync.Mutex
@@ -157,7 +157,7 @@ func (w *wiretap) fromValidator(offers chan<- door.Offer) error {
 		case door.Pass:
 			return nil // what follows is another handshake
 		case door.Body:
-			w.director.delivered(chain.NameOf(f.Move))
+			w.gate.delivered(chain.NameOf(f.Move))
 		}
 	}
 }
@@ -165,7 +165,7 @@ func (w *wiretap) fromValidator(offers chan<- door.Offer) error {
 // passOffers keeps the offers in order, since both ends number them as they come.
 func (w *wiretap) passOffers(ctx context.Context, offers <-chan door.Offer) {
 	for offer := range offers {
-		passed, err := w.director.pass(ctx, offer.Names)
+		passed, err := w.gate.pass(ctx, offer.Names)
 		if err != nil {
 			return
 		}
@@ -190,7 +190,7 @@ func (w *wiretap) send(frame door.Frame) error {
 // answered tells the director of each move that a block took or no longer
 // needed. One that was offered to a row of full blocks has waited since the first.
 func (w *wiretap) answered(r door.Receipts) {
-	afterFullBlock := w.director.wasFull(r.Height - 1)
+	afterFullBlock := w.gate.wasFull(r.Height - 1)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.crowded[0].height != r.Height {
@@ -211,5 +211,5 @@ func (w *wiretap) answered(r door.Receipts) {
 			waited[dutyNamed(offer.name)] = offer.passed
 		}
 	}
-	w.director.answered(waited)
+	w.gate.recoveries.answered(waited)
 }

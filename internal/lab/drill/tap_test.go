@@ -24,7 +24,7 @@ func newTapped(t *testing.T) *tapped {
 	validator, near := net.Pipe()
 	leader, far := net.Pipe()
 	t.Cleanup(func() { validator.Close(); leader.Close() })
-	w := &wiretap{director: d, near: near, far: far, offers: map[uint64]tappedOffer{}}
+	w := &wiretap{gate: offerGate{d}, near: near, far: far, offers: map[uint64]tappedOffer{}}
 	go w.run(t.Context(), func() {})
 	return &tapped{t, d, validator, leader}
 }
@@ -54,16 +54,16 @@ func TestACensorHoldsOffersAndNothingElse(t *testing.T) {
 	tap := newTapped(t)
 	constants := chain.Reference()
 	constants.CensorshipBudget = 1
-	tap.censors = []*censor{newCensor(scenario.Censor{Pattern: scenario.Burst, BudgetShare: 1}, constants, 10)}
+	tap.censorship.censors = []*censor{newCensor(scenario.Censor{Pattern: scenario.Burst, BudgetShare: 1}, constants, 10)}
 	tap.send(tap.validator, pageOffer)
 	for held, deadline := 0, time.Now().Add(time.Minute); held == 0 && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
-		tap.locked(func() { held = tap.held })
+		tap.locked(func() { held = tap.censorship.held })
 	}
 	tap.send(tap.validator, door.Seen{Height: 1})
 	tap.expect(tap.leader, door.Seen{Height: 1})
 	tap.locked(func() {
-		tap.censors[0].endBlock(true, true)
-		tap.enforce()
+		tap.censorship.censors[0].endBlock(true, true)
+		tap.censorship.enforce()
 	})
 	tap.expect(tap.leader, pageOffer)
 }
@@ -74,7 +74,7 @@ func TestAMoveHasWaitedSinceItsOfferOnlyThroughFullBlocks(t *testing.T) {
 		tap := newTapped(t)
 		start := time.Now()
 		r := newRecovery(1, "v1", moment{10, start}, []duty{dutyNamed(pageOffer.Names[0])})
-		tap.recoveries, tap.full[11] = []*recovery{r}, full
+		tap.recoveries.all, tap.full[11] = []*recovery{r}, full
 		for i, reason := range []chain.Reason{chain.Busy, chain.OK} {
 			tap.locked(func() { tap.now.height = 10 + uint64(i) })
 			tap.send(tap.validator, pageOffer)

@@ -132,13 +132,10 @@ type worker struct {
 
 func (w *worker) run(p *pipeline) {
 	for {
-		p.entrance.Lock()
-		b, ok := <-p.executed
+		b, ok := w.climbTree(p)
 		if !ok {
-			p.entrance.Unlock()
 			return
 		}
-		w.climbTree(p, b)
 		w.hash(p, b)
 		p.blank <- b.tape
 		b.tape = nil
@@ -146,9 +143,16 @@ func (w *worker) run(p *pipeline) {
 	}
 }
 
-// climbTree finds the root of memory after each frame. It unlocks the entrance.
-func (w *worker) climbTree(p *pipeline, b *batch) {
+// climbTree takes the next batch, and finds the root of memory after each of its
+// frames. It reports false if there are no more batches.
+func (w *worker) climbTree(p *pipeline) (*batch, bool) {
 	c, held := &w.climb, &p.entrance
+	held.Lock()
+	b, ok := <-p.executed
+	if !ok {
+		held.Unlock()
+		return nil, false
+	}
 	for height := range trace.MemoryHeight {
 		if next := &p.rowLocks[height/rowsPerLock]; next != held {
 			next.Lock()
@@ -168,6 +172,7 @@ func (w *worker) climbTree(p *pipeline, b *batch) {
 	p.tree.finish(c, w.roots)
 	held.Unlock()
 	b.stores = slices.Clone(b.tape.Stores)
+	return b, true
 }
 
 func (w *worker) hash(p *pipeline, b *batch) {

@@ -16,10 +16,10 @@ func TestAnAnswerWaitsUntilTheDirectorHasActedOnItsBlock(t *testing.T) {
 	answer := []chain.Name{chain.NameOf(chain.Prove{Node: b.game.Root(b.truth)})}
 	expect := func(when string, want bool) {
 		t.Helper()
-		if behind, _ := d.behind(answer); behind != want {
+		if behind, _ := (offerGate{d}).behind(answer); behind != want {
 			t.Errorf("%s, the answer waits: %v", when, behind)
 		}
-		if behind, _ := d.behind(pageOffer.Names); behind {
+		if behind, _ := (offerGate{d}).behind(pageOffer.Names); behind {
 			t.Errorf("%s, a page waits", when)
 		}
 	}
@@ -28,8 +28,8 @@ func TestAnAnswerWaitsUntilTheDirectorHasActedOnItsBlock(t *testing.T) {
 	expect("before the director has seen the rival", true)
 	b.play(t, 2)
 	expect("once it has", false)
-	d.striking++
+	d.injector.striking++
 	expect("while the fault is on its way", true)
-	d.struck(fault)
+	d.injector.struck(fault)
 	expect("once it has struck", false)
 }

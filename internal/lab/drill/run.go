@@ -1,0 +1,78 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// run is one playing of a scenario: what all of its parts share.
+//
+// The parts have one lock between them, mu. A trigger must start its censors,
+// faults and floods in the same step in which the director takes in the block
+// that fires it, or an honest move could slip in between.
+type run struct {
+	*stage
+	ctx  context.Context
+	stop context.CancelCauseFunc
+	busy sync.WaitGroup // faults, floods and copies of disks
+
+	paid     chan struct{} // closed once every epoch has been paid
+	longPaid chan struct{} // closed a minute after that
+
+	mu       sync.Mutex
+	now      moment
+	disputes []*dispute      // of the epochs that have closed, from the first
+	full     map[uint64]bool // the heights of the blocks that were not ticks
+	notes    []string
+}
+
+func newRun(ctx context.Context, s *stage) *run {
+	r := &run{stage: s, full: map[uint64]bool{}, paid: make(chan struct{}), longPaid: make(chan struct{})}
+	r.ctx, r.stop = context.WithCancelCause(ctx)
+	s.onClose(func() { r.stop(errOver) })
+	return r
+}
+
+func (r *run) height() uint64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.now.height
+}
+
+// fail ends the run, unless err is nil or the run has ended already.
+func (r *run) fail(err error) {
+	if err != nil {
+		r.stop(err)
+	}
+}
+
+func (r *run) present() moment { return moment{r.now.height, time.Now()} }
+
+func (r *run) note(format string, args ...any) {
+	r.notes = append(r.notes, fmt.Sprintf(format, args...))
+}
+
+// wasFull reports whether the block at a height is known not to be a tick.
+func (r *run) wasFull(height uint64) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.full[height]
+}
+
+// lockOut keeps a second drill out of the directory, whose nodes' files it would replace.
+func (r *run) lockOut() error {
+	dir, err := os.Open(r.out)
+	if err != nil {
+		return err
+	}
+	r.onClose(func() { dir.Close() })
+	if errors.Is(syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK) {
+		return fmt.Errorf("another drill is running in %s; name another directory", r.out)
+	}
+	return nil
+}
