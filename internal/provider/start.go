@@ -46,8 +46,7 @@ func (p *provider) findStart(ctx context.Context) (s start, err error) {
 	}
 	var root chain.Hash
 	if s.from, root, err = p.firstBlock(ctx, s.base, status.UnpaidEpochs); err == nil {
-		from := partclient.Fetcher{Replicas: p.ledger.States()}
-		s.state, err = from.Fetch(ctx, root, downloadPatience)
+		s.state, err = p.download(ctx, root)
 	}
 	return s, err
 }
@@ -76,4 +75,13 @@ func (p *provider) genesisState() (*machine.State, error) {
 	}
 	state, _, err := machine.Genesis(g.Guest, g.Balances())
 	return state, err
+}
+
+func (p *provider) download(ctx context.Context, root chain.Hash) (*machine.State, error) {
+	from := partclient.Fetcher{Replicas: p.ledger.States()}
+	index, err := from.Fetch(ctx, root, downloadPatience)
+	if err != nil {
+		return nil, err
+	}
+	return machine.Assemble(index, from.Part)
 }

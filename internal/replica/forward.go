@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+	"github.com/kestrel-bridge/kestrel/internal/sys/frame"
 )
 
 // A follower checks signatures and keeps one stream open to its leader. Up it
@@ -104,7 +105,7 @@ func (f *forwarder) send(ctx context.Context, w *bufio.Writer) error {
 				return ctx.Err()
 			}
 		}
-		if err := wire.WriteFrame(w, binary.LittleEndian.AppendUint64(nil, item.serial), item.encoded); err != nil {
+		if err := frame.Write(w, binary.LittleEndian.AppendUint64(nil, item.serial), item.encoded); err != nil {
 			return err
 		}
 	}
@@ -112,11 +113,11 @@ func (f *forwarder) send(ctx context.Context, w *bufio.Writer) error {
 
 func (f *forwarder) receive(from io.Reader) error {
 	for {
-		frame, err := wire.ReadFrame(from, nil, maxVerdictSize)
+		body, err := frame.Read(from, nil, maxVerdictSize)
 		if err != nil {
 			return err
 		}
-		r := wire.NewReader(frame)
+		r := wire.NewReader(body)
 		serial, v := r.U64(), verdict{height: r.U64()}
 		v.receipts = wire.ReadList(r, 9, func(r *wire.Reader) chain.Receipt {
 			return chain.Receipt{Reason: chain.Reason(r.U8()), Height: r.U64()}
@@ -165,15 +166,15 @@ func (r *Replica) serveForward(w http.ResponseWriter, request *http.Request) {
 
 func takeForwarded(ctx context.Context, from io.Reader, l *leader, out *replies) error {
 	for {
-		frame, err := wire.ReadFrame(from, nil, 8+chain.MaxEnvelopeSize)
+		body, err := frame.Read(from, nil, 8+chain.MaxEnvelopeSize)
 		if err != nil {
 			return err
 		}
-		envelope, reason := chain.DecodeEnvelope(frame[min(8, len(frame)):])
+		envelope, reason := chain.DecodeEnvelope(body[min(8, len(body)):])
 		if reason != chain.OK {
 			return errors.Join(wire.ErrMalformed, reason)
 		}
-		serial := binary.LittleEndian.Uint64(frame)
+		serial := binary.LittleEndian.Uint64(body)
 		if err := l.offer(ctx, envelope.Entries(), func(v verdict) { out.add(serial, v) }); err != nil {
 			return err
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+	"github.com/kestrel-bridge/kestrel/internal/sys/frame"
 	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 )
@@ -51,7 +52,7 @@ func (s *state) sendBlocks(ctx context.Context, to io.Writer, want archive.Range
 		}
 		var mark wire.Writer
 		record.Write(&mark)
-		if err := wire.WriteFrame(w, mark, record.Encoded); err != nil {
+		if err := frame.Write(w, mark, record.Encoded); err != nil {
 			return err
 		}
 	}
@@ -62,16 +63,16 @@ func (s *state) sendBlocks(ctx context.Context, to io.Writer, want archive.Range
 func readBlocks(from io.Reader, take func(archive.Record) error) error {
 	r := bufio.NewReaderSize(from, 64<<10)
 	for {
-		frame, err := wire.ReadFrame(r, nil, archive.MarkSize+archive.MaxBlock)
+		body, err := frame.Read(r, nil, archive.MarkSize+archive.MaxBlock)
 		switch {
 		case errors.Is(err, io.EOF):
 			return nil
 		case err != nil:
 			return err
-		case len(frame) < archive.MarkSize:
+		case len(body) < archive.MarkSize:
 			return wire.ErrMalformed
 		}
-		if err := take(archive.Record{Mark: archive.ReadMark(wire.NewReader(frame)), Encoded: frame[archive.MarkSize:]}); err != nil {
+		if err := take(archive.Record{Mark: archive.ReadMark(wire.NewReader(body)), Encoded: body[archive.MarkSize:]}); err != nil {
 			return err
 		}
 	}

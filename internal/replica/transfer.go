@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+	"github.com/kestrel-bridge/kestrel/internal/sys/frame"
 )
 
 // A replica that the log has left behind is sent the ledger's snapshot, which
@@ -43,24 +44,24 @@ func (s *state) Export(to io.Writer, _ []byte) error {
 	opening.B32(s.chain)
 	snapshot.Write(&opening)
 	opening.U64(first)
-	if err := wire.WriteFrame(to, opening); err != nil {
+	if err := frame.Write(to, opening); err != nil {
 		return err
 	}
-	return wire.WriteFrame(to, snapshot.Ledger)
+	return frame.Write(to, snapshot.Ledger)
 }
 
 // Import implements consensus.StateMachine.
 func (s *state) Import(from io.Reader) error {
-	frame, err := wire.ReadFrame(from, nil, 1<<10)
+	body, err := frame.Read(from, nil, 1<<10)
 	if err != nil {
 		return err
 	}
-	opening := wire.NewReader(frame)
+	opening := wire.NewReader(body)
 	id, snapshot, first := opening.B32(), archive.Snapshot{Mark: archive.ReadMark(opening)}, opening.U64()
 	if opening.Done() != nil || id != s.chain {
 		return errors.New("the peer runs another chain; give every replica the same genesis")
 	}
-	if snapshot.Ledger, err = wire.ReadFrame(from, nil, maxSnapshot); err != nil {
+	if snapshot.Ledger, err = frame.Read(from, nil, maxSnapshot); err != nil {
 		return err
 	}
 	if snapshot.Height < s.height() || snapshot.Height != ledger.SnapshotHead(snapshot.Ledger).Height {

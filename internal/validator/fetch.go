@@ -47,7 +47,11 @@ func (f *fetcher) fetchRecorded(ctx context.Context, root chain.Hash, stuck func
 // fetch returns the state with the given root. It keeps asking until ctx ends,
 // and calls stuck if the replicas do not seem to have it.
 func (f *fetcher) fetch(ctx context.Context, root chain.Hash, stuck func(error)) (*machine.State, error) {
-	return f.Fetch(ctx, root, partclient.Patience{Lacking: lackingPatience, Silent: silentPatience, Stuck: stuck})
+	index, err := f.Fetch(ctx, root, partclient.Patience{Lacking: lackingPatience, Silent: silentPatience, Stuck: stuck})
+	if err != nil {
+		return nil, err
+	}
+	return machine.Assemble(index, f.Part)
 }
 
 // partsOf gives the index and the parts of each of some states.

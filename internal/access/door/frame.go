@@ -2,11 +2,13 @@ package door
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+	"github.com/kestrel-bridge/kestrel/internal/sys/frame"
 )
 
 // Frame is one of the value types below. On the wire it is a byte for its type,
@@ -195,8 +197,10 @@ func Read(r io.Reader, limit int) (Frame, error) {
 	if _, err := io.ReadFull(r, header[:]); err != nil {
 		return nil, err
 	}
-	fields, err := wire.ReadFrameBody(r, nil, binary.LittleEndian.Uint32(header[1:]), limit)
-	if err != nil {
+	fields, err := frame.ReadBody(r, nil, binary.LittleEndian.Uint32(header[1:]), limit)
+	if errors.Is(err, frame.ErrTooLarge) {
+		return nil, fmt.Errorf("%w: %w", wire.ErrMalformed, err)
+	} else if err != nil {
 		return nil, err
 	}
 	return decode(tag(header[0]), fields)

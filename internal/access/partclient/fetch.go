@@ -8,7 +8,6 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
-	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
@@ -24,12 +23,12 @@ type Fetcher struct {
 	got sync.Map // from parts.ID to []byte
 }
 
-// Fetch returns the state with the given root.
-func (f *Fetcher) Fetch(ctx context.Context, root merkle.Hash, patience Patience) (*machine.State, error) {
+// Fetch downloads the state with the given root, and returns its index. Part then gives each of its parts.
+func (f *Fetcher) Fetch(ctx context.Context, root merkle.Hash, patience Patience) (*parts.Index, error) {
 	if err := f.download(ctx, []parts.ID{parts.IndexOf(root)}, patience); err != nil {
 		return nil, fmt.Errorf("downloading the index of state %s: %w", root, err)
 	}
-	index, err := parts.DecodeIndex(root, f.part(parts.IndexOf(root)))
+	index, err := parts.DecodeIndex(root, f.Part(parts.IndexOf(root)))
 	if err != nil {
 		return nil, fmt.Errorf("reading the index of state %s: %w", root, err)
 	}
@@ -44,18 +43,19 @@ func (f *Fetcher) Fetch(ctx context.Context, root merkle.Hash, patience Patience
 	if err := f.download(ctx, index.IDs(), patience); err != nil {
 		return nil, fmt.Errorf("downloading state %s: %w", root, err)
 	}
-	return machine.Assemble(index, f.part)
+	return index, nil
 }
 
 func (f *Fetcher) download(ctx context.Context, ids []parts.ID, patience Patience) error {
-	ids = slices.DeleteFunc(ids, func(id parts.ID) bool { return f.part(id) != nil })
+	ids = slices.DeleteFunc(ids, func(id parts.ID) bool { return f.Part(id) != nil })
 	return Download(ctx, f.Replicas, ids, patience, func(id parts.ID, data []byte) error {
 		f.got.Store(id, data)
 		return nil
 	})
 }
 
-func (f *Fetcher) part(id parts.ID) []byte {
+// Part returns a part that has been fetched, or nil.
+func (f *Fetcher) Part(id parts.ID) []byte {
 	value, _ := f.got.Load(id)
 	data, _ := value.([]byte)
 	return data

@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+	"github.com/kestrel-bridge/kestrel/internal/sys/frame"
 	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
 )
 
@@ -192,7 +192,7 @@ func TestStrangersAreRefused(t *testing.T) {
 			RootCAs: own.RootCAs, Certificates: test.shows, ServerName: test.expects.host(), NextProtos: []string{protocolStream},
 		})
 		if err == nil {
-			_ = wire.WriteFrame(conn)
+			_ = frame.Write(conn)
 			_, err = patientConn{conn, testPatience}.Read(make([]byte, 1))
 			_ = conn.Close()
 		}

@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+	"github.com/kestrel-bridge/kestrel/internal/sys/frame"
 )
 
 // randomWrite compacts, truncates, appends to or replaces a log.
@@ -65,7 +65,7 @@ func TestAStateThatBreaksOffNeverEndsCleanly(t *testing.T) {
 		_, err := io.WriteString(frameWriter{&stream}, part)
 		must(t, err)
 	}
-	must(t, wire.WriteFrame(&stream))
+	must(t, frame.Write(&stream))
 	must(t, iotest.TestReader(&frameReader{r: bytes.NewReader(stream.Bytes())}, []byte("onetwo")))
 	for size := range stream.Len() {
 		if _, err := io.ReadAll(&frameReader{r: bytes.NewReader(stream.Bytes()[:size])}); err == nil {

@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+	"github.com/kestrel-bridge/kestrel/internal/sys/frame"
 	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
 )
 
@@ -100,7 +100,7 @@ func (l *peerStream) writeFrames(ctx context.Context, conn net.Conn) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-idle.C:
-			err = wire.WriteFrame(w)
+			err = frame.Write(w)
 		case <-l.queue.filled:
 			scratch, err = writeMessages(w, scratch, l.take())
 		}
@@ -116,7 +116,7 @@ func writeMessages(w io.Writer, scratch []byte, messages []message) (_ []byte, e
 		if scratch, err = appendMessage(scratch[:0], m); err != nil {
 			return nil, err
 		}
-		if err := wire.WriteFrame(w, scratch); err != nil {
+		if err := frame.Write(w, scratch); err != nil {
 			return nil, err
 		}
 	}
@@ -129,7 +129,7 @@ func readFrames(conn io.ReadWriter, pulse time.Duration, deliver func(message)) 
 	var body []byte
 	for {
 		var err error
-		if body, err = wire.ReadFrame(r, body, maxMessage); err != nil {
+		if body, err = frame.Read(r, body, maxMessage); err != nil {
 			return err
 		}
 		if len(body) == 0 {

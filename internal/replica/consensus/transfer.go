@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+	"github.com/kestrel-bridge/kestrel/internal/sys/frame"
 	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
 )
 
@@ -41,7 +42,7 @@ func (n *Member) importState(ctx context.Context, source ID) error {
 
 	stream := patientConn{conn, statePatience}
 	request := append(binary.BigEndian.AppendUint64(nil, n.applier.at.Index), n.applier.machine.Have()...)
-	if err := wire.WriteFrame(stream, request); err != nil {
+	if err := frame.Write(stream, request); err != nil {
 		return err
 	}
 	state := bufio.NewReaderSize(&frameReader{r: stream}, stateFrame)
@@ -67,7 +68,7 @@ func (n *Member) serveState(to ID, conn net.Conn) {
 }
 
 func (n *Member) exportState(stream io.ReadWriter) error {
-	request, err := wire.ReadFrame(stream, nil, 8+maxHave)
+	request, err := frame.Read(stream, nil, 8+maxHave)
 	if err != nil {
 		return fmt.Errorf("reading the request: %w", err)
 	}
@@ -89,18 +90,18 @@ func (n *Member) exportState(stream io.ReadWriter) error {
 	if err := w.Flush(); err != nil {
 		return err
 	}
-	return wire.WriteFrame(stream)
+	return frame.Write(stream)
 }
 
 // frameWriter cuts a stream into frames that are never empty.
 type frameWriter struct{ w io.Writer }
 
 func (f frameWriter) Write(b []byte) (written int, err error) {
-	for frame := range slices.Chunk(b, stateFrame) {
-		if err := wire.WriteFrame(f.w, frame); err != nil {
+	for body := range slices.Chunk(b, stateFrame) {
+		if err := frame.Write(f.w, body); err != nil {
 			return written, err
 		}
-		written += len(frame)
+		written += len(body)
 	}
 	return written, nil
 }

@@ -207,7 +207,7 @@ func TestCacheKeepsRecentKeysAndDropsOldOnes(t *testing.T) {
 		get(key)
 		get(max(0, key-cacheKeys/2))
 	}
-	if computed != 5*cacheKeys || c.Len() > cacheKeys {
+	if computed != 5*cacheKeys || c.Len() > 2*cacheKeys {
 		t.Fatalf("computed %d values and kept %d", computed, c.Len())
 	}
 }

@@ -161,16 +161,16 @@ func (r *result) firstRead(i int) uint64 {
 	return replay.firstRead(before, i)
 }
 
-// cache remembers the values of the last cacheKeys keys that were asked for.
-// Callers who ask for one key at the same time share one computation.
+// cache remembers the values of the keys that were last asked for, and has room
+// for twice cacheKeys. Callers who ask for one key at once share one computation.
 type cache[V any] struct{ *lru.Cache[int, func() V] }
 
 // cacheKeys is enough for every path of the largest game: a path goes into one
 // stretch, which takes 4 KiB here, and needs two frames, which take 1 KiB each.
-const cacheKeys = 1 << 14
+const cacheKeys = 1 << 13
 
 func newCache[V any]() cache[V] {
-	values, _ := lru.New[int, func() V](cacheKeys) // only a size below 1 is refused
+	values, _ := lru.New[int, func() V](2 * cacheKeys) // only a size below 1 is refused
 	return cache[V]{values}
 }
 

@@ -1,4 +1,4 @@
-package wire
+package frame
 
 import (
 	"bytes"
@@ -9,7 +9,7 @@ import (
 
 func TestFramesComeBackAsTheyWereWritten(t *testing.T) {
 	var stream bytes.Buffer
-	if err := errors.Join(WriteFrame(&stream, []byte("ab"), []byte("c")), WriteFrame(&stream), WriteFrame(&stream, []byte("de"))); err != nil {
+	if err := errors.Join(Write(&stream, []byte("ab"), []byte("c")), Write(&stream), Write(&stream, []byte("de"))); err != nil {
 		t.Fatal(err)
 	}
 	if want := "\x03\x00\x00\x00abc\x00\x00\x00\x00\x02\x00\x00\x00de"; stream.String() != want {
@@ -17,7 +17,7 @@ func TestFramesComeBackAsTheyWereWritten(t *testing.T) {
 	}
 	buffer := make([]byte, 2)
 	for _, want := range []string{"abc", "", "de"} {
-		if got, err := ReadFrame(&stream, buffer, 3); err != nil || string(got) != want {
+		if got, err := Read(&stream, buffer, 3); err != nil || string(got) != want {
 			t.Fatalf("read %q, %v; want %q", got, err, want)
 		}
 	}
@@ -32,10 +32,10 @@ func TestAStreamEndsCleanlyOnlyBetweenFrames(t *testing.T) {
 		"\x03\x00":             io.ErrUnexpectedEOF,
 		"\x03\x00\x00\x00":     io.ErrUnexpectedEOF,
 		"\x03\x00\x00\x00ab":   io.ErrUnexpectedEOF,
-		"\x04\x00\x00\x00abcd": ErrMalformed,
-		"\xff\xff\xff\xff":     ErrMalformed,
+		"\x04\x00\x00\x00abcd": ErrTooLarge,
+		"\xff\xff\xff\xff":     ErrTooLarge,
 	} {
-		if _, err := ReadFrame(bytes.NewBufferString(stream), nil, 3); !errors.Is(err, want) {
+		if _, err := Read(bytes.NewBufferString(stream), nil, 3); !errors.Is(err, want) {
 			t.Errorf("%q: %v, want %v", stream, err, want)
 		}
 	}
@@ -53,15 +53,7 @@ func (f *failsOnce) Write(p []byte) (int, error) {
 
 func TestWritingStopsAtTheFirstError(t *testing.T) {
 	var w failsOnce
-	if err := WriteFrame(&w, []byte("a")); !errors.Is(err, io.ErrClosedPipe) || w.writes != 1 {
+	if err := Write(&w, []byte("a")); !errors.Is(err, io.ErrClosedPipe) || w.writes != 1 {
 		t.Errorf("%v after %d writes", err, w.writes)
-	}
-}
-
-func TestTwoByteIntegers(t *testing.T) {
-	var w Writer
-	w.U16(0x0102)
-	if r := NewReader(w); string(w) != "\x02\x01" || !r.Holds(2) || r.Holds(3) || r.U16() != 0x0102 || r.Done() != nil {
-		t.Errorf("0x0102 was written as %q, or not read back", w)
 	}
 }
