@@ -54,7 +54,7 @@ calls. But a move stays in the pool when its sender has gone, so the sybils wait
 
 **Free overdrafts do cost others something.** They were 306,000 of the epoch's 346,000 withdrawals, so its pages took two blocks and not one. The dispute bound allows for
 that. `sybils.toml` at first had the limit of `quiet.toml` on the longest wait, 303 blocks, which assumes one block of pages, and failed with 304.
-It now asks for the same 302 blocks until the confirmation, and exactly two of pages.
+It now asks for the same 302 blocks until the confirmation, and exactly two of pages. A second run gave the same waits.
 
 **On a short trace, free withdrawals could outbid everyone.** They need not wait for steps to be released. That is harmless at the reference constants, where a whole
 block of them takes a ninth of what a block releases. But with 2^22 steps, 50,000 sybils used up every epoch in its first blocks. Of the 32,254 messages of one, 7 were
@@ -63,7 +63,7 @@ not withdrawals, and calls and deposits with higher tips waited for up to six ep
 - *Free withdrawals get only their sure share while a tipped call waits.* Then one parked call with a tip of a cent would cut them from 1,024
   a block to 256, at the reference constants too.
 - *While anyone tips, they get an eighth of what a block releases,* or their sure share if that is more. This changes nothing at the reference
-  constants, or on a chain where nobody tips, and was chosen.
+  constants, or on a chain where nobody tips, and was chosen. In the same drill, all the calls and deposits then landed in their own epochs.
 
 Withdrawals and transfers that pay their fee can still use up a short trace, at a cent each. That needs a `block_moves` whose messages take
 more steps than a block releases, and the reference's take a ninth.
