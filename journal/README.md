@@ -1,8 +1,8 @@
 # Journal
 
 Each entry gives a problem, the options with their numbers, what went wrong, and the choice. Its figures are
-from when it was written; [docs/results.md](../docs/results.md) has the current ones. "The first design" is the plan
-that preceded the code, and "the baseline" is `6287170`, the first commit that worked from end to end.
+from when it was written; [docs/results.md](../docs/results.md) has the current ones. Entries on plain bisection, on answers in advance
+and on the old pool describe code that has since been replaced. "The baseline" is `6287170`, the first commit that worked from end to end.
 
 **The game**
 
@@ -24,7 +24,7 @@ that preceded the code, and "the baseline" is `6287170`, the first commit that w
 
 **The ledger**
 
-- [ledger](ledger.md): drafting blocks with an undo log, and five holes in the first design.
+- [ledger](ledger.md): drafting blocks with an undo log, and five holes that building it showed.
 - [bids](bids.md): giving the users' lane to the highest bid, and keeping a free way out.
 - [fast-exits](fast-exits.md): letting anyone who executes the inbox buy a withdrawal.
 - [rates](rates.md): telling users what to bid, and bidding again without paying twice.

@@ -58,7 +58,7 @@ heights ahead, as far as two lanes' worth of moves allows. `excess_blocks` as in
 | 300 lies, `last_block` | 12 | 12 |
 
 **Limits.** This is a race that the promises do not rest on. That attacker guessed five heights; now that
-it guesses its whole path, the three rows are 5, 3 and 15. The claim's total is its weakest
+it guesses its whole path, one late lie costs 5 blocks, 20 lies at the last moment cost 3, and 300 late lies cost 15. The claim's total is its weakest
 path, so answering some threats is worth nothing, and above about 1,500 lies none is answered in advance.
 Liars who move together then fill the lane, and no clock runs; those who move a few at a time still cost up
 to a tick a height.

@@ -16,7 +16,7 @@ the same. Only a nested lie has more: a few forged frames that the judge accepts
 
 **It agrees with the abstract model.** On the real ledger, pool and judge, with lies spread over 2^32 leaves:
 
-| lies | honest moves | the first design's model | blocks to confirm |
+| lies | honest moves | a model that only counts the paths' nodes | blocks to confirm |
 |---|---|---|---|
 | 1 | 34 | 34 | 301 |
 | 2,400 | 54,496 | 54,496 | 388 |

@@ -9,7 +9,7 @@ free overdrafts kept a real withdrawal out until it expired. In a bank run with 
 Each sender pays its own bid. A base fee that moves with demand, as on Ethereum, was not built: it would be one more
 rule that must be trusted, it reacts a block late, and it would have to make an exception for free withdrawals.
 
-**What the first plan missed.** Each of these was found by asking how a bid could wait in the pool and never be paid.
+**Traps.** Each of these was found by asking how a bid could wait in the pool and never be paid.
 
 - *A block's steps counted every message.* The largest call needs all of them, so one free withdrawal in each block would
   have kept it from ever fitting, and it would have held up all lower calls for nothing. Only calls count now.

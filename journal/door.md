@@ -54,7 +54,7 @@ lie gained only 5. We shortened the window and limited the wait, so that the dis
 took seconds to apply a block, and two blocks waited over 2.5 s for the seats. Seats that never confirm a large block can also use
 all of the allowance for its delivery, described below. We have not separated those causes.
 
-## What the first design missed
+## What we found only by building it
 
 - **A draft locks the ledger.** The leader must try moves as they arrive, or it cannot know which are still due. But nobody can
   read a ledger with a draft open, and a second ledger costs hundreds of megabytes. So `ledger.Lane` plays on a copy of the game alone,

@@ -69,7 +69,7 @@ gives for an ended child starts from the parent's own peak, and the drill can ho
 
 ## Readings that we chose
 
-The first design of the scenarios left some things open; [docs/scenarios.md](../docs/scenarios.md) states each choice. Where there were two
+The words of a scenario could be read in more than one way; [docs/scenarios.md](../docs/scenarios.md) states each choice. Where there were two
 readings we took the one that is harder on the bridge: `stale` goes back a whole epoch; `isolate_peers`
 takes a validator's replicas away too; failing over and rebuilding are never `imposed_blocks`; and a move
 that a censor holds is not in the pool.

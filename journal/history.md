@@ -22,7 +22,7 @@ dirties some 3,000 tiles in that time. So a checkpoint also falls once 64 tiles 
 that stores without end would still fill any memory; past 640 MiB checkpoints are put off, and it
 pays in slow replays. `TestHeavyStoresDoNotOutgrowTheArchive` holds that bound.
 
-**Execute once.** The first design had each hashing core run its stretch again from a checkpoint. Writing
+**Execute once.** We had meant each hashing core to run its stretch again from a checkpoint. Writing
 effects while executing costs under a tenth of execution (2.4 against 2.2 ns a step, best runs), so the
 one execution writes them, and there is one interpreter and no second run.
 

@@ -24,7 +24,7 @@ shows as a diverged header.
 **Blocks hold no signatures.** The ledger is trusted, and many game moves share one signature, of
 which a block may take only some. The replica that receives an envelope checks it once.
 
-## Holes in the first design
+## Holes that building it showed
 
 - **The last page holds older records.** The outbox is not cleared between epochs, so the page that
   ends an epoch may go on with accepted records of a larger, earlier one. Requiring the *page* to lie
