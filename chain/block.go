@@ -112,9 +112,13 @@ func (b *Block) Verify() error {
 	return nil
 }
 
+// blockVersion is the first byte of an encoded block. No hash covers it.
+const blockVersion = 1
+
 // Encode is the block as it is stored and served.
 func (b *Block) Encode() []byte {
 	w := make(wire.Writer, 0, bodySize(b.Entries)+b.Outcome.size())
+	w.U8(blockVersion)
 	b.write(&w)
 	wire.WriteList(&w, b.Entries, Entry.write)
 	b.Outcome.write(&w)
@@ -123,7 +127,11 @@ func (b *Block) Encode() []byte {
 
 // DecodeBlock is the inverse of Encode. It does not call Verify.
 func DecodeBlock(data []byte) (*Block, error) {
+	if err := wire.CheckFirstByte("the block", data, blockVersion); err != nil {
+		return nil, err
+	}
 	r := wire.NewReader(data)
+	r.U8()
 	b := &Block{
 		Header:  Header{r.U64(), int64(r.U64()), r.B32(), r.B32(), r.B32(), r.U64()},
 		Entries: wire.ReadList(r, minEntrySize, readEntry),

@@ -186,8 +186,8 @@ func TestNoByteOfABlockChangesUnnoticed(t *testing.T) {
 	b.Body, b.Results = chain.BodyDigest(b.Entries), b.Outcome.Digest()
 	data := b.Encode()
 	header := littleEndian(b.Header)
-	outcome := (&chain.Block{Outcome: b.Outcome}).Encode()[len(header)+4:] // after an empty list of entries
-	entries := data[len(header) : len(data)-len(outcome)]
+	outcome := (&chain.Block{Outcome: b.Outcome}).Encode()[1+len(header)+4:] // after the version, the header and an empty list of entries
+	entries := data[1+len(header) : len(data)-len(outcome)]
 	if b.Hash() != sha256.Sum256(header) || b.Body != sha256.Sum256(entries) || b.Results != sha256.Sum256(outcome) {
 		t.Fatal("the digests are not those of the encoded header, entries and outcome")
 	}

@@ -9,6 +9,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
 // ErrKeyExposed reports a key file that others than its owner may use.
@@ -58,6 +60,11 @@ func ReadKey(path string) (ed25519.PrivateKey, error) {
 	text, err := io.ReadAll(io.LimitReader(f, 1<<10))
 	if err != nil {
 		return nil, err
+	}
+	// A file of format 1 has no first line. Any later format must start with this one.
+	var version int
+	if _, err := fmt.Sscanf(string(text), "kestrel key %d", &version); err == nil && version != 1 {
+		return nil, wire.CheckVersion(path, version, 1)
 	}
 	seed, err := hex.AppendDecode(nil, bytes.TrimSpace(text))
 	if err != nil || len(seed) != ed25519.SeedSize {

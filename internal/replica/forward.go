@@ -21,7 +21,7 @@ import (
 // again.
 
 const (
-	forwardPath    = "/forward"
+	forwardPath    = "/forward/1"
 	maxVerdictSize = 8 + 8 + 4 + 9*chain.MaxEnvelopeMoves
 )
 

@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 )
@@ -54,6 +55,9 @@ func (c genesisCopies) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 func (c genesisCopies) load(ctx context.Context) (g *genesis.Genesis, damage, err error) {
 	if g, damage = genesisdir.Read(c.cfg.Genesis); damage == nil {
 		return g, nil, nil
+	}
+	if errors.Is(damage, wire.ErrVersion) {
+		return nil, nil, damage
 	}
 	if zipped, err := storage.Read(c.fs, c.sparePath()); err == nil {
 		g, err = genesisdir.Unzip(zipped)

@@ -147,7 +147,7 @@ func run(ctx context.Context, cfg Config, h host, log *slog.Logger) (err error) 
 	}
 	a, err := archive.Open(h.fs, filepath.Join(cfg.DataDir, archiveDir), r.chain, log)
 	if err != nil {
-		return daemon.BadKey("data_dir", "%v; name a directory that is empty or was this replica's, and that no other process uses", err)
+		return daemon.BadKey("data_dir", "%v; name a directory that is empty or that this replica wrote with this release, and that no other process uses", err)
 	}
 	defer func() { err = errors.Join(err, a.Close()) }()
 	if damage != nil {

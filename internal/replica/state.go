@@ -63,9 +63,12 @@ type head struct {
 // damage leaves it short, consensus treats it like any replica with an old disk.
 func openState(ctx context.Context, l *ledger.Ledger, a *archive.Archive, m *metrics, log *slog.Logger) (*state, error) {
 	s := &state{chain: l.ID(), archive: a, blocks: newBlockCache(a), metrics: m, log: log, ledger: l}
-	s.mark = a.Restore(s.restore)
+	var err error
+	if s.mark, err = a.Restore(s.restore); err != nil {
+		return nil, err
+	}
 	from := l.Height()
-	err := a.Replay(func(b *chain.Block, r archive.Record) error {
+	err = a.Replay(func(b *chain.Block, r archive.Record) error {
 		s.mark = r.Mark
 		s.replayCost.Add(int64(blockCost + len(r.Encoded)))
 		return cmp.Or(ctx.Err(), l.Apply(b))
@@ -81,6 +84,9 @@ func openState(ctx context.Context, l *ledger.Ledger, a *archive.Archive, m *met
 
 // restore moves the ledger to a snapshot, unless the archive has another block at its height.
 func (s *state) restore(snapshot archive.Snapshot) error {
+	if err := ledger.CheckSnapshotVersion(snapshot.Ledger); err != nil {
+		return err
+	}
 	if encoded, err := s.archive.Block(snapshot.Height); err == nil {
 		if b, err := chain.DecodeBlock(encoded); err != nil || b.Header != ledger.SnapshotHead(snapshot.Ledger) {
 			return fmt.Errorf("it is of another block %d than the archive's", snapshot.Height)
@@ -100,7 +106,7 @@ func (s *state) Apply(at consensus.Position, data []byte) error {
 	start := time.Now()
 	proposed, err := chain.DecodeBlock(data)
 	if err != nil {
-		return err
+		return fmt.Errorf("reading the block in entry %d of the log: %w", at.Index, err)
 	}
 	b, err := s.execute(at, proposed)
 	if err != nil {

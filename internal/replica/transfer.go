@@ -64,6 +64,9 @@ func (s *state) Import(from io.Reader) error {
 	if snapshot.Ledger, err = frame.Read(from, nil, maxSnapshot); err != nil {
 		return err
 	}
+	if err := ledger.CheckSnapshotVersion(snapshot.Ledger); err != nil {
+		return fmt.Errorf("taking a peer's state: %w", err)
+	}
 	if snapshot.Height < s.height() || snapshot.Height != ledger.SnapshotHead(snapshot.Ledger).Height {
 		return fmt.Errorf("the peer's snapshot of block %d does not extend this replica's chain", snapshot.Height)
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
@@ -24,7 +25,31 @@ const (
 	stateName   = "state"
 	historyName = "history"
 	draftName   = "state.tmp"
+	formatName  = "format"
 )
+
+// diskFormat is the version of all the files in the directory. Format 1 has no
+// mark. A later one must be marked with an empty file named format-N, since no
+// flipped bit can make such a name, as it could make a version inside a file.
+const diskFormat = 1
+
+// checkFormat returns wire.ErrVersion if a release with another format has used
+// the directory. A disk that hangs must not keep a validator out of the game, so
+// one that does not answer in time counts as empty.
+func (d disk) checkFormat(patience time.Duration) error {
+	listed := make(chan []uint64, 1)
+	go func() { listed <- d.epochs(formatName) }()
+	select {
+	case formats := <-listed:
+		for _, found := range formats {
+			if err := wire.CheckVersion(string(d), found, diskFormat); err != nil {
+				return err
+			}
+		}
+	case <-time.After(patience):
+	}
+	return nil
+}
 
 var errWrongRoot = errors.New("its root is not the confirmed one")
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -17,6 +18,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
 	"github.com/kestrel-bridge/kestrel/internal/access/seat"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
 )
 
@@ -33,7 +35,7 @@ const (
 func loadGenesis(ctx context.Context, c Config, secret ed25519.PrivateKey, log *slog.Logger) (*genesis.Genesis, error) {
 	g, damage := genesisdir.ReadManifest(c.Genesis)
 	var id chain.ID
-	if damage == nil || id.UnmarshalText([]byte(c.Chain)) != nil {
+	if damage == nil || errors.Is(damage, wire.ErrVersion) || id.UnmarshalText([]byte(c.Chain)) != nil {
 		return g, damage
 	}
 	log.Error("the genesis is damaged, so it asks the replicas for theirs; copy it again", "error", damage)

@@ -23,6 +23,9 @@ func Open(ctx context.Context, c Config, log *slog.Logger) (*Validator, error) {
 	if err := c.validate(); err != nil {
 		return nil, err
 	}
+	if err := disk(c.DataDir).checkFormat(diskHeadStart); err != nil {
+		return nil, daemon.BadKey("data_dir", "%v; run the release that wrote it, or name an empty directory", err)
+	}
 	o := Options{Balances: BalancesIn(c.Genesis), DataDir: c.DataDir, Cores: runtime.GOMAXPROCS(0), Log: log}
 	if c.Cores > 0 {
 		o.Cores = min(c.Cores, runtime.NumCPU())

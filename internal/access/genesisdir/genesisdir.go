@@ -21,6 +21,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
 const (
@@ -31,14 +32,19 @@ const (
 
 var files = []string{manifestFile, guestFile, accountsFile}
 
+// format is the version of all three files. A later one must give the chain another
+// id, so that readManifest can tell it from damage.
+const format = 1
+
 // manifest names the chain that the genesis founds. Otherwise a flipped bit
 // could make it the genesis of another chain, and no less valid.
 type manifest struct {
-	Chain *chain.Hash `json:"chain"`
+	Format int         `json:"format"`
+	Chain  *chain.Hash `json:"chain"`
 	*genesis.Genesis
 }
 
-// Write stores a sealed genesis in dir.
+// Write stores a finalized genesis in dir.
 func Write(dir string, g *genesis.Genesis) error {
 	text, err := manifestText(g)
 	if err != nil {
@@ -53,7 +59,7 @@ func Write(dir string, g *genesis.Genesis) error {
 }
 
 func manifestText(g *genesis.Genesis) ([]byte, error) {
-	text, err := json.MarshalIndent(manifest{new(chain.Hash(g.ID())), g}, "", "  ")
+	text, err := json.MarshalIndent(manifest{format, new(chain.Hash(g.ID())), g}, "", "  ")
 	return append(text, '\n'), err
 }
 
@@ -175,18 +181,33 @@ func inDir(dir string, read func(fs.FS) (*genesis.Genesis, error)) (*genesis.Gen
 	return g, nil
 }
 
+// parseManifest takes a manifest that names no format for one of format 1.
+func parseManifest(text []byte) (manifest, error) {
+	m := manifest{Format: format, Genesis: new(genesis.Genesis)}
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	err := decoder.Decode(&m)
+	// A later format may fail to decode before the decoder has come to its number.
+	named := struct{ Format int }{format}
+	if json.Unmarshal(text, &named) != nil || named.Format == format {
+		return m, err
+	}
+	if err == nil && m.Chain != nil && *m.Chain == chain.Hash(m.ID()) {
+		return m, fmt.Errorf("it is damaged: it names format %d, and all else in it is of format %d; copy the genesis again", named.Format, format)
+	}
+	return m, wire.CheckVersion("the genesis", named.Format, format)
+}
+
 func readManifest(dir fs.FS) (*genesis.Genesis, error) {
 	text, err := fs.ReadFile(dir, manifestFile)
 	if err != nil {
 		return nil, err
 	}
-	g := new(genesis.Genesis)
-	m := manifest{Genesis: g}
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&m); err != nil {
+	m, err := parseManifest(text)
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", manifestFile, err)
 	}
+	g := m.Genesis
 	if g.Guest, err = fs.ReadFile(dir, guestFile); err != nil {
 		return nil, err
 	}

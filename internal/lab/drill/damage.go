@@ -162,7 +162,9 @@ func auditArchive(dir string, id chain.ID, head *api.StatusResponse) error {
 		return err
 	}
 	defer a.Close()
-	a.Restore(func(archive.Snapshot) error { return nil })
+	if _, err := a.Restore(func(archive.Snapshot) error { return nil }); err != nil {
+		return err
+	}
 	a.Reach(head.Height)
 	parent := chain.Hash(id)
 	for height := uint64(1); height <= head.Height; height++ {

@@ -67,7 +67,13 @@ func (r *Record) loadFile(path string) error {
 		if sound && end > len(rest) {
 			break
 		}
-		if !sound || header.U32() != checksum(rest[frameHeader:end]) || f.add(rest[frameHeader:end]) != nil {
+		err := ErrDamaged
+		if sound && header.U32() == checksum(rest[frameHeader:end]) {
+			err = f.add(rest[frameHeader:end])
+		}
+		if errors.Is(err, wire.ErrVersion) {
+			return fmt.Errorf("reading %s: %w", path, err)
+		} else if err != nil {
 			return fmt.Errorf("%w: %s, at byte %d", ErrDamaged, path, len(data)-len(rest))
 		}
 		rest = rest[end:]
@@ -79,6 +85,9 @@ func (f *fileReader) add(event []byte) (err error) {
 	e, c := wire.NewReader(event), f.client
 	switch e.U8() {
 	case kindClient:
+		if err := wire.CheckVersion("the record", e.U8(), version); err != nil {
+			return err
+		}
 		c.Name, c.Host = string(e.Bytes()), string(e.Bytes())
 	case kindSent:
 		f.waiting[e.U64()] = len(c.Submissions)

@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
 func must(t *testing.T, err error) {
@@ -236,4 +237,15 @@ func FuzzEvent(f *testing.F) {
 			t.Error("an event was read with a byte to spare")
 		}
 	})
+}
+
+func TestANewerRecordIsNotCalledDamaged(t *testing.T) {
+	dir := newRecord(t)
+	w, err := Open(dir, "a later client")
+	must(t, err)
+	w.write(kindClient, func(e *wire.Writer) { e.U8(version + 1) })
+	must(t, w.Close())
+	if _, err := Load(dir); !errors.Is(err, wire.ErrVersion) || errors.Is(err, ErrDamaged) {
+		t.Errorf("loading it gives %v", err)
+	}
 }

@@ -19,8 +19,10 @@ import (
 )
 
 // A file of events is a row of frames: a length, the length's checksum, the
-// event's checksum, and the event, whose first byte is its kind.
+// event's checksum, and the event, whose first byte is its kind. The first event
+// names the client, after the version of the file.
 const (
+	version      = 1
 	eventsSuffix = ".events"
 	frameHeader  = 12
 )
@@ -61,6 +63,7 @@ func Open(dir, name string) (*Writer, error) {
 	}
 	w := &Writer{file: file, err: file.Chmod(0o644)}
 	w.write(kindClient, func(e *wire.Writer) {
+		e.U8(version)
 		e.Bytes([]byte(name))
 		e.Bytes([]byte(host))
 	})

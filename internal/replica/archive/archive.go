@@ -39,8 +39,12 @@ import (
 
 // format is the version of all the files in an archive. The label holds it and
 // the chain's id behind a digest, so that damage is not taken for a newer version.
+//
+// A replica reads the label before it writes to any store. So format must rise
+// with every format in the data directory, the log's too: an older release then
+// stops before it has changed anything.
 const (
-	format    = 2
+	format    = 3
 	labelFile = "label"
 )
 
@@ -144,7 +148,7 @@ func (a *Archive) checkLabel() error {
 	}
 	switch {
 	case err == nil && version != format:
-		return fmt.Errorf("the archive has format %d, and this program knows only format %d", version, format)
+		return wire.CheckVersion("the archive", version, format)
 	case err == nil && !bytes.Equal(label, want):
 		return ErrOtherChain
 	case !storage.IsDamage(err):
@@ -209,7 +213,7 @@ func (a *Archive) Replay(apply func(*chain.Block, Record) error) error {
 		}
 		b, err := chain.DecodeBlock(r.Encoded)
 		if err != nil {
-			return err
+			return fmt.Errorf("reading block %d: %w", r.Height, err)
 		}
 		if err := apply(b, r); err != nil {
 			return err

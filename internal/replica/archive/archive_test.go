@@ -78,7 +78,7 @@ func open(t testing.TB, disk vfs.FS) *Archive {
 	t.Helper()
 	a, err := Open(disk, "/archive", testChain, slog.New(slog.DiscardHandler))
 	must(t, err)
-	a.Restore(func(Snapshot) error { return nil })
+	_, _ = a.Restore(func(Snapshot) error { return nil }) // it takes any
 	must(t, a.Replay(func(*chain.Block, Record) error { return nil }))
 	return a
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
-// indexVersion must change whenever index does. An index of another version is built anew.
+// indexVersion must change whenever index does. An index of an older version is built anew.
 const indexVersion = 3
 
 // A key is one of these bytes, then big-endian numbers or an id.

@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
 	"sync"
@@ -49,7 +50,8 @@ func (a *Archive) SaveSnapshot(s Snapshot) error {
 
 // Restore offers the snapshots to load, the newer first, until it takes one. The
 // archive then stands at that snapshot's mark, which is zero if it took none.
-func (a *Archive) Restore(load func(Snapshot) error) Mark {
+// A snapshot that load refuses counts as damaged, unless the error is wire.ErrVersion.
+func (a *Archive) Restore(load func(Snapshot) error) (Mark, error) {
 	a.snapshots.mu.Lock()
 	defer a.snapshots.mu.Unlock()
 	var found [2]Snapshot
@@ -70,12 +72,15 @@ func (a *Archive) Restore(load func(Snapshot) error) Mark {
 		err := load(found[i])
 		if err == nil {
 			a.Reach(found[i].Height)
-			return found[i].Mark
+			return found[i].Mark, nil
+		}
+		if errors.Is(err, wire.ErrVersion) {
+			return Mark{}, fmt.Errorf("reading %s: %w", a.fs.PathJoin(a.dir, snapshotFiles[i]), err)
 		}
 		a.Found(snapshotFiles[i], err)
 		a.snapshots.heights[i] = 0
 	}
-	return Mark{}
+	return Mark{}, nil
 }
 
 // checkSnapshots returns the height of the older snapshot, which is 0 unless both are good.

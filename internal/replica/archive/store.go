@@ -53,6 +53,9 @@ func (a *Archive) indexDir() string { return a.fs.PathJoin(a.dir, "index") }
 
 func (a *Archive) openIndex() error {
 	err := a.loadIndex()
+	if errors.Is(err, wire.ErrVersion) {
+		return errors.Join(err, a.index.current.Load().close())
+	}
 	if !storage.IsDamage(err) {
 		return err
 	}
@@ -94,8 +97,11 @@ func (d *database) open(dir string, options *pebble.Options) (err error) {
 		return err
 	}
 	r := wire.NewReader(value)
-	if version := r.U32(); version != indexVersion {
-		return fmt.Errorf("it has version %d, not %d", version, indexVersion)
+	switch version := r.U32(); {
+	case version > indexVersion:
+		return wire.CheckVersion("the archive's index", version, indexVersion)
+	case version < indexVersion:
+		return fmt.Errorf("it has the old version %d, and can be built again from the blocks", version)
 	}
 	d.covered.Store(new(heights(wire.ReadList(r, 16, func(r *wire.Reader) Range { return Range{r.U64(), r.U64()} }))))
 	return r.Done()

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage/storagetest"
 )
 
@@ -307,7 +308,7 @@ func TestALogOfAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
 	s := filledStore(t, disk)
 	must(t, errors.Join(s.db.Set(headerKey, []byte{storeFormat + 1}, pebble.Sync), s.close()))
 	before := disk.String()
-	if _, _, err := openStore(disk, "/log", slog.New(slog.DiscardHandler), func(error) {}); !errors.Is(err, errFormat) || disk.String() != before {
+	if _, _, err := openStore(disk, "/log", slog.New(slog.DiscardHandler), func(error) {}); !errors.Is(err, wire.ErrVersion) || disk.String() != before {
 		t.Errorf("opening it gave %v, and left\n%s", err, disk)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 )
 
@@ -39,7 +40,7 @@ type store struct {
 	damage  atomic.Uint64 // how many logs have been moved aside
 }
 
-const storeFormat = 2
+const storeFormat = 3
 
 type header struct {
 	Format  uint8
@@ -62,10 +63,7 @@ func headerOf(log *memLog, serial uint64) header {
 	return header{storeFormat, serial, log.term, log.vote, log.vouched, log.base, log.last().Index, crc32.ChecksumIEEE(terms)}
 }
 
-var (
-	headerKey = []byte("header")
-	errFormat = fmt.Errorf("this program knows only format %d", storeFormat)
-)
+var headerKey = []byte("header")
 
 func entryKey(index uint64) []byte { return binary.BigEndian.AppendUint64([]byte("entry"), index) }
 
@@ -78,7 +76,7 @@ func openStore(disk vfs.FS, dir string, logger *slog.Logger, failed func(error))
 	if s.header, s.log, err = s.readUpTo(notedSerial(disk, dir)); err == nil {
 		err = s.open()
 	}
-	if storage.IsDamage(err) && !errors.Is(err, errFormat) {
+	if storage.IsDamage(err) {
 		s.header, s.log = header{}, memLog{}
 		err = s.replace(err)
 	}
@@ -148,8 +146,9 @@ func load(db *pebble.DB) (h header, log memLog, err error) {
 		return h, log, nil
 	case err != nil:
 		return h, log, err
-	case len(value) > 0 && value[0] != storeFormat:
-		return h, log, fmt.Errorf("the log has format %d, and %w", value[0], errFormat)
+	}
+	if err := wire.CheckFirstByte("the log", value, storeFormat); err != nil {
+		return h, log, err
 	}
 	if h, err = parseFixed[header](value); err != nil {
 		return h, log, fmt.Errorf("header: %w", err)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
@@ -68,8 +69,8 @@ func (f files) read(id parts.ID) (packed []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(data) > 0 && data[0] != fileVersion {
-		return nil, fmt.Errorf("%s: %w: version %d", f.path(id), parts.ErrVersion, data[0])
+	if err := wire.CheckFirstByte(f.path(id), data, fileVersion); err != nil {
+		return nil, err
 	}
 	packed, ok := bytes.CutPrefix(data, header(id))
 	if !ok {

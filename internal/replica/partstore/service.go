@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
@@ -114,7 +115,7 @@ func (s service) put(ctx context.Context, part *api.Part) error {
 		err = s.store.putChecked(id, part.Data)
 	}
 	switch {
-	case errors.Is(err, parts.ErrFalse), errors.Is(err, parts.ErrVersion):
+	case errors.Is(err, parts.ErrFalse), errors.Is(err, wire.ErrVersion):
 		return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("%s: %w", id, err))
 	case err != nil && !errors.Is(err, ErrNotLacking):
 		s.store.log.Warn("cannot store a part of a state", "error", err)

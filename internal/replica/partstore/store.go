@@ -27,6 +27,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 	"github.com/kestrel-bridge/kestrel/internal/vm/batchhash"
@@ -84,7 +85,7 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*Store, error) {
 		if err == nil {
 			err = s.add(id, packed)
 		}
-		if errors.Is(err, parts.ErrVersion) {
+		if errors.Is(err, wire.ErrVersion) {
 			return nil, fmt.Errorf("reading the stored states: %w", err)
 		} else if err != nil {
 			s.report(id, err)

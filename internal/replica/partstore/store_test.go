@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/lab/partstoretest"
 	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
@@ -173,7 +174,7 @@ func TestSaysSoAndChangesNothingIfAFileIsOfALaterRelease(t *testing.T) {
 	disk := vfs.NewMem()
 	partstoretest.Open(t, disk)
 	must(t, storage.Write(disk, partstoretest.Dir+"/part-"+strings.Repeat("0", 64), []byte{2}))
-	if _, err := partstore.Open(disk, partstoretest.Dir, slog.Default()); !errors.Is(err, parts.ErrVersion) || countFiles(t, disk) != 1 {
+	if _, err := partstore.Open(disk, partstoretest.Dir, slog.Default()); !errors.Is(err, wire.ErrVersion) || countFiles(t, disk) != 1 {
 		t.Errorf("got %v", err)
 	}
 }

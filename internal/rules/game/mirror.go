@@ -1,8 +1,6 @@
 package game
 
 import (
-	"fmt"
-
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
@@ -44,8 +42,8 @@ func (g *Game) AppendMirror(b []byte) []byte {
 // Follow, but cannot be played on.
 func ReadMirror(data []byte) (*Game, error) {
 	r := wire.NewReader(data)
-	if version := r.U8(); version != mirrorVersion {
-		return nil, fmt.Errorf("the game's graph has format %d, and this program knows only format %d", version, mirrorVersion)
+	if err := wire.CheckVersion("the game's graph", r.U8(), mirrorVersion); err != nil {
+		return nil, err
 	}
 	g, ok := readHead(r)
 	if !ok {

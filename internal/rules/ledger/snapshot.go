@@ -11,10 +11,19 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
+// snapshotVersion is a snapshot's first byte. It also covers the game's graph inside.
+const snapshotVersion = 1
+
+// CheckSnapshotVersion returns wire.ErrVersion for a snapshot from a release with another format.
+func CheckSnapshotVersion(snapshot []byte) error {
+	return wire.CheckFirstByte("the ledger's snapshot", snapshot, snapshotVersion)
+}
+
 // Snapshot encodes all that does not follow from the genesis. Equal states
 // have equal snapshots.
 func (l *Ledger) Snapshot() []byte {
 	w := make(wire.Writer, 0, 12*l.Accounts()+40*len(l.applied.heights)+4096)
+	w.U8(snapshotVersion)
 	w.B32(l.id)
 	writeCounters(&w, &l.counters)
 	wire.WriteList(&w, l.accounts.keys[l.accounts.founders:], func(k chain.Key, w *wire.Writer) { w.B32(k) })
@@ -36,6 +45,7 @@ func (l *Ledger) Snapshot() []byte {
 // SnapshotHead is the header of the block after which a snapshot was taken.
 func SnapshotHead(snapshot []byte) chain.Header {
 	r := wire.NewReader(snapshot)
+	r.U8()  // the version
 	r.B32() // the chain's id
 	return readCounters(r).head
 }
@@ -43,8 +53,11 @@ func SnapshotHead(snapshot []byte) chain.Header {
 // Restore replaces the state with a snapshot of the same chain. After an
 // error the ledger is unchanged.
 func (l *Ledger) Restore(snapshot []byte) error {
+	if err := CheckSnapshotVersion(snapshot); err != nil {
+		return err
+	}
 	r := wire.NewReader(snapshot)
-	if r.B32() != l.id {
+	if r.U8(); r.B32() != l.id {
 		return errors.New("the snapshot is of another chain")
 	}
 	next := *l

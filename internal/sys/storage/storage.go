@@ -20,7 +20,8 @@ import (
 
 // IsDamage reports whether a failure to read a store is the fault of the
 // store's files. It is, unless the machine is short of something or is set up
-// wrongly, when replacing the files would not help.
+// wrongly, when replacing the files would not help, or unless they are in a
+// format that this release does not know, when it would destroy good data.
 func IsDamage(err error) bool {
 	var errno syscall.Errno
 	if errors.As(err, &errno) {
@@ -29,7 +30,7 @@ func IsDamage(err error) bool {
 			syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.EAGAIN,
 		}, errno)
 	}
-	return err != nil
+	return err != nil && !errors.Is(err, errors.ErrUnsupported)
 }
 
 // ErrDigest reports a file that is not as it was written.

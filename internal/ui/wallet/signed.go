@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
 // signed is a move that is kept on disk, from before it is first sent until its
@@ -28,7 +29,8 @@ type signed struct {
 }
 
 const (
-	signedHeader = "kestrel signed move 1\n"
+	signedPrefix = "kestrel signed move "
+	signedHeader = signedPrefix + "1\n"
 	signedSuffix = ".move"
 )
 
@@ -138,11 +140,14 @@ func (s *signed) take() (bool, error) {
 }
 
 func decodeSigned(data []byte) (chain.Envelope, error) {
+	var version int
+	if _, err := fmt.Sscanf(string(data), signedPrefix+"%d\n", &version); err == nil && version != 1 {
+		return chain.Envelope{}, fmt.Errorf("%w; finish this move with the release that signed it", wire.CheckVersion("the signed move", version, 1))
+	}
 	data, known := bytes.CutPrefix(data, []byte(signedHeader))
 	e, _ := chain.DecodeEnvelope(data)
 	if _, reason := chain.Open(data, e.Chain); !known || reason != chain.OK {
-		return chain.Envelope{}, errors.New("it is damaged, or of a newer version; " +
-			"look up the id in its name with kestrel status, and then delete it")
+		return chain.Envelope{}, errors.New("it is damaged; look up the id in its name with kestrel status, and then delete it")
 	}
 	return e, nil
 }

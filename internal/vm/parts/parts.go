@@ -14,7 +14,6 @@ package parts
 import (
 	"bytes"
 	"errors"
-	"fmt"
 
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
@@ -38,8 +37,6 @@ const version = 1
 var (
 	// ErrFalse reports bytes that are not the part that they were given for.
 	ErrFalse = errors.New("the part does not match its hash")
-	// ErrVersion reports a part that is damaged or was written by a later release.
-	ErrVersion = errors.New("the part is in a format that this release does not know")
 )
 
 // ID names a part. It says whether the part is an index, because a hash does
@@ -101,7 +98,7 @@ func payload(data []byte) ([]byte, error) {
 	case len(data) == 0:
 		return nil, ErrFalse
 	case data[0] != version:
-		return nil, fmt.Errorf("%w: version %d", ErrVersion, data[0])
+		return nil, wire.CheckVersion("the part", data[0], version)
 	}
 	return data[1:], nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
@@ -62,7 +63,7 @@ func TestOnlyTheOneEncodingOfAPartPasses(t *testing.T) {
 		for at := 0; at < len(data); at += 1 + len(data)/500 {
 			flipped := slices.Clone(data)
 			flipped[at] ^= 1 << (at % 8)
-			if err := id.Check(flipped, merkle.Root); err == nil || errors.Is(err, parts.ErrVersion) != (at == 0) {
+			if err := id.Check(flipped, merkle.Root); err == nil || errors.Is(err, wire.ErrVersion) != (at == 0) {
 				t.Fatalf("%s with a bit flipped in byte %d gave %v", id, at, err)
 			}
 		}
