@@ -17,8 +17,9 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 )
 
-// MaxInboxMessages is the most that one answer to Inbox holds.
-const MaxInboxMessages = 1 << 16
+// MaxInboxMessages is the most that one answer to Inbox holds. It is small, since an
+// answer is made in one turn at the processor, and is kept until its caller reads it.
+const MaxInboxMessages = 1 << 13
 
 // NewConstants is c in the schema's form.
 func NewConstants(c chain.Constants) *Constants {

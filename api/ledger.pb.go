@@ -2000,7 +2000,7 @@ type InboxRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	First uint32                 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
-	// At most 65,536, which is also what 0 means.
+	// At most 8,192, which is also what 0 means.
 	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

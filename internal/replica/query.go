@@ -11,7 +11,6 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/access/door"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
@@ -208,9 +207,6 @@ func (r *Replica) Inbox(ctx context.Context, request *api.InboxRequest) (*api.In
 		return answer, err
 	}
 	count := min(cmp.Or(request.Limit, api.MaxInboxMessages), api.MaxInboxMessages, answer.Total-request.First)
-	if _, ok := door.SeatOf(ctx); ok {
-		count = min(count, door.MaxInboxMessages)
-	}
 	if err := daemon.Hold(ctx, bytesPerItem*int(count)); err != nil {
 		return nil, err
 	}

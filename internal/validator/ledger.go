@@ -13,7 +13,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
-	"github.com/kestrel-bridge/kestrel/internal/access/door"
 	"github.com/kestrel-bridge/kestrel/internal/access/seat"
 	"github.com/kestrel-bridge/kestrel/internal/rules/game"
 )
@@ -142,7 +141,7 @@ func (r replicas) Decided(ctx context.Context, epoch uint64) (chain.Close, chain
 }
 
 // inboxPage is how many messages are asked for in one call.
-const inboxPage = door.MaxInboxMessages
+const inboxPage = api.MaxInboxMessages
 
 // Inbox spreads a long inbox over all the replicas. It can be larger than the
 // state, and while every seat downloads, each replica gives this one only a share.

@@ -68,9 +68,6 @@ const (
 	MaxHTTPConnections = 4
 )
 
-// MaxInboxMessages is the most in one answer to a seat, which holds it for as long as it likes.
-const MaxInboxMessages = 1 << 13
-
 // DefaultMbit is the rate that the seats share at each replica, unless its
 // operator sets another. A validator counts on its share to be back in time.
 const DefaultMbit = 1000

@@ -210,11 +210,15 @@ func (a *Archive) Settlement(w Withdrawal) (Settlement, error) {
 // Messages reads count of an epoch's messages, from the first'th on. All of
 // them must be in blocks that the ledger has applied, from opened on.
 func (a *Archive) Messages(epoch, opened uint64, first, count uint32) (messages []chain.Message, err error) {
+	messages = make([]chain.Message, 0, count)
 	err = a.scan(opened, key(keyInbox, epoch, uint64(first)+1), key(keyInbox, epoch+1), func(it *pebble.Iterator) {
 		for it.First(); it.Valid() && len(messages) < int(count); it.Next() {
 			end, chunks := binary.BigEndian.Uint64(it.Key()[1+8:]), it.Value()
 			wanted := (end - uint64(first) - uint64(len(messages))) * abi.MessageSize
 			for chunk := range slices.Chunk(chunks[max(len(chunks)-int(wanted), 0):], abi.MessageSize) {
+				if len(messages) == int(count) {
+					return
+				}
 				messages = append(messages, chain.ParseMessage(chain.Hash(chunk)))
 			}
 		}
@@ -225,5 +229,5 @@ func (a *Archive) Messages(epoch, opened uint64, first, count uint32) (messages 
 	if len(messages) < int(count) {
 		return nil, fmt.Errorf("the archive lacks messages of epoch %d", epoch)
 	}
-	return messages[:count], nil
+	return messages, nil
 }

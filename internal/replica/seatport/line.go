@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"time"
 
@@ -19,6 +20,7 @@ const (
 	// joinBlocks is how far back a new line is written blocks at once. If it went
 	// further, a seat could have them all again for each connection that it makes.
 	joinBlocks = 2
+	withHeader = 8 << 10 // bytes of a stored block
 )
 
 // line is a connection in door.Protocol. One goroutine reads it, and hands its
@@ -34,6 +36,7 @@ type line struct {
 	member *member
 	wake   chan struct{} // the writer has work
 	resume chan struct{} // the reader may have a new turn
+	unseen uint64        // the lowest height for which a Seen is news; only the reader uses it
 
 	// Port.mu guards the rest.
 	turn     *pull.Turn // in this round, if it has one
@@ -167,12 +170,24 @@ func (l *line) read() (passTo uint64, err error) {
 		err = fmt.Errorf("the seat began with %T", f)
 	}
 	for err == nil {
-		if f, err = door.Read(l.tls, door.MaxFromSeat); err == nil {
+		if f, err = door.Read(l.tls, door.MaxFromSeat); err == nil && l.isNews(f) {
 			l.member.hear()
 			err = l.when(l.inTurn, func() error { return l.receive(f) })
 		}
 	}
 	return 0, err
+}
+
+// isNews is false for frames that could change nothing. They are the smallest, and
+// a turn's bytes hold 60,000 of them, so they must not each take the port's lock.
+func (l *line) isNews(f door.Frame) bool {
+	switch f := f.(type) {
+	case door.Seen:
+		return f.Height >= l.unseen
+	case door.Offer:
+		return len(f.Names) > 0
+	}
+	return true
 }
 
 func (l *line) join(f door.Join) error {
@@ -192,7 +207,11 @@ func (l *line) join(f door.Join) error {
 func (l *line) receive(f door.Frame) (err error) {
 	switch f := f.(type) {
 	case door.Seen:
-		if f.Height >= l.port.term.head {
+		head := l.port.term.head
+		if l.unseen = head; f.Height > head {
+			return fmt.Errorf("the seat claims to have seen block %d, and the newest is %d", f.Height, head)
+		} else if f.Height == head {
+			l.unseen++
 			l.turn.Seen()
 		}
 	case door.Offer:
@@ -313,14 +332,16 @@ func (l *line) writeStored(ctx context.Context, o output) error {
 		if err != nil {
 			return fmt.Errorf("reading block %d: %w", o.stored, err)
 		}
-		size := len(part)
+		pieces := net.Buffers{part}
 		if offset == 0 {
-			part = append(door.BlockHeader(o.head, size+int(rest)), part...)
+			// The header shares a record of TLS with the first bytes, and the others are not copied.
+			first := min(len(part), withHeader)
+			pieces = net.Buffers{append(door.BlockHeader(o.head, len(part)+int(rest)), part[:first]...), part[first:]}
 		}
-		if _, err := l.tls.Write(part); err != nil {
+		if _, err := pieces.WriteTo(l.tls); err != nil {
 			return err
 		}
-		offset += size
+		offset += len(part)
 	}
 	return nil
 }

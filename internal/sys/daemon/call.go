@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -203,6 +204,10 @@ func (k *call) readBody(r *http.Request) (io.ReadCloser, error) {
 	return http.NoBody, nil
 }
 
+// pieceBytes is the most of an answer that is kept in one allocation. HTTP/2 can
+// hold on to a few writes after their calls have ended and are no longer counted.
+const pieceBytes = 32 << 10
+
 // meteredWriter keeps what a handler writes, and counts it until it has left.
 type meteredWriter struct {
 	http.ResponseWriter
@@ -220,7 +225,9 @@ func (w *meteredWriter) Write(p []byte) (int, error) {
 	if w.failure = cmp.Or(w.failure, w.call.hold(answerFactor*len(p))); w.failure != nil {
 		return 0, w.failure
 	}
-	w.unsent = append(w.unsent, bytes.Clone(p))
+	for piece := range slices.Chunk(p, pieceBytes) {
+		w.unsent = append(w.unsent, bytes.Clone(piece))
+	}
 	return len(p), nil
 }
 

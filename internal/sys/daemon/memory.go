@@ -75,6 +75,7 @@ type connection struct {
 	host    *host           // nil if it is exempt
 	open    context.Context // ends when it is closed
 	hangUp  func()
+	idle    *time.Timer   // runs while it has no call, and then hangs up
 	working chan struct{} // held by the one call that is in line for Work
 
 	serial uint64

@@ -19,7 +19,7 @@ const (
 	flushPrice      = 80 * time.Microsecond // each message of a stream passes between three goroutines
 	// HTTP/2 reads each frame separately, so this also prices pings, resets and the like.
 	transferPrice = 6 * time.Microsecond
-	// This is dear enough for JSON, and keeps a core's worth of callers to 500 Mbit/s.
+	// This keeps a core's worth of callers to 500 Mbit/s.
 	bytePrice = 16 * time.Nanosecond
 )
 
@@ -169,6 +169,7 @@ func (p *Port) admit(socket net.Conn) (net.Conn, bool) {
 			_, _ = tcp.SetReadBuffer(socketReadBuffer), tcp.SetWriteBuffer(socketWriteBuffer) // they fail only once it is closed
 		}
 	}
+	c.idle = time.AfterFunc(p.idleAfter, c.hangUp)
 	conn := &meteredConn{Conn: socket, account: c, perByte: bytePrice}
 	if p.tls == nil {
 		return conn, true
@@ -209,6 +210,7 @@ func (c *meteredConn) Write(p []byte) (int, error) {
 func (c *meteredConn) Close() error {
 	c.account.closed()
 	c.account.hangUp()
+	c.account.idle.Stop()
 	return nil
 }
 

@@ -68,6 +68,8 @@ type Port struct {
 	hosts   *hosts
 	cores   chan struct{} // one for each call that is in Work
 	self    *pipeListener
+
+	idleAfter time.Duration
 }
 
 // NewPort returns a port with the given settings.
@@ -80,7 +82,7 @@ func NewPort(c Public, log *slog.Logger) (p *Port, err error) {
 	}
 	p = &Port{
 		log: log, hosts: newHosts(memoryBudget, c.PublicCores),
-		cores: make(chan struct{}, max(cores/2, 1)), self: newPipeListener(),
+		cores: make(chan struct{}, max(cores/2, 1)), self: newPipeListener(), idleAfter: idleTimeout,
 	}
 	for _, text := range c.Exempt {
 		prefix, err := netip.ParsePrefix(text)
@@ -158,7 +160,8 @@ func (p *Port) newServer(ctx context.Context, handler http.Handler) *http.Server
 		ErrorLog:          slog.NewLogLogger(p.log.Handler(), slog.LevelDebug),
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       bodyTimeout,
-		IdleTimeout:       idleTimeout,
+		IdleTimeout:       -1, // see closeWhenIdle
+		ConnState:         p.closeWhenIdle,
 		MaxHeaderBytes:    maxHeaderBytes,
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams:          maxStreams,
@@ -169,6 +172,17 @@ func (p *Port) newServer(ctx context.Context, handler http.Handler) *http.Server
 			PingTimeout:                   writeTimeout,
 			WriteByteTimeout:              writeTimeout,
 		},
+	}
+}
+
+// closeWhenIdle stands in for the server's own timer. When HTTP/2 loses a
+// connection that has calls open, it starts that timer again. All that the
+// connection held would then stay in memory, uncounted, for idleTimeout.
+func (p *Port) closeWhenIdle(conn net.Conn, state http.ConnState) {
+	if c, ok := conn.(*meteredConn); ok && state == http.StateIdle && c.account.open.Err() == nil {
+		c.account.idle.Reset(p.idleAfter)
+	} else if ok {
+		c.account.idle.Stop()
 	}
 }
 

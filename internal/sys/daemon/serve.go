@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 
@@ -98,6 +99,7 @@ func RPCOptions(maxRequest int) connect.HandlerOption {
 	return connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(maxRequest),
 		connect.WithCompression("gzip", nil, nil),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(withCaller)),
 		connect.WithCodec(jsonCodec("json")),
 		connect.WithCodec(jsonCodec("json; charset=utf-8")),
 	)
@@ -111,7 +113,37 @@ type jsonCodec string
 
 func (c jsonCodec) Name() string { return string(c) }
 
-func (jsonCodec) Marshal(m any) ([]byte, error) { return JSON.Marshal(m.(proto.Message)) }
+// Marshal encodes an answer in its caller's turn. JSON costs far more than most
+// handlers do, and hundreds of calls that encoded at once would starve the node.
+func (jsonCodec) Marshal(m any) (encoded []byte, err error) {
+	ctx := context.Background()
+	if a, ok := m.(*answer); ok {
+		ctx = a.call
+	}
+	if refused := Work(ctx, func() { encoded, err = JSON.Marshal(m.(proto.Message)) }); refused != nil {
+		return nil, refused
+	}
+	return encoded, err
+}
+
+// answer carries a call's context to the codec, which is not otherwise told whose message it encodes.
+type answer struct {
+	proto.Message
+	call context.Context
+}
+
+func withCaller(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		response, err := next(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		marked := connect.NewResponse(&answer{response.Any().(proto.Message), ctx})
+		maps.Copy(marked.Header(), response.Header())
+		maps.Copy(marked.Trailer(), response.Trailer())
+		return marked, nil
+	}
+}
 
 func (jsonCodec) Unmarshal(data []byte, m any) error {
 	return protojson.Unmarshal(data, m.(proto.Message))

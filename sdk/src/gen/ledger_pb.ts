@@ -1015,7 +1015,7 @@ export type InboxRequest = Message$1<"kestrel.v1.InboxRequest"> & {
   first: number;
 
   /**
-   * At most 65,536, which is also what 0 means.
+   * At most 8,192, which is also what 0 means.
    *
    * @generated from field: uint32 limit = 3;
    */
