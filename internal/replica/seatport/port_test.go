@@ -358,3 +358,22 @@ func TestALeaderThatWakesLateHasUsedLittleOfASeatsTime(t *testing.T) {
 		}
 	})
 }
+
+// Otherwise each of a turn's 60,000 smallest frames could take the lock that all lines share.
+func TestOnlyOneSeenInABlockIsNews(t *testing.T) {
+	f := newFixture(t, time.Second)
+	c, _ := f.connect(0), f.Lead(5, pulltest.NewLane(8))
+	c.send(door.Join{HeightsOnly: true}, door.Seen{Height: 5}, door.Offer{Names: pulltest.Names(0, 1)})
+	must(await[door.Request](c))
+	f.locked(func() {
+		for l := range f.lines {
+			if l.isNews(door.Seen{Height: 5}) || l.isNews(door.Offer{}) || !l.isNews(door.Seen{Height: 6}) {
+				t.Errorf("the next height that is news is %d", l.unseen)
+			}
+		}
+	})
+	c.send(door.Seen{Height: 6})
+	if _, err := await[door.Block](c); err == nil || f.ctx.Err() != nil {
+		t.Error("a seat saw a block that had not been made, and kept its line")
+	}
+}

@@ -153,6 +153,11 @@ func (p *Port) meter(next http.Handler) http.Handler {
 		if err == nil && k.connection.host != nil {
 			r.Body, err = k.readBody(r)
 		}
+		// One read can bring a thousand calls. Were they all to start at once, the
+		// node's own goroutines would queue behind them each time that they yield.
+		if err == nil {
+			err = k.connection.pay(r.Context(), handlerPrice)
+		}
 		if err != nil {
 			panic(http.ErrAbortHandler)
 		}

@@ -51,6 +51,7 @@ type hosts struct {
 
 	spent  list.List // of *host: those whose balance is used up, the next to be topped up first
 	earned time.Time // when the time that was handed out so far will have been earned
+	waited bool      // some were still spent after the last top-ups
 	timer  *time.Timer
 	handed time.Duration
 }

@@ -16,6 +16,7 @@ const (
 	connectionPrice = 250 * time.Microsecond
 	handshakePrice  = time.Millisecond
 	callPrice       = 60 * time.Microsecond
+	handlerPrice    = 40 * time.Microsecond // of a call that is not abandoned before its turn
 	flushPrice      = 80 * time.Microsecond // each message of a stream passes between three goroutines
 	// HTTP/2 reads each frame separately, so this also prices pings, resets and the like.
 	transferPrice = 6 * time.Microsecond
@@ -26,7 +27,10 @@ const (
 const (
 	topUp = 500 * time.Microsecond // a host's turn: enough for a call or two
 	// burst is for how long an idle port saves up its time.
-	burst = 500 * time.Millisecond
+	burst = 100 * time.Millisecond
+	// lateness is the most that it saves while hosts are waiting. A timer that is later
+	// than this has waited for a core, and then strangers must not make up for lost time.
+	lateness = 1500 * time.Microsecond
 	// A host that owes more than maxDebt gets no new connection.
 	maxDebt = 200 * time.Millisecond
 )
@@ -42,8 +46,11 @@ func (t *hosts) charge(h *host, price time.Duration) {
 
 // handOut tops up the spent hosts in turn, as far as the port has earned the time.
 func (t *hosts) handOut() {
-	now := time.Now()
-	if earliest := now.Add(-burst); t.earned.Before(earliest) {
+	now, saved := time.Now(), burst
+	if t.waited {
+		saved = lateness
+	}
+	if earliest := now.Add(-saved); t.earned.Before(earliest) {
 		t.earned = earliest
 	}
 	for t.spent.Len() > 0 && !t.earned.After(now) {
@@ -63,7 +70,7 @@ func (t *hosts) handOut() {
 		default:
 		}
 	}
-	if t.spent.Len() > 0 && t.timer == nil {
+	if t.waited = t.spent.Len() > 0; t.waited && t.timer == nil {
 		t.timer = time.AfterFunc(t.earned.Sub(now), func() {
 			t.mu.Lock()
 			defer t.mu.Unlock()

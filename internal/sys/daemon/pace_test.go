@@ -6,6 +6,8 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"net/netip"
 	"slices"
 	"sync"
@@ -186,4 +188,32 @@ func TestWorkIsChargedForItsProcessorTime(t *testing.T) {
 	if err != nil || p.hosts.handed < busy || p.hosts.handed > asleep {
 		t.Errorf("it was charged %v (%v)", p.hosts.handed, err)
 	}
+}
+
+func TestACallStartsOnlyInItsHostsTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newTestPort(t, Public{PublicCores: 1})
+		debtor := connectFrom(t, p, "192.0.2.1", 1)
+		debtor.account.spend(burst + time.Second)
+		began, request := time.Now(), httptest.NewRequestWithContext(withConnection(t.Context(), debtor), http.MethodGet, "/", nil)
+		p.meter(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+			if waited := time.Since(began); waited < time.Second {
+				t.Errorf("it started after %v", waited)
+			}
+		})).ServeHTTP(httptest.NewRecorder(), request)
+	})
+}
+
+func TestAPortThatWakesLateDoesNotMakeUpForIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newTestPort(t, Public{PublicCores: 1})
+		connectFrom(t, p, "192.0.2.1", 1).account.spend(burst + time.Second)
+		p.hosts.mu.Lock()
+		defer p.hosts.mu.Unlock()
+		before := p.hosts.handed
+		p.hosts.earned = p.hosts.earned.Add(-burst) // as if its timer had waited that long for a core
+		if p.hosts.handOut(); p.hosts.handed-before > lateness+topUp {
+			t.Errorf("it handed out %v at once", p.hosts.handed-before)
+		}
+	})
 }

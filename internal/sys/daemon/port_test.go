@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"runtime"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"sync"
 	"testing"
 	"time"
+	"weak"
 
 	"connectrpc.com/connect"
 
@@ -297,6 +299,62 @@ func TestAMistakeInThePortsSettingsNamesItsKey(t *testing.T) {
 	} {
 		if _, err := NewPort(c, nil); err == nil || !strings.HasPrefix(err.Error(), key) {
 			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}
+
+// A flood loses thousands of connections a minute, and nothing counts them once they are closed.
+func TestAConnectionThatIsLostWithCallsOpenIsFreed(t *testing.T) {
+	accounts := make(chan weak.Pointer[connection])
+	addr := serve(t, smallPort(t, memoryBudget), http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		accounts <- weak.Make(r.Context().Value(connectionKey{}).(*connection))
+		<-r.Context().Done()
+	}))
+	conn := send(t, addr, unread(1, "/", 0))
+	account := <-accounts
+	conn.Close()
+	for deadline := time.Now().Add(idleTimeout / 2); account.Value() != nil; time.Sleep(10 * time.Millisecond) {
+		if runtime.GC(); time.Now().After(deadline) {
+			t.Fatal("the connection is still in memory")
+		}
+	}
+}
+
+func TestOnlyAConnectionWithoutACallIsClosedAsIdle(t *testing.T) {
+	p := smallPort(t, memoryBudget)
+	p.idleAfter = time.Second
+	ended := make(chan struct{}, 2)
+	addr := serve(t, p, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/wait" {
+			<-r.Context().Done()
+			ended <- struct{}{}
+		}
+	}))
+	send(t, addr, unread(1, "/wait", 0))
+	send(t, addr, []byte("GET /wait HTTP/1.1\r\nHost: x\r\n\r\n"))
+	for _, request := range [][]byte{unread(1, "/", 0), []byte("GET / HTTP/1.1\r\nHost: x\r\n\r\n")} {
+		expectHungUp(t, send(t, addr, request), bodyTimeout/2)
+	}
+	if len(ended) > 0 {
+		t.Error("a call was cut off")
+	}
+}
+
+func TestAnAnswerIsEncodedAsJSONInItsCallersTurn(t *testing.T) {
+	handler := connect.NewUnaryHandlerSimple("/", func(context.Context, *api.InboxRequest) (*api.InboxResponse, error) {
+		return &api.InboxResponse{Total: 7}, nil
+	}, RPCOptions(100))
+	for _, refusal := range []error{nil, errDropped} {
+		ctx := WithWork(t.Context(), func(do func()) error {
+			if refusal == nil {
+				do()
+			}
+			return refusal
+		})
+		request, answer := httptest.NewRequestWithContext(ctx, http.MethodPost, "/", strings.NewReader("{}")), httptest.NewRecorder()
+		request.Header.Set("Content-Type", "application/json")
+		if handler.ServeHTTP(answer, request); strings.Contains(answer.Body.String(), "total") != (refusal == nil) {
+			t.Errorf("with a turn that ends in %v, the answer is %s", refusal, answer.Body)
 		}
 	}
 }
