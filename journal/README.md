@@ -56,6 +56,7 @@ and on the old pool describe code that has since been replaced. "The baseline" i
 - [load](load.md): landing a load in its epoch, with exact counts.
 - [drill](drill.md): causing faults from outside, with no privilege.
 - [floods](floods.md): attacking both ports from one machine, without passing for a censor.
+- [flood-slack](flood-slack.md): why floods still took gigabytes and seconds that no account showed.
 - [stealing-door](stealing-door.md): a theft and two halts at the seats' port, and four lesser attacks.
 - [checker](checker.md): a verdict that shares nothing with the rules.
 - [outside](outside.md): what a stranger with no key could do to a node.

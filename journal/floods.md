@@ -51,8 +51,7 @@ on one 8-core virtual machine, which most floods kept fully busy. No lie gained 
   With three eighths that run took 2.13.
 - *The collector doubled the flood.* Under `downloads` the live heap levelled off near 1.5 GB, and Go let it grow to twice that. A replica now
   collects at one and a half times. With that, and later changes to the seats' clocks, 124 blocks of `door.toml`'s attack in epoch 1 took 2.15 s
-  each and 1,851 MiB. `downloads` has not been run again.
-- *The long gap under `downloads` is not explained.* Six blocks waited 1 to 5 s for the seats, most likely the first six, when the game and the payouts
-  made them large, 366 connections were catching up, and the machine had no idle core.
+  each and 1,851 MiB. The real cause was [a leak](flood-slack.md).
+- *The long gap under `downloads`* came in the flood's first blocks. [Finding slack](flood-slack.md) has the causes, and the later runs.
 - *From separate machines the public port's garbage was weak.* Each machine is one host, so its slow connections pushed out its own
   garbage. Each replica dropped 2.5 million connections, and the leader read 29 million offers. The links were tunnels that use the machines' own cores.

@@ -57,6 +57,8 @@ we compared the time that a replica handed out with the time that it used. For `
 it was 4 s and 7 s, and for `downloads` 6 s and 14 s: a stream of small blocks costs most in its flushes, which had no
 price. A flush now costs 80 µs, and a connection 250 in place of 100.
 
+Three more costs turned out to be uncounted at full size; see [finding slack](flood-slack.md).
+
 **What it costs.** Those buffers hold one connection to about 3 MB a second over a round trip of 80 ms. Under a flood, a
 caller who asks for an answer of many megabytes is likely to hold the most, and be dropped. Accepting is not paced, since
 the kernel's queue is first come first served, so a flood of connections can take up to one more core.

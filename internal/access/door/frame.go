@@ -85,6 +85,7 @@ type Join struct {
 
 // Seen says that a block has arrived. Until then the leader allows for the
 // block being held up on its own link.
+// A height that the leader has not reached breaks the protocol.
 type Seen struct{ Height uint64 }
 
 // Offer names moves that the seat is ready to send.

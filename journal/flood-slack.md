@@ -1,0 +1,29 @@
+# Finding slack under floods
+
+**The problem.** No flood could buy a tick, but [`door.toml`](../scenarios/door.toml) met its other limits with little to spare: 2.23 s a block
+of 2.25, a gap of 5.6 s of 6, and 2,598 MiB of 3,072. `downloads` alone failed, with a gap of 9.9 s and 3,759 MiB. The ports' accounts
+said that they held under a gigabyte and handed out one core each, so something was not being counted.
+
+**How we looked.** A scratch build wrote profiles of the processor, the heap and the locks every ten seconds, in every process. We shortened the window to 40
+ticks and the trace to what the withdrawals need, so that a drill takes four minutes. That keeps the six large blocks of the dispute and spreads them
+over 42 blocks in place of 302, so its seconds a block are worse than the full drill's.
+
+**Our wrong guesses.** We suspected ConnectRPC's pool of buffers on the seats' port, the ledger's lock, and the unpaced accepting of connections.
+None stood out in the profiles. Each procedure has a pool of its own, and on that port none holds more than a part.
+
+## What was wrong
+
+- **A lost connection stayed in memory for two minutes.** The live heap grew by 40 MB every ten seconds, in copies of answers whose calls had ended.
+  When Go's HTTP/2 server closes a connection, it stops the idle timer and then closes the streams, and closing the last stream starts that timer
+  again. The timer holds the connection, whose queue holds its last few writes, and a write could be a whole graph. The port drops connections to make
+  room, so this grew with the flood and had no bound. The port now has an idle timer of its own, and keeps answers in pieces of 32 KiB.
+- **JSON was encoded outside anyone's turn.** It took 36% of the leader's processor time under `downloads`. It was paid for afterwards, by the byte, so
+  when the flood began all its calls encoded an inbox at once. The codec now runs in `Work`, and an answer holds 8,192 messages at most, as a seat's did already.
+- **Calls started before they were paid for.** Under `slow` the leader had 13,600 handlers at once. Go preempts a goroutine after 10 ms and puts it behind
+  all others that can run, so a block that is built in about 0.1 s took 1.6 s, and 2.5 s more to commit. A handler now starts only in its host's turn,
+  and an idle port saves up 100 ms in place of 500.
+- **The port made up for lost time.** If its timer woke late because the machine was busy, it handed out all that it had earned meanwhile. Now it forfeits
+  that time, so strangers get less just when cores are short.
+- **Empty frames took the seats' lock.** A turn's bytes hold 60,000 of them. Under `garbage`, 40 goroutines were waiting for that lock on average.
+  The reader now drops an empty offer and a stale `Seen` by itself.
+
