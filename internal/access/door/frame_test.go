@@ -8,6 +8,8 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/kestrel-bridge/kestrel/api"
+
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
@@ -23,7 +25,7 @@ func TestTheFormatAndItsLimitsAreThoseOfThisVersion(t *testing.T) {
 	if got := hex.EncodeToString(Append(nil, Block{7, []byte{8}})); got != "03"+"09000000"+"0700000000000000"+"08" {
 		t.Errorf("a block is sent as %s", got)
 	}
-	got := []int{MaxOffers, MaxTurns, MaxConnections, MaxHTTPConnections, MaxInboxMessages, DefaultMbit, MaxFromSeat, MaxFromReplica}
+	got := []int{MaxOffers, MaxTurns, MaxConnections, MaxHTTPConnections, api.MaxInboxMessages, DefaultMbit, MaxFromSeat, MaxFromReplica}
 	if want := []int{4096, 2, 4, 4, 8192, 1000, 335_876, 64 << 20}; !reflect.DeepEqual(got, want) {
 		t.Errorf("the limits are %v, want %v", got, want)
 	}
