@@ -53,6 +53,7 @@ and on the old pool describe code that has since been replaced. "The baseline" i
 
 - [attacker](attacker.md): 3,184 false histories for the price of one, and three times that it was too kind.
 - [worst-attack](worst-attack.md): the longest wait that we can cause, a search for a longer one, and a validator that took 5 GB.
+- [stealing-splits](stealing-splits.md): a stranger's attempts on wide splits, a theft with a large lane, and a review of the changed tests.
 - [load](load.md): landing a load in its epoch, with exact counts.
 - [drill](drill.md): causing faults from outside, with no privilege.
 - [floods](floods.md): attacking both ports from one machine, without passing for a censor.

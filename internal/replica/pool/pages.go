@@ -27,7 +27,7 @@ func (q *pageQueue[T]) add(e chain.Entry, ticket T) chain.Reason {
 		}
 		q.byName[name], q.waiting = page, append(q.waiting, page)
 	}
-	if len(page.tickets) == maxTickets {
+	if len(page.tickets) == maxPageTickets {
 		return chain.Busy
 	}
 	page.tickets = append(page.tickets, ticket)

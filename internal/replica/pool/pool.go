@@ -28,8 +28,9 @@ type Answer[T any] struct {
 // New returns an empty pool.
 func New[T any]() *Pool[T] { return &Pool[T]{users: newUserLane[T]()} }
 
-// maxTickets is how many copies of one move may wait for its answer.
-const maxTickets = 16
+// How many copies of one move may wait for its answer. A user's move has one
+// sender, but everyone who holds the confirmed state may send the same page at once.
+const maxTickets, maxPageTickets = 16, 256
 
 // Screen gives the reason why a pool would not keep a move, whatever room it had.
 func Screen(l *ledger.Ledger, e chain.Entry) chain.Reason {

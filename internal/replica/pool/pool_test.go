@@ -180,13 +180,13 @@ func TestOnlyATruePageWaitsAndOnlyOnce(t *testing.T) {
 		t.Fatalf("a false page is answered %v", got)
 	}
 	b.add("first", accounts, page) // from a key with no account
-	for range 15 {
+	for range 255 {
 		b.add("copy", 6, page)
 	}
 	if got := b.offer("one too many", 7, page); got != chain.Busy || b.pool.Pool.Len() != 1 {
 		t.Fatalf("the last copy is answered %v, and %d moves wait", got, b.pool.Pool.Len())
 	}
-	b.expect(append([]string{"first"}, slices.Repeat([]string{"copy duplicate"}, 15)...)...)
+	b.expect(append([]string{"first"}, slices.Repeat([]string{"copy duplicate"}, 255)...)...)
 	if got := b.offer("paid", 5, page); got != chain.Duplicate {
 		t.Fatalf("a page that is paid is answered %v", got)
 	}
