@@ -68,7 +68,7 @@ type Option func(*link)
 // WithHTTPClient sends all requests through h, which should speak HTTP/2.
 func WithHTTPClient(h *http.Client) Option { return func(l *link) { l.http = h } }
 
-// WithRoots trusts only nodes for which one of roots vouches, and dials every
+// WithRoots trusts only daemons for which one of roots vouches, and dials every
 // host:port with TLS. Without it, only https:// addresses are dialled with TLS,
 // and the system's roots are trusted.
 func WithRoots(roots *x509.CertPool) Option { return func(l *link) { l.roots = roots } }
@@ -129,7 +129,7 @@ func Dial(addrs []string, options ...Option) (*Client, error) {
 	return c, nil
 }
 
-// URL is the base URL of a node at addr, which is a host:port or a URL.
+// URL is the base URL of a daemon at addr, which is a host:port or a URL.
 func URL(addr string) string {
 	if strings.Contains(addr, "://") {
 		return addr

@@ -26,10 +26,10 @@ func (f jsonFlag) narration() io.Writer {
 
 // caFlag gives a command --ca.
 type caFlag struct {
-	CA string `type:"path" placeholder:"FILE" help:"The certificate, in PEM, that vouches for the nodes. With it, they are dialled with TLS."`
+	CA string `type:"path" placeholder:"FILE" help:"The certificate, in PEM, that vouches for the daemons. With it, they are dialled with TLS."`
 }
 
-// dial returns a client of the replicas, and the option with which to dial other nodes.
+// dial returns a client of the replicas, and the option with which to dial other daemons.
 func (f caFlag) dial(replicas []string, options ...client.Option) (*client.Client, client.Option, error) {
 	trust, err := client.WithCAFile(f.CA)
 	if err != nil {

@@ -15,7 +15,7 @@ import (
 )
 
 type initCmd struct {
-	Dir        string   `type:"path" default:"cluster" help:"Where to write a directory for each node."`
+	Dir        string   `type:"path" default:"cluster" help:"Where to write a directory for each daemon."`
 	Replicas   []string `required:"" env:"-" aliases:"replica" placeholder:"HOST:PORT" help:"Where clients will reach each replica."`
 	Peers      []string `aliases:"peer" placeholder:"HOST:PORT" help:"Where the replicas will reach each other. By default, 100 ports higher."`
 	Doors      []string `aliases:"door" placeholder:"HOST:PORT" help:"Where seats will reach each replica. By default, 300 ports higher."`
@@ -39,11 +39,11 @@ func (c *initCmd) Run(context.Context) error {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("Chain %s is in %s.\nCopy each directory to its machine, and start the node there:\n\n", id, c.Dir)
+	fmt.Printf("Chain %s is in %s.\nCopy each directory to its machine, and start the daemon there:\n\n", id, c.Dir)
 	for _, n := range written.Daemons() {
 		fmt.Printf("  %-24s kestrel %s --config %s/config.toml\n", n.API, n.Command, n.Name)
 	}
-	fmt.Printf("\nThe chain's money is held by %s. Keep it secret, like each node's key.\n", filepath.Join(c.Dir, cluster.TreasuryKey))
+	fmt.Printf("\nThe chain's money is held by %s. Keep it secret, like each daemon's key.\n", filepath.Join(c.Dir, cluster.TreasuryKey))
 	return nil
 }
 

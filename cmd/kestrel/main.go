@@ -1,4 +1,4 @@
-// Command kestrel is the whole bridge in one binary: its nodes, its users'
+// Command kestrel is the whole bridge in one binary: its daemons, its users'
 // commands, and the tools that test it.
 package main
 
@@ -28,7 +28,7 @@ type commands struct {
 	Payments paymentsCmd `cmd:"" group:"users" help:"List what an account has been paid on the ledger, oldest first."`
 	Game     gameCmd     `cmd:"" group:"users" help:"Show an epoch's game, live or finished, and how validators are doing in it."`
 
-	Init      initCmd      `cmd:"" group:"operators" help:"Write the genesis, keys and certificates for nodes on separate machines."`
+	Init      initCmd      `cmd:"" group:"operators" help:"Write the genesis, keys and certificates for daemons on separate machines."`
 	Replica   replicaCmd   `cmd:"" group:"operators" aliases:"ledger" help:"Run a replica of the ledger."`
 	Validator validatorCmd `cmd:"" group:"operators" help:"Run a validator or, without a key, a watcher."`
 	Provider  providerCmd  `cmd:"" group:"operators" help:"Run a provider, which buys withdrawals so that their owners are paid at once."`

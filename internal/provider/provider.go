@@ -1,7 +1,7 @@
 // Package provider buys withdrawals: it pays their recipients now, and is paid by
 // the escrow once their epoch is confirmed (docs/protocol.md, "A fast exit").
 //
-//	blocks -> follower: which offers will be accepted -> book: which are worth buying -> buys
+//	blocks -> executor: which offers will be accepted -> book: which are worth buying -> buys
 //
 // A provider remembers nothing. At each start it takes a confirmed state from the
 // replicas, and follows the blocks since; those hold all that it has bought and
@@ -40,7 +40,8 @@ import (
 const alarmFile = "false-claim"
 
 // provider is a running provider. One goroutine runs one session after another,
-// and owns all that a session holds. The handlers read only the view.
+// and owns the alarm and all that a session holds. Each buy is sent by a goroutine
+// of its own, which changes only the counters. The handlers read only those and the view.
 type provider struct {
 	policy
 	genesis    *genesis.Genesis

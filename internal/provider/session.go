@@ -25,7 +25,7 @@ const maxLag = chain.OfferBlocks - maxReach - 1
 // session follows the ledger from one start.
 type session struct {
 	*provider
-	follower *follower
+	executor *executor
 	book     *book
 	reach    uint64 // how many blocks a buy lasts
 
@@ -33,9 +33,9 @@ type session struct {
 	// earlier session have expired, so they cannot carry it over its limits.
 	buyFrom uint64
 	head    uint64
-	looked  time.Time // at the market
+	looked  time.Time // when market was last brought up to date
 	market  market
-	why     error // it is not buying
+	why     error // why it is not buying, or nil if it is
 
 	fail    context.CancelCauseFunc
 	sending sync.WaitGroup // at most maxBuys for each block that a buy is waited for
@@ -53,7 +53,7 @@ func (p *provider) session(ctx context.Context) error {
 		reach: min(uint64((buyTime-1)/p.blockTime())+1, maxReach), why: errCatchingUp,
 	}
 	s.buyFrom = p.ledger.Height() + s.reach
-	if s.follower, err = newFollower(p.genesis, from.base, from.state); err != nil {
+	if s.executor, err = newExecutor(p.genesis, from.base, from.state); err != nil {
 		return err
 	}
 	p.log.Info("has the confirmed state", "epoch", from.base, "follows_from", from.from, "took", time.Since(began).Round(time.Millisecond))
@@ -74,13 +74,13 @@ func (p *provider) session(ctx context.Context) error {
 var errCatchingUp = errors.New("it is catching up with the ledger")
 
 func (s *session) take(ctx context.Context, b *chain.Block) error {
-	sure, err := s.follower.follow(ctx, b)
+	sure, err := s.executor.follow(ctx, b)
 	if err != nil {
 		return err
 	}
 	s.book.follow(b.Height, &b.Outcome, sure)
-	if s.follower.alarm != nil && s.alarm == nil {
-		s.raiseAlarm(s.follower.alarm)
+	if s.executor.alarm != nil && s.alarm == nil {
+		s.raiseAlarm(s.executor.alarm)
 	}
 	// While it is a little behind, it buys no more often than blocks come.
 	switch {
@@ -90,7 +90,7 @@ func (s *session) take(ctx context.Context, b *chain.Block) error {
 		s.note(s.trade(ctx))
 	}
 	s.publish()
-	return s.follower.finish(ctx, b)
+	return s.executor.finish(ctx, b)
 }
 
 // note logs when it starts or stops buying.
@@ -110,24 +110,25 @@ func (s *session) trade(ctx context.Context) error {
 	if err := s.look(ctx); err != nil {
 		return fmt.Errorf("it cannot reach the ledger: %w", err)
 	}
-	if err := cmp.Or(s.alarm, s.follower.doubt()); err != nil {
+	if err := cmp.Or(s.alarm, s.executor.doubt()); err != nil {
 		return err
 	}
 	expiry := s.market.height + s.reach
 	buys, tip := s.book.plan(s.market, expiry)
 	for _, buy := range buys {
-		buy.Height, buy.Block = s.follower.height, s.follower.hash
+		buy.Height, buy.Block = s.executor.height, s.executor.hash
 		e := chain.Envelope{Chain: s.chain, Expiry: expiry, Tip: tip, Moves: []chain.Move{buy}}.Sign(s.secret)
 		s.sending.Go(func() { s.send(ctx, e) })
 	}
 	return nil
 }
 
-// look asks for what the blocks' outcomes do not say.
+// look asks the ledger for what the blocks do not say: the going rate, its own
+// balance, and the end states of claims that have run for long.
 func (s *session) look(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, max(2*s.blockTime(), 2*time.Second))
 	defer cancel()
-	if s.follower.needsEnds() {
+	if s.executor.needsEnds() {
 		answer, err := s.ledger.Game(ctx)
 		if err != nil {
 			return err
@@ -135,7 +136,7 @@ func (s *session) look(ctx context.Context) error {
 		for _, c := range answer.Game.GetClaims() {
 			var span, end chain.Hash
 			if errors.Join(span.UnmarshalText([]byte(c.Span)), end.UnmarshalText([]byte(c.End))) == nil {
-				s.follower.learnEnd(span, end)
+				s.executor.learnEnd(span, end)
 			}
 		}
 	}

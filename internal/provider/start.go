@@ -14,7 +14,7 @@ import (
 // A download that is stuck ends the session. The next may find a newer state recorded.
 var downloadPatience = partclient.Patience{Lacking: 2 * time.Second, Silent: 10 * time.Second}
 
-// start is where a session begins, on one replica's word. The follower checks it against the blocks.
+// start is where a session begins, as one replica describes it. The executor checks it against the blocks.
 type start struct {
 	account chain.Account
 	base    uint64 // the newest epoch whose end state is recorded, or 0 for the genesis
@@ -25,7 +25,7 @@ type start struct {
 func (p *provider) findStart(ctx context.Context) (s start, err error) {
 	status, err := p.ledger.Status(ctx)
 	if err != nil {
-		return s, err
+		return s, fmt.Errorf("asking how the ledger stands: %w", err)
 	}
 	if status.ChainID() != p.chain {
 		return s, fmt.Errorf("%s serves chain %s, and the genesis is of %s", p.ledger.Addr(), status.Chain, p.chain)
@@ -33,7 +33,7 @@ func (p *provider) findStart(ctx context.Context) (s start, err error) {
 	key := chain.KeyOf(p.secret)
 	answer, err := p.ledger.Account(ctx, key)
 	if err != nil {
-		return s, err
+		return s, fmt.Errorf("looking up its account: %w", err)
 	}
 	if answer.Account == nil {
 		return s, fmt.Errorf("its key has no account; open one with: kestrel pay %s AMOUNT", key)
@@ -56,7 +56,7 @@ func (p *provider) findStart(ctx context.Context) (s start, err error) {
 func (p *provider) firstBlock(ctx context.Context, base uint64, unpaid []uint64) (from uint64, root chain.Hash, err error) {
 	answer, err := p.ledger.Epoch(ctx, base)
 	if err != nil {
-		return 0, root, err
+		return 0, root, fmt.Errorf("looking up epoch %d: %w", base, err)
 	}
 	if err := root.UnmarshalText([]byte(answer.Epoch.GetEnd())); err != nil {
 		return 0, root, fmt.Errorf("reading the end of epoch %d: %w", base, err)

@@ -11,9 +11,10 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/latest"
 )
 
-// A replica that is cut off looks, from inside, just like a ledger on which
-// nothing happens. So it passes a read barrier several times a block, and is
-// in touch only while those succeed.
+// A replica cannot tell by waiting whether it is cut off, or whether nothing is
+// happening. So several times a block it passes a read barrier: it has its leader
+// confirm with a majority how far the log is committed, and applies it that far.
+// It serves clients only while those barriers succeed.
 
 // lastBarrier is when such a barrier last passed, or zero once one is overdue.
 type lastBarrier struct{ at time.Time }
@@ -23,7 +24,7 @@ func (t lastBarrier) lost() bool { return t.at.IsZero() }
 // barrierTimeout is how long a barrier may take before clients are sent elsewhere.
 func (r *Replica) barrierTimeout() time.Duration { return max(r.blockTime*3/4, 500*time.Millisecond) }
 
-// callTimeout is how long a call waits for a replica that is out of touch. It
+// callTimeout is how long a call waits for a replica whose barriers fail. It
 // covers an election, for callers that know no other replica.
 func (r *Replica) callTimeout() time.Duration { return max(2*r.blockTime, 4*time.Second) }
 
@@ -74,7 +75,7 @@ func (r *Replica) passBarrier(ctx context.Context) bool {
 	return late.Stop()
 }
 
-// ready is nil while the replica is in touch.
+// ready is nil if a barrier has passed lately. Otherwise it says why none has.
 func (r *Replica) ready() error {
 	// The age matters to a process that has just been paused.
 	if t, _ := r.lastBarrier.Get(); time.Since(t.at) > 2*r.barrierTimeout() {

@@ -16,9 +16,9 @@ import (
 const (
 	cacheBytes  = 96 << 20 // for applied blocks, and as much again for loaded ones
 	cacheBlocks = 1024     // likewise
-	cacheLoads  = 4        // at once, however many followers are catching up
+	cacheLoads  = 4        // at once, however many clients are catching up
 
-	// partSize is the most of a block that a follower is handed at a time, and
+	// partSize is the most of a block that a client is handed at a time, and
 	// so the most that one who does not read can keep in memory.
 	partSize = 256 << 10
 )

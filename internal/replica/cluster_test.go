@@ -108,13 +108,13 @@ func newCluster(t *testing.T, g *genesis.Genesis, credentials []consensus.Creden
 	t.Cleanup(c.network.Close)
 	dir := t.TempDir()
 	must(t, genesisdir.Write(dir, g))
-	for i, papers := range credentials {
+	for i, own := range credentials {
 		m := &member{name: fmt.Sprint("replica", i+1), api: newPort(t), peer: newPort(t), door: newPort(t), disk: vfs.NewCrashableMem()}
 		m.cfg = Config{
 			Genesis: dir, Credentials: filepath.Join(dir, m.name), DataDir: "/data", Listen: "api", PeerListen: "peer", SeatListen: "door",
 			ElectionTimeout: chain.Duration(400 * time.Millisecond), RetainEntries: 4,
 		}
-		must(t, papers.Save(m.cfg.Credentials))
+		must(t, own.Save(m.cfg.Credentials))
 		m.addr, m.doorAddr = c.link("client", m, m.api), c.link("seat", m, m.door)
 		c.members = append(c.members, m)
 	}
@@ -144,7 +144,7 @@ func (c *cluster) link(from string, to *member, p *port) string {
 
 func (c *cluster) start(m *member) {
 	ctx, cancel := context.WithCancel(context.Background())
-	h := host{refuseParts(m.disk, &m.refusesParts), func(_, addr string) (net.Listener, error) {
+	h := environment{refuseParts(m.disk, &m.refusesParts), func(_, addr string) (net.Listener, error) {
 		return map[string]*port{"api": m.api, "peer": m.peer, "door": m.door}[addr].lease(), nil
 	}}
 	if m.disk == nil {

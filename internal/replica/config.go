@@ -68,7 +68,7 @@ func (c Config) peers() map[consensus.ID]string {
 	return peers
 }
 
-// credentials reads the replica's papers. It holds Peers to them, since replicas
+// credentials reads the replica's credentials. It checks Peers against them, since replicas
 // that disagree on their number could each make a ledger of their own.
 func (c Config) credentials() (consensus.Credentials, error) {
 	var replicas int

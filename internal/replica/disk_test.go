@@ -20,7 +20,7 @@ func TestAFullDiskIsNamedInTheLog(t *testing.T) {
 		return nil
 	}))
 	var said strings.Builder
-	err := run(t.Context(), m.cfg, host{full, net.Listen}, slog.New(slog.NewTextHandler(&said, nil)))
+	err := run(t.Context(), m.cfg, environment{full, net.Listen}, slog.New(slog.NewTextHandler(&said, nil)))
 	if err == nil || !strings.Contains(said.String(), "the disk is full") {
 		t.Fatalf("it ended with %v, and logged %q", err, &said)
 	}

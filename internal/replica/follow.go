@@ -11,8 +11,8 @@ import (
 
 // Follow implements api.LedgerHandler.
 func (r *Replica) Follow(ctx context.Context, request *api.FollowRequest, stream *connect.ServerStream[api.FollowResponse]) error {
-	r.followers.Add(1)
-	defer r.followers.Add(-1)
+	r.streams.Add(1)
+	defer r.streams.Add(-1)
 	if err := r.barrier(ctx); err != nil {
 		return err
 	}

@@ -24,16 +24,16 @@ type payoutForecast struct {
 }
 
 func newPayoutForecast(l *ledger.Ledger) payoutForecast {
-	o := payoutForecast{constants: l.Constants(), head: l.Head(), awaitsRecord: l.AwaitsRecord()}
-	o.open, _ = l.Epoch(l.OpenEpoch())
+	f := payoutForecast{constants: l.Constants(), head: l.Head(), awaitsRecord: l.AwaitsRecord()}
+	f.open, _ = l.Epoch(l.OpenEpoch())
 	if g := l.Game(); g != nil {
-		o.inPlay, _ = l.Epoch(g.Epoch())
+		f.inPlay, _ = l.Epoch(g.Epoch())
 		for _, c := range g.Claims() {
-			o.claims++
-			o.bestTotal = max(o.bestTotal, c.Total)
+			f.claims++
+			f.bestTotal = max(f.bestTotal, c.Total)
 		}
 	}
-	return o
+	return f
 }
 
 // progress is how far a withdrawal has come. Its heights are 0 once it is
@@ -48,15 +48,15 @@ type progress struct {
 // usualPayoutBlocks is more than validators need to pay every page of an epoch.
 const usualPayoutBlocks = 10
 
-func (o payoutForecast) progress(e ledger.Epoch, w archive.Withdrawal, settled archive.Settlement) progress {
+func (f payoutForecast) progress(e ledger.Epoch, w archive.Withdrawal, settled archive.Settlement) progress {
 	if settled.Height > 0 {
 		return settledProgress(settled.Status)
 	}
 	if e.ClosedAt == 0 {
-		return o.awaitingClose(e, w)
+		return f.awaitingClose(e, w)
 	}
-	next := o.head.Height + 1
-	p := progress{stage: api.Stage_STAGE_SAVED, expected: o.confirmation() + 1, latest: e.ClosedAt + promise(o.constants)}
+	next := f.head.Height + 1
+	p := progress{stage: api.Stage_STAGE_SAVED, expected: f.confirmation() + 1, latest: e.ClosedAt + promise(f.constants)}
 	switch {
 	case e.ConfirmedAt > 0 && next <= e.ConfirmedAt+usualPayoutBlocks:
 		p.stage, p.expected = api.Stage_STAGE_CONFIRMED, next
@@ -64,24 +64,24 @@ func (o payoutForecast) progress(e ledger.Epoch, w archive.Withdrawal, settled a
 	case e.ConfirmedAt > 0:
 		p.stage, p.expected = api.Stage_STAGE_CONFIRMED, 0
 		p.why = fmt.Sprintf("Epoch %d is confirmed, but no validator has paid this page. Anyone can, with: kestrel pay-page %[1]d %d", e.Number, w.Page())
-	case o.claims == 0:
+	case f.claims == 0:
 		p.why = fmt.Sprintf("Epoch %d has closed, and waits for a validator's claim.", e.Number)
-		if next > e.ClosedAt+o.constants.AbsenceBudget+o.constants.CensorshipBudget || p.expected > p.latest {
+		if next > e.ClosedAt+f.constants.AbsenceBudget+f.constants.CensorshipBudget || p.expected > p.latest {
 			p.expected = 0
-			p.why = fmt.Sprintf("No validator has claimed the result of epoch %d in the %d blocks since it closed, so none seems to be running.", e.Number, o.head.Height-e.ClosedAt)
+			p.why = fmt.Sprintf("No validator has claimed the result of epoch %d in the %d blocks since it closed, so none seems to be running.", e.Number, f.head.Height-e.ClosedAt)
 		}
-	case o.claims == 1:
+	case f.claims == 1:
 		p.stage = api.Stage_STAGE_CLAIMED
-		p.why = fmt.Sprintf("A validator has claimed the result of epoch %d. It is confirmed after %d ticks without a rival.", e.Number, o.constants.Window)
+		p.why = fmt.Sprintf("A validator has claimed the result of epoch %d. It is confirmed after %d ticks without a rival.", e.Number, f.constants.Window)
 		if p.expected > p.latest {
 			p.why += " The claim came too late for the promised time."
 		}
 	case next <= p.latest:
 		p.stage, p.expected = api.Stage_STAGE_DISPUTED, min(p.expected, p.latest)
-		p.why = fmt.Sprintf("Validators have made %d rival claims about epoch %d. You need do nothing: with one honest validator online, the true claim wins.", o.claims, e.Number)
+		p.why = fmt.Sprintf("Validators have made %d rival claims about epoch %d. You need do nothing: with one honest validator online, the true claim wins.", f.claims, e.Number)
 	default:
 		p.stage, p.expected = api.Stage_STAGE_DISPUTED, 0
-		p.why = fmt.Sprintf("The %d rival claims about epoch %d are still undecided, so no honest validator has kept within its budgets.", o.claims, e.Number)
+		p.why = fmt.Sprintf("The %d rival claims about epoch %d are still undecided, so no honest validator has kept within its budgets.", f.claims, e.Number)
 	}
 	if next > p.latest {
 		p.overdue, p.why = true, fmt.Sprintf("It is overdue: it was promised by block %d. %s", p.latest, p.why)
@@ -91,27 +91,27 @@ func (o payoutForecast) progress(e ledger.Epoch, w archive.Withdrawal, settled a
 
 // awaitingClose is the progress of a withdrawal in the open epoch, which stays
 // open until the one before it is confirmed.
-func (o payoutForecast) awaitingClose(e ledger.Epoch, w archive.Withdrawal) progress {
-	next, promised := o.head.Height+1, promise(o.constants)
-	due := max(e.DueAt(o.constants), w.Height)
+func (f payoutForecast) awaitingClose(e ledger.Epoch, w archive.Withdrawal) progress {
+	next, promised := f.head.Height+1, promise(f.constants)
+	due := max(e.DueAt(f.constants), w.Height)
 	p := progress{
 		stage: api.Stage_STAGE_SAVED, why: fmt.Sprintf("The request is saved, and waits for epoch %d to close.", e.Number),
-		expected: max(due, next, o.confirmation()) + 1 + o.constants.Window + 1, latest: max(due, next) + promised,
+		expected: max(due, next, f.confirmation()) + 1 + f.constants.Window + 1, latest: max(due, next) + promised,
 	}
-	if o.inPlay.Number == 0 {
-		if o.awaitsRecord && next > due {
+	if f.inPlay.Number == 0 {
+		if f.awaitsRecord && next > due {
 			p.overdue, p.expected = true, 0
 			p.why = fmt.Sprintf("It is overdue: epoch %d cannot close until a validator has given the ledger the state after epoch %d. "+
 				"The latest time counts from now.", e.Number, e.Number-2)
 		}
 		return p
 	}
-	decidedBy := o.inPlay.ClosedAt + promised
+	decidedBy := f.inPlay.ClosedAt + promised
 	p.latest = max(due, decidedBy) + promised
 	if next > max(due, decidedBy) {
 		p.overdue, p.expected = true, 0
 		p.why = fmt.Sprintf("It is overdue: epoch %d cannot close until epoch %d is confirmed, which was promised by block %d. "+
-			"No honest validator has kept within its budgets.", e.Number, o.inPlay.Number, decidedBy)
+			"No honest validator has kept within its budgets.", e.Number, f.inPlay.Number, decidedBy)
 	}
 	return p
 }
@@ -132,14 +132,14 @@ func longestWait(l *ledger.Ledger) uint64 {
 
 // confirmation is when the game ends if every block to come is a tick for the
 // leading claim, or 0 if there is no game.
-func (o payoutForecast) confirmation() uint64 {
-	switch window := o.constants.Window; {
-	case o.inPlay.Number == 0:
+func (f payoutForecast) confirmation() uint64 {
+	switch window := f.constants.Window; {
+	case f.inPlay.Number == 0:
 		return 0
-	case o.claims == 0:
-		return o.head.Height + 1 + window
+	case f.claims == 0:
+		return f.head.Height + 1 + window
 	default:
-		return o.head.Height + window - min(o.bestTotal, window-1)
+		return f.head.Height + window - min(f.bestTotal, window-1)
 	}
 }
 
@@ -152,6 +152,6 @@ func settledProgress(status uint32) progress {
 }
 
 // estimate is the time of a block at or after the head.
-func (o payoutForecast) estimate(height uint64) time.Time {
-	return time.UnixMilli(o.head.Time).Add(time.Duration(height-o.head.Height) * time.Duration(o.constants.BlockTime))
+func (f payoutForecast) estimate(height uint64) time.Time {
+	return time.UnixMilli(f.head.Time).Add(time.Duration(height-f.head.Height) * time.Duration(f.constants.BlockTime))
 }

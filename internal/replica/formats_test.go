@@ -48,7 +48,7 @@ func contents(t *testing.T, disk vfs.FS, dir string) map[string]string {
 func (c *cluster) expectRefusal(m *member, says string) {
 	before := contents(c.t, m.disk, m.cfg.DataDir)
 	noPorts := func(_, _ string) (net.Listener, error) { return nil, errors.New("it got as far as opening its ports") }
-	err := run(c.ctx, m.cfg, host{m.disk, noPorts}, slog.New(slog.DiscardHandler))
+	err := run(c.ctx, m.cfg, environment{m.disk, noPorts}, slog.New(slog.DiscardHandler))
 	if err == nil || !strings.Contains(err.Error(), says) {
 		c.t.Errorf("it ended with %v, and should have said %q", err, says)
 	}

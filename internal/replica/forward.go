@@ -15,14 +15,14 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/frame"
 )
 
-// A follower checks signatures and keeps one stream open to its leader. Up it
-// go frames of a serial number and an envelope; down come frames of that
-// number and the verdict. If the stream breaks, all that it carried is sent
-// again.
+// A follower checks signatures, and keeps one stream open to its leader. Each
+// frame that it sends holds a serial number and an envelope. Each frame that comes
+// back holds that number and the leader's decision. If the stream breaks, every
+// envelope that has no decision yet is sent again.
 
 const (
-	forwardPath    = "/forward/1"
-	maxVerdictSize = 8 + 8 + 4 + 9*chain.MaxEnvelopeMoves
+	forwardPath     = "/forward/1"
+	maxDecisionSize = 8 + 8 + 4 + 9*chain.MaxEnvelopeMoves
 )
 
 // forwarder is the follower's end of one such stream.
@@ -38,15 +38,15 @@ type forwarder struct {
 type forwarded struct {
 	serial  uint64
 	encoded []byte
-	answer  chan verdict
+	answer  chan decision
 }
 
 func newForwarder() *forwarder {
 	return &forwarder{outgoing: make(chan *forwarded), closed: make(chan struct{}), waiting: map[uint64]*forwarded{}}
 }
 
-func (f *forwarder) submit(ctx context.Context, s submission) (verdict, error) {
-	item := &forwarded{encoded: s.encoded, answer: make(chan verdict, 1)}
+func (f *forwarder) submit(ctx context.Context, s submission) (decision, error) {
+	item := &forwarded{encoded: s.encoded, answer: make(chan decision, 1)}
 	f.mu.Lock()
 	f.serial++
 	item.serial = f.serial
@@ -113,12 +113,12 @@ func (f *forwarder) send(ctx context.Context, w *bufio.Writer) error {
 
 func (f *forwarder) receive(from io.Reader) error {
 	for {
-		body, err := frame.Read(from, nil, maxVerdictSize)
+		body, err := frame.Read(from, nil, maxDecisionSize)
 		if err != nil {
 			return err
 		}
 		r := wire.NewReader(body)
-		serial, v := r.U64(), verdict{height: r.U64()}
+		serial, v := r.U64(), decision{height: r.U64()}
 		v.receipts = wire.ReadList(r, 9, func(r *wire.Reader) chain.Receipt {
 			return chain.Receipt{Reason: chain.Reason(r.U8()), Height: r.U64()}
 		})
@@ -175,13 +175,13 @@ func takeForwarded(ctx context.Context, from io.Reader, l *leader, out *replies)
 			return errors.Join(wire.ErrMalformed, reason)
 		}
 		serial := binary.LittleEndian.Uint64(body)
-		if err := l.offer(ctx, envelope.Entries(), func(v verdict) { out.add(serial, v) }); err != nil {
+		if err := l.enqueue(ctx, envelope.Entries(), func(v decision) { out.add(serial, v) }); err != nil {
 			return err
 		}
 	}
 }
 
-// replies holds the frames that wait to go down to a follower. The follower's
+// replies holds the frames that wait to be sent to a follower. The follower's
 // public port bounds them, since each answers one call.
 type replies struct {
 	wake chan struct{}
@@ -190,7 +190,7 @@ type replies struct {
 	frames wire.Writer
 }
 
-func (o *replies) add(serial uint64, v verdict) {
+func (o *replies) add(serial uint64, v decision) {
 	var w wire.Writer
 	w.U64(serial)
 	w.U64(v.height)

@@ -30,8 +30,8 @@ const (
 
 // genesisCopies are a replica's two places for the genesis. The first is the
 // operator's, which is often read-only and is left alone. If that is damaged, a
-// peer's is saved in the data directory. Otherwise the replicas' copies could rot
-// one after another, and after the next power cut none would start.
+// peer's is saved in the data directory. Otherwise the replicas' copies could be
+// damaged one after another, and after the next power cut none would start.
 type genesisCopies struct {
 	cfg         Config
 	credentials consensus.Credentials

@@ -14,10 +14,10 @@ import (
 // leader builds the blocks of one term. Its pool lasts no longer than the
 // term: whoever still waits for an answer sends the moves to the next leader.
 //
-// One goroutine takes in the public's moves while the seats' port fills the lane,
-// then builds a block, and waits for it to commit. So
-// a move is only ever judged against the block that the next one extends, and
-// no answer leaves before that next block has proved the leader current.
+// One goroutine owns all of its fields. It takes in the public's moves while the
+// seats' port fills the lane, then builds a block, and waits for that to commit.
+// So a move is always judged against the newest block. No answer leaves until the
+// next block has committed, which proves that this replica still led.
 type leader struct {
 	replica  *Replica
 	term     uint64
@@ -27,18 +27,19 @@ type leader struct {
 	lane    *ledger.Lane                // the seats' port fills it, except between gather and Committed
 	leftOut map[chain.Name]chain.Reason // the moves of the lane that the last block did not take
 	pool    *pool.Pool[ticket]
-	refused []pool.Answer[ticket] // by the pool at its door, since the last block
+	refused []pool.Answer[ticket] // by the pool as they arrived, since the last block
 }
 
 // pending is an envelope of which some moves are not yet answered.
 type pending struct {
 	entries []chain.Entry
-	done    func(verdict) // must not block
+	done    func(decision) // must not block
 
 	receipts []chain.Receipt
 	left     int
 }
 
+// ticket tells the leader which move of which envelope the pool has answered.
 type ticket struct {
 	*pending
 	index int
@@ -51,15 +52,15 @@ func newLeader(r *Replica, term uint64) *leader {
 	}
 }
 
-func (l *leader) submit(ctx context.Context, s submission) (verdict, error) {
-	answer := make(chan verdict, 1)
-	if err := l.offer(ctx, s.entries, func(v verdict) { answer <- v }); err != nil {
-		return verdict{}, err
+func (l *leader) submit(ctx context.Context, s submission) (decision, error) {
+	answer := make(chan decision, 1)
+	if err := l.enqueue(ctx, s.entries, func(v decision) { answer <- v }); err != nil {
+		return decision{}, err
 	}
 	return await(ctx, answer, l.closed)
 }
 
-func await(ctx context.Context, answer <-chan verdict, closed <-chan struct{}) (verdict, error) {
+func await(ctx context.Context, answer <-chan decision, closed <-chan struct{}) (decision, error) {
 	select {
 	case v := <-answer:
 		return v, nil
@@ -67,14 +68,14 @@ func await(ctx context.Context, answer <-chan verdict, closed <-chan struct{}) (
 		if len(answer) > 0 {
 			return <-answer, nil
 		}
-		return verdict{}, errRouteClosed
+		return decision{}, errRouteClosed
 	case <-ctx.Done():
-		return verdict{}, ctx.Err()
+		return decision{}, ctx.Err()
 	}
 }
 
-// offer hands entries to the leader, which calls done unless it falls first.
-func (l *leader) offer(ctx context.Context, entries []chain.Entry, done func(verdict)) error {
+// enqueue hands entries to the leader, which calls done unless its term ends first.
+func (l *leader) enqueue(ctx context.Context, entries []chain.Entry, done func(decision)) error {
 	select {
 	case l.arrivals <- &pending{entries, done, make([]chain.Receipt, len(entries)), len(entries)}:
 		return nil
@@ -127,7 +128,7 @@ func (l *leader) startLane(b *chain.Block) (err error) {
 }
 
 // gather takes in the public's moves until the block is due and the seats have
-// had their turns. What the public sends has no say in when that is.
+// had their turns. Nothing that the public sends can make that sooner or later.
 func (l *leader) gather(ctx context.Context, seats *seatport.Term, due time.Time) error {
 	start, ready := time.Now(), make(chan error)
 	go func() {
@@ -197,7 +198,7 @@ func (l *leader) commitBlock(ctx context.Context) (*chain.Block, error) {
 		p := a.Ticket.pending
 		p.receipts[a.Ticket.index] = a.Receipt
 		if p.left--; p.left == 0 {
-			p.done(verdict{b.Height, p.receipts})
+			p.done(decision{b.Height, p.receipts})
 		}
 	}
 	l.refused = nil

@@ -19,8 +19,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 )
 
-// Replicas mend their archives from each other, whether or not their gates are
-// open: a block in an archive is committed. The answer to a request for a range
+// Replicas fetch missing blocks from each other even before their boot gates
+// open, since any block in an archive is committed. The answer to a request for a range
 // is a frame for each block that the peer can read, the newest first. A frame
 // holds the block's mark, and then the block.
 const blocksPath = "/blocks/1"

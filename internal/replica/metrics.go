@@ -139,7 +139,7 @@ func (m *metrics) watch(r *Replica) {
 	gauge("serving", "1 while the replica is in touch with a leader.", func() float64 { return float64(oneIf(r.ready() == nil)) })
 	gauge("waiting_moves", "Moves taken from clients and not yet answered.", func() float64 { return float64(r.waiting.count.Load()) })
 	gauge("seats_connected", "Seats that have a connection for blocks and moves to this replica.", func() float64 { return float64(r.seats.Connected()) })
-	gauge("followers", "Open streams of blocks.", func() float64 { return float64(r.followers.Load()) })
+	gauge("followers", "Open streams of blocks.", func() float64 { return float64(r.streams.Load()) })
 	gauge("block_age_seconds", "Time since a block was applied.", func() float64 {
 		h, _ := r.state.head.Get()
 		return time.Since(h.appliedAt).Seconds()

@@ -10,7 +10,7 @@ import (
 
 // relay sends a submission to each leader in turn until one decides it. The
 // replica had reached height since before it sent the first copy.
-func (r *Replica) relay(ctx context.Context, s submission, since uint64) (verdict, error) {
+func (r *Replica) relay(ctx context.Context, s submission, since uint64) (decision, error) {
 	for resent := false; ; {
 		route, replaced := r.route.Get()
 		if route != nil {
@@ -26,31 +26,31 @@ func (r *Replica) relay(ctx context.Context, s submission, since uint64) (verdic
 		select {
 		case <-replaced:
 		case <-ctx.Done():
-			return verdict{}, ctx.Err()
+			return decision{}, ctx.Err()
 		}
 	}
 }
 
 var errUndecided = errors.New("an earlier copy of the move may still be waiting")
 
-// reconcile corrects the verdict on a second copy, of which the sender knows
+// reconcile corrects the decision on a second copy, of which the sender knows
 // nothing. A move may have been refused only because the first copy was applied.
-func (r *Replica) reconcile(ctx context.Context, s submission, since uint64, v verdict) (verdict, error) {
+func (r *Replica) reconcile(ctx context.Context, s submission, since uint64, v decision) (decision, error) {
 	if err := r.state.reach(ctx, v.height); err != nil {
-		return verdict{}, err
+		return decision{}, err
 	}
 	// After a change of leader every waiting call comes here at once, and each may decode whole blocks.
 	var heights map[chain.MoveID]uint64
 	var failure error
 	refused := daemon.Work(ctx, func() { heights, failure = r.heightsOf(s, since, v.height) })
 	if err := errors.Join(refused, failure); err != nil {
-		return verdict{}, err
+		return decision{}, err
 	}
 	for i, id := range s.ids {
 		if height := heights[id]; height > since {
 			v.receipts[i] = chain.Receipt{Reason: chain.OK, Height: height}
 		} else if v.receipts[i].Reason == chain.Busy {
-			return verdict{}, errUndecided
+			return decision{}, errUndecided
 		}
 	}
 	return v, nil

@@ -16,12 +16,12 @@
 //	lane and pool -> a block -> the log -> every replica's ledger and archive -> receipt
 //
 // The leader builds a block one block time after the last one committed, or
-// later if it has yet to hear a seat out. So overload can delay a block, but it
+// later if it has yet to hear all that a seat has to send. So overload can delay a block, but it
 // cannot make a tick that lacks a seat's move. The public's moves get in when
 // there is room. Every replica, the leader too, executes each committed block afresh.
 //
-// Nothing is said that is not committed, and nothing old is passed off as
-// current. A receipt leaves only once the block that decided it has committed.
+// A replica tells a client only what is committed, and never gives an old answer
+// as if it were current. A receipt leaves only once the block that decided it has committed.
 // A query, or a refusal that a replica gives by itself, first passes a read
 // barrier. A replica whose barriers fail says that it is not serving, and its
 // streams of blocks end, so that clients go elsewhere.
@@ -30,6 +30,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -66,7 +67,21 @@ const maxRequest = chain.MaxEnvelopeSize*4/3 + 64<<10
 const archiveDir = "archive"
 
 // Replica is a running replica, and the handler of its API.
+//
+// Each piece of its state has one writer:
+//
+//   - The ledger and the archive (state) change only on the goroutine on which
+//     consensus applies entries. Handlers read the ledger under state.mu. The leader
+//     takes that lock too, to try a block, and undoes the block before it lets go.
+//   - The route belongs to keepRoute. The leader or forwarder that it names runs on
+//     that goroutine for one term, and a leader's pool is touched by no other.
+//   - lastBarrier and barriers belong to keepPassingBarriers.
+//   - states, member, public and seats each have their own goroutines and locks.
+//
+// Every call has a goroutine of its own. It reads these, and changes the ledger
+// only by handing moves to the route. serve starts the goroutines that last.
 type Replica struct {
+	// These follow from the genesis and the settings, and never change.
 	chain     chain.ID
 	name      string
 	authority chain.Key
@@ -91,8 +106,8 @@ type Replica struct {
 	gateOpen    atomic.Bool
 	barriers    barriers
 	waiting     waitingMoves
-	followers   atomic.Int64
-	games       [2]struct { // without the graph, and with it
+	streams     atomic.Int64 // open calls of Follow
+	games       [2]struct {  // without the graph, and with it
 		sync.Mutex
 		answer *api.GameResponse
 	}
@@ -100,21 +115,21 @@ type Replica struct {
 
 // Run runs a replica until ctx ends, and then returns nil.
 func Run(ctx context.Context, cfg Config, log *slog.Logger) error {
-	err := run(ctx, cfg, host{vfs.Default, net.Listen}, log)
+	err := run(ctx, cfg, environment{vfs.Default, net.Listen}, log)
 	if ctx.Err() != nil && errors.Is(err, ctx.Err()) {
 		return nil
 	}
 	return err
 }
 
-// host is what a replica needs of its machine. Tests give it disks that lose
+// environment is what a replica needs of its machine. Tests give it disks that lose
 // what was not synced.
-type host struct {
+type environment struct {
 	fs     vfs.FS
 	listen func(network, addr string) (net.Listener, error)
 }
 
-func run(ctx context.Context, cfg Config, h host, log *slog.Logger) (err error) {
+func run(ctx context.Context, cfg Config, h environment, log *slog.Logger) (err error) {
 	// At some points Pebble meets a failed write with a panic that does not name its cause.
 	h.fs = vfs.OnDiskFull(h.fs, sync.OnceFunc(func() {
 		log.Error("the disk is full; make room, and start the replica again if it stops", "data_dir", cfg.DataDir)
@@ -137,7 +152,7 @@ func run(ctx context.Context, cfg Config, h host, log *slog.Logger) (err error) 
 	}
 	var l *ledger.Ledger
 	if err == nil {
-		l, err = r.found(g)
+		l, err = r.newLedger(g)
 	}
 	if err != nil {
 		return daemon.BadKey("genesis", "%v; name the genesis directory that kestrel init wrote", err)
@@ -188,8 +203,8 @@ func newReplica(replicas int, log *slog.Logger) *Replica {
 	}
 }
 
-// found makes the ledger as it stood before its first block.
-func (r *Replica) found(g *genesis.Genesis) (*ledger.Ledger, error) {
+// newLedger makes the ledger as it stood before its first block.
+func (r *Replica) newLedger(g *genesis.Genesis) (*ledger.Ledger, error) {
 	if err := fitsLog(g.Constants); err != nil {
 		return nil, err
 	}
@@ -202,7 +217,7 @@ func (r *Replica) found(g *genesis.Genesis) (*ledger.Ledger, error) {
 	return ledger.New(g, judge.Check)
 }
 
-func (r *Replica) join(cfg Config, credentials consensus.Credentials, h host) error {
+func (r *Replica) join(cfg Config, credentials consensus.Credentials, h environment) error {
 	listener, err := h.listen("tcp", cfg.PeerListen)
 	if err != nil {
 		return daemon.BadKey("peer_listen", "%v; choose a free address of this machine", err)
@@ -219,9 +234,10 @@ func (r *Replica) join(cfg Config, credentials consensus.Credentials, h host) er
 		ElectionTimeout: time.Duration(cfg.ElectionTimeout), RetainEntries: cfg.RetainEntries, AcceptLossAfter: cfg.AcceptLossAfter,
 	}, r.state)
 	if err != nil {
-		_ = listener.Close() // the node may have closed it already
+		_ = listener.Close() // consensus may have closed it already
+		return fmt.Errorf("joining the other replicas: %w", err)
 	}
-	return err
+	return nil
 }
 
 func (r *Replica) serve(ctx context.Context, clients, seats net.Listener, wallet explorer.WalletConfig) error {
@@ -249,7 +265,8 @@ func (r *Replica) serve(ctx context.Context, clients, seats net.Listener, wallet
 	return err
 }
 
-// keepRoute leads or forwards, whichever the view of the moment calls for.
+// keepRoute builds blocks while this replica leads, and otherwise forwards moves
+// to the one that does. It starts afresh whenever the leader or the term changes.
 func (r *Replica) keepRoute(ctx context.Context) error {
 	for ctx.Err() == nil {
 		view, changed := r.member.View()

@@ -28,7 +28,8 @@ const (
 // syncInterval spaces the archive's syncs, which share a disk with the log's.
 const syncInterval = time.Second
 
-// state is the ledger and its archive: the machine that consensus drives.
+// state is the ledger and its archive. It is the consensus.StateMachine, to which
+// one goroutine applies the committed blocks. Any other may read it.
 type state struct {
 	chain   chain.ID
 	archive *archive.Archive
@@ -49,7 +50,7 @@ type state struct {
 	summaries  summaries
 	head       latest.Value[head]
 	saved      atomic.Pointer[consensus.Position]
-	replayCost atomic.Int64
+	replayCost atomic.Int64 // of the blocks since the last snapshot
 }
 
 // head is the last block applied and archived, and when by this replica's own clock.
@@ -110,7 +111,7 @@ func (s *state) Apply(at consensus.Position, data []byte) error {
 	}
 	b, err := s.execute(at, proposed)
 	if err != nil {
-		return err
+		return fmt.Errorf("applying block %d: %w", proposed.Height, err)
 	}
 	s.head.Set(head{b.Height, time.Now()})
 	s.metrics.applied(b, time.Since(start))
@@ -154,7 +155,7 @@ func (s *state) markSaved(at consensus.Position) {
 	}
 }
 
-// keepSynced syncs the archive behind the blocks that are applied to it.
+// keepSynced syncs the archive from time to time, so that no block waits for that.
 func (s *state) keepSynced(ctx context.Context) error {
 	for pause.For(ctx, syncInterval) {
 		if err := s.sync(); err != nil {

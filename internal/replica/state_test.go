@@ -253,11 +253,11 @@ func FuzzBlocks(f *testing.F) {
 // FuzzVerdicts feeds a follower any stream in place of its leader's answers.
 func FuzzVerdicts(f *testing.F) {
 	out := &replies{}
-	out.add(1, verdict{7, []chain.Receipt{{Reason: chain.Late}}})
+	out.add(1, decision{7, []chain.Receipt{{Reason: chain.Late}}})
 	f.Add(out.take())
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		forwarder := newForwarder()
-		forwarder.waiting[1] = &forwarded{answer: make(chan verdict, 1)}
+		forwarder.waiting[1] = &forwarded{answer: make(chan decision, 1)}
 		if forwarder.receive(bytes.NewReader(stream)) == nil {
 			t.Fatal("the stream ended without an error")
 		}

@@ -28,22 +28,23 @@ const (
 )
 
 // keptStates keeps the store of Kestrel's states in step with the ledger, and
-// tells the leader when one may be recorded. Each of the methods that run
-// starts has a goroutine of its own, and no block waits for any of them.
+// tells the leader when one may be recorded. Its run method starts a goroutine
+// for each of those jobs, and no block waits for any of them.
 type keptStates struct {
 	replica *Replica
 	store   *partstore.Store
 	peers   func() []api.StatesClient
 	held    atomic.Uint64 // see heldByMajority
 
-	// ahead is what the peers kept at this replica's boot, which counts until its ledger has got as far.
+	// ahead lists the states that the peers kept when this replica started. The store
+	// keeps those instead, until this replica's ledger has recorded as new a state.
 	ahead    atomic.Pointer[[]partstore.State]
 	updating sync.Mutex // so that an older list cannot overtake a newer one
 }
 
 func newKeptStates(r *Replica, store *partstore.Store) *keptStates {
 	k := &keptStates{replica: r, store: store}
-	k.peers = sync.OnceValue(func() []api.StatesClient { // the node opens later
+	k.peers = sync.OnceValue(func() []api.StatesClient { // the member is opened later
 		var urls []string
 		for id := consensus.ID(1); int(id) <= r.replicas; id++ {
 			if id != r.member.ID() {

@@ -12,8 +12,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
 
-// verdict answers each move of an envelope. It is true as of a committed block.
-type verdict struct {
+// decision answers each move of an envelope. It is true as of a committed block.
+type decision struct {
 	height   uint64
 	receipts []chain.Receipt // without their ids
 }
@@ -35,7 +35,7 @@ func (s submission) relayPrice() time.Duration {
 // route takes submissions to the pool of one leader in one term.
 type route interface {
 	// submit fails with errRouteClosed if the moves must be sent again.
-	submit(ctx context.Context, s submission) (verdict, error)
+	submit(ctx context.Context, s submission) (decision, error)
 }
 
 var errRouteClosed = errors.New("the leader has changed")
@@ -90,27 +90,27 @@ func (r *Replica) open(encoded []byte) (submission, chain.Reason) {
 }
 
 // decide takes a submission to the leader, unless this replica can answer it.
-func (r *Replica) decide(ctx context.Context, s submission, seen screening) (verdict, error) {
+func (r *Replica) decide(ctx context.Context, s submission, seen screening) (decision, error) {
 	if v, ok, _ := r.recall(s); ok { // if the archive cannot tell, the ledger still applies no move twice
 		return v, nil
 	}
 	ctx, done := r.waiting.add(ctx, len(s.entries))
 	defer done()
 
-	// Garbage stops here, and never reaches the leader. But the state that
-	// refused it may have been old, so it is screened again behind a barrier.
+	// Moves that are sure to be refused stop here, and never reach the leader. But the
+	// state that refused them may have been old, so they are screened again after a barrier.
 	if seen.refused {
 		if err := r.barrier(ctx); err != nil {
-			return verdict{}, err
+			return decision{}, err
 		}
 		if err := daemon.Work(ctx, func() { seen = r.screen(s) }); err != nil {
-			return verdict{}, err
+			return decision{}, err
 		}
 	}
-	v, err := seen.verdict, error(nil)
+	v, err := seen.decision, error(nil)
 	if !seen.refused {
 		if err := daemon.Pay(ctx, s.relayPrice()); err != nil {
-			return verdict{}, err
+			return decision{}, err
 		}
 		v, err = r.relay(ctx, s, seen.height)
 	}
@@ -121,7 +121,7 @@ func (r *Replica) decide(ctx context.Context, s submission, seen screening) (ver
 	// An earlier copy may have been applied meanwhile, and the ledger forgets
 	// a move once it has expired.
 	if err := r.state.reach(ctx, v.height); err != nil {
-		return verdict{}, err
+		return decision{}, err
 	}
 	if recalled, ok, err := r.recall(s); ok || err != nil {
 		return recalled, err
@@ -130,26 +130,26 @@ func (r *Replica) decide(ctx context.Context, s submission, seen screening) (ver
 }
 
 // recall answers a user move that a committed block already holds.
-func (r *Replica) recall(s submission) (verdict, bool, error) {
+func (r *Replica) recall(s submission) (decision, bool, error) {
 	if s.entries[0].Move.Kind().Game() {
-		return verdict{}, false, nil
+		return decision{}, false, nil
 	}
 	expiry := s.entries[0].Expiry
 	height, err := r.state.archive.HeightOf(s.ids[0], expiry-min(expiry, r.constants.MoveLifetime))
-	return verdict{height, []chain.Receipt{{Reason: chain.Duplicate, Height: height}}}, height > 0, err
+	return decision{height, []chain.Receipt{{Reason: chain.Duplicate, Height: height}}}, height > 0, err
 }
 
 // screening is what this replica's own state makes of a submission.
 type screening struct {
-	verdict      // with receipts only if it is refused
-	refused bool // every move of it
+	decision      // with receipts only if it is refused
+	refused  bool // every move of it
 }
 
 func (r *Replica) screen(s submission) screening {
 	r.state.mu.RLock()
 	defer r.state.mu.RUnlock()
 	l := r.state.ledger
-	seen := screening{verdict: verdict{height: l.Height()}}
+	seen := screening{decision: decision{height: l.Height()}}
 	var receipts []chain.Receipt
 	for _, e := range s.entries {
 		reason := pool.Screen(l, e)

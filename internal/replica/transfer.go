@@ -54,7 +54,7 @@ func (s *state) Export(to io.Writer, _ []byte) error {
 func (s *state) Import(from io.Reader) error {
 	body, err := frame.Read(from, nil, 1<<10)
 	if err != nil {
-		return err
+		return fmt.Errorf("reading the start of the peer's snapshot: %w", err)
 	}
 	opening := wire.NewReader(body)
 	id, snapshot, first := opening.B32(), archive.Snapshot{Mark: archive.ReadMark(opening)}, opening.U64()
@@ -62,7 +62,7 @@ func (s *state) Import(from io.Reader) error {
 		return errors.New("the peer runs another chain; give every replica the same genesis")
 	}
 	if snapshot.Ledger, err = frame.Read(from, nil, maxSnapshot); err != nil {
-		return err
+		return fmt.Errorf("reading the peer's snapshot: %w", err)
 	}
 	if err := ledger.CheckSnapshotVersion(snapshot.Ledger); err != nil {
 		return fmt.Errorf("taking a peer's state: %w", err)
@@ -72,7 +72,7 @@ func (s *state) Import(from io.Reader) error {
 	}
 	s.log.Info("fetching blocks from the peers", "from", first, "to", snapshot.Height)
 	if err := s.fetch(archive.Range{First: first, Last: snapshot.Height}); err != nil {
-		return err
+		return fmt.Errorf("fetching the blocks before the peer's snapshot: %w", err)
 	}
 	return s.adopt(snapshot)
 }
@@ -80,7 +80,7 @@ func (s *state) Import(from io.Reader) error {
 // adopt moves the ledger to a snapshot, once that is durable.
 func (s *state) adopt(snapshot archive.Snapshot) error {
 	if err := s.archive.SaveSnapshot(snapshot); err != nil {
-		return err
+		return fmt.Errorf("saving the peer's snapshot: %w", err)
 	}
 	s.advancing.Lock()
 	defer s.advancing.Unlock()

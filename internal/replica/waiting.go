@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 )
 
-// waitingMoves keeps track of the calls that wait for the leader's verdict. It
+// waitingMoves keeps track of the calls that wait for the leader's decision. It
 // sets no limit on them: the public port bounds the calls, and the pool the moves.
 type waitingMoves struct {
 	count atomic.Int64

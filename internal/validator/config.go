@@ -25,7 +25,7 @@ type Config struct {
 	Replicas []string `toml:"replicas" placeholder:"ADDR" help:"The replicas' public ports, in order of preference. With a key, only the explorer uses them."`
 	Doors    []string `toml:"doors,omitempty" placeholder:"ADDR" help:"The replicas' ports for seats, which a validator with a key uses for everything. By default, 300 above the public ones."`
 
-	CA string `toml:"ca,omitempty" type:"path" placeholder:"FILE" help:"The certificate, in PEM, that vouches for other nodes' public ports. With it, those are dialled with TLS."`
+	CA string `toml:"ca,omitempty" type:"path" placeholder:"FILE" help:"The certificate, in PEM, that vouches for other daemons' public ports. With it, those are dialled with TLS."`
 
 	Cores     int `toml:"cores,omitempty" help:"How many cores to use; 0 means all."`
 	MemoryMiB int `toml:"memory_mib,omitempty" name:"memory-mib" default:"1900" help:"The memory within which it tries to stay."`
@@ -71,7 +71,7 @@ func (c Config) doors() ([]string, error) {
 	return seat.DefaultDoors(c.Replicas)
 }
 
-// validateAddrs catches what would otherwise look like a node that never answers.
+// validateAddrs catches what would otherwise look like a daemon that never answers.
 func validateAddrs(key string, addrs []string) error {
 	for _, addr := range addrs {
 		if u, err := url.Parse(client.URL(addr)); err != nil || u.Host == "" || u.Port() == "" && u.Host == addr {

@@ -79,7 +79,7 @@ func (s *session) restoreOlder(ctx context.Context, p position) error {
 			continue
 		}
 		if _, err := s.restore(ctx, epoch, true, func() {}); errors.Is(err, ErrFalseConfirmed) {
-			s.raise(err)
+			s.raiseAlarm(err)
 		} else if err != nil {
 			return err
 		}
@@ -88,7 +88,8 @@ func (s *session) restoreOlder(ctx context.Context, p position) error {
 }
 
 // derive executes an epoch as its messages arrive, and returns once it is
-// closed, hashed and rehearsed. It is given those that have been read already.
+// closed and hashed, and a sample of its moves has been checked. first holds the
+// messages that have been read already.
 func (s *session) derive(ctx context.Context, epoch uint64, start *machine.State, first []chain.Hash) (*truth, error) {
 	c := s.Genesis.Constants
 	h, err := history.New(start, s.Genesis.Program, history.Options{

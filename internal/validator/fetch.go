@@ -16,7 +16,7 @@ import (
 // that cannot reach a majority could not replay or move either.
 const lackingPatience, silentPatience = 200 * time.Millisecond, 10 * time.Second
 
-// fetcher downloads states for one recovery, which needs at most keptBack + 1.
+// fetcher downloads states for one recovery, which needs at most maxStateAge + 1.
 // It asks for no part that an older state at hand shares.
 type fetcher struct {
 	partclient.Fetcher

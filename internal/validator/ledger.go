@@ -155,22 +155,22 @@ func (r replicas) Inbox(ctx context.Context, epoch uint64, first uint32) ([]chai
 		return nil, err
 	}
 	var pages atomic.Uint32 // the last that has been asked for
-	lanes, ctx := errgroup.WithContext(ctx)
+	downloads, ctx := errgroup.WithContext(ctx)
 	for i := range min(r.Len(), (len(messages)-1)/inboxPage) {
-		lanes.Go(func() error {
-			for lane := r.Fork(i); ; {
+		downloads.Go(func() error {
+			for replica := r.Fork(i); ; {
 				at := pages.Add(1) * inboxPage
 				if int(at) >= len(messages) {
 					return nil
 				}
-				answer, err := lane.Inbox(ctx, epoch, first+at, inboxPage)
+				answer, err := replica.Inbox(ctx, epoch, first+at, inboxPage)
 				if err := cmp.Or(err, copyPage(messages[at:], answer)); err != nil {
 					return err
 				}
 			}
 		})
 	}
-	return messages, lanes.Wait()
+	return messages, downloads.Wait()
 }
 
 // copyPage fills a page at the start of into, or all of it if it is shorter.

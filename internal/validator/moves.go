@@ -34,8 +34,8 @@ func (s *session) plan() {
 	s.offer()
 }
 
-// work gives every idle core a node to answer, the most urgent first. Twice as
-// many are out as there are cores, so that none idles while the loop is busy.
+// work gives every idle core a node to answer, the most urgent first. It starts
+// twice as many as there are cores, so that none idles while the loop is busy.
 func (s *session) work() {
 	for s.agenda.Working() < 2*s.Cores {
 		node, ok := s.agenda.Start()
@@ -70,9 +70,9 @@ func (s *session) offer() {
 	s.sent.Add(uint64(s.offered.replace(owed, s.lastOffer)))
 }
 
-// noteMissed follows plan, when the block was a tick. Such a block holds every
-// move that reached the ledger in time. Nothing need be done about the others,
-// which are still on offer, but an operator should know.
+// noteMissed is called after plan, if the block was a tick. A tick holds every move
+// that reached the leader in time, so a move that has long been on offer and is still
+// owed did not reach it. The move stays on offer, but an operator should know.
 func (s *session) noteMissed() {
 	if missed := s.offered.before(time.Now().Add(-time.Duration(s.Genesis.Constants.BlockTime) * 3 / 4)); missed > 0 {
 		s.Log.Warn("a tick passed without moves that were on offer", "height", s.mirror.height, "moves", missed)

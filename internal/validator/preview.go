@@ -8,20 +8,20 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
-// previewSlice is the steps that are executed for users before the defence is
-// looked at again: a few milliseconds of one core.
+// previewSlice is how many steps are executed for users before checking again that
+// the defence has no work. They take a few milliseconds of one core.
 const previewSlice = 1 << 20
 
-// atLeisure reports whether the defence has nothing to compute: no state to
+// defenceIdle reports whether the defence has nothing to compute: no state to
 // restore, no closed epoch to finish, and no move to work out.
-func (w view) atLeisure() bool {
+func (w view) defenceIdle() bool {
 	inDispute := w.inboxes.closed.epoch == w.confirmed+1
 	return w.state != nil && w.caughtUp && w.pending == 0 && (!inDispute || w.span != nil)
 }
 
-// spare reports whether a core may be spent on users now. A watcher defends
+// hasSpareCore reports whether a core may be spent on users now. A watcher defends
 // nothing, so it always may.
-func (d *verdicts) spare(w view) bool { return d.v.Secret == nil || w.atLeisure() }
+func (d *verdicts) hasSpareCore(w view) bool { return d.v.Secret == nil || w.defenceIdle() }
 
 // preview executes the epochs after the confirmed one as their messages arrive.
 // A validator with a key does so only once somebody has asked it for a verdict
@@ -31,7 +31,7 @@ func (d *verdicts) preview(ctx context.Context) error {
 	if err := d.asked.Await(ctx, func(asked bool) bool { return asked || d.v.Secret == nil }); err != nil {
 		return err
 	}
-	w, err := d.await(ctx, func(w view) bool { return w.state != nil && d.spare(w) })
+	w, err := d.await(ctx, func(w view) bool { return w.state != nil && d.hasSpareCore(w) })
 	if err != nil {
 		return err
 	}
@@ -47,7 +47,7 @@ func (d *verdicts) preview(ctx context.Context) error {
 		}
 		w, err = d.await(ctx, func(w view) bool {
 			in := w.inboxes.of(epoch)
-			return w.confirmed >= epoch || d.spare(w) && (in.count > live.Messages() || in.close != nil)
+			return w.confirmed >= epoch || d.hasSpareCore(w) && (in.count > live.Messages() || in.close != nil)
 		})
 		if err != nil || w.confirmed >= epoch {
 			return err
@@ -66,7 +66,7 @@ func (d *verdicts) preview(ctx context.Context) error {
 	}
 }
 
-// execute brings live up to an inbox, and stands aside whenever the defence has work.
+// execute brings live up to an inbox, and pauses whenever the defence has work.
 func (d *verdicts) execute(ctx context.Context, live *machine.Live, in inbox) error {
 	if fed := live.Messages(); in.count > fed {
 		messages, err := in.read(ctx, d.v.Ledger, fed)
@@ -79,7 +79,7 @@ func (d *verdicts) execute(ctx context.Context, live *machine.Live, in inbox) er
 		live.CloseInbox()
 	}
 	for !live.Run(previewSlice) {
-		if _, err := d.await(ctx, d.spare); err != nil || ctx.Err() != nil {
+		if _, err := d.await(ctx, d.hasSpareCore); err != nil || ctx.Err() != nil {
 			return ctx.Err()
 		}
 	}

@@ -52,7 +52,7 @@ func Open(ctx context.Context, c Config, log *slog.Logger) (*Validator, error) {
 		return nil, daemon.BadKey("replicas", "%v; write each as host:port", err)
 	}
 	o.Ledger = replicas{ledger}
-	o.Onlooker, _ = client.Dial(c.Replicas, trust) // they were good a moment ago
+	o.PublicLedger, _ = client.Dial(c.Replicas, trust) // they were good a moment ago
 	transfers, _ := client.Dial(c.Replicas, trust)
 	o.States = transfers.States()
 	if o.Secret != nil {
@@ -121,7 +121,7 @@ func (v *Validator) Serve(ctx context.Context, addr string) error {
 	ctx, cancel := context.WithCancel(ctx)
 	go v.watchSpeed(ctx)
 	mux := v.Handler()
-	if v.Onlooker != nil {
+	if v.PublicLedger != nil {
 		v.mountExplorer(ctx, mux)
 	}
 	served := make(chan error, 1)
@@ -136,10 +136,10 @@ func (v *Validator) Serve(ctx context.Context, addr string) error {
 
 // mountExplorer serves the explorer, as one more client of the public APIs.
 func (v *Validator) mountExplorer(ctx context.Context, mux *http.ServeMux) {
-	o := explorer.Options{Ledger: v.Onlooker, Watcher: client.DialWatcher(daemon.SelfAddr, client.WithHTTPClient(v.Port.Self()))}
+	o := explorer.Options{Ledger: v.PublicLedger, Watcher: client.DialWatcher(daemon.SelfAddr, client.WithHTTPClient(v.Port.Self()))}
 	o.Wallet = v.Wallet
-	for i := range v.Onlooker.Len() {
-		o.Replicas = append(o.Replicas, v.Onlooker.Pin(i))
+	for i := range v.PublicLedger.Len() {
+		o.Replicas = append(o.Replicas, v.PublicLedger.Pin(i))
 	}
 	explorer.New(ctx, o).Mount(mux)
 }

@@ -18,9 +18,9 @@ import (
 const (
 	diskHeadStart = time.Second // before the replicas are asked as well
 
-	// keptBack is how many epochs before the last confirmed one the oldest state
+	// maxStateAge is how many epochs before the last confirmed one the oldest state
 	// on the replicas can be. Each of the two that are recorded may skip an epoch.
-	keptBack = 4
+	maxStateAge = 4
 )
 
 // ErrFalseConfirmed reports that the ledger has confirmed a claim that is not
@@ -49,7 +49,7 @@ func (v *Validator) stateAfter(ctx context.Context, epoch uint64, linkIdle func(
 			linkIdle()
 		}
 	}
-	return v.search(ctx, epoch, epoch-min(epoch, keptBack), from)
+	return v.search(ctx, epoch, epoch-min(epoch, maxStateAge), from)
 }
 
 // search is stateAfter, asking the replicas for no state before the oldest.
@@ -84,15 +84,15 @@ func (v *Validator) fetchOrReplay(ctx context.Context, epoch, oldest uint64, roo
 	fetching, stopFetching := context.WithCancel(ctx)
 	defer stopFetching()
 	lacking := make(chan struct{})
-	giveWay := sync.OnceFunc(func() { close(lacking) })
+	startReplay := sync.OnceFunc(func() { close(lacking) })
 	return race(ctx, 0,
 		func(context.Context) (found, error) {
 			state, err := from.fetchRecorded(fetching, root, func(why error) {
 				v.Log.Info("cannot fetch a state yet, so it tries an older one too", "epoch", epoch, "why", why)
-				giveWay()
+				startReplay()
 			})
 			if err != nil {
-				giveWay()
+				startReplay()
 				return found{}, fmt.Errorf("the replicas did not supply the state after epoch %d: %v", epoch, err) //nolint:errorlint // the replay's error is the cause
 			}
 			return found{state, "replicas"}, nil

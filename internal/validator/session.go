@@ -14,13 +14,16 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
-// errOutrun ends a session that was still executing an epoch when others had
+// errFellBehind ends a session that was still executing an epoch when others had
 // it confirmed. Its history is then of no use, and the state is cheaper to get.
-var errOutrun = errors.New("an epoch was confirmed before it was executed here")
+var errFellBehind = errors.New("an epoch was confirmed before it was executed here")
 
-// session is a validator from one survey of the ledger on. Its loop alone
-// touches the mirror and the agenda, and never waits for anything but the next
-// event; other goroutines do the slow work and post what they found.
+// session is one attempt to follow the ledger. It starts with a survey, and ends
+// at the first error, after which Run starts another.
+//
+// Only its loop touches the mirror and the agenda, and the loop never waits for
+// anything but the next event. Other goroutines do the slow work, and hand it what
+// they found with runOnLoop.
 type session struct {
 	*Validator
 	ctx   context.Context
@@ -31,9 +34,9 @@ type session struct {
 	inboxes   latest.Value[inboxes]
 	recovered chan struct{} // closed once every move that was due has been sent
 
-	// The loop's own.
+	// Only the loop uses the rest.
 	mirror    *mirror
-	heard     time.Time      // of the ledger, last
+	heard     time.Time      // when the last block arrived
 	state     *machine.State // after the last confirmed epoch; nil until restored
 	truth     *truth         // of the epoch under dispute; nil until derived
 	outboxes  map[uint64]outbox
@@ -50,7 +53,7 @@ type session struct {
 func (v *Validator) runSession(ctx context.Context) error {
 	survey, err := v.Ledger.Survey(ctx)
 	if err != nil {
-		return err
+		return fmt.Errorf("asking how the ledger stands: %w", err)
 	}
 	if survey.Chain != v.chain {
 		return fmt.Errorf("%w: the replicas keep chain %s, but it is of chain %s", errBadGenesis, survey.Chain, v.chain)
@@ -114,7 +117,7 @@ func (s *session) runOnLoop(event func()) {
 func (s *session) follow(from uint64, blocks chan<- *chain.Block) error {
 	for b, err := range s.Ledger.Follow(s.ctx, from) {
 		if err != nil {
-			return err
+			return fmt.Errorf("following the ledger: %w", err)
 		}
 		select {
 		case blocks <- b:
@@ -203,12 +206,12 @@ func (s *session) confirm(c chain.Confirmation, height uint64) error {
 	case s.diverged:
 		return nil
 	case t == nil:
-		return errOutrun
+		return errFellBehind
 	case c.End != t.claim.End:
 		s.diverge(falseEnd(c, t.claim.End))
 		return nil
 	case c.Span != t.claim.Span:
-		s.raise(fmt.Errorf("%w: epoch %d ends in the true state, but %s claimed a false history", ErrFalseConfirmed, c.Epoch, c.Claimant))
+		s.raiseAlarm(fmt.Errorf("%w: epoch %d ends in the true state, but %s claimed a false history", ErrFalseConfirmed, c.Epoch, c.Claimant))
 	default:
 		s.Log.Info("the true claim is confirmed", "epoch", c.Epoch, "height", height, "pages", len(t.outbox))
 	}
@@ -221,11 +224,11 @@ func (s *session) confirm(c chain.Confirmation, height uint64) error {
 func (s *session) diverge(err error) {
 	if !s.diverged {
 		s.diverged, s.state, s.truth = true, nil, nil
-		s.raise(err)
+		s.raiseAlarm(err)
 	}
 }
 
-func (v *Validator) raise(err error) {
+func (v *Validator) raiseAlarm(err error) {
 	v.Log.Error("ALARM: the bridge's promises no longer hold; see the runbook", "error", err)
 	v.alarm.Set(err.Error())
 }

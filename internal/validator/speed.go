@@ -110,7 +110,7 @@ func estimateRebuild(c chain.Constants, s speed, cores, replicas, stateParts int
 
 // watchSpeed says whether this machine could rebuild within the absence budget.
 // That depends on the size of the state, so it looks again at each new one, and
-// speaks up if the answer has changed.
+// logs it if the answer has changed.
 func (v *Validator) watchSpeed(ctx context.Context) {
 	c, s := v.Genesis.Constants, measureSpeed(ctx)
 	budget := time.Duration(c.AbsenceBudget) * time.Duration(c.BlockTime)

@@ -70,8 +70,8 @@ func (t *truth) answer(n chain.Node) (chain.Move, error) {
 	return move, nil
 }
 
-// rehearse plays the game against nobody: from the claim down to each of a
-// sample of leaves, and then to the judge. The sample holds the edges of the
+// rehearse works out and checks every move from the claim down to each of a
+// sample of leaves, and has the judge check each proof. The sample holds the edges of the
 // history and of its execution, and random leaves up to the halt.
 func (t *truth) rehearse(halt uint64, cores int) error {
 	if err := t.checkClaim(); err != nil {

@@ -47,8 +47,8 @@ type Options struct {
 	States []api.StatesClient // one for each replica, on connections that no move uses
 	Log    *slog.Logger
 
-	// Onlooker, if set, is the explorer's way to the ledger, by its public port.
-	Onlooker *client.Client
+	// PublicLedger, if set, is a client of the replicas' public ports, for the explorer.
+	PublicLedger *client.Client
 	// Wallet is what the wallet page is told.
 	Wallet explorer.WalletConfig
 	// Port is where Serve serves the API.
@@ -58,6 +58,12 @@ type Options struct {
 }
 
 // Validator is a validator or a watcher. Its methods are safe for concurrent use.
+//
+// The goroutine that calls Run runs one session after another. The session's loop
+// owns all that is known of the ledger and the game, and shows it to the others by
+// replacing view. The handlers, the verdicts and watchSpeed only read that. The
+// store has a lock of its own, and outlasts the sessions, so that a new one need
+// not restore its state again.
 type Validator struct {
 	Options
 	chain   chain.ID
@@ -67,17 +73,17 @@ type Validator struct {
 	verdicts verdicts
 
 	view     latest.Value[view]
-	progress latest.Value[func() float64]
-	alarm    latest.Value[string]
+	progress latest.Value[func() float64] // of the history or the replay that is being computed
+	alarm    latest.Value[string]         // why the promises no longer hold, or empty
 
+	// These are for the status and the metrics.
 	sent, missed, recoveredAt atomic.Uint64
+	replays                   replayCount
+	uploaded                  atomic.Uint64 // parts that a replica stored
+	rebuildTime               atomic.Int64  // the estimate, or 0 until there is a state
 
-	replays     replayCount
-	uploaded    atomic.Uint64 // parts that a replica stored
-	rebuildTime atomic.Int64  // the estimate, or 0 until there is a state
-
-	// suspect is an epoch whose history has failed a check. It changes only
-	// between sessions.
+	// suspect is an epoch whose history has failed a check. Run's goroutine
+	// changes it, and only between sessions.
 	suspect uint64
 }
 
@@ -106,7 +112,7 @@ func (v *Validator) Run(ctx context.Context) error {
 		case isUnprovable:
 			v.Log.Error("discarding a history, to compute it afresh", "error", err)
 			v.suspect = unprovable.Epoch
-		case errors.Is(err, errOutrun):
+		case errors.Is(err, errFellBehind):
 			v.Log.Info("fell behind the other validators; skipping ahead")
 		default:
 			v.Log.Warn("starting over with another replica", "error", err)

@@ -42,7 +42,7 @@ func FuzzADamagedFileGivesNoWrongVerdict(f *testing.F) {
 func TestAValidatorExecutesForUsersOnlyWhenItsDefenceHasNothingToCompute(t *testing.T) {
 	calm := view{state: new(machine.State), caughtUp: true, confirmed: 1, span: new(chain.Hash), inboxes: inboxes{closed: inbox{epoch: 2}}}
 	keyed := verdicts{v: &Validator{Options: Options{Secret: make([]byte, 64)}}}
-	if !keyed.spare(calm) {
+	if !keyed.hasSpareCore(calm) {
 		t.Error("it never does")
 	}
 	for work, change := range map[string]func(*view){
@@ -52,7 +52,7 @@ func TestAValidatorExecutesForUsersOnlyWhenItsDefenceHasNothingToCompute(t *test
 		"working out a reply": func(w *view) { w.pending = 1 },
 	} {
 		busy := calm
-		if change(&busy); keyed.spare(busy) {
+		if change(&busy); keyed.hasSpareCore(busy) {
 			t.Errorf("it does while %s", work)
 		}
 	}

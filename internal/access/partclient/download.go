@@ -1,4 +1,4 @@
-// Package partclient moves the parts of states between a node and the replicas.
+// Package partclient moves the parts of states between a daemon and the replicas.
 // Validators use it to restore a state and to supply one, and replicas to fill
 // their gaps from each other.
 package partclient

@@ -23,8 +23,8 @@ const (
 	writeBytes = 64 << 10
 )
 
-// tend opens and closes connections as the routes decide, until the client is closed.
-func (c *Client) tend() {
+// keepLinks opens and closes connections as the routes decide, until the client is closed.
+func (c *Client) keepLinks() {
 	ticker := time.NewTicker(c.routes.pace())
 	defer ticker.Stop()
 	for {
@@ -67,7 +67,7 @@ func (c *Client) converse(ctx context.Context, l *link) error {
 		return err
 	}
 	context.AfterFunc(ctx, func() { _ = raw.Close() }) // TLS's own farewell could wait on a dead link
-	conn, err := shakeHands(ctx, raw, identity, l.passTo)
+	conn, err := handshake(ctx, raw, identity, l.passTo)
 	if err != nil {
 		return err
 	}
@@ -83,8 +83,8 @@ func (c *Client) converse(ctx context.Context, l *link) error {
 	}
 }
 
-// shakeHands also sets a deadline for the first status, which clears it.
-func shakeHands(ctx context.Context, raw net.Conn, identity *tls.Config, passTo uint64) (*tls.Conn, error) {
+// handshake also sets a deadline for the first status, which clears it.
+func handshake(ctx context.Context, raw net.Conn, identity *tls.Config, passTo uint64) (*tls.Conn, error) {
 	if err := raw.SetReadDeadline(time.Now().Add(handshakeTime)); err != nil {
 		return nil, err
 	}
@@ -130,8 +130,8 @@ func (c *Client) receive(ctx context.Context, l *link, frame door.Frame) error {
 	case door.Receipts:
 		c.receiveReceipts(l, f)
 	case door.Block:
-		if height, follower := c.noteBlock(l, f.Head); follower != nil {
-			follower.deliver(ctx, height, f.Encoded)
+		if height, to := c.noteBlock(l, f.Head); to != nil {
+			to.deliver(ctx, height, f.Encoded)
 		}
 	default:
 		return fmt.Errorf("the replica sent a %T, which only a seat may send", frame)
@@ -150,8 +150,8 @@ func (c *Client) receiveStatus(l *link, s door.Status) {
 		return
 	}
 	l.joined, l.next = true, s.Head+1
-	if c.follower != nil {
-		l.next = c.follower.next.Load()
+	if c.subscriber != nil {
+		l.next = c.subscriber.next.Load()
 	}
 	l.outbox = append(l.outbox, door.Join{From: l.next, HeightsOnly: c.config.SubmitOnly})
 	c.offer()
@@ -178,13 +178,13 @@ func (c *Client) receiveReceipts(l *link, r door.Receipts) {
 }
 
 // noteBlock returns the height of the block that a link has brought, and whoever wants it.
-func (c *Client) noteBlock(l *link, head uint64) (uint64, *follower) {
+func (c *Client) noteBlock(l *link, head uint64) (uint64, *subscriber) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	height := l.next
 	c.head, l.status.Head = max(c.head, head), head
 	c.acknowledge(l, height)
-	return height, c.follower
+	return height, c.subscriber
 }
 
 // acknowledge tells the leader that a block has arrived. The caller holds mu.
@@ -198,7 +198,7 @@ func (c *Client) acknowledge(l *link, height uint64) {
 // write sends whatever a link has to say, until its connection ends.
 func (c *Client) write(ctx context.Context, l *link, conn io.Writer) {
 	for ctx.Err() == nil {
-		frames := c.toSay(l)
+		frames := c.takeOutgoing(l)
 		if door.Write(conn, frames...) != nil {
 			return // the reader meets the same failure, after the receipts that came before it
 		}
@@ -211,7 +211,7 @@ func (c *Client) write(ctx context.Context, l *link, conn io.Writer) {
 	}
 }
 
-func (c *Client) toSay(l *link) (frames []door.Frame) {
+func (c *Client) takeOutgoing(l *link) (frames []door.Frame) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	frames, l.outbox = l.outbox, nil

@@ -16,8 +16,8 @@ import (
 // that holds up the connection, and its offers are out of date anyway.
 const queuedBlocks = 16
 
-// follower puts the blocks that any connection brings into one order.
-type follower struct {
+// subscriber is the one caller of Follow. It puts the blocks that any connection brings into one order.
+type subscriber struct {
 	blocks chan []byte
 	gone   <-chan struct{}
 
@@ -27,7 +27,7 @@ type follower struct {
 
 // deliver queues a block, unless another connection has brought it. None can
 // skip one, since each joins from the next that is wanted, or from an earlier one.
-func (f *follower) deliver(ctx context.Context, height uint64, encoded []byte) {
+func (f *subscriber) deliver(ctx context.Context, height uint64, encoded []byte) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if height != f.next.Load() {
@@ -44,19 +44,19 @@ func (f *follower) deliver(ctx context.Context, height uint64, encoded []byte) {
 // Follow yields every block from a height on, in order and once each, in the
 // form that door.Block describes. It ends with an error only when ctx does,
 // when the client is closed, or if a block does not extend the one before it
-// (client.ErrFork). A client has one follower at a time.
+// (client.ErrFork). A client has one caller of Follow at a time.
 func (c *Client) Follow(ctx context.Context, from uint64) iter.Seq2[*chain.Block, error] {
 	return func(yield func(*chain.Block, error) bool) {
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
 		defer context.AfterFunc(c.ctx, func() { cancel(ErrClosed) })()
-		f := &follower{blocks: make(chan []byte, queuedBlocks), gone: ctx.Done()}
+		f := &subscriber{blocks: make(chan []byte, queuedBlocks), gone: ctx.Done()}
 		f.next.Store(from)
 		if err := c.startFollowing(f); err != nil {
 			yield(nil, err)
 			return
 		}
-		defer c.locked(func() { c.follower = nil })
+		defer c.locked(func() { c.subscriber = nil })
 		var parent chain.Hash
 		for height := from; ; height++ {
 			b, err := f.take(ctx, height, parent)
@@ -69,13 +69,13 @@ func (c *Client) Follow(ctx context.Context, from uint64) iter.Seq2[*chain.Block
 }
 
 // startFollowing drops the connections that are past the first block that f wants.
-func (c *Client) startFollowing(f *follower) error {
+func (c *Client) startFollowing(f *subscriber) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.follower != nil || c.config.SubmitOnly || f.next.Load() == 0 {
-		return errors.New("a seat's client takes one follower at a time, from block 1 or later, and none if it only submits")
+	if c.subscriber != nil || c.config.SubmitOnly || f.next.Load() == 0 {
+		return errors.New("a seat's client takes one caller of Follow at a time, from block 1 or later, and none if it only submits")
 	}
-	c.follower = f
+	c.subscriber = f
 	for _, l := range c.routes.links {
 		l.dropped = l.dropped || l.joined && l.next > f.next.Load()
 	}
@@ -84,7 +84,7 @@ func (c *Client) startFollowing(f *follower) error {
 }
 
 // take waits for the block at a height. The parent is zero if it is not known.
-func (f *follower) take(ctx context.Context, height uint64, parent chain.Hash) (*chain.Block, error) {
+func (f *subscriber) take(ctx context.Context, height uint64, parent chain.Hash) (*chain.Block, error) {
 	select {
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)

@@ -23,7 +23,7 @@ const (
 
 // link is what is known of one connection, from the moment that it is dialled.
 type link struct {
-	door int // which of the addresses was dialled
+	door int // which of Config.Doors was dialled
 	// A spare is an extra way to the leader. Unless passTo is 0, the replica at
 	// the door passes it on to that one.
 	spare  bool

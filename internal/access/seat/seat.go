@@ -58,15 +58,15 @@ type Client struct {
 	ctx     context.Context // ends with Close
 	cancel  context.CancelFunc
 	running sync.WaitGroup
-	wake    chan struct{} // has tend look at the routes again
+	wake    chan struct{} // has keepLinks look at the routes again
 
 	// mu guards the rest, and every link. It is never held during I/O.
-	mu       sync.Mutex
-	routes   routes
-	waiting  waiting
-	follower *follower // nil while nobody follows the blocks
-	head     uint64
-	failures []error // for each door, why its last connection ended; nil while one is open
+	mu         sync.Mutex
+	routes     routes
+	waiting    waiting
+	subscriber *subscriber // nil while nobody follows the blocks
+	head       uint64
+	failures   []error // for each door, why its last connection ended; nil while one is open
 }
 
 // Dial returns a client that connects in the background, and again whenever it
@@ -82,7 +82,7 @@ func Dial(config Config) (*Client, error) {
 		failures: make([]error, len(config.Doors)),
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.running.Go(c.tend)
+	c.running.Go(c.keepLinks)
 	return c, nil
 }
 

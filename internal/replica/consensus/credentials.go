@@ -16,15 +16,15 @@ import (
 	"time"
 )
 
-// Credentials are one replica's papers, in PEM. The certificate names the
+// Credentials are one replica's certificate and key, in PEM. The certificate names the
 // replica and no address, so a replica can move or sit behind a proxy.
 type Credentials struct {
 	CA, Cert, Key []byte
 }
 
-// NewCredentials makes an authority and the papers of replicas 1 to n, in that
+// NewCredentials makes an authority and the credentials of replicas 1 to n, in that
 // order. The authority's key is thrown away: the set of replicas is fixed, and
-// a replacement takes the papers of the replica that it replaces.
+// a replacement takes the credentials of the replica that it replaces.
 func NewCredentials(n int) ([]Credentials, error) {
 	ca := certificate("kestrel ledger")
 	ca.IsCA, ca.BasicConstraintsValid, ca.KeyUsage = true, true, x509.KeyUsageCertSign
@@ -137,7 +137,7 @@ func (c Credentials) Authority() (key [ed25519.PublicKeySize]byte, err error) {
 	return [ed25519.PublicKeySize]byte(public), nil
 }
 
-// identity checks the papers. It returns their owner, and TLS settings that
+// identity checks the credentials. It returns their owner, and TLS settings that
 // serve for both ends of a connection.
 func (c Credentials) identity() (ID, *tls.Config, error) {
 	pair, err := tls.X509KeyPair(c.Cert, c.Key)

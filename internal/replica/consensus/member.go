@@ -20,6 +20,11 @@ import (
 )
 
 // Member is one replica of the log. Its methods are safe for concurrent use.
+//
+// The core makes every decision, under mu, on the goroutine that brings it an
+// input. What it decides is carried out elsewhere: runWrites alone writes to the
+// store, runJobs alone changes the state machine, and the transport has two
+// goroutines that send to each peer.
 type Member struct {
 	id        ID
 	logger    *slog.Logger
@@ -262,8 +267,8 @@ func (n *Member) runJob(j job) {
 }
 
 // Scrub reads the log as a boot would. Nothing else reads it while the member
-// runs, so without this a majority could rot one by one, unnoticed until a power
-// cut. A log that fails is written again from memory.
+// runs, so without this a majority of the logs could be damaged one by one,
+// unnoticed until a power cut. A log that fails is written again from memory.
 func (n *Member) Scrub() { n.store.check() }
 
 // Release lets the gate open; see [Config.Held].

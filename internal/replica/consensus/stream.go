@@ -35,63 +35,63 @@ type peerStream struct {
 // maxQueuedBytes bounds the messages that wait in a stream.
 const maxQueuedBytes = 2 * maxInflightBytes
 
-func (l *peerStream) send(m message) {
-	if l.queued.Load() < maxQueuedBytes {
-		l.queued.Add(int64(weight(m)))
-		l.queue.put(m)
+func (s *peerStream) send(m message) {
+	if s.queued.Load() < maxQueuedBytes {
+		s.queued.Add(int64(weight(m)))
+		s.queue.put(m)
 	}
 }
 
-func (l *peerStream) take() []message {
-	messages := l.queue.take()
+func (s *peerStream) take() []message {
+	messages := s.queue.take()
 	for _, m := range messages {
-		l.queued.Add(-int64(weight(m)))
+		s.queued.Add(-int64(weight(m)))
 	}
 	return messages
 }
 
 // run connects again and again until ctx ends, and tells failed why.
-func (l *peerStream) run(ctx context.Context, failed func(error)) {
+func (s *peerStream) run(ctx context.Context, failed func(error)) {
 	for ctx.Err() == nil {
-		conn, err := l.dial(ctx)
+		conn, err := s.dial(ctx)
 		if err == nil {
-			err = l.carry(ctx, conn)
+			err = s.carry(ctx, conn)
 		}
 		if ctx.Err() == nil {
 			failed(err)
 		}
-		l.connected.Store(false)
-		l.take()
-		pause.For(ctx, l.pulse)
+		s.connected.Store(false)
+		s.take()
+		pause.For(ctx, s.pulse)
 	}
 }
 
-func (l *peerStream) carry(ctx context.Context, conn net.Conn) error {
+func (s *peerStream) carry(ctx context.Context, conn net.Conn) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	heard := make(chan struct{})
 	go func() {
 		defer close(heard)
-		cancel(l.hearPulses(conn))
+		cancel(s.hearPulses(conn))
 	}()
-	cancel(l.writeFrames(ctx, conn))
+	cancel(s.writeFrames(ctx, conn))
 	<-heard
 	return context.Cause(ctx)
 }
 
-func (l *peerStream) hearPulses(conn net.Conn) error {
+func (s *peerStream) hearPulses(conn net.Conn) error {
 	var pulses [64]byte
 	for {
-		if _, err := (patientConn{conn, l.patience}).Read(pulses[:]); err != nil {
+		if _, err := (patientConn{conn, s.patience}).Read(pulses[:]); err != nil {
 			return err
 		}
-		l.connected.Store(true)
+		s.connected.Store(true)
 	}
 }
 
-func (l *peerStream) writeFrames(ctx context.Context, conn net.Conn) error {
+func (s *peerStream) writeFrames(ctx context.Context, conn net.Conn) error {
 	w := bufio.NewWriterSize(conn, 64<<10)
-	idle := time.NewTicker(l.pulse)
+	idle := time.NewTicker(s.pulse)
 	defer idle.Stop()
 	var scratch []byte
 	for {
@@ -101,8 +101,8 @@ func (l *peerStream) writeFrames(ctx context.Context, conn net.Conn) error {
 			return ctx.Err()
 		case <-idle.C:
 			err = frame.Write(w)
-		case <-l.queue.filled:
-			scratch, err = writeMessages(w, scratch, l.take())
+		case <-s.queue.filled:
+			scratch, err = writeMessages(w, scratch, s.take())
 		}
 		if err := cmp.Or(err, w.Flush()); err != nil {
 			return err

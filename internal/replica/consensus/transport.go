@@ -112,7 +112,7 @@ func (t *transport) run(ctx context.Context, listener net.Listener, h handlers) 
 	ctx, cancel := context.WithCancel(ctx)
 	var dialling sync.WaitGroup
 	for id, l := range t.streams {
-		dialling.Go(func() { l.control.run(ctx, t.complainer(id, l.control)) })
+		dialling.Go(func() { l.control.run(ctx, t.failureLogger(id, l.control)) })
 		dialling.Go(func() { l.bulk.run(ctx, func(error) {}) })
 	}
 	var serving sync.RWMutex // shared by the connections
@@ -130,8 +130,8 @@ func (t *transport) run(ctx context.Context, listener net.Listener, h handlers) 
 	return fmt.Errorf("serving peers: %w", err)
 }
 
-// complainer logs a lost connection at once, and a lasting failure now and then.
-func (t *transport) complainer(peer ID, l *peerStream) func(error) {
+// failureLogger logs a lost connection at once, and a lasting failure now and then.
+func (t *transport) failureLogger(peer ID, l *peerStream) func(error) {
 	const quiet = 30 * time.Second
 	next := time.Now().Add(t.patience) // peers that boot together need not boot in order
 	return func(err error) {

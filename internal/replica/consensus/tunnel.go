@@ -18,7 +18,7 @@ func (n *Member) Tunnel(ctx context.Context, to ID) (net.Conn, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening a tunnel: %w", err)
 	}
-	// The peer's last words in TLS are one byte. It sends nothing more until it is spoken to.
+	// The peer sends one byte in TLS, and then nothing until the caller has written.
 	bare := conn.(*tls.Conn).NetConn()
 	defer context.AfterFunc(ctx, func() { _ = bare.Close() })()
 	if _, err := io.ReadFull(conn, make([]byte, 1)); err != nil {

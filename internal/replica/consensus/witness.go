@@ -9,7 +9,8 @@ import (
 
 // Pebble cannot tell a log whose end was cut off from one that a crash tore. So
 // after each sync the store notes that write's serial number in a file of its
-// own, the witness. The note is not synced, and so may lag, but it is never
+// own, the witness (which has nothing to do with the judge's witnesses).
+// The note is not synced, and so may lag, but it is never
 // ahead: a log that ends before it has lost a write that was acknowledged.
 const witnessFile = "witness"
 

@@ -1,4 +1,4 @@
-// Package genesis is a chain's starting point, which every node is given as
+// Package genesis is a chain's starting point, which every daemon is given as
 // part of its configuration. The rules import it, so it opens no files: package
 // genesisdir does that.
 package genesis

@@ -1,7 +1,7 @@
-// Package cluster founds a chain, lays out a directory for each of its nodes,
-// and runs those nodes on this machine with their ordinary commands.
+// Package cluster founds a chain, lays out a directory for each of its daemons,
+// and runs those daemons on this machine with their ordinary commands.
 //
-// A node's directory holds all that it needs, under relative paths, so it can
+// A daemon's directory holds all that it needs, under relative paths, so it can
 // be copied to another machine:
 //
 //	replica1/    config.toml  genesis/  credentials/   data/
@@ -9,7 +9,7 @@
 //	provider1/   config.toml  genesis/  provider.key   data/
 //
 // Beside them lie genesis/, for clients, and cluster.json, which lists the
-// nodes and is written last.
+// daemons and is written last.
 package cluster
 
 import (
@@ -30,7 +30,7 @@ import (
 
 const manifestFile = "cluster.json"
 
-// Cluster is the nodes of one chain.
+// Cluster is the daemons of one chain.
 type Cluster struct {
 	Replicas   []*Daemon `json:"replicas"`
 	Validators []*Daemon `json:"validators"`
@@ -39,7 +39,7 @@ type Cluster struct {
 	crashes chan error
 }
 
-// Open reads the cluster that Write laid out in dir. Its nodes will be run by
+// Open reads the cluster that Write laid out in dir. Its daemons will be run by
 // this very program. The error is fs.ErrNotExist if there is no cluster.
 func Open(dir string) (*Cluster, error) {
 	manifest, err := os.ReadFile(filepath.Join(dir, manifestFile))
@@ -61,7 +61,7 @@ func Open(dir string) (*Cluster, error) {
 // Daemons lists the replicas, the validators and the providers.
 func (c *Cluster) Daemons() []*Daemon { return slices.Concat(c.Replicas, c.Validators, c.Providers) }
 
-// Addrs lists the addresses of the nodes' APIs.
+// Addrs lists the addresses of the daemons' APIs.
 func Addrs(nodes []*Daemon) []string {
 	addrs := make([]string, len(nodes))
 	for i, n := range nodes {
@@ -70,13 +70,13 @@ func Addrs(nodes []*Daemon) []string {
 	return addrs
 }
 
-// Crashes tells of a node that ended without being told to.
+// Crashes tells of a daemon that ended without being told to.
 func (c *Cluster) Crashes() <-chan error { return c.crashes }
 
-// Start starts some of the nodes and waits until all of them are ready.
+// Start starts some of the daemons and waits until all of them are ready.
 func (c *Cluster) Start(ctx context.Context, nodes []*Daemon) error {
 	for _, n := range nodes {
-		// Whatever held the port would answer in the node's place.
+		// Whatever held the port would answer in the daemon's place.
 		listener, err := net.Listen("tcp", n.API)
 		if err != nil {
 			return fmt.Errorf("%s cannot start; is it running already? %w", n.Name, err)
@@ -114,7 +114,7 @@ func stopAll(nodes []*Daemon) error {
 	return errors.Join(errs...)
 }
 
-// Ready asks the node whether it is ready.
+// Ready asks the daemon whether it is ready.
 func (n *Daemon) Ready(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()

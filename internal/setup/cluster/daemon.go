@@ -43,7 +43,7 @@ type Daemon struct {
 	spent   process.Usage    // by the processes that have ended
 }
 
-// Data is the node's data directory: all that it has besides keys and configuration.
+// Data is the daemon's data directory: all that it has besides keys and configuration.
 func (n *Daemon) Data() string { return filepath.Join(n.dir, dataDir) }
 
 // Environment is this process's, for a child that is another command. A variable
@@ -52,7 +52,7 @@ func Environment() []string {
 	return slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "KESTREL_") })
 }
 
-// Start starts the node, unless it is running.
+// Start starts the daemon, unless it is running.
 func (n *Daemon) Start() error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -102,7 +102,7 @@ func (n *Daemon) ended() {
 	n.spent, n.running = n.usage(), nil
 }
 
-// Kill ends the node as a crash would.
+// Kill ends the daemon as a crash would.
 func (n *Daemon) Kill() {
 	n.ifRunning(func(p *process.Process) {
 		p.Kill()
@@ -110,7 +110,7 @@ func (n *Daemon) Kill() {
 	})
 }
 
-// Stop ends the node cleanly.
+// Stop ends the daemon cleanly.
 func (n *Daemon) Stop() (err error) {
 	n.ifRunning(func(p *process.Process) {
 		if err = p.Stop(stopGrace); err != nil {
@@ -121,10 +121,10 @@ func (n *Daemon) Stop() (err error) {
 	return err
 }
 
-// Pause freezes the node.
+// Pause freezes the daemon.
 func (n *Daemon) Pause() { n.ifRunning((*process.Process).Pause) }
 
-// Resume lets a frozen node run on.
+// Resume lets a frozen daemon run on.
 func (n *Daemon) Resume() { n.ifRunning((*process.Process).Resume) }
 
 func (n *Daemon) ifRunning(do func(*process.Process)) {
@@ -135,7 +135,7 @@ func (n *Daemon) ifRunning(do func(*process.Process)) {
 	}
 }
 
-// Usage is the CPU time of all the node's processes so far, and the highest of their peaks.
+// Usage is the CPU time of all the daemon's processes so far, and the highest of their peaks.
 func (n *Daemon) Usage() process.Usage {
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -101,7 +101,7 @@ func (l *Layout) complete() error {
 			return fmt.Errorf("%q is not an address; write host:port", addr)
 		}
 		if slices.Contains(all[:i], addr) {
-			return fmt.Errorf("%s is given to two nodes, or to two ports of one", addr)
+			return fmt.Errorf("%s is given to two daemons, or to two ports of one", addr)
 		}
 	}
 	return nil
@@ -121,7 +121,7 @@ func splitAddr(addr string) (host string, port int, ok bool) {
 	return host, port, host != "" && port > 0 && port < 1<<16
 }
 
-// listenAddr is where a node listens that others reach at addr. A machine may
+// listenAddr is where a daemon listens that others reach at addr. A machine may
 // know its own name by another address than they do, so a name means all of them.
 func listenAddr(addr string) string {
 	host, port, _ := splitAddr(addr)

@@ -7,7 +7,7 @@ import (
 	"net"
 )
 
-// Ports hands out free addresses on loopback, and keeps them for their nodes
+// Ports hands out free addresses on loopback, and keeps them for their daemons
 // even while those are down. They lie below the range from which systems pick
 // the near end of a connection, and each is marked as taken, for any other
 // cluster on this machine, by holding the UDP port of the same number.

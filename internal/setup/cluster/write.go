@@ -26,7 +26,7 @@ import (
 )
 
 const (
-	// GenesisDir holds the genesis, in the cluster's directory and in each node's.
+	// GenesisDir holds the genesis, in the cluster's directory and in each daemon's.
 	GenesisDir = "genesis"
 
 	credentialsDir = "credentials"
@@ -34,7 +34,7 @@ const (
 	providerKey    = "provider.key"
 )
 
-// Layout says where a chain's nodes are to be found. Addresses are host:port.
+// Layout says where a chain's daemons are to be found. Addresses are host:port.
 type Layout struct {
 	Replicas   []string // their APIs
 	Peers      []string // where they reach each other, in the same order
@@ -46,12 +46,12 @@ type Layout struct {
 	ProviderKeys []ed25519.PrivateKey // one for each; the genesis must fund their accounts
 
 	Credentials []consensus.Credentials // of the replicas, from Certify
-	// Exempt lists the callers that no node's public port limits.
+	// Exempt lists the callers that no daemon's public port limits.
 	Exempt []string
 	// Faucet, if set, is a key that the wallet page gives to everyone, for play money.
 	Faucet ed25519.PrivateKey
 
-	// Route, if set, gives the address that one node dials to reach another at addr.
+	// Route, if set, gives the address that one daemon dials to reach another at addr.
 	Route func(from, to *Daemon, addr string) (string, error)
 }
 
@@ -86,8 +86,8 @@ func Write(dir string, g *genesis.Genesis, l Layout) error {
 	if err := genesisdir.Write(filepath.Join(dir, GenesisDir), g); err != nil {
 		return err
 	}
-	for i, papers := range l.Credentials {
-		w.writeReplica(i, papers)
+	for i, credentials := range l.Credentials {
+		w.writeReplica(i, credentials)
 	}
 	for i := range l.Validators {
 		w.writeValidator(i)
@@ -126,7 +126,7 @@ func (w *writer) route(from, to *Daemon, addr string) string {
 	return addr
 }
 
-// public lets the pages that replicas and validators serve call every node.
+// public lets the pages that replicas and validators serve call every daemon.
 func (w *writer) public() daemon.Public {
 	p := daemon.Public{Exempt: w.Exempt}
 	for _, addr := range slices.Concat(w.Replicas, w.Validators) {
@@ -152,7 +152,7 @@ func (w *writer) wallet() explorer.WalletConfig {
 	return c
 }
 
-func (w *writer) writeReplica(i int, papers consensus.Credentials) {
+func (w *writer) writeReplica(i int, credentials consensus.Credentials) {
 	n := w.cluster.Replicas[i]
 	config := replica.Config{
 		Genesis: GenesisDir, Credentials: credentialsDir, DataDir: dataDir,
@@ -163,7 +163,7 @@ func (w *writer) writeReplica(i int, papers consensus.Credentials) {
 		config.Peers = append(config.Peers, w.route(n, peer, peer.Peer))
 	}
 	w.writeNode(n, config)
-	w.keep(papers.Save(filepath.Join(w.dir, n.Name, credentialsDir)))
+	w.keep(credentials.Save(filepath.Join(w.dir, n.Name, credentialsDir)))
 }
 
 // writeValidator starts each validator's list at a different place, to spread the load.

@@ -61,14 +61,14 @@ func (w *world) block(sender chain.Key, moves ...chain.Move) *chain.Block {
 	return b
 }
 
-func (w *world) follower(base uint64, state *machine.State) *follower {
-	f, err := newFollower(w.genesis, base, state)
+func (w *world) executor(base uint64, state *machine.State) *executor {
+	f, err := newExecutor(w.genesis, base, state)
 	w.must(err)
 	return f
 }
 
 // feed returns the numbers of the offers that are sure.
-func (w *world) feed(f *follower, blocks ...*chain.Block) (sure []uint32, err error) {
+func (w *world) feed(f *executor, blocks ...*chain.Block) (sure []uint32, err error) {
 	for _, b := range blocks {
 		offers, err := f.follow(w.Context(), b)
 		if err != nil {
@@ -110,7 +110,7 @@ func TestIsSureOfExactlyTheOffersThatTheGuestAccepts(t *testing.T) {
 	w.block(alice, selling(6), selling(2)) // this block closes the epoch
 	// The outbox still holds an accepted record of 30 at the second place.
 	w.block(alice, selling(3), selling(30))
-	if sure, err := w.feed(w.follower(0, w.start), w.blocks...); err != nil || !slices.Equal(sure, []uint32{1, 4, 6, 0}) {
+	if sure, err := w.feed(w.executor(0, w.start), w.blocks...); err != nil || !slices.Equal(sure, []uint32{1, 4, 6, 0}) {
 		t.Errorf("it is sure of %v, with error %v", sure, err)
 	}
 }
@@ -125,7 +125,7 @@ func TestTakesNoBlockThatItsLastHashDoesNotCommitTo(t *testing.T) {
 	for name, blocks := range map[string][]*chain.Block{
 		"a false outcome": {&hidden, overdraft}, "a false block": {&rehashed, overdraft}, "a block left out": {overdraft},
 	} {
-		if sure, err := w.feed(w.follower(0, w.start), blocks...); err == nil {
+		if sure, err := w.feed(w.executor(0, w.start), blocks...); err == nil {
 			t.Errorf("after %s it is sure of %v", name, sure)
 		}
 	}
@@ -140,17 +140,17 @@ func TestBuysOnAStateOnlyOnceABlockHasConfirmedIt(t *testing.T) {
 	w.confirm()
 
 	// The genesis is an old state, in which alice could afford 60.
-	old := w.follower(1, w.start)
+	old := w.executor(1, w.start)
 	if _, err := w.feed(old, w.blocks[1:before]...); err != nil || old.doubt() == nil {
 		t.Errorf("it would buy on a state that nothing has confirmed; error %v", err)
 	}
 	if _, err := w.feed(old, w.blocks[before:]...); err == nil {
 		t.Error("it went on from an old state")
 	}
-	if w.follower(0, end).doubt() == nil {
+	if w.executor(0, end).doubt() == nil {
 		t.Error("it took another state for the genesis")
 	}
-	f := w.follower(1, end)
+	f := w.executor(1, end)
 	if sure, err := w.feed(f, w.blocks[1:]...); err != nil || f.doubt() != nil || !slices.Equal(sure, []uint32{1}) {
 		t.Errorf("on the true state it is sure of %v, with %v and %v", sure, err, f.doubt())
 	}
@@ -163,7 +163,7 @@ func TestDoubtsALieFromStallTicksOnButNeverTheTruth(t *testing.T) {
 		if lying {
 			end[0]++
 		}
-		claim, f := w.claim(end), w.follower(0, w.start)
+		claim, f := w.claim(end), w.executor(0, w.start)
 		_, err := w.feed(f, w.blocks...)
 		for total := uint64(1); err == nil && w.ledger.Game() != nil; total++ {
 			if _, err = w.feed(f, w.block(alice)); f.needsEnds() {
@@ -189,7 +189,7 @@ func TestDoubtsALieFromStallTicksOnButNeverTheTruth(t *testing.T) {
 func TestIsNotSureOfARecordThatIsLeftFromAnOlderEpoch(t *testing.T) {
 	w := newWorld(t)
 	w.firstEpoch()
-	f := w.follower(0, w.start)
+	f := w.executor(0, w.start)
 	_, err := w.feed(f, w.blocks...)
 	w.must(err)
 	// No guest has run, as if it had halted early, so the record of 60 is still there.
@@ -197,7 +197,7 @@ func TestIsNotSureOfARecordThatIsLeftFromAnOlderEpoch(t *testing.T) {
 	if sure, err := f.accepted(&b.Outcome, b.Outcome.Messages); len(sure) > 0 || err != nil {
 		t.Errorf("it is sure of %v, with error %v", sure, err)
 	}
-	if sure, err := w.feed(w.follower(0, w.start), b); err == nil {
+	if sure, err := w.feed(w.executor(0, w.start), b); err == nil {
 		t.Errorf("with a whole epoch left out, it is sure of %v", sure)
 	}
 }
