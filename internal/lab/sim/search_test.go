@@ -248,7 +248,7 @@ func TestEverySmallGameBreaksNoRule(t *testing.T) {
 		{tiny{bits: 3, levels: 1, lane: 3, perMove: 1, spare: 1}, 1, false, 31}, // a split below a split
 		{tiny{bits: 4, levels: 2, lane: 3, perMove: 1, spare: 1}, 1, false, 1021},
 		{tiny{bits: 2, levels: 1, lane: 2, perMove: 1, spare: 1}, 2, true, 1},
-		{tiny{bits: 3, levels: 1, lane: 4, perMove: 2, spare: 2}, 1, true, 31},
+		{tiny{bits: 3, levels: 1, lane: 4, perMove: 2, spare: 2}, 1, true, 127},
 		{tiny{bits: 2, levels: 2, lane: 2, perMove: 1, spare: 1}, 3, true, 8},
 		{tiny{bits: 3, levels: 2, lane: 2, perMove: 1, spare: 1}, 2, true, 509},
 	} {

@@ -73,11 +73,11 @@ func TestWhatEarnsPatience(t *testing.T) {
 			turn.Requests()
 			lane.Slots = c.slots
 			for number := range uint64(3) {
-				lane.Try(chain.Entry{Move: pulltest.Good(10 + number)})
+				_ = lane.Try(chain.Entry{Move: pulltest.Good(10 + number)})
 			}
 			for number := range uint64(2) {
 				if c.copied {
-					lane.Try(chain.Entry{Move: pulltest.Good(number)})
+					_ = lane.Try(chain.Entry{Move: pulltest.Good(number)})
 				}
 				turn.Body(door.Body{Number: number, Move: sized(number, c.size)})
 			}
@@ -250,7 +250,7 @@ func TestAnEarlyOfferIsLookedAtAgainOnlyOnceTheLaneHasGrown(t *testing.T) {
 		turn := admit(r, 0)
 		_ = turn.Offer(pulltest.Names(2*pulltest.Dependent, offers))
 		for moves := 1; moves < 9000; moves++ {
-			lane.Try(chain.Entry{Move: pulltest.Good(uint64(moves))})
+			_ = lane.Try(chain.Entry{Move: pulltest.Good(uint64(moves))})
 			_, _ = turn.Requests(), turn.Requests()
 			if want := min(moves*offers, offers+8192); lane.Looks != want {
 				t.Fatalf("after %d moves, %d offers have had %d looks, want %d", moves, offers, lane.Looks, want)
@@ -264,7 +264,7 @@ func TestAnEarlyOfferIsRequestedOnceItIsDueAndNoBodyIsOwed(t *testing.T) {
 	turn := admit(r, 0)
 	_, _ = turn.Offer(pulltest.Names(pulltest.Dependent, 1)), turn.Offer(pulltest.Names(0, 1))
 	turn.Requests()
-	lane.Try(chain.Entry{Move: pulltest.Good(pulltest.Dependent - 1)})
+	_ = lane.Try(chain.Entry{Move: pulltest.Good(pulltest.Dependent - 1)})
 	if got := turn.Requests(); len(got) > 0 {
 		t.Fatalf("while it owes a body it is asked for %v", got)
 	}
@@ -331,7 +331,7 @@ func TestOffersThatArriveInPartsAreEachCheckedOnce(t *testing.T) {
 			turn.Requests()
 		}
 	}
-	if lane.Try(chain.Entry{Move: pulltest.Good(0)}); len(turn.Requests()) > 0 || lane.Looks != 2*6 {
+	if _ = lane.Try(chain.Entry{Move: pulltest.Good(0)}); len(turn.Requests()) > 0 || lane.Looks != 2*6 {
 		t.Errorf("six offers have had %d looks, want two each", lane.Looks)
 	}
 }
