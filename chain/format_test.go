@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -309,5 +310,16 @@ func TestABisectionHasOneEncoding(t *testing.T) {
 		if _, err := chain.DecodeBlock(data); err == nil {
 			t.Errorf("%s was read", name)
 		}
+	}
+}
+
+func TestABlockStartsWithItsVersion(t *testing.T) {
+	data := sampleBlock().Encode()
+	if data[0] != 1 {
+		t.Errorf("it starts with %d", data[0])
+	}
+	data[0] = 2
+	if _, err := chain.DecodeBlock(data); !errors.Is(err, wire.ErrVersion) {
+		t.Errorf("a block of version 2 gives %v", err)
 	}
 }

@@ -88,7 +88,7 @@ func Pay(ctx context.Context, price time.Duration) error {
 	return nil
 }
 
-// overloaded gives an error the code that sends a client to another node.
+// overloaded gives an error the code that sends a client to another daemon.
 func overloaded(err error) error {
 	if err != nil {
 		return connect.NewError(connect.CodeUnavailable, err)
@@ -154,7 +154,7 @@ func (p *Port) meter(next http.Handler) http.Handler {
 			r.Body, err = k.readBody(r)
 		}
 		// One read can bring a thousand calls. Were they all to start at once, the
-		// node's own goroutines would queue behind them each time that they yield.
+		// daemon's own goroutines would queue behind them each time that they yield.
 		if err == nil {
 			err = k.connection.pay(r.Context(), handlerPrice)
 		}

@@ -1,7 +1,7 @@
-// Package daemon is what a replica and a validator have in common as processes:
+// Package daemon is what replicas, validators and providers have in common:
 // how they are configured, how they log, and how they serve HTTP to strangers.
 //
-// A node's settings are the fields of one struct. The field DataDir is the flag
+// A daemon's settings are the fields of one struct. The field DataDir is the flag
 // --data-dir, the variable KESTREL_NODE_DATA_DIR, and the key data_dir of the
 // file that --config names. A flag beats a variable, which beats the file.
 package daemon
@@ -62,7 +62,7 @@ func (ConfigFile) BeforeResolve(ctx *kong.Context, trace *kong.Path) error {
 
 // OwnVariables gives the settings of each command that takes a ConfigFile
 // variables that no other command reads. Users export KESTREL_KEY and
-// KESTREL_REPLICAS for their wallets, and a node that is started in the same
+// KESTREL_REPLICAS for their wallets, and a daemon that is started in the same
 // shell must not take their key, or follow their chain.
 func OwnVariables() kong.Option {
 	isConfig := func(flag *kong.Flag) bool { return flag.Target.Type() == reflect.TypeFor[ConfigFile]() }

@@ -5,7 +5,7 @@ import (
 	"log/slog"
 )
 
-// Logging is the part of a node's settings that concerns its log.
+// Logging is the part of a daemon's settings that concerns its log.
 type Logging struct {
 	LogLevel  string `toml:"log_level,omitempty" enum:"debug,info,warn,error" default:"info" help:"The least level to log: ${enum}."`
 	LogFormat string `toml:"log_format,omitempty" enum:"text,json" default:"text" help:"The log's format: ${enum}."`

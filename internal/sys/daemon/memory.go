@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// memoryBudget is what all strangers together may make a node hold. The
+	// memoryBudget is what all strangers together may make a daemon hold. The
 	// garbage collector adds to it, in proportion.
 	memoryBudget = 512 << 20
 
@@ -32,7 +32,7 @@ const (
 	maxHosts = 1 << 14
 )
 
-var errDropped = errors.New("the node is overloaded, and has dropped this connection")
+var errDropped = errors.New("the server is overloaded, and has dropped this connection")
 
 // hosts is the account of every host that has a connection or a debt. One lock
 // guards it, and every host and connection in it.
@@ -67,7 +67,7 @@ type host struct {
 	held        int
 	rank        int // its index in the ranking
 	balance     time.Duration
-	turn        *list.Element // its place among the spent, if it has one
+	queued      *list.Element // its place among the spent, if it has one
 }
 
 // connection is the account of one socket.
@@ -201,16 +201,16 @@ func (t *hosts) remove(c *connection) {
 	h.connections.Remove(c.place)
 	if c.place = nil; h.connections.Len() > 0 {
 		heap.Fix(&t.ranking, h.rank)
-	} else if h.turn == nil || len(t.byAddr) > maxHosts {
+	} else if h.queued == nil || len(t.byAddr) > maxHosts {
 		t.forget(h)
 	}
 }
 
 func (t *hosts) forget(h *host) {
 	delete(t.byAddr, h.addr)
-	if h.turn != nil {
-		t.spent.Remove(h.turn)
-		h.turn = nil
+	if h.queued != nil {
+		t.spent.Remove(h.queued)
+		h.queued = nil
 	}
 }
 

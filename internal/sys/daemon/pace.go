@@ -25,7 +25,7 @@ const (
 )
 
 const (
-	topUp = 500 * time.Microsecond // a host's turn: enough for a call or two
+	topUp = 500 * time.Microsecond // what a spent host is given at a time: enough for a call or two
 	// burst is for how long an idle port saves up its time.
 	burst = 100 * time.Millisecond
 	// lateness is the most that it saves while hosts are waiting. A timer that is later
@@ -38,8 +38,8 @@ const (
 // charge takes from a host's balance, which may go below zero: some costs are
 // known only afterwards.
 func (t *hosts) charge(h *host, price time.Duration) {
-	if h.balance -= price; h.balance <= 0 && h.turn == nil {
-		h.turn = t.spent.PushBack(h)
+	if h.balance -= price; h.balance <= 0 && h.queued == nil {
+		h.queued = t.spent.PushBack(h)
 		t.handOut()
 	}
 }
@@ -58,11 +58,11 @@ func (t *hosts) handOut() {
 		t.handed += topUp
 		h := t.spent.Front().Value.(*host)
 		if h.balance += topUp; h.balance <= 0 {
-			t.spent.MoveToBack(h.turn)
+			t.spent.MoveToBack(h.queued)
 			continue
 		}
-		t.spent.Remove(h.turn)
-		if h.turn = nil; h.connections.Len() == 0 {
+		t.spent.Remove(h.queued)
+		if h.queued = nil; h.connections.Len() == 0 {
 			t.forget(h)
 		}
 		select {
@@ -94,7 +94,7 @@ func (c *connection) spend(price time.Duration) {
 		h = c.host
 		t.byAddr[h.addr] = h
 	}
-	if t.charge(h, price); h.turn == nil && h.connections.Len() == 0 {
+	if t.charge(h, price); h.queued == nil && h.connections.Len() == 0 {
 		t.forget(h)
 	}
 }
@@ -186,7 +186,7 @@ func (p *Port) admit(socket net.Conn) (net.Conn, bool) {
 	return &meteredConn{Conn: tls.Server(conn, p.tls), account: c}, true
 }
 
-// meteredConn waits for its host's turn at each read and write.
+// meteredConn pays from its host's balance at each read and write, and waits while that is spent.
 type meteredConn struct {
 	net.Conn
 	account *connection
@@ -213,7 +213,7 @@ func (c *meteredConn) Write(p []byte) (int, error) {
 	return c.Conn.Write(p)
 }
 
-// Close sends no last word of TLS, for which it would have to wait its turn.
+// Close does not send the alert that ends TLS, since that write would wait for the host to be topped up.
 func (c *meteredConn) Close() error {
 	c.account.closed()
 	c.account.hangUp()

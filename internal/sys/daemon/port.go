@@ -13,7 +13,7 @@ import (
 	"time"
 )
 
-// Public is the part of a node's settings that concerns its public port.
+// Public is the part of a daemon's settings that concerns its public port.
 type Public struct {
 	TLSCert string `toml:"tls_cert,omitempty" name:"tls-cert" type:"path" placeholder:"FILE" help:"A certificate chain, in PEM. With it, the public port speaks only TLS."`
 	TLSKey  string `toml:"tls_key,omitempty" name:"tls-key" type:"path" placeholder:"FILE" help:"That certificate's private key, in PEM."`
@@ -52,7 +52,7 @@ const (
 // It shares two things among the hosts that call: memory and processor time.
 // Whatever a connection or a call holds is counted against its host, and when
 // the memory is used up, the host that holds the most loses its oldest
-// connection (memory.go). Whatever a host makes the node do is paid for from
+// connection (memory.go). Whatever a host makes the daemon do is paid for from
 // that host's balance of time. A host whose balance is spent is neither read
 // from nor written to, and the port tops up such hosts in turn, at a fixed rate
 // (pace.go). So a flood costs a fixed amount however large it is, and someone at
@@ -118,7 +118,7 @@ func (c Public) loadTLS() (config *tls.Config, err error) {
 }
 
 // Serve serves a handler in the clear to callers on this machine, whom it does
-// not limit. It is for tests and tools; a node has a Port.
+// not limit. It is for tests and tools; a daemon has a Port.
 func Serve(ctx context.Context, l net.Listener, handler http.Handler, log *slog.Logger) error {
 	p, err := NewPort(Public{Exempt: []string{"127.0.0.0/8", "::1"}}, log)
 	if err != nil {

@@ -75,7 +75,7 @@ func NewMux(metrics prometheus.Gatherer, ready func() error) *http.ServeMux {
 
 const maxHealthRequest = 1 << 10
 
-// health answers for the node as a whole, and for each service on its mux.
+// health answers for the daemon as a whole, and for each service on its mux.
 type health struct {
 	mux   *http.ServeMux
 	ready func() error
@@ -84,7 +84,7 @@ type health struct {
 func (h health) Check(_ context.Context, r *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
 	path := "/" + r.Service + "/"
 	if _, pattern := h.mux.Handler(&http.Request{Method: http.MethodPost, URL: &url.URL{Path: path}}); r.Service != "" && pattern != path {
-		return nil, connect.NewError(connect.CodeNotFound, errors.New("this node has no such service"))
+		return nil, connect.NewError(connect.CodeNotFound, errors.New("this server has no such service"))
 	}
 	status := grpchealth.StatusNotServing
 	if h.ready() == nil {
@@ -93,7 +93,7 @@ func (h health) Check(_ context.Context, r *grpchealth.CheckRequest) (*grpchealt
 	return &grpchealth.CheckResponse{Status: status}, nil
 }
 
-// RPCOptions are the options of a node's ConnectRPC handlers: a limit on the
+// RPCOptions are the options of a daemon's ConnectRPC handlers: a limit on the
 // size of a request, no compression, and JSON that spells out every field.
 func RPCOptions(maxRequest int) connect.HandlerOption {
 	return connect.WithHandlerOptions(
@@ -105,7 +105,7 @@ func RPCOptions(maxRequest int) connect.HandlerOption {
 	)
 }
 
-// JSON is how nodes and commands print a message: with the schema's own
+// JSON is how daemons and commands print a message: with the schema's own
 // names, and with zeros, so that an empty balance reads 0.
 var JSON = protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}
 
@@ -114,7 +114,7 @@ type jsonCodec string
 func (c jsonCodec) Name() string { return string(c) }
 
 // Marshal encodes an answer in its caller's turn. JSON costs far more than most
-// handlers do, and hundreds of calls that encoded at once would starve the node.
+// handlers do, and hundreds of calls that encoded at once would starve the daemon.
 func (jsonCodec) Marshal(m any) (encoded []byte, err error) {
 	ctx := context.Background()
 	if a, ok := m.(*answer); ok {
