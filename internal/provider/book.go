@@ -60,7 +60,8 @@ type book struct {
 // owed sums up some sales.
 type owed struct{ withdrawals, price, amount uint64 }
 
-// totals count what the blocks that a book has followed did to its owner, in cents but for the first.
+// totals count what happened to the provider in the blocks that its book has followed.
+// The first field is a number, and the others are cents.
 type totals struct{ bought, earned, lost uint64 }
 
 func newBook(p policy, me chain.Account, moveFee uint64) *book {

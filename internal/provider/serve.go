@@ -30,7 +30,7 @@ type view struct {
 	totals
 }
 
-// show is the view between sessions.
+// show sets the view between sessions, to say why the provider is not buying.
 func (p *provider) show(why error) { p.view.Set(view{why: cmp.Or(p.alarm, why)}) }
 
 func (s *session) publish() {
@@ -41,7 +41,7 @@ func (s *session) publish() {
 	})
 }
 
-// standing is the view, which must not pass for current once blocks have stopped coming.
+// standing returns the view. Once blocks have stopped coming, it must not be taken for current.
 func (p *provider) standing() view {
 	v, _ := p.view.Get()
 	if silence := time.Since(v.heard); v.why == nil && silence > max(5*p.blockTime(), 3*time.Second) {

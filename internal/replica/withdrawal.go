@@ -100,7 +100,7 @@ func (r *Replica) startOfList(now payoutForecast, before string) (archive.Serial
 	return w.Serial, err
 }
 
-// describeWithdrawal tells a withdrawal's story as of the forecast's block,
+// describeWithdrawal describes a withdrawal as of the forecast's block,
 // although the archive may have moved on since.
 func (r *Replica) describeWithdrawal(now payoutForecast, w archive.Withdrawal) (*api.Withdrawal, error) {
 	settled, err := r.state.archive.Settlement(w)

@@ -96,7 +96,7 @@ func (v *Validator) seatErr() error {
 	return v.Seat.Err()
 }
 
-// Status says how the validator is.
+// Status describes the validator to its operator.
 func (v *Validator) Status() *api.WatcherStatus {
 	w, _ := v.view.Get()
 	window := v.Genesis.Constants.Window

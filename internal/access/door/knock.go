@@ -15,7 +15,7 @@ const knockPrefix = "kestrel-knock/1"
 // handshake, so that the seat never waits among strangers. It travels in that
 // message's list of protocols, where it is never chosen.
 //
-// A knock opens nothing, since whoever sees one can send it again. It only says
+// A knock proves nothing about its sender, since whoever sees one can send it again. It only says
 // whose account pays for the handshake, and there the newest knock goes first.
 type Knock struct {
 	Key  chain.Key

@@ -230,7 +230,7 @@ func (a *Archive) Read(height uint64) (Record, error) {
 	if err == nil {
 		return r, nil
 	}
-	if due && storage.IsDamage(err) && a.condemn(height) {
+	if due && storage.IsDamage(err) && a.markUnreadable(height) {
 		a.Found(fmt.Sprint("block ", height), err)
 	}
 	return Record{}, fmt.Errorf("%w, and lacks block %d", ErrIncomplete, height)

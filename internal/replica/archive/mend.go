@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
 )
 
-// Peer hands take those blocks of a range that another replica can read, the
+// Peer calls take with each block of a range that another replica can read, the
 // newest first, and stops at take's first error.
 type Peer func(ctx context.Context, want Range, take func(Record) error) error
 
@@ -52,10 +52,10 @@ func (a *Archive) doubt(r Range) {
 	a.doubted = a.doubted.with(r)
 }
 
-// condemn notes that a block could not be read. It reports whether that is
-// news, which it is not if the block before or after it is wanted as well: one
+// markUnreadable notes that a block could not be read. It reports whether that is
+// new damage. It is not if the block before or after it is wanted as well: one
 // file that is cut short is one piece of damage.
-func (a *Archive) condemn(height uint64) (news bool) {
+func (a *Archive) markUnreadable(height uint64) (news bool) {
 	wanted := a.wanted()
 	if wanted.covers(only(height)) {
 		return false

@@ -109,7 +109,7 @@ type Config struct {
 	// RetainEntries is how many saved entries are kept for peers that lag, so
 	// long as they fit in 64 MiB. Zero means 4,096.
 	RetainEntries int
-	// AcceptLossAfter is an operator's word that the ledger may go on although
+	// AcceptLossAfter is an operator's decision that the ledger may go on although
 	// a majority has lost its logs. It counts, for all the replicas, only while
 	// the best log ends at this index, so it cannot excuse a later loss.
 	AcceptLossAfter uint64
@@ -166,7 +166,7 @@ var (
 	ErrGateShut = errors.New("the replica is still recovering")
 	// ErrNotLeader means that a proposal did not enter the log.
 	ErrNotLeader = errors.New("the replica does not lead")
-	// ErrDeposed means that a proposal entered the log but its leader fell.
+	// ErrDeposed means that a proposal entered the log but its leader's term ended.
 	// It may yet be committed, and then it is applied like any other entry.
 	ErrDeposed = errors.New("the replica stopped leading before the entry was applied")
 	// ErrTooLarge means that a proposal is larger than [MaxEntry].

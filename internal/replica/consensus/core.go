@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// electionTicks is the election timeout. A leader's heart beats every tick.
+	// electionTicks is the election timeout. A leader sends heartbeats at every tick.
 	electionTicks = 10
 	// stallTicks is how long a leader may fail to apply what is committed
 	// before it hands over to a replica with a working disk.
@@ -31,7 +31,7 @@ const (
 type core struct {
 	coreConfig
 	log memLog
-	// saved is the state machine's last word on what it has made durable.
+	// saved is the last position that the state machine has said is durable.
 	saved Position
 	// done is the last entry to have been applied.
 	done      Position
@@ -188,7 +188,7 @@ func (c *core) tick() {
 	c.yieldIfStalled()
 }
 
-// yieldIfStalled keeps a leader whose disk hangs from holding the post with
+// yieldIfStalled keeps a leader whose disk hangs from staying leader by
 // heartbeats alone.
 func (c *core) yieldIfStalled() {
 	s := c.raft.BasicStatus()
@@ -286,7 +286,7 @@ func (c *core) writeFor(m *pb.Message) write {
 func (c *core) sendRaft(m *pb.Message) {
 	switch {
 	case m.GetType() == pb.MsgSnap:
-		// The offer is small, so it is simply repeated until it is accepted.
+		// The message that names a snapshot is small, so it is simply repeated until it is accepted.
 		c.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
 	case m.GetType() == pb.MsgApp && sizeOf(m.Entries) > maxProbeBytes:
 		// Raft repeats a probing append at every heartbeat, and copies of a
@@ -358,7 +358,7 @@ func (c *core) importFrom(source ID) {
 	}
 }
 
-// imported says that the oldest job, an import, has ended, well or badly.
+// imported says that the oldest job, an import, has ended, whether or not it succeeded.
 func (c *core) imported(saved Position) {
 	advanced := saved != c.saved
 	c.saved, c.importing = saved, false

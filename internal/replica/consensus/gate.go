@@ -304,7 +304,7 @@ func (c *core) waiting() string {
 		"start them, with an empty disk if theirs is lost", quorum, running, silent)
 }
 
-// The rest is the other side of the gate: how a replica helps a peer through.
+// The rest of this file is how a replica answers a peer whose gate is shut.
 
 // prober is what a replica remembers of a peer's probes.
 type prober struct {

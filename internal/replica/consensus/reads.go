@@ -7,16 +7,17 @@ import (
 	"go.etcd.io/raft/v3"
 )
 
-// reads batches read barriers. A reader holds the number of a question that
-// has not been asked yet. A question asks the leader for its commit index, and
-// the answer to it, or to any later one, frees the reader once it is applied.
+// reads lets many read barriers share one question to the leader, which is how far
+// the log is committed. The questions are numbered, and a reader waits for the next
+// one that has not been asked yet. Its barrier passes once that question, or any
+// later one, has an answer, and the log has been applied as far as the answer says.
 type reads struct {
 	wanted, asked, answered, freed uint64
 	// The last question went to askedOf at askedAt.
 	askedOf ID
 	askedAt uint64
 	// index is the answer to question number held, which waits to be applied.
-	// Later answers wait their turn in latest, so that a replica that always
+	// The newest of the later answers waits in latest, so that a replica that always
 	// trails the leader still frees its readers.
 	held, index, latest uint64
 }

@@ -25,7 +25,7 @@ const (
 // so nobody can evict others with bids that will never be paid.
 //
 // Calls have a queue of their own, because they may wait many blocks for steps.
-// So have free withdrawals, whose senders may have nothing to bid with. Those are
+// Free withdrawals have another, since their senders may have nothing to bid with. Those are
 // sure of half of the lane, and the account that has gone longest without one
 // goes first.
 type userLane[T any] struct {
@@ -194,7 +194,7 @@ func (u *userLane[T]) fill(l *ledger.Ledger, d *ledger.Draft) []Answer[T] {
 	for _, m := range f.setAside {
 		m.queue.ReplaceOrInsert(m)
 	}
-	// This block was their last chance. Their senders wait to hear that before they bid again.
+	// No later block can take these moves. Their senders wait to hear that before they bid again.
 	for _, m := range u.expired(f.height + 1) {
 		u.answer(m, chain.Receipt{Reason: chain.Expired})
 	}

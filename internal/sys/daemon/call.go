@@ -19,7 +19,7 @@ import (
 )
 
 // Work runs something that keeps a core or a disk busy, such as checking a
-// signature, in the turn of the host that called, and charges that host the
+// signature. It waits until the calling host has a balance, and charges it the
 // time that it took. It must not wait for another machine. Half of the cores
 // at most are in Work at once. Outside a call to a Port, it only runs do.
 func Work(ctx context.Context, do func()) error {
@@ -79,7 +79,7 @@ func Hold(ctx context.Context, bytes int) error {
 	return nil
 }
 
-// Pay waits for the turn of the host that called, and charges it for work that
+// Pay waits until the calling host has a balance, and charges it for work that
 // will be done elsewhere.
 func Pay(ctx context.Context, price time.Duration) error {
 	if k, ok := ctx.Value(callKey{}).(*call); ok {

@@ -113,7 +113,7 @@ type jsonCodec string
 
 func (c jsonCodec) Name() string { return string(c) }
 
-// Marshal encodes an answer in its caller's turn. JSON costs far more than most
+// Marshal encodes an answer as Work for its caller. JSON costs far more than most
 // handlers do, and hundreds of calls that encoded at once would starve the daemon.
 func (jsonCodec) Marshal(m any) (encoded []byte, err error) {
 	ctx := context.Background()
