@@ -30,11 +30,11 @@ func NewKey(path string) (ed25519.PrivateKey, error) {
 func WriteKey(path string, secret ed25519.PrivateKey) error {
 	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
-		return err
+		return fmt.Errorf("making the key file: %w", err)
 	}
 	_, err = fmt.Fprintf(f, "%x\n", secret.Seed())
 	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return err
+		return fmt.Errorf("writing the key file: %w", err)
 	}
 	dir, err := os.Open(filepath.Dir(path))
 	if err != nil {
@@ -47,7 +47,7 @@ func WriteKey(path string, secret ed25519.PrivateKey) error {
 func ReadKey(path string) (ed25519.PrivateKey, error) {
 	f, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("reading the key file: %w", err)
 	}
 	defer f.Close()
 	info, err := f.Stat()
@@ -59,7 +59,7 @@ func ReadKey(path string) (ed25519.PrivateKey, error) {
 	}
 	text, err := io.ReadAll(io.LimitReader(f, 1<<10))
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("reading the key file: %w", err)
 	}
 	// A file of format 1 has no first line. Any later format must start with this one.
 	var version int

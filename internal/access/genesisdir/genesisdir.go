@@ -47,15 +47,20 @@ type manifest struct {
 // Write stores a finalized genesis in dir.
 func Write(dir string, g *genesis.Genesis) error {
 	text, err := manifestText(g)
-	if err != nil {
-		return err
+	if err == nil {
+		err = os.MkdirAll(dir, 0o755)
 	}
-	return errors.Join(
-		os.MkdirAll(dir, 0o755),
-		writeSynced(filepath.Join(dir, guestFile), g.Guest),
-		writeSynced(filepath.Join(dir, accountsFile), g.EncodeAccounts()),
-		writeSynced(filepath.Join(dir, manifestFile), text),
-	)
+	if err == nil {
+		err = errors.Join(
+			writeSynced(filepath.Join(dir, guestFile), g.Guest),
+			writeSynced(filepath.Join(dir, accountsFile), g.EncodeAccounts()),
+			writeSynced(filepath.Join(dir, manifestFile), text),
+		)
+	}
+	if err != nil {
+		return fmt.Errorf("writing the genesis: %w", err)
+	}
+	return nil
 }
 
 func manifestText(g *genesis.Genesis) ([]byte, error) {

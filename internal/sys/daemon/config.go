@@ -87,7 +87,7 @@ func keyOf(flag *kong.Flag) string { return strings.ReplaceAll(flag.Name, "-", "
 func readTOML(path string) (map[string]any, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
-		return nil, fmt.Errorf("%w; give --config a file such as those that kestrel init writes", err)
+		return nil, fmt.Errorf("reading the settings: %w; give --config a file such as those that kestrel init writes", err)
 	}
 	values := map[string]any{}
 	err = toml.Unmarshal(text, &values)

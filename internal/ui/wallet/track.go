@@ -91,7 +91,7 @@ func (w *Wallet) reportWith(value any, v verdict, text string) error {
 
 // Track reports where a move of any kind stands and, if it is to wait, follows
 // it to its end. A rejection is reported, and is also the error.
-func (w *Wallet) Track(ctx context.Context, id chain.MoveID, wait bool) error {
+func (w *Wallet) Track(ctx context.Context, id chain.MoveID, untilFinal bool) error {
 	answer, err := w.move(ctx, id)
 	if err != nil {
 		return err
@@ -105,16 +105,16 @@ func (w *Wallet) Track(ctx context.Context, id chain.MoveID, wait bool) error {
 	text := fmt.Sprintf("Move %s\nis %s,\nfrom %s,\nsaved at %s", m.Id, describe(m), m.Sender, moment(m.Saved))
 	switch {
 	case m.Withdrawal != nil:
-		return w.trackWithdrawal(ctx, id, m, fmt.Sprintf("%s, on page %d of epoch %d.\n\n", text, m.Withdrawal.Page, m.Withdrawal.Epoch), wait)
+		return w.trackWithdrawal(ctx, id, m, fmt.Sprintf("%s, on page %d of epoch %d.\n\n", text, m.Withdrawal.Page, m.Withdrawal.Epoch), untilFinal)
 	case m.Message != nil:
-		return w.trackMessage(ctx, m, fmt.Sprintf("%s, in epoch %d.\n\n", text, m.Message.Epoch), wait)
+		return w.trackMessage(ctx, m, fmt.Sprintf("%s, in epoch %d.\n\n", text, m.Message.Epoch), untilFinal)
 	}
 	return w.report(m, text+". It is final.\n")
 }
 
-func (w *Wallet) trackMessage(ctx context.Context, m *api.Move, opening string, wait bool) error {
+func (w *Wallet) trackMessage(ctx context.Context, m *api.Move, opening string, untilFinal bool) error {
 	v := w.askVerdict(ctx, m.Message)
-	if err := w.reportWith(m, v, opening+v.why()+"\n"); err != nil || !wait || v.answer.GetConfirmed() {
+	if err := w.reportWith(m, v, opening+v.why()+"\n"); err != nil || !untilFinal || v.answer.GetConfirmed() {
 		return errors.Join(err, v.err())
 	}
 	for pause.For(ctx, askAgainAfter) {
@@ -130,7 +130,7 @@ func (w *Wallet) trackMessage(ctx context.Context, m *api.Move, opening string, 
 	return ctx.Err()
 }
 
-func (w *Wallet) trackWithdrawal(ctx context.Context, id chain.MoveID, m *api.Move, opening string, wait bool) error {
+func (w *Wallet) trackWithdrawal(ctx context.Context, id chain.MoveID, m *api.Move, opening string, untilFinal bool) error {
 	shown := m.Withdrawal
 	var v verdict
 	if !arrived(shown) {
@@ -138,7 +138,7 @@ func (w *Wallet) trackWithdrawal(ctx context.Context, id chain.MoveID, m *api.Mo
 		opening += v.why() + "\n"
 	}
 	var err error
-	if wait && shown.Offer > 0 && !arrived(shown) && v.err() == nil {
+	if untilFinal && shown.Offer > 0 && !arrived(shown) && v.err() == nil {
 		w.note("Saved in block %d, and waiting for a buyer.", shown.Saved.GetHeight())
 		if shown, err = w.Ledger.AwaitSale(ctx, id); err != nil {
 			return err
@@ -146,7 +146,7 @@ func (w *Wallet) trackWithdrawal(ctx context.Context, id chain.MoveID, m *api.Mo
 	}
 	opening += describeOffer(shown, w.Ledger.Height())
 	err = w.reportWith(shown, v, opening+describeStage(shown, v))
-	if err == nil && wait && !arrived(shown) {
+	if err == nil && untilFinal && !arrived(shown) {
 		_, waiting := w.Ledger.AwaitWithdrawal(ctx, id, func(d *api.Withdrawal) {
 			if d.Differs(shown) {
 				shown, err = d, w.report(d, describeStage(d, v))
