@@ -68,19 +68,19 @@ func (p Payout) Paid() bool { return p.Status == abi.Accepted }
 
 // Confirmation decides an epoch.
 type Confirmation struct {
-	Epoch    uint64 `json:"epoch"`
-	Span     Hash   `json:"span"`
-	End      Hash   `json:"end"`
-	Claimant Key    `json:"claimant"`
+	Epoch    uint64    `json:"epoch"`
+	Span     Span      `json:"span"`
+	End      StateRoot `json:"end"`
+	Claimant Key       `json:"claimant"`
 }
 
 // Close fixes an epoch's inbox. Its game starts with the next block.
 type Close struct {
-	Epoch       uint64 `json:"epoch"`
-	Start       Hash   `json:"start"` // the confirmed state before the epoch
-	Inbox       Hash   `json:"inbox"`
-	Messages    uint32 `json:"messages"`
-	Withdrawals uint32 `json:"withdrawals"`
+	Epoch       uint64    `json:"epoch"`
+	Start       StateRoot `json:"start"` // the confirmed state before the epoch
+	Inbox       Hash      `json:"inbox"`
+	Messages    uint32    `json:"messages"`
+	Withdrawals uint32    `json:"withdrawals"`
 }
 
 // Hash names the header.

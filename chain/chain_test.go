@@ -15,14 +15,14 @@ import (
 var (
 	secret = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	here   = chain.ID{1}
-	node   = chain.Node{Epoch: 1, Start: 2, Height: 3, Base: chain.Hash{4}, Span: chain.Hash{5}}
+	node   = chain.Node{Epoch: 1, Start: 2, Height: 3, Base: chain.Base{4}, Span: chain.Span{5}}
 	moves  = []chain.Move{
 		chain.Pay{To: chain.Key{1}, Amount: 2}, chain.Stake{Amount: 3}, chain.Unstake{Amount: 4},
 		chain.Deposit{To: chain.Key{5}, Amount: 6}, chain.Transfer{To: chain.Key{7}, Amount: 8},
 		chain.Withdraw{To: chain.Key{9}, Amount: 10, Offer: 1}, chain.Call{Allowance: 11, Argument: 12, Seed: 13},
 		chain.Buy{Height: 1, Block: chain.Hash{2}, Epoch: 3, Numbers: []uint32{4, 5}},
-		chain.Claim{Epoch: 1, Span: chain.Hash{2}, Spans: []chain.Hash{{8}, {9}}, End: chain.Hash{3}, Path: []chain.Hash{{4}, {5}}},
-		chain.Split{Node: node, Spans: []chain.Hash{{6}, {7}}},
+		chain.Claim{Epoch: 1, Span: chain.Span{2}, Spans: []chain.Span{{8}, {9}}, End: chain.StateRoot{3}, Path: []chain.Span{{4}, {5}}},
+		chain.Split{Node: node, Spans: []chain.Span{{6}, {7}}},
 		chain.Prove{Node: node, Witness: []byte("witness")},
 		chain.PayPage{Epoch: 1, Number: 2, Page: &chain.Page{3}},
 	}
@@ -64,7 +64,7 @@ func TestOpenRefuses(t *testing.T) {
 		"cut short":       {good.Encode()[:100], chain.Malformed},
 		"no moves":        {envelope().Encode(), chain.Malformed},
 		"two user moves":  {envelope(moves[0], moves[1]).Encode(), chain.Malformed},
-		"long claim":      {envelope(chain.Claim{Path: make([]chain.Hash, 200)}).Encode(), chain.Oversized},
+		"long claim":      {envelope(chain.Claim{Path: make([]chain.Span, 200)}).Encode(), chain.Oversized},
 		"long proof":      {envelope(chain.Prove{Witness: make([]byte, chain.MaxProofSize)}).Encode(), chain.Oversized},
 		"another chain's": {foreign.Sign(secret).Encode(), chain.WrongChain},
 		"forged":          {forged.Encode(), chain.BadSignature},
@@ -107,14 +107,14 @@ func sampleBlock() *chain.Block {
 			Offers:   []chain.Offer{{Number: 1, Price: 2}},
 			Sales:    []chain.Sale{{Epoch: 1, Number: 2, Buyer: 3, To: 4, Amount: 5, Price: 6}},
 			Game: chain.GameChanges{
-				Claims: []chain.Hash{{1}}, Proofs: []chain.Node{{Epoch: 1, Start: 2, Base: chain.Hash{3}, Span: chain.Hash{4}}},
+				Claims: []chain.Span{{1}}, Proofs: []chain.Node{{Epoch: 1, Start: 2, Base: chain.Base{3}, Span: chain.Span{4}}},
 				Bisections: []chain.Bisection{{
-					Node: chain.Node{Epoch: 1, Start: 2, Height: 1, Base: chain.Hash{3}, Span: chain.Hash{0: 4, 16: 5}},
-					Left: chain.Hash{4}, Right: chain.Hash{5},
+					Node: chain.Node{Epoch: 1, Start: 2, Height: 1, Base: chain.Base{3}, Span: chain.Span{0: 4, 16: 5}},
+					Left: chain.Span{4}, Right: chain.Span{5},
 				}},
 			},
-			Confirmed: &chain.Confirmation{Epoch: 1, Span: chain.Hash{2}, End: chain.Hash{3}, Claimant: chain.Key{4}},
-			Closed:    &chain.Close{Epoch: 1, Start: chain.Hash{2}, Inbox: chain.Hash{3}, Messages: 4, Withdrawals: 5},
+			Confirmed: &chain.Confirmation{Epoch: 1, Span: chain.Span{2}, End: chain.StateRoot{3}, Claimant: chain.Key{4}},
+			Closed:    &chain.Close{Epoch: 1, Start: chain.StateRoot{2}, Inbox: chain.Hash{3}, Messages: 4, Withdrawals: 5},
 		},
 	}
 }
@@ -191,9 +191,9 @@ func TestTheLevelsAreSharedEvenlyAmongTheFewestMoves(t *testing.T) {
 }
 
 func TestTheWidestMovesFitTheirSlots(t *testing.T) {
-	spans := make([]chain.Hash, 1<<chain.MaxSplitLevels)
+	spans := make([]chain.Span, 1<<chain.MaxSplitLevels)
 	for _, m := range []chain.Move{
-		chain.Claim{Spans: spans, Path: make([]chain.Hash, 32-chain.MaxSplitLevels)}, chain.Split{Spans: spans},
+		chain.Claim{Spans: spans, Path: make([]chain.Span, 32-chain.MaxSplitLevels)}, chain.Split{Spans: spans},
 	} {
 		if size := len(chain.AppendMove(nil, m)); !chain.Fits(m) || chain.Size(m) != size {
 			t.Errorf("a %s takes %d bytes, and is counted as %d", m.Kind(), size, chain.Size(m))

@@ -9,7 +9,7 @@ import (
 // ledger makes one whenever a node has a rival and its halves have been published.
 type Bisection struct {
 	Node        Node
-	Left, Right Hash
+	Left, Right Span
 }
 
 // Children are the nodes that the bisection asserts. Node.Height must be positive.
@@ -25,7 +25,7 @@ func (b Bisection) Children() (left, right Node) {
 // published spans and witnesses only the ledger needs. Each list is in the order
 // in which it happened, and the lists can be replayed one after the other.
 type GameChanges struct {
-	Claims     []Hash // their spans
+	Claims     []Span // their spans
 	Bisections []Bisection
 	Proofs     []Node
 }
@@ -53,13 +53,13 @@ func (b Bisection) placeAfter(first uint8) Node {
 	case rightChild:
 		_, n = b.Children()
 	}
-	n.Span = Hash{}
+	n.Span = Span{}
 	return n
 }
 
 // firstByte is the one with which a bisection of n is written after b.
 func (b Bisection) firstByte(n Node) uint8 {
-	n.Span = Hash{}
+	n.Span = Span{}
 	for first := uint8(samePlace); first <= rightChild && b.Node.Height > 0; first++ {
 		if b.placeAfter(first) == n {
 			return first
@@ -74,7 +74,7 @@ func (c *GameChanges) size() int {
 
 func (c *GameChanges) write(w *wire.Writer) {
 	var last Bisection
-	wire.WriteList(w, c.Claims, writeHash)
+	wire.WriteList(w, c.Claims, writeSpan)
 	wire.WriteList(w, c.Bisections, func(b Bisection, w *wire.Writer) {
 		first := last.firstByte(b.Node)
 		if w.U8(first); first == elsewhere {
@@ -93,7 +93,7 @@ func readGameChanges(r *wire.Reader) GameChanges {
 		last = readBisection(r, last)
 		return last
 	}
-	return GameChanges{readHashes(r), wire.ReadList(r, minBisectionSize, next), wire.ReadList(r, nodeSize, readNode)}
+	return GameChanges{readSpans(r), wire.ReadList(r, minBisectionSize, next), wire.ReadList(r, nodeSize, readNode)}
 }
 
 // readBisection refuses any first byte but the one that would be written, so that a block has one encoding.

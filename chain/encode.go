@@ -77,9 +77,9 @@ func readMove(r *wire.Reader) Move {
 	case KindBuy:
 		return readBuy(r)
 	case KindClaim:
-		return Claim{r.U64(), r.B32(), readHashes(r), r.B32(), readHashes(r)}
+		return Claim{r.U64(), r.B32(), readSpans(r), r.B32(), readSpans(r)}
 	case KindSplit:
-		return Split{readNode(r), readHashes(r)}
+		return Split{readNode(r), readSpans(r)}
 	case KindProve:
 		return Prove{readNode(r), r.Bytes()}
 	case KindPayPage:
@@ -101,15 +101,15 @@ func (m Deposit) write(w *wire.Writer)  { Pay(m).write(w) }
 func (m Transfer) write(w *wire.Writer) { Pay(m).write(w) }
 func (m Withdraw) write(w *wire.Writer) { w.B32(m.To); w.U64(m.Amount); w.U64(m.Offer) }
 func (m Call) write(w *wire.Writer)     { w.U32(m.Allowance); w.U64(m.Argument); w.U64(m.Seed) }
-func (m Split) write(w *wire.Writer)    { m.Node.write(w); wire.WriteList(w, m.Spans, writeHash) }
+func (m Split) write(w *wire.Writer)    { m.Node.write(w); wire.WriteList(w, m.Spans, writeSpan) }
 func (m Prove) write(w *wire.Writer)    { m.Node.write(w); w.Bytes(m.Witness) }
 
 func (m Claim) write(w *wire.Writer) {
 	w.U64(m.Epoch)
 	w.B32(m.Span)
-	wire.WriteList(w, m.Spans, writeHash)
+	wire.WriteList(w, m.Spans, writeSpan)
 	w.B32(m.End)
-	wire.WriteList(w, m.Path, writeHash)
+	wire.WriteList(w, m.Path, writeSpan)
 }
 
 func (m PayPage) write(w *wire.Writer) {
@@ -144,6 +144,6 @@ func readPlace(r *wire.Reader) Node {
 	return Node{Epoch: r.U64(), Start: r.U64(), Height: int(r.U8()), Base: r.B32()}
 }
 
-func writeHash(h Hash, w *wire.Writer) { w.B32(h) }
-func readHash(r *wire.Reader) Hash     { return r.B32() }
-func readHashes(r *wire.Reader) []Hash { return wire.ReadList(r, len(Hash{}), readHash) }
+func writeSpan(s Span, w *wire.Writer) { w.B32(s) }
+func readSpan(r *wire.Reader) Span     { return r.B32() }
+func readSpans(r *wire.Reader) []Span  { return wire.ReadList(r, len(Span{}), readSpan) }

@@ -133,7 +133,7 @@ func TestEnvelopesAndMovesAreTakenUpToTheirLimits(t *testing.T) {
 	}
 	for name, c := range map[string]struct{ most, tooMuch []chain.Move }{
 		"a proof":      {[]chain.Move{proof(40 << 10)}, []chain.Move{proof(40<<10 + 1)}},
-		"another move": {[]chain.Move{chain.Split{Spans: make([]chain.Hash, 166)}}, []chain.Move{chain.Split{Spans: make([]chain.Hash, 167)}}},
+		"another move": {[]chain.Move{chain.Split{Spans: make([]chain.Span, 166)}}, []chain.Move{chain.Split{Spans: make([]chain.Span, 167)}}},
 		"a buy":        {[]chain.Move{chain.Buy{Numbers: make([]uint32, 256)}}, []chain.Move{chain.Buy{Numbers: make([]uint32, 257)}}},
 		"moves":        {slices.Repeat(moves[9:10], 2048), slices.Repeat(moves[9:10], 2049)},
 		"bytes":        {ofSize(4 << 20), ofSize(4<<20 + 1)},
@@ -207,15 +207,15 @@ func TestNoByteOfABlockChangesUnnoticed(t *testing.T) {
 func TestABlockHoldsOnlyBisectionsThatCanBeMade(t *testing.T) {
 	for name, made := range map[string]chain.Bisection{
 		"of a leaf":                    {},
-		"into halves that do not pack": {Node: chain.Node{Height: 1}, Left: chain.Hash{31: 1}},
+		"into halves that do not pack": {Node: chain.Node{Height: 1}, Left: chain.Span{31: 1}},
 	} {
 		b := chain.Block{Outcome: chain.Outcome{Game: chain.GameChanges{Bisections: []chain.Bisection{made}}}}
 		if _, err := chain.DecodeBlock(b.Encode()); err == nil {
 			t.Errorf("a bisection %s was read", name)
 		}
 	}
-	sealed := chain.Bisection{Node: chain.Node{Epoch: 1, Start: 62, Height: 1}, Right: chain.Hash{31: 1}}
-	sealed.Node.Span = merkle.Pair(sealed.Left, sealed.Right)
+	sealed := chain.Bisection{Node: chain.Node{Epoch: 1, Start: 62, Height: 1}, Right: chain.Span{31: 1}}
+	sealed.Node.Span = chain.Span(merkle.Pair(chain.Hash(sealed.Left), chain.Hash(sealed.Right)))
 	b := chain.Block{Outcome: chain.Outcome{Game: chain.GameChanges{Bisections: []chain.Bisection{sealed}}}}
 	if got, err := chain.DecodeBlock(b.Encode()); err != nil || got.Outcome.Game.Bisections[0] != sealed {
 		t.Errorf("a bisection into a frame's last step and its seal is not read back: %v", err)
@@ -223,17 +223,17 @@ func TestABlockHoldsOnlyBisectionsThatCanBeMade(t *testing.T) {
 }
 
 func TestTheRightChildsBaseCommitsToTheLeft(t *testing.T) {
-	b := chain.Bisection{Node: chain.Node{Epoch: 5, Start: 64, Height: 4, Base: chain.Hash{1}}, Left: chain.Hash{2}, Right: chain.Hash{3}}
+	b := chain.Bisection{Node: chain.Node{Epoch: 5, Start: 64, Height: 4, Base: chain.Base{1}}, Left: chain.Span{2}, Right: chain.Span{3}}
 	left, right := b.Children()
 	if left != (chain.Node{Epoch: 5, Start: 64, Height: 3, Base: b.Node.Base, Span: b.Left}) ||
-		right != (chain.Node{Epoch: 5, Start: 72, Height: 3, Base: merkle.Pair(b.Node.Base, b.Left), Span: b.Right}) {
+		right != (chain.Node{Epoch: 5, Start: 72, Height: 3, Base: chain.Base(merkle.Pair(chain.Hash(b.Node.Base), chain.Hash(b.Left))), Span: b.Right}) {
 		t.Errorf("the children are %+v and %+v", left, right)
 	}
 }
 
 func TestANameSaysWhatAMoveIsAboutAndIsReadBack(t *testing.T) {
 	for i, want := range []chain.Name{
-		{Kind: chain.KindClaim, Node: chain.Node{Epoch: 1, Span: chain.Hash{2}}},
+		{Kind: chain.KindClaim, Node: chain.Node{Epoch: 1, Span: chain.Span{2}}},
 		{Kind: chain.KindSplit, Node: node},
 		{Kind: chain.KindProve, Node: node},
 		{Kind: chain.KindPayPage, Node: chain.Node{Epoch: 1}, Page: 2},
@@ -261,12 +261,12 @@ func TestANameSaysWhatAMoveIsAboutAndIsReadBack(t *testing.T) {
 
 // bisections makes a chain of them, each of a node that step picks after the last.
 func bisections(steps ...func(chain.Bisection) chain.Node) []chain.Bisection {
-	list := []chain.Bisection{{Node: chain.Node{Epoch: 1, Start: 1 << 20, Height: 20, Base: chain.Hash{1}}}}
+	list := []chain.Bisection{{Node: chain.Node{Epoch: 1, Start: 1 << 20, Height: 20, Base: chain.Base{1}}}}
 	for _, step := range steps {
-		list = append(list, chain.Bisection{Node: step(list[len(list)-1]), Left: chain.Hash{byte(len(list))}})
+		list = append(list, chain.Bisection{Node: step(list[len(list)-1]), Left: chain.Span{byte(len(list))}})
 	}
 	for i, b := range list {
-		list[i].Node.Span = merkle.Pair(b.Left, b.Right)
+		list[i].Node.Span = chain.Span(merkle.Pair(chain.Hash(b.Left), chain.Hash(b.Right)))
 	}
 	return list
 }

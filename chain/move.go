@@ -15,6 +15,16 @@ import (
 // Hash is a SHA-256 digest, or 32 bytes of data at the bottom of a tree.
 type Hash = merkle.Hash
 
+// The kinds of hash that the game deals in.
+type (
+	// Span is the Merkle root of a stretch of a history.
+	Span = trace.Span
+	// Base commits to all that comes before a stretch.
+	Base = trace.Base
+	// StateRoot is the hash of a whole state of Kestrel.
+	StateRoot = trace.StateRoot
+)
+
 // Move is one operation: one of the value types below.
 type Move interface {
 	Kind() Kind
@@ -129,10 +139,10 @@ func Money(move Move) (to Key, amount uint64) {
 // publishes the spans that lie some levels below its own.
 type Claim struct {
 	Epoch uint64
-	Span  Hash
-	Spans []Hash // from left to right
-	End   Hash   // the last leaf
-	Path  []Hash // its siblings from the bottom up, as far as the last of Spans
+	Span  Span
+	Spans []Span    // from left to right
+	End   StateRoot // the last leaf
+	Path  []Span    // its siblings from the bottom up, as far as the last of Spans
 }
 
 // Node is a statement about a stretch of an epoch's history. It has no author:
@@ -141,15 +151,15 @@ type Node struct {
 	Epoch  uint64 `json:"epoch"`
 	Start  uint64 `json:"start"`
 	Height int    `json:"height"`
-	Base   Hash   `json:"base"` // commits to the leaves before Start
-	Span   Hash   `json:"span"` // the root of the 2^Height leaves from Start
+	Base   Base   `json:"base"` // commits to the leaves before Start
+	Span   Span   `json:"span"` // the root of the 2^Height leaves from Start
 }
 
 // Split publishes the spans that lie some levels below a rivaled node.
 // Constants.SplitWidth says how many levels.
 type Split struct {
 	Node  Node
-	Spans []Hash // from left to right
+	Spans []Span // from left to right
 }
 
 // Prove asks the judge to check a rivaled node of height 0.

@@ -104,7 +104,7 @@ func TestThousandsOfHostsCannotKeepTheValidatorFromConnecting(t *testing.T) {
 	secret := must(client.ReadKey(x.Key))
 	must(x.ledger.Send(x.ctx, secret, chain.Withdraw{To: chain.KeyOf(secret), Amount: 2500}))
 	x.awaitBlocks(6)
-	lie := overlay.BlankClaim(x.genesis.Constants, 1, chain.Hash{1})
+	lie := overlay.BlankClaim(x.genesis.Constants, 1, chain.StateRoot{1})
 	claimed := must(thief.Submit(x.ctx, chain.Envelope{Expiry: x.height() + 100, Moves: []chain.Move{lie}})).Receipts[0]
 	if !claimed.Saved() {
 		t.Fatalf("the lie got %+v", claimed)

@@ -182,7 +182,7 @@ func (term *terminal) claimFalsely() {
 	liar, err := seat.Dial(seat.Config{Secret: term.secret("validator1/validator.key"), Genesis: g, Doors: doors, Log: slog.New(slog.DiscardHandler)})
 	must(term.t, err)
 	defer liar.Close()
-	e, err := term.ledger().Sign(term.ctx, term.secret("validator1/validator.key"), overlay.BlankClaim(g.Constants, 1, chain.Hash{1}))
+	e, err := term.ledger().Sign(term.ctx, term.secret("validator1/validator.key"), overlay.BlankClaim(g.Constants, 1, chain.StateRoot{1}))
 	must(term.t, err)
 	_, err = liar.Submit(term.ctx, e)
 	must(term.t, err)

@@ -32,11 +32,11 @@ type executor struct {
 
 	epoch uint64 // the one that live is executing
 	live  *machine.Live
-	end   chain.Hash // the true state after the epoch before that
+	end   chain.StateRoot // the true state after the epoch before that
 
 	game *game.Game // nil if none is being played, or if it began before the first block
 	// ends holds the end states of those claims that have run for too long to be lies within the budgets.
-	ends map[chain.Hash]chain.Hash
+	ends map[chain.Span]chain.StateRoot
 	// alarm is set once a false claim is confirmed. Nothing more is executed then.
 	alarm error
 }
@@ -122,7 +122,7 @@ func (e *executor) followGame(b *chain.Block) error {
 	}
 	if c := b.Outcome.Closed; c != nil {
 		constants := e.genesis.Constants
-		e.game, e.ends = game.New(c.Epoch, c.Start, constants.TraceBits, constants.Window), map[chain.Hash]chain.Hash{}
+		e.game, e.ends = game.New(c.Epoch, c.Start, constants.TraceBits, constants.Window), map[chain.Span]chain.StateRoot{}
 	}
 	return nil
 }
@@ -166,7 +166,7 @@ func (e *executor) needsEnds() bool {
 	return false
 }
 
-func (e *executor) learnEnd(span, end chain.Hash) { e.ends[span] = end }
+func (e *executor) learnEnd(span chain.Span, end chain.StateRoot) { e.ends[span] = end }
 
 // doubt says why the escrow might not pay for what is bought now, or is nil.
 func (e *executor) doubt() error {
@@ -184,7 +184,7 @@ func (e *executor) doubt() error {
 
 // holdsLie counts a claim whose end is not known as a lie. Of two claims at most
 // one is true, even if both end in the true state.
-func holdsLie(claims []game.Claim, ends map[chain.Hash]chain.Hash, trueEnd chain.Hash) bool {
+func holdsLie(claims []game.Claim, ends map[chain.Span]chain.StateRoot, trueEnd chain.StateRoot) bool {
 	return len(claims) > 1 || len(claims) == 1 && (claims[0].Refuted || ends[claims[0].Span] != trueEnd)
 }
 

@@ -93,7 +93,7 @@ func (w *world) firstEpoch() *machine.State {
 	return end
 }
 
-func (w *world) claim(end chain.Hash) chain.Claim {
+func (w *world) claim(end chain.StateRoot) chain.Claim {
 	claim := overlay.BlankClaim(w.genesis.Constants, 1, end)
 	w.block(seated, claim)
 	return claim
@@ -203,8 +203,8 @@ func TestIsNotSureOfARecordThatIsLeftFromAnOlderEpoch(t *testing.T) {
 }
 
 func TestALieThatEndsInTheTrueStateShowsByItsProofOrItsRival(t *testing.T) {
-	end, one, other := chain.Hash{9}, game.Claim{Span: chain.Hash{1}}, game.Claim{Span: chain.Hash{2}}
-	ends := map[chain.Hash]chain.Hash{one.Span: end, other.Span: end}
+	end, one, other := chain.StateRoot{9}, game.Claim{Span: chain.Span{1}}, game.Claim{Span: chain.Span{2}}
+	ends := map[chain.Span]chain.StateRoot{one.Span: end, other.Span: end}
 	if holdsLie([]game.Claim{one}, ends, end) || !holdsLie([]game.Claim{one, other}, ends, end) {
 		t.Error("it is wrong about one claim, or two")
 	}

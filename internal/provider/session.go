@@ -134,7 +134,8 @@ func (s *session) look(ctx context.Context) error {
 			return err
 		}
 		for _, c := range answer.Game.GetClaims() {
-			var span, end chain.Hash
+			var span chain.Span
+			var end chain.StateRoot
 			if errors.Join(span.UnmarshalText([]byte(c.Span)), end.UnmarshalText([]byte(c.End))) == nil {
 				s.executor.learnEnd(span, end)
 			}

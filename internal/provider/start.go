@@ -44,7 +44,7 @@ func (p *provider) findStart(ctx context.Context) (s start, err error) {
 		s.state, err = p.genesisState()
 		return s, err
 	}
-	var root chain.Hash
+	var root chain.StateRoot
 	if s.from, root, err = p.firstBlock(ctx, s.base, status.UnpaidEpochs); err == nil {
 		s.state, err = p.download(ctx, root)
 	}
@@ -53,7 +53,7 @@ func (p *provider) findStart(ctx context.Context) (s start, err error) {
 
 // firstBlock is the one that closed the base epoch, or an earlier one if what the
 // provider bought before then may still be unpaid. It also gives the base's end state.
-func (p *provider) firstBlock(ctx context.Context, base uint64, unpaid []uint64) (from uint64, root chain.Hash, err error) {
+func (p *provider) firstBlock(ctx context.Context, base uint64, unpaid []uint64) (from uint64, root chain.StateRoot, err error) {
 	answer, err := p.ledger.Epoch(ctx, base)
 	if err != nil {
 		return 0, root, fmt.Errorf("looking up epoch %d: %w", base, err)
@@ -77,7 +77,7 @@ func (p *provider) genesisState() (*machine.State, error) {
 	return state, err
 }
 
-func (p *provider) download(ctx context.Context, root chain.Hash) (*machine.State, error) {
+func (p *provider) download(ctx context.Context, root chain.StateRoot) (*machine.State, error) {
 	from := partclient.Fetcher{Replicas: p.ledger.States()}
 	index, err := from.Fetch(ctx, root, downloadPatience)
 	if err != nil {

@@ -51,7 +51,7 @@ func age(t testing.TB, disk vfs.FS, dir string, g *genesis.Genesis, blocks uint6
 		d.Record(l.ConfirmedEpoch())
 		var entries []chain.Entry
 		if game := l.Game(); game != nil && len(game.Claims()) == 0 {
-			entries = append(entries, chain.Entry{Sender: account(seated), Move: overlay.BlankClaim(g.Constants, game.Epoch(), chain.Hash{})})
+			entries = append(entries, chain.Entry{Sender: account(seated), Move: overlay.BlankClaim(g.Constants, game.Epoch(), chain.StateRoot{})})
 		}
 		for i := range withdrawals {
 			template.Salt = uint64(i)

@@ -89,8 +89,8 @@ type Replica struct {
 	program   trace.Program
 	blockTime time.Duration
 	replicas  int
-	start     chain.Hash // the root of Kestrel's first state
-	manifest  []byte     // see serveManifest
+	start     chain.StateRoot // the root of Kestrel's first state
+	manifest  []byte          // see serveManifest
 	genesis   genesisCopies
 
 	log     *slog.Logger

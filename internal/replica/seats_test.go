@@ -35,7 +35,7 @@ func startGame(t *testing.T, size int) *cluster {
 	return c
 }
 
-func (c *cluster) claim(end chain.Hash) chain.Claim {
+func (c *cluster) claim(end chain.StateRoot) chain.Claim {
 	return overlay.BlankClaim(c.genesis.Constants, 1, end)
 }
 
@@ -49,7 +49,7 @@ func (c *cluster) play(s *seat.Client, m chain.Move) chain.Receipt {
 
 // confirmFirst has the first epoch confirmed, with one withdrawal and a given end
 // state, and returns the height at which it was.
-func (c *cluster) confirmFirst(end chain.Hash) uint64 {
+func (c *cluster) confirmFirst(end chain.StateRoot) uint64 {
 	cl := c.dial()
 	_, err := cl.Deliver(c.ctx, c.sign(1, chain.Withdraw{To: account(1), Amount: 1}))
 	must(c.t, err)
@@ -76,7 +76,7 @@ func (c *cluster) holds(height uint64, name chain.Name) {
 func TestAKeyIsUnbondedUntilItStakes(t *testing.T) {
 	c := startGame(t, 3)
 	const newcomer = 5
-	claim := c.claim(chain.Hash{1})
+	claim := c.claim(chain.StateRoot{1})
 	if _, err := c.dialSeat(newcomer).Submit(c.ctx, c.sign(newcomer, claim)); !errors.Is(err, chain.Unbonded) {
 		t.Fatalf("a key without a seat got %v", err)
 	}
@@ -89,7 +89,7 @@ func TestAKeyIsUnbondedUntilItStakes(t *testing.T) {
 	}
 	c.holds(receipt.Height, chain.NameOf(claim))
 	for want, m := range map[chain.Reason]chain.Move{
-		chain.Duplicate: claim, chain.Unbonded: c.claim(chain.Hash{2}), chain.Early: chain.PayPage{Epoch: 1, Page: new(chain.Page)},
+		chain.Duplicate: claim, chain.Unbonded: c.claim(chain.StateRoot{2}), chain.Early: chain.PayPage{Epoch: 1, Page: new(chain.Page)},
 	} {
 		if got := c.play(s, m).Reason; got != want {
 			t.Errorf("got %v, want %v", got, want)
@@ -103,7 +103,7 @@ func TestASeatThatCannotReachTheLeaderIsPassedThrough(t *testing.T) {
 	c.network.SetRule(func(from, to string) bool {
 		return (from != "seat" || to != leader.name) && (to != "seat" || from != leader.name)
 	})
-	claim := c.claim(chain.Hash{1})
+	claim := c.claim(chain.StateRoot{1})
 	receipt := c.play(c.dialSeat(seated), claim)
 	if !receipt.Saved() {
 		t.Fatalf("got %+v", receipt)
@@ -152,7 +152,7 @@ func TestASeatIsSentOnePayoutOfEachPage(t *testing.T) {
 
 func TestOnlyASeatCanQueryOnTheSeatsPort(t *testing.T) {
 	c := startGame(t, 1)
-	c.play(c.dialSeat(seated), c.claim(chain.Hash{1}))
+	c.play(c.dialSeat(seated), c.claim(chain.StateRoot{1}))
 	dial := func(account int) *client.Client {
 		h, err := seat.NewHTTPClient(secret(account), c.genesis.Authority)
 		must(t, err)

@@ -77,7 +77,7 @@ func (d disk) epochs(name string) []uint64 {
 }
 
 // load reads the state after an epoch, if it has the given root.
-func (d disk) load(epoch uint64, root chain.Hash) (*machine.State, error) {
+func (d disk) load(epoch uint64, root chain.StateRoot) (*machine.State, error) {
 	state, err := d.read(epoch)
 	if err == nil && state.Root() != root {
 		return nil, fmt.Errorf("%s: %w", d.path(stateName, epoch), errWrongRoot)

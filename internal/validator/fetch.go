@@ -37,7 +37,7 @@ func (v *Validator) newFetcher() *fetcher {
 // fetchRecorded is fetch, once the ledger has recorded the state. Until then other
 // seats decide which of its parts the replicas have. By uploading all but one, they
 // could make it download a whole state for nothing before it turned to an older one.
-func (f *fetcher) fetchRecorded(ctx context.Context, root chain.Hash, stuck func(error)) (*machine.State, error) {
+func (f *fetcher) fetchRecorded(ctx context.Context, root chain.StateRoot, stuck func(error)) (*machine.State, error) {
 	if err := partclient.AwaitRecord(ctx, f.Replicas, root, silentPatience, stuck); err != nil {
 		return nil, err
 	}
@@ -46,7 +46,7 @@ func (f *fetcher) fetchRecorded(ctx context.Context, root chain.Hash, stuck func
 
 // fetch returns the state with the given root. It keeps asking until ctx ends,
 // and calls stuck if the replicas do not seem to have it.
-func (f *fetcher) fetch(ctx context.Context, root chain.Hash, stuck func(error)) (*machine.State, error) {
+func (f *fetcher) fetch(ctx context.Context, root chain.StateRoot, stuck func(error)) (*machine.State, error) {
 	index, err := f.Fetch(ctx, root, partclient.Patience{Lacking: lackingPatience, Silent: silentPatience, Stuck: stuck})
 	if err != nil {
 		return nil, err

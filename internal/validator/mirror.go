@@ -150,7 +150,7 @@ type standing struct {
 	falseTotal  uint64 // the highest total among them
 }
 
-func standingOf(g *game.Game, span chain.Hash) standing {
+func standingOf(g *game.Game, span chain.Span) standing {
 	var s standing
 	var total uint64
 	for _, c := range g.Claims() {

@@ -41,9 +41,9 @@ func (f faulty) Witness(at uint64) []byte {
 	return f.History.Witness(at)
 }
 
-func (f faulty) Span(start uint64, height int) chain.Hash {
+func (f faulty) Span(start uint64, height int) chain.Span {
 	if start == f.spanAt && height == 8 {
-		return chain.Hash{1}
+		return chain.Span{1}
 	}
 	return f.History.Span(start, height)
 }

@@ -80,7 +80,7 @@ func (v *Validator) search(ctx context.Context, epoch, oldest uint64, from *fetc
 
 // fetchOrReplay starts the replay only once the replicas have failed to give
 // the state, since it would take the cores that the defence needs.
-func (v *Validator) fetchOrReplay(ctx context.Context, epoch, oldest uint64, root chain.Hash, from *fetcher) (found, error) {
+func (v *Validator) fetchOrReplay(ctx context.Context, epoch, oldest uint64, root chain.StateRoot, from *fetcher) (found, error) {
 	fetching, stopFetching := context.WithCancel(ctx)
 	defer stopFetching()
 	lacking := make(chan struct{})
@@ -109,7 +109,7 @@ func (v *Validator) fetchOrReplay(ctx context.Context, epoch, oldest uint64, roo
 		})
 }
 
-func (v *Validator) rootAfter(ctx context.Context, epoch uint64) (chain.Hash, error) {
+func (v *Validator) rootAfter(ctx context.Context, epoch uint64) (chain.StateRoot, error) {
 	if epoch == 0 {
 		return v.Genesis.Start, nil
 	}
@@ -153,7 +153,7 @@ func race(ctx context.Context, delay time.Duration, first, second func(context.C
 	return found{}, errors.Join(errs...)
 }
 
-func (v *Validator) load(epoch uint64, root chain.Hash) (found, error) {
+func (v *Validator) load(epoch uint64, root chain.StateRoot) (found, error) {
 	state, err := v.store.disk.load(epoch, root)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		v.Log.Warn("cannot use a saved state", "epoch", epoch, "error", err)
@@ -288,7 +288,7 @@ func wrongInbox(epoch uint64) error {
 	return fmt.Errorf("the messages given for epoch %d do not have the inbox's root", epoch)
 }
 
-func falseEnd(c chain.Confirmation, trueEnd chain.Hash) error {
+func falseEnd(c chain.Confirmation, trueEnd chain.StateRoot) error {
 	return fmt.Errorf("%w: epoch %d ends in %s, not in %s as %s claimed", ErrFalseConfirmed, c.Epoch, trueEnd, c.End, c.Claimant)
 }
 

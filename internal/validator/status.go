@@ -29,7 +29,7 @@ type view struct {
 	outboxes map[uint64]outbox
 	inboxes  inboxes
 
-	span *chain.Hash // of the true history, if it is known
+	span *chain.Span // of the true history, if it is known
 	standing
 	workload
 }
@@ -47,7 +47,7 @@ func (s *session) publish() {
 		span := s.truth.claim.Span // a copy, or the view would keep the history alive
 		w.span, w.standing = &span, standingOf(m.game, span)
 	case m.game != nil:
-		w.falseTotal = standingOf(m.game, chain.Hash{}).falseTotal
+		w.falseTotal = standingOf(m.game, chain.Span{}).falseTotal
 	}
 	if w.falseClaims > s.liesNoted {
 		s.Log.Warn("ALARM: false claims", "epoch", w.epoch, "new", w.falseClaims-s.liesNoted, "all", w.falseClaims, "true_claim_made", w.claimed)

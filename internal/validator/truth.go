@@ -103,7 +103,7 @@ func (t *truth) checkClaim() error {
 }
 
 func (t *truth) descend(at uint64) error {
-	root := chain.Node{Epoch: t.claim.Epoch, Height: t.inputs.Bits, Base: t.inputs.Start, Span: t.claim.Span}
+	root := chain.Node{Epoch: t.claim.Epoch, Height: t.inputs.Bits, Base: t.inputs.Start.Base(), Span: t.claim.Span}
 	for _, n := range strategy.Path(t.constants, root, t.history, at) {
 		if _, err := t.answer(n); err != nil {
 			return err

@@ -40,7 +40,7 @@ func FuzzADamagedFileGivesNoWrongVerdict(f *testing.F) {
 }
 
 func TestAValidatorExecutesForUsersOnlyWhenItsDefenceHasNothingToCompute(t *testing.T) {
-	calm := view{state: new(machine.State), caughtUp: true, confirmed: 1, span: new(chain.Hash), inboxes: inboxes{closed: inbox{epoch: 2}}}
+	calm := view{state: new(machine.State), caughtUp: true, confirmed: 1, span: new(chain.Span), inboxes: inboxes{closed: inbox{epoch: 2}}}
 	keyed := verdicts{v: &Validator{Options: Options{Secret: make([]byte, 64)}}}
 	if !keyed.hasSpareCore(calm) {
 		t.Error("it never does")

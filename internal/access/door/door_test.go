@@ -13,8 +13,8 @@ import (
 )
 
 func samples() []Frame {
-	proof := chain.Prove{Node: chain.Node{Epoch: 1, Start: 2, Base: chain.Hash{3}, Span: chain.Hash{4}}, Witness: []byte{5}}
-	names := []chain.Name{chain.NameOf(proof), chain.NameOf(chain.Claim{Epoch: 1, Span: chain.Hash{2}}), chain.NameOf(chain.PayPage{Epoch: 3, Number: 4})}
+	proof := chain.Prove{Node: chain.Node{Epoch: 1, Start: 2, Base: chain.Base{3}, Span: chain.Span{4}}, Witness: []byte{5}}
+	names := []chain.Name{chain.NameOf(proof), chain.NameOf(chain.Claim{Epoch: 1, Span: chain.Span{2}}), chain.NameOf(chain.PayPage{Epoch: 3, Number: 4})}
 	return []Frame{
 		Status{chain.ID{1}, 2, 3, 4, 5, true}, Refusal{chain.Unbonded, 6}, Block{7, []byte{8, 9}}, Request{[]uint64{1, 2}},
 		Receipts{3, 4, []chain.Reason{chain.OK, chain.Busy}}, Join{5, true}, Seen{6}, Offer{names}, Body{1, 2, 3, proof}, Pass{4},

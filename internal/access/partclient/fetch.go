@@ -7,7 +7,7 @@ import (
 	"sync"
 
 	"github.com/kestrel-bridge/kestrel/api"
-	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
@@ -24,7 +24,7 @@ type Fetcher struct {
 }
 
 // Fetch downloads the state with the given root, and returns its index. Part then gives each of its parts.
-func (f *Fetcher) Fetch(ctx context.Context, root merkle.Hash, patience Patience) (*parts.Index, error) {
+func (f *Fetcher) Fetch(ctx context.Context, root trace.StateRoot, patience Patience) (*parts.Index, error) {
 	if err := f.download(ctx, []parts.ID{parts.IndexOf(root)}, patience); err != nil {
 		return nil, fmt.Errorf("downloading the index of state %s: %w", root, err)
 	}

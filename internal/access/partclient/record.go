@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
-	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
 )
 
@@ -18,7 +18,7 @@ var ErrUnrecorded = errors.New("the replicas keep no such recorded state")
 // AwaitRecord returns once any replica says that a state is recorded, so that a
 // majority has had all of it. Before that it calls stuck, once, if a majority
 // says otherwise or too few answer within the given time.
-func AwaitRecord(ctx context.Context, replicas []api.StatesClient, root merkle.Hash, silent time.Duration, stuck func(error)) error {
+func AwaitRecord(ctx context.Context, replicas []api.StatesClient, root trace.StateRoot, silent time.Duration, stuck func(error)) error {
 	var askers sync.WaitGroup
 	defer askers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -52,7 +52,7 @@ func AwaitRecord(ctx context.Context, replicas []api.StatesClient, root merkle.H
 }
 
 // awaitRecordAt asks one replica again and again. It reports false if ctx ends first.
-func awaitRecordAt(ctx context.Context, replica api.StatesClient, root merkle.Hash, denied func()) bool {
+func awaitRecordAt(ctx context.Context, replica api.StatesClient, root trace.StateRoot, denied func()) bool {
 	for ; ctx.Err() == nil; pause.For(ctx, retryPause) {
 		call, cancel := context.WithTimeout(ctx, callPatience)
 		answer, err := replica.Holdings(call, &api.HoldingsRequest{})

@@ -44,7 +44,7 @@ type Attacker struct {
 	mu           sync.Mutex
 	squads       []*squad
 	campaigns    map[uint64]*campaign // by epoch, until it is decided
-	spans        map[uint64]chain.Hash
+	spans        map[uint64]chain.Span
 	height, head uint64 // of the last block taken, and of the last known to exist
 	decided      uint64 // the last epoch that is
 	fault        uint64
@@ -63,7 +63,7 @@ func New(p Plan, g *genesis.Genesis, o Options) (*Attacker, error) {
 	a := &Attacker{
 		plan: p, chain: g.ID(), constants: g.Constants, genesis: g, doors: o.Doors, record: o.Record, log: cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
 		keys: map[int]*key{thief: {secret: Secret(p.Seed, thief)}}, ours: map[chain.Key]int{},
-		changed: make(chan struct{}, 1), campaigns: map[uint64]*campaign{}, spans: map[uint64]chain.Hash{},
+		changed: make(chan struct{}, 1), campaigns: map[uint64]*campaign{}, spans: map[uint64]chain.Span{},
 	}
 	for i := range p.Dishonest {
 		a.keys[i] = &key{secret: Secret(p.Seed, i)}
@@ -113,7 +113,7 @@ func (a *Attacker) Paths(epoch uint64, height int) int {
 }
 
 // Truth is the span of an attacked epoch's true history, once it is computed.
-func (a *Attacker) Truth(epoch uint64) (chain.Hash, bool) {
+func (a *Attacker) Truth(epoch uint64) (chain.Span, bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	span, ok := a.spans[epoch]

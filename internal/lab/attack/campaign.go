@@ -25,7 +25,7 @@ type campaign struct {
 
 	truth  *truth // nil until it is computed
 	lies   []*lie // as they are forged
-	bySpan map[chain.Hash]*lie
+	bySpan map[chain.Span]*lie
 	// foremost is the posted lie that goes wrong first. No other lie rivals its
 	// nodes off that path, so it is the best placed to gain while the honest
 	// side is away.
@@ -53,7 +53,7 @@ func newCampaign(c chain.Constants, closing *chain.Block, squads []*squad, ours 
 		constants: c, squads: squads, squadOf: squadOf, ours: ours,
 		game:   game.New(closed.Epoch, closed.Start, c.TraceBits, c.Window),
 		closed: closing.Height, height: closing.Height,
-		bySpan: map[chain.Hash]*lie{}, owners: map[chain.Node]*lie{}, sent: map[taskKey]uint64{},
+		bySpan: map[chain.Span]*lie{}, owners: map[chain.Node]*lie{}, sent: map[taskKey]uint64{},
 		bonded: map[int]bool{},
 	}
 }

@@ -35,13 +35,13 @@ type sketch struct {
 type forgery struct {
 	truth *truth
 	sketch
-	leaves map[uint64]chain.Hash
+	leaves map[uint64]chain.Span
 	tail   *tail   // nil if the true leaves go on
 	ending *ending // nil if the end is true, or is no state at all
 
-	span      chain.Hash
-	spans     map[position]chain.Hash // those with a false leaf in them, and their halves
-	trueSpans []chain.Hash            // those that hold the leaf `at`, by height
+	span      chain.Span
+	spans     map[position]chain.Span // those with a false leaf in them, and their halves
+	trueSpans []chain.Span            // those that hold the leaf `at`, by height
 }
 
 type position struct {
@@ -73,11 +73,11 @@ func forge(t *truth, s sketch) *forgery {
 	if s.nest != nil {
 		f.leaves = s.nest.ownLeaves(s.inNest)
 	} else {
-		f.leaves = map[uint64]chain.Hash{s.at: altered(s.at, t.Span(s.at, 0), s.leafSalt)}
+		f.leaves = map[uint64]chain.Span{s.at: altered(s.at, t.Span(s.at, 0), s.leafSalt)}
 	}
 	f.tell()
 	if f.ending != nil {
-		f.leaves[last] = f.ending.seal()
+		f.leaves[last] = f.ending.root().Seal()
 	}
 	if s.repeat {
 		second := s.at + 1 + s.draw%(last-s.at-1)
@@ -107,7 +107,7 @@ func (f *forgery) tell() {
 		f.haltWrongly()
 	case Garbage:
 		noise := trace.Effect{PC: uint32(f.draw), Word: scratchRegister, Value: f.leafSalt}
-		f.tail = newTail(t.bits, noise, altered(t.lastLeaf(), chain.Hash{}, f.salt))
+		f.tail = newTail(t.bits, noise, altered(t.lastLeaf(), chain.Span{}, f.salt))
 	case HistoryOnly:
 	}
 }
@@ -120,7 +120,7 @@ func (f *forgery) haltWrongly() {
 	if f.at >= t.HaltLeaf() {
 		idle.PC += 4
 		f.ending = t.ending(0, f.salt, func(*chain.Record) {})
-		seal = f.ending.seal()
+		seal = f.ending.root().Seal()
 	}
 	f.tail = newTail(t.bits, idle, seal)
 	leaf := f.tail.span(position{f.at, 0})
@@ -131,11 +131,11 @@ func (f *forgery) haltWrongly() {
 
 // altered is a leaf that is well formed, and differs from the given one in a
 // way that is unique to the salt.
-func altered(at uint64, leaf chain.Hash, salt uint64) chain.Hash {
+func altered(at uint64, leaf chain.Span, salt uint64) chain.Span {
 	if trace.IsSeal(at) {
-		var other chain.Hash
+		var other merkle.Hash
 		binary.LittleEndian.PutUint64(other[:], salt)
-		return merkle.Pair(leaf, other)
+		return chain.Span(merkle.Pair(merkle.Hash(leaf), other))
 	}
 	effect, _ := trace.ParseEffect(leaf)
 	if effect.Word == trace.NoWord {
@@ -147,26 +147,26 @@ func altered(at uint64, leaf chain.Hash, salt uint64) chain.Hash {
 
 // buildSpans follows the last change to the forgery's leaves.
 func (f *forgery) buildSpans() {
-	f.spans = map[position]chain.Hash{}
+	f.spans = map[position]chain.Span{}
 	f.span = f.build(position{0, f.truth.bits}, slices.Collect(maps.Keys(f.leaves)))
 }
 
 // build works out and keeps the span at p, given where the false leaves are.
-func (f *forgery) build(p position, forged []uint64) (span chain.Hash) {
+func (f *forgery) build(p position, forged []uint64) (span chain.Span) {
 	switch {
 	case !slices.ContainsFunc(forged, p.holds):
 		span = f.underlay(p)
 	case p.height == 0:
 		span = f.leaves[p.start]
 	default:
-		span = join(p, func(half position) chain.Hash { return f.build(half, forged) })
+		span = join(p, func(half position) chain.Span { return f.build(half, forged) })
 	}
 	f.spans[p] = span
 	return span
 }
 
 // underlay is a span with none of the forgery's own leaves in it.
-func (f *forgery) underlay(p position) chain.Hash {
+func (f *forgery) underlay(p position) chain.Span {
 	switch {
 	case f.nest != nil:
 		return f.nest.shared().Span(p.start, p.height)
@@ -177,7 +177,7 @@ func (f *forgery) underlay(p position) chain.Hash {
 }
 
 // Span implements strategy.History.
-func (f *forgery) Span(start uint64, height int) chain.Hash {
+func (f *forgery) Span(start uint64, height int) chain.Span {
 	if span, ok := f.spans[position{start, height}]; ok {
 		return span
 	}
@@ -220,11 +220,11 @@ func (f *forgery) payPage(number uint32) (chain.PayPage, bool) {
 
 // tail is a history in which every frame is one effect over and over, and a seal.
 type tail struct {
-	effect, seal chain.Hash
-	frames       []chain.Hash // the spans of 2^i frames
+	effect, seal chain.Span
+	frames       []chain.Span // the spans of 2^i frames
 }
 
-func newTail(bits int, effect trace.Effect, seal chain.Hash) *tail {
+func newTail(bits int, effect trace.Effect, seal chain.Span) *tail {
 	t := &tail{effect: effect.Leaf(), seal: seal}
 	for height := trace.FrameBits; height <= bits; height++ {
 		t.frames = append(t.frames, join(position{0, height}, t.span))
@@ -232,7 +232,7 @@ func newTail(bits int, effect trace.Effect, seal chain.Hash) *tail {
 	return t
 }
 
-func (t *tail) span(p position) chain.Hash {
+func (t *tail) span(p position) chain.Span {
 	switch {
 	case p.height >= trace.FrameBits:
 		return t.frames[p.height-trace.FrameBits]
@@ -246,7 +246,7 @@ func (t *tail) span(p position) chain.Hash {
 
 // join is the span at p, given a way to find its halves. A forger's leaves are
 // all well formed, so they always join.
-func join(p position, span func(position) chain.Hash) chain.Hash {
+func join(p position, span func(position) chain.Span) chain.Span {
 	half := p.height - 1
 	joined, _ := trace.Join(p.start, p.height, span(position{p.start, half}), span(position{p.start + 1<<half, half}))
 	return joined

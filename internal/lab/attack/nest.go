@@ -40,7 +40,7 @@ func newNest(t *truth, at, salt uint64, claims int) (*nest, bool) {
 	}
 	n.shared = sync.OnceValue(func() *forgery {
 		f := &forgery{truth: t, sketch: sketch{kind: HistoryOnly, at: at}}
-		f.leaves = map[uint64]chain.Hash{at: altered(at, t.Span(at, 0), salt)}
+		f.leaves = map[uint64]chain.Span{at: altered(at, t.Span(at, 0), salt)}
 		for _, fork := range n.forks {
 			largestFrame().write(f.leaves, fork)
 		}
@@ -52,8 +52,8 @@ func newNest(t *truth, at, salt uint64, claims int) (*nest, bool) {
 
 // ownLeaves are the seals in which the nest's i'th claim differs from its first.
 // Each fork shows one bit of i, and the earliest shows all that are left.
-func (n *nest) ownLeaves(i int) map[uint64]chain.Hash {
-	leaves := map[uint64]chain.Hash{}
+func (n *nest) ownLeaves(i int) map[uint64]chain.Span {
+	leaves := map[uint64]chain.Span{}
 	for k, fork := range n.forks {
 		variant := uint64(i >> k)
 		if k < len(n.forks)-1 {
@@ -77,7 +77,7 @@ func (n *nest) provable(leaf chain.Node) bool {
 // effects before it.
 type forgedFrame struct {
 	effects       []trace.Effect
-	before, after chain.Hash // the seals
+	before, after chain.Span // the seals
 }
 
 // largestFrame stores to chunks that lie evenly apart, so that its seal has the
@@ -91,9 +91,9 @@ var largestFrame = sync.OnceValue(func() *forgedFrame {
 		f.effects = append(f.effects, trace.Effect{Word: trace.Word(4 * chunk), Value: uint64(i)})
 	}
 	memory := merkle.Prove(forgedMemory, trace.MemoryHeight, chunks)
-	seal := func() chain.Hash {
+	seal := func() chain.Span {
 		root, _ := memory.Root(trace.MemoryHeight)
-		return merkle.Pair(new(trace.Registers).Root(), root)
+		return trace.NewStateRoot(new(trace.Registers).Root(), root).Seal()
 	}
 	f.before = seal()
 	for i, e := range f.effects {
@@ -110,7 +110,7 @@ func forgedMemory(height int, index uint64) merkle.Hash {
 }
 
 // write puts the frame among a history's leaves, so that it ends at a position.
-func (f *forgedFrame) write(leaves map[uint64]chain.Hash, end uint64) {
+func (f *forgedFrame) write(leaves map[uint64]chain.Span, end uint64) {
 	start := end - trace.FrameSteps
 	leaves[start-1], leaves[end] = f.before, f.after
 	for i, e := range f.effects {

@@ -94,7 +94,7 @@ func mangled(move chain.Move) chain.Move {
 // narrowed publishes one level less than a split must. Its spans are right, and if
 // the ledger took such splits, the liars could fill more blocks than the bound allows.
 func narrowed(m chain.Split) chain.Split {
-	spans := make([]chain.Hash, len(m.Spans)/2)
+	spans := make([]chain.Span, len(m.Spans)/2)
 	height := m.Node.Height - bits.TrailingZeros(uint(len(spans)))
 	for i := range spans {
 		spans[i], _ = trace.Join(m.Node.Start+uint64(i)<<height, height, m.Spans[2*i], m.Spans[2*i+1])
@@ -130,7 +130,7 @@ func (c *campaign) decoyClaim(s *squad, number int, epoch uint64) chain.Claim {
 // onFalseState is a move of the next epoch's game, as if a theft had been confirmed.
 func (c *campaign) onFalseState(s *squad) chain.Move {
 	t, next := c.truth, c.decoy(s, Garbage, 0)
-	root := chain.Node{Epoch: t.epoch + 1, Height: t.bits, Base: c.decoy(s, Steal, 0).ending.seal(), Span: next.span}
+	root := chain.Node{Epoch: t.epoch + 1, Height: t.bits, Base: c.decoy(s, Steal, 0).ending.root().Base(), Span: next.span}
 	return strategy.Answer(c.constants, root, next)
 }
 

@@ -17,7 +17,7 @@ type truth struct {
 	outbox
 	epoch uint64
 	bits  int
-	span  chain.Hash
+	span  chain.Span
 	thief chain.Account
 	held  uint64 // the money in Kestrel afterwards: escrow that no payout will ask for
 }
@@ -85,9 +85,9 @@ func (t *truth) pcAt(at uint64) uint32 {
 }
 
 // sealBefore is the state in which the frame of the leaf at a position starts.
-func (t *truth) sealBefore(at uint64) chain.Hash {
+func (t *truth) sealBefore(at uint64) chain.Span {
 	if at < trace.FrameLeaves {
-		return t.Inputs().Start
+		return t.Inputs().Start.Seal()
 	}
 	return t.Span(at&^trace.FrameSteps-1, 0)
 }
@@ -116,7 +116,7 @@ func (t *truth) ending(pick, salt uint64, rewrite func(*chain.Record)) *ending {
 	return &e
 }
 
-func (e *ending) seal() chain.Hash { return trace.SealWithPage(e.Number, e.Page, &e.Path) }
+func (e *ending) root() chain.StateRoot { return trace.SealWithPage(e.Number, e.Page, &e.Path) }
 
 // payPage turns the true proof of a page into one against the ending. Only the
 // registers change, and the sibling under which the rewritten page lies.

@@ -36,8 +36,8 @@ type arena struct {
 	liars   []*sparring.Liar
 
 	steps uint64
-	span  chain.Hash // the true claim
-	end   chain.Hash // by plain execution
+	span  chain.Span      // the true claim
+	end   chain.StateRoot // by plain execution
 }
 
 var honestSecret = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))

@@ -8,23 +8,23 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/vm/history"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
 // CommitReport is what it costs to commit to one epoch.
 type CommitReport struct {
-	Steps           uint64      `json:"steps"`
-	Cores           int         `json:"cores"`
-	HashNs          float64     `json:"hash_ns"`            // one 64-byte SHA-256 node in a batch, by the library's stock routine
-	UsedHashNs      float64     `json:"used_hash_ns"`       // the same by the routine that the history uses, which may be quicker
-	ExecNsPerStep   float64     `json:"exec_ns_per_step"`   // executing alone, on one core
-	CommitNsPerStep float64     `json:"commit_ns_per_step"` // executing and hashing; CPU time over all cores
-	WallS           float64     `json:"wall_s"`             // from nothing to the claim's span
-	LieMs           float64     `json:"lie_ms"`             // CPU time for every midpoint on one path, and its witness
-	KeptMiB         float64     `json:"kept_mib"`           // the memory that the finished history holds
-	Span            merkle.Hash `json:"span"`
+	Steps           uint64     `json:"steps"`
+	Cores           int        `json:"cores"`
+	HashNs          float64    `json:"hash_ns"`            // one 64-byte SHA-256 node in a batch, by the library's stock routine
+	UsedHashNs      float64    `json:"used_hash_ns"`       // the same by the routine that the history uses, which may be quicker
+	ExecNsPerStep   float64    `json:"exec_ns_per_step"`   // executing alone, on one core
+	CommitNsPerStep float64    `json:"commit_ns_per_step"` // executing and hashing; CPU time over all cores
+	WallS           float64    `json:"wall_s"`             // from nothing to the claim's span
+	LieMs           float64    `json:"lie_ms"`             // CPU time for every midpoint on one path, and its witness
+	KeptMiB         float64    `json:"kept_mib"`           // the memory that the finished history holds
+	Span            trace.Span `json:"span"`
 }
 
 // Commit executes a workload alone, and then computes its history on some cores.
@@ -57,7 +57,7 @@ func Commit(ctx context.Context, w Workload, cores int) (CommitReport, error) {
 	report.HashNs, report.UsedHashNs = median(hashes.stock), median(hashes.used)
 	report.KeptMiB = liveMiB() - heapBefore
 	runtime.KeepAlive(epoch)
-	if h.Steps() != steps || h.Span(1<<w.Bits-1, 0) != endRoot {
+	if h.Steps() != steps || h.Span(1<<w.Bits-1, 0) != endRoot.Seal() {
 		return CommitReport{}, errors.New("the history does not end as plain execution does")
 	}
 	return report, report.timeLies(ctx, h, w)

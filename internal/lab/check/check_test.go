@@ -206,12 +206,12 @@ var doctored = []struct {
 	{"a claim passes off a span as its last leaf", IllegalMove, func(s *stage) {
 		lie := lieAt(s.fill(), 0)
 		claim := lie.claim()
-		claim.End, claim.Path = lie(1<<bits-2, 1), claim.Path[1:]
+		claim.End, claim.Path = chain.StateRoot(lie(1<<bits-2, 1)), claim.Path[1:]
 		s.block(s.sign(liar, claim))
 	}},
 	{"a leaf is split", IllegalMove, func(s *stage) {
 		leaf := s.narrow(s.fill())
-		s.block(s.sign(liar, chain.Split{Node: leaf, Spans: []chain.Hash{leaf.Span}}))
+		s.block(s.sign(liar, chain.Split{Node: leaf, Spans: []chain.Span{leaf.Span}}))
 	}},
 	{"a leaf is proved twice", AppliedTwice, func(s *stage) {
 		s.dispute(s.fill())
@@ -224,7 +224,7 @@ var doctored = []struct {
 	{"a split's leaves fold only if a failed join is ignored", IllegalMove, func(s *stage) {
 		truth := s.fill()
 		ours, _ := s.path(truth.Span, 0)
-		lie := lieAtLeaf(truth, 0, chain.Hash{31: 1}) // its first pair does not pack, and counts as zeros
+		lie := lieAtLeaf(truth, 0, chain.Span{31: 1}) // its first pair does not pack, and counts as zeros
 		theirs, _ := s.path(lie, 0)
 		s.block(s.sign(liar, lie.claim()), s.sign(honest, spans(truth.Span).claim()))
 		s.block(s.sign(honest, ours[0]), s.sign(liar, theirs[0]), s.sign(liar, theirs[1]))

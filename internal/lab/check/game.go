@@ -40,7 +40,7 @@ type node struct {
 	born uint64 // how many of the game's blocks had ended when it was made
 	// published is the spans of equal parts of this node: all those of its own
 	// move, or its share of an ancestor's. With fewer than two, it has no halves yet.
-	published []chain.Hash
+	published []chain.Span
 
 	position    *position
 	left, right *node
@@ -69,12 +69,12 @@ func newGame(epoch uint64, inputs trace.EpochInputs, c chain.Constants) *game {
 }
 
 // add returns the node that n names, which may be older than this move.
-func (g *game) add(n chain.Node, published []chain.Hash) *node {
+func (g *game) add(n chain.Node, published []chain.Span) *node {
 	if g.nodes[n] != nil {
 		return g.nodes[n]
 	}
 	at := n
-	at.Span = chain.Hash{}
+	at.Span = chain.Span{}
 	if g.positions[at] == nil {
 		g.positions[at] = new(position)
 	}
@@ -88,7 +88,7 @@ func (g *game) add(n chain.Node, published []chain.Hash) *node {
 func (g *game) entryClosed() bool { return g.window <= g.ticks && g.ticks < 2*g.window }
 
 func (g *game) claim(m chain.Claim, claimant chain.Key) *breach {
-	root := chain.Node{Epoch: g.epoch, Height: g.inputs.Bits, Base: g.inputs.Start, Span: m.Span}
+	root := chain.Node{Epoch: g.epoch, Height: g.inputs.Bits, Base: g.inputs.Start.Base(), Span: m.Span}
 	switch {
 	case g.entryClosed():
 		return broke(LateMove, "entry closed %d ticks after the first claim, and %d have passed", g.window, g.ticks)

@@ -28,10 +28,10 @@ type model struct {
 	headers  []chain.Hash // of the blocks so far, which the caller adds
 
 	open      inbox
-	state     chain.Hash // the last confirmed
-	game      *game      // nil unless an epoch is closed and undecided
-	games     []*game    // of every closed epoch
-	outboxes  []*outbox  // likewise
+	state     chain.StateRoot // the last confirmed
+	game      *game           // nil unless an epoch is closed and undecided
+	games     []*game         // of every closed epoch
+	outboxes  []*outbox       // likewise
 	confirmed uint64
 	recorded  uint64 // the newest epoch whose end state the replicas hold
 }
@@ -51,7 +51,7 @@ type inbox struct {
 
 type outbox struct {
 	withdrawals uint32
-	end         chain.Hash // once confirmed
+	end         chain.StateRoot // once confirmed
 	paid        map[uint32]uint64
 }
 

@@ -15,7 +15,7 @@ func width(height, splitLevels int) int {
 
 // fold is the span of the 2^height leaves from start, given the spans of equal
 // parts of them. It reports false if any join on the way fails.
-func fold(start uint64, height int, parts []chain.Hash) (chain.Hash, bool) {
+func fold(start uint64, height int, parts []chain.Span) (chain.Span, bool) {
 	if len(parts) == 1 {
 		return parts[0], true
 	}
@@ -26,7 +26,7 @@ func fold(start uint64, height int, parts []chain.Hash) (chain.Hash, bool) {
 }
 
 // checkSpans judges what a move publishes below a node.
-func (g *game) checkSpans(n chain.Node, spans []chain.Hash) *breach {
+func (g *game) checkSpans(n chain.Node, spans []chain.Span) *breach {
 	if want := 1 << width(n.Height, g.splitLevels); len(spans) != want {
 		return broke(IllegalMove, "it publishes %d spans below node %+v, not %d", len(spans), n, want)
 	}

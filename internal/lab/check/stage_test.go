@@ -165,18 +165,18 @@ func (s *stage) execute(edit func(*chain.Message)) *history.History {
 }
 
 // spans is a history, true or not.
-type spans func(start uint64, height int) chain.Hash
+type spans func(start uint64, height int) chain.Span
 
-func (span spans) Span(start uint64, height int) chain.Hash { return span(start, height) }
+func (span spans) Span(start uint64, height int) chain.Span { return span(start, height) }
 
 // lieAt is a history that differs from h only in the seal of one frame.
 func lieAt(h *history.History, frame uint64) spans {
-	return lieAtLeaf(h, (frame+1)*trace.FrameLeaves-1, chain.Hash{1, 2, 3})
+	return lieAtLeaf(h, (frame+1)*trace.FrameLeaves-1, chain.Span{1, 2, 3})
 }
 
-func lieAtLeaf(h interface{ Span(uint64, int) chain.Hash }, leaf uint64, value chain.Hash) spans {
+func lieAtLeaf(h interface{ Span(uint64, int) chain.Span }, leaf uint64, value chain.Span) spans {
 	var span spans
-	span = func(start uint64, height int) chain.Hash {
+	span = func(start uint64, height int) chain.Span {
 		switch {
 		case leaf < start || leaf >= start+1<<height:
 			return h.Span(start, height)
@@ -190,7 +190,7 @@ func lieAtLeaf(h interface{ Span(uint64, int) chain.Hash }, leaf uint64, value c
 }
 
 // below lists the spans that lie so many levels under a place.
-func (span spans) below(start uint64, height, levels int) (parts []chain.Hash) {
+func (span spans) below(start uint64, height, levels int) (parts []chain.Span) {
 	for i := range uint64(1) << levels {
 		parts = append(parts, span(start+i<<(height-levels), height-levels))
 	}
@@ -200,7 +200,7 @@ func (span spans) below(start uint64, height, levels int) (parts []chain.Hash) {
 func (span spans) claim() chain.Claim { return span.claimOfWidth(levels) }
 
 func (span spans) claimOfWidth(levels int) chain.Claim {
-	c := chain.Claim{Epoch: 1, Span: span(0, bits), Spans: span.below(0, bits, levels), End: span(1<<bits-1, 0)}
+	c := chain.Claim{Epoch: 1, Span: span(0, bits), Spans: span.below(0, bits, levels), End: chain.StateRoot(span(1<<bits-1, 0))}
 	for height := range bits - levels {
 		c.Path = append(c.Path, span(1<<bits-2<<height, height))
 	}
@@ -209,7 +209,7 @@ func (span spans) claimOfWidth(levels int) chain.Claim {
 
 // node is the node of a history that has a height and holds a leaf.
 func (s *stage) node(span spans, leaf uint64, height int) chain.Node {
-	n := chain.Node{Epoch: 1, Height: bits, Base: s.Genesis.Start, Span: span(0, bits)}
+	n := chain.Node{Epoch: 1, Height: bits, Base: s.Genesis.Start.Base(), Span: span(0, bits)}
 	for n.Height > height {
 		halves := span.below(n.Start, n.Height, 1)
 		left, right := chain.Bisection{Node: n, Left: halves[0], Right: halves[1]}.Children()

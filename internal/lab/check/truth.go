@@ -14,8 +14,9 @@ import (
 
 // truth is what correct execution of an epoch gives.
 type truth struct {
-	span, end chain.Hash
-	steps     uint64
+	span  chain.Span
+	end   chain.StateRoot
+	steps uint64
 }
 
 // execute runs each closed epoch from the genesis on, trusting no claim. The

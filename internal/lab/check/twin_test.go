@@ -87,8 +87,8 @@ func (w *twins) drawLies() {
 }
 
 func remembered(span spans) spans {
-	known := map[[2]uint64]chain.Hash{}
-	return func(start uint64, height int) chain.Hash {
+	known := map[[2]uint64]chain.Span{}
+	return func(start uint64, height int) chain.Span {
 		place := [2]uint64{start, uint64(height)}
 		if _, ok := known[place]; !ok {
 			known[place] = span(start, height)
@@ -350,7 +350,7 @@ func (w *twins) drawOutbox() (o madeUpOutbox) {
 		o.pages[number] = chain.PayPage{Number: number, Page: &page, Path: path}
 	}
 	c := w.Genesis.Constants
-	o.history = overlay.Leaf(overlay.Blank{}, c.TraceBits, 1<<c.TraceBits-1, state.Root())
+	o.history = overlay.Leaf(overlay.Blank{}, c.TraceBits, 1<<c.TraceBits-1, state.Root().Seal())
 	o.claim = strategy.Claim(c, 0, o.history)
 	return o
 }

@@ -29,9 +29,9 @@ type dispute struct {
 	game      *game.Game // dropped once the epoch is confirmed
 
 	// truth is the honest side's span, once it has shown it.
-	truth      chain.Hash
+	truth      chain.Span
 	knowsTruth bool
-	winner     chain.Hash
+	winner     chain.Span
 
 	// Heights, each 0 until it has come.
 	closed, confirmed, settled uint64

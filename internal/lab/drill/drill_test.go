@@ -165,7 +165,7 @@ func newBout(lies ...int) *bout {
 			b.leaves[side][lies[side-1]][0] = 1
 		}
 	}
-	b.truth, b.knowsTruth = merkle.Root(b.leaves[0], c.TraceBits), true
+	b.truth, b.knowsTruth = chain.Span(merkle.Root(b.leaves[0], c.TraceBits)), true
 	return b
 }
 
@@ -176,14 +176,14 @@ func (b *bout) play(t *testing.T, sides int) {
 	block := &chain.Block{Header: chain.Header{Height: b.height}, Outcome: chain.Outcome{Tick: true}}
 	changes, made := &block.Outcome.Game, map[chain.Node]bool{}
 	for _, leaves := range b.leaves[:sides] {
-		root := b.game.Root(merkle.Root(leaves, 10))
+		root := b.game.Root(chain.Span(merkle.Root(leaves, 10)))
 		if b.height == 1 {
 			changes.Claims = append(changes.Claims, root.Span)
 		}
 		for _, due := range b.game.Due(root) {
 			if n, h := due.Node, due.Node.Height-1; h >= 0 && !made[n] {
 				made[n] = true
-				half := func(start uint64) chain.Hash { return merkle.Root(leaves[start:start+1<<h], h) }
+				half := func(start uint64) chain.Span { return chain.Span(merkle.Root(leaves[start:start+1<<h], h)) }
 				changes.Bisections = append(changes.Bisections, chain.Bisection{Node: n, Left: half(n.Start), Right: half(n.Start + 1<<h)})
 			}
 		}
@@ -227,7 +227,7 @@ func TestLateRivalWaitsForTheLastBlockThatStopsALoneClaim(t *testing.T) {
 		for range 1 + ticks {
 			b.play(t, 1)
 		}
-		rival := chain.GameChanges{Claims: []chain.Hash{merkle.Root(b.leaves[1], 10)}}
+		rival := chain.GameChanges{Claims: []chain.Span{chain.Span(merkle.Root(b.leaves[1], 10))}}
 		if err := b.follow(&chain.Block{Outcome: chain.Outcome{Tick: true, Game: rival}}); err != nil {
 			t.Fatal(err)
 		}

@@ -103,7 +103,7 @@ func (d *dispute) describe(proof chain.Prove, program trace.Program) string {
 	if err != nil {
 		return fmt.Sprintf("step %s is proved", phrase.Number(proof.Node.Start))
 	}
-	leaf := func(h chain.Hash) string {
+	leaf := func(h chain.Span) string {
 		if effect, ok := trace.ParseEffect(h); ok && !step.Seal {
 			return disasm.Effect(effect)
 		}

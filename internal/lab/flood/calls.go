@@ -235,7 +235,7 @@ func (c caller) partsOf(ctx context.Context, state string) (ids []*api.PartID) {
 	const envelope = 5 // before each message of a stream
 	k := streaming(api.StatesDownloadProcedure, &api.DownloadRequest{Ids: []*api.PartID{{Hash: state, Index: true}}})
 	var body bytes.Buffer
-	var root chain.Hash
+	var root chain.StateRoot
 	var part api.Part
 	if c.post(ctx, k, bytes.NewReader(k.body), &body) != nil || body.Len() < envelope || root.UnmarshalText([]byte(state)) != nil {
 		return nil
@@ -260,7 +260,7 @@ func (c caller) falseParts(ctx context.Context) (call, error) {
 	for _, state := range states {
 		ids = append(ids, state.Wanted...)
 	}
-	ids = append(ids, &api.PartID{Hash: randomHash().String()})
+	ids = append(ids, &api.PartID{Hash: randomSpan().String()})
 	data := parts.Encode((*[parts.Span]byte)(noise()))
 	return streaming(api.StatesUploadProcedure, &api.Part{Id: ids[rand.N(max(len(ids)-1, 1))], Data: data}), err
 }

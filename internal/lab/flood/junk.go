@@ -23,7 +23,7 @@ var noise = sync.OnceValue(func() []byte {
 	return b
 })
 
-func randomHash() (h chain.Hash) {
+func randomSpan() (h chain.Span) {
 	for i := 0; i < len(h); i += 8 {
 		binary.LittleEndian.PutUint64(h[i:], rand.Uint64())
 	}
@@ -32,7 +32,7 @@ func randomHash() (h chain.Hash) {
 
 // freshClaim names a claim that nobody has made, and which is therefore due.
 func freshClaim(epoch uint64) chain.Name {
-	return chain.NameOf(chain.Claim{Epoch: epoch, Span: randomHash()})
+	return chain.NameOf(chain.Claim{Epoch: epoch, Span: randomSpan()})
 }
 
 // largestWitness is the most that a proof can carry and still be read.
@@ -48,14 +48,14 @@ func falseAnswer(c chain.Constants, n chain.Node) chain.Move {
 	if n.Height == 0 {
 		return chain.Prove{Node: n, Witness: largestWitness()}
 	}
-	return chain.Split{Node: n, Spans: make([]chain.Hash, 1<<c.SplitWidth(n.Height))}
+	return chain.Split{Node: n, Spans: make([]chain.Span, 1<<c.SplitWidth(n.Height))}
 }
 
 // falseMove fits a name, and is found out only by the ledger's last check.
 func (f *flood) falseMove(name chain.Name) chain.Move {
 	switch name.Kind {
 	case chain.KindClaim:
-		claim := overlay.BlankClaim(f.Genesis.Constants, name.Node.Epoch, chain.Hash{})
+		claim := overlay.BlankClaim(f.Genesis.Constants, name.Node.Epoch, chain.StateRoot{})
 		claim.Span = name.Node.Span
 		return claim
 	case chain.KindPayPage:

@@ -258,7 +258,7 @@ func (l *line) offerGarbage(ctx context.Context) error {
 			case l.number%sorts == 1 && len(v.due) > 0:
 				offers[i].name = v.due[i%len(v.due)]
 			case l.number%sorts == 2:
-				offers[i].name = nodeName(chain.Node{Epoch: v.epoch, Start: 2 * uint64(i), Height: 1, Span: randomHash()})
+				offers[i].name = nodeName(chain.Node{Epoch: v.epoch, Start: 2 * uint64(i), Height: 1, Span: randomSpan()})
 			default:
 				offers[i].name = freshClaim(v.epoch)
 			}

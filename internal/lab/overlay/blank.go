@@ -14,7 +14,7 @@ import (
 type Blank struct{}
 
 // Span implements strategy.History.
-func (Blank) Span(start uint64, height int) chain.Hash {
+func (Blank) Span(start uint64, height int) chain.Span {
 	row := blankSpans()[height]
 	return row[start>>height%uint64(len(row))]
 }
@@ -23,8 +23,8 @@ func (Blank) Span(start uint64, height int) chain.Hash {
 func (Blank) Witness(uint64) []byte { return []byte{0} }
 
 // blankSpans holds, for each height, the spans within one frame or the one span above it.
-var blankSpans = sync.OnceValue(func() (rows [merkle.MaxHeight + 1][]chain.Hash) {
-	rows[0] = make([]chain.Hash, trace.FrameLeaves)
+var blankSpans = sync.OnceValue(func() (rows [merkle.MaxHeight + 1][]chain.Span) {
+	rows[0] = make([]chain.Span, trace.FrameLeaves)
 	for height := 1; height < len(rows); height++ {
 		below := rows[height-1]
 		for i := 0; i < len(below); i += 2 {
@@ -37,6 +37,6 @@ var blankSpans = sync.OnceValue(func() (rows [merkle.MaxHeight + 1][]chain.Hash)
 
 // BlankClaim is a well-formed claim that an epoch ends in the state end, with
 // no execution behind it.
-func BlankClaim(c chain.Constants, epoch uint64, end chain.Hash) chain.Claim {
-	return strategy.Claim(c, epoch, Leaf(Blank{}, c.TraceBits, 1<<c.TraceBits-1, end))
+func BlankClaim(c chain.Constants, epoch uint64, end chain.StateRoot) chain.Claim {
+	return strategy.Claim(c, epoch, Leaf(Blank{}, c.TraceBits, 1<<c.TraceBits-1, end.Seal()))
 }

@@ -11,13 +11,13 @@ import (
 type history struct {
 	strategy.History
 	at    uint64
-	spans []chain.Hash // of the nodes that hold that leaf, by height
+	spans []chain.Span // of the nodes that hold that leaf, by height
 }
 
 // Leaf returns h, of 2^bits leaves, with another leaf at a position. The
 // witnesses are still h's. It panics if the leaf is not well formed.
-func Leaf(h strategy.History, bits int, at uint64, leaf chain.Hash) strategy.History {
-	o := &history{h, at, append(make([]chain.Hash, 0, bits+1), leaf)}
+func Leaf(h strategy.History, bits int, at uint64, leaf chain.Span) strategy.History {
+	o := &history{h, at, append(make([]chain.Span, 0, bits+1), leaf)}
 	for height := 1; height <= bits; height++ {
 		start, half := at>>height<<height, height-1
 		span, ok := trace.Join(start, height, o.Span(start, half), o.Span(start+1<<half, half))
@@ -29,7 +29,7 @@ func Leaf(h strategy.History, bits int, at uint64, leaf chain.Hash) strategy.His
 	return o
 }
 
-func (o *history) Span(start uint64, height int) chain.Hash {
+func (o *history) Span(start uint64, height int) chain.Span {
 	if o.at>>height == start>>height {
 		return o.spans[height]
 	}

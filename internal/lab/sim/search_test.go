@@ -65,7 +65,7 @@ func explore(c tiny, lies ...uint) findings {
 		tiny: c, truth: blankStory(c.bits, []byte{1}),
 		index: map[chain.Name]int{}, seen: map[string]bool{}, found: findings{broken: map[Rule]bool{}},
 	}
-	g := game.New(1, chain.Hash{}, c.bits, c.window())
+	g := game.New(1, chain.StateRoot{}, c.bits, c.window())
 	for _, leaves := range append([]uint{0}, lies...) {
 		told := s.truth
 		for at := range uint64(1) << c.bits {
@@ -97,7 +97,7 @@ func (s *search) listAll(told *story, root chain.Node) {
 	for at := range uint64(1) << s.bits {
 		for _, n := range strategy.Path(s.constants(), root, told, at) {
 			move := strategy.Answer(s.constants(), n, told)
-			if proof, ok := move.(chain.Prove); !ok || s.truth.judge(chain.Hash{}, n.Start, n.Base, n.Span, proof.Witness) == nil {
+			if proof, ok := move.(chain.Prove); !ok || s.truth.judge(chain.StateRoot{}, n.Start, n.Base, n.Span, proof.Witness) == nil {
 				s.list(move)
 			}
 		}

@@ -38,40 +38,41 @@ func (s *story) fork(at, variant uint64) *story { return s.with(at, toyLeaf(at, 
 func (s *story) paying(r chain.Record) *story {
 	page := new(chain.Page)
 	r.Append(page[:0])
-	t := s.with(1<<s.bits-1, trace.SealWithPage(0, page, new([trace.PagePathLen]chain.Hash)))
+	t := s.with(1<<s.bits-1, trace.SealWithPage(0, page, new([trace.PagePathLen]chain.Hash)).Seal())
 	t.page = page
 	return t
 }
 
-func (s *story) with(at uint64, leaf chain.Hash) *story {
+func (s *story) with(at uint64, leaf chain.Span) *story {
 	return &story{overlay.Leaf(s.History, s.bits, at, leaf), s.bits, at, s.page}
 }
 
 // base is the base of the story's node at a place, in a game from the state first.
-func (s *story) base(first chain.Hash, start uint64, height int) chain.Hash {
+func (s *story) base(first chain.StateRoot, start uint64, height int) chain.Base {
+	base := first.Base()
 	for h := s.bits - 1; h >= height; h-- {
 		if start>>h&1 == 1 {
-			first = trace.RightBase(first, s.Span(start>>h<<h-1<<h, h))
+			base = trace.RightBase(base, s.Span(start>>h<<h-1<<h, h))
 		}
 	}
-	return first
+	return base
 }
 
 var errUnproved = errors.New("the toy judge disagrees")
 
 // judge is the toy judge, if s is the truth. In a false context its verdict is
 // supposed not to matter, so it takes anything, which gives liars the most.
-func (s *story) judge(first chain.Hash, at uint64, base, leaf chain.Hash, witness []byte) error {
+func (s *story) judge(first chain.StateRoot, at uint64, base chain.Base, leaf chain.Span, witness []byte) error {
 	if len(witness) == 0 || base == s.base(first, at, 0) && leaf != s.Span(at, 0) {
 		return errUnproved
 	}
 	return nil
 }
 
-func toyLeaf(at, variant uint64) chain.Hash {
+func toyLeaf(at, variant uint64) chain.Span {
 	leaf := trace.Effect{PC: 0x1000, Word: 1, Value: variant}.Leaf()
 	if trace.IsSeal(at) {
-		return merkle.Pair(leaf, leaf)
+		return chain.Span(merkle.Pair(merkle.Hash(leaf), merkle.Hash(leaf)))
 	}
 	return leaf
 }

@@ -119,7 +119,7 @@ func (w *world) genesis() *genesis.Genesis {
 	return g
 }
 
-func (w *world) judge(inputs trace.EpochInputs, at uint64, base, leaf chain.Hash, witness []byte) error {
+func (w *world) judge(inputs trace.EpochInputs, at uint64, base chain.Base, leaf chain.Span, witness []byte) error {
 	return w.disputed.truth.judge(inputs.Start, at, base, leaf, witness)
 }
 

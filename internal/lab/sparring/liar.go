@@ -22,7 +22,7 @@ type Liar struct {
 func NewLiar(key chain.Key, c chain.Constants, closed chain.Close, h strategy.History, at uint64) *Liar {
 	f := overlay.Leaf(h, c.TraceBits, at, falseLeaf(at, h.Span(at, 0)))
 	l := &Liar{key: key, Claim: strategy.Claim(c, closed.Epoch, f)}
-	root := chain.Node{Epoch: closed.Epoch, Height: c.TraceBits, Base: closed.Start, Span: l.Claim.Span}
+	root := chain.Node{Epoch: closed.Epoch, Height: c.TraceBits, Base: closed.Start.Base(), Span: l.Claim.Span}
 	for _, n := range strategy.Path(c, root, f, at) {
 		if n.Height > 0 {
 			l.path = append(l.path, strategy.Answer(c, n, f).(chain.Split))
@@ -31,7 +31,7 @@ func NewLiar(key chain.Key, c chain.Constants, closed chain.Close, h strategy.Hi
 	return l
 }
 
-func falseLeaf(at uint64, leaf chain.Hash) chain.Hash {
+func falseLeaf(at uint64, leaf chain.Span) chain.Span {
 	if trace.IsSeal(at) {
 		leaf[0]++
 		return leaf

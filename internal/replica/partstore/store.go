@@ -26,7 +26,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
-	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
@@ -41,7 +41,7 @@ var ErrNotLacking = errors.New("the replica does not lack this part")
 // State names a state that the ledger wants kept.
 type State struct {
 	Epoch    uint64
-	Root     merkle.Hash
+	Root     trace.StateRoot
 	Recorded bool
 }
 
@@ -64,15 +64,15 @@ type Store struct {
 	// mu guards the rest, and is never held while waiting for the disk.
 	mu     sync.Mutex
 	kept   []State
-	held   map[parts.ID]bool          // synced, and not found damaged since
-	lists  map[merkle.Hash][]parts.ID // by root, what each index that was seen lists
-	needed map[parts.ID]bool          // by the kept states, as far as their indexes are known
+	held   map[parts.ID]bool              // synced, and not found damaged since
+	lists  map[trace.StateRoot][]parts.ID // by root, what each index that was seen lists
+	needed map[parts.ID]bool              // by the kept states, as far as their indexes are known
 }
 
 // Open checks every file in a directory, which it makes if need be. The store
 // takes and deletes nothing until Keep has told it what the ledger wants.
 func Open(fs vfs.FS, dir string, log *slog.Logger) (*Store, error) {
-	s := &Store{files: files{storage.Forgiving{FS: fs}, dir}, log: log, held: map[parts.ID]bool{}, lists: map[merkle.Hash][]parts.ID{}}
+	s := &Store{files: files{storage.Forgiving{FS: fs}, dir}, log: log, held: map[parts.ID]bool{}, lists: map[trace.StateRoot][]parts.ID{}}
 	if err := s.files.create(); err != nil {
 		return nil, fmt.Errorf("making the directory for states: %w", err)
 	}
@@ -229,7 +229,7 @@ func (s *Store) write(id parts.ID, data []byte) error {
 func (s *Store) add(id parts.ID, packed []byte) error {
 	var list []parts.ID
 	if id.Index {
-		index, err := parts.DecodeIndex(id.Hash, packed)
+		index, err := parts.DecodeIndex(trace.StateRoot(id.Hash), packed)
 		if err != nil {
 			return err
 		}
@@ -238,7 +238,7 @@ func (s *Store) add(id parts.ID, packed []byte) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.held[id] = true; id.Index {
-		s.lists[id.Hash] = list
+		s.lists[trace.StateRoot(id.Hash)] = list
 		s.findNeeded()
 	}
 	return nil
@@ -269,7 +269,7 @@ func (s *Store) release() (needed map[parts.ID]bool, ok bool) {
 		}
 	}
 	maps.DeleteFunc(s.held, func(id parts.ID, _ bool) bool { return !s.needed[id] })
-	maps.DeleteFunc(s.lists, func(root merkle.Hash, _ []parts.ID) bool { return !s.needed[parts.IndexOf(root)] })
+	maps.DeleteFunc(s.lists, func(root trace.StateRoot, _ []parts.ID) bool { return !s.needed[parts.IndexOf(root)] })
 	return s.needed, true // findNeeded replaces the map, and never changes it
 }
 

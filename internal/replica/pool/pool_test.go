@@ -33,7 +33,7 @@ func newBench(t *testing.T, blockMoves, laneMoves uint64) *bench {
 	for i := range accounts {
 		g.Accounts = append(g.Accounts, genesis.Account{Key: key(i), Ledger: 1e6})
 	}
-	l, err := ledger.New(g, func(trace.EpochInputs, uint64, chain.Hash, chain.Hash, []byte) error { return errors.New("no") })
+	l, err := ledger.New(g, func(trace.EpochInputs, uint64, chain.Base, chain.Span, []byte) error { return errors.New("no") })
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -86,7 +86,7 @@ func (b *bench) closeEpoch() {
 }
 
 func claim(name byte) chain.Claim {
-	return overlay.BlankClaim(chain.Constants{TraceBits: 20, SplitLevels: chain.MaxSplitLevels}, 1, chain.Hash{name})
+	return overlay.BlankClaim(chain.Constants{TraceBits: 20, SplitLevels: chain.MaxSplitLevels}, 1, chain.StateRoot{name})
 }
 
 var (

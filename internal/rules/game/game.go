@@ -38,7 +38,7 @@ import (
 // height at which one is legal.
 type Game struct {
 	epoch  uint64
-	start  chain.Hash
+	start  chain.StateRoot
 	window uint64
 	levels []level // by height; the last holds the claims, oldest first
 	clock
@@ -48,7 +48,7 @@ type Game struct {
 
 // New returns a game without claims, about a history of 2^traceBits leaves
 // from the state start.
-func New(epoch uint64, start chain.Hash, traceBits int, window uint64) *Game {
+func New(epoch uint64, start chain.StateRoot, traceBits int, window uint64) *Game {
 	return &Game{
 		epoch: epoch, start: start, window: window,
 		levels: make([]level, traceBits+1),
@@ -64,7 +64,7 @@ func (g *Game) EntryOpen() bool {
 }
 
 // CanClaim reports whether a claim of span is worth checking.
-func (g *Game) CanClaim(span chain.Hash) chain.Reason {
+func (g *Game) CanClaim(span chain.Span) chain.Reason {
 	switch {
 	case !g.EntryOpen():
 		return chain.Late
@@ -75,7 +75,7 @@ func (g *Game) CanClaim(span chain.Hash) chain.Reason {
 }
 
 // Claim adds a root, with the spans that it publishes.
-func (g *Game) Claim(span chain.Hash, spans []chain.Hash) chain.Reason {
+func (g *Game) Claim(span chain.Span, spans []chain.Span) chain.Reason {
 	root := g.Root(span)
 	if reason := g.CanClaim(span); reason != chain.OK {
 		return reason
@@ -108,7 +108,7 @@ func (g *Game) Split(s chain.Split) chain.Reason {
 	return chain.OK
 }
 
-func foldsTo(n chain.Node, spans []chain.Hash) bool {
+func foldsTo(n chain.Node, spans []chain.Span) bool {
 	span, ok := trace.Fold(n.Start, n.Height, spans)
 	return ok && span == n.Span
 }
@@ -117,7 +117,7 @@ func foldsTo(n chain.Node, spans []chain.Hash) bool {
 // goes on down wherever that makes rivals. Each child inherits its half of the
 // published spans. They must never be looked up by span instead: effects are
 // packed, so the same 32 bytes have other halves at another position.
-func (g *Game) bisect(height int, id nodeID, spans []chain.Hash) {
+func (g *Game) bisect(height int, id nodeID, spans []chain.Span) {
 	n, half := g.node(height, id), len(spans)/2
 	b := chain.Bisection{Node: n}
 	b.Left, _ = trace.Fold(n.Start, height-1, spans[:half]) // the spans folded when they were published

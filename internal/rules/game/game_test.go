@@ -23,7 +23,7 @@ type table struct {
 	*Game
 }
 
-func newTable(t *testing.T) table { return table{t, New(1, chain.Hash{}, 2, window)} }
+func newTable(t *testing.T) table { return table{t, New(1, chain.StateRoot{}, 2, window)} }
 
 func (s story) split(start uint64, height int) chain.Split {
 	return s.splitOf(s.node(start, height), 1)
@@ -339,6 +339,6 @@ func TestAMirrorNoticesABlockThatItMissedOrSawTwice(t *testing.T) {
 	}
 	follow(chain.GameChanges{Bisections: []chain.Bisection{truth.bisect(root)}}, chain.UnknownNode)
 	follow(chain.GameChanges{Proofs: []chain.Node{truth.node(0, 0)}}, chain.UnknownNode)
-	follow(chain.GameChanges{Claims: []chain.Hash{root.Span}}, nil)
-	follow(chain.GameChanges{Claims: []chain.Hash{root.Span}}, chain.Duplicate)
+	follow(chain.GameChanges{Claims: []chain.Span{root.Span}}, nil)
+	follow(chain.GameChanges{Claims: []chain.Span{root.Span}}, chain.Duplicate)
 }

@@ -18,7 +18,7 @@ type level struct {
 	states []state
 	// published holds, for each node, the spans below it that it was made with.
 	// With fewer than two, the game lacks its halves.
-	published [][]chain.Hash
+	published [][]chain.Span
 	eldest    map[question]nodeID
 	later     map[answer]nodeID // all but the eldest
 	old       nodeID            // nodes from this one on were made in the current block
@@ -27,13 +27,13 @@ type level struct {
 // question is what rivals have in common.
 type question struct {
 	start uint64
-	base  chain.Hash
+	base  chain.Base
 }
 
 // answer tells a node from its rivals, among which eldest came first.
 type answer struct {
 	eldest nodeID
-	span   chain.Hash
+	span   chain.Span
 }
 
 type fact struct {
@@ -73,7 +73,7 @@ func (g *Game) find(n chain.Node) nodeID {
 }
 
 // find returns the first node that answered q, and the one that answers span.
-func (l *level) find(q question, span chain.Hash) (eldest, id nodeID) {
+func (l *level) find(q question, span chain.Span) (eldest, id nodeID) {
 	eldest, ok := l.eldest[q]
 	if !ok {
 		return none, none
@@ -97,7 +97,7 @@ func (l *level) rivals(eldest nodeID) iter.Seq[nodeID] {
 
 // add makes n unless it exists. If its question has been answered before, n is
 // born rivaled, and the timer of the eldest answer stops.
-func (g *Game) add(n chain.Node, published []chain.Hash) nodeID {
+func (g *Game) add(n chain.Node, published []chain.Span) nodeID {
 	l, q := &g.levels[n.Height], question{n.Start, n.Base}
 	eldest, id := l.find(q, n.Span)
 	if id != none {
@@ -117,7 +117,7 @@ func (g *Game) add(n chain.Node, published []chain.Hash) nodeID {
 }
 
 // addChildren makes the children that a bisection asserts, and gives them to their parent.
-func (g *Game) addChildren(parent nodeID, b chain.Bisection, underLeft, underRight []chain.Hash) (left, right nodeID) {
+func (g *Game) addChildren(parent nodeID, b chain.Bisection, underLeft, underRight []chain.Span) (left, right nodeID) {
 	leftNode, rightNode := b.Children()
 	left, right = g.add(leftNode, underLeft), g.add(rightNode, underRight)
 	s := g.edit(b.Node.Height, parent)
@@ -130,7 +130,7 @@ func (g *Game) markProved(leaf nodeID) {
 	g.edit(0, g.levels[0].facts[leaf].eldest).settled = true
 }
 
-func (l *level) push(f fact, s state, published []chain.Hash) {
+func (l *level) push(f fact, s state, published []chain.Span) {
 	if l.eldest == nil {
 		l.eldest, l.later = map[question]nodeID{}, map[answer]nodeID{}
 	}

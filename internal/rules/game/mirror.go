@@ -52,7 +52,7 @@ func ReadMirror(data []byte) (*Game, error) {
 	levels := make([][]savedNode, len(g.levels))
 	for h := range levels {
 		levels[h] = wire.ReadList(r, 4+1+1+2*4, func(r *wire.Reader) savedNode {
-			n := savedNode{Node: g.Root(chain.Hash{}), timer: int32(r.U32()), proved: r.Bool(), left: none, right: none}
+			n := savedNode{Node: g.Root(chain.Span{}), timer: int32(r.U32()), proved: r.Bool(), left: none, right: none}
 			if n.Height = h; !r.Bool() {
 				n.Span = r.B32()
 			} else if n.left, n.right = nodeID(r.U32()), nodeID(r.U32()); h == 0 || !n.hasChildrenAmong(len(levels[h-1])) {

@@ -14,7 +14,7 @@ import (
 // story is a short history, with a number for each leaf.
 type story []uint64
 
-func (s story) span(start uint64, height int) chain.Hash {
+func (s story) span(start uint64, height int) chain.Span {
 	if height == 0 {
 		return trace.Effect{Word: 1, Value: s[start]}.Leaf()
 	}
@@ -39,7 +39,7 @@ func (s story) bisect(n chain.Node) chain.Bisection {
 	return chain.Bisection{Node: n, Left: s.span(n.Start, half), Right: s.span(n.Start+1<<half, half)}
 }
 
-func (s story) below(n chain.Node, width int) (spans []chain.Hash) {
+func (s story) below(n chain.Node, width int) (spans []chain.Span) {
 	for i := range uint64(1) << width {
 		spans = append(spans, s.span(n.Start+i<<(n.Height-width), n.Height-width))
 	}
@@ -246,7 +246,7 @@ func newScribbler(seed uint64) (scribbler, *Game) {
 		}
 		s.stories = append(s.stories, leaves)
 	}
-	return s, New(1, chain.Hash{}, bits, 4+s.Uint64N(20))
+	return s, New(1, chain.StateRoot{}, bits, 4+s.Uint64N(20))
 }
 
 // block plays one, tells a model that may be nil, and returns what a mirror would be sent.
@@ -357,7 +357,7 @@ func withoutPublished(g *Game) []byte {
 	bare := *g
 	bare.levels = slices.Clone(g.levels)
 	for h := range bare.levels {
-		bare.levels[h].published = make([][]chain.Hash, len(bare.levels[h].facts))
+		bare.levels[h].published = make([][]chain.Span, len(bare.levels[h].facts))
 	}
 	return snapshot(&bare)
 }

@@ -8,7 +8,7 @@ import (
 
 // Claim is a claim as it stood at the end of the last block.
 type Claim struct {
-	Span    chain.Hash
+	Span    chain.Span
 	Total   uint64
 	Refuted bool
 }
@@ -24,7 +24,7 @@ type Info struct {
 	// true node is ever refuted.
 	Refuted bool
 
-	Left, Right chain.Hash // the children's spans, if it is bisected
+	Left, Right chain.Span // the children's spans, if it is bisected
 }
 
 // Children are the halves of a bisected node.
@@ -61,8 +61,8 @@ func (g *Game) Len() int {
 }
 
 // Root is the node that a claim of span makes.
-func (g *Game) Root(span chain.Hash) chain.Node {
-	return chain.Node{Epoch: g.epoch, Height: g.TraceBits(), Base: g.start, Span: span}
+func (g *Game) Root(span chain.Span) chain.Node {
+	return chain.Node{Epoch: g.epoch, Height: g.TraceBits(), Base: g.start.Base(), Span: span}
 }
 
 // Claims lists the claims, oldest first.

@@ -30,7 +30,7 @@ func (g *Game) AppendBinary(b []byte) ([]byte, error) {
 			if s.bisected() || len(published) < 2 {
 				published = nil
 			}
-			wire.WriteList(&w, published, func(span merkle.Hash, w *wire.Writer) { w.B32(span) })
+			wire.WriteList(&w, published, func(span chain.Span, w *wire.Writer) { w.B32(span) })
 		}
 	}
 	return w, nil
@@ -90,7 +90,7 @@ type savedNode struct {
 	left, right nodeID
 	timer       int32
 	proved      bool
-	published   []chain.Hash
+	published   []chain.Span
 }
 
 func (n savedNode) hasChildrenAmong(nodes int) bool {
@@ -100,7 +100,7 @@ func (n savedNode) hasChildrenAmong(nodes int) bool {
 func (g *Game) readNode(r *wire.Reader, height int) (n savedNode) {
 	n.Epoch, n.Height, n.Start, n.Base, n.Span = g.epoch, height, r.U64(), r.B32(), r.B32()
 	n.left, n.right, n.timer, n.proved = nodeID(r.U32()), nodeID(r.U32()), int32(r.U32()), r.Bool()
-	n.published = wire.ReadList(r, len(merkle.Hash{}), func(r *wire.Reader) merkle.Hash { return r.B32() })
+	n.published = wire.ReadList(r, len(chain.Span{}), func(r *wire.Reader) chain.Span { return r.B32() })
 	return n
 }
 

@@ -23,7 +23,7 @@ type drawnNode struct {
 func (d drawn) bytes() []byte {
 	var w wire.Writer
 	w.U64(1)
-	w.B32(chain.Hash{})
+	w.B32(chain.Span{})
 	w.U64(window)
 	w.U32(uint32(d.ticks))
 	w.U32(uint32(d.winner))

@@ -12,7 +12,7 @@ import (
 // These games have sixteen leaves and moves of two levels: a claim publishes the
 // spans at height 2, and a split the leaves.
 
-func newWideTable(t *testing.T) table { return table{t, New(1, chain.Hash{}, 4, window)} }
+func newWideTable(t *testing.T) table { return table{t, New(1, chain.StateRoot{}, 4, window)} }
 
 // counting is a history of sixteen different leaves, of which some are then changed.
 func counting(changed ...int) story {
@@ -91,11 +91,11 @@ func TestALiarsCorrectSplitHelpsTheHonestSide(t *testing.T) {
 func TestPublishedSpansAreNeverLookedUpBySpan(t *testing.T) {
 	g, truth, rival := newWideTable(t), counting(), counting(12)
 	target := truth.node(12, 2)
-	var madeUp [4]chain.Hash
+	var madeUp [4]chain.Span
 	copy(madeUp[0][:], target.Span[:trace.EffectSize])
 	copy(madeUp[1][:], target.Span[trace.EffectSize:])
 	claim := truth.wideClaim()
-	claim.Spans[0] = merkle.Pair(target.Span, chain.Hash{})
+	claim.Spans[0] = chain.Span(merkle.Pair(chain.Hash(target.Span), chain.Hash{}))
 	claim.Span, _ = trace.Fold(0, 4, claim.Spans)
 	planted := chain.Split{Node: chain.Node{Epoch: 1, Height: 2, Span: claim.Spans[0]}, Spans: madeUp[:]}
 
@@ -113,15 +113,15 @@ func TestSpansMustFoldBeforeAnythingChanges(t *testing.T) {
 	g, truth, lie := newWideTable(t), counting(), counting(5)
 	g.block(truth.wideClaim(), lie.wideClaim())
 	before := string(snapshot(g.Game))
-	for name, spoil := range map[string]func([]chain.Hash) []chain.Hash{
-		"a wrong span":            func(s []chain.Hash) []chain.Hash { s[3][8]++; return s },
-		"swapped spans":           func(s []chain.Hash) []chain.Hash { s[0], s[1] = s[1], s[0]; return s },
-		"dirt in the first span":  func(s []chain.Hash) []chain.Hash { s[0][31]++; return s },
-		"dirt in the last span":   func(s []chain.Hash) []chain.Hash { s[3][31]++; return s },
-		"three spans":             func(s []chain.Hash) []chain.Hash { return s[:3] },
-		"none":                    func([]chain.Hash) []chain.Hash { return nil },
-		"more spans than leaves":  func(s []chain.Hash) []chain.Hash { return slices.Repeat(s, 8) },
-		"the node's own and only": func([]chain.Hash) []chain.Hash { return []chain.Hash{truth.span(4, 2)} },
+	for name, spoil := range map[string]func([]chain.Span) []chain.Span{
+		"a wrong span":            func(s []chain.Span) []chain.Span { s[3][8]++; return s },
+		"swapped spans":           func(s []chain.Span) []chain.Span { s[0], s[1] = s[1], s[0]; return s },
+		"dirt in the first span":  func(s []chain.Span) []chain.Span { s[0][31]++; return s },
+		"dirt in the last span":   func(s []chain.Span) []chain.Span { s[3][31]++; return s },
+		"three spans":             func(s []chain.Span) []chain.Span { return s[:3] },
+		"none":                    func([]chain.Span) []chain.Span { return nil },
+		"more spans than leaves":  func(s []chain.Span) []chain.Span { return slices.Repeat(s, 8) },
+		"the node's own and only": func([]chain.Span) []chain.Span { return []chain.Span{truth.span(4, 2)} },
 	} {
 		split, claim := truth.wideSplit(4), counting(9).wideClaim()
 		split.Spans, claim.Spans = spoil(split.Spans), spoil(claim.Spans)
@@ -135,7 +135,7 @@ func TestSpansMustFoldBeforeAnythingChanges(t *testing.T) {
 // any unpackable leaves for the halves of a span that is really zero.
 func TestAFailedJoinIsNotAZeroSpan(t *testing.T) {
 	for _, dirty := range []int{0, 3} {
-		g, spans := newWideTable(t), make([]chain.Hash, 4)
+		g, spans := newWideTable(t), make([]chain.Span, 4)
 		claim := counting().wideClaim()
 		claim.Spans[0], _ = trace.Fold(0, 2, spans)
 		claim.Span, _ = trace.Fold(0, 4, claim.Spans)
@@ -188,7 +188,7 @@ func TestASnapshotWhosePublishedSpansDoNotFoldIsRefused(t *testing.T) {
 // A seal is hashed with the leaf before it, where two steps would be packed. So
 // the halves of a node depend on where it starts.
 func TestPublishedLeavesThatSpanTwoFramesAreBisectedInTheirPlaces(t *testing.T) {
-	g, truth, lie := table{t, New(1, chain.Hash{}, 7, window)}, make(story, 128), make(story, 128)
+	g, truth, lie := table{t, New(1, chain.StateRoot{}, 7, window)}, make(story, 128), make(story, 128)
 	lie[63] = 9
 	g.block(truth.claimOf(7), lie.claimOf(7))
 	g.due(truth, truth.node(63, 0))

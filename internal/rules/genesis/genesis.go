@@ -21,7 +21,7 @@ type Genesis struct {
 	Name      string          `json:"name"` // tells apart chains that are otherwise the same
 	Constants chain.Constants `json:"constants"`
 	Program   trace.Program   `json:"program"`
-	Start     chain.Hash      `json:"start"` // the machine's root, with Guest loaded and Balances filled in
+	Start     chain.StateRoot `json:"start"` // the machine's root, with Guest loaded and Balances filled in
 	Seats     []Seat          `json:"seats"`
 	// Authority is the key that signed the replicas' certificates. It lets a
 	// seat tell a replica from anyone else who answers at its address.

@@ -1,7 +1,6 @@
 package judge
 
 import (
-	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 )
 
@@ -10,7 +9,7 @@ type Description struct {
 	Seal        bool            // the leaf is a seal, and runs no instruction
 	Registers   trace.Registers // as the leaf finds them, the pc first
 	Instruction uint32          // at the pc; zero for a seal, or if the pc is not code
-	Leaf        merkle.Hash     // the true leaf; trace.ParseEffect reads a step's
+	Leaf        trace.Span      // the true leaf; trace.ParseEffect reads a step's
 }
 
 // Describe reads the witness for the leaf at a position. It checks no hash, so

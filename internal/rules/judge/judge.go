@@ -36,7 +36,7 @@ var (
 )
 
 // Check returns nil if leaf is the true leaf at a position, given base.
-func Check(inputs trace.EpochInputs, at uint64, base, leaf merkle.Hash, witness []byte) error {
+func Check(inputs trace.EpochInputs, at uint64, base trace.Base, leaf trace.Span, witness []byte) error {
 	if at>>inputs.Bits != 0 {
 		return ErrPosition
 	}
@@ -76,19 +76,19 @@ func parse(p trace.Program, at uint64, witness []byte) (*trace.Witness, error) {
 }
 
 // opens reports whether base commits to the witness's state and effects.
-func opens(w *trace.Witness, start merkle.Hash, at uint64, base merkle.Hash) bool {
+func opens(w *trace.Witness, start trace.StateRoot, at uint64, base trace.Base) bool {
 	memory, ok := w.Memory.Root(trace.MemoryHeight)
 	if !ok {
 		return false
 	}
-	seal, frame := merkle.Pair(w.Registers.Root(), memory), at&^trace.FrameSteps
+	seal, frame := trace.NewStateRoot(w.Registers.Root(), memory), at&^trace.FrameSteps
 
 	// First the base of the frame, from the seal before it.
-	chain := start
+	chain := start.Base()
 	if frame == 0 {
 		ok = seal == start
 	} else {
-		var span merkle.Hash
+		var span trace.Span
 		span, ok = trace.SpanEndingWith(frame-1<<len(w.Path), seal, w.Path)
 		chain = trace.RightBase(w.Base, span)
 	}
@@ -96,7 +96,7 @@ func opens(w *trace.Witness, start merkle.Hash, at uint64, base merkle.Hash) boo
 	// Then one span of the frame's leaves for each set bit of their number.
 	for effects, height := w.Effects, trace.FrameBits-1; ok && height >= 0; height-- {
 		if n := 1 << height; len(effects) >= n {
-			var span merkle.Hash
+			var span trace.Span
 			span, ok = spanOf(at-uint64(len(effects)), height, effects[:n])
 			chain, effects = trace.RightBase(chain, span), effects[n:]
 		}
@@ -105,7 +105,7 @@ func opens(w *trace.Witness, start merkle.Hash, at uint64, base merkle.Hash) boo
 }
 
 // spanOf is the span of the 2^height steps from start.
-func spanOf(start uint64, height int, effects []trace.Effect) (merkle.Hash, bool) {
+func spanOf(start uint64, height int, effects []trace.Effect) (trace.Span, bool) {
 	if height == 0 {
 		return effects[0].Leaf(), true
 	}
@@ -117,13 +117,13 @@ func spanOf(start uint64, height int, effects []trace.Effect) (merkle.Hash, bool
 }
 
 // decide is the leaf that follows from a witness.
-func decide(p trace.Program, at uint64, w *trace.Witness) merkle.Hash {
+func decide(p trace.Program, at uint64, w *trace.Witness) trace.Span {
 	m := replay(p, at, w)
 	if !trace.IsSeal(at) {
 		return m.step().Leaf()
 	}
 	memory, _ := m.memory.Root(trace.MemoryHeight) // its shape is that of the proof that opens checked
-	return merkle.Pair(m.registers.Root(), memory)
+	return trace.NewStateRoot(m.registers.Root(), memory).Seal()
 }
 
 // replay brings the witness's state forward over the frame's earlier leaves.

@@ -39,7 +39,7 @@ const (
 func TestAHistoryThatNeverHaltsIsProvedToItsLastLeaf(t *testing.T) {
 	e := accumulate(t)
 	e.ProveAll(t)
-	if e.Span(511, 0) != e.End().Root() {
+	if e.Span(511, 0) != e.End().Root().Seal() {
 		t.Error("the last leaf is not the end state")
 	}
 }
@@ -103,13 +103,13 @@ func TestTheLargestWitnessIsAcceptedAndFitsAMove(t *testing.T) {
 	}
 	w := trace.NewWitness(e.EpochInputs, at, src)
 	span, _ := trace.SpanEndingWith(0, new(machine.State).Root(), w.Path)
-	base, start := trace.RightBase(e.EpochInputs.Start, span), uint64(frame)
+	base, start := trace.RightBase(e.EpochInputs.Start.Base(), span), uint64(frame)
 	for height := trace.FrameBits - 1; height >= 0; height-- {
 		base = trace.RightBase(base, spanOf(start, height, src.Effects[start-frame:]))
 		start += 1 << height
 	}
 	witness := w.Bytes()
-	if err := judge.Check(e.EpochInputs, at, base, state.Root(), witness); err != nil {
+	if err := judge.Check(e.EpochInputs, at, base, state.Root().Seal(), witness); err != nil {
 		t.Error(err)
 	}
 	if len(witness) != trace.MaxWitnessSize || len(witness) > chain.MaxProofSize-1024 {
@@ -117,7 +117,7 @@ func TestTheLargestWitnessIsAcceptedAndFitsAMove(t *testing.T) {
 	}
 }
 
-func spanOf(start uint64, height int, effects []trace.Effect) merkle.Hash {
+func spanOf(start uint64, height int, effects []trace.Effect) trace.Span {
 	if height == 0 {
 		return effects[0].Leaf()
 	}

@@ -204,7 +204,7 @@ func TestDescribeShowsTheInstructionAndWhatItDid(t *testing.T) {
 		t.Errorf("got %q, %v; want %q", got, err, want)
 	}
 	d, err = judge.Describe(e.EpochInputs.Program, 63, e.Witness(63))
-	if err != nil || !d.Seal || d.Leaf != e.End().Root() || d.Registers[10] != pattern || d.Instruction != 0 {
+	if err != nil || !d.Seal || d.Leaf != e.End().Root().Seal() || d.Registers[10] != pattern || d.Instruction != 0 {
 		t.Errorf("the seal is described as %+v, %v", d, err)
 	}
 	if _, err := judge.Describe(e.EpochInputs.Program, 0, nil); err == nil {

@@ -8,7 +8,7 @@ import (
 // claimed is what the ledger adds to each of the game's claims.
 type claimed struct {
 	by  chain.Account
-	end chain.Hash
+	end chain.StateRoot
 }
 
 // inPlay refuses a move for any epoch but the one being disputed.
@@ -47,7 +47,7 @@ func (d *Draft) claim(sender chain.Account, m chain.Claim) chain.Reason {
 }
 
 // canClaim makes the checks of a claim that need only its span.
-func (l *Ledger) canClaim(seat Seat, span chain.Hash) chain.Reason {
+func (l *Ledger) canClaim(seat Seat, span chain.Span) chain.Reason {
 	// This comes before the bond, which a validator that sends its claim again has locked.
 	if reason := l.game.CanClaim(span); reason != chain.OK {
 		return reason

@@ -13,9 +13,11 @@ type Epoch struct {
 	RecordedAt                              uint64 // of its end state; it stays 0 if a later one is recorded first
 	Messages, Withdrawals                   uint32
 
-	Start, Inbox chain.Hash // from the close
+	Start chain.StateRoot
+	Inbox chain.Hash // from the close
 
-	Span, End chain.Hash // from the confirmation
+	Span      chain.Span
+	End       chain.StateRoot // from the confirmation
 	Claimant  chain.Key
 	Claims    uint32 // the winner and all that lost
 	PagesLeft uint32

@@ -20,7 +20,7 @@ import (
 )
 
 // Judge returns nil if leaf is the true leaf at a position, given its base.
-type Judge func(inputs trace.EpochInputs, at uint64, base, leaf chain.Hash, witness []byte) error
+type Judge func(inputs trace.EpochInputs, at uint64, base chain.Base, leaf chain.Span, witness []byte) error
 
 // Ledger is the state after some block.
 type Ledger struct {
@@ -44,7 +44,7 @@ type counters struct {
 	head   chain.Header
 	recent recentBlocks
 	totals Totals
-	state  chain.Hash // the last confirmed end state
+	state  chain.StateRoot // the last confirmed end state
 	inbox  inbox
 }
 
@@ -126,4 +126,4 @@ func (l *Ledger) Game() *game.Game { return l.game }
 func (l *Ledger) Claimant(i int) chain.Key { return l.accounts.keys[l.claims[i].by] }
 
 // ClaimedEnd is the end state that the game's i'th claim asserts.
-func (l *Ledger) ClaimedEnd(i int) chain.Hash { return l.claims[i].end }
+func (l *Ledger) ClaimedEnd(i int) chain.StateRoot { return l.claims[i].end }

@@ -164,7 +164,7 @@ func TestEpochClosesWhenDueAndNotEmptyAndAlone(t *testing.T) {
 func TestRefusalsOfClaims(t *testing.T) {
 	w := disputing(t, small(), 1)
 	short, bent := anyStory('x').claim(1), anyStory('x').claim(1)
-	short.Path, bent.End = short.Path[1:], chain.Hash{'y'}
+	short.Path, bent.End = short.Path[1:], chain.StateRoot{'y'}
 	w.expect(chain.Unbonded, alice, anyStory('x').claim(1))
 	w.expect(chain.Early, liar, anyStory('x').claim(2))
 	w.expect(chain.Malformed, liar, short)
@@ -279,7 +279,7 @@ func TestAProofIsJudgedInItsEpochsContextAndItsBytesFillTheLane(t *testing.T) {
 	c.LaneBytes = 2 * chain.MaxProofSize
 	w := newWorld(t, c)
 	var judged trace.EpochInputs
-	w.Ledger, _ = ledger.New(w.genesis, func(inputs trace.EpochInputs, _ uint64, _, _ chain.Hash, _ []byte) error {
+	w.Ledger, _ = ledger.New(w.genesis, func(inputs trace.EpochInputs, _ uint64, _ chain.Base, _ chain.Span, _ []byte) error {
 		judged = inputs
 		return nil
 	})

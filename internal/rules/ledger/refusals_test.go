@@ -42,7 +42,7 @@ func TestAClaimIsTakenAtEverySizeOfTraceAndWidth(t *testing.T) {
 	c.Window = 40
 	for c.TraceBits = 10; c.TraceBits <= 32; c.TraceBits++ {
 		for c.SplitLevels = 1; c.SplitLevels <= chain.MaxSplitLevels; c.SplitLevels++ {
-			disputing(t, c, 1).expect(chain.OK, honest, overlay.BlankClaim(c, 1, chain.Hash{31: 't'}))
+			disputing(t, c, 1).expect(chain.OK, honest, overlay.BlankClaim(c, 1, chain.StateRoot{31: 't'}))
 		}
 	}
 }

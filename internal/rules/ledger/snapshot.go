@@ -98,7 +98,7 @@ func writeCounters(w *wire.Writer, c *counters) {
 	w.U64(c.head.Height)
 	w.U64(uint64(c.head.Time))
 	w.U64(c.head.Recorded)
-	for _, h := range []chain.Hash{c.head.Parent, c.head.Body, c.head.Results, c.state} {
+	for _, h := range [][32]byte{c.head.Parent, c.head.Body, c.head.Results, c.state} {
 		w.B32(h)
 	}
 	for _, n := range []uint64{c.totals.Escrow, c.totals.Fees, c.totals.Burnt, c.inbox.steps, c.inbox.tree.Len} {

@@ -72,7 +72,7 @@ func TestASnapshotWithOneLongListIsRestored(t *testing.T) {
 	for c.Game() == nil {
 		c.block(1500, withdrawal)
 	}
-	c.block(1, story{24, chain.Hash{'t'}}.claim(1))
+	c.block(1, story{24, chain.StateRoot{'t'}}.claim(1))
 	for c.Game() != nil {
 		c.block(0, nil)
 	}

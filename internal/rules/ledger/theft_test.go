@@ -71,7 +71,7 @@ func newDuel(t *testing.T, bits, levels int) *duel {
 	d.truth = d.alter(overlay.Blank{}, 1<<bits-1)
 	d.invent()
 	d.Ledger, d.follower = d.restart(d.Ledger), d.restart(d.Ledger)
-	d.lane, d.mirror = d.newLane(), game.New(1, d.Game().Root(chain.Hash{}).Base, bits, c.Window)
+	d.lane, d.mirror = d.newLane(), game.New(1, chain.StateRoot(d.Game().Root(chain.Span{}).Base), bits, c.Window)
 	return d
 }
 
@@ -99,8 +99,8 @@ func (d *duel) alter(h strategy.History, at uint64) strategy.History {
 }
 
 // judge is the weakest that the rules allow for. Under a false base it takes any leaf.
-func (d *duel) judge(ctx trace.EpochInputs, at uint64, base, leaf chain.Hash, _ []byte) error {
-	if n := strategy.Descend(chain.Node{Height: ctx.Bits, Base: ctx.Start}, d.truth, at, 0); base == n.Base && leaf != n.Span {
+func (d *duel) judge(ctx trace.EpochInputs, at uint64, base chain.Base, leaf chain.Span, _ []byte) error {
+	if n := strategy.Descend(chain.Node{Height: ctx.Bits, Base: ctx.Start.Base()}, d.truth, at, 0); base == n.Base && leaf != n.Span {
 		return errors.New("wrong leaf")
 	}
 	return nil
@@ -200,15 +200,15 @@ func (d *duel) forge(move chain.Move) {
 
 // spoil returns spans that are one level narrower but fold alike, and spans with a
 // bit set where packing two effects would drop it.
-func (d *duel) spoil(spans []chain.Hash, start uint64, height int) [][]chain.Hash {
-	var narrower []chain.Hash
+func (d *duel) spoil(spans []chain.Span, start uint64, height int) [][]chain.Span {
+	var narrower []chain.Span
 	for i, size := 0, uint64(1)<<height/uint64(len(spans)); i < len(spans); i += 2 {
 		span, _ := trace.Fold(start+uint64(i)*size, height-d.c.SplitWidth(height)+1, spans[i:i+2])
 		narrower = append(narrower, span)
 	}
 	dirty := slices.Clone(spans)
 	dirty[d.random.IntN(len(dirty))][31] ^= 1
-	return [][]chain.Hash{narrower, dirty}
+	return [][]chain.Span{narrower, dirty}
 }
 
 func (d *duel) block() {

@@ -78,7 +78,7 @@ func newWorld(t testingT, c chain.Constants) *world {
 }
 
 // toyJudge takes the witness to be the true leaf.
-func toyJudge(_ trace.EpochInputs, _ uint64, _, leaf chain.Hash, witness []byte) error {
+func toyJudge(_ trace.EpochInputs, _ uint64, _ chain.Base, leaf chain.Span, witness []byte) error {
 	if !bytes.Equal(leaf[:], witness) {
 		return errors.New("wrong leaf")
 	}
@@ -183,11 +183,11 @@ func disputing(t testing.TB, c chain.Constants, withdrawals int) *world {
 // story is a history of blank leaves that ends in a chosen seal.
 type story struct {
 	bits int
-	end  chain.Hash
+	end  chain.StateRoot
 }
 
 func (s story) history() strategy.History {
-	return overlay.Leaf(overlay.Blank{}, s.bits, 1<<s.bits-1, s.end)
+	return overlay.Leaf(overlay.Blank{}, s.bits, 1<<s.bits-1, s.end.Seal())
 }
 
 func (s story) constants() chain.Constants {
@@ -225,4 +225,4 @@ func accepted(to chain.Account, amount uint64) chain.Record {
 	return chain.Record{Status: abi.Accepted, To: to, Amount: amount}
 }
 
-func anyStory(name byte) story { return story{small().TraceBits, chain.Hash{name}} }
+func anyStory(name byte) story { return story{small().TraceBits, chain.StateRoot{name}} }

@@ -66,7 +66,7 @@ type Effect struct {
 const EffectSize = 16
 
 // Leaf is the leaf of a step: the encoded effect, then zeros.
-func (e Effect) Leaf() (leaf merkle.Hash) {
+func (e Effect) Leaf() (leaf Span) {
 	binary.LittleEndian.PutUint32(leaf[0:], e.PC)
 	binary.LittleEndian.PutUint32(leaf[4:], uint32(e.Word))
 	binary.LittleEndian.PutUint64(leaf[8:], e.Value)
@@ -74,7 +74,7 @@ func (e Effect) Leaf() (leaf merkle.Hash) {
 }
 
 // ParseEffect undoes Leaf. It reports false for a leaf that no step can have.
-func ParseEffect(leaf merkle.Hash) (Effect, bool) {
+func ParseEffect(leaf Span) (Effect, bool) {
 	e := Effect{
 		PC:    binary.LittleEndian.Uint32(leaf[0:]),
 		Word:  Word(binary.LittleEndian.Uint32(leaf[4:])),

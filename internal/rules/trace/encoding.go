@@ -42,7 +42,7 @@ func (w *Witness) Bytes() []byte {
 	return out
 }
 
-func writeHashes(out *wire.Writer, hashes []merkle.Hash) {
+func writeHashes[H ~[32]byte](out *wire.Writer, hashes []H) {
 	for _, h := range hashes {
 		out.B32(h)
 	}
@@ -64,11 +64,11 @@ func ParseWitness(at uint64, b []byte) (*Witness, error) {
 	r, w := wire.NewReader(b), new(Witness)
 	if height := SealHeight(at); height > 0 {
 		w.Base = r.B32()
-		w.Path = readHashes(r, height)
+		w.Path = readHashes[Span](r, height)
 	}
 	w.Effects = make([]Effect, at%FrameLeaves)
 	for i := range w.Effects {
-		var leaf merkle.Hash
+		var leaf Span
 		r.Raw(leaf[:EffectSize])
 		var ok bool
 		if w.Effects[i], ok = ParseEffect(leaf); !ok {
@@ -86,12 +86,12 @@ func ParseWitness(at uint64, b []byte) (*Witness, error) {
 	return w, nil
 }
 
-func readHashes(r *wire.Reader, n int) []merkle.Hash {
+func readHashes[H ~[32]byte](r *wire.Reader, n int) []H {
 	if !r.Holds(32 * n) {
 		r.Fail()
 		return nil
 	}
-	hashes := make([]merkle.Hash, n)
+	hashes := make([]H, n)
 	for i := range hashes {
 		hashes[i] = r.B32()
 	}
@@ -103,6 +103,6 @@ func readMultiproof(r *wire.Reader) (p merkle.Multiproof) {
 		p.Indexes = append(p.Indexes, r.U32())
 		p.Chunks = append(p.Chunks, r.B32())
 	}
-	p.Siblings = readHashes(r, int(r.U16()))
+	p.Siblings = readHashes[merkle.Hash](r, int(r.U16()))
 	return p
 }

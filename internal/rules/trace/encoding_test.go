@@ -5,7 +5,6 @@ import (
 	"runtime"
 	"testing"
 
-	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 )
 
@@ -29,7 +28,7 @@ func FuzzParseWitness(f *testing.F) {
 		if w, err := trace.ParseWitness(uint64(at), encoded); err == nil && !bytes.Equal(w.Bytes(), encoded) {
 			t.Errorf("%x was read as %x", encoded, w.Bytes())
 		}
-		var leaf merkle.Hash
+		var leaf trace.Span
 		copy(leaf[:], encoded)
 		if e, ok := trace.ParseEffect(leaf); ok && e.Leaf() != leaf {
 			t.Errorf("%s was read as %s", leaf, e.Leaf())

@@ -9,17 +9,17 @@ import (
 // If two pairs of halves gave one span, a liar could bisect a true node into
 // false children. Packing drops half of each leaf, so this is where it would be.
 func TestNoBitOfAHalfIsIgnored(t *testing.T) {
-	halves := [2]merkle.Hash{Effect{PC: 0x1004, Word: 5, Value: 7}.Leaf(), Effect{PC: 0x1008}.Leaf()}
+	halves := [2]Span{Effect{PC: 0x1004, Word: 5, Value: 7}.Leaf(), Effect{PC: 0x1008}.Leaf()}
 	for _, node := range []struct {
 		start  uint64
 		height int
 		packed bool
 	}{{0, 1, true}, {FrameLeaves - 4, 1, true}, {FrameLeaves - 2, 1, false}, {FrameLeaves, 1, true}, {0, 2, false}} {
 		span, ok := Join(node.start, node.height, halves[0], halves[1])
-		if !ok || (span != merkle.Pair(halves[0], halves[1])) != node.packed {
+		if !ok || (span != Span(merkle.Pair(merkle.Hash(halves[0]), merkle.Hash(halves[1])))) != node.packed {
 			t.Fatalf("%+v: true halves are refused, or joined the other way", node)
 		}
-		seen := map[merkle.Hash]bool{span: true}
+		seen := map[Span]bool{span: true}
 		for bit := range 512 {
 			other := halves
 			other[bit/256][bit%256/8] ^= 1 << (bit % 8)

@@ -35,7 +35,7 @@ type Program struct {
 // EpochInputs is everything that decides an epoch's true history.
 type EpochInputs struct {
 	Program Program
-	Start   merkle.Hash // the state before the epoch
+	Start   StateRoot // the state before the epoch
 	Inbox   merkle.Hash
 	Bits    int // the history has 2^Bits leaves
 }
@@ -51,13 +51,13 @@ func Steps(bits int) uint64 { return FrameSteps << (bits - FrameBits) }
 // by side, which halves the work of committing to a history. Their leaves must
 // then be zero in the half that is dropped. Every other span is a hash, and that
 // includes a frame's last effect with its seal.
-func Join(start uint64, height int, left, right merkle.Hash) (merkle.Hash, bool) {
+func Join(start uint64, height int, left, right Span) (Span, bool) {
 	if height != 1 || IsSeal(start+1) {
-		return merkle.Pair(left, right), true
+		return Span(merkle.Pair(merkle.Hash(left), merkle.Hash(right))), true
 	}
 	var unused [len(left) - EffectSize]byte
 	if !bytes.Equal(left[EffectSize:], unused[:]) || !bytes.Equal(right[EffectSize:], unused[:]) {
-		return merkle.Hash{}, false
+		return Span{}, false
 	}
 	copy(left[EffectSize:], right[:EffectSize])
 	return left, true
@@ -66,12 +66,12 @@ func Join(start uint64, height int, left, right merkle.Hash) (merkle.Hash, bool)
 // Fold is the span of the 2^height leaves from start, given the spans of its
 // equal parts from left to right. It reports false if their number is not a power
 // of two that fits the height, or if any Join on the way up fails.
-func Fold(start uint64, height int, spans []merkle.Hash) (merkle.Hash, bool) {
+func Fold(start uint64, height int, spans []Span) (Span, bool) {
 	if len(spans) == 1 {
 		return spans[0], true
 	}
 	if len(spans) == 0 || len(spans)%2 == 1 || height <= 0 {
-		return merkle.Hash{}, false
+		return Span{}, false
 	}
 	half := len(spans) / 2
 	left, leftOK := Fold(start, height-1, spans[:half])
@@ -81,21 +81,23 @@ func Fold(start uint64, height int, spans []merkle.Hash) (merkle.Hash, bool) {
 }
 
 // RightBase is the base of a node's right child.
-func RightBase(base, left merkle.Hash) merkle.Hash { return merkle.Pair(base, left) }
+func RightBase(base Base, left Span) Base {
+	return Base(merkle.Pair(merkle.Hash(base), merkle.Hash(left)))
+}
 
 // EndsWith reports whether the span of 2^len(path) leaves from start has seal
 // as its last leaf. The path is that leaf's siblings, from the bottom up.
-func EndsWith(span merkle.Hash, start uint64, seal merkle.Hash, path []merkle.Hash) bool {
+func EndsWith(span Span, start uint64, seal StateRoot, path []Span) bool {
 	got, ok := SpanEndingWith(start, seal, path)
 	return ok && got == span
 }
 
 // SpanEndingWith is the span for which EndsWith holds, if there is one.
-func SpanEndingWith(start uint64, seal merkle.Hash, path []merkle.Hash) (span merkle.Hash, ok bool) {
-	span, end := seal, start+1<<len(path)
+func SpanEndingWith(start uint64, seal StateRoot, path []Span) (span Span, ok bool) {
+	span, end := seal.Seal(), start+1<<len(path)
 	for i, left := range path {
 		if span, ok = Join(end-2<<i, i+1, left, span); !ok {
-			return merkle.Hash{}, false
+			return Span{}, false
 		}
 	}
 	return span, true
@@ -109,12 +111,12 @@ const PagePathLen = MemoryHeight - PageHeight + 1
 
 // SealWithPage is the seal of a state whose number'th outbox page is page,
 // given the page's siblings from the bottom up.
-func SealWithPage(number uint32, page *Page, path *[PagePathLen]merkle.Hash) merkle.Hash {
+func SealWithPage(number uint32, page *Page, path *[PagePathLen]merkle.Hash) StateRoot {
 	var chunks [1 << PageHeight]merkle.Hash
 	for i := range chunks {
 		chunks[i] = merkle.Hash(page[32*i:])
 	}
 	const memorySide = 1 << (PagePathLen - 1)
 	index := memorySide + abi.Outbox/uint64(len(page)) + uint64(number)
-	return merkle.Climb(merkle.Root(chunks[:], PageHeight), index, path[:])
+	return StateRoot(merkle.Climb(merkle.Root(chunks[:], PageHeight), index, path[:]))
 }

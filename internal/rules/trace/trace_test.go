@@ -11,13 +11,13 @@ import (
 )
 
 // naiveSpan joins leaves level by level, from the bottom up.
-func naiveSpan(start uint64, level []merkle.Hash) (merkle.Hash, bool) {
+func naiveSpan(start uint64, level []trace.Span) (trace.Span, bool) {
 	for height := 1; len(level) > 1; height++ {
-		var above []merkle.Hash
+		var above []trace.Span
 		for i := 0; i < len(level); i += 2 {
 			span, ok := trace.Join(start+uint64(i/2)<<height, height, level[i], level[i+1])
 			if !ok {
-				return merkle.Hash{}, false
+				return trace.Span{}, false
 			}
 			above = append(above, span)
 		}
@@ -33,7 +33,7 @@ func TestFoldingAndClimbingAgreeWithJoiningLevelByLevel(t *testing.T) {
 		size := 1 << height
 		for start := uint64(0); start < 2*trace.FrameLeaves; start += uint64(size) {
 			for large := -1; large < size; large++ {
-				leaves := make([]merkle.Hash, size)
+				leaves := make([]trace.Span, size)
 				for i := range leaves {
 					if leaves[i][0] = byte(i + 1); i == large {
 						leaves[i][31] = 1
@@ -43,15 +43,15 @@ func TestFoldingAndClimbingAgreeWithJoiningLevelByLevel(t *testing.T) {
 				if got, ok := trace.Fold(start, height, leaves); ok != sound || ok && got != want {
 					t.Fatalf("Fold of %d leaves from %d, with leaf %d large: %v, %v", size, start, large, got, ok)
 				}
-				var path []merkle.Hash
+				var path []trace.Span
 				for h := range height {
 					sibling, _ := naiveSpan(start+uint64(size-2<<h), leaves[size-2<<h:][:1<<h])
 					path = append(path, sibling)
 				}
-				if shown := large < 0 || large >= size-2; shown && trace.EndsWith(want, start, leaves[size-1], path) != sound {
+				if shown := large < 0 || large >= size-2; shown && trace.EndsWith(want, start, trace.StateRoot(leaves[size-1]), path) != sound {
 					t.Fatalf("EndsWith of %d leaves from %d, with leaf %d large, is not %v", size, start, large, sound)
 				}
-				if want[0]++; trace.EndsWith(want, start, leaves[size-1], path) {
+				if want[0]++; trace.EndsWith(want, start, trace.StateRoot(leaves[size-1]), path) {
 					t.Fatalf("another span of %d leaves from %d ends in the same way", size, start)
 				}
 			}
@@ -60,12 +60,12 @@ func TestFoldingAndClimbingAgreeWithJoiningLevelByLevel(t *testing.T) {
 }
 
 func TestOnlyAPowerOfTwoOfSpansFolds(t *testing.T) {
-	if _, ok := trace.Fold(0, -1, make([]merkle.Hash, 2)); ok {
+	if _, ok := trace.Fold(0, -1, make([]trace.Span, 2)); ok {
 		t.Error("two spans fold below a leaf")
 	}
 	for height := range 5 {
 		for n := range 40 {
-			if _, ok := trace.Fold(0, height, make([]merkle.Hash, n)); ok != (n > 0 && n&(n-1) == 0 && n <= 1<<height) {
+			if _, ok := trace.Fold(0, height, make([]trace.Span, n)); ok != (n > 0 && n&(n-1) == 0 && n <= 1<<height) {
 				t.Errorf("%d spans under height %d: %v", n, height, ok)
 			}
 		}
@@ -74,7 +74,7 @@ func TestOnlyAPowerOfTwoOfSpansFolds(t *testing.T) {
 
 func TestTheShapeOfAHistory(t *testing.T) {
 	a, b := merkle.Hash{1}, merkle.Hash{2}
-	if trace.Steps(6) != 63 || trace.Steps(32) != 63<<26 || trace.RightBase(a, b) != merkle.Pair(a, b) {
+	if trace.Steps(6) != 63 || trace.Steps(32) != 63<<26 || trace.RightBase(trace.Base(a), trace.Span(b)) != trace.Base(merkle.Pair(a, b)) {
 		t.Error("a frame is not 63 steps, or a base is not chained from the left")
 	}
 	if 1<<trace.InboxHeight != abi.MaxMessages || 32<<trace.MemoryHeight != abi.MemoryEnd || 32<<trace.PageHeight != len(trace.Page{}) {
@@ -105,7 +105,7 @@ func TestAPageLeadsToTheSealFromItsPlaceInTheOutbox(t *testing.T) {
 		pages = pages[:len(pages)/2]
 	}
 	registers := merkle.Hash{'r'}
-	if path[len(path)-1] = registers; trace.SealWithPage(number, &page, &path) != merkle.Pair(registers, pages[0]) {
+	if path[len(path)-1] = registers; trace.SealWithPage(number, &page, &path) != trace.StateRoot(merkle.Pair(registers, pages[0])) {
 		t.Fatal("it leads elsewhere")
 	}
 }

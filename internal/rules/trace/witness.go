@@ -16,9 +16,9 @@ import (
 // bits below FrameBits stand for the frame's earlier leaves, and the next set
 // bit for the span that ends with the previous seal. The witness opens those.
 type Witness struct {
-	Base    merkle.Hash   // of the span that ends with the previous seal; zero in the first frame
-	Path    []merkle.Hash // from that seal up to that span; SealHeight(at) long
-	Effects []Effect      // the frame's leaves before this one
+	Base    Base     // of the span that ends with the previous seal; zero in the first frame
+	Path    []Span   // from that seal up to that span; SealHeight(at) long
+	Effects []Effect // the frame's leaves before this one
 
 	// The state at the previous seal, or in the first frame the start state.
 	Registers Registers
@@ -38,7 +38,7 @@ func SealHeight(at uint64) int {
 // Source is what a prover knows about the frame of the leaf to be proved.
 type Source struct {
 	// Span is asked only for spans that end at or before the frame's start.
-	Span    func(start uint64, height int) merkle.Hash
+	Span    func(start uint64, height int) Span
 	Effects []Effect // the frame's steps, at least up to the leaf
 
 	// The state as the frame starts. In the first frame that is the state under
@@ -54,7 +54,7 @@ func NewWitness(inputs EpochInputs, at uint64, src Source) *Witness {
 	w := &Witness{Effects: src.Effects[:at%FrameLeaves], Registers: src.Registers}
 	if height := SealHeight(at); height > 0 {
 		frame := at &^ FrameSteps
-		w.Base = inputs.Start
+		w.Base = inputs.Start.Base()
 		for h := bits.Len64(frame) - 1; h > height; h-- {
 			if frame>>h&1 == 1 {
 				w.Base = RightBase(w.Base, src.Span(frame>>(h+1)<<(h+1), h))

@@ -62,7 +62,7 @@ func (m *mirror) closeup(at uint64, height int) closeup {
 		c.Rivals = append(c.Rivals, r)
 	}
 	// Only left halves merge: rivals with the same base and span on the right would be one node.
-	parents := map[chain.Hash]int{}
+	parents := map[chain.Span]int{}
 	for _, n := range rivals {
 		if n.Bisected {
 			parents[n.Left]++
@@ -103,7 +103,7 @@ func (m *mirror) place(halves *[]half, n chain.Node) int {
 // Where earlier lies have left it several bases, it takes the most contested.
 func (m *mirror) rivalsAt(start uint64, height int) []game.Info {
 	var most []game.Info
-	byBase := map[chain.Hash][]game.Info{}
+	byBase := map[chain.Base][]game.Info{}
 	for n := range m.game.Nodes(height) {
 		if n.Start != start {
 			continue
@@ -155,7 +155,7 @@ func (m *mirror) step(at uint64) *step {
 
 // leaf puts a leaf into words. A seal is given whole, since a false one may
 // differ from the true one in a single digit.
-func leaf(at uint64, h chain.Hash) string {
+func leaf(at uint64, h chain.Span) string {
 	if trace.IsSeal(at) {
 		return "root = " + h.String()
 	}

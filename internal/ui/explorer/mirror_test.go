@@ -57,7 +57,7 @@ func newTable(t *testing.T) table {
 }
 
 // lie is the true history with one false leaf.
-func (t table) lie(at uint64, leaf chain.Hash) strategy.History {
+func (t table) lie(at uint64, leaf chain.Span) strategy.History {
 	return overlay.Leaf(t.truth, testBits, at, leaf)
 }
 
@@ -98,7 +98,7 @@ func (t table) verdicts() (verdicts []Verdict) {
 func TestALieIsNarrowedDownAndProved(test *testing.T) {
 	t := newTable(test)
 	step1 := t.lie(1, trace.Effect{PC: abi.MemoryStart + 8, Word: 10, Value: 0x99}.Leaf())
-	seal := t.lie(639, chain.Hash{0xba, 0xd0})
+	seal := t.lie(639, chain.Span{0xba, 0xd0})
 	t.says("waits for a claim")
 	t.round(step1)
 	t.says("nobody disputes it. Unless a rival comes, it is confirmed in 50 more ticks")

@@ -100,7 +100,7 @@ func (a *Agenda) Unanswered() int {
 }
 
 // Unclaimed reports whether span has yet to be claimed, and still can be.
-func Unclaimed(g *game.Game, span chain.Hash) bool {
+func Unclaimed(g *game.Game, span chain.Span) bool {
 	_, claimed := g.Info(g.Root(span))
 	return !claimed && g.EntryOpen()
 }
@@ -108,7 +108,7 @@ func Unclaimed(g *game.Game, span chain.Hash) bool {
 // Due lists the nodes under the claim of span that wait for a move. The weakest
 // path comes first, since the lies against it have gained the most. Of equal
 // paths, the one with the most moves still to make comes first.
-func Due(g *game.Game, span chain.Hash) []game.Due {
+func Due(g *game.Game, span chain.Span) []game.Due {
 	due := g.Due(g.Root(span))
 	slices.SortFunc(due, func(a, b game.Due) int {
 		return cmp.Or(

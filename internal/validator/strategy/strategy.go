@@ -19,7 +19,7 @@ import (
 // History is an epoch's history.
 type History interface {
 	// Span is the root of the 2^height leaves from start.
-	Span(start uint64, height int) chain.Hash
+	Span(start uint64, height int) chain.Span
 	// Witness lets the judge check one leaf.
 	Witness(at uint64) []byte
 }
@@ -28,7 +28,7 @@ type History interface {
 func Claim(c chain.Constants, epoch uint64, h History) chain.Claim {
 	bits := c.TraceBits
 	width, end := c.SplitWidth(bits), uint64(1)<<bits
-	claim := chain.Claim{Epoch: epoch, Span: h.Span(0, bits), Spans: spansBelow(h, 0, bits, width), End: h.Span(end-1, 0)}
+	claim := chain.Claim{Epoch: epoch, Span: h.Span(0, bits), Spans: spansBelow(h, 0, bits, width), End: chain.StateRoot(h.Span(end-1, 0))}
 	for height := range bits - width {
 		claim.Path = append(claim.Path, h.Span(end-2<<height, height))
 	}
@@ -44,8 +44,8 @@ func Answer(c chain.Constants, n chain.Node, h History) chain.Move {
 }
 
 // spansBelow lists the spans that lie width levels below the node at a place.
-func spansBelow(h History, start uint64, height, width int) []chain.Hash {
-	spans := make([]chain.Hash, 1<<width)
+func spansBelow(h History, start uint64, height, width int) []chain.Span {
+	spans := make([]chain.Span, 1<<width)
 	for i := range spans {
 		spans[i] = h.Span(start+uint64(i)<<(height-width), height-width)
 	}

@@ -14,7 +14,7 @@ import (
 type blank struct {
 	lies  bool
 	at    uint64
-	spans []chain.Hash // that hold the false leaf, by height
+	spans []chain.Span // that hold the false leaf, by height
 }
 
 const bits, window = 32, 100
@@ -23,7 +23,7 @@ var reference = chain.Reference()
 
 var (
 	truth      = blank{}
-	blankSpans = tower(0, trace.Effect{}.Leaf(), func(height int, below chain.Hash) chain.Hash {
+	blankSpans = tower(0, trace.Effect{}.Leaf(), func(height int, below chain.Span) chain.Span {
 		if height < trace.FrameBits {
 			return inFrame(1<<height, height)
 		}
@@ -32,7 +32,7 @@ var (
 )
 
 // inFrame is a blank span below a frame's, which depends on whether it holds the seal.
-func inFrame(start uint64, height int) chain.Hash {
+func inFrame(start uint64, height int) chain.Span {
 	if height == 0 {
 		return trace.Effect{}.Leaf()
 	}
@@ -40,8 +40,8 @@ func inFrame(start uint64, height int) chain.Hash {
 	return span
 }
 
-func tower(at uint64, leaf chain.Hash, sibling func(height int, below chain.Hash) chain.Hash) []chain.Hash {
-	spans := []chain.Hash{leaf}
+func tower(at uint64, leaf chain.Span, sibling func(height int, below chain.Span) chain.Span) []chain.Span {
+	spans := []chain.Span{leaf}
 	for height := range bits {
 		left, right := spans[height], sibling(height, spans[height])
 		if at>>height&1 == 1 {
@@ -54,11 +54,11 @@ func tower(at uint64, leaf chain.Hash, sibling func(height int, below chain.Hash
 }
 
 func lieAt(at uint64) blank {
-	sibling := func(height int, _ chain.Hash) chain.Hash { return truth.Span((at>>height^1)<<height, height) }
+	sibling := func(height int, _ chain.Span) chain.Span { return truth.Span((at>>height^1)<<height, height) }
 	return blank{true, at, tower(at, trace.Effect{PC: 4}.Leaf(), sibling)}
 }
 
-func (b blank) Span(start uint64, height int) chain.Hash {
+func (b blank) Span(start uint64, height int) chain.Span {
 	if b.lies && b.at>>height == start>>height {
 		return b.spans[height]
 	}
@@ -70,7 +70,7 @@ func (b blank) Span(start uint64, height int) chain.Hash {
 
 func (blank) Witness(uint64) []byte { return nil }
 
-func newGame() *game.Game { return game.New(1, chain.Hash{}, bits, window) }
+func newGame() *game.Game { return game.New(1, chain.StateRoot{}, bits, window) }
 
 // play makes one block of all that the players can do, and counts the moves. A
 // liar's false leaf does not get past the judge.
@@ -109,7 +109,7 @@ func finish(t *testing.T, g *game.Game, players ...blank) (moves int) {
 func TestTheClaimShowsItsLastLeaf(t *testing.T) {
 	h := lieAt(1<<bits - 1)
 	c := Claim(reference, 1, h)
-	if span, _ := trace.Fold(0, bits, c.Spans); span != c.Span || c.End != h.spans[0] || !trace.EndsWith(c.Spans[127], 127<<25, c.End, c.Path) {
+	if span, _ := trace.Fold(0, bits, c.Spans); span != c.Span || c.End != chain.StateRoot(h.spans[0]) || !trace.EndsWith(c.Spans[127], 127<<25, c.End, c.Path) {
 		t.Errorf("%+v does not hold", c)
 	}
 }
@@ -162,7 +162,7 @@ func BenchmarkLargestGame(b *testing.B) {
 	g.EndBlock(true)
 	for b.Loop() {
 		g.Begin()
-		_ = g.Claim(chain.Hash{1}, []chain.Hash{{1}})
+		_ = g.Claim(chain.Span{1}, []chain.Span{{1}})
 		g.EndBlock(true)
 		g.Rollback()
 	}

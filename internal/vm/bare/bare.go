@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"math/bits"
 
-	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/vm/disasm"
 	"github.com/kestrel-bridge/kestrel/internal/vm/history"
@@ -27,13 +26,13 @@ type Options struct {
 
 // Report is how a program ended.
 type Report struct {
-	Steps     uint64      `json:"steps"`     // not counting the instruction that halted
-	Registers [32]uint64  `json:"registers"` // x0 to x31
-	PC        uint64      `json:"pc"`
-	HaltedAt  string      `json:"halted_at"`       // the instruction at the pc
-	Fault     string      `json:"fault,omitempty"` // why it stopped, unless that was an ebreak or an ecall
-	Root      merkle.Hash `json:"root"`
-	Proved    uint64      `json:"proved"` // leaves that the judge accepted
+	Steps     uint64          `json:"steps"`     // not counting the instruction that halted
+	Registers [32]uint64      `json:"registers"` // x0 to x31
+	PC        uint64          `json:"pc"`
+	HaltedAt  string          `json:"halted_at"`       // the instruction at the pc
+	Fault     string          `json:"fault,omitempty"` // why it stopped, unless that was an ebreak or an ecall
+	Root      trace.StateRoot `json:"root"`
+	Proved    uint64          `json:"proved"` // leaves that the judge accepted
 }
 
 // Run runs the program in an ELF file until it halts. A fault is not an error,
@@ -69,7 +68,7 @@ func Run(ctx context.Context, file []byte, options Options) (Report, error) {
 	return report, nil
 }
 
-func proveAll(ctx context.Context, epoch machine.Epoch, end merkle.Hash) error {
+func proveAll(ctx context.Context, epoch machine.Epoch, end trace.StateRoot) error {
 	h, err := history.New(epoch.Start, epoch.Program, history.Options{Bits: epoch.Bits})
 	if err != nil {
 		return err
@@ -79,7 +78,7 @@ func proveAll(ctx context.Context, epoch machine.Epoch, end merkle.Hash) error {
 	if err := h.Prove(ctx, 0, 1<<epoch.Bits); err != nil {
 		return err
 	}
-	if h.Span(1<<epoch.Bits-1, 0) != end {
+	if h.Span(1<<epoch.Bits-1, 0) != end.Seal() {
 		return errors.New("the history does not end as plain execution does")
 	}
 	return nil

@@ -47,10 +47,10 @@ func TestRootLogShowsEveryRootAtAnyVersion(t *testing.T) {
 	want := map[version]map[machine.TileID]merkle.Hash{0: {}}
 	for log.last < 2*rootsPerVolume+10 {
 		id := machine.TileID(random.IntN(1 + random.IntN(machine.Tiles)))
-		var root merkle.Hash
+		var root trace.StateRoot
 		binary.LittleEndian.PutUint64(root[:], random.Uint64())
-		log.append(id, root)
-		if current[id] = root; (log.last+1)%rootsPerVolume < 3 || log.last%40_000 == 0 {
+		log.append(id, merkle.Hash(root))
+		if current[id] = merkle.Hash(root); (log.last+1)%rootsPerVolume < 3 || log.last%40_000 == 0 {
 			want[log.last] = maps.Clone(current)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
@@ -46,7 +47,7 @@ func (h *History) restore(ctx context.Context) (*archive, *machine.State, *file)
 		return a, e.start, nil
 	}
 	state := a.lastState()
-	if len(a.spans) > 0 && state.Root() != a.last.seal {
+	if len(a.spans) > 0 && state.Root() != trace.StateRoot(a.last.seal) {
 		a, end, err = newArchive(e), position{}, errDamaged
 		state = a.lastState()
 		h.report(0, &a.last)

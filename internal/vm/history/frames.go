@@ -43,7 +43,7 @@ func (h *hasher) seals(registers []trace.Registers, memory []merkle.Hash) []merk
 func (h *hasher) spans(frames []machine.Frame, seals []merkle.Hash) []merkle.Hash {
 	h.ends = resize(h.ends, 2*len(frames))
 	for f := range frames {
-		h.ends[2*f], h.ends[2*f+1] = frames[f][trace.FrameSteps-1].Leaf(), seals[f]
+		h.ends[2*f], h.ends[2*f+1] = merkle.Hash(frames[f][trace.FrameSteps-1].Leaf()), seals[f]
 	}
 	packed := chunks(frames)
 	for f, end := range reduce(h.ends, 1) {

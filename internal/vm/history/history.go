@@ -206,10 +206,10 @@ func (h *History) done() bool {
 
 // Span is the root of the 2^height leaves from start, or at height 0 the leaf.
 // It panics unless that is a node of the history.
-func (h *History) Span(start uint64, height int) merkle.Hash {
+func (h *History) Span(start uint64, height int) trace.Span {
 	h.mustHold(start, height)
 	if !h.done() {
-		return merkle.Hash{}
+		return trace.Span{}
 	}
 	return h.result.span(start, height)
 }
@@ -226,8 +226,8 @@ func (h *History) Witness(at uint64) []byte {
 }
 
 // Base is the base of the nodes that start at a position.
-func (h *History) Base(at uint64) merkle.Hash {
-	base := h.epoch.start.Root()
+func (h *History) Base(at uint64) trace.Base {
+	base := h.epoch.start.Root().Base()
 	for height := bits.Len64(at) - 1; height >= 0; height-- {
 		if at>>height&1 == 1 {
 			base = trace.RightBase(base, h.Span(at>>(height+1)<<(height+1), height))

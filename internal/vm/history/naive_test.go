@@ -18,7 +18,7 @@ import (
 // seal, and joins spans one at a time.
 type naive struct {
 	machine.Epoch
-	rows      [][]merkle.Hash // by height
+	rows      [][]trace.Span // by height
 	end       *machine.State
 	steps     uint64
 	firstRead []uint64 // the leaf that first reads each message, or a later one
@@ -39,7 +39,7 @@ func newNaive(t testing.TB, e machine.Epoch) *naive {
 		}
 		return machine.Message(e.Inbox, index)
 	}})
-	var leaves []merkle.Hash
+	var leaves []trace.Span
 	for len(leaves) < 1<<e.Bits {
 		var tape machine.Tape
 		cpu.Run(&tape, 1)
@@ -50,12 +50,12 @@ func newNaive(t testing.TB, e machine.Epoch) *naive {
 			}
 		}
 		n.end.SetRegisters(registers)
-		leaves = append(leaves, n.end.Root())
+		leaves = append(leaves, n.end.Root().Seal())
 	}
-	n.rows, n.steps = [][]merkle.Hash{leaves}, cpu.Steps()
+	n.rows, n.steps = [][]trace.Span{leaves}, cpu.Steps()
 	for height := 1; height <= e.Bits; height++ {
 		below := n.rows[height-1]
-		row := make([]merkle.Hash, len(below)/2)
+		row := make([]trace.Span, len(below)/2)
 		for i := range row {
 			var ok bool
 			if row[i], ok = trace.Join(uint64(i)<<height, height, below[2*i], below[2*i+1]); !ok {

@@ -58,21 +58,21 @@ func (r *result) frameOf(at uint64) int {
 	return min(int(at>>trace.FrameBits), len(r.spans)*r.stretchFrames())
 }
 
-func (r *result) span(start uint64, height int) merkle.Hash {
+func (r *result) span(start uint64, height int) trace.Span {
 	if height >= r.stretchBits {
-		return r.top.node(height-r.stretchBits, start>>height)
+		return trace.Span(r.top.node(height-r.stretchBits, start>>height))
 	}
 	frame := r.frameOf(start)
 	stretch, inStretch := frame/r.stretchFrames(), frame%r.stretchFrames()
 	switch {
 	case height >= trace.FrameBits:
 		height -= trace.FrameBits
-		return batchhash.Root(r.stretchHashes(stretch).spans[inStretch:][:1<<height], height)
+		return trace.Span(batchhash.Root(r.stretchHashes(stretch).spans[inStretch:][:1<<height], height))
 	case height > 0:
 		span, _ := trace.Join(start, height, r.span(start, height-1), r.span(start+1<<(height-1), height-1))
 		return span
 	case trace.IsSeal(start):
-		return r.stretchHashes(stretch).seals[inStretch]
+		return trace.Span(r.stretchHashes(stretch).seals[inStretch])
 	}
 	return r.frameEffects(frame)[start%trace.FrameLeaves].Leaf()
 }

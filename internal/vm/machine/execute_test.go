@@ -66,7 +66,7 @@ func TestExecuteEndsAsTheHistoryDoes(t *testing.T) {
 			e.Inbox = append(e.Inbox, m.Chunk())
 		}
 		end, steps, err := e.Execute(t.Context())
-		if want := judgetest.Run(t, start, program, bits, e.Inbox); err != nil || steps != want.Steps() || end.Root() != want.Span(1<<bits-1, 0) {
+		if want := judgetest.Run(t, start, program, bits, e.Inbox); err != nil || steps != want.Steps() || end.Root() != trace.StateRoot(want.Span(1<<bits-1, 0)) {
 			t.Fatalf("with 2^%d leaves it ends otherwise, after %d steps and not %d: %v", bits, steps, want.Steps(), err)
 		}
 		start = end

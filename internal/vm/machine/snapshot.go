@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 )
 
@@ -18,7 +17,7 @@ var ErrSnapshot = errors.New("not a snapshot of a machine")
 // and the contents, in order of id. Tiles of zeros are left out.
 type snapshotHeader struct {
 	Magic     [8]byte
-	Root      merkle.Hash
+	Root      trace.StateRoot
 	Registers trace.Registers
 	Tiles     uint32
 }

@@ -28,8 +28,8 @@ type State struct {
 }
 
 // Root is the state's seal.
-func (s *State) Root() merkle.Hash {
-	return merkle.Pair(s.registers.Root(), s.memory.root(TreeHeight))
+func (s *State) Root() trace.StateRoot {
+	return trace.NewStateRoot(s.registers.Root(), s.memory.root(TreeHeight))
 }
 
 // Clone is an independent copy, made in constant time.

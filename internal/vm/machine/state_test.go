@@ -62,7 +62,7 @@ func TestStateEqualsAPlainTree(t *testing.T) {
 	plain := plainMemory{}
 	scribbled(func(s *State, address uint64, buf []byte) {
 		plain.write(address, buf)
-		if s.Root() != merkle.Pair(s.registers.Root(), plain.root()) {
+		if s.Root() != trace.StateRoot(merkle.Pair(s.registers.Root(), plain.root())) {
 			t.Fatalf("wrong root after writing %d bytes at %#x", len(buf), address)
 		}
 		got := bytes.Repeat([]byte{0xff}, len(buf)+10)

@@ -47,7 +47,7 @@ type ID struct {
 }
 
 // IndexOf names the index of the state with the given root.
-func IndexOf(root merkle.Hash) ID { return ID{root, true} }
+func IndexOf(root trace.StateRoot) ID { return ID{merkle.Hash(root), true} }
 
 func (id ID) String() string {
 	if id.Index {
@@ -60,7 +60,7 @@ func (id ID) String() string {
 // hashes with root, which is merkle.Root or a faster function like it.
 func (id ID) Check(data []byte, root func([]merkle.Hash, int) merkle.Hash) error {
 	if id.Index {
-		_, err := DecodeIndex(id.Hash, data)
+		_, err := DecodeIndex(trace.StateRoot(id.Hash), data)
 		return err
 	}
 	memory, err := Memory(data)
@@ -119,7 +119,7 @@ type Entry struct {
 func (e Entry) ID() ID { return ID{Hash: e.Hash} }
 
 // Root is the root of the state that x describes.
-func (x *Index) Root() merkle.Hash {
+func (x *Index) Root() trace.StateRoot {
 	level := make([]merkle.Hash, Places)
 	for i := range level {
 		level[i] = merkle.Zero(Height)
@@ -127,7 +127,7 @@ func (x *Index) Root() merkle.Hash {
 	for _, e := range x.Entries {
 		level[e.Place] = e.Hash
 	}
-	return merkle.Pair(x.Registers.Root(), merkle.Root(level, IndexHeight))
+	return trace.NewStateRoot(x.Registers.Root(), merkle.Root(level, IndexHeight))
 }
 
 // IDs names the parts that x lists, each once.
@@ -152,7 +152,7 @@ func (x *Index) Encode() []byte {
 }
 
 // DecodeIndex is the inverse of Encode, for the state with the given root only.
-func DecodeIndex(root merkle.Hash, data []byte) (*Index, error) {
+func DecodeIndex(root trace.StateRoot, data []byte) (*Index, error) {
 	encoded, err := payload(data)
 	if err != nil {
 		return nil, err

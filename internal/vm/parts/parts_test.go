@@ -109,7 +109,7 @@ func TestAnIndexCannotStandInForAPartWithTheSameHash(t *testing.T) {
 	for place, chunk := range chunks[parts.Places:] {
 		forged.Entries = append(forged.Entries, parts.Entry{Place: uint32(place), Hash: chunk})
 	}
-	if forged.Root() != id.Hash || len(forged.Encode()) > parts.MaxSize {
+	if forged.Root() != trace.StateRoot(id.Hash) || len(forged.Encode()) > parts.MaxSize {
 		t.Fatal("the forgery has another hash, or the largest index is larger than a part")
 	}
 	if id.Check(forged.Encode(), merkle.Root) == nil {
