@@ -62,15 +62,17 @@ Part of it is always zeros, so the last row is too high, but the validator warns
 **Power cuts.** Five replicas and a validator ran on machines of their own, whose disks dropped every write that had not been synced. Blocks took 100 ms.
 `kestrel load` and [`tools/probe`](../tools/probe/main.go) recorded what clients were told.
 
-| | first run | second run |
-|---|---|---|
-| all six machines cut at once | 8 times, the first before any gate had opened | RUN2A |
-| one machine cut | 3 times | RUN2B |
-| empty disks after a cut | 3 replicas and the validator; one replica was cut again while it fetched the states | RUN2C |
-| `kestrel check` | no violation in 5,141 blocks, with 99,680 requests saved | RUN2D |
-| the probe | 29,822 withdrawals and 199,187 queries, and no rule broken | RUN2E |
+| | |
+|---|---|
+| all six machines cut at once | 8 times, the first before any gate had opened |
+| one machine cut | 3 times |
+| empty disks after a cut | 3 replicas and the validator; one replica was cut again while it fetched the states |
+| `kestrel check` | no violation in 5,141 blocks, with 99,680 requests saved |
+| the probe | 29,822 withdrawals and 199,187 queries, and no rule broken |
 
-No cut was taken for damage, no gate asked for an operator, and at the end every replica held both recorded states.
+No cut was taken for damage, no gate asked for an operator, and at the end every replica held both recorded states. That run had no liars,
+and came before the change to the replay. On the final code, all six were cut half a second into a new chain, and once more before any load.
+The gates opened by themselves. After the first of those cuts three replicas logged the torn first block as damage, and took it from their logs again.
 
 **Any file for any other.** A script damaged two of five replicas at a time, and sometimes the validator, stopped or running, under the same two
 witnesses. It copied one file over another, put back an old file, rolled back or deleted the index, the blocks, the log or the states alone, gave a replica
@@ -82,6 +84,8 @@ With 440 parts, three replicas, round trips of 100 ms and 2.5 to 10 new parts a 
 
 **Read, and no way found:** the retry of an old move on a replica that lacks its block, repair from a peer that is damaged itself, the `lost` rule
 at the first start, and stopping epochs by false or racing uploads.
+
+`scenarios/rot.toml` still passes with all the fixes.
 
 ## What is left
 
