@@ -8,6 +8,9 @@ import (
 // offerBlocks is how long an offer stands, and how old a block a buy may name.
 const offerBlocks = 30
 
+// blockBuys is the most buys that a block may hold, however many moves it has room for.
+const blockBuys = 2048
+
 // withdrawalID names a withdrawal by its place in an outbox.
 type withdrawalID struct {
 	epoch  uint64

@@ -36,7 +36,7 @@ type model struct {
 	recorded  uint64 // the newest epoch whose end state the replicas hold
 }
 
-type room struct{ moves, laneMoves, laneBytes uint64 }
+type room struct{ moves, laneMoves, laneBytes, buys uint64 }
 
 type seat struct{ stake, claims uint64 }
 
@@ -103,6 +103,11 @@ func (m *model) take(e chain.Entry) *breach {
 	}
 	if u.moves > m.BlockMoves || inLane && (u.laneMoves > m.LaneMoves || u.laneBytes > m.LaneBytes) {
 		return broke(Overfull, "it makes %d moves, with %d moves and %d bytes in the game lane", u.moves, u.laneMoves, u.laneBytes)
+	}
+	if e.Move.Kind() == chain.KindBuy {
+		if u.buys++; u.buys > blockBuys {
+			return broke(Overfull, "it makes %d buys", u.buys)
+		}
 	}
 	return m.apply(e)
 }

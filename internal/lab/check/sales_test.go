@@ -172,3 +172,22 @@ func TestThePoolsRefusalsNeedAnExcuse(t *testing.T) {
 		})
 	}
 }
+
+// The twins fail the test if only one of them takes the last buy, or the payment after it.
+func TestTheModelAndTheLedgerAllowABlockAsManyBuys(t *testing.T) {
+	s := newStage(t)
+	s.Genesis.Constants.BlockMoves = 3000
+	w := newTwins(s, 0)
+	w.offer(nil)
+	for _, who := range []int{alice, bob} {
+		var entries []chain.Entry
+		for salt := range uint64(2049) {
+			buy := chain.Buy{Height: 1, Block: w.model.headers[0], Epoch: 1, Numbers: []uint32{0}}
+			entries = append(entries, chain.Entry{Sender: key(who), Expiry: 500, Salt: salt, Move: buy})
+		}
+		w.offer(append(entries, chain.Entry{Sender: key(who), Expiry: 500, Move: chain.Pay{To: key(buyer), Amount: 1}}))
+		if used := w.model.used; used.buys != 2048 || used.moves != 2049 {
+			t.Errorf("the block holds %d moves, of which %d are buys", used.moves, used.buys)
+		}
+	}
+}
