@@ -23,7 +23,7 @@ type Config struct {
 	Peers      []string `toml:"peers" placeholder:"ADDR" help:"The addresses at which it dials replicas 1, 2, 3 and so on. Its own is listed, but not dialled."`
 
 	ElectionTimeout chain.Duration `toml:"election_timeout,omitempty" default:"800ms" help:"The least silence after which a leader is replaced."`
-	SeatMbit        int            `toml:"seat_mbit,omitempty" default:"1000" help:"The megabits a second that its link has for seats, each way. Their downloads are held to this, behind new blocks."`
+	SeatMbit        int            `toml:"seat_mbit,omitempty" default:"1000" help:"The megabits a second that its link has for seats, each way. Their blocks and downloads are held to this."`
 	RetainEntries   int            `toml:"retain_entries,omitempty" default:"4096" help:"How many blocks the log keeps for a replica that lags; one further behind is sent a snapshot."`
 	AcceptLossAfter uint64         `toml:"accept_loss_after,omitempty" placeholder:"ENTRY" help:"Go on although most replicas have lost their logs, if the best log ends at this entry. /readyz gives the number."`
 

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -159,6 +161,11 @@ func newConnection(ctx context.Context, tcp *net.TCPConn) *connection {
 	c.open, c.hangUp = context.WithCancel(ctx)
 	context.AfterFunc(c.open, func() { _ = tcp.Close() })
 	_ = tcp.SetWriteBuffer(socketBuffer) // the first read sees any error
+	if raw, err := tcp.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
+		})
+	}
 	return c
 }
 

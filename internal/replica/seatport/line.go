@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"slices"
 	"time"
@@ -17,8 +18,7 @@ import (
 const (
 	// maxUnread is how many blocks' receipts a seat may leave unread before it loses its line.
 	maxUnread = 64
-	// joinBlocks is how far back a new line is written blocks at once. If it went
-	// further, a seat could have them all again for each connection that it makes.
+	// joinBlocks is how far back a new line may start, and still be waited for.
 	joinBlocks = 2
 	withHeader = 8 << 10 // bytes of a stored block
 )
@@ -48,6 +48,7 @@ type line struct {
 	next                uint64 // the block to be written next
 	liveFrom            uint64 // the first that is not a download
 	paced               bool   // a download is being written, and may be waiting for the seat's share
+	queued              bool   // a new block is being written at that share, and the socket has had room
 	beat                bool   // a Status is to be written
 	receipts            []door.Frame
 	requests            []uint64
@@ -251,6 +252,8 @@ type output struct {
 	frames []door.Frame
 	status *door.Status // with only what the port knows
 	stored uint64       // a block that must be read from the replica, or 0
+	height uint64       // of the block that it holds or names, or 0
+	size   int          // of the one that it holds
 	paced  bool
 	head   uint64
 }
@@ -271,7 +274,12 @@ func (l *line) write(ctx context.Context) error {
 			status.Leading, status.Head = o.status.Leading, max(status.Head, o.status.Head)
 			o.frames = append(o.frames, status)
 		}
-		if err := door.Write(l.tls, o.frames...); err != nil {
+		w := io.Writer(l.tls)
+		if o.height != o.stored {
+			l.beginBlock(o, o.size)
+			w = blockWriter{ctx, l}
+		}
+		if err := door.Write(w, o.frames...); err != nil {
 			return err
 		}
 		if o.stored != 0 {
@@ -297,10 +305,10 @@ func (l *line) takeOutput() (o output) {
 	case l.heightsOnly:
 		l.next, l.beat = t.head+1, true
 	default:
-		o.paced = l.downloading()
+		o.height, o.paced = l.next, l.downloading()
 		l.paced = o.paced
 		if block, ok := t.live(l.next); ok && !o.paced {
-			o.frames = append(o.frames, door.Block{Head: t.head, Encoded: block})
+			o.frames, o.size = append(o.frames, door.Block{Head: t.head, Encoded: block}), len(block)
 		} else {
 			o.stored = l.next
 		}
@@ -317,7 +325,10 @@ func (l *line) takeOutput() (o output) {
 
 // writeStored writes a block in parts, so that a seat which reads slowly keeps only a part in memory.
 func (l *line) writeStored(ctx context.Context, o output) error {
-	p := l.port
+	p, w := l.port, io.Writer(l.tls)
+	if !o.paced {
+		w = blockWriter{ctx, l}
+	}
 	for offset, rest := 0, uint32(1); rest > 0; {
 		var part []byte
 		var err error
@@ -334,11 +345,12 @@ func (l *line) writeStored(ctx context.Context, o output) error {
 		}
 		pieces := net.Buffers{part}
 		if offset == 0 {
+			l.beginBlock(o, len(part)+int(rest))
 			// The header shares a record of TLS with the first bytes, and the others are not copied.
 			first := min(len(part), withHeader)
 			pieces = net.Buffers{append(door.BlockHeader(o.head, len(part)+int(rest)), part[:first]...), part[first:]}
 		}
-		if _, err := pieces.WriteTo(l.tls); err != nil {
+		if _, err := pieces.WriteTo(w); err != nil {
 			return err
 		}
 		offset += len(part)
@@ -404,7 +416,7 @@ func (l *line) foundEmpty() {
 func (l *line) foundFull(w wait) {
 	l.port.mu.Lock()
 	defer l.port.mu.Unlock()
-	if l.inTurn() {
+	if l.queued = false; l.inTurn() {
 		l.turn.Stalled(l.port.counted(w.end.Sub(w.start)))
 	}
 }

@@ -7,7 +7,7 @@
 // bounded, and no seat can take what belongs to another. A connection then
 // becomes one of three things:
 //
-//   - a line, which carries blocks one way and moves the other (line.go, term.go);
+//   - a line, which carries blocks one way and moves the other (line.go, term.go, link.go);
 //   - a connection for queries and states, in HTTP/2 (http.go);
 //   - a connection that a follower passes on to the leader (pass.go).
 //
@@ -65,7 +65,7 @@ type Port struct {
 
 	strangers    *handshakes
 	greetings    *limiter // for the handshakes of seats
-	in, out, cpu *limiter // for all but the lines' new blocks and moves
+	in, out, cpu *limiter // for all but the lines' moves, and the answers to them
 	cores        chan struct{}
 	queries      *queryListener
 	running      sync.WaitGroup
@@ -87,6 +87,8 @@ type seat struct {
 	lines                   []*line
 	framed, passed, queries table
 	leaving, dismissed      bool
+	excusedFor              uint64        // the newest block that it has begun to be written
+	excusedUntil            time.Duration // by what out has been given; see excuse
 }
 
 // table holds a seat's connections of one kind.
@@ -223,7 +225,7 @@ func (p *Port) authenticate(c *connection, h *handshake) (*tls.Conn, chain.Key, 
 			p.strangers.end(h)
 		}
 		context.AfterFunc(ctx, func() { p.locked(func() { s.knocks.remove(k) }) })
-		return p.TLS, s.greetings.pay(ctx, handshakePrice)
+		return p.TLS, s.greetings.buy(ctx, handshakePrice)
 	}})
 	if err := conn.Handshake(); err != nil {
 		return nil, chain.Key{}, err

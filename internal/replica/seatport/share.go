@@ -27,7 +27,7 @@ type limiter struct {
 
 func newLimiter() *limiter { return &limiter{turn: make(chan struct{}, 1)} }
 
-// spend takes time ahead of all who wait, and returns how far ahead the limiter is.
+// spend hands out some time, and returns how far ahead the limiter is.
 func (l *limiter) spend(d time.Duration) time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -45,24 +45,44 @@ type share struct {
 	turn    chan struct{} // held by the one call that pays, and guards credit
 	credit  time.Duration
 	owed    atomic.Int64 // for work that is done, to be paid with the next
+	quanta  atomic.Int64 // that it has been given
 }
+
+// given is all the time that the holder has had so far.
+func (s *share) given() time.Duration { return time.Duration(s.quanta.Load()) * quantum }
 
 func (l *limiter) share() *share { return &share{limiter: l, turn: make(chan struct{}, 1)} }
 
 // pay waits until the holder has been given price. A debt outlasts a call that gives up.
 func (s *share) pay(ctx context.Context, price time.Duration) error {
+	return holding(ctx, s.turn, func() error { return s.charge(ctx, price) })
+}
+
+// buy is pay for something that is not done if the call gives up, and so leaves no debt.
+// It is for calls that anyone can make in the holder's name.
+func (s *share) buy(ctx context.Context, price time.Duration) error {
 	return holding(ctx, s.turn, func() error {
-		for s.credit -= price + time.Duration(s.owed.Swap(0)); s.credit < 0; s.credit += quantum {
-			err := holding(ctx, s.limiter.turn, func() error {
-				time.Sleep(s.limiter.spend(quantum))
-				return nil
-			})
-			if err != nil {
-				return err
-			}
+		err := s.charge(ctx, price)
+		if err != nil {
+			s.credit = min(s.credit+price, 0)
 		}
-		return nil
+		return err
 	})
+}
+
+// charge is called with the share's turn.
+func (s *share) charge(ctx context.Context, price time.Duration) error {
+	for s.credit -= price + time.Duration(s.owed.Swap(0)); s.credit < 0; s.credit += quantum {
+		err := holding(ctx, s.limiter.turn, func() error {
+			time.Sleep(s.limiter.spend(quantum))
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		s.quanta.Add(1)
+	}
+	return nil
 }
 
 // holding runs do in one of the places of a channel. Callers get them in order.

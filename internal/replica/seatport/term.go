@@ -12,8 +12,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
 )
 
-// A line is written the term's last liveBlocks at once, from one shared encoding.
-// Anything older is a download, and waits for the seat's share of the link.
+// A line is written the term's last liveBlocks from one shared encoding. Anything
+// older is a download, which is read from the replica, and for which no block waits.
 const (
 	liveBlocks = 64
 	liveBytes  = 64 << 20
@@ -28,10 +28,9 @@ type Term struct {
 	round *pull.Round
 	open  bool // false from when the round is ready until its block is committed
 
-	head      uint64
-	blocks    [][]byte // as seats are sent them, up to head
-	bytes     int
-	delivered time.Time // when those should all have arrived
+	head   uint64
+	blocks [][]byte // as seats are sent them, up to head
+	bytes  int
 }
 
 // Lead tells the seats that this replica leads, and opens the round for the block after head.
@@ -73,7 +72,7 @@ func (t *Term) Await(ctx context.Context, due time.Time) (pull.Totals, error) {
 			if left := t.round.UntilClose(); left > 0 {
 				nap = min(nap, left)
 			}
-			if ready = !time.Now().Before(due) && t.round.Ready(); ready {
+			if ready = !t.waitsForLink(slept) && !time.Now().Before(due) && t.round.Ready(); ready {
 				t.open, totals = false, t.round.Totals()
 			}
 		})
@@ -106,24 +105,17 @@ func (t *Term) Committed(block []byte, leftOut map[chain.Name]chain.Reason, next
 		}
 	}
 	timing := pull.NewTiming(p.blockTime, false)
-	timing.Delivery = t.deliver(len(block), copies)
+	timing.Delivery = p.inFlight(len(block), copies)
 	t.openRound(next, timing)
 }
 
-// deliver puts the copies of a block on the link ahead of all downloads, and
-// returns how long the last may take to arrive. A block that waits for the
-// leader's link looks just like one that its seat will not read, so that time is
-// allowed to all seats, up to one block time.
-func (t *Term) deliver(size, copies int) time.Duration {
-	p := t.port
-	onLink := min(p.onLink(size*copies), p.blockTime)
-	p.out.spend(min(onLink, p.blockTime/2)) // a run of large blocks must not stop all downloads
-	left := min(max(time.Until(t.delivered), 0)+onLink, p.blockTime)
-	t.delivered = time.Now().Add(left)
-	return min(left+time.Duration(size)*time.Second/pull.SeatRate, p.blockTime)
+// inFlight is how long a block may need to arrive once it has been written: the
+// link can be a burst behind its limiter, and then the seat's own link has to carry it.
+func (p *Port) inFlight(size, copies int) time.Duration {
+	return min(min(p.onLink(size*copies), burst)+time.Duration(size)*time.Second/pull.SeatRate, p.blockTime)
 }
 
-// live finds a block that is written at once.
+// live finds a block whose encoding the term holds.
 func (t *Term) live(height uint64) (block []byte, ok bool) {
 	if age := t.head - height; height <= t.head && age < uint64(len(t.blocks)) {
 		return t.blocks[len(t.blocks)-1-int(age)], true
