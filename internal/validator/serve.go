@@ -16,7 +16,11 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
-const maxRequest = 1 << 10
+const (
+	maxRequest = 1 << 10
+	// queryTimeout ends a stranger's query that no replica answers.
+	queryTimeout = 5 * time.Second
+)
 
 // Handler serves the watcher's API, the metrics, and health and readiness.
 func (v *Validator) Handler() *http.ServeMux {
@@ -73,37 +77,52 @@ func (s *service) current(ctx context.Context) (view, error) {
 }
 
 // confirmed shares one answer among all the calls that began before it was asked for.
-func (s *service) confirmed(ctx context.Context) (epoch uint64, err error) {
+func (s *service) confirmed(ctx context.Context) (uint64, error) {
 	began := time.Now()
-	err = s.inTurn(ctx, func() (err error) {
+	return inTurn(ctx, s.queries, func(ctx context.Context) (uint64, error) {
 		if now := time.Now(); !s.asked.After(began) {
-			if epoch, err = s.v.Ledger.Confirmed(ctx); err != nil {
-				return err
+			epoch, err := s.v.Ledger.Confirmed(ctx)
+			if err != nil {
+				return 0, err
 			}
 			s.asked, s.lastConfirmed = now, epoch
 		}
-		epoch = s.lastConfirmed
-		return nil
+		return s.lastConfirmed, nil
 	})
-	return epoch, err
 }
 
 // closed describes the close of a confirmed epoch.
-func (s *service) closed(ctx context.Context, epoch uint64) (closed chain.Close, err error) {
-	err = s.inTurn(ctx, func() (err error) {
-		closed, _, err = s.v.Ledger.Decided(ctx, epoch)
-		return err
+func (s *service) closed(ctx context.Context, epoch uint64) (chain.Close, error) {
+	return inTurn(ctx, s.queries, func(ctx context.Context) (chain.Close, error) {
+		closed, _, err := s.v.Ledger.Decided(ctx, epoch)
+		return closed, err
 	})
-	return closed, err
 }
 
-func (s *service) inTurn(ctx context.Context, query func() error) error {
+// inTurn makes a stranger's query, and keeps the token until the ledger has answered, even
+// if the stranger has gone. The replica charges the seat for a query that is cancelled,
+// so strangers who hung up at once could otherwise run up a debt without any bound.
+func inTurn[T any](ctx context.Context, token chan struct{}, query func(context.Context) (T, error)) (none T, _ error) {
 	select {
-	case s.queries <- struct{}{}:
-		defer func() { <-s.queries }()
-		return query()
+	case token <- struct{}{}:
 	case <-ctx.Done():
-		return ctx.Err()
+		return none, ctx.Err()
+	}
+	var answer T
+	done := make(chan error, 1)
+	go func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), queryTimeout)
+		defer cancel()
+		var err error
+		answer, err = query(ctx)
+		<-token
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return answer, err
+	case <-ctx.Done():
+		return none, ctx.Err()
 	}
 }
 

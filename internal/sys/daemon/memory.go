@@ -136,7 +136,8 @@ func (c *connection) hold(bytes int) error {
 	t.count(c, bytes)
 	// Dropping a connection frees nothing until its calls have ended. Large
 	// holders who pushed each other out faster than that would have no bound.
-	if c.place != nil && t.leaving > t.budget/2 && c.host.held >= 2*rankBytes {
+	// Nor would many small ones, if a handler did not notice that its caller has gone.
+	if c.place != nil && (t.leaving > t.budget/2 && c.host.held >= 2*rankBytes || t.leaving > t.budget) {
 		t.drop(c)
 	}
 	if t.makeRoom(); c.place == nil {
