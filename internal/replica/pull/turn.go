@@ -222,8 +222,11 @@ func (t *Turn) overdue() bool {
 
 func (t *Turn) finished() bool {
 	answered := t.closed && t.owed == 0 && len(t.unchecked) == 0 && !t.worthChecking()
-	return answered || !t.mayAsk() || t.overdue()
+	return answered || t.Lapsed()
 }
+
+// Lapsed reports whether the connection has failed, gone or used up its time, so that nothing is owed to it.
+func (t *Turn) Lapsed() bool { return !t.mayAsk() || t.overdue() }
 
 // Receipts answers the turn's offers, once the round's block is committed.
 // leftOut holds the reason for each move of the lane that the block did not take.

@@ -72,6 +72,7 @@ func (t *Term) waitsForLink(passed time.Duration) (waits bool) {
 	for l := range t.port.lines {
 		switch {
 		case !l.queued || l.turn == nil:
+		case l.turn.Lapsed(): // or deaf lines could each take one piece after another, and hold up the block in turn
 		case l.seat.excused():
 			waits = true
 		case l.writing: // otherwise its reader runs the clock

@@ -30,7 +30,7 @@ func (l sharedLink) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// The copies of the block need four block times on the link, as the largest game's do on a gigabit.
+// The copies of the block need four block times on the link, much as the largest game's do on a gigabit.
 func TestCopiesOfALargeBlockDoNotMakeATick(t *testing.T) {
 	const liars, size = 20, 1 << 20
 	f := newFixture(t, 2*time.Second)
@@ -93,6 +93,19 @@ func TestEvenAFullLaneWaitsForTheLeadersLink(t *testing.T) {
 			f.awaitBuilt(term)
 		})
 	}
+}
+
+func TestNoBlockWaitsForTheLinkOnceASeatHasUsedItsTime(t *testing.T) {
+	f := newFixture(t, 50*time.Millisecond)
+	c, term := f.connect(0), f.Lead(0, pulltest.NewLane(8))
+	c.send(door.Join{})
+	f.awaitLine(func(l *line) bool { return l.joined })
+	f.awaitBuilt(term)
+	f.out.turn <- struct{}{} // the link is taken
+	term.Committed([]byte{7}, nil, pulltest.NewLane(8))
+	l := f.awaitLine(func(l *line) bool { return l.queued })
+	f.locked(func() { l.turn.Stalled(time.Hour) })
+	f.awaitBuilt(term)
 }
 
 func TestNoBlockWaitsForASeatThatHasSpentItsShareOnOtherThings(t *testing.T) {
