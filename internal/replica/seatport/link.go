@@ -33,12 +33,12 @@ func (s *seat) excuse(height uint64, onLink time.Duration) {
 
 func (s *seat) excused() bool { return s.out.given() < s.excusedUntil }
 
-// beginBlock excuses only the newest blocks. If old ones counted, seats could fall
-// behind on purpose, and then hold up one block for the time of a whole game.
+// beginBlock excuses only the newest block, and the last ones of the leader before. If others
+// counted, seats could fall behind on purpose, and hold up one block for the time of many.
 func (l *line) beginBlock(o output, size int) {
 	p := l.port
 	p.locked(func() {
-		if !o.paced && o.height+joinBlocks > o.head {
+		if !o.paced && (o.height == o.head || o.stored != 0 && o.height+joinBlocks > o.head) {
 			l.seat.excuse(o.height, p.onLink(size))
 		}
 	})
