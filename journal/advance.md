@@ -1,5 +1,8 @@
 # Answering a lie in its own block
 
+> **This code has been taken out.** It was written for plain bisection, in which a path is 34 moves. With [wide splits](wide-splits.md) a path is
+> 6 moves, and nothing is sent in advance. Answering in advance also [made a validator take 5 GB](worst-attack.md#the-validator-that-took-5-gb).
+
 **Problem.** A validator that answers every due node in the next block still loses one tick at each
 height, because the true claim's timer stands still from the block that rivals a node to the block that
 answers it. Confirmation by elimination hides that only when every lie is refuted inside the window. A
@@ -20,7 +23,8 @@ liar who enters late, moves at the last moment or walks away cost every user 32 
 We chose 3.
 
 **Measured** with `kestrel drill` on five replicas, 2^32 leaves, a window of 100 ticks and 300 ms blocks,
-one run each on a busy machine. The figure is `excess_blocks`, of which 2 (to claim and to pay) is the floor.
+one run each on a busy machine. The figure is `excess_blocks`, which is the longest wait less the window. It cannot be
+below 2, since one block is needed to claim and one to pay. [The scenarios' page](../docs/scenarios.md) explains the attacks' names.
 
 | attack | next block | one height in advance | two heights |
 |---|---|---|---|
@@ -49,7 +53,7 @@ Against 2,400 lies all three took 63 to 65 blocks (70 or 71 from `last_block`): 
 
 **The attacker then learnt to guess ahead** (see [attacker.md](attacker.md)), which stops the timer once for
 every reach + 1 heights. So late in the window, when refuting comes too late, the validator goes up to eight
-heights ahead, as far as two lanes' worth of moves allows. `excess_blocks` as in the first table, at 500 ms:
+heights ahead, as far as two lanes' worth of moves allows. This is `excess_blocks` again, with blocks of 500 ms:
 
 | attack | two heights | up to eight |
 |---|---|---|
@@ -57,8 +61,8 @@ heights ahead, as far as two lanes' worth of moves allows. `excess_blocks` as in
 | 20 lies, `last_moment` | 10 | 3 |
 | 300 lies, `last_block` | 12 | 12 |
 
-**Limits.** This is a race that the promises do not rest on. That attacker guessed five heights; now that
-it guesses its whole path, one late lie costs 5 blocks, 20 lies at the last moment cost 3, and 300 late lies cost 15. The claim's total is its weakest
+**Limits.** This is a race that the promises do not rest on. The attacker in the last table guessed five heights. When
+it guessed its whole path instead, one late lie cost 5 blocks, 20 lies at the last moment cost 3, and 300 late lies cost 15. The claim's total is its weakest
 path, so answering some threats is worth nothing, and above about 1,500 lies none is answered in advance.
 Liars who move together then fill the lane, and no clock runs; those who move a few at a time still cost up
 to a tick a height.

@@ -1,5 +1,8 @@
 # An opponent with 3,184 histories
 
+> The overlay is still how the attacker lies. The counts of moves and blocks are from plain bisection, which [wide splits](wide-splits.md)
+> replaced, and the guessing described below has been taken out. [The worst attack](worst-attack.md) has the later attacker.
+
 **The problem.** A real false history costs as much as the true one, which is minutes of CPU, and the drills
 need 3,184 of them within a few blocks of the close.
 
@@ -14,7 +17,7 @@ What this gives up: after its first false leaf, a lie is no execution of anythin
 state of a misread amount, but not the steps between. The honest side never looks past that leaf, so its work is
 the same. Only a nested lie has more: a few forged frames that the judge accepts ([worst-attack.md](worst-attack.md)).
 
-**It agrees with the abstract model.** On the real ledger, pool and judge, with lies spread over 2^32 leaves:
+**It agrees with a model that only counts nodes.** On the real ledger, pool and judge, with lies spread over 2^32 leaves:
 
 | lies | honest moves | a model that only counts the paths' nodes | blocks to confirm |
 |---|---|---|---|
@@ -30,13 +33,13 @@ Against five real replicas at four times the reference pace (500 ms blocks), 199
 **Three times it was too kind,** and each time the bridge's figures looked better than they were.
 
 1. *It made the honest side's moves.* `self_play` first answered every due node under a lie, the true ones
-   included. With 199 queues to one it nearly always got there first, and the honest validator made 1,005 moves
+   included. With 199 seats against one it nearly always got there first, and the honest validator made 1,005 moves
    of its 70,960. Now only `copy` does that.
 2. *Its lies held one another back.* While the honest validator was away, lies that shared a path rivaled one
    another and stopped, and none gained a tick. Now the lie that goes wrong first runs ahead, and the rest wait.
 3. *It moved only on nodes that it could see.* A validator that answers in advance then beat any late lie
-   within three blocks, before a single proof. But a liar can send in advance too. Once it has no tick to spare
-   it now sends the heights below on a guess, and the validator has answered by going further ahead
+   within three blocks, before a single proof. But a liar can send in advance too. So, once it had no tick to spare,
+   ours sent the heights below on a guess, and we answered by having the validator go further ahead
    ([advance.md](advance.md)). Blocks beyond the window, of which 2 is the floor, and in brackets the best lie's
    total, in one drill each on a busy machine (2^32 leaves, a window of 100, 300 ms blocks):
 
@@ -46,7 +49,7 @@ Against five real replicas at four times the reference pace (500 ms blocks), 199
    | 300 lies, `last_block` | 16 (4) | 15 (4) |
    | 20 lies, `last_moment` | 16 (14) | 2 or 3 (0), in four drills |
 
-   In the last case the validator had the last word in a block on every path, and won before any proof. A liar
+   Against the 20 lies, the validator made the last move in a block on every path, and won before any proof. A liar
    who spread its guesses over more keys might do better; we did not try.
 
    Its first guesses failed for a dull reason: a refusal arrived just after the block that caused it, and the

@@ -1,5 +1,7 @@
 # The baseline, and what has changed since
 
+> Every commit on this page played plain bisection, which [wide splits](wide-splits.md) replaced. [docs/results.md](../docs/results.md) has the current figures.
+
 The baseline is commit **`6287170`**, the first in which `kestrel demo` paid everyone through a real dispute.
 Later versions are measured against it. The two commits took turns, three runs each, with fresh seeds and no
 warm-up. Every run is given, in the order in which it ran, with the range in brackets.
@@ -31,7 +33,7 @@ the true claim won and each lie met a proof.
 | `wall_s` | 43.9; 42.0; 43.3 (42.0 to 43.9) | 23.2; 23.3; 22.6 (22.6 to 23.3) | |
 | `commit_ns_per_step` | 72.6; 70.4; 73.2 (70.4 to 73.2) | 36.0; 38.3; 36.5 (36.0 to 38.3) | |
 | `hash_ns` | 37.2; 41.1; 37.2 (37.2 to 41.1) | 37.2; 37.3; 40.9 (37.2 to 40.9) | |
-| the one over the other | 1.95; 1.71; 1.97 (1.71 to 1.97) | 0.97; 1.03; 0.89 (0.89 to 1.03) | 1.0: **missed once** |
+| `commit_ns_per_step` / `hash_ns` | 1.95; 1.71; 1.97 (1.71 to 1.97) | 0.97; 1.03; 0.89 (0.89 to 1.03) | 1.0: **missed once** |
 | `exec_ns_per_step` | 6.9; 6.1; 6.4 (6.1 to 6.9) | 3.1; 3.7; 3.5 (3.1 to 3.7) | |
 | `kept_mib` | 158; 158; 158 (158 to 158) | 181; 181; 181 (181 to 181) | |
 | **defend, disk intact** | | | |
@@ -121,12 +123,12 @@ its worst run, and about 30 against the other two.
 We did not trace why the censor gained so little in those two. Each commit brings its own attacker, and the later
 one [is stronger](attacker.md), so this row does not compare the defenders alone.
 
-The baseline's wrong answer, below, did not show in these three runs. It depends on when the leader dies.
+The wrong answer that the next section describes did not show in these three runs. It depends on when the leader dies.
 
 ## The baseline in the full-size flood
 
-One run of `kestrel drill scenarios/flood.toml`, seed 12, on 16 cores of the busy machine above. The scenario is
-today's; the file in `6287170` was easier, since its liars made most of the honest moves.
+One run of `kestrel drill scenarios/flood.toml`, seed 12, on 16 cores of the busy machine with AVX-512. The scenario is
+the later commits'; the file in `6287170` was easier, since its liars made most of the honest moves.
 
 | `wait_max` | `excess_blocks` | `false_timer_max` | `recovery_blocks` | `full_blocks` | `honest_moves` | `honest_cpu_s` | `honest_rss_mib` |
 |---|---|---|---|---|---|---|---|

@@ -16,8 +16,8 @@ rule that must be trusted, it reacts a block late, and it would have to make an 
 - *Lower calls must wait behind a higher one.* If they could pass it, they would use the steps as fast as those are
   released, and a large call would starve at any price. The cost is that a call which expires just before it would fit delays the
   others for free, by at most the 29 blocks in which the largest call's steps are released.
-- *A buy can empty its sender's balance,* after which that sender's other bids fail for nothing, having evicted their
-  betters. So a waiting buy counts with the prices of its offers.
+- *A buy can empty its sender's balance,* after which that sender's other bids fail for nothing, after they have evicted
+  bids that would have succeeded. So a waiting buy counts with the prices of its offers.
 - *A new account has never had a free withdrawal,* and so would go ahead of everyone for a dollar. It starts as if it had had one in the
   epoch before.
 - *Copies of a move* need a place for each answer. Sixteen are kept, and a later copy is refused; refusing the oldest instead
@@ -49,7 +49,7 @@ These are from one 8-core machine a run, with 3 million accounts and 3.8 x 10^9 
 The free withdrawal is so far inside its bound because free ones had half of a whole block, 1,024 slots, and it got into the queue at once.
 The bound is for a game lane that is full in every block, and for a user whom every sybil gets ahead of.
 
-**A sybil hangs up.** The first idea for the attacker was to keep a call open for each move, as the stuffers do. That would be 344,064
+**A sybil hangs up.** A sybil is one of an attacker's many accounts. Our first idea for the attacker was to keep a call open for each move, as the stuffers do. That would be 344,064
 calls. But a move stays in the pool when its sender has gone, so the sybils wait two blocks for a refusal and then leave.
 
 **Free overdrafts do cost others something.** They were 306,000 of the epoch's 346,000 withdrawals, so its pages took two blocks and not one. The dispute bound allows for
@@ -65,8 +65,8 @@ not withdrawals, and calls and deposits with higher tips waited for up to six ep
 - *While anyone tips, they get an eighth of what a block releases,* or their sure share if that is more. This changes nothing at the reference
   constants, or on a chain where nobody tips, and was chosen. In the same drill, all the calls and deposits then landed in their own epochs.
 
-Withdrawals and transfers that pay their fee can still use up a short trace, at a cent each. That needs a `block_moves` whose messages take
-more steps than a block releases, and the reference's take a ninth.
+Withdrawals and transfers that pay their fee can still use up a short trace, at a cent each. That is possible only if a block full of them takes
+more steps than a block releases. At the reference constants it takes a ninth.
 
 **An overdue epoch can still be filled.** Once its scheduled blocks have passed, all its steps are released and none are kept back for later blocks. It can
 then run out of steps or messages, and no tip helps until it closes. At the reference constants an epoch is overdue only if a game lasts three times its

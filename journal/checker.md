@@ -3,7 +3,7 @@
 **Problem.** A drill is only as good as its verdict. A checker that calls the ledger's code agrees with
 the ledger's bugs, and one that only adds up totals misses a payout sent to the wrong user.
 
-**The model.** It was written from the rules in words (now `docs/protocol.md`) and `docs/guest.md`, without reading the ledger, the game,
+**The model.** The checker has its own model of the rules. It was written from [the protocol](../docs/protocol.md) and [the guest's page](../docs/guest.md), without reading the ledger, the game,
 the pool or the guest. It sees a block's entries and must reach the same outcome, byte for byte. It
 visits every node in every block to run the timers, where the game keeps them up to date. On its first
 real record the two agreed. When the clock rule was corrected ([clock.md](clock.md)) both were changed
@@ -18,10 +18,10 @@ listed payout by payout.
 | option | cost | why not |
 |---|---|---|
 | ask the honest validator | none | it is what is being checked |
-| execute without hashing | a small part of the next | a `history_only` lie has the right end state, and would pass |
+| execute without hashing | a small part of a rebuild | a `history_only` lie has the right end state, and would pass |
 | *chosen:* rebuild the whole history | 121 CPU-seconds for the whole check | |
 
-That is `kestrel check` on 3 million accounts, 40,000 withdrawals and 3.8 billion steps: 42 s on 8
+The 121 CPU-seconds are for `kestrel check` on 3 million accounts, 40,000 withdrawals and 3.8 billion steps: 42 s on 8
 cores that were busy with other work, and 1.1 GiB. Before two leaves were packed to a chunk, a bank run of
 400,000 took 341 CPU-seconds and 1.7 GiB. Its record was 341 MB, of which 138 MB is the genesis.
 

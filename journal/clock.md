@@ -1,6 +1,9 @@
 # Which tick a node gets when its rival arrives
 
-**The problem.** The first rules gave a block's tick to the nodes that had no rival at its *end*. So a
+> The rule still holds. The figures are for plain bisection, with 34 moves on a path; [wide splits](wide-splits.md) have since made that 6.
+> T is the window of 300 ticks, and D is the dispute bound, which was then 540 blocks.
+
+**The problem.** Our first rules gave a block's tick to the nodes that had no rival at its *end*. So a
 node made in block b and rivaled in block r had r - b - 1 ticks, where BoLD gives it r - b. That looked
 like the careful choice, since it lowers every false total. All the tests passed, and the checker, written
 from the same sentence, agreed with the game.

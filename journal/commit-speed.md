@@ -1,5 +1,8 @@
 # Making the commitment cheap
 
+A validator must hash an epoch's 2^32 steps again after it loses its disk, and that time counts against its absence budget. We set three targets
+for it. Two are multiples of `hash_ns`, the time of one SHA-256 of a tree's node on the same machine. [The baseline](baseline.md) is the first version that worked.
+
 Figures are from `kestrel bench commit` on an AMD EPYC virtual machine. The first column is
 `--steps-log2 30` with seeds 11 to 13, on an idle one of 8 cores. The second is `--steps-log2 29` with
 seeds 31 to 33, on 8 cores of a larger one whose other cores were busy.
@@ -22,7 +25,7 @@ the quicker routine that we now use (`used_hash_ns`), committing is 1.1 to 1.3 o
   breaks. The other binding of the same code ships prebuilt binaries, which we did not want.
 - Hashing effects where the interpreter wrote them, where copying had been a tenth of the profile.
   With AVX-512, 49 ns to 28.
-- A goroutine that only executes. At first each worker executed its own batch and passed the machine
+- A goroutine that only executes. At first each hashing goroutine executed its own batch and passed the machine
   on, to keep the batch in its cache; but the one sequential thing then slept at every handover. Over
   five runs each, in turn, 2^30 leaves went from 5.8 to 7.3 s down to 4.8 to 6.0 s. Batches of 16 or 32
   stretches, which fit a nearer cache, were slower than 64.
@@ -51,5 +54,5 @@ take that to be the core's other hardware thread, but the virtual machine does n
 That is also why scaling is missed. Execution is sequential, and with all cores hashing it took 4.6
 to 6 ns a step, nearly all of the wall time. With hashing down to 23 ns, that keeps about six cores
 busy. The baseline, with three times the hashing, kept 7.5 busy and took twice as long; we chose the
-shorter wait. A leader that writes no effects, with workers that execute again, would gain under a
-tenth by the table above, and was not built. The next real step would be to compile the guest.
+shorter wait. Letting the executing goroutine write no effects, and the hashing ones execute again, would gain under a
+tenth by the interpreter's table, and was not built. The next real step would be to compile the guest.

@@ -15,7 +15,7 @@ every block, from the leader alone, before it voted.
 | A sealed index for each run of blocks, mended alone | A search by id would ask 15,000 files on a chain a year old. |
 | **Blocks in plain files, and an index that can be thrown away** | chosen |
 
-These three were argued, and not built.
+The options that were not chosen were argued, and not built.
 
 **Blocks.** A file holds 1,024 of them, behind a table with a slot for each: its place in the consensus log, its offset
 and a SHA-256 digest. There is no manifest to lose. A deleted file, a short one, a bad digest and a block that never arrived all look the
@@ -68,6 +68,7 @@ kernel's cache, so a bad sector under a cached page is found only once the page 
   must then refuse to start. The version is in a label with a digest: a bad label is damage, and a good one is believed.
 - The same goes for `genesis.json`, where one bit makes a valid genesis of another chain. It now names its chain. A replica
   with a bad copy runs on a peer's. A spare copy in the data directory would have cost 144 MB, and been lost with the disk.
+  ([Later](stealing-disks.md#the-fixes), a replica came to save one once it has found damage.)
 - Pebble refuses to open if its `OPTIONS` file does not parse, though it uses nothing in it. In the first drill that threw away five good
   logs and two good indexes. The file is now ignored.
 - The first scrubber checked the index's tables but not its manifest, which only a start reads. It now opens a second, read-only
@@ -80,7 +81,7 @@ kernel's cache, so a bad sector under a cached page is found only once the page 
 `TestEveryFileDamagedInTurn` damages each file of an archive in eight ways, stopped and running, and questions it before and after
 it is mended. `TestEveryKindOfFileDamagedInTurnNeedsNoOperator` does the like to replicas on sockets. `scenarios/rot.toml` damages 130 files of
 real processes in a little over four minutes. In its first run the checker judged 27,410 answers about withdrawals, 16,367 of them about one more than 200 blocks old,
-and found none wrong. The replicas logged 79 findings for their 104 damaged files. The rest are presumed to have hit bytes that nothing reads, or
+and found none wrong. The replicas logged damage 79 times, for their 104 damaged files. The rest are presumed to have hit bytes that nothing reads, or
 files that were replaced first. All five archives passed the audit. With the check of coverage taken out of the index, the same
 scenario fails with ten wrong reads, so it can fail.
 

@@ -1,5 +1,7 @@
 # A door for the seats
 
+"The door" is the code's name for the seats' port.
+
 **Problem.** The safety argument needs a tick to hold every valid game move that had reached the ledger. The pool kept
 that rule, but the queues in front of it did not. Seats that held 30,000 calls of empty claims open at the leader made it give
 up on latecomers and build empty blocks. Those ticked while the honest claim waited, and with a window of 100 a theft was paid.
@@ -14,7 +16,7 @@ waiting for that connection. [The protocol](../docs/protocol.md#the-seats-port) 
 
 Each row is one drill on an 8-core virtual machine that also ran the five replicas and all the attackers. The variants were
 edits of a line or two in a scratch copy. Unless it says otherwise: blocks of 2 s, 199 dishonest seats that flood from 4 hosts
-with one `how`, 500 lies, `trace_bits = 25` and a window of 30. In all of those the best lie reached 0 ticks.
+with one [kind of flood](../docs/scenarios.md#the-file), 500 lies, `trace_bits = 25` and a window of 30. In all of those drills the best lie reached 0 ticks.
 
 *When offers close.* Under `withhold`, from the close to the payout, which is 32 blocks:
 
@@ -28,7 +30,7 @@ We had guessed that 1 s + 1 s would fit a block of 2 s. It did not: with 400 con
 that counted, and so the clocks ran a sixth slow. We changed both things at once, so we do not know each one's share. An earlier
 close costs the honest seat little, since later offers are still taken until the block is built.
 
-*The window.* Under `copies`, a window that starts at 16 asked for 3,057 bodies and read 33 MB in all. A fixed one of 512 asked
+*How many bodies to request at once,* which we call a connection's window. Under `copies`, a window that starts at 16 asked for 3,057 bodies and read 33 MB in all. A fixed one of 512 asked
 for 42,191 and read 121 MB. Blocks took 2.03 s with both. In the other direction, a window that stays at 16 fails the
 simulation in `internal/replica/pull`: at a round trip of 80 ms the honest seat cannot send a lane in time.
 
@@ -52,7 +54,7 @@ lie gained only 5. We shortened the window and limited the wait, so that the dis
 
 `slow` is the weak spot. An earlier run of it gave 2.21 and 3.8 s. In this one the machine was so short of cores that followers
 took seconds to apply a block, and two blocks waited over 2.5 s for the seats. Seats that never confirm a large block can also use
-all of the allowance for its delivery, described below. We have not separated those causes.
+all of the allowance for its delivery, described below. We did not separate those causes then; [a later search](flood-slack.md) found more.
 
 ## What we found only by building it
 

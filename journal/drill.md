@@ -1,5 +1,8 @@
 # The drill: causing faults from outside, and measuring honestly
 
+> The censor and the tap described here came before the seats had a port of their own. They now hold back offers, as [the seat's entry](seat.md#the-drills-censor)
+> describes. Answers in advance are gone too, and the counts of moves are from plain bisection, which [wide splits](wide-splits.md) replaced.
+
 ## The problem
 
 Scenarios ask for ten kinds of fault, and for censorship that holds back what a validator sends while it
@@ -74,7 +77,7 @@ readings we took the one that is harder on the bridge: `stale` goes back a whole
 takes a validator's replicas away too; failing over and rebuilding are never `imposed_blocks`; and a move
 that a censor holds is not in the pool.
 
-One goes the other way. Since honest validators answer in advance, liars who enter late can lose before any
+One reading goes the other way. Liars who enter late can lose before any
 proof exists, and `step_proof` would never fire through no fault of the scenario. It then fires at the
 confirmation, with a note in the report. With no attack, one that walks away, or one that starts early and
 moves at once, it still fails the run.

@@ -1,5 +1,8 @@
 # Confirming by elimination
 
+> The rule is still in force. The figures are from plain bisection, and from a defender that could answer in advance. [Wide splits](wide-splits.md) replaced both.
+> T is the window of 300 ticks, and D is the dispute bound.
+
 **The problem.** By time alone, the true claim waits until its weakest path has T ticks, so every tick in
 which an honest move was due is added to the wait, even when each lie was disproved minutes ago.
 
@@ -9,7 +12,7 @@ block that the true claim is never refuted, and that the rule fires when it shou
 
 **What it gains.** Blocks from the close to the payout, at the reference constants, against a defender that
 answers in the next block. The floor is 302. A *wary* defender also sends the answers that one move of a liar
-would make due; `kestrel validator` goes further still ([advance.md](advance.md)). "By time" adds the ticks that the winner still lacked.
+would make due; `kestrel validator` went further still ([advance.md](advance.md)). "By time" adds the ticks that the winner still lacked.
 
 | attack | by time | with elimination | wary, by time | wary, with elimination |
 |---|---|---|---|---|
@@ -27,7 +30,7 @@ would make due; `kestrel validator` goes further still ([advance.md](advance.md)
 
     go test ./internal/lab/sim -run Elimination -v
 
-That sum was checked once against a build with the rule taken out, and agreed. Of 5,000 random
+The column "by time" is a sum, which was checked once against a build with the rule taken out, and agreed. Of 5,000 random
 small games (`kestrel sim --games 5000`), 1,406 epochs ended by elimination, 8.8 ticks early on average.
 
 **Against whom it gains nothing.**

@@ -15,7 +15,7 @@ The price is a second copy of the graph while someone looks. For 3,185 claims an
 validator grew from 40 to 104 MB. The replay took 0.4 s in `kestrel game`, and 2.4 s in a node, where
 the explorer rests three times as long as it works. The page is sent 81 KB, compressed, and has 194 elements.
 
-**Where a lie is.** The first idea was to place each claim where it leaves the leading one. But a liar
+**Where a lie is.** Our first idea was to place each claim where it leaves the leading one. But a liar
 who claims first leads, and the truth would be drawn as the lie. So a mark is a place where rivals have
 got to, a proof or a due node, which needs no side to be taken.
 

@@ -29,7 +29,7 @@ that we know add trust or a second signature: a provider that pays on a promise,
 | cash, 99th percentile; the target | 4.0 s; 4.5 | 4.2 s; 6.5 |
 | from the request, for one that is not bought | 735 s | 1,097 s |
 
-Two blocks are the least: one saves the withdrawal, and the next holds the buy. The last row is of epochs of 65 and 224 blocks. With
+Two blocks are the least: one saves the withdrawal, and the next holds the buy. The wait of one that is not bought was measured on epochs of 65 and 224 blocks. With
 the reference's 1,800 it would be up to 70 minutes. A provider used 30 CPU-seconds and 308 MiB in `fast.toml`.
 
 **How it is checked.** The checker's model of the market was written from [protocol.md](../docs/protocol.md#a-fast-exit) and the formats.

@@ -7,7 +7,7 @@ many addresses. The difficulty is that it shares one machine with its victims an
 **Where it runs.** The drill's proxies carry the honest validator's moves. A flood that starved them would be a censor, and
 the ledger would be blamed for the ticks.
 
-| option | |
+| option | why not, or why |
 |---|---|
 | all in the drill's process | Its tens of thousands of goroutines would queue ahead of the proxies'. |
 | a process at the lowest priority | It would be weakest exactly when the machine is busiest, and so prove little. |
@@ -32,7 +32,7 @@ Otherwise the flood would keep the lies out, and the honest validator would have
 **What the floods found.** Each row is one run at the reference constants, with 3 million accounts and 500 lies. All but the last ran
 on one 8-core virtual machine, which most floods kept fully busy. No lie gained a tick in any of them.
 
-| flood | s a block | longest gap | largest replica | bystander's longest visit |
+| flood | seconds a block | longest gap | largest replica | bystander's longest visit |
 |---|---|---|---|---|
 | *before wide splits, in epoch 1, with offers closing at half a block* | | | | |
 | `garbage` | 2.25 | 2.7 s | 1,203 MiB | 2.9 s |

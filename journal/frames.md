@@ -1,6 +1,9 @@
 # Frames of 64, with effects packed in twos
 
-**The problem.** The baseline spent 1.7 hashes' time on a step, against a target of 1.0. An effect is
+> The format is still in use. The figures for the dispute bound D and for the flood are from plain bisection, which [wide splits](wide-splits.md) replaced.
+> A proof could then have 64 KiB, and now has 40.
+
+**The problem.** [The baseline](baseline.md) spent 1.7 hashes' time on a step, against a target of 1.0. An effect is
 16 bytes and a leaf 32, so half of all hashes were of zeros and two effects.
 
 **Options.** `kestrel bench commit --steps-log2 30 --cores 8 --seed S` for S = 11, 12, 13, taking the
@@ -14,8 +17,8 @@ builds in turn on an idle 8-core AMD EPYC virtual machine. `hash_ns` was 44 to 5
 | **64, packed** | `fcb86ae` | 0.64 | 29.0, 28.3, 26.8 | 5.9, 5.7, 5.0 | 38,898 | 30 |
 | 128, packed | `0560260` | 0.57 | 25.3, 22.5, 24.5 | 5.6, 4.5, 4.8 | 72,978 | 57 |
 
-The second row also has the quicker interpreter, which is worth about 1 ns, and the last three have
-AVX-512 and hash in place ([commit-speed.md](commit-speed.md)). Hashes a leaf are
+The packed formats also have a quicker interpreter, which is worth about 1 ns. Those that do not use the stock hash have
+AVX-512, and hash in place ([commit-speed.md](commit-speed.md)). Hashes a leaf are
 counted, without memory's. Blocks of proofs is what 6,398 of the largest witness would fill: their
 part of the dispute bound D. D itself charges each proof the whole 64 KiB that a move may have, or 51.
 
@@ -26,7 +29,7 @@ Larger moves would add 6 blocks to D. Frames of 32 would take 13 blocks off the 
 really happen and none off D as it is promised, for 23% more CPU in every rebuild. So 64 stays, and
 packing costs nothing on either count.
 
-The loser is commit `0560260`. `kestrel drill scenarios/smoke.toml` passes on it, with 24 false claims;
+Frames of 128 are commit `0560260`. `kestrel drill scenarios/smoke.toml` passes on it, with 24 false claims;
 the judge's test of a seal of scattered stores, written for 63, does not.
 
 **In the flood.** `kestrel drill scenarios/flood.toml` at that commit and at its parent, once each, on two

@@ -26,8 +26,8 @@ pays in slow replays. `TestHeavyStoresDoNotOutgrowTheArchive` holds that bound.
 effects while executing costs under a tenth of execution (2.4 against 2.2 ns a step, best runs), so the
 one execution writes them, and there is one interpreter and no second run.
 
-**Measured** at 2^32 leaves. The first two rows are `kestrel bench commit --steps-log2 32 [--worst]`;
-the last two are from a throwaway harness, on a machine that was heavily loaded.
+**Measured** at 2^32 leaves. The memory and the CPU time are from `kestrel bench commit --steps-log2 32 [--worst]`.
+The file's size and the restart are from a throwaway harness, on a machine that was heavily loaded.
 
 | | ordinary | costliest |
 |---|---|---|
@@ -37,7 +37,7 @@ the last two are from a throwaway harness, on a machine that was heavily loaded.
 | restart from the file | 1.1 to 1.3 s | 2.7 to 4.3 s |
 
 The aim was 700 MiB and 1 s. The costliest epoch misses both: its inbox alone is over 100 MiB, and
-the rest is the floor above. The end state adds about 60 MiB once it is asked for.
+the rest is the one hash for each scattered store. The end state adds about 60 MiB once it is asked for.
 
 **What went wrong on the way.**
 - The tree gave a zero for its own root, so the seal of any frame without stores could not be proved.

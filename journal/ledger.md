@@ -1,5 +1,8 @@
 # Drafting blocks without changing the ledger
 
+> Drafts still work in this way. The pool no longer has queues for seats, since [the leader pulls their moves](door.md), and users no longer only
+> take turns, since [they can bid](bids.md).
+
 **The problem.** A refused move takes no slot, and a block that is not full must hold every valid
 move that was waiting. So the leader has to know which moves are valid before it proposes, and
 validity depends on the moves before it in the same block: a duplicate, a bisection of a node that
@@ -13,11 +16,11 @@ the same block creates, a second withdrawal that is no longer free. Yet the bloc
    seconds, on the path that decides how soon a move is committed.
 3. *A second, cheaper predicate for validity.* A twin of the rules that can disagree with them. If it
    is too strict it censors the honest side in a block that counts as a tick.
-4. *One set of rules with an undo log.* `Draft.Try` really applies the move; `Finish` takes the block
+4. *One set of rules with an undo log.* `Draft.Try` really applies the move; `BuildAndUndo` takes the block
    back; `Apply` runs the same code and keeps it.
 
-The price of 4 is that the leader applies each block twice, and that each rule must record its undo.
-The tests hold the second: after every draft, in every test of the package, the snapshot must be
+The price of the undo log is that the leader applies each block twice, and that each rule must record its undo.
+The tests check the undo: after every draft, in every test of the package, the snapshot must be
 byte for byte what it was. And `Apply` sees only the accepted moves, so a refusal that left a trace
 shows as a diverged header.
 
@@ -55,4 +58,4 @@ Two changes would make the figure pass: a class of their own for all withdrawals
 turn. Neither was made. A withdrawal costs a stuffer the same cent as a payment, so both would beat only our
 own stuffer, and the second would let a real one delay light users sixteen times as long. Serving the oldest
 move first would let a stuffer's backlog delay everyone. What would really help a busy account is to let it
-bid for slots, and there is no fee market yet.
+bid for slots, which [came later](bids.md).

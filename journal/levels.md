@@ -1,7 +1,9 @@
 # One level, or two
 
+> The choice of one level stands. Both designs were measured with plain bisection, before [wide splits](wide-splits.md) cut a path from 34 moves to 6.
+
 **The problem.** BoLD nests its games because a state root after every step is too dear to hash. We kept one
-level by making leaves cheap, on a prototype's word. So we built the other path: 2^16 stretches of 2^16 steps,
+level by making leaves cheap, with only a rough experiment to say that this was the better way. So we built the other path: 2^16 stretches of 2^16 steps,
 state roots as leaves, and a bonded sub-claim under each disputed stretch. It is commit
 `9ba7b7a24ae1a6872aa55862df30fb045659485c`, and has since been taken out.
 

@@ -7,6 +7,8 @@ damaged by one power cut would silently lose committed blocks.
 
 ## The rule
 
+The gate has two exits. The warm one needs a majority that is already running, and the cold one needs a report from every replica.
+
 A log carries a flag, `vouched`, which is set by the write that opens the gate. An empty log lacks it, so "lost" needs no
 file of its own, and lasts through any number of restarts. A replica also clears it when it drops a log that starts after its state ends.
 Reports carry the flag. The cold exit stays shut while a majority is lost and some log has an entry. The warm exit needs no
@@ -16,10 +18,10 @@ such rule, since it takes a majority that is already open.
   report that they have synced it. That costs nothing, since the cold exit needs all five anyway.
 - **Reports are not simultaneous.** A round can hear "lost" from three replicas that are about to pass, and an entry from the
   fourth. So a refusal is never final, and the next tick asks again.
-- **The operator's word** is `--accept-loss-after N`, where N is the end of the best log, which the gate prints. A plain switch would be left in
-  a unit file, and excuse the next loss too. One replica's word counts for all, since with five lost logs three must pass.
+- **The operator's consent** is given with `--accept-loss-after N`, where N is the end of the best log, which the gate prints. A plain switch would be left in
+  a unit file, and excuse the next loss too. One replica's flag counts for all, since with five lost logs three must pass.
 
-**A wrong guess.** At first each replica simply opened on a chain that had not begun. I saw that three could then commit while two were still behind
+**A wrong guess.** At first each replica simply opened on a chain that had not begun. We saw that three could then commit while two were still behind
 their first gate, so that one bad log made three lost, and judged that too rare to matter. The simulation's usual 100 seeds agreed. With 1,500 at each size it
 stalled in 12 at three replicas and in 28 at five, waiting for an operator although nothing was missing. Hence the wait for all five.
 `TestAPowerCutAtAnyPointOfTheFirstStart` keeps the case.

@@ -8,10 +8,10 @@ used to mean the whole stake, and is an error. The API and the files of constant
 
 **Addresses** are bech32m, and hexadecimal keys are accepted nowhere, since one lenient entrance would keep the old risk.
 Keys of small order get no account. Decoding each point to test that would slow the start of a node with three million
-accounts, so seven values of y are compared instead, which with either sign are all 14 encodings. A test derives them from the curve.
+accounts, so seven values of y are compared instead, which with either sign of x give all 14 encodings of such points. A test derives them from the curve.
 
 **Running a command again.** After a lost answer, people press the up arrow. So a move is synced to a file beside the key
-before it is sent, and the same command sends that move again. Three first ideas were wrong:
+before it is sent, and the same command sends that move again. Three of our first ideas were wrong:
 
 - *Delete the file at a refusal.* A refused envelope stays valid until it expires. After a top-up, a delayed copy and
   the new signature could both be applied. So it is kept, and sent again.
@@ -20,8 +20,8 @@ before it is sent, and the same command sends that move again. Three first ideas
 - *Delete it once the move is saved.* Interrupting `withdraw --wait` and running it again would withdraw twice. So it is
   deleted when the command has finished its report.
 
-The price is that a command which was cut short long ago turns the next equal command into a report. It says so, and making
-too few moves is the mistake that can be mended.
+The price is that, if a command was cut short long ago, the next equal command only reports on the old move and makes no new one. It says so.
+We prefer that, since a payment that was not made can still be made, and one that was made twice cannot be taken back.
 
 **Variables.** The devnet's `KESTREL_KEY` gave the treasury's key to any watcher started in that shell. Letting the file
-beat the variable would not help, since a watcher's file names no key. Nodes now have variables of their own.
+beat the variable would not help, since a watcher's file names no key. Daemons now have variables of their own, which start with `KESTREL_NODE_`.

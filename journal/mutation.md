@@ -25,7 +25,7 @@ had to become a command.
 ## What it found
 
 The game, the judge, its formats and its trees were run as they stood, after the reviewer's 18 tests had been added. For `chain` and
-the ledger the tests below were written first, from reading the code, so their first column is after that work.
+the ledger new tests were written first, from reading the code, so their "first run" came after that work.
 
 | package | edits that compile | survived the first run | survive now, all explained |
 |---|---|---|---|

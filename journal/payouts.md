@@ -1,5 +1,8 @@
 # Sending the pages before the confirmation
 
+> **This code has been taken out.** The validator sends nothing in advance since [wide splits](wide-splits.md), and seats' pages no longer wait in the pool,
+> since [the leader pulls them](door.md). A page that comes before its confirmation is now simply refused as `early`.
+
 **Problem.** A validator sent an epoch's pages when it saw the confirmation. So any fault or censor that
 began in that block added its whole length to every user's wait, with the game already won. That is no rare
 coincidence when epochs are short: the block that confirms one epoch also closes the next, so an attack on
@@ -33,6 +36,3 @@ a lane, 49,152 withdrawals) and the lane is less than half full.
 **Limits.** Only a lane's worth of pages goes ahead, so the second half of a bank run still needs a live
 validator. The pool is the leader's memory, so the pages are lost with the leader. And a validator that is
 already down or censored in the block before gains nothing.
-
-**Later.** The validator no longer sends anything in advance, and seats' pages no longer wait in the pool ([door](door.md)).
-A page that comes before its confirmation is now simply refused as `early`.

@@ -6,7 +6,7 @@ owed, and reads the public port, where blocks can be forged.
 **No book on disk.** The usual way would be a log of buys, synced before each is sent. It was not built, since it is not needed. The ledger sells an offer once, so a buy that is sent twice pays
 once, and every sale and payout is in a block. So each start downloads the recorded state and follows the blocks since, or since the oldest unpaid epoch opened. A saved state
 could be old or damaged, and would need the same check against the chain. The cost is time: a full epoch of the costliest calls and 400,000 withdrawals takes 11.3 s on one
-core of a fast machine (`go test ./internal/provider -run xxx -bench .`), and a start executes three at most. Offers last a minute, so those made during a start that is quicker than that can still be bought.
+core of a fast machine (`go test ./internal/provider -run xxx -bench .`), and a start executes three at most. Offers last a minute, so if a start takes less than that, the offers made meanwhile can still be bought.
 
 **Naming a block's hash is not enough by itself.** The ledger checks that hash, but it helps only if all that the provider believed leads up to it. A true header can come with
 a false outcome, and a true chain with a false root for the state to start from, or a first block that skips some messages. So each outcome is checked against its header,
@@ -23,8 +23,8 @@ block. The price that it asks does not follow the rate, or a quote could be too 
 
 **Knowing a lie without a history.** Outcomes name a claim by its span, which only a validator can compute. The provider hashes its memory once at each close (0.28 s at full size,
 after that block's buys have left), mirrors the game's totals, and asks for the end state of a claim only when its total passes `stall_ticks`. A false history with the true end takes
-nobody's money, so it stops the provider only if it is refuted, or a second claim has run as long. That a lie has won is the one thing that a later start could not work out, since the
-replicas then keep the false state. So that is its only file.
+nobody's money, so it stops the provider only if it is refuted, or a second claim has run as long. A later start could work out everything except that a lie has won, since the
+replicas then keep the false state. So a note that a lie has won is the provider's only file.
 
 **Measured** on a devnet with 2 s blocks and two providers, on a busy 32-core machine, once each: 2,000 withdrawals, 50 a second, from calling `client.Send` to seeing the sale in a block.
 

@@ -10,15 +10,15 @@ Most of them existed because validators shared the port with strangers, and had 
 have a port of their own, the public port need tell nobody apart but by host.
 
 **The choice.** The port has one amount of memory and one rate of processor time, and one account for each host.
-[`node.Port`](../internal/sys/daemon/port.go) explains it in a paragraph. Handlers have no limits of their own.
+[`daemon.Port`](../internal/sys/daemon/port.go) explains it in a paragraph. Handlers have no limits of their own.
 
-| option | |
+| option | why not, or why |
 |---|---|
 | a fixed rate for each host, as before | The total grows with the attacker's hosts. |
 | a fixed total rate, first come first served | A host with 2,000 connections gets 2,000 turns. |
 | fair queueing of each read and write by its finishing time | Not built. A call is about a dozen reads and writes, one after another, and each would wait for the scheduler's timer. That is under 200 calls a second for an honest host, against even one flooder. |
 | **a balance for each host, topped up by 0.5 ms in turn** | One turn covers a call or two, so a caller waits for one round: 32 ms against 64 hosts. It needs a list and no heap. |
-| refuse the newcomer when memory is short | Whoever came first keeps the port; see [outside](outside.md). |
+| refuse the newcomer when memory is short | Whoever came first keeps the port; see [what a stranger could do](outside.md). |
 | **drop the oldest connection of the host that holds the most** | One rule for connections, calls, requests and answers. It bounds file descriptors too, since a connection counts as 256 KiB. |
 
 **What is counted is checked against the heap.** A test holds real calls open, and compares the two:
@@ -57,7 +57,7 @@ we compared the time that a replica handed out with the time that it used. For `
 it was 4 s and 7 s, and for `downloads` 6 s and 14 s: a stream of small blocks costs most in its flushes, which had no
 price. A flush now costs 80 µs, and a connection 250 in place of 100.
 
-Three more costs turned out to be uncounted at full size; see [finding slack](flood-slack.md).
+Three more costs turned out to be uncounted at full size; see [the search for slack under floods](flood-slack.md).
 
 **What it costs.** Those buffers hold one connection to about 3 MB a second over a round trip of 80 ms. Under a flood, a
 caller who asks for an answer of many megabytes is likely to hold the most, and be dropped. Accepting is not paced, since

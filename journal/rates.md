@@ -20,7 +20,7 @@ let one replace the other, but it would make every sender's moves wait for each 
 three blocks after it is signed, and the next is signed only when the ledger has answered `expired`. The wallet deletes the old file before it writes the new one, so a
 crash between them makes no move, never two.
 
-- The first version gave every move that short life. It would have made each change of leader expire all that were in flight, for the sake of a flood that
+- Our first version gave every move that short life. It would have made each change of leader expire all that were in flight, for the sake of a flood that
   starts in the very block after the rate was read. So while the rate is 0, a bid lasts half a minute.
 - A move that can never be raised, such as the free withdrawal of an account with no money, lasts 500 blocks and keeps its place.
 - The pool used to answer `expired` while it built the block *after* the expiry. It now does so with the last block that could have held the move. That saves a block

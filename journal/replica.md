@@ -1,5 +1,9 @@
 # The replica: what it answers, and how it stays up under load
 
+> **Much of this has been replaced.** Seats' moves now come by [a port of their own](door.md). The turns and fair queues gave way to
+> [one account for each host](public-port.md), and that port can speak TLS. Blocks are kept in [plain files](damage.md), and not in Pebble.
+> The rule for when a refusal is true still holds.
+
 ## When a refusal is true
 
 **The problem.** A refusal such as `unbonded` or `no_funds` is a statement about the ledger, and the
@@ -49,7 +53,7 @@ Its blocks hold 16,384 moves, eight times the reference. Every figure here was t
 a 32-core machine that was busy with other work (load average 70 to 150), one run each. They show
 what changed, and are no benchmark.
 
-**The first version collapsed.** With all five replicas and their clients in one process, blocks
+**Our first version collapsed.** With all five replicas and their clients in one process, blocks
 took 6 to 12 s, leaders were deposed, and the test failed. A sixth of all CPU was in
 `runtime.adjustsudogs`. In Go 1.26, shrinking the stack of a goroutine that waits on a mutex walks
 the others that wait on it, so thousands of calls behind one lock make each collection quadratic.
@@ -91,13 +95,13 @@ that finds a paused replica within 1⅓ block times and an isolated one within a
 has a floor of 0.4 or 0.5 s, for chains with very short blocks. `Follow` goes by heartbeats alone, so
 that a validator whose moves are censored can still watch.
 
-## Known limits
+## The limits at that time
 
 - The API's port is not encrypted, and answers are not signed.
 - Fairness is by sender and by connection. Thousands of connections still get thousands of turns;
   that is what the censorship budget is for.
 - A retried *game* move whose first answer was lost is `duplicate` with no height.
-- The archive is never pruned, so a wiped replica's return takes longer as the chain ages. (No longer: see [damage](damage.md).)
+- The archive is never pruned, so a wiped replica's return takes longer as the chain ages.
 
 ## A refusal that was not true
 

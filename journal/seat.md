@@ -1,14 +1,14 @@
 # A seat's end of the door
 
-**Problem.** Moves now go straight to the leader, which asks for them by name, and stops waiting for offers
+**Problem.** With [the door](door.md), which is the seats' own port, moves go straight to the leader, which asks for them by name, and stops waiting for offers
 less than half a block after it has sent the last block. So a seat must be connected to the right replica, and be heard
 by it, within a second. The old client used one replica at a time, and moved on when that one had been silent
-for 625 ms. The validator sat on top of it with flights of moves, and sent them again after a tick.
+for 625 ms. The validator sent its moves through that client in batches, and sent a batch again if a tick passed without it.
 
 ## Join every leader, and never hang up first
 
 The plain way is to carry that over: one connection, dropped after a silence, and a hint that names the next
-leader. We did not build it, because it breaks the door's rule. A leader that is starved of CPU is silent, and it
+leader. We did not build it, because it breaks the door's rule that overload must never make a tick. A leader that is starved of CPU is silent, and it
 waits only for the seats that are connected. A seat that hangs up on it turns the leader's overload into a tick.
 No timeout tells a slow leader from a dead one.
 
@@ -24,8 +24,8 @@ So the client does not try to tell.
 - After a direct connection has failed where a second one worked, the client stays on the second for the rest of
   the term. Otherwise someone on the path who lets handshakes through could take a tick again and again.
 
-The validator is left with one call, `Owe`, which replaces the set of moves on offer. Its flights, their
-recalls and its changes of replica are gone.
+The validator is left with one call, `Owe`, which replaces the set of moves on offer. It no longer tracks what it has sent,
+takes anything back, or changes replica.
 
 **Measured,** with plain bisection, so that a move was due in every block: 2-second blocks, 32 lies over 2^16
 steps, and a fault of 12 s on the leader in mid-dispute. One drill each, all seven at once on one 8-core machine:
@@ -87,6 +87,6 @@ once. That is longer than an election. In `chaos`, where the leader is paused at
 turn and for its own, so the longest gap between blocks was 6 to 9 s, where it had been 1.7. The best lie reached 1 to 3 ticks.
 
 One run on a machine of 32 GiB was killed for want of memory, before the first close. The processes' peaks add up to
-32 to 36 GiB, and a watcher's was about as large before the door. A history used to take all its tapes in turn, so all of them
-grew; it now makes one only when none is free. That took the honest validator's peak in `demo` from 170 to 121 MiB. The next run of `crowd`
+32 to 36 GiB, and a watcher's was about as large before the door. A history used to take all its buffers of effects in turn, so all of them
+grew. It now makes a buffer only when none is free. That took the honest validator's peak in `demo` from 170 to 121 MiB. The next run of `crowd`
 passed, but its watchers' peaks had not fallen, so we do not claim that this cured it. Give it a larger machine.

@@ -1,7 +1,10 @@
 # Looking for a game that breaks a promise
 
+> Both searches are still run. The figures are from plain bisection, which [wide splits](wide-splits.md) replaced. The pool's queues for seats, in which
+> two of the faults below lay, went with their tests when [the leader began to pull seats' moves](door.md).
+
 **The problem.** The argument for the bounds is a page long, and an error of one tick a move would pass every
-drill: the reference constants have 22 ticks to spare, and a drill plays one game in a quarter of an hour.
+drill: the reference constants then had 22 ticks to spare, and a drill plays one game in a quarter of an hour.
 
 **Two searches.** `kestrel sim` plays the real ledger, pool, game and strategy on constants drawn so that only
 1 to 3 ticks are spare, with lanes of 1 to 64 moves. `TestEverySmallGameBreaksNoRule` visits every position of
@@ -40,6 +43,6 @@ it in the same block, and the defender must not look ahead. With both added the 
   the traffic. It counts against the censorship budget.
 - *Liars can copy proofs that wait in the honest queue,* so that its 12 MiB hold duplicates and the next block is
   not full. That wastes at most a tick for each 12 MiB of proofs, about 10 if all 3,199 are of the largest size. It
-  adds nothing to a false total, since a false leaf has stopped before its rival's proof is due, and it fits D's slack.
+  adds nothing to a false total, since a false leaf has stopped before its rival's proof is due, and it fits the slack in the dispute bound.
 - *The simulated defender has no limit on throughput.* `kestrel bench defend` measures the real one. It also answers
   only one height in advance, and sends no page before the confirmation; the validator's tests and the drills cover those.

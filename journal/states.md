@@ -11,6 +11,8 @@ far from a state that they have. [The protocol](../docs/protocol.md#the-confirme
 
 ## The rule
 
+Epoch n + 2 does not close until a majority of the replicas has the state after epoch n, or a later one. That state is then *recorded*.
+
 *Why n + 2, and not n + 1.* The next dispute may start in the block that confirms, so waiting for the newest state
 would put an upload into every wait. With one epoch of slack the upload has a whole window, and a wiped validator
 executes one epoch more at worst. That needs no hashing, so at 4 to 7 ns a step it takes 17 to 30 s at full size.
@@ -51,13 +53,13 @@ then 200 x the bytes / the replicas' rate, and the rest of the design is about r
 
 | option | why not, or why |
 |---|---|
-| slots for transfers | A slow reader keeps its slot. That was the finding. |
+| slots for transfers | A slow reader keeps its slot, which is how the peers had failed. |
 | the seat that has had least goes first | A new key costs two cents and has had nothing, so fresh keys starve a validator that was wiped twice. Dropped on paper. |
 | turns, and a hard allowance for each seat | Built first. A validator that was wiped a few times in a row would wait for its own refill on an idle replica. |
 | turns by bytes; beyond one state, slower turns | Built next (`543b638` takes it out). Under our flood the state came in 0.8 s, against 4.0 s without, in one run each. |
 | **no limit of its own** | The seats' port already shares its link and its core equally, and a turn there is over before the socket is written. |
 
-We kept the slower one. The allowance does not improve the worst case, since a flood can fill the same link with inboxes and
+We kept the last option, although it is the slower. The allowance does not improve the worst case, since a flood can fill the same link with inboxes and
 graphs, and it was a second set of queues to get right.
 
 **A wrong guess: that a state is 24 MB,** the size of the balances. The calls touch every part of a 32 MiB table, so after one
@@ -69,7 +71,6 @@ Uploads are not compressed, so that nobody can choose the size of a stored part.
 The downloader asks every replica for different parts, and when none is left unasked, asks for the same ones twice. So it has no
 timeout to tune for a replica that hangs. It starts a replay only when a majority says that it lacks the state.
 
-
 ## The state is not the only download
 
 **A theft, under the first real flood.** The wiped validator fetched its state in a second or two, but first it needs the game's
@@ -80,11 +81,11 @@ bytes that arrive count as a sign of life. Wide splits came at the same time, so
 
 **Inboxes can be larger than the state:** 88 MB for the longest. They came from one replica, and now come from all.
 
-**The estimate** is the worse of two moments to lose the disk. Just after a confirmation it takes the state, two inboxes,
+**The estimate** of its own recovery, which a validator makes when it starts, is the worse of two moments to lose the disk. Just after a confirmation it takes the state, two inboxes,
 a replay and a history. Later it takes the state, the graph, one inbox and a history. With everything at its largest, three
 replicas and 199 seats downloading, that is about 31 + 2 x 47 s of downloads, and 43 s twice on a core that takes 5 ns for
 the timed step: 211 s of the 240. At 7 ns it is over the budget, and the validator says so. That is arithmetic, and we have not run it.
-That sum was too low, and the second inbox now comes during the replay: see [stealing-disks](stealing-disks.md).
+[A later attack](stealing-disks.md#the-fixes) showed that this sum was too low, and the second inbox now comes during the replay.
 
 ## Measured
 

@@ -2,7 +2,7 @@
 
 **The aim.** Someone who had written none of the code tried to get a lie confirmed against a lone validator that loses its disk,
 to lose a saved withdrawal, to get a wrong answer from a replica, or to make a node need an operator, with damage to a minority
-only. [states](states.md), [damage](damage.md) and [lost-logs](lost-logs.md) describe what was attacked.
+only. The entries on [kept states](states.md), [the archive](damage.md) and [lost logs](lost-logs.md) describe what was attacked.
 
 Everything that worked lay just outside what the drills damage. They flip and cut the files of a data directory. They never
 touched the genesis, and never put a good file in the wrong place.
@@ -31,7 +31,7 @@ We could have sent the accounts as well, but they are 144 MB, which at a 200th o
 the first state like any other until a later one is recorded. That is 24 MB, from all of them at once.
 A first version had no authority in the settings, and did without checking the replica's certificate. But a seat now signs over the authority before it is let in.
 
-**A replica's genesis.** The scrubber checks it, and saves a peer's in the data directory. [damage](damage.md) rejected a spare copy for its size, and
+**A replica's genesis.** The scrubber checks it, and saves a peer's in the data directory. We had [rejected a spare copy](damage.md#what-went-wrong-on-the-way) for its size, and
 that still holds, so there is one only after damage.
 
 **A file in another's place.** A small file's digest now covers its name. Pebble knows a table only by its size, and it cuts tables to a target: of 32 tables for
@@ -41,7 +41,7 @@ noise. The price is that Pebble's own tools cannot read the index.
 
 **Missing files** are found from a listing of the directory, at each start and each round of scrubbing.
 
-**The worst return.** [states](states.md) put it at 211 s of the 240. That sum missed two things: the second state above, and that
+**The worst return.** We had [put the slowest return from an empty disk](states.md#the-state-is-not-the-only-download) at 211 s of the 240 in the absence budget. That sum missed two things: that hostile uploads could make a validator download two states, and that
 the graph can be at its largest while the newest state is still being uploaded. Now a validator fetches only a recorded state, and the disputed
 inbox comes during the replay. Executing each inbox as it arrives would not have helped, since an attacker can put the cheap messages
 first. The graph has shrunk meanwhile. All of this is arithmetic, for three replicas, 199 seats downloading and a state that does not compress:
@@ -55,7 +55,7 @@ first. The graph has shrunk meanwhile. All of this is arithmetic, for three repl
 | now, 7 ns, the largest state | 17 | 69 | 47 | 60 | 60 | 253 |
 
 The largest state is 130 MB: every balance, the whole scratch table, and an outbox of 3.7 million records, which stay until they are overwritten.
-Part of it is always zeros, so the last row is too high, but the validator warns of it.
+Part of it is always zeros, so the sum of 253 s is too high, but the validator warns of it.
 
 ## What did not work
 
@@ -74,9 +74,9 @@ No cut was taken for damage, no gate asked for an operator, and at the end every
 and came before the change to the replay. On the final code, all six were cut half a second into a new chain, and once more before any load.
 The gates opened by themselves. After the first of those cuts three replicas logged the torn first block as damage, and took it from their logs again.
 
-**Any file for any other.** A script damaged two of five replicas at a time, and sometimes the validator, stopped or running, under the same two
-witnesses. It copied one file over another, put back an old file, rolled back or deleted the index, the blocks, the log or the states alone, gave a replica
-a peer's old directory, and spoiled both snapshots. Two runs before the fixes did that 220 times, and found only the label above. One run after them did it 114 times, and found nothing.
+**Any file for any other.** A script damaged two of five replicas at a time, and sometimes the validator, stopped or running, while `kestrel load` and the probe
+recorded the answers. It copied one file over another, put back an old file, rolled back or deleted the index, the blocks, the log or the states alone, gave a replica
+a peer's old directory, and spoiled both snapshots. Two runs before the fixes did that 220 times, and found only the label that was taken for a newer version. One run after them did it 114 times, and found nothing.
 They also restored three replicas at once from old copies, 13 times. The two others held every block, and nothing was lost.
 
 **Keeping a download alive.** We guessed that seats which upload a few parts each second could keep a wiped validator from ever starting its replay.

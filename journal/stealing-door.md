@@ -19,7 +19,7 @@ Unless it says otherwise, each figure is one run against a devnet of five replic
 The port had 2,048 places for strangers' handshakes, and more for the addresses from which seats had last called. With more hosts than
 places, each newcomer pushed out the oldest, and nobody stayed long enough to have a turn. A validator at an address that the replicas did not know
 never got in, and a replica that restarts knows no address. At 35,000 calls a second, a blank claim won after a window of 150 ticks.
-The first journal had listed this as a limit.
+[The door's own entry](door.md#limits) had listed this as a limit.
 
 We did not enlarge the table or save the addresses to disk: the first only raises the number of hosts, and the second does nothing for a validator
 that moves. Instead a seat does not wait among strangers at all. The first message of its handshake holds a *knock*: its key and the time,

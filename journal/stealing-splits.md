@@ -61,7 +61,7 @@ Going on without a seek keeps more tiles open. It was committed and taken out, s
 
 Wide splits and the seats' port changed many tests. Each was compared with what it replaced.
 
-**Weaker than before, and now mended.** The first three had not been edited. A shorter game, or a new port, weakened them.
+**Weaker than before, and now mended.** The censor, `attrition.toml` and `smoke.toml` had not been edited. A shorter game, or a new port, had weakened them.
 
 - A `targeted` censor took at most 3 ticks in a row. That spent 90 ticks over 34 moves, but only about 15 over 6. It now shares
   its budget among the splits of one path.
@@ -89,7 +89,7 @@ Wide splits and the seats' port changed many tests. Each was compared with what 
 | `recovery_blocks` counts to a move's first offer | A move in the old pool waited through full blocks too. A busy receipt in a tick does not count, and only finished moves are offered. |
 | `claim_sent` waits for the body | Otherwise a kill would come before the claim had left. |
 | Illegal moves on a second connection | Most now get `busy` after the first bad body, so fewer reach the rules. The drill still requires that none is applied, and the ledger's tests check each reason. |
-| Deleted: flights, moves in advance, the pool's seat queues | Their code is gone. Losing, resending and crowding out are tested in `seat`, `pull` and `seatport`. |
+| The tests of resending, of moves in advance and of the pool's queues for seats were deleted | Their code is gone. Losing, resending and crowding out are tested in `seat`, `pull` and `seatport`. |
 | `TestLosesNoBlock`; the attack tests' counts | It needs a round for every move, not for half. The counts are still exact, and at several widths. |
 | The simulator fills blocks without pulling | It lost the real path of a move, which `TestNoTheftAtAnyTraceLengthOrWidth` now takes. |
 | A page in `TestAMoveWhoseAnswerDiedWithTheLeaderIsNotRefused` | It is the one game move left on that port. `TestSubmitOutlastsFullBlocksAndLeaders` covers a seat's. |

@@ -1,17 +1,18 @@
 # A validator that remembers nothing
 
+> The one path of recovery stands. The rules for sending a move again were replaced by [the seat's offers](seat.md), and the figures are from
+> plain bisection, which [wide splits](wide-splits.md) replaced.
+
 **Problem.** Moves can be lost by a silent replica, a fallen leader, a censor, a full pool or a crash, and each
 tick that passes without one counts for a lie. A path of recovery for each cause would be five paths that are
 seldom run.
 
 **Choice.** One path. After every block the agenda is drawn up again from the game and the true history, so a
 lost move is simply still on it. Anything worse (a block that does not fit, an epoch confirmed before it was
-executed, a history that fails its check) ends the session, and a new one starts from a survey of the ledger, as
+executed, a history that fails its check) makes the validator drop what it is doing and start again from a survey of the ledger, as
 after a crash. Only checked states are carried over.
 
 ## When to send again
-
-This was before the seats had their own port; [seat](seat.md) has what replaced it.
 
 Sending everything in every block is simplest, but behind full blocks the copies would fill the seat's queue.
 A timeout cannot tell a lost move from one that waits its turn. The ledger has an exact signal: a tick holds

@@ -1,6 +1,6 @@
 # A wallet in the browser
 
-Until now a user needed Go and a terminal. The task was a TypeScript client, and a page on it whose key never leaves the browser.
+A user used to need Go and a terminal. So we wrote a TypeScript client, and a page on it whose key never leaves the browser.
 The hard part was not the signing. A browser is reloaded, closed and opened twice, and none of that may make a move twice.
 
 ## Who may sign again
@@ -17,7 +17,7 @@ before the move leaves, and a way for two tabs to agree.
 
 These were weighed on paper; only the last was built.
 
-The first plan was for any tab to take up a stored move, and bid again if it had expired. That is wrong even with a lock. Someone who closes the
+Our first idea was for any tab to take up a stored move, and bid again if it had expired. That is wrong even with a lock. Someone who closes the
 page, pays in another way, and comes back a week later would pay twice without pressing anything. Running a command again is a request,
 and opening a page is not. So only the tab that made a move signs it again. Every other tab sends the stored copy, and if that has expired says "not made".
 

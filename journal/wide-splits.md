@@ -16,10 +16,10 @@ folded levels would have doubled the memory to save microseconds. Nothing is eve
 is still only forgetting the newest nodes. A table from span to halves would be smaller, and is unsafe:
 `TestPublishedSpansAreNeverLookedUpBySpan` plants false halves for a true span.
 
-**Validators follow outcomes, not moves.** The plan was for every mirror of the game to hold the published spans, up
-to 78 MB, and so for the leader to send each full block of 7.6 MB to each of 200 seats: 1.5 GB a block. But a mirror
+**Validators follow outcomes, not moves.** A validator follows the game in a copy of its own, called a mirror. We first meant every mirror to hold the published spans, up
+to 78 MB, and so the leader to send each full block of 7.6 MB to each of 200 seats: 1.5 GB a block. But a mirror
 never needs a span that has not become a node. So a block's outcome lists the claims, bisections and proofs that it
-made, at 113 bytes a bisection, and seats are sent the header and the outcome alone. The header commits to the outcome,
+made, at 113 bytes a bisection (since cut to 65), and seats are sent the header and the outcome alone. The header commits to the outcome,
 so nothing is taken on trust that was not before. A mirror holds no spans, and neither does the graph that a restarted
 validator fetches.
 

@@ -1,5 +1,7 @@
 # What a leaf and its witness hold
 
+> These choices stand. The limit on a proof was 64 KiB when this was written, and is now 40 KiB.
+
 **Problem.** One true step that the judge cannot verify loses the game, and one false step that it
 accepts does too. So the rules must leave no choice anywhere, and a prover must be able to build a
 witness without knowing how the judge works.

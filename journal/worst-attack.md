@@ -41,7 +41,7 @@ With one level the wait is 683 and not 655, because answers in advance took most
 
 ## What else was tried
 
-- **The model's 720 for bisection was not reached.** The old bound counted two proofs for each pair of rivals. The real
+- **A model on paper had given 720 blocks for plain bisection, and that was not reached.** The old bound counted two proofs for each pair of rivals. The real
   judge accepts one leaf under any base, true or false, because the base fixes the whole witness. So proofs fill 15 blocks,
   and not the 51 that were allowed for.
 - **Nested lies in the last block too** would overlap the outage: a fault is measured in seconds, and a full block that
@@ -98,7 +98,7 @@ repeated on an AMD machine (6,587 MiB, 1,244 s), and its profiles showed this:
   event waited behind the others. It ran twice in the 90 censored ticks.
 
 With seed 15 the list was 110,000 moves, the loop kept up, the event ran at every tick, and memory stayed under 900 MiB. So
-the fault was there in every siege, and the seed only decided on which side of the edge it fell.
+the fault was there in every siege, and the seed only decided whether the loop fell behind.
 
 A limit on the envelopes would have cured the symptom. Instead both causes are gone. Nothing is sent in advance, so the
 list holds only the nodes that are due, which the game bounds to two for each claim. And a seat no longer sends: it
