@@ -89,3 +89,94 @@ func TestFreeOverdraftsLeaveAShortTracesStepsToBidders(t *testing.T) {
 		}
 	}
 }
+
+// The attacks from here on kept out a user who had outbid all that was paid, or
+// cost the leader memory. See journal/stealing-money.md.
+
+// blocksUntil counts the blocks until the victim's move is saved. The attack runs before each.
+func (m market) blocksUntil(victim chain.Entry, most int, attack func()) {
+	m.Helper()
+	victim.Expiry = m.ledger.Height() + m.ledger.Constants().MoveLifetime
+	waits := false
+	for blocks := 1; blocks <= 900; blocks++ {
+		attack()
+		waits = waits || m.pool.Add(m.ledger, victim, "victim") == chain.OK
+		got := m.block()
+		if slices.Contains(got, "victim") {
+			if m.Logf("it was saved in %d blocks", blocks); blocks > most {
+				m.Errorf("it should take %d at most", most)
+			}
+			return
+		}
+		waits = waits && !slices.Contains(got, "victim busy")
+	}
+	m.Fatal("the victim's move is not saved after 900 blocks")
+}
+
+// An unstake pays its tip out of the stake, so a seat could fill the queue with bids of which only one would ever pay.
+func TestASeatCannotEvictBidsWithMovesThatUndoEachOther(t *testing.T) {
+	const seat, stake = 2, 5e5
+	for name, undone := range map[string]chain.Move{"unstakes": chain.Unstake{Amount: stake}, "stakes": chain.Stake{Amount: 1}} {
+		t.Run(name, func(t *testing.T) {
+			c := chain.Reference()
+			c.Bond = stake
+			m := newMarket(t, c, 0)
+			m.bid("stake", seat, 0, chain.Stake{Amount: stake})
+			m.expect("stake")
+			m.bid("victim", 1, 2, pay)
+			m.bid("unstake", seat, 4, chain.Unstake{Amount: stake})
+			for range maxBids {
+				_ = m.pool.Add(m.ledger, m.entry(seat, 3, undone), "never paid")
+			}
+			if got := m.block(); !slices.Contains(got, "victim") {
+				t.Fatalf("the victim is not among %d answers", len(got))
+			}
+			m.bid("stake again", seat, 0, chain.Stake{Amount: stake})
+		})
+	}
+}
+
+// The largest call never fits beside another, so it never paid, and all lower calls waited behind it.
+func TestACallThatIsOutbidInEveryBlockDoesNotHoldUpLowerCalls(t *testing.T) {
+	c := chain.Reference()
+	m, small := newMarket(t, c, 0), chain.Call{Allowance: abi.BasicAllowance}
+	for range 3 {
+		m.bid("largest", 2, 64, chain.Call{Allowance: uint32(c.BlockSteps)})
+	}
+	attack := func() { m.bid("higher", 3, 2, small) }
+	m.blocksUntil(m.entry(1, 0, small), 29, attack)
+	m.blocksUntil(m.entry(1, 0, small), 1, attack)
+
+	// The lower calls leave it its steps, so it goes as soon as it is not outbid.
+	for range 20 {
+		m.bid("lower", 1, 0, chain.Call{Allowance: chain.UnitSteps})
+	}
+	attack()
+	m.expect("higher")
+	attack()
+	m.expect("higher", "lower", "lower", "lower")
+	m.expect("largest")
+}
+
+// A caller can hang up and leave its ticket, so 16 copies of each move were 5 million tickets.
+func TestCopiesAreBoundedInAll(t *testing.T) {
+	const moves = maxCopies/15 + 100
+	m := newMarket(t, chain.Reference(), moves)
+	for round := range 2 {
+		kept := 0
+		for i := range moves {
+			e := m.entry(1+i%50, 1, pay)
+			for range 16 {
+				if m.pool.Add(m.ledger, e, "") == chain.OK {
+					kept++
+				}
+			}
+		}
+		if kept != moves+maxCopies {
+			t.Fatalf("in round %d, the pool keeps %d tickets for %d moves", round, kept, moves)
+		}
+		for m.pool.Len() > 0 {
+			m.block()
+		}
+	}
+}

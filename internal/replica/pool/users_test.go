@@ -12,7 +12,7 @@ import (
 )
 
 // The sizes of the lane's queues.
-const maxBids, maxCalls, maxFree = 1 << 16, 1 << 14, 1 << 18
+const maxBids, maxCalls, maxFree, maxCopies = 1 << 16, 1 << 14, 1 << 18, 1 << 16
 
 // Accounts below firstPauper hold a million cents each, and the others nothing.
 const firstPauper = 100
