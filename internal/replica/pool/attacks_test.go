@@ -152,9 +152,7 @@ func TestACallThatIsOutbidInEveryBlockDoesNotHoldUpLowerCalls(t *testing.T) {
 		m.bid("lower", 1, 0, chain.Call{Allowance: chain.UnitSteps})
 	}
 	attack()
-	m.expect("higher")
-	attack()
-	m.expect("higher", "lower", "lower", "lower")
+	m.expect("higher", "lower", "lower", "lower", "lower", "lower") // 31 blocks release 69.4 units, of which 64 are kept
 	m.expect("largest")
 }
 

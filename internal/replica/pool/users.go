@@ -16,6 +16,8 @@ const (
 	maxBids  = 1 << 16
 	maxCalls = 1 << 14
 	maxFree  = 1 << 18
+	// maxCopies bounds the tickets beyond each move's first. A caller that hangs up leaves its ticket here.
+	maxCopies = 1 << 16
 )
 
 // userLane holds the users' moves. Taking turns is no defence when an account
@@ -33,6 +35,7 @@ type userLane[T any] struct {
 
 	byID     map[chain.MoveID]*userMove[T]
 	senders  map[chain.Key]*sender // of the moves that wait
+	copies   int
 	arrivals uint64
 	turn     uint64 // the latest that has been served
 	epoch    uint64 // that was open at the last block
@@ -62,6 +65,14 @@ type sender struct {
 	cost     uint64 // of them all
 	lastTurn uint64
 	hasFree  bool
+	restakes bool // a stake or an unstake waits
+}
+
+// restakes reports whether a move changes its sender's seat. One such move can make
+// the sender's others fail for nothing, so only one may wait.
+func (m *userMove[T]) restakes() bool {
+	kind := m.entry.Move.Kind()
+	return kind == chain.KindStake || kind == chain.KindUnstake
 }
 
 // before orders moves by their bids, then by their turns, then by their arrival.
@@ -91,10 +102,10 @@ func (u *userLane[T]) add(l *ledger.Ledger, e chain.Entry, ticket T) chain.Reaso
 	}
 	// Anyone can send copies of a move, so they must take nothing of its sender's.
 	if m := u.byID[id]; m != nil {
-		if len(m.tickets) == maxTickets {
+		if len(m.tickets) == maxTickets || u.copies == maxCopies {
 			return chain.Busy
 		}
-		m.tickets = append(m.tickets, ticket)
+		m.tickets, u.copies = append(m.tickets, ticket), u.copies+1
 		return chain.OK
 	}
 	m := &userMove[T]{entry: e, id: id, tickets: []T{ticket}, units: chain.Units(e.Move)}
@@ -120,6 +131,9 @@ func (u *userLane[T]) place(l *ledger.Ledger, m *userMove[T]) chain.Reason {
 	}
 	account, _ := l.Account(m.entry.Sender)
 	s := cmp.Or(u.senders[account.Key], &sender{})
+	if m.restakes() && s.restakes {
+		return chain.Busy
+	}
 	u.arrivals++
 	m.arrival = u.arrivals
 	if quote.Free && !s.hasFree {
@@ -141,7 +155,7 @@ func (u *userLane[T]) place(l *ledger.Ledger, m *userMove[T]) chain.Reason {
 
 func (u *userLane[T]) insert(m *userMove[T]) {
 	s := cmp.Or(u.senders[m.entry.Sender], &sender{})
-	s.moves, s.cost = s.moves+1, s.cost+m.cost
+	s.moves, s.cost, s.restakes = s.moves+1, s.cost+m.cost, s.restakes || m.restakes()
 	if m.queue == &u.free {
 		s.hasFree = true
 	} else {
@@ -156,6 +170,7 @@ func (u *userLane[T]) remove(m *userMove[T]) {
 	delete(u.byID, m.id)
 	s := u.senders[m.entry.Sender]
 	s.moves, s.cost, s.hasFree = s.moves-1, s.cost-m.cost, s.hasFree && m.queue != &u.free
+	s.restakes = s.restakes && !m.restakes()
 	if s.moves == 0 {
 		delete(u.senders, m.entry.Sender)
 	}
@@ -164,6 +179,7 @@ func (u *userLane[T]) remove(m *userMove[T]) {
 // answer takes a move out, and gives each of its copies a receipt.
 func (u *userLane[T]) answer(m *userMove[T], receipt chain.Receipt) {
 	u.remove(m)
+	u.copies -= len(m.tickets) - 1
 	for _, ticket := range m.tickets {
 		u.answers = append(u.answers, Answer[T]{ticket, receipt})
 		if receipt.Reason == chain.OK {
@@ -179,7 +195,7 @@ func (u *userLane[T]) fill(l *ledger.Ledger, d *ledger.Draft) []Answer[T] {
 		u.epoch = l.OpenEpoch()
 		u.promoteFree(l)
 	}
-	f := filling[T]{lane: u, draft: d, height: l.Height() + 1}
+	f := filling[T]{lane: u, ledger: l, draft: d, height: l.Height() + 1}
 
 	// Half of the steps that are kept for withdrawals go to free ones before any
 	// bidder can take them. The rest of their half of the slots is held for them.
@@ -262,11 +278,13 @@ func (u *userLane[T]) drain() (tickets []T) {
 // filling is the users' part of one block in the making.
 type filling[T any] struct {
 	lane   *userLane[T]
+	ledger *ledger.Ledger // which shows the draft's effects
 	draft  *ledger.Draft
 	height uint64
 
 	setAside []*userMove[T] // that found no room, and wait for the next block
 	waiting  map[*userQueue[T]]bool
+	kept     uint64 // the steps of the best call that is set aside, which lower calls must leave
 }
 
 // serve gives up to so many slots to the best moves of some queues, and returns how many it gave.
@@ -294,7 +312,13 @@ func (f *filling[T]) best(queues []*userQueue[T]) (best *userMove[T]) {
 
 func (f *filling[T]) try(m *userMove[T]) bool {
 	u := f.lane
-	switch reason := f.draft.Try(m.entry); {
+	call, isCall := m.entry.Move.(chain.Call)
+	steps, reason := uint64(call.Allowance), chain.Busy
+	_, released := f.ledger.Room()
+	if !isCall || f.kept == 0 || f.kept+steps <= released {
+		reason = f.draft.Try(m.entry)
+	}
+	switch {
 	case reason == chain.OK:
 		if m.queue != &u.free {
 			u.turn = max(u.turn, m.turn)
@@ -303,8 +327,11 @@ func (f *filling[T]) try(m *userMove[T]) bool {
 		return true
 	case reason != chain.Busy:
 		u.answer(m, chain.Receipt{Reason: reason})
-	case m.queue == &u.bids:
-		// It waits for steps, but a move behind it may need none.
+	case m.queue == &u.bids, isCall && (f.kept > 0 || steps <= released):
+		// A bid waits for steps, but a move behind it may need none. A call whose steps
+		// are released lacks only room in this block. If it held up the others, then one
+		// that is outbid in every block would do so for ever, and never pay.
+		f.kept = cmp.Or(f.kept, steps)
 		m.queue.Delete(m)
 		f.setAside = append(f.setAside, m)
 	default:

@@ -1,0 +1,147 @@
+package pool_test
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/replica/pool"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+)
+
+func TestAMoveThatFailsInItsBlockIsRefusedWithItsCopiesAndTakesNoSlot(t *testing.T) {
+	c := withSlots(2)
+	c.Seats, c.Bond = 1, 10
+	m := newMarket(t, c, 0)
+	m.bid("first", 1, 9, chain.Stake{Amount: 10})
+	second := m.entry(2, 8, chain.Stake{Amount: 10})
+	m.send(chain.OK, "second", second)
+	m.send(chain.OK, "copy", second)
+	m.bid("lower", 3, 1, pay)
+	m.expect("first", "second seats_full", "copy seats_full", "lower")
+}
+
+func TestBidsThatWaitForStepsAreKeptAndPassedByOthers(t *testing.T) {
+	c := withSlots(20)
+	c.TraceBits, c.EpochBlocks, c.ReservedWithdrawals = 11, 2, 3 // which leaves room for 7 transfers in the first block
+	m := newMarket(t, c, 0)
+	for range 9 {
+		m.bid("transfer", 1, 9, chain.Transfer{To: userKey(0), Amount: 1})
+	}
+	m.bid("payment", 2, 1, pay)
+	m.expect(append(slices.Repeat([]string{"transfer"}, 7), "payment")...)
+	m.expect("transfer", "transfer")
+}
+
+func TestBiddersGetTheSlotsThatFreeWithdrawalsHaveNoStepsFor(t *testing.T) {
+	c := withSlots(40)
+	c.TraceBits, c.EpochBlocks, c.ReservedWithdrawals = 11, 2, 3
+	m := newMarket(t, c, 20)
+	for i := range 20 {
+		m.bid("free", firstPauper+i, 0, exit)
+	}
+	for range 40 {
+		m.bid("payment", 1, 0, pay)
+	}
+	if got := m.block(); len(got) != 40 {
+		t.Fatalf("the block holds %d moves", len(got))
+	}
+}
+
+func TestANewSenderDoesNotGetTheTurnsThatItMissed(t *testing.T) {
+	m := newMarket(t, withSlots(2), 0)
+	for range 8 {
+		m.bid("old", 1, 0, pay)
+	}
+	m.expect("old", "old")
+	m.expect("old", "old")
+	for range 4 {
+		m.bid("new", 2, 0, pay)
+	}
+	m.expect("new", "old")
+	m.expect("new", "old")
+}
+
+func TestAllThatExpireOrAreDrainedAreAnswered(t *testing.T) {
+	m := newMarket(t, withSlots(2), 0)
+	var e chain.Entry
+	for _, label := range []string{"a", "b", "c", "d"} {
+		e = m.entry(1, 0, pay)
+		e.Expiry = 1
+		m.send(chain.OK, label, e)
+	}
+	saved := m.entry(2, 1, pay)
+	m.send(chain.OK, "saved", saved)
+	m.expect("saved", "a", "b expired", "c expired", "d expired")
+	m.send(chain.OK, "copy", saved)
+	m.send(chain.OK, "copy", saved)
+	if got := m.pool.Drain(); len(got) != 2 {
+		t.Fatalf("drained %q", got)
+	}
+}
+
+func TestASenderWhoseBalanceFellBelowWhatItHasWaitingIsRefused(t *testing.T) {
+	m := newMarket(t, withSlots(2), 0)
+	m.bid("waits", 1, 0, chain.Pay{To: userKey(0), Amount: 6e5})
+	elsewhere := m.ledger.Draft()
+	elsewhere.Try(m.entry(1, 0, chain.Pay{To: userKey(0), Amount: 6e5}))
+	if err := m.ledger.Apply(elsewhere.BuildAndUndo(0)); err != nil {
+		t.Fatal(err)
+	}
+	m.send(chain.NoFunds, "more", m.entry(1, 0, pay))
+}
+
+func TestAWithdrawalThatBecomesFreeIsMadeOnceAndCostsNothing(t *testing.T) {
+	c := withSlots(2)
+	c.EpochBlocks = 1
+	m := newMarket(t, c, 0)
+	m.bid("first", 1, 0, exit)
+	m.bid("second", 1, 0, exit)
+	m.bid("all but one fee", 1, 0, chain.Pay{To: userKey(0), Amount: 1e6 - 2})
+	m.bid("higher", 2, 1, pay)
+	m.expect("first", "higher")
+	m.expect("second", "all but one fee")
+	m.expect()
+}
+
+func TestBidsAreComparedWithoutOverflow(t *testing.T) {
+	g := &genesis.Genesis{Constants: withSlots(2), Accounts: []genesis.Account{{Key: userKey(0), Ledger: math.MaxUint64}}}
+	m := newMarket(t, g.Constants, 0)
+	var err error
+	if m.ledger, err = ledger.New(g, nil); err != nil {
+		t.Fatal(err)
+	}
+	m.bid("call", 0, 1000, chain.Call{Allowance: 2 * chain.UnitSteps})
+	m.bid("huge", 0, 1<<63, pay) // twice this wraps to nothing
+	m.expect("huge", "call")
+}
+
+func TestAPageIsNotLostWithTheFirstCopyOfIt(t *testing.T) {
+	b := newBench(t, 8, 1)
+	page := b.confirm()
+	brief := chain.Entry{Sender: key(5), Expiry: b.ledger.Height() + 1, Move: page}
+	if reason := b.pool.Add(b.ledger, brief, "brief"); reason != chain.OK {
+		t.Fatal(reason)
+	}
+	b.add("lasting", 6, page)
+	if err := b.ledger.Apply(b.ledger.Draft().BuildAndUndo(0)); err != nil {
+		t.Fatal(err)
+	}
+	b.expect("brief expired", "lasting busy")
+	b.add("again", 6, page)
+	b.expect("again")
+}
+
+func TestABlockTakesTheSeatsPagesFirstAndRecordsAState(t *testing.T) {
+	b := newBench(t, 8, 6)
+	b.confirm()
+	b.pool.Record(1)
+	var order []string
+	note := func(what string) func(*ledger.Draft) { return func(*ledger.Draft) { order = append(order, what) } }
+	block, _ := b.pool.Pool.Build(b.ledger, 0, pool.Seats{Pages: note("pages"), Disputes: note("disputes")})
+	if block.Recorded != 1 || !slices.Equal(order, []string{"pages", "disputes"}) {
+		t.Fatalf("it records epoch %d, after %q", block.Recorded, order)
+	}
+}
