@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"maps"
-	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
@@ -137,18 +136,4 @@ func remove[K comparable, V any](d *Draft, m map[K]V, key K) {
 		delete(m, key)
 		d.onUndo(func() { m[key] = old })
 	}
-}
-
-// Owed lists the sales to a buyer whose pages are still to be paid, in order.
-func (l *Ledger) Owed(buyer chain.Account) []chain.Sale {
-	var sales []chain.Sale
-	for _, sale := range l.market.sold {
-		if sale.Buyer == buyer {
-			sales = append(sales, sale)
-		}
-	}
-	slices.SortFunc(sales, func(a, b chain.Sale) int {
-		return withdrawalID{a.Epoch, a.Number}.compare(withdrawalID{b.Epoch, b.Number})
-	})
-	return sales
 }

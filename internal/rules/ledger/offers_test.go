@@ -48,14 +48,14 @@ func TestTheFirstBuyerPaysNowAndIsPaidByThePage(t *testing.T) {
 	escrow := w.Totals().Escrow
 	b, _ := w.try(w.entry(bob, w.buy(0, 0)), w.entry(alice, w.buy(0)))
 	sales := []chain.Sale{{Epoch: 1, Buyer: 1, To: 2, Amount: 500, Price: 480}}
-	if !slices.Equal(b.Outcome.Sales, sales) || !slices.Equal(w.Owed(1), sales) || w.Owed(0) != nil || w.Totals().Escrow != escrow {
+	if !slices.Equal(b.Outcome.Sales, sales) || !slices.Equal(w.Sold(), sales) || w.Totals().Escrow != escrow {
 		t.Fatalf("sales %+v, escrow %d", b.Outcome.Sales, w.Totals().Escrow)
 	}
 	w.holds(pauper, 480)
 	w.holds(bob, funds-480-fee)
 	w.holds(alice, funds-fee) // a buy that wins nothing still pays
 
-	if p := w.settle(accepted(2, 500)).Outcome.Payouts[0]; p.Payee != 1 || p.To != 2 || w.Owed(1) != nil {
+	if p := w.settle(accepted(2, 500)).Outcome.Payouts[0]; p.Payee != 1 || p.To != 2 || w.Sold() != nil {
 		t.Fatalf("payout %+v", p)
 	}
 	w.holds(pauper, 480)
