@@ -14,6 +14,19 @@ import (
 // ledger would apply both. A move is therefore signed again only once the ledger
 // has said that the last copy expired unsaved. To make that quick, a bid that could
 // still be raised expires within seconds.
+//
+// Whoever can forge that answer could deliver every copy, and be paid for each. So
+// across a network without TLS a move is signed once, and lasts long.
+
+// ErrUnproven says that a move was reported to have expired, by an answer that could be forged.
+var ErrUnproven = errors.New("the move is said to have expired, but that answer came without TLS and could be forged, so it is not signed again")
+
+// WithTrustedNetwork says that nobody can forge the replicas' answers, although they come without TLS.
+func WithTrustedNetwork(trusted bool) Option { return func(l *link) { l.trusted = trusted } }
+
+// Trusted reports whether the replicas' answers are a safe ground for signing a move
+// again: each is reached with TLS, on this machine, or WithTrustedNetwork.
+func (c *Client) Trusted() bool { return c.trusted }
 
 // DefaultMaxTip is the most that a Client tips for one move, in cents, unless it is told otherwise.
 const DefaultMaxTip = 100
@@ -32,6 +45,7 @@ func WithMaxTip(cents uint64) Option { return func(l *link) { l.maxTip = cents }
 
 // Send makes a user's move at the going rate, and bids again whenever it expires
 // unsaved, until ctx ends. It returns what Deliver does for the last copy.
+// Unless the client is Trusted, the first expiry ends it with ErrUnproven.
 func (c *Client) Send(ctx context.Context, secret ed25519.PrivateKey, move chain.Move) (chain.Receipt, error) {
 	for expired := 0; ; expired++ {
 		e, err := c.Bid(ctx, secret, move, expired)
@@ -40,6 +54,8 @@ func (c *Client) Send(ctx context.Context, secret ed25519.PrivateKey, move chain
 		}
 		if receipt, err := c.Deliver(ctx, e); !errors.Is(err, chain.Expired) {
 			return receipt, err
+		} else if !c.trusted {
+			return receipt, ErrUnproven
 		}
 	}
 }
@@ -64,7 +80,11 @@ func (c *Client) Bid(ctx context.Context, secret ed25519.PrivateKey, move chain.
 	if err != nil {
 		return chain.Envelope{}, err
 	}
-	return sign(status, secret, chooseBid(status.Constants.Chain(), rates, account.Account, move, c.maxTip, expired), move)
+	b := chooseBid(status.Constants.Chain(), rates, account.Account, move, c.maxTip, expired)
+	if !c.trusted {
+		b.blocks = status.Constants.GetMoveLifetime() / 2
+	}
+	return sign(status, secret, b, move)
 }
 
 // bid is a tip, and for how many blocks after the next it holds.

@@ -22,6 +22,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -60,6 +61,7 @@ type link struct {
 	ownsHTTP bool
 	roots    *x509.CertPool
 	maxTip   uint64
+	trusted  bool // nobody can forge a replica's answers
 }
 
 // Option changes what Dial, DialWatcher or DialProvider returns.
@@ -109,6 +111,12 @@ func (l link) url(addr string) string {
 	return URL(addr)
 }
 
+// forgeable reports whether answers from addr cross a network without TLS.
+func (l link) forgeable(addr string) bool {
+	u, err := url.Parse(l.url(addr))
+	return err != nil || u.Scheme != "https" && u.Hostname() != "localhost" && !net.ParseIP(u.Hostname()).IsLoopback()
+}
+
 // Dial returns a client of the replicas at addrs, each a host:port or a URL,
 // which it tries in that order. It connects only when it is first used.
 func Dial(addrs []string, options ...Option) (*Client, error) {
@@ -125,6 +133,7 @@ func Dial(addrs []string, options ...Option) (*Client, error) {
 			connect.WithReadMaxBytes(maxAnswer), connect.WithAcceptCompression("gzip", nil, nil))
 		c.replicas = append(c.replicas, replica{addr, rpc, received})
 	}
+	c.trusted = c.trusted || !slices.ContainsFunc(addrs, c.forgeable)
 	c.visit = newVisit(0)
 	return c, nil
 }
@@ -174,7 +183,7 @@ func (c *Client) Len() int { return len(c.replicas) }
 // Pin returns a client that uses only the i'th of c's addresses, counting from
 // 0. It shares c's connections, but not the height that c has seen.
 func (c *Client) Pin(i int) *Client {
-	pinned := &Client{replicas: c.replicas[i : i+1], link: link{http: c.http, maxTip: c.maxTip}, visit: newVisit(0)}
+	pinned := &Client{replicas: c.replicas[i : i+1], link: link{http: c.http, maxTip: c.maxTip, trusted: c.trusted}, visit: newVisit(0)}
 	pinned.blockTime.Store(c.blockTime.Load())
 	return pinned
 }

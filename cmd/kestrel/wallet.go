@@ -32,6 +32,8 @@ type signFlags struct {
 	Print     bool   `help:"Print the signed request, as a body for curl, and do not send it."`
 	MaxTip    uint64 `type:"dollars" default:"1.00" help:"The most dollars to bid for a place in a crowded block."`
 	SignedDir string `type:"path" placeholder:"DIR" help:"Where to keep a move until its fate is known. By default, beside the key file."`
+
+	TrustNetwork bool `help:"Sign again when a replica on another machine says, without TLS, that the move expired. Whoever can forge that can make you pay twice."`
 }
 
 var errNoKey = errors.New("name your key file with --key or KESTREL_KEY; kestrel key new makes one")
@@ -48,7 +50,7 @@ func (f signFlags) signer() (*wallet.Wallet, error) {
 	if f.Key == "" {
 		return nil, errNoKey
 	}
-	w, err := f.reader(client.WithMaxTip(f.MaxTip))
+	w, err := f.reader(client.WithMaxTip(f.MaxTip), client.WithTrustedNetwork(f.TrustNetwork))
 	if err != nil {
 		return nil, err
 	}

@@ -16,6 +16,8 @@ export interface ClientOptions {
   providers?: string[];
   /** The chain's id. Without it, the client keeps to the first chain that it is told of. */
   chain?: string;
+  /** Says that nobody can forge the replicas' answers, although they come from another machine without TLS. */
+  trustNetwork?: boolean;
   /** Stands in for the global fetch. */
   fetch?: typeof globalThis.fetch;
 }
@@ -54,6 +56,9 @@ export class Refusal extends Error {
 /** How long a watcher or a provider has to answer. */
 const PATIENCE_MS = 4000;
 
+/** Matches an address with TLS, or on this machine. */
+const UNFORGEABLE = /^https:\/\/|^(http:\/\/)?(localhost|127(\.\d+){3}|\[::1\])(:\d+)?(\/|$)/;
+
 type Queries = Omit<Rpc<typeof Ledger>, 'submit' | 'follow' | 'replica'>;
 type Failing<F> = F extends (request: infer Request) => infer Answer ? (request: Request, options?: CallOptions) => Answer : never;
 
@@ -65,10 +70,12 @@ export class Client {
   readonly #replicas: Failover;
   readonly #watchers: Rpc<typeof Watcher>[];
   readonly #providers: Rpc<typeof Provider>[];
+  readonly #trusted: boolean; // so an answer that a move has expired is a safe ground for signing it again
   #chain: string | undefined;
   #height = 0n; // the highest in any answer
 
-  constructor({ replicas, watchers = [], providers = [], chain, fetch }: ClientOptions) {
+  constructor({ replicas, watchers = [], providers = [], chain, trustNetwork, fetch }: ClientOptions) {
+    this.#trusted = trustNetwork || replicas.every((address) => UNFORGEABLE.test(address));
     this.#replicas = new Failover(replicas, fetch);
     this.#watchers = watchers.map((address) => dial(Watcher, address, fetch));
     this.#providers = providers.map((address) => dial(Provider, address, fetch));
@@ -106,6 +113,7 @@ export class Client {
   /**
    * Makes a move at the going rate, and bids again whenever it expires unsaved. It throws a Refusal if the
    * ledger refuses it. After any other error the last copy may yet be saved; see `SendOptions.keep`.
+   * Whoever can forge an expiry could be paid for every copy, so across a network without TLS it signs only once.
    */
   async send(key: Key, move: Move, options: SendOptions = {}): Promise<Saved> {
     for (let expired = 0; ; expired++) {
@@ -115,6 +123,7 @@ export class Client {
         return await this.deliver(copy, options);
       } catch (error) {
         if (!(error instanceof Refusal && error.reason === 'expired')) throw error;
+        if (!this.#trusted) throw new Error(`move ${copy.id} is said to have expired, but without TLS, so it is not signed again`);
       }
     }
   }
@@ -127,7 +136,8 @@ export class Client {
     ]);
     const { chain, height, constants } = await this.ledger.status({}, options); // last, since the expiry counts from it
     const { tip, blocks } = chooseBid({ constants: constants!, rates, sender }, move, options.maxTip ?? DEFAULT_MAX_TIP, options.expired);
-    return sign(key, move, { chain, expiry: height + 1n + blocks, salt: BigInt(`0x${bytesToHex(randomBytes(8))}`), tip });
+    const expiry = height + 1n + (this.#trusted ? blocks : constants!.moveLifetime / 2n);
+    return sign(key, move, { chain, expiry, salt: BigInt(`0x${bytesToHex(randomBytes(8))}`), tip });
   }
 
   /** Sends a signed move until it is saved, or throws a Refusal. That is safe at any time, and however often. */

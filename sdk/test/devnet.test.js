@@ -142,6 +142,14 @@ describe('a devnet', { timeout: 300_000 }, () => {
       assert.deepEqual([copies.length, (await account(key)).balance], [1, 7n]);
     });
 
+    test('signs only once across a network without TLS', async () => {
+      const copies = [];
+      const keep = async (copy) => copies.push(copy) === 1 && (await passHeight(copy.expiry));
+      const remote = new Client({ replicas: options.replicas.map((address) => address.replace('127.0.0.1', '0.0.0.0')) });
+      await assert.rejects(remote.send(treasury, pay(treasury, 1n), { keep }), /not signed again/);
+      assert.equal(copies.length, 1);
+    });
+
     test('sends nothing that could not be kept', async () => {
       let sent = false;
       const watched = new Client({ ...options, fetch: (url, init) => ((sent ||= isSubmit(url)), fetch(url, init)) });

@@ -47,7 +47,14 @@ class Wallet {
     private readonly store: Store,
     private readonly key: Key,
   ) {
-    this.#client = new Client({ replicas: nodes.replicas!, watchers: nodes.watchers ?? [], providers: nodes.providers ?? [] });
+    // Without TLS, whoever could forge the ledger's answers could as well have replaced this page.
+    const trustNetwork = location.protocol === 'http:';
+    this.#client = new Client({
+      replicas: nodes.replicas!,
+      watchers: nodes.watchers ?? [],
+      providers: nodes.providers ?? [],
+      trustNetwork,
+    });
     this.#outbox = new Outbox(this.#client, store, key.address, () => void this.#draw());
     this.#form = new Form(this.#client, key.address, (move) => this.#start(key, move));
   }

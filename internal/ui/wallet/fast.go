@@ -37,6 +37,7 @@ func (w *Wallet) WithdrawFast(ctx context.Context, move chain.Withdraw, provider
 		}
 		return move
 	}
+	move.Offer = maxOffer // the most that a move which an earlier run left may carry
 	return w.send(ctx, move, withOffer, func(receipt chain.Receipt) error { return w.Track(ctx, receipt.ID, true) })
 }
 

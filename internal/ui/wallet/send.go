@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
 
@@ -102,7 +103,7 @@ func (w *Wallet) resume(ctx context.Context, id chain.ID, move chain.Move) (s *s
 		if s.Chain != id || s.Sender != w.Key() || !wanted && s.Expiry > w.Ledger.Height() {
 			continue
 		}
-		if receipt, resumed, err := w.revisit(ctx, s, wanted); resumed || err != nil {
+		if receipt, resumed, err := w.revisit(ctx, s, move); resumed || err != nil {
 			return s, receipt, err
 		}
 	}
@@ -132,6 +133,9 @@ func (w *Wallet) sign(ctx context.Context, move chain.Move, expired int) (*signe
 
 // signAgain replaces a move that the ledger has refused as expired, and so can never apply.
 func (w *Wallet) signAgain(ctx context.Context, s *signed, expired int) error {
+	if !w.Ledger.Trusted() {
+		return s.unproven()
+	}
 	w.note("It expired unsaved at block %d, so it is signed again.", s.Expiry)
 	err := s.forget()
 	var next *signed
@@ -146,9 +150,20 @@ func (w *Wallet) signAgain(ctx context.Context, s *signed, expired int) error {
 	return nil
 }
 
+func (s *signed) unproven() error {
+	return fmt.Errorf("%w\nRun the command again with TLS (--ca, or https:// addresses), or with --trust-network. Move %s is kept until then",
+		client.ErrUnproven, s.id())
+}
+
+func offerOf(move chain.Move) uint64 {
+	withdrawal, _ := move.(chain.Withdraw)
+	return withdrawal.Offer
+}
+
 // revisit asks the ledger about a move that an earlier command left, and deletes
 // it if it has expired unsaved. If it is resumed, it stays locked.
-func (w *Wallet) revisit(ctx context.Context, s *signed, wanted bool) (receipt chain.Receipt, resumed bool, err error) {
+func (w *Wallet) revisit(ctx context.Context, s *signed, move chain.Move) (receipt chain.Receipt, resumed bool, err error) {
+	wanted := s.makes(move)
 	if taken, err := s.take(); !taken {
 		if wanted && err == nil {
 			w.note("Another command is making the same move, as %s. This one makes a second.", s.id())
@@ -161,18 +176,24 @@ func (w *Wallet) revisit(ctx context.Context, s *signed, wanted bool) (receipt c
 		}
 	}()
 	answer, err := w.move(ctx, s.id())
+	expired := err == nil && answer.Move == nil && answer.Height >= s.Expiry
 	switch {
 	case err != nil && wanted:
 		return receipt, false, fmt.Errorf("looking up move %s, which an earlier run signed: %w", s.id(), err)
-	case err == nil && answer.Move == nil && answer.Height >= s.Expiry:
+	case expired && w.Ledger.Trusted():
 		if wanted {
 			w.note("An earlier run signed this as %s, which expired unsaved at block %d. It is safe to send again.", s.id(), s.Expiry)
 		}
 		return receipt, false, s.forget()
 	case !wanted:
 		return receipt, false, nil
+	case expired:
+		return receipt, false, s.unproven()
 	case answer.Move != nil:
 		w.note("An earlier run already made this move, as %s, so no second one is made. For another, run the command again when this one has ended.", s.id())
+	case offerOf(s.Moves[0]) > offerOf(move):
+		return receipt, false, fmt.Errorf("an earlier run signed this withdrawal with an offer of %s, which could be saved up to block %d; run this command again after that",
+			phrase.Dollars(offerOf(s.Moves[0])), s.Expiry)
 	default:
 		w.note("An earlier run signed this move, and it is not in a block. The same one is sent again, so it cannot be made twice.")
 	}

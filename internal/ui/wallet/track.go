@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -61,16 +62,41 @@ func (w *Wallet) verdictOn(ctx context.Context, id chain.MoveID) verdict {
 }
 
 func (w *Wallet) askVerdict(ctx context.Context, message *api.MessageID) (v verdict) {
-	brief := *w
-	brief.Timeout = min(w.Timeout, verdictPatience*time.Duration(len(w.Watchers)))
 	for giveUp := time.Now().Add(min(w.Timeout, verdictPatience)); ; {
-		v.answer, v.unknown = askWatchers(ctx, &brief, func(ctx context.Context, watcher *client.Watcher) (*api.VerdictResponse, error) {
-			return watcher.Verdict(ctx, message)
-		})
+		v = w.askEveryWatcher(ctx, message)
 		if connect.CodeOf(v.unknown) != connect.CodeUnavailable || time.Now().After(giveUp) || !pause.For(ctx, askAgainAfter) {
 			return v
 		}
 	}
+}
+
+// askEveryWatcher gives no verdict if two disagree. Nothing proves a verdict, and a
+// user who believes a false rejection pays again.
+func (w *Wallet) askEveryWatcher(ctx context.Context, message *api.MessageID) verdict {
+	ctx, cancel := context.WithTimeout(ctx, min(w.Timeout, verdictPatience))
+	defer cancel()
+	verdicts := make([]verdict, len(w.Watchers))
+	var asking sync.WaitGroup
+	for i, addr := range w.Watchers {
+		asking.Go(func() {
+			watcher := client.DialWatcher(addr, w.Dialling...)
+			defer watcher.Close()
+			verdicts[i].answer, verdicts[i].unknown = watcher.Verdict(ctx, message)
+		})
+	}
+	asking.Wait()
+	agreed, from := verdict{unknown: errNoWatcher}, ""
+	for i, v := range verdicts {
+		switch {
+		case agreed.answer == nil && v.unknown != nil:
+			agreed.unknown = fmt.Errorf("the watcher at %s: %w", w.Watchers[i], v.unknown)
+		case agreed.answer == nil:
+			agreed, from = v, w.Watchers[i]
+		case v.unknown == nil && v.answer.Accepted != agreed.answer.Accepted:
+			return verdict{unknown: fmt.Errorf("the watchers at %s and %s disagree, so one of them lies", from, w.Watchers[i])}
+		}
+	}
+	return agreed
 }
 
 // reportWith is report, with the verdict as one more field of the JSON.

@@ -103,8 +103,10 @@ func explain(err error) error {
 	return err
 }
 
+var errNoWatcher = errors.New("only a watcher knows Kestrel's state; name one with --watchers or KESTREL_WATCHERS")
+
 func askWatchers[T any](ctx context.Context, w *Wallet, call func(context.Context, *client.Watcher) (T, error)) (answer T, err error) {
-	err = errors.New("only a watcher knows Kestrel's state; name one with --watchers or KESTREL_WATCHERS")
+	err = errNoWatcher
 	for _, addr := range w.Watchers {
 		watcher := client.DialWatcher(addr, w.Dialling...)
 		limited, cancel := context.WithTimeout(ctx, w.Timeout/time.Duration(len(w.Watchers)))
