@@ -42,7 +42,7 @@ type Report struct {
 	ReplayedEpochs uint32 `json:"replayed_epochs"`
 
 	// FreeWaitBlocks is how long one free withdrawal took to be saved behind the
-	// sybils, and FullQueues how many of the pool's three queues they filled.
+	// sybils, and FullQueues how many of their three kinds of move found a queue of the pool full.
 	FreeWaitBlocks uint64                `json:"free_wait_blocks"`
 	FullQueues     int                   `json:"full_queues"`
 	Sybils         []attack.SybilTraffic `json:"sybils"`

@@ -178,3 +178,21 @@ func TestCopiesAreBoundedInAll(t *testing.T) {
 		}
 	}
 }
+
+// On a short trace an epoch's steps run out. Transfers then filled the one queue of bids, with tips that they never paid.
+func TestBidsThatWaitForStepsEvictNoOtherKind(t *testing.T) {
+	c := chain.Reference()
+	c.TraceBits, c.EpochBlocks, c.ReservedWithdrawals = 11, 2, 3 // which leaves room for 7 transfers in the first block
+	for _, never := range []chain.Move{chain.Transfer{To: userKey(0), Amount: 1}, chain.Deposit{To: userKey(0), Amount: 1}} {
+		m := newMarket(t, c, 0)
+		m.bid("payment", 1, 1, pay)
+		m.bid("withdrawal", 1, 1, exit)
+		for i := range maxBids {
+			m.bid("never paid", 2+i%50, 100, never)
+		}
+		m.expect(append(slices.Repeat([]string{"never paid"}, 7), "payment", "withdrawal")...)
+		if m.pool.Len() != maxBids-7 || len(m.pool.Drain()) != maxBids-7 {
+			t.Error("those that wait are lost")
+		}
+	}
+}

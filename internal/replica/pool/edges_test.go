@@ -25,14 +25,14 @@ func TestAMoveThatFailsInItsBlockIsRefusedWithItsCopiesAndTakesNoSlot(t *testing
 
 func TestBidsThatWaitForStepsAreKeptAndPassedByOthers(t *testing.T) {
 	c := withSlots(20)
-	c.TraceBits, c.EpochBlocks, c.ReservedWithdrawals = 11, 2, 3 // which leaves room for 7 transfers in the first block
+	c.TraceBits, c.EpochBlocks, c.ReservedWithdrawals = 11, 2, 3 // which leaves room for 10 withdrawals in the first block
 	m := newMarket(t, c, 0)
-	for range 9 {
-		m.bid("transfer", 1, 9, chain.Transfer{To: userKey(0), Amount: 1})
+	for range 12 {
+		m.bid("withdrawal", 1, 9, exit)
 	}
 	m.bid("payment", 2, 1, pay)
-	m.expect(append(slices.Repeat([]string{"transfer"}, 7), "payment")...)
-	m.expect("transfer", "transfer")
+	m.expect(append(slices.Repeat([]string{"withdrawal"}, 10), "payment")...)
+	m.expect("withdrawal", "withdrawal")
 }
 
 func TestBiddersGetTheSlotsThatFreeWithdrawalsHaveNoStepsFor(t *testing.T) {

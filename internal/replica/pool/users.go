@@ -26,12 +26,13 @@ const (
 // succeed now and its sender can pay for it beside all else that it has waiting,
 // so nobody can evict others with bids that will never be paid.
 //
-// Calls have a queue of their own, because they may wait many blocks for steps.
+// Calls have a queue of their own, because they may wait many blocks for steps, and
+// must not evict moves that need not. So have transfers and deposits together.
 // Free withdrawals have another, since their senders may have nothing to bid with. Those are
 // sure of half of the lane, and the account that has gone longest without one
 // goes first.
 type userLane[T any] struct {
-	bids, calls, free userQueue[T]
+	bids, transfers, calls, free userQueue[T]
 
 	byID     map[chain.MoveID]*userMove[T]
 	senders  map[chain.Key]*sender // of the moves that wait
@@ -88,7 +89,7 @@ func (m *userMove[T]) before(other *userMove[T]) bool {
 func newUserLane[T any]() *userLane[T] {
 	queue := func(limit int) userQueue[T] { return userQueue[T]{btree.NewG(16, (*userMove[T]).before), limit} }
 	return &userLane[T]{
-		bids: queue(maxBids), calls: queue(maxCalls), free: queue(maxFree),
+		bids: queue(maxBids), transfers: queue(maxBids), calls: queue(maxCalls), free: queue(maxFree),
 		byID: map[chain.MoveID]*userMove[T]{}, senders: map[chain.Key]*sender{},
 	}
 }
@@ -144,8 +145,11 @@ func (u *userLane[T]) place(l *ledger.Ledger, m *userMove[T]) chain.Reason {
 	if quote.Free {
 		m.cost = l.Constants().MoveFee // since only one of the two can be free
 	}
-	if m.entry.Move.Kind() == chain.KindCall {
+	switch m.entry.Move.(type) {
+	case chain.Call:
 		m.queue = &u.calls
+	case chain.Transfer, chain.Deposit:
+		m.queue = &u.transfers
 	}
 	if s.cost > account.Balance || m.cost > account.Balance-s.cost {
 		return chain.NoFunds
@@ -203,9 +207,9 @@ func (u *userLane[T]) fill(l *ledger.Ledger, d *ledger.Draft) []Answer[T] {
 	sure := min(half, int(l.Constants().BlockReserve()/abi.BasicAllowance+1)/2)
 	most := max(sure, u.mostFree(l.Constants()))
 	taken := f.serve(sure, &u.free)
-	f.serve(d.Room()-min(half-taken, most-taken, u.free.Len()), &u.bids, &u.calls)
+	f.serve(d.Room()-min(half-taken, most-taken, u.free.Len()), &u.bids, &u.transfers, &u.calls)
 	f.serve(min(d.Room(), most-taken), &u.free)
-	f.serve(d.Room(), &u.bids, &u.calls)
+	f.serve(d.Room(), &u.bids, &u.transfers, &u.calls)
 
 	for _, m := range f.setAside {
 		m.queue.ReplaceOrInsert(m)
@@ -224,7 +228,7 @@ func (u *userLane[T]) fill(l *ledger.Ledger, d *ledger.Draft) []Answer[T] {
 // a few blocks. While anyone tips, they get an eighth of what a block releases. At the
 // reference constants that is more than a block of them.
 func (u *userLane[T]) mostFree(c chain.Constants) int {
-	for _, q := range []*userQueue[T]{&u.bids, &u.calls} {
+	for _, q := range []*userQueue[T]{&u.bids, &u.transfers, &u.calls} {
 		if best, ok := q.Min(); ok && best.entry.Tip > 0 {
 			return int(max(c.ReleasedSteps(1)/8/abi.BasicAllowance, 1))
 		}
@@ -252,7 +256,7 @@ func (u *userLane[T]) expired(height uint64) []*userMove[T] {
 }
 
 func (u *userLane[T]) list(wanted func(*userMove[T]) bool) (moves []*userMove[T]) {
-	for _, q := range []*userQueue[T]{&u.free, &u.bids, &u.calls} {
+	for _, q := range []*userQueue[T]{&u.free, &u.bids, &u.transfers, &u.calls} {
 		q.Ascend(func(m *userMove[T]) bool {
 			if wanted(m) {
 				moves = append(moves, m)
@@ -328,7 +332,7 @@ func (f *filling[T]) try(m *userMove[T]) bool {
 	case reason != chain.Busy:
 		u.answer(m, chain.Receipt{Reason: reason})
 	case m.queue == &u.bids, isCall && (f.kept > 0 || steps <= released):
-		// A bid waits for steps, but a move behind it may need none. A call whose steps
+		// A withdrawal waits for steps, but a move behind it may need none. A call whose steps
 		// are released lacks only room in this block. If it held up the others, then one
 		// that is outbid in every block would do so for ever, and never pay.
 		f.kept = cmp.Or(f.kept, steps)
