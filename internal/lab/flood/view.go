@@ -169,6 +169,9 @@ func (m *mirror) listDue(list func(chain.Name, func() chain.Move)) {
 	if t, ok := m.truth(m.epoch); ok {
 		m.listTrue(t, list, slices.Contains(m.How, Copies))
 	}
+	if slices.Equal(m.How, []Kind{Copies}) {
+		return // copies need no other names, and listing those of 2,400 claims would put them blocks behind
+	}
 	for _, c := range m.game.Claims() {
 		for _, due := range m.game.Due(m.game.Root(c.Span)) {
 			list(nodeName(due.Node), nil)
