@@ -286,6 +286,14 @@ func TestABisectionNextToTheLastLeavesOutItsPlace(t *testing.T) {
 	if size := len(data) - len(blockOf(nil).Encode()); size != 2*long+5*short {
 		t.Errorf("they take %d bytes", size)
 	}
+	second := bytes.Index(data, append([]byte{1, 1}, make([]byte, 63)...))
+	if second < 0 || data[second+short] != 2 || data[second+2*short] != 3 {
+		t.Error("a rival, a left child and a right child do not start with 1, 2 and 3")
+	}
+	lowest := chain.Bisection{Node: chain.Node{Height: 1}}
+	if two := blockOf([]chain.Bisection{lowest, lowest}).Encode(); len(two)-len(blockOf(nil).Encode()) != long+short {
+		t.Error("the place of a rival just above the leaves is written out")
+	}
 	if got, err := chain.DecodeBlock(data); err != nil || !reflect.DeepEqual(got, b) {
 		t.Errorf("%v, %+v", err, got)
 	}

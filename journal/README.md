@@ -20,6 +20,7 @@ and on the old pool describe code that has since been replaced. "The baseline" i
 - [commit-speed](commit-speed.md): what made hashing cheaper, and the two targets that were missed.
 - [upper-registers](upper-registers.md): a missing instruction that made execution seven times as slow on Intel processors.
 - [baseline](baseline.md): the first version that worked, timed in turn with a later one.
+- [scale](scale.md): 200 seats in three sites, where sending cost more than reading, and 200 processes on one machine.
 - [guest](guest.md): how Kestrel's program meters itself, and is built without a runtime.
 
 **The ledger**

@@ -89,4 +89,4 @@ turn and for its own, so the longest gap between blocks was 6 to 9 s, where it h
 One run on a machine of 32 GiB was killed for want of memory, before the first close. The processes' peaks add up to
 32 to 36 GiB, and a watcher's was about as large before the door. A history used to take all its buffers of effects in turn, so all of them
 grew. It now makes a buffer only when none is free. That took the honest validator's peak in `demo` from 170 to 121 MiB. The next run of `crowd`
-passed, but its watchers' peaks had not fallen, so we do not claim that this cured it. Give it a larger machine.
+passed, but its watchers' peaks had not fallen, so we do not claim that this cured it. [scale](scale.md#a-crowd-on-one-machine) found the cause.

@@ -100,3 +100,10 @@ defence was turned off by giving `newFetcher` no replicas.
 
 The flood gives half of the seats to `downloads`, so the honest share was about a hundredth. The validator's estimate for
 this chain is above its absence budget of 23 s, and it warns: it allows for a state that does not compress, and a game of 3,200 claims.
+
+One run of `kestrel drill scenarios/wiped.toml --out out`, at full size on an 8-core machine, passed. Its build is from before
+the changes in [stealing-disks](stealing-disks.md). The validator came back from an empty disk in the third epoch, with 2,222 moves due.
+
+| `replayed_epochs` | `recovery_blocks` | `false_timer_max` | `wait_max` | `honest_moves` | `honest_rss_mib` | `replica_rss_mib` | `block_gap_max_ms` |
+|---|---|---|---|---|---|---|---|
+| 0 | 11 (21.7 s) | 112 | 314 | 9,537 | 964 | 1,477 | 2,864 |
