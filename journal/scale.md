@@ -72,6 +72,6 @@ showed the rest: the interpreter copied every tile that the guest touched, and a
 
 **The gaps** are what the [door](door.md) promises: overload delays a block, so that it cannot make a tick. The leader counts a
 seat's time only in short waits from which it wakes on time. Here 200 processes want 8 cores in the same second, so it wakes late,
-and a block takes as long as the machine needs. Page faults were half of that work, and went with the memory. The last row is a test of this account, and not a way
+and a block takes as long as the machine needs. Half of that work was in the kernel while the memory grew, and most of that half has gone. The last row is a test of this account, and not a way
 to run the drill: with the validators' threads given `renice 19` the gaps are back to what they were, and the lie gains what the starved validators
 lose. So a gap of seconds remains wherever a replica shares its cores with 200 validators. We left it, since the only cure is to let those ticks pass.
