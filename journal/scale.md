@@ -30,7 +30,16 @@ The bytes read are the leader's `kestrel_ledger_seat_read_bytes`. The bytes sent
 the log's copies and TCP's repeats. Both are the mean and the most over the 14 or so blocks that hold the dispute. These are all the runs that we made.
 The first two were stopped once the dispute was over, so they were not judged, and their gaps come from the leader's log.
 
-@TABLE@
+| | 1 | 2 | 3 |
+|---|---|---|---|
+| commit | `4f59826` | `585e653`, with `675761f` | `dd8b309` |
+| the leader's link | no limit | 1 Gbit/s | 1 Gbit/s |
+| bytes for a bisection | 113 | 113 | 65 |
+| read for each block, MB | 38; 51 | 34; 59 | 35; 58 |
+| sent for each block, MB | 246; 394 | 461; 681 | 290; 445 |
+| longest gap, ms (limit 3,000) | 2,787 | **4,210** | 2,769 |
+| `wait_max` | | | 315 (649 s) |
+| best lie, of 300 ticks | | | 1 |
 
 **Our guess was wrong: the cost is in sending.** The leader asked for about 4,000 bodies to fill a lane of 1,536, and most of
 what it read was names, at 82 bytes each. But it sends each block's outcome to 200 seats. A wide split makes seven bisections,
