@@ -10,7 +10,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // A call may rightly take many blocks, so no timeout can tell a silent replica
@@ -96,7 +96,7 @@ func (c *Client) patience() time.Duration {
 func (c *Client) watch(v *visit) {
 	for first := true; ; first = false {
 		if known := c.blockTime.Load() > 0; known || !first {
-			pause.For(v.ctx, c.patience()/3) // if the visit ended, so does the probe
+			wait.For(v.ctx, c.patience()/3) // if the visit ended, so does the probe
 		}
 		c.mu.Lock()
 		idle := v.calls == 0 && !first
@@ -188,7 +188,7 @@ func (c *Client) backOff(ctx context.Context, failures int) error {
 	if failures%len(c.replicas) != 0 {
 		return ctx.Err()
 	}
-	pause.For(ctx, max(c.pace()/10, 20*time.Millisecond))
+	wait.For(ctx, max(c.pace()/10, 20*time.Millisecond))
 	return ctx.Err()
 }
 

@@ -13,7 +13,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/client"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // A validator that restarted under a flood once asked for the graph again and
@@ -32,7 +32,7 @@ func TestASlowAnswerThatKeepsComingIsNotThrownAway(t *testing.T) {
 		for piece := range slices.Chunk(graph, 1) { // for 3 s, and a probe is given 2
 			_, _ = w.Write(piece)
 			w.(http.Flusher).Flush()
-			pause.For(r.Context(), 10*time.Millisecond)
+			wait.For(r.Context(), 10*time.Millisecond)
 		}
 	}))
 	server.Config.Protocols = client.NewTransport().Protocols

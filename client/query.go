@@ -7,7 +7,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // query asks until it gets an answer that is no older than any seen before.
@@ -164,7 +164,7 @@ func (c *Client) awaitWithdrawal(
 			return nil, fmt.Errorf("no block up to %d holds a withdrawal %s", answer.Height, id)
 		case done(answer.Withdrawal, answer.Height):
 			return answer.Withdrawal, nil
-		case !pause.For(ctx, interval):
+		case !wait.For(ctx, interval):
 			return nil, ctx.Err()
 		}
 	}

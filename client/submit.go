@@ -10,7 +10,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // Submit sends a signed envelope, and returns a receipt for each of its moves.
@@ -94,7 +94,7 @@ func (c *Client) Deliver(ctx context.Context, e chain.Envelope) (chain.Receipt, 
 			errors.As(err, &receipt.Reason)
 			return receipt, err
 		}
-		if !pause.For(ctx, c.pace()) {
+		if !wait.For(ctx, c.pace()) {
 			return receipt, ctx.Err()
 		}
 	}

@@ -12,7 +12,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/internal/access/door"
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // The attacker has overheard one greeting of the validator's. He repeats it, while his own
@@ -30,7 +30,7 @@ func TestARepeatedKnockDoesNotKeepItsSeatOut(t *testing.T) {
 	defer running.Wait()
 	defer stop()
 	repeat := func(greeting []byte, answered func(net.Conn)) {
-		for pause.For(flooding, 5*time.Millisecond) {
+		for wait.For(flooding, 5*time.Millisecond) {
 			if conn, err := net.Dial("tcp", addr); err == nil {
 				stop := context.AfterFunc(flooding, func() { conn.Close() })
 				_ = conn.(*net.TCPConn).SetLinger(0)
@@ -49,7 +49,7 @@ func TestARepeatedKnockDoesNotKeepItsSeatOut(t *testing.T) {
 	for range 40 {
 		running.Go(func() { repeat(overheard, func(conn net.Conn) { _, _ = io.Copy(io.Discard, conn) }) })
 	}
-	pause.For(x.ctx, 9*time.Second)
+	wait.For(x.ctx, 9*time.Second)
 	for began := time.Now(); time.Since(began) < time.Minute; {
 		if conn, err := tls.DialWithDialer(&net.Dialer{Timeout: 10 * time.Second}, "tcp", addr, identity(0)); err == nil {
 			t.Logf("the seat got in after %v", time.Since(began))

@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/access/seat"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // The chain's only validator has no public port that answers, and of the seats'
@@ -40,7 +40,7 @@ func TestAValidatorTakesASeatLateAndPlaysThroughAFollower(t *testing.T) {
 	watcher := client.DialWatcher(listen)
 	awaitSeatless := func() {
 		for status := new(api.WatcherStatus); !strings.Contains(status.GetWhy(), "no seat"); status, _ = watcher.Status(ctx) {
-			if !pause.For(ctx, 20*time.Millisecond) {
+			if !wait.For(ctx, 20*time.Millisecond) {
 				t.Fatalf("it does not say that it has no seat: %v", status)
 			}
 		}

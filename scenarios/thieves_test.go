@@ -22,7 +22,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // target is a devnet with no validator, whose seats' keys the test holds.
@@ -68,7 +68,7 @@ func crowdOut(ctx context.Context, running *sync.WaitGroup, addr string, greetin
 	for i := range 2200 {
 		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 9, byte(i/250), byte(1+i%250))}}
 		running.Go(func() {
-			for pause.For(ctx, 20*time.Millisecond) {
+			for wait.For(ctx, 20*time.Millisecond) {
 				if conn, err := dialer.DialContext(ctx, "tcp", addr); err == nil {
 					stop := context.AfterFunc(ctx, func() { conn.Close() })
 					_ = conn.(*net.TCPConn).SetLinger(0)

@@ -17,7 +17,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
-	"github.com/kestrel-bridge/kestrel/internal/vm/elfimage"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
 var anID = regexp.MustCompile(`\b[0-9a-f]{64}\b`)
@@ -160,8 +160,8 @@ func TestAProgramThatCannotRunIsAnError(t *testing.T) {
 	kestrel, err := os.Executable()
 	must(t, err)
 	for name, word := range map[string]uint32{"halts": 0x00100073, "compressed": 0x45014501} {
-		text := elfimage.Segment{Address: 0x10000, Flags: elf.PF_R | elf.PF_X, Bytes: binary.LittleEndian.AppendUint32(nil, word)}
-		must(t, os.WriteFile(filepath.Join(term.dir, name), elfimage.Build(0x10000, text), 0o600))
+		text := machine.ELFSegment{Address: 0x10000, Flags: elf.PF_R | elf.PF_X, Bytes: binary.LittleEndian.AppendUint32(nil, word)}
+		must(t, os.WriteFile(filepath.Join(term.dir, name), machine.BuildELF(0x10000, text), 0o600))
 		term.fail(kestrel+" init --replicas 127.0.0.1:7401 --guest "+name, "no chain was founded", "given a deposit")
 	}
 	term.run("test ! -e cluster")

@@ -17,7 +17,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/kestrel-bridge/kestrel/internal/vm/elfimage"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
 const (
@@ -58,7 +58,7 @@ func build(out string) error {
 	if err := checkSelfContained(code); err != nil {
 		return err
 	}
-	image := elfimage.Build(origin+entry, elfimage.Segment{Address: origin, Flags: elf.PF_R | elf.PF_X, Bytes: code})
+	image := machine.BuildELF(origin+entry, machine.ELFSegment{Address: origin, Flags: elf.PF_R | elf.PF_X, Bytes: code})
 	return os.WriteFile(out, image, 0o644)
 }
 

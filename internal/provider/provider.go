@@ -31,9 +31,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
-	"github.com/kestrel-bridge/kestrel/internal/sys/latest"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // alarmFile stops a provider from buying for as long as it exists, whatever it holds.
@@ -54,7 +53,7 @@ type provider struct {
 
 	alarm error // once a false claim has been confirmed
 
-	view                   latest.Value[view]
+	view                   wait.Latest[view]
 	buysSent, buysUnplaced atomic.Uint64
 }
 
@@ -122,7 +121,7 @@ func (p *provider) run(ctx context.Context) {
 		p.log.Warn("starting again", "error", err)
 		p.show(err)
 		p.ledger = p.ledger.Afresh()
-		pause.For(ctx, max(p.blockTime(), time.Second))
+		wait.For(ctx, max(p.blockTime(), time.Second))
 	}
 }
 

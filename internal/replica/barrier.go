@@ -8,7 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/kestrel-bridge/kestrel/internal/sys/latest"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // A replica cannot tell by waiting whether it is cut off, or whether nothing is
@@ -105,7 +105,7 @@ func (r *Replica) unavailable() error {
 type barriers struct {
 	wanted chan struct{}
 	begun  atomic.Uint64
-	passed latest.Value[uint64]
+	passed wait.Latest[uint64]
 }
 
 // barrier returns once the state holds every block that was committed before the call.
@@ -117,17 +117,9 @@ func (r *Replica) barrier(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, r.callTimeout())
 	defer cancel()
 	next := b.begun.Load() + 1
-	poke(b.wanted)
+	wait.Wake(b.wanted)
 	if b.passed.Await(ctx, func(passed uint64) bool { return passed >= next }) != nil {
 		return r.unavailable()
 	}
 	return nil
-}
-
-// poke wakes the goroutine that waits on a channel of capacity 1, now or when it next looks.
-func poke(wake chan<- struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
 }

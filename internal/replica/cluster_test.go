@@ -22,7 +22,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/proxy"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 const (
@@ -207,7 +207,7 @@ func (c *cluster) dial(members ...*member) *client.Client {
 func (c *cluster) await(what string, done func() bool) {
 	c.t.Helper()
 	for !done() {
-		if !pause.For(c.ctx, 20*time.Millisecond) {
+		if !wait.For(c.ctx, 20*time.Millisecond) {
 			c.t.Fatalf("still waiting for %s", what)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/frame"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // A follower checks signatures, and keeps one stream open to its leader. Each
@@ -198,7 +199,7 @@ func (o *replies) add(serial uint64, v decision) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.frames.Bytes(w)
-	poke(o.wake)
+	wait.Wake(o.wake)
 }
 
 func (o *replies) take() []byte {

@@ -16,8 +16,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 const (
@@ -68,7 +68,7 @@ func (c genesisCopies) load(ctx context.Context) (g *genesis.Genesis, damage, er
 	if len(c.cfg.Peers) == 1 || neverRan != nil && !genesisdir.Exists(c.cfg.Genesis) {
 		return nil, nil, damage
 	}
-	for ; ctx.Err() == nil; pause.For(ctx, time.Second) {
+	for ; ctx.Err() == nil; wait.For(ctx, time.Second) {
 		if g = c.fetch(ctx, damage); g != nil {
 			return g, damage, nil
 		}

@@ -15,8 +15,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/frame"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // Replicas fetch missing blocks from each other even before their boot gates
@@ -116,7 +116,7 @@ func (r *Replica) keepArchive(ctx context.Context) error {
 // keepScrubbing looks for damage in every store, before a client or a restart meets it.
 func (r *Replica) keepScrubbing(ctx context.Context) error {
 	var took time.Duration
-	for pause.For(ctx, max(scrubBlocks*r.blockTime, scrubShare*took)) {
+	for wait.For(ctx, max(scrubBlocks*r.blockTime, scrubShare*took)) {
 		start := time.Now()
 		r.member.Scrub()
 		damage := r.genesis.check()

@@ -55,8 +55,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
-	"github.com/kestrel-bridge/kestrel/internal/sys/latest"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/ui/explorer"
 )
 
@@ -101,8 +100,8 @@ type Replica struct {
 	public  *daemon.Port
 	seats   *seatport.Port
 
-	route       latest.Value[route] // nil while no leader is known
-	lastBarrier latest.Value[lastBarrier]
+	route       wait.Latest[route] // nil while no leader is known
+	lastBarrier wait.Latest[lastBarrier]
 	gateOpen    atomic.Bool
 	barriers    barriers
 	waiting     waitingMoves
@@ -286,7 +285,7 @@ func (r *Replica) keepRoute(ctx context.Context) error {
 			return err
 		}
 		r.log.Debug("the route to the leader closed", "leader", view.Leader, "term", view.Term, "error", err)
-		pause.For(during, 20*time.Millisecond) // unless the view has changed
+		wait.For(during, 20*time.Millisecond) // unless the view has changed
 		cancel()
 	}
 	return nil

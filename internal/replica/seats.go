@@ -23,7 +23,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica/seatport"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
-	"github.com/kestrel-bridge/kestrel/internal/sys/latest"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 const (
@@ -128,7 +128,7 @@ type seatGames struct {
 
 	mu        sync.Mutex
 	encodings map[gameKey]*gameEncoding
-	held      latest.Value[int] // their bytes; it is set under mu
+	held      wait.Latest[int] // their bytes; it is set under mu
 }
 
 type gameKey struct {

@@ -13,8 +13,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
-	"github.com/kestrel-bridge/kestrel/internal/sys/latest"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // A snapshot is taken once replaying the blocks since the last would cost more
@@ -48,7 +47,7 @@ type state struct {
 	mark      archive.Mark
 
 	summaries  summaries
-	head       latest.Value[head]
+	head       wait.Latest[head]
 	saved      atomic.Pointer[consensus.Position]
 	replayCost atomic.Int64 // of the blocks since the last snapshot
 }
@@ -157,7 +156,7 @@ func (s *state) markSaved(at consensus.Position) {
 
 // keepSynced syncs the archive from time to time, so that no block waits for that.
 func (s *state) keepSynced(ctx context.Context) error {
-	for pause.For(ctx, syncInterval) {
+	for wait.For(ctx, syncInterval) {
 		if err := s.sync(); err != nil {
 			return fmt.Errorf("syncing the archive: %w", err)
 		}

@@ -14,7 +14,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
@@ -110,7 +110,7 @@ func (k *keptStates) follow(ctx context.Context) {
 // behind, and not yet know of a state that this replica has said that it holds.
 func (k *keptStates) prune(ctx context.Context) {
 	var pruned []partstore.State
-	for pause.For(ctx, k.replica.blockTime) {
+	for wait.For(ctx, k.replica.blockTime) {
 		if slices.Equal(k.update(), pruned) || k.replica.barrier(ctx) != nil {
 			continue
 		}
@@ -126,7 +126,7 @@ func (k *keptStates) prune(ctx context.Context) {
 // mend fetches from the peers whatever has been lacking for a while.
 func (k *keptStates) mend(ctx context.Context) {
 	before := map[parts.ID]bool{}
-	for pause.For(ctx, max(k.replica.blockTime, leastMendPause)) {
+	for wait.For(ctx, max(k.replica.blockTime, leastMendPause)) {
 		overdue := slices.DeleteFunc(k.store.Lacking(false), func(id parts.ID) bool { return !before[id] })
 		if len(overdue) > 0 {
 			if err := k.fetch(ctx, overdue); err != nil && ctx.Err() == nil && !notOnPeers(err) {
@@ -165,7 +165,7 @@ func (k *keptStates) catchUp(ctx context.Context) {
 	var unobtainable []parts.ID
 	for len(k.peers()) > 0 && ctx.Err() == nil {
 		if !k.learnFromPeers(ctx) {
-			pause.For(ctx, bootPause)
+			wait.For(ctx, bootPause)
 			continue
 		}
 		lacking := k.store.Lacking(true)
@@ -180,7 +180,7 @@ func (k *keptStates) catchUp(ctx context.Context) {
 			unobtainable = lacking
 		} else if err != nil && ctx.Err() == nil {
 			k.replica.log.Warn("cannot fetch the recorded states, and will try again", "error", err)
-			pause.For(ctx, peerPatience)
+			wait.For(ctx, peerPatience)
 		}
 	}
 }
@@ -248,7 +248,7 @@ func (k *keptStates) askPeers(ctx context.Context) iter.Seq[[]*api.Holding] {
 func (k *keptStates) heldByMajority() uint64 { return k.held.Load() }
 
 func (k *keptStates) poll(ctx context.Context) {
-	for pause.For(ctx, k.replica.blockTime/2) {
+	for wait.For(ctx, k.replica.blockTime/2) {
 		var held uint64
 		view, _ := k.replica.member.View()
 		if states := k.update(); view.Leading && states[len(states)-1].Epoch > lastRecorded(states) {

@@ -17,7 +17,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/access/seat"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/lab/partstoretest"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
@@ -141,7 +141,7 @@ func TestAWipedReplicaHoldsTheRecordedStatesBeforeItVotes(t *testing.T) {
 				if answer, err := once(m).Replica(c.ctx, &api.ReplicaRequest{}); err == nil && answer.GateOpen {
 					t.Fatal("its gate opened before it had the states")
 				}
-				pause.For(c.ctx, 50*time.Millisecond)
+				wait.For(c.ctx, 50*time.Millisecond)
 			}
 			m.refusesParts.Store(false)
 			c.awaitServing(m, true)

@@ -19,7 +19,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/access/seat"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // The genesis lies on the same disk as the rest, and a validator that waits for an
@@ -49,7 +49,7 @@ func loadGenesis(ctx context.Context, c Config, secret ed25519.PrivateKey, log *
 	fetched := make(chan *genesis.Genesis, len(urls))
 	for _, url := range urls {
 		go func() {
-			for said := false; ctx.Err() == nil; pause.For(ctx, manifestPause) {
+			for said := false; ctx.Err() == nil; wait.For(ctx, manifestPause) {
 				if g, err := fetchManifest(ctx, web, url, id); err == nil {
 					fetched <- g
 					return

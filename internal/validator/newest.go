@@ -6,14 +6,14 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
-	"github.com/kestrel-bridge/kestrel/internal/sys/latest"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
 // newestState lends preview's machine to those who read balances, whenever it
 // has executed all of the open inbox that it knows of.
 type newestState struct {
-	lent latest.Value[struct{}] // set each time that it is
+	lent wait.Latest[struct{}] // set each time that it is
 
 	mu       sync.Mutex
 	live     *machine.Live // nil while preview may be changing it

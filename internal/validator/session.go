@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/sys/latest"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
@@ -31,7 +31,7 @@ type session struct {
 	tasks sync.WaitGroup
 
 	events    chan func()
-	inboxes   latest.Value[inboxes]
+	inboxes   wait.Latest[inboxes]
 	recovered chan struct{} // closed once every move that was due has been sent
 
 	// Only the loop uses the rest.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
@@ -41,7 +41,7 @@ func (v *Validator) supply(ctx context.Context, number int, replica api.StatesCl
 		}
 		failing = err != nil
 		v.uploaded.Add(uint64(stored))
-		if stored == 0 && !pause.For(ctx, max(time.Duration(v.Genesis.Constants.BlockTime), leastSupplyPause)) {
+		if stored == 0 && !wait.For(ctx, max(time.Duration(v.Genesis.Constants.BlockTime), leastSupplyPause)) {
 			return
 		}
 	}

@@ -30,7 +30,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
-	"github.com/kestrel-bridge/kestrel/internal/sys/latest"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/ui/explorer"
 )
 
@@ -72,9 +72,9 @@ type Validator struct {
 
 	verdicts verdicts
 
-	view     latest.Value[view]
-	progress latest.Value[func() float64] // of the history or the replay that is being computed
-	alarm    latest.Value[string]         // why the promises no longer hold, or empty
+	view     wait.Latest[view]
+	progress wait.Latest[func() float64] // of the history or the replay that is being computed
+	alarm    wait.Latest[string]         // why the promises no longer hold, or empty
 
 	// These are for the status and the metrics.
 	sent, missed, recoveredAt atomic.Uint64

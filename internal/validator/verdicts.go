@@ -11,8 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/kestrel-bridge/kestrel/api"
-	"github.com/kestrel-bridge/kestrel/internal/sys/latest"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
@@ -28,9 +27,9 @@ type verdicts struct {
 
 	// unconfirmed holds the verdicts so far of the epoch in dispute and of the
 	// open one. Preview replaces the map, and only appends to its slices.
-	unconfirmed latest.Value[map[uint64][]byte]
-	asked       latest.Value[bool]   // for anything unconfirmed, since the start
-	lacking     latest.Value[uint64] // an epoch whose file was asked for in vain, or 0
+	unconfirmed wait.Latest[map[uint64][]byte]
+	asked       wait.Latest[bool]   // for anything unconfirmed, since the start
+	lacking     wait.Latest[uint64] // an epoch whose file was asked for in vain, or 0
 	newest      newestState
 }
 
@@ -54,7 +53,7 @@ func (d *verdicts) repeat(ctx context.Context, what string, task func(context.Co
 	for ctx.Err() == nil {
 		if err := task(ctx); err != nil && ctx.Err() == nil {
 			d.v.Log.Warn(what+" failed, and will be tried again", "error", err)
-			pause.For(ctx, 10*time.Duration(d.v.Genesis.Constants.BlockTime))
+			wait.For(ctx, 10*time.Duration(d.v.Genesis.Constants.BlockTime))
 		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
@@ -143,7 +143,7 @@ func (d *download) work(ctx context.Context, i int, replica api.StatesClient) {
 		batch := d.pick(lacks)
 		if len(batch) == 0 {
 			d.update(func() { d.said[i] = lacksAll })
-			pause.For(ctx, retryPause)
+			wait.For(ctx, retryPause)
 			clear(lacks) // it may have been given some since
 			continue
 		}
@@ -161,7 +161,7 @@ func (d *download) work(ctx context.Context, i int, replica api.StatesClient) {
 			}
 		})
 		if err != nil {
-			pause.For(ctx, retryPause)
+			wait.For(ctx, retryPause)
 		}
 	}
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // ErrUnrecorded reports that a majority of the replicas keeps no such recorded state.
@@ -53,7 +53,7 @@ func AwaitRecord(ctx context.Context, replicas []api.StatesClient, root trace.St
 
 // awaitRecordAt asks one replica again and again. It reports false if ctx ends first.
 func awaitRecordAt(ctx context.Context, replica api.StatesClient, root trace.StateRoot, denied func()) bool {
-	for ; ctx.Err() == nil; pause.For(ctx, retryPause) {
+	for ; ctx.Err() == nil; wait.For(ctx, retryPause) {
 		call, cancel := context.WithTimeout(ctx, callPatience)
 		answer, err := replica.Holdings(call, &api.HoldingsRequest{})
 		cancel()

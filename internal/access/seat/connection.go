@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/door"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 const (
@@ -126,7 +127,7 @@ func (c *Client) receive(ctx context.Context, l *link, frame door.Frame) error {
 		return f.Reason
 	case door.Request:
 		c.locked(func() { l.requested = append(l.requested, f.Numbers...) })
-		poke(l.wake)
+		wait.Wake(l.wake)
 	case door.Receipts:
 		c.receiveReceipts(l, f)
 	case door.Block:
@@ -192,7 +193,7 @@ func (c *Client) acknowledge(l *link, height uint64) {
 	c.routes.heardBlock(l, height, time.Now())
 	c.hangUpDropped()
 	l.outbox = append(l.outbox, door.Seen{Height: height})
-	poke(l.wake)
+	wait.Wake(l.wake)
 }
 
 // write sends whatever a link has to say, until its connection ends.
@@ -236,7 +237,7 @@ func (c *Client) ended(l *link, err error) {
 		c.config.Log.Warn("this key has no seat, so the replicas turn it away; take one with kestrel bond", "key", chain.KeyOf(c.config.Secret))
 	}
 	if l.joined {
-		poke(c.wake)
+		wait.Wake(c.wake)
 	}
 	if l.spare || l.dropped || l.open() || refused || c.ctx.Err() != nil {
 		return

@@ -33,6 +33,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/access/door"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // ErrClosed ends the calls of a Client that has been closed.
@@ -128,7 +129,7 @@ func (c *Client) Submit(ctx context.Context, e chain.Envelope) (Answer, error) {
 		c.waiting.submit(s)
 		c.offer()
 	})
-	poke(c.wake)
+	wait.Wake(c.wake)
 	var err error
 	select {
 	case <-s.done:
@@ -182,16 +183,8 @@ func (c *Client) offer() {
 	for _, l := range c.routes.links {
 		if l.joined {
 			l.offerMore = true
-			poke(l.wake)
+			wait.Wake(l.wake)
 		}
-	}
-}
-
-// poke wakes the goroutine that waits on a channel of capacity 1, now or when it next looks.
-func poke(wake chan<- struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
 	}
 }
 

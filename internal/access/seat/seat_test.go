@@ -18,7 +18,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/access/seat"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 const replicas = 3
@@ -128,7 +128,7 @@ func (w *world) serve(raw net.Conn, replica uint64, passed bool) {
 }
 
 func (j *joined) beat(ctx context.Context) {
-	for more := true; more; more = pause.For(ctx, 10*time.Millisecond) {
+	for more := true; more; more = wait.For(ctx, 10*time.Millisecond) {
 		if leader := j.leader.Load(); j.passed || !j.hung[j.replica].Load() {
 			j.say(door.Status{Chain: j.config.Genesis.ID(), Replica: j.replica, Leader: leader, Term: j.term.Load(), Leading: leader == j.replica})
 		}
@@ -347,7 +347,7 @@ func TestBelievesNoReplicaOfAnotherLedger(t *testing.T) {
 		config.Genesis = &other
 		c := must(seat.Dial(config))
 		for err := c.Err(); err == nil || !strings.Contains(err.Error(), name); err = c.Err() {
-			if !pause.For(w.ctx, time.Millisecond) || len(w.joins) > 0 {
+			if !wait.For(w.ctx, time.Millisecond) || len(w.joins) > 0 {
 				t.Fatalf("%d joined, and the error is %v", len(w.joins), err)
 			}
 		}

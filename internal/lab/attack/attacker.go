@@ -15,7 +15,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/lab/record"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // Options are the attacker's means. None is needed.
@@ -168,7 +168,7 @@ func (a *Attacker) Run(ctx context.Context, addrs []string) error {
 		select {
 		case <-a.changed:
 			s.dispatch(ctx, a.orders())
-			pause.For(working, time.Duration(a.constants.BlockTime)/50) // so that forgeries and receipts are taken in batches
+			wait.For(working, time.Duration(a.constants.BlockTime)/50) // so that forgeries and receipts are taken in batches
 		case <-working.Done():
 		}
 	}

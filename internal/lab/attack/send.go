@@ -12,7 +12,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // envelopeBytes leaves room in an envelope for its largest move and its signature.
@@ -130,7 +130,7 @@ func (s *sender) move(ctx context.Context, signer int, m chain.Move) error {
 		if !errors.Is(err, chain.Busy) && !errors.Is(err, chain.Expired) {
 			return err
 		}
-		pause.For(ctx, s.blockTime())
+		wait.For(ctx, s.blockTime())
 	}
 }
 

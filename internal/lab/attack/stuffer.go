@@ -16,7 +16,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/lab/record"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // Stuffer fills blocks with the cheapest legal traffic, and floods the API with
@@ -101,7 +101,7 @@ func (s *Stuffer) fillBlocks(ctx context.Context, c *client.Client) {
 		n := salt.Uint64()
 		wg.Go(func() {
 			if _, err := s.record.Submit(ctx, c, s.payment(n, c.Height()).Encode()); err != nil {
-				pause.For(ctx, s.blockTime())
+				wait.For(ctx, s.blockTime())
 			}
 			<-slots
 		})
@@ -117,7 +117,7 @@ func (s *Stuffer) payment(salt, height uint64) chain.Envelope {
 }
 
 func (s *Stuffer) sendGarbage(ctx context.Context, c *client.Client, web *http.Client, random *rand.Rand) {
-	for n := 1; s.garbage.wait(ctx) && pause.For(ctx, garbagePause); n++ {
+	for n := 1; s.garbage.wait(ctx) && wait.For(ctx, garbagePause); n++ {
 		ctx, cancel := context.WithTimeout(ctx, 4*s.blockTime()+time.Second)
 		switch {
 		case n%oversizedOneIn == 0:
@@ -180,7 +180,7 @@ func (s *Stuffer) stall(ctx context.Context, addr string) {
 		if err == nil {
 			_, _ = conn.Write([]byte("POST " + api.LedgerSubmitProcedure + " HTTP/1.1\r\nHost: ledger\r\n"))
 		}
-		pause.For(ctx, 10*s.blockTime())
+		wait.For(ctx, 10*s.blockTime())
 		if err == nil {
 			conn.Close()
 		}

@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/lab/record"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // Sybils are many cheap accounts that try to shut the users' lane. They fill all
@@ -119,7 +119,7 @@ func (s *Sybils) Run(ctx context.Context, addrs []string) error {
 		}
 		for i, shot := range batch {
 			senders.Go(func() {
-				pause.For(ctx, s.crowd.blockTime()*time.Duration(i)/time.Duration(len(batch)))
+				wait.For(ctx, s.crowd.blockTime()*time.Duration(i)/time.Duration(len(batch)))
 				s.send(ctx, clients[i%len(clients)], shot, refusals)
 			})
 		}

@@ -21,7 +21,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // Damage is one file that a fault damaged.
@@ -125,7 +125,7 @@ func (s *supervisor) awaitMending() (*api.StatusResponse, error) {
 	}
 	s.narrator.say(head.Height, ledger, "waiting for the replicas to scrub their disks")
 	firsts, o := make([]*api.Disk, len(s.replicas)), s.injector.currentOutage()
-	for mended := false; !mended && pause.For(ctx, pollTime); {
+	for mended := false; !mended && wait.For(ctx, pollTime); {
 		mended = true
 		for i, r := range s.injector.survey() {
 			if firsts[i] == nil {

@@ -11,7 +11,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // injector plays the scenario's faults, each on a goroutine of its own. The run's lock guards its fields.
@@ -68,7 +68,7 @@ func (in *injector) play(number int) error {
 		case <-in.ctx.Done():
 		}
 	}
-	if !pause.For(in.ctx, time.Duration(f.After)) {
+	if !wait.For(in.ctx, time.Duration(f.After)) {
 		return nil
 	}
 	victims, err := in.victims(f)
@@ -199,7 +199,7 @@ func (in *injector) victims(f scenario.Fault) ([]*victim, error) {
 func (in *injector) castReplicas() ([]*victim, error) {
 	leader := leaderOf(in.survey())
 	for ; leader < 0; leader = leaderOf(in.survey()) {
-		if !pause.For(in.ctx, pollTime) {
+		if !wait.For(in.ctx, pollTime) {
 			return nil, fmt.Errorf("no replica leads, so a fault cannot name them: %w", context.Cause(in.ctx))
 		}
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // secretOf derives the key of a party that the drill runs itself.
@@ -65,7 +65,7 @@ func (s *supervisor) withdrawForFree() error {
 	ctx, giveUp := context.WithCancel(s.ctx)
 	defer giveUp()
 	go func() {
-		for s.height() < began+freePatience && pause.For(ctx, pollTime) {
+		for s.height() < began+freePatience && wait.For(ctx, pollTime) {
 		}
 		giveUp()
 	}()
@@ -94,7 +94,7 @@ func (s *stage) sendUntilSaved(ctx context.Context, c *client.Client) (uint64, e
 		if err != nil {
 			return 0, err
 		}
-		for reason := chain.Busy; reason != chain.Expired; pause.For(ctx, rand.N(time.Duration(s.Chain.BlockTime))) {
+		for reason := chain.Busy; reason != chain.Expired; wait.For(ctx, rand.N(time.Duration(s.Chain.BlockTime))) {
 			receipts, err := s.record.Submit(ctx, c, e.Encode())
 			if len(receipts) != 1 {
 				return 0, errors.Join(err, errors.New("it got no receipt"))

@@ -6,7 +6,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // recoveries measures how the honest validators come back from their faults.
@@ -32,7 +32,7 @@ func (rs *recoveries) start(epoch uint64, who string) {
 func (rs *recoveries) watchReplays(v *victim) error {
 	watcher := client.DialWatcher(v.API)
 	defer watcher.Close()
-	for pause.For(rs.ctx, pollTime) {
+	for wait.For(rs.ctx, pollTime) {
 		ctx, cancel := context.WithTimeout(rs.ctx, 5*time.Second)
 		status, _ := watcher.Status(ctx) // one that is down has replayed nothing more
 		cancel()

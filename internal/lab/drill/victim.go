@@ -9,7 +9,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
 	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // victim is a node, and what faults are doing to its process and its disk.
@@ -56,9 +56,9 @@ func (v *victim) harm(action scenario.Action, syncDelay time.Duration, oldDisk s
 // starve freezes the node again and again. Each freeze is too short to cause an election.
 func (v *victim) starve(ctx context.Context) {
 	const running, frozen = 10 * time.Millisecond, 150 * time.Millisecond
-	for pause.For(ctx, running) {
+	for wait.For(ctx, running) {
 		_ = v.harm(scenario.Pause, 0, "") // a pause cannot fail
-		pause.For(ctx, frozen)
+		wait.For(ctx, frozen)
 		_, _ = v.heal(scenario.Pause, 0)
 	}
 }

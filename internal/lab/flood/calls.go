@@ -17,7 +17,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/door"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
@@ -65,7 +65,7 @@ func (c caller) post(ctx context.Context, k call, body io.Reader, answer io.Writ
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		pause.For(ctx, soon)
+		wait.For(ctx, soon)
 		return nil
 	}
 	c.counts.answered.Add(1)
@@ -290,7 +290,7 @@ func (l *line) stallUpload(ctx context.Context) error {
 		defer body.Close()
 		defer context.AfterFunc(ctx, func() { _ = body.Close() })()
 		go w.Write(k.body[:len(k.body)-1]) //nolint:errcheck // it fails only once the call has ended
-		defer pause.For(ctx, soon)
+		defer wait.For(ctx, soon)
 		return c.post(ctx, k, body, io.Discard)
 	})
 }

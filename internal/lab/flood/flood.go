@@ -30,8 +30,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/record"
 	"github.com/kestrel-bridge/kestrel/internal/lab/setting"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
-	"github.com/kestrel-bridge/kestrel/internal/sys/latest"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // Kind is a way to flood.
@@ -98,7 +97,7 @@ type flood struct {
 	Options
 	id    chain.ID
 	seats []*seat
-	view  latest.Value[view]
+	view  wait.Latest[view]
 	junk  junk
 	tally tally
 }
@@ -128,7 +127,7 @@ func Run(ctx context.Context, p Plan, o Options) ([]Outcome, error) {
 	defer stop()
 	var running sync.WaitGroup
 	running.Go(func() {
-		if o.For > 0 && f.awaitStart(ctx) && pause.For(ctx, o.For) {
+		if o.For > 0 && f.awaitStart(ctx) && wait.For(ctx, o.For) {
 			stop()
 		}
 	})
@@ -241,7 +240,7 @@ func (l line) repeat(ctx context.Context, t tactic) func() {
 			if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "dial" {
 				rest = max(rest, 100*time.Millisecond)
 			}
-			pause.For(ctx, rest)
+			wait.For(ctx, rest)
 		}
 	}
 }

@@ -19,7 +19,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/door"
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // secure connects, and makes whatever handshake the line's port asks for.
@@ -130,7 +130,7 @@ func sendAndHold(conn net.Conn, message []byte) error {
 }
 
 func dribble(ctx context.Context, conn net.Conn, message []byte) (err error) {
-	for i := 0; i < len(message) && err == nil && pause.For(ctx, time.Second); i++ {
+	for i := 0; i < len(message) && err == nil && wait.For(ctx, time.Second); i++ {
 		_, err = conn.Write(message[i : i+1])
 	}
 	return err
@@ -252,7 +252,7 @@ func (l *line) leaveUnread(ctx context.Context) error {
 		_, err = conn.Write(h.out)
 		h.out = nil
 		h.frame(h2WindowUpdate, 0, 0, []byte{0, 0, 0, 1})
-		pause.For(ctx, time.Second)
+		wait.For(ctx, time.Second)
 	}
 	return err
 }

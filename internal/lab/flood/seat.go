@@ -12,7 +12,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/door"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // session is a seat's connection to the leader. One goroutine reads it, one
@@ -206,7 +206,7 @@ func (s *session) makeOffers(ctx context.Context) (err error) {
 }
 
 func (s *session) answerBlock(ctx context.Context, height uint64) error {
-	if pause.For(ctx, s.late); s.late >= 0 {
+	if wait.For(ctx, s.late); s.late >= 0 {
 		if err := s.write(door.Seen{Height: height}); err != nil {
 			return err
 		}

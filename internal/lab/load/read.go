@@ -14,7 +14,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/lab/record"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 const (
@@ -119,7 +119,7 @@ type question func(context.Context, *client.Client, subject) (record.Read, error
 // own, since one that had seen a newer block would hide a stale answer.
 func (r *reader) run(ctx context.Context, replica int) {
 	round := append([]question{askHead, askAccount, askWithdrawal}, slices.Repeat([]question{r.askOld}, oldReads)...)
-	for ; ctx.Err() == nil; pause.For(ctx, r.every) {
+	for ; ctx.Err() == nil; wait.For(ctx, r.every) {
 		for _, ask := range round {
 			var s subject
 			if latest := r.latest.Load(); latest != nil {

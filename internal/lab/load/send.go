@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/lab/record"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // Load is a plan made ready for one run on one chain.
@@ -219,7 +219,7 @@ func (r *run) launch(ctx context.Context, batch []dispatch) {
 		delay := r.blockTime * 4 / 5 * time.Duration(i) / time.Duration(len(batch))
 		r.senders.Go(func() {
 			defer close(answered)
-			pause.For(ctx, delay)
+			wait.For(ctx, delay)
 			if d.role == overdraft {
 				await(earlier)
 			}
@@ -245,7 +245,7 @@ func (r *run) deliver(ctx context.Context, d dispatch) chain.Receipt {
 	if d.original != nil {
 		via = int(d.original.salt) + 1 // another replica than the first time
 	}
-	for encoded := e.Encode(); ctx.Err() == nil; pause.For(ctx, r.blockTime/2) {
+	for encoded := e.Encode(); ctx.Err() == nil; wait.For(ctx, r.blockTime/2) {
 		receipts, err := r.writer.Submit(ctx, r.clients[via%len(r.clients)], encoded)
 		var receipt chain.Receipt
 		if len(receipts) == 1 {

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // Peer calls take with each block of a range that another replica can read, the
@@ -87,9 +87,9 @@ func (a *Archive) Keep(ctx context.Context, peers []Peer) error {
 					complained = time.Now()
 					a.log.Warn("cannot mend the archive yet", "error", err)
 				}
-				pause.For(ctx, retryTime)
+				wait.For(ctx, retryTime)
 			} else if len(wanted) > 1 || next != wanted[0] {
-				pause.For(ctx, time.Since(start)/2) // new blocks share the disk and the index
+				wait.For(ctx, time.Since(start)/2) // new blocks share the disk and the index
 			}
 		case ceiling != none:
 			ceiling = none

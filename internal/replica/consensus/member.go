@@ -16,7 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // Member is one replica of the log. Its methods are safe for concurrent use.
@@ -260,7 +260,7 @@ func (n *Member) runJob(j job) {
 	n.logger.Info("copying a peer's state", "peer", j.source)
 	if err := n.importState(n.life, j.source); err != nil {
 		n.logger.Warn("could not copy a peer's state", "peer", j.source, "error", err)
-		pause.For(n.life, electionTicks*n.tickEvery/2)
+		wait.For(n.life, electionTicks*n.tickEvery/2)
 	}
 	saved := n.applier.machine.Saved()
 	n.step(func(c *core) { c.imported(saved) })

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/internal/sys/frame"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 const testTimeout = 300 * time.Millisecond
@@ -224,12 +224,12 @@ func TestFaultsUnderLoad(t *testing.T) {
 	defer cancel()
 	for id := range c.members {
 		load.Go(func() {
-			for ; ctx.Err() == nil; pause.For(ctx, 10*time.Millisecond) {
+			for ; ctx.Err() == nil; wait.For(ctx, 10*time.Millisecond) {
 				c.tryWrite(2000)
 			}
 		})
 		load.Go(func() {
-			for ; ctx.Err() == nil; pause.For(ctx, 10*time.Millisecond) {
+			for ; ctx.Err() == nil; wait.For(ctx, 10*time.Millisecond) {
 				if r := c.node(id); r != nil {
 					_ = c.tryRead(r, testTimeout) // only an answer can be wrong
 				}

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/internal/sys/frame"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // peerStream carries messages one way, to one peer, over a connection that it keeps
@@ -62,7 +62,7 @@ func (s *peerStream) run(ctx context.Context, failed func(error)) {
 		}
 		s.connected.Store(false)
 		s.take()
-		pause.For(ctx, s.pulse)
+		wait.For(ctx, s.pulse)
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/frame"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // A state is pulled by the replica that needs it, over a connection of its
@@ -55,8 +55,8 @@ func (n *Member) importState(ctx context.Context, source ID) error {
 // closeWhenLost ends a transfer when ctx does, or as soon as the streams find the
 // peer gone, so that another source can be tried.
 func (n *Member) closeWhenLost(ctx context.Context, peer ID, conn net.Conn) {
-	for pause.For(ctx, n.transport.patience); ctx.Err() == nil && n.transport.connected(peer); {
-		pause.For(ctx, n.transport.pulse)
+	for wait.For(ctx, n.transport.patience); ctx.Err() == nil && n.transport.connected(peer); {
+		wait.For(ctx, n.transport.pulse)
 	}
 	_ = conn.Close()
 }

@@ -28,8 +28,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/vm/batchhash"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
@@ -277,12 +277,12 @@ func (s *Store) release() (needed map[parts.ID]bool, ok bool) {
 // ends. Otherwise damage would be found only when a validator needs the part.
 // It also checks each against its hash, which Get leaves to whoever receives it.
 func (s *Store) Scrub(ctx context.Context, between time.Duration) {
-	for pause.For(ctx, between) {
+	for wait.For(ctx, between) {
 		s.mu.Lock()
 		ids := slices.Collect(maps.Keys(s.held))
 		s.mu.Unlock()
 		for _, id := range ids {
-			if !pause.For(ctx, between) {
+			if !wait.For(ctx, between) {
 				return
 			}
 			if packed, ok := s.Get(id); ok {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/internal/access/door"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // What a seat's calls may hold. The figures are for each connection.
@@ -64,7 +65,7 @@ func (p *Port) work(ctx context.Context, s *seat, do func()) error {
 	if err := s.cpu.pay(ctx, 0); err != nil {
 		return err
 	}
-	return holding(ctx, p.cores, func() error {
+	return wait.Holding(ctx, p.cores, func() error {
 		s.cpu.owed.Add(int64(daemon.Timed(do)))
 		return nil
 	})
@@ -77,7 +78,7 @@ func (p *Port) handOver(s *seat, c *connection, conn *tls.Conn) {
 	paced := &pacedConn{Conn: c.tcp, port: p, seat: s, open: c.open}
 	c.Conn = paced
 	select {
-	case p.queries.conns <- &queryConn{Conn: conn, paced: paced, member: m, hangUp: c.hangUp, skip: len(http2Preface)}:
+	case p.queries.conns <- &queryConn{Conn: conn, paced: paced, entry: m, hangUp: c.hangUp, skip: len(http2Preface)}:
 	case <-c.open.Done():
 	}
 	<-c.open.Done()
@@ -111,7 +112,7 @@ func (p *Port) meter(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		ctx := r.Context()
 		s := ctx.Value(connKey{}).(*seat)
-		_ = holding(ctx, s.calls.of(r.URL.Path), func() error { // it fails only if the caller has gone
+		_ = wait.Holding(ctx, s.calls.of(r.URL.Path), func() error { // it fails only if the caller has gone
 			if err := s.cpu.pay(ctx, callPrice); err != nil {
 				return err
 			}
@@ -154,7 +155,7 @@ const http2Preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 type queryConn struct {
 	net.Conn
 	paced  *pacedConn
-	member *member
+	entry  *tableEntry
 	hangUp func()
 
 	skip   int // bytes up to the next frame
@@ -164,7 +165,7 @@ type queryConn struct {
 func (c *queryConn) Read(p []byte) (int, error) {
 	const headerSize = 9 // and its first three bytes are the frame's length
 	n, err := c.Conn.Read(p)
-	c.member.hear()
+	c.entry.hear()
 	for rest := p[:n]; len(rest) > 0; {
 		skipped := min(c.skip, len(rest))
 		c.skip, rest = c.skip-skipped, rest[skipped:]

@@ -51,7 +51,7 @@ func TestEachFrameOfHTTPIsPaidForHoweverItArrives(t *testing.T) {
 	data := append([]byte{0, 1, 0, 0, 0, 0, 0, 0, 1}, make([]byte, 256)...)
 	stream := slices.Concat([]byte(http2Preface), slices.Repeat(ping, 100), data, ping)
 	for _, r := range []io.Reader{bytes.NewReader(stream), iotest.OneByteReader(bytes.NewReader(stream))} {
-		c := &queryConn{Conn: readConn{Reader: r}, paced: new(pacedConn), member: new(member), skip: len(http2Preface)}
+		c := &queryConn{Conn: readConn{Reader: r}, paced: new(pacedConn), entry: new(tableEntry), skip: len(http2Preface)}
 		if must(io.ReadAll(c)); c.paced.unpaid != 102*frameBytes {
 			t.Errorf("%d frames were counted", c.paced.unpaid/frameBytes)
 		}

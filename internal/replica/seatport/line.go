@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/door"
 	"github.com/kestrel-bridge/kestrel/internal/replica/pull"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 const (
@@ -33,7 +34,7 @@ type line struct {
 	seat   *seat
 	conn   *connection
 	tls    *tls.Conn
-	member *member
+	entry  *tableEntry
 	wake   chan struct{} // the writer has work
 	resume chan struct{} // the reader may have a new turn
 	unseen uint64        // the lowest height for which a Seen is news; only the reader uses it
@@ -70,7 +71,7 @@ func (p *Port) serveLine(s *seat, c *connection, conn *tls.Conn) (passTo uint64,
 		return 0, err
 	}
 	var leave func()
-	l.member, leave = p.enter(s, &s.framed, c, door.MaxConnections)
+	l.entry, leave = p.enter(s, &s.framed, c, door.MaxConnections)
 	defer leave()
 	p.locked(func() {
 		s.lines = append(s.lines, l)
@@ -102,7 +103,7 @@ func (p *Port) serveLine(s *seat, c *connection, conn *tls.Conn) (passTo uint64,
 
 // beginTurn enters the line in the open round, if there is one.
 func (l *line) beginTurn() {
-	defer poke(l.wake)
+	defer wait.Wake(l.wake)
 	t := l.port.term
 	if t == nil || !t.open || l.conn.open.Err() != nil {
 		return
@@ -118,7 +119,7 @@ func (l *line) beginTurn() {
 		l.turn.Seen()
 	}
 	l.timed, l.writing, l.waited = true, !l.downloading(), 0
-	poke(l.resume)
+	wait.Wake(l.resume)
 }
 
 // endTurn queues the receipts for the block that the term has just committed.
@@ -172,7 +173,7 @@ func (l *line) read() (passTo uint64, err error) {
 	}
 	for err == nil {
 		if f, err = door.Read(l.tls, door.MaxFromSeat); err == nil && l.isNews(f) {
-			l.member.hear()
+			l.entry.hear()
 			err = l.when(l.inTurn, func() error { return l.receive(f) })
 		}
 	}
@@ -201,7 +202,7 @@ func (l *line) join(f door.Join) error {
 		l.next = t.head + 1
 	}
 	l.writing = !l.downloading()
-	poke(l.wake)
+	wait.Wake(l.wake)
 	return nil
 }
 
@@ -229,7 +230,7 @@ func (l *line) receive(f door.Frame) (err error) {
 func (l *line) ask() {
 	if numbers := l.turn.Requests(); len(numbers) > 0 {
 		l.requests, l.writing = append(l.requests, numbers...), !l.downloading()
-		poke(l.wake)
+		wait.Wake(l.wake)
 	}
 }
 
@@ -385,7 +386,7 @@ func (l *line) spend(bytes int) {
 // endWait is called before the bytes that ended the wait are read. Afterwards the
 // leader might owe the seat a request, and a seat that drew one with each frame
 // would never be charged for the time between them.
-func (l *line) endWait(w wait) {
+func (l *line) endWait(w interval) {
 	l.port.mu.Lock()
 	defer l.port.mu.Unlock()
 	if l.inTurn() && !l.writing {
@@ -413,7 +414,7 @@ func (l *line) foundEmpty() {
 
 // foundFull runs the clock whatever was being written. The reader may be unable
 // to: when TLS has to answer a record, it waits for the writer.
-func (l *line) foundFull(w wait) {
+func (l *line) foundFull(w interval) {
 	l.port.mu.Lock()
 	defer l.port.mu.Unlock()
 	if l.queued = false; l.inTurn() {

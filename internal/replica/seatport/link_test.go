@@ -79,7 +79,7 @@ func TestEvenAFullLaneWaitsForTheLeadersLink(t *testing.T) {
 			c.send(door.Join{})
 			f.awaitLine(func(l *line) bool { return l.joined })
 			f.awaitBuilt(term)
-			f.out.turn <- struct{}{} // the link is taken
+			f.out.serving <- struct{}{} // the link is taken
 			term.Committed([]byte{7}, nil, pulltest.NewLane(room))
 			f.awaitLine(func(l *line) bool { return l.queued })
 			built := f.built(term)
@@ -88,7 +88,7 @@ func TestEvenAFullLaneWaitsForTheLeadersLink(t *testing.T) {
 				t.Error("the block was built while the last one waited for the link")
 			case <-time.After(time.Second):
 			}
-			<-f.out.turn
+			<-f.out.serving
 			must(await[door.Block](c))
 			f.awaitBuilt(term)
 		})
@@ -101,7 +101,7 @@ func TestNoBlockWaitsForTheLinkOnceASeatHasUsedItsTime(t *testing.T) {
 	c.send(door.Join{})
 	f.awaitLine(func(l *line) bool { return l.joined })
 	f.awaitBuilt(term)
-	f.out.turn <- struct{}{} // the link is taken
+	f.out.serving <- struct{}{} // the link is taken
 	term.Committed([]byte{7}, nil, pulltest.NewLane(8))
 	l := f.awaitLine(func(l *line) bool { return l.queued })
 	f.locked(func() { l.turn.Stalled(time.Hour) })
@@ -167,13 +167,13 @@ func TestRepeatsOfAKnockRunUpNoDebtForItsSeat(t *testing.T) {
 	for stalled.Load() < maxKnocks && f.ctx.Err() == nil {
 		time.Sleep(time.Millisecond)
 	}
-	f.greetings.turn <- struct{}{} // the other seats are having their turns
+	f.greetings.serving <- struct{}{} // the other seats are having their turns
 	for range repeats {
 		calls.Go(func() { _, _ = (&tls.Dialer{Config: overheard}).DialContext(f.ctx, "tcp", f.addr) })
 		time.Sleep(time.Millisecond)
 	}
 	calls.Wait()
-	<-f.greetings.turn
+	<-f.greetings.serving
 	s := f.seatOf(chain.KeyOf(secret))
 	before := s.greetings.given()
 	if f.connect(0); s.greetings.given()-before > (maxKnocks+2)*handshakePrice {

@@ -31,7 +31,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/door"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // Config is what the port needs of its replica. It calls the functions from
@@ -92,34 +92,34 @@ type seat struct {
 }
 
 // table holds a seat's connections of one kind.
-type table []*member
+type table []*tableEntry
 
-type member struct {
+type tableEntry struct {
 	hangUp func()
 	heard  atomic.Int64 // when, in Unix nanoseconds
 }
 
-func (m *member) hear() { m.heard.Store(time.Now().UnixNano()) }
+func (m *tableEntry) hear() { m.heard.Store(time.Now().UnixNano()) }
 
-func compareHeard(a, b *member) int { return cmp.Compare(a.heard.Load(), b.heard.Load()) }
+func compareHeard(a, b *tableEntry) int { return cmp.Compare(a.heard.Load(), b.heard.Load()) }
 
 // add makes room by hanging up on the connection that has been silent for
 // longest. Refusing the new one would lock out a validator whose machine has
 // restarted, for as long as its old connections linger.
-func (t *table) add(hangUp func(), limit int) *member {
+func (t *table) add(hangUp func(), limit int) *tableEntry {
 	if len(*t) == limit {
 		victim := slices.MinFunc(*t, compareHeard)
 		victim.hangUp()
 		t.remove(victim)
 	}
-	m := &member{hangUp: hangUp}
+	m := &tableEntry{hangUp: hangUp}
 	m.hear()
 	*t = append(*t, m)
 	return m
 }
 
-func (t *table) remove(m *member) {
-	*t = slices.DeleteFunc(*t, func(other *member) bool { return other == m })
+func (t *table) remove(m *tableEntry) {
+	*t = slices.DeleteFunc(*t, func(other *tableEntry) bool { return other == m })
 }
 
 // New returns a port that is not yet serving.
@@ -168,7 +168,7 @@ func (p *Port) Serve(ctx context.Context, l net.Listener, handler http.Handler) 
 			return fmt.Errorf("accepting seats: %w", err)
 		case err != nil:
 			p.Log.Warn("could not accept a seat's connection", "error", err)
-			pause.For(ctx, 100*time.Millisecond)
+			wait.For(ctx, 100*time.Millisecond)
 			continue
 		}
 		// It enters the table here, so that no more goroutines start than that holds.
@@ -282,7 +282,7 @@ func (p *Port) seatOf(key chain.Key) *seat {
 
 // keepSeats sends the heartbeats, and hangs up on keys that have left their seats.
 func (p *Port) keepSeats(ctx context.Context) {
-	for pause.For(ctx, min(max(p.blockTime/8, 100*time.Millisecond), time.Second)) {
+	for wait.For(ctx, min(max(p.blockTime/8, 100*time.Millisecond), time.Second)) {
 		var keys []chain.Key
 		p.locked(func() { keys = slices.Collect(maps.Keys(p.seats)) })
 		keys = slices.DeleteFunc(keys, func(key chain.Key) bool {
@@ -295,7 +295,7 @@ func (p *Port) keepSeats(ctx context.Context) {
 			}
 			for l := range p.lines {
 				l.beat = true
-				poke(l.wake)
+				wait.Wake(l.wake)
 			}
 		})
 	}
@@ -315,7 +315,7 @@ func (p *Port) dismiss(s *seat) {
 }
 
 // enter adds a connection to one of a seat's tables, and returns the function that takes it out.
-func (p *Port) enter(s *seat, t *table, c *connection, limit int) (m *member, leave func()) {
+func (p *Port) enter(s *seat, t *table, c *connection, limit int) (m *tableEntry, leave func()) {
 	p.locked(func() {
 		if m = t.add(c.hangUp, limit); s.dismissed {
 			c.hangUp()
@@ -343,12 +343,4 @@ func (p *Port) Connected() (seats int) {
 		seats += min(len(s.lines), 1)
 	}
 	return seats
-}
-
-// poke wakes the goroutine that waits on a channel of capacity 1, now or when it next looks.
-func poke(wake chan<- struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
 }

@@ -234,7 +234,7 @@ func TestAFloodOfHandshakesPushesOutItsOwnFirst(t *testing.T) {
 
 func TestASeatGetsInFromAnyHostWhateverStrangersDo(t *testing.T) {
 	f := newFixture(t, time.Second)
-	f.strangers.cpu.turn <- struct{}{} // no stranger's handshake can go on
+	f.strangers.cpu.serving <- struct{}{} // no stranger's handshake can go on
 	f.connect(0)
 }
 
@@ -304,7 +304,7 @@ func TestAWaitCountsThoughItEndsWithAFrameThatDrawsARequest(t *testing.T) {
 	l := f.awaitLine(func(l *line) bool { return !l.writing })
 	for range time.Hour / f.slice() {
 		f.locked(func() { l.writing, l.flushed = false, time.Time{} })
-		l.endWait(wait{time.Now(), time.Now().Add(f.slice())})
+		l.endWait(interval{time.Now(), time.Now().Add(f.slice())})
 		f.locked(func() { l.writing = true })
 		l.foundEmpty()
 	}
@@ -349,7 +349,7 @@ func TestALeaderThatWakesLateHasUsedLittleOfASeatsTime(t *testing.T) {
 	f.connect(0)
 	term := f.Lead(0, pulltest.NewLane(8))
 	l := f.awaitLine(func(l *line) bool { return !l.writing })
-	day := wait{time.Now(), time.Now().Add(24 * time.Hour)}
+	day := interval{time.Now(), time.Now().Add(24 * time.Hour)}
 	l.endWait(day)
 	l.foundEmpty()
 	f.locked(func() {

@@ -5,10 +5,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 const (
-	// quantum is what a share is given in one turn: 31 KB of a gigabit link.
+	// quantum is what a share is given at a time: 31 KB of a gigabit link.
 	quantum = 250 * time.Microsecond
 	// burst is how much unused time a limiter saves up.
 	burst = 100 * time.Millisecond
@@ -19,13 +21,13 @@ const (
 // each is sure of a two-hundredth. It favours nobody for having been quiet: the
 // liars could be quiet until the honest seat is halfway through a download.
 type limiter struct {
-	turn chan struct{} // held by the share that is being served
+	serving chan struct{} // held by the share that is being served
 
 	mu   sync.Mutex
 	paid time.Time // when all that was handed out will have passed
 }
 
-func newLimiter() *limiter { return &limiter{turn: make(chan struct{}, 1)} }
+func newLimiter() *limiter { return &limiter{serving: make(chan struct{}, 1)} }
 
 // spend hands out some time, and returns how far ahead the limiter is.
 func (l *limiter) spend(d time.Duration) time.Duration {
@@ -42,7 +44,7 @@ func (l *limiter) spend(d time.Duration) time.Duration {
 // share is one holder's place at a limiter.
 type share struct {
 	limiter *limiter
-	turn    chan struct{} // held by the one call that pays, and guards credit
+	paying  chan struct{} // held by the one call that pays, and guards credit
 	credit  time.Duration
 	owed    atomic.Int64 // for work that is done, to be paid with the next
 	quanta  atomic.Int64 // that it has been given
@@ -51,17 +53,17 @@ type share struct {
 // given is all the time that the holder has had so far.
 func (s *share) given() time.Duration { return time.Duration(s.quanta.Load()) * quantum }
 
-func (l *limiter) share() *share { return &share{limiter: l, turn: make(chan struct{}, 1)} }
+func (l *limiter) share() *share { return &share{limiter: l, paying: make(chan struct{}, 1)} }
 
 // pay waits until the holder has been given price. A debt outlasts a call that gives up.
 func (s *share) pay(ctx context.Context, price time.Duration) error {
-	return holding(ctx, s.turn, func() error { return s.charge(ctx, price) })
+	return wait.Holding(ctx, s.paying, func() error { return s.charge(ctx, price) })
 }
 
 // buy is pay for something that is not done if the call gives up, and so leaves no debt.
 // It is for calls that anyone can make in the holder's name.
 func (s *share) buy(ctx context.Context, price time.Duration) error {
-	return holding(ctx, s.turn, func() error {
+	return wait.Holding(ctx, s.paying, func() error {
 		err := s.charge(ctx, price)
 		if err != nil {
 			s.credit = min(s.credit+price, 0)
@@ -73,7 +75,7 @@ func (s *share) buy(ctx context.Context, price time.Duration) error {
 // charge is called with the share's turn.
 func (s *share) charge(ctx context.Context, price time.Duration) error {
 	for s.credit -= price + time.Duration(s.owed.Swap(0)); s.credit < 0; s.credit += quantum {
-		err := holding(ctx, s.limiter.turn, func() error {
+		err := wait.Holding(ctx, s.limiter.serving, func() error {
 			time.Sleep(s.limiter.spend(quantum))
 			return nil
 		})
@@ -83,15 +85,4 @@ func (s *share) charge(ctx context.Context, price time.Duration) error {
 		s.quanta.Add(1)
 	}
 	return nil
-}
-
-// holding runs do in one of the places of a channel. Callers get them in order.
-func holding(ctx context.Context, places chan struct{}, do func() error) error {
-	select {
-	case places <- struct{}{}:
-		defer func() { <-places }()
-		return do()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/replica/pull"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // A line is written the term's last liveBlocks from one shared encoding. Anything
@@ -51,7 +51,7 @@ func (p *Port) Lead(head uint64, lane pull.Lane) *Term {
 func (t *Term) openRound(lane pull.Lane, timing pull.Timing) {
 	t.round, t.open = pull.NewRound(lane, t.port.Constants, timing, t.random), true
 	for _, s := range t.port.seats {
-		slices.SortFunc(s.lines, func(a, b *line) int { return compareHeard(b.member, a.member) })
+		slices.SortFunc(s.lines, func(a, b *line) int { return compareHeard(b.entry, a.entry) })
 		for _, l := range s.lines {
 			l.beginTurn()
 		}
@@ -80,7 +80,7 @@ func (t *Term) Await(ctx context.Context, due time.Time) (pull.Totals, error) {
 			return totals, nil
 		}
 		// A nap counts as the time that was asked for, however long it took.
-		if slept = min(nap, max(time.Until(due), look)); !pause.For(ctx, slept) {
+		if slept = min(nap, max(time.Until(due), look)); !wait.For(ctx, slept) {
 			return totals, ctx.Err()
 		}
 	}
@@ -134,8 +134,8 @@ func (t *Term) End() {
 			l.conn.hangUp()
 		}
 		l.turn, l.timed, l.beat = nil, false, true
-		poke(l.wake)
-		poke(l.resume)
+		wait.Wake(l.wake)
+		wait.Wake(l.resume)
 	}
 }
 

@@ -16,8 +16,8 @@ const (
 	gathering = 4 * time.Millisecond
 )
 
-// wait is a time that was spent waiting for a socket.
-type wait struct{ start, end time.Time }
+// interval is a time that was spent waiting for a socket.
+type interval struct{ start, end time.Time }
 
 // timedConn lies beneath a line's TLS, and runs the seat's clock. It makes its
 // own system calls, since only the kernel can say that the leader is waiting for
@@ -87,13 +87,13 @@ func (c *timedConn) await(do func()) {
 	c.line.foundEmpty()
 	start := time.Now()
 	do()
-	c.line.endWait(wait{start, time.Now()})
+	c.line.endWait(interval{start, time.Now()})
 }
 
 // Write reports the times in which the socket had no room.
 func (c *timedConn) Write(p []byte) (written int, err error) {
 	for written < len(p) && err == nil {
-		var full wait
+		var full interval
 		_ = c.SetWriteDeadline(time.Now().Add(c.line.port.slice())) // the write sees any error
 		failed := c.raw.Write(func(fd uintptr) bool {
 			var n int

@@ -6,7 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 
-	"github.com/kestrel-bridge/kestrel/internal/vm/elfimage"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
 // Where test programs live.
@@ -23,11 +23,11 @@ const (
 
 func image(code []uint32, data []byte) []byte {
 	text, _ := binary.Append(nil, binary.LittleEndian, code)
-	segments := []elfimage.Segment{{Address: codeStart, Flags: elf.PF_R | elf.PF_X, Bytes: text}}
+	segments := []machine.ELFSegment{{Address: codeStart, Flags: elf.PF_R | elf.PF_X, Bytes: text}}
 	if data != nil {
-		segments = append(segments, elfimage.Segment{Address: dataStart, Flags: elf.PF_R | elf.PF_W, Bytes: data})
+		segments = append(segments, machine.ELFSegment{Address: dataStart, Flags: elf.PF_R | elf.PF_W, Bytes: data})
 	}
-	return elfimage.Build(codeStart, segments...)
+	return machine.BuildELF(codeStart, segments...)
 }
 
 // The specification's instruction formats.

@@ -16,6 +16,8 @@ import (
 
 	"connectrpc.com/connect"
 	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // Work runs something that keeps a core or a disk busy, such as checking a
@@ -33,7 +35,7 @@ func Work(ctx context.Context, do func()) error {
 	}
 	c := k.connection
 	run := func() error {
-		return holding(ctx, k.cores, func() error {
+		return wait.Holding(ctx, k.cores, func() error {
 			c.spend(Timed(do))
 			return nil
 		})
@@ -43,8 +45,8 @@ func Work(ctx context.Context, do func()) error {
 	}
 	// A host has one piece of work at a time, so that it has paid for each before
 	// the next begins. Its connections take turns at that.
-	return overloaded(holding(ctx, c.working, func() error {
-		return holding(ctx, c.host.working, func() error {
+	return overloaded(wait.Holding(ctx, c.working, func() error {
+		return wait.Holding(ctx, c.host.working, func() error {
 			if err := c.pay(ctx, 0); err != nil {
 				return err
 			}

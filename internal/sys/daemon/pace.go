@@ -6,6 +6,8 @@ import (
 	"net"
 	"net/netip"
 	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // A limit on memory comes too late for the processor: a call has a goroutine
@@ -105,7 +107,7 @@ func (c *connection) pay(ctx context.Context, price time.Duration) error {
 	if c.host == nil {
 		return nil
 	}
-	return holding(ctx, c.host.waiting, func() error {
+	return wait.Holding(ctx, c.host.waiting, func() error {
 		for !c.tryPay(price) {
 			select {
 			case <-c.host.toppedUp:
@@ -126,17 +128,6 @@ func (c *connection) tryPay(price time.Duration) bool {
 	}
 	t.charge(c.host, price)
 	return true
-}
-
-// holding runs do with a place in a channel. Those who wait for one get it in order.
-func holding(ctx context.Context, places chan struct{}, do func() error) error {
-	select {
-	case places <- struct{}{}:
-		defer func() { <-places }()
-		return do()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }
 
 // meteredListener accepts connections into their hosts' accounts. It is not

@@ -14,7 +14,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/game"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
-	"github.com/kestrel-bridge/kestrel/internal/vm/elfimage"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
@@ -44,7 +43,7 @@ type table struct {
 
 func newTable(t *testing.T) table {
 	code, _ := binary.Append(nil, binary.LittleEndian, []uint32{0x02a00513, 0x00150513, 0x00100073})
-	state, program, err := machine.Load(elfimage.Build(abi.MemoryStart, elfimage.Segment{Address: abi.MemoryStart, Bytes: code}))
+	state, program, err := machine.Load(machine.BuildELF(abi.MemoryStart, machine.ELFSegment{Address: abi.MemoryStart, Bytes: code}))
 	must(t, err)
 	c := chain.Reference()
 	c.TraceBits, c.Window = testBits, 50

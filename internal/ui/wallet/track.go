@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
-	"github.com/kestrel-bridge/kestrel/internal/sys/pause"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
 
@@ -64,7 +64,7 @@ func (w *Wallet) verdictOn(ctx context.Context, id chain.MoveID) verdict {
 func (w *Wallet) askVerdict(ctx context.Context, message *api.MessageID) (v verdict) {
 	for giveUp := time.Now().Add(min(w.Timeout, verdictPatience)); ; {
 		v = w.askEveryWatcher(ctx, message)
-		if connect.CodeOf(v.unknown) != connect.CodeUnavailable || time.Now().After(giveUp) || !pause.For(ctx, askAgainAfter) {
+		if connect.CodeOf(v.unknown) != connect.CodeUnavailable || time.Now().After(giveUp) || !wait.For(ctx, askAgainAfter) {
 			return v
 		}
 	}
@@ -143,7 +143,7 @@ func (w *Wallet) trackMessage(ctx context.Context, m *api.Move, opening string, 
 	if err := w.reportWith(m, v, opening+v.why()+"\n"); err != nil || !untilFinal || v.answer.GetConfirmed() {
 		return errors.Join(err, v.err())
 	}
-	for pause.For(ctx, askAgainAfter) {
+	for wait.For(ctx, askAgainAfter) {
 		status, err := w.Ledger.Status(ctx)
 		if err != nil {
 			return err

@@ -12,7 +12,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
-	"github.com/kestrel-bridge/kestrel/internal/vm/elfimage"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
 func TestRun(t *testing.T) {
@@ -38,7 +38,7 @@ const ebreak = 0x00100073
 
 func program(words ...uint32) []byte {
 	text, _ := binary.Append(nil, binary.LittleEndian, words)
-	return elfimage.Build(0x10000, elfimage.Segment{Address: 0x10000, Flags: elf.PF_R | elf.PF_X, Bytes: text})
+	return machine.BuildELF(0x10000, machine.ELFSegment{Address: 0x10000, Flags: elf.PF_R | elf.PF_X, Bytes: text})
 }
 
 func TestAFaultIsNamed(t *testing.T) {

@@ -10,7 +10,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
-	"github.com/kestrel-bridge/kestrel/internal/vm/elfimage"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
@@ -126,7 +125,7 @@ func scribbler(t testing.TB, bits, messages int, mask uint64) machine.Epoch {
 		0x00100073, // ebreak             done:
 	}
 	text, _ := binary.Append(nil, binary.LittleEndian, code)
-	start, program, err := machine.Load(elfimage.Build(0x10000, elfimage.Segment{Address: 0x10000, Flags: elf.PF_R | elf.PF_X, Bytes: text}))
+	start, program, err := machine.Load(machine.BuildELF(0x10000, machine.ELFSegment{Address: 0x10000, Flags: elf.PF_R | elf.PF_X, Bytes: text}))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -13,17 +13,16 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
-	"github.com/kestrel-bridge/kestrel/internal/vm/elfimage"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
-func segment(address uint64, flags elf.ProgFlag) elfimage.Segment {
-	return elfimage.Segment{Address: address, Flags: elf.PF_R | flags, Bytes: []byte{0x73, 0, 0x10, 0, 0, 0, 0, 0}}
+func segment(address uint64, flags elf.ProgFlag) machine.ELFSegment {
+	return machine.ELFSegment{Address: address, Flags: elf.PF_R | flags, Bytes: []byte{0x73, 0, 0x10, 0, 0, 0, 0, 0}}
 }
 
 func TestLoadSaysWhatIsWrong(t *testing.T) {
 	text := segment(0x10000, elf.PF_X)
-	good := elfimage.Build(0x10000, text)
+	good := machine.BuildELF(0x10000, text)
 	patched := func(at int, b byte) []byte {
 		file := slices.Clone(good)
 		file[at] = b
@@ -37,15 +36,15 @@ func TestLoadSaysWhatIsWrong(t *testing.T) {
 		{patched(18, byte(elf.EM_X86_64)), "64-bit RISC-V"},
 		{patched(16, byte(elf.ET_DYN)), "-no-pie"},
 		{good[:len(good)-4], "cut short"},
-		{elfimage.Build(0x10000), "nothing to load"},
-		{elfimage.Build(0, segment(0, elf.PF_X)), "lies outside"},
-		{elfimage.Build(0x8000_0000, segment(0x8000_0000, elf.PF_X)), "lies outside"},
-		{elfimage.Build(0x10000, text, segment(abi.MemoryEnd-4, elf.PF_W)), "lies outside"},
-		{elfimage.Build(0x10000, text, segment(0x10004, elf.PF_W)), "starts before the end"},
-		{elfimage.Build(0x10000, segment(0x8000, elf.PF_W), text), "must come first"},
-		{elfimage.Build(0x10000, segment(0x10000, elf.PF_W|elf.PF_X)), "must come first"},
-		{elfimage.Build(0x10002, text), "entry point"},
-		{elfimage.Build(0x20000, text, segment(0x20000, elf.PF_W)), "entry point"},
+		{machine.BuildELF(0x10000), "nothing to load"},
+		{machine.BuildELF(0, segment(0, elf.PF_X)), "lies outside"},
+		{machine.BuildELF(0x8000_0000, segment(0x8000_0000, elf.PF_X)), "lies outside"},
+		{machine.BuildELF(0x10000, text, segment(abi.MemoryEnd-4, elf.PF_W)), "lies outside"},
+		{machine.BuildELF(0x10000, text, segment(0x10004, elf.PF_W)), "starts before the end"},
+		{machine.BuildELF(0x10000, segment(0x8000, elf.PF_W), text), "must come first"},
+		{machine.BuildELF(0x10000, segment(0x10000, elf.PF_W|elf.PF_X)), "must come first"},
+		{machine.BuildELF(0x10002, text), "entry point"},
+		{machine.BuildELF(0x20000, text, segment(0x20000, elf.PF_W)), "entry point"},
 	} {
 		if _, _, err := machine.Load(test.file); !errors.Is(err, machine.ErrELF) || !strings.Contains(err.Error(), test.want) {
 			t.Errorf("got %v, want an error with %q", err, test.want)
@@ -54,7 +53,7 @@ func TestLoadSaysWhatIsWrong(t *testing.T) {
 }
 
 func TestGenesisKeepsTheTablesClear(t *testing.T) {
-	file := elfimage.Build(0x10000, segment(0x10000, elf.PF_X), segment(abi.Balances, elf.PF_W))
+	file := machine.BuildELF(0x10000, segment(0x10000, elf.PF_X), segment(abi.Balances, elf.PF_W))
 	if _, _, err := machine.Load(file); err != nil {
 		t.Fatalf("a bare program may use all of memory: %v", err)
 	}
@@ -113,7 +112,7 @@ func TestLayoutsOfGCC(t *testing.T) {
 
 func FuzzLoad(f *testing.F) {
 	f.Add(guest.ELF())
-	f.Add(elfimage.Build(0x10000, segment(0x10000, elf.PF_X), segment(0x11000, elf.PF_W)))
+	f.Add(machine.BuildELF(0x10000, segment(0x10000, elf.PF_X), segment(0x11000, elf.PF_W)))
 	f.Fuzz(func(t *testing.T, file []byte) {
 		start, program, err := machine.Load(file)
 		if err != nil || program.DataStart > 1<<20 {

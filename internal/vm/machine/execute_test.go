@@ -9,7 +9,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest/guesttest"
 	"github.com/kestrel-bridge/kestrel/internal/lab/judgetest"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
-	"github.com/kestrel-bridge/kestrel/internal/vm/elfimage"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
@@ -41,7 +40,7 @@ func TestRotationsAndTheirLookalikes(t *testing.T) {
 	code = append(code, 0x0080006f, right, left, or, right, left)
 
 	text, _ := binary.Append(nil, binary.LittleEndian, code)
-	start, program, err := machine.Load(elfimage.Build(0x10000, elfimage.Segment{Address: 0x10000, Flags: elf.PF_R | elf.PF_X, Bytes: text}))
+	start, program, err := machine.Load(machine.BuildELF(0x10000, machine.ELFSegment{Address: 0x10000, Flags: elf.PF_R | elf.PF_X, Bytes: text}))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,6 +1,4 @@
-// Package elfimage writes the smallest ELF file that the machine, and Linux,
-// will run: a header and some segments, with no sections and no symbols.
-package elfimage
+package machine
 
 import (
 	"bytes"
@@ -8,17 +6,18 @@ import (
 	"encoding/binary"
 )
 
-// Segment is bytes to be loaded at an address.
-type Segment struct {
+// ELFSegment is bytes to be loaded at an address.
+type ELFSegment struct {
 	Address uint64
 	Flags   elf.ProgFlag
 	Bytes   []byte
 }
 
-const pageSize = 4096
+const elfPageSize = 4096
 
-// Build returns a static RV64 executable.
-func Build(entry uint64, segments ...Segment) []byte {
+// BuildELF returns the smallest static RV64 executable that the machine, and Linux,
+// will run: a header and some segments, with no sections and no symbols.
+func BuildELF(entry uint64, segments ...ELFSegment) []byte {
 	headerSize, progSize := binary.Size(elf.Header64{}), binary.Size(elf.Prog64{})
 	file := make([]byte, headerSize+progSize*len(segments))
 	var headers bytes.Buffer // which never fails
@@ -35,7 +34,7 @@ func Build(entry uint64, segments ...Segment) []byte {
 	})
 	for _, s := range segments {
 		// A segment must start as far into a page of the file as into one of memory.
-		file = append(file, make([]byte, (s.Address-uint64(len(file)))%pageSize)...)
+		file = append(file, make([]byte, (s.Address-uint64(len(file)))%elfPageSize)...)
 		_ = binary.Write(&headers, binary.LittleEndian, elf.Prog64{
 			Type:   uint32(elf.PT_LOAD),
 			Flags:  uint32(s.Flags),
@@ -44,7 +43,7 @@ func Build(entry uint64, segments ...Segment) []byte {
 			Paddr:  s.Address,
 			Filesz: uint64(len(s.Bytes)),
 			Memsz:  uint64(len(s.Bytes)),
-			Align:  pageSize,
+			Align:  elfPageSize,
 		})
 		file = append(file, s.Bytes...)
 	}

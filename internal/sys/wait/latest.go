@@ -1,22 +1,21 @@
-// Package latest hands a value from the goroutine that replaces it to any
-// number that watch it. A watcher sees only the newest, so a slow one holds
-// nobody up, and nothing queues.
-package latest
+package wait
 
 import (
 	"context"
 	"sync"
 )
 
-// Value holds a T, at first the zero one. It is safe for concurrent use.
-type Value[T any] struct {
+// Latest hands a value from the goroutine that replaces it to any number that
+// watch it. A watcher sees only the newest, so a slow one holds nobody up, and
+// nothing queues. At first it holds the zero T. It is safe for concurrent use.
+type Latest[T any] struct {
 	mu       sync.Mutex
 	value    T
 	replaced chan struct{} // nil while nobody watches
 }
 
 // Get returns the value, and a channel that is closed at the next Set.
-func (v *Value[T]) Get() (T, <-chan struct{}) {
+func (v *Latest[T]) Get() (T, <-chan struct{}) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.replaced == nil {
@@ -26,7 +25,7 @@ func (v *Value[T]) Get() (T, <-chan struct{}) {
 }
 
 // Set replaces the value.
-func (v *Value[T]) Set(value T) {
+func (v *Latest[T]) Set(value T) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.replaced != nil {
@@ -36,7 +35,7 @@ func (v *Value[T]) Set(value T) {
 }
 
 // Await waits until the value is good enough, or ctx ends.
-func (v *Value[T]) Await(ctx context.Context, enough func(T) bool) error {
+func (v *Latest[T]) Await(ctx context.Context, enough func(T) bool) error {
 	for {
 		value, replaced := v.Get()
 		if enough(value) {
