@@ -268,6 +268,11 @@ var doctored = []struct {
 		s.play()
 		s.users.Submissions[0].Receipts[0] = chain.Receipt{ID: s.firstID(), Reason: chain.Busy}
 	}},
+	{"a request is applied, and its second attempt is told that it expired", RefusalApplied, func(s *stage) {
+		s.play()
+		s.users.Submissions[0].Receipts[0] = chain.Receipt{ID: s.firstID(), Reason: chain.Expired}
+		s.users.Submissions[0].Attempts = 2
+	}},
 	{"a request that nobody sent is applied", Unsigned, func(s *stage) { s.play(); s.users.Submissions = s.users.Submissions[1:] }},
 	{"a wrongly signed request is applied in silence", Unsigned, func(s *stage) {
 		s.play()
@@ -367,8 +372,8 @@ func TestRecordsAtTheEdgePass(t *testing.T) {
 		},
 		"a refusal after an attempt whose answer was lost": func(s *stage) {
 			s.play()
-			s.users.Submissions[0].Receipts[0] = chain.Receipt{ID: s.firstID(), Reason: chain.Expired}
-			s.users.Submissions[0].Attempts = 2
+			s.users.Submissions[0].Receipts[0] = chain.Receipt{ID: s.firstID(), Reason: chain.Busy}
+			s.users.Submissions[0].Attempts = poolCopies + 1 // enough to excuse the refusal itself
 		},
 		"a request that was never answered": func(s *stage) {
 			s.play()

@@ -60,6 +60,9 @@ type fate struct {
 	open    bool
 	refusal *opened // one that was
 	reason  chain.Reason
+	// expired is a submission that was answered so. However many attempts it took,
+	// that says that no copy was or will be applied, and a wallet then signs anew.
+	expired *opened
 
 	// The first of each, if it is a user's withdrawal.
 	request
@@ -155,6 +158,9 @@ func (f *fate) add(s *opened, move int) {
 		receipt = s.Receipts[move]
 	}
 	f.signed = true
+	if receipt.Reason == chain.Expired {
+		f.expired = s
+	}
 	if receipt.Reason == chain.OK || s.Attempts != 1 {
 		f.open = true
 	} else {
@@ -176,6 +182,9 @@ func (c *checker) checkFate(height uint64, e chain.Entry, f *fate) {
 	case f == nil, c.unrecorded(e.Sender):
 	case !f.signed:
 		c.report(Unsigned, height, "%s %s from %s was applied, but was only ever sent wrongly signed", kind, e.ID(c.id), e.Sender)
+	case f.expired != nil && !kind.Game():
+		c.report(RefusalApplied, height, "%s %s was applied, but replica %s answered expired at %s",
+			kind, e.ID(c.id), f.expired.Replica, clock(f.expired.Answered))
 	case !f.open && (c.Note.Complete || !f.sent.IsZero()): // or else an unrecorded client may have sent it too
 		c.report(RefusalApplied, height, "%s %s was applied, but every attempt was refused; replica %s answered %s at %s",
 			kind, e.ID(c.id), f.refusal.Replica, f.reason.String(), clock(f.refusal.Answered))

@@ -103,7 +103,9 @@ func (s *supervisor) over(survey []*api.ReplicaResponse) (bool, error) {
 	if s.injector.pending+s.flooder.flooding > 0 || slices.Contains(s.acting, freeUser) {
 		return false, nil
 	}
-	s.stopStuffing() // or a load that it outbids would never end
+	if s.Stuffing.Tip > 0 || s.Stuffing.Accounts > 0 {
+		s.stopStuffing() // or a load that it outbids would never end
+	}
 	if s.dismiss(); len(s.acting) > 0 {
 		return false, s.unfinished()
 	}
