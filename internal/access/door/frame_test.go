@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/api"
-
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
