@@ -27,3 +27,20 @@ None stood out in the profiles. Each procedure has a pool of its own, and on tha
 - **Empty frames took the seats' lock.** A turn's bytes hold 60,000 of them. Under `garbage`, 40 goroutines were waiting for that lock on average.
   The reader now drops an empty offer and a stale `Seen` by itself.
 
+Each cell is one short drill on an 8-core virtual machine: seconds a block, the longest gap in seconds, and the largest replica in MiB. Bold
+figures miss `door.toml`'s limits. The machines differ, and other changes landed between the rows, among them smaller blocks and graphs for seats.
+
+| | all but `copies` | `garbage` | `slow` | `downloads` |
+|---|---|---|---|---|
+| before | 2.16, 3.8, 1,381 | 2.17, 3.0, 824 | 2.17, 4.3, 1,254 | 2.18, **6.1**, 1,592 |
+| the timer, JSON and empty frames | 2.07, 2.9, 881 | 2.06, 2.6, 775 | **2.29**, **6.5**, 918 | 2.13, 3.9, 918 |
+| and no making up for lost time | 2.09, 3.3, 883 | 2.11, 2.7, 808 | 2.15, 4.5, 927 | 2.08, 3.2, 940 |
+| and handlers start in their turn | 2.06, 2.9, 882 | 2.08, 2.9, 769 | 2.14, 3.7, 941 (the worst of three) | 2.10, 3.0, 915 |
+| the same on four cores | 2.07, 2.8, 874 | | 2.20, 4.4, 903 | |
+
+The third row's gain is within the noise of single runs. We kept it because it takes from strangers only while the machine is busy.
+
+**What we left.** After a large block, seats that never say that they have it use the whole allowance for its delivery and then their patience. That makes
+a gap of up to 3.75 s before any of the leader's own work, and it is why `slow` has the longest gaps. The kernel could tell us that a block has left, but an attacker
+can withhold acknowledgements too, so that would improve the drill and not the bound.
+

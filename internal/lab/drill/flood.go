@@ -28,6 +28,10 @@ import (
 // the kinds that need the true history stay in this process, which has it. They
 // send little but what the leader asks for.
 
+// floodStop is how long that process may take to end. It has far more to do than
+// cores to do it on, and on one core it has needed 46 s to notice the signal and report.
+const floodStop = 5 * patience
+
 // FloodReport is what one [[flood]] table really did.
 type FloodReport struct {
 	Epoch     uint64          `json:"epoch"`
@@ -193,7 +197,7 @@ func (fl *flooder) floodApart(ctx context.Context, number int, f scenario.Flood,
 	if err != nil {
 		return nil, 0, err
 	}
-	defer context.AfterFunc(ctx, func() { _ = p.Stop(patience) })() // Err says how it ended
+	defer context.AfterFunc(ctx, func() { _ = p.Stop(floodStop) })() // Err says how it ended
 	err = p.Err()
 	text, _ := os.ReadFile(log)
 	if text = bytes.TrimSpace(text); len(text) == 0 && ctx.Err() != nil {
