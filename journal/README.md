@@ -1,8 +1,9 @@
 # Journal
 
 Each entry gives a problem, the options with their numbers, what went wrong, and the choice. Its figures are
-from when it was written; [docs/results.md](../docs/results.md) has the current ones. Entries on plain bisection, on answers in advance
-and on the old pool describe code that has since been replaced. "The baseline" is `6287170`, the first commit that worked from end to end.
+from when it was written; [docs/results.md](../docs/results.md) has the current ones. An entry about code that has since been
+replaced says so at its top. The terms are in [the glossary](../docs/glossary.md), and the drills' words and figures in [docs/scenarios.md](../docs/scenarios.md).
+"The baseline" is `6287170`, the first commit that worked from end to end.
 
 **The game**
 
@@ -26,10 +27,6 @@ and on the old pool describe code that has since been replaced. "The baseline" i
 **The ledger**
 
 - [ledger](ledger.md): drafting blocks with an undo log, and five holes that building it showed.
-- [bids](bids.md): giving the users' lane to the highest bid, and keeping a free way out.
-- [fast-exits](fast-exits.md): letting anyone who executes the inbox buy a withdrawal.
-- [rates](rates.md): telling users what to bid, and bidding again without paying twice.
-- [provider](provider.md): a buyer of withdrawals that remembers nothing.
 - [replica](replica.md): when a refusal is true, and what broke under load.
 - [door](door.md): pulling the seats' moves, so that overload cannot make a tick.
 - [public-port](public-port.md): one account for each host, in place of eight limiters.
@@ -45,9 +42,16 @@ and on the old pool describe code that has since been replaced. "The baseline" i
 - [seat](seat.md): a seat's end of the door: joining every leader, and never hanging up first.
 - [advance](advance.md): answering a lie in its own block, which wide splits made needless.
 - [payouts](payouts.md): sending the pages before the confirmation, which was later taken out.
+
+**Users**
+
+- [bids](bids.md): giving the users' lane to the highest bid, and keeping a free way out.
+- [rates](rates.md): telling users what to bid, and bidding again without paying twice.
+- [fast-exits](fast-exits.md): letting anyone who executes the inbox buy a withdrawal.
+- [provider](provider.md): a buyer of withdrawals that remembers nothing.
 - [verdicts](verdicts.md): telling users within a block what Kestrel made of a move.
 - [mistakes](mistakes.md): amounts, addresses, and a command that is run twice.
-- [wallet page](wallet-page.md): signing in a browser, where reloads and second tabs must not pay twice.
+- [wallet-page](wallet-page.md): signing in a browser, where reloads and second tabs must not pay twice.
 - [explorer](explorer.md): a web page inside a process with deadlines.
 
 **Trying to break it**
