@@ -64,8 +64,8 @@ all of the allowance for its delivery, described below. We did not separate thos
 - **Pages that arrive last must still go first.** A lane that the dispute has filled still asks for pages, and the last of the dispute's
   moves get `busy`. So do refusals that might rest on one of those.
 - **A slow link looks like a deaf seat.** 200 copies of a 1 MB block take 1.6 s on a gigabit link. The kernel takes them at once, so
-  "written" would start the honest clock before the block had left. Now a seat says when it has the block, and until then the time
-  that all the copies need is not counted, up to a block time.
+  "written" would start the honest clock before the block had left. So a seat says when it has the block. At first the time
+  that all the copies need was not counted, up to a block time. That was [not enough](stealing-door.md#the-leaders-link-again), and blocks now go at each seat's share.
 - **Counting by seat lets a validator's twin censor it.** If two validators share a key and one hangs, it would use up the window and
   the patience of both. So a seat has two turns in a block. That doubles what the liars can cost. A third connection waits for the next
   block, and a late one starts with the time that has passed, so reconnecting buys nothing.

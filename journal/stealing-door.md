@@ -85,12 +85,61 @@ These we only read for, and found no way in:
 - *Keeping the honest window small.* Requests are in a random order, so to overtake them the liars must send most of the moves.
 - *New keys.* A seat changes hands once a block at most, and the old account closes within two heartbeats.
 
+## A second attacker
+
+Someone else then attacked those fixes, the hole that they left in the leader's link, and the validator's own port.
+
+| attack | it takes | before | after |
+|---|---|---|---|
+| have 796 connections sent blocks of 1.1 MB | 199 seats | **6 of 12 ticks left out the honest move** | none did |
+| repeat an overheard knock | one greeting, 100 seats | **the seat could not connect** in the minute that we watched | it took 0.1 s |
+| call the validator, and hang up at once | 100 seats, a stranger | its next query took 0.53 s | 0.05 s |
+
+### The leader's link, again
+
+Blocks were written to every connection at once, and the clocks allowed one block time for all the copies. We ran the seats' port, with no ledger behind it,
+on a machine whose link was held to 1,000 Mbit/s, and 797 connections on another. The port was told that it had 880. In a first run of six blocks
+no move was lost, with the honest seat connected first. The table's run connected it last.
+
+The obvious mend is to allow the whole time that the copies need. We did not build it: the liars could stop reading, keep
+their copies in the leader's kernel and writers, and let them all go when nothing is allowed for them. Any design that guesses when bytes leave has that hole.
+
+So now the link is never offered more than it carries. Every block goes at its seat's share, 32 KB at a time, and the kernel keeps at most 64 KB unsent for a connection.
+A seat has one share, whatever its connections do. The wait is then in the leader's own code, where it can be seen. While a seat waits there with the newest block,
+its clock stands still and nothing is built, not even a full lane, or blocks would pile up. That ends when its share has carried the block twice, once for each turn.
+It is counted in bytes, so it holds for a starved leader too.
+
+Two first tries were wrong. A line whose time had run out could still hold up the block, so deaf lines could have done that one after another.
+And a wait was excused for the block before the newest too, which could have doubled the delay.
+
+The price is delay. Under this attack the longest gap grew from 4.5 s to 7.0 s: 4 s for 400 copies, and then the time for offers. After five blocks the liars
+had fallen behind, and blocks took 2.8 s. The shrunken `door.toml` described above gave 2.07 s a block and a longest gap of 2.8 s; `slow` alone 2.10 and 3.0;
+and `downloads` alone 2.15 and 4.7. Those three ran before the two tries were mended. In each the best lie reached 0 ticks.
+`TestCopiesOfALargeBlockDoNotMakeATick` is the attack in small.
+
+### A knock that is repeated
+
+A debt to a share outlasts the call that made it. A repeated knock that found the seat's 16 places full was hung up on, but had been charged by then, and
+400 repeats made the seat's next handshake cost 199 ms of its share, not 1. The debt had no bound. It needs someone who has once seen the validator's greeting.
+A handshake that is not made now costs nothing. `KESTREL_LONG=1 go test ./scenarios -run RepeatedKnock` runs it.
+
+### The validator's own port
+
+A stranger's call makes the validator ask the ledger, at its seat's expense. Only one such query ran at a time, but a stranger who hung up cancelled it, and the
+replica had charged for it. We expected a debt of minutes. After 30 s of that it was half a second, and we did not find out why. The query now runs on without its stranger.
+
+The explorer's close-ups wait for up to 4 s whether or not their caller is still there. 200 hosts that asked and hung up took a validator to 581 MiB in 20 s, which is no danger.
+But nothing bounded such calls, so a public port now takes no new ones while they hold as much as its whole budget.
+
+`FuzzMirror` ran 15 million inputs through the compact graph, and found nothing.
+
 ## Still open
 
-- **Large changes to the game are still sent to 800 connections.** They take up to 1.7 MB a block and 19 MB in our largest game. On a gigabit link that is
-  about 120 s, or 60 ticks in which the honest seat has not seen the block. That is arithmetic. The window has 78 ticks to spare, so it is no theft,
-  but it breaks the door's rule. Allowing the whole time would let seats that never confirm a block stretch it by 11 s, and would not be enough: a seat that joins again is sent two
-  blocks at once, outside its share and uncounted. Both have to be mended together.
-- **A flood that fills the link, or the kernel's queue of new connections,** looks like a slow seat. A port cannot answer that; a firewall can.
-- **A connection that is passed through** still depends on its follower. We did not attack that.
+- **A flood that fills the link, or the kernel's queue of new connections,** looks like a slow seat. A port cannot answer that; a firewall can. So does a link
+  that is slower than `seat_mbit` says.
+- **A connection that is passed through** still depends on its follower, which does not pace it, and gives its whole link to downloads besides. We read that, and did not attack it.
+- **A validator whose clock is set back** makes knocks that are older than its earlier ones. Whoever overheard one of those can fill the seat's places with it, and keep
+  the seat from making new connections until its clock has caught up. We have not built that.
+- **A seat that connects again** is waited for only with the newest block, and not with one that it missed.
+- **File descriptors.** By arithmetic, seats and strangers can hold about 14,000 at a replica. The units in `deploy/` allow 65,536, but a replica with fewer does not say so.
 - **200 real proofs can still make the leader read 3.3 GB** for one block, in about 16 blocks of a game.
