@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -62,6 +63,26 @@ func TestAForgedExpiryDoesNotMakeOneCommandPayTwice(t *testing.T) {
 	}
 	term.run("kestrel balance "+thief, "Ledger   $11.00")
 	term.run(pay+term.forgedExpiry(1)+" --trust-network", "so it is signed again")
+}
+
+func TestAForgedRateDoesNotDrainAProvider(t *testing.T) {
+	term := startWithProviders(t)
+	n := term.chain.Providers[0]
+	term.chain.Providers[1].Kill()
+	dear := connect.NewUnaryHandlerSimple(api.LedgerRatesProcedure, func(context.Context, *api.RatesRequest) (*api.RatesResponse, error) {
+		status, err := term.ledger().Status(term.ctx)
+		return &api.RatesResponse{Height: status.GetHeight(), UrgentSlot: 1e6}, err
+	})
+	link := term.link("/Rates", func(w http.ResponseWriter, r *http.Request, _ http.Handler) { dear.ServeHTTP(w, r) })
+	term.run(fmt.Sprintf(`sed -i "s/^replicas = .*/replicas = ['%s']/" provider1/config.toml`, strings.Replace(link, "127.0.0.1", "0.0.0.0", 1)))
+	defer n.Kill() // or the link would wait for its stream
+	term.restart(n, "")
+	term.awaitBook(n, "came back", func(b *api.BookResponse) bool { return b.Buying })
+	term.run("kestrel withdraw 0.10 --fast", "\nbought ")
+	answer, err := term.ledger().Account(term.ctx, chain.KeyOf(term.secret("provider1/provider.key")))
+	if must(t, err); answer.Account.Balance < capital-1_00 {
+		t.Fatalf("one buy left it %d of %d cents", answer.Account.Balance, capital)
+	}
 }
 
 // The user believed it, and made the transfer again.
