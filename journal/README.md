@@ -66,6 +66,7 @@ replaced says so at its top. The terms are in [the glossary](../docs/glossary.md
 - [stealing-door](stealing-door.md): a theft and two halts at the seats' port, and four lesser attacks.
 - [checker](checker.md): a verdict that shares nothing with the rules.
 - [outside](outside.md): what a stranger with no key could do to a node.
+- [stealing-money](stealing-money.md): a command that paid 21 times, a drained provider, and bids that never pay.
 - [stealing-disks](stealing-disks.md): thefts through a damaged genesis, files in the wrong place, and real power cuts.
 - [simulator](simulator.md): random and exhaustive games, and what they found.
 - [mutation](mutation.md): thousands of wrong edits to the rules, and the gaps in the tests that they showed.

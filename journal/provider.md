@@ -12,7 +12,7 @@ core of a fast machine (`go test ./internal/provider -run xxx -bench .`), and a 
 a false outcome, and a true chain with a false root for the state to start from, or a first block that skips some messages. So each outcome is checked against its header,
 each block must go on from the message at which the last one stopped, and nothing is bought until a block has confirmed the very state that was downloaded. A test forges whole blocks,
 hashes and all, to make an overdraft look good: the buy is refused as `wrong_chain`, and the provider starts again at another replica. Three things rest on a replica's word: the
-rate, the provider's account and balance, and a claim's end state. Lies about them can cost tips, or hide that a limit is reached or a lie is ahead. Use TLS.
+rate, the provider's account and balance, and a claim's end state. Lies about them can cost tips, or hide that a limit is reached or a lie is ahead. Use TLS: across a network without it, a provider [tips no more than its flat fee](stealing-money.md).
 
 **A buy lasts one block.** What to buy is then worked out afresh after each block, a missed buy needs no cancelling, and the limit on exposure is exact. A new process waits out
 that one block before it buys. Where blocks are quicker than half a second a buy lasts longer, and counts against the limit meanwhile.
