@@ -86,7 +86,7 @@ func TestASenderWhoseBalanceFellBelowWhatItHasWaitingIsRefused(t *testing.T) {
 	m := newMarket(t, withSlots(2), 0)
 	m.bid("waits", 1, 0, chain.Pay{To: userKey(0), Amount: 6e5})
 	elsewhere := m.ledger.Draft()
-	elsewhere.Try(m.entry(1, 0, chain.Pay{To: userKey(0), Amount: 6e5}))
+	_ = elsewhere.Try(m.entry(1, 0, chain.Pay{To: userKey(0), Amount: 6e5}))
 	if err := m.ledger.Apply(elsewhere.BuildAndUndo(0)); err != nil {
 		t.Fatal(err)
 	}
