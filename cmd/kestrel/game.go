@@ -12,7 +12,7 @@ import (
 type gameCmd struct {
 	Epoch    uint64        `arg:"" optional:"" help:"The epoch. By default, the last that closed."`
 	Wait     bool          `help:"Go on showing it until it is decided."`
-	Replicas []string      `default:"127.0.0.1:7401" placeholder:"ADDR" help:"The ledger's replicas; any of them will do."`
+	Replicas []string      `default:"127.0.0.1:7401" placeholder:"ADDR" help:"The ledger's replicas; any of them will do. By default, ${default}."`
 	Watchers []string      `placeholder:"ADDR" help:"Validators or watchers, each of which is asked how it is doing."`
 	Timeout  time.Duration `default:"30s" help:"How long to try for an answer."`
 	caFlag

@@ -13,7 +13,7 @@ type withdrawCmd struct {
 	Wait   bool       `help:"Show each stage until it is paid or rejected."`
 
 	Fast      bool     `xor:"offer" help:"Sell it to a provider, at the lowest price quoted, and wait until the money has arrived."`
-	Providers []string `default:"127.0.0.1:7801" placeholder:"ADDR" help:"Whom --fast asks for a price."`
+	Providers []string `default:"127.0.0.1:7801" placeholder:"ADDR" help:"Whom --fast asks for a price. By default, ${default}."`
 	MaxOffer  uint64   `type:"amount" placeholder:"DOLLARS" help:"The highest price that --fast accepts. By default 1% of the amount, and at least 0.25."`
 	Offer     uint64   `type:"amount" xor:"offer" env:"-" placeholder:"DOLLARS" help:"Offer this much to whoever buys it, without asking for a price."`
 	signFlags

@@ -42,7 +42,7 @@ type Plan struct {
 // Without either, each member lies once, unless tactics are all that is given.
 // An epoch of 0 is taken for the first.
 type Group struct {
-	Epoch   uint64 `toml:"epoch" help:"The epoch to attack. The default is the one that is open."`
+	Epoch   uint64 `toml:"epoch" placeholder:"N" help:"The epoch to attack. The default is the one that is open."`
 	Members int    `toml:"members" help:"Validators who collude."`
 	Claims  int    `toml:"claims" help:"Distinct false claims."`
 	Lies    int    `toml:"lies" help:"Distinct steps at which they first go wrong."`

@@ -30,19 +30,19 @@ type Plan struct {
 // Config is the [load] table of a scenario. Shares run from 0 to 1.
 type Config struct {
 	Withdrawals []int   `toml:"withdrawals" placeholder:"N" help:"For each epoch, the requests, the invalid ones included."`
-	Zipf        float64 `toml:"zipf" help:"The skew over accounts; 0 is uniform."`
+	Zipf        float64 `toml:"zipf" placeholder:"SKEW" help:"The skew over accounts; 0 is uniform."`
 	Amount      Amount  `toml:"amount" default:"lognormal" help:"Or dust, drain, identical or extreme."`
 
-	BurstShare float64 `toml:"burst_share" help:"The share that arrives just before the close."`
-	BurstS     float64 `toml:"burst_s" help:"The seconds that it takes, unless the blocks need more to hold it."`
+	BurstShare float64 `toml:"burst_share" placeholder:"SHARE" help:"The share that arrives just before the close."`
+	BurstS     float64 `toml:"burst_s" placeholder:"SECONDS" help:"The seconds that it takes, unless the blocks need more to hold it."`
 
-	Overdraft    float64 `toml:"overdraft" help:"The share that asks for too much."`
-	Replay       float64 `toml:"replay" help:"The share that copies an earlier request."`
-	BadSignature float64 `toml:"bad_signature" help:"The share that is wrongly signed."`
-	CollectTwice float64 `toml:"collect_twice" help:"The share whose payout is asked for again."`
+	Overdraft    float64 `toml:"overdraft" placeholder:"SHARE" help:"The share that asks for too much."`
+	Replay       float64 `toml:"replay" placeholder:"SHARE" help:"The share that copies an earlier request."`
+	BadSignature float64 `toml:"bad_signature" placeholder:"SHARE" help:"The share that is wrongly signed."`
+	CollectTwice float64 `toml:"collect_twice" placeholder:"SHARE" help:"The share whose payout is asked for again."`
 
-	FastShare float64 `toml:"fast_share" help:"The share that offers a provider's usual price, to be paid at once."`
-	Tip       uint64  `toml:"tip" help:"What every request bids for each unit, in cents."`
+	FastShare float64 `toml:"fast_share" placeholder:"SHARE" help:"The share that offers a provider's usual price, to be paid at once."`
+	Tip       uint64  `toml:"tip" placeholder:"CENTS" help:"What every request bids for each unit, in cents."`
 
 	Calls Calls `toml:"calls" default:"ordinary" help:"Or costliest."`
 	// These land in an epoch that the run does not wait for.

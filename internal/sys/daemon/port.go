@@ -19,7 +19,7 @@ type Public struct {
 	TLSKey  string `toml:"tls_key,omitempty" name:"tls-key" type:"path" placeholder:"FILE" help:"That certificate's private key, in PEM."`
 
 	Exempt      []string `toml:"exempt,omitempty" placeholder:"IP[/BITS]" help:"Callers that the public port does not limit, such as a proxy that limits its own."`
-	PublicCores float64  `toml:"public_cores,omitempty" help:"The processor time that all other callers share; 0 means a quarter of the cores, and one at most."`
+	PublicCores float64  `toml:"public_cores,omitempty" placeholder:"CORES" help:"The processor time that all other callers share; 0 means a quarter of the cores, and one at most."`
 
 	Origins []string `toml:"origins,omitempty" placeholder:"URL" help:"The sites whose pages may call its API, such as https://wallet.example.com; * means any."`
 }
