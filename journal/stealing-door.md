@@ -114,7 +114,8 @@ And a wait was excused for the block before the newest too, which could have dou
 
 The price is delay. Under this attack the longest gap grew from 4.5 s to 7.0 s: 4 s for 400 copies, and then the time for offers. After five blocks the liars
 had fallen behind, and blocks took 2.8 s. The shrunken `door.toml` described above gave 2.07 s a block and a longest gap of 2.8 s; `slow` alone 2.10 and 3.0;
-and `downloads` alone 2.15 and 4.7. Those three ran before the two tries were mended. In each the best lie reached 0 ticks.
+and `downloads` alone 2.15 and 4.7. Those three ran before the two tries were mended. Afterwards the first gave 2.06 and 2.6, `copies` alone 2.01 and 2.2,
+and `starved.toml` passed. In each the best lie reached 0 ticks. We have not run it at full size.
 `TestCopiesOfALargeBlockDoNotMakeATick` is the attack in small.
 
 ### A knock that is repeated
