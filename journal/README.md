@@ -21,7 +21,6 @@ replaced says so at its top. The terms are in [the glossary](../docs/glossary.md
 - [commit-speed](commit-speed.md): what made hashing cheaper, and the two targets that were missed.
 - [upper-registers](upper-registers.md): a missing instruction that made execution seven times as slow on Intel processors.
 - [baseline](baseline.md): the first version that worked, timed in turn with a later one.
-- [scale](scale.md): 200 seats in three sites, where sending cost more than reading, and 200 processes on one machine.
 - [guest](guest.md): how Kestrel's program meters itself, and is built without a runtime.
 
 **The ledger**
@@ -29,6 +28,7 @@ replaced says so at its top. The terms are in [the glossary](../docs/glossary.md
 - [ledger](ledger.md): drafting blocks with an undo log, and five holes that building it showed.
 - [replica](replica.md): when a refusal is true, and what broke under load.
 - [door](door.md): pulling the seats' moves, so that overload cannot make a tick.
+- [scale](scale.md): 200 seats in three sites, where sending cost more than reading, and 200 processes on one machine.
 - [public-port](public-port.md): one account for each host, in place of eight limiters.
 - [replication](replication.md): carrying 9 MiB blocks on Raft.
 - [boot-gate](boot-gate.md): letting a replica with an old or empty disk back in.
@@ -54,19 +54,22 @@ replaced says so at its top. The terms are in [the glossary](../docs/glossary.md
 - [wallet-page](wallet-page.md): signing in a browser, where reloads and second tabs must not pay twice.
 - [explorer](explorer.md): a web page inside a process with deadlines.
 
-**Trying to break it**
+**The lab**
 
 - [attacker](attacker.md): 3,184 false histories for the price of one, and three times that it was too kind.
-- [worst-attack](worst-attack.md): the longest wait that we can cause, a search for a longer one, and a validator that took 5 GB.
-- [stealing-splits](stealing-splits.md): a stranger's attempts on wide splits, a theft with a large lane, and a review of the changed tests.
 - [load](load.md): landing a load in its epoch, with exact counts.
 - [drill](drill.md): causing faults from outside, with no privilege.
 - [floods](floods.md): attacking both ports from one machine, without passing for a censor.
-- [flood-slack](flood-slack.md): why floods still took gigabytes and seconds that no account showed.
-- [stealing-door](stealing-door.md): a theft and two halts at the seats' port, and four lesser attacks.
 - [checker](checker.md): a verdict that shares nothing with the rules.
-- [outside](outside.md): what a stranger with no key could do to a node.
-- [stealing-money](stealing-money.md): a command that paid 21 times, a drained provider, and bids that never pay.
-- [stealing-disks](stealing-disks.md): thefts through a damaged genesis, files in the wrong place, and real power cuts.
 - [simulator](simulator.md): random and exhaustive games, and what they found.
 - [mutation](mutation.md): thousands of wrong edits to the rules, and the gaps in the tests that they showed.
+
+**Trying to break it**
+
+- [worst-attack](worst-attack.md): the longest wait that we can cause, a search for a longer one, and a validator that took 5 GB.
+- [stealing-splits](stealing-splits.md): a stranger's attempts on wide splits, a theft with a large lane, and a review of the changed tests.
+- [stealing-door](stealing-door.md): a theft and two halts at the seats' port, and four lesser attacks.
+- [stealing-disks](stealing-disks.md): thefts through a damaged genesis, files in the wrong place, and real power cuts.
+- [stealing-money](stealing-money.md): a command that paid 21 times, a drained provider, and bids that never pay.
+- [flood-slack](flood-slack.md): why floods still took gigabytes and seconds that no account showed.
+- [outside](outside.md): what a stranger with no key could do to a node.

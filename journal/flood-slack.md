@@ -27,6 +27,8 @@ None stood out in the profiles. Each procedure has a pool of its own, and on tha
 - **Empty frames took the seats' lock.** A turn's bytes hold 60,000 of them. Under `garbage`, 40 goroutines were waiting for that lock on average.
   The reader now drops an empty offer and a stale `Seen` by itself.
 
+## Measured
+
 Each cell is one short drill on an 8-core virtual machine: seconds a block, the longest gap in seconds, and the largest replica in MiB. Bold
 figures miss `door.toml`'s limits. The machines differ, and other changes landed between the rows, among them smaller blocks and graphs for seats.
 
@@ -38,7 +40,7 @@ figures miss `door.toml`'s limits. The machines differ, and other changes landed
 | and handlers start in their turn | 2.06, 2.9, 882 | 2.08, 2.9, 769 | 2.14, 3.7, 941 (the worst of three) | 2.10, 3.0, 915 |
 | the same on four cores | 2.07, 2.8, 874 | | 2.20, 4.4, 903 | |
 
-The third row's gain is within the noise of single runs. We kept it because it takes from strangers only while the machine is busy.
+The gain from not making up for lost time is within the noise of single runs. We kept it because it takes from strangers only while the machine is busy.
 
 **What we left.** After a large block, seats that never say that they have it use the whole allowance for its delivery and then their patience. That makes
 a gap of up to 3.75 s before any of the leader's own work, and it is why `slow` has the longest gaps. The kernel could tell us that a block has left, but an attacker

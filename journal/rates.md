@@ -17,7 +17,7 @@ queues, and must be in the next block. The other rules below were weighed on pap
 
 **Bidding again.** A tip is signed, so a higher bid has another id, and both could be applied. A number for each sender's next move, as on Ethereum, would
 let one replace the other, but it would make every sender's moves wait for each other, and be one more rule to trust. Instead a bid that may need raising expires
-three blocks after it is signed, and the next is signed only when the ledger has answered `expired`. The wallet deletes the old file before it writes the new one, so a
+three blocks after it is signed, and the next is signed only when the ledger has answered `expired`. ([Later](stealing-money.md), that came to need an answer that cannot be forged.) The wallet deletes the old file before it writes the new one, so a
 crash between them makes no move, never two.
 
 - Our first version gave every move that short life. It would have made each change of leader expire all that were in flight, for the sake of a flood that

@@ -99,7 +99,7 @@ Someone else then attacked those fixes, the hole that they left in the leader's 
 
 Blocks were written to every connection at once, and the clocks allowed one block time for all the copies. We ran the seats' port, with no ledger behind it,
 on a machine whose link was held to 1,000 Mbit/s, and 797 connections on another. The port was told that it had 880. In a first run of six blocks
-no move was lost, with the honest seat connected first. The table's run connected it last.
+no move was lost, with the honest seat connected first. In the run that lost moves, it was connected last.
 
 The obvious mend is to allow the whole time that the copies need. We did not build it: the liars could stop reading, keep
 their copies in the leader's kernel and writers, and let them all go when nothing is allowed for them. Any design that guesses when bytes leave has that hole.
@@ -109,12 +109,12 @@ A seat has one share, whatever its connections do. The wait is then in the leade
 its clock stands still and nothing is built, not even a full lane, or blocks would pile up. That ends when its share has carried the block twice, once for each turn.
 It is counted in bytes, so it holds for a starved leader too.
 
-Two first tries were wrong. A line whose time had run out could still hold up the block, so deaf lines could have done that one after another.
+Our first version had two mistakes. A connection whose time had run out could still hold up the block, so connections that read nothing could have done that one after another.
 And a wait was excused for the block before the newest too, which could have doubled the delay.
 
 The price is delay. Under this attack the longest gap grew from 4.5 s to 7.0 s: 4 s for 400 copies, and then the time for offers. After five blocks the liars
 had fallen behind, and blocks took 2.8 s. The shrunken `door.toml` described above gave 2.07 s a block and a longest gap of 2.8 s; `slow` alone 2.10 and 3.0;
-and `downloads` alone 2.15 and 4.7. Those three ran before the two tries were mended. Afterwards the first gave 2.06 and 2.6, `copies` alone 2.01 and 2.2,
+and `downloads` alone 2.15 and 4.7. Those three drills ran before the two mistakes were mended. Afterwards the shrunken `door.toml` gave 2.06 and 2.6, `copies` alone 2.01 and 2.2,
 and `starved.toml` passed. In each the best lie reached 0 ticks. We have not run it at full size.
 `TestCopiesOfALargeBlockDoNotMakeATick` is the attack in small.
 

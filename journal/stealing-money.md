@@ -15,14 +15,14 @@ The tests are in `cmd/kestrel/forgery_test.go`. Each attack was first run on the
 | The first watcher named says that an accepted transfer was rejected, and that this is confirmed. | "No money moved", and an error, which invites a second transfer. | All are asked, and a disagreement is reported as one. |
 | No attacker: `withdraw 100 --offer 50` is interrupted, and corrected to `--offer 0.50`. | The kept move was sent, with its offer of $50. | Nothing is sent while the old one could still be saved. |
 
-**Signing again.** Four cures were weighed, and only the last was built.
+**Signing again.** A client signs a move again once it is told that the last copy has expired, and the recipient's attack forged that answer. Four cures were weighed, and only the last was built.
 
 - *Ask a second question,* as the TypeScript client did: does a block hold the move? Whoever forged one answer forges two.
 - *Wait by the client's own clock* until the expiry must have passed. The height and the time of a block come by the same path.
 - *Leave the tip out of a move's id,* so that a higher bid replaces a lower and the ledger applies one. This is the better design: a bid could be
-  raised on any path, without waiting for an expiry. It changes the id, the pool, the checker and both clients, and the last expiry would still need the next rule.
+  raised on any path, without waiting for an expiry. It changes the id, the pool, the checker and both clients, and signing again after an expiry would still need the rule that we built.
 - *Sign again only on an answer that cannot be forged:* with TLS, from the same machine, or where the user vouches for the network. Elsewhere a move is
-  signed once and lasts 500 blocks. The price is that its bid is never raised, and a free withdrawal stops trying after that time.
+  signed once and lasts 500 blocks. The cost is that its bid is never raised, and a free withdrawal stops trying after that time.
 
 The wallet's page is exempt when it was itself served without TLS, since the attacker could as well replace the page.
 

@@ -28,6 +28,7 @@ first, so that a live tab usually wins. The browser test holds up a tab's reques
 A refused move is kept too, and watched until it expires, since whoever saw it could send it again once the account has money.
 
 Before it believes `expired`, the package also asks `Move`. It costs one call on a rare path, and the mistake that it guards against costs a whole payment.
+That is no help against someone who forges both answers, so the package [now also needs a path that it can trust](stealing-money.md).
 
 ## Where the page sends its calls
 
