@@ -61,8 +61,11 @@ func (s *stage) visit(ctx context.Context, addrs []string) error {
 				reason = receipts[0].Reason
 			}
 		}
-		if reason != chain.Expired {
+		if err != nil || reason == chain.OK || reason == chain.Duplicate {
 			return err
+		}
+		if reason != chain.Expired { // a refusal need not have reached the leader, so the visit goes on
+			secret, expired = load.Secret(s.Seed, rand.N(s.Accounts)), -1
 		}
 	}
 }
