@@ -145,3 +145,44 @@ func TestABlockTakesTheSeatsPagesFirstAndRecordsAState(t *testing.T) {
 		t.Fatalf("it records epoch %d, after %q", block.Recorded, order)
 	}
 }
+
+func TestATipOfAnyKindHoldsFreeWithdrawalsToTheirShareOfAShortTrace(t *testing.T) {
+	for _, c := range []struct {
+		move                    chain.Move
+		tip, blocks, kept, free uint64
+	}{
+		{pay, 0, 4, 0, 300},
+		{pay, 1, 4, 0, 251}, // an eighth of a quarter of the steps
+		{chain.Transfer{To: userKey(0), Amount: 1}, 1, 4, 0, 251},
+		{chain.Call{Allowance: 128}, 1, 4, 0, 251},
+		{pay, 1, 2000, 0, 1},
+		{pay, 1, 400, 9, 5}, // half of those that steps are kept for
+	} {
+		constants := chain.Reference()
+		constants.TraceBits, constants.EpochBlocks, constants.ReservedWithdrawals = 20, c.blocks, c.kept
+		m := newMarket(t, constants, 300)
+		for i := range 300 {
+			m.bid("free", firstPauper+i, 0, exit)
+		}
+		m.bid("bid", 1, c.tip, c.move)
+		if got := uint64(len(m.block()) - 1); got != c.free {
+			t.Errorf("%+v: the block holds %d free withdrawals", c, got)
+		}
+	}
+}
+
+func TestACallThatLacksStepsBesideThoseKeptForAnotherIsPassed(t *testing.T) {
+	c := chain.Reference()
+	m := newMarket(t, c, 0)
+	for range 30 {
+		m.block()
+	}
+	largest := chain.Call{Allowance: uint32(c.BlockSteps)}
+	m.bid("highest", 1, 9, chain.Call{Allowance: 128})
+	m.bid("kept", 2, 3*64, largest)
+	m.bid("passed", 3, 2*64, largest)
+	m.bid("fits exactly", 4, 0, chain.Call{Allowance: uint32(c.ReleasedSteps(31) - c.BlockSteps - 128)})
+	m.bid("too many", 5, 0, chain.Call{Allowance: 128})
+	m.bid("payment", 6, 0, pay)
+	m.expect("highest", "fits exactly", "payment")
+}
