@@ -190,6 +190,7 @@ func TestBidsThatWaitForStepsEvictNoOtherKind(t *testing.T) {
 		for i := range maxBids {
 			m.bid("never paid", 2+i%50, 100, never)
 		}
+		m.send(chain.Busy, "one too many", m.entry(2, 100, never))
 		m.expect(append(slices.Repeat([]string{"never paid"}, 7), "payment", "withdrawal")...)
 		if m.pool.Len() != maxBids-7 || len(m.pool.Drain()) != maxBids-7 {
 			t.Error("those that wait are lost")

@@ -186,3 +186,13 @@ func TestACallThatLacksStepsBesideThoseKeptForAnotherIsPassed(t *testing.T) {
 	m.bid("payment", 6, 0, pay)
 	m.expect("highest", "fits exactly", "payment")
 }
+
+func TestOnlyAnotherStakeMustWaitForOneThatWaits(t *testing.T) {
+	c := withSlots(2)
+	c.Bond = 10
+	m, stake := newMarket(t, c, 0), chain.Stake{Amount: 10}
+	m.bid("stake", 1, 0, stake)
+	m.send(chain.Busy, "another", m.entry(1, 0, stake))
+	m.bid("payment", 1, 0, pay)
+	m.expect("stake", "payment")
+}

@@ -28,7 +28,7 @@ func TestTheTotalsAreThoseOfTheMovesThatWait(t *testing.T) {
 			for range 5 {
 				e := chain.Entry{Sender: g.Accounts[rng.IntN(6)].Key, Expiry: l.Height() + 9, Tip: rng.Uint64N(3) / 2, Move: moves[rng.IntN(3)]}
 				for range 1 + rng.IntN(2) {
-					p.Add(l, e, 0)
+					_ = p.Add(l, e, 0) // a refusal must leave the totals right too
 				}
 				p.users.check(t, l)
 			}
