@@ -68,3 +68,14 @@ These were ruled out by reading, and not run.
 
 The [mutation tester](../docs/mutation.md) left 97 of 500 edits to the pool unexplained, 80 of 1,130 to the ledger's code for users, and 50 of 415 to the
 formats of moves. The worst had the pool answer a move that failed in its block as `ok`. `Quote` and `Room` had no test in the ledger at all, and `Owed` had no caller, so it is gone.
+
+Those of the ledger and the formats are now caught or explained. The pool, with its new rules, has 656 edits: 597 are caught, 21 are explained, and **38 are neither.**
+Most of those are in how calls pass each other, in the exact share of free withdrawals, in turns among equal bids, and in a queue of more than one page.
+
+## The tests that bids had changed
+
+- *The drill's bystander makes a real payment,* which is stricter than before. But any refusal ended its visit as if it had been served. Now only a saved payment does.
+- *The flood's unpayable moves stop at a follower,* so that flood **no longer loads the leader.** Whatever passes a follower's checks could be saved, so the cure is a
+  flood of real, recorded moves from hosts that are not exempt. That has not been built. `sybils.toml` does fill the leader's pool.
+- *The pool answers `expired` a block sooner.* That is right: the answer leaves only once the last block that could hold the move is committed.
+- *The tests of reserved steps and `block_steps`* are as strict as before. Of the wrong edits to `Draft.fits`, the one that survives changes no result.
