@@ -29,6 +29,11 @@ records no junk, so junk that reached a block would be reported.
 **Liars keep a turn.** The leader reads two connections of each seat. A flooding seat uses both, unless it also plays lies.
 Otherwise the flood would keep the lies out, and the honest validator would have nothing to answer.
 
+**Copies can lose every race.** The test of `ports.toml` required that the leader had asked for at least one of the `copies`. On two cores it once
+failed, with 78 offered and none requested, although every promise had held. The leader asks only for a move that is still due, and these seats must first hear of
+the block and work their moves out, as the honest validator does. We did not trace that run, but the test was wrong to count on their winning. It now requires that they make offers. Another test, with
+no validator to race, requires that their offers are requested, sent and accepted.
+
 **What the floods found.** Each row is one run at the reference constants, with 3 million accounts and 500 lies. All but the last ran
 on one 8-core virtual machine, which most floods kept fully busy. No lie gained a tick in any of them.
 
