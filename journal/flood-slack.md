@@ -46,3 +46,42 @@ The gain from not making up for lost time is within the noise of single runs. We
 a gap of up to 3.75 s before any of the leader's own work, and it is why `slow` has the longest gaps. The kernel could tell us that a block has left, but an attacker
 can withhold acknowledgements too, so that would improve the drill and not the bound.
 
+## The full drills
+
+Each row is one run on an 8-core virtual machine. *Alone* means `door.toml` with only that `how`. No lie gained a tick in any of them.
+
+| | s a block (2.25) | longest gap (6 s) | largest replica (3,072 MiB) | bystander's longest visit (10 s) |
+|---|---|---|---|---|
+| *before, at 585e653* | | | | |
+| `door.toml` | 2.07 | 5.5 | 2,005 | 2.8 |
+| `downloads` alone | 2.07 | **7.6** | 2,948 | 5.7 |
+| *after, at f1fc476* | | | | |
+| `door.toml` | 2.02 | 3.2 | 1,053 | 3.0 |
+| the same with seed 7 | 2.02 | 2.8 | 1,078 | 2.7 |
+| `garbage` alone | 2.04 | 3.0 | 955 | 2.7 |
+| `copies` alone | 2.01 | 2.7 | 811 | 2.8 |
+| `withhold` alone | 2.01 | 2.5 | 802 | 2.4 |
+| `slow` alone | 2.03 | 4.0 | 1,133 | 3.9 |
+| `handshakes` alone | 2.01 | 2.5 | 811 | 2.5 |
+| `downloads` alone | 2.02 | 3.3 | 1,093 | 2.9 |
+| `uploads` alone | 2.01 | 2.5 | 1,204 | 2.5 |
+| seed 8, 2,400 lies, `slow` and `garbage` from 256 hosts | 2.07 | **7.1** | 1,530 | **10.7** |
+
+The last row is harder than `door.toml`, and misses two of its limits. Its slow blocks were the flood's first two, which each held over a thousand
+claims, and every replica took more than 1.5 s to catch up with the first. We have not profiled it. New blocks were later paced by seat. With that, at 4e5a294, only
+the short drills were run: 2.06, 2.6 and 880 for all but `copies`, and 2.09, 3.1 and 892 for `slow`.
+
+## With the defence off
+
+Each is `door.toml` at full size, with a few lines changed in a scratch copy.
+
+| the leader | result |
+|---|---|
+| builds by the wall clock, at most half a block late | Passes, and the best lie reaches 0. |
+| asks only one seat for each move | Passes, and the best lie reaches 3. |
+| builds by the wall clock, and asks the seats in one queue, in a random order | **Fails.** The true claim is kept out for 11 blocks, and the best lie reaches 22, where the limit is 15. We stopped it once all lies were refuted. |
+| has no limit to its patience | **Fails.** No block follows the start of the flood. |
+
+We had expected the first to fail. But a leader that has cores to spare hears the honest seat long before the block is due, so it is
+[`starved.toml`](../scenarios/starved.toml) that guards the clock. The dispute is also over six blocks after the close, so `door.toml`'s
+limit on the lies' timers is tested only by the flood's first seconds. The other 296 blocks test the time and the memory.
