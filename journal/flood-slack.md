@@ -67,7 +67,7 @@ Each row is one run on an 8-core virtual machine. *Alone* means `door.toml` with
 | `uploads` alone | 2.01 | 2.5 | 1,204 | 2.5 |
 | seed 8, 2,400 lies, `slow` and `garbage` from 256 hosts | 2.07 | **7.1** | 1,530 | **10.7** |
 
-The last row is harder than `door.toml`, and misses two of its limits. Its slow blocks were the flood's first two, which each held over a thousand
+The last row is harder than `door.toml`, and misses two of its limits. By the narration, its slowest blocks were the flood's first two, which each held over a thousand
 claims, and every replica took more than 1.5 s to catch up with the first. We have not profiled it. New blocks were later paced by seat. With that, at 4e5a294, only
 the short drills were run: 2.06, 2.6 and 880 for all but `copies`, and 2.09, 3.1 and 892 for `slow`.
 
