@@ -11,6 +11,51 @@ AVX-512) and 125 GiB, which ran nothing else, on a shared host. Go 1.26.8. In a 
 
     CGO_ENABLED=0 go build -o kestrel ./cmd/kestrel
 
+## Wide splits and the seats' port, on the flood at an eighth of the time
+
+This is `scenarios/flood.toml` with blocks, trace and outages an eighth as long, a quarter of the withdrawals, and as many lies.
+There were two sessions, and in each the two commits took turns on the whole machine.
+
+    { sed -e "s/^seed = .*/seed = $RANDOM/" -e 's/3_800_000_000/475_000_000/' -e 's/for_s = 20/for_s = 2.5/' \
+          -e 's/40_000/10_000/' -e '/^\[expect/,$d' scenarios/flood.toml      # the later commit's file
+      printf '[chain]\nblock_time = "250ms"\ntrace_bits = 29\n'; } > /tmp/eighth.toml
+    ./kestrel drill /tmp/eighth.toml --out /tmp/eighth
+
+| | `6287170` | `dd8b309` | `5865837` | `7e3a357` |
+|---|---|---|---|---|
+| seeds | 25556, 22282, 19316 | 22240, 7300, 9509 | 13460, 16307, 27820 | 1033, 21784, 283 |
+| **`wait_max`**, blocks | 495; 494; 494 | 305; 305; 307 | 375; 374; 375 | 305; 305; 305 |
+| **`wait_max_s`** | 130.4; 128.5; 128.5 | 86.0; 84.1; 84.6 | 98.9; 97.7; 97.9 | 85.1; 83.7; 83.9 |
+| **`false_timer_max`**, of 300 | 26; 107; 108 | **127; 131; 123** | 102; 100; 99 | **126; 127; 130** |
+| `recovery_blocks` | 23; 22; 22 | **39; 40; 38** | 13; 14; 13 | **38; 39; 41** |
+| `imposed_blocks` | 99; 99; 99 | 95; 96; 96 | 101; 99; 101 | 96; 96; 96 |
+| `full_blocks` | 72; 74; 73 | 2; 2; 4 | 73; 71; 73 | 2; 2; 2 |
+| `honest_moves` | 44,995; 44,905; 45,012 | 9,010; 9,009; 8,954 | 44,874; 44,972; 44,915 | 8,976; 8,988; 9,032 |
+| `honest_cpu_s` | 85; 81; 83 | **115; 113; 112** | 47; 50; 48 | **111; 110; 116** |
+| `honest_rss_mib` | 563; 581; 527 | 520; 531; 510 | 420; 428; 422 | **598; 592; 593** |
+| `save_p99_ms` | 258; 254; 254 | 255; 255; 255 | 256; 254; 254 | 255; 255; 255 |
+| `block_gap_max_ms` | 957; 1,092; 1,033 | **1,558; 1,317; 1,376** | 925; 1,220; 1,172 | **1,432; 1,294; 1,430** |
+| CPU-seconds of the whole run | 675; 626; 624 | **890; 864; 873** | 566; 559; 555 | **896; 884; 900** |
+
+Every promise held in all twelve. Each executed 476 million steps, met 2,400 false claims with 2,400 proofs, and paid 9,750 withdrawals.
+The wait is 189 blocks shorter than the baseline's, and 70 shorter than that of `5865837`. In seconds the medians are 34% and 14% shorter.
+
+**Lies came closer, and the defence cost more.** The best lie gained about 27 ticks on `5865837`, and the recovery took about as many blocks longer.
+The honest side makes a fifth of the moves, but spends more than twice the processor time on them, and that work does not shrink with the blocks.
+In the log of one more run, on 8 cores, a wiped validator had its history after 4.5 s, and took another 17 s to catch up with the game.
+We have not profiled that. With blocks of 2 s, `wiped.toml` recovered in 11 blocks ([states](states.md#measured)). Each commit brings its own attacker.
+
+Before each drill of the second session came `taskset -c 0-7 ./kestrel bench commit --steps-log2 29 --cores 8 --seed $s --json`, with the drill's seed.
+The ranges overlap. `kestrel bench defend` was not compared.
+
+| | `5865837` | `7e3a357` |
+|---|---|---|
+| `wall_s` | 3.02; 3.08; 2.98 | 2.97; 2.97; 3.20 |
+| `commit_ns_per_step`, where `hash_ns` is 37.2 | 35.7; 36.6; 36.9 | 36.7; 37.0; **38.5** |
+| `exec_ns_per_step` | 3.9; 4.3; 4.3 | 4.4; 4.5; 3.9 |
+
+The sections below are older, and end at `3532b19`.
+
 ## Committing and defending, at 2^32 steps
 
 Three groups of 8 cores worked side by side, so they shared the memory's bandwidth.

@@ -1,6 +1,6 @@
 # Two hundred seats at once
 
-**Problem.** A wide move is up to 5 KB, and every honest validator has every one ready. We feared that the leader would
+**Problem.** A wide claim is 5 KB, and every honest validator has every one ready. We feared that the leader would
 drown in copies. We had only measured that on one machine, with one honest validator. And `crowd`, which runs 200 validator
 processes on one machine, had gaps of 6 to 9 s between blocks and had once been killed for memory.
 
@@ -30,16 +30,20 @@ The bytes read are the leader's `kestrel_ledger_seat_read_bytes`. The bytes sent
 the log's copies and TCP's repeats. Both are the mean and the most over the 14 or so blocks that hold the dispute. These are all the runs that we made.
 The first two were stopped once the dispute was over, so they were not judged, and their gaps come from the leader's log.
 
-| | 1 | 2 | 3 |
-|---|---|---|---|
-| commit | `4f59826` | `585e653`, with `675761f` | `dd8b309` |
-| the leader's link | no limit | 1 Gbit/s | 1 Gbit/s |
-| bytes for a bisection | 113 | 113 | 65 |
-| read for each block, MB | 38; 51 | 34; 59 | 35; 58 |
-| sent for each block, MB | 246; 394 | 461; 681 | 290; 445 |
-| longest gap, ms (limit 3,000) | 2,787 | **4,210** | 2,769 |
-| `wait_max` | | | 315 (649 s) |
-| best lie, of 300 ticks | | | 1 |
+| | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| commit | `4f59826` | `585e653`, with `675761f` | `dd8b309`, before a rebase | `c432069`, with `2a22e93`, without `a71767b` |
+| the leader's link | no limit | 1 Gbit/s | 1 Gbit/s | 1 Gbit/s |
+| bytes for a bisection | 113 | 113 | 65 | 65 |
+| read for each block, MB | 38; 51 | 34; 59 | 35; 58 | 36; 56 |
+| sent for each block, MB | 246; 394 | 461; 681 | 290; 445 | 215; 307 |
+| longest gap, ms (limit 3,000) | 2,787 | **4,210** | 2,769 | 2,873 |
+| `wait_max` | | | 315 (649 s) | 315 (650 s) |
+| best lie, of 300 ticks | | | 1 | 1 |
+
+`kestrel check` found that every promise held in the last two. Each executed 3.8 billion steps, met 2,400 lies with 2,400 proofs in 13 full
+blocks, and paid 39,000 withdrawals. In the fourth, a quiet block cost the leader 12 KB read and 0.6 MB sent. No replica took more than
+1,425 MiB, and a validator took 471 to 501 MiB and 136 to 152 CPU-seconds.
 
 **Our guess was wrong: the cost is in sending.** The leader asked for about 4,000 bodies to fill a lane of 1,536, and most of
 what it read was names, at 82 bytes each. But it sends each block's outcome to 200 seats. A wide split makes seven bisections,
@@ -48,19 +52,20 @@ On a gigabit, which is what `seat_mbit` assumes, the link never drained, and hal
 block that was not full had to wait for the seats that were behind: 4.2 s.
 
 **What we changed.** A bisection was 113 bytes, of which 49 gave its node's place. Nearly every one is of a rival or a child of the node
-before it, so one byte now says which, and it takes 65. We did not build two other ways:
+before it, so one byte now says which, and it takes 65. By the fourth run the leader also paced new blocks, so as
+not to offer the link more than it carries, and the repeats fell from 44% to 24%. We did not build two other ways:
 
 | way | why not |
 |---|---|
 | Followers send the blocks to some seats. | The leader would wait for a link that it cannot see, and a slow follower could cost an honest seat its turn. |
 | A block is due 2 s after the last was built, and not after it was committed. | That hides the commit, but liars could then shorten the honest side's time with a large block that is not full. |
 
-**What is left.** The first block of claims is 7.7 MB. Building and committing it takes 0.8 s, so the slack is only 0.2 s, and we never had
+**What is left.** The first block of claims is 7.7 MB. Building and committing it takes 0.8 to 0.9 s, so the slack is only 0.1 to 0.2 s, and we never had
 the leader in the site that is furthest from a majority. Do not give a replica less than a gigabit.
 
 **The copies were stale at first.** The liars who copy worked out the true moves on one core, and listed the due nodes of all 2,400 false claims
 besides. They fell up to 18 blocks behind, and offered names that the ledger no longer wanted. The second run gave them every core, which was not enough,
-and the fourth spared them the list.
+and the fourth spared them the list. Only in that one did their offers stop when the dispute did.
 
 ## A crowd on one machine
 
