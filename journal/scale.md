@@ -78,7 +78,8 @@ One run each, on a virtual machine of 8 cores and 32 GiB. The memory is the most
 | before | 30.1 GiB | 8,454 | 11,901 | 4 |
 | fewer cores for a short history and for a watcher's rehearsal (stopped after the dispute) | 27.8 GiB | | | |
 | and no copies of zeros | 13.7 GiB | 5,285 | 3,466 | 3 |
-| the same, with the validators at the lowest priority | 13.6 GiB | 1,625 | 1,079 | 9 |
+| the same, with new blocks paced | 13.5 GiB | 4,678 | 4,413 | 3 |
+| without that, and with the validators at the lowest priority | 13.6 GiB | 1,625 | 1,079 | 9 |
 
 **The memory** was not in the seats' port. We first blamed the buffers that each core gets, which were a tenth of it. A heap profile
 showed the rest: the interpreter copied every tile that the guest touched, and a call reads balances all over a table of four million. With
