@@ -80,7 +80,7 @@ Each is `door.toml` at full size, with a few lines changed in a scratch copy.
 | builds by the wall clock, at most half a block late | Passes, and the best lie reaches 0. |
 | asks only one seat for each move | Passes, and the best lie reaches 3. |
 | builds by the wall clock, and asks the seats in one queue, in a random order | **Fails.** The true claim is kept out for 11 blocks, and the best lie reaches 22, where the limit is 15. We stopped it once all lies were refuted. |
-| has no limit to its patience | **Fails.** No block follows the start of the flood. |
+| has no limit to its patience | **Fails.** No block is made for 86 s after the flood starts, and the drill gives up. |
 
 We had expected the first to fail. But a leader that has cores to spare hears the honest seat long before the block is due, so it is
 [`starved.toml`](../scenarios/starved.toml) that guards the clock. The dispute is also over six blocks after the close, so `door.toml`'s
