@@ -11,6 +11,8 @@
 package main
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -23,6 +25,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 )
 
@@ -92,16 +95,31 @@ func run(ctx context.Context, o options, names []string, out io.Writer) error {
 		return err
 	}
 	defer m.close()
+	m.slots = make(chan struct{}, max(1, o.jobs))
+
+	// The packages share the slots, so that no core is idle while one of them
+	// runs its tests with no edit, or waits for its last survivor.
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	var packages sync.WaitGroup
+	var printing sync.Mutex
 	var failure error
 	for _, name := range names {
-		switch err := runPackage(ctx, o, m, name, out); {
-		case errors.Is(err, errUnexplained):
-			failure = err // the other packages are still worth a report
-		case err != nil:
-			return fmt.Errorf("package %s: %w", name, err)
-		}
+		packages.Go(func() {
+			var text bytes.Buffer
+			err := runPackage(ctx, o, m, name, &text)
+			printing.Lock()
+			defer printing.Unlock()
+			fmt.Fprint(out, &text)
+			if errors.Is(err, errUnexplained) {
+				failure = err // the other packages are still worth a report
+			} else if err != nil {
+				stop(fmt.Errorf("package %s: %w", name, err))
+			}
+		})
 	}
-	return failure
+	packages.Wait()
+	return cmp.Or(context.Cause(ctx), failure)
 }
 
 func runPackage(ctx context.Context, o options, m *module, name string, out io.Writer) error {
@@ -128,7 +146,7 @@ func runPackage(ctx context.Context, o options, m *module, name string, out io.W
 	if err != nil {
 		return err
 	}
-	fates, err := m.tryAll(ctx, chosen, suites, o.jobs)
+	fates, err := m.tryAll(ctx, chosen, suites)
 	if err != nil {
 		return err
 	}

@@ -16,15 +16,20 @@ import (
 	"os/exec"
 	"path"
 	"path/filepath"
+	"sync"
 )
 
-// module is the code under test. It does not change once it is open.
+// module is the code under test. Its packages do not change once it is open.
 type module struct {
 	root     string
 	packages []goPackage
 	// scratch holds the edited files, their programs, and a build cache of this
 	// run's own, since thousands of builds would swamp the user's.
 	scratch string
+
+	slots    chan struct{} // holds a token for each edit that is being tried
+	building sync.Mutex
+	unedited sync.Map // by a package's name, a function that runs its tests once and gives its suite
 }
 
 // goPackage is a record that "go list" prints.

@@ -34,24 +34,43 @@ type suite struct {
 	cpuLimit time.Duration
 }
 
-// suites builds and runs the tests of some packages, which must pass.
-func (m *module) suites(ctx context.Context, names []string) (suites []suite, err error) {
-	for _, name := range names {
-		s, program := suite{cpuLimit: time.Hour}, filepath.Join(m.scratch, name+".test")
-		if s.goPackage, err = m.find(name); err != nil {
-			return nil, err
-		}
-		if s.digest, err = m.build(ctx, s, "", program); err != nil {
-			return nil, err
-		}
-		cmd := s.command(ctx, program)
-		if out, err := cmd.CombinedOutput(); err != nil {
-			return nil, fmt.Errorf("the tests of %s fail with no edit: %w\n%s", name, err, out)
-		}
-		s.cpuLimit = 3*(cmd.ProcessState.UserTime()+cmd.ProcessState.SystemTime()) + 5*time.Second
-		suites = append(suites, s)
+// suites gives the tests of some packages. Several packages may ask for the same
+// ones, which are run only for the first.
+func (m *module) suites(ctx context.Context, names []string) ([]suite, error) {
+	suites, failures := make([]suite, len(names)), make([]error, len(names))
+	var running sync.WaitGroup
+	for i, name := range names {
+		once, _ := m.unedited.LoadOrStore(name, sync.OnceValues(func() (suite, error) { return m.runUnedited(ctx, name) }))
+		running.Go(func() { suites[i], failures[i] = once.(func() (suite, error))() })
 	}
-	return suites, nil
+	running.Wait()
+	return suites, errors.Join(failures...)
+}
+
+// runUnedited builds and runs the tests of a package, which must pass.
+func (m *module) runUnedited(ctx context.Context, name string) (s suite, err error) {
+	s.cpuLimit = time.Hour
+	program := filepath.Join(m.scratch, name+".test")
+	if s.goPackage, err = m.find(name); err != nil {
+		return s, err
+	}
+	if s.digest, err = m.buildInTurn(ctx, s, program); err != nil {
+		return s, err
+	}
+	cmd := s.command(ctx, program)
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return s, fmt.Errorf("the tests of %s fail with no edit: %w\n%s", name, err, out)
+	}
+	s.cpuLimit = 3*(cmd.ProcessState.UserTime()+cmd.ProcessState.SystemTime()) + 5*time.Second
+	return s, nil
+}
+
+// buildInTurn builds with no edit. Side by side, such builds would each compile
+// the libraries that they share.
+func (m *module) buildInTurn(ctx context.Context, s suite, program string) ([sha256.Size]byte, error) {
+	m.building.Lock()
+	defer m.building.Unlock()
+	return m.build(ctx, s, "", program)
 }
 
 var errDoesNotCompile = errors.New("it does not compile")
@@ -89,28 +108,25 @@ func (s suite) command(ctx context.Context, program string) *exec.Cmd {
 	return cmd
 }
 
-// tryAll tries so many edits at a time, and stops at the first that cannot be tried.
-func (m *module) tryAll(ctx context.Context, edits []*edit, suites []suite, jobs int) (map[*edit]fate, error) {
+// tryAll tries each edit when a slot is free, and stops at the first that cannot be tried.
+func (m *module) tryAll(ctx context.Context, edits []*edit, suites []suite) (map[*edit]fate, error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	var workers sync.WaitGroup
-	fates, next := make([]fate, len(edits)), make(chan int)
-	for range max(1, jobs) {
+	fates := make([]fate, len(edits))
+	for i := 0; i < len(edits) && ctx.Err() == nil; i++ {
+		m.slots <- struct{}{}
 		workers.Go(func() {
-			for i := range next {
-				var err error
-				if fates[i], err = m.try(ctx, edits[i], suites); err != nil {
-					stop(fmt.Errorf("trying %s: %w", edits[i].name, err))
-				}
+			defer func() { <-m.slots }()
+			var err error
+			if fates[i], err = m.try(ctx, edits[i], suites); err != nil {
+				stop(fmt.Errorf("trying %s: %w", edits[i].name, err))
 			}
 		})
-	}
-	for i := 0; i < len(edits) && ctx.Err() == nil; i++ {
-		if next <- i; i%200 == 199 {
+		if i%50 == 49 {
 			fmt.Fprintf(os.Stderr, "%s: %d of %d edits\n", suites[0].ImportPath, i+1, len(edits))
 		}
 	}
-	close(next)
 	workers.Wait()
 	byEdit := map[*edit]fate{}
 	for i, e := range edits {
