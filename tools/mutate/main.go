@@ -90,12 +90,11 @@ func main() {
 var errUnexplained = errors.New("the edits that survive are not the ones that are explained")
 
 func run(ctx context.Context, o options, names []string, out io.Writer) error {
-	m, err := openModule(ctx, o.root)
+	m, err := openModule(ctx, o.root, o.jobs)
 	if err != nil {
 		return err
 	}
 	defer m.close()
-	m.slots = make(chan struct{}, max(1, o.jobs))
 
 	// The packages share the slots, so that no core is idle while one of them
 	// runs its tests with no edit, or waits for its last survivor.

@@ -52,7 +52,7 @@ func TestEverySurvivorNeedsAReasonAndEveryReasonASurvivor(t *testing.T) {
 	for name, text := range sample {
 		write(t, root, name, text)
 	}
-	m, err := openModule(t.Context(), root)
+	m, err := openModule(t.Context(), root, 2)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -60,7 +60,7 @@ func TestEverySurvivorNeedsAReasonAndEveryReasonASurvivor(t *testing.T) {
 	try := func(only, survivors string) (string, error) {
 		var out strings.Builder
 		write(t, root, "fees/"+survivorsFile, survivors)
-		err := runPackage(t.Context(), options{jobs: 2, only: regexp.MustCompile(only), shard: 1, shards: 1}, m, "fees", &out)
+		err := runPackage(t.Context(), options{only: regexp.MustCompile(only), shard: 1, shards: 1}, m, "fees", &out)
 		return out.String(), err
 	}
 

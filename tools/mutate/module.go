@@ -38,8 +38,8 @@ type goPackage struct {
 	GoFiles                 []string
 }
 
-func openModule(ctx context.Context, root string) (m *module, err error) {
-	m = new(module)
+func openModule(ctx context.Context, root string, jobs int) (m *module, err error) {
+	m = &module{slots: make(chan struct{}, max(1, jobs))}
 	if m.root, err = filepath.Abs(root); err != nil {
 		return nil, err
 	}
