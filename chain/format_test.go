@@ -100,7 +100,7 @@ func TestEveryReasonHasANameOfItsOwnAndAMeaning(t *testing.T) {
 			t.Errorf("reason %d, %q, is read back as %d: %v", r, r.Error(), read, err)
 		}
 	}
-	if r <= chain.Refuted || chain.Reason(200).String() != "reason_200" || new(chain.Reason).UnmarshalText([]byte("no such")) == nil {
+	if r <= chain.WrongPort || chain.Reason(200).String() != "reason_200" || new(chain.Reason).UnmarshalText([]byte("no such")) == nil {
 		t.Errorf("the names end at %d, or an unknown reason is taken for a known one", r)
 	}
 	if (chain.Receipt{}).Saved() || !(chain.Receipt{Height: 1}).Saved() {
@@ -329,5 +329,13 @@ func TestABlockStartsWithItsVersion(t *testing.T) {
 	data[0] = 2
 	if _, err := chain.DecodeBlock(data); !errors.Is(err, wire.ErrVersion) {
 		t.Errorf("a block of version 2 gives %v", err)
+	}
+}
+
+func TestABlockWithAMoveOfAnUnknownKindIsRefused(t *testing.T) {
+	b := chain.Block{Entries: []chain.Entry{{Move: chain.Stake{Amount: 0x7777777777777777}}}}
+	before, after, found := strings.Cut(string(b.Encode()), string([]byte{byte(chain.KindStake)})+"wwwwwwww")
+	if _, err := chain.DecodeBlock([]byte(before + "\xff" + after)); !found || err == nil {
+		t.Error("it was decoded")
 	}
 }
