@@ -1,14 +1,19 @@
 package pool_test
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/replica/pool"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 )
 
 func TestAMoveThatFailsInItsBlockIsRefusedWithItsCopiesAndTakesNoSlot(t *testing.T) {
@@ -195,4 +200,38 @@ func TestOnlyAnotherStakeMustWaitForOneThatWaits(t *testing.T) {
 	m.send(chain.Busy, "another", m.entry(1, 0, stake))
 	m.bid("payment", 1, 0, pay)
 	m.expect("stake", "payment")
+}
+
+func TestAMoveThatCostsNothingMayWaitBesideOneThatCostsEverything(t *testing.T) {
+	c := withSlots(2)
+	c.MoveFee = 0
+	m := newMarket(t, c, 0)
+	m.bid("everything", 1, 0, chain.Pay{To: userKey(0), Amount: 1e6})
+	m.bid("nothing", 1, 0, chain.Transfer(pay))
+	m.expect("everything", "nothing")
+}
+
+func TestPagesWaitInOrderForRoomInTheLane(t *testing.T) {
+	b := newBench(t, 400, 2)
+	page := chain.PayPage{Epoch: 1, Page: new(chain.Page)}
+	page.Path[0], page.Path[1] = merkle.Zero(6), merkle.Zero(7) // so that the first four pages have one proof
+	for range 2*abi.PageRecords + 1 {
+		b.add("withdrawal", 9, withdrawal)
+	}
+	b.closeEpoch()
+	b.add("claim", 0, overlay.BlankClaim(b.ledger.Constants(), 1, trace.SealWithPage(0, page.Page, &page.Path)))
+	for b.ledger.ConfirmedEpoch() == 0 {
+		b.block()
+	}
+	send := func() {
+		for _, page.Number = range []uint32{2, 0, 2, 1} {
+			b.add(fmt.Sprint(page.Number), 5, page)
+		}
+	}
+	if send(); len(b.pool.Pool.Drain()) != 4 {
+		t.Error("some pages were not drained")
+	}
+	send()
+	b.expect("2", "2 duplicate", "0")
+	b.expect("1")
 }
