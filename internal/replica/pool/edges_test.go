@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/lab/instant"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/replica/pool"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
@@ -234,4 +235,61 @@ func TestPagesWaitInOrderForRoomInTheLane(t *testing.T) {
 	send()
 	b.expect("2", "2 duplicate", "0")
 	b.expect("1")
+}
+
+func TestATransferGetsTheSlotOfAFreeWithdrawalThatFails(t *testing.T) {
+	c := withSlots(2)
+	c.ReservedWithdrawals = 0
+	m := newMarket(t, c, 0)
+	m.bid("another's", 2, 0, exit)
+	m.bid("first", 1, 0, exit)
+	m.bid("second", 1, 0, exit)
+	m.expect("second", "another's") // so the first is no longer free
+	m.bid("everything", 1, 1, chain.Pay{To: userKey(0), Amount: 1e6 - 2})
+	m.bid("transfer", 3, 0, chain.Transfer(pay))
+	m.expect("everything", "first no_funds", "transfer")
+}
+
+func TestHalfOfTheKeptStepsGoToFreeWithdrawalsBeforeAnyBid(t *testing.T) {
+	c := chain.Reference()
+	m := newMarket(t, c, 300)
+	m.bid("bid", 1, 9, pay)
+	for i := range 300 {
+		m.bid("free", firstPauper+i, 0, exit)
+	}
+	if ahead := slices.Index(m.block(), "bid"); ahead != int(c.ReservedWithdrawals/2) {
+		t.Errorf("%d went first", ahead)
+	}
+}
+
+func TestAWithdrawalBecomesFreeWhoeverBuiltTheBlockThatClosedTheEpoch(t *testing.T) {
+	c := withSlots(2)
+	c.EpochBlocks = 2
+	m := newMarket(t, c, 0)
+	m.bid("first", 1, 0, exit)
+	m.expect("first")
+	waiting := instant.New[string]()
+	m.pool = waiting
+	m.bid("bid", 2, 1, pay)
+	m.bid("second", 1, 0, exit)
+	m.pool = instant.New[string]()
+	m.expect()
+	m.pool = waiting
+	m.expect("second", "bid")
+}
+
+// A free withdrawal's turn is the number of an epoch, which must not be mixed up with a bid's.
+func TestAFreeWithdrawalTakesNoTurnFromTheBids(t *testing.T) {
+	b := newBench(t, 2, 1)
+	b.confirm()
+	b.add("in epoch 2", 9, withdrawal)
+	b.closeEpoch()
+	b.pool = instant.New[string]()
+	b.add("in epoch 3", 9, withdrawal)
+	for range 3 {
+		b.add("a", 3, payment)
+	}
+	b.expect("in epoch 3", "a")
+	b.add("b", 4, payment)
+	b.expect("b", "a")
 }
