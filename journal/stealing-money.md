@@ -75,7 +75,26 @@ Most of those are in how calls pass each other, in the exact share of free withd
 ## The tests that bids had changed
 
 - *The drill's bystander makes a real payment,* which is stricter than before. But any refusal ended its visit as if it had been served. Now only a saved payment does.
-- *The flood's unpayable moves stop at a follower,* so that flood **no longer loads the leader.** Whatever passes a follower's checks could be saved, so the cure is a
-  flood of real, recorded moves from hosts that are not exempt. That has not been built. `sybils.toml` does fill the leader's pool.
+- *The flood's unpayable moves stop at a follower,* so `garbage` **no longer loads the leader** with them. The flood `stakes` does that now; see below.
 - *The pool answers `expired` a block sooner.* That is right: the answer leaves only once the last block that could hold the move is committed.
 - *The tests of reserved steps and `block_steps`* are as strict as before. Of the wrong edits to `Draft.fits`, the one that survives changes no result.
+
+## A flood that reaches the leader again
+
+Whatever passes a follower's checks could be saved, and so has to be in the record. Copies of one move stop at a follower once it is saved, and payments
+would nearly all be saved. So the flood's hosts, which are not exempt, send stakes of one cent from the dishonest seats, each newly signed. The pool keeps one stake of
+each sender and answers the others `busy`, and only those that may have been saved are recorded. Only the leader answers `ok` or `busy`, so the flood's count of those answers,
+`relayed`, shows what reached it. With stakes that nobody could afford, that count was 0 of 139,705, and `TestAFloodOfStakesReachesTheLeaderAndBuysNothing` failed as it should.
+
+Each of these was run once, on one machine of 8 cores, with the limits of the scenario that it came from. All passed, and no lie gained a tick.
+
+| run | answered by the leader | longest gap between blocks | bystander's longest visit | largest replica |
+|---|---|---|---|---|
+| `stakes.toml`: 64 hosts, 500 lies, blocks of 2 s | 815,652 of 815,743, in about 90 s | 2.5 s (limit 6) | 2.5 s (limit 10) | 838 MiB (limit 3,072) |
+| the same with `door.toml`'s six kinds beside it, from 75 hosts | 82,887 of 85,802 | 2.5 s | 2.5 s | 948 MiB |
+| `ports.toml` with `stakes` and two hosts added to each flood; blocks of 250 ms, and the leader killed | 40,925 of 41,543 | 1.4 s | 1.4 s | 285 MiB (limit 1,536) |
+| `starved.toml` with `stakes` alone, so the leader has a sixteenth of its processor time | 110,077 of 113,031 | 4.3 s | 16.8 s (it has no limit) | 494 MiB |
+
+In the first run the leader used 177 s of processor time, and the followers 114 to 128 s. The flood had two cores and shared the machine with the replicas. Its 9,000 moves a
+second are well below the 20,000 that each replica will relay for one core's worth of callers, so a flood from many machines has not been measured.
+Nor has one at full size: `door.toml` and `ports.toml` are unchanged, and do not include `stakes`.

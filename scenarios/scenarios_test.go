@@ -206,3 +206,25 @@ func TestEveryKindOfFloodReachesBothPortsAndBuysNothing(t *testing.T) {
 		}
 	}
 }
+
+// A stricter check at the followers once stopped the flood that was meant for the leader, and no test noticed.
+func TestAFloodOfStakesReachesTheLeaderAndBuysNothing(t *testing.T) {
+	long(t)
+	if runtime.GOOS != "linux" {
+		t.Skip("it needs many addresses on loopback")
+	}
+	r, _, passed := play(t, write(t, `
+		chain = { block_time = "250ms", trace_bits = 18, window = 70 }
+		validators.dishonest = 28
+		load.withdrawals = 300
+		attack = [{ claims = 8, lie_kind = ["steal"], start = "mid_window" }]
+		flood = [{ on = "close", hosts = 12, how = ["stakes"] }]
+		fault = [{ on = "step_proof", who = "leader", action = "kill", for_s = 2 }]
+		expect = { at_least = { false_claims = 8, paid = 300 }, at_most = { replica_rss_mib = 1536 } }`))
+	if !passed || len(r.Floods) != 1 || len(r.Floods[0].Did) != 1 {
+		t.Fatalf("violations: %v; floods: %+v", r.Violations, r.Floods)
+	}
+	if o := r.Floods[0].Did[0]; 2*o.Relayed <= o.Answered {
+		t.Errorf("most of it did not reach the leader: %s", o.Describe())
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/access/seat"
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
 	"github.com/kestrel-bridge/kestrel/internal/lab/flood"
+	"github.com/kestrel-bridge/kestrel/internal/lab/record"
 )
 
 type floodCmd struct {
@@ -26,6 +27,7 @@ type floodCmd struct {
 	Machine  int          `default:"1" help:"Which of them this is, counting from 1."`
 	Lying    int          `help:"How many of the seats, from the first, kestrel attack is playing. They leave it a connection."`
 	Except   []flood.Kind `placeholder:"KIND" help:"Kinds whose seats and hosts are left to another process."`
+	Record   string       `type:"existingdir" placeholder:"DIR" help:"A record, to which it adds the moves that may have been saved."`
 	jsonFlag
 }
 
@@ -34,10 +36,16 @@ func (*floodCmd) Help() string {
 		"For copies and withhold it also executes the chain, as a validator does, to learn the true moves."
 }
 
-func (c *floodCmd) Run(ctx context.Context) error {
+func (c *floodCmd) Run(ctx context.Context) (err error) {
 	o, err := c.options()
 	if err != nil {
 		return err
+	}
+	if c.Record != "" {
+		if o.Record, err = record.Open(c.Record, "flood"); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, o.Record.Close()) }()
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()

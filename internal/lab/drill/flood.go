@@ -185,7 +185,7 @@ func (fl *flooder) floodApart(ctx context.Context, number int, f scenario.Flood,
 	o := process.Options{Log: log, Env: cluster.Environment(), Argv: []string{
 		program, "flood", "--json", "--genesis", filepath.Join(fl.scratch, cluster.GenesisDir), "--seed", fmt.Sprint(fl.Seed),
 		"--replicas", strings.Join(fl.layout.Replicas, ","), "--doors", strings.Join(fl.layout.Doors, ","), "--for", time.Duration(f.For).String(),
-		"--hosts", fmt.Sprint(f.Hosts), "--how", kinds(f.How), "--lying", fmt.Sprint(fl.lying(f.Epoch)),
+		"--hosts", fmt.Sprint(f.Hosts), "--how", kinds(f.How), "--lying", fmt.Sprint(fl.lying(f.Epoch)), "--record", fl.out,
 	}}
 	if len(except) > 0 {
 		o.Argv = append(o.Argv, "--except", kinds(except))

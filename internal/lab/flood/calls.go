@@ -102,6 +102,9 @@ func submission(request []byte) call {
 	return call{api.LedgerSubmitProcedure, "application/proto", request}
 }
 
+// leaderCalls is how many calls the hosts of a kind keep open to a replica, where each waits for a block.
+const leaderCalls = 16384
+
 // sendGarbage sends one sort of junk for a while, and on its next connection another.
 func (l *line) sendGarbage(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 10*l.blockTime())
@@ -111,7 +114,7 @@ func (l *line) sendGarbage(ctx context.Context) error {
 		return l.sendIdleCalls(ctx)
 	}
 	// Enough to use up a host's share, which is smaller the more hosts there are.
-	atOnce := [junkSorts]int{emptyClaims: 2048, unpaidMoves: 16384, falsePages: 16, falseProofs: 16, badSignature: 256}[sort]
+	atOnce := [junkSorts]int{emptyClaims: 2048, unpaidMoves: leaderCalls, falsePages: 16, falseProofs: 16, badSignature: 256}[sort]
 	atOnce = max(atOnce/max(len(l.hosts), 4), 2)
 	return l.keepCalling(ctx, atOnce, func(ctx context.Context, c caller) error {
 		v, _ := l.view.Get()
@@ -152,6 +155,20 @@ func (l *line) submitCopies(ctx context.Context) error {
 	})
 }
 
+// submitStakes has the seats add a cent to their stakes, over and over. Each move is new
+// and valid, so no follower can refuse it. The leader saves one of each seat in a
+// block and answers the rest as busy, so a seat pays for few of them.
+func (l *line) submitStakes(ctx context.Context) error {
+	return l.keepCalling(ctx, max(leaderCalls/max(len(l.hosts), 4), 2), func(ctx context.Context, c caller) error {
+		v, _ := l.view.Get()
+		secret := l.anySeat()
+		if len(l.seats) > 0 {
+			secret = l.seats[rand.N(len(l.seats))].secret
+		}
+		return c.submitTrue(ctx, l.sign(secret, v, chain.Stake{Amount: 1}))
+	})
+}
+
 // submitTrue records the envelope, unless its answer shows that none of it was taken.
 func (c caller) submitTrue(ctx context.Context, envelope []byte) error {
 	var body bytes.Buffer
@@ -162,7 +179,15 @@ func (c caller) submitTrue(ctx context.Context, envelope []byte) error {
 		slices.ContainsFunc(answer.Receipts, func(r *api.Receipt) bool { return r.Reason == chain.OK.String() }) {
 		c.Record.Sent(envelope)
 	}
+	if slices.ContainsFunc(answer.Receipts, fromLeader) {
+		c.counts.relayed.Add(1)
+	}
 	return err
+}
+
+// fromLeader reports whether a receipt is one that only the leader can give.
+func fromLeader(r *api.Receipt) bool {
+	return r.Reason == chain.OK.String() || r.Reason == chain.Busy.String()
 }
 
 // dearCalls have the longest answers of the Ledger service.

@@ -45,9 +45,10 @@ const (
 	Handshakes             // finished, unfinished and never begun
 	Downloads              // of the state and old blocks
 	Uploads                // false and stalled parts of a state
+	Stakes                 // users' moves that only the leader can refuse
 )
 
-var kindWords = []string{"garbage", "copies", "withhold", "slow", "handshakes", "downloads", "uploads"}
+var kindWords = []string{"garbage", "copies", "withhold", "slow", "handshakes", "downloads", "uploads", "stakes"}
 
 func (k Kind) String() string { return kindWords[k] }
 
@@ -66,7 +67,7 @@ const MaxHosts = 250 * 250
 // Plan says what a flood does.
 type Plan struct {
 	Hosts int    `toml:"hosts" default:"16" help:"Distinct source addresses. They are used only against replicas on loopback; otherwise this machine is the one host."`
-	How   []Kind `toml:"how" required:"" placeholder:"KIND" help:"Shared out among the seats and hosts: garbage, copies, withhold, slow, handshakes, downloads, uploads."`
+	How   []Kind `toml:"how" required:"" placeholder:"KIND" help:"Shared out among the seats and hosts: garbage, copies, withhold, slow, handshakes, downloads, uploads, stakes."`
 }
 
 // Options are the flood's targets and means.

@@ -85,7 +85,7 @@ type junk struct {
 // The sorts of junk. Each passes a different number of a replica's checks.
 const (
 	emptyClaims  = iota // 200 from a seat
-	unpaidMoves         // a user's payment that is refused only at the last check before the leader
+	unpaidMoves         // a user's payment that is refused only at the last check before the leader; Stakes gets past that
 	falsePages          // as many as an envelope holds, which anyone may send
 	falseProofs         // likewise, from a seat
 	badSignature        // on a small move

@@ -74,4 +74,7 @@ var tactics = [...][]tactic{
 		{Public, eachHost, soon, (*line).uploadFalseParts},
 		{Public, 16, later, (*line).stallUpload},
 	},
+	Stakes: {
+		{Public, eachHost, soon, (*line).submitStakes},
+	},
 }

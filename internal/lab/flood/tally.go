@@ -32,6 +32,8 @@ type Outcome struct {
 	// Calls were begun, and of those Answered had an answer, if only a refusal of what they carried.
 	Calls    int64 `json:"calls"`
 	Answered int64 `json:"answered"`
+	// Relayed counts the envelopes of valid moves whose answer shows that they reached the leader.
+	Relayed int64 `json:"relayed"`
 	// Offers named a move to the leader, which Requested some. Bodies were sent, and of those Accepted.
 	Offers    int64 `json:"offers"`
 	Requested int64 `json:"requested"`
@@ -45,6 +47,9 @@ func (o Outcome) Describe() string {
 		o.How, o.Port, o.Connections, o.Hosts, o.Seats, float64(o.Sent)/1e6, float64(o.Received)/1e6)
 	if o.Calls > 0 {
 		text += fmt.Sprintf("; %d calls, %d answered", o.Calls, o.Answered)
+	}
+	if o.Relayed > 0 {
+		text += fmt.Sprintf(", %d by the leader", o.Relayed)
 	}
 	if o.Offers > 0 {
 		text += fmt.Sprintf("; %d offers, %d requested, %d sent, %d accepted", o.Offers, o.Requested, o.Bodies, o.Accepted)
@@ -60,7 +65,7 @@ func Sort(outcomes []Outcome) {
 // counts is an Outcome in the making.
 type counts struct {
 	connections, sent, received, calls, answered atomic.Int64
-	offers, requested, bodies, accepted          atomic.Int64
+	relayed, offers, requested, bodies, accepted atomic.Int64
 
 	mu    sync.Mutex
 	hosts map[string]bool
@@ -96,7 +101,7 @@ func (t *tally) outcomes() (outcomes []Outcome) {
 		o.Hosts, o.Seats = len(c.hosts), len(c.seats)
 		c.mu.Unlock()
 		o.Connections, o.Sent, o.Received = c.connections.Load(), c.sent.Load(), c.received.Load()
-		o.Calls, o.Answered = c.calls.Load(), c.answered.Load()
+		o.Calls, o.Answered, o.Relayed = c.calls.Load(), c.answered.Load(), c.relayed.Load()
 		o.Offers, o.Requested, o.Bodies, o.Accepted = c.offers.Load(), c.requested.Load(), c.bodies.Load(), c.accepted.Load()
 		outcomes = append(outcomes, o)
 	}
