@@ -180,3 +180,15 @@ func TestRepeatsOfAKnockRunUpNoDebtForItsSeat(t *testing.T) {
 		t.Errorf("the seat's own handshake cost it %v", s.greetings.given()-before)
 	}
 }
+
+// TLS answers some records by itself, so the reader too can find the socket full, while the writer waits for its share.
+func TestAFullSocketDoesNotHideASeatsWaitForItsShare(t *testing.T) {
+	f := newFixture(t, 50*time.Millisecond)
+	c, term := f.connect(0), f.Lead(0, pulltest.NewLane(8))
+	c.send(door.Join{})
+	f.awaitLine(func(l *line) bool { return l.joined }).seat.out.owed.Add(int64(time.Hour))
+	f.awaitBuilt(term)
+	term.Committed([]byte{7}, nil, pulltest.NewLane(8))
+	f.awaitLine(func(l *line) bool { return l.queued }).foundFull(interval{})
+	f.awaitBuilt(term)
+}
