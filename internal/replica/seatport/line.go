@@ -50,6 +50,7 @@ type line struct {
 	liveFrom            uint64 // the first that is not a download
 	paced               bool   // a download is being written, and may be waiting for the seat's share
 	queued              bool   // a new block is being written at that share, and the socket has had room
+	paying              bool   // its writer waits for that share now, whatever the reader finds of the socket
 	beat                bool   // a Status is to be written
 	receipts            []door.Frame
 	requests            []uint64
@@ -417,7 +418,7 @@ func (l *line) foundEmpty() {
 func (l *line) foundFull(w interval) {
 	l.port.mu.Lock()
 	defer l.port.mu.Unlock()
-	if l.queued = false; l.inTurn() {
+	if l.queued = l.paying; l.inTurn() {
 		l.turn.Stalled(l.port.counted(w.end.Sub(w.start)))
 	}
 }

@@ -54,8 +54,9 @@ func (w blockWriter) Write(data []byte) (written int, err error) {
 	l, p := w.line, w.line.port
 	defer p.locked(func() { l.queued = false })
 	for part := range slices.Chunk(data, piece) {
-		p.locked(func() { l.queued = true })
-		if err := l.seat.out.pay(w.ctx, p.onLink(len(part))); err != nil {
+		p.locked(func() { l.queued, l.paying = true, true })
+		err := l.seat.out.pay(w.ctx, p.onLink(len(part)))
+		if p.locked(func() { l.paying = false }); err != nil {
 			return written, err
 		}
 		n, err := l.tls.Write(part)
