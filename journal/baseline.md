@@ -1,6 +1,7 @@
 # The baseline, and what has changed since
 
-> Every commit on this page played plain bisection, which [wide splits](wide-splits.md) replaced. [docs/results.md](../docs/results.md) has the current figures.
+> `dd8b309` and `7e3a357` have [wide splits](wide-splits.md). Every other commit on this page played plain bisection, which those replaced.
+> [docs/results.md](../docs/results.md) has the current figures.
 
 The baseline is commit **`6287170`**, the first in which `kestrel demo` paid everyone through a real dispute.
 Later versions are measured against it. The two commits took turns, three runs each, with fresh seeds and no
@@ -14,7 +15,7 @@ AVX-512) and 125 GiB, which ran nothing else, on a shared host. Go 1.26.8. In a 
 ## Wide splits and the seats' port, on the flood at an eighth of the time
 
 This is `scenarios/flood.toml` with blocks, trace and outages an eighth as long, a quarter of the withdrawals, and as many lies.
-There were two sessions, and in each the two commits took turns on the whole machine.
+There were two comparisons, `6287170` with `dd8b309` and `5865837` with `7e3a357`. In each the two commits took turns on the whole machine.
 
     { sed -e "s/^seed = .*/seed = $RANDOM/" -e 's/3_800_000_000/475_000_000/' -e 's/for_s = 20/for_s = 2.5/' \
           -e 's/40_000/10_000/' -e '/^\[expect/,$d' scenarios/flood.toml      # the later commit's file
@@ -45,7 +46,7 @@ The honest side makes a fifth of the moves, but spends more than twice the proce
 In the log of one more run, on 8 cores, a wiped validator had its history after 4.5 s, and took another 17 s to catch up with the game.
 We have not profiled that. With blocks of 2 s, `wiped.toml` recovered in 11 blocks ([states](states.md#measured)). Each commit brings its own attacker.
 
-Before each drill of the second session came `taskset -c 0-7 ./kestrel bench commit --steps-log2 29 --cores 8 --seed $s --json`, with the drill's seed.
+Before each drill of the second comparison came `taskset -c 0-7 ./kestrel bench commit --steps-log2 29 --cores 8 --seed $s --json`, with the drill's seed.
 The ranges overlap. `kestrel bench defend` was not compared.
 
 | | `5865837` | `7e3a357` |

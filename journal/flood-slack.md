@@ -48,9 +48,9 @@ can withhold acknowledgements too, so that would improve the drill and not the b
 
 ## The full drills
 
-Each row is one run on an 8-core virtual machine. *Alone* means `door.toml` with only that `how`. No lie gained a tick in any of them.
+Each row is one run on an 8-core virtual machine. *Alone* means `door.toml` with only that kind of flood. No lie gained a tick in any of them.
 
-| | s a block (2.25) | longest gap (6 s) | largest replica (3,072 MiB) | bystander's longest visit (10 s) |
+| with its limits in brackets | seconds a block (2.25) | longest gap (6 s) | largest replica (3,072 MiB) | bystander's longest visit (10 s) |
 |---|---|---|---|---|
 | *before, at 585e653* | | | | |
 | `door.toml` | 2.07 | 5.5 | 2,005 | 2.8 |
@@ -67,9 +67,9 @@ Each row is one run on an 8-core virtual machine. *Alone* means `door.toml` with
 | `uploads` alone | 2.01 | 2.5 | 1,204 | 2.5 |
 | seed 8, 2,400 lies, `slow` and `garbage` from 256 hosts | 2.07 | **7.1** | 1,530 | **10.7** |
 
-The last row is harder than `door.toml`, and misses two of its limits. By the narration, its slowest blocks were the flood's first two, which each held over a thousand
+The run with 2,400 lies and 256 hosts is harder than `door.toml`, and misses two of its limits. By the drill's log, its slowest blocks were the flood's first two, which each held over a thousand
 claims, and every replica took more than 1.5 s to catch up with the first. We have not profiled it. New blocks were later paced by seat. With that, at 4e5a294, only
-the short drills were run: 2.06, 2.6 and 880 for all but `copies`, and 2.09, 3.1 and 892 for `slow`.
+the short drills were run: 2.06 s a block, a gap of 2.6 s and 880 MiB for all but `copies`, and 2.09, 3.1 and 892 for `slow`.
 
 ## With the defence off
 
@@ -82,6 +82,6 @@ Each is `door.toml` at full size, with a few lines changed in a scratch copy.
 | builds by the wall clock, and asks the seats in one queue, in a random order | **Fails.** The true claim is kept out for 11 blocks, and the best lie reaches 22, where the limit is 15. We stopped it once all lies were refuted. |
 | has no limit to its patience | **Fails.** No block is made for 86 s after the flood starts, and the drill gives up. |
 
-We had expected the first to fail. But a leader that has cores to spare hears the honest seat long before the block is due, so it is
+We had expected the wall clock alone to fail. But a leader that has cores to spare hears the honest seat long before the block is due, so it is
 [`starved.toml`](../scenarios/starved.toml) that guards the clock. The dispute is also over six blocks after the close, so `door.toml`'s
 limit on the lies' timers is tested only by the flood's first seconds. The other 296 blocks test the time and the memory.

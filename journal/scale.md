@@ -28,9 +28,9 @@ The constants were the reference's, with an epoch of 90 blocks. There was no fau
 
 The bytes read are the leader's `kestrel_ledger_seat_read_bytes`. The bytes sent are all that its machine's interface counted, with
 the log's copies and TCP's repeats. Both are the mean and the most over the 14 or so blocks that hold the dispute. These are all the runs that we made.
-The first two were stopped once the dispute was over, so they were not judged, and their gaps come from the leader's log.
+Runs 1 and 2 were stopped once the dispute was over, so they were not judged, and their gaps come from the leader's log.
 
-| | 1 | 2 | 3 | 4 |
+| run | 1 | 2 | 3 | 4 |
 |---|---|---|---|---|
 | commit | `4f59826` | `585e653`, with `675761f` | `dd8b309`, before a rebase | `c432069`, with `2a22e93`, without `a71767b` |
 | the leader's link | no limit | 1 Gbit/s | 1 Gbit/s | 1 Gbit/s |
@@ -41,7 +41,7 @@ The first two were stopped once the dispute was over, so they were not judged, a
 | `wait_max` | | | 315 (649 s) | 315 (650 s) |
 | best lie, of 300 ticks | | | 1 | 1 |
 
-`kestrel check` found that every promise held in the last two. Each executed 3.8 billion steps, met 2,400 lies with 2,400 proofs in 13 full
+`kestrel check` found that every promise held in runs 3 and 4. Each executed 3.8 billion steps, met 2,400 lies with 2,400 proofs in 13 full
 blocks, and paid 39,000 withdrawals. In the fourth, a quiet block cost the leader 12 KB read and 0.6 MB sent. No replica took more than
 1,425 MiB, and a validator took 471 to 501 MiB and 136 to 152 CPU-seconds.
 
@@ -87,6 +87,6 @@ showed the rest: the interpreter copied every tile that the guest touched, and a
 
 **The gaps** are what the [door](door.md) promises: overload delays a block, so that it cannot make a tick. The leader counts a
 seat's time only in short waits from which it wakes on time. Here 200 processes want 8 cores in the same second, so it wakes late,
-and a block takes as long as the machine needs. Half of that work was in the kernel while the memory grew, and most of that half has gone. The last row is a test of this account, and not a way
+and a block takes as long as the machine needs. Half of that work was in the kernel while the memory grew, and most of that half has gone. The run at the lowest priority is a test of this explanation, and not a way
 to run the drill: with the validators' threads given `renice 19` the gaps are back to what they were, and the lie gains what the starved validators
 lose. So a gap of seconds remains wherever a replica shares its cores with 200 validators. We left it, since the only cure is to let those ticks pass.

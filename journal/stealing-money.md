@@ -95,6 +95,6 @@ Each of these was run once, on one machine of 8 cores, with the limits of the sc
 | `ports.toml` with `stakes` and two hosts added to each flood; blocks of 250 ms, and the leader killed | 40,925 of 41,543 | 1.4 s | 1.4 s | 285 MiB (limit 1,536) |
 | `starved.toml` with `stakes` alone, so the leader has a sixteenth of its processor time | 110,077 of 113,031 | 4.3 s | 16.8 s (it has no limit) | 494 MiB |
 
-In the first run the leader used 177 s of processor time, and the followers 114 to 128 s. The flood had two cores and shared the machine with the replicas. Its 9,000 moves a
+In the run of `stakes.toml` the leader used 177 s of processor time, and the followers 114 to 128 s. The flood had two cores and shared the machine with the replicas. Its 9,000 moves a
 second are well below the 20,000 that each replica will relay for one core's worth of callers, so a flood from many machines has not been measured.
 Nor has one at full size: `door.toml` and `ports.toml` are unchanged, and do not include `stakes`.
