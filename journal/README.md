@@ -71,5 +71,6 @@ replaced says so at its top. The terms are in [the glossary](../docs/glossary.md
 - [stealing-door](stealing-door.md): a theft and two halts at the seats' port, and four lesser attacks.
 - [stealing-disks](stealing-disks.md): thefts through a damaged genesis, files in the wrong place, and real power cuts.
 - [stealing-money](stealing-money.md): a command that paid 21 times, a drained provider, and bids that never pay.
+- [stealing-again](stealing-again.md): an attack on the fixes, and a third way to stop the chain.
 - [flood-slack](flood-slack.md): why floods still took gigabytes and seconds that no account showed.
 - [outside](outside.md): what a stranger with no key could do to a node.

@@ -44,7 +44,8 @@ The wait is 189 blocks shorter than the baseline's, and 70 shorter than that of 
 **Lies came closer, and the defence cost more.** The best lie gained about 27 ticks on `5865837`, and the recovery took about as many blocks longer.
 The honest side makes a fifth of the moves, but spends more than twice the processor time on them, and that work does not shrink with the blocks.
 In the log of one more run, on 8 cores, a wiped validator had its history after 4.5 s, and took another 17 s to catch up with the game.
-We have not profiled that. With blocks of 2 s, `wiped.toml` recovered in 11 blocks ([states](states.md#measured)). Each commit brings its own attacker.
+A profile of that part, in a later run, put 83% of the validator's time in working out moves, and 70% in running the guest again from a checkpoint. A wide move needs
+several neighbouring stretches or frames, and `history` starts from the checkpoint again for each. Replaying once for each move should cure it, and is not built. With blocks of 2 s, `wiped.toml` recovered in 11 blocks ([states](states.md#measured)). Each commit brings its own attacker.
 
 Before each drill of the second comparison came `taskset -c 0-7 ./kestrel bench commit --steps-log2 29 --cores 8 --seed $s --json`, with the drill's seed.
 The ranges overlap. `kestrel bench defend` was not compared.

@@ -119,7 +119,8 @@ type knocked struct {
 }
 
 // add makes room by hanging up on the oldest knock, and of equal ones on the last
-// to come. So whoever repeats a knock that he has overheard cannot keep the seat out.
+// to come. So whoever repeats a knock that he has overheard cannot push out a
+// newer one. He can push out older ones with the newest; see SECURITY.md.
 func (t *knocks) add(k *knocked) {
 	if *t = slices.Insert(*t, 0, k); len(*t) > maxKnocks {
 		victim := slices.MinFunc(*t, func(a, b *knocked) int { return cmp.Compare(a.time, b.time) })
