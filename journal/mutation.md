@@ -64,3 +64,50 @@ ledger lets a validator with an empty account leave, so a sound run could have b
 blocks: three rival claims that nobody split never ended a game. It fails if the games do not get far enough. And eight edits to the start
 of a claim's last span were first explained as harmless, since spans start on frames. On a trace of 2^10 or 2^11 leaves
 that span is half a frame, and four of them refuse every claim. Writing the reason down is what showed it to be false.
+
+## The run on the finished code
+
+Bids, buys, typed hashes and the mirror came after the runs above, so every package was run again in full. The edited
+packages were those of 764ad2e, and are the same in b2c913b. Each was run in ten shards on machines of 8 cores, and again if it needed new tests or reasons.
+The last run of each left nothing unexplained and no stale line.
+
+| package | edits that compile | survive, all explained | tests as of |
+|---|---|---|---|
+| judge | 996 | 48 | 764ad2e |
+| merkle | 269 | 4 | 764ad2e |
+| wire | 97 | 0 | 764ad2e |
+| trace | 693 | 23 | 867e34e |
+| chain | 1,618 | 171 | 867e34e |
+| ledger | 1,926 | 62 | 867e34e |
+| game | 1,198 | 68 | 867e34e |
+| pool | 656 | 34 | 867e34e |
+| door | 299 | 13 | b2c913b |
+| pull | 611 | 9 | b2c913b |
+| all | 8,363 | 432 | |
+
+No survivor showed a fault in the code. Most of `chain`'s only change the size of a buffer, or loosen the first check on a list's length.
+The new gaps were in the newest code:
+
+- **The game had 65 unexplained survivors,** all but two in the mirror. No test gave it leaves that do not join, a timer ahead of the clock, or a
+  leaf with children. Nothing held the size of its nodes either, though the limit on a chain's claims rests on that.
+- **The pool had 38.** No test had two pages waiting, and few rules of the users' lane were tested where they meet.
+  `pool/twin_test.go` now compares the lane with one plain list, on chains that are short of both slots and steps. It was
+  written from the code, so it notices a change, but would not notice a rule that was wrong from the start. With two small tests it caught 21.
+  Four more needed a test each, and the other 13 change no block.
+- **A block with a move of an unknown kind** could have been decoded.
+
+The packages used to be tried one after another, and a shard left most cores idle while it ran the tests with no edit, or waited for its last
+survivor. They now share the cores.
+
+**Not covered.** The code that does the input and output at both ends of the door, `seatport` and `seat`, is not edited. An edit of `pull` can be caught by `seatport`'s tests, which
+use real clocks, so on a busy machine such a catch may be chance.
+
+## Review of changed fault tests
+
+Two changes had made a check weaker, and both are mended.
+
+- Two of the checker's tests had `expired` in place of `busy`, once `busy` needed an excuse. One of them then required that a move could be
+  applied *and* be told on a later attempt that it had expired. But a wallet signs anew on that answer, and would pay twice. The test
+  uses `busy` again, and the checker now reports that case as `refusal_applied`.
+- All stuffing stopped once the last epoch was paid, so a load that had not fitted its epochs finished in peace. Only stuffing with a `tip` or with `accounts`
+  stops now, since a load that it outbids would never end.
