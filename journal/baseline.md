@@ -48,13 +48,53 @@ A profile of that part, in a later run, put 83% of the validator's time in worki
 several neighbouring stretches or frames, and `history` starts from the checkpoint again for each. Replaying once for each move should cure it, and is not built. With blocks of 2 s, `wiped.toml` recovered in 11 blocks ([states](states.md#measured)). Each commit brings its own attacker.
 
 Before each drill of the second comparison came `taskset -c 0-7 ./kestrel bench commit --steps-log2 29 --cores 8 --seed $s --json`, with the drill's seed.
-The ranges overlap. `kestrel bench defend` was not compared.
+The ranges overlap.
 
 | | `5865837` | `7e3a357` |
 |---|---|---|
 | `wall_s` | 3.02; 3.08; 2.98 | 2.97; 2.97; 3.20 |
 | `commit_ns_per_step`, where `hash_ns` is 37.2 | 35.7; 36.6; 36.9 | 36.7; 37.0; **38.5** |
 | `exec_ns_per_step` | 3.9; 4.3; 4.3 | 4.4; 4.5; 3.9 |
+
+### Committing and defending with wide splits, at 2^32 steps
+
+The commands are those of [the older comparison](#committing-and-defending-at-232-steps), except that `commit` ran on
+cores 24 to 31, beside the other three. All 32 cores were therefore in use, so compare the two columns with each other
+rather than with the older table. All 24 commands passed their own checks.
+
+| | `5865837` | `764ad2e` | target |
+|---|---|---|---|
+| seeds | 4909, 29208, 21336 | 9964, 16398, 15353 | |
+| **commit** | | | |
+| `wall_s` | 26.7; 26.8; 28.8 | 26.0; 26.5; 28.9 | |
+| `commit_ns_per_step` | 41.5; 41.1; 42.1 | 40.5; 40.4; 41.7 | |
+| `commit_ns_per_step` / `hash_ns` | 0.94; 0.89; 0.92 | 0.81; 0.82; 0.95 | 1.0 |
+| `exec_ns_per_step` | 4.9; 4.9; 5.7 | 4.8; 4.4; 5.9 | |
+| **defend, disk intact** | | | |
+| `ready_s` | 1.5; 1.3; 1.6 | 1.8; 1.3; 1.8 | |
+| `moves_per_s` | 12,609; 12,967; 10,389 | **5,450; 5,644; 4,448** | 768 |
+| `lie_cpu_ms` | 4.4; 4.4; 5.3 | 2.9; 2.9; 3.6 | 10 |
+| `rss_mib` | 1,017; 999; 1,020 | 1,063; 1,029; 1,003 | 2,048 |
+| **defend `--cold`** | | | |
+| `ready_s` | 27.2; 27.1; 29.8 | 27.6; 26.4; 30.5 | |
+| `moves_per_s` | 15,675; 14,236; 12,242 | **5,553; 6,370; 4,587** | 768 |
+| `lie_cpu_ms` | 4.0; 4.1; 4.9 | 2.9; 2.6; 3.7 | 10 |
+| `rss_mib` | 1,005; 978; 995 | **1,078; 1,073; 1,066** | 2,048 |
+| **defend `--cold --worst`** | | | |
+| `ready_s` | 36.5; 35.6; 42.4 | 37.7; 36.3; 43.5 | |
+| `moves_per_s` | 11,511; 13,160; 8,462 | **3,709; 2,613; 2,820** | 768 |
+| `lie_cpu_ms` | 7.0; 6.1; 9.1 | 5.0; 7.1; 6.6 | 10 |
+| `rss_mib` | 1,920; 1,858; 1,839 | **1,992; 1,958; 1,953** | 2,048 |
+
+No run missed a target, but two things got worse. The median of `moves_per_s` fell to 43% of what it was with the disk
+intact, to 39% with `--cold`, and to 24% with `--worst`. A move now carries up to seven levels, so moves are not the same
+unit: the whole game takes about 12,500 honest moves rather than 68,000. The slowest run is 3.4 times the target.
+Memory also grew, by about 80 MiB with `--cold` and 100 MiB with `--worst`, where the largest run is only 56 MiB under
+the target. The ledger and the liars account for about 50 MiB of that growth.
+
+A lie costs about 30% less processor time, except with `--worst`, where the ranges overlap. They also overlap for every
+`ready_s` and for every figure of `commit`. The lower ratio in two runs comes mostly from a slower `hash_ns` (49 to 50,
+against 44 to 46 in the other four), so it is no gain. The shared host was busier during the third run of each commit.
 
 The sections below are older, and end at `3532b19`.
 
