@@ -1,6 +1,6 @@
 # The baseline, and what has changed since
 
-> `dd8b309` and `7e3a357` have [wide splits](wide-splits.md). Every other commit on this page played plain bisection, which those replaced.
+> `dd8b309`, `7e3a357` and `764ad2e` have [wide splits](wide-splits.md). Every other commit on this page played plain bisection, which those replaced.
 > [docs/results.md](../docs/results.md) has the current figures.
 
 The baseline is commit **`6287170`**, the first in which `kestrel demo` paid everyone through a real dispute.
