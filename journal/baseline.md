@@ -45,7 +45,8 @@ The wait is 189 blocks shorter than the baseline's, and 70 shorter than that of 
 The honest side makes a fifth of the moves, but spends more than twice the processor time on them, and that work does not shrink with the blocks.
 In the log of one more run, on 8 cores, a wiped validator had its history after 4.5 s, and took another 17 s to catch up with the game.
 A profile of that part, in a later run, put 83% of the validator's time in working out moves, and 70% in running the guest again from a checkpoint. A wide move needs
-several neighbouring stretches or frames, and `history` starts from the checkpoint again for each. Replaying once for each move should cure it, and is not built. With blocks of 2 s, `wiped.toml` recovered in 11 blocks ([states](states.md#measured)). Each commit brings its own attacker.
+several neighbouring stretches or frames, and `history` starts from the checkpoint again for each. Replaying once for each move may cure it, and is not built.
+At 2^32 steps, below, a lie costs less than it did, and we have not traced why the two differ. With blocks of 2 s, `wiped.toml` recovered in 11 blocks ([states](states.md#measured)). Each commit brings its own attacker.
 
 Before each drill of the second comparison came `taskset -c 0-7 ./kestrel bench commit --steps-log2 29 --cores 8 --seed $s --json`, with the drill's seed.
 The ranges overlap.
