@@ -5,7 +5,7 @@ tried the pacing of new blocks, the signed knock, and the pool's newest rules.
 
 ## Lying seats could stop the chain
 
-The leader sends each new block at its seat's share of the link. The leader waits for each seat by a clock of that seat's own. If a seat has to wait for its share because it has already used more than that, its clock runs, so the
+The leader sends each new block at its seat's share of the link. The leader waits for each seat by a clock of that seat's own. Once a seat has waited for as long as its share needs to carry the newest block twice, its clock runs, so the
 block does not wait for it for long. The flag that said "this seat is waiting for its share" was cleared whenever the socket was found full.
 We had assumed that only the writer could find it full, and the writer cannot be in both places. But TLS answers a request for new keys from
 the *reader*.
