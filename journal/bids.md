@@ -54,7 +54,8 @@ calls. But a move stays in the pool when its sender has gone, so the sybils wait
 
 **Free overdrafts do cost others something.** They were 306,000 of the epoch's 346,000 withdrawals, so its pages took two blocks and not one. The dispute bound allows for
 that. `sybils.toml` at first had the limit of `quiet.toml` on the longest wait, 303 blocks, which assumes one block of pages, and failed with 304.
-It now asks for the same 302 blocks until the confirmation, and exactly two of pages. A second run gave the same waits.
+A second run gave the same waits. We raised the limit to 304 and asked for exactly two blocks of pages, but a review found that one block looser in all, so it is 303 again.
+Three later runs took 303, 303 and 304, so **the scenario still fails at times.** In the last, the claim was confirmed one block later than it could have been. We have not traced why.
 
 **On a short trace, free withdrawals could outbid everyone.** They need not wait for steps to be released. That is harmless at the reference constants, where a whole
 block of them takes a ninth of what a block releases. But with 2^22 steps, 50,000 sybils used up every epoch in its first blocks. Of the 32,254 messages of one, 7 were
