@@ -227,9 +227,7 @@ type duty struct {
 
 func claimDuty(epoch uint64) duty { return duty{kind: chain.KindClaim, node: chain.Node{Epoch: epoch}} }
 
-// dutyOf is the duty that an honest move discharges.
-func dutyOf(m chain.Move) duty { return dutyNamed(chain.NameOf(m)) }
-
+// dutyNamed is the duty that the honest move of a name discharges.
 func dutyNamed(n chain.Name) duty {
 	switch {
 	case n.Kind == chain.KindClaim:

@@ -129,7 +129,7 @@ func TestOnlyAValidatorThatCannotReachAQuorumIsHeldDown(t *testing.T) {
 
 func TestARecoveryEndsWhenItsLastMoveIsOnOffer(t *testing.T) {
 	at := func(height uint64) moment { return moment{height, time.Unix(2*int64(height), 0)} }
-	first, second, later := claimDuty(1), dutyOf(chain.PayPage{Epoch: 1}), claimDuty(2)
+	first, second, later := claimDuty(1), dutyNamed(chain.NameOf(chain.PayPage{Epoch: 1})), claimDuty(2)
 	r := newRecovery(1, "v1", at(10), []duty{first, second})
 	expect := func(why string, want uint64) {
 		t.Helper()
