@@ -16,7 +16,7 @@ type Key [32]byte
 // ID names a chain: the digest of its genesis.
 type ID [32]byte
 
-// MoveID names a move: the digest of all that its sender signed.
+// MoveID names a move, whatever its sender offers to pay for it. See Entry.ID.
 type MoveID [32]byte
 
 // KeyOf is the account of a private key.
@@ -125,11 +125,23 @@ type Entry struct {
 	Move   Move
 }
 
-// ID names the entry. It leaves out the signature, which is not unique.
+// ID names the entry by its sender, its expiry, its salt and what it asks for. It
+// leaves out what the sender would pay to be served: the tip, and the price of a fast
+// exit. The ledger applies an id once, so a sender that keeps the expiry and the salt
+// may sign again with other prices at any time, and cannot be made to pay twice.
 func (e Entry) ID(chain ID) MoveID {
 	w := make(wire.Writer, 0, 256)
 	w.B32(chain)
-	e.write(&w)
+	w.B32(e.Sender)
+	w.U64(e.Expiry)
+	w.U64(e.Salt)
+	if m, ok := e.Move.(Withdraw); ok {
+		w.U8(uint8(KindWithdraw))
+		w.B32(m.To)
+		w.U64(m.Amount)
+	} else {
+		writeMove(e.Move, &w)
+	}
 	return sha256.Sum256(w)
 }
 

@@ -37,8 +37,8 @@ func TestAnEnvelopeIsLaidOutAsTheAPISays(t *testing.T) {
 	if want := append(body, ed25519.Sign(secret, append([]byte("kestrel envelope\x00"), digest[:]...))...); !bytes.Equal(e.Encode(), want) {
 		t.Errorf("it is\n%x, not\n%x", e.Encode(), want)
 	}
-	if e.Entries()[0].ID(here) != sha256.Sum256(littleEndian(here, []byte(sender), e.Expiry, e.Salt, e.Tip, withdrawal)) {
-		t.Error("its id does not cover the chain, the sender, the expiry, the salt, the tip and the move")
+	if e.Entries()[0].ID(here) != sha256.Sum256(littleEndian(here, []byte(sender), e.Expiry, e.Salt, uint8(6), to, uint64(2500))) {
+		t.Error("its id does not cover just the chain, the sender, the expiry, the salt and what the move asks for")
 	}
 }
 

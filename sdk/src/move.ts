@@ -46,11 +46,11 @@ const KINDS = { pay: 1n, stake: 2n, unstake: 3n, deposit: 4n, transfer: 5n, with
 export function sign(key: Key, move: Move, terms: Terms): Signed {
   const chain = hexToBytes(terms.chain);
   if (chain.length !== 32) throw new Error("a chain's id is 64 hexadecimal digits");
-  const head = concatBytes(chain, parseAddress(key.address), uint(8, terms.expiry), uint(8, terms.salt), uint(8, terms.tip));
+  const head = concatBytes(chain, parseAddress(key.address), uint(8, terms.expiry), uint(8, terms.salt));
   const encoded = concatBytes(uint(1, KINDS[move.kind]), ...fields(move));
-  const body = concatBytes(head, uint(4, 1n), encoded);
+  const body = concatBytes(head, uint(8, terms.tip), uint(4, 1n), encoded);
   const signature = key.sign(concatBytes(utf8ToBytes('kestrel envelope\0'), sha256(body)));
-  const id = bytesToHex(sha256(concatBytes(head, encoded)));
+  const id = bytesToHex(sha256(concatBytes(head, move.kind === 'withdraw' ? encoded.slice(0, 41) : encoded)));
   return { ...terms, id, sender: key.address, move: { ...move }, envelope: concatBytes(body, signature) };
 }
 
