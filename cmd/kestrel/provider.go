@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"log/slog"
 	"os"
 
 	"github.com/kestrel-bridge/kestrel/internal/provider"
@@ -14,5 +15,5 @@ type providerCmd struct {
 }
 
 func (c *providerCmd) Run(ctx context.Context) error {
-	return provider.Run(ctx, c.Settings, c.Settings.Logger(os.Stderr))
+	return c.Settings.Logged(os.Stderr, func(log *slog.Logger) error { return provider.Run(ctx, c.Settings, log) })
 }

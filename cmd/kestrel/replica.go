@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"log/slog"
 	"os"
 	"runtime/debug"
 
@@ -20,5 +21,5 @@ func (c *replicaCmd) Run(ctx context.Context) error {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(50)
 	}
-	return replica.Run(ctx, c.Settings, c.Settings.Logger(os.Stderr))
+	return c.Settings.Logged(os.Stderr, func(log *slog.Logger) error { return replica.Run(ctx, c.Settings, log) })
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"log/slog"
 	"os"
 
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
@@ -16,7 +17,10 @@ type validatorCmd struct {
 
 func (c *validatorCmd) Run(ctx context.Context) error {
 	display := progress.New(os.Stderr)
-	log := c.Settings.Logger(display)
+	return c.Settings.Logged(display, func(log *slog.Logger) error { return c.run(ctx, display, log) })
+}
+
+func (c *validatorCmd) run(ctx context.Context, display *progress.Display, log *slog.Logger) error {
 	v, err := validator.Open(ctx, c.Settings, log)
 	if err != nil {
 		return err

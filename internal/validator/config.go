@@ -47,7 +47,7 @@ func (c Config) validate() error {
 	case c.Chain != "" && new(chain.Key).UnmarshalText([]byte(c.Authority)) != nil:
 		return daemon.BadKey("authority", "must be an address when chain is set; copy it from genesis.json")
 	case c.DataDir == "":
-		return daemon.BadKey("data_dir", "is not set; name a directory of this validator's own, with 2 GiB free")
+		return daemon.BadKey("data_dir", "is not set; name a directory of this validator's own, with 4 GiB free")
 	case len(c.Replicas) == 0:
 		return daemon.BadKey("replicas", "is empty; list the API address of every replica, the nearest first")
 	case c.Cores < 0:

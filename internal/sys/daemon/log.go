@@ -3,7 +3,27 @@ package daemon
 import (
 	"io"
 	"log/slog"
+	"os"
+	"os/signal"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
 )
+
+// A log is a file or a pipe that the daemon does not control, and a write to
+// it may never return. So no goroutine that logs ever writes: it leaves its line
+// in a bounded queue, or drops the line if the queue is full.
+
+const (
+	// maxLogBacklog bounds the bytes that wait to be written. That is some thousands of lines.
+	maxLogBacklog = 1 << 20
+	// logPatience is how long a daemon that has stopped waits for its last lines to be written.
+	logPatience = 2 * time.Second
+)
+
+// droppedLines counts the lines that this process has dropped, for its metrics.
+var droppedLines atomic.Uint64
 
 // Logging is the part of a daemon's settings that concerns its log.
 type Logging struct {
@@ -11,8 +31,43 @@ type Logging struct {
 	LogFormat string `toml:"log_format,omitempty" enum:"text,json" default:"text" help:"The log's format: ${enum}."`
 }
 
-// Logger returns a logger that writes to w.
-func (l Logging) Logger(w io.Writer) *slog.Logger {
+// Logged runs a daemon as the whole of this process, with a log that goes to out
+// and never holds it up. What libraries log goes the same way. The daemon
+// outlives the terminal or the program that reads its log.
+//
+// If out still hangs when the daemon has stopped, Logged ends the process. The
+// caller would hang in printing the error, and nothing would restart the daemon.
+func (l Logging) Logged(out io.Writer, daemon func(*slog.Logger) error) error {
+	queue := new(logQueue)
+	log := l.logger(queue)
+	queue.out, queue.direct = out, l.logger(out)
+	slog.SetDefault(log)
+
+	// Left alone, either signal would end the process without a word.
+	signal.Ignore(syscall.SIGPIPE)
+	hangUps := make(chan os.Signal, 1)
+	signal.Notify(hangUps, syscall.SIGHUP)
+	go func() {
+		for range hangUps {
+			log.Warn("ignoring SIGHUP: settings are read only at a start, and SIGTERM stops the daemon")
+		}
+	}()
+
+	err := daemon(log)
+	if !queue.flush(logPatience) {
+		os.Exit(exitStatus(err))
+	}
+	return err
+}
+
+func exitStatus(err error) int {
+	if err != nil {
+		return 1
+	}
+	return 0
+}
+
+func (l Logging) logger(w io.Writer) *slog.Logger {
 	var level slog.Level
 	_ = level.UnmarshalText([]byte(l.LogLevel)) // an empty level is info
 	options := &slog.HandlerOptions{Level: level}
@@ -20,4 +75,78 @@ func (l Logging) Logger(w io.Writer) *slog.Logger {
 		return slog.New(slog.NewJSONHandler(w, options))
 	}
 	return slog.New(slog.NewTextHandler(w, options))
+}
+
+// logQueue is a writer of whole lines that never blocks. It is safe for concurrent use.
+type logQueue struct {
+	// Only the goroutine that runs drain uses these two, and there is at most one.
+	out    io.Writer
+	direct *slog.Logger // It writes to out, and says how many lines were dropped.
+
+	// mu guards the rest, and is never held during a write.
+	mu      sync.Mutex
+	backlog []byte        // It holds whole lines, and at most maxLogBacklog bytes.
+	dropped int           // These lines came after all of the backlog.
+	drained chan struct{} // It is nil unless drain runs, and is closed when that returns.
+}
+
+// Write queues a line. Once one is dropped, so are all that follow until the
+// backlog has been taken, so that the log shows exactly where its gap is.
+func (q *logQueue) Write(line []byte) (int, error) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.dropped > 0 || len(q.backlog)+len(line) > maxLogBacklog {
+		q.dropped++
+		droppedLines.Add(1)
+	} else {
+		q.backlog = append(q.backlog, line...)
+	}
+	if q.drained == nil {
+		q.drained = make(chan struct{})
+		go q.drain()
+	}
+	return len(line), nil
+}
+
+// drain writes until nothing is left.
+func (q *logQueue) drain() {
+	for {
+		lines, dropped := q.take()
+		if len(lines) == 0 && dropped == 0 {
+			return
+		}
+		_, _ = q.out.Write(lines) // There is nowhere to report that the log has failed.
+		if dropped > 0 {
+			q.direct.Error("lines were dropped here, because the log did not take them in time", "lines", dropped)
+		}
+	}
+}
+
+// take empties the queue. If it was empty already, the caller must stop draining.
+func (q *logQueue) take() (lines []byte, dropped int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	lines, dropped = q.backlog, q.dropped
+	q.backlog, q.dropped = nil, 0
+	if len(lines) == 0 && dropped == 0 {
+		close(q.drained)
+		q.drained = nil
+	}
+	return lines, dropped
+}
+
+// flush reports whether every line so far was written in time.
+func (q *logQueue) flush(patience time.Duration) bool {
+	q.mu.Lock()
+	drained := q.drained
+	q.mu.Unlock()
+	if drained == nil {
+		return true
+	}
+	select {
+	case <-drained:
+		return true
+	case <-time.After(patience):
+		return false
+	}
 }

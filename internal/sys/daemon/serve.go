@@ -26,6 +26,9 @@ func NewRegistry() *prometheus.Registry {
 	promauto.With(r).NewGauge(prometheus.GaugeOpts{
 		Name: "kestrel_build_info", Help: "Always 1. Its label names the build.", ConstLabels: prometheus.Labels{"version": Version()},
 	}).Set(1)
+	promauto.With(r).NewCounterFunc(prometheus.CounterOpts{
+		Name: "kestrel_log_dropped_lines_total", Help: "Lines that were dropped because the log did not take them in time.",
+	}, func() float64 { return float64(droppedLines.Load()) })
 	return r
 }
 

@@ -59,7 +59,9 @@ func (d *Display) Show(task Task, line func(label string, percent int)) (stop fu
 	ctx, cancel := context.WithCancel(context.Background())
 	var showing sync.WaitGroup
 	showing.Go(func() {
-		defer d.draw("")
+		if d.terminal { // Elsewhere there is no bar, and stopping must not wait for a file that hangs.
+			defer d.draw("")
+		}
 		for ticks := time.Tick(every); ; {
 			select {
 			case <-ctx.Done():
