@@ -74,18 +74,19 @@ func (g *Game) CanClaim(span chain.Span) chain.Reason {
 	return chain.OK
 }
 
-// Claim adds a root, with the spans that it publishes.
-func (g *Game) Claim(span chain.Span, spans []chain.Span) chain.Reason {
+// CheckClaim checks a claim, whose effect is to add a root with the spans that it publishes.
+func (g *Game) CheckClaim(span chain.Span, spans []chain.Span) (Effect, chain.Reason) {
 	root := g.Root(span)
 	if reason := g.CanClaim(span); reason != chain.OK {
-		return reason
+		return nil, reason
 	}
 	if !foldsTo(root, spans) {
-		return chain.BadProof
+		return nil, chain.BadProof
 	}
-	g.changes.Claims = append(g.changes.Claims, span)
-	g.bisectRivals(root.Height, g.add(root, spans))
-	return chain.OK
+	return func(g *Game) {
+		g.changes.Claims = append(g.changes.Claims, span)
+		g.bisectRivals(root.Height, g.add(root, spans))
+	}, chain.OK
 }
 
 // CanSplit reports whether a split of n is worth checking.
@@ -96,16 +97,16 @@ func (g *Game) CanSplit(n chain.Node) chain.Reason {
 	return g.due(n)
 }
 
-// Split publishes spans below a rivaled node whose halves the game lacks.
-func (g *Game) Split(s chain.Split) chain.Reason {
+// CheckSplit checks a split, whose effect is to publish spans below a rivaled node
+// whose halves the game lacks.
+func (g *Game) CheckSplit(s chain.Split) (Effect, chain.Reason) {
 	if reason := g.CanSplit(s.Node); reason != chain.OK {
-		return reason
+		return nil, reason
 	}
 	if len(s.Spans) < 2 || !foldsTo(s.Node, s.Spans) {
-		return chain.BadProof
+		return nil, chain.BadProof
 	}
-	g.bisect(s.Node.Height, g.find(s.Node), s.Spans)
-	return chain.OK
+	return func(g *Game) { g.bisect(s.Node.Height, g.find(s.Node), s.Spans) }, chain.OK
 }
 
 func foldsTo(n chain.Node, spans []chain.Span) bool {
@@ -147,15 +148,16 @@ func (g *Game) CanProve(n chain.Node) chain.Reason {
 	return g.due(n)
 }
 
-// Prove records that the judge agreed with a rivaled leaf. Its timer becomes
-// infinite, and its rivals are refuted.
-func (g *Game) Prove(n chain.Node) chain.Reason {
+// CheckProof checks that a leaf waits for a proof. The effect records that the judge
+// agreed with it: its timer becomes infinite, and its rivals are refuted.
+func (g *Game) CheckProof(n chain.Node) (Effect, chain.Reason) {
 	if reason := g.CanProve(n); reason != chain.OK {
-		return reason
+		return nil, reason
 	}
-	g.markProved(g.find(n))
-	g.changes.Proofs = append(g.changes.Proofs, n)
-	return chain.OK
+	return func(g *Game) {
+		g.markProved(g.find(n))
+		g.changes.Proofs = append(g.changes.Proofs, n)
+	}, chain.OK
 }
 
 // due reports whether n waits for a move: it is rivaled and childless, and

@@ -110,17 +110,17 @@ func (d *Draft) setBalance(a chain.Account, balance uint64) {
 	d.onUndo(func() { accounts.balances[a] = old })
 }
 
-func (l *Ledger) checkPay(t *terms, m chain.Pay) chain.Reason {
-	_, exists := l.accounts.find(m.To)
+func checkPay(v view, t *terms, m chain.Pay) chain.Reason {
+	_, exists := v.Account(m.To)
 	switch {
 	case m.Amount == 0:
 		return chain.Malformed
 	case m.To.SmallOrder():
 		return chain.UnsafeKey
-	case !exists && l.Accounts() == abi.MaxAccounts:
+	case !exists && v.Accounts() == abi.MaxAccounts:
 		return chain.AccountsFull
 	case !exists:
-		t.fee += l.constants.AccountFee
+		t.fee += v.Constants().AccountFee
 	}
 	t.amount = m.Amount
 	return chain.OK

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/rules/game"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 )
 
@@ -11,51 +12,57 @@ type claimed struct {
 	end chain.StateRoot
 }
 
+// referee checks the moves of the game being played. There must be one.
+func (l *Ledger) referee() game.Referee { return l.game }
+
 // inPlay refuses a move for any epoch but the one being disputed.
-func (l *Ledger) inPlay(epoch uint64) chain.Reason {
+func inPlay(v view, epoch uint64) chain.Reason {
 	switch {
 	case epoch == 0:
 		return chain.Malformed
-	case epoch >= l.OpenEpoch():
+	case epoch >= v.OpenEpoch():
 		return chain.Early
-	case epoch <= l.ConfirmedEpoch():
+	case epoch <= v.ConfirmedEpoch():
 		return chain.Late
 	}
 	return chain.OK
 }
 
-func (d *Draft) claim(sender chain.Account, m chain.Claim) chain.Reason {
-	l, seat := d.l, d.l.seats[sender]
-	if reason := l.inPlay(m.Epoch); reason != chain.OK {
-		return reason
+func checkClaim(v view, seat Seat, m chain.Claim) (effect, chain.Reason) {
+	if reason := inPlay(v, m.Epoch); reason != chain.OK {
+		return nil, reason
 	}
-	if reason := l.checkEnd(m); reason != chain.OK {
-		return reason
+	if reason := checkEnd(v.Constants(), m); reason != chain.OK {
+		return nil, reason
 	}
-	if reason := l.canClaim(seat, m.Span); reason != chain.OK {
-		return reason
+	if reason := canClaim(v, seat, m.Span); reason != chain.OK {
+		return nil, reason
 	}
-	if reason := l.game.Claim(m.Span, m.Spans); reason != chain.OK {
-		return reason
+	addRoot, reason := v.referee().CheckClaim(m.Span, m.Spans)
+	if reason != chain.OK {
+		return nil, reason
 	}
-	seat.Free -= l.constants.Bond
-	seat.Claims++
-	d.putSeat(seat)
-	l.claims = append(l.claims, claimed{sender, m.End})
-	d.onUndo(func() { l.claims = l.claims[:len(l.claims)-1] })
-	return chain.OK
+	return func(d *Draft) {
+		l := d.l
+		addRoot(l.game)
+		seat.Free -= l.constants.Bond
+		seat.Claims++
+		d.putSeat(seat)
+		l.claims = append(l.claims, claimed{seat.Account, m.End})
+		d.onUndo(func() { l.claims = l.claims[:len(l.claims)-1] })
+	}, chain.OK
 }
 
 // canClaim makes the checks of a claim that need only its span.
-func (l *Ledger) canClaim(seat Seat, span chain.Span) chain.Reason {
+func canClaim(v view, seat Seat, span chain.Span) chain.Reason {
 	// This comes before the bond, which a validator that sends its claim again has locked.
-	if reason := l.game.CanClaim(span); reason != chain.OK {
+	if reason := v.referee().CanClaim(span); reason != chain.OK {
 		return reason
 	}
-	switch {
-	case seat.Claims >= l.constants.ClaimQuota:
+	switch c := v.Constants(); {
+	case seat.Claims >= c.ClaimQuota:
 		return chain.OverQuota
-	case seat.Free < l.constants.Bond:
+	case seat.Free < c.Bond:
 		return chain.Unbonded
 	}
 	return chain.OK
@@ -63,9 +70,9 @@ func (l *Ledger) canClaim(seat Seat, span chain.Span) chain.Reason {
 
 // checkEnd makes sure that a claim has the right width, and that the last span
 // that it publishes ends in the state that it asserts.
-func (l *Ledger) checkEnd(m chain.Claim) chain.Reason {
-	bits := l.constants.TraceBits
-	width := l.constants.SplitWidth(bits)
+func checkEnd(c chain.Constants, m chain.Claim) chain.Reason {
+	bits := c.TraceBits
+	width := c.SplitWidth(bits)
 	switch {
 	case len(m.Spans) != 1<<width, len(m.Path) != bits-width:
 		return chain.Malformed
@@ -75,37 +82,45 @@ func (l *Ledger) checkEnd(m chain.Claim) chain.Reason {
 	return chain.OK
 }
 
-// split insists on the full width. Narrower splits would let the liars make more
+// checkSplit insists on the full width. Narrower splits would let the liars make more
 // moves, and so fill more blocks, than the bound on the wait allows for.
-func (d *Draft) split(m chain.Split) chain.Reason {
-	l := d.l
-	if reason := l.inPlay(m.Node.Epoch); reason != chain.OK {
-		return reason
+func checkSplit(v view, m chain.Split) (effect, chain.Reason) {
+	if reason := inPlay(v, m.Node.Epoch); reason != chain.OK {
+		return nil, reason
 	}
-	if reason := l.game.CanSplit(m.Node); reason != chain.OK {
-		return reason
+	if reason := v.referee().CanSplit(m.Node); reason != chain.OK {
+		return nil, reason
 	}
-	if len(m.Spans) != 1<<l.constants.SplitWidth(m.Node.Height) {
-		return chain.Malformed
+	if len(m.Spans) != 1<<v.Constants().SplitWidth(m.Node.Height) {
+		return nil, chain.Malformed
 	}
-	return l.game.Split(m)
+	split, reason := v.referee().CheckSplit(m)
+	if reason != chain.OK {
+		return nil, reason
+	}
+	return func(d *Draft) { split(d.l.game) }, chain.OK
 }
 
-// prove asks the game first, so that the judge works only on moves that count.
-func (d *Draft) prove(m chain.Prove) chain.Reason {
-	l, node := d.l, m.Node
-	if reason := l.inPlay(node.Epoch); reason != chain.OK {
-		return reason
+// checkProof asks the game first, so that the judge works only on moves that count.
+func checkProof(v view, m chain.Prove) (effect, chain.Reason) {
+	if reason := inPlay(v, m.Node.Epoch); reason != chain.OK {
+		return nil, reason
 	}
-	if reason := l.game.CanProve(node); reason != chain.OK {
-		return reason
+	prove, reason := v.referee().CheckProof(m.Node)
+	if reason != chain.OK {
+		return nil, reason
 	}
-	e := l.disputed()
+	if !v.judgeAgrees(m) {
+		return nil, chain.BadProof
+	}
+	return func(d *Draft) { prove(d.l.game) }, chain.OK
+}
+
+// judgeAgrees puts a leaf of the disputed epoch to the judge.
+func (l *Ledger) judgeAgrees(m chain.Prove) bool {
+	e, node := l.disputed(), m.Node
 	inputs := trace.EpochInputs{Program: l.program, Start: e.Start, Inbox: e.Inbox, Bits: l.constants.TraceBits}
-	if l.judge(inputs, node.Start, node.Base, node.Span, m.Witness) != nil {
-		return chain.BadProof
-	}
-	return l.game.Prove(node)
+	return l.judge(inputs, node.Start, node.Base, node.Span, m.Witness) == nil
 }
 
 func (d *Draft) confirm(claim int) {
@@ -113,9 +128,9 @@ func (d *Draft) confirm(claim int) {
 	e := d.remember(l.disputed().Number)
 	e.ConfirmedAt, e.Claims = d.height, uint32(len(l.claims))
 	e.Span, e.End, e.Claimant = l.game.Claims()[claim].Span, winner.end, l.accounts.keys[winner.by]
-	if e.PagesLeft = chain.Pages(e.Withdrawals); e.PagesLeft > 0 {
-		e.paid = make([]bool, e.PagesLeft)
-	} else {
+	e.PagesLeft = chain.Pages(e.Withdrawals)
+	e.unpaid = allPages(e.PagesLeft)
+	if e.PagesLeft == 0 {
 		e.PaidAt = d.height
 	}
 	l.state = e.End

@@ -14,10 +14,8 @@ type Draft struct {
 	entries []chain.Entry
 	outcome chain.Outcome
 
-	laneMoves, laneBytes uint64
-	callSteps            uint64 // the allowances of the calls in this block
-	buys                 int
-	recorded             uint64 // for the header
+	used     usage
+	recorded uint64 // for the header
 
 	keepsBalances bool // it belongs to a Lane, which shares them with the ledger
 }
@@ -41,72 +39,23 @@ func (d *Draft) Full() bool { return d.Room() <= 0 }
 func (d *Draft) Room() int { return int(d.l.constants.BlockMoves) - len(d.entries) }
 
 // LaneFull reports whether the block has room for no more game moves.
-func (d *Draft) LaneFull() bool { return d.l.constants.LaneFull(d.laneMoves, d.laneBytes) }
+func (d *Draft) LaneFull() bool { return d.l.constants.LaneFull(d.used.laneMoves, d.used.laneBytes) }
 
 // Try adds a move to the block, or says why not. Busy means that the move
 // does not fit this block, but may fit a later one.
 func (d *Draft) Try(e chain.Entry) chain.Reason {
-	reason := d.l.Screen(e)
-	switch {
-	case reason != chain.OK:
-	case e.Move.Kind().Game():
-		reason = d.tryGameMove(e)
-	default:
-		reason = d.tryUserMove(e)
+	apply, reason := check(d.l, d.used, e)
+	if reason != chain.OK {
+		return reason
 	}
-	if reason == chain.OK {
-		d.entries = append(d.entries, e)
-	}
-	return reason
-}
-
-// Screen makes the checks that need no draft: a move that fails them is not
-// worth keeping for the next block.
-func (l *Ledger) Screen(e chain.Entry) chain.Reason {
-	next := l.head.Height + 1
-	switch {
-	case !chain.Fits(e.Move):
-		return chain.Oversized
-	case e.Tip > 0 && e.Move.Kind().Game():
-		return chain.Malformed
-	case e.Expiry < next:
-		return chain.Expired
-	case e.Expiry > next+l.constants.MoveLifetime:
-		return chain.FarExpiry
-	}
-	kind := e.Move.Kind()
-	if kind == chain.KindPayPage {
-		return chain.OK
-	}
-	if kind.Game() && !l.Seated(e.Sender) {
-		return chain.Unbonded
-	}
-	if _, ok := l.accounts.find(e.Sender); !ok {
-		return chain.UnknownAccount
+	apply(d)
+	d.entries = append(d.entries, e)
+	d.used.moves++
+	if e.Move.Kind().Game() {
+		d.used.laneMoves++
+		d.used.laneBytes += uint64(chain.Size(e.Move))
 	}
 	return chain.OK
-}
-
-func (d *Draft) tryGameMove(e chain.Entry) (reason chain.Reason) {
-	if d.LaneFull() || d.Full() {
-		return chain.Busy
-	}
-	switch m := e.Move.(type) {
-	case chain.Claim:
-		sender, _ := d.l.accounts.find(e.Sender)
-		reason = d.claim(sender, m)
-	case chain.Split:
-		reason = d.split(m)
-	case chain.Prove:
-		reason = d.prove(m)
-	case chain.PayPage:
-		reason = d.payPage(m)
-	}
-	if reason == chain.OK {
-		d.laneMoves++
-		d.laneBytes += uint64(chain.Size(e.Move))
-	}
-	return reason
 }
 
 // BuildAndUndo returns the block, and leaves the ledger as it was before the draft.

@@ -21,7 +21,7 @@ type Epoch struct {
 	Claimant  chain.Key
 	Claims    uint32 // the winner and all that lost
 	PagesLeft uint32
-	paid      []bool // by page, while any is left
+	unpaid    pageSet // empty unless PagesLeft is positive
 }
 
 // DueAt is the last block that the epoch is scheduled to run.

@@ -35,8 +35,9 @@ func (w *world) checkEpochs(b *chain.Block) {
 	if err := restored.Restore(snapshot); err != nil || restored.Head() != b.Header || ledger.SnapshotHead(snapshot) != b.Header {
 		w.t.Fatalf("the snapshot after block %d has another head: %v", b.Height, err)
 	}
-	if snapshot[0]++; snapshot[0] != 2 || !errors.Is(restored.Restore(snapshot), wire.ErrVersion) {
-		w.t.Fatalf("a snapshot does not start with version 1, or one of version 2 is not refused as such")
+	snapshot[0]++
+	if !errors.Is(restored.Restore(snapshot), wire.ErrVersion) {
+		w.t.Fatalf("a snapshot of the next version is not refused as such")
 	}
 	for _, l := range []*ledger.Ledger{w.Ledger, restored} {
 		for number := range uint64(len(w.epochs)) + 3 {

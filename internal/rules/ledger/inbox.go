@@ -12,45 +12,47 @@ type inbox struct {
 	steps uint64 // the sum of their allowances
 }
 
-func (l *Ledger) checkMessage(t *terms, kind uint32, recipient chain.Key, amount uint64) chain.Reason {
-	to, ok := l.accounts.find(recipient)
+func (l *Ledger) inboxSteps() uint64 { return l.inbox.steps }
+
+func checkMessage(v view, t *terms, kind uint32, recipient chain.Key, amount uint64) chain.Reason {
+	to, ok := v.Account(recipient)
 	switch {
 	case amount == 0:
 		return chain.Malformed
 	case !ok:
 		return chain.UnknownAccount
 	}
-	t.message = &chain.Message{Kind: kind, Allowance: abi.BasicAllowance, From: t.sender, To: to, Amount: amount}
+	t.message = &chain.Message{Kind: kind, Allowance: abi.BasicAllowance, From: t.sender.Index, To: to.Index, Amount: amount}
 	return chain.OK
 }
 
 // checkWithdrawal lets each account make one withdrawal an epoch with no fee, so
 // that money held only in Kestrel can always leave. A withdrawal with a tip is a
 // bid like any other, and does not use that one up.
-func (l *Ledger) checkWithdrawal(t *terms, m chain.Withdraw, tip uint64) chain.Reason {
+func checkWithdrawal(v view, t *terms, m chain.Withdraw, tip uint64) chain.Reason {
 	if m.Offer >= m.Amount {
 		return chain.Malformed
 	}
-	if t.free = tip == 0 && !l.AccountAt(t.sender).Withdrew; t.free {
+	t.free = tip == 0 && !t.sender.Withdrew
+	if t.free {
 		t.fee = 0
 	}
-	return l.checkMessage(t, abi.Withdraw, m.To, m.Amount)
+	return checkMessage(v, t, abi.Withdraw, m.To, m.Amount)
 }
 
 func (d *Draft) withdraw(t terms, m chain.Withdraw) {
 	l := d.l
 	if t.free {
-		before := l.accounts.lastFree[t.sender]
-		l.accounts.lastFree[t.sender] = uint32(l.OpenEpoch())
-		d.onUndo(func() { l.accounts.lastFree[t.sender] = before })
+		l.accounts.lastFree[t.sender.Index] = uint32(l.OpenEpoch())
+		d.onUndo(func() { l.accounts.lastFree[t.sender.Index] = uint32(t.sender.LastFree) })
 	}
 	if m.Offer > 0 {
 		d.openOffer(t.message.To, m)
 	}
 }
 
-func (l *Ledger) checkCall(t *terms, m chain.Call) chain.Reason {
-	c, allowance := l.constants, uint64(m.Allowance)
+func checkCall(v view, t *terms, m chain.Call) chain.Reason {
+	c, allowance := v.Constants(), uint64(m.Allowance)
 	switch {
 	case allowance < abi.BasicAllowance:
 		return chain.Malformed
@@ -58,7 +60,7 @@ func (l *Ledger) checkCall(t *terms, m chain.Call) chain.Reason {
 		return chain.Oversized
 	}
 	t.fee *= chain.Units(m)
-	t.message = &chain.Message{Kind: abi.Call, Allowance: m.Allowance, From: t.sender, To: t.sender, Amount: m.Argument, Seed: m.Seed}
+	t.message = &chain.Message{Kind: abi.Call, Allowance: m.Allowance, From: t.sender.Index, To: t.sender.Index, Amount: m.Argument, Seed: m.Seed}
 	return chain.OK
 }
 
@@ -68,7 +70,7 @@ func (d *Draft) admit(m chain.Message) {
 	l.inbox.tree.Append(m.Chunk())
 	l.inbox.steps += uint64(m.Allowance)
 	if m.Kind == abi.Call {
-		d.callSteps += uint64(m.Allowance)
+		d.used.callSteps += uint64(m.Allowance)
 	}
 	open.Messages++
 	if m.Kind == abi.Withdraw {
@@ -80,21 +82,22 @@ func (d *Draft) admit(m chain.Message) {
 // fits keeps the guest from running out of steps, and other traffic from using up
 // the steps that withdrawals will need later in the epoch. Calls get the epoch's
 // steps only as they are released, so that nobody can buy them all at its start.
-func (d *Draft) fits(m chain.Message) bool {
-	l, c, open := d.l, d.l.constants, d.l.open()
-	blocksLeft := max(open.DueAt(c), d.height) - d.height
+func fits(v view, block usage, m chain.Message) bool {
+	c, next := v.Constants(), v.Height()+1
+	open, _ := v.Epoch(v.OpenEpoch())
+	blocksLeft := max(open.DueAt(c), next) - next
 	reservedBlocks := blocksLeft
 	if m.Kind != abi.Withdraw {
 		reservedBlocks++
 	}
-	used := l.inbox.steps + uint64(m.Allowance)
+	used := v.inboxSteps() + uint64(m.Allowance)
 	if uint64(open.Messages) >= c.EpochMessages() || used+reservedBlocks*c.BlockReserve() > c.EpochSteps() {
 		return false
 	}
 	// Only calls count against a block's steps. If other messages did, one free
 	// withdrawal in each block would keep the largest call waiting for ever.
 	return m.Kind != abi.Call ||
-		d.callSteps+uint64(m.Allowance) <= c.BlockSteps && used <= c.ReleasedSteps(c.EpochBlocks-blocksLeft)
+		block.callSteps+uint64(m.Allowance) <= c.BlockSteps && used <= c.ReleasedSteps(c.EpochBlocks-blocksLeft)
 }
 
 // Room is what the open epoch's steps leave for the next block: how many

@@ -63,7 +63,6 @@ func (n *Lane) start(l *Ledger, g *game.Game) error {
 	c.game, c.seats, c.claims, c.epochs = g, maps.Clone(l.seats), slices.Clone(l.claims), slices.Clone(l.epochs)
 	c.market = newMarket() // a page closes its offers, and here it does not matter who is paid
 	for i := range c.epochs {
-		c.epochs[i].paid = slices.Clone(c.epochs[i].paid)
 		n.unpaid += int(c.epochs[i].PagesLeft)
 	}
 	n.draft = c.Draft()
@@ -92,10 +91,11 @@ func (n *Lane) Try(e chain.Entry) chain.Reason {
 	case !n.fits(kind):
 		return chain.Busy
 	}
-	n.draft.laneMoves, n.draft.laneBytes = 0, 0 // the lane keeps its own count
-	if reason := n.draft.tryGameMove(e); reason != chain.OK {
+	apply, reason := checkGameMove(&n.copy, e)
+	if reason != chain.OK {
 		return reason
 	}
+	apply(n.draft)
 	size := uint64(chain.Size(e.Move))
 	if n.bytes += size; kind == chain.KindPayPage {
 		n.pages, n.pageBytes, n.unpaid = append(n.pages, e), n.pageBytes+size, n.unpaid-1
@@ -134,15 +134,15 @@ func (n *Lane) Entries() (pages, disputes []chain.Entry) { return n.pages, n.dis
 // due makes those checks of a game move that need only its name.
 func (l *Ledger) due(sender chain.Key, name chain.Name) chain.Reason {
 	if name.Kind == chain.KindPayPage {
-		return l.canPay(name.Node.Epoch, name.Page)
+		return canPay(l, name.Node.Epoch, name.Page)
 	}
-	if reason := l.inPlay(name.Node.Epoch); reason != chain.OK {
+	if reason := inPlay(l, name.Node.Epoch); reason != chain.OK {
 		return reason
 	}
 	switch name.Kind {
 	case chain.KindClaim:
 		seat, _ := l.Seat(sender)
-		return l.canClaim(seat, name.Node.Span)
+		return canClaim(l, seat, name.Node.Span)
 	case chain.KindSplit:
 		return l.game.CanSplit(name.Node)
 	case chain.KindProve:

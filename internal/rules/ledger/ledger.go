@@ -4,8 +4,8 @@
 // The ledger is a pure state machine. It changes in one way only: a Draft
 // tries moves one by one, and is then either kept (Apply) or undone (BuildAndUndo).
 // The leader drafts a block to learn which waiting moves are valid, and every
-// replica, the leader too, applies it once it is committed. Each rule checks
-// everything before it changes anything, so a refusal leaves no trace.
+// replica, the leader too, applies it once it is committed. A refusal leaves no
+// trace, and check.go says how the types see to that.
 //
 // A Ledger is not safe for concurrent use, and drafting counts as writing.
 package ledger

@@ -56,17 +56,20 @@ func (d *Draft) openOffer(to chain.Account, m chain.Withdraw) {
 // recentBlocks holds the hashes of the newest blocks, each at its height modulo their number.
 type recentBlocks [chain.OfferBlocks]chain.Hash
 
+// blockHash is the hash of one of the newest blocks.
+func (l *Ledger) blockHash(height uint64) chain.Hash { return l.recent[height%chain.OfferBlocks] }
+
 // checkBuy makes sure that the buyer has executed this chain. Someone who fed it
 // false blocks could otherwise have it buy overdrafts on the real one.
-func (l *Ledger) checkBuy(m chain.Buy) chain.Reason {
+func checkBuy(v view, m chain.Buy) chain.Reason {
 	switch {
 	case len(m.Numbers) == 0 || m.Height == 0:
 		return chain.Malformed
-	case m.Height > l.head.Height:
+	case m.Height > v.Height():
 		return chain.Early
-	case m.Height+chain.OfferBlocks <= l.head.Height:
+	case m.Height+chain.OfferBlocks <= v.Height():
 		return chain.Late
-	case l.recent[m.Height%chain.OfferBlocks] != m.Block:
+	case v.blockHash(m.Height) != m.Block:
 		return chain.WrongChain
 	}
 	return chain.OK

@@ -56,13 +56,15 @@ func (d *Draft) putSeat(seat Seat) {
 	d.credit(seat.Account, seat.Free)
 }
 
-func (l *Ledger) checkStake(t *terms, amount uint64) chain.Reason {
-	switch _, seated := l.seats[t.sender]; {
+func (l *Ledger) seatsTaken() uint64 { return uint64(len(l.seats)) }
+
+func checkStake(v view, t *terms, amount uint64) chain.Reason {
+	switch _, seated := v.Seat(t.sender.Key); {
 	case amount == 0:
 		return chain.Malformed
-	case !seated && amount < l.constants.Bond:
+	case !seated && amount < v.Constants().Bond:
 		return chain.Unbonded
-	case !seated && uint64(len(l.seats)) >= l.constants.Seats:
+	case !seated && v.seatsTaken() >= v.Constants().Seats:
 		return chain.SeatsFull
 	}
 	t.amount = amount
@@ -71,8 +73,8 @@ func (l *Ledger) checkStake(t *terms, amount uint64) chain.Reason {
 
 // checkUnstake lets the fee come out of the stake that is returned, so that a
 // validator with an empty account can still leave.
-func (l *Ledger) checkUnstake(t *terms, amount uint64) chain.Reason {
-	switch seat, seated := l.seats[t.sender]; {
+func checkUnstake(v view, t *terms, amount uint64) chain.Reason {
+	switch seat, seated := v.Seat(t.sender.Key); {
 	case amount == 0:
 		return chain.Malformed
 	case !seated:
@@ -88,8 +90,8 @@ func (l *Ledger) checkUnstake(t *terms, amount uint64) chain.Reason {
 
 // restake moves money into or out of the sender's seat.
 func (d *Draft) restake(t terms) {
-	seat := d.l.seats[t.sender]
-	d.putSeat(Seat{t.sender, d.l.accounts.keys[t.sender], seat.Free + t.amount - t.refund, seat.Claims})
+	seat := d.l.seats[t.sender.Index]
+	d.putSeat(Seat{t.sender.Index, t.sender.Key, seat.Free + t.amount - t.refund, seat.Claims})
 }
 
 // settleBonds frees the winning claim's bond and burns all the others.

@@ -12,7 +12,7 @@ import (
 )
 
 // snapshotVersion is a snapshot's first byte. It also covers the game's graph inside.
-const snapshotVersion = 1
+const snapshotVersion = 2
 
 // CheckSnapshotVersion returns wire.ErrVersion for a snapshot from a release with another format.
 func CheckSnapshotVersion(snapshot []byte) error {
@@ -142,7 +142,7 @@ func (e Epoch) write(w *wire.Writer) {
 	for _, h := range [][32]byte{e.Start, e.Inbox, e.Span, e.End, e.Claimant} {
 		w.B32(h)
 	}
-	wire.WriteList(w, e.paid, func(paid bool, w *wire.Writer) { w.Bool(paid) })
+	w.Bytes([]byte(e.unpaid))
 }
 
 func readEpoch(r *wire.Reader) Epoch {
@@ -150,7 +150,7 @@ func readEpoch(r *wire.Reader) Epoch {
 		Number: r.U64(), OpenedAt: r.U64(), ClosedAt: r.U64(), ConfirmedAt: r.U64(), PaidAt: r.U64(), RecordedAt: r.U64(),
 		Messages: r.U32(), Withdrawals: r.U32(), Claims: r.U32(), PagesLeft: r.U32(),
 		Start: r.B32(), Inbox: r.B32(), Span: r.B32(), End: r.B32(), Claimant: r.B32(),
-		paid: wire.ReadList(r, 1, (*wire.Reader).Bool),
+		unpaid: pageSet(r.Bytes()),
 	}
 }
 

@@ -7,13 +7,12 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 )
 
-// A user's move is checked and priced by one function, terms, which changes
-// nothing. A draft then applies it, and the pool uses the same answer to keep out
-// moves that could never pay.
+// A user's move is checked and priced by one function, termsOf. A draft then
+// applies it, and the pool uses the same answer to keep out moves that could never pay.
 
 // terms are what a valid user move takes from its sender's ledger balance.
 type terms struct {
-	sender  chain.Account
+	sender  Account        // as it is before the move
 	amount  uint64         // goes to a recipient, a seat or the escrow
 	fee     uint64         // goes to the fees, and includes the tip
 	refund  uint64         // comes out of the sender's seat first
@@ -21,26 +20,26 @@ type terms struct {
 	message *chain.Message // for the inbox, if the move has one
 }
 
-func (l *Ledger) terms(e chain.Entry) (terms, chain.Reason) {
-	sender, _ := l.accounts.find(e.Sender)
-	t, reason := terms{sender: sender, fee: l.constants.MoveFee}, chain.OK
+func termsOf(v view, e chain.Entry) (terms, chain.Reason) {
+	sender, _ := v.Account(e.Sender)
+	t, reason := terms{sender: sender, fee: v.Constants().MoveFee}, chain.OK
 	switch m := e.Move.(type) {
 	case chain.Pay:
-		reason = l.checkPay(&t, m)
+		reason = checkPay(v, &t, m)
 	case chain.Stake:
-		reason = l.checkStake(&t, m.Amount)
+		reason = checkStake(v, &t, m.Amount)
 	case chain.Unstake:
-		reason = l.checkUnstake(&t, m.Amount)
+		reason = checkUnstake(v, &t, m.Amount)
 	case chain.Deposit:
-		t.amount, reason = m.Amount, l.checkMessage(&t, abi.Deposit, m.To, m.Amount)
+		t.amount, reason = m.Amount, checkMessage(v, &t, abi.Deposit, m.To, m.Amount)
 	case chain.Transfer:
-		reason = l.checkMessage(&t, abi.Transfer, m.To, m.Amount)
+		reason = checkMessage(v, &t, abi.Transfer, m.To, m.Amount)
 	case chain.Withdraw:
-		reason = l.checkWithdrawal(&t, m, e.Tip)
+		reason = checkWithdrawal(v, &t, m, e.Tip)
 	case chain.Call:
-		reason = l.checkCall(&t, m)
+		reason = checkCall(v, &t, m)
 	case chain.Buy:
-		reason = l.checkBuy(m)
+		reason = checkBuy(v, m)
 	}
 	if reason != chain.OK {
 		return t, reason
@@ -48,9 +47,10 @@ func (l *Ledger) terms(e chain.Entry) (terms, chain.Reason) {
 	// All the money there is fits in a uint64, so a sum that does not is more than anyone has.
 	fee, feeOverflow := bits.Add64(t.fee, e.Tip, 0)
 	cost, costOverflow := bits.Add64(fee, t.amount, 0)
-	if t.fee = fee; feeOverflow+costOverflow > 0 || cost > l.accounts.balances[sender]+t.refund {
+	if feeOverflow+costOverflow > 0 || cost > sender.Balance+t.refund {
 		return t, chain.NoFunds
 	}
+	t.fee = fee
 	return t, chain.OK
 }
 
@@ -65,36 +65,39 @@ type Quote struct {
 // Quote checks a user move that has passed Screen, as a draft would. It leaves
 // out only whether the move was applied before, and whether a block has room.
 func (l *Ledger) Quote(e chain.Entry) (Quote, chain.Reason) {
-	t, reason := l.terms(e)
+	t, reason := termsOf(l, e)
 	if reason != chain.OK {
 		return Quote{}, reason
 	}
 	cost := max(t.amount+t.fee, t.refund) - t.refund
 	if buy, ok := e.Move.(chain.Buy); ok {
-		cost += l.priceOf(buy, l.accounts.balances[t.sender]-cost)
+		cost += l.priceOf(buy, t.sender.Balance-cost)
 	}
 	return Quote{Cost: cost, Free: t.free}, chain.OK
 }
 
-func (d *Draft) tryUserMove(e chain.Entry) chain.Reason {
-	l := d.l
-	id := e.ID(l.id)
-	if l.AppliedAt(id) != 0 {
-		return chain.Duplicate
+func checkUserMove(v view, used usage, e chain.Entry) (effect, chain.Reason) {
+	id := e.ID(v.ID())
+	if v.AppliedAt(id) != 0 {
+		return nil, chain.Duplicate
 	}
-	t, reason := l.terms(e)
-	if reason != chain.OK {
-		return reason
+	t, reason := termsOf(v, e)
+	switch {
+	case reason != chain.OK:
+		return nil, reason
+	case used.moves >= v.Constants().BlockMoves,
+		t.message != nil && !fits(v, used, *t.message),
+		e.Move.Kind() == chain.KindBuy && used.buys == chain.MaxBlockBuys:
+		return nil, chain.Busy
 	}
-	if d.Full() || t.message != nil && !d.fits(*t.message) || e.Move.Kind() == chain.KindBuy && d.buys == chain.MaxBlockBuys {
-		return chain.Busy
-	}
-	d.setBalance(t.sender, l.accounts.balances[t.sender]+t.refund-t.amount-t.fee)
-	l.totals.Fees += t.fee
-	d.applyUserMove(t, e.Move)
-	l.applied.add(id, d.height, e.Expiry)
-	d.onUndo(func() { l.applied.removeLast(e.Expiry) })
-	return chain.OK
+	return func(d *Draft) {
+		l := d.l
+		d.setBalance(t.sender.Index, t.sender.Balance+t.refund-t.amount-t.fee)
+		l.totals.Fees += t.fee
+		d.applyUserMove(t, e.Move)
+		l.applied.add(id, d.height, e.Expiry)
+		d.onUndo(func() { l.applied.removeLast(e.Expiry) })
+	}, chain.OK
 }
 
 // applyUserMove does all that a move does, once its sender has been charged.
@@ -109,8 +112,8 @@ func (d *Draft) applyUserMove(t terms, move chain.Move) {
 	case chain.Withdraw:
 		d.withdraw(t, m)
 	case chain.Buy:
-		d.buys++
-		d.buy(t.sender, m)
+		d.used.buys++
+		d.buy(t.sender.Index, m)
 	}
 	if t.message != nil {
 		d.admit(*t.message)

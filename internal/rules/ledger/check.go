@@ -1,0 +1,109 @@
+package ledger
+
+import (
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/rules/game"
+)
+
+// A refused move must leave no trace. The leader tries moves that never reach a
+// block, so a trace would be in its result alone, and every replica that applied
+// the block would stop for good. So each rule has two halves:
+//
+//   - Its check may refuse, but is given only a view, through which nothing can be changed.
+//   - Its effect is given the draft, but returns nothing, and so cannot refuse.
+
+// view is what a check can see of the ledger. No method of it changes anything,
+// or returns a pointer, a slice or a map through which its caller could.
+type view interface {
+	ID() chain.ID
+	Constants() chain.Constants
+	Height() uint64
+	Totals() Totals
+	AppliedAt(chain.MoveID) uint64
+	blockHash(height uint64) chain.Hash
+
+	Account(chain.Key) (Account, bool)
+	Accounts() int
+	Seat(chain.Key) (Seat, bool)
+	seatsTaken() uint64
+
+	Epoch(number uint64) (Epoch, bool)
+	OpenEpoch() uint64
+	ConfirmedEpoch() uint64
+	inboxSteps() uint64
+	payee(withdrawalID, chain.Record) chain.Account
+
+	referee() game.Referee
+	judgeAgrees(chain.Prove) bool
+}
+
+// An effect does all that a valid move does. It must run before anything else
+// changes the ledger, since it relies on what its check saw.
+type effect func(*Draft)
+
+// usage is how much of a block its moves have taken.
+type usage struct {
+	moves                uint64
+	laneMoves, laneBytes uint64 // of the game's moves
+	callSteps            uint64 // the allowances of the calls
+	buys                 int
+}
+
+// check returns the effect of adding a move to a block, or the reason to refuse it.
+func check(v view, used usage, e chain.Entry) (effect, chain.Reason) {
+	if reason := screen(v, e); reason != chain.OK {
+		return nil, reason
+	}
+	if !e.Move.Kind().Game() {
+		return checkUserMove(v, used, e)
+	}
+	if c := v.Constants(); used.moves >= c.BlockMoves || c.LaneFull(used.laneMoves, used.laneBytes) {
+		return nil, chain.Busy
+	}
+	return checkGameMove(v, e)
+}
+
+// Screen makes the checks that need no draft: a move that fails them is not
+// worth keeping for the next block.
+func (l *Ledger) Screen(e chain.Entry) chain.Reason { return screen(l, e) }
+
+func screen(v view, e chain.Entry) chain.Reason {
+	next := v.Height() + 1
+	switch {
+	case !chain.Fits(e.Move):
+		return chain.Oversized
+	case e.Tip > 0 && e.Move.Kind().Game():
+		return chain.Malformed
+	case e.Expiry < next:
+		return chain.Expired
+	case e.Expiry > next+v.Constants().MoveLifetime:
+		return chain.FarExpiry
+	}
+	switch kind := e.Move.Kind(); {
+	case kind == chain.KindPayPage:
+	case kind.Game():
+		if _, ok := v.Seat(e.Sender); !ok {
+			return chain.Unbonded
+		}
+	default:
+		if _, ok := v.Account(e.Sender); !ok {
+			return chain.UnknownAccount
+		}
+	}
+	return chain.OK
+}
+
+func checkGameMove(v view, e chain.Entry) (effect, chain.Reason) {
+	switch m := e.Move.(type) {
+	case chain.Claim:
+		seat, _ := v.Seat(e.Sender)
+		return checkClaim(v, seat, m)
+	case chain.Split:
+		return checkSplit(v, m)
+	case chain.Prove:
+		return checkProof(v, m)
+	case chain.PayPage:
+		return checkPayout(v, m)
+	}
+	return nil, chain.Malformed
+}
