@@ -264,6 +264,18 @@ var doctored = []struct {
 		s.block(e)
 		s.block(e)
 	}},
+	{"a request is applied again with another tip", AppliedTwice, func(s *stage) {
+		e := s.sign(bob, chain.Withdraw{To: key(bob), Amount: 1})
+		s.block(e)
+		e.Tip = 1
+		s.block(e.Sign(secret(bob)))
+	}},
+	{"a request is applied with a tip that was never signed", Unsigned, func(s *stage) {
+		e := s.tipped(bob, 2)
+		s.block(e)
+		e.Tip = 1
+		s.users.Submissions[0].Envelope = e.Sign(secret(bob)).Encode()
+	}},
 	{"a refused request is applied", RefusalApplied, func(s *stage) {
 		s.play()
 		s.users.Submissions[0].Receipts[0] = chain.Receipt{ID: s.firstID(), Reason: chain.Busy}

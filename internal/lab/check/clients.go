@@ -15,6 +15,7 @@ type opened struct {
 	*record.Submission
 	fault chain.Reason // what is wrong with the envelope itself, if anything
 	ids   []chain.MoveID
+	whole chain.Hash // the digest of a user's move with its tip and its price, which its id leaves out
 	host  string
 
 	// timed says that it is a well-formed withdrawal of an ordinary user.
@@ -47,6 +48,9 @@ func (c *checker) openOne(client *record.Client, s *record.Submission) opened {
 	o := opened{Submission: s, fault: fault, host: client.Host, sender: e.Sender, tip: e.Tip}
 	for _, entry := range e.Entries() {
 		o.ids = append(o.ids, entry.ID(c.id))
+		if !entry.Move.Kind().Game() {
+			o.whole = chain.BodyDigest([]chain.Entry{entry})
+		}
 		w, ok := entry.Move.(chain.Withdraw)
 		o.timed, o.cost = ok && w.Offer < w.Amount && client.Name == record.Users, c.mostCost(entry)
 	}
@@ -55,13 +59,13 @@ func (c *checker) openOne(client *record.Client, s *record.Submission) opened {
 
 // fate is all that the submissions say of one move.
 type fate struct {
-	signed bool // some envelope with a valid signature held it
+	signed []chain.Hash // the whole of it, in each form that came with a valid signature
 	// open says that some attempt was not refused, so it may have been applied.
 	open    bool
 	refusal *opened // one that was
 	reason  chain.Reason
 	// expired is a submission that was answered so. However many attempts it took,
-	// that says that no copy was or will be applied, and a wallet then signs anew.
+	// that says that no copy was or will be applied, and its sender may then pay anew.
 	expired *opened
 
 	// The first of each, if it is a user's withdrawal.
@@ -157,7 +161,9 @@ func (f *fate) add(s *opened, move int) {
 	if move < len(s.Receipts) {
 		receipt = s.Receipts[move]
 	}
-	f.signed = true
+	if !slices.Contains(f.signed, s.whole) {
+		f.signed = append(f.signed, s.whole)
+	}
 	if receipt.Reason == chain.Expired {
 		f.expired = s
 	}
@@ -180,8 +186,10 @@ func (c *checker) checkFate(height uint64, e chain.Entry, f *fate) {
 	case f == nil && c.Note.Complete && !c.unrecorded(e.Sender):
 		c.report(Unsigned, height, "%s %s from %s was applied, but nobody sent it", kind, e.ID(c.id), e.Sender)
 	case f == nil, c.unrecorded(e.Sender):
-	case !f.signed:
+	case len(f.signed) == 0:
 		c.report(Unsigned, height, "%s %s from %s was applied, but was only ever sent wrongly signed", kind, e.ID(c.id), e.Sender)
+	case c.Note.Complete && !kind.Game() && !slices.Contains(f.signed, chain.BodyDigest([]chain.Entry{e})):
+		c.report(Unsigned, height, "%s %s from %s was applied with a tip or a price that its sender never signed", kind, e.ID(c.id), e.Sender)
 	case f.expired != nil && !kind.Game():
 		c.report(RefusalApplied, height, "%s %s was applied, but replica %s answered expired at %s",
 			kind, e.ID(c.id), f.expired.Replica, clock(f.expired.Answered))

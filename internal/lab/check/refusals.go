@@ -65,11 +65,12 @@ func (c *checker) checkBusy(s *opened, all []*opened) {
 func (c *checker) checkNoFunds(poor, all []*opened) {
 	type sender struct {
 		cost, funds uint64
-		moves       map[chain.MoveID]bool
+		moves       map[chain.MoveID]uint64 // the cost of the dearest bid for each
+		tipped      bool
 	}
 	senders := map[chain.Key]*sender{}
 	for _, s := range poor {
-		senders[s.sender] = &sender{moves: map[chain.MoveID]bool{}}
+		senders[s.sender] = &sender{moves: map[chain.MoveID]uint64{}}
 	}
 	for _, a := range c.Genesis.Accounts {
 		if from := senders[a.Key]; from != nil {
@@ -77,13 +78,16 @@ func (c *checker) checkNoFunds(poor, all []*opened) {
 		}
 	}
 	for _, s := range all {
-		if from := senders[s.sender]; from != nil && s.fault == chain.OK && !from.moves[s.ids[0]] {
-			from.cost, from.moves[s.ids[0]] = saturatingSum(from.cost, s.cost), true
+		if from := senders[s.sender]; from != nil && s.fault == chain.OK {
+			counted := from.moves[s.ids[0]]
+			from.moves[s.ids[0]] = max(counted, s.cost)
+			from.cost = saturatingSum(from.cost, from.moves[s.ids[0]]-counted)
+			from.tipped = from.tipped || s.tip > 0
 		}
 	}
 	for _, s := range poor {
 		from := senders[s.sender]
-		if free := s.tip == 0 && len(from.moves) == 1; free || from.cost <= from.funds {
+		if free := !from.tipped && len(from.moves) == 1; free || from.cost <= from.funds {
 			c.report(WrongRefusal, 0, "replica %s refused withdrawal %s as no_funds at %s, but its sender had %d, and sent %d moves that cost at most %d",
 				s.Replica, s.ids[0], clock(s.Answered), from.funds, len(from.moves), from.cost)
 		}

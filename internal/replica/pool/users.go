@@ -31,10 +31,13 @@ const (
 // Free withdrawals have another, since their senders may have nothing to bid with. Those are
 // sure of half of the lane, and the account that has gone longest without one
 // goes first.
+//
+// A move may be signed again with another tip, and keeps its id. It waits at most once
+// in each way, and the first of its bids to be applied answers them all.
 type userLane[T any] struct {
 	bids, transfers, calls, free userQueue[T]
 
-	byID     map[chain.MoveID]*userMove[T]
+	byID     map[bidKey]*userMove[T]
 	senders  map[chain.Key]*sender // of the moves that wait
 	copies   int
 	arrivals uint64
@@ -44,6 +47,30 @@ type userLane[T any] struct {
 	answers []Answer[T] // for moves that left between two blocks
 }
 
+// bidKey names one of the bids for a move.
+type bidKey struct {
+	id  chain.MoveID
+	way way
+}
+
+// A way is a manner of asking for a place. Bids that ask in different ways wait side by
+// side, so a free withdrawal keeps its turn while its sender tries a tip, and a
+// sender whose tip is outbid can still go free.
+type way uint8
+
+const (
+	tipped   way = iota // also any move but a withdrawal, with a tip of nothing
+	untipped            // a withdrawal that may be its sender's free one
+	ways
+)
+
+func wayOf(e chain.Entry) way {
+	if e.Move.Kind() == chain.KindWithdraw && e.Tip == 0 {
+		return untipped
+	}
+	return tipped
+}
+
 type userQueue[T any] struct {
 	*btree.BTreeG[*userMove[T]] // the first to be served first
 	limit                       int
@@ -51,7 +78,7 @@ type userQueue[T any] struct {
 
 type userMove[T any] struct {
 	entry   chain.Entry
-	id      chain.MoveID
+	key     bidKey
 	tickets []T
 	queue   *userQueue[T]
 	cost    uint64
@@ -90,7 +117,7 @@ func newUserLane[T any]() *userLane[T] {
 	queue := func(limit int) userQueue[T] { return userQueue[T]{btree.NewG(16, (*userMove[T]).before), limit} }
 	return &userLane[T]{
 		bids: queue(maxBids), transfers: queue(maxBids), calls: queue(maxCalls), free: queue(maxFree),
-		byID: map[chain.MoveID]*userMove[T]{}, senders: map[chain.Key]*sender{},
+		byID: map[bidKey]*userMove[T]{}, senders: map[chain.Key]*sender{},
 	}
 }
 
@@ -101,15 +128,46 @@ func (u *userLane[T]) add(l *ledger.Ledger, e chain.Entry, ticket T) chain.Reaso
 		u.answers = append(u.answers, Answer[T]{ticket, chain.Receipt{Reason: chain.Duplicate, Height: height}})
 		return chain.OK
 	}
-	// Anyone can send copies of a move, so they must take nothing of its sender's.
-	if m := u.byID[id]; m != nil {
-		if len(m.tickets) == maxTickets || u.copies == maxCopies {
-			return chain.Busy
-		}
-		m.tickets, u.copies = append(m.tickets, ticket), u.copies+1
-		return chain.OK
+	m := &userMove[T]{entry: e, key: bidKey{id, wayOf(e)}, tickets: []T{ticket}, units: chain.Units(e.Move)}
+	waiting := u.byID[m.key]
+	switch {
+	case waiting == nil:
+		return u.enter(l, m)
+	case e.Tip > waiting.entry.Tip:
+		return u.replace(l, waiting, m)
 	}
-	m := &userMove[T]{entry: e, id: id, tickets: []T{ticket}, units: chain.Units(e.Move)}
+	return u.addCopy(waiting, ticket)
+}
+
+// addCopy has one more caller wait for a move's answer. Anyone can send copies of
+// a move, so they must take nothing of its sender's.
+func (u *userLane[T]) addCopy(m *userMove[T], ticket T) chain.Reason {
+	if len(m.tickets) == maxTickets || u.copies == maxCopies {
+		return chain.Busy
+	}
+	m.tickets, u.copies = append(m.tickets, ticket), u.copies+1
+	return chain.OK
+}
+
+// replace puts a higher bid in the place of a lower, whose callers then wait for
+// it. If the higher is refused, the lower stays where it was.
+func (u *userLane[T]) replace(l *ledger.Ledger, lower, higher *userMove[T]) chain.Reason {
+	u.remove(lower)
+	if reason := u.enter(l, higher); reason != chain.OK {
+		u.insert(lower)
+		return reason
+	}
+	u.copies -= len(lower.tickets) - 1
+	for _, ticket := range lower.tickets {
+		if reason := u.addCopy(higher, ticket); reason != chain.OK {
+			u.answers = append(u.answers, Answer[T]{ticket, chain.Receipt{Reason: reason}})
+		}
+	}
+	return chain.OK
+}
+
+// enter puts a move in its queue, or refuses it.
+func (u *userLane[T]) enter(l *ledger.Ledger, m *userMove[T]) chain.Reason {
 	if reason := u.place(l, m); reason != chain.OK {
 		return reason
 	}
@@ -163,15 +221,15 @@ func (u *userLane[T]) insert(m *userMove[T]) {
 	if m.queue == &u.free {
 		s.hasFree = true
 	} else {
-		s.lastTurn = m.turn
+		s.lastTurn = max(s.lastTurn, m.turn)
 	}
-	u.senders[m.entry.Sender], u.byID[m.id] = s, m
+	u.senders[m.entry.Sender], u.byID[m.key] = s, m
 	m.queue.ReplaceOrInsert(m)
 }
 
 func (u *userLane[T]) remove(m *userMove[T]) {
 	m.queue.Delete(m)
-	delete(u.byID, m.id)
+	delete(u.byID, m.key)
 	s := u.senders[m.entry.Sender]
 	s.moves, s.cost, s.hasFree = s.moves-1, s.cost-m.cost, s.hasFree && m.queue != &u.free
 	s.restakes = s.restakes && !m.restakes()
@@ -188,6 +246,16 @@ func (u *userLane[T]) answer(m *userMove[T], receipt chain.Receipt) {
 		u.answers = append(u.answers, Answer[T]{ticket, receipt})
 		if receipt.Reason == chain.OK {
 			receipt.Reason = chain.Duplicate
+		}
+	}
+}
+
+// saved answers a move that a block has taken, and every other bid for it.
+func (u *userLane[T]) saved(m *userMove[T], height uint64) {
+	u.answer(m, chain.Receipt{Height: height})
+	for way := range ways {
+		if other := u.byID[bidKey{m.key.id, way}]; other != nil {
+			u.answer(other, chain.Receipt{Reason: chain.Duplicate, Height: height})
 		}
 	}
 }
@@ -212,9 +280,11 @@ func (u *userLane[T]) fill(l *ledger.Ledger, d *ledger.Draft) []Answer[T] {
 	f.serve(d.Room(), &u.bids, &u.transfers, &u.calls)
 
 	for _, m := range f.setAside {
-		m.queue.ReplaceOrInsert(m)
+		if u.byID[m.key] == m { // unless another bid for it was saved meanwhile
+			m.queue.ReplaceOrInsert(m)
+		}
 	}
-	// No later block can take these moves. Their senders wait to hear that before they bid again.
+	// No later block can take these moves. Their senders wait to hear that before they pay anew.
 	for _, m := range u.expired(f.height + 1) {
 		u.answer(m, chain.Receipt{Reason: chain.Expired})
 	}
@@ -327,7 +397,7 @@ func (f *filling[T]) try(m *userMove[T]) bool {
 		if m.queue != &u.free {
 			u.turn = max(u.turn, m.turn)
 		}
-		u.answer(m, chain.Receipt{Height: f.height})
+		u.saved(m, f.height)
 		return true
 	case reason != chain.Busy:
 		u.answer(m, chain.Receipt{Reason: reason})

@@ -67,6 +67,20 @@ func TestUserMoveIsAppliedOnceAndThenExpires(t *testing.T) {
 	}
 }
 
+func TestAMoveThatIsSignedAgainWithAnotherTipIsAppliedOnce(t *testing.T) {
+	w := newWorld(t, small())
+	first := w.entry(alice, chain.Withdraw{To: bob, Amount: 5})
+	raised := first
+	raised.Tip = 3
+	if _, got := w.try(raised, first); !slices.Equal(got, []chain.Reason{chain.OK, chain.Duplicate}) {
+		t.Fatalf("in one block: %v", got)
+	}
+	raised.Tip = 4
+	if _, got := w.try(raised); got[0] != chain.Duplicate {
+		t.Fatalf("a block later: %v", got)
+	}
+}
+
 func TestFirstWithdrawalOfEachEpochIsFree(t *testing.T) {
 	w := newWorld(t, small())
 	for range 2 {
