@@ -11,11 +11,16 @@ const MaxParts = 64
 const MaxPartMessage = parts.MaxSize*4/3 + 1<<10
 
 // NewPartID is id in the schema's form.
-func NewPartID(id parts.ID) *PartID { return &PartID{Hash: id.Hash.String(), Index: id.Index} }
+func NewPartID(id parts.ID) *PartID {
+	return &PartID{Hash: id.Hash.String(), Index: id.Kind == parts.OfIndex}
+}
 
 // Parse is the inverse of NewPartID.
 func (p *PartID) Parse() (parts.ID, error) {
-	id := parts.ID{Index: p.GetIndex()}
+	var id parts.ID
+	if p.GetIndex() {
+		id.Kind = parts.OfIndex
+	}
 	err := id.Hash.UnmarshalText([]byte(p.GetHash()))
 	return id, err
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
@@ -46,6 +47,7 @@ type state struct {
 	advancing sync.Mutex
 	mark      archive.Mark
 
+	inboxes    partstore.Inboxes
 	summaries  summaries
 	head       wait.Latest[head]
 	saved      atomic.Pointer[consensus.Position]
@@ -128,6 +130,10 @@ func (s *state) execute(at consensus.Position, proposed *chain.Block) (*chain.Bl
 	defer s.advancing.Unlock()
 	s.mu.Lock()
 	b, err := s.ledger.Execute(proposed.Header, proposed.Entries)
+	if err == nil {
+		// Whoever reads the ledger's standing can then fetch the inbox that it names.
+		s.inboxes.Extend(b.Outcome.Epoch, b.Outcome.FirstMessage, b.Outcome.Messages)
+	}
 	s.mu.Unlock()
 	if err != nil {
 		return nil, err

@@ -141,7 +141,7 @@ func (k *keptStates) mend(ctx context.Context) {
 }
 
 func notOnPeers(err error) bool {
-	return errors.Is(err, partclient.ErrLacking) || errors.Is(err, partclient.ErrSilent)
+	return errors.Is(err, partclient.ErrMajorityLacks) || errors.Is(err, partclient.ErrSilent)
 }
 
 func (k *keptStates) fetch(ctx context.Context, ids []parts.ID) error {
@@ -176,7 +176,7 @@ func (k *keptStates) catchUp(ctx context.Context) {
 			return
 		}
 		k.replica.log.Info("fetching the recorded states from the peers", "parts", len(lacking))
-		if err := k.fetch(ctx, lacking); errors.Is(err, partclient.ErrLacking) {
+		if err := k.fetch(ctx, lacking); errors.Is(err, partclient.ErrMajorityLacks) {
 			unobtainable = lacking
 		} else if err != nil && ctx.Err() == nil {
 			k.replica.log.Warn("cannot fetch the recorded states, and will try again", "error", err)

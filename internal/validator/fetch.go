@@ -24,7 +24,7 @@ type fetcher struct {
 }
 
 func (v *Validator) newFetcher() *fetcher {
-	atHand := sync.OnceValue(func() partclient.Source {
+	atHand := sync.OnceValue(func() partclient.Shelf {
 		states := v.store.states()
 		if len(states) == 0 {
 			states = v.store.disk.newest(diskHeadStart)
@@ -55,7 +55,7 @@ func (f *fetcher) fetch(ctx context.Context, root chain.StateRoot, stuck func(er
 }
 
 // partsOf gives the index and the parts of each of some states.
-func partsOf(states []*machine.State) partclient.Source {
+func partsOf(states []*machine.State) partclient.Shelf {
 	encoders := map[parts.ID]func() []byte{}
 	for _, state := range states {
 		index := state.Index()

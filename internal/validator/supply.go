@@ -34,7 +34,7 @@ func (v *Validator) startSupplying(ctx context.Context) (stop func()) {
 // all noticed in the same way. The defence never waits for it.
 func (v *Validator) supply(ctx context.Context, number int, replica api.StatesClient) {
 	for failing := false; ; {
-		atHand := sync.OnceValue(func() partclient.Source { return partsOf(v.store.states()) })
+		atHand := sync.OnceValue(func() partclient.Shelf { return partsOf(v.store.states()) })
 		stored, err := partclient.Supply(ctx, replica, func(id parts.ID) []byte { return atHand()(id) })
 		if err != nil && !failing && ctx.Err() == nil {
 			v.Log.Info("cannot supply a replica with states, and will keep trying", "replica", number, "error", err)

@@ -1,238 +1,218 @@
-// Package partclient moves the parts of states between a daemon and the replicas.
-// Validators use it to restore a state and to supply one, and replicas to fill
-// their gaps from each other.
+// Package partclient is the one way in which states and inboxes are downloaded.
+// Validators use it through the seats' port, watchers through the public port, and
+// replicas to fill their gaps from each other.
+//
+// A download asks every replica at once, and checks each part against its id. It
+// has no timeout, and needs none: it finishes as long as each part is held by some
+// replica that answers, whatever the others do. schedule.go makes the decisions.
 package partclient
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/kestrel-bridge/kestrel/api"
-	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
-const (
-	batchParts = 16 // up to 2 MiB for each round trip
-	retryPause = 250 * time.Millisecond
-	checkPause = 50 * time.Millisecond // between looks at how long the replicas have been silent
-	// callPatience ends a call that brings nothing, so that it can be made afresh.
-	callPatience = 10 * time.Second
-)
+// ErrLacking is a source's answer when its replica does not hold a part.
+var ErrLacking = errors.New("the replica lacks the part")
 
-var (
-	// ErrLacking reports that a majority of the replicas lacks some parts, and no other is sending them.
-	ErrLacking = errors.New("the replicas lack some parts")
-	// ErrSilent reports that no part has come for a long time, and too few replicas have said why.
-	ErrSilent = errors.New("too few replicas answer")
-)
-
-// Patience says when a download is stuck, and what it does then.
-type Patience struct {
-	// Lacking is how long no part may come once a majority lacks those that are
-	// left, and Silent is how long no part may come in any case.
-	Lacking, Silent time.Duration
-	// Stuck, if set, is given ErrLacking or ErrSilent once, and the download goes
-	// on, in case the parts are only slow. Otherwise it ends with that error.
-	Stuck func(error)
+// Source is one replica, reached through any port.
+type Source interface {
+	// Part returns a part, packed, or ErrLacking. It is not trusted, and may hang for
+	// ever. ctx ends when the part is no longer wanted. A source need not return then,
+	// but the call is one of its Outstanding until it does.
+	Part(ctx context.Context, id parts.ID) (packed []byte, err error)
 }
 
-// Download asks all the replicas at once for different parts, and passes each
-// part to keep, once, when it has been checked. Calls of keep may overlap.
-//
-// It never waits on one replica. When all that is left has been asked of
-// somebody, a replica that is free is asked for it too.
-func Download(ctx context.Context, replicas []api.StatesClient, ids []parts.ID, patience Patience, keep func(parts.ID, []byte) error) error {
-	d := &download{keep: keep, asked: map[parts.ID]int{}, said: make([]answer, len(replicas)), arrived: time.Now(), changed: make(chan struct{}, 1)}
-	for _, id := range ids {
-		d.asked[id] = 0
+// Downloader runs any number of downloads at once, over the same sources. It is
+// safe for concurrent use, and has a goroutine only for each outstanding call.
+type Downloader struct {
+	sources []Source
+
+	mu       sync.Mutex // It is never held during a call.
+	schedule schedule
+	waiting  map[*want]waiter // This has the same wants as the schedule.
+}
+
+// waiter is how a part reaches the download that wants it.
+type waiter struct {
+	ctx    context.Context // It ends when the part has arrived, or its download has ended.
+	cancel context.CancelFunc
+	to     chan<- arrival // It has room for all of the download's parts.
+}
+
+type arrival struct {
+	id   parts.ID
+	data []byte
+}
+
+// New returns a downloader. Each source must be given to only one.
+func New(sources ...Source) *Downloader {
+	return &Downloader{sources: sources, schedule: schedule{sources: make([]sourceState, len(sources))}, waiting: map[*want]waiter{}}
+}
+
+// State downloads the state with the given root, and returns its index. It leaves
+// every part of it in got, and asks for none that is there already, so a download
+// that was cut short can be taken up again. Nor does it ask for a part that atHand
+// returns. That may be nil, and what it returns is not checked.
+func (d *Downloader) State(ctx context.Context, root chain.StateRoot, atHand func(parts.ID) []byte, got map[parts.ID][]byte) (*parts.Index, error) {
+	fill := func(ids ...parts.ID) error {
+		ids = slices.DeleteFunc(ids, func(id parts.ID) bool {
+			if got[id] == nil && atHand != nil {
+				if data := atHand(id); data != nil {
+					got[id] = data
+				}
+			}
+			return got[id] != nil
+		})
+		return d.Parts(ctx, ids, func(id parts.ID, data []byte) error {
+			got[id] = data
+			return nil
+		})
 	}
-	d.unkept = len(d.asked)
-	var workers sync.WaitGroup
-	defer workers.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	for i, replica := range replicas {
-		workers.Go(func() { d.work(ctx, i, replica) })
+	if err := fill(parts.IndexOf(root)); err != nil {
+		return nil, fmt.Errorf("downloading the index of state %s: %w", root, err)
 	}
-	for told := false; ; {
-		if over, err := d.finished(); over {
-			return err
+	index, err := parts.DecodeIndex(root, got[parts.IndexOf(root)])
+	if err != nil {
+		return nil, fmt.Errorf("reading the index of state %s: %w", root, err)
+	}
+	if err := fill(index.IDs()...); err != nil {
+		return nil, fmt.Errorf("downloading state %s: %w", root, err)
+	}
+	return index, nil
+}
+
+// Inbox downloads an inbox's messages from the first'th on. It passes them to
+// deliver in order, as they arrive, and goes on downloading while deliver works.
+func (d *Downloader) Inbox(ctx context.Context, inbox chain.Inbox, first uint32, deliver func([]chain.Hash) error) error {
+	ids, early := parts.InboxIDs(inbox, first), map[parts.ID][]byte{}
+	err := d.Parts(ctx, ids, func(id parts.ID, data []byte) error {
+		early[id] = data
+		for ; len(ids) > 0 && early[ids[0]] != nil; ids = ids[1:] {
+			if err := deliver(parts.Messages(ids[0], early[ids[0]])); err != nil {
+				return err
+			}
+			delete(early, ids[0])
 		}
-		if err := d.stuck(patience); err != nil && patience.Stuck == nil {
-			return err
-		} else if err != nil && !told {
-			told = true
-			patience.Stuck(err)
-		}
-		select {
-		case <-d.changed:
-		case <-time.After(checkPause):
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-}
-
-// answer is the last thing learnt of a replica.
-type answer int
-
-const (
-	undecided answer = iota // it is sending, or has yet to say
-	lacksAll                // of the parts that are left
-	failed
-)
-
-// download is shared by one goroutine for each replica.
-type download struct {
-	keep    func(parts.ID, []byte) error
-	changed chan struct{}
-
-	mu      sync.Mutex
-	asked   map[parts.ID]int // for each part that is left, of how many replicas just now
-	unkept  int              // those that are left, and those that keep is busy with
-	said    []answer
-	arrived time.Time // the last part
-	err     error     // of keep
-	failure error     // the last of a call
-}
-
-func (d *download) update(change func()) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	change()
-	select {
-	case d.changed <- struct{}{}:
-	default:
-	}
-}
-
-func (d *download) finished() (over bool, err error) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.err != nil || d.unkept == 0, d.err
-}
-
-func (d *download) stuck(patience Patience) error {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	count := map[answer]int{}
-	for _, a := range d.said {
-		count[a]++
-	}
-	switch silence := time.Since(d.arrived); {
-	case d.unkept == 0, d.unkept > len(d.asked): // keep is done, or is the slow one
 		return nil
-	case len(d.said) == 0, count[lacksAll] > len(d.said)/2 && (count[undecided] == 0 || silence > patience.Lacking):
-		return ErrLacking
-	case silence > patience.Silent:
-		return errors.Join(ErrSilent, d.failure)
+	})
+	if err != nil {
+		return fmt.Errorf("downloading the inbox of epoch %d: %w", inbox.Epoch, err)
 	}
 	return nil
 }
 
-// work asks one replica for batches of parts until ctx ends.
-func (d *download) work(ctx context.Context, i int, replica api.StatesClient) {
-	lacks := map[parts.ID]bool{}
-	for ctx.Err() == nil {
-		batch := d.pick(lacks)
-		if len(batch) == 0 {
-			d.update(func() { d.said[i] = lacksAll })
-			wait.For(ctx, retryPause)
-			clear(lacks) // it may have been given some since
-			continue
-		}
-		err := ask(ctx, replica, batch, func(id parts.ID, data []byte) error {
-			if len(data) == 0 {
-				lacks[id] = true
-				return nil
+// Parts downloads some parts, the first of which is the most needed. It passes each
+// to keep once it has been checked, on the caller's goroutine. Parts wait in memory
+// for a keep that is slow. It fails only when keep does, or when ctx ends.
+func (d *Downloader) Parts(ctx context.Context, ids []parts.ID, keep func(id parts.ID, data []byte) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	arrivals := make(chan arrival, len(ids))
+	d.start(ctx, ids, arrivals)
+	defer d.stop(arrivals)
+	for range ids {
+		select {
+		case a := <-arrivals:
+			if err := keep(a.id, a.data); err != nil {
+				return err
 			}
-			return d.take(i, id, data)
-		})
-		d.update(func() {
-			d.count(batch, -1)
-			if err != nil {
-				d.said[i], d.failure = failed, err
-			}
-		})
-		if err != nil {
-			wait.For(ctx, retryPause)
+		case <-ctx.Done():
+			return context.Cause(ctx)
 		}
 	}
+	return nil
 }
 
-// pick draws a batch from the parts that have been asked of the fewest replicas.
-func (d *download) pick(lacks map[parts.ID]bool) (batch []parts.ID) {
+// Lacking counts the sources that said, when last asked, that they lack a part
+// which is being downloaded.
+func (d *Downloader) Lacking(id parts.ID) (sources int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for id := range d.asked {
-		if !lacks[id] {
-			batch = append(batch, id)
+	for _, w := range d.schedule.wants {
+		if w.id == id {
+			sources = max(sources, w.lacking())
 		}
 	}
-	rand.Shuffle(len(batch), func(i, j int) { batch[i], batch[j] = batch[j], batch[i] })
-	slices.SortStableFunc(batch, func(a, b parts.ID) int { return cmp.Compare(d.asked[a], d.asked[b]) })
-	batch = batch[:min(len(batch), batchParts)]
-	d.count(batch, +1)
-	return batch
+	return sources
 }
 
-func (d *download) count(batch []parts.ID, change int) {
-	for _, id := range batch {
-		if _, left := d.asked[id]; left {
-			d.asked[id] += change
-		}
+func (d *Downloader) start(ctx context.Context, ids []parts.ID, to chan<- arrival) {
+	defer d.dispatch()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, w := range d.schedule.add(ids) {
+		ctx, cancel := context.WithCancel(ctx)
+		d.waiting[w] = waiter{ctx, cancel, to}
 	}
 }
 
-// take checks a part from the i'th replica, and keeps it unless another was quicker.
-func (d *download) take(i int, id parts.ID, packed []byte) error {
+func (d *Downloader) stop(to chan<- arrival) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.schedule.drop(func(w *want) bool {
+		ours := d.waiting[w].to == to
+		if ours {
+			delete(d.waiting, w)
+		}
+		return ours
+	})
+}
+
+// dispatch makes every call that the schedule allows. The sources take turns, so
+// that the first few parts are asked of different ones.
+func (d *Downloader) dispatch() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for asked, now := true, time.Now(); asked; {
+		asked = false
+		for source := range d.sources {
+			if w, ok := d.schedule.ask(source, now); ok {
+				asked = true
+				go d.call(d.waiting[w].ctx, source, w)
+			}
+		}
+	}
+}
+
+func (d *Downloader) call(ctx context.Context, source int, w *want) {
+	data, how := fetch(ctx, d.sources[source], w.id)
+	defer d.dispatch()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	waiter, wanted := d.waiting[w]
+	if !wanted {
+		d.schedule.abandoned(source)
+		return
+	}
+	pause := d.schedule.answered(source, w, how, time.Now())
+	if how != supplied {
+		time.AfterFunc(pause, d.dispatch)
+		return
+	}
+	delete(d.waiting, w)
+	waiter.cancel()
+	waiter.to <- arrival{w.id, data}
+}
+
+func fetch(ctx context.Context, source Source, id parts.ID) ([]byte, outcome) {
+	packed, err := source.Part(ctx, id)
+	switch {
+	case errors.Is(err, ErrLacking):
+		return nil, lacked
+	case err != nil, ctx.Err() != nil:
+		return nil, failed
+	}
 	data, err := Unpack(id, packed)
 	if err != nil {
-		return err
+		return nil, lied
 	}
-	var first bool
-	d.update(func() {
-		_, first = d.asked[id]
-		delete(d.asked, id)
-		d.said[i], d.arrived = undecided, time.Now()
-	})
-	if first {
-		err := d.keep(id, data)
-		d.update(func() { d.unkept, d.err, d.arrived = d.unkept-1, cmp.Or(d.err, err), time.Now() })
-	}
-	return nil
-}
-
-// ask makes one call, and passes on the answer for each part: its data, or none.
-func ask(ctx context.Context, replica api.StatesClient, ids []parts.ID, got func(parts.ID, []byte) error) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	silence := time.AfterFunc(callPatience, cancel)
-	defer silence.Stop()
-	request := new(api.DownloadRequest)
-	for _, id := range ids {
-		request.Ids = append(request.Ids, api.NewPartID(id))
-	}
-	stream, err := replica.Download(ctx, request)
-	if err != nil {
-		return err
-	}
-	defer stream.Close()
-	defer cancel() // before Close, which would wait for the stream's end
-	for _, id := range ids {
-		if !stream.Receive() {
-			return cmp.Or(stream.Err(), errors.New("the replica ended its answer early"))
-		}
-		if err := got(id, stream.Msg().Data); err != nil {
-			return err
-		}
-		silence.Reset(callPatience)
-	}
-	return nil
+	return data, supplied
 }

@@ -4,165 +4,248 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
-	"connectrpc.com/connect"
-
-	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/lab/partstoretest"
 	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
+	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
+const roundTrip = 100 * time.Millisecond
+
 var (
 	state     = partstoretest.Noise(1, 40)
 	ids, data = partstoretest.Parts(state)
+
+	// The inbox of epoch 7 has 300 parts.
+	inboxes, messages = func() (*partstore.Inboxes, []chain.Hash) {
+		x, list, chunks := new(partstore.Inboxes), make([]chain.Message, 300*parts.PartMessages-5), []chain.Hash{}
+		for i := range list {
+			list[i] = chain.Message{Kind: abi.Withdraw, From: chain.Account(rand.N(1 << 20)), Amount: rand.N[uint64](1e5)}
+			chunks = append(chunks, list[i].Chunk())
+		}
+		x.Extend(7, 0, list)
+		return x, chunks
+	}()
+	inbox = inboxOf(len(messages))
 )
 
-// forger answers every request with the wrong part.
-type forger struct{ api.UnimplementedStatesHandler }
-
-func (forger) Download(_ context.Context, r *api.DownloadRequest, stream *connect.ServerStream[api.Part]) (err error) {
-	for _, id := range r.Ids {
-		err = stream.Send(&api.Part{Id: id, Data: partclient.Pack(parts.ID{}, []byte{1, 1})})
-	}
-	return err
+func inboxOf(count int) chain.Inbox {
+	return chain.Inbox{Epoch: 7, Messages: uint32(count), Root: merkle.Root(messages[:count], trace.InboxHeight)}
 }
 
-// replicas starts one for each letter: with All parts, the First or the Second
-// half, or None; or one that Hangs, is Gone, or Lies.
-func replicas(t *testing.T, kinds string) (clients []api.StatesClient) {
-	for _, kind := range kinds {
-		r := partstoretest.Start(t)
-		r.Keep([]partstore.State{{Root: state.Root()}})
-		for i, id := range ids {
-			if i == 0 || kind == 'A' || kind == 'F' && i < 20 || kind == 'S' && i >= 20 {
-				if err := r.Put(id, data[id]); err != nil {
-					t.Fatal(err)
-				}
+// fake is a replica a round trip away. Its kind says whether it has All the parts,
+// the Even or the Odd ones, or None; or whether it Hangs, is Gone, Lies or is Slow.
+type fake struct {
+	t    *testing.T
+	kind atomic.Int32
+	over chan struct{}
+
+	calls, outstanding, sent atomic.Int64
+}
+
+func (f *fake) Part(_ context.Context, id parts.ID) ([]byte, error) {
+	f.calls.Add(1)
+	defer f.outstanding.Add(-1)
+	if f.outstanding.Add(1) > partclient.Outstanding {
+		f.t.Error("a source has too many calls outstanding")
+	}
+	kind, delay := f.kind.Load(), roundTrip
+	switch kind {
+	case 'H':
+		delay = 1000 * time.Hour
+	case 'S':
+		delay = 20 * time.Second
+	}
+	select {
+	case <-time.After(delay):
+	case <-f.over:
+	}
+	odd := (uint32(id.Hash[0])+id.First/parts.PartMessages)%2 == 1
+	packed, _ := inboxes.Get(id)
+	if id.Kind != parts.OfInbox && data[id] != nil {
+		packed = partclient.Pack(id, data[id])
+	}
+	switch {
+	case kind == 'G':
+		return nil, errors.New("connection refused")
+	case kind == 'N', kind == 'E' && odd, kind == 'O' && !odd, len(packed) == 0:
+		return nil, partclient.ErrLacking
+	case kind == 'L':
+		packed = slices.Clone(packed)
+		packed[len(packed)/2] ^= 1
+	}
+	f.sent.Add(int64(len(packed)))
+	return packed, nil
+}
+
+// among runs a test against one fake for each letter, with an hour of simulated time.
+func among(t *testing.T, kinds string, test func(context.Context, *testing.T, *partclient.Downloader, []*fake)) {
+	t.Run(kinds, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			var fakes []*fake
+			var sources []partclient.Source
+			over := make(chan struct{})
+			defer close(over)
+			for _, kind := range kinds {
+				f := &fake{t: t, over: over}
+				f.kind.Store(kind)
+				fakes, sources = append(fakes, f), append(sources, f)
 			}
-		}
-		switch kind {
-		case 'H':
-			r.Hang.Store(true)
-		case 'G':
-			r.Stop()
-		case 'L':
-			_, r.Server.Config.Handler = api.NewStatesHandler(forger{})
-		}
-		clients = append(clients, r.Dial())
-	}
-	return clients
-}
-
-func TestDownloadNeedsEachPartOnOneReplicaAndWaitsForNoOther(t *testing.T) {
-	for kinds, want := range map[string]error{
-		"AAAAA": nil, "HHNNA": nil, "GGNNA": nil, "HHHHA": nil, "LLLLA": nil, "FHSGN": nil,
-		"": partclient.ErrLacking, "NNNNN": partclient.ErrLacking, "GGFFN": partclient.ErrLacking, "HHNNF": partclient.ErrLacking,
-		"HHGNN": partclient.ErrSilent, "LLLLL": partclient.ErrSilent,
-	} {
-		t.Run(kinds, func(t *testing.T) {
-			t.Parallel()
-			// This is less than a call to a replica that hangs is given.
-			ctx, cancel := context.WithTimeout(t.Context(), 9*time.Second)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 			defer cancel()
-			patience := partclient.Patience{Lacking: time.Second, Silent: time.Minute}
-			if errors.Is(want, partclient.ErrSilent) {
-				patience.Silent = 1500 * time.Millisecond
-			}
-			var got sync.Map
-			err := partclient.Download(ctx, replicas(t, kinds), ids, patience, func(id parts.ID, part []byte) error {
-				if _, again := got.LoadOrStore(id, true); again || !bytes.Equal(part, data[id]) {
-					t.Errorf("%s is false, or came twice", id)
-				}
-				return nil
-			})
-			if !errors.Is(err, want) {
-				t.Fatalf("got %v, want %v", err, want)
-			}
-			for _, id := range ids {
-				if _, ok := got.Load(id); !ok && want == nil {
-					t.Errorf("%s never came", id)
-				}
+			test(ctx, t, partclient.New(sources...), fakes)
+		})
+	})
+}
+
+func wantMessages(ctx context.Context, t *testing.T, d *partclient.Downloader, inbox chain.Inbox, first uint32) {
+	var got []chain.Hash
+	err := d.Inbox(ctx, inbox, first, func(more []chain.Hash) error {
+		got = append(got, more...)
+		return nil
+	})
+	if err != nil || !slices.Equal(got, messages[first:inbox.Messages]) {
+		t.Errorf("got %d messages of %d, or the wrong ones: %v", len(got), inbox.Messages-first, err)
+	}
+}
+
+func wantState(ctx context.Context, t *testing.T, d *partclient.Downloader) {
+	got := map[parts.ID][]byte{}
+	if _, err := d.State(ctx, state.Root(), nil, got); err != nil || !maps.EqualFunc(got, data, bytes.Equal) {
+		t.Errorf("got %d parts of %d, or the wrong ones: %v", len(got), len(data), err)
+	}
+}
+
+func TestDownloadsNeedEachPartOnOneReplicaAndWaitForNoOther(t *testing.T) {
+	// One replica alone sends the 91 parts in 23 round trips, after the index.
+	for kinds, trips := range map[string]time.Duration{"AAAAA": 6, "HHHHA": 26, "AHHHH": 26, "LLLLA": 28, "GGNNA": 28, "SSSSA": 26, "EHOGN": 60} {
+		among(t, kinds, func(ctx context.Context, t *testing.T, d *partclient.Downloader, _ []*fake) {
+			start := time.Now()
+			var downloads sync.WaitGroup
+			downloads.Go(func() { wantState(ctx, t, d) })
+			downloads.Go(func() { wantMessages(ctx, t, d, inboxOf(50*parts.PartMessages-1), 77) })
+			downloads.Wait()
+			if took := time.Since(start); took > trips*roundTrip {
+				t.Errorf("it took %v", took)
 			}
 		})
 	}
 }
 
-func TestADownloadThatIsStuckCanGoOn(t *testing.T) {
-	r := partstoretest.Start(t)
-	r.Keep([]partstore.State{{Root: state.Root()}})
-	var told []error
-	patience := partclient.Patience{Silent: time.Minute, Stuck: func(err error) {
-		told = append(told, err)
-		partstoretest.Fill(t, r.Store, state)
-	}}
-	err := partclient.Download(t.Context(), []api.StatesClient{r.Dial()}, ids, patience, func(parts.ID, []byte) error { return nil })
-	if err != nil || len(told) != 1 || !errors.Is(told[0], partclient.ErrLacking) {
-		t.Errorf("it ended with %v, after %v", err, told)
-	}
-}
-
-// busyAtFirst refuses its first call.
-type busyAtFirst struct {
-	api.StatesClient
-	asked atomic.Bool
-}
-
-func (b *busyAtFirst) Download(ctx context.Context, r *api.DownloadRequest) (*connect.ServerStreamForClient[api.Part], error) {
-	if !b.asked.Swap(true) {
-		return nil, connect.NewError(connect.CodeResourceExhausted, nil)
-	}
-	return b.StatesClient.Download(ctx, r)
-}
-
-func TestABusyReplicaIsAskedAgain(t *testing.T) {
-	only := []api.StatesClient{&busyAtFirst{StatesClient: replicas(t, "A")[0]}}
-	if err := partclient.Download(t.Context(), only, ids, partclient.Patience{Silent: time.Minute}, func(parts.ID, []byte) error { return nil }); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestAStalledAnswerHoldsUpNoDownload(t *testing.T) {
-	r := partstoretest.Start(t)
-	stalled := make(chan struct{})
-	_, r.Server.Config.Handler = api.NewStatesHandler(staller{stalled: sync.OnceFunc(func() { close(stalled) })})
-	ctx, cancel := context.WithTimeout(t.Context(), 9*time.Second) // less than a silent call is given
-	defer cancel()
-	err := partclient.Download(ctx, append(replicas(t, "A"), r.Dial()), ids, partclient.Patience{Silent: time.Minute}, func(parts.ID, []byte) error {
-		<-stalled
-		return nil
+func TestANodeThatIsUpToDateFetchesLittleMoreThanWhatItMissedInOneRoundTrip(t *testing.T) {
+	among(t, "HA", func(ctx context.Context, t *testing.T, d *partclient.Downloader, fakes []*fake) {
+		start := time.Now()
+		wantMessages(ctx, t, d, inboxOf(4100), 4090) // the replica has many more by now
+		if took, sent := time.Since(start), fakes[1].sent.Load(); took != roundTrip || sent > 10*32+600 {
+			t.Errorf("it took %v and %d bytes", took, sent)
+		}
 	})
-	if err != nil {
-		t.Error(err)
+}
+
+func TestMessagesAreDeliveredWhileTheyArriveThoughAReplicaHangsWithTheFirst(t *testing.T) {
+	among(t, "HAA", func(ctx context.Context, t *testing.T, d *partclient.Downloader, fakes []*fake) {
+		var first time.Duration
+		start := time.Now()
+		err := d.Inbox(ctx, inbox, 0, func([]chain.Hash) error {
+			if first == 0 {
+				first = time.Since(start)
+			}
+			return nil
+		})
+		if err != nil || first > time.Since(start)/2 {
+			t.Errorf("the first came after %v, and the last after %v: %v", first, time.Since(start), err)
+		}
+		if calls, sent := fakes[1].calls.Load()+fakes[2].calls.Load(), fakes[1].sent.Load()+fakes[2].sent.Load(); calls > 310 || sent > int64(32*len(messages)/3) {
+			t.Errorf("300 parts took %d calls and %d bytes", calls, sent)
+		}
+	})
+}
+
+func TestAStateGoesBeforeAnInbox(t *testing.T) {
+	among(t, "A", func(ctx context.Context, t *testing.T, d *partclient.Downloader, _ []*fake) {
+		go func() { _ = d.Inbox(ctx, inbox, 0, func([]chain.Hash) error { return nil }) }() // the test's end cuts it short
+		synctest.Wait()
+		start := time.Now()
+		wantState(ctx, t, d)
+		if took := time.Since(start); took > 14*roundTrip {
+			t.Errorf("it took %v", took)
+		}
+	})
+}
+
+func TestAReplicaThatLacksOrFailsIsAskedAgainButNotWithoutPause(t *testing.T) {
+	for _, kinds := range []string{"N", "G", "L"} {
+		among(t, kinds, func(ctx context.Context, t *testing.T, d *partclient.Downloader, fakes []*fake) {
+			time.AfterFunc(time.Minute, func() {
+				if calls, lacking := fakes[0].calls.Load(), d.Lacking(ids[0]); calls > 301 || (lacking == 1) != (kinds == "N") {
+					t.Errorf("it was asked %d times in a minute, and %d are said to lack the index", calls, lacking)
+				}
+				fakes[0].kind.Store('A')
+			})
+			wantState(ctx, t, d)
+		})
 	}
 }
 
-// staller sends the first part that it is asked for, and then nothing.
-type staller struct {
-	api.UnimplementedStatesHandler
-	stalled func()
+func TestPartsThatNobodyHasCrowdOutNoOthers(t *testing.T) {
+	among(t, "A", func(ctx context.Context, t *testing.T, d *partclient.Downloader, _ []*fake) {
+		lost := make([]parts.ID, 200)
+		for i := range lost {
+			lost[i].Hash[0] = byte(i)
+		}
+		go func() { _ = d.Parts(ctx, lost, nil) }() // the test's end cuts it short
+		synctest.Wait()
+		wantMessages(ctx, t, d, inboxOf(5000), 0)
+	})
 }
 
-func (s staller) Download(ctx context.Context, r *api.DownloadRequest, stream *connect.ServerStream[api.Part]) error {
-	id, _ := r.Ids[0].Parse()
-	err := stream.Send(&api.Part{Id: r.Ids[0], Data: partclient.Pack(id, data[id])})
-	s.stalled()
-	<-ctx.Done()
-	return err
+func TestAStateIsTakenUpAgainAndWhatIsAtHandIsNotAskedFor(t *testing.T) {
+	among(t, "A", func(ctx context.Context, t *testing.T, d *partclient.Downloader, fakes []*fake) {
+		got, atHand := map[parts.ID][]byte{}, func(id parts.ID) []byte {
+			if slices.Contains(ids[21:], id) {
+				return data[id]
+			}
+			return nil
+		}
+		short, cancel := context.WithTimeout(ctx, 3*roundTrip+1)
+		defer cancel()
+		if _, err := d.State(short, state.Root(), atHand, got); !errors.Is(err, context.DeadlineExceeded) {
+			t.Fatal(err)
+		}
+		if _, err := d.State(ctx, state.Root(), atHand, got); err != nil || len(got) != len(ids) || fakes[0].calls.Load() > 21+partclient.Outstanding {
+			t.Errorf("got %d parts in %d calls: %v", len(got), fakes[0].calls.Load(), err)
+		}
+	})
 }
 
-func TestDownloadFailsIfAPartCannotBeKept(t *testing.T) {
-	full := errors.New("the disk is full")
-	err := partclient.Download(t.Context(), replicas(t, "A"), ids[:1], partclient.Patience{Silent: time.Minute}, func(parts.ID, []byte) error { return full })
-	if !errors.Is(err, full) {
-		t.Errorf("got %v", err)
+func TestADownloadFailsIfAPartCannotBeKept(t *testing.T) {
+	among(t, "A", func(ctx context.Context, t *testing.T, d *partclient.Downloader, _ []*fake) {
+		full := errors.New("the disk is full")
+		if err := d.Parts(ctx, ids, func(parts.ID, []byte) error { return full }); !errors.Is(err, full) {
+			t.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestNoPackedPartIsLargerThanTheLimit(t *testing.T) {
+	for _, id := range ids {
+		if size := len(partclient.Pack(id, data[id])); size > partclient.MaxPacked {
+			t.Errorf("%s takes %d bytes", id, size)
+		}
 	}
 }
 
@@ -172,9 +255,16 @@ func FuzzUnpack(f *testing.F) {
 	ids, data := partstoretest.Parts(small)
 	f.Add(partclient.Pack(ids[1], data[ids[1]]))
 	f.Add(partclient.Pack(ids[1], make([]byte, 64<<20)))
+	for _, id := range parts.InboxIDs(inboxOf(2050), 0) {
+		packed, _ := inboxes.Get(id)
+		f.Add(packed)
+		data[id], _ = partclient.Unpack(id, packed)
+	}
 	f.Fuzz(func(t *testing.T, packed []byte) {
-		if got, err := partclient.Unpack(ids[1], packed); err == nil && !bytes.Equal(got, data[ids[1]]) {
-			t.Errorf("it took %q for the part", got)
+		for id, want := range data {
+			if got, err := partclient.Unpack(id, packed); err == nil && !bytes.Equal(got, want) {
+				t.Errorf("it took %q for %s", got, id)
+			}
 		}
 	})
 }

@@ -18,7 +18,7 @@ type Fetcher struct {
 	Replicas []api.StatesClient
 	// AtHand, if set, supplies parts that need not be downloaded. It is called
 	// only once an index has arrived.
-	AtHand func() Source
+	AtHand func() Shelf
 
 	got sync.Map // from parts.ID to []byte
 }

@@ -2,6 +2,7 @@ package partclient
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -9,28 +10,50 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
-// A replica stores and sends parts of memory compressed. Balances are small
-// numbers in wide words, and when 200 seats download at once, the time that each
-// needs is in proportion to the bytes. Uploads are not compressed, so a replica
-// never unpacks what a stranger made, and nobody can choose the size of a part.
+// A replica sends parts compressed. Balances and amounts are small numbers in wide
+// words, and when 200 seats download at once, the time that each needs is in
+// proportion to the bytes. Uploads are not compressed, so a replica never unpacks
+// what a stranger made, and nobody can choose the size of a part.
 var (
 	// Neither call can fail with these options.
 	packer, _   = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(2*parts.Span))
 	unpacker, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(2*parts.Span))
 )
 
-// Pack is a part as a download carries it. An index, which is hashes, stays as it is.
-func Pack(id parts.ID, data []byte) []byte {
-	if id.Index {
-		return data
+// MaxPacked is the size of the largest packed part, which is one that does not compress.
+const MaxPacked = parts.MaxSize + 64
+
+// plainBytes is how many bytes at the start of a part travel as they are. Hashes
+// do not compress. Neither is a part of an inbox compressed unless it is full, since
+// a caller can name millions of the others, and would have each compressed afresh.
+func plainBytes(id parts.ID) (n int, all bool) {
+	switch {
+	case id.Kind == parts.OfMemory:
+		return 0, false
+	case id.Kind == parts.OfInbox && id.Full():
+		return id.ProofSize(), false
 	}
-	return packer.EncodeAll(data, nil)
+	return 0, true
 }
 
-// Unpack is the inverse of Pack, and checks the part against its hash.
+// Pack is a part as a download carries it.
+func Pack(id parts.ID, data []byte) []byte {
+	plain, all := plainBytes(id)
+	if all {
+		return data
+	}
+	return slices.Concat(data[:plain], Compress(data[plain:]))
+}
+
+// Compress is what Pack does to memory, and to the messages in a full part of an
+// inbox. A replica does it once for those, and puts each caller's proof before them.
+func Compress(data []byte) []byte { return packer.EncodeAll(data, nil) }
+
+// Unpack is the inverse of Pack, and checks the part against its id.
 func Unpack(id parts.ID, packed []byte) (data []byte, err error) {
-	if data = packed; !id.Index {
-		data, err = unpacker.DecodeAll(packed, nil)
+	data = packed
+	if plain, all := plainBytes(id); !all && len(packed) > plain {
+		data, err = unpacker.DecodeAll(packed[plain:], slices.Clone(packed[:plain]))
 	}
 	if err == nil {
 		err = id.Check(data, batchhash.Root)

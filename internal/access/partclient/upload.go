@@ -12,12 +12,12 @@ import (
 // uploadPatience bounds one round of Supply. What was stored by then stays stored.
 const uploadPatience = 30 * time.Second
 
-// Source gives the encoding of a part, or nil if it does not have it.
-type Source func(parts.ID) []byte
+// Shelf gives the encoding of a part, or nil if it does not have it.
+type Shelf func(parts.ID) []byte
 
 // Supply asks a replica what it lacks, and uploads up to api.MaxParts of the
 // parts that the source has. It returns how many the replica stored.
-func Supply(ctx context.Context, replica api.StatesClient, source Source) (stored int, err error) {
+func Supply(ctx context.Context, replica api.StatesClient, source Shelf) (stored int, err error) {
 	ctx, cancel := context.WithTimeout(ctx, uploadPatience)
 	defer cancel()
 	holdings, err := replica.Holdings(ctx, &api.HoldingsRequest{})
@@ -46,7 +46,7 @@ func Supply(ctx context.Context, replica api.StatesClient, source Source) (store
 
 // wantedFrom serves the newest state first, since that is the one that a
 // validator would need, and recording it stands in for recording the others.
-func wantedFrom(source Source, states []*api.Holding) (batch []*api.Part) {
+func wantedFrom(source Shelf, states []*api.Holding) (batch []*api.Part) {
 	for i := len(states) - 1; i >= 0 && len(batch) == 0; i-- {
 		for _, name := range states[i].Wanted[:min(len(states[i].Wanted), api.MaxParts)] {
 			if id, err := name.Parse(); err == nil {

@@ -27,7 +27,7 @@ const (
 )
 
 func fileName(id parts.ID) string {
-	if id.Index {
+	if id.Kind == parts.OfIndex {
 		return "index-" + id.Hash.String()
 	}
 	return "part-" + id.Hash.String()
@@ -35,7 +35,9 @@ func fileName(id parts.ID) string {
 
 func parseFileName(name string) (id parts.ID, ok bool) {
 	kind, hash, _ := strings.Cut(name, "-")
-	id.Index = kind == "index"
+	if kind == "index" {
+		id.Kind = parts.OfIndex
+	}
 	return id, id.Hash.UnmarshalText([]byte(hash)) == nil && fileName(id) == name
 }
 

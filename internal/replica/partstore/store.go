@@ -228,7 +228,7 @@ func (s *Store) write(id parts.ID, data []byte) error {
 // add counts a part that is on the disk as held.
 func (s *Store) add(id parts.ID, packed []byte) error {
 	var list []parts.ID
-	if id.Index {
+	if id.Kind == parts.OfIndex {
 		index, err := parts.DecodeIndex(trace.StateRoot(id.Hash), packed)
 		if err != nil {
 			return err
@@ -237,7 +237,8 @@ func (s *Store) add(id parts.ID, packed []byte) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.held[id] = true; id.Index {
+	s.held[id] = true
+	if id.Kind == parts.OfIndex {
 		s.lists[trace.StateRoot(id.Hash)] = list
 		s.findNeeded()
 	}

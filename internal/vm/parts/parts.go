@@ -1,14 +1,17 @@
-// Package parts is the format in which a state of Kestrel is stored by the
-// replicas and travels to and from them. Whoever knows the state's root can
-// check each piece as it arrives, by hashing alone and in any order.
+// Package parts is the format in which Kestrel's states and inboxes travel to and
+// from the replicas. A part never changes, and whoever knows the root of its state
+// or inbox can check it as it arrives, by hashing alone and in any order.
 //
-// A root is the parent of the registers' root and the memory's. The memory's
+// A state's root is the parent of the registers' root and the memory's. The memory's
 // tree is cut into 2,048 subtrees of 128 KiB, and each that is not all zeros is
 // a part. One more part, the index, holds the registers and the hashes of those
 // subtrees. So the root vouches for the index, and the index for the rest.
 //
-// A part is named by its hash and not by its place or its epoch. One that two
-// states share is therefore stored once and sent once.
+// A part of memory is named by its hash and not by its place or its epoch. One that
+// two states share is therefore stored once and sent once.
+//
+// An inbox grows with every block, so it has no index. Each of its parts carries
+// the hashes that lead from its messages to the root (see inbox.go).
 package parts
 
 import (
@@ -27,54 +30,34 @@ const (
 	IndexHeight = trace.MemoryHeight - Height
 	Places      = 1 << IndexHeight
 
-	// MaxSize is the size of the largest encoded part. Every index is smaller.
+	// MaxSize is the size of the largest encoded part. Every index and every part of an inbox is smaller.
 	MaxSize = 1 + Span
 )
 
 // version is the first byte of every encoded part.
 const version = 1
 
-var (
-	// ErrFalse reports bytes that are not the part that they were given for.
-	ErrFalse = errors.New("the part does not match its hash")
-)
+// ErrFalse reports bytes that are not the part that they were given for.
+var ErrFalse = errors.New("the part does not match its hash")
 
-// ID names a part. It says whether the part is an index, because a hash does
-// not: anyone can rewrite a part of memory as an index with the same hash.
-type ID struct {
-	Hash  merkle.Hash
-	Index bool
-}
-
-// IndexOf names the index of the state with the given root.
-func IndexOf(root trace.StateRoot) ID { return ID{merkle.Hash(root), true} }
-
-func (id ID) String() string {
-	if id.Index {
-		return "index " + id.Hash.String()
-	}
-	return "part " + id.Hash.String()
-}
-
-// Check returns nil if data is the one encoding of the part that id names. It
-// hashes with root, which is merkle.Root or a faster function like it.
-func (id ID) Check(data []byte, root func([]merkle.Hash, int) merkle.Hash) error {
-	if id.Index {
-		_, err := DecodeIndex(trace.StateRoot(id.Hash), data)
-		return err
-	}
+// checkMemory returns nil if data is the one encoding of the memory with the given hash.
+func checkMemory(hash merkle.Hash, data []byte, root func([]merkle.Hash, int) merkle.Hash) error {
 	memory, err := Memory(data)
 	if err != nil {
 		return err
 	}
-	chunks := make([]merkle.Hash, (len(memory)+31)/32)
-	for i := range chunks {
-		copy(chunks[i][:], memory[32*i:])
-	}
-	if root(chunks, Height) != id.Hash {
+	if root(chunksOf(memory), Height) != hash {
 		return ErrFalse
 	}
 	return nil
+}
+
+func chunksOf(data []byte) []merkle.Hash {
+	chunks := make([]merkle.Hash, (len(data)+31)/32)
+	for i := range chunks {
+		copy(chunks[i][:], data[32*i:])
+	}
+	return chunks
 }
 
 // Encode is the part that holds Span bytes of memory. It leaves out the zeros
@@ -116,7 +99,7 @@ type Entry struct {
 }
 
 // ID names the entry's part.
-func (e Entry) ID() ID { return ID{Hash: e.Hash} }
+func (e Entry) ID() ID { return ID{Kind: OfMemory, Hash: e.Hash} }
 
 // Root is the root of the state that x describes.
 func (x *Index) Root() trace.StateRoot {

@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"context"
+
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
+)
+
+// ReadPart returns a part, packed, or false if this replica lacks it. It serves the
+// kept states, and the inboxes of the open epoch and of the one before. A part of a
+// state is read from the disk, and so may never come. A part of an inbox is in
+// memory. Neither takes a lock that a block needs for longer than a few hashes.
+func (r *Replica) ReadPart(id parts.ID) (packed []byte, ok bool) {
+	if id.Kind == parts.OfInbox {
+		return r.state.inboxes.Get(id)
+	}
+	return r.states.store.Get(id)
+}
+
+// keepInboxes reads from the archive the messages that were not added as their
+// blocks were applied, because the replica has restarted or taken a peer's snapshot.
+func (r *Replica) keepInboxes(ctx context.Context) error {
+	for ctx.Err() == nil {
+		for _, e := range r.state.newestEpochs() {
+			if err := r.state.fillInbox(ctx, e); err != nil {
+				r.log.Debug("cannot read an inbox from the archive yet", "epoch", e.Number, "error", err)
+			}
+		}
+		wait.For(ctx, r.blockTime/4)
+	}
+	return nil
+}
+
+// newestEpochs returns the epoch before the open one, if there is one, and the open one.
+func (s *state) newestEpochs() (epochs []ledger.Epoch) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for number := s.ledger.OpenEpoch() - 1; number <= s.ledger.OpenEpoch(); number++ {
+		if e, ok := s.ledger.Epoch(number); ok {
+			epochs = append(epochs, e)
+		}
+	}
+	return epochs
+}
+
+// fillInbox adds a few parts at a time, since a block waits for each addition.
+func (s *state) fillInbox(ctx context.Context, e ledger.Epoch) error {
+	const step = 4 * parts.PartMessages
+	for first := s.inboxes.Len(e.Number); first < e.Messages && ctx.Err() == nil; first += step {
+		messages, err := s.archive.Messages(e.Number, e.OpenedAt, first, min(step, e.Messages-first))
+		if err != nil {
+			return err
+		}
+		s.inboxes.Extend(e.Number, first, messages)
+	}
+	return nil
+}

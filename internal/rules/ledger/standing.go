@@ -1,0 +1,35 @@
+package ledger
+
+import (
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+)
+
+// Standing says where the epochs stand, and names all that a node needs to catch up.
+func (l *Ledger) Standing() chain.Standing {
+	open := l.open()
+	s := chain.Standing{State: l.state, Open: chain.Inbox{Epoch: open.Number, Messages: open.Messages, Root: l.inbox.tree.Root(trace.InboxHeight)}}
+	s.Stage = l.Stage()
+	if s.Stage != chain.Resting {
+		closed, _ := l.Epoch(open.Number - 1)
+		s.State, s.End, s.Withdrawals = closed.Start, closed.End, closed.Withdrawals
+		s.Closed = chain.Inbox{Epoch: closed.Number, Messages: closed.Messages, Root: closed.Inbox}
+	}
+	return s
+}
+
+// Stage is what the epoch before the open one waits for.
+func (l *Ledger) Stage() chain.Stage {
+	closed, ok := l.Epoch(l.OpenEpoch() - 1)
+	switch {
+	case !ok:
+		return chain.Resting
+	case closed.ConfirmedAt == 0:
+		return chain.Disputing
+	case closed.PaidAt == 0:
+		return chain.Paying
+	case closed.RecordedAt == 0:
+		return chain.Recording
+	}
+	return chain.Resting
+}
