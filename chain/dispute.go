@@ -41,7 +41,7 @@ const (
 	rightChild
 
 	minBisectionSize = 1 + 2*32
-	maxBisectionSize = minBisectionSize + nodeSize - 32
+	maxBisectionSize = minBisectionSize + NodeSize - 32
 )
 
 // placeAfter is the place, with no span, that a first byte names after b.
@@ -69,7 +69,7 @@ func (b Bisection) firstByte(n Node) uint8 {
 }
 
 func (c *GameChanges) size() int {
-	return 3*4 + 32*len(c.Claims) + maxBisectionSize*len(c.Bisections) + nodeSize*len(c.Proofs)
+	return 3*4 + 32*len(c.Claims) + maxBisectionSize*len(c.Bisections) + NodeSize*len(c.Proofs)
 }
 
 func (c *GameChanges) write(w *wire.Writer) {
@@ -84,7 +84,7 @@ func (c *GameChanges) write(w *wire.Writer) {
 		w.B32(b.Right)
 		last = b
 	})
-	wire.WriteList(w, c.Proofs, Node.write)
+	wire.WriteList(w, c.Proofs, Node.Write)
 }
 
 func readGameChanges(r *wire.Reader) GameChanges {
@@ -93,7 +93,7 @@ func readGameChanges(r *wire.Reader) GameChanges {
 		last = readBisection(r, last)
 		return last
 	}
-	return GameChanges{readSpans(r), wire.ReadList(r, minBisectionSize, next), wire.ReadList(r, nodeSize, readNode)}
+	return GameChanges{readSpans(r), wire.ReadList(r, minBisectionSize, next), wire.ReadList(r, NodeSize, ReadNode)}
 }
 
 // readBisection refuses any first byte but the one that would be written, so that a block has one encoding.

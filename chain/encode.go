@@ -22,11 +22,11 @@ func Size(m Move) int {
 	case Claim:
 		return 1 + 8 + 32 + 4 + 32*len(m.Spans) + 32 + 4 + 32*len(m.Path)
 	case Split:
-		return 1 + nodeSize + 4 + 32*len(m.Spans)
+		return 1 + NodeSize + 4 + 32*len(m.Spans)
 	case PayPage:
 		return 1 + 8 + 4 + len(Page{}) + 32*len(m.Path)
 	case Prove:
-		return 1 + nodeSize + 4 + len(m.Witness)
+		return 1 + NodeSize + 4 + len(m.Witness)
 	}
 	return len(AppendMove(nil, m))
 }
@@ -48,10 +48,10 @@ const MaxUserMoveSize = 1 + 8 + 32 + 8 + 4 + 4*MaxBuy
 // Fits reports whether m is within the size limit for its kind.
 func Fits(m Move) bool { return Size(m) <= m.Kind().MaxSize() }
 
-const (
-	nodeSize    = 8 + 8 + 1 + 32 + 32
-	minMoveSize = 1 + 8
-)
+// NodeSize is the length of a node's encoding.
+const NodeSize = 8 + 8 + 1 + 32 + 32
+
+const minMoveSize = 1 + 8
 
 func writeMove(m Move, w *wire.Writer) {
 	w.U8(uint8(m.Kind()))
@@ -79,9 +79,9 @@ func readMove(r *wire.Reader) Move {
 	case KindClaim:
 		return Claim{r.U64(), r.B32(), readSpans(r), r.B32(), readSpans(r)}
 	case KindSplit:
-		return Split{readNode(r), readSpans(r)}
+		return Split{ReadNode(r), readSpans(r)}
 	case KindProve:
-		return Prove{readNode(r), r.Bytes()}
+		return Prove{ReadNode(r), r.Bytes()}
 	case KindPayPage:
 		m := PayPage{Epoch: r.U64(), Number: r.U32(), Page: new(Page)}
 		r.Raw(m.Page[:])
@@ -101,8 +101,8 @@ func (m Deposit) write(w *wire.Writer)  { Pay(m).write(w) }
 func (m Transfer) write(w *wire.Writer) { Pay(m).write(w) }
 func (m Withdraw) write(w *wire.Writer) { w.B32(m.To); w.U64(m.Amount); w.U64(m.Offer) }
 func (m Call) write(w *wire.Writer)     { w.U32(m.Allowance); w.U64(m.Argument); w.U64(m.Seed) }
-func (m Split) write(w *wire.Writer)    { m.Node.write(w); wire.WriteList(w, m.Spans, writeSpan) }
-func (m Prove) write(w *wire.Writer)    { m.Node.write(w); w.Bytes(m.Witness) }
+func (m Split) write(w *wire.Writer)    { m.Node.Write(w); wire.WriteList(w, m.Spans, writeSpan) }
+func (m Prove) write(w *wire.Writer)    { m.Node.Write(w); w.Bytes(m.Witness) }
 
 func (m Claim) write(w *wire.Writer) {
 	w.U64(m.Epoch)
@@ -121,7 +121,8 @@ func (m PayPage) write(w *wire.Writer) {
 	}
 }
 
-func (n Node) write(w *wire.Writer) {
+// Write encodes n in NodeSize bytes.
+func (n Node) Write(w *wire.Writer) {
 	n.writePlace(w)
 	w.B32(n.Span)
 }
@@ -134,7 +135,8 @@ func (n Node) writePlace(w *wire.Writer) {
 	w.B32(n.Base)
 }
 
-func readNode(r *wire.Reader) Node {
+// ReadNode reads what Node.Write wrote.
+func ReadNode(r *wire.Reader) Node {
 	n := readPlace(r)
 	n.Span = r.B32()
 	return n

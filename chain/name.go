@@ -13,10 +13,8 @@ type Name struct {
 	Kind Kind
 }
 
-// MaxNameSize is the length of the longest encoding of a name.
-const MaxNameSize = 1 + nodeSize
-
-const minNameSize = 1 + 8 + 4
+// MinNameSize is the length of the shortest encoding of a name.
+const MinNameSize = 1 + 8 + 4
 
 // NameOf names a game move. The name of any other move holds only its kind.
 func NameOf(m Move) Name {
@@ -34,24 +32,8 @@ func NameOf(m Move) Name {
 	return name
 }
 
-// WriteNames writes a list of the names of game moves.
-func WriteNames(w *wire.Writer, names []Name) { wire.WriteList(w, names, Name.write) }
-
-// ReadNames reads what WriteNames wrote, and refuses more than limit names.
-func ReadNames(r *wire.Reader, limit int) []Name {
-	n := r.Len(minNameSize)
-	if n > limit {
-		r.Fail()
-		return nil
-	}
-	names := make([]Name, n)
-	for i := range names {
-		names[i] = readName(r)
-	}
-	return names
-}
-
-func (n Name) write(w *wire.Writer) {
+// Write encodes the name of a game move.
+func (n Name) Write(w *wire.Writer) {
 	w.U8(uint8(n.Kind))
 	switch n.Kind {
 	case KindClaim:
@@ -61,11 +43,12 @@ func (n Name) write(w *wire.Writer) {
 		w.U64(n.Node.Epoch)
 		w.U32(n.Page)
 	default:
-		n.Node.write(w)
+		n.Node.Write(w)
 	}
 }
 
-func readName(r *wire.Reader) Name {
+// ReadName reads what Name.Write wrote.
+func ReadName(r *wire.Reader) Name {
 	n := Name{Kind: Kind(r.U8())}
 	switch n.Kind {
 	case KindClaim:
@@ -73,7 +56,7 @@ func readName(r *wire.Reader) Name {
 	case KindPayPage:
 		n.Node, n.Page = Node{Epoch: r.U64()}, r.U32()
 	case KindSplit, KindProve:
-		n.Node = readNode(r)
+		n.Node = ReadNode(r)
 	default:
 		r.Fail()
 	}

@@ -1,255 +1,170 @@
-// Package seat is a seat's end of the port that package door describes.
+// Package seat is a seat's end of the seats' port. It stays connected to every replica,
+// tells each what the seat backs, and passes their questions to an oracle.
 //
-// A Client keeps a connection open to every replica, and joins whichever says
-// that it leads. So a change of leader costs no handshake, and the client never
-// has to find out that the old leader has failed. If the way to the leader
-// stalls, it opens a second one through a follower, and gives up the first only
-// when the second has brought a block: a leader that is merely slow waits for
-// the seats that are connected, so hanging up on it could cost a tick.
-//
-// Every joined connection offers every move that is waiting. Requests are served
-// from memory by the connection's own goroutines, so they never wait for the caller.
-//
-// The decisions are pure: which connections to open, join and close (routes.go),
-// and what to offer on each (offers.go). The sockets are in connection.go.
+// It does not know what the game holds or what it has sent before, and it never waits
+// for one replica. When a connection falls silent it dials another, directly and through
+// a follower, and keeps the old one, since no timeout can tell a slow leader from a dead one.
+// When to dial is decided in dials.go, which does no I/O.
 package seat
 
 import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
-	"crypto/tls"
-	"errors"
-	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
-	"net/url"
-	"strconv"
 	"sync"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/client"
-	"github.com/kestrel-bridge/kestrel/internal/access/door"
-	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
-// ErrClosed ends the calls of a Client that has been closed.
-var ErrClosed = errors.New("the seat's client is closed")
+// Oracle answers a question, or returns nil to pass. It is called for several at once.
+// Answers go out in order, so one that takes long holds up the rest. Its context ends with the connection.
+type Oracle func(context.Context, seatwire.Question) seatwire.Answer
 
-// Config says who a seat is, and where the replicas are.
+// Config is all that a seat needs in order to play.
 type Config struct {
-	Secret  ed25519.PrivateKey
-	Genesis *genesis.Genesis // the manifest is enough
-	Doors   []string         // the seats' port of each replica, in any order
-	Log     *slog.Logger     // may be nil
-
-	// SubmitOnly is for a process that plays many seats. Such a client is sent no
-	// blocks, and once it has found the leader it keeps no other connection.
-	SubmitOnly bool
+	Secret    ed25519.PrivateKey
+	Chain     chain.ID
+	Authority chain.Key
+	Ports     []string // These are the addresses of the replicas' ports for seats, in any order.
+	Oracle    Oracle
+	Log       *slog.Logger // It may be nil.
+	// Dial, if set, makes the connections in place of the system's TCP.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
 }
 
-// Client is one seat's connections to the ledger. It is safe for concurrent use.
+// News is what the replicas have said. A time is zero until its head has been heard.
+type News struct {
+	// Newest is the highest head from any replica that serves. Whatever it says is committed.
+	Newest   seatwire.Head
+	NewestAt time.Time
+	// Leader is the last head from the leader of the highest term. Only that one shows whether the seat is being asked.
+	Leader   seatwire.Head
+	LeaderAt time.Time
+}
+
+// with returns the news after a head.
+func (n News) with(h seatwire.Head, now time.Time) News {
+	if h.Serving && h.Height >= n.Newest.Height {
+		n.Newest, n.NewestAt = h, now
+	}
+	if h.Serving && h.Leader == h.Replica && h.Term >= n.Leader.Term {
+		n.Leader, n.LeaderAt = h, now
+	}
+	return n
+}
+
+// Client is one seat's connections. Its methods are safe for concurrent use, and none but Run waits.
 type Client struct {
-	config Config
-	chain  chain.ID
+	config  Config
+	log     *slog.Logger
+	caller  *seatwire.Caller
+	backing wait.Latest[seatwire.Backing]
+	news    wait.Latest[News]
+	sources []partclient.Source
 
-	ctx     context.Context // ends with Close
-	cancel  context.CancelFunc
-	running sync.WaitGroup
-	wake    chan struct{} // has keepLinks look at the routes again
-
-	// mu guards the rest, and every link. It is never held during I/O.
-	mu         sync.Mutex
-	routes     routes
-	waiting    waiting
-	subscriber *subscriber // nil while nobody follows the blocks
-	head       uint64
-	failures   []error // for each door, why its last connection ended; nil while one is open
+	// mu guards dials, turns and the changes to news. It is never held across I/O.
+	mu    sync.Mutex
+	dials dials
+	turns map[uint8]int // It counts the turns that each replica has begun.
 }
 
-// Dial returns a client that connects in the background, and again whenever it
-// must, until it is closed.
-func Dial(config Config) (*Client, error) {
-	if len(config.Doors) == 0 {
-		return nil, errors.New("no address of a seats' port was given")
-	}
-	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+// New returns a client that does nothing until it is run.
+func New(config Config) *Client {
 	c := &Client{
-		config: config, chain: config.Genesis.ID(), wake: make(chan struct{}, 1),
-		routes:   newRoutes(len(config.Doors), time.Duration(config.Genesis.Constants.BlockTime), config.SubmitOnly),
-		failures: make([]error, len(config.Doors)),
+		config: config, log: cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
+		caller: seatwire.NewCaller(config.Secret, config.Chain, config.Authority),
+		dials:  newDials(len(config.Ports)), turns: map[uint8]int{},
 	}
-	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.running.Go(c.keepLinks)
-	return c, nil
+	if config.Dial != nil {
+		c.caller.Dial = config.Dial
+	}
+	for _, address := range config.Ports {
+		c.sources = append(c.sources, newSource(c, address))
+	}
+	return c
 }
 
-// Close hangs up, and ends every call.
-func (c *Client) Close() {
-	c.cancel()
-	c.running.Wait()
-}
+// Back replaces what the seat backs. The replicas hear of it within a head's time at most.
+func (c *Client) Back(b seatwire.Backing) { c.backing.Set(b) }
 
-// Owe replaces the moves that the seat owes, the most urgent first, with those
-// that are due after the block at a height. It does not wait. Each move is
-// offered to every leader until one answers it. It is offered again only if it
-// is still owed after the block that answered it, so call Owe after every block.
-func (c *Client) Owe(after uint64, moves []chain.Move) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.waiting.owe(after, moves)
-	c.offer()
-}
+// News returns what has been heard, and a channel that is closed at the next head.
+func (c *Client) News() (News, <-chan struct{}) { return c.news.Get() }
 
-// Answer is what the ledger made of the moves of one Submit.
-type Answer struct {
-	Receipts []chain.Receipt
-	Replica  uint64 // that gave the last of them
-	// Lost counts the offers that were never answered. Unless it is 0, a move
-	// that was refused may have been applied all the same.
-	Lost int
-}
+// Sources has one source of parts for each replica. They serve only while the client runs.
+func (c *Client) Sources() []partclient.Source { return c.sources }
 
-// Submit offers the game moves of an envelope, and returns once each is applied
-// or refused. A move for which a block had no room is offered again until it
-// expires. The signature is not needed. If the key has no seat, the error is
-// chain.Unbonded.
-func (c *Client) Submit(ctx context.Context, e chain.Envelope) (Answer, error) {
-	e.Sender = chain.KeyOf(c.config.Secret)
-	for _, m := range e.Moves {
-		if !m.Kind().Game() {
-			return Answer{}, fmt.Errorf("a %s goes to the public port, and not to the seats'", m.Kind())
+// Run keeps the connections until ctx ends.
+func (c *Client) Run(ctx context.Context) {
+	var connections sync.WaitGroup
+	defer connections.Wait()
+	for _, s := range c.sources {
+		connections.Go(func() { s.(*source).run(ctx) })
+	}
+	for {
+		c.mu.Lock()
+		routes := c.dials.start(time.Now())
+		pause := c.dials.timing.Redial / 10
+		c.mu.Unlock()
+		for _, r := range routes {
+			connections.Go(func() { c.connect(ctx, r) })
+		}
+		if !wait.For(ctx, pause) {
+			return
 		}
 	}
-	s := newSubmission(e, time.Now())
-	c.locked(func() {
-		c.waiting.submit(s)
-		c.offer()
-	})
-	wait.Wake(c.wake)
-	var err error
-	select {
-	case <-s.done:
-	case <-ctx.Done():
-		err = ctx.Err()
-	case <-c.ctx.Done():
-		err = ErrClosed
-	}
-	var answer Answer
-	c.locked(func() { answer, err = c.waiting.withdraw(s), cmp.Or(err, s.err) })
+}
+
+func (c *Client) timing() seatwire.Timing {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.dials.timing
+}
+
+// callPatience bounds a handshake. It is long because a starved leader is slow to answer,
+// and finite because TCP waits longer after each packet that is lost.
+const callPatience = 4 * time.Second
+
+func (c *Client) call(ctx context.Context, address string, purpose seatwire.Purpose) (*seatwire.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, callPatience)
+	defer cancel()
+	return c.caller.Call(ctx, address, purpose)
+}
+
+// connect dials a route, and plays on the connection for as long as it lasts.
+func (c *Client) connect(ctx context.Context, r route) {
+	address := c.config.Ports[r.port]
+	conn, err := c.call(ctx, address, r.purpose)
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+
+	c.mu.Lock()
+	l, repeated := c.dials.finish(r, err, hangUp, time.Now())
+	c.mu.Unlock()
 	if err != nil {
-		return Answer{Lost: answer.Lost}, err
+		if !repeated && ctx.Err() == nil {
+			c.log.Warn("cannot reach a replica, and will keep trying", "relayed", r.purpose == seatwire.Relay, "error", err)
+		}
+		return
 	}
-	for i, entry := range e.Entries() {
-		answer.Receipts[i].ID = entry.ID(c.chain)
-	}
-	return answer, nil
-}
+	err = c.play(ctx, conn, l)
+	c.log.Debug("a connection ended", "replica", address, "error", err)
 
-// Height is the highest block that a replica has shown to be committed.
-func (c *Client) Height() uint64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.head
+	c.dials.forget(l)
 }
 
-// Err is nil while the client is joined to a leader, and otherwise says why it
-// is not. It is chain.Unbonded if the key has no seat.
-func (c *Client) Err() error {
+func (c *Client) heard(l *link, h seatwire.Head) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	switch {
-	case c.routes.refusedSince(time.Time{}):
-		return chain.Unbonded
-	case c.routes.anyJoined():
-		return nil
-	case c.routes.anyOpen():
-		return errors.New("no replica that can be reached leads the ledger")
-	}
-	return cmp.Or(cmp.Or(c.failures...), errors.New("no replica has answered on its seats' port"))
-}
-
-func (c *Client) locked(do func()) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	do()
-}
-
-// offer has every joined connection offer what it has not yet. The caller holds mu.
-func (c *Client) offer() {
-	for _, l := range c.routes.links {
-		if l.joined {
-			l.offerMore = true
-			wait.Wake(l.wake)
-		}
-	}
-}
-
-// NewHTTPClient returns a client for calls to seats' ports, at URLs of the form
-// https://host:port. It keeps one connection to each, since a seat may have few.
-func NewHTTPClient(secret ed25519.PrivateKey, authority chain.Key) (*http.Client, error) {
-	transport := client.NewTransport()
-	transport.MaxConnsPerHost = 1
-	transport.DialTLSContext = func(ctx context.Context, network, addr string) (net.Conn, error) {
-		identity, err := door.SeatTLS(secret, authority, door.ProtocolHTTP)
-		if err != nil {
-			return nil, err
-		}
-		raw, err := transport.DialContext(ctx, network, addr)
-		if err != nil {
-			return nil, err
-		}
-		ctx, cancel := context.WithTimeout(ctx, handshakeTime)
-		defer cancel()
-		conn := tls.Client(raw, identity)
-		if err := conn.HandshakeContext(ctx); err != nil {
-			_ = raw.Close() // the first error says more
-			return nil, err
-		}
-		return conn, nil
-	}
-	transport.HTTP2.StrictMaxConcurrentRequests = true
-	return &http.Client{Transport: transport}, nil
-}
-
-// DialCalls returns a client of the Ledger and States services at some seats' ports.
-func DialCalls(secret ed25519.PrivateKey, authority chain.Key, doors []string) (*client.Client, error) {
-	web, err := NewHTTPClient(secret, authority)
-	if err != nil {
-		return nil, err
-	}
-	return client.Dial(URLs(doors), client.WithHTTPClient(web))
-}
-
-// URLs gives the base URL of each seats' port.
-func URLs(doors []string) []string {
-	urls := make([]string, len(doors))
-	for i, addr := range doors {
-		urls[i] = "https://" + addr
-	}
-	return urls
-}
-
-// PortOffset is how far above a replica's public port its seats' port lies, by default.
-const PortOffset = 300
-
-// DefaultDoors gives the seats' ports of the replicas at some public addresses,
-// if they lie where they do by default.
-func DefaultDoors(replicas []string) ([]string, error) {
-	var doors []string
-	for _, addr := range replicas {
-		u, err := url.Parse(client.URL(addr))
-		if err != nil {
-			return nil, err
-		}
-		port, err := strconv.Atoi(u.Port())
-		if err != nil {
-			return nil, fmt.Errorf("%s names no port, so its seats' port cannot be worked out", addr)
-		}
-		doors = append(doors, net.JoinHostPort(u.Hostname(), strconv.Itoa(port+PortOffset)))
-	}
-	return doors, nil
+	now := time.Now()
+	c.dials.heard(l, h, now)
+	news, _ := c.news.Get()
+	c.news.Set(news.with(h, now))
 }

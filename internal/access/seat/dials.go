@@ -1,0 +1,144 @@
+package seat
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+)
+
+// route is a way to play: with the replica at one of the ports, or through it with the leader.
+type route struct {
+	port    int
+	purpose seatwire.Purpose // It is Play or Relay.
+}
+
+// link is what is known of one playing connection.
+type link struct {
+	route
+	hangUp func()
+	head   seatwire.Head // This is the last that it brought. It is zero before the first.
+	heard  time.Time     // This is when, or when the connection was made.
+	// slow says that some answers of its last turn had not arrived when the round's time was up.
+	// After a flood TCP can stay slow for many rounds, and a new connection starts afresh.
+	slow bool
+}
+
+// attempt is the state of the calls on one route.
+type attempt struct {
+	calling bool
+	ended   time.Time // The last call ended then.
+	failed  bool      // The last call failed.
+}
+
+// dials decides when to dial. It does no I/O and reads no clock.
+type dials struct {
+	timing  seatwire.Timing // It follows the block time in the heads.
+	links   []*link         // Each route has at most one more than seatwire.MaxPlaying.
+	direct  []attempt       // There is one for each port.
+	relayed attempt
+	via     int // The last relayed call went through this port.
+
+	leader     uint8 // This replica leads the highest term that any head has told of.
+	term       uint64
+	leaderLost time.Time // No sound link has led to it since then. It is zero while one does.
+}
+
+func newDials(ports int) dials {
+	return dials{timing: seatwire.TimingOf(0), direct: make([]attempt, ports)}
+}
+
+// sound reports whether a link needs no replacement.
+func (d *dials) sound(l *link, now time.Time) bool {
+	return !l.slow && now.Sub(l.heard) < d.timing.Redial
+}
+
+func (d *dials) anySound(now time.Time, such func(*link) bool) bool {
+	return slices.ContainsFunc(d.links, func(l *link) bool { return d.sound(l, now) && such(l) })
+}
+
+// start returns the routes to dial now. Each must be followed by a call of finish.
+func (d *dials) start(now time.Time) (routes []route) {
+	for port := range d.direct {
+		r := route{port, seatwire.Play}
+		if !d.anySound(now, func(l *link) bool { return l.route == r }) && d.begin(&d.direct[port], now) {
+			routes = append(routes, r)
+		}
+	}
+	if port, ok := d.relayPort(now); ok && d.begin(&d.relayed, now) {
+		d.via = port
+		routes = append(routes, route{port, seatwire.Relay})
+	}
+	return routes
+}
+
+func (d *dials) begin(a *attempt, now time.Time) bool {
+	if a.calling || now.Sub(a.ended) < d.timing.Redial {
+		return false
+	}
+	a.calling = true
+	return true
+}
+
+// relayPort picks a follower through which to reach the leader, if no sound link leads there.
+// A direct call gets a moment's start, since it is the better way. The followers take turns,
+// so that one which cannot reach the leader either is not tried for ever.
+func (d *dials) relayPort(now time.Time) (port int, ok bool) {
+	if d.leader == 0 || d.anySound(now, func(l *link) bool { return l.head.Replica == d.leader }) {
+		d.leaderLost = time.Time{}
+		return 0, false
+	}
+	if d.leaderLost.IsZero() {
+		d.leaderLost = now
+	}
+	if now.Sub(d.leaderLost) < d.timing.Head/2 {
+		return 0, false
+	}
+	for i := range d.direct {
+		r := route{(d.via + 1 + i) % len(d.direct), seatwire.Play}
+		if d.anySound(now, func(l *link) bool { return l.route == r && l.head.Leader == d.leader }) {
+			return r.port, true
+		}
+	}
+	return 0, false
+}
+
+// finish ends a call, and returns its link if it succeeded. If it failed, repeated says that the one before did too.
+func (d *dials) finish(r route, err error, hangUp func(), now time.Time) (l *link, repeated bool) {
+	a := &d.direct[r.port]
+	if r.purpose == seatwire.Relay {
+		a = &d.relayed
+	}
+	repeated = a.failed
+	*a = attempt{ended: now, failed: err != nil}
+	if err != nil {
+		return nil, repeated
+	}
+	d.makeRoom(r)
+	l = &link{route: r, hangUp: hangUp, heard: now}
+	d.links = append(d.links, l)
+	return l, false
+}
+
+// makeRoom hangs up the link on a route that has been silent for longest, once the route has
+// more than a replica would keep. Until then it is for the replica to choose, since it knows which has the turn.
+func (d *dials) makeRoom(r route) {
+	same := slices.DeleteFunc(slices.Clone(d.links), func(l *link) bool { return l.route != r })
+	if len(same) > seatwire.MaxPlaying {
+		quietest := slices.MinFunc(same, func(a, b *link) int { return a.heard.Compare(b.heard) })
+		quietest.hangUp()
+		d.forget(quietest)
+	}
+}
+
+func (d *dials) forget(l *link) {
+	d.links = slices.DeleteFunc(d.links, func(other *link) bool { return other == l })
+}
+
+func (d *dials) heard(l *link, h seatwire.Head, now time.Time) {
+	l.head, l.heard = h, now
+	d.timing = seatwire.TimingOf(h.BlockTime)
+	if h.Leader != 0 && h.Term >= d.term {
+		d.leader, d.term = h.Leader, h.Term
+	}
+}

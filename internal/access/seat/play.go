@@ -1,0 +1,161 @@
+package seat
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+)
+
+// ahead is how many answers are worked out at once on one connection. It is enough
+// to keep every core busy, and few enough that little is wasted when a new turn begins.
+const ahead = 64
+
+// asked is a question, and the turn of its replica's in which it came.
+type asked struct {
+	seatwire.Question
+	replica uint8
+	turn    int
+}
+
+// player is the work of one playing connection. Questions go from listen to start, and answers from there to send.
+type player struct {
+	*Client
+	conn *seatwire.Conn
+	link *link
+
+	questions chan asked
+	answers   chan chan seatwire.Answer // Each gets one answer, and they are in the order of the questions.
+	headCame  chan struct{}
+}
+
+// play returns when the connection fails, or ctx ends.
+func (c *Client) play(ctx context.Context, conn *seatwire.Conn, l *link) error {
+	p := &player{
+		Client: c, conn: conn, link: l,
+		questions: make(chan asked, 2*seatwire.MaxAsked), answers: make(chan chan seatwire.Answer, ahead), headCame: make(chan struct{}, 1),
+	}
+	tasks, ctx := errgroup.WithContext(ctx)
+	context.AfterFunc(ctx, func() { conn.Close() })
+	for _, task := range []func(context.Context) error{p.listen, p.back, p.start, p.send} {
+		tasks.Go(func() error { return task(ctx) })
+	}
+	return tasks.Wait()
+}
+
+// listen never waits for the oracle, so heads are heard whatever it does.
+func (p *player) listen(context.Context) error {
+	var replica uint8
+	var turn int
+	for {
+		m, err := p.conn.Receive(0)
+		if err != nil {
+			return err
+		}
+		switch m := m.(type) {
+		case seatwire.Head:
+			replica = m.Replica
+			p.heard(p.link, m)
+			wait.Wake(p.headCame)
+		case seatwire.Ask:
+			if m.Begins {
+				turn = p.beginTurn(replica, m)
+			}
+			if len(p.questions)+len(m.Questions) > cap(p.questions) {
+				return errors.New("the replica asks more than it may")
+			}
+			for _, q := range m.Questions {
+				p.questions <- asked{q, replica, turn}
+			}
+		default:
+			return fmt.Errorf("the replica sent a %T", m)
+		}
+	}
+}
+
+// beginTurn counts a turn. If it is for moves, the link is judged by whether they arrive within the round.
+func (p *player) beginTurn(replica uint8, first seatwire.Ask) int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(first.Questions) > 0 && !first.Questions[0].ForPart() {
+		time.AfterFunc(p.dials.timing.Round, func() {
+			slow := p.conn.Unacknowledged() > 0
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			p.link.slow = slow
+		})
+	}
+	p.turns[replica]++
+	return p.turns[replica]
+}
+
+func (p *player) outdated(q asked) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return q.turn != p.turns[q.replica]
+}
+
+// back sends the backing, and then each new one, but no more than one for each head.
+func (p *player) back(ctx context.Context) error {
+	for {
+		backing, changed := p.backing.Get()
+		if err := p.conn.Send(backing); err != nil {
+			return err
+		}
+		for _, event := range []<-chan struct{}{p.headCame, changed} {
+			select {
+			case <-event:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+	}
+}
+
+// start sets the oracle to work on each question in turn. It passes those of an older turn,
+// which will be asked again if they are still due.
+func (p *player) start(ctx context.Context) error {
+	for {
+		var q asked
+		select {
+		case q = <-p.questions:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		answer := make(chan seatwire.Answer, 1)
+		select {
+		case p.answers <- answer:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if p.outdated(q) {
+			answer <- nil
+			continue
+		}
+		go func() { answer <- p.config.Oracle(ctx, q.Question) }()
+	}
+}
+
+func (p *player) send(ctx context.Context) error {
+	for {
+		var next chan seatwire.Answer
+		select {
+		case next = <-p.answers:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		select {
+		case answer := <-next:
+			if err := p.conn.Send(answer); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}

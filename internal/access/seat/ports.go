@@ -1,0 +1,30 @@
+package seat
+
+import (
+	"fmt"
+	"net"
+	"net/url"
+	"strconv"
+
+	"github.com/kestrel-bridge/kestrel/client"
+)
+
+// PortOffset is how far above its public port a replica listens for seats, unless it is told otherwise.
+const PortOffset = 300
+
+// DefaultPorts works out the replicas' ports for seats from the addresses of their public ones.
+func DefaultPorts(replicas []string) ([]string, error) {
+	var ports []string
+	for _, address := range replicas {
+		u, err := url.Parse(client.URL(address))
+		if err != nil {
+			return nil, fmt.Errorf("reading a replica's address: %w", err)
+		}
+		port, err := strconv.Atoi(u.Port())
+		if err != nil {
+			return nil, fmt.Errorf("%s names no port, so its seats' port cannot be worked out", address)
+		}
+		ports = append(ports, net.JoinHostPort(u.Hostname(), strconv.Itoa(port+PortOffset)))
+	}
+	return ports, nil
+}

@@ -1,0 +1,184 @@
+package seatwire
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+
+	"github.com/flynn/noise"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+// Caller is a seat's end of the handshake. It is safe for concurrent use.
+type Caller struct {
+	// Dial makes the connections. It may be replaced before the first call.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+
+	chain     chain.ID
+	authority chain.Key
+	seat      chain.Key
+	key       noise.DHKey
+
+	mu    sync.Mutex
+	hosts map[string]*host // It holds what the notices have said, by the address of their replica.
+}
+
+// theLeader stands for the address of the replica to which the followers relay.
+const theLeader = ""
+
+// host is what a Caller knows of one replica.
+type host struct {
+	pair    *pair
+	key     chain.Key
+	tickets [purposes]uint64
+}
+
+// NewCaller returns the caller for a seat's key. It accepts any replica whose
+// certificate the authority signed, at whatever address.
+func NewCaller(secret ed25519.PrivateKey, id chain.ID, authority chain.Key) *Caller {
+	return &Caller{
+		Dial:  dialTCP,
+		chain: id, authority: authority, seat: chain.KeyOf(secret), key: exchangeKey(secret),
+		hosts: map[string]*host{},
+	}
+}
+
+func dialTCP(ctx context.Context, address string) (net.Conn, error) {
+	return (&net.Dialer{Control: tuneCall}).DialContext(ctx, "tcp", address)
+}
+
+// Call connects to the replica at an address for Play or Fetch, or through it to the leader for Relay.
+// It knocks again at once if a notice has put it right. After any error, wait for Timing.Redial.
+func (c *Caller) Call(ctx context.Context, address string, purpose Purpose) (conn *Conn, err error) {
+	// The first knock learns the ticket, and a second validator with the same key may take that one.
+	const tries = 3
+	for range tries {
+		conn, err = c.try(ctx, address, purpose)
+		if !errors.Is(err, Unproved) {
+			break
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("calling the seats' port at %s: %w", address, err)
+	}
+	return conn, nil
+}
+
+func (c *Caller) try(ctx context.Context, address string, purpose Purpose) (*Conn, error) {
+	raw, err := c.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	conn := NewConn(raw, Cipher{})
+	keep := context.AfterFunc(ctx, func() { conn.Close() })
+	packet, finish := c.Knock(address, purpose)
+	_, _ = raw.Write(packet) // The read sees any failure, and a notice that came before it.
+	reply, err := conn.readFrame(0)
+	if err == nil {
+		conn.Cipher, err = finish(reply)
+	}
+	if !keep() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+// Knock returns a connection's first packet, and the function that takes the frame which
+// comes in reply. Call does this and the I/O; Knock is for callers that bring their own socket.
+func (c *Caller) Knock(address string, purpose Purpose) (packet []byte, finish func(reply []byte) (Cipher, error)) {
+	packet, handshake := c.knock(address, purpose)
+	if purpose == Relay {
+		var onward []byte
+		onward, handshake = c.knock(theLeader, Relayed)
+		packet = append(packet, onward...)
+	}
+	return packet, func(reply []byte) (cipher Cipher, err error) {
+		body := reply[min(HeaderSize, len(reply)):]
+		if len(body) == 0 || Refusal(body[0]) != welcome {
+			return Cipher{}, c.learn(address, body)
+		}
+		if handshake == nil {
+			return Cipher{}, ErrForged
+		}
+		_, cipher.sending, cipher.receiving, err = handshake.ReadMessage(nil, body[1:])
+		if err != nil {
+			return Cipher{}, ErrForged
+		}
+		c.spend(address, purpose)
+		if purpose == Relay {
+			c.spend(theLeader, Relayed)
+		}
+		return cipher, nil
+	}
+}
+
+// spend notes that a ticket has been used. If that is not noticed, the next knock fetches a notice.
+func (c *Caller) spend(address string, purpose Purpose) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if h := c.hosts[address]; h != nil {
+		h.tickets[purpose]++
+	}
+}
+
+// knock makes one knock. To a replica that it has not met it sends blanks, which fetch a notice.
+func (c *Caller) knock(address string, purpose Purpose) ([]byte, *noise.HandshakeState) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	k, h := knock{purpose: purpose, seat: c.seat}, c.hosts[address]
+	if h == nil {
+		return append(k.encode(), make([]byte, noiseSize+macSize)...), nil
+	}
+	k.ticket = h.tickets[purpose]
+	handshake := h.pair.handshake(true, k)
+	packet, _, _, _ := handshake.WriteMessage(k.encode(), nil) // Both keys passed the same exchange in newPair.
+	return append(packet, h.pair.mac(packet)...), handshake
+}
+
+// learn takes in a notice, and returns its refusal.
+func (c *Caller) learn(address string, body []byte) error {
+	n, err := decodeNotice(body)
+	if err != nil {
+		return fmt.Errorf("reading the reply, which may not be from a seats' port: %w", err)
+	}
+	key, err := c.vouched(n.certificate)
+	if err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if n.purpose == Relayed {
+		address = theLeader
+	}
+	if h := c.hosts[address]; h == nil || h.key != key {
+		pair, err := newPair(c.chain, c.key, key)
+		if err != nil {
+			return err
+		}
+		c.hosts[address] = &host{pair: pair, key: key}
+	}
+	c.hosts[address].tickets[n.purpose] = n.ticket
+	return n.refusal
+}
+
+// vouched returns the key in a certificate that the authority has signed.
+func (c *Caller) vouched(der []byte) (chain.Key, error) {
+	certificate, err := x509.ParseCertificate(der)
+	if err != nil {
+		return chain.Key{}, fmt.Errorf("reading the replica's certificate: %w", err)
+	}
+	key, ok := certificate.PublicKey.(ed25519.PublicKey)
+	if !ok || !ed25519.Verify(c.authority[:], certificate.RawTBSCertificate, certificate.Signature) {
+		return chain.Key{}, errors.New("the chain's authority does not vouch for the certificate at this address")
+	}
+	return chain.Key(key), nil
+}

@@ -1,0 +1,75 @@
+package seatwire
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/flynn/noise"
+)
+
+// A frame is a header in the clear, and then a tag and a body, encrypted. The header
+// holds the length of the rest (2 bytes) and a limit (4), and the encryption vouches for it.
+//
+// The limit is zero in a seat's frames. In a replica's it is how many bytes the seat
+// may have sent in all since its knock, modulo 2^32. A follower that relays a
+// connection cannot open its frames, but it can read that, and passes on no more.
+const (
+	HeaderSize = 2 + 4
+	// Overhead is what a frame takes besides its body.
+	Overhead = HeaderSize + 1 + 16
+	// PieceSize is the most that a frame's body may hold.
+	PieceSize = 48 << 10
+)
+
+// FramedSize is what a message with a body of this length takes in frames, at most.
+func FramedSize(body int) int { return body + Overhead*(1+body/PieceSize) }
+
+// FrameSize is the length of the frame that data begins with. Until its header is
+// whole, that is the header's length.
+func FrameSize(data []byte) int {
+	if len(data) < HeaderSize {
+		return HeaderSize
+	}
+	return HeaderSize + int(binary.LittleEndian.Uint16(data))
+}
+
+// Limit reads the limit in a frame's header.
+func Limit(frame []byte) uint32 { return binary.LittleEndian.Uint32(frame[2:]) }
+
+func appendHeader(to []byte, length int, limit uint32) []byte {
+	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint16(to, uint16(length)), limit)
+}
+
+// ErrForged reports a frame that the other end of the connection did not seal.
+var ErrForged = errors.New("a frame does not decrypt")
+
+// Cipher seals and opens the frames of one connection. Frames must be sent in the order
+// in which they were sealed. One goroutine may seal while another opens.
+type Cipher struct{ sending, receiving *noise.CipherState }
+
+// Seal appends the frames of a message.
+func (c Cipher) Seal(to []byte, limit uint32, m Message) []byte {
+	tag, body := m.Encode()
+	for len(body) > PieceSize {
+		to, body = c.SealFrame(to, limit, TagPiece, body[:PieceSize]), body[PieceSize:]
+	}
+	return c.SealFrame(to, limit, tag, body)
+}
+
+// SealFrame appends one frame, whose body holds at most PieceSize bytes.
+func (c Cipher) SealFrame(to []byte, limit uint32, tag Tag, body []byte) []byte {
+	to = appendHeader(to, Overhead-HeaderSize+len(body), limit)
+	start := len(to)
+	to = append(append(to, byte(tag)), body...)
+	to, _ = c.sending.Encrypt(to[:start], to[start-HeaderSize:start], to[start:]) // It fails only after 2^64 frames.
+	return to
+}
+
+// Open decrypts a whole frame in place.
+func (c Cipher) Open(frame []byte) (tag Tag, body []byte, err error) {
+	plain, err := c.receiving.Decrypt(frame[HeaderSize:HeaderSize], frame[:HeaderSize], frame[HeaderSize:])
+	if err != nil || len(plain) == 0 {
+		return 0, nil, ErrForged
+	}
+	return Tag(plain[0]), plain[1:], nil
+}

@@ -1,0 +1,144 @@
+package seatwire
+
+import (
+	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/flynn/noise"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+// Host is a replica's end of the handshake. It does no I/O, and keeps nothing for
+// a stranger. It admits one caller at a time, so no storm of calls costs more than a core.
+type Host struct {
+	chain       chain.ID
+	key         noise.DHKey
+	certificate []byte
+	redial      time.Duration
+
+	mu      sync.Mutex
+	callers map[chain.Key]*caller // It has an entry for each seat.
+}
+
+// caller is what a Host keeps for one seat.
+type caller struct {
+	pair     *pair // It is nil until someone first knocks in the seat's name.
+	tickets  [purposes]uint64
+	admitted [purposes]time.Time
+}
+
+// NewHost takes a replica's certificate and key in PEM. It admits nobody until Seat is called.
+func NewHost(id chain.ID, certPEM, keyPEM []byte, timing Timing) (*Host, error) {
+	credentials, err := tls.X509KeyPair(certPEM, keyPEM)
+	if err != nil {
+		return nil, fmt.Errorf("reading the replica's certificate: %w", err)
+	}
+	secret, ok := credentials.PrivateKey.(ed25519.PrivateKey)
+	if !ok {
+		return nil, errors.New("the replica's key is not an Ed25519 key")
+	}
+	return &Host{chain: id, key: exchangeKey(secret), certificate: credentials.Certificate[0], redial: timing.Redial}, nil
+}
+
+// Seat replaces the keys that may be admitted.
+func (h *Host) Seat(keys []chain.Key) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	callers := make(map[chain.Key]*caller, len(keys))
+	for _, key := range keys {
+		c := h.callers[key]
+		if c == nil {
+			// The tickets start at random, so that no knock from before a restart is good.
+			c = new(caller)
+			for purpose := range c.tickets {
+				c.tickets[purpose] = rand.Uint64()
+			}
+		}
+		callers[key] = c
+	}
+	h.callers = callers
+}
+
+// Guest is a seat that has been admitted.
+type Guest struct {
+	Seat    chain.Key
+	Purpose Purpose
+	Cipher  Cipher // It is unset for Relay.
+	Onward  []byte // For Relay, this is the knock to pass to the leader.
+}
+
+// FirstLimit is the limit in the reply that admits a seat. It leaves room for a backing.
+const FirstLimit = MaxBackingSize + Overhead
+
+// Admit judges a connection's first packet, which came from a follower or from the seat
+// itself. The reply is to be sent whatever the error, which is a Refusal. It is empty for Relay.
+func (h *Host) Admit(packet []byte, fromFollower bool, now time.Time) (guest Guest, reply []byte, err error) {
+	k, ok := readKnock(packet)
+	if !ok || fromFollower != (k.purpose == Relayed) || !properRest(k, packet[KnockSize:]) {
+		return h.refuse(Unreadable, Play, 0)
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	c := h.callers[k.seat]
+	if c == nil {
+		return h.refuse(Unseated, k.purpose, 0)
+	}
+	if k.ticket != c.tickets[k.purpose] || !h.proves(c, k, packet[:KnockSize]) {
+		return h.refuse(Unproved, k.purpose, c.tickets[k.purpose])
+	}
+	// The ticket is spent even if the knock is too soon, or someone could repeat that knock later.
+	c.tickets[k.purpose]++
+	if now.Sub(c.admitted[k.purpose]) < h.redial {
+		return h.refuse(TooSoon, k.purpose, c.tickets[k.purpose])
+	}
+	c.admitted[k.purpose] = now
+
+	guest = Guest{Seat: k.seat, Purpose: k.purpose}
+	if k.purpose == Relay {
+		guest.Onward = append([]byte(nil), packet[KnockSize:]...)
+		return guest, nil, nil
+	}
+	handshake := c.pair.handshake(false, k)
+	if _, _, _, err = handshake.ReadMessage(nil, packet[fieldsSize:][:noiseSize]); err == nil {
+		reply = append(appendHeader(nil, 1+noiseSize, FirstLimit), byte(welcome))
+		reply, guest.Cipher.receiving, guest.Cipher.sending, err = handshake.WriteMessage(reply, nil)
+	}
+	if err != nil {
+		return h.refuse(Unproved, k.purpose, c.tickets[k.purpose])
+	}
+	return guest, reply, nil
+}
+
+// properRest reports whether what follows a knock may follow it. A follower passes on only the
+// seat's own playing connection, since anything else would escape that seat's limits.
+func properRest(k knock, rest []byte) bool {
+	if k.purpose != Relay {
+		return len(rest) == 0
+	}
+	onward, ok := readKnock(rest)
+	return ok && len(rest) == KnockSize && onward.purpose == Relayed && onward.seat == k.seat
+}
+
+// proves checks a knock's MAC.
+func (h *Host) proves(c *caller, k knock, packet []byte) bool {
+	if c.pair == nil {
+		var err error
+		c.pair, err = newPair(h.chain, h.key, k.seat)
+		if err != nil {
+			return false
+		}
+	}
+	signed := packet[:KnockSize-macSize]
+	return hmac.Equal(c.pair.mac(signed), packet[len(signed):])
+}
+
+func (h *Host) refuse(why Refusal, purpose Purpose, ticket uint64) (Guest, []byte, error) {
+	return Guest{}, notice{why, purpose, ticket, h.certificate}.encode(), why
+}

@@ -1,0 +1,173 @@
+package seatwire
+
+import (
+	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/sha256"
+	"crypto/sha512"
+	"fmt"
+	"slices"
+
+	"filippo.io/edwards25519"
+	"github.com/flynn/noise"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+)
+
+// Purpose is what a connection is for.
+type Purpose uint8
+
+// The purposes.
+const (
+	Play  Purpose = iota // It carries heads, questions and answers.
+	Fetch                // It carries downloads.
+	// Relay asks a follower to pass the connection on to the leader, unopened. Its
+	// knock is followed, in the same packet, by one for the leader that says Relayed.
+	Relay
+	// Relayed is Play through a follower. It has a purpose of its own so that direct
+	// calls, whose replies may be what is getting lost, cannot use up its turns to dial.
+	Relayed
+	purposes
+)
+
+// A knock is a connection's first packet. It holds a version, a purpose, the seat's key
+// and a ticket, then the first message of Noise's KK handshake, and last a MAC of all that,
+// under a key that only this seat and this replica can work out. So a stranger costs the
+// replica one hash, and no connection is ever half made: one reply ends the handshake.
+//
+// A ticket is a number that the replica chooses, and is good once. That makes a knock
+// useless to whoever overhears it, without trusting anyone's clock. A caller whose ticket
+// or MAC is wrong gets a notice, which holds the right ticket and the replica's certificate.
+// So a seat needs to know only the authority, and can follow a replica that has a new key.
+const (
+	version = 2
+
+	fieldsSize, noiseSize, macSize = 1 + 1 + 32 + 8, 48, 16
+	// KnockSize is the length of a knock.
+	KnockSize = fieldsSize + noiseSize + macSize
+)
+
+// knock is the fields at the start of a knock.
+type knock struct {
+	purpose Purpose
+	seat    chain.Key
+	ticket  uint64
+}
+
+func (k knock) encode() []byte {
+	w := wire.Writer{version, byte(k.purpose)}
+	w.B32(k.seat)
+	w.U64(k.ticket)
+	return w
+}
+
+// readKnock reads the knock that a packet begins with.
+func readKnock(packet []byte) (knock, bool) {
+	if len(packet) < KnockSize || packet[0] != version || Purpose(packet[1]) >= purposes {
+		return knock{}, false
+	}
+	r := wire.NewReader(packet[1:fieldsSize])
+	return knock{Purpose(r.U8()), r.B32(), r.U64()}, true
+}
+
+// Refusal is why a replica turned a knock away. It is the first byte of the reply,
+// which has a frame's header. Nothing vouches for it, so it is only ever a reason to call again.
+type Refusal uint8
+
+// The refusals.
+const (
+	welcome    Refusal = iota // The rest of the reply ends the handshake.
+	Unseated                  // The key holds no seat, as far as this replica knows.
+	Unproved                  // The ticket or the MAC is wrong.
+	TooSoon                   // The seat has had a connection for this purpose within Timing.Redial.
+	Unreadable                // The packet is no knock of this version, or not one that may come this way.
+)
+
+func (r Refusal) Error() string {
+	switch r {
+	case Unseated:
+		return "the replica says that this key holds no seat"
+	case Unproved:
+		return "the replica does not accept this seat's proof; is it of another chain?"
+	case TooSoon:
+		return "the replica has just admitted another connection of this seat's"
+	}
+	return "the replica cannot read the first packet; does it run another release?"
+}
+
+// notice is the reply that refuses a knock.
+type notice struct {
+	refusal     Refusal
+	purpose     Purpose
+	ticket      uint64 // The next knock for that purpose should carry this.
+	certificate []byte
+}
+
+func (n notice) encode() []byte {
+	w := wire.Writer{byte(n.refusal), byte(n.purpose)}
+	w.U64(n.ticket)
+	w.Bytes(n.certificate)
+	return append(appendHeader(nil, len(w), 0), w...)
+}
+
+func decodeNotice(body []byte) (notice, error) {
+	r := wire.NewReader(body)
+	n := notice{Refusal(r.U8()), Purpose(r.U8()), r.U64(), r.Bytes()}
+	if n.purpose >= purposes {
+		r.Fail()
+	}
+	return n, r.Done()
+}
+
+// pair is what one end knows of a seat and a replica, once the costly step has been taken.
+type pair struct {
+	chain  chain.ID
+	own    noise.DHKey
+	other  []byte
+	macKey [sha256.Size]byte
+}
+
+// exchangeKey turns a signing key into the X25519 key with the same secret scalar,
+// so that neither the ledger nor a certificate has to carry a second key.
+func exchangeKey(secret ed25519.PrivateKey) noise.DHKey {
+	scalar := sha512.Sum512(secret.Seed())
+	public, _ := exchangePoint(chain.KeyOf(secret)) // The key of a secret is a point.
+	return noise.DHKey{Private: scalar[:32], Public: public}
+}
+
+func exchangePoint(key chain.Key) ([]byte, error) {
+	point, err := new(edwards25519.Point).SetBytes(key[:])
+	if err != nil {
+		return nil, fmt.Errorf("reading the key %s: %w", key, err)
+	}
+	return point.BytesMontgomery(), nil
+}
+
+func newPair(id chain.ID, own noise.DHKey, other chain.Key) (*pair, error) {
+	point, err := exchangePoint(other)
+	if err != nil {
+		return nil, err
+	}
+	shared, err := noise.DH25519.DH(own.Private, point)
+	if err != nil {
+		return nil, fmt.Errorf("agreeing on a secret with %s: %w", other, err)
+	}
+	return &pair{id, own, point, sha256.Sum256(slices.Concat([]byte("kestrel knock\x00"), id[:], shared))}, nil
+}
+
+func (p *pair) mac(data []byte) []byte {
+	h := hmac.New(sha256.New, p.macKey[:])
+	h.Write(data)
+	return h.Sum(nil)[:macSize]
+}
+
+var suite = noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.HashSHA256)
+
+func (p *pair) handshake(calling bool, k knock) *noise.HandshakeState {
+	h, _ := noise.NewHandshakeState(noise.Config{ // It fails only on a bad pre-shared key, and there is none.
+		CipherSuite: suite, Pattern: noise.HandshakeKK, Initiator: calling,
+		Prologue: slices.Concat(p.chain[:], k.encode()), StaticKeypair: p.own, PeerStatic: p.other,
+	})
+	return h
+}

@@ -1,0 +1,235 @@
+package seatwire
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
+)
+
+// Message is a Head, an Ask or a Part from a replica, or a Backing, an Answer or a Want from a seat.
+// There are no others: no pings, no changes of key and no goodbyes.
+type Message interface {
+	// Encode returns the message's tag and its body.
+	Encode() (Tag, []byte)
+}
+
+// Tag is the first byte of a frame, and says what the rest is.
+type Tag uint8
+
+// The tags.
+const (
+	// TagPiece begins or continues a message that a later frame ends. A seat may
+	// send pieces only of an answer, and only full ones.
+	TagPiece Tag = iota
+	TagHead
+	TagAsk
+	TagPart
+	TagBacking
+	TagAnswer
+	TagWant
+)
+
+// Head is all that a seat is told of the ledger.
+type Head struct {
+	Replica   uint8 // The replicas count from 1.
+	Leader    uint8 // It is 0 if none is known, and equals Replica only if the sender is building blocks.
+	Term      uint64
+	BlockTime time.Duration
+
+	// Serving says that the sender has caught up with the others. Without it, the
+	// rest is zero, since a replica that has an old disk would tell of old blocks.
+	Serving  bool
+	Height   uint64
+	Standing chain.Standing
+
+	// The rest is about the seat to which the head is sent, and is zero unless a game is open.
+
+	// Backed says that the sender holds a backing of the seat's that is about this game.
+	Backed bool
+	// Claimed says that the first node of that backing is a claim in the game.
+	Claimed bool
+	// Rival is the highest total of any claim but that one.
+	Rival uint32
+	// Due counts the moves that were due under the backing when the seat's last turn
+	// began. Refusal is why the seat was then not asked for a claim that the game
+	// lacks. Only the leader knows these two.
+	Due     uint32
+	Refusal chain.Reason
+}
+
+// Encode implements Message.
+func (h Head) Encode() (Tag, []byte) {
+	w := wire.Writer{h.Replica, h.Leader}
+	w.U64(h.Term)
+	w.U64(uint64(h.BlockTime))
+	w.Bool(h.Serving)
+	w.U64(h.Height)
+	h.Standing.Write(&w)
+	w.Bool(h.Backed)
+	w.Bool(h.Claimed)
+	w.U32(h.Rival)
+	w.U32(h.Due)
+	w.U8(uint8(h.Refusal))
+	return TagHead, w
+}
+
+func readHead(r *wire.Reader) Head {
+	return Head{
+		Replica: r.U8(), Leader: r.U8(), Term: r.U64(), BlockTime: time.Duration(r.U64()),
+		Serving: r.Bool(), Height: r.U64(), Standing: chain.ReadStanding(r),
+		Backed: r.Bool(), Claimed: r.Bool(), Rival: r.U32(), Due: r.U32(), Refusal: chain.Reason(r.U8()),
+	}
+}
+
+// Backing says what a seat stands for. The leader asks it for every move that is
+// due at or under its nodes, and for the claim itself if a node is a root that the
+// game lacks. It asks nothing if the backing is about other inputs than the open
+// game's, so that a stale one cannot spend a bond. The zero Backing backs nothing.
+//
+// An honest seat backs one node, the root of the true history. A seat that backs
+// more is promised nothing. The ledger allows it so that it can be tested against
+// liars who use all their claims.
+type Backing struct {
+	Epoch uint64
+	Start chain.StateRoot
+	Inbox chain.Hash
+	Nodes []chain.Node // There are at most MaxNodes.
+}
+
+// MaxNodes is enough for a node of each claim that a seat may make at the reference constants, and as many again.
+const MaxNodes = 32
+
+// MaxBackingSize is the length of the longest body of a Backing.
+const MaxBackingSize = 8 + 32 + 32 + 4 + MaxNodes*chain.NodeSize
+
+// BackClaim is the backing of one history of the closed epoch.
+func BackClaim(s chain.Standing, traceBits int, span chain.Span) Backing {
+	root := chain.Node{Epoch: s.Closed.Epoch, Height: traceBits, Base: s.State.Base(), Span: span}
+	return Backing{s.Closed.Epoch, s.State, s.Closed.Root, []chain.Node{root}}
+}
+
+// About reports whether b backs anything in the game that is open.
+func (b Backing) About(s chain.Standing) bool {
+	return s.Stage == chain.Disputing && len(b.Nodes) > 0 &&
+		b.Epoch == s.Closed.Epoch && b.Start == s.State && b.Inbox == s.Closed.Root
+}
+
+// Encode implements Message.
+func (b Backing) Encode() (Tag, []byte) {
+	var w wire.Writer
+	w.U64(b.Epoch)
+	w.B32(b.Start)
+	w.B32(b.Inbox)
+	wire.WriteList(&w, b.Nodes, chain.Node.Write)
+	return TagBacking, w
+}
+
+func readBacking(r *wire.Reader) Backing {
+	b := Backing{r.U64(), r.B32(), r.B32(), wire.ReadList(r, chain.NodeSize, chain.ReadNode)}
+	if len(b.Nodes) > MaxNodes {
+		r.Fail()
+	}
+	return b
+}
+
+// Question asks for the game move of a name or, if the name is zero, for a part of a state.
+type Question struct {
+	Move chain.Name
+	Part parts.ID
+}
+
+// ForPart reports whether q asks for a part.
+func (q Question) ForPart() bool { return q.Move.Kind == 0 }
+
+// MaxSize is the length of the longest answer to q.
+func (q Question) MaxSize() int {
+	if q.ForPart() {
+		return parts.MaxSize
+	}
+	return q.Move.Kind.MaxSize()
+}
+
+func (q Question) write(w *wire.Writer) {
+	w.Bool(q.ForPart())
+	if q.ForPart() {
+		q.Part.Write(w)
+	} else {
+		q.Move.Write(w)
+	}
+}
+
+func readQuestion(r *wire.Reader) Question {
+	if r.Bool() {
+		return Question{Part: parts.ReadID(r)}
+	}
+	return Question{Move: chain.ReadName(r)}
+}
+
+// Ask holds questions, which the seat answers in order.
+type Ask struct {
+	// Begins says that these are the first of a turn. Older questions that are still
+	// due will be asked again, so the seat should pass those that it has not started on.
+	Begins    bool
+	Questions []Question
+}
+
+// Encode implements Message.
+func (a Ask) Encode() (Tag, []byte) {
+	var w wire.Writer
+	w.Bool(a.Begins)
+	wire.WriteList(&w, a.Questions, Question.write)
+	return TagAsk, w
+}
+
+// Answer answers the oldest question that has no answer yet. It is a move as
+// chain.AppendMove encodes it, or a part that is not packed. An empty answer passes.
+// A pass earns nothing, so a seat that passes is soon asked no more in that round.
+type Answer []byte
+
+// Encode implements Message.
+func (a Answer) Encode() (Tag, []byte) { return TagAnswer, a }
+
+// Want asks a replica for a part.
+type Want parts.ID
+
+// Encode implements Message.
+func (want Want) Encode() (Tag, []byte) {
+	var w wire.Writer
+	parts.ID(want).Write(&w)
+	return TagWant, w
+}
+
+// Part is the oldest part that was wanted, packed. It is empty if the replica lacks it.
+type Part []byte
+
+// Encode implements Message.
+func (p Part) Encode() (Tag, []byte) { return TagPart, p }
+
+// Decode is the inverse of Encode. An Answer or a Part shares the body's bytes.
+func Decode(tag Tag, body []byte) (Message, error) {
+	var m Message
+	r := wire.NewReader(body)
+	switch tag {
+	case TagAnswer:
+		return Answer(body), nil
+	case TagPart:
+		return Part(body), nil
+	case TagHead:
+		m = readHead(r)
+	case TagAsk:
+		m = Ask{r.Bool(), wire.ReadList(r, 1+chain.MinNameSize, readQuestion)}
+	case TagBacking:
+		m = readBacking(r)
+	case TagWant:
+		m = Want(parts.ReadID(r))
+	default:
+		r.Fail()
+	}
+	if err := r.Done(); err != nil {
+		return nil, fmt.Errorf("reading a message with tag %d: %w", tag, err)
+	}
+	return m, nil
+}

@@ -1,0 +1,80 @@
+// Package seatwire is what a seat and a replica say to each other on the seats'
+// port, and how each proves who it is.
+//
+// The ledger asks, and the seat answers. A seat may send only what it was asked
+// for, and a few backings. Anything else resets its connection.
+//
+// A connection opens with a knock (knock.go), which says what it is for. From then
+// on it carries encrypted frames (frame.go), and those carry messages (message.go).
+// A connection for playing goes like this:
+//
+//	seat                 replica
+//	             <-      Head       after each block, and several times between blocks
+//	Backing      ->                 at once, and again whenever it changes
+//	             <-      Ask        some questions, in each round in which any are due
+//	Answer       ->                 one for each question, in order
+//	             <-      Ask        more questions, as far as the answers have earned them
+//
+// A seat keeps one to every replica, and answers whichever asks. Only the leader
+// asks for moves, but any replica may ask for a part of a state that it lacks.
+//
+// Downloads have a connection of their own, so that no question waits behind a part:
+//
+//	Want         ->                 the replica reads the next when it has room
+//	             <-      Part       one for each want, in order
+package seatwire
+
+import "time"
+
+// DefaultMbit is the speed of a replica's link, unless its operator sets another.
+const DefaultMbit = 1000
+
+// DownloadPercent of a replica's link is shared equally by the seats that are
+// downloading. The rest is left for packets' headers, questions and the other replicas.
+const DownloadPercent = 80
+
+// What one seat may have at one replica.
+const (
+	// MaxPlaying connections let two validators share a key, and each of them try a
+	// second way to the leader. One more replaces the one that has been of least use.
+	MaxPlaying = 4
+	// MaxFetching connections give each of those validators one. One more replaces the oldest.
+	MaxFetching = 2
+	// MaxAsked bounds the questions of one turn that have no answer yet. A connection
+	// may owe answers to two turns, and is reset if it would owe them to a third.
+	MaxAsked = 2048
+	// MaxBackings may be sent on a new connection. Each head gives one back, up to this many.
+	MaxBackings = 8
+)
+
+// Timing holds the port's times, which all follow from the block time. The
+// comments give those for blocks of 2 s.
+type Timing struct {
+	Block time.Duration
+	// Sweep is how often a replica serves each connection: every 20 ms.
+	Sweep time.Duration
+	// Round is how long the leader must have listened before a block may be a tick: 1.5 s.
+	// That is what an honest seat needs to send a lane, with some to spare.
+	Round time.Duration
+	// Grace is how long a block that is due may wait for its round to end: 1 s.
+	Grace time.Duration
+	// Head is the longest time between two heads: 500 ms.
+	Head time.Duration
+	// Redial is the least time between two connections of one seat for one purpose: 1 s.
+	// A seat that has heard nothing for as long dials again.
+	Redial time.Duration
+}
+
+// TimingOf scales the times to a block time. The floors keep a chain with very quick
+// blocks from spending its processors on sweeps, and leave a round time for its round trips.
+func TimingOf(block time.Duration) Timing {
+	const leastSweep, leastRound, leastRedial = 3 * time.Millisecond, 24 * time.Millisecond, 200 * time.Millisecond
+	redial := max(block/2, leastRedial)
+	return Timing{
+		Block: block,
+		Sweep: max(block/100, leastSweep),
+		Round: max(block*3/4, leastRound),
+		Grace: max(block/2, leastRound),
+		Head:  redial / 2, Redial: redial,
+	}
+}

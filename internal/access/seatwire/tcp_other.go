@@ -1,0 +1,18 @@
+//go:build !linux
+
+package seatwire
+
+import (
+	"errors"
+	"syscall"
+)
+
+// Other systems run without the rules in tcp_linux.go.
+
+func tuneCall(_, _ string, _ syscall.RawConn) error { return nil }
+
+// CheckBBR returns an error, since only Linux is asked for BBR.
+func CheckBBR() error { return errors.New("only Linux can be asked for BBR") }
+
+// Unacknowledged is always 0.
+func (c *Conn) Unacknowledged() int { return 0 }
