@@ -144,6 +144,16 @@ type Question struct {
 // ForPart reports whether q asks for a part.
 func (q Question) ForPart() bool { return q.Move.Kind == 0 }
 
+func (q Question) String() string {
+	switch name := q.Move; {
+	case q.ForPart():
+		return "the question for " + q.Part.String()
+	case name.Kind == chain.KindPayPage:
+		return fmt.Sprintf("the question for page %d of epoch %d", name.Page, name.Node.Epoch)
+	}
+	return fmt.Sprintf("the question for a %s of %s", q.Move.Kind, q.Move.Node.Span)
+}
+
 // MaxSize is the length of the longest answer to q.
 func (q Question) MaxSize() int {
 	if q.ForPart() {

@@ -1,0 +1,152 @@
+// Package round decides what a replica asks of each seat, and which blocks are ticks.
+// It does no I/O and reads no clock. Package seatport is the loop that drives it.
+//
+// A round begins on an applied block. In it each seat has one turn, in which it is asked
+// all that is due under its backing, in an order of its own. It starts with credit for
+// one answer of the largest size, and each answer earns more. So a seat can make the
+// replica read little unless real moves enter the game, and those are finite.
+//
+// There is one clock for all seats, and it moves only as the loop serves them all. A round
+// ends when that clock has run its time, or when it has taken in a lane. A block is a tick
+// if its round has ended without filling the lane. A block whose round is slow waits a
+// little, and then goes out as no tick, while the round goes on.
+//
+// That is safe because what an honest seat is asked depends only on its own answers,
+// and the clock counts only time in which those could have been heard. When a round
+// ends, all that was due under its backing at the start is in, or the lane is full.
+package round
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+)
+
+// Desk is what a replica lacks, as of the last block that it applied.
+type Desk interface {
+	// Due lists what to ask each of some seats. It takes them all at once, since one pass over the game serves them all.
+	Due([]Backer) []Due
+	// Take checks an answer, and keeps it if it is of use. No question is put to it twice in a round once it has been taken.
+	Take(seat chain.Key, q seatwire.Question, answer []byte) Verdict
+}
+
+// Backer is a seat whose turn begins.
+type Backer struct {
+	Seat    chain.Key
+	Backing seatwire.Backing
+}
+
+// Due is what one seat is to be asked. The questions may be shared, and never change.
+type Due struct {
+	Questions []*seatwire.Question
+	// Refusal is why the seat may not make a claim that it backs and the game lacks.
+	Refusal chain.Reason
+}
+
+// Verdict is what a Desk makes of an answer.
+type Verdict uint8
+
+// The verdicts.
+const (
+	Taken    Verdict = iota
+	Needless         // The answer may well be true, but it came too late.
+	Wrong            // It is malformed, or fails its hashes.
+)
+
+// phase says whether a round is under way.
+type phase uint8
+
+const (
+	idle      phase = iota // No block has been applied since the start, or since the desk changed.
+	listening              // Seats are asked, answers are judged, and the clock runs.
+	// From the moment a block is built until it has been applied, the clock stands and no answer
+	// is judged. The desk would be out of date: a liar whose unstake is in that block could answer
+	// first, the honest answer would be dropped as a copy, and then the liar's would be refused.
+	building
+)
+
+// Rounds is the rounds of one replica, one after another.
+type Rounds struct {
+	constants chain.Constants
+	timing    seatwire.Timing
+	linkRate  float64 // It is in bytes a second.
+	random    *rand.Rand
+
+	desk     Desk
+	phase    phase
+	standing chain.Standing // This is as of the last applied block.
+	// number counts the rounds from 1. Answers to the questions of rounds before
+	// oldest are dropped, since those were asked in another stage or for another desk.
+	number, oldest int
+
+	// The rest is about the current round, which may span several blocks.
+	clock        time.Duration
+	moves, bytes uint64 // These measure the answers that were taken, and never pass a lane by more than one answer.
+	taken        map[seatwire.Question]bool
+	jammed       bool
+}
+
+// New returns rounds that ask nothing until they have a desk and a block has been applied.
+func New(c chain.Constants, linkRate float64, random *rand.Rand) *Rounds {
+	return &Rounds{constants: c, timing: seatwire.TimingOf(time.Duration(c.BlockTime)), linkRate: linkRate, random: random}
+}
+
+// Serve gives up the round, and has the next one use a desk. It is called whenever the replica
+// starts or stops leading, so that no time or answer of one term counts in another.
+func (r *Rounds) Serve(desk Desk) { r.desk, r.phase = desk, idle }
+
+// Applied follows each block. A new round begins unless the last one is still under way.
+func (r *Rounds) Applied(s chain.Standing) {
+	newMatter := r.phase == idle || s.Stage != r.standing.Stage || s.Closed.Epoch != r.standing.Closed.Epoch
+	if newMatter || r.ended() {
+		r.number++
+		r.clock, r.moves, r.bytes, r.taken, r.jammed = 0, 0, 0, map[seatwire.Question]bool{}, false
+	}
+	if newMatter {
+		r.oldest = r.number
+	}
+	r.phase, r.standing = listening, s
+}
+
+// Building reports whether a block has been cut and not yet applied. Until then no line may be read or asked.
+func (r *Rounds) Building() bool { return r.phase == building }
+
+// Swept moves the clock on after the loop has read and asked every line once. The sweep began
+// gap after the one before, and read so many bytes of answers.
+//
+// A long gap does not count in full, so a slow leader cannot use up a seat's time. Nor does the
+// time for which other answers held the link. Bytes that are sent never hold the clock back, or
+// seats could stop the ticks by downloading.
+func (r *Rounds) Swept(gap time.Duration, answerBytes int) {
+	if r.phase == listening {
+		held := time.Duration(float64(answerBytes) / r.linkRate * float64(time.Second))
+		r.clock += max(min(gap, 2*r.timing.Sweep)-held, 0)
+	}
+}
+
+// Jam says that bytes which nobody asked for have filled the link, so that an honest answer
+// may have been lost. The round will make no tick. That turns a theft into a delay.
+func (r *Rounds) Jam() { r.jammed = true }
+
+func (r *Rounds) full() bool { return r.constants.LaneFull(r.moves, r.bytes) }
+
+func (r *Rounds) ended() bool { return r.clock >= r.timing.Round || r.full() }
+
+// Cut says whether to build now a block that has been due for the time late, and if so whether
+// it is a tick. Applied must follow. Outside a game a tick counts for nothing, so no block waits for one.
+func (r *Rounds) Cut(late time.Duration) (now, tick bool) {
+	inGame := r.standing.Stage == chain.Disputing
+	if r.phase != listening || late < 0 || inGame && !r.ended() && late < r.timing.Grace {
+		return false, false
+	}
+	r.phase = building
+	return true, !r.full() && (!inGame || r.ended() && !r.jammed)
+}
+
+// NextDue is when the block after one is due, if that one was due at due and built at built.
+// Blocks keep their schedule though one is late, and those that were missed are not made up.
+func NextDue(due, built time.Time, blockTime time.Duration) time.Time {
+	return due.Add(blockTime * (1 + max(built.Sub(due), 0)/blockTime))
+}

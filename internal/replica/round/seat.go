@@ -1,0 +1,136 @@
+package round
+
+import (
+	"slices"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+)
+
+// largestMove is the credit with which a turn for moves starts.
+const largestMove = chain.MaxProofSize
+
+// Seat is a seat's playing connections, which share its one turn.
+//
+// Two validators may share a key, and a seat may have connections that are dead without
+// knowing it. So none pushes out another that works. They stand in a queue, and the turn goes
+// to the first that backs something. A backing sends its line to the front, since it shows that
+// the line is alive. Passing a question or leaving one unanswered sends it to the back.
+type Seat struct {
+	Key   chain.Key
+	lines []*Line // There are at most seatwire.MaxPlaying.
+	turn  turn
+}
+
+// Line is one playing connection.
+type Line struct {
+	seat     *Seat
+	backing  seatwire.Backing
+	backings int    // It may send this many more, and never more than seatwire.MaxBackings.
+	debts    []debt // These are its unanswered questions, oldest first.
+	owed     int    // Their largest answers take this many bytes in frames.
+}
+
+type debt struct {
+	question *seatwire.Question
+	round    int
+}
+
+// Connect adds a line at the back of the queue. If the seat had as many as it may, the
+// last that does not hold the turn is returned as well, and must be reset and disconnected.
+func (s *Seat) Connect() (line, replaced *Line) {
+	if len(s.lines) >= seatwire.MaxPlaying {
+		replaced = s.lines[len(s.lines)-1]
+		if replaced == s.turn.line {
+			replaced = s.lines[len(s.lines)-2]
+		}
+	}
+	line = &Line{seat: s, backings: seatwire.MaxBackings}
+	s.lines = append(s.lines, line)
+	return line, replaced
+}
+
+// Disconnect forgets a line.
+func (l *Line) Disconnect() {
+	l.leaveQueue()
+	if t := &l.seat.turn; t.line == l {
+		t.line = nil
+	}
+}
+
+func (l *Line) leaveQueue() {
+	l.seat.lines = slices.DeleteFunc(l.seat.lines, func(other *Line) bool { return other == l })
+}
+
+// choose returns the line that is to have the next turn, or nil. Outside a game any line will do.
+func (s *Seat) choose(standing chain.Standing) *Line {
+	if last := s.turn.line; last != nil && (s.turn.passed || s.turn.owed > 0) {
+		last.leaveQueue()
+		s.lines = append(s.lines, last)
+	}
+	s.turn.line = nil
+	for _, l := range s.lines {
+		if standing.Stage != chain.Disputing || l.backing.About(standing) {
+			return l
+		}
+	}
+	return nil
+}
+
+// Backing returns the backing that the seat's next turn would use, if it has one about the open game.
+func (s *Seat) Backing(standing chain.Standing) (seatwire.Backing, bool) {
+	for _, l := range s.lines {
+		if l.backing.About(standing) {
+			return l.backing, true
+		}
+	}
+	return seatwire.Backing{}, false
+}
+
+// LastDue is what was due when the seat's last turn began, if that was in this stage and term.
+func (r *Rounds) LastDue(s *Seat) Due {
+	if r.phase == idle || s.turn.round < r.oldest {
+		return Due{}
+	}
+	return s.turn.Due
+}
+
+// Back takes a line's new backing. After an error the line must be reset.
+func (l *Line) Back(b seatwire.Backing) error {
+	if l.backings == 0 {
+		return ErrUnasked
+	}
+	l.backing = b
+	l.backings--
+	l.leaveQueue()
+	l.seat.lines = slices.Insert(l.seat.lines, 0, l)
+	return nil
+}
+
+// Headed says that the line is being sent a head, for which it may send one more backing.
+func (l *Line) Headed() { l.backings = min(l.backings+1, seatwire.MaxBackings) }
+
+// Expects is the length of the longest answer that the line may send next.
+func (l *Line) Expects() int {
+	if len(l.debts) == 0 {
+		return 0
+	}
+	return l.debts[0].question.MaxSize()
+}
+
+// Room is how many bytes of frames the line may have on their way: all that it owes, and a backing or two.
+func (l *Line) Room() int {
+	return l.owed + min(l.backings, 2)*seatwire.FramedSize(seatwire.MaxBackingSize)
+}
+
+func (l *Line) owe(d debt) {
+	l.debts = append(l.debts, d)
+	l.owed += seatwire.FramedSize(d.question.MaxSize())
+}
+
+func (l *Line) settle() debt {
+	d := l.debts[0]
+	l.debts = l.debts[1:]
+	l.owed -= seatwire.FramedSize(d.question.MaxSize())
+	return d
+}

@@ -1,0 +1,116 @@
+package seatport
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+)
+
+// arrival is a connection that has been admitted, on its way to the loop.
+type arrival struct {
+	seatwire.Guest
+	near *socket
+
+	// A relay has a second socket, which leads to the leader.
+	far    *socket
+	leader uint8
+}
+
+func (a arrival) reset() {
+	a.near.reset()
+	if a.far != nil {
+		a.far.reset()
+	}
+}
+
+// accept keeps nothing for a stranger. The kernel holds each connection until it has sent something,
+// and if that is not a good knock, it is reset at once. This is one goroutine, and it waits for no caller.
+func (p *Port) accept(ctx context.Context, listener net.Listener) {
+	packet := make([]byte, 2*seatwire.KnockSize+1)
+	for {
+		conn, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		var s *socket
+		if err == nil {
+			s, err = detach(conn)
+		}
+		if err != nil {
+			wait.For(ctx, p.timing.Sweep) // The process may be out of descriptors.
+			continue
+		}
+		awaitKnock(s)
+		n, _ := s.read(packet) // Whatever went wrong, there is then no knock.
+		p.admit(ctx, s, packet[:n], false)
+	}
+}
+
+// ServeTunnel takes a connection that a follower relays for a seat.
+func (p *Port) ServeTunnel(ctx context.Context, conn *net.TCPConn) {
+	packet := make([]byte, seatwire.KnockSize)
+	_ = conn.SetReadDeadline(time.Now().Add(tunnelPatience)) // The read sees any failure.
+	if _, err := io.ReadFull(conn, packet); err != nil {
+		return
+	}
+	if s, err := detach(conn); err == nil {
+		p.admit(ctx, s, packet, true)
+	}
+}
+
+func (p *Port) admit(ctx context.Context, s *socket, packet []byte, fromFollower bool) {
+	guest, reply, refusal := p.Host.Admit(packet, fromFollower, time.Now())
+	a := arrival{Guest: guest, near: s}
+	switch err := s.write(reply); {
+	case refusal != nil || err != nil:
+		p.Counts.Refused.Add(1)
+		a.reset()
+	case guest.Purpose == seatwire.Relay:
+		go p.openRelay(ctx, a)
+	default:
+		p.handOver(a)
+	}
+}
+
+// tunnelPatience bounds the opening of a tunnel, and with Timing.Redial, how many a seat has opening at once.
+const tunnelPatience = 2 * time.Second
+
+func (p *Port) openRelay(ctx context.Context, a arrival) {
+	ctx, cancel := context.WithTimeout(ctx, tunnelPatience)
+	defer cancel()
+	v := p.told.Load()
+	if v.Leader == 0 || v.Leader == v.Replica {
+		a.reset()
+		return
+	}
+	conn, err := p.Tunnel(ctx, v.Leader)
+	if err == nil {
+		a.leader = v.Leader
+		a.far, err = detach(conn)
+	}
+	if err != nil || a.far.write(a.Onward) != nil {
+		a.reset()
+		return
+	}
+	a.far.sendWithBBR()
+	p.handOver(a)
+}
+
+func (p *Port) handOver(a arrival) {
+	select {
+	case <-p.stopped:
+		a.reset()
+		return
+	default:
+	}
+	select {
+	case p.arrivals <- a:
+	default:
+		a.reset()
+	}
+}

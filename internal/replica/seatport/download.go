@@ -1,0 +1,166 @@
+package seatport
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/replica/round"
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
+)
+
+const (
+	// A connection has two parts in hand, so that one is read from the disk while the other is sent.
+	// A want is read only when there is room for its part, so wants have no queue here.
+	partsInHand = 2
+	// leastPiece keeps a small share from being spent on the headers of frames and packets.
+	leastPiece = 4 << 10
+	wantSize   = seatwire.Overhead + parts.IDSize
+)
+
+// downloads is one seat's.
+type downloads struct {
+	fetching  []*fetching // There are at most seatwire.MaxFetching, oldest first.
+	allowance round.Allowance
+	// reading counts the calls of ReadPart that have not returned. It is the seat's and not
+	// a connection's, so that dialling again cannot pile up calls on a disk that hangs.
+	reading atomic.Int32
+	sweeps  int // The seat's connections take turns to go first.
+}
+
+// fetching is a connection that carries downloads.
+type fetching struct {
+	*socket
+	cipher seatwire.Cipher
+	inHand []*outgoing // There are at most partsInHand, in the order in which they were wanted.
+	busy   bool        // It has a part in hand, or bytes that have not arrived.
+}
+
+// outgoing is a part that has been wanted.
+type outgoing struct {
+	packed atomic.Pointer[[]byte] // It is nil until the read returns.
+	sent   int
+}
+
+func (d *downloads) addFetching(a arrival) {
+	if len(d.fetching) == seatwire.MaxFetching {
+		d.dropFetching(d.fetching[0])
+	}
+	a.near.limitSending(fetchingSendBuffer)
+	a.near.limitReceiving(0)
+	d.fetching = append(d.fetching, &fetching{socket: a.near, cipher: a.Cipher})
+}
+
+func (d *downloads) dropFetching(f *fetching) {
+	f.reset()
+	d.fetching = slices.DeleteFunc(d.fetching, func(other *fetching) bool { return other == f })
+}
+
+// serveDownloads gives equal shares to the seats that have anything to come.
+func (l *loop) serveDownloads(gap time.Duration) {
+	downloading := 0
+	for _, s := range l.seats {
+		l.eachFetching(s, func(f *fetching) error { return l.hearWants(s, f) })
+		if s.busyConnections() > 0 {
+			downloading++
+		}
+	}
+	share := l.rounds.Share(gap, l.sentBytes, max(downloading, 1))
+	for _, s := range l.seats {
+		s.allowance.Grant(share)
+		busy := s.busyConnections()
+		l.eachFetching(s, func(f *fetching) error {
+			if !f.busy {
+				return nil
+			}
+			f.pace(share.Pace / busy)
+			return l.sendParts(s, f)
+		})
+		s.sweeps++
+	}
+}
+
+func (d *downloads) busyConnections() (n int) {
+	for _, f := range d.fetching {
+		if f.busy {
+			n++
+		}
+	}
+	return n
+}
+
+// eachFetching resets a connection after any error.
+func (l *loop) eachFetching(s *seat, serve func(*fetching) error) {
+	all := slices.Clone(s.fetching)
+	for i := range all {
+		f := all[(s.sweeps+i)%len(all)]
+		if err := serve(f); err != nil {
+			s.dropFetching(f)
+			l.noteReset(s, err)
+		}
+	}
+}
+
+func (l *loop) hearWants(s *seat, f *fetching) error {
+	room := min(partsInHand-len(f.inHand), partsInHand*seatwire.MaxFetching-int(s.reading.Load()))
+	if room == 0 {
+		return nil
+	}
+	err := l.readFrames(f.socket, room*wantSize, func(frame []byte) error {
+		tag, body, err := f.cipher.Open(frame)
+		if err != nil {
+			return err
+		}
+		m, err := seatwire.Decode(tag, body)
+		want, ok := m.(seatwire.Want)
+		if err != nil || !ok {
+			return round.ErrUnasked
+		}
+		part := new(outgoing)
+		f.inHand, f.busy = append(f.inHand, part), true
+		s.reading.Add(1)
+		go func() {
+			defer s.reading.Add(-1)
+			packed, _ := l.ReadPart(parts.ID(want)) // An empty part says that it is lacking.
+			part.packed.Store(&packed)
+		}()
+		return nil
+	})
+	if err == nil && seatwire.FrameSize(f.unread) > wantSize {
+		return round.ErrUnasked
+	}
+	return err
+}
+
+// sendParts sends as much as the seat's allowance covers and the kernel takes.
+func (l *loop) sendParts(s *seat, f *fetching) error {
+	// A seat chooses the size of its packets and how many get lost, so it pays for those too.
+	overhead, queued := f.cost()
+	s.allowance.Spend(overhead)
+	if err := f.write(nil); err != nil {
+		return err
+	}
+	f.busy = queued || len(f.unsent) > 0 || len(f.inHand) > 0
+	for len(f.inHand) > 0 && s.allowance > 0 && len(f.unsent) == 0 {
+		part := f.inHand[0]
+		packed := part.packed.Load()
+		if packed == nil {
+			break
+		}
+		size := min(len(*packed)-part.sent, max(int(s.allowance), leastPiece), seatwire.PieceSize)
+		tag, piece := seatwire.TagPiece, (*packed)[part.sent:][:size]
+		part.sent += size
+		if part.sent == len(*packed) {
+			tag, f.inHand = seatwire.TagPart, slices.Delete(f.inHand, 0, 1)
+			s.allowance.Finish(part.sent)
+		}
+		l.sealed = f.cipher.SealFrame(l.sealed[:0], 0, tag, piece)
+		s.allowance.Spend(len(l.sealed))
+		if err := l.send(f.socket, l.sealed); err != nil {
+			return err
+		}
+	}
+	// The next wants are read now, so that the disk works between sweeps.
+	return l.hearWants(s, f)
+}

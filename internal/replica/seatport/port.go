@@ -1,0 +1,160 @@
+// Package seatport is a replica's end of the seats' port: the sockets around package round.
+//
+// One goroutine, the loop, owns every connection, and serves each once in a sweep. It cannot
+// block. Its sockets never wait, it reads no disk, and the only lock that it takes is never
+// held across one. So it takes at most a core, and admitting connections (admit.go) another.
+//
+// A seat can make the loop do only what it was asked to, and nothing that is held for one
+// seat is needed by another. The loop has no queue of its own, and every close is a reset.
+package seatport
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/replica/round"
+	"github.com/kestrel-bridge/kestrel/internal/rules/game"
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
+)
+
+// Config is what a replica gives its port.
+type Config struct {
+	Host      *seatwire.Host
+	Constants chain.Constants
+	LinkRate  float64 // This is the speed of the link in bytes a second, each way.
+	// Received counts the bytes that the link's interface has received. If it is nil, no round is ever jammed.
+	Received func() uint64
+	Log      *slog.Logger
+
+	// Desk is what the replica asks for while it does not lead.
+	Desk round.Desk
+	// ReadPart returns a part, packed. It is called off the loop, and may hang.
+	ReadPart func(parts.ID) (packed []byte, ok bool)
+	// Tunnel connects to another replica, which hands its end to ServeTunnel. It is called off the loop.
+	Tunnel func(ctx context.Context, replica uint8) (net.Conn, error)
+}
+
+// View is the replica as it stood after some block. The port never changes one.
+type View struct {
+	Replica, Leader uint8
+	Term            uint64
+	Serving         bool
+	Height          uint64
+	Standing        chain.Standing
+	Seats           []chain.Key
+	Claims          []game.Claim
+}
+
+// Counts are for metrics, and may be read at any time.
+type Counts struct {
+	BytesIn, BytesOut atomic.Uint64
+	Resets            atomic.Uint64 // These are the connections that were reset for breaking a rule.
+	Refused           atomic.Uint64 // These are the calls that were not admitted.
+	Jams              atomic.Uint64 // These are the samples in which the link was jammed.
+	Playing           atomic.Int64  // These are the open playing connections.
+	SweepTime         atomic.Int64  // The loop has worked for this many nanoseconds in all.
+}
+
+// Port is safe for concurrent use. Its methods hand their work to the loop.
+type Port struct {
+	Config
+	Counts Counts
+
+	timing   seatwire.Timing
+	told     atomic.Pointer[View]
+	arrivals chan arrival     // A seat is admitted too seldom to fill it.
+	orders   chan func(*loop) // The leader's calls run between sweeps.
+	stopped  chan struct{}
+}
+
+// New returns a port that admits nobody until it is told of the seats.
+func New(c Config) *Port {
+	p := &Port{
+		Config: c, timing: seatwire.TimingOf(time.Duration(c.Constants.BlockTime)),
+		arrivals: make(chan arrival, 4*c.Constants.Seats), orders: make(chan func(*loop)), stopped: make(chan struct{}),
+	}
+	p.told.Store(new(View))
+	return p
+}
+
+// Tell gives the port the newest view. It never waits.
+func (p *Port) Tell(v View) {
+	if !slices.Equal(v.Seats, p.told.Load().Seats) {
+		p.Host.Seat(v.Seats)
+	}
+	p.told.Store(&v)
+}
+
+// Serve runs the port until ctx ends. The listener must be one of TCP.
+func (p *Port) Serve(ctx context.Context, listener net.Listener) error {
+	if err := tuneListener(listener); err != nil {
+		p.Log.Warn("a seat that is far away may be too slow to fill a lane", "error", err)
+	}
+	var admitting sync.WaitGroup
+	admitting.Go(func() { p.accept(ctx, listener) })
+	l := &loop{
+		Port: p, rounds: round.New(p.Constants, p.LinkRate, rand.New(rand.NewChaCha8(seed()))),
+		view: new(View), scratch: make([]byte, sweepBytes),
+	}
+	l.rounds.Serve(p.Desk)
+	l.run(ctx)
+	close(p.stopped)
+	_ = listener.Close() // It only has to end the call of Accept.
+	admitting.Wait()
+	for l.adopt(); len(l.seats) > 0; {
+		l.reseat(nil)
+	}
+	return nil
+}
+
+func seed() (s [32]byte) {
+	for i := range s {
+		s[i] = byte(rand.Uint32())
+	}
+	return s
+}
+
+// order has the loop run f between two sweeps, unless the port has stopped.
+func (p *Port) order(f func(*loop)) {
+	select {
+	case p.orders <- f:
+	case <-p.stopped:
+	}
+}
+
+// Lead starts a term, in which the seats are asked for what a desk lacks. The view is of
+// the last block. From then on the leader calls Cut and Applied in turn, and at last Follow.
+func (p *Port) Lead(desk round.Desk, v View) {
+	p.order(func(l *loop) {
+		l.leading = true
+		l.rounds.Serve(desk)
+		l.applied(&v)
+	})
+}
+
+// Cut returns a channel that says, once the block that is due at a time is to be built, whether
+// it is a tick. From then until Applied, the loop leaves the desk alone.
+func (p *Port) Cut(due time.Time) <-chan bool {
+	tick := make(chan bool, 1)
+	p.order(func(l *loop) { l.cut = &cut{due, tick} })
+	return tick
+}
+
+// Applied says that the block that was cut has been applied, and gives the view after it.
+func (p *Port) Applied(v View) { p.order(func(l *loop) { l.applied(&v) }) }
+
+// Follow ends a term.
+func (p *Port) Follow() {
+	p.order(func(l *loop) {
+		l.leading, l.cut = false, nil
+		l.rounds.Serve(p.Desk)
+	})
+}

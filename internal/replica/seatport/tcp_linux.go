@@ -1,0 +1,121 @@
+package seatport
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+)
+
+// The loop counts bytes, but an attacker chooses packets. Each rule in this file closes an attack
+// on TCP itself. A seat's half is in package seatwire, in the file of the same name.
+// An option that cannot be set means a socket that has failed, and the next read or write says so.
+
+// A receive buffer follows what the seat owes, between these bounds. The larger carries 100 Mbit/s with
+// room to spare at a round trip of 100 ms. The smaller is for a connection that carries only wants.
+const leastReceiveBuffer, mostReceiveBuffer = 4 << 10, 2 << 20
+
+// tuning is what has been set on a socket, and what it has been charged.
+type tuning struct{ receiveBuffer, pacing, charged int }
+
+// tuneListener sets what accepted sockets inherit. A connection is not accepted until it has sent something.
+func tuneListener(listener net.Listener) error {
+	return control(listener, func(fd int) error {
+		// The buffer's size at the handshake decides how large a window the connection can ever have.
+		setBuffer(fd, unix.SO_RCVBUFFORCE, unix.SO_RCVBUF, mostReceiveBuffer)
+		got, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF)
+		if err == nil && got < 2*mostReceiveBuffer { // The kernel doubles the size, to allow for its own records.
+			err = fmt.Errorf("the kernel limits a socket's buffer to %d bytes; raise net.core.rmem_max and wmem_max to %d", got/2, mostReceiveBuffer)
+		}
+		return errors.Join(err, unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, 5))
+	})
+}
+
+// awaitKnock has nothing to do, since the listener has waited.
+func awaitKnock(*socket) {}
+
+// setBuffer passes the system's limit if the process is allowed to.
+func setBuffer(fd, forced, plain, size int) {
+	if unix.SetsockoptInt(fd, unix.SOL_SOCKET, forced, size) != nil {
+		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, plain, size)
+	}
+}
+
+// limitSending keeps a seat that does not read from holding more of the kernel's memory.
+func (s *socket) limitSending(bytes int) { setBuffer(s.fd, unix.SO_SNDBUFFORCE, unix.SO_SNDBUF, bytes) }
+
+// limitReceiving makes the receive buffer only as large as what the seat may send. Tiny segments that are
+// out of order stay in that buffer, and the kernel's work on a large heap of them can hold a read for a second.
+func (s *socket) limitReceiving(room int) {
+	size := leastReceiveBuffer
+	if room > 0 {
+		size = 64 << 10 // Any seat can owe this much, and a smaller window would slow an honest turn's start.
+	}
+	for size < min(room, mostReceiveBuffer) {
+		size *= 2
+	}
+	if size != s.receiveBuffer {
+		s.receiveBuffer = size
+		setBuffer(s.fd, unix.SO_RCVBUFFORCE, unix.SO_RCVBUF, size)
+		_ = unix.SetsockoptInt(s.fd, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, size*3/2)
+	}
+}
+
+// pace has the kernel send no more than so many bytes a second.
+func (s *socket) pace(rate int) {
+	rate = min(max(rate, 1), 1<<31-1)
+	if rate != s.pacing {
+		s.pacing = rate
+		_ = unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, rate)
+	}
+}
+
+// packetOverhead is what a packet takes of an Ethernet link besides its payload.
+const packetOverhead = 90
+
+// cost returns what the kernel has sent since the last call besides the bytes that were written, in
+// headers and repeats. It also says whether any of those bytes have yet to arrive.
+func (s *socket) cost() (overhead int, queued bool) {
+	info, err := unix.GetsockoptTCPInfo(s.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0, false
+	}
+	before := s.charged
+	s.charged = packetOverhead*int(info.Segs_out) + int(info.Bytes_retrans)
+	return max(s.charged-before, 0), info.Notsent_bytes > 0 || info.Unacked > 0
+}
+
+// sendWithBBR is for a relay, whose bytes meet the same losses before the leader's link as a seat's own.
+func (s *socket) sendWithBBR() {
+	_ = unix.SetsockoptString(s.fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+}
+
+// InterfaceCounter returns a function that reads how many bytes a network interface has received.
+// That is a number in the kernel's memory, and no disk is touched.
+func InterfaceCounter(name string) (func() uint64, error) {
+	var last uint64
+	read := func() error {
+		table, err := os.ReadFile("/proc/self/net/dev")
+		if err != nil {
+			return err
+		}
+		for row := range bytes.Lines(table) {
+			if fields := bytes.Fields(bytes.Replace(row, []byte(":"), []byte(" "), 1)); len(fields) > 1 && string(fields[0]) == name {
+				last, err = strconv.ParseUint(string(fields[1]), 10, 64)
+				return err
+			}
+		}
+		return errors.New("there is no such interface")
+	}
+	if err := read(); err != nil {
+		return nil, fmt.Errorf("reading the counter of %s: %w", name, err)
+	}
+	return func() uint64 {
+		_ = read() // An interface that has gone receives nothing.
+		return last
+	}, nil
+}

@@ -1,0 +1,35 @@
+//go:build !linux
+
+package seatport
+
+import (
+	"errors"
+	"net"
+
+	"golang.org/x/sys/unix"
+)
+
+// Other systems run without the rules in tcp_linux.go. They will do for a devnet, and not for a real chain.
+
+type tuning struct{}
+
+func tuneListener(net.Listener) error { return errors.New("the seats' port is defended only on Linux") }
+
+// awaitKnock waits a moment, since a connection is accepted before it has sent anything.
+func awaitKnock(s *socket) {
+	_, _ = unix.Poll([]unix.PollFd{{Fd: int32(s.fd), Events: unix.POLLIN}}, 100) // The read sees any failure.
+}
+
+func (s *socket) limitSending(bytes int) {
+	_ = unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_SNDBUF, bytes) // The next write sees any failure.
+}
+
+func (*socket) limitReceiving(int)                {}
+func (*socket) pace(int)                          {}
+func (*socket) cost() (overhead int, queued bool) { return 0, false }
+func (*socket) sendWithBBR()                      {}
+
+// InterfaceCounter fails, since only Linux's counters are read.
+func InterfaceCounter(string) (func() uint64, error) {
+	return nil, errors.New("an interface's counter is read only on Linux")
+}
