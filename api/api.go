@@ -94,6 +94,8 @@ func (s Stage) Final() bool { return s == Stage_STAGE_PAID || s == Stage_STAGE_R
 // Rejection is the word for a status other than abi.Accepted, and its reason.
 func Rejection(status uint32) (word, reason string) {
 	switch status {
+	case abi.Unanswered:
+		return "unanswered", "its program stopped before it had answered, which is a fault in that program"
 	case abi.Overdraft:
 		return "overdraft", "the account held less than the amount"
 	case abi.Overflow:

@@ -2705,7 +2705,7 @@ type Withdrawal struct {
 	Number uint32 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`
 	Page   uint32 `protobuf:"varint,7,opt,name=page,proto3" json:"page,omitempty"`
 	Stage  Stage  `protobuf:"varint,8,opt,name=stage,proto3,enum=kestrel.v1.Stage" json:"stage,omitempty"`
-	// If it was rejected: "overdraft", "overflow" or "invalid".
+	// If it was rejected: "overdraft", "overflow", "invalid" or "unanswered".
 	Rejection string `protobuf:"bytes,9,opt,name=rejection,proto3" json:"rejection,omitempty"`
 	// A sentence for its owner about the stage.
 	Why string `protobuf:"bytes,10,opt,name=why,proto3" json:"why,omitempty"`

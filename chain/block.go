@@ -179,7 +179,9 @@ func (o *Outcome) write(w *wire.Writer) {
 	wire.WriteList(w, o.Payouts, func(p Payout, w *wire.Writer) {
 		w.U64(p.Epoch)
 		w.U32(p.Number)
-		*w = p.Append(*w)
+		w.U32(p.Status)
+		w.U32(uint32(p.To))
+		w.U64(p.Amount)
 		w.U32(uint32(p.Payee))
 	})
 	w.Bool(o.Confirmed != nil)

@@ -111,6 +111,12 @@ func (c Constants) BlockReserve() uint64 {
 	return min(c.ReservedWithdrawals, fits) * abi.BasicAllowance
 }
 
+// PlacesReserve is the places in the inbox that are kept back with each BlockReserve.
+// They too take at most half of the epoch.
+func (c Constants) PlacesReserve() uint64 {
+	return min(c.BlockReserve()/abi.BasicAllowance, c.EpochMessages()/2/c.EpochBlocks)
+}
+
 // Bounds are what follows from the constants. docs/protocol.md argues each.
 type Bounds struct {
 	PathMoves uint64 `json:"path_moves"` // honest moves on one path

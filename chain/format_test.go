@@ -47,9 +47,17 @@ func TestMessagesAndRecordsAreLaidOutAsTheGuestReadsThem(t *testing.T) {
 	if chunk := m.Chunk(); !bytes.Equal(chunk[:], littleEndian(m)) || chain.ParseMessage(chunk) != m {
 		t.Errorf("the message is %s", chunk)
 	}
-	r, page := chain.Record{Status: 0x04030201, To: 0x08070605, Amount: 1<<63 + 9}, new(chain.Page)
-	if copy(page[3*16:], littleEndian(r)); chain.RecordAt(page, 3) != r || !bytes.Equal(r.Append(nil), littleEndian(r)) {
-		t.Errorf("the record is %x", r.Append(nil))
+	r, page := chain.Record{Status: 1, To: 0x08070605, Amount: 1<<63 + 9}, new(chain.Page)
+	const epoch = 0x040302
+	laidOut := []byte{1, 2, 3, 4, 5, 6, 7, 8, 9, 0, 0, 0, 0, 0, 0, 0x80}
+	copy(page[3*16:], laidOut)
+	if chain.RecordAt(page, 3, epoch) != r || !bytes.Equal(r.Append(nil, epoch), laidOut) {
+		t.Errorf("the record is %x", r.Append(nil, epoch))
+	}
+	for bit := range 24 {
+		if got := chain.RecordAt(page, 3, epoch^1<<bit); got != (chain.Record{}) {
+			t.Errorf("in another epoch it reads as %+v", got)
+		}
 	}
 	for withdrawals, want := range map[uint32]uint32{0: 0, 1: 1, 129: 2} {
 		if got := chain.Pages(withdrawals); got != want {

@@ -15,7 +15,7 @@ type Message struct {
 	Allowance uint32
 	From, To  Account
 	Amount    uint64
-	Seed      uint64
+	Seed      uint64 // of a call; a withdrawal has its epoch here
 }
 
 // Chunk is the message as it lies in the inbox.
@@ -46,16 +46,25 @@ type Record struct {
 	Amount uint64
 }
 
-// RecordAt reads the i'th record of a page.
-func RecordAt(page *Page, i int) Record {
+// RecordAt reads the i'th record of a page of an epoch's outbox. One that names
+// another epoch is left over from it, and reads as the zero Record, which is unanswered.
+func RecordAt(page *Page, i int, epoch uint64) Record {
 	b, le := page[i*abi.RecordSize:], binary.LittleEndian
-	return Record{Status: le.Uint32(b), To: Account(le.Uint32(b[4:])), Amount: le.Uint64(b[8:])}
+	status := uint32(b[0])
+	if le.Uint32(b) != epochAndStatus(epoch, status) {
+		return Record{}
+	}
+	return Record{Status: status, To: Account(le.Uint32(b[4:])), Amount: le.Uint64(b[8:])}
 }
 
-// Append appends the record as it lies in the outbox.
-func (r Record) Append(b []byte) []byte {
+// Append appends the record as it lies in an epoch's outbox.
+func (r Record) Append(b []byte, epoch uint64) []byte {
 	le := binary.LittleEndian
-	return le.AppendUint64(le.AppendUint32(le.AppendUint32(b, r.Status), uint32(r.To)), r.Amount)
+	return le.AppendUint64(le.AppendUint32(le.AppendUint32(b, epochAndStatus(epoch, r.Status)), uint32(r.To)), r.Amount)
+}
+
+func epochAndStatus(epoch uint64, status uint32) uint32 {
+	return uint32(epoch)<<abi.StatusBits | status
 }
 
 // Pages is how many pages hold this many withdrawals.

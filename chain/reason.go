@@ -62,7 +62,7 @@ var reasons = []reasonText{
 	UnknownNode:    {"unknown_node", "the game has no such node"},
 	Unrivaled:      {"unrivaled", "the node has no rival"},
 	BadProof:       {"bad_proof", "the hashes or the witness do not prove what the move says"},
-	OverEscrow:     {"over_escrow", "the page would pay more than the escrow holds"},
+	OverEscrow:     {"over_escrow", "the escrow holds less than the confirmed state says is owed"},
 	Busy:           {"busy", "there is no room for the move now; send it again later"},
 	UnsafeKey:      {"unsafe_key", "anyone can sign for the recipient's key, so it may not have an account"},
 	Refuted:        {"refuted", "a rival of the leaf has been proved already"},

@@ -91,6 +91,12 @@ groups:
         annotations:
           summary: An epoch was not paid within the window and the dispute bound. kestrel status says what it waits for.
 
+      - alert: EscrowShort
+        expr: max(kestrel_ledger_escrow_shortfall_cents) > 0
+        labels: {severity: page}
+        annotations:
+          summary: The escrow cannot cover a confirmed epoch. The guest has made money, or a false claim was confirmed.
+
       - alert: ReplicaNotServing
         expr: kestrel_ledger_serving == 0
         for: 2m

@@ -66,7 +66,7 @@ func TestStatuses(t *testing.T) {
 // modelCall is the pseudocode in docs/guest.md. It returns the steps taken.
 func modelCall(m chain.Message, balances []uint64, scratch map[uint64]uint64) uint64 {
 	v0, v1, v2, v3 := m.Seed, uint64(m.From), m.Amount, uint64(m.Allowance)
-	account, left, due := uint64(m.From), m.Allowance-48, uint64(0)
+	account, left, due := uint64(m.From)%(1<<22), m.Allowance-51, uint64(0)
 	for ; left >= 271; left -= 267 {
 		if account < uint64(len(balances)) {
 			v1 ^= balances[account]
@@ -87,7 +87,7 @@ func modelCall(m chain.Message, balances []uint64, scratch map[uint64]uint64) ui
 		if due += min(m.Amount, 3) + 1; due >= 16 {
 			scratch[account], due, left = v2, due-16, left-4
 		}
-		account = v0 % abi.MaxAccounts
+		account = v0 % (1 << 22)
 	}
 	if m.Amount <= guest.CostliestCall {
 		left++
@@ -101,7 +101,7 @@ func TestCallsComputeAndCostExactlyWhatIsDocumented(t *testing.T) {
 	var calls []chain.Message
 	for i := range uint32(900) { // every remainder of a round, at each of three sizes
 		calls = append(calls, chain.Message{
-			Kind: abi.Call, From: chain.Account(i % 3), Amount: uint64(i % 5), Seed: uint64(i),
+			Kind: abi.Call, From: chain.Account(i%3 + i%2<<22), Amount: uint64(i % 5), Seed: uint64(i),
 			Allowance: abi.BasicAllowance + i + i/300*2000,
 		})
 	}
@@ -151,14 +151,14 @@ func TestAFullInboxIsHandledToItsLastMessage(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	inbox := slices.Repeat([]merkle.Hash{chain.Message{Kind: abi.Withdraw, To: 9, Amount: 1}.Chunk()}, abi.MaxMessages)
+	inbox := slices.Repeat([]merkle.Hash{chain.Message{Kind: abi.Withdraw, To: 9, Amount: 1, Seed: 1}.Chunk()}, abi.MaxMessages)
 	end, _, err := machine.Epoch{Start: start, Program: program, Inbox: inbox, Bits: 30}.Execute(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}
 	page, _ := end.Page(abi.MaxMessages/abi.PageRecords - 1)
 	for i, status := range map[int]uint32{abi.PageRecords - 2: abi.Accepted, abi.PageRecords - 1: abi.Overdraft} {
-		if got, want := chain.RecordAt(&page, i), (chain.Record{Status: status, To: 9, Amount: 1}); got != want {
+		if got, want := chain.RecordAt(&page, i, 1), (chain.Record{Status: status, To: 9, Amount: 1}); got != want {
 			t.Errorf("record %d of the last page is %+v, want %+v", i, got, want)
 		}
 	}

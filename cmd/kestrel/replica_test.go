@@ -174,7 +174,7 @@ func (l *fullLoad) withdraw() {
 func (l *fullLoad) claim() (pages []chain.Move) {
 	end, _, err := machine.Load(guest.ELF())
 	must(l.t, err)
-	end.Write(abi.Outbox, slices.Repeat(chain.Record{Status: abi.Accepted, Amount: 1}.Append(nil), loadWithdrawals))
+	end.Write(abi.Outbox, slices.Repeat(chain.Record{Status: abi.Accepted, Amount: 1}.Append(nil, 1), loadWithdrawals))
 	claim := overlay.BlankClaim(l.genesis.Constants, 1, end.Root())
 	for b, err := range l.clients[0].Follow(l.ctx, 1, client.GameOnly()) {
 		must(l.t, err)

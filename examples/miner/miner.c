@@ -1,6 +1,7 @@
 // A second chain for the bridge, in C. It keeps balances as Kestrel does, but
 // its calls mine: each tries as many nonces as its allowance pays for, and the
-// caller's scratch word keeps the best score that it has ever found.
+// caller's scratch word keeps the best score that it has ever found. Two
+// accounts share each word.
 //
 // The layouts and numbers are those of guest/abi/abi.go.
 
@@ -8,7 +9,8 @@
 
 enum kind { END, DEPOSIT, TRANSFER, WITHDRAW, CALL };
 enum status { ACCEPTED = 1, OVERDRAFT, OVERFLOW, INVALID };
-enum { MAX_ACCOUNTS = 1 << 22, MAX_MESSAGES = 1 << 22, BASIC_ALLOWANCE = 128 };
+enum { MAX_ACCOUNTS = 1 << 23, SCRATCH_WORDS = 1 << 22, MAX_MESSAGES = 1 << 22 };
+enum { BASIC_ALLOWANCE = 128, STATUS_BITS = 8 };
 
 struct message {
 	uint32_t kind, allowance, from, to;
@@ -16,12 +18,12 @@ struct message {
 };
 
 struct record {
-	uint32_t status, to;
+	uint32_t epoch_and_status, to;
 	uint64_t amount;
 };
 
 static const struct message *const inbox = (void *)0x40000000;
-static uint64_t *const balances = (void *)0x04000000;
+static uint64_t *const balances = (void *)0x02000000;
 static uint64_t *const scratch = (void *)0x06000000;
 static struct record *const outbox = (void *)0x08000000;
 static uint8_t *const verdicts = (void *)0x0c000000;
@@ -65,7 +67,7 @@ static enum status mine(const struct message *m)
 {
 	if (m->from >= MAX_ACCOUNTS || m->allowance < BASIC_ALLOWANCE)
 		return INVALID;
-	uint64_t best = scratch[m->from];
+	uint64_t best = scratch[m->from % SCRATCH_WORDS];
 	for (uint64_t tries = (m->allowance - BASIC_ALLOWANCE) / TRY_STEPS; tries > 0; tries--) {
 		uint64_t score = (m->seed + tries) * 0x9e3779b97f4a7c15;
 		score = (score ^ score >> 32) * 0xd6e8feb86659fd93;
@@ -73,7 +75,7 @@ static enum status mine(const struct message *m)
 		if (score > best)
 			best = score;
 	}
-	scratch[m->from] = best;
+	scratch[m->from % SCRATCH_WORDS] = best;
 	return ACCEPTED;
 }
 
@@ -92,7 +94,8 @@ void epoch(void)
 			break;
 		case WITHDRAW:
 			status = debit(m->from, m->amount);
-			*record++ = (struct record){status, m->to, m->amount};
+			// A withdrawal's seed is its epoch.
+			*record++ = (struct record){m->seed << STATUS_BITS | status, m->to, m->amount};
 			break;
 		case CALL:
 			status = mine(m);

@@ -5,7 +5,7 @@
 // A guest starts each epoch at its entry point, handles the inbox's messages
 // in order up to the first of kind End, and halts. For the epoch's n'th
 // withdrawal it writes the n'th record of the outbox, with that withdrawal's own
-// recipient and amount. It writes that record, and a message's verdict, before it
+// epoch, recipient and amount. It writes that record, and a message's verdict, before it
 // reads the next message, and does not change them again in that epoch: those who
 // buy withdrawals pay on the strength of them.
 package abi
@@ -20,16 +20,17 @@ const (
 
 // Tables at fixed addresses. A guest's own image must end below Balances.
 const (
-	Balances = 0x0400_0000 // a uint64 for each account, filled in at genesis
-	Scratch  = 0x0600_0000 // a uint64 for each account, for the guest's applications
+	Balances = 0x0200_0000 // a uint64 for each account, filled in at genesis
+	Scratch  = 0x0600_0000 // uint64s for the guest's applications
 	Outbox   = 0x0800_0000 // a record for each withdrawal of the epoch
 	Verdicts = 0x0C00_0000 // a status byte for each message of the epoch
 )
 
 // Capacities of those tables.
 const (
-	MaxAccounts = 1 << 22
-	MaxMessages = 1 << 22
+	MaxAccounts  = 1 << 23
+	ScratchWords = 1 << 22
+	MaxMessages  = 1 << 22
 )
 
 // MessageSize is the size of a message in the inbox:
@@ -37,7 +38,7 @@ const (
 //	0  kind uint32    4  allowance uint32
 //	8  from uint32   12  to uint32
 //	16 amount uint64
-//	24 seed uint64
+//	24 seed uint64, which for a withdrawal is its epoch
 const MessageSize = 32
 
 // Kinds of message.
@@ -51,19 +52,27 @@ const (
 
 // RecordSize is the size of a record in the outbox:
 //
-//	0 status uint32   4 to uint32
+//	0 epoch<<StatusBits | status uint32   4 to uint32
 //	8 amount uint64
+//
+// The outbox is never cleared, so after a guest has stopped early it still holds
+// an older epoch's records. The epoch's number keeps those from being paid again.
+// Only its low 24 bits fit, which tell hourly epochs apart for 1,900 years.
 const RecordSize = 16
+
+// StatusBits is how many low bits of a record's first word hold its status.
+const StatusBits = 8
 
 // PageRecords is how many records one payout move proves and pays.
 const PageRecords = 128
 
 // Statuses of a record or a verdict.
 const (
-	Accepted  = 1
-	Overdraft = 2 // `from` holds less than amount
-	Overflow  = 3 // `to` would hold more than a uint64
-	Invalid   = 4 // a message that the ledger never admits
+	Unanswered = 0 // the guest wrote nothing for it in this epoch
+	Accepted   = 1
+	Overdraft  = 2 // `from` holds less than amount
+	Overflow   = 3 // `to` would hold more than a uint64
+	Invalid    = 4 // a message that the ledger never admits
 )
 
 // A guest spends at most a message's allowance on it, counted in

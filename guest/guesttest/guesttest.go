@@ -105,7 +105,8 @@ func (c *Chain) checkResults(t testing.TB, messages []chain.Message) (verdicts [
 			t.Fatalf("message %d, %+v, has status %d, want %d", i, m, verdicts[i], status)
 		}
 		if m.Kind == abi.Withdraw {
-			if c.Word(record) != uint64(m.To)<<32|uint64(status) || c.Word(record+8) != m.Amount {
+			epochAndStatus := uint32(m.Seed)<<abi.StatusBits | uint32(status)
+			if c.Word(record) != uint64(m.To)<<32|uint64(epochAndStatus) || c.Word(record+8) != m.Amount {
 				t.Fatalf("message %d, %+v, has the wrong record", i, m)
 			}
 			record += abi.RecordSize
@@ -149,7 +150,7 @@ func Messages(seed uint64, n int) []chain.Message {
 	r := rand.New(rand.NewPCG(seed, 0))
 	messages := make([]chain.Message, n)
 	for i := range messages {
-		accounts := []chain.Account{0, 0, 1, 1, 2, 2, abi.MaxAccounts - 1, abi.MaxAccounts, 1 << 29, math.MaxUint32}
+		accounts := []chain.Account{0, 0, 1, 1, 2, 2, abi.ScratchWords, abi.MaxAccounts - 1, abi.MaxAccounts, 1 << 29, math.MaxUint32}
 		messages[i] = chain.Message{
 			Kind:      pick[uint32](r, abi.Deposit, abi.Transfer, abi.Transfer, abi.Withdraw, abi.Call, abi.Call+1, 1<<31|abi.Deposit),
 			Allowance: pick(r, 0, abi.BasicAllowance-1, abi.BasicAllowance, r.Uint32N(3000), r.Uint32N(3000)),

@@ -22,8 +22,8 @@ type message struct {
 }
 
 type record struct {
-	status, to uint32
-	amount     uint64
+	epochAndStatus, to uint32
+	amount             uint64
 }
 
 // entry is the i'th entry of the table at a fixed address.
@@ -54,7 +54,7 @@ func epoch() {
 		case abi.Withdraw:
 			status = withdraw(m)
 			r := entry[record](abi.Outbox, withdrawals)
-			r.status, r.to, r.amount = uint32(status), m.to, m.amount
+			r.epochAndStatus, r.to, r.amount = uint32(m.seed)<<abi.StatusBits|uint32(status), m.to, m.amount
 			withdrawals++
 		case abi.Call:
 			status = call(m)
@@ -106,7 +106,8 @@ func withdraw(m *message) uint8 {
 
 // call walks from account to account, each chosen by a hash of what it has
 // read so far, and now and then leaves that hash in a scratch word. Hashing
-// the history costs most for scattered stores, so their rate is capped.
+// the history costs most for scattered stores, so their rate is capped. It
+// visits only the accounts that have a scratch word, which are the first half.
 //
 //go:nosplit
 func call(m *message) uint8 {
@@ -114,7 +115,7 @@ func call(m *message) uint8 {
 		return abi.Invalid
 	}
 	v0, v1, v2, v3 := m.seed, uint64(m.from), m.amount, uint64(m.allowance)
-	account := m.from
+	account := m.from % abi.ScratchWords
 	rate, due := min(m.amount, meter.Costliest)+1, uint64(0)
 	for left := int64(m.allowance) - meter.Overhead; left >= meter.Round+meter.Store; left -= meter.Round {
 		v1 ^= *balance(account)
@@ -127,7 +128,7 @@ func call(m *message) uint8 {
 			due -= meter.Period
 			left -= meter.Store
 		}
-		account = uint32(v0 % abi.MaxAccounts)
+		account = uint32(v0 % abi.ScratchWords)
 	}
 	return abi.Accepted
 }

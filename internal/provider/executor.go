@@ -99,7 +99,7 @@ func (e *executor) accepted(out *chain.Outcome, withdrawals []chain.Message) (su
 func (e *executor) record(number uint32) chain.Record {
 	var page chain.Page
 	e.live.Read(abi.Outbox+uint64(number)*abi.RecordSize, page[:abi.RecordSize])
-	return chain.RecordAt(&page, 0)
+	return chain.RecordAt(&page, 0, e.epoch)
 }
 
 func (e *executor) followGame(b *chain.Block) error {

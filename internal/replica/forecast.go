@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
 
 // payoutForecast is as much of the ledger as it takes to say when a withdrawal will be paid.
@@ -21,11 +22,15 @@ type payoutForecast struct {
 	bestTotal uint64
 
 	awaitsRecord bool // the open epoch cannot close until a state is recorded
+
+	confirmed uint64 // the last such epoch
+	shortfall uint64 // what the escrow lacks to pay it
 }
 
 func newPayoutForecast(l *ledger.Ledger) payoutForecast {
 	f := payoutForecast{constants: l.Constants(), head: l.Head(), awaitsRecord: l.AwaitsRecord()}
 	f.open, _ = l.Epoch(l.OpenEpoch())
+	f.confirmed, f.shortfall = l.ConfirmedEpoch(), l.Shortfall()
 	if g := l.Game(); g != nil {
 		f.inPlay, _ = l.Epoch(g.Epoch())
 		for _, c := range g.Claims() {
@@ -51,6 +56,9 @@ const usualPayoutBlocks = 10
 func (f payoutForecast) progress(e ledger.Epoch, w archive.Withdrawal, settled archive.Settlement) progress {
 	if settled.Height > 0 {
 		return settledProgress(settled.Status)
+	}
+	if f.shortfall > 0 {
+		return f.awaitingFunds(e)
 	}
 	if e.ClosedAt == 0 {
 		return f.awaitingClose(e, w)
@@ -86,6 +94,18 @@ func (f payoutForecast) progress(e ledger.Epoch, w archive.Withdrawal, settled a
 	if next > p.latest {
 		p.overdue, p.why = true, fmt.Sprintf("It is overdue: it was promised by block %d. %s", p.latest, p.why)
 	}
+	return p
+}
+
+// awaitingFunds is the progress of a withdrawal that the escrow's shortfall holds up.
+// No time can be promised, since only more money in the escrow would end the wait.
+func (f payoutForecast) awaitingFunds(e ledger.Epoch) progress {
+	p := progress{stage: api.Stage_STAGE_SAVED, overdue: true}
+	if e.ConfirmedAt > 0 {
+		p.stage = api.Stage_STAGE_CONFIRMED
+	}
+	p.why = fmt.Sprintf("It is held up: the escrow has %s too little to pay what the confirmed state of epoch %d says is owed. "+
+		"Either Kestrel's program has made money, or a false claim was confirmed. Do not deposit.", phrase.Dollars(f.shortfall), f.confirmed)
 	return p
 }
 

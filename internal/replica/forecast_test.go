@@ -10,6 +10,16 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
+func TestAShortEscrowIsNotBlamedOnValidators(t *testing.T) {
+	now := payoutForecast{constants: chain.Reference(), head: chain.Header{Height: 9000}, confirmed: 1, shortfall: 12_34}
+	for _, e := range []ledger.Epoch{{Number: 1, OpenedAt: 1, ClosedAt: 1800, ConfirmedAt: 2101}, {Number: 2, OpenedAt: 1801}} {
+		p := now.progress(e, archive.Withdrawal{Height: e.OpenedAt}, archive.Settlement{})
+		if !strings.Contains(p.why, "the escrow has $12.34 too little") || strings.Contains(p.why, "validator") || p.expected != 0 || !p.overdue {
+			t.Errorf("epoch %d: %+v", e.Number, p)
+		}
+	}
+}
+
 // The reference constants give epochs of 1,800 blocks, a window of 300, and a promise of 840.
 func TestStagesAndForecasts(t *testing.T) {
 	open := ledger.Epoch{Number: 1, OpenedAt: 1}

@@ -113,6 +113,7 @@ func (m *metrics) watch(r *Replica) {
 	ofLedger("confirmed_epoch", "The last epoch confirmed.", (*ledger.Ledger).ConfirmedEpoch)
 	ofLedger("recorded_epoch", "The newest epoch whose end state a majority of the replicas has stored.", (*ledger.Ledger).RecordedEpoch)
 	ofLedger("escrow_cents", "The money that backs Kestrel's balances.", func(l *ledger.Ledger) uint64 { return l.Totals().Escrow })
+	ofLedger("escrow_shortfall_cents", "What the escrow lacks to pay a confirmed epoch.", (*ledger.Ledger).Shortfall)
 	ofLedger("seats", "The seats that are taken.", func(l *ledger.Ledger) uint64 { return uint64(len(l.Seats())) })
 	ofLedger("claims", "The claims in the game being played.", func(l *ledger.Ledger) uint64 { return uint64(newPayoutForecast(l).claims) })
 	ofLedger("payout_wait_blocks", "Blocks since the close of the oldest epoch that is still to be confirmed or paid.", longestWait)

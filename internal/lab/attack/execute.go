@@ -65,7 +65,7 @@ func (x *executor) take(ctx context.Context, o *chain.Outcome, attacked bool) (t
 	if err != nil {
 		return nil, false, fmt.Errorf("executing epoch %d: %w", o.Epoch, err)
 	}
-	box, in, out := readOutbox(end, x.inbox)
+	box, in, out := readOutbox(o.Epoch, end, x.inbox)
 	t = &truth{History: x.history, outbox: box, epoch: o.Epoch, bits: x.options.Bits, thief: x.thief, held: x.held + in - out}
 	x.state, x.held, x.inbox, x.chunks, x.history = end, t.held, nil, nil, nil
 	if attacked {

@@ -30,7 +30,7 @@ type outbox struct {
 }
 
 // readOutbox also returns what the epoch deposited, and what it pays out.
-func readOutbox(end *machine.State, inbox []chain.Message) (o outbox, in, out uint64) {
+func readOutbox(epoch uint64, end *machine.State, inbox []chain.Message) (o outbox, in, out uint64) {
 	o.end = end
 	var page chain.Page
 	for i, m := range inbox {
@@ -44,7 +44,7 @@ func readOutbox(end *machine.State, inbox []chain.Message) (o outbox, in, out ui
 		if number%abi.PageRecords == 0 {
 			end.Read(abi.Outbox+uint64(number)*abi.RecordSize, page[:])
 		}
-		if r := chain.RecordAt(&page, number%abi.PageRecords); r.Status == abi.Accepted {
+		if r := chain.RecordAt(&page, number%abi.PageRecords, epoch); r.Status == abi.Accepted {
 			o.accepted, out = append(o.accepted, uint32(number)), out+r.Amount
 		}
 		o.withdrawals = append(o.withdrawals, i)
@@ -65,7 +65,7 @@ func (t *truth) payPage(number uint32) chain.PayPage {
 // loot is what a page pays the thief.
 func (t *truth) loot(m chain.PayPage) (sum uint64) {
 	for i := range min(abi.PageRecords, len(t.withdrawals)-int(m.Number)*abi.PageRecords) {
-		if r := chain.RecordAt(m.Page, i); r.Status == abi.Accepted && r.To == t.thief {
+		if r := chain.RecordAt(m.Page, i, t.epoch); r.Status == abi.Accepted && r.To == t.thief {
 			sum += r.Amount
 		}
 	}
@@ -106,9 +106,9 @@ func (t *truth) ending(pick, salt uint64, rewrite func(*chain.Record)) *ending {
 	}
 	e := ending(t.payPage(number / abi.PageRecords))
 	slot := int(number % abi.PageRecords)
-	record := chain.RecordAt(e.Page, slot)
+	record := chain.RecordAt(e.Page, slot, t.epoch)
 	rewrite(&record)
-	copy(e.Page[slot*abi.RecordSize:], record.Append(nil))
+	copy(e.Page[slot*abi.RecordSize:], record.Append(nil, t.epoch))
 
 	registers := t.end.Registers()
 	registers[scratchRegister] += salt + 1

@@ -55,6 +55,9 @@ func (w Workload) inbox(random *rand.Rand) []merkle.Hash {
 	inbox := make([]merkle.Hash, 0, basics+1<<w.Bits/callSteps+1)
 	for range basics {
 		m := chain.Message{Kind: kind, Allowance: abi.BasicAllowance, From: account(), To: account(), Amount: 1 + random.Uint64N(1000)}
+		if kind == abi.Withdraw {
+			m.Seed = 1 // the epoch
+		}
 		inbox = append(inbox, m.Chunk())
 	}
 	left := int64(trace.Steps(w.Bits)) - abi.EpochOverhead - int64(basics)*abi.BasicAllowance

@@ -1,6 +1,8 @@
 package check
 
 import (
+	"encoding/binary"
+
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
@@ -52,7 +54,13 @@ type inbox struct {
 type outbox struct {
 	withdrawals uint32
 	end         chain.StateRoot // once confirmed
+	accounts    int             // how many there were then
 	paid        map[uint32]uint64
+	uncovered   map[uint32]uint64 // what each page pays that was proved and is still unpaid
+}
+
+func (o *outbox) settled() bool {
+	return len(o.paid) == int(o.withdrawals+abi.PageRecords-1)/abi.PageRecords
 }
 
 func newModel(g *genesis.Genesis, honest map[chain.Key]bool) *model {
@@ -216,7 +224,8 @@ func (m *model) confirm(winner *claim) {
 		m.vacateIfShort(key)
 	}
 	m.outcome.Confirmed = &chain.Confirmation{Epoch: m.game.epoch, Span: winner.Span, End: winner.End, Claimant: winner.claimant}
-	m.outboxes[m.game.epoch-1].end = winner.End
+	out := m.outboxes[m.game.epoch-1]
+	out.end, out.accounts = winner.End, len(m.balances)
 	m.state, m.confirmed, m.game = winner.End, m.game.epoch, nil
 }
 
@@ -235,8 +244,17 @@ func (m *model) close() {
 	}
 	m.game = newGame(in.epoch, trace.EpochInputs{Program: m.program, Start: m.state, Inbox: root, Bits: m.TraceBits}, m.Constants)
 	m.games = append(m.games, m.game)
-	m.outboxes = append(m.outboxes, &outbox{withdrawals: in.withdrawals, paid: map[uint32]uint64{}})
+	m.outboxes = append(m.outboxes, &outbox{withdrawals: in.withdrawals, paid: map[uint32]uint64{}, uncovered: map[uint32]uint64{}})
 	m.open = inbox{epoch: in.epoch + 1, opened: m.height + 1, withdrawers: map[chain.Key]bool{}}
+}
+
+// recordOf is the i'th record of a page, or an empty one if it names another epoch.
+func recordOf(move chain.PayPage, i uint32) chain.Record {
+	b := move.Page[i*abi.RecordSize:]
+	if epoch := binary.LittleEndian.Uint32(b) >> 8; uint64(epoch) != move.Epoch%(1<<24) {
+		return chain.Record{}
+	}
+	return chain.Record{Status: uint32(b[0]), To: chain.Account(binary.LittleEndian.Uint32(b[4:])), Amount: binary.LittleEndian.Uint64(b[8:])}
 }
 
 // payPage pays what the confirmed state says. Whether that is right is for the audit.
@@ -253,28 +271,37 @@ func (m *model) payPage(move chain.PayPage) *breach {
 	case trace.SealWithPage(move.Number, move.Page, &move.Path) != out.end:
 		return broke(IllegalMove, "page %d is not in the confirmed state of epoch %d", move.Number, move.Epoch)
 	}
+	var owed, sum uint64
+	for _, amount := range out.uncovered {
+		owed = saturatingSum(owed, amount)
+	}
+	if out.uncovered[move.Number] > 0 && owed > m.outcome.Escrow {
+		return broke(Conservation, "page %d of epoch %d waits for an escrow of %d, which holds %d", move.Number, move.Epoch, owed, m.outcome.Escrow)
+	}
 	var payouts []chain.Payout
-	escrow := m.outcome.Escrow
 	for i := range min(abi.PageRecords, out.withdrawals-uint32(first)) {
-		p := chain.Payout{Epoch: move.Epoch, Number: uint32(first) + i, Record: chain.RecordAt(move.Page, int(i))}
+		p := chain.Payout{Epoch: move.Epoch, Number: uint32(first) + i, Record: recordOf(move, i)}
 		p.Payee = m.payee(p)
 		switch {
 		case p.Status != abi.Accepted:
-		case int(p.To) >= len(m.balances):
+		case int(p.To) >= out.accounts:
 			p.Status = abi.Invalid
-		case p.Amount > escrow:
-			return broke(Conservation, "page %d of epoch %d pays more than the %d in escrow", move.Number, move.Epoch, m.outcome.Escrow)
 		default:
-			escrow -= p.Amount
+			sum = saturatingSum(sum, p.Amount)
 		}
 		payouts = append(payouts, p)
 	}
+	if sum > m.outcome.Escrow {
+		out.uncovered[move.Number] = sum
+		return nil
+	}
+	delete(out.uncovered, move.Number)
 	for _, p := range payouts {
 		if p.Status == abi.Accepted {
 			m.balances[p.Payee] += p.Amount
 		}
 	}
-	m.outcome.Escrow, m.outcome.Payouts = escrow, append(m.outcome.Payouts, payouts...)
+	m.outcome.Escrow, m.outcome.Payouts = m.outcome.Escrow-sum, append(m.outcome.Payouts, payouts...)
 	out.paid[move.Number] = m.height
 	return nil
 }

@@ -56,6 +56,8 @@ type twins struct {
 	applied  map[chain.MoveID]bool
 	lastFree map[chain.Key]uint64 // the epoch of each account's last free withdrawal, or else the last before it was opened
 
+	outboxes [][3]madeUpOutbox // by epoch
+
 	truth   *history.History
 	players []spans  // the truth, and lies that build on it or on one another
 	leaves  []uint64 // at which they part
@@ -294,15 +296,14 @@ func TestTheModelAndTheLedgerKeepTheSameBooks(t *testing.T) {
 		s.Genesis.Accounts[honest].Ledger = 0
 		s.Genesis.Accounts[alice].Kestrel, s.Genesis.Seats[2].Stake = 5000, 50*bond
 		w := newTwins(s, seed)
-		outboxes := []madeUpOutbox{w.drawOutbox(), w.drawOutbox(), w.drawOutbox()}
 		var entries []chain.Entry
 		for range 150 {
 			entries = entries[:min(len(entries), 2)] // these are sent again
 			for range w.random.IntN(20) {
-				entries = append(entries, w.drawEntry(outboxes))
+				entries = append(entries, w.drawEntry())
 			}
 			if g := w.ledger.Game(); g != nil && w.random.IntN(2) == 0 { // one player splits, so that games end
-				for _, move := range strategy.Moves(*c, g, outboxes[g.Epoch()%3].history) {
+				for _, move := range strategy.Moves(*c, g, w.outbox(g.Epoch(), 0).history) {
 					entries = append(entries, w.entry(key(lateLiar), move))
 				}
 			}
@@ -331,7 +332,16 @@ type madeUpOutbox struct {
 	pages   [2]chain.PayPage
 }
 
-func (w *twins) drawOutbox() (o madeUpOutbox) {
+// outbox is one of the versions of an epoch's outbox that the players claim.
+func (w *twins) outbox(epoch uint64, version int) madeUpOutbox {
+	for uint64(len(w.outboxes)) <= epoch {
+		next := uint64(len(w.outboxes))
+		w.outboxes = append(w.outboxes, [...]madeUpOutbox{w.drawOutbox(next), w.drawOutbox(next), w.drawOutbox(next)})
+	}
+	return w.outboxes[epoch][version]
+}
+
+func (w *twins) drawOutbox(epoch uint64) (o madeUpOutbox) {
 	var state machine.State
 	var records []byte
 	for range 2 * abi.PageRecords {
@@ -342,7 +352,7 @@ func (w *twins) drawOutbox() (o madeUpOutbox) {
 		if w.random.IntN(100) == 0 {
 			r.Amount = pick[uint64](w, 3000, math.MaxUint64)
 		}
-		records = r.Append(records)
+		records = r.Append(records, pick(w, epoch, epoch, epoch, epoch, epoch, epoch, epoch-1))
 	}
 	state.Write(abi.Outbox, records)
 	for number := range uint32(2) {
@@ -368,7 +378,7 @@ func (w *twins) entry(sender chain.Key, move chain.Move) chain.Entry {
 	return chain.Entry{Sender: sender, Expiry: w.near(next, next+2, next+2, next+w.model.MoveLifetime), Salt: w.salt, Move: move}
 }
 
-func (w *twins) drawEntry(outboxes []madeUpOutbox) chain.Entry {
+func (w *twins) drawEntry() chain.Entry {
 	m := w.model
 	someone := func() chain.Key {
 		return pick(w, key(w.random.IntN(people)), key(w.random.IntN(people)), key(w.random.IntN(30)))
@@ -385,8 +395,8 @@ func (w *twins) drawEntry(outboxes []madeUpOutbox) chain.Entry {
 	reserved := (max(m.scheduledClose(), m.height+1) - m.height) * m.BlockReserve()
 	allowance := w.near(abi.BasicAllowance, 1<<20, m.BlockSteps, m.EpochSteps()-m.open.steps-reserved, m.EpochSteps()-m.BlockReserve(),
 		m.ReleasedSteps(m.height+2-m.open.opened)-m.open.steps)
-	o := pick(w, outboxes...)
-	claim, page := o.claim, pick(w, o.pages[:]...)
+	version := w.random.IntN(3)
+	claim, page := w.outbox(m.confirmed+1, version).claim, w.outbox(m.confirmed, version).pages[w.random.IntN(2)]
 	claim.Epoch, page.Epoch = w.near(m.confirmed+1), w.near(m.confirmed, m.confirmed-1)
 	withdrawal := chain.Withdraw{To: to, Amount: amount, Offer: w.near(0, 1, amount-1)}
 	e := w.entry(sender, pick[chain.Move](w,

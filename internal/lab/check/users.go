@@ -120,7 +120,11 @@ func (m *model) send(kind uint32, from chain.Account, recipient chain.Key, amoun
 	if kind == abi.Deposit {
 		escrowed = amount
 	}
-	return m.admit(chain.Message{Kind: kind, Allowance: abi.BasicAllowance, From: from, To: to, Amount: amount}, fee, escrowed)
+	message := chain.Message{Kind: kind, Allowance: abi.BasicAllowance, From: from, To: to, Amount: amount}
+	if kind == abi.Withdraw {
+		message.Seed = m.open.epoch
+	}
+	return m.admit(message, fee, escrowed)
 }
 
 // withdraw charges nothing for a sender's first withdrawal of the epoch that has no tip.
@@ -164,17 +168,20 @@ func (m *model) call(from chain.Account, move chain.Call, tip uint64) *breach {
 	return nil
 }
 
-// admit puts a message in the inbox, if its steps fit beside the reserve for
+// admit puts a message in the inbox, if it fits beside the reserve for
 // withdrawals.
 func (m *model) admit(message chain.Message, fee, escrowed uint64) *breach {
 	reservedBlocks := m.scheduledClose() - min(m.height, m.scheduledClose())
 	if message.Kind != abi.Withdraw {
 		reservedBlocks++
 	}
-	allowance := uint64(message.Allowance)
+	allowance, keptPlaces := uint64(message.Allowance), uint64(0)
+	if last := m.open.epoch - 1; last > 0 && (m.recorded < last || !m.outboxes[last-1].settled()) {
+		keptPlaces = reservedBlocks * m.PlacesReserve()
+	}
 	switch {
-	case uint64(len(m.open.chunks)) == m.EpochMessages():
-		return broke(Overfull, "the epoch holds its %d messages", m.EpochMessages())
+	case uint64(len(m.open.chunks))+keptPlaces >= m.EpochMessages():
+		return broke(Overfull, "the epoch has no place for it, beside the %d that are kept for withdrawals", keptPlaces)
 	case m.open.steps+allowance+reservedBlocks*m.BlockReserve() > m.EpochSteps():
 		return broke(Overfull, "it brings the epoch's steps to %d, with the reserve of %d blocks still to keep",
 			m.open.steps+allowance, reservedBlocks)

@@ -67,7 +67,7 @@ func (b *band) invent() *story {
 		from, at = b.nextPair()
 	}
 	if rng.IntN(2) == 0 {
-		from = from.paying(theft)
+		from = from.paying(r.Epoch, theft)
 	}
 	lie := from.fork(at, 1+rng.Uint64N(2))
 	r.lies = append(r.lies, lie)
@@ -172,7 +172,7 @@ func (b *band) seats() []ledger.Seat {
 func (b *band) vandalize() {
 	w, r := b.w, b.r
 	moves := []chain.Move{
-		chain.PayPage{Epoch: max(r.Epoch-1, 1), Page: r.truth.paying(theft).page},
+		chain.PayPage{Epoch: max(r.Epoch-1, 1), Page: r.truth.paying(max(r.Epoch-1, 1), theft).page},
 		strategy.Claim(w.Constants, r.Epoch+2, r.truth),
 	}
 	for _, f := range w.defender.flying {

@@ -35,9 +35,9 @@ func (b blank) Witness(uint64) []byte { return b.witness }
 func (s *story) fork(at, variant uint64) *story { return s.with(at, toyLeaf(at, variant)) }
 
 // paying ends the story in a state whose outbox holds one record.
-func (s *story) paying(r chain.Record) *story {
+func (s *story) paying(epoch uint64, r chain.Record) *story {
 	page := new(chain.Page)
-	r.Append(page[:0])
+	r.Append(page[:0], epoch)
 	t := s.with(1<<s.bits-1, trace.SealWithPage(0, page, new([trace.PagePathLen]chain.Hash)).Seal())
 	t.page = page
 	return t

@@ -183,7 +183,7 @@ func (w *world) begin(closed chain.Close) {
 	c := w.Constants
 	r := &round{
 		Close: closed, closedAt: w.ledger.Height(),
-		truth: blankStory(c.TraceBits, w.witness).paying(w.Market.trueRecord(closed.Epoch)),
+		truth: blankStory(c.TraceBits, w.witness).paying(closed.Epoch, w.Market.trueRecord(closed.Epoch)),
 		game:  game.New(closed.Epoch, closed.Start, c.TraceBits, c.Window),
 	}
 	r.claim = strategy.Claim(c, closed.Epoch, r.truth)

@@ -66,7 +66,7 @@ func TestAFreeWithdrawalKeepsItsPlaceIfItsTipIsEvicted(t *testing.T) {
 	m.bid("later", firstPauper, 0, exit)
 	m.send(chain.OK, "tipped", withTip(free, 1))
 	for range maxBids {
-		m.bid("stuffing", 2, 2, pay)
+		m.bid("stuffing", 2, 2, exit)
 	}
 	m.expect("tipped busy", "free", "stuffing")
 }

@@ -57,7 +57,7 @@ func (p *plainLane) add(e chain.Entry) {
 	if !p.holds(func(m *plainMove) bool { return m.Sender == e.Sender }) {
 		delete(p.lastTurn, e.Sender)
 	}
-	queue := cmp.Or(map[chain.Kind]string{chain.KindCall: "calls", chain.KindTransfer: "transfers"}[e.Move.Kind()], "bids")
+	queue := cmp.Or(map[chain.Kind]string{chain.KindCall: "calls", chain.KindTransfer: "transfers", chain.KindWithdraw: "withdrawals"}[e.Move.Kind()], "bids")
 	m := &plainMove{e, queue, max(p.turn, p.lastTurn[e.Sender]+1)}
 	if p.makeFree(m); m.queue != "free" {
 		p.lastTurn[e.Sender] = m.turn
@@ -87,9 +87,9 @@ func (p *plainLane) inOrder(queues ...string) []*plainMove {
 
 // block returns the salts of the moves that the next block takes, and leaves the ledger as it was.
 func (p *plainLane) block() []string {
-	c, paying := p.ledger.Constants(), []string{"bids", "transfers", "calls"}
+	c, paying := p.ledger.Constants(), []string{"bids", "withdrawals", "transfers", "calls"}
 	if epoch, _ := p.ledger.Epoch(p.ledger.OpenEpoch() - 1); epoch.ClosedAt == p.ledger.Height() {
-		for _, m := range p.inOrder("bids") {
+		for _, m := range p.inOrder("withdrawals") {
 			p.makeFree(m)
 		}
 	}
@@ -133,7 +133,7 @@ func (b *plainBlock) serve(slots int, queues ...string) {
 			}
 			b.taken = append(b.taken, fmt.Sprint(m.Salt))
 			b.waiting = slices.DeleteFunc(b.waiting, func(o *plainMove) bool { return o == m })
-		case m.queue == "bids", isCall && (b.kept > 0 || steps <= released):
+		case isCall && (b.kept > 0 || steps <= released):
 			b.passed[m], b.kept = true, cmp.Or(b.kept, steps)
 		default:
 			b.stopped[m.queue] = true

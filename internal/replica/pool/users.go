@@ -26,16 +26,18 @@ const (
 // succeed now and its sender can pay for it beside all else that it has waiting,
 // so nobody can evict others with bids that will never be paid.
 //
-// Calls have a queue of their own, because they may wait many blocks for steps, and
-// must not evict moves that need not. So have transfers and deposits together.
-// Free withdrawals have another, since their senders may have nothing to bid with. Those are
+// A bid is paid only if its move is taken, so bids for room that has run out cost
+// nothing. They must not evict moves that need no such room. So moves share a queue
+// only if they need the same: bids holds those that need just a slot, withdrawals
+// may use the inbox's reserve, transfers and deposits may not, and calls wait for steps.
+// Free withdrawals have a queue too, since their senders may have nothing to bid with. Those are
 // sure of half of the lane, and the account that has gone longest without one
 // goes first.
 //
 // A move may be signed again with another tip, and keeps its id. It waits at most once
 // in each way, and the first of its bids to be applied answers them all.
 type userLane[T any] struct {
-	bids, transfers, calls, free userQueue[T]
+	bids, withdrawals, transfers, calls, free userQueue[T]
 
 	byID     map[bidKey]*userMove[T]
 	senders  map[chain.Key]*sender // of the moves that wait
@@ -116,9 +118,14 @@ func (m *userMove[T]) before(other *userMove[T]) bool {
 func newUserLane[T any]() *userLane[T] {
 	queue := func(limit int) userQueue[T] { return userQueue[T]{btree.NewG(16, (*userMove[T]).before), limit} }
 	return &userLane[T]{
-		bids: queue(maxBids), transfers: queue(maxBids), calls: queue(maxCalls), free: queue(maxFree),
+		bids: queue(maxBids), withdrawals: queue(maxBids), transfers: queue(maxBids), calls: queue(maxCalls), free: queue(maxFree),
 		byID: map[bidKey]*userMove[T]{}, senders: map[chain.Key]*sender{},
 	}
+}
+
+// paying lists the queues whose moves bid against each other for slots.
+func (u *userLane[T]) paying() []*userQueue[T] {
+	return []*userQueue[T]{&u.bids, &u.withdrawals, &u.transfers, &u.calls}
 }
 
 // add keeps a move that has passed the ledger's Screen, or refuses it.
@@ -204,6 +211,8 @@ func (u *userLane[T]) place(l *ledger.Ledger, m *userMove[T]) chain.Reason {
 		m.cost = l.Constants().MoveFee // since only one of the two can be free
 	}
 	switch m.entry.Move.(type) {
+	case chain.Withdraw:
+		m.queue = &u.withdrawals
 	case chain.Call:
 		m.queue = &u.calls
 	case chain.Transfer, chain.Deposit:
@@ -275,9 +284,9 @@ func (u *userLane[T]) fill(l *ledger.Ledger, d *ledger.Draft) []Answer[T] {
 	sure := min(half, int(l.Constants().BlockReserve()/abi.BasicAllowance+1)/2)
 	most := max(sure, u.mostFree(l.Constants()))
 	taken := f.serve(sure, &u.free)
-	f.serve(d.Room()-min(half-taken, most-taken, u.free.Len()), &u.bids, &u.transfers, &u.calls)
+	f.serve(d.Room()-min(half-taken, most-taken, u.free.Len()), u.paying()...)
 	f.serve(min(d.Room(), most-taken), &u.free)
-	f.serve(d.Room(), &u.bids, &u.transfers, &u.calls)
+	f.serve(d.Room(), u.paying()...)
 
 	for _, m := range f.setAside {
 		if u.byID[m.key] == m { // unless another bid for it was saved meanwhile
@@ -298,7 +307,7 @@ func (u *userLane[T]) fill(l *ledger.Ledger, d *ledger.Draft) []Answer[T] {
 // a few blocks. While anyone tips, they get an eighth of what a block releases. At the
 // reference constants that is more than a block of them.
 func (u *userLane[T]) mostFree(c chain.Constants) int {
-	for _, q := range []*userQueue[T]{&u.bids, &u.transfers, &u.calls} {
+	for _, q := range u.paying() {
 		if best, ok := q.Min(); ok && best.entry.Tip > 0 {
 			return int(max(c.ReleasedSteps(1)/8/abi.BasicAllowance, 1))
 		}
@@ -309,7 +318,7 @@ func (u *userLane[T]) mostFree(c chain.Constants) int {
 // promoteFree follows the close of an epoch, after which each account has a free
 // withdrawal again. It moves one that waits among the bids to the free queue.
 func (u *userLane[T]) promoteFree(l *ledger.Ledger) {
-	for _, m := range u.list(func(m *userMove[T]) bool { return m.queue == &u.bids }) {
+	for _, m := range u.list(func(m *userMove[T]) bool { return m.queue == &u.withdrawals }) {
 		if quote, _ := l.Quote(m.entry); quote.Free && !u.senders[m.entry.Sender].hasFree {
 			u.remove(m)
 			account, _ := l.Account(m.entry.Sender)
@@ -326,7 +335,7 @@ func (u *userLane[T]) expired(height uint64) []*userMove[T] {
 }
 
 func (u *userLane[T]) list(wanted func(*userMove[T]) bool) (moves []*userMove[T]) {
-	for _, q := range []*userQueue[T]{&u.free, &u.bids, &u.transfers, &u.calls} {
+	for _, q := range append([]*userQueue[T]{&u.free}, u.paying()...) {
 		q.Ascend(func(m *userMove[T]) bool {
 			if wanted(m) {
 				moves = append(moves, m)
@@ -401,10 +410,9 @@ func (f *filling[T]) try(m *userMove[T]) bool {
 		return true
 	case reason != chain.Busy:
 		u.answer(m, chain.Receipt{Reason: reason})
-	case m.queue == &u.bids, isCall && (f.kept > 0 || steps <= released):
-		// A withdrawal waits for steps, but a move behind it may need none. A call whose steps
-		// are released lacks only room in this block. If it held up the others, then one
-		// that is outbid in every block would do so for ever, and never pay.
+	case isCall && (f.kept > 0 || steps <= released):
+		// A call whose steps are released lacks only room in this block. If it held up the
+		// others, then one that is outbid in every block would do so for ever, and never pay.
 		f.kept = cmp.Or(f.kept, steps)
 		m.queue.Delete(m)
 		f.setAside = append(f.setAside, m)

@@ -20,8 +20,14 @@ type Epoch struct {
 	End       chain.StateRoot // from the confirmation
 	Claimant  chain.Key
 	Claims    uint32 // the winner and all that lost
+	accounts  uint32 // how many there were; a record for a later one is invalid, so no page's sum ever changes
 	PagesLeft uint32
 	unpaid    pageSet // empty unless PagesLeft is positive
+
+	// Unfunded is the sum of the pages that were proved when the escrow could not cover
+	// them. It is 0 unless the guest has made money, or a false claim was confirmed.
+	Unfunded uint64
+	unfunded pageSet // those pages, which are all unpaid
 }
 
 // DueAt is the last block that the epoch is scheduled to run.

@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"cmp"
 	"errors"
+	"math"
 	"reflect"
 	"slices"
 
@@ -15,8 +16,10 @@ import (
 // toldEpoch is an epoch as its blocks tell it.
 type toldEpoch struct {
 	ledger.Epoch
-	claims uint32 // so far
-	unpaid []uint32
+	accounts chain.Account   // at the confirmation
+	waiting  []chain.PayPage // that the escrow could not cover
+	claims   uint32          // so far
+	unpaid   []uint32
 }
 
 // checkEpochs follows a block, and compares the ledger's account of every epoch
@@ -46,7 +49,7 @@ func (w *world) checkEpochs(b *chain.Block) {
 				want = w.epochs[number-1]
 			}
 			got, ok := l.Epoch(number)
-			if ok != (want.Number > 0) || !sameExportedFields(got, want.Epoch) || !slices.Equal(l.UnpaidPages(number), want.unpaid) {
+			if ok != (want.Number > 0) || !sameExportedFields(got, want.Epoch) || !slices.Equal(l.UnpaidPages(number), want.payable(b.Outcome.Escrow)) {
 				w.t.Fatalf("after block %d the ledger has\n%+v, and the blocks tell\n%+v", b.Height, got, want)
 			}
 		}
@@ -60,6 +63,30 @@ func sameExportedFields(a, b ledger.Epoch) bool {
 		}
 	}
 	return true
+}
+
+// tellPage notes that a page is paid, or else that it waits for the escrow.
+func (e *toldEpoch) tellPage(m chain.PayPage, payouts []chain.Payout) {
+	if slices.ContainsFunc(payouts, func(p chain.Payout) bool { return p.Epoch == m.Epoch && p.Number/abi.PageRecords == m.Number }) {
+		e.unpaid = slices.DeleteFunc(e.unpaid, func(number uint32) bool { return number == m.Number })
+		e.waiting = slices.DeleteFunc(e.waiting, func(page chain.PayPage) bool { return page.Number == m.Number })
+	} else {
+		e.waiting = append(e.waiting, m)
+	}
+	e.Unfunded = 0
+	for _, page := range e.waiting {
+		for i := range min(abi.PageRecords, e.Withdrawals-page.Number*abi.PageRecords) {
+			if r := chain.RecordAt(page.Page, int(i), e.Number); r.Status == abi.Accepted && r.To < e.accounts {
+				e.Unfunded += min(r.Amount, math.MaxUint64-e.Unfunded)
+			}
+		}
+	}
+}
+
+func (e toldEpoch) payable(escrow uint64) []uint32 {
+	return slices.DeleteFunc(slices.Clone(e.unpaid), func(number uint32) bool {
+		return e.Unfunded > escrow && slices.ContainsFunc(e.waiting, func(page chain.PayPage) bool { return page.Number == number })
+	})
 }
 
 func (w *world) tell(b *chain.Block) {
@@ -79,11 +106,12 @@ func (w *world) tell(b *chain.Block) {
 			epoch(m.Epoch).claims++
 		case chain.PayPage:
 			e := epoch(m.Epoch)
-			e.unpaid = slices.DeleteFunc(e.unpaid, func(number uint32) bool { return number == m.Number })
+			e.tellPage(m, o.Payouts)
 		}
 	}
 	if c := o.Confirmed; c != nil {
 		e := epoch(c.Epoch)
+		e.accounts = chain.Account(w.Accounts())
 		e.ConfirmedAt, e.Span, e.End, e.Claimant, e.Claims = b.Height, c.Span, c.End, c.Claimant, e.claims
 		for first := uint32(0); first < e.Withdrawals; first += abi.PageRecords {
 			e.unpaid = append(e.unpaid, first/abi.PageRecords)

@@ -23,6 +23,9 @@ func checkMessage(v view, t *terms, kind uint32, recipient chain.Key, amount uin
 		return chain.UnknownAccount
 	}
 	t.message = &chain.Message{Kind: kind, Allowance: abi.BasicAllowance, From: t.sender.Index, To: to.Index, Amount: amount}
+	if kind == abi.Withdraw {
+		t.message.Seed = v.OpenEpoch() // for the guest to copy into the record
+	}
 	return chain.OK
 }
 
@@ -79,32 +82,51 @@ func (d *Draft) admit(m chain.Message) {
 	d.outcome.Messages = append(d.outcome.Messages, m)
 }
 
-// fits keeps the guest from running out of steps, and other traffic from using up
-// the steps that withdrawals will need later in the epoch. Calls get the epoch's
-// steps only as they are released, so that nobody can buy them all at its start.
-func fits(v view, block usage, m chain.Message) bool {
-	c, next := v.Constants(), v.Height()+1
+// room is what the open epoch has left for the next block's messages.
+type room struct {
+	places, steps uint64
+	released      uint64 // the steps that calls may use
+}
+
+// roomFor keeps the guest from running out of steps, and other traffic from using up
+// what withdrawals will need later in the epoch. Calls get the epoch's steps only as
+// they are released, so that nobody can buy them all at its start.
+func roomFor(v view, kind uint32) room {
+	c, next, used := v.Constants(), v.Height()+1, v.inboxSteps()
 	open, _ := v.Epoch(v.OpenEpoch())
 	blocksLeft := max(open.DueAt(c), next) - next
 	reservedBlocks := blocksLeft
-	if m.Kind != abi.Withdraw {
+	if kind != abi.Withdraw {
 		reservedBlocks++
 	}
-	used := v.inboxSteps() + uint64(m.Allowance)
-	if uint64(open.Messages) >= c.EpochMessages() || used+reservedBlocks*c.BlockReserve() > c.EpochSteps() {
+	// An epoch that runs out of places closes early. So places need keeping only
+	// while the epoch before it can prevent that.
+	var reservedPlaces uint64
+	if last, ok := v.Epoch(open.Number - 1); ok && (last.PaidAt == 0 || last.RecordedAt == 0) {
+		reservedPlaces = reservedBlocks * c.PlacesReserve()
+	}
+	left := func(all, taken uint64) uint64 { return all - min(all, taken) }
+	return room{
+		places:   left(c.EpochMessages(), uint64(open.Messages)+reservedPlaces),
+		steps:    left(c.EpochSteps(), used+reservedBlocks*c.BlockReserve()),
+		released: left(c.ReleasedSteps(c.EpochBlocks-blocksLeft), used),
+	}
+}
+
+// fits reports whether a block can take one more message.
+func fits(v view, block usage, m chain.Message) bool {
+	r, allowance := roomFor(v, m.Kind), uint64(m.Allowance)
+	if r.places == 0 || allowance > r.steps {
 		return false
 	}
 	// Only calls count against a block's steps. If other messages did, one free
 	// withdrawal in each block would keep the largest call waiting for ever.
-	return m.Kind != abi.Call ||
-		block.callSteps+uint64(m.Allowance) <= c.BlockSteps && used <= c.ReleasedSteps(c.EpochBlocks-blocksLeft)
+	return m.Kind != abi.Call || block.callSteps+allowance <= v.Constants().BlockSteps && allowance <= r.released
 }
 
-// Room is what the open epoch's steps leave for the next block: how many
+// Room is what the open epoch leaves for the next block: how many
 // withdrawals, and how many released steps for calls. No rule reads it.
 func (l *Ledger) Room() (withdrawals, callSteps uint64) {
-	c, next, used := l.constants, l.head.Height+1, l.inbox.steps
-	blocksLeft := max(l.open().DueAt(c), next) - next
-	unreserved, released := c.EpochSteps()-blocksLeft*c.BlockReserve(), c.ReleasedSteps(c.EpochBlocks-blocksLeft)
-	return (unreserved - min(used, unreserved)) / abi.BasicAllowance, released - min(used, released)
+	r := roomFor(l, abi.Withdraw)
+	return min(r.places, r.steps/abi.BasicAllowance), r.released
 }

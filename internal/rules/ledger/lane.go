@@ -63,7 +63,7 @@ func (n *Lane) start(l *Ledger, g *game.Game) error {
 	c.game, c.seats, c.claims, c.epochs = g, maps.Clone(l.seats), slices.Clone(l.claims), slices.Clone(l.epochs)
 	c.market = newMarket() // a page closes its offers, and here it does not matter who is paid
 	for i := range c.epochs {
-		n.unpaid += int(c.epochs[i].PagesLeft)
+		n.unpaid += len(c.UnpaidPages(c.epochs[i].Number))
 	}
 	n.draft = c.Draft()
 	n.draft.keepsBalances = true

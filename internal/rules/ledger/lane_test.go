@@ -28,7 +28,8 @@ func (w *world) compareLane(entries []chain.Entry, drafted []chain.Reason) {
 		if tried := w.lane.Try(e); tried != drafted[i] || tried == chain.OK && due != chain.OK {
 			w.t.Fatalf("the draft says %v to a %s, but the lane says %v to its name and %v to its body", drafted[i], e.Move.Kind(), due, tried)
 		}
-		if drafted[i] == chain.OK && w.lane.Due(e.Sender, chain.NameOf(e.Move)) != chain.Duplicate {
+		after := w.lane.Due(e.Sender, chain.NameOf(e.Move))
+		if drafted[i] == chain.OK && after != chain.Duplicate && after != chain.OverEscrow {
 			w.t.Fatalf("a %s is still due after it was made", e.Move.Kind())
 		}
 	}

@@ -351,7 +351,7 @@ func TestEachOfTwoPagesPaysItsOwnRecordsOnce(t *testing.T) {
 	w := disputing(t, c, abi.PageRecords+1)
 	page, chunks := new(chain.Page), []chain.Hash{}
 	for i := range abi.PageRecords { // on the second page, all but the first are stale
-		accepted(1, 1).Append(page[:i*abi.RecordSize])
+		accepted(1, 1).Append(page[:i*abi.RecordSize], 1)
 	}
 	for chunk := range slices.Chunk(page[:], 32) {
 		chunks = append(chunks, chain.Hash(chunk))
@@ -376,6 +376,9 @@ func TestPageNeverPaysMoreThanTheEscrow(t *testing.T) {
 		theft, page := outbox(1, accepted(1, 1), accepted(1, second))
 		w.expect(chain.OK, liar, theft.claim(1))
 		w.until(confirmed)
+		if b := w.expect(chain.OK, liar, page); len(b.Outcome.Payouts) > 0 || b.Outcome.Escrow != 3*funds {
+			t.Fatalf("the page paid %+v", b.Outcome.Payouts)
+		}
 		w.expect(chain.OverEscrow, liar, page)
 	}
 }
@@ -417,20 +420,27 @@ func TestRandomMovesUnderRestores(t *testing.T) {
 	})
 }
 
-var randomTruth, randomPage = outbox(0, accepted(0, 3), accepted(5, 4))
-var randomClaim = randomTruth.claim(0)
+func randomOutbox(epoch uint64) (story, chain.PayPage) {
+	return outbox(epoch, accepted(0, 3), accepted(5, 4))
+}
 
 func randomEntry(t *rapid.T, w *world) chain.Entry {
 	key := rapid.SampledFrom([]chain.Key{alice, bob, pauper, honest, liar, stranger, {1}, {2}, {3}, {4}})
 	to := key.Draw(t, "to")
 	amount := rapid.SampledFrom([]uint64{0, 1, 7, bond, 2 * bond, funds, math.MaxUint64}).Draw(t, "amount")
-	claim, page := randomClaim, randomPage
-	claim.Epoch, page.Epoch = w.OpenEpoch()-1, w.ConfirmedEpoch()
-	return w.entry(key.Draw(t, "sender"), rapid.SampledFrom([]chain.Move{
-		chain.Pay{To: to, Amount: amount}, chain.Withdraw{To: to, Amount: amount}, claim, page,
+	move := rapid.SampledFrom([]chain.Move{
+		chain.Pay{To: to, Amount: amount}, chain.Withdraw{To: to, Amount: amount}, chain.Claim{}, chain.PayPage{},
 		chain.Stake{Amount: amount}, chain.Unstake{Amount: amount},
 		chain.Deposit{To: to, Amount: amount}, chain.Transfer{To: to, Amount: amount}, chain.Call{Allowance: 300_000},
-	}).Draw(t, "move"))
+	}).Draw(t, "move")
+	switch move.(type) {
+	case chain.Claim:
+		truth, _ := randomOutbox(w.OpenEpoch() - 1)
+		move = truth.claim(w.OpenEpoch() - 1)
+	case chain.PayPage:
+		_, move = randomOutbox(w.ConfirmedEpoch())
+	}
+	return w.entry(key.Draw(t, "sender"), move)
 }
 
 func TestRestoreRefusesADamagedSnapshot(t *testing.T) {

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"math"
+
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
@@ -20,22 +22,39 @@ func allPages(n uint32) pageSet {
 
 func (s pageSet) has(page uint32) bool { return int(page/8) < len(s) && s[page/8]>>(page%8)&1 == 1 }
 
+func (s pageSet) with(page uint32) pageSet {
+	bits := make([]byte, max(len(s), int(page/8)+1))
+	copy(bits, s)
+	bits[page/8] |= 1 << (page % 8)
+	return pageSet(bits)
+}
+
 func (s pageSet) without(page uint32) pageSet {
 	bits := []byte(s)
 	bits[page/8] &^= 1 << (page % 8)
 	return pageSet(bits)
 }
 
-// UnpaidPages lists the pages of a confirmed epoch that are still to be paid.
+// UnpaidPages lists the pages of a confirmed epoch that can be paid now.
 func (l *Ledger) UnpaidPages(epoch uint64) []uint32 {
 	e, _ := l.Epoch(epoch)
+	if e.PagesLeft == 0 {
+		return nil
+	}
 	var pages []uint32
 	for number := range chain.Pages(e.Withdrawals) {
-		if e.unpaid.has(number) {
+		if canPay(l, epoch, number) == chain.OK {
 			pages = append(pages, number)
 		}
 	}
 	return pages
+}
+
+// Shortfall is how much the escrow lacks to pay the last confirmed epoch, as far as
+// its pages have been proved. No later epoch closes until that one is paid.
+func (l *Ledger) Shortfall() uint64 {
+	e, _ := l.Epoch(l.ConfirmedEpoch())
+	return e.Unfunded - min(e.Unfunded, l.totals.Escrow)
 }
 
 // canPay makes the checks of a page that need only its number.
@@ -50,6 +69,8 @@ func canPay(v view, epoch uint64, number uint32) chain.Reason {
 		return chain.Malformed
 	case !e.unpaid.has(number):
 		return chain.Duplicate
+	case e.unfunded.has(number) && e.Unfunded > v.Totals().Escrow:
+		return chain.OverEscrow
 	}
 	return chain.OK
 }
@@ -67,20 +88,24 @@ func checkPage(v view, m chain.PayPage) chain.Reason {
 	return chain.OK
 }
 
-// checkPayout lets a page be paid whole or not at all.
+// checkPayout lets a page be paid whole or not at all. The first proof of a page that
+// the escrow cannot cover is not refused. It pays nothing, but every replica then
+// knows why the page is unpaid, and no validator is asked for it again in vain.
 func checkPayout(v view, m chain.PayPage) (effect, chain.Reason) {
 	if reason := checkPage(v, m); reason != chain.OK {
 		return nil, reason
 	}
-	payouts, escrow := payoutsOf(v, m), v.Totals().Escrow
+	payouts, sum := payoutsOf(v, m), uint64(0)
 	for _, p := range payouts {
-		if !p.Paid() {
-			continue
+		if p.Paid() {
+			sum = saturatingAdd(sum, p.Amount)
 		}
-		if p.Amount > escrow {
-			return nil, chain.OverEscrow
-		}
-		escrow -= p.Amount
+	}
+	if sum > v.Totals().Escrow {
+		return func(d *Draft) {
+			e := d.remember(m.Epoch)
+			e.Unfunded, e.unfunded = saturatingAdd(e.Unfunded, sum), e.unfunded.with(m.Number)
+		}, chain.OK
 	}
 	return func(d *Draft) {
 		for _, p := range payouts {
@@ -89,11 +114,14 @@ func checkPayout(v view, m chain.PayPage) (effect, chain.Reason) {
 			}
 			d.closeOffer(withdrawalID{p.Epoch, p.Number})
 		}
-		d.l.totals.Escrow = escrow
+		d.l.totals.Escrow -= sum
 		d.outcome.Payouts = append(d.outcome.Payouts, payouts...)
-		d.markPaid(m.Epoch, m.Number)
+		d.markPaid(m.Epoch, m.Number, sum)
 	}, chain.OK
 }
+
+// saturatingAdd stops at the largest uint64, which is more than all the money there is.
+func saturatingAdd(a, b uint64) uint64 { return a + min(b, math.MaxUint64-a) }
 
 // payoutsOf reads the records of a page that belong to its epoch.
 func payoutsOf(v view, m chain.PayPage) []chain.Payout {
@@ -101,8 +129,8 @@ func payoutsOf(v view, m chain.PayPage) []chain.Payout {
 	first := m.Number * abi.PageRecords
 	payouts := make([]chain.Payout, min(abi.PageRecords, e.Withdrawals-first))
 	for i := range payouts {
-		record := chain.RecordAt(m.Page, i)
-		if record.Status == abi.Accepted && int(record.To) >= v.Accounts() {
+		record := chain.RecordAt(m.Page, i, e.Number)
+		if record.Status == abi.Accepted && uint32(record.To) >= e.accounts {
 			record.Status = abi.Invalid
 		}
 		id := withdrawalID{e.Number, first + uint32(i)}
@@ -111,8 +139,11 @@ func payoutsOf(v view, m chain.PayPage) []chain.Payout {
 	return payouts
 }
 
-func (d *Draft) markPaid(epoch uint64, number uint32) {
+func (d *Draft) markPaid(epoch uint64, number uint32, sum uint64) {
 	e := d.remember(epoch)
+	if e.unfunded.has(number) {
+		e.Unfunded, e.unfunded = e.Unfunded-sum, e.unfunded.without(number)
+	}
 	e.unpaid = e.unpaid.without(number)
 	e.PagesLeft--
 	if e.PagesLeft == 0 {

@@ -106,12 +106,14 @@ func TestAnUnstakePaysItsFeeOutOfWhatItTakesBack(t *testing.T) {
 }
 
 func TestAPageMayEmptyTheEscrowButNoMore(t *testing.T) {
-	for last, want := range map[uint64]chain.Reason{3*funds - 1: chain.OK, 3 * funds: chain.OverEscrow} {
+	for last, want := range map[uint64]uint64{3*funds - 1: 0, 3 * funds: 3 * funds} {
 		w := disputing(t, small(), 3)
 		story, page := outbox(1, accepted(0, 1), chain.Record{Status: abi.Overdraft, Amount: 9}, accepted(4, last))
 		w.expect(chain.OK, liar, story.claim(1))
 		w.until(confirmed)
-		w.expect(want, liar, page)
+		if left := w.expect(chain.OK, liar, page).Outcome.Escrow; left != want {
+			t.Fatalf("a page of %d leaves %d in the escrow", 1+last, left)
+		}
 	}
 }
 

@@ -133,24 +133,25 @@ func (s Seat) write(w *wire.Writer) {
 func readSeat(r *wire.Reader) Seat { return Seat{chain.Account(r.U32()), r.B32(), r.U64(), r.U64()} }
 
 func (e Epoch) write(w *wire.Writer) {
-	for _, n := range []uint64{e.Number, e.OpenedAt, e.ClosedAt, e.ConfirmedAt, e.PaidAt, e.RecordedAt} {
+	for _, n := range []uint64{e.Number, e.OpenedAt, e.ClosedAt, e.ConfirmedAt, e.PaidAt, e.RecordedAt, e.Unfunded} {
 		w.U64(n)
 	}
-	for _, n := range []uint32{e.Messages, e.Withdrawals, e.Claims, e.PagesLeft} {
+	for _, n := range []uint32{e.Messages, e.Withdrawals, e.Claims, e.accounts, e.PagesLeft} {
 		w.U32(n)
 	}
 	for _, h := range [][32]byte{e.Start, e.Inbox, e.Span, e.End, e.Claimant} {
 		w.B32(h)
 	}
 	w.Bytes([]byte(e.unpaid))
+	w.Bytes([]byte(e.unfunded))
 }
 
 func readEpoch(r *wire.Reader) Epoch {
 	return Epoch{
-		Number: r.U64(), OpenedAt: r.U64(), ClosedAt: r.U64(), ConfirmedAt: r.U64(), PaidAt: r.U64(), RecordedAt: r.U64(),
-		Messages: r.U32(), Withdrawals: r.U32(), Claims: r.U32(), PagesLeft: r.U32(),
+		Number: r.U64(), OpenedAt: r.U64(), ClosedAt: r.U64(), ConfirmedAt: r.U64(), PaidAt: r.U64(), RecordedAt: r.U64(), Unfunded: r.U64(),
+		Messages: r.U32(), Withdrawals: r.U32(), Claims: r.U32(), accounts: r.U32(), PagesLeft: r.U32(),
 		Start: r.B32(), Inbox: r.B32(), Span: r.B32(), End: r.B32(), Claimant: r.B32(),
-		unpaid: pageSet(r.Bytes()),
+		unpaid: pageSet(r.Bytes()), unfunded: pageSet(r.Bytes()),
 	}
 }
 

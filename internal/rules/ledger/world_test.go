@@ -214,7 +214,7 @@ func (s story) path(w *world) (splits []chain.Split, leaf chain.Node) {
 func outbox(epoch uint64, records ...chain.Record) (story, chain.PayPage) {
 	var data []byte
 	for _, r := range records {
-		data = r.Append(data)
+		data = r.Append(data, epoch)
 	}
 	m := chain.PayPage{Epoch: epoch, Page: new(chain.Page)}
 	copy(m.Page[:], data)

@@ -24,15 +24,21 @@ func basic(kind uint32, from, to chain.Account, amount uint64) chain.Message {
 	return chain.Message{Kind: kind, Allowance: abi.BasicAllowance, From: from, To: to, Amount: amount}
 }
 
+func withdrawal(epoch uint64, from, to chain.Account, amount uint64) chain.Message {
+	m := basic(abi.Withdraw, from, to, amount)
+	m.Seed = epoch
+	return m
+}
+
 // In the trial, account 0 starts with $100 and account 1 with nothing. The second
 // epoch shows that money outlasts a halt, and that the tables are written afresh.
 var trialEpochs = [][]attempt{{
 	{"a deposit of $100", basic(abi.Deposit, 0, 1, 100_00), abi.Accepted},
-	{"a withdrawal of $60 of that deposit", basic(abi.Withdraw, 1, 0, 60_00), abi.Accepted},
+	{"a withdrawal of $60 of that deposit", withdrawal(1, 1, 0, 60_00), abi.Accepted},
 }, {
-	{"a withdrawal of $60 when $40 are left", basic(abi.Withdraw, 1, 1, 60_00), abi.Overdraft},
-	{"a withdrawal of $30 of an earlier epoch's deposit", basic(abi.Withdraw, 1, 1, 30_00), abi.Accepted},
-	{"a withdrawal of $30 of a balance from the genesis", basic(abi.Withdraw, 0, 1, 30_00), abi.Accepted},
+	{"a withdrawal of $60 when $40 are left", withdrawal(2, 1, 1, 60_00), abi.Overdraft},
+	{"a withdrawal of $30 of an earlier epoch's deposit", withdrawal(2, 1, 1, 30_00), abi.Accepted},
+	{"a withdrawal of $30 of a balance from the genesis", withdrawal(2, 0, 1, 30_00), abi.Accepted},
 }}
 
 // TryGuest deposits money with the guest in an ELF file, and withdraws it again.
@@ -102,8 +108,8 @@ func checkAnswers(live *machine.Live, attempts, withdrawals []attempt) error {
 	var page chain.Page
 	live.Read(abi.Outbox, page[:])
 	for i, a := range withdrawals {
-		if got, want := chain.RecordAt(&page, i), (chain.Record{Status: a.status, To: a.To, Amount: a.Amount}); got != want {
-			return fmt.Errorf("the outbox's record for %s was %+v, and should be %+v", a.what, got, want)
+		if got, want := chain.RecordAt(&page, i, a.Seed), (chain.Record{Status: a.status, To: a.To, Amount: a.Amount}); got != want {
+			return fmt.Errorf("the outbox's record for %s was %+v, and should be %+v and name epoch %d", a.what, got, want, a.Seed)
 		}
 	}
 	for i, status := range machine.Verdicts(live, 0, uint32(len(attempts))) {

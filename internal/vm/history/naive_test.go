@@ -107,7 +107,7 @@ func scribbler(t testing.TB, bits, messages int, mask uint64) machine.Epoch {
 	t.Helper()
 	code := []uint32{
 		0x40000537, // lui  a0, Inbox
-		0x040005b7, // lui  a1, Balances
+		0x020005b7, // lui  a1, Balances
 		0x0005b603, // ld   a2, 0(a1)     the mask
 		0x00053283, // ld   t0, 0(a0)     loop:
 		0x02028863, // beqz t0, done

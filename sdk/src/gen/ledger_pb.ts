@@ -1385,7 +1385,7 @@ export type Withdrawal = Message$1<"kestrel.v1.Withdrawal"> & {
   stage: Stage;
 
   /**
-   * If it was rejected: "overdraft", "overflow" or "invalid".
+   * If it was rejected: "overdraft", "overflow", "invalid" or "unanswered".
    *
    * @generated from field: string rejection = 9;
    */
