@@ -76,8 +76,12 @@ func (in *injector) play(number int) error {
 		return err
 	}
 	h, ends := in.begin(f, victims), time.Now().Add(f.Lasts(in.Chain))
-	syncDelay := time.Duration(in.Chain.BlockTime) / 2
-	err = each(victims, func(_ int, v *victim) error { return v.harm(f.Action, syncDelay, in.oldDisk(f.Epoch, v)) })
+	for _, v := range victims {
+		if f.Action == scenario.SlowDisk || f.Action.Hangs() {
+			defer v.disk.begin(f)() // It ends even if the run does, so that the node can stop.
+		}
+	}
+	err = each(victims, func(_ int, v *victim) error { return v.harm(f.Action, in.oldDisk(f.Epoch, v)) })
 	struck()
 	if err == nil && f.Action.Damages() {
 		err = each(victims, func(i int, v *victim) error { return in.damage(number, i, v) })

@@ -51,6 +51,12 @@ type Report struct {
 	Damage        []Damage `json:"damage"`
 	WholeArchives int      `json:"whole_archives"` // 0 unless they were audited
 
+	// HangsFelt counts the Hangs that kept some call waiting. DiskCalls are the kinds
+	// of call that were made by the nodes that a hang could have hit.
+	HangsFelt int      `json:"hangs_felt"`
+	Hangs     []Hang   `json:"hangs"`
+	DiskCalls []string `json:"disk_calls"`
+
 	Attacks []attack.Outcome `json:"attacks"`
 	Floods  []FloodReport    `json:"floods"`
 	Nodes   []NodeUsage      `json:"nodes"`
@@ -122,6 +128,7 @@ func (s *supervisor) report() *Report {
 		u := v.Usage()
 		r.Nodes = append(r.Nodes, NodeUsage{v.Name, seconds(u.CPU), mebibytes(u.PeakRSS)})
 	}
+	r.addHangs(slices.Concat(s.replicas, s.honest, s.providers))
 	for _, f := range s.flooder.floods {
 		r.BystanderMaxMS = max(r.BystanderMaxMS, f.Bystander.MaxMS)
 	}
@@ -142,6 +149,21 @@ func (s *supervisor) report() *Report {
 		r.RecoveryBlocks, r.RecoveryMoves = max(r.RecoveryBlocks, blocks), max(r.RecoveryMoves, len(recovery.done))
 	}
 	return r
+}
+
+func (r *Report) addHangs(victims []*victim) {
+	r.Hangs, r.DiskCalls = []Hang{}, []string{}
+	for _, v := range victims {
+		if v.disk != nil && v.Disk.Dir != "" {
+			hangs, kinds := v.disk.report(v.Name)
+			r.Hangs, r.DiskCalls = append(r.Hangs, hangs...), append(r.DiskCalls, kinds...)
+		}
+	}
+	slices.Sort(r.DiskCalls)
+	r.DiskCalls = slices.Compact(r.DiskCalls)
+	for _, h := range r.Hangs {
+		r.HangsFelt += min(len(h.Held), 1)
+	}
 }
 
 // conclude adds the checker's verdict, the run's own failures and the missed limits.

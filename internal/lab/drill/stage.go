@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"sync/atomic"
+	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
@@ -177,7 +177,7 @@ func (s *stage) layOut(gate offerGate) error {
 	return err
 }
 
-// equip tells each node where to log, and lets the disks be slowed that a fault may slow.
+// equip tells each node where to log, and gives a faulty disk to those that a fault may slow or hang.
 func (s *stage) equip() error {
 	for _, node := range s.cluster.Daemons() {
 		node.Log = filepath.Join(s.out, logsDir, node.Name+".log")
@@ -186,9 +186,16 @@ func (s *stage) equip() error {
 		}
 	}
 	for _, f := range s.Faults {
-		if f.Action == scenario.SlowDisk {
-			for _, v := range s.mayHit(f) {
-				v.SyncDelay = new(atomic.Int64)
+		if f.Action != scenario.SlowDisk && !f.Action.Hangs() {
+			continue
+		}
+		for _, v := range s.mayHit(f) {
+			if v.disk == nil {
+				v.disk = &faultyDisk{syncDelay: time.Duration(s.Chain.BlockTime) / 2, seen: map[string]bool{}}
+				v.Disk = &process.Disk{Hold: v.disk.hold}
+			}
+			if f.Action.Hangs() {
+				v.Disk.Dir = v.Data()
 			}
 		}
 	}

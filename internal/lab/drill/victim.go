@@ -17,24 +17,22 @@ import (
 type victim struct {
 	*cluster.Daemon
 	honest bool
+	disk   *faultyDisk // It is nil unless some fault may slow or hang it.
 
-	mu                   sync.Mutex
-	downs, pauses, slows int
-	downIn               []uint64 // the epochs of the faults that have ended since it last started
-	gone                 bool     // destroyed, and not replaced
+	mu            sync.Mutex
+	downs, pauses int
+	downIn        []uint64 // the epochs of the faults that have ended since it last started
+	gone          bool     // destroyed, and not replaced
 }
 
 // harm starts a fault. A stale disk comes from oldDisk.
-func (v *victim) harm(action scenario.Action, syncDelay time.Duration, oldDisk string) error {
+func (v *victim) harm(action scenario.Action, oldDisk string) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	switch action {
 	case scenario.Pause:
 		v.pauses++
 		v.Pause()
-	case scenario.SlowDisk:
-		v.slows++
-		v.SyncDelay.Store(int64(syncDelay))
 	case scenario.Kill, scenario.Corrupt, scenario.Truncate:
 		v.downs++
 		v.Kill()
@@ -48,7 +46,7 @@ func (v *victim) harm(action scenario.Action, syncDelay time.Duration, oldDisk s
 			return err
 		}
 		return (&backup{from: oldDisk, to: v.Data()}).refresh()
-	default: // the network's rule or the director does the rest
+	default: // the network's rule, the faulty disk or the director does the rest
 	}
 	return nil
 }
@@ -57,7 +55,7 @@ func (v *victim) harm(action scenario.Action, syncDelay time.Duration, oldDisk s
 func (v *victim) starve(ctx context.Context) {
 	const running, frozen = 10 * time.Millisecond, 150 * time.Millisecond
 	for wait.For(ctx, running) {
-		_ = v.harm(scenario.Pause, 0, "") // a pause cannot fail
+		_ = v.harm(scenario.Pause, "") // a pause cannot fail
 		wait.For(ctx, frozen)
 		_, _ = v.heal(scenario.Pause, 0)
 	}
@@ -71,10 +69,6 @@ func (v *victim) heal(action scenario.Action, epoch uint64) (restarted []uint64,
 	case action == scenario.Pause:
 		if v.pauses--; v.pauses == 0 {
 			v.Resume()
-		}
-	case action == scenario.SlowDisk:
-		if v.slows--; v.slows == 0 {
-			v.SyncDelay.Store(0)
 		}
 	case action.Restarts():
 		v.downIn = append(v.downIn, epoch)

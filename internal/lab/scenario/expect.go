@@ -40,6 +40,7 @@ type Limits struct {
 	RecoveryBlocks   *float64 `toml:"recovery_blocks"`
 	ReplayedEpochs   *float64 `toml:"replayed_epochs"`
 	DamagedFiles     *float64 `toml:"damaged_files"`
+	HangsFelt        *float64 `toml:"hangs_felt"`
 	WholeArchives    *float64 `toml:"whole_archives"`
 	Bought           *float64 `toml:"bought"`
 	BoughtOverdrafts *float64 `toml:"bought_overdrafts"`

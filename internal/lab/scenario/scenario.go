@@ -84,6 +84,7 @@ type Fault struct {
 	Action    Action         `toml:"action"`
 	For       chain.Duration `toml:"for_s"`
 	ForBudget float64        `toml:"for_budget"`
+	Calls     []string       `toml:"calls"` // If any are listed, only these kinds of call hang.
 }
 
 // Lasts is how long the fault lasts. A share of the budget is turned into time
@@ -294,6 +295,8 @@ func (s *Scenario) checkFaults(d *document) error {
 			return d.errorf(member(table, "action"), "is missing")
 		case len(f.Who) == 0:
 			return d.errorf(member(table, "who"), "names nobody")
+		case len(f.Calls) > 0 && !f.Action.Hangs():
+			return d.errorf(member(table, "calls"), "goes only with an action that hangs calls")
 		case f.After < 0:
 			return d.errorf(member(table, "after_s"), "is negative")
 		case f.For < 0:

@@ -66,15 +66,18 @@ const (
 	Stale        // killed, and given its disk as of the close of the epoch before
 	Destroy      // killed for good, disk and all
 	SlowDisk
-	Corrupt  // killed, and a bit is flipped in one of its files
-	Truncate // killed, and one of its files is cut short
-	Rot      // a bit is flipped in one of its files while it runs
-	Starve   // it runs for a sixteenth of the time, in short bursts
+	Corrupt   // killed, and a bit is flipped in one of its files
+	Truncate  // killed, and one of its files is cut short
+	Rot       // a bit is flipped in one of its files while it runs
+	Starve    // it runs for a sixteenth of the time, in short bursts
+	HangReads // reads of its data never return
+	HangDisk  // no call to its data directory returns
+	HangLog   // writes to its log never return
 )
 
 var actionWords = []string{
 	"kill", "pause", "cut_off", "mute", "deaf", "isolate_peers", "wipe", "stale", "destroy", "slow_disk",
-	"corrupt", "truncate", "rot", "starve",
+	"corrupt", "truncate", "rot", "starve", "hang_reads", "hang_disk", "hang_log",
 }
 
 func (a Action) String() string { return actionWords[a] }
@@ -89,6 +92,9 @@ func (a Action) Restarts() bool {
 
 // Damages reports whether the action changes a file that is drawn from the seed.
 func (a Action) Damages() bool { return a == Corrupt || a == Truncate || a == Rot }
+
+// Hangs reports whether the action keeps some of a process's system calls from returning.
+func (a Action) Hangs() bool { return a == HangReads || a == HangDisk || a == HangLog }
 
 // Role is the part that a node plays.
 type Role string

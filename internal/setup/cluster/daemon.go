@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/internal/setup/process"
@@ -31,9 +30,9 @@ type Daemon struct {
 	Door    string `json:"door,omitempty"` // where seats reach a replica
 
 	// These take effect at the next start; see process.Options.
-	Log       string        `json:"-"`
-	Cores     []int         `json:"-"`
-	SyncDelay *atomic.Int64 `json:"-"`
+	Log   string        `json:"-"`
+	Cores []int         `json:"-"`
+	Disk  *process.Disk `json:"-"`
 
 	dir, program string
 	crashes      chan<- error
@@ -62,7 +61,7 @@ func (n *Daemon) Start() error {
 	p, err := process.Start(process.Options{
 		Argv: []string{n.program, n.Command, "--config", filepath.Join(n.dir, configFile)},
 		Env:  Environment(),
-		Log:  n.Log, Cores: n.Cores, SyncDelay: n.SyncDelay,
+		Log:  n.Log, Cores: n.Cores, Disk: n.Disk,
 	})
 	if err != nil {
 		return fmt.Errorf("starting %s: %w", n.Name, err)

@@ -1,6 +1,6 @@
 // Package process runs a child process that cannot outlive its parent, and
 // does to it from outside what a failing machine would do: it kills it,
-// freezes it, holds it to a few cores or slows its disk.
+// freezes it, holds it to a few cores or slows or hangs its disk.
 //
 // On Linux a child inherits three things from the thread that starts it: the
 // cores it may use, a filter on its system calls, and a signal for when that
@@ -26,9 +26,8 @@ type Options struct {
 	Log  string   // the file to which its output is appended
 	// Cores are the only cores on which it runs. Empty means the parent's.
 	Cores []int
-	// SyncDelay, if set, is a time.Duration for which each of the child's
-	// flushes to disk waits. It may be changed at any moment.
-	SyncDelay *atomic.Int64
+	// Disk, if set, decides how long its calls to its files take.
+	Disk *Disk
 }
 
 // Usage is what a child has consumed.

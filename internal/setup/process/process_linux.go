@@ -26,8 +26,8 @@ func prepareThread(o Options) error {
 			return fmt.Errorf("holding a process to cores %v: %w", o.Cores, err)
 		}
 	}
-	if o.SyncDelay != nil {
-		return delaySyncs(o.SyncDelay)
+	if o.Disk != nil {
+		return intercept(*o.Disk)
 	}
 	return nil
 }

@@ -1,10 +1,14 @@
 package process
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -17,6 +21,12 @@ func TestMain(m *testing.M) {
 		if os.Stdout.Sync() != nil {
 			os.Exit(1)
 		}
+	case "files":
+		if err := useFiles(os.Getenv("DATA")); err != nil {
+			fmt.Println(err)
+			os.Exit(1)
+		}
+		fmt.Println("done")
 	case "cores":
 		fmt.Println(Cores())
 	case "parent":
@@ -85,11 +95,70 @@ func TestAChildKeepsToItsCores(t *testing.T) {
 
 func TestAFlushWaitsForTheDelayAndThenWorks(t *testing.T) {
 	const wait = 500 * time.Millisecond
-	var delay atomic.Int64
-	delay.Store(int64(wait))
 	began := time.Now()
-	p, _ := start(t, "sync", Options{SyncDelay: &delay})
+	p, _ := start(t, "sync", Options{Disk: &Disk{Hold: func(Call) { time.Sleep(wait) }}})
 	if err := p.Err(); err != nil || time.Since(began) < wait {
 		t.Errorf("ended with %v after %s", err, time.Since(began))
+	}
+}
+
+// useFiles makes the usual calls in a directory, and some to a file and a pipe that are not in it.
+func useFiles(dir string) error {
+	old, path := filepath.Join(dir, "a", "old"), filepath.Join(dir, "a", "new")
+	if _, err := os.Open(path); !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("opening a file that does not exist: %w", err)
+	}
+	_, pipe, err := os.Pipe()
+	_, piping := pipe.WriteString("elsewhere")
+	err = errors.Join(err, piping, os.WriteFile(dir+"-beside", nil, 0o600),
+		os.Mkdir(filepath.Dir(old), 0o700), os.WriteFile(old, []byte("kept"), 0o600), os.Rename(old, path))
+	if text, reading := os.ReadFile(path); string(text) != "kept" {
+		return errors.Join(err, reading, fmt.Errorf("read %q", text))
+	}
+	return errors.Join(err, os.RemoveAll(filepath.Dir(path)))
+}
+
+func TestADiskSeesEveryCallToItsDirectoryAndNoOther(t *testing.T) {
+	var mu sync.Mutex
+	var calls []Call
+	dir := t.TempDir()
+	p, output := start(t, "files", Options{Env: []string{"DATA=" + dir}, Disk: &Disk{dir, func(c Call) {
+		mu.Lock()
+		defer mu.Unlock()
+		calls = append(calls, c)
+	}}})
+	if err := p.Err(); err != nil {
+		t.Fatal(err, output())
+	}
+	mu.Lock()
+	defer mu.Unlock()
+	for _, want := range []Call{
+		{"mkdirat", Anything, "a"}, {"openat", Anything, "a/old"}, {"write", Anything, "a/old"}, {"close", Anything, "a/old"},
+		{"renameat", Anything, "a/old"}, {"read", Reads, "a/new"}, {"getdents64", Reads, "a"}, {"unlinkat", Anything, "a/new"}, {"write", Logs, ""},
+	} {
+		if !slices.Contains(calls, want) {
+			t.Errorf("%v is not among %v", want, calls)
+		}
+	}
+	writes := slices.DeleteFunc(calls, func(c Call) bool { return c.Name != "write" })
+	if len(writes) != 2 {
+		t.Errorf("it wrote once to its data and once to its log, but the disk saw %v", writes)
+	}
+}
+
+func TestAChildWhoseReadHangsGetsNoFurtherAndCanBeKilled(t *testing.T) {
+	var hung atomic.Bool
+	dir := t.TempDir()
+	p, output := start(t, "files", Options{Env: []string{"DATA=" + dir}, Disk: &Disk{dir, func(c Call) {
+		if c.Effect == Reads {
+			hung.Store(true)
+			<-t.Context().Done()
+		}
+	}}})
+	eventually(t, "it reads", hung.Load)
+	time.Sleep(100 * time.Millisecond)
+	p.Kill()
+	if output() != "" {
+		t.Errorf("it said %q", output())
 	}
 }

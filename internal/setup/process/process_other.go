@@ -16,7 +16,7 @@ func attributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: tr
 func onMainThread() bool { return false }
 
 func prepareThread(o Options) error {
-	if len(o.Cores) > 0 || o.SyncDelay != nil {
+	if len(o.Cores) > 0 || o.Disk != nil {
 		return errNotLinux
 	}
 	return nil
