@@ -129,6 +129,7 @@ type seatGames struct {
 	mu        sync.Mutex
 	encodings map[gameKey]*gameEncoding
 	held      wait.Latest[int] // their bytes; it is set under mu
+	openings  wait.Latest[int] // This counts the releases that left room. It is set under mu.
 }
 
 type gameKey struct {
@@ -150,7 +151,7 @@ func (g *seatGames) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer release()
 	w.Header().Set("Content-Type", "application/proto")
 	allowed := graphGrace + graphSlack*g.replica.seats.OnShare(len(encoded))
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(allowed))
+	defer time.AfterFunc(allowed, func() { seatport.HangUp(r.Context()) }).Stop()
 	_, _ = w.Write(encoded) // the caller sees the stream break
 }
 
@@ -160,8 +161,12 @@ func (g *seatGames) answer(r *http.Request) (encoded []byte, release func(), err
 	if err != nil || proto.Unmarshal(body, request) != nil {
 		return nil, nil, connect.NewError(connect.CodeInvalidArgument, errors.New("the request is not a GameRequest in the Connect protocol"))
 	}
-	if err := g.held.Await(r.Context(), func(held int) bool { return !request.Graph || held < graphBudget }); err != nil {
-		return nil, nil, err
+	// One opening lets in all who wait, so that a rival cannot take the room again first.
+	before, _ := g.openings.Get()
+	if held, _ := g.held.Get(); request.Graph && held >= graphBudget {
+		if err := g.openings.Await(r.Context(), func(openings int) bool { return openings > before }); err != nil {
+			return nil, nil, err
+		}
 	}
 	answer, err := g.replica.Game(r.Context(), request)
 	if err != nil {
@@ -199,4 +204,7 @@ func (g *seatGames) release(done gameKey) {
 		}
 	}
 	g.held.Set(held)
+	if openings, _ := g.openings.Get(); held < graphBudget {
+		g.openings.Set(openings + 1)
+	}
 }

@@ -84,7 +84,14 @@ func (p *Port) handOver(s *seat, c *connection, conn *tls.Conn) {
 	<-c.open.Done()
 }
 
-type connKey struct{}
+type (
+	connKey   struct{}
+	hangUpKey struct{}
+)
+
+// HangUp closes the connection of a call. That alone frees a handler whose caller does not
+// read: at a deadline, HTTP/2 only queues a reset behind the bytes that are stuck.
+func HangUp(call context.Context) { call.Value(hangUpKey{}).(func())() }
 
 func (p *Port) serveQueries(ctx context.Context, handler http.Handler) {
 	// The port has taken TLS off, so the server sees HTTP/2 in the clear.
@@ -96,6 +103,7 @@ func (p *Port) serveQueries(ctx context.Context, handler http.Handler) {
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			s := conn.(*queryConn).paced.seat
+			ctx = context.WithValue(ctx, hangUpKey{}, conn.(*queryConn).hangUp)
 			return door.WithSeat(context.WithValue(ctx, connKey{}, s), s.key)
 		},
 		HTTP2: &http.HTTP2Config{
