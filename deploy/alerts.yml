@@ -25,7 +25,19 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} is not defending. Its /readyz says why."
+          summary: "{{ $labels.instance }} is not ready to defend. Its /readyz says why."
+
+      # A validator that is stuck may not know that a game is open, so the replicas' word counts too.
+      - record: kestrel:game_open
+        expr: max(kestrel_validator_game_open == 1) or (max(kestrel_ledger_open_epoch) - max(kestrel_ledger_confirmed_epoch) > 1)
+
+      # The second half fires if no validator answers at all.
+      - alert: NotDefending
+        expr: (kestrel_validator_defending == 0 and on () kestrel:game_open) or (kestrel:game_open unless on () kestrel_validator_defending)
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: A game is open, and {{ or $labels.instance "the validator" }} is not defending the true claim. Start another validator now.
 
       - alert: ValidatorSeatless
         expr: kestrel_validator_seatless == 1
@@ -103,6 +115,19 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is behind its boot gate or cut off. Its /readyz says why."
+
+      - alert: DiskHangs
+        expr: kestrel_ledger_disk_hangs == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: A call to the disk of {{ $labels.instance }} has not returned, so it counts as down. Its /readyz names the file.
+
+      - alert: LogDropping
+        expr: increase(kestrel_log_dropped_lines_total[10m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is dropping lines, because its log does not take them."
 
       # Damage that is found at a start is counted before the first scrape, so it shows no increase.
       - alert: DamageFound

@@ -122,3 +122,55 @@ tests:
           - {labels: '{alertname="ProviderAtRisk", instance="stopped"}', value: 1}
           - {labels: '{alertname="ProviderNotBuying", instance="stopped"}', value: 1}
           - {labels: '{alertname="ProviderRunningDry", instance="dry"}', value: 1}
+
+  - name: a validator that is ready but not defending pages, and one that takes 20 seconds to claim does not
+    interval: 10s
+    input_series:
+      - {series: 'kestrel_validator_game_open{instance="stuck"}', values: 0x5 1x11 0x5}
+      - {series: 'kestrel_validator_ready{instance="stuck"}', values: 1x23}
+      - {series: 'kestrel_validator_defending{instance="stuck"}', values: 0x23}
+      - {series: 'kestrel_validator_defending{instance="sound"}', values: 0x7 1x9 0x5}
+    promql_expr_test:
+      - expr: count(ALERTS)
+        eval_time: 50s
+        exp_samples: []
+      - expr: count by (alertname, instance) (max_over_time(ALERTS{alertstate="firing"}[100s]))
+        eval_time: 100s
+        exp_samples:
+          - {labels: '{alertname="NotDefending", instance="stuck"}', value: 1}
+      - expr: count(ALERTS)
+        eval_time: 200s
+        exp_samples: []
+
+  - name: the replicas' word is enough against a validator that has not seen the close, and one that has fallen silent
+    interval: 10s
+    input_series:
+      - {series: 'kestrel_ledger_open_epoch{instance="a"}', values: 4x5 5x20}
+      - {series: 'kestrel_ledger_confirmed_epoch{instance="a"}', values: 3x26}
+      - {series: 'kestrel_validator_game_open{instance="blind"}', values: 0x12 stale}
+      - {series: 'kestrel_validator_defending{instance="blind"}', values: 0x12 stale}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="NotDefending"})
+        eval_time: 50s
+        exp_samples: []
+      - expr: count by (instance) (ALERTS{alertname="NotDefending", alertstate="firing"})
+        eval_time: 100s
+        exp_samples:
+          - {labels: '{instance="blind"}', value: 1}
+      - expr: count by (instance) (ALERTS{alertname="NotDefending", alertstate="firing"})
+        eval_time: 180s
+        exp_samples:
+          - {labels: '{}', value: 1}
+
+  - name: a disk that hangs for a minute pages, and a log that drops lines raises a ticket
+    interval: 10s
+    input_series:
+      - {series: 'kestrel_ledger_disk_hangs{instance="a"}', values: 1x12}
+      - {series: 'kestrel_ledger_disk_hangs{instance="briefly"}', values: 0x8 1x3}
+      - {series: 'kestrel_log_dropped_lines_total{instance="b"}', values: 0+5x12}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="DiskHangs", instance="a"}', value: 1}
+          - {labels: '{alertname="LogDropping", instance="b"}', value: 1}

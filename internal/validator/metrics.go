@@ -21,6 +21,11 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
 	s := m.v.Status()
 	add(gauge, "ready", "1 if it has caught up and hears the ledger.", flag(s.Ready))
+	w, _ := m.v.view.Get()
+	add(gauge, "game_open", "1 if the newest block that it has seen leaves an epoch closed and unconfirmed.", flag(w.gameOpen))
+	if m.v.Secret != nil {
+		add(gauge, "defending", "1 if a game is open, it is ready, and the true claim is in the game.", flag(s.Ready && w.claimed))
+	}
 	add(gauge, "seatless", "1 if it has a key, and the key has no seat.", flag(errors.Is(m.v.seatErr(), chain.Unbonded)))
 	add(gauge, "height", "The last block that it has seen.", float64(s.Height))
 	add(gauge, "confirmed_epoch", "The last confirmed epoch that it has seen.", float64(s.ConfirmedEpoch))

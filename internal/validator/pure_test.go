@@ -4,9 +4,11 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
 	"github.com/kestrel-bridge/kestrel/internal/vm/history"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
@@ -77,5 +79,17 @@ func TestRehearsalFindsAHistoryThatCannotBeProved(t *testing.T) {
 		if _, unprovable := errors.AsType[*UnprovableError](err); unprovable != (name != "sound") {
 			t.Errorf("%s: got %v", name, err)
 		}
+	}
+}
+
+func TestHavingCaughtUpOnceIsNotReadinessForALaterGame(t *testing.T) {
+	v := &Validator{Options: Options{Genesis: &genesis.Genesis{Constants: chain.Reference()}}}
+	w := view{heard: time.Now(), state: new(machine.State), caughtUp: true}
+	if err := v.readiness(w); err != nil {
+		t.Errorf("between games: %v", err)
+	}
+	w.gameOpen = true
+	if v.readiness(w) == nil {
+		t.Error("it is ready in a game whose history it does not know")
 	}
 }

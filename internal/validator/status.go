@@ -21,9 +21,9 @@ const (
 
 // view is what the loop shows to other goroutines. Nothing in it changes.
 type view struct {
-	height, epoch, confirmed uint64
-	heard                    time.Time
-	caughtUp, diverged       bool
+	height, epoch, confirmed     uint64
+	heard                        time.Time
+	caughtUp, diverged, gameOpen bool
 
 	state    *machine.State // after the confirmed epoch, or nil
 	outboxes map[uint64]outbox
@@ -38,7 +38,7 @@ type view struct {
 func (s *session) publish() {
 	m := s.mirror
 	w := view{
-		height: m.height, epoch: m.confirmed() + 1, confirmed: m.confirmed(), heard: s.heard, diverged: s.diverged,
+		height: m.height, epoch: m.confirmed() + 1, confirmed: m.confirmed(), heard: s.heard, diverged: s.diverged, gameOpen: m.game != nil,
 		inboxes: m.inboxes, state: s.state, outboxes: maps.Clone(s.outboxes), standing: standing{leads: true},
 		workload: workload{onOffer: len(s.offered), pending: s.agenda.Unanswered() + s.unoffered},
 	}
@@ -81,7 +81,7 @@ func (v *Validator) readiness(w view) error {
 		return ErrFalseConfirmed
 	case w.state == nil:
 		return fmt.Errorf("restoring the state after epoch %d", w.confirmed)
-	case !w.caughtUp:
+	case !w.caughtUp, w.gameOpen && w.span == nil:
 		return fmt.Errorf("rebuilding the history of epoch %d", w.epoch)
 	case silence > max(silentBlocks*time.Duration(v.Genesis.Constants.BlockTime), silentLeast):
 		return fmt.Errorf("no block for %s", silence.Round(time.Second))
