@@ -86,6 +86,8 @@ func (r *Replica) ready() error {
 
 func (r *Replica) whyNot() string {
 	switch status := r.member.Status(); {
+	case status.Hang != nil:
+		return "the replica's disk hangs: " + status.Hang.Error()
 	case !status.Open:
 		return "the boot gate is shut: " + status.Waiting
 	case status.Leader == 0:

@@ -120,6 +120,7 @@ func (m *metrics) watch(r *Replica) {
 	ofLedger("payout_promise_blocks", "The wait within which promise 2 says that an epoch is paid.", func(l *ledger.Ledger) uint64 { return promise(l.Constants()) })
 	ofNode("gate_open", "1 once the boot gate has opened.", func(s consensus.Status) uint64 { return oneIf(s.Open) })
 	ofNode("leading", "1 while this replica leads.", func(s consensus.Status) uint64 { return oneIf(s.Leading) })
+	ofNode("disk_hangs", "1 while a call to the disk is overdue.", func(s consensus.Status) uint64 { return oneIf(s.Hang != nil) })
 	ofNode("term", "The Raft term.", func(s consensus.Status) uint64 { return s.Term })
 	ofNode("peers_connected", "The other replicas that this one can reach.", func(s consensus.Status) (n uint64) {
 		for _, p := range s.Peers {

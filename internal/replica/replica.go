@@ -55,6 +55,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/ui/explorer"
 )
@@ -129,6 +130,9 @@ type environment struct {
 }
 
 func run(ctx context.Context, cfg Config, h environment, log *slog.Logger) (err error) {
+	// Every store reaches the disk through h.fs, so that no call can hang unnoticed.
+	watchdog := new(storage.Watchdog)
+	h.fs = watchdog.Watch(h.fs)
 	// At some points Pebble meets a failed write with a panic that does not name its cause.
 	h.fs = vfs.OnDiskFull(h.fs, sync.OnceFunc(func() {
 		log.Error("the disk is full; make room, and start the replica again if it stops", "data_dir", cfg.DataDir)
@@ -188,7 +192,7 @@ func run(ctx context.Context, cfg Config, h environment, log *slog.Logger) (err 
 		return daemon.BadKey("seat_listen", "%v; choose a free address of this machine", err)
 	}
 	defer seats.Close()
-	if err := r.join(cfg, credentials, h); err != nil {
+	if err := r.join(cfg, credentials, h, watchdog); err != nil {
 		return err
 	}
 	log.Info("listening", "replica", r.member.ID(), "chain", r.chain, "api", clients.Addr().String(), "seats", seats.Addr().String())
@@ -216,7 +220,7 @@ func (r *Replica) newLedger(g *genesis.Genesis) (*ledger.Ledger, error) {
 	return ledger.New(g, judge.Check)
 }
 
-func (r *Replica) join(cfg Config, credentials consensus.Credentials, h environment) error {
+func (r *Replica) join(cfg Config, credentials consensus.Credentials, h environment, watchdog *storage.Watchdog) error {
 	listener, err := h.listen("tcp", cfg.PeerListen)
 	if err != nil {
 		return daemon.BadKey("peer_listen", "%v; choose a free address of this machine", err)
@@ -229,7 +233,7 @@ func (r *Replica) join(cfg Config, credentials consensus.Credentials, h environm
 	mux.Handle(api.LedgerReplicaProcedure, connect.NewUnaryHandlerSimple(api.LedgerReplicaProcedure, r.Replica)) // for their explorers
 	r.member, err = consensus.Open(consensus.Config{
 		Credentials: credentials, Peers: cfg.peers(), Listener: listener, Handler: mux, Tunnel: r.seats.ServePassed, Held: true,
-		Dir: filepath.Join(cfg.DataDir, "log"), FS: h.fs, Logger: r.log,
+		Dir: filepath.Join(cfg.DataDir, "log"), FS: h.fs, Watchdog: watchdog, Logger: r.log,
 		ElectionTimeout: time.Duration(cfg.ElectionTimeout), RetainEntries: cfg.RetainEntries, AcceptLossAfter: cfg.AcceptLossAfter,
 	}, r.state)
 	if err != nil {

@@ -26,6 +26,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 )
 
 // MaxEntry is the size of the largest entry, in bytes.
@@ -117,6 +119,9 @@ type Config struct {
 	Logger *slog.Logger
 	// FS defaults to the operating system's files.
 	FS vfs.FS
+	// Watchdog, if set, watches FS and the state machine's files. A call that takes
+	// five election timeouts is overdue; see [Status.Hang].
+	Watchdog *storage.Watchdog
 }
 
 // DefaultElectionTimeout replaces a dead leader in about a second.
@@ -142,6 +147,9 @@ type Status struct {
 	Waiting string
 	// Lost says that the replica started without its log, and has not yet passed the gate.
 	Lost bool
+	// Hang names a call to the disk that is overdue, or is nil. While there is one,
+	// the replica passes no barrier and makes no proposal, and it gives up the lead.
+	Hang error
 	// Damage is how many damaged logs the member has moved aside.
 	Damage uint64
 	// The log holds the entries after Compacted, up to Last.

@@ -13,8 +13,8 @@ import (
 const (
 	// electionTicks is the election timeout. A leader sends heartbeats at every tick.
 	electionTicks = 10
-	// stallTicks is how long a leader may fail to apply what is committed
-	// before it hands over to a replica with a working disk.
+	// stallTicks is how long a call to the disk may take before the disk is said to hang,
+	// and how long a leader may fail to apply what is committed before it hands over.
 	stallTicks = 5 * electionTicks
 
 	maxBatchBytes    = 4 << 20   // of the entries in one message, unless there is only one
@@ -39,12 +39,19 @@ type core struct {
 	// lost is true until the disk holds a log that is vouched for.
 	lost bool
 
+	// hang names a call to the disk that is overdue, or is nil. Whoever needs that call, or
+	// a lock that it holds, may wait for ever, and nothing says who that is. So meanwhile
+	// the replica passes no barrier, proposes nothing, hands over the lead and stands for no
+	// election. Its clients go elsewhere, and it still votes and stores as far as it can.
+	hang error
+
 	// Exactly one of gate and raft is set.
 	gate *gate
 	raft *raft.RawNode
 
 	now     uint64 // in ticks
-	stalled int    // ticks for which a committed entry has waited on this leader
+	stalled int    // ticks for which this leader has been unfit, since it last tried to hand over
+	offers  int    // times that it has tried
 	probers map[ID]*prober
 	reads   reads
 	// unstored holds, for each write under way, the messages that wait for it.
@@ -188,18 +195,31 @@ func (c *core) tick() {
 	c.yieldIfStalled()
 }
 
-// yieldIfStalled keeps a leader whose disk hangs from staying leader by
-// heartbeats alone.
+// setHang says how the disk stands.
+func (c *core) setHang(hang error) {
+	switch {
+	case hang != nil && c.hang == nil:
+		c.logger.Error("the disk hangs, so this replica neither leads nor serves until it answers", "error", hang)
+		c.stalled = stallTicks
+	case hang == nil && c.hang != nil:
+		c.logger.Warn("the disk answers again")
+	}
+	c.hang = hang
+}
+
+// yieldIfStalled keeps a leader whose disk hangs, or that cannot apply what is
+// committed, from staying leader by heartbeats alone.
 func (c *core) yieldIfStalled() {
 	s := c.raft.BasicStatus()
-	if s.RaftState != raft.StateLeader || c.done.Index >= s.GetCommit() {
+	if s.RaftState != raft.StateLeader || c.hang == nil && c.done.Index >= s.GetCommit() {
 		c.stalled = 0
 		return
 	}
-	if c.stalled++; c.stalled < stallTicks {
+	c.stalled++
+	if c.stalled < stallTicks {
 		return
 	}
-	c.stalled = 0
+	c.stalled = stallTicks - electionTicks // By then Raft has given up on this heir.
 	var heirs []ID
 	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		if ID(id) != c.id && p.Match >= s.GetCommit() {
@@ -207,7 +227,8 @@ func (c *core) yieldIfStalled() {
 		}
 	})
 	if len(heirs) > 0 {
-		heir := heirs[int(c.now/stallTicks)%len(heirs)] // another each time, in case one is dead
+		c.offers++
+		heir := heirs[c.offers%len(heirs)] // It is another each time, in case one is dead or hangs too.
 		c.logger.Warn("cannot keep up with the log; handing over", "to", heir)
 		c.raft.TransferLeader(uint64(heir))
 	}
@@ -238,6 +259,8 @@ func (c *core) admit(m *pb.Message) bool {
 	case pb.MsgApp:
 		backlog := c.log.between(c.done.Index, c.raft.BasicStatus().GetCommit())
 		return len(m.Entries) == 0 || sizeOf(backlog) <= maxBacklogBytes
+	case pb.MsgTimeoutNow:
+		return c.hang == nil
 	case pb.MsgSnap:
 		// To accept a snapshot is to acknowledge it, so the state comes first.
 		if p := snapshotPosition(m.Snapshot); p.Index > c.saved.Index && !c.log.holds(p) {
@@ -285,6 +308,8 @@ func (c *core) writeFor(m *pb.Message) write {
 
 func (c *core) sendRaft(m *pb.Message) {
 	switch {
+	case m.GetType() == pb.MsgPreVote && c.hang != nil:
+		return
 	case m.GetType() == pb.MsgSnap:
 		// The message that names a snapshot is small, so it is simply repeated until it is accepted.
 		c.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
@@ -312,7 +337,7 @@ func (c *core) propose(term uint64, data []byte) (Position, error) {
 	if len(data) > MaxEntry {
 		return Position{}, ErrTooLarge
 	}
-	if v := c.view(); !v.Leading || v.Term != term {
+	if v := c.view(); !v.Leading || v.Term != term || c.hang != nil {
 		return Position{}, ErrNotLeader
 	}
 	return c.extend(slices.Concat([]byte{entryData}, data))
@@ -328,7 +353,10 @@ func (c *core) extend(entry []byte) (Position, error) {
 
 // applied says that the oldest job, an entry, is done.
 func (c *core) applied(e *pb.Entry, saved Position) {
-	c.saved, c.stalled = saved, 0
+	c.saved = saved
+	if c.hang == nil {
+		c.stalled = 0
+	}
 	if e.GetIndex() > c.done.Index {
 		c.done = positionOf(e)
 	}
@@ -389,7 +417,7 @@ func (c *core) view() View {
 
 func (c *core) status() Status {
 	s := Status{
-		View: c.view(), ID: c.id, Lost: c.lost,
+		View: c.view(), ID: c.id, Lost: c.lost, Hang: c.hang,
 		Compacted: c.log.base.Index, Applied: c.done.Index, Committed: c.done.Index, Last: c.log.last().Index,
 	}
 	if s.Open {

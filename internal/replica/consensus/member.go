@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
@@ -34,6 +35,7 @@ type Member struct {
 	tunnel    func(context.Context, *net.TCPConn)
 	transport *transport
 	store     *store
+	watchdog  *storage.Watchdog
 	applier   applier
 	writes    *queue[write]
 	jobs      *queue[job]
@@ -80,7 +82,7 @@ func Open(cfg Config, machine StateMachine) (*Member, error) {
 	}
 	n := &Member{
 		id: id, logger: cmp.Or(cfg.Logger, slog.Default()), tickEvery: timeout / electionTicks,
-		listener: cfg.Listener, handler: cfg.Handler, tunnel: cfg.Tunnel,
+		listener: cfg.Listener, handler: cfg.Handler, tunnel: cfg.Tunnel, watchdog: cmp.Or(cfg.Watchdog, new(storage.Watchdog)),
 		applier: applier{machine: machine, at: machine.Saved()},
 		writes:  newQueue[write](), jobs: newQueue[job](),
 		viewChanged: make(chan struct{}), progressed: make(chan struct{}),
@@ -202,7 +204,9 @@ func (n *Member) runClock() {
 		case <-ticker.C:
 		}
 		n.step(func(c *core) {
-			if c.tick(); c.gate != nil && c.now%remindEvery == 0 {
+			c.setHang(n.watchdog.Tick(stallTicks))
+			c.tick()
+			if c.gate != nil && c.now%remindEvery == 0 {
 				n.logger.Warn("boot gate still shut", "why", c.waiting())
 			}
 		})

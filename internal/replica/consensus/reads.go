@@ -39,7 +39,7 @@ func (c *core) serveReads() {
 	for r.freed < r.answered && r.index <= c.done.Index {
 		r.freed, r.held, r.index = r.held, r.answered, r.latest
 	}
-	if r.wanted <= r.answered {
+	if r.wanted <= r.answered || c.hang != nil {
 		return
 	}
 	v := c.view()
