@@ -2575,7 +2575,7 @@ func (x *WithdrawalResponse) GetWithdrawal() *Withdrawal {
 type WithdrawalsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// At most 1,000; 0 means 100.
+	// At most 100, which is also what 0 means.
 	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The id of the last withdrawal of the previous answer, to go on from there.
 	Before        string `protobuf:"bytes,3,opt,name=before,proto3" json:"before,omitempty"`
@@ -2968,7 +2968,7 @@ func (x *Sale) GetBought() *Moment {
 type PaymentsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// At most 1,000; 0 means 100.
+	// At most 100, which is also what 0 means.
 	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The cursor of the last payment that the caller has seen. Empty starts at the first.
 	After         string `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`

@@ -1,6 +1,7 @@
 // Package client is the Go API of the bridge's ledger.
 //
-// A Client is given the addresses of the replicas and uses one at a time. If
+// A Client is given the addresses of the replicas and uses one at a time, starting
+// with any, so that a crowd of clients spreads itself over all. If
 // that one fails, falls silent, or loses touch with its peers, the client moves
 // to the next and asks again, until the caller's context ends. Asking again is
 // safe, since the ledger applies a move at most once. No answer is ever older
@@ -18,6 +19,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/url"
@@ -59,6 +61,8 @@ type replica struct {
 type link struct {
 	http     *http.Client
 	ownsHTTP bool
+	exempt   bool
+	inOrder  bool
 	roots    *x509.CertPool
 	maxTip   uint64
 	trusted  bool // nobody can forge a replica's answers
@@ -67,7 +71,14 @@ type link struct {
 // Option changes what Dial, DialWatcher or DialProvider returns.
 type Option func(*link)
 
-// WithHTTPClient sends all requests through h, which should speak HTTP/2.
+// InOrder starts with the first address, for a caller that lists the nearest first.
+func InOrder() Option { return func(l *link) { l.inOrder = true } }
+
+// AsExempt speaks only HTTP/2, so that all calls share one connection. A daemon allows
+// that only to the callers that its operator exempts. Over TLS they get it without this option.
+func AsExempt() Option { return func(l *link) { l.exempt = true } }
+
+// WithHTTPClient sends all requests through h.
 func WithHTTPClient(h *http.Client) Option { return func(l *link) { l.http = h } }
 
 // WithRoots trusts only daemons for which one of roots vouches, and dials every
@@ -99,6 +110,11 @@ func newLink(options []Option) link {
 	if l.http == nil {
 		transport := NewTransport()
 		transport.TLSClientConfig = &tls.Config{RootCAs: l.roots}
+		if l.exempt {
+			transport.Protocols.SetHTTP1(false)
+			transport.Protocols.SetUnencryptedHTTP2(true)
+			transport.MaxConnsPerHost = 32 // or a burst of first calls would each dial
+		}
 		l.http, l.ownsHTTP = &http.Client{Transport: transport}, true
 	}
 	return l
@@ -118,7 +134,7 @@ func (l link) forgeable(addr string) bool {
 }
 
 // Dial returns a client of the replicas at addrs, each a host:port or a URL,
-// which it tries in that order. It connects only when it is first used.
+// which it tries in turn from a random one. It connects only when it is first used.
 func Dial(addrs []string, options ...Option) (*Client, error) {
 	if len(addrs) == 0 {
 		return nil, errors.New("no replica's address was given")
@@ -134,7 +150,11 @@ func Dial(addrs []string, options ...Option) (*Client, error) {
 		c.replicas = append(c.replicas, replica{addr, rpc, received})
 	}
 	c.trusted = c.trusted || !slices.ContainsFunc(addrs, c.forgeable)
-	c.visit = newVisit(0)
+	first := rand.N(len(addrs))
+	if c.inOrder {
+		first = 0
+	}
+	c.visit = newVisit(first)
 	return c, nil
 }
 
@@ -147,17 +167,17 @@ func URL(addr string) string {
 }
 
 // NewTransport returns the transport that a Client uses unless it is given
-// another: HTTP/2, in the clear for http:// addresses.
+// another: HTTP/1.1, or HTTP/2 where TLS offers that.
 func NewTransport() *http.Transport {
 	var protocols http.Protocols
-	protocols.SetUnencryptedHTTP2(true)
+	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
 	return &http.Transport{
 		Protocols:           &protocols,
 		DialContext:         (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
 		TLSHandshakeTimeout: 10 * time.Second,
-		MaxConnsPerHost:     32, // or a burst of first calls would each dial
-		IdleConnTimeout:     time.Minute,
+		MaxIdleConnsPerHost: 64,
+		IdleConnTimeout:     20 * time.Second, // a daemon resets a stranger's idle connection after 30
 		DisableCompression:  true,
 		HTTP2: &http.HTTP2Config{
 			MaxReadFrameSize: 1 << 20,

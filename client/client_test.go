@@ -3,7 +3,6 @@ package client_test
 import (
 	"context"
 	"errors"
-	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -60,13 +59,11 @@ func dial(t *testing.T, replicas ...*scripted) *client.Client {
 	for _, r := range replicas {
 		_, handler := api.NewLedgerHandler(r)
 		server := httptest.NewUnstartedServer(handler)
-		server.Config.Protocols = new(http.Protocols)
-		server.Config.Protocols.SetUnencryptedHTTP2(true)
 		server.Start()
 		t.Cleanup(server.Close)
 		addrs = append(addrs, server.URL)
 	}
-	c, err := client.Dial(addrs)
+	c, err := client.Dial(addrs, client.InOrder())
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -28,7 +28,7 @@ func (c *Client) SubmitRaw(ctx context.Context, envelope []byte) ([]chain.Receip
 	var answer *api.SubmitResponse
 	err := c.retry(ctx, func(ctx context.Context, r replica) (err error) {
 		answer, err = r.Submit(ctx, &api.SubmitRequest{Envelope: envelope})
-		if len(envelope) > chain.MaxEnvelopeSize && connect.CodeOf(err) == connect.CodeResourceExhausted {
+		if connect.CodeOf(err) == connect.CodeResourceExhausted {
 			return chain.Oversized
 		}
 		return err

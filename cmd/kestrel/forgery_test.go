@@ -91,8 +91,6 @@ func TestOneWatchersLieIsNotReportedAgainstAnothersWord(t *testing.T) {
 	liar := httptest.NewUnstartedServer(connect.NewUnaryHandlerSimple(api.WatcherVerdictProcedure, func(context.Context, *api.MessageID) (*api.VerdictResponse, error) {
 		return &api.VerdictResponse{Rejection: "overdraft", Confirmed: true, Why: "Kestrel rejected it. No money moved."}, nil
 	}))
-	liar.Config.Protocols = new(http.Protocols)
-	liar.Config.Protocols.SetUnencryptedHTTP2(true)
 	liar.Start()
 	defer liar.Close()
 	thief := term.run("kestrel key new thief.key")

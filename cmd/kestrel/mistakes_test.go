@@ -79,8 +79,6 @@ func (term *terminal) link(method string, handle func(w http.ResponseWriter, r *
 		}
 		handle(w, r, replica)
 	}))
-	link.Config.Protocols = new(http.Protocols)
-	link.Config.Protocols.SetUnencryptedHTTP2(true)
 	link.Start()
 	term.t.Cleanup(link.Close)
 	return link.Listener.Addr().String()

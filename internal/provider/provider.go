@@ -103,7 +103,7 @@ func open(c Config, log *slog.Logger) (p *provider, err error) {
 	if err != nil {
 		return nil, daemon.BadKey("ca", "%v; name a file of certificates in PEM, or leave it out", err)
 	}
-	if p.ledger, err = client.Dial(c.Replicas, trust, client.WithTrustedNetwork(c.TrustNetwork)); err != nil {
+	if p.ledger, err = client.Dial(c.Replicas, client.InOrder(), trust, client.WithTrustedNetwork(c.TrustNetwork)); err != nil {
 		return nil, daemon.BadKey("replicas", "%v; write each as host:port", err)
 	}
 	// No hash vouches for the rate, and a false one would have each buy tip the most that it may.

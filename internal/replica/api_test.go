@@ -214,7 +214,7 @@ func TestAStrangerWhoHoldsEveryStreamDoesNotBlindAWatcher(t *testing.T) {
 	c := startCluster(t, 1, constants)
 	transport := client.NewTransport()
 	t.Cleanup(transport.CloseIdleConnections)
-	hog := api.NewLedgerClient(&http.Client{Transport: transport}, client.URL(c.members[0].addr))
+	hog := api.NewLedgerClient(&http.Client{Transport: transport}, client.URL(c.members[0].api.Addr().String()))
 	ctx, dropped := context.WithCancel(c.ctx)
 	defer dropped()
 	var streams sync.WaitGroup

@@ -8,6 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
@@ -120,7 +121,8 @@ func (r *Replica) barrier(ctx context.Context) error {
 	defer cancel()
 	next := b.begun.Load() + 1
 	wait.Wake(b.wanted)
-	if b.passed.Await(ctx, func(passed uint64) bool { return passed >= next }) != nil {
+	passed := func(number uint64) bool { return number >= next }
+	if daemon.Aside(ctx, func() error { return b.passed.Await(ctx, passed) }) != nil {
 		return r.unavailable()
 	}
 	return nil

@@ -20,7 +20,7 @@ const (
 
 	// partSize is the most of a block that a client is handed at a time, and
 	// so the most that one who does not read can keep in memory.
-	partSize = 256 << 10
+	partSize = 64 << 10
 )
 
 // blockCache holds the blocks last applied and the blocks last read from the

@@ -198,7 +198,7 @@ func (c *cluster) dial(members ...*member) *client.Client {
 	for _, m := range members {
 		addrs = append(addrs, m.addr)
 	}
-	cl, err := client.Dial(addrs)
+	cl, err := client.Dial(addrs, client.InOrder())
 	must(c.t, err)
 	c.t.Cleanup(cl.Close)
 	return cl

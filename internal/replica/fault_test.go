@@ -244,9 +244,14 @@ func (u *users) check(m *member) {
 	must(c.t, err)
 	indexed := 0
 	for i := range testAccounts {
-		answer, err := cl.Withdrawals(c.ctx, account(i), chain.MoveID{}, maxListed)
-		must(c.t, err)
-		indexed += len(answer.Withdrawals)
+		for before, more := (chain.MoveID{}), true; more; {
+			answer, err := cl.Withdrawals(c.ctx, account(i), before, maxListed)
+			must(c.t, err)
+			for _, w := range answer.Withdrawals {
+				must(c.t, before.UnmarshalText([]byte(w.Id)))
+			}
+			indexed, more = indexed+len(answer.Withdrawals), answer.More
+		}
 	}
 	if want := len(u.saved); found != want || len(messages) != want || indexed != want {
 		c.t.Errorf("%d moves were saved, but %s has %d in blocks, %d in the inbox and %d by account", want, m.name, found, len(messages), indexed)

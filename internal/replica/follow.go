@@ -32,7 +32,7 @@ func (r *Replica) Follow(ctx context.Context, request *api.FollowRequest, stream
 		last, checked := r.lastBarrier.Get()
 		head, applied := r.state.head.Get()
 		if next <= head.height {
-			if err := r.sendBlock(ctx, stream, next, f); err != nil {
+			if err := r.sendBlock(stream, next, f); err != nil {
 				return err
 			}
 			next++
@@ -41,16 +41,23 @@ func (r *Replica) Follow(ctx context.Context, request *api.FollowRequest, stream
 		if last.lost() {
 			return r.unavailable()
 		}
-		select {
-		case <-applied:
-		case <-checked:
-			if last, _ := r.lastBarrier.Get(); !last.lost() {
-				if err := stream.Send(r.heartbeat(r.state.height())); err != nil {
-					return err
-				}
+		beat := false
+		err := daemon.Aside(ctx, func() error {
+			select {
+			case <-applied:
+			case <-checked:
+				beat = true
+			case <-ctx.Done():
 			}
-		case <-ctx.Done():
+			return ctx.Err()
+		})
+		if err != nil {
 			return r.unavailable()
+		}
+		if last, _ := r.lastBarrier.Get(); beat && !last.lost() {
+			if err := stream.Send(r.heartbeat(r.state.height())); err != nil {
+				return err
+			}
 		}
 	}
 }
@@ -59,13 +66,10 @@ func (r *Replica) heartbeat(head uint64) *api.FollowResponse {
 	return &api.FollowResponse{Head: head, BlockTimeMs: uint64(r.blockTime.Milliseconds())}
 }
 
-func (r *Replica) sendBlock(ctx context.Context, stream *connect.ServerStream[api.FollowResponse], height uint64, f form) (err error) {
+func (r *Replica) sendBlock(stream *connect.ServerStream[api.FollowResponse], height uint64, f form) (err error) {
 	for offset := 0; ; offset += partSize {
 		m := r.heartbeat(r.state.height())
-		read := func() { m.Block, m.Rest, err = r.state.blocks.part(height, f, offset) }
-		if refused := daemon.Work(ctx, read); refused != nil {
-			return refused
-		}
+		m.Block, m.Rest, err = r.state.blocks.part(height, f, offset)
 		if err != nil {
 			return err
 		}

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -10,7 +9,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
-	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
 
 // Move implements api.LedgerHandler.
@@ -24,14 +22,11 @@ func (r *Replica) Move(ctx context.Context, request *api.MoveRequest) (*api.Move
 		return nil, err
 	}
 	answer := &api.MoveResponse{Height: now.head.Height}
-	refused := daemon.Work(ctx, func() {
-		var m archive.Move
-		var found bool
-		if m, found, err = r.state.archive.Move(id); found && m.Height <= now.head.Height {
-			answer.Move, err = r.describeMove(now, m)
-		}
-	})
-	return answer, cmp.Or(refused, err)
+	m, found, err := r.state.archive.Move(id)
+	if found && m.Height <= now.head.Height {
+		answer.Move, err = r.describeMove(now, m)
+	}
+	return answer, err
 }
 
 func (r *Replica) describeMove(now payoutForecast, m archive.Move) (*api.Move, error) {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -13,7 +12,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
-	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
 
 var paymentKinds = map[archive.PaymentKind]string{archive.Paid: "payment", archive.PaidOut: "payout", archive.Sold: "sale"}
@@ -35,10 +33,7 @@ func (r *Replica) Payments(ctx context.Context, request *api.PaymentsRequest) (*
 	if err != nil || !known {
 		return answer, err
 	}
-	limit := int(min(cmp.Or(request.Limit, usualListed), maxListed))
-	if err := daemon.Pay(ctx, time.Duration(limit)*listingPrice); err != nil {
-		return nil, err
-	}
+	limit := int(min(cmp.Or(request.Limit, maxListed), maxListed))
 	list, err := r.state.archive.Payments(key, account.Index, from, answer.Height, limit+1)
 	if err != nil {
 		return nil, err

@@ -15,10 +15,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
 
-// bytesPerItem is the memory that a call is charged for each move, message or
-// claim that it handles.
-const bytesPerItem = 400
-
 // read calls look with a ledger that holds every block committed before the
 // call, and returns once the archive holds them too. No block is applied
 // during look, so it must not wait for the disk.
@@ -26,17 +22,18 @@ func (r *Replica) read(ctx context.Context, look func(*ledger.Ledger)) error {
 	if err := r.barrier(ctx); err != nil {
 		return err
 	}
-	var height uint64
-	err := daemon.Work(ctx, func() {
-		r.state.mu.RLock()
-		defer r.state.mu.RUnlock()
-		height = r.state.ledger.Height()
-		look(r.state.ledger)
-	})
-	if err == nil && r.state.reach(ctx, height) != nil {
+	if r.state.reach(ctx, r.state.look(look)) != nil {
 		return r.unavailable()
 	}
-	return err
+	return nil
+}
+
+// look shows the ledger to a reader, and returns its height.
+func (s *state) look(reader func(*ledger.Ledger)) uint64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	reader(s.ledger)
+	return s.ledger.Height()
 }
 
 func parseID(field, text string) (id chain.MoveID, err error) {
@@ -171,11 +168,7 @@ func (r *Replica) Game(ctx context.Context, request *api.GameRequest) (*api.Game
 		}
 		answer = cache.answer
 	})
-	if err != nil {
-		return nil, err
-	}
-	// The description is shared, but each caller is sent a copy of its own.
-	return answer, daemon.Hold(ctx, len(answer.Game.GetGraph())+bytesPerItem*len(answer.Game.GetClaims()))
+	return answer, err
 }
 
 func describeGame(l *ledger.Ledger, withGraph bool) *api.GameResponse {
@@ -207,16 +200,10 @@ func (r *Replica) Inbox(ctx context.Context, request *api.InboxRequest) (*api.In
 		return answer, err
 	}
 	count := min(cmp.Or(request.Limit, api.MaxInboxMessages), api.MaxInboxMessages, answer.Total-request.First)
-	if err := daemon.Hold(ctx, bytesPerItem*int(count)); err != nil {
-		return nil, err
+	messages, err := r.state.archive.Messages(e.Number, e.OpenedAt, request.First, count)
+	answer.Messages = make([]*api.Message, len(messages))
+	for i, m := range messages {
+		answer.Messages[i] = api.NewMessage(m)
 	}
-	refused := daemon.Work(ctx, func() {
-		var messages []chain.Message
-		messages, err = r.state.archive.Messages(e.Number, e.OpenedAt, request.First, count)
-		answer.Messages = make([]*api.Message, len(messages))
-		for i, m := range messages {
-			answer.Messages[i] = api.NewMessage(m)
-		}
-	})
-	return answer, cmp.Or(refused, err)
+	return answer, err
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"sync"
 
@@ -9,7 +8,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/replica/rates"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
-	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
 
 // Rates implements api.LedgerHandler.
@@ -23,10 +21,9 @@ func (r *Replica) Rates(ctx context.Context, _ *api.RatesRequest) (*api.RatesRes
 	if err != nil {
 		return nil, err
 	}
-	var blocks []rates.Block
-	refused := daemon.Work(ctx, func() { blocks, err = r.state.summaries.upTo(height, r.constants, r.state.blocks) })
+	blocks, err := r.state.summaries.upTo(height, r.constants, r.state.blocks)
 	going := rates.Going(r.constants, blocks, room)
-	return &api.RatesResponse{Height: height, Slot: going.Slot, CallUnit: going.CallUnit, UrgentSlot: going.UrgentSlot}, cmp.Or(refused, err)
+	return &api.RatesResponse{Height: height, Slot: going.Slot, CallUnit: going.CallUnit, UrgentSlot: going.UrgentSlot}, err
 }
 
 // summaries holds what the rates need of the newest blocks, each at its height

@@ -10,25 +10,29 @@ import (
 
 // relay sends a submission to each leader in turn until one decides it. The
 // replica had reached height since before it sent the first copy.
-func (r *Replica) relay(ctx context.Context, s submission, since uint64) (decision, error) {
-	for resent := false; ; {
-		route, replaced := r.route.Get()
-		if route != nil {
-			switch v, err := route.submit(ctx, s); {
-			case errors.Is(err, errRouteClosed):
+func (r *Replica) relay(ctx context.Context, s submission, since uint64) (v decision, err error) {
+	resent := false
+	err = daemon.Aside(ctx, func() error {
+		for {
+			route, replaced := r.route.Get()
+			if route != nil {
+				v, err = route.submit(ctx, s)
+				if !errors.Is(err, errRouteClosed) {
+					return err
+				}
 				resent = true
-			case err == nil && resent:
-				return r.reconcile(ctx, s, since, v)
-			default:
-				return v, err
+			}
+			select {
+			case <-replaced:
+			case <-ctx.Done():
+				return ctx.Err()
 			}
 		}
-		select {
-		case <-replaced:
-		case <-ctx.Done():
-			return decision{}, ctx.Err()
-		}
+	})
+	if err != nil || !resent {
+		return v, err
 	}
+	return r.reconcile(ctx, s, since, v)
 }
 
 var errUndecided = errors.New("an earlier copy of the move may still be waiting")
@@ -39,11 +43,8 @@ func (r *Replica) reconcile(ctx context.Context, s submission, since uint64, v d
 	if err := r.state.reach(ctx, v.height); err != nil {
 		return decision{}, err
 	}
-	// After a change of leader every waiting call comes here at once, and each may decode whole blocks.
-	var heights map[chain.MoveID]uint64
-	var failure error
-	refused := daemon.Work(ctx, func() { heights, failure = r.heightsOf(s, since, v.height) })
-	if err := errors.Join(refused, failure); err != nil {
+	heights, err := r.heightsOf(s, since, v.height)
+	if err != nil {
 		return decision{}, err
 	}
 	for i, id := range s.ids {

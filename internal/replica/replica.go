@@ -8,7 +8,7 @@
 //
 // Any other move, and a page from anyone, takes this one:
 //
-//	client -> any replica's public port (daemon.Port: its host's account)
+//	client -> any replica's public port (daemon.Port: a place, and turns)
 //	       -> signature, screen -> forwarded to the leader -> the pool
 //
 // From there on they share their way:

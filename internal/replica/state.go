@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
@@ -224,5 +225,8 @@ func (s *state) height() uint64 {
 
 // reach waits until the block at a height is applied.
 func (s *state) reach(ctx context.Context, height uint64) error {
-	return s.head.Await(ctx, func(h head) bool { return h.height >= height })
+	if s.height() >= height {
+		return nil
+	}
+	return daemon.Aside(ctx, func() error { return s.head.Await(ctx, func(h head) bool { return h.height >= height }) })
 }

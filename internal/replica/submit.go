@@ -9,7 +9,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/replica/pool"
-	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
 
 // decision answers each move of an envelope. It is true as of a committed block.
@@ -23,13 +22,6 @@ type submission struct {
 	encoded []byte
 	entries []chain.Entry
 	ids     []chain.MoveID
-}
-
-// relayPrice is what a caller pays for the leader's part in a submission. It is
-// set high, since every replica's callers share one leader: a core's worth of
-// them can send it 20,000 moves a second, or 20 MB.
-func (s submission) relayPrice() time.Duration {
-	return time.Duration(len(s.entries))*50*time.Microsecond + time.Duration(len(s.encoded))*50*time.Nanosecond
 }
 
 // route takes submissions to the pool of one leader in one term.
@@ -46,25 +38,12 @@ func (r *Replica) Submit(ctx context.Context, request *api.SubmitRequest) (*api.
 	if !r.gateOpen.Load() {
 		return nil, r.unavailable()
 	}
-	var s submission
-	var reason chain.Reason
-	var first screening
-	err := daemon.Work(ctx, func() {
-		if s, reason = r.open(request.Envelope); reason == chain.OK {
-			first = r.screen(s)
-		}
-	})
-	if err != nil {
-		return nil, err
-	}
+	s, reason := r.open(request.Envelope)
 	if reason != chain.OK {
 		r.metrics.refused(reason)
 		return &api.SubmitResponse{Refusal: reason.String()}, nil
 	}
-	if err := daemon.Hold(ctx, bytesPerItem*len(s.entries)); err != nil {
-		return nil, err
-	}
-	v, err := r.decide(ctx, s, first)
+	v, err := r.decide(ctx, s)
 	if errors.Is(err, archive.ErrIncomplete) {
 		return nil, err
 	} else if err != nil {
@@ -90,7 +69,7 @@ func (r *Replica) open(encoded []byte) (submission, chain.Reason) {
 }
 
 // decide takes a submission to the leader, unless this replica can answer it.
-func (r *Replica) decide(ctx context.Context, s submission, seen screening) (decision, error) {
+func (r *Replica) decide(ctx context.Context, s submission) (decision, error) {
 	if v, ok, _ := r.recall(s); ok { // if the archive cannot tell, the ledger still applies no move twice
 		return v, nil
 	}
@@ -99,19 +78,15 @@ func (r *Replica) decide(ctx context.Context, s submission, seen screening) (dec
 
 	// Moves that are sure to be refused stop here, and never reach the leader. But the
 	// state that refused them may have been old, so they are screened again after a barrier.
+	seen := r.screen(s)
 	if seen.refused {
 		if err := r.barrier(ctx); err != nil {
 			return decision{}, err
 		}
-		if err := daemon.Work(ctx, func() { seen = r.screen(s) }); err != nil {
-			return decision{}, err
-		}
+		seen = r.screen(s)
 	}
 	v, err := seen.decision, error(nil)
 	if !seen.refused {
-		if err := daemon.Pay(ctx, s.relayPrice()); err != nil {
-			return decision{}, err
-		}
 		v, err = r.relay(ctx, s, seen.height)
 	}
 	if err != nil || v.receipts[0].Saved() || s.entries[0].Move.Kind().Game() {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -14,17 +13,11 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
-	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
 
-const (
-	usualListed = 100
-	maxListed   = 1000
-
-	// listingPrice is what a caller pays for each withdrawal or payment that it asks to have listed.
-	listingPrice = 20 * time.Microsecond
-)
+// maxListed keeps a list of withdrawals or payments to about one turn at the public port.
+const maxListed = 100
 
 // Withdrawal implements api.LedgerHandler.
 func (r *Replica) Withdrawal(ctx context.Context, request *api.WithdrawalRequest) (*api.WithdrawalResponse, error) {
@@ -65,10 +58,7 @@ func (r *Replica) Withdrawals(ctx context.Context, request *api.WithdrawalsReque
 	if err != nil {
 		return nil, err
 	}
-	limit := int(min(cmp.Or(request.Limit, usualListed), maxListed))
-	if err := daemon.Pay(ctx, time.Duration(limit)*listingPrice); err != nil {
-		return nil, err
-	}
+	limit := int(min(cmp.Or(request.Limit, maxListed), maxListed))
 	list, err := r.state.archive.Withdrawals(account.Index, before, limit+1)
 	if err != nil {
 		return nil, err

@@ -60,7 +60,7 @@ func TestALongInboxComesFromEveryReplicaThatRuns(t *testing.T) {
 		unasked.Wait()
 		close(allAsked)
 	}()
-	c, err := client.Dial(addrs)
+	c, err := client.Dial(addrs, client.InOrder())
 	if err != nil {
 		t.Fatal(err)
 	}

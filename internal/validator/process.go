@@ -47,13 +47,13 @@ func Open(ctx context.Context, c Config, log *slog.Logger) (*Validator, error) {
 	if err != nil {
 		return nil, daemon.BadKey("ca", "%v; name a file of certificates in PEM, or leave it out", err)
 	}
-	ledger, err := client.Dial(c.Replicas, trust)
+	ledger, err := client.Dial(c.Replicas, client.InOrder(), trust)
 	if err != nil {
 		return nil, daemon.BadKey("replicas", "%v; write each as host:port", err)
 	}
 	o.Ledger = replicas{ledger}
-	o.PublicLedger, _ = client.Dial(c.Replicas, trust) // they were good a moment ago
-	transfers, _ := client.Dial(c.Replicas, trust)
+	o.PublicLedger, _ = client.Dial(c.Replicas, client.InOrder(), trust) // they were good a moment ago
+	transfers, _ := client.Dial(c.Replicas, client.InOrder(), trust)
 	o.States = transfers.States()
 	if o.Secret != nil {
 		if err := o.dialDoors(c); err != nil {

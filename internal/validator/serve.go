@@ -61,16 +61,14 @@ func (s *service) current(ctx context.Context) (view, error) {
 		return view{}, connect.NewError(connect.CodeUnavailable, errors.New("cannot reach the ledger"))
 	}
 	for {
-		w, changed := s.v.view.Get()
+		w, _ := s.v.view.Get()
 		if w.state == nil {
 			return view{}, connect.NewError(connect.CodeUnavailable, s.v.readiness(w))
 		}
 		if w.confirmed >= confirmed {
 			return w, nil
 		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
+		if daemon.Aside(ctx, func() error { return s.v.view.Await(ctx, func(w view) bool { return w.confirmed >= confirmed }) }) != nil {
 			return view{}, connect.NewError(connect.CodeUnavailable, fmt.Errorf("has yet to see epoch %d confirmed", confirmed))
 		}
 	}
@@ -102,7 +100,15 @@ func (s *service) closed(ctx context.Context, epoch uint64) (chain.Close, error)
 // inTurn makes a stranger's query, and keeps the token until the ledger has answered, even
 // if the stranger has gone. The replica charges the seat for a query that is cancelled,
 // so strangers who hung up at once could otherwise run up a debt without any bound.
-func inTurn[T any](ctx context.Context, token chan struct{}, query func(context.Context) (T, error)) (none T, _ error) {
+func inTurn[T any](ctx context.Context, token chan struct{}, query func(context.Context) (T, error)) (answer T, err error) {
+	err = daemon.Aside(ctx, func() error {
+		answer, err = withToken(ctx, token, query)
+		return err
+	})
+	return answer, err
+}
+
+func withToken[T any](ctx context.Context, token chan struct{}, query func(context.Context) (T, error)) (none T, _ error) {
 	select {
 	case token <- struct{}{}:
 	case <-ctx.Done():
@@ -139,9 +145,12 @@ func (s *service) Balance(ctx context.Context, r *api.BalanceRequest) (*api.Bala
 	}
 	answer := &api.BalanceResponse{Balance: machine.Balance(w.state, r.Account), Epoch: w.confirmed}
 	if r.Unconfirmed { // the ledger has been asked since the call began, so its height is recent enough
-		answer.Unconfirmed = s.v.verdicts.unconfirmedBalance(ctx, r.Account, s.v.Ledger.Height())
+		err = daemon.Aside(ctx, func() error {
+			answer.Unconfirmed = s.v.verdicts.unconfirmedBalance(ctx, r.Account, s.v.Ledger.Height())
+			return nil
+		})
 	}
-	return answer, nil
+	return answer, err
 }
 
 func (s *service) Page(ctx context.Context, r *api.PageRequest) (*api.PageResponse, error) {

@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
@@ -113,10 +114,11 @@ func (s *service) Verdict(ctx context.Context, m *api.MessageID) (*api.VerdictRe
 func (d *verdicts) findUnconfirmed(ctx context.Context, _ view, m *api.MessageID) (byte, error) {
 	d.asked.Set(true)
 	var statuses []byte
-	err := d.unconfirmed.Await(ctx, func(all map[uint64][]byte) bool {
+	executed := func(all map[uint64][]byte) bool {
 		statuses = all[m.Epoch]
 		return int(m.Number) < len(statuses)
-	})
+	}
+	err := daemon.Aside(ctx, func() error { return d.unconfirmed.Await(ctx, executed) })
 	if err != nil {
 		return 0, connect.NewError(connect.CodeUnavailable, fmt.Errorf("has yet to execute message %d of epoch %d", m.Number, m.Epoch))
 	}

@@ -221,7 +221,7 @@ func DialCalls(secret ed25519.PrivateKey, authority chain.Key, doors []string) (
 	if err != nil {
 		return nil, err
 	}
-	return client.Dial(URLs(doors), client.WithHTTPClient(web))
+	return client.Dial(URLs(doors), client.InOrder(), client.WithHTTPClient(web))
 }
 
 // URLs gives the base URL of each seats' port.

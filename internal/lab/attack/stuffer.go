@@ -57,8 +57,8 @@ func (s *Stuffer) Fill(on bool) { s.fill.set(on) }
 func (s *Stuffer) Garbage(on bool) { s.garbage.set(on) }
 
 // Run stuffs the replicas at addrs, whenever it is switched on, until ctx ends.
-func (s *Stuffer) Run(ctx context.Context, addrs []string) error {
-	c, err := client.Dial(addrs)
+func (s *Stuffer) Run(ctx context.Context, addrs []string, options ...client.Option) error {
+	c, err := client.Dial(addrs, options...)
 	if err != nil {
 		return err
 	}

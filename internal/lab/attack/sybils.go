@@ -88,10 +88,10 @@ func (s *Sybils) Note() string {
 }
 
 // Run attacks the replicas at addrs until ctx ends.
-func (s *Sybils) Run(ctx context.Context, addrs []string) error {
+func (s *Sybils) Run(ctx context.Context, addrs []string, options ...client.Option) error {
 	var clients []*client.Client // each starts at another replica
 	for i := range addrs {
-		c, err := client.Dial(slices.Concat(addrs[i:], addrs[:i]))
+		c, err := client.Dial(slices.Concat(addrs[i:], addrs[:i]), append(options, client.InOrder())...)
 		if err != nil {
 			return err
 		}

@@ -47,7 +47,7 @@ func (s *stage) visit(ctx context.Context, addrs []string) error {
 	transport := client.NewTransport()
 	transport.DialContext = (&net.Dialer{Timeout: 3 * time.Second, LocalAddr: &net.TCPAddr{IP: bystanderHost}}).DialContext
 	defer transport.CloseIdleConnections()
-	c, err := client.Dial(addrs, client.WithHTTPClient(&http.Client{Transport: transport}))
+	c, err := client.Dial(addrs, client.InOrder(), client.WithHTTPClient(&http.Client{Transport: transport}))
 	if err != nil {
 		return err
 	}

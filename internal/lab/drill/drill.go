@@ -195,12 +195,12 @@ func (s *supervisor) act(running *sync.WaitGroup) error {
 	s.stuffer.Garbage(s.Stuffing.Garbage)
 	stuffing, stop := context.WithCancel(s.ctx)
 	s.stopStuffing = stop
-	start("the stuffers", func() error { return s.stuffer.Run(stuffing, s.public) })
+	start("the stuffers", func() error { return s.stuffer.Run(stuffing, s.public, client.AsExempt()) })
 	if s.sybils != nil {
-		start("the sybils", func() error { return s.sybils.Run(stuffing, s.public) })
+		start("the sybils", func() error { return s.sybils.Run(stuffing, s.public, client.AsExempt()) })
 		start(freeUser, s.withdrawForFree)
 	}
-	start(users, func() error { return s.load.Run(s.ctx, s.public, s.out) })
+	start(users, func() error { return s.load.Run(s.ctx, s.public, s.out, client.AsExempt()) })
 	start(attackers, func() error { return s.attack.Run(s.ctx, s.public) })
 	return cmp.Or(s.supervise(), context.Cause(s.ctx))
 }

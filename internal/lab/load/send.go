@@ -110,10 +110,10 @@ type answer struct {
 // Run sends the plan's requests to the replicas at addrs, starting in the
 // epoch that is open, and adds them to the record in dir. It waits out any
 // fault, and returns once its withdrawals are settled or ctx ends.
-func (l *Load) Run(ctx context.Context, addrs []string, dir string) (err error) {
+func (l *Load) Run(ctx context.Context, addrs []string, dir string, options ...client.Option) (err error) {
 	r := &run{Load: l, answers: make(chan answer, maxInFlight), inFlight: map[int]chan struct{}{}, counts: l.Progress()}
 	for i := range max(len(addrs), 1) {
-		c, err := client.Dial(slices.Concat(addrs[i:], addrs[:i]))
+		c, err := client.Dial(slices.Concat(addrs[i:], addrs[:i]), append(options, client.InOrder())...)
 		if err != nil {
 			return err
 		}

@@ -3,7 +3,6 @@ package record
 import (
 	"context"
 	"errors"
-	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -87,8 +86,6 @@ func serve(t *testing.T, f *fakeReplica) string {
 	t.Helper()
 	_, handler := api.NewLedgerHandler(f)
 	server := httptest.NewUnstartedServer(handler)
-	server.Config.Protocols = new(http.Protocols)
-	server.Config.Protocols.SetUnencryptedHTTP2(true)
 	server.Start()
 	t.Cleanup(server.Close)
 	return server.Listener.Addr().String()
@@ -96,7 +93,7 @@ func serve(t *testing.T, f *fakeReplica) string {
 
 func TestSubmissionsAreKeptWithTheirAnswers(t *testing.T) {
 	dir, up := newRecord(t), serve(t, &fakeReplica{})
-	c, err := client.Dial([]string{serve(t, &fakeReplica{down: true}), up})
+	c, err := client.Dial([]string{serve(t, &fakeReplica{down: true}), up}, client.InOrder())
 	must(t, err)
 	defer c.Close()
 	w, err := Open(dir, Users)

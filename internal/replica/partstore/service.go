@@ -34,9 +34,8 @@ type service struct {
 	uploads bool
 }
 
-func (s service) Holdings(ctx context.Context, _ *api.HoldingsRequest) (answer *api.HoldingsResponse, err error) {
-	err = daemon.Work(ctx, func() { answer = s.store.Describe() })
-	return answer, err
+func (s service) Holdings(context.Context, *api.HoldingsRequest) (*api.HoldingsResponse, error) {
+	return s.store.Describe(), nil
 }
 
 // Describe is Holdings in the schema's form.
@@ -63,7 +62,7 @@ func parseID(name *api.PartID) (parts.ID, error) {
 }
 
 // Download holds one part at a time, and nothing else, while its caller reads.
-func (s service) Download(ctx context.Context, r *api.DownloadRequest, stream *connect.ServerStream[api.Part]) error {
+func (s service) Download(_ context.Context, r *api.DownloadRequest, stream *connect.ServerStream[api.Part]) error {
 	if len(r.Ids) > api.MaxParts {
 		return errTooMany
 	}
@@ -72,10 +71,7 @@ func (s service) Download(ctx context.Context, r *api.DownloadRequest, stream *c
 		if err != nil {
 			return err
 		}
-		var data []byte // none, if the store lacks the part
-		if err := daemon.Work(ctx, func() { data, _ = s.store.Get(id) }); err != nil {
-			return err
-		}
+		data, _ := s.store.Get(id) // none, if the store lacks the part
 		if err := stream.Send(&api.Part{Id: name, Data: data}); err != nil {
 			return err
 		}
@@ -85,13 +81,13 @@ func (s service) Download(ctx context.Context, r *api.DownloadRequest, stream *c
 
 // Upload ends at the first part that is of no use. Either the caller lies, or
 // someone else is sending the same parts, and it had better ask again.
-func (s service) Upload(ctx context.Context, stream *connect.ClientStream[api.Part]) (*api.UploadResponse, error) {
+func (s service) Upload(_ context.Context, stream *connect.ClientStream[api.Part]) (*api.UploadResponse, error) {
 	if !s.uploads {
 		return nil, connect.NewError(connect.CodePermissionDenied, errors.New("only the seats' port takes uploads"))
 	}
 	answer := new(api.UploadResponse)
 	for stream.Receive() {
-		if err := s.put(ctx, stream.Msg()); errors.Is(err, ErrNotLacking) {
+		if err := s.put(stream.Msg()); errors.Is(err, ErrNotLacking) {
 			break
 		} else if err != nil {
 			return nil, err
@@ -101,16 +97,12 @@ func (s service) Upload(ctx context.Context, stream *connect.ClientStream[api.Pa
 	return answer, stream.Err()
 }
 
-// put charges the caller for the check. The write is free, since there are only
-// as many as the store lacks, and a slow disk must not hold up the port's other work.
-func (s service) put(ctx context.Context, part *api.Part) error {
+func (s service) put(part *api.Part) error {
 	id, err := parseID(part.Id)
 	if err != nil {
 		return err
 	}
-	if gone := daemon.Work(ctx, func() { err = s.store.check(id, part.Data) }); gone != nil {
-		return gone
-	}
+	err = s.store.check(id, part.Data)
 	if err == nil {
 		err = s.store.putChecked(id, part.Data)
 	}

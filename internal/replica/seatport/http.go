@@ -6,11 +6,13 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/kestrel-bridge/kestrel/internal/access/door"
-	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
@@ -66,9 +68,20 @@ func (p *Port) work(ctx context.Context, s *seat, do func()) error {
 		return err
 	}
 	return wait.Holding(ctx, p.cores, func() error {
-		s.cpu.owed.Add(int64(daemon.Timed(do)))
+		s.cpu.owed.Add(int64(timed(do)))
 		return nil
 	})
+}
+
+// timed measures the processor time of do. Its wall time would charge a seat for waiting.
+func timed(do func()) time.Duration {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var before, after unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &before) // every thread has this clock
+	do()
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &after)
+	return time.Duration(after.Nano() - before.Nano())
 }
 
 // handOver gives a connection to the HTTP server, and returns once it has closed.
@@ -124,7 +137,7 @@ func (p *Port) meter(next http.Handler) http.Handler {
 			if err := s.cpu.pay(ctx, callPrice); err != nil {
 				return err
 			}
-			next.ServeHTTP(w, r.WithContext(daemon.WithWork(ctx, func(do func()) error { return p.work(ctx, s, do) })))
+			s.cpu.owed.Add(int64(timed(func() { next.ServeHTTP(w, r) })))
 			return nil
 		})
 	})

@@ -36,7 +36,7 @@ func TestOnlyTheConfiguredSitesMayCall(t *testing.T) {
 		for _, r := range []*http.Request{preflight, call} {
 			r.Header.Set("Origin", c.from)
 			w := httptest.NewRecorder()
-			p.newServer(t.Context(), http.NotFoundHandler()).Handler.ServeHTTP(w, r.WithContext(withConnection(t.Context(), nil)))
+			allowOrigins(p.origins, http.NotFoundHandler()).ServeHTTP(w, r)
 			if got := w.Header().Get("Access-Control-Allow-Origin"); got != c.answer {
 				t.Errorf("with origins %q, %s from %s allows %q, not %q", c.origins, r.Method, c.from, got, c.answer)
 			}

@@ -1,16 +1,25 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"log/slog"
+	"math"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/netip"
 	"runtime"
+	"runtime/debug"
 	"slices"
+	"sync"
+	"syscall"
 	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // Public is the part of a daemon's settings that concerns its public port.
@@ -18,72 +27,56 @@ type Public struct {
 	TLSCert string `toml:"tls_cert,omitempty" name:"tls-cert" type:"path" placeholder:"FILE" help:"A certificate chain, in PEM. With it, the public port speaks only TLS."`
 	TLSKey  string `toml:"tls_key,omitempty" name:"tls-key" type:"path" placeholder:"FILE" help:"That certificate's private key, in PEM."`
 
-	Exempt      []string `toml:"exempt,omitempty" placeholder:"IP[/BITS]" help:"Callers that the public port does not limit, such as a proxy that limits its own."`
-	PublicCores float64  `toml:"public_cores,omitempty" placeholder:"CORES" help:"The processor time that all other callers share; 0 means a quarter of the cores, and one at most."`
+	Exempt      []string `toml:"exempt,omitempty" placeholder:"IP[/BITS]" help:"Callers that the public port does not limit, such as a proxy that limits its own. Only they get HTTP/2 and gRPC."`
+	PublicCores int      `toml:"public_cores,omitempty" placeholder:"CORES" help:"How many of the other callers may run at once; 0 means one for every four cores."`
 
 	Origins []string `toml:"origins,omitempty" placeholder:"URL" help:"The sites whose pages may call its API, such as https://wallet.example.com; * means any."`
 }
 
-// Limits on one connection. All but the last are chosen so that what a
-// connection holds, apart from its calls, stays under connectionBytes.
 const (
-	maxHeaderBytes = 8 << 10
-	maxFrameBytes  = 16 << 10
-	receiveWindow  = 128 << 10
+	// These two apply to exempt callers.
+	maxStreams  = 8192 // calls at once on one connection
+	idleTimeout = 2 * time.Minute
 
-	// The kernel doubles these. Left alone, it would give each socket megabytes,
-	// out of an allowance that the replicas' own links need too.
-	socketReadBuffer  = 64 << 10
-	socketWriteBuffer = 128 << 10
-
-	maxStreams = 8192 // calls at once
+	stopTimeout = 250 * time.Millisecond
 )
 
-const (
-	headerTimeout = 5 * time.Second
-	bodyTimeout   = 20 * time.Second
-	writeTimeout  = 30 * time.Second // for each write, so that a stream can last
-	idleTimeout   = 2 * time.Minute
-	stopTimeout   = 250 * time.Millisecond
-)
-
-// Port serves HTTP to strangers.
+// Port serves HTTP to strangers, however many come.
 //
-// It shares two things among the hosts that call: memory and processor time.
-// Whatever a connection or a call holds is counted against its host, and when
-// the memory is used up, the host that holds the most loses its oldest
-// connection (memory.go). Whatever a host makes the daemon do is paid for from
-// that host's balance of time. A host whose balance is spent is neither read
-// from nor written to, and the port tops up such hosts in turn, at a fixed rate
-// (pace.go). So a flood costs a fixed amount however large it is, and someone at
-// another host waits for one small turn of each flooding host.
+// Each stranger's connection is one goroutine, which runs only while it holds
+// one of a few turns (connection.go). TLS, parsing, signatures and the disk all
+// happen inside a turn, so nothing has a price: it is timed, and charged to the
+// host. Hosts that have lately cost little are served first, and the rest share
+// a quarter of the time (turns.go). The places for connections are fixed in
+// number. When they are full a newcomer is reset before its handshake, unless it
+// can replace a caller that is heavy, silent or streaming (places.go).
 //
-// Handlers need no limits of their own. They only tell the port of costs that
-// it cannot see, with Work, Hold and Pay (call.go).
+// HTTP/2 would give a peer work and queues outside its turns, so strangers get
+// HTTP/1.1 (http1.go). Exempt callers get the library's server, and no limits.
+//
+// A handler must keep its answers small, and wait only inside Aside.
 type Port struct {
 	log     *slog.Logger
-	tls     *tls.Config // nil in the clear
+	tls     *tls.Config // for strangers; nil in the clear
 	exempt  []netip.Prefix
 	origins []string
-	hosts   *hosts
-	cores   chan struct{} // one for each call that is in Work
-	self    *pipeListener
+	trusted *pipeListener
+	made    time.Time
 
-	idleAfter time.Duration
+	mu       sync.Mutex
+	schedule *schedule
+	timer    *time.Timer   // has the schedule decide again
+	timerDue time.Duration // when it will, unless that is past
 }
 
 // NewPort returns a port with the given settings.
 func NewPort(c Public, log *slog.Logger) (p *Port, err error) {
-	cores := runtime.GOMAXPROCS(0)
-	if !(c.PublicCores >= 0) {
-		return nil, BadKey("public_cores", "is negative; leave it out, or give a number of cores, such as 0.5")
-	} else if c.PublicCores == 0 {
-		c.PublicCores = min(float64(cores)/4, 1)
+	if c.PublicCores < 0 {
+		return nil, BadKey("public_cores", "is negative; leave it out, or give a number of cores, such as 2")
 	}
-	p = &Port{
-		log: log, hosts: newHosts(memoryBudget, c.PublicCores),
-		cores: make(chan struct{}, max(cores/2, 1)), self: newPipeListener(), idleAfter: idleTimeout,
-	}
+	turns := cmp.Or(c.PublicCores, max(runtime.GOMAXPROCS(0)/4, 1))
+	p = &Port{log: log, trusted: newPipeListener(), made: time.Now(), schedule: newSchedule(turns, placesAllowed(), rand.Uint64())}
+	p.timer = time.AfterFunc(math.MaxInt64, func() { p.update(func(*schedule, time.Duration) {}) })
 	for _, text := range c.Exempt {
 		prefix, err := netip.ParsePrefix(text)
 		if addr, notAddr := netip.ParseAddr(text); notAddr == nil {
@@ -101,6 +94,15 @@ func NewPort(c Public, log *slog.Logger) (p *Port, err error) {
 	return p, err
 }
 
+// placesAllowed leaves half of the file descriptors to the daemon itself.
+func placesAllowed() int {
+	var files syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
+		return maxPlaces
+	}
+	return int(min(files.Cur/2, maxPlaces))
+}
+
 func (c Public) loadTLS() (config *tls.Config, err error) {
 	switch {
 	case c.TLSCert == "" && c.TLSKey != "":
@@ -112,7 +114,11 @@ func (c Public) loadTLS() (config *tls.Config, err error) {
 		if err != nil {
 			return nil, BadKey("tls_cert", "%v; name a certificate in PEM, and its key in tls_key", err)
 		}
-		config = &tls.Config{Certificates: []tls.Certificate{pair}, NextProtos: []string{"h2", "http/1.1"}, MinVersion: tls.VersionTLS13}
+		config = &tls.Config{
+			Certificates: []tls.Certificate{pair}, NextProtos: []string{"http/1.1"}, MinVersion: tls.VersionTLS13,
+			// The larger curves cost many times as much, and a caller would get to choose them.
+			CurvePreferences: []tls.CurveID{tls.X25519MLKEM768, tls.X25519, tls.CurveP256},
+		}
 	}
 	return config, err
 }
@@ -127,62 +133,138 @@ func Serve(ctx context.Context, l net.Listener, handler http.Handler, log *slog.
 	return p.Serve(ctx, l, handler)
 }
 
-// Serve serves HTTP/1.1 and HTTP/2 until ctx ends, which also ends the context
-// of every request. It then returns nil. Call it only once.
+// Serve serves until ctx ends, which also ends the context of every request. It
+// then closes the listener, which must be of TCP, and returns nil. Call it only once.
 func (p *Port) Serve(ctx context.Context, l net.Listener, handler http.Handler) error {
+	ctx, cancel := context.WithCancel(ctx)
+	handler = allowOrigins(p.origins, handler)
 	server := p.newServer(ctx, handler)
-	failed := make(chan error, 2)
-	go func() { failed <- server.Serve(meteredListener{l, p}) }()
-	go func() { failed <- server.Serve(p.self) }()
-	select {
-	case err := <-failed:
-		return errors.Join(err, server.Close())
-	case <-ctx.Done():
-	}
-	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopTimeout)
-	defer cancel()
+	var serving sync.WaitGroup
+	serving.Go(func() { _ = server.Serve(p.trusted) }) // it ends only when it is shut down
+	context.AfterFunc(ctx, func() { _ = l.Close() })   // Accept sees it
+
+	err := p.accept(ctx, l, func(open context.Context, c *connection) {
+		serving.Go(func() { p.serveStranger(open, c, handler) })
+	})
+	cancel()
+
+	// Calls get a moment to end before the daemon closes what they read, but one that is stuck must not hold it up.
+	grace, stopped := context.WithTimeout(context.WithoutCancel(ctx), stopTimeout)
+	defer stopped()
 	if server.Shutdown(grace) != nil {
-		return server.Close()
+		_ = server.Close() // its listener cannot fail to close
 	}
-	return nil
+	go func() {
+		serving.Wait()
+		stopped()
+	}()
+	<-grace.Done()
+	return err
 }
 
+// accept takes no turn, or a flood would fill the kernel's queue, which is first
+// come, first served. Being one goroutine, it takes one core at most.
+func (p *Port) accept(ctx context.Context, l net.Listener, serve func(context.Context, *connection)) error {
+	trustedTLS := p.tls.Clone()
+	if trustedTLS != nil {
+		trustedTLS.NextProtos = []string{"h2", "http/1.1"}
+	}
+	for {
+		conn, err := l.Accept()
+		switch {
+		case err == nil:
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return fmt.Errorf("accepting callers: %w", err)
+		default: // the process is short of file descriptors or memory, for now
+			p.log.Debug("could not accept a caller", "error", err)
+			wait.For(ctx, 10*time.Millisecond)
+			continue
+		}
+		socket := conn.(*net.TCPConn)
+		from := socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap().WithZone("")
+		if p.exempts(from) {
+			if trustedTLS != nil {
+				conn = tls.Server(conn, trustedTLS)
+			}
+			_ = p.trusted.handOver(ctx, conn) // it fails only when the port is stopping
+		} else if c, open := p.admit(ctx, socket, from); c != nil {
+			serve(open, c)
+		}
+	}
+}
+
+// admit returns a stranger's connection, and a context that lasts as long. If
+// there is no place for it, it resets the socket and returns nil.
+func (p *Port) admit(ctx context.Context, socket *net.TCPConn, from netip.Addr) (*connection, context.Context) {
+	// Every close is a reset, so that the kernel keeps nothing for a caller who is gone.
+	// These calls fail only on a socket that is closed already.
+	_ = socket.SetLinger(0)
+	raw, _ := socket.SyscallConn()
+	open, hangUp := context.WithCancel(ctx)
+	c := &connection{Conn: socket, raw: raw, port: p, granted: make(chan struct{}, 1), hangUp: hangUp}
+	c.caller.connection = c
+	var in bool
+	p.update(func(s *schedule, now time.Duration) { in = s.admit(now, &c.caller, from) })
+	if !in {
+		hangUp()
+		_ = socket.Close()
+		return nil, nil
+	}
+	_, _ = socket.SetReadBuffer(socketReadBuffer), socket.SetWriteBuffer(socketWriteBuffer)
+	context.AfterFunc(open, func() { _ = socket.Close() })
+	return c, context.WithValue(open, connectionKey{}, c)
+}
+
+func (p *Port) serveStranger(ctx context.Context, c *connection, handler http.Handler) {
+	defer func() {
+		if cause := recover(); cause != nil && cause != http.ErrAbortHandler { //nolint:errorlint // it is what was passed to panic
+			p.log.Error("a handler panicked", "cause", cause, "stack", string(debug.Stack()))
+		}
+		c.hangUp()
+		c.rest(aside)
+		p.update(func(s *schedule, _ time.Duration) { s.leave(&c.caller) })
+	}()
+	if c.awaitTurn() {
+		c.serve(ctx, p.tls, handler)
+	}
+}
+
+// update tells the schedule of an event, and does what it then decides.
+func (p *Port) update(event func(s *schedule, now time.Duration)) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Since(p.made)
+	event(p.schedule, now)
+	d := p.schedule.decide(now)
+	for _, c := range d.run {
+		c.connection.granted <- struct{}{}
+	}
+	for _, c := range d.out {
+		close(c.connection.granted)
+		c.connection.hangUp()
+	}
+	if d.again != 0 && (p.timerDue <= now || d.again < p.timerDue) {
+		p.timerDue = d.again
+		p.timer.Reset(d.again - now)
+	}
+}
+
+// newServer makes the server for exempt callers.
 func (p *Port) newServer(ctx context.Context, handler http.Handler) *http.Server {
-	// The listener takes TLS off, so the server sees even HTTP/2 in the clear.
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	return &http.Server{
-		Handler:           p.meter(allowOrigins(p.origins, handler)),
+		Handler:           handler,
 		Protocols:         &protocols,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ConnContext:       withConnection,
 		ErrorLog:          slog.NewLogLogger(p.log.Handler(), slog.LevelDebug),
-		ReadHeaderTimeout: headerTimeout,
-		ReadTimeout:       bodyTimeout,
-		IdleTimeout:       -1, // see closeWhenIdle
-		ConnState:         p.closeWhenIdle,
-		MaxHeaderBytes:    maxHeaderBytes,
-		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams:          maxStreams,
-			MaxReadFrameSize:              maxFrameBytes,
-			MaxReceiveBufferPerConnection: receiveWindow,
-			MaxReceiveBufferPerStream:     receiveWindow,
-			SendPingTimeout:               writeTimeout,
-			PingTimeout:                   writeTimeout,
-			WriteByteTimeout:              writeTimeout,
-		},
-	}
-}
-
-// closeWhenIdle stands in for the server's own timer. When HTTP/2 loses a
-// connection that has calls open, it starts that timer again. All that the
-// connection held would then stay in memory, uncounted, for idleTimeout.
-func (p *Port) closeWhenIdle(conn net.Conn, state http.ConnState) {
-	if c, ok := conn.(*meteredConn); ok && state == http.StateIdle && c.account.open.Err() == nil {
-		c.account.idle.Reset(p.idleAfter)
-	} else if ok {
-		c.account.idle.Stop()
+		ReadHeaderTimeout: patience,
+		IdleTimeout:       idleTimeout,
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreams, SendPingTimeout: patience, PingTimeout: patience, WriteByteTimeout: patience},
 	}
 }
 
@@ -198,10 +280,11 @@ const SelfAddr = "http://self"
 func (p *Port) Self() *http.Client {
 	var protocols http.Protocols
 	protocols.SetUnencryptedHTTP2(true)
-	return &http.Client{Transport: &http.Transport{Protocols: &protocols, DialContext: p.self.dial, DisableCompression: true}}
+	return &http.Client{Transport: &http.Transport{Protocols: &protocols, DialContext: p.trusted.dial, DisableCompression: true}}
 }
 
-// pipeListener accepts connections that are dialled in this process.
+// pipeListener hands the library's server its connections: those of exempt
+// callers, and those that are dialled in this process.
 type pipeListener struct {
 	conns chan net.Conn
 	open  context.Context
@@ -216,14 +299,18 @@ func newPipeListener() *pipeListener {
 
 func (l *pipeListener) dial(ctx context.Context, _, _ string) (net.Conn, error) {
 	near, far := net.Pipe()
+	return near, l.handOver(ctx, far)
+}
+
+// handOver closes the connection if the server does not take it.
+func (l *pipeListener) handOver(ctx context.Context, conn net.Conn) error {
 	select {
-	case l.conns <- far:
-		return near, nil
+	case l.conns <- conn:
+		return nil
 	case <-l.open.Done():
-		return nil, net.ErrClosed
 	case <-ctx.Done():
-		return nil, ctx.Err()
 	}
+	return errors.Join(net.ErrClosed, conn.Close())
 }
 
 func (l *pipeListener) Accept() (net.Conn, error) {

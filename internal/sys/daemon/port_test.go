@@ -1,23 +1,20 @@
 package daemon
 
 import (
-	"bytes"
+	"bufio"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
-	"net/http/httptest"
-	"os"
-	"runtime"
-	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
-	"weak"
 
 	"connectrpc.com/connect"
 
@@ -25,6 +22,15 @@ import (
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon/daemontest"
 )
+
+func newTestPort(t *testing.T, c Public) *Port {
+	c.PublicCores = 1
+	p, err := NewPort(c, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return p
+}
 
 func serve(t *testing.T, p *Port, handler http.Handler) (addr string) {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
@@ -37,193 +43,235 @@ func serve(t *testing.T, p *Port, handler http.Handler) (addr string) {
 	return l.Addr().String()
 }
 
-func send(t *testing.T, addr string, request []byte) net.Conn {
-	conn, err := net.Dial("tcp", addr)
+// send connects from the host'th address of loopback.
+func send(t *testing.T, addr string, host int, request string) net.Conn {
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 1, byte(host))}}
+	conn, err := dialer.Dial("tcp", addr)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { conn.Close() })
-	_, _ = conn.Write(request) // the port may hang up
+	_ = conn.SetDeadline(time.Now().Add(patience / 2)) // so that none of the port's own timeouts can satisfy a test
+	_, _ = io.WriteString(conn, request)               // the port may hang up
 	return conn
 }
 
-func expectServed(t *testing.T, addr string) {
+func get(path string) string { return "GET " + path + " HTTP/1.1\r\nHost: x\r\n\r\n" }
+
+// answerOn is the status and the body of the next answer.
+func answerOn(t *testing.T, from io.Reader, method string) string {
 	t.Helper()
-	answer, err := http.Post("http://"+addr, "text/plain", strings.NewReader("hello"))
+	answer, err := http.ReadResponse(bufio.NewReader(from), &http.Request{Method: method})
 	if err != nil {
 		t.Fatal(err)
 	}
-	if answer.Body.Close(); answer.StatusCode != http.StatusOK {
-		t.Fatalf("a newcomer is answered %s", answer.Status)
+	defer answer.Body.Close()
+	body, err := io.ReadAll(answer.Body)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return fmt.Sprintf("%d %s", answer.StatusCode, body)
+}
+
+func expectAnswer(t *testing.T, from io.Reader, want string) {
+	t.Helper()
+	if got := answerOn(t, from, http.MethodGet); !strings.HasPrefix(got, want) {
+		t.Fatalf("the answer is %.80q, and not %.80q", got, want)
 	}
 }
 
-// expectHungUp must not be satisfied by one of the server's timeouts.
-func expectHungUp(t *testing.T, conn net.Conn, within time.Duration) {
+func expectReset(t *testing.T, conn net.Conn) {
 	t.Helper()
-	_ = conn.SetReadDeadline(time.Now().Add(within))
-	if _, err := io.Copy(io.Discard, conn); errors.Is(err, os.ErrDeadlineExceeded) {
-		t.Fatal("the connection is still open")
+	if _, err := io.Copy(io.Discard, conn); !errors.Is(err, syscall.ECONNRESET) {
+		t.Fatalf("the connection ended with %v, and not with a reset", err)
 	}
 }
 
-func awaitHolding(t *testing.T, p *Port, bytes int) {
+func (p *Port) await(t *testing.T, enough func(*schedule) bool) {
 	t.Helper()
-	for deadline := time.Now().Add(bodyTimeout); p.hosts.holding() < bytes; time.Sleep(time.Millisecond) {
+	for deadline, done := time.Now().Add(patience/2), false; !done; time.Sleep(ms) {
+		p.update(func(s *schedule, _ time.Duration) { done = enough(s) })
 		if time.Now().After(deadline) {
-			t.Fatalf("%d bytes are counted, and not %d", p.hosts.holding(), bytes)
+			t.Fatal("the port never got there")
 		}
 	}
 }
 
-var ok = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "ok") })
-
-func TestIdleConnectionsMakeWayForANewcomer(t *testing.T) {
-	addr := serve(t, smallPort(t, 3*connectionBytes), ok)
-	oldest := send(t, addr, []byte("GET / HTTP/1.1\r\nHost: x\r\n\r\n"))
-	send(t, addr, nil)
-	send(t, addr, nil)
-	expectServed(t, addr)
-	expectHungUp(t, oldest, idleTimeout/4)
+func testMux() *http.ServeMux {
+	mux := http.NewServeMux()
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		fmt.Fprintf(w, "ok%s", body)
+	})
+	mux.HandleFunc("/stream", func(w http.ResponseWriter, _ *http.Request) {
+		for _, word := range []string{"one", "", "two"} {
+			fmt.Fprint(w, word)
+			_ = http.NewResponseController(w).Flush()
+		}
+	})
+	mux.HandleFunc("/nothing", func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) })
+	mux.HandleFunc("/long", func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(make([]byte, 20*placeBytes)) })
+	mux.HandleFunc("/panic", func(http.ResponseWriter, *http.Request) { panic("on purpose") })
+	return mux
 }
 
-func TestSlowTransfersMakeWayForANewcomer(t *testing.T) {
-	const size = 30 << 20
-	for name, request := range map[string]string{
-		"sender": fmt.Sprintf("POST /read HTTP/1.1\r\nHost: x\r\nContent-Length: %d\r\n\r\n%s", size, make([]byte, size/requestFactor)),
-		"reader": "GET /write HTTP/1.1\r\nHost: x\r\n\r\n",
-	} {
-		t.Run(name, func(t *testing.T) {
-			mux := http.NewServeMux()
-			mux.Handle("/", ok)
-			mux.HandleFunc("/write", func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(make([]byte, size/answerFactor)) })
-			p := smallPort(t, size+2*connectionBytes)
-			addr := serve(t, p, mux)
-			slow := send(t, addr, []byte(request))
-			awaitHolding(t, p, size+connectionBytes+callBytes)
-			expectServed(t, addr)
-			expectHungUp(t, slow, bodyTimeout/2)
-		})
-	}
-}
-
-// unread opens calls over HTTP/2, and gives their answers a window of 0 bytes.
-func unread(calls int, path string, fields int) []byte {
-	const data, headers, settings, endStream, endHeaders = 0, 1, 4, 1, 4
-	out := []byte("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n")
-	frame := func(kind, flags byte, stream int, payload []byte) {
-		out = binary.BigEndian.AppendUint32(out, uint32(len(payload))<<8|uint32(kind))
-		out = append(binary.BigEndian.AppendUint32(append(out, flags), uint32(stream)), payload...)
-	}
-	frame(settings, 0, 0, []byte{0, 4, 0, 0, 0, 0})
-	// In HPACK: POST, http, then the authority, the path and the content type.
-	head := slices.Concat([]byte{0x83, 0x86, 1, 1, 'x', 4, byte(len(path))}, []byte(path), []byte("\x0f\x10\x11application/proto"))
-	for i := range fields {
-		head = fmt.Appendf(head, "\x00\x04h%03d\x01v", i)
-	}
-	for i := range calls {
-		frame(headers, endHeaders, 2*i+1, head)
-		frame(data, endStream, 2*i+1, nil)
-	}
-	return out
-}
-
-func TestSmallAnswersThatAreNeverReadCount(t *testing.T) {
-	const calls = 50
-	addr := serve(t, smallPort(t, connectionBytes+(calls-1)*callBytes), ok)
-	expectHungUp(t, send(t, addr, unread(calls, "/", 0)), writeTimeout/2)
-	expectServed(t, addr)
-}
-
-func realMemory() int {
-	runtime.GC()
-	runtime.GC() // the second empties the pools
-	var m runtime.MemStats
-	runtime.ReadMemStats(&m)
-	return int(m.HeapInuse + m.StackInuse)
-}
-
-// The budget bounds nothing unless what is counted is at least what is held.
-func TestTheCountedMemoryCoversTheRealMemory(t *testing.T) {
-	const size, calls = 1<<20 + 1, 2000
-	envelope := append(binary.AppendUvarint([]byte{10}, size), make([]byte, size)...)
-	post := func(path string, body []byte) []byte {
-		return fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: x\r\nContent-Type: application/proto\r\nContent-Length: %d\r\n\r\n%s", path, len(body), body)
+func TestStrangersGetHTTP1(t *testing.T) {
+	addr := serve(t, newTestPort(t, Public{}), testMux())
+	post := func(fields, body string) string { return "POST / HTTP/1.1\r\nHost: x\r\n" + fields + "\r\n\r\n" + body }
+	sized := func(n int) string { return post(fmt.Sprint("Content-Length: ", n), strings.Repeat("a", n)) }
+	chunked := func(n int) string {
+		return post("Transfer-Encoding: chunked", fmt.Sprintf("%x\r\n%s\r\n0\r\n\r\n", n, strings.Repeat("a", n)))
 	}
 	for name, c := range map[string]struct {
-		request     []byte
-		connections int
-		calls       int
+		request string
+		answers []string
+		closes  bool
 	}{
-		"connections":    {unread(1, "/wait", 0), 200, 200},
-		"calls":          {unread(calls, "/wait", 0), 1, calls},
-		"headers":        {unread(calls, "/wait", 195), 1, calls},
-		"large requests": {post("/wait", envelope), 20, 20},
-		"large answers":  {unread(20, "/answer", 0), 1, 20},
+		"two at once":        {get("/") + get("/stream"), []string{"200 ok", "200 onetwo"}, false},
+		"only the head":      {"HEAD /stream HTTP/1.1\r\nHost: x\r\n\r\n", []string{"200 "}, false},
+		"no content":         {get("/nothing"), []string{"204 "}, false},
+		"a long answer":      {get("/long"), []string{"200 " + string(make([]byte, 20*placeBytes))}, false},
+		"the largest":        {sized(maxBodyBytes), []string{"200 ok" + strings.Repeat("a", maxBodyBytes)}, false},
+		"in chunks":          {chunked(3), []string{"200 okaaa"}, false},
+		"asking for leave":   {post("Expect: 100-continue\r\nContent-Length: 1", "a"), []string{"100 ", "200 oka"}, false},
+		"a byte too many":    {sized(maxBodyBytes + 1), []string{"429 "}, true},
+		"too many in chunks": {chunked(maxBodyBytes + 1), []string{"429 "}, true},
+		"the last":           {post("Connection: close", ""), []string{"200 ok"}, true},
+		"HTTP/1.0":           {"GET /stream HTTP/1.0\r\n\r\n", []string{"200 onetwo"}, true},
+		"HTTP/2":             {"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", []string{"505 "}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			arrived := make(chan struct{}, c.calls)
-			mux := http.NewServeMux()
-			mux.Handle("/wait", connect.NewUnaryHandlerSimple("/wait", func(ctx context.Context, r *api.SubmitRequest) (*api.SubmitRequest, error) {
-				decoded := bytes.Clone(r.Envelope)
-				arrived <- struct{}{}
-				<-ctx.Done()
-				runtime.KeepAlive(decoded)
-				return r, ctx.Err()
-			}))
-			mux.Handle("/answer", connect.NewUnaryHandlerSimple("/answer", func(context.Context, *api.SubmitRequest) (*api.SubmitRequest, error) {
-				arrived <- struct{}{}
-				return &api.SubmitRequest{Envelope: make([]byte, size)}, nil
-			}))
-			p := smallPort(t, memoryBudget)
-			addr, before := serve(t, p, mux), realMemory()
-			for range c.connections {
-				send(t, addr, c.request)
+			conn := send(t, addr, 1, c.request)
+			from := bufio.NewReader(conn)
+			for _, want := range c.answers {
+				if got := answerOn(t, from, strings.Fields(c.request)[0]); !strings.HasPrefix(got, want) {
+					t.Fatalf("the answer is %.80q, and not %.80q", got, want)
+				}
 			}
-			for range c.calls {
-				<-arrived
+			if !c.closes {
+				_, _ = io.WriteString(conn, get("/"))
+				expectAnswer(t, from, "200 ok")
+			} else if _, err := from.ReadByte(); !errors.Is(err, io.EOF) {
+				t.Errorf("after the answer comes %v", err)
 			}
-			if name == "large answers" {
-				awaitHolding(t, p, c.calls*size)
-			}
-			for counted := 0; counted != p.hosts.holding(); time.Sleep(100 * time.Millisecond) {
-				counted = p.hosts.holding()
-			}
-			held, counted := realMemory()-before, p.hosts.holding()
-			if name == "headers" && counted < calls*(callBytes+195*64) {
-				t.Error("the headers are not counted")
-			}
-			if t.Logf("%d KiB are held, and %d counted", held>>10, counted>>10); held > counted {
-				t.Fail()
-			}
+		})
+	}
+	var fields string
+	for i := range maxHeaderFields + 1 {
+		fields += fmt.Sprintf("H%d: v\r\n", i)
+	}
+	for _, request := range []string{"nonsense\r\n", get("/" + strings.Repeat("a", maxHeaderBytes)), post(fields+"H: v", ""), get("/panic")} {
+		expectReset(t, send(t, addr, 1, request))
+	}
+	expectAnswer(t, send(t, addr, 1, get("/")), "200 ok")
+}
+
+func TestThoseWhoKeepThePortWaitingAreResetForANewcomer(t *testing.T) {
+	for name, c := range map[string]struct {
+		request string
+		places  int
+	}{
+		"silent":      {"", 1},
+		"idle":        {get("/"), 1},
+		"slow sender": {"POST / HTTP/1.1\r\nHost: x\r\nContent-Length: 9\r\n\r\nabc", 1},
+		"slow reader": {get("/long"), 21},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := newTestPort(t, Public{})
+			p.schedule.places = c.places
+			addr := serve(t, p, testMux())
+			slow := send(t, addr, 1, c.request)
+			p.await(t, func(s *schedule) bool {
+				return s.taken == c.places && s.callers[0].burden(time.Since(p.made)) > 2*allowance
+			})
+			expectAnswer(t, send(t, addr, 2, get("/")), "200 ok")
+			expectReset(t, slow)
 		})
 	}
 }
 
-func TestWaitingCallsDoNotKeepTheBuffersOfEarlierOnes(t *testing.T) {
-	const large, calls = 4_000_000, 40
-	p := smallPort(t, memoryBudget)
-	addr := serve(t, p, connect.NewUnaryHandlerSimple("/", func(context.Context, *api.SubmitRequest) (*api.SubmitRequest, error) {
-		return &api.SubmitRequest{Envelope: make([]byte, 10_000)}, nil
+func TestPuttingACallerOutEndsItsCall(t *testing.T) {
+	p, waiting, ended := newTestPort(t, Public{}), make(chan struct{}), make(chan error)
+	addr := serve(t, p, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		ended <- Aside(r.Context(), func() error {
+			close(waiting)
+			<-r.Context().Done()
+			return nil
+		})
 	}))
-	body := append(binary.AppendUvarint([]byte{10}, large), make([]byte, large)...)
-	before := realMemory()
-	for i := range calls {
-		answer, err := http.Post("http://"+addr, "application/proto", bytes.NewReader(body))
-		if err != nil {
-			t.Fatal(err)
-		}
-		answer.Body.Close()
-		slow := unread(1, "/", 0)
-		if i%2 == 0 {
-			slow = []byte("POST / HTTP/1.1\r\nHost: x\r\nContent-Type: application/proto\r\nContent-Length: 9\r\n\r\n")
-		}
-		send(t, addr, slow)
-		time.Sleep(5 * time.Millisecond) // for it to be handed the buffer, if it can be
+	conn := send(t, addr, 1, get("/"))
+	<-waiting
+	p.update(func(s *schedule, _ time.Duration) { s.evict(s.callers[0]) })
+	if err := <-ended; !errors.Is(err, errPutOut) {
+		t.Errorf("the handler is told %v", err)
 	}
-	if held, counted := realMemory()-before, p.hosts.holding(); held > counted {
-		t.Errorf("%d KiB are held, and %d counted", held>>10, counted>>10)
+	expectReset(t, conn)
+}
+
+func TestHandlersRunOnlyInTurnsAndWaitOutsideThem(t *testing.T) {
+	const calls = 50
+	p := newTestPort(t, Public{})
+	var arrived sync.WaitGroup
+	arrived.Add(calls)
+	var withoutTurn atomic.Int64
+	addr := serve(t, p, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		expect := func(turn bool) {
+			p.update(func(*schedule, time.Duration) {
+				if doing := r.Context().Value(connectionKey{}).(*connection).caller.activity; turn != (doing == running || doing == stuck) {
+					withoutTurn.Add(1)
+				}
+			})
+		}
+		expect(true)
+		_ = Aside(r.Context(), func() error {
+			expect(false)
+			arrived.Done()
+			arrived.Wait()
+			return nil
+		})
+		expect(true)
+	}))
+	var conns []net.Conn
+	for host := range calls {
+		conns = append(conns, send(t, addr, 1+host, get("/")))
 	}
+	for _, conn := range conns {
+		expectAnswer(t, conn, "200")
+	}
+	if n := withoutTurn.Load(); n > 0 {
+		t.Errorf("%d times a handler ran without a turn, or waited with one", n)
+	}
+}
+
+// The handler knows nothing of the port, so no procedure can be written that escapes this.
+func TestAHandlerThatHangsDoesNotUseUpTheTurns(t *testing.T) {
+	p, mux, disk := newTestPort(t, Public{}), testMux(), make(chan struct{})
+	mux.HandleFunc("/disk", func(http.ResponseWriter, *http.Request) { <-disk })
+	addr := serve(t, p, mux)
+	var hung []net.Conn
+	for host := range stuckPerTurn {
+		hung = append(hung, send(t, addr, 1+host, get("/disk")))
+	}
+	p.await(t, func(s *schedule) bool { return s.shut("/disk") })
+	expectAnswer(t, send(t, addr, 100, get("/")), "200 ok")
+	expectAnswer(t, send(t, addr, 101, get("/disk")), "503")
+	close(disk)
+	for _, conn := range hung {
+		expectAnswer(t, conn, "200")
+	}
+	expectAnswer(t, send(t, addr, 102, get("/disk")), "200")
+}
+
+func TestOneCallerWhoNeverStopsSendingDoesNotKeepItsTurn(t *testing.T) {
+	p := newTestPort(t, Public{})
+	addr := serve(t, p, testMux())
+	const requests = 20_000
+	conn := send(t, addr, 1, "")
+	go io.Copy(io.Discard, conn)                                //nolint:errcheck // it ends with the test
+	go io.WriteString(conn, strings.Repeat(get("/"), requests)) //nolint:errcheck // likewise
+	p.await(t, func(s *schedule) bool { return len(s.callers) == 1 && s.callers[0].heavy })
+	expectAnswer(t, send(t, addr, 2, get("/")), "200 ok")
 }
 
 func TestAPortWithACertificateSpeaksOnlyTLS(t *testing.T) {
@@ -233,21 +281,14 @@ func TestAPortWithACertificateSpeaksOnlyTLS(t *testing.T) {
 		func(context.Context, *api.WatcherStatusRequest) (*api.WatcherStatus, error) {
 			return new(api.WatcherStatus), nil
 		}))
-	trusting := func(path string) client.Option {
-		option, err := client.WithCAFile(path)
-		if err != nil {
-			t.Fatal(err)
-		}
-		return option
-	}
 	other, _ := daemontest.Certificate(t)
 	for name, c := range map[string]struct {
 		watcher *client.Watcher
 		served  bool
 	}{
-		"with its certificate":    {client.DialWatcher(addr, trusting(cert)), true},
+		"with its certificate":    {client.DialWatcher(addr, trusting(t, cert)), true},
 		"from inside":             {client.DialWatcher(SelfAddr, client.WithHTTPClient(p.Self())), true},
-		"with another":            {client.DialWatcher(addr, trusting(other)), false},
+		"with another":            {client.DialWatcher(addr, trusting(t, other)), false},
 		"with the system's roots": {client.DialWatcher("https://" + addr), false},
 		"in the clear":            {client.DialWatcher(addr), false},
 	} {
@@ -257,40 +298,33 @@ func TestAPortWithACertificateSpeaksOnlyTLS(t *testing.T) {
 	}
 }
 
-func TestEachPartOfACallIsPaidFor(t *testing.T) {
-	const calls, messages, size = 200, 3, 2000
-	p := smallPort(t, memoryBudget)
-	addr := serve(t, p, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		for range messages {
-			_, _ = w.Write(make([]byte, size))
-			_ = http.NewResponseController(w).Flush()
-		}
-	}))
-	const request = "GET / HTTP/1.1\r\nHost: x\r\n"
-	conn := send(t, addr, []byte(strings.Repeat(request+"\r\n", calls)+request+"Connection: close\r\n\r\n"))
-	expectHungUp(t, conn, time.Minute)
-	// Each message is also one write by the handler and one to the socket.
-	expectPaid(t, p, calls*(callPrice+messages*(flushPrice+size*bytePrice+2*transferPrice)))
+func trusting(t *testing.T, path string) client.Option {
+	option, err := client.WithCAFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return option
 }
 
-func expectPaid(t *testing.T, p *Port, least time.Duration) {
-	t.Helper()
-	p.hosts.mu.Lock()
-	defer p.hosts.mu.Unlock()
-	paid := p.hosts.handed
-	for _, h := range p.hosts.byAddr {
-		paid -= h.balance
-	}
-	if paid < least {
-		t.Errorf("%v was paid, and not %v", paid, least)
-	}
-}
-
-func TestAHandshakeIsPaidForEvenIfItIsNeverFinished(t *testing.T) {
+func TestOnlyExemptCallersGetHTTP2(t *testing.T) {
 	cert, key := daemontest.Certificate(t)
-	p := newTestPort(t, Public{TLSCert: cert, TLSKey: key})
-	expectHungUp(t, send(t, serve(t, p, ok), []byte("no handshake")), time.Minute)
-	expectPaid(t, p, connectionPrice+handshakePrice)
+	status := connect.NewUnaryHandlerSimple(api.WatcherStatusProcedure, func(context.Context, *api.WatcherStatusRequest) (*api.WatcherStatus, error) {
+		return new(api.WatcherStatus), nil
+	})
+	for _, exempt := range [][]string{nil, {"127.0.0.0/8"}} {
+		plain := serve(t, newTestPort(t, Public{Exempt: exempt}), status)
+		if _, err := client.DialWatcher(plain, client.AsExempt()).Status(t.Context()); (err == nil) != (exempt != nil) {
+			t.Errorf("in the clear, with %v exempt: %v", exempt, err)
+		}
+		var version atomic.Int64
+		secure := serve(t, newTestPort(t, Public{Exempt: exempt, TLSCert: cert, TLSKey: key}), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			version.Store(int64(r.ProtoMajor))
+			status.ServeHTTP(w, r)
+		}))
+		if _, err := client.DialWatcher(secure, trusting(t, cert)).Status(t.Context()); err != nil || version.Load() != int64(1+len(exempt)) {
+			t.Errorf("over TLS, with %v exempt: HTTP/%d, %v", exempt, version.Load(), err)
+		}
+	}
 }
 
 func TestAMistakeInThePortsSettingsNamesItsKey(t *testing.T) {
@@ -299,62 +333,6 @@ func TestAMistakeInThePortsSettingsNamesItsKey(t *testing.T) {
 	} {
 		if _, err := NewPort(c, nil); err == nil || !strings.HasPrefix(err.Error(), key) {
 			t.Errorf("%+v: %v", c, err)
-		}
-	}
-}
-
-// A flood loses thousands of connections a minute, and nothing counts them once they are closed.
-func TestAConnectionThatIsLostWithCallsOpenIsFreed(t *testing.T) {
-	accounts := make(chan weak.Pointer[connection])
-	addr := serve(t, smallPort(t, memoryBudget), http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		accounts <- weak.Make(r.Context().Value(connectionKey{}).(*connection))
-		<-r.Context().Done()
-	}))
-	conn := send(t, addr, unread(1, "/", 0))
-	account := <-accounts
-	conn.Close()
-	for deadline := time.Now().Add(idleTimeout / 2); account.Value() != nil; time.Sleep(10 * time.Millisecond) {
-		if runtime.GC(); time.Now().After(deadline) {
-			t.Fatal("the connection is still in memory")
-		}
-	}
-}
-
-func TestOnlyAConnectionWithoutACallIsClosedAsIdle(t *testing.T) {
-	p := smallPort(t, memoryBudget)
-	p.idleAfter = time.Second
-	ended := make(chan struct{}, 2)
-	addr := serve(t, p, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/wait" {
-			<-r.Context().Done()
-			ended <- struct{}{}
-		}
-	}))
-	send(t, addr, unread(1, "/wait", 0))
-	send(t, addr, []byte("GET /wait HTTP/1.1\r\nHost: x\r\n\r\n"))
-	for _, request := range [][]byte{unread(1, "/", 0), []byte("GET / HTTP/1.1\r\nHost: x\r\n\r\n")} {
-		expectHungUp(t, send(t, addr, request), bodyTimeout/2)
-	}
-	if len(ended) > 0 {
-		t.Error("a call was cut off")
-	}
-}
-
-func TestAnAnswerIsEncodedAsJSONInItsCallersTurn(t *testing.T) {
-	handler := connect.NewUnaryHandlerSimple("/", func(context.Context, *api.InboxRequest) (*api.InboxResponse, error) {
-		return &api.InboxResponse{Total: 7}, nil
-	}, RPCOptions(100))
-	for _, refusal := range []error{nil, errDropped} {
-		ctx := WithWork(t.Context(), func(do func()) error {
-			if refusal == nil {
-				do()
-			}
-			return refusal
-		})
-		request, answer := httptest.NewRequestWithContext(ctx, http.MethodPost, "/", strings.NewReader("{}")), httptest.NewRecorder()
-		request.Header.Set("Content-Type", "application/json")
-		if handler.ServeHTTP(answer, request); strings.Contains(answer.Body.String(), "total") != (refusal == nil) {
-			t.Errorf("with a turn that ends in %v, the answer is %s", refusal, answer.Body)
 		}
 	}
 }

@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"net/http"
 	"net/url"
+	"time"
 
 	"connectrpc.com/connect"
 	"connectrpc.com/grpchealth"
@@ -14,7 +14,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	dto "github.com/prometheus/client_model/go"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 )
@@ -35,35 +34,37 @@ func NewRegistry() *prometheus.Registry {
 // Register adds the port's metrics to a registry.
 func (p *Port) Register(r prometheus.Registerer) {
 	const prefix = "kestrel_public_"
-	t, with := p.hosts, promauto.With(r)
-	locked := func(value func() float64) func() float64 {
-		return func() float64 {
-			t.mu.Lock()
-			defer t.mu.Unlock()
-			return value()
+	with := promauto.With(r)
+	locked := func(value func(*schedule) float64) func() float64 {
+		return func() (v float64) {
+			p.update(func(s *schedule, _ time.Duration) { v = value(s) })
+			return v
 		}
 	}
-	with.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "held_bytes", Help: "Memory that is counted against callers."},
-		locked(func() float64 { return float64(t.held + t.leaving) }))
-	with.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "paced_hosts", Help: "Hosts that wait for their turn."},
-		locked(func() float64 { return float64(t.spent.Len()) }))
-	with.NewCounterFunc(prometheus.CounterOpts{Name: prefix + "work_seconds_total", Help: "Processor time handed out to callers."},
-		locked(func() float64 { return t.handed.Seconds() }))
-	with.NewCounterFunc(prometheus.CounterOpts{Name: prefix + "dropped_total", Help: "Connections closed to make room."},
-		locked(func() float64 { return float64(t.dropped) }))
+	gauge := func(name, help string, value func(*schedule) int) {
+		with.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, locked(func(s *schedule) float64 { return float64(value(s)) }))
+	}
+	counter := func(name, help string, value func(*schedule) float64) {
+		with.NewCounterFunc(prometheus.CounterOpts{Name: prefix + name + "_total", Help: help}, locked(value))
+	}
+	gauge("places_taken", "Places that strangers hold.", func(s *schedule) int { return s.taken })
+	gauge("waiting_callers", "Callers that wait for a turn.", (*schedule).waiting)
+	gauge("stuck_calls", "Calls that overran their turns and have not come back, most likely from a disk.", func(s *schedule) (n int) {
+		for _, calls := range s.stuck {
+			n += calls
+		}
+		return n
+	})
+	counter("turn_seconds", "Time for which callers held turns.", func(s *schedule) float64 { return s.spent.Seconds() })
+	counter("turned_away", "Connections that were reset as they came.", func(s *schedule) float64 { return float64(s.turnedAway) })
+	counter("put_out", "Connections that were reset after they had been let in.", func(s *schedule) float64 { return float64(s.putOut) })
 }
 
 // NewMux returns a mux that serves /metrics, /healthz, and /readyz, which
 // fails with ready's error while there is one. gRPC's health check agrees with /readyz.
 func NewMux(metrics prometheus.Gatherer, ready func() error) *http.ServeMux {
 	mux := http.NewServeMux()
-	mux.HandleFunc("/metrics", func(w http.ResponseWriter, r *http.Request) {
-		gather := prometheus.GathererFunc(func() (families []*dto.MetricFamily, err error) {
-			refused := Work(r.Context(), func() { families, err = metrics.Gather() })
-			return families, errors.Join(refused, err)
-		})
-		promhttp.HandlerFor(gather, promhttp.HandlerOpts{DisableCompression: true}).ServeHTTP(w, r)
-	})
+	mux.Handle("/metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{DisableCompression: true}))
 	mux.HandleFunc("/healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("/readyz", func(w http.ResponseWriter, _ *http.Request) {
 		if err := ready(); err != nil {
@@ -102,7 +103,6 @@ func RPCOptions(maxRequest int) connect.HandlerOption {
 	return connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(maxRequest),
 		connect.WithCompression("gzip", nil, nil),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(withCaller)),
 		connect.WithCodec(jsonCodec("json")),
 		connect.WithCodec(jsonCodec("json; charset=utf-8")),
 	)
@@ -116,37 +116,7 @@ type jsonCodec string
 
 func (c jsonCodec) Name() string { return string(c) }
 
-// Marshal encodes an answer as Work for its caller. JSON costs far more than most
-// handlers do, and hundreds of calls that encoded at once would starve the daemon.
-func (jsonCodec) Marshal(m any) (encoded []byte, err error) {
-	ctx := context.Background()
-	if a, ok := m.(*answer); ok {
-		ctx = a.call
-	}
-	if refused := Work(ctx, func() { encoded, err = JSON.Marshal(m.(proto.Message)) }); refused != nil {
-		return nil, refused
-	}
-	return encoded, err
-}
-
-// answer carries a call's context to the codec, which is not otherwise told whose message it encodes.
-type answer struct {
-	proto.Message
-	call context.Context
-}
-
-func withCaller(next connect.UnaryFunc) connect.UnaryFunc {
-	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		response, err := next(ctx, request)
-		if err != nil {
-			return nil, err
-		}
-		marked := connect.NewResponse(&answer{response.Any().(proto.Message), ctx})
-		maps.Copy(marked.Header(), response.Header())
-		maps.Copy(marked.Trailer(), response.Trailer())
-		return marked, nil
-	}
-}
+func (jsonCodec) Marshal(m any) ([]byte, error) { return JSON.Marshal(m.(proto.Message)) }
 
 func (jsonCodec) Unmarshal(data []byte, m any) error {
 	return protojson.Unmarshal(data, m.(proto.Message))

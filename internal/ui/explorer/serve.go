@@ -12,6 +12,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
 
 //go:embed web
@@ -160,7 +162,12 @@ func encode(v any) (document, error) {
 // answer sends a document, or else a sentence for the page to show.
 func answer(work func(*http.Request) (document, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		d, err := work(r)
+		// The explorer keeps to its own share of a core, and waits for that and for the ledger.
+		var d document
+		err := daemon.Aside(r.Context(), func() (err error) {
+			d, err = work(r)
+			return err
+		})
 		switch {
 		case errors.Is(err, errBadRequest):
 			http.Error(w, err.Error(), http.StatusBadRequest)

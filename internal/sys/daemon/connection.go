@@ -1,0 +1,148 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"syscall"
+	"time"
+
+	"connectrpc.com/connect"
+)
+
+const (
+	// One read can bring 150 of TLS's key updates, which take about a turn to follow.
+	maxRead  = 4 << 10
+	maxWrite = 32 << 10
+
+	// The kernel doubles these. Left alone, it would give each socket megabytes,
+	// out of an allowance that the replicas' own links need too.
+	socketReadBuffer  = 32 << 10
+	socketWriteBuffer = 64 << 10
+
+	// patience is how long a peer may take over a whole request, and over each write of an answer.
+	patience = 30 * time.Second
+)
+
+var errPutOut = connect.NewError(connect.CodeUnavailable, errors.New("the server is overloaded, and has dropped this connection"))
+
+// connection is a stranger's socket, and the one goroutine that serves it. That
+// goroutine runs only while it holds a turn. Read and Write give the turn up
+// whenever the socket is not ready, so TLS and HTTP above them need know nothing of turns.
+type connection struct {
+	net.Conn // the socket, without its shortcuts for io.Copy, which would get round the turns
+	raw      syscall.RawConn
+	port     *Port
+	caller   caller // guarded by port.mu
+
+	// granted gets one value for each turn that is asked for, and is closed when the caller is put out.
+	granted chan struct{}
+	hangUp  context.CancelFunc // resets the socket and ends its call, without blocking
+
+	// Only the connection's goroutine uses these.
+	turnBegan time.Time // zero unless it holds a turn
+	bytes     int       // read and written in this turn
+}
+
+type connectionKey struct{}
+
+// Aside gives up the turn of the call that ctx belongs to, waits, and takes
+// another. A handler must wait in this way for anything but a disk or a brief
+// lock. It must do so on its own goroutine, and hold no lock, since the next
+// turn may be long in coming. Outside a stranger's call, Aside only calls wait.
+func Aside(ctx context.Context, wait func() error) error {
+	c, ok := ctx.Value(connectionKey{}).(*connection)
+	if !ok || c.turnBegan.IsZero() {
+		return wait()
+	}
+	c.rest(aside)
+	err := wait()
+	if !c.run() {
+		return errPutOut
+	}
+	return err
+}
+
+func (c *connection) used() usage { return usage{time.Since(c.turnBegan), c.bytes} }
+
+// rest gives up the turn, if the connection holds one.
+func (c *connection) rest(next activity) {
+	if c.turnBegan.IsZero() {
+		return
+	}
+	used := c.used()
+	c.turnBegan, c.bytes = time.Time{}, 0
+	c.port.update(func(s *schedule, now time.Duration) { s.rest(now, &c.caller, used, next) })
+}
+
+// run returns once the connection holds a turn that has time left. It reports false if the caller is out.
+func (c *connection) run() bool {
+	holding, used := !c.turnBegan.IsZero(), c.used()
+	if holding && used.cost() < turnLength {
+		return true
+	}
+	c.turnBegan, c.bytes = time.Time{}, 0
+	c.port.update(func(s *schedule, now time.Duration) {
+		if holding {
+			s.rest(now, &c.caller, used, aside)
+		}
+		s.ask(now, &c.caller)
+	})
+	return c.awaitTurn()
+}
+
+func (c *connection) awaitTurn() bool {
+	_, in := <-c.granted
+	if in {
+		c.turnBegan = time.Now()
+	}
+	return in
+}
+
+// transfer makes a system call inside a turn, and waits for the socket outside one.
+func (c *connection) transfer(when func(func(uintptr) bool) error, call func(int, []byte) (int, error), p []byte) (n int, err error) {
+	failure := when(func(fd uintptr) (done bool) {
+		if !c.run() {
+			err = errPutOut
+			return true
+		}
+		// The socket does not block, so the call is never interrupted.
+		n, err = call(int(fd), p)
+		if errors.Is(err, syscall.EAGAIN) {
+			c.rest(silent)
+			return false
+		}
+		return true
+	})
+	if failure != nil {
+		return 0, failure
+	}
+	if err != nil {
+		return 0, err
+	}
+	c.bytes += n
+	return n, nil
+}
+
+func (c *connection) Read(p []byte) (int, error) {
+	n, err := c.transfer(c.raw.Read, syscall.Read, p[:min(len(p), maxRead)])
+	if n == 0 && err == nil && len(p) > 0 {
+		return 0, io.EOF
+	}
+	return n, err
+}
+
+func (c *connection) Write(p []byte) (sent int, err error) {
+	for sent < len(p) {
+		if err := c.SetWriteDeadline(time.Now().Add(patience)); err != nil {
+			return sent, err
+		}
+		n, err := c.transfer(c.raw.Write, syscall.Write, p[sent:min(len(p), sent+maxWrite)])
+		if err != nil {
+			return sent, err
+		}
+		sent += n
+	}
+	return sent, nil
+}

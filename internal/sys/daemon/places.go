@@ -1,0 +1,166 @@
+package daemon
+
+import (
+	"container/heap"
+	"net/netip"
+	"time"
+)
+
+const (
+	// maxPlaces bounds the strangers' connections, and with them their memory.
+	maxPlaces = 4096
+	// placeBytes is how much of an unsent answer one place covers. A longer answer takes more places.
+	placeBytes = 128 << 10
+	// maxFresh bounds the light callers that have yet to start. Beyond it a
+	// newcomer would wait so long that it is better off at another replica.
+	maxFresh = 512
+
+	// maxHosts bounds the hosts that are remembered. The one that called longest ago is forgiven.
+	maxHosts = 1 << 17
+	// entryCost is charged for each connection, even one that is turned away,
+	// since accepting it happens outside any turn.
+	entryCost = time.Millisecond
+
+	// A caller may be put out, however light its host, once it has been silent for
+	// longSilence, or once its call has lasted for longCall. A call that long is a
+	// stream, or a bid too low for a block to take.
+	longSilence = 500 * time.Millisecond
+	longCall    = 5 * time.Second
+
+	// sampled is how many callers are looked at to find one to put out.
+	sampled = 32
+)
+
+// hostOf is an IPv4 address, or the 56 bits of IPv6 that one subscriber is usually given.
+func hostOf(addr netip.Addr) netip.Addr {
+	if !addr.Is6() {
+		return addr
+	}
+	return netip.PrefixFrom(addr, 56).Masked().Addr()
+}
+
+// admit gives a newcomer a place and queues it for its first turn, or reports
+// false if it must be turned away. It has cost next to nothing so far, which is
+// why the port turns it away and does not drop a caller who is half served.
+func (s *schedule) admit(now time.Duration, c *caller, from netip.Addr) bool {
+	h, known := s.hosts.Get(hostOf(from))
+	if !known {
+		h = new(host)
+		h.setCost(now, 0)
+		s.hosts.Add(hostOf(from), h)
+	}
+	h.charge(now, entryCost)
+	c.host, c.began, c.fresh = h, now, !h.heavy(now)
+	if c.fresh && s.fresh >= maxFresh || !s.makeRoom(now, 1, h) {
+		s.turnedAway++
+		return false
+	}
+	if c.fresh {
+		s.fresh++
+	}
+	c.places, c.place = 1, len(s.callers)
+	s.callers = append(s.callers, c)
+	s.taken++
+	return s.ask(now, c)
+}
+
+func (s *schedule) start(c *caller) {
+	if c.fresh {
+		c.fresh = false
+		s.fresh--
+	}
+}
+
+// hold gives a caller the places for an answer that is about to be sent, or puts it out.
+func (s *schedule) hold(now time.Duration, c *caller, bytes int) {
+	more := bytes / placeBytes
+	switch {
+	case c.places == 0:
+	case !s.makeRoom(now, more, c.host):
+		s.evict(c)
+	case c.places > 0: // it may have been the one to make room
+		c.places += more
+		s.taken += more
+	}
+}
+
+// sent takes those places back.
+func (s *schedule) sent(c *caller) {
+	c.silence = 0
+	if c.places > 1 {
+		s.taken -= c.places - 1
+		c.places = 1
+	}
+}
+
+// makeRoom puts callers out until a host can have so many more places, and reports whether it can.
+func (s *schedule) makeRoom(now time.Duration, places int, h *host) bool {
+	for s.taken+places > s.places {
+		victim := s.victim(now, max(allowance, h.cost(now)))
+		if victim == nil {
+			return false
+		}
+		s.evict(victim)
+	}
+	return true
+}
+
+// victim is the most burdensome of a sample of the callers, if its burden is above least.
+//
+// It is nil unless heavy, silent or streaming callers hold a quarter of the
+// sample's places. So a crowd does not push out the few providers and watchers among it.
+func (s *schedule) victim(now, least time.Duration) (worst *caller) {
+	places, burdensome := 0, 0
+	for range min(sampled, len(s.callers)) {
+		c := s.callers[s.random.IntN(len(s.callers))]
+		burden := c.burden(now)
+		places += c.places
+		if burden > allowance {
+			burdensome += c.places
+		}
+		if burden > least {
+			worst, least = c, burden
+		}
+	}
+	if 4*burdensome < places {
+		return nil
+	}
+	return worst
+}
+
+// burden is above the allowance if a caller is heavy, silent or streaming. An
+// unsent answer counts at once for the time that it will take on the link.
+func (c *caller) burden(now time.Duration) time.Duration {
+	silence := c.silence
+	if c.activity == silent {
+		silence += now - c.since
+	}
+	burden := c.host.cost(now) + silence/(longSilence/allowance) + time.Duration(c.places-1)*placeBytes*byteTime
+	if now-c.began > longCall {
+		burden += allowance
+	}
+	return burden
+}
+
+func (s *schedule) evict(c *caller) {
+	s.leave(c)
+	s.out = append(s.out, c)
+	s.putOut++
+}
+
+// leave frees a caller's places, unless it is out already. If it holds a turn, it keeps that until it rests.
+func (s *schedule) leave(c *caller) {
+	if c.places == 0 {
+		return
+	}
+	if c.activity == queued {
+		heap.Remove(s.queueOf(c), c.index)
+		c.activity = aside
+	}
+	s.start(c)
+	last := len(s.callers) - 1
+	s.callers[c.place], s.callers[last].place = s.callers[last], c.place
+	s.callers[last], s.callers = nil, s.callers[:last]
+	s.taken -= c.places
+	c.places = 0
+}

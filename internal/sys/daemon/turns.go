@@ -1,0 +1,288 @@
+package daemon
+
+import (
+	"container/heap"
+	"math"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+)
+
+// This file and places.go hold the port's decisions. They read no clock and
+// touch no socket: each method is told the time, as a span since the port was
+// made, and decide says who is to run and who is to be put out.
+
+const (
+	// A host is light while its recent cost is under the allowance, which covers
+	// a few withdrawals with a handshake each. A cost halves in each halfLife.
+	allowance = 10 * time.Millisecond
+	halfLife  = 30 * time.Second
+
+	// byteTime is how long a byte takes at 200 Mbit/s, which strangers share for both directions.
+	byteTime = 40 * time.Nanosecond
+	// linkBurst is how far they may run ahead of that rate.
+	linkBurst = 5 * time.Millisecond
+
+	// lightShare is how much time light hosts get, while both kinds wait, for each unit that heavy ones get.
+	lightShare = 3
+
+	// A turn ends at the first read or write after turnLength. One that lasts for
+	// longestTurn is taken back, and its call is stuck, most likely on a disk or a lock.
+	turnLength  = 2 * time.Millisecond
+	longestTurn = 100 * time.Millisecond
+	// A procedure is shut while it has this many stuck calls for each turn. So a
+	// disk that hangs costs the port under a second for each procedure that reads it.
+	stuckPerTurn = 8
+)
+
+// host is what the port remembers of an address. It is one number: the time at
+// which its cost will have decayed to the allowance. Hosts can be ranked by that
+// number, and the ranking does not change as time passes.
+type host struct{ lightAt time.Duration }
+
+func (h *host) heavy(now time.Duration) bool { return h.lightAt > now }
+
+func (h *host) cost(now time.Duration) time.Duration {
+	return time.Duration(float64(allowance) * math.Exp2(float64(h.lightAt-now)/float64(halfLife)))
+}
+
+func (h *host) charge(now, spent time.Duration) { h.setCost(now, h.cost(now)+spent) }
+
+func (h *host) setCost(now, cost time.Duration) {
+	h.lightAt = now + time.Duration(float64(halfLife)*math.Log2(float64(max(cost, 1))/float64(allowance)))
+}
+
+// activity is what a caller is doing.
+type activity uint8
+
+const (
+	queued  activity = iota // it waits for a turn
+	running                 // it holds one
+	stuck                   // its turn was taken back, and it has yet to notice
+	aside                   // it waits for the daemon
+	silent                  // it waits for its peer to send or to read
+)
+
+// caller is one connection, as the schedule sees it.
+type caller struct {
+	connection *connection // the schedule only hands it back
+	host       *host
+
+	activity activity
+	since    time.Duration // when that activity began
+	fresh    bool          // its host was light when it came, and it has had no turn
+
+	heavy bool          // which queue it is in, or was last in
+	rank  time.Duration // the lowest in a queue goes first
+	index int           // in that queue, while it is queued
+
+	procedure string        // of the handler that is running, or empty
+	began     time.Duration // when its newest call did, or else when it came
+	silence   time.Duration // for which it has kept the port waiting, since the last request or answer
+
+	places int // that it holds, which is 0 once it is out
+	place  int // its index in schedule.callers, while it is in
+}
+
+// schedule decides who is let in, who runs, and who is put out.
+type schedule struct {
+	turns, places int
+	random        *rand.Rand
+	hosts         *simplelru.LRU[netip.Addr, *host]
+
+	callers []*caller // all that are in
+	taken   int       // the sum of their places, which exceeds places only inside a method
+	fresh   int       // how many of them are fresh
+
+	light, heavy queue
+	running      []*caller      // at most turns, the longest first
+	stuck        map[string]int // counts the stuck calls of each procedure that has any
+	owed         time.Duration  // to the heavy hosts, who go first while it is positive
+	linkFree     time.Duration  // when the bytes so far will have passed
+
+	out []*caller // those put out since the last decision
+
+	// These totals are only for the metrics.
+	turnedAway, putOut uint64
+	spent              time.Duration
+}
+
+func newSchedule(turns, places int, seed uint64) *schedule {
+	s := &schedule{turns: turns, places: places, random: rand.New(rand.NewPCG(seed, 0)), stuck: map[string]int{}}
+	s.hosts, _ = simplelru.NewLRU[netip.Addr, *host](maxHosts, nil) // only a size below 1 is refused
+	return s
+}
+
+// ask queues a caller for a turn. It reports false if the caller is out.
+//
+// Light callers go in the order in which their calls began, so that under
+// overload the port finishes what it has started. Heavy ones go cheapest first.
+func (s *schedule) ask(now time.Duration, c *caller) bool {
+	if c.places == 0 {
+		return false
+	}
+	c.heavy, c.rank = c.host.heavy(now), c.began
+	if c.heavy {
+		c.rank = c.host.lightAt
+	}
+	c.become(now, queued)
+	heap.Push(s.queueOf(c), c)
+	return true
+}
+
+func (c *caller) become(now time.Duration, next activity) {
+	if c.activity == silent {
+		c.silence += now - c.since
+	}
+	c.activity, c.since = next, now
+}
+
+func (s *schedule) queueOf(c *caller) *queue {
+	if c.heavy {
+		return &s.heavy
+	}
+	return &s.light
+}
+
+// usage is what a caller did in one turn.
+type usage struct {
+	time  time.Duration
+	bytes int // read and written
+}
+
+func (u usage) onLink() time.Duration { return time.Duration(u.bytes) * byteTime }
+
+func (u usage) cost() time.Duration { return u.time + u.onLink() }
+
+// rest ends a caller's turn, and charges its host. The caller is then aside or silent.
+func (s *schedule) rest(now time.Duration, c *caller, used usage, next activity) {
+	if c.activity == stuck {
+		s.countStuck(c.procedure, -1)
+	}
+	s.running = slices.DeleteFunc(s.running, func(other *caller) bool { return other == c })
+	c.become(now, next)
+
+	// A host does not pay for all the time that a disk hung.
+	used.time = min(used.time, longestTurn)
+	c.host.charge(now, used.cost())
+	s.spent += used.time
+	s.linkFree = max(s.linkFree, now) + used.onLink()
+	if c.heavy {
+		s.owed = max(s.owed-lightShare*used.cost(), -lightShare*longestTurn)
+	} else {
+		s.owed = min(s.owed+used.cost(), lightShare*turnLength)
+	}
+}
+
+func (s *schedule) countStuck(procedure string, change int) {
+	s.stuck[procedure] += change
+	if s.stuck[procedure] == 0 {
+		delete(s.stuck, procedure)
+	}
+}
+
+// shut reports whether a procedure's calls must not run, since they would most likely stick too.
+func (s *schedule) shut(procedure string) bool {
+	return procedure != "" && s.stuck[procedure] >= stuckPerTurn*s.turns
+}
+
+// begin notes that a caller's request has arrived. It reports false if the procedure is shut.
+func (s *schedule) begin(now time.Duration, c *caller, procedure string) bool {
+	c.began, c.silence = now, 0
+	if s.shut(procedure) {
+		return false
+	}
+	s.name(c, procedure)
+	return true
+}
+
+// end notes that a caller's handler has returned.
+func (s *schedule) end(c *caller) { s.name(c, "") }
+
+func (s *schedule) name(c *caller, procedure string) {
+	if c.activity == stuck {
+		s.countStuck(c.procedure, -1)
+		s.countStuck(procedure, 1)
+	}
+	c.procedure = procedure
+}
+
+// decision is what the port must do.
+type decision struct {
+	run []*caller // each now holds a turn
+	out []*caller // each must be reset, and told that it gets no more turns
+	// again is when to decide again if nothing happens first, or 0 if there is no need.
+	again time.Duration
+}
+
+// decide hands out the turns that are free. Call it after any other method.
+func (s *schedule) decide(now time.Duration) (d decision) {
+	for len(s.running) > 0 && now-s.running[0].since >= longestTurn {
+		s.running[0].become(now, stuck)
+		s.countStuck(s.running[0].procedure, 1)
+		s.running = slices.Delete(s.running, 0, 1)
+	}
+	for s.waiting() > 0 && len(s.running) < s.turns && s.linkFree <= now+linkBurst {
+		c := s.next()
+		if s.shut(c.procedure) {
+			s.evict(c)
+			continue
+		}
+		heap.Pop(s.queueOf(c))
+		s.start(c)
+		c.become(now, running)
+		s.running, d.run = append(s.running, c), append(d.run, c)
+	}
+	switch {
+	case s.waiting() == 0:
+	case len(s.running) == s.turns:
+		d.again = s.running[0].since + longestTurn
+	default:
+		d.again = s.linkFree - linkBurst
+	}
+	d.out, s.out = s.out, nil
+	return d
+}
+
+func (s *schedule) waiting() int { return len(s.light) + len(s.heavy) }
+
+// next is the caller whose turn it is. It stays at the head of its queue.
+func (s *schedule) next() *caller {
+	if len(s.heavy) == 0 || len(s.light) > 0 && s.owed <= 0 {
+		return s.light[0]
+	}
+	// A host's other connections may have run since this one was ranked, and a
+	// thousand of them must not all go at the rank of the first. A rank may lag
+	// by a tenth of the cost, so that they are not all ranked anew at every turn.
+	for s.heavy[0].rank < s.heavy[0].host.lightAt-halfLife/8 {
+		s.heavy[0].rank = s.heavy[0].host.lightAt
+		heap.Fix(&s.heavy, 0)
+	}
+	return s.heavy[0]
+}
+
+// queue is a heap of callers, with the lowest rank on top.
+type queue []*caller
+
+func (q queue) Len() int           { return len(q) }
+func (q queue) Less(i, j int) bool { return q[i].rank < q[j].rank }
+
+func (q queue) Swap(i, j int) {
+	q[i], q[j] = q[j], q[i]
+	q[i].index, q[j].index = i, j
+}
+
+func (q *queue) Push(x any) {
+	c := x.(*caller)
+	c.index, *q = len(*q), append(*q, c)
+}
+
+func (q *queue) Pop() any {
+	last := len(*q) - 1
+	c := (*q)[last]
+	(*q)[last], *q = nil, (*q)[:last]
+	return c
+}
