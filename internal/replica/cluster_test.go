@@ -80,6 +80,7 @@ type member struct {
 	doorAddr        string
 	disk            *vfs.MemFS // nil for the real one
 	refusesParts    atomic.Bool
+	hung            sync.RWMutex // the disk hangs while it is locked
 	stop            func()
 }
 
@@ -144,7 +145,7 @@ func (c *cluster) link(from string, to *member, p *port) string {
 
 func (c *cluster) start(m *member) {
 	ctx, cancel := context.WithCancel(context.Background())
-	h := environment{refuseParts(m.disk, &m.refusesParts), func(_, addr string) (net.Listener, error) {
+	h := environment{hangWhileLocked(refuseParts(m.disk, &m.refusesParts), &m.hung), func(_, addr string) (net.Listener, error) {
 		return map[string]*port{"api": m.api, "peer": m.peer, "door": m.door}[addr].lease(), nil
 	}}
 	if m.disk == nil {

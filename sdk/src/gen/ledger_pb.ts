@@ -1290,7 +1290,7 @@ export type WithdrawalsRequest = Message$1<"kestrel.v1.WithdrawalsRequest"> & {
   key: string;
 
   /**
-   * At most 1,000; 0 means 100.
+   * At most 100, which is also what 0 means.
    *
    * @generated from field: uint32 limit = 2;
    */
@@ -1512,7 +1512,7 @@ export type PaymentsRequest = Message$1<"kestrel.v1.PaymentsRequest"> & {
   key: string;
 
   /**
-   * At most 1,000; 0 means 100.
+   * At most 100, which is also what 0 means.
    *
    * @generated from field: uint32 limit = 2;
    */

@@ -1,4 +1,4 @@
-// Package daemontest helps to test a public port that speaks TLS.
+// Package daemontest helps to test what a public port serves.
 package daemontest
 
 import (

@@ -1,0 +1,71 @@
+package replica
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon/daemontest"
+)
+
+// callEverything asks about a withdrawal, and submits a move that only a block can answer.
+func (c *cluster) callEverything(m *member, calls int, withdrawal chain.MoveID) (addr string) {
+	addr = m.api.Addr().String()
+	daemontest.CallEveryProcedure(c.t, addr, calls, daemontest.Samples{
+		"envelope": c.sign(2, chain.Pay{To: account(3), Amount: 1}).Encode(),
+		"id":       withdrawal.String(), "key": account(1).String(), "epoch": 1, "from": 1,
+	}, "/", "/readyz", "/explorer/overview", "/explorer/game?epoch=1", "/explorer/search?q="+withdrawal.String())
+	return addr
+}
+
+func TestNoProcedureWaitsInsideItsTurnWhileTheLedgerIsStopped(t *testing.T) {
+	constants := testConstants()
+	constants.BlockTime = chain.Duration(time.Minute)
+	c := startCluster(t, 3, constants)
+	leader, followers := c.roles()
+	// Barriers pass at first, so calls get as far as waiting for a block.
+	for _, m := range []*member{leader, followers[0]} {
+		daemontest.ExpectNoneStuck(t, c.callEverything(m, 1, chain.MoveID{1}))
+	}
+	c.isolate(followers[1])
+	daemontest.ExpectNoneStuck(t, c.callEverything(followers[1], 1, chain.MoveID{1}))
+}
+
+// hangWhileLocked makes every call to a disk wait for a lock.
+func hangWhileLocked(disk vfs.FS, lock *sync.RWMutex) vfs.FS {
+	return errorfs.Wrap(disk, errorfs.InjectorFunc(func(errorfs.Op) error {
+		lock.RLock()
+		defer lock.RUnlock()
+		return nil
+	}))
+}
+
+func TestADiskThatHangsLeavesThePortOpen(t *testing.T) {
+	c := startCluster(t, 1, testConstants())
+	m := c.members[0]
+	receipt, err := c.dial().Send(c.ctx, secret(1), chain.Withdraw{To: account(1), Amount: 1})
+	must(t, err)
+	// After a restart nothing is cached.
+	m.stop()
+	c.start(m)
+	c.awaitServing(m, true)
+
+	m.hung.Lock()
+	mend := sync.OnceFunc(m.hung.Unlock)
+	defer mend()
+	addr := c.callEverything(m, 100, receipt.ID)
+	for range 10 {
+		time.Sleep(100 * time.Millisecond)
+		daemontest.Get(t, addr, "/healthz")
+		daemontest.Get(t, addr, "/metrics")
+	}
+	mend()
+	w, err := c.dial().Withdrawal(c.ctx, receipt.ID)
+	if err != nil || w.Withdrawal == nil {
+		t.Errorf("once the disk is back, the answer is %v, %v", w, err)
+	}
+}
