@@ -181,9 +181,17 @@ func listWithdrawals(c *cluster, cl *client.Client, key chain.Key) (ids []string
 func TestThousandsWaitAtOneFollower(t *testing.T) {
 	constants := testConstants()
 	constants.BlockTime, constants.BlockMoves = chain.Duration(2*time.Second), 4096
-	c := startCluster(t, 3, constants)
+	t.Parallel()
+	g := testGenesis(t, constants)
+	c := newCluster(t, g, certify(t, g, 3))
+	for _, m := range c.members {
+		m.cfg.Exempt = []string{"127.0.0.1"} // since there are more calls than strangers have places
+	}
+	c.startAll()
 	_, followers := c.roles()
-	cl := c.dial(followers[0])
+	cl, err := client.Dial([]string{followers[0].addr}, client.AsExempt())
+	must(t, err)
+	defer cl.Close()
 	const moves = 5000
 	var sending sync.WaitGroup
 	for i := range moves {
