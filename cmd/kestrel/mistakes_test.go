@@ -4,6 +4,7 @@ import (
 	"debug/elf"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -63,6 +64,7 @@ func (term *terminal) lossyLink(delivers bool) string {
 		if delivers {
 			replica.ServeHTTP(httptest.NewRecorder(), r)
 		}
+		_, _ = io.Copy(io.Discard, r.Body) // only then does the server notice that the caller has gone
 		<-r.Context().Done()
 	})
 }

@@ -9,9 +9,11 @@ import { Watcher, type BalanceResponse, type VerdictResponse } from './gen/watch
 import type { Key } from './key.js';
 import { sign, type Move, type Signed } from './move.js';
 
-/** Each address is a host:port or a URL, and each list is in order of preference. */
+/** Each address is a host:port or a URL. The watchers and providers are in order of preference. */
 export interface ClientOptions {
   replicas: string[];
+  /** Starts with the first of them, and not with a random one, for a caller that lists the nearest first. */
+  inOrder?: boolean;
   watchers?: string[];
   providers?: string[];
   /** The chain's id. Without it, the client keeps to the first chain that it is told of. */
@@ -74,9 +76,9 @@ export class Client {
   #chain: string | undefined;
   #height = 0n; // the highest in any answer
 
-  constructor({ replicas, watchers = [], providers = [], chain, trustNetwork, fetch }: ClientOptions) {
+  constructor({ replicas, inOrder, watchers = [], providers = [], chain, trustNetwork, fetch }: ClientOptions) {
     this.#trusted = trustNetwork || replicas.every((address) => UNFORGEABLE.test(address));
-    this.#replicas = new Failover(replicas, fetch);
+    this.#replicas = new Failover(replicas, fetch, inOrder);
     this.#watchers = watchers.map((address) => dial(Watcher, address, fetch));
     this.#providers = providers.map((address) => dial(Provider, address, fetch));
     this.#chain = chain;

@@ -56,11 +56,11 @@ export class Failover {
   #visit: Visit;
   #silences = 0; // visits in a row that ended in silence
 
-  constructor(addresses: string[], fetch?: typeof globalThis.fetch) {
+  constructor(addresses: string[], fetch?: typeof globalThis.fetch, inOrder = false) {
     if (addresses.length === 0) throw new Error("no replica's address was given");
     this.#replicas = addresses.map((address) => dial(Ledger, address, fetch));
     // Starting at any replica spreads a crowd of clients over all of them.
-    this.#visit = new Visit(Math.floor(Math.random() * addresses.length));
+    this.#visit = new Visit(inOrder ? 0 : Math.floor(Math.random() * addresses.length));
   }
 
   /** Repeats a call until it is answered, or is one that no replica would take, or the signal ends. */

@@ -208,7 +208,7 @@ describe('a devnet', { timeout: 300_000 }, () => {
     });
     const inUse = (leader % 5) + 1;
     const replicas = [inUse, leader, ...[1, 2, 3, 4, 5].filter((n) => n !== inUse && n !== leader)].map((n) => nodes.replicas[n - 1]);
-    const [c, key, paused] = [new Client({ replicas }), Key.generate(), pidOf(`replica${inUse}`)];
+    const [c, key, paused] = [new Client({ replicas, inOrder: true }), Key.generate(), pidOf(`replica${inUse}`)];
     const ids = [];
     const sender = async () => {
       for (let i = 0; i < 10; i++) {
@@ -218,7 +218,12 @@ describe('a devnet', { timeout: 300_000 }, () => {
       }
     };
     await Promise.all(Array.from({ length: 20 }, sender)).finally(() => process.kill(paused, 'SIGCONT'));
-    const { payments } = await c.ledger.payments({ key: key.address, limit: 1000 });
+    const payments = [];
+    for (let more = true; more;) {
+      const page = await c.ledger.payments({ key: key.address, after: payments.at(-1)?.cursor });
+      payments.push(...page.payments);
+      more = page.more;
+    }
     assert.deepEqual(payments.map((p) => p.move).sort(), ids.sort());
   });
 });

@@ -49,7 +49,8 @@ func Start(t testing.TB) *Replica {
 		}
 		handler.ServeHTTP(countingWriter{w, &r.Sent}, request)
 	}))
-	r.Server.Config.Protocols = client.NewTransport().Protocols
+	r.Server.Config.Protocols = new(http.Protocols)
+	r.Server.Config.Protocols.SetUnencryptedHTTP2(true)
 	r.Server.Start()
 	t.Cleanup(r.Stop)
 	return r
@@ -75,7 +76,7 @@ func (r *Replica) Stop() {
 
 // Dial returns a client with a connection of its own.
 func (r *Replica) Dial() api.StatesClient {
-	c, err := client.Dial([]string{r.Server.URL})
+	c, err := client.Dial([]string{r.Server.URL}, client.AsExempt())
 	if err != nil {
 		r.t.Fatal(err)
 	}
