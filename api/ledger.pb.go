@@ -1593,7 +1593,7 @@ type Epoch struct {
 	Paid uint64 `protobuf:"varint,13,opt,name=paid,proto3" json:"paid,omitempty"`
 	// Once it is confirmed: how many claims were made, the winner included.
 	Claims uint32 `protobuf:"varint,14,opt,name=claims,proto3" json:"claims,omitempty"`
-	// The height at which its end state was recorded. It stays 0 if a later one was first.
+	// The height at which its end state was recorded.
 	Recorded      uint64 `protobuf:"varint,15,opt,name=recorded,proto3" json:"recorded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -29,7 +29,8 @@ type Header struct {
 }
 
 // Outcome is what a block did, besides applying its entries. After the entries
-// the game's clock ticks, then a claim may be confirmed, then an epoch may close.
+// the game's clock ticks, then a claim may be confirmed, then a state may be recorded,
+// and then an epoch may close.
 type Outcome struct {
 	Tick bool // the game lane was not full
 
@@ -49,6 +50,10 @@ type Outcome struct {
 	// Totals after the block. Balances, stakes and these three add up to the
 	// money at genesis.
 	Escrow, Fees, Burnt uint64
+
+	// Standing is here so that a block's hash vouches for the state and the inboxes
+	// from which a node catches up, as well as for the messages that follow them.
+	Standing Standing
 }
 
 // Payout settles an epoch's Number'th withdrawal, counting from 0.
@@ -113,7 +118,7 @@ func (b *Block) Verify() error {
 }
 
 // blockVersion is the first byte of an encoded block. No hash covers it.
-const blockVersion = 1
+const blockVersion = 2
 
 // Encode is the block as it is stored and served.
 func (b *Block) Encode() []byte {
@@ -154,7 +159,7 @@ func bodySize(entries []Entry) int {
 }
 
 func (o *Outcome) size() int {
-	return 512 + o.Game.size() + abi.MessageSize*len(o.Messages) + payoutSize*len(o.Payouts) +
+	return 768 + o.Game.size() + abi.MessageSize*len(o.Messages) + payoutSize*len(o.Payouts) +
 		offerSize*len(o.Offers) + SaleSize*len(o.Sales)
 }
 
@@ -202,6 +207,7 @@ func (o *Outcome) write(w *wire.Writer) {
 	w.U64(o.Escrow)
 	w.U64(o.Fees)
 	w.U64(o.Burnt)
+	o.Standing.Write(w)
 }
 
 func readOutcome(r *wire.Reader) Outcome {
@@ -219,5 +225,6 @@ func readOutcome(r *wire.Reader) Outcome {
 		o.Closed = &Close{r.U64(), r.B32(), r.B32(), r.U32(), r.U32()}
 	}
 	o.Escrow, o.Fees, o.Burnt = r.U64(), r.U64(), r.U64()
+	o.Standing = ReadStanding(r)
 	return o
 }

@@ -27,6 +27,8 @@ const (
 	// MaxClaims bounds seats x claim_quota. With many more, the largest game would
 	// not fit in the one answer from which a validator that restarts must learn it.
 	MaxClaims = 1 << 14
+	// MaxEpochMessages bounds an inbox, and so what a validator without a disk must download.
+	MaxEpochMessages = 1 << 21
 )
 
 // Constants are fixed when a chain is created.
@@ -101,7 +103,13 @@ func (c Constants) ReleasedSteps(blocks uint64) uint64 {
 
 // EpochMessages is how many messages one epoch admits.
 func (c Constants) EpochMessages() uint64 {
-	return min(abi.MaxMessages, c.BlockMoves*c.EpochBlocks, c.EpochSteps()/abi.BasicAllowance)
+	return min(MaxEpochMessages, c.BlockMoves*c.EpochBlocks, c.EpochSteps()/abi.BasicAllowance)
+}
+
+// NearlyFull reports whether an epoch with this many messages could not take another
+// full block. It is then due to close, however few blocks it has run.
+func (c Constants) NearlyFull(messages uint32) bool {
+	return uint64(messages)+c.BlockMoves > MaxEpochMessages
 }
 
 // BlockReserve is the steps kept back for withdrawals in each block still to
@@ -130,7 +138,7 @@ type Bounds struct {
 	// The blocks that each kind of move can fill.
 	SmallMoveBlocks uint64 `json:"small_move_blocks"`
 	ProofBlocks     uint64 `json:"proof_blocks"`
-	PayoutBlocks    uint64 `json:"payout_blocks"` // of this epoch and the last
+	PayoutBlocks    uint64 `json:"payout_blocks"` // of this epoch alone, since the last was paid before it closed
 
 	SendTicks  uint64 `json:"send_ticks"` // to send the payouts
 	WorstDelay uint64 `json:"worst_delay"`
@@ -152,7 +160,7 @@ func (c Constants) Bounds() Bounds {
 	b.StallTicks = b.PathMoves*c.TicksPerMove + c.CensorshipBudget + c.AbsenceBudget
 	b.SmallMoveBlocks = c.blocksFilled(b.SmallMoves, MaxMoveSize)
 	b.ProofBlocks = c.blocksFilled(b.Proofs, MaxProofSize)
-	b.PayoutBlocks = c.blocksFilled(2*ceilDiv(c.EpochMessages(), abi.PageRecords), MaxMoveSize)
+	b.PayoutBlocks = c.blocksFilled(ceilDiv(c.EpochMessages(), abi.PageRecords), MaxMoveSize)
 	b.WorstDelay = b.StallTicks + b.SmallMoveBlocks + b.ProofBlocks + b.PayoutBlocks + b.SendTicks
 	b.DisputeBound = 10 * ceilDiv(b.WorstDelay+b.WorstDelay/15, 10)
 	return b

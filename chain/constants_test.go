@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/guest/abi"
 )
 
 func TestTheReferenceConstantsAreThoseOfTheProtocol(t *testing.T) {
@@ -93,8 +92,8 @@ func TestAnEpochAdmitsWhatItsTightestLimitAllows(t *testing.T) {
 		epochBlocks              uint64
 		steps, messages, reserve uint64
 	}{
-		"its blocks":     {32, 1800, 63<<26 - 256, 1800 * 2048, 512 * 128},
-		"the inbox":      {32, 3000, 63<<26 - 256, abi.MaxMessages, 512 * 128},
+		"its blocks":     {32, 1000, 63<<26 - 256, 1000 * 2048, 512 * 128},
+		"the inbox":      {32, 1800, 63<<26 - 256, chain.MaxEpochMessages, 512 * 128},
 		"a small trace":  {24, 1800, 63<<18 - 256, 129022, 35 * 128},
 		"one long block": {16, 1, 63<<10 - 256, 502, 251 * 128},
 	} {

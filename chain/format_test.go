@@ -331,12 +331,12 @@ func TestABisectionHasOneEncoding(t *testing.T) {
 
 func TestABlockStartsWithItsVersion(t *testing.T) {
 	data := sampleBlock().Encode()
-	if data[0] != 1 {
+	if data[0] != 2 {
 		t.Errorf("it starts with %d", data[0])
 	}
-	data[0] = 2
+	data[0] = 3
 	if _, err := chain.DecodeBlock(data); !errors.Is(err, wire.ErrVersion) {
-		t.Errorf("a block of version 2 gives %v", err)
+		t.Errorf("a block of version 3 gives %v", err)
 	}
 }
 

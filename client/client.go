@@ -197,6 +197,17 @@ func (c *Client) States() (stores []api.StatesClient) {
 	return stores
 }
 
+// Parts returns a client of each replica's states and inboxes, on c's connections.
+// They try each call once, and check nothing.
+func (c *Client) Parts() (stores []api.PartsClient) {
+	const maxPart = 256 << 10
+	for _, r := range c.replicas {
+		stores = append(stores, api.NewPartsClient(c.http, c.url(r.addr),
+			connect.WithReadMaxBytes(maxPart), connect.WithAcceptCompression("gzip", nil, nil)))
+	}
+	return stores
+}
+
 // Len counts c's addresses.
 func (c *Client) Len() int { return len(c.replicas) }
 

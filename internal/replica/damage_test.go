@@ -28,6 +28,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/judge"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage/storagetest"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
 // oldWithdrawal is the i'th withdrawal in a block of an aged chain.
@@ -36,7 +37,7 @@ func oldWithdrawal(g *genesis.Genesis, height uint64, i int) chain.Envelope {
 }
 
 // age writes the archive of a chain that has run for some blocks, with
-// withdrawals in each, and with every epoch confirmed and recorded on time.
+// withdrawals in each, and with every epoch confirmed, paid and recorded on time.
 func age(t testing.TB, disk vfs.FS, dir string, g *genesis.Genesis, blocks uint64, withdrawals int) {
 	log := slog.New(slog.DiscardHandler)
 	l, err := ledger.New(g, judge.Check)
@@ -45,13 +46,17 @@ func age(t testing.TB, disk vfs.FS, dir string, g *genesis.Genesis, blocks uint6
 	must(t, err)
 	s, err := openState(t.Context(), l, a, newMetrics(), log)
 	must(t, err)
-	template := oldWithdrawal(g, 0, 0).Entries()[0]
+	template, end := oldWithdrawal(g, 0, 0).Entries()[0], new(machine.State)
 	for height := uint64(1); height <= blocks; height++ {
 		d := l.Draft()
 		d.Record(l.ConfirmedEpoch())
 		var entries []chain.Entry
 		if game := l.Game(); game != nil && len(game.Claims()) == 0 {
-			entries = append(entries, chain.Entry{Sender: account(seated), Move: overlay.BlankClaim(g.Constants, game.Epoch(), chain.StateRoot{})})
+			entries = append(entries, chain.Entry{Sender: account(seated), Move: overlay.BlankClaim(g.Constants, game.Epoch(), end.Root())})
+		}
+		for _, number := range l.UnpaidPages(l.ConfirmedEpoch()) {
+			page, path := end.Page(number)
+			entries = append(entries, chain.Entry{Move: chain.PayPage{Epoch: l.ConfirmedEpoch(), Number: number, Page: &page, Path: path}})
 		}
 		for i := range withdrawals {
 			template.Salt = uint64(i)
@@ -193,7 +198,7 @@ func TestRotInARunningLeaderIsFoundAndMended(t *testing.T) {
 	}
 }
 
-func TestAReplicaThatTakesASnapshotFirstHoldsTheBlocksSinceTheOlderRecordedState(t *testing.T) {
+func TestAReplicaThatTakesASnapshotFirstHoldsTheBlocksSinceTheRecordedState(t *testing.T) {
 	constants := testConstants()
 	constants.EpochBlocks = 310
 	g, disk := testGenesis(t, constants), vfs.NewMem()
@@ -203,8 +208,8 @@ func TestAReplicaThatTakesASnapshotFirstHoldsTheBlocksSinceTheOlderRecordedState
 	must(t, source.Export(&stream, nil))
 	target := fetchFrom(t, openOn(t, vfs.NewMem(), g), peerOf(source))
 	must(t, target.Import(&stream))
-	older, _ := source.ledger.Epoch(source.ledger.RecordedEpoch() - 1)
-	if got, want := target.archive.Health(), (archive.Health{Lacking: older.ClosedAt, Fetched: agedBlocks - older.ClosedAt}); got != want || want.Lacking == 0 {
+	recorded, _ := source.ledger.Epoch(source.ledger.RecordedEpoch())
+	if got, want := target.archive.Health(), (archive.Health{Lacking: recorded.ClosedAt, Fetched: agedBlocks - recorded.ClosedAt}); got != want || want.Lacking == 0 {
 		t.Errorf("it says %+v, not %+v", got, want)
 	}
 }

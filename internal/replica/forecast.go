@@ -21,16 +21,15 @@ type payoutForecast struct {
 	claims    int
 	bestTotal uint64
 
-	awaitsRecord bool // the open epoch cannot close until a state is recorded
-
-	confirmed uint64 // the last such epoch
-	shortfall uint64 // what the escrow lacks to pay it
+	last      ledger.Epoch // the one before the open one, which cannot close until this is paid and recorded
+	shortfall uint64       // what the escrow lacks to pay it
 }
 
 func newPayoutForecast(l *ledger.Ledger) payoutForecast {
-	f := payoutForecast{constants: l.Constants(), head: l.Head(), awaitsRecord: l.AwaitsRecord()}
+	f := payoutForecast{constants: l.Constants(), head: l.Head()}
+	f.last, _ = l.Epoch(l.OpenEpoch() - 1)
 	f.open, _ = l.Epoch(l.OpenEpoch())
-	f.confirmed, f.shortfall = l.ConfirmedEpoch(), l.Shortfall()
+	f.shortfall = l.Shortfall()
 	if g := l.Game(); g != nil {
 		f.inPlay, _ = l.Epoch(g.Epoch())
 		for _, c := range g.Claims() {
@@ -105,12 +104,12 @@ func (f payoutForecast) awaitingFunds(e ledger.Epoch) progress {
 		p.stage = api.Stage_STAGE_CONFIRMED
 	}
 	p.why = fmt.Sprintf("It is held up: the escrow has %s too little to pay what the confirmed state of epoch %d says is owed. "+
-		"Either Kestrel's program has made money, or a false claim was confirmed. Do not deposit.", phrase.Dollars(f.shortfall), f.confirmed)
+		"Either Kestrel's program has made money, or a false claim was confirmed. Do not deposit.", phrase.Dollars(f.shortfall), f.last.Number)
 	return p
 }
 
 // awaitingClose is the progress of a withdrawal in the open epoch, which stays
-// open until the one before it is confirmed.
+// open until the one before it is confirmed, paid and recorded.
 func (f payoutForecast) awaitingClose(e ledger.Epoch, w archive.Withdrawal) progress {
 	next, promised := f.head.Height+1, promise(f.constants)
 	due := max(e.DueAt(f.constants), w.Height)
@@ -119,10 +118,11 @@ func (f payoutForecast) awaitingClose(e ledger.Epoch, w archive.Withdrawal) prog
 		expected: max(due, next, f.confirmation()) + 1 + f.constants.Window + 1, latest: max(due, next) + promised,
 	}
 	if f.inPlay.Number == 0 {
-		if f.awaitsRecord && next > due {
+		if stage := f.last.Stage(); stage != chain.Resting && next > max(due, f.last.ConfirmedAt+usualPayoutBlocks) {
+			needs := map[chain.Stage]string{chain.Paying: "paid the pages of", chain.Recording: "given the ledger the state after"}[stage]
 			p.overdue, p.expected = true, 0
-			p.why = fmt.Sprintf("It is overdue: epoch %d cannot close until a validator has given the ledger the state after epoch %d. "+
-				"The latest time counts from now.", e.Number, e.Number-2)
+			p.why = fmt.Sprintf("It is overdue: epoch %d cannot close until a validator has %s epoch %d. "+
+				"The latest time counts from now.", e.Number, needs, f.last.Number)
 		}
 		return p
 	}
@@ -139,13 +139,11 @@ func (f payoutForecast) awaitingClose(e ledger.Epoch, w archive.Withdrawal) prog
 // promise is the most blocks that promise 2 allows from an epoch's close to its last payout.
 func promise(c chain.Constants) uint64 { return c.Window + c.Bounds().DisputeBound }
 
-// longestWait is how many blocks have passed since the close of the oldest epoch
-// that is still to be confirmed or paid, or 0 if there is none.
+// longestWait is how many blocks have passed since the close of the epoch that is
+// still to be confirmed or paid, or 0 if there is none.
 func longestWait(l *ledger.Ledger) uint64 {
-	for n := uint64(1); n < l.OpenEpoch(); n++ {
-		if e, _ := l.Epoch(n); e.ConfirmedAt == 0 || e.PagesLeft > 0 {
-			return l.Height() - e.ClosedAt
-		}
+	if e, ok := l.Epoch(l.OpenEpoch() - 1); ok && e.PaidAt == 0 {
+		return l.Height() - e.ClosedAt
 	}
 	return 0
 }

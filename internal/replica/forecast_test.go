@@ -11,7 +11,7 @@ import (
 )
 
 func TestAShortEscrowIsNotBlamedOnValidators(t *testing.T) {
-	now := payoutForecast{constants: chain.Reference(), head: chain.Header{Height: 9000}, confirmed: 1, shortfall: 12_34}
+	now := payoutForecast{constants: chain.Reference(), head: chain.Header{Height: 9000}, last: ledger.Epoch{Number: 1}, shortfall: 12_34}
 	for _, e := range []ledger.Epoch{{Number: 1, OpenedAt: 1, ClosedAt: 1800, ConfirmedAt: 2101}, {Number: 2, OpenedAt: 1801}} {
 		p := now.progress(e, archive.Withdrawal{Height: e.OpenedAt}, archive.Settlement{})
 		if !strings.Contains(p.why, "the escrow has $12.34 too little") || strings.Contains(p.why, "validator") || p.expected != 0 || !p.overdue {
@@ -20,7 +20,7 @@ func TestAShortEscrowIsNotBlamedOnValidators(t *testing.T) {
 	}
 }
 
-// The reference constants give epochs of 1,800 blocks, a window of 300, and a promise of 840.
+// The reference constants give epochs of 1,800 blocks, a window of 300, and a promise of 590.
 func TestStagesAndForecasts(t *testing.T) {
 	open := ledger.Epoch{Number: 1, OpenedAt: 1}
 	closed := ledger.Epoch{Number: 1, OpenedAt: 1, ClosedAt: 1800}
@@ -32,7 +32,7 @@ func TestStagesAndForecasts(t *testing.T) {
 	short := at(1900, closed, 1, 99)
 	short.constants.EpochBlocks = 10
 	held := at(3600, ledger.Epoch{}, 0, 0)
-	held.awaitsRecord = true
+	held.last = confirmed
 	shortPromise := 300 + short.constants.Bounds().DisputeBound
 
 	for _, tc := range []struct {
@@ -42,24 +42,24 @@ func TestStagesAndForecasts(t *testing.T) {
 		want             string
 		expected, latest uint64
 	}{
-		{at(5, ledger.Epoch{}, 0, 0), open, 0, "saved", 2102, 2420},
-		{at(1800, closed, 0, 0), closed, 0, "saved", 2102, 2420},
-		{at(1801, closed, 1, 0), closed, 0, "claimed", 2102, 2420},
-		{at(1900, closed, 2, 50), closed, 0, "disputed", 2151, 2420},
-		{at(1900, closed, 2, 50), second, 0, "saved", 3902, 4220},
+		{at(5, ledger.Epoch{}, 0, 0), open, 0, "saved", 2102, 2390},
+		{at(1800, closed, 0, 0), closed, 0, "saved", 2102, 2390},
+		{at(1801, closed, 1, 0), closed, 0, "claimed", 2102, 2390},
+		{at(1900, closed, 2, 50), closed, 0, "disputed", 2151, 2390},
+		{at(1900, closed, 2, 50), second, 0, "saved", 3902, 4190},
 		{short, second, 0, "saved", 2403, 1800 + 2*shortPromise},
-		{at(3000, closed, 0, 0), closed, 0, "saved overdue", 0, 2420},
-		{at(2010, closed, 0, 0), closed, 0, "saved", 0, 2420},
-		{at(2380, closed, 1, 0), closed, 0, "claimed", 2681, 2420},
-		{at(2419, closed, 2, 50), closed, 0, "disputed", 2420, 2420},
-		{at(2420, closed, 2, 50), closed, 0, "disputed overdue", 0, 2420},
-		{at(2420, closed, 1, 100), closed, 0, "claimed overdue", 2621, 2420},
-		{at(3599, closed, 0, 0), second, 0, "saved", 4202, 4220},
-		{at(3600, closed, 0, 0), second, 0, "saved overdue", 0, 4220},
-		{held, second, 0, "saved overdue", 0, 4221},
-		{at(2200, ledger.Epoch{}, 0, 0), confirmed, 0, "confirmed", 0, 2420},
-		{at(2420, ledger.Epoch{}, 0, 0), confirmed, 0, "confirmed overdue", 0, 2420},
-		{at(2101, ledger.Epoch{}, 0, 0), confirmed, 0, "confirmed", 2102, 2420},
+		{at(3000, closed, 0, 0), closed, 0, "saved overdue", 0, 2390},
+		{at(2010, closed, 0, 0), closed, 0, "saved", 0, 2390},
+		{at(2350, closed, 1, 0), closed, 0, "claimed", 2651, 2390},
+		{at(2389, closed, 2, 50), closed, 0, "disputed", 2390, 2390},
+		{at(2390, closed, 2, 50), closed, 0, "disputed overdue", 0, 2390},
+		{at(2390, closed, 1, 100), closed, 0, "claimed overdue", 2591, 2390},
+		{at(3599, closed, 0, 0), second, 0, "saved", 4202, 4190},
+		{at(3600, closed, 0, 0), second, 0, "saved overdue", 0, 4190},
+		{held, second, 0, "saved overdue", 0, 4191},
+		{at(2200, ledger.Epoch{}, 0, 0), confirmed, 0, "confirmed", 0, 2390},
+		{at(2390, ledger.Epoch{}, 0, 0), confirmed, 0, "confirmed overdue", 0, 2390},
+		{at(2101, ledger.Epoch{}, 0, 0), confirmed, 0, "confirmed", 2102, 2390},
 		{at(2102, ledger.Epoch{}, 0, 0), confirmed, abi.Accepted, "paid", 0, 0},
 		{at(2102, ledger.Epoch{}, 0, 0), confirmed, abi.Overdraft, "rejectedoverdraft", 0, 0},
 	} {

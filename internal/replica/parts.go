@@ -2,8 +2,14 @@ package replica
 
 import (
 	"context"
+	"fmt"
+	"net/http"
 
+	"connectrpc.com/connect"
+
+	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
@@ -17,6 +23,32 @@ func (r *Replica) ReadPart(id parts.ID) (packed []byte, ok bool) {
 		return r.state.inboxes.Get(id)
 	}
 	return r.states.store.Get(id)
+}
+
+// partsService is the API of parts, on the public port and on the peers'.
+type partsService struct{ replica *Replica }
+
+func (r *Replica) partsHandler() (path string, handler http.Handler) {
+	const maxPartRequest = 1 << 10
+	return api.NewPartsHandler(partsService{r}, daemon.RPCOptions(maxPartRequest))
+}
+
+// Part implements api.PartsHandler.
+func (s partsService) Part(_ context.Context, request *api.PartRequest) (*api.PartResponse, error) {
+	id, err := request.ID()
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	packed, ok := s.replica.ReadPart(id)
+	if !ok {
+		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("this replica lacks %s; ask another", id))
+	}
+	return &api.PartResponse{Packed: packed}, nil
+}
+
+// KeptStates implements api.PartsHandler.
+func (s partsService) KeptStates(context.Context, *api.KeptStatesRequest) (*api.KeptStatesResponse, error) {
+	return &api.KeptStatesResponse{States: s.replica.states.describe()}, nil
 }
 
 // keepInboxes reads from the archive the messages that were not added as their

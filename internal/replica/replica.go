@@ -229,7 +229,7 @@ func (r *Replica) join(cfg Config, credentials consensus.Credentials, h environm
 	mux.HandleFunc("POST "+forwardPath, r.serveForward)
 	mux.Handle("GET "+genesisPath, r.genesis)
 	mux.HandleFunc("GET "+blocksPath, r.state.serveBlocks)
-	mux.Handle(partstore.ReadOnly(r.states.store))
+	mux.Handle(r.partsHandler())
 	mux.Handle(api.LedgerReplicaProcedure, connect.NewUnaryHandlerSimple(api.LedgerReplicaProcedure, r.Replica)) // for their explorers
 	r.member, err = consensus.Open(consensus.Config{
 		Credentials: credentials, Peers: cfg.peers(), Listener: listener, Handler: mux, Tunnel: r.seats.ServePassed, Held: true,
@@ -249,6 +249,7 @@ func (r *Replica) serve(ctx context.Context, clients, seats net.Listener, wallet
 	mux.Handle(api.NewLedgerHandler(r, daemon.RPCOptions(maxRequest)))
 	mux.HandleFunc("GET "+genesisdir.ManifestPath, r.serveManifest)
 	mux.Handle(partstore.ReadOnly(r.states.store))
+	mux.Handle(r.partsHandler())
 
 	tasks, ctx := errgroup.WithContext(ctx)
 	if err := r.mountExplorer(ctx, mux, wallet); err != nil {

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
@@ -23,8 +25,10 @@ const (
 	peerPatience = 2 * time.Second
 	// bootPause spaces the calls to peers that may be about to start too.
 	bootPause = 50 * time.Millisecond
-	// leastMendPause gives a validator's upload time to come first, even when blocks are quick.
-	leastMendPause = 500 * time.Millisecond
+	// lackPatience is how long a starting replica waits for parts that a majority of its peers lacks.
+	lackPatience = time.Second
+	// partWriters is how many parts are synced to the disk at once.
+	partWriters = 4
 )
 
 // keptStates keeps the store of Kestrel's states in step with the ledger, and
@@ -33,8 +37,9 @@ const (
 type keptStates struct {
 	replica *Replica
 	store   *partstore.Store
-	peers   func() []api.StatesClient
-	held    atomic.Uint64 // see heldByMajority
+	peers   func() []api.PartsClient
+	parts   func() *partclient.Downloader // from the peers
+	held    atomic.Uint64                 // see heldByMajority
 
 	// ahead lists the states that the peers kept when this replica started. The store
 	// keeps those instead, until this replica's ledger has recorded as new a state.
@@ -44,7 +49,7 @@ type keptStates struct {
 
 func newKeptStates(r *Replica, store *partstore.Store) *keptStates {
 	k := &keptStates{replica: r, store: store}
-	k.peers = sync.OnceValue(func() []api.StatesClient { // the member is opened later
+	k.peers = sync.OnceValue(func() []api.PartsClient { // the member is opened later
 		var urls []string
 		for id := consensus.ID(1); int(id) <= r.replicas; id++ {
 			if id != r.member.ID() {
@@ -55,8 +60,9 @@ func newKeptStates(r *Replica, store *partstore.Store) *keptStates {
 		if err != nil {
 			return nil // a ledger of one has no peers
 		}
-		return peers.States()
+		return peers.Parts()
 	})
+	k.parts = sync.OnceValue(func() *partclient.Downloader { return partclient.Over(k.peers()) })
 	return k
 }
 
@@ -123,70 +129,81 @@ func (k *keptStates) prune(ctx context.Context) {
 	}
 }
 
-// mend fetches from the peers whatever has been lacking for a while.
+// mend downloads from the peers whatever is lacking. The peers may be getting it too,
+// as they are when a new state reaches the leader, and the download asks until they have.
 func (k *keptStates) mend(ctx context.Context) {
-	before := map[parts.ID]bool{}
-	for wait.For(ctx, max(k.replica.blockTime, leastMendPause)) {
-		overdue := slices.DeleteFunc(k.store.Lacking(false), func(id parts.ID) bool { return !before[id] })
-		if len(overdue) > 0 {
-			if err := k.fetch(ctx, overdue); err != nil && ctx.Err() == nil && !notOnPeers(err) {
-				k.replica.log.Warn("cannot store a part of a state", "error", err)
+	for wait.For(ctx, k.replica.blockTime/8) {
+		if ids := k.store.Lacking(false); len(ids) > 0 {
+			if err := k.fetch(ctx, ids); err != nil {
+				k.replica.log.Warn("cannot store a part of a state, and will try again", "error", err)
+				wait.For(ctx, min(peerPatience, 4*k.replica.blockTime))
 			}
-		}
-		clear(before)
-		for _, id := range k.store.Lacking(false) {
-			before[id] = true
 		}
 	}
 }
 
-func notOnPeers(err error) bool {
-	return errors.Is(err, partclient.ErrMajorityLacks) || errors.Is(err, partclient.ErrSilent)
-}
-
+// fetch downloads some parts into the store. It returns early, and without an error,
+// once none of them is wanted any more, or some other part is.
 func (k *keptStates) fetch(ctx context.Context, ids []parts.ID) error {
-	patience := partclient.Patience{Lacking: peerPatience / 2, Silent: peerPatience}
-	return partclient.Download(ctx, k.peers(), ids, patience, func(id parts.ID, data []byte) error {
-		if err := k.store.Put(id, data); !errors.Is(err, partstore.ErrNotLacking) {
-			return err
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	writers, ctx := errgroup.WithContext(ctx)
+	writers.SetLimit(partWriters)
+	go func() {
+		defer cancel()
+		for wait.For(ctx, k.replica.blockTime/8) {
+			if now := k.store.Lacking(false); len(now) == 0 || !isSubset(now, ids) {
+				return
+			}
 		}
+	}()
+	// It fails only when ctx ends, and the writers say if one of them caused that.
+	_ = k.parts().Parts(ctx, ids, func(id parts.ID, data []byte) error {
+		writers.Go(func() error {
+			if err := k.store.Put(id, data); !errors.Is(err, partstore.ErrNotLacking) {
+				return err
+			}
+			return nil
+		})
 		return nil
 	})
+	return writers.Wait()
 }
 
-// catchUp lets the boot gate open once the store holds the recorded states.
-// This replica may have been one of the majority that held them, and cannot know
+func isSubset(some, all []parts.ID) bool {
+	known := make(map[parts.ID]bool, len(all))
+	for _, id := range all {
+		known[id] = true
+	}
+	return !slices.ContainsFunc(some, func(id parts.ID) bool { return !known[id] })
+}
+
+// catchUp lets the boot gate open once mend has fetched the recorded state.
+// This replica may have been one of the majority that held it, and cannot know
 // from its own ledger, which may be old or empty. So it asks the peers.
 //
 // It gives up on parts that a majority of the peers lacks too. Only a validator
 // can supply those, and waiting for one would keep it out of the ledger for nothing.
 func (k *keptStates) catchUp(ctx context.Context) {
 	defer k.replica.member.Release()
-	var unobtainable []parts.ID
-	for len(k.peers()) > 0 && ctx.Err() == nil {
+	obtainable := func(id parts.ID) bool { return k.parts().Lacking(id) <= len(k.peers())/2 }
+	for left, since := 0, time.Now(); len(k.peers()) > 0 && ctx.Err() == nil; wait.For(ctx, bootPause) {
 		if !k.learnFromPeers(ctx) {
-			wait.For(ctx, bootPause)
 			continue
 		}
-		lacking := k.store.Lacking(true)
-		if isSubset(lacking, unobtainable) {
-			if len(lacking) > 0 {
-				k.replica.log.Warn("the peers lack parts of a recorded state too, so a validator must upload them", "parts", len(lacking))
+		switch lacking := k.store.Lacking(true); {
+		case len(lacking) == 0:
+			return
+		case len(lacking) != left || slices.ContainsFunc(lacking, obtainable):
+			if len(lacking) > left {
+				k.replica.log.Info("fetching the recorded state from the peers", "parts", len(lacking))
 			}
+			left, since = len(lacking), time.Now()
+		case time.Since(since) > lackPatience:
+			k.replica.log.Warn("the peers lack parts of the recorded state too, so a validator must upload them", "parts", len(lacking))
 			return
 		}
-		k.replica.log.Info("fetching the recorded states from the peers", "parts", len(lacking))
-		if err := k.fetch(ctx, lacking); errors.Is(err, partclient.ErrMajorityLacks) {
-			unobtainable = lacking
-		} else if err != nil && ctx.Err() == nil {
-			k.replica.log.Warn("cannot fetch the recorded states, and will try again", "error", err)
-			wait.For(ctx, peerPatience)
-		}
 	}
-}
-
-func isSubset(some, all []parts.ID) bool {
-	return !slices.ContainsFunc(some, func(id parts.ID) bool { return !slices.Contains(all, id) })
 }
 
 // learnFromPeers has the store keep the newest states that any of a majority of
@@ -223,15 +240,23 @@ func lastRecorded(states []partstore.State) (epoch uint64) {
 	return epoch
 }
 
-// askPeers yields the holdings of each peer that answers, as the answers come.
-func (k *keptStates) askPeers(ctx context.Context) iter.Seq[[]*api.Holding] {
-	return func(yield func([]*api.Holding) bool) {
+// describe is what the store holds, in the schema's form.
+func (k *keptStates) describe() (states []*api.KeptState) {
+	for _, h := range k.store.Holdings() {
+		states = append(states, &api.KeptState{Epoch: h.Epoch, Root: h.Root.String(), Recorded: h.Recorded, Lacking: uint32(len(h.Lacking))})
+	}
+	return states
+}
+
+// askPeers yields the kept states of each peer that answers, as the answers come.
+func (k *keptStates) askPeers(ctx context.Context) iter.Seq[[]*api.KeptState] {
+	return func(yield func([]*api.KeptState) bool) {
 		ctx, cancel := context.WithTimeout(ctx, peerPatience)
 		defer cancel()
-		answers := make(chan *api.HoldingsResponse, len(k.peers()))
+		answers := make(chan *api.KeptStatesResponse, len(k.peers()))
 		for _, peer := range k.peers() {
 			go func() {
-				answer, _ := peer.Holdings(ctx, &api.HoldingsRequest{}) // consensus logs a peer that cannot be reached
+				answer, _ := peer.KeptStates(ctx, &api.KeptStatesRequest{}) // consensus logs a peer that cannot be reached
 				answers <- answer
 			}()
 		}
@@ -261,7 +286,7 @@ func (k *keptStates) poll(ctx context.Context) {
 // askWhoHolds returns as soon as it has counted a majority for a state that is
 // not yet recorded, so a peer that hangs delays nothing.
 func (k *keptStates) askWhoHolds(ctx context.Context) uint64 {
-	heard := [][]*api.Holding{k.store.Describe().States}
+	heard := [][]*api.KeptState{k.describe()}
 	for answer := range k.askPeers(ctx) {
 		if heard = append(heard, answer); newestHeld(heard, k.replica.replicas) > 0 {
 			break
@@ -272,11 +297,11 @@ func (k *keptStates) askWhoHolds(ctx context.Context) uint64 {
 
 // newestHeld is the newest state that the first replica lists as not yet
 // recorded, and of which a majority of all the replicas lacks nothing. It is 0 if there is none.
-func newestHeld(heard [][]*api.Holding, replicas int) uint64 {
+func newestHeld(heard [][]*api.KeptState, replicas int) uint64 {
 	for _, state := range slices.Backward(heard[0]) {
 		holders := 0
 		for _, states := range heard {
-			if slices.ContainsFunc(states, func(h *api.Holding) bool { return h.Root == state.Root && h.Lacking == 0 }) {
+			if slices.ContainsFunc(states, func(h *api.KeptState) bool { return h.Root == state.Root && h.Lacking == 0 }) {
 				holders++
 			}
 		}

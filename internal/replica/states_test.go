@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -80,7 +81,13 @@ func (c *cluster) upload(m *member, state *machine.State) {
 // serves reports whether a replica's public port gives all of a state.
 func (c *cluster) serves(m *member, state *machine.State) bool {
 	ids, _ := partstoretest.Parts(state)
-	return partclient.Download(c.ctx, c.dial(m).States(), ids, partclient.Patience{Silent: time.Minute}, func(parts.ID, []byte) error { return nil }) == nil
+	return !slices.ContainsFunc(ids, func(id parts.ID) bool {
+		answer, err := c.dial(m).Parts()[0].Part(c.ctx, api.NewPartRequest(id))
+		if err == nil {
+			_, err = partclient.Unpack(id, answer.Packed)
+		}
+		return err != nil
+	})
 }
 
 func (c *cluster) awaitBlocks(n uint64) {
@@ -92,7 +99,6 @@ func TestAStateIsRecordedOnlyOnceAMajorityHoldsIt(t *testing.T) {
 	c := startQuickEpochs(t, 4)
 	s, first := c.dialSeat(seated), partstoretest.Noise(1, 3)
 	c.confirm(s, first)
-	c.confirm(s, partstoretest.Noise(2, 3))
 	_, err := c.dial().Deliver(c.ctx, c.sign(1, chain.Deposit{To: account(1), Amount: 1}))
 	must(t, err)
 
@@ -103,7 +109,7 @@ func TestAStateIsRecordedOnlyOnceAMajorityHoldsIt(t *testing.T) {
 	c.upload(followers[0], first)
 	c.await("the leader to fetch it from its peer", func() bool { return c.serves(leader, first) })
 	c.awaitBlocks(20)
-	if status := c.status(); status.RecordedEpoch != 0 || status.OpenEpoch != 3 {
+	if status := c.status(); status.RecordedEpoch != 0 || status.OpenEpoch != 2 {
 		t.Fatalf("two replicas hold the state, and yet %d is recorded and %d is open", status.RecordedEpoch, status.OpenEpoch)
 	}
 
@@ -112,11 +118,11 @@ func TestAStateIsRecordedOnlyOnceAMajorityHoldsIt(t *testing.T) {
 	majority := c.dial(leader, followers[0], followers[1])
 	c.await("the record and the close", func() bool {
 		status, err := majority.Status(c.ctx)
-		return err == nil && status.RecordedEpoch == 1 && status.OpenEpoch == 4
+		return err == nil && status.RecordedEpoch == 1 && status.OpenEpoch == 3
 	})
 }
 
-func TestAWipedReplicaHoldsTheRecordedStatesBeforeItVotes(t *testing.T) {
+func TestAWipedReplicaHoldsTheRecordedStateBeforeItVotes(t *testing.T) {
 	for name, retain := range map[string]int{"from the log": 4096, "from a snapshot": 4} {
 		t.Run(name, func(t *testing.T) {
 			c := startQuickEpochs(t, retain)
@@ -128,9 +134,9 @@ func TestAWipedReplicaHoldsTheRecordedStatesBeforeItVotes(t *testing.T) {
 				c.upload(c.members[0], states[epoch])
 				c.await("the record", func() bool { return c.status().RecordedEpoch == epoch+1 })
 			}
-			c.await("the oldest state to be deleted", func() bool {
+			c.await("the older states to be deleted", func() bool {
 				names, _ := c.members[0].disk.List("/data/states")
-				return len(names) == 2*3
+				return len(names) == 3
 			})
 
 			m.stop()
@@ -145,16 +151,58 @@ func TestAWipedReplicaHoldsTheRecordedStatesBeforeItVotes(t *testing.T) {
 			}
 			m.refusesParts.Store(false)
 			c.awaitServing(m, true)
-			if !c.serves(m, states[1]) || !c.serves(m, states[2]) {
-				t.Fatal("it serves without the two newest states")
+			if !c.serves(m, states[2]) {
+				t.Fatal("it serves without the recorded state")
 			}
 
-			lost := "/data/states/index-" + states[1].Root().String()
+			lost := "/data/states/index-" + states[2].Root().String()
 			must(t, m.disk.Remove(lost))
 			c.await("the scrubber and the peers to mend it", func() bool {
 				_, err := m.disk.Stat(lost)
 				return err == nil
 			})
+		})
+	}
+}
+
+func TestBothInboxesAreServedAfterARestartOrAWipe(t *testing.T) {
+	for name, retain := range map[string]int{"from the log": 4096, "from a snapshot": 4} {
+		t.Run(name, func(t *testing.T) {
+			c := startQuickEpochs(t, retain)
+			sent := map[uint64][]chain.Hash{}
+			for amount := range uint64(4) { // The first closes epoch 1, which nobody claims.
+				_, err := c.dial().Deliver(c.ctx, c.sign(1, chain.Deposit{To: account(1), Amount: 1 + amount}))
+				must(t, err)
+			}
+			var standing chain.Standing
+			for b, err := range c.dial().Follow(c.ctx, 1) {
+				must(t, err)
+				for _, m := range b.Outcome.Messages {
+					sent[b.Outcome.Epoch] = append(sent[b.Outcome.Epoch], m.Chunk())
+				}
+				standing = b.Outcome.Standing
+				if standing.Open.Messages == 2 { // The replicas have a third by now.
+					break
+				}
+			}
+			restarted, wiped := c.members[3], c.members[4]
+			restarted.stop()
+			wiped.stop()
+			wiped.disk = vfs.NewCrashableMem()
+			c.awaitBlocks(20)
+			for _, m := range []*member{restarted, wiped} {
+				c.start(m)
+				for _, inbox := range []chain.Inbox{standing.Closed, standing.Open} {
+					var got []chain.Hash
+					must(t, partclient.Over(c.dial(m).Parts()).Inbox(c.ctx, inbox, 0, func(more []chain.Hash) error {
+						got = append(got, more...)
+						return nil
+					}))
+					if len(got) == 0 || !slices.Equal(got, sent[inbox.Epoch]) {
+						t.Errorf("epoch %d has the messages %v, want %v", inbox.Epoch, got, sent[inbox.Epoch])
+					}
+				}
+			}
 		})
 	}
 }

@@ -19,19 +19,11 @@ import (
 
 const maxSnapshot = 2 << 30
 
-// firstNeeded is the first block after the older of the two recorded states.
-// A validator that has lost its disk needs none before it.
+// firstNeeded is the first block after the recorded state. A validator that has
+// lost its disk needs no message from before it.
 func firstNeeded(l *ledger.Ledger) uint64 {
-	var recorded []ledger.Epoch
-	for _, e := range l.KeptStates() {
-		if e.RecordedAt > 0 {
-			recorded = append(recorded, e)
-		}
-	}
-	if len(recorded) < 2 {
-		return 1 // the genesis is one of the two
-	}
-	return recorded[0].ClosedAt + 1
+	recorded, _ := l.Epoch(l.RecordedEpoch()) // The genesis has no epoch, and closed at height 0.
+	return recorded.ClosedAt + 1
 }
 
 // Have implements consensus.StateMachine. The snapshot is sent whole.

@@ -62,14 +62,15 @@ func TestExecutesTheNextEpochWhileItDefends(t *testing.T) {
 	w.closeEpoch(p)
 	w.lieEverywhere()
 	w.traffic()
-	w.decide(p) // which closes the next epoch in the same block
+	w.win(p)
+	w.block(p) // which records the state, and closes the next epoch
 	b := w.block(p)
 	claimed := slices.ContainsFunc(b.Entries, func(e chain.Entry) bool {
 		c, ok := e.Move.(chain.Claim)
 		return ok && c.Epoch == 2 && c.Span == w.truth.Span(0, bits)
 	})
-	if !claimed || len(b.Outcome.Payouts) != withdrawals {
-		t.Fatalf("claimed: %v; paid %d", claimed, len(b.Outcome.Payouts))
+	if !claimed {
+		t.Fatal("it did not claim in the block after the close")
 	}
 	w.win(p)
 }
@@ -192,7 +193,6 @@ func TestMakesNoClaimOnAFalseStateItFindsConfirmed(t *testing.T) {
 	w.closeEpoch()
 	w.lie(1<<bits - 1)
 	w.decide()
-	w.closeEpoch()
 	p := w.start(w.options())
 	w.await(p, func(s *api.WatcherStatus) bool { return s.Alarm != "" })
 	w.block()

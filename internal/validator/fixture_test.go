@@ -212,11 +212,16 @@ func (w *world) win(players ...*sparring.Player) {
 	}
 }
 
-// confirmUnpaid has a stranger claim the truth, and pays nothing.
-func (w *world) confirmUnpaid(players ...*sparring.Player) {
-	w.closeEpoch(players...)
+// confirm has a stranger claim the truth, and pay it.
+func (w *world) confirm() {
+	w.closeEpoch()
 	w.offer(firstLiar, strategy.Claim(w.genesis.Constants, w.closed.Epoch, w.truth))
-	w.decide(players...)
+	w.decide()
+	for number := range chain.Pages(withdrawals) {
+		page, path := w.state.Page(number)
+		w.offer(firstUser, chain.PayPage{Epoch: w.closed.Epoch, Number: number, Page: &page, Path: path})
+	}
+	w.block()
 }
 
 // due lists the true nodes that wait for a move.

@@ -133,39 +133,6 @@ func (l noOldInboxes) Inbox(ctx context.Context, epoch uint64, first uint32) ([]
 	return l.Ledger.Inbox(ctx, epoch, first)
 }
 
-func TestKeepsAndPaysThePagesOfOlderEpochs(t *testing.T) {
-	w := newWorld(t)
-	peer, watcher := w.watcher(w.Ledger)
-	for range 3 {
-		w.confirmUnpaid(peer)
-	}
-	page, err := watcher.Page(w.ctx, 1, 1)
-	w.must(err)
-	w.offer(firstUser, page)
-	if paid := len(w.block().Outcome.Payouts); paid != withdrawals-128 {
-		t.Fatalf("the watcher's page paid %d", paid)
-	}
-	for _, missing := range []struct {
-		epoch uint64
-		page  uint32
-	}{{1, 2}, {3, 1 << 31}, {4, 0}, {0, 0}} {
-		if _, err := watcher.Page(w.ctx, missing.epoch, missing.page); connect.CodeOf(err) != connect.CodeNotFound {
-			t.Errorf("page %v: got %v, want not_found", missing, err)
-		}
-	}
-
-	o := w.options()
-	p := w.start(o)
-	w.eventually("five pages", func() bool { return w.OnOffer() == 5 })
-	if paid := len(w.block(p).Outcome.Payouts); paid != 2*withdrawals+128 {
-		t.Fatalf("a validator with an empty disk paid %d", paid)
-	}
-	w.holds(o.DataDir, "history-4", "state-3")
-	if _, err := watcher.Page(w.ctx, 3, 0); err != nil {
-		t.Errorf("a paid page of the last epoch: %v", err)
-	}
-}
-
 // gate is a ledger whose blocks wait while its lock is held.
 type gate struct {
 	validator.Ledger
@@ -187,7 +154,7 @@ func (g *gate) Follow(ctx context.Context, from uint64) iter.Seq2[*chain.Block, 
 
 func TestGivesNoBalanceUntilItHasCaughtUp(t *testing.T) {
 	w := newWorld(t)
-	w.confirmUnpaid()
+	w.confirm()
 	_, restoring := w.watcher(noOldInboxes{w.Ledger, 1})
 	if b, err := restoring.Balance(w.ctx, w.genesis.ID(), firstUser); connect.CodeOf(err) != connect.CodeUnavailable {
 		t.Fatalf("while restoring: got %v, %v", b, err)
@@ -197,8 +164,8 @@ func TestGivesNoBalanceUntilItHasCaughtUp(t *testing.T) {
 	p, watcher := w.watcher(g)
 	w.must(p.Settle(w.ctx))
 	g.Lock()
-	w.confirmUnpaid()
-	w.confirmUnpaid()
+	w.confirm()
+	w.confirm()
 	b, err := watcher.Balance(w.ctx, w.genesis.ID(), firstUser)
 	g.Unlock()
 	if connect.CodeOf(err) != connect.CodeUnavailable {

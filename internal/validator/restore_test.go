@@ -107,7 +107,7 @@ func TestReplaysOnlyWhatTheReplicasLack(t *testing.T) {
 func TestDownloadsOnlyThePartsThatItsOldStateLacks(t *testing.T) {
 	w := newWorld(t)
 	states, o := w.age(1)
-	w.confirmUnpaid()
+	w.confirm()
 	replicas, clients := w.replicasWith(append(states, w.state), 2)
 	o.States, o.Secret = clients[:1], nil
 	w.must(w.start(o).Settle(w.ctx))
@@ -193,12 +193,12 @@ func TestDownloadsNothingOfAStateThatOtherSeatsHaveAlmostUploaded(t *testing.T) 
 }
 
 func TestADamagedGenesisEndsNoDefence(t *testing.T) {
-	for name, age := range map[string]int{"in the first game": 0, "with old pages unpaid": 6} {
+	for name, age := range map[string]int{"in the first game": 0, "on an older chain": 6} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
 			states := []*machine.State{w.state}
 			for range age {
-				w.confirmUnpaid()
+				w.confirm()
 				states = append(states, w.state)
 			}
 			o := w.options()

@@ -23,10 +23,10 @@ func TestTheEstimateCountsEveryStage(t *testing.T) {
 		cores int
 		want  []time.Duration
 	}{
-		{speed{hash: 40, step: 5}, 8, []time.Duration{28, 47, 17, 42, 48, 187}},
-		{speed{hash: 40, step: 7}, 8, []time.Duration{28, 47, 17, 60, 60, 212}},
-		{speed{hash: 40, step: 5}, 1, []time.Duration{28, 47, 17, 42, 386, 526}},
-		{speed{hash: 40, step: 1}, 64, []time.Duration{28, 47, 17, 8, 8, 148}},
+		{speed{hash: 40, step: 5}, 8, []time.Duration{28, 26, 17, 42, 48, 163}},
+		{speed{hash: 40, step: 7}, 8, []time.Duration{28, 26, 17, 60, 60, 192}},
+		{speed{hash: 40, step: 5}, 1, []time.Duration{28, 26, 17, 42, 386, 501}},
+		{speed{hash: 40, step: 1}, 64, []time.Duration{28, 26, 17, 8, 8, 107}},
 	} {
 		r := estimateRebuild(chain.Reference(), c.speed, c.cores, 5, 400)
 		got := []time.Duration{r.state, r.inbox, r.graph, r.replay, r.history, r.total()}

@@ -18,8 +18,8 @@ const (
 	batchParts = 16 // up to 2 MiB for each round trip
 	retryPause = 250 * time.Millisecond
 	checkPause = 50 * time.Millisecond // between looks at how long the replicas have been silent
-	// callPatience ends a call that brings nothing, so that it can be made afresh.
-	callPatience = 10 * time.Second
+	// batchPatience ends a call that brings nothing, so that it can be made afresh.
+	batchPatience = 10 * time.Second
 )
 
 var (
@@ -210,7 +210,7 @@ func (d *batches) take(i int, id parts.ID, packed []byte) error {
 func ask(ctx context.Context, replica api.StatesClient, ids []parts.ID, got func(parts.ID, []byte) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	silence := time.AfterFunc(callPatience, cancel)
+	silence := time.AfterFunc(batchPatience, cancel)
 	defer silence.Stop()
 	request := new(api.DownloadRequest)
 	for _, id := range ids {
@@ -229,7 +229,7 @@ func ask(ctx context.Context, replica api.StatesClient, ids []parts.ID, got func
 		if err := got(id, stream.Msg().Data); err != nil {
 			return err
 		}
-		silence.Reset(callPatience)
+		silence.Reset(batchPatience)
 	}
 	return nil
 }

@@ -54,7 +54,7 @@ func AwaitRecord(ctx context.Context, replicas []api.StatesClient, root trace.St
 // awaitRecordAt asks one replica again and again. It reports false if ctx ends first.
 func awaitRecordAt(ctx context.Context, replica api.StatesClient, root trace.StateRoot, denied func()) bool {
 	for ; ctx.Err() == nil; wait.For(ctx, retryPause) {
-		call, cancel := context.WithTimeout(ctx, callPatience)
+		call, cancel := context.WithTimeout(ctx, batchPatience)
 		answer, err := replica.Holdings(call, &api.HoldingsRequest{})
 		cancel()
 		if err != nil {

@@ -218,6 +218,11 @@ func (w *world) defend(b *chain.Block) {
 	if w.must(err); closed {
 		w.truths[t.epoch] = t
 	}
+	if c := b.Outcome.Confirmed; c != nil {
+		for number := range w.truths[c.Epoch].pages() { // They are refused if a lie has won.
+			w.sendSoon(honestKey, w.truths[c.Epoch].payPage(number), ignore)
+		}
+	}
 	g := w.ledger.Game()
 	if g == nil {
 		return

@@ -11,6 +11,9 @@ const (
 	largestOther = 5400
 )
 
+// largestInbox is the most messages that docs/protocol.md allows an epoch.
+const largestInbox = 1 << 21
+
 // disputeBound is D, from the table under "Why the wait is bounded" in
 // docs/protocol.md. It reads only the chain's constants, and none of the sums
 // that the bridge makes of them: a bridge that promised too much time by
@@ -29,7 +32,7 @@ func disputeBound(c chain.Constants) uint64 {
 	sum := stalled + sending +
 		filled(c, claims+splits*2*forks, largestOther) +
 		filled(c, forks, largestProof) + // of each set of rivals, only one is proved
-		filled(c, 2*mostPages(c), largestOther) // this epoch's and the last one's
+		filled(c, mostPages(c), largestOther) // the last epoch's were paid before this one closed
 	return 10 * roundUp(sum+sum/15, 10) // a fifteenth is the slack
 }
 
@@ -42,7 +45,7 @@ func filled(c chain.Constants, moves, size uint64) uint64 {
 func mostPages(c chain.Constants) uint64 {
 	leaves := uint64(1) << c.TraceBits
 	steps := leaves - leaves/64 - abi.EpochOverhead // every 64th leaf is a seal
-	return roundUp(min(abi.MaxMessages, c.BlockMoves*c.EpochBlocks, steps/abi.BasicAllowance), abi.PageRecords)
+	return roundUp(min(largestInbox, c.BlockMoves*c.EpochBlocks, steps/abi.BasicAllowance), abi.PageRecords)
 }
 
 // roundUp divides, and counts a remainder as one more.

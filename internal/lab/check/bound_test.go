@@ -8,7 +8,7 @@ import (
 )
 
 func TestTheDisputeBoundIsTheOneInTheREADME(t *testing.T) {
-	if got := disputeBound(chain.Reference()); got != 320 {
+	if got := disputeBound(chain.Reference()); got != 290 {
 		t.Fatalf("it is %d blocks", got)
 	}
 }

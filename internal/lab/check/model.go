@@ -30,12 +30,14 @@ type model struct {
 	headers  []chain.Hash // of the blocks so far, which the caller adds
 
 	open      inbox
+	closed    chain.Close     // the last
 	state     chain.StateRoot // the last confirmed
 	game      *game           // nil unless an epoch is closed and undecided
 	games     []*game         // of every closed epoch
 	outboxes  []*outbox       // likewise
 	confirmed uint64
 	recorded  uint64 // the newest epoch whose end state the replicas hold
+	recording uint64 // the same as the next header has it, which counts from the end of that block
 }
 
 type room struct{ moves, laneMoves, laneBytes, buys uint64 }
@@ -46,6 +48,7 @@ type seat struct{ stake, claims uint64 }
 type inbox struct {
 	epoch, opened uint64
 	chunks        []chain.Hash
+	tree          merkle.Frontier // of the chunks up to the last block
 	withdrawals   uint32
 	withdrawers   map[chain.Key]bool // who have had their free withdrawal
 	steps         uint64
@@ -129,20 +132,44 @@ func (m *model) endBlock() chain.Outcome {
 			m.confirm(winner)
 		}
 	}
-	stateIsKept := m.open.epoch <= 2 || m.recorded >= m.open.epoch-2
-	if m.game == nil && m.height >= m.scheduledClose() && len(m.open.chunks) > 0 && stateIsKept {
+	m.recorded = m.recording
+	due := m.height >= m.scheduledClose() || uint64(len(m.open.chunks))+m.BlockMoves > largestInbox
+	if due && len(m.open.chunks) > 0 && m.recorded == m.open.epoch-1 {
 		m.close()
 	}
+	m.outcome.Standing = m.standing()
 	return m.outcome
+}
+
+// standing is what a node needs to catch up after this block.
+func (m *model) standing() chain.Standing {
+	for _, chunk := range m.open.chunks[m.open.tree.Len:] {
+		m.open.tree.Append(chunk)
+	}
+	s := chain.Standing{State: m.state, Open: chain.Inbox{Epoch: m.open.epoch, Messages: uint32(len(m.open.chunks)), Root: m.open.tree.Root(trace.InboxHeight)}}
+	if m.recorded == m.open.epoch-1 {
+		return s
+	}
+	c := m.closed
+	s.State, s.Closed, s.Withdrawals = c.Start, chain.Inbox{Epoch: c.Epoch, Messages: c.Messages, Root: c.Inbox}, c.Withdrawals
+	switch {
+	case m.confirmed < c.Epoch:
+		s.Stage = chain.Disputing
+	case m.outboxes[c.Epoch-1].settled():
+		s.Stage, s.End = chain.Recording, m.state
+	default:
+		s.Stage, s.End = chain.Paying, m.state
+	}
+	return s
 }
 
 // record takes the next header's word on which state the replicas hold, and
 // reports false if no leader could have said that.
 func (m *model) record(epoch uint64) bool {
-	if epoch < m.recorded || epoch > m.confirmed {
+	if epoch != m.recorded && (epoch != m.confirmed || !m.outboxes[epoch-1].settled()) {
 		return false
 	}
-	m.recorded = epoch
+	m.recording = epoch
 	return true
 }
 
@@ -242,6 +269,7 @@ func (m *model) close() {
 	m.outcome.Closed = &chain.Close{
 		Epoch: in.epoch, Start: m.state, Inbox: root, Messages: uint32(len(in.chunks)), Withdrawals: in.withdrawals,
 	}
+	m.closed = *m.outcome.Closed
 	m.game = newGame(in.epoch, trace.EpochInputs{Program: m.program, Start: m.state, Inbox: root, Bits: m.TraceBits}, m.Constants)
 	m.games = append(m.games, m.game)
 	m.outboxes = append(m.outboxes, &outbox{withdrawals: in.withdrawals, paid: map[uint32]uint64{}, uncovered: map[uint32]uint64{}})

@@ -23,7 +23,7 @@ func (c *checker) replay() []*game {
 	c.checkBalances(m, reads[0])
 	for _, b := range c.blocks {
 		if !m.record(b.Recorded) {
-			c.report(WrongOutcome, b.Height, "it records the state after epoch %d, but %d is recorded and %d confirmed", b.Recorded, m.recorded, m.confirmed)
+			c.report(WrongOutcome, b.Height, "it records the state after epoch %d, but %d is recorded, and %d is confirmed and perhaps unpaid", b.Recorded, m.recorded, m.confirmed)
 		}
 		playing := m.game
 		want := m.step(b.Entries, func(e chain.Entry, broken *breach) {
@@ -66,6 +66,7 @@ func (c *checker) compareOutcomes(height uint64, got, want *chain.Outcome) {
 	compare(WrongOutcome, "the first withdrawal", got.FirstWithdrawal, want.FirstWithdrawal)
 	compare(WrongOutcome, "the confirmation", got.Confirmed, want.Confirmed)
 	compare(WrongOutcome, "the close", got.Closed, want.Closed)
+	compare(WrongOutcome, "the standing", got.Standing, want.Standing)
 	compare(Conservation, "the escrow", got.Escrow, want.Escrow)
 	compare(Conservation, "the sum of the fees", got.Fees, want.Fees)
 	compare(Conservation, "the sum of the burnt bonds", got.Burnt, want.Burnt)

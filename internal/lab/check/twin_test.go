@@ -161,7 +161,7 @@ func (w *twins) offer(entries []chain.Entry) *chain.Outcome {
 	if playing != nil && playing.mayList(b.Outcome.Game.Bisections, want.Game.Bisections) {
 		want.Game.Bisections = b.Outcome.Game.Bisections
 	}
-	if want.Digest() != b.Outcome.Digest() || b.Recorded != m.recorded || w.ledger.AwaitsRecord() != (m.recorded+2 < m.open.epoch) {
+	if want.Digest() != b.Outcome.Digest() || b.Recorded != m.recorded {
 		w.t.Fatalf("block %d has the outcome\n%+v, and the model\n%+v", b.Height, b.Outcome, want)
 	}
 	w.compareOrders(mirror, playing, *b)

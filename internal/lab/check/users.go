@@ -176,7 +176,7 @@ func (m *model) admit(message chain.Message, fee, escrowed uint64) *breach {
 		reservedBlocks++
 	}
 	allowance, keptPlaces := uint64(message.Allowance), uint64(0)
-	if last := m.open.epoch - 1; last > 0 && (m.recorded < last || !m.outboxes[last-1].settled()) {
+	if m.recorded < m.open.epoch-1 {
 		keptPlaces = reservedBlocks * m.PlacesReserve()
 	}
 	switch {

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/lab/setting"
 )
@@ -111,7 +112,7 @@ func (p Plan) Validate() error {
 		{"load.background", float64(p.Background), 0, maxInFlight},
 	}
 	for _, n := range p.Withdrawals {
-		limits = append(limits, limit{"load.withdrawals", float64(n), 0, abi.MaxMessages})
+		limits = append(limits, limit{"load.withdrawals", float64(n), 0, chain.MaxEpochMessages})
 	}
 	for _, l := range limits {
 		if math.IsNaN(l.value) || l.value < l.low || l.value > l.up {

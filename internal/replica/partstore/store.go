@@ -128,17 +128,18 @@ func (s *Store) Holdings() []Holding {
 	return holdings
 }
 
-// Lacking lists the parts that the store lacks: of the recorded states, or of all that it keeps.
-func (s *Store) Lacking(recordedOnly bool) []parts.ID {
-	lacking := map[parts.ID]bool{}
+// Lacking lists the parts that the store lacks, each once and in the order of their
+// states and indexes: of the recorded states, or of all that it keeps.
+func (s *Store) Lacking(recordedOnly bool) (ids []parts.ID) {
+	listed := map[parts.ID]bool{}
 	for _, h := range s.Holdings() {
-		if h.Recorded || !recordedOnly {
-			for _, id := range h.Lacking {
-				lacking[id] = true
+		for _, id := range h.Lacking {
+			if !listed[id] && (h.Recorded || !recordedOnly) {
+				ids, listed[id] = append(ids, id), true
 			}
 		}
 	}
-	return slices.Collect(maps.Keys(lacking))
+	return ids
 }
 
 // Whole reports whether the store holds all of every recorded state that it keeps.

@@ -142,7 +142,8 @@ func TestAPageIsNotLostWithTheFirstCopyOfIt(t *testing.T) {
 
 func TestABlockTakesTheSeatsPagesFirstAndRecordsAState(t *testing.T) {
 	b := newBench(t, 8, 6)
-	b.confirm()
+	b.add("page", 9, b.confirm())
+	b.block()
 	b.pool.Record(1)
 	var order []string
 	note := func(what string) func(*ledger.Draft) { return func(*ledger.Draft) { order = append(order, what) } }
@@ -281,7 +282,9 @@ func TestAWithdrawalBecomesFreeWhoeverBuiltTheBlockThatClosedTheEpoch(t *testing
 // A free withdrawal's turn is the number of an epoch, which must not be mixed up with a bid's.
 func TestAFreeWithdrawalTakesNoTurnFromTheBids(t *testing.T) {
 	b := newBench(t, 2, 1)
-	b.confirm()
+	b.add("page", 9, b.confirm())
+	b.block()
+	b.pool.Record(1)
 	b.add("in epoch 2", 9, withdrawal)
 	b.closeEpoch()
 	b.pool = instant.New[string]()

@@ -79,10 +79,11 @@ func (d *Draft) endBlock(timeMillis int64) *chain.Block {
 	if d.recorded > l.RecordedEpoch() {
 		d.remember(d.recorded).RecordedAt = d.height
 	}
-	if l.mayClose(d.height, out.Confirmed != nil) && !tooOld(d.recorded, l.OpenEpoch()) {
+	if l.mayClose(d.height) {
 		d.close()
 	}
 	out.Escrow, out.Fees, out.Burnt = l.totals.Escrow, l.totals.Fees, l.totals.Burnt
+	out.Standing = l.Standing()
 
 	parent := chain.Hash(l.id)
 	if l.head.Height > 0 {

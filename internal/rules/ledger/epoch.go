@@ -10,7 +10,7 @@ import (
 type Epoch struct {
 	Number                                  uint64
 	OpenedAt, ClosedAt, ConfirmedAt, PaidAt uint64
-	RecordedAt                              uint64 // of its end state; it stays 0 if a later one is recorded first
+	RecordedAt                              uint64 // of its end state
 	Messages, Withdrawals                   uint32
 
 	Start chain.StateRoot
@@ -64,10 +64,12 @@ func (d *Draft) remember(number uint64) *Epoch {
 	return &l.epochs[number-1]
 }
 
-// mayClose lets one game run at a time, so that nobody builds on a false claim.
-func (l *Ledger) mayClose(height uint64, justConfirmed bool) bool {
+// mayClose lets an epoch close only once the one before it is done with. So nobody
+// builds on a false claim, and nobody needs an older epoch while a game runs.
+func (l *Ledger) mayClose(height uint64) bool {
 	open := l.open()
-	return height >= open.DueAt(l.constants) && open.Messages > 0 && (l.game == nil || justConfirmed)
+	due := height >= open.DueAt(l.constants) || l.constants.NearlyFull(open.Messages)
+	return due && open.Messages > 0 && l.Stage() == chain.Resting
 }
 
 func (d *Draft) close() {

@@ -50,24 +50,6 @@ func (w *world) advanceLane(b *chain.Block) {
 	w.laneHead = b.Header
 }
 
-func TestALaneThatTheDisputeHasFilledStillWantsPages(t *testing.T) {
-	c := small()
-	c.LaneMoves = 1
-	w := disputing(t, c, 1)
-	truth, page := outbox(1, accepted(1, 1))
-	w.expect(chain.OK, honest, truth.claim(1))
-	w.expect(chain.OK, alice, chain.Withdraw{To: bob, Amount: 1})
-	w.until(confirmed)
-
-	lane, lie := w.newLane(), anyStory('x').claim(2)
-	if lane.Try(w.entry(liar, lie)) != chain.OK || lane.Due(liar, chain.NameOf(anyStory('y').claim(2))) != chain.Busy {
-		t.Fatal("one claim does not fill the lane")
-	}
-	if lane.Room() != 1 || lane.Try(w.entry(honest, page)) != chain.OK || lane.Room() != 0 {
-		t.Errorf("the lane has %d moves, and room for %d", lane.Len(), lane.Room())
-	}
-}
-
 // Such garbage once took the leader 14 s to refuse, for one empty block.
 func TestGarbageIsRefusedByItsNameOrEndsItsTurn(t *testing.T) {
 	w := disputing(t, small(), 1)

@@ -170,7 +170,7 @@ func TestEpochClosesWhenDueAndNotEmptyAndAlone(t *testing.T) {
 	truth := anyStory('t')
 	claimed := w.expect(chain.OK, honest, truth.claim(1)).Height
 	b = w.until(closed)
-	if b.Height != claimed+small().Window || b.Outcome.Confirmed == nil || b.Outcome.Closed.Start != truth.end {
+	if b.Height != claimed+small().Window+1 || b.Recorded != 1 || b.Outcome.Closed.Start != truth.end {
 		t.Fatalf("claimed at %d; block %d: %+v", claimed, b.Height, b.Outcome)
 	}
 }

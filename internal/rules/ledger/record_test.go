@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 )
 
 // record commits a block whose leader says that a majority holds a state.
@@ -25,16 +27,6 @@ func (w *world) record(epoch uint64) *chain.Block {
 	return b
 }
 
-// playWithoutRecords confirms the disputed epoch with a message waiting in the
-// open one, and reports whether that closed in the same block.
-func (w *world) playWithoutRecords() bool {
-	w.t.Helper()
-	w.noRecords = true
-	w.expect(chain.OK, alice, chain.Deposit{To: bob, Amount: 1})
-	w.expect(chain.OK, honest, anyStory(1).claim(w.ConfirmedEpoch()+1))
-	return closed(&w.until(confirmed).Outcome)
-}
-
 func (w *world) wantKept(want ...uint64) {
 	w.t.Helper()
 	restored := w.fresh()
@@ -50,51 +42,98 @@ func (w *world) wantKept(want ...uint64) {
 	}
 }
 
-func TestAnEpochClosesOnlyOnceAStateTwoEpochsBackIsRecorded(t *testing.T) {
+// wantStanding checks the ledger's standing, and that the next block shows the same and closes nothing.
+func (w *world) wantStanding(want chain.Standing) {
+	w.t.Helper()
+	if b, _ := w.try(); b.Outcome.Standing != want || w.Standing() != want || closed(&b.Outcome) {
+		w.t.Fatalf("block %d stands at %+v, want %+v", b.Height, b.Outcome.Standing, want)
+	}
+}
+
+func TestAnEpochClosesOnlyOnceTheLastIsPaidAndThenRecorded(t *testing.T) {
 	w := disputing(t, small(), 1)
+	w.noRecords = true
+	first, _ := w.Epoch(1)
+	story, page := outbox(1, accepted(1, 1))
+	deposit := w.expect(chain.OK, alice, chain.Deposit{To: bob, Amount: 1}).Outcome.Messages[0]
+	standing := chain.Standing{
+		State: w.genesis.Start, Stage: chain.Disputing, Closed: chain.Inbox{Epoch: 1, Messages: 1, Root: first.Inbox}, Withdrawals: 1,
+		Open: chain.Inbox{Epoch: 2, Messages: 1, Root: merkle.Root([]chain.Hash{deposit.Chunk()}, trace.InboxHeight)},
+	}
+	w.wantStanding(standing)
 	w.wantKept()
-	if !w.playWithoutRecords() {
-		t.Fatal("epoch 2 waited, though the genesis counts as recorded")
-	}
-	if w.playWithoutRecords() || !w.AwaitsRecord() {
-		t.Fatal("epoch 3 closed with only the genesis recorded")
-	}
-	w.wantKept(1, 2)
-	if b := w.record(3); b.Recorded != 0 || closed(&b.Outcome) {
+	if w.record(1).Recorded != 0 {
 		t.Fatal("the state after an epoch that is not confirmed was recorded")
 	}
-	if b := w.record(1); b.Recorded != 1 || !closed(&b.Outcome) || !w.AwaitsRecord() {
-		t.Fatal("recording state 1 did not close epoch 3, or would let epoch 4 close too")
+
+	w.expect(chain.OK, honest, story.claim(1))
+	w.until(confirmed)
+	standing.Stage, standing.End = chain.Paying, story.end
+	w.wantStanding(standing)
+	w.wantKept(1)
+	if w.record(1).Recorded != 0 {
+		t.Fatal("the state after an epoch that is not paid was recorded")
 	}
-	if w.playWithoutRecords() {
-		t.Fatal("epoch 4 closed with only state 1 recorded")
+	d := w.Draft()
+	if d.Try(w.entry(alice, page)) != chain.OK {
+		t.Fatal("the page was refused")
 	}
-	w.wantKept(1, 2, 3)
-	if b := w.record(3); !closed(&b.Outcome) {
-		t.Fatal("a later state did not stand in for state 2")
+	d.Record(1)
+	if d.BuildAndUndo(0).Recorded != 0 {
+		t.Fatal("a state was recorded in the block that paid its epoch, which no replica would apply")
 	}
-	if b := w.record(2); b.Recorded != 3 {
+
+	w.expect(chain.OK, alice, page)
+	standing.Stage = chain.Recording
+	w.wantStanding(standing)
+	if w.record(2).Recorded != 0 {
+		t.Fatal("the state after the open epoch was recorded")
+	}
+	if b := w.record(1); b.Recorded != 1 || !closed(&b.Outcome) {
+		t.Fatal("recording state 1 did not close epoch 2")
+	}
+	empty := chain.Inbox{Epoch: 3, Root: merkle.Zero(trace.InboxHeight)}
+	w.wantStanding(chain.Standing{State: story.end, Stage: chain.Disputing, Closed: standing.Open, Open: empty})
+	w.wantKept(1)
+
+	w.expect(chain.OK, honest, anyStory(2).claim(2))
+	w.until(confirmed)
+	w.wantKept(1, 2)
+	w.record(2)
+	w.wantStanding(chain.Standing{State: anyStory(2).end, Open: empty})
+	w.wantKept(2)
+	if w.record(1).Recorded != 2 {
 		t.Fatal("the record went back")
-	}
-	if !w.playWithoutRecords() {
-		t.Fatal("epoch 5 waited, though state 3 is recorded")
-	}
-	w.wantKept(1, 3, 4)
-	b := w.record(4)
-	w.wantKept(3, 4)
-	if e, _ := w.Epoch(4); e.RecordedAt != b.Height {
-		t.Errorf("state 4 was recorded in block %d, not %d", b.Height, e.RecordedAt)
 	}
 }
 
 func TestApplyRefusesARecordThatTheRulesWouldNotMake(t *testing.T) {
 	w := disputing(t, small(), 1)
-	w.playWithoutRecords()
+	story, page := outbox(1, accepted(1, 1))
+	w.expect(chain.OK, honest, story.claim(1))
+	w.until(confirmed)
+	refuses := func(epochs ...uint64) {
+		for _, epoch := range epochs {
+			b := w.Draft().BuildAndUndo(0)
+			b.Recorded = epoch
+			if w.Apply(b) == nil {
+				t.Fatalf("a block that records epoch %d was applied", epoch)
+			}
+		}
+	}
+	refuses(1, 2)
+	w.expect(chain.OK, alice, page)
 	w.record(1)
-	for _, epoch := range []uint64{0, 2, 3} {
-		b := w.Draft().BuildAndUndo(0)
-		if b.Recorded = epoch; w.Apply(b) == nil {
-			t.Fatalf("a block that records epoch %d was applied", epoch)
+	refuses(0, 2, 3)
+}
+
+func TestAnEpochIsDueOnceItCouldNotTakeAnotherFullBlock(t *testing.T) {
+	c := small()
+	c.TraceBits, c.EpochBlocks, c.BlockMoves = 32, 1000, chain.MaxEpochMessages-3
+	w := newWorld(t, c)
+	for messages := 1; messages <= 4; messages++ {
+		if b := w.expect(chain.OK, alice, chain.Deposit{To: bob, Amount: 1}); closed(&b.Outcome) != (messages == 4) {
+			t.Fatalf("with %d messages the close is %+v", messages, b.Outcome.Closed)
 		}
 	}
 }

@@ -19,17 +19,24 @@ import (
 
 func TestGameMovesAreRefusedOutsideTheDisputedEpoch(t *testing.T) {
 	w := disputing(t, small(), 1)
-	for range 2 {
-		w.playWithoutRecords()
-		w.record(w.ConfirmedEpoch())
-	}
+	first, page := outbox(1, accepted(1, 1))
+	w.expect(chain.OK, honest, first.claim(1))
+	w.until(confirmed)
+	forged := page
+	forged.Page = new(chain.Page)
+	w.expect(chain.BadProof, stranger, forged)
+	w.expect(chain.OK, stranger, page)
+	w.expect(chain.OK, alice, chain.Deposit{To: bob, Amount: 1})
+	w.expect(chain.OK, honest, anyStory(2).claim(2))
+	w.expect(chain.OK, alice, chain.Deposit{To: bob, Amount: 1})
+	w.until(closed)
 	for epoch, want := range []chain.Reason{chain.Malformed, chain.Late, chain.Late, chain.UnknownNode, chain.Early, chain.Early} {
 		n := chain.Node{Epoch: uint64(epoch)}
 		w.expect(want, honest, chain.Prove{Node: n})
 		n.Height = 6
 		w.expect(want, honest, chain.Split{Node: n})
 	}
-	for epoch, want := range []chain.Reason{chain.Malformed, chain.BadProof, chain.Malformed, chain.Early, chain.Early, chain.Early} {
+	for epoch, want := range []chain.Reason{chain.Malformed, chain.Duplicate, chain.Malformed, chain.Early, chain.Early, chain.Early} {
 		w.expect(want, stranger, chain.PayPage{Epoch: uint64(epoch), Page: new(chain.Page)})
 	}
 	w.expect(chain.Malformed, stranger, chain.PayPage{Epoch: 1, Number: 2, Page: new(chain.Page)})

@@ -20,16 +20,19 @@ func (l *Ledger) Standing() chain.Standing {
 
 // Stage is what the epoch before the open one waits for.
 func (l *Ledger) Stage() chain.Stage {
-	closed, ok := l.Epoch(l.OpenEpoch() - 1)
+	closed, _ := l.Epoch(l.OpenEpoch() - 1)
+	return closed.Stage()
+}
+
+// Stage is what an epoch waits for. One that has not closed is Resting.
+func (e Epoch) Stage() chain.Stage {
 	switch {
-	case !ok:
+	case e.ClosedAt == 0 || e.RecordedAt > 0:
 		return chain.Resting
-	case closed.ConfirmedAt == 0:
+	case e.ConfirmedAt == 0:
 		return chain.Disputing
-	case closed.PaidAt == 0:
+	case e.PaidAt == 0:
 		return chain.Paying
-	case closed.RecordedAt == 0:
-		return chain.Recording
 	}
-	return chain.Resting
+	return chain.Recording
 }

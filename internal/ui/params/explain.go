@@ -45,7 +45,7 @@ func (p Params) explainDelay(t table) {
 	t.row("proofs", p.Proofs, "one for each place at which %d histories part", n)
 	fills("small_move_blocks", p.SmallMoveBlocks, p.SmallMoves, chain.MaxMoveSize)
 	fills("proof_blocks", p.ProofBlocks, p.Proofs, chain.MaxProofSize)
-	fills("payout_blocks", p.PayoutBlocks, fmt.Sprint("2 epochs x ", chain.Pages(uint32(c.EpochMessages()))), chain.MaxMoveSize)
+	fills("payout_blocks", p.PayoutBlocks, chain.Pages(uint32(c.EpochMessages())), chain.MaxMoveSize)
 	t.row("worst_delay", p.WorstDelay, "%d stalled + %d + %d + %d full + %d to send the payouts",
 		p.StallTicks, p.SmallMoveBlocks, p.ProofBlocks, p.PayoutBlocks, p.SendTicks)
 	t.row("dispute_bound", p.DisputeBound, "the same with some slack, rounded up (%s)", p.time(p.DisputeBound))

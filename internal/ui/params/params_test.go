@@ -17,7 +17,7 @@ func TestTheReferenceBond(t *testing.T) {
 		t.Fatal(err)
 	}
 	got := [...]float64{math.Round(p.BondForCost), math.Round(p.BondForDelay), p.BondForGamble, p.Bond}
-	if want := [...]float64{1, 203, 100_000, 100_000}; got != want {
+	if want := [...]float64{1, 184, 100_000, 100_000}; got != want {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }

@@ -58,13 +58,14 @@ func (id ID) Write(w *wire.Writer) {
 // ReadID reads what ID.Write wrote, and fails unless that could name a part.
 func ReadID(r *wire.Reader) ID {
 	id := ID{Kind(r.U8()), r.B32(), r.U64(), r.U32(), r.U32()}
-	if !id.valid() {
+	if !id.Valid() {
 		r.Fail()
 	}
 	return id
 }
 
-func (id ID) valid() bool {
+// Valid reports whether id could name a part.
+func (id ID) Valid() bool {
 	if id.Kind == OfInbox {
 		return id.First < id.Messages && id.Messages <= 1<<trace.InboxHeight
 	}
@@ -75,7 +76,7 @@ func (id ID) valid() bool {
 // hashes with root, which is merkle.Root or a faster function like it.
 func (id ID) Check(data []byte, root func([]merkle.Hash, int) merkle.Hash) error {
 	switch {
-	case !id.valid():
+	case !id.Valid():
 		return ErrFalse
 	case id.Kind == OfIndex:
 		_, err := DecodeIndex(trace.StateRoot(id.Hash), data)

@@ -132,7 +132,7 @@ func (x *Inbox) root(s subtree) merkle.Hash {
 // It does not look at the id's epoch or root. The messages are shared with x, which
 // never changes them.
 func (x *Inbox) Part(id ID) (proof, messages []byte, ok bool) {
-	if id.Kind != OfInbox || !id.valid() || id.Messages > x.Len() {
+	if id.Kind != OfInbox || !id.Valid() || id.Messages > x.Len() {
 		return nil, nil, false
 	}
 	others := append(cover(0, id.First), cover(id.End(), id.Messages)...)

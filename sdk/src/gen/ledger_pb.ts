@@ -856,7 +856,7 @@ export type Epoch = Message$1<"kestrel.v1.Epoch"> & {
   claims: number;
 
   /**
-   * The height at which its end state was recorded. It stays 0 if a later one was first.
+   * The height at which its end state was recorded.
    *
    * @generated from field: uint64 recorded = 15;
    */
