@@ -3,7 +3,10 @@ package replica
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -44,10 +47,8 @@ func (r *Replica) Submit(ctx context.Context, request *api.SubmitRequest) (*api.
 		return &api.SubmitResponse{Refusal: reason.String()}, nil
 	}
 	v, err := r.decide(ctx, s)
-	if errors.Is(err, archive.ErrIncomplete) {
-		return nil, err
-	} else if err != nil {
-		return nil, r.unavailable()
+	if err != nil {
+		return nil, undecided(err, r.ready())
 	}
 	answer := &api.SubmitResponse{Height: v.height, Receipts: make([]*api.Receipt, len(v.receipts))}
 	for i, receipt := range v.receipts {
@@ -57,6 +58,15 @@ func (r *Replica) Submit(ctx context.Context, request *api.SubmitRequest) (*api.
 	}
 	r.metrics.answerSeconds.Observe(time.Since(start).Seconds())
 	return answer, nil
+}
+
+// undecided tells a caller why its submission has no answer, and that another replica may
+// give one. It blames the replica's health only if something is wrong with that.
+func undecided(cause, unready error) error {
+	if unready != nil && !errors.Is(cause, archive.ErrIncomplete) {
+		cause = unready
+	}
+	return connect.NewError(connect.CodeUnavailable, fmt.Errorf("the move may or may not be saved, so send the same one again: %w", cause))
 }
 
 func (r *Replica) open(encoded []byte) (submission, chain.Reason) {
