@@ -42,3 +42,11 @@ func TestAValidatorNeedsNoOperatorForADamagedGenesis(t *testing.T) {
 			until grep -s 'has the confirmed state' log; do kill -0 $! || exit 1; sleep 0.1; done`, "from=replicas")
 	}
 }
+
+func TestSafeToStopAnswersInItsExitStatus(t *testing.T) {
+	term := startChain(t)
+	term.run("kestrel safe-to-stop 1 --wait", "replica 2 is sound", "replica 3 is sound", "Replica 1 is safe to stop")
+	term.fail("kestrel safe-to-stop 1 --despite 2", "replica 1 is not safe to stop", "the ledger needs 2")
+	term.fail("kestrel safe-to-stop 1 --replicas ${KESTREL_REPLICAS%,*} --json", `"safe":false`, "replica 3 does not answer")
+	term.fail("kestrel safe-to-stop 4", "there is no replica 4")
+}

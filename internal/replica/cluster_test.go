@@ -73,15 +73,16 @@ type cluster struct {
 }
 
 type member struct {
-	name            string
-	cfg             Config
-	api, peer, door *port
-	addr            string // where clients reach it
-	doorAddr        string
-	disk            *vfs.MemFS // nil for the real one
-	refusesParts    atomic.Bool
-	hung            sync.RWMutex // the disk hangs while it is locked
-	stop            func()
+	name             string
+	cfg              Config
+	api, peer, door  *port
+	addr             string // where clients reach it
+	doorAddr         string
+	disk             *vfs.MemFS // nil for the real one
+	refusesParts     atomic.Bool
+	refusesOldBlocks atomic.Bool
+	hung             sync.RWMutex // the disk hangs while it is locked
+	stop             func()
 }
 
 func startCluster(t *testing.T, size int, constants chain.Constants) *cluster {
@@ -145,7 +146,7 @@ func (c *cluster) link(from string, to *member, p *port) string {
 
 func (c *cluster) start(m *member) {
 	ctx, cancel := context.WithCancel(context.Background())
-	h := environment{hangWhileLocked(refuseParts(m.disk, &m.refusesParts), &m.hung), func(_, addr string) (net.Listener, error) {
+	h := environment{hangWhileLocked(m.choosyDisk(), &m.hung), func(_, addr string) (net.Listener, error) {
 		return map[string]*port{"api": m.api, "peer": m.peer, "door": m.door}[addr].lease(), nil
 	}}
 	if m.disk == nil {

@@ -3,7 +3,6 @@ package replica
 import (
 	"slices"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -23,10 +22,12 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
-// refuseParts fails the writing of parts, and of nothing else, while it is set.
-func refuseParts(disk vfs.FS, refuse *atomic.Bool) vfs.FS {
-	return errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if refuse.Load() && op.Kind == errorfs.OpCreate && strings.Contains(op.Path, "/states/part-") {
+// choosyDisk fails the writing of parts, or of the oldest blocks, while the member refuses those.
+func (m *member) choosyDisk() vfs.FS {
+	return errorfs.Wrap(m.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		part := op.Kind == errorfs.OpCreate && strings.Contains(op.Path, "/states/part-")
+		oldBlock := op.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(op.Path, "/000000000000.blocks")
+		if part && m.refusesParts.Load() || oldBlock && m.refusesOldBlocks.Load() {
 			return syscall.EIO
 		}
 		return nil

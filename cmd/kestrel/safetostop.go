@@ -1,0 +1,63 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+	"github.com/kestrel-bridge/kestrel/internal/ui/upkeep"
+)
+
+type safeToStopCmd struct {
+	Replica  uint64   `arg:"" help:"The replica's number, as in the name of the directory that kestrel init wrote for it."`
+	Replicas []string `required:"" placeholder:"ADDR" help:"The public ports of all the replicas."`
+	Despite  []uint64 `env:"-" placeholder:"NUMBER" help:"Another replica that is lost or down, and that you will do without. A majority must still be sound."`
+	Wait     bool     `help:"Ask again until it is safe."`
+	caFlag
+	jsonFlag
+}
+
+// Help is kong's hook for a longer description.
+func (*safeToStopCmd) Help() string {
+	return "It exits 0 only if every other replica serves, stores a new block, and holds every block and recorded state. " +
+		"The replica may then be restarted, emptied or replaced. Ask again before the next one."
+}
+
+func (c *safeToStopCmd) Run(ctx context.Context) error {
+	ledger, _, err := c.dial(c.Replicas)
+	if err != nil {
+		return err
+	}
+	defer ledger.Close()
+	for told := ""; ; {
+		v, err := upkeep.Ask(ctx, ledger, upkeep.Question{Replica: c.Replica, Despite: c.Despite})
+		if err != nil {
+			return err
+		}
+		var text string
+		for _, other := range v.Others {
+			text += fmt.Sprintf("replica %d %s\n", other.Replica, other.Why)
+		}
+		if text != told {
+			fmt.Fprint(c.narration(), text)
+			told = text
+		}
+		if v.Safe || !c.Wait || !wait.For(ctx, time.Second) {
+			return c.conclude(v)
+		}
+	}
+}
+
+func (c *safeToStopCmd) conclude(v upkeep.Verdict) error {
+	if c.JSON {
+		if err := printJSON(v); err != nil {
+			return err
+		}
+	}
+	if !v.Safe {
+		return fmt.Errorf("replica %d is not safe to stop: %s", c.Replica, v.Why)
+	}
+	fmt.Fprintf(c.narration(), "Replica %d is safe to stop: %s.\n", c.Replica, v.Why)
+	return nil
+}

@@ -1,0 +1,155 @@
+// Package upkeep tells an operator whether a replica may be stopped.
+//
+// A replica that is stopped may never come back, so the question is whether the
+// ledger can do without it and without its disk. That depends only on the others.
+// Being ready is not enough of them: a replica that was emptied serves and votes
+// long before it has the old blocks again.
+package upkeep
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
+)
+
+const (
+	// callPatience is how long a replica may take over one answer.
+	callPatience = 3 * time.Second
+	// The others have this many block times, and a callPatience, to store a new block.
+	patientBlocks = 3
+	pollTime      = 100 * time.Millisecond
+)
+
+// Question asks whether a replica may be stopped. Replicas count from 1.
+type Question struct {
+	Replica uint64
+	// Despite lists other replicas that the operator knows to be lost or down, and
+	// will do without. A majority must be sound even so.
+	Despite []uint64
+}
+
+// Verdict answers a Question. It is true of a moment ago, and of one replica at a time.
+type Verdict struct {
+	Safe bool   `json:"safe"`
+	Why  string `json:"why"`
+	// Others has each replica but the one asked about, in order.
+	Others []Condition `json:"others"`
+}
+
+// Condition is how one replica stands. It is sound if it serves, has stored a
+// block that is newer than the question, and holds every block and recorded state.
+type Condition struct {
+	Replica uint64 `json:"replica"`
+	Sound   bool   `json:"sound"`
+	Why     string `json:"why"`
+}
+
+// Ask puts a question to all the replicas of a client. It takes a block time or two.
+// An error means that the question cannot be answered as it was put.
+func Ask(ctx context.Context, ledger *client.Client, q Question) (Verdict, error) {
+	answers := survey(ctx, ledger)
+	if len(answers) == 0 {
+		return q.judge(nil, 0)
+	}
+	var newest uint64
+	for _, a := range answers {
+		newest = max(newest, a.Height)
+	}
+	// Whoever stores a newer block holds all that any replica did, and has a disk that still writes.
+	deadline := time.Now().Add(callPatience + patientBlocks*time.Duration(answers[0].BlockTimeMs)*time.Millisecond)
+	behind := func(a *api.ReplicaResponse) bool { return a.Id != q.Replica && a.Serving && a.Height <= newest }
+	for slices.ContainsFunc(answers, behind) && time.Now().Before(deadline) && wait.For(ctx, pollTime) {
+		answers = survey(ctx, ledger)
+	}
+	return q.judge(answers, newest)
+}
+
+// survey asks at every address at once, and returns the answers that came.
+func survey(ctx context.Context, ledger *client.Client) []*api.ReplicaResponse {
+	ctx, cancel := context.WithTimeout(ctx, callPatience)
+	defer cancel()
+	answers := make([]*api.ReplicaResponse, ledger.Len())
+	var asking sync.WaitGroup
+	for i := range answers {
+		asking.Go(func() { answers[i], _ = ledger.Pin(i).Replica(ctx) }) // The verdict says who is silent.
+	}
+	asking.Wait()
+	return slices.DeleteFunc(answers, func(a *api.ReplicaResponse) bool { return a == nil })
+}
+
+// judge decides from the replicas' answers. Newest is the highest block that any of them had at first.
+func (q Question) judge(answers []*api.ReplicaResponse, newest uint64) (Verdict, error) {
+	v := Verdict{Others: []Condition{}}
+	if len(answers) == 0 {
+		v.Why = "no replica answers"
+		return v, nil
+	}
+	replicas := uint64(answers[0].Replicas)
+	// Each is counted under its own number, so two addresses of one replica do not pass for two.
+	byNumber := map[uint64]*api.ReplicaResponse{}
+	for _, a := range answers {
+		if a.Chain != answers[0].Chain {
+			return v, fmt.Errorf("the addresses lead to two chains, %s and %s; list the replicas of one", answers[0].Chain, a.Chain)
+		}
+		byNumber[a.Id] = a
+	}
+	for _, number := range append([]uint64{q.Replica}, q.Despite...) {
+		if number < 1 || number > replicas {
+			return v, fmt.Errorf("there is no replica %d; this ledger's are 1 to %d", number, replicas)
+		}
+	}
+
+	var sound int
+	var awaited []uint64
+	for number := uint64(1); number <= replicas; number++ {
+		if number == q.Replica {
+			continue
+		}
+		c := conditionOf(number, byNumber[number], newest)
+		v.Others = append(v.Others, c)
+		switch {
+		case slices.Contains(q.Despite, number): // It is not counted even if it looks sound.
+		case c.Sound:
+			sound++
+		default:
+			awaited = append(awaited, number)
+		}
+	}
+	// A majority makes blocks, lets the replica back through its gate, and can lose a minority of disks.
+	switch majority := int(replicas/2 + 1); {
+	case sound < majority:
+		v.Why = fmt.Sprintf("it would leave %s, and the ledger needs %d", phrase.Count(sound, "sound replica"), majority)
+	case len(awaited) > 0:
+		v.Why = fmt.Sprintf("one more failure would then stop the ledger; wait for replica %d, or do without it by giving --despite %[1]d", awaited[0])
+	default:
+		v.Safe, v.Why = true, fmt.Sprintf("%d others make blocks, and each holds every block and recorded state", sound)
+	}
+	return v, nil
+}
+
+// conditionOf judges one replica. Its answer is nil if it gave none.
+func conditionOf(number uint64, a *api.ReplicaResponse, newest uint64) Condition {
+	c := Condition{Replica: number}
+	switch {
+	case a == nil:
+		c.Why = "does not answer at any of the addresses given"
+	case !a.Serving:
+		c.Why = "is not serving: " + a.Why
+	case a.Disk.GetBlocksLacking() > 0:
+		c.Why = "still lacks " + phrase.Count(int(a.Disk.BlocksLacking), "block")
+	case a.Disk.GetLost():
+		c.Why = "still lacks part of a recorded state"
+	case a.Height <= newest:
+		c.Why = fmt.Sprintf("has not stored block %d", newest+1)
+	default:
+		c.Sound, c.Why = true, "is sound"
+	}
+	return c
+}

@@ -1,0 +1,45 @@
+package upkeep
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/api"
+)
+
+func TestWhenAReplicaIsSafeToStop(t *testing.T) {
+	const newest = 100
+	type answers = []*api.ReplicaResponse
+	for _, c := range []struct {
+		name    string
+		despite []uint64
+		change  func(answers) answers // It is given five sound answers, and the question is about the first.
+		safe    bool
+		says    string
+	}{
+		{"all are sound", nil, func(a answers) answers { return a }, true, "4 others"},
+		{"it is dead itself", nil, func(a answers) answers { return a[1:] }, true, "4 others"},
+		{"another is dead", nil, func(a answers) answers { return a[:4] }, false, "--despite 5"},
+		{"another is known to be dead", []uint64{5}, func(a answers) answers { return a[:4] }, true, "3 others"},
+		{"the wrong one is excused", []uint64{4}, func(a answers) answers { return a[:4] }, false, "2 sound replicas"},
+		{"two are excused", []uint64{4, 5}, func(a answers) answers { return a[:3] }, false, "needs 3"},
+		{"one answers at four addresses", nil, func(a answers) answers { return answers{a[1], a[1], a[1], a[1]} }, false, "1 sound replica"},
+		{"none answers", nil, func(answers) answers { return nil }, false, "no replica answers"},
+		{"one is not serving", nil, func(a answers) answers { a[2].Serving, a[2].Why = false, "its disk hangs"; return a }, false, "its disk hangs"},
+		{"one lacks blocks", nil, func(a answers) answers { a[2].Disk = &api.Disk{Lost: true, BlocksLacking: 7}; return a }, false, "lacks 7 blocks"},
+		{"one lacks a state", nil, func(a answers) answers { a[2].Disk.Lost = true; return a }, false, "recorded state"},
+		{"one stores no new block", nil, func(a answers) answers { a[2].Height = newest; return a }, false, "block 101"},
+		{"one is of another chain", nil, func(a answers) answers { a[2].Chain = "other"; return a }, false, "two chains"},
+		{"there is no such replica", []uint64{6}, func(a answers) answers { return a }, false, "no replica 6"},
+	} {
+		var all answers
+		for i := range uint64(5) {
+			all = append(all, &api.ReplicaResponse{Id: i + 1, Replicas: 5, Chain: "ours", Serving: true, Height: newest + 1, Disk: new(api.Disk)})
+		}
+		v, err := Question{1, c.despite}.judge(c.change(all), newest)
+		if v.Safe != c.safe || !strings.Contains(fmt.Sprint(v, err), c.says) {
+			t.Errorf("%s: got %v, %v", c.name, v, err)
+		}
+	}
+}
