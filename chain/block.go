@@ -26,13 +26,16 @@ type Header struct {
 	// Recorded is the newest epoch whose end state a majority of the replicas
 	// has held on disk, on the leader's word. It is 0 for the genesis.
 	Recorded uint64 `json:"recorded"`
+
+	// Tick says that the game's clock moves on. It is the leader's word that every
+	// connected seat has had the time to make its moves, and a full lane vetoes it.
+	Tick bool `json:"tick"`
 }
 
 // Outcome is what a block did, besides applying its entries. After the entries
-// the game's clock ticks, then a claim may be confirmed, then an epoch may close.
+// the game's clock ticks, then a claim may be confirmed, then a state may be recorded,
+// and then an epoch may close.
 type Outcome struct {
-	Tick bool // the game lane was not full
-
 	Epoch           uint64    // whose inbox was open; epochs count from 1
 	FirstMessage    uint32    // how many messages it held before this block
 	FirstWithdrawal uint32    // and how many of those were withdrawals
@@ -49,6 +52,10 @@ type Outcome struct {
 	// Totals after the block. Balances, stakes and these three add up to the
 	// money at genesis.
 	Escrow, Fees, Burnt uint64
+
+	// Standing is here so that a block's hash vouches for the state and the inboxes
+	// from which a node catches up, as well as for the messages that follow them.
+	Standing Standing
 }
 
 // Payout settles an epoch's Number'th withdrawal, counting from 0.
@@ -113,7 +120,7 @@ func (b *Block) Verify() error {
 }
 
 // blockVersion is the first byte of an encoded block. No hash covers it.
-const blockVersion = 1
+const blockVersion = 2
 
 // Encode is the block as it is stored and served.
 func (b *Block) Encode() []byte {
@@ -133,7 +140,7 @@ func DecodeBlock(data []byte) (*Block, error) {
 	r := wire.NewReader(data)
 	r.U8()
 	b := &Block{
-		Header:  Header{r.U64(), int64(r.U64()), r.B32(), r.B32(), r.B32(), r.U64()},
+		Header:  Header{r.U64(), int64(r.U64()), r.B32(), r.B32(), r.B32(), r.U64(), r.Bool()},
 		Entries: wire.ReadList(r, minEntrySize, readEntry),
 		Outcome: readOutcome(r),
 	}
@@ -154,7 +161,7 @@ func bodySize(entries []Entry) int {
 }
 
 func (o *Outcome) size() int {
-	return 512 + o.Game.size() + abi.MessageSize*len(o.Messages) + payoutSize*len(o.Payouts) +
+	return 768 + o.Game.size() + abi.MessageSize*len(o.Messages) + payoutSize*len(o.Payouts) +
 		offerSize*len(o.Offers) + SaleSize*len(o.Sales)
 }
 
@@ -165,10 +172,10 @@ func (h Header) write(w *wire.Writer) {
 	w.B32(h.Body)
 	w.B32(h.Results)
 	w.U64(h.Recorded)
+	w.Bool(h.Tick)
 }
 
 func (o *Outcome) write(w *wire.Writer) {
-	w.Bool(o.Tick)
 	w.U64(o.Epoch)
 	w.U32(o.FirstMessage)
 	w.U32(o.FirstWithdrawal)
@@ -202,10 +209,11 @@ func (o *Outcome) write(w *wire.Writer) {
 	w.U64(o.Escrow)
 	w.U64(o.Fees)
 	w.U64(o.Burnt)
+	o.Standing.Write(w)
 }
 
 func readOutcome(r *wire.Reader) Outcome {
-	o := Outcome{Tick: r.Bool(), Epoch: r.U64(), FirstMessage: r.U32(), FirstWithdrawal: r.U32()}
+	o := Outcome{Epoch: r.U64(), FirstMessage: r.U32(), FirstWithdrawal: r.U32()}
 	o.Messages = wire.ReadList(r, abi.MessageSize, func(r *wire.Reader) Message { return ParseMessage(r.B32()) })
 	o.Offers, o.Sales = wire.ReadList(r, offerSize, readOffer), wire.ReadList(r, SaleSize, ReadSale)
 	o.Game = readGameChanges(r)
@@ -219,5 +227,6 @@ func readOutcome(r *wire.Reader) Outcome {
 		o.Closed = &Close{r.U64(), r.B32(), r.B32(), r.U32(), r.U32()}
 	}
 	o.Escrow, o.Fees, o.Burnt = r.U64(), r.U64(), r.U64()
+	o.Standing = ReadStanding(r)
 	return o
 }

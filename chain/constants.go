@@ -22,11 +22,12 @@ const MaxSplitLevels = 7
 
 // What a lone honest validator can keep up with, on every chain.
 const (
-	// MaxOffers is how many moves a validator can offer to one block.
-	MaxOffers = 4096
-	// MaxClaims bounds seats x claim_quota. With many more, the largest game would
-	// not fit in the one answer from which a validator that restarts must learn it.
+	// MaxDue is how many moves a validator can be asked for, and send, in one round.
+	MaxDue = 4096
+	// MaxClaims bounds seats x claim_quota, and so the game over which the leader passes in each round.
 	MaxClaims = 1 << 14
+	// MaxEpochMessages bounds an inbox, and so what a validator without a disk must download.
+	MaxEpochMessages = 1 << 21
 )
 
 // Constants are fixed when a chain is created.
@@ -74,7 +75,7 @@ func Reference() Constants {
 }
 
 // LaneFull reports whether a block with this many game moves, of this many
-// bytes in all, may have left one out. Such a block is not a tick.
+// bytes in all, may have left one out. Such a block cannot be a tick.
 func (c Constants) LaneFull(moves, bytes uint64) bool {
 	return moves >= c.LaneMoves || bytes > c.LaneBytes-MaxProofSize
 }
@@ -101,7 +102,13 @@ func (c Constants) ReleasedSteps(blocks uint64) uint64 {
 
 // EpochMessages is how many messages one epoch admits.
 func (c Constants) EpochMessages() uint64 {
-	return min(abi.MaxMessages, c.BlockMoves*c.EpochBlocks, c.EpochSteps()/abi.BasicAllowance)
+	return min(MaxEpochMessages, c.BlockMoves*c.EpochBlocks, c.EpochSteps()/abi.BasicAllowance)
+}
+
+// NearlyFull reports whether an epoch with this many messages could not take another
+// full block. It is then due to close, however few blocks it has run.
+func (c Constants) NearlyFull(messages uint32) bool {
+	return uint64(messages)+c.BlockMoves > MaxEpochMessages
 }
 
 // BlockReserve is the steps kept back for withdrawals in each block still to
@@ -130,7 +137,7 @@ type Bounds struct {
 	// The blocks that each kind of move can fill.
 	SmallMoveBlocks uint64 `json:"small_move_blocks"`
 	ProofBlocks     uint64 `json:"proof_blocks"`
-	PayoutBlocks    uint64 `json:"payout_blocks"` // of this epoch and the last
+	PayoutBlocks    uint64 `json:"payout_blocks"` // of this epoch alone, since the last was paid before it closed
 
 	SendTicks  uint64 `json:"send_ticks"` // to send the payouts
 	WorstDelay uint64 `json:"worst_delay"`
@@ -152,7 +159,7 @@ func (c Constants) Bounds() Bounds {
 	b.StallTicks = b.PathMoves*c.TicksPerMove + c.CensorshipBudget + c.AbsenceBudget
 	b.SmallMoveBlocks = c.blocksFilled(b.SmallMoves, MaxMoveSize)
 	b.ProofBlocks = c.blocksFilled(b.Proofs, MaxProofSize)
-	b.PayoutBlocks = c.blocksFilled(2*ceilDiv(c.EpochMessages(), abi.PageRecords), MaxMoveSize)
+	b.PayoutBlocks = c.blocksFilled(ceilDiv(c.EpochMessages(), abi.PageRecords), MaxMoveSize)
 	b.WorstDelay = b.StallTicks + b.SmallMoveBlocks + b.ProofBlocks + b.PayoutBlocks + b.SendTicks
 	b.DisputeBound = 10 * ceilDiv(b.WorstDelay+b.WorstDelay/15, 10)
 	return b
@@ -207,10 +214,10 @@ func (c Constants) checkDefensible() error {
 	switch b := c.Bounds(); {
 	case b.MaxClaims > MaxClaims:
 		return fmt.Errorf("claim_quota x seats is %d; lower either, so that it is at most %d", b.MaxClaims, MaxClaims)
-	case min(b.MaxClaims, c.LaneMoves) > MaxOffers:
-		// Each claim can make one honest move due. Those that a validator cannot offer
+	case min(b.MaxClaims, c.LaneMoves) > MaxDue:
+		// Each claim can make one honest move due. Those that a validator cannot send
 		// must wait behind a full lane, or the lies would gain a tick.
-		return fmt.Errorf("lane_moves must be at most %d, the moves that a validator can offer to one block, since seats x claim_quota is more than that", MaxOffers)
+		return fmt.Errorf("lane_moves must be at most %d, the moves that a validator can send to one block, since seats x claim_quota is more than that", MaxDue)
 	case b.StallTicks >= c.Window:
 		return fmt.Errorf("%w: %d moves x %d ticks + censorship_budget %d + absence_budget %d = %d, which must be less than window %d",
 			ErrUnsafe, b.PathMoves, c.TicksPerMove, c.CensorshipBudget, c.AbsenceBudget, b.StallTicks, c.Window)

@@ -249,20 +249,14 @@ func TestANameSaysWhatAMoveIsAboutAndIsReadBack(t *testing.T) {
 		if got := chain.NameOf(moves[8+i]); got != want {
 			t.Errorf("the name is %+v, not %+v", got, want)
 		}
-		names, w := slices.Repeat([]chain.Name{want}, 20), wire.Writer{}
-		chain.WriteNames(&w, names)
-		if size := (len(w) - 4) / 20; size > chain.MaxNameSize || want.Kind == chain.KindSplit && size != chain.MaxNameSize {
-			t.Errorf("the name of a %s takes %d bytes", want.Kind, size)
-		}
-		if r := wire.NewReader(w); !slices.Equal(chain.ReadNames(r, 20), names) || r.Done() != nil {
-			t.Errorf("names of a %s are not read back", want.Kind)
-		}
-		if r := wire.NewReader(w); chain.ReadNames(r, 19) != nil || r.U8() != 0 {
-			t.Error("more names were read than the limit allows")
+		var w wire.Writer
+		want.Write(&w)
+		if r := wire.NewReader(w); chain.ReadName(r) != want || r.Done() != nil || len(w) < chain.MinNameSize {
+			t.Errorf("the name of a %s is not read back from its %d bytes", want.Kind, len(w))
 		}
 	}
-	r := wire.NewReader(littleEndian(uint32(1), chain.KindPay, bytes.Repeat([]byte{1}, 100)))
-	if chain.ReadNames(r, 20); r.U8() != 0 {
+	r := wire.NewReader(littleEndian(chain.KindPay, bytes.Repeat([]byte{1}, 100)))
+	if chain.ReadName(r); r.U8() != 0 {
 		t.Error("reading went on after the name of a user's move")
 	}
 }
@@ -331,12 +325,12 @@ func TestABisectionHasOneEncoding(t *testing.T) {
 
 func TestABlockStartsWithItsVersion(t *testing.T) {
 	data := sampleBlock().Encode()
-	if data[0] != 1 {
+	if data[0] != 2 {
 		t.Errorf("it starts with %d", data[0])
 	}
-	data[0] = 2
+	data[0] = 3
 	if _, err := chain.DecodeBlock(data); !errors.Is(err, wire.ErrVersion) {
-		t.Errorf("a block of version 2 gives %v", err)
+		t.Errorf("a block of version 3 gives %v", err)
 	}
 }
 

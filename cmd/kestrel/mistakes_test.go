@@ -4,6 +4,7 @@ import (
 	"debug/elf"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -63,6 +64,7 @@ func (term *terminal) lossyLink(delivers bool) string {
 		if delivers {
 			replica.ServeHTTP(httptest.NewRecorder(), r)
 		}
+		_, _ = io.Copy(io.Discard, r.Body) // only then does the server notice that the caller has gone
 		<-r.Context().Done()
 	})
 }
@@ -79,8 +81,6 @@ func (term *terminal) link(method string, handle func(w http.ResponseWriter, r *
 		}
 		handle(w, r, replica)
 	}))
-	link.Config.Protocols = new(http.Protocols)
-	link.Config.Protocols.SetUnencryptedHTTP2(true)
 	link.Start()
 	term.t.Cleanup(link.Close)
 	return link.Listener.Addr().String()

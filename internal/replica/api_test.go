@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
@@ -181,9 +183,17 @@ func listWithdrawals(c *cluster, cl *client.Client, key chain.Key) (ids []string
 func TestThousandsWaitAtOneFollower(t *testing.T) {
 	constants := testConstants()
 	constants.BlockTime, constants.BlockMoves = chain.Duration(2*time.Second), 4096
-	c := startCluster(t, 3, constants)
+	t.Parallel()
+	g := testGenesis(t, constants)
+	c := newCluster(t, g, certify(t, g, 3))
+	for _, m := range c.members {
+		m.cfg.Exempt = []string{"127.0.0.1"} // since there are more calls than strangers have places
+	}
+	c.startAll()
 	_, followers := c.roles()
-	cl := c.dial(followers[0])
+	cl, err := client.Dial([]string{followers[0].addr}, client.AsExempt())
+	must(t, err)
+	defer cl.Close()
 	const moves = 5000
 	var sending sync.WaitGroup
 	for i := range moves {
@@ -214,7 +224,7 @@ func TestAStrangerWhoHoldsEveryStreamDoesNotBlindAWatcher(t *testing.T) {
 	c := startCluster(t, 1, constants)
 	transport := client.NewTransport()
 	t.Cleanup(transport.CloseIdleConnections)
-	hog := api.NewLedgerClient(&http.Client{Transport: transport}, client.URL(c.members[0].addr))
+	hog := api.NewLedgerClient(&http.Client{Transport: transport}, client.URL(c.members[0].api.Addr().String()))
 	ctx, dropped := context.WithCancel(c.ctx)
 	defer dropped()
 	var streams sync.WaitGroup
@@ -235,4 +245,13 @@ func TestAStrangerWhoHoldsEveryStreamDoesNotBlindAWatcher(t *testing.T) {
 		t.Fatal("the stranger may hold any number of streams")
 	}
 	c.blocks(c.dial(), 1)
+}
+
+func TestAnUndecidedMoveIsBlamedOnItsOwnCause(t *testing.T) {
+	cutOff := errors.New("the replica knows no leader")
+	for _, c := range []struct{ cause, unready, blamed error }{{errUndecided, nil, errUndecided}, {context.Canceled, cutOff, cutOff}} {
+		if err := undecided(c.cause, c.unready); !errors.Is(err, c.blamed) || connect.CodeOf(err) != connect.CodeUnavailable {
+			t.Errorf("%v is reported as %v", c.blamed, err)
+		}
+	}
 }

@@ -3,13 +3,11 @@ package replica
 import (
 	"bytes"
 	"cmp"
-	"slices"
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 )
 
@@ -20,13 +18,13 @@ const (
 
 	// partSize is the most of a block that a client is handed at a time, and
 	// so the most that one who does not read can keep in memory.
-	partSize = 256 << 10
+	partSize = 64 << 10
 )
 
 // blockCache holds the blocks last applied and the blocks last read from the
 // archive, so that each is encoded once however many follow the chain. It keeps
 // the two apart, so that readers of old blocks cannot evict the new ones that
-// validators are waiting for. It is safe for concurrent use.
+// providers are waiting for. It is safe for concurrent use.
 type blockCache struct {
 	archive         *archive.Archive
 	loads           chan struct{}
@@ -41,8 +39,8 @@ type recentBlocks struct {
 }
 
 type cachedBlock struct {
-	whole              []byte
-	gameOnly, forSeats func() ([]byte, error)
+	whole    []byte
+	gameOnly func() ([]byte, error)
 }
 
 // form says how much of a block is encoded.
@@ -51,22 +49,13 @@ type form int
 const (
 	whole    form = iota
 	gameOnly      // without the entries
-	forSeats      // and with one payout for each page; see door.Block
 )
 
 func newCachedBlock(encoded []byte) *cachedBlock {
-	b := &cachedBlock{whole: encoded, gameOnly: sync.OnceValues(func() ([]byte, error) { return withoutEntries(encoded) })}
-	b.forSeats = sync.OnceValues(func() ([]byte, error) {
-		encoded, err := b.gameOnly()
-		if err != nil {
-			return nil, err
-		}
-		return withFirstPayouts(encoded)
-	})
-	return b
+	return &cachedBlock{whole: encoded, gameOnly: sync.OnceValues(func() ([]byte, error) { return withoutEntries(encoded) })}
 }
 
-// size allows for the block's other forms, which are made when they are first asked for.
+// size allows for the block's other form, which is made when it is first asked for.
 func (b *cachedBlock) size() int { return 2 * len(b.whole) }
 
 func newBlockCache(a *archive.Archive) *blockCache {
@@ -117,14 +106,10 @@ func (c *blockCache) load(height uint64, f form) ([]byte, error) {
 		}
 		b = c.loaded.add(height, encoded)
 	}
-	switch f {
-	case gameOnly:
+	if f == gameOnly {
 		return b.gameOnly()
-	case forSeats:
-		return b.forSeats()
-	default:
-		return b.whole, nil
 	}
+	return b.whole, nil
 }
 
 // part copies out the part of an encoded block that starts at an offset, and
@@ -144,14 +129,5 @@ func withoutEntries(encoded []byte) ([]byte, error) {
 		return nil, err
 	}
 	b.Entries = nil
-	return b.Encode(), nil
-}
-
-func withFirstPayouts(encoded []byte) ([]byte, error) {
-	b, err := chain.DecodeBlock(encoded)
-	if err != nil || len(b.Outcome.Payouts) == 0 {
-		return encoded, err
-	}
-	b.Outcome.Payouts = slices.DeleteFunc(b.Outcome.Payouts, func(p chain.Payout) bool { return p.Number%abi.PageRecords != 0 })
 	return b.Encode(), nil
 }

@@ -23,7 +23,8 @@ type Config struct {
 	Peers      []string `toml:"peers" placeholder:"ADDR" help:"The addresses at which it dials replicas 1, 2, 3 and so on. Its own is listed, but not dialled."`
 
 	ElectionTimeout chain.Duration `toml:"election_timeout,omitempty" default:"800ms" help:"The least silence after which a leader is replaced."`
-	SeatMbit        int            `toml:"seat_mbit,omitempty" default:"1000" help:"The megabits a second that its link has for seats, each way. Their blocks and downloads are held to this."`
+	SeatMbit        int            `toml:"seat_mbit,omitempty" default:"1000" help:"The megabits a second that its link carries, each way. Seats' downloads are held to 80% of this."`
+	SeatInterface   string         `toml:"seat_interface,omitempty" placeholder:"NAME" help:"The network interface by which seats come. While a flood jams it, the game's clock stands. By default it is that of seat_listen; write none to let the clock run."`
 	RetainEntries   int            `toml:"retain_entries,omitempty" default:"4096" help:"How many blocks the log keeps for a replica that lags; one further behind is sent a snapshot."`
 	AcceptLossAfter uint64         `toml:"accept_loss_after,omitempty" placeholder:"ENTRY" help:"Go on although most replicas have lost their logs, if the best log ends at this entry. /readyz gives the number."`
 

@@ -1,13 +1,12 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/replica/pool"
-	"github.com/kestrel-bridge/kestrel/internal/replica/seatport"
+	"github.com/kestrel-bridge/kestrel/internal/replica/round"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
@@ -24,8 +23,7 @@ type leader struct {
 	arrivals chan *pending
 	closed   chan struct{}
 
-	lane    *ledger.Lane                // the seats' port fills it, except between gather and Committed
-	leftOut map[chain.Name]chain.Reason // the moves of the lane that the last block did not take
+	lane    ledger.Lane // The seats' loop fills it, except from the cut of a block until that is applied.
 	pool    *pool.Pool[ticket]
 	refused []pool.Answer[ticket] // by the pool as they arrived, since the last block
 }
@@ -92,58 +90,38 @@ func (l *leader) run(ctx context.Context) error {
 	r := l.replica
 	defer r.metrics.poolMoves.Set(0)
 
-	if err := l.startLane(nil); err != nil {
-		return err
-	}
-	lane := lockedLane{l.lane, &r.state.mu}
-	seats := r.seats.Lead(r.state.height(), lane)
-	defer seats.End()
+	r.seats.Lead(&desk{r, &l.lane}, r.seatsView())
+	defer r.seats.Follow()
+	// The first block leaves the followers a moment to send their waiting moves again.
+	head, _ := r.state.head.Get()
+	due := time.Now().Add(max(r.blockTime-time.Since(head.appliedAt), r.blockTime/2))
 	for {
-		head, _ := r.state.head.Get()
-		if err := l.gather(ctx, seats, head.appliedAt.Add(r.blockTime)); err != nil {
-			return err
-		}
-		b, err := l.commitBlock(ctx)
+		tick, err := l.gather(ctx, due)
 		if err != nil {
 			return err
 		}
-		encoded, err := r.state.blocks.load(b.Height, forSeats)
-		if err := cmp.Or(err, l.startLane(b)); err != nil {
+		r.metrics.delaySeconds.Observe(time.Since(due).Seconds())
+		due = round.NextDue(due, time.Now(), r.blockTime)
+		if err := l.commitBlock(ctx, tick); err != nil {
 			return err
 		}
-		seats.Committed(encoded, l.leftOut, lane)
+		l.lane = ledger.Lane{}
+		r.seats.Applied(r.seatsView())
 	}
 }
 
-// startLane starts the lane of the block after b, or with nil, the term's first.
-func (l *leader) startLane(b *chain.Block) (err error) {
-	s := l.replica.state
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	if b == nil {
-		l.lane, err = ledger.NewLane(s.ledger)
-		return err
-	}
-	return l.lane.Advance(s.ledger, b)
-}
-
-// gather takes in the public's moves until the block is due and the seats have
-// had their turns. Nothing that the public sends can make that sooner or later.
-func (l *leader) gather(ctx context.Context, seats *seatport.Term, due time.Time) error {
-	start, ready := time.Now(), make(chan error)
-	go func() {
-		totals, err := seats.Await(ctx, due)
-		if err == nil {
-			l.replica.metrics.pulled(totals, min(time.Since(due), time.Since(start)))
-		}
-		ready <- err
-	}()
+// gather takes in the public's moves until the seats' port says to build the block that is
+// due, and whether it is a tick. Nothing that the public sends can make that sooner or later.
+func (l *leader) gather(ctx context.Context, due time.Time) (tick bool, err error) {
+	cut := l.replica.seats.Cut(due)
 	for {
 		select {
 		case p := <-l.arrivals:
 			l.admit(p)
-		case err := <-ready:
-			return err
+		case tick := <-cut:
+			return tick, nil
+		case <-ctx.Done():
+			return false, ctx.Err()
 		}
 	}
 }
@@ -160,34 +138,32 @@ func (l *leader) admit(p *pending) {
 	p.entries = nil
 }
 
-// pulled puts the lane's moves into a block, and notes those for which pages leave no room.
-func (l *leader) pulled() pool.Seats {
-	l.leftOut = map[chain.Name]chain.Reason{}
-	place := func(entries []chain.Entry) func(*ledger.Draft) {
-		return func(d *ledger.Draft) {
-			for _, e := range entries {
-				if reason := d.Try(e); reason != chain.OK {
-					l.leftOut[chain.NameOf(e.Move)] = reason
-				}
-			}
+// placeLane puts the seats' moves into a block. The lane takes none that a block would refuse.
+// If it ever did, an honest move might have been dropped as a copy of that one, so no tick is risked.
+func (l *leader) placeLane(d *ledger.Draft, tick bool) {
+	for _, e := range l.lane.Entries {
+		if reason := d.Try(e); reason != chain.OK {
+			l.replica.log.Error("a block refuses a move that the lane took", "kind", e.Move.Kind(), "reason", reason)
+			tick = false
 		}
 	}
-	pages, disputes := l.lane.Entries()
-	return pool.Seats{Pages: place(pages), Disputes: place(disputes)}
+	if !tick {
+		d.WithholdTick()
+	}
 }
 
-func (l *leader) commitBlock(ctx context.Context) (*chain.Block, error) {
+func (l *leader) commitBlock(ctx context.Context, tick bool) error {
 	r, start := l.replica, time.Now()
 	r.state.mu.Lock()
 	l.pool.Record(r.states.heldByMajority())
-	b, answers := l.pool.Build(r.state.ledger, start.UnixMilli(), l.pulled())
+	b, answers := l.pool.Build(r.state.ledger, start.UnixMilli(), func(d *ledger.Draft) { l.placeLane(d, tick) })
 	r.state.mu.Unlock()
 	data := proposal(b)
 	built := time.Now()
 	r.metrics.buildSeconds.Observe(built.Sub(start).Seconds())
 
 	if err := r.member.Propose(ctx, l.term, data); err != nil {
-		return nil, err
+		return err
 	}
 	r.metrics.commitSeconds.Observe(time.Since(built).Seconds())
 	r.metrics.poolMoves.Set(float64(l.pool.Len()))
@@ -202,5 +178,5 @@ func (l *leader) commitBlock(ctx context.Context) (*chain.Block, error) {
 		}
 	}
 	l.refused = nil
-	return b, nil
+	return nil
 }

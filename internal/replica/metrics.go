@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -9,7 +10,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
-	"github.com/kestrel-bridge/kestrel/internal/replica/pull"
+	"github.com/kestrel-bridge/kestrel/internal/replica/seatport"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
@@ -19,15 +20,11 @@ const metricPrefix = "kestrel_ledger_"
 type metrics struct {
 	registry *prometheus.Registry
 
-	moves, refusals     *prometheus.CounterVec
-	fullBlocks, payouts prometheus.Counter
-	poolMoves           prometheus.Gauge
+	moves, refusals         *prometheus.CounterVec
+	ticklessBlocks, payouts prometheus.Counter
+	poolMoves               prometheus.Gauge
 
-	buildSeconds, commitSeconds, applySeconds, answerSeconds prometheus.Histogram
-
-	seatBytes, delaySeconds prometheus.Histogram
-	offers, requests        prometheus.Counter
-	turnsEnded              *prometheus.CounterVec
+	delaySeconds, buildSeconds, commitSeconds, applySeconds, answerSeconds prometheus.Histogram
 }
 
 func newMetrics() *metrics {
@@ -43,26 +40,18 @@ func newMetrics() *metrics {
 		})
 	}
 	return &metrics{
-		registry:   registry,
-		moves:      with.NewCounterVec(counter("moves", "Moves in the blocks applied."), []string{"kind"}),
-		refusals:   with.NewCounterVec(counter("refusals", "Moves and envelopes refused to this replica's clients."), []string{"reason"}),
-		fullBlocks: with.NewCounter(counter("full_blocks", "Blocks applied that were not ticks.")),
-		payouts:    with.NewCounter(counter("payouts", "Withdrawals settled in the blocks applied.")),
-		poolMoves:  with.NewGauge(prometheus.GaugeOpts{Name: metricPrefix + "pool_moves", Help: "Moves that the leader's last block left waiting."}),
+		registry:       registry,
+		moves:          with.NewCounterVec(counter("moves", "Moves in the blocks applied."), []string{"kind"}),
+		refusals:       with.NewCounterVec(counter("refusals", "Moves and envelopes refused to this replica's clients."), []string{"reason"}),
+		ticklessBlocks: with.NewCounter(counter("tickless_blocks", "Blocks applied that were not ticks.")),
+		payouts:        with.NewCounter(counter("payouts", "Withdrawals settled in the blocks applied.")),
+		poolMoves:      with.NewGauge(prometheus.GaugeOpts{Name: metricPrefix + "pool_moves", Help: "Moves that the leader's last block left waiting."}),
 
+		delaySeconds:  seconds("seat_delay", "Time for which a block that was due waited for its round to end."),
 		buildSeconds:  seconds("build", "Time that the leader took to build a block."),
 		commitSeconds: seconds("commit", "Time from proposing a block until it was committed and applied."),
 		applySeconds:  seconds("apply", "Time taken to execute and archive a block."),
 		answerSeconds: seconds("answer", "Time from a submission until its answer."),
-
-		seatBytes: with.NewHistogram(prometheus.HistogramOpts{
-			Name: metricPrefix + "seat_read_bytes", Help: "Bytes that the leader read from the seats for each block.",
-			Buckets: prometheus.ExponentialBuckets(1<<10, 4, 12),
-		}),
-		delaySeconds: seconds("seat_delay", "Time for which a block that was due waited for the seats."),
-		offers:       with.NewCounter(counter("seat_offers", "Moves that seats offered to this replica as leader.")),
-		requests:     with.NewCounter(counter("seat_requests", "Offered moves that it asked for.")),
-		turnsEnded:   with.NewCounterVec(counter("seat_turns_ended", "Seats' turns that ended before the seat had answered."), []string{"why"}),
 	}
 }
 
@@ -72,18 +61,9 @@ func (m *metrics) applied(b *chain.Block, took time.Duration) {
 		m.moves.WithLabelValues(e.Move.Kind().String()).Inc()
 	}
 	m.payouts.Add(float64(len(b.Outcome.Payouts)))
-	if !b.Outcome.Tick {
-		m.fullBlocks.Inc()
+	if !b.Tick {
+		m.ticklessBlocks.Inc()
 	}
-}
-
-func (m *metrics) pulled(t pull.Totals, delay time.Duration) {
-	m.seatBytes.Observe(float64(t.Bytes))
-	m.delaySeconds.Observe(delay.Seconds())
-	m.offers.Add(float64(t.Offers))
-	m.requests.Add(float64(t.Requests))
-	m.turnsEnded.WithLabelValues("garbage").Add(float64(t.Failed))
-	m.turnsEnded.WithLabelValues("patience").Add(float64(t.Overdue))
 }
 
 func (m *metrics) refused(reason chain.Reason) {
@@ -140,12 +120,28 @@ func (m *metrics) watch(r *Replica) {
 	gauge("state_parts_lacking", "Parts of the recorded states that this replica lacks.", func() float64 { return float64(len(r.states.store.Lacking(true))) })
 	gauge("serving", "1 while the replica is in touch with a leader.", func() float64 { return float64(oneIf(r.ready() == nil)) })
 	gauge("waiting_moves", "Moves taken from clients and not yet answered.", func() float64 { return float64(r.waiting.count.Load()) })
-	gauge("seats_connected", "Seats that have a connection for blocks and moves to this replica.", func() float64 { return float64(r.seats.Connected()) })
+	m.watchSeats(&r.seats.Counts)
 	gauge("followers", "Open streams of blocks.", func() float64 { return float64(r.streams.Load()) })
 	gauge("block_age_seconds", "Time since a block was applied.", func() float64 {
 		h, _ := r.state.head.Get()
 		return time.Since(h.appliedAt).Seconds()
 	})
+}
+
+func (m *metrics) watchSeats(c *seatport.Counts) {
+	with := promauto.With(m.registry)
+	counter := func(name, help string, value func() float64) {
+		with.NewCounterFunc(prometheus.CounterOpts{Name: metricPrefix + "seat_" + name + "_total", Help: help}, value)
+	}
+	count := func(n *atomic.Uint64) func() float64 { return func() float64 { return float64(n.Load()) } }
+	counter("read_bytes", "Bytes read at the seats' port.", count(&c.BytesIn))
+	counter("sent_bytes", "Bytes sent at the seats' port.", count(&c.BytesOut))
+	counter("resets", "Seats' connections that were reset for breaking a rule.", count(&c.Resets))
+	counter("refusals", "Calls at the seats' port that were not admitted.", count(&c.Refused))
+	counter("jams", "Times that the link was found jammed, so that a round made no tick.", count(&c.Jams))
+	counter("loop_seconds", "Time for which the seats' loop has worked.", func() float64 { return time.Duration(c.SweepTime.Load()).Seconds() })
+	options := prometheus.GaugeOpts{Name: metricPrefix + "seats_connected", Help: "Seats' playing connections to this replica."}
+	with.NewGaugeFunc(options, func() float64 { return float64(c.Playing.Load()) })
 }
 
 func oneIf(b bool) uint64 {

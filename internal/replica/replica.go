@@ -3,22 +3,22 @@
 //
 // There are two ways in. A seat's claims, splits, proofs and pages take this one:
 //
-//	seat -> the leader's seats' port (package seatport: its key, once)
-//	     -> an offer, a request and a body (package pull) -> the next block's lane
+//	the leader's question (package round) -> the seats' port (package seatport)
+//	       -> the seat's answer -> the desk -> the next block's lane
 //
 // Any other move, and a page from anyone, takes this one:
 //
-//	client -> any replica's public port (daemon.Port: its host's account)
+//	client -> any replica's public port (daemon.Port: a place, and turns)
 //	       -> signature, screen -> forwarded to the leader -> the pool
 //
 // From there on they share their way:
 //
 //	lane and pool -> a block -> the log -> every replica's ledger and archive -> receipt
 //
-// The leader builds a block one block time after the last one committed, or
-// later if it has yet to hear all that a seat has to send. So overload can delay a block, but it
-// cannot make a tick that lacks a seat's move. The public's moves get in when
-// there is room. Every replica, the leader too, executes each committed block afresh.
+// The leader builds blocks on a schedule, and no seat can hold one up. A block is a tick
+// only if every seat has had its time, so overload can delay the game, but cannot make a
+// tick that lacks a seat's move. The public's moves get in when there is room. Every
+// replica, the leader too, executes each committed block afresh.
 //
 // A replica tells a client only what is committed, and never gives an old answer
 // as if it were current. A receipt leaves only once the block that decided it has committed.
@@ -100,6 +100,7 @@ type Replica struct {
 	member  *consensus.Member
 	public  *daemon.Port
 	seats   *seatport.Port
+	uploads chan upload
 
 	route       wait.Latest[route] // nil while no leader is known
 	lastBarrier wait.Latest[lastBarrier]
@@ -201,7 +202,7 @@ func run(ctx context.Context, cfg Config, h environment, log *slog.Logger) (err 
 
 func newReplica(replicas int, log *slog.Logger) *Replica {
 	return &Replica{
-		replicas: replicas, log: log, metrics: newMetrics(),
+		replicas: replicas, log: log, metrics: newMetrics(), uploads: make(chan upload, uploadsQueued),
 		barriers: barriers{wanted: make(chan struct{}, 1)},
 	}
 }
@@ -229,10 +230,10 @@ func (r *Replica) join(cfg Config, credentials consensus.Credentials, h environm
 	mux.HandleFunc("POST "+forwardPath, r.serveForward)
 	mux.Handle("GET "+genesisPath, r.genesis)
 	mux.HandleFunc("GET "+blocksPath, r.state.serveBlocks)
-	mux.Handle(partstore.ReadOnly(r.states.store))
+	mux.Handle(r.partsHandler())
 	mux.Handle(api.LedgerReplicaProcedure, connect.NewUnaryHandlerSimple(api.LedgerReplicaProcedure, r.Replica)) // for their explorers
 	r.member, err = consensus.Open(consensus.Config{
-		Credentials: credentials, Peers: cfg.peers(), Listener: listener, Handler: mux, Tunnel: r.seats.ServePassed, Held: true,
+		Credentials: credentials, Peers: cfg.peers(), Listener: listener, Handler: mux, Tunnel: r.seats.ServeTunnel, Held: true,
 		Dir: filepath.Join(cfg.DataDir, "log"), FS: h.fs, Watchdog: watchdog, Logger: r.log,
 		ElectionTimeout: time.Duration(cfg.ElectionTimeout), RetainEntries: cfg.RetainEntries, AcceptLossAfter: cfg.AcceptLossAfter,
 	}, r.state)
@@ -249,6 +250,7 @@ func (r *Replica) serve(ctx context.Context, clients, seats net.Listener, wallet
 	mux.Handle(api.NewLedgerHandler(r, daemon.RPCOptions(maxRequest)))
 	mux.HandleFunc("GET "+genesisdir.ManifestPath, r.serveManifest)
 	mux.Handle(partstore.ReadOnly(r.states.store))
+	mux.Handle(r.partsHandler())
 
 	tasks, ctx := errgroup.WithContext(ctx)
 	if err := r.mountExplorer(ctx, mux, wallet); err != nil {
@@ -257,12 +259,15 @@ func (r *Replica) serve(ctx context.Context, clients, seats net.Listener, wallet
 	r.state.fetch = func(blocks archive.Range) error { return r.state.archive.Mend(ctx, blocks, r.archivePeers()) }
 	for _, task := range []func(context.Context) error{
 		r.member.Run, r.keepRoute, r.keepPassingBarriers, r.state.keepSynced, r.state.keepSnapshots, r.keepArchive, r.keepScrubbing,
-		r.states.run, r.keepInboxes,
+		r.states.run, r.keepInboxes, r.keepSeatsTold,
 	} {
 		tasks.Go(func() error { return task(ctx) })
 	}
+	for range uploadWriters {
+		tasks.Go(func() error { return r.storeUploads(ctx) })
+	}
 	tasks.Go(func() error { return r.public.Serve(ctx, clients, mux) })
-	tasks.Go(func() error { return r.seats.Serve(ctx, seats, r.seatHandler()) })
+	tasks.Go(func() error { return r.seats.Serve(ctx, seats) })
 	err := tasks.Wait()
 	r.log.Info("stopped", "height", r.state.height())
 	return err

@@ -3,13 +3,15 @@ package replica
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/replica/pool"
-	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
 
 // decision answers each move of an envelope. It is true as of a committed block.
@@ -23,13 +25,6 @@ type submission struct {
 	encoded []byte
 	entries []chain.Entry
 	ids     []chain.MoveID
-}
-
-// relayPrice is what a caller pays for the leader's part in a submission. It is
-// set high, since every replica's callers share one leader: a core's worth of
-// them can send it 20,000 moves a second, or 20 MB.
-func (s submission) relayPrice() time.Duration {
-	return time.Duration(len(s.entries))*50*time.Microsecond + time.Duration(len(s.encoded))*50*time.Nanosecond
 }
 
 // route takes submissions to the pool of one leader in one term.
@@ -46,29 +41,14 @@ func (r *Replica) Submit(ctx context.Context, request *api.SubmitRequest) (*api.
 	if !r.gateOpen.Load() {
 		return nil, r.unavailable()
 	}
-	var s submission
-	var reason chain.Reason
-	var first screening
-	err := daemon.Work(ctx, func() {
-		if s, reason = r.open(request.Envelope); reason == chain.OK {
-			first = r.screen(s)
-		}
-	})
-	if err != nil {
-		return nil, err
-	}
+	s, reason := r.open(request.Envelope)
 	if reason != chain.OK {
 		r.metrics.refused(reason)
 		return &api.SubmitResponse{Refusal: reason.String()}, nil
 	}
-	if err := daemon.Hold(ctx, bytesPerItem*len(s.entries)); err != nil {
-		return nil, err
-	}
-	v, err := r.decide(ctx, s, first)
-	if errors.Is(err, archive.ErrIncomplete) {
-		return nil, err
-	} else if err != nil {
-		return nil, r.unavailable()
+	v, err := r.decide(ctx, s)
+	if err != nil {
+		return nil, undecided(err, r.ready())
 	}
 	answer := &api.SubmitResponse{Height: v.height, Receipts: make([]*api.Receipt, len(v.receipts))}
 	for i, receipt := range v.receipts {
@@ -78,6 +58,15 @@ func (r *Replica) Submit(ctx context.Context, request *api.SubmitRequest) (*api.
 	}
 	r.metrics.answerSeconds.Observe(time.Since(start).Seconds())
 	return answer, nil
+}
+
+// undecided tells a caller why its submission has no answer, and that another replica may
+// give one. It blames the replica's health only if something is wrong with that.
+func undecided(cause, unready error) error {
+	if unready != nil && !errors.Is(cause, archive.ErrIncomplete) {
+		cause = unready
+	}
+	return connect.NewError(connect.CodeUnavailable, fmt.Errorf("the move may or may not be saved, so send the same one again: %w", cause))
 }
 
 func (r *Replica) open(encoded []byte) (submission, chain.Reason) {
@@ -90,7 +79,7 @@ func (r *Replica) open(encoded []byte) (submission, chain.Reason) {
 }
 
 // decide takes a submission to the leader, unless this replica can answer it.
-func (r *Replica) decide(ctx context.Context, s submission, seen screening) (decision, error) {
+func (r *Replica) decide(ctx context.Context, s submission) (decision, error) {
 	if v, ok, _ := r.recall(s); ok { // if the archive cannot tell, the ledger still applies no move twice
 		return v, nil
 	}
@@ -99,19 +88,15 @@ func (r *Replica) decide(ctx context.Context, s submission, seen screening) (dec
 
 	// Moves that are sure to be refused stop here, and never reach the leader. But the
 	// state that refused them may have been old, so they are screened again after a barrier.
+	seen := r.screen(s)
 	if seen.refused {
 		if err := r.barrier(ctx); err != nil {
 			return decision{}, err
 		}
-		if err := daemon.Work(ctx, func() { seen = r.screen(s) }); err != nil {
-			return decision{}, err
-		}
+		seen = r.screen(s)
 	}
 	v, err := seen.decision, error(nil)
 	if !seen.refused {
-		if err := daemon.Pay(ctx, s.relayPrice()); err != nil {
-			return decision{}, err
-		}
 		v, err = r.relay(ctx, s, seen.height)
 	}
 	if err != nil || v.receipts[0].Saved() || s.entries[0].Move.Kind().Game() {

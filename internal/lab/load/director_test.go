@@ -52,7 +52,7 @@ func play(t *testing.T, p Plan, c chain.Constants, deaf func(uint64) bool) (*toy
 func (l *toyLedger) block() *chain.Block {
 	l.height++
 	b := &chain.Block{Header: chain.Header{Height: l.height}, Outcome: l.outcome}
-	b.Outcome.Tick = true
+	b.Tick = true
 	l.callSteps = 0
 	l.waiting = slices.DeleteFunc(l.waiting, func(d dispatch) bool {
 		receipt, answered := l.try(b, d)

@@ -137,7 +137,7 @@ func newCalendar() calendar { return calendar{epoch: 1, opened: 1} }
 
 func (c *calendar) follow(b *chain.Block) {
 	c.height = b.Height
-	if c.claimed && b.Outcome.Tick {
+	if c.claimed && b.Tick {
 		c.ticks++
 	}
 	for _, e := range b.Entries {

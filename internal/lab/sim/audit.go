@@ -107,7 +107,7 @@ func (w *world) needless(s chain.Name, reason chain.Reason) bool {
 // audit checks the world after a block.
 func (w *world) audit(b *chain.Block) {
 	w.result.Blocks++
-	if !b.Outcome.Tick {
+	if !b.Tick {
 		w.result.FullBlocks++
 	} else if w.defender.pooled > 0 {
 		w.broke(FairTick, "%d honest moves are still in the pool", w.defender.pooled)

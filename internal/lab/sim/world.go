@@ -153,7 +153,7 @@ func (w *world) step(log io.Writer) {
 }
 
 func (w *world) follow(b *chain.Block) {
-	tick := b.Outcome.Tick || w.FullBlocksTick
+	tick := b.Tick || w.FullBlocksTick
 	w.spend(tick)
 	if r := w.disputed; r != nil {
 		for _, e := range b.Entries {
@@ -224,7 +224,7 @@ func (w *world) describe(log io.Writer, b *chain.Block, r *round) {
 		holds bool
 		text  string
 	}{
-		{!b.Outcome.Tick, "full"}, {w.defender.censored, "censored"}, {w.defender.absent, "absent"},
+		{!b.Tick, "full"}, {w.defender.censored, "censored"}, {w.defender.absent, "absent"},
 		{b.Outcome.Confirmed != nil, "confirmed"}, {b.Outcome.Closed != nil, "closed"},
 	} {
 		if note.holds {

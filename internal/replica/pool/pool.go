@@ -1,9 +1,8 @@
 // Package pool holds the moves that came by the public port, and builds blocks.
 //
 // Users bid for their lane (users.go), and anyone may send a payout page
-// (pages.go). The seats' moves never wait here. The leader pulls those (package
-// pull), and nothing in the pool can keep one out of a tick: pages take room
-// from them only by filling the lane, and then the block is not a tick.
+// (pages.go). The seats' moves never wait here. The leader asks for those (package
+// round), and they go first in the block, so nothing in the pool can keep one out.
 package pool
 
 import (
@@ -59,19 +58,14 @@ func (p *Pool[T]) Add(l *ledger.Ledger, e chain.Entry, ticket T) chain.Reason {
 // vouches that a majority of the replicas holds it.
 func (p *Pool[T]) Record(epoch uint64) { p.held = epoch }
 
-// Seats put the seats' moves into a draft, as far as its lane has room. Payouts go
-// ahead of the dispute: they are few, and a block that they fill is not a tick.
-type Seats struct{ Pages, Disputes func(*ledger.Draft) }
-
-// Build drafts the next block, leaving l unchanged. The moves that it answers
+// Build drafts the next block, leaving l unchanged. seats puts the seats' moves in first. The moves that it answers
 // leave the pool. No answer is true until the block is committed; if it never
 // is, the caller must send those moves again.
-func (p *Pool[T]) Build(l *ledger.Ledger, timeMillis int64, seats Seats) (*chain.Block, []Answer[T]) {
+func (p *Pool[T]) Build(l *ledger.Ledger, timeMillis int64, seats func(*ledger.Draft)) (*chain.Block, []Answer[T]) {
 	d := l.Draft()
 	d.Record(p.held)
-	seats.Pages(d)
+	seats(d)
 	answers := p.pages.fill(d, l.Height()+1)
-	seats.Disputes(d)
 	answers = append(answers, p.users.fill(l, d)...)
 	return d.BuildAndUndo(timeMillis), answers
 }

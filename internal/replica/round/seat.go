@@ -107,8 +107,8 @@ func (l *Line) Back(b seatwire.Backing) error {
 	return nil
 }
 
-// Headed says that the line is being sent a head, for which it may send one more backing.
-func (l *Line) Headed() { l.backings = min(l.backings+1, seatwire.MaxBackings) }
+// Headed says that the line is being sent a head, for which it may send more backings.
+func (l *Line) Headed() { l.backings = min(l.backings+seatwire.BackingsPerHead, seatwire.MaxBackings) }
 
 // Expects is the length of the longest answer that the line may send next.
 func (l *Line) Expects() int {

@@ -225,7 +225,7 @@ func (g *Game) Follow(b *chain.Block) error {
 	if reason := g.replay(b.Outcome.Game); reason != chain.OK {
 		return fmt.Errorf("the game of epoch %d cannot follow block %d: %w", g.epoch, b.Height, reason)
 	}
-	g.EndBlock(b.Outcome.Tick)
+	g.EndBlock(b.Tick)
 	return nil
 }
 

@@ -16,8 +16,7 @@ type Draft struct {
 
 	used     usage
 	recorded uint64 // for the header
-
-	keepsBalances bool // it belongs to a Lane, which shares them with the ledger
+	noTick   bool   // See WithholdTick.
 }
 
 // Draft starts the next block.
@@ -58,6 +57,10 @@ func (d *Draft) Try(e chain.Entry) chain.Reason {
 	return chain.OK
 }
 
+// WithholdTick keeps the block from being a tick although its lane is not full. The
+// leader does that when it cannot say that every connected seat has been heard.
+func (d *Draft) WithholdTick() { d.noTick = true }
+
 // BuildAndUndo returns the block, and leaves the ledger as it was before the draft.
 func (d *Draft) BuildAndUndo(timeMillis int64) *chain.Block {
 	b := d.endBlock(timeMillis)
@@ -69,9 +72,9 @@ func (d *Draft) BuildAndUndo(timeMillis int64) *chain.Block {
 // recorded, an epoch may close.
 func (d *Draft) endBlock(timeMillis int64) *chain.Block {
 	l, out := d.l, &d.outcome
-	out.Tick = !d.LaneFull()
+	tick := !d.noTick && !d.LaneFull()
 	if l.game != nil {
-		out.Game = l.game.EndBlock(out.Tick)
+		out.Game = l.game.EndBlock(tick)
 		if winner, ok := l.game.Winner(); ok {
 			d.confirm(winner)
 		}
@@ -79,10 +82,11 @@ func (d *Draft) endBlock(timeMillis int64) *chain.Block {
 	if d.recorded > l.RecordedEpoch() {
 		d.remember(d.recorded).RecordedAt = d.height
 	}
-	if l.mayClose(d.height, out.Confirmed != nil) && !tooOld(d.recorded, l.OpenEpoch()) {
+	if l.mayClose(d.height) {
 		d.close()
 	}
 	out.Escrow, out.Fees, out.Burnt = l.totals.Escrow, l.totals.Fees, l.totals.Burnt
+	out.Standing = l.Standing()
 
 	parent := chain.Hash(l.id)
 	if l.head.Height > 0 {
@@ -90,7 +94,7 @@ func (d *Draft) endBlock(timeMillis int64) *chain.Block {
 	}
 	l.head = chain.Header{
 		Height: d.height, Time: timeMillis,
-		Parent: parent, Body: chain.BodyDigest(d.entries), Results: out.Digest(), Recorded: d.recorded,
+		Parent: parent, Body: chain.BodyDigest(d.entries), Results: out.Digest(), Recorded: d.recorded, Tick: tick,
 	}
 	l.recent[d.height%chain.OfferBlocks] = l.head.Hash()
 	return &chain.Block{Header: l.head, Entries: d.entries, Outcome: *out}

@@ -89,6 +89,7 @@ func (l *Ledger) Apply(b *chain.Block) error {
 func (l *Ledger) Execute(h chain.Header, entries []chain.Entry) (*chain.Block, error) {
 	d := l.Draft()
 	d.Record(h.Recorded)
+	d.noTick = !h.Tick
 	for i, e := range entries {
 		if reason := d.Try(e); reason != chain.OK {
 			d.rollBack()

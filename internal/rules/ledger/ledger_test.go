@@ -170,7 +170,7 @@ func TestEpochClosesWhenDueAndNotEmptyAndAlone(t *testing.T) {
 	truth := anyStory('t')
 	claimed := w.expect(chain.OK, honest, truth.claim(1)).Height
 	b = w.until(closed)
-	if b.Height != claimed+small().Window || b.Outcome.Confirmed == nil || b.Outcome.Closed.Start != truth.end {
+	if b.Height != claimed+small().Window+1 || b.Recorded != 1 || b.Outcome.Closed.Start != truth.end {
 		t.Fatalf("claimed at %d; block %d: %+v", claimed, b.Height, b.Outcome)
 	}
 }
@@ -274,8 +274,8 @@ func TestFullLaneIsNotATick(t *testing.T) {
 	b, got := w.try(
 		w.entry(liar, anyStory('x').claim(1)), w.entry(liar, anyStory('y').claim(1)),
 		w.entry(honest, anyStory('t').claim(1)), w.entry(bob, chain.Pay{To: alice, Amount: 1}))
-	if b.Outcome.Tick || !slices.Equal(got, []chain.Reason{chain.OK, chain.OK, chain.Busy, chain.OK}) {
-		t.Fatalf("tick %v, answers %v", b.Outcome.Tick, got)
+	if b.Tick || !slices.Equal(got, []chain.Reason{chain.OK, chain.OK, chain.Busy, chain.OK}) {
+		t.Fatalf("tick %v, answers %v", b.Tick, got)
 	}
 }
 
@@ -283,7 +283,7 @@ func TestABlockFullOfUserMovesIsATick(t *testing.T) {
 	c := small()
 	c.LaneMoves, c.BlockMoves = 1, 2
 	w, pay := newWorld(t, c), chain.Pay{To: bob, Amount: 1}
-	if b, _ := w.try(w.entry(alice, pay), w.entry(alice, pay)); !b.Outcome.Tick {
+	if b, _ := w.try(w.entry(alice, pay), w.entry(alice, pay)); !b.Tick {
 		t.Fatal("users have stopped the clock")
 	}
 }
@@ -316,7 +316,7 @@ func TestAProofIsJudgedInItsEpochsContextAndItsBytesFillTheLane(t *testing.T) {
 	if judged.Start != epoch.Start || judged.Inbox != epoch.Inbox {
 		t.Errorf("judged in %+v", judged)
 	}
-	if b.Outcome.Tick {
+	if b.Tick {
 		t.Error("a lane with no room for a proof is a tick")
 	}
 }

@@ -98,6 +98,7 @@ func writeCounters(w *wire.Writer, c *counters) {
 	w.U64(c.head.Height)
 	w.U64(uint64(c.head.Time))
 	w.U64(c.head.Recorded)
+	w.Bool(c.head.Tick)
 	for _, h := range [][32]byte{c.head.Parent, c.head.Body, c.head.Results, c.state} {
 		w.B32(h)
 	}
@@ -110,7 +111,7 @@ func writeCounters(w *wire.Writer, c *counters) {
 }
 
 func readCounters(r *wire.Reader) (c counters) {
-	c.head = chain.Header{Height: r.U64(), Time: int64(r.U64()), Recorded: r.U64(), Parent: r.B32(), Body: r.B32(), Results: r.B32()}
+	c.head = chain.Header{Height: r.U64(), Time: int64(r.U64()), Recorded: r.U64(), Tick: r.Bool(), Parent: r.B32(), Body: r.B32(), Results: r.B32()}
 	c.state = r.B32()
 	c.totals = Totals{r.U64(), r.U64(), r.U64()}
 	c.inbox.steps, c.inbox.tree.Len = r.U64(), r.U64()

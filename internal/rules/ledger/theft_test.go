@@ -225,9 +225,9 @@ func (d *duel) block() {
 	attack()
 	b := d.commit()
 	for _, r := range reasons {
-		d.require(r == chain.OK || r == chain.Duplicate || r == chain.Busy && !b.Outcome.Tick, "an honest move was answered %v", r)
+		d.require(r == chain.OK || r == chain.Duplicate || r == chain.Busy && !b.Tick, "an honest move was answered %v", r)
 	}
-	if !b.Outcome.Tick {
+	if !b.Tick {
 		d.full++
 	} else {
 		if d.ticks++; censored {

@@ -64,7 +64,7 @@ func (m *mirror) follow(b *chain.Block) error {
 	if err := m.game.Follow(b); err != nil {
 		return err
 	}
-	block := Block{Full: !b.Outcome.Tick}
+	block := Block{Full: !b.Tick}
 	for _, e := range b.Entries {
 		if e.Move.Kind().Game() {
 			block.Game++
