@@ -98,10 +98,10 @@ func FuzzDecodeEnvelope(f *testing.F) {
 
 func sampleBlock() *chain.Block {
 	return &chain.Block{
-		Header:  chain.Header{Height: 1, Time: 2, Parent: chain.Hash{3}, Body: chain.Hash{4}, Results: chain.Hash{5}, Recorded: 6},
+		Header:  chain.Header{Height: 1, Time: 2, Parent: chain.Hash{3}, Body: chain.Hash{4}, Results: chain.Hash{5}, Recorded: 6, Tick: true},
 		Entries: envelope(moves...).Entries(),
 		Outcome: chain.Outcome{
-			Tick: true, Epoch: 1, FirstMessage: 2, FirstWithdrawal: 3, Escrow: 4, Fees: 5, Burnt: 6,
+			Epoch: 1, FirstMessage: 2, FirstWithdrawal: 3, Escrow: 4, Fees: 5, Burnt: 6,
 			Messages: []chain.Message{{Kind: 1, Allowance: 2, From: 3, To: 4, Amount: 5, Seed: 6}},
 			Payouts:  []chain.Payout{{Epoch: 1, Number: 2, Record: chain.Record{Status: 3, To: 4, Amount: 5}, Payee: 6}},
 			Offers:   []chain.Offer{{Number: 1, Price: 2}},
@@ -131,7 +131,8 @@ func TestVerifyRefusesAFalseOutcome(t *testing.T) {
 	if err := b.Verify(); err != nil {
 		t.Fatal(err)
 	}
-	if b.Tick = false; b.Verify() == nil {
+	b.Outcome.Escrow++
+	if b.Verify() == nil {
 		t.Fatal("a false outcome passed")
 	}
 }

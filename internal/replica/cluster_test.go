@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -301,6 +302,11 @@ func (l *lease) Accept() (net.Conn, error) {
 	case <-l.closed:
 		return nil, net.ErrClosed
 	}
+}
+
+// SyscallConn lets the seats' port set its options on the socket that listens.
+func (l *lease) SyscallConn() (syscall.RawConn, error) {
+	return l.Listener.(*port).Listener.(*net.TCPListener).SyscallConn()
 }
 
 func (l *lease) Close() error {

@@ -1,28 +1,72 @@
 package replica
 
 import (
-	"errors"
+	"context"
+	"slices"
+	"sync"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/client"
-	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/access/seat"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 )
 
-func (c *cluster) doors() (addrs []string) {
-	for _, m := range c.members {
-		addrs = append(addrs, m.doorAddr)
-	}
-	return addrs
+// player is a seat that gives the answers that a test has stored, and passes every other question.
+type player struct {
+	*seat.Client
+	c       *cluster
+	answers sync.Map // It maps a seatwire.Question to a seatwire.Answer.
+	stop    func()
 }
 
-func (c *cluster) dialSeat(account int) *seat.Client {
-	s, err := seat.Dial(seat.Config{Secret: secret(account), Genesis: c.genesis, Doors: c.doors()})
-	must(c.t, err)
-	c.t.Cleanup(s.Close)
-	return s
+// newPlayer connects an account's key to the given replicas, or to all.
+func (c *cluster) newPlayer(account int, members ...*member) *player {
+	if len(members) == 0 {
+		members = c.members
+	}
+	p := &player{c: c}
+	config := seat.Config{Secret: secret(account), Chain: c.genesis.ID(), Authority: c.genesis.Authority}
+	for _, m := range members {
+		config.Ports = append(config.Ports, m.doorAddr)
+	}
+	config.Oracle = func(_ context.Context, q seatwire.Question) seatwire.Answer {
+		stored, _ := p.answers.Load(q)
+		answer, _ := stored.(seatwire.Answer)
+		return answer
+	}
+	p.Client = seat.New(config)
+	ctx, cancel := context.WithCancel(c.ctx)
+	var running sync.WaitGroup
+	running.Go(func() { p.Run(ctx) })
+	p.stop = func() { cancel(); running.Wait() }
+	c.t.Cleanup(p.stop)
+	return p
+}
+
+func (p *player) await(what string, done func(seat.News) bool) (news seat.News) {
+	p.c.t.Helper()
+	p.c.await(what, func() bool {
+		news, _ = p.News()
+		return done(news)
+	})
+	return news
+}
+
+// prepare waits for an epoch's game, and returns the backing of a claim that the player will give if it is asked.
+func (p *player) prepare(epoch uint64, end chain.StateRoot) seatwire.Backing {
+	news := p.await("the close", func(n seat.News) bool { return n.Newest.Standing.Closed.Epoch == epoch })
+	claim := overlay.BlankClaim(p.c.genesis.Constants, epoch, end)
+	p.answers.Store(seatwire.Question{Move: chain.NameOf(claim)}, seatwire.Answer(chain.AppendMove(nil, claim)))
+	return seatwire.BackClaim(news.Newest.Standing, p.c.genesis.Constants.TraceBits, claim.Span)
+}
+
+func (p *player) claim(epoch uint64, end chain.StateRoot) { p.Back(p.prepare(epoch, end)) }
+
+func (p *player) awaitClaimed() {
+	p.c.t.Helper()
+	p.await("the claim", func(n seat.News) bool { return n.Leader.Claimed })
 }
 
 // startGame starts a cluster, and returns once its first epoch has closed.
@@ -35,144 +79,125 @@ func startGame(t *testing.T, size int) *cluster {
 	return c
 }
 
-func (c *cluster) claim(end chain.StateRoot) chain.Claim {
-	return overlay.BlankClaim(c.genesis.Constants, 1, end)
-}
-
-// play submits one move by the seats' port, and returns its receipt.
-func (c *cluster) play(s *seat.Client, m chain.Move) chain.Receipt {
-	c.t.Helper()
-	answer, err := s.Submit(c.ctx, chain.Envelope{Expiry: s.Height() + c.genesis.Constants.MoveLifetime, Moves: []chain.Move{m}})
-	must(c.t, err)
-	return answer.Receipts[0]
-}
-
 // confirmFirst has the first epoch confirmed, with one withdrawal and a given end
 // state, and returns the height at which it was.
 func (c *cluster) confirmFirst(end chain.StateRoot) uint64 {
 	cl := c.dial()
-	_, err := cl.Deliver(c.ctx, c.sign(1, chain.Withdraw{To: account(1), Amount: 1}))
+	saved, err := cl.Deliver(c.ctx, c.sign(1, chain.Withdraw{To: account(1), Amount: 1}))
 	must(c.t, err)
-	claimed := c.play(c.dialSeat(seated), c.claim(end))
-	for b, err := range cl.Follow(c.ctx, claimed.Height) {
-		if must(c.t, err); b.Outcome.Confirmed != nil {
+	c.newPlayer(seated).claim(1, end)
+	for b, err := range cl.Follow(c.ctx, saved.Height) {
+		must(c.t, err)
+		if b.Outcome.Confirmed != nil {
 			return b.Height
 		}
 	}
 	return 0
 }
 
-// holds fails the test unless a block holds a move of a name.
-func (c *cluster) holds(height uint64, name chain.Name) {
-	c.t.Helper()
-	for _, e := range c.blocks(c.dial(), height)[height-1].Entries {
-		if chain.NameOf(e.Move) == name {
-			return
+// claimants lists who has made a claim, in order.
+func (c *cluster) claimants() (keys []chain.Key) {
+	for _, b := range c.blocks(c.dial(), c.status().Height) {
+		for _, e := range b.Entries {
+			if e.Move.Kind() == chain.KindClaim {
+				keys = append(keys, e.Sender)
+			}
 		}
 	}
-	c.t.Errorf("block %d does not hold %+v", height, name)
+	return keys
 }
 
-func TestAKeyIsUnbondedUntilItStakes(t *testing.T) {
+func TestAKeyPlaysOnceItHasStakedAndIsToldWhenItLacksABond(t *testing.T) {
 	c := startGame(t, 3)
 	const newcomer = 5
-	claim := c.claim(chain.StateRoot{1})
-	if _, err := c.dialSeat(newcomer).Submit(c.ctx, c.sign(newcomer, claim)); !errors.Is(err, chain.Unbonded) {
-		t.Fatalf("a key without a seat got %v", err)
+	p := c.newPlayer(newcomer)
+	c.awaitBlocks(20)
+	if news, _ := p.News(); news != (seat.News{}) {
+		t.Fatalf("a key without a seat was told %+v", news)
 	}
 	_, err := c.dial().Deliver(c.ctx, c.sign(newcomer, chain.Stake{Amount: c.genesis.Constants.Bond}))
 	must(t, err)
-	s := c.dialSeat(newcomer)
-	receipt := c.play(s, claim)
-	if !receipt.Saved() {
-		t.Fatalf("got %+v", receipt)
-	}
-	c.holds(receipt.Height, chain.NameOf(claim))
-	for want, m := range map[chain.Reason]chain.Move{
-		chain.Duplicate: claim, chain.Unbonded: c.claim(chain.StateRoot{2}), chain.Early: chain.PayPage{Epoch: 1, Page: new(chain.Page)},
-	} {
-		if got := c.play(s, m).Reason; got != want {
-			t.Errorf("got %v, want %v", got, want)
-		}
+	p.claim(1, chain.StateRoot{1})
+	p.awaitClaimed()
+	p.claim(1, chain.StateRoot{2})
+	p.await("the refusal", func(n seat.News) bool { return n.Leader.Refusal == chain.Unbonded && n.Leader.Rival > 0 })
+	if got := c.claimants(); !slices.Equal(got, []chain.Key{account(newcomer)}) {
+		t.Errorf("the claimants are %v", got)
 	}
 }
 
-func TestASeatThatCannotReachTheLeaderIsPassedThrough(t *testing.T) {
+func TestABackingOfOtherInputsSpendsNoBond(t *testing.T) {
+	c := startGame(t, 1)
+	p := c.newPlayer(seated)
+	right := p.prepare(1, chain.StateRoot{1})
+	for _, spoil := range []func(*seatwire.Backing){
+		func(b *seatwire.Backing) { b.Epoch++ }, func(b *seatwire.Backing) { b.Start[0]++ }, func(b *seatwire.Backing) { b.Inbox[0]++ },
+	} {
+		stale := right
+		spoil(&stale)
+		p.Back(stale)
+		c.awaitBlocks(10)
+		if news, _ := p.News(); news.Leader.Backed || len(c.claimants()) > 0 {
+			t.Fatalf("the backing %+v was taken up", stale)
+		}
+	}
+	p.Back(right)
+	p.awaitClaimed()
+}
+
+func TestAFalseAnswerEntersNoBlock(t *testing.T) {
+	c := startGame(t, 1)
+	p := c.newPlayer(seated)
+	backing := p.prepare(1, chain.StateRoot{1})
+	asked := overlay.BlankClaim(c.genesis.Constants, 1, chain.StateRoot{1})
+	forged := asked
+	forged.End[0]++
+	for _, answer := range [][]byte{
+		chain.AppendMove(nil, forged), chain.AppendMove(nil, overlay.BlankClaim(c.genesis.Constants, 1, chain.StateRoot{2})),
+		chain.AppendMove(nil, chain.Unstake{Amount: 1}), append(chain.AppendMove(nil, asked), 0), {0},
+	} {
+		p.answers.Store(seatwire.Question{Move: chain.NameOf(asked)}, seatwire.Answer(answer))
+		p.Back(backing)
+		c.awaitBlocks(12)
+	}
+	for _, b := range c.blocks(c.dial(), c.status().Height) {
+		if slices.ContainsFunc(b.Entries, func(e chain.Entry) bool { return e.Sender == account(seated) }) {
+			t.Fatalf("block %d holds %+v", b.Height, b.Entries)
+		}
+	}
+	p.claim(1, chain.StateRoot{1})
+	p.awaitClaimed()
+}
+
+func TestASeatThatCannotReachTheLeaderPlaysAndDownloadsThroughTheFollowers(t *testing.T) {
 	c := startGame(t, 3)
 	leader, _ := c.roles()
 	c.network.SetRule(func(from, to string) bool {
 		return (from != "seat" || to != leader.name) && (to != "seat" || from != leader.name)
 	})
-	claim := c.claim(chain.StateRoot{1})
-	receipt := c.play(c.dialSeat(seated), claim)
-	if !receipt.Saved() {
-		t.Fatalf("got %+v", receipt)
+	p := c.newPlayer(seated)
+	p.claim(1, chain.StateRoot{1})
+	p.awaitClaimed()
+	news, _ := p.News()
+	messages := 0
+	must(t, partclient.New(p.Sources()...).Inbox(c.ctx, news.Newest.Standing.Closed, 0, func(more []chain.Hash) error {
+		messages += len(more)
+		return nil
+	}))
+	if messages != 1 {
+		t.Errorf("the inbox has %d messages", messages)
 	}
-	c.holds(receipt.Height, chain.NameOf(claim))
 }
 
-func TestASeatIsSentEveryBlockAcrossLeaders(t *testing.T) {
+func TestANewLeaderAsksTheSeatsThatWereConnectedToIt(t *testing.T) {
 	c := startGame(t, 3)
-	s, next := c.dialSeat(seated), uint64(1)
-	c.await("blocks that are no longer written at once", func() bool { return s.Height() > 10 })
-	var stopAt uint64
-	for b, err := range s.Follow(c.ctx, 1) {
-		must(t, err)
-		if b.Height != next {
-			t.Fatalf("got block %d, want %d", b.Height, next)
-		}
-		if next++; stopAt == 0 && b.Height >= s.Height() {
-			leader, _ := c.roles()
-			leader.stop()
-			stopAt = s.Height() + 10
-		} else if b.Height == stopAt {
-			break
-		}
-	}
-}
-
-// Every line is sent every block, so whole payouts would keep the honest seat from its blocks.
-func TestASeatIsSentOnePayoutOfEachPage(t *testing.T) {
-	b := &chain.Block{Outcome: chain.Outcome{Payouts: make([]chain.Payout, 2*abi.PageRecords+1)}}
-	for i := range b.Outcome.Payouts {
-		b.Outcome.Payouts[i].Number = uint32(i)
-	}
-	cache := newBlockCache(nil)
-	cache.applied.add(1, b.Encode())
-	for f, want := range map[form]int{gameOnly: len(b.Outcome.Payouts), forSeats: 3} {
-		encoded, err := cache.load(1, f)
-		must(t, err)
-		sent, err := chain.DecodeBlock(encoded)
-		must(t, err)
-		if got := sent.Outcome.Payouts; len(got) != want || got[want-1].Number != 2*abi.PageRecords {
-			t.Errorf("form %d has %d payouts", f, len(got))
-		}
-	}
-}
-
-func TestOnlyASeatCanQueryOnTheSeatsPort(t *testing.T) {
-	c := startGame(t, 1)
-	c.play(c.dialSeat(seated), c.claim(chain.StateRoot{1}))
-	dial := func(account int) *client.Client {
-		h, err := seat.NewHTTPClient(secret(account), c.genesis.Authority)
-		must(t, err)
-		cl, err := client.Dial(seat.URLs(c.doors()), client.WithHTTPClient(h))
-		must(t, err)
-		t.Cleanup(cl.Close)
-		return cl
-	}
-	cl := dial(seated)
-	for range 2 {
-		answer, err := cl.GameGraph(c.ctx)
-		if must(t, err); len(answer.Game.Claims) != 1 || len(answer.Game.Graph) == 0 {
-			t.Errorf("got %v", answer)
-		}
-	}
-	if messages, err := cl.Messages(c.ctx, 1); err != nil || len(messages) != 1 {
-		t.Errorf("got %v, %v", messages, err)
-	}
-	c.blocks(cl, 3)
-	if answer, err := dial(1).Replica(c.ctx); err == nil {
-		t.Errorf("a key without a seat got %v", answer)
+	p := c.newPlayer(seated)
+	backing := p.prepare(1, chain.StateRoot{1})
+	old := p.await("a leader", func(n seat.News) bool { return n.Leader.Term > 0 }).Leader
+	c.members[old.Replica-1].stop()
+	p.Back(backing)
+	p.awaitClaimed()
+	if news, _ := p.News(); news.Leader.Term <= old.Term || news.Leader.Replica == old.Replica {
+		t.Errorf("the head of the leader is %+v, after %+v", news.Leader, old)
 	}
 }

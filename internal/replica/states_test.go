@@ -12,10 +12,8 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
-	"github.com/kestrel-bridge/kestrel/internal/access/seat"
-	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/lab/partstoretest"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
@@ -55,28 +53,23 @@ func (c *cluster) status() *api.StatusResponse {
 }
 
 // confirm plays the open epoch, which must be free to close, so that it ends in a state.
-func (c *cluster) confirm(s *seat.Client, end *machine.State) {
+func (c *cluster) confirm(s *player, end *machine.State) {
 	epoch := c.status().OpenEpoch
 	_, err := c.dial().Deliver(c.ctx, c.sign(1, chain.Deposit{To: account(1), Amount: 1}))
 	must(c.t, err)
-	claim := overlay.BlankClaim(c.genesis.Constants, epoch, end.Root())
-	c.await("the claim", func() bool { return c.play(s, claim).Reason == chain.OK })
+	s.claim(epoch, end.Root())
 	c.await("the confirmation", func() bool { return c.status().ConfirmedEpoch == epoch })
 }
 
-// upload gives one replica a whole state.
+// upload gives one replica a whole state, from a seat that can reach no other.
 func (c *cluster) upload(m *member, state *machine.State) {
-	h, err := seat.NewHTTPClient(secret(seated), c.genesis.Authority)
-	must(c.t, err)
-	defer h.CloseIdleConnections()
-	door, err := client.Dial(seat.URLs([]string{m.doorAddr}), client.WithHTTPClient(h))
-	must(c.t, err)
+	p := c.newPlayer(seated, m)
+	defer p.stop()
 	_, data := partstoretest.Parts(state)
-	c.await("the upload", func() bool {
-		_, err := partclient.Supply(c.ctx, door.States()[0], func(id parts.ID) []byte { return data[id] })
-		must(c.t, err)
-		return c.serves(m, state)
-	})
+	for id, part := range data {
+		p.answers.Store(seatwire.Question{Part: id}, seatwire.Answer(part))
+	}
+	c.await("the upload", func() bool { return c.serves(m, state) })
 }
 
 // serves reports whether a replica's public port gives all of a state.
@@ -98,7 +91,7 @@ func (c *cluster) awaitBlocks(n uint64) {
 
 func TestAStateIsRecordedOnlyOnceAMajorityHoldsIt(t *testing.T) {
 	c := startQuickEpochs(t, 4)
-	s, first := c.dialSeat(seated), partstoretest.Noise(1, 3)
+	s, first := c.newPlayer(seated), partstoretest.Noise(1, 3)
 	c.confirm(s, first)
 	_, err := c.dial().Deliver(c.ctx, c.sign(1, chain.Deposit{To: account(1), Amount: 1}))
 	must(t, err)
@@ -127,7 +120,7 @@ func TestAWipedReplicaHoldsTheRecordedStateBeforeItVotes(t *testing.T) {
 	for name, retain := range map[string]int{"from the log": 4096, "from a snapshot": 4} {
 		t.Run(name, func(t *testing.T) {
 			c := startQuickEpochs(t, retain)
-			s, m := c.dialSeat(seated), c.members[4]
+			s, m := c.newPlayer(seated), c.members[4]
 			var states []*machine.State
 			for epoch := range uint64(3) {
 				states = append(states, partstoretest.Noise(byte(epoch), 2))

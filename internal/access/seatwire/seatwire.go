@@ -43,8 +43,10 @@ const (
 	// MaxAsked bounds the questions of one turn that have no answer yet. A connection
 	// may owe answers to two turns, and is reset if it would owe them to a third.
 	MaxAsked = 2048
-	// MaxBackings may be sent on a new connection. Each head gives one back, up to this many.
+	// MaxBackings may be sent on a new connection. Each head gives BackingsPerHead back, up to this many.
 	MaxBackings = 8
+	// BackingsPerHead lets a seat back something for one turn, and then back nothing again.
+	BackingsPerHead = 2
 )
 
 // Timing holds the port's times, which all follow from the block time. The

@@ -59,9 +59,9 @@ func (p *Pool[T]) Build(l *ledger.Ledger, timeMillis int64) (*chain.Block, []poo
 		}
 		answers = append(answers, pool.Answer[T]{Ticket: ticket, Receipt: receipt})
 	}
-	b, others := p.Pool.Build(l, timeMillis, pool.Seats{
-		Pages:    func(d *ledger.Draft) { p.pages = serve(d, p.pages, answer) },
-		Disputes: func(d *ledger.Draft) { p.disputes = serve(d, serve(d, p.disputes, answer), answer) },
+	b, others := p.Pool.Build(l, timeMillis, func(d *ledger.Draft) {
+		p.pages = serve(d, p.pages, answer)
+		p.disputes = serve(d, serve(d, p.disputes, answer), answer)
 	})
 	return b, append(answers, others...)
 }

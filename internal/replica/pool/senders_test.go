@@ -32,7 +32,7 @@ func TestTheTotalsAreThoseOfTheMovesThatWait(t *testing.T) {
 				}
 				p.users.check(t, l)
 			}
-			b, _ := p.Build(l, 0, Seats{Pages: func(*ledger.Draft) {}, Disputes: func(*ledger.Draft) {}})
+			b, _ := p.Build(l, 0, func(*ledger.Draft) {})
 			if err := l.Apply(b); err != nil {
 				t.Fatal(err)
 			}

@@ -193,6 +193,34 @@ func (m *naive) compare(t *testing.T, g *Game) {
 			t.Fatalf("due: got %v, want %v", g.Due(n.Node), due)
 		}
 	}
+	m.compareDueUnder(t, g)
+}
+
+// compareDueUnder has enough players for two words of bits. Each backs two nodes, and one that does not exist.
+func (m *naive) compareDueUnder(t *testing.T, g *Game) {
+	var all []chain.Node
+	for height := range g.levels {
+		for info := range g.Nodes(height) {
+			all = append(all, info.Node)
+		}
+	}
+	if len(all) == 0 {
+		return
+	}
+	backed := make([][]chain.Node, 70)
+	for i := range backed {
+		backed[i] = []chain.Node{all[len(all)-1-i%len(all)], all[i*i%len(all)], {Epoch: g.epoch, Height: 200}}
+	}
+	nodes, byPlayer := g.DueUnder(backed)
+	for i, tops := range backed {
+		want := map[chain.Node]bool{}
+		for _, due := range append(g.Due(tops[0]), g.Due(tops[1])...) {
+			want[due.Node] = true
+		}
+		if len(byPlayer[i]) != len(want) || slices.ContainsFunc(byPlayer[i], func(at int32) bool { return !want[nodes[at]] }) {
+			t.Fatalf("player %d is given %v of %v, and not %v", i, byPlayer[i], nodes, want)
+		}
+	}
 }
 
 func (m *naive) info(n *naiveNode) Info {
@@ -268,7 +296,7 @@ func (s scribbler) block(g *Game, m *naive) *chain.Block {
 	if m != nil {
 		m.endBlock(tick)
 	}
-	return &chain.Block{Outcome: chain.Outcome{Tick: tick, Game: g.EndBlock(tick)}}
+	return &chain.Block{Header: chain.Header{Tick: tick}, Outcome: chain.Outcome{Game: g.EndBlock(tick)}}
 }
 
 func snapshot(g *Game) []byte {

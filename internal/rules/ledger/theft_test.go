@@ -9,19 +9,16 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/access/door"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
-	"github.com/kestrel-bridge/kestrel/internal/replica/pull"
 	"github.com/kestrel-bridge/kestrel/internal/rules/game"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
 )
 
-// The simulator fills its blocks directly. Here every move goes the way that it
-// goes in a replica: it is offered, pulled into a Lane, drafted, encoded, and
-// applied by a second ledger that keeps restarting from its snapshot. The honest
-// side reads only a mirror, and answers as late as it may.
+// Here every move is drafted, encoded, and applied by a second ledger that keeps restarting
+// from its snapshot. The liars may build on moves of the same block, which no leader would
+// ask them for. The honest side reads only a mirror, and answers as late as it may.
 func TestNoTheftAtAnyTraceLengthOrWidth(t *testing.T) {
 	for levels := 1; levels <= chain.MaxSplitLevels; levels++ {
 		t.Run(fmt.Sprint(levels, " levels"), func(t *testing.T) {
@@ -53,6 +50,8 @@ type duel struct {
 	truth strategy.History
 	lies  []strategy.History
 
+	draft    *ledger.Draft
+	sent     []chain.Entry // These were tried in the draft, whatever came of them.
 	follower *ledger.Ledger
 	mirror   *game.Game
 	waited   map[chain.Name]uint64 // the ticks for which each honest move has been due
@@ -71,7 +70,7 @@ func newDuel(t *testing.T, bits, levels int) *duel {
 	d.truth = d.alter(overlay.Blank{}, 1<<bits-1)
 	d.invent()
 	d.Ledger, d.follower = d.restart(d.Ledger), d.restart(d.Ledger)
-	d.lane, d.mirror = d.newLane(), game.New(1, chain.StateRoot(d.Game().Root(chain.Span{}).Base), bits, c.Window)
+	d.mirror = game.New(1, chain.StateRoot(d.Game().Root(chain.Span{}).Base), bits, c.Window)
 	return d
 }
 
@@ -125,18 +124,13 @@ func (d *duel) require(ok bool, format string, args ...any) {
 	}
 }
 
-// send gives a seat a turn of its own, and returns the receipts.
-func (d *duel) send(seat chain.Key, moves ...chain.Move) []chain.Reason {
-	turn, _ := pull.NewRound(d.lane, d.c, pull.Timing{}, d.random).Admit(seat, pull.Carry{})
+// send tries a seat's moves in the draft, and returns the reasons.
+func (d *duel) send(seat chain.Key, moves ...chain.Move) (reasons []chain.Reason) {
 	for _, m := range moves {
-		d.must(turn.Offer([]chain.Name{chain.NameOf(m)}))
+		e := chain.Entry{Sender: seat, Expiry: d.Height() + 1, Move: m}
+		d.sent, reasons = append(d.sent, e), append(reasons, d.draft.Try(e))
 	}
-	for numbers := turn.Requests(); len(numbers) > 0; numbers = turn.Requests() {
-		for _, n := range numbers {
-			turn.Body(door.Body{Number: n, Expiry: d.Height() + 1, Move: moves[n]})
-		}
-	}
-	return turn.Receipts(0, nil).Reasons
+	return reasons
 }
 
 // defend sends each honest move in the last of its ticks, or later while the
@@ -161,17 +155,13 @@ func (d *duel) attack(i int) {
 	if strategy.Unclaimed(d.mirror, root.Span) {
 		d.forge(strategy.Claim(d.c, 1, h))
 	}
-	// The mirror does not show this block's nodes, so the lane is asked about each.
+	// The mirror does not show this block's nodes, so the drafted game is asked about each.
 	var visit func(n chain.Node)
 	visit = func(n chain.Node) {
-		name := chain.Name{Node: n, Kind: chain.KindSplit}
-		if n.Height == 0 {
-			name.Kind = chain.KindProve
-		}
-		if d.lane.Due(liar, name) == chain.OK {
+		if d.Game().CanSplit(n) == chain.OK || d.Game().CanProve(n) == chain.OK {
 			d.forge(strategy.Answer(d.c, n, h))
 		}
-		if n.Height > 0 && d.lane.Due(liar, name) == chain.Duplicate {
+		if d.Game().CanSplit(n) == chain.Duplicate {
 			visit(strategy.Descend(n, h, n.Start, n.Height-1))
 			visit(strategy.Descend(n, h, n.Start+1<<(n.Height-1), n.Height-1))
 		}
@@ -212,6 +202,7 @@ func (d *duel) spoil(spans []chain.Span, start uint64, height int) [][]chain.Spa
 }
 
 func (d *duel) block() {
+	d.draft, d.sent = d.Draft(), nil
 	// Moving first, the liars can fill the lane. Moving last, they answer at once.
 	attack := func() {
 		for i := range d.lies {
@@ -240,21 +231,19 @@ func (d *duel) block() {
 	d.checkBounds(b)
 }
 
-// commit builds the lane's block, and checks that every copy of the game agrees on it.
+// commit builds the block, and checks that every copy of the game agrees on it.
 func (d *duel) commit() *chain.Block {
-	draft := d.Draft()
-	_, disputes := d.lane.Entries()
-	for _, e := range disputes {
-		d.require(draft.Try(e) == chain.OK, "the draft refuses a %s that the lane took", e.Move.Kind())
+	b, err := chain.DecodeBlock(d.draft.BuildAndUndo(0).Encode())
+	d.must(err)
+	for _, e := range b.Entries {
 		d.moves[e.Move.Kind()]++
 	}
-	b, err := chain.DecodeBlock(draft.BuildAndUndo(0).Encode())
-	d.must(err)
-	d.must(errors.Join(d.Apply(b), d.follower.Apply(b), d.lane.Advance(d.Ledger, b), d.mirror.Follow(b)))
+	d.compareLane(d.sent)
+	d.must(errors.Join(d.Apply(b), d.follower.Apply(b), d.mirror.Follow(b)))
 	if d.random.IntN(16) == 0 {
 		d.require(bytes.Equal(d.Snapshot(), d.follower.Snapshot()), "the replicas differ")
 		d.require(d.Game() == nil || bytes.Equal(d.Game().AppendMirror(nil), d.mirror.AppendMirror(nil)), "the mirror differs")
-		d.follower, d.lane = d.restart(d.follower), d.newLane()
+		d.follower = d.restart(d.follower)
 	}
 	return b
 }

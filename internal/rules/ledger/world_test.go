@@ -53,11 +53,6 @@ type world struct {
 	// What the blocks so far have told.
 	head   chain.Header
 	epochs []toldEpoch
-
-	lane     *ledger.Lane // kept from block to block, as a leader keeps it
-	laneHead chain.Header
-
-	noRecords bool // otherwise each state is recorded in the block after its confirmation
 }
 
 func newWorld(t testingT, c chain.Constants) *world {
@@ -111,7 +106,7 @@ func (w *world) try(entries ...chain.Entry) (*chain.Block, []chain.Reason) {
 		reasons = append(reasons, d.Try(e))
 	}
 	b := d.BuildAndUndo(0)
-	w.compareLane(entries, reasons)
+	w.compareLane(entries)
 	if !bytes.Equal(before, w.Snapshot()) {
 		w.t.Fatalf("drafting block %d changed the ledger", b.Height)
 	}
@@ -119,7 +114,6 @@ func (w *world) try(entries ...chain.Entry) (*chain.Block, []chain.Reason) {
 	if err := w.Apply(b); err != nil {
 		w.t.Fatalf("%v", err)
 	}
-	w.advanceLane(b)
 	if got := w.money(); got != supply {
 		w.t.Fatalf("after block %d there is %d in all, not %d", b.Height, got, supply)
 	}

@@ -62,7 +62,7 @@ func (t table) lie(at uint64, leaf chain.Span) strategy.History {
 
 // round is a block with every move that the players have due, but for the liars' proofs.
 func (t table) round(players ...strategy.History) {
-	b := &chain.Block{Header: chain.Header{Height: t.height + 1}, Outcome: chain.Outcome{Tick: true}}
+	b := &chain.Block{Header: chain.Header{Height: t.height + 1, Tick: true}}
 	var due []chain.Entry
 	for i, h := range players {
 		for _, move := range strategy.Moves(t.constants, t.game, h) {
