@@ -21,11 +21,11 @@ func (c *validatorCmd) Run(ctx context.Context) error {
 }
 
 func (c *validatorCmd) run(ctx context.Context, display *progress.Display, log *slog.Logger) error {
-	v, err := validator.Open(ctx, c.Settings, log)
+	v, err := validator.Open(c.Settings, log)
 	if err != nil {
 		return err
 	}
-	validator.LimitProcess(v.Cores, c.Settings.MemoryMiB)
+	validator.LimitProcess(v.Cores(), c.Settings.MemoryMiB)
 	defer display.Show(v.Rebuilding, func(label string, percent int) { log.Info(label, "percent", percent) })()
-	return v.Serve(ctx, c.Settings.Listen)
+	return v.Serve(ctx, c.Settings)
 }

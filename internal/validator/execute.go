@@ -5,162 +5,172 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/sys/cache"
 	"github.com/kestrel-bridge/kestrel/internal/vm/history"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
-// execute runs beside the session's loop and does its long work: it restores
-// the confirmed state, and then executes one epoch after another, each from the
-// end of the last without waiting for the ledger to confirm that.
-func (s *session) execute(ctx context.Context, p position) error {
-	// An inbox can take as long to download as an epoch takes to replay. So the next
-	// one comes during a replay, but not before, when it would slow the replay's own downloads.
-	early := sync.OnceValues(func() ([]chain.Hash, error) {
-		inboxes, _ := s.inboxes.Get()
-		return readInbox(ctx, s.Ledger, p.confirmed+1, 0, inboxes.of(p.confirmed+1).count)
-	})
-	state, err := s.restore(ctx, p.confirmed, slices.Contains(p.unpaid, p.confirmed), func() {
-		go func() { _, _ = early() }() // the call below is given the result
-	})
-	if err == nil || errors.Is(err, ErrFalseConfirmed) {
-		s.spawn(func() error { return s.restoreOlder(ctx, p) })
+// run is the execution of one epoch. It can start before the state that it begins in is
+// known, so that the inbox and that state are downloaded at once.
+type run struct {
+	epoch uint64
+	start chan *machine.State // It is given one state.
+
+	// Only the loop uses these two.
+	begun bool
+	stop  context.CancelFunc
+
+	history  atomic.Pointer[history.History] // It is set while the history is unfinished.
+	done     atomic.Bool
+	computed bool // The disk lacked some of the history. The loop reads this once the run has ended.
+}
+
+func newRun(epoch uint64) *run { return &run{epoch: epoch, start: make(chan *machine.State, 1)} }
+
+// begin gives the run its state, unless it has one.
+func (r *run) begin(start *machine.State) {
+	if !r.begun {
+		r.begun = true
+		r.start <- start
 	}
-	if err != nil {
+}
+
+func (r *run) progress() float64 {
+	if h := r.history.Load(); h != nil {
+		return h.Progress()
+	}
+	return flag(r.done.Load())
+}
+
+// queuedParts holds the longest inbox, so that it is downloaded and saved while its state is still to come.
+const queuedParts = abi.MaxMessages / parts.PartMessages
+
+// execute returns once the epoch is closed and hashed, and a sample of its moves has been checked.
+func (v *Validator) execute(ctx context.Context, manifest *genesis.Genesis, r *run) (*truth, error) {
+	var closed chain.Inbox
+	var closedAt time.Time
+	var h *history.History
+	messages := make(chan []chain.Hash, queuedParts)
+	tasks, running := errgroup.WithContext(ctx)
+	tasks.Go(func() (err error) {
+		closed, err = v.gather(running, r.epoch, messages)
+		if err == nil {
+			closedAt = time.Now()
+			close(messages)
+		}
 		return err
-	}
-	confirmed := state
-	s.runAndReplan(func() { s.state = confirmed })
-	first, err := early()
-	if err != nil {
-		return err
-	}
-	for epoch := p.confirmed + 1; ; epoch, first = epoch+1, nil {
-		t, err := s.derive(ctx, epoch, state, first)
-		if err != nil {
-			return err
-		}
-		s.store.put(epoch, t.end, false)
-		s.runAndReplan(func() { s.truth = t })
-		state = t.end
-
-		// The next epoch can wait until the first answers have had every core.
-		select {
-		case <-s.recovered:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-}
-
-// restore returns the state after a confirmed epoch, and gives the loop that
-// epoch's outbox if it is unpaid.
-func (s *session) restore(ctx context.Context, epoch uint64, unpaid bool, linkIdle func()) (*machine.State, error) {
-	state, err := s.stateAfter(ctx, epoch, linkIdle)
-	if err != nil || !unpaid {
-		return state, err
-	}
-	closed, _, err := s.Ledger.Decided(ctx, epoch)
-	if err != nil {
-		return nil, err
-	}
-	pages := outboxOf(closed, state)
-	s.runAndReplan(func() { s.outboxes[epoch] = pages })
-	return state, nil
-}
-
-func (s *session) restoreOlder(ctx context.Context, p position) error {
-	for _, epoch := range p.unpaid {
-		if epoch == p.confirmed {
-			continue
-		}
-		if _, err := s.restore(ctx, epoch, true, func() {}); errors.Is(err, ErrFalseConfirmed) {
-			s.raiseAlarm(err)
-		} else if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// derive executes an epoch as its messages arrive, and returns once it is
-// closed and hashed, and a sample of its moves has been checked. first holds the
-// messages that have been read already.
-func (s *session) derive(ctx context.Context, epoch uint64, start *machine.State, first []chain.Hash) (*truth, error) {
-	c := s.Genesis.Constants
-	h, err := history.New(start, s.Genesis.Program, history.Options{
-		Bits: c.TraceBits, Cores: s.Cores, Dir: s.historyDir(epoch), Log: s.Log,
 	})
-	if err != nil {
+	tasks.Go(func() (err error) {
+		h, err = v.compute(running, manifest, r, messages)
+		return err
+	})
+	if err := tasks.Wait(); err != nil {
+		return nil, fmt.Errorf("executing epoch %d: %w", r.epoch, err)
+	}
+	if h.Inputs().Inbox != closed.Root {
+		return nil, &UnprovableError{Epoch: r.epoch, Err: errors.New("its messages do not have the inbox's root")}
+	}
+	t := newTruth(manifest.Constants, closed, h)
+	if err := t.rehearse(v.Cores()); err != nil {
 		return nil, err
 	}
-	defer s.tasks.Go(h.Close) // which may wait for the disk
-	s.progress.Set(h.Progress)
-	defer s.progress.Set(nil)
-
-	h.Append(first)
-	closed, err := s.feed(ctx, epoch, h, uint32(len(first)))
-	if err != nil {
-		return nil, err
-	}
-	fed := time.Now()
-	if err := h.Wait(ctx); err != nil {
-		return nil, err
-	}
-	t := &truth{constants: c, inputs: h.Inputs(), history: h, claim: strategy.Claim(c, epoch, h), end: h.End()}
-	switch {
-	case t.inputs.Start != closed.Start:
-		return nil, fmt.Errorf("%w: epoch %d starts in %s, not in %s", ErrFalseConfirmed, epoch, closed.Start, t.inputs.Start)
-	case t.inputs.Inbox != closed.Inbox:
-		return nil, wrongInbox(epoch)
-	}
-	cores := s.Cores
-	if s.Secret == nil {
-		cores = 1 // each would keep megabytes for replays that a watcher never makes again
-	}
-	if err := t.rehearse(h.HaltLeaf(), cores); err != nil {
-		return nil, err
-	}
-	t.outbox = outboxOf(*closed, t.end)
-	s.Log.Info("executed an epoch", "epoch", epoch, "messages", closed.Messages, "steps", h.Steps(),
-		"span", t.claim.Span, "after_inbox", since(fed))
+	r.computed = h.Computed()
+	r.done.Store(true)
+	v.log.Info("executed an epoch", "epoch", r.epoch, "messages", closed.Messages, "steps", h.Steps(), "span", t.claim.Span, "after_inbox", since(closedAt))
 	return t, nil
 }
 
-// feed gives a history the rest of its inbox, up to the close.
-func (s *session) feed(ctx context.Context, epoch uint64, h *history.History, fed uint32) (*chain.Close, error) {
+// compute waits for the run's state, and then gives a history the messages until there are no more.
+func (v *Validator) compute(ctx context.Context, manifest *genesis.Genesis, r *run, messages <-chan []chain.Hash) (*history.History, error) {
+	var start *machine.State
+	select {
+	case start = <-r.start:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	h, err := history.New(start, manifest.Program, history.Options{
+		Bits: manifest.Constants.TraceBits, Cores: v.Cores(), File: v.file(r.epoch, historyFile), Log: v.log,
+		Yield: func() { v.yield(ctx, time.Duration(manifest.Constants.BlockTime)) },
+	})
+	if err != nil {
+		return nil, err
+	}
+	// Close waits for work that only the first proof needs, so the claim does not wait for Close.
+	defer func() { go h.Close() }()
+	r.history.Store(h)
+	defer r.history.Store(nil)
 	for {
-		inboxes, changed := s.inboxes.Get()
-		in := inboxes.of(epoch)
-		if in.count > fed {
-			messages, err := in.read(ctx, s.Ledger, fed)
-			if err != nil {
-				return nil, err
-			}
-			h.Append(messages)
-			fed = in.count
-		}
-		if in.close != nil {
-			h.CloseInbox()
-			return in.close, nil
-		}
 		select {
-		case <-changed:
+		case some, more := <-messages:
+			if !more {
+				h.CloseInbox()
+				return h, h.Wait(ctx)
+			}
+			h.Append(some)
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
 	}
 }
 
-// read returns the messages from the first'th on, and asks the ledger for them
-// unless they all came in the newest block.
-func (in inbox) read(ctx context.Context, l Ledger, first uint32) ([]chain.Hash, error) {
-	if messages, ok := in.from(first); ok {
-		return messages, nil
+// gather sends an epoch's messages in order: those that the disk holds, and then those that
+// each head adds. It returns the inbox once that is closed and all of it has been sent.
+func (v *Validator) gather(ctx context.Context, epoch uint64, to chan<- []chain.Hash) (chain.Inbox, error) {
+	file := v.file(epoch, inboxFile)
+	saved := readMessages(ctx, file)
+	count := uint32(len(saved))
+	to <- saved // There is room for these, so the download starts before the state is there.
+	keep := func(messages []chain.Hash) error {
+		record := make([]byte, 0, 32*len(messages))
+		for _, message := range messages {
+			record = append(record, message[:]...)
+		}
+		file.Append(record)
+		count += uint32(len(messages))
+		select {
+		case to <- messages:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
-	return readInbox(ctx, l, in.epoch, first, in.count)
+	for {
+		news, heard := v.seat.News()
+		s := news.Newest.Standing
+		if s.Closed.Epoch == epoch {
+			return s.Closed, v.downloads.Inbox(ctx, s.Closed, count, keep)
+		}
+		if s.Open.Epoch == epoch {
+			if err := v.downloads.Inbox(ctx, s.Open, count, keep); err != nil {
+				return chain.Inbox{}, err
+			}
+		}
+		select {
+		case <-heard:
+		case <-ctx.Done():
+			return chain.Inbox{}, ctx.Err()
+		}
+	}
+}
+
+// readMessages relies on the file's checksums. The inbox's root is checked when the epoch closes.
+func readMessages(ctx context.Context, file *cache.File) (messages []chain.Hash) {
+	for record := range file.Records(ctx) {
+		if len(record)%32 != 0 || len(messages)+len(record)/32 > abi.MaxMessages {
+			break
+		}
+		for message := range slices.Chunk(record, 32) {
+			messages = append(messages, chain.Hash(message))
+		}
+	}
+	return messages
 }

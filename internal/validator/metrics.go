@@ -1,12 +1,9 @@
 package validator
 
 import (
-	"errors"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-
-	"github.com/kestrel-bridge/kestrel/chain"
 )
 
 // metrics shows the status to Prometheus. The rules in deploy/ read it.
@@ -19,29 +16,27 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("kestrel_validator_"+name, help, nil, nil), kind, value)
 	}
 	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
-	s := m.v.Status()
-	add(gauge, "ready", "1 if it has caught up and hears the ledger.", flag(s.Ready))
-	w, _ := m.v.view.Get()
-	add(gauge, "game_open", "1 if the newest block that it has seen leaves an epoch closed and unconfirmed.", flag(w.gameOpen))
-	if m.v.Secret != nil {
-		add(gauge, "defending", "1 if a game is open, it is ready, and the true claim is in the game.", flag(s.Ready && w.claimed))
+	o := m.v.look()
+	s := m.v.status(o)
+	var window uint64
+	if o.manifest != nil {
+		window = o.manifest.Constants.Window
 	}
-	add(gauge, "seatless", "1 if it has a key, and the key has no seat.", flag(errors.Is(m.v.seatErr(), chain.Unbonded)))
-	add(gauge, "height", "The last block that it has seen.", float64(s.Height))
-	add(gauge, "confirmed_epoch", "The last confirmed epoch that it has seen.", float64(s.ConfirmedEpoch))
+	add(gauge, "ready", "1 if it hears the ledger, and would answer whatever is due.", flag(s.Ready))
+	add(gauge, "game_open", "1 if the newest head shows an epoch that is closed and not confirmed.", flag(o.gameOpen()))
+	add(gauge, "defending", "1 if a game is open, and a fresh head from the leader shows this seat's backing.", flag(o.gameOpen() && o.defence() == nil))
+	add(gauge, "seatless", "1 if the replicas say that its key has no seat.", flag(o.seatless()))
+	add(gauge, "height", "The last block that it has heard of.", float64(s.Height))
+	add(gauge, "confirmed_epoch", "The last confirmed epoch that it has heard of.", float64(s.ConfirmedEpoch))
 	add(gauge, "rebuild_ratio", "How much of the work of catching up is done.", s.Rebuild)
-	add(gauge, "agrees", "0 while a false claim is ahead of the true one.", flag(s.Agrees))
-	add(gauge, "false_claims", "False claims in the game that is being played.", float64(s.FalseClaims))
-	add(gauge, "false_confirmed", "1 once the ledger has confirmed a false claim.", flag(s.Alarm != ""))
-	add(gauge, "ticks_left", "The ticks that a lie would still have to gain to be confirmed.", float64(s.TicksLeft))
-	add(gauge, "window_ticks", "The total that confirms a claim.", float64(m.v.Genesis.Constants.Window))
-	add(gauge, "moves_due", "Moves that are owed now.", float64(s.MovesDue))
-	add(gauge, "moves_in_flight", "Moves that are owed and on offer.", float64(s.MovesInFlight))
+	add(gauge, "false_confirmed", "1 once the ledger has confirmed another state than the true one.", flag(s.Alarm != ""))
+	add(gauge, "ticks_left", "The ticks that the best other claim would still have to gain to be confirmed.", float64(s.TicksLeft))
+	add(gauge, "window_ticks", "The total that confirms a claim.", float64(window))
+	add(gauge, "moves_due", "Moves that were due when its last turn began.", float64(s.MovesDue))
 	add(gauge, "replayed_epochs", "The most confirmed epochs that one recovery had to execute again.", float64(s.ReplayedEpochs))
-	add(gauge, "rebuild_seconds", "Its estimate of its slowest return from an empty disk.", time.Duration(m.v.rebuildTime.Load()).Seconds())
-	add(counter, "parts_uploaded_total", "Parts of states that replicas lacked and took from it.", float64(m.v.uploaded.Load()))
-	add(counter, "moves_sent_total", "Moves offered, each counted once.", float64(s.MovesSent))
-	add(counter, "moves_missed_total", "Moves that a tick should have held and did not.", float64(s.MovesMissed))
+	add(gauge, "rebuild_seconds", "Its estimate of its slowest return from an empty disk.", time.Duration(m.v.recoveryTime.Load()).Seconds())
+	add(counter, "parts_uploaded_total", "Parts of states that it has sent to replicas that asked.", float64(m.v.partsSent.Load()))
+	add(counter, "moves_sent_total", "Questions that it has answered with a move.", float64(s.MovesSent))
 }
 
 func flag(b bool) float64 {

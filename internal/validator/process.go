@@ -1,7 +1,6 @@
 package validator
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -10,90 +9,40 @@ import (
 	"runtime"
 	"runtime/debug"
 
-	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
-	"github.com/kestrel-bridge/kestrel/internal/access/seat"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/sys/cache"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
-	"github.com/kestrel-bridge/kestrel/internal/ui/explorer"
 )
 
-// Open returns the validator that the settings describe. If its genesis is
-// damaged, it waits until a replica has supplied another, or ctx ends.
-func Open(ctx context.Context, c Config, log *slog.Logger) (*Validator, error) {
-	if err := c.validate(); err != nil {
+// Open returns the validator that the settings describe. The key is all that it waits to read.
+func Open(c Config, log *slog.Logger) (*Validator, error) {
+	seat, err := c.seat()
+	if err != nil {
 		return nil, err
 	}
-	if err := disk(c.DataDir).checkFormat(diskHeadStart); err != nil {
-		return nil, daemon.BadKey("data_dir", "%v; run the release that wrote it, or name an empty directory", err)
-	}
-	o := Options{Balances: BalancesIn(c.Genesis), DataDir: c.DataDir, Cores: runtime.GOMAXPROCS(0), Log: log}
+	cores := runtime.GOMAXPROCS(0)
 	if c.Cores > 0 {
-		o.Cores = min(c.Cores, runtime.NumCPU())
+		cores = min(c.Cores, runtime.NumCPU())
 	}
-	o.Wallet = c.WalletConfig
-	var err error
-	if c.Key != "" {
-		if o.Secret, err = client.ReadKey(c.Key); err != nil {
-			return nil, daemon.BadKey("key", "%v; name the file, of mode 600, that holds its seat's key, or leave it out for a watcher", err)
-		}
-	}
-	if o.Genesis, err = loadGenesis(ctx, c, o.Secret, log); err != nil {
-		return nil, daemon.BadKey("genesis", "%v; name the genesis directory that kestrel init wrote", err)
-	}
-	if o.Port, err = daemon.NewPort(c.Public, log); err != nil {
-		return nil, err
-	}
-	trust, err := client.WithCAFile(c.CA)
-	if err != nil {
-		return nil, daemon.BadKey("ca", "%v; name a file of certificates in PEM, or leave it out", err)
-	}
-	ledger, err := client.Dial(c.Replicas, client.InOrder(), trust)
-	if err != nil {
-		return nil, daemon.BadKey("replicas", "%v; write each as host:port", err)
-	}
-	o.Ledger = replicas{ledger}
-	o.PublicLedger, _ = client.Dial(c.Replicas, client.InOrder(), trust) // they were good a moment ago
-	transfers, _ := client.Dial(c.Replicas, client.InOrder(), trust)
-	o.States = transfers.States()
-	if o.Secret != nil {
-		if err := o.dialDoors(c); err != nil {
-			return nil, daemon.BadKey("doors", "%v; list the address of every replica's seats' port", err)
-		}
-	}
-	return New(o), nil
+	return New(Options{Seat: seat, Disk: Dirs(c.DataDir, c.Genesis), Cores: cores, Log: log}), nil
 }
 
-// dialDoors gives a validator with a key the seats' ports in place of the public
-// ones. There it can tell a replica from an impostor, and strangers cannot crowd it out.
-func (o *Options) dialDoors(c Config) error {
-	addrs, err := c.doors()
-	if err != nil {
-		return err
-	}
-	// Transfers of states have connections of their own, so that no query waits behind one.
-	queries, queriesErr := seat.DialCalls(o.Secret, o.Genesis.Authority, addrs)
-	transfers, transfersErr := seat.DialCalls(o.Secret, o.Genesis.Authority, addrs)
-	if err := cmp.Or(queriesErr, transfersErr); err != nil {
-		return err
-	}
-	moves, err := seat.Dial(seat.Config{Secret: o.Secret, Genesis: o.Genesis, Doors: addrs, Log: o.Log})
-	if err != nil {
-		return err
-	}
-	o.Ledger, o.States = doors{replicas{queries}, moves}, transfers.States()
-	o.Seat, o.hangUp = moves, moves.Close
-	return nil
+// Dirs is the Disk of a data directory and a genesis, which may be "".
+func Dirs(data, genesis string) Disk { return dirs{cache.Dir(data), genesis} }
+
+type dirs struct {
+	cache.Dir
+	genesis string
 }
 
-// BalancesIn is the Balances of the genesis in a directory.
-func BalancesIn(dir string) func() ([]uint64, error) {
-	return func() ([]uint64, error) {
-		g, err := genesisdir.Read(dir)
-		if err != nil {
-			return nil, err
-		}
-		return g.Balances(), nil
+func (d dirs) Genesis() (*genesis.Genesis, error) {
+	if d.genesis == "" {
+		return nil, errors.New("the settings name none")
 	}
+	return genesisdir.Read(d.genesis)
 }
 
 // LimitProcess keeps this process to some cores, and its garbage collector to
@@ -107,39 +56,50 @@ func LimitProcess(cores, memoryMiB int) {
 	}
 }
 
-// Serve is Run, with the API and the explorer served at an address.
-func (v *Validator) Serve(ctx context.Context, addr string) error {
-	if v.hangUp != nil {
-		defer v.hangUp()
+// Serve is Run, with the status and the metrics served as the settings say.
+func (v *Validator) Serve(ctx context.Context, c Config) error {
+	port, err := daemon.NewPort(c.Public, v.log)
+	if err != nil {
+		return err
 	}
-	listener, err := net.Listen("tcp", addr)
+	listener, err := net.Listen("tcp", c.Listen)
 	if err != nil {
 		return daemon.BadKey("listen", "%v; choose a free address of this machine", err)
 	}
-	v.Log.Info("serving", "listen", listener.Addr().String(), "chain", v.chain, "watcher", v.Secret == nil)
+	v.log.Info("serving", "listen", listener.Addr().String(), "chain", v.options.Seat.Chain)
+	if err := seatwire.CheckBBR(); err != nil {
+		v.log.Warn("other seats can crowd its answers out of the leader's link", "error", err)
+	}
 
 	ctx, cancel := context.WithCancel(ctx)
-	go v.watchSpeed(ctx)
-	mux := v.Handler()
-	if v.PublicLedger != nil {
-		v.mountExplorer(ctx, mux)
-	}
 	served := make(chan error, 1)
 	go func() {
 		defer cancel()
-		served <- v.Port.Serve(ctx, listener, mux)
+		served <- port.Serve(ctx, listener, v.Handler(port))
 	}()
 	err = v.Run(ctx)
 	cancel()
 	return errors.Join(err, <-served)
 }
 
-// mountExplorer serves the explorer, as one more client of the public APIs.
-func (v *Validator) mountExplorer(ctx context.Context, mux *http.ServeMux) {
-	o := explorer.Options{Ledger: v.PublicLedger, Watcher: client.DialWatcher(daemon.SelfAddr, client.WithHTTPClient(v.Port.Self()))}
-	o.Wallet = v.Wallet
-	for i := range v.PublicLedger.Len() {
-		o.Replicas = append(o.Replicas, v.PublicLedger.Pin(i))
-	}
-	explorer.New(ctx, o).Mount(mux)
+// Handler serves the status, the metrics, and health and readiness. None of them
+// costs more than reading the newest head, so no stranger can make the validator work.
+func (v *Validator) Handler(port *daemon.Port) http.Handler {
+	const maxRequest = 1 << 10
+	registry := daemon.NewRegistry()
+	registry.MustRegister(metrics{v})
+	port.Register(registry)
+	mux := daemon.NewMux(registry, v.Ready)
+	mux.Handle(api.NewWatcherHandler(service{v: v}, daemon.RPCOptions(maxRequest)))
+	return mux
+}
+
+// service leaves every call of a watcher's but Status unimplemented.
+type service struct {
+	api.UnimplementedWatcherHandler
+	v *Validator
+}
+
+func (s service) Status(context.Context, *api.WatcherStatusRequest) (*api.WatcherStatus, error) {
+	return s.v.Status(), nil
 }

@@ -1,136 +1,163 @@
 package validator
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/seat"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
-	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
-// A validator that has heard no block for this many block times, and for this
-// long, no longer calls itself ready.
-const (
-	silentBlocks = 5
-	silentLeast  = 3 * time.Second
-)
+var errSeatless = errors.New("its key has no seat; take one with kestrel bond")
 
-// view is what the loop shows to other goroutines. Nothing in it changes.
-type view struct {
-	height, epoch, confirmed     uint64
-	heard                        time.Time
-	caughtUp, diverged, gameOpen bool
-
-	state    *machine.State // after the confirmed epoch, or nil
-	outboxes map[uint64]outbox
-	inboxes  inboxes
-
-	span *chain.Span // of the true history, if it is known
-	standing
-	workload
+// outlook is the newest heads and the holdings at one moment. Everything that the
+// validator says of itself is a function of one, so nothing can go on saying "ready".
+type outlook struct {
+	seat.News
+	holdings
+	now time.Time
 }
 
-// publish shows the session as it is now, and logs what has changed.
-func (s *session) publish() {
-	m := s.mirror
-	w := view{
-		height: m.height, epoch: m.confirmed() + 1, confirmed: m.confirmed(), heard: s.heard, diverged: s.diverged, gameOpen: m.game != nil,
-		inboxes: m.inboxes, state: s.state, outboxes: maps.Clone(s.outboxes), standing: standing{leads: true},
-		workload: workload{onOffer: len(s.offered), pending: s.agenda.Unanswered() + s.unoffered},
-	}
+func (v *Validator) look() outlook {
+	news, _ := v.seat.News()
+	held, _ := v.held.Get()
+	return outlook{news, held, time.Now()}
+}
+
+// fresh allows for three heads to be lost, and on a chain with quick blocks for a busy machine too.
+func (o outlook) fresh(heard time.Time) bool {
+	return !heard.IsZero() && o.now.Sub(heard) <= max(4*seatwire.TimingOf(o.Newest.BlockTime).Head, time.Second)
+}
+
+func (o outlook) gameOpen() bool { return o.Newest.Standing.Stage == chain.Disputing }
+
+func (o outlook) seatless() bool {
+	return !o.fresh(o.NewestAt) && errors.Is(o.Trouble, seatwire.Unseated)
+}
+
+// readiness returns nil if the validator would answer whatever is due.
+func (o outlook) readiness() error {
+	s := o.Newest.Standing
 	switch {
-	case s.truth != nil:
-		span := s.truth.claim.Span // a copy, or the view would keep the history alive
-		w.span, w.standing = &span, standingOf(m.game, span)
-	case m.game != nil:
-		w.falseTotal = standingOf(m.game, chain.Span{}).falseTotal
-	}
-	if w.falseClaims > s.liesNoted {
-		s.Log.Warn("ALARM: false claims", "epoch", w.epoch, "new", w.falseClaims-s.liesNoted, "all", w.falseClaims, "true_claim_made", w.claimed)
-		s.liesNoted = w.falseClaims
-	}
-	if !s.caughtUp && s.state != nil && (m.game == nil || s.truth != nil) && w.pending == 0 {
-		s.caughtUp = true
-		close(s.recovered)
-		s.recoveredAt.CompareAndSwap(0, max(s.height(), 1))
-		s.Log.Info("caught up", "height", s.height(), "moves_offered", w.onOffer, "since_start", since(s.started))
-	}
-	w.caughtUp = s.caughtUp
-	s.view.Set(w)
-}
-
-// Ready returns nil if the validator has caught up and hears the ledger.
-func (v *Validator) Ready() error {
-	w, _ := v.view.Get()
-	return v.readiness(w)
-}
-
-func (v *Validator) readiness(w view) error {
-	switch silence, seatErr := time.Since(w.heard), v.seatErr(); {
-	case errors.Is(seatErr, chain.Unbonded):
-		return errors.New("its key has no seat; take one with kestrel bond")
-	case w.heard.IsZero() && seatErr != nil:
-		return fmt.Errorf("waiting for the ledger: %w", seatErr)
-	case w.heard.IsZero():
-		return errors.New("waiting for the ledger")
-	case w.diverged:
+	case o.alarm != nil:
 		return ErrFalseConfirmed
-	case w.state == nil:
-		return fmt.Errorf("restoring the state after epoch %d", w.confirmed)
-	case !w.caughtUp, w.gameOpen && w.span == nil:
-		return fmt.Errorf("rebuilding the history of epoch %d", w.epoch)
-	case silence > max(silentBlocks*time.Duration(v.Genesis.Constants.BlockTime), silentLeast):
-		return fmt.Errorf("no block for %s", silence.Round(time.Second))
+	case o.seatless():
+		return errSeatless
+	case !o.fresh(o.NewestAt) && o.Trouble != nil:
+		return fmt.Errorf("waiting for the ledger: %w", o.Trouble)
+	case !o.fresh(o.NewestAt):
+		return errors.New("waiting for the ledger")
+	case o.states[recordedEpoch(s)] == nil:
+		return fmt.Errorf("fetching the state after epoch %d", recordedEpoch(s))
+	case s.Stage != chain.Resting && o.states[s.Closed.Epoch] == nil:
+		return fmt.Errorf("executing epoch %d", s.Closed.Epoch)
+	case o.gameOpen():
+		return o.defence()
 	}
 	return nil
 }
 
-func (v *Validator) seatErr() error {
-	if v.Seat == nil {
-		return nil
+// defence returns nil if the leader says that it is asking this seat for the moves of the open game.
+func (o outlook) defence() error {
+	s := o.Newest.Standing
+	switch {
+	case o.truth == nil || !o.truth.backing.About(s):
+		return fmt.Errorf("it has no history of epoch %d to back", s.Closed.Epoch)
+	case !o.fresh(o.LeaderAt):
+		return errors.New("a game is open, and it does not hear the leader")
+	case !o.Leader.Backed || !o.truth.backing.About(o.Leader.Standing):
+		return errors.New("a game is open, and the leader does not show its backing")
+	case o.Leader.Refusal != 0:
+		return fmt.Errorf("the leader will not take its claim: %w", o.Leader.Refusal)
 	}
-	return v.Seat.Err()
+	return nil
 }
 
+// ticksLeft is how far the best other claim is from being confirmed.
+func (o outlook) ticksLeft() uint64 {
+	if o.manifest == nil {
+		return 0
+	}
+	window := o.manifest.Constants.Window
+	return window - min(uint64(o.Newest.Rival), window)
+}
+
+// Ready returns nil if the validator would answer whatever is due. While a game
+// is open, that takes the leader's word.
+func (v *Validator) Ready() error { return v.look().readiness() }
+
 // Status describes the validator to its operator.
-func (v *Validator) Status() *api.WatcherStatus {
-	w, _ := v.view.Get()
-	window := v.Genesis.Constants.Window
+func (v *Validator) Status() *api.WatcherStatus { return v.status(v.look()) }
+
+func (v *Validator) status(o outlook) *api.WatcherStatus {
 	status := &api.WatcherStatus{
-		Height: w.height, Epoch: w.epoch, ConfirmedEpoch: w.confirmed, Ready: true, Version: daemon.Version(),
-		Agrees: !w.diverged && (w.leads || w.heard.IsZero()), FalseClaims: uint32(w.falseClaims), TicksLeft: window - min(w.falseTotal, window),
-		MovesDue: uint32(w.onOffer + w.pending), MovesInFlight: uint32(w.onOffer), MovesPending: uint32(w.pending),
-		MovesSent: v.sent.Load(), MovesMissed: v.missed.Load(),
-		RecoveredHeight: v.recoveredAt.Load(), ReplayedEpochs: v.replays.highest(),
+		Height: o.Newest.Height, Ready: true, Key: chain.KeyOf(v.options.Seat.Secret).String(), Version: daemon.Version(),
+		Agrees: o.alarm == nil && (o.Newest.Rival == 0 || o.Newest.Claimed || !o.Newest.Backed), TicksLeft: o.ticksLeft(),
+		MovesSent: v.movesSent.Load(), Rebuild: 1, RecoveredHeight: v.recoveredAt.Load(), ReplayedEpochs: o.mostReplayed,
 	}
-	status.Alarm, _ = v.alarm.Get()
-	if err := v.readiness(w); err != nil {
-		status.Ready, status.Why = false, err.Error()
+	if s := o.Newest.Standing; o.Newest.Serving {
+		status.ConfirmedEpoch = s.Open.Epoch - 1
+		if o.gameOpen() {
+			status.ConfirmedEpoch--
+		}
+		status.Epoch = status.ConfirmedEpoch + 1
 	}
-	if v.Secret != nil {
-		status.Key = chain.KeyOf(v.Secret).String()
+	if o.fresh(o.LeaderAt) {
+		status.MovesDue = o.Leader.Due
 	}
-	if w.span != nil {
-		status.Span = w.span.String()
+	if o.truth != nil {
+		status.Span = o.truth.claim.Span.String()
 	}
-	if progress, _ := v.progress.Get(); w.caughtUp || w.span != nil {
-		status.Rebuild = 1
-	} else if progress != nil {
-		status.Rebuild = progress()
+	if o.alarm != nil {
+		status.Alarm = o.alarm.Error()
+	}
+	if err := o.readiness(); err != nil {
+		status.Ready, status.Why, status.Rebuild = false, err.Error(), 0
+		if o.progress != nil {
+			status.Rebuild = o.progress()
+		}
 	}
 	return status
 }
 
-// Rebuilding says what keeps the validator from its first moves, if anything
-// does, and how much of that is done.
+// Rebuilding says what keeps the validator from being ready for the first time,
+// if anything does, and how much of that is done.
 func (v *Validator) Rebuilding() (label string, share float64) {
-	if w, _ := v.view.Get(); w.caughtUp || w.diverged {
+	status := v.Status()
+	if status.RecoveredHeight > 0 || status.Alarm != "" {
 		return "", 1
 	}
-	status := v.Status()
 	return status.Why, status.Rebuild
+}
+
+// narrate logs what an operator should know, whenever that changes.
+func (v *Validator) narrate(ctx context.Context) {
+	var seatless bool
+	var disputed uint64
+	for ctx.Err() == nil {
+		_, heard := v.seat.News()
+		_, changed := v.held.Get()
+		o := v.look()
+		if o.readiness() == nil && v.recoveredAt.CompareAndSwap(0, max(o.Newest.Height, 1)) {
+			v.log.Info("caught up", "height", o.Newest.Height, "since_start", since(v.started))
+		}
+		if o.seatless() && !seatless {
+			v.log.Error(errSeatless.Error())
+		}
+		seatless = o.seatless()
+		if epoch := o.Newest.Standing.Closed.Epoch; o.Newest.Backed && o.Newest.Rival > 0 && epoch > disputed {
+			disputed = epoch
+			v.log.Warn("ALARM: a false claim has been made", "epoch", epoch, "ticks_left", o.ticksLeft())
+		}
+		select {
+		case <-heard:
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
 }

@@ -8,13 +8,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/rules/judge"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
-// sampleSize is how many leaves are proved before a history is claimed.
+// sampleSize is how many leaves are proved before a history is backed.
 const sampleSize = 32
 
 // UnprovableError reports a history that the ledger would not accept a move
@@ -22,6 +23,8 @@ const sampleSize = 32
 type UnprovableError struct {
 	Epoch uint64
 	Err   error
+
+	of *truth // It is nil if the fault was found before there was one.
 }
 
 func (e *UnprovableError) Error() string {
@@ -30,30 +33,44 @@ func (e *UnprovableError) Error() string {
 
 func (e *UnprovableError) Unwrap() error { return e.Err }
 
+// finished is a *history.History whose work is done, or a faulty one in a test.
+type finished interface {
+	strategy.History
+	Base(at uint64) chain.Base
+	Inputs() trace.EpochInputs
+	End() *machine.State
+	HaltLeaf() uint64
+}
+
 // truth is a closed epoch, executed, with every move for it ready to be made.
 type truth struct {
 	constants chain.Constants
+	history   finished
 	inputs    trace.EpochInputs
-	history   strategy.History
-	claim     chain.Claim
 	end       *machine.State
-	outbox    outbox
+	claim     chain.Claim
+	backing   seatwire.Backing // It names the history's own inputs, whatever any head says.
 }
 
-// outbox is the moves that pay an epoch's withdrawals, by page.
-type outbox []chain.PayPage
-
-func outboxOf(c chain.Close, end *machine.State) outbox {
-	pages := make(outbox, chain.Pages(c.Withdrawals))
-	for i := range pages {
-		page, path := end.Page(uint32(i))
-		pages[i] = chain.PayPage{Epoch: c.Epoch, Number: uint32(i), Page: &page, Path: path}
-	}
-	return pages
+func newTruth(c chain.Constants, closed chain.Inbox, h finished) *truth {
+	t := &truth{constants: c, history: h, inputs: h.Inputs(), end: h.End(), claim: strategy.Claim(c, closed.Epoch, h)}
+	t.backing = seatwire.BackClaim(chain.Standing{State: t.inputs.Start, Closed: closed}, c.TraceBits, t.claim.Span)
+	return t
 }
 
-// answer works out the move for a true node, and checks it as the ledger will.
-func (t *truth) answer(n chain.Node) (chain.Move, error) {
+func (t *truth) unprovable(err error) *UnprovableError {
+	return &UnprovableError{t.claim.Epoch, err, t}
+}
+
+// holds reports whether n is a node of this history.
+func (t *truth) holds(n chain.Node) bool {
+	bits := t.inputs.Bits
+	return n.Epoch == t.claim.Epoch && 0 <= n.Height && n.Height <= bits && n.Start>>bits == 0 && n.Start%(1<<n.Height) == 0 &&
+		n.Span == t.history.Span(n.Start, n.Height) && n.Base == t.history.Base(n.Start)
+}
+
+// answer works out the move for a node that the history holds, and checks it as the ledger will.
+func (t *truth) answer(n chain.Node) (chain.Move, *UnprovableError) {
 	move := strategy.Answer(t.constants, n, t.history)
 	var err error
 	switch m := move.(type) {
@@ -65,7 +82,7 @@ func (t *truth) answer(n chain.Node) (chain.Move, error) {
 		}
 	}
 	if err != nil {
-		return nil, &UnprovableError{n.Epoch, fmt.Errorf("height %d from leaf %d: %w", n.Height, n.Start, err)}
+		return nil, t.unprovable(fmt.Errorf("height %d from leaf %d: %w", n.Height, n.Start, err))
 	}
 	return move, nil
 }
@@ -73,12 +90,12 @@ func (t *truth) answer(n chain.Node) (chain.Move, error) {
 // rehearse works out and checks every move from the claim down to each of a
 // sample of leaves, and has the judge check each proof. The sample holds the edges of the
 // history and of its execution, and random leaves up to the halt.
-func (t *truth) rehearse(halt uint64, cores int) error {
+func (t *truth) rehearse(cores int) error {
 	if err := t.checkClaim(); err != nil {
-		return &UnprovableError{t.claim.Epoch, err}
+		return t.unprovable(err)
 	}
 	last := uint64(1)<<t.inputs.Bits - 1
-	halt = min(halt, last)
+	halt := min(t.history.HaltLeaf(), last)
 	sample := []uint64{0, trace.FrameSteps, halt, halt | trace.FrameSteps, last}
 	for len(sample) < sampleSize {
 		sample = append(sample, rand.Uint64N(halt+1))
@@ -103,10 +120,9 @@ func (t *truth) checkClaim() error {
 }
 
 func (t *truth) descend(at uint64) error {
-	root := chain.Node{Epoch: t.claim.Epoch, Height: t.inputs.Bits, Base: t.inputs.Start.Base(), Span: t.claim.Span}
-	for _, n := range strategy.Path(t.constants, root, t.history, at) {
-		if _, err := t.answer(n); err != nil {
-			return err
+	for _, n := range strategy.Path(t.constants, t.backing.Nodes[0], t.history, at) {
+		if _, doubt := t.answer(n); doubt != nil {
+			return doubt
 		}
 	}
 	return nil

@@ -1,135 +1,119 @@
-// Package validator is the honest player. It follows the ledger, executes each
-// epoch while its messages arrive, claims the result, answers every lie, and
-// pays the outbox. Without a key it is a watcher, which does all but the moves.
+// Package validator is the honest player. It executes each epoch while its messages
+// arrive, backs the result, and answers whatever the ledger asks about it.
 //
-// It remembers nothing that matters. What it owes is a function of the ledger
-// and the true history, worked out again after every block (package strategy), so a
-// lost message, a failed replica and a crash are all mended the same way. The
-// disk only saves time: a state is checked against the ledger's root before it
-// is used (restore.go), and a move as the ledger will check it (truth.go).
+// It is an oracle of its own history. It has no copy of the game, gets no blocks, and
+// does not know what it has sent. All that it is told is a head, which names the newest
+// recorded state and the inboxes that follow it. So a crash, an empty disk and a lost
+// message are all mended in the same way, and it can start from any head.
 //
-// The decisions are pure: mirror.go and package strategy.
-// One loop drives them (session.go). Beside it run the execution of epochs
-// (execute.go), the working out and offering of moves (moves.go), the writing of
-// states (store.go), their upload to the replicas (supply.go), the API (serve.go),
-// and the verdicts that users ask for (verdicts.go).
+// It waits for nothing that one party could withhold. Whatever it fetches is a part,
+// which it asks of every replica at once and checks against a root. Its disk only saves
+// time (package cache), and it checks each answer as the ledger will.
+//
+// One loop decides which state and which epochs to work on (follow.go). Beside it run the
+// search for that state (state.go), the epochs' execution (execute.go), and the answers
+// (oracle.go). The status is worked out from the newest head whenever it is asked for (status.go).
 package validator
 
 import (
 	"context"
-	"crypto/ed25519"
-	"errors"
+	"fmt"
 	"log/slog"
-	"os"
-	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/kestrel-bridge/kestrel/api"
-	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
+	"github.com/kestrel-bridge/kestrel/internal/access/seat"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
-	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+	"github.com/kestrel-bridge/kestrel/internal/sys/cache"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
-	"github.com/kestrel-bridge/kestrel/internal/ui/explorer"
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
-// Options are all that a Validator is given.
+// Options are all that a Validator is given. It reaches nothing outside its process
+// but through Seat.Dial, Disk and Log.
 type Options struct {
-	Genesis  *genesis.Genesis         // the manifest is enough
-	Balances func() ([]uint64, error) // at genesis; asked for only if no later state can be had
-	DataDir  string
-	Secret   ed25519.PrivateKey // nil for a watcher
-	Cores    int                // at least 1
-
-	Ledger Ledger
-	Seat   Seat               // nil for a watcher
-	States []api.StatesClient // one for each replica, on connections that no move uses
-	Log    *slog.Logger
-
-	// PublicLedger, if set, is a client of the replicas' public ports, for the explorer.
-	PublicLedger *client.Client
-	// Wallet is what the wallet page is told.
-	Wallet explorer.WalletConfig
-	// Port is where Serve serves the API.
-	Port *daemon.Port
-
-	hangUp func() // closes the Seat, if Open dialled it
+	Seat  seat.Config // Its Oracle and its Log are the validator's own.
+	Disk  Disk
+	Cores int          // There is at least one.
+	Log   *slog.Logger // It must never block, as package daemon's does not.
 }
 
-// Validator is a validator or a watcher. Its methods are safe for concurrent use.
-//
-// The goroutine that calls Run runs one session after another. The session's loop
-// owns all that is known of the ledger and the game, and shows it to the others by
-// replacing view. The handlers, the verdicts and watchSpeed only read that. The
-// store has a lock of its own, and outlasts the sessions, so that a new one need
-// not restore its state again.
+// Disk is every way in which a validator reaches its disk. Any call may hang for ever.
+type Disk interface {
+	cache.Disk
+	// Genesis reads the whole genesis, from which the state before the first epoch is made.
+	Genesis() (*genesis.Genesis, error)
+}
+
+// Validator defends the true history with one seat. Its methods are safe for concurrent use.
 type Validator struct {
-	Options
-	chain   chain.ID
-	started time.Time
-	store   *store
+	options   Options
+	log       *slog.Logger
+	started   time.Time
+	seat      *seat.Client
+	downloads *partclient.Downloader
+	cache     *cache.Cache
 
-	verdicts verdicts
-
-	view     wait.Latest[view]
-	progress wait.Latest[func() float64] // of the history or the replay that is being computed
-	alarm    wait.Latest[string]         // why the promises no longer hold, or empty
+	held     wait.Latest[holdings] // Only the loop replaces it.
+	doubts   chan *UnprovableError // It takes a failed answer to the loop, and has room for one.
+	cores    chan struct{}         // It has a place for each move that may be worked out at once.
+	answered atomic.Int64          // A move was last worked on this long after the start.
 
 	// These are for the status and the metrics.
-	sent, missed, recoveredAt atomic.Uint64
-	replays                   replayCount
-	uploaded                  atomic.Uint64 // parts that a replica stored
-	rebuildTime               atomic.Int64  // the estimate, or 0 until there is a state
-
-	// suspect is an epoch whose history has failed a check. Run's goroutine
-	// changes it, and only between sessions.
-	suspect uint64
+	movesSent, partsSent, recoveredAt atomic.Uint64
+	recoveryTime                      atomic.Int64 // It is 0 until it has been estimated.
 }
 
 // New returns a validator that has yet to run.
 func New(o Options) *Validator {
-	v := &Validator{Options: o, chain: o.Genesis.ID(), started: time.Now(), store: newStore(disk(o.DataDir), o.Log)}
-	v.verdicts.v, v.verdicts.files = v, verdictFiles{filepath.Join(o.DataDir, "verdicts"), v.chain}
+	v := &Validator{
+		options: o, log: o.Log, started: time.Now(),
+		doubts: make(chan *UnprovableError, 1), cores: make(chan struct{}, o.Cores),
+	}
+	o.Seat.Oracle, o.Seat.Log = v.answer, o.Log
+	v.seat = seat.New(o.Seat)
+	v.downloads = partclient.New(v.seat.Sources()...)
+	v.cache = OpenCache(o.Disk, o.Seat.Chain, o.Log)
 	return v
 }
 
-// Run validates until ctx ends, and then returns nil. It gives up only if going
-// on could do harm: if its genesis is not the ledger's, if the ledger forks, or
-// if a history that it computed afresh cannot be proved.
+// Run validates until ctx ends, and then returns nil. It gives up only if going on could
+// do harm: if it cannot read the chain's manifest, or prove a history that it computed afresh.
 func (v *Validator) Run(ctx context.Context) error {
-	defer v.store.start()()
-	defer v.startSupplying(ctx)()
-	defer v.verdicts.start(ctx)()
-	for {
-		err := v.runSession(ctx)
-		unprovable, isUnprovable := errors.AsType[*UnprovableError](err)
-		switch {
-		case ctx.Err() != nil:
-			return nil
-		case errors.Is(err, errBadGenesis), errors.Is(err, client.ErrFork), isUnprovable && unprovable.Epoch == v.suspect:
-			return err
-		case isUnprovable:
-			v.Log.Error("discarding a history, to compute it afresh", "error", err)
-			v.suspect = unprovable.Epoch
-		case errors.Is(err, errFellBehind):
-			v.Log.Info("fell behind the other validators; skipping ahead")
-		default:
-			v.Log.Warn("starting over with another replica", "error", err)
-			v.Ledger.Switch()
-			select {
-			case <-time.After(time.Duration(v.Genesis.Constants.BlockTime) / 4):
-			case <-ctx.Done():
-			}
-		}
+	defer v.cache.Flush()
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	running, stop := context.WithCancel(ctx)
+	defer stop()
+
+	tasks.Go(func() { v.seat.Run(running) })
+	tasks.Go(func() { v.narrate(running) })
+	manifest, err := v.fetchManifest(running)
+	if err == nil {
+		err = newFollower(running, v, manifest, &tasks).run()
 	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
 }
 
-// historyDir is where an epoch's history is kept, or "" for nowhere.
-func (v *Validator) historyDir(epoch uint64) string {
-	dir := HistoryDir(v.DataDir, epoch)
-	if epoch == v.suspect && os.RemoveAll(dir) != nil {
-		return ""
+// fetchManifest gets the constants and the program. The chain's id is their hash, so they
+// are one more part, and a genesis that is damaged or on a disk that hangs does not matter.
+func (v *Validator) fetchManifest(ctx context.Context) (manifest *genesis.Genesis, err error) {
+	err = v.downloads.Parts(ctx, []parts.ID{parts.ManifestOf(v.options.Seat.Chain)}, func(_ parts.ID, text []byte) (err error) {
+		manifest, err = genesis.ParseManifest(text)
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("fetching the chain's manifest: %w", err)
 	}
-	return dir
+	return manifest, nil
 }
+
+// Cores is how many it computes on.
+func (v *Validator) Cores() int { return v.options.Cores }
+
+func since(t time.Time) time.Duration { return time.Since(t).Round(time.Millisecond) }

@@ -46,6 +46,8 @@ type News struct {
 	// Leader is the last head from the leader of the highest term. Only that one shows whether the seat is being asked.
 	Leader   seatwire.Head
 	LeaderAt time.Time
+	// Trouble is why the last direct call to any replica failed. It is nil if that call succeeded.
+	Trouble error
 }
 
 // with returns the news after a head.
@@ -93,7 +95,7 @@ func New(config Config) *Client {
 // Back replaces what the seat backs. The replicas hear of it within a head's time at most.
 func (c *Client) Back(b seatwire.Backing) { c.backing.Set(b) }
 
-// News returns what has been heard, and a channel that is closed at the next head.
+// News returns what has been heard, and a channel that is closed at the next head or call.
 func (c *Client) News() (News, <-chan struct{}) { return c.news.Get() }
 
 // Sources has one source of parts for each replica. They serve only while the client runs.
@@ -145,6 +147,11 @@ func (c *Client) connect(ctx context.Context, r route) {
 
 	c.mu.Lock()
 	l, repeated := c.dials.finish(r, err, hangUp, time.Now())
+	if r.purpose == seatwire.Play {
+		news, _ := c.news.Get()
+		news.Trouble = err
+		c.news.Set(news)
+	}
 	c.mu.Unlock()
 	if err != nil {
 		if !repeated && ctx.Err() == nil {

@@ -64,12 +64,30 @@ func (g *Genesis) Finalize() error {
 }
 
 // ID is the id of the chain that starts from a finalized genesis.
-func (g *Genesis) ID() chain.ID {
+func (g *Genesis) ID() chain.ID { return sha256.Sum256(g.Manifest()) }
+
+// MaxManifest bounds a manifest, so that it can be fetched as one part.
+const MaxManifest = 128 << 10
+
+// Manifest is all of a finalized genesis but its guest and its accounts.
+func (g *Genesis) Manifest() []byte {
 	text, err := json.Marshal(g)
 	if err != nil {
 		panic(err) // no field can fail to marshal
 	}
-	return sha256.Sum256(text)
+	return text
+}
+
+// ParseManifest is the inverse of Manifest.
+func ParseManifest(text []byte) (*Genesis, error) {
+	g := new(Genesis)
+	if err := json.Unmarshal(text, g); err != nil {
+		return nil, fmt.Errorf("reading a manifest: %w", err)
+	}
+	if g.ID() != sha256.Sum256(text) {
+		return nil, errors.New("the manifest is of another release")
+	}
+	return g, g.Constants.Validate()
 }
 
 // Balances are the accounts' balances in Kestrel.
@@ -92,6 +110,9 @@ func (g *Genesis) Validate() error {
 	}
 	if uint64(len(g.Seats)) > g.Constants.Seats {
 		return fmt.Errorf("%d validators, but there are %d seats", len(g.Seats), g.Constants.Seats)
+	}
+	if size := len(g.Manifest()); size > MaxManifest {
+		return fmt.Errorf("the manifest has %d bytes, and may have %d; let some validators take their seats later", size, MaxManifest)
 	}
 	var supply, overflow uint64
 	add := func(amount uint64) {

@@ -171,14 +171,11 @@ func (w *writer) writeValidator(i int) {
 	replicas, validators := w.cluster.Replicas, w.cluster.Validators
 	n := validators[i]
 	config := validator.Config{Genesis: GenesisDir, DataDir: dataDir, Listen: listenAddr(n.API)}
-	config.Public, config.WalletConfig = w.public(), w.wallet()
+	config.Public = w.public()
 	config.Chain, config.Authority = w.genesis.ID().String(), w.genesis.Authority.String()
 	for j := range replicas {
 		r := replicas[(i+j)%len(replicas)]
-		config.Replicas = append(config.Replicas, w.route(n, r, r.API))
-		if i < len(w.Keys) {
-			config.Doors = append(config.Doors, w.route(n, r, r.Door))
-		}
+		config.SeatPorts = append(config.SeatPorts, w.route(n, r, r.Door))
 	}
 	if i < len(w.Keys) {
 		config.Key = keyFile

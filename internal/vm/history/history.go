@@ -28,6 +28,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/sys/cache"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
@@ -38,8 +39,9 @@ var ErrClosed = errors.New("the history was closed before it was finished")
 type Options struct {
 	Bits  int          // the history has 2^Bits leaves
 	Cores int          // how many to hash on, besides one that executes; zero means all
-	Dir   string       // where this history alone keeps its file; empty means nowhere
-	Log   *slog.Logger // told of trouble with Dir; may be nil
+	File  *cache.File  // where this history alone keeps its checkpoints; nil means nowhere
+	Log   *slog.Logger // told of records that are wrong; may be nil
+	Yield func()       // called every few milliseconds of work, which waits for it; may be nil
 }
 
 // History is one epoch's history. It is safe for concurrent use.
@@ -50,6 +52,7 @@ type History struct {
 	epoch    *epoch
 	progress atomic.Uint64 // leaves hashed
 	steps    atomic.Uint64
+	computed atomic.Bool
 
 	cancel   context.CancelFunc
 	finished chan struct{} // closed once result is final
@@ -138,13 +141,12 @@ func newWithLayout(start *machine.State, p trace.Program, options Options, l lay
 func (h *History) run(ctx context.Context) {
 	defer close(h.stopped)
 	e := h.epoch
-	a, state, file := h.restore(ctx)
-	defer file.close()
+	a, state := h.restore(ctx)
 	if !a.complete() {
-		h.compute(ctx, a, state, file)
+		h.computed.Store(true)
+		h.compute(ctx, a, state)
 		state = nil
 	}
-	file.flush()
 	messages := e.inbox.await(ctx, abi.MaxMessages+1)
 	if ctx.Err() == nil {
 		h.result = newResult(a, messages, state)
@@ -175,8 +177,7 @@ func (h *History) Wait(ctx context.Context) error {
 	return nil
 }
 
-// Close stops the work, and gives the disk a moment to take what is left to
-// write. The file stays, for the next New with the same Dir.
+// Close stops the work.
 func (h *History) Close() {
 	h.cancel()
 	<-h.stopped
@@ -190,6 +191,9 @@ func (h *History) Progress() float64 {
 // Steps is how many instructions have been executed and hashed so far. Once
 // the history is finished, that is all those before the halt.
 func (h *History) Steps() uint64 { return h.steps.Load() }
+
+// Computed reports whether any of the work had to be done, because the file lacked it.
+func (h *History) Computed() bool { return h.computed.Load() }
 
 func (h *History) report(stretches int, end *mark) {
 	if end.halted {

@@ -47,7 +47,7 @@ type batch struct {
 
 // compute extends the archive from its last checkpoint, whose state is given,
 // until it is complete or ctx ends.
-func (h *History) compute(ctx context.Context, a *archive, state *machine.State, file *file) {
+func (h *History) compute(ctx context.Context, a *archive, state *machine.State) {
 	p, r := newPipeline(a.epoch, state), newRecorder(a)
 	var running sync.WaitGroup
 	defer running.Wait()
@@ -56,11 +56,15 @@ func (h *History) compute(ctx context.Context, a *archive, state *machine.State,
 	for range p.workers() {
 		running.Go(func() { new(worker).run(p) })
 	}
+	inputs, encoded := newInputDigest(a.epoch), []byte(nil)
 	for b := range p.ordered {
 		<-b.hashed
 		for s := range r.segments(b) {
 			a.add(s)
-			file.append(ctx, s)
+			if a.File != nil {
+				encoded = appendRecord(encoded[:0], s, inputs.upTo(ctx, s.end.read))
+				a.File.Append(encoded)
+			}
 		}
 		h.report(r.stretches, &b.marks[len(b.marks)-1])
 	}
@@ -96,6 +100,9 @@ func (p *pipeline) execute(ctx context.Context, from mark, stretch int, state *m
 	}})
 	more := func() bool { return stretch < p.stretches() && !cpu.Halted() }
 	for more() {
+		if p.Yield != nil {
+			p.Yield()
+		}
 		b := &batch{tape: p.takeTape(), marks: make([]mark, 0, p.batchStretches), hashed: make(chan struct{})}
 		b.tape.Reset()
 		for ; len(b.marks) < p.batchStretches && more(); stretch++ {

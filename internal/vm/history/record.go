@@ -3,12 +3,9 @@ package history
 import (
 	"context"
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash"
-	"hash/crc32"
-	"io"
 
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
@@ -16,28 +13,19 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
-// The file is a record for each segment: a 4-byte length, the contents, and a
-// CRC-32C of both that goes on from the record before. docs/machine.md lists
-// the contents. Change fileFormat whenever the same inputs would give other bytes.
-const fileFormat = "kestrel history 3"
+// The file has a record for each segment, whose contents docs/machine.md lists.
+// Change fileFormat whenever the same inputs would give other bytes.
+const fileFormat = "kestrel history 4"
 
 var (
 	errDamaged = errors.New("a record is damaged")
 	errStale   = errors.New("a record belongs to another start state or inbox")
-	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 )
 
 // record is a segment as it is on the disk.
 type record struct {
 	segment
 	inputs merkle.Hash // see inputDigest
-	next   position
-}
-
-// position is a place between two records.
-type position struct {
-	offset   int64
-	checksum uint32 // of the record before
 }
 
 // inputDigest is a digest of everything on which the history depends, up to
@@ -67,10 +55,8 @@ func (d *inputDigest) upTo(ctx context.Context, read int) (sum merkle.Hash) {
 	return sum
 }
 
-// appendRecord encodes a segment, and returns the record's checksum.
-func appendRecord(b []byte, s *segment, inputs merkle.Hash, previous uint32) ([]byte, uint32) {
-	w, start := wire.Writer(b), len(b)
-	w.U32(0) // the length, which is filled in below
+func appendRecord(b []byte, s *segment, inputs merkle.Hash) []byte {
+	w := wire.Writer(b)
 	w.B32(inputs)
 	w.B32(s.end.seal)
 	for _, value := range &s.end.registers {
@@ -88,50 +74,12 @@ func appendRecord(b []byte, s *segment, inputs merkle.Hash, previous uint32) ([]
 		w.U16(uint16(tile.key))
 		w.B32(tile.value)
 	})
-	binary.LittleEndian.PutUint32(w[start:], uint32(len(w)-start-4))
-	checksum := crc32.Update(previous, castagnoli, w[start:])
-	w.U32(checksum)
-	return w, checksum
+	return w
 }
 
-// recordReader reads the records of a file of a known size.
-type recordReader struct {
-	from io.Reader
-	size int64
-	at   position
-	buf  []byte
-}
-
-// next returns io.EOF at the end, and also for a last record that is cut short.
-func (r *recordReader) next() (*record, error) {
-	var length [4]byte
-	if r.size-r.at.offset < 8 {
-		return nil, io.EOF
-	}
-	if _, err := io.ReadFull(r.from, length[:]); err != nil {
-		return nil, err
-	}
-	n := int64(binary.LittleEndian.Uint32(length[:]))
-	if n > r.size-r.at.offset-8 {
-		return nil, io.EOF
-	}
-	if int64(cap(r.buf)) < n+4 {
-		r.buf = make([]byte, n+4)
-	}
-	if _, err := io.ReadFull(r.from, r.buf[:n+4]); err != nil {
-		return nil, err
-	}
-	checksum := crc32.Update(crc32.Update(r.at.checksum, castagnoli, length[:]), castagnoli, r.buf[:n])
-	if checksum != binary.LittleEndian.Uint32(r.buf[n:n+4]) {
-		return nil, errDamaged
-	}
-	r.at = position{r.at.offset + n + 8, checksum}
-	return parseRecord(r.buf[:n], r.at)
-}
-
-func parseRecord(b []byte, next position) (*record, error) {
+func parseRecord(b []byte) (*record, error) {
 	from := wire.NewReader(b)
-	r := &record{inputs: from.B32(), next: next}
+	r := &record{inputs: from.B32()}
 	r.end.seal = from.B32()
 	for i := range r.end.registers {
 		r.end.registers[i] = from.U64()

@@ -23,8 +23,8 @@ type result struct {
 	end       func() *machine.State
 
 	replayers chan *replayer // idle ones; a sync.Pool would keep the whole archive alive after its last use
-	hashes    cache[stretchHashes]
-	effects   cache[*machine.Frame]
+	hashes    memo[stretchHashes]
+	effects   memo[*machine.Frame]
 }
 
 // inboxKept is the lowest height at which the inbox's tree is kept.
@@ -33,7 +33,7 @@ const inboxKept = 6
 // newResult takes a complete archive, and its last state if that is at hand.
 func newResult(a *archive, messages []merkle.Hash, end *machine.State) *result {
 	r := &result{archive: a, messages: messages, end: sync.OnceValue(a.lastState)}
-	r.hashes, r.effects = newCache[stretchHashes](), newCache[*machine.Frame]()
+	r.hashes, r.effects = newMemo[stretchHashes](), newMemo[*machine.Frame]()
 	if end != nil {
 		r.end = func() *machine.State { return end }
 	}
@@ -161,20 +161,20 @@ func (r *result) firstRead(i int) uint64 {
 	return replay.firstRead(before, i)
 }
 
-// cache remembers the values of the keys that were last asked for, and has room
-// for twice cacheKeys. Callers who ask for one key at once share one computation.
-type cache[V any] struct{ *lru.Cache[int, func() V] }
+// memo remembers the values of the keys that were last asked for, and has room
+// for twice memoKeys. Callers who ask for one key at once share one computation.
+type memo[V any] struct{ *lru.Cache[int, func() V] }
 
-// cacheKeys is enough for every path of the largest game: a path goes into one
+// memoKeys is enough for every path of the largest game: a path goes into one
 // stretch, which takes 4 KiB here, and needs two frames, which take 1 KiB each.
-const cacheKeys = 1 << 13
+const memoKeys = 1 << 13
 
-func newCache[V any]() cache[V] {
-	values, _ := lru.New[int, func() V](2 * cacheKeys) // only a size below 1 is refused
-	return cache[V]{values}
+func newMemo[V any]() memo[V] {
+	values, _ := lru.New[int, func() V](2 * memoKeys) // only a size below 1 is refused
+	return memo[V]{values}
 }
 
-func (c cache[V]) get(key int, compute func() V) V {
+func (c memo[V]) get(key int, compute func() V) V {
 	if value, ok := c.Get(key); ok {
 		return value()
 	}

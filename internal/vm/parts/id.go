@@ -1,8 +1,10 @@
 package parts
 
 import (
+	"crypto/sha256"
 	"fmt"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
@@ -17,12 +19,13 @@ const (
 	OfMemory Kind = iota
 	OfIndex
 	OfInbox
+	OfManifest // It holds the text of a chain's genesis, whose hash is the chain's id.
 )
 
 // ID names a part, and is all that is needed to check it. It is comparable.
 type ID struct {
 	Kind Kind
-	Hash merkle.Hash // This is the root of the memory's subtree, of the state, or of the inbox.
+	Hash merkle.Hash // This is the root of the memory's subtree, of the state or of the inbox, or the chain's id.
 
 	// The rest is zero unless the kind is OfInbox. Hash is then the root of the
 	// epoch's inbox when it held Messages, and the part starts at message First.
@@ -36,10 +39,15 @@ const IDSize = 1 + 32 + 8 + 4 + 4
 // IndexOf names the index of the state with the given root.
 func IndexOf(root trace.StateRoot) ID { return ID{Kind: OfIndex, Hash: merkle.Hash(root)} }
 
+// ManifestOf names the manifest of a chain.
+func ManifestOf(id chain.ID) ID { return ID{Kind: OfManifest, Hash: merkle.Hash(id)} }
+
 func (id ID) String() string {
 	switch id.Kind {
 	case OfIndex:
 		return "index " + id.Hash.String()
+	case OfManifest:
+		return "the manifest of chain " + id.Hash.String()
 	case OfInbox:
 		return fmt.Sprintf("messages %d to %d of epoch %d", id.First, id.End()-1, id.Epoch)
 	}
@@ -69,7 +77,7 @@ func (id ID) Valid() bool {
 	if id.Kind == OfInbox {
 		return id.First < id.Messages && id.Messages <= 1<<trace.InboxHeight
 	}
-	return id.Kind < OfInbox && id == ID{Kind: id.Kind, Hash: id.Hash}
+	return id.Kind <= OfManifest && id == ID{Kind: id.Kind, Hash: id.Hash}
 }
 
 // Check returns nil if data is the one encoding of the part that id names. It
@@ -83,6 +91,15 @@ func (id ID) Check(data []byte, root func([]merkle.Hash, int) merkle.Hash) error
 		return err
 	case id.Kind == OfInbox:
 		return checkInbox(id, data, root)
+	case id.Kind == OfManifest:
+		return checkManifest(id.Hash, data)
 	}
 	return checkMemory(id.Hash, data, root)
+}
+
+func checkManifest(hash merkle.Hash, data []byte) error {
+	if sha256.Sum256(data) != hash {
+		return ErrFalse
+	}
+	return nil
 }

@@ -1,0 +1,159 @@
+// Package cache keeps files that only save time after a restart, on a disk that is
+// trusted neither to be right nor to answer.
+//
+// A file is a list of records, each with a checksum. Reading gives the records up to
+// the first that is damaged or late, and the caller fetches or computes the rest.
+// Writing leaves them in one bounded queue, or drops them. So no caller ever waits
+// for the disk for long, and whatever the disk does costs no more than an empty one.
+package cache
+
+import (
+	"context"
+	"errors"
+	"hash/crc32"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+)
+
+const (
+	// patience is the longest that anyone waits for the disk at a stretch.
+	patience = 2 * time.Second
+	// maxBacklog bounds the bytes that wait to be written. It holds the longest inbox twice.
+	maxBacklog = 128 << 20
+	// writePause lets records gather, so that small ones do not cost a call each.
+	writePause = 10 * time.Millisecond
+)
+
+var errSlow = errors.New("the disk is too slow")
+
+// Cache is a directory of files. It is safe for concurrent use.
+type Cache struct {
+	disk  Disk
+	owner uint32 // This seeds every checksum.
+	log   *slog.Logger
+
+	// listed is closed once found is known, and late once that has taken too long.
+	listed, late chan struct{}
+
+	// mu guards the rest, and the fields of each File that say so. It is never held during a call to the disk.
+	mu sync.Mutex
+	// found names the files that were there at the start. No others are ever read,
+	// since this process has whatever it wrote. That bounds the reads that can hang.
+	found   []string
+	queue   []func() // One goroutine at a time makes these calls, in order.
+	backlog int      // The queue holds this many bytes, which is at most maxBacklog.
+	drained chan struct{}
+}
+
+// Open returns at once. A file that was written for another owner reads as empty,
+// so the owner should name the chain and the format.
+func Open(disk Disk, owner string, log *slog.Logger) *Cache {
+	c := &Cache{
+		disk: disk, owner: crc32.Checksum([]byte(owner), castagnoli), log: log,
+		listed: make(chan struct{}), late: make(chan struct{}),
+	}
+	late := time.AfterFunc(patience, func() { close(c.late) })
+	go func() {
+		defer close(c.listed)
+		defer late.Stop()
+		names, err := disk.List()
+		if err != nil {
+			log.Warn("cannot list the data directory", "error", err)
+		}
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.found = names
+	}()
+	return c
+}
+
+func (c *Cache) wasFound(ctx context.Context, name string) bool {
+	select {
+	case <-c.listed:
+	case <-c.late:
+	case <-ctx.Done():
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Contains(c.found, name)
+}
+
+// Prune deletes the files that are obsolete, unless the queue is full.
+func (c *Cache) Prune(obsolete func(name string) bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.found = slices.DeleteFunc(slices.Clone(c.found), obsolete)
+	const cost = 1 << 10
+	c.enqueue(cost, func() {
+		names, err := c.disk.List()
+		for _, name := range names {
+			if obsolete(name) {
+				err = errors.Join(err, c.disk.Remove(name))
+			}
+		}
+		if err != nil {
+			c.log.Warn("cannot prune the data directory", "error", err)
+		}
+	})
+}
+
+// enqueue reports false if there is no room for a job that holds so many bytes. The caller holds mu.
+func (c *Cache) enqueue(cost int, job func()) bool {
+	if c.backlog+cost > maxBacklog {
+		return false
+	}
+	c.backlog += cost
+	c.queue = append(c.queue, func() {
+		job()
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.backlog -= cost
+	})
+	if c.drained == nil {
+		c.drained = make(chan struct{})
+		go c.drain()
+	}
+	return true
+}
+
+func (c *Cache) drain() {
+	for jobs := c.take(); len(jobs) > 0; jobs = c.take() {
+		for i, job := range jobs {
+			jobs[i] = nil
+			job()
+		}
+		wait.For(context.Background(), writePause)
+	}
+}
+
+// take empties the queue. If it was empty already, the caller must stop draining.
+func (c *Cache) take() (jobs []func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	jobs, c.queue = c.queue, nil
+	if len(jobs) == 0 {
+		close(c.drained)
+		c.drained = nil
+	}
+	return jobs
+}
+
+// Flush gives the disk a moment to take what is in the queue, and reports whether it did.
+func (c *Cache) Flush() bool {
+	c.mu.Lock()
+	drained := c.drained
+	c.mu.Unlock()
+	if drained == nil {
+		return true
+	}
+	select {
+	case <-drained:
+		return true
+	case <-time.After(patience):
+		return false
+	}
+}
