@@ -118,12 +118,6 @@ func fetchGenesis(ctx context.Context, client *http.Client, peer consensus.ID) (
 	return g, zipped, err
 }
 
-// serveManifest gives a validator all of the genesis but the accounts. It comes
-// from memory, so it is good whatever has become of this replica's files.
-func (r *Replica) serveManifest(w http.ResponseWriter, _ *http.Request) {
-	_, _ = w.Write(r.manifest) // the caller sees the stream break
-}
-
 func get(ctx context.Context, client *http.Client, url string) (io.ReadCloser, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {

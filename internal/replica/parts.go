@@ -15,12 +15,15 @@ import (
 )
 
 // ReadPart returns a part, packed, or false if this replica lacks it. It serves the
-// kept states, and the inboxes of the open epoch and of the one before. A part of a
-// state is read from the disk, and so may never come. A part of an inbox is in
-// memory. Neither takes a lock that a block needs for longer than a few hashes.
+// manifest, the kept states, and the inboxes of the open epoch and of the one before.
+// A part of a state is read from the disk, and so may never come. The others are in
+// memory. None takes a lock that a block needs for longer than a few hashes.
 func (r *Replica) ReadPart(id parts.ID) (packed []byte, ok bool) {
-	if id.Kind == parts.OfInbox {
+	switch {
+	case id.Kind == parts.OfInbox:
 		return r.state.inboxes.Get(id)
+	case id == parts.ManifestOf(r.chain):
+		return r.manifest, true
 	}
 	return r.states.store.Get(id)
 }

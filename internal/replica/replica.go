@@ -45,7 +45,6 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
@@ -90,7 +89,7 @@ type Replica struct {
 	blockTime time.Duration
 	replicas  int
 	start     chain.StateRoot // the root of Kestrel's first state
-	manifest  []byte          // see serveManifest
+	manifest  []byte          // A validator fetches this as a part.
 	genesis   genesisCopies
 
 	log     *slog.Logger
@@ -214,10 +213,7 @@ func (r *Replica) newLedger(g *genesis.Genesis) (*ledger.Ledger, error) {
 	}
 	r.chain, r.name, r.constants, r.blockTime = g.ID(), g.Name, g.Constants, time.Duration(g.Constants.BlockTime)
 	r.program, r.authority, r.start = g.Program, g.Authority, g.Start
-	var err error
-	if r.manifest, err = genesisdir.ZipManifest(g); err != nil {
-		return nil, err
-	}
+	r.manifest = g.Manifest()
 	return ledger.New(g, judge.Check)
 }
 
@@ -248,7 +244,6 @@ func (r *Replica) serve(ctx context.Context, clients, seats net.Listener, wallet
 	r.metrics.watch(r)
 	mux := daemon.NewMux(r.metrics.registry, r.ready)
 	mux.Handle(api.NewLedgerHandler(r, daemon.RPCOptions(maxRequest)))
-	mux.HandleFunc("GET "+genesisdir.ManifestPath, r.serveManifest)
 	mux.Handle(partstore.ReadOnly(r.states.store))
 	mux.Handle(r.partsHandler())
 

@@ -105,44 +105,8 @@ func Zip(to io.Writer, dir string) error {
 	return z.Close()
 }
 
-// ManifestPath is where a replica serves ZipManifest, on its public port and its
-// seats' port, to validators whose own copy is damaged.
-const ManifestPath = "/genesis/1/manifest"
-
-// ZipManifest is what ReadManifest would read, as a zip file.
-func ZipManifest(g *genesis.Genesis) ([]byte, error) {
-	text, err := manifestText(g)
-	if err != nil {
-		return nil, err
-	}
-	var zipped bytes.Buffer
-	z := zip.NewWriter(&zipped)
-	for name, data := range map[string][]byte{manifestFile: text, guestFile: g.Guest} {
-		w, err := z.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Store})
-		if err == nil {
-			_, err = w.Write(data)
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	err = z.Close()
-	return zipped.Bytes(), err
-}
-
-// UnzipManifest is the inverse of ZipManifest. It accepts only the genesis of the given chain.
-func UnzipManifest(zipped []byte, id chain.ID) (*genesis.Genesis, error) {
-	g, err := unzip(zipped, readManifest)
-	if err == nil && g.ID() != id {
-		return nil, fmt.Errorf("it is the genesis of chain %s", g.ID())
-	}
-	return g, err
-}
-
 // Unzip reads and checks what Zip wrote.
-func Unzip(zipped []byte) (*genesis.Genesis, error) { return unzip(zipped, readAll) }
-
-func unzip(zipped []byte, read func(fs.FS) (*genesis.Genesis, error)) (*genesis.Genesis, error) {
+func Unzip(zipped []byte) (*genesis.Genesis, error) {
 	z, err := zip.NewReader(bytes.NewReader(zipped), int64(len(zipped)))
 	if err != nil {
 		return nil, err
@@ -151,7 +115,7 @@ func unzip(zipped []byte, read func(fs.FS) (*genesis.Genesis, error)) (*genesis.
 	if slices.ContainsFunc(z.File, func(f *zip.File) bool { return f.Method != zip.Store || f.UncompressedSize64 > uint64(len(zipped)) }) {
 		return nil, zip.ErrFormat
 	}
-	return read(z)
+	return readAll(z)
 }
 
 // Check is Read for a caller that does not want the accounts in memory.

@@ -18,7 +18,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
-	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
 	"github.com/kestrel-bridge/kestrel/internal/lab/sparring"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
@@ -30,10 +29,12 @@ import (
 // arena is a ledger whose first epoch has just closed on a workload, and liars
 // who are about to claim it. Account 0 is the honest validator's.
 type arena struct {
-	ledger  *sparring.Ledger
-	options validator.Options
-	closed  chain.Close
-	liars   []*sparring.Liar
+	ledger    *sparring.Ledger
+	constants chain.Constants
+	options   validator.Options
+	dataDir   string
+	closed    chain.Close
+	liars     []*sparring.Liar
 
 	steps uint64
 	span  chain.Span      // the true claim
@@ -60,18 +61,13 @@ func newArena(ctx context.Context, d Defence, dir string) (*arena, error) {
 	if err != nil {
 		return nil, err
 	}
-	genesisDir := filepath.Join(dir, "genesis")
-	if err := genesisdir.Write(genesisDir, g); err != nil {
-		return nil, err
-	}
-	a := new(arena)
+	a := &arena{constants: g.Constants, dataDir: filepath.Join(dir, "data")}
 	if a.ledger, err = sparring.New(g); err != nil {
 		return nil, err
 	}
-	g.Accounts = nil
+	a.ledger.Supply(epoch.Start)
 	a.options = validator.Options{
-		Genesis: g, Balances: validator.BalancesIn(genesisDir), DataDir: filepath.Join(dir, "data"),
-		Secret: honestSecret, Cores: d.Cores, Ledger: a.ledger,
+		Seat: a.ledger.Seat(honestSecret), Disk: validator.Dirs(a.dataDir, ""), Cores: d.Cores,
 		Log: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError})),
 	}
 	if epoch.Inbox, err = a.fill(epoch.Inbox); err != nil {
@@ -101,7 +97,7 @@ func genesisOf(epoch machine.Epoch, accounts int) (*genesis.Genesis, error) {
 // fill sends the messages evenly over the epoch, and returns those that the
 // ledger admitted, in its order.
 func (a *arena) fill(messages []merkle.Hash) ([]merkle.Hash, error) {
-	blocks := int(a.options.Genesis.Constants.EpochBlocks)
+	blocks := int(a.constants.EpochBlocks)
 	admitted := make([]merkle.Hash, 0, len(messages))
 	for i := range blocks {
 		for _, chunk := range messages[i*len(messages)/blocks : (i+1)*len(messages)/blocks] {
@@ -136,10 +132,9 @@ func moveOf(m chain.Message) chain.Move {
 	return chain.Call{Allowance: m.Allowance, Argument: m.Amount, Seed: m.Seed}
 }
 
-// recruit computes the true history, and from it the liars. It leaves the
-// history where the validator would, which saves computing it a second time.
+// recruit computes the true history, and from it the liars.
 func (a *arena) recruit(ctx context.Context, d Defence, epoch machine.Epoch) error {
-	h, err := history.New(epoch.Start, epoch.Program, history.Options{Bits: d.Bits, Dir: validator.HistoryDir(a.options.DataDir, 1)})
+	h, err := history.New(epoch.Start, epoch.Program, history.Options{Bits: d.Bits})
 	if err != nil {
 		return err
 	}
@@ -156,13 +151,13 @@ func (a *arena) recruit(ctx context.Context, d Defence, epoch machine.Epoch) err
 	for len(chosen) < d.Lies {
 		chosen[random.Uint64N(h.HaltLeaf())] = true
 	}
-	positions, seats := slices.Sorted(maps.Keys(chosen)), int(a.options.Genesis.Constants.Seats)
+	positions, seats := slices.Sorted(maps.Keys(chosen)), int(a.constants.Seats)
 	a.liars = make([]*sparring.Liar, d.Lies)
 	var wg sync.WaitGroup
 	for worker, workers := 0, runtime.GOMAXPROCS(0); worker < workers; worker++ {
 		wg.Go(func() {
 			for i := worker; i < d.Lies; i += workers {
-				a.liars[i] = sparring.NewLiar(keyOf(chain.Account(1+i%(seats-1))), a.options.Genesis.Constants, a.closed, h, positions[i])
+				a.liars[i] = sparring.NewLiar(keyOf(chain.Account(1+i%(seats-1))), a.constants, a.closed, h, positions[i])
 			}
 		})
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/lab/sparring"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/validator"
 )
@@ -29,7 +30,7 @@ type DefendReport struct {
 	Messages uint32 `json:"messages"`
 	Steps    uint64 `json:"steps"`
 
-	ReadyS float64 `json:"ready_s"` // from its start until every due move is on offer
+	ReadyS float64 `json:"ready_s"` // from its start until it has answered every due move
 	Due    uint32  `json:"due"`     // how many those were
 
 	// From then on, counting only the time for which a block waited for it.
@@ -67,7 +68,7 @@ func Defend(ctx context.Context, d Defence) (DefendReport, error) {
 		return DefendReport{}, err
 	}
 	if d.Cold {
-		if err := os.RemoveAll(a.options.DataDir); err != nil {
+		if err := os.RemoveAll(a.dataDir); err != nil {
 			return DefendReport{}, err
 		}
 	}
@@ -84,10 +85,13 @@ func Defend(ctx context.Context, d Defence) (DefendReport, error) {
 // openGame plays until the validator has split a node of at most some height, and
 // the liars have nothing left to do.
 func (r *DefendReport) openGame(ctx context.Context, a *arena, height int) error {
-	p := a.ledger.Start(ctx, a.options)
+	p := sparring.Start(ctx, a.options)
 	defer p.Stop() //nolint:errcheck // it matters only where it is returned
-	for lowest := a.options.Genesis.Constants.TraceBits; lowest > height; {
-		if err := p.Settle(ctx); err != nil {
+	if err := p.AwaitReady(ctx); err != nil {
+		return err
+	}
+	for lowest := a.constants.TraceBits; lowest > height; {
+		if _, err := a.ledger.Ask(ctx); err != nil {
 			return err
 		}
 		b, err := r.playBlock(a)
@@ -112,12 +116,16 @@ func (r *DefendReport) openGame(ctx context.Context, a *arena, height int) error
 
 func (r *DefendReport) finishGame(ctx context.Context, a *arena) error {
 	began := time.Now()
-	p := a.ledger.Start(ctx, a.options)
+	p := sparring.Start(ctx, a.options)
 	defer p.Stop() //nolint:errcheck // it matters only where it is returned
-	if err := p.Settle(ctx); err != nil {
+	if err := p.AwaitReady(ctx); err != nil {
 		return err
 	}
-	r.ReadyS, r.Due = time.Since(began).Seconds(), p.Status().MovesDue
+	due, err := a.ledger.Ask(ctx)
+	if err != nil {
+		return err
+	}
+	r.ReadyS, r.Due = time.Since(began).Seconds(), uint32(due)
 
 	var busy, cpu time.Duration
 	untimed := r.HonestMoves + uint64(r.Due)
@@ -126,7 +134,7 @@ func (r *DefendReport) finishGame(ctx context.Context, a *arena) error {
 			return err
 		}
 		began, cpuBefore := time.Now(), cpuTime()
-		if err := p.Settle(ctx); err != nil {
+		if _, err := a.ledger.Ask(ctx); err != nil {
 			return err
 		}
 		if r.Proofs < r.Lies {
@@ -151,7 +159,7 @@ func (r *DefendReport) playBlock(a *arena) (*chain.Block, error) {
 			}
 		}
 	}
-	if c := a.options.Genesis.Constants; b.Height > c.EpochBlocks+c.Window+c.Bounds().DisputeBound {
+	if c := a.constants; b.Height > c.EpochBlocks+c.Window+c.Bounds().DisputeBound {
 		return nil, errors.New("the epoch was not paid within the bound")
 	}
 	return b, nil
@@ -163,10 +171,9 @@ func (a *arena) paid() (paid bool) {
 }
 
 func (r *DefendReport) check(a *arena) error {
-	_, confirmed, err := a.ledger.Decided(context.Background(), 1)
+	var confirmed ledger.Epoch
+	a.ledger.Look(func(l *ledger.Ledger) { confirmed, _ = l.Epoch(1) })
 	switch {
-	case err != nil:
-		return err
 	case confirmed.Span != a.span || confirmed.End != a.end:
 		return errors.New("a false claim was confirmed")
 	case r.Proofs != r.Lies:

@@ -1,38 +1,43 @@
 // Package sparring gives a validator something to fight within one process: the
-// ledger's real rules and pool, with no replicas and no clock, and liars. A
-// block is made only when the caller says so, which lets a test ask what is in
-// the very next one, and a benchmark time the validator alone.
+// ledger's real rules and pool, five replicas' ports with no consensus behind them,
+// and liars. Seats are asked and blocks are made only when the caller says so, which
+// lets a test ask what is in the very next one, and a benchmark time the validator alone.
 package sparring
 
 import (
-	"context"
 	"fmt"
-	"iter"
+	"maps"
 	"slices"
 	"sync"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/lab/instant"
-	"github.com/kestrel-bridge/kestrel/internal/rules/game"
+	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/rules/judge"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
-	"github.com/kestrel-bridge/kestrel/internal/validator"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
-// inboxPart is the most that one call of Inbox returns.
-const inboxPart = 1 << 16
-
-// Ledger is a validator.Ledger. It is safe for concurrent use.
+// Ledger is safe for concurrent use, but only one goroutine may call Ask and Commit.
 type Ledger struct {
-	mu      sync.Mutex
-	rules   *ledger.Ledger
-	pool    *instant.Pool[ticket]
-	blocks  []*chain.Block // without their entries and messages
-	inboxes map[uint64][]chain.Message
-	grew    chan struct{} // closed by the next block
-	salt    uint64
-	seats   []*seat
+	ports
+	manifest []byte
+	inboxes  partstore.Inboxes
+	changed  wait.Latest[struct{}] // It is set whenever a head would say something new.
+
+	mu    sync.Mutex
+	rules *ledger.Ledger
+	pool  *instant.Pool[chain.Name] // The ticket of a move that was not an answer is zero.
+	salt  uint64
+	// pooled names the answers that wait for a block with room, so that they are not asked for again.
+	pooled map[chain.Name]bool
+	// parts holds what has been supplied of the recorded state and the confirmed one, and of no others.
+	parts map[parts.ID][]byte
+	lines []*line // These are the playing connections.
 }
 
 // New returns a ledger before its first block.
@@ -41,52 +46,116 @@ func New(g *genesis.Genesis) (*Ledger, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Ledger{
-		rules: rules, pool: instant.New[ticket](),
-		inboxes: map[uint64][]chain.Message{}, grew: make(chan struct{}),
-	}, nil
+	l := &Ledger{
+		manifest: g.Manifest(), rules: rules, pool: instant.New[chain.Name](),
+		pooled: map[chain.Name]bool{}, parts: map[parts.ID][]byte{},
+	}
+	return l, l.ports.open(g)
 }
 
 // Offer puts a move in the pool as if the sender had signed it.
 func (l *Ledger) Offer(sender chain.Key, move chain.Move) chain.Reason {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	return l.offer(sender, move, chain.Name{})
+}
+
+func (l *Ledger) offer(sender chain.Key, move chain.Move, ticket chain.Name) chain.Reason {
 	l.salt++
 	expiry := l.rules.Height() + 2
 	if move.Kind().Game() {
 		expiry = l.rules.Height() + l.rules.Constants().MoveLifetime
 	}
-	return l.pool.Add(l.rules, chain.Entry{Sender: sender, Expiry: expiry, Salt: l.salt, Move: move}, ticket{})
+	return l.pool.Add(l.rules, chain.Entry{Sender: sender, Expiry: expiry, Salt: l.salt, Move: move}, ticket)
 }
 
-// Commit makes the next block.
-func (l *Ledger) Commit() (*chain.Block, error) {
+// Supply gives the replicas a whole state, as some other seat would.
+func (l *Ledger) Supply(s *machine.State) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.pool.Record(l.rules.ConfirmedEpoch()) // there are no replicas to wait for
-	l.pull()
+	index := s.Index()
+	l.parts[parts.IndexOf(s.Root())] = index.Encode()
+	for _, e := range index.Entries {
+		l.parts[e.ID()] = s.Part(e.Place)
+	}
+}
+
+// Commit makes the next block. It fails if a seat has given a wrong answer.
+func (l *Ledger) Commit() (*chain.Block, error) {
+	defer l.changed.Set(struct{}{})
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.rules.Stage() == chain.Recording && len(l.lacking()) == 0 {
+		l.pool.Record(l.rules.ConfirmedEpoch())
+	}
 	b, answers := l.pool.Build(l.rules, 0)
 	if err := l.rules.Apply(b); err != nil {
 		return nil, err
 	}
-	l.inboxes[b.Outcome.Epoch] = append(l.inboxes[b.Outcome.Epoch], b.Outcome.Messages...)
-	kept := *b
-	kept.Outcome.Messages = nil
-	kept.Entries = nil
-	l.blocks = append(l.blocks, &kept)
-	close(l.grew)
-	l.grew = make(chan struct{})
+	l.inboxes.Extend(b.Outcome.Epoch, b.Outcome.FirstMessage, b.Outcome.Messages)
+	kept := map[parts.ID]bool{}
+	for _, id := range l.wanted() {
+		kept[id] = true
+	}
+	maps.DeleteFunc(l.parts, func(id parts.ID, _ []byte) bool { return !kept[id] })
 	for _, a := range answers {
-		a.Ticket.answer()
+		if l.pooled[a.Ticket] && wrong(a.Receipt.Reason) {
+			return nil, fmt.Errorf("the answer for %+v is refused: %w", a.Ticket, a.Receipt.Reason)
+		}
+		delete(l.pooled, a.Ticket)
 	}
 	return b, nil
 }
 
-// Drain empties the pool, and answers nobody.
+// wrong tells the reasons for which a replica would reset a connection from those for an answer that is only late.
+func wrong(r chain.Reason) bool {
+	return r == chain.Malformed || r == chain.Oversized || r == chain.BadProof
+}
+
+// wanted lists the parts of the recorded state and the confirmed one, as far as their indexes are known.
+func (l *Ledger) wanted() (ids []parts.ID) {
+	s := l.rules.Standing()
+	roots := []chain.StateRoot{s.State}
+	if s.Stage > chain.Disputing {
+		roots = append(roots, s.End)
+	}
+	for _, root := range roots {
+		ids = append(ids, parts.IndexOf(root))
+		if index, err := parts.DecodeIndex(root, l.parts[parts.IndexOf(root)]); err == nil {
+			ids = append(ids, index.IDs()...)
+		}
+	}
+	return ids
+}
+
+func (l *Ledger) lacking() []parts.ID {
+	return slices.DeleteFunc(l.wanted(), func(id parts.ID) bool { return l.parts[id] != nil })
+}
+
+// readPart returns a part, packed, or nothing.
+func (l *Ledger) readPart(id parts.ID) []byte {
+	if id.Kind == parts.OfInbox {
+		packed, _ := l.inboxes.Get(id)
+		return packed
+	}
+	l.mu.Lock()
+	data := l.parts[id]
+	l.mu.Unlock()
+	switch {
+	case id == parts.ManifestOf(l.chain):
+		return l.manifest
+	case data == nil:
+		return nil
+	}
+	return partclient.Pack(id, data)
+}
+
+// Drain empties the pool.
 func (l *Ledger) Drain() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.pool.Drain()
+	clear(l.pooled)
 }
 
 // Look lets a function read the rules' state.
@@ -96,105 +165,8 @@ func (l *Ledger) Look(read func(*ledger.Ledger)) {
 	read(l.rules)
 }
 
-// Follow implements validator.Ledger.
-func (l *Ledger) Follow(ctx context.Context, from uint64) iter.Seq2[*chain.Block, error] {
-	return func(yield func(*chain.Block, error) bool) {
-		for height := from; ; height++ {
-			b, err := l.await(ctx, height)
-			if !yield(b, err) || err != nil {
-				return
-			}
-		}
-	}
+// Standing says where the epochs stand.
+func (l *Ledger) Standing() (s chain.Standing) {
+	l.Look(func(rules *ledger.Ledger) { s = rules.Standing() })
+	return s
 }
-
-func (l *Ledger) await(ctx context.Context, height uint64) (*chain.Block, error) {
-	for {
-		b, grew := l.block(height)
-		if b != nil {
-			return b, nil
-		}
-		select {
-		case <-grew:
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-	}
-}
-
-// block returns a block with its messages, or else a channel to wait on.
-func (l *Ledger) block(height uint64) (*chain.Block, <-chan struct{}) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if height > uint64(len(l.blocks)) {
-		return nil, l.grew
-	}
-	b := *l.blocks[height-1]
-	messages := l.inboxes[b.Outcome.Epoch]
-	if b.Outcome.Closed == nil && height < uint64(len(l.blocks)) {
-		messages = messages[:l.blocks[height].Outcome.FirstMessage]
-	}
-	b.Outcome.Messages = messages[b.Outcome.FirstMessage:]
-	return &b, nil
-}
-
-// Survey implements validator.Ledger.
-func (l *Ledger) Survey(context.Context) (validator.Survey, error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	r := l.rules
-	s := validator.Survey{
-		Chain: r.ID(), Height: r.Height(), Open: r.OpenEpoch(),
-		Messages: uint32(len(l.inboxes[r.OpenEpoch()])), Unpaid: map[uint64][]uint32{},
-	}
-	for epoch := range r.ConfirmedEpoch() {
-		s.Unpaid[epoch+1] = r.UnpaidPages(epoch + 1)
-	}
-	if r.Game() == nil {
-		return s, nil
-	}
-	disputed, _ := r.Epoch(r.Game().Epoch())
-	mirror, err := game.ReadMirror(r.Game().AppendMirror(nil))
-	s.Game, s.Close = mirror, closeOf(disputed)
-	return s, err
-}
-
-func closeOf(e ledger.Epoch) chain.Close {
-	return chain.Close{Epoch: e.Number, Start: e.Start, Inbox: e.Inbox, Messages: e.Messages, Withdrawals: e.Withdrawals}
-}
-
-// Decided implements validator.Ledger.
-func (l *Ledger) Decided(_ context.Context, epoch uint64) (chain.Close, chain.Confirmation, error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	e, _ := l.rules.Epoch(epoch)
-	if e.ConfirmedAt == 0 {
-		return chain.Close{}, chain.Confirmation{}, fmt.Errorf("epoch %d is not confirmed", epoch)
-	}
-	return closeOf(e), chain.Confirmation{Epoch: epoch, Span: e.Span, End: e.End, Claimant: e.Claimant}, nil
-}
-
-// Inbox implements validator.Ledger.
-func (l *Ledger) Inbox(_ context.Context, epoch uint64, first uint32) ([]chain.Message, error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	rest := l.inboxes[epoch][first:]
-	return slices.Clone(rest[:min(len(rest), inboxPart)]), nil
-}
-
-// Confirmed implements validator.Ledger.
-func (l *Ledger) Confirmed(context.Context) (uint64, error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.rules.ConfirmedEpoch(), nil
-}
-
-// Height implements validator.Ledger.
-func (l *Ledger) Height() uint64 {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.rules.Height()
-}
-
-// Switch implements validator.Ledger. There is no other replica.
-func (*Ledger) Switch() {}

@@ -1,0 +1,237 @@
+package sparring
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/seat"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
+)
+
+// There are five replicas, which count from 1, and the first always leads.
+const (
+	Replicas = 5
+	Leader   = 1
+)
+
+// Step is something that is about to happen on a connection to a replica.
+type Step struct {
+	Replica int
+	Purpose seatwire.Purpose
+	Message seatwire.Message // It is nil for the handshake, and otherwise on its way in either direction.
+}
+
+// ports is the replicas' ends of the seats' port. Connections are pipes, so a test can run on a false clock.
+type ports struct {
+	// Before is called before each step, and its connection carries nothing until it returns.
+	// It may be replaced until the first connection is made.
+	Before func(Step)
+
+	chain     chain.ID
+	authority chain.Key
+	blockTime time.Duration
+	hosts     [1 + Replicas]*seatwire.Host
+}
+
+func (p *ports) open(g *genesis.Genesis) error {
+	_, authority, _ := ed25519.GenerateKey(nil) // The system's randomness does not fail.
+	p.Before, p.chain, p.authority, p.blockTime = func(Step) {}, g.ID(), chain.KeyOf(authority), time.Duration(g.Constants.BlockTime)
+	var seats []chain.Key
+	for _, s := range g.Seats {
+		seats = append(seats, g.Accounts[s.Account].Key)
+	}
+	for replica := 1; replica <= Replicas; replica++ {
+		public, secret, _ := ed25519.GenerateKey(nil)
+		certificate, certificateErr := x509.CreateCertificate(nil, new(x509.Certificate), new(x509.Certificate), public, authority)
+		key, keyErr := x509.MarshalPKCS8PrivateKey(secret)
+		// A seat may call as often as it likes, so that a benchmark's restart does not wait.
+		host, err := seatwire.NewHost(p.chain, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}),
+			pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), seatwire.Timing{})
+		if err := errors.Join(certificateErr, keyErr, err); err != nil {
+			return fmt.Errorf("making a replica's credentials: %w", err)
+		}
+		host.Seat(seats)
+		p.hosts[replica] = host
+	}
+	return nil
+}
+
+// Seat is how a key reaches the replicas. A port's address is its replica's number.
+func (l *Ledger) Seat(secret ed25519.PrivateKey) seat.Config {
+	c := seat.Config{Secret: secret, Chain: l.chain, Authority: l.authority}
+	for replica := 1; replica <= Replicas; replica++ {
+		c.Ports = append(c.Ports, strconv.Itoa(replica))
+	}
+	c.Dial = func(_ context.Context, address string) (net.Conn, error) {
+		replica, err := strconv.Atoi(address)
+		if err != nil {
+			return nil, err
+		}
+		near, far := net.Pipe()
+		go l.serve(replica, far)
+		return near, nil
+	}
+	return c
+}
+
+// line is one connection.
+type line struct {
+	*seatwire.Conn
+	step    Step
+	seat    chain.Key
+	before  func(Step)
+	closed  chan struct{}
+	asks    chan seatwire.Ask
+	answers chan seatwire.Answer
+	// turn has one place, which a step holds, so that one which hangs stops both directions.
+	turn    chan struct{}
+	backing seatwire.Backing // The ledger's lock guards this.
+}
+
+func (n *line) pass(m seatwire.Message) {
+	n.turn <- struct{}{}
+	n.before(Step{n.step.Replica, n.step.Purpose, m})
+	<-n.turn
+}
+
+func (n *line) send(m seatwire.Message) error {
+	n.pass(m)
+	return n.Send(m)
+}
+
+func (n *line) receive() (seatwire.Message, error) {
+	m, err := n.Receive(0)
+	if err == nil {
+		n.pass(m)
+	}
+	return m, err
+}
+
+func (l *Ledger) serve(replica int, raw net.Conn) {
+	defer raw.Close()
+	packet := make([]byte, 2*seatwire.KnockSize)
+	size, _ := raw.Read(packet) // A packet that is cut short is refused.
+	guest, reply, refusal := l.hosts[replica].Admit(packet[:size], false, time.Now())
+	if refusal == nil && guest.Purpose == seatwire.Relay {
+		l.Before(Step{replica, guest.Purpose, nil})
+		replica = Leader
+		guest, reply, refusal = l.hosts[replica].Admit(guest.Onward, true, time.Now())
+	}
+	step := Step{Replica: replica, Purpose: guest.Purpose}
+	if refusal == nil {
+		l.Before(step)
+	}
+	if _, err := raw.Write(reply); err != nil || refusal != nil {
+		return
+	}
+	n := &line{
+		Conn: seatwire.NewConn(raw, guest.Cipher), step: step, seat: guest.Seat, before: l.Before, closed: make(chan struct{}),
+		asks: make(chan seatwire.Ask), answers: make(chan seatwire.Answer, seatwire.MaxAsked), turn: make(chan struct{}, 1),
+	}
+	if guest.Purpose == seatwire.Fetch {
+		l.serveParts(n)
+	} else {
+		l.servePlay(n)
+	}
+}
+
+func (l *Ledger) serveParts(n *line) {
+	for {
+		m, _ := n.receive()
+		want, ok := m.(seatwire.Want)
+		if !ok || n.send(seatwire.Part(l.readPart(parts.ID(want)))) != nil {
+			return
+		}
+	}
+}
+
+func (l *Ledger) servePlay(n *line) {
+	var speaking sync.WaitGroup
+	speaking.Go(func() { l.speak(n) })
+	l.change(func() { l.lines = append(l.lines, n) })
+	for listening := true; listening; {
+		m, _ := n.receive()
+		switch m := m.(type) {
+		case seatwire.Backing:
+			l.change(func() { n.backing = m })
+		case seatwire.Answer:
+			n.answers <- m
+		default:
+			listening = false
+		}
+	}
+	l.drop(n)
+	close(n.closed)
+	speaking.Wait()
+}
+
+func (l *Ledger) drop(n *line) {
+	n.Close()
+	l.change(func() { l.lines = slices.DeleteFunc(l.lines, func(other *line) bool { return other == n }) })
+}
+
+func (l *Ledger) change(do func()) {
+	defer l.changed.Set(struct{}{})
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	do()
+}
+
+// speak sends a head whenever there is news or time has passed, and one before each ask.
+func (l *Ledger) speak(n *line) {
+	for {
+		_, changed := l.changed.Get()
+		if n.send(l.head(n)) != nil {
+			return
+		}
+		select {
+		case <-changed:
+		case <-time.After(seatwire.TimingOf(l.blockTime).Head):
+		case ask := <-n.asks:
+			if n.send(l.head(n)) != nil || n.send(ask) != nil {
+				return
+			}
+		case <-n.closed:
+			return
+		}
+	}
+}
+
+func (l *Ledger) head(n *line) seatwire.Head {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	h := seatwire.Head{
+		Replica: uint8(n.step.Replica), Leader: Leader, Term: 1, BlockTime: l.blockTime,
+		Serving: true, Height: l.rules.Height(), Standing: l.rules.Standing(),
+	}
+	g := l.rules.Game()
+	if g == nil {
+		return h
+	}
+	var backed chain.Span
+	if n.backing.About(h.Standing) {
+		h.Backed, backed = true, n.backing.Nodes[0].Span
+		_, h.Claimed = g.Info(g.Root(backed))
+		if !h.Claimed {
+			h.Refusal = l.rules.CanClaim(n.seat, backed)
+		}
+	}
+	for _, c := range g.Claims() {
+		if c.Span != backed {
+			h.Rival = max(h.Rival, uint32(c.Total))
+		}
+	}
+	return h
+}
