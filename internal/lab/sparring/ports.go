@@ -3,6 +3,7 @@ package sparring
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/rand"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
@@ -54,7 +55,7 @@ func (p *ports) open(g *genesis.Genesis) error {
 	}
 	for replica := 1; replica <= Replicas; replica++ {
 		public, secret, _ := ed25519.GenerateKey(nil)
-		certificate, certificateErr := x509.CreateCertificate(nil, new(x509.Certificate), new(x509.Certificate), public, authority)
+		certificate, certificateErr := x509.CreateCertificate(rand.Reader, new(x509.Certificate), new(x509.Certificate), public, authority)
 		key, keyErr := x509.MarshalPKCS8PrivateKey(secret)
 		// A seat may call as often as it likes, so that a benchmark's restart does not wait.
 		host, err := seatwire.NewHost(p.chain, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}),
