@@ -31,14 +31,15 @@ type player struct {
 
 	questions chan asked
 	answers   chan chan seatwire.Answer // Each gets one answer, and they are in the order of the questions.
-	headCame  chan struct{}
+	mayBack   chan struct{}             // It holds a token for each backing that the heads have allowed.
 }
 
 // play returns when the connection fails, or ctx ends.
 func (c *Client) play(ctx context.Context, conn *seatwire.Conn, l *link) error {
 	p := &player{
 		Client: c, conn: conn, link: l,
-		questions: make(chan asked, 2*seatwire.MaxAsked), answers: make(chan chan seatwire.Answer, ahead), headCame: make(chan struct{}, 1),
+		questions: make(chan asked, 2*seatwire.MaxAsked), answers: make(chan chan seatwire.Answer, ahead),
+		mayBack: make(chan struct{}, seatwire.BackingsPerHead),
 	}
 	tasks, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, func() { conn.Close() })
@@ -61,7 +62,9 @@ func (p *player) listen(context.Context) error {
 		case seatwire.Head:
 			replica = m.Replica
 			p.heard(p.link, m)
-			wait.Wake(p.headCame)
+			for range seatwire.BackingsPerHead {
+				wait.Wake(p.mayBack)
+			}
 		case seatwire.Ask:
 			if m.Begins {
 				turn = p.beginTurn(replica, m)
@@ -100,14 +103,14 @@ func (p *player) outdated(q asked) bool {
 	return q.turn != p.turns[q.replica]
 }
 
-// back sends the backing, and then each new one, but no more than one for each head.
+// back sends the backing, and then each new one, but no more than the heads allow.
 func (p *player) back(ctx context.Context) error {
 	for {
 		backing, changed := p.backing.Get()
 		if err := p.conn.Send(backing); err != nil {
 			return err
 		}
-		for _, event := range []<-chan struct{}{p.headCame, changed} {
+		for _, event := range []<-chan struct{}{changed, p.mayBack} {
 			select {
 			case <-event:
 			case <-ctx.Done():

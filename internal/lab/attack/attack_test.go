@@ -3,7 +3,6 @@ package attack
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -180,24 +179,19 @@ func TestTheLastMomentDelaysTheTrueClaim(t *testing.T) {
 	})
 }
 
-// Another lie has had the true path split down to its leaves, and the timers
-// that the late one must stop are all down there.
-func TestALateLieCatchesUpWithAPathThatIsSplitAlready(t *testing.T) {
-	everyWidth(t, small(32), func(t *testing.T, c chain.Constants) {
-		first := []Place{First}
-		w := newWorld(t, c, Group{Claims: 1, LieAt: first, Start: AfterHonest}, Group{Claims: 1, LieAt: first, Start: LastBlock})
-		moves := map[uint64]int{}
-		w.onBlock = func(b *chain.Block) {
-			for _, e := range b.Entries {
-				if member, ours := w.attacker.ours[e.Sender]; ours && member == 1 {
-					moves[b.Height]++
-				}
-			}
-		}
-		if w.truthWon(w.run()); !slices.Equal(slices.Collect(maps.Values(moves)), []int{int(c.PathMoves()) - 1}) {
-			t.Errorf("its moves were in these blocks: %v", moves)
-		}
-	})
+// A seat is asked only under what it backs, and a backing holds few nodes.
+func TestOneSeatCopiesMoreMovesInABlockThanItCanName(t *testing.T) {
+	w := newWorld(t, small(20), Group{Lies: 64, LieAt: []Place{Spread}}, Group{Members: 1, Tactics: []Tactic{Copy}})
+	w.away = always
+	most, copier := 0, len(w.attacker.ours)-1
+	w.onBlock = func(b *chain.Block) {
+		copies := slices.DeleteFunc(slices.Clone(b.Entries), func(e chain.Entry) bool { return w.attacker.ours[e.Sender] != copier })
+		most = max(most, len(copies))
+	}
+	w.truthWon(w.run())
+	if most != 64 {
+		t.Errorf("it made at most %d moves in a block", most)
+	}
 }
 
 func TestEveryStartAndTimingIsPlayedToTheProof(t *testing.T) {
@@ -268,7 +262,9 @@ func testTactics(t *testing.T, c chain.Constants) {
 		BorrowTime:   func(w *world, _ Outcome) bool { return w.falseMax <= 1 && w.lastLie > plain.lastLie },
 		WalkAway:     func(_ *world, o Outcome) bool { return o.Moves < plainMoves && o.Moves > o.Claims },
 		BuildOnFalse: refused(chain.Early),
-		Illegal:      refused(chain.Unbonded, chain.Late, chain.Expired, chain.Malformed, chain.Duplicate, chain.BadProof),
+		Illegal: func(w *world, o Outcome) bool {
+			return o.WrongAnswers > 0 && refused(chain.Unbonded, chain.Late, chain.Expired, chain.Malformed, chain.Duplicate, chain.BadProof)(w, o)
+		},
 		DoubleBond:   refused(chain.Unbonded, chain.Locked),
 		ForgedPayout: refused(chain.Early, chain.BadProof, chain.Malformed, chain.Duplicate),
 	} {

@@ -121,7 +121,7 @@ func (a *Attacker) Truth(epoch uint64) (chain.Span, bool) {
 }
 
 // Racing reports whether a group that is to claim an epoch before the honest side
-// has yet to send its first claim.
+// has yet to give its first claim.
 func (a *Attacker) Racing(epoch uint64) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -145,13 +145,15 @@ func (a *Attacker) Run(ctx context.Context, addrs []string) error {
 	}
 	defer c.Close()
 	s := &sender{Attacker: a, client: c, cores: make(chan struct{}, a.executor.options.Cores)}
-	if s.seats, err = a.takeSeats(addrs); err != nil {
+	working, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	s.seats, err = a.takeSeats(working, addrs)
+	if err != nil {
 		return err
 	}
-	defer s.seats.close()
+	defer s.seats.running.Wait()
 	defer s.sending.Wait()
 
-	working, stop := context.WithCancelCause(ctx)
 	var wg sync.WaitGroup
 	for _, work := range []func() error{
 		func() error { return s.stake(working) },
@@ -168,12 +170,12 @@ func (a *Attacker) Run(ctx context.Context, addrs []string) error {
 		select {
 		case <-a.changed:
 			s.dispatch(ctx, a.orders())
-			wait.For(working, time.Duration(a.constants.BlockTime)/50) // so that forgeries and receipts are taken in batches
+			s.seats.back()
+			wait.For(working, time.Duration(a.constants.BlockTime)/50) // so that forgeries are taken in batches
 		case <-working.Done():
 		}
 	}
 	wg.Wait()
-	stop(nil)
 	if err := context.Cause(working); !errors.Is(err, errOver) {
 		return err
 	}
@@ -212,12 +214,20 @@ func (a *Attacker) campaignOf(closing *chain.Block) *campaign {
 // staleBlocks is how far behind the ledger the attacker may be, and still move.
 const staleBlocks = 20
 
+// playing is the campaign whose game is open, if the attacker has kept up with it.
+func (a *Attacker) playing() *campaign {
+	if a.height+staleBlocks < a.head {
+		return nil
+	}
+	return a.campaigns[a.decided+1]
+}
+
 // orders are those of the game being played.
 func (a *Attacker) orders() []order {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	c := a.campaigns[a.decided+1]
-	if c == nil || a.height+staleBlocks < a.head {
+	c := a.playing()
+	if c == nil {
 		return nil
 	}
 	c.fault = a.fault

@@ -10,12 +10,13 @@ import (
 )
 
 // campaign is the attack on one epoch, from its close to its decision. Blocks,
-// forgeries and receipts go in, and orders come out.
+// forgeries and questions go in, and orders, backings and answers come out.
 type campaign struct {
 	constants chain.Constants
 	squads    []*squad
 	squadOf   map[int]*squad    // the first to which each member belongs
 	ours      map[chain.Key]int // the dishonest validators
+	close     chain.Close
 	game      *game.Game
 
 	closed, height uint64
@@ -33,9 +34,8 @@ type campaign struct {
 
 	owners  map[chain.Node]*lie // of the nodes that a lie means to defend
 	pending []chain.Node        // owned and rivaled; some have been answered
-	// sent holds back each task until after a height: for good, unless it is
-	// refused, and then so that it is sent at most once a block.
-	sent map[taskKey]uint64
+	ordered map[taskKey]bool    // Each legal move is ordered once, and stays in a hand until it is needed no more.
+	hands   map[way]*hand
 
 	falseLeaves []chain.Node // reached by lies that will try to prove them
 	bonded      map[int]bool // validators who have a bond locked
@@ -50,11 +50,11 @@ func newCampaign(c chain.Constants, closing *chain.Block, squads []*squad, ours 
 		}
 	}
 	return &campaign{
-		constants: c, squads: squads, squadOf: squadOf, ours: ours,
+		constants: c, squads: squads, squadOf: squadOf, ours: ours, close: *closed,
 		game:   game.New(closed.Epoch, closed.Start, c.TraceBits, c.Window),
 		closed: closing.Height, height: closing.Height,
-		bySpan: map[chain.Span]*lie{}, owners: map[chain.Node]*lie{}, sent: map[taskKey]uint64{},
-		bonded: map[int]bool{},
+		bySpan: map[chain.Span]*lie{}, owners: map[chain.Node]*lie{}, ordered: map[taskKey]bool{},
+		hands: map[way]*hand{}, bonded: map[int]bool{},
 	}
 }
 
@@ -151,7 +151,7 @@ func (c *campaign) adopt(n chain.Node, l *lie) {
 	}
 }
 
-// orders are the moves to send now. They are not given again unless they fail.
+// orders are the moves to work out now.
 func (c *campaign) orders() []order {
 	c.start()
 	if c.truth == nil {
@@ -175,12 +175,7 @@ func (c *campaign) postClaims(b *batch) {
 		if l.posted || !c.mayClaim(l) {
 			continue
 		}
-		root := c.game.Root(l.span)
-		l.squad.claiming = true
-		c.enqueue(b, l.signer(), taskKey{root, true}, l)
-		if c.lastCall(c.game.Ticks()) {
-			c.catchUp(b, l, root)
-		}
+		c.enqueue(b, l.signer(), taskKey{c.game.Root(l.span), true}, l)
 	}
 }
 
@@ -223,7 +218,10 @@ func (c *campaign) defendLies(b *batch) {
 	for _, n := range c.pending {
 		if n.Height == 0 {
 			leaves = append(leaves, n)
-		} else if c.defend(b, c.owners[n], n); c.isSent(taskKey{node: n}) {
+			continue
+		}
+		c.defend(b, c.owners[n], n)
+		if c.ordered[taskKey{node: n}] {
 			splits, bytes = splits+1, bytes+uint64(len(n.Span))<<c.constants.SplitWidth(n.Height)
 		}
 	}
@@ -241,7 +239,7 @@ func (c *campaign) defendLies(b *batch) {
 // defend answers a rivaled node if it has a true rival. A rival that is only another
 // lie is left alone, so that the foremost lie can run ahead of them all.
 func (c *campaign) defend(b *batch, l *lie, n chain.Node) {
-	if c.isSent(taskKey{node: n}) {
+	if c.ordered[taskKey{node: n}] {
 		return
 	}
 	opposed := false
@@ -252,22 +250,6 @@ func (c *campaign) defend(b *batch, l *lie, n chain.Node) {
 		return
 	}
 	c.enqueue(b, l.signer(), taskKey{node: n}, l)
-	if opposed {
-		c.catchUp(b, l, n)
-	}
-}
-
-// catchUp follows a lie's move at n with the next ones on its path, for as long as
-// the honest side has split their rivals already. The true timers run further down,
-// so these moves must share a block to stop them, though each needs the one before.
-func (c *campaign) catchUp(b *batch, l *lie, n chain.Node) {
-	for n.Height > 0 {
-		n = strategy.Descend(n, l, l.at, n.Height-c.constants.SplitWidth(n.Height))
-		if rival, _ := c.game.Info(l.trueRival(n)); !rival.Bisected || !l.plays(n) || !c.mayMove(l, n) {
-			return
-		}
-		c.enqueue(b, l.signer(), taskKey{node: n}, l)
-	}
 }
 
 // copyHonest posts the true claim if that is the squad's job, and then races the

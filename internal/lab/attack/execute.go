@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
 	"github.com/kestrel-bridge/kestrel/internal/vm/history"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
@@ -131,6 +132,7 @@ func (a *Attacker) executeBlock(ctx context.Context, b *chain.Block) error {
 		}
 		wg.Go(func() {
 			l.forgery = forge(t, s)
+			l.claim = strategy.Claim(a.constants, t.epoch, l)
 			a.update(func() { c.add(l) })
 			<-cores
 		})

@@ -78,7 +78,7 @@ func playWorst(t *testing.T, c chain.Constants, claims int) (wait, fullBlocks ui
 		return len(w.ledger.Game().Claims()) > claims && w.missed < c.CensorshipBudget+c.AbsenceBudget
 	}
 	w.onBlock = func(b *chain.Block) {
-		if !b.Outcome.Tick {
+		if !b.Tick {
 			fullBlocks++
 		}
 	}

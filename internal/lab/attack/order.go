@@ -2,14 +2,14 @@ package attack
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
 )
 
-// order is some moves for one key to sign and send.
+// order is some moves for one key to make. The legal moves of a dispute go into its
+// hand, and all others to the public port. An illegal one with a key goes both ways.
 type order struct {
 	squad  *squad
 	signer int
@@ -17,7 +17,6 @@ type order struct {
 
 	// stamp fills these in.
 	campaign *campaign // which takes the answers
-	height   uint64    // of the block after which it was given
 	expiry   uint64    // unless it is set
 
 	illegal bool // the ledger must refuse them all
@@ -28,14 +27,29 @@ type order struct {
 type task struct {
 	key  taskKey
 	move func() chain.Move
+	copy bool // It is a move of the true history.
 }
 
-// taskKey names a claim, or the answer to a node. It is zero for a task that is
-// tried only once.
+// taskKey names a claim, or the answer to a node. It is zero for a task that
+// only the public port gets.
 type taskKey struct {
 	node  chain.Node
 	claim bool
 }
+
+// name is the question that the task answers.
+func (k taskKey) name() chain.Name {
+	switch {
+	case k.claim:
+		return chain.NameOf(chain.Claim{Epoch: k.node.Epoch, Span: k.node.Span})
+	case k.node.Height == 0:
+		return chain.NameOf(chain.Prove{Node: k.node})
+	}
+	return chain.NameOf(chain.Split{Node: k.node})
+}
+
+// plays reports whether the order is for legal moves of a dispute.
+func (o order) plays() bool { return !o.illegal && o.tasks[0].key != taskKey{} }
 
 func ready(moves ...chain.Move) []task {
 	tasks := make([]task, len(moves))
@@ -56,13 +70,12 @@ type signer struct {
 	member int
 }
 
-func (c *campaign) isSent(key taskKey) bool { return c.sent[key] >= c.height }
-
 func (c *campaign) enqueue(b *batch, by signer, key taskKey, h strategy.History) {
-	if c.isSent(key) {
+	if c.ordered[key] {
 		return
 	}
-	c.sent[key] = math.MaxUint64
+	c.ordered[key] = true
+	c.hand(way{signer: by.member}).coming++
 	if _, ok := b.index[by]; !ok {
 		if b.index == nil {
 			b.index = map[signer]int{}
@@ -70,12 +83,20 @@ func (c *campaign) enqueue(b *batch, by signer, key taskKey, h strategy.History)
 		b.index[by], b.orders = len(b.orders), append(b.orders, order{squad: by.squad, signer: by.member})
 	}
 	o := &b.orders[b.index[by]]
-	o.tasks = append(o.tasks, task{key, func() chain.Move {
-		if key.claim {
-			return strategy.Claim(c.constants, key.node.Epoch, h)
+	o.tasks = append(o.tasks, c.task(key, h))
+}
+
+func (c *campaign) task(key taskKey, h strategy.History) task {
+	l, lying := h.(*lie)
+	return task{key: key, copy: !lying, move: func() chain.Move {
+		switch {
+		case !key.claim:
+			return strategy.Answer(c.constants, key.node, h)
+		case lying:
+			return l.claim
 		}
-		return strategy.Answer(c.constants, key.node, h)
-	}})
+		return strategy.Claim(c.constants, key.node.Epoch, h)
+	}}
 }
 
 // stamp makes orders ready to leave the campaign.
@@ -83,13 +104,13 @@ func (c *campaign) stamp(orders []order) []order {
 	orders = slices.DeleteFunc(orders, func(o order) bool { return len(o.tasks) == 0 })
 	for i := range orders {
 		o := &orders[i]
-		o.campaign, o.height, o.expiry = c, c.height, cmp.Or(o.expiry, expiry(c.constants, c.height))
+		o.campaign, o.expiry = c, cmp.Or(o.expiry, expiry(c.constants, c.height))
 	}
 	return orders
 }
 
-// answered takes the ledger's answer to one task of an order.
-func (c *campaign) answered(o order, t task, m chain.Move, reason chain.Reason) {
+// answered takes the public port's answer to one move of an order.
+func (c *campaign) answered(o order, m chain.Move, reason chain.Reason) {
 	s := o.squad
 	if reason != chain.OK {
 		s.outcome.Refused[reason]++
@@ -98,10 +119,5 @@ func (c *campaign) answered(o order, t task, m chain.Move, reason chain.Reason) 
 	}
 	if page, ok := m.(chain.PayPage); ok && s.outcome.Won && (reason == chain.OK || reason == chain.Duplicate) {
 		s.outcome.Stolen += c.truth.loot(page)
-	}
-	switch reason {
-	case chain.Busy, chain.Expired, chain.FarExpiry, chain.Unbonded, chain.UnknownNode, chain.Unrivaled:
-		c.sent[t.key] = o.height
-	default: // it is done, or never can be
 	}
 }

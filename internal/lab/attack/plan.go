@@ -1,5 +1,5 @@
 // Package attack is the bridge's opponent: validators who collude to confirm a
-// lie or, failing that, to make everyone wait. It uses only the public API.
+// lie or, failing that, to make everyone wait. It uses only the replicas' two ports.
 //
 // Executing a false history would cost as much as the true one, thousands of
 // times over. But the game cannot tell how a history was made, only where it
@@ -10,7 +10,8 @@
 // A Plan and the constants fix who claims what (this file) and where it goes
 // wrong (places.go and nest.go). A campaign turns each block of one epoch's game
 // into the next moves, without sending any (campaign.go, timing.go and tricks.go),
-// and a thin shell signs and sends them (attacker.go). The Stuffer fills blocks
+// and says what each seat must back to be asked for them (hand.go). A thin shell does
+// the rest (attacker.go, send.go and seats.go). The Stuffer fills blocks
 // and floods the API.
 package attack
 

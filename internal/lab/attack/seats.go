@@ -1,65 +1,107 @@
 package attack
 
 import (
-	"errors"
+	"context"
+	"slices"
 	"sync"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seat"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 )
 
-// way names one of a dishonest validator's two clients. Illegal moves have their
-// own, since a bad body ends its connection's turn, and would hold up the lies.
-type way struct {
-	signer  int
-	illegal bool
+// seats holds the dishonest validators' clients of the seats' port. The attacker's lock guards it.
+type seats struct {
+	*Attacker
+	ctx     context.Context // The clients run until it ends.
+	running sync.WaitGroup
+	ports   []string
+	clients map[way]*seatClient
 }
 
-// seats holds the dishonest validators' clients of the seats' port. None of them
-// is sent blocks: the attacker follows those once, on the public port.
-type seats struct {
-	attacker *Attacker
-	doors    []string
-
-	mu      sync.Mutex
-	clients map[way]*seat.Client
+type seatClient struct {
+	*seat.Client
+	backed []chain.Node
 }
 
 // takeSeats connects every member of a group, so that no first move waits for a handshake.
-func (a *Attacker) takeSeats(replicas []string) (_ *seats, err error) {
-	s := &seats{attacker: a, doors: a.doors, clients: map[way]*seat.Client{}}
-	if len(s.doors) == 0 {
-		s.doors, err = seat.DefaultDoors(replicas)
-	}
-	for _, squad := range a.squads {
-		for _, member := range squad.members {
-			_, dialErr := s.client(way{signer: member})
-			err = errors.Join(err, dialErr)
+func (a *Attacker) takeSeats(ctx context.Context, replicas []string) (_ *seats, err error) {
+	s := &seats{Attacker: a, ctx: ctx, ports: a.doors, clients: map[way]*seatClient{}}
+	if len(s.ports) == 0 {
+		s.ports, err = seat.DefaultPorts(replicas)
+		if err != nil {
+			return nil, err
 		}
 	}
-	if err != nil {
-		s.close()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, squad := range a.squads {
+		for _, member := range squad.members {
+			s.connect(way{signer: member})
+		}
 	}
-	return s, err
+	return s, nil
 }
 
-func (s *seats) client(w way) (*seat.Client, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if c := s.clients[w]; c != nil {
-		return c, nil
+func (s *seats) connect(w way) {
+	if s.clients[w] != nil || s.ctx.Err() != nil {
+		return
 	}
-	a := s.attacker
-	c, err := seat.Dial(seat.Config{Secret: a.keys[w.signer].secret, Genesis: a.genesis, Doors: s.doors, SubmitOnly: true})
-	if err == nil {
-		s.clients[w] = c
-	}
-	return c, err
+	c := seat.New(seat.Config{
+		Secret: s.keys[w.signer].secret, Chain: s.chain, Authority: s.genesis.Authority, Ports: s.ports,
+		Oracle: func(_ context.Context, q seatwire.Question) seatwire.Answer { return s.answer(w, q) },
+	})
+	s.clients[w] = &seatClient{Client: c}
+	s.running.Go(func() { c.Run(s.ctx) })
 }
 
-func (s *seats) close() {
+// back tells the ledger of every hand that has changed.
+func (s *seats) back() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, c := range s.clients {
-		c.Close()
+	if c := s.playing(); c != nil {
+		for w := range c.hands {
+			if len(c.hands[w].cards) > 0 {
+				s.connect(w)
+			}
+		}
 	}
+	for w := range s.clients {
+		s.backOne(w)
+	}
+}
+
+// backOne sends nothing new if nothing has changed, since a seat may send only a few backings.
+func (s *seats) backOne(w way) {
+	var b seatwire.Backing
+	if c := s.playing(); c != nil {
+		b = c.backing(w)
+	}
+	if client := s.clients[w]; client != nil && !slices.Equal(b.Nodes, client.backed) {
+		client.backed = b.Nodes
+		client.Back(b)
+	}
+}
+
+// answer passes pages and parts, which would only help the honest side.
+func (s *seats) answer(w way, q seatwire.Question) seatwire.Answer {
+	move, ok := s.play(w, q)
+	if !ok {
+		return nil
+	}
+	s.record.Answer(chain.KeyOf(s.keys[w.signer].secret), move)
+	return chain.AppendMove(nil, move)
+}
+
+func (s *seats) play(w way, q seatwire.Question) (chain.Move, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := s.playing()
+	if c == nil || q.ForPart() || q.Move.Kind == chain.KindPayPage {
+		return nil, false
+	}
+	news, _ := s.clients[w].News()
+	move, ok := c.answer(w, q.Move, news.Leader.Height)
+	s.backOne(w)
+	return move, ok
 }

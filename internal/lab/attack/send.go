@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -18,7 +17,7 @@ import (
 // envelopeBytes leaves room in an envelope for its largest move and its signature.
 const envelopeBytes = chain.MaxEnvelopeSize - 2*chain.MaxProofSize
 
-// sender signs orders and submits them. The game bounds how many are under way,
+// sender carries orders out. The game bounds how many are under way,
 // since a campaign gives no order for a move that is.
 type sender struct {
 	*Attacker
@@ -40,28 +39,41 @@ func (s *sender) dispatch(ctx context.Context, orders []order) {
 	}
 }
 
-// send works out an order's moves, and submits them in as few envelopes as it can.
+// send works out an order's moves, and passes them on.
 func (s *sender) send(ctx context.Context, o order) {
-	var wg sync.WaitGroup
-	defer wg.Wait()
-	var moves []chain.Move
-	size := 0
+	moves := make([]chain.Move, len(o.tasks))
 	for i, t := range o.tasks {
 		s.cores <- struct{}{}
-		m := t.move()
+		moves[i] = t.move()
 		<-s.cores
-		moves, size = append(moves, m), size+chain.Size(m)
+	}
+	s.update(func() {
+		o.campaign.deal(o, moves)
+		s.seats.backOne(way{signer: o.signer})
+	})
+	if !o.plays() {
+		s.submitAll(ctx, o, moves)
+	}
+}
+
+// submitAll sends moves to the public port, in as few envelopes as it can.
+func (s *sender) submitAll(ctx context.Context, o order, moves []chain.Move) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	first, size := 0, 0
+	for i, m := range moves {
+		size += chain.Size(m)
+		batch := moves[first : i+1]
 		// A user's move travels alone, and so comes first in an order.
-		if !m.Kind().Game() || i == len(o.tasks)-1 || len(moves) == chain.MaxEnvelopeMoves || size > envelopeBytes {
-			tasks, batch := o.tasks[i+1-len(moves):i+1], moves
-			wg.Go(func() { s.submit(ctx, o, tasks, batch) })
-			moves, size = nil, 0
+		if !m.Kind().Game() || i == len(moves)-1 || len(batch) == chain.MaxEnvelopeMoves || size > envelopeBytes {
+			wg.Go(func() { s.submit(ctx, o, batch) })
+			first, size = i+1, 0
 		}
 	}
 }
 
-func (s *sender) submit(ctx context.Context, o order, tasks []task, moves []chain.Move) {
-	receipts, err := s.deliver(ctx, o, s.sign(o.signer, o.expiry, moves...))
+func (s *sender) submit(ctx context.Context, o order, moves []chain.Move) {
+	receipts, err := s.record.Submit(ctx, s.client, s.sign(o.signer, o.expiry, moves...).Encode())
 	var refusal chain.Reason
 	if err != nil && !errors.As(err, &refusal) {
 		if ctx.Err() == nil {
@@ -70,27 +82,13 @@ func (s *sender) submit(ctx context.Context, o order, tasks []task, moves []chai
 		return
 	}
 	s.update(func() {
-		for i, t := range tasks {
+		for i, m := range moves {
 			if i < len(receipts) {
 				refusal = receipts[i].Reason
 			}
-			o.campaign.answered(o, t, moves[i], refusal)
+			o.campaign.answered(o, m, refusal)
 		}
 	})
-}
-
-// deliver sends the moves of a dispute to the seats' port. The public port takes
-// the rest: users' moves, pages, which need no seat, and all that the thief sends.
-func (s *sender) deliver(ctx context.Context, o order, e chain.Envelope) ([]chain.Receipt, error) {
-	disputes := func(m chain.Move) bool { return m.Kind().Game() && m.Kind() != chain.KindPayPage }
-	if o.signer == thief || !slices.ContainsFunc(e.Moves, disputes) {
-		return s.record.Submit(ctx, s.client, e.Encode())
-	}
-	c, err := s.seats.client(way{o.signer, o.illegal})
-	if err != nil {
-		return nil, err
-	}
-	return s.record.Offer(ctx, c, e)
 }
 
 func (s *sender) sign(signer int, expiry uint64, moves ...chain.Move) chain.Envelope {
@@ -113,6 +111,12 @@ func (s *sender) sendBare(ctx context.Context, o order) {
 		return
 	}
 	s.send(ctx, o)
+	if len(o.tasks) > 1 {
+		// With its stake back the signer could be asked for the claims, and they would be legal.
+		wait.For(ctx, illegalBlocks*s.blockTime())
+		s.update(func() { o.campaign.hand(way{o.signer, true}).cards = nil })
+		wait.For(ctx, s.blockTime())
+	}
 	if free > 0 {
 		if err := s.move(ctx, o.signer, chain.Stake{Amount: free}); err != nil && ctx.Err() == nil {
 			s.log.Warn("a validator could not restore its stake", "validator", o.signer, "error", err)

@@ -18,8 +18,11 @@ type Outcome struct {
 	Won     bool   `json:"won"`    // one of the false claims was confirmed
 	Stolen  uint64 `json:"stolen"` // and paid the thief this much
 
-	Refused map[chain.Reason]int `json:"refused,omitempty"`
-	Notes   []string             `json:"notes,omitempty"` // where it fell short of its plan
+	// WrongAnswers counts the illegal moves that it gave when it was asked. They get no reason.
+	WrongAnswers int `json:"wrong_answers,omitempty"`
+
+	Refused map[chain.Reason]int `json:"refused,omitempty"` // at the public port
+	Notes   []string             `json:"notes,omitempty"`   // where it fell short of its plan
 }
 
 // squad is a group in the field.
@@ -63,7 +66,8 @@ func (s *squad) report() Outcome {
 type lie struct {
 	*forgery
 	squad *squad
-	index int // among its squad's claims
+	index int         // among its squad's claims
+	claim chain.Claim // It is made with the forgery, since thousands may be wanted in one block.
 
 	posted     bool
 	postedTick uint64

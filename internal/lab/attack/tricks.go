@@ -22,7 +22,7 @@ func (c *campaign) tricks(legal []order) []order {
 			s.probed, orders = true, append(orders, c.jumpTheGun(s)...)
 		}
 		if s.uses(Illegal) && !s.sentLate && !c.game.EntryOpen() {
-			s.sentLate, orders = true, append(orders, s.trick(c.decoyClaim(s, 0, c.truth.epoch)))
+			s.sentLate, orders = true, append(orders, c.withDecoys(s.trick(), 0))
 		}
 	}
 	return append(append(orders, c.falseProofs()...), c.stretchBonds()...)
@@ -32,9 +32,19 @@ func (s *squad) trick(moves ...chain.Move) order {
 	return order{squad: s, signer: s.members[0], tasks: ready(moves...), illegal: true}
 }
 
+// withDecoys adds well-formed claims to an illegal order. A correct ledger does not ask for them.
+func (c *campaign) withDecoys(o order, numbers ...int) order {
+	for _, number := range numbers {
+		claim := c.decoyClaim(o.squad, number, c.truth.epoch)
+		o.tasks = append(o.tasks, task{key: taskKey{c.game.Root(claim.Span), true}, move: func() chain.Move { return claim }})
+	}
+	return o
+}
+
 // shadow gives each of a squad's legal moves an illegal twin: unbonded, late,
 // malformed and replayed, in turn. They share three orders, since three for each
-// member would cost the attack more time than its own moves do.
+// member would cost the attack more time than its own moves do. The twins that
+// a seat sends are also given as answers, to the question that the legal move answers.
 func (c *campaign) shadow(s *squad, legal []order) []order {
 	var tasks []task
 	seated := order{squad: s, illegal: true}
@@ -52,11 +62,12 @@ func (c *campaign) shadow(s *squad, legal []order) []order {
 		case s.illegal%4 == 2 && (t.key.node.Epoch == 1 || s.illegal%8 == 2):
 			expired.tasks = append(expired.tasks, task{move: t.move})
 		case s.illegal%4 == 2:
-			seated.tasks = append(seated.tasks, task{move: func() chain.Move { return inEpoch(t.move(), t.key.node.Epoch-1) }})
+			seated.tasks = append(seated.tasks, task{key: t.key, move: func() chain.Move { return inEpoch(t.move(), t.key.node.Epoch-1) }})
 		case s.illegal%4 == 0 && c.lastMove != nil:
-			seated.tasks = append(seated.tasks, ready(c.lastMove)...)
+			replayed := c.lastMove
+			seated.tasks = append(seated.tasks, task{key: t.key, move: func() chain.Move { return replayed }})
 		default:
-			seated.tasks = append(seated.tasks, task{move: func() chain.Move { return mangled(t.move()) }})
+			seated.tasks = append(seated.tasks, task{key: t.key, move: func() chain.Move { return mangled(t.move()) }})
 		}
 	}
 	return []order{seated, unbonded, expired}
@@ -105,16 +116,13 @@ func narrowed(m chain.Split) chain.Split {
 // falseProofs shows the judge each first false leaf that has been reached, with
 // the witness of the true one.
 func (c *campaign) falseProofs() []order {
-	var b batch
+	var orders []order
 	for _, n := range c.falseLeaves {
 		l := c.owners[n]
-		c.enqueue(&b, l.signer(), taskKey{node: n}, l)
+		orders = append(orders, order{squad: l.squad, signer: l.member(), tasks: []task{c.task(taskKey{node: n}, l)}, illegal: true})
 	}
 	c.falseLeaves = nil
-	for i := range b.orders {
-		b.orders[i].illegal = true
-	}
-	return b.orders
+	return orders
 }
 
 // decoy is a false history that is never meant to be taken.
@@ -150,13 +158,13 @@ func (c *campaign) jumpTheGun(s *squad) []order {
 
 // stretchBonds has a member whose bond is locked try to take it back and, under
 // DoubleBond, to claim on it twice more. Each tries once, when it has no more
-// claims to post.
+// claims to post, and its turn is free.
 func (c *campaign) stretchBonds() []order {
 	var orders []order
 	for _, s := range c.squads {
 		for _, member := range s.members {
 			abandons := s.uses(ClaimAbandon) && slices.Contains(s.truthTeller, member)
-			if s.doubled[member] || !abandons && !s.uses(DoubleBond) || !c.hasPosted(member) {
+			if s.doubled[member] || !abandons && !s.uses(DoubleBond) || !c.hasPosted(member) || s.uses(DoubleBond) && !c.idle(member) {
 				continue
 			}
 			o := s.trick(chain.Unstake{Amount: c.constants.Bond})
@@ -165,8 +173,7 @@ func (c *campaign) stretchBonds() []order {
 				o.illegal = false // its claim may have won by then, which frees the bond
 			}
 			if s.uses(DoubleBond) {
-				epoch := c.truth.epoch
-				o.tasks = append(o.tasks, ready(c.decoyClaim(s, 2*member+1, epoch), c.decoyClaim(s, 2*member+2, epoch))...)
+				o = c.withDecoys(o, 2*member+1, 2*member+2)
 			}
 			orders = append(orders, o)
 		}

@@ -183,18 +183,53 @@ func (w *world) attack(b *chain.Block) (over bool) {
 	for _, o := range append(last, a.orders()...) {
 		w.deliver(o)
 	}
+	if c := a.playing(); c != nil {
+		for signer := range a.plan.Dishonest {
+			w.ask(c, way{signer: signer})
+			w.ask(c, way{signer, true})
+		}
+	}
 	return over
+}
+
+// ask gives a client its turn, as the leader would, with credit for all that it backs.
+func (w *world) ask(c *campaign, client way) {
+	g := w.ledger.Game()
+	var questions []taskKey
+	for _, n := range c.backing(client).Nodes {
+		if _, known := g.Info(n); !known && n.Height == w.constants.TraceBits {
+			questions = append(questions, taskKey{n, true})
+		}
+		for _, due := range g.Due(n) {
+			questions = append(questions, taskKey{node: due.Node})
+		}
+	}
+	for _, q := range questions {
+		m, ok := c.answer(client, q.name(), w.ledger.Height())
+		if !ok || client.illegal || w.inFlight[q.node] { // The rules see the illegal ones in deliver.
+			continue
+		}
+		w.inFlight[q.node] = true
+		w.sendSoon(chain.KeyOf(w.attacker.keys[client.signer].secret), m, func(chain.Reason) { delete(w.inFlight, q.node) })
+	}
 }
 
 // deliver does what the sender would.
 func (w *world) deliver(o order) {
 	key := chain.KeyOf(w.attacker.keys[o.signer].secret)
+	var moves []chain.Move
+	for _, t := range o.tasks {
+		moves = append(moves, t.move())
+	}
+	o.campaign.deal(o, moves)
+	if o.plays() {
+		return
+	}
 	send := func(then func()) {
-		waiting := len(o.tasks)
-		for _, t := range o.tasks {
-			m := t.move()
+		waiting := len(moves)
+		for _, m := range moves {
 			w.send(key, o.expiry, m, func(reason chain.Reason) {
-				o.campaign.answered(o, t, m, reason)
+				o.campaign.answered(o, m, reason)
 				if waiting--; waiting == 0 {
 					then()
 				}

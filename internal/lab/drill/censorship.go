@@ -2,7 +2,6 @@ package drill
 
 import (
 	"slices"
-	"sync/atomic"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
@@ -13,14 +12,15 @@ import (
 type censorship struct {
 	*run
 	censors []*censor
-	held    int           // honest offers that wait at a tap
-	changed chan struct{} // closed when a hold may have ended
+	changed chan struct{} // closed when the director has acted on a block, or a fault has struck
 	imposed []uint64      // the blocks that the scenario kept every honest validator out of
 
-	heldAtStart atomic.Int32 // honest claims that wait for the liars' head start; it needs no lock
+	// These say that a tap has kept an honest answer from the ledger since the last
+	// tick: for a censor, and for the liars' head start.
+	withheld, outrun bool
 }
 
-// holds reports whether an honest offer that arrives now must wait.
+// holds reports whether an honest answer that is given now is kept from the ledger.
 func (cs *censorship) holds() bool { return slices.ContainsFunc(cs.censors, (*censor).holds) }
 
 // endEpoch drops the censors of an epoch that has been paid.
@@ -36,18 +36,21 @@ func (cs *censorship) endEpoch(epoch uint64) {
 // impose charges a block to the censors, and notes whether the scenario kept
 // every honest validator out of it.
 func (cs *censorship) impose(b *chain.Block, heldDown bool) {
-	imposed := heldDown || cs.heldAtStart.Load() > 0
+	imposed := heldDown || cs.outrun
 	for _, c := range cs.censors {
-		imposed = c.endBlock(b.Outcome.Tick, cs.waiting()) || imposed
+		imposed = c.endBlock(b.Tick, cs.waiting()) || imposed
 	}
 	if imposed && cs.Validators.Honest > 0 {
 		cs.imposed = append(cs.imposed, b.Height)
+	}
+	if b.Tick {
+		cs.withheld, cs.outrun = false, false
 	}
 }
 
 // waiting reports whether an honest move that is due is being held back.
 func (cs *censorship) waiting() bool {
-	return cs.held > 0 && slices.ContainsFunc(cs.disputes, func(p *dispute) bool { return p.settled == 0 && len(p.duties()) > 0 })
+	return cs.withheld && slices.ContainsFunc(cs.disputes, func(p *dispute) bool { return p.settled == 0 && len(p.duties()) > 0 })
 }
 
 func (cs *censorship) start(plan scenario.Censor) {
@@ -62,7 +65,7 @@ func (cs *censorship) start(plan scenario.Censor) {
 	cs.enforce()
 }
 
-// enforce brings the taps and the stuffing in line with the censors.
+// enforce wakes the taps, and brings the stuffing in line with the censors.
 func (cs *censorship) enforce() {
 	close(cs.changed)
 	cs.changed = make(chan struct{})

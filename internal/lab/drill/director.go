@@ -49,7 +49,7 @@ func newDirector(ctx context.Context, s *stage) *director {
 func (d *director) watch(i int) error {
 	for b, err := range d.direct.Pin(i).Follow(d.ctx, 1, client.GameOnly()) {
 		if err == nil {
-			err = d.block(d.withWitnesses(i, b))
+			err = d.block(d.withEntries(i, b))
 		}
 		if err != nil {
 			return err
@@ -58,10 +58,10 @@ func (d *director) watch(i int) error {
 	return nil
 }
 
-// withWitnesses fetches the whole of a block whose proofs the narrator will tell.
-// For any other, the outcome is enough, and is far smaller.
-func (d *director) withWitnesses(replica int, b *chain.Block) *chain.Block {
-	if proofs := b.Outcome.Game.Proofs; len(proofs) > 0 && d.tellsProofs(proofs[0].Epoch) {
+// withEntries fetches the whole of a block whose proofs the narrator will tell, or which
+// may show what the honest side claims. For any other, the outcome is enough, and is far smaller.
+func (d *director) withEntries(replica int, b *chain.Block) *chain.Block {
+	if d.needsEntries(b) {
 		for whole, err := range d.direct.Pin(replica).Follow(d.ctx, b.Height) {
 			if err == nil {
 				return whole
@@ -71,10 +71,15 @@ func (d *director) withWitnesses(replica int, b *chain.Block) *chain.Block {
 	return b
 }
 
-func (d *director) tellsProofs(epoch uint64) bool {
+func (d *director) needsEntries(b *chain.Block) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return epoch <= uint64(len(d.disputes)) && d.disputes[epoch-1].proofs < proofsTold
+	if len(d.disputes) == 0 || b.Height <= d.now.height {
+		return false
+	}
+	p, changes := d.disputes[len(d.disputes)-1], b.Outcome.Game
+	_, attacked := d.attack.Truth(p.Epoch)
+	return p.game != nil && (len(changes.Proofs) > 0 && p.proofs < proofsTold || len(changes.Claims) > 0 && !p.knowsTruth && !attacked)
 }
 
 func (d *director) block(b *chain.Block) error {
@@ -84,9 +89,7 @@ func (d *director) block(b *chain.Block) error {
 		return nil
 	}
 	d.now = moment{b.Height, time.Now()}
-	if !b.Outcome.Tick {
-		d.full[b.Height] = true
-	}
+	d.injector.account(b.Height)
 	d.censorship.impose(b, d.injector.outage.holdsDown())
 	d.narrator.sold(b, &d.sales)
 	for _, p := range d.disputes {
@@ -116,6 +119,12 @@ func (d *director) advance(p *dispute, b *chain.Block) error {
 	if span, ok := d.attack.Truth(p.Epoch); ok && !p.knowsTruth {
 		p.truth, p.knowsTruth = span, true
 	}
+	for _, e := range b.Entries {
+		claim, ok := e.Move.(chain.Claim)
+		if ok && claim.Epoch == p.Epoch && slices.Contains(keysOf(d.keys), e.Sender) {
+			p.truth, p.knowsTruth = claim.Span, true
+		}
+	}
 	if err := p.follow(b); err != nil {
 		return err
 	}
@@ -124,7 +133,7 @@ func (d *director) advance(p *dispute, b *chain.Block) error {
 	for _, trigger := range p.reached() {
 		d.fire(cue{p.Epoch, trigger})
 	}
-	if many := (cue{p.Epoch, scenario.Games500}); d.awaited(many) && p.peaked(b.Outcome.Tick, d.attack.Paths(p.Epoch, lastParting(d.Chain))) {
+	if many := (cue{p.Epoch, scenario.Games500}); d.awaited(many) && p.peaked(b.Tick, d.attack.Paths(p.Epoch, lastParting(d.Chain))) {
 		d.note("games_500 fired in epoch %d with %d honest nodes under dispute", p.Epoch, p.peak)
 		d.fire(many)
 	}
@@ -215,7 +224,7 @@ func (d *director) fire(c cue) {
 // validator, the trigger waits for that restart.
 func (d *director) restarted(v *victim, epochs []uint64) {
 	if v.honest {
-		d.recoveries.start(slices.Max(epochs), v.Name)
+		d.recoveries.start(slices.Max(epochs), v.Name, v.takeFaults())
 	}
 	for _, epoch := range epochs {
 		restartsHonest := func(f scenario.Fault) bool {

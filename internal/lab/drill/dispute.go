@@ -35,6 +35,8 @@ type dispute struct {
 
 	// Heights, each 0 until it has come.
 	closed, confirmed, settled uint64
+	// shown is the height at which a tap first had the honest claim.
+	shown uint64
 
 	lateRival      bool // a false claim has entered in the last block that stops a lone claim, or after it
 	proofs         int
@@ -96,15 +98,6 @@ func (d *dispute) claimed() bool {
 	}
 	_, ok := d.game.Info(d.game.Root(d.truth))
 	return ok
-}
-
-// sawRival reports whether the block that made a node due has been followed.
-func (d *dispute) sawRival(n chain.Node) bool {
-	if d.game == nil {
-		return true
-	}
-	info, _ := d.game.Info(n)
-	return info.Rivaled
 }
 
 // windowLeft is how many ticks remain until entry closes.
@@ -226,19 +219,6 @@ type duty struct {
 }
 
 func claimDuty(epoch uint64) duty { return duty{kind: chain.KindClaim, node: chain.Node{Epoch: epoch}} }
-
-// dutyNamed is the duty that the honest move of a name discharges.
-func dutyNamed(n chain.Name) duty {
-	switch {
-	case n.Kind == chain.KindClaim:
-		return claimDuty(n.Node.Epoch)
-	case n.Kind == chain.KindPayPage:
-		return duty{chain.KindPayPage, n.Node, n.Page}
-	case n.Kind.Game():
-		return duty{kind: chain.KindSplit, node: n.Node}
-	}
-	return duty{}
-}
 
 // dutiesDone lists the duties that a block discharged, apart from a claim's.
 func dutiesDone(o *chain.Outcome) []duty {

@@ -3,15 +3,15 @@
 //
 // The replicas and the honest validators are separate processes, started by
 // their ordinary commands, with no fault code in them. The users and the
-// attackers run in this process, and use only the replicas' two ports. Every link
-// between any two of them goes through a proxy, and each honest validator's
-// links to the seats' ports go through a tap as well.
+// attackers run in this process, and use only the replicas' two ports. The links
+// between them go through proxies. Those to the seats' ports do so only if a fault
+// cuts links, and an honest validator's go through a tap only if its answers must be held back.
 //
 // A supervisor starts the cluster, and decides when the run is over
 // (supervise.go). A director follows the blocks, and mirrors each epoch's game to
 // fire the triggers (director.go). A trigger starts censors (censorship.go),
-// faults (faults.go) or floods (flood.go), and the taps ask when an honest offer
-// may pass (offers.go). What these parts decide is pure: how far a dispute has
+// faults (faults.go) or floods (flood.go), and the taps ask whether an honest answer
+// may pass (gate.go). What these parts decide is pure: how far a dispute has
 // come (dispute.go), when a censor holds (censor.go), who can reach whom
 // (outage.go), and how long a recovery took (recovery.go).
 package drill
@@ -94,7 +94,7 @@ func (s *supervisor) prepare(guest []byte) error {
 	if err := s.found(guest); err != nil {
 		return err
 	}
-	if err := s.layOut(offerGate{s.director}); err != nil {
+	if err := s.layOut(gate{s.director}); err != nil {
 		return err
 	}
 	s.injector.outage = outage{replicas: names(s.replicas), honest: names(s.honest)}
@@ -209,6 +209,7 @@ func (s *supervisor) act(running *sync.WaitGroup) error {
 func (s *supervisor) closeRecord(observer *record.Observer) error {
 	s.record.Note(record.Note{
 		Honest: keysOf(s.keys), Providers: keysOf(s.layout.ProviderKeys), Complete: true, Epochs: uint64(s.Epochs), Imposed: s.censorship.imposed,
+		Faulted: s.injector.excuses.faulted, Hindered: s.injector.excuses.hindered,
 	})
 	ctx, cancel := context.WithTimeout(context.Background(), patience/2)
 	defer cancel()

@@ -127,25 +127,41 @@ func TestOnlyAValidatorThatCannotReachAQuorumIsHeldDown(t *testing.T) {
 	}
 }
 
-func TestARecoveryEndsWhenItsLastMoveIsOnOffer(t *testing.T) {
-	at := func(height uint64) moment { return moment{height, time.Unix(2*int64(height), 0)} }
-	first, second, later := claimDuty(1), dutyNamed(chain.NameOf(chain.PayPage{Epoch: 1})), claimDuty(2)
-	r := newRecovery(1, "v1", at(10), []duty{first, second})
-	expect := func(why string, want uint64) {
-		t.Helper()
-		if blocks, elapsed := r.took(at(50)); blocks != want || elapsed != 2*time.Duration(want)*time.Second {
-			t.Errorf("%s: %d blocks and %s, want %d", why, blocks, elapsed, want)
+func TestWhichFaultsAreExcuses(t *testing.T) {
+	for _, c := range []struct {
+		action            scenario.Action
+		nodes             string
+		faulted, hindered bool
+	}{
+		{scenario.Starve, "r1", false, true},
+		{scenario.Kill, "r2 r3", false, false},
+		{scenario.SlowDisk, "r2 r3 r4", false, true},
+		{scenario.SlowDisk, "v1", true, false},
+		{scenario.CutOff, "r1 r2 r3", true, true},
+	} {
+		if o := outageOf(c.action, c.nodes); o.troublesHonest() != c.faulted || o.hinders("r1") != c.hindered {
+			t.Errorf("%s of %s: faulted %v, hindered %v", c.action, c.nodes, o.troublesHonest(), o.hinders("r1"))
 		}
 	}
-	r.discharge(first, at(5))
+}
+
+func TestARecoveryEndsWhenItsLastMoveIsCommitted(t *testing.T) {
+	at := func(height uint64) moment { return moment{height, time.Unix(2*int64(height), 0)} }
+	page := func(number uint32) duty { return duty{chain.KindPayPage, chain.Node{Epoch: 1}, number} }
+	r := newRecovery(1, "v1", at(10), []duty{claimDuty(1), page(0), page(1)})
+	expect := func(why string, wantBlocks uint64, wantSeconds time.Duration) {
+		t.Helper()
+		if blocks, elapsed := r.took(at(50)); blocks != wantBlocks || elapsed != wantSeconds*time.Second {
+			t.Errorf("%s: %d blocks and %s", why, blocks, elapsed)
+		}
+	}
 	r.waive(1, at(11))
-	expect("a page is still owed", 40)
-	r.discharge(second, at(20))
-	r.discharge(later, at(30))
-	expect("committed", 10)
-	r.discharge(second, at(13))
-	r.discharge(second, at(17))
-	expect("its receipt shows that it was on offer", 3)
+	expect("the pages are still owed", 39, 80)
+	r.follow(nil, false, at(18))
+	r.follow([]duty{page(0)}, false, at(19))
+	r.follow([]duty{page(1)}, true, at(20))
+	r.follow([]duty{claimDuty(2)}, true, at(30))
+	expect("it missed the blocks from 11 to 18", 8, 20)
 }
 
 // bout is a dispute over 1,024 leaves, between the truth and one lie at each of some steps.
@@ -173,7 +189,7 @@ func newBout(lies ...int) *bout {
 func (b *bout) play(t *testing.T, sides int) {
 	t.Helper()
 	b.height++
-	block := &chain.Block{Header: chain.Header{Height: b.height}, Outcome: chain.Outcome{Tick: true}}
+	block := &chain.Block{Header: chain.Header{Height: b.height, Tick: true}}
 	changes, made := &block.Outcome.Game, map[chain.Node]bool{}
 	for _, leaves := range b.leaves[:sides] {
 		root := b.game.Root(chain.Span(merkle.Root(leaves, 10)))
@@ -228,7 +244,7 @@ func TestLateRivalWaitsForTheLastBlockThatStopsALoneClaim(t *testing.T) {
 			b.play(t, 1)
 		}
 		rival := chain.GameChanges{Claims: []chain.Span{chain.Span(merkle.Root(b.leaves[1], 10))}}
-		if err := b.follow(&chain.Block{Outcome: chain.Outcome{Tick: true, Game: rival}}); err != nil {
+		if err := b.follow(&chain.Block{Header: chain.Header{Tick: true}, Outcome: chain.Outcome{Game: rival}}); err != nil {
 			t.Fatal(err)
 		}
 		if _, won := b.game.Winner(); won || slices.Contains(b.reached(), scenario.LateRival) != want {

@@ -30,6 +30,35 @@ type injector struct {
 	striking int    // those of them that are about to hit an honest validator
 	calm     moment // when the last of them ended
 	damaged  []Damage
+	leader   string // as last seen
+	excuses  excuses
+}
+
+// excuses lists the blocks for which the checker must allow.
+type excuses struct {
+	faulted, hindered []uint64 // These are as in record.Note.
+	// These are about the next block. They catch a fault that begins and ends between two.
+	faulting, hindering bool
+}
+
+// noteExcuses marks the next block with the faults that are in progress.
+func (in *injector) noteExcuses() {
+	in.excuses.faulting = in.excuses.faulting || in.outage.troublesHonest()
+	in.excuses.hindering = in.excuses.hindering || in.outage.hinders(in.leader)
+}
+
+// account closes a block's excuses. It is called with the lock held.
+func (in *injector) account(height uint64) {
+	in.noteExcuses()
+	e := &in.excuses
+	if e.faulting {
+		e.faulted = append(e.faulted, height)
+	}
+	if e.hindering {
+		e.hindered = append(e.hindered, height)
+	}
+	e.faulting, e.hindering = false, false
+	in.noteExcuses()
 }
 
 func newInjector(rn *run, onRestart func(*victim, []uint64), onStrike func()) *injector {
@@ -139,6 +168,7 @@ func names(victims []*victim) []string {
 // setHarms replaces the list, which the network's rule may still be reading.
 func (in *injector) setHarms(harms []*harm) {
 	in.outage.harms = harms
+	in.noteExcuses()
 	in.network.SetRule(in.outage.passes)
 }
 

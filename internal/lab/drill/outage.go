@@ -77,3 +77,23 @@ func (o outage) holdsDown() bool {
 	hasQuorum := func(r string) bool { return 2*len(o.heard(r)) > len(o.replicas) }
 	return !slices.ContainsFunc(o.honest, func(v string) bool { return slices.ContainsFunc(o.heard(v), hasQuorum) })
 }
+
+func (o outage) harmed(node string) bool {
+	return o.suffers(node, func(scenario.Action) bool { return true })
+}
+
+// troublesHonest reports whether a fault is on an honest validator, or keeps them all from a quorum.
+func (o outage) troublesHonest() bool {
+	return o.holdsDown() || slices.ContainsFunc(o.honest, o.harmed)
+}
+
+// hinders reports whether a fault is on the leader, or on so many replicas that every quorum has one.
+func (o outage) hinders(leader string) bool {
+	sound := slices.DeleteFunc(slices.Clone(o.replicas), o.harmed)
+	return o.harmed(leader) || 2*len(sound) <= len(o.replicas)
+}
+
+// cutsLinks reports whether an action is carried out by the proxies.
+func cutsLinks(action scenario.Action) bool {
+	return action == scenario.CutOff || action == scenario.Mute || action == scenario.Deaf || action == scenario.IsolatePeers
+}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
@@ -18,12 +19,14 @@ type recoveries struct {
 }
 
 // start begins to time the return of a validator. It is called with the lock held.
-func (rs *recoveries) start(epoch uint64, who string) {
+func (rs *recoveries) start(epoch uint64, who string, after []scenario.Action) {
 	var duties []duty
 	for _, p := range rs.disputes {
 		duties = append(duties, p.duties()...)
 	}
-	rs.all = append(rs.all, newRecovery(epoch, who, rs.present(), duties))
+	r := newRecovery(epoch, who, rs.present(), duties)
+	r.after = after
+	rs.all = append(rs.all, r)
 }
 
 // watchReplays notes the most epochs that an honest validator says it has
@@ -45,29 +48,14 @@ func (rs *recoveries) watchReplays(v *victim) error {
 
 // discharge credits the recoveries with what a block did for an epoch.
 func (rs *recoveries) discharge(p *dispute, b *chain.Block) {
+	done := dutiesDone(&b.Outcome)
+	if p.claimed() {
+		done = append(done, claimDuty(p.Epoch))
+	}
 	for _, r := range rs.all {
-		if r.open == 0 {
-			continue
-		}
-		for _, done := range dutiesDone(&b.Outcome) {
-			r.discharge(done, rs.now)
-		}
-		if p.claimed() {
-			r.discharge(claimDuty(p.Epoch), rs.now)
-		}
+		r.follow(done, b.Tick, rs.now)
 		if p.confirmed == b.Height {
 			r.waive(p.Epoch, rs.now)
-		}
-	}
-}
-
-// answered is called with the duties that a leader has had on offer, and since when.
-func (rs *recoveries) answered(waited map[duty]moment) {
-	rs.mu.Lock()
-	defer rs.mu.Unlock()
-	for _, r := range rs.all {
-		for duty, since := range waited {
-			r.discharge(duty, since)
 		}
 	}
 }

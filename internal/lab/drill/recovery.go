@@ -1,8 +1,10 @@
 package drill
 
 import (
-	"math"
+	"maps"
 	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
 )
 
 // moment is a time, and the height of the newest block at that time.
@@ -11,60 +13,59 @@ type moment struct {
 	time   time.Time
 }
 
-var never = moment{height: math.MaxUint64}
-
-// recovery times an honest validator's return: from its restart until every
-// move then due was committed, or on offer at the leader.
+// recovery times an honest validator's return: from its restart until every move then due was committed.
 type recovery struct {
 	epoch uint64
 	who   string
-	from  moment
-	// done holds, for each duty, the earliest moment at which it is known to
-	// have been discharged.
-	done map[duty]moment
-	open int // how many are done never
+	after []scenario.Action // the faults that had it down
+	due   int
+	owed  map[duty]bool
+
+	from, until moment // The second is the last block that discharged a duty.
+	// busy counts the blocks that took some of the moves and were no ticks. The validator
+	// was back by then, and could do no more.
+	busy uint64
 }
 
 func newRecovery(epoch uint64, who string, from moment, duties []duty) *recovery {
-	r := &recovery{epoch: epoch, who: who, from: from, done: map[duty]moment{}, open: len(duties)}
+	r := &recovery{epoch: epoch, who: who, from: from, until: from, due: len(duties), owed: map[duty]bool{}}
 	for _, d := range duties {
-		r.done[d] = never
+		r.owed[d] = true
 	}
 	return r
 }
 
-// discharge notes that a duty was committed, or was on offer, at a moment.
-// That an offer reached the leader is learnt only later, from its receipt.
-func (r *recovery) discharge(d duty, at moment) {
-	known, owed := r.done[d]
-	if !owed || known != never && !at.time.Before(known.time) {
+// follow takes the duties that a block discharged.
+func (r *recovery) follow(done []duty, tick bool, at moment) {
+	before := len(r.owed)
+	for _, d := range done {
+		delete(r.owed, d)
+	}
+	if len(r.owed) == before {
 		return
 	}
-	if known == never {
-		r.open--
+	r.until = at
+	if !tick && len(r.owed) > 0 {
+		r.busy++
 	}
-	r.done[d] = at
 }
 
 // waive closes the duties of an epoch's game, once it is decided without them.
 func (r *recovery) waive(epoch uint64, at moment) {
-	for d := range r.done {
-		if d.node.Epoch == epoch && d.inGame() {
-			r.discharge(d, at)
-		}
+	before := len(r.owed)
+	maps.DeleteFunc(r.owed, func(d duty, _ bool) bool { return d.node.Epoch == epoch && d.inGame() })
+	if len(r.owed) < before {
+		r.until = at
 	}
 }
 
-// took is how long the recovery lasted. A duty that is still open counts until now.
+// took is how many blocks the validator missed, and how long it was until its last move
+// was committed. A duty that is still owed counts until now.
 func (r *recovery) took(now moment) (blocks uint64, elapsed time.Duration) {
-	end := r.from
-	for _, at := range r.done {
-		if at == never {
-			at = now
-		}
-		if at.time.After(end.time) {
-			end = at
-		}
+	end := r.until
+	if len(r.owed) > 0 {
+		end = now
 	}
-	return end.height - r.from.height, end.time.Sub(r.from.time)
+	blocks = end.height - r.from.height
+	return blocks - min(blocks, 1+r.busy), end.time.Sub(r.from.time)
 }

@@ -32,12 +32,16 @@ type Report struct {
 
 	ReplicaRSSMiB  uint64 `json:"replica_rss_mib"`  // of the replica that used most
 	BystanderMaxMS int64  `json:"bystander_max_ms"` // in the worst flood
+	Elections      uint64 `json:"elections"`        // after the first leader's
 	// WaitSPerBlock is the longest wait in seconds over the longest in blocks.
 	WaitSPerBlock float64 `json:"wait_s_per_block"`
 
 	RecoveryMoves  int        `json:"recovery_moves"`  // the most that were due at a restart
 	RecoveryBlocks uint64     `json:"recovery_blocks"` // of the slowest recovery
 	Recoveries     []Recovery `json:"recoveries"`
+	// These are the slowest recoveries, in seconds, from a wipe and from a kill.
+	WipeRecoveryS float64 `json:"wipe_recovery_s"`
+	KillRecoveryS float64 `json:"kill_recovery_s"`
 	// ReplayedEpochs is the most confirmed epochs that an honest validator executed again in one recovery.
 	ReplayedEpochs uint32 `json:"replayed_epochs"`
 
@@ -104,7 +108,7 @@ func (s *supervisor) report() *Report {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	r := &Report{
-		Seed: s.Seed, Constants: s.Chain, Bounds: s.Chain.Bounds(), Machine: s.machine,
+		Seed: s.Seed, Constants: s.Chain, Bounds: s.Chain.Bounds(), Machine: s.machine, Elections: s.lastTerm - s.firstTerm,
 		ReplayedEpochs: s.recoveries.replayed, HonestDiskMiB: mebibytes(s.diskPeak), Attacks: s.attack.Report(),
 		DamagedFiles: len(s.injector.damaged), Damage: append([]Damage{}, s.injector.damaged...), WholeArchives: s.wholeArchives,
 		Floods:     append([]FloodReport{}, s.flooder.floods...),
@@ -145,8 +149,13 @@ func (s *supervisor) report() *Report {
 	for _, recovery := range s.recoveries.all {
 		blocks, elapsed := recovery.took(s.now)
 		r.Recoveries = append(r.Recoveries,
-			Recovery{recovery.epoch, recovery.who, recovery.from.height, len(recovery.done), blocks, seconds(elapsed)})
-		r.RecoveryBlocks, r.RecoveryMoves = max(r.RecoveryBlocks, blocks), max(r.RecoveryMoves, len(recovery.done))
+			Recovery{recovery.epoch, recovery.who, recovery.from.height, recovery.due, blocks, seconds(elapsed)})
+		r.RecoveryBlocks, r.RecoveryMoves = max(r.RecoveryBlocks, blocks), max(r.RecoveryMoves, recovery.due)
+		if slices.Contains(recovery.after, scenario.Wipe) {
+			r.WipeRecoveryS = max(r.WipeRecoveryS, seconds(elapsed))
+		} else if slices.Contains(recovery.after, scenario.Kill) {
+			r.KillRecoveryS = max(r.KillRecoveryS, seconds(elapsed))
+		}
 	}
 	return r
 }

@@ -26,13 +26,12 @@ type run struct {
 
 	mu       sync.Mutex
 	now      moment
-	disputes []*dispute      // of the epochs that have closed, from the first
-	full     map[uint64]bool // the heights of the blocks that were not ticks
+	disputes []*dispute // of the epochs that have closed, from the first
 	notes    []string
 }
 
 func newRun(ctx context.Context, s *stage) *run {
-	r := &run{stage: s, full: map[uint64]bool{}, paid: make(chan struct{}), longPaid: make(chan struct{})}
+	r := &run{stage: s, paid: make(chan struct{}), longPaid: make(chan struct{})}
 	r.ctx, r.stop = context.WithCancelCause(ctx)
 	s.onClose(func() { r.stop(errOver) })
 	return r
@@ -55,13 +54,6 @@ func (r *run) present() moment { return moment{r.now.height, time.Now()} }
 
 func (r *run) note(format string, args ...any) {
 	r.notes = append(r.notes, fmt.Sprintf(format, args...))
-}
-
-// wasFull reports whether the block at a height is known not to be a tick.
-func (r *run) wasFull(height uint64) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.full[height]
 }
 
 // lockOut keeps a second drill out of the directory, whose nodes' files it would replace.

@@ -128,8 +128,8 @@ func (s *stage) hire() error {
 	return err
 }
 
-// layOut writes the cluster's files, with a proxy on every link.
-func (s *stage) layOut(gate offerGate) error {
+// layOut writes the cluster's files, with the proxies and taps that the scenario needs.
+func (s *stage) layOut(g gate) error {
 	const n = scenario.Replicas
 	var ports cluster.Ports
 	s.onClose(ports.Release)
@@ -145,13 +145,22 @@ func (s *stage) layOut(gate offerGate) error {
 	layout.Keys = s.keys
 	// The proxies stand for all the users' hosts at once. Floods come from other addresses.
 	layout.Exempt = []string{"127.0.0.1"}
+	taps, err := newTaps(g)
+	if err != nil {
+		return err
+	}
 	layout.Route = func(from, to *cluster.Daemon, addr string) (_ string, err error) {
-		if r := slices.Index(layout.Doors, addr); r >= 0 {
-			if addr, err = openTap(gate, s.keys[slices.Index(layout.Validators, from.API)], r); err != nil {
+		r := slices.Index(layout.Doors, addr)
+		if r < 0 {
+			return s.network.Link(from.Name, to.Name, addr)
+		}
+		if needsTaps(s.Scenario) {
+			addr, err = taps.open(slices.Index(layout.Validators, from.API), r)
+			if err != nil {
 				return "", err
 			}
 		}
-		return s.network.Link(from.Name, to.Name, addr)
+		return s.seatLink(from.Name, to.Name, addr)
 	}
 	if err := cluster.Write(s.scratch, s.genesis, *layout); err != nil {
 		return err
@@ -167,7 +176,7 @@ func (s *stage) layOut(gate offerGate) error {
 	}
 	for _, node := range s.cluster.Replicas {
 		public, publicErr := s.network.Link(clients, node.Name, node.API)
-		door, doorErr := s.network.Link(clients, node.Name, node.Door)
+		door, doorErr := s.seatLink(clients, node.Name, node.Door)
 		if err := errors.Join(publicErr, doorErr); err != nil {
 			return err
 		}
@@ -175,6 +184,15 @@ func (s *stage) layOut(gate offerGate) error {
 	}
 	s.direct, err = client.Dial(layout.Replicas)
 	return err
+}
+
+// seatLink is the address at which a party reaches a seats' port. Much of that port's
+// defence lies in how it uses TCP, which a proxy hides, so there is none unless a fault needs it.
+func (s *stage) seatLink(from, to, addr string) (string, error) {
+	if !slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return cutsLinks(f.Action) }) {
+		return addr, nil
+	}
+	return s.network.Link(from, to, addr)
 }
 
 // equip tells each node where to log, and gives a faulty disk to those that a fault may slow or hang.

@@ -2,58 +2,56 @@ package drill
 
 import (
 	"context"
-	"crypto/ed25519"
-	"crypto/tls"
+	"errors"
 	"io"
 	"net"
-	"sync"
+	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/access/door"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 )
 
-// tap stands between one honest validator and one replica's seats' port. The
-// drill holds every key, so the tap is the replica to the validator, and the
-// validator to the replica. It passes everything on untouched, but it reads the
-// frames: to hold offers back while a censor says so, and to learn when each
-// move reached the leader.
-type tap struct {
-	gate     offerGate
-	addr     string
-	replicas []*tls.Config // each one's identity, since a follower can pass a connection on
-	replica  int           // which of them is at addr
-	seat     map[string]*tls.Config
+// taps stand between the honest validators and the replicas' ports for seats. The
+// drill holds every key, so a tap is the replica to the validator, and the validator
+// to the replica. It passes every message on untouched, but for the answers that the gate stops.
+type taps struct {
+	gate
+	hosts   []*seatwire.Host   // There is one for each replica.
+	callers []*seatwire.Caller // There is one for each honest validator.
 }
 
-// openTap returns the address of a tap between a validator's key and a replica.
-func openTap(gate offerGate, secret ed25519.PrivateKey, replica int) (string, error) {
-	t := &tap{gate: gate, addr: gate.layout.Doors[replica], replica: replica, seat: map[string]*tls.Config{}}
-	for _, c := range gate.layout.Credentials {
-		identity, err := door.ReplicaTLS(c.Cert, c.Key)
+func newTaps(g gate) (*taps, error) {
+	t := &taps{gate: g}
+	for _, c := range g.layout.Credentials {
+		// With no times of its own, a tap leaves it to the replica to limit new connections.
+		host, err := seatwire.NewHost(g.genesis.ID(), c.Cert, c.Key, seatwire.Timing{})
 		if err != nil {
-			return "", err
+			return nil, err
 		}
-		t.replicas = append(t.replicas, identity)
+		host.Seat(keysOf(g.keys))
+		t.hosts = append(t.hosts, host)
 	}
-	for _, protocol := range []string{door.Protocol, door.ProtocolHTTP} {
-		var err error
-		if t.seat[protocol], err = door.SeatTLS(secret, gate.genesis.Authority, protocol); err != nil {
-			return "", err
-		}
+	for _, secret := range g.keys {
+		t.callers = append(t.callers, seatwire.NewCaller(secret, g.genesis.ID(), g.genesis.Authority))
 	}
+	return t, nil
+}
+
+// open returns the address of a tap between an honest validator and a replica.
+func (t *taps) open(validator, replica int) (string, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return "", err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	gate.onClose(func() {
+	t.onClose(func() {
 		cancel()
 		listener.Close()
 	})
 	go func() {
 		for ctx.Err() == nil {
 			if near, err := listener.Accept(); err == nil {
-				go t.serve(ctx, near)
+				go t.serve(ctx, near, t.callers[validator], replica)
 			}
 		}
 	}()
@@ -61,155 +59,116 @@ func openTap(gate offerGate, secret ed25519.PrivateKey, replica int) (string, er
 }
 
 // serve carries one connection until either end hangs up.
-func (t *tap) serve(ctx context.Context, validator net.Conn) {
+func (t *taps) serve(ctx context.Context, near net.Conn, caller *seatwire.Caller, replica int) {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
-	context.AfterFunc(ctx, func() { validator.Close() })
-	replica, err := new(net.Dialer).DialContext(ctx, "tcp", t.addr)
+	context.AfterFunc(ctx, func() { near.Close() })
+	packet, purpose, err := readKnocks(near)
 	if err != nil {
 		return
 	}
-	context.AfterFunc(ctx, func() { replica.Close() })
-	for number := t.replica; ; {
-		near := tls.Server(validator, t.replicas[number])
-		if near.HandshakeContext(ctx) != nil {
-			return
-		}
-		protocol := near.ConnectionState().NegotiatedProtocol
-		far := tls.Client(replica, t.seat[protocol])
-		if protocol != door.Protocol {
-			go func() { _, _ = io.Copy(far, near); hangUp() }()
-			_, _ = io.Copy(near, far)
-			return
-		}
-		w := &wiretap{gate: t.gate, near: near, far: far, offers: map[uint64]tappedOffer{}}
-		pass, passed := w.run(ctx, hangUp)
-		if !passed || pass.Replica < 1 || pass.Replica > uint64(len(t.replicas)) {
-			return
-		}
-		validator, replica, number = near, far, int(pass.Replica)-1
+	addr := t.layout.Doors[replica]
+	if purpose == seatwire.Fetch {
+		passOn(ctx, near, packet, addr)
+		return
 	}
+	guest, reply, err := t.hosts[replica].Admit(packet, false, time.Now())
+	if err == nil && purpose == seatwire.Relay {
+		// A seat accepts any replica as the leader, so the first plays them all.
+		guest, reply, err = t.hosts[0].Admit(guest.Onward, true, time.Now())
+	}
+	if err != nil {
+		_, _ = near.Write(reply) // The validator calls again in any case.
+		return
+	}
+	far, err := caller.Call(ctx, addr, purpose)
+	if err != nil {
+		return
+	}
+	context.AfterFunc(ctx, func() { far.Close() })
+	_, _ = near.Write(reply) // The next read sees any failure.
+	t.listenIn(ctx, seatwire.NewConn(near, guest.Cipher), far)
 }
 
-// wiretap reads the frames of one connection.
-type wiretap struct {
-	gate      offerGate
-	near, far net.Conn // to the validator, and to the replica
-
-	mu      sync.Mutex
-	count   uint64                 // of the offers that have passed
-	offers  map[uint64]tappedOffer // those without a receipt, by number
-	crowded [2]crowdedOut          // by the newest block to answer any, and by the one before
+// readKnocks reads a connection's first packet, whose second byte is its purpose.
+func readKnocks(conn net.Conn) (packet []byte, purpose seatwire.Purpose, err error) {
+	packet = make([]byte, 2*seatwire.KnockSize)
+	_, err = io.ReadFull(conn, packet[:seatwire.KnockSize])
+	purpose = seatwire.Purpose(packet[1])
+	if err != nil || purpose != seatwire.Relay {
+		return packet[:seatwire.KnockSize], purpose, err
+	}
+	_, err = io.ReadFull(conn, packet[seatwire.KnockSize:])
+	return packet, purpose, err
 }
 
-type tappedOffer struct {
-	name   chain.Name
-	passed moment
-}
-
-// crowdedOut holds the moves for which one block had no room, and since when each has waited.
-type crowdedOut struct {
-	height uint64
-	since  map[chain.Name]moment
-}
-
-// run returns when the connection ends, or when a follower has agreed to pass it on.
-func (w *wiretap) run(ctx context.Context, hangUp func()) (pass door.Pass, passed bool) {
-	// An honest seat has at most this many offers without a receipt.
-	offers := make(chan door.Offer, door.MaxOffers)
-	go w.passOffers(ctx, offers)
+// passOn carries a download unopened.
+func passOn(ctx context.Context, near net.Conn, packet []byte, addr string) {
+	far, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return
+	}
+	defer far.Close()
 	go func() {
-		defer close(offers)
-		if w.fromValidator(offers) != nil {
-			hangUp()
-		}
+		defer far.Close()
+		_, _ = far.Write(packet) // Either end sees a failure as a hang-up.
+		_, _ = io.Copy(far, near)
 	}()
-	for {
-		frame, err := door.Read(w.far, door.MaxFromReplica)
-		if err != nil || door.Write(w.near, frame) != nil {
-			return door.Pass{}, false
-		}
-		switch f := frame.(type) {
-		case door.Pass:
-			return f, true
-		case door.Receipts:
-			w.answered(f)
-		}
-	}
+	_, _ = io.Copy(near, far)
 }
 
-// fromValidator passes on all frames but offers at once. The leader requests
-// only what was offered, so no body of a held move can follow.
-func (w *wiretap) fromValidator(offers chan<- door.Offer) error {
+// listenIn returns when either direction fails.
+func (g gate) listenIn(ctx context.Context, validator, replica *seatwire.Conn) {
+	asked, ended := make(chan question, 2*seatwire.MaxAsked), make(chan error, 2)
+	go func() { ended <- passQuestions(replica, validator, asked) }()
+	go func() { ended <- g.passAnswers(ctx, validator, replica, asked) }()
+	<-ended
+}
+
+func passQuestions(replica, validator *seatwire.Conn, asked chan<- question) error {
+	var height uint64
 	for {
-		frame, err := door.Read(w.near, door.MaxFromSeat)
+		m, err := replica.Receive(0)
 		if err != nil {
 			return err
 		}
-		if offer, ok := frame.(door.Offer); ok {
-			offers <- offer
-			continue
+		switch m := m.(type) {
+		case seatwire.Head:
+			height = m.Height
+		case seatwire.Ask:
+			if len(asked)+len(m.Questions) > cap(asked) {
+				return errors.New("the replica asks more than it may")
+			}
+			for _, q := range m.Questions {
+				asked <- question{q.Move, height}
+			}
 		}
-		if err := w.send(frame); err != nil {
+		if err := validator.Send(m); err != nil {
 			return err
 		}
-		switch f := frame.(type) {
-		case door.Pass:
-			return nil // what follows is another handshake
-		case door.Body:
-			w.gate.delivered(chain.NameOf(f.Move))
-		}
 	}
 }
 
-// passOffers keeps the offers in order, since both ends number them as they come.
-func (w *wiretap) passOffers(ctx context.Context, offers <-chan door.Offer) {
-	for offer := range offers {
-		passed, err := w.gate.pass(ctx, offer.Names)
+func (g gate) passAnswers(ctx context.Context, validator, replica *seatwire.Conn, asked <-chan question) error {
+	for {
+		m, err := validator.Receive(0)
 		if err != nil {
-			return
+			return err
 		}
-		w.mu.Lock()
-		for _, name := range offer.Names {
-			w.offers[w.count] = tappedOffer{name, passed}
-			w.count++
+		var q question
+		answer, answers := m.(seatwire.Answer)
+		if answers && len(asked) > 0 {
+			q = <-asked
 		}
-		w.mu.Unlock()
-		if w.send(offer) != nil {
-			return
+		moves := len(answer) > 0 && q.Name != chain.Name{} // A question for a part has no name.
+		if moves && !g.admits(ctx, q) {
+			m, moves = seatwire.Answer(nil), false
 		}
-	}
-}
-
-// send makes one write of a frame, so that two goroutines' frames cannot mix.
-func (w *wiretap) send(frame door.Frame) error {
-	_, err := w.far.Write(door.Append(nil, frame))
-	return err
-}
-
-// answered tells the director of each move that a block took or no longer
-// needed. One that was offered to a row of full blocks has waited since the first.
-func (w *wiretap) answered(r door.Receipts) {
-	afterFullBlock := w.gate.wasFull(r.Height - 1)
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.crowded[0].height != r.Height {
-		w.crowded = [2]crowdedOut{{r.Height, map[chain.Name]moment{}}, w.crowded[0]}
-	}
-	waited := map[duty]moment{}
-	for i, reason := range r.Reasons {
-		offer, open := w.offers[r.First+uint64(i)]
-		delete(w.offers, r.First+uint64(i))
-		if since, ok := w.crowded[1].since[offer.name]; ok && afterFullBlock && w.crowded[1].height == r.Height-1 {
-			offer.passed = since
+		if err := replica.Send(m); err != nil {
+			return err
 		}
-		switch {
-		case !open:
-		case reason == chain.Busy:
-			w.crowded[0].since[offer.name] = offer.passed
-		case reason == chain.OK, reason == chain.Duplicate:
-			waited[dutyNamed(offer.name)] = offer.passed
+		if moves {
+			g.sent(q)
 		}
 	}
-	w.gate.recoveries.answered(waited)
 }

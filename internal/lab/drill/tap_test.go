@@ -1,43 +1,87 @@
 package drill
 
 import (
+	"context"
+	"crypto/ed25519"
 	"net"
 	"reflect"
 	"testing"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/access/door"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
 	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 )
 
-// tapped is a wiretap with the test at both of its ends.
+// tapped is a tap with the test at both of its ends.
 type tapped struct {
 	*testing.T
 	*director
-	validator, leader net.Conn
+	validator, leader *seatwire.Conn
 }
 
-func newTapped(t *testing.T) *tapped {
-	d := newDirector(t.Context(), &stage{Scenario: new(scenario.Scenario), stuffer: new(attack.Stuffer)})
-	validator, near := net.Pipe()
-	leader, far := net.Pipe()
-	t.Cleanup(func() { validator.Close(); leader.Close() })
-	w := &wiretap{gate: offerGate{d}, near: near, far: far, offers: map[uint64]tappedOffer{}}
-	go w.run(t.Context(), func() {})
-	return &tapped{t, d, validator, leader}
-}
-
-func (t *tapped) send(from net.Conn, f door.Frame) {
-	if err := door.Write(from, f); err != nil {
+func (t *tapped) must(err error) {
+	t.Helper()
+	if err != nil {
 		t.Fatal(err)
 	}
 }
 
-func (t *tapped) expect(at net.Conn, want door.Frame) {
+func newTapped(test *testing.T, purpose seatwire.Purpose) *tapped {
+	s := &stage{Scenario: &scenario.Scenario{Chain: chain.Reference()}, stuffer: new(attack.Stuffer)}
+	t := &tapped{T: test, director: newDirector(test.Context(), s)}
+	t.Cleanup(s.close)
+	s.keys, s.layout.Replicas = []ed25519.PrivateKey{attack.Secret(1, 1)}, make([]string, 1)
+	authority, err := s.layout.Certify()
+	t.must(err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	t.must(err)
+	defer listener.Close()
+	s.genesis, s.layout.Doors = &genesis.Genesis{Authority: authority}, []string{listener.Addr().String()}
+	tap, err := newTaps(gate{t.director})
+	t.must(err)
+	other, err := newTaps(gate{t.director})
+	t.must(err)
+	addr, err := tap.open(0, 0)
+	t.must(err)
+
+	admitted := make(chan *seatwire.Conn, 1)
+	go func() { admitted <- admit(listener, other.hosts[0]) }()
+	t.validator, err = other.callers[0].Call(test.Context(), addr, purpose)
+	t.must(err)
+	t.leader = <-admitted
+	t.Cleanup(func() { t.validator.Close(); t.leader.Close() })
+	return t
+}
+
+// admit plays a follower and the leader in one.
+func admit(listener net.Listener, host *seatwire.Host) *seatwire.Conn {
+	for {
+		conn, err := listener.Accept()
+		if err != nil {
+			return nil
+		}
+		packet, purpose, _ := readKnocks(conn)
+		guest, reply, err := host.Admit(packet, false, time.Now())
+		if err == nil && purpose == seatwire.Relay {
+			guest, reply, err = host.Admit(guest.Onward, true, time.Now())
+		}
+		_, _ = conn.Write(reply)
+		if err == nil {
+			return seatwire.NewConn(conn, guest.Cipher)
+		}
+		conn.Close()
+	}
+}
+
+// carry sends a message from one end, and fails unless want reaches the other.
+func (t *tapped) carry(from, to *seatwire.Conn, m, want seatwire.Message) {
 	t.Helper()
-	if got, err := door.Read(at, door.MaxFromSeat); err != nil || !reflect.DeepEqual(got, want) {
+	t.must(from.Send(m))
+	got, err := to.Receive(time.Minute)
+	if err != nil || !reflect.DeepEqual(got, want) {
 		t.Fatalf("got %+v, %v; want %+v", got, err, want)
 	}
 }
@@ -48,44 +92,49 @@ func (t *tapped) locked(do func()) {
 	do()
 }
 
-var pageOffer = door.Offer{Names: []chain.Name{chain.NameOf(chain.PayPage{Epoch: 1})}}
+var pageName = chain.NameOf(chain.PayPage{Epoch: 1})
 
-func TestACensorHoldsOffersAndNothingElse(t *testing.T) {
-	tap := newTapped(t)
-	constants := chain.Reference()
-	constants.CensorshipBudget = 1
-	tap.censorship.censors = []*censor{newCensor(scenario.Censor{Pattern: scenario.Burst, BudgetShare: 1}, constants, 10)}
-	tap.send(tap.validator, pageOffer)
-	for held, deadline := 0, time.Now().Add(time.Minute); held == 0 && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
-		tap.locked(func() { held = tap.censorship.held })
+func TestACensorStopsMovesUntilItsTicksAreSpentAndNothingElse(t *testing.T) {
+	for _, purpose := range []seatwire.Purpose{seatwire.Play, seatwire.Relay} {
+		tap := newTapped(t, purpose)
+		constants := chain.Reference()
+		constants.CensorshipBudget = 1
+		tap.locked(func() {
+			tap.censorship.censors = []*censor{newCensor(scenario.Censor{Pattern: scenario.Burst, BudgetShare: 1}, constants, 10)}
+		})
+		ask := seatwire.Ask{Begins: true, Questions: []seatwire.Question{{Move: pageName}}}
+		backing, page := seatwire.BackClaim(chain.Standing{}, 10, chain.Span{1}), seatwire.Answer("a page")
+		for _, round := range []struct {
+			arrives seatwire.Answer
+			tick    bool
+		}{{nil, false}, {nil, true}, {page, true}} {
+			tap.carry(tap.validator, tap.leader, backing, backing)
+			tap.carry(tap.leader, tap.validator, ask, ask)
+			tap.carry(tap.validator, tap.leader, page, round.arrives)
+			tap.locked(func() { tap.censorship.impose(&chain.Block{Header: chain.Header{Tick: round.tick}}, false) })
+		}
 	}
-	tap.send(tap.validator, door.Seen{Height: 1})
-	tap.expect(tap.leader, door.Seen{Height: 1})
-	tap.locked(func() {
-		tap.censorship.censors[0].endBlock(true, true)
-		tap.censorship.enforce()
-	})
-	tap.expect(tap.leader, pageOffer)
 }
 
-func TestAMoveHasWaitedSinceItsOfferOnlyThroughFullBlocks(t *testing.T) {
-	// The move is offered after blocks 10 and 11, and block 12 takes it.
-	for full, want := range map[bool]uint64{true: 0, false: 1} {
-		tap := newTapped(t)
-		start := time.Now()
-		r := newRecovery(1, "v1", moment{10, start}, []duty{dutyNamed(pageOffer.Names[0])})
-		tap.recoveries.all, tap.full[11] = []*recovery{r}, full
-		for i, reason := range []chain.Reason{chain.Busy, chain.OK} {
-			tap.locked(func() { tap.now.height = 10 + uint64(i) })
-			tap.send(tap.validator, pageOffer)
-			tap.expect(tap.leader, pageOffer)
-			receipts := door.Receipts{Height: 11 + uint64(i), First: uint64(i), Reasons: []chain.Reason{reason}}
-			tap.send(tap.leader, receipts)
-			tap.expect(tap.validator, receipts)
+func TestAnAnswerWaitsUntilTheDirectorHasActedOnItsBlock(t *testing.T) {
+	fault := scenario.Fault{Epoch: 1, On: scenario.FirstRival, Who: []scenario.Who{{Role: scenario.Honest, Number: 1}}}
+	g := gate{newDirector(context.Background(), &stage{Scenario: new(scenario.Scenario), stuffer: new(attack.Stuffer)})}
+	expect := func(when string, want bool) {
+		t.Helper()
+		if behind := g.behind(question{chain.NameOf(chain.Prove{}), 7}); behind != want {
+			t.Errorf("%s, the answer waits: %v", when, behind)
 		}
-		tap.send(tap.leader, door.Status{}) // which the tap reads only when it is done with the receipts
-		if blocks, _ := r.took(moment{50, start.Add(time.Hour)}); blocks != want {
-			t.Errorf("with block 11 full: %v, the recovery took %d blocks, want %d", full, blocks, want)
-		}
+	}
+	expect("with no trigger awaited", false)
+	g.Faults = []scenario.Fault{fault}
+	expect("before the director has seen the block", true)
+	g.now.height = 7
+	expect("once it has", false)
+	g.injector.striking++
+	expect("while the fault is on its way", true)
+	g.injector.struck(fault)
+	expect("once it has struck", false)
+	if !needsTaps(g.Scenario) {
+		t.Error("the fault gets no tap")
 	}
 }

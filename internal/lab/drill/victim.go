@@ -23,6 +23,16 @@ type victim struct {
 	downs, pauses int
 	downIn        []uint64 // the epochs of the faults that have ended since it last started
 	gone          bool     // destroyed, and not replaced
+	// downBy lists the faults that have taken it down since takeFaults was last called.
+	downBy []scenario.Action
+}
+
+func (v *victim) takeFaults() []scenario.Action {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	faults := v.downBy
+	v.downBy = nil
+	return faults
 }
 
 // harm starts a fault. A stale disk comes from oldDisk.
@@ -71,7 +81,7 @@ func (v *victim) heal(action scenario.Action, epoch uint64) (restarted []uint64,
 			v.Resume()
 		}
 	case action.Restarts():
-		v.downIn = append(v.downIn, epoch)
+		v.downIn, v.downBy = append(v.downIn, epoch), append(v.downBy, action)
 		return v.raise()
 	}
 	return nil, nil

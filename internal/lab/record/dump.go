@@ -12,7 +12,7 @@ import (
 type object = map[string]any
 
 // Dump writes the record as lines of JSON, for people and for other checkers.
-// Each line has one key: note, block, submission, read or served.
+// Each line has one key: note, block, submission, given, read or served.
 func (r *Record) Dump(to io.Writer) error {
 	buffer := bufio.NewWriter(to)
 	encoder, id := json.NewEncoder(buffer), r.Genesis.ID()
@@ -26,6 +26,9 @@ func (r *Record) Dump(to io.Writer) error {
 	for _, c := range r.Clients {
 		for _, s := range c.Submissions {
 			line("submission", describeSubmission(c, s, id))
+		}
+		for _, given := range c.Given {
+			line("given", given)
 		}
 		for _, read := range c.Reads {
 			line("read", read)

@@ -94,6 +94,8 @@ func (f *fileReader) add(event []byte) (err error) {
 		c.Submissions = append(c.Submissions, Submission{Sent: readTime(e), Envelope: e.Bytes()})
 	case kindAnswered:
 		f.addAnswer(e)
+	case kindGiven:
+		c.Given = append(c.Given, Given{e.B32(), e.B32()})
 	case kindRead:
 		var read Read
 		err = json.Unmarshal(e.Bytes(), &read)

@@ -10,6 +10,7 @@
 package record
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -40,6 +41,7 @@ type Client struct {
 	// Host is where it ran. Times from different hosts are not comparable.
 	Host        string
 	Submissions []Submission
+	Given       []Given
 	Reads       []Read
 	Served      []Served
 }
@@ -55,6 +57,17 @@ type Submission struct {
 	Attempts int          // all but the last ended without an answer
 	Refusal  chain.Reason // of the envelope as a whole
 	Receipts []chain.Receipt
+}
+
+// Given is a move that a seat gave in answer to a question.
+type Given struct {
+	Seat chain.Key  `json:"seat"`
+	Move chain.Hash `json:"move"` // the SHA-256 of its encoding
+}
+
+// GivenBy is how the record names a seat's move.
+func GivenBy(seat chain.Key, m chain.Move) Given {
+	return Given{seat, sha256.Sum256(chain.AppendMove(nil, m))}
 }
 
 // Read is a query that a replica answered. One of its pointers is set.
@@ -113,6 +126,11 @@ type Note struct {
 	Epochs uint64 `json:"epochs,omitempty"`
 	// Imposed are blocks in which every honest validator was censored or held down.
 	Imposed []uint64 `json:"imposed,omitempty"`
+	// Faulted are blocks in which a fault was on an honest validator, or kept them all from a quorum.
+	Faulted []uint64 `json:"faulted,omitempty"`
+	// Hindered are blocks before which the ledger lost its leader, or the leader
+	// was starved, or its link was attacked.
+	Hindered []uint64 `json:"hindered,omitempty"`
 }
 
 func (n *Note) add(more Note) {
@@ -121,6 +139,8 @@ func (n *Note) add(more Note) {
 	n.Complete = n.Complete || more.Complete
 	n.Epochs = max(n.Epochs, more.Epochs)
 	n.Imposed = append(n.Imposed, more.Imposed...)
+	n.Faulted = append(n.Faulted, more.Faulted...)
+	n.Hindered = append(n.Hindered, more.Hindered...)
 }
 
 func genesisDir(dir string) string { return filepath.Join(dir, "genesis") }

@@ -7,14 +7,12 @@ import (
 	"hash/crc32"
 	"net/http/httptrace"
 	"os"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
-	"github.com/kestrel-bridge/kestrel/internal/access/seat"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
@@ -22,7 +20,7 @@ import (
 // event's checksum, and the event, whose first byte is its kind. The first event
 // names the client, after the version of the file.
 const (
-	version      = 1
+	version      = 2
 	eventsSuffix = ".events"
 	frameHeader  = 12
 )
@@ -35,6 +33,7 @@ const (
 	kindServed
 	kindBlock
 	kindNote
+	kindGiven
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -72,24 +71,8 @@ func Open(dir, name string) (*Writer, error) {
 
 // Submit is c.SubmitRaw, with the envelope and the answer written down.
 func (w *Writer) Submit(ctx context.Context, c *client.Client, envelope []byte) ([]chain.Receipt, error) {
-	var asked attempts
-	return w.submission(envelope, &asked, func() ([]chain.Receipt, error) { return c.SubmitRaw(asked.trace(ctx), envelope) })
-}
-
-// Offer is c.Submit, with the envelope and the answer written down. The seats'
-// port needs no signature, but the checker tells from it who sent the moves.
-func (w *Writer) Offer(ctx context.Context, c *seat.Client, signed chain.Envelope) ([]chain.Receipt, error) {
-	var asked attempts
-	return w.submission(signed.Encode(), &asked, func() ([]chain.Receipt, error) {
-		answer, err := c.Submit(ctx, signed)
-		asked.count, asked.last = uint32(1+answer.Lost), strconv.FormatUint(answer.Replica, 10)
-		return answer.Receipts, err
-	})
-}
-
-func (w *Writer) submission(envelope []byte, asked *attempts, send func() ([]chain.Receipt, error)) ([]chain.Receipt, error) {
 	if w == nil {
-		return send()
+		return c.SubmitRaw(ctx, envelope)
 	}
 	number := w.submissions.Add(1)
 	w.write(kindSent, func(e *wire.Writer) {
@@ -97,7 +80,8 @@ func (w *Writer) submission(envelope []byte, asked *attempts, send func() ([]cha
 		writeNow(e)
 		e.Bytes(envelope)
 	})
-	receipts, err := send()
+	var asked attempts
+	receipts, err := c.SubmitRaw(asked.trace(ctx), envelope)
 	var refusal chain.Reason
 	if err != nil && !errors.As(err, &refusal) {
 		return nil, err
@@ -140,6 +124,15 @@ func (w *Writer) Sent(envelope []byte) {
 	if w != nil {
 		w.write(kindSent, func(e *wire.Writer) { e.U64(w.submissions.Add(1)); writeNow(e); e.Bytes(envelope) })
 	}
+}
+
+// Answer records a move that a seat is about to give at the seats' port, which sends no receipts.
+func (w *Writer) Answer(seat chain.Key, m chain.Move) {
+	w.write(kindGiven, func(e *wire.Writer) {
+		given := GivenBy(seat, m)
+		e.B32(given.Seat)
+		e.B32(given.Move)
+	})
 }
 
 // Read records an answered query.

@@ -21,6 +21,9 @@ type Limits struct {
 	WaitP99          *float64 `toml:"wait_p99"`
 	WaitMax          *float64 `toml:"wait_max"`
 	WaitMaxS         *float64 `toml:"wait_max_s"`
+	WaitTicks        *float64 `toml:"wait_ticks"`
+	TicksPerS        *float64 `toml:"ticks_per_s"`
+	Elections        *float64 `toml:"elections"`
 	WaitSPerBlock    *float64 `toml:"wait_s_per_block"`
 	PayoutBlocks     *float64 `toml:"payout_blocks"`
 	ImposedBlocks    *float64 `toml:"imposed_blocks"`
@@ -38,6 +41,8 @@ type Limits struct {
 	ReplicaRSSMiB    *float64 `toml:"replica_rss_mib"`
 	RecoveryMoves    *float64 `toml:"recovery_moves"`
 	RecoveryBlocks   *float64 `toml:"recovery_blocks"`
+	WipeRecoveryS    *float64 `toml:"wipe_recovery_s"`
+	KillRecoveryS    *float64 `toml:"kill_recovery_s"`
 	ReplayedEpochs   *float64 `toml:"replayed_epochs"`
 	DamagedFiles     *float64 `toml:"damaged_files"`
 	HangsFelt        *float64 `toml:"hangs_felt"`
@@ -56,6 +61,7 @@ type Limits struct {
 	SaveP99MS        *float64 `toml:"save_p99_ms"`
 	BystanderMaxMS   *float64 `toml:"bystander_max_ms"`
 	BlockGapMaxMS    *float64 `toml:"block_gap_max_ms"`
+	TickGapMaxMS     *float64 `toml:"tick_gap_max_ms"`
 }
 
 // Missed says which limits a report, decoded from its JSON, does not meet.

@@ -1,0 +1,138 @@
+package attack
+
+import (
+	"slices"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+)
+
+// A seat cannot send a move. It can only back a node, and be asked for all that is due
+// at or under it. A pass costs it credit, and it has one turn in a round. So a liar works
+// its moves out first, backs exactly their nodes, and backs nothing once its turn has begun.
+// The next round's turn then waits until the liar has seen the block and chosen again.
+
+// way names one of a dishonest validator's two clients. Illegal moves have their
+// own, since a wrong answer resets the connection, and would hold up the lies.
+type way struct {
+	signer  int
+	illegal bool
+}
+
+// hand is the moves that one client is ready to give. The game bounds the legal
+// ones, and illegalBlocks the others.
+type hand struct {
+	cards []card
+	// coming counts the legal moves that are still being worked out.
+	coming int
+	// askedAfter is the height at which its last turn began.
+	askedAfter uint64
+}
+
+// card is the answer to one question.
+type card struct {
+	taskKey
+	squad *squad
+	move  chain.Move
+	dealt uint64 // at this height
+	copy  bool   // It is a move of the true history.
+}
+
+// illegalBlocks is how long a liar waits to be asked a question that it means to answer wrongly.
+const illegalBlocks = 3
+
+func (c *campaign) hand(w way) *hand {
+	if c.hands[w] == nil {
+		c.hands[w] = new(hand)
+	}
+	return c.hands[w]
+}
+
+// idle reports whether a validator has no legal move to make, and so has its turn to spare.
+func (c *campaign) idle(signer int) bool {
+	h := c.hand(way{signer: signer})
+	c.discardAnswered(h)
+	return h.coming == 0 && len(h.cards) == 0
+}
+
+// discardAnswered drops the moves that the game no longer needs. There are no receipts,
+// so any other stays until a block holds it.
+func (c *campaign) discardAnswered(h *hand) {
+	h.cards = slices.DeleteFunc(h.cards, func(k card) bool {
+		switch {
+		case k.claim:
+			return c.game.CanClaim(k.node.Span) != chain.OK
+		case k.node.Height == 0:
+			return c.game.CanProve(k.node) != chain.OK
+		}
+		return c.game.CanSplit(k.node) != chain.OK
+	})
+}
+
+// deal takes the moves of an order's tasks, once all are worked out.
+func (c *campaign) deal(o order, moves []chain.Move) {
+	w := way{o.signer, !o.plays()}
+	if w.illegal && !o.bare {
+		w.signer = c.spoiler()
+	}
+	h := c.hand(w)
+	for i, t := range o.tasks {
+		if t.key != (taskKey{}) {
+			h.cards = append(h.cards, card{t.key, o.squad, moves[i], c.height, t.copy})
+		}
+	}
+	if !w.illegal {
+		h.coming -= len(moves)
+	}
+}
+
+// spoiler picks a validator to give wrong answers. Any seat may be asked about any node.
+func (c *campaign) spoiler() int {
+	signer := len(c.ours) - 1
+	for signer > 0 && !c.idle(signer) {
+		signer--
+	}
+	return signer
+}
+
+// backing is what a client should back now.
+func (c *campaign) backing(w way) seatwire.Backing {
+	h := c.hand(w)
+	if w.illegal {
+		h.cards = slices.DeleteFunc(h.cards, func(k card) bool { return c.height >= k.dealt+illegalBlocks })
+	} else {
+		c.discardAnswered(h)
+	}
+	if len(h.cards) == 0 || h.askedAfter >= c.height || w.illegal && !c.idle(w.signer) {
+		return seatwire.Backing{}
+	}
+	b := seatwire.Backing{Epoch: c.close.Epoch, Start: c.close.Start, Inbox: c.close.Inbox}
+	for _, k := range h.cards {
+		n := k.node
+		if k.copy && len(h.cards) > seatwire.MaxNodes {
+			n = c.game.Root(c.truth.span) // which stands for them all
+		}
+		if len(b.Nodes) < seatwire.MaxNodes && !slices.Contains(b.Nodes, n) {
+			b.Nodes = append(b.Nodes, n)
+		}
+	}
+	return b
+}
+
+// answer gives a client's move for a question that came after the block at a height.
+func (c *campaign) answer(w way, name chain.Name, height uint64) (chain.Move, bool) {
+	h := c.hand(w)
+	h.askedAfter = max(h.askedAfter, height)
+	i := slices.IndexFunc(h.cards, func(k card) bool { return k.name() == name })
+	if i < 0 {
+		return nil, false
+	}
+	k := h.cards[i]
+	if w.illegal {
+		k.squad.outcome.WrongAnswers++
+		h.cards = slices.Delete(h.cards, i, i+1)
+	} else if k.claim && !k.copy {
+		k.squad.claiming = true
+	}
+	return k.move, true
+}

@@ -1,0 +1,132 @@
+package drill
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
+	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+)
+
+// gate decides whether each honest answer goes on from a tap to the ledger. One that
+// does not is replaced by a pass, and the leader asks again in the next round. That keeps
+// it out of exactly the blocks up to the next tick, and a censor changes its mind only at ticks.
+// The taps call the gate from their own goroutines.
+type gate struct{ *director }
+
+// needsTaps reports whether a scenario must see or hold back an honest validator's answers.
+func needsTaps(s *scenario.Scenario) bool {
+	midGame := []scenario.Trigger{scenario.FirstRival, scenario.LateRival, scenario.Games500, scenario.StepProof}
+	return len(s.Censors) > 0 ||
+		slices.ContainsFunc(s.Attacks, func(g attack.Group) bool { return g.Start == attack.BeforeHonest }) ||
+		slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool {
+			return f.On == scenario.ClaimSent || strikesAtOnce(f) && slices.Contains(midGame, f.On)
+		})
+}
+
+// question is a move that the leader asked for, after the block at a height.
+type question struct {
+	chain.Name
+	after uint64
+}
+
+// admits reports whether the answer to a question may go on.
+func (g gate) admits(ctx context.Context, q question) bool {
+	g.awaitDirector(ctx, q)
+	racing := q.Kind == chain.KindClaim && g.giveHeadStart(ctx, q.Node.Epoch)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if p := g.claimShown(q); p != nil && racing && g.now.height < p.shown+g.Chain.TicksPerMove {
+		g.censorship.outrun = true
+		return false
+	}
+	if !g.censorship.holds() {
+		return true
+	}
+	g.claimSent(q)
+	if !g.censorship.withheld {
+		g.censorship.withheld = true
+		g.censorship.stuff()
+	}
+	return false
+}
+
+// sent is called once an answer has gone to the leader.
+func (g gate) sent(q question) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.claimSent(q)
+}
+
+// The director and an honest validator hear of a block at the same time. If the
+// validator's answer came first, the censor or the fault that this block sets off
+// would fall one move late, and a game has only a few moves. So an answer waits
+// until the director has done what the block calls for.
+
+// awaitDirector gives up after a quarter of a block, so that a slow director costs the
+// validator no tick. While a censor holds there is nothing to lose, and it waits on.
+func (g gate) awaitDirector(ctx context.Context, q question) {
+	patience := time.After(time.Duration(g.Chain.BlockTime) / 4)
+	for late := false; ; {
+		g.mu.Lock()
+		behind, holds, changed := g.behind(q), g.censorship.holds(), g.censorship.changed
+		g.mu.Unlock()
+		if !behind || late && !holds {
+			return
+		}
+		select {
+		case <-changed:
+		case <-patience:
+			late = true
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// behind reports whether the director has yet to act on the block that a question follows.
+func (g gate) behind(q question) bool {
+	if g.now.height < q.after {
+		return len(g.censorship.censors) > 0 || q.Kind == chain.KindClaim || slices.ContainsFunc(g.cues(), g.awaited)
+	}
+	return g.injector.striking > 0 && q.Kind != chain.KindClaim && q.Kind != chain.KindPayPage
+}
+
+// giveHeadStart waits a moment for the liars who are to claim first, and reports whether they still have not.
+func (g gate) giveHeadStart(ctx context.Context, epoch uint64) bool {
+	if !g.attack.Racing(epoch) {
+		return false
+	}
+	moment := time.Duration(g.Chain.BlockTime) / 8
+	for deadline := time.Now().Add(moment); g.attack.Racing(epoch); {
+		if !wait.For(ctx, time.Millisecond) || time.Now().After(deadline) {
+			return true
+		}
+	}
+	wait.For(ctx, moment) // Their claim has to reach the leader, which takes a sweep.
+	return false
+}
+
+// claimShown learns the truth from an honest claim, and returns its dispute. It returns
+// nil for any other move. It is called with the lock held.
+func (g gate) claimShown(q question) *dispute {
+	if q.Kind != chain.KindClaim || q.Node.Epoch > uint64(len(g.disputes)) {
+		return nil
+	}
+	p := g.disputes[q.Node.Epoch-1]
+	p.truth, p.knowsTruth = q.Node.Span, true
+	if p.shown == 0 {
+		p.shown = g.now.height
+	}
+	return p
+}
+
+// claimSent fires its trigger if q is for the claim. It is called with the lock held.
+func (g gate) claimSent(q question) {
+	if p := g.claimShown(q); p != nil {
+		g.fire(cue{p.Epoch, scenario.ClaimSent})
+	}
+}
