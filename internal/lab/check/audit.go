@@ -134,6 +134,7 @@ func (c *checker) settle(withdrawals []settlement, p chain.Payout, height uint64
 
 // checkDeadline holds an epoch to the window and the dispute bound. Ticks that
 // the run imposed beyond the two budgets are outside the promise, and add to it.
+// So does what was lost while the leader was hindered.
 func (c *checker) checkDeadline(e *epoch, withdrawals []settlement) {
 	awaited := e.number <= c.Note.Epochs
 	if awaited && e.confirmed == 0 {
@@ -142,9 +143,17 @@ func (c *checker) checkDeadline(e *epoch, withdrawals []settlement) {
 	if e.closed == 0 {
 		return
 	}
-	_, imposedTicks := c.imposed(e.closed, c.finish(e, withdrawals))
+	finish := c.finish(e, withdrawals)
+	_, imposedTicks := c.imposed(e.closed, finish)
+	lostBlocks, lostMillis := c.lostTo(e.closed, finish)
 	budgets := c.constants.CensorshipBudget + c.constants.AbsenceBudget
-	deadline := e.closed + c.constants.Window + disputeBound(c.constants) + imposedTicks - min(imposedTicks, budgets)
+	promised := c.constants.Window + disputeBound(c.constants) + imposedTicks - min(imposedTicks, budgets)
+	// Only a drill's notes say when there was no leader, so only then can the seconds be judged.
+	if took := c.block(finish).Time - c.block(e.closed).Time; c.Note.Complete && took-lostMillis > c.blockMillis(promised) {
+		c.report(Deadline, finish, "epoch %d waited %d ms from its close, of which the leader was hindered for %d; it was promised %d",
+			e.number, took, lostMillis, c.blockMillis(promised))
+	}
+	deadline := e.closed + promised + lostBlocks
 	for number, s := range withdrawals {
 		switch {
 		case s.settled > deadline:
@@ -177,7 +186,7 @@ func (c *checker) imposed(after, through uint64) (blocks, ticks uint64) {
 	for _, height := range c.Note.Imposed {
 		if height > after && height <= through && !counted[height] {
 			counted[height] = true
-			if c.block(height).Outcome.Tick {
+			if c.block(height).Tick {
 				ticks++
 			}
 		}

@@ -14,6 +14,8 @@
 //   - the clients' submissions and reads must fit the blocks (clients.go,
 //     refusals.go, reads.go).
 //
+// The leader's ticks are then held to what they mean (ticks.go).
+//
 // The formats, the judge and the machine are taken on trust. Their own tests
 // set them against each other and against qemu.
 package check
@@ -37,6 +39,8 @@ type checker struct {
 	id        chain.ID
 	blocks    []*chain.Block // one unbroken chain, from height 1
 	honest    map[chain.Key]bool
+	absent    heights             // no honest move was owed in these
+	hindered  heights             // as in record.Note
 	keys      func() []chain.Key  // of the accounts
 	timelines map[string]timeline // by host
 	findings
@@ -61,6 +65,8 @@ func Record(ctx context.Context, r *record.Record) (*Report, error) {
 		c.honest[key] = true
 	}
 	c.linkBlocks()
+	c.absent, c.hindered = c.listAbsences(), heightsOf(r.Note.Hindered)
+	c.checkTicking()
 	c.keys, c.timelines = sync.OnceValue(c.listKeys), c.gatherTimelines()
 	served := c.checkReplicas()
 	epochs := c.splitEpochs()
@@ -91,6 +97,7 @@ func Record(ctx context.Context, r *record.Record) (*Report, error) {
 		}
 		if i < min(len(truths), len(games)) {
 			c.checkGame(e, games[i], truths[i], &figures.Figures)
+			c.checkTrueMoves(e, games[i], truths[i], c.finish(e, settled[e.number]))
 		}
 		c.checkDeadline(e, settled[e.number])
 		report.add(figures)

@@ -49,6 +49,7 @@ func TestASoundRecordPassesWithItsFigures(t *testing.T) {
 	want := Figures{
 		StepsExecuted: truth.Steps(), Paid: 2, Rejected: 1,
 		WaitP50: wait, WaitP99: wait, WaitMax: wait, WaitMaxS: 2 * wait, ImposedBlocks: 2, ExcessBlocks: wait - window - 2, PayoutBlocks: 1,
+		WaitTicks: wait, TicksPerS: 0.5, TickGapMaxMs: 2000,
 		FalseTimerMax: 3, FalseClaims: 1, GameMoves: 2*3 + 1, Proofs: 1, HonestMoves: 4, HonestBondsPeak: 1,
 		RequestWaitMaxS: 2 * (confirmedAt + 1), SaveP99Ms: 1001, BlockGapMaxMs: 2000,
 	}
@@ -124,6 +125,18 @@ var doctored = []struct {
 	{"a payout comes one block late", Deadline, func(s *stage) { payAt(s, deadline(s)+1) }},
 	{"the run ends with its epoch undecided", Deadline, func(s *stage) { s.fill(); s.Note.Epochs = 1 }},
 	{"nobody pays, for longer than the bound", Deadline, func(s *stage) { s.fill(); s.idleUntil(deadline(s)) }},
+	{"a payout comes in time by blocks, and late by the clock", Deadline, func(s *stage) { delay(s, time.Millisecond) }},
+	{"a true split misses two ticks", SlowMove, func(s *stage) { answerAfter(s, 2) }},
+	{"a true split never comes", SlowMove, func(s *stage) { rivalClaims(s); s.idleUntil(7) }},
+	{"a true split is slow after a fault that the validator got over", SlowMove, func(s *stage) {
+		answerAfter(s, 2)
+		s.Note.Faulted = []uint64{3}
+	}},
+	{"the true claim misses two ticks of a lie's", SlowMove, func(s *stage) { s.play(); s.Note.Faulted = nil }},
+	{"a page misses two ticks", SlowMove, func(s *stage) { payAt(s, 4+window+3); s.Note.Faulted = nil }},
+	{"blocks stop being ticks", NoTicks, func(s *stage) { s.fill(); stall(s, mostIdle+1) }},
+	{"a claim is not the one that its seat gave", Unsigned, func(s *stage) { give(s, liar, 1) }},
+	{"a claim is put down to another seat", Unsigned, func(s *stage) { give(s, lateLiar, 0) }},
 	{"the escrow leaks", Conservation, func(s *stage) { s.play(); s.last().Escrow-- }},
 	{"a bond is not burnt", Conservation, func(s *stage) { s.play(); s.Blocks[confirmedAt-1].Outcome.Burnt = 0 }},
 
@@ -145,7 +158,7 @@ var doctored = []struct {
 	{"a full block ticks", WrongOutcome, func(s *stage) {
 		truth := s.fill()
 		s.block(s.sign(liar, lieAt(truth, 0).claim()), s.sign(honest, spans(truth.Span).claim()),
-			s.sign(lateLiar, lieAt(truth, 1).claim()), s.sign(lateLiar, lieAt(truth, 2).claim())).Outcome.Tick = true
+			s.sign(lateLiar, lieAt(truth, 1).claim()), s.sign(lateLiar, lieAt(truth, 2).claim())).Tick = true
 	}},
 	{"a message is not what was signed", WrongOutcome, func(s *stage) { s.play(); s.Blocks[0].Outcome.Messages[0].To = bob }},
 
@@ -333,6 +346,40 @@ func payAt(s *stage, height uint64) {
 	s.block(s.sign(honest, spans(truth.Span).claim()))
 	s.idleUntil(height - 1)
 	s.block(s.sign(honest, payPage(truth)))
+	s.Note.Faulted = []uint64{5}
+}
+
+// answerAfter has the truth's first split, which falls due in block 4, come after so many ticks without it.
+func answerAfter(s *stage, ticks uint64) {
+	moves, _ := s.path(rivalClaims(s), 0)
+	s.idleUntil(4 + ticks)
+	s.block(s.sign(honest, moves[0]))
+}
+
+// stall adds blocks that are no ticks, and returns their heights.
+func stall(s *stage, blocks int) (heights []uint64) {
+	s.idle = true
+	for range blocks {
+		heights = append(heights, s.block().Height)
+	}
+	s.idle = false
+	return heights
+}
+
+// delay plays an epoch in which block 5 comes so late that the payout takes the promised time and a little more.
+func delay(s *stage, more time.Duration) {
+	s.play()
+	for _, b := range s.Blocks[4:] {
+		b.Time += at(deadline(s)).Add(more).Sub(at(s.height())).Milliseconds()
+	}
+}
+
+// give adds a block with a liar's claim that came by the seats' port, and records what the seat gave.
+func give(s *stage, by int, frame uint64) {
+	truth := s.fill()
+	s.block(s.sign(liar, lieAt(truth, 0).claim()))
+	s.users.Submissions = s.users.Submissions[:len(s.users.Submissions)-1]
+	s.users.Given = []record.Given{record.GivenBy(key(by), lieAt(truth, frame).claim())}
 }
 
 // claimAt adds a third claim to a game that nobody plays, and whose first
@@ -340,6 +387,7 @@ func payAt(s *stage, height uint64) {
 func claimAt(s *stage, height uint64) {
 	truth := s.fill()
 	s.block(s.sign(liar, lieAt(truth, 0).claim()), s.sign(honest, spans(truth.Span).claim()))
+	s.Note.Faulted = []uint64{5}
 	s.idleUntil(height - 1)
 	s.block(s.sign(lateLiar, lieAt(truth, 1).claim()))
 }
@@ -365,8 +413,16 @@ func wantViolation(t *testing.T, r *Report, rule Rule) {
 // Each of these stops just short of a doctored record.
 func TestRecordsAtTheEdgePass(t *testing.T) {
 	for name, script := range map[string]func(*stage){
-		"a payout in the last block allowed": func(s *stage) { payAt(s, deadline(s)) },
-		"a claim in the last block allowed":  func(s *stage) { claimAt(s, 4+window) },
+		"a payout in the last block allowed":               func(s *stage) { payAt(s, deadline(s)) },
+		"a payout in the last second allowed":              func(s *stage) { delay(s, 0) },
+		"a payout that waited for a leader":                func(s *stage) { delay(s, time.Hour); s.Note.Hindered = []uint64{5} },
+		"a true split in its second tick":                  func(s *stage) { answerAfter(s, 1) },
+		"a true split that was censored":                   func(s *stage) { answerAfter(s, 3); s.Note.Imposed = []uint64{5, 7} },
+		"a true split from a validator that is recovering": func(s *stage) { answerAfter(s, 9); s.Note.Faulted = []uint64{5} },
+		"a few blocks that are no ticks":                   func(s *stage) { rivalClaims(s); stall(s, mostIdle) },
+		"no ticks from a starved leader":                   func(s *stage) { rivalClaims(s); s.Note.Hindered = stall(s, 200) },
+		"a claim that a seat gave":                         func(s *stage) { give(s, liar, 0) },
+		"a claim in the last block allowed":                func(s *stage) { claimAt(s, 4+window) },
 		"a claim a block later, since a block was full": func(s *stage) {
 			truth := s.fill()
 			first, second := lieAt(truth, 0), lieAt(truth, 20)
@@ -374,6 +430,7 @@ func TestRecordsAtTheEdgePass(t *testing.T) {
 			near, _ := s.path(first, 63)
 			nearTruth, _ := s.path(truth.Span, 63)
 			s.block(s.sign(liar, near[0]), s.sign(honest, nearTruth[0]), s.sign(liar, near[1]), s.sign(honest, nearTruth[1]))
+			s.Note.Faulted = []uint64{6}
 			s.idleUntil(4 + window)
 			s.block(s.sign(lateLiar, second.claim()))
 		},

@@ -96,7 +96,11 @@ func (c *checker) checkSubmissions(applied map[chain.MoveID]place) traffic {
 	}
 	var all []*opened
 	fates := map[chain.MoveID]*fate{}
+	given := map[record.Given]bool{}
 	for _, client := range c.Clients {
+		for _, g := range client.Given {
+			given[g] = true
+		}
 		submissions := c.open(client)
 		for i := range submissions {
 			s := &submissions[i]
@@ -123,7 +127,9 @@ func (c *checker) checkSubmissions(applied map[chain.MoveID]place) traffic {
 	for _, b := range c.blocks {
 		for _, e := range b.Entries {
 			id := e.ID(c.id)
-			c.checkFate(b.Height, e, fates[id])
+			if !e.Move.Kind().Game() || !given[record.GivenBy(e.Sender, e.Move)] {
+				c.checkFate(b.Height, e, fates[id])
+			}
 			c.time(&t, e, fates[id], applied[id])
 		}
 	}

@@ -1,6 +1,8 @@
 package check
 
 import (
+	"cmp"
+
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/rules/judge"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
@@ -46,6 +48,9 @@ type node struct {
 	left, right *node
 	proved      bool
 	timer       uint64
+	// It waited for a move from the end of one of the game's blocks, until another had
+	// ended. Both are 0 if it never did.
+	dueAfter, dueThrough uint64
 
 	// As of the last block's end.
 	total   uint64
@@ -172,6 +177,9 @@ func (g *game) endBlock(tick bool) {
 				n.timer++
 			}
 			n.running = !n.rivaled()
+			if n.rivaled() && n.left == nil && !n.position.proved {
+				n.dueAfter, n.dueThrough = cmp.Or(n.dueAfter, g.blocks), g.blocks+1
+			}
 			n.total, n.refuted = n.timer, n.position.proved
 			switch {
 			case n.proved:

@@ -88,14 +88,14 @@ func newModel(g *genesis.Genesis, honest map[chain.Key]bool) *model {
 
 // step replays the next block's entries. It leaves out each one that is
 // illegal, and passes it to refuse.
-func (m *model) step(entries []chain.Entry, refuse func(chain.Entry, *breach)) chain.Outcome {
+func (m *model) step(entries []chain.Entry, tick bool, refuse func(chain.Entry, *breach)) chain.Outcome {
 	m.beginBlock()
 	for _, e := range entries {
 		if b := m.take(e); b != nil {
 			refuse(e, b)
 		}
 	}
-	return m.endBlock()
+	return m.endBlock(tick)
 }
 
 func (m *model) beginBlock() {
@@ -123,11 +123,10 @@ func (m *model) take(e chain.Entry) *breach {
 	return m.apply(e)
 }
 
-func (m *model) endBlock() chain.Outcome {
-	m.outcome.Tick = m.used.laneMoves < m.LaneMoves && m.used.laneBytes+largestProof <= m.LaneBytes
+func (m *model) endBlock(tick bool) chain.Outcome {
 	if m.game != nil {
 		m.outcome.Game, m.game.changes = m.game.changes, chain.GameChanges{}
-		m.game.endBlock(m.outcome.Tick)
+		m.game.endBlock(tick)
 		if winner := m.game.winner(); winner != nil {
 			m.confirm(winner)
 		}

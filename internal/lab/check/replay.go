@@ -26,7 +26,10 @@ func (c *checker) replay() []*game {
 			c.report(WrongOutcome, b.Height, "it records the state after epoch %d, but %d is recorded, and %d is confirmed and perhaps unpaid", b.Recorded, m.recorded, m.confirmed)
 		}
 		playing := m.game
-		want := m.step(b.Entries, func(e chain.Entry, broken *breach) {
+		if b.Tick && c.full(b) {
+			c.report(WrongOutcome, b.Height, "it is a tick, though its game lane is full")
+		}
+		want := m.step(b.Entries, b.Tick, func(e chain.Entry, broken *breach) {
 			c.report(broken.rule, b.Height, "%s %s from %s was applied, but %s", e.Move.Kind(), e.ID(c.id), e.Sender, broken.why)
 		})
 		if listed := b.Outcome.Game.Bisections; playing != nil && playing.mayList(listed, want.Game.Bisections) {
@@ -60,7 +63,6 @@ func (c *checker) compareOutcomes(height uint64, got, want *chain.Outcome) {
 			c.report(rule, height, "%s is %s, but the rules give %s; later blocks were not replayed", what, g, w)
 		}
 	}
-	compare(WrongOutcome, "the tick", got.Tick, want.Tick)
 	compare(WrongOutcome, "the open epoch", got.Epoch, want.Epoch)
 	compare(WrongOutcome, "the first message", got.FirstMessage, want.FirstMessage)
 	compare(WrongOutcome, "the first withdrawal", got.FirstWithdrawal, want.FirstWithdrawal)

@@ -50,6 +50,13 @@ type Figures struct {
 	ExcessBlocks  int64   `json:"excess_blocks"` // WaitMax, less the window and ImposedBlocks
 	PayoutBlocks  uint64  `json:"payout_blocks"` // from confirmation to the last payout
 
+	// WaitTicks is the blocks of the wait that were ticks or full, and IdleBlocks the rest.
+	WaitTicks  uint64 `json:"wait_ticks"`
+	IdleBlocks uint64 `json:"idle_blocks"`
+	// These leave out the time that full blocks took. The first is up to the confirmation, and is worst when lowest.
+	TicksPerS    float64 `json:"ticks_per_s"`
+	TickGapMaxMs int64   `json:"tick_gap_max_ms"`
+
 	FalseTimerMax   uint64 `json:"false_timer_max"`
 	FalseClaims     int    `json:"false_claims"`
 	GameMoves       int    `json:"game_moves"` // claims, splits and proofs
@@ -81,6 +88,9 @@ func (r *Report) add(e Epoch) {
 	if first := r.Paid+r.Rejected == 0; e.LastPayout > 0 && (first || e.ExcessBlocks > r.ExcessBlocks) {
 		r.ExcessBlocks = e.ExcessBlocks
 	}
+	if e.Confirmed > 0 && (r.TicksPerS == 0 || e.TicksPerS < r.TicksPerS) {
+		r.TicksPerS = e.TicksPerS
+	}
 	r.Paid += e.Paid
 	r.Rejected += e.Rejected
 	r.Bought += e.Bought
@@ -97,6 +107,9 @@ func (r *Report) add(e Epoch) {
 	raise(&r.WaitP99, e.WaitP99)
 	raise(&r.WaitMax, e.WaitMax)
 	raise(&r.WaitMaxS, e.WaitMaxS)
+	raise(&r.WaitTicks, e.WaitTicks)
+	raise(&r.IdleBlocks, e.IdleBlocks)
+	raise(&r.TickGapMaxMs, e.TickGapMaxMs)
 	raise(&r.ImposedBlocks, e.ImposedBlocks)
 	raise(&r.PayoutBlocks, e.PayoutBlocks)
 	raise(&r.FalseTimerMax, e.FalseTimerMax)
@@ -125,11 +138,7 @@ func (c *checker) measure(e *epoch, withdrawals []settlement, t traffic) Epoch {
 		return f
 	}
 	finish := c.finish(e, withdrawals)
-	for _, b := range c.blocks[e.closed:finish] {
-		if !b.Outcome.Tick {
-			f.FullBlocks++
-		}
-	}
+	c.measureTicks(e, finish, &f.Figures)
 	for _, b := range c.blocks[e.closed:cmp.Or(e.confirmed, finish)] {
 		c.countMoves(b, &f.Figures)
 	}

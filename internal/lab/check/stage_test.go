@@ -56,6 +56,7 @@ type stage struct {
 	model *model
 	users *record.Client
 	salt  uint64
+	idle  bool // The leader makes no ticks.
 }
 
 func newStage(t *testing.T) *stage {
@@ -107,7 +108,8 @@ func (s *stage) block(envelopes ...chain.Envelope) *chain.Block {
 			s.submit(e, chain.Receipt{Height: b.Height})
 		}
 	}
-	b.Outcome = s.model.step(b.Entries, func(chain.Entry, *breach) {})
+	b.Tick = !s.idle && !laneOf(b).fills(s.Genesis.Constants)
+	b.Outcome = s.model.step(b.Entries, b.Tick, func(chain.Entry, *breach) {})
 	s.Blocks = append(s.Blocks, b)
 	return b
 }
@@ -264,6 +266,7 @@ func (s *stage) narrow(truth *history.History) chain.Node {
 	const leaf = trace.FrameLeaves - 1
 	lie := lieAt(truth, 0)
 	s.block(s.sign(liar, lie.claim()))
+	s.Note.Faulted = []uint64{4}
 	s.idleUntil(6)
 	s.block(s.sign(honest, spans(truth.Span).claim()))
 	ours, last := s.path(truth.Span, leaf)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"math"
 	"math/rand/v2"
-	"reflect"
 	"slices"
 	"testing"
 
@@ -51,7 +50,6 @@ func TestTheModelAndTheLedgerPlayTheSameGames(t *testing.T) {
 type twins struct {
 	*stage
 	ledger   *ledger.Ledger
-	lane     *ledger.Lane
 	random   *rand.Rand
 	applied  map[chain.MoveID]bool
 	lastFree map[chain.Key]uint64 // the epoch of each account's last free withdrawal, or else the last before it was opened
@@ -66,7 +64,6 @@ type twins struct {
 func newTwins(s *stage, seed uint64) *twins {
 	w := &twins{stage: s, random: rand.New(rand.NewPCG(seed, 0)), applied: map[chain.MoveID]bool{}, lastFree: map[chain.Key]uint64{}}
 	w.ledger, w.model = w.newLedger(), newModel(s.Genesis, nil)
-	w.lane = w.newLane()
 	return w
 }
 
@@ -154,14 +151,18 @@ func (w *twins) offer(entries []chain.Entry) *chain.Outcome {
 			w.lastFree[key] = m.open.epoch - 1
 		}
 	}
-	b, want := d.BuildAndUndo(0), m.endBlock()
+	tick := w.random.IntN(10) > 0
+	if !tick {
+		d.WithholdTick()
+	}
+	tick = tick && !m.used.fills(m.Constants)
+	b, want := d.BuildAndUndo(0), m.endBlock(tick)
 	must(w.t, w.ledger.Apply(b))
 	m.headers = append(m.headers, b.Hash())
-	must(w.t, w.lane.Advance(w.ledger, b))
 	if playing != nil && playing.mayList(b.Outcome.Game.Bisections, want.Game.Bisections) {
 		want.Game.Bisections = b.Outcome.Game.Bisections
 	}
-	if want.Digest() != b.Outcome.Digest() || b.Recorded != m.recorded {
+	if want.Digest() != b.Outcome.Digest() || b.Recorded != m.recorded || b.Tick != tick {
 		w.t.Fatalf("block %d has the outcome\n%+v, and the model\n%+v", b.Height, b.Outcome, want)
 	}
 	w.compareOrders(mirror, playing, *b)
@@ -169,60 +170,31 @@ func (w *twins) offer(entries []chain.Entry) *chain.Outcome {
 		snapshot := w.ledger.Snapshot()
 		w.ledger = w.newLedger()
 		must(w.t, w.ledger.Restore(snapshot))
-		w.lane = w.newLane()
 	}
 	w.compareMoney()
 	w.compareNodes()
 	return &b.Outcome
 }
 
-func (w *twins) newLane() *ledger.Lane {
-	lane, err := ledger.NewLane(w.ledger)
-	must(w.t, err)
-	return lane
-}
-
-// compareLane puts the entries to the leader's lane, which plays on a copy of the
-// game. It must answer as a draft does while there is room, know from a move's
-// name alone whether it is wanted, and leave the ledger as it was.
+// compareLane puts the entries to the leader's lane, which judges each against the last
+// block alone. A block must take all that the lane took, for as long as it has room.
 func (w *twins) compareLane(entries []chain.Entry) {
-	before, c := w.ledger.Snapshot(), w.model.Constants
-	var answers []chain.Reason
-	var pages, disputes []chain.Entry
+	before := w.ledger.Snapshot()
+	var lane ledger.Lane
+	taken := map[chain.Name]bool{}
 	for _, e := range entries {
-		due, room := w.lane.Due(e.Sender, chain.NameOf(e.Move)), w.lane.Room()
-		reason, isPage := w.lane.Try(e), e.Move.Kind() == chain.KindPayPage
-		full := uint64(len(pages)) >= c.LaneMoves || !isPage && uint64(len(pages)+len(disputes)) >= c.LaneMoves
-		screened := w.ledger.Screen(e) != chain.OK || !e.Move.Kind().Game()
-		needsBody := slices.Contains([]chain.Reason{chain.OK, chain.Malformed, chain.BadProof, chain.OverEscrow}, reason)
-		if !screened && (full != (reason == chain.Busy) || !full && due != reason && !needsBody || full && due == chain.OK) ||
-			reason == chain.OK && (due != chain.OK || room == 0) {
-			w.t.Fatalf("a %s is answered %s, but was due with %s; the lane had room for %d, and full is %v", e.Move.Kind(), reason, due, room, full)
-		}
-		if answers = append(answers, reason); reason == chain.OK && isPage {
-			pages = append(pages, e)
-		} else if reason == chain.OK {
-			disputes = append(disputes, e)
+		if name := chain.NameOf(e.Move); e.Move.Kind().Game() && !taken[name] {
+			taken[name] = lane.Add(w.ledger, e.Sender, e.Move) == chain.OK
 		}
 	}
-	room := int(c.LaneMoves) - len(pages) - len(disputes)
-	unpaid := -len(pages)
-	for epoch := range w.ledger.ConfirmedEpoch() {
-		unpaid += len(w.ledger.UnpaidPages(epoch + 1))
-	}
-	if p, d := w.lane.Entries(); !reflect.DeepEqual(p, pages) || !reflect.DeepEqual(d, disputes) ||
-		w.lane.Room() != max(0, room, min(unpaid, int(c.LaneMoves)-len(pages))) || !bytes.Equal(w.ledger.Snapshot(), before) {
-		w.t.Fatalf("the lane holds other moves than it took, or has room for %d, or has changed the ledger", w.lane.Room())
+	if !bytes.Equal(w.ledger.Snapshot(), before) {
+		w.t.Fatal("the lane has changed the ledger")
 	}
 	d := w.ledger.Draft()
 	defer d.BuildAndUndo(0)
-	for i, e := range entries {
-		if !e.Move.Kind().Game() {
-			if answers[i] == chain.OK || w.lane.Due(e.Sender, chain.NameOf(e.Move)) == chain.OK {
-				w.t.Fatalf("the lane wants a %s", e.Move.Kind())
-			}
-		} else if reason := d.Try(e); reason != answers[i] && reason != chain.Busy {
-			w.t.Fatalf("the lane answers a %s with %s, and a draft with %s", e.Move.Kind(), answers[i], reason)
+	for _, e := range lane.Entries {
+		if reason := d.Try(e); reason != chain.OK && reason != chain.Busy {
+			w.t.Fatalf("the lane took a %s, which a draft answers with %s", e.Move.Kind(), reason)
 		}
 	}
 }

@@ -23,6 +23,8 @@ const (
 	Conservation Rule = "conservation"  // money appeared or vanished
 
 	Deadline     Rule = "deadline"      // a withdrawal was paid late, or never
+	SlowMove     Rule = "slow_move"     // a true move stayed due through more ticks than a move is allowed
+	NoTicks      Rule = "no_ticks"      // blocks stopped being ticks, with no excuse
 	WrongRefusal Rule = "wrong_refusal" // a valid request was turned away
 
 	Lost         Rule = "lost"          // an acknowledged move is not in the block named
@@ -46,7 +48,7 @@ func (r Rule) promise() int {
 	switch r {
 	case FalseClaim, TrueRefuted, WrongPayout, PaidEarly, WrongSale, BadBuy, WrongBalance, WrongOutcome, Conservation:
 		return 1
-	case Deadline, WrongRefusal:
+	case Deadline, SlowMove, NoTicks, WrongRefusal:
 		return 2
 	case Lost, PaidTwice, AppliedTwice, Fork:
 		return 3

@@ -22,6 +22,7 @@ type Limits struct {
 	WaitMax          *float64 `toml:"wait_max"`
 	WaitMaxS         *float64 `toml:"wait_max_s"`
 	WaitTicks        *float64 `toml:"wait_ticks"`
+	IdleBlocks       *float64 `toml:"idle_blocks"`
 	TicksPerS        *float64 `toml:"ticks_per_s"`
 	Elections        *float64 `toml:"elections"`
 	WaitSPerBlock    *float64 `toml:"wait_s_per_block"`

@@ -1,0 +1,170 @@
+package check
+
+import (
+	"slices"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+// The leader says which blocks are ticks, and the model must take its word. So the rules in this
+// file hold it to what a tick means. It may not tick while it leaves a true move out, and it may
+// not stop ticking. They need a drill's notes, which say when a fault was an excuse.
+
+// mostIdle is the longest run of blocks that may be neither full nor ticks, and hold no game
+// move. Seats can slow a round only by making real moves, which the dispute bound allows for.
+// Without those a round is late only if the leader is, and then it ends in the next block or so.
+const mostIdle = 3
+
+// heights is a set of blocks.
+type heights map[uint64]bool
+
+func heightsOf(list []uint64) heights {
+	set := heights{}
+	for _, height := range list {
+		set[height] = true
+	}
+	return set
+}
+
+// laneOf measures a block's game moves.
+func laneOf(b *chain.Block) (used room) {
+	for _, e := range b.Entries {
+		if e.Move.Kind().Game() {
+			used.laneMoves++
+			used.laneBytes += uint64(chain.Size(e.Move))
+		}
+	}
+	return used
+}
+
+// fills reports whether the lane could not take one more move of the largest size.
+func (r room) fills(c chain.Constants) bool {
+	return r.laneMoves >= c.LaneMoves || r.laneBytes+largestProof > c.LaneBytes
+}
+
+func (c *checker) full(b *chain.Block) bool { return laneOf(b).fills(c.constants) }
+
+func (c *checker) idle(b *chain.Block) bool { return !b.Tick && !c.full(b) }
+
+// listAbsences finds the blocks in which no honest move was owed. A validator that a fault has
+// hit is away until it next moves, since nothing else shows that it has recovered. The
+// deadline and the false claims' timers bound how long that may take.
+func (c *checker) listAbsences() heights {
+	absent, faulted := heightsOf(c.Note.Imposed), heightsOf(c.Note.Faulted)
+	away := false
+	for _, b := range c.blocks {
+		moved := slices.ContainsFunc(b.Entries, func(e chain.Entry) bool { return c.honest[e.Sender] })
+		away = faulted[b.Height] || away && !moved
+		if away {
+			absent[b.Height] = true
+		}
+	}
+	return absent
+}
+
+// checkPrompt judges a move that was due after one block, and until another took it or the game ended.
+func (c *checker) checkPrompt(after, through uint64, what string, name any) {
+	var ticks uint64
+	for height := after + 1; height <= min(through, c.height()); height++ {
+		if c.block(height).Tick && !c.absent[height] {
+			ticks++
+		}
+	}
+	// One that falls due in the middle of a round is in the next, which is its second tick.
+	if allowed := max(2, c.constants.TicksPerMove); ticks > allowed && c.Note.Complete && len(c.honest) > 0 {
+		c.report(SlowMove, through, "%s %+v was due from block %d, through %d ticks that no fault excuses", what, name, after, ticks)
+	}
+}
+
+// checkTrueMoves goes over all that fell due under the true claim, and over its pages.
+func (c *checker) checkTrueMoves(e *epoch, g *game, t truth, finish uint64) {
+	i := slices.IndexFunc(g.claims, func(claim *claim) bool { return claim.Span == t.span })
+	if i < 0 {
+		return
+	}
+	// Before the first claim no timer runs, so a tick costs nothing.
+	root := g.claims[i].root
+	c.checkPrompt(e.closed+g.claims[0].root.born+1, e.closed+root.born+1, "the true claim of epoch", e.number)
+	var visit func(*node)
+	visit = func(n *node) {
+		if n.dueThrough > 0 {
+			c.checkPrompt(e.closed+n.dueAfter, e.closed+min(n.dueThrough, g.blocks), "the move for the true node", n.Node)
+		}
+		if n.left != nil {
+			visit(n.left)
+			visit(n.right)
+		}
+	}
+	visit(root)
+	if e.confirmation != nil && e.confirmation.Span == t.span {
+		c.checkPrompt(e.confirmed, finish, "a page of epoch", e.number)
+	}
+}
+
+// checkTicking finds the runs of blocks in which time stood still for no reason.
+func (c *checker) checkTicking() {
+	if !c.Note.Complete {
+		return
+	}
+	run := 0
+	for _, b := range c.blocks {
+		run++
+		if b.Tick || c.hindered[b.Height] || laneOf(b).laneMoves > 0 {
+			run = 0
+		}
+		if run == mostIdle+1 {
+			c.report(NoTicks, b.Height, "this and the %d blocks before it are no ticks and hold no game move, though nothing hindered the leader", mostIdle)
+		}
+	}
+}
+
+// lostTo is what the blocks after one height and up to another lost while the leader
+// was hindered: those that were idle, and the milliseconds beyond a block time for the rest.
+func (c *checker) lostTo(after, through uint64) (blocks uint64, millis int64) {
+	for _, b := range c.blocks[after:through] {
+		switch {
+		case !c.hindered[b.Height]:
+		case c.idle(b):
+			blocks++
+			millis += c.gap(b)
+		default:
+			millis += max(c.gap(b)-c.blockMillis(1), 0)
+		}
+	}
+	return blocks, millis
+}
+
+// gap is how long after its parent a block was built. The first has none.
+func (c *checker) gap(b *chain.Block) int64 { return b.Time - c.block(max(b.Height-1, 1)).Time }
+
+func (c *checker) blockMillis(blocks uint64) int64 {
+	return int64(blocks) * int64(c.constants.BlockTime) / 1e6
+}
+
+// measureTicks takes the figures of a closed epoch's pace.
+func (c *checker) measureTicks(e *epoch, finish uint64, f *Figures) {
+	var ticks, millis, sinceTick int64
+	for _, b := range c.blocks[e.closed:finish] {
+		if c.full(b) {
+			f.FullBlocks++
+			f.WaitTicks++
+			continue
+		}
+		inGame := e.confirmed == 0 || b.Height <= e.confirmed
+		sinceTick += c.gap(b)
+		if inGame {
+			millis += c.gap(b)
+		}
+		if !b.Tick {
+			f.IdleBlocks++
+			continue
+		}
+		f.WaitTicks++
+		raise(&f.TickGapMaxMs, sinceTick)
+		sinceTick = 0
+		if inGame {
+			ticks++
+		}
+	}
+	f.TicksPerS = float64(ticks*1e6/max(millis, 1)) / 1000
+}
