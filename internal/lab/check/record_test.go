@@ -17,7 +17,7 @@ func TestTheModelHoldsAnEpochOpenUntilTheLastIsPaidAndRecorded(t *testing.T) {
 		t.Fatal("epoch 1 was recorded, or epoch 2 closed, before epoch 1 was paid")
 	}
 	out.paid[0] = 100
-	if m.step(nil, nil).Closed != nil {
+	if m.step(nil, true, nil).Closed != nil {
 		t.Fatal("epoch 2 closed with only the genesis recorded")
 	}
 	if m.record(2) || !m.record(1) {
