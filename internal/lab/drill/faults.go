@@ -30,7 +30,6 @@ type injector struct {
 	striking int    // those of them that are about to hit an honest validator
 	calm     moment // when the last of them ended
 	damaged  []Damage
-	leader   string // as last seen
 	excuses  excuses
 }
 
@@ -39,12 +38,14 @@ type excuses struct {
 	faulted, hindered []uint64 // These are as in record.Note.
 	// These are about the next block. They catch a fault that begins and ends between two.
 	faulting, hindering bool
+	term                uint64 // The last that was seen to have a leader.
 }
 
 // noteExcuses marks the next block with the faults that are in progress.
 func (in *injector) noteExcuses() {
 	in.excuses.faulting = in.excuses.faulting || in.outage.troublesHonest()
-	in.excuses.hindering = in.excuses.hindering || in.outage.hinders(in.leader)
+	in.excuses.hindering = in.excuses.hindering || in.outage.hinders(in.outage.replicas[in.leader]) || in.lastTerm != in.excuses.term
+	in.excuses.term = in.lastTerm
 }
 
 // account closes a block's excuses. It is called with the lock held.

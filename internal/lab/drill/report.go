@@ -32,7 +32,6 @@ type Report struct {
 
 	ReplicaRSSMiB  uint64 `json:"replica_rss_mib"`  // of the replica that used most
 	BystanderMaxMS int64  `json:"bystander_max_ms"` // in the worst flood
-	Elections      uint64 `json:"elections"`        // after the first leader's
 	// WaitSPerBlock is the longest wait in seconds over the longest in blocks.
 	WaitSPerBlock float64 `json:"wait_s_per_block"`
 
@@ -108,7 +107,7 @@ func (s *supervisor) report() *Report {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	r := &Report{
-		Seed: s.Seed, Constants: s.Chain, Bounds: s.Chain.Bounds(), Machine: s.machine, Elections: s.lastTerm - s.firstTerm,
+		Seed: s.Seed, Constants: s.Chain, Bounds: s.Chain.Bounds(), Machine: s.machine,
 		ReplayedEpochs: s.recoveries.replayed, HonestDiskMiB: mebibytes(s.diskPeak), Attacks: s.attack.Report(),
 		DamagedFiles: len(s.injector.damaged), Damage: append([]Damage{}, s.injector.damaged...), WholeArchives: s.wholeArchives,
 		Floods:     append([]FloodReport{}, s.flooder.floods...),

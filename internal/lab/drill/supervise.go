@@ -33,8 +33,6 @@ type supervisor struct {
 	sampled, saved    int
 	savedAt, diskPeak uint64
 	lags              []time.Duration
-	// These are the terms of the first leader, and the highest since.
-	firstTerm, lastTerm uint64
 }
 
 // supervise watches over the run until the scenario is played out. Whatever
@@ -61,29 +59,9 @@ func (s *supervisor) supervise() error {
 			leader = now
 			s.narrator.say(survey[now].Height, ledger, "%s leads the ledger", s.replicas[now].Name)
 		}
-		s.countElections(survey)
 		if over, err := s.over(survey); over || err != nil {
 			return err
 		}
-	}
-}
-
-// countElections also tells the injector who leads, since a fault on the leader excuses more than one on a follower.
-func (s *supervisor) countElections(survey []*api.ReplicaResponse) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	leader := leaderOf(survey)
-	if leader < 0 {
-		return
-	}
-	term := survey[leader].Term
-	if s.firstTerm == 0 {
-		s.firstTerm = term
-	} else if term > s.lastTerm {
-		s.injector.excuses.hindering = true
-	}
-	if term >= s.lastTerm {
-		s.lastTerm, s.injector.leader = term, s.replicas[leader].Name
 	}
 }
 

@@ -24,7 +24,6 @@ type Limits struct {
 	WaitTicks        *float64 `toml:"wait_ticks"`
 	IdleBlocks       *float64 `toml:"idle_blocks"`
 	TicksPerS        *float64 `toml:"ticks_per_s"`
-	Elections        *float64 `toml:"elections"`
 	WaitSPerBlock    *float64 `toml:"wait_s_per_block"`
 	PayoutBlocks     *float64 `toml:"payout_blocks"`
 	ImposedBlocks    *float64 `toml:"imposed_blocks"`
