@@ -27,6 +27,7 @@ replaced says so at its top. The terms are in [the glossary](../docs/glossary.md
 
 - [ledger](ledger.md): drafting blocks with an undo log, and five holes that building it showed.
 - [refusals](refusals.md): checks that cannot write, records that name their epoch, a short escrow, and an epoch that stays open.
+- [snapshots](snapshots.md): room for 8 million accounts, and four slow things that held the blocks' lock.
 - [replica](replica.md): when a refusal is true, and what broke under load.
 - [door](door.md): pulling the seats' moves, so that overload cannot make a tick.
 - [scale](scale.md): 200 seats in three sites, where sending cost more than reading, and 200 processes on one machine.

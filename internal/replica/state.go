@@ -40,8 +40,8 @@ type state struct {
 	// fetch returns once the archive holds a range of blocks. It is set before consensus starts.
 	fetch func(archive.Range) error
 
-	// mu guards the ledger, and is never held while waiting for the disk. So
-	// the ledger can be a block ahead of the archive, and of head.
+	// mu guards the ledger, and is never held while waiting for the disk, or for work
+	// that grows with the accounts or the inbox. So the ledger can be a block ahead of the archive, and of head.
 	mu     sync.RWMutex
 	ledger *ledger.Ledger
 	// advancing is held from a change to the ledger until the archive has it.
@@ -185,8 +185,7 @@ func (s *state) sync() error {
 	return nil
 }
 
-// keepSnapshots bounds the time that a restart takes. It looks just after a
-// block is applied, when no other is due for a while.
+// keepSnapshots bounds the time that a restart takes.
 func (s *state) keepSnapshots(ctx context.Context) error {
 	worthwhile := int64(leastReplayCost)
 	for {
@@ -211,10 +210,11 @@ func (s *state) keepSnapshots(ctx context.Context) error {
 // snapshot is the ledger as it stands, and the first block that a replica which takes it must hold before it votes.
 func (s *state) snapshot() (archive.Snapshot, uint64) {
 	s.advancing.Lock()
-	defer s.advancing.Unlock()
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return archive.Snapshot{Mark: s.mark, Ledger: s.ledger.Snapshot()}, firstNeeded(s.ledger)
+	s.mu.Lock()
+	mark, frozen, first := s.mark, s.ledger.Freeze(), firstNeeded(s.ledger)
+	s.mu.Unlock()
+	s.advancing.Unlock()
+	return archive.Snapshot{Mark: mark, Ledger: frozen.Snapshot()}, first
 }
 
 // height is the last block applied.

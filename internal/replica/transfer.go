@@ -74,14 +74,15 @@ func (s *state) adopt(snapshot archive.Snapshot) error {
 	if err := s.archive.SaveSnapshot(snapshot); err != nil {
 		return fmt.Errorf("saving the peer's snapshot: %w", err)
 	}
+	next, err := s.ledger.Load(snapshot.Ledger)
+	if err != nil {
+		return fmt.Errorf("taking a peer's state: %w", err)
+	}
 	s.advancing.Lock()
 	defer s.advancing.Unlock()
 	s.mu.Lock()
-	err := s.ledger.Restore(snapshot.Ledger)
+	*s.ledger = *next
 	s.mu.Unlock()
-	if err != nil {
-		return err
-	}
 	s.mark = snapshot.Mark
 	s.archive.Reach(snapshot.Height)
 	s.markSaved(snapshot.Position)

@@ -340,7 +340,7 @@ func TestAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
 	label.U32(format + 1)
 	must(t, storage.Write(disk, "/archive/label", label))
 	before := disk.String()
-	if _, err := Open(disk, "/archive", testChain, slog.New(slog.DiscardHandler)); err == nil || !strings.Contains(err.Error(), "format 3") {
+	if _, err := Open(disk, "/archive", testChain, slog.New(slog.DiscardHandler)); err == nil || !strings.Contains(err.Error(), fmt.Sprint("only format ", format)) {
 		t.Errorf("opening it gave %v", err)
 	}
 	if disk.String() != before {

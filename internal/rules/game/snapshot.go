@@ -1,12 +1,25 @@
 package game
 
 import (
+	"slices"
+
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
 const nodeSize = 8 + 32 + 32 + 3*4 + 1 + 4
+
+// Freeze returns a copy of the game between two blocks, which is good only for
+// AppendBinary. Of a node that a block has made, nothing but its state ever changes.
+func (g *Game) Freeze() *Game {
+	frozen := New(g.epoch, g.start, len(g.levels)-1, g.window)
+	frozen.clock = g.clock
+	for h, l := range g.levels {
+		frozen.levels[h] = level{facts: l.facts, published: l.published, states: slices.Clone(l.states)}
+	}
+	return frozen
+}
 
 // AppendBinary appends a snapshot of the game, taken between two blocks. The
 // same blocks always give the same bytes. It never fails.

@@ -1,69 +1,124 @@
 package ledger
 
 import (
+	"fmt"
 	"hash/maphash"
 	"math/bits"
+	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 )
 
-// accounts holds the ledger's balances, and finds an account by its key. The
-// index is a table of four bytes a slot, where a map would repeat each key.
+// accounts holds the ledger's balances, and finds an account by its key.
 type accounts struct {
-	keys     []chain.Key
-	balances []uint64
+	founders []chain.Key // those of the genesis; it never changes
+	opened   table[chain.Key]
+	balances table[uint64]
 	// lastFree is the epoch of each account's last free withdrawal. A new account
 	// starts at the epoch before its own, so that it jumps no queue by being new.
-	lastFree []uint32
-	founders int // how many came with the genesis
+	lastFree table[uint32]
 
-	seed  maphash.Seed
-	slots []uint32 // an account plus one, or zero; probed linearly, at most half full
+	// The index takes four bytes a slot, where a map would repeat each key. It is in
+	// shards, each of which grows by itself, so that no block has to hash every key again.
+	seed   maphash.Seed
+	shards []shard
 }
 
-func newAccounts(founders int) *accounts {
-	return &accounts{
-		keys: make([]chain.Key, 0, founders), balances: make([]uint64, 0, founders), lastFree: make([]uint32, 0, founders),
-		founders: founders,
-		seed:     maphash.MakeSeed(), slots: make([]uint32, 2<<bits.Len(uint(founders))),
+const indexShards = 1 << 10
+
+type shard struct {
+	slots []uint32 // an account plus one, or zero; probed linearly, at most half full
+	used  int
+}
+
+// index builds the index, and fails if two accounts have one key.
+func (a *accounts) index() error {
+	a.seed, a.shards = maphash.MakeSeed(), make([]shard, indexShards)
+	size := 2 << bits.Len(uint(a.len()/indexShards))
+	slots := make([]uint32, indexShards*size)
+	for i := range a.shards {
+		a.shards[i].slots = slots[i*size:][:size]
 	}
+	for i := range chain.Account(a.len()) {
+		if !a.insert(i) {
+			return fmt.Errorf("the account %s is listed twice", a.key(i))
+		}
+	}
+	return nil
+}
+
+func (a *accounts) len() int { return len(a.founders) + a.opened.len }
+
+func (a *accounts) key(i chain.Account) chain.Key {
+	if int(i) < len(a.founders) {
+		return a.founders[i]
+	}
+	return a.opened.at(int(i) - len(a.founders))
 }
 
 // slot is where key is, or else where it would go.
-func (a *accounts) slot(key chain.Key) *uint32 {
-	for i := maphash.Comparable(a.seed, key); ; i++ {
-		s := &a.slots[i&uint64(len(a.slots)-1)]
-		if *s == 0 || a.keys[*s-1] == key {
-			return s
+func (a *accounts) slot(key chain.Key) (*shard, *uint32) {
+	hash := maphash.Comparable(a.seed, key)
+	s := &a.shards[hash%indexShards]
+	for i := hash / indexShards; ; i++ {
+		slot := &s.slots[i&uint64(len(s.slots)-1)]
+		if *slot == 0 || a.key(chain.Account(*slot-1)) == key {
+			return s, slot
 		}
 	}
 }
 
 func (a *accounts) find(key chain.Key) (chain.Account, bool) {
-	s := *a.slot(key)
-	return chain.Account(s - 1), s != 0
+	_, slot := a.slot(key)
+	return chain.Account(*slot - 1), *slot != 0
 }
 
-func (a *accounts) open(key chain.Key, balance uint64, lastFree uint32) chain.Account {
-	if 2*(len(a.keys)+1) > len(a.slots) {
-		a.slots = make([]uint32, 2*len(a.slots))
-		for i, k := range a.keys {
-			*a.slot(k) = uint32(i + 1)
+// insert adds an account to the index, unless its key is there already.
+func (a *accounts) insert(i chain.Account) bool {
+	s, slot := a.slot(a.key(i))
+	if *slot != 0 {
+		return false
+	}
+	*slot = uint32(i + 1)
+	s.used++
+	if 2*s.used > len(s.slots) {
+		old := s.slots
+		*s = shard{slots: make([]uint32, 2*len(old))}
+		slices.Sort(old) // closeNewest relies on the order
+		for _, slot := range old {
+			if slot != 0 {
+				a.insert(chain.Account(slot - 1))
+			}
 		}
 	}
-	a.keys, a.balances, a.lastFree = append(a.keys, key), append(a.balances, balance), append(a.lastFree, lastFree)
-	*a.slot(key) = uint32(len(a.keys))
-	return chain.Account(len(a.keys) - 1)
+	return true
 }
 
-// truncate forgets the newest accounts. Keys enter the table in order, so no
-// older key's probe passes through a slot that this empties.
-func (a *accounts) truncate(n int) {
-	for i := len(a.keys) - 1; i >= n; i-- {
-		*a.slot(a.keys[i]) = 0
-	}
-	a.keys, a.balances, a.lastFree = a.keys[:n], a.balances[:n], a.lastFree[:n]
+// open adds an empty account for a key that has none.
+func (a *accounts) open(key chain.Key, lastFree uint32) chain.Account {
+	i := chain.Account(a.len())
+	a.opened.push(key)
+	a.balances.push(0)
+	a.lastFree.push(lastFree)
+	a.insert(i)
+	return i
+}
+
+// closeNewest undoes an open. Keys enter a shard in order, so no older key's probe
+// passes through the slot that this empties.
+func (a *accounts) closeNewest() {
+	s, slot := a.slot(a.key(chain.Account(a.len() - 1)))
+	*slot = 0
+	s.used--
+	a.opened.pop()
+	a.balances.pop()
+	a.lastFree.pop()
+}
+
+// freeze returns a copy without an index, which later changes do not reach.
+func (a *accounts) freeze() *accounts {
+	return &accounts{founders: a.founders, opened: a.opened.freeze(), balances: a.balances.freeze(), lastFree: a.lastFree.freeze()}
 }
 
 // Account is an account as the ledger knows it. Only the guest knows its
@@ -89,25 +144,25 @@ func (l *Ledger) Account(key chain.Key) (Account, bool) {
 
 // AccountAt finds an account by an index less than Accounts.
 func (l *Ledger) AccountAt(index chain.Account) Account {
-	lastFree := uint64(l.accounts.lastFree[index])
-	return Account{index, l.accounts.keys[index], l.accounts.balances[index], lastFree == l.OpenEpoch(), lastFree}
+	lastFree := uint64(l.accounts.lastFree.at(int(index)))
+	return Account{index, l.accounts.key(index), l.accounts.balances.at(int(index)), lastFree == l.OpenEpoch(), lastFree}
 }
 
 // Accounts is how many accounts there are.
-func (l *Ledger) Accounts() int { return len(l.accounts.keys) }
+func (l *Ledger) Accounts() int { return l.accounts.len() }
 
 // credit cannot overflow, because all the money there is fits in a uint64.
 func (d *Draft) credit(a chain.Account, amount uint64) {
-	d.setBalance(a, d.l.accounts.balances[a]+amount)
+	d.setBalance(a, d.l.accounts.balances.at(int(a))+amount)
 }
 
 func (d *Draft) setBalance(a chain.Account, balance uint64) {
 	if d.keepsBalances {
 		return
 	}
-	accounts, old := d.l.accounts, d.l.accounts.balances[a]
-	accounts.balances[a] = balance
-	d.onUndo(func() { accounts.balances[a] = old })
+	accounts, old := d.l.accounts, d.l.accounts.balances.at(int(a))
+	accounts.balances.set(int(a), balance)
+	d.onUndo(func() { accounts.balances.set(int(a), old) })
 }
 
 func checkPay(v view, t *terms, m chain.Pay) chain.Reason {
@@ -130,8 +185,8 @@ func (d *Draft) pay(m chain.Pay) {
 	l := d.l
 	to, exists := l.accounts.find(m.To)
 	if !exists {
-		to = l.accounts.open(m.To, 0, uint32(l.OpenEpoch()-1))
-		d.onUndo(func() { l.accounts.truncate(int(to)) })
+		to = l.accounts.open(m.To, uint32(l.OpenEpoch()-1))
+		d.onUndo(l.accounts.closeNewest)
 	}
 	d.credit(to, m.Amount)
 }

@@ -9,37 +9,83 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 )
 
-func TestTheIndexOfAccountsAgreesWithAList(t *testing.T) {
+func indexed(t *testing.T, founders ...chain.Key) *accounts {
+	a := &accounts{founders: founders}
+	if err := a.index(); err != nil {
+		t.Fatal(err)
+	}
+	return a
+}
+
+// There are enough keys for each shard to grow several times, and for many to be closed just after it has.
+func TestTheIndexOfAccountsAgreesWithAMap(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	a, list := newAccounts(3), []chain.Key(nil)
-	for range 2000 {
-		key := chain.Key{byte(random.IntN(200))}
-		want := slices.Index(list, key)
+	list := []chain.Key{{1}, {2}}
+	a, numbers := indexed(t, slices.Clone(list)...), map[chain.Key]int{{1}: 0, {2}: 1}
+	for range 300_000 {
+		key := chain.Key{byte(random.IntN(256)), byte(random.IntN(256))}
+		want, exists := numbers[key]
 		switch got, ok := a.find(key); {
-		case ok != (want >= 0) || ok && int(got) != want:
+		case ok != exists || ok && (int(got) != want || a.key(got) != key):
 			t.Fatalf("account %d is found as %d, %v", want, got, ok)
-		case random.IntN(20) == 0:
-			list = list[:max(0, len(list)-random.IntN(5))]
-			a.truncate(len(list))
+		case random.IntN(2000) == 0:
+			for range min(random.IntN(1500), a.opened.len) {
+				delete(numbers, list[len(list)-1])
+				list = list[:len(list)-1]
+				a.closeNewest()
+			}
 		case !ok:
-			list = append(list, key)
-			a.open(key, 0, 0)
+			numbers[key], list = len(list), append(list, key)
+			a.open(key, 0)
 		}
-		used := len(slices.DeleteFunc(slices.Clone(a.slots), func(s uint32) bool { return s == 0 }))
-		if used != len(list) || 2*used > len(a.slots) || bits.OnesCount(uint(len(a.slots))) != 1 {
-			t.Fatalf("%d accounts take %d of %d slots", len(list), used, len(a.slots))
+	}
+	for _, s := range a.shards {
+		used := len(slices.DeleteFunc(slices.Clone(s.slots), func(slot uint32) bool { return slot == 0 }))
+		if used != s.used || 2*used > len(s.slots) || bits.OnesCount(uint(len(s.slots))) != 1 {
+			t.Fatalf("%d accounts take %d of %d slots", s.used, used, len(s.slots))
 		}
 	}
 }
 
 // Whoever could tell where a key lands could open accounts that all collide, and slow every lookup.
 func TestEachIndexOfAccountsHashesInItsOwnWay(t *testing.T) {
-	a, b := newAccounts(50), newAccounts(50)
+	var keys []chain.Key
 	for i := range byte(50) {
-		a.open(chain.Key{i}, 0, 0)
-		b.open(chain.Key{i}, 0, 0)
+		keys = append(keys, chain.Key{i})
 	}
-	if slices.Equal(a.slots, b.slots) {
-		t.Fatal("two indexes put 50 keys in the same slots")
+	if slices.EqualFunc(indexed(t, keys...).shards, indexed(t, keys...).shards, func(a, b shard) bool { return a.used == b.used }) {
+		t.Fatal("two indexes put 50 keys in the same shards")
+	}
+}
+
+func TestAFrozenTableKeepsItsItems(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	var live table[int]
+	var list []int
+	var frozen []table[int]
+	var lists [][]int
+	for step := range 20_000 {
+		switch choice := random.IntN(100); {
+		case choice == 0:
+			frozen, lists = append(frozen, live.freeze()), append(lists, slices.Clone(list))
+		case choice < 40 || len(list) == 0:
+			live.push(step)
+			list = append(list, step)
+		case choice < 70:
+			live.pop()
+			list = list[:len(list)-1]
+		default:
+			i := random.IntN(len(list))
+			live.set(i, step)
+			list[i] = step
+		}
+	}
+	frozen, lists = append(frozen, live), append(lists, list)
+	for n, f := range frozen {
+		for i, want := range lists[n] {
+			if f.len != len(lists[n]) || f.at(i) != want {
+				t.Fatalf("copy %d has %d items, and item %d is %d, want %d", n, f.len, i, f.at(i), want)
+			}
+		}
 	}
 }

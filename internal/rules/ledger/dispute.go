@@ -127,7 +127,7 @@ func (d *Draft) confirm(claim int) {
 	l, winner := d.l, d.l.claims[claim]
 	e := d.remember(l.disputed().Number)
 	e.ConfirmedAt, e.Claims, e.accounts = d.height, uint32(len(l.claims)), uint32(l.Accounts())
-	e.Span, e.End, e.Claimant = l.game.Claims()[claim].Span, winner.end, l.accounts.keys[winner.by]
+	e.Span, e.End, e.Claimant = l.game.Claims()[claim].Span, winner.end, l.accounts.key(winner.by)
 	e.PagesLeft = chain.Pages(e.Withdrawals)
 	e.unpaid = allPages(e.PagesLeft)
 	if e.PagesLeft == 0 {

@@ -123,6 +123,8 @@ func (d *Draft) keep() {
 	if closed := d.outcome.Closed; closed != nil {
 		l.startGame(*closed)
 	}
-	l.applied.expire(d.height)
+	if d.height > l.constants.MoveLifetime {
+		l.applied.forget(d.height - l.constants.MoveLifetime)
+	}
 	l.market.lapse(d.height)
 }

@@ -46,8 +46,8 @@ func checkWithdrawal(v view, t *terms, m chain.Withdraw, tip uint64) chain.Reaso
 func (d *Draft) withdraw(t terms, m chain.Withdraw) {
 	l := d.l
 	if t.free {
-		l.accounts.lastFree[t.sender.Index] = uint32(l.OpenEpoch())
-		d.onUndo(func() { l.accounts.lastFree[t.sender.Index] = uint32(t.sender.LastFree) })
+		l.accounts.lastFree.set(int(t.sender.Index), uint32(l.OpenEpoch()))
+		d.onUndo(func() { l.accounts.lastFree.set(int(t.sender.Index), uint32(t.sender.LastFree)) })
 	}
 	if m.Offer > 0 {
 		d.openOffer(t.message.To, m)

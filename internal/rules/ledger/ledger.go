@@ -7,7 +7,7 @@
 // replica, the leader too, applies it once it is committed. A refusal leaves no
 // trace, and check.go says how the types see to that.
 //
-// A Ledger is not safe for concurrent use, and drafting counts as writing.
+// A Ledger is not safe for concurrent use, and drafting and freezing count as writing.
 package ledger
 
 import (
@@ -59,21 +59,23 @@ func New(g *genesis.Genesis, judge Judge) (*Ledger, error) {
 	l := &Ledger{
 		id: g.ID(), constants: g.Constants, program: g.Program, judge: judge,
 		counters: counters{state: g.Start},
-		accounts: newAccounts(len(g.Accounts)),
+		accounts: &accounts{founders: make([]chain.Key, len(g.Accounts))},
 		seats:    map[chain.Account]Seat{},
 		epochs:   []Epoch{{Number: 1, OpenedAt: 1}},
 		market:   newMarket(),
 		applied:  newAppliedMoves(),
 	}
-	for _, a := range g.Accounts {
-		if _, taken := l.accounts.find(a.Key); taken {
-			return nil, fmt.Errorf("the genesis lists account %s twice", a.Key)
-		}
-		l.accounts.open(a.Key, a.Ledger, 0)
+	for i, a := range g.Accounts {
+		l.accounts.founders[i] = a.Key
+		l.accounts.balances.push(a.Ledger)
+		l.accounts.lastFree.push(0)
 		l.totals.Escrow += a.Kestrel
 	}
+	if err := l.accounts.index(); err != nil {
+		return nil, fmt.Errorf("reading the genesis: %w", err)
+	}
 	for _, s := range g.Seats {
-		l.seats[s.Account] = Seat{Account: s.Account, Key: l.accounts.keys[s.Account], Free: s.Stake}
+		l.seats[s.Account] = Seat{Account: s.Account, Key: l.accounts.key(s.Account), Free: s.Stake}
 	}
 	return l, nil
 }
@@ -123,7 +125,7 @@ func (l *Ledger) Totals() Totals { return l.totals }
 func (l *Ledger) Game() *game.Game { return l.game }
 
 // Claimant is who posted the game's i'th claim.
-func (l *Ledger) Claimant(i int) chain.Key { return l.accounts.keys[l.claims[i].by] }
+func (l *Ledger) Claimant(i int) chain.Key { return l.accounts.key(l.claims[i].by) }
 
 // ClaimedEnd is the end state that the game's i'th claim asserts.
 func (l *Ledger) ClaimedEnd(i int) chain.StateRoot { return l.claims[i].end }

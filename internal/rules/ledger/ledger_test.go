@@ -44,7 +44,9 @@ func TestRefusalsOfUserMoves(t *testing.T) {
 }
 
 func TestUserMoveIsAppliedOnceAndThenExpires(t *testing.T) {
-	w := newWorld(t, small())
+	c := small()
+	c.MoveLifetime = 10
+	w := newWorld(t, c)
 	e := w.entry(alice, chain.Pay{To: bob, Amount: 5})
 	if _, got := w.try(e, e); !slices.Equal(got, []chain.Reason{chain.OK, chain.Duplicate}) {
 		t.Fatalf("in one block: %v", got)
@@ -61,7 +63,7 @@ func TestUserMoveIsAppliedOnceAndThenExpires(t *testing.T) {
 	if w.balance(bob) != funds+5 || w.AppliedAt(e.ID(w.ID())) != 0 {
 		t.Fatalf("bob holds %d; the id is remembered at %d", w.balance(bob), w.AppliedAt(e.ID(w.ID())))
 	}
-	e.Expiry = w.Height() + 2 + small().MoveLifetime
+	e.Expiry = w.Height() + 2 + c.MoveLifetime
 	if _, got := w.try(e); got[0] != chain.FarExpiry {
 		t.Fatal(got[0])
 	}

@@ -87,10 +87,10 @@ func (d *Draft) buy(buyer chain.Account, m chain.Buy) {
 	l := d.l
 	for _, number := range m.Numbers {
 		o, ok := l.forSale(m, number)
-		if !ok || o.price > l.accounts.balances[buyer] {
+		if !ok || o.price > l.accounts.balances.at(int(buyer)) {
 			continue
 		}
-		d.setBalance(buyer, l.accounts.balances[buyer]-o.price)
+		d.setBalance(buyer, l.accounts.balances.at(int(buyer))-o.price)
 		d.credit(o.to, o.price)
 		id := withdrawalID{m.Epoch, number}
 		sale := chain.Sale{Epoch: m.Epoch, Number: number, Buyer: buyer, To: o.to, Amount: o.amount, Price: o.price}

@@ -78,9 +78,12 @@ func TestARefusedMoveIsNotRemembered(t *testing.T) {
 	}
 }
 
-func TestEveryMoveIsForgottenWhenItExpires(t *testing.T) {
-	w, pay := newWorld(t, small()), chain.Pay{To: bob, Amount: 1}
+func TestEveryMoveIsForgottenOnceItMustHaveExpired(t *testing.T) {
+	c := small()
+	c.MoveLifetime = 12
+	w, pay := newWorld(t, c), chain.Pay{To: bob, Amount: 1}
 	first, second := w.entry(alice, pay), w.entry(alice, pay)
+	second.Expiry = 1 + c.MoveLifetime
 	for w.try(first, second); w.Height() < second.Expiry; w.try() {
 		if w.AppliedAt(first.ID(w.ID())) != 1 || w.AppliedAt(second.ID(w.ID())) != 1 {
 			t.Fatalf("one is forgotten after block %d", w.Height())

@@ -10,8 +10,9 @@ import (
 func TestASnapshotWhoseListsDoNotMatchIsRefused(t *testing.T) {
 	g := &genesis.Genesis{Constants: chain.Reference(), Accounts: []genesis.Account{{Key: chain.Key{'a'}}}}
 	for name, spoil := range map[string]func(*Ledger){
-		"no balance":  func(l *Ledger) { l.accounts.balances, l.accounts.lastFree = nil, nil },
-		"no lastFree": func(l *Ledger) { l.accounts.lastFree = nil },
+		"no balance":  func(l *Ledger) { l.accounts.balances.pop() },
+		"no lastFree": func(l *Ledger) { l.accounts.lastFree.pop() },
+		"a key twice": func(l *Ledger) { l.accounts.open(chain.Key{'a'}, 0) },
 		"no epoch":    func(l *Ledger) { l.epochs = nil },
 	} {
 		spoilt, _ := New(g, nil)

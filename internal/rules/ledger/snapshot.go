@@ -19,25 +19,54 @@ func CheckSnapshotVersion(snapshot []byte) error {
 	return wire.CheckFirstByte("the ledger's snapshot", snapshot, snapshotVersion)
 }
 
+// Frozen is a ledger as it stood after some block. The blocks that follow do not
+// change it, so it can be encoded at leisure, by another goroutine.
+type Frozen struct {
+	ledger  Ledger
+	settled []Epoch // those before the ledger's own
+}
+
+// Freeze is called between two blocks. It shares with the ledger all that will never
+// change, and the chunks of the accounts, which the ledger copies before it changes them.
+func (l *Ledger) Freeze() Frozen {
+	// An epoch closes only once the one before it is paid and recorded.
+	settled := max(len(l.epochs)-2, 0)
+	c := *l
+	c.accounts, c.applied = l.accounts.freeze(), appliedMoves{blocks: maps.Clone(l.applied.blocks)}
+	c.epochs, c.seats, c.claims = slices.Clone(l.epochs[settled:]), maps.Clone(l.seats), slices.Clone(l.claims)
+	c.market = market{maps.Clone(l.market.open), maps.Clone(l.market.sold)}
+	if l.game != nil {
+		c.game = l.game.Freeze()
+	}
+	return Frozen{c, l.epochs[:settled]}
+}
+
+// Snapshot encodes the ledger as it stood.
+func (f Frozen) Snapshot() []byte {
+	f.ledger.epochs = slices.Concat(f.settled, f.ledger.epochs)
+	return f.ledger.Snapshot()
+}
+
 // Snapshot encodes all that does not follow from the genesis. Equal states
 // have equal snapshots.
 func (l *Ledger) Snapshot() []byte {
-	w := make(wire.Writer, 0, 12*l.Accounts()+40*len(l.applied.heights)+4096)
-	w.U8(snapshotVersion)
-	w.B32(l.id)
-	writeCounters(&w, &l.counters)
-	wire.WriteList(&w, l.accounts.keys[l.accounts.founders:], func(k chain.Key, w *wire.Writer) { w.B32(k) })
-	wire.WriteList(&w, l.accounts.balances, func(b uint64, w *wire.Writer) { w.U64(b) })
-	wire.WriteList(&w, l.Seats(), Seat.write)
-	wire.WriteList(&w, l.epochs, Epoch.write)
-	wire.WriteList(&w, l.claims, func(c claimed, w *wire.Writer) { w.U32(uint32(c.by)); w.B32(c.end) })
-	wire.WriteList(&w, l.accounts.lastFree, func(epoch uint32, w *wire.Writer) { w.U32(epoch) })
-	l.market.write(&w)
-	l.applied.write(&w)
 	var graph []byte
 	if l.game != nil {
 		graph, _ = l.game.AppendBinary(nil) // it cannot fail
 	}
+	// The small lists come first, and then room is made for all the rest. Moving a large
+	// buffer cannot be interrupted, and so would stall the whole program at a collection.
+	var w wire.Writer
+	w.U8(snapshotVersion)
+	w.B32(l.id)
+	writeCounters(&w, &l.counters)
+	wire.WriteList(&w, l.Seats(), Seat.write)
+	wire.WriteList(&w, l.epochs, Epoch.write)
+	wire.WriteList(&w, l.claims, func(c claimed, w *wire.Writer) { w.U32(uint32(c.by)); w.B32(c.end) })
+	l.market.write(&w)
+	w = append(make(wire.Writer, 0, len(w)+l.accounts.size()+l.applied.size()+4+len(graph)), w...)
+	l.accounts.write(&w)
+	l.applied.write(&w)
 	w.Bytes(graph)
 	return w
 }
@@ -53,45 +82,50 @@ func SnapshotHead(snapshot []byte) chain.Header {
 // Restore replaces the state with a snapshot of the same chain. After an
 // error the ledger is unchanged.
 func (l *Ledger) Restore(snapshot []byte) error {
+	next, err := l.Load(snapshot)
+	if err == nil {
+		*l = *next
+	}
+	return err
+}
+
+// Load returns the ledger that a snapshot of the same chain holds. Of l it reads only
+// what came from the genesis, so it may run while l is in use, unless l is being replaced.
+func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 	if err := CheckSnapshotVersion(snapshot); err != nil {
-		return err
+		return nil, err
 	}
 	r := wire.NewReader(snapshot)
 	if r.U8(); r.B32() != l.id {
-		return errors.New("the snapshot is of another chain")
+		return nil, errors.New("the snapshot is of another chain")
 	}
-	next := *l
+	next := &Ledger{id: l.id, constants: l.constants, program: l.program, judge: l.judge}
 	next.counters = readCounters(r)
-	opened := wire.ReadList(r, 32, func(r *wire.Reader) chain.Key { return r.B32() })
-	balances := wire.ReadList(r, 8, (*wire.Reader).U64)
 	next.seats = map[chain.Account]Seat{}
 	for _, seat := range wire.ReadList(r, 52, readSeat) {
 		next.seats[seat.Account] = seat
 	}
 	next.epochs = wire.ReadList(r, 200, readEpoch)
 	next.claims = wire.ReadList(r, 36, func(r *wire.Reader) claimed { return claimed{chain.Account(r.U32()), r.B32()} })
-	lastFree := wire.ReadList(r, 4, (*wire.Reader).U32)
 	next.market = readMarket(r)
+	next.accounts = readAccounts(r, l.accounts.founders)
 	next.applied = readAppliedMoves(r)
 	graph := r.Bytes()
-	if len(balances) != l.accounts.founders+len(opened) || len(lastFree) != len(balances) || len(next.epochs) == 0 {
+	if len(next.epochs) == 0 {
 		r.Fail()
 	}
 	err := r.Done()
-	if next.game = nil; err == nil && len(graph) > 0 {
+	if err == nil {
+		err = next.accounts.index()
+	}
+	if err == nil && len(graph) > 0 {
 		next.game = new(game.Game)
 		err = next.game.UnmarshalBinary(graph)
 	}
 	if err != nil {
-		return fmt.Errorf("reading a ledger snapshot: %w", err)
+		return nil, fmt.Errorf("reading a ledger snapshot: %w", err)
 	}
-	*l = next
-	l.accounts.truncate(l.accounts.founders)
-	for _, key := range opened {
-		l.accounts.open(key, 0, 0)
-	}
-	l.accounts.balances, l.accounts.lastFree = balances, lastFree
-	return nil
+	return next, nil
 }
 
 func writeCounters(w *wire.Writer, c *counters) {
@@ -184,20 +218,50 @@ func readMarket(r *wire.Reader) market {
 	return m
 }
 
+// size is the length of what write writes.
+func (a *accounts) size() int { return 3*4 + 32*a.opened.len + (8+4)*a.len() }
+
+func (a *accounts) write(w *wire.Writer) {
+	a.opened.write(w, func(w *wire.Writer, key chain.Key) { w.B32(key) })
+	a.balances.write(w, (*wire.Writer).U64)
+	a.lastFree.write(w, (*wire.Writer).U32)
+}
+
+// readAccounts leaves the index to be built.
+func readAccounts(r *wire.Reader, founders []chain.Key) *accounts {
+	a := &accounts{founders: founders}
+	a.opened = readTable(r, 32, func(r *wire.Reader) chain.Key { return r.B32() })
+	a.balances = readTable(r, 8, (*wire.Reader).U64)
+	a.lastFree = readTable(r, 4, (*wire.Reader).U32)
+	if a.balances.len != a.len() || a.lastFree.len != a.len() {
+		r.Fail()
+	}
+	return a
+}
+
+// size is the length of what write writes.
+func (a appliedMoves) size() int {
+	size := 4
+	for _, ids := range a.blocks {
+		size += 8 + 4 + 32*len(ids)
+	}
+	return size
+}
+
 func (a appliedMoves) write(w *wire.Writer) {
-	w.Len(len(a.byExpiry))
-	for _, expiry := range slices.Sorted(maps.Keys(a.byExpiry)) {
-		w.U64(expiry)
-		wire.WriteList(w, a.byExpiry[expiry], func(id chain.MoveID, w *wire.Writer) { w.B32(id); w.U64(a.heights[id]) })
+	w.Len(len(a.blocks))
+	for _, height := range slices.Sorted(maps.Keys(a.blocks)) {
+		w.U64(height)
+		wire.WriteList(w, a.blocks[height], func(id chain.MoveID, w *wire.Writer) { w.B32(id) })
 	}
 }
 
 func readAppliedMoves(r *wire.Reader) appliedMoves {
 	a := newAppliedMoves()
 	for range r.Len(12) {
-		expiry := r.U64()
-		for range r.Len(40) {
-			a.add(r.B32(), r.U64(), expiry)
+		height := r.U64()
+		for range r.Len(32) {
+			a.add(r.B32(), height)
 		}
 	}
 	return a

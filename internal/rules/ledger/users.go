@@ -95,8 +95,8 @@ func checkUserMove(v view, used usage, e chain.Entry) (effect, chain.Reason) {
 		d.setBalance(t.sender.Index, t.sender.Balance+t.refund-t.amount-t.fee)
 		l.totals.Fees += t.fee
 		d.applyUserMove(t, e.Move)
-		l.applied.add(id, d.height, e.Expiry)
-		d.onUndo(func() { l.applied.removeLast(e.Expiry) })
+		l.applied.add(id, d.height)
+		d.onUndo(func() { l.applied.forget(d.height) })
 	}, chain.OK
 }
 

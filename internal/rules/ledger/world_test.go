@@ -57,7 +57,14 @@ type world struct {
 	lane     *ledger.Lane // kept from block to block, as a leader keeps it
 	laneHead chain.Header
 
+	frozen []frozenAs // before each of the last few blocks
+
 	noRecords bool // otherwise each state is recorded in the block after its confirmation
+}
+
+type frozenAs struct {
+	ledger.Frozen
+	snapshot []byte
 }
 
 func newWorld(t testingT, c chain.Constants) *world {
@@ -101,7 +108,7 @@ func (w *world) entry(sender chain.Key, m chain.Move) chain.Entry {
 // try commits a block of those entries that are valid.
 func (w *world) try(entries ...chain.Entry) (*chain.Block, []chain.Reason) {
 	w.t.Helper()
-	before := w.Snapshot()
+	before, frozen := w.Snapshot(), w.Freeze()
 	var reasons []chain.Reason
 	d := w.Draft()
 	if !w.noRecords {
@@ -118,6 +125,12 @@ func (w *world) try(entries ...chain.Entry) (*chain.Block, []chain.Reason) {
 	// Apply never sees the refused moves, so it would diverge if one had left a trace.
 	if err := w.Apply(b); err != nil {
 		w.t.Fatalf("%v", err)
+	}
+	w.frozen = append(w.frozen[max(len(w.frozen)-2, 0):], frozenAs{frozen, before})
+	for _, f := range w.frozen {
+		if !bytes.Equal(f.Snapshot(), f.snapshot) {
+			w.t.Fatalf("block %d changed a ledger that was frozen before it", b.Height)
+		}
 	}
 	w.advanceLane(b)
 	if got := w.money(); got != supply {
