@@ -57,6 +57,24 @@ func (r *Receipt) Chain() (chain.Receipt, error) {
 	return c, err
 }
 
+// Chain is the answer's receipts. If the envelope was refused whole, the error is a chain.Reason.
+func (r *SubmitResponse) Chain() (receipts []chain.Receipt, err error) {
+	if r.Refusal != "" {
+		var reason chain.Reason
+		if err := reason.UnmarshalText([]byte(r.Refusal)); err != nil {
+			return nil, err
+		}
+		return nil, reason
+	}
+	receipts = make([]chain.Receipt, len(r.Receipts))
+	for i, receipt := range r.Receipts {
+		if receipts[i], err = receipt.Chain(); err != nil {
+			return nil, err
+		}
+	}
+	return receipts, nil
+}
+
 // NewMessage is m in the schema's form.
 func NewMessage(m chain.Message) *Message {
 	return &Message{Kind: m.Kind, Allowance: m.Allowance, From: uint32(m.From), To: uint32(m.To), Amount: m.Amount, Seed: m.Seed}

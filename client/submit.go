@@ -37,20 +37,7 @@ func (c *Client) SubmitRaw(ctx context.Context, envelope []byte) ([]chain.Receip
 		return nil, err
 	}
 	c.saw(answer.Height)
-	if answer.Refusal != "" {
-		var reason chain.Reason
-		if err := reason.UnmarshalText([]byte(answer.Refusal)); err != nil {
-			return nil, err
-		}
-		return nil, reason
-	}
-	receipts := make([]chain.Receipt, len(answer.Receipts))
-	for i, r := range answer.Receipts {
-		if receipts[i], err = r.Chain(); err != nil {
-			return nil, err
-		}
-	}
-	return receipts, nil
+	return answer.Chain()
 }
 
 // Sign puts moves in an envelope for this chain, with no tip, a random salt and

@@ -21,6 +21,7 @@ type floodCmd struct {
 	Doors    []string      `placeholder:"ADDR" help:"Their seats' ports, in the same order. By default, where kestrel init puts them."`
 	Seed     uint64        `default:"1" help:"The seed from which the genesis drew its dishonest validators."`
 	Plan     flood.Plan    `embed:""`
+	At       int           `placeholder:"N" help:"Flood the public port of only the Nth replica."`
 	For      time.Duration `help:"How long to flood. By default, until it is interrupted."`
 
 	Machines int          `default:"1" help:"How many machines flood together, and share out the seats."`
@@ -78,7 +79,7 @@ func (c *floodCmd) options() (o flood.Options, err error) {
 	if c.Machine < 1 || c.Machine > c.Machines {
 		return o, fmt.Errorf("--machine must be from 1 to %d, which is --machines", c.Machines)
 	}
-	o = flood.Options{Seed: c.Seed, Replicas: c.Replicas, Doors: c.Doors, For: c.For,
+	o = flood.Options{Seed: c.Seed, Replicas: c.Replicas, Doors: c.Doors, For: c.For, At: c.At,
 		Lying: c.Lying, Except: c.Except, Machine: c.Machine - 1, Machines: c.Machines}
 	if len(o.Doors) == 0 {
 		if o.Doors, err = seat.DefaultDoors(c.Replicas); err != nil {

@@ -52,6 +52,9 @@ func (c *loadCmd) Run(ctx context.Context) error {
 	if c.JSON {
 		return printJSON(p)
 	}
+	if c.Plan.PerS > 0 || c.Plan.OwnConnections {
+		fmt.Printf("%.2f%% of the valid requests were saved, at %.0f a second\n", 100*p.SavedShare, p.SavedPerS)
+	}
 	fmt.Printf("%d requests saved and %d refused; all settled by block %d\nJudge the run with: kestrel check %s\n", p.Saved, p.Refused, p.Height, c.Record)
 	return nil
 }

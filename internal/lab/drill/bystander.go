@@ -30,7 +30,7 @@ type Bystander struct {
 // standBy visits the replicas in turn until ctx ends.
 func (s *stage) standBy(ctx context.Context) (Bystander, error) {
 	var took []time.Duration
-	for i, addrs := 0, s.layout.Replicas; ctx.Err() == nil; i = (i + 1) % len(addrs) {
+	for i, addrs := 0, s.apis; ctx.Err() == nil; i = (i + 1) % len(addrs) {
 		began := time.Now()
 		if err := s.visit(ctx, slices.Concat(addrs[i:], addrs[:i])); err != nil && ctx.Err() == nil {
 			return Bystander{}, err

@@ -33,7 +33,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/check"
 	"github.com/kestrel-bridge/kestrel/internal/lab/record"
 	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
-	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // Besides the record, a drill's directory holds these.
@@ -117,7 +117,7 @@ func (s *supervisor) perform() (failures []error) {
 			failures = append(failures, s.auditArchives(head)...)
 		}
 	}()
-	observer, err := record.Observe(s.out, cluster.Addrs(s.cluster.Replicas))
+	observer, err := record.Observe(s.out, s.apis)
 	if err != nil {
 		return []error{err}
 	}
@@ -157,6 +157,9 @@ func (s *supervisor) boot() error {
 	if err := s.cluster.Start(ctx, s.cluster.Replicas); err != nil {
 		return err
 	}
+	if err := s.seatLeader(ctx); err != nil {
+		return err
+	}
 	nodes := slices.Concat(s.cluster.Replicas, s.cluster.Validators)
 	s.narrator.say(0, setting, "watch it in the explorer, at %s", client.URL(nodes[len(nodes)-1].API))
 	s.mu.Lock()
@@ -164,6 +167,22 @@ func (s *supervisor) boot() error {
 	s.now.time = time.Now()
 	s.injector.keepOldDisks(1)
 	return nil
+}
+
+// seatLeader moves the first leader to the cores that are kept for it, and aims
+// any users who have connections of their own at it. No proxy stands in their way.
+func (s *supervisor) seatLeader(ctx context.Context) error {
+	for !s.noteLeader(s.injector.survey()) {
+		if !wait.For(ctx, pollTime) {
+			return fmt.Errorf("waiting for a leader: %w", context.Cause(ctx))
+		}
+	}
+	first := s.leading()
+	s.load.Aim(slices.Concat(s.apis[first:], s.apis[:first]))
+	if len(s.leaderCores) == 0 {
+		return nil
+	}
+	return s.replicas[first].Confine(s.leaderCores)
 }
 
 // act sets the clients going, and returns when the scenario is played out.

@@ -146,20 +146,24 @@ func (fl *flooder) flood(ctx context.Context, number int, f scenario.Flood) (Flo
 	report, began := FloodReport{Epoch: f.Epoch}, time.Now()
 	here := slices.DeleteFunc(slices.Clone(f.How), func(k flood.Kind) bool { return !k.NeedsTruth() })
 	apart := slices.DeleteFunc(slices.Clone(f.How), flood.Kind.NeedsTruth)
+	at := 0
+	if f.At != nil {
+		at = 1 + fl.leading()
+	}
 	var didHere, didApart []flood.Outcome
 	parts, ctx := errgroup.WithContext(ctx) // which ends once both parts have
 	if len(here) > 0 {
 		parts.Go(func() (err error) {
 			didHere, err = flood.Run(ctx, f.Plan, flood.Options{
-				Genesis: fl.genesis, Seed: fl.Seed, Replicas: fl.layout.Replicas, Doors: fl.layout.Doors, Truth: fl.trueHistory,
-				Record: fl.record, For: time.Duration(f.For), Lying: fl.lying(f.Epoch), Except: apart,
+				Genesis: fl.genesis, Seed: fl.Seed, Replicas: fl.apis, Doors: fl.layout.Doors, Truth: fl.trueHistory,
+				Record: fl.record, For: time.Duration(f.For), Lying: fl.lying(f.Epoch), Except: apart, At: at,
 			})
 			return err
 		})
 	}
 	if len(apart) > 0 {
 		parts.Go(func() (err error) {
-			didApart, report.CPUS, err = fl.floodApart(ctx, number, f, here)
+			didApart, report.CPUS, err = fl.floodApart(ctx, number, f, here, at)
 			return err
 		})
 	}
@@ -176,7 +180,7 @@ func (fl *flooder) flood(ctx context.Context, number int, f scenario.Flood) (Flo
 }
 
 // floodApart runs kestrel flood, and reads its report.
-func (fl *flooder) floodApart(ctx context.Context, number int, f scenario.Flood, except []flood.Kind) (did []flood.Outcome, cpu float64, _ error) {
+func (fl *flooder) floodApart(ctx context.Context, number int, f scenario.Flood, except []flood.Kind, at int) (did []flood.Outcome, cpu float64, _ error) {
 	program, err := os.Executable()
 	log := filepath.Join(fl.out, logsDir, fmt.Sprintf("flood%d.log", number+1))
 	if err := errors.Join(err, os.RemoveAll(log)); err != nil {
@@ -184,9 +188,13 @@ func (fl *flooder) floodApart(ctx context.Context, number int, f scenario.Flood,
 	}
 	o := process.Options{Log: log, Env: cluster.Environment(), Argv: []string{
 		program, "flood", "--json", "--genesis", filepath.Join(fl.scratch, cluster.GenesisDir), "--seed", fmt.Sprint(fl.Seed),
-		"--replicas", strings.Join(fl.layout.Replicas, ","), "--doors", strings.Join(fl.layout.Doors, ","), "--for", time.Duration(f.For).String(),
+		"--replicas", strings.Join(fl.apis, ","), "--doors", strings.Join(fl.layout.Doors, ","), "--for", time.Duration(f.For).String(),
 		"--hosts", fmt.Sprint(f.Hosts), "--how", kinds(f.How), "--lying", fmt.Sprint(fl.lying(f.Epoch)), "--record", fl.out,
+		"--at", fmt.Sprint(at),
 	}}
+	if f.Port != "" {
+		o.Argv = append(o.Argv, "--port", string(f.Port))
+	}
 	if len(except) > 0 {
 		o.Argv = append(o.Argv, "--except", kinds(except))
 	}

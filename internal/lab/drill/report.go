@@ -32,6 +32,10 @@ type Report struct {
 
 	ReplicaRSSMiB  uint64 `json:"replica_rss_mib"`  // of the replica that used most
 	BystanderMaxMS int64  `json:"bystander_max_ms"` // in the worst flood
+	Elections      uint64 `json:"elections"`        // terms of Raft that began after the first leader's
+	// These two are what the users were told; see load.Progress.
+	SavedShare float64 `json:"saved_share"`
+	SavedPerS  float64 `json:"saved_per_s"`
 	// WaitSPerBlock is the longest wait in seconds over the longest in blocks.
 	WaitSPerBlock float64 `json:"wait_s_per_block"`
 
@@ -113,6 +117,8 @@ func (s *supervisor) report() *Report {
 	if slices.Sort(s.lags); len(s.lags) > 0 {
 		r.Machine.LagP99MS = s.lags[len(s.lags)*99/100].Milliseconds()
 	}
+	users := s.load.Progress()
+	r.Elections, r.SavedShare, r.SavedPerS = s.lastTerm-s.firstTerm, users.SavedShare, users.SavedPerS
 	r.FreeWaitBlocks, r.Sybils = s.freeWait, []attack.SybilTraffic{}
 	if s.sybils != nil {
 		r.Sybils, r.Notes = s.sybils.Traffic(), append(r.Notes, s.sybils.Note())

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/kestrel-bridge/kestrel/api"
 )
 
 // run is one playing of a scenario: what all of its parts share.
@@ -29,6 +32,9 @@ type run struct {
 	disputes []*dispute      // of the epochs that have closed, from the first
 	full     map[uint64]bool // the heights of the blocks that were not ticks
 	notes    []string
+
+	leader              int    // the index of the last replica that was seen to lead
+	firstTerm, lastTerm uint64 // in which one was; 0 until then
 }
 
 func newRun(ctx context.Context, s *stage) *run {
@@ -42,6 +48,27 @@ func (r *run) height() uint64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.now.height
+}
+
+func (r *run) leading() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.leader
+}
+
+// noteLeader reports whether a survey shows a leader, and tells of any new one.
+func (r *run) noteLeader(survey []*api.ReplicaResponse) bool {
+	now := leaderOf(survey)
+	if now < 0 {
+		return false
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if now != r.leader || r.firstTerm == 0 {
+		r.narrator.say(survey[now].Height, ledger, "%s leads the ledger", r.replicas[now].Name)
+	}
+	r.leader, r.firstTerm, r.lastTerm = now, cmp.Or(r.firstTerm, survey[now].Term), max(r.lastTerm, survey[now].Term)
+	return true
 }
 
 // fail ends the run, unless err is nil or the run has ended already.

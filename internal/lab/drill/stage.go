@@ -3,6 +3,7 @@ package drill
 import (
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -44,6 +45,8 @@ type stage struct {
 	cluster                     *cluster.Cluster
 	replicas, honest, providers []*victim
 	public, doors               []string       // the replicas' addresses for clients, whose links can fail
+	apis                        []string       // and those that go straight to them
+	leaderCores                 []int          // which nothing else uses
 	direct                      *client.Client // the director's, whose links cannot
 	machine                     Machine
 }
@@ -144,7 +147,7 @@ func (s *stage) layOut(gate offerGate) error {
 	layout.Replicas, layout.Peers, layout.Doors, layout.Validators = addrs[:n], addrs[n:2*n], addrs[2*n:3*n], addrs[3*n:]
 	layout.Keys = s.keys
 	// The proxies stand for all the users' hosts at once. Floods come from other addresses.
-	layout.Exempt = []string{"127.0.0.1"}
+	layout.Exempt, layout.PublicCores = []string{"127.0.0.1"}, s.Ledger.PublicCores
 	layout.Route = func(from, to *cluster.Daemon, addr string) (_ string, err error) {
 		if r := slices.Index(layout.Doors, addr); r >= 0 {
 			if addr, err = openTap(gate, s.keys[slices.Index(layout.Validators, from.API)], r); err != nil {
@@ -173,7 +176,8 @@ func (s *stage) layOut(gate offerGate) error {
 		}
 		s.replicas, s.public, s.doors = append(s.replicas, &victim{Daemon: node}), append(s.public, public), append(s.doors, door)
 	}
-	s.direct, err = client.Dial(layout.Replicas)
+	s.apis = layout.Replicas
+	s.direct, err = client.Dial(s.apis)
 	return err
 }
 
@@ -236,6 +240,17 @@ func (s *stage) shareCores() error {
 	if err != nil {
 		s.narrator.say(0, setting, "honest validators are not held to their cores: %v", err)
 		return nil
+	}
+	if kept := s.Ledger.LeaderCores; kept > 0 {
+		if len(all) <= kept {
+			return fmt.Errorf("ledger.leader_cores is %d, and this machine has only %d cores for the whole drill", kept, len(all))
+		}
+		whole := all
+		s.onClose(func() { _ = process.Confine(whole) }) // they were ours a moment ago
+		s.leaderCores, all = all[:kept], all[kept:]
+		if err := process.Confine(all); err != nil {
+			return err
+		}
 	}
 	each := min(s.Validators.HonestCores, len(all))
 	s.machine.HonestCores = each

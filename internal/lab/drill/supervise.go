@@ -38,7 +38,7 @@ type supervisor struct {
 // supervise watches over the run until the scenario is played out. Whatever
 // it waits for has a deadline, so a run always ends.
 func (s *supervisor) supervise() error {
-	for leader := -1; ; {
+	for {
 		due := time.Now().Add(pollTime)
 		select {
 		case err := <-s.cluster.Crashes():
@@ -55,10 +55,7 @@ func (s *supervisor) supervise() error {
 		if err := s.injector.replaceDestroyed(o, survey); err != nil {
 			return err
 		}
-		if now := leaderOf(survey); now >= 0 && now != leader {
-			leader = now
-			s.narrator.say(survey[now].Height, ledger, "%s leads the ledger", s.replicas[now].Name)
-		}
+		s.noteLeader(survey)
 		if over, err := s.over(survey); over || err != nil {
 			return err
 		}

@@ -21,7 +21,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
-// caller makes calls over one connection of HTTP/2.
+// caller makes calls over one connection: of HTTP/1.1 at the public port, and otherwise of HTTP/2.
 type caller struct {
 	*line
 	http *http.Client
@@ -33,10 +33,16 @@ const anyURL = "http://replica"
 
 // connect returns a caller whose calls fail once its connection has.
 func (l *line) connect(ctx context.Context) (caller, error) {
-	conn, err := l.secure(ctx, door.ProtocolHTTP)
+	var protocols http.Protocols // any TLS is beneath them
+	protocol := "http/1.1"
+	if l.port == Public {
+		protocols.SetHTTP1(true)
+	} else {
+		protocol = door.ProtocolHTTP
+		protocols.SetUnencryptedHTTP2(true)
+	}
+	conn, err := l.secure(ctx, protocol)
 	var used atomic.Bool
-	var protocols http.Protocols
-	protocols.SetUnencryptedHTTP2(true) // any TLS is beneath it
 	return caller{l, &http.Client{Transport: &http.Transport{
 		Protocols: &protocols, DisableCompression: true, MaxConnsPerHost: 1,
 		HTTP2: &http.HTTP2Config{StrictMaxConcurrentRequests: true},
@@ -80,11 +86,14 @@ func (c caller) call(ctx context.Context, k call) error {
 	return c.post(ctx, k, bytes.NewReader(k.body), io.Discard)
 }
 
-// keepCalling has so many calls open at once, until one fails.
+// keepCalling has so many calls open at once, until one fails. The public port takes one at a time.
 func (l *line) keepCalling(ctx context.Context, atOnce int, next func(context.Context, caller) error) error {
 	c, err := l.connect(ctx)
 	if err != nil {
 		return err
+	}
+	if l.port == Public {
+		atOnce = 1
 	}
 	calls, ctx := errgroup.WithContext(ctx)
 	for range atOnce {
@@ -102,21 +111,15 @@ func submission(request []byte) call {
 	return call{api.LedgerSubmitProcedure, "application/proto", request}
 }
 
-// leaderCalls is how many calls the hosts of a kind keep open to a replica, where each waits for a block.
-const leaderCalls = 16384
-
 // sendGarbage sends one sort of junk for a while, and on its next connection another.
 func (l *line) sendGarbage(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 10*l.blockTime())
 	defer cancel()
-	sort := (l.number%len(l.hosts) + l.earlier + l.replica) % (junkSorts + 1)
+	sort := (l.number%l.stride + l.earlier + l.replica) % (junkSorts + 1)
 	if sort == junkSorts {
-		return l.sendIdleCalls(ctx)
+		return l.sendIdleRequests(ctx)
 	}
-	// Enough to use up a host's share, which is smaller the more hosts there are.
-	atOnce := [junkSorts]int{emptyClaims: 2048, unpaidMoves: leaderCalls, falsePages: 16, falseProofs: 16, badSignature: 256}[sort]
-	atOnce = max(atOnce/max(len(l.hosts), 4), 2)
-	return l.keepCalling(ctx, atOnce, func(ctx context.Context, c caller) error {
+	return l.keepCalling(ctx, 1, func(ctx context.Context, c caller) error {
 		v, _ := l.view.Get()
 		requests := l.junkRequests(sort, v)
 		return c.call(ctx, submission(requests[rand.N(len(requests))]))
@@ -141,7 +144,7 @@ func (l *line) sendIdleCalls(ctx context.Context) error {
 func (l *line) submitCopies(ctx context.Context) error {
 	return l.keepCalling(ctx, 1, func(ctx context.Context, c caller) error {
 		v, changed := l.view.Get()
-		for moves := range slices.Chunk(v.moves, 60) { // as many of the largest as an envelope holds
+		for moves := range slices.Chunk(v.moves, largestRequest/(6<<10)) { // which fit unless they are proofs
 			if err := c.submitTrue(ctx, l.sign(l.anySeat(), v, moves...)); err != nil {
 				return err
 			}
@@ -159,7 +162,7 @@ func (l *line) submitCopies(ctx context.Context) error {
 // and valid, so no follower can refuse it. The leader saves one of each seat in a
 // block and answers the rest as busy, so a seat pays for few of them.
 func (l *line) submitStakes(ctx context.Context) error {
-	return l.keepCalling(ctx, max(leaderCalls/max(len(l.hosts), 4), 2), func(ctx context.Context, c caller) error {
+	return l.keepCalling(ctx, 1, func(ctx context.Context, c caller) error {
 		v, _ := l.view.Get()
 		secret := l.anySeat()
 		if len(l.seats) > 0 {
@@ -207,7 +210,7 @@ func (l *line) dearCalls() []call {
 func (l *line) download(ctx context.Context) error {
 	var fetching atomic.Bool // a connection carries one state at a time
 	return l.keepCalling(ctx, 8, func(ctx context.Context, c caller) error {
-		if !fetching.Swap(true) {
+		if rand.N(4) == 0 && !fetching.Swap(true) {
 			defer fetching.Store(false)
 			if fetched, err := c.downloadStates(ctx); fetched || err != nil {
 				return err

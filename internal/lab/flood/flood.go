@@ -3,7 +3,7 @@
 // replica out of memory, or users who are shut out.
 //
 // The dishonest seats and the hosts are dealt out among the kinds of flood. Each
-// kind is a list of tactics (tactics.go), and each tactic is a function that uses
+// kind is a list of tactics (tactics.go, hosts.go), and each tactic is a function that uses
 // one connection for as long as it lasts and is then called again. Seats speak
 // the frames of the seats' port to every replica, and join whichever leads
 // (seat.go). Seats and hosts alike make calls (calls.go) and abuse the protocols
@@ -46,9 +46,13 @@ const (
 	Downloads              // of the state and old blocks
 	Uploads                // false and stalled parts of a state
 	Stakes                 // users' moves that only the leader can refuse
+	Burn                   // what costs far more to read than to send
+	Hoard                  // memory and places, held for as long as possible
+	Silent                 // connections that say nothing
+	Queries                // the dearest ones
 )
 
-var kindWords = []string{"garbage", "copies", "withhold", "slow", "handshakes", "downloads", "uploads", "stakes"}
+var kindWords = []string{"garbage", "copies", "withhold", "slow", "handshakes", "downloads", "uploads", "stakes", "burn", "hoard", "silent", "queries"}
 
 func (k Kind) String() string { return kindWords[k] }
 
@@ -67,7 +71,8 @@ const MaxHosts = 250 * 250
 // Plan says what a flood does.
 type Plan struct {
 	Hosts int    `toml:"hosts" default:"16" help:"Distinct source addresses. They are used only against replicas on loopback; otherwise this machine is the one host."`
-	How   []Kind `toml:"how" required:"" placeholder:"KIND" help:"Shared out among the seats and hosts: garbage, copies, withhold, slow, handshakes, downloads, uploads, stakes."`
+	How   []Kind `toml:"how" required:"" placeholder:"KIND" help:"Shared out among the seats and hosts: garbage, copies, withhold, slow, handshakes, downloads, uploads, stakes, burn, hoard, silent, queries."`
+	Port  Port   `toml:"port" placeholder:"PORT" help:"Flood only this port: public or seats."`
 }
 
 // Options are the flood's targets and means.
@@ -85,6 +90,8 @@ type Options struct {
 	For time.Duration
 	// Lying is how many seats, from the first, also play lies. Those keep a turn at the leader for that.
 	Lying int
+	// At, if set, is the one replica whose public port is flooded, counting from 1.
+	At int
 	// Except lists kinds whose seats and hosts are left to another process.
 	Except []Kind
 	// Of Machines that flood together, this is the Machine'th, counting from 0.
@@ -114,6 +121,9 @@ type seat struct {
 func Run(ctx context.Context, p Plan, o Options) ([]Outcome, error) {
 	if len(p.How) == 0 || p.Hosts < 1 || p.Hosts > MaxHosts || len(o.Doors) != len(o.Replicas) {
 		return nil, fmt.Errorf("a flood needs a kind, from 1 to %d hosts, and both ports of each replica", MaxHosts)
+	}
+	if o.At < 0 || o.At > len(o.Replicas) {
+		return nil, fmt.Errorf("there is no replica %d to flood", o.At)
 	}
 	ledger, err := client.Dial(o.Replicas)
 	if err != nil {
@@ -178,14 +188,27 @@ func (f *flood) seatsAt(place int) []*seat {
 // launch starts every line of every tactic of one kind, against every replica.
 func (f *flood) launch(ctx context.Context, running *sync.WaitGroup, place int) {
 	kind, hosts, seats := f.How[place], f.hostsAt(place), f.seatsAt(place)
-	for _, t := range tactics[kind] {
+	for _, t := range slices.Concat(tactics[kind], hostTactics[kind]) {
 		for replica := range f.Replicas {
+			if f.Port != "" && f.Port != t.port || t.port == Public && !slices.Contains(f.targets(), replica) {
+				continue
+			}
 			l := line{flood: f, port: t.port, replica: replica, hosts: hosts, counts: f.tally.of(kind, t.port)}
 			for _, l := range l.multiply(t.lines, seats) {
 				running.Go(l.repeat(ctx, t))
 			}
 		}
 	}
+}
+
+// targets are the replicas whose public ports are flooded.
+func (f *flood) targets() (replicas []int) {
+	for i := range f.Replicas {
+		if f.At == 0 || f.At == i+1 {
+			replicas = append(replicas, i)
+		}
+	}
+	return replicas
 }
 
 // multiply makes the lines of one tactic to one replica.
@@ -201,6 +224,8 @@ func (l line) multiply(count int, seats []*seat) (lines []line) {
 		return lines
 	case eachHost:
 		count = min(len(l.hosts), mostHostsAtOnce)
+	case many:
+		count = l.manyLines()
 	}
 	for i := range count {
 		l.number, l.stride = i, count

@@ -84,9 +84,9 @@ type junk struct {
 
 // The sorts of junk. Each passes a different number of a replica's checks.
 const (
-	emptyClaims  = iota // 200 from a seat
+	emptyClaims  = iota // as many as a request holds, from a seat
 	unpaidMoves         // a user's payment that is refused only at the last check before the leader; Stakes gets past that
-	falsePages          // as many as an envelope holds, which anyone may send
+	falsePages          // likewise, which anyone may send
 	falseProofs         // likewise, from a seat
 	badSignature        // on a small move
 	junkSorts
@@ -100,11 +100,7 @@ func (f *flood) junkRequests(sort int, v view) [][]byte {
 		j.madeAt, j.requests = v, [junkSorts][][]byte{}
 	}
 	if j.requests[sort] == nil {
-		senders := max(len(f.seats), 1)
-		if sort == falsePages || sort == falseProofs {
-			senders = min(senders, 4) // these take 4 MiB each
-		}
-		for i := range senders {
+		for i := range max(len(f.seats), 1) {
 			j.requests[sort] = append(j.requests[sort], request(f.makeJunk(sort, attack.Secret(f.Seed, i), v)))
 		}
 	}
@@ -113,11 +109,11 @@ func (f *flood) junkRequests(sort int, v view) [][]byte {
 
 func (f *flood) makeJunk(sort int, secret ed25519.PrivateKey, v view) []byte {
 	fill := func(m chain.Move) []chain.Move {
-		return slices.Repeat([]chain.Move{m}, min(chain.MaxEnvelopeMoves, (chain.MaxEnvelopeSize-1<<10)/(chain.Size(m)+64)))
+		return slices.Repeat([]chain.Move{m}, min(chain.MaxEnvelopeMoves, (largestRequest-1<<10)/(chain.Size(m)+64)))
 	}
 	switch sort {
 	case emptyClaims:
-		return f.sign(secret, v, slices.Repeat([]chain.Move{chain.Claim{Epoch: v.epoch}}, 200)...)
+		return f.sign(secret, v, fill(chain.Claim{Epoch: v.epoch})...)
 	case falsePages:
 		return f.sign(secret, v, fill(f.falseMove(pageName(v.epoch, 0)))...)
 	case falseProofs:

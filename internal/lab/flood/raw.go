@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/binary"
-	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
@@ -16,7 +15,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kestrel-bridge/kestrel/api"
-	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/door"
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
@@ -142,42 +140,6 @@ func (l *line) dribbleHello(ctx context.Context) error {
 		return err
 	}
 	return dribble(ctx, conn, clientHello())
-}
-
-// beginRequest announces the largest envelope over HTTP/1.1, and sends so many bytes of it.
-func (l *line) beginRequest(ctx context.Context, bytes int) (net.Conn, error) {
-	conn, err := l.secure(ctx, "http/1.1")
-	if err != nil {
-		return nil, err
-	}
-	l.counts.calls.Add(1)
-	const head = "POST %s HTTP/1.1\r\nHost: x\r\nContent-Type: application/proto\r\nContent-Length: %d\r\n\r\n"
-	if _, err = fmt.Fprintf(conn, head, api.LedgerSubmitProcedure, chain.MaxEnvelopeSize); err == nil {
-		_, err = conn.Write(noise()[:bytes])
-	}
-	return conn, err
-}
-
-func (l *line) withholdRequest(ctx context.Context) error {
-	conn, err := l.beginRequest(ctx, 0)
-	if err != nil {
-		return err
-	}
-	return sendAndHold(conn, nil)
-}
-
-func (l *line) dribbleRequest(ctx context.Context) error { return l.dribbleFrom(ctx, 0) }
-
-func (l *line) stallLargeRequest(ctx context.Context) error {
-	return l.dribbleFrom(ctx, chain.MaxEnvelopeSize-100)
-}
-
-func (l *line) dribbleFrom(ctx context.Context, offset int) error {
-	conn, err := l.beginRequest(ctx, offset)
-	if err != nil {
-		return err
-	}
-	return dribble(ctx, conn, noise()[offset:])
 }
 
 // h2 writes HTTP/2 by hand, since no library will misuse it like this.

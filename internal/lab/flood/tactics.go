@@ -18,10 +18,11 @@ const (
 	eachSeat = -1
 	// eachTurn gives it two, which is as many as the leader reads, unless the seat needs one for its lies.
 	eachTurn = -2
-	// eachHost gives it one for each host, up to mostHostsAtOnce. A host's
-	// connections share its turn, so more lines would each get less done.
+	// eachHost gives it one for each host, up to mostHostsAtOnce.
 	eachHost        = -3
 	mostHostsAtOnce = 256
+	// many gives it its share of the lines that it takes to fill the public port; see manyLines.
+	many = -4
 )
 
 const (
@@ -30,29 +31,22 @@ const (
 	later  = time.Second
 )
 
-// tactics has some 3,200 lines to each replica, so that five need 16,000 file
-// descriptors.
-var tactics = [...][]tactic{
+// tactics are those of each kind at the seats' port. The rest are in hosts.go.
+var tactics = map[Kind][]tactic{
 	Garbage: {
 		{Seats, eachTurn, soon, (*line).offerGarbage},
 		{Seats, eachSeat, soon, (*line).sendIdleCalls},
-		{Public, eachHost, soon, (*line).sendGarbage},
 	},
 	Copies: {
 		{Seats, eachTurn, soon, (*line).offerCopies},
-		{Public, eachHost, soon, (*line).submitCopies},
 	},
 	Withhold: {
 		{Seats, eachTurn, soon, (*line).offerAndWithhold},
-		{Public, 64, soon, (*line).withholdRequest},
 	},
 	Slow: {
 		{Seats, eachTurn, soon, (*line).dribbleFrames},
 		{Seats, eachSeat, later, (*line).leaveUnread},
 		{Seats, 200, later, (*line).dribbleHello},
-		{Public, 1000, later, (*line).dribbleRequest},
-		{Public, 64, later, (*line).stallLargeRequest},
-		{Public, 64, later, (*line).leaveUnread},
 	},
 	Handshakes: {
 		{Seats, eachSeat, soon, (*line).shakeHands},
@@ -60,21 +54,13 @@ var tactics = [...][]tactic{
 		{Seats, 16, atOnce, (*line).shakeHands},
 		{Seats, 64, atOnce, (*line).replayHello},
 		{Seats, 600, later, (*line).stopHalfway},
-		{Public, 16, atOnce, (*line).shakeHands},
-		{Public, 400, later, (*line).stopHalfway},
 	},
 	Downloads: {
 		{Seats, eachTurn, later, (*line).joinFromTheStart},
 		{Seats, eachSeat, soon, (*line).download},
-		{Public, eachHost, soon, (*line).download},
 	},
 	Uploads: {
 		{Seats, eachSeat, soon, (*line).uploadFalseParts},
 		{Seats, eachSeat, soon, (*line).stallUpload},
-		{Public, eachHost, soon, (*line).uploadFalseParts},
-		{Public, 16, later, (*line).stallUpload},
-	},
-	Stakes: {
-		{Public, eachHost, soon, (*line).submitStakes},
 	},
 }

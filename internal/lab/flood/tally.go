@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/setting"
 )
 
 // Port is one of a replica's two ports.
@@ -17,6 +19,15 @@ const (
 	Public Port = "public"
 	Seats  Port = "seats"
 )
+
+// UnmarshalText reads a port's name.
+func (p *Port) UnmarshalText(text []byte) error {
+	var i uint8
+	ports := []string{string(Public), string(Seats)}
+	err := setting.ParseWord(&i, ports, text)
+	*p = Port(ports[i])
+	return err
+}
 
 // Outcome is what one kind of flood did to one port of all the replicas.
 type Outcome struct {

@@ -2,12 +2,13 @@ package load
 
 import (
 	"slices"
+	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 )
 
-// maxInFlight bounds the requests that await an answer.
+// maxInFlight bounds the requests that await an answer, unless the plan keeps a rate.
 const maxInFlight = 8192
 
 // director decides what to send, from the blocks and the answers. It does no I/O.
@@ -43,6 +44,7 @@ type page struct {
 type dispatch struct {
 	*request
 	expiry uint64
+	after  time.Duration // from its release until it is due
 }
 
 func newDirector(a *author) *director {
@@ -103,7 +105,7 @@ func (d *director) sawPaid(m chain.PayPage) {
 	}
 }
 
-// release is what to send during the next block.
+// release is what to send during the next block, spread over most of its time.
 func (d *director) release() []dispatch {
 	if d.next == 0 {
 		d.next = d.calendar.epoch
@@ -112,10 +114,26 @@ func (d *director) release() []dispatch {
 	}
 	var batch []dispatch
 	for _, source := range []func(most int) []*request{d.retries, d.scripted, d.secondRequests, d.background} {
-		for _, r := range source(maxInFlight - d.inFlight) {
+		for _, r := range source(max(maxInFlight-d.inFlight, 0)) {
 			batch = append(batch, d.dispatch(r))
 		}
 	}
+	for i := range batch {
+		batch[i].after = time.Duration(d.author.limits.BlockTime) * 4 / 5 * time.Duration(i) / time.Duration(len(batch))
+	}
+	return batch
+}
+
+// schedule is all of an epoch's script, once that epoch is open, if the plan keeps a rate. Call it after release.
+func (d *director) schedule() (batch []dispatch) {
+	if d.author.PerS == 0 || len(d.script) == 0 || d.next > d.calendar.epoch {
+		return nil
+	}
+	for i, r := range d.script[0].requests {
+		batch = append(batch, d.dispatch(r))
+		batch[i].after = d.author.dueAfter(i)
+	}
+	d.script, d.next = d.script[1:], d.next+1
 	return batch
 }
 
@@ -125,13 +143,13 @@ func (d *director) dispatch(r *request) dispatch {
 		d.crucial++
 	}
 	if r.role == replay {
-		return dispatch{r, r.original.expiry}
+		return dispatch{request: r, expiry: r.original.expiry}
 	}
 	r.expiry = d.calendar.height + d.author.limits.MoveLifetime
 	if r.role != collect && r.role != badSignature {
 		d.released[r.salt] = r
 	}
-	return dispatch{r, r.expiry}
+	return dispatch{request: r, expiry: r.expiry}
 }
 
 // retries are the requests that expired unapplied. Signing one anew is safe
@@ -151,7 +169,7 @@ func (d *director) retries(most int) (due []*request) {
 }
 
 func (d *director) scripted(most int) []*request {
-	if len(d.script) == 0 || d.next > d.calendar.epoch {
+	if d.author.PerS > 0 || len(d.script) == 0 || d.next > d.calendar.epoch {
 		return nil
 	}
 	s, limits := &d.script[0], d.author.limits

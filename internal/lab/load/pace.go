@@ -110,6 +110,10 @@ func (p Plan) Blocks(c chain.Constants) uint64 {
 			steps += uint64(allowance)
 		}
 		blocks := limits.blocksFor(steady+len(calls), steps) + limits.burstBlocks(p, m)
+		if p.PerS > 0 {
+			// A block takes a little longer than its time, so these are enough.
+			blocks = max(ceilDiv(steps, limits.steps), blocksIn(p.dueAfter(steady+len(calls)), c))
+		}
 		// An inbox holds no more messages than its scheduled blocks have moves.
 		longest = max(longest, blocks, ceilDiv(uint64(m.messages()+len(calls)), c.BlockMoves))
 	}

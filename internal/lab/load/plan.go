@@ -5,12 +5,14 @@
 // Time is counted in blocks: after each one, a pure rule says how many
 // requests are due, so that an epoch's load lands in that epoch however the
 // ledger stalls (pace.go, director.go). A thin shell sends them, retries until
-// each is saved or refused, and samples every replica's reads.
+// each is saved or refused, and samples every replica's reads. A plan may instead
+// keep a rate by the clock, and give each request one try of its own (crowd.go).
 package load
 
 import (
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
@@ -36,6 +38,13 @@ type Config struct {
 
 	BurstShare float64 `toml:"burst_share" placeholder:"SHARE" help:"The share that arrives just before the close."`
 	BurstS     float64 `toml:"burst_s" placeholder:"SECONDS" help:"The seconds that it takes, unless the blocks need more to hold it."`
+
+	// PerS takes the place of the pace that follows the blocks, and of any burst.
+	PerS   float64 `toml:"per_s" placeholder:"RATE" help:"Send each epoch's requests at this rate, whatever became of the earlier ones."`
+	AfterS float64 `toml:"after_s" placeholder:"SECONDS" help:"With per-s, how long after an epoch opens they begin."`
+
+	OwnConnections bool `toml:"own_connections" help:"Send each request once, on a new connection, to the first replica. On loopback each has its own source address."`
+	Spread         bool `toml:"spread" help:"With own-connections, send as many to each of the replicas."`
 
 	Overdraft    float64 `toml:"overdraft" placeholder:"SHARE" help:"The share that asks for too much."`
 	Replay       float64 `toml:"replay" placeholder:"SHARE" help:"The share that copies an earlier request."`
@@ -103,6 +112,8 @@ func (p Plan) Validate() error {
 		{"load.zipf", p.Zipf, 0, 100},
 		{"load.burst_share", p.BurstShare, 0, 1},
 		{"load.burst_s", p.BurstS, 0, 1e6},
+		{"load.per_s", p.PerS, 0, 1e6},
+		{"load.after_s", p.AfterS, 0, 1e6},
 		{"load.overdraft", p.Overdraft, 0, 1},
 		{"load.replay", p.Replay, 0, 1},
 		{"load.bad_signature", p.BadSignature, 0, 1},
@@ -123,12 +134,25 @@ func (p Plan) Validate() error {
 	switch {
 	case p.Overdraft+p.Replay+p.BadSignature > 1+1e-9:
 		return &setting.Error{Key: "load.overdraft", Problem: "with replay and bad_signature comes to more than 1"}
+	case p.AfterS > 0 && p.PerS == 0:
+		return &setting.Error{Key: "load.after_s", Problem: "needs per_s"}
+	case p.BurstShare > 0 && p.PerS > 0:
+		return &setting.Error{Key: "load.burst_share", Problem: "cannot be had with per_s, which sends at one rate"}
+	case p.Spread && !p.OwnConnections:
+		return &setting.Error{Key: "load.spread", Problem: "needs own_connections; without that, requests are spread already"}
+	case p.FastShare > 0 && p.OwnConnections:
+		return &setting.Error{Key: "load.fast_share", Problem: "cannot be had with own_connections, which makes one call for each request"}
 	case len(p.Withdrawals) > 0 && len(p.Withdrawals) != p.Epochs:
 		return &setting.Error{Key: "load.withdrawals", Problem: fmt.Sprintf(perEpoch, len(p.Withdrawals), p.Epochs)}
 	case len(p.TraceSteps) > 0 && len(p.TraceSteps) != p.Epochs:
 		return &setting.Error{Key: "trace_steps", Problem: fmt.Sprintf(perEpoch, len(p.TraceSteps), p.Epochs)}
 	}
 	return nil
+}
+
+// dueAfter is how long after its epoch opens the i'th request of a plan with PerS is due.
+func (p Plan) dueAfter(i int) time.Duration {
+	return time.Duration((p.AfterS + float64(i)/p.PerS) * float64(time.Second))
 }
 
 // mix is how many of each kind of request an epoch has.

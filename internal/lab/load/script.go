@@ -43,6 +43,7 @@ type request struct {
 	salt         uint64   // distinct, but for a replay
 	original     *request // that a replay copies, or whose payout is asked for again
 	collectTwice bool
+	epoch        int // of the script, counting from 1, or 0 if it is outside the script
 
 	expiry uint64 // with which it was last sent
 }
@@ -96,8 +97,11 @@ func (a *author) write() []epochScript {
 		m.steps = min(m.steps, a.limits.admits(epoch))
 		script[epoch] = a.cast(m)
 	}
-	for _, s := range script {
+	for epoch, s := range script {
 		a.price(s.requests)
+		for _, r := range s.requests {
+			r.epoch = epoch + 1
+		}
 	}
 	return script
 }

@@ -22,6 +22,7 @@ type Load struct {
 	chain     chain.ID
 	blockTime time.Duration
 	director  *director
+	crowdAt   []string // see Aim
 	faults    chan struct{}
 	linger    chan struct{} // nil unless Run is to wait for it
 
@@ -34,6 +35,11 @@ type Progress struct {
 	Planned int    `json:"planned"` // requests of all kinds, but those in the background
 	Saved   int    `json:"saved"`
 	Refused int    `json:"refused"` // as replays and wrongly signed requests should be
+
+	// SavedShare is that of the valid requests which were answered as saved, in the worst epoch.
+	// SavedPerS is of the largest epoch, from when its first request was due until its last was answered.
+	SavedShare float64 `json:"saved_share"`
+	SavedPerS  float64 `json:"saved_per_s"`
 
 	// Halves counts the epochs of which at least half of the requests have been sent.
 	Halves uint64 `json:"-"`
@@ -78,6 +84,9 @@ func (l *Load) Linger() (release func()) {
 	return sync.OnceFunc(func() { close(l.linger) })
 }
 
+// Aim gives the addresses for a plan with own connections, if they are not those given to Run. Call it before Run.
+func (l *Load) Aim(addrs []string) { l.crowdAt = addrs }
+
 // Progress may be called while Run runs.
 func (l *Load) Progress() Progress { return *l.progress.Load() }
 
@@ -95,16 +104,21 @@ type run struct {
 	*Load
 	writer   *record.Writer
 	clients  []*client.Client // each starts at another replica
+	crowd    *crowd           // nil unless each request has its own connection
 	reader   *reader
 	senders  sync.WaitGroup
 	answers  chan answer
 	inFlight map[int]chan struct{} // closed once all that a user has sent is answered
 	counts   Progress
+	epochs   []tally // of the script
+	fail     context.CancelCauseFunc
 }
 
 type answer struct {
 	dispatch
 	receipt chain.Receipt
+	due     time.Time
+	late    time.Duration // that it left
 }
 
 // Run sends the plan's requests to the replicas at addrs, starting in the
@@ -120,6 +134,19 @@ func (l *Load) Run(ctx context.Context, addrs []string, dir string, options ...c
 		defer c.Close()
 		r.clients = append(r.clients, c)
 	}
+	if plan := l.director.author.Plan; plan.OwnConnections {
+		targets := l.crowdAt
+		if targets == nil {
+			targets = addrs
+		}
+		if !plan.Spread {
+			targets = targets[:1]
+		}
+		r.crowd = newCrowd(targets)
+	}
+	for _, s := range l.director.script {
+		r.epochs = append(r.epochs, tally{planned: len(s.requests)})
+	}
 	if r.writer, err = record.Open(dir, record.Users); err != nil {
 		return err
 	}
@@ -128,6 +155,7 @@ func (l *Load) Run(ctx context.Context, addrs []string, dir string, options ...c
 	defer r.finish()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	r.fail = cancel
 
 	for i := range addrs {
 		r.senders.Go(func() { r.reader.run(ctx, i) })
@@ -176,9 +204,10 @@ func (r *run) direct(ctx context.Context, blocks <-chan followed) error {
 			r.reader.follow(f.block, r.chain)
 			if f.newest {
 				r.launch(ctx, d.release())
+				r.launch(ctx, d.schedule())
 			}
 			r.counts.Height, r.counts.window = f.block.Height, min(float64(d.calendar.ticks)/float64(d.author.limits.Window), 1)
-			r.counts.Halves = d.halves
+			r.counts.Halves = max(r.counts.Halves, d.halves)
 			r.progress.Store(new(r.counts))
 		}
 	}
@@ -196,6 +225,14 @@ func (r *run) finish() {
 }
 
 func (r *run) count(a answer) {
+	if a.epoch > 0 {
+		t := &r.epochs[a.epoch-1]
+		t.add(a, time.Now())
+		r.counts.SavedShare, r.counts.SavedPerS = service(r.epochs)
+		if r.director.author.PerS > 0 {
+			r.keepSchedule(a.epoch, t)
+		}
+	}
 	switch {
 	case a.role == background, a.role == collect:
 	case a.role == replay:
@@ -207,32 +244,60 @@ func (r *run) count(a answer) {
 	}
 }
 
-// launch spreads a batch over most of a block's time. An overdraft waits for
+// keepSchedule follows an epoch whose requests were all released at once.
+func (r *run) keepSchedule(epoch int, t *tally) {
+	if err := t.behind(); err != nil {
+		r.fail(err)
+	}
+	if 2*t.answered >= t.planned {
+		r.counts.Halves = max(r.counts.Halves, uint64(epoch))
+	}
+}
+
+// launch sends each request of a batch when it is due. An overdraft waits for
 // its sender's earlier requests, or it might be covered in their place. Nothing
 // waits for an overdraft, or a busy user could send only one a block.
 func (r *run) launch(ctx context.Context, batch []dispatch) {
+	released := time.Now()
+	sends := make([]func(), len(batch))
 	for i, d := range batch {
 		earlier, answered := r.inFlight[d.from], make(chan struct{})
 		if d.role != overdraft {
 			r.inFlight[d.from] = answered
 		}
-		delay := r.blockTime * 4 / 5 * time.Duration(i) / time.Duration(len(batch))
-		r.senders.Go(func() {
+		sends[i] = func() {
 			defer close(answered)
-			wait.For(ctx, delay)
+			a := answer{dispatch: d, due: released.Add(d.after)}
+			a.late = time.Since(a.due)
 			if d.role == overdraft {
 				await(earlier)
 			}
-			if receipt := r.deliver(ctx, d); ctx.Err() == nil {
-				r.answers <- answer{d, receipt}
+			a.receipt = r.deliver(ctx, d)
+			if ctx.Err() == nil {
+				select {
+				case r.answers <- a:
+				case <-ctx.Done():
+				}
 			}
 			await(earlier)
-		})
+		}
 	}
+	// Every one of them runs, even once ctx has ended, since others may be waiting for it.
+	r.senders.Go(func() {
+		for i, send := range sends {
+			if early := time.Until(released.Add(batch[i].after)); early > 0 {
+				wait.For(ctx, early)
+			}
+			r.senders.Go(send)
+		}
+	})
 }
 
-// deliver sends one envelope until it is saved, or refused for good.
+// deliver sends one envelope until it is saved, or refused for good. A crowd sends it only once.
 func (r *run) deliver(ctx context.Context, d dispatch) chain.Receipt {
+	if ctx.Err() != nil {
+		return chain.Receipt{}
+	}
 	e := chain.Envelope{Chain: r.chain, Expiry: d.expiry, Salt: d.salt, Moves: []chain.Move{d.move}}
 	if !d.move.Kind().Game() {
 		e.Tip = r.tip * chain.Units(d.move)
@@ -244,6 +309,13 @@ func (r *run) deliver(ctx context.Context, d dispatch) chain.Receipt {
 	via := int(d.salt)
 	if d.original != nil {
 		via = int(d.original.salt) + 1 // another replica than the first time
+	}
+	if r.crowd != nil && d.epoch > 0 {
+		receipt, err := r.crowd.submit(ctx, r.writer, via, e.Encode())
+		if err != nil {
+			r.fail(err)
+		}
+		return receipt
 	}
 	for encoded := e.Encode(); ctx.Err() == nil; wait.For(ctx, r.blockTime/2) {
 		receipts, err := r.writer.Submit(ctx, r.clients[via%len(r.clients)], encoded)

@@ -76,6 +76,11 @@ func (w *Writer) Submit(ctx context.Context, c *client.Client, envelope []byte) 
 	return w.submission(envelope, &asked, func() ([]chain.Receipt, error) { return c.SubmitRaw(asked.trace(ctx), envelope) })
 }
 
+// SubmitOnce writes down an envelope that send takes to one replica, and the answer.
+func (w *Writer) SubmitOnce(replica string, envelope []byte, send func() ([]chain.Receipt, error)) ([]chain.Receipt, error) {
+	return w.submission(envelope, &attempts{count: 1, last: replica}, send)
+}
+
 // Offer is c.Submit, with the envelope and the answer written down. The seats'
 // port needs no signature, but the checker tells from it who sent the moves.
 func (w *Writer) Offer(ctx context.Context, c *seat.Client, signed chain.Envelope) ([]chain.Receipt, error) {

@@ -54,6 +54,9 @@ type Limits struct {
 	FreeWaitBlocks   *float64 `toml:"free_wait_blocks"`
 	FullQueues       *float64 `toml:"full_queues"`
 	SaveP99MS        *float64 `toml:"save_p99_ms"`
+	SavedShare       *float64 `toml:"saved_share"`
+	SavedPerS        *float64 `toml:"saved_per_s"`
+	Elections        *float64 `toml:"elections"`
 	BystanderMaxMS   *float64 `toml:"bystander_max_ms"`
 	BlockGapMaxMS    *float64 `toml:"block_gap_max_ms"`
 }

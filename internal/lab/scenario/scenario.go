@@ -32,6 +32,7 @@ type Scenario struct {
 	TraceSteps []uint64 `toml:"trace_steps"`
 
 	Chain      chain.Constants `toml:"chain"`
+	Ledger     Ledger          `toml:"ledger"`
 	Validators Validators      `toml:"validators"`
 	Providers  Providers       `toml:"providers"`
 	Load       load.Config     `toml:"load"`
@@ -44,6 +45,14 @@ type Scenario struct {
 
 	// Derived says which constants are neither stated nor the reference's, and why.
 	Derived []string
+}
+
+// Ledger is the [ledger] table.
+type Ledger struct {
+	// LeaderCores are kept for the replica that leads at the start. With 0 it shares the drill's.
+	LeaderCores int `toml:"leader_cores"`
+	// PublicCores is each replica's setting of that name, which is its number of turns.
+	PublicCores int `toml:"public_cores"`
 }
 
 // Validators is the [validators] table.
@@ -108,6 +117,8 @@ type Flood struct {
 	Epoch uint64         `toml:"epoch"`
 	On    Trigger        `toml:"on"`
 	For   chain.Duration `toml:"for_s"` // 0 means until the epoch is paid
+	// At is the one replica whose public port is flooded, which must be the leader. By default all are.
+	At *Who `toml:"at"`
 	flood.Plan
 }
 
@@ -277,6 +288,8 @@ func (s *Scenario) checkFloods(d *document) error {
 			return d.errorf(member(table, "how"), "names no kind of flood")
 		case f.Hosts < 1 || f.Hosts > flood.MaxHosts:
 			return d.errorf(member(table, "hosts"), "is %d; there can be from 1 to %d", f.Hosts, flood.MaxHosts)
+		case f.At != nil && f.At.Role != Leader:
+			return d.errorf(member(table, "at"), "can be only leader; leave it out to flood every replica")
 		case f.For <= 0 && d.has(member(table, "for_s")):
 			return d.errorf(member(table, "for_s"), "must be more than 0; leave it out to flood until the epoch is paid")
 		}

@@ -120,6 +120,12 @@ func (n *Daemon) Stop() (err error) {
 	return err
 }
 
+// Confine holds the daemon to the given cores, now and whenever it starts again.
+func (n *Daemon) Confine(cores []int) (err error) {
+	n.ifRunning(func(p *process.Process) { n.Cores, err = cores, p.Confine(cores) })
+	return err
+}
+
 // Pause freezes the daemon.
 func (n *Daemon) Pause() { n.ifRunning((*process.Process).Pause) }
 

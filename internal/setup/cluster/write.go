@@ -48,6 +48,8 @@ type Layout struct {
 	Credentials []consensus.Credentials // of the replicas, from Certify
 	// Exempt lists the callers that no daemon's public port limits.
 	Exempt []string
+	// PublicCores is every daemon's setting of that name.
+	PublicCores int
 	// Faucet, if set, is a key that the wallet page gives to everyone, for play money.
 	Faucet ed25519.PrivateKey
 
@@ -128,7 +130,7 @@ func (w *writer) route(from, to *Daemon, addr string) string {
 
 // public lets the pages that replicas and validators serve call every daemon.
 func (w *writer) public() daemon.Public {
-	p := daemon.Public{Exempt: w.Exempt}
+	p := daemon.Public{Exempt: w.Exempt, PublicCores: w.PublicCores}
 	for _, addr := range slices.Concat(w.Replicas, w.Validators) {
 		p.Origins = append(p.Origins, client.URL(addr))
 		if port, loopback := strings.CutPrefix(addr, "127.0.0.1:"); loopback {

@@ -115,6 +115,12 @@ func (p *Process) Stop(grace time.Duration) error {
 	}
 }
 
+// Confine holds the child to the given cores.
+func (p *Process) Confine(cores []int) error { return confine(p.cmd.Process.Pid, cores) }
+
+// Confine holds this process to the given cores.
+func Confine(cores []int) error { return confine(os.Getpid(), cores) }
+
 // Pause freezes the child.
 func (p *Process) Pause() { p.signal(syscall.SIGSTOP) }
 

@@ -55,9 +55,8 @@ func Cores() ([]int, error) {
 	return cores, nil
 }
 
-// Confine holds this process to the given cores.
-func Confine(cores []int) error {
-	threads, err := os.ReadDir("/proc/self/task")
+func confine(pid int, cores []int) error {
+	threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
 	if err != nil {
 		return err
 	}

@@ -25,8 +25,7 @@ func prepareThread(o Options) error {
 // Cores lists the cores on which this process may run.
 func Cores() ([]int, error) { return nil, errNotLinux }
 
-// Confine holds this process to the given cores.
-func Confine([]int) error { return errNotLinux }
+func confine(int, []int) error { return errNotLinux }
 
 func liveUsage(int) (Usage, bool) { return Usage{}, false }
 
