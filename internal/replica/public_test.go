@@ -17,7 +17,8 @@ func (c *cluster) callEverything(m *member, calls int, withdrawal chain.MoveID) 
 	addr = m.api.Addr().String()
 	daemontest.CallEveryProcedure(c.t, addr, calls, daemontest.Samples{
 		"envelope": c.sign(2, chain.Pay{To: account(3), Amount: 1}).Encode(),
-		"id":       withdrawal.String(), "hash": withdrawal.String(), "key": account(1).String(), "epoch": 1, "from": 1,
+		"id":       withdrawal.String(), "key": account(1).String(), "epoch": 1, "from": 1,
+		"PartRequest": daemontest.Samples{"hash": withdrawal.String()},
 	}, "/", "/readyz", "/explorer/overview", "/explorer/game?epoch=1", "/explorer/search?q="+withdrawal.String())
 	return addr
 }

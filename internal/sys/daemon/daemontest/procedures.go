@@ -16,7 +16,8 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 )
 
-// Samples gives a value, as JSON has it, for any field of a request that has one of these names.
+// Samples gives a value, as JSON has it, for any field of a request that has one of these
+// names. Under the name of a request's type it may give other Samples, for that type alone.
 type Samples map[string]any
 
 // CallEveryProcedure makes so many calls to each procedure of the API and to each of
@@ -76,6 +77,9 @@ func procedures(t testing.TB) (all []protoreflect.MethodDescriptor) {
 }
 
 func (s Samples) request(message protoreflect.MessageDescriptor) []byte {
+	if own, ok := s[string(message.Name())].(Samples); ok {
+		s = own
+	}
 	fields := Samples{}
 	for name, value := range s {
 		if message.Fields().ByName(protoreflect.Name(name)) != nil {
