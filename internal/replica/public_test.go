@@ -18,6 +18,7 @@ func (c *cluster) callEverything(m *member, calls int, withdrawal chain.MoveID) 
 	daemontest.CallEveryProcedure(c.t, addr, calls, daemontest.Samples{
 		"envelope": c.sign(2, chain.Pay{To: account(3), Amount: 1}).Encode(),
 		"id":       withdrawal.String(), "key": account(1).String(), "epoch": 1, "from": 1,
+		"PartRequest": daemontest.Samples{"hash": withdrawal.String()},
 	}, "/", "/readyz", "/explorer/overview", "/explorer/game?epoch=1", "/explorer/search?q="+withdrawal.String())
 	return addr
 }

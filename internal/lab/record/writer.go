@@ -71,8 +71,18 @@ func Open(dir, name string) (*Writer, error) {
 
 // Submit is c.SubmitRaw, with the envelope and the answer written down.
 func (w *Writer) Submit(ctx context.Context, c *client.Client, envelope []byte) ([]chain.Receipt, error) {
+	var asked attempts
+	return w.submission(envelope, &asked, func() ([]chain.Receipt, error) { return c.SubmitRaw(asked.trace(ctx), envelope) })
+}
+
+// SubmitOnce writes down an envelope that send takes to one replica, and the answer.
+func (w *Writer) SubmitOnce(replica string, envelope []byte, send func() ([]chain.Receipt, error)) ([]chain.Receipt, error) {
+	return w.submission(envelope, &attempts{count: 1, last: replica}, send)
+}
+
+func (w *Writer) submission(envelope []byte, asked *attempts, send func() ([]chain.Receipt, error)) ([]chain.Receipt, error) {
 	if w == nil {
-		return c.SubmitRaw(ctx, envelope)
+		return send()
 	}
 	number := w.submissions.Add(1)
 	w.write(kindSent, func(e *wire.Writer) {
@@ -80,8 +90,7 @@ func (w *Writer) Submit(ctx context.Context, c *client.Client, envelope []byte) 
 		writeNow(e)
 		e.Bytes(envelope)
 	})
-	var asked attempts
-	receipts, err := c.SubmitRaw(asked.trace(ctx), envelope)
+	receipts, err := send()
 	var refusal chain.Reason
 	if err != nil && !errors.As(err, &refusal) {
 		return nil, err
