@@ -10,7 +10,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/lab/instant"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
-	"github.com/kestrel-bridge/kestrel/internal/replica/pool"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
@@ -140,16 +139,15 @@ func TestAPageIsNotLostWithTheFirstCopyOfIt(t *testing.T) {
 	b.expect("again")
 }
 
-func TestABlockTakesTheSeatsPagesFirstAndRecordsAState(t *testing.T) {
+func TestABlockTakesTheSeatsMovesFirstAndRecordsAState(t *testing.T) {
 	b := newBench(t, 8, 6)
 	b.add("page", 9, b.confirm())
 	b.block()
 	b.pool.Record(1)
-	var order []string
-	note := func(what string) func(*ledger.Draft) { return func(*ledger.Draft) { order = append(order, what) } }
-	block, _ := b.pool.Pool.Build(b.ledger, 0, pool.Seats{Pages: note("pages"), Disputes: note("disputes")})
-	if block.Recorded != 1 || !slices.Equal(order, []string{"pages", "disputes"}) {
-		t.Fatalf("it records epoch %d, after %q", block.Recorded, order)
+	asked := false
+	block, _ := b.pool.Pool.Build(b.ledger, 0, func(d *ledger.Draft) { asked = d.Room() == int(b.ledger.Constants().BlockMoves) })
+	if block.Recorded != 1 || !asked {
+		t.Fatalf("it records epoch %d, and the seats went first: %v", block.Recorded, asked)
 	}
 }
 

@@ -1,0 +1,107 @@
+package seat
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+)
+
+// exchange is a seat's dials to three replicas, of which the first leads.
+type exchange struct {
+	dials
+	t   *testing.T
+	now time.Time
+}
+
+func direct(port int) route  { return route{port, seatwire.Play} }
+func through(port int) route { return route{port, seatwire.Relay} }
+
+func newExchange(t *testing.T) (*exchange, []*link) {
+	e := &exchange{dials: newDials(3), t: t, now: time.Unix(1, 0)}
+	e.after(0, nil, direct(0), direct(1), direct(2))
+	var links []*link
+	for port := range 3 {
+		links = append(links, e.succeed(direct(port)))
+	}
+	e.after(0, links)
+	return e, links
+}
+
+func (e *exchange) succeed(r route) *link {
+	l, _ := e.finish(r, nil, func() {}, e.now)
+	return l
+}
+
+func (e *exchange) fail(r route) { e.finish(r, errors.New("refused"), nil, e.now) }
+
+// after lets some milliseconds pass, has heads come on some links, and checks what is dialled.
+func (e *exchange) after(ms int, alive []*link, want ...route) {
+	e.t.Helper()
+	e.now = e.now.Add(time.Duration(ms) * time.Millisecond)
+	for _, l := range alive {
+		head := seatwire.Head{Replica: uint8(l.port + 1), Leader: 1, Term: 1, BlockTime: 2 * time.Second}
+		if l.purpose == seatwire.Relay {
+			head.Replica = 1
+		}
+		e.heard(l, head, e.now)
+	}
+	if got := e.start(e.now); !slices.Equal(got, want) {
+		e.t.Fatalf("it dials %v, and not %v", got, want)
+	}
+}
+
+func TestASilentLeaderIsDialledDirectlyAndThenThroughEachFollowerInTurn(t *testing.T) {
+	e, links := newExchange(t)
+	followers := links[1:]
+	e.after(999, followers)
+	e.after(1, followers, direct(0))
+	e.after(250, followers, through(1))
+	e.fail(through(1))
+	e.after(999, followers)
+	e.after(1, followers, through(2))
+	relayed := e.succeed(through(2))
+	e.fail(direct(0))
+	e.after(5000, append(followers, relayed), direct(0))
+	if !slices.Contains(e.links, links[0]) {
+		t.Error("the silent connection was given up")
+	}
+}
+
+func TestASlowLinkIsReplacedThoughItIsHeard(t *testing.T) {
+	e, links := newExchange(t)
+	e.after(5000, links)
+	links[0].slow = true
+	e.after(0, links, direct(0))
+	e.after(5000, append(links, e.succeed(direct(0))))
+}
+
+func TestTheLinksOfARouteAreBounded(t *testing.T) {
+	e, links := newExchange(t)
+	hungUp := false
+	links[0].hangUp = func() { hungUp = true }
+	for range 20 {
+		e.after(1000, nil, direct(0), direct(1), direct(2))
+		e.succeed(direct(0))
+		e.fail(direct(1))
+		e.fail(direct(2))
+	}
+	if !hungUp || len(e.links) != 2+seatwire.MaxPlaying+1 {
+		t.Errorf("it has %d links, and has hung up the oldest: %v", len(e.links), hungUp)
+	}
+}
+
+func TestTheNewsNeverGoesBack(t *testing.T) {
+	var n News
+	for _, h := range []seatwire.Head{
+		{Replica: 1, Leader: 1, Term: 2, Serving: true, Height: 5}, {Replica: 2, Leader: 1, Term: 2, Serving: true, Height: 6},
+		{Replica: 3, Leader: 3, Term: 1, Serving: true, Height: 4}, {Replica: 4, Leader: 4, Term: 9, Height: 9},
+	} {
+		n = n.with(h, time.Unix(1, 0))
+	}
+	if n.Newest.Replica != 2 || n.Leader.Replica != 1 {
+		t.Errorf("the news is %+v", n)
+	}
+}

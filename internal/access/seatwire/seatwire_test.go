@@ -1,0 +1,235 @@
+package seatwire_test
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
+)
+
+func secret(n byte) ed25519.PrivateKey { return ed25519.NewKeyFromSeed(bytes.Repeat([]byte{n}, 32)) }
+
+var id = chain.ID{7}
+
+// meeting is a replica and a seat, with a clock of their own.
+type meeting struct {
+	t           testing.TB
+	credentials []consensus.Credentials
+	authority   chain.Key
+	host        *seatwire.Host
+	caller      *seatwire.Caller
+	now         time.Time
+}
+
+func newMeeting(t testing.TB) *meeting {
+	m := &meeting{t: t, now: time.Unix(1, 0)}
+	var err error
+	m.credentials, err = consensus.NewCredentials(2)
+	if err == nil {
+		m.authority, err = m.credentials[0].Authority()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	m.boot(0)
+	m.caller = seatwire.NewCaller(secret(1), id, m.authority)
+	return m
+}
+
+func (m *meeting) boot(replica int) {
+	host, err := seatwire.NewHost(id, m.credentials[replica].Cert, m.credentials[replica].Key, seatwire.TimingOf(2*time.Second))
+	if err != nil {
+		m.t.Fatal(err)
+	}
+	host.Seat([]chain.Key{chain.KeyOf(secret(1)), chain.KeyOf(secret(2))})
+	m.host = host
+}
+
+// knock expects a refusal, or with nil an admission. It returns the packet, and the two ends' ciphers.
+func (m *meeting) knock(purpose seatwire.Purpose, want error) (packet []byte, seat, replica seatwire.Cipher) {
+	m.t.Helper()
+	packet, finish := m.caller.Knock("replica", purpose)
+	guest, reply, refusal := m.host.Admit(packet, false, m.now)
+	seat, err := finish(reply)
+	if !errors.Is(refusal, want) || !errors.Is(err, want) {
+		m.t.Fatalf("the replica says %v and the seat %v, and not %v", refusal, err, want)
+	}
+	return packet, seat, guest.Cipher
+}
+
+func TestASeatLearnsItsTicketAndMayDialOnceASecondForEachPurpose(t *testing.T) {
+	m := newMeeting(t)
+	m.knock(seatwire.Play, seatwire.Unproved)
+	m.knock(seatwire.Play, nil)
+	m.now = m.now.Add(999 * time.Millisecond)
+	m.knock(seatwire.Play, seatwire.TooSoon)
+	m.knock(seatwire.Fetch, seatwire.Unproved)
+	m.knock(seatwire.Fetch, nil)
+	m.now = m.now.Add(time.Millisecond)
+	m.knock(seatwire.Play, nil)
+
+	m.boot(1) // The replica at that address now has another key.
+	m.knock(seatwire.Play, seatwire.Unproved)
+	m.knock(seatwire.Play, nil)
+	m.host.Seat(nil)
+	m.knock(seatwire.Play, seatwire.Unseated)
+}
+
+func TestAKnockThatWasOverheardOrAlteredIsOfNoUse(t *testing.T) {
+	m := newMeeting(t)
+	m.knock(seatwire.Play, seatwire.Unproved)
+	admitted, _, _ := m.knock(seatwire.Play, nil)
+	tooSoon, _, _ := m.knock(seatwire.Play, seatwire.TooSoon)
+	m.now = m.now.Add(time.Hour)
+	fresh, _ := m.caller.Knock("replica", seatwire.Play)
+	useless := [][]byte{admitted, tooSoon, fresh[:len(fresh)-1], append(slices.Clone(fresh), 0)}
+	for i := range fresh {
+		altered := slices.Clone(fresh)
+		altered[i] ^= 1
+		useless = append(useless, altered)
+	}
+	for _, packet := range useless {
+		if _, _, err := m.host.Admit(packet, false, m.now); err == nil {
+			t.Fatalf("%x is admitted", packet)
+		}
+	}
+	m.knock(seatwire.Play, nil) // None of them has used up its ticket or its second.
+
+	m.boot(0)
+	if _, _, err := m.host.Admit(admitted, false, m.now); err == nil {
+		t.Error("a knock is good again after a restart")
+	}
+}
+
+func TestOnlyTheChainsOwnReplicasAreBelieved(t *testing.T) {
+	m, other := newMeeting(t), newMeeting(t)
+	packet, finish := m.caller.Knock("replica", seatwire.Play)
+	_, notice, _ := other.host.Admit(packet, false, m.now)
+	if _, err := finish(notice); err == nil || errors.Is(err, seatwire.Unproved) {
+		t.Errorf("a certificate of another authority's gets %v", err)
+	}
+
+	m.knock(seatwire.Play, seatwire.Unproved)
+	packet, finish = m.caller.Knock("replica", seatwire.Play)
+	_, reply, _ := m.host.Admit(packet, false, m.now)
+	reply[len(reply)-1]++
+	if _, err := finish(reply); !errors.Is(err, seatwire.ErrForged) {
+		t.Errorf("a forged reply gets %v", err)
+	}
+
+	m.caller = seatwire.NewCaller(secret(1), chain.ID{8}, m.authority)
+	m.knock(seatwire.Fetch, seatwire.Unproved)
+	m.knock(seatwire.Fetch, seatwire.Unproved)
+}
+
+func TestAFollowerPassesOnOnlyTheSeatsOwnPlayingConnection(t *testing.T) {
+	m := newMeeting(t)
+	m.knock(seatwire.Relay, seatwire.Unproved)
+	packet, _ := m.caller.Knock("replica", seatwire.Relay)
+	outer, onward := packet[:seatwire.KnockSize:seatwire.KnockSize], packet[seatwire.KnockSize:]
+	fetch, _ := m.caller.Knock("replica", seatwire.Fetch)
+	anothers, _ := seatwire.NewCaller(secret(2), id, m.authority).Knock("replica", seatwire.Relay)
+	for _, bad := range [][]byte{outer, onward, append(outer, fetch...), append(outer, anothers[seatwire.KnockSize:]...)} {
+		if _, _, err := m.host.Admit(bad, false, m.now); !errors.Is(err, seatwire.Unreadable) {
+			t.Errorf("%x gets %v", bad, err)
+		}
+	}
+	if _, _, err := m.host.Admit(fetch, true, m.now); !errors.Is(err, seatwire.Unreadable) {
+		t.Errorf("a download through a follower gets %v", err)
+	}
+	if guest, reply, err := m.host.Admit(packet, false, m.now); err != nil || len(reply) > 0 || !bytes.Equal(guest.Onward, onward) {
+		t.Errorf("it gives %+v, %x, %v", guest, reply, err)
+	}
+}
+
+func TestAFrameOpensOnlyInItsPlaceAndWithItsLimit(t *testing.T) {
+	m := newMeeting(t)
+	m.knock(seatwire.Play, seatwire.Unproved)
+	_, seat, replica := m.knock(seatwire.Play, nil)
+	frames := replica.Seal(nil, 77, seatwire.Part(make([]byte, seatwire.PieceSize+1)))
+	first, second := frames[:seatwire.FrameSize(frames)], frames[seatwire.FrameSize(frames):]
+	if len(frames) != seatwire.FramedSize(seatwire.PieceSize+1) || seatwire.Limit(second) != 77 {
+		t.Fatalf("the frames take %d bytes, and allow %d", len(frames), seatwire.Limit(second))
+	}
+	raised := slices.Clone(first)
+	raised[2]++
+	for _, bad := range [][]byte{raised, slices.Clone(second), first[:seatwire.HeaderSize]} {
+		if _, _, err := seat.Open(bad); err == nil {
+			t.Error("a frame that was altered or moved is opened")
+		}
+	}
+	for want, frame := range [][]byte{seatwire.TagPiece: first, seatwire.TagPart: second} {
+		if frame == nil {
+			continue
+		}
+		if tag, _, err := seat.Open(frame); err != nil || tag != seatwire.Tag(want) {
+			t.Errorf("got tag %d and %v", tag, err)
+		}
+	}
+}
+
+func messages() []seatwire.Message {
+	standing := chain.Standing{State: chain.StateRoot{1}, Stage: chain.Paying, Closed: chain.Inbox{Epoch: 2, Messages: 3, Root: chain.Hash{4}}}
+	node, part := chain.Node{Epoch: 1, Start: 2, Height: 3, Base: chain.Base{4}, Span: chain.Span{5}}, parts.IndexOf(chain.StateRoot{6})
+	return []seatwire.Message{
+		seatwire.Head{Replica: 1, Leader: 2, Term: 3, BlockTime: 4, Serving: true, Height: 5, Standing: standing, Backed: true, Rival: 6, Due: 7, Refusal: 8},
+		seatwire.Ask{Begins: true, Questions: []seatwire.Question{{Move: chain.Name{Kind: chain.KindSplit, Node: node}}, {Part: part}}},
+		seatwire.Backing{Epoch: 1, Start: chain.StateRoot{2}, Inbox: chain.Hash{3}, Nodes: slices.Repeat([]chain.Node{node}, seatwire.MaxNodes)},
+		seatwire.Backing{}, seatwire.Want(part), seatwire.Answer{1}, seatwire.Part{2},
+	}
+}
+
+func TestEveryMessageIsReadBack(t *testing.T) {
+	for _, m := range messages() {
+		if got, err := seatwire.Decode(m.Encode()); err != nil || !reflect.DeepEqual(got, m) {
+			t.Errorf("%+v is read as %+v: %v", m, got, err)
+		}
+	}
+	if _, body := messages()[2].Encode(); len(body) != seatwire.MaxBackingSize {
+		t.Errorf("the longest backing takes %d bytes", len(body))
+	}
+	if _, err := seatwire.Decode(seatwire.Backing{Nodes: make([]chain.Node, seatwire.MaxNodes+1)}.Encode()); err == nil {
+		t.Error("a backing of too many nodes is read")
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	for _, m := range messages() {
+		tag, body := m.Encode()
+		f.Add(uint8(tag), body)
+	}
+	f.Fuzz(func(t *testing.T, tag uint8, body []byte) {
+		m, err := seatwire.Decode(seatwire.Tag(tag), body)
+		if err != nil {
+			return
+		}
+		if again, encoded := m.Encode(); again != seatwire.Tag(tag) || !bytes.Equal(encoded, body) {
+			t.Fatalf("%+v has two encodings", m)
+		}
+	})
+}
+
+func FuzzHandshake(f *testing.F) {
+	m := newMeeting(f)
+	packet, _ := m.caller.Knock("replica", seatwire.Relay)
+	_, notice, _ := m.host.Admit(packet, false, m.now)
+	f.Add(packet)
+	f.Add(notice)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if _, _, err := m.host.Admit(data, false, m.now); err == nil {
+			t.Fatal("a stranger is admitted")
+		}
+		_, finish := m.caller.Knock("replica", seatwire.Play)
+		if _, err := finish(data); err == nil {
+			t.Fatal("a stranger is taken for a replica")
+		}
+	})
+}

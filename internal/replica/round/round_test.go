@@ -1,0 +1,355 @@
+package round
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
+)
+
+// table is rounds over a desk that always lists the same questions.
+type table struct {
+	*Rounds
+	t         *testing.T
+	standing  chain.Standing
+	questions []*seatwire.Question
+	seats     []*Seat
+	judged    int
+}
+
+// The answers.
+var good, bad, late = []byte{byte(Taken)}, []byte{byte(Wrong)}, []byte{byte(Needless)}
+
+func newTable(t *testing.T, kind chain.Kind, questions int) *table {
+	b := &table{Rounds: New(chain.Reference(), 125e6, rand.New(rand.NewPCG(1, 2))), t: t, standing: disputing}
+	for i := range uint64(questions) {
+		q := &seatwire.Question{Move: chain.Name{Kind: kind, Node: chain.Node{Start: i}}}
+		if kind == 0 {
+			q, b.standing.Stage = &seatwire.Question{Part: parts.ID{Hash: chain.Hash{byte(i)}}}, chain.Recording
+		}
+		b.questions = append(b.questions, q)
+	}
+	b.Serve(b)
+	b.Applied(b.standing)
+	return b
+}
+
+func (b *table) Due(backers []Backer) []Due {
+	return slices.Repeat([]Due{{Questions: b.questions}}, len(backers))
+}
+
+func (b *table) Take(_ chain.Key, _ seatwire.Question, answer []byte) Verdict {
+	b.judged++
+	return Verdict(answer[0])
+}
+
+func (b *table) newSeat() *Line {
+	b.seats = append(b.seats, new(Seat))
+	return b.connect(b.seats[len(b.seats)-1])
+}
+
+func (b *table) connect(s *Seat) *Line {
+	l, replaced := s.Connect()
+	if replaced != nil {
+		replaced.Disconnect()
+	}
+	_ = l.Back(backing()) // A new line may.
+	return l
+}
+
+// asks checks how many questions a line is sent now.
+func (b *table) asks(l *Line, want int) []seatwire.Question {
+	b.t.Helper()
+	b.BeginTurns(b.seats)
+	got := b.Ask(l).Questions
+	if len(got) != want {
+		b.t.Fatalf("the line is asked %d questions, and not %d", len(got), want)
+	}
+	return got
+}
+
+func (b *table) answer(l *Line, answer []byte, want error) {
+	b.t.Helper()
+	if err := b.Answer(l, answer); !errors.Is(err, want) {
+		b.t.Fatalf("the answer got %v, and not %v", err, want)
+	}
+}
+
+func (b *table) sweeps(n int) {
+	for range n {
+		b.Swept(20*time.Millisecond, 0)
+	}
+}
+
+func (b *table) cuts(late time.Duration, wantNow, wantTick bool) {
+	b.t.Helper()
+	if now, tick := b.Cut(late); now != wantNow || tick != wantTick {
+		b.t.Fatalf("%v late, it says build: %v, tick: %v", late, now, tick)
+	}
+}
+
+func (b *table) nextRound() {
+	b.t.Helper()
+	b.sweeps(75)
+	b.cuts(0, true, true)
+	b.Applied(b.standing)
+}
+
+func TestOnlyAnswersThatAreTakenAndTheirCopiesEarnCredit(t *testing.T) {
+	for name, c := range map[string]struct {
+		answer []byte
+		earns  int
+	}{"taken": {good, 4}, "needless": {late, 0}, "passed": {nil, 0}} {
+		t.Run(name, func(t *testing.T) {
+			b := newTable(t, chain.KindProve, 100)
+			l := b.newSeat()
+			b.asks(l, 1)
+			b.asks(l, 0)
+			b.answer(l, c.answer, nil)
+			b.asks(l, c.earns)
+		})
+	}
+	b := newTable(t, chain.KindSplit, 8)
+	first, second := b.newSeat(), b.newSeat()
+	b.asks(first, 7)
+	b.asks(second, 7)
+	for range 7 {
+		b.answer(first, good, nil)
+	}
+	for range 7 {
+		b.answer(second, good, nil)
+	}
+	if b.judged != 8 || second.seat.turn.credit != first.seat.turn.credit {
+		t.Errorf("%d answers were judged, and the seats have %d and %d", b.judged, first.seat.turn.credit, second.seat.turn.credit)
+	}
+}
+
+func TestSevenRoundTripsAskForALaneAndThenItIsNoTick(t *testing.T) {
+	for _, kind := range []chain.Kind{chain.KindSplit, chain.KindProve} {
+		b := newTable(t, kind, 3000)
+		l := b.newSeat()
+		b.BeginTurns(b.seats)
+		for range 7 {
+			for range b.Ask(l).Questions {
+				b.answer(l, good, nil)
+			}
+		}
+		if b.judged != 1536 {
+			t.Errorf("%d answers of kind %s were judged", b.judged, kind)
+		}
+		b.cuts(-1, false, false)
+		b.cuts(0, true, false)
+	}
+}
+
+func TestEachSeatIsAskedEverythingOnceInAnOrderOfItsOwn(t *testing.T) {
+	b := newTable(t, chain.KindSplit, 6)
+	firsts := map[[2]seatwire.Question]bool{}
+	for range 100 {
+		asked := b.asks(b.newSeat(), 6)
+		firsts[[2]seatwire.Question(asked)] = true
+		if slices.ContainsFunc(b.questions, func(q *seatwire.Question) bool { return !slices.Contains(asked, *q) }) {
+			t.Fatalf("a seat is asked %v", asked)
+		}
+	}
+	if len(firsts) != 12 {
+		t.Errorf("the turns begin in %d ways", len(firsts))
+	}
+}
+
+func TestWhatWasNotAskedForOrIsWrongResetsALine(t *testing.T) {
+	b := newTable(t, chain.KindSplit, 3)
+	l := b.newSeat()
+	b.answer(l, good, ErrUnasked)
+	b.asks(l, 3)
+	b.answer(l, make([]byte, chain.MaxMoveSize+1), ErrUnasked)
+	b.answer(l, bad, ErrWrong)
+
+	for range 100 {
+		l.Headed()
+	}
+	sent := 0
+	for ; l.Back(backing()) == nil; sent++ {
+	}
+	if sent != seatwire.MaxBackings {
+		t.Errorf("a line may save up %d backings", sent)
+	}
+}
+
+func TestABackingIsTakenUpAtOnceButOnlyOnceInARound(t *testing.T) {
+	b := newTable(t, chain.KindProve, 5)
+	s := new(Seat)
+	b.seats = append(b.seats, s)
+	l, _ := s.Connect()
+	b.asks(l, 0)
+	b.sweeps(50)
+	_ = l.Back(backing()) // A new line may.
+	b.asks(l, 1)
+	l.Disconnect()
+	l = b.connect(s)
+	b.asks(l, 0)
+	b.nextRound()
+	b.asks(l, 1)
+}
+
+func TestCreditCannotBeSavedUp(t *testing.T) {
+	b := newTable(t, chain.KindProve, 100)
+	l := b.newSeat()
+	b.asks(l, 1)
+	b.nextRound()
+	b.asks(l, 1)
+	b.answer(l, good, nil)
+	b.asks(l, 0)
+	if b.judged != 1 || b.Behind(l) {
+		t.Fatal("an answer from the last round was not taken")
+	}
+	b.nextRound()
+	if b.Behind(l) {
+		t.Fatal("a line is reset one turn behind")
+	}
+	b.nextRound()
+	if !b.Behind(l) {
+		t.Fatal("a line is kept two turns behind")
+	}
+}
+
+func TestTwoLinesShareATurnAndTheOneThatFailsLosesIt(t *testing.T) {
+	b := newTable(t, chain.KindProve, 1)
+	older := b.newSeat()
+	newer := b.connect(older.seat)
+	for range 2 {
+		b.asks(older, 0)
+		b.asks(newer, 1)
+		b.answer(newer, late, nil)
+		b.nextRound()
+	}
+	b.asks(newer, 1)
+	b.answer(newer, nil, nil)
+	b.nextRound()
+	b.asks(older, 1)
+	b.nextRound()
+	b.asks(newer, 1)
+
+	for range 2 * seatwire.MaxPlaying {
+		b.connect(newer.seat)
+		if !slices.Contains(newer.seat.lines, newer) || len(newer.seat.lines) > seatwire.MaxPlaying {
+			t.Fatalf("the seat has %d lines, or has lost the one that holds its turn", len(newer.seat.lines))
+		}
+	}
+}
+
+func TestTheClockCountsOnlyTimeInWhichASeatCouldBeHeard(t *testing.T) {
+	b := newTable(t, chain.KindProve, 1)
+	b.Swept(time.Hour, 0)                   // This adds 40 ms.
+	b.Swept(20*time.Millisecond, 1_250_000) // These answers held the link for 10 ms.
+	b.Swept(20*time.Millisecond, 1<<30)
+	b.sweeps(72)
+	b.cuts(999*time.Millisecond, false, false)
+	b.cuts(time.Second, true, false)
+	b.sweeps(100)
+	b.Applied(b.standing)
+	b.cuts(0, false, false)
+	b.sweeps(1)
+	b.cuts(0, true, true)
+	b.Applied(b.standing)
+	b.cuts(0, false, false)
+}
+
+func TestARoundDiesWithItsTermOrItsStage(t *testing.T) {
+	for _, end := range []func(*table){
+		func(b *table) { b.Serve(b) },
+		func(b *table) { b.Applied(chain.Standing{Stage: chain.Paying, Closed: b.standing.Closed}) },
+	} {
+		b := newTable(t, chain.KindProve, 1)
+		l := b.newSeat()
+		b.asks(l, 1)
+		b.sweeps(74)
+		end(b)
+		b.Applied(b.standing)
+		b.answer(l, good, nil)
+		b.sweeps(74)
+		b.cuts(0, false, false)
+		if b.judged != 0 {
+			t.Error("an answer from before was judged")
+		}
+	}
+}
+
+func TestNoBlockWaitsOutsideAGameAndPartsComeAFewAtATime(t *testing.T) {
+	b := newTable(t, 0, 200)
+	b.seats = []*Seat{new(Seat)}
+	l, _ := b.seats[0].Connect()
+	for _, n := range []int{1, 4, partsAsked, partsAsked} {
+		for range b.asks(l, n) {
+			b.answer(l, good, nil)
+		}
+	}
+	b.cuts(0, true, true)
+
+	b = newTable(t, 0, 1)
+	first, second := b.newSeat(), b.newSeat()
+	b.asks(first, 1)
+	b.asks(second, 1)
+	b.answer(first, good, nil)
+	b.answer(second, good, nil)
+	if second.seat.turn.credit != 0 {
+		t.Error("a copy of a part earns credit")
+	}
+}
+
+func TestOnlyBytesThatAreNotAnswersJamARound(t *testing.T) {
+	b := newTable(t, chain.KindProve, 1)
+	var gauge Gauge
+	now, count := time.Unix(1, 0), uint64(1<<40)
+	sample := func(received, answers int) (jammed bool) {
+		for range jamSweeps {
+			now, count = now.Add(20*time.Millisecond), count+uint64(received)
+			jammed = b.Jammed(&gauge, now, answers, func() uint64 { return count }) || jammed
+		}
+		return jammed
+	}
+	b.Jammed(&gauge, now, 0, func() uint64 { return count })
+	if sample(0, 0) || sample(2_500_000, 2_400_000) || sample(1_900_000, 0) || sample(0, 0) {
+		t.Fatal("a link with room is jammed")
+	}
+	if !sample(2_500_000, 0) {
+		t.Fatal("a full link is not jammed")
+	}
+	b.Jam()
+	b.sweeps(75)
+	b.cuts(0, true, false)
+	b.Applied(b.standing)
+	b.nextRound()
+}
+
+func TestDownloadsShareWhatIsLeftAndPauseForACommit(t *testing.T) {
+	b := newTable(t, chain.KindProve, 1)
+	share := b.Share(20*time.Millisecond, 400_000, 200)
+	if share.Bytes != 8000 || b.Share(time.Hour, 0, 200).Bytes != 20_000 {
+		t.Fatalf("the share is %+v", share)
+	}
+	var a Allowance
+	a.Grant(share)
+	a.Grant(share)
+	a.Finish(0)
+	if a != 8000-leastPrice {
+		t.Errorf("after a missing part the allowance is %d", a)
+	}
+	b.cuts(time.Second, true, false)
+	if b.Share(20*time.Millisecond, 0, 1).Bytes != 0 {
+		t.Error("downloads go on during a commit")
+	}
+}
+
+func TestBlocksKeepTheirScheduleAndMissedOnesAreNotMadeUp(t *testing.T) {
+	for built, want := range map[int64]int64{100: 102, 101: 102, 102: 104, 131: 132} {
+		if got := NextDue(time.Unix(100, 0), time.Unix(built, 0), 2*time.Second); got.Unix() != want {
+			t.Errorf("after a block built at %d, the next is due at %d", built, got.Unix())
+		}
+	}
+}
