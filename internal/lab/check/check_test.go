@@ -419,10 +419,20 @@ func TestRecordsAtTheEdgePass(t *testing.T) {
 		"a true split in its second tick":                  func(s *stage) { answerAfter(s, 1) },
 		"a true split that was censored":                   func(s *stage) { answerAfter(s, 3); s.Note.Imposed = []uint64{5, 7} },
 		"a true split from a validator that is recovering": func(s *stage) { answerAfter(s, 9); s.Note.Faulted = []uint64{5} },
-		"a few blocks that are no ticks":                   func(s *stage) { rivalClaims(s); stall(s, mostIdle) },
-		"no ticks from a starved leader":                   func(s *stage) { rivalClaims(s); s.Note.Hindered = stall(s, 200) },
-		"a claim that a seat gave":                         func(s *stage) { give(s, liar, 0) },
-		"a claim in the last block allowed":                func(s *stage) { claimAt(s, 4+window) },
+		"a true node that liars disputed before the true claim reached it": func(s *stage) {
+			truth := s.fill()
+			early, late := lieAt(truth, 0), lieAt(truth, 20)
+			ours, _ := s.path(truth.Span, 0)
+			s.block(s.sign(liar, early.claim()), s.sign(lateLiar, late.claim()))
+			s.idleUntil(9)
+			s.block(s.sign(honest, spans(truth.Span).claim()))
+			s.block(s.sign(honest, ours[0]))
+			s.Note.Imposed = []uint64{6, 7, 8, 9}
+		},
+		"a few blocks that are no ticks":    func(s *stage) { rivalClaims(s); stall(s, mostIdle) },
+		"no ticks from a starved leader":    func(s *stage) { rivalClaims(s); s.Note.Hindered = stall(s, 200) },
+		"a claim that a seat gave":          func(s *stage) { give(s, liar, 0) },
+		"a claim in the last block allowed": func(s *stage) { claimAt(s, 4+window) },
 		"a claim a block later, since a block was full": func(s *stage) {
 			truth := s.fill()
 			first, second := lieAt(truth, 0), lieAt(truth, 20)

@@ -51,6 +51,7 @@ type node struct {
 	// It waited for a move from the end of one of the game's blocks, until another had
 	// ended. Both are 0 if it never did.
 	dueAfter, dueThrough uint64
+	bisectedIn           uint64 // This of the game's blocks gave it its halves.
 
 	// As of the last block's end.
 	total   uint64

@@ -51,6 +51,7 @@ func (g *game) bisectAt(at *position) {
 		right.Base = trace.RightBase(n.Base, left.Span)
 
 		n.left, n.right = g.add(left, first), g.add(right, second)
+		n.bisectedIn = g.blocks + 1
 		g.changes.Bisections = append(g.changes.Bisections, chain.Bisection{Node: n.Node, Left: left.Span, Right: right.Span})
 		g.bisectAt(n.left.position)
 		g.bisectAt(n.right.position)

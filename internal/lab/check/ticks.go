@@ -85,17 +85,18 @@ func (c *checker) checkTrueMoves(e *epoch, g *game, t truth, finish uint64) {
 	// Before the first claim no timer runs, so a tick costs nothing.
 	root := g.claims[i].root
 	c.checkPrompt(e.closed+g.claims[0].root.born+1, e.closed+root.born+1, "the true claim of epoch", e.number)
-	var visit func(*node)
-	visit = func(n *node) {
+	// A liar's split can make a true node long before the true claim reaches down to it.
+	var visit func(n *node, reached uint64)
+	visit = func(n *node, reached uint64) {
 		if n.dueThrough > 0 {
-			c.checkPrompt(e.closed+n.dueAfter, e.closed+min(n.dueThrough, g.blocks), "the move for the true node", n.Node)
+			c.checkPrompt(e.closed+max(n.dueAfter, reached), e.closed+min(n.dueThrough, g.blocks), "the move for the true node", n.Node)
 		}
 		if n.left != nil {
-			visit(n.left)
-			visit(n.right)
+			visit(n.left, max(reached, n.bisectedIn))
+			visit(n.right, max(reached, n.bisectedIn))
 		}
 	}
-	visit(root)
+	visit(root, root.born+1)
 	if e.confirmation != nil && e.confirmation.Span == t.span {
 		c.checkPrompt(e.confirmed, finish, "a page of epoch", e.number)
 	}
