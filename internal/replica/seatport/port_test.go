@@ -320,3 +320,19 @@ func TestADiskThatHangsHoldsFewReadsAndNoRound(t *testing.T) {
 		t.Errorf("one seat has started %d reads", reads.Load())
 	}
 }
+
+// The kernel's pacing cannot limit these, since the replies are tiny.
+func TestPartsThatAreMissingArePaidForToo(t *testing.T) {
+	const linkRate = 1e6
+	var reads atomic.Int64
+	r := newRig(t, linkRate, func(parts.ID) ([]byte, bool) {
+		reads.Add(1)
+		return nil, false
+	})
+	start := time.Now()
+	r.download(0, false, nil)
+	r.await("reads", func() bool { return reads.Load() >= 20 })
+	if most := 0.8*linkRate*time.Since(start).Seconds()/(32<<10) + 1 + partsInHand; float64(reads.Load()) > most {
+		t.Errorf("the disk was read %d times, and the seat has paid for %.0f", reads.Load(), most)
+	}
+}
