@@ -5,14 +5,17 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
 )
 
 type devnet struct {
@@ -33,6 +36,14 @@ func startDevnet(t *testing.T, args ...string) *devnet {
 		t.Fatal(err, d.Wait())
 	}
 	return d
+}
+
+// validator prepares the command of a validator of the devnet in dir, which can dial only the given ports.
+func validator(t *testing.T, dir, key, listen string, ports ...string) *exec.Cmd {
+	dir = filepath.Join(dir, "genesis")
+	g := must(genesisdir.ReadManifest(dir))
+	return kestrel(t, "validator", "--chain", g.ID().String(), "--authority", g.Authority.String(), "--genesis", dir,
+		"--key", key, "--data-dir", t.TempDir(), "--listen", listen, "--seat-ports", strings.Join(ports, ","))
 }
 
 // listening counts the nodes that still hold their ports.

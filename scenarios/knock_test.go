@@ -2,60 +2,62 @@ package scenarios_test
 
 import (
 	"context"
-	"crypto/tls"
-	"io"
 	"net"
 	"strconv"
 	"sync"
 	"testing"
 	"time"
 
-	"github.com/kestrel-bridge/kestrel/internal/access/door"
-	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
-// The attacker has overheard one greeting of the validator's. He repeats it, while his own
-// seats use their shares of the handshakes.
+// overheard keeps the last packet that was written to it.
+type overheard struct {
+	net.Conn
+	last *[]byte
+}
+
+func (o overheard) Write(packet []byte) (int, error) {
+	*o.last = append([]byte(nil), packet...)
+	return o.Conn.Write(packet)
+}
+
+// The attacker has overheard one knock of the validator's. He repeats it, while his own
+// seats knock as often as they can.
 func TestARepeatedKnockDoesNotKeepItsSeatOut(t *testing.T) {
 	const busySeats = 100
 	long(t)
 	x := newTarget(t, "--dishonest="+strconv.Itoa(busySeats+1), "--set=trace_bits=18")
-	addr := x.doors[0]
-	identity := func(seat int) *tls.Config {
-		return must(door.SeatTLS(attack.Secret(1, seat), x.genesis.Authority, door.Protocol))
+	addr, honest := x.doors[0], x.caller(0)
+	var knock []byte
+	honest.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		return overheard{conn, &knock}, err
 	}
+	must(honest.Call(x.ctx, addr, seatwire.Play)).Close()
+
 	var running sync.WaitGroup
 	flooding, stop := context.WithCancel(x.ctx)
 	defer running.Wait()
 	defer stop()
-	repeat := func(greeting []byte, answered func(net.Conn)) {
-		for wait.For(flooding, 5*time.Millisecond) {
-			if conn, err := net.Dial("tcp", addr); err == nil {
-				stop := context.AfterFunc(flooding, func() { conn.Close() })
-				_ = conn.(*net.TCPConn).SetLinger(0)
-				_, _ = conn.Write(greeting)
-				answered(conn)
-				stop()
-				conn.Close()
-			}
-		}
-	}
 	for i := range busySeats {
-		own := greeting(identity(i + 1))
-		running.Go(func() { repeat(own, func(conn net.Conn) { _, _ = conn.Read(make([]byte, 1)) }) })
+		running.Go(func() {
+			for own := x.caller(i + 1); wait.For(flooding, 5*time.Millisecond); {
+				if conn, err := own.Call(flooding, addr, seatwire.Play); err == nil {
+					conn.Close()
+				}
+			}
+		})
 	}
-	overheard := greeting(identity(0))
 	for range 40 {
-		running.Go(func() { repeat(overheard, func(conn net.Conn) { _, _ = io.Copy(io.Discard, conn) }) })
+		repeated := knock
+		running.Go(func() { keepKnocking(flooding, new(net.Dialer), addr, repeated, 5*time.Millisecond, func() {}) })
 	}
 	wait.For(x.ctx, 9*time.Second)
-	for began := time.Now(); time.Since(began) < time.Minute; {
-		if conn, err := tls.DialWithDialer(&net.Dialer{Timeout: 10 * time.Second}, "tcp", addr, identity(0)); err == nil {
-			t.Logf("the seat got in after %v", time.Since(began))
-			conn.Close()
-			return
-		}
+	conn, err := honest.Call(x.ctx, addr, seatwire.Play)
+	if err != nil {
+		t.Fatalf("the seat was kept out: %v", err)
 	}
-	t.Error("the seat was kept out for a minute")
+	conn.Close()
 }

@@ -3,7 +3,6 @@ package scenarios_test
 import (
 	"context"
 	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
@@ -16,8 +15,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
-// The chain's only validator has no public port that answers, and of the seats'
-// ports it can reach only a follower's.
+// Of the seats' ports, the chain's only validator can reach only a follower's.
 func TestAValidatorTakesASeatLateAndPlaysThroughAFollower(t *testing.T) {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
@@ -27,11 +25,10 @@ func TestAValidatorTakesASeatLateAndPlaysThroughAFollower(t *testing.T) {
 	defer func() { _, _ = d.Process.Signal(os.Interrupt), d.Wait() }()
 	ledger, secret := must(client.Dial(d.Replicas)), must(client.ReadKey(d.Key))
 	bond := must(ledger.Status(ctx)).Constants.Bond
-	follower := must(seat.DefaultDoors(d.Replicas))[must(ledger.Replica(ctx)).Leader%5]
+	follower := must(seat.DefaultPorts(d.Replicas))[must(ledger.Replica(ctx)).Leader%5]
 
 	listen := "127.0.0.1:" + strconv.Itoa(port+200)
-	v := kestrel(t, "validator", "--genesis", filepath.Join(dir, "genesis"), "--key", d.Key, "--data-dir", t.TempDir(),
-		"--listen", listen, "--replicas", "127.0.0.1:1", "--doors", follower)
+	v := validator(t, dir, d.Key, listen, follower)
 	v.Stderr = t.Output()
 	if err := v.Start(); err != nil {
 		t.Fatal(err)

@@ -2,7 +2,6 @@ package scenarios_test
 
 import (
 	"context"
-	"crypto/tls"
 	"io"
 	"net"
 	"os"
@@ -16,9 +15,9 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
-	"github.com/kestrel-bridge/kestrel/internal/access/door"
 	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
 	"github.com/kestrel-bridge/kestrel/internal/access/seat"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
@@ -45,7 +44,7 @@ func newTarget(t *testing.T, args ...string) *target {
 	x.Cancel = func() error { return x.Process.Signal(os.Interrupt) }
 	t.Cleanup(func() { cancel(); _ = x.Wait() })
 	x.genesis = must(genesisdir.ReadManifest(filepath.Join(x.dir, "genesis")))
-	x.ledger, x.doors = must(client.Dial(x.Replicas)), must(seat.DefaultDoors(x.Replicas))
+	x.ledger, x.doors = must(client.Dial(x.Replicas)), must(seat.DefaultPorts(x.Replicas))
 	return x
 }
 
@@ -62,34 +61,43 @@ func (x *target) awaitBlocks(n uint64) {
 	}
 }
 
-// crowdOut keeps more hosts calling at an address than the port has places for.
-// Each sends a greeting, and calls again as soon as it is pushed out.
-func crowdOut(ctx context.Context, running *sync.WaitGroup, addr string, greeting []byte, calls *atomic.Int64) {
-	for i := range 2200 {
-		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 9, byte(i/250), byte(1+i%250))}}
-		running.Go(func() {
-			for wait.For(ctx, 20*time.Millisecond) {
-				if conn, err := dialer.DialContext(ctx, "tcp", addr); err == nil {
-					stop := context.AfterFunc(ctx, func() { conn.Close() })
-					_ = conn.(*net.TCPConn).SetLinger(0)
-					_, _ = conn.Write(greeting)
-					calls.Add(1)
-					_, _ = io.Copy(io.Discard, conn)
-					stop()
-					conn.Close()
-				}
-			}
-		})
+// caller knocks in the name of one of the devnet's dishonest seats.
+func (x *target) caller(number int) *seatwire.Caller {
+	return seatwire.NewCaller(attack.Secret(1, number), x.genesis.ID(), x.genesis.Authority)
+}
+
+// keepKnocking sends a first packet, and calls again as soon as it is turned away.
+func keepKnocking(ctx context.Context, dialer *net.Dialer, addr string, packet []byte, pause time.Duration, sent func()) {
+	for wait.For(ctx, pause) {
+		if conn, err := dialer.DialContext(ctx, "tcp", addr); err == nil {
+			stop := context.AfterFunc(ctx, func() { conn.Close() })
+			_ = conn.(*net.TCPConn).SetLinger(0)
+			_, _ = conn.Write(packet)
+			sent()
+			_, _ = io.Copy(io.Discard, conn)
+			stop()
+			conn.Close()
+		}
 	}
 }
 
-// greeting is the first message of a handshake.
-func greeting(config *tls.Config) []byte {
-	near, far := net.Pipe()
-	defer far.Close()
-	go tls.Client(near, config).Handshake() //nolint:errcheck // it fails once far is closed
-	message := make([]byte, 16<<10)
-	return message[:must(far.Read(message))]
+// crowdOut keeps thousands of hosts calling at an address. The dearest packet is a false knock
+// in a seat's name, so most send that. The rest send half of one, or nothing, and so hold their connections.
+func crowdOut(ctx context.Context, running *sync.WaitGroup, addr string, knock []byte, calls *atomic.Int64) {
+	for i := range 2200 {
+		dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 9, byte(i/250), byte(1+i%250))}}
+		packet := knock[:len(knock)*min(i%8, 2)/2]
+		running.Go(func() { keepKnocking(ctx, dialer, addr, packet, 20*time.Millisecond, func() { calls.Add(1) }) })
+	}
+}
+
+// falseKnock carries the ticket that a replica expects of a seat, so that the replica has to check its MAC.
+func (x *target) falseKnock(number int, addr string) []byte {
+	caller := x.caller(number)
+	must(caller.Call(x.ctx, addr, seatwire.Play)).Close()
+	knock, _ := caller.Knock(addr, seatwire.Play)
+	knock[len(knock)-1]++
+	return knock
 }
 
 // No replica has seen the validator's address, as is so when it moves or they restart.
@@ -99,15 +107,12 @@ func TestThousandsOfHostsCannotKeepTheValidatorFromConnecting(t *testing.T) {
 	}
 	x := newTarget(t, "--dishonest=2", "--set=block_time=250ms", "--set=trace_bits=18", "--set=epoch_blocks=4",
 		"--set=window=150", "--set=censorship_budget=10", "--set=absence_budget=100")
-	thief := must(seat.Dial(seat.Config{Secret: attack.Secret(1, 0), Genesis: x.genesis, Doors: x.doors, SubmitOnly: true}))
-	defer thief.Close()
 	secret := must(client.ReadKey(x.Key))
 	must(x.ledger.Send(x.ctx, secret, chain.Withdraw{To: chain.KeyOf(secret), Amount: 2500}))
 	x.awaitBlocks(6)
 	lie := overlay.BlankClaim(x.genesis.Constants, 1, chain.StateRoot{1})
-	claimed := must(thief.Submit(x.ctx, chain.Envelope{Expiry: x.height() + 100, Moves: []chain.Move{lie}})).Receipts[0]
-	if !claimed.Saved() {
-		t.Fatalf("the lie got %+v", claimed)
+	if err := overlay.Post(x.ctx, attack.Secret(1, 0), x.genesis, x.doors, lie); err != nil {
+		t.Fatal(err)
 	}
 
 	var running sync.WaitGroup
@@ -115,10 +120,13 @@ func TestThousandsOfHostsCannotKeepTheValidatorFromConnecting(t *testing.T) {
 	flooding, stop := context.WithCancel(x.ctx)
 	defer running.Wait()
 	defer stop()
-	// The dearest greeting is a false knock in the validator's name.
-	stranger, began := greeting(must(door.SeatTLS(attack.Secret(1, 1), chain.Key{}, door.Protocol))), time.Now()
+	var knocks [][]byte
 	for _, addr := range x.doors {
-		crowdOut(flooding, &running, addr, stranger, &calls)
+		knocks = append(knocks, x.falseKnock(1, addr))
+	}
+	began := time.Now()
+	for i, addr := range x.doors {
+		crowdOut(flooding, &running, addr, knocks[i], &calls)
 	}
 	x.awaitBlocks(12)
 
@@ -126,8 +134,7 @@ func TestThousandsOfHostsCannotKeepTheValidatorFromConnecting(t *testing.T) {
 	if err := client.WriteKey(key, attack.Secret(1, 1)); err != nil {
 		t.Fatal(err)
 	}
-	v := kestrel(t, "validator", "--genesis", filepath.Join(x.dir, "genesis"), "--key", key, "--data-dir", t.TempDir(),
-		"--listen", "127.0.0.1:"+strconv.Itoa(x.port+200), "--replicas", "127.0.0.1:1", "--doors", x.fromNewHost(x.doors))
+	v := validator(t, x.dir, key, "127.0.0.1:"+strconv.Itoa(x.port+200), x.fromNewHost(x.doors)...)
 	if err := v.Start(); err != nil {
 		t.Fatal(err)
 	}
@@ -149,8 +156,8 @@ func TestThousandsOfHostsCannotKeepTheValidatorFromConnecting(t *testing.T) {
 	}
 }
 
-// fromNewHost returns a list of addresses that lead to the same places, from a host that nobody has used.
-func (x *target) fromNewHost(addrs []string) (list string) {
+// fromNewHost returns addresses that lead to the same places, from a host that nobody has used.
+func (x *target) fromNewHost(addrs []string) (list []string) {
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 8, 0, 1)}}
 	carry := func(to, from net.Conn) {
 		_, _ = io.Copy(to, from)
@@ -159,7 +166,7 @@ func (x *target) fromNewHost(addrs []string) (list string) {
 	for _, addr := range addrs {
 		l := must(net.Listen("tcp", "127.0.0.1:0"))
 		context.AfterFunc(x.ctx, func() { l.Close() })
-		list += "," + l.Addr().String()
+		list = append(list, l.Addr().String())
 		go func() {
 			for near, err := l.Accept(); err == nil; near, err = l.Accept() {
 				if far, err := dialer.DialContext(x.ctx, "tcp", addr); err != nil {
@@ -171,5 +178,5 @@ func (x *target) fromNewHost(addrs []string) (list string) {
 			}
 		}()
 	}
-	return list[1:]
+	return list
 }

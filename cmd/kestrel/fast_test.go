@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -23,7 +22,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
-	"github.com/kestrel-bridge/kestrel/internal/access/seat"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
 )
@@ -179,13 +177,7 @@ func (term *terminal) claimFalsely() {
 	for _, r := range term.chain.Replicas {
 		doors = append(doors, r.Door)
 	}
-	liar, err := seat.Dial(seat.Config{Secret: term.secret("validator1/validator.key"), Genesis: g, Doors: doors, Log: slog.New(slog.DiscardHandler)})
-	must(term.t, err)
-	defer liar.Close()
-	e, err := term.ledger().Sign(term.ctx, term.secret("validator1/validator.key"), overlay.BlankClaim(g.Constants, 1, chain.StateRoot{1}))
-	must(term.t, err)
-	_, err = liar.Submit(term.ctx, e)
-	must(term.t, err)
+	must(term.t, overlay.Post(term.ctx, term.secret("validator1/validator.key"), g, doors, overlay.BlankClaim(g.Constants, 1, chain.StateRoot{1})))
 }
 
 var providerMetric = regexp.MustCompile(`kestrel_provider_\w+`)

@@ -17,7 +17,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
-	"github.com/kestrel-bridge/kestrel/internal/access/seat"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
@@ -181,11 +180,7 @@ func (l *fullLoad) claim() (pages []chain.Move) {
 		if closed := b.Outcome.Closed; closed != nil && closed.Withdrawals != loadWithdrawals {
 			l.t.Fatalf("the epoch closed with %d withdrawals", closed.Withdrawals)
 		} else if closed != nil {
-			s, err := seat.Dial(seat.Config{Secret: l.secrets[0], Genesis: l.genesis, Doors: l.doors, SubmitOnly: true})
-			must(l.t, err)
-			_, err = s.Submit(l.ctx, l.sign(0, claim))
-			s.Close()
-			must(l.t, err)
+			must(l.t, overlay.Post(l.ctx, l.secrets[0], l.genesis, l.doors, claim))
 		}
 		if b.Outcome.Confirmed != nil {
 			break

@@ -157,6 +157,10 @@ func (c *Caller) learn(address string, body []byte) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if n.purpose == Relayed {
+		// The follower passed the knock on, so it took its own ticket.
+		if follower := c.hosts[address]; follower != nil {
+			follower.tickets[Relay]++
+		}
 		address = theLeader
 	}
 	if h := c.hosts[address]; h == nil || h.key != key {
