@@ -4,120 +4,161 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
-
-// A tip is signed, so a higher bid is another move with another id, and the
-// ledger would apply both. A move is therefore signed again only once the ledger
-// has said that the last copy expired unsaved. To make that quick, a bid that could
-// still be raised expires within seconds.
-//
-// Whoever can forge that answer could deliver every copy, and be paid for each. So
-// across a network without TLS a move is signed once, and lasts long.
-
-// ErrUnproven says that a move was reported to have expired, by an answer that could be forged.
-var ErrUnproven = errors.New("the move is said to have expired, but that answer came without TLS and could be forged, so it is not signed again")
-
-// WithTrustedNetwork says that nobody can forge the replicas' answers, although they come without TLS.
-func WithTrustedNetwork(trusted bool) Option { return func(l *link) { l.trusted = trusted } }
-
-// Trusted reports whether the replicas' answers are a safe ground for signing a move
-// again: each is reached with TLS, on this machine, or WithTrustedNetwork.
-func (c *Client) Trusted() bool { return c.trusted }
 
 // DefaultMaxTip is the most that a Client tips for one move, in cents, unless it is told otherwise.
 const DefaultMaxTip = 100
 
-// A bid that could still be raised lasts this many blocks after the next, and at
-// least this long. While blocks have room it is seldom outbid, so it lasts
-// longer, and outlives a change of leader.
+// A bid waits for so many blocks, and at least this long, before it is reconsidered.
 const (
-	briefBlocks = 2
-	briefTime   = 4 * time.Second
-	calmTime    = 30 * time.Second
+	rebidBlocks = 3
+	rebidTime   = time.Second
 )
 
-// WithMaxTip limits what Bid and Send tip for one move, in cents. With 0 they never tip.
+// WithMaxTip limits what a Client tips for one move, in cents. With 0 it never tips.
 func WithMaxTip(cents uint64) Option { return func(l *link) { l.maxTip = cents } }
 
-// Send makes a user's move at the going rate, and bids again whenever it expires
-// unsaved, until ctx ends. It returns what Deliver does for the last copy.
-// Unless the client is Trusted, the first expiry ends it with ErrUnproven.
+// MaxTip is the client's limit on a tip.
+func (c *Client) MaxTip() uint64 { return c.maxTip }
+
+// Send prepares a new order and sends it. After an error the move may still be saved,
+// and a second Send would be a second payment. A caller who may want to try again
+// should use Prepare and SendOrder.
 func (c *Client) Send(ctx context.Context, secret ed25519.PrivateKey, move chain.Move) (chain.Receipt, error) {
-	for expired := 0; ; expired++ {
-		e, err := c.Bid(ctx, secret, move, expired)
-		if err != nil {
-			return chain.Receipt{}, err
-		}
-		if receipt, err := c.Deliver(ctx, e); !errors.Is(err, chain.Expired) {
+	o, err := c.Prepare(ctx, chain.KeyOf(secret), move)
+	if err != nil {
+		return chain.Receipt{}, err
+	}
+	return c.SendOrder(ctx, secret, o)
+}
+
+// SendOrder signs an order at the going rate, and bids again while it waits, until it is
+// saved or refused. It returns what Deliver does, and is safe to call again at any time.
+//
+// Only chain.Expired is a final refusal. After any other, a copy that was signed
+// could still be applied, so send the same order again and prepare no other.
+func (c *Client) SendOrder(ctx context.Context, secret ed25519.PrivateKey, o Order) (chain.Receipt, error) {
+	return c.SendOrderWith(ctx, secret, o, c.Deliver)
+}
+
+// SendOrderWith is SendOrder for a caller who wants to see each bid. It calls deliver
+// in Deliver's place, one bid at a time, and ends that call's context once it has a better bid.
+func (c *Client) SendOrderWith(
+	ctx context.Context, secret ed25519.PrivateKey, o Order, deliver func(context.Context, chain.Envelope) (chain.Receipt, error),
+) (chain.Receipt, error) {
+	a, err := c.openAuction(ctx, secret, o)
+	if err != nil {
+		return chain.Receipt{ID: o.ID()}, err
+	}
+	for first := a.tip; ; {
+		tip := a.tip
+		waiting, stop := context.WithCancel(ctx)
+		outbid := make(chan bool)
+		go func() {
+			found := a.awaitBetterTip(waiting)
+			stop()
+			outbid <- found
+		}()
+		receipt, err := deliver(waiting, o.Sign(secret, tip))
+		stop()
+		_, refused := errors.AsType[chain.Reason](err)
+		switch found := <-outbid; {
+		case refused && tip != first:
+			return deliver(ctx, o.Sign(secret, first)) // The ledger keeps the earlier bid when it refuses a later one.
+		case err == nil || refused || !found:
 			return receipt, err
-		} else if !c.trusted {
-			return receipt, ErrUnproven
 		}
 	}
 }
 
-// Bid signs a move with the going rate as its tip, as far as the client's limit
+// Bid signs an order with the going rate as its tip, as far as the client's limit
 // and the sender's ledger balance allow. A withdrawal that cannot meet the rate
-// goes as the account's free one, if it has one. Expired counts the copies that
-// have expired unsaved; sign no copy while an earlier one could still be applied.
-func (c *Client) Bid(ctx context.Context, secret ed25519.PrivateKey, move chain.Move, expired int) (chain.Envelope, error) {
-	if move.Kind().Game() {
-		return c.Sign(ctx, secret, move)
-	}
-	account, err := c.Account(ctx, chain.KeyOf(secret))
+// goes as the account's free one, if it has one.
+func (c *Client) Bid(ctx context.Context, secret ed25519.PrivateKey, o Order) (chain.Envelope, error) {
+	a, err := c.openAuction(ctx, secret, o)
 	if err != nil {
 		return chain.Envelope{}, err
 	}
-	rates, err := c.Rates(ctx)
-	if err != nil {
-		return chain.Envelope{}, err
-	}
-	status, err := c.Status(ctx) // last, since the expiry counts from it
-	if err != nil {
-		return chain.Envelope{}, err
-	}
-	b := chooseBid(status.Constants.Chain(), rates, account.Account, move, c.maxTip, expired)
-	if !c.trusted {
-		b.blocks = status.Constants.GetMoveLifetime() / 2
-	}
-	return sign(status, secret, b, move)
+	return o.Sign(secret, a.tip), nil
 }
 
-// bid is a tip, and for how many blocks after the next it holds.
-type bid struct{ tip, blocks uint64 }
+// auction is one order's bidding for a place in a block.
+type auction struct {
+	client    *Client
+	constants chain.Constants
+	order     Order
+	tip       uint64 // of the newest bid
+	outbid    int    // how many bids have been replaced
+}
 
-func chooseBid(c chain.Constants, rates *api.RatesResponse, sender *api.Account, move chain.Move, maxTip uint64, expired int) bid {
-	rate, lasts, blocks := rates.Slot, briefTime, uint64(0)
-	if call, ok := move.(chain.Call); ok {
-		rate, blocks = rates.CallUnit, uint64(call.Allowance)/max(c.ReleasedSteps(1), 1) // until its steps are released
+// openAuction chooses the first tip.
+func (c *Client) openAuction(ctx context.Context, secret ed25519.PrivateKey, o Order) (*auction, error) {
+	if signer := chain.KeyOf(secret); signer != o.Sender {
+		return nil, fmt.Errorf("the order is from %s, and the key is that of %s", o.Sender, signer)
 	}
-	if rate == 0 {
-		lasts = calmTime
+	status, err := c.Status(ctx)
+	if err != nil {
+		return nil, err
 	}
-	blocks += max(briefBlocks, uint64(lasts/time.Duration(max(c.BlockTime, 1))))
-	// A copy expires because others raised their bids, or because this client is
-	// slow. So each one after the second bids twice as much, and lasts twice as long.
-	doublings := min(max(expired-1, 0), 16)
-	units, longest := chain.Units(move), c.MoveLifetime/2
-	most := min(maxTip, sender.GetBalance()-min(sender.GetBalance(), mostCost(c, move)))
-	if rate > most/units {
-		if move.Kind() == chain.KindWithdraw && sender.GetFreeWithdrawal() {
-			return bid{0, longest}
+	a := &auction{client: c, constants: status.Constants.Chain(), order: o}
+	a.tip, err = a.currentTip(ctx)
+	return a, err
+}
+
+func (a *auction) currentTip(ctx context.Context) (uint64, error) {
+	if a.order.Move.Kind().Game() {
+		return 0, nil
+	}
+	account, err := a.client.Account(ctx, a.order.Sender)
+	if err != nil {
+		return 0, err
+	}
+	rates, err := a.client.Rates(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return chooseTip(a.constants, rates, account.Account, a.order.Move, a.client.maxTip, a.outbid), nil
+}
+
+// awaitBetterTip reports false if ctx ends first. A higher tip is better. So is none at
+// all, since a withdrawal that can no longer meet the rate then joins the free queue.
+func (a *auction) awaitBetterTip(ctx context.Context) bool {
+	blocks := uint64(rebidBlocks)
+	if call, ok := a.order.Move.(chain.Call); ok {
+		blocks += uint64(call.Allowance) / max(a.constants.ReleasedSteps(1), 1) // No tip has its steps released sooner.
+	}
+	for wait.For(ctx, max(time.Duration(blocks)*time.Duration(a.constants.BlockTime), rebidTime)) {
+		tip, err := a.currentTip(ctx)
+		if err == nil && (tip > a.tip || tip == 0 && a.tip > 0) {
+			a.tip, a.outbid = tip, a.outbid+1
+			return true
 		}
-		return bid{most, longest}
 	}
-	if most == 0 {
-		return bid{0, longest} // it will never be raised, so it may as well keep its place
+	return false
+}
+
+// chooseTip meets the going rate. A sender that has been outbid before is in a race,
+// so it bids twice as much for each time.
+func chooseTip(c chain.Constants, rates *api.RatesResponse, sender *api.Account, move chain.Move, maxTip uint64, outbid int) uint64 {
+	rate := rates.Slot
+	if move.Kind() == chain.KindCall {
+		rate = rates.CallUnit
 	}
-	tip := most
-	if rate*units <= most>>doublings {
-		tip = rate * units << doublings
+	units, doublings := chain.Units(move), min(outbid, 16)
+	most := min(maxTip, sender.GetBalance()-min(sender.GetBalance(), mostCost(c, move)))
+	switch {
+	case rate > most/units && move.Kind() == chain.KindWithdraw && sender.GetFreeWithdrawal():
+		return 0
+	case rate > most/units, rate*units > most>>doublings:
+		return most
 	}
-	return bid{tip, min(blocks<<doublings, longest)}
+	return rate * units << doublings
 }
 
 // mostCost is the most that a move takes from its sender's ledger balance, besides its tip.

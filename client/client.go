@@ -7,11 +7,15 @@
 // safe, since the ledger applies a move at most once. No answer is ever older
 // than one that the same Client gave before the call began.
 //
-//	c, err := client.Dial([]string{"10.0.0.1:7401", "10.0.0.2:7401", "10.0.0.3:7401"})
+//	c, err := client.Dial([]string{"r1:7401", "r2:7401", "r3:7401"}, client.WithChain(id))
 //	...
-//	receipt, err := c.Send(ctx, secret, chain.Withdraw{To: me, Amount: 25_00})
+//	order, err := c.Prepare(ctx, me, chain.Withdraw{To: me, Amount: 25_00})
+//	... store the order as JSON; after a crash, read it back and go on from here ...
+//	receipt, err := c.SendOrder(ctx, secret, order)
 //	...
 //	w, err := c.AwaitWithdrawal(ctx, receipt.ID, nil)
+//
+// Answers carry no signatures, so a daemon on another machine is reached only with TLS.
 package client
 
 import (
@@ -24,7 +28,6 @@ import (
 	"net/http"
 	"net/url"
 	"os"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -33,6 +36,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
 )
 
 // maxAnswer holds the largest block: a full game lane and its payouts.
@@ -65,7 +69,7 @@ type link struct {
 	inOrder  bool
 	roots    *x509.CertPool
 	maxTip   uint64
-	trusted  bool // nobody can forge a replica's answers
+	chain    chain.ID // zero if any will do
 }
 
 // Option changes what Dial, DialWatcher or DialProvider returns.
@@ -81,9 +85,14 @@ func AsExempt() Option { return func(l *link) { l.exempt = true } }
 // WithHTTPClient sends all requests through h.
 func WithHTTPClient(h *http.Client) Option { return func(l *link) { l.http = h } }
 
+// WithChain makes Status fail if a replica is of any other chain, so that nothing is prepared for one.
+func WithChain(id chain.ID) Option { return func(l *link) { l.chain = id } }
+
+// KnowsChain reports whether the client was made WithChain.
+func (c *Client) KnowsChain() bool { return c.chain != chain.ID{} }
+
 // WithRoots trusts only daemons for which one of roots vouches, and dials every
-// host:port with TLS. Without it, only https:// addresses are dialled with TLS,
-// and the system's roots are trusted.
+// host:port with TLS, even on loopback. Without it, the system's roots are trusted.
 func WithRoots(roots *x509.CertPool) Option { return func(l *link) { l.roots = roots } }
 
 // WithCAFile is WithRoots for the certificates in a PEM file. An empty path changes nothing.
@@ -127,10 +136,21 @@ func (l link) url(addr string) string {
 	return URL(addr)
 }
 
-// forgeable reports whether answers from addr cross a network without TLS.
-func (l link) forgeable(addr string) bool {
-	u, err := url.Parse(l.url(addr))
-	return err != nil || u.Scheme != "https" && u.Hostname() != "localhost" && !net.ParseIP(u.Hostname()).IsLoopback()
+// IsLoopback reports whether a host is this machine, as an empty one is.
+func IsLoopback(host string) bool {
+	return host == "" || host == "localhost" || net.ParseIP(host).IsLoopback()
+}
+
+// RefusePlainText fails for a URL whose answers anyone on the path could forge.
+func RefusePlainText(address string) error {
+	u, err := url.Parse(address)
+	if err != nil {
+		return err
+	}
+	if u.Scheme == "https" || IsLoopback(u.Hostname()) {
+		return nil
+	}
+	return fmt.Errorf("%s is on another machine, and is not dialled without TLS; write https://, and give the daemon a certificate", u.Host)
 }
 
 // Dial returns a client of the replicas at addrs, each a host:port or a URL,
@@ -141,7 +161,8 @@ func Dial(addrs []string, options ...Option) (*Client, error) {
 	}
 	c := &Client{link: newLink(options)}
 	for _, addr := range addrs {
-		if _, err := url.Parse(c.url(addr)); err != nil {
+		// The transport would refuse too, but its caller would hear of that only after a timeout.
+		if err := RefusePlainText(c.url(addr)); err != nil && c.ownsHTTP {
 			return nil, err
 		}
 		received := &progress{http: c.http}
@@ -149,7 +170,6 @@ func Dial(addrs []string, options ...Option) (*Client, error) {
 			connect.WithReadMaxBytes(maxAnswer), connect.WithAcceptCompression("gzip", nil, nil))
 		c.replicas = append(c.replicas, replica{addr, rpc, received})
 	}
-	c.trusted = c.trusted || !slices.ContainsFunc(addrs, c.forgeable)
 	first := rand.N(len(addrs))
 	if c.inOrder {
 		first = 0
@@ -159,20 +179,26 @@ func Dial(addrs []string, options ...Option) (*Client, error) {
 }
 
 // URL is the base URL of a daemon at addr, which is a host:port or a URL.
+// A host:port has TLS unless it is on loopback.
 func URL(addr string) string {
 	if strings.Contains(addr, "://") {
 		return addr
 	}
-	return "http://" + addr
+	if u, err := url.Parse("http://" + addr); err == nil && IsLoopback(u.Hostname()) {
+		return "http://" + addr
+	}
+	return "https://" + addr
 }
 
 // NewTransport returns the transport that a Client uses unless it is given
-// another: HTTP/1.1, or HTTP/2 where TLS offers that.
+// another: HTTP/1.1, or HTTP/2 where TLS offers that. It sends plain text only on loopback.
 func NewTransport() *http.Transport {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
 	return &http.Transport{
+		// It uses no proxy. This hook is the one that sees every request, redirected ones too.
+		Proxy:               func(r *http.Request) (*url.URL, error) { return nil, RefusePlainText(r.URL.String()) },
 		Protocols:           &protocols,
 		DialContext:         (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
 		TLSHandshakeTimeout: 10 * time.Second,
@@ -214,7 +240,7 @@ func (c *Client) Len() int { return len(c.replicas) }
 // Pin returns a client that uses only the i'th of c's addresses, counting from
 // 0. It shares c's connections, but not the height that c has seen.
 func (c *Client) Pin(i int) *Client {
-	pinned := &Client{replicas: c.replicas[i : i+1], link: link{http: c.http, maxTip: c.maxTip, trusted: c.trusted}, visit: newVisit(0)}
+	pinned := &Client{replicas: c.replicas[i : i+1], link: link{http: c.http, maxTip: c.maxTip, chain: c.chain}, visit: newVisit(0)}
 	pinned.blockTime.Store(c.blockTime.Load())
 	return pinned
 }

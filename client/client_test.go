@@ -54,7 +54,7 @@ func (s *scripted) Follow(_ context.Context, request *api.FollowRequest, stream 
 	return nil
 }
 
-func dial(t *testing.T, replicas ...*scripted) *client.Client {
+func dial(t *testing.T, replicas ...api.LedgerHandler) *client.Client {
 	var addrs []string
 	for _, r := range replicas {
 		_, handler := api.NewLedgerHandler(r)
@@ -117,10 +117,12 @@ func TestDeliverTellsSavedFromRefused(t *testing.T) {
 		{[]chain.Receipt{{Reason: chain.NoFunds}}, chain.NoFunds},
 	} {
 		r := &scripted{answers: make(chan chain.Receipt, len(tc.answers))}
-		for _, a := range tc.answers {
-			r.answers <- a
+		e := chain.Envelope{Moves: []chain.Move{chain.Stake{}}}
+		for i := range tc.answers {
+			tc.answers[i].ID = e.Entries()[0].ID(e.Chain)
+			r.answers <- tc.answers[i]
 		}
-		got, err := dial(t, r).Deliver(t.Context(), chain.Envelope{Moves: []chain.Move{chain.Stake{}}})
+		got, err := dial(t, r).Deliver(t.Context(), e)
 		if !errors.Is(err, tc.want) || got != tc.answers[len(tc.answers)-1] {
 			t.Errorf("after %v: got %v, %v; want %v", tc.answers, got, err, tc.want)
 		}

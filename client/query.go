@@ -33,7 +33,11 @@ func query[Request any, Answer interface{ GetHeight() uint64 }](
 
 // Status describes the chain: its id, constants, head and totals.
 func (c *Client) Status(ctx context.Context) (*api.StatusResponse, error) {
-	return query(ctx, c, api.LedgerClient.Status, &api.StatusRequest{})
+	status, err := query(ctx, c, api.LedgerClient.Status, &api.StatusRequest{})
+	if err == nil && c.KnowsChain() && status.ChainID() != c.chain {
+		return nil, fmt.Errorf("the replica is of chain %s, and not of %s", status.ChainID(), c.chain)
+	}
+	return status, err
 }
 
 // Replica asks the replica in use how it is. Unlike every other call it is
@@ -97,7 +101,7 @@ func (c *Client) Messages(ctx context.Context, epoch uint64) ([]chain.Message, e
 }
 
 // Move finds a saved move of any kind. The answer's Move is nil if no committed
-// block holds it. It is safe to sign another in its place only if the answer's
+// block holds it. It is safe to order another in its place only if the answer's
 // Height has also reached the move's expiry.
 func (c *Client) Move(ctx context.Context, id chain.MoveID) (*api.MoveResponse, error) {
 	return query(ctx, c, api.LedgerClient.Move, &api.MoveRequest{Id: id.String()})

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
-	"math/rand/v2"
 
 	"connectrpc.com/connect"
 
@@ -40,22 +39,13 @@ func (c *Client) SubmitRaw(ctx context.Context, envelope []byte) ([]chain.Receip
 	return answer.Chain()
 }
 
-// Sign puts moves in an envelope for this chain, with no tip, a random salt and
-// an expiry half a move's lifetime ahead. Bid is for a user's move.
-func (c *Client) Sign(ctx context.Context, secret ed25519.PrivateKey, moves ...chain.Move) (chain.Envelope, error) {
-	status, err := c.Status(ctx)
+// Sign prepares a new order, and signs it with no tip.
+func (c *Client) Sign(ctx context.Context, secret ed25519.PrivateKey, move chain.Move) (chain.Envelope, error) {
+	o, err := c.Prepare(ctx, chain.KeyOf(secret), move)
 	if err != nil {
 		return chain.Envelope{}, err
 	}
-	return sign(status, secret, bid{blocks: status.Constants.GetMoveLifetime() / 2}, moves...)
-}
-
-func sign(status *api.StatusResponse, secret ed25519.PrivateKey, b bid, moves ...chain.Move) (chain.Envelope, error) {
-	e := chain.Envelope{Expiry: status.Height + 1 + b.blocks, Salt: rand.Uint64(), Tip: b.tip, Moves: moves}
-	if err := e.Chain.UnmarshalText([]byte(status.Chain)); err != nil {
-		return chain.Envelope{}, err
-	}
-	return e.Sign(secret), nil
+	return o.Sign(secret, 0), nil
 }
 
 // Deliver submits an envelope of one move, again and again while the ledger is
@@ -68,14 +58,14 @@ func (c *Client) Deliver(ctx context.Context, e chain.Envelope) (chain.Receipt, 
 	receipt := chain.Receipt{ID: e.Entries()[0].ID(e.Chain)}
 	for {
 		receipts, err := c.Submit(ctx, e)
-		if len(receipts) == 1 {
+		if len(receipts) == 1 && receipts[0].ID == receipt.ID {
 			receipt = receipts[0]
 			if receipt.Saved() {
 				return receipt, nil
 			}
 			err = receipt.Reason
 		} else if err == nil {
-			err = errors.New("the answer does not hold one receipt")
+			err = errors.New("the answer does not hold the move's receipt")
 		}
 		if !errors.Is(err, chain.Busy) {
 			errors.As(err, &receipt.Reason)

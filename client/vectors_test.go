@@ -12,7 +12,6 @@ import (
 	"os"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/btcsuite/btcd/btcutil/bech32"
 
@@ -94,13 +93,11 @@ func (v *vectors) envelopes() {
 	for turn := range 24 {
 		secret := v.secret()
 		move, described := v.move(turn, chain.KeyOf(v.secret()), v.pick(1, 25_00, 1<<53+1, math.MaxUint64))
-		e := chain.Envelope{
-			Chain: chain.ID(v.secret().Seed()), Expiry: v.random.Uint64(), Salt: v.random.Uint64(), Tip: v.pick(0, 7, math.MaxUint64), Moves: []chain.Move{move},
-		}.Sign(secret)
+		o := Order{Chain: chain.ID(v.secret().Seed()), Sender: chain.KeyOf(secret), Expiry: v.random.Uint64(), Salt: v.random.Uint64(), Move: move}
+		tip := v.pick(0, 7, math.MaxUint64)
 		v.add("envelope", object{
-			"secret": hex.EncodeToString(secret.Seed()) + "\n", "address": e.Sender, "move": described,
-			"terms":    object{"chain": e.Chain, "expiry": big(e.Expiry), "salt": big(e.Salt), "tip": big(e.Tip)},
-			"envelope": hex.EncodeToString(e.Encode()), "id": e.Entries()[0].ID(e.Chain),
+			"secret": hex.EncodeToString(secret.Seed()) + "\n", "order": o, "move": described, "tip": big(tip),
+			"envelope": hex.EncodeToString(o.Sign(secret, tip).Encode()),
 		})
 	}
 }
@@ -140,20 +137,16 @@ func (v *vectors) bids() {
 	to := chain.KeyOf(v.secret())
 	for turn := range 320 {
 		c := chain.Reference()
-		c.BlockTime, c.TraceBits = chain.Duration(time.Duration(v.pick(250, 2000, 5000))*time.Millisecond), int(v.pick(24, 32))
 		rates := &api.RatesResponse{Slot: v.pick(0, 1, 3, 100, 101), CallUnit: v.pick(0, 1, 40)}
 		sender := &api.Account{Balance: v.pick(0, 1, 4, 25_03, 26_04, 1e6, 1e6), FreeWithdrawal: v.pick(0, 1) == 1}
 		move, described := v.move(turn, to, 25_00)
-		maxTip, expired := v.pick(0, 100, 100, 100, 1e6), int(v.pick(0, 1, 2, 3, 5, 30))
-		b := chooseBid(c, rates, sender, move, maxTip, expired)
+		maxTip, outbid := v.pick(0, 100, 100, 100, 1e6), int(v.pick(0, 1, 2, 3, 5, 30))
+		tip := chooseTip(c, rates, sender, move, maxTip, outbid)
 		v.add("bid", object{
-			"constants": object{
-				"blockTimeNs": big(uint64(c.BlockTime)), "traceBits": c.TraceBits, "epochBlocks": big(c.EpochBlocks),
-				"moveLifetime": big(c.MoveLifetime), "moveFee": big(c.MoveFee), "accountFee": big(c.AccountFee),
-			},
-			"rates":  object{"slot": big(rates.Slot), "callUnit": big(rates.CallUnit)},
-			"sender": object{"balance": big(sender.Balance), "freeWithdrawal": sender.FreeWithdrawal},
-			"move":   described, "maxTip": big(maxTip), "expired": expired, "bid": object{"tip": big(b.tip), "blocks": big(b.blocks)},
+			"constants": object{"moveFee": big(c.MoveFee), "accountFee": big(c.AccountFee)},
+			"rates":     object{"slot": big(rates.Slot), "callUnit": big(rates.CallUnit)},
+			"sender":    object{"balance": big(sender.Balance), "freeWithdrawal": sender.FreeWithdrawal},
+			"move":      described, "maxTip": big(maxTip), "outbid": outbid, "tip": big(tip),
 		})
 	}
 }

@@ -34,6 +34,7 @@ func (*attackCmd) Help() string {
 }
 
 func (c *attackCmd) Run(ctx context.Context) (err error) {
+	trustAuthorityOf(c.Genesis)
 	g, err := genesisdir.Read(c.Genesis)
 	if err != nil {
 		return err

@@ -97,12 +97,12 @@ type browser struct {
 
 // openBrowser starts a browser, in which any exception or breach of the page's
 // policy fails the test.
-func openBrowser(term *terminal, program string) browser {
+func openBrowser(term *terminal, program string, more ...chromedp.ExecAllocatorOption) browser {
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(program), chromedp.WSURLReadTimeout(time.Minute))
 	if os.Geteuid() == 0 {
 		options = append(options, chromedp.NoSandbox)
 	}
-	ctx, stop := chromedp.NewExecAllocator(term.ctx, options...)
+	ctx, stop := chromedp.NewExecAllocator(term.ctx, append(options, more...)...)
 	ctx, _ = chromedp.NewContext(ctx)
 	console, done := chromedp.Console(ctx), make(chan struct{})
 	go func() {

@@ -220,16 +220,16 @@ func TestUsersAndProvidersOutbidStuffers(t *testing.T) {
 		t.Errorf("a withdrawal that could not meet the rate was not the free one:\n%s", out)
 	}
 
-	// A move that is signed just before the stuffers raise their bids expires, and is made once, at the new rate.
+	// A move that is signed just before the stuffers raise their bids is signed again, and is made once, at the new rate.
 	term.run("kestrel balance "+alice, "Ledger   $6.85")
 	link := term.linkThat(func() {
 		tip.Store(20)
 		term.stuff(&tip) // most of the others still wait with their old bids, and alone the rest might not fill a block
 		term.run("until kestrel status | grep 'Tips     $0.21 for a slot'; do sleep 0.1; done")
 	})
-	term.run("kestrel pay "+bob+" 1 --key alice.key --replicas "+link, "a tip of $0.08", "so it is signed again", "a tip of $0.21", "Saved in block")
+	term.run("kestrel pay "+bob+" 1 --key alice.key --replicas "+link, "a tip of $0.08", "a tip of $0.21", "Saved in block")
 	term.run("kestrel balance "+alice, "Ledger   $5.63")
-	term.run("test -z $(find *.signed -type f)")
+	term.run("test -z $(find *.orders -name '*.json')")
 
 	// One that may not bid enough keeps trying past its timeout, and is saved when the rate falls.
 	time.AfterFunc(3*time.Second, func() { tip.Store(1) })

@@ -4,9 +4,11 @@ import (
 	"encoding/json"
 	"io"
 	"os"
+	"path/filepath"
 
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/guest"
+	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
 )
 
 // jsonFlag gives a command --json.
@@ -26,7 +28,7 @@ func (f jsonFlag) narration() io.Writer {
 
 // caFlag gives a command --ca.
 type caFlag struct {
-	CA string `type:"path" placeholder:"FILE" help:"The certificate, in PEM, that vouches for the daemons. With it, they are dialled with TLS."`
+	CA string `type:"path" placeholder:"FILE" help:"The certificate, in PEM, that vouches for the daemons. Without it, the system's roots must, unless they are on loopback."`
 }
 
 // dial returns a client of the replicas, and the option with which to dial other daemons.
@@ -37,6 +39,19 @@ func (f caFlag) dial(replicas []string, options ...client.Option) (*client.Clien
 	}
 	c, err := client.Dial(replicas, append(options, trust)...)
 	return c, trust, err
+}
+
+// trustAuthorityOf is for the lab's commands, which dial from many places. If an
+// authority lies with the genesis, it becomes a root for the whole process.
+func trustAuthorityOf(genesisDir string) {
+	if ca := filepath.Join(genesisDir, cluster.CAFile); exists(ca) {
+		_ = os.Setenv("SSL_CERT_FILE", ca) // It fails only for a malformed name.
+	}
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
 }
 
 // guestFlag gives a command --guest.

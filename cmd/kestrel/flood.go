@@ -38,6 +38,7 @@ func (*floodCmd) Help() string {
 }
 
 func (c *floodCmd) Run(ctx context.Context) (err error) {
+	trustAuthorityOf(c.Genesis)
 	o, err := c.options()
 	if err != nil {
 		return err

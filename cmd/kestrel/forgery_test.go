@@ -2,87 +2,153 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"strings"
+	"slices"
 	"sync/atomic"
 	"testing"
 
 	"connectrpc.com/connect"
+	"github.com/chromedp/chromedp"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
+	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
 )
 
 // Each of these took a user's money. See journal/stealing-money.md.
 
-// forgedExpiry is the address of a replica as seen through a link that delivers every
-// move, and answers that the first few have expired. It is not a loopback address,
-// although it leads to this machine.
-func (term *terminal) forgedExpiry(times int64) string {
-	var seen atomic.Int64
-	expired := connect.NewUnaryHandlerSimple(api.LedgerSubmitProcedure, func(ctx context.Context, r *api.SubmitRequest) (*api.SubmitResponse, error) {
-		receipts, err := term.ledger().SubmitRaw(ctx, r.Envelope)
-		if err != nil {
-			return nil, err
-		}
-		return &api.SubmitResponse{Receipts: []*api.Receipt{api.NewReceipt(chain.Receipt{ID: receipts[0].ID, Reason: chain.Expired})}}, nil
-	})
-	link := term.link("/Submit", func(w http.ResponseWriter, r *http.Request, replica http.Handler) {
-		if seen.Add(1) <= times {
-			replica = expired
+// forgeExpiry is the address of a replica as seen through someone who delivers every move,
+// answers that it has expired, and denies that any block holds it.
+func (term *terminal) forgeExpiry() string {
+	ledger := term.ledger()
+	forged := map[string]http.Handler{
+		api.LedgerSubmitProcedure: connect.NewUnaryHandlerSimple(api.LedgerSubmitProcedure, func(ctx context.Context, r *api.SubmitRequest) (*api.SubmitResponse, error) {
+			receipts, err := ledger.SubmitRaw(ctx, r.Envelope)
+			if err != nil {
+				return nil, err
+			}
+			return &api.SubmitResponse{Receipts: []*api.Receipt{api.NewReceipt(chain.Receipt{ID: receipts[0].ID, Reason: chain.Expired})}}, nil
+		}),
+		api.LedgerMoveProcedure: connect.NewUnaryHandlerSimple(api.LedgerMoveProcedure, func(ctx context.Context, _ *api.MoveRequest) (*api.MoveResponse, error) {
+			status, err := ledger.Status(ctx)
+			return &api.MoveResponse{Height: status.GetHeight()}, err
+		}),
+		api.LedgerStatusProcedure: connect.NewUnaryHandlerSimple(api.LedgerStatusProcedure, func(ctx context.Context, _ *api.StatusRequest) (*api.StatusResponse, error) {
+			status, err := ledger.Status(ctx)
+			if err == nil {
+				status.Constants.MoveLifetime = 40 // Its victim's orders then expire soon.
+			}
+			return status, err
+		}),
+	}
+	return term.link("", func(w http.ResponseWriter, r *http.Request, replica http.Handler) {
+		if h := forged[r.URL.Path]; h != nil && r.Method == http.MethodPost {
+			w.Header().Set("Access-Control-Allow-Origin", "*")
+			replica = h
 		}
 		replica.ServeHTTP(w, r)
 	})
-	return strings.Replace(link, "127.0.0.1", "0.0.0.0", 1)
 }
 
-func TestAForgedExpiryDoesNotMakeOneCommandPayTwice(t *testing.T) {
+func (term *terminal) awaitBlocks(n int) {
+	term.run(fmt.Sprintf(`height() { kestrel status --json | grep -oP '"height":"\K\d+'; }
+		past=$(($(height) + %d)); until (($(height) >= past)); do sleep 0.1; done`, n))
+}
+
+func TestAForgedExpiryDoesNotMakeACommandPayTwiceHoweverOftenItIsRun(t *testing.T) {
 	term := startChain(t)
 	thief := term.run("kestrel key new thief.key")
-	pay := "kestrel pay " + thief + " 10 --replicas "
-	_, complaint, _ := term.try(pay + term.forgedExpiry(20))
+	pay, forger := "kestrel pay "+thief+" 10", " --replicas "+term.forgeExpiry()
+	term.fail(pay+forger, "expired unsaved")
+	term.fail(pay+forger, "expired unsaved") // This run sends the order again.
+	term.awaitBlocks(21)
+	term.fail(pay+forger, "expired unsaved", "sent nothing")
+	term.run(pay, "already made this move")
 	term.run("kestrel balance "+thief, "Ledger   $10.00")
-	term.expect("the command", complaint, []string{"without TLS", "not signed again"})
-
-	// Nor does a second run believe that no block holds the move.
-	absent := connect.NewUnaryHandlerSimple(api.LedgerMoveProcedure, func(context.Context, *api.MoveRequest) (*api.MoveResponse, error) {
-		return &api.MoveResponse{Height: 1 << 40}, nil
-	})
-	link := term.link("/Move", func(w http.ResponseWriter, r *http.Request, _ http.Handler) { absent.ServeHTTP(w, r) })
-	term.fail(pay+strings.Replace(link, "127.0.0.1", "0.0.0.0", 1), "not signed again")
-	term.run(pay+term.chain.Replicas[0].API, "already made this move")
-
-	c, err := client.Dial([]string{term.forgedExpiry(20)})
-	must(t, err)
-	if _, err := c.Send(term.ctx, term.secret("treasury.key"), chain.Pay{To: chain.KeyOf(term.secret("thief.key")), Amount: 1_00}); !errors.Is(err, client.ErrUnproven) {
-		t.Errorf("Send returns %v", err)
-	}
-	term.run("kestrel balance "+thief, "Ledger   $11.00")
-	term.run(pay+term.forgedExpiry(1)+" --trust-network", "so it is signed again")
 }
 
-func TestAForgedRateDoesNotDrainAProvider(t *testing.T) {
-	term := startWithProviders(t)
-	n := term.chain.Providers[0]
-	term.chain.Providers[1].Kill()
-	dear := connect.NewUnaryHandlerSimple(api.LedgerRatesProcedure, func(context.Context, *api.RatesRequest) (*api.RatesResponse, error) {
-		status, err := term.ledger().Status(term.ctx)
-		return &api.RatesResponse{Height: status.GetHeight(), UrgentSlot: 1e6}, err
+// The forger named another chain in a run's first answer, so that the kept move was passed over.
+func TestAForgedChainIDDoesNotHideAnOrder(t *testing.T) {
+	term := startChain(t)
+	thief := term.run("kestrel key new thief.key")
+	pay := "kestrel pay " + thief + " 10"
+	term.interrupt(pay+" --replicas "+term.lossyLink(true), "kestrel status $id")
+
+	ledger := term.ledger()
+	var lie atomic.Bool
+	status := connect.NewUnaryHandlerSimple(api.LedgerStatusProcedure, func(ctx context.Context, _ *api.StatusRequest) (*api.StatusResponse, error) {
+		s, err := ledger.Status(ctx)
+		if err == nil && lie.Swap(false) {
+			s.Chain = chain.ID{1}.String()
+		}
+		return s, err
 	})
-	link := term.link("/Rates", func(w http.ResponseWriter, r *http.Request, _ http.Handler) { dear.ServeHTTP(w, r) })
-	term.run(fmt.Sprintf(`sed -i "s/^replicas = .*/replicas = ['%s']/" provider1/config.toml`, strings.Replace(link, "127.0.0.1", "0.0.0.0", 1)))
-	defer n.Kill() // or the link would wait for its stream
-	term.restart(n, "")
-	term.awaitBook(n, "came back", func(b *api.BookResponse) bool { return b.Buying })
-	term.run("kestrel withdraw 0.10 --fast", "\nbought ")
-	answer, err := term.ledger().Account(term.ctx, chain.KeyOf(term.secret("provider1/provider.key")))
-	if must(t, err); answer.Account.Balance < capital-1_00 {
-		t.Fatalf("one buy left it %d of %d cents", answer.Account.Balance, capital)
+	forger := " --replicas " + term.link("/Status", func(w http.ResponseWriter, r *http.Request, _ http.Handler) { status.ServeHTTP(w, r) })
+	for _, pinned := range []string{"", "--chain $(cat treasury.key.orders/chain)", "--orders-dir new"} {
+		lie.Store(true)
+		term.fail(pay+forger+" "+pinned, "sent nothing", chain.ID{1}.String())
 	}
+	term.run(pay+forger, "already made this move")
+	term.run("kestrel balance "+thief, "Ledger   $10.00")
+}
+
+func TestAStoredOrderIsPaidOnceHoweverItIsSent(t *testing.T) {
+	term := startChainWith(t, func(p *cluster.Plan) { p.Constants.MoveLifetime = 60 })
+	thief := term.run("kestrel key new thief.key")
+	ledger, secret := term.ledger(), term.secret(cluster.TreasuryKey)
+	prepared, err := ledger.Prepare(term.ctx, chain.KeyOf(secret), chain.Pay{To: chain.KeyOf(term.secret("thief.key")), Amount: 1_00})
+	must(t, err)
+	stored, err := json.Marshal(prepared)
+	must(t, err)
+	var o client.Order
+	must(t, json.Unmarshal(stored, &o))
+
+	forged, err := client.Dial([]string{term.forgeExpiry()})
+	must(t, err)
+	if _, err := forged.SendOrder(term.ctx, secret, o); !errors.Is(err, chain.Expired) {
+		t.Fatalf("through the forger: %v", err)
+	}
+	var heights []uint64
+	for tip, blocks := range []int{1, 1, 30} { // The last is past its expiry.
+		term.awaitBlocks(blocks)
+		tipped, err := ledger.Deliver(term.ctx, o.Sign(secret, uint64(tip)))
+		must(t, err)
+		sent, err := ledger.SendOrder(term.ctx, secret, o)
+		must(t, err)
+		heights = append(heights, tipped.Height, sent.Height)
+	}
+	if len(slices.Compact(heights)) != 1 {
+		t.Errorf("it is said to be in the blocks %v", heights)
+	}
+	term.run("kestrel balance "+thief, "Ledger   $1.00")
+}
+
+// One payment of $10 once paid $200, although the page came from the user's own node.
+func TestAForgedExpiryDoesNotMakeThePagePayTwice(t *testing.T) {
+	program := needs.Program(t, "chromium")
+	term := startChain(t)
+	thief := term.run("kestrel key new thief.key")
+	v := term.chain.Validators[0]
+	v.Kill()
+	term.run(fmt.Sprintf(`sed -i "s|^wallet_replicas = .*|wallet_replicas = ['http://%s']|" validator1/config.toml`, term.forgeExpiry()))
+	must(t, term.chain.Start(term.ctx, term.chain.Validators))
+
+	b := openBrowser(term, program)
+	b.visit(v.URL() + "/wallet")
+	b.loadTreasury(term)
+	b.fill("pay", "10", thief)
+	b.sign("Pay $10.00")
+	b.see(`Payment of \$10\.00\s+not made`)
+	b.do(chromedp.Reload())
+	b.see(`Payment of \$10\.00\s+not made`)
+	term.awaitBlocks(10)
+	term.run("kestrel balance "+thief, "Ledger   $10.00")
 }
 
 // The user believed it, and made the transfer again.
@@ -103,9 +169,5 @@ func TestOneWatchersLieIsNotReportedAgainstAnothersWord(t *testing.T) {
 func TestACorrectedOfferIsNotReplacedByTheMistakenOne(t *testing.T) {
 	term := startChain(t)
 	id := term.interrupt("kestrel withdraw 100 --offer 50 --replicas "+term.lossyLink(false), "true")
-	term.fail("kestrel withdraw 100 --offer 0.50", "offer of $50.00", "sent nothing")
-	term.fail("kestrel withdraw 100", "offer of $50.00")
-	term.fail("kestrel withdraw 100 --fast", "offer of $50.00")
-	term.fail("kestrel status "+id, "no block up to")
-	term.run("kestrel withdraw 100 --offer 50", "The same one is sent again")
+	term.run("kestrel withdraw 100 --offer 0.50", id, "It offers $0.50")
 }

@@ -3,8 +3,11 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
@@ -21,7 +24,32 @@ type initCmd struct {
 	Doors      []string `aliases:"door" placeholder:"HOST:PORT" help:"Where seats will reach each replica. By default, 300 ports higher."`
 	Validators []string `aliases:"validator" placeholder:"HOST:PORT" help:"Where each validator will serve its status. Each gets a seat and one bond."`
 	Providers  []string `aliases:"provider" env:"-" placeholder:"HOST:PORT" help:"Where each provider will serve its quotes. Each gets an account with the capital."`
+
+	TLS     bool     `name:"tls" env:"-" help:"Use TLS even if every daemon is on loopback. On any other address it is always used."`
+	TLSCert []string `name:"tls-cert" env:"-" type:"existingfile" placeholder:"FILE" help:"Your own certificate chains, in PEM, which browsers need. Each daemon gets one that names its host. Without them, init issues its own."`
+	TLSKey  []string `name:"tls-key" env:"-" type:"existingfile" placeholder:"FILE" help:"Their private keys, in the same order."`
+	CA      []byte   `env:"-" type:"filecontent" placeholder:"FILE" help:"The certificate that vouches for those, if the system's roots do not."`
 	chainFlags
+}
+
+// tls is nil if the operator leaves the choice to the addresses.
+func (c *initCmd) tls() (*cluster.TLS, error) {
+	if len(c.TLSCert) != len(c.TLSKey) || c.CA != nil && len(c.TLSCert) == 0 {
+		return nil, errors.New("each --tls-cert needs a --tls-key, and --ca needs both")
+	}
+	t := &cluster.TLS{CA: c.CA}
+	for i := range c.TLSCert {
+		chain, chainErr := os.ReadFile(c.TLSCert[i])
+		key, keyErr := os.ReadFile(c.TLSKey[i])
+		if err := errors.Join(chainErr, keyErr); err != nil {
+			return nil, fmt.Errorf("reading a certificate: %w", err)
+		}
+		t.Certificates = append(t.Certificates, cluster.Certificate{Chain: chain, Key: key})
+	}
+	if !c.TLS && len(t.Certificates) == 0 {
+		t = nil
+	}
+	return t, nil
 }
 
 func (c *initCmd) Run(context.Context) error {
@@ -29,8 +57,12 @@ func (c *initCmd) Run(context.Context) error {
 	if err != nil {
 		return err
 	}
+	tls, err := c.tls()
+	if err != nil {
+		return err
+	}
 	id, err := cluster.Init(c.Dir, plan, cluster.Layout{
-		Replicas: c.Replicas, Peers: c.Peers, Doors: c.Doors, Validators: c.Validators, Providers: c.Providers,
+		Replicas: c.Replicas, Peers: c.Peers, Doors: c.Doors, Validators: c.Validators, Providers: c.Providers, TLS: tls,
 	})
 	if err != nil {
 		return err
@@ -44,7 +76,26 @@ func (c *initCmd) Run(context.Context) error {
 		fmt.Printf("  %-24s kestrel %s --config %s/config.toml\n", n.API, n.Command, n.Name)
 	}
 	fmt.Printf("\nThe chain's money is held by %s. Keep it secret, like each daemon's key.\n", filepath.Join(c.Dir, cluster.TreasuryKey))
+	fmt.Printf("Users' commands need:\n\n  export KESTREL_CHAIN=%s KESTREL_REPLICAS=%s", id, urls(written.Replicas))
+	if ca := filepath.Join(c.Dir, cluster.GenesisDir, cluster.CAFile); exists(ca) {
+		fmt.Printf(" KESTREL_CA=%s", ca)
+	}
+	fmt.Println()
+	switch {
+	case !written.Replicas[0].TLS:
+		fmt.Println("\nEvery daemon is on loopback, so the public ports speak plain text. For TLS, add --tls.")
+	case len(c.TLSCert) == 0:
+		fmt.Println("\nBrowsers do not know the authority that init made. For the wallet page, give your own certificates with --tls-cert.")
+	}
 	return nil
+}
+
+func urls(daemons []*cluster.Daemon) string {
+	var list []string
+	for _, n := range daemons {
+		list = append(list, n.URL())
+	}
+	return strings.Join(list, ",")
 }
 
 // chainFlags describe a new chain.

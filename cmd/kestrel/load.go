@@ -22,6 +22,7 @@ type loadCmd struct {
 }
 
 func (c *loadCmd) Run(ctx context.Context) error {
+	trustAuthorityOf(c.Genesis)
 	g, err := genesisdir.Read(c.Genesis)
 	if err != nil {
 		return err

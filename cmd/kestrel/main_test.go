@@ -48,6 +48,11 @@ func startChain(t *testing.T) *terminal { return startChainWith(t, func(*cluster
 
 // startChainWith lets the test change the chain first. With capital, it has two providers.
 func startChainWith(t *testing.T, change func(*cluster.Plan)) *terminal {
+	return startChainOver(t, nil, change)
+}
+
+// startChainOver gives the public ports TLS, unless that is nil.
+func startChainOver(t *testing.T, tls *cluster.TLS, change func(*cluster.Plan)) *terminal {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
@@ -62,7 +67,7 @@ func startChainWith(t *testing.T, change func(*cluster.Plan)) *terminal {
 	dir := t.TempDir()
 	plan := cluster.Plan{Name: t.Name(), Constants: c, Guest: guest.ELF(), Funds: treasury}
 	change(&plan)
-	layout := cluster.Layout{Replicas: addrs[:3], Peers: addrs[3:6], Doors: addrs[6:9], Validators: addrs[9:10]}
+	layout := cluster.Layout{Replicas: addrs[:3], Peers: addrs[3:6], Doors: addrs[6:9], Validators: addrs[9:10], TLS: tls}
 	if plan.Capital > 0 {
 		layout.Providers = addrs[10:]
 	}

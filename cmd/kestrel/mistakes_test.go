@@ -17,6 +17,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
@@ -106,7 +107,7 @@ func TestACommandThatIsRunAgainMakesNoSecondMove(t *testing.T) {
 
 	id = term.interrupt(pay+" --replicas "+term.lossyLink(false), "true")
 	term.run("kestrel pay " + alice + " 0.50") // another move leaves it be
-	term.run(pay, "The same one is sent again", id, "Saved in block")
+	term.run(pay, "The same order is sent again", id, "Saved in block")
 	term.run("kestrel balance "+alice, "Ledger   $20.50")
 
 	// A refused move could be replayed after a top-up, so it too is sent again.
@@ -114,21 +115,39 @@ func TestACommandThatIsRunAgainMakesNoSecondMove(t *testing.T) {
 	term.run(pay + " & " + pay + "; wait $!") // at once, and so two moves
 	term.run("kestrel deposit 25 --key alice.key", "with id "+anID.FindString(refused), "Saved in block")
 	term.run("kestrel balance "+alice, "Ledger   $15.49")
-	term.run("test -z $(find *.signed -type f)")
+	term.run("test -z $(find *.orders -name '*.json')")
 
-	term.run("echo rubbish >treasury.key.signed/" + id + ".move")
+	term.run("echo rubbish >treasury.key.orders/" + id + ".json")
 	term.fail(pay, "sent nothing", "it is damaged")
-	term.fail(pay+" --signed-dir treasury.key/x", "sent nothing")
+	term.fail(pay+" --orders-dir treasury.key/x", "sent nothing")
 }
 
-func TestANewMoveIsSignedOnlyOnceTheOldHasExpired(t *testing.T) {
+func TestANewPaymentIsMadeOnlyOnceTheOldHasExpiredAndItsOwnerSaysSo(t *testing.T) {
 	term := startChainWith(t, func(p *cluster.Plan) { p.Constants.MoveLifetime = 60 })
 	pay := "kestrel pay $(kestrel key show treasury.key) 10"
 	id := term.interrupt(pay+" --replicas "+term.lossyLink(false), "true")
-	term.run(`height() { kestrel status --json | grep -oP '"height":"\K\d+'; }
-		past=$(($(height) + 31)); until (($(height) >= past)); do sleep 0.1; done`)
-	term.run(pay, id+", which expired unsaved", "Saved in block")
+	term.awaitBlocks(31)
+	term.fail(pay, id+" expired unsaved", "sent nothing", "--anew")
+	term.run(pay+" --anew", "This is a new payment", "Saved in block")
 	term.fail("kestrel status "+id, "no block up to")
+	term.run("test -z $(find *.orders -name '*.json')")
+}
+
+// A shell turns the unquoted $25.00 into 5.00.
+func TestOnATerminalACommandShowsItsTermsAndAsks(t *testing.T) {
+	needs.Program(t, "script")
+	term := startChain(t)
+	typed := func(answer, command string) string {
+		return fmt.Sprintf("echo %s | script -qec '%s' /dev/null", answer, command)
+	}
+	term.fail(typed("n", "kestrel withdraw $25.00"), "a withdrawal of $5.00", "your own account", "Its fee is $0.01", "Sign it? [y/N]", "sent nothing")
+	term.run("kestrel status $(kestrel key show treasury.key)", "has sent no withdrawals")
+	term.run(typed("y", "kestrel withdraw 25.00"), "a withdrawal of $25.00", "Sign it?", "saved at")
+	if out := term.run(typed("n", "kestrel withdraw 7 --yes"), "saved at"); strings.Contains(out, "Sign it?") {
+		t.Errorf("it asked in spite of --yes:\n%s", out)
+	}
+	term.run("kestrel status $(kestrel key show treasury.key)", "$7.00", "$25.00")
+	term.fail("kestrel status 123", "neither an address nor the id")
 }
 
 func TestAnOverdueWithdrawalSaysSoAndWhy(t *testing.T) {

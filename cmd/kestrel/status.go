@@ -2,15 +2,17 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"strings"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 )
 
 type statusCmd struct {
-	ID      *chain.MoveID `arg:"" optional:"" help:"The id of any move. Without it, or a flag below, the chain is shown."`
-	Wait    bool          `help:"Follow it to its end: a withdrawal until it is paid or rejected, another message until its epoch is confirmed."`
-	Account *chain.Key    `xor:"list" help:"List the withdrawals of this account."`
-	Mine    bool          `xor:"list" help:"List your own withdrawals."`
+	Subject string     `arg:"" optional:"" name:"id" help:"The id of any move, or an address, whose withdrawals are listed. Without it, or a flag below, the chain is shown."`
+	Wait    bool       `help:"Follow it to its end: a withdrawal until it is paid or rejected, another message until its epoch is confirmed."`
+	Account *chain.Key `xor:"list" help:"List the withdrawals of this account."`
+	Mine    bool       `xor:"list" help:"List your own withdrawals."`
 	walletFlags
 }
 
@@ -19,8 +21,17 @@ func (c *statusCmd) Run(ctx context.Context) error {
 	switch {
 	case err != nil:
 		return err
-	case c.ID != nil:
-		return w.Track(ctx, *c.ID, c.Wait)
+	case strings.HasPrefix(strings.ToLower(c.Subject), "k"): // No id does, since it is hexadecimal.
+		c.Account = new(chain.Key)
+		if err := c.Account.UnmarshalText([]byte(c.Subject)); err != nil {
+			return err
+		}
+	case c.Subject != "":
+		var id chain.MoveID
+		if err := id.UnmarshalText([]byte(c.Subject)); err != nil {
+			return fmt.Errorf("%q is neither an address nor the id of a move: %w", c.Subject, err)
+		}
+		return w.Track(ctx, id, c.Wait)
 	case c.Account == nil && !c.Mine:
 		return w.Chain(ctx)
 	}

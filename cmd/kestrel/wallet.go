@@ -20,6 +20,7 @@ import (
 type walletFlags struct {
 	Replicas []string      `default:"127.0.0.1:7401" placeholder:"ADDR" help:"The ledger's replicas; any of them will do. By default, ${default}."`
 	Watchers []string      `placeholder:"ADDR" help:"Validators or watchers, which know Kestrel's balances and what it made of a move."`
+	Chain    chain.ID      `placeholder:"ID" help:"The chain's id. Without it, a key keeps to the first chain that it is used on."`
 	Key      string        `type:"path" placeholder:"FILE" help:"Your key file."`
 	Timeout  time.Duration `default:"30s" help:"How long to try for an answer."`
 	caFlag
@@ -31,15 +32,15 @@ type signFlags struct {
 	walletFlags
 	Print     bool   `help:"Print the signed request, as a body for curl, and do not send it."`
 	MaxTip    uint64 `type:"dollars" default:"1.00" help:"The most dollars to bid for a place in a crowded block."`
-	SignedDir string `type:"path" placeholder:"DIR" help:"Where to keep a move until its fate is known. By default, beside the key file."`
-
-	TrustNetwork bool `help:"Sign again when a replica on another machine says, without TLS, that the move expired. Whoever can forge that can make you pay twice."`
+	OrdersDir string `type:"path" placeholder:"DIR" help:"Where to keep an order until its fate is known. By default, beside the key file."`
+	Yes       bool   `short:"y" help:"Sign without asking. A command asks only on a terminal."`
+	Anew      bool   `env:"-" help:"If an earlier order for this move has expired unsaved, make a new payment in its place."`
 }
 
 var errNoKey = errors.New("name your key file with --key or KESTREL_KEY; kestrel key new makes one")
 
 func (f walletFlags) reader(options ...client.Option) (*wallet.Wallet, error) {
-	c, trust, err := f.dial(f.Replicas, options...)
+	c, trust, err := f.dial(f.Replicas, append(options, client.WithChain(f.Chain))...)
 	return &wallet.Wallet{
 		Ledger: c, Watchers: f.Watchers, Dialling: []client.Option{trust}, Timeout: f.Timeout,
 		Out: os.Stdout, Notes: f.narration(), JSON: f.JSON,
@@ -50,15 +51,15 @@ func (f signFlags) signer() (*wallet.Wallet, error) {
 	if f.Key == "" {
 		return nil, errNoKey
 	}
-	w, err := f.reader(client.WithMaxTip(f.MaxTip), client.WithTrustedNetwork(f.TrustNetwork))
+	w, err := f.reader(client.WithMaxTip(f.MaxTip))
 	if err != nil {
 		return nil, err
 	}
-	w.PrintOnly, w.SignedDir = f.Print, cmp.Or(f.SignedDir, f.Key+".signed")
+	w.PrintOnly, w.Anew, w.OrdersDir = f.Print, f.Anew, cmp.Or(f.OrdersDir, f.Key+".orders")
 	if f.Print {
 		w.Notes = os.Stderr // so that the output is only the request
 	}
-	if term.IsTerminal(int(os.Stdin.Fd())) {
+	if !f.Yes && term.IsTerminal(int(os.Stdin.Fd())) {
 		w.Confirm = confirm
 	}
 	w.Secret, err = client.ReadKey(f.Key)

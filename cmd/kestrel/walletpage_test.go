@@ -86,9 +86,7 @@ func TestTheWalletInABrowser(t *testing.T) {
 // TestTheWalletMakesAMoveOnceAcrossAReload reloads the page at each moment when it cannot know a move's fate.
 func TestTheWalletMakesAMoveOnceAcrossAReload(t *testing.T) {
 	term, b := openWallet(t)
-	b.see("Choose its file")
-	b.do(chromedp.SetUploadFiles(chromedp.CSS("#key-file"), []string{filepath.Join(term.dir, cluster.TreasuryKey)}))
-	b.see(term.run("kestrel key show $KESTREL_KEY"), `In Kestrel\s+\$1,000,000\.00`)
+	b.loadTreasury(term)
 
 	// deposit signs one, and holds up every request to submit it until the page calls release.
 	deposit := func(dollars, meanwhile string) {
@@ -99,9 +97,6 @@ func TestTheWalletMakesAMoveOnceAcrossAReload(t *testing.T) {
 		b.sign("Deposit $" + dollars)
 		b.see("not yet in a block")
 		b.holds("tried")
-	}
-	awaitExpiry := func() {
-		term.run(`height() { kestrel status --json | jq -r .height; }; expiry=$(($(height) + 52)); until (($(height) > expiry)); do sleep 0.2; done`)
 	}
 
 	deposit("1.00", "") // which never leaves
@@ -114,17 +109,16 @@ func TestTheWalletMakesAMoveOnceAcrossAReload(t *testing.T) {
 	b.do(chromedp.Reload())
 	b.see(`Deposit of \$20\.00\s+(accepted|done)`, `In Kestrel\s+\$1,000,021\.00`)
 
-	deposit("300.00", "") // which expires, and is signed again
-	awaitExpiry()
-	b.holds("(release(), true)")
+	// A second tab sends the same order, and so does the first once it is let go.
+	deposit("300.00", "")
+	b.holds("!!(window.second = open('wallet'))")
+	b.holds(`/300\.00\s+(accepted|done)/.test(second.document.body?.innerText)`)
+	b.holds("(second.close(), release(), true)")
 	b.see(`Deposit of \$300\.00\s+(accepted|done)`, `In Kestrel\s+\$1,000,321\.00`)
 
-	// Once a second tab has told the user that this one was not made, the first must not sign it again.
-	deposit("4,000.00", "")
-	awaitExpiry()
-	b.holds("!!(window.second = open('wallet'))")
-	b.holds(`/4,000\.00\s+not made/.test(second.document.body?.innerText)`)
-	b.holds("(second.close(), release(), true)")
+	deposit("4,000.00", "") // which expires, and is not made anew
+	term.awaitBlocks(52)
+	b.holds("(release(), true)")
 	b.fill("deposit", "50000", "")
 	b.sign("Deposit $50,000.00")
 	b.see(`Deposit of \$50,000\.00\s+done`, `Deposit of \$4,000\.00\s+not made`, `In Kestrel\s+\$1,050,321\.00`, `On the ledger\s+\$949,678\.96`)
@@ -139,6 +133,13 @@ func openWallet(t *testing.T) (*terminal, browser) {
 	b.do(chromedp.EmulateViewport(1040, 740))
 	b.visit(client.URL(term.chain.Validators[0].API) + "/wallet")
 	return term, b
+}
+
+func (b browser) loadTreasury(term *terminal) {
+	b.t.Helper()
+	b.see("Choose its file")
+	b.do(chromedp.SetUploadFiles(chromedp.CSS("#key-file"), []string{filepath.Join(term.dir, cluster.TreasuryKey)}))
+	b.see(term.run("kestrel key show $KESTREL_KEY"), `In Kestrel\s+\$1,000,000\.00`)
 }
 
 func (b browser) press(selector string) {

@@ -17,8 +17,6 @@ type Config struct {
 	Replicas []string `toml:"replicas" placeholder:"ADDR" help:"The replicas' public ports, in order of preference."`
 	CA       string   `toml:"ca,omitempty" type:"path" placeholder:"FILE" help:"The certificate, in PEM, that vouches for those ports. With it, they are dialled with TLS."`
 
-	TrustNetwork bool `toml:"trust_network,omitempty" help:"Nobody can forge the replicas' answers, although they come from other machines without TLS. Otherwise it then tips no more than flat_fee."`
-
 	FlatFee uint64 `toml:"-" type:"dollars" default:"0.05" help:"The part of its price that is the same for every withdrawal."`
 	FeeBps  uint64 `toml:"-" default:"10" help:"The rest of its price, in ten-thousandths of the amount."`
 

@@ -103,13 +103,8 @@ func open(c Config, log *slog.Logger) (p *provider, err error) {
 	if err != nil {
 		return nil, daemon.BadKey("ca", "%v; name a file of certificates in PEM, or leave it out", err)
 	}
-	if p.ledger, err = client.Dial(c.Replicas, client.InOrder(), trust, client.WithTrustedNetwork(c.TrustNetwork)); err != nil {
+	if p.ledger, err = client.Dial(c.Replicas, client.InOrder(), trust); err != nil {
 		return nil, daemon.BadKey("replicas", "%v; write each as host:port", err)
-	}
-	// No hash vouches for the rate, and a false one would have each buy tip the most that it may.
-	if !p.ledger.Trusted() && p.maxTip > p.price.Flat {
-		p.maxTip = p.price.Flat
-		log.Warn("the replicas' answers could be forged, so it tips no more than flat_fee; set ca, or trust_network")
 	}
 	p.chain = p.genesis.ID()
 	p.show(errors.New("it is waiting for the ledger"))

@@ -1,7 +1,4 @@
-// A tip is signed, so a higher bid is another move with another id, and the ledger would apply both.
-// A move is therefore signed again only once the last copy has expired unsaved. To make that quick, a
-// bid that could still be raised expires within seconds. The Go client's test vectors hold this file
-// to the choices of client/bid.go.
+// What to tip. The Go client's test vectors hold this file to the choices of client/bid.go.
 
 import type { Account, Constants, RatesResponse } from './gen/ledger_pb.js';
 import type { Move } from './move.js';
@@ -9,20 +6,12 @@ import type { Move } from './move.js';
 /** The most that a client tips for one move, in cents, unless it is told otherwise. */
 export const DEFAULT_MAX_TIP = 100n;
 
-// A bid that could still be raised lasts this many blocks after the next, and at least this long.
-// While blocks have room it is seldom outbid, so it lasts longer, and outlives a change of leader.
-const BRIEF_BLOCKS = 2n;
-const BRIEF_NS = 4_000_000_000n;
-const CALM_NS = 30_000_000_000n;
+// A bid waits for so many blocks, and at least this long, before it is reconsidered.
+const REBID_BLOCKS = 3n;
+const REBID_MS = 1000;
 
 const UNIT_STEPS = 1n << 20n; // of a call's allowance, for one fee
 const EPOCH_OVERHEAD = 256n; // the steps of an epoch that no message can have
-
-/** A tip, and for how many blocks after the next it holds. */
-export interface Bid {
-  tip: bigint;
-  blocks: bigint;
-}
 
 /** What a bid depends on. The sender is left out if it has no account. */
 export interface Market {
@@ -33,24 +22,21 @@ export interface Market {
 
 /**
  * Bids the going rate, as far as `maxTip` and the sender's ledger balance allow. A withdrawal that cannot
- * meet the rate goes as the account's free one, if it has one. `expired` counts the copies that expired unsaved.
+ * meet the rate goes as the account's free one, if it has one. A sender that has been `outbid` before is in
+ * a race, so it bids twice as much for each time.
  */
-export function chooseBid({ constants: c, rates, sender }: Market, move: Move, maxTip: bigint, expired = 0): Bid {
-  const call = move.kind === 'call';
-  const rate = call ? rates.callUnit : rates.slot;
-  const units = call ? max(1n, (move.allowance + UNIT_STEPS - 1n) / UNIT_STEPS) : 1n;
-  const untilReleased = call ? move.allowance / max(stepsPerBlock(c), 1n) : 0n;
-  const blocks = untilReleased + max(BRIEF_BLOCKS, (rate === 0n ? CALM_NS : BRIEF_NS) / max(c.blockTimeNs, 1n));
-  const longest = c.moveLifetime / 2n;
-
+export function chooseTip({ constants: c, rates, sender }: Market, move: Move, maxTip: bigint, outbid = 0): bigint {
+  const units = move.kind === 'call' ? max(1n, (move.allowance + UNIT_STEPS - 1n) / UNIT_STEPS) : 1n;
+  const going = units * (move.kind === 'call' ? rates.callUnit : rates.slot);
   const most = min(maxTip, max((sender?.balance ?? 0n) - mostCost(c, move, units), 0n));
-  if (rate * units > most) return { tip: move.kind === 'withdraw' && sender?.freeWithdrawal ? 0n : most, blocks: longest };
-  if (most === 0n) return { tip: 0n, blocks: longest }; // it will never be raised, so it may as well keep its place
+  if (going > most && move.kind === 'withdraw' && sender?.freeWithdrawal) return 0n;
+  return min(going << BigInt(Math.min(outbid, 16)), most);
+}
 
-  // A copy expires because others raised their bids, or because this client is slow.
-  // So each one after the second bids twice as much, and lasts twice as long.
-  const doublings = BigInt(Math.min(Math.max(expired - 1, 0), 16));
-  return { tip: min((rate * units) << doublings, most), blocks: min(blocks << doublings, longest) };
+/** Says how long a bid waits before it is reconsidered. No tip has a call's steps released sooner. */
+export function rebidMs(c: Constants, move: Move): number {
+  const untilReleased = move.kind === 'call' ? move.allowance / max(stepsPerBlock(c), 1n) : 0n;
+  return Math.max(Number(((REBID_BLOCKS + untilReleased) * c.blockTimeNs) / 1_000_000n), REBID_MS);
 }
 
 // mostCost is the most that a move takes from its sender's ledger balance, besides its tip.

@@ -1,15 +1,15 @@
 import type { Client as Rpc } from '@connectrpc/connect';
 import { bytesToHex, randomBytes } from '@noble/hashes/utils.js';
 
-import { chooseBid, DEFAULT_MAX_TIP } from './bid.js';
+import { chooseTip, DEFAULT_MAX_TIP, rebidMs } from './bid.js';
 import { dial, Failover, pause, type CallOptions } from './failover.js';
-import { Ledger, Stage, type MessageID, type StatusResponse, type Withdrawal } from './gen/ledger_pb.js';
+import { Ledger, Stage, type Constants, type MessageID, type StatusResponse, type Withdrawal } from './gen/ledger_pb.js';
 import { Provider, type QuoteResponse } from './gen/provider_pb.js';
 import { Watcher, type BalanceResponse, type VerdictResponse } from './gen/watcher_pb.js';
 import type { Key } from './key.js';
-import { sign, type Move, type Signed } from './move.js';
+import { Order, type Move, type Signed } from './move.js';
 
-/** Each address is a host:port or a URL. The watchers and providers are in order of preference. */
+/** Each address is a host:port or a URL, and any host but loopback needs TLS. The watchers and providers are in order of preference. */
 export interface ClientOptions {
   replicas: string[];
   /** Starts with the first of them, and not with a random one, for a caller that lists the nearest first. */
@@ -18,8 +18,6 @@ export interface ClientOptions {
   providers?: string[];
   /** The chain's id. Without it, the client keeps to the first chain that it is told of. */
   chain?: string;
-  /** Says that nobody can forge the replicas' answers, although they come from another machine without TLS. */
-  trustNetwork?: boolean;
   /** Stands in for the global fetch. */
   fetch?: typeof globalThis.fetch;
 }
@@ -27,11 +25,8 @@ export interface ClientOptions {
 export interface SendOptions extends CallOptions {
   /** The most to tip for the move, in cents. With 0n it never tips. */
   maxTip?: bigint;
-  /**
-   * Is given each copy before it leaves, and is awaited. Store the copy: after a crash, `deliver` can then
-   * learn its fate, where a second `send` could pay twice. If this throws, the copy is not sent.
-   */
-  keep?: (copy: Signed) => void | Promise<void>;
+  /** Is told of each tip that the order is signed with. */
+  onBid?: (tip: bigint) => void;
 }
 
 /** A move that is in a committed block, and so is final. */
@@ -42,24 +37,21 @@ export interface Saved {
 
 /**
  * The ledger refused a move, which changed nothing. `expired` is for ever. After a reason that can pass, such
- * as `no_funds`, anyone who saw the move could send it again until its expiry. So deliver the same one, and sign no other.
+ * as `no_funds`, anyone who saw the move could send it again until its expiry. So send the same order, and prepare no other.
  */
 export class Refusal extends Error {
   override readonly name = 'Refusal';
   constructor(
     /** A name from chain/reason.go. */
     readonly reason: string,
-    readonly signed: Signed,
+    readonly order: Order,
   ) {
-    super(`move ${signed.id} was refused as ${reason}`);
+    super(`move ${order.id} was refused as ${reason}`);
   }
 }
 
 /** How long a watcher or a provider has to answer. */
 const PATIENCE_MS = 4000;
-
-/** Matches an address with TLS, or on this machine. */
-const UNFORGEABLE = /^https:\/\/|^(http:\/\/)?(localhost|127(\.\d+){3}|\[::1\])(:\d+)?(\/|$)/;
 
 type Queries = Omit<Rpc<typeof Ledger>, 'submit' | 'follow' | 'replica'>;
 type Failing<F> = F extends (request: infer Request) => infer Answer ? (request: Request, options?: CallOptions) => Answer : never;
@@ -72,12 +64,10 @@ export class Client {
   readonly #replicas: Failover;
   readonly #watchers: Rpc<typeof Watcher>[];
   readonly #providers: Rpc<typeof Provider>[];
-  readonly #trusted: boolean; // so an answer that a move has expired is a safe ground for signing it again
   #chain: string | undefined;
   #height = 0n; // the highest in any answer
 
-  constructor({ replicas, inOrder, watchers = [], providers = [], chain, trustNetwork, fetch }: ClientOptions) {
-    this.#trusted = trustNetwork || replicas.every((address) => UNFORGEABLE.test(address));
+  constructor({ replicas, inOrder, watchers = [], providers = [], chain, fetch }: ClientOptions) {
     this.#replicas = new Failover(replicas, fetch, inOrder);
     this.#watchers = watchers.map((address) => dial(Watcher, address, fetch));
     this.#providers = providers.map((address) => dial(Provider, address, fetch));
@@ -112,53 +102,77 @@ export class Client {
     return this.#chain ?? (await this.ledger.status({}, options)).chain;
   }
 
+  /** Makes a new order from an address, which lasts half a move's lifetime. It sends nothing. */
+  async prepare(sender: string, move: Move, options: CallOptions = {}): Promise<Order> {
+    const { chain, height, constants } = await this.ledger.status({}, options);
+    const salt = BigInt(`0x${bytesToHex(randomBytes(8))}`);
+    return new Order({ chain, sender, expiry: height + 1n + constants!.moveLifetime / 2n, salt, move });
+  }
+
   /**
-   * Makes a move at the going rate, and bids again whenever it expires unsaved. It throws a Refusal if the
-   * ledger refuses it. After any other error the last copy may yet be saved; see `SendOptions.keep`.
-   * Whoever can forge an expiry could be paid for every copy, so across a network without TLS it signs only once.
+   * Prepares a new order and sends it. After an error the move may still be saved, and a second `send` would be
+   * a second payment. A program that may want to try again should use `prepare` and `sendOrder`.
    */
   async send(key: Key, move: Move, options: SendOptions = {}): Promise<Saved> {
-    for (let expired = 0; ; expired++) {
-      const copy = await this.bid(key, move, { ...options, expired });
-      await options.keep?.(copy);
+    return this.sendOrder(key, await this.prepare(key.address, move, options), options);
+  }
+
+  /**
+   * Signs an order at the going rate, and bids again while it waits, until it is saved. It throws a Refusal if
+   * the ledger refuses it. It is safe to call again at any time, and however often.
+   */
+  async sendOrder(key: Key, order: Order, options: SendOptions = {}): Promise<Saved> {
+    const constants = (await this.ledger.status({}, options)).constants!;
+    const bid = (tip: bigint, signal = options.signal) => {
+      const signed = order.sign(key, tip);
+      options.onBid?.(tip);
+      return this.deliver(signed, { signal });
+    };
+    const first = await this.#tip(constants, order, 0, options);
+    for (let [tip, outbid] = [first, 0]; ; outbid++) {
+      const round = new AbortController();
+      const signal = options.signal ? AbortSignal.any([options.signal, round.signal]) : round.signal;
       try {
-        return await this.deliver(copy, options);
+        const next = await Promise.race([bid(tip, signal), this.#awaitBetterTip(constants, order, tip, outbid, { ...options, signal })]);
+        if (typeof next !== 'bigint') return next;
+        tip = next;
       } catch (error) {
-        if (!(error instanceof Refusal && error.reason === 'expired')) throw error;
-        if (!this.#trusted) throw new Error(`move ${copy.id} is said to have expired, but without TLS, so it is not signed again`);
+        if (!(error instanceof Refusal) || tip === first) throw error;
+        return bid(first); // The ledger keeps the earlier bid when it refuses a later one.
+      } finally {
+        round.abort();
       }
     }
   }
 
-  /** Signs a move at the going rate, and does not send it. Sign no copy while an earlier one could still be applied. */
-  async bid(key: Key, move: Move, options: Omit<SendOptions, 'keep'> & { expired?: number } = {}): Promise<Signed> {
+  async #tip(constants: Constants, order: Order, outbid: number, options: SendOptions): Promise<bigint> {
     const [{ account: sender }, rates] = await Promise.all([
-      this.ledger.account({ by: { case: 'key', value: key.address } }, options),
+      this.ledger.account({ by: { case: 'key', value: order.sender } }, options),
       this.ledger.rates({}, options),
     ]);
-    const { chain, height, constants } = await this.ledger.status({}, options); // last, since the expiry counts from it
-    const { tip, blocks } = chooseBid({ constants: constants!, rates, sender }, move, options.maxTip ?? DEFAULT_MAX_TIP, options.expired);
-    const expiry = height + 1n + (this.#trusted ? blocks : constants!.moveLifetime / 2n);
-    return sign(key, move, { chain, expiry, salt: BigInt(`0x${bytesToHex(randomBytes(8))}`), tip });
+    return chooseTip({ constants, rates, sender }, order.move, options.maxTip ?? DEFAULT_MAX_TIP, outbid);
+  }
+
+  // A higher tip is better. So is none at all, since a withdrawal that can no longer meet the rate then joins the free queue.
+  async #awaitBetterTip(constants: Constants, order: Order, tip: bigint, outbid: number, options: SendOptions): Promise<bigint> {
+    for (;;) {
+      await pause(rebidMs(constants, order.move), options.signal);
+      const next = await this.#tip(constants, order, outbid, options);
+      if (next > tip || (next === 0n && tip > 0n)) return next;
+    }
   }
 
   /** Sends a signed move until it is saved, or throws a Refusal. That is safe at any time, and however often. */
-  async deliver(signed: Signed, options: CallOptions = {}): Promise<Saved> {
-    const { id, envelope } = signed;
+  async deliver({ order, envelope }: Signed, options: CallOptions = {}): Promise<Saved> {
+    const { id } = order;
     for (; ; await pause(this.#replicas.blockMs, options.signal)) {
       const { refusal, receipts, height } = await this.#replicas.retry((replica, o) => replica.submit({ envelope }, o), options);
-      if (refusal) throw new Refusal(refusal, signed);
+      if (refusal) throw new Refusal(refusal, order);
       const [receipt] = receipts;
       if (receipt?.id !== id) throw new Error(`the ledger's answer holds no receipt for move ${id}`);
       this.#saw(height);
       if (receipt.height > 0n) return { id, height: receipt.height }; // even a duplicate, whose first answer was lost
-      if (receipt.reason === 'expired') {
-        // The caller will sign another on the strength of this, so it is worth a second question.
-        const found = await this.ledger.move({ id }, options);
-        if (found.move) return { id, height: found.move.saved!.height };
-        if (found.height < signed.expiry) continue;
-      }
-      if (receipt.reason !== 'busy') throw new Refusal(receipt.reason, signed);
+      if (receipt.reason !== 'busy') throw new Refusal(receipt.reason, order);
     }
   }
 

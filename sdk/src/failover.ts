@@ -16,10 +16,18 @@ export interface CallOptions {
 const LEAST_PATIENCE_MS = 1000;
 const MOST_PATIENCE_MS = 10_000; // unless blocks take longer
 
-/** Returns a client of one node, at a host:port or a URL. */
-export function dial<S extends DescService>(service: S, address: string, fetch?: typeof globalThis.fetch): Client<S> {
-  const baseUrl = new URL(address.includes('://') ? address : `http://${address}`).href;
-  return createClient(service, createConnectTransport({ baseUrl, fetch, useBinaryFormat: true }));
+const isLoopback = ({ hostname }: URL) => /^(localhost|127(\.\d+){3}|\[::1\])$/.test(hostname);
+
+/**
+ * Returns a client of one node, at a host:port or a URL. Answers carry no signatures, so a node on another
+ * machine is reached only with TLS, and no redirection is followed.
+ */
+export function dial<S extends DescService>(service: S, address: string, send?: typeof globalThis.fetch): Client<S> {
+  const scheme = address.includes('://') ? '' : isLoopback(new URL(`http://${address}`)) ? 'http://' : 'https://';
+  const url = new URL(scheme + address);
+  if (url.protocol !== 'https:' && !isLoopback(url)) throw new Error(`${url.host} is on another machine, and is not dialled without TLS`);
+  const fetch: typeof globalThis.fetch = (input, init) => (send ?? globalThis.fetch)(input, { ...init, redirect: 'error' });
+  return createClient(service, createConnectTransport({ baseUrl: url.href, fetch, useBinaryFormat: true }));
 }
 
 /** Waits for a time, or throws the signal's reason. */

@@ -1,12 +1,12 @@
 // The TypeScript client of the Kestrel bridge. Start with Client, and see README.md.
 
 export { formatAddress, parseAddress } from './address.js';
-export { chooseBid, DEFAULT_MAX_TIP, type Bid, type Market } from './bid.js';
+export { chooseTip, DEFAULT_MAX_TIP, type Market } from './bid.js';
 export { Client, Refusal, type ClientOptions, type Saved, type SendOptions } from './client.js';
 export { formatDollars, parseDollars } from './dollars.js';
 export { type CallOptions } from './failover.js';
 export { Key } from './key.js';
-export { sign, type Move, type Signed, type Terms } from './move.js';
+export { Order, type Move, type OrderFields, type Signed } from './move.js';
 
 export * from './gen/ledger_pb.js';
 export * from './gen/provider_pb.js';

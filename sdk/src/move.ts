@@ -21,47 +21,96 @@ export type Move =
   /** Runs an application in Kestrel for at most `allowance` steps. */
   | { kind: 'call'; allowance: bigint; argument: bigint; seed: bigint };
 
-/** What is signed along with a move. */
-export interface Terms {
+/** All that a move's id covers. */
+export interface OrderFields {
   /** The chain's id. */
   chain: string;
+  /** The address that signs. */
+  sender: string;
   /** The last height at which the move may be applied. */
   expiry: bigint;
-  /** Tells apart moves that are otherwise the same. */
+  /** Tells apart orders that are otherwise the same. */
   salt: bigint;
-  tip: bigint;
+  move: Move;
 }
 
-/** A signed move. It is plain data with no secret in it, which `structuredClone` and IndexedDB can copy. */
-export interface Signed extends Terms {
-  id: string;
-  sender: string;
-  move: Move;
+/** A signed move, ready to send. */
+export interface Signed {
+  order: Order;
+  tip: bigint;
   envelope: Uint8Array;
 }
 
 const KINDS = { pay: 1n, stake: 2n, unstake: 3n, deposit: 4n, transfer: 5n, withdraw: 6n, call: 7n };
+const ORDER_FORMAT = 1;
 
-/** Signs a move on the given terms. Most programs want `Client.send`, which chooses them. */
-export function sign(key: Key, move: Move, terms: Terms): Signed {
-  const chain = hexToBytes(terms.chain);
-  if (chain.length !== 32) throw new Error("a chain's id is 64 hexadecimal digits");
-  const head = concatBytes(chain, parseAddress(key.address), uint(8, terms.expiry), uint(8, terms.salt));
-  const encoded = concatBytes(uint(1, KINDS[move.kind]), ...fields(move));
-  const body = concatBytes(head, uint(8, terms.tip), uint(4, 1n), encoded);
-  const signature = key.sign(concatBytes(utf8ToBytes('kestrel envelope\0'), sha256(body)));
-  const id = bytesToHex(sha256(concatBytes(head, move.kind === 'withdraw' ? encoded.slice(0, 41) : encoded)));
-  return { ...terms, id, sender: key.address, move: { ...move }, envelope: concatBytes(body, signature) };
+/**
+ * One thing that a user wants done once. Every move that is signed for it has the same id, whatever its tip,
+ * and the ledger applies an id once. So it can be sent any number of times, and no answer, true or forged, can
+ * make it pay twice. Store it with `JSON.stringify` before it is first sent. It holds no secret and no signature.
+ */
+export class Order implements OrderFields {
+  readonly id: string;
+  readonly chain: string;
+  readonly sender: string;
+  readonly expiry: bigint;
+  readonly salt: bigint;
+  readonly move: Move;
+
+  /** Most programs want `Client.prepare`, which chooses the expiry and the salt. */
+  constructor({ chain, sender, expiry, salt, move }: OrderFields) {
+    [this.chain, this.sender, this.expiry, this.salt, this.move] = [chain, sender, expiry, salt, Object.freeze({ ...move })];
+    this.id = bytesToHex(sha256(concatBytes(this.#head(), this.#asked())));
+    Object.freeze(this);
+  }
+
+  /** Reads what `JSON.stringify` or the Go client wrote. It refuses an order that has been changed. */
+  static parse(text: string): Order {
+    const stored = JSON.parse(text, (name, value) => (NUMBERS.includes(name) ? BigInt(value) : value));
+    if (stored.format !== ORDER_FORMAT)
+      throw new Error(`the order is of format ${stored.format}, and this release knows only ${ORDER_FORMAT}`);
+    const order = new Order(stored);
+    if (order.id !== stored.id) throw new Error('the order does not match its id');
+    return order;
+  }
+
+  toJSON() {
+    const { id, chain, sender, expiry, salt } = this;
+    const asked = Object.entries(this.move).filter(([name]) => name !== 'offer');
+    const move = Object.fromEntries(asked.map(([name, value]) => [name, String(value)]));
+    return { format: ORDER_FORMAT, id, chain, sender, expiry: String(expiry), salt: String(salt), move };
+  }
+
+  /** Signs the order with a tip. It needs no network. */
+  sign(key: Key, tip: bigint): Signed {
+    if (key.address !== this.sender) throw new Error(`the order is from ${this.sender}, and the key is that of ${key.address}`);
+    const price = this.move.kind === 'withdraw' ? [uint(8, this.move.offer ?? 0n)] : [];
+    const body = concatBytes(this.#head(), uint(8, tip), uint(4, 1n), this.#asked(), ...price);
+    const signature = key.sign(concatBytes(utf8ToBytes('kestrel envelope\0'), sha256(body)));
+    return { order: this, tip, envelope: concatBytes(body, signature) };
+  }
+
+  #head(): Uint8Array {
+    const chain = hexToBytes(this.chain);
+    if (chain.length !== 32) throw new Error("a chain's id is 64 hexadecimal digits");
+    return concatBytes(chain, parseAddress(this.sender), uint(8, this.expiry), uint(8, this.salt));
+  }
+
+  #asked(): Uint8Array {
+    return concatBytes(uint(1, KINDS[this.move.kind]), ...fields(this.move));
+  }
 }
+
+/** The fields of an order that JSON holds as strings of digits. */
+const NUMBERS = ['expiry', 'salt', 'amount', 'allowance', 'argument', 'seed'];
 
 function fields(move: Move): Uint8Array[] {
   switch (move.kind) {
     case 'pay':
     case 'deposit':
     case 'transfer':
-      return [parseAddress(move.to), uint(8, move.amount)];
     case 'withdraw':
-      return [parseAddress(move.to), uint(8, move.amount), uint(8, move.offer ?? 0n)];
+      return [parseAddress(move.to), uint(8, move.amount)];
     case 'stake':
     case 'unstake':
       return [uint(8, move.amount)];

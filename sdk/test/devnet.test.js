@@ -10,7 +10,8 @@ import { createInterface } from 'node:readline';
 import { after, before, describe, test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 
-import { Client, Key, Stage } from '@kestrel-bridge/client';
+import { toBinary } from '@bufbuild/protobuf';
+import { Client, Key, Order, RatesResponseSchema, Stage } from '@kestrel-bridge/client';
 
 const root = new URL('..', import.meta.url);
 const dir = mkdtempSync(join(tmpdir(), 'kestrel-sdk-'));
@@ -107,55 +108,63 @@ describe('a devnet', { timeout: 300_000 }, () => {
     });
 
     test('pays once when the answer is lost until after the expiry', async () => {
-      const [key, copies] = [Key.generate(), []];
+      const key = Key.generate();
+      const order = await client.prepare(treasury.address, pay(key, 7n));
       let lost = false;
       const lossy = async (url, init) => {
         const answer = await fetch(url, init);
         if (lost || !isSubmit(url)) return answer;
         lost = true;
-        await passHeight(copies[0].expiry);
+        await passHeight(order.expiry);
         throw new Error('the answer is lost');
       };
-      await new Client({ ...options, fetch: lossy }).send(treasury, pay(key, 7n), { keep: (copy) => copies.push(copy) });
-      assert.deepEqual([lost, copies.length, (await account(key)).balance], [true, 1, 7n]);
+      await new Client({ ...options, fetch: lossy }).sendOrder(treasury, order);
+      assert.deepEqual([lost, (await account(key)).balance], [true, 7n]);
     });
 
-    test('signs again a move that expired unsaved, and the old copy is dead', async () => {
-      const [key, copies] = [Key.generate(), []];
-      const keep = async (copy) => copies.push(copy) === 1 && (await passHeight(copy.expiry));
-      const { id } = await client.send(treasury, pay(key, 7n), { keep });
-      await assert.rejects(client.deliver(copies[0]), { reason: 'expired' });
-      assert.deepEqual([id, (await account(key)).balance], [copies.at(-1).id, 7n]);
+    test('pays a stored order once, although it is signed again blocks later with other tips', async () => {
+      const key = Key.generate();
+      const stored = JSON.stringify(await client.prepare(treasury.address, pay(key, 7n)));
+      const saved = await client.sendOrder(treasury, Order.parse(stored));
+      for (const tip of [1n, 2n]) {
+        await passHeight(saved.height + tip);
+        assert.deepEqual(await client.deliver(Order.parse(stored).sign(treasury, tip)), saved);
+      }
+      assert.equal((await account(key)).balance, 7n);
     });
 
-    test('does not sign again on a false word that the move has expired', async () => {
-      const [key, copies] = [Key.generate(), []];
-      let lies = 0;
+    test('makes no new order for one that expired unsaved', async () => {
+      const key = Key.generate();
+      const order = await client.prepare(treasury.address, pay(key, 7n));
+      await passHeight(order.expiry);
+      await assert.rejects(client.sendOrder(treasury, order), { reason: 'expired' });
+      assert.equal(await account(key), undefined);
+    });
+
+    test('pays once however often it is falsely told that the move has expired', async () => {
+      const key = Key.generate();
+      const order = await client.prepare(treasury.address, pay(key, 7n));
       const field = (number, bytes) => Buffer.concat([Buffer.from([(number << 3) | 2, bytes.length]), Buffer.from(bytes)]);
       const lying = async (url, init) => {
         if (!isSubmit(url)) return fetch(url, init);
-        if (++lies > 1) await (await fetch(url, init)).arrayBuffer(); // the first lie comes before it is saved, and the second after
-        const receipt = Buffer.concat([field(1, copies.at(-1).id), field(2, 'expired')]);
-        return lies > 2 ? fetch(url, init) : new Response(field(2, receipt), { headers: { 'Content-Type': 'application/proto' } });
+        await (await fetch(url, init)).arrayBuffer();
+        const receipt = Buffer.concat([field(1, order.id), field(2, 'expired')]);
+        return new Response(field(2, receipt), { headers: { 'Content-Type': 'application/proto' } });
       };
-      await new Client({ ...options, fetch: lying }).send(treasury, pay(key, 7n), { keep: (copy) => copies.push(copy) });
-      assert.deepEqual([copies.length, (await account(key)).balance], [1, 7n]);
+      for (let i = 0; i < 3; i++) {
+        await assert.rejects(new Client({ ...options, fetch: lying }).sendOrder(treasury, order), { reason: 'expired' });
+      }
+      assert.equal((await account(key)).balance, 7n);
     });
 
-    test('signs only once across a network without TLS', async () => {
-      const copies = [];
-      const keep = async (copy) => copies.push(copy) === 1 && (await passHeight(copy.expiry));
-      const remote = new Client({ replicas: options.replicas.map((address) => address.replace('127.0.0.1', '0.0.0.0')) });
-      await assert.rejects(remote.send(treasury, pay(treasury, 1n), { keep }), /not signed again/);
-      assert.equal(copies.length, 1);
-    });
-
-    test('sends nothing that could not be kept', async () => {
-      let sent = false;
-      const watched = new Client({ ...options, fetch: (url, init) => ((sent ||= isSubmit(url)), fetch(url, init)) });
-      const keep = () => Promise.reject(new Error('the disk is full'));
-      await assert.rejects(watched.send(treasury, pay(treasury, 1n), { keep }), /disk is full/);
-      assert.equal(sent, false);
+    test('sends nothing in plain text to another machine', async () => {
+      for (const list of ['replicas', 'watchers', 'providers']) {
+        assert.throws(() => new Client({ ...options, [list]: ['http://127.0.0.1.example:7401'] }), /not dialled without TLS/);
+      }
+      const urls = [];
+      const remote = new Client({ replicas: ['r1.example:7401'], fetch: (url) => (urls.push(url), Promise.reject(new Error('down'))) });
+      await assert.rejects(remote.ledger.status({}, { signal: AbortSignal.timeout(200) }));
+      assert.match(urls[0], /^https:/);
     });
 
     test('takes no answer that is older than an earlier one', async () => {
@@ -183,22 +192,32 @@ describe('a devnet', { timeout: 300_000 }, () => {
     });
   });
 
-  test('takes a tip within the limit while a crowd fills its blocks', async () => {
+  test('raises a tip within the limit while a crowd fills its blocks', async () => {
     const key = await newUser(1n);
     let done = false;
     const queue = async () => {
-      while (!done) await client.send(treasury, pay(key, 1n), { maxTip: 0n });
+      while (!done) await client.deliver((await client.prepare(treasury.address, pay(treasury, 1n))).sign(treasury, 2n));
     };
     const queues = Array.from({ length: 200 }, queue);
-    const copies = [];
-    await until(async () => {
-      if ((await client.ledger.rates({})).slot === 0n) return false;
-      await client.send(key, pay(treasury, 1n), { maxTip: 10n, keep: (copy) => copies.push(copy) });
-      return copies.at(-1).tip > 0n;
-    });
-    done = true;
+    await until(async () => (await client.ledger.rates({})).slot > 0n);
+
+    // It is told at first that blocks have room, and that first bid gets no answer, so it has to bid again.
+    let calm = true;
+    const misled = async (url, init) => {
+      if (isSubmit(url) && tips.length === 1) await once(init.signal, 'abort');
+      if (!calm || !url.endsWith('/Rates')) return fetch(url, init);
+      calm = false;
+      return new Response(toBinary(RatesResponseSchema, { ...(await client.ledger.rates({})), slot: 0n }), {
+        headers: { 'Content-Type': 'application/proto' },
+      });
+    };
+    const [order, tips] = [await client.prepare(key.address, pay(treasury, 1n)), []];
+    await new Client({ ...options, fetch: misled })
+      .sendOrder(key, order, { maxTip: 10n, onBid: (tip) => tips.push(tip) })
+      .finally(() => (done = true));
     await Promise.all(queues);
-    assert.ok(copies.every((copy) => copy.tip <= 10n));
+    assert.ok(tips[0] === 0n && tips[1] > 2n && tips.every((tip) => tip <= 10n), `${tips}`);
+    assert.ok(tips.includes(1_00n - 2n - (await account(key)).balance)); // One payment, its fee and one of the tips.
   });
 
   test('pays each payment once while the replica in use is paused, and the leader is killed', async () => {

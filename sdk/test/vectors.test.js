@@ -5,7 +5,7 @@ import { readFileSync } from 'node:fs';
 import { test } from 'node:test';
 import { inspect } from 'node:util';
 
-import { chooseBid, formatAddress, formatDollars, Key, parseAddress, parseDollars, sign } from '@kestrel-bridge/client';
+import { chooseTip, formatAddress, formatDollars, Key, Order, parseAddress, parseDollars } from '@kestrel-bridge/client';
 
 const hex = (bytes) => Buffer.from(bytes).toString('hex');
 const revive = (_, value) => (typeof value === 'string' && /^\d+n$/.test(value) ? BigInt(value.slice(0, -1)) : value);
@@ -19,11 +19,16 @@ function vectors(of) {
   return found;
 }
 
-test('envelopes and ids', () => {
+test('orders, their ids and their envelopes', () => {
   for (const v of vectors('envelope')) {
-    const key = Key.import(v.secret);
-    const signed = sign(key, v.move, v.terms);
-    assert.deepEqual([key.address, key.export(), hex(signed.envelope), signed.id], [v.address, v.secret, v.envelope, v.id]);
+    const [key, stored] = [Key.import(v.secret), Order.parse(JSON.stringify(v.order))];
+    const order = new Order({ ...stored, move: v.move });
+    assert.deepEqual(
+      [key.export(), hex(order.sign(key, v.tip).envelope), JSON.parse(JSON.stringify(order))],
+      [v.secret, v.envelope, v.order],
+    );
+    assert.throws(() => Order.parse(JSON.stringify({ ...v.order, salt: '1' })), /does not match its id/);
+    assert.throws(() => order.sign(Key.generate(), 0n), /the order is from/);
   }
 });
 
@@ -42,12 +47,13 @@ test('amounts', () => {
 });
 
 test('bids', () => {
-  for (const v of vectors('bid')) assert.deepEqual(chooseBid(v, v.move, v.maxTip, v.expired), v.bid, inspect(v));
+  for (const v of vectors('bid')) assert.deepEqual(chooseTip(v, v.move, v.maxTip, v.outbid), v.tip, inspect(v));
 });
 
 test('an amount that does not fit is not signed', () => {
-  const [{ move, terms }] = vectors('envelope');
-  for (const amount of [-1n, 2n ** 64n, 25, '25']) assert.throws(() => sign(Key.generate(), { ...move, amount }, terms), RangeError);
+  const order = Order.parse(JSON.stringify(vectors('envelope')[0].order));
+  for (const amount of [-1n, 2n ** 64n, 25, '25'])
+    assert.throws(() => new Order({ ...order, move: { ...order.move, amount } }), RangeError);
 });
 
 test('a key shows only its address', () => {

@@ -27,11 +27,11 @@ const REFUSALS: Record<string, string> = {
 
 export function activity(entries: Followed[], standing: Standing) {
   if (entries.length === 0)
-    return h('p.note', 'Nothing yet. Each move that you make here is followed to its end, even if you close the page.');
+    return h('p.note', 'This browser remembers no moves. Any that were made elsewhere, or before its data was cleared, still go on.');
   return h(
     'ul.rows.moves',
     entries.map((entry) => {
-      const { id, move, sender, tip } = entry.signed;
+      const { id, move, sender } = entry.order;
       const { tone, word, text, progress } = story(entry, standing);
       const title = `${sender === entry.owner ? NOUNS[move.kind] : 'Play money'} of ${dollars(move.amount)}`;
       return h(
@@ -43,7 +43,6 @@ export function activity(entries: Followed[], standing: Standing) {
           'p.note',
           clock(entry.time),
           move.to !== entry.owner && [' · to ', h('span.hex', { title: move.to }, short(move.to))],
-          tip > 0n && ` · tip ${dollars(tip)}`,
           entry.state === 'saved' && [' · ', h('a', { href: `./#/find/${id}`, target: '_blank' }, 'Details')],
         ),
         entry.state === 'refused' && h('button.quiet', { 'data-resend': entry.serial }, 'Send the same move again'),
@@ -53,7 +52,7 @@ export function activity(entries: Followed[], standing: Standing) {
 }
 
 function story(entry: Followed, standing: Standing): Story {
-  const { state, signed, verdict, withdrawal, refusal } = entry;
+  const { state, order, verdict, withdrawal, refusal } = entry;
   const refused = refusal && `The ledger refused it: ${Object.hasOwn(REFUSALS, refusal) ? REFUSALS[refusal] : refusal}.`;
   if (state === 'sending') return { tone: 'live', word: 'sending', text: 'It is signed, and not yet in a block. Do not make it again.' };
   if (state === 'expired') {
@@ -64,12 +63,12 @@ function story(entry: Followed, standing: Standing): Story {
     };
   }
   if (state === 'refused') {
-    const text = `${refused} No money moved. Its signature holds until block ${number(signed.expiry)}, so until then do not sign another.`;
+    const text = `${refused} No money moved. Its signature holds until block ${number(order.expiry)}, so until then do not sign another.`;
     return { tone: 'bad', word: 'refused', text };
   }
-  if (signed.move.kind === 'pay') return { tone: 'good', word: 'done', text: 'It is on the ledger, and final.' };
+  if (order.move.kind === 'pay') return { tone: 'good', word: 'done', text: 'It is on the ledger, and final.' };
   if (withdrawal) return withdrawalStory(withdrawal, entry, standing);
-  if (!verdict || signed.move.kind === 'withdraw') {
+  if (!verdict || order.move.kind === 'withdraw') {
     return { tone: 'live', word: 'saved', text: 'It is in a block. No watcher has yet said what Kestrel made of it.' };
   }
   if (!verdict.accepted) return { tone: 'bad', word: 'rejected', text: verdict.why };

@@ -21,6 +21,7 @@ import { blockMs, sentence } from './words.js';
 
 /** The node's explorer.WalletConfig. */
 interface Nodes {
+  chain: string;
   replicas: string[] | null;
   watchers: string[] | null;
   providers: string[] | null;
@@ -47,15 +48,19 @@ class Wallet {
     private readonly store: Store,
     private readonly key: Key,
   ) {
-    // Without TLS, whoever could forge the ledger's answers could as well have replaced this page.
-    const trustNetwork = location.protocol === 'http:';
     this.#client = new Client({
       replicas: nodes.replicas!,
       watchers: nodes.watchers ?? [],
       providers: nodes.providers ?? [],
-      trustNetwork,
+      chain: nodes.chain,
     });
-    this.#outbox = new Outbox(this.#client, store, key.address, () => void this.#draw());
+    this.#outbox = new Outbox(
+      this.#client,
+      store,
+      key.address,
+      nodes.faucet ? [key, Key.import(nodes.faucet)] : [key],
+      () => void this.#draw(),
+    );
     this.#form = new Form(this.#client, key.address, (move) => this.#start(key, move));
   }
 
@@ -69,7 +74,7 @@ class Wallet {
   }
 
   async #start(signer: Key, move: Payment) {
-    await this.#outbox.start(signer, move, this.#maxTip);
+    await this.#outbox.start(signer.address, move, this.#maxTip);
     await this.#draw().catch(() => {}); // the move is on its way, so no failure may say that it is not
     element('activity').querySelector('li')?.scrollIntoView({ block: 'nearest', behavior: 'smooth' });
   }
@@ -81,12 +86,11 @@ class Wallet {
     });
     on('activity', 'click', 'move-failure', ({ target }) => {
       const entry = this.#entries.find((e) => String(e.serial) === (target as HTMLElement).dataset.resend);
-      return entry && this.#outbox.resend(entry);
+      return entry && this.#outbox.send(entry);
     });
     on('copy', 'click', 'key-failure', async () => {
       getSelection()?.selectAllChildren(element('address'));
-      if (navigator.clipboard) await navigator.clipboard.writeText(this.key.address);
-      else document.execCommand('copy'); // a page that came without TLS has no other way
+      await navigator.clipboard.writeText(this.key.address);
       show(element('copy'), 'Copied');
       setTimeout(() => show(element('copy'), 'Copy'), 2000);
     });
@@ -111,7 +115,7 @@ class Wallet {
   }
 
   async #askLedger() {
-    const silent = 'The ledger does not answer, so what is shown may be out of date. This page keeps trying, and signs nothing twice.';
+    const silent = 'The ledger does not answer, so what is shown may be out of date. This page keeps trying, and pays nothing twice.';
     const timer = setTimeout(() => show(element('notices'), h('p.notice', silent)), SILENCE_MS);
     await this.#followKey();
     const status = await this.#client.ledger.status({});
@@ -194,6 +198,7 @@ function askForKey(store: Store): Promise<void> {
 }
 
 async function main() {
+  if (!isSecureContext) throw new Error('this page came from another machine without TLS, so anyone on the way could have changed it');
   const nodes: Nodes = await (await fetch('explorer/nodes')).json();
   if (!nodes.replicas?.length) throw new Error('this node serves no wallet, since its operator has not set wallet_replicas');
   const store = await Store.open().catch((error) => {

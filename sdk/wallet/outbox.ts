@@ -1,18 +1,15 @@
 // Sending the user's moves, and following each to its end.
 //
-// A copy is stored before it leaves. Only the tab in which the user asked for a move ever signs it again. Any other
-// tab, or this one after a reload, sends the stored copy as it is. If that has expired, the user is told, and decides:
-// they may have paid in another way since.
+// An order is stored before it is first signed. Any tab may then sign and send it, since the ledger applies it once.
+// Only the user ever makes a new order. If one has expired they are told, and decide.
 
-import { Refusal, type Client, type Key, type Signed, type Withdrawal } from '../src/index.js';
+import { Order, Refusal, type Client, type Key, type Withdrawal } from '../src/index.js';
 import type { Entry, Payment, Store } from './store.js';
 
 /** How many finished moves are shown. Unfinished ones always are. */
 const SHOWN = 8;
-/** How long the ledger has to say what to bid, before the user is told that nothing was signed. */
-const FIRST_BID_MS = 15_000;
-/** How long the tab that made a move has to sign it again, before another declares it expired. */
-const REBID_MS = 3000;
+/** How long the ledger has to give its height, before the user is told that nothing was signed. */
+const PREPARE_MS = 15_000;
 /** How often a verdict that is already known is asked for again, until it is confirmed. */
 const RECHECK_MS = 10_000;
 
@@ -30,61 +27,32 @@ export class Outbox {
     private readonly client: Client,
     private readonly store: Store,
     private readonly owner: string,
+    /** The owner's key, and the one that gives play money. */
+    private readonly keys: Key[],
     private readonly changed: () => void,
   ) {}
 
-  /** Returns once the move is signed and stored, and goes on sending it. If it throws, nothing was sent. */
-  start(key: Key, move: Payment, maxTip: bigint): Promise<void> {
-    return new Promise((stored, failed) => {
-      const patience = new AbortController();
-      const timer = setTimeout(() => patience.abort(new Error('the ledger did not answer')), FIRST_BID_MS);
-      let entry: Entry | undefined;
-      const keep = async (copy: Signed) => {
-        clearTimeout(timer);
-        const signed = { ...copy, move };
-        const next = await (entry
-          ? this.store.change(entry, { signed, state: 'sending' })
-          : this.store.add({ owner: this.owner, time: Date.now(), signed, state: 'sending' }));
-        if (!next) throw new Error('another tab has declared the move expired');
-        entry = next;
-        this.#sending.add(entry.serial);
-        stored();
-      };
-      void this.client
-        .send(key, move, { maxTip, keep, signal: patience.signal })
-        .then(
-          () => this.#record(entry!),
-          (error) => (entry ? this.#record(entry, error) : failed(error)),
-        )
-        .finally(() => entry && this.#sending.delete(entry.serial));
-    });
+  /** Returns once the order is stored, and goes on sending it. If it throws, nothing was sent. */
+  async start(sender: string, move: Payment, maxTip: bigint) {
+    const order = await this.client.prepare(sender, move, { signal: AbortSignal.timeout(PREPARE_MS) });
+    void this.send(await this.store.add({ owner: this.owner, time: Date.now(), order: { ...order, move }, maxTip, state: 'sending' }));
   }
 
-  /** Sends a stored copy as it is, which cannot make it twice. */
-  async resend(entry: Entry) {
-    if (this.#sending.has(entry.serial)) return;
+  /** Sends an entry's order, unless this tab is doing so already. After any error but a refusal it stays as it is, and so is sent again. */
+  async send(entry: Entry) {
+    const key = this.keys.find(({ address }) => address === entry.order.sender);
+    if (!key || this.#sending.has(entry.serial)) return;
     this.#sending.add(entry.serial);
     try {
-      await this.client.deliver(entry.signed).then(
-        () => this.#record(entry),
-        (error) => this.#record(entry, error),
-      );
+      await this.client.sendOrder(key, new Order(entry.order), { maxTip: entry.maxTip });
+      await this.store.change(entry, { state: 'saved' });
+    } catch (error) {
+      if (!(error instanceof Refusal)) return;
+      await this.store.change(entry, error.reason === 'expired' ? { state: 'expired' } : { state: 'refused', refusal: error.reason });
     } finally {
       this.#sending.delete(entry.serial);
+      this.changed();
     }
-  }
-
-  // After any error but a refusal the entry stays as it is, and so is sent again.
-  async #record(entry: Entry, error?: unknown) {
-    if (!error) {
-      await this.store.change(entry, { state: 'saved' });
-    } else if (error instanceof Refusal && error.reason === 'expired') {
-      await new Promise((resolve) => setTimeout(resolve, REBID_MS));
-      await this.store.change(entry, { state: 'expired' });
-    } else if (error instanceof Refusal) {
-      await this.store.change(entry, { state: 'refused', refusal: error.reason });
-    }
-    this.changed();
   }
 
   /** Lists the moves to show, newest first, without waiting for the network. */
@@ -98,7 +66,7 @@ export class Outbox {
   /** Starts whatever is to be sent or asked for each entry, unless that is already under way. */
   follow(entries: Followed[]) {
     for (const entry of entries) {
-      if (entry.state === 'sending') void this.resend(entry);
+      if (entry.state === 'sending') void this.send(entry);
       if (this.#asking.has(entry.serial) || !this.#due(entry)) continue;
       this.#asking.add(entry.serial);
       this.#askedAt.set(entry.serial, Date.now());
@@ -108,17 +76,17 @@ export class Outbox {
     }
   }
 
-  #due({ serial, state, signed, verdict, withdrawal }: Followed): boolean {
-    if (state !== 'saved' || signed.move.kind === 'pay') return state === 'refused';
-    if (signed.move.kind === 'withdraw') return !withdrawal || !ended(withdrawal);
+  #due({ serial, state, order, verdict, withdrawal }: Followed): boolean {
+    if (state !== 'saved' || order.move.kind === 'pay') return state === 'refused';
+    if (order.move.kind === 'withdraw') return !withdrawal || !ended(withdrawal);
     const since = Date.now() - (this.#askedAt.get(serial) ?? 0);
     return !verdict || (!verdict.confirmed && since > RECHECK_MS);
   }
 
   async #ask(entry: Entry) {
-    const { move, height } = await this.client.ledger.move({ id: entry.signed.id });
+    const { move, height } = await this.client.ledger.move({ id: entry.order.id });
     if (!move) {
-      if (height >= entry.signed.expiry) await this.store.change(entry, { state: 'expired' });
+      if (height >= entry.order.expiry) await this.store.change(entry, { state: 'expired' });
       return;
     }
     if (entry.state !== 'saved') await this.store.change(entry, { state: 'saved' });
@@ -136,4 +104,4 @@ export class Outbox {
 }
 
 const ended = (w: Withdrawal) => Boolean(w.sale ?? w.settled);
-const awaited = (e: Entry) => e.state === 'saved' && e.signed.move.kind === 'withdraw' && !e.ended;
+const awaited = (e: Entry) => e.state === 'saved' && e.order.move.kind === 'withdraw' && !e.ended;

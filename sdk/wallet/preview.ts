@@ -1,6 +1,6 @@
 // What a move would cost and do, and why it should not be signed. Nothing here calls the network or touches the page.
 
-import { chooseBid, formatDollars as dollars } from '../src/index.js';
+import { chooseTip, formatDollars as dollars } from '../src/index.js';
 import type { Account, BalanceResponse, Constants, Epoch, Game, QuoteResponse, RatesResponse, StatusResponse } from '../src/index.js';
 import type { Entry, Payment } from './store.js';
 import { duration } from './words.js';
@@ -37,7 +37,7 @@ export interface Preview {
 
 export function preview(move: Payment, known: Known): Preview {
   const { constants, rates, account } = known.standing;
-  const { tip } = chooseBid({ constants, rates, sender: account }, move, known.maxTip);
+  const tip = chooseTip({ constants, rates, sender: account }, move, known.maxTip);
   const opens = move.kind === 'pay' && !known.recipientExists;
   const free = move.kind === 'withdraw' && tip === 0n && account?.freeWithdrawal;
   const fee = free ? 0n : constants.moveFee + (opens ? constants.accountFee : 0n);
@@ -67,10 +67,8 @@ function problem(move: Payment, { standing: { account }, recipientExists }: Know
 }
 
 function warnings(move: Payment, { inKestrel, entries }: Known): string[] {
-  const open = entries.filter((e) => e.signed.sender === e.owner && (e.state === 'sending' || e.state === 'refused'));
-  const leaving = open
-    .filter((e) => e.state === 'sending' && fromKestrel(e.signed.move))
-    .reduce((sum, e) => sum + e.signed.move.amount, 0n);
+  const open = entries.filter((e) => e.order.sender === e.owner && (e.state === 'sending' || e.state === 'refused'));
+  const leaving = open.filter((e) => e.state === 'sending' && fromKestrel(e.order.move)).reduce((sum, e) => sum + e.order.move.amount, 0n);
   const held = inKestrel?.unconfirmed?.balance ?? inKestrel?.balance;
   const offer = (move.kind === 'withdraw' && move.offer) || 0n;
   return [
@@ -79,7 +77,7 @@ function warnings(move: Payment, { inKestrel, entries }: Known): string[] {
       move.amount + leaving > held &&
       `This is an overdraft. You hold ${dollars(held)} in Kestrel${inKestrel?.unconfirmed ? '' : ' as of the last confirmed epoch'}` +
         `${leaving > 0n ? `, of which ${dollars(leaving)} is already being sent` : ''}, so Kestrel would reject it and no money would move.`,
-    open.some(({ signed: { move: m } }) => m.kind === move.kind && m.to === move.to && m.amount === move.amount) &&
+    open.some(({ order: { move: m } }) => m.kind === move.kind && m.to === move.to && m.amount === move.amount) &&
       'You have signed the same move already, and it could still be made. Signing another could pay twice.',
     offer > 100n + move.amount / 50n && `The provider’s price, ${dollars(offer)}, is unusually high for this amount.`,
   ].filter(isText);

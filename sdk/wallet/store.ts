@@ -1,18 +1,20 @@
-// What the page keeps in the browser: the key, and each move from before it is first sent. It is in IndexedDB,
+// What the page keeps in the browser: the key, and each order from before it is first sent. It is in IndexedDB,
 // because a write there can be awaited until it is on the disk, and is atomic among all the open tabs.
 
-import type { Move, Signed } from '../src/index.js';
+import type { Move, OrderFields } from '../src/index.js';
 
 /** The moves that the page makes. */
 export type Payment = Extract<Move, { to: string }>;
 
-/** One thing that the user asked for, and the newest copy that was signed for it. */
+/** One thing that the user asked for, and how it stands. */
 export interface Entry {
   serial: number;
   /** The address whose list it is in. Only play money has another sender. */
   owner: string;
   time: number;
-  signed: Signed & { move: Payment };
+  order: OrderFields & { id: string; move: Payment };
+  /** The most that it may tip. */
+  maxTip: bigint;
   /** A refused move can still be applied until it expires. The last two states are final. */
   state: 'sending' | 'refused' | 'expired' | 'saved';
   refusal?: string;
@@ -27,7 +29,7 @@ interface Settings {
   maxTip: bigint;
 }
 
-const VERSION = 1;
+const VERSION = 2;
 
 const result = <T>(request: IDBRequest<T>) =>
   new Promise<T>((resolve, reject) => {
@@ -41,9 +43,11 @@ export class Store {
   /** It fails, and changes nothing, if a newer page has written the database. */
   static async open(): Promise<Store> {
     const request = indexedDB.open('kestrel-wallet', VERSION);
-    request.onupgradeneeded = () => {
-      request.result.createObjectStore('settings');
-      request.result.createObjectStore('moves', { keyPath: 'serial', autoIncrement: true }).createIndex('list', ['signed.chain', 'owner']);
+    request.onupgradeneeded = ({ oldVersion }) => {
+      // The moves of version 1 are of chains that this page cannot use. The key is kept.
+      if (oldVersion === 0) request.result.createObjectStore('settings');
+      else request.result.deleteObjectStore('moves');
+      request.result.createObjectStore('moves', { keyPath: 'serial', autoIncrement: true }).createIndex('list', ['order.chain', 'owner']);
     };
     return new Store(await result(request));
   }
@@ -75,18 +79,11 @@ export class Store {
     return this.write('moves', async (table) => ({ ...entry, serial: (await result(table.add(entry))) as number }));
   }
 
-  /**
-   * Changes an entry, unless it holds another copy than `seen` does, or has been declared expired. So one tab
-   * cannot sign a move again while another tells the user that it was not made.
-   */
-  change(seen: Entry, changes: Partial<Entry>): Promise<Entry | undefined> {
+  /** Changes an entry. Once it is saved it stays so, since another tab may hear a refusal after that. */
+  change({ serial }: Entry, changes: Partial<Entry>): Promise<void> {
     return this.write('moves', async (table) => {
-      const now: Entry = await result(table.get(seen.serial));
-      if (now.signed.id !== seen.signed.id || now.state === 'expired') return undefined;
-      const next = { ...now, ...changes };
-      if (now.state === 'saved') next.state = 'saved'; // a refusal may be heard after a later success
-      table.put(next);
-      return next;
+      const now: Entry = await result(table.get(serial));
+      table.put({ ...now, ...changes, ...(now.state === 'saved' && { state: 'saved' }) });
     });
   }
 }

@@ -1,7 +1,9 @@
 package drill
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -51,21 +53,32 @@ func (s *stage) visit(ctx context.Context, addrs []string) error {
 	if err != nil {
 		return err
 	}
-	secret := load.Secret(s.Seed, rand.N(s.Accounts))
-	for expired := 0; ; expired++ {
-		e, err := c.Bid(ctx, secret, chain.Pay{To: chain.KeyOf(secret), Amount: 1}, expired)
-		reason := chain.Busy
-		for err == nil && reason == chain.Busy {
-			var receipts []chain.Receipt
-			if receipts, err = s.record.Submit(ctx, c, e.Encode()); len(receipts) > 0 {
-				reason = receipts[0].Reason
-			}
+	for {
+		secret := load.Secret(s.Seed, rand.N(s.Accounts))
+		o, err := c.Prepare(ctx, chain.KeyOf(secret), chain.Pay{To: chain.KeyOf(secret), Amount: 1})
+		if err == nil {
+			_, err = c.SendOrderWith(ctx, secret, o, func(ctx context.Context, e chain.Envelope) (chain.Receipt, error) {
+				return s.deliver(ctx, c, e)
+			})
 		}
-		if err != nil || reason == chain.OK || reason == chain.Duplicate {
+		// A refusal need not have reached the leader, so after one the visit goes on.
+		if _, refused := errors.AsType[chain.Reason](err); !refused {
 			return err
 		}
-		if reason != chain.Expired { // a refusal need not have reached the leader, so the visit goes on
-			secret, expired = load.Secret(s.Seed, rand.N(s.Accounts)), -1
+	}
+}
+
+// deliver is c.Deliver, with each answer recorded.
+func (s *stage) deliver(ctx context.Context, c *client.Client, e chain.Envelope) (chain.Receipt, error) {
+	for {
+		receipts, err := s.record.Submit(ctx, c, e.Encode())
+		switch {
+		case len(receipts) != 1:
+			return chain.Receipt{}, cmp.Or(err, errors.New("it got no receipt"))
+		case receipts[0].Saved():
+			return receipts[0], nil
+		case receipts[0].Reason != chain.Busy:
+			return receipts[0], receipts[0].Reason
 		}
 	}
 }

@@ -86,11 +86,11 @@ func (s *supervisor) withdrawForFree() error {
 }
 
 // sendUntilSaved does as a wallet does: it sends the withdrawal again while the
-// ledger is busy, and signs it again when it has expired. It returns the block that holds it.
+// ledger is busy, and orders it anew when it has expired. It returns the block that holds it.
 func (s *stage) sendUntilSaved(ctx context.Context, c *client.Client) (uint64, error) {
 	secret := s.pennilessUser()
 	for {
-		e, err := c.Bid(ctx, secret, chain.Withdraw{To: chain.KeyOf(secret), Amount: pennilessBalance}, 0)
+		e, err := c.Sign(ctx, secret, chain.Withdraw{To: chain.KeyOf(secret), Amount: pennilessBalance})
 		if err != nil {
 			return 0, err
 		}

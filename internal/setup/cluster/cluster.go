@@ -8,12 +8,14 @@
 //	validator1/  config.toml  genesis/  validator.key  data/
 //	provider1/   config.toml  genesis/  provider.key   data/
 //
+// With TLS, each also holds tls.crt, tls.key and perhaps ca.pem.
 // Beside them lie genesis/, for clients, and cluster.json, which lists the
 // daemons and is written last.
 package cluster
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -114,15 +116,26 @@ func stopAll(nodes []*Daemon) error {
 	return errors.Join(errs...)
 }
 
+// URL is where the daemon's public port is reached.
+func (n *Daemon) URL() string {
+	if n.TLS {
+		return "https://" + n.API
+	}
+	return client.URL(n.API)
+}
+
+// prober checks no certificate, since it only asks processes that this one has started whether they are up.
+var prober = &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: true}}
+
 // Ready asks the daemon whether it is ready.
 func (n *Daemon) Ready(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, client.URL(n.API)+"/readyz", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.URL()+"/readyz", nil)
 	if err != nil {
 		return false
 	}
-	answer, err := http.DefaultClient.Do(request)
+	answer, err := prober.Do(request)
 	if err != nil {
 		return false
 	}

@@ -28,6 +28,7 @@ type Daemon struct {
 	API     string `json:"api"`
 	Peer    string `json:"peer,omitempty"` // where the other replicas reach a replica
 	Door    string `json:"door,omitempty"` // where seats reach a replica
+	TLS     bool   `json:"tls,omitempty"`  // of its public port
 
 	// These take effect at the next start; see process.Options.
 	Log   string        `json:"-"`

@@ -44,6 +44,9 @@ func Init(dir string, p Plan, l Layout) (chain.ID, error) {
 	if err := l.complete(); err != nil {
 		return chain.ID{}, err
 	}
+	if err := l.secure(); err != nil {
+		return chain.ID{}, err
+	}
 	authority, err := l.Certify()
 	if err != nil {
 		return chain.ID{}, err

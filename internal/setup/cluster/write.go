@@ -32,6 +32,8 @@ const (
 	credentialsDir = "credentials"
 	keyFile        = "validator.key"
 	providerKey    = "provider.key"
+	tlsCertFile    = "tls.crt"
+	tlsKeyFile     = "tls.key"
 )
 
 // Layout says where a chain's daemons are to be found. Addresses are host:port.
@@ -46,6 +48,8 @@ type Layout struct {
 	ProviderKeys []ed25519.PrivateKey // one for each; the genesis must fund their accounts
 
 	Credentials []consensus.Credentials // of the replicas, from Certify
+	// TLS is nil if the public ports speak plain text, which clients take only on loopback.
+	TLS *TLS
 	// Exempt lists the callers that no daemon's public port limits.
 	Exempt []string
 	// PublicCores is every daemon's setting of that name.
@@ -88,6 +92,9 @@ func Write(dir string, g *genesis.Genesis, l Layout) error {
 	if err := genesisdir.Write(filepath.Join(dir, GenesisDir), g); err != nil {
 		return err
 	}
+	if w.ca() != "" {
+		w.keep(os.WriteFile(filepath.Join(dir, GenesisDir, CAFile), l.TLS.CA, 0o644))
+	}
 	for i, credentials := range l.Credentials {
 		w.writeReplica(i, credentials)
 	}
@@ -128,12 +135,31 @@ func (w *writer) route(from, to *Daemon, addr string) string {
 	return addr
 }
 
+// dialled is a daemon's public address as others must write it.
+func (w *writer) dialled(addr string) string {
+	if w.TLS != nil {
+		return "https://" + addr
+	}
+	return addr
+}
+
+// ca names the file with which a daemon checks the replicas' certificates, if it needs one.
+func (w *writer) ca() string {
+	if w.TLS == nil || w.TLS.CA == nil {
+		return ""
+	}
+	return CAFile
+}
+
 // public lets the pages that replicas and validators serve call every daemon.
 func (w *writer) public() daemon.Public {
 	p := daemon.Public{Exempt: w.Exempt, PublicCores: w.PublicCores}
+	if w.TLS != nil {
+		p.TLSCert, p.TLSKey = tlsCertFile, tlsKeyFile
+	}
 	for _, addr := range slices.Concat(w.Replicas, w.Validators) {
-		p.Origins = append(p.Origins, client.URL(addr))
-		if port, loopback := strings.CutPrefix(addr, "127.0.0.1:"); loopback {
+		p.Origins = append(p.Origins, client.URL(w.dialled(addr)))
+		if port, loopback := strings.CutPrefix(addr, "127.0.0.1:"); loopback && w.TLS == nil {
 			p.Origins = append(p.Origins, client.URL("localhost:"+port)) // which a browser takes for another site
 		}
 	}
@@ -143,11 +169,13 @@ func (w *writer) public() daemon.Public {
 func (w *writer) wallet() explorer.WalletConfig {
 	urls := func(addrs []string) (urls []string) {
 		for _, addr := range addrs {
-			urls = append(urls, client.URL(addr))
+			urls = append(urls, client.URL(w.dialled(addr)))
 		}
 		return urls
 	}
-	c := explorer.WalletConfig{WalletReplicas: urls(w.Replicas), WalletWatchers: urls(w.Validators), WalletProviders: urls(w.Providers)}
+	c := explorer.WalletConfig{
+		WalletChain: w.genesis.ID().String(), WalletReplicas: urls(w.Replicas), WalletWatchers: urls(w.Validators), WalletProviders: urls(w.Providers),
+	}
 	if w.Faucet != nil {
 		c.WalletFaucet = hex.EncodeToString(w.Faucet.Seed())
 	}
@@ -189,11 +217,11 @@ func (w *writer) writeValidator(i int) {
 
 func (w *writer) writeProvider(i int) {
 	replicas, n := w.cluster.Replicas, w.cluster.Providers[i]
-	config := provider.Config{Genesis: GenesisDir, Key: providerKey, DataDir: dataDir, Listen: listenAddr(n.API)}
+	config := provider.Config{Genesis: GenesisDir, Key: providerKey, DataDir: dataDir, Listen: listenAddr(n.API), CA: w.ca()}
 	config.Public = w.public()
 	for j := range replicas {
 		r := replicas[(i+j)%len(replicas)]
-		config.Replicas = append(config.Replicas, w.route(n, r, r.API))
+		config.Replicas = append(config.Replicas, w.dialled(w.route(n, r, r.API)))
 	}
 	w.writeNode(n, config)
 	w.keep(client.WriteKey(filepath.Join(w.dir, n.Name, providerKey), w.ProviderKeys[i]))
@@ -202,10 +230,26 @@ func (w *writer) writeProvider(i int) {
 func (w *writer) writeNode(n *Daemon, config any) {
 	dir := filepath.Join(w.dir, n.Name)
 	w.keep(linkFiles(filepath.Join(w.dir, GenesisDir), filepath.Join(dir, GenesisDir)))
+	if w.TLS != nil {
+		w.writeCertificate(n, dir)
+	}
 	text, err := toml.Marshal(config)
 	w.keep(err)
 	header := fmt.Sprintf("# Run with: kestrel %s --config %s\n# Every key is listed by: kestrel %[1]s --help\n\n", n.Command, configFile)
 	w.keep(os.WriteFile(filepath.Join(dir, configFile), append([]byte(header), text...), 0o644))
+}
+
+// writeCertificate also gives the daemon its own copy of the authority, since a genesis may be lost and fetched again.
+func (w *writer) writeCertificate(n *Daemon, dir string) {
+	host, _, _ := splitAddr(n.API)
+	c, err := w.TLS.certificateFor(host)
+	w.keep(err)
+	w.keep(os.WriteFile(filepath.Join(dir, tlsCertFile), c.Chain, 0o644))
+	w.keep(os.WriteFile(filepath.Join(dir, tlsKeyFile), c.Key, 0o600))
+	if w.ca() != "" {
+		w.keep(os.WriteFile(filepath.Join(dir, CAFile), w.TLS.CA, 0o644))
+	}
+	n.TLS = true
 }
 
 // linkFiles makes a directory with the same files as another. They are hard

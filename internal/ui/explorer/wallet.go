@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
 
@@ -12,6 +14,7 @@ import (
 // itself, so the node that serves it sees neither keys nor moves. Its sources are
 // in sdk/wallet, and web/wallet.js is built from them.
 type WalletConfig struct {
+	WalletChain     string   `toml:"wallet_chain,omitempty" json:"chain" placeholder:"ID" help:"The id of the only chain for which the wallet page signs."`
 	WalletReplicas  []string `toml:"wallet_replicas,omitempty" json:"replicas" placeholder:"URL" help:"Where the wallet page finds the replicas. Without them there is no wallet."`
 	WalletWatchers  []string `toml:"wallet_watchers,omitempty" json:"watchers" placeholder:"URL" help:"The watchers that the wallet page asks for balances and verdicts."`
 	WalletProviders []string `toml:"wallet_providers,omitempty" json:"providers" placeholder:"URL" help:"The providers that the wallet page asks for quotes."`
@@ -20,11 +23,17 @@ type WalletConfig struct {
 
 // CheckWallet reports a setting that is wrong.
 func (c WalletConfig) CheckWallet() error {
+	if err := new(chain.ID).UnmarshalText([]byte(c.WalletChain)); err != nil && len(c.WalletReplicas) > 0 {
+		return daemon.BadKey("wallet_chain", "%v; give the id that kestrel status shows", err)
+	}
 	for key, urls := range map[string][]string{
 		"wallet_replicas": c.WalletReplicas, "wallet_watchers": c.WalletWatchers, "wallet_providers": c.WalletProviders,
 	} {
 		for _, url := range urls {
 			if _, err := daemon.Origin(url); err != nil {
+				return daemon.BadKey(key, "%v", err)
+			}
+			if err := client.RefusePlainText(url); err != nil {
 				return daemon.BadKey(key, "%v", err)
 			}
 		}

@@ -8,7 +8,7 @@ import (
 )
 
 func TestTheWalletMayCallOnlyItsNodes(t *testing.T) {
-	c := WalletConfig{WalletReplicas: []string{"https://r.example"}, WalletProviders: []string{"https://p.example:7801"}}
+	c := WalletConfig{WalletChain: strings.Repeat("1", 64), WalletReplicas: []string{"https://r.example"}, WalletProviders: []string{"https://p.example:7801"}}
 	mux := http.NewServeMux()
 	New(t.Context(), Options{Wallet: c}).Mount(mux)
 	for path, end := range map[string]string{"/": "; connect-src 'self'", "/wallet": "; connect-src 'self' https://r.example https://p.example:7801"} {
@@ -19,7 +19,12 @@ func TestTheWalletMayCallOnlyItsNodes(t *testing.T) {
 			t.Errorf("%s: status %d, and the policy %q", path, w.Code, got)
 		}
 	}
-	if c.WalletWatchers = []string{"https://w.example *"}; c.CheckWallet() == nil {
-		t.Error("a setting can widen the policy")
+	for watcher, good := range map[string]bool{
+		"https://w.example": true, "http://127.0.0.1:7601": true, "https://w.example *": false, "http://w.example": false,
+	} {
+		c.WalletWatchers = []string{watcher}
+		if err := c.CheckWallet(); good != (err == nil) {
+			t.Errorf("with the watcher %s, the settings give %v", watcher, err)
+		}
 	}
 }

@@ -2,20 +2,15 @@ package wallet
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
-
-// advicePatience is how long a command waits for a quote or a balance that it can do without.
-const advicePatience = 3 * time.Second
 
 // leastMaxOffer is the limit on an offer for amounts so small that a hundredth of them is less.
 const leastMaxOffer = 25
@@ -27,18 +22,19 @@ func (w *Wallet) WithdrawFast(ctx context.Context, move chain.Withdraw, provider
 	if maxOffer == 0 {
 		maxOffer = max(move.Amount/100, leastMaxOffer)
 	}
-	withOffer := func(id chain.ID) chain.Move {
-		offer, whyNot := bestOffer(w.askQuotes(ctx, id, move.Amount, providers), move.Amount, maxOffer)
-		if move.Offer = offer; offer == 0 {
-			w.note("No provider will buy this withdrawal, so it will be paid in full in the usual way.\n%s"+
-				"This command waits for that, but the withdrawal goes on without it.", whyNot)
-		} else {
-			w.note("The price of a fast withdrawal is %s, so %s will arrive.", phrase.Dollars(offer), phrase.Dollars(move.Amount-offer))
-		}
-		return move
+	status, err := ask(ctx, w, w.Ledger.Status)
+	if err != nil {
+		return sentNothing(err)
 	}
-	move.Offer = maxOffer // the most that a move which an earlier run left may carry
-	return w.send(ctx, move, withOffer, func(receipt chain.Receipt) error { return w.Track(ctx, receipt.ID, true) })
+	offer, whyNot := bestOffer(w.askQuotes(ctx, status.ChainID(), move.Amount, providers), move.Amount, maxOffer)
+	move.Offer = offer
+	if offer == 0 {
+		w.note("No provider will buy this withdrawal, so it will be paid in full in the usual way.\n%s"+
+			"This command waits for that, but the withdrawal goes on without it.", whyNot)
+	} else {
+		w.note("The price of a fast withdrawal is %s, so %s will arrive.", phrase.Dollars(offer), phrase.Dollars(move.Amount-offer))
+	}
+	return w.Withdraw(ctx, move, true)
 }
 
 type quote struct {
@@ -84,29 +80,4 @@ func bestOffer(quotes []quote, amount, maxOffer uint64) (best uint64, whyNot str
 		}
 	}
 	return best, lines.String()
-}
-
-// warnOfOverdraft says so if a watcher expects Kestrel to reject a move. That is
-// only the watcher's word, so the move is still made unless its owner says no.
-func (w *Wallet) warnOfOverdraft(ctx context.Context, move chain.Move) error {
-	if kind := move.Kind(); kind != chain.KindWithdraw && kind != chain.KindTransfer || len(w.Watchers) == 0 {
-		return nil
-	}
-	brief := *w
-	brief.Timeout = min(w.Timeout, advicePatience)
-	var newest *api.UnconfirmedBalance
-	if account, err := brief.account(ctx, w.Key()); err == nil {
-		answer, _ := brief.inKestrel(ctx, account.Account) // without an answer, there is nothing to warn of
-		newest = answer.GetUnconfirmed()
-	}
-	_, amount := chain.Money(move)
-	if newest == nil || amount <= newest.Balance {
-		return nil
-	}
-	w.note("Warning: this is an overdraft. As of block %d, which is unconfirmed, the account holds %s in Kestrel, so Kestrel will reject %s.",
-		newest.Height, phrase.Dollars(newest.Balance), phrase.Dollars(amount))
-	if w.Confirm != nil && !w.Confirm(ctx, "Sign it all the same?") {
-		return errors.New("it would be an overdraft")
-	}
-	return nil
 }

@@ -5,17 +5,23 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
+
+// expiredKept is how long an order is remembered that expired unsaved. It is
+// counted by this machine's clock, which no answer can move.
+const expiredKept = 24 * time.Hour
 
 // Send makes a move, and reports what Kestrel made of it if a watcher knows.
 // A refusal or a rejection is reported, and is also the error.
 func (w *Wallet) Send(ctx context.Context, move chain.Move) error {
-	return w.send(ctx, move, nil, func(receipt chain.Receipt) error {
+	return w.send(ctx, move, w.atTheGoingRate, func(receipt chain.Receipt) error {
 		text := fmt.Sprintf("Saved in block %d.\n", receipt.Height)
 		var v verdict
 		if move.Kind().Message() {
@@ -27,38 +33,189 @@ func (w *Wallet) Send(ctx context.Context, move chain.Move) error {
 }
 
 // Withdraw sends a withdrawal, and then reports on it as Track does.
-func (w *Wallet) Withdraw(ctx context.Context, move chain.Withdraw, wait bool) error {
-	return w.send(ctx, move, nil, func(receipt chain.Receipt) error { return w.Track(ctx, receipt.ID, wait) })
+func (w *Wallet) Withdraw(ctx context.Context, move chain.Withdraw, untilFinal bool) error {
+	return w.send(ctx, move, w.atTheGoingRate, func(receipt chain.Receipt) error { return w.Track(ctx, receipt.ID, untilFinal) })
 }
 
-// send delivers a move, and tells its owner with report. Whatever cuts that
-// short, the move stays on disk, so that the same command can finish the job.
-// Unless complete is nil, it gives the move its last touches before it is first signed.
-func (w *Wallet) send(ctx context.Context, move chain.Move, complete func(chain.ID) chain.Move, report func(chain.Receipt) error) error {
-	s, receipt, err := w.resumeOrSign(ctx, move, complete)
-	if err != nil {
-		return fmt.Errorf("this run sent nothing: %w", err)
-	}
-	if w.PrintOnly {
-		return w.printRequest(s.Envelope)
-	}
-	defer s.release()
-	for expired := 1; !receipt.Saved(); expired++ {
-		if receipt, err = w.deliver(ctx, s); errors.Is(err, chain.Expired) {
-			err = w.signAgain(ctx, s, expired)
+// job is one command's order, on its way to a block.
+type job struct {
+	move   chain.Move
+	status *api.StatusResponse // as the command began
+
+	order    *kept         // locked; nil until it is resumed or made
+	earlier  chain.Receipt // of the order, if an earlier command had it saved
+	replaces *kept         // locked; an earlier order for the move that is said to have expired, or nil
+}
+
+func (j *job) release() {
+	for _, k := range []*kept{j.order, j.replaces} {
+		if k != nil {
+			k.release()
 		}
+	}
+}
+
+// A courier agrees a job's terms with the owner, and delivers its order.
+type courier func(context.Context, *job) (chain.Receipt, error)
+
+// send has a move delivered, and tells its owner with report. Whatever cuts that
+// short, the order stays on disk, so that the same command can finish the job.
+func (w *Wallet) send(ctx context.Context, move chain.Move, deliver courier, report func(chain.Receipt) error) error {
+	j := &job{move: move}
+	defer j.release()
+	if err := w.begin(ctx, j); err != nil {
+		return sentNothing(err)
+	}
+	receipt, err := j.earlier, error(nil)
+	if !receipt.Saved() {
+		receipt, err = deliver(ctx, j)
+	}
+	if err != nil || w.PrintOnly {
+		return err
+	}
+	receipt.Reason = chain.OK // It may have been a retry that learnt of it.
+	err = report(receipt)
+	if err != nil && !errors.Is(err, ErrRejected) {
+		return fmt.Errorf("the move is saved and goes on; run the same command again to follow it, or: kestrel status %s\n%w", receipt.ID, err)
+	}
+	if err := j.order.forget(); err != nil {
+		w.note("Delete %s, or the same command will report this move again and make no new one: %v", j.order.path, err)
+	}
+	return err
+}
+
+func sentNothing(err error) error { return fmt.Errorf("this run sent nothing: %w", err) }
+
+// begin makes sure of the chain, and looks for an order that an earlier command has left for the move.
+func (w *Wallet) begin(ctx context.Context, j *job) (err error) {
+	j.status, err = ask(ctx, w, w.Ledger.Status)
+	if err != nil || w.PrintOnly {
+		return err
+	}
+	id := j.status.ChainID()
+	if !w.Ledger.KnowsChain() {
+		pinned, err := pin(w.OrdersDir, id)
 		if err != nil {
+			return fmt.Errorf("%w; name another directory with --orders-dir", err)
+		} else if pinned != id {
+			return fmt.Errorf("the replica is of chain %s, but this key has been used on chain %s; if you mean to change, say so with --chain", id, pinned)
+		}
+	}
+	orders, err := listKept(w.OrdersDir)
+	if err != nil {
+		return fmt.Errorf("reading the orders that were made earlier: %w", err)
+	}
+	for _, k := range orders {
+		if k.Chain != id || k.Sender != w.Key() || j.order != nil {
+			continue
+		}
+		if err := w.revisit(ctx, j, k); err != nil {
 			return err
 		}
 	}
-	receipt.Reason = chain.OK // even if it was a retry that learnt of it
-	if err = report(receipt); err != nil && !errors.Is(err, ErrRejected) {
-		return fmt.Errorf("the move is saved and goes on; run the same command again to follow it, or: kestrel status %s\n%w", receipt.ID, err)
+	if j.order == nil && j.replaces != nil && !w.Anew && w.Confirm == nil {
+		return errExpired(j.replaces)
 	}
-	if err := s.forget(); err != nil {
-		w.note("Delete %s, or the same command will report this move again and make no new one: %v", s.path, err)
+	return nil
+}
+
+// revisit gives the job an earlier order that is for its move, and deletes one that expired long ago.
+func (w *Wallet) revisit(ctx context.Context, j *job, k *kept) error {
+	wanted, old := k.asksFor(j.move), time.Since(k.written) > expiredKept
+	if !wanted && !old {
+		return nil
 	}
-	return err
+	taken, err := k.take()
+	if !taken {
+		if wanted && err == nil {
+			w.note("Another command is making the same move, as %s. This one makes a second.", k.ID())
+		}
+		return err
+	}
+	defer func() {
+		if k != j.order && k != j.replaces {
+			k.release()
+		}
+	}()
+	answer, err := w.move(ctx, k.ID())
+	expired := err == nil && answer.Move == nil && answer.Height >= k.Expiry
+	switch {
+	case expired && old:
+		return k.forget()
+	case !wanted:
+	case err != nil:
+		return fmt.Errorf("looking up move %s, which an earlier run ordered: %w", k.ID(), err)
+	case expired:
+		j.replaces = cmp.Or(j.replaces, k)
+	case answer.Move != nil:
+		w.note("An earlier run already made this move, as %s, so no second one is made. For another, run the command again when this one has ended.", k.ID())
+		j.order, j.earlier = k, chain.Receipt{ID: k.ID(), Height: answer.Move.GetSaved().GetHeight()}
+	default:
+		w.note("An earlier run ordered this move, and it is not in a block. The same order is sent again, so it cannot be made twice.")
+		j.order = k
+	}
+	return nil
+}
+
+// errExpired leaves it to the owner to pay anew. If a script that retries could do that,
+// then whoever forged this one answer would be paid each time round.
+func errExpired(k *kept) error {
+	return fmt.Errorf("the replica says that order %s expired unsaved at block %d, so no money moved\n"+
+		"To make a new payment in its place, run the command again with --anew", k.ID(), k.Expiry)
+}
+
+// commit gives the job an order, on disk, unless it has one. No copy has been signed before this.
+func (w *Wallet) commit(ctx context.Context, j *job) error {
+	if j.order != nil {
+		j.order.Move = j.move
+		return nil
+	}
+	o, err := ask(ctx, w, func(ctx context.Context) (client.Order, error) { return w.Ledger.Prepare(ctx, w.Key(), j.move) })
+	switch {
+	case err != nil:
+		return err
+	case o.Chain != j.status.ChainID():
+		return fmt.Errorf("the replicas have named two chains, %s and %s", j.status.Chain, o.Chain)
+	case w.PrintOnly:
+		j.order = &kept{Order: o}
+		return nil
+	}
+	if j.replaces != nil {
+		if err := j.replaces.forget(); err != nil {
+			return fmt.Errorf("deleting the order that expired: %w", err)
+		}
+	}
+	k, err := keep(w.OrdersDir, o)
+	if err != nil {
+		return fmt.Errorf("keeping the order: %w; name another directory with --orders-dir", err)
+	}
+	j.order = k
+	return nil
+}
+
+// atTheGoingRate is the courier of every move but a fast withdrawal.
+func (w *Wallet) atTheGoingRate(ctx context.Context, j *job) (chain.Receipt, error) {
+	err := w.agree(ctx, j, w.usualTerms(j))
+	if err == nil {
+		err = w.commit(ctx, j)
+	}
+	if err != nil {
+		return chain.Receipt{}, sentNothing(err)
+	}
+	if w.PrintOnly {
+		e, err := ask(ctx, w, func(ctx context.Context) (chain.Envelope, error) { return w.Ledger.Bid(ctx, w.Secret, j.order.Order) })
+		if err != nil {
+			return chain.Receipt{}, err
+		}
+		return chain.Receipt{}, w.printRequest(e)
+	}
+	w.announce(j)
+	receipt, err := w.deliverPatiently(ctx, j.order.Order)
+	return receipt, w.explainFailure(j.order, receipt, err)
+}
+
+func (w *Wallet) announce(j *job) {
+	w.note("Sending %s,\nwith id %s.", describeMove(j.move), j.order.ID())
 }
 
 func (w *Wallet) printRequest(e chain.Envelope) error {
@@ -69,199 +226,60 @@ func (w *Wallet) printRequest(e chain.Envelope) error {
 	return err
 }
 
-// resumeOrSign returns the move to send, locked. That is an earlier one with the
-// same contents, if there is one that is saved or still could be. Otherwise it is
-// a fresh one, which until now has not left this process.
-func (w *Wallet) resumeOrSign(ctx context.Context, move chain.Move, complete func(chain.ID) chain.Move) (*signed, chain.Receipt, error) {
-	status, err := ask(ctx, w, w.Ledger.Status)
-	if err != nil {
-		return nil, chain.Receipt{}, err
-	}
-	if !w.PrintOnly {
-		if s, receipt, err := w.resume(ctx, status.ChainID(), move); s != nil || err != nil {
-			return s, receipt, err
-		}
-	}
-	if err := w.warnOfOverdraft(ctx, move); err != nil {
-		return nil, chain.Receipt{}, err
-	}
-	if complete != nil {
-		move = complete(status.ChainID())
-	}
-	s, err := w.sign(ctx, move, 0)
-	return s, chain.Receipt{}, err
-}
-
-// resume returns nil if no earlier command has left this move.
-func (w *Wallet) resume(ctx context.Context, id chain.ID, move chain.Move) (s *signed, receipt chain.Receipt, err error) {
-	kept, err := listSigned(w.SignedDir)
-	if err != nil {
-		return nil, receipt, fmt.Errorf("reading the moves that were signed earlier: %w", err)
-	}
-	for _, s := range kept {
-		wanted := s.makes(move)
-		if s.Chain != id || s.Sender != w.Key() || !wanted && s.Expiry > w.Ledger.Height() {
-			continue
-		}
-		if receipt, resumed, err := w.revisit(ctx, s, move); resumed || err != nil {
-			return s, receipt, err
-		}
-	}
-	return nil, receipt, nil
-}
-
-// sign bids for a move, of which so many copies have expired, and keeps it unless it is only to be printed.
-func (w *Wallet) sign(ctx context.Context, move chain.Move, expired int) (*signed, error) {
-	e, err := ask(ctx, w, func(ctx context.Context) (chain.Envelope, error) {
-		e, err := w.Ledger.Bid(ctx, w.Secret, move, expired)
-		if err != nil || !w.PrintOnly {
-			return e, err
-		}
-		lasting, err := w.Ledger.Sign(ctx, w.Secret, move) // since nobody will sign it again
-		lasting.Tip = e.Tip
-		return lasting.Sign(w.Secret), err
-	})
-	if err != nil || w.PrintOnly {
-		return &signed{Envelope: e}, err
-	}
-	s, err := keepSigned(w.SignedDir, e)
-	if err != nil {
-		return nil, fmt.Errorf("keeping the signed move: %w; name a directory with --signed-dir", err)
-	}
-	return s, nil
-}
-
-// signAgain replaces a move that the ledger has refused as expired, and so can never apply.
-func (w *Wallet) signAgain(ctx context.Context, s *signed, expired int) error {
-	if !w.Ledger.Trusted() {
-		return s.unproven()
-	}
-	w.note("It expired unsaved at block %d, so it is signed again.", s.Expiry)
-	err := s.forget()
-	var next *signed
-	if err == nil {
-		next, err = w.sign(ctx, s.Moves[0], expired)
-	}
-	if err != nil {
-		return fmt.Errorf("the move was not made, and it is safe to run the command again: %w", err)
-	}
-	s.release()
-	*s = *next
-	return nil
-}
-
-func (s *signed) unproven() error {
-	return fmt.Errorf("%w\nRun the command again with TLS (--ca, or https:// addresses), or with --trust-network. Move %s is kept until then",
-		client.ErrUnproven, s.id())
-}
-
-func offerOf(move chain.Move) uint64 {
-	withdrawal, _ := move.(chain.Withdraw)
-	return withdrawal.Offer
-}
-
-// revisit asks the ledger about a move that an earlier command left, and deletes
-// it if it has expired unsaved. If it is resumed, it stays locked.
-func (w *Wallet) revisit(ctx context.Context, s *signed, move chain.Move) (receipt chain.Receipt, resumed bool, err error) {
-	wanted := s.makes(move)
-	if taken, err := s.take(); !taken {
-		if wanted && err == nil {
-			w.note("Another command is making the same move, as %s. This one makes a second.", s.id())
-		}
-		return receipt, false, err
-	}
-	defer func() {
-		if !resumed {
-			s.release()
-		}
-	}()
-	answer, err := w.move(ctx, s.id())
-	expired := err == nil && answer.Move == nil && answer.Height >= s.Expiry
+// explainFailure says what the owner can do about an order that was sent, and is not known to be saved.
+func (w *Wallet) explainFailure(k *kept, receipt chain.Receipt, err error) error {
+	reason, refused := errors.AsType[chain.Reason](err)
 	switch {
-	case err != nil && wanted:
-		return receipt, false, fmt.Errorf("looking up move %s, which an earlier run signed: %w", s.id(), err)
-	case expired && w.Ledger.Trusted():
-		if wanted {
-			w.note("An earlier run signed this as %s, which expired unsaved at block %d. It is safe to send again.", s.id(), s.Expiry)
-		}
-		return receipt, false, s.forget()
-	case !wanted:
-		return receipt, false, nil
-	case expired:
-		return receipt, false, s.unproven()
-	case answer.Move != nil:
-		w.note("An earlier run already made this move, as %s, so no second one is made. For another, run the command again when this one has ended.", s.id())
-	case offerOf(s.Moves[0]) > offerOf(move):
-		return receipt, false, fmt.Errorf("an earlier run signed this withdrawal with an offer of %s, which could be saved up to block %d; run this command again after that",
-			phrase.Dollars(offerOf(s.Moves[0])), s.Expiry)
-	default:
-		w.note("An earlier run signed this move, and it is not in a block. The same one is sent again, so it cannot be made twice.")
+	case err == nil:
+		return nil
+	case !refused:
+		return fmt.Errorf("move %s may or may not be saved, up to block %d: %w\n"+
+			"Run exactly the same command again. It will send this same order, which is kept in %s, and will not make a second",
+			k.ID(), k.Expiry, err, w.OrdersDir)
+	case reason == chain.Expired:
+		return errors.Join(errExpired(k), w.report(receipt, ""))
+	case reason == chain.UnknownAccount:
+		err = fmt.Errorf("%w; anyone who has one can open another with kestrel pay", err)
+	case reason == chain.NoFunds && k.Move.Kind() == chain.KindWithdraw:
+		err = fmt.Errorf("%w; an account has one free withdrawal in each epoch, so try again in the next", err)
 	}
-	return chain.Receipt{ID: s.id(), Height: answer.Move.GetSaved().GetHeight()}, true, nil
-}
-
-func (w *Wallet) deliver(ctx context.Context, s *signed) (chain.Receipt, error) {
-	to, amount := chain.Money(s.Moves[0])
-	m := &api.Move{Kind: s.Moves[0].Kind().String(), Amount: amount}
-	if to != (chain.Key{}) {
-		m.To = to.String()
-	}
-	w.note("Sending %s,\nwith id %s.", describe(m), s.id())
-	if s.Tip > 0 {
-		w.note("Blocks are crowded, so it carries a tip of %s.", phrase.Dollars(s.Tip))
-	}
-	receipt, err := w.deliverPatiently(ctx, s)
-	if reason, refused := errors.AsType[chain.Reason](err); reason == chain.Expired {
-		return receipt, err
-	} else if refused {
-		if reason == chain.UnknownAccount {
-			err = fmt.Errorf("%w; anyone who has one can open another with kestrel pay", err)
-		} else if reason == chain.NoFunds && s.Moves[0].Kind() == chain.KindWithdraw {
-			err = fmt.Errorf("%w; an account has one free withdrawal in each epoch, so try again in the next", err)
-		}
-		return receipt, errors.Join(fmt.Errorf("refused as %w", err), w.report(receipt, ""))
-	} else if err != nil {
-		return receipt, fmt.Errorf("move %s may or may not be saved, up to block %d: %w\n"+
-			"Run exactly the same command again. It will send this same move, which is kept in %s, and will not make a second",
-			s.id(), s.Expiry, err, w.SignedDir)
-	}
-	return receipt, nil
+	return errors.Join(fmt.Errorf("refused as %w\nThe order holds until block %d, and the same command sends it again", err, k.Expiry), w.report(receipt, ""))
 }
 
 // deliverPatiently goes on past the timeout for as long as the ledger says that
-// it is crowded. A move that cannot meet the rate may have to wait for an hour.
-func (w *Wallet) deliverPatiently(ctx context.Context, s *signed) (chain.Receipt, error) {
-	for told := false; ; told = true {
-		limited, cancel := context.WithTimeout(ctx, w.Timeout)
-		receipt, err := w.Ledger.Deliver(limited, s.Envelope)
-		cancel()
-		if !errors.Is(err, context.DeadlineExceeded) {
-			return receipt, err
+// it is crowded. A move that cannot meet the rate may have to wait until it expires.
+func (w *Wallet) deliverPatiently(ctx context.Context, o client.Order) (chain.Receipt, error) {
+	sending, giveUp := context.WithCancelCause(ctx)
+	watched := make(chan struct{})
+	go func() {
+		defer close(watched)
+		giveUp(w.awaitCalm(sending))
+	}()
+	receipt, err := w.Ledger.SendOrderWith(sending, w.Secret, o, func(ctx context.Context, e chain.Envelope) (chain.Receipt, error) {
+		if e.Tip > 0 {
+			w.note("Blocks are crowded, so it is signed with a tip of %s.", phrase.Dollars(e.Tip))
 		}
-		rates, _ := ask(ctx, w, w.Ledger.Rates) // a ledger that does not answer gives no reason to wait
+		return w.Ledger.Deliver(ctx, e)
+	})
+	giveUp(nil)
+	<-watched
+	if errors.Is(err, context.Canceled) && ctx.Err() == nil {
+		err = fmt.Errorf("%w (%w)", context.Cause(sending), err)
+	}
+	return receipt, err
+}
+
+// awaitCalm returns once the timeout has passed and crowding no longer explains the wait.
+func (w *Wallet) awaitCalm(ctx context.Context) error {
+	for told := false; wait.For(ctx, w.Timeout); told = true {
+		rates, _ := ask(ctx, w, w.Ledger.Rates) // A ledger that does not answer gives no reason to wait.
 		if rates.GetSlot() == 0 {
-			return receipt, err
+			break
 		}
 		if !told {
 			w.note("It is waiting its turn, and this command keeps trying. To skip the queue takes a tip of %s, from the ledger balance and within --max-tip.",
 				phrase.Dollars(rates.Slot))
 		}
 	}
-}
-
-var nouns = map[string]string{
-	"pay": "a payment", "withdraw": "a withdrawal", "unstake": "a return of stake", "pay_page": "the payout of a page", "prove": "a proof",
-	"buy": "a purchase of withdrawals",
-}
-
-// describe writes, for example, "a transfer of $25.00 to kes1...".
-func describe(m *api.Move) string {
-	text := cmp.Or(nouns[m.Kind], "a "+m.Kind)
-	if m.Amount > 0 {
-		text += " of " + phrase.Dollars(m.Amount)
-	}
-	if m.To != "" {
-		text += " to " + m.To
-	}
-	return text
+	return fmt.Errorf("no answer came within %s", w.Timeout)
 }

@@ -125,8 +125,8 @@ func (w *Wallet) Track(ctx context.Context, id chain.MoveID, untilFinal bool) er
 	m := answer.Move
 	if m == nil {
 		return fmt.Errorf("no block up to %d holds a move with id %s\n"+
-			"It may still be saved until its expiry, so signing another could pay twice. "+
-			"If a kestrel command sent it, run that again: it sends the same move, and signs a new one only after the expiry", answer.Height, id)
+			"It may still be saved until its expiry, so ordering another could pay twice. "+
+			"If a kestrel command sent it, run that again: it sends the same order, and makes no second", answer.Height, id)
 	}
 	text := fmt.Sprintf("Move %s\nis %s,\nfrom %s,\nsaved at %s", m.Id, describe(m), m.Sender, moment(m.Saved))
 	switch {

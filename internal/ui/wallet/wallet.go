@@ -1,6 +1,6 @@
 // Package wallet is what the users' commands do and print. Each method makes a
 // few calls, and reports them in sentences or as JSON, one value to a line. The
-// only state that it keeps is the moves whose fate is not yet known (signed.go).
+// only state that it keeps is the orders whose fate is not yet known (orders.go).
 package wallet
 
 import (
@@ -26,8 +26,10 @@ type Wallet struct {
 	Watchers []string
 	Dialling []client.Option    // for the watchers
 	Secret   ed25519.PrivateKey // nil if it only reads
-	// SignedDir keeps each move that is signed, until its fate is known.
-	SignedDir string
+	// OrdersDir keeps each order until its fate is known, and the id of their chain.
+	OrdersDir string
+	// Anew allows a new order in place of one that is said to have expired unsaved.
+	Anew bool
 	// Timeout bounds each call, but not the wait for a payout.
 	Timeout time.Duration
 
@@ -35,7 +37,7 @@ type Wallet struct {
 	// Notes takes the sentences that must be seen even beside JSON.
 	Notes io.Writer
 	JSON  bool
-	// Confirm, unless it is nil, puts a question to the wallet's owner.
+	// Confirm, unless it is nil, puts a question to the wallet's owner. Nothing is signed without a yes.
 	Confirm func(ctx context.Context, question string) bool
 	// PrintOnly prints each signed request, as the body for curl, and sends none.
 	PrintOnly bool
@@ -78,7 +80,19 @@ func (w *Wallet) PayPage(ctx context.Context, epoch uint64, number uint32) error
 	if err != nil {
 		return err
 	}
-	return w.Send(ctx, move)
+	// A page is paid once whoever sends it, and costs its sender nothing. So no order is kept, and nobody is asked.
+	e, err := ask(ctx, w, func(ctx context.Context) (chain.Envelope, error) { return w.Ledger.Sign(ctx, w.Secret, move) })
+	if err != nil {
+		return err
+	}
+	if w.PrintOnly {
+		return w.printRequest(e)
+	}
+	receipt, err := ask(ctx, w, func(ctx context.Context) (chain.Receipt, error) { return w.Ledger.Deliver(ctx, e) })
+	if err != nil {
+		return fmt.Errorf("paying the page: %w", err)
+	}
+	return w.report(receipt, fmt.Sprintf("Saved in block %d.\n", receipt.Height))
 }
 
 func (w *Wallet) account(ctx context.Context, key chain.Key) (*api.AccountResponse, error) {

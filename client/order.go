@@ -1,0 +1,130 @@
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+)
+
+// Order is one thing that a user wants done once. It holds all that a move's id
+// covers, so every envelope that is signed for it has the same id, whatever its tip.
+// The ledger applies an id once. An order can therefore be sent any number of times,
+// by any number of processes, and no answer, true or forged, can make it pay twice.
+//
+// Store it, as JSON, before it is first sent. It holds no secret and no signature.
+type Order struct {
+	Chain  chain.ID
+	Sender chain.Key
+	Expiry uint64 // the last height at which it may be applied
+	Salt   uint64
+	Move   chain.Move // a user's move
+}
+
+// Prepare makes a new order, which lasts half a move's lifetime. It sends nothing.
+func (c *Client) Prepare(ctx context.Context, sender chain.Key, move chain.Move) (Order, error) {
+	status, err := c.Status(ctx)
+	if err != nil {
+		return Order{}, err
+	}
+	expiry := status.Height + 1 + status.Constants.GetMoveLifetime()/2
+	return Order{Chain: status.ChainID(), Sender: sender, Expiry: expiry, Salt: rand.Uint64(), Move: move}, nil
+}
+
+// ID is the id of every move that is signed for the order.
+func (o Order) ID() chain.MoveID {
+	return chain.Entry{Sender: o.Sender, Expiry: o.Expiry, Salt: o.Salt, Move: o.Move}.ID(o.Chain)
+}
+
+// Sign signs the order with a tip. The secret must be its sender's.
+func (o Order) Sign(secret ed25519.PrivateKey, tip uint64) chain.Envelope {
+	return chain.Envelope{Chain: o.Chain, Expiry: o.Expiry, Salt: o.Salt, Tip: tip, Moves: []chain.Move{o.Move}}.Sign(secret)
+}
+
+const orderFormat = 1
+
+// orderJSON is an order as both clients store it. The id is there for people to look
+// up, and shows whether the rest has been damaged, which would make it another order.
+type orderJSON struct {
+	Format int          `json:"format"`
+	ID     chain.MoveID `json:"id"`
+	Chain  chain.ID     `json:"chain"`
+	Sender chain.Key    `json:"sender"`
+	Expiry uint64       `json:"expiry,string"`
+	Salt   uint64       `json:"salt,string"`
+	Move   moveJSON     `json:"move"`
+}
+
+// moveJSON has the fields of every user's move. Those that a kind lacks are nil.
+type moveJSON struct {
+	Kind      string     `json:"kind"`
+	To        *chain.Key `json:"to,omitempty"`
+	Amount    *uint64    `json:"amount,omitempty,string"`
+	Allowance *uint32    `json:"allowance,omitempty,string"`
+	Argument  *uint64    `json:"argument,omitempty,string"`
+	Seed      *uint64    `json:"seed,omitempty,string"`
+}
+
+// MarshalJSON implements json.Marshaler. It leaves out the price of a fast exit, as the id does.
+func (o Order) MarshalJSON() ([]byte, error) {
+	to, amount := chain.Money(o.Move)
+	var move moveJSON
+	switch m := o.Move.(type) {
+	case chain.Pay, chain.Deposit, chain.Transfer, chain.Withdraw:
+		move = moveJSON{To: &to, Amount: &amount}
+	case chain.Stake, chain.Unstake:
+		move = moveJSON{Amount: &amount}
+	case chain.Call:
+		move = moveJSON{Allowance: &m.Allowance, Argument: &m.Argument, Seed: &m.Seed}
+	default:
+		return nil, fmt.Errorf("an order cannot hold a %T", o.Move)
+	}
+	move.Kind = o.Move.Kind().String()
+	return json.Marshal(orderJSON{orderFormat, o.ID(), o.Chain, o.Sender, o.Expiry, o.Salt, move})
+}
+
+// UnmarshalJSON implements json.Unmarshaler. It refuses an order that has been changed.
+func (o *Order) UnmarshalJSON(text []byte) error {
+	var stored orderJSON
+	err := json.Unmarshal(text, &stored)
+	if stored.Format != 0 && stored.Format != orderFormat {
+		return wire.CheckVersion("the order", stored.Format, orderFormat)
+	}
+	if err != nil {
+		return fmt.Errorf("reading an order: %w", err)
+	}
+	read := Order{stored.Chain, stored.Sender, stored.Expiry, stored.Salt, stored.Move.move()}
+	if read.Move == nil || read.ID() != stored.ID {
+		return errors.New("the order does not match its id")
+	}
+	*o = read
+	return nil
+}
+
+// move is nil for a kind that no order can hold.
+func (m moveJSON) move() chain.Move {
+	to, amount := orZero(m.To), orZero(m.Amount)
+	for _, move := range []chain.Move{
+		chain.Pay{To: to, Amount: amount}, chain.Deposit{To: to, Amount: amount},
+		chain.Transfer{To: to, Amount: amount}, chain.Withdraw{To: to, Amount: amount},
+		chain.Stake{Amount: amount}, chain.Unstake{Amount: amount},
+		chain.Call{Allowance: orZero(m.Allowance), Argument: orZero(m.Argument), Seed: orZero(m.Seed)},
+	} {
+		if move.Kind().String() == m.Kind {
+			return move
+		}
+	}
+	return nil
+}
+
+func orZero[T any](p *T) (value T) {
+	if p != nil {
+		value = *p
+	}
+	return value
+}

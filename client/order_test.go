@@ -1,0 +1,118 @@
+package client_test
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"reflect"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+)
+
+var payer = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+
+func orderOf(move chain.Move) client.Order {
+	return client.Order{Chain: chain.ID{1}, Sender: chain.KeyOf(payer), Expiry: 500, Salt: 1<<63 + 1, Move: move}
+}
+
+func TestAnOrderIsReadBackWholeOrNotAtAll(t *testing.T) {
+	to := chain.KeyOf(payer)
+	for _, move := range []chain.Move{
+		chain.Pay{To: to, Amount: 77}, chain.Deposit{To: to, Amount: 77}, chain.Transfer{To: to, Amount: 77}, chain.Withdraw{To: to, Amount: 77},
+		chain.Stake{Amount: 77}, chain.Unstake{Amount: 77}, chain.Call{Allowance: 77, Seed: 2},
+	} {
+		var read client.Order
+		text, err := json.Marshal(orderOf(move))
+		if err := errors.Join(err, json.Unmarshal(text, &read)); err != nil || !reflect.DeepEqual(read, orderOf(move)) {
+			t.Errorf("%s is read as %+v: %v", text, read, err)
+		}
+		for old, changed := range map[string]string{`"77"`: `"78"`, `"500"`: `"501"`, `"salt"`: `"pepper"`, `"kind":"`: `"kind":"x`} {
+			if json.Unmarshal([]byte(strings.Replace(string(text), old, changed, 1)), &read) == nil {
+				t.Errorf("a %s is read with %s in place of %s", move.Kind(), changed, old)
+			}
+		}
+	}
+}
+
+func TestAReceiptForAnotherMoveIsNotBelieved(t *testing.T) {
+	r := &scripted{answers: make(chan chain.Receipt, 1)}
+	r.answers <- chain.Receipt{ID: chain.MoveID{1}, Height: 4}
+	if got, err := dial(t, r).Deliver(t.Context(), orderOf(chain.Stake{}).Sign(payer, 0)); err == nil || got.Saved() {
+		t.Errorf("got %v, %v", got, err)
+	}
+}
+
+// crowded is a ledger whose going rate the test sets.
+type crowded struct {
+	scripted
+	rate atomic.Uint64
+}
+
+func (*crowded) Status(context.Context, *api.StatusRequest) (*api.StatusResponse, error) {
+	return &api.StatusResponse{Constants: &api.Constants{BlockTimeNs: uint64(time.Millisecond)}}, nil
+}
+
+func (*crowded) Account(context.Context, *api.AccountRequest) (*api.AccountResponse, error) {
+	return &api.AccountResponse{Account: &api.Account{Balance: 50, FreeWithdrawal: true}}, nil
+}
+
+func (l *crowded) Rates(context.Context, *api.RatesRequest) (*api.RatesResponse, error) {
+	return &api.RatesResponse{Slot: l.rate.Load()}, nil
+}
+
+func TestAnOrderIsSignedAgainAsTheRateMoves(t *testing.T) {
+	for name, c := range map[string]struct {
+		rates   []uint64 // as each bid is chosen
+		refused uint64   // a tip that the ledger refuses
+		tips    []uint64
+	}{
+		"it is outbid twice":             {[]uint64{2, 3, 4}, 99, []uint64{2, 3, 8}},
+		"it can no longer meet the rate": {[]uint64{2, 51}, 99, []uint64{2, 0}},
+		"the higher bid is refused":      {[]uint64{2, 3, 3}, 3, []uint64{2, 3, 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ledger, o := new(crowded), orderOf(chain.Withdraw{Amount: 9})
+			ledger.rate.Store(c.rates[0])
+			var tips []uint64
+			_, err := dial(t, ledger).SendOrderWith(t.Context(), payer, o, func(ctx context.Context, e chain.Envelope) (chain.Receipt, error) {
+				if e.Entries()[0].ID(e.Chain) != o.ID() {
+					t.Error("a bid has another id")
+				}
+				tips = append(tips, e.Tip)
+				switch {
+				case len(tips) == len(c.rates):
+					return chain.Receipt{Height: 1}, nil
+				case e.Tip == c.refused:
+					return chain.Receipt{}, chain.NoFunds
+				}
+				ledger.rate.Store(c.rates[len(tips)])
+				<-ctx.Done()
+				return chain.Receipt{}, ctx.Err()
+			})
+			if err != nil || !slices.Equal(tips, c.tips) {
+				t.Errorf("it bid %v, and returned %v", tips, err)
+			}
+		})
+	}
+}
+
+func TestARedirectionDoesNotLeadIntoPlainText(t *testing.T) {
+	server := httptest.NewUnstartedServer(http.RedirectHandler("http://192.0.2.1/", http.StatusTemporaryRedirect))
+	server.Config.Protocols = client.NewTransport().Protocols
+	server.Start()
+	defer server.Close()
+	if _, err := client.DialWatcher(server.URL).Status(t.Context()); err == nil || !strings.Contains(err.Error(), "without TLS") {
+		t.Errorf("the call gives %v", err)
+	}
+}
