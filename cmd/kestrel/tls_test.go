@@ -35,7 +35,7 @@ func TestNothingIsSentInPlainTextToAnotherMachine(t *testing.T) {
 	term := startChain(t)
 	// These addresses lead to this machine, but a client cannot know that.
 	term.fail("kestrel withdraw 1 --replicas http://0.0.0.0:${KESTREL_REPLICAS##*:}", "not dialled without TLS")
-	term.fail("kestrel withdraw 1 --timeout 1s --replicas 0.0.0.0:${KESTREL_REPLICAS##*:}", "sent nothing", "HTTPS client")
+	term.fail("kestrel withdraw 1 --timeout 1s --replicas 0.0.0.0:${KESTREL_REPLICAS##*:}", "sent nothing", "https://0.0.0.0")
 	term.fail("kestrel balance --watchers http://0.0.0.0:${KESTREL_WATCHERS##*:}", "not dialled without TLS")
 }
 
