@@ -211,13 +211,13 @@ describe('a devnet', { timeout: 300_000 }, () => {
         headers: { 'Content-Type': 'application/proto' },
       });
     };
-    const [order, tips] = [await client.prepare(key.address, pay(treasury, 1n)), []];
+    const [order, tips] = [await client.prepare(key.address, { kind: 'deposit', to: key.address, amount: 1n }), []];
     await new Client({ ...options, fetch: misled })
       .sendOrder(key, order, { maxTip: 10n, onBid: (tip) => tips.push(tip) })
       .finally(() => (done = true));
     await Promise.all(queues);
     assert.ok(tips[0] === 0n && tips[1] > 2n && tips.every((tip) => tip <= 10n), `${tips}`);
-    assert.ok(tips.includes(1_00n - 2n - (await account(key)).balance)); // One payment, its fee and one of the tips.
+    assert.ok(tips.includes(1_00n - 2n - (await account(key)).balance)); // One deposit, its fee and one of the tips.
   });
 
   test('pays each payment once while the replica in use is paused, and the leader is killed', async () => {
