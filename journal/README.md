@@ -29,7 +29,9 @@ replaced says so at its top. The terms are in [the glossary](../docs/glossary.md
 - [refusals](refusals.md): checks that cannot write, records that name their epoch, a short escrow, and an epoch that stays open.
 - [snapshots](snapshots.md): room for 8 million accounts, and four slow things that held the blocks' lock.
 - [replica](replica.md): when a refusal is true, and what broke under load.
-- [door](door.md): pulling the seats' moves, so that overload cannot make a tick.
+- [rounds](rounds.md): the ledger asks, on one clock, and no block waits for a seat.
+- [knock](knock.md): admitting a seat for one hash, with no clock and no list of the replicas' keys.
+- [door](door.md): the seats' port that rounds replaced, which pulled the moves that seats offered.
 - [scale](scale.md): 200 seats in three sites, where sending cost more than reading, and 200 processes on one machine.
 - [public-port](public-port.md): one account for each host, in place of eight limiters.
 - [replication](replication.md): carrying 9 MiB blocks on Raft.
