@@ -87,6 +87,22 @@ func (m *Message) Chain() chain.Message {
 	}
 }
 
+// NewQuote is q in the schema's form.
+func NewQuote(q chain.Quote) *Quote {
+	return &Quote{
+		Provider: q.Provider.String(), Seller: uint32(q.Seller), Price: q.Price, Height: q.Height, Block: q.Block.String(),
+		Expiry: q.Expiry, Cover: q.Cover, Floor: q.Floor, Signature: q.Signature[:],
+	}
+}
+
+// Chain is the inverse of NewQuote. It does not check the signature.
+func (q *Quote) Chain() (chain.Quote, error) {
+	c := chain.Quote{Seller: chain.Account(q.Seller), Price: q.Price, Height: q.Height, Expiry: q.Expiry, Cover: q.Cover, Floor: q.Floor}
+	copy(c.Signature[:], q.Signature)
+	err := errors.Join(c.Provider.UnmarshalText([]byte(q.Provider)), c.Block.UnmarshalText([]byte(q.Block)))
+	return c, err
+}
+
 // Close is how the epoch closed. It fails if the epoch is still open.
 func (e *Epoch) Close() (chain.Close, error) {
 	c := chain.Close{Epoch: e.Number, Messages: e.Messages, Withdrawals: e.Withdrawals}
@@ -139,8 +155,7 @@ func NewVerdict(status uint32, epoch uint64, confirmed bool) *VerdictResponse {
 
 // Differs reports whether w holds news for someone who has seen old, which may be nil.
 func (w *Withdrawal) Differs(old *Withdrawal) bool {
-	return w.Stage != old.GetStage() || w.Overdue != old.GetOverdue() ||
-		(w.Expected == nil) != (old.GetExpected() == nil) || (w.Sale == nil) != (old.GetSale() == nil)
+	return w.Stage != old.GetStage() || w.Overdue != old.GetOverdue() || (w.Expected == nil) != (old.GetExpected() == nil)
 }
 
 // ChainID is the chain's id. It is zero if the answer is malformed.

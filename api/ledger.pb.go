@@ -1240,8 +1240,10 @@ type Account struct {
 	Seat    *Seat  `protobuf:"bytes,4,opt,name=seat,proto3" json:"seat,omitempty"`
 	// Whether it still has the open epoch's free withdrawal: its first without a tip.
 	FreeWithdrawal bool `protobuf:"varint,5,opt,name=free_withdrawal,json=freeWithdrawal,proto3" json:"free_withdrawal,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// What it has paid as a provider, for the withdrawals of epochs that are not yet paid in full.
+	Exposure      uint64 `protobuf:"varint,6,opt,name=exposure,proto3" json:"exposure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
@@ -1307,6 +1309,13 @@ func (x *Account) GetFreeWithdrawal() bool {
 		return x.FreeWithdrawal
 	}
 	return false
+}
+
+func (x *Account) GetExposure() uint64 {
+	if x != nil {
+		return x.Exposure
+	}
+	return 0
 }
 
 type Seat struct {
@@ -2722,12 +2731,8 @@ type Withdrawal struct {
 	// The latest block has passed, or its epoch is kept from closing because
 	// validators are late with an earlier one. Why says which.
 	Overdue bool `protobuf:"varint,17,opt,name=overdue,proto3" json:"overdue,omitempty"`
-	// What its sender will give up to have the recipient paid at once, and the last
-	// block in which anyone can buy it. Both are 0 if it made no offer.
-	Offer      uint64 `protobuf:"varint,18,opt,name=offer,proto3" json:"offer,omitempty"`
-	OfferUntil uint64 `protobuf:"varint,19,opt,name=offer_until,json=offerUntil,proto3" json:"offer_until,omitempty"`
-	// Set once it has been bought. The recipient then has the money for good, and
-	// the stage and the times above concern only the buyer.
+	// Set if it was bought, which happens in the block that saves it. The recipient then
+	// has the money for good, and the stage and the times above concern only the buyer.
 	Sale          *Sale `protobuf:"bytes,20,opt,name=sale,proto3" json:"sale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2882,20 +2887,6 @@ func (x *Withdrawal) GetOverdue() bool {
 	return false
 }
 
-func (x *Withdrawal) GetOffer() uint64 {
-	if x != nil {
-		return x.Offer
-	}
-	return 0
-}
-
-func (x *Withdrawal) GetOfferUntil() uint64 {
-	if x != nil {
-		return x.OfferUntil
-	}
-	return 0
-}
-
 func (x *Withdrawal) GetSale() *Sale {
 	if x != nil {
 		return x.Sale
@@ -2907,9 +2898,11 @@ func (x *Withdrawal) GetSale() *Sale {
 type Sale struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Buyer string                 `protobuf:"bytes,1,opt,name=buyer,proto3" json:"buyer,omitempty"`
-	// What the buyer paid the recipient: the amount, less the offer.
-	Price         uint64  `protobuf:"varint,2,opt,name=price,proto3" json:"price,omitempty"`
-	Bought        *Moment `protobuf:"bytes,3,opt,name=bought,proto3" json:"bought,omitempty"`
+	// What the buyer paid.
+	Price uint64 `protobuf:"varint,2,opt,name=price,proto3" json:"price,omitempty"`
+	// What the recipient got: the price, less the move's fee and tip. Show this, and not the
+	// withdrawal's amount, which can be anything if the sender is its own buyer.
+	Arrived       uint64 `protobuf:"varint,3,opt,name=arrived,proto3" json:"arrived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2958,11 +2951,11 @@ func (x *Sale) GetPrice() uint64 {
 	return 0
 }
 
-func (x *Sale) GetBought() *Moment {
+func (x *Sale) GetArrived() uint64 {
 	if x != nil {
-		return x.Bought
+		return x.Arrived
 	}
-	return nil
+	return 0
 }
 
 type PaymentsRequest struct {
@@ -3446,13 +3439,14 @@ const file_ledger_proto_rawDesc = "" +
 	"\x02by\"X\n" +
 	"\x0fAccountResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12-\n" +
-	"\aaccount\x18\x02 \x01(\v2\x13.kestrel.v1.AccountR\aaccount\"\x9a\x01\n" +
+	"\aaccount\x18\x02 \x01(\v2\x13.kestrel.v1.AccountR\aaccount\"\xb6\x01\n" +
 	"\aAccount\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x18\n" +
 	"\abalance\x18\x03 \x01(\x04R\abalance\x12$\n" +
 	"\x04seat\x18\x04 \x01(\v2\x10.kestrel.v1.SeatR\x04seat\x12'\n" +
-	"\x0ffree_withdrawal\x18\x05 \x01(\bR\x0efreeWithdrawal\"t\n" +
+	"\x0ffree_withdrawal\x18\x05 \x01(\bR\x0efreeWithdrawal\x12\x1a\n" +
+	"\bexposure\x18\x06 \x01(\x04R\bexposure\"t\n" +
 	"\x04Seat\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +
@@ -3554,7 +3548,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x13WithdrawalsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x128\n" +
 	"\vwithdrawals\x18\x02 \x03(\v2\x16.kestrel.v1.WithdrawalR\vwithdrawals\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"\x80\x05\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"\xc9\x04\n" +
 	"\n" +
 	"Withdrawal\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
@@ -3574,15 +3568,12 @@ const file_ledger_proto_rawDesc = "" +
 	"\asettled\x18\x0e \x01(\v2\x12.kestrel.v1.MomentR\asettled\x12.\n" +
 	"\bexpected\x18\x0f \x01(\v2\x12.kestrel.v1.MomentR\bexpected\x12*\n" +
 	"\x06latest\x18\x10 \x01(\v2\x12.kestrel.v1.MomentR\x06latest\x12\x18\n" +
-	"\aoverdue\x18\x11 \x01(\bR\aoverdue\x12\x14\n" +
-	"\x05offer\x18\x12 \x01(\x04R\x05offer\x12\x1f\n" +
-	"\voffer_until\x18\x13 \x01(\x04R\n" +
-	"offerUntil\x12$\n" +
-	"\x04sale\x18\x14 \x01(\v2\x10.kestrel.v1.SaleR\x04sale\"^\n" +
+	"\aoverdue\x18\x11 \x01(\bR\aoverdue\x12$\n" +
+	"\x04sale\x18\x14 \x01(\v2\x10.kestrel.v1.SaleR\x04sale\"L\n" +
 	"\x04Sale\x12\x14\n" +
 	"\x05buyer\x18\x01 \x01(\tR\x05buyer\x12\x14\n" +
-	"\x05price\x18\x02 \x01(\x04R\x05price\x12*\n" +
-	"\x06bought\x18\x03 \x01(\v2\x12.kestrel.v1.MomentR\x06bought\"O\n" +
+	"\x05price\x18\x02 \x01(\x04R\x05price\x12\x18\n" +
+	"\aarrived\x18\x03 \x01(\x04R\aarrived\"O\n" +
 	"\x0fPaymentsRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x14\n" +
@@ -3723,43 +3714,42 @@ var file_ledger_proto_depIdxs = []int32{
 	44, // 23: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
 	44, // 24: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
 	38, // 25: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
-	44, // 26: kestrel.v1.Sale.bought:type_name -> kestrel.v1.Moment
-	41, // 27: kestrel.v1.PaymentsResponse.payments:type_name -> kestrel.v1.Payment
-	44, // 28: kestrel.v1.Payment.paid:type_name -> kestrel.v1.Moment
-	45, // 29: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
-	1,  // 30: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
-	4,  // 31: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
-	6,  // 32: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
-	10, // 33: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
-	13, // 34: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
-	17, // 35: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
-	19, // 36: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
-	22, // 37: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
-	26, // 38: kestrel.v1.Ledger.Inbox:input_type -> kestrel.v1.InboxRequest
-	29, // 39: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
-	33, // 40: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
-	35, // 41: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
-	39, // 42: kestrel.v1.Ledger.Payments:input_type -> kestrel.v1.PaymentsRequest
-	42, // 43: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
-	2,  // 44: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
-	5,  // 45: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
-	7,  // 46: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
-	11, // 47: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
-	14, // 48: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
-	18, // 49: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
-	20, // 50: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
-	23, // 51: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
-	27, // 52: kestrel.v1.Ledger.Inbox:output_type -> kestrel.v1.InboxResponse
-	30, // 53: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
-	34, // 54: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
-	36, // 55: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
-	40, // 56: kestrel.v1.Ledger.Payments:output_type -> kestrel.v1.PaymentsResponse
-	43, // 57: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
-	44, // [44:58] is the sub-list for method output_type
-	30, // [30:44] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	41, // 26: kestrel.v1.PaymentsResponse.payments:type_name -> kestrel.v1.Payment
+	44, // 27: kestrel.v1.Payment.paid:type_name -> kestrel.v1.Moment
+	45, // 28: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
+	1,  // 29: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
+	4,  // 30: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
+	6,  // 31: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
+	10, // 32: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
+	13, // 33: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
+	17, // 34: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
+	19, // 35: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
+	22, // 36: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
+	26, // 37: kestrel.v1.Ledger.Inbox:input_type -> kestrel.v1.InboxRequest
+	29, // 38: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
+	33, // 39: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
+	35, // 40: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
+	39, // 41: kestrel.v1.Ledger.Payments:input_type -> kestrel.v1.PaymentsRequest
+	42, // 42: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
+	2,  // 43: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
+	5,  // 44: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
+	7,  // 45: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
+	11, // 46: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
+	14, // 47: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
+	18, // 48: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
+	20, // 49: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
+	23, // 50: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
+	27, // 51: kestrel.v1.Ledger.Inbox:output_type -> kestrel.v1.InboxResponse
+	30, // 52: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
+	34, // 53: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
+	36, // 54: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
+	40, // 55: kestrel.v1.Ledger.Payments:output_type -> kestrel.v1.PaymentsResponse
+	43, // 56: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
+	43, // [43:57] is the sub-list for method output_type
+	29, // [29:43] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }

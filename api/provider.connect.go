@@ -40,7 +40,7 @@ const (
 
 // ProviderClient is a client for the kestrel.v1.Provider service.
 type ProviderClient interface {
-	// Quote says what offer a withdrawal must carry for this provider to buy it.
+	// Quote signs an order to buy one account's withdrawal of one amount.
 	Quote(context.Context, *QuoteRequest) (*QuoteResponse, error)
 	// Book says how the provider stands, and is answered at any time.
 	Book(context.Context, *BookRequest) (*BookResponse, error)
@@ -98,7 +98,7 @@ func (c *providerClient) Book(ctx context.Context, req *BookRequest) (*BookRespo
 
 // ProviderHandler is an implementation of the kestrel.v1.Provider service.
 type ProviderHandler interface {
-	// Quote says what offer a withdrawal must carry for this provider to buy it.
+	// Quote signs an order to buy one account's withdrawal of one amount.
 	Quote(context.Context, *QuoteRequest) (*QuoteResponse, error)
 	// Book says how the provider stands, and is answered at any time.
 	Book(context.Context, *BookRequest) (*BookResponse, error)

@@ -26,7 +26,9 @@ type QuoteRequest struct {
 	// The chain's id, from the ledger's Status.
 	Chain string `protobuf:"bytes,1,opt,name=chain,proto3" json:"chain,omitempty"`
 	// Of the withdrawal, in cents.
-	Amount        uint64 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	Amount uint64 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	// The index of the withdrawal's sender, from the ledger's Account.
+	Seller        uint32 `protobuf:"varint,3,opt,name=seller,proto3" json:"seller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -75,13 +77,22 @@ func (x *QuoteRequest) GetAmount() uint64 {
 	return 0
 }
 
+func (x *QuoteRequest) GetSeller() uint32 {
+	if x != nil {
+		return x.Seller
+	}
+	return 0
+}
+
 type QuoteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The least offer that it takes. The recipient gets the amount, less this.
-	Offer uint64 `protobuf:"varint,1,opt,name=offer,proto3" json:"offer,omitempty"`
-	// Whether it would buy such a withdrawal now; if not, a sentence on why.
-	Available     bool   `protobuf:"varint,2,opt,name=available,proto3" json:"available,omitempty"`
-	Why           string `protobuf:"bytes,3,opt,name=why,proto3" json:"why,omitempty"`
+	// Left out if it will not buy, and then why is a sentence that says so.
+	Quote *Quote `protobuf:"bytes,1,opt,name=quote,proto3" json:"quote,omitempty"`
+	Why   string `protobuf:"bytes,2,opt,name=why,proto3" json:"why,omitempty"`
+	// The reason is that the seller holds less than the amount in Kestrel.
+	Overdraft bool `protobuf:"varint,3,opt,name=overdraft,proto3" json:"overdraft,omitempty"`
+	// The last block that it has executed.
+	Height        uint64 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -116,18 +127,11 @@ func (*QuoteResponse) Descriptor() ([]byte, []int) {
 	return file_provider_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *QuoteResponse) GetOffer() uint64 {
+func (x *QuoteResponse) GetQuote() *Quote {
 	if x != nil {
-		return x.Offer
+		return x.Quote
 	}
-	return 0
-}
-
-func (x *QuoteResponse) GetAvailable() bool {
-	if x != nil {
-		return x.Available
-	}
-	return false
+	return nil
 }
 
 func (x *QuoteResponse) GetWhy() string {
@@ -135,6 +139,135 @@ func (x *QuoteResponse) GetWhy() string {
 		return x.Why
 	}
 	return ""
+}
+
+func (x *QuoteResponse) GetOverdraft() bool {
+	if x != nil {
+		return x.Overdraft
+	}
+	return false
+}
+
+func (x *QuoteResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+// Quote goes into a withdrawal as it is. Check its signature first, since a withdrawal
+// with a forged quote is refused whole. docs/api.md gives the bytes.
+type Quote struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Provider string                 `protobuf:"bytes,1,opt,name=provider,proto3" json:"provider,omitempty"`
+	Seller   uint32                 `protobuf:"varint,2,opt,name=seller,proto3" json:"seller,omitempty"`
+	// What the provider pays. The recipient gets this, less the move's fee and tip.
+	Price uint64 `protobuf:"varint,3,opt,name=price,proto3" json:"price,omitempty"`
+	// The height and the hash of the block on which it rests.
+	Height uint64 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
+	Block  string `protobuf:"bytes,5,opt,name=block,proto3" json:"block,omitempty"`
+	// The last height at which it may be used.
+	Expiry uint64 `protobuf:"varint,6,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	// It holds while all that the seller has sent since that block, with this withdrawal, is
+	// within the cover, and the provider has at least the floor left on the ledger after paying.
+	Cover         uint64 `protobuf:"varint,7,opt,name=cover,proto3" json:"cover,omitempty"`
+	Floor         uint64 `protobuf:"varint,8,opt,name=floor,proto3" json:"floor,omitempty"`
+	Signature     []byte `protobuf:"bytes,9,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Quote) Reset() {
+	*x = Quote{}
+	mi := &file_provider_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Quote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Quote) ProtoMessage() {}
+
+func (x *Quote) ProtoReflect() protoreflect.Message {
+	mi := &file_provider_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Quote.ProtoReflect.Descriptor instead.
+func (*Quote) Descriptor() ([]byte, []int) {
+	return file_provider_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Quote) GetProvider() string {
+	if x != nil {
+		return x.Provider
+	}
+	return ""
+}
+
+func (x *Quote) GetSeller() uint32 {
+	if x != nil {
+		return x.Seller
+	}
+	return 0
+}
+
+func (x *Quote) GetPrice() uint64 {
+	if x != nil {
+		return x.Price
+	}
+	return 0
+}
+
+func (x *Quote) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *Quote) GetBlock() string {
+	if x != nil {
+		return x.Block
+	}
+	return ""
+}
+
+func (x *Quote) GetExpiry() uint64 {
+	if x != nil {
+		return x.Expiry
+	}
+	return 0
+}
+
+func (x *Quote) GetCover() uint64 {
+	if x != nil {
+		return x.Cover
+	}
+	return 0
+}
+
+func (x *Quote) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+func (x *Quote) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
 }
 
 type BookRequest struct {
@@ -145,7 +278,7 @@ type BookRequest struct {
 
 func (x *BookRequest) Reset() {
 	*x = BookRequest{}
-	mi := &file_provider_proto_msgTypes[2]
+	mi := &file_provider_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -157,7 +290,7 @@ func (x *BookRequest) String() string {
 func (*BookRequest) ProtoMessage() {}
 
 func (x *BookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_provider_proto_msgTypes[2]
+	mi := &file_provider_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -170,7 +303,7 @@ func (x *BookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookRequest.ProtoReflect.Descriptor instead.
 func (*BookRequest) Descriptor() ([]byte, []int) {
-	return file_provider_proto_rawDescGZIP(), []int{2}
+	return file_provider_proto_rawDescGZIP(), []int{3}
 }
 
 type BookResponse struct {
@@ -182,18 +315,15 @@ type BookResponse struct {
 	// Whether it is buying; if not, a sentence on why.
 	Buying bool   `protobuf:"varint,4,opt,name=buying,proto3" json:"buying,omitempty"`
 	Why    string `protobuf:"bytes,5,opt,name=why,proto3" json:"why,omitempty"`
-	// Its price for a withdrawal is flat_fee, plus fee_bps ten-thousandths of the amount, rounded up.
-	FlatFee uint64 `protobuf:"varint,6,opt,name=flat_fee,json=flatFee,proto3" json:"flat_fee,omitempty"`
-	FeeBps  uint64 `protobuf:"varint,7,opt,name=fee_bps,json=feeBps,proto3" json:"fee_bps,omitempty"`
+	// What it keeps of a withdrawal is flat_fee, plus some ten-thousandths of the amount:
+	// fee_bps while it has all its capital, rising to dry_fee_bps as that runs out.
+	FlatFee   uint64 `protobuf:"varint,6,opt,name=flat_fee,json=flatFee,proto3" json:"flat_fee,omitempty"`
+	FeeBps    uint64 `protobuf:"varint,7,opt,name=fee_bps,json=feeBps,proto3" json:"fee_bps,omitempty"`
+	DryFeeBps uint64 `protobuf:"varint,10,opt,name=dry_fee_bps,json=dryFeeBps,proto3" json:"dry_fee_bps,omitempty"`
 	// On the ledger.
 	Balance uint64 `protobuf:"varint,8,opt,name=balance,proto3" json:"balance,omitempty"`
-	// What it has paid for withdrawals that the escrow has yet to pay, and its limit on that; 0 is no limit.
-	Exposure    uint64 `protobuf:"varint,9,opt,name=exposure,proto3" json:"exposure,omitempty"`
-	MaxExposure uint64 `protobuf:"varint,10,opt,name=max_exposure,json=maxExposure,proto3" json:"max_exposure,omitempty"`
-	// The dearest withdrawal that it could buy now.
-	Capacity uint64 `protobuf:"varint,11,opt,name=capacity,proto3" json:"capacity,omitempty"`
-	// What it is owed, oldest epoch first.
-	Owed []*Owed `protobuf:"bytes,12,rep,name=owed,proto3" json:"owed,omitempty"`
+	// What it has paid for withdrawals that the escrow has yet to pay.
+	Exposure uint64 `protobuf:"varint,9,opt,name=exposure,proto3" json:"exposure,omitempty"`
 	// The build that it runs, as `kestrel --version` prints it.
 	Version       string `protobuf:"bytes,40,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -202,7 +332,7 @@ type BookResponse struct {
 
 func (x *BookResponse) Reset() {
 	*x = BookResponse{}
-	mi := &file_provider_proto_msgTypes[3]
+	mi := &file_provider_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -214,7 +344,7 @@ func (x *BookResponse) String() string {
 func (*BookResponse) ProtoMessage() {}
 
 func (x *BookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_provider_proto_msgTypes[3]
+	mi := &file_provider_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -227,7 +357,7 @@ func (x *BookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BookResponse.ProtoReflect.Descriptor instead.
 func (*BookResponse) Descriptor() ([]byte, []int) {
-	return file_provider_proto_rawDescGZIP(), []int{3}
+	return file_provider_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BookResponse) GetChain() string {
@@ -279,6 +409,13 @@ func (x *BookResponse) GetFeeBps() uint64 {
 	return 0
 }
 
+func (x *BookResponse) GetDryFeeBps() uint64 {
+	if x != nil {
+		return x.DryFeeBps
+	}
+	return 0
+}
+
 func (x *BookResponse) GetBalance() uint64 {
 	if x != nil {
 		return x.Balance
@@ -293,27 +430,6 @@ func (x *BookResponse) GetExposure() uint64 {
 	return 0
 }
 
-func (x *BookResponse) GetMaxExposure() uint64 {
-	if x != nil {
-		return x.MaxExposure
-	}
-	return 0
-}
-
-func (x *BookResponse) GetCapacity() uint64 {
-	if x != nil {
-		return x.Capacity
-	}
-	return 0
-}
-
-func (x *BookResponse) GetOwed() []*Owed {
-	if x != nil {
-		return x.Owed
-	}
-	return nil
-}
-
 func (x *BookResponse) GetVersion() string {
 	if x != nil {
 		return x.Version
@@ -321,90 +437,32 @@ func (x *BookResponse) GetVersion() string {
 	return ""
 }
 
-// Owed sums up the withdrawals of one epoch that a provider has bought, and that await their pages.
-type Owed struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Epoch       uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Withdrawals uint64                 `protobuf:"varint,2,opt,name=withdrawals,proto3" json:"withdrawals,omitempty"`
-	// What it paid for them, and what the escrow will pay it.
-	Price         uint64 `protobuf:"varint,3,opt,name=price,proto3" json:"price,omitempty"`
-	Amount        uint64 `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Owed) Reset() {
-	*x = Owed{}
-	mi := &file_provider_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Owed) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Owed) ProtoMessage() {}
-
-func (x *Owed) ProtoReflect() protoreflect.Message {
-	mi := &file_provider_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Owed.ProtoReflect.Descriptor instead.
-func (*Owed) Descriptor() ([]byte, []int) {
-	return file_provider_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *Owed) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *Owed) GetWithdrawals() uint64 {
-	if x != nil {
-		return x.Withdrawals
-	}
-	return 0
-}
-
-func (x *Owed) GetPrice() uint64 {
-	if x != nil {
-		return x.Price
-	}
-	return 0
-}
-
-func (x *Owed) GetAmount() uint64 {
-	if x != nil {
-		return x.Amount
-	}
-	return 0
-}
-
 var File_provider_proto protoreflect.FileDescriptor
 
 const file_provider_proto_rawDesc = "" +
 	"\n" +
 	"\x0eprovider.proto\x12\n" +
-	"kestrel.v1\"<\n" +
+	"kestrel.v1\"T\n" +
 	"\fQuoteRequest\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x04R\x06amount\"U\n" +
-	"\rQuoteResponse\x12\x14\n" +
-	"\x05offer\x18\x01 \x01(\x04R\x05offer\x12\x1c\n" +
-	"\tavailable\x18\x02 \x01(\bR\tavailable\x12\x10\n" +
-	"\x03why\x18\x03 \x01(\tR\x03why\"\r\n" +
-	"\vBookRequest\"\xe1\x02\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12\x16\n" +
+	"\x06seller\x18\x03 \x01(\rR\x06seller\"\x80\x01\n" +
+	"\rQuoteResponse\x12'\n" +
+	"\x05quote\x18\x01 \x01(\v2\x11.kestrel.v1.QuoteR\x05quote\x12\x10\n" +
+	"\x03why\x18\x02 \x01(\tR\x03why\x12\x1c\n" +
+	"\toverdraft\x18\x03 \x01(\bR\toverdraft\x12\x16\n" +
+	"\x06height\x18\x04 \x01(\x04R\x06height\"\xe1\x01\n" +
+	"\x05Quote\x12\x1a\n" +
+	"\bprovider\x18\x01 \x01(\tR\bprovider\x12\x16\n" +
+	"\x06seller\x18\x02 \x01(\rR\x06seller\x12\x14\n" +
+	"\x05price\x18\x03 \x01(\x04R\x05price\x12\x16\n" +
+	"\x06height\x18\x04 \x01(\x04R\x06height\x12\x14\n" +
+	"\x05block\x18\x05 \x01(\tR\x05block\x12\x16\n" +
+	"\x06expiry\x18\x06 \x01(\x04R\x06expiry\x12\x14\n" +
+	"\x05cover\x18\a \x01(\x04R\x05cover\x12\x14\n" +
+	"\x05floor\x18\b \x01(\x04R\x05floor\x12\x1c\n" +
+	"\tsignature\x18\t \x01(\fR\tsignature\"\r\n" +
+	"\vBookRequest\"\x9c\x02\n" +
 	"\fBookResponse\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
@@ -412,19 +470,12 @@ const file_provider_proto_rawDesc = "" +
 	"\x06buying\x18\x04 \x01(\bR\x06buying\x12\x10\n" +
 	"\x03why\x18\x05 \x01(\tR\x03why\x12\x19\n" +
 	"\bflat_fee\x18\x06 \x01(\x04R\aflatFee\x12\x17\n" +
-	"\afee_bps\x18\a \x01(\x04R\x06feeBps\x12\x18\n" +
+	"\afee_bps\x18\a \x01(\x04R\x06feeBps\x12\x1e\n" +
+	"\vdry_fee_bps\x18\n" +
+	" \x01(\x04R\tdryFeeBps\x12\x18\n" +
 	"\abalance\x18\b \x01(\x04R\abalance\x12\x1a\n" +
-	"\bexposure\x18\t \x01(\x04R\bexposure\x12!\n" +
-	"\fmax_exposure\x18\n" +
-	" \x01(\x04R\vmaxExposure\x12\x1a\n" +
-	"\bcapacity\x18\v \x01(\x04R\bcapacity\x12$\n" +
-	"\x04owed\x18\f \x03(\v2\x10.kestrel.v1.OwedR\x04owed\x12\x18\n" +
-	"\aversion\x18( \x01(\tR\aversion\"l\n" +
-	"\x04Owed\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12 \n" +
-	"\vwithdrawals\x18\x02 \x01(\x04R\vwithdrawals\x12\x14\n" +
-	"\x05price\x18\x03 \x01(\x04R\x05price\x12\x16\n" +
-	"\x06amount\x18\x04 \x01(\x04R\x06amount2\x83\x01\n" +
+	"\bexposure\x18\t \x01(\x04R\bexposure\x12\x18\n" +
+	"\aversion\x18( \x01(\tR\aversion2\x83\x01\n" +
 	"\bProvider\x12<\n" +
 	"\x05Quote\x12\x18.kestrel.v1.QuoteRequest\x1a\x19.kestrel.v1.QuoteResponse\x129\n" +
 	"\x04Book\x12\x17.kestrel.v1.BookRequest\x1a\x18.kestrel.v1.BookResponseB'Z%github.com/kestrel-bridge/kestrel/apib\x06proto3"
@@ -445,16 +496,16 @@ var file_provider_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_provider_proto_goTypes = []any{
 	(*QuoteRequest)(nil),  // 0: kestrel.v1.QuoteRequest
 	(*QuoteResponse)(nil), // 1: kestrel.v1.QuoteResponse
-	(*BookRequest)(nil),   // 2: kestrel.v1.BookRequest
-	(*BookResponse)(nil),  // 3: kestrel.v1.BookResponse
-	(*Owed)(nil),          // 4: kestrel.v1.Owed
+	(*Quote)(nil),         // 2: kestrel.v1.Quote
+	(*BookRequest)(nil),   // 3: kestrel.v1.BookRequest
+	(*BookResponse)(nil),  // 4: kestrel.v1.BookResponse
 }
 var file_provider_proto_depIdxs = []int32{
-	4, // 0: kestrel.v1.BookResponse.owed:type_name -> kestrel.v1.Owed
+	2, // 0: kestrel.v1.QuoteResponse.quote:type_name -> kestrel.v1.Quote
 	0, // 1: kestrel.v1.Provider.Quote:input_type -> kestrel.v1.QuoteRequest
-	2, // 2: kestrel.v1.Provider.Book:input_type -> kestrel.v1.BookRequest
+	3, // 2: kestrel.v1.Provider.Book:input_type -> kestrel.v1.BookRequest
 	1, // 3: kestrel.v1.Provider.Quote:output_type -> kestrel.v1.QuoteResponse
-	3, // 4: kestrel.v1.Provider.Book:output_type -> kestrel.v1.BookResponse
+	4, // 4: kestrel.v1.Provider.Book:output_type -> kestrel.v1.BookResponse
 	3, // [3:5] is the sub-list for method output_type
 	1, // [1:3] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name

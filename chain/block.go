@@ -41,8 +41,7 @@ type Outcome struct {
 	FirstWithdrawal uint32    // and how many of those were withdrawals
 	Messages        []Message // one for each entry whose kind is a message, in order
 
-	Offers []Offer // made by those of the messages that are withdrawals
-	Sales  []Sale
+	Sales []Sale // one for each entry that carries quotes, in order
 
 	Game      GameChanges
 	Payouts   []Payout
@@ -120,7 +119,7 @@ func (b *Block) Verify() error {
 }
 
 // blockVersion is the first byte of an encoded block. No hash covers it.
-const blockVersion = 2
+const blockVersion = 3
 
 // Encode is the block as it is stored and served.
 func (b *Block) Encode() []byte {
@@ -161,8 +160,7 @@ func bodySize(entries []Entry) int {
 }
 
 func (o *Outcome) size() int {
-	return 768 + o.Game.size() + abi.MessageSize*len(o.Messages) + payoutSize*len(o.Payouts) +
-		offerSize*len(o.Offers) + SaleSize*len(o.Sales)
+	return 768 + o.Game.size() + abi.MessageSize*len(o.Messages) + payoutSize*len(o.Payouts) + SaleSize*len(o.Sales)
 }
 
 func (h Header) write(w *wire.Writer) {
@@ -180,7 +178,6 @@ func (o *Outcome) write(w *wire.Writer) {
 	w.U32(o.FirstMessage)
 	w.U32(o.FirstWithdrawal)
 	wire.WriteList(w, o.Messages, func(m Message, w *wire.Writer) { w.B32(m.Chunk()) })
-	wire.WriteList(w, o.Offers, Offer.write)
 	wire.WriteList(w, o.Sales, WriteSale)
 	o.Game.write(w)
 	wire.WriteList(w, o.Payouts, func(p Payout, w *wire.Writer) {
@@ -215,7 +212,7 @@ func (o *Outcome) write(w *wire.Writer) {
 func readOutcome(r *wire.Reader) Outcome {
 	o := Outcome{Epoch: r.U64(), FirstMessage: r.U32(), FirstWithdrawal: r.U32()}
 	o.Messages = wire.ReadList(r, abi.MessageSize, func(r *wire.Reader) Message { return ParseMessage(r.B32()) })
-	o.Offers, o.Sales = wire.ReadList(r, offerSize, readOffer), wire.ReadList(r, SaleSize, ReadSale)
+	o.Sales = wire.ReadList(r, SaleSize, ReadSale)
 	o.Game = readGameChanges(r)
 	o.Payouts = wire.ReadList(r, payoutSize, func(r *wire.Reader) Payout {
 		return Payout{r.U64(), r.U32(), Record{r.U32(), Account(r.U32()), r.U64()}, Account(r.U32())}

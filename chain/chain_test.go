@@ -16,11 +16,11 @@ var (
 	secret = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	here   = chain.ID{1}
 	node   = chain.Node{Epoch: 1, Start: 2, Height: 3, Base: chain.Base{4}, Span: chain.Span{5}}
+	quote  = chain.Quote{Seller: 1, Price: 2, Height: 3, Block: chain.Hash{4}, Expiry: 5, Cover: 6, Floor: 7}
 	moves  = []chain.Move{
 		chain.Pay{To: chain.Key{1}, Amount: 2}, chain.Stake{Amount: 3}, chain.Unstake{Amount: 4},
 		chain.Deposit{To: chain.Key{5}, Amount: 6}, chain.Transfer{To: chain.Key{7}, Amount: 8},
-		chain.Withdraw{To: chain.Key{9}, Amount: 10, Offer: 1}, chain.Call{Allowance: 11, Argument: 12, Seed: 13},
-		chain.Buy{Height: 1, Block: chain.Hash{2}, Epoch: 3, Numbers: []uint32{4, 5}},
+		chain.Withdraw{To: chain.Key{9}, Amount: 10, Quotes: []chain.Quote{quote.Sign(here, 10, secret)}}, chain.Call{Allowance: 11, Argument: 12, Seed: 13},
 		chain.Claim{Epoch: 1, Span: chain.Span{2}, Spans: []chain.Span{{8}, {9}}, End: chain.StateRoot{3}, Path: []chain.Span{{4}, {5}}},
 		chain.Split{Node: node, Spans: []chain.Span{{6}, {7}}},
 		chain.Prove{Node: node, Witness: []byte("witness")},
@@ -88,7 +88,7 @@ func FuzzDecodeEnvelope(f *testing.F) {
 	for _, m := range moves {
 		f.Add(envelope(m).Encode())
 	}
-	f.Add(envelope(moves[8:]...).Encode())
+	f.Add(envelope(moves[7:]...).Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if e, reason := chain.DecodeEnvelope(data); reason == chain.OK && !bytes.Equal(e.Encode(), data) {
 			t.Fatal("an envelope has two encodings")
@@ -104,8 +104,7 @@ func sampleBlock() *chain.Block {
 			Epoch: 1, FirstMessage: 2, FirstWithdrawal: 3, Escrow: 4, Fees: 5, Burnt: 6,
 			Messages: []chain.Message{{Kind: 1, Allowance: 2, From: 3, To: 4, Amount: 5, Seed: 6}},
 			Payouts:  []chain.Payout{{Epoch: 1, Number: 2, Record: chain.Record{Status: 3, To: 4, Amount: 5}, Payee: 6}},
-			Offers:   []chain.Offer{{Number: 1, Price: 2}},
-			Sales:    []chain.Sale{{Epoch: 1, Number: 2, Buyer: 3, To: 4, Amount: 5, Price: 6}},
+			Sales:    []chain.Sale{{Epoch: 1, Number: 2, Buyer: 3, To: 4, Amount: 5, Price: 6, Arrived: 7}},
 			Game: chain.GameChanges{
 				Claims: []chain.Span{{1}}, Proofs: []chain.Node{{Epoch: 1, Start: 2, Base: chain.Base{3}, Span: chain.Span{4}}},
 				Bisections: []chain.Bisection{{

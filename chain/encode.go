@@ -18,7 +18,7 @@ func Size(m Move) int {
 	case Pay, Deposit, Transfer:
 		return 1 + 32 + 8
 	case Withdraw:
-		return 1 + 32 + 8 + 8
+		return 1 + 32 + 8 + 4 + quoteSize*len(m.Quotes)
 	case Claim:
 		return 1 + 8 + 32 + 4 + 32*len(m.Spans) + 32 + 4 + 32*len(m.Path)
 	case Split:
@@ -36,14 +36,14 @@ func (k Kind) MaxSize() int {
 	switch k {
 	case KindProve:
 		return MaxProofSize
-	case KindBuy:
+	case KindWithdraw:
 		return MaxUserMoveSize
 	}
 	return MaxMoveSize
 }
 
-// MaxUserMoveSize is the length of the longest move of the users' lane, which is a Buy.
-const MaxUserMoveSize = 1 + 8 + 32 + 8 + 4 + 4*MaxBuy
+// MaxUserMoveSize is the length of the longest move of the users' lane, which is a quoted withdrawal.
+const MaxUserMoveSize = 1 + 32 + 8 + 4 + quoteSize*MaxQuotes
 
 // Fits reports whether m is within the size limit for its kind.
 func Fits(m Move) bool { return Size(m) <= m.Kind().MaxSize() }
@@ -71,11 +71,9 @@ func readMove(r *wire.Reader) Move {
 	case KindTransfer:
 		return Transfer{r.B32(), r.U64()}
 	case KindWithdraw:
-		return Withdraw{r.B32(), r.U64(), r.U64()}
+		return Withdraw{r.B32(), r.U64(), wire.ReadList(r, quoteSize, readQuote)}
 	case KindCall:
 		return Call{r.U32(), r.U64(), r.U64()}
-	case KindBuy:
-		return readBuy(r)
 	case KindClaim:
 		return Claim{r.U64(), r.B32(), readSpans(r), r.B32(), readSpans(r)}
 	case KindSplit:
@@ -99,10 +97,15 @@ func (m Stake) write(w *wire.Writer)    { w.U64(m.Amount) }
 func (m Unstake) write(w *wire.Writer)  { w.U64(m.Amount) }
 func (m Deposit) write(w *wire.Writer)  { Pay(m).write(w) }
 func (m Transfer) write(w *wire.Writer) { Pay(m).write(w) }
-func (m Withdraw) write(w *wire.Writer) { w.B32(m.To); w.U64(m.Amount); w.U64(m.Offer) }
 func (m Call) write(w *wire.Writer)     { w.U32(m.Allowance); w.U64(m.Argument); w.U64(m.Seed) }
 func (m Split) write(w *wire.Writer)    { m.Node.Write(w); wire.WriteList(w, m.Spans, writeSpan) }
 func (m Prove) write(w *wire.Writer)    { m.Node.Write(w); w.Bytes(m.Witness) }
+
+func (m Withdraw) write(w *wire.Writer) {
+	w.B32(m.To)
+	w.U64(m.Amount)
+	wire.WriteList(w, m.Quotes, Quote.write)
+}
 
 func (m Claim) write(w *wire.Writer) {
 	w.U64(m.Epoch)

@@ -93,7 +93,8 @@ func DecodeEnvelope(data []byte) (Envelope, Reason) {
 	return e, OK
 }
 
-// Open decodes an envelope, and checks that its sender signed it for this chain.
+// Open decodes an envelope, and checks that its sender signed it for this chain, and
+// that any quotes in it were signed by their providers.
 func Open(data []byte, chain ID) (Envelope, Reason) {
 	e, reason := DecodeEnvelope(data)
 	switch {
@@ -103,6 +104,13 @@ func Open(data []byte, chain ID) (Envelope, Reason) {
 		return Envelope{}, WrongChain
 	case !ed25519consensus.Verify(e.Sender[:], signed(data[:len(data)-len(e.Signature)]), e.Signature[:]):
 		return Envelope{}, BadSignature
+	}
+	if m, ok := e.Moves[0].(Withdraw); ok {
+		for _, q := range m.Quotes {
+			if !q.Verify(chain, m.Amount) {
+				return Envelope{}, BadQuote
+			}
+		}
 	}
 	return e, OK
 }
@@ -126,7 +134,7 @@ type Entry struct {
 }
 
 // ID names the entry by its sender, its expiry, its salt and what it asks for. It
-// leaves out what the sender would pay to be served: the tip, and the price of a fast
+// leaves out what the sender would pay to be served: the tip, and the quotes for a fast
 // exit. The ledger applies an id once, so a sender that keeps the expiry and the salt
 // may sign again with other prices at any time, and cannot be made to pay twice.
 func (e Entry) ID(chain ID) MoveID {

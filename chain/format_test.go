@@ -28,10 +28,12 @@ func littleEndian(values ...any) (b []byte) {
 
 func TestAnEnvelopeIsLaidOutAsTheAPISays(t *testing.T) {
 	to, sender := chain.Key{7}, secret.Public().(ed25519.PublicKey)
-	e := envelope(chain.Withdraw{To: to, Amount: 2500, Offer: 13})
+	e := envelope(chain.Withdraw{To: to, Amount: 2500, Quotes: []chain.Quote{quote.Sign(here, 2500, secret)}})
 	e.Tip = 3
 	e = e.Sign(secret)
-	withdrawal := littleEndian(uint8(6), to, uint64(2500), uint64(13))
+	terms := littleEndian([]byte(sender), uint32(1), uint64(2), uint64(3), chain.Hash{4}, uint64(5), uint64(6), uint64(7))
+	signature := ed25519.Sign(secret, littleEndian([]byte("kestrel quote\x00"), here, uint64(2500), terms))
+	withdrawal := littleEndian(uint8(6), to, uint64(2500), uint32(1), terms, signature)
 	body := littleEndian(here, []byte(sender), e.Expiry, e.Salt, e.Tip, uint32(1), withdrawal)
 	digest := sha256.Sum256(body)
 	if want := append(body, ed25519.Sign(secret, append([]byte("kestrel envelope\x00"), digest[:]...))...); !bytes.Equal(e.Encode(), want) {
@@ -78,7 +80,7 @@ func TestEachKindHasItsNumberNameAndLane(t *testing.T) {
 		got = append(got, fmt.Sprint(uint8(k), " ", k, map[bool]string{true: " game"}[k.Game()], map[bool]string{true: " message"}[k.Message()]))
 	}
 	want := "1 pay, 2 stake, 3 unstake, 4 deposit message, 5 transfer message, 6 withdraw message, 7 call message, " +
-		"8 buy, 9 claim game, 10 split game, 11 prove game, 12 pay_page game"
+		"8 claim game, 9 split game, 10 prove game, 11 pay_page game"
 	if strings.Join(got, ", ") != want {
 		t.Errorf("%q", got)
 	}
@@ -142,8 +144,8 @@ func TestEnvelopesAndMovesAreTakenUpToTheirLimits(t *testing.T) {
 	for name, c := range map[string]struct{ most, tooMuch []chain.Move }{
 		"a proof":      {[]chain.Move{proof(40 << 10)}, []chain.Move{proof(40<<10 + 1)}},
 		"another move": {[]chain.Move{chain.Split{Spans: make([]chain.Span, 166)}}, []chain.Move{chain.Split{Spans: make([]chain.Span, 167)}}},
-		"a buy":        {[]chain.Move{chain.Buy{Numbers: make([]uint32, 256)}}, []chain.Move{chain.Buy{Numbers: make([]uint32, 257)}}},
-		"moves":        {slices.Repeat(moves[9:10], 2048), slices.Repeat(moves[9:10], 2049)},
+		"quotes":       {[]chain.Move{chain.Withdraw{Quotes: make([]chain.Quote, 4)}}, []chain.Move{chain.Withdraw{Quotes: make([]chain.Quote, 5)}}},
+		"moves":        {slices.Repeat(moves[8:9], 2048), slices.Repeat(moves[8:9], 2049)},
 		"bytes":        {ofSize(4 << 20), ofSize(4<<20 + 1)},
 	} {
 		if e, reason := chain.Open(envelope(c.most...).Encode(), here); reason != chain.OK || len(e.Entries()) != len(c.most) {
@@ -246,7 +248,7 @@ func TestANameSaysWhatAMoveIsAboutAndIsReadBack(t *testing.T) {
 		{Kind: chain.KindProve, Node: node},
 		{Kind: chain.KindPayPage, Node: chain.Node{Epoch: 1}, Page: 2},
 	} {
-		if got := chain.NameOf(moves[8+i]); got != want {
+		if got := chain.NameOf(moves[7+i]); got != want {
 			t.Errorf("the name is %+v, not %+v", got, want)
 		}
 		var w wire.Writer
@@ -325,12 +327,12 @@ func TestABisectionHasOneEncoding(t *testing.T) {
 
 func TestABlockStartsWithItsVersion(t *testing.T) {
 	data := sampleBlock().Encode()
-	if data[0] != 2 {
+	if data[0] != 3 {
 		t.Errorf("it starts with %d", data[0])
 	}
-	data[0] = 3
+	data[0] = 4
 	if _, err := chain.DecodeBlock(data); !errors.Is(err, wire.ErrVersion) {
-		t.Errorf("a block of version 3 gives %v", err)
+		t.Errorf("a block of version 4 gives %v", err)
 	}
 }
 

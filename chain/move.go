@@ -43,7 +43,6 @@ const (
 	KindTransfer
 	KindWithdraw
 	KindCall
-	KindBuy
 	KindClaim
 	KindSplit
 	KindProve
@@ -51,7 +50,7 @@ const (
 )
 
 var kindNames = [...]string{
-	"", "pay", "stake", "unstake", "deposit", "transfer", "withdraw", "call", "buy", "claim", "split", "prove", "pay_page",
+	"", "pay", "stake", "unstake", "deposit", "transfer", "withdraw", "call", "claim", "split", "prove", "pay_page",
 }
 
 func (k Kind) String() string { return kindNames[k] }
@@ -91,9 +90,9 @@ type Transfer struct {
 type Withdraw struct {
 	To     Key
 	Amount uint64
-	// Offer is what the sender will give up to have To paid at once, by a Buy. It
-	// is less than Amount. Zero makes no offer.
-	Offer uint64
+	// Quotes, best first, sell it in the block that saves it: the first that holds
+	// is taken, and if none does, the move is refused. There are at most MaxQuotes.
+	Quotes []Quote
 }
 
 // Call runs an application in Kestrel for at most Allowance steps.

@@ -37,6 +37,10 @@ const (
 	UnsafeKey
 	Refuted
 	WrongPort
+	BadQuote
+	StaleQuote
+	ProviderDry
+	Uncovered
 )
 
 type reasonText struct{ name, meaning string }
@@ -67,6 +71,10 @@ var reasons = []reasonText{
 	UnsafeKey:      {"unsafe_key", "anyone can sign for the recipient's key, so it may not have an account"},
 	Refuted:        {"refuted", "a rival of the leaf has been proved already"},
 	WrongPort:      {"wrong_port", "a seat sends this move to the seats' port (seat_listen), and not to the public one"},
+	BadQuote:       {"bad_quote", "the quote is not its provider's for this withdrawal, or its price would leave nothing after the fee and the tip"},
+	StaleQuote:     {"stale_quote", "the quote has expired, or names no recent block of this chain"},
+	ProviderDry:    {"provider_dry", "the provider no longer has the money to pay that price"},
+	Uncovered:      {"uncovered", "the sender may have spent the balance in Kestrel that the quote counts on"},
 }
 
 func (r Reason) text() reasonText {
@@ -79,6 +87,10 @@ func (r Reason) text() reasonText {
 func (r Reason) String() string { return r.text().name }
 
 func (r Reason) Error() string { return r.text().name + ": " + r.text().meaning }
+
+// QuoteFailed reports whether a withdrawal was refused because none of its quotes held.
+// The same move may then be signed again, with other quotes or with none.
+func (r Reason) QuoteFailed() bool { return r >= BadQuote && r <= Uncovered }
 
 // MarshalText writes the reason's name.
 func (r Reason) MarshalText() ([]byte, error) { return []byte(r.String()), nil }

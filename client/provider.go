@@ -10,9 +10,13 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 )
 
+// maxProviderAnswer is far more than a quote or a book takes.
+const maxProviderAnswer = 16 << 10
+
 // Provider talks to one buyer of withdrawals, and tries each call once. It is
 // safe for concurrent use.
 type Provider struct {
+	addr string
 	http *http.Client
 	rpc  api.ProviderClient
 }
@@ -21,15 +25,16 @@ type Provider struct {
 // It connects only when it is first used.
 func DialProvider(addr string, options ...Option) *Provider {
 	l := newLink(options)
-	return &Provider{l.http, api.NewProviderClient(l.http, l.url(addr), connect.WithReadMaxBytes(maxWatcherAnswer))}
+	return &Provider{addr, l.http, api.NewProviderClient(l.http, l.url(addr), connect.WithReadMaxBytes(maxProviderAnswer))}
 }
 
 // Close releases the connections that are not in use.
 func (p *Provider) Close() { p.http.CloseIdleConnections() }
 
-// Quote says what offer a withdrawal of an amount must carry to be bought.
-func (p *Provider) Quote(ctx context.Context, id chain.ID, amount uint64) (*api.QuoteResponse, error) {
-	return p.rpc.Quote(ctx, &api.QuoteRequest{Chain: id.String(), Amount: amount})
+// Quote asks for an order to buy one account's withdrawal of an amount. It checks
+// nothing, and Client.Sell is the usual way to get one.
+func (p *Provider) Quote(ctx context.Context, id chain.ID, seller chain.Account, amount uint64) (*api.QuoteResponse, error) {
+	return p.rpc.Quote(ctx, &api.QuoteRequest{Chain: id.String(), Seller: uint32(seller), Amount: amount})
 }
 
 // Book says how the provider stands.

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -136,39 +135,26 @@ func (c *Client) Rates(ctx context.Context) (*api.RatesResponse, error) {
 
 // AwaitWithdrawal waits until a saved withdrawal is paid or rejected. Unless
 // onStage is nil, it is called with each stage that the withdrawal is seen in,
-// and again if it is bought, falls overdue, or its payout can no longer be foreseen.
+// and again if it falls overdue, or its payout can no longer be foreseen.
 func (c *Client) AwaitWithdrawal(ctx context.Context, id chain.MoveID, onStage func(*api.Withdrawal)) (*api.Withdrawal, error) {
 	var last *api.Withdrawal
-	return c.awaitWithdrawal(ctx, id, c.pace()/2, func(w *api.Withdrawal, _ uint64) bool {
+	for {
+		answer, err := c.Withdrawal(ctx, id)
+		if err != nil {
+			return nil, err
+		}
+		w := answer.Withdrawal
+		if w == nil {
+			return nil, fmt.Errorf("no block up to %d holds a withdrawal %s", answer.Height, id)
+		}
 		if w.Differs(last) && onStage != nil {
 			onStage(w)
 		}
+		if w.Stage.Final() {
+			return w, nil
+		}
 		last = w
-		return w.Stage.Final()
-	})
-}
-
-// AwaitSale waits until a saved withdrawal has been bought, or no longer can be.
-// If the answer has no Sale, the withdrawal goes the usual way.
-func (c *Client) AwaitSale(ctx context.Context, id chain.MoveID) (*api.Withdrawal, error) {
-	return c.awaitWithdrawal(ctx, id, max(c.pace()/10, 20*time.Millisecond), func(w *api.Withdrawal, height uint64) bool {
-		return w.Sale != nil || w.Stage.Final() || height >= w.OfferUntil
-	})
-}
-
-func (c *Client) awaitWithdrawal(
-	ctx context.Context, id chain.MoveID, interval time.Duration, done func(w *api.Withdrawal, height uint64) bool,
-) (*api.Withdrawal, error) {
-	for {
-		answer, err := c.Withdrawal(ctx, id)
-		switch {
-		case err != nil:
-			return nil, err
-		case answer.Withdrawal == nil:
-			return nil, fmt.Errorf("no block up to %d holds a withdrawal %s", answer.Height, id)
-		case done(answer.Withdrawal, answer.Height):
-			return answer.Withdrawal, nil
-		case !wait.For(ctx, interval):
+		if !wait.For(ctx, c.pace()/2) {
 			return nil, ctx.Err()
 		}
 	}

@@ -73,7 +73,7 @@ func (v *vectors) move(turn int, to chain.Key, amount uint64) (chain.Move, objec
 	call := chain.Call{Allowance: uint32(v.pick(1, 1<<20, 1<<20+1, 1<<26, math.MaxUint32)), Argument: amount, Seed: v.random.Uint64()}
 	moves := []chain.Move{
 		chain.Pay{To: to, Amount: amount}, chain.Deposit{To: to, Amount: amount}, chain.Transfer{To: to, Amount: amount},
-		chain.Withdraw{To: to, Amount: amount}, chain.Withdraw{To: to, Amount: amount, Offer: amount / 3},
+		chain.Withdraw{To: to, Amount: amount},
 		chain.Stake{Amount: amount}, chain.Unstake{Amount: amount}, call,
 	}
 	move := moves[turn%len(moves)]
@@ -81,9 +81,7 @@ func (v *vectors) move(turn int, to chain.Key, amount uint64) (chain.Move, objec
 	if named, _ := chain.Money(move); named != (chain.Key{}) {
 		o["to"] = to
 	}
-	if w, ok := move.(chain.Withdraw); ok && w.Offer > 0 {
-		o["offer"] = big(w.Offer)
-	} else if move.Kind() == chain.KindCall {
+	if move.Kind() == chain.KindCall {
 		o = object{"kind": "call", "allowance": big(uint64(call.Allowance)), "argument": big(amount), "seed": big(call.Seed)}
 	}
 	return move, o

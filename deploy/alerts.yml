@@ -174,7 +174,7 @@ groups:
           summary: "{{ $labels.instance }} is not buying. Its /readyz says why."
 
       - alert: ProviderRunningDry
-        expr: kestrel_provider_capacity_cents <= kestrel_provider_exposure_cents / 10
+        expr: kestrel_provider_balance_cents <= kestrel_provider_exposure_cents / 10
         for: 5m
         labels: {severity: ticket}
         annotations:

@@ -110,9 +110,9 @@ tests:
       - {series: 'kestrel_provider_buying{instance="stopped"}', values: 0x20}
       - {series: 'kestrel_provider_lie_ahead{instance="stopped"}', values: 1x20}
       - {series: 'kestrel_provider_false_confirmed{instance="stopped"}', values: 0x20}
-      - {series: 'kestrel_provider_capacity_cents{instance="starting"}', values: 0x3 5000x16}
+      - {series: 'kestrel_provider_balance_cents{instance="starting"}', values: 0x3 5000x16}
       - {series: 'kestrel_provider_exposure_cents{instance="starting"}', values: 9000x20}
-      - {series: 'kestrel_provider_capacity_cents{instance="dry"}', values: 100x20}
+      - {series: 'kestrel_provider_balance_cents{instance="dry"}', values: 100x20}
       - {series: 'kestrel_provider_exposure_cents{instance="dry"}', values: 9000x20}
       - {series: 'kestrel_provider_lost_cents_total{instance="dry"}', values: 0x20}
     promql_expr_test:

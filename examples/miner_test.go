@@ -1,10 +1,13 @@
 package examples_test
 
 import (
+	"bytes"
 	_ "embed"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -44,5 +47,34 @@ func TestMiningKeepsTheBestScore(t *testing.T) {
 	brief, long, briefAgain := mine(200), mine(100_000), mine(200)
 	if brief == 0 || long <= brief || briefAgain != long {
 		t.Errorf("the best score went %#x, %#x, %#x", brief, long, briefAgain)
+	}
+}
+
+// Each edit would let a seller sell a provider a withdrawal that is then rejected.
+func TestAMinerThatBreaksThePromiseToProvidersIsCaught(t *testing.T) {
+	needs.Program(t, "riscv64-unknown-elf-gcc")
+	source, err := os.ReadFile("miner/miner.c")
+	script, scriptErr := os.ReadFile("miner/build.sh")
+	if err := errors.Join(err, scriptErr); err != nil {
+		t.Fatal(err)
+	}
+	for name, c := range map[string]struct{ old, new, says string }{
+		"a call takes from a bystander": {"uint64_t best =", "balances[9] /= 2; uint64_t best =", "account 9 fell"},
+		"a withdrawal costs a fee":      {"balances[account] -= amount;", "balances[account] -= amount + (balances[account] > amount);", "fell"},
+		"the last cent cannot leave":    {"balances[account] < amount", "balances[account] <= amount", "covers"},
+		"each epoch charges rent":       {"struct record *record = outbox;", "struct record *record = outbox; balances[5]--;", "account 5 fell"},
+	} {
+		dir := t.TempDir()
+		edited := bytes.Replace(source, []byte(c.old), []byte(c.new), 1)
+		if err := errors.Join(os.WriteFile(filepath.Join(dir, "miner.c"), edited, 0o600), os.WriteFile(filepath.Join(dir, "build.sh"), script, 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		if out, err := exec.Command("sh", filepath.Join(dir, "build.sh"), filepath.Join(dir, "miner.elf")).CombinedOutput(); err != nil {
+			t.Fatalf("%v\n%s", err, out)
+		}
+		built, _ := os.ReadFile(filepath.Join(dir, "miner.elf")) // Covers refuses an empty file, in other words.
+		if err := guesttest.Covers(built); err == nil || !strings.Contains(err.Error(), c.says) {
+			t.Errorf("when %s, it says %v", name, err)
+		}
 	}
 }

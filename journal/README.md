@@ -52,6 +52,7 @@ replaced says so at its top. The terms are in [the glossary](../docs/glossary.md
 - [bids](bids.md): giving the users' lane to the highest bid, and keeping a free way out.
 - [rates](rates.md): telling users what to bid, and bidding again without paying twice.
 - [fast-exits](fast-exits.md): letting anyone who executes the inbox buy a withdrawal.
+- [quotes](quotes.md): making the quote the buy, so that the money arrives in one block.
 - [provider](provider.md): a buyer of withdrawals that remembers nothing.
 - [verdicts](verdicts.md): telling users within a block what Kestrel made of a move.
 - [mistakes](mistakes.md): amounts, addresses, and a command that is run twice.

@@ -1,5 +1,7 @@
 # Fast exits
 
+*Open offers and the `buy` move have since given way to [quotes](quotes.md).*
+
 **The problem.** Counted from the request, a withdrawal waits up to 70 minutes with no attack at all: the rest of its hour, and
 then the window. No change to the game mends that. But anyone who executes the inbox knows within a block whether it will be accepted.
 

@@ -1,5 +1,7 @@
 # A provider that remembers nothing
 
+*Since [quotes](quotes.md), a provider sends no buys and bids for nothing. What this says of trusting blocks still holds.*
+
 **The problem.** A provider pays out its own money within a block, on its own execution. It must survive a kill, a power cut or a wipe at any moment, must know what it is
 owed, and reads the public port, where blocks can be forged.
 

@@ -85,9 +85,9 @@ func TestTheExplorerShowsAWithdrawalAsBought(t *testing.T) {
 	b := openBrowser(term, program)
 	b.visit(client.URL(term.chain.Validators[0].API) + "/")
 	b.find(term.run("kestrel withdraw 25.00 --fast --json | jq -r .id"))
-	b.see(`\$24\.92 was paid by a buyer`, "Bought by", "The buyer was paid")
+	b.see(`\$24\.88 arrived, from a buyer`, "Bought by", "The buyer was paid")
 	b.find(term.run("kestrel key show $KESTREL_KEY"))
-	b.see("Bought at", `now \(unconfirmed\)\s+\$999,975\.00`)
+	b.see(`\$24\.88 arrived at`, `now \(unconfirmed\)\s+\$999,975\.00`)
 }
 
 type browser struct {

@@ -75,28 +75,50 @@ func TestAFastWithdrawalIsPaidByAProviderAndTheProviderByTheEscrow(t *testing.T)
 	alice := term.run("kestrel key new alice.key")
 	term.run("kestrel pay " + alice + " 1")
 
-	id := anID.FindString(term.run("kestrel withdraw 25.00 --fast --to "+alice, "is $0.08, so $24.92 will arrive", "\nbought "))
-	term.run("kestrel balance "+alice, "Ledger   $25.92")
-	term.run("kestrel status --mine", "$25.00  bought for $24.92")
+	id := anID.FindString(term.run("kestrel withdraw 25.00 --fast --to "+alice, "At least $24.73 will arrive", "$24.88 has arrived", "\nbought "))
+	term.run("kestrel balance "+alice, "Ledger   $25.88")
+	term.run("kestrel status --mine", "$25.00  bought for $24.88")
 	term.run("until kestrel status " + id + " | grep 'has since paid the buyer'; do sleep 0.1; done")
-	term.run("kestrel balance "+alice, "Ledger   $25.92")
+	term.run("kestrel balance "+alice, "Ledger   $25.88")
 	term.run("kestrel payments --key provider1/provider.key", "payout          $25.00  "+id)
 	term.awaitBook(cheap, "was repaid", func(b *api.BookResponse) bool { return b.Exposure == 0 && b.Balance > capital })
 
-	// An overdraft is warned of, and nobody buys it, however much it offers.
-	term.fail("kestrel withdraw 30 --offer 29 --wait --key alice.key", "Warning: this is an overdraft", "holds $0.00", "rejected: overdraft")
-	term.run("kestrel withdraw 150 --fast", "No provider will buy", "has run dry", "\npaid ")
-	term.run("kestrel withdraw 10 --fast --max-offer 0.05 --to "+alice, "asks $0.06, and --max-offer is $0.05", "\npaid ")
-	term.run("kestrel withdraw 10 --offer 0.05 --wait --to "+alice, "waiting for a buyer", "\npaid ")
+	// An overdraft fails at once. Whatever else is not bought is not made either, until its owner says so.
+	term.fail("kestrel withdraw 30 --fast --key alice.key", "it is an overdraft", "holds $0.00")
+	term.fail("kestrel withdraw 150 --fast", "no provider bought it", "has run dry", "without --fast")
+	term.fail("kestrel withdraw 10 --fast --max-cost 0.05 --to "+alice, "and the limit is $0.05")
+	term.run("for i in 1 2; do kestrel withdraw 10 --wait --to "+alice+"; done", "\npaid ")
 
-	listed := strings.Split(term.run("kestrel payments "+alice, "payment          $1.00", "sale            $24.92  "+id), "\n")
+	listed := strings.Split(term.run("kestrel payments "+alice, "payment          $1.00", "sale            $24.88  "+id), "\n")
 	rest := term.run("kestrel payments " + alice + " --after " + strings.Fields(listed[1])[0])
 	if len(listed) != 4 || rest != strings.Join(listed[2:], "\n") || strings.Count(rest, "payout          $10.00") != 2 {
 		t.Errorf("the payments are %q, and after the second come %q", listed, rest)
 	}
 	cheap.Kill()
 	dear.Kill()
-	term.run("kestrel withdraw 1 --fast", "No provider will buy", "gave no quote", "\npaid ")
+	term.fail("kestrel withdraw 1 --fast", "no provider bought it", "gave no quote")
+}
+
+// For two cents, a crook can buy its own overdraft of $10,000 to a shop.
+func TestASelfBoughtOverdraftLeadsWithWhatArrived(t *testing.T) {
+	term := startChain(t)
+	term.run("kestrel pay $(kestrel key new shop.key) 0.01; kestrel pay $(kestrel key new crook.key) 0.02")
+	crook, ledger := term.secret("crook.key"), term.ledger()
+	account, err := ledger.Account(term.ctx, chain.KeyOf(crook))
+	must(t, err)
+	status, err := ledger.Status(term.ctx)
+	must(t, err)
+	q := chain.Quote{Seller: chain.Account(account.Account.Index), Price: 2, Height: status.Height, Expiry: status.Height + 30, Cover: 10_000_00}
+	must(t, q.Block.UnmarshalText([]byte(status.Head)))
+	e, err := ledger.Sign(term.ctx, crook, chain.Withdraw{
+		To: chain.KeyOf(term.secret("shop.key")), Amount: 10_000_00, Quotes: []chain.Quote{q.Sign(status.ChainID(), 10_000_00, crook)},
+	})
+	must(t, err)
+	receipt, err := ledger.Deliver(term.ctx, e)
+	must(t, err)
+	if out := term.run("kestrel status " + receipt.ID.String()); !strings.HasPrefix(out, "$0.01 has arrived") {
+		t.Errorf("the shop is shown:\n%s", out)
+	}
 }
 
 func TestAWatcherShowsTheNewestBalanceOfItsOwnChain(t *testing.T) {
@@ -112,50 +134,37 @@ func TestAWatcherShowsTheNewestBalanceOfItsOwnChain(t *testing.T) {
 	}
 }
 
-// The validator is down, so nothing is repaid, and every sale counts against the limit.
-func TestAProviderThatIsWipedAgainAndAgainKeepsItsBookAndItsLimit(t *testing.T) {
-	term := startWithProviders(t)
-	n, ledger, secret := term.chain.Providers[0], term.ledger(), term.secret(cluster.TreasuryKey)
+// The epoch is long, so nothing is repaid.
+func TestAProviderThatIsWipedAgainAndAgainKeepsItsBook(t *testing.T) {
+	term := startChainWith(t, func(p *cluster.Plan) { p.Capital, p.Constants.EpochBlocks, p.Constants.TraceBits = capital, 5000, 22 })
+	n := term.chain.Providers[0]
 	term.chain.Providers[1].Kill()
-	term.run("kestrel withdraw 1 --wait; kestrel withdraw 1 --wait") // so that it has a state to download
-	term.chain.Validators[0].Kill()
-	term.restart(n, `max_exposure = "20.00"\n`)
-
-	var sent []chain.MoveID
-	for i, atLimit := 0, false; i < 40 || !atLimit; i++ { // on a slow machine, offers lapse while it starts
-		receipt, err := ledger.Send(term.ctx, secret, chain.Withdraw{To: chain.KeyOf(secret), Amount: 1_10, Offer: 10})
-		must(t, err)
-		if sent = append(sent, receipt.ID); i%8 == 7 {
-			atLimit = term.awaitBook(n, "came back", func(b *api.BookResponse) bool { return b.Buying }).Exposure >= 20_00
-			n.Kill()
-			must(t, os.RemoveAll(n.Data()))
-			must(t, n.Start())
+	var exposure uint64
+	for range 4 {
+		book := term.awaitBook(n, "came back", func(b *api.BookResponse) bool { return b.Buying && b.Exposure >= exposure })
+		if book.Balance+book.Exposure != capital {
+			t.Fatalf("its book is %v", book)
 		}
+		term.run("kestrel withdraw 24 --fast", "has arrived")
+		exposure = book.Exposure + 23_00
+		n.Kill()
+		must(t, os.RemoveAll(n.Data()))
+		must(t, n.Start())
 	}
-	var paid uint64
-	for _, id := range sent {
-		w, err := ledger.AwaitSale(term.ctx, id)
-		must(t, err)
-		paid += w.Sale.GetPrice()
-	}
-	book := term.awaitBook(n, "caught up", func(b *api.BookResponse) bool { return b.Height >= ledger.Height() })
-	if paid != 20_00 || book.Exposure != paid {
-		t.Fatalf("it paid %d, and its book is %v", paid, book)
-	}
-	must(t, term.chain.Validators[0].Start())
-	term.awaitBook(n, "was repaid", func(b *api.BookResponse) bool { return b.Buying && len(b.Owed) == 0 && b.Balance > capital })
+	term.awaitBook(n, "came back", func(b *api.BookResponse) bool { return b.Buying })
+	term.fail("kestrel withdraw 24 --fast", "has run dry")
 }
 
 func TestAProviderStopsAsALieRunsAndForGoodOnceItWins(t *testing.T) {
 	term := startChainWith(t, func(p *cluster.Plan) { p.Capital, p.Constants.Window = capital, 60 })
 	n := term.chain.Providers[0]
 	term.chain.Validators[0].Kill()
+	term.awaitBook(n, "started", func(b *api.BookResponse) bool { return b.Buying })
 	term.run("kestrel withdraw 5 --fast --watchers=", "\nbought ")
 	term.claimFalsely()
 
 	term.awaitBook(n, "saw the lie run", func(b *api.BookResponse) bool { return strings.Contains(b.Why, "a lie has run") })
-	id := anID.FindString(term.run("kestrel withdraw 5 --offer 4 --watchers="))
-	term.run("until kestrel status --watchers= " + id + " | grep 'Nobody bought it'; do sleep 0.1; done")
+	term.fail("kestrel withdraw 5 --fast --watchers=", "It is not buying")
 	stopped := func(b *api.BookResponse) bool { return strings.Contains(b.Why, "confirmed a false claim") }
 	term.awaitBook(n, "saw the lie win", stopped)
 	term.run("until test -s provider1/data/false-claim; do sleep 0.1; done")
@@ -203,7 +212,7 @@ func (term *terminal) stuff(tip *atomic.Uint64) {
 	})
 }
 
-func TestUsersAndProvidersOutbidStuffers(t *testing.T) {
+func TestUsersOutbidStuffers(t *testing.T) {
 	term := startChainWith(t, func(p *cluster.Plan) {
 		c := &p.Constants
 		p.Capital, c.BlockMoves, c.LaneMoves, c.Seats, c.ClaimQuota, c.EpochBlocks, c.TraceBits = capital, 8, 2, 2, 1, 5000, 26
@@ -215,20 +224,22 @@ func TestUsersAndProvidersOutbidStuffers(t *testing.T) {
 	term.stuff(&tip)
 	term.run("until kestrel status | grep 'Tips     $0.08 for a slot'; do sleep 0.1; done")
 
-	term.run("kestrel withdraw 2 --fast --key alice.key", "a tip of $0.08", "\nbought ")
-	if out := term.run("kestrel withdraw 2 --fast --key bob.key", "\nbought "); strings.Contains(out, "a tip") {
+	// A fast exit pays its tip out of the price, so it needs nothing on the ledger. Without one, Bob must go free.
+	term.run("kestrel withdraw 2 --fast --key alice.key", "a tip of $0.09", "$1.84 has arrived")
+	if out := term.run("kestrel withdraw 2 --key bob.key"); strings.Contains(out, "a tip") {
 		t.Errorf("a withdrawal that could not meet the rate was not the free one:\n%s", out)
 	}
+	term.run("kestrel withdraw 2 --fast --key bob.key", "a tip of $0.09", "\nbought ")
 
 	// A move that is signed just before the stuffers raise their bids is signed again, and is made once, at the new rate.
-	term.run("kestrel balance "+alice, "Ledger   $6.85")
+	term.run("kestrel balance "+alice, "Ledger   $6.84")
 	link := term.linkThat(func() {
 		tip.Store(20)
 		term.stuff(&tip) // most of the others still wait with their old bids, and alone the rest might not fill a block
 		term.run("until kestrel status | grep 'Tips     $0.21 for a slot'; do sleep 0.1; done")
 	})
 	term.run("kestrel pay "+bob+" 1 --key alice.key --replicas "+link, "a tip of $0.08", "a tip of $0.21", "Saved in block")
-	term.run("kestrel balance "+alice, "Ledger   $5.63")
+	term.run("kestrel balance "+alice, "Ledger   $5.62")
 	term.run("test -z $(find *.orders -name '*.json')")
 
 	// One that may not bid enough keeps trying past its timeout, and is saved when the rate falls.
@@ -268,19 +279,16 @@ func (term *terminal) forger() string {
 	return term.link("/Follow", func(w http.ResponseWriter, r *http.Request, _ http.Handler) { forged.ServeHTTP(w, r) })
 }
 
-func TestAProviderThatIsFedFalseBlocksBuysNoOverdraftAndRecovers(t *testing.T) {
+func TestAProviderThatIsFedFalseBlocksFindsOutAndRecovers(t *testing.T) {
 	term := startChainWith(t, func(p *cluster.Plan) { p.Capital, p.Constants.EpochBlocks, p.Constants.TraceBits = capital, 5000, 22 })
 	n := term.chain.Providers[0]
 	term.chain.Providers[1].Kill()
 	term.run(fmt.Sprintf(`sed -i "s/^replicas = \[/&'%s', /" provider1/config.toml`, term.forger()))
 	defer n.Kill() // or the link would wait for its stream
 	term.restart(n, "")
-	term.awaitBook(n, "followed the forger", func(b *api.BookResponse) bool { return b.Buying })
 
-	term.run("kestrel pay $(kestrel key new alice.key) 1")
-	id := anID.FindString(term.run("kestrel withdraw 50 --offer 1 --key alice.key --watchers="))
+	term.run("kestrel pay $(kestrel key new alice.key) 1; kestrel withdraw 1 --watchers= --key alice.key")
 	term.run("until grep -q 'are not the ledger' provider1/log; do sleep 0.1; done")
 	term.awaitBook(n, "found a true replica", func(b *api.BookResponse) bool { return b.Buying })
 	term.run("kestrel withdraw 5 --fast", "\nbought ")
-	term.run("until kestrel status --watchers= " + id + " | grep 'Nobody bought it'; do sleep 0.1; done")
 }

@@ -165,9 +165,3 @@ func TestOneWatchersLieIsNotReportedAgainstAnothersWord(t *testing.T) {
 	term.run("kestrel status --wait "+id, "Kestrel accepted it")
 	term.run("kestrel status "+id+" --watchers "+liar.Listener.Addr().String()+","+term.chain.Validators[0].API, "is not known", "disagree")
 }
-
-func TestACorrectedOfferIsNotReplacedByTheMistakenOne(t *testing.T) {
-	term := startChain(t)
-	id := term.interrupt("kestrel withdraw 100 --offer 50 --replicas "+term.lossyLink(false), "true")
-	term.run("kestrel withdraw 100 --offer 0.50", id, "It offers $0.50")
-}

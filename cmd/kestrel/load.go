@@ -7,6 +7,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
 	"github.com/kestrel-bridge/kestrel/internal/lab/load"
 	"github.com/kestrel-bridge/kestrel/internal/lab/record"
@@ -14,10 +15,11 @@ import (
 )
 
 type loadCmd struct {
-	Genesis  string    `required:"" type:"path" placeholder:"DIR" help:"The chain's genesis."`
-	Replicas []string  `required:"" placeholder:"ADDR" help:"The ledger's replicas."`
-	Record   string    `required:"" type:"path" placeholder:"DIR" help:"The record to start or to add to, for kestrel check."`
-	Plan     load.Plan `embed:""`
+	Genesis   string    `required:"" type:"path" placeholder:"DIR" help:"The chain's genesis."`
+	Replicas  []string  `required:"" placeholder:"ADDR" help:"The ledger's replicas."`
+	Providers []string  `placeholder:"ADDR" help:"Whom the users ask for quotes."`
+	Record    string    `required:"" type:"path" placeholder:"DIR" help:"The record to start or to add to, for kestrel check."`
+	Plan      load.Plan `embed:""`
 	jsonFlag
 }
 
@@ -31,6 +33,13 @@ func (c *loadCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var market load.Market
+	for _, addr := range c.Providers {
+		p := client.DialProvider(addr)
+		defer p.Close()
+		market.Honest = append(market.Honest, p)
+	}
+	l.SellTo(market)
 	if err := record.Create(c.Record, g); err != nil {
 		return err
 	}

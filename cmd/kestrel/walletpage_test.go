@@ -45,9 +45,9 @@ func TestTheWalletInABrowser(t *testing.T) {
 	b.see(`In Kestrel\s+\$560\.00`)
 
 	b.fill("withdraw", "25", "")
-	b.see(`Fast\s+\$0\.08\s+In about`, `Free\s+\$0\.00\s+In about \d+ seconds`, `You get\s+\$24\.92`)
-	b.sign("Withdraw $25.00 fast")
-	b.see(`\$24\.92 reached your ledger balance`, `On the ledger\s+\$424\.90`, `In Kestrel\s+\$535\.00`)
+	b.press("[value=free]")
+	b.sign("Withdraw $25.00")
+	b.see(`\$25\.00 reached your ledger balance`, `In Kestrel\s+\$535\.00`)
 
 	b.fill("withdraw", "535.01", "")
 	b.see(`This is an overdraft\. You hold \$535\.00`)
@@ -57,7 +57,7 @@ func TestTheWalletInABrowser(t *testing.T) {
 	b.shoot("phone")
 	b.do(chromedp.EmulateViewport(1040, 740))
 	b.press("[name=anyway]")
-	b.sign("Withdraw $535.01 fast")
+	b.sign("Withdraw $535.01")
 	b.see("the account held less than the amount")
 
 	b.holds(`(indexedDB.open('kestrel-wallet').onsuccess = e => e.target.result.transaction('settings').objectStore('settings').get('key').onsuccess =
@@ -70,14 +70,8 @@ func TestTheWalletInABrowser(t *testing.T) {
 	b.see("It should arrive in about")
 	b.do(chromedp.Reload())
 	term.chain.Replicas[0].Kill()
-	b.see(`\$100\.00 reached your ledger balance at .*, in full`, `In Kestrel\s+\$435\.00`, `\$24\.92 reached`)
+	b.see(`\$100\.00 reached your ledger balance at .*, in full`, `In Kestrel\s+\$435\.00`, `\$25\.00 reached`)
 
-	for _, provider := range term.chain.Providers {
-		provider.Kill()
-	}
-	b.fill("withdraw", "30", "")
-	b.see("No provider answers")
-	b.holds(`document.querySelector('#sign').disabled`)
 	b.press("#forget")
 	b.press("#really-forget")
 	b.see("Make a new key")

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 )
@@ -12,10 +11,9 @@ type withdrawCmd struct {
 	To     *chain.Key `placeholder:"ADDRESS" env:"-" help:"Whom to pay on the ledger, if not yourself."`
 	Wait   bool       `help:"Show each stage until it is paid or rejected."`
 
-	Fast      bool     `xor:"offer" help:"Sell it to a provider, at the lowest price quoted, and wait until the money has arrived."`
-	Providers []string `default:"127.0.0.1:7801" placeholder:"ADDR" help:"Whom --fast asks for a price. By default, ${default}."`
-	MaxOffer  uint64   `type:"amount" placeholder:"DOLLARS" help:"The highest price that --fast accepts. By default 1% of the amount, and at least 0.25."`
-	Offer     uint64   `type:"amount" xor:"offer" env:"-" placeholder:"DOLLARS" help:"Offer this much to whoever buys it, without asking for a price."`
+	Fast      bool     `help:"Sell it to the provider who quotes the best price, and have the money in the next block."`
+	Providers []string `default:"127.0.0.1:7801" placeholder:"ADDR" help:"Whom --fast asks for quotes. By default, ${default}."`
+	MaxCost   uint64   `type:"amount" placeholder:"DOLLARS" help:"The most that --fast gives up, fee and tip included. By default 0.25 and 1% of the amount."`
 	signFlags
 }
 
@@ -28,12 +26,9 @@ func (c *withdrawCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	move := chain.Withdraw{To: to, Amount: c.Amount, Offer: c.Offer}
-	switch {
-	case c.Fast:
-		return w.WithdrawFast(ctx, move, c.Providers, c.MaxOffer)
-	case c.Offer >= c.Amount:
-		return errors.New("--offer must be less than the amount")
+	move := chain.Withdraw{To: to, Amount: c.Amount}
+	if c.Fast {
+		return w.WithdrawFast(ctx, move, c.Providers, c.MaxCost)
 	}
 	return w.Withdraw(ctx, move, c.Wait)
 }

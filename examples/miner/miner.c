@@ -3,6 +3,9 @@
 // caller's scratch word keeps the best score that it has ever found. Two
 // accounts share each word.
 //
+// It keeps the promise on which providers pay: debit is the only place where a balance
+// falls, by the amount of the account's own message, and it refuses only an overdraft.
+//
 // The layouts and numbers are those of guest/abi/abi.go.
 
 #include <stdint.h>

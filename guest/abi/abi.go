@@ -6,8 +6,11 @@
 // in order up to the first of kind End, and halts. For the epoch's n'th
 // withdrawal it writes the n'th record of the outbox, with that withdrawal's own
 // epoch, recipient and amount. It writes that record, and a message's verdict, before it
-// reads the next message, and does not change them again in that epoch: those who
-// buy withdrawals pay on the strength of them.
+// reads the next message, and does not change them again in that epoch.
+//
+// Only an account's own messages lower its balance, and a transfer or a withdrawal does so
+// by at most its amount. A withdrawal that the balance covers is accepted. Those who buy
+// withdrawals pay on the strength of that, before they have executed them.
 package abi
 
 // The machine's address space. Everything else is a bad address.

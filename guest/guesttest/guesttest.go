@@ -166,8 +166,11 @@ func Messages(seed uint64, n int) []chain.Message {
 func pick[T any](r *rand.Rand, from ...T) T { return from[r.IntN(len(from))] }
 
 // Check runs several epochs of random messages, and puts every leaf of two
-// short ones to the judge.
+// short ones to the judge. It includes Covers.
 func Check(t *testing.T, elf []byte) {
+	if err := Covers(elf); err != nil {
+		t.Error(err)
+	}
 	c := New(t, elf, 5, math.MaxUint64-3)
 	c.Run(t, Messages(1, 40)...).ProveAll(t)
 	c.Run(t).ProveAll(t)

@@ -4,20 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/rules/game"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
-// executor executes the ledger's blocks, and says which offers are sure to be
-// accepted. It does no I/O.
+// executor executes the ledger's blocks, and says what each account holds. It does no I/O.
 //
 // It believes nothing that the hash of its last block does not commit to: each
 // outcome is checked against its header, each header against the next, and the
-// state from which it starts against the block that confirmed that state. A buy
+// state from which it starts against the block that confirmed that state. A quote
 // names that hash, and the ledger refuses any but its own. So whoever feeds a
 // provider false blocks or a false state can only stop it from buying.
 type executor struct {
@@ -34,8 +33,11 @@ type executor struct {
 	live  *machine.Live
 	end   chain.StateRoot // the true state after the epoch before that
 
-	game *game.Game // nil if none is being played, or if it began before the first block
-	// ends holds the end states of those claims that have run for too long to be lies within the budgets.
+	holdings holdings
+
+	game  *game.Game // nil if none is being played, or if it began before the first block
+	ticks uint64     // since that game's epoch closed
+	// ends holds the end states of its claims, from when doubt first needs them.
 	ends map[chain.Span]chain.StateRoot
 	// alarm is set once a false claim is confirmed. Nothing more is executed then.
 	alarm error
@@ -52,54 +54,35 @@ func newExecutor(g *genesis.Genesis, base uint64, state *machine.State) (*execut
 
 func (e *executor) begin(epoch uint64, start *machine.State) (err error) {
 	e.epoch, e.end = epoch, start.Root()
+	e.holdings.begin(start)
 	e.live, err = machine.NewLive(start, e.genesis.Program, e.genesis.Constants.TraceBits)
 	return err
 }
 
-// follow takes the next block, and returns those of its offers that the guest
-// has accepted. Call finish before the next. After an error the executor is of no more use.
-func (e *executor) follow(ctx context.Context, b *chain.Block) ([]offer, error) {
+// follow takes the next block. Call finish before the one after. After an error the
+// executor is of no more use.
+func (e *executor) follow(ctx context.Context, b *chain.Block) error {
 	out := &b.Outcome
 	if b.Results != out.Digest() || e.height > 0 && b.Parent != e.hash {
-		return nil, fmt.Errorf("block %d does not match its header, or the block before it", b.Height)
+		return fmt.Errorf("block %d does not match its header, or the block before it", b.Height)
 	}
 	e.height, e.hash = b.Height, b.Hash()
 	if err := e.followGame(b); err != nil || out.Epoch <= e.base || e.alarm != nil {
-		return nil, err
+		return err
 	}
 	if out.Epoch != e.epoch || out.FirstMessage != e.live.Messages() {
-		return nil, fmt.Errorf("block %d does not go on from message %d of epoch %d", b.Height, e.live.Messages(), e.epoch)
+		return fmt.Errorf("block %d does not go on from message %d of epoch %d", b.Height, e.live.Messages(), e.epoch)
 	}
-	var withdrawals []chain.Message
 	for _, m := range out.Messages {
-		if e.live.Append(m.Chunk()); m.Kind == abi.Withdraw {
-			withdrawals = append(withdrawals, m)
-		}
+		e.live.Append(m.Chunk())
 	}
 	if err := e.live.CatchUp(ctx); err != nil {
-		return nil, err
+		return err
 	}
-	return e.accepted(out, withdrawals)
-}
-
-// accepted goes by the very record for which the ledger will pay a buyer.
-func (e *executor) accepted(out *chain.Outcome, withdrawals []chain.Message) (sure []offer, err error) {
-	for _, o := range out.Offers {
-		i := int(o.Number - out.FirstWithdrawal)
-		if i >= len(withdrawals) || o.Price >= withdrawals[i].Amount {
-			return nil, fmt.Errorf("block %d offers a withdrawal that it does not hold", e.height)
-		}
-		if m := withdrawals[i]; e.record(o.Number) == (chain.Record{Status: abi.Accepted, To: m.To, Amount: m.Amount}) {
-			sure = append(sure, offer{withdrawal: withdrawal{out.Epoch, o.Number}, saved: e.height, amount: m.Amount, price: o.Price})
-		}
+	if !e.live.Ended() { // or else it has not executed them all
+		e.holdings.follow(b, e.live)
 	}
-	return sure, nil
-}
-
-func (e *executor) record(number uint32) chain.Record {
-	var page chain.Page
-	e.live.Read(abi.Outbox+uint64(number)*abi.RecordSize, page[:abi.RecordSize])
-	return chain.RecordAt(&page, 0, e.epoch)
+	return nil
 }
 
 func (e *executor) followGame(b *chain.Block) error {
@@ -107,6 +90,9 @@ func (e *executor) followGame(b *chain.Block) error {
 		if err := e.game.Follow(b); err != nil {
 			return err
 		}
+	}
+	if b.Tick {
+		e.ticks++
 	}
 	if c := b.Outcome.Confirmed; c != nil {
 		e.game = nil
@@ -122,13 +108,13 @@ func (e *executor) followGame(b *chain.Block) error {
 	}
 	if c := b.Outcome.Closed; c != nil {
 		constants := e.genesis.Constants
-		e.game, e.ends = game.New(c.Epoch, c.Start, constants.TraceBits, constants.Window), map[chain.Span]chain.StateRoot{}
+		e.game, e.ticks, e.ends = game.New(c.Epoch, c.Start, constants.TraceBits, constants.Window), 0, map[chain.Span]chain.StateRoot{}
 	}
 	return nil
 }
 
 // finish ends the epoch, if the last block closed it. That hashes all that the
-// epoch changed, so it is kept apart from follow, and buying need not wait for it.
+// epoch changed, so it is kept apart from follow.
 func (e *executor) finish(ctx context.Context, b *chain.Block) error {
 	if b.Outcome.Closed == nil || b.Outcome.Epoch <= e.base || e.alarm != nil {
 		return nil
@@ -155,15 +141,25 @@ func (e *executor) longRunning() (claims []game.Claim) {
 	return claims
 }
 
+// unclaimed reports whether an honest validator would have claimed by now, and no claim
+// that is still standing is known to end in the true state. Lies that only fight each
+// other run up no total, and yet one of them wins.
+func (e *executor) unclaimed() bool {
+	return e.game != nil && e.ticks > e.genesis.Constants.Bounds().StallTicks &&
+		!slices.ContainsFunc(e.game.Claims(), func(c game.Claim) bool { return !c.Refuted && e.ends[c.Span] == e.end })
+}
+
 // needsEnds reports whether learnEnd must be called before doubt can clear every claim.
 // Outcomes name a claim by its span, and a provider, which keeps no history, knows only the true end.
 func (e *executor) needsEnds() bool {
-	for _, c := range e.longRunning() {
-		if _, known := e.ends[c.Span]; !known {
-			return true
-		}
+	claims := e.longRunning()
+	if e.unclaimed() {
+		claims = e.game.Claims()
 	}
-	return false
+	return slices.ContainsFunc(claims, func(c game.Claim) bool {
+		_, known := e.ends[c.Span]
+		return !known
+	})
 }
 
 func (e *executor) learnEnd(span chain.Span, end chain.StateRoot) { e.ends[span] = end }
@@ -175,9 +171,12 @@ func (e *executor) doubt() error {
 		return e.alarm
 	case !e.vouched:
 		return fmt.Errorf("it has yet to see the state after epoch %d confirmed", e.base)
-	}
-	if claims := e.longRunning(); holdsLie(claims, e.ends, e.end) {
+	case e.live.Ended():
+		return fmt.Errorf("the guest has stopped before the end of epoch %d", e.epoch)
+	case holdsLie(e.longRunning(), e.ends, e.end):
 		return fmt.Errorf("%w, in the game of epoch %d", errLieAhead, e.game.Epoch())
+	case e.unclaimed():
+		return fmt.Errorf("%w for epoch %d", errUnclaimed, e.game.Epoch())
 	}
 	return nil
 }
@@ -188,4 +187,7 @@ func holdsLie(claims []game.Claim, ends map[chain.Span]chain.StateRoot, trueEnd 
 	return len(claims) > 1 || len(claims) == 1 && (claims[0].Refuted || ends[claims[0].Span] != trueEnd)
 }
 
-var errLieAhead = errors.New("a lie has run for longer than an honest validator would let it")
+var (
+	errLieAhead  = errors.New("a lie has run for longer than an honest validator would let it")
+	errUnclaimed = errors.New("no honest validator has made its claim in time")
+)

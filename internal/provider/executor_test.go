@@ -2,7 +2,6 @@ package provider
 
 import (
 	"errors"
-	"slices"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -29,7 +28,7 @@ func newWorld(t *testing.T) *world {
 	c := chain.Reference()
 	c.TraceBits, c.EpochBlocks, c.Window, c.TicksPerMove, c.CensorshipBudget, c.AbsenceBudget = 16, 2, 12, 1, 1, 1
 	w := &world{T: t, genesis: &genesis.Genesis{
-		Constants: c, Guest: guest.ELF(), Seats: []genesis.Seat{{Account: 2, Stake: 2 * c.Bond}},
+		Constants: c, Guest: guest.ELF(), Seats: []genesis.Seat{{Account: 2, Stake: 3 * c.Bond}},
 		Accounts: []genesis.Account{{Key: alice, Ledger: 100, Kestrel: 100}, {Key: bob, Ledger: 100}, {Key: seated}},
 	}}
 	var err error
@@ -67,22 +66,17 @@ func (w *world) executor(base uint64, state *machine.State) *executor {
 	return f
 }
 
-// feed returns the numbers of the offers that are sure.
-func (w *world) feed(f *executor, blocks ...*chain.Block) (sure []uint32, err error) {
+func (w *world) feed(f *executor, blocks ...*chain.Block) error {
 	for _, b := range blocks {
-		offers, err := f.follow(w.Context(), b)
-		if err != nil {
-			return nil, err
-		}
-		for _, o := range offers {
-			sure = append(sure, o.number)
+		if err := f.follow(w.Context(), b); err != nil {
+			return err
 		}
 		w.must(f.finish(w.Context(), b))
 	}
-	return sure, nil
+	return nil
 }
 
-func selling(amount uint64) chain.Withdraw { return chain.Withdraw{To: bob, Amount: amount, Offer: 1} }
+func selling(amount uint64) chain.Withdraw { return chain.Withdraw{To: bob, Amount: amount} }
 
 // firstEpoch has alice withdraw 60, and returns the true state after that.
 func (w *world) firstEpoch() *machine.State {
@@ -104,14 +98,24 @@ func (w *world) confirm() {
 	}
 }
 
-func TestIsSureOfExactlyTheOffersThatTheGuestAccepts(t *testing.T) {
+func TestKnowsWhatEachAccountHeldAfterItsLastBlock(t *testing.T) {
 	w := newWorld(t)
-	w.block(alice, selling(101), selling(30), chain.Transfer{To: bob, Amount: 30}, chain.Withdraw{To: bob, Amount: 30}, selling(11), selling(5))
-	w.block(alice, selling(6), selling(2)) // this block closes the epoch
-	// The outbox still holds an accepted record of 30 at the second place.
-	w.block(alice, selling(3), selling(30))
-	if sure, err := w.feed(w.executor(0, w.start), w.blocks...); err != nil || !slices.Equal(sure, []uint32{1, 4, 6, 0}) {
-		t.Errorf("it is sure of %v, with error %v", sure, err)
+	f := w.executor(0, w.start)
+	for _, c := range []struct {
+		moves      []chain.Move
+		alice, bob uint64
+	}{
+		{[]chain.Move{selling(101), selling(30), chain.Transfer{To: bob, Amount: 30}}, 40, 30},
+		{[]chain.Move{selling(6)}, 34, 30}, // this block closes the epoch
+		{[]chain.Move{chain.Deposit{To: bob, Amount: 5}}, 34, 35},
+	} {
+		b := w.block(alice, c.moves...)
+		w.must(w.feed(f, b))
+		for account, want := range map[chain.Account]uint64{0: c.alice, 1: c.bob, 2: 0, 1 << 23: 0, 1<<32 - 1: 0} {
+			if got := f.holdings.of(account); got != (holding{account, want, b.Height, b.Hash()}) {
+				t.Errorf("after block %d it has %+v, want %d", b.Height, got, want)
+			}
+		}
 	}
 }
 
@@ -125,8 +129,8 @@ func TestTakesNoBlockThatItsLastHashDoesNotCommitTo(t *testing.T) {
 	for name, blocks := range map[string][]*chain.Block{
 		"a false outcome": {&hidden, overdraft}, "a false block": {&rehashed, overdraft}, "a block left out": {overdraft},
 	} {
-		if sure, err := w.feed(w.executor(0, w.start), blocks...); err == nil {
-			t.Errorf("after %s it is sure of %v", name, sure)
+		if err := w.feed(w.executor(0, w.start), blocks...); err == nil {
+			t.Errorf("it goes on after %s", name)
 		}
 	}
 }
@@ -141,18 +145,18 @@ func TestBuysOnAStateOnlyOnceABlockHasConfirmedIt(t *testing.T) {
 
 	// The genesis is an old state, in which alice could afford 60.
 	old := w.executor(1, w.start)
-	if _, err := w.feed(old, w.blocks[1:before]...); err != nil || old.doubt() == nil {
+	if err := w.feed(old, w.blocks[1:before]...); err != nil || old.doubt() == nil {
 		t.Errorf("it would buy on a state that nothing has confirmed; error %v", err)
 	}
-	if _, err := w.feed(old, w.blocks[before:]...); err == nil {
+	if err := w.feed(old, w.blocks[before:]...); err == nil {
 		t.Error("it went on from an old state")
 	}
 	if w.executor(0, end).doubt() == nil {
 		t.Error("it took another state for the genesis")
 	}
 	f := w.executor(1, end)
-	if sure, err := w.feed(f, w.blocks[1:]...); err != nil || f.doubt() != nil || !slices.Equal(sure, []uint32{1}) {
-		t.Errorf("on the true state it is sure of %v, with %v and %v", sure, err, f.doubt())
+	if err := w.feed(f, w.blocks[1:]...); err != nil || f.doubt() != nil || f.holdings.of(0).balance != 0 {
+		t.Errorf("on the true state it has %+v, with %v and %v", f.holdings.of(0), err, f.doubt())
 	}
 }
 
@@ -164,9 +168,9 @@ func TestDoubtsALieFromStallTicksOnButNeverTheTruth(t *testing.T) {
 			end[0]++
 		}
 		claim, f := w.claim(end), w.executor(0, w.start)
-		_, err := w.feed(f, w.blocks...)
+		err := w.feed(f, w.blocks...)
 		for total := uint64(1); err == nil && w.ledger.Game() != nil; total++ {
-			if _, err = w.feed(f, w.block(alice)); f.needsEnds() {
+			if err = w.feed(f, w.block(alice)); f.needsEnds() {
 				if f.doubt() == nil {
 					t.Error("it trusts a claim whose end it does not know")
 				}
@@ -177,6 +181,8 @@ func TestDoubtsALieFromStallTicksOnButNeverTheTruth(t *testing.T) {
 				want = errFalseConfirmed
 			} else if lying && total > w.genesis.Constants.Bounds().StallTicks {
 				want = errLieAhead
+			} else if lying && total == w.genesis.Constants.Bounds().StallTicks {
+				want = errUnclaimed // the lie came one tick after the close
 			}
 			if !errors.Is(f.doubt(), want) {
 				t.Errorf("lying %t, at a total of %d: %v, want %v", lying, total, f.doubt(), want)
@@ -186,19 +192,42 @@ func TestDoubtsALieFromStallTicksOnButNeverTheTruth(t *testing.T) {
 	}
 }
 
-func TestIsNotSureOfARecordThatIsLeftFromAnOlderEpoch(t *testing.T) {
-	w := newWorld(t)
-	w.firstEpoch()
-	f := w.executor(0, w.start)
-	_, err := w.feed(f, w.blocks...)
-	w.must(err)
-	// No guest has run, as if it had halted early, so the record of 60 is still there.
-	b := w.block(alice, selling(10))
-	if sure, err := f.accepted(&b.Outcome, b.Outcome.Messages); len(sure) > 0 || err != nil {
-		t.Errorf("it is sure of %v, with error %v", sure, err)
-	}
-	if sure, err := w.feed(w.executor(0, w.start), b); err == nil {
-		t.Errorf("with a whole epoch left out, it is sure of %v", sure)
+// Two lies that only rival each other run up no total, and one of them can still win by elimination.
+func TestDoubtsAnEpochThatNobodyHasTrulyClaimedInTime(t *testing.T) {
+	for _, lies := range []int{0, 2} {
+		w := newWorld(t)
+		end, f := w.firstEpoch().Root(), w.executor(0, w.start)
+		w.must(w.feed(f, w.blocks...))
+		var claims []chain.Claim
+		step := func(moves ...chain.Move) {
+			w.must(w.feed(f, w.block(seated, moves...)))
+			for _, c := range claims {
+				if f.needsEnds() {
+					f.learnEnd(c.Span, c.End)
+				}
+			}
+		}
+		claim := func(end chain.StateRoot) chain.Move {
+			claims = append(claims, overlay.BlankClaim(w.genesis.Constants, 1, end))
+			return claims[len(claims)-1]
+		}
+		var lying []chain.Move
+		for i := range lies {
+			lying = append(lying, claim(chain.StateRoot{byte(i)}))
+		}
+		step(lying...)
+		for range w.genesis.Constants.Bounds().StallTicks {
+			if f.doubt() != nil {
+				t.Errorf("with %d lies, it doubts too soon: %v", lies, f.doubt())
+			}
+			step()
+		}
+		if !errors.Is(f.doubt(), errUnclaimed) {
+			t.Errorf("with %d lies, its doubt is %v", lies, f.doubt())
+		}
+		if step(claim(end)); f.doubt() != nil {
+			t.Errorf("with %d lies and the truth, it still doubts: %v", lies, f.doubt())
+		}
 	}
 }
 

@@ -1,11 +1,11 @@
 // Package provider buys withdrawals: it pays their recipients now, and is paid by
 // the escrow once their epoch is confirmed (docs/protocol.md, "A fast exit").
 //
-//	blocks -> executor: which offers will be accepted -> book: which are worth buying -> buys
+//	blocks -> executor: what each seller holds -> book: what money is left -> signed quotes
 //
-// A provider remembers nothing. At each start it takes a confirmed state from the
-// replicas, and follows the blocks since; those hold all that it has bought and
-// been paid. It cannot pay twice, because the ledger sells an offer once. So a
+// A provider sends no move, and remembers nothing. At each start it takes a confirmed state
+// from the replicas, and follows the blocks since; those hold all that it has bought and
+// been paid. The ledger keeps each quote to its terms, whenever it was signed. So a
 // crash, a power cut and an empty disk are all the same to it. Its one file says
 // that a false claim was confirmed, which a later start could not find out.
 package provider
@@ -39,8 +39,7 @@ import (
 const alarmFile = "false-claim"
 
 // provider is a running provider. One goroutine runs one session after another,
-// and owns the alarm and all that a session holds. Each buy is sent by a goroutine
-// of its own, which changes only the counters. The handlers read only those and the view.
+// and owns the alarm and all that a session holds. The handlers read only the view, and count quotes.
 type provider struct {
 	policy
 	genesis    *genesis.Genesis
@@ -53,8 +52,8 @@ type provider struct {
 
 	alarm error // once a false claim has been confirmed
 
-	view                   wait.Latest[view]
-	buysSent, buysUnplaced atomic.Uint64
+	view   wait.Latest[view]
+	quotes atomic.Uint64
 }
 
 // Run runs a provider until ctx ends, and then returns nil.
@@ -87,7 +86,6 @@ func open(c Config, log *slog.Logger) (p *provider, err error) {
 		return nil, err
 	}
 	p = &provider{
-		policy:     policy{Price{c.FlatFee, c.FeeBps}, c.MaxExposure, c.MaxWithdrawal, c.MaxTip},
 		genesisDir: c.Genesis, alarmPath: filepath.Join(c.DataDir, alarmFile), log: log,
 	}
 	if p.genesis, err = genesisdir.ReadManifest(c.Genesis); err != nil {
@@ -106,6 +104,7 @@ func open(c Config, log *slog.Logger) (p *provider, err error) {
 	if p.ledger, err = client.Dial(c.Replicas, client.InOrder(), trust); err != nil {
 		return nil, daemon.BadKey("replicas", "%v; write each as host:port", err)
 	}
+	p.policy = policy{Fees{c.FlatFee, c.FeeBps, max(c.DryFeeBps, c.FeeBps)}, c.MaxWithdrawal, quoteLife(p.genesis.Constants)}
 	p.chain = p.genesis.ID()
 	p.show(errors.New("it is waiting for the ledger"))
 	return p, nil

@@ -19,14 +19,14 @@ import (
 
 const maxRequest = 1 << 10
 
-// view is what a session shows to the handlers. Nothing in it changes.
+// view is what a session shows to the handlers.
 type view struct {
 	height uint64
 	heard  time.Time
 	why    error // it is not buying
 
-	balance, exposure, capacity uint64
-	owed                        []*api.Owed
+	holdings *holdings // nil between sessions; it alone moves on, and is safe for concurrent use
+	funds
 	totals
 }
 
@@ -36,8 +36,8 @@ func (p *provider) show(why error) { p.view.Set(view{why: cmp.Or(p.alarm, why)})
 func (s *session) publish() {
 	b := s.book
 	s.view.Set(view{
-		height: b.height, heard: time.Now(), why: cmp.Or(s.alarm, s.why),
-		balance: s.market.balance, exposure: b.exposure, capacity: b.capacity(s.market), owed: b.describeOwed(), totals: b.totals,
+		height: s.executor.height, heard: time.Now(), why: cmp.Or(s.alarm, s.why),
+		holdings: &s.executor.holdings, funds: b.funds, totals: b.totals,
 	})
 }
 
@@ -64,36 +64,38 @@ func (p *provider) Quote(_ context.Context, r *api.QuoteRequest) (*api.QuoteResp
 	if r.Chain != p.chain.String() {
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("buys on chain %s; pass that as chain", p.chain))
 	}
-	return p.quote(p.standing(), r.Amount), nil
+	v := p.standing()
+	if v.why != nil {
+		return &api.QuoteResponse{Height: v.height, Why: notBuying(v.why)}, nil
+	}
+	seller := v.holdings.of(chain.Account(r.Seller))
+	answer := &api.QuoteResponse{Height: seller.height, Overdraft: r.Amount > seller.balance}
+	if answer.Overdraft {
+		answer.Why = fmt.Sprintf("It is an overdraft: after block %d, the account holds %s in Kestrel.", seller.height, phrase.Dollars(seller.balance))
+		return answer, nil
+	}
+	var q chain.Quote
+	q, answer.Why = p.quote(v.funds, seller, r.Amount)
+	if answer.Why != "" {
+		return answer, nil
+	}
+	p.quotes.Add(1)
+	answer.Quote = api.NewQuote(q.Sign(p.chain, r.Amount, p.secret))
+	return answer, nil
 }
 
-func (p policy) quote(v view, amount uint64) *api.QuoteResponse {
-	q := &api.QuoteResponse{Offer: p.price.Of(amount)}
-	switch {
-	case v.why != nil:
-		q.Why = fmt.Sprintf("It is not buying: %v.", v.why)
-	case q.Offer >= amount:
-		q.Why = fmt.Sprintf("Its price, %s, would leave nothing of the withdrawal.", phrase.Dollars(q.Offer))
-	case !p.takes(amount):
-		q.Why = fmt.Sprintf("It buys no withdrawal of more than %s.", phrase.Dollars(p.maxWithdrawal))
-	case amount-q.Offer > v.capacity:
-		q.Why = fmt.Sprintf("It has run dry: it can pay out only %s until it is repaid.", phrase.Dollars(v.capacity))
-	default:
-		q.Available = true
-	}
-	return q
-}
+func notBuying(why error) string { return fmt.Sprintf("It is not buying: %v.", why) }
 
 // Book implements api.ProviderHandler.
 func (p *provider) Book(context.Context, *api.BookRequest) (*api.BookResponse, error) {
 	v := p.standing()
 	answer := &api.BookResponse{
 		Chain: p.chain.String(), Key: chain.KeyOf(p.secret).String(), Height: v.height, Buying: v.why == nil,
-		FlatFee: p.price.Flat, FeeBps: p.price.Bps, Version: daemon.Version(),
-		Balance: v.balance, Exposure: v.exposure, MaxExposure: p.maxExposure, Capacity: v.capacity, Owed: v.owed,
+		FlatFee: p.fees.Flat, FeeBps: p.fees.Bps, DryFeeBps: p.fees.DryBps, Version: daemon.Version(),
+		Balance: v.balance, Exposure: v.exposure,
 	}
 	if v.why != nil {
-		answer.Why, answer.Capacity = fmt.Sprintf("It is not buying: %v.", v.why), 0
+		answer.Why = notBuying(v.why)
 	}
 	return answer, nil
 }
@@ -115,10 +117,8 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	add(gauge, "height", "The last block that it has executed.", v.height)
 	add(gauge, "balance_cents", "Its balance on the ledger.", v.balance)
 	add(gauge, "exposure_cents", "What it has paid for withdrawals that the escrow has yet to pay.", v.exposure)
-	add(gauge, "capacity_cents", "The most that it could pay for withdrawals now.", v.capacity)
 	add(counter, "bought_total", "Withdrawals that it bought, in the blocks that it has followed.", v.bought)
-	add(counter, "earned_cents_total", "What the escrow paid it for those, less their prices. Fees and tips are not counted.", v.earned)
+	add(counter, "earned_cents_total", "What the escrow paid it for those, less their prices.", v.earned)
 	add(counter, "lost_cents_total", "The prices of those that the escrow did not pay it for.", v.lost)
-	add(counter, "buys_total", "Buys that it sent.", m.p.buysSent.Load())
-	add(counter, "buys_unplaced_total", "Buys that were outbid, refused or not answered.", m.p.buysUnplaced.Load())
+	add(counter, "quotes_total", "Quotes that it has signed.", m.p.quotes.Load())
 }

@@ -5,40 +5,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 )
 
-// A buy expires with the next block, so that one which was outbid can be replaced
-// at once. Where blocks are quicker than buyTime it lasts that long, up to maxReach blocks.
-const (
-	buyTime  = 500 * time.Millisecond
-	maxReach = 8
-)
-
-// maxLag is how many blocks a provider may be behind and still buy. The ledger allows chain.OfferBlocks.
-const maxLag = chain.OfferBlocks - maxReach - 1
-
 // session follows the ledger from one start.
 type session struct {
 	*provider
 	executor *executor
 	book     *book
-	reach    uint64 // how many blocks a buy lasts
 
-	// buyFrom is the first block after which it buys. By then the buys of any
-	// earlier session have expired, so they cannot carry it over its limits.
-	buyFrom uint64
-	head    uint64
-	looked  time.Time // when market was last brought up to date
-	market  market
-	why     error // why it is not buying, or nil if it is
-
-	fail    context.CancelCauseFunc
-	sending sync.WaitGroup // at most maxBuys for each block that a buy is waited for
+	head   uint64
+	looked time.Time // when look was last called
+	why    error     // why it is not buying, or nil if it is
 }
 
 // session returns only when it cannot go on.
@@ -48,48 +29,54 @@ func (p *provider) session(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s := &session{
-		provider: p, book: newBook(p.policy, from.account, p.genesis.Constants.MoveFee),
-		reach: min(uint64((buyTime-1)/p.blockTime())+1, maxReach), why: errCatchingUp,
-	}
-	s.buyFrom = p.ledger.Height() + s.reach
+	s := &session{provider: p, book: newBook(from.account), why: errCatchingUp}
 	if s.executor, err = newExecutor(p.genesis, from.base, from.state); err != nil {
 		return err
 	}
 	p.log.Info("has the confirmed state", "epoch", from.base, "follows_from", from.from, "took", time.Since(began).Round(time.Millisecond))
-	ctx, s.fail = context.WithCancelCause(ctx)
-	defer s.sending.Wait()
-	defer s.fail(nil)
 	for b, err := range p.ledger.Follow(ctx, from.from, client.GameOnly(), client.OnHead(func(head uint64) { s.head = head })) {
 		if err == nil {
 			err = s.take(ctx, b)
 		}
 		if err != nil {
-			return cmp.Or(context.Cause(ctx), err)
+			return err
 		}
 	}
 	return nil
 }
 
-var errCatchingUp = errors.New("it is catching up with the ledger")
+var (
+	errCatchingUp  = errors.New("it is catching up with the ledger")
+	errFalseBlocks = errors.New("the blocks that it followed are not the ledger's")
+)
 
 func (s *session) take(ctx context.Context, b *chain.Block) error {
-	sure, err := s.executor.follow(ctx, b)
-	if err != nil {
+	if err := s.executor.follow(ctx, b); err != nil {
 		return err
 	}
-	s.book.follow(b.Height, &b.Outcome, sure)
+	s.book.follow(b.Height, &b.Outcome)
 	if s.executor.alarm != nil && s.alarm == nil {
 		s.raiseAlarm(s.executor.alarm)
 	}
-	// While it is a little behind, it buys no more often than blocks come.
-	switch {
-	case b.Height < s.buyFrom || b.Height+maxLag < s.head:
-		s.note(errCatchingUp)
-	case b.Height >= s.head || time.Since(s.looked) >= s.blockTime():
-		s.note(s.trade(ctx))
+	// Further behind than this, its quotes would expire before they could be used.
+	current := b.Height+s.life/2 >= s.head
+	if current && s.executor.needsEnds() {
+		s.askForEnds(ctx)
 	}
+	why := cmp.Or(s.alarm, s.executor.doubt())
+	if !current || s.book.fundsAt == 0 {
+		why = errCatchingUp
+	}
+	s.note(why)
 	s.publish()
+	// While it is a little behind, it looks no more often than blocks come.
+	if b.Height >= s.head || current && time.Since(s.looked) >= s.blockTime() {
+		if err := s.look(ctx); err != nil {
+			return err
+		}
+		s.note(cmp.Or(s.alarm, s.executor.doubt()))
+		s.publish()
+	}
 	return s.executor.finish(ctx, b)
 }
 
@@ -97,73 +84,51 @@ func (s *session) take(ctx context.Context, b *chain.Block) error {
 func (s *session) note(why error) {
 	switch {
 	case why == nil && s.why != nil:
-		s.log.Info("buying", "height", s.book.height)
+		s.log.Info("buying", "height", s.executor.height)
 	case why != nil && (s.why == nil || errors.Is(s.why, errCatchingUp) && !errors.Is(why, errCatchingUp)):
-		s.log.Warn("not buying", "height", s.book.height, "why", why)
+		s.log.Warn("not buying", "height", s.executor.height, "why", why)
 	}
 	s.why = why
 }
 
-// trade buys what it should, or says why it buys nothing.
-func (s *session) trade(ctx context.Context) error {
-	s.looked = time.Now()
-	if err := s.look(ctx); err != nil {
-		return fmt.Errorf("it cannot reach the ledger: %w", err)
-	}
-	if err := cmp.Or(s.alarm, s.executor.doubt()); err != nil {
-		return err
-	}
-	expiry := s.market.height + s.reach
-	buys, tip := s.book.plan(s.market, expiry)
-	for _, buy := range buys {
-		buy.Height, buy.Block = s.executor.height, s.executor.hash
-		e := chain.Envelope{Chain: s.chain, Expiry: expiry, Tip: tip, Moves: []chain.Move{buy}}.Sign(s.secret)
-		s.sending.Go(func() { s.send(ctx, e) })
-	}
-	return nil
+func (s *session) briefly(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, max(2*s.blockTime(), 2*time.Second))
 }
 
-// look asks the ledger for what the blocks do not say: the going rate, its own
-// balance, and the end states of claims that have run for long.
-func (s *session) look(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, max(2*s.blockTime(), 2*time.Second))
+// askForEnds learns the end states of the claims. Without an answer, they stay in doubt.
+func (s *session) askForEnds(ctx context.Context) {
+	ctx, cancel := s.briefly(ctx)
 	defer cancel()
-	if s.executor.needsEnds() {
-		answer, err := s.ledger.Game(ctx)
-		if err != nil {
-			return err
-		}
-		for _, c := range answer.Game.GetClaims() {
-			var span chain.Span
-			var end chain.StateRoot
-			if errors.Join(span.UnmarshalText([]byte(c.Span)), end.UnmarshalText([]byte(c.End))) == nil {
-				s.executor.learnEnd(span, end)
-			}
+	answer, err := s.ledger.Game(ctx)
+	if err != nil {
+		s.log.Warn("cannot read the claims", "error", err)
+	}
+	for _, c := range answer.GetGame().GetClaims() {
+		var span chain.Span
+		var end chain.StateRoot
+		if errors.Join(span.UnmarshalText([]byte(c.Span)), end.UnmarshalText([]byte(c.End))) == nil {
+			s.executor.learnEnd(span, end)
 		}
 	}
-	rates, err := s.ledger.Rates(ctx)
-	if err != nil {
-		return err
+}
+
+// look asks for the provider's funds, since the blocks' outcomes do not show payments.
+// It also compares its last block with the ledger's: on false blocks it would lose nothing,
+// but nor would it ever hear that its quotes were being refused. Without an answer the
+// book's own count will do, once it has one.
+func (s *session) look(ctx context.Context) error {
+	s.looked = time.Now()
+	ctx, cancel := s.briefly(ctx)
+	defer cancel()
+	status, err := s.ledger.Status(ctx)
+	if err == nil && status.Height == s.executor.height && status.Head != s.executor.hash.String() {
+		return errFalseBlocks
 	}
 	account, err := s.ledger.Account(ctx, chain.KeyOf(s.secret))
-	if err != nil {
-		return err
+	if err == nil {
+		s.book.balance, s.book.exposure, s.book.fundsAt = account.Account.GetBalance(), account.Account.GetExposure(), account.Height
+	} else if s.book.fundsAt == 0 {
+		return fmt.Errorf("asking for its balance: %w", err)
 	}
-	s.market = market{account.Height, account.Account.GetBalance(), rates.UrgentSlot}
 	return nil
-}
-
-// send delivers one buy. What it won shows in the blocks, and what it missed is named again.
-func (s *session) send(ctx context.Context, e chain.Envelope) {
-	ctx, cancel := context.WithTimeout(ctx, max(time.Duration(s.reach+2)*s.blockTime(), 2*time.Second))
-	defer cancel()
-	s.buysSent.Add(1)
-	_, err := s.ledger.Deliver(ctx, e)
-	if err != nil {
-		s.buysUnplaced.Add(1)
-		s.log.Debug("a buy was not placed", "expiry", e.Expiry, "tip", e.Tip, "error", err)
-	}
-	if errors.Is(err, chain.WrongChain) {
-		s.fail(errors.New("the blocks that it followed are not the ledger's"))
-	}
 }

@@ -88,11 +88,11 @@ func (c Config) credentials() (consensus.Credentials, error) {
 
 // fitsLog refuses constants under which a block could outgrow an entry of the log.
 func fitsLog(c chain.Constants) error {
-	// Apart from a buy, a withdrawal is the longest move of a user. This is also
+	// Apart from its quotes, a withdrawal is as long as any move of a user. This is also
 	// more than a game move takes outside the lane.
 	mostPerMove := uint64(32 + 8 + 8 + 8 + chain.Size(chain.Withdraw{}))
-	const buys = chain.MaxBlockBuys * chain.MaxUserMoveSize
-	if most := (consensus.MaxEntry - c.LaneBytes - buys - 1<<10) / mostPerMove; c.BlockMoves > most {
+	const sales = chain.MaxBlockSales * chain.MaxUserMoveSize
+	if most := (consensus.MaxEntry - c.LaneBytes - sales - 1<<10) / mostPerMove; c.BlockMoves > most {
 		return fmt.Errorf("block_moves is %d, but a replica can carry at most %d", c.BlockMoves, most)
 	}
 	return nil

@@ -15,8 +15,8 @@ func TestTheLargestBlockThatAReplicaAllowsFitsTheLog(t *testing.T) {
 	b := new(chain.Block)
 	for i := range c.BlockMoves - 1 {
 		e := chain.Entry{Move: chain.Withdraw{}}
-		if i < chain.MaxBlockBuys {
-			e.Move = chain.Buy{Numbers: make([]uint32, chain.MaxBuy)}
+		if i < chain.MaxBlockSales {
+			e.Move = chain.Withdraw{Quotes: make([]chain.Quote, chain.MaxQuotes)}
 		}
 		b.Entries = append(b.Entries, e)
 	}

@@ -105,7 +105,7 @@ func (r *Replica) Account(ctx context.Context, request *api.AccountRequest) (*ap
 			key = l.AccountAt(chain.Account(request.GetIndex())).Key
 		}
 		if a, ok := l.Account(key); ok {
-			answer.Account = &api.Account{Key: key.String(), Index: uint32(a.Index), Balance: a.Balance, FreeWithdrawal: !a.Withdrew}
+			answer.Account = &api.Account{Key: key.String(), Index: uint32(a.Index), Balance: a.Balance, FreeWithdrawal: !a.Withdrew, Exposure: l.Exposure(a.Index)}
 		}
 		if seat, ok := l.Seat(key); ok {
 			answer.Account.Seat = r.describeSeat(seat)

@@ -139,7 +139,7 @@ func (r *Replica) screen(s submission) screening {
 	for _, e := range s.entries {
 		reason := pool.Screen(l, e)
 		if reason == chain.OK && !e.Move.Kind().Game() {
-			_, reason = l.Quote(e) // the pool would refuse it too
+			_, reason = l.Estimate(e) // the pool would refuse it too
 		}
 		if reason == chain.OK {
 			return seen

@@ -100,10 +100,6 @@ func (r *Replica) describeWithdrawal(now payoutForecast, w archive.Withdrawal) (
 	if settled.Height > now.head.Height {
 		settled = archive.Settlement{}
 	}
-	sale, err := r.state.archive.Sale(w)
-	if err != nil {
-		return nil, err
-	}
 	e := r.epochAsOf(now, w.Epoch)
 	p := now.progress(e, w, settled)
 	moment := func(height uint64) *api.Moment {
@@ -123,19 +119,17 @@ func (r *Replica) describeWithdrawal(now payoutForecast, w archive.Withdrawal) (
 		Saved: moment(w.Height), Closed: moment(e.ClosedAt), Confirmed: moment(e.ConfirmedAt), Settled: moment(settled.Height),
 		Expected: moment(p.expected), Latest: moment(p.latest),
 	}
-	if w.Offer > 0 {
-		described.Offer, described.OfferUntil = w.Offer, w.Height+chain.OfferBlocks
-	}
-	if sale.Height > 0 && sale.Height <= now.head.Height {
-		described.Sale = &api.Sale{Buyer: r.keyAt(sale.Buyer).String(), Price: sale.Price, Bought: moment(sale.Height)}
-		described.Why = whyBought(sale, p.stage)
+	if w.Sale != (archive.Sale{}) {
+		described.Sale = &api.Sale{Buyer: r.keyAt(w.Sale.Buyer).String(), Price: w.Sale.Price, Arrived: w.Sale.Arrived}
+		described.Why = whyBought(w.Sale, p.stage)
 	}
 	return described, err
 }
 
-// whyBought is for the withdrawal's owner, whom its further stages do not concern.
+// whyBought is for the withdrawal's owner, whom its further stages do not concern. It leads
+// with what arrived, since anyone can buy their own overdraft of any amount for a few cents.
 func whyBought(sale archive.Sale, stage api.Stage) string {
-	why := fmt.Sprintf("It was bought, and %s is in the recipient's account on the ledger.", phrase.Dollars(sale.Price))
+	why := fmt.Sprintf("%s has arrived in the recipient's account on the ledger, from a buyer.", phrase.Dollars(sale.Arrived))
 	switch stage {
 	case api.Stage_STAGE_PAID:
 		return why + " The escrow has since paid the buyer."

@@ -176,11 +176,6 @@ export class Client {
     }
   }
 
-  /** Waits until a saved withdrawal has been bought, or no longer can be. Without a `sale`, it goes the usual way. */
-  awaitSale(id: string, options: CallOptions = {}): Promise<Withdrawal> {
-    return this.#awaitWithdrawal(id, 10, options, (w, height) => w.sale !== undefined || settled(w) || height >= w.offerUntil);
-  }
-
   /** Waits until a saved withdrawal is paid or rejected. `onChange` is given it whenever its stage, its sale or its being overdue changes. */
   awaitWithdrawal(id: string, options: CallOptions & { onChange?: (w: Withdrawal) => void } = {}): Promise<Withdrawal> {
     let last: Withdrawal | undefined;
@@ -235,20 +230,12 @@ export class Client {
     return partial;
   }
 
-  /**
-   * Asks every provider what it would take to pay a withdrawal at once, and returns the cheapest quote that is
-   * available, or else one that says why it is not. It returns nothing if none answers. Nobody vouches for a
-   * provider, so look at the price before you offer it.
-   */
-  async quote(amount: bigint, { signal }: CallOptions = {}): Promise<QuoteResponse | undefined> {
-    const chain = await this.#chainId({ signal });
-    const answers = await Promise.allSettled(this.#providers.map((p) => p.quote({ chain, amount }, { signal, timeoutMs: PATIENCE_MS })));
+  /** Asks every provider what it would pay for an account's withdrawal, and returns the answers that come. */
+  async quotes(seller: number, amount: bigint, { signal }: CallOptions = {}): Promise<QuoteResponse[]> {
+    const request = { chain: await this.#chainId({ signal }), seller, amount };
+    const answers = await Promise.allSettled(this.#providers.map((p) => p.quote(request, { signal, timeoutMs: PATIENCE_MS })));
     signal?.throwIfAborted();
-    const quotes = answers.flatMap((answer) => (answer.status === 'fulfilled' ? [answer.value] : []));
-    // An offer of nothing would put nothing up for sale, so a provider that asks for none is offered a cent.
-    for (const quote of quotes) quote.offer ||= 1n;
-    const cheapest = quotes.filter((q) => q.available && q.offer < amount).sort((a, b) => Number(a.offer - b.offer))[0];
-    return cheapest ?? quotes.find((q) => !q.available);
+    return answers.flatMap((answer) => (answer.status === 'fulfilled' ? [answer.value] : []));
   }
 }
 

@@ -14,8 +14,8 @@ export type Move =
   | { kind: 'deposit'; to: string; amount: bigint }
   /** Moves money within Kestrel. */
   | { kind: 'transfer'; to: string; amount: bigint }
-  /** Takes money out of Kestrel. The offer is what the sender will give up to have it paid at once. */
-  | { kind: 'withdraw'; to: string; amount: bigint; offer?: bigint }
+  /** Takes money out of Kestrel. */
+  | { kind: 'withdraw'; to: string; amount: bigint }
   /** Moves ledger money into the sender's seat, or back out. */
   | { kind: 'stake' | 'unstake'; amount: bigint }
   /** Runs an application in Kestrel for at most `allowance` steps. */
@@ -76,16 +76,15 @@ export class Order implements OrderFields {
 
   toJSON() {
     const { id, chain, sender, expiry, salt } = this;
-    const asked = Object.entries(this.move).filter(([name]) => name !== 'offer');
-    const move = Object.fromEntries(asked.map(([name, value]) => [name, String(value)]));
+    const move = Object.fromEntries(Object.entries(this.move).map(([name, value]) => [name, String(value)]));
     return { format: ORDER_FORMAT, id, chain, sender, expiry: String(expiry), salt: String(salt), move };
   }
 
   /** Signs the order with a tip. It needs no network. */
   sign(key: Key, tip: bigint): Signed {
     if (key.address !== this.sender) throw new Error(`the order is from ${this.sender}, and the key is that of ${key.address}`);
-    const price = this.move.kind === 'withdraw' ? [uint(8, this.move.offer ?? 0n)] : [];
-    const body = concatBytes(this.#head(), uint(8, tip), uint(4, 1n), this.#asked(), ...price);
+    const quotes = this.move.kind === 'withdraw' ? [uint(4, 0n)] : [];
+    const body = concatBytes(this.#head(), uint(8, tip), uint(4, 1n), this.#asked(), ...quotes);
     const signature = key.sign(concatBytes(utf8ToBytes('kestrel envelope\0'), sha256(body)));
     return { order: this, tip, envelope: concatBytes(body, signature) };
   }

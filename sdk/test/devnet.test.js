@@ -71,24 +71,14 @@ describe('a devnet', { timeout: 300_000 }, () => {
   after(stop);
 
   describe('that is well', { concurrency: true }, () => {
-    test('pays a fast withdrawal at once, less its price', async () => {
-      const key = await newUser(100_00n);
-      const quote = await until(async () => ((await client.quote(25_00n))?.available ? client.quote(25_00n) : undefined));
-      const { id } = await client.send(key, { kind: 'withdraw', to: key.address, amount: 25_00n, offer: quote.offer });
-      const { sale, settled } = await client.awaitSale(id);
-      assert.deepEqual([sale.price, settled, (await account(key)).balance], [24_92n, undefined, 25_92n]);
-      assert.equal((await until(async () => (await client.balance((await account(key)).index)).unconfirmed)).balance, 75_00n);
-    });
-
     test('pays in full a withdrawal that nobody buys, and rejects an overdraft', async () => {
       const key = await newUser(100_00n);
-      const cheap = await client.send(key, { kind: 'withdraw', to: key.address, amount: 60_00n, offer: 1n });
+      const cheap = await client.send(key, { kind: 'withdraw', to: key.address, amount: 60_00n });
       const overdraft = await client.send(key, { kind: 'withdraw', to: key.address, amount: 60_00n });
       const { move } = await client.ledger.move({ id: overdraft.id });
       assert.equal((await until(() => client.verdict(move.message))).rejection, 'overdraft');
       const stages = [];
       const paid = client.awaitWithdrawal(cheap.id, { onChange: (w) => stages.push(w.stage) });
-      assert.equal((await client.awaitSale(cheap.id)).sale, undefined);
       assert.equal((await paid).stage, Stage.PAID);
       assert.ok(stages.includes(Stage.CLAIMED) && new Set(stages).size === stages.length);
       assert.equal((await client.awaitWithdrawal(overdraft.id)).stage, Stage.REJECTED);

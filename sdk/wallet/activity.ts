@@ -82,21 +82,16 @@ function withdrawalStory(w: Withdrawal, { verdict, owner, time }: Followed, { st
   const arrived = (amount: bigint, moment?: Moment) =>
     `${dollars(amount)} reached ${w.to === owner ? 'your' : 'the recipient’s'} ledger balance at ${at(moment)}`;
   if (w.sale)
-    return { tone: 'good', word: 'paid', text: `${arrived(w.sale.price, w.sale.bought)}. The provider kept ${dollars(w.offer)}.` };
+    return { tone: 'good', word: 'paid', text: `${arrived(w.sale.arrived, w.saved)}. That cost ${dollars(w.amount - w.sale.arrived)}.` };
   if (w.stage === Stage.PAID) return { tone: 'good', word: 'paid', text: `${arrived(w.amount, w.settled)}, in full.` };
   if (w.stage === Stage.REJECTED) return { tone: 'bad', word: 'rejected', text: w.why };
   if (verdict && !verdict.accepted) return { tone: 'bad', word: 'will be rejected', text: verdict.why };
-  if (height < w.offerUntil) {
-    const text = `It is saved, and on offer to providers for ${duration(w.offerUntil - height, constants)} more. If none buys it, it is paid in full in the usual way.`;
-    return { tone: 'live', word: 'on offer', text };
-  }
   if (w.overdue || !w.expected) return { tone: 'warn', word: w.overdue ? 'overdue' : 'held up', text: w.why };
   const [saved, disputed] = [w.saved!.height, w.stage === Stage.DISPUTED];
-  const unbought = w.offer > 0n ? 'No provider bought it, so it is paid in full. ' : '';
   return {
     tone: disputed ? 'warn' : 'live',
     word: disputed ? 'disputed' : 'on its way',
-    text: `${unbought}It should arrive in about ${duration(w.expected.height - height, constants)}, and by ${at(w.latest)} at the latest. ${w.why}`,
+    text: `It should arrive in about ${duration(w.expected.height - height, constants)}, and by ${at(w.latest)} at the latest. ${w.why}`,
     progress: Math.min(Number(height - saved) / Math.max(Number(w.expected.height - saved), 1), 1),
   };
 }

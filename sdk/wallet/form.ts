@@ -1,11 +1,11 @@
 // The form that makes a move. What is signed is the move that was last drawn, at the price that was drawn with it.
 
-import { formatDollars as dollars, parseAddress, parseDollars, type Client, type QuoteResponse } from '../src/index.js';
+import { formatDollars as dollars, parseAddress, parseDollars, type Client } from '../src/index.js';
 import { facts, h, show } from './dom.js';
 import { element, on } from './page.js';
-import { preview, usualWait, whyNotFast, type Known } from './preview.js';
+import { preview, usualWait, type Known } from './preview.js';
 import type { Payment } from './store.js';
-import { duration, sentence } from './words.js';
+import { sentence } from './words.js';
 
 const KINDS = {
   withdraw: { verb: 'Withdraw', about: 'From Kestrel to the ledger.', toSelf: true },
@@ -27,7 +27,6 @@ export class Form {
     HTMLInputElement
   >;
   #facts?: Facts;
-  #quote?: { amount: bigint; answer?: QuoteResponse };
   #recipient?: { address: string; exists: boolean };
   #asked = { about: '', at: 0, pending: false };
   #drawn?: Payment; // set only while it may be signed
@@ -126,7 +125,6 @@ export class Form {
     if (this.#asked.pending || (about === this.#asked.about && Date.now() - this.#asked.at < QUOTE_MS)) return;
     this.#asked = { about, at: Date.now(), pending: true };
     await Promise.allSettled([
-      amount && this.client.quote(amount).then((answer) => (this.#quote = { amount, answer })),
       address &&
         this.client.ledger
           .account({ by: { case: 'key', value: address } })
@@ -145,10 +143,10 @@ export class Form {
     if (!this.#facts) return;
     void this.#ask(kind === 'withdraw' ? amount : undefined, to === this.me ? undefined : to);
 
-    const offer = kind === 'withdraw' ? this.#drawSpeeds(this.#facts, amount) : 0n;
+    const offer = kind === 'withdraw' ? this.#drawSpeeds(this.#facts) : 0n;
     const recipientExists = to === this.me || (this.#recipient?.address === to ? this.#recipient?.exists : undefined);
     const whole = amount !== undefined && to !== undefined && offer !== undefined && recipientExists !== undefined;
-    const move: Payment | undefined = whole ? { kind, to, amount, ...(offer > 0n && { offer }) } : undefined;
+    const move: Payment | undefined = whole ? { kind, to, amount } : undefined;
     const p = move && preview(move, { ...this.#facts, recipientExists: recipientExists! });
     const warnings = p && !p.problem ? p.warnings : [];
     show(
@@ -177,24 +175,12 @@ export class Form {
   }
 
   // drawSpeeds returns the offer to make, or nothing while it is not known.
-  #drawSpeeds({ standing }: Facts, amount?: bigint): bigint | undefined {
-    const quote = amount && this.#quote?.amount === amount ? this.#quote : undefined;
-    const whyNot = quote && whyNotFast(quote.answer);
-    const price = quote && !whyNot ? quote.answer!.offer : undefined;
+  #drawSpeeds({ standing }: Facts): bigint | undefined {
     const { expected, latest } = usualWait(standing);
     const option = (id: string, cost: string, time: string | false, note: string) =>
       show(element(id), h('span.price', cost), time && h('span', time), h('span.note', note));
-    if (whyNot) option('fast', 'Not now', false, `${whyNot} Choose Free, or wait.`);
-    else {
-      const cost = price ? dollars(price) : amount ? '…' : 'Small fee';
-      option(
-        'fast',
-        cost,
-        `In about ${duration(2n, standing.constants)}`,
-        'A provider pays at once. If none does, you are paid in full, as with Free.',
-      );
-    }
+    option('fast', 'Not now', false, 'Choose Free, or use kestrel withdraw --fast.');
     option('free', '$0.00', `In about ${expected}`, `The bridge pays in full, in ${latest} at the latest.`);
-    return this.#fields.speed.value === 'fast' ? price : 0n;
+    return this.#fields.speed.value === 'fast' ? undefined : 0n;
   }
 }

@@ -1,7 +1,7 @@
 // What a move would cost and do, and why it should not be signed. Nothing here calls the network or touches the page.
 
 import { chooseTip, formatDollars as dollars } from '../src/index.js';
-import type { Account, BalanceResponse, Constants, Epoch, Game, QuoteResponse, RatesResponse, StatusResponse } from '../src/index.js';
+import type { Account, BalanceResponse, Constants, Epoch, Game, RatesResponse, StatusResponse } from '../src/index.js';
 import type { Entry, Payment } from './store.js';
 import { duration } from './words.js';
 
@@ -70,7 +70,6 @@ function warnings(move: Payment, { inKestrel, entries }: Known): string[] {
   const open = entries.filter((e) => e.order.sender === e.owner && (e.state === 'sending' || e.state === 'refused'));
   const leaving = open.filter((e) => e.state === 'sending' && fromKestrel(e.order.move)).reduce((sum, e) => sum + e.order.move.amount, 0n);
   const held = inKestrel?.unconfirmed?.balance ?? inKestrel?.balance;
-  const offer = (move.kind === 'withdraw' && move.offer) || 0n;
   return [
     fromKestrel(move) &&
       held !== undefined &&
@@ -79,7 +78,6 @@ function warnings(move: Payment, { inKestrel, entries }: Known): string[] {
         `${leaving > 0n ? `, of which ${dollars(leaving)} is already being sent` : ''}, so Kestrel would reject it and no money would move.`,
     open.some(({ order: { move: m } }) => m.kind === move.kind && m.to === move.to && m.amount === move.amount) &&
       'You have signed the same move already, and it could still be made. Signing another could pay twice.',
-    offer > 100n + move.amount / 50n && `The provider’s price, ${dollars(offer)}, is unusually high for this amount.`,
   ].filter(isText);
 }
 
@@ -95,10 +93,4 @@ export function usualWait({ status: { height, disputeBound }, constants: c, open
     expected: duration(max(untilDue, untilConfirmed) + c.window + 2n, c),
     latest: duration(max(untilDue, untilPromised) + promised, c),
   };
-}
-
-/** Says why a withdrawal cannot be fast, or nothing if it can. */
-export function whyNotFast(quote: QuoteResponse | undefined): string | undefined {
-  if (!quote) return 'No provider answers.';
-  return quote.available ? undefined : `The provider says: ${quote.why.slice(0, 200)}`;
 }

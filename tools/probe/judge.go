@@ -105,9 +105,6 @@ func (v *verdict) settlements(calls []call, b book) {
 				left -= r.Amount
 				want = "STAGE_PAID"
 			}
-			if sale := r.last.Sale; sale.Bought.Height > 0 {
-				v.must(r.Offer > 0 && sale.Price == r.Amount-r.Offer, "1 sold for the amount less the offer", *r)
-			}
 			settled := r.last.Settled.Height
 			v.must(settled > 0 && settled <= r.last.Closed.Height+bound, "2 settled within the window and the bound", *r)
 			if settled > 0 {
@@ -131,15 +128,10 @@ func (v *verdict) reads(calls []call, b book) {
 			r, w := requests[c.About.Number-1], a.Withdrawal
 			v.must(w.Saved.Height == r.saved && w.Amount == r.Amount, "3 a saved withdrawal is found ever after", c)
 			v.must((w.Settled.Height > 0) == r.settledBy(a.Height), "3 once settled, always settled", c)
-			v.must((w.Sale.Bought.Height > 0) == r.soldBy(a.Height), "3 once sold, always sold", c)
+			v.must(w.Sale.Price == 0, "3 never sold without a quote", c)
 		case c.Method == "Ledger/Account" && c.About.User > 0:
-			paid := sum(requests, func(r *request) bool { return r.settledBy(a.Height) && !r.soldBy(a.Height) })
-			for _, r := range requests {
-				if r.soldBy(a.Height) {
-					paid += r.Amount - r.Offer
-				}
-			}
-			v.must(a.Account.Balance == opening+paid, "3 the recipient is paid once, by a buyer or the escrow", c)
+			paid := sum(requests, func(r *request) bool { return r.settledBy(a.Height) })
+			v.must(a.Account.Balance == opening+paid, "3 the recipient is paid once", c)
 		case c.Method == "Watcher/Status":
 			v.must(a.Alarm == "", "1 no validator raises the alarm", c)
 		case c.Method == "Watcher/Balance" && len(requests) > 0 && a.Epoch >= requests[0].last.Epoch:
@@ -151,10 +143,6 @@ func (v *verdict) reads(calls []call, b book) {
 
 func (r *request) settledBy(height uint64) bool {
 	return r.last.Settled.Height > 0 && r.last.Settled.Height <= height
-}
-
-func (r *request) soldBy(height uint64) bool {
-	return r.last.Sale.Bought.Height > 0 && r.last.Sale.Bought.Height <= height
 }
 
 // sum adds up the valid requests that count.

@@ -27,7 +27,7 @@ const (
 	stake    = 2
 	transfer = 5
 	withdraw = 6
-	split    = 10
+	split    = 9
 )
 
 const (
@@ -138,10 +138,7 @@ func (p *probe) withdraw(u *user) {
 	if rand.N(10) == 0 {
 		about.Amount += funds
 	}
-	if rand.N(2) == 0 {
-		about.Offer = about.Amount / 10 // more than a provider asks, if there is one
-	}
-	id := p.deliver(about, u.key, withdrawTo(u.sink, about.Amount, about.Offer))
+	id := p.deliver(about, u.key, withdrawTo(u.sink, about.Amount))
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.ids = append(u.ids, id)
@@ -167,7 +164,7 @@ func (p *probe) awaitAll(u *user) {
 // all the same would show in the balance of the account that it names.
 func (p *probe) misbehave(seated ed25519.PrivateKey) {
 	u := p.users[rand.N(len(p.users))]
-	move, expiry := withdrawTo(u.sink, 7, 0), p.expiry()
+	move, expiry := withdrawTo(u.sink, 7), p.expiry()
 	bad := map[string][]byte{
 		"expired":       envelope(p.status.Chain, u.key, p.height.Load()-1, move),
 		"wrong_chain":   envelope(strings.Repeat("ab", 32), u.key, expiry, move),
@@ -269,8 +266,8 @@ func envelope(chain string, key ed25519.PrivateKey, expiry uint64, move []byte) 
 	return append(e, ed25519.Sign(key, append([]byte("kestrel envelope\x00"), digest[:]...))...)
 }
 
-func withdrawTo(to ed25519.PrivateKey, amount, offer uint64) []byte {
-	return binary.LittleEndian.AppendUint64(money(withdraw, to, amount), offer)
+func withdrawTo(to ed25519.PrivateKey, amount uint64) []byte {
+	return binary.LittleEndian.AppendUint32(money(withdraw, to, amount), 0) // no quotes
 }
 
 func money(kind byte, to ed25519.PrivateKey, amount uint64) []byte {

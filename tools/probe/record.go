@@ -27,7 +27,6 @@ type intent struct {
 	User   int    `json:",omitzero"` // counting from 1
 	Number int    `json:",omitzero"` // of the user's withdrawals, counting from 1
 	Amount uint64 `json:",omitzero"`
-	Offer  uint64 `json:",omitzero"`
 	Refuse string `json:",omitzero"` // the reason for which the move must be refused
 }
 
@@ -70,8 +69,7 @@ type withdrawal struct {
 	Closed  moment `json:"closed"`
 	Settled moment `json:"settled"`
 	Sale    struct {
-		Price  uint64 `json:"price,string"`
-		Bought moment `json:"bought"`
+		Price uint64 `json:"price,string"`
 	} `json:"sale,omitzero"`
 }
 

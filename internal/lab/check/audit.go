@@ -47,10 +47,11 @@ func (b *bank) handle(m chain.Message) uint32 {
 type settlement struct {
 	from    chain.Account
 	deserve chain.Record
-	offer   uint64
+	quotes  []chain.Quote
+	tip     uint64
 
 	saved, sold, settled uint64 // heights
-	buyer                chain.Account
+	sale                 chain.Sale
 	paid                 bool
 }
 
@@ -66,15 +67,16 @@ func (c *checker) audit() settlements {
 		owed += balance
 	}
 	for _, b := range c.blocks {
-		o, offers := &b.Outcome, offersIn(b)
+		o, signed := &b.Outcome, withdrawalsIn(b)
 		for _, m := range o.Messages {
 			switch status := bank.handle(m); {
 			case m.Kind == abi.Withdraw:
 				deserve := chain.Record{Status: status, To: m.To, Amount: m.Amount}
-				all[o.Epoch] = append(all[o.Epoch], settlement{from: m.From, deserve: deserve, saved: b.Height})
-				if len(offers) > 0 {
-					all[o.Epoch][len(all[o.Epoch])-1].offer, offers = offers[0], offers[1:]
+				s := settlement{from: m.From, deserve: deserve, saved: b.Height}
+				if len(signed) > 0 {
+					s.quotes, s.tip, signed = signed[0].Move.(chain.Withdraw).Quotes, signed[0].Tip, signed[1:]
 				}
+				all[o.Epoch] = append(all[o.Epoch], s)
 			case m.Kind == abi.Deposit && status == abi.Accepted:
 				owed += m.Amount
 			}
@@ -82,6 +84,7 @@ func (c *checker) audit() settlements {
 		for _, sale := range o.Sales {
 			c.sell(all[sale.Epoch], sale, b.Height)
 		}
+		c.checkSold(all[o.Epoch], b.Height)
 		for _, p := range o.Payouts {
 			if p.Epoch > confirmed {
 				c.report(PaidEarly, b.Height, "withdrawal %d of epoch %d was settled before that epoch was confirmed", p.Number, p.Epoch)
@@ -99,14 +102,13 @@ func (c *checker) audit() settlements {
 	return all
 }
 
-// offersIn lists what each of a block's withdrawals was signed to offer.
-func offersIn(b *chain.Block) (offers []uint64) {
+func withdrawalsIn(b *chain.Block) (withdrawals []chain.Entry) {
 	for _, e := range b.Entries {
-		if w, ok := e.Move.(chain.Withdraw); ok {
-			offers = append(offers, w.Offer)
+		if e.Move.Kind() == chain.KindWithdraw {
+			withdrawals = append(withdrawals, e)
 		}
 	}
-	return offers
+	return withdrawals
 }
 
 // settle checks one payout, and returns the debt that it should have cleared.

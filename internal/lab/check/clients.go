@@ -20,6 +20,7 @@ type opened struct {
 
 	// timed says that it is a well-formed withdrawal of an ordinary user.
 	timed     bool
+	quoted    bool
 	sender    chain.Key
 	tip, cost uint64
 }
@@ -52,7 +53,7 @@ func (c *checker) openOne(client *record.Client, s *record.Submission) opened {
 			o.whole = chain.BodyDigest([]chain.Entry{entry})
 		}
 		w, ok := entry.Move.(chain.Withdraw)
-		o.timed, o.cost = ok && w.Offer < w.Amount && client.Name == record.Users, c.mostCost(entry)
+		o.timed, o.quoted, o.cost = ok && w.Amount > 0 && client.Name == record.Users, len(w.Quotes) > 0, c.mostCost(entry)
 	}
 	return o
 }
@@ -77,6 +78,7 @@ type fate struct {
 type request struct {
 	sent time.Time
 	host string
+	fast *record.FastExit // nil unless its user tried to sell it
 }
 
 // traffic is the figures that come from the submissions.
@@ -124,6 +126,13 @@ func (c *checker) checkSubmissions(applied map[chain.MoveID]place) traffic {
 		}
 	}
 	c.checkPoolRefusals(all)
+	for _, client := range c.Clients {
+		for i, exit := range client.FastExits {
+			if f := fates[exit.ID]; f != nil {
+				f.fast = &client.FastExits[i]
+			}
+		}
+	}
 	for _, b := range c.blocks {
 		for _, e := range b.Entries {
 			id := e.ID(c.id)
@@ -153,11 +162,6 @@ func (c *checker) time(t *traffic, e chain.Entry, f *fate, at place) {
 	}
 }
 
-// unrecorded reports whether a sender is one of the nodes, which keep no record.
-func (c *checker) unrecorded(sender chain.Key) bool {
-	return c.honest[sender] || slices.Contains(c.Note.Providers, sender)
-}
-
 // add takes in a submission whose move'th move this is.
 func (f *fate) add(s *opened, move int) {
 	if s.fault != chain.OK {
@@ -179,7 +183,7 @@ func (f *fate) add(s *opened, move int) {
 		f.refusal, f.reason = s, receipt.Reason
 	}
 	if s.timed && (f.sent.IsZero() || s.Sent.Before(f.sent)) {
-		f.request = request{s.Sent, s.host}
+		f.request = request{sent: s.Sent, host: s.host}
 	}
 	if s.timed && receipt.Saved() && (f.saved.IsZero() || s.Answered.Before(f.saved)) {
 		f.saved = s.Answered
@@ -189,9 +193,9 @@ func (f *fate) add(s *opened, move int) {
 func (c *checker) checkFate(height uint64, e chain.Entry, f *fate) {
 	kind := e.Move.Kind()
 	switch {
-	case f == nil && c.Note.Complete && !c.unrecorded(e.Sender):
+	case f == nil && c.Note.Complete && !c.honest[e.Sender]:
 		c.report(Unsigned, height, "%s %s from %s was applied, but nobody sent it", kind, e.ID(c.id), e.Sender)
-	case f == nil, c.unrecorded(e.Sender):
+	case f == nil, c.honest[e.Sender]:
 	case len(f.signed) == 0:
 		c.report(Unsigned, height, "%s %s from %s was applied, but was only ever sent wrongly signed", kind, e.ID(c.id), e.Sender)
 	case c.Note.Complete && !kind.Game() && !slices.Contains(f.signed, chain.BodyDigest([]chain.Entry{e})):
@@ -229,7 +233,7 @@ func (c *checker) checkEnvelopeAnswer(s *opened) {
 	case chain.BadSignature, chain.WrongChain:
 		c.report(WrongRefusal, 0, "replica %s refused the well-signed move %s as %s", s.Replica, s.ids[0], answer.String())
 	default:
-		if s.timed {
+		if s.timed && (!s.quoted || !answer.QuoteFailed()) {
 			c.report(WrongRefusal, 0, "replica %s refused withdrawal %s as %s at %s", s.Replica, s.ids[0], answer.String(), clock(s.Answered))
 		}
 	}

@@ -1,15 +1,19 @@
 package check
 
 import (
+	"math"
+	"slices"
+
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 )
 
-// offerBlocks is how long an offer stands, and how old a block a buy may name.
-const offerBlocks = 30
-
-// blockBuys is the most buys that a block may hold, however many moves it has room for.
-const blockBuys = 2048
+// The limits of docs/protocol.md, "A fast exit".
+const (
+	quoteBlocks = 30   // how old a block a quote may name
+	mostQuotes  = 4    // in one withdrawal
+	blockSales  = 4096 // in one block, however many moves it has room for
+)
 
 // withdrawalID names a withdrawal by its place in an outbox.
 type withdrawalID struct {
@@ -17,56 +21,81 @@ type withdrawalID struct {
 	number uint32
 }
 
-// offer is a withdrawal that was put up for sale. The model forgets none.
-type offer struct {
-	chain.Sale // as it is if bought, or will be apart from the buyer
-	saved      uint64
-	bought     bool
+// sent is a message, and the block that holds it. The model forgets none.
+type sent struct {
+	height uint64
+	chain.Message
 }
 
-// putUpForSale notes the offer of the withdrawal that has just been admitted.
-func (m *model) putUpForSale(number uint32, move chain.Withdraw) {
-	sale := chain.Sale{Epoch: m.open.epoch, Number: number, To: m.accounts[move.To], Amount: move.Amount, Price: move.Amount - move.Offer}
-	m.offers[withdrawalID{sale.Epoch, number}] = &offer{Sale: sale, saved: m.height}
-	m.outcome.Offers = append(m.outcome.Offers, chain.Offer{Number: number, Price: sale.Price})
-}
-
-// buy takes the fee, and then each offer that is open and that the buyer can still afford.
-func (m *model) buy(buyer chain.Account, move chain.Buy, fee uint64) *breach {
+// sell admits a quoted withdrawal, at the expense of the first provider whose quote holds.
+func (m *model) sell(seller chain.Account, move chain.Withdraw, fee uint64) *breach {
+	to, known := m.accounts[move.To]
+	first := slices.IndexFunc(move.Quotes, func(q chain.Quote) bool { return m.holds(q, seller, move.Amount, fee) })
 	switch {
-	case len(move.Numbers) == 0 || len(move.Numbers) > 256:
-		return broke(IllegalMove, "it names %d withdrawals", len(move.Numbers))
-	case move.Height == 0 || move.Height >= m.height || move.Height+offerBlocks < m.height:
-		return broke(IllegalMove, "block %d is not one of the newest %d", move.Height, offerBlocks)
-	case m.headers[move.Height-1] != move.Block:
-		return broke(IllegalMove, "its sender executed another block %d than the chain holds", move.Height)
+	case len(move.Quotes) > mostQuotes:
+		return broke(IllegalMove, "it carries %d quotes", len(move.Quotes))
+	case !known:
+		return broke(IllegalMove, "its recipient has no account")
+	case first < 0:
+		return broke(IllegalMove, "none of its quotes holds")
+	case len(m.outcome.Sales) == blockSales:
+		return broke(Overfull, "the block holds its %d sales", blockSales)
 	}
-	if b := m.charge(buyer, fee, 0); b != nil {
+	if b := m.send(abi.Withdraw, seller, move.To, move.Amount, 0); b != nil {
 		return b
 	}
-	for _, number := range move.Numbers {
-		o := m.offers[withdrawalID{move.Epoch, number}]
-		if o == nil || !m.isOpen(o) || o.saved > move.Height || o.Price > m.balances[buyer] {
-			continue
-		}
-		o.bought, o.Buyer = true, buyer
-		m.balances[buyer] -= o.Price
-		m.balances[o.To] += o.Price
-		m.outcome.Sales = append(m.outcome.Sales, o.Sale)
+	q := move.Quotes[first]
+	sale := chain.Sale{
+		Epoch: m.open.epoch, Number: m.open.withdrawals, Buyer: m.accounts[q.Provider], To: to,
+		Amount: move.Amount, Price: q.Price, Arrived: q.Price - fee,
 	}
+	m.balances[sale.Buyer] -= sale.Price
+	m.balances[sale.To] += sale.Arrived
+	m.outcome.Fees += fee
+	m.outcome.Sales = append(m.outcome.Sales, sale)
+	m.sales[withdrawalID{sale.Epoch, sale.Number}] = sale
+	m.open.withdrawals++
 	return nil
 }
 
-func (m *model) isOpen(o *offer) bool {
-	pagePaid := o.Epoch <= m.confirmed && m.outboxes[o.Epoch-1].paid[o.Number/abi.PageRecords] > 0
-	return !o.bought && !pagePaid && m.height <= o.saved+offerBlocks
+func (m *model) holds(q chain.Quote, seller chain.Account, amount, fee uint64) bool {
+	provider, known := m.accounts[q.Provider]
+	fits := known && q.Seller == seller && fee < q.Price && q.Price <= amount
+	fresh := m.height <= q.Expiry && q.Height > 0 && q.Height < m.height && q.Height+quoteBlocks >= m.height && m.headers[q.Height-1] == q.Block
+	return fits && fresh && within(m.balances[provider], q.Price, q.Floor) && within(q.Cover, append(m.debits(seller, q.Height), amount)...)
+}
+
+// debits lists the most that each of an account's messages since a block can have cost it.
+func (m *model) debits(a chain.Account, after uint64) (amounts []uint64) {
+	for _, s := range slices.Backward(m.sent[a]) {
+		switch {
+		case s.height <= after:
+			return amounts
+		case s.Kind == abi.Call:
+			amounts = append(amounts, math.MaxUint64)
+		case s.Kind != abi.Deposit:
+			amounts = append(amounts, s.Amount)
+		}
+	}
+	return amounts
+}
+
+// within reports whether the true sum of some amounts is at most a limit.
+func within(limit uint64, amounts ...uint64) bool {
+	for _, amount := range amounts {
+		if amount > limit {
+			return false
+		}
+		limit -= amount
+	}
+	return true
 }
 
 // payee is the buyer, for an accepted record that is the withdrawal which was bought.
 func (m *model) payee(p chain.Payout) chain.Account {
-	o := m.offers[withdrawalID{p.Epoch, p.Number}]
-	if o != nil && o.bought && p.Record == (chain.Record{Status: abi.Accepted, To: o.To, Amount: o.Amount}) {
-		return o.Buyer
+	sale, sold := m.sales[withdrawalID{p.Epoch, p.Number}]
+	if sold && p.Status == abi.Accepted && p.To == sale.To && p.Amount == sale.Amount {
+		return sale.Buyer
 	}
 	return p.To
 }

@@ -26,7 +26,8 @@ type model struct {
 	accounts map[chain.Key]chain.Account
 	balances []uint64
 	seats    map[chain.Key]*seat
-	offers   map[withdrawalID]*offer
+	sales    map[withdrawalID]chain.Sale
+	sent     map[chain.Account][]sent
 	headers  []chain.Hash // of the blocks so far, which the caller adds
 
 	open      inbox
@@ -40,7 +41,7 @@ type model struct {
 	recording uint64 // the same as the next header has it, which counts from the end of that block
 }
 
-type room struct{ moves, laneMoves, laneBytes, buys uint64 }
+type room struct{ moves, laneMoves, laneBytes uint64 }
 
 type seat struct{ stake, claims uint64 }
 
@@ -70,8 +71,8 @@ func newModel(g *genesis.Genesis, honest map[chain.Key]bool) *model {
 	m := &model{
 		Constants: g.Constants, program: g.Program, honest: honest, state: g.Start,
 		accounts: make(map[chain.Key]chain.Account, len(g.Accounts)), seats: map[chain.Key]*seat{},
-		offers: map[withdrawalID]*offer{},
-		open:   inbox{epoch: 1, opened: 1, withdrawers: map[chain.Key]bool{}},
+		sales: map[withdrawalID]chain.Sale{}, sent: map[chain.Account][]sent{},
+		open: inbox{epoch: 1, opened: 1, withdrawers: map[chain.Key]bool{}},
 	}
 	for i, a := range g.Accounts {
 		m.accounts[a.Key] = chain.Account(i)
@@ -114,11 +115,6 @@ func (m *model) take(e chain.Entry) *breach {
 	}
 	if u.moves > m.BlockMoves || inLane && (u.laneMoves > m.LaneMoves || u.laneBytes > m.LaneBytes) {
 		return broke(Overfull, "it makes %d moves, with %d moves and %d bytes in the game lane", u.moves, u.laneMoves, u.laneBytes)
-	}
-	if e.Move.Kind() == chain.KindBuy {
-		if u.buys++; u.buys > blockBuys {
-			return broke(Overfull, "it makes %d buys", u.buys)
-		}
 	}
 	return m.apply(e)
 }

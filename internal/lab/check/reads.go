@@ -93,11 +93,11 @@ func (c *checker) withdrawalAt(height uint64, id chain.MoveID, applied map[chain
 		return w
 	}
 	s := settled[at.epoch][at.number]
-	if w.Offer = s.offer; s.settled <= height {
+	if s.settled <= height {
 		w.Settled, w.Paid = s.settled, s.paid
 	}
-	if s.sold > 0 && s.sold <= height {
-		w.Sale = record.Sale{Height: s.sold, Buyer: c.keyOf(s.buyer), Price: s.deserve.Amount - s.offer}
+	if s.sold > 0 {
+		w.Sale = record.Sale{Buyer: c.keyOf(s.sale.Buyer), Price: s.sale.Price, Arrived: s.sale.Arrived}
 	}
 	return w
 }

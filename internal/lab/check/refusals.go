@@ -26,7 +26,7 @@ func (c *checker) checkPoolRefusals(all []*opened) {
 	}
 	var busy, poor []*opened
 	for _, s := range all {
-		if s.timed && len(s.Receipts) == 1 && s.Receipts[0].Reason == chain.Busy {
+		if s.timed && !s.quoted && len(s.Receipts) == 1 && s.Receipts[0].Reason == chain.Busy { // a quoted one never waits
 			busy = append(busy, s)
 		} else if s.timed && len(s.Receipts) == 1 && s.Receipts[0].Reason == chain.NoFunds {
 			poor = append(poor, s)
@@ -96,6 +96,9 @@ func (c *checker) checkNoFunds(poor, all []*opened) {
 
 // mostCost is the most that an entry can take from its sender's ledger balance.
 func (c *checker) mostCost(e chain.Entry) uint64 {
+	if chain.Quoted(e.Move) {
+		return 0
+	}
 	cost := saturatingSum(c.constants.MoveFee*chain.Units(e.Move), e.Tip)
 	switch m := e.Move.(type) {
 	case chain.Pay:
@@ -103,8 +106,6 @@ func (c *checker) mostCost(e chain.Entry) uint64 {
 	case chain.Deposit, chain.Stake:
 		_, amount := chain.Money(m)
 		return saturatingSum(cost, amount)
-	case chain.Buy:
-		return math.MaxUint64
 	}
 	return cost
 }

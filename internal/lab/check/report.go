@@ -15,7 +15,7 @@ type Report struct {
 	OK         bool        `json:"ok"`
 	Violations []Violation `json:"violations"`
 	// Figures are those of the worst epoch, each for itself, except that the
-	// counts of withdrawals, and BoughtShare, are over all epochs.
+	// counts of withdrawals, and their shares, are over all epochs.
 	Figures
 	Refused map[string]int `json:"refused"` // the recorded refusals, by reason
 	Blocks  uint64         `json:"blocks"`
@@ -66,14 +66,16 @@ type Figures struct {
 	HonestBondsPeak uint64 `json:"honest_bonds_peak"`
 
 	// These count from the user's request.
-	CashP50Ms       int64   `json:"cash_p50_ms"` // until a buyer has paid the recipient
+	CashP50Ms       int64   `json:"cash_p50_ms"` // from first asking for quotes, until a buyer has paid the recipient
 	CashP99Ms       int64   `json:"cash_p99_ms"`
 	RequestWaitMaxS float64 `json:"request_wait_max_s"` // until one that is not bought is settled
 
 	Bought           int     `json:"bought"`
 	BoughtOverdrafts int     `json:"bought_overdrafts"`
-	ValidOffers      int     `json:"valid_offers"`
-	BoughtShare      float64 `json:"bought_share"` // of ValidOffers
+	ValidOffers      int     `json:"valid_offers"`    // the valid withdrawals that users tried to sell
+	BoughtShare      float64 `json:"bought_share"`    // of ValidOffers
+	FirstTryShare    float64 `json:"first_try_share"` // likewise
+	firstTries       int
 
 	// These are of the time when the epoch was open.
 	BidBlocksP99  uint64 `json:"bid_blocks_p99"` // that a withdrawal with a tip waited; 1 is the next block
@@ -96,6 +98,7 @@ func (r *Report) add(e Epoch) {
 	r.Bought += e.Bought
 	r.BoughtOverdrafts += e.BoughtOverdrafts
 	r.ValidOffers += e.ValidOffers
+	r.firstTries += e.firstTries
 	r.shareOut()
 	raise(&r.CashP50Ms, e.CashP50Ms)
 	raise(&r.CashP99Ms, e.CashP99Ms)

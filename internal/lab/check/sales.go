@@ -24,23 +24,35 @@ func (c *checker) sell(withdrawals []settlement, sale chain.Sale, height uint64)
 		c.report(PaidTwice, height, "withdrawal %d of epoch %d was sold or settled in block %d, and then sold as %+v",
 			sale.Number, sale.Epoch, max(s.sold, s.settled), sale)
 		return
-	case s.offer == 0 || height > s.saved+offerBlocks:
-		c.report(WrongSale, height, "withdrawal %d of epoch %d, saved in block %d with an offer of %d, was not for sale", sale.Number, sale.Epoch, s.saved, s.offer)
-	case sale.To != s.deserve.To || sale.Amount != s.deserve.Amount || sale.Price != s.deserve.Amount-s.offer:
-		c.report(WrongSale, height, "withdrawal %d of epoch %d asked for %+v with an offer of %d, but was sold as %+v", sale.Number, sale.Epoch, s.deserve, s.offer, sale)
+	case height != s.saved || !slices.ContainsFunc(s.quotes, func(q chain.Quote) bool { return q.Provider == c.keyOf(sale.Buyer) && q.Price == sale.Price }):
+		c.report(WrongSale, height, "withdrawal %d of epoch %d, saved in block %d, carried no quote for %+v", sale.Number, sale.Epoch, s.saved, sale)
+	case sale.To != s.deserve.To || sale.Amount != s.deserve.Amount || sale.Arrived != sale.Price-c.constants.MoveFee-s.tip:
+		c.report(WrongSale, height, "withdrawal %d of epoch %d asked for %+v with a tip of %d, but was sold as %+v", sale.Number, sale.Epoch, s.deserve, s.tip, sale)
 	case s.deserve.Status != abi.Accepted && slices.Contains(c.Note.Providers, c.keyOf(sale.Buyer)):
 		c.report(BadBuy, height, "provider %s bought withdrawal %d of epoch %d, which is not accepted", c.keyOf(sale.Buyer), sale.Number, sale.Epoch)
 	}
-	s.sold, s.buyer = height, sale.Buyer
+	s.sold, s.sale = height, sale
+}
+
+// checkSold makes sure that each withdrawal which a block saved with quotes has been paid for.
+func (c *checker) checkSold(withdrawals []settlement, height uint64) {
+	for number, s := range slices.Backward(withdrawals) {
+		if s.saved != height {
+			return
+		}
+		if len(s.quotes) > 0 && s.sold == 0 {
+			c.report(WrongSale, height, "withdrawal %d was saved with quotes, and not sold", number)
+		}
+	}
 }
 
 // checkPayee makes sure that the escrow pays whoever is still owed the money.
 func (c *checker) checkPayee(s *settlement, p chain.Payout, height uint64) {
 	switch owed := p.To; {
 	case !p.Paid() || p.Record != s.deserve:
-	case s.sold > 0 && p.Payee != s.buyer && p.Payee == owed:
+	case s.sold > 0 && p.Payee != s.sale.Buyer && p.Payee == owed:
 		c.report(PaidTwice, height, "withdrawal %d of epoch %d was sold in block %d, and the escrow paid its recipient again", p.Number, p.Epoch, s.sold)
-	case s.sold > 0 && p.Payee != s.buyer, s.sold == 0 && p.Payee != owed:
+	case s.sold > 0 && p.Payee != s.sale.Buyer, s.sold == 0 && p.Payee != owed:
 		c.report(WrongPayout, height, "withdrawal %d of epoch %d was paid to account %d, which is not owed it", p.Number, p.Epoch, p.Payee)
 	}
 }
@@ -76,21 +88,23 @@ func (c *checker) keyOf(a chain.Account) chain.Key {
 func (c *checker) measureSales(withdrawals []settlement, requests map[uint32]request, f *Figures) {
 	var cash []time.Duration
 	for number, s := range withdrawals {
-		valid := s.deserve.Status == abi.Accepted
+		r, timed := requests[uint32(number)]
+		valid, sold := s.deserve.Status == abi.Accepted, s.sold > 0
 		switch {
-		case s.sold > 0 && !valid:
-			f.Bought, f.BoughtOverdrafts = f.Bought+1, f.BoughtOverdrafts+1
-		case s.sold > 0:
-			f.Bought, f.ValidOffers = f.Bought+1, f.ValidOffers+1
-		case s.offer > 0 && valid && (s.settled > 0 || s.saved+offerBlocks <= c.height()): // or else the run ended too soon to tell
+		case sold && !valid:
+			f.Bought++
+			f.BoughtOverdrafts++
+		case sold && r.fast != nil:
+			f.Bought++
+			f.ValidOffers++
+			cash = append(cash, c.seen(r.host, s.sold).Sub(r.fast.Asked))
+			if r.fast.Tries == 1 {
+				f.firstTries++
+			}
+		case valid && r.fast != nil:
 			f.ValidOffers++
 		}
-		r, timed := requests[uint32(number)]
-		switch {
-		case !timed:
-		case s.sold > 0:
-			cash = append(cash, c.seen(r.host, s.sold).Sub(r.sent))
-		case s.settled > 0:
+		if timed && !sold && s.settled > 0 {
 			raise(&f.RequestWaitMaxS, float64(c.seen(r.host, s.settled).Sub(r.sent).Milliseconds())/1000)
 		}
 	}
@@ -100,6 +114,7 @@ func (c *checker) measureSales(withdrawals []settlement, requests map[uint32]req
 
 func (f *Figures) shareOut() {
 	f.BoughtShare = float64(f.Bought-f.BoughtOverdrafts) / float64(max(f.ValidOffers, 1))
+	f.FirstTryShare = float64(f.firstTries) / float64(max(f.ValidOffers, 1))
 }
 
 // seen is when a host first knew of a block. If it never did, that is the time in the header.

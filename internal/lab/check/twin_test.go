@@ -280,7 +280,8 @@ func TestTheModelAndTheLedgerKeepTheSameBooks(t *testing.T) {
 				}
 			}
 			for range 60 * (w.random.IntN(8) / 7) { // now and then, enough for a second page
-				entries = append(entries, w.entry(key(w.random.IntN(people)), w.drawWithdrawal()))
+				sender := key(w.random.IntN(people))
+				entries = append(entries, w.entry(sender, w.drawWithdrawal(sender)))
 			}
 			w.random.Shuffle(len(entries), func(i, j int) { entries[i], entries[j] = entries[j], entries[i] })
 			o := w.offer(entries)
@@ -370,10 +371,11 @@ func (w *twins) drawEntry() chain.Entry {
 	version := w.random.IntN(3)
 	claim, page := w.outbox(m.confirmed+1, version).claim, w.outbox(m.confirmed, version).pages[w.random.IntN(2)]
 	claim.Epoch, page.Epoch = w.near(m.confirmed+1), w.near(m.confirmed, m.confirmed-1)
-	withdrawal := chain.Withdraw{To: to, Amount: amount, Offer: w.near(0, 1, amount-1)}
+	withdrawal := chain.Withdraw{To: to, Amount: amount}
+	quoted := chain.Withdraw{To: to, Amount: amount, Quotes: w.drawQuotes(sender, amount)}
 	e := w.entry(sender, pick[chain.Move](w,
 		chain.Pay{To: to, Amount: amount}, chain.Stake{Amount: amount}, chain.Unstake{Amount: w.near(1, free, free-m.Bond, 1)},
-		chain.Deposit{To: to, Amount: w.near(1, 7)}, chain.Transfer{To: to, Amount: amount}, withdrawal, w.drawWithdrawal(), w.drawBuy(), w.drawBuy(),
+		chain.Deposit{To: to, Amount: w.near(1, 7)}, chain.Transfer{To: to, Amount: amount}, withdrawal, quoted, w.drawWithdrawal(sender), w.drawWithdrawal(sender),
 		chain.Call{Allowance: uint32(allowance), Argument: amount, Seed: w.salt}, claim, claim, page, page, page))
 	if w.random.IntN(4) == 0 {
 		e.Tip = w.near(1, 1, 5, spare, spare-amount, math.MaxUint64)
@@ -382,22 +384,32 @@ func (w *twins) drawEntry() chain.Entry {
 }
 
 // drawWithdrawal often agrees with the record that a made-up outbox has for it.
-func (w *twins) drawWithdrawal() chain.Withdraw {
-	return chain.Withdraw{To: key(bob), Amount: pick[uint64](w, 3, 3, 3, 2), Offer: w.random.Uint64N(2)}
+func (w *twins) drawWithdrawal(sender chain.Key) chain.Withdraw {
+	m := chain.Withdraw{To: key(bob), Amount: pick[uint64](w, 3, 3, 3, 2)}
+	if w.random.IntN(3) > 0 {
+		m.Quotes = w.drawQuotes(sender, m.Amount)
+	}
+	return m
 }
 
-func (w *twins) drawBuy() chain.Buy {
+// drawQuotes puts each term of a quote at its limit now and then.
+func (w *twins) drawQuotes(sender chain.Key, amount uint64) (quotes []chain.Quote) {
 	m := w.model
-	buy := chain.Buy{Height: w.near(m.height, m.height, m.height-1, m.height+1-offerBlocks), Epoch: w.near(m.open.epoch, m.open.epoch, m.confirmed)}
-	if named := w.near(buy.Height, buy.Height) - 1; named < m.height {
-		buy.Block = m.headers[named]
+	seldom := func(usual uint64, limits ...uint64) uint64 { return pick(w, usual, usual, usual, w.near(limits...)) }
+	for range pick(w, 1, 2, 4, 4, 4, 5) {
+		q := chain.Quote{
+			Provider: key(w.random.IntN(people + 1)), Seller: chain.Account(seldom(uint64(m.accounts[sender]), 1)), Price: seldom(amount, amount, m.MoveFee+1),
+			Height: seldom(m.height, m.height, m.height-2, m.height+1-quoteBlocks), Expiry: seldom(math.MaxUint64, m.height+1),
+		}
+		if named := seldom(q.Height, q.Height) - 1; named < m.height {
+			q.Block = m.headers[named]
+		}
+		needed := amount
+		for _, debit := range m.debits(q.Seller, q.Height) {
+			needed += debit
+		}
+		q.Cover, q.Floor = seldom(1<<40, needed, needed+3, math.MaxUint64), seldom(0, m.balances[m.accounts[q.Provider]]-q.Price)
+		quotes = append(quotes, q)
 	}
-	count := uint64(m.open.withdrawals)
-	if buy.Epoch-1 < uint64(len(m.outboxes)) {
-		count = uint64(m.outboxes[buy.Epoch-1].withdrawals)
-	}
-	for range w.near(1, 1, 4, 4, 4, chain.MaxBuy) {
-		buy.Numbers = append(buy.Numbers, uint32(w.random.Uint64N(count+2)))
-	}
-	return buy
+	return quotes
 }

@@ -30,8 +30,6 @@ func (m *model) userMove(e chain.Entry) *breach {
 		return m.withdraw(e.Sender, move, e.Tip)
 	case chain.Call:
 		return m.call(from, move, e.Tip)
-	case chain.Buy:
-		return m.buy(from, move, fee)
 	}
 	return broke(IllegalMove, "the checker does not know its kind")
 }
@@ -127,10 +125,10 @@ func (m *model) send(kind uint32, from chain.Account, recipient chain.Key, amoun
 	return m.admit(message, fee, escrowed)
 }
 
-// withdraw charges nothing for a sender's first withdrawal of the epoch that has no tip.
+// withdraw charges nothing for a sender's first withdrawal of the epoch that has no tip and no quote.
 func (m *model) withdraw(sender chain.Key, move chain.Withdraw, tip uint64) *breach {
-	if move.Offer > 0 && move.Offer >= move.Amount {
-		return broke(IllegalMove, "it offers %d of %d", move.Offer, move.Amount)
+	if len(move.Quotes) > 0 {
+		return m.sell(m.accounts[sender], move, m.MoveFee+tip)
 	}
 	fee, free := m.MoveFee+tip, tip == 0 && !m.open.withdrawers[sender]
 	if free {
@@ -141,9 +139,6 @@ func (m *model) withdraw(sender chain.Key, move chain.Withdraw, tip uint64) *bre
 	}
 	if free {
 		m.open.withdrawers[sender] = true
-	}
-	if move.Offer > 0 {
-		m.putUpForSale(m.open.withdrawals, move)
 	}
 	m.open.withdrawals++
 	return nil
@@ -190,6 +185,7 @@ func (m *model) admit(message chain.Message, fee, escrowed uint64) *breach {
 		return b
 	}
 	m.open.steps += allowance
+	m.sent[message.From] = append(m.sent[message.From], sent{m.height, message})
 	m.open.chunks = append(m.open.chunks, message.Chunk())
 	m.outcome.Escrow += escrowed
 	m.outcome.Messages = append(m.outcome.Messages, message)

@@ -16,7 +16,7 @@ const (
 	TrueRefuted  Rule = "true_refuted"  // the judge accepted a rival of a true leaf
 	WrongPayout  Rule = "wrong_payout"  // a payout is not what its request deserved
 	PaidEarly    Rule = "paid_early"    // the escrow paid against an epoch that was not confirmed
-	WrongSale    Rule = "wrong_sale"    // a sale is not what its withdrawal offered
+	WrongSale    Rule = "wrong_sale"    // a sale is not on the terms of its withdrawal's quotes
 	BadBuy       Rule = "bad_buy"       // an honest provider bought a withdrawal that is not accepted
 	WrongBalance Rule = "wrong_balance" // the guest's balances are not the model's
 	WrongOutcome Rule = "wrong_outcome" // a block's entries do not lead to its outcome

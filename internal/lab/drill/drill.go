@@ -192,6 +192,10 @@ func (s *supervisor) act(running *sync.WaitGroup) error {
 	if s.sybils != nil {
 		s.acting = append(s.acting, freeUser)
 	}
+	sellsWithNothing := s.sybils != nil && s.Providers.Count > 0
+	if sellsWithNothing {
+		s.acting = append(s.acting, fastUser)
+	}
 	start := func(who string, run func() error) {
 		running.Go(func() {
 			if err := run(); err != nil {
@@ -218,6 +222,12 @@ func (s *supervisor) act(running *sync.WaitGroup) error {
 	if s.sybils != nil {
 		start("the sybils", func() error { return s.sybils.Run(stuffing, s.public, client.AsExempt()) })
 		start(freeUser, s.withdrawForFree)
+	}
+	if sellsWithNothing {
+		start(fastUser, s.sellWithNothing)
+	}
+	for i := range s.hostile {
+		start("a "+hostileProvider, func() error { return s.undercut(i) })
 	}
 	start(users, func() error { return s.load.Run(s.ctx, s.public, s.out, client.AsExempt()) })
 	start(attackers, func() error { return s.attack.Run(s.ctx, s.public) })

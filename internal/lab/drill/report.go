@@ -53,6 +53,8 @@ type Report struct {
 	FreeWaitBlocks uint64                `json:"free_wait_blocks"`
 	FullQueues     int                   `json:"full_queues"`
 	Sybils         []attack.SybilTraffic `json:"sybils"`
+	// PennilessCashBlocks is how long a fast exit took meanwhile, for a user with nothing on the ledger.
+	PennilessCashBlocks uint64 `json:"penniless_cash_blocks"`
 
 	DamagedFiles  int      `json:"damaged_files"`
 	Damage        []Damage `json:"damage"`
@@ -122,7 +124,7 @@ func (s *supervisor) report() *Report {
 	}
 	users := s.load.Progress()
 	r.Elections, r.SavedShare, r.SavedPerS = s.lastTerm-s.firstTerm, users.SavedShare, users.SavedPerS
-	r.FreeWaitBlocks, r.Sybils = s.freeWait, []attack.SybilTraffic{}
+	r.FreeWaitBlocks, r.PennilessCashBlocks, r.Sybils = s.freeWait, s.pennilessCash, []attack.SybilTraffic{}
 	if s.sybils != nil {
 		r.Sybils, r.Notes = s.sybils.Traffic(), append(r.Notes, s.sybils.Note())
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -34,7 +35,9 @@ type stage struct {
 	keys    []ed25519.PrivateKey // of the honest validators
 	record  *record.Writer       // of the attackers, and for notes
 	load    *load.Load
-	dismiss func() // lets the users go, once they are paid
+	market  load.Market
+	hostile []net.Listener // of the hostile providers
+	dismiss func()         // lets the users go, once they are paid
 	attack  *attack.Attacker
 	stuffer *attack.Stuffer
 	sybils  *attack.Sybils // nil unless the scenario has some
@@ -80,7 +83,9 @@ func (s *stage) found(guest []byte) (err error) {
 	users := s.LoadPlan().Users()
 	providers := s.fundProviders(users)
 	if s.Stuffing.Accounts > 0 {
-		users = append(users, genesis.Account{Key: chain.KeyOf(s.pennilessUser()), Kestrel: pennilessBalance})
+		for _, number := range []int{1, 2} {
+			users = append(users, genesis.Account{Key: chain.KeyOf(s.pennilessUser(number)), Kestrel: pennilessBalance})
+		}
 	}
 	s.genesis, err = cluster.Founding{
 		Name: "drill", Constants: s.Chain, Guest: guest, Authority: authority,
@@ -110,6 +115,9 @@ func (s *stage) hire() error {
 		return err
 	}
 	s.dismiss = s.load.Linger()
+	if err := s.openMarket(); err != nil {
+		return err
+	}
 	// The attackers can keep every core busy, twice over. With threads to
 	// spare, the proxies wait for the kernel's scheduler, which favours them,
 	// and not in Go's queue behind that work.

@@ -39,9 +39,12 @@ type sales struct {
 // sold tells of the first sale, and sums up the others at each close.
 func (n *Narrator) sold(b *chain.Block, s *sales) {
 	for _, sale := range b.Outcome.Sales {
+		if sale.Buyer == sale.To {
+			continue // a hostile provider is voiding its quotes
+		}
 		if !s.begun {
 			n.say(b.Height, buyers, "a provider has executed the open epoch, and buys a withdrawal of %s: its recipient has %s now, and the provider will wait for the escrow",
-				phrase.Dollars(sale.Amount), phrase.Dollars(sale.Price))
+				phrase.Dollars(sale.Amount), phrase.Dollars(sale.Arrived))
 		}
 		s.begun, s.count, s.price = true, s.count+1, s.price+sale.Price
 	}
@@ -178,7 +181,7 @@ func (n *Narrator) conclude(r *Report) {
 	n.say(0, checker, "%s paid and %s rejected, each matched with an independent replay; the longest wait was %s (%.1f s)",
 		phrase.Count(r.Paid, "withdrawal"), phrase.Number(r.Rejected), phrase.Count(r.WaitMax, "block"), r.WaitMaxS)
 	if r.Bought > 0 {
-		n.say(0, checker, "%s bought, %.1f%% of the valid offers; from request to cash took %d ms, and %d ms for the slowest in a hundred",
+		n.say(0, checker, "%s bought, %.1f%% of the valid ones for sale; from request to cash took %d ms, and %d ms for the slowest in a hundred",
 			phrase.Count(r.Bought, "withdrawal"), 100*r.BoughtShare, r.CashP50Ms, r.CashP99Ms)
 	}
 	if r.FalseClaims > 0 {

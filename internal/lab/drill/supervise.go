@@ -22,9 +22,10 @@ const (
 type supervisor struct {
 	*director
 
-	// The run's lock guards these two.
-	acting   []string // the clients who have more to do
-	freeWait uint64   // how many blocks the free withdrawal took
+	// The run's lock guards these three.
+	acting        []string // the clients who have more to do
+	freeWait      uint64   // how many blocks the free withdrawal took
+	pennilessCash uint64   // and how many the fast exit beside it
 
 	// The rest belongs to the goroutine that called Run.
 	stopStuffing      func()
@@ -97,7 +98,7 @@ func (s *supervisor) over(survey []*api.ReplicaResponse) (bool, error) {
 		close(s.paid)
 		time.AfterFunc(patience, func() { close(s.longPaid) })
 	})
-	if s.injector.pending+s.flooder.flooding > 0 || slices.Contains(s.acting, freeUser) {
+	if s.injector.pending+s.flooder.flooding > 0 || slices.Contains(s.acting, freeUser) || slices.Contains(s.acting, fastUser) {
 		return false, nil
 	}
 	if s.Stuffing.Tip > 0 || s.Stuffing.Accounts > 0 {

@@ -8,7 +8,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
-	"github.com/kestrel-bridge/kestrel/internal/provider"
 )
 
 // toyLedger admits requests in order within the chain's limits, and confirms
@@ -220,23 +219,38 @@ func TestPaidPagesAreAskedForAgain(t *testing.T) {
 	}
 }
 
-func TestOffersMeetThePriceAndAddUpToWhatIsForSale(t *testing.T) {
-	p := Plan{Accounts: 50, Epochs: 2, Config: Config{Withdrawals: []int{300, 100}, Overdraft: 0.1, FastShare: 0.25}}
+func TestTheFastShareAddsUpToWhatIsForSaleAndCheatsHaveAccountsOfTheirOwn(t *testing.T) {
+	p := Plan{Accounts: 500, Epochs: 2, Config: Config{Withdrawals: []int{300, 100}, Overdraft: 0.1, FastShare: 0.25}}
 	l, _ := play(t, p, shrunken(), nil)
-	var offers int
+	users, sent := p.Users(), map[int]int{}
+	var fast, spends int
 	var forSale uint64
 	for r := range l.landed {
-		if w, ok := r.move.(chain.Withdraw); ok && w.Offer > 0 {
-			if offers++; w.Offer != provider.DefaultPrice.Of(w.Amount) {
-				t.Errorf("%+v does not offer the price", w)
-			}
-			if r.role == withdrawal {
-				forSale += w.Amount
-			}
+		sent[r.from]++
+	}
+	for r := range l.landed {
+		_, amount := chain.Money(r.move)
+		if r.fast {
+			fast++
+		}
+		if r.fast && r.role == withdrawal {
+			forSale += amount
+		}
+		if r.role != overdraft {
+			continue
+		}
+		left := users[r.from].Kestrel
+		covered := amount <= left
+		if r.spend != nil {
+			left -= r.spend.move.(chain.Transfer).Amount
+			spends++
+		}
+		if sent[r.from] != 1 || covered != r.fast || amount <= left {
+			t.Errorf("the cheat %+v sends %d requests, and has %d left", r, sent[r.from], left)
 		}
 	}
-	if want := p.ForSale(l.Constants, p.Users()); offers != 100 || forSale != want || l.director.halves != 2 {
-		t.Errorf("%d offers came to %d, want 100 and %d; %d epochs got half-way", offers, forSale, want, l.director.halves)
+	if want := p.ForSale(l.Constants, users); fast != 100 || spends == 0 || forSale != want || l.director.halves != 2 {
+		t.Errorf("%d are for sale, for %d, want 100 and %d; %d cheats spend; %d epochs got half-way", fast, forSale, want, spends, l.director.halves)
 	}
 }
 

@@ -21,6 +21,8 @@ const (
 	// last request and its close.
 	landingTime   = 750 * time.Millisecond
 	landingBlocks = 2
+	// sellingBlocks more are allowed for a fast exit that needs further tries, and for a cheat's two moves.
+	sellingBlocks = 2
 
 	// maxAllowance bounds a call, so that many share a block.
 	maxAllowance = 1 << 22
@@ -39,11 +41,15 @@ func (p Plan) capacity(c chain.Constants) capacity {
 	if p.Sybils {
 		slots /= 2
 	}
+	landing := max(landingBlocks, blocksIn(landingTime, c))
+	if p.FastShare > 0 {
+		landing += sellingBlocks
+	}
 	return capacity{
 		Constants: c,
 		requests:  max(1, min(slots*9/10, uint64(seconds*requestsPerSecond))),
 		steps:     max(abi.BasicAllowance, min(c.BlockSteps/16*15, uint64(seconds*stepsPerSecond))),
-		landing:   max(landingBlocks, blocksIn(landingTime, c)),
+		landing:   landing,
 	}
 }
 
@@ -104,7 +110,7 @@ func (p Plan) Blocks(c chain.Constants) uint64 {
 	for epoch := range p.Epochs {
 		m := p.mix(epoch)
 		calls := limits.calls(m, 0)
-		steady := m.withdrawals - m.burst + m.credits
+		steady := m.withdrawals - m.burst + m.credits + m.spends
 		steps := uint64(steady) * abi.BasicAllowance
 		for _, allowance := range calls {
 			steps += uint64(allowance)

@@ -51,7 +51,7 @@ type Config struct {
 	BadSignature float64 `toml:"bad_signature" placeholder:"SHARE" help:"The share that is wrongly signed."`
 	CollectTwice float64 `toml:"collect_twice" placeholder:"SHARE" help:"The share whose payout is asked for again."`
 
-	FastShare float64 `toml:"fast_share" placeholder:"SHARE" help:"The share that offers a provider's usual price, to be paid at once."`
+	FastShare float64 `toml:"fast_share" placeholder:"SHARE" help:"The share that is sold to a provider, to be paid at once."`
 	Tip       uint64  `toml:"tip" placeholder:"CENTS" help:"What every request bids for each unit, in cents."`
 
 	Calls Calls `toml:"calls" default:"ordinary" help:"Or costliest."`
@@ -160,6 +160,7 @@ type mix struct {
 	withdrawals                        int // of all kinds
 	overdrafts, replays, badSignatures int
 	credits                            int // deposits and transfers
+	spends                             int // the transfers of cheats, which come with their overdrafts
 	burst                              int // how many of the withdrawals come last
 	steps                              uint64
 }
@@ -179,9 +180,12 @@ func (p Plan) mix(epoch int) mix {
 	m.replays = min(share(p.Replay), m.withdrawals-m.overdrafts)
 	m.badSignatures = min(share(p.BadSignature), m.withdrawals-m.overdrafts-m.replays)
 	m.credits = 2 + share(0.01)
+	m.spends = share(p.Overdraft * p.FastShare)
 	m.burst = share(p.BurstShare)
 	return m
 }
 
 // messages is how many messages the epoch's inbox gets, besides calls.
-func (m mix) messages() int { return m.withdrawals - m.replays - m.badSignatures + m.credits }
+func (m mix) messages() int {
+	return m.withdrawals - m.replays - m.badSignatures + m.credits + m.spends
+}

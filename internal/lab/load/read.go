@@ -1,7 +1,6 @@
 package load
 
 import (
-	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -32,9 +31,8 @@ type reader struct {
 	cluster *client.Client
 	every   time.Duration
 
-	latest    atomic.Pointer[subject]
-	firsts    map[page]subject // the first withdrawal of each unpaid page
-	lastOffer *subject         // of an earlier block
+	latest atomic.Pointer[subject]
+	firsts map[page]subject // the first withdrawal of each unpaid page
 
 	mu     sync.Mutex
 	height uint64         // the highest in any answer
@@ -79,19 +77,15 @@ type subject struct {
 	to chain.Key
 }
 
-// follow picks a withdrawal that the block saved, sold or settled.
+// follow picks a withdrawal that the block saved or settled.
 func (r *reader) follow(b *chain.Block, id chain.ID) {
 	number := b.Outcome.FirstWithdrawal
-	var offer *subject
 	for _, e := range b.Entries {
 		w, ok := e.Move.(chain.Withdraw)
 		if !ok {
 			continue
 		}
 		r.remember(e.ID(id))
-		if w.Offer > 0 && offer == nil {
-			offer = &subject{e.ID(id), w.To}
-		}
 		if opensPage := number%abi.PageRecords == 0; opensPage || number == b.Outcome.FirstWithdrawal {
 			s := subject{e.ID(id), w.To}
 			r.latest.Store(&s)
@@ -101,10 +95,6 @@ func (r *reader) follow(b *chain.Block, id chain.ID) {
 		}
 		number++
 	}
-	if len(b.Outcome.Sales) > 0 && b.Height%2 == 0 { // in the other blocks, the subject is one that is not yet sold
-		r.latest.Store(cmp.Or(r.lastOffer, r.latest.Load()))
-	}
-	r.lastOffer = cmp.Or(offer, r.lastOffer)
 	for _, e := range b.Entries {
 		if m, ok := e.Move.(chain.PayPage); ok {
 			r.latest.Store(new(r.firsts[page{m.Epoch, m.Number}]))
@@ -162,10 +152,10 @@ func askWithdrawal(ctx context.Context, c *client.Client, s subject) (record.Rea
 	}
 	w := answer.Withdrawal
 	said := &record.Withdrawal{
-		ID: s.id, Saved: w.GetSaved().GetHeight(), Settled: w.GetSettled().GetHeight(), Paid: w.GetStage() == api.Stage_STAGE_PAID, Offer: w.GetOffer(),
+		ID: s.id, Saved: w.GetSaved().GetHeight(), Settled: w.GetSettled().GetHeight(), Paid: w.GetStage() == api.Stage_STAGE_PAID,
 	}
 	if sale := w.GetSale(); sale != nil {
-		said.Sale = record.Sale{Height: sale.Bought.GetHeight(), Price: sale.Price}
+		said.Sale = record.Sale{Price: sale.Price, Arrived: sale.Arrived}
 		_ = said.Sale.Buyer.UnmarshalText([]byte(sale.Buyer)) // if it is no address, the checker finds the wrong buyer
 	}
 	return record.Read{Height: answer.Height, Withdrawal: said}, nil

@@ -8,7 +8,6 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
-	"github.com/kestrel-bridge/kestrel/internal/provider"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 )
 
@@ -16,8 +15,7 @@ import (
 const (
 	medianAmount    = 50_00
 	identicalAmount = 1_00
-	backgroundOffer = 1_00 // the amount of a withdrawal in the background that is for sale
-	whales          = 3    // in each epoch of extreme amounts
+	whales          = 3 // in each epoch of extreme amounts
 )
 
 // role is the part that a request plays.
@@ -43,7 +41,9 @@ type request struct {
 	salt         uint64   // distinct, but for a replay
 	original     *request // that a replay copies, or whose payout is asked for again
 	collectTwice bool
-	epoch        int // of the script, counting from 1, or 0 if it is outside the script
+	epoch        int      // of the script, counting from 1, or 0 if it is outside the script
+	fast         bool     // it is for sale
+	spend        *request // with which a cheat empties its account, once it has its quotes
 
 	expiry uint64 // with which it was last sent
 }
@@ -69,7 +69,7 @@ type author struct {
 	salt     uint64
 	purses   map[int]*purse
 	valid    []*request // the valid withdrawals so far
-	fastDue  float64    // how many more offers FastShare calls for than have been made
+	fastDue  float64    // how many more fast exits FastShare calls for than there have been
 }
 
 // purse is what the author knows of one user's balance in Kestrel.
@@ -102,6 +102,9 @@ func (a *author) write() []epochScript {
 		for _, r := range s.requests {
 			r.epoch = epoch + 1
 		}
+	}
+	if a.FastShare > 0 {
+		a.castCheats(script)
 	}
 	return script
 }
@@ -207,12 +210,12 @@ func (a *author) price(requests []*request) {
 		case withdrawal:
 			amount := a.validAmount(p, seen < whales)
 			p.balance, p.lastDebit, p.toCome = p.balance-min(amount, p.balance), amount, p.toCome-1
-			r.move = a.withdraw(a.recipient(r.from), amount)
+			r.move, r.fast = chain.Withdraw{To: a.recipient(r.from), Amount: amount}, a.nextIsFast() && a.sellable(amount)
 			seen++
 		case overdraft:
 			most := p.balance + p.incoming + p.outgoing
 			tooMuch := []uint64{most + 1, math.MaxUint64, most + max(p.lastDebit, 1)}
-			r.move = a.withdraw(a.recipient(r.from), tooMuch[a.random.IntN(len(tooMuch))])
+			r.move, r.fast = chain.Withdraw{To: a.recipient(r.from), Amount: tooMuch[a.random.IntN(len(tooMuch))]}, a.nextIsFast()
 		case badSignature:
 			r.move = chain.Withdraw{To: a.recipient(r.from), Amount: lognormal(a.random, medianAmount)}
 		case replay:
@@ -268,44 +271,12 @@ func (a *author) recipient(from int) chain.Key {
 	return a.accounts[from].Key
 }
 
-// nextIsFast spreads FastShare evenly over the withdrawals.
-func (a *author) nextIsFast() bool {
-	if a.fastDue += a.FastShare; a.fastDue < 0.5 {
-		return false
-	}
-	a.fastDue--
-	return true
-}
-
-// withdraw makes an offer if one is due, unless the amount is too small to sell.
-func (a *author) withdraw(to chain.Key, amount uint64) chain.Withdraw {
-	w := chain.Withdraw{To: to, Amount: amount}
-	if price := provider.DefaultPrice.Of(amount); a.nextIsFast() && price < amount {
-		w.Offer = price
-	}
-	return w
-}
-
-// ForSale adds up the valid withdrawals that will carry offers, given the plan's
-// Users. It counts the background for as long as a game can last.
-func (p Plan) ForSale(c chain.Constants, users []genesis.Account) (sum uint64) {
-	a := newAuthor(p, &genesis.Genesis{Constants: c, Accounts: users})
-	a.write()
-	for _, r := range a.valid {
-		if w := r.move.(chain.Withdraw); w.Offer > 0 {
-			sum += w.Amount
-		}
-	}
-	background := uint64(p.Background) * (c.Window + c.Bounds().DisputeBound)
-	return sum + uint64(p.FastShare*float64(background))*backgroundOffer
-}
-
 // extra is a withdrawal for the background. It is of one unit, unless it is for sale.
 func (a *author) extra() *request {
 	r := a.newRequest(background, a.zipf.user(a.random))
 	r.move = chain.Withdraw{To: a.accounts[r.from].Key, Amount: 1}
 	if a.nextIsFast() {
-		r.move = chain.Withdraw{To: a.accounts[r.from].Key, Amount: backgroundOffer, Offer: provider.DefaultPrice.Of(backgroundOffer)}
+		r.move, r.fast = chain.Withdraw{To: a.accounts[r.from].Key, Amount: backgroundSale}, a.sellable(backgroundSale)
 	}
 	return r
 }

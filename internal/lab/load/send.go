@@ -23,6 +23,7 @@ type Load struct {
 	blockTime time.Duration
 	director  *director
 	crowdAt   []string // see Aim
+	market    Market
 	faults    chan struct{}
 	linger    chan struct{} // nil unless Run is to wait for it
 
@@ -255,7 +256,8 @@ func (r *run) keepSchedule(epoch int, t *tally) {
 }
 
 // launch sends each request of a batch when it is due. An overdraft waits for
-// its sender's earlier requests, or it might be covered in their place. Nothing
+// its sender's earlier requests, or it might be covered in their place. So does the
+// replay of a fast exit, since it carries no quotes and might be saved in its place. Nothing
 // waits for an overdraft, or a busy user could send only one a block.
 func (r *run) launch(ctx context.Context, batch []dispatch) {
 	released := time.Now()
@@ -269,7 +271,7 @@ func (r *run) launch(ctx context.Context, batch []dispatch) {
 			defer close(answered)
 			a := answer{dispatch: d, due: released.Add(d.after)}
 			a.late = time.Since(a.due)
-			if d.role == overdraft {
+			if d.role == overdraft || d.role == replay && d.original.fast {
 				await(earlier)
 			}
 			a.receipt = r.deliver(ctx, d)
@@ -317,8 +319,14 @@ func (r *run) deliver(ctx context.Context, d dispatch) chain.Receipt {
 		}
 		return receipt
 	}
+	c := r.clients[via%len(r.clients)]
+	if d.fast {
+		if receipt := r.sell(ctx, c, d, e); receipt.Saved() {
+			return receipt
+		}
+	}
 	for encoded := e.Encode(); ctx.Err() == nil; wait.For(ctx, r.blockTime/2) {
-		receipts, err := r.writer.Submit(ctx, r.clients[via%len(r.clients)], encoded)
+		receipts, err := r.writer.Submit(ctx, c, encoded)
 		var receipt chain.Receipt
 		if len(receipts) == 1 {
 			receipt = receipts[0]

@@ -100,6 +100,10 @@ func (f *fileReader) add(event []byte) (err error) {
 		var read Read
 		err = json.Unmarshal(e.Bytes(), &read)
 		c.Reads = append(c.Reads, read)
+	case kindFastExit:
+		var exit FastExit
+		err = json.Unmarshal(e.Bytes(), &exit)
+		c.FastExits = append(c.FastExits, exit)
 	case kindServed:
 		c.Served = append(c.Served, Served{string(e.Bytes()), readTime(e), e.U64(), e.B32()})
 	case kindBlock:

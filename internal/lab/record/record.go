@@ -44,6 +44,7 @@ type Client struct {
 	Given       []Given
 	Reads       []Read
 	Served      []Served
+	FastExits   []FastExit
 }
 
 // Submission is an envelope that a client sent, and what came back.
@@ -94,15 +95,21 @@ type Withdrawal struct {
 	Saved   uint64       `json:"saved"`   // the block that holds it, or 0
 	Settled uint64       `json:"settled"` // the block that paid or rejected it, or 0
 	Paid    bool         `json:"paid"`
-	Offer   uint64       `json:"offer,omitzero"`
 	Sale    Sale         `json:"sale,omitzero"`
 }
 
 // Sale is what a replica said of a withdrawal's purchase.
 type Sale struct {
-	Height uint64    `json:"height"`
-	Buyer  chain.Key `json:"buyer"`
-	Price  uint64    `json:"price"`
+	Buyer   chain.Key `json:"buyer"`
+	Price   uint64    `json:"price"`
+	Arrived uint64    `json:"arrived"`
+}
+
+// FastExit says that a user tried to sell a withdrawal, as a wallet does.
+type FastExit struct {
+	ID    chain.MoveID `json:"id"`
+	Asked time.Time    `json:"asked"` // when it began
+	Tries int          `json:"tries"` // how often it had gathered quotes when it last sent some
 }
 
 // Served says that a replica served a block.
@@ -117,7 +124,7 @@ type Served struct {
 type Note struct {
 	// Honest are the honest validators, whose submissions are not recorded.
 	Honest []chain.Key `json:"honest,omitempty"`
-	// Providers are the honest providers, whose submissions are not recorded either.
+	// Providers are the honest providers, who must buy no overdraft.
 	Providers []chain.Key `json:"providers,omitempty"`
 	// Complete says that everyone else's submissions are.
 	Complete bool `json:"complete,omitempty"`

@@ -34,6 +34,7 @@ const (
 	kindBlock
 	kindNote
 	kindGiven
+	kindFastExit
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -146,6 +147,9 @@ func (w *Writer) Answer(seat chain.Key, m chain.Move) {
 
 // Read records an answered query.
 func (w *Writer) Read(r Read) { w.writeJSON(kindRead, r) }
+
+// FastExit records a sale that was tried, whatever came of it.
+func (w *Writer) FastExit(x FastExit) { w.writeJSON(kindFastExit, x) }
 
 // Note records what the checker could not otherwise know. Notes add up.
 func (w *Writer) Note(n Note) { w.writeJSON(kindNote, n) }

@@ -14,6 +14,9 @@ type Expect struct {
 
 // Limits are named after the report's keys. Nil sets no limit.
 type Limits struct {
+	FirstTryShare       *float64 `toml:"first_try_share"`
+	PennilessCashBlocks *float64 `toml:"penniless_cash_blocks"`
+
 	StepsExecuted    *float64 `toml:"steps_executed"`
 	Paid             *float64 `toml:"paid"`
 	Rejected         *float64 `toml:"rejected"`

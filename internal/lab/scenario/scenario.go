@@ -66,6 +66,8 @@ type Validators struct {
 // Providers is the [providers] table.
 type Providers struct {
 	Count int `toml:"count"`
+	// Hostile is how many more there are, who undercut the others and then void their quotes.
+	Hostile int `toml:"hostile"`
 	// CapitalShare is each one's balance, as a share of all the valid amounts for sale.
 	CapitalShare float64 `toml:"capital_share"`
 }
@@ -229,6 +231,8 @@ func (s *Scenario) checkMarket(d *document) error {
 	switch room := max(abi.MaxAccounts-others-s.Accounts, 0); {
 	case s.Providers.Count > maxProviders:
 		return d.errorf("providers.count", "is %d; there can be at most %d", s.Providers.Count, maxProviders)
+	case s.Providers.Hostile > maxProviders:
+		return d.errorf("providers.hostile", "is %d; there can be at most %d", s.Providers.Hostile, maxProviders)
 	case s.Providers.CapitalShare > maxCapitalShare:
 		return d.errorf("providers.capital_share", "is %v; it can be at most %d", s.Providers.CapitalShare, maxCapitalShare)
 	case s.Stuffing.Tip > load.MaxTip:

@@ -103,11 +103,11 @@ func TestSpellingsMeanTheSame(t *testing.T) {
 
 func TestTheMarketsDefaults(t *testing.T) {
 	s := parse(t, "providers.capital_share = 0.5\nstuffing.tip = 4\ncensor.on = 'load_half'")
-	if s.Providers != (Providers{1, 0.5}) || s.Load.Tip != 5 || s.Censors[0].On != Close {
+	if s.Providers != (Providers{1, 0, 0.5}) || s.Load.Tip != 5 || s.Censors[0].On != Close {
 		t.Errorf("got %+v", s)
 	}
 	s = parse(t, "providers.count = 2\nstuffing.tip = 4\nload.tip = 0")
-	if s.Providers != (Providers{2, 1}) || s.Load.Tip != 0 {
+	if s.Providers != (Providers{2, 0, 1}) || s.Load.Tip != 0 {
 		t.Errorf("got %+v", s)
 	}
 }

@@ -1,37 +1,38 @@
 package sim
 
 import (
+	"math"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 )
 
-// Market is what the user's withdrawal of each epoch offers, and who may buy it.
+// Market is who quotes for the user's withdrawal of each epoch. The user carries
+// their quotes in this order, and goes the free way if none holds.
 type Market struct {
-	Offer     uint64  `json:"offer"`
 	Overdraft bool    `json:"overdraft"` // the withdrawal of epoch 1 is one
 	Buyers    []Buyer `json:"buyers"`
 }
 
-// Buyer is someone with money on the ledger. An honest one names each accepted
-// withdrawal once. A foolish one names every withdrawal twice in every buy, for
-// ever: overdrafts, and those that are taken, have lapsed or have been paid.
+// Buyer is someone with money on the ledger. An honest one quotes only for what is
+// covered, and a foolish one for overdrafts too.
 type Buyer struct {
 	Foolish bool   `json:"foolish"`
 	Balance uint64 `json:"balance"`
-	// Delay is how many blocks it lets pass after a withdrawal is saved. With
-	// AtPayout it waits for the epoch's confirmation instead, to race the page.
-	Delay    uint64 `json:"delay"`
-	AtPayout bool   `json:"at_payout"`
+	Price   uint64 `json:"price"`
+	Floor   uint64 `json:"floor"`
+	Age     uint64 `json:"age"` // how many blocks it is behind
 }
 
 func drawMarket(rng *rand.Rand) Market {
-	m := Market{Offer: pick[uint64](rng, 0, 1, 10, withdrawal-1), Overdraft: rng.IntN(4) == 0}
-	for range rng.IntN(4) {
+	m := Market{Overdraft: rng.IntN(4) == 0}
+	for range rng.IntN(chain.MaxQuotes + 1) {
 		m.Buyers = append(m.Buyers, Buyer{
 			Foolish: rng.IntN(2) == 0, Balance: pick[uint64](rng, withdrawal-10, withdrawal+5, pocketChange, pocketChange),
-			Delay: pick[uint64](rng, 0, 0, 1, chain.OfferBlocks-1, chain.OfferBlocks), AtPayout: rng.IntN(4) == 0,
+			Price: pick[uint64](rng, 1, 2, withdrawal-10, withdrawal, withdrawal+1), Floor: pick[uint64](rng, 0, 0, 5, 6, math.MaxUint64),
+			Age: pick[uint64](rng, 0, 0, 1, chain.QuoteBlocks-1, chain.QuoteBlocks),
 		})
 	}
 	return m
@@ -48,64 +49,49 @@ func (m Market) trueRecord(epoch uint64) chain.Record {
 
 // exit is what has become of one epoch's withdrawal.
 type exit struct {
-	saved         uint64
-	sold, settled bool
-	payee         chain.Account // the user, or else its buyer
+	settled bool
+	payee   chain.Account // the user, or else its buyer
 }
 
-// trader is a buyer at work.
-type trader struct {
-	Buyer
-	*outbox
-	account chain.Account
-	named   uint64 // the last epoch whose withdrawal it has named
-}
-
-// trade has each buyer send what it wants to, after the last block.
-func (w *world) trade() {
-	head := w.ledger.Head()
-	for _, t := range w.traders {
-		for i, e := range w.exits {
-			epoch := uint64(i + 1)
-			ready := head.Height >= e.saved+t.Delay
-			if t.AtPayout {
-				ready = w.ledger.ConfirmedEpoch() >= epoch
+// withdraw has the user make the open epoch's withdrawal. A quote must rest on a block,
+// so with buyers about it waits for the first. It tries their quotes once in each epoch.
+func (w *world) withdraw() {
+	head, epoch := w.ledger.Height(), w.ledger.OpenEpoch()
+	move := chain.Withdraw{To: keyOf(userAccount), Amount: withdrawal}
+	if len(w.Market.Buyers) > 0 && w.quotedIn < epoch {
+		if head == 0 {
+			return
+		}
+		w.quotedIn = epoch
+		for i, b := range w.Market.Buyers {
+			q := chain.Quote{Provider: keyOf(w.firstBuyer + chain.Account(i)), Price: b.Price, Expiry: head + 1, Cover: escrow, Floor: b.Floor}
+			q.Height = head - min(b.Age, head-1)
+			q.Block = w.hashes[q.Height-1]
+			if !b.Foolish && w.Market.trueRecord(epoch).Status != abi.Accepted {
+				q.Cover = withdrawal - 1
 			}
-			buy := chain.Buy{Height: head.Height, Block: head.Hash(), Epoch: epoch, Numbers: []uint32{0}}
-			switch {
-			case !ready:
-			case t.Foolish && (uint64(len(w.exits)) == 1 || head.Height%2 == epoch%2):
-				buy.Numbers = []uint32{0, 0, 1}
-				w.send(t.outbox, t.account, buy)
-			case !t.Foolish && t.named < epoch && w.Market.trueRecord(epoch).Status == abi.Accepted:
-				t.named = epoch
-				w.send(t.outbox, t.account, buy)
-			}
+			move.Quotes = append(move.Quotes, q)
 		}
 	}
+	w.send(w.user, userAccount, move)
 }
 
 // auditExits keeps its own books of what the user, the buyers and the escrow must
 // hold if each withdrawal is paid exactly once, and compares the ledger's with them.
 func (w *world) auditExits(b *chain.Block) {
-	for range b.Outcome.Messages {
-		w.exits = append(w.exits, &exit{saved: b.Height, payee: userAccount})
-	}
-	for _, e := range b.Entries {
-		if e.Move.Kind() == chain.KindBuy {
-			buyer, _ := w.ledger.Account(e.Sender)
-			w.holds[buyer.Index] -= w.Constants.MoveFee
-		}
-	}
+	w.hashes = append(w.hashes, b.Hash())
 	for _, p := range b.Outcome.Payouts { // pages come first in a block
-		if e := w.exits[p.Epoch-1]; !e.settled && w.Market.trueRecord(p.Epoch).Status == abi.Accepted {
+		e := w.exits[p.Epoch-1]
+		if !e.settled && w.Market.trueRecord(p.Epoch).Status == abi.Accepted {
 			w.holds[e.payee] += withdrawal
 			w.escrowHolds -= withdrawal
 		}
-		w.exits[p.Epoch-1].settled = true
+		e.settled = true
 	}
-	for _, sale := range b.Outcome.Sales {
-		w.auditSale(sale)
+	for _, e := range b.Entries {
+		if m, ok := e.Move.(chain.Withdraw); ok {
+			w.exits = append(w.exits, &exit{payee: w.auditSale(b, m.Quotes)})
+		}
 	}
 	if escrow := w.ledger.Totals().Escrow; escrow != w.escrowHolds {
 		w.broke(PaidOnce, "the escrow holds %d, and not %d", escrow, w.escrowHolds)
@@ -117,17 +103,27 @@ func (w *world) auditExits(b *chain.Block) {
 	}
 }
 
-func (w *world) auditSale(sale chain.Sale) {
-	e, price := w.exits[sale.Epoch-1], withdrawal-w.Market.Offer
-	if e.sold || e.settled || w.Market.Offer == 0 || w.ledger.Height() > e.saved+chain.OfferBlocks || w.holds[sale.Buyer] < price {
-		w.broke(PaidOnce, "account %d, with %d, bought a withdrawal that stood as %+v", sale.Buyer, w.holds[sale.Buyer], *e)
-		return
+// auditSale returns who is owed a withdrawal that a block has saved with these quotes.
+func (w *world) auditSale(b *chain.Block, quotes []chain.Quote) chain.Account {
+	if len(quotes) == 0 {
+		return userAccount
 	}
-	e.sold, e.payee = true, sale.Buyer
-	w.holds[sale.Buyer] -= price
-	w.holds[userAccount] += price
+	i := slices.IndexFunc(quotes, func(q chain.Quote) bool {
+		buyer, _ := w.ledger.Account(q.Provider)
+		cash := w.holds[buyer.Index]
+		return q.Price > w.Constants.MoveFee && q.Price <= min(withdrawal, cash) && cash-q.Price >= q.Floor &&
+			q.Cover >= withdrawal && b.Height <= q.Height+chain.QuoteBlocks
+	})
+	if i < 0 {
+		w.broke(PaidOnce, "a withdrawal was saved, although none of its quotes held: %+v", quotes)
+		return userAccount
+	}
+	buyer := w.firstBuyer + chain.Account(i)
+	w.holds[buyer] -= quotes[i].Price
+	w.holds[userAccount] += quotes[i].Price - w.Constants.MoveFee
 	w.result.Sales++
-	if w.Market.trueRecord(sale.Epoch).Status != abi.Accepted {
+	if w.Market.trueRecord(b.Outcome.Epoch).Status != abi.Accepted {
 		w.result.SoldOverdrafts++
 	}
+	return buyer
 }

@@ -46,8 +46,10 @@ type world struct {
 	rounds   []*round // closed and not yet paid
 	witness  []byte
 
-	traders []*trader
-	exits   []*exit // by epoch, from 1
+	firstBuyer chain.Account
+	quotedIn   uint64       // the last epoch in which the user carried quotes
+	hashes     []chain.Hash // of the blocks, from 1
+	exits      []*exit      // by epoch, from 1
 	// What the user, the buyers and the escrow should hold.
 	holds       map[chain.Account]uint64
 	escrowHolds uint64
@@ -111,10 +113,11 @@ func (w *world) genesis() *genesis.Genesis {
 		g.Seats = append(g.Seats, genesis.Seat{Account: a, Stake: stake})
 	}
 	w.holds, w.escrowHolds = map[chain.Account]uint64{userAccount: 0}, escrow
+	w.firstBuyer = chain.Account(len(g.Accounts))
 	for _, b := range w.Market.Buyers {
 		a := chain.Account(len(g.Accounts))
 		g.Accounts = append(g.Accounts, genesis.Account{Key: keyOf(a), Ledger: b.Balance})
-		w.traders, w.holds[a] = append(w.traders, &trader{Buyer: b, outbox: newOutbox(), account: a}), b.Balance
+		w.holds[a] = b.Balance
 	}
 	return g
 }
@@ -127,9 +130,8 @@ func (w *world) judge(inputs trace.EpochInputs, at uint64, base chain.Base, leaf
 // before the honest validator unless they are eager to see its moves.
 func (w *world) step(log io.Writer) {
 	if open, _ := w.ledger.Epoch(w.ledger.OpenEpoch()); open.Messages == 0 && open.Number <= w.Epochs {
-		w.send(w.user, userAccount, chain.Withdraw{To: keyOf(userAccount), Amount: withdrawal, Offer: w.Market.Offer})
+		w.withdraw()
 	}
-	w.trade()
 	w.look()
 	w.attack(false)
 	w.deliver()
@@ -237,8 +239,6 @@ func (w *world) describe(log io.Writer, b *chain.Block, r *round) {
 		who := fmt.Sprint("attacker ", account.Index)
 		if account.Index <= honestAccount {
 			who = [...]string{userAccount: "user", honestAccount: "honest"}[account.Index]
-		} else if e.Move.Kind() == chain.KindBuy {
-			who = fmt.Sprint("buyer ", account.Index)
 		}
 		fmt.Fprintf(log, "  %-12s %s\n", who, describeMove(chain.NameOf(e.Move)))
 	}

@@ -47,10 +47,10 @@ func newHistory() (h history) {
 	for height := uint64(1); height <= historyBlocks; height++ {
 		b := &chain.Block{Header: chain.Header{Height: height, Time: int64(1000 * height), Parent: parent}}
 		if epoch := height / busyEvery; height%busyEvery == 0 {
-			b.Entries = []chain.Entry{{Expiry: height, Move: chain.Withdraw{Amount: height, Offer: 1}}}
+			b.Entries = []chain.Entry{{Expiry: height, Move: chain.Withdraw{Amount: height, Quotes: make([]chain.Quote, 1)}}}
 			b.Outcome = chain.Outcome{Epoch: epoch, Messages: []chain.Message{{From: 1}}}
 			b.Outcome.Payouts = []chain.Payout{{Epoch: epoch - 1, Record: chain.Record{Status: abi.Accepted}}}
-			b.Outcome.Sales = []chain.Sale{{Epoch: epoch, Buyer: 3, To: 2, Amount: height, Price: height - 1}}
+			b.Outcome.Sales = []chain.Sale{{Epoch: epoch, Buyer: 3, To: 2, Amount: height, Price: height - 1, Arrived: height - 2}}
 		}
 		b.Body, b.Results = chain.BodyDigest(b.Entries), b.Outcome.Digest()
 		h, parent = append(h, b), b.Hash()
@@ -124,12 +124,10 @@ func (h history) question(t testing.TB, a *Archive) (unanswered int) {
 		id := b.Entries[0].ID(testChain)
 		height, err := a.HeightOf(id, b.Height)
 		judge(height == b.Height, err, "the move", b.Height)
-		sale, err := a.Sale(Withdrawal{Height: b.Height, Serial: Serial{Epoch: b.Outcome.Epoch}, Withdraw: chain.Withdraw{Offer: 1}})
-		judge(sale == Sale{b.Height, 3, b.Height - 1}, err, "the sale", b.Height)
 		paid, err := a.Payments(chain.Key{2}, 2, Place{Height: b.Height - 1}, top, 1)
 		judge(len(paid) == 1 && paid[0].Height == b.Height && paid[0].Kind == Sold && paid[0].Move.ID == id, err, "the payment", b.Height)
 		w, found, err := a.Withdrawal(id)
-		if judge(found && w.Height == b.Height && w.Amount == b.Height, err, "the withdrawal", b.Height); err == nil && b.Height+busyEvery <= top {
+		if judge(found && w.Height == b.Height && w.Amount == b.Height && w.Sale == Sale{3, b.Height - 1, b.Height - 2}, err, "the withdrawal", b.Height); err == nil && b.Height+busyEvery <= top {
 			settled, err := a.Settlement(w)
 			judge(settled == Settlement{b.Height + busyEvery, abi.Accepted}, err, "the payout", b.Height)
 		}

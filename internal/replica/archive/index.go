@@ -14,7 +14,7 @@ import (
 )
 
 // indexVersion must change whenever index does. An index of an older version is built anew.
-const indexVersion = 3
+const indexVersion = 4
 
 // A key is one of these bytes, then big-endian numbers or an id.
 const (
@@ -27,7 +27,6 @@ const (
 
 	keyCredited   = 'r' // account, place: a payout or a sale that it received
 	keyPaid       = 'y' // an account's key, place: a payment that it received
-	keySale       = 's' // epoch, number: the sale of a withdrawal
 	keyWithdrawal = 'w' // epoch, number: the id of a withdrawal
 )
 
@@ -54,7 +53,9 @@ type Withdrawal struct {
 	Height uint64
 	Serial
 	Sender chain.Key
-	chain.Withdraw
+	To     chain.Key
+	Amount uint64
+	Sale   Sale
 }
 
 // Move is a saved move of any kind. A field that its kind lacks is zero.
@@ -65,7 +66,7 @@ type Move struct {
 	Sender chain.Key
 	To     chain.Key
 	Amount uint64
-	Offer  uint64
+	Sale   Sale
 
 	// Where the open inbox stood before the move: its epoch, the withdrawals
 	// that it held, and its messages. So a message has these as its numbers.
@@ -75,7 +76,7 @@ type Move struct {
 
 // Withdrawal reports false for a move of another kind.
 func (m Move) Withdrawal() (Withdrawal, bool) {
-	return Withdrawal{m.ID, m.Height, m.Serial, m.Sender, chain.Withdraw{To: m.To, Amount: m.Amount, Offer: m.Offer}}, m.Kind == chain.KindWithdraw
+	return Withdrawal{m.ID, m.Height, m.Serial, m.Sender, m.To, m.Amount, m.Sale}, m.Kind == chain.KindWithdraw
 }
 
 // Settlement is how a withdrawal ended. Its height is 0 if it has not.
@@ -118,19 +119,24 @@ func index(chainID chain.ID, b *chain.Block, put func(key, value []byte)) {
 
 func indexMoves(chainID chain.ID, b *chain.Block, put func(key, value []byte)) {
 	out := &b.Outcome
-	serial, messages := Serial{out.Epoch, out.FirstWithdrawal}, uint32(0)
+	serial, messages, sales := Serial{out.Epoch, out.FirstWithdrawal}, uint32(0), out.Sales
 	var w wire.Writer
 	for _, e := range b.Entries {
 		id, kind := e.ID(chainID), e.Move.Kind()
 		to, amount := chain.Money(e.Move)
-		withdrawal, _ := e.Move.(chain.Withdraw)
+		var sale chain.Sale
+		if chain.Quoted(e.Move) {
+			sale, sales = sales[0], sales[1:]
+		}
 		w = w[:0]
 		w.U64(b.Height)
 		w.U8(uint8(kind))
 		w.B32(e.Sender)
 		w.B32(to)
 		w.U64(amount)
-		w.U64(withdrawal.Offer)
+		w.U32(uint32(sale.Buyer))
+		w.U64(sale.Price)
+		w.U64(sale.Arrived)
 		w.U64(serial.Epoch)
 		w.U32(serial.Number)
 		w.U32(out.FirstMessage + messages)
@@ -166,7 +172,7 @@ func (a *Archive) Move(id chain.MoveID) (Move, bool, error) {
 		return Move{}, false, err
 	}
 	r := wire.NewReader(value)
-	m := Move{id, r.U64(), chain.Kind(r.U8()), r.B32(), r.B32(), r.U64(), r.U64(), Serial{r.U64(), r.U32()}, r.U32()}
+	m := Move{id, r.U64(), chain.Kind(r.U8()), r.B32(), r.B32(), r.U64(), Sale{chain.Account(r.U32()), r.U64(), r.U64()}, Serial{r.U64(), r.U32()}, r.U32()}
 	if err := r.Done(); err != nil {
 		return Move{}, false, fmt.Errorf("reading move %s from the index: %w", id, err)
 	}

@@ -36,11 +36,10 @@ type Payment struct {
 	serial Serial // until Move is looked up
 }
 
-// Sale is the purchase of a withdrawal. Its height is 0 if there was none.
+// Sale is the purchase of a withdrawal, as in a chain.Sale. It is zero if there was none.
 type Sale struct {
-	Height uint64
-	Buyer  chain.Account
-	Price  uint64
+	Buyer          chain.Account
+	Price, Arrived uint64
 }
 
 // A block names the recipient of a payment by its key, and that of a payout or a
@@ -70,12 +69,7 @@ func indexPayments(chainID chain.ID, b *chain.Block, put func(key, value []byte)
 		}
 	}
 	for _, s := range out.Sales {
-		credit(s.To, Sold, Serial{s.Epoch, s.Number}, s.Price)
-		w = w[:0]
-		w.U64(b.Height)
-		w.U32(uint32(s.Buyer))
-		w.U64(s.Price)
-		put(key(keySale, s.Epoch, uint64(s.Number)), w)
+		credit(s.To, Sold, Serial{s.Epoch, s.Number}, s.Arrived)
 	}
 	for _, e := range b.Entries {
 		if pay, ok := e.Move.(chain.Pay); ok {
@@ -88,16 +82,6 @@ func indexPayments(chainID chain.ID, b *chain.Block, put func(key, value []byte)
 			at.Index++
 		}
 	}
-}
-
-// Sale finds the purchase of a withdrawal.
-func (a *Archive) Sale(w Withdrawal) (Sale, error) {
-	if w.Offer == 0 {
-		return Sale{}, nil
-	}
-	value, err := a.find(key(keySale, w.Epoch, uint64(w.Number)), w.Height)
-	r := wire.NewReader(value)
-	return Sale{r.U64(), chain.Account(r.U32()), r.U64()}, err
 }
 
 // Payments lists at most limit of those that an account received from a place

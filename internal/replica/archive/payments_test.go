@@ -25,7 +25,7 @@ func TestPaymentsOfEveryKindComeInOrderFromAnyPlace(t *testing.T) {
 	second.Outcome.Payouts = []chain.Payout{
 		payout(0, abi.Accepted, me, me, 2), payout(1, abi.Overdraft, me, me, 99), payout(2, abi.Accepted, me, other, 99), payout(3, abi.Accepted, other, me, 3),
 	}
-	second.Outcome.Sales = []chain.Sale{{Epoch: 1, Number: 4, Buyer: other, To: me, Amount: 99, Price: 4}}
+	second.Outcome.Sales = []chain.Sale{{Epoch: 1, Number: 4, Buyer: other, To: me, Amount: 99, Price: 6, Arrived: 4}}
 	a := open(t, vfs.NewMem())
 	defer a.Close()
 	for _, b := range []*chain.Block{first, second} {

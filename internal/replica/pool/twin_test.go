@@ -69,7 +69,7 @@ func (p *plainLane) holds(is func(*plainMove) bool) bool { return slices.Contain
 
 // makeFree moves a withdrawal to the free queue, if it is its sender's free one.
 func (p *plainLane) makeFree(m *plainMove) {
-	quote, _ := p.ledger.Quote(m.Entry)
+	quote, _ := p.ledger.Estimate(m.Entry)
 	if quote.Free && !p.holds(func(o *plainMove) bool { return o.Sender == m.Sender && o.queue == "free" }) {
 		account, _ := p.ledger.Account(m.Sender)
 		if m.queue, m.turn = "free", account.LastFree; !p.holds(func(o *plainMove) bool { return o.Sender == m.Sender && o != m }) {

@@ -32,12 +32,12 @@ const (
 // may use the inbox's reserve, transfers and deposits may not, and calls wait for steps.
 // Free withdrawals have a queue too, since their senders may have nothing to bid with. Those are
 // sure of half of the lane, and the account that has gone longest without one
-// goes first.
+// goes first. Withdrawals that carry quotes have one as well, and quoted.go says why.
 //
 // A move may be signed again with another tip, and keeps its id. It waits at most once
 // in each way, and the first of its bids to be applied answers them all.
 type userLane[T any] struct {
-	bids, withdrawals, transfers, calls, free userQueue[T]
+	quoted, bids, withdrawals, transfers, calls, free userQueue[T]
 
 	byID     map[bidKey]*userMove[T]
 	senders  map[chain.Key]*sender // of the moves that wait
@@ -63,11 +63,15 @@ type way uint8
 const (
 	tipped   way = iota // also any move but a withdrawal, with a tip of nothing
 	untipped            // a withdrawal that may be its sender's free one
+	quoted              // a withdrawal that must be sold
 	ways
 )
 
 func wayOf(e chain.Entry) way {
-	if e.Move.Kind() == chain.KindWithdraw && e.Tip == 0 {
+	switch {
+	case chain.Quoted(e.Move):
+		return quoted
+	case e.Move.Kind() == chain.KindWithdraw && e.Tip == 0:
 		return untipped
 	}
 	return tipped
@@ -105,27 +109,29 @@ func (m *userMove[T]) restakes() bool {
 	return kind == chain.KindStake || kind == chain.KindUnstake
 }
 
-// before orders moves by their bids, then by their turns, then by their arrival.
-func (m *userMove[T]) before(other *userMove[T]) bool {
+func (m *userMove[T]) before(other *userMove[T]) bool { return m.compare(other) < 0 }
+
+// compare orders moves by their bids, then by their turns, then by their arrival.
+func (m *userMove[T]) compare(other *userMove[T]) int {
 	mineHigh, mineLow := bits.Mul64(m.entry.Tip, other.units)
 	theirsHigh, theirsLow := bits.Mul64(other.entry.Tip, m.units)
 	return cmp.Or(
 		cmp.Compare(theirsHigh, mineHigh), cmp.Compare(theirsLow, mineLow),
 		cmp.Compare(m.turn, other.turn), cmp.Compare(m.arrival, other.arrival),
-	) < 0
+	)
 }
 
 func newUserLane[T any]() *userLane[T] {
 	queue := func(limit int) userQueue[T] { return userQueue[T]{btree.NewG(16, (*userMove[T]).before), limit} }
 	return &userLane[T]{
-		bids: queue(maxBids), withdrawals: queue(maxBids), transfers: queue(maxBids), calls: queue(maxCalls), free: queue(maxFree),
+		quoted: queue(maxBids), bids: queue(maxBids), withdrawals: queue(maxBids), transfers: queue(maxBids), calls: queue(maxCalls), free: queue(maxFree),
 		byID: map[bidKey]*userMove[T]{}, senders: map[chain.Key]*sender{},
 	}
 }
 
 // paying lists the queues whose moves bid against each other for slots.
 func (u *userLane[T]) paying() []*userQueue[T] {
-	return []*userQueue[T]{&u.bids, &u.withdrawals, &u.transfers, &u.calls}
+	return []*userQueue[T]{&u.quoted, &u.bids, &u.withdrawals, &u.transfers, &u.calls}
 }
 
 // add keeps a move that has passed the ledger's Screen, or refuses it.
@@ -191,7 +197,7 @@ func (u *userLane[T]) enter(l *ledger.Ledger, m *userMove[T]) chain.Reason {
 
 // place prices a move, and works out where it would wait.
 func (u *userLane[T]) place(l *ledger.Ledger, m *userMove[T]) chain.Reason {
-	quote, reason := l.Quote(m.entry)
+	estimate, reason := l.Estimate(m.entry)
 	if reason != chain.OK {
 		return reason
 	}
@@ -202,12 +208,16 @@ func (u *userLane[T]) place(l *ledger.Ledger, m *userMove[T]) chain.Reason {
 	}
 	u.arrivals++
 	m.arrival = u.arrivals
-	if quote.Free && !s.hasFree {
+	if estimate.Free && !s.hasFree {
 		m.queue, m.turn = &u.free, account.LastFree
 		return chain.OK
 	}
-	m.queue, m.turn, m.cost = &u.bids, max(u.turn, s.lastTurn+1), quote.Cost
-	if quote.Free {
+	m.queue, m.turn, m.cost = &u.bids, max(u.turn, s.lastTurn+1), estimate.Cost
+	if m.key.way == quoted {
+		m.queue, m.cost = &u.quoted, 0
+		return chain.OK
+	}
+	if estimate.Free {
 		m.cost = l.Constants().MoveFee // since only one of the two can be free
 	}
 	switch m.entry.Move.(type) {
@@ -283,11 +293,14 @@ func (u *userLane[T]) fill(l *ledger.Ledger, d *ledger.Draft) []Answer[T] {
 	half := (d.Room() + 1) / 2
 	sure := min(half, int(l.Constants().BlockReserve()/abi.BasicAllowance+1)/2)
 	most := max(sure, u.mostFree(l.Constants()))
+	messages, _ := l.Room()
+	f.serveQuotedFirst(min(d.Room()-min(half, most, u.free.Len()), int(messages)-min(sure, u.free.Len())))
 	taken := f.serve(sure, &u.free)
 	f.serve(d.Room()-min(half-taken, most-taken, u.free.Len()), u.paying()...)
 	f.serve(min(d.Room(), most-taken), &u.free)
 	f.serve(d.Room(), u.paying()...)
 
+	u.dropQuoted()
 	for _, m := range f.setAside {
 		if u.byID[m.key] == m { // unless another bid for it was saved meanwhile
 			m.queue.ReplaceOrInsert(m)
@@ -319,7 +332,7 @@ func (u *userLane[T]) mostFree(c chain.Constants) int {
 // withdrawal again. It moves one that waits among the bids to the free queue.
 func (u *userLane[T]) promoteFree(l *ledger.Ledger) {
 	for _, m := range u.list(func(m *userMove[T]) bool { return m.queue == &u.withdrawals }) {
-		if quote, _ := l.Quote(m.entry); quote.Free && !u.senders[m.entry.Sender].hasFree {
+		if estimate, _ := l.Estimate(m.entry); estimate.Free && !u.senders[m.entry.Sender].hasFree {
 			u.remove(m)
 			account, _ := l.Account(m.entry.Sender)
 			m.queue, m.turn, m.cost = &u.free, account.LastFree, 0

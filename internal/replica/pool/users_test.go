@@ -114,15 +114,6 @@ func TestWhatHasLeftThePoolNoLongerCountsAgainstItsSender(t *testing.T) {
 	m.bid("large again", 1, 1, chain.Pay{To: userKey(1), Amount: 9e5})
 }
 
-// The buy would go first and spend the money, and the bids would then fail for free.
-func TestABuyCountsWithThePricesOfItsOffers(t *testing.T) {
-	m := newMarket(t, withSlots(2), 0)
-	m.bid("for sale", 1, 0, chain.Withdraw{To: userKey(1), Amount: 1e6 - 9, Offer: 1})
-	m.expect("for sale")
-	m.bid("buy", 2, 9, chain.Buy{Height: 1, Block: m.ledger.Head().Hash(), Epoch: 1, Numbers: []uint32{0}})
-	m.send(chain.NoFunds, "bid", m.entry(2, 1, pay))
-}
-
 func TestCopiesOfAMoveCountOnce(t *testing.T) {
 	m := newMarket(t, withSlots(2), 0)
 	half := m.entry(1, 0, chain.Pay{To: userKey(0), Amount: 1e6/2 - 1})

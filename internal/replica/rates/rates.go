@@ -46,7 +46,7 @@ func Summarize(c chain.Constants, b *chain.Block) Block {
 		if e.Move.Kind().Game() {
 			continue
 		}
-		if e.Move.Kind() == chain.KindWithdraw && e.Tip == 0 {
+		if e.Move.Kind() == chain.KindWithdraw && e.Tip == 0 && !chain.Quoted(e.Move) {
 			untipped++
 			continue
 		}

@@ -21,6 +21,7 @@ type view interface {
 	Totals() Totals
 	AppliedAt(chain.MoveID) uint64
 	blockHash(height uint64) chain.Hash
+	debitsAfter(height uint64, a chain.Account) uint64
 
 	Account(chain.Key) (Account, bool)
 	Accounts() int
@@ -31,7 +32,7 @@ type view interface {
 	OpenEpoch() uint64
 	ConfirmedEpoch() uint64
 	inboxSteps() uint64
-	payee(withdrawalID, chain.Record) chain.Account
+	payee(epoch uint64, number uint32, r chain.Record) chain.Account
 
 	referee() game.Referee
 	judgeAgrees(chain.Prove) bool
@@ -46,7 +47,7 @@ type usage struct {
 	moves                uint64
 	laneMoves, laneBytes uint64 // of the game's moves
 	callSteps            uint64 // the allowances of the calls
-	buys                 int
+	sales                int
 }
 
 // check returns the effect of adding a move to a block, or the reason to refuse it.

@@ -96,7 +96,7 @@ func (d *Draft) endBlock(timeMillis int64) *chain.Block {
 		Height: d.height, Time: timeMillis,
 		Parent: parent, Body: chain.BodyDigest(d.entries), Results: out.Digest(), Recorded: d.recorded, Tick: tick,
 	}
-	l.recent[d.height%chain.OfferBlocks] = l.head.Hash()
+	l.recent.end(l.head)
 	return &chain.Block{Header: l.head, Entries: d.entries, Outcome: *out}
 }
 
@@ -129,5 +129,4 @@ func (d *Draft) keep() {
 	if d.height > l.constants.MoveLifetime {
 		l.applied.forget(d.height - l.constants.MoveLifetime)
 	}
-	l.market.lapse(d.height)
 }

@@ -28,6 +28,11 @@ type Epoch struct {
 	// them. It is 0 unless the guest has made money, or a false claim was confirmed.
 	Unfunded uint64
 	unfunded pageSet // those pages, which are all unpaid
+
+	// sales are in the order of their withdrawals, and are kept until the last page is paid.
+	// A draft only appends to them, so putting back the slice undoes it.
+	sales []chain.Sale
+	spent map[chain.Account]uint64 // the sum of their prices for each buyer, which no rule reads
 }
 
 // DueAt is the last block that the epoch is scheduled to run.
@@ -38,7 +43,9 @@ func (l *Ledger) Epoch(number uint64) (Epoch, bool) {
 	if number == 0 || number > l.OpenEpoch() {
 		return Epoch{}, false
 	}
-	return l.epochs[number-1], true
+	e := l.epochs[number-1]
+	e.sales, e.spent = nil, nil // or the caller could change the ledger's
+	return e, true
 }
 
 // OpenEpoch is the number of the epoch that takes messages.

@@ -1,11 +1,11 @@
 package ledger
 
-import (
-	"maps"
-	"slices"
+import "github.com/kestrel-bridge/kestrel/chain"
 
-	"github.com/kestrel-bridge/kestrel/chain"
-)
-
-// Sold lists the sales whose pages are still to be paid, in no order.
-func (l *Ledger) Sold() []chain.Sale { return slices.Collect(maps.Values(l.market.sold)) }
+// Sold lists the sales of the epochs that have pages still to be paid.
+func (l *Ledger) Sold() (sales []chain.Sale) {
+	for _, e := range l.epochs {
+		sales = append(sales, e.sales...)
+	}
+	return sales
+}

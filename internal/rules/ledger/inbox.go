@@ -30,17 +30,18 @@ func checkMessage(v view, t *terms, kind uint32, recipient chain.Key, amount uin
 }
 
 // checkWithdrawal lets each account make one withdrawal an epoch with no fee, so
-// that money held only in Kestrel can always leave. A withdrawal with a tip is a
-// bid like any other, and does not use that one up.
+// that money held only in Kestrel can always leave. A withdrawal with a tip or a
+// quote is a bid like any other, and does not use that one up.
 func checkWithdrawal(v view, t *terms, m chain.Withdraw, tip uint64) chain.Reason {
-	if m.Offer >= m.Amount {
-		return chain.Malformed
+	reason := checkMessage(v, t, abi.Withdraw, m.To, m.Amount)
+	if reason == chain.OK && len(m.Quotes) > 0 {
+		return checkQuotes(v, t, m, tip)
 	}
 	t.free = tip == 0 && !t.sender.Withdrew
 	if t.free {
 		t.fee = 0
 	}
-	return checkMessage(v, t, abi.Withdraw, m.To, m.Amount)
+	return reason
 }
 
 func (d *Draft) withdraw(t terms, m chain.Withdraw) {
@@ -49,8 +50,8 @@ func (d *Draft) withdraw(t terms, m chain.Withdraw) {
 		l.accounts.lastFree.set(int(t.sender.Index), uint32(l.OpenEpoch()))
 		d.onUndo(func() { l.accounts.lastFree.set(int(t.sender.Index), uint32(t.sender.LastFree)) })
 	}
-	if m.Offer > 0 {
-		d.openOffer(t.message.To, m)
+	if len(m.Quotes) > 0 {
+		d.sell(t)
 	}
 }
 
@@ -70,6 +71,7 @@ func checkCall(v view, t *terms, m chain.Call) chain.Reason {
 // admit puts a message in the inbox.
 func (d *Draft) admit(m chain.Message) {
 	l, open := d.l, d.l.open()
+	l.recent.debit(d.height, m)
 	l.inbox.tree.Append(m.Chunk())
 	l.inbox.steps += uint64(m.Allowance)
 	if m.Kind == abi.Call {

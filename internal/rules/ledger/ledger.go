@@ -35,7 +35,6 @@ type Ledger struct {
 	epochs   []Epoch // all of them; the last is open
 	game     *game.Game
 	claims   []claimed // in the order of the game's
-	market   market
 	applied  appliedMoves
 }
 
@@ -62,7 +61,6 @@ func New(g *genesis.Genesis, judge Judge) (*Ledger, error) {
 		accounts: &accounts{founders: make([]chain.Key, len(g.Accounts))},
 		seats:    map[chain.Account]Seat{},
 		epochs:   []Epoch{{Number: 1, OpenedAt: 1}},
-		market:   newMarket(),
 		applied:  newAppliedMoves(),
 	}
 	for i, a := range g.Accounts {

@@ -112,7 +112,6 @@ func checkPayout(v view, m chain.PayPage) (effect, chain.Reason) {
 			if p.Paid() {
 				d.credit(p.Payee, p.Amount)
 			}
-			d.closeOffer(withdrawalID{p.Epoch, p.Number})
 		}
 		d.l.totals.Escrow -= sum
 		d.outcome.Payouts = append(d.outcome.Payouts, payouts...)
@@ -133,8 +132,8 @@ func payoutsOf(v view, m chain.PayPage) []chain.Payout {
 		if record.Status == abi.Accepted && uint32(record.To) >= e.accounts {
 			record.Status = abi.Invalid
 		}
-		id := withdrawalID{e.Number, first + uint32(i)}
-		payouts[i] = chain.Payout{Epoch: id.epoch, Number: id.number, Record: record, Payee: v.payee(id, record)}
+		number := first + uint32(i)
+		payouts[i] = chain.Payout{Epoch: e.Number, Number: number, Record: record, Payee: v.payee(e.Number, number, record)}
 	}
 	return payouts
 }
@@ -147,6 +146,6 @@ func (d *Draft) markPaid(epoch uint64, number uint32, sum uint64) {
 	e.unpaid = e.unpaid.without(number)
 	e.PagesLeft--
 	if e.PagesLeft == 0 {
-		e.PaidAt, e.unpaid = d.height, ""
+		e.PaidAt, e.unpaid, e.sales, e.spent = d.height, "", nil, nil
 	}
 }

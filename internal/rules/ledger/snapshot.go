@@ -12,7 +12,7 @@ import (
 )
 
 // snapshotVersion is a snapshot's first byte. It also covers the game's graph inside.
-const snapshotVersion = 2
+const snapshotVersion = 4
 
 // CheckSnapshotVersion returns wire.ErrVersion for a snapshot from a release with another format.
 func CheckSnapshotVersion(snapshot []byte) error {
@@ -34,7 +34,6 @@ func (l *Ledger) Freeze() Frozen {
 	c := *l
 	c.accounts, c.applied = l.accounts.freeze(), appliedMoves{blocks: maps.Clone(l.applied.blocks)}
 	c.epochs, c.seats, c.claims = slices.Clone(l.epochs[settled:]), maps.Clone(l.seats), slices.Clone(l.claims)
-	c.market = market{maps.Clone(l.market.open), maps.Clone(l.market.sold)}
 	if l.game != nil {
 		c.game = l.game.Freeze()
 	}
@@ -63,8 +62,14 @@ func (l *Ledger) Snapshot() []byte {
 	wire.WriteList(&w, l.Seats(), Seat.write)
 	wire.WriteList(&w, l.epochs, Epoch.write)
 	wire.WriteList(&w, l.claims, func(c claimed, w *wire.Writer) { w.U32(uint32(c.by)); w.B32(c.end) })
-	l.market.write(&w)
-	w = append(make(wire.Writer, 0, len(w)+l.accounts.size()+l.applied.size()+4+len(graph)), w...)
+	var sales int
+	for _, e := range l.epochs {
+		sales += 4 + chain.SaleSize*len(e.sales)
+	}
+	w = append(make(wire.Writer, 0, len(w)+sales+l.accounts.size()+l.applied.size()+4+len(graph)), w...)
+	for _, e := range l.epochs {
+		wire.WriteList(&w, e.sales, chain.WriteSale)
+	}
 	l.accounts.write(&w)
 	l.applied.write(&w)
 	w.Bytes(graph)
@@ -107,7 +112,13 @@ func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 	}
 	next.epochs = wire.ReadList(r, 200, readEpoch)
 	next.claims = wire.ReadList(r, 36, func(r *wire.Reader) claimed { return claimed{chain.Account(r.U32()), r.B32()} })
-	next.market = readMarket(r)
+	for i := range next.epochs {
+		e := &next.epochs[i]
+		e.sales = wire.ReadList(r, chain.SaleSize, chain.ReadSale)
+		for _, s := range e.sales {
+			e.addSpending(s)
+		}
+	}
 	next.accounts = readAccounts(r, l.accounts.founders)
 	next.applied = readAppliedMoves(r)
 	graph := r.Bytes()
@@ -139,9 +150,10 @@ func writeCounters(w *wire.Writer, c *counters) {
 	for _, n := range []uint64{c.totals.Escrow, c.totals.Fees, c.totals.Burnt, c.inbox.steps, c.inbox.tree.Len} {
 		w.U64(n)
 	}
-	for _, h := range slices.Concat(c.inbox.tree.Peaks[:], c.recent[:]) {
+	for _, h := range c.inbox.tree.Peaks {
 		w.B32(h)
 	}
+	c.recent.write(w)
 }
 
 func readCounters(r *wire.Reader) (c counters) {
@@ -152,9 +164,7 @@ func readCounters(r *wire.Reader) (c counters) {
 	for i := range c.inbox.tree.Peaks {
 		c.inbox.tree.Peaks[i] = r.B32()
 	}
-	for i := range c.recent {
-		c.recent[i] = r.B32()
-	}
+	c.recent = readRecentBlocks(r)
 	return c
 }
 
@@ -188,35 +198,6 @@ func readEpoch(r *wire.Reader) Epoch {
 		Start: r.B32(), Inbox: r.B32(), Span: r.B32(), End: r.B32(), Claimant: r.B32(),
 		unpaid: pageSet(r.Bytes()), unfunded: pageSet(r.Bytes()),
 	}
-}
-
-func sortedIDs[V any](m map[withdrawalID]V) []withdrawalID {
-	return slices.SortedFunc(maps.Keys(m), withdrawalID.compare)
-}
-
-func (m market) write(w *wire.Writer) {
-	wire.WriteList(w, sortedIDs(m.open), func(id withdrawalID, w *wire.Writer) {
-		o := m.open[id]
-		w.U64(id.epoch)
-		w.U32(id.number)
-		w.U64(o.height)
-		w.U32(uint32(o.to))
-		w.U64(o.amount)
-		w.U64(o.price)
-	})
-	wire.WriteList(w, sortedIDs(m.sold), func(id withdrawalID, w *wire.Writer) { chain.WriteSale(m.sold[id], w) })
-}
-
-func readMarket(r *wire.Reader) market {
-	m := newMarket()
-	for range r.Len(40) {
-		id := withdrawalID{r.U64(), r.U32()}
-		m.open[id] = offer{r.U64(), chain.Account(r.U32()), r.U64(), r.U64()}
-	}
-	for _, sale := range wire.ReadList(r, chain.SaleSize, chain.ReadSale) {
-		m.sold[withdrawalID{sale.Epoch, sale.Number}] = sale
-	}
-	return m
 }
 
 // size is the length of what write writes.

@@ -10,9 +10,10 @@ import (
 // A user's move is checked and priced by one function, termsOf. A draft then
 // applies it, and the pool uses the same answer to keep out moves that could never pay.
 
-// terms are what a valid user move takes from its sender's ledger balance.
+// terms are what a valid user move takes from its payer's ledger balance.
 type terms struct {
 	sender  Account        // as it is before the move
+	payer   Account        // the sender, or the provider whose quote is taken
 	amount  uint64         // goes to a recipient, a seat or the escrow
 	fee     uint64         // goes to the fees, and includes the tip
 	refund  uint64         // comes out of the sender's seat first
@@ -22,7 +23,7 @@ type terms struct {
 
 func termsOf(v view, e chain.Entry) (terms, chain.Reason) {
 	sender, _ := v.Account(e.Sender)
-	t, reason := terms{sender: sender, fee: v.Constants().MoveFee}, chain.OK
+	t, reason := terms{sender: sender, payer: sender, fee: v.Constants().MoveFee}, chain.OK
 	switch m := e.Move.(type) {
 	case chain.Pay:
 		reason = checkPay(v, &t, m)
@@ -38,8 +39,6 @@ func termsOf(v view, e chain.Entry) (terms, chain.Reason) {
 		reason = checkWithdrawal(v, &t, m, e.Tip)
 	case chain.Call:
 		reason = checkCall(v, &t, m)
-	case chain.Buy:
-		reason = checkBuy(v, m)
 	}
 	if reason != chain.OK {
 		return t, reason
@@ -47,33 +46,29 @@ func termsOf(v view, e chain.Entry) (terms, chain.Reason) {
 	// All the money there is fits in a uint64, so a sum that does not is more than anyone has.
 	fee, feeOverflow := bits.Add64(t.fee, e.Tip, 0)
 	cost, costOverflow := bits.Add64(fee, t.amount, 0)
-	if feeOverflow+costOverflow > 0 || cost > sender.Balance+t.refund {
+	if feeOverflow+costOverflow > 0 || cost > t.payer.Balance+t.refund {
 		return t, chain.NoFunds
 	}
 	t.fee = fee
 	return t, chain.OK
 }
 
-// Quote is what a user move would cost if it were the next one to be applied.
-type Quote struct {
-	// Cost is the most that it takes from its sender's ledger balance.
+// Estimate is what a user move would cost if it were the next one to be applied.
+type Estimate struct {
+	// Cost is what it takes from the ledger balance of its sender, or of the provider who buys it.
 	Cost uint64
 	// Free says that it is its sender's free withdrawal of the open epoch.
 	Free bool
 }
 
-// Quote checks a user move that has passed Screen, as a draft would. It leaves
+// Estimate checks a user move that has passed Screen, as a draft would. It leaves
 // out only whether the move was applied before, and whether a block has room.
-func (l *Ledger) Quote(e chain.Entry) (Quote, chain.Reason) {
+func (l *Ledger) Estimate(e chain.Entry) (Estimate, chain.Reason) {
 	t, reason := termsOf(l, e)
 	if reason != chain.OK {
-		return Quote{}, reason
+		return Estimate{}, reason
 	}
-	cost := max(t.amount+t.fee, t.refund) - t.refund
-	if buy, ok := e.Move.(chain.Buy); ok {
-		cost += l.priceOf(buy, t.sender.Balance-cost)
-	}
-	return Quote{Cost: cost, Free: t.free}, chain.OK
+	return Estimate{Cost: max(t.amount+t.fee, t.refund) - t.refund, Free: t.free}, chain.OK
 }
 
 func checkUserMove(v view, used usage, e chain.Entry) (effect, chain.Reason) {
@@ -87,12 +82,12 @@ func checkUserMove(v view, used usage, e chain.Entry) (effect, chain.Reason) {
 		return nil, reason
 	case used.moves >= v.Constants().BlockMoves,
 		t.message != nil && !fits(v, used, *t.message),
-		e.Move.Kind() == chain.KindBuy && used.buys == chain.MaxBlockBuys:
+		chain.Quoted(e.Move) && used.sales == chain.MaxBlockSales:
 		return nil, chain.Busy
 	}
 	return func(d *Draft) {
 		l := d.l
-		d.setBalance(t.sender.Index, t.sender.Balance+t.refund-t.amount-t.fee)
+		d.setBalance(t.payer.Index, t.payer.Balance+t.refund-t.amount-t.fee)
 		l.totals.Fees += t.fee
 		d.applyUserMove(t, e.Move)
 		l.applied.add(id, d.height)
@@ -100,7 +95,7 @@ func checkUserMove(v view, used usage, e chain.Entry) (effect, chain.Reason) {
 	}, chain.OK
 }
 
-// applyUserMove does all that a move does, once its sender has been charged.
+// applyUserMove does all that a move does, once its payer has been charged.
 func (d *Draft) applyUserMove(t terms, move chain.Move) {
 	switch m := move.(type) {
 	case chain.Pay:
@@ -111,9 +106,6 @@ func (d *Draft) applyUserMove(t terms, move chain.Move) {
 		d.l.totals.Escrow += m.Amount
 	case chain.Withdraw:
 		d.withdraw(t, m)
-	case chain.Buy:
-		d.used.buys++
-		d.buy(t.sender.Index, m)
 	}
 	if t.message != nil {
 		d.admit(*t.message)

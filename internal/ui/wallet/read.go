@@ -107,7 +107,7 @@ func (w *Wallet) Withdrawals(ctx context.Context, key chain.Key) error {
 	for _, d := range answer.Withdrawals {
 		standing := strings.TrimSpace(d.Stage.Word() + " " + d.Rejection)
 		if d.Sale != nil {
-			standing = "bought for " + phrase.Dollars(d.Sale.Price)
+			standing = "bought for " + phrase.Dollars(d.Sale.Arrived)
 		} else if d.Overdue {
 			standing += ", overdue"
 		}

@@ -77,7 +77,6 @@ func (w *Wallet) overdraft(ctx context.Context, move chain.Move) string {
 
 var nouns = map[string]string{
 	"pay": "a payment", "withdraw": "a withdrawal", "unstake": "a return of stake", "pay_page": "the payout of a page", "prove": "a proof",
-	"buy": "a purchase of withdrawals",
 }
 
 // describe writes, for example, "a transfer of $25.00 to kes1...".

@@ -131,6 +131,10 @@ func (w *Wallet) Track(ctx context.Context, id chain.MoveID, untilFinal bool) er
 	text := fmt.Sprintf("Move %s\nis %s,\nfrom %s,\nsaved at %s", m.Id, describe(m), m.Sender, moment(m.Saved))
 	switch {
 	case m.Withdrawal != nil:
+		// Anyone can buy their own overdraft for a few cents, so its amount must not come first.
+		if sale := m.Withdrawal.Sale; sale != nil {
+			text = fmt.Sprintf("%s has arrived.\n\n%s", phrase.Dollars(sale.Arrived), text)
+		}
 		return w.trackWithdrawal(ctx, id, m, fmt.Sprintf("%s, on page %d of epoch %d.\n\n", text, m.Withdrawal.Page, m.Withdrawal.Epoch), untilFinal)
 	case m.Message != nil:
 		return w.trackMessage(ctx, m, fmt.Sprintf("%s, in epoch %d.\n\n", text, m.Message.Epoch), untilFinal)
@@ -163,15 +167,7 @@ func (w *Wallet) trackWithdrawal(ctx context.Context, id chain.MoveID, m *api.Mo
 		v = w.askVerdict(ctx, m.Message)
 		opening += v.why() + "\n"
 	}
-	var err error
-	if untilFinal && shown.Offer > 0 && !arrived(shown) && v.err() == nil {
-		w.note("Saved in block %d, and waiting for a buyer.", shown.Saved.GetHeight())
-		if shown, err = w.Ledger.AwaitSale(ctx, id); err != nil {
-			return err
-		}
-	}
-	opening += describeOffer(shown, w.Ledger.Height())
-	err = w.reportWith(shown, v, opening+describeStage(shown, v))
+	err := w.reportWith(shown, v, opening+describeStage(shown, v))
 	if err == nil && untilFinal && !arrived(shown) {
 		_, waiting := w.Ledger.AwaitWithdrawal(ctx, id, func(d *api.Withdrawal) {
 			if d.Differs(shown) {
@@ -192,21 +188,11 @@ func (w *Wallet) trackWithdrawal(ctx context.Context, id chain.MoveID, m *api.Mo
 // arrived reports whether a withdrawal's owner has nothing more to wait for.
 func arrived(d *api.Withdrawal) bool { return d.Sale != nil || d.Stage.Final() }
 
-func describeOffer(d *api.Withdrawal, height uint64) string {
-	switch {
-	case d.Offer == 0 || arrived(d):
-		return ""
-	case height < d.OfferUntil:
-		return fmt.Sprintf("It offers %s to whoever buys it by block %d.\n", phrase.Dollars(d.Offer), d.OfferUntil)
-	}
-	return "Nobody bought it, so it gives up nothing, and goes the usual way.\n"
-}
-
 func describeStage(d *api.Withdrawal, v verdict) string {
 	stage, when := d.Stage.Word(), "There is no telling when it will be settled."
 	switch {
 	case d.Sale != nil:
-		stage, when = "bought", fmt.Sprintf("Arrived at %s, for a price of %s.", moment(d.Sale.Bought), phrase.Dollars(d.Offer))
+		stage, when = "bought", fmt.Sprintf("That is %s less than the amount, and it came at %s.", phrase.Dollars(d.Amount-d.Sale.Arrived), moment(d.Saved))
 	case d.Stage.Final():
 		when = fmt.Sprintf("Settled at %s.", moment(d.Settled))
 	case v.err() != nil:

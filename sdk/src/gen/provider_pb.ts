@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file provider.proto.
  */
 export const file_provider: GenFile = /*@__PURE__*/
-  fileDesc("Cg5wcm92aWRlci5wcm90bxIKa2VzdHJlbC52MSItCgxRdW90ZVJlcXVlc3QSDQoFY2hhaW4YASABKAkSDgoGYW1vdW50GAIgASgEIj4KDVF1b3RlUmVzcG9uc2USDQoFb2ZmZXIYASABKAQSEQoJYXZhaWxhYmxlGAIgASgIEgsKA3doeRgDIAEoCSINCgtCb29rUmVxdWVzdCL2AQoMQm9va1Jlc3BvbnNlEg0KBWNoYWluGAEgASgJEgsKA2tleRgCIAEoCRIOCgZoZWlnaHQYAyABKAQSDgoGYnV5aW5nGAQgASgIEgsKA3doeRgFIAEoCRIQCghmbGF0X2ZlZRgGIAEoBBIPCgdmZWVfYnBzGAcgASgEEg8KB2JhbGFuY2UYCCABKAQSEAoIZXhwb3N1cmUYCSABKAQSFAoMbWF4X2V4cG9zdXJlGAogASgEEhAKCGNhcGFjaXR5GAsgASgEEh4KBG93ZWQYDCADKAsyEC5rZXN0cmVsLnYxLk93ZWQSDwoHdmVyc2lvbhgoIAEoCSJJCgRPd2VkEg0KBWVwb2NoGAEgASgEEhMKC3dpdGhkcmF3YWxzGAIgASgEEg0KBXByaWNlGAMgASgEEg4KBmFtb3VudBgEIAEoBDKDAQoIUHJvdmlkZXISPAoFUXVvdGUSGC5rZXN0cmVsLnYxLlF1b3RlUmVxdWVzdBoZLmtlc3RyZWwudjEuUXVvdGVSZXNwb25zZRI5CgRCb29rEhcua2VzdHJlbC52MS5Cb29rUmVxdWVzdBoYLmtlc3RyZWwudjEuQm9va1Jlc3BvbnNlQidaJWdpdGh1Yi5jb20va2VzdHJlbC1icmlkZ2Uva2VzdHJlbC9hcGliBnByb3RvMw");
+  fileDesc("Cg5wcm92aWRlci5wcm90bxIKa2VzdHJlbC52MSI9CgxRdW90ZVJlcXVlc3QSDQoFY2hhaW4YASABKAkSDgoGYW1vdW50GAIgASgEEg4KBnNlbGxlchgDIAEoDSJhCg1RdW90ZVJlc3BvbnNlEiAKBXF1b3RlGAEgASgLMhEua2VzdHJlbC52MS5RdW90ZRILCgN3aHkYAiABKAkSEQoJb3ZlcmRyYWZ0GAMgASgIEg4KBmhlaWdodBgEIAEoBCKYAQoFUXVvdGUSEAoIcHJvdmlkZXIYASABKAkSDgoGc2VsbGVyGAIgASgNEg0KBXByaWNlGAMgASgEEg4KBmhlaWdodBgEIAEoBBINCgVibG9jaxgFIAEoCRIOCgZleHBpcnkYBiABKAQSDQoFY292ZXIYByABKAQSDQoFZmxvb3IYCCABKAQSEQoJc2lnbmF0dXJlGAkgASgMIg0KC0Jvb2tSZXF1ZXN0IsMBCgxCb29rUmVzcG9uc2USDQoFY2hhaW4YASABKAkSCwoDa2V5GAIgASgJEg4KBmhlaWdodBgDIAEoBBIOCgZidXlpbmcYBCABKAgSCwoDd2h5GAUgASgJEhAKCGZsYXRfZmVlGAYgASgEEg8KB2ZlZV9icHMYByABKAQSEwoLZHJ5X2ZlZV9icHMYCiABKAQSDwoHYmFsYW5jZRgIIAEoBBIQCghleHBvc3VyZRgJIAEoBBIPCgd2ZXJzaW9uGCggASgJMoMBCghQcm92aWRlchI8CgVRdW90ZRIYLmtlc3RyZWwudjEuUXVvdGVSZXF1ZXN0Ghkua2VzdHJlbC52MS5RdW90ZVJlc3BvbnNlEjkKBEJvb2sSFy5rZXN0cmVsLnYxLkJvb2tSZXF1ZXN0Ghgua2VzdHJlbC52MS5Cb29rUmVzcG9uc2VCJ1olZ2l0aHViLmNvbS9rZXN0cmVsLWJyaWRnZS9rZXN0cmVsL2FwaWIGcHJvdG8z");
 
 /**
  * @generated from message kestrel.v1.QuoteRequest
@@ -29,6 +29,13 @@ export type QuoteRequest = Message<"kestrel.v1.QuoteRequest"> & {
    * @generated from field: uint64 amount = 2;
    */
   amount: bigint;
+
+  /**
+   * The index of the withdrawal's sender, from the ledger's Account.
+   *
+   * @generated from field: uint32 seller = 3;
+   */
+  seller: number;
 };
 
 /**
@@ -43,23 +50,30 @@ export const QuoteRequestSchema: GenMessage<QuoteRequest> = /*@__PURE__*/
  */
 export type QuoteResponse = Message<"kestrel.v1.QuoteResponse"> & {
   /**
-   * The least offer that it takes. The recipient gets the amount, less this.
+   * Left out if it will not buy, and then why is a sentence that says so.
    *
-   * @generated from field: uint64 offer = 1;
+   * @generated from field: kestrel.v1.Quote quote = 1;
    */
-  offer: bigint;
+  quote?: Quote | undefined;
 
   /**
-   * Whether it would buy such a withdrawal now; if not, a sentence on why.
-   *
-   * @generated from field: bool available = 2;
-   */
-  available: boolean;
-
-  /**
-   * @generated from field: string why = 3;
+   * @generated from field: string why = 2;
    */
   why: string;
+
+  /**
+   * The reason is that the seller holds less than the amount in Kestrel.
+   *
+   * @generated from field: bool overdraft = 3;
+   */
+  overdraft: boolean;
+
+  /**
+   * The last block that it has executed.
+   *
+   * @generated from field: uint64 height = 4;
+   */
+  height: bigint;
 };
 
 /**
@@ -68,6 +82,75 @@ export type QuoteResponse = Message<"kestrel.v1.QuoteResponse"> & {
  */
 export const QuoteResponseSchema: GenMessage<QuoteResponse> = /*@__PURE__*/
   messageDesc(file_provider, 1);
+
+/**
+ * Quote goes into a withdrawal as it is. Check its signature first, since a withdrawal
+ * with a forged quote is refused whole. docs/api.md gives the bytes.
+ *
+ * @generated from message kestrel.v1.Quote
+ */
+export type Quote = Message<"kestrel.v1.Quote"> & {
+  /**
+   * @generated from field: string provider = 1;
+   */
+  provider: string;
+
+  /**
+   * @generated from field: uint32 seller = 2;
+   */
+  seller: number;
+
+  /**
+   * What the provider pays. The recipient gets this, less the move's fee and tip.
+   *
+   * @generated from field: uint64 price = 3;
+   */
+  price: bigint;
+
+  /**
+   * The height and the hash of the block on which it rests.
+   *
+   * @generated from field: uint64 height = 4;
+   */
+  height: bigint;
+
+  /**
+   * @generated from field: string block = 5;
+   */
+  block: string;
+
+  /**
+   * The last height at which it may be used.
+   *
+   * @generated from field: uint64 expiry = 6;
+   */
+  expiry: bigint;
+
+  /**
+   * It holds while all that the seller has sent since that block, with this withdrawal, is
+   * within the cover, and the provider has at least the floor left on the ledger after paying.
+   *
+   * @generated from field: uint64 cover = 7;
+   */
+  cover: bigint;
+
+  /**
+   * @generated from field: uint64 floor = 8;
+   */
+  floor: bigint;
+
+  /**
+   * @generated from field: bytes signature = 9;
+   */
+  signature: Uint8Array;
+};
+
+/**
+ * Describes the message kestrel.v1.Quote.
+ * Use `create(QuoteSchema)` to create a new message.
+ */
+export const QuoteSchema: GenMessage<Quote> = /*@__PURE__*/
+  messageDesc(file_provider, 2);
 
 /**
  * @generated from message kestrel.v1.BookRequest
@@ -80,7 +163,7 @@ export type BookRequest = Message<"kestrel.v1.BookRequest"> & {
  * Use `create(BookRequestSchema)` to create a new message.
  */
 export const BookRequestSchema: GenMessage<BookRequest> = /*@__PURE__*/
-  messageDesc(file_provider, 2);
+  messageDesc(file_provider, 3);
 
 /**
  * @generated from message kestrel.v1.BookResponse
@@ -116,7 +199,8 @@ export type BookResponse = Message<"kestrel.v1.BookResponse"> & {
   why: string;
 
   /**
-   * Its price for a withdrawal is flat_fee, plus fee_bps ten-thousandths of the amount, rounded up.
+   * What it keeps of a withdrawal is flat_fee, plus some ten-thousandths of the amount:
+   * fee_bps while it has all its capital, rising to dry_fee_bps as that runs out.
    *
    * @generated from field: uint64 flat_fee = 6;
    */
@@ -128,6 +212,11 @@ export type BookResponse = Message<"kestrel.v1.BookResponse"> & {
   feeBps: bigint;
 
   /**
+   * @generated from field: uint64 dry_fee_bps = 10;
+   */
+  dryFeeBps: bigint;
+
+  /**
    * On the ledger.
    *
    * @generated from field: uint64 balance = 8;
@@ -135,30 +224,11 @@ export type BookResponse = Message<"kestrel.v1.BookResponse"> & {
   balance: bigint;
 
   /**
-   * What it has paid for withdrawals that the escrow has yet to pay, and its limit on that; 0 is no limit.
+   * What it has paid for withdrawals that the escrow has yet to pay.
    *
    * @generated from field: uint64 exposure = 9;
    */
   exposure: bigint;
-
-  /**
-   * @generated from field: uint64 max_exposure = 10;
-   */
-  maxExposure: bigint;
-
-  /**
-   * The dearest withdrawal that it could buy now.
-   *
-   * @generated from field: uint64 capacity = 11;
-   */
-  capacity: bigint;
-
-  /**
-   * What it is owed, oldest epoch first.
-   *
-   * @generated from field: repeated kestrel.v1.Owed owed = 12;
-   */
-  owed: Owed[];
 
   /**
    * The build that it runs, as `kestrel --version` prints it.
@@ -173,53 +243,17 @@ export type BookResponse = Message<"kestrel.v1.BookResponse"> & {
  * Use `create(BookResponseSchema)` to create a new message.
  */
 export const BookResponseSchema: GenMessage<BookResponse> = /*@__PURE__*/
-  messageDesc(file_provider, 3);
-
-/**
- * Owed sums up the withdrawals of one epoch that a provider has bought, and that await their pages.
- *
- * @generated from message kestrel.v1.Owed
- */
-export type Owed = Message<"kestrel.v1.Owed"> & {
-  /**
-   * @generated from field: uint64 epoch = 1;
-   */
-  epoch: bigint;
-
-  /**
-   * @generated from field: uint64 withdrawals = 2;
-   */
-  withdrawals: bigint;
-
-  /**
-   * What it paid for them, and what the escrow will pay it.
-   *
-   * @generated from field: uint64 price = 3;
-   */
-  price: bigint;
-
-  /**
-   * @generated from field: uint64 amount = 4;
-   */
-  amount: bigint;
-};
-
-/**
- * Describes the message kestrel.v1.Owed.
- * Use `create(OwedSchema)` to create a new message.
- */
-export const OwedSchema: GenMessage<Owed> = /*@__PURE__*/
   messageDesc(file_provider, 4);
 
 /**
- * Provider is served by those who buy withdrawals. Nobody need trust one: a quote
- * binds nobody, and a withdrawal that is not bought is paid in full as usual.
+ * Provider is served by those who buy withdrawals. Nobody need trust one: the ledger
+ * pays a quote out of the provider's own balance, or else refuses the withdrawal whole.
  *
  * @generated from service kestrel.v1.Provider
  */
 export const Provider: GenService<{
   /**
-   * Quote says what offer a withdrawal must carry for this provider to buy it.
+   * Quote signs an order to buy one account's withdrawal of one amount.
    *
    * @generated from rpc kestrel.v1.Provider.Quote
    */

@@ -54,7 +54,7 @@ function move(m, verdict, watcher) {
 
 function withdrawal(w, verdict, status) {
   const stage = stageOf(w), amount = dollars(w.amount), doomed = !w.settled && verdict && !verdict.accepted;
-  const headline = w.sale ? `${dollars(w.sale.price)} was paid by a buyer.` : stage === 'paid' ? `${amount} was paid.`
+  const headline = w.sale ? `${dollars(w.sale.arrived)} arrived, from a buyer.` : stage === 'paid' ? `${amount} was paid.`
     : stage === 'rejected' ? `${amount} was not paid.`
       : doomed ? `${amount} will not be paid.`
         : w.overdue ? `${amount} is overdue.`
@@ -70,7 +70,8 @@ function withdrawal(w, verdict, status) {
         ['Stage', tag(TONES[stage], stage)],
         !w.settled && verdict && ['Kestrel’s verdict', verdictTag(verdict)],
         ['Amount', amount],
-        w.offer > 0 && [w.sale ? 'Given up to be paid at once' : `Offered to a buyer, until block ${number(w.offer_until)}`, dollars(w.offer)],
+        w.sale && ['Arrived', dollars(w.sale.arrived)],
+        w.sale && ['Fee and tip', dollars(w.sale.price - w.sale.arrived)],
         w.sale && ['Bought by', findLink(w.sale.buyer)],
         ['From, in Kestrel', findLink(w.sender)],
         ['To, on the ledger', findLink(w.to)],
@@ -85,7 +86,7 @@ function timeline(w, stage, doomed) {
   const game = h('a', { href: `#/epoch/${w.epoch}` }, stage === 'disputed' ? 'Watch the dispute' : 'Watch the game');
   const stops = [
     [w.saved, 'Saved', 'Saved'],
-    ...w.sale ? [[w.sale.bought, 'Bought, and the recipient paid']] : [],
+    ...w.sale ? [[w.saved, 'Bought, and the recipient paid']] : [],
     [w.closed, `Epoch ${w.epoch} closed`, `Epoch ${w.epoch} closes`],
     [w.confirmed, 'Its result was confirmed', 'Its result is confirmed', w.closed && game],
     [w.settled, w.rejection ? 'Rejected' : w.sale ? 'The buyer was paid' : 'Paid', doomed ? 'Rejected' : w.sale ? 'The buyer is paid' : 'Paid', w.latest && [
@@ -105,7 +106,7 @@ function account({ account, withdrawals: { withdrawals, more }, in_kestrel: inKe
   const waiting = withdrawals.filter(w => !w.settled && !w.sale).length;
   const rows = withdrawals.map(w => h('li', h('a.row', { href: `#/find/${w.id}` },
     h('b', dollars(w.amount)),
-    h('span.grow', w.sale ? `Bought at ${clock(w.sale.bought.time)}` : w.settled ? `Settled at ${clock(w.settled.time)}` : w.overdue ? 'Overdue' : w.expected ? `Expected at ${clock(w.expected.time)}` : 'Held up'),
+    h('span.grow', w.sale ? `${dollars(w.sale.arrived)} arrived at ${clock(w.saved.time)}` : w.settled ? `Settled at ${clock(w.settled.time)}` : w.overdue ? 'Overdue' : w.expected ? `Expected at ${clock(w.expected.time)}` : 'Held up'),
     tag(TONES[stageOf(w)], stageOf(w)))));
   return [
     lead(`Account ${number(account.index)}`, h('span.hex', account.key)),

@@ -8,11 +8,10 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
-// The pool relies on Quote and Room, so each is set against what a block then does.
+// The pool relies on Estimate and Room, so each is set against what a block then does.
 
-func TestAQuoteIsWhatTheMoveThenTakes(t *testing.T) {
+func TestAnEstimateIsWhatTheMoveThenTakes(t *testing.T) {
 	w := newWorld(t, small())
-	w.try(w.entry(pauper, forSale(500, 20)), w.entry(bob, forSale(70, 1)))
 	for _, c := range []struct {
 		sender chain.Key
 		tip    uint64
@@ -20,7 +19,6 @@ func TestAQuoteIsWhatTheMoveThenTakes(t *testing.T) {
 		free   bool
 		reason chain.Reason
 	}{
-		{sender: alice, tip: 3, move: w.buy(9, 0, 1)},
 		{sender: alice, move: chain.Withdraw{To: bob, Amount: 9}, free: true},
 		{sender: alice, tip: 5, move: chain.Pay{To: stranger, Amount: 40}},
 		{sender: alice, move: chain.Pay{To: bob, Amount: funds}, reason: chain.NoFunds},
@@ -30,11 +28,11 @@ func TestAQuoteIsWhatTheMoveThenTakes(t *testing.T) {
 	} {
 		e, before := w.entry(c.sender, c.move), w.balance(c.sender)
 		e.Tip = c.tip
-		quote, quoted := w.Quote(e)
+		estimate, reason := w.Estimate(e)
 		_, applied := w.try(e)
-		want := ledger.Quote{Cost: before - min(before, w.balance(c.sender)), Free: c.free}
-		if quote != want || quoted != c.reason || applied[0] != c.reason {
-			t.Errorf("%+v is quoted as %+v, %v; it was %+v, %v", c.move, quote, quoted, want, applied[0])
+		want := ledger.Estimate{Cost: before - min(before, w.balance(c.sender)), Free: c.free}
+		if estimate != want || reason != c.reason || applied[0] != c.reason {
+			t.Errorf("%+v is estimated as %+v, %v; it was %+v, %v", c.move, estimate, reason, want, applied[0])
 		}
 	}
 }
@@ -71,14 +69,4 @@ func TestRoomIsWhatTheNextBlockCouldTake(t *testing.T) {
 		}
 		w.try(entries...)
 	}
-}
-
-func TestABuyThatNamesAnyOlderBlockIsLate(t *testing.T) {
-	w := newWorld(t, small())
-	w.try()
-	old := w.buy(0)
-	for range chain.OfferBlocks + 1 {
-		w.try()
-	}
-	w.expect(chain.Late, bob, old)
 }

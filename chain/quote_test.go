@@ -1,0 +1,43 @@
+package chain
+
+import (
+	"crypto/ed25519"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+)
+
+// Bids are divided by units, so even a call that the ledger will refuse has one.
+func TestEveryCallHasAUnit(t *testing.T) {
+	if got := Units(Call{}); got != 1 {
+		t.Fatalf("a call with no allowance has %d units", got)
+	}
+}
+
+// A reader that took each item to be larger than it is would refuse a long list.
+func TestLongListsOfSalesAreRead(t *testing.T) {
+	b, err := DecodeBlock((&Block{Outcome: Outcome{Sales: make([]Sale, 1000)}}).Encode())
+	if err != nil || len(b.Outcome.Sales) != 1000 {
+		t.Fatal(err)
+	}
+}
+
+func TestAWithdrawalIsRefusedIfAnyByteOfAQuoteOrItsAmountIsChanged(t *testing.T) {
+	secret, id := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), ID{1}
+	good := Quote{Price: 9}.Sign(id, 10, secret)
+	open := func(amount uint64, q Quote) Reason {
+		_, reason := Open(Envelope{Chain: id, Moves: []Move{Withdraw{Amount: amount, Quotes: []Quote{good, q}}}}.Sign(secret).Encode(), id)
+		return reason
+	}
+	if open(10, good) != OK || open(11, good) != BadQuote || open(10, good.Sign(ID{2}, 10, secret)) != BadQuote {
+		t.Error("a quote is not bound to just its chain and its amount")
+	}
+	for i := range quoteSize {
+		var w wire.Writer
+		good.write(&w)
+		w[i] ^= 1
+		if reason := open(10, readQuote(wire.NewReader(w))); reason != BadQuote {
+			t.Errorf("with byte %d changed, it is answered %s", i, reason.String())
+		}
+	}
+}

@@ -1,0 +1,275 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+)
+
+// FastExit is a withdrawal that is to be sold, and those who may buy it.
+type FastExit struct {
+	Chain     chain.ID
+	Constants chain.Constants
+	Seller    chain.Account // the index of its sender
+	Amount    uint64
+	Providers []*Provider
+
+	// MostCost is the most by which what arrives may fall short of the amount. With 0 it is DefaultMostCost.
+	MostCost uint64
+	// LeastTip is bid even if the going rate, or the client's limit on tips, is lower.
+	LeastTip uint64
+}
+
+// DefaultMostCost is 25 cents and a hundredth of the amount. A provider with the
+// default settings stays within that to its last dollar.
+func DefaultMostCost(amount uint64) uint64 { return 25 + amount/100 }
+
+// Terms are what one try at a fast exit is signed with.
+type Terms struct {
+	Try    int           // counting from 1
+	Quotes []chain.Quote // best first
+	Tip    uint64
+	// Least is what arrives if the worst of the quotes is taken. It is the amount to show.
+	Least uint64
+}
+
+// Unsold says why a withdrawal was not sold. Nothing has been paid or spent, and
+// the same move may still be sent without quotes.
+type Unsold struct {
+	// Overdraft says that every provider which answered calls the withdrawal one.
+	Overdraft bool
+	// Why has a sentence for each provider.
+	Why []string
+}
+
+func (u *Unsold) Error() string {
+	return "no provider bought the withdrawal: " + cmp.Or(strings.Join(u.Why, " "), "none is named")
+}
+
+// maxFailures is how often one provider may fail a fast exit before it is asked no more.
+// An honest one fails now and then, when others are quicker to spend its money.
+const maxFailures = 5
+
+// Sell gathers quotes for a withdrawal, and has send sign it with them and submit it once.
+// When it is outbid, or none of its quotes holds, it tries again with fresh ones. Each copy
+// must have the same expiry and salt, so that at most one is applied.
+//
+// The error is nil if the move is saved, an *Unsold if there is nobody left to try, and
+// otherwise whatever ended send or ctx. If an earlier copy without quotes was still
+// waiting, that may be the one which is saved.
+func (c *Client) Sell(ctx context.Context, x FastExit, send func(context.Context, Terms) (chain.Receipt, error)) (chain.Receipt, error) {
+	s := newSelling(x)
+	for try := 1; ; try++ {
+		rates, err := c.Rates(ctx)
+		if err != nil {
+			return chain.Receipt{}, fmt.Errorf("asking for the going rate: %w", err)
+		}
+		terms, carried := s.choose(s.gather(ctx, try), rates.Height, s.tip(rates, c.maxTip))
+		if len(carried) > 0 {
+			terms.Try = try
+			receipt, err := send(ctx, terms)
+			if err != nil || receipt.Saved() {
+				return receipt, err
+			}
+			if receipt.Reason != chain.Busy && !receipt.Reason.QuoteFailed() {
+				return receipt, receipt.Reason
+			}
+			s.refused(carried, receipt.Reason)
+		}
+		if unsold := s.hopeless(); unsold != nil && ctx.Err() == nil {
+			return chain.Receipt{}, unsold
+		}
+		// Providers need a moment to execute a block, and this still leaves time to reach the next.
+		if !wait.For(ctx, max(time.Duration(x.Constants.BlockTime)/2, 20*time.Millisecond)) {
+			return chain.Receipt{}, ctx.Err()
+		}
+	}
+}
+
+// Gather is the terms of a first try, with a given tip. It sends nothing, so it serves to
+// show a price. The error is an *Unsold.
+func (x FastExit) Gather(ctx context.Context, tip uint64) (Terms, error) {
+	s := newSelling(x)
+	terms, carried := s.choose(s.gather(ctx, 1), 0, tip)
+	if len(carried) == 0 {
+		return Terms{}, s.hopeless()
+	}
+	terms.Try = 1
+	return terms, nil
+}
+
+// selling is what one fast exit has learnt so far.
+type selling struct {
+	FastExit
+	bidders []*bidder
+	outbid  bool
+}
+
+// bidder is a provider, as one fast exit sees it. It is known by its address, since keys are free.
+type bidder struct {
+	*Provider
+	failures int // how often its quote was carried in vain
+	misses   int // how often it was too slow, or too far behind, to give one
+
+	// These are of the latest try.
+	quote     chain.Quote
+	why       string // it has not bought
+	answered  bool
+	overdraft bool
+	hopeful   bool // the next try could go better
+}
+
+func (b *bidder) worthAsking() bool { return b.failures+b.misses < maxFailures }
+
+// reply is a provider's answer, or else why there is none.
+type reply struct {
+	*api.QuoteResponse
+	err error
+}
+
+func newSelling(x FastExit) *selling {
+	s := &selling{FastExit: x}
+	s.MostCost = min(cmp.Or(x.MostCost, DefaultMostCost(x.Amount)), x.Amount-1)
+	for _, p := range x.Providers {
+		s.bidders = append(s.bidders, &bidder{Provider: p})
+	}
+	return s
+}
+
+// tip is a cent above the going rate, since a quoted withdrawal bids for the next block only.
+func (s *selling) tip(rates *api.RatesResponse, maxTip uint64) uint64 {
+	rate := rates.Slot
+	if s.outbid {
+		rate = max(rate, rates.UrgentSlot)
+	}
+	return max(min(rate+1, maxTip), s.LeastTip)
+}
+
+// gather asks every provider at once. One that hangs must not hold up the exit, and
+// one that is quick with bait must not shut the others out. So once any provider gives a
+// quote, the rest have a quarter of a block time more, and twice as long with each try.
+func (s *selling) gather(ctx context.Context, try int) map[*bidder]reply {
+	blockTime := time.Duration(s.Constants.BlockTime)
+	ctx, cancel := context.WithTimeout(ctx, max(blockTime, 2*time.Second))
+	defer cancel()
+	type arrival struct {
+		from *bidder
+		reply
+	}
+	arrivals, asked := make(chan arrival, len(s.bidders)), 0
+	for _, b := range s.bidders {
+		if b.worthAsking() {
+			asked++
+			go func() {
+				answer, err := b.Quote(ctx, s.Chain, s.Seller, s.Amount)
+				arrivals <- arrival{b, reply{answer, err}}
+			}()
+		}
+	}
+	replies := map[*bidder]reply{}
+	var grace *time.Timer
+	for range asked {
+		a := <-arrivals
+		replies[a.from] = a.reply
+		if grace == nil && a.GetQuote() != nil {
+			grace = time.AfterFunc(max(blockTime/4, 50*time.Millisecond)<<min(try-1, maxFailures), cancel)
+			defer grace.Stop()
+		}
+	}
+	return replies
+}
+
+// usable returns the quote in a reply, or else a sentence on why it has none that will do.
+func (s *selling) usable(r reply, tip uint64) (chain.Quote, string) {
+	switch {
+	case r.err != nil:
+		return chain.Quote{}, fmt.Sprintf("gave no quote: %v.", r.err)
+	case r.Quote == nil:
+		return chain.Quote{}, fmt.Sprintf("says: %.300q", r.Why)
+	}
+	q, err := r.Quote.Chain()
+	if err != nil || q.Seller != s.Seller || q.Price > s.Amount {
+		return q, "gave a quote that is not for this withdrawal."
+	}
+	if arrives := s.arrives(q, tip); s.Amount-arrives > s.MostCost {
+		return q, fmt.Sprintf("would cost %s, fee and tip included, and the limit is %s.", dollars(s.Amount-arrives), dollars(s.MostCost))
+	}
+	return q, ""
+}
+
+func (s *selling) arrives(q chain.Quote, tip uint64) uint64 {
+	rest := q.Price - min(q.Price, s.Constants.MoveFee)
+	return rest - min(rest, tip)
+}
+
+func dollars(cents uint64) string { return fmt.Sprintf("$%d.%02d", cents/100, cents%100) }
+
+// choose picks the quotes to carry, given the ledger's height. Those providers that have
+// failed least go in, however cheap the others are, so bait can waste only a few tries.
+func (s *selling) choose(replies map[*bidder]reply, height, tip uint64) (Terms, []*bidder) {
+	var carried []*bidder
+	for _, b := range s.bidders {
+		r, asked := replies[b]
+		if !asked {
+			continue
+		}
+		b.quote, b.why = s.usable(r, tip)
+		if b.why == "" && !b.quote.Verify(s.Chain, s.Amount) {
+			b.why = "gave a quote with a false signature."
+		}
+		b.answered, b.overdraft, b.hopeful = r.err == nil, r.GetOverdraft(), b.why == ""
+		switch {
+		case b.hopeful:
+			carried = append(carried, b)
+		case errors.Is(r.err, context.Canceled), r.err == nil && r.Quote == nil && r.Height < height:
+			// It was slower than the others, or it has yet to see the block that funds the seller.
+			b.misses++
+			b.hopeful = true
+		}
+	}
+	byPrice := func(a, b *bidder) int { return cmp.Compare(b.quote.Price, a.quote.Price) }
+	slices.SortStableFunc(carried, func(a, b *bidder) int { return cmp.Or(cmp.Compare(a.failures, b.failures), byPrice(a, b)) })
+	carried = carried[:min(len(carried), chain.MaxQuotes)]
+	slices.SortStableFunc(carried, byPrice)
+	terms := Terms{Tip: tip}
+	for _, b := range carried {
+		terms.Quotes, terms.Least = append(terms.Quotes, b.quote), s.arrives(b.quote, tip)
+	}
+	return terms, carried
+}
+
+// refused holds a refusal against each provider whose quote was carried.
+func (s *selling) refused(carried []*bidder, reason chain.Reason) {
+	s.outbid = s.outbid || reason == chain.Busy
+	for _, b := range carried {
+		b.failures++
+		b.why = fmt.Sprintf("gave a quote, but the ledger answered %s.", reason.Error())
+	}
+}
+
+// hopeless is nil as long as some provider is worth another try.
+func (s *selling) hopeless() *Unsold {
+	unsold, answers, overdrafts := new(Unsold), 0, 0
+	for _, b := range s.bidders {
+		if b.hopeful && b.worthAsking() {
+			return nil
+		}
+		unsold.Why = append(unsold.Why, b.addr+" "+b.why)
+		if b.answered {
+			answers++
+		}
+		if b.overdraft {
+			overdrafts++
+		}
+	}
+	unsold.Overdraft = answers > 0 && overdrafts == answers
+	return unsold
+}
