@@ -65,6 +65,7 @@ replaced says so at its top. The terms are in [the glossary](../docs/glossary.md
 - [load](load.md): landing a load in its epoch, with exact counts.
 - [drill](drill.md): causing faults from outside, with no privilege.
 - [floods](floods.md): attacking both ports from one machine, without passing for a censor.
+- [asked-liars](asked-liars.md): liars, censors and a checker for a port at which nobody may speak unasked.
 - [checker](checker.md): a verdict that shares nothing with the rules.
 - [simulator](simulator.md): random and exhaustive games, and what they found.
 - [mutation](mutation.md): thousands of wrong edits to the rules, and the gaps in the tests that they showed.

@@ -149,9 +149,9 @@ func TestARecoveryEndsWhenItsLastMoveIsCommitted(t *testing.T) {
 	at := func(height uint64) moment { return moment{height, time.Unix(2*int64(height), 0)} }
 	page := func(number uint32) duty { return duty{chain.KindPayPage, chain.Node{Epoch: 1}, number} }
 	r := newRecovery(1, "v1", at(10), []duty{claimDuty(1), page(0), page(1)})
-	expect := func(why string, wantBlocks uint64, wantSeconds time.Duration) {
+	expect := func(why string, wantBlocks uint64, wantSeconds float64) {
 		t.Helper()
-		if blocks, elapsed := r.took(at(50)); blocks != wantBlocks || elapsed != wantSeconds*time.Second {
+		if blocks, elapsed := r.took(at(50)); blocks != wantBlocks || elapsed.Seconds() != wantSeconds {
 			t.Errorf("%s: %d blocks and %s", why, blocks, elapsed)
 		}
 	}

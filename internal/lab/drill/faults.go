@@ -230,7 +230,7 @@ func (in *injector) victims(f scenario.Fault) ([]*victim, error) {
 }
 
 // castReplicas gives the replicas their names: the leader, then the followers in
-// the order in which honest1 turns to them, with the destroyed ones last.
+// the order of their ids, with the destroyed ones last.
 func (in *injector) castReplicas() ([]*victim, error) {
 	leader := leaderOf(in.survey())
 	for ; leader < 0; leader = leaderOf(in.survey()) {

@@ -87,7 +87,7 @@ func (t *taps) serve(ctx context.Context, near net.Conn, caller *seatwire.Caller
 	}
 	context.AfterFunc(ctx, func() { far.Close() })
 	_, _ = near.Write(reply) // The next read sees any failure.
-	t.listenIn(ctx, seatwire.NewConn(near, guest.Cipher), far)
+	_ = t.listenIn(ctx, seatwire.NewConn(near, guest.Cipher), far) // Both ends see it as a hang-up.
 }
 
 // readKnocks reads a connection's first packet, whose second byte is its purpose.
@@ -118,11 +118,11 @@ func passOn(ctx context.Context, near net.Conn, packet []byte, addr string) {
 }
 
 // listenIn returns when either direction fails.
-func (g gate) listenIn(ctx context.Context, validator, replica *seatwire.Conn) {
+func (g gate) listenIn(ctx context.Context, validator, replica *seatwire.Conn) error {
 	asked, ended := make(chan question, 2*seatwire.MaxAsked), make(chan error, 2)
 	go func() { ended <- passQuestions(replica, validator, asked) }()
 	go func() { ended <- g.passAnswers(ctx, validator, replica, asked) }()
-	<-ended
+	return <-ended
 }
 
 func passQuestions(replica, validator *seatwire.Conn, asked chan<- question) error {

@@ -1,5 +1,5 @@
 // Package instant is the leader of a ledger in memory, for simulations and tests.
-// It stands in for the seats' port: a seat's move needs no offer, arrives at once,
+// It stands in for the seats' port: a seat's move needs no question, arrives at once,
 // and waits for as many blocks as it must. Other moves go to a real pool.
 package instant
 
