@@ -86,7 +86,7 @@ func (t *taps) serve(ctx context.Context, near net.Conn, caller *seatwire.Caller
 		return
 	}
 	context.AfterFunc(ctx, func() { far.Close() })
-	_, _ = near.Write(reply) // The next read sees any failure.
+	_, _ = near.Write(reply)                                       // The next read sees any failure.
 	_ = t.listenIn(ctx, seatwire.NewConn(near, guest.Cipher), far) // Both ends see it as a hang-up.
 }
 
