@@ -3,13 +3,14 @@ import { bytesToHex, randomBytes } from '@noble/hashes/utils.js';
 
 import { chooseTip, DEFAULT_MAX_TIP, rebidMs } from './bid.js';
 import { dial, Failover, pause, type CallOptions } from './failover.js';
-import { Ledger, Stage, type Constants, type MessageID, type StatusResponse, type Withdrawal } from './gen/ledger_pb.js';
-import { Provider, type QuoteResponse } from './gen/provider_pb.js';
+import { Selling, WORTH_ANOTHER_TRY, type Known, type Terms } from './fast.js';
+import { Ledger, Stage, type Constants, type MessageID, type Receipt, type StatusResponse, type Withdrawal } from './gen/ledger_pb.js';
+import { Provider } from './gen/provider_pb.js';
 import { Watcher, type BalanceResponse, type VerdictResponse } from './gen/watcher_pb.js';
 import type { Key } from './key.js';
 import { Order, type Move, type Signed } from './move.js';
 
-/** Each address is a host:port or a URL, and any host but loopback needs TLS. The watchers and providers are in order of preference. */
+/** Each address is a host:port or a URL, and any host but loopback needs TLS. The watchers are in order of preference. */
 export interface ClientOptions {
   replicas: string[];
   /** Starts with the first of them, and not with a random one, for a caller that lists the nearest first. */
@@ -29,10 +30,23 @@ export interface SendOptions extends CallOptions {
   onBid?: (tip: bigint) => void;
 }
 
+export interface SellOptions extends CallOptions {
+  /** The least that may arrive. Pass what the user was shown. By default it is the amount, less 25 cents and a hundredth of it. */
+  least?: bigint;
+  /** The most to tip, in cents. The tip comes out of the price. */
+  maxTip?: bigint;
+}
+
 /** A move that is in a committed block, and so is final. */
 export interface Saved {
   id: string;
   height: bigint;
+}
+
+/** A withdrawal that `sell` has seen saved. */
+export interface Sold extends Saved {
+  /** What the recipient has been paid. It is left out only if the same order was also sent the free way, and that copy came first. */
+  arrived?: bigint;
 }
 
 /**
@@ -50,7 +64,7 @@ export class Refusal extends Error {
   }
 }
 
-/** How long a watcher or a provider has to answer. */
+/** How long a watcher has to answer. */
 const PATIENCE_MS = 4000;
 
 type Queries = Omit<Rpc<typeof Ledger>, 'submit' | 'follow' | 'replica'>;
@@ -63,14 +77,14 @@ export class Client {
 
   readonly #replicas: Failover;
   readonly #watchers: Rpc<typeof Watcher>[];
-  readonly #providers: Rpc<typeof Provider>[];
+  readonly #providers: Known[];
   #chain: string | undefined;
   #height = 0n; // the highest in any answer
 
   constructor({ replicas, inOrder, watchers = [], providers = [], chain, fetch }: ClientOptions) {
     this.#replicas = new Failover(replicas, fetch, inOrder);
     this.#watchers = watchers.map((address) => dial(Watcher, address, fetch));
-    this.#providers = providers.map((address) => dial(Provider, address, fetch));
+    this.#providers = providers.map((address) => ({ address, rpc: dial(Provider, address, fetch), failures: 0 }));
     this.#chain = chain;
     const queries = Ledger.methods.map((method) => method.localName).filter((name) => !['submit', 'follow', 'replica'].includes(name));
     this.ledger = Object.fromEntries(
@@ -163,34 +177,77 @@ export class Client {
   }
 
   /** Sends a signed move until it is saved, or throws a Refusal. That is safe at any time, and however often. */
-  async deliver({ order, envelope }: Signed, options: CallOptions = {}): Promise<Saved> {
-    const { id } = order;
+  async deliver(signed: Signed, options: CallOptions = {}): Promise<Saved> {
     for (; ; await pause(this.#replicas.blockMs, options.signal)) {
-      const { refusal, receipts, height } = await this.#replicas.retry((replica, o) => replica.submit({ envelope }, o), options);
-      if (refusal) throw new Refusal(refusal, order);
-      const [receipt] = receipts;
-      if (receipt?.id !== id) throw new Error(`the ledger's answer holds no receipt for move ${id}`);
-      this.#saw(height);
-      if (receipt.height > 0n) return { id, height: receipt.height }; // even a duplicate, whose first answer was lost
-      if (receipt.reason !== 'busy') throw new Refusal(receipt.reason, order);
+      const { id, height, reason } = await this.#submit(signed, options);
+      if (height > 0n) return { id, height }; // It may be a duplicate, whose first answer was lost.
+      if (reason !== 'busy') throw new Refusal(reason, signed.order);
     }
   }
 
-  /** Waits until a saved withdrawal is paid or rejected. `onChange` is given it whenever its stage, its sale or its being overdue changes. */
-  awaitWithdrawal(id: string, options: CallOptions & { onChange?: (w: Withdrawal) => void } = {}): Promise<Withdrawal> {
-    let last: Withdrawal | undefined;
-    return this.#awaitWithdrawal(id, 2, options, (w) => {
-      if (w.stage !== last?.stage || w.overdue !== last.overdue || !w.sale !== !last.sale) options.onChange?.(w);
-      last = w;
-      return settled(w);
-    });
+  async #submit({ order, envelope }: Signed, options: CallOptions): Promise<Receipt> {
+    const { refusal, receipts, height } = await this.#replicas.retry((replica, o) => replica.submit({ envelope }, o), options);
+    if (refusal) throw new Refusal(refusal, order);
+    const [receipt] = receipts;
+    if (receipt?.id !== order.id) throw new Error(`the ledger's answer holds no receipt for move ${order.id}`);
+    this.#saw(height);
+    return receipt;
   }
 
-  async #awaitWithdrawal(id: string, perBlock: number, options: CallOptions, done: (w: Withdrawal, height: bigint) => boolean) {
-    for (; ; await pause(Math.max(this.#replicas.blockMs / perBlock, 20), options.signal)) {
-      const { withdrawal, height } = await this.ledger.withdrawal({ id }, options);
-      if (!withdrawal) throw new Error(`no block up to ${height} holds a withdrawal ${id}`);
-      if (done(withdrawal, height)) return withdrawal;
+  /** Gives the terms on which an address could sell a withdrawal now, or throws an Unsold. It sends nothing, so it serves to show a price. */
+  async quote(sender: string, amount: bigint, options: SellOptions = {}): Promise<Terms> {
+    const [selling, rates] = await Promise.all([this.#startSelling(sender, amount, options), this.ledger.rates({}, options)]);
+    const terms = await selling.nextTerms(rates, options.signal);
+    if (!terms) throw selling.unsold();
+    return terms;
+  }
+
+  /**
+   * Sells a withdrawal to a provider, who pays in the block that saves it. It asks for quotes as it signs, and tries again
+   * when it is outbid or none of them holds. It throws an Unsold when nobody is left to try, and never goes the free way by
+   * itself. Like `sendOrder`, it is safe to call again at any time.
+   */
+  async sell(key: Key, order: Order, options: SellOptions = {}): Promise<Sold> {
+    const { id, sender, move } = order;
+    if (move.kind !== 'withdraw') throw new Error('only a withdrawal can be sold');
+    const selling = await this.#startSelling(sender, move.amount, options);
+    let saved = false;
+    for (; ; await pause(this.#replicas.blockMs / 2, options.signal)) {
+      const terms = await selling.nextTerms(await this.ledger.rates({}, options), options.signal);
+      if (terms) {
+        const { height, reason } = await this.#submit(order.sign(key, terms.tip, terms.quotes), options);
+        saved = height > 0n;
+        if (saved) break;
+        if (!WORTH_ANOTHER_TRY.includes(reason)) throw new Refusal(reason, order);
+        selling.refused(reason);
+      }
+      if (!selling.hopeful) break;
+    }
+    // Even if nobody would buy it now, an earlier call may have sold it.
+    const { withdrawal } = await this.ledger.withdrawal({ id }, options);
+    if (!withdrawal) throw saved ? new Error(`move ${id} is said to be saved, but no block holds it`) : selling.unsold();
+    if (saved && withdrawal.sale) selling.sold(withdrawal.sale.buyer);
+    return { id, height: withdrawal.saved!.height, arrived: withdrawal.sale?.arrived };
+  }
+
+  async #startSelling(sender: string, amount: bigint, options: SellOptions): Promise<Selling> {
+    const [{ chain, constants }, { account }] = await Promise.all([
+      this.ledger.status({}, options),
+      this.ledger.account({ by: { case: 'key', value: sender } }, options),
+    ]);
+    if (!account) throw new Error(`${sender} has no account`);
+    const { least, maxTip = DEFAULT_MAX_TIP } = options;
+    return new Selling({ chain, constants: constants!, seller: account.index, amount, least, maxTip }, this.#providers);
+  }
+
+  /** Waits until a saved withdrawal is paid or rejected. `onChange` is given it whenever its stage or its being overdue changes. */
+  async awaitWithdrawal(id: string, options: CallOptions & { onChange?: (w: Withdrawal) => void } = {}): Promise<Withdrawal> {
+    for (let last: Withdrawal | undefined; ; await pause(Math.max(this.#replicas.blockMs / 2, 20), options.signal)) {
+      const { withdrawal: w, height } = await this.ledger.withdrawal({ id }, options);
+      if (!w) throw new Error(`no block up to ${height} holds a withdrawal ${id}`);
+      if (w.stage !== last?.stage || w.overdue !== last.overdue) options.onChange?.(w);
+      if (w.stage === Stage.PAID || w.stage === Stage.REJECTED) return w;
+      last = w;
     }
   }
 
@@ -229,14 +286,4 @@ export class Client {
     if (partial === undefined) throw failure;
     return partial;
   }
-
-  /** Asks every provider what it would pay for an account's withdrawal, and returns the answers that come. */
-  async quotes(seller: number, amount: bigint, { signal }: CallOptions = {}): Promise<QuoteResponse[]> {
-    const request = { chain: await this.#chainId({ signal }), seller, amount };
-    const answers = await Promise.allSettled(this.#providers.map((p) => p.quote(request, { signal, timeoutMs: PATIENCE_MS })));
-    signal?.throwIfAborted();
-    return answers.flatMap((answer) => (answer.status === 'fulfilled' ? [answer.value] : []));
-  }
 }
-
-const settled = (w: Withdrawal) => w.stage === Stage.PAID || w.stage === Stage.REJECTED;

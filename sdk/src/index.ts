@@ -2,11 +2,13 @@
 
 export { formatAddress, parseAddress } from './address.js';
 export { chooseTip, DEFAULT_MAX_TIP, type Market } from './bid.js';
-export { Client, Refusal, type ClientOptions, type Saved, type SendOptions } from './client.js';
+export { Client, Refusal, type ClientOptions, type Saved, type SellOptions, type SendOptions, type Sold } from './client.js';
 export { formatDollars, parseDollars } from './dollars.js';
 export { type CallOptions } from './failover.js';
+export { Unsold, type Terms } from './fast.js';
 export { Key } from './key.js';
 export { Order, type Move, type OrderFields, type Signed } from './move.js';
+export { verifyQuote } from './quote.js';
 
 export * from './gen/ledger_pb.js';
 export * from './gen/provider_pb.js';

@@ -1,10 +1,13 @@
 // The users' moves and their one encoding, which docs/api.md describes under "Signing without Go".
 
 import { sha256 } from '@noble/hashes/sha2.js';
-import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from '@noble/hashes/utils.js';
+import { bytesToHex, concatBytes, utf8ToBytes } from '@noble/hashes/utils.js';
 
 import { parseAddress } from './address.js';
+import { hash, uint } from './bytes.js';
+import type { Quote } from './gen/provider_pb.js';
 import type { Key } from './key.js';
+import { encodeQuote } from './quote.js';
 
 /** A user's move. `to` is an address, and money is in cents. */
 export type Move =
@@ -45,7 +48,7 @@ const KINDS = { pay: 1n, stake: 2n, unstake: 3n, deposit: 4n, transfer: 5n, with
 const ORDER_FORMAT = 1;
 
 /**
- * One thing that a user wants done once. Every move that is signed for it has the same id, whatever its tip,
+ * One thing that a user wants done once. Every move that is signed for it has the same id, whatever its tip and quotes,
  * and the ledger applies an id once. So it can be sent any number of times, and no answer, true or forged, can
  * make it pay twice. Store it with `JSON.stringify` before it is first sent. It holds no secret and no signature.
  */
@@ -80,19 +83,17 @@ export class Order implements OrderFields {
     return { format: ORDER_FORMAT, id, chain, sender, expiry: String(expiry), salt: String(salt), move };
   }
 
-  /** Signs the order with a tip. It needs no network. */
-  sign(key: Key, tip: bigint): Signed {
+  /** Signs the order with a tip and, if it is a withdrawal that must be sold, with quotes. It needs no network. */
+  sign(key: Key, tip: bigint, quotes: Quote[] = []): Signed {
     if (key.address !== this.sender) throw new Error(`the order is from ${this.sender}, and the key is that of ${key.address}`);
-    const quotes = this.move.kind === 'withdraw' ? [uint(4, 0n)] : [];
-    const body = concatBytes(this.#head(), uint(8, tip), uint(4, 1n), this.#asked(), ...quotes);
+    const price = this.move.kind === 'withdraw' ? [uint(4, BigInt(quotes.length)), ...quotes.map(encodeQuote)] : [];
+    const body = concatBytes(this.#head(), uint(8, tip), uint(4, 1n), this.#asked(), ...price);
     const signature = key.sign(concatBytes(utf8ToBytes('kestrel envelope\0'), sha256(body)));
     return { order: this, tip, envelope: concatBytes(body, signature) };
   }
 
   #head(): Uint8Array {
-    const chain = hexToBytes(this.chain);
-    if (chain.length !== 32) throw new Error("a chain's id is 64 hexadecimal digits");
-    return concatBytes(chain, parseAddress(this.sender), uint(8, this.expiry), uint(8, this.salt));
+    return concatBytes(hash(this.chain), parseAddress(this.sender), uint(8, this.expiry), uint(8, this.salt));
   }
 
   #asked(): Uint8Array {
@@ -116,12 +117,4 @@ function fields(move: Move): Uint8Array[] {
     case 'call':
       return [uint(4, move.allowance), uint(8, move.argument), uint(8, move.seed)];
   }
-}
-
-// uint writes a little-endian integer. DataView would wrap one that does not fit, and so sign another amount.
-function uint(size: number, value: bigint): Uint8Array {
-  if (typeof value !== 'bigint' || BigInt.asUintN(8 * size, value) !== value) {
-    throw new RangeError(`${value} is not a bigint that fits in ${size} bytes without a sign`);
-  }
-  return Uint8Array.from({ length: size }, (_, i) => Number((value >> BigInt(8 * i)) & 0xffn));
 }

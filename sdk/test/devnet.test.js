@@ -10,8 +10,8 @@ import { createInterface } from 'node:readline';
 import { after, before, describe, test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 
-import { toBinary } from '@bufbuild/protobuf';
-import { Client, Key, Order, RatesResponseSchema, Stage } from '@kestrel-bridge/client';
+import { create, toBinary } from '@bufbuild/protobuf';
+import { Client, Key, Order, parseAddress, QuoteResponseSchema, RatesResponseSchema, Stage } from '@kestrel-bridge/client';
 
 const root = new URL('..', import.meta.url);
 const dir = mkdtempSync(join(tmpdir(), 'kestrel-sdk-'));
@@ -46,6 +46,7 @@ function pidOf(name) {
 
 const account = async (key) => (await client.ledger.account({ by: { case: 'key', value: key.address } })).account;
 const pay = (key, amount) => ({ kind: 'pay', to: key.address, amount });
+const withdraw = (key, amount) => ({ kind: 'withdraw', to: key.address, amount });
 const isSubmit = (url) => url.endsWith('/Submit');
 
 async function until(ask) {
@@ -71,14 +72,64 @@ describe('a devnet', { timeout: 300_000 }, () => {
   after(stop);
 
   describe('that is well', { concurrency: true }, () => {
-    test('pays in full a withdrawal that nobody buys, and rejects an overdraft', async () => {
+    test('pays a fast withdrawal in the block that saves it, and once', async () => {
       const key = await newUser(100_00n);
-      const cheap = await client.send(key, { kind: 'withdraw', to: key.address, amount: 60_00n });
+      const { least, tip } = await until(() => client.quote(key.address, 100_00n));
+      const order = await client.prepare(key.address, withdraw(key, 100_00n));
+      const sold = await client.sell(key, order, { least });
+      assert.deepEqual([least, tip, sold.arrived, (await account(key)).balance], [99_83n, 1n, least, 1_00n + least]);
+
+      // The provider now calls it an overdraft, and yet the order is known to be sold.
+      await until(() => client.quote(key.address, 1_00n).then(() => false, (error) => error.overdraft));
+      assert.deepEqual(await client.sell(key, order), sold);
+      await assert.rejects(client.sell(key, await client.prepare(key.address, order.move)), { name: 'Unsold', overdraft: true });
+    });
+
+    test('sells for no less than was shown, and can then go the free way under the same id', async () => {
+      const key = await newUser(100_00n);
+      const { least } = await until(() => client.quote(key.address, 25_00n));
+      const order = await client.prepare(key.address, withdraw(key, 25_00n));
+      await assert.rejects(client.sell(key, order, { least: least + 1n }), { name: 'Unsold', overdraft: false, message: /less than \$24\.91/ });
+      const { id, height } = await client.sendOrder(key, order);
+      assert.deepEqual(await client.sell(key, order), { id, height, arrived: undefined });
+    });
+
+    test('gets past providers that hang, forge and bait, and remembers them', async () => {
+      const key = await newUser(100_00n);
+      const { quotes: [honest], least } = await until(() => client.quote(key.address, 25_00n));
+      const { chain } = await client.ledger.status({});
+
+      // Each bait is well signed and asks no fee, but its key has no money.
+      const bait = (liar, forged) => {
+        const q = { ...honest, provider: liar.address, price: 25_00n };
+        const u = (size, n) => Buffer.from(new BigUint64Array([BigInt(n)]).buffer, 0, size);
+        const [id, block] = [Buffer.from(chain, 'hex'), Buffer.from(q.block, 'hex')];
+        const terms = [parseAddress(q.provider), u(4, q.seller), u(8, q.price), u(8, q.height), block, u(8, q.expiry), u(8, q.cover), u(8, q.floor)];
+        q.signature = liar.sign(Buffer.concat([Buffer.from('kestrel quote\0'), id, u(8, forged ? 1 : 25_00), ...terms]));
+        return new Response(toBinary(QuoteResponseSchema, create(QuoteResponseSchema, { quote: q })), { headers: { 'Content-Type': 'application/proto' } });
+      };
+      let submitted = 0;
+      const hostile = async (url, init) => {
+        submitted += isSubmit(url);
+        if (url.includes('//hangs')) await once(init.signal, 'abort');
+        return url.includes('.example') ? bait(Key.generate(), !url.includes('//bait')) : fetch(url, init);
+      };
+      const providers = [...['hangs', 'forges', 'bait1', 'bait2', 'bait3', 'bait4'].map((name) => `${name}.example`), ...options.providers];
+      const c = new Client({ ...options, providers, fetch: hostile });
+      assert.equal((await c.quote(key.address, 25_00n)).least, 24_98n);
+      assert.equal((await c.sell(key, await c.prepare(key.address, withdraw(key, 25_00n)))).arrived, least);
+      assert.ok(submitted >= 2);
+      await until(async () => (await c.quote(key.address, 25_00n)).least === least);
+    });
+
+    test('pays a free withdrawal in full, and rejects an overdraft', async () => {
+      const key = await newUser(100_00n);
+      const free = await client.send(key, withdraw(key, 60_00n));
       const overdraft = await client.send(key, { kind: 'withdraw', to: key.address, amount: 60_00n });
       const { move } = await client.ledger.move({ id: overdraft.id });
       assert.equal((await until(() => client.verdict(move.message))).rejection, 'overdraft');
       const stages = [];
-      const paid = client.awaitWithdrawal(cheap.id, { onChange: (w) => stages.push(w.stage) });
+      const paid = client.awaitWithdrawal(free.id, { onChange: (w) => stages.push(w.stage) });
       assert.equal((await paid).stage, Stage.PAID);
       assert.ok(stages.includes(Stage.CLAIMED) && new Set(stages).size === stages.length);
       assert.equal((await client.awaitWithdrawal(overdraft.id)).stage, Stage.REJECTED);
@@ -178,7 +229,7 @@ describe('a devnet', { timeout: 300_000 }, () => {
         .replace(/replicas: \[.*?\],\s*watchers: \[.*?\],\s*providers: \[.*?\]/s, JSON.stringify(options).slice(1, -1))
         .replace('devnet/treasury.key', nodes.key);
       const child = spawn(process.execPath, ['--input-type=module', '-e', code], { cwd: root, stdio: ['ignore', 'pipe', 'inherit'] });
-      assert.match((await child.stdout.toArray()).join(''), /^\$(24\.92|25\.00) has arrived/);
+      assert.match((await child.stdout.toArray()).join(''), /^\$(24\.90|25\.00) has arrived/);
     });
   });
 

@@ -5,7 +5,7 @@ import { readFileSync } from 'node:fs';
 import { test } from 'node:test';
 import { inspect } from 'node:util';
 
-import { chooseTip, formatAddress, formatDollars, Key, Order, parseAddress, parseDollars } from '@kestrel-bridge/client';
+import { chooseTip, formatAddress, formatDollars, Key, Order, parseAddress, parseDollars, verifyQuote } from '@kestrel-bridge/client';
 
 const hex = (bytes) => Buffer.from(bytes).toString('hex');
 const revive = (_, value) => (typeof value === 'string' && /^\d+n$/.test(value) ? BigInt(value.slice(0, -1)) : value);
@@ -23,8 +23,13 @@ test('orders, their ids and their envelopes', () => {
   for (const v of vectors('envelope')) {
     const [key, stored] = [Key.import(v.secret), Order.parse(JSON.stringify(v.order))];
     const order = new Order({ ...stored, move: v.move });
+    const quotes = v.quotes.map((q) => ({ ...q, signature: Buffer.from(q.signature, 'hex') }));
+    for (const q of quotes) {
+      const verdicts = [q, { ...q, floor: q.floor ^ 1n }, { ...q, block: 'x' }].map((q) => verifyQuote(q, order.chain, order.move.amount));
+      assert.deepEqual(verdicts, [true, false, false]);
+    }
     assert.deepEqual(
-      [key.export(), hex(order.sign(key, v.tip).envelope), JSON.parse(JSON.stringify(order))],
+      [key.export(), hex(order.sign(key, v.tip, quotes).envelope), JSON.parse(JSON.stringify(order))],
       [v.secret, v.envelope, v.order],
     );
     assert.throws(() => Order.parse(JSON.stringify({ ...v.order, salt: '1' })), /does not match its id/);

@@ -33,6 +33,7 @@ export function activity(entries: Followed[], standing: Standing) {
     entries.map((entry) => {
       const { id, move, sender } = entry.order;
       const { tone, word, text, progress } = story(entry, standing);
+      const fast = entry.least !== undefined;
       const title = `${sender === entry.owner ? NOUNS[move.kind] : 'Play money'} of ${dollars(move.amount)}`;
       return h(
         'li',
@@ -45,15 +46,22 @@ export function activity(entries: Followed[], standing: Standing) {
           move.to !== entry.owner && [' · to ', h('span.hex', { title: move.to }, short(move.to))],
           entry.state === 'saved' && [' · ', h('a', { href: `./#/find/${id}`, target: '_blank' }, 'Details')],
         ),
-        entry.state === 'refused' && h('button.quiet', { 'data-resend': entry.serial }, 'Send the same move again'),
+        entry.state === 'refused' &&
+          h(
+            'div.line',
+            h('button.quiet', { 'data-resend': entry.serial }, fast ? 'Send it the free way' : 'Send the same move again'),
+            fast && h('button.quiet', { 'data-requote': entry.serial }, 'Get a new price'),
+          ),
       );
     }),
   );
 }
 
 function story(entry: Followed, standing: Standing): Story {
-  const { state, order, verdict, withdrawal, refusal } = entry;
-  const refused = refusal && `The ledger refused it: ${Object.hasOwn(REFUSALS, refusal) ? REFUSALS[refusal] : refusal}.`;
+  const { state, order, verdict, withdrawal, refusal, unsold } = entry;
+  const refused = unsold
+    ? `No provider bought it for ${dollars(entry.least!)} or more. ${unsold.join(' ')}`
+    : refusal && `The ledger refused it: ${Object.hasOwn(REFUSALS, refusal) ? REFUSALS[refusal] : refusal}.`;
   if (state === 'sending') return { tone: 'live', word: 'sending', text: 'It is signed, and not yet in a block. Do not make it again.' };
   if (state === 'expired') {
     return {
@@ -63,8 +71,8 @@ function story(entry: Followed, standing: Standing): Story {
     };
   }
   if (state === 'refused') {
-    const text = `${refused} No money moved. Its signature holds until block ${number(order.expiry)}, so until then do not sign another.`;
-    return { tone: 'bad', word: 'refused', text };
+    const text = `${refused} No money moved. The order holds until block ${number(order.expiry)}, and sending it again cannot make it twice.`;
+    return { tone: 'bad', word: unsold ? 'not sold' : 'refused', text };
   }
   if (order.move.kind === 'pay') return { tone: 'good', word: 'done', text: 'It is on the ledger, and final.' };
   if (withdrawal) return withdrawalStory(withdrawal, entry, standing);
@@ -77,21 +85,22 @@ function story(entry: Followed, standing: Standing): Story {
     : { tone: 'good', word: 'accepted', text: 'Kestrel accepted it, says a watcher. Its epoch is still to be confirmed.' };
 }
 
-function withdrawalStory(w: Withdrawal, { verdict, owner, time }: Followed, { status: { height }, constants }: Standing): Story {
+function withdrawalStory(w: Withdrawal, { verdict, owner, time, least }: Followed, { status: { height }, constants }: Standing): Story {
   const at = (moment?: Moment) => clock(moment?.time ? timestampMs(moment.time) : time);
   const arrived = (amount: bigint, moment?: Moment) =>
     `${dollars(amount)} reached ${w.to === owner ? 'your' : 'the recipient’s'} ledger balance at ${at(moment)}`;
   if (w.sale)
-    return { tone: 'good', word: 'paid', text: `${arrived(w.sale.arrived, w.saved)}. That cost ${dollars(w.amount - w.sale.arrived)}.` };
+    return { tone: 'good', word: 'paid', text: `${arrived(w.sale.arrived, w.saved)}. Fees took ${dollars(w.amount - w.sale.arrived)}.` };
   if (w.stage === Stage.PAID) return { tone: 'good', word: 'paid', text: `${arrived(w.amount, w.settled)}, in full.` };
   if (w.stage === Stage.REJECTED) return { tone: 'bad', word: 'rejected', text: w.why };
   if (verdict && !verdict.accepted) return { tone: 'bad', word: 'will be rejected', text: verdict.why };
   if (w.overdue || !w.expected) return { tone: 'warn', word: w.overdue ? 'overdue' : 'held up', text: w.why };
   const [saved, disputed] = [w.saved!.height, w.stage === Stage.DISPUTED];
+  const unbought = least !== undefined ? 'It had been sent the free way too, and that came first, so it is paid in full. ' : '';
   return {
     tone: disputed ? 'warn' : 'live',
     word: disputed ? 'disputed' : 'on its way',
-    text: `It should arrive in about ${duration(w.expected.height - height, constants)}, and by ${at(w.latest)} at the latest. ${w.why}`,
+    text: `${unbought}It should arrive in about ${duration(w.expected.height - height, constants)}, and by ${at(w.latest)} at the latest. ${w.why}`,
     progress: Math.min(Number(height - saved) / Math.max(Number(w.expected.height - saved), 1), 1),
   };
 }

@@ -1,11 +1,11 @@
-// The form that makes a move. What is signed is the move that was last drawn, at the price that was drawn with it.
+// The form that makes a move. What is signed is the move that was last drawn, and never for less than was drawn with it.
 
-import { formatDollars as dollars, parseAddress, parseDollars, type Client } from '../src/index.js';
+import { formatDollars as dollars, parseAddress, parseDollars, Unsold, type Client } from '../src/index.js';
 import { facts, h, show } from './dom.js';
 import { element, on } from './page.js';
 import { preview, usualWait, type Known } from './preview.js';
 import type { Payment } from './store.js';
-import { sentence } from './words.js';
+import { duration, sentence } from './words.js';
 
 const KINDS = {
   withdraw: { verb: 'Withdraw', about: 'From Kestrel to the ledger.', toSelf: true },
@@ -27,17 +27,18 @@ export class Form {
     HTMLInputElement
   >;
   #facts?: Facts;
+  #quote?: { amount: bigint; least?: bigint; whyNot?: string }; // It has one of the last two.
   #recipient?: { address: string; exists: boolean };
   #asked = { about: '', at: 0, pending: false };
-  #drawn?: Payment; // set only while it may be signed
-  #last?: { amount: bigint; offer: bigint };
+  #drawn?: { move: Payment; least?: bigint }; // set only while it may be signed
+  #last?: { amount: bigint; arrives: bigint };
   #restUntil = 0;
   #signing = false;
 
   constructor(
     private readonly client: Client,
     private readonly me: string,
-    private readonly sign: (move: Payment) => Promise<void>,
+    private readonly sign: (move: Payment, least?: bigint) => Promise<void>,
   ) {
     on('move', 'input', 'move-failure', ({ target }) => {
       const { name } = target as HTMLInputElement;
@@ -61,6 +62,14 @@ export class Form {
     this.#draw();
   }
 
+  /** Types a fast withdrawal in, so that its price is shown afresh. */
+  fill({ kind, to, amount }: Payment) {
+    const fields = this.#fields;
+    [fields.kind.value, fields.speed.value, fields.to.value, fields.amount.value] = [kind, 'fast', to, dollars(amount).slice(1)];
+    fields.amount.focus();
+    this.#draw();
+  }
+
   get #kind() {
     return this.#fields.kind.value as keyof typeof KINDS;
   }
@@ -79,12 +88,14 @@ export class Form {
   }
 
   async #submit() {
-    const move = this.#drawn;
-    if (!move) return;
+    const drawn = this.#drawn;
+    if (!drawn) return;
     this.#signing = true;
     this.#draw();
     try {
-      await this.sign(move);
+      await this.sign(drawn.move, drawn.least);
+      this.#quote = undefined;
+      this.#asked.about = '';
       this.#fields.amount.value = this.#fields.to.value = '';
       this.#fields.anyway.checked = false;
     } catch (error) {
@@ -125,6 +136,11 @@ export class Form {
     if (this.#asked.pending || (about === this.#asked.about && Date.now() - this.#asked.at < QUOTE_MS)) return;
     this.#asked = { about, at: Date.now(), pending: true };
     await Promise.allSettled([
+      amount &&
+        this.client.quote(this.me, amount, { maxTip: this.#facts?.maxTip }).then(
+          ({ least }) => (this.#quote = { amount, least }),
+          (error) => (this.#quote = { amount, whyNot: whyNotFast(error) }),
+        ),
       address &&
         this.client.ledger
           .account({ by: { case: 'key', value: address } })
@@ -143,11 +159,13 @@ export class Form {
     if (!this.#facts) return;
     void this.#ask(kind === 'withdraw' ? amount : undefined, to === this.me ? undefined : to);
 
-    const offer = kind === 'withdraw' ? this.#drawSpeeds(this.#facts) : 0n;
+    const fast = kind === 'withdraw' && this.#fields.speed.value === 'fast';
+    const least = kind === 'withdraw' ? this.#drawSpeeds(this.#facts, amount) : undefined;
+    const arrives = fast ? least : amount;
     const recipientExists = to === this.me || (this.#recipient?.address === to ? this.#recipient?.exists : undefined);
-    const whole = amount !== undefined && to !== undefined && offer !== undefined && recipientExists !== undefined;
+    const whole = amount !== undefined && to !== undefined && arrives !== undefined && recipientExists !== undefined;
     const move: Payment | undefined = whole ? { kind, to, amount } : undefined;
-    const p = move && preview(move, { ...this.#facts, recipientExists: recipientExists! });
+    const p = move && preview(move, { ...this.#facts, recipientExists: recipientExists! }, fast);
     const warnings = p && !p.problem ? p.warnings : [];
     show(
       element('preview'),
@@ -155,9 +173,9 @@ export class Form {
         ? h('p.alert.bad', p.problem)
         : p && [
             facts([
-              ['Fee, from your ledger balance', p.fee > 0n ? dollars(p.fee) : 'None'],
+              fast ? ['Fees, from the amount', `at most ${dollars(amount! - arrives!)}`] : ['Fee, from your ledger balance', p.fee > 0n ? dollars(p.fee) : 'None'],
               p.tip > 0n && ['Tip, from your ledger balance', dollars(p.tip)],
-              [to === this.me ? 'You get' : 'They get', h('b', dollars(amount! - offer!))],
+              [to === this.me ? 'You get' : 'They get', h('b', fast && 'at least ', dollars(arrives!))],
             ]),
             p.notes.map((note) => h('p.note', note)),
             warnings.map((warning) => h('p.alert.warn', warning)),
@@ -165,22 +183,34 @@ export class Form {
     );
     element('anyway').hidden = warnings.length === 0;
 
-    if (whole && this.#last?.amount === amount && offer > this.#last.offer) this.#restUntil = Date.now() + NOTICE_MS;
-    if (whole) this.#last = { amount, offer };
+    if (whole && this.#last?.amount === amount && arrives < this.#last.arrives) this.#restUntil = Date.now() + NOTICE_MS;
+    if (whole) this.#last = { amount, arrives };
     const agreed = warnings.length === 0 || this.#fields.anyway.checked;
-    this.#drawn = !p?.problem && agreed && !this.#signing && Date.now() >= this.#restUntil ? move : undefined;
+    const ready = move && !p?.problem && agreed && !this.#signing && Date.now() >= this.#restUntil;
+    this.#drawn = ready ? { move, least: fast ? least : undefined } : undefined;
     const button = element<HTMLButtonElement>('sign');
     button.disabled = !this.#drawn;
-    show(button, this.#signing ? 'Signing…' : [KINDS[kind].verb, amount && ` ${dollars(amount)}`, amount && offer && ' fast']);
+    show(button, this.#signing ? 'Signing…' : [KINDS[kind].verb, amount && ` ${dollars(amount)}`, amount && fast && ' fast']);
   }
 
-  // drawSpeeds returns the offer to make, or nothing while it is not known.
-  #drawSpeeds({ standing }: Facts): bigint | undefined {
+  // drawSpeeds returns the least that would arrive fast, or nothing while no provider is known to buy.
+  #drawSpeeds({ standing }: Facts, amount?: bigint): bigint | undefined {
+    const { least, whyNot } = (amount && this.#quote?.amount === amount && this.#quote) || {};
     const { expected, latest } = usualWait(standing);
     const option = (id: string, cost: string, time: string | false, note: string) =>
       show(element(id), h('span.price', cost), time && h('span', time), h('span.note', note));
-    option('fast', 'Not now', false, 'Choose Free, or use kestrel withdraw --fast.');
+    if (whyNot) option('fast', 'Not now', false, whyNot);
+    else {
+      const cost = amount ? (least ? dollars(amount - least) : '…') : 'Small fee';
+      option('fast', cost, `In about ${duration(1n, standing.constants)}`, 'A provider pays at once. If none will, you are told why, and lose nothing.');
+    }
     option('free', '$0.00', `In about ${expected}`, `The bridge pays in full, in ${latest} at the latest.`);
-    return this.#fields.speed.value === 'fast' ? undefined : 0n;
+    return least;
   }
+}
+
+function whyNotFast(error: unknown): string {
+  if (!(error instanceof Unsold)) return sentence(error);
+  if (error.overdraft) return 'This is an overdraft, say the providers.';
+  return `No provider will buy it. ${error.why.slice(0, 3).join(' ')} Choose Free, or wait.`;
 }

@@ -61,7 +61,7 @@ class Wallet {
       nodes.faucet ? [key, Key.import(nodes.faucet)] : [key],
       () => void this.#draw(),
     );
-    this.#form = new Form(this.#client, key.address, (move) => this.#start(key, move));
+    this.#form = new Form(this.#client, key.address, (move, least) => this.#start(key, move, least));
   }
 
   async run() {
@@ -73,8 +73,8 @@ class Wallet {
     await Promise.all([repeat(rest, () => this.#askLedger()), repeat(rest, () => this.#askWatchers())]);
   }
 
-  async #start(signer: Key, move: Payment) {
-    await this.#outbox.start(signer.address, move, this.#maxTip);
+  async #start(signer: Key, move: Payment, least?: bigint) {
+    await this.#outbox.start(signer.address, move, { maxTip: this.#maxTip, least });
     await this.#draw().catch(() => {}); // the move is on its way, so no failure may say that it is not
     element('activity').querySelector('li')?.scrollIntoView({ block: 'nearest', behavior: 'smooth' });
   }
@@ -85,8 +85,10 @@ class Wallet {
       await this.#start(Key.import(this.nodes.faucet), { kind: 'pay', to: this.key.address, amount: PLAY_MONEY });
     });
     on('activity', 'click', 'move-failure', ({ target }) => {
-      const entry = this.#entries.find((e) => String(e.serial) === (target as HTMLElement).dataset.resend);
-      return entry && this.#outbox.send(entry);
+      const { resend, requote } = (target as HTMLElement).dataset;
+      const entry = this.#entries.find((e) => String(e.serial) === (resend ?? requote));
+      if (entry && requote) return this.#form.fill(entry.order.move);
+      return entry && this.#outbox.retry(entry, { maxTip: this.#maxTip });
     });
     on('copy', 'click', 'key-failure', async () => {
       getSelection()?.selectAllChildren(element('address'));

@@ -3,8 +3,8 @@
 // An order is stored before it is first signed. Any tab may then sign and send it, since the ledger applies it once.
 // Only the user ever makes a new order. If one has expired they are told, and decide.
 
-import { Order, Refusal, type Client, type Key, type Withdrawal } from '../src/index.js';
-import type { Entry, Payment, Store } from './store.js';
+import { Order, Refusal, Unsold, type Client, type Key, type Withdrawal } from '../src/index.js';
+import { sameMove, type Entry, type Payment, type Store } from './store.js';
 
 /** How many finished moves are shown. Unfinished ones always are. */
 const SHOWN = 8;
@@ -32,25 +32,41 @@ export class Outbox {
     private readonly changed: () => void,
   ) {}
 
-  /** Returns once the order is stored, and goes on sending it. If it throws, nothing was sent. */
-  async start(sender: string, move: Payment, maxTip: bigint) {
+  /**
+   * Returns once the order is stored, and goes on sending it. If it throws, nothing was sent. The same move
+   * may have been refused, and could then still be made. That order is used again, on the new terms.
+   */
+  async start(sender: string, move: Payment, terms: Pick<Entry, 'maxTip' | 'least'>) {
     const order = await this.client.prepare(sender, move, { signal: AbortSignal.timeout(PREPARE_MS) });
-    void this.send(await this.store.add({ owner: this.owner, time: Date.now(), order: { ...order, move }, maxTip, state: 'sending' }));
+    const entries = await this.store.list(order.chain, this.owner);
+    const refused = entries.find((e) => e.state === 'refused' && e.order.sender === sender && sameMove(e.order.move, move));
+    if (refused) return this.retry(refused, terms);
+    void this.#send(await this.store.add({ owner: this.owner, time: Date.now(), order: { ...order, move }, ...terms, state: 'sending' }));
   }
 
-  /** Sends an entry's order, unless this tab is doing so already. After any error but a refusal it stays as it is, and so is sent again. */
-  async send(entry: Entry) {
-    const key = this.keys.find(({ address }) => address === entry.order.sender);
-    if (!key || this.#sending.has(entry.serial)) return;
-    this.#sending.add(entry.serial);
+  /** Sends a refused order again. Without `least`, a withdrawal goes the free way. */
+  async retry(entry: Entry, { maxTip, least }: Pick<Entry, 'maxTip' | 'least'>) {
+    const changes = { maxTip, least, state: 'sending', refusal: undefined, unsold: undefined } as const;
+    await this.store.change(entry, changes);
+    void this.#send({ ...entry, ...changes });
+  }
+
+  // After any error but a refusal the entry stays as it is, and so is sent again.
+  async #send(entry: Entry) {
+    const { serial, order, maxTip, least } = entry;
+    const key = this.keys.find(({ address }) => address === order.sender);
+    if (!key || this.#sending.has(serial)) return;
+    this.#sending.add(serial);
     try {
-      await this.client.sendOrder(key, new Order(entry.order), { maxTip: entry.maxTip });
+      if (least === undefined) await this.client.sendOrder(key, new Order(order), { maxTip });
+      else await this.client.sell(key, new Order(order), { maxTip, least });
       await this.store.change(entry, { state: 'saved' });
     } catch (error) {
+      if (error instanceof Unsold) await this.store.change(entry, { state: 'refused', unsold: error.why });
       if (!(error instanceof Refusal)) return;
       await this.store.change(entry, error.reason === 'expired' ? { state: 'expired' } : { state: 'refused', refusal: error.reason });
     } finally {
-      this.#sending.delete(entry.serial);
+      this.#sending.delete(serial);
       this.changed();
     }
   }
@@ -66,7 +82,7 @@ export class Outbox {
   /** Starts whatever is to be sent or asked for each entry, unless that is already under way. */
   follow(entries: Followed[]) {
     for (const entry of entries) {
-      if (entry.state === 'sending') void this.send(entry);
+      if (entry.state === 'sending') void this.#send(entry);
       if (this.#asking.has(entry.serial) || !this.#due(entry)) continue;
       this.#asking.add(entry.serial);
       this.#askedAt.set(entry.serial, Date.now());

@@ -2,7 +2,7 @@
 
 import { chooseTip, formatDollars as dollars } from '../src/index.js';
 import type { Account, BalanceResponse, Constants, Epoch, Game, RatesResponse, StatusResponse } from '../src/index.js';
-import type { Entry, Payment } from './store.js';
+import { sameMove, type Entry, type Payment } from './store.js';
 import { duration } from './words.js';
 
 /** What the page last heard from the ledger. */
@@ -35,7 +35,9 @@ export interface Preview {
   notes: string[];
 }
 
-export function preview(move: Payment, known: Known): Preview {
+/** A fast withdrawal's fee and tip come out of its price, so it takes nothing from the ledger balance. */
+export function preview(move: Payment, known: Known, fast = false): Preview {
+  if (fast) return { fee: 0n, tip: 0n, problem: problem(move, known, 0n), warnings: warnings(move, known), notes: [] };
   const { constants, rates, account } = known.standing;
   const tip = chooseTip({ constants, rates, sender: account }, move, known.maxTip);
   const opens = move.kind === 'pay' && !known.recipientExists;
@@ -67,8 +69,8 @@ function problem(move: Payment, { standing: { account }, recipientExists }: Know
 }
 
 function warnings(move: Payment, { inKestrel, entries }: Known): string[] {
-  const open = entries.filter((e) => e.order.sender === e.owner && (e.state === 'sending' || e.state === 'refused'));
-  const leaving = open.filter((e) => e.state === 'sending' && fromKestrel(e.order.move)).reduce((sum, e) => sum + e.order.move.amount, 0n);
+  const sending = entries.filter((e) => e.order.sender === e.owner && e.state === 'sending').map((e) => e.order.move);
+  const leaving = sending.filter(fromKestrel).reduce((sum, m) => sum + m.amount, 0n);
   const held = inKestrel?.unconfirmed?.balance ?? inKestrel?.balance;
   return [
     fromKestrel(move) &&
@@ -76,12 +78,11 @@ function warnings(move: Payment, { inKestrel, entries }: Known): string[] {
       move.amount + leaving > held &&
       `This is an overdraft. You hold ${dollars(held)} in Kestrel${inKestrel?.unconfirmed ? '' : ' as of the last confirmed epoch'}` +
         `${leaving > 0n ? `, of which ${dollars(leaving)} is already being sent` : ''}, so Kestrel would reject it and no money would move.`,
-    open.some(({ order: { move: m } }) => m.kind === move.kind && m.to === move.to && m.amount === move.amount) &&
-      'You have signed the same move already, and it could still be made. Signing another could pay twice.',
+    sending.some((m) => sameMove(m, move)) && 'You have signed the same move already, and it could still be made. Signing another could pay twice.',
   ].filter(isText);
 }
 
-/** Says how long a withdrawal that nobody buys would take from now, reckoned as the replicas do for one that is saved. */
+/** Says how long a free withdrawal would take from now, reckoned as the replicas do for one that is saved. */
 export function usualWait({ status: { height, disputeBound }, constants: c, open, game }: Standing): { expected: string; latest: string } {
   const max = (...values: bigint[]) => values.reduce((a, b) => (a > b ? a : b));
   const promised = c.window + disputeBound;

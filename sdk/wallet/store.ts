@@ -6,6 +6,8 @@ import type { Move, OrderFields } from '../src/index.js';
 /** The moves that the page makes. */
 export type Payment = Extract<Move, { to: string }>;
 
+export const sameMove = (a: Payment, b: Payment) => a.kind === b.kind && a.to === b.to && a.amount === b.amount;
+
 /** One thing that the user asked for, and how it stands. */
 export interface Entry {
   serial: number;
@@ -15,9 +17,13 @@ export interface Entry {
   order: OrderFields & { id: string; move: Payment };
   /** The most that it may tip. */
   maxTip: bigint;
-  /** A refused move can still be applied until it expires. The last two states are final. */
+  /** Set for a fast withdrawal: the least that the user was shown would arrive. */
+  least?: bigint;
+  /** A refused move can still be applied until it expires. */
   state: 'sending' | 'refused' | 'expired' | 'saved';
   refusal?: string;
+  /** Set in place of `refusal` if no provider bought it, with a sentence for each. */
+  unsold?: string[];
   /** Set once a withdrawal is bought, paid or rejected. */
   ended?: boolean;
   /** It is kept because watchers forget old epochs. */

@@ -1,0 +1,17 @@
+// The fields of what is signed.
+
+import { hexToBytes } from '@noble/hashes/utils.js';
+
+/** Writes a little-endian integer. DataView would wrap one that does not fit, and so sign another amount. */
+export function uint(size: number, value: bigint): Uint8Array {
+  if (typeof value !== 'bigint' || BigInt.asUintN(8 * size, value) !== value) {
+    throw new RangeError(`${value} is not a bigint that fits in ${size} bytes without a sign`);
+  }
+  return Uint8Array.from({ length: size }, (_, i) => Number((value >> BigInt(8 * i)) & 0xffn));
+}
+
+/** Writes a hash, or a chain's id. */
+export function hash(digits: string): Uint8Array {
+  if (digits.length !== 64) throw new Error('a hash, or the id of a chain, is 64 hexadecimal digits');
+  return hexToBytes(digits);
+}

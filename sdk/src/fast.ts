@@ -1,0 +1,182 @@
+// Which quotes a fast withdrawal carries, and when it gives up. It chooses as client/fast.go does, and
+// also remembers failures from one withdrawal to the next, since a page shows a price before it signs.
+
+import { ConnectError, type Client as Rpc } from '@connectrpc/connect';
+
+import { formatDollars as dollars } from './dollars.js';
+import type { Constants, RatesResponse } from './gen/ledger_pb.js';
+import type { Provider, Quote, QuoteResponse } from './gen/provider_pb.js';
+import { MAX_QUOTES, verifyQuote } from './quote.js';
+
+/** How often one provider may fail one withdrawal before it is asked no more. An honest one fails now and then. */
+const MAX_FAILURES = 5;
+/** How long the providers have to answer, unless a block takes longer. */
+const PATIENCE_MS = 2000;
+
+/** The refusals after which fresh quotes may do better. */
+export const WORTH_ANOTHER_TRY = ['busy', 'bad_quote', 'stale_quote', 'provider_dry', 'uncovered'];
+
+/** What one try at a fast withdrawal is signed with. */
+export interface Terms {
+  /** Best first. */
+  quotes: Quote[];
+  tip: bigint;
+  /** What arrives if the worst of the quotes is taken. It is the amount to show. */
+  least: bigint;
+}
+
+/** No provider bought a withdrawal. Nothing was paid or spent, and the same order may still go the free way, with `sendOrder`. */
+export class Unsold extends Error {
+  override readonly name = 'Unsold';
+  constructor(
+    /** A sentence for each provider. */
+    readonly why: string[],
+    /** Every provider that answered calls the withdrawal an overdraft. */
+    readonly overdraft: boolean,
+  ) {
+    super(`no provider bought the withdrawal: ${why.join(' ') || 'none is named'}`);
+  }
+}
+
+/** A provider, as a client knows it: by its address, since keys are free. */
+export interface Known {
+  address: string;
+  rpc: Rpc<typeof Provider>;
+  /** How often its quote was carried in vain. Each withdrawal that it buys halves this, so an honest one recovers. */
+  failures: number;
+}
+
+/** A withdrawal that is to be sold. */
+export interface Exit {
+  chain: string;
+  constants: Constants;
+  /** The index of its sender. */
+  seller: number;
+  amount: bigint;
+  /** No quote is carried under which less would arrive. By default that is the amount, less 25 cents and a hundredth of it. */
+  least?: bigint;
+  maxTip: bigint;
+}
+
+/** A provider's part in one withdrawal. All but `strikes` are of the latest try. */
+interface Bidder {
+  provider: Known;
+  /** How often its quote was carried in vain, or it was too slow or too far behind to give one. */
+  strikes: number;
+  reply?: QuoteResponse;
+  /** Why it has not bought. */
+  why: string;
+  /** The next try could go better. */
+  hopeful: boolean;
+}
+
+/** What one fast withdrawal has learnt so far. */
+export class Selling {
+  readonly #bidders: Bidder[];
+  #carried: Bidder[] = [];
+  #tries = 0;
+  #outbid = false;
+
+  constructor(
+    private readonly exit: Exit,
+    providers: Known[],
+  ) {
+    this.#bidders = providers.map((provider) => ({ provider, strikes: 0, why: '', hopeful: false }));
+  }
+
+  /**
+   * Asks for quotes, and picks those to carry, if any. The providers that have failed least go in, however cheap the
+   * others are, so bait can waste only a few tries. It tips a cent above the going rate, since it bids for one block only.
+   */
+  async nextTerms(rates: RatesResponse, signal?: AbortSignal): Promise<Terms | undefined> {
+    const rate = this.#outbid && rates.urgentSlot > rates.slot ? rates.urgentSlot : rates.slot;
+    const tip = rate < this.exit.maxTip ? rate + 1n : this.exit.maxTip;
+    const asked = this.#bidders.filter((b) => b.strikes < MAX_FAILURES);
+    await this.#gather(asked, signal);
+
+    const quoting = asked.filter((b) => this.#judge(b, tip, rates.height));
+    const byPrice = (a: Bidder, b: Bidder) => Number(b.reply!.quote!.price - a.reply!.quote!.price);
+    quoting.sort((a, b) => a.provider.failures - b.provider.failures || byPrice(a, b));
+    this.#carried = quoting.slice(0, MAX_QUOTES).sort(byPrice);
+    const quotes = this.#carried.map((b) => b.reply!.quote!);
+    return quotes.length > 0 ? { quotes, tip, least: this.#arrives(quotes.at(-1)!, tip) } : undefined;
+  }
+
+  // A provider that hangs must not hold up the withdrawal, and one that is quick with bait must not shut the others out.
+  // So once any gives a quote, the rest have a quarter of a block time more, and twice as long with each try.
+  async #gather(asked: Bidder[], signal?: AbortSignal) {
+    const { chain, constants, seller, amount } = this.exit;
+    const blockMs = Number(constants.blockTimeNs / 1_000_000n);
+    const graceMs = Math.max(blockMs / 4, 50) * 2 ** Math.min(this.#tries++, MAX_FAILURES);
+    const slow = new AbortController();
+    const options = { signal: signal ? AbortSignal.any([signal, slow.signal]) : slow.signal, timeoutMs: Math.max(blockMs, PATIENCE_MS) };
+    let grace: ReturnType<typeof setTimeout> | undefined;
+    const ask = async (b: Bidder) => {
+      try {
+        b.reply = await b.provider.rpc.quote({ chain, seller, amount }, options);
+        if (b.reply.quote) grace ??= setTimeout(() => slow.abort('it was slower than the others'), graceMs);
+      } catch (error) {
+        [b.reply, b.hopeful, b.why] = [undefined, slow.signal.aborted, `gave no quote: ${ConnectError.from(error).rawMessage.slice(0, 200)}.`];
+      }
+    };
+    await Promise.all(asked.map(ask));
+    clearTimeout(grace);
+    signal?.throwIfAborted();
+  }
+
+  // It says whether a provider's reply holds a quote that will do, and otherwise notes why not.
+  #judge(b: Bidder, tip: bigint, height: bigint): boolean {
+    if (b.reply?.quote) {
+      b.why = this.#fault(b.reply.quote, tip);
+      b.hopeful = !b.why;
+      return b.hopeful;
+    }
+    if (b.reply) {
+      b.why = `says: ${JSON.stringify(b.reply.why.slice(0, 300))}`;
+      b.hopeful = b.reply.height < height; // It may have yet to see the block that funds the seller.
+    }
+    if (b.hopeful) b.strikes++;
+    return false;
+  }
+
+  #fault(q: Quote, tip: bigint): string {
+    const { chain, seller, amount, least = amount - 25n - amount / 100n } = this.exit;
+    if (q.seller !== seller || q.price > amount || !verifyQuote(q, chain, amount)) return 'gave a false quote.';
+    const arrives = this.#arrives(q, tip);
+    if (arrives <= 0n) return 'would leave nothing, after the fee and the tip.';
+    return arrives < least ? `would leave ${dollars(arrives)} after the fee and the tip, which is less than ${dollars(least)}.` : '';
+  }
+
+  #arrives(q: Quote, tip: bigint): bigint {
+    return q.price - this.exit.constants.moveFee - tip;
+  }
+
+  /** Holds a refusal against each provider whose quote was carried. Being outbid is no fault of theirs, and is not remembered. */
+  refused(reason: string) {
+    this.#outbid ||= reason === 'busy';
+    for (const b of this.#carried) {
+      b.strikes++;
+      b.why = `gave a quote, but the ledger answered ${reason}.`;
+      if (reason !== 'busy') b.provider.failures++;
+    }
+  }
+
+  /** Notes who bought. The quotes that came before the buyer's have failed. */
+  sold(buyer: string) {
+    for (const { provider, reply } of this.#carried) {
+      if (reply!.quote!.provider === buyer) return void (provider.failures >>= 1);
+      provider.failures++;
+    }
+  }
+
+  /** Says whether some provider is worth another try. */
+  get hopeful(): boolean {
+    return this.#bidders.some((b) => b.hopeful && b.strikes < MAX_FAILURES);
+  }
+
+  unsold(): Unsold {
+    const replies = this.#bidders.flatMap((b) => b.reply ?? []);
+    const why = this.#bidders.map((b) => `${b.provider.address} ${b.why}`);
+    return new Unsold(why, replies.length > 0 && replies.every((reply) => reply.overdraft));
+  }
+}
