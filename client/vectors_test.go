@@ -88,15 +88,35 @@ func (v *vectors) move(turn int, to chain.Key, amount uint64) (chain.Move, objec
 }
 
 func (v *vectors) envelopes() {
-	for turn := range 24 {
+	for turn := range 28 {
 		secret := v.secret()
 		move, described := v.move(turn, chain.KeyOf(v.secret()), v.pick(1, 25_00, 1<<53+1, math.MaxUint64))
 		o := Order{Chain: chain.ID(v.secret().Seed()), Sender: chain.KeyOf(secret), Expiry: v.random.Uint64(), Salt: v.random.Uint64(), Move: move}
 		tip := v.pick(0, 7, math.MaxUint64)
+		quotes := []object{}
+		if w, ok := move.(chain.Withdraw); ok {
+			for range turn / 7 * 4 / 3 { // None, one, two and then four.
+				q, described := v.quote(o.Chain, w.Amount)
+				w.Quotes, quotes = append(w.Quotes, q), append(quotes, described)
+			}
+			o.Move = w
+		}
 		v.add("envelope", object{
-			"secret": hex.EncodeToString(secret.Seed()) + "\n", "order": o, "move": described, "tip": big(tip),
+			"secret": hex.EncodeToString(secret.Seed()) + "\n", "order": o, "move": described, "tip": big(tip), "quotes": quotes,
 			"envelope": hex.EncodeToString(o.Sign(secret, tip).Encode()),
 		})
+	}
+}
+
+func (v *vectors) quote(id chain.ID, amount uint64) (chain.Quote, object) {
+	next := v.random.Uint64
+	q := chain.Quote{
+		Seller: chain.Account(v.random.Uint32()), Price: next(), Height: next(), Block: chain.Hash(v.secret().Seed()),
+		Expiry: next(), Cover: next(), Floor: next(),
+	}.Sign(id, amount, v.secret())
+	return q, object{
+		"provider": q.Provider, "seller": q.Seller, "price": big(q.Price), "height": big(q.Height), "block": q.Block,
+		"expiry": big(q.Expiry), "cover": big(q.Cover), "floor": big(q.Floor), "signature": hex.EncodeToString(q.Signature[:]),
 	}
 }
 

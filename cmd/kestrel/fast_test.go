@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -22,6 +23,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
 )
@@ -97,6 +99,44 @@ func TestAFastWithdrawalIsPaidByAProviderAndTheProviderByTheEscrow(t *testing.T)
 	cheap.Kill()
 	dear.Kill()
 	term.fail("kestrel withdraw 1 --fast", "no provider bought it", "gave no quote")
+}
+
+func TestAFastWithdrawalGoesTheFreeWayOnlyWhenAskedAndUnderTheSameID(t *testing.T) {
+	needs.Program(t, "script")
+	term := startWithProviders(t)
+	term.awaitBook(term.chain.Providers[0], "started", func(b *api.BookResponse) bool { return b.Buying })
+	term.fail(typed("n", "kestrel withdraw 5 --fast"), "At least $4.92 will arrive", "sent nothing")
+	term.run(typed("y", "kestrel withdraw 5 --fast"), "At least $4.92 will arrive", "$4.92 has arrived")
+
+	// This provider's quotes are well signed, but it has no money.
+	ledger, pauper := term.ledger(), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	bait := httptest.NewServer(connect.NewUnaryHandlerSimple(api.ProviderQuoteProcedure, func(ctx context.Context, r *api.QuoteRequest) (*api.QuoteResponse, error) {
+		status, err := ledger.Status(ctx)
+		if err != nil {
+			return nil, err
+		}
+		q := chain.Quote{Seller: chain.Account(r.Seller), Price: r.Amount, Height: status.Height, Expiry: status.Height + 30, Cover: r.Amount}
+		err = q.Block.UnmarshalText([]byte(status.Head))
+		return &api.QuoteResponse{Quote: api.NewQuote(q.Sign(status.ChainID(), r.Amount, pauper)), Height: q.Height}, err
+	}))
+	defer bait.Close()
+	baited := "kestrel withdraw 6 --fast --providers " + bait.URL
+	out, complaint, _ := term.try(baited)
+	term.expect(baited, complaint, []string{"no provider bought it", "provider_dry", "without --fast"})
+	id := anID.FindString(out)
+	term.fail(typed("y n", baited), id, "the free way instead", "was not made")
+	term.fail("kestrel status "+id, "no block up to")
+	term.run(typed("y y", baited), "the free way instead", "not a fast withdrawal", "Move "+id)
+	term.run("kestrel withdraw 7 --fast --providers "+bait.URL+",$KESTREL_PROVIDERS", "At least $6.92 will arrive", "$6.92 has arrived")
+
+	// An order that was left without --fast is sold. If it was saved, that is said, and no second is made.
+	id = term.interrupt("kestrel withdraw 8 --replicas "+term.lossyLink(false), "true")
+	term.run("kestrel withdraw 8 --fast", "Move "+id, "has arrived")
+	id = term.interrupt("kestrel withdraw 9 --replicas "+term.lossyLink(true), "kestrel status $id")
+	term.run("kestrel withdraw 9 --fast", "Move "+id, "not a fast withdrawal")
+	if listed := term.run("kestrel status --mine"); strings.Count(listed, "epoch") != 5 {
+		t.Errorf("five orders made these withdrawals:\n%s", listed)
+	}
 }
 
 // For two cents, a crook can buy its own overdraft of $10,000 to a shop.

@@ -133,13 +133,15 @@ func TestANewPaymentIsMadeOnlyOnceTheOldHasExpiredAndItsOwnerSaysSo(t *testing.T
 	term.run("test -z $(find *.orders -name '*.json')")
 }
 
+// typed runs a command on a terminal, at which each word of answers is typed on a line.
+func typed(answers, command string) string {
+	return fmt.Sprintf("printf '%%s\\n' %s | script -qec '%s' /dev/null", answers, command)
+}
+
 // A shell turns the unquoted $25.00 into 5.00.
 func TestOnATerminalACommandShowsItsTermsAndAsks(t *testing.T) {
 	needs.Program(t, "script")
 	term := startChain(t)
-	typed := func(answer, command string) string {
-		return fmt.Sprintf("echo %s | script -qec '%s' /dev/null", answer, command)
-	}
 	term.fail(typed("n", "kestrel withdraw $25.00"), "a withdrawal of $5.00", "your own account", "Its fee is $0.01", "Sign it? [y/N]", "sent nothing")
 	term.run("kestrel status $(kestrel key show treasury.key)", "has sent no withdrawals")
 	term.run(typed("y", "kestrel withdraw 25.00"), "a withdrawal of $25.00", "Sign it?", "saved at")

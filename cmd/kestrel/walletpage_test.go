@@ -10,6 +10,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
@@ -45,11 +46,14 @@ func TestTheWalletInABrowser(t *testing.T) {
 	b.see(`In Kestrel\s+\$560\.00`)
 
 	b.fill("withdraw", "25", "")
-	b.press("[value=free]")
-	b.sign("Withdraw $25.00")
-	b.see(`\$25\.00 reached your ledger balance`, `In Kestrel\s+\$535\.00`)
+	b.see(`Fast\s+\$0\.10\s+In about`, `Free\s+\$0\.00\s+In about \d+ seconds`, `You get\s+at least \$24\.90`)
+	b.sign("Withdraw $25.00 fast")
+	b.see(`\$24\.90 reached your ledger balance`, `On the ledger\s+\$424\.88`, `In Kestrel\s+\$535\.00`)
 
 	b.fill("withdraw", "535.01", "")
+	b.see("This is an overdraft, say the providers")
+	b.holds(`document.querySelector('#sign').disabled`)
+	b.press("[value=free]")
 	b.see(`This is an overdraft\. You hold \$535\.00`)
 	b.holds(`document.querySelector('#sign').disabled`)
 	b.do(chromedp.EmulateViewport(360, 740))
@@ -70,11 +74,51 @@ func TestTheWalletInABrowser(t *testing.T) {
 	b.see("It should arrive in about")
 	b.do(chromedp.Reload())
 	term.chain.Replicas[0].Kill()
-	b.see(`\$100\.00 reached your ledger balance at .*, in full`, `In Kestrel\s+\$435\.00`, `\$25\.00 reached`)
+	b.see(`\$100\.00 reached your ledger balance at .*, in full`, `In Kestrel\s+\$435\.00`, `\$24\.90 reached`)
 
+	for _, provider := range term.chain.Providers {
+		provider.Kill()
+	}
+	b.fill("withdraw", "30", "")
+	b.press("[value=fast]")
+	b.see("No provider will buy it", "gave no quote")
+	b.holds(`document.querySelector('#sign').disabled`)
 	b.press("#forget")
 	b.press("#really-forget")
 	b.see("Make a new key")
+}
+
+// TestTheWalletSellsForNoLessThanItShowed raises the price just after the user has seen it.
+func TestTheWalletSellsForNoLessThanItShowed(t *testing.T) {
+	term, b := openWallet(t)
+	term.chain.Providers[1].Kill()
+	b.loadTreasury(term)
+
+	// signUnsold presses the button, and holds up the page's calls until the provider asks more.
+	signUnsold := func(dollars, flatFee string) {
+		b.fill("withdraw", dollars, "")
+		b.see("You get")
+		b.holds(`(window.held = new Promise(r => window.release = r), window.fetch = (real => async (url, init) => {
+			if (url.endsWith('/Quote')) await held
+			return real(url, {...init, signal: undefined}) })(window.fetch), true)`)
+		b.sign("Withdraw $" + dollars + " fast")
+		n := term.chain.Providers[0]
+		term.run("sed -i /^flat_fee/d provider1/config.toml")
+		term.restart(n, `flat_fee = "`+flatFee+`"\n`)
+		term.awaitBook(n, "came back", func(b *api.BookResponse) bool { return b.Buying })
+		b.holds("(release(), true)")
+		b.see(`Withdrawal of \$`+dollars+`\s+not sold`, "which is less than", "No money moved")
+	}
+	signUnsold("25.00", "0.10")
+	b.click("Get a new price")
+	b.see(`You get\s+at least \$24\.85`)
+	b.sign("Withdraw $25.00 fast")
+	b.see(`\$24\.85 reached your ledger balance`)
+
+	signUnsold("30.00", "0.20")
+	b.click("Send it the free way")
+	b.see(`\$30\.00 reached your ledger balance at .*, in full`, `In Kestrel\s+\$999,945\.00`)
+	b.holds(`document.querySelectorAll('#activity li').length === 2`)
 }
 
 // TestTheWalletMakesAMoveOnceAcrossAReload reloads the page at each moment when it cannot know a move's fate.

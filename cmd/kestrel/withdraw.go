@@ -28,7 +28,7 @@ func (c *withdrawCmd) Run(ctx context.Context) error {
 	}
 	move := chain.Withdraw{To: to, Amount: c.Amount}
 	if c.Fast {
-		return w.WithdrawFast(ctx, move, c.Providers, c.MaxCost)
+		return w.WithdrawFast(ctx, move, c.Providers, c.MaxCost, c.Wait)
 	}
 	return w.Withdraw(ctx, move, c.Wait)
 }

@@ -116,7 +116,11 @@ export class Selling {
         b.reply = await b.provider.rpc.quote({ chain, seller, amount }, options);
         if (b.reply.quote) grace ??= setTimeout(() => slow.abort('it was slower than the others'), graceMs);
       } catch (error) {
-        [b.reply, b.hopeful, b.why] = [undefined, slow.signal.aborted, `gave no quote: ${ConnectError.from(error).rawMessage.slice(0, 200)}.`];
+        [b.reply, b.hopeful, b.why] = [
+          undefined,
+          slow.signal.aborted,
+          `gave no quote: ${ConnectError.from(error).rawMessage.slice(0, 200)}.`,
+        ];
       }
     };
     await Promise.all(asked.map(ask));

@@ -80,7 +80,12 @@ describe('a devnet', { timeout: 300_000 }, () => {
       assert.deepEqual([least, tip, sold.arrived, (await account(key)).balance], [99_83n, 1n, least, 1_00n + least]);
 
       // The provider now calls it an overdraft, and yet the order is known to be sold.
-      await until(() => client.quote(key.address, 1_00n).then(() => false, (error) => error.overdraft));
+      await until(() =>
+        client.quote(key.address, 1_00n).then(
+          () => false,
+          (error) => error.overdraft,
+        ),
+      );
       assert.deepEqual(await client.sell(key, order), sold);
       await assert.rejects(client.sell(key, await client.prepare(key.address, order.move)), { name: 'Unsold', overdraft: true });
     });
@@ -89,14 +94,21 @@ describe('a devnet', { timeout: 300_000 }, () => {
       const key = await newUser(100_00n);
       const { least } = await until(() => client.quote(key.address, 25_00n));
       const order = await client.prepare(key.address, withdraw(key, 25_00n));
-      await assert.rejects(client.sell(key, order, { least: least + 1n }), { name: 'Unsold', overdraft: false, message: /less than \$24\.91/ });
+      await assert.rejects(client.sell(key, order, { least: least + 1n }), {
+        name: 'Unsold',
+        overdraft: false,
+        message: /less than \$24\.91/,
+      });
       const { id, height } = await client.sendOrder(key, order);
       assert.deepEqual(await client.sell(key, order), { id, height, arrived: undefined });
     });
 
     test('gets past providers that hang, forge and bait, and remembers them', async () => {
       const key = await newUser(100_00n);
-      const { quotes: [honest], least } = await until(() => client.quote(key.address, 25_00n));
+      const {
+        quotes: [honest],
+        least,
+      } = await until(() => client.quote(key.address, 25_00n));
       const { chain } = await client.ledger.status({});
 
       // Each bait is well signed and asks no fee, but its key has no money.
@@ -104,9 +116,20 @@ describe('a devnet', { timeout: 300_000 }, () => {
         const q = { ...honest, provider: liar.address, price: 25_00n };
         const u = (size, n) => Buffer.from(new BigUint64Array([BigInt(n)]).buffer, 0, size);
         const [id, block] = [Buffer.from(chain, 'hex'), Buffer.from(q.block, 'hex')];
-        const terms = [parseAddress(q.provider), u(4, q.seller), u(8, q.price), u(8, q.height), block, u(8, q.expiry), u(8, q.cover), u(8, q.floor)];
+        const terms = [
+          parseAddress(q.provider),
+          u(4, q.seller),
+          u(8, q.price),
+          u(8, q.height),
+          block,
+          u(8, q.expiry),
+          u(8, q.cover),
+          u(8, q.floor),
+        ];
         q.signature = liar.sign(Buffer.concat([Buffer.from('kestrel quote\0'), id, u(8, forged ? 1 : 25_00), ...terms]));
-        return new Response(toBinary(QuoteResponseSchema, create(QuoteResponseSchema, { quote: q })), { headers: { 'Content-Type': 'application/proto' } });
+        return new Response(toBinary(QuoteResponseSchema, create(QuoteResponseSchema, { quote: q })), {
+          headers: { 'Content-Type': 'application/proto' },
+        });
       };
       let submitted = 0;
       const hostile = async (url, init) => {

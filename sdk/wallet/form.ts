@@ -173,7 +173,9 @@ export class Form {
         ? h('p.alert.bad', p.problem)
         : p && [
             facts([
-              fast ? ['Fees, from the amount', `at most ${dollars(amount! - arrives!)}`] : ['Fee, from your ledger balance', p.fee > 0n ? dollars(p.fee) : 'None'],
+              fast
+                ? ['Fees, from the amount', `at most ${dollars(amount! - arrives!)}`]
+                : ['Fee, from your ledger balance', p.fee > 0n ? dollars(p.fee) : 'None'],
               p.tip > 0n && ['Tip, from your ledger balance', dollars(p.tip)],
               [to === this.me ? 'You get' : 'They get', h('b', fast && 'at least ', dollars(arrives!))],
             ]),
@@ -202,7 +204,12 @@ export class Form {
     if (whyNot) option('fast', 'Not now', false, whyNot);
     else {
       const cost = amount ? (least ? dollars(amount - least) : '…') : 'Small fee';
-      option('fast', cost, `In about ${duration(1n, standing.constants)}`, 'A provider pays at once. If none will, you are told why, and lose nothing.');
+      option(
+        'fast',
+        cost,
+        `In about ${duration(1n, standing.constants)}`,
+        'A provider pays at once. If none will, you are told why, and lose nothing.',
+      );
     }
     option('free', '$0.00', `In about ${expected}`, `The bridge pays in full, in ${latest} at the latest.`);
     return least;

@@ -78,7 +78,8 @@ function warnings(move: Payment, { inKestrel, entries }: Known): string[] {
       move.amount + leaving > held &&
       `This is an overdraft. You hold ${dollars(held)} in Kestrel${inKestrel?.unconfirmed ? '' : ' as of the last confirmed epoch'}` +
         `${leaving > 0n ? `, of which ${dollars(leaving)} is already being sent` : ''}, so Kestrel would reject it and no money would move.`,
-    sending.some((m) => sameMove(m, move)) && 'You have signed the same move already, and it could still be made. Signing another could pay twice.',
+    sending.some((m) => sameMove(m, move)) &&
+      'You have signed the same move already, and it could still be made. Signing another could pay twice.',
   ].filter(isText);
 }
 

@@ -6,15 +6,18 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
+	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
 
-// WithdrawFast sells a withdrawal to one of the providers at some addresses, or says why
-// none bought it. It gives up at most mostCost of the amount; 0 means client.DefaultMostCost.
-func (w *Wallet) WithdrawFast(ctx context.Context, move chain.Withdraw, addrs []string, mostCost uint64) error {
+// WithdrawFast sells a withdrawal to one of the providers at some addresses, and gives up at
+// most mostCost of the amount; 0 means client.DefaultMostCost. If none buys it, it says why.
+// It then goes the free way only if its owner is there to agree, and is tracked as in Withdraw.
+func (w *Wallet) WithdrawFast(ctx context.Context, move chain.Withdraw, addrs []string, mostCost uint64, untilFinal bool) error {
 	exit := client.FastExit{Amount: move.Amount, MostCost: mostCost}
 	for _, addr := range addrs {
 		p := client.DialProvider(addr, w.Dialling...)
@@ -22,29 +25,40 @@ func (w *Wallet) WithdrawFast(ctx context.Context, move chain.Withdraw, addrs []
 		exit.Providers = append(exit.Providers, p)
 	}
 	sell := func(ctx context.Context, j *job) (chain.Receipt, error) { return w.sell(ctx, j, exit) }
-	return w.send(ctx, move, sell, func(receipt chain.Receipt) error { return w.Track(ctx, receipt.ID, true) })
+	return w.send(ctx, move, sell, func(receipt chain.Receipt) error {
+		answer, err := w.move(ctx, receipt.ID)
+		if err != nil {
+			return err
+		}
+		if answer.Move.GetWithdrawal().GetSale() == nil {
+			w.note("It is not a fast withdrawal: the order was saved without quotes, so it is paid in full in the usual way.")
+		}
+		return w.track(ctx, receipt.ID, answer, untilFinal)
+	})
 }
 
+// errPrinted stops a sale at its first try.
 var errPrinted = errors.New("it was only to be printed")
 
-// sell is the courier of a fast withdrawal. It asks the owner again whenever less might arrive than was agreed.
+// sell is the courier of a fast withdrawal.
 func (w *Wallet) sell(ctx context.Context, j *job, exit client.FastExit) (chain.Receipt, error) {
 	account, err := w.account(ctx, w.Key())
 	if err != nil {
 		return chain.Receipt{}, sentNothing(err)
 	}
 	exit.Chain, exit.Constants, exit.Seller = j.status.ChainID(), j.status.Constants.Chain(), chain.Account(account.Account.GetIndex())
-	var agreed uint64 // the least that may arrive, once a copy has been signed
-	receipt, err := w.Ledger.Sell(ctx, exit, func(ctx context.Context, terms client.Terms) (chain.Receipt, error) {
+
+	// The timeout runs only between tries, so that the owner may take any time to answer.
+	selling, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	patience := time.AfterFunc(w.Timeout, func() { giveUp(explain(context.DeadlineExceeded)) })
+	defer patience.Stop()
+	var agreed uint64 // the least that the owner has been told may arrive; 0 until they have
+	receipt, err := w.Ledger.Sell(selling, exit, func(ctx context.Context, terms client.Terms) (chain.Receipt, error) {
+		patience.Stop()
+		defer patience.Reset(w.Timeout)
 		if agreed == 0 || terms.Least < agreed {
-			costs := fmt.Sprintf("At least %s will arrive, after the provider's fee, the ledger's fee and a tip of %s.", phrase.Dollars(terms.Least), phrase.Dollars(terms.Tip))
-			if w.Confirm == nil {
-				w.note("%s", costs)
-			}
-			if err := w.agree(ctx, j, costs); err != nil {
-				return chain.Receipt{}, err
-			}
-			if err := w.commit(ctx, j); err != nil {
+			if err := w.agreeToSell(ctx, j, terms); err != nil {
 				return chain.Receipt{}, err
 			}
 			agreed = terms.Least
@@ -53,17 +67,29 @@ func (w *Wallet) sell(ctx context.Context, j *job, exit client.FastExit) (chain.
 	})
 	unsold, isUnsold := errors.AsType[*client.Unsold](err)
 	switch {
-	case errors.Is(err, errPrinted):
+	case err == nil || errors.Is(err, errPrinted):
 		return receipt, nil
-	case isUnsold && unsold.Overdraft:
-		return receipt, fmt.Errorf("it is an overdraft, say the providers, so it was not made:\n  %s", strings.Join(unsold.Why, "\n  "))
 	case isUnsold:
-		return receipt, fmt.Errorf("no provider bought it, so it was not made:\n  %s\n"+
-			"To be paid in full in the usual way, run the command again without --fast. That cannot make it twice", strings.Join(unsold.Why, "\n  "))
-	case agreed == 0:
-		return receipt, sentNothing(err)
+		return w.offerTheFreeWay(ctx, j, unsold)
+	case !j.sent || errors.Is(err, errDeclined):
+		return receipt, j.stopped(cmp.Or(context.Cause(selling), err))
 	}
-	return receipt, w.explainFailure(j.order, receipt, err)
+	return receipt, w.explainFailure(j.order, receipt, cmp.Or(context.Cause(selling), err))
+}
+
+func (w *Wallet) agreeToSell(ctx context.Context, j *job, terms client.Terms) error {
+	costs := fmt.Sprintf("At least %s will arrive, after the provider's fee, the ledger's fee and a tip of %s.",
+		phrase.Dollars(terms.Least), phrase.Dollars(terms.Tip))
+	if j.sent {
+		costs = "The price has risen. " + costs
+	}
+	if w.Confirm == nil {
+		w.note("%s", costs)
+	}
+	if err := w.agree(ctx, j, costs); err != nil {
+		return err
+	}
+	return w.commit(ctx, j)
 }
 
 func (w *Wallet) submitQuoted(ctx context.Context, j *job, terms client.Terms) (chain.Receipt, error) {
@@ -76,8 +102,37 @@ func (w *Wallet) submitQuoted(ctx context.Context, j *job, terms client.Terms) (
 	}
 	w.announce(j)
 	receipts, err := ask(ctx, w, func(ctx context.Context) ([]chain.Receipt, error) { return w.Ledger.Submit(ctx, e) })
-	if len(receipts) != 1 {
-		return chain.Receipt{}, cmp.Or(err, errors.New("the answer does not hold one receipt"))
+	if len(receipts) != 1 || receipts[0].ID != order.ID() {
+		return chain.Receipt{}, cmp.Or(err, errors.New("the answer does not hold the move's receipt"))
 	}
 	return receipts[0], nil
+}
+
+// offerTheFreeWay says why a withdrawal was not sold. It keeps its order, so that
+// whichever way it goes next, it is the same move.
+func (w *Wallet) offerTheFreeWay(ctx context.Context, j *job, unsold *client.Unsold) (chain.Receipt, error) {
+	if j.order != nil {
+		// A copy that an earlier run sent may have been saved meanwhile, and be why the money is gone.
+		answer, err := w.move(ctx, j.order.ID())
+		if err != nil {
+			return chain.Receipt{}, w.explainFailure(j.order, chain.Receipt{}, err)
+		}
+		if answer.Move != nil {
+			return receiptOf(j.order, answer.Move), nil
+		}
+	}
+	why := cmp.Or(strings.Join(unsold.Why, "\n  "), "None is named; name one with --providers or KESTREL_PROVIDERS.")
+	switch {
+	case unsold.Overdraft:
+		return chain.Receipt{}, fmt.Errorf("it is an overdraft, say the providers, so it was not made:\n  %s", why)
+	case w.Confirm == nil:
+		return chain.Receipt{}, fmt.Errorf("no provider bought it, so it was not made:\n  %s\n"+
+			"To be paid in full in the usual way, run the command again without --fast. That cannot make it twice", why)
+	}
+	w.note("No provider bought it:\n  %s\nIt can go the free way instead, and be paid in full once its epoch is confirmed.", why)
+	return w.atTheGoingRate(ctx, j)
+}
+
+func receiptOf(k *kept, saved *api.Move) chain.Receipt {
+	return chain.Receipt{ID: k.ID(), Height: saved.GetSaved().GetHeight()}
 }

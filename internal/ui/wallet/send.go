@@ -45,6 +45,15 @@ type job struct {
 	order    *kept         // locked; nil until it is resumed or made
 	earlier  chain.Receipt // of the order, if an earlier command had it saved
 	replaces *kept         // locked; an earlier order for the move that is said to have expired, or nil
+	sent     bool          // this command has sent a copy of the order
+}
+
+// stopped explains an error that kept the job from signing.
+func (j *job) stopped(err error) error {
+	if j.sent {
+		return fmt.Errorf("the move was not made, and the same command sends order %s again: %w", j.order.ID(), err)
+	}
+	return sentNothing(err)
 }
 
 func (j *job) release() {
@@ -149,7 +158,7 @@ func (w *Wallet) revisit(ctx context.Context, j *job, k *kept) error {
 		j.replaces = cmp.Or(j.replaces, k)
 	case answer.Move != nil:
 		w.note("An earlier run already made this move, as %s, so no second one is made. For another, run the command again when this one has ended.", k.ID())
-		j.order, j.earlier = k, chain.Receipt{ID: k.ID(), Height: answer.Move.GetSaved().GetHeight()}
+		j.order, j.earlier = k, receiptOf(k, answer.Move)
 	default:
 		w.note("An earlier run ordered this move, and it is not in a block. The same order is sent again, so it cannot be made twice.")
 		j.order = k
@@ -167,7 +176,6 @@ func errExpired(k *kept) error {
 // commit gives the job an order, on disk, unless it has one. No copy has been signed before this.
 func (w *Wallet) commit(ctx context.Context, j *job) error {
 	if j.order != nil {
-		j.order.Move = j.move
 		return nil
 	}
 	o, err := ask(ctx, w, func(ctx context.Context) (client.Order, error) { return w.Ledger.Prepare(ctx, w.Key(), j.move) })
@@ -195,12 +203,15 @@ func (w *Wallet) commit(ctx context.Context, j *job) error {
 
 // atTheGoingRate is the courier of every move but a fast withdrawal.
 func (w *Wallet) atTheGoingRate(ctx context.Context, j *job) (chain.Receipt, error) {
+	if warning := w.overdraft(ctx, j.move); warning != "" {
+		w.note("Warning: %s.", warning)
+	}
 	err := w.agree(ctx, j, w.usualTerms(j))
 	if err == nil {
 		err = w.commit(ctx, j)
 	}
 	if err != nil {
-		return chain.Receipt{}, sentNothing(err)
+		return chain.Receipt{}, j.stopped(err)
 	}
 	if w.PrintOnly {
 		e, err := ask(ctx, w, func(ctx context.Context) (chain.Envelope, error) { return w.Ledger.Bid(ctx, w.Secret, j.order.Order) })
@@ -214,8 +225,12 @@ func (w *Wallet) atTheGoingRate(ctx context.Context, j *job) (chain.Receipt, err
 	return receipt, w.explainFailure(j.order, receipt, err)
 }
 
+// announce comes before each copy is sent, and speaks before the first.
 func (w *Wallet) announce(j *job) {
-	w.note("Sending %s,\nwith id %s.", describeMove(j.move), j.order.ID())
+	if !j.sent {
+		w.note("Sending %s,\nwith id %s.", describeMove(j.move), j.order.ID())
+	}
+	j.sent = true
 }
 
 func (w *Wallet) printRequest(e chain.Envelope) error {

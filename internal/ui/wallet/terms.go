@@ -24,9 +24,6 @@ func (w *Wallet) agree(ctx context.Context, j *job, costs string) error {
 		w.note("An earlier run ordered this as %s, which the replica says expired unsaved at block %d. This is a new payment.",
 			j.replaces.ID(), j.replaces.Expiry)
 	}
-	if warning := w.overdraft(ctx, j.move); warning != "" {
-		w.note("Warning: %s.", warning)
-	}
 	if w.Confirm == nil {
 		return nil
 	}

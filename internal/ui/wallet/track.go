@@ -122,6 +122,10 @@ func (w *Wallet) Track(ctx context.Context, id chain.MoveID, untilFinal bool) er
 	if err != nil {
 		return err
 	}
+	return w.track(ctx, id, answer, untilFinal)
+}
+
+func (w *Wallet) track(ctx context.Context, id chain.MoveID, answer *api.MoveResponse, untilFinal bool) error {
 	m := answer.Move
 	if m == nil {
 		return fmt.Errorf("no block up to %d holds a move with id %s\n"+
