@@ -34,6 +34,7 @@ replaced says so at its top. The terms are in [the glossary](../docs/glossary.md
 - [door](door.md): the seats' port that rounds replaced, which pulled the moves that seats offered.
 - [scale](scale.md): 200 seats in three sites, where sending cost more than reading, and 200 processes on one machine.
 - [public-port](public-port.md): one account for each host, in place of eight limiters.
+- [turns](turns.md): timed turns and fixed places, in place of those accounts.
 - [replication](replication.md): carrying 9 MiB blocks on Raft.
 - [boot-gate](boot-gate.md): letting a replica with an old or empty disk back in.
 - [damage](damage.md): an archive that knows what it has lost, and a return that does not grow with the chain.

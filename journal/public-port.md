@@ -1,5 +1,7 @@
 # One account for each host
 
+*[Turns](turns.md) have since replaced this.*
+
 **The problem.** Eight limiters stood between a stranger and the pool, one for each attack that had been found: on
 connections, on bytes in transit, on each host's rate, on streams of blocks, on unchecked envelopes, on turns at the
 processor, on waiting calls by class of sender, and on the stream to the leader. Together they allowed over 4 GiB,
@@ -10,7 +12,7 @@ Most of them existed because validators shared the port with strangers, and had 
 have a port of their own, the public port need tell nobody apart but by host.
 
 **The choice.** The port has one amount of memory and one rate of processor time, and one account for each host.
-[`daemon.Port`](../internal/sys/daemon/port.go) explains it in a paragraph. Handlers have no limits of their own.
+Handlers have no limits of their own.
 
 | option | why not, or why |
 |---|---|

@@ -3,13 +3,14 @@
 // beside tools/probe, which says whether anyone was hurt.
 //
 //	go -C tools build -o ../bin/ ./flood
-//	bin/flood -how followers -conns 4 -for 30s A B C D E
+//	bin/flood -how followers -for 30s A B C D E
 package main
 
 import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"crypto/tls"
 	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
@@ -21,26 +22,35 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 )
 
 const (
-	ledger  = "/kestrel.v1.Ledger/"
-	streams = 8192 // as many as a node takes on one connection
+	ledger = "/kestrel.v1.Ledger/"
+	// A node has 4,096 places for connections, and takes requests of 96 KiB.
+	moreThanFit    = 4500
+	largestRequest = 96 << 10
 )
 
 // Each flood uses one connection for as long as it lasts.
 var floods = map[string]func(conn net.Conn){
 	// Streams that ask for a block that will never come, and read their heartbeats.
-	"followers": func(c net.Conn) { hold(c, 1<<30, streams, ledger+"Follow", part(`{"from":"1000000000000"}`)) },
+	"followers": func(c net.Conn) { follow(c, `{"from":"1000000000000"}`) },
 	// Streams that ask for the whole chain.
-	"history": func(c net.Conn) { hold(c, 1<<30, 100, ledger+"Follow", part(`{"from":"1","game_only":true}`)) },
+	"history": func(c net.Conn) { follow(c, `{"from":"1","game_only":true}`) },
 	// Calls whose small answers are never read.
-	"unread": func(c net.Conn) { hold(c, 0, streams, ledger+"Replica", []byte("{}")) },
+	"unread": func(c net.Conn) {
+		for err := error(nil); err == nil; {
+			_, err = c.Write(bytes.Repeat(post("Replica", "json", []byte("{}")), 100))
+		}
+	},
+	// Connections that say nothing.
+	"silent": func(c net.Conn) { _, _ = io.Copy(io.Discard, c) },
 	// A request whose body comes a byte a second.
 	"slow": func(c net.Conn) {
-		_, err := fmt.Fprintf(c, "POST %sSubmit HTTP/1.1\r\nHost: x\r\nContent-Type: application/proto\r\nContent-Length: 4000000\r\n\r\n", ledger)
+		_, err := fmt.Fprintf(c, "POST %sSubmit HTTP/1.1\r\nHost: x\r\nContent-Type: application/proto\r\nContent-Length: %d\r\n\r\n", ledger, largestRequest)
 		for ; err == nil; time.Sleep(time.Second) {
 			_, err = c.Write([]byte{10})
 		}
@@ -49,7 +59,7 @@ var floods = map[string]func(conn net.Conn){
 	"bulk": func(c net.Conn) { repeat(c, bulk) },
 	// The dearest queries.
 	"queries": func(c net.Conn) {
-		repeat(c, slices.Concat(post("Game", "json", []byte(`{"graph":true}`)), post("Inbox", "json", []byte(`{"epoch":1}`))))
+		repeat(c, slices.Concat(post("Game", "json", []byte(`{"graph":true}`)), post("Seats", "json", []byte(`{}`)), post("Inbox", "json", []byte(`{"epoch":1}`))))
 	},
 	"explorer": func(c net.Conn) {
 		repeat(c, fmt.Appendf(nil, "GET /explorer/game?epoch=%d HTTP/1.1\r\nHost: x\r\n\r\nGET /explorer/overview HTTP/1.1\r\nHost: x\r\n\r\n", 1+rand.N(*epoch+1)))
@@ -62,8 +72,8 @@ var (
 )
 
 func main() {
-	how := flag.String("how", "", "followers, history, unread, slow, bulk, queries or explorer")
-	conns := flag.Int("conns", 4, "connections to each node")
+	how := flag.String("how", "", "followers, history, unread, silent, slow, bulk, queries or explorer")
+	conns := flag.Int("conns", moreThanFit, "connections to each node")
 	span := flag.Duration("for", 30*time.Second, "how long")
 	flag.Parse()
 	flood := floods[*how]
@@ -78,7 +88,7 @@ func main() {
 	for _, addr := range slices.Repeat(flag.Args(), *conns) {
 		go func() {
 			for ; ; time.Sleep(100 * time.Millisecond) {
-				if conn, err := net.Dial("tcp", addr); err == nil {
+				if conn, err := dial(addr); err == nil {
 					dialled.Add(1)
 					flood(conn)
 					conn.Close()
@@ -90,36 +100,23 @@ func main() {
 	fmt.Printf("%s: %d connections in %s\n", *how, dialled.Load(), *span)
 }
 
-// hold opens calls over HTTP/2, gives each room for so many bytes of its
-// answer, and lets go only after the node would have timed them out.
-func hold(conn net.Conn, window uint32, calls int, path string, body []byte) {
-	const data, headers, settings, windowUpdate, endStream, ack, endHeaders = 0, 1, 4, 8, 1, 1, 4
-	out := []byte("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n")
-	frame := func(kind, flags byte, stream int, payload []byte) {
-		out = binary.BigEndian.AppendUint32(out, uint32(len(payload))<<8|uint32(kind))
-		out = append(binary.BigEndian.AppendUint32(append(out, flags), uint32(stream)), payload...)
+// dial takes a host:port, with https:// before it for a node that speaks TLS.
+func dial(addr string) (net.Conn, error) {
+	addr, secure := strings.CutPrefix(addr, "https://")
+	conn, err := net.Dial("tcp", addr)
+	if err == nil && secure {
+		conn = tls.Client(conn, &tls.Config{InsecureSkipVerify: true})
 	}
-	frame(settings, 0, 0, binary.BigEndian.AppendUint32([]byte{0, 4}, window))
-	frame(settings, ack, 0, nil)
-	frame(windowUpdate, 0, 0, binary.BigEndian.AppendUint32(nil, 1<<30))
-	kind := "application/json"
-	if body[0] == 0 {
-		kind = "application/connect+json"
-	}
-	// In HPACK: POST, http, then the authority, the path and the content type.
-	head := slices.Concat([]byte{0x83, 0x86, 1, 1, 'x', 4, byte(len(path))}, []byte(path), []byte{15, 16, byte(len(kind))}, []byte(kind))
-	for i := range calls {
-		frame(headers, endHeaders, 2*i+1, head)
-		frame(data, endStream, 2*i+1, body)
-	}
-	go conn.Write(out) //nolint:errcheck // if it fails, so does the read
-	_ = conn.SetDeadline(time.Now().Add(29 * time.Second))
-	_, _ = io.Copy(io.Discard, conn)
+	return conn, err
 }
 
-// part frames the one message that opens a stream.
-func part(message string) []byte {
-	return append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(message))), message...)
+// follow reads a stream of blocks for half a minute.
+func follow(conn net.Conn, request string) {
+	framed := append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(request))), request...)
+	_ = conn.SetDeadline(time.Now().Add(30 * time.Second))
+	if _, err := conn.Write(post("Follow", "connect+json", framed)); err == nil {
+		_, _ = io.Copy(io.Discard, conn)
+	}
 }
 
 // repeat sends HTTP/1.1 requests back to back, and throws the answers away.
@@ -134,13 +131,14 @@ func post(method, codec string, body []byte) []byte {
 	return fmt.Appendf(nil, "POST %s%s HTTP/1.1\r\nHost: x\r\nContent-Type: application/%s\r\nContent-Length: %d\r\n\r\n%s", ledger, method, codec, len(body), body)
 }
 
-// largestEnvelope holds 64 proofs of almost 64 KiB each.
+// largestEnvelope holds 3 proofs of 32,000 bytes each.
 func largestEnvelope(addr string) []byte {
 	var status struct {
 		Chain  string
 		Height uint64 `json:",string"`
 	}
-	answer, err := http.Post("http://"+addr+ledger+"Status", "application/json", bytes.NewReader([]byte("{}")))
+	web := http.Client{Transport: &http.Transport{Dial: func(string, string) (net.Conn, error) { return dial(addr) }}}
+	answer, err := web.Post("http://node"+ledger+"Status", "application/json", bytes.NewReader([]byte("{}")))
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -148,13 +146,13 @@ func largestEnvelope(addr string) []byte {
 	if err := json.NewDecoder(answer.Body).Decode(&status); err != nil {
 		log.Fatal(err)
 	}
-	const prove, node, witness = 10, 81, 65_000
+	const prove, node, witness = 10, 81, 32_000
 	id, _ := hex.DecodeString(status.Chain)
 	public, secret, _ := ed25519.GenerateKey(nil)
 	e := binary.LittleEndian.AppendUint64(append(id, public...), status.Height+500)
-	e = binary.LittleEndian.AppendUint32(append(e, make([]byte, 8)...), 64)
+	e = binary.LittleEndian.AppendUint32(append(e, make([]byte, 16)...), 3)
 	proof := slices.Concat([]byte{prove}, make([]byte, node), binary.LittleEndian.AppendUint32(nil, witness), make([]byte, witness))
-	e = append(e, bytes.Repeat(proof, 64)...)
+	e = append(e, bytes.Repeat(proof, 3)...)
 	digest := sha256.Sum256(e)
 	return append(e, ed25519.Sign(secret, append([]byte("kestrel envelope\x00"), digest[:]...))...)
 }

@@ -260,7 +260,7 @@ func (r *run) keepSchedule(epoch int, t *tally) {
 // replay of a fast exit, since it carries no quotes and might be saved in its place. Nothing
 // waits for an overdraft, or a busy user could send only one a block.
 func (r *run) launch(ctx context.Context, batch []dispatch) {
-	released := time.Now()
+	var released time.Time // once all are ready, which takes a while if there are many
 	sends := make([]func(), len(batch))
 	for i, d := range batch {
 		earlier, answered := r.inFlight[d.from], make(chan struct{})
@@ -284,6 +284,7 @@ func (r *run) launch(ctx context.Context, batch []dispatch) {
 			await(earlier)
 		}
 	}
+	released = time.Now()
 	// Every one of them runs, even once ctx has ended, since others may be waiting for it.
 	r.senders.Go(func() {
 		for i, send := range sends {
