@@ -200,6 +200,9 @@ func (fl *flooder) floodApart(ctx context.Context, number int, f scenario.Flood,
 	}
 	if cores, err := process.Cores(); err == nil {
 		o.Cores = cores[:max(len(cores)/4, 1)]
+		if len(fl.leaderCores) > 0 { // so that it can fill the leader's turns on a small machine too
+			o.Cores = cores[:max(len(cores)/2, 1)]
+		}
 	}
 	p, err := process.Start(o)
 	if err != nil {

@@ -22,6 +22,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -287,6 +288,9 @@ func (l *line) dial(ctx context.Context) (net.Conn, error) {
 		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(l.hosts[l.number%len(l.hosts)], 0))
 	}
 	conn, err := dialer.DialContext(ctx, "tcp", l.addr())
+	if errors.Is(err, syscall.ECONNRESET) && dialer.LocalAddr != nil { // it was made, and turned away at once
+		l.counts.connected(dialer.LocalAddr, l.seat)
+	}
 	if err != nil {
 		return nil, err
 	}

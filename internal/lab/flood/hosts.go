@@ -21,11 +21,12 @@ import (
 )
 
 // What hosts do to the public port. It speaks only HTTP/1.1 to them, so a host
-// needs a connection for each call that it keeps open.
+// needs a connection for each call that it keeps open. Thousands of lines that are
+// turned away must rest a while, or dialling would take all of the flood's cores.
 
 // hostTactics are the tactics of each kind at the public port.
 var hostTactics = map[Kind][]tactic{
-	Garbage:  {{Public, many, soon, (*line).sendGarbage}},
+	Garbage:  {{Public, many, later, (*line).sendGarbage}},
 	Copies:   {{Public, eachHost, soon, (*line).submitCopies}},
 	Withhold: {{Public, 64, soon, (*line).withholdRequest}},
 	Slow: {
@@ -37,15 +38,15 @@ var hostTactics = map[Kind][]tactic{
 		{Public, 16, atOnce, (*line).greet},
 		{Public, 400, later, (*line).stopGreeting},
 	},
-	Downloads: {{Public, many, soon, (*line).download}},
+	Downloads: {{Public, many, later, (*line).download}},
 	Uploads: {
 		{Public, eachHost, soon, (*line).uploadFalseParts},
 		{Public, 16, later, (*line).stallUpload},
 	},
-	Stakes: {{Public, many, soon, (*line).submitStakes}},
+	Stakes: {{Public, many, later, (*line).submitStakes}},
 	Burn: {
-		{Public, eachHost, soon, (*line).burnTurns},
-		{Public, 16, atOnce, (*line).greet},
+		{Public, eachHost, later, (*line).burnTurns},
+		{Public, eachHost, soon, (*line).repeatHello},
 	},
 	Hoard: {
 		{Public, many, later, (*line).hoardAnswers},
@@ -53,7 +54,7 @@ var hostTactics = map[Kind][]tactic{
 	},
 	// Each line connects once a second, so this is also the number of connections a second.
 	Silent:  slices.Repeat([]tactic{{Public, many, later, (*line).sayNothing}}, 4),
-	Queries: {{Public, many, soon, (*line).askDearly}},
+	Queries: {{Public, many, later, (*line).askDearly}},
 }
 
 const (
@@ -103,6 +104,18 @@ func (l *line) greet(ctx context.Context) error {
 		return err
 	}
 	return l.sendAndAwait(conn, call{path: "/healthz"}.http1())
+}
+
+// repeatHello has a replica do its half of a handshake, and does none of its own.
+func (l *line) repeatHello(ctx context.Context) error {
+	if !l.usesTLS() {
+		return l.greet(ctx)
+	}
+	conn, err := l.dial(ctx)
+	if err != nil {
+		return err
+	}
+	return l.sendAndAwait(conn, helloForHTTP1())
 }
 
 // stopGreeting holds a connection on which it has said nothing, or only its first words.

@@ -17,6 +17,7 @@ import (
 	"sync"
 
 	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // helloForHTTP1 is the first message of a handshake. To send it again costs
@@ -52,6 +53,8 @@ func (l *line) updateKeys(ctx context.Context) error {
 	s := sealer{secret: secret}
 	records := s.seal(nil, applicationData, postHead(api.LedgerSubmitProcedure, "application/proto", largestRequest))
 	for ; err == nil; records = records[:0] {
+		// These cost the flood too, so it makes them only about as fast as a few replicas could follow.
+		wait.For(ctx, later/4)
 		for range 15 {
 			for range 10 { // TLS takes only a few in a row
 				records = s.updateKey(records)

@@ -25,7 +25,7 @@ const (
 	// longSilence, or once its call has lasted for longCall. A call that long is a
 	// stream, or a bid too low for a block to take.
 	longSilence = 500 * time.Millisecond
-	longCall    = 5 * time.Second
+	longCall    = 3 * time.Second
 
 	// sampled is how many callers are looked at to find one to put out.
 	sampled = 32

@@ -274,6 +274,16 @@ func TestOneCallerWhoNeverStopsSendingDoesNotKeepItsTurn(t *testing.T) {
 	expectAnswer(t, send(t, addr, 2, get("/")), "200 ok")
 }
 
+func TestADownloadIsChargedByItsBytes(t *testing.T) {
+	p := newTestPort(t, Public{})
+	expectAnswer(t, send(t, serve(t, p, testMux()), 1, get("/long")), "200")
+	// Once it is sent, the caller is no longer in any procedure, and has its one place.
+	p.await(t, func(s *schedule) bool {
+		c := s.callers[0]
+		return c.host.cost(time.Since(p.made)) > 18*placeBytes*byteTime && c.procedure == "" && s.taken == 1
+	})
+}
+
 func TestAPortWithACertificateSpeaksOnlyTLS(t *testing.T) {
 	cert, key := daemontest.Certificate(t)
 	p := newTestPort(t, Public{TLSCert: cert, TLSKey: key})

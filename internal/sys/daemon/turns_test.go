@@ -142,6 +142,32 @@ func TestAHostWithManyConnectionsDoesNotHoldUpACheaperOne(t *testing.T) {
 	}
 }
 
+func TestTheCheapestHeavyHostGoesFirstEvenIfItHasLongBeenIdle(t *testing.T) {
+	r := rehearse(1, 10)
+	r.now = 100 * halfLife
+	dear := r.seat(1, time.Second, aside)
+	r.now += ms
+	cheap := r.seat(2, 2*allowance, aside)
+	r.now += ms
+	r.begin(r.now, cheap, "")
+	r.come(3) // who keeps both waiting
+	r.askAgain(dear)
+	r.askAgain(cheap)
+	r.play(usage{}, aside)
+	if r.play(usage{}, aside) != cheap {
+		t.Error("the dearer host went first")
+	}
+}
+
+func TestAHostPaysForTimeAndBytesButNotForAllOfAHang(t *testing.T) {
+	r := rehearse(1, 10)
+	c := r.come(1)
+	r.play(usage{time: time.Hour, bytes: 1e6}, aside)
+	if cost, want := c.host.cost(r.now), longestTurn+1e6*byteTime; (cost - want).Abs() > ms {
+		t.Errorf("it has cost %v, and not %v", cost, want)
+	}
+}
+
 func TestStrangersShareTheLink(t *testing.T) {
 	r := rehearse(8, 10)
 	for host := range 8 {
@@ -211,7 +237,7 @@ func TestWhoMakesWayForANewcomer(t *testing.T) {
 		newcomer time.Duration // its host's cost
 		let      bool
 	}{
-		"no light caller":             {places, 0, aside, 3 * time.Second, 0, false},
+		"no light caller":             {places, 0, aside, 2500 * ms, 0, false},
 		"nor one with a slow link":    {places, 0, silent, 300 * ms, 0, false},
 		"a silent one":                {places / 2, 0, silent, longSilence, 0, true},
 		"a stream":                    {places / 2, 0, aside, longCall + ms, 0, true},
@@ -252,6 +278,18 @@ func TestDribblingIsSilence(t *testing.T) {
 	}
 	if r.come(2) == nil {
 		t.Error("a caller keeps its place by sending a byte now and then")
+	}
+}
+
+func TestAnAnswerThatIsReadEndsASilence(t *testing.T) {
+	r := rehearse(1, 1)
+	c := r.seat(1, 0, silent)
+	r.now += longSilence
+	r.askAgain(c)
+	r.sent(c)
+	r.play(usage{}, aside)
+	if r.come(2) != nil {
+		t.Error("it is put out for a silence that is over")
 	}
 }
 
