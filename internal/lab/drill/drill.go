@@ -161,7 +161,7 @@ func (s *supervisor) boot() error {
 		return err
 	}
 	nodes := slices.Concat(s.cluster.Replicas, s.cluster.Validators)
-	s.narrator.say(0, setting, "watch it in the explorer, at %s", client.URL(nodes[len(nodes)-1].API))
+	s.narrator.say(0, setting, "watch it in the explorer, at %s", nodes[len(nodes)-1].URL())
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.now.time = time.Now()

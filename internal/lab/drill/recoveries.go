@@ -33,7 +33,7 @@ func (rs *recoveries) start(epoch uint64, who string, after []scenario.Action) {
 // replayed in one recovery. It keeps asking, since a fault may kill the
 // validator, and with it the count, before the run ends.
 func (rs *recoveries) watchReplays(v *victim) error {
-	watcher := client.DialWatcher(v.API)
+	watcher := client.DialWatcher(v.URL())
 	defer watcher.Close()
 	for wait.For(rs.ctx, pollTime) {
 		ctx, cancel := context.WithTimeout(rs.ctx, 5*time.Second)

@@ -173,6 +173,9 @@ func (s *stage) layOut(g gate) error {
 		}
 		return s.seatLink(from.Name, to.Name, addr)
 	}
+	if err := s.secure(); err != nil {
+		return err
+	}
 	if err := cluster.Write(s.scratch, s.genesis, *layout); err != nil {
 		return err
 	}
@@ -191,9 +194,9 @@ func (s *stage) layOut(g gate) error {
 		if err := errors.Join(publicErr, doorErr); err != nil {
 			return err
 		}
-		s.replicas, s.public, s.doors = append(s.replicas, &victim{Daemon: node}), append(s.public, public), append(s.doors, door)
+		s.apis = append(s.apis, node.URL())
+		s.replicas, s.public, s.doors = append(s.replicas, &victim{Daemon: node}), append(s.public, s.dialled(public)), append(s.doors, door)
 	}
-	s.apis = layout.Replicas
 	s.direct, err = client.Dial(s.apis)
 	return err
 }
@@ -205,6 +208,24 @@ func (s *stage) seatLink(from, to, addr string) (string, error) {
 		return addr, nil
 	}
 	return s.network.Link(from, to, addr)
+}
+
+// secure gives the public ports TLS if users have connections of their own, since a handshake is most of what those cost.
+func (s *stage) secure() error {
+	if !s.Load.OwnConnections {
+		return nil
+	}
+	s.layout.TLS = new(cluster.TLS)
+	// The drill's clients are dialled in many places, so the authority becomes a root for the whole process.
+	return errors.Join(s.layout.Secure(), os.Setenv("SSL_CERT_FILE", filepath.Join(s.scratch, cluster.GenesisDir, cluster.CAFile)))
+}
+
+// dialled is the address of a link to a public port, as a client must write it.
+func (s *stage) dialled(addr string) string {
+	if s.layout.TLS != nil {
+		return "https://" + addr
+	}
+	return addr
 }
 
 // equip tells each node where to log, and gives a faulty disk to those that a fault may slow or hang.

@@ -36,9 +36,9 @@ type TLS struct {
 	CA []byte
 }
 
-// secure completes the layout's TLS. Clients refuse plain text to another machine, so
+// Secure completes the layout's TLS. Clients refuse plain text to another machine, so
 // only a chain that is all on loopback can do without.
-func (l *Layout) secure() error {
+func (l *Layout) Secure() error {
 	var hosts []string
 	for _, addr := range slices.Concat(l.Replicas, l.Validators, l.Providers) {
 		host, _, _ := splitAddr(addr)

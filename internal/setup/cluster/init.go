@@ -44,7 +44,7 @@ func Init(dir string, p Plan, l Layout) (chain.ID, error) {
 	if err := l.complete(); err != nil {
 		return chain.ID{}, err
 	}
-	if err := l.secure(); err != nil {
+	if err := l.Secure(); err != nil {
 		return chain.ID{}, err
 	}
 	authority, err := l.Certify()
