@@ -126,7 +126,7 @@ func (fl *flooder) start(number int, f scenario.Flood) {
 		}
 		for _, o := range report.Did {
 			fl.narrator.say(fl.now.height, attackers, "%s", o.Describe())
-			if o.Sent == 0 {
+			if o.Sent == 0 && (o.How != flood.Silent || o.Connections == 0) {
 				fl.note("the %s flood of epoch %d sent nothing to the %s port", o.How, f.Epoch, o.Port)
 			}
 		}
