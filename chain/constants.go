@@ -139,6 +139,9 @@ type Bounds struct {
 	ProofBlocks     uint64 `json:"proof_blocks"`
 	PayoutBlocks    uint64 `json:"payout_blocks"` // of this epoch alone, since the last was paid before it closed
 
+	// SlowBlocks are neither full nor ticks, because other seats' answers held the leader's link.
+	SlowBlocks uint64 `json:"slow_blocks"`
+
 	SendTicks  uint64 `json:"send_ticks"` // to send the payouts
 	WorstDelay uint64 `json:"worst_delay"`
 	// DisputeBound is WorstDelay with some slack: a withdrawal is paid within
@@ -160,7 +163,10 @@ func (c Constants) Bounds() Bounds {
 	b.SmallMoveBlocks = c.blocksFilled(b.SmallMoves, MaxMoveSize)
 	b.ProofBlocks = c.blocksFilled(b.Proofs, MaxProofSize)
 	b.PayoutBlocks = c.blocksFilled(ceilDiv(c.EpochMessages(), abi.PageRecords), MaxMoveSize)
-	b.WorstDelay = b.StallTicks + b.SmallMoveBlocks + b.ProofBlocks + b.PayoutBlocks + b.SendTicks
+	// A seat earns credit for more than one answer only while real moves enter the game, so the
+	// answers that can hold the link are in proportion to those. The reference constants allow 45 for 35.
+	b.SlowBlocks = ceilDiv(9*(b.SmallMoveBlocks+b.ProofBlocks), 7)
+	b.WorstDelay = b.StallTicks + b.SmallMoveBlocks + b.ProofBlocks + b.PayoutBlocks + b.SlowBlocks + b.SendTicks
 	b.DisputeBound = 10 * ceilDiv(b.WorstDelay+b.WorstDelay/15, 10)
 	return b
 }

@@ -14,7 +14,7 @@ groups:
           summary: The ledger has confirmed a false claim. The escrow may be being robbed.
 
       - alert: LieGaining
-        expr: kestrel_validator_false_claims > 0 and kestrel_validator_ticks_left < kestrel_validator_window_ticks * 2 / 3
+        expr: kestrel_validator_defending == 1 and kestrel_validator_ticks_left < kestrel_validator_window_ticks * 2 / 3
         labels: {severity: page}
         annotations:
           summary: A false claim has come a third of the way to confirmation.
@@ -45,22 +45,16 @@ groups:
         annotations:
           summary: The key of {{ $labels.instance }} has no seat, so all its moves will be refused.
 
+      # While every answer arrives, no lie gains more than 12 ticks in a whole game.
       - alert: MovesNotLanding
-        expr: increase(kestrel_validator_moves_missed_total[20s]) > 0
-        for: 40s
+        expr: kestrel_validator_defending == 1 and kestrel_validator_ticks_left offset 40s - kestrel_validator_ticks_left > 12
+        for: 20s
         labels: {severity: page}
         annotations:
           summary: Ticks are passing without the moves of {{ $labels.instance }}. It is being censored or cannot send.
 
-      - alert: FalseClaimLeading
-        expr: kestrel_validator_agrees == 0
-        for: 3m
-        labels: {severity: page}
-        annotations:
-          summary: A false claim has been ahead of the true one for 3 minutes.
-
       - alert: FalseClaimMade
-        expr: kestrel_validator_false_claims > 0
+        expr: kestrel_validator_defending == 1 and kestrel_validator_ticks_left < kestrel_validator_window_ticks
         labels: {severity: ticket}
         annotations:
           summary: An epoch is under dispute. Nothing need be done while no other alert fires.

@@ -4,24 +4,26 @@ tests:
   - name: a dispute that is being won pages nobody, and one that is being lost does
     interval: 10s
     input_series:
-      - {series: 'kestrel_validator_false_claims{instance="v"}', values: 0 5x30}
-      - {series: 'kestrel_validator_window_ticks{instance="v"}', values: 300x31}
-      - {series: 'kestrel_validator_ticks_left{instance="v"}', values: 300-5x31}
+      - {series: 'kestrel_validator_defending{instance="v"}', values: 1x60}
+      - {series: 'kestrel_validator_window_ticks{instance="v"}', values: 300x60}
+      - {series: 'kestrel_validator_ticks_left{instance="v"}', values: 300-2x60}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 1m
         exp_samples:
           - {labels: '{alertname="FalseClaimMade"}', value: 1}
       - expr: count by (alertname) (ALERTS{alertstate="firing", severity="page"})
-        eval_time: 4m
+        eval_time: 9m
         exp_samples:
           - {labels: '{alertname="LieGaining"}', value: 1}
 
-  - name: one missed tick pages nobody, and censorship does
+  - name: the ticks that any dispute costs page nobody, and censorship does
     interval: 10s
     input_series:
-      - {series: 'kestrel_validator_moves_missed_total{instance="once"}', values: 0 0 500x10}
-      - {series: 'kestrel_validator_moves_missed_total{instance="censored"}', values: 0+500x12}
+      - {series: 'kestrel_validator_defending{instance="once"}', values: 1x12}
+      - {series: 'kestrel_validator_defending{instance="censored"}', values: 1x12}
+      - {series: 'kestrel_validator_ticks_left{instance="once"}', values: 300 300 295 290 288x8}
+      - {series: 'kestrel_validator_ticks_left{instance="censored"}', values: 300-5x12}
     promql_expr_test:
       - expr: count by (instance) (max_over_time(ALERTS{alertstate="firing"}[2m]))
         eval_time: 2m

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"os"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -9,8 +10,9 @@ import (
 )
 
 type paramsCmd struct {
-	Constants constantFlags  `embed:"" group:"Constants"`
-	Economy   params.Economy `embed:"" group:"Economic inputs"`
+	Constants constantFlags   `embed:"" group:"Constants"`
+	Economy   params.Economy  `embed:"" group:"Economic inputs"`
+	Hardware  params.Hardware `embed:"" group:"Hardware"`
 	jsonFlag
 }
 
@@ -43,9 +45,12 @@ type constantFlags struct {
 }
 
 func (c *paramsCmd) Run(context.Context) error {
-	p, err := params.Derive(chain.Constants(c.Constants), c.Economy)
+	p, err := params.Derive(chain.Constants(c.Constants), c.Economy, c.Hardware)
 	if err != nil {
 		return err
+	}
+	if !p.RecoveryFits {
+		fmt.Fprintf(os.Stderr, "warning: a validator that loses its disk can need %g s, and the absence budget is %g s\n", p.WorstRecoveryS, p.Recovery.Budget.Seconds())
 	}
 	if c.JSON {
 		return printJSON(p)

@@ -17,8 +17,11 @@ func TestParamsDefaultToTheReference(t *testing.T) {
 	if got := chain.Constants(c.Constants); got != chain.Reference() {
 		t.Errorf("the flags default to %+v", got)
 	}
-	p, err := params.Derive(chain.Reference(), c.Economy)
+	p, err := params.Derive(chain.Reference(), c.Economy, c.Hardware)
 	if err != nil || p.Bond*100 != float64(chain.Reference().Bond) {
 		t.Errorf("the default inputs give a bond of $%v, %v", p.Bond, err)
+	}
+	if p.WorstRecoveryS != 185 || !p.RecoveryFits {
+		t.Errorf("the default hardware recovers in %g s", p.WorstRecoveryS)
 	}
 }

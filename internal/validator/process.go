@@ -72,6 +72,7 @@ func (v *Validator) Serve(ctx context.Context, c Config) error {
 	}
 
 	ctx, cancel := context.WithCancel(ctx)
+	go v.watchSpeed(ctx)
 	served := make(chan error, 1)
 	go func() {
 		defer cancel()

@@ -78,6 +78,9 @@ func (o outlook) defence() error {
 	return nil
 }
 
+// lieAhead reports whether another claim has gained ticks while the true one is not even in the game.
+func (o outlook) lieAhead() bool { return o.Newest.Backed && !o.Newest.Claimed && o.Newest.Rival > 0 }
+
 // ticksLeft is how far the best other claim is from being confirmed.
 func (o outlook) ticksLeft() uint64 {
 	if o.manifest == nil {
@@ -97,7 +100,7 @@ func (v *Validator) Status() *api.WatcherStatus { return v.status(v.look()) }
 func (v *Validator) status(o outlook) *api.WatcherStatus {
 	status := &api.WatcherStatus{
 		Height: o.Newest.Height, Ready: true, Key: chain.KeyOf(v.options.Seat.Secret).String(), Version: daemon.Version(),
-		Agrees: o.alarm == nil && (o.Newest.Rival == 0 || o.Newest.Claimed || !o.Newest.Backed), TicksLeft: o.ticksLeft(),
+		Agrees: o.alarm == nil && !o.lieAhead(), TicksLeft: o.ticksLeft(),
 		MovesSent: v.movesSent.Load(), Rebuild: 1, RecoveredHeight: v.recoveredAt.Load(), ReplayedEpochs: o.mostReplayed,
 	}
 	if s := o.Newest.Standing; o.Newest.Serving {

@@ -116,4 +116,4 @@ func (v *Validator) fetchManifest(ctx context.Context) (manifest *genesis.Genesi
 // Cores is how many it computes on.
 func (v *Validator) Cores() int { return v.options.Cores }
 
-func since(t time.Time) time.Duration { return time.Since(t).Round(time.Millisecond) }
+func since(t time.Time) time.Duration { return round(time.Since(t)) }

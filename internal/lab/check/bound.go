@@ -29,9 +29,10 @@ func disputeBound(c chain.Constants) uint64 {
 	stalled := pathMoves*c.TicksPerMove + c.CensorshipBudget + c.AbsenceBudget
 	sending := 2 * c.TicksPerMove
 
-	sum := stalled + sending +
-		filled(c, claims+splits*2*forks, largestOther) +
-		filled(c, forks, largestProof) + // of each set of rivals, only one is proved
+	game := filled(c, claims+splits*2*forks, largestOther) +
+		filled(c, forks, largestProof) // of each set of rivals, only one is proved
+	slow := roundUp(game*45, 35)
+	sum := stalled + sending + game + slow +
 		filled(c, mostPages(c), largestOther) // the last epoch's were paid before this one closed
 	return 10 * roundUp(sum+sum/15, 10) // a fifteenth is the slack
 }

@@ -8,7 +8,7 @@ import (
 )
 
 func TestTheDisputeBoundIsTheOneInTheREADME(t *testing.T) {
-	if got := disputeBound(chain.Reference()); got != 290 {
+	if got := disputeBound(chain.Reference()); got != 340 {
 		t.Fatalf("it is %d blocks", got)
 	}
 }

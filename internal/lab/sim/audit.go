@@ -187,7 +187,8 @@ func moveBound(c chain.Constants, n int) uint64 {
 func (w *world) auditPayouts(payouts []chain.Payout) {
 	c, height := w.Constants, w.ledger.Height()
 	for _, r := range w.rounds {
-		wait, bound := height-r.closedAt, c.Window+c.Bounds().WorstDelay
+		// No block is slow here, since there is no link for answers to hold.
+		wait, bound := height-r.closedAt, c.Window+c.Bounds().WorstDelay-c.Bounds().SlowBlocks
 		if w.result.Wait = max(w.result.Wait, wait); wait > bound {
 			w.broke(WaitBound, "epoch %d is unpaid after %d blocks", r.Epoch, bound)
 			w.over = true

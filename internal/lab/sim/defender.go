@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"slices"
-
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
 )
@@ -10,7 +8,6 @@ import (
 // defender is the one honest validator.
 type defender struct {
 	*outbox
-	agenda  strategy.Agenda
 	flying  []flight     // oldest first
 	arrived []chain.Move // for the block being made
 	pooled  int          // how many of its moves are in the pool
@@ -34,7 +31,7 @@ func (w *world) look() {
 	}
 	if d.absent = w.strikes(w.Absence, anyNew, func(r *round) uint64 { return r.absent }); d.absent {
 		clear(d.waiting)
-		d.agenda, moves = strategy.Agenda{}, nil
+		moves = nil
 	}
 	for _, move := range moves {
 		if t, ok := w.stamp(d.outbox, honestAccount, move); ok {
@@ -51,24 +48,10 @@ func (w *world) honestMoves() []chain.Move {
 		if r.confirmed {
 			moves = append(moves, chain.PayPage{Epoch: r.Epoch, Page: r.truth.page})
 		} else {
-			moves = append(moves, w.defender.answer(w.Constants, r)...)
+			moves = append(moves, strategy.Moves(w.Constants, r.game, r.truth)...)
 		}
 	}
 	return moves
-}
-
-// answer plays the validator's own agenda. As on many cores, the answers do not
-// finish in the order in which they were started.
-func (d *defender) answer(c chain.Constants, r *round) []chain.Move {
-	d.agenda.Plan(r.game, &r.claim)
-	var started []chain.Node
-	for n, ok := d.agenda.Start(); ok; n, ok = d.agenda.Start() {
-		started = append(started, n)
-	}
-	for _, n := range slices.Backward(started) {
-		d.agenda.Finish(n, strategy.Answer(c, n, r.truth))
-	}
-	return d.agenda.Ready()
 }
 
 // strikes reports whether an outage takes the next block. It needs budget left

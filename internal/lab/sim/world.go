@@ -12,7 +12,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
-	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
 )
 
 // The cast, by account. The attackers hold every seat but the honest one. Any buyers come last.
@@ -64,7 +63,6 @@ type round struct {
 	chain.Close
 	closedAt uint64
 	truth    *story
-	claim    chain.Claim // of the truth
 	lies     []*story
 	// game follows the blocks, as a validator's mirror does. The players read
 	// it, and the audit holds the ledger to it.
@@ -188,7 +186,6 @@ func (w *world) begin(closed chain.Close) {
 		truth: blankStory(c.TraceBits, w.witness).paying(closed.Epoch, w.Market.trueRecord(closed.Epoch)),
 		game:  game.New(closed.Epoch, closed.Start, c.TraceBits, c.Window),
 	}
-	r.claim = strategy.Claim(c, closed.Epoch, r.truth)
 	w.disputed, w.rounds = r, append(w.rounds, r)
 	for _, g := range w.Groups {
 		r.bands = append(r.bands, w.muster(g, r))

@@ -105,7 +105,7 @@ func (l *Ledger) due(n *line) (questions []seatwire.Question) {
 			ask(chain.NameOf(chain.PayPage{Epoch: s.Closed.Epoch, Number: page}))
 		}
 	case s.Stage != chain.Disputing:
-		for _, id := range l.lacking() {
+		for _, id := range l.lacking(l.wanted()) {
 			questions = append(questions, seatwire.Question{Part: id})
 		}
 	}

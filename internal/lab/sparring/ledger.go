@@ -85,7 +85,7 @@ func (l *Ledger) Commit() (*chain.Block, error) {
 	defer l.changed.Set(struct{}{})
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.rules.Stage() == chain.Recording && len(l.lacking()) == 0 {
+	if s := l.rules.Standing(); s.Stage == chain.Recording && len(l.lacking(l.partsOf(s.End))) == 0 {
 		l.pool.Record(l.rules.ConfirmedEpoch())
 	}
 	b, answers := l.pool.Build(l.rules, 0)
@@ -112,24 +112,26 @@ func wrong(r chain.Reason) bool {
 	return r == chain.Malformed || r == chain.Oversized || r == chain.BadProof
 }
 
-// wanted lists the parts of the recorded state and the confirmed one, as far as their indexes are known.
-func (l *Ledger) wanted() (ids []parts.ID) {
+// wanted lists the parts of the recorded state and the confirmed one.
+func (l *Ledger) wanted() []parts.ID {
 	s := l.rules.Standing()
-	roots := []chain.StateRoot{s.State}
 	if s.Stage > chain.Disputing {
-		roots = append(roots, s.End)
+		return append(l.partsOf(s.End), l.partsOf(s.State)...)
 	}
-	for _, root := range roots {
-		ids = append(ids, parts.IndexOf(root))
-		if index, err := parts.DecodeIndex(root, l.parts[parts.IndexOf(root)]); err == nil {
-			ids = append(ids, index.IDs()...)
-		}
+	return l.partsOf(s.State)
+}
+
+// partsOf lists only the index until that has been supplied.
+func (l *Ledger) partsOf(root chain.StateRoot) []parts.ID {
+	ids := []parts.ID{parts.IndexOf(root)}
+	if index, err := parts.DecodeIndex(root, l.parts[ids[0]]); err == nil {
+		ids = append(ids, index.IDs()...)
 	}
 	return ids
 }
 
-func (l *Ledger) lacking() []parts.ID {
-	return slices.DeleteFunc(l.wanted(), func(id parts.ID) bool { return l.parts[id] != nil })
+func (l *Ledger) lacking(ids []parts.ID) []parts.ID {
+	return slices.DeleteFunc(ids, func(id parts.ID) bool { return l.parts[id] != nil })
 }
 
 // readPart returns a part, packed, or nothing.

@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"io"
 	"text/tabwriter"
+	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 )
 
 // Explain writes each figure beside the arithmetic that gives it.
@@ -13,6 +15,7 @@ func (p Params) Explain(w io.Writer) error {
 	t := table{tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)}
 	p.explainSafety(t)
 	p.explainDelay(t)
+	p.explainRecovery(t)
 	p.explainBond(t)
 	return t.Flush()
 }
@@ -46,10 +49,30 @@ func (p Params) explainDelay(t table) {
 	fills("small_move_blocks", p.SmallMoveBlocks, p.SmallMoves, chain.MaxMoveSize)
 	fills("proof_blocks", p.ProofBlocks, p.Proofs, chain.MaxProofSize)
 	fills("payout_blocks", p.PayoutBlocks, chain.Pages(uint32(c.EpochMessages())), chain.MaxMoveSize)
-	t.row("worst_delay", p.WorstDelay, "%d stalled + %d + %d + %d full + %d to send the payouts",
-		p.StallTicks, p.SmallMoveBlocks, p.ProofBlocks, p.PayoutBlocks, p.SendTicks)
+	t.row("slow_blocks", p.SlowBlocks, "9/7 x (%d + %d): neither full nor ticks, because answers held the leader's link", p.SmallMoveBlocks, p.ProofBlocks)
+	t.row("worst_delay", p.WorstDelay, "%d stalled + %d + %d + %d full + %d slow + %d to send the payouts",
+		p.StallTicks, p.SmallMoveBlocks, p.ProofBlocks, p.PayoutBlocks, p.SlowBlocks, p.SendTicks)
 	t.row("dispute_bound", p.DisputeBound, "the same with some slack, rounded up (%s)", p.time(p.DisputeBound))
 	t.row("longest_wait", p.LongestWait, "%d + %d, from an epoch's close to its last payout (%s)", p.Window, p.DisputeBound, p.time(p.LongestWait))
+	t.row("wait_bound_s", p.WaitBoundS, "%d x %s + %s for a late block, while the ledger has a leader that is neither starved nor jammed",
+		p.LongestWait, c.BlockTime, p.grace())
+}
+
+func (p Params) explainRecovery(t table) {
+	r, h := p.Recovery, p.Hardware
+	seconds := func(d time.Duration) string { return fmt.Sprintf("%.1f", d.Seconds()) }
+	fmt.Fprintln(t, "\nHow long a validator can need after losing its disk, in seconds, from assumed hardware")
+	t.row("download_mb_s", fmt.Sprintf("%.2f", r.Rate/1e6), "%d replicas x %d%% of %g Mbit/s / %d seats",
+		h.majority(), seatwire.DownloadPercent, h.LinkMbit, p.Constants.Seats)
+	t.row("state_s", seconds(r.State), "%.0f MB with every table full, if none of it compresses", float64(r.StateBytes)/1e6)
+	t.row("inbox_s", seconds(r.Inbox), "%.0f MB in %d messages", float64(r.InboxBytes)/1e6, p.Constants.EpochMessages())
+	t.row("history_s", seconds(r.History), "2^%d steps of %d x %g ns on one core, each with %d hashes of %g ns, on %d cores in all",
+		p.Constants.TraceBits, worstStepRatio, h.StepNs, worstHashesPerStep, h.HashNs, h.Cores)
+	verdict := "fits"
+	if !p.RecoveryFits {
+		verdict = "DOES NOT FIT"
+	}
+	t.row("worst_recovery_s", p.WorstRecoveryS, "their sum, which %s the absence budget of %g", verdict, r.Budget.Seconds())
 }
 
 func (p Params) explainBond(t table) {

@@ -8,11 +8,13 @@
 package params
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 )
 
 // Economy is what must be assumed about the world. Money is in dollars.
@@ -27,13 +29,19 @@ type Economy struct {
 	AbsenceChance float64 `json:"absence_chance" default:"1e-4" help:"The chance that no honest validator defends an epoch."`
 }
 
-// Params is what follows from some constants and an economy.
+// Params is what follows from some constants, an economy and some hardware.
 type Params struct {
 	Window           uint64 `json:"window"`
 	CensorshipBudget uint64 `json:"censorship_budget"`
 	AbsenceBudget    uint64 `json:"absence_budget"`
 	chain.Bounds
 	LongestWait uint64 `json:"longest_wait"` // in blocks, from an epoch's close to its last payout
+	// WaitBoundS is the same in seconds, leaving out time in which the ledger has no leader, or that is starved or jammed.
+	WaitBoundS float64 `json:"wait_bound_s"`
+
+	WorstRecoveryS float64  `json:"worst_recovery_s"`
+	RecoveryFits   bool     `json:"recovery_fits"` // It is within the absence budget.
+	Recovery       Recovery `json:"-"`
 
 	// Bond is the least that does all three jobs, in dollars.
 	Bond          float64 `json:"bond"`
@@ -43,29 +51,33 @@ type Params struct {
 
 	Constants chain.Constants `json:"constants"`
 	Economy   Economy         `json:"economy"`
+	Hardware  Hardware        `json:"hardware"`
 }
 
 const hoursPerYear = 365 * 24
 
 // Derive fails on inputs that are out of range, and on constants that are unsafe.
-func Derive(c chain.Constants, e Economy) (Params, error) {
-	if err := c.Validate(); err != nil {
-		return Params{}, err
-	}
-	if err := e.validate(); err != nil {
+func Derive(c chain.Constants, e Economy, h Hardware) (Params, error) {
+	if err := cmp.Or(c.Validate(), e.validate(), h.validate()); err != nil {
 		return Params{}, err
 	}
 	p := Params{
 		Window: c.Window, CensorshipBudget: c.CensorshipBudget, AbsenceBudget: c.AbsenceBudget,
-		Bounds: c.Bounds(), Constants: c, Economy: e,
+		Bounds: c.Bounds(), Constants: c, Economy: e, Hardware: h,
 	}
 	p.LongestWait = c.Window + p.DisputeBound
+	p.WaitBoundS = (p.time(p.LongestWait) + p.grace()).Seconds()
+	p.Recovery = WorstRecovery(c, h, LargestState(c))
+	p.WorstRecoveryS, p.RecoveryFits = math.Ceil(p.Recovery.Total().Seconds()), p.Recovery.Fits()
 	p.BondForCost = e.SafetyRatio * (float64(p.slotsPerLie())*e.SlotCost + e.LieCPU/3600*e.CoreHourCost)
 	p.BondForDelay = p.heldUp() * e.Interest * p.time(p.DisputeBound).Hours() / hoursPerYear
 	p.BondForGamble = e.Escrow * e.AbsenceChance
 	p.Bond = max(p.BondForCost, p.BondForDelay, p.BondForGamble)
 	return p, nil
 }
+
+// grace is how late a block can be. That does not add up, since the next keeps its place in the schedule.
+func (p Params) grace() time.Duration { return seatwire.TimingOf(p.time(1)).Grace }
 
 // slotsPerLie counts the lie's own path, and the honest one against it.
 func (p Params) slotsPerLie() uint64 { return 2 * p.PathMoves }

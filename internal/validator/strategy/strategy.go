@@ -5,13 +5,16 @@
 // So a validator needs no memory across a crash, defends a true claim whoever
 // posted it, and never minds who made the moves before.
 //
-// An Agenda says which moves are owed, and reads only the graph. Claim and
-// Answer work the moves out, and read only the history. The validator and the
-// simulator both play through these, so the code that is searched for losing
-// games is the code that ships.
+// Due says which moves are owed, and reads only the graph. A validator leaves that to
+// the ledger, which asks it. Claim and Answer work the moves out, and read only the
+// history. The validator and the simulator both play through those two, so the code
+// that is searched for losing games is the code that ships.
 package strategy
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/rules/game"
 )
@@ -76,17 +79,35 @@ func Path(c chain.Constants, root chain.Node, h History, at uint64) []chain.Node
 	return path
 }
 
-// Moves works through a new agenda on one core, and returns every move that
-// can be made for the history h in the next block.
-func Moves(c chain.Constants, g *game.Game, h History) []chain.Move {
-	var a Agenda
-	var claim chain.Claim
-	if claim.Span = h.Span(0, c.TraceBits); Unclaimed(g, claim.Span) {
-		claim = Claim(c, g.Epoch(), h)
+// Moves returns every move that can be made for the history h in the next block, the most urgent first.
+func Moves(c chain.Constants, g *game.Game, h History) (moves []chain.Move) {
+	span := h.Span(0, c.TraceBits)
+	if Unclaimed(g, span) {
+		moves = append(moves, Claim(c, g.Epoch(), h))
 	}
-	a.Plan(g, &claim)
-	for n, ok := a.Start(); ok; n, ok = a.Start() {
-		a.Finish(n, Answer(c, n, h))
+	for _, due := range Due(g, span) {
+		moves = append(moves, Answer(c, due.Node, h))
 	}
-	return a.Ready()
+	return moves
+}
+
+// Unclaimed reports whether span has yet to be claimed, and still can be.
+func Unclaimed(g *game.Game, span chain.Span) bool {
+	_, claimed := g.Info(g.Root(span))
+	return !claimed && g.EntryOpen()
+}
+
+// Due lists the nodes under the claim of span that wait for a move. The weakest
+// path comes first, since the lies against it have gained the most. Of equal
+// paths, the one with the most moves still to make comes first.
+func Due(g *game.Game, span chain.Span) []game.Due {
+	due := g.Due(g.Root(span))
+	slices.SortFunc(due, func(a, b game.Due) int {
+		return cmp.Or(
+			cmp.Compare(a.Path, b.Path),
+			cmp.Compare(b.Node.Height, a.Node.Height),
+			cmp.Compare(a.Node.Start, b.Node.Start),
+		)
+	})
+	return due
 }

@@ -22,7 +22,8 @@ func TestKilledAndPausedWhileComputing(t *testing.T) {
 	}
 	e := kestrel(t, bits, 1<<bits/500)
 	if dir := os.Getenv(victimDir); dir != "" {
-		h := begin(t, e, Options{Dir: dir}, defaultLayout)
+		_, f := keptIn(t, dir)
+		h := begin(t, e, Options{File: f}, defaultLayout)
 		for i := range 100 {
 			h.Append(e.Inbox[i*len(e.Inbox)/100 : (i+1)*len(e.Inbox)/100])
 			time.Sleep(5 * time.Millisecond)
@@ -58,7 +59,8 @@ func TestKilledAndPausedWhileComputing(t *testing.T) {
 		}
 	}
 
-	got, want := whole(t, e, Options{Dir: dir}, defaultLayout), whole(t, e, Options{}, defaultLayout)
+	_, f := keptIn(t, dir)
+	got, want := whole(t, e, Options{File: f}, defaultLayout), whole(t, e, Options{}, defaultLayout)
 	if got.Span(0, bits) != want.Span(0, bits) || got.End().Root() != want.End().Root() {
 		t.Fatal("the history differs from one that was never interrupted")
 	}

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"encoding/binary"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -13,8 +14,18 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/sys/cache"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
+
+const fileName = "history"
+
+// keptIn opens a directory as a process that has just started would.
+func keptIn(t testing.TB, dir string) (*cache.Cache, *cache.File) {
+	c := cache.Open(cache.Dir(dir), "a test", slog.New(slog.DiscardHandler))
+	t.Cleanup(func() { c.Flush() })
+	return c, c.File(fileName)
+}
 
 // restart runs n's epoch on a directory whose file holds the given bytes, and
 // checks every answer. It returns the file as that leaves it, and the log.
@@ -25,12 +36,14 @@ func (n *naive) restart(t *testing.T, file []byte, l layout) (after []byte, log 
 		t.Fatal(err)
 	}
 	var logged bytes.Buffer
-	h := whole(t, n.Epoch, Options{Cores: 3, Dir: dir, Log: slog.New(slog.NewTextHandler(&logged, nil))}, l)
+	kept, f := keptIn(t, dir)
+	h := whole(t, n.Epoch, Options{Cores: 3, File: f, Log: slog.New(slog.NewTextHandler(&logged, nil))}, l)
 	n.compare(t, h, n.Bits-3)
 	if err := h.Prove(t.Context(), n.steps/2, n.steps/2+2); err != nil {
 		t.Fatal(err)
 	}
 	h.Close()
+	kept.Flush()
 	return readBack(t, dir), logged.String()
 }
 
@@ -43,12 +56,16 @@ func readBack(t *testing.T, dir string) []byte {
 	return file
 }
 
-func records(file []byte) (all []*record) {
-	reader := recordReader{from: bytes.NewReader(file), size: int64(len(file))}
-	for r, err := reader.next(); err == nil; r, err = reader.next() {
-		all = append(all, r)
+// records returns the contents of each whole record, and where the next begins.
+func records(file []byte) (contents [][]byte, ends []int) {
+	for at := 0; at+8 <= len(file); {
+		end := at + 8 + int(binary.LittleEndian.Uint32(file[at:]))
+		if end > len(file) {
+			break
+		}
+		contents, ends, at = append(contents, file[at+4:end-4]), append(ends, end), end
 	}
-	return all
+	return contents, ends
 }
 
 // sparse is fine with fewer checkpoints, so a file shows which of the two wrote each part.
@@ -80,9 +97,9 @@ func TestDamagedFileIsRepaired(t *testing.T) {
 		"a hole":      func(file []byte, at int) []byte { clear(file[at:min(at+4096, len(file))]); return file },
 		"garbage":     func(file []byte, at int) []byte { return append(file[:at], bytes.Repeat([]byte{0xff}, len(file))...) },
 		"a record is lost": func(file []byte, at int) []byte {
-			all := records(file)
-			i := at % (len(all) - 1)
-			return slices.Delete(file, int(all[i].next.offset), int(all[i+1].next.offset))
+			_, ends := records(file)
+			i := at % (len(ends) - 1)
+			return slices.Delete(file, ends[i], ends[i+1])
 		},
 	}
 	for name, damage := range damages {
@@ -97,13 +114,18 @@ func TestDamagedFileIsRepaired(t *testing.T) {
 func TestFileWithGoodChecksumsAndAWrongWordIsRefused(t *testing.T) {
 	n := newNaive(t, scribbler(t, 12, 250, 0xfffff))
 	good, _ := n.restart(t, nil, fine)
-	all := records(good)
-	all[len(all)-2].words[0].key += 1 << 20
-	var forged []byte
-	var checksum uint32
-	for _, r := range all {
-		forged, checksum = appendRecord(forged, &r.segment, r.inputs, checksum)
+	all, _ := records(good)
+	r, err := parseRecord(all[len(all)-2])
+	if err != nil {
+		t.Fatal(err)
 	}
+	r.words[0].key += 1 << 20
+	all[len(all)-2] = appendRecord(nil, &r.segment, r.inputs)
+	dir := t.TempDir()
+	kept, f := keptIn(t, dir)
+	f.Save(slices.Values(all))
+	kept.Flush()
+	forged := readBack(t, dir)
 	if after, log := n.restart(t, forged, fine); !bytes.Equal(after, good) || !strings.Contains(log, errDamaged.Error()) {
 		t.Fatalf("the file was not made good: %s", log)
 	}
@@ -140,12 +162,15 @@ func TestRestartsWhileTheInboxArrives(t *testing.T) {
 	n, dir := newNaive(t, scribbler(t, 14, 1200, 0xfffff)), t.TempDir()
 	saved := 0
 	for arrived := 200; arrived < len(n.Inbox); arrived += 200 {
-		h := begin(t, n.Epoch, Options{Cores: 3, Dir: dir}, fine)
+		kept, f := keptIn(t, dir)
+		h := begin(t, n.Epoch, Options{Cores: 3, File: f}, fine)
 		h.Append(n.Inbox[:arrived/2])
 		h.Append(n.Inbox[arrived/2 : arrived])
 		awaitSteps(h, uint64(arrived-100)*13)
 		h.Close()
-		now := len(records(readBack(t, dir)))
+		kept.Flush()
+		all, _ := records(readBack(t, dir))
+		now := len(all)
 		if now <= saved {
 			t.Fatalf("%d records after %d messages, and %d before", now, arrived, saved)
 		}
@@ -170,17 +195,16 @@ func TestBrokenDiskCostsOnlyTime(t *testing.T) {
 			if err := breakIt(dir, filepath.Join(dir, fileName)); err != nil {
 				t.Fatal(err)
 			}
-			n.compare(t, whole(t, n.Epoch, Options{Dir: dir}, fine), 8)
+			_, f := keptIn(t, dir)
+			n.compare(t, whole(t, n.Epoch, Options{File: f}, fine), 8)
 		})
 	}
 }
 
 func FuzzRecord(f *testing.F) {
-	seed, _ := appendRecord(nil, &segment{spans: make([]merkle.Hash, 2)}, merkle.Hash{}, 0)
-	f.Add(seed[4 : len(seed)-4])
+	f.Add(appendRecord(nil, &segment{spans: make([]merkle.Hash, 2)}, merkle.Hash{}))
 	f.Fuzz(func(t *testing.T, contents []byte) {
-		records(contents)
-		if r, err := parseRecord(contents, position{}); err == nil {
+		if r, err := parseRecord(contents); err == nil {
 			newArchive(&epoch{start: new(machine.State)}).add(&r.segment)
 		}
 	})

@@ -115,7 +115,8 @@ func awaitSteps(h *History, steps uint64) {
 func TestCloseStopsEverything(t *testing.T) {
 	before := runtime.NumGoroutine()
 	e := scribbler(t, 14, 1000, 0xffff)
-	h := begin(t, e, Options{Cores: 4, Dir: t.TempDir()}, fine)
+	_, f := keptIn(t, t.TempDir())
+	h := begin(t, e, Options{Cores: 4, File: f}, fine)
 	h.Append(e.Inbox)
 	awaitSteps(h, 1000)
 	ended, cancel := context.WithCancel(t.Context())
@@ -196,18 +197,18 @@ func TestBadArguments(t *testing.T) {
 }
 
 func TestCacheKeepsRecentKeysAndDropsOldOnes(t *testing.T) {
-	c := newCache[int]()
+	c := newMemo[int]()
 	computed := 0
 	get := func(key int) {
 		if got := c.get(key, func() int { computed++; return -key }); got != -key {
 			t.Fatalf("key %d has the value %d", key, got)
 		}
 	}
-	for key := range 5 * cacheKeys {
+	for key := range 5 * memoKeys {
 		get(key)
-		get(max(0, key-cacheKeys/2))
+		get(max(0, key-memoKeys/2))
 	}
-	if computed != 5*cacheKeys || c.Len() > 2*cacheKeys {
+	if computed != 5*memoKeys || c.Len() > 2*memoKeys {
 		t.Fatalf("computed %d values and kept %d", computed, c.Len())
 	}
 }

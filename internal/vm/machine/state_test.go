@@ -2,11 +2,8 @@ package machine
 
 import (
 	"bytes"
-	"errors"
 	"math/rand/v2"
-	"slices"
 	"testing"
-	"testing/iotest"
 
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
@@ -95,44 +92,4 @@ func TestPageOpensTheSeal(t *testing.T) {
 			t.Errorf("page %d does not lead to the seal", number)
 		}
 	}
-}
-
-func snapshot(t testing.TB, s *State) []byte {
-	var b bytes.Buffer
-	if n, err := s.WriteTo(&b); err != nil || n != int64(b.Len()) {
-		t.Fatalf("wrote %d bytes, said %d: %v", b.Len(), n, err)
-	}
-	return b.Bytes()
-}
-
-func TestSnapshot(t *testing.T) {
-	s := scribbled(func(*State, uint64, []byte) {})
-	s.Write(abi.Balances, bytes.Repeat([]byte{7}, 100*TileSize))
-	good := snapshot(t, s)
-	stream := bytes.NewReader(append(slices.Clone(good), "next"...))
-	got, err := ReadState(iotest.HalfReader(stream))
-	if err != nil || got.Root() != s.Root() || stream.Len() != len("next") {
-		t.Fatalf("read back another state, or left %d bytes: %v", stream.Len(), err)
-	}
-	for at := 0; at < len(good); at += 1 + at/3 {
-		flipped := slices.Clone(good)
-		flipped[at] ^= 1
-		for _, bad := range [][]byte{flipped, good[:at]} {
-			if _, err := ReadState(bytes.NewReader(bad)); !errors.Is(err, ErrSnapshot) {
-				t.Fatalf("damage at byte %d gave %v", at, err)
-			}
-		}
-	}
-}
-
-func FuzzReadState(f *testing.F) {
-	s := new(State)
-	f.Add(snapshot(f, s))
-	s.Write(abi.Outbox-1, []byte{1, 2})
-	f.Add(snapshot(f, s))
-	f.Fuzz(func(t *testing.T, b []byte) {
-		if _, err := ReadState(bytes.NewReader(b)); err != nil && !errors.Is(err, ErrSnapshot) {
-			t.Fatal(err)
-		}
-	})
 }

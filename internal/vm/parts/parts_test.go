@@ -43,10 +43,10 @@ func TestAStateIsAssembledFromItsParts(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	var want, got bytes.Buffer
-	_, _ = s.WriteTo(&want)
-	_, _ = assembled.WriteTo(&got)
-	if !bytes.Equal(want.Bytes(), got.Bytes()) {
+	want, got := make([]byte, abi.MemoryEnd), make([]byte, abi.MemoryEnd)
+	s.Read(0, want)
+	assembled.Read(0, got)
+	if !bytes.Equal(want, got) || assembled.Root() != s.Root() {
 		t.Error("the assembled state differs")
 	}
 	if _, err := machine.Assemble(x, func(parts.ID) []byte { return all[x.IDs()[0]] }); !errors.Is(err, parts.ErrFalse) {
