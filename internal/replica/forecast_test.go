@@ -20,7 +20,7 @@ func TestAShortEscrowIsNotBlamedOnValidators(t *testing.T) {
 	}
 }
 
-// The reference constants give epochs of 1,800 blocks, a window of 300, and a promise of 590.
+// The reference constants give epochs of 1,800 blocks, a window of 300, and a promise of 640.
 func TestStagesAndForecasts(t *testing.T) {
 	open := ledger.Epoch{Number: 1, OpenedAt: 1}
 	closed := ledger.Epoch{Number: 1, OpenedAt: 1, ClosedAt: 1800}
@@ -42,24 +42,24 @@ func TestStagesAndForecasts(t *testing.T) {
 		want             string
 		expected, latest uint64
 	}{
-		{at(5, ledger.Epoch{}, 0, 0), open, 0, "saved", 2102, 2390},
-		{at(1800, closed, 0, 0), closed, 0, "saved", 2102, 2390},
-		{at(1801, closed, 1, 0), closed, 0, "claimed", 2102, 2390},
-		{at(1900, closed, 2, 50), closed, 0, "disputed", 2151, 2390},
-		{at(1900, closed, 2, 50), second, 0, "saved", 3902, 4190},
+		{at(5, ledger.Epoch{}, 0, 0), open, 0, "saved", 2102, 2440},
+		{at(1800, closed, 0, 0), closed, 0, "saved", 2102, 2440},
+		{at(1801, closed, 1, 0), closed, 0, "claimed", 2102, 2440},
+		{at(1900, closed, 2, 50), closed, 0, "disputed", 2151, 2440},
+		{at(1900, closed, 2, 50), second, 0, "saved", 3902, 4240},
 		{short, second, 0, "saved", 2403, 1800 + 2*shortPromise},
-		{at(3000, closed, 0, 0), closed, 0, "saved overdue", 0, 2390},
-		{at(2010, closed, 0, 0), closed, 0, "saved", 0, 2390},
-		{at(2350, closed, 1, 0), closed, 0, "claimed", 2651, 2390},
-		{at(2389, closed, 2, 50), closed, 0, "disputed", 2390, 2390},
-		{at(2390, closed, 2, 50), closed, 0, "disputed overdue", 0, 2390},
-		{at(2390, closed, 1, 100), closed, 0, "claimed overdue", 2591, 2390},
-		{at(3599, closed, 0, 0), second, 0, "saved", 4202, 4190},
-		{at(3600, closed, 0, 0), second, 0, "saved overdue", 0, 4190},
-		{held, second, 0, "saved overdue", 0, 4191},
-		{at(2200, ledger.Epoch{}, 0, 0), confirmed, 0, "confirmed", 0, 2390},
-		{at(2390, ledger.Epoch{}, 0, 0), confirmed, 0, "confirmed overdue", 0, 2390},
-		{at(2101, ledger.Epoch{}, 0, 0), confirmed, 0, "confirmed", 2102, 2390},
+		{at(3000, closed, 0, 0), closed, 0, "saved overdue", 0, 2440},
+		{at(2010, closed, 0, 0), closed, 0, "saved", 0, 2440},
+		{at(2350, closed, 1, 0), closed, 0, "claimed", 2651, 2440},
+		{at(2439, closed, 2, 50), closed, 0, "disputed", 2440, 2440},
+		{at(2440, closed, 2, 50), closed, 0, "disputed overdue", 0, 2440},
+		{at(2440, closed, 1, 100), closed, 0, "claimed overdue", 2641, 2440},
+		{at(3599, closed, 0, 0), second, 0, "saved", 4202, 4240},
+		{at(3600, closed, 0, 0), second, 0, "saved overdue", 0, 4240},
+		{held, second, 0, "saved overdue", 0, 4241},
+		{at(2200, ledger.Epoch{}, 0, 0), confirmed, 0, "confirmed", 0, 2440},
+		{at(2440, ledger.Epoch{}, 0, 0), confirmed, 0, "confirmed overdue", 0, 2440},
+		{at(2101, ledger.Epoch{}, 0, 0), confirmed, 0, "confirmed", 2102, 2440},
 		{at(2102, ledger.Epoch{}, 0, 0), confirmed, abi.Accepted, "paid", 0, 0},
 		{at(2102, ledger.Epoch{}, 0, 0), confirmed, abi.Overdraft, "rejectedoverdraft", 0, 0},
 	} {
