@@ -16,7 +16,7 @@ import (
 
 // ReadPart returns a part, packed, or false if this replica lacks it. It serves the
 // manifest, the kept states, and the inboxes of the open epoch and of the one before.
-// A part of a state is read from the disk, and so may never come. The others are in
+// A part of a later state than the first is read from the disk, and so may never come. The others are in
 // memory. None takes a lock that a block needs for longer than a few hashes.
 func (r *Replica) ReadPart(id parts.ID) (packed []byte, ok bool) {
 	switch {
@@ -24,6 +24,9 @@ func (r *Replica) ReadPart(id parts.ID) (packed []byte, ok bool) {
 		return r.state.inboxes.Get(id)
 	case id == parts.ManifestOf(r.chain):
 		return r.manifest, true
+	}
+	if packed, ok := r.first.get(id); ok {
+		return packed, true
 	}
 	return r.states.store.Get(id)
 }

@@ -88,8 +88,8 @@ type Replica struct {
 	program   trace.Program
 	blockTime time.Duration
 	replicas  int
-	start     chain.StateRoot // the root of Kestrel's first state
-	manifest  []byte          // A validator fetches this as a part.
+	first     firstState
+	manifest  []byte // A validator fetches this as a part.
 	genesis   genesisCopies
 
 	log     *slog.Logger
@@ -178,6 +178,9 @@ func run(ctx context.Context, cfg Config, h environment, log *slog.Logger) (err 
 	if err != nil {
 		return daemon.BadKey("data_dir", "%v; name a directory that this replica may write to, and run the release that wrote it", err)
 	}
+	if r.state.ledger.RecordedEpoch() == 0 {
+		r.keepFirstState(g)
+	}
 	r.states = newKeptStates(r, store)
 	r.states.update() // before a peer can ask
 
@@ -212,7 +215,7 @@ func (r *Replica) newLedger(g *genesis.Genesis) (*ledger.Ledger, error) {
 		return nil, err
 	}
 	r.chain, r.name, r.constants, r.blockTime = g.ID(), g.Name, g.Constants, time.Duration(g.Constants.BlockTime)
-	r.program, r.authority, r.start = g.Program, g.Authority, g.Start
+	r.program, r.authority = g.Program, g.Authority
 	r.manifest = g.Manifest()
 	return ledger.New(g, judge.Check)
 }

@@ -84,9 +84,8 @@ func (k *keptStates) update() []partstore.State {
 	if ahead := k.ahead.Load(); ahead != nil && lastRecorded(*ahead) > lastRecorded(states) {
 		states = *ahead
 	}
-	if lastRecorded(states) == 0 {
-		// A validator's own genesis may be damaged, and its accounts are six times the size of this state.
-		states = slices.Insert(states, 0, partstore.State{Root: k.replica.start})
+	if lastRecorded(states) > 0 {
+		k.replica.first.drop()
 	}
 	k.store.Keep(states)
 	return states

@@ -16,11 +16,9 @@ type Config struct {
 	Authority string `toml:"authority" placeholder:"ADDRESS" help:"The key that vouches for the replicas, as in genesis.json."`
 
 	DataDir string `toml:"data_dir" type:"path" placeholder:"DIR" help:"Where it keeps states, inboxes and histories. All of it can be fetched or computed again."`
-	Genesis string `toml:"genesis,omitempty" type:"path" placeholder:"DIR" help:"The chain's genesis. It is read only during the first epoch, to make the first state."`
 
 	Listen    string   `toml:"listen" default:"127.0.0.1:7601" help:"The address of its status and metrics."`
-	SeatPorts []string `toml:"seat_ports,omitempty" placeholder:"ADDR" help:"The replicas' ports for seats, which are all that it dials."`
-	Replicas  []string `toml:"replicas,omitempty" placeholder:"ADDR" help:"The replicas' public ports. Without seat_ports, it dials 300 above each."`
+	SeatPorts []string `toml:"seat_ports" placeholder:"ADDR" help:"The replicas' ports for seats, which are all that it dials."`
 
 	Cores     int `toml:"cores,omitempty" help:"How many cores to use; 0 means all."`
 	MemoryMiB int `toml:"memory_mib,omitempty" name:"memory-mib" default:"1900" help:"The memory within which it tries to stay."`
@@ -33,45 +31,30 @@ type Config struct {
 func (c Config) seat() (s seat.Config, err error) {
 	switch {
 	case c.Key == "":
-		return s, daemon.BadKey("key", "is not set; name the file that holds its seat's key, or run kestrel provider without a key to watch")
+		return s, daemon.BadKey("key", "is not set; name the file that holds its seat's key, or run kestrel watcher, which needs none")
 	case s.Chain.UnmarshalText([]byte(c.Chain)) != nil:
 		return s, daemon.BadKey("chain", "is not 64 hexadecimal digits; copy it from genesis.json")
 	case s.Authority.UnmarshalText([]byte(c.Authority)) != nil:
 		return s, daemon.BadKey("authority", "is not an address; copy it from genesis.json")
 	case c.DataDir == "":
 		return s, daemon.BadKey("data_dir", "is not set; name a directory of this validator's own, with 4 GiB free")
+	case len(c.SeatPorts) == 0:
+		return s, daemon.BadKey("seat_ports", "is empty; list the address of every replica's port for seats, which is usually %d above its public one", seat.PortOffset)
 	case c.Cores < 0:
 		return s, daemon.BadKey("cores", "is negative; give a number of cores, or 0 for all")
 	case c.MemoryMiB < 0:
 		return s, daemon.BadKey("memory_mib", "is negative; give a number of MiB, or 0 for no limit")
 	}
-	s.Ports, err = c.seatPorts()
-	if err != nil {
-		return s, err
+	// A mistake here would otherwise look like replicas that never answer.
+	for _, address := range c.SeatPorts {
+		if _, _, err := net.SplitHostPort(address); err != nil || strings.ContainsAny(address, "/ ") {
+			return s, daemon.BadKey("seat_ports", "%q is not an address; write each as host:port", address)
+		}
 	}
+	s.Ports = c.SeatPorts
 	s.Secret, err = client.ReadKey(c.Key)
 	if err != nil {
 		return s, daemon.BadKey("key", "%v; name the file, of mode 600, that holds its seat's key", err)
 	}
 	return s, nil
-}
-
-// seatPorts catches what would otherwise look like replicas that never answer.
-func (c Config) seatPorts() ([]string, error) {
-	for _, address := range c.SeatPorts {
-		if _, _, err := net.SplitHostPort(address); err != nil || strings.ContainsAny(address, "/ ") {
-			return nil, daemon.BadKey("seat_ports", "%q is not an address; write each as host:port", address)
-		}
-	}
-	switch {
-	case len(c.SeatPorts) > 0:
-		return c.SeatPorts, nil
-	case len(c.Replicas) == 0:
-		return nil, daemon.BadKey("seat_ports", "is empty; list the address of every replica's port for seats")
-	}
-	ports, err := seat.DefaultPorts(c.Replicas)
-	if err != nil {
-		return nil, daemon.BadKey("replicas", "%v; write each as host:port", err)
-	}
-	return ports, nil
 }

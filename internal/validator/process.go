@@ -10,9 +10,7 @@ import (
 	"runtime/debug"
 
 	"github.com/kestrel-bridge/kestrel/api"
-	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
-	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/sys/cache"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
@@ -27,22 +25,7 @@ func Open(c Config, log *slog.Logger) (*Validator, error) {
 	if c.Cores > 0 {
 		cores = min(c.Cores, runtime.NumCPU())
 	}
-	return New(Options{Seat: seat, Disk: Dirs(c.DataDir, c.Genesis), Cores: cores, Log: log}), nil
-}
-
-// Dirs is the Disk of a data directory and a genesis, which may be "".
-func Dirs(data, genesis string) Disk { return dirs{cache.Dir(data), genesis} }
-
-type dirs struct {
-	cache.Dir
-	genesis string
-}
-
-func (d dirs) Genesis() (*genesis.Genesis, error) {
-	if d.genesis == "" {
-		return nil, errors.New("the settings name none")
-	}
-	return genesisdir.Read(d.genesis)
+	return New(Options{Seat: seat, Disk: cache.Dir(c.DataDir), Cores: cores, Log: log}), nil
 }
 
 // LimitProcess keeps this process to some cores, and its garbage collector to

@@ -1,7 +1,6 @@
 package validator_test
 
 import (
-	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -12,7 +11,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/lab/sparring"
-	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/sys/cache"
 	"github.com/kestrel-bridge/kestrel/internal/validator"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
@@ -243,38 +241,6 @@ func TestFollowsHeadsThatJump(t *testing.T) {
 				w.win()
 				w.must(p.Stop())
 				w.holds(dir, "4.state", "5.history", "5.inbox", "5.state")
-			})
-		})
-	}
-}
-
-// withGenesis is a disk whose genesis is some other.
-type withGenesis struct {
-	validator.Disk
-	read func() (*genesis.Genesis, error)
-}
-
-func (d withGenesis) Genesis() (*genesis.Genesis, error) { return d.read() }
-
-func TestADamagedGenesisEndsNoDefence(t *testing.T) {
-	for name, read := range map[string]func(*world) (*genesis.Genesis, error){
-		"unreadable": func(*world) (*genesis.Genesis, error) { return nil, errors.New("a bit has flipped") },
-		"of another chain": func(w *world) (*genesis.Genesis, error) {
-			other := *w.genesis
-			other.Accounts = other.Accounts[1:]
-			return &other, nil
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			play(t, func(w *world) {
-				first := w.state
-				o, _ := w.options()
-				o.Disk = withGenesis{o.Disk, func() (*genesis.Genesis, error) { return read(w) }}
-				w.start(o)
-				w.closeEpoch()
-				w.Supply(first)
-				w.lieEverywhere()
-				w.win()
 			})
 		})
 	}

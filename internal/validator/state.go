@@ -2,8 +2,6 @@ package validator
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -59,44 +57,28 @@ func (v *Validator) findState(ctx context.Context, epoch uint64, root chain.Stat
 	if len(saved) == 0 && len(older) == 0 && epoch > 0 {
 		saved = v.readParts(ctx, epoch-1)
 	}
-
-	type result struct {
-		state *machine.State
-		from  string
-		err   error
+	downloaded, got := false, map[parts.ID][]byte{}
+	index, err := v.downloads.State(ctx, root, func(id parts.ID) []byte {
+		if data := saved[id]; data != nil {
+			return data
+		}
+		downloaded = true
+		return partOf(older, id)
+	}, got)
+	if err != nil {
+		return nil, err
 	}
-	results := make(chan result, 2)
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		s, from, err := v.assemble(ctx, root, saved, older)
-		results <- result{s, from, err}
-	}()
-	// The replicas cannot make the first state, and have it only once some validator has supplied it.
-	if epoch == 0 && saved[parts.IndexOf(root)] == nil {
-		go func() {
-			s, err := v.firstState(root)
-			if err != nil {
-				v.log.Warn("cannot use the genesis, so it waits for the replicas to supply the first state", "error", err)
-				return
-			}
-			results <- result{s, "genesis", nil}
-		}()
+	assembled, err := machine.Assemble(index, func(id parts.ID) []byte { return got[id] })
+	if err != nil {
+		return nil, err
 	}
-
-	r := <-results
-	if r.err != nil {
-		return nil, r.err
-	}
-	found := newState(r.state)
-	if r.from != fromDisk {
+	found := newState(assembled)
+	if downloaded {
 		v.file(epoch, stateFile).Save(found.records)
 	}
-	v.log.Info("has the recorded state", "epoch", epoch, "from", r.from, "took", since(began))
+	v.log.Info("has the recorded state", "epoch", epoch, "downloaded", downloaded, "took", since(began))
 	return found, nil
 }
-
-const fromDisk = "disk"
 
 // readParts returns the parts that the disk holds of the state after an epoch, all checked.
 func (v *Validator) readParts(ctx context.Context, epoch uint64) map[parts.ID][]byte {
@@ -114,23 +96,6 @@ func (v *Validator) readParts(ctx context.Context, epoch uint64) map[parts.ID][]
 	return saved
 }
 
-// assemble downloads the parts that are neither saved nor in an older state.
-func (v *Validator) assemble(ctx context.Context, root chain.StateRoot, saved map[parts.ID][]byte, older map[uint64]*state) (_ *machine.State, from string, _ error) {
-	from, got := fromDisk, map[parts.ID][]byte{}
-	index, err := v.downloads.State(ctx, root, func(id parts.ID) []byte {
-		if data := saved[id]; data != nil {
-			return data
-		}
-		from = "replicas"
-		return partOf(older, id)
-	}, got)
-	if err != nil {
-		return nil, "", err
-	}
-	s, err := machine.Assemble(index, func(id parts.ID) []byte { return got[id] })
-	return s, from, err
-}
-
 // partOf returns nil unless one of the states has the part.
 func partOf(states map[uint64]*state, id parts.ID) []byte {
 	for _, s := range states {
@@ -139,20 +104,4 @@ func partOf(states map[uint64]*state, id parts.ID) []byte {
 		}
 	}
 	return nil
-}
-
-// firstState makes the state before the first epoch from the genesis. It may never return.
-func (v *Validator) firstState(root chain.StateRoot) (*machine.State, error) {
-	g, err := v.options.Disk.Genesis()
-	if err != nil {
-		return nil, err
-	}
-	s, _, err := machine.Genesis(g.Guest, g.Balances())
-	if err != nil {
-		return nil, fmt.Errorf("loading the guest: %w", err)
-	}
-	if s.Root() != root {
-		return nil, errors.New("its guest and accounts do not give this chain's first state")
-	}
-	return s, nil
 }

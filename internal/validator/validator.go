@@ -35,16 +35,9 @@ import (
 // but through Seat.Dial, Disk and Log.
 type Options struct {
 	Seat  seat.Config // Its Oracle and its Log are the validator's own.
-	Disk  Disk
+	Disk  cache.Disk
 	Cores int          // There is at least one.
 	Log   *slog.Logger // It must never block, as package daemon's does not.
-}
-
-// Disk is every way in which a validator reaches its disk. Any call may hang for ever.
-type Disk interface {
-	cache.Disk
-	// Genesis reads the whole genesis, from which the state before the first epoch is made.
-	Genesis() (*genesis.Genesis, error)
 }
 
 // Validator defends the true history with one seat. Its methods are safe for concurrent use.
@@ -101,7 +94,7 @@ func (v *Validator) Run(ctx context.Context) error {
 }
 
 // fetchManifest gets the constants and the program. The chain's id is their hash, so they
-// are one more part, and a genesis that is damaged or on a disk that hangs does not matter.
+// are one more part, and a validator needs no genesis of its own.
 func (v *Validator) fetchManifest(ctx context.Context) (manifest *genesis.Genesis, err error) {
 	err = v.downloads.Parts(ctx, []parts.ID{parts.ManifestOf(v.options.Seat.Chain)}, func(_ parts.ID, text []byte) (err error) {
 		manifest, err = genesis.ParseManifest(text)

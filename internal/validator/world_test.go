@@ -98,6 +98,7 @@ func newWorld(t *testing.T, changes ...func(*chain.Constants)) *world {
 	w.must(g.Finalize())
 	w.Ledger, err = sparring.New(g)
 	w.must(err)
+	w.Supply(w.state)
 	w.Before = w.step
 	return w
 }
@@ -137,19 +138,11 @@ func (w *world) must(err error) {
 
 func (w *world) key(a chain.Account) chain.Key { return chain.KeyOf(w.secrets[a]) }
 
-// disk is a directory, and a genesis in memory.
-type disk struct {
-	cache.Dir
-	genesis *genesis.Genesis
-}
-
-func (d disk) Genesis() (*genesis.Genesis, error) { return d.genesis, nil }
-
 // options are those of validator 0, on an empty disk.
 func (w *world) options() (_ validator.Options, dataDir string) {
 	dataDir = w.TempDir()
 	return validator.Options{
-		Seat: w.Seat(w.secrets[0]), Disk: disk{cache.Dir(dataDir), w.genesis}, Cores: 2,
+		Seat: w.Seat(w.secrets[0]), Disk: cache.Dir(dataDir), Cores: 2,
 		Log: slog.New(slog.NewTextHandler(w.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
 	}, dataDir
 }

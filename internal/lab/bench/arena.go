@@ -21,6 +21,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/sparring"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/sys/cache"
 	"github.com/kestrel-bridge/kestrel/internal/validator"
 	"github.com/kestrel-bridge/kestrel/internal/vm/history"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
@@ -67,7 +68,7 @@ func newArena(ctx context.Context, d Defence, dir string) (*arena, error) {
 	}
 	a.ledger.Supply(epoch.Start)
 	a.options = validator.Options{
-		Seat: a.ledger.Seat(honestSecret), Disk: validator.Dirs(a.dataDir, ""), Cores: d.Cores,
+		Seat: a.ledger.Seat(honestSecret), Disk: cache.Dir(a.dataDir), Cores: d.Cores,
 		Log: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError})),
 	}
 	if epoch.Inbox, err = a.fill(epoch.Inbox); err != nil {

@@ -200,7 +200,7 @@ func (w *writer) writeReplica(i int, credentials consensus.Credentials) {
 func (w *writer) writeValidator(i int) {
 	replicas, validators := w.cluster.Replicas, w.cluster.Validators
 	n := validators[i]
-	config := validator.Config{Genesis: GenesisDir, DataDir: dataDir, Listen: listenAddr(n.API)}
+	config := validator.Config{DataDir: dataDir, Listen: listenAddr(n.API)}
 	config.Public = w.public()
 	config.Chain, config.Authority = w.genesis.ID().String(), w.genesis.Authority.String()
 	for j := range replicas {

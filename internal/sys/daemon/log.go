@@ -38,9 +38,8 @@ type Logging struct {
 // If out still hangs when the daemon has stopped, Logged ends the process. The
 // caller would hang in printing the error, and nothing would restart the daemon.
 func (l Logging) Logged(out io.Writer, daemon func(*slog.Logger) error) error {
-	queue := new(logQueue)
+	queue := l.queue(out)
 	log := l.logger(queue)
-	queue.out, queue.direct = out, l.logger(out)
 	slog.SetDefault(log)
 
 	// Left alone, either signal would end the process without a word.
@@ -59,6 +58,11 @@ func (l Logging) Logged(out io.Writer, daemon func(*slog.Logger) error) error {
 	}
 	return err
 }
+
+// To returns the log that Logged would, for a daemon that shares its process.
+func (l Logging) To(out io.Writer) *slog.Logger { return l.logger(l.queue(out)) }
+
+func (l Logging) queue(out io.Writer) *logQueue { return &logQueue{out: out, direct: l.logger(out)} }
 
 func exitStatus(err error) int {
 	if err != nil {

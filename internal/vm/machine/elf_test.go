@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
+	"github.com/kestrel-bridge/kestrel/internal/vm/image"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
@@ -46,7 +47,7 @@ func TestLoadSaysWhatIsWrong(t *testing.T) {
 		{machine.BuildELF(0x10002, text), "entry point"},
 		{machine.BuildELF(0x20000, text, segment(0x20000, elf.PF_W)), "entry point"},
 	} {
-		if _, _, err := machine.Load(test.file); !errors.Is(err, machine.ErrELF) || !strings.Contains(err.Error(), test.want) {
+		if _, _, err := machine.Load(test.file); !errors.Is(err, image.ErrELF) || !strings.Contains(err.Error(), test.want) {
 			t.Errorf("got %v, want an error with %q", err, test.want)
 		}
 	}
@@ -57,7 +58,7 @@ func TestGenesisKeepsTheTablesClear(t *testing.T) {
 	if _, _, err := machine.Load(file); err != nil {
 		t.Fatalf("a bare program may use all of memory: %v", err)
 	}
-	if _, _, err := machine.Genesis(file, nil); !errors.Is(err, machine.ErrELF) {
+	if _, _, err := machine.Genesis(file, nil); !errors.Is(err, image.ErrELF) {
 		t.Fatalf("a guest that overlaps the balances gave %v", err)
 	}
 	if _, _, err := machine.Genesis(guest.ELF(), make([]uint64, abi.MaxAccounts+1)); err == nil {

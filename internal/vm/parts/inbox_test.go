@@ -76,7 +76,7 @@ func TestOnlyIDsThatCouldNameAPartAreRead(t *testing.T) {
 		{Kind: parts.OfInbox, Messages: 4, First: 4}:                                false,
 		{Kind: parts.OfInbox, Messages: 1<<trace.InboxHeight + 1}:                   false,
 		{Kind: parts.OfIndex, Epoch: 1}:                                             false,
-		{Kind: parts.OfManifest + 1}:                                                   false,
+		{Kind: parts.OfManifest + 1}:                                                false,
 	} {
 		var w wire.Writer
 		id.Write(&w)

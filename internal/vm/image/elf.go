@@ -1,9 +1,8 @@
-package machine
+package image
 
 import (
 	"bytes"
 	"debug/elf"
-	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -11,45 +10,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 )
 
-// ErrELF is the error for a file that the machine cannot load.
-var ErrELF = errors.New("not an ELF file that fits the machine")
-
-const stackPointer = 2
-
-// Load is the state in which a bare RV64IM program starts: its segments in
-// memory, sp at the end of memory, and everything else zero.
-func Load(file []byte) (*State, trace.Program, error) { return load(file, abi.MemoryEnd) }
-
-// Genesis is the first state of a chain: its guest, loaded, and a balance for
-// each account.
-func Genesis(file []byte, balances []uint64) (*State, trace.Program, error) {
-	if len(balances) > abi.MaxAccounts {
-		return nil, trace.Program{}, fmt.Errorf("%d accounts, but the machine holds %d", len(balances), abi.MaxAccounts)
-	}
-	s, program, err := load(file, abi.Balances)
-	if err != nil {
-		return nil, trace.Program{}, err
-	}
-	table := make([]byte, 0, 8*len(balances))
-	for _, balance := range balances {
-		table = binary.LittleEndian.AppendUint64(table, balance)
-	}
-	s.Write(abi.Balances, table)
-	return s, program, nil
-}
-
-// load loads a program whose image must end at or below limit.
-func load(file []byte, limit uint64) (*State, trace.Program, error) {
-	s := new(State)
-	s.registers[stackPointer] = abi.MemoryEnd
-	program, err := s.loadImage(file, limit)
-	if err != nil {
-		return nil, trace.Program{}, fmt.Errorf("%w: %w", ErrELF, err)
-	}
-	return s, program, nil
-}
-
-func (s *State) loadImage(file []byte, limit uint64) (program trace.Program, err error) {
+// readELF fills in the segments.
+func (m *Image) readELF(file []byte, limit uint64) (program trace.Program, err error) {
 	f, err := elf.NewFile(bytes.NewReader(file))
 	if err != nil {
 		return program, err
@@ -62,7 +24,7 @@ func (s *State) loadImage(file []byte, limit uint64) (program trace.Program, err
 		return program, err
 	}
 	for _, p := range segments {
-		s.Write(p.Vaddr, file[p.Off:p.Off+p.Filesz])
+		m.Segments = append(m.Segments, Segment{p.Vaddr, file[p.Off : p.Off+p.Filesz]})
 	}
 	program.Entry = f.Entry
 	if program.DataStart, err = dataStart(f, segments); err != nil {

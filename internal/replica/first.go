@@ -1,0 +1,44 @@
+package replica
+
+import (
+	"sync/atomic"
+
+	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/vm/image"
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
+)
+
+// firstState holds the parts of the state before the first epoch, packed, until a later
+// state is recorded. Each replica makes them from its genesis. If a validator had to supply
+// them, the first epoch would be lost whenever the honest one could not read its own.
+type firstState struct {
+	packed atomic.Pointer[map[parts.ID][]byte]
+}
+
+// keepFirstState only warns of a genesis that contradicts itself, since the ledger's own money does not depend on it.
+func (r *Replica) keepFirstState(g *genesis.Genesis) {
+	m, err := image.Genesis(g.Guest, g.Balances())
+	if err != nil {
+		r.log.Warn("cannot make the first state", "error", err)
+		return
+	}
+	root, all := m.Parts()
+	if root != g.Start {
+		r.log.Warn("the guest and the accounts do not give the first state", "start", g.Start, "root", root)
+		return
+	}
+	for id, data := range all {
+		all[id] = partclient.Pack(id, data)
+	}
+	r.first.packed.Store(&all)
+}
+
+func (f *firstState) get(id parts.ID) (packed []byte, ok bool) {
+	if all := f.packed.Load(); all != nil {
+		packed, ok = (*all)[id]
+	}
+	return packed, ok
+}
+
+func (f *firstState) drop() { f.packed.Store(nil) }

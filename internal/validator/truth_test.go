@@ -1,0 +1,136 @@
+package validator
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest"
+	"github.com/kestrel-bridge/kestrel/internal/access/seat"
+	"github.com/kestrel-bridge/kestrel/internal/sys/cache"
+	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
+	"github.com/kestrel-bridge/kestrel/internal/vm/history"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
+)
+
+const smallBits, nowhere = 12, 1 << 12
+
+// faulty is a history that is wrong in one way.
+type faulty struct {
+	*history.History
+	witnessAt, spanAt uint64
+	end               *machine.State
+}
+
+func (f faulty) Witness(at uint64) []byte {
+	if at == f.witnessAt {
+		at ^= 1
+	}
+	return f.History.Witness(at)
+}
+
+func (f faulty) Span(start uint64, height int) chain.Span {
+	if start == f.spanAt && height == 8 {
+		return chain.Span{1}
+	}
+	return f.History.Span(start, height)
+}
+
+func (f faulty) End() *machine.State { return f.end }
+
+func (f faulty) truth() *truth {
+	return newTruth(chain.Constants{TraceBits: smallBits, SplitLevels: 2}, chain.Inbox{Epoch: 1}, f)
+}
+
+func smallHistory(t *testing.T) (*history.History, *machine.State) {
+	start, program, err := machine.Genesis(guest.ELF(), []uint64{1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	h, err := history.New(start, program, history.Options{Bits: smallBits})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(h.Close)
+	h.CloseInbox()
+	return h, start
+}
+
+// idle returns a validator that is connected to nothing.
+func idle(t *testing.T) *Validator {
+	secret := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	v := New(Options{Seat: seat.Config{Secret: secret}, Disk: cache.Dir(t.TempDir()), Cores: 1, Log: slog.New(slog.DiscardHandler)})
+	t.Cleanup(func() { v.cache.Flush() })
+	return v
+}
+
+func TestRehearsalFindsAHistoryThatCannotBeProved(t *testing.T) {
+	h, start := smallHistory(t)
+	for name, f := range map[string]faulty{
+		"sound":         {h, nowhere, nowhere, h.End()},
+		"first step":    {h, 0, nowhere, h.End()},
+		"halt":          {h, h.HaltLeaf(), nowhere, h.End()},
+		"last seal":     {h, 1<<smallBits - 1, nowhere, h.End()},
+		"a midpoint":    {h, nowhere, 256, h.End()},
+		"the end state": {h, nowhere, nowhere, start},
+	} {
+		err := f.truth().rehearse(2)
+		if _, unprovable := errors.AsType[*UnprovableError](err); unprovable != (name != "sound") {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+func TestAWrongAnswerIsNotSentAndItsHistoryIsComputedAfreshOnce(t *testing.T) {
+	h, _ := smallHistory(t)
+	v, wrong := idle(t), faulty{h, 3000, nowhere, h.End()}.truth()
+	leaf := strategy.Descend(wrong.backing.Nodes[0], h, 3000, 0)
+	if move := v.play(t.Context(), wrong, chain.NameOf(chain.Prove{Node: leaf})); move != nil || len(v.doubts) != 1 {
+		t.Fatalf("it answered %v, with %d doubts", move, len(v.doubts))
+	}
+	doubt, f := <-v.doubts, newFollower(t.Context(), v, nil, nil)
+	f.executed(wrong, false)
+	if err := f.distrust(doubt); err != nil || f.truth != nil || len(f.states) > 0 {
+		t.Errorf("at the first doubt it kept the history, or gave up: %v", err)
+	}
+	if err := f.distrust(doubt); !errors.Is(err, doubt) {
+		t.Errorf("at the second doubt it went on: %v", err)
+	}
+}
+
+func TestExecutionWaitsUntilATurnOfQuestionsIsOver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const blockTime, roundTrip, roundTrips = 2 * time.Second, 100 * time.Millisecond, 7
+		h, _ := smallHistory(t)
+		v, sound := idle(t), faulty{h, nowhere, nowhere, h.End()}.truth()
+		yielded := func() time.Duration {
+			began := time.Now()
+			v.yield(context.Background(), blockTime)
+			return time.Since(began)
+		}
+		if took := yielded(); took > 0 {
+			t.Errorf("with no questions it waited %s", took)
+		}
+		go func() {
+			for range roundTrips {
+				time.Sleep(roundTrip)
+				v.play(t.Context(), sound, chain.NameOf(chain.Split{Node: sound.backing.Nodes[0]}))
+			}
+		}()
+		time.Sleep(roundTrip + 1)
+		if took := yielded(); took < (roundTrips-1)*roundTrip || took > (roundTrips+1)*roundTrip {
+			t.Errorf("through a turn it waited %s", took)
+		}
+	})
+}
+
+func TestTheTimedLoopRunsToItsEnd(t *testing.T) {
+	if _, steps, err := timedLoop(12).Execute(t.Context()); err != nil || steps != 63<<6 {
+		t.Errorf("it ran %d steps: %v", steps, err)
+	}
+}
