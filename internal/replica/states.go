@@ -275,7 +275,7 @@ func (k *keptStates) poll(ctx context.Context) {
 	for wait.For(ctx, k.replica.blockTime/2) {
 		var held uint64
 		view, _ := k.replica.member.View()
-		if states := k.update(); view.Leading && states[len(states)-1].Epoch > lastRecorded(states) {
+		if states := k.update(); view.Leading && len(states) > 0 && states[len(states)-1].Epoch > lastRecorded(states) {
 			held = k.askWhoHolds(ctx)
 		}
 		k.held.Store(held)

@@ -50,7 +50,7 @@ func New(g *genesis.Genesis) (*Ledger, error) {
 		manifest: g.Manifest(), rules: rules, pool: instant.New[chain.Name](),
 		pooled: map[chain.Name]bool{}, parts: map[parts.ID][]byte{},
 	}
-	return l, l.ports.open(g)
+	return l, l.open(g)
 }
 
 // Offer puts a move in the pool as if the sender had signed it.

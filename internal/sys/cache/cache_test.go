@@ -22,9 +22,9 @@ func read(t *testing.T, f *File) (all []string) {
 	return all
 }
 
-func write(t *testing.T, d Disk, name string, records ...string) {
+func write(t *testing.T, d Disk, records ...string) {
 	c := open(d)
-	f := c.File(name)
+	f := c.File("f")
 	for _, record := range records {
 		f.Append([]byte(record))
 	}
@@ -36,7 +36,7 @@ func write(t *testing.T, d Disk, name string, records ...string) {
 func TestDamageAnywhereLeavesThePrefixBeforeItAndIsMendedByAppending(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		dir, records := t.TempDir(), []string{"one", "", "three", "four"}
-		write(t, Dir(dir), "f", records...)
+		write(t, Dir(dir), records...)
 		path := filepath.Join(dir, "f")
 		good, _ := os.ReadFile(path)
 		for at := range good {
@@ -66,7 +66,7 @@ func TestDamageAnywhereLeavesThePrefixBeforeItAndIsMendedByAppending(t *testing.
 
 func TestAFileIsGoodOnlyUnderItsOwnNameAndOwner(t *testing.T) {
 	dir := Dir(t.TempDir())
-	write(t, dir, "f", "one")
+	write(t, dir, "one")
 	if got := read(t, Open(dir, "another", slog.New(slog.DiscardHandler)).File("f")); got != nil {
 		t.Errorf("another owner read %q", got)
 	}
@@ -81,7 +81,7 @@ func TestAFileIsGoodOnlyUnderItsOwnNameAndOwner(t *testing.T) {
 func TestAFileThatIsPrunedIsNotReadEvenIfTheDiskKeepsIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := &slow{Dir: Dir(t.TempDir()), remove: time.Hour}
-		write(t, d.Dir, "f", "one")
+		write(t, d.Dir, "one")
 		c := open(d)
 		synctest.Wait()
 		c.Prune(func(string) bool { return true })
@@ -122,7 +122,7 @@ func (s *slow) Remove(name string) error {
 
 func TestAReaderWaitsOnlyForADiskThatKeepsUp(t *testing.T) {
 	dir := Dir(t.TempDir())
-	write(t, dir, "f", slices.Repeat([]string{strings.Repeat("x", readSize-8)}, 40)...)
+	write(t, dir, slices.Repeat([]string{strings.Repeat("x", readSize-8)}, 40)...)
 	for name, row := range map[string]struct {
 		list, read time.Duration
 		whole      bool
