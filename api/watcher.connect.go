@@ -50,11 +50,11 @@ type WatcherClient interface {
 	// the newest block.
 	Balance(context.Context, *BalanceRequest) (*BalanceResponse, error)
 	// Verdict says what Kestrel made of a message, within a block of its saving.
-	// It fails with "not_found" if this watcher did not execute that epoch and
-	// is not going to.
+	// It fails with "not_found" if the epoch was already old when this watcher
+	// started, or if it has lost its disk since.
 	Verdict(context.Context, *MessageID) (*VerdictResponse, error)
-	// Page proves a page of an outbox: of the last confirmed epoch, or of an
-	// older one that is not paid in full. Otherwise it fails with "not_found".
+	// Page proves a page of the last confirmed epoch's outbox. Every older one is
+	// paid. Otherwise it fails with "not_found".
 	Page(context.Context, *PageRequest) (*PageResponse, error)
 }
 
@@ -148,11 +148,11 @@ type WatcherHandler interface {
 	// the newest block.
 	Balance(context.Context, *BalanceRequest) (*BalanceResponse, error)
 	// Verdict says what Kestrel made of a message, within a block of its saving.
-	// It fails with "not_found" if this watcher did not execute that epoch and
-	// is not going to.
+	// It fails with "not_found" if the epoch was already old when this watcher
+	// started, or if it has lost its disk since.
 	Verdict(context.Context, *MessageID) (*VerdictResponse, error)
-	// Page proves a page of an outbox: of the last confirmed epoch, or of an
-	// older one that is not paid in full. Otherwise it fails with "not_found".
+	// Page proves a page of the last confirmed epoch's outbox. Every older one is
+	// paid. Otherwise it fails with "not_found".
 	Page(context.Context, *PageRequest) (*PageResponse, error)
 }
 

@@ -77,7 +77,8 @@ type WatcherStatus struct {
 	// The ticks that a lie would still have to gain to be confirmed. Until the
 	// true history is known, every claim counts as a lie.
 	TicksLeft uint64 `protobuf:"varint,10,opt,name=ticks_left,json=ticksLeft,proto3" json:"ticks_left,omitempty"`
-	// Set once the ledger has confirmed a false claim.
+	// Set once the ledger has confirmed a false claim, and while a watcher finds
+	// that Kestrel owes more than the escrow holds.
 	Alarm string `protobuf:"bytes,11,opt,name=alarm,proto3" json:"alarm,omitempty"`
 	// The moves that are owed now, and how many of them are on offer to the leader.
 	MovesDue      uint32 `protobuf:"varint,12,opt,name=moves_due,json=movesDue,proto3" json:"moves_due,omitempty"`
@@ -339,8 +340,7 @@ type BalanceResponse struct {
 	// In Kestrel, at the end of this epoch. Later messages are not counted.
 	Balance uint64 `protobuf:"varint,1,opt,name=balance,proto3" json:"balance,omitempty"`
 	Epoch   uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// Left out unless it was asked for, and the watcher has executed that far. A
-	// validator that is busy with a dispute may not have.
+	// Left out unless it was asked for, and the watcher has executed that far.
 	Unconfirmed   *UnconfirmedBalance `protobuf:"bytes,3,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1,4 +1,4 @@
-# Prometheus alert rules for replicas, validators and providers. They assume the
+# Prometheus alert rules for replicas, validators, watchers and providers. They assume the
 # reference constants, and scrape jobs whose names start with "kestrel". docs/runbook.md
 # says what to do about each. Check them with:
 #
@@ -144,22 +144,39 @@ groups:
         annotations:
           summary: Two replicas or more count as lost disks. One more could lose blocks.
 
+  # A provider is a watcher too.
+  - name: kestrel-watcher
+    interval: 10s
+    rules:
+      - alert: LieWinning
+        expr: kestrel_watcher_lie_ahead == 1 or kestrel_watcher_false_confirmed == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} sees that a lie is winning or has won. Providers stop buying, and may not be repaid."
+
+      - alert: KestrelOwesTooMuch
+        expr: kestrel_watcher_uncovered_cents > 0
+        labels: {severity: page}
+        annotations:
+          summary: Kestrel owes more than the escrow holds, so its program has made money. Stop deposits.
+
+      - alert: WatcherNotReady
+        expr: kestrel_watcher_ready == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} gives no balances and raises no alarms. Its /readyz says why."
+
   - name: kestrel-provider
     interval: 10s
     rules:
-      - alert: ProviderAtRisk
-        expr: kestrel_provider_lie_ahead == 1 or kestrel_provider_false_confirmed == 1
-        labels: {severity: page}
-        annotations:
-          summary: A lie is winning or has won, so {{ $labels.instance }} has stopped buying, and may not be repaid.
-
       - alert: ProviderLostMoney
         expr: kestrel_provider_lost_cents_total > 0
         labels: {severity: page}
         annotations:
           summary: The escrow did not pay {{ $labels.instance }} for a withdrawal that it bought.
 
-      # A start executes up to three epochs, at up to half a minute each.
+      # A start executes up to two epochs, at up to half a minute each.
       - alert: ProviderNotBuying
         expr: kestrel_provider_buying == 0
         for: 5m

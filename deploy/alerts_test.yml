@@ -110,8 +110,8 @@ tests:
     input_series:
       - {series: 'kestrel_provider_buying{instance="starting"}', values: 0x3 1x16}
       - {series: 'kestrel_provider_buying{instance="stopped"}', values: 0x20}
-      - {series: 'kestrel_provider_lie_ahead{instance="stopped"}', values: 1x20}
-      - {series: 'kestrel_provider_false_confirmed{instance="stopped"}', values: 0x20}
+      - {series: 'kestrel_watcher_lie_ahead{instance="stopped"}', values: 1x20}
+      - {series: 'kestrel_watcher_false_confirmed{instance="stopped"}', values: 0x20}
       - {series: 'kestrel_provider_balance_cents{instance="starting"}', values: 0x3 5000x16}
       - {series: 'kestrel_provider_exposure_cents{instance="starting"}', values: 9000x20}
       - {series: 'kestrel_provider_balance_cents{instance="dry"}', values: 100x20}
@@ -121,7 +121,7 @@ tests:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 15m
         exp_samples:
-          - {labels: '{alertname="ProviderAtRisk", instance="stopped"}', value: 1}
+          - {labels: '{alertname="LieWinning", instance="stopped"}', value: 1}
           - {labels: '{alertname="ProviderNotBuying", instance="stopped"}', value: 1}
           - {labels: '{alertname="ProviderRunningDry", instance="dry"}', value: 1}
 
@@ -176,3 +176,17 @@ tests:
         exp_samples:
           - {labels: '{alertname="DiskHangs", instance="a"}', value: 1}
           - {labels: '{alertname="LogDropping", instance="b"}', value: 1}
+
+  - name: a watcher pages at once for a cent that the escrow does not cover, and may take some minutes to start
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_watcher_uncovered_cents{instance="sound"}', values: 0x10}
+      - {series: 'kestrel_watcher_uncovered_cents{instance="minting"}', values: 0x9 1}
+      - {series: 'kestrel_watcher_ready{instance="sound"}', values: 1x6 0x3}
+      - {series: 'kestrel_watcher_ready{instance="deaf"}', values: 0x10}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="KestrelOwesTooMuch", instance="minting"}', value: 1}
+          - {labels: '{alertname="WatcherNotReady", instance="deaf"}', value: 1}

@@ -44,6 +44,7 @@ replaced says so at its top. The terms are in [the glossary](../docs/glossary.md
 
 - [validator](validator.md): one way back from every failure.
 - [states](states.md): getting a state back with no friends, while 199 other seats download it too.
+- [parts](parts.md): one downloader with no timeout, an inbox that is proved against any earlier root, and watchers that catch up from a block.
 - [seat](seat.md): a seat's end of the door: joining every leader, and never hanging up first.
 - [advance](advance.md): answering a lie in its own block, which wide splits made needless.
 - [payouts](payouts.md): sending the pages before the confirmation, which was later taken out.

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -20,8 +21,8 @@ import (
 
 type devnet struct {
 	*exec.Cmd
-	Replicas, Validators []string
-	Key                  string
+	Replicas, Validators, Watchers []string
+	Key                            string
 }
 
 func startDevnet(t *testing.T, args ...string) *devnet {
@@ -48,7 +49,7 @@ func validator(t *testing.T, dir, key, listen string, ports ...string) *exec.Cmd
 
 // listening counts the nodes that still hold their ports.
 func (d *devnet) listening() (n int) {
-	for _, addr := range append(d.Replicas, d.Validators...) {
+	for _, addr := range slices.Concat(d.Replicas, d.Validators, d.Watchers) {
 		if conn, err := net.Dial("tcp", addr); err == nil {
 			conn.Close()
 			n++

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/kestrel-bridge/kestrel/client"
@@ -20,7 +21,7 @@ const playMoney = 100_000_000_00
 
 type devnetCmd struct {
 	Dir        string `type:"path" default:"devnet" help:"Where it keeps its data. If a chain is there already, that is run, and the other flags do not apply."`
-	Port       int    `default:"7401" help:"The first replica's port. The others follow it; peers start 100 higher, validators 200, and providers 400."`
+	Port       int    `default:"7401" help:"The first replica's port. The others follow it; peers start 100 higher, validators 200, providers 400, and the watcher 500."`
 	Validators int    `default:"1" help:"Honest validators."`
 	Providers  int    `default:"1" env:"-" help:"Providers, which buy withdrawals."`
 	chainFlags
@@ -72,13 +73,12 @@ func (c *devnetCmd) announce(devnet *cluster.Cluster) error {
 	}
 	replicas, validators := cluster.Addrs(devnet.Replicas), cluster.Addrs(devnet.Validators)
 	providers := strings.Join(cluster.Addrs(devnet.Providers), ",")
-	explorer, key := client.URL(replicas[0]), filepath.Join(c.Dir, cluster.TreasuryKey)
-	if len(validators) > 0 {
-		explorer = client.URL(validators[0]) // which also knows Kestrel's balances and verdicts
-	}
+	watchers := cluster.Addrs(devnet.Watchers)
+	// A watcher's explorer also knows Kestrel's balances and verdicts.
+	explorer, key := client.URL(slices.Concat(watchers, replicas)[0]), filepath.Join(c.Dir, cluster.TreasuryKey)
 	if c.JSON {
 		return printJSON(map[string]any{
-			"chain": g.ID(), "replicas": replicas, "validators": validators,
+			"chain": g.ID(), "replicas": replicas, "validators": validators, "watchers": watchers,
 			"providers": cluster.Addrs(devnet.Providers), "explorer": explorer, "key": key,
 		})
 	}
@@ -88,6 +88,7 @@ func (c *devnetCmd) announce(devnet *cluster.Cluster) error {
   wallet      %[4]s/wallet
   replicas    %s
   validators  %s
+  watcher     %[8]s
   providers   %[9]s
   funded key  %[7]s
 
@@ -98,6 +99,6 @@ In another terminal, try:
   kestrel withdraw 25.00 --wait
 
 Ctrl-C stops it. Run it again to go on from where it stopped.
-`, g.Constants.BlockTime, g.Constants.Window, c.Dir, explorer, strings.Join(replicas, ","), strings.Join(validators, ","), key, append(validators, "")[0], providers, g.ID())
+`, g.Constants.BlockTime, g.Constants.Window, c.Dir, explorer, strings.Join(replicas, ","), strings.Join(validators, ","), key, strings.Join(watchers, ","), providers, g.ID())
 	return nil
 }

@@ -28,7 +28,7 @@ func TestTheExplorerInABrowser(t *testing.T) {
 		p.Constants.Window, p.Constants.AbsenceBudget = 200, 150
 	})
 	b := openBrowser(term, program)
-	replica, validator := client.URL(term.chain.Replicas[0].API), client.URL(term.chain.Validators[0].API)
+	replica, watcher := client.URL(term.chain.Replicas[0].API), client.URL(term.chain.Watchers[0].API)
 
 	b.visit(replica + "/")
 	b.see("All is calm", "3 of 3 replicas serving", "leader", regexp.QuoteMeta(markup), `\$1,000,000\.00\s+is in escrow`)
@@ -46,7 +46,8 @@ func TestTheExplorerInABrowser(t *testing.T) {
 	b.see(`\$25\.00 should arrive in`, "8 rival claims", "Expected at", "At the latest")
 	b.click("Watch the dispute")
 	b.see("Epoch 1 is disputed", "refuted all but claim 1", "7 lies proved", "The liar said", "It really did", "3 more, none above", "1 of 7")
-	term.run("kestrel game", "Epoch 1 is disputed", "7 proofs", "a liar said", "it really did", "agrees with the leading claim")
+	term.run("kestrel game --watchers $KESTREL_WATCHERS,"+term.chain.Validators[0].API,
+		"Epoch 1 is disputed", "7 proofs", "a liar said", "it really did", "agrees with the leading claim", "sees no false claim ahead")
 
 	b.click("Later →")
 	b.see("2 of 7")
@@ -57,7 +58,7 @@ func TestTheExplorerInABrowser(t *testing.T) {
 
 	term.run("kestrel game --wait", "Epoch 1 is confirmed", "beat 7 rivals", "$700,000.00")
 	b.see("Epoch 1 is confirmed", "beat 7 rivals")
-	b.visit(validator + "/#/epoch/1") // which has to replay it
+	b.visit(watcher + "/#/epoch/1") // which has to replay it
 	b.see("Epoch 1 is confirmed", "7 lies proved", "It really did")
 	b.find(term.run("kestrel key show $KESTREL_KEY"))
 	b.see("All are settled", `In Kestrel, after epoch \d\s+\$999,975\.00`)
@@ -72,7 +73,7 @@ func TestTheExplorerInABrowser(t *testing.T) {
 	b.see("No block holds this move yet", "signing another could pay twice")
 
 	b.click("Kestrel bridge")
-	b.see("This validator", `Bonds burnt so far\s+\$700,000\.00`)
+	b.see("This watcher", `Bonds burnt so far\s+\$700,000\.00`)
 	term.chain.Replicas[2].Kill()
 	b.see("2 of 3 replicas serving", `Replica 3\s+No answer`)
 	term.chain.Replicas[1].Kill()
@@ -83,7 +84,7 @@ func TestTheExplorerShowsAWithdrawalAsBought(t *testing.T) {
 	program := needs.Program(t, "chromium")
 	term := startWithProviders(t)
 	b := openBrowser(term, program)
-	b.visit(client.URL(term.chain.Validators[0].API) + "/")
+	b.visit(client.URL(term.chain.Watchers[0].API) + "/")
 	b.find(term.run("kestrel withdraw 25.00 --fast --json | jq -r .id"))
 	b.see(`\$24\.88 arrived, from a buyer`, "Bought by", "The buyer was paid")
 	b.find(term.run("kestrel key show $KESTREL_KEY"))

@@ -169,7 +169,7 @@ func TestAWatcherShowsTheNewestBalanceOfItsOwnChain(t *testing.T) {
 	if out := term.run("kestrel withdraw 7 --key alice.key"); strings.Contains(out, "Warning") {
 		t.Errorf("a good withdrawal was warned of:\n%s", out)
 	}
-	if b, err := client.DialWatcher(term.chain.Validators[0].API).Balance(term.ctx, chain.ID{1}, 0); err == nil {
+	if b, err := client.DialWatcher(term.chain.Watchers[0].API).Balance(term.ctx, chain.ID{1}, 0); err == nil {
 		t.Errorf("a watcher gave a balance for another chain: %v", b)
 	}
 }
@@ -213,7 +213,7 @@ func TestAProviderStopsAsALieRunsAndForGoodOnceItWins(t *testing.T) {
 
 	rules, err := os.ReadFile("../../deploy/alerts.yml")
 	must(t, err)
-	metrics := term.run("curl -s "+n.API+"/metrics", "kestrel_provider_false_confirmed 1")
+	metrics := term.run("curl -s "+n.API+"/metrics", "kestrel_watcher_false_confirmed 1")
 	term.expect("its metrics", metrics, providerMetric.FindAllString(string(rules), -1))
 }
 
@@ -229,7 +229,7 @@ func (term *terminal) claimFalsely() {
 	must(term.t, overlay.Post(term.ctx, term.secret("validator1/validator.key"), g, doors, overlay.BlankClaim(g.Constants, 1, chain.StateRoot{1})))
 }
 
-var providerMetric = regexp.MustCompile(`kestrel_provider_\w+`)
+var providerMetric = regexp.MustCompile(`kestrel_(provider|watcher)_\w+`)
 
 // stuff keeps moves with a tip waiting, many more than a block holds, until the test ends.
 func (term *terminal) stuff(tip *atomic.Uint64) {

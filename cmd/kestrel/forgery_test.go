@@ -134,10 +134,10 @@ func TestAForgedExpiryDoesNotMakeThePagePayTwice(t *testing.T) {
 	program := needs.Program(t, "chromium")
 	term := startChain(t)
 	thief := term.run("kestrel key new thief.key")
-	v := term.chain.Validators[0]
+	v := term.chain.Watchers[0]
 	v.Kill()
-	term.run(fmt.Sprintf(`sed -i "s|^wallet_replicas = .*|wallet_replicas = ['http://%s']|" validator1/config.toml`, term.forgeExpiry()))
-	must(t, term.chain.Start(term.ctx, term.chain.Validators))
+	term.run(fmt.Sprintf(`sed -i "s|^wallet_replicas = .*|wallet_replicas = ['http://%s']|" watcher1/config.toml`, term.forgeExpiry()))
+	must(t, term.chain.Start(term.ctx, term.chain.Watchers))
 
 	b := openBrowser(term, program)
 	b.visit(v.URL() + "/wallet")
@@ -163,5 +163,5 @@ func TestOneWatchersLieIsNotReportedAgainstAnothersWord(t *testing.T) {
 	term.run("kestrel pay " + thief + " 1")
 	id := anID.FindString(term.run("kestrel transfer " + thief + " 7"))
 	term.run("kestrel status --wait "+id, "Kestrel accepted it")
-	term.run("kestrel status "+id+" --watchers "+liar.Listener.Addr().String()+","+term.chain.Validators[0].API, "is not known", "disagree")
+	term.run("kestrel status "+id+" --watchers "+liar.Listener.Addr().String()+","+term.chain.Watchers[0].API, "is not known", "disagree")
 }

@@ -31,7 +31,8 @@ type commands struct {
 	Init       initCmd       `cmd:"" group:"operators" help:"Write the genesis, keys and certificates for daemons on separate machines."`
 	Replica    replicaCmd    `cmd:"" group:"operators" aliases:"ledger" help:"Run a replica of the ledger."`
 	SafeToStop safeToStopCmd `cmd:"" group:"operators" help:"Say whether the ledger can do without a replica and its disk."`
-	Validator  validatorCmd  `cmd:"" group:"operators" help:"Run a validator or, without a key, a watcher."`
+	Validator  validatorCmd  `cmd:"" group:"operators" help:"Run a validator, which claims and defends each epoch's result."`
+	Watcher    watcherCmd    `cmd:"" group:"operators" help:"Run a watcher, which tells users their balances in Kestrel, and raises alarms."`
 	Provider   providerCmd   `cmd:"" group:"operators" help:"Run a provider, which buys withdrawals so that their owners are paid at once."`
 	Bond       bondCmd       `cmd:"" group:"operators" help:"Stake money, and so take a validator's seat."`
 	Unbond     unbondCmd     `cmd:"" group:"operators" help:"Take stake back."`

@@ -58,7 +58,7 @@ func startChainOver(t *testing.T, tls *cluster.TLS, change func(*cluster.Plan)) 
 	t.Cleanup(cancel)
 	var ports cluster.Ports
 	t.Cleanup(ports.Release)
-	addrs, err := ports.Take(12)
+	addrs, err := ports.Take(13)
 	must(t, err)
 
 	c := chain.Reference()
@@ -67,9 +67,9 @@ func startChainOver(t *testing.T, tls *cluster.TLS, change func(*cluster.Plan)) 
 	dir := t.TempDir()
 	plan := cluster.Plan{Name: t.Name(), Constants: c, Guest: guest.ELF(), Funds: treasury}
 	change(&plan)
-	layout := cluster.Layout{Replicas: addrs[:3], Peers: addrs[3:6], Doors: addrs[6:9], Validators: addrs[9:10], TLS: tls}
+	layout := cluster.Layout{Replicas: addrs[:3], Peers: addrs[3:6], Doors: addrs[6:9], Validators: addrs[9:10], Watchers: addrs[10:11], TLS: tls}
 	if plan.Capital > 0 {
-		layout.Providers = addrs[10:]
+		layout.Providers = addrs[11:]
 	}
 	_, err = cluster.Init(dir, plan, layout)
 	must(t, err)
@@ -83,8 +83,8 @@ func startChainOver(t *testing.T, tls *cluster.TLS, change func(*cluster.Plan)) 
 	must(t, os.Symlink(program, filepath.Join(dir, "kestrel")))
 	return &terminal{t, ctx, dir, append(os.Environ(),
 		"PATH="+dir+string(os.PathListSeparator)+os.Getenv("PATH"),
-		"KESTREL_REPLICAS="+strings.Join(addrs[:3], ","), "KESTREL_WATCHERS="+addrs[9], "KESTREL_KEY="+cluster.TreasuryKey,
-		"KESTREL_DOORS="+strings.Join(addrs[6:9], ","), "KESTREL_PROVIDERS="+strings.Join(addrs[10:], ","),
+		"KESTREL_REPLICAS="+strings.Join(addrs[:3], ","), "KESTREL_WATCHERS="+addrs[10], "KESTREL_KEY="+cluster.TreasuryKey,
+		"KESTREL_DOORS="+strings.Join(addrs[6:9], ","), "KESTREL_PROVIDERS="+strings.Join(addrs[11:], ","),
 	), nodes}
 }
 

@@ -167,15 +167,6 @@ func TestAnOverdueWithdrawalSaysSoAndWhy(t *testing.T) {
 	term.run("until (( $(" + fmt.Sprintf(metrics, "wait") + ") == 0 )); do sleep 0.1; done")
 }
 
-func TestAWatcherDoesNotTakeTheKeyThatAUserExported(t *testing.T) {
-	term := startChain(t)
-	term.run(`grep -v '^key' validator1/config.toml >validator1/watcher.toml
-		KESTREL_REPLICAS=127.0.0.1:1 kestrel validator --config validator1/watcher.toml --data-dir spare --listen 127.0.0.1:0 2>log &
-		trap "kill $!" EXIT
-		until grep -q 'following the ledger' log; do sleep 0.1; done
-		cat log`, "watcher=true")
-}
-
 func TestAProgramThatCannotRunIsAnError(t *testing.T) {
 	term := &terminal{t: t, ctx: t.Context(), dir: t.TempDir()}
 	kestrel, err := os.Executable()

@@ -44,7 +44,7 @@ func TestInitSetsUpTLSOrTakesAnOperatorsCertificates(t *testing.T) {
 	must(t, err)
 	cert, key := daemontest.Certificate(t)
 	term := &terminal{t: t, ctx: t.Context(), dir: t.TempDir(), env: append(os.Environ(), "kestrel="+kestrel, "cert="+cert, "key="+key)}
-	term.run(`$kestrel init --dir issued --replicas r1:7401 --validators 10.0.0.2:7601; cat issued/validator1/config.toml`,
+	term.run(`$kestrel init --dir issued --replicas r1:7401 --watchers 10.0.0.2:7901; cat issued/watcher1/config.toml`,
 		"KESTREL_REPLICAS=https://r1:7401", "issued/genesis/ca.pem", "tls_cert = 'tls.crt'", "ca = 'ca.pem'", "replicas = ['https://r1:7401']")
 	term.run(`$kestrel init --dir plain --replicas 127.0.0.1:7401; test ! -e plain/replica1/tls.crt`, "plain text")
 	term.run(`$kestrel init --dir own --replicas 127.0.0.1:7401 --tls-cert $cert --tls-key $key --ca $cert
@@ -59,13 +59,13 @@ func TestTheWalletInABrowserOverTLS(t *testing.T) {
 	term := startChainOver(t, new(cluster.TLS), func(p *cluster.Plan) { p.Capital = 10_000_00 })
 
 	// The browser is told to trust the one key that init issued for this host, and no other.
-	dir := filepath.Join(term.dir, term.chain.Validators[0].Name)
+	dir := filepath.Join(term.dir, term.chain.Watchers[0].Name)
 	pair, err := tls.LoadX509KeyPair(filepath.Join(dir, "tls.crt"), filepath.Join(dir, "tls.key"))
 	must(t, err)
 	pin := sha256.Sum256(pair.Leaf.RawSubjectPublicKeyInfo)
 	b := openBrowser(term, program, chromedp.Flag("ignore-certificate-errors-spki-list", base64.StdEncoding.EncodeToString(pin[:])))
 
-	b.visit(term.chain.Validators[0].URL() + "/wallet")
+	b.visit(term.chain.Watchers[0].URL() + "/wallet")
 	b.holds(`location.protocol === 'https:'`)
 	b.loadTreasury(term)
 	b.fill("withdraw", "25", "")

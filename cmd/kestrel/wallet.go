@@ -19,7 +19,7 @@ import (
 // walletFlags are shared by the users' commands.
 type walletFlags struct {
 	Replicas []string      `default:"127.0.0.1:7401" placeholder:"ADDR" help:"The ledger's replicas; any of them will do. By default, ${default}."`
-	Watchers []string      `placeholder:"ADDR" help:"Validators or watchers, which know Kestrel's balances and what it made of a move."`
+	Watchers []string      `placeholder:"ADDR" help:"Watchers, which know Kestrel's balances and what it made of a move."`
 	Chain    chain.ID      `placeholder:"ID" help:"The chain's id. Without it, a key keeps to the first chain that it is used on."`
 	Key      string        `type:"path" placeholder:"FILE" help:"Your key file."`
 	Timeout  time.Duration `default:"30s" help:"How long to try for an answer."`

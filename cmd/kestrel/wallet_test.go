@@ -42,17 +42,14 @@ func TestAPageIsPaidByHand(t *testing.T) {
 	term.run("kestrel unbond; kestrel balance --json", `"stake":0`, fmt.Sprintf(`"ledger":%d`, treasury-2))
 	term.fail("kestrel unbond", "holds no seat")
 
-	// The validator claims, and comes back as a watcher, which pays nothing.
+	// The validator claims and dies, so nobody pays.
 	var w struct{ ID, Stage string }
 	must(t, json.Unmarshal([]byte(term.run("kestrel withdraw 0.02 --json")), &w))
 	await := func(stage string) {
 		term.run(fmt.Sprintf("until [[ $(kestrel status %s --json) == *%s* ]]; do sleep 0.1; done", w.ID, stage))
 	}
 	await("STAGE_CLAIMED")
-	validator := term.chain.Validators[0]
-	validator.Kill()
-	term.run("grep -v '^key' validator1/config.toml >watcher.toml; mv watcher.toml validator1/config.toml")
-	must(t, term.chain.Start(term.ctx, term.chain.Validators))
+	term.chain.Validators[0].Kill()
 	await("STAGE_CONFIRMED")
 
 	term.run("kestrel pay-page 1 0; kestrel status "+w.ID, "\npaid ")

@@ -169,7 +169,7 @@ func openWallet(t *testing.T) (*terminal, browser) {
 	})
 	b := openBrowser(term, program)
 	b.do(chromedp.EmulateViewport(1040, 740))
-	b.visit(client.URL(term.chain.Validators[0].API) + "/wallet")
+	b.visit(client.URL(term.chain.Watchers[0].API) + "/wallet")
 	return term, b
 }
 

@@ -1,37 +1,57 @@
 package provider
 
-import "github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+import (
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+	"github.com/kestrel-bridge/kestrel/internal/ui/explorer"
+)
 
-// Config is a provider's settings; see package daemon. Money is written in dollars.
-type Config struct {
-	Genesis string `toml:"genesis" type:"path" placeholder:"DIR" help:"The chain's genesis."`
-	Key     string `toml:"key" type:"path" placeholder:"FILE" help:"The key of the account whose ledger balance it buys with. That is all that it can lose."`
-	DataDir string `toml:"data_dir" type:"path" placeholder:"DIR" help:"Where it notes that a false claim was confirmed. It keeps nothing else."`
-
-	Listen   string   `toml:"listen" default:"127.0.0.1:7801" help:"The address of its quotes, its book and its metrics."`
+// Watching is the settings that a watcher and a provider share; see package daemon.
+type Watching struct {
+	Genesis  string   `toml:"genesis" type:"path" placeholder:"DIR" help:"The chain's genesis."`
+	DataDir  string   `toml:"data_dir" type:"path" placeholder:"DIR" help:"Where it keeps past epochs' verdicts, and notes that a false claim was confirmed."`
 	Replicas []string `toml:"replicas" placeholder:"ADDR" help:"The replicas' public ports, in order of preference."`
 	CA       string   `toml:"ca,omitempty" type:"path" placeholder:"FILE" help:"The certificate, in PEM, that vouches for those ports. With it, they are dialled with TLS."`
+
+	daemon.Public
+	daemon.Logging
+}
+
+func (c Watching) validate() error {
+	switch {
+	case c.Genesis == "":
+		return daemon.BadKey("genesis", "is not set; name the genesis directory that kestrel init wrote")
+	case c.DataDir == "":
+		return daemon.BadKey("data_dir", "is not set; name a directory of this daemon's own")
+	case len(c.Replicas) == 0:
+		return daemon.BadKey("replicas", "is empty; list the API address of every replica, the nearest first")
+	}
+	return nil
+}
+
+// WatcherConfig is a watcher's settings.
+type WatcherConfig struct {
+	Listen string `toml:"listen" default:"127.0.0.1:7901" help:"The address of its API, its metrics, the explorer and the wallet page."`
+	Watching
+	explorer.WalletConfig
+}
+
+// Config is a provider's settings. Money is written in dollars.
+type Config struct {
+	Key    string `toml:"key" type:"path" placeholder:"FILE" help:"The key of the account whose ledger balance it buys with. That is all that it can lose."`
+	Listen string `toml:"listen" default:"127.0.0.1:7801" help:"The address of its quotes, its book, a watcher's API and its metrics."`
+	Watching
 
 	FlatFee   uint64 `toml:"-" type:"dollars" default:"0.05" help:"The part of its fee that is the same for every withdrawal."`
 	FeeBps    uint64 `toml:"-" default:"10" help:"The rest of its fee, in ten-thousandths of the amount, while it has all its capital."`
 	DryFeeBps uint64 `toml:"-" default:"100" help:"What fee_bps rises to as its money runs out, if that is more."`
 
 	MaxWithdrawal uint64 `toml:"-" type:"dollars" default:"0" help:"The largest withdrawal that it buys; 0 means any."`
-
-	daemon.Public
-	daemon.Logging
 }
 
 func (c Config) validate() error {
 	switch {
-	case c.Genesis == "":
-		return daemon.BadKey("genesis", "is not set; name the genesis directory that kestrel init wrote")
 	case c.Key == "":
 		return daemon.BadKey("key", "is not set; name the key file of an account that has money on the ledger")
-	case c.DataDir == "":
-		return daemon.BadKey("data_dir", "is not set; name a directory of this provider's own")
-	case len(c.Replicas) == 0:
-		return daemon.BadKey("replicas", "is empty; list the API address of every replica, the nearest first")
 	case c.FeeBps >= wholeBps:
 		return daemon.BadKey("fee_bps", "is the whole amount or more; 10 is a thousandth of it")
 	case c.DryFeeBps >= wholeBps:

@@ -4,190 +4,215 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/rules/game"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
-// executor executes the ledger's blocks, and says what each account holds. It does no I/O.
+// kestrel is what is known of Kestrel after a block. A copy stays true, since
+// what it shares is never changed, or else is only appended to.
+type kestrel struct {
+	height uint64
+	hash   chain.Hash
+
+	// The closed epoch is zero unless it waits for its confirmation.
+	confirmed, closed, open epoch
+	balances                balances
+	stopped                 bool // The guest has ended before its epoch did.
+
+	// owed is the balances, and the withdrawals that are accepted and not yet paid.
+	owed, escrow uint64
+}
+
+// epoch is what executing an epoch has led to so far.
+type epoch struct {
+	number      uint64
+	verdicts    []byte // There is one for each message, and it is 0 if the guest gave none.
+	withdrawals uint32
+	unpaid      uint64         // This is the sum of the accepted withdrawals, less those paid.
+	end         *machine.State // It is nil while the epoch is open.
+}
+
+// holding is what an account holds, and the block after which it does.
+func (k kestrel) holding(account chain.Account) holding {
+	return holding{account, k.balances.of(account), k.height, k.hash}
+}
+
+// uncovered is how much more Kestrel owes than the escrow holds. It is 0 unless the
+// guest has made money, or a false claim has been paid.
+func (k kestrel) uncovered() uint64 { return less(k.owed, k.escrow) }
+
+// shortfall is uncovered as an error.
+func (k kestrel) shortfall() error {
+	if k.uncovered() == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w, by %s, so its program has made money; stop deposits", errUncovered, phrase.Dollars(k.uncovered()))
+}
+
+var (
+	errFalseConfirmed = errors.New("the ledger has confirmed a false claim")
+	errUncovered      = errors.New("Kestrel owes more than the escrow holds") //nolint:staticcheck // It starts with a name.
+)
+
+// executor executes the inbox, and keeps no history. It does no I/O.
 //
-// It believes nothing that the hash of its last block does not commit to: each
-// outcome is checked against its header, each header against the next, and the
-// state from which it starts against the block that confirmed that state. A quote
+// It believes nothing that the hash of its last block does not commit to. Each
+// outcome is checked against its header, and each header against the next. The first
+// block's outcome names the state and the inboxes from which it catches up. A quote
 // names that hash, and the ledger refuses any but its own. So whoever feeds a
-// provider false blocks or a false state can only stop it from buying.
+// provider false blocks or false parts can only stop it from buying.
+//
+// To catch up, call execute and endEpoch with what that first block names, and then
+// join. Then call follow and finish for each block. After an error it is of no more use.
 type executor struct {
+	kestrel
 	genesis *genesis.Genesis
-	height  uint64
-	hash    chain.Hash
-
-	// base is the epoch after which its first state stood, and vouched says that
-	// a block has confirmed that state. Blocks up to that epoch are not executed.
-	base    uint64
-	vouched bool
-
-	epoch uint64 // the one that live is executing
-	live  *machine.Live
-	end   chain.StateRoot // the true state after the epoch before that
-
-	holdings holdings
-
-	game  *game.Game // nil if none is being played, or if it began before the first block
-	ticks uint64     // since that game's epoch closed
-	// ends holds the end states of its claims, from when doubt first needs them.
-	ends map[chain.Span]chain.StateRoot
+	live    *machine.Live // It is executing the open epoch.
 	// alarm is set once a false claim is confirmed. Nothing more is executed then.
 	alarm error
 }
 
-var errFalseConfirmed = errors.New("the ledger has confirmed a false claim")
-
-// newExecutor starts from the state after an epoch, or for 0 from the genesis.
-// Its first block must be no later than the one that closed that epoch.
-func newExecutor(g *genesis.Genesis, base uint64, state *machine.State) (*executor, error) {
-	e := &executor{genesis: g, base: base, vouched: base == 0 && state.Root() == g.Start}
-	return e, e.begin(base+1, state)
+// newExecutor starts after an epoch that is confirmed and paid.
+func newExecutor(g *genesis.Genesis, base epoch) (*executor, error) {
+	e := &executor{genesis: g, kestrel: kestrel{confirmed: base, balances: balancesIn(base.end)}}
+	return e, e.beginAfter(base)
 }
 
-func (e *executor) begin(epoch uint64, start *machine.State) (err error) {
-	e.epoch, e.end = epoch, start.Root()
-	e.holdings.begin(start)
-	e.live, err = machine.NewLive(start, e.genesis.Program, e.genesis.Constants.TraceBits)
+func (e *executor) beginAfter(last epoch) (err error) {
+	e.open, e.stopped = epoch{number: last.number + 1}, false
+	e.live, err = machine.NewLive(last.end, e.genesis.Program, e.genesis.Constants.TraceBits)
 	return err
 }
 
-// follow takes the next block. Call finish before the one after. After an error the
-// executor is of no more use.
-func (e *executor) follow(ctx context.Context, b *chain.Block) error {
-	out := &b.Outcome
-	if b.Results != out.Digest() || e.height > 0 && b.Parent != e.hash {
-		return fmt.Errorf("block %d does not match its header, or the block before it", b.Height)
+// execute runs the guest on the open epoch's next messages.
+func (e *executor) execute(ctx context.Context, messages []chain.Hash) error {
+	first, firstWithdrawal := e.live.Messages(), e.open.withdrawals
+	for _, m := range messages {
+		if chain.ParseMessage(m).Kind == abi.Withdraw {
+			e.open.withdrawals++
+		}
 	}
-	e.height, e.hash = b.Height, b.Hash()
-	if err := e.followGame(b); err != nil || out.Epoch <= e.base || e.alarm != nil {
-		return err
-	}
-	if out.Epoch != e.epoch || out.FirstMessage != e.live.Messages() {
-		return fmt.Errorf("block %d does not go on from message %d of epoch %d", b.Height, e.live.Messages(), e.epoch)
-	}
-	for _, m := range out.Messages {
-		e.live.Append(m.Chunk())
-	}
+	e.live.Append(messages...)
 	if err := e.live.CatchUp(ctx); err != nil {
 		return err
 	}
-	if !e.live.Ended() { // or else it has not executed them all
-		e.holdings.follow(b, e.live)
+	verdicts := machine.Verdicts(e.live, first, e.live.Messages())
+	e.stopped = e.live.Ended()
+	if e.stopped {
+		clear(verdicts) // Some of them are left over from an older epoch.
 	}
+	e.open.verdicts = append(e.open.verdicts, verdicts...)
+	e.open.unpaid = add(e.open.unpaid, accepted(e.live, e.open.number, firstWithdrawal, e.open.withdrawals))
 	return nil
 }
 
-func (e *executor) followGame(b *chain.Block) error {
-	if e.game != nil {
-		if err := e.game.Follow(b); err != nil {
-			return err
+// accepted sums up what some of an epoch's records tell the ledger to pay.
+func accepted(m machine.Memory, epoch uint64, first, end uint32) (sum uint64) {
+	page := new(chain.Page)
+	for number := first; number < end; number++ {
+		m.Read(abi.Outbox+uint64(number)*abi.RecordSize, page[:abi.RecordSize])
+		if r := chain.RecordAt(page, 0, epoch); r.Status == abi.Accepted {
+			sum = add(sum, r.Amount)
 		}
 	}
-	if b.Tick {
-		e.ticks++
-	}
-	if c := b.Outcome.Confirmed; c != nil {
-		e.game = nil
-		switch {
-		case c.Epoch < e.base || e.alarm != nil:
-		case c.Epoch == e.base && c.End == e.end:
-			e.vouched = true
-		case !e.vouched:
-			return fmt.Errorf("the state that it was given is not the one confirmed after epoch %d", e.base)
-		case c.End != e.end:
-			e.alarm = fmt.Errorf("%w: epoch %d ends in %s, not in %s as %s claimed", errFalseConfirmed, c.Epoch, e.end, c.End, c.Claimant)
-		}
-	}
-	if c := b.Outcome.Closed; c != nil {
-		constants := e.genesis.Constants
-		e.game, e.ticks, e.ends = game.New(c.Epoch, c.Start, constants.TraceBits, constants.Window), 0, map[chain.Span]chain.StateRoot{}
-	}
-	return nil
+	return sum
 }
 
-// finish ends the epoch, if the last block closed it. That hashes all that the
-// epoch changed, so it is kept apart from follow.
-func (e *executor) finish(ctx context.Context, b *chain.Block) error {
-	if b.Outcome.Closed == nil || b.Outcome.Epoch <= e.base || e.alarm != nil {
-		return nil
-	}
+// endEpoch runs the open epoch to its end, hashes all that it changed, and begins the next.
+func (e *executor) endEpoch(ctx context.Context) error {
 	e.live.CloseInbox()
 	if err := e.live.CatchUp(ctx); err != nil {
 		return err
 	}
-	return e.begin(e.epoch+1, e.live.End())
+	// A faulty guest may have changed a balance or a record after its last message.
+	e.balances, e.closed = e.balances.after(e.live), e.open
+	e.closed.unpaid = accepted(e.live, e.open.number, 0, e.open.withdrawals)
+	e.closed.end = e.live.End()
+	return e.beginAfter(e.closed)
 }
 
-// longRunning lists the claims whose totals have passed what a lie can reach
-// within the budgets. The true claim is one of them towards the end of each game.
-func (e *executor) longRunning() (claims []game.Claim) {
-	if e.game == nil {
-		return nil
+// join takes the block whose standing the executor has caught up with.
+func (e *executor) join(b *chain.Block) {
+	if s := b.Outcome.Standing; s.Stage >= chain.Paying {
+		e.confirm(s.End)
+		// It has not seen which pages are paid, and must not raise a false alarm. If the
+		// escrow cannot cover those that are left, the replicas raise one of their own.
+		e.confirmed.unpaid = 0
 	}
-	stall := e.genesis.Constants.Bounds().StallTicks
-	for _, c := range e.game.Claims() {
-		if c.Total > stall {
-			claims = append(claims, c)
+	e.balances = e.balances.after(e.live)
+	e.reach(b)
+}
+
+// follow takes the next block. Call finish before the one after.
+func (e *executor) follow(ctx context.Context, b *chain.Block) error {
+	out := &b.Outcome
+	if b.Results != out.Digest() || b.Parent != e.hash {
+		return fmt.Errorf("block %d does not match its header, or the block before it", b.Height)
+	}
+	if out.Confirmed != nil && e.alarm == nil {
+		if out.Confirmed.Epoch != e.closed.number || e.closed.end == nil {
+			return fmt.Errorf("block %d confirms epoch %d, which is not the closed one", b.Height, out.Confirmed.Epoch)
+		}
+		e.confirm(out.Confirmed.End)
+	}
+	if len(out.Messages) > 0 && e.alarm == nil {
+		if err := e.executeBlock(ctx, b); err != nil {
+			return err
 		}
 	}
-	return claims
-}
-
-// unclaimed reports whether an honest validator would have claimed by now, and no claim
-// that is still standing is known to end in the true state. Lies that only fight each
-// other run up no total, and yet one of them wins.
-func (e *executor) unclaimed() bool {
-	return e.game != nil && e.ticks > e.genesis.Constants.Bounds().StallTicks &&
-		!slices.ContainsFunc(e.game.Claims(), func(c game.Claim) bool { return !c.Refuted && e.ends[c.Span] == e.end })
-}
-
-// needsEnds reports whether learnEnd must be called before doubt can clear every claim.
-// Outcomes name a claim by its span, and a provider, which keeps no history, knows only the true end.
-func (e *executor) needsEnds() bool {
-	claims := e.longRunning()
-	if e.unclaimed() {
-		claims = e.game.Claims()
+	for _, p := range out.Payouts {
+		if p.Paid() {
+			e.confirmed.unpaid = less(e.confirmed.unpaid, p.Amount)
+		}
 	}
-	return slices.ContainsFunc(claims, func(c game.Claim) bool {
-		_, known := e.ends[c.Span]
-		return !known
-	})
-}
-
-func (e *executor) learnEnd(span chain.Span, end chain.StateRoot) { e.ends[span] = end }
-
-// doubt says why the escrow might not pay for what is bought now, or is nil.
-func (e *executor) doubt() error {
-	switch {
-	case e.alarm != nil:
-		return e.alarm
-	case !e.vouched:
-		return fmt.Errorf("it has yet to see the state after epoch %d confirmed", e.base)
-	case e.live.Ended():
-		return fmt.Errorf("the guest has stopped before the end of epoch %d", e.epoch)
-	case holdsLie(e.longRunning(), e.ends, e.end):
-		return fmt.Errorf("%w, in the game of epoch %d", errLieAhead, e.game.Epoch())
-	case e.unclaimed():
-		return fmt.Errorf("%w for epoch %d", errUnclaimed, e.game.Epoch())
-	}
+	e.reach(b)
 	return nil
 }
 
-// holdsLie counts a claim whose end is not known as a lie. Of two claims at most
-// one is true, even if both end in the true state.
-func holdsLie(claims []game.Claim, ends map[chain.Span]chain.StateRoot, trueEnd chain.StateRoot) bool {
-	return len(claims) > 1 || len(claims) == 1 && (claims[0].Refuted || ends[claims[0].Span] != trueEnd)
+func (e *executor) executeBlock(ctx context.Context, b *chain.Block) error {
+	out := &b.Outcome
+	if out.Epoch != e.open.number || out.FirstMessage != e.live.Messages() {
+		return fmt.Errorf("block %d does not go on from message %d of epoch %d", b.Height, e.live.Messages(), e.open.number)
+	}
+	messages := make([]chain.Hash, len(out.Messages))
+	for i, m := range out.Messages {
+		messages[i] = m.Chunk()
+	}
+	if err := e.execute(ctx, messages); err != nil {
+		return err
+	}
+	e.balances = e.balances.after(e.live)
+	return nil
 }
 
-var (
-	errLieAhead  = errors.New("a lie has run for longer than an honest validator would let it")
-	errUnclaimed = errors.New("no honest validator has made its claim in time")
-)
+func (e *executor) confirm(end chain.StateRoot) {
+	if truth := e.closed.end.Root(); end != truth {
+		e.alarm = fmt.Errorf("%w: epoch %d ends in %s, not in %s", errFalseConfirmed, e.closed.number, truth, end)
+		return
+	}
+	e.confirmed, e.closed = e.closed, epoch{}
+}
+
+// reach notes that all of a block has been taken in.
+func (e *executor) reach(b *chain.Block) {
+	e.height, e.hash, e.escrow = b.Height, b.Hash(), b.Outcome.Escrow
+	if b.Outcome.Standing.Stage != chain.Paying {
+		e.confirmed.unpaid = 0 // What is left was for accounts that the ledger does not have.
+	}
+	if e.alarm == nil {
+		e.owed = add(add(e.balances.sum(), e.confirmed.unpaid), add(e.closed.unpaid, e.open.unpaid))
+	}
+}
+
+// finish ends the epoch, if the last block closed it. That can take seconds, so
+// it is kept apart from follow, and what the block did is shown first.
+func (e *executor) finish(ctx context.Context, b *chain.Block) error {
+	if b.Outcome.Closed == nil || e.alarm != nil {
+		return nil
+	}
+	return e.endEpoch(ctx)
+}

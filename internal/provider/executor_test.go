@@ -1,13 +1,16 @@
 package provider
 
 import (
+	"bytes"
 	"errors"
 	"testing"
 
+	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/guest/guesttest"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
-	"github.com/kestrel-bridge/kestrel/internal/rules/game"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
@@ -22,17 +25,20 @@ type world struct {
 	genesis *genesis.Genesis
 	start   *machine.State
 	blocks  []*chain.Block
+	record  uint64 // The next blocks record this epoch.
 }
 
-func newWorld(t *testing.T) *world {
+func newWorld(t *testing.T) *world { return newWorldOf(t, guest.ELF()) }
+
+func newWorldOf(t *testing.T, elf []byte) *world {
 	c := chain.Reference()
 	c.TraceBits, c.EpochBlocks, c.Window, c.TicksPerMove, c.CensorshipBudget, c.AbsenceBudget = 16, 2, 12, 1, 1, 1
 	w := &world{T: t, genesis: &genesis.Genesis{
-		Constants: c, Guest: guest.ELF(), Seats: []genesis.Seat{{Account: 2, Stake: 3 * c.Bond}},
+		Constants: c, Guest: elf, Seats: []genesis.Seat{{Account: 2, Stake: 3 * c.Bond}},
 		Accounts: []genesis.Account{{Key: alice, Ledger: 100, Kestrel: 100}, {Key: bob, Ledger: 100}, {Key: seated}},
 	}}
 	var err error
-	w.start, w.genesis.Program, err = machine.Genesis(guest.ELF(), w.genesis.Balances())
+	w.start, w.genesis.Program, err = machine.Genesis(elf, w.genesis.Balances())
 	w.must(err)
 	w.genesis.Start = w.start.Root()
 	w.must(w.genesis.Finalize())
@@ -42,13 +48,15 @@ func newWorld(t *testing.T) *world {
 }
 
 func (w *world) must(err error) {
-	if w.Helper(); err != nil {
+	w.Helper()
+	if err != nil {
 		w.Fatal(err)
 	}
 }
 
 func (w *world) block(sender chain.Key, moves ...chain.Move) *chain.Block {
 	d := w.ledger.Draft()
+	d.Record(w.record)
 	for i, m := range moves {
 		if reason := d.Try(chain.Entry{Sender: sender, Expiry: w.ledger.Height() + 1, Salt: uint64(i), Move: m}); reason != chain.OK {
 			w.Fatal(reason)
@@ -60,10 +68,28 @@ func (w *world) block(sender chain.Key, moves ...chain.Move) *chain.Block {
 	return b
 }
 
-func (w *world) executor(base uint64, state *machine.State) *executor {
-	f, err := newExecutor(w.genesis, base, state)
+// executor has caught up with a block, as a session does, from the state that the block names.
+func (w *world) executor(at *chain.Block, state *machine.State) *executor {
+	s := at.Outcome.Standing
+	inbox := func(named chain.Inbox) chan []chain.Hash {
+		all := make(chan []chain.Hash, len(w.blocks))
+		for _, b := range w.blocks[:at.Height] {
+			var messages []chain.Hash
+			for _, m := range b.Outcome.Messages {
+				messages = append(messages, m.Chunk())
+			}
+			if b.Outcome.Epoch == named.Epoch {
+				all <- messages
+			}
+		}
+		return all
+	}
+	base := make(chan epoch, 1)
+	base <- epoch{number: recordedEpoch(s), end: state}
+	e, err := (&provider{genesis: w.genesis}).executeDownloads(w.Context(), s, base, inbox(s.Closed), inbox(s.Open))
 	w.must(err)
-	return f
+	e.join(at)
+	return e
 }
 
 func (w *world) feed(f *executor, blocks ...*chain.Block) error {
@@ -87,10 +113,8 @@ func (w *world) firstEpoch() *machine.State {
 	return end
 }
 
-func (w *world) claim(end chain.StateRoot) chain.Claim {
-	claim := overlay.BlankClaim(w.genesis.Constants, 1, end)
-	w.block(seated, claim)
-	return claim
+func (w *world) claim(end chain.StateRoot) {
+	w.block(seated, overlay.BlankClaim(w.genesis.Constants, 1, end))
 }
 
 func (w *world) confirm() {
@@ -100,28 +124,36 @@ func (w *world) confirm() {
 
 func TestKnowsWhatEachAccountHeldAfterItsLastBlock(t *testing.T) {
 	w := newWorld(t)
-	f := w.executor(0, w.start)
-	for _, c := range []struct {
+	e := w.executor(w.block(alice), w.start)
+	var views []kestrel
+	steps := []struct {
 		moves      []chain.Move
 		alice, bob uint64
 	}{
-		{[]chain.Move{selling(101), selling(30), chain.Transfer{To: bob, Amount: 30}}, 40, 30},
-		{[]chain.Move{selling(6)}, 34, 30}, // this block closes the epoch
+		{[]chain.Move{selling(101), selling(30), chain.Transfer{To: bob, Amount: 30}}, 40, 30}, // this block closes the epoch
+		{[]chain.Move{selling(6)}, 34, 30},
 		{[]chain.Move{chain.Deposit{To: bob, Amount: 5}}, 34, 35},
-	} {
-		b := w.block(alice, c.moves...)
-		w.must(w.feed(f, b))
-		for account, want := range map[chain.Account]uint64{0: c.alice, 1: c.bob, 2: 0, 1 << 23: 0, 1<<32 - 1: 0} {
-			if got := f.holdings.of(account); got != (holding{account, want, b.Height, b.Hash()}) {
+	}
+	for _, step := range steps {
+		w.must(w.feed(e, w.block(alice, step.moves...)))
+		views = append(views, e.kestrel)
+	}
+	for i, step := range steps { // No later block has changed an earlier view.
+		b := w.blocks[1+i]
+		for account, want := range map[chain.Account]uint64{0: step.alice, 1: step.bob, 2: 0, 1 << 23: 0, 1<<32 - 1: 0} {
+			if got := views[i].holding(account); got != (holding{account, want, b.Height, b.Hash()}) {
 				t.Errorf("after block %d it has %+v, want %d", b.Height, got, want)
 			}
 		}
+	}
+	if !bytes.Equal(e.closed.verdicts, []byte{abi.Overdraft, abi.Accepted, abi.Accepted}) || !bytes.Equal(e.open.verdicts, []byte{abi.Accepted, abi.Accepted}) {
+		t.Errorf("its verdicts are %v and %v", e.closed.verdicts, e.open.verdicts)
 	}
 }
 
 func TestTakesNoBlockThatItsLastHashDoesNotCommitTo(t *testing.T) {
 	w := newWorld(t)
-	spend, overdraft := w.block(alice, selling(100)), w.block(alice, selling(100))
+	first, spend, overdraft := w.block(alice), w.block(alice, selling(100)), w.block(alice, selling(100))
 	hidden := *spend
 	hidden.Outcome.Messages = []chain.Message{{Kind: spend.Outcome.Messages[0].Kind, From: 1, Amount: 100}}
 	rehashed := hidden
@@ -129,115 +161,107 @@ func TestTakesNoBlockThatItsLastHashDoesNotCommitTo(t *testing.T) {
 	for name, blocks := range map[string][]*chain.Block{
 		"a false outcome": {&hidden, overdraft}, "a false block": {&rehashed, overdraft}, "a block left out": {overdraft},
 	} {
-		if err := w.feed(w.executor(0, w.start), blocks...); err == nil {
+		if err := w.feed(w.executor(first, w.start), blocks...); err == nil {
 			t.Errorf("it goes on after %s", name)
 		}
 	}
 }
 
-func TestBuysOnAStateOnlyOnceABlockHasConfirmedIt(t *testing.T) {
+// A watcher may start at any block, and must then know what one that never stopped knows.
+func TestCatchesUpAtEveryStageAndOwesExactlyTheEscrow(t *testing.T) {
 	w := newWorld(t)
 	end := w.firstEpoch()
+	w.block(alice, selling(60), selling(15), chain.Deposit{To: bob, Amount: 7})
 	w.claim(end.Root())
-	w.block(alice, selling(60), selling(40))
-	before := len(w.blocks)
 	w.confirm()
+	w.block(alice, chain.Transfer{To: bob, Amount: 3})
+	page, path := end.Page(0)
+	w.block(alice, chain.PayPage{Epoch: 1, Page: &page, Path: path})
+	w.record = 1
+	w.block(alice, selling(1)) // which closes epoch 2
+	w.block(alice, selling(2))
 
-	// The genesis is an old state, in which alice could afford 60.
-	old := w.executor(1, w.start)
-	if err := w.feed(old, w.blocks[1:before]...); err != nil || old.doubt() == nil {
-		t.Errorf("it would buy on a state that nothing has confirmed; error %v", err)
+	stages := map[chain.Stage]bool{}
+	for i, at := range w.blocks {
+		s := at.Outcome.Standing
+		stages[s.Stage] = true
+		e := w.executor(at, map[chain.StateRoot]*machine.State{w.start.Root(): w.start, end.Root(): end}[s.State])
+		for _, b := range w.blocks[i+1:] {
+			// One that starts while pages are being paid does not count those.
+			if missed := s.Stage == chain.Paying && e.confirmed.number == 1 && e.escrow-e.owed == 60; e.owed != e.escrow && !missed {
+				t.Errorf("from block %d, it finds %d owed after block %d, and %d in escrow", at.Height, e.owed, e.height, e.escrow)
+			}
+			w.must(w.feed(e, b))
+		}
+		if e.alarm != nil || e.owed != 47 || e.balances.of(0) != 19 || e.balances.of(1) != 10 || e.confirmed.end.Root() != end.Root() ||
+			!bytes.Equal(e.closed.verdicts, []byte{abi.Overdraft, abi.Accepted, abi.Accepted, abi.Accepted, abi.Accepted}) {
+			t.Errorf("from block %d, it ends with %v, %d owed, balances of %d and %d, and the verdicts %v",
+				at.Height, e.alarm, e.owed, e.balances.of(0), e.balances.of(1), e.closed.verdicts)
+		}
 	}
-	if err := w.feed(old, w.blocks[before:]...); err == nil {
-		t.Error("it went on from an old state")
-	}
-	if w.executor(0, end).doubt() == nil {
-		t.Error("it took another state for the genesis")
-	}
-	f := w.executor(1, end)
-	if err := w.feed(f, w.blocks[1:]...); err != nil || f.doubt() != nil || f.holdings.of(0).balance != 0 {
-		t.Errorf("on the true state it has %+v, with %v and %v", f.holdings.of(0), err, f.doubt())
+	if len(stages) != 4 {
+		t.Errorf("it started only in the stages %v", stages)
 	}
 }
 
-func TestDoubtsALieFromStallTicksOnButNeverTheTruth(t *testing.T) {
-	for _, lying := range []bool{false, true} {
-		w := newWorld(t)
-		end := w.firstEpoch().Root()
-		if lying {
-			end[0]++
-		}
-		claim, f := w.claim(end), w.executor(0, w.start)
-		err := w.feed(f, w.blocks...)
-		for total := uint64(1); err == nil && w.ledger.Game() != nil; total++ {
-			if err = w.feed(f, w.block(alice)); f.needsEnds() {
-				if f.doubt() == nil {
-					t.Error("it trusts a claim whose end it does not know")
-				}
-				f.learnEnd(claim.Span, claim.End)
-			}
-			var want error
-			if lying && w.ledger.Game() == nil {
-				want = errFalseConfirmed
-			} else if lying && total > w.genesis.Constants.Bounds().StallTicks {
-				want = errLieAhead
-			} else if lying && total == w.genesis.Constants.Bounds().StallTicks {
-				want = errUnclaimed // the lie came one tick after the close
-			}
-			if !errors.Is(f.doubt(), want) {
-				t.Errorf("lying %t, at a total of %d: %v, want %v", lying, total, f.doubt(), want)
-			}
-		}
-		w.must(err)
-	}
-}
-
-// Two lies that only rival each other run up no total, and one of them can still win by elimination.
-func TestDoubtsAnEpochThatNobodyHasTrulyClaimedInTime(t *testing.T) {
-	for _, lies := range []int{0, 2} {
-		w := newWorld(t)
-		end, f := w.firstEpoch().Root(), w.executor(0, w.start)
-		w.must(w.feed(f, w.blocks...))
-		var claims []chain.Claim
-		step := func(moves ...chain.Move) {
-			w.must(w.feed(f, w.block(seated, moves...)))
-			for _, c := range claims {
-				if f.needsEnds() {
-					f.learnEnd(c.Span, c.End)
-				}
-			}
-		}
-		claim := func(end chain.StateRoot) chain.Move {
-			claims = append(claims, overlay.BlankClaim(w.genesis.Constants, 1, end))
-			return claims[len(claims)-1]
-		}
-		var lying []chain.Move
-		for i := range lies {
-			lying = append(lying, claim(chain.StateRoot{byte(i)}))
-		}
-		step(lying...)
-		for range w.genesis.Constants.Bounds().StallTicks {
-			if f.doubt() != nil {
-				t.Errorf("with %d lies, it doubts too soon: %v", lies, f.doubt())
-			}
-			step()
-		}
-		if !errors.Is(f.doubt(), errUnclaimed) {
-			t.Errorf("with %d lies, its doubt is %v", lies, f.doubt())
-		}
-		if step(claim(end)); f.doubt() != nil {
-			t.Errorf("with %d lies and the truth, it still doubts: %v", lies, f.doubt())
+func TestRaisesTheAlarmAtAFalseConfirmationWheneverItStarted(t *testing.T) {
+	w := newWorld(t)
+	w.firstEpoch()
+	w.claim(chain.StateRoot{1})
+	w.confirm()
+	for i, at := range w.blocks {
+		e := w.executor(at, w.start)
+		if err := w.feed(e, w.blocks[i+1:]...); err != nil || !errors.Is(e.alarm, errFalseConfirmed) || e.confirmed.number != 0 {
+			t.Errorf("from block %d: the alarm is %v, and the error %v", at.Height, e.alarm, err)
 		}
 	}
 }
 
-func TestALieThatEndsInTheTrueStateShowsByItsProofOrItsRival(t *testing.T) {
-	end, one, other := chain.StateRoot{9}, game.Claim{Span: chain.Span{1}}, game.Claim{Span: chain.Span{2}}
-	ends := map[chain.Span]chain.StateRoot{one.Span: end, other.Span: end}
-	if holdsLie([]game.Claim{one}, ends, end) || !holdsLie([]game.Claim{one, other}, ends, end) {
-		t.Error("it is wrong about one claim, or two")
+func TestFindsThatAGuestHasMadeMoney(t *testing.T) {
+	w := newWorldOf(t, guesttest.Minting())
+	e := w.executor(w.block(alice), w.start)
+	if e.shortfall() != nil {
+		t.Fatal(e.shortfall())
 	}
-	if one.Refuted = true; !holdsLie([]game.Claim{one}, ends, end) {
-		t.Error("it trusts a refuted claim")
+	b := w.block(alice, chain.Deposit{To: bob, Amount: 30})
+	w.must(w.feed(e, b))
+	for _, e := range []*executor{e, w.executor(b, w.start)} {
+		if e.uncovered() != 70 || !errors.Is(e.shortfall(), errUncovered) {
+			t.Errorf("it finds %d uncovered: %v", e.uncovered(), e.shortfall())
+		}
+	}
+}
+
+func TestDoubtsAGameOnceALieCouldWin(t *testing.T) {
+	const closedAt, stall = 100, 8
+	closed := epoch{number: 1, end: new(machine.State)}
+	truth := func(total uint64) *api.Claim { return &api.Claim{End: closed.end.Root().String(), Total: total} }
+	lie := func(total uint64) *api.Claim { return &api.Claim{End: chain.StateRoot{1}.String(), Total: total} }
+	refuted := truth(stall + 1)
+	refuted.Refuted = true
+	for name, c := range map[string]struct {
+		asOf, now uint64
+		claims    []*api.Claim
+		want      error
+		leads     bool
+	}{
+		"the truth alone, for long":        {120, 121, []*api.Claim{truth(19)}, nil, true},
+		"a lie within the budgets":         {120, 120, []*api.Claim{lie(stall), truth(3)}, nil, false},
+		"a lie beyond them":                {120, 120, []*api.Claim{lie(stall + 1), truth(19)}, errLieAhead, true},
+		"a lie that may be by now":         {120, 121, []*api.Claim{lie(stall), truth(19)}, errClaimsUnknown, true},
+		"two that end in the true state":   {120, 120, []*api.Claim{truth(stall + 1), truth(19)}, errLieAhead, true},
+		"a refuted one that does":          {120, 120, []*api.Claim{refuted}, errLieAhead, false},
+		"no claim, in time":                {108, 108, nil, nil, true},
+		"no claim, too late":               {109, 109, nil, errUnclaimed, true},
+		"lies that only rival each other":  {109, 109, []*api.Claim{lie(0), lie(0)}, errUnclaimed, false},
+		"no answer since the close":        {0, 108, nil, nil, true},
+		"no answer since the close, later": {0, 109, nil, errClaimsUnknown, true},
+		"no answer for long":               {110, 119, []*api.Claim{truth(9)}, errClaimsUnknown, true},
+	} {
+		answer := &api.GameResponse{Height: c.asOf, Game: &api.Game{Epoch: 1, Claims: c.claims}}
+		got := claims{epoch: 1, closedAt: closedAt, asOf: closedAt}.listed(answer, closed)
+		if err := got.doubt(c.now, stall); !errors.Is(err, c.want) || got.truthLeads() != c.leads {
+			t.Errorf("with %s it has %+v, and its doubt is %v", name, got, err)
+		}
 	}
 }

@@ -102,8 +102,9 @@ func newBrawl(t *testing.T, seed uint64) *brawl {
 	b.must(err)
 	b.twin, err = ledger.New(g, nil)
 	b.must(err)
-	b.executor, err = newExecutor(g, 0, start)
+	b.executor, err = newExecutor(g, epoch{end: start})
 	b.must(err)
+	b.executor.hash = chain.Hash(g.ID()) // the parent of block 1
 	return b
 }
 
@@ -227,15 +228,16 @@ func (b *brawl) block() {
 	}
 	b.audit(block)
 	b.must(cmp.Or(b.executor.follow(b.t.Context(), block), b.executor.finish(b.t.Context(), block)))
+	b.must(b.executor.shortfall())
 	b.book.follow(next, &block.Outcome)
 	b.book.balance, b.book.exposure = b.ledger.AccountAt(honest).Balance, b.ledger.Exposure(honest)
 	now := knowledge{funds: b.book.funds}
 	for a := range chain.Account(brawlers) {
-		now.holdings[a] = b.executor.holdings.of(a)
+		now.holdings[a] = b.executor.holding(a)
 	}
 	b.known = append(b.known, now)
 	if closed := block.Outcome.Closed; closed != nil {
-		end := b.executor.holdings.start
+		end := b.executor.closed.end
 		b.claim = new(overlay.BlankClaim(b.genesis.Constants, closed.Epoch, end.Root()))
 		for i := range chain.Pages(closed.Withdrawals) {
 			page, path := end.Page(i)

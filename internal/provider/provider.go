@@ -1,13 +1,16 @@
-// Package provider buys withdrawals: it pays their recipients now, and is paid by
-// the escrow once their epoch is confirmed (docs/protocol.md, "A fast exit").
+// Package provider is the watcher, which executes the inbox and tells users what Kestrel
+// made of it, and the provider, which is a watcher with a key. That buys withdrawals: it pays
+// their recipients now, and is paid by the escrow once their epoch is confirmed
+// (docs/protocol.md, "A fast exit").
 //
-//	blocks -> executor: what each seller holds -> book: what money is left -> signed quotes
+//	parts, then blocks -> executor -> verdicts, balances, pages, alarms (watch.go)
+//	                               -> with the book: signed quotes
 //
-// A provider sends no move, and remembers nothing. At each start it takes a confirmed state
-// from the replicas, and follows the blocks since; those hold all that it has bought and
-// been paid. The ledger keeps each quote to its terms, whenever it was signed. So a
-// crash, a power cut and an empty disk are all the same to it. Its one file says
-// that a false claim was confirmed, which a later start could not find out.
+// Neither sends a move or keeps a history. At each start it downloads the recorded state
+// and the inboxes since, and then follows the blocks. The ledger keeps each quote to its terms,
+// whenever it was signed. So a crash, a power cut and an empty disk are almost the same to it.
+// Its disk holds only what a later start could not find out: past epochs' verdicts, and
+// that a false claim was confirmed.
 package provider
 
 import (
@@ -29,73 +32,90 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
+	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+	"github.com/kestrel-bridge/kestrel/internal/ui/explorer"
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
-// alarmFile stops a provider from buying for as long as it exists, whatever it holds.
-const alarmFile = "false-claim"
+const (
+	// alarmFile stops a watcher or a provider for as long as it exists, whatever it holds.
+	alarmFile   = "false-claim"
+	verdictsDir = "verdicts"
 
-// provider is a running provider. One goroutine runs one session after another,
-// and owns the alarm and all that a session holds. The handlers read only the view, and count quotes.
+	// unwrittenEpochs is how many epochs' verdicts may wait for the disk. Any more are dropped.
+	unwrittenEpochs = 4
+	restartPause    = time.Second
+)
+
+// provider is a running watcher or provider. One goroutine runs one session after another, and
+// owns the second group of fields and all that a session holds. The handlers use only the others.
 type provider struct {
 	policy
 	genesis    *genesis.Genesis
 	chain      chain.ID
 	genesisDir string
 	alarmPath  string
-	secret     ed25519.PrivateKey
-	ledger     *client.Client
+	secret     ed25519.PrivateKey // A watcher has none.
+	parts      *partclient.Downloader
+	verdicts   verdictFiles
 	log        *slog.Logger
 
-	alarm error // once a false claim has been confirmed
+	ledger     *client.Client
+	alarm      error               // It is set once a false claim has been confirmed.
+	unfinished map[parts.ID][]byte // These are of the last state whose download was cut short.
 
-	view   wait.Latest[view]
-	quotes atomic.Uint64
+	view      wait.Latest[view]
+	fresh     freshness
+	unwritten chan epoch
+	quotes    atomic.Uint64
+}
+
+// Watch runs a watcher until ctx ends, and then returns nil.
+func Watch(ctx context.Context, c WatcherConfig, log *slog.Logger) error {
+	if err := c.CheckWallet(); err != nil {
+		return err
+	}
+	p, err := open(c.Watching, log)
+	if err != nil {
+		return err
+	}
+	return p.serve(ctx, c.Listen, c.Public, c.WalletConfig)
 }
 
 // Run runs a provider until ctx ends, and then returns nil.
 func Run(ctx context.Context, c Config, log *slog.Logger) error {
-	p, err := open(c, log)
+	p, err := open(c.Watching, log)
+	if err == nil {
+		err = c.validate()
+	}
 	if err != nil {
 		return err
 	}
-	defer p.ledger.Close()
-	port, err := daemon.NewPort(c.Public, log)
-	if err != nil {
-		return err
+	if p.secret, err = client.ReadKey(c.Key); err != nil {
+		return daemon.BadKey("key", "%v; name the file, of mode 600, that holds the key of its account", err)
 	}
-	listener, err := net.Listen("tcp", c.Listen)
-	if err != nil {
-		return daemon.BadKey("listen", "%v; choose a free address of this machine", err)
-	}
-	log.Info("serving", "listen", listener.Addr().String(), "chain", p.chain, "key", chain.KeyOf(p.secret))
-	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error { return port.Serve(ctx, listener, p.handler(port)) })
-	tasks.Go(func() error {
-		p.run(ctx)
-		return nil
-	})
-	return tasks.Wait()
+	p.fees, p.maxWithdrawal = Fees{c.FlatFee, c.FeeBps, max(c.DryFeeBps, c.FeeBps)}, c.MaxWithdrawal
+	p.log.Info("it buys", "key", chain.KeyOf(p.secret))
+	return p.serve(ctx, c.Listen, c.Public, explorer.WalletConfig{})
 }
 
-func open(c Config, log *slog.Logger) (p *provider, err error) {
+func open(c Watching, log *slog.Logger) (p *provider, err error) {
 	if err := c.validate(); err != nil {
 		return nil, err
 	}
 	p = &provider{
 		genesisDir: c.Genesis, alarmPath: filepath.Join(c.DataDir, alarmFile), log: log,
+		fresh: freshness{wanted: make(chan struct{}, 1)}, unwritten: make(chan epoch, unwrittenEpochs),
 	}
 	if p.genesis, err = genesisdir.ReadManifest(c.Genesis); err != nil {
 		return nil, daemon.BadKey("genesis", "%v; name the genesis directory that kestrel init wrote", err)
 	}
-	if p.secret, err = client.ReadKey(c.Key); err != nil {
-		return nil, daemon.BadKey("key", "%v; name the file, of mode 600, that holds the key of its account", err)
-	}
 	if err := p.readAlarm(); err != nil {
-		return nil, daemon.BadKey("data_dir", "%v; name a directory that this provider may write to", err)
+		return nil, daemon.BadKey("data_dir", "%v; name a directory that this daemon may write to", err)
 	}
 	trust, err := client.WithCAFile(c.CA)
 	if err != nil {
@@ -104,10 +124,32 @@ func open(c Config, log *slog.Logger) (p *provider, err error) {
 	if p.ledger, err = client.Dial(c.Replicas, client.InOrder(), trust); err != nil {
 		return nil, daemon.BadKey("replicas", "%v; write each as host:port", err)
 	}
-	p.policy = policy{Fees{c.FlatFee, c.FeeBps, max(c.DryFeeBps, c.FeeBps)}, c.MaxWithdrawal, quoteLife(p.genesis.Constants)}
-	p.chain = p.genesis.ID()
+	p.chain, p.life = p.genesis.ID(), quoteLife(p.genesis.Constants)
+	p.parts, p.verdicts = partclient.Over(p.ledger.Parts()), verdictFiles{filepath.Join(c.DataDir, verdictsDir), p.chain}
 	p.show(errors.New("it is waiting for the ledger"))
 	return p, nil
+}
+
+func (p *provider) serve(ctx context.Context, addr string, public daemon.Public, wallet explorer.WalletConfig) error {
+	defer p.ledger.Close()
+	port, err := daemon.NewPort(public, p.log)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", addr)
+	if err != nil {
+		return daemon.BadKey("listen", "%v; choose a free address of this machine", err)
+	}
+	p.log.Info("serving", "listen", listener.Addr().String(), "chain", p.chain)
+	tasks, ctx := errgroup.WithContext(ctx)
+	handler := p.handler(ctx, port, wallet)
+	go p.writeVerdicts(ctx) // Nothing waits for it, since its disk may hang.
+	tasks.Go(func() error { return port.Serve(ctx, listener, handler) })
+	tasks.Go(func() error {
+		p.run(ctx)
+		return nil
+	})
+	return tasks.Wait()
 }
 
 // run starts afresh, at another replica, whenever a session fails.
@@ -120,9 +162,13 @@ func (p *provider) run(ctx context.Context) {
 		p.log.Warn("starting again", "error", err)
 		p.show(err)
 		p.ledger = p.ledger.Afresh()
-		wait.For(ctx, max(p.blockTime(), time.Second))
+		wait.For(ctx, max(p.blockTime(), restartPause))
 	}
 }
+
+func (p *provider) buys() bool { return p.secret != nil }
+
+func (p *provider) stallTicks() uint64 { return p.genesis.Constants.Bounds().StallTicks }
 
 func (p *provider) blockTime() time.Duration { return time.Duration(p.genesis.Constants.BlockTime) }
 
@@ -134,14 +180,34 @@ func (p *provider) readAlarm() error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	p.alarm = fmt.Errorf("%w, as %s says; delete that and start it again to go on buying", errFalseConfirmed, p.alarmPath)
+	p.alarm = fmt.Errorf("%w, as %s says; delete that and start it again to go on", errFalseConfirmed, p.alarmPath)
 	return err
 }
 
-func (p *provider) raiseAlarm(alarm error) {
-	p.alarm = alarm
-	p.log.Error("ALARM: it buys nothing more", "error", alarm)
-	if err := storage.Write(vfs.Default, p.alarmPath, []byte(alarm.Error()+"\n")); err != nil {
+func (p *provider) noteAlarm() {
+	p.log.Error("ALARM: it buys nothing more, and answers for no state", "error", p.alarm)
+	if err := storage.Write(vfs.Default, p.alarmPath, []byte(p.alarm.Error()+"\n")); err != nil {
 		p.log.Error("cannot note the alarm, so a restart may clear it", "error", err)
+	}
+}
+
+// keepVerdicts has a confirmed epoch's verdicts written, and does not wait for the disk.
+func (p *provider) keepVerdicts(e epoch) {
+	select {
+	case p.unwritten <- epoch{number: e.number, verdicts: e.verdicts}:
+	default:
+		p.log.Warn("the disk is stuck, so an epoch's verdicts will be forgotten", "epoch", e.number)
+	}
+}
+
+func (p *provider) writeVerdicts(ctx context.Context) {
+	for {
+		e, err := receive(ctx, p.unwritten)
+		if err != nil {
+			return
+		}
+		if err := p.verdicts.write(e.number, e.verdicts); err != nil {
+			p.log.Warn("cannot write an epoch's verdicts, so they will be forgotten", "epoch", e.number, "error", err)
+		}
 	}
 }

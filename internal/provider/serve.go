@@ -13,50 +13,66 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+	"github.com/kestrel-bridge/kestrel/internal/ui/explorer"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
 
 const maxRequest = 1 << 10
 
-// view is what a session shows to the handlers.
+// view is what a session shows to the handlers. Nothing in it changes.
 type view struct {
-	height uint64
-	heard  time.Time
-	why    error // it is not buying
+	heard time.Time
+	// unready says why it is not a sound watcher now, and doubt why the escrow
+	// might not pay for a withdrawal. It buys only while both are nil.
+	unready, doubt error
 
-	holdings *holdings // nil between sessions; it alone moves on, and is safe for concurrent use
+	kestrel // It is zero until a session has caught up with its first block.
+	claims  claims
 	funds
 	totals
 }
 
-// show sets the view between sessions, to say why the provider is not buying.
-func (p *provider) show(why error) { p.view.Set(view{why: cmp.Or(p.alarm, why)}) }
+func (v view) whyNotBuying() error { return cmp.Or(v.unready, v.doubt) }
 
-func (s *session) publish() {
-	b := s.book
-	s.view.Set(view{
-		height: s.executor.height, heard: time.Now(), why: cmp.Or(s.alarm, s.why),
-		holdings: &s.executor.holdings, funds: b.funds, totals: b.totals,
-	})
-}
+// show sets the view while there is no state to show, to say why.
+func (p *provider) show(why error) { p.view.Set(view{unready: cmp.Or(p.alarm, why)}) }
 
-// standing returns the view. Once blocks have stopped coming, it must not be taken for current.
-func (p *provider) standing() view {
+// current returns the view. Once blocks have stopped coming, it is not ready.
+func (p *provider) current() view {
 	v, _ := p.view.Get()
-	if silence := time.Since(v.heard); v.why == nil && silence > max(5*p.blockTime(), 3*time.Second) {
-		v.why = fmt.Errorf("it has heard no block for %s", silence.Round(time.Second))
+	if silence := time.Since(v.heard); v.unready == nil && silence > max(5*p.blockTime(), 3*time.Second) {
+		v.unready = fmt.Errorf("it has heard no block for %s", silence.Round(time.Second))
 	}
 	return v
 }
 
-func (p *provider) handler(port *daemon.Port) http.Handler {
+// handler serves the watcher's API, and with it either quotes or the explorer.
+func (p *provider) handler(ctx context.Context, port *daemon.Port, wallet explorer.WalletConfig) http.Handler {
 	registry := daemon.NewRegistry()
 	registry.MustRegister(metrics{p})
 	port.Register(registry)
-	mux := daemon.NewMux(registry, func() error { return p.standing().why })
-	mux.Handle(api.NewProviderHandler(p, daemon.RPCOptions(maxRequest)))
+	mux := daemon.NewMux(registry, p.ready)
+	mux.Handle(api.NewWatcherHandler(watcher{p}, daemon.RPCOptions(maxRequest)))
+	if p.buys() {
+		mux.Handle(api.NewProviderHandler(p, daemon.RPCOptions(maxRequest)))
+		return mux
+	}
+	// The explorer is one more client of the public APIs.
+	o := explorer.Options{Ledger: p.ledger.Fork(0), Watcher: client.DialWatcher(daemon.SelfAddr, client.WithHTTPClient(port.Self())), Wallet: wallet}
+	for i := range p.ledger.Len() {
+		o.Replicas = append(o.Replicas, p.ledger.Pin(i))
+	}
+	explorer.New(ctx, o).Mount(mux)
 	return mux
+}
+
+func (p *provider) ready() error {
+	if p.buys() {
+		return p.current().whyNotBuying()
+	}
+	return p.current().unready
 }
 
 // Quote implements api.ProviderHandler.
@@ -64,11 +80,11 @@ func (p *provider) Quote(_ context.Context, r *api.QuoteRequest) (*api.QuoteResp
 	if r.Chain != p.chain.String() {
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("buys on chain %s; pass that as chain", p.chain))
 	}
-	v := p.standing()
-	if v.why != nil {
-		return &api.QuoteResponse{Height: v.height, Why: notBuying(v.why)}, nil
+	v := p.current()
+	if why := v.whyNotBuying(); why != nil {
+		return &api.QuoteResponse{Height: v.height, Why: notBuying(why)}, nil
 	}
-	seller := v.holdings.of(chain.Account(r.Seller))
+	seller := v.holding(chain.Account(r.Seller))
 	answer := &api.QuoteResponse{Height: seller.height, Overdraft: r.Amount > seller.balance}
 	if answer.Overdraft {
 		answer.Why = fmt.Sprintf("It is an overdraft: after block %d, the account holds %s in Kestrel.", seller.height, phrase.Dollars(seller.balance))
@@ -88,14 +104,14 @@ func notBuying(why error) string { return fmt.Sprintf("It is not buying: %v.", w
 
 // Book implements api.ProviderHandler.
 func (p *provider) Book(context.Context, *api.BookRequest) (*api.BookResponse, error) {
-	v := p.standing()
+	v := p.current()
 	answer := &api.BookResponse{
-		Chain: p.chain.String(), Key: chain.KeyOf(p.secret).String(), Height: v.height, Buying: v.why == nil,
+		Chain: p.chain.String(), Key: chain.KeyOf(p.secret).String(), Height: v.height, Buying: v.whyNotBuying() == nil,
 		FlatFee: p.fees.Flat, FeeBps: p.fees.Bps, DryFeeBps: p.fees.DryBps, Version: daemon.Version(),
 		Balance: v.balance, Exposure: v.exposure,
 	}
-	if v.why != nil {
-		answer.Why = notBuying(v.why)
+	if why := v.whyNotBuying(); why != nil {
+		answer.Why = notBuying(why)
 	}
 	return answer, nil
 }
@@ -107,18 +123,23 @@ func (m metrics) Describe(out chan<- *prometheus.Desc) { prometheus.DescribeByCo
 
 func (m metrics) Collect(out chan<- prometheus.Metric) {
 	add := func(kind prometheus.ValueType, name, help string, value uint64) {
-		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("kestrel_provider_"+name, help, nil, nil), kind, float64(value))
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("kestrel_"+name, help, nil, nil), kind, float64(value))
 	}
 	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
-	v, flag := m.p.standing(), map[bool]uint64{true: 1}
-	add(gauge, "buying", "1 if it has caught up, hears the ledger, and sees no reason to stop.", flag[v.why == nil])
-	add(gauge, "lie_ahead", "1 while a lie's total is above stall_ticks.", flag[errors.Is(v.why, errLieAhead)])
-	add(gauge, "false_confirmed", "1 once the ledger has confirmed a false claim.", flag[errors.Is(v.why, errFalseConfirmed)])
-	add(gauge, "height", "The last block that it has executed.", v.height)
-	add(gauge, "balance_cents", "Its balance on the ledger.", v.balance)
-	add(gauge, "exposure_cents", "What it has paid for withdrawals that the escrow has yet to pay.", v.exposure)
-	add(counter, "bought_total", "Withdrawals that it bought, in the blocks that it has followed.", v.bought)
-	add(counter, "earned_cents_total", "What the escrow paid it for those, less their prices.", v.earned)
-	add(counter, "lost_cents_total", "The prices of those that the escrow did not pay it for.", v.lost)
-	add(counter, "quotes_total", "Quotes that it has signed.", m.p.quotes.Load())
+	v, flag := m.p.current(), map[bool]uint64{true: 1}
+	add(gauge, "watcher_ready", "1 if it has caught up, and hears the ledger.", flag[v.unready == nil])
+	add(gauge, "watcher_height", "The last block that it has executed.", v.height)
+	add(gauge, "watcher_lie_ahead", "1 while a lie's total is above stall_ticks.", flag[v.claims.lieTotal > m.p.stallTicks()])
+	add(gauge, "watcher_false_confirmed", "1 once the ledger has confirmed a false claim.", flag[errors.Is(v.unready, errFalseConfirmed)])
+	add(gauge, "watcher_uncovered_cents", "How much more Kestrel owes, in balances and unpaid withdrawals, than the escrow holds.", v.uncovered())
+	if !m.p.buys() {
+		return
+	}
+	add(gauge, "provider_buying", "1 if it is a ready watcher, and sees no reason to stop.", flag[v.whyNotBuying() == nil])
+	add(gauge, "provider_balance_cents", "Its balance on the ledger.", v.balance)
+	add(gauge, "provider_exposure_cents", "What it has paid for withdrawals that the escrow has yet to pay.", v.exposure)
+	add(counter, "provider_bought_total", "Withdrawals that it bought, in the blocks that it has followed.", v.bought)
+	add(counter, "provider_earned_cents_total", "What the escrow paid it for those, less their prices.", v.earned)
+	add(counter, "provider_lost_cents_total", "The prices of those that the escrow did not pay it for.", v.lost)
+	add(counter, "provider_quotes_total", "Quotes that it has signed.", m.p.quotes.Load())
 }

@@ -5,36 +5,49 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
+
+// claimsPerBlock is how many claims, on average, a watcher reads from a replica in each block.
+const claimsPerBlock = 200
 
 // session follows the ledger from one start.
 type session struct {
 	*provider
 	executor *executor
-	book     *book
+	claims   claims
+	game     wait.Latest[*api.GameResponse] // keepAskingForClaims sets it.
+	book     *book                          // A watcher's stays empty.
 
-	head   uint64
-	looked time.Time // when look was last called
-	why    error     // why it is not buying, or nil if it is
+	head      uint64
+	looked    time.Time // This is when look was last called.
+	handed    uint64    // This is the last epoch whose verdicts were sent to be written.
+	why       error     // This is why a provider is not buying, as it was last logged.
+	uncovered bool      // It has been logged that the escrow does not cover Kestrel.
 }
 
 // session returns only when it cannot go on.
 func (p *provider) session(ctx context.Context) error {
-	began := time.Now()
-	from, err := p.findStart(ctx)
+	var askers sync.WaitGroup
+	defer askers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s, first, err := p.start(ctx)
 	if err != nil {
 		return err
 	}
-	s := &session{provider: p, book: newBook(from.account), why: errCatchingUp}
-	if s.executor, err = newExecutor(p.genesis, from.base, from.state); err != nil {
+	askers.Go(func() { s.keepAskingForClaims(ctx) })
+	askers.Go(func() { p.fresh.keepAsking(ctx, p.ledger) })
+	if err := s.conclude(ctx, first); err != nil {
 		return err
 	}
-	p.log.Info("has the confirmed state", "epoch", from.base, "follows_from", from.from, "took", time.Since(began).Round(time.Millisecond))
-	for b, err := range p.ledger.Follow(ctx, from.from, client.GameOnly(), client.OnHead(func(head uint64) { s.head = head })) {
+	for b, err := range p.ledger.Follow(ctx, first.Height+1, client.GameOnly(), client.OnHead(func(head uint64) { s.head = head })) {
 		if err == nil {
 			err = s.take(ctx, b)
 		}
@@ -43,6 +56,50 @@ func (p *provider) session(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// start returns a session that has caught up with a recent block.
+func (p *provider) start(ctx context.Context) (*session, *chain.Block, error) {
+	began := time.Now()
+	s := &session{provider: p, book: newBook(0), why: errCatchingUp}
+	b, err := p.newestBlock(ctx)
+	if err == nil && p.buys() {
+		s.book.me, err = p.findAccount(ctx)
+	}
+	if err == nil {
+		s.executor, err = p.catchUp(ctx, b)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	standing := b.Outcome.Standing
+	if standing.Stage == chain.Disputing {
+		answer, err := p.ledger.Epoch(ctx, standing.Closed.Epoch)
+		if err != nil {
+			return nil, nil, fmt.Errorf("looking up epoch %d: %w", standing.Closed.Epoch, err)
+		}
+		closedAt := min(answer.Epoch.GetClosed(), b.Height)
+		s.claims = claims{epoch: standing.Closed.Epoch, closedAt: closedAt, asOf: closedAt}
+	}
+	status, err := p.ledger.Status(ctx) // Blocks have come while it was catching up.
+	if err != nil {
+		return nil, nil, fmt.Errorf("asking how the ledger stands: %w", err)
+	}
+	s.head = status.Height
+	p.log.Info("caught up", "height", b.Height, "from_epoch", recordedEpoch(standing), "took", time.Since(began).Round(time.Millisecond))
+	return s, b, nil
+}
+
+func (p *provider) findAccount(ctx context.Context) (chain.Account, error) {
+	key := chain.KeyOf(p.secret)
+	answer, err := p.ledger.Account(ctx, key)
+	if err != nil {
+		return 0, fmt.Errorf("looking up its account: %w", err)
+	}
+	if answer.Account == nil {
+		return 0, fmt.Errorf("its key has no account; open one with: kestrel pay %s AMOUNT", key)
+	}
+	return chain.Account(answer.Account.Index), nil
 }
 
 var (
@@ -54,60 +111,91 @@ func (s *session) take(ctx context.Context, b *chain.Block) error {
 	if err := s.executor.follow(ctx, b); err != nil {
 		return err
 	}
-	s.book.follow(b.Height, &b.Outcome)
-	if s.executor.alarm != nil && s.alarm == nil {
-		s.raiseAlarm(s.executor.alarm)
+	if s.buys() {
+		s.book.follow(b.Height, &b.Outcome)
 	}
-	// Further behind than this, its quotes would expire before they could be used.
-	current := b.Height+s.life/2 >= s.head
-	if current && s.executor.needsEnds() {
-		s.askForEnds(ctx)
+	if c := b.Outcome.Closed; c != nil {
+		s.claims = claims{epoch: c.Epoch, closedAt: b.Height, asOf: b.Height}
+	} else if b.Outcome.Confirmed != nil {
+		s.claims = claims{}
 	}
-	why := cmp.Or(s.alarm, s.executor.doubt())
-	if !current || s.book.fundsAt == 0 {
-		why = errCatchingUp
-	}
-	s.note(why)
-	s.publish()
-	// While it is a little behind, it looks no more often than blocks come.
-	if b.Height >= s.head || current && time.Since(s.looked) >= s.blockTime() {
-		if err := s.look(ctx); err != nil {
-			return err
-		}
-		s.note(cmp.Or(s.alarm, s.executor.doubt()))
-		s.publish()
+	if err := s.conclude(ctx, b); err != nil {
+		return err
 	}
 	return s.executor.finish(ctx, b)
 }
 
-// note logs when it starts or stops buying.
-func (s *session) note(why error) {
+// conclude shows what a block has led to, before it does anything that might wait.
+func (s *session) conclude(ctx context.Context, b *chain.Block) error {
+	answer, _ := s.game.Get()
+	known := s.claims.lies
+	s.claims = s.claims.listed(answer, s.executor.closed)
+	if s.claims.lies > known {
+		s.log.Warn("ALARM: false claims", "epoch", s.claims.epoch, "all", s.claims.lies, "true_claim_made", s.claims.claimed)
+	}
+	newAlarm := s.alarm == nil && s.executor.alarm != nil
+	s.alarm = cmp.Or(s.alarm, s.executor.alarm)
+	s.publish()
+	if newAlarm {
+		s.noteAlarm()
+	}
+	if confirmed := s.executor.confirmed; confirmed.number > s.handed {
+		s.handed = confirmed.number
+		s.keepVerdicts(confirmed)
+	}
+	// While it is a little behind, it looks no more often than blocks come.
+	if s.buys() && (b.Height >= s.head || s.nearHead() && time.Since(s.looked) >= s.blockTime()) {
+		if err := s.look(ctx); err != nil {
+			return err
+		}
+		s.publish()
+	}
+	return nil
+}
+
+// nearHead is false if it is so far behind that its quotes would expire before they could be used.
+func (s *session) nearHead() bool { return s.executor.height+s.life/2 >= s.head }
+
+func (s *session) publish() {
+	k := s.executor.kestrel
+	v := view{heard: time.Now(), unready: s.alarm, kestrel: k, claims: s.claims, funds: s.book.funds, totals: s.book.totals}
+	if v.unready == nil && (!s.nearHead() || s.buys() && s.book.fundsAt == 0) {
+		v.unready = errCatchingUp
+	}
+	v.doubt = cmp.Or(k.shortfall(), s.claims.doubt(k.height, s.stallTicks()))
+	if v.doubt == nil && k.stopped {
+		v.doubt = fmt.Errorf("the guest has stopped before the end of epoch %d", k.open.number)
+	}
+	s.view.Set(v)
+	s.note(v)
+}
+
+// note logs when the escrow falls short, and when a provider starts or stops buying.
+func (s *session) note(v view) {
+	if err := v.shortfall(); err != nil && !s.uncovered {
+		s.log.Error("ALARM: the escrow does not cover Kestrel", "height", v.height, "error", err)
+	}
+	s.uncovered = v.uncovered() > 0
+	why := v.whyNotBuying()
 	switch {
+	case !s.buys():
 	case why == nil && s.why != nil:
-		s.log.Info("buying", "height", s.executor.height)
+		s.log.Info("buying", "height", v.height)
 	case why != nil && (s.why == nil || errors.Is(s.why, errCatchingUp) && !errors.Is(why, errCatchingUp)):
-		s.log.Warn("not buying", "height", s.executor.height, "why", why)
+		s.log.Warn("not buying", "height", v.height, "why", why)
 	}
 	s.why = why
 }
 
-func (s *session) briefly(ctx context.Context) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(ctx, max(2*s.blockTime(), 2*time.Second))
-}
-
-// askForEnds learns the end states of the claims. Without an answer, they stay in doubt.
-func (s *session) askForEnds(ctx context.Context) {
-	ctx, cancel := s.briefly(ctx)
-	defer cancel()
-	answer, err := s.ledger.Game(ctx)
-	if err != nil {
-		s.log.Warn("cannot read the claims", "error", err)
-	}
-	for _, c := range answer.GetGame().GetClaims() {
-		var span chain.Span
-		var end chain.StateRoot
-		if errors.Join(span.UnmarshalText([]byte(c.Span)), end.UnmarshalText([]byte(c.End))) == nil {
-			s.executor.learnEnd(span, end)
+// keepAskingForClaims reads the claims after each block of a game, or less often if
+// they are many. No block waits for that: until an answer comes, they grow doubtful.
+func (s *session) keepAskingForClaims(ctx context.Context) {
+	for next := uint64(0); s.view.Await(ctx, func(v view) bool { return v.claims.epoch > 0 && v.height >= next }) == nil; {
+		next = s.current().height + 1
+		answer, err := s.ledger.Game(ctx)
+		if err == nil {
+			s.game.Set(answer)
+			next += uint64(len(answer.GetGame().GetClaims()) / claimsPerBlock)
 		}
 	}
 }
@@ -118,7 +206,7 @@ func (s *session) askForEnds(ctx context.Context) {
 // book's own count will do, once it has one.
 func (s *session) look(ctx context.Context) error {
 	s.looked = time.Now()
-	ctx, cancel := s.briefly(ctx)
+	ctx, cancel := context.WithTimeout(ctx, max(2*s.blockTime(), 2*time.Second))
 	defer cancel()
 	status, err := s.ledger.Status(ctx)
 	if err == nil && status.Height == s.executor.height && status.Head != s.executor.hash.String() {

@@ -28,7 +28,7 @@ async function start() {
     const { value } = await createInterface(devnet.stdout)[Symbol.asyncIterator]().next();
     nodes = value && JSON.parse(value);
   }
-  options = { replicas: nodes.replicas, watchers: nodes.validators, providers: nodes.providers };
+  options = { replicas: nodes.replicas, watchers: nodes.watchers, providers: nodes.providers };
   client = new Client(options);
   treasury = Key.import(readFileSync(nodes.key, 'utf8'));
 }

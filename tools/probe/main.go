@@ -24,7 +24,7 @@ func main() {
 	key := flag.String("key", "", "a key with money on the ledger and in Kestrel")
 	replicas := flag.String("replicas", "", "the replicas' addresses; without them the record is only judged")
 	doors := flag.String("doors", "", "their ports for seats; by default, 300 higher")
-	watchers := flag.String("watchers", "", "the addresses of honest validators and watchers")
+	watchers := flag.String("watchers", "", "the addresses of honest watchers")
 	users := flag.Int("users", 8, "how many users to play")
 	span := flag.Duration("for", time.Minute, "how long to send withdrawals; an interrupt ends that early")
 	flag.Parse()

@@ -12,7 +12,7 @@
 //     request that it settles (audit.go, sales.go);
 //   - the machine re-executes each epoch, to find the true claim (truth.go);
 //   - the clients' submissions and reads must fit the blocks (clients.go,
-//     refusals.go, reads.go).
+//     refusals.go, reads.go, watchers.go).
 //
 // The leader's ticks are then held to what they mean (ticks.go).
 //
@@ -102,6 +102,7 @@ func Record(ctx context.Context, r *record.Record) (*Report, error) {
 		c.checkDeadline(e, settled[e.number])
 		report.add(figures)
 	}
+	report.WatcherReads = c.checkWatchers()
 	report.Violations = c.violations()
 	report.OK = len(report.Violations) == 0
 	return report, nil

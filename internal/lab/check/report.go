@@ -19,6 +19,8 @@ type Report struct {
 	Figures
 	Refused map[string]int `json:"refused"` // the recorded refusals, by reason
 	Blocks  uint64         `json:"blocks"`
+	// WatcherReads counts the times that a watcher's verdict and balances were checked.
+	WatcherReads int `json:"watcher_reads"`
 	// Served is the last block that each replica was seen to serve, and so
 	// how far it is known to agree.
 	Served map[string]uint64 `json:"served"`

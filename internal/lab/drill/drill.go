@@ -145,11 +145,11 @@ func (s *supervisor) perform() (failures []error) {
 	return failures
 }
 
-// boot starts the validators and the providers first, so that they are there when block 1 is.
+// boot starts the other daemons before the replicas, so that they are there when block 1 is.
 func (s *supervisor) boot() error {
 	ctx, cancel := context.WithTimeout(s.ctx, bootTime)
 	defer cancel()
-	for _, v := range slices.Concat(s.cluster.Validators, s.cluster.Providers) {
+	for _, v := range slices.Concat(s.cluster.Validators, s.cluster.Watchers, s.cluster.Providers) {
 		if err := v.Start(); err != nil {
 			return err
 		}
@@ -160,8 +160,7 @@ func (s *supervisor) boot() error {
 	if err := s.seatLeader(ctx); err != nil {
 		return err
 	}
-	nodes := slices.Concat(s.cluster.Replicas, s.cluster.Validators)
-	s.narrator.say(0, setting, "watch it in the explorer, at %s", nodes[len(nodes)-1].URL())
+	s.narrator.say(0, setting, "watch it in the explorer, at %s", s.cluster.Watchers[0].URL())
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.now.time = time.Now()
@@ -212,6 +211,7 @@ func (s *supervisor) act(running *sync.WaitGroup) error {
 	for _, v := range s.honest {
 		start("asking a validator", func() error { return s.recoveries.watchReplays(v) })
 	}
+	start("asking a watcher", s.askWatcher)
 	if s.oracle != nil {
 		start("working out the truth for a flood", func() error { return s.oracle.Run(s.ctx, s.public, s.needsOracle) })
 	}

@@ -144,7 +144,8 @@ func (s *stage) layOut(g gate) error {
 	const n = scenario.Replicas
 	var ports cluster.Ports
 	s.onClose(ports.Release)
-	addrs, err := ports.Take(3*n + s.Validators.Honest + s.Validators.Watchers + s.Providers.Count)
+	watchers := max(s.Validators.Watchers, 1)
+	addrs, err := ports.Take(3*n + s.Validators.Honest + watchers + s.Providers.Count)
 	if err != nil {
 		return err
 	}
@@ -152,6 +153,7 @@ func (s *stage) layOut(g gate) error {
 	s.onClose(s.network.Close)
 	layout := &s.layout
 	layout.Providers, addrs = addrs[:s.Providers.Count], addrs[s.Providers.Count:]
+	layout.Watchers, addrs = addrs[:watchers], addrs[watchers:]
 	layout.Replicas, layout.Peers, layout.Doors, layout.Validators = addrs[:n], addrs[n:2*n], addrs[2*n:3*n], addrs[3*n:]
 	layout.Keys = s.keys
 	// The proxies stand for all the users' hosts at once. Floods come from other addresses.
@@ -182,7 +184,7 @@ func (s *stage) layOut(g gate) error {
 	if s.cluster, err = cluster.Open(s.scratch); err != nil {
 		return err
 	}
-	for _, node := range s.cluster.Validators[:len(s.keys)] {
+	for _, node := range s.cluster.Validators {
 		s.honest = append(s.honest, &victim{Daemon: node, honest: true})
 	}
 	for _, node := range s.cluster.Providers {

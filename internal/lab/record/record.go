@@ -71,7 +71,7 @@ func GivenBy(seat chain.Key, m chain.Move) Given {
 	return Given{seat, sha256.Sum256(chain.AppendMove(nil, m))}
 }
 
-// Read is a query that a replica answered. One of its pointers is set.
+// Read is a query that a replica or a watcher answered. One of its pointers is set.
 type Read struct {
 	Replica string    `json:"replica"`
 	Began   time.Time `json:"began"`
@@ -81,6 +81,22 @@ type Read struct {
 	Head       *chain.Hash `json:"head,omitempty"`
 	Account    *Account    `json:"account,omitempty"`
 	Withdrawal *Withdrawal `json:"withdrawal,omitempty"`
+	Watched    *Watched    `json:"watched,omitempty"`
+}
+
+// Watched is what a watcher said of a message, and then of its sender.
+type Watched struct {
+	Epoch     uint64 `json:"epoch"`
+	Number    uint32 `json:"number"`
+	Accepted  bool   `json:"accepted"`
+	Rejection string `json:"rejection,omitzero"`
+
+	Account          chain.Account `json:"account"`
+	Balance          uint64        `json:"balance"` // in Kestrel, at the read's height
+	ConfirmedEpoch   uint64        `json:"confirmed_epoch"`
+	ConfirmedBalance uint64        `json:"confirmed_balance"`
+
+	Alarm string `json:"alarm,omitzero"`
 }
 
 // Account is what a replica said of an account.

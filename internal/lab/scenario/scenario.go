@@ -60,7 +60,7 @@ type Validators struct {
 	Honest      int `toml:"honest"`
 	HonestCores int `toml:"honest_cores"`
 	Dishonest   int `toml:"dishonest"`
-	Watchers    int `toml:"watchers"` // validator processes with no key
+	Watchers    int `toml:"watchers"` // a drill runs one even if this is 0
 }
 
 // Providers is the [providers] table.

@@ -6,6 +6,7 @@
 //
 //	replica1/    config.toml  genesis/  credentials/   data/
 //	validator1/  config.toml  genesis/  validator.key  data/
+//	watcher1/    config.toml  genesis/                 data/
 //	provider1/   config.toml  genesis/  provider.key   data/
 //
 // With TLS, each also holds tls.crt, tls.key and perhaps ca.pem.
@@ -36,6 +37,7 @@ const manifestFile = "cluster.json"
 type Cluster struct {
 	Replicas   []*Daemon `json:"replicas"`
 	Validators []*Daemon `json:"validators"`
+	Watchers   []*Daemon `json:"watchers,omitempty"`
 	Providers  []*Daemon `json:"providers,omitempty"`
 
 	crashes chan error
@@ -60,8 +62,10 @@ func Open(dir string) (*Cluster, error) {
 	return c, err
 }
 
-// Daemons lists the replicas, the validators and the providers.
-func (c *Cluster) Daemons() []*Daemon { return slices.Concat(c.Replicas, c.Validators, c.Providers) }
+// Daemons lists the replicas, the validators, the watchers and the providers.
+func (c *Cluster) Daemons() []*Daemon {
+	return slices.Concat(c.Replicas, c.Validators, c.Watchers, c.Providers)
+}
 
 // Addrs lists the addresses of the daemons' APIs.
 func Addrs(nodes []*Daemon) []string {
@@ -103,7 +107,7 @@ func (c *Cluster) Start(ctx context.Context, nodes []*Daemon) error {
 
 // Stop stops the replicas last.
 func (c *Cluster) Stop() error {
-	return errors.Join(stopAll(slices.Concat(c.Validators, c.Providers)), stopAll(c.Replicas))
+	return errors.Join(stopAll(slices.Concat(c.Validators, c.Watchers, c.Providers)), stopAll(c.Replicas))
 }
 
 func stopAll(nodes []*Daemon) error {

@@ -21,10 +21,10 @@ const (
 	stopGrace = 10 * time.Second
 )
 
-// Daemon is a replica, a validator or a provider. It is safe for concurrent use.
+// Daemon is a replica, a validator, a watcher or a provider. It is safe for concurrent use.
 type Daemon struct {
 	Name    string `json:"name"`
-	Command string `json:"command"` // ledger, validator or provider
+	Command string `json:"command"` // replica, validator, watcher or provider
 	API     string `json:"api"`
 	Peer    string `json:"peer,omitempty"` // where the other replicas reach a replica
 	Door    string `json:"door,omitempty"` // where seats reach a replica

@@ -16,7 +16,7 @@ func DevnetConstants() chain.Constants {
 }
 
 // DevnetLayout puts five replicas on loopback from a port up, the validators
-// from 200 ports higher, and the providers from 400 higher.
+// from 200 ports higher, the providers from 400 higher, and a watcher 500 higher.
 func DevnetLayout(port, validators, providers int) Layout {
 	row := func(first, n int) (addrs []string) {
 		for i := range n {
@@ -24,5 +24,8 @@ func DevnetLayout(port, validators, providers int) Layout {
 		}
 		return addrs
 	}
-	return Layout{Replicas: row(port, 5), Validators: row(port+2*PeerOffset, validators), Providers: row(port+4*PeerOffset, providers)}
+	return Layout{
+		Replicas: row(port, 5), Validators: row(port+2*PeerOffset, validators),
+		Providers: row(port+4*PeerOffset, providers), Watchers: row(port+5*PeerOffset, 1),
+	}
 }

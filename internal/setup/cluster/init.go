@@ -98,7 +98,7 @@ func (l *Layout) complete() error {
 	if len(l.Doors) != len(l.Replicas) {
 		return fmt.Errorf("%d replicas need as many addresses for seats, not %d", len(l.Replicas), len(l.Doors))
 	}
-	all := slices.Concat(l.Replicas, l.Peers, l.Doors, l.Validators, l.Providers)
+	all := slices.Concat(l.Replicas, l.Peers, l.Doors, l.Validators, l.Watchers, l.Providers)
 	for i, addr := range all {
 		if _, _, ok := splitAddr(addr); !ok {
 			return fmt.Errorf("%q is not an address; write host:port", addr)

@@ -42,7 +42,8 @@ type Layout struct {
 	Peers      []string // where they reach each other, in the same order
 	Doors      []string // where seats reach them, likewise
 	Validators []string
-	Keys       []ed25519.PrivateKey // of the first validators; the rest are watchers
+	Keys       []ed25519.PrivateKey // one for each
+	Watchers   []string
 
 	Providers    []string
 	ProviderKeys []ed25519.PrivateKey // one for each; the genesis must fund their accounts
@@ -86,6 +87,9 @@ func Write(dir string, g *genesis.Genesis, l Layout) error {
 	for i, addr := range l.Validators {
 		w.cluster.Validators = append(w.cluster.Validators, &Daemon{Name: fmt.Sprint("validator", i+1), Command: "validator", API: addr})
 	}
+	for i, addr := range l.Watchers {
+		w.cluster.Watchers = append(w.cluster.Watchers, &Daemon{Name: fmt.Sprint("watcher", i+1), Command: "watcher", API: addr})
+	}
 	for i, addr := range l.Providers {
 		w.cluster.Providers = append(w.cluster.Providers, &Daemon{Name: fmt.Sprint("provider", i+1), Command: "provider", API: addr})
 	}
@@ -100,6 +104,9 @@ func Write(dir string, g *genesis.Genesis, l Layout) error {
 	}
 	for i := range l.Validators {
 		w.writeValidator(i)
+	}
+	for i := range l.Watchers {
+		w.writeWatcher(i)
 	}
 	for i := range l.Providers {
 		w.writeProvider(i)
@@ -151,13 +158,13 @@ func (w *writer) ca() string {
 	return CAFile
 }
 
-// public lets the pages that replicas and validators serve call every daemon.
+// public lets the pages that replicas and watchers serve call every daemon.
 func (w *writer) public() daemon.Public {
 	p := daemon.Public{Exempt: w.Exempt, PublicCores: w.PublicCores}
 	if w.TLS != nil {
 		p.TLSCert, p.TLSKey = tlsCertFile, tlsKeyFile
 	}
-	for _, addr := range slices.Concat(w.Replicas, w.Validators) {
+	for _, addr := range slices.Concat(w.Replicas, w.Watchers) {
 		p.Origins = append(p.Origins, client.URL(w.dialled(addr)))
 		if port, loopback := strings.CutPrefix(addr, "127.0.0.1:"); loopback && w.TLS == nil {
 			p.Origins = append(p.Origins, client.URL("localhost:"+port)) // which a browser takes for another site
@@ -174,7 +181,7 @@ func (w *writer) wallet() explorer.WalletConfig {
 		return urls
 	}
 	c := explorer.WalletConfig{
-		WalletChain: w.genesis.ID().String(), WalletReplicas: urls(w.Replicas), WalletWatchers: urls(w.Validators), WalletProviders: urls(w.Providers),
+		WalletChain: w.genesis.ID().String(), WalletReplicas: urls(w.Replicas), WalletWatchers: urls(w.Watchers), WalletProviders: urls(w.Providers),
 	}
 	if w.Faucet != nil {
 		c.WalletFaucet = hex.EncodeToString(w.Faucet.Seed())
@@ -215,15 +222,25 @@ func (w *writer) writeValidator(i int) {
 	w.writeNode(n, config)
 }
 
-func (w *writer) writeProvider(i int) {
-	replicas, n := w.cluster.Replicas, w.cluster.Providers[i]
-	config := provider.Config{Genesis: GenesisDir, Key: providerKey, DataDir: dataDir, Listen: listenAddr(n.API), CA: w.ca()}
-	config.Public = w.public()
+// watching is the settings of the i'th watcher or provider. Each list starts at a different place, to spread the load.
+func (w *writer) watching(n *Daemon, i int) provider.Watching {
+	replicas := w.cluster.Replicas
+	config := provider.Watching{Genesis: GenesisDir, DataDir: dataDir, CA: w.ca(), Public: w.public()}
 	for j := range replicas {
 		r := replicas[(i+j)%len(replicas)]
 		config.Replicas = append(config.Replicas, w.dialled(w.route(n, r, r.API)))
 	}
-	w.writeNode(n, config)
+	return config
+}
+
+func (w *writer) writeWatcher(i int) {
+	n := w.cluster.Watchers[i]
+	w.writeNode(n, provider.WatcherConfig{Listen: listenAddr(n.API), Watching: w.watching(n, i), WalletConfig: w.wallet()})
+}
+
+func (w *writer) writeProvider(i int) {
+	n := w.cluster.Providers[i]
+	w.writeNode(n, provider.Config{Key: providerKey, Listen: listenAddr(n.API), Watching: w.watching(n, i)})
 	w.keep(client.WriteKey(filepath.Join(w.dir, n.Name, providerKey), w.ProviderKeys[i]))
 }
 

@@ -105,10 +105,15 @@ func drawWatcher(addr string, s *api.WatcherStatus) string {
 		text = fmt.Sprintf("is not ready: %s (%d%% done).", s.Why, int(100*s.Rebuild))
 	case !s.Agrees:
 		text = "sees a false claim AHEAD of the true one."
+	case s.Key == "":
+		text = "is ready, and sees no false claim ahead."
 	case s.Span == "":
 		text = "is ready, and has no claim to defend yet."
 	default:
 		text = fmt.Sprintf("agrees with the leading claim; it knows %.8s to be true.", s.Span)
+	}
+	if s.Key == "" {
+		return wrap(fmt.Sprintf("Watcher %s %s %s left before a lie could win.", addr, text, phrase.Count(s.TicksLeft, "tick"))) + "\n"
 	}
 	text = fmt.Sprintf("Validator %s %s %s due, and %s left before a lie could win.",
 		addr, text, phrase.Count(s.MovesDue, "move"), phrase.Count(s.TicksLeft, "tick"))

@@ -29,7 +29,7 @@ const patience = 2 * time.Second
 type Options struct {
 	Ledger   *client.Client
 	Replicas []*client.Client // one for each replica, which is asked only how it is
-	Watcher  *client.Watcher  // the validator that serves the page, if one does
+	Watcher  *client.Watcher  // the watcher that serves the page, if one does
 	Wallet   WalletConfig
 }
 

@@ -3,6 +3,7 @@ package machine
 import (
 	"context"
 	"encoding/binary"
+	"iter"
 
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
@@ -145,6 +146,18 @@ func (l *Live) Read(address uint64, buf []byte) {
 		buf, address = buf[n:], address+uint64(n)
 	}
 	clear(buf)
+}
+
+// Touched yields every tile that may differ from the start state's, and some that do
+// not. The caller must neither change a tile, nor keep it while l runs.
+func (l *Live) Touched() iter.Seq2[TileID, *Tile] {
+	return func(yield func(TileID, *Tile) bool) {
+		for _, id := range l.cpu.used {
+			if !yield(id, l.cpu.tiles[id]) {
+				return
+			}
+		}
+	}
 }
 
 // Memory is a State or a Live.

@@ -37,7 +37,7 @@ function verdictTag(verdict) {
 function move(m, verdict, watcher) {
   const noun = NOUNS[m.kind] ?? m.kind, what = m.amount > 0 ? `${noun} of ${dollars(m.amount)}` : noun;
   const unknown = 'Kestrel may yet have rejected it, as it does an overdraft. ' +
-    (watcher ? 'This node does not have the verdict now; another watcher may.' : 'The ledger does not know: look it up on the page of a validator or watcher.');
+    (watcher ? 'This node does not have the verdict now; another watcher may.' : 'The ledger does not know: look it up on the page of a watcher.');
   return [
     !m.message ? lead(`This ${what} is done.`, 'It is in a committed block, and so is final.')
       : verdict ? lead(`This ${what} was ${verdict.accepted ? 'accepted' : 'rejected'}.`, verdict.why)
@@ -63,7 +63,7 @@ function withdrawal(w, verdict, status) {
               : `${amount} is on its way.`;
   return [
     lead(headline, doomed ? verdict.why : w.why),
-    !w.settled && !w.sale && !verdict && h('p.note', 'It is paid only if the account held that much in Kestrel. The page of a validator or watcher can tell already.'),
+    !w.settled && !w.sale && !verdict && h('p.note', 'It is paid only if the account held that much in Kestrel. The page of a watcher can tell already.'),
     h('div.pair',
       card('Timeline', timeline(w, stage, doomed)),
       card('Withdrawal', facts([
@@ -120,6 +120,6 @@ function account({ account, withdrawals: { withdrawals, more }, in_kestrel: inKe
         inKestrel?.unconfirmed && ['In Kestrel now (unconfirmed)', dollars(inKestrel.unconfirmed.balance)],
         account.seat && ['Staked', dollars(account.seat.stake)],
         account.seat && [`Locked by ${count(account.seat.claims, 'claim')}`, dollars(account.seat.locked)],
-      ]), !inKestrel && h('p.note', 'The ledger does not know balances in Kestrel. The page of a validator or watcher shows them.'))),
+      ]), !inKestrel && h('p.note', 'The ledger does not know balances in Kestrel. The page of a watcher shows them.'))),
   ];
 }

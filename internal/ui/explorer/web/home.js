@@ -1,6 +1,6 @@
 // The front page: how the bridge is, at a glance.
 
-import { capital, card, count, dollars, facts, h, lead, meter, number, span, tag } from './dom.js';
+import { capital, card, count, dollars, facts, h, lead, number, span, tag } from './dom.js';
 
 export function homePage({ overview }) {
   const { status, epochs, bonds, replicas, watcher } = overview;
@@ -86,14 +86,11 @@ export function watcherCard(w) {
   const [tone, word, sentence] = w.alarm ? ['bad', 'alarm', capital(w.alarm) + '.']
     : !w.ready ? ['warn', 'not ready', capital(w.why) + '.']
       : !w.agrees ? ['warn', 'behind', 'A false claim is ahead of the true one.']
-        : w.span ? ['good', 'agrees', `It has run epoch ${w.epoch} itself, and no false claim is ahead of the true one, ${w.span.slice(0, 8)}.`]
-          : ['good', 'ready', 'It follows the ledger, and has no claim to defend yet.'];
-  return card(w.key ? 'This validator' : 'This watcher',
+        : ['good', 'ready', 'It executes every message itself, and no false claim is ahead of the true one.'];
+  return card('This watcher',
     h('p.row', h('span.grow', sentence), tag(tone, word)),
-    w.rebuild < 1 && meter('live', w.rebuild, 1, 'Rebuilt so far'),
     facts([
       ['False claims that it knows of', number(w.false_claims)],
       ['Ticks left before a lie could win', number(w.ticks_left)],
-      w.key && ['Moves due', number(w.moves_due)],
     ]));
 }

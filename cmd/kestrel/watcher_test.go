@@ -1,0 +1,125 @@
+package main
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/guest/guesttest"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon/daemontest"
+)
+
+func TestAWatcherThatHasLostItsDiskCatchesUpThoughAReplicaHangs(t *testing.T) {
+	term := startChain(t)
+	watcher := term.chain.Watchers[0]
+	overdraft := func() string {
+		return anID.FindString(term.run("kestrel transfer $(kestrel key show $KESTREL_KEY) 2000000 --watchers="))
+	}
+	awaitRecord := func(epoch int) {
+		term.run(fmt.Sprintf("until (( $(kestrel status --json | jq -r '.recorded_epoch // 0') >= %d )); do sleep 0.1; done", epoch))
+	}
+	first := overdraft()
+	awaitRecord(1)
+	second := overdraft()
+	awaitRecord(2)
+
+	// After a crash it has the verdicts of the older epoch on its disk, and those of the newer in the state.
+	watcher.Kill()
+	must(t, term.chain.Start(term.ctx, term.chain.Watchers))
+	for _, id := range []string{first, second} {
+		term.run("kestrel status "+id+" || true", "held less than the amount", "is confirmed")
+	}
+
+	// With the validator dead, epoch 3 stays closed, and epoch 4 open.
+	term.chain.Validators[0].Kill()
+	term.run("kestrel withdraw 25 --watchers=")
+	term.run("until (( $(kestrel status --json | jq -r .open_epoch) == 4 )); do sleep 0.1; done; kestrel withdraw 5 --watchers=")
+	last := overdraft()
+	watcher.Kill()
+	must(t, os.RemoveAll(watcher.Data()))
+	term.chain.Replicas[2].Pause()
+	defer term.chain.Replicas[2].Resume()
+	must(t, term.chain.Start(term.ctx, term.chain.Watchers))
+	term.run("kestrel status "+last+" || true", "held less than the amount", "unconfirmed")
+	term.run("kestrel status "+second+" || true", "held less than the amount")
+	term.run("kestrel status "+first, "ask a watcher that was running then")
+	term.run("kestrel balance", "$999,970.00", "$1,000,000.00")
+}
+
+func TestAWatcherThatIsCutOffGivesNoAnswerAndWaitsInNoTurn(t *testing.T) {
+	term := startChain(t)
+	term.run("kestrel deposit 1")
+	status, err := term.ledger().Status(term.ctx)
+	must(t, err)
+	for _, replica := range term.chain.Replicas {
+		replica.Pause()
+		defer replica.Resume()
+	}
+	addr := term.chain.Watchers[0].API
+	if b, err := client.DialWatcher(addr).Balance(term.ctx, status.ChainID(), 0); err == nil {
+		t.Errorf("it could not know that this was current: %v", b)
+	}
+	daemontest.CallEveryProcedure(t, addr, 20, daemontest.Samples{"chain": status.Chain, "epoch": 1}, "/", "/wallet")
+	daemontest.ExpectNoneStuck(t, addr)
+}
+
+// kestrel init would refuse this guest, but a real bug can be rare enough to pass its trial.
+func TestAWatcherRaisesTheAlarmWhenTheGuestMakesMoney(t *testing.T) {
+	t.Parallel()
+	var ports cluster.Ports
+	t.Cleanup(ports.Release)
+	addrs, err := ports.Take(5)
+	must(t, err)
+	user, buyer := ed25519.NewKeyFromSeed(make([]byte, 32)), ed25519.NewKeyFromSeed([]byte(strings.Repeat("b", 32)))
+	layout := cluster.Layout{
+		Replicas: addrs[:1], Peers: addrs[1:2], Doors: addrs[2:3], Watchers: addrs[3:4], Providers: addrs[4:], ProviderKeys: []ed25519.PrivateKey{buyer},
+	}
+	f := cluster.Founding{
+		Constants: chain.Reference(), Guest: guesttest.Minting(),
+		Users: []genesis.Account{{Key: chain.KeyOf(user), Ledger: 500, Kestrel: 500}}, Providers: []genesis.Account{{Key: chain.KeyOf(buyer), Ledger: 500}},
+	}
+	f.Constants.BlockTime = chain.Duration(100 * time.Millisecond)
+	f.Authority, err = layout.Certify()
+	must(t, err)
+	g, err := f.Genesis()
+	must(t, err)
+	dir := t.TempDir()
+	must(t, cluster.Write(dir, g, layout))
+	nodes, err := cluster.Open(dir)
+	must(t, err)
+	t.Cleanup(func() { must(t, nodes.Stop()) })
+	must(t, nodes.Start(t.Context(), nodes.Daemons()))
+
+	watcher := client.DialWatcher(addrs[3])
+	if status, err := watcher.Status(t.Context()); err != nil || status.Alarm != "" {
+		t.Fatalf("before any message it says %v, %v", status, err)
+	}
+	ledger, err := client.Dial(layout.Replicas)
+	must(t, err)
+	_, err = ledger.Send(t.Context(), user, chain.Deposit{To: chain.KeyOf(user), Amount: 30})
+	must(t, err)
+	log := func() string {
+		text, _ := os.ReadFile(filepath.Join(dir, "watcher1", "log"))
+		return string(text)
+	}
+	for deadline := time.Now().Add(time.Minute); !strings.Contains(log(), "ALARM: the escrow does not cover Kestrel") || nodes.Providers[0].Ready(t.Context()); {
+		if time.Now().After(deadline) {
+			t.Fatalf("the provider still buys, or the watcher has logged only:\n%s", log())
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+	if status, err := watcher.Status(t.Context()); err != nil || !strings.Contains(status.Alarm, "owes more than the escrow holds, by $0.70") {
+		t.Errorf("it says %v, %v", status, err)
+	}
+	if metrics := daemontest.Get(t, addrs[3], "/metrics"); !strings.Contains(metrics, "\nkestrel_watcher_uncovered_cents 70\n") {
+		t.Errorf("its metrics are:\n%s", metrics)
+	}
+}

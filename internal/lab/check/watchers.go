@@ -1,0 +1,58 @@
+package check
+
+import (
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/lab/record"
+)
+
+// rejections are the words that api/watcher.proto gives the statuses.
+var rejections = map[uint32]string{abi.Overdraft: "overdraft", abi.Overflow: "overflow", abi.Invalid: "invalid"}
+
+// checkWatchers holds each verdict and balance that a watcher gave to the checker's own
+// books, and counts them. It runs last, since an alarm is false only if nothing else is wrong.
+func (c *checker) checkWatchers() (count int) {
+	reads, sound := map[uint64][]record.Read{}, len(c.violations()) == 0
+	for _, client := range c.Clients {
+		for _, r := range client.Reads {
+			if r.Watched != nil {
+				reads[r.Height] = append(reads[r.Height], r)
+			}
+		}
+	}
+	if len(reads) == 0 {
+		return 0
+	}
+	newest, confirmed := newBank(c.Genesis.Balances()), newBank(c.Genesis.Balances())
+	messages, statuses := map[uint64][]chain.Message{}, map[uint64][]uint32{} // by epoch
+	var confirmedEpoch uint64
+	for _, b := range c.blocks {
+		for _, m := range b.Outcome.Messages {
+			messages[b.Outcome.Epoch] = append(messages[b.Outcome.Epoch], m)
+			statuses[b.Outcome.Epoch] = append(statuses[b.Outcome.Epoch], newest.handle(m))
+		}
+		if b.Outcome.Confirmed != nil {
+			confirmedEpoch = b.Outcome.Confirmed.Epoch
+			for _, m := range messages[confirmedEpoch] {
+				confirmed.handle(m)
+			}
+		}
+		for _, r := range reads[b.Height] {
+			count++
+			want := *r.Watched
+			want.Balance, want.ConfirmedBalance, want.ConfirmedEpoch = newest.balance(want.Account), confirmed.balance(want.Account), confirmedEpoch
+			if known := statuses[want.Epoch]; int(want.Number) < len(known) {
+				want.Accepted, want.Rejection = known[want.Number] == abi.Accepted, rejections[known[want.Number]]
+			} else {
+				want.Accepted, want.Rejection = false, "no such message"
+			}
+			if sound {
+				want.Alarm = ""
+			}
+			if *r.Watched != want {
+				c.report(WrongRead, b.Height, "watcher %s said %+v, not %+v", r.Replica, *r.Watched, want)
+			}
+		}
+	}
+	return count
+}

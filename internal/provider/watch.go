@@ -1,0 +1,193 @@
+package provider
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
+)
+
+// askPause spaces the questions that strangers make a watcher put to the ledger.
+const askPause = 25 * time.Millisecond
+
+// freshness tells a call how far the ledger had come when the call began. Only the ledger
+// can say, since a watcher that was paused or cut off has no way to tell. One question is
+// asked at a time, and its answer serves all the calls that began before it.
+type freshness struct {
+	wanted chan struct{} // It has room for one.
+	answer wait.Latest[ledgerHead]
+}
+
+type ledgerHead struct {
+	asked             time.Time
+	height, confirmed uint64
+}
+
+func (f *freshness) keepAsking(ctx context.Context, ledger *client.Client) {
+	for ; ; wait.For(ctx, askPause) {
+		if _, err := receive(ctx, f.wanted); err != nil {
+			return
+		}
+		asked := time.Now()
+		if status, err := ledger.Status(ctx); err == nil {
+			f.answer.Set(ledgerHead{asked, status.Height, status.ConfirmedEpoch})
+		}
+	}
+}
+
+func (f *freshness) head(ctx context.Context) (head ledgerHead, err error) {
+	began := time.Now()
+	select {
+	case f.wanted <- struct{}{}:
+	default:
+	}
+	err = f.answer.Await(ctx, func(h ledgerHead) bool {
+		head = h
+		return h.asked.After(began)
+	})
+	return head, err
+}
+
+// watcher implements api.WatcherHandler.
+type watcher struct{ *provider }
+
+func (w watcher) Status(context.Context, *api.WatcherStatusRequest) (*api.WatcherStatus, error) {
+	v, window := w.current(), w.genesis.Constants.Window
+	status := &api.WatcherStatus{
+		Height: v.height, Epoch: cmp.Or(v.claims.epoch, v.open.number), ConfirmedEpoch: v.confirmed.number, Version: daemon.Version(),
+		Ready: v.unready == nil, Agrees: v.claims.truthLeads(), FalseClaims: v.claims.lies, TicksLeft: less(window, v.claims.lieTotal),
+	}
+	if v.unready != nil {
+		status.Why = v.unready.Error()
+	}
+	if v.height > 0 {
+		status.Rebuild = 1
+	}
+	if errors.Is(v.unready, errFalseConfirmed) {
+		status.Agrees, status.Alarm = false, v.unready.Error()
+	} else if err := v.shortfall(); err != nil {
+		status.Alarm = err.Error()
+	}
+	return status, nil
+}
+
+// await returns a view that holds every epoch that was confirmed when the call began.
+// It waits a little for one that is also enough, and says whether it found one.
+func (w watcher) await(ctx context.Context, enough func(view, ledgerHead) bool) (v view, found bool, err error) {
+	unusable := func() bool { return v.confirmed.end == nil || errors.Is(v.unready, errFalseConfirmed) }
+	v = w.current()
+	if unusable() {
+		return v, false, connect.NewError(connect.CodeUnavailable, v.unready)
+	}
+	var head ledgerHead
+	err = daemon.Aside(ctx, func() (err error) {
+		ctx, cancel := context.WithTimeout(ctx, max(2*w.blockTime(), time.Second))
+		defer cancel()
+		head, err = w.fresh.head(ctx)
+		if err == nil {
+			found = w.view.Await(ctx, func(next view) bool {
+				v = next
+				return unusable() || v.confirmed.number >= head.confirmed && enough(v, head)
+			}) == nil
+		}
+		return err
+	})
+	switch {
+	case err != nil:
+		err = errors.New("it cannot reach the ledger")
+	case unusable():
+		err = v.unready
+	case v.confirmed.number < head.confirmed:
+		err = fmt.Errorf("it has yet to see epoch %d confirmed", head.confirmed)
+	default:
+		return v, found, nil
+	}
+	return v, false, connect.NewError(connect.CodeUnavailable, err)
+}
+
+func (w watcher) Balance(ctx context.Context, r *api.BalanceRequest) (*api.BalanceResponse, error) {
+	if r.Chain != w.chain.String() {
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("watches chain %s; pass the ledger's chain as chain", w.chain))
+	}
+	if r.Account >= abi.MaxAccounts {
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("an account's index is less than %d", abi.MaxAccounts))
+	}
+	v, newest, err := w.await(ctx, func(v view, head ledgerHead) bool { return !r.Unconfirmed || v.height >= head.height })
+	if err != nil {
+		return nil, err
+	}
+	answer := &api.BalanceResponse{Balance: machine.Balance(v.confirmed.end, r.Account), Epoch: v.confirmed.number}
+	if r.Unconfirmed && newest {
+		answer.Unconfirmed = &api.UnconfirmedBalance{Balance: v.balances.of(chain.Account(r.Account)), Height: v.height}
+	}
+	return answer, nil
+}
+
+func (w watcher) Page(ctx context.Context, r *api.PageRequest) (*api.PageResponse, error) {
+	v, _, err := w.await(ctx, func(view, ledgerHead) bool { return true })
+	if err != nil {
+		return nil, err
+	}
+	if r.Epoch != v.confirmed.number || r.Number >= chain.Pages(v.confirmed.withdrawals) {
+		return nil, connect.NewError(connect.CodeNotFound,
+			fmt.Errorf("holds no page %d of epoch %d: there is none, or the epoch is unconfirmed or long paid", r.Number, r.Epoch))
+	}
+	page, path := v.confirmed.end.Page(r.Number)
+	answer := &api.PageResponse{Page: page[:]}
+	for _, sibling := range path {
+		answer.Path = append(answer.Path, sibling.String())
+	}
+	return answer, nil
+}
+
+func (w watcher) Verdict(ctx context.Context, m *api.MessageID) (*api.VerdictResponse, error) {
+	if m.Chain != w.chain.String() || m.Epoch == 0 {
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("watches chain %s; pass the message as that ledger's Move gives it", w.chain))
+	}
+	v, executed, err := w.await(ctx, func(v view, _ ledgerHead) bool {
+		return m.Epoch < v.open.number || m.Epoch == v.open.number && int(m.Number) < len(v.open.verdicts)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if !executed {
+		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("has yet to execute message %d of epoch %d", m.Number, m.Epoch))
+	}
+	status, err := w.findVerdict(v, m)
+	if err != nil {
+		return nil, err
+	}
+	if status == 0 {
+		return nil, connect.NewError(connect.CodeNotFound, errors.New("this chain's guest wrote no verdict on the message"))
+	}
+	return api.NewVerdict(uint32(status), m.Epoch, m.Epoch <= v.confirmed.number), nil
+}
+
+func (w watcher) findVerdict(v view, m *api.MessageID) (byte, error) {
+	for _, e := range []epoch{v.confirmed, v.closed, v.open} {
+		switch {
+		case e.number != m.Epoch:
+		case int(m.Number) >= len(e.verdicts):
+			return 0, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("epoch %d has only %d messages", m.Epoch, len(e.verdicts)))
+		default:
+			return e.verdicts[m.Number], nil
+		}
+	}
+	status, err := w.verdicts.read(m.Epoch, m.Number)
+	if err != nil {
+		return 0, connect.NewError(connect.CodeNotFound,
+			fmt.Errorf("has no verdict on message %d of epoch %d; ask a watcher that was running then", m.Number, m.Epoch))
+	}
+	return status, nil
+}
