@@ -17,10 +17,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 )
 
-// MaxInboxMessages is the most that one answer to Inbox holds. It is small, since an
-// answer is made in one turn at the processor, and is kept until its caller reads it.
-const MaxInboxMessages = 1 << 13
-
 // NewConstants is c in the schema's form.
 func NewConstants(c chain.Constants) *Constants {
 	return &Constants{
@@ -73,18 +69,6 @@ func (r *SubmitResponse) Chain() (receipts []chain.Receipt, err error) {
 		}
 	}
 	return receipts, nil
-}
-
-// NewMessage is m in the schema's form.
-func NewMessage(m chain.Message) *Message {
-	return &Message{Kind: m.Kind, Allowance: m.Allowance, From: uint32(m.From), To: uint32(m.To), Amount: m.Amount, Seed: m.Seed}
-}
-
-// Chain is the inverse of NewMessage.
-func (m *Message) Chain() chain.Message {
-	return chain.Message{
-		Kind: m.Kind, Allowance: m.Allowance, From: chain.Account(m.From), To: chain.Account(m.To), Amount: m.Amount, Seed: m.Seed,
-	}
 }
 
 // NewQuote is q in the schema's form.

@@ -48,8 +48,6 @@ const (
 	LedgerEpochProcedure = "/kestrel.v1.Ledger/Epoch"
 	// LedgerGameProcedure is the fully-qualified name of the Ledger's Game RPC.
 	LedgerGameProcedure = "/kestrel.v1.Ledger/Game"
-	// LedgerInboxProcedure is the fully-qualified name of the Ledger's Inbox RPC.
-	LedgerInboxProcedure = "/kestrel.v1.Ledger/Inbox"
 	// LedgerMoveProcedure is the fully-qualified name of the Ledger's Move RPC.
 	LedgerMoveProcedure = "/kestrel.v1.Ledger/Move"
 	// LedgerWithdrawalProcedure is the fully-qualified name of the Ledger's Withdrawal RPC.
@@ -82,8 +80,6 @@ type LedgerClient interface {
 	Epoch(context.Context, *EpochRequest) (*EpochResponse, error)
 	// Game reads the game that is being played.
 	Game(context.Context, *GameRequest) (*GameResponse, error)
-	// Inbox reads a range of an epoch's messages.
-	Inbox(context.Context, *InboxRequest) (*InboxResponse, error)
 	// Move finds a saved move of any kind by its id.
 	Move(context.Context, *MoveRequest) (*MoveResponse, error)
 	// Withdrawal says how far a withdrawal has come.
@@ -155,12 +151,6 @@ func NewLedgerClient(httpClient connect.HTTPClient, baseURL string, opts ...conn
 			connect.WithSchema(ledgerMethods.ByName("Game")),
 			connect.WithClientOptions(opts...),
 		),
-		inbox: connect.NewClient[InboxRequest, InboxResponse](
-			httpClient,
-			baseURL+LedgerInboxProcedure,
-			connect.WithSchema(ledgerMethods.ByName("Inbox")),
-			connect.WithClientOptions(opts...),
-		),
 		move: connect.NewClient[MoveRequest, MoveResponse](
 			httpClient,
 			baseURL+LedgerMoveProcedure,
@@ -204,7 +194,6 @@ type ledgerClient struct {
 	seats       *connect.Client[SeatsRequest, SeatsResponse]
 	epoch       *connect.Client[EpochRequest, EpochResponse]
 	game        *connect.Client[GameRequest, GameResponse]
-	inbox       *connect.Client[InboxRequest, InboxResponse]
 	move        *connect.Client[MoveRequest, MoveResponse]
 	withdrawal  *connect.Client[WithdrawalRequest, WithdrawalResponse]
 	withdrawals *connect.Client[WithdrawalsRequest, WithdrawalsResponse]
@@ -280,15 +269,6 @@ func (c *ledgerClient) Game(ctx context.Context, req *GameRequest) (*GameRespons
 	return nil, err
 }
 
-// Inbox calls kestrel.v1.Ledger.Inbox.
-func (c *ledgerClient) Inbox(ctx context.Context, req *InboxRequest) (*InboxResponse, error) {
-	response, err := c.inbox.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
 // Move calls kestrel.v1.Ledger.Move.
 func (c *ledgerClient) Move(ctx context.Context, req *MoveRequest) (*MoveResponse, error) {
 	response, err := c.move.CallUnary(ctx, connect.NewRequest(req))
@@ -354,8 +334,6 @@ type LedgerHandler interface {
 	Epoch(context.Context, *EpochRequest) (*EpochResponse, error)
 	// Game reads the game that is being played.
 	Game(context.Context, *GameRequest) (*GameResponse, error)
-	// Inbox reads a range of an epoch's messages.
-	Inbox(context.Context, *InboxRequest) (*InboxResponse, error)
 	// Move finds a saved move of any kind by its id.
 	Move(context.Context, *MoveRequest) (*MoveResponse, error)
 	// Withdrawal says how far a withdrawal has come.
@@ -423,12 +401,6 @@ func NewLedgerHandler(svc LedgerHandler, opts ...connect.HandlerOption) (string,
 		connect.WithSchema(ledgerMethods.ByName("Game")),
 		connect.WithHandlerOptions(opts...),
 	)
-	ledgerInboxHandler := connect.NewUnaryHandlerSimple(
-		LedgerInboxProcedure,
-		svc.Inbox,
-		connect.WithSchema(ledgerMethods.ByName("Inbox")),
-		connect.WithHandlerOptions(opts...),
-	)
 	ledgerMoveHandler := connect.NewUnaryHandlerSimple(
 		LedgerMoveProcedure,
 		svc.Move,
@@ -477,8 +449,6 @@ func NewLedgerHandler(svc LedgerHandler, opts ...connect.HandlerOption) (string,
 			ledgerEpochHandler.ServeHTTP(w, r)
 		case LedgerGameProcedure:
 			ledgerGameHandler.ServeHTTP(w, r)
-		case LedgerInboxProcedure:
-			ledgerInboxHandler.ServeHTTP(w, r)
 		case LedgerMoveProcedure:
 			ledgerMoveHandler.ServeHTTP(w, r)
 		case LedgerWithdrawalProcedure:
@@ -528,10 +498,6 @@ func (UnimplementedLedgerHandler) Epoch(context.Context, *EpochRequest) (*EpochR
 
 func (UnimplementedLedgerHandler) Game(context.Context, *GameRequest) (*GameResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Ledger.Game is not implemented"))
-}
-
-func (UnimplementedLedgerHandler) Inbox(context.Context, *InboxRequest) (*InboxResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Ledger.Inbox is not implemented"))
 }
 
 func (UnimplementedLedgerHandler) Move(context.Context, *MoveRequest) (*MoveResponse, error) {

@@ -1744,9 +1744,7 @@ func (x *Epoch) GetRecorded() uint64 {
 }
 
 type GameRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Also send the whole graph, which can take tens of megabytes.
-	Graph         bool `protobuf:"varint,1,opt,name=graph,proto3" json:"graph,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1779,13 +1777,6 @@ func (x *GameRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GameRequest.ProtoReflect.Descriptor instead.
 func (*GameRequest) Descriptor() ([]byte, []int) {
 	return file_ledger_proto_rawDescGZIP(), []int{21}
-}
-
-func (x *GameRequest) GetGraph() bool {
-	if x != nil {
-		return x.Graph
-	}
-	return false
 }
 
 type GameResponse struct {
@@ -1847,10 +1838,8 @@ type Game struct {
 	Ticks     uint64 `protobuf:"varint,2,opt,name=ticks,proto3" json:"ticks,omitempty"`
 	EntryOpen bool   `protobuf:"varint,3,opt,name=entry_open,json=entryOpen,proto3" json:"entry_open,omitempty"`
 	// In the order in which they were made.
-	Claims []*Claim `protobuf:"bytes,4,rep,name=claims,proto3" json:"claims,omitempty"`
-	Nodes  uint64   `protobuf:"varint,5,opt,name=nodes,proto3" json:"nodes,omitempty"`
-	// The graph, encoded, for a validator that starts in mid-game.
-	Graph         []byte `protobuf:"bytes,6,opt,name=graph,proto3" json:"graph,omitempty"`
+	Claims        []*Claim `protobuf:"bytes,4,rep,name=claims,proto3" json:"claims,omitempty"`
+	Nodes         uint64   `protobuf:"varint,5,opt,name=nodes,proto3" json:"nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1918,13 +1907,6 @@ func (x *Game) GetNodes() uint64 {
 		return x.Nodes
 	}
 	return 0
-}
-
-func (x *Game) GetGraph() []byte {
-	if x != nil {
-		return x.Graph
-	}
-	return nil
 }
 
 type Claim struct {
@@ -2005,222 +1987,6 @@ func (x *Claim) GetRefuted() bool {
 	return false
 }
 
-type InboxRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	First uint32                 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
-	// At most 8,192, which is also what 0 means.
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *InboxRequest) Reset() {
-	*x = InboxRequest{}
-	mi := &file_ledger_proto_msgTypes[25]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *InboxRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*InboxRequest) ProtoMessage() {}
-
-func (x *InboxRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[25]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use InboxRequest.ProtoReflect.Descriptor instead.
-func (*InboxRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{25}
-}
-
-func (x *InboxRequest) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *InboxRequest) GetFirst() uint32 {
-	if x != nil {
-		return x.First
-	}
-	return 0
-}
-
-func (x *InboxRequest) GetLimit() uint32 {
-	if x != nil {
-		return x.Limit
-	}
-	return 0
-}
-
-type InboxResponse struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Height   uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	Messages []*Message             `protobuf:"bytes,2,rep,name=messages,proto3" json:"messages,omitempty"`
-	// How many messages the epoch holds, and whether that is final.
-	Total         uint32 `protobuf:"varint,3,opt,name=total,proto3" json:"total,omitempty"`
-	Closed        bool   `protobuf:"varint,4,opt,name=closed,proto3" json:"closed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *InboxResponse) Reset() {
-	*x = InboxResponse{}
-	mi := &file_ledger_proto_msgTypes[26]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *InboxResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*InboxResponse) ProtoMessage() {}
-
-func (x *InboxResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[26]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use InboxResponse.ProtoReflect.Descriptor instead.
-func (*InboxResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{26}
-}
-
-func (x *InboxResponse) GetHeight() uint64 {
-	if x != nil {
-		return x.Height
-	}
-	return 0
-}
-
-func (x *InboxResponse) GetMessages() []*Message {
-	if x != nil {
-		return x.Messages
-	}
-	return nil
-}
-
-func (x *InboxResponse) GetTotal() uint32 {
-	if x != nil {
-		return x.Total
-	}
-	return 0
-}
-
-func (x *InboxResponse) GetClosed() bool {
-	if x != nil {
-		return x.Closed
-	}
-	return false
-}
-
-type Message struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// 1 deposit, 2 transfer, 3 withdrawal, 4 call.
-	Kind      uint32 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`
-	Allowance uint32 `protobuf:"varint,2,opt,name=allowance,proto3" json:"allowance,omitempty"`
-	// Indexes of accounts.
-	From          uint32 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
-	To            uint32 `protobuf:"varint,4,opt,name=to,proto3" json:"to,omitempty"`
-	Amount        uint64 `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
-	Seed          uint64 `protobuf:"varint,6,opt,name=seed,proto3" json:"seed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Message) Reset() {
-	*x = Message{}
-	mi := &file_ledger_proto_msgTypes[27]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Message) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Message) ProtoMessage() {}
-
-func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[27]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Message.ProtoReflect.Descriptor instead.
-func (*Message) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{27}
-}
-
-func (x *Message) GetKind() uint32 {
-	if x != nil {
-		return x.Kind
-	}
-	return 0
-}
-
-func (x *Message) GetAllowance() uint32 {
-	if x != nil {
-		return x.Allowance
-	}
-	return 0
-}
-
-func (x *Message) GetFrom() uint32 {
-	if x != nil {
-		return x.From
-	}
-	return 0
-}
-
-func (x *Message) GetTo() uint32 {
-	if x != nil {
-		return x.To
-	}
-	return 0
-}
-
-func (x *Message) GetAmount() uint64 {
-	if x != nil {
-		return x.Amount
-	}
-	return 0
-}
-
-func (x *Message) GetSeed() uint64 {
-	if x != nil {
-		return x.Seed
-	}
-	return 0
-}
-
 type MoveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -2230,7 +1996,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2242,7 +2008,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2255,7 +2021,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{28}
+	return file_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MoveRequest) GetId() string {
@@ -2277,7 +2043,7 @@ type MoveResponse struct {
 
 func (x *MoveResponse) Reset() {
 	*x = MoveResponse{}
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2289,7 +2055,7 @@ func (x *MoveResponse) String() string {
 func (*MoveResponse) ProtoMessage() {}
 
 func (x *MoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2302,7 +2068,7 @@ func (x *MoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveResponse.ProtoReflect.Descriptor instead.
 func (*MoveResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{29}
+	return file_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MoveResponse) GetHeight() uint64 {
@@ -2340,7 +2106,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2352,7 +2118,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2365,7 +2131,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{30}
+	return file_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Move) GetId() string {
@@ -2436,7 +2202,7 @@ type MessageID struct {
 
 func (x *MessageID) Reset() {
 	*x = MessageID{}
-	mi := &file_ledger_proto_msgTypes[31]
+	mi := &file_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2448,7 +2214,7 @@ func (x *MessageID) String() string {
 func (*MessageID) ProtoMessage() {}
 
 func (x *MessageID) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[31]
+	mi := &file_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2461,7 +2227,7 @@ func (x *MessageID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageID.ProtoReflect.Descriptor instead.
 func (*MessageID) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{31}
+	return file_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MessageID) GetChain() string {
@@ -2494,7 +2260,7 @@ type WithdrawalRequest struct {
 
 func (x *WithdrawalRequest) Reset() {
 	*x = WithdrawalRequest{}
-	mi := &file_ledger_proto_msgTypes[32]
+	mi := &file_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2506,7 +2272,7 @@ func (x *WithdrawalRequest) String() string {
 func (*WithdrawalRequest) ProtoMessage() {}
 
 func (x *WithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[32]
+	mi := &file_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2519,7 +2285,7 @@ func (x *WithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{32}
+	return file_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WithdrawalRequest) GetId() string {
@@ -2539,7 +2305,7 @@ type WithdrawalResponse struct {
 
 func (x *WithdrawalResponse) Reset() {
 	*x = WithdrawalResponse{}
-	mi := &file_ledger_proto_msgTypes[33]
+	mi := &file_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2551,7 +2317,7 @@ func (x *WithdrawalResponse) String() string {
 func (*WithdrawalResponse) ProtoMessage() {}
 
 func (x *WithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[33]
+	mi := &file_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2564,7 +2330,7 @@ func (x *WithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{33}
+	return file_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WithdrawalResponse) GetHeight() uint64 {
@@ -2594,7 +2360,7 @@ type WithdrawalsRequest struct {
 
 func (x *WithdrawalsRequest) Reset() {
 	*x = WithdrawalsRequest{}
-	mi := &file_ledger_proto_msgTypes[34]
+	mi := &file_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2606,7 +2372,7 @@ func (x *WithdrawalsRequest) String() string {
 func (*WithdrawalsRequest) ProtoMessage() {}
 
 func (x *WithdrawalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[34]
+	mi := &file_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2619,7 +2385,7 @@ func (x *WithdrawalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalsRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawalsRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{34}
+	return file_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WithdrawalsRequest) GetKey() string {
@@ -2654,7 +2420,7 @@ type WithdrawalsResponse struct {
 
 func (x *WithdrawalsResponse) Reset() {
 	*x = WithdrawalsResponse{}
-	mi := &file_ledger_proto_msgTypes[35]
+	mi := &file_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2666,7 +2432,7 @@ func (x *WithdrawalsResponse) String() string {
 func (*WithdrawalsResponse) ProtoMessage() {}
 
 func (x *WithdrawalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[35]
+	mi := &file_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2679,7 +2445,7 @@ func (x *WithdrawalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalsResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawalsResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{35}
+	return file_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WithdrawalsResponse) GetHeight() uint64 {
@@ -2740,7 +2506,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_ledger_proto_msgTypes[36]
+	mi := &file_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2752,7 +2518,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[36]
+	mi := &file_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2765,7 +2531,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{36}
+	return file_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Withdrawal) GetId() string {
@@ -2909,7 +2675,7 @@ type Sale struct {
 
 func (x *Sale) Reset() {
 	*x = Sale{}
-	mi := &file_ledger_proto_msgTypes[37]
+	mi := &file_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2921,7 +2687,7 @@ func (x *Sale) String() string {
 func (*Sale) ProtoMessage() {}
 
 func (x *Sale) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[37]
+	mi := &file_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2934,7 +2700,7 @@ func (x *Sale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sale.ProtoReflect.Descriptor instead.
 func (*Sale) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{37}
+	return file_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Sale) GetBuyer() string {
@@ -2971,7 +2737,7 @@ type PaymentsRequest struct {
 
 func (x *PaymentsRequest) Reset() {
 	*x = PaymentsRequest{}
-	mi := &file_ledger_proto_msgTypes[38]
+	mi := &file_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2983,7 +2749,7 @@ func (x *PaymentsRequest) String() string {
 func (*PaymentsRequest) ProtoMessage() {}
 
 func (x *PaymentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[38]
+	mi := &file_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2996,7 +2762,7 @@ func (x *PaymentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaymentsRequest.ProtoReflect.Descriptor instead.
 func (*PaymentsRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{38}
+	return file_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PaymentsRequest) GetKey() string {
@@ -3032,7 +2798,7 @@ type PaymentsResponse struct {
 
 func (x *PaymentsResponse) Reset() {
 	*x = PaymentsResponse{}
-	mi := &file_ledger_proto_msgTypes[39]
+	mi := &file_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3044,7 +2810,7 @@ func (x *PaymentsResponse) String() string {
 func (*PaymentsResponse) ProtoMessage() {}
 
 func (x *PaymentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[39]
+	mi := &file_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3057,7 +2823,7 @@ func (x *PaymentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaymentsResponse.ProtoReflect.Descriptor instead.
 func (*PaymentsResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{39}
+	return file_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PaymentsResponse) GetHeight() uint64 {
@@ -3100,7 +2866,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_ledger_proto_msgTypes[40]
+	mi := &file_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3112,7 +2878,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[40]
+	mi := &file_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3125,7 +2891,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{40}
+	return file_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Payment) GetCursor() string {
@@ -3178,7 +2944,7 @@ type RatesRequest struct {
 
 func (x *RatesRequest) Reset() {
 	*x = RatesRequest{}
-	mi := &file_ledger_proto_msgTypes[41]
+	mi := &file_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3190,7 +2956,7 @@ func (x *RatesRequest) String() string {
 func (*RatesRequest) ProtoMessage() {}
 
 func (x *RatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[41]
+	mi := &file_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3203,7 +2969,7 @@ func (x *RatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RatesRequest.ProtoReflect.Descriptor instead.
 func (*RatesRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{41}
+	return file_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 // Tips, in cents, that outbid what recent blocks left waiting. They follow from
@@ -3226,7 +2992,7 @@ type RatesResponse struct {
 
 func (x *RatesResponse) Reset() {
 	*x = RatesResponse{}
-	mi := &file_ledger_proto_msgTypes[42]
+	mi := &file_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3238,7 +3004,7 @@ func (x *RatesResponse) String() string {
 func (*RatesResponse) ProtoMessage() {}
 
 func (x *RatesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[42]
+	mi := &file_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3251,7 +3017,7 @@ func (x *RatesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RatesResponse.ProtoReflect.Descriptor instead.
 func (*RatesResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{42}
+	return file_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RatesResponse) GetHeight() uint64 {
@@ -3293,7 +3059,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_ledger_proto_msgTypes[43]
+	mi := &file_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3305,7 +3071,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[43]
+	mi := &file_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3318,7 +3084,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{43}
+	return file_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Moment) GetHeight() uint64 {
@@ -3478,42 +3244,24 @@ const file_ledger_proto_rawDesc = "" +
 	"\funpaid_pages\x18\f \x03(\rR\vunpaidPages\x12\x12\n" +
 	"\x04paid\x18\r \x01(\x04R\x04paid\x12\x16\n" +
 	"\x06claims\x18\x0e \x01(\rR\x06claims\x12\x1a\n" +
-	"\brecorded\x18\x0f \x01(\x04R\brecorded\"#\n" +
-	"\vGameRequest\x12\x14\n" +
-	"\x05graph\x18\x01 \x01(\bR\x05graph\"L\n" +
+	"\brecorded\x18\x0f \x01(\x04R\brecorded\"\r\n" +
+	"\vGameRequest\"L\n" +
 	"\fGameResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12$\n" +
-	"\x04game\x18\x02 \x01(\v2\x10.kestrel.v1.GameR\x04game\"\xa8\x01\n" +
+	"\x04game\x18\x02 \x01(\v2\x10.kestrel.v1.GameR\x04game\"\x92\x01\n" +
 	"\x04Game\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05ticks\x18\x02 \x01(\x04R\x05ticks\x12\x1d\n" +
 	"\n" +
 	"entry_open\x18\x03 \x01(\bR\tentryOpen\x12)\n" +
 	"\x06claims\x18\x04 \x03(\v2\x11.kestrel.v1.ClaimR\x06claims\x12\x14\n" +
-	"\x05nodes\x18\x05 \x01(\x04R\x05nodes\x12\x14\n" +
-	"\x05graph\x18\x06 \x01(\fR\x05graph\"y\n" +
+	"\x05nodes\x18\x05 \x01(\x04R\x05nodes\"y\n" +
 	"\x05Claim\x12\x12\n" +
 	"\x04span\x18\x01 \x01(\tR\x04span\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\tR\x03end\x12\x1a\n" +
 	"\bclaimant\x18\x03 \x01(\tR\bclaimant\x12\x14\n" +
 	"\x05total\x18\x04 \x01(\x04R\x05total\x12\x18\n" +
-	"\arefuted\x18\x05 \x01(\bR\arefuted\"P\n" +
-	"\fInboxRequest\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05first\x18\x02 \x01(\rR\x05first\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"\x86\x01\n" +
-	"\rInboxResponse\x12\x16\n" +
-	"\x06height\x18\x01 \x01(\x04R\x06height\x12/\n" +
-	"\bmessages\x18\x02 \x03(\v2\x13.kestrel.v1.MessageR\bmessages\x12\x14\n" +
-	"\x05total\x18\x03 \x01(\rR\x05total\x12\x16\n" +
-	"\x06closed\x18\x04 \x01(\bR\x06closed\"\x8b\x01\n" +
-	"\aMessage\x12\x12\n" +
-	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x1c\n" +
-	"\tallowance\x18\x02 \x01(\rR\tallowance\x12\x12\n" +
-	"\x04from\x18\x03 \x01(\rR\x04from\x12\x0e\n" +
-	"\x02to\x18\x04 \x01(\rR\x02to\x12\x16\n" +
-	"\x06amount\x18\x05 \x01(\x04R\x06amount\x12\x12\n" +
-	"\x04seed\x18\x06 \x01(\x04R\x04seed\"\x1d\n" +
+	"\arefuted\x18\x05 \x01(\bR\arefuted\"\x1d\n" +
 	"\vMoveRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"L\n" +
 	"\fMoveResponse\x12\x16\n" +
@@ -3607,7 +3355,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0fSTAGE_CONFIRMED\x10\x04\x12\x0e\n" +
 	"\n" +
 	"STAGE_PAID\x10\x05\x12\x12\n" +
-	"\x0eSTAGE_REJECTED\x10\x062\xa7\a\n" +
+	"\x0eSTAGE_REJECTED\x10\x062\xe9\x06\n" +
 	"\x06Ledger\x12?\n" +
 	"\x06Submit\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse\x12A\n" +
 	"\x06Follow\x12\x19.kestrel.v1.FollowRequest\x1a\x1a.kestrel.v1.FollowResponse0\x01\x12?\n" +
@@ -3616,8 +3364,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\aAccount\x12\x1a.kestrel.v1.AccountRequest\x1a\x1b.kestrel.v1.AccountResponse\x12<\n" +
 	"\x05Seats\x12\x18.kestrel.v1.SeatsRequest\x1a\x19.kestrel.v1.SeatsResponse\x12<\n" +
 	"\x05Epoch\x12\x18.kestrel.v1.EpochRequest\x1a\x19.kestrel.v1.EpochResponse\x129\n" +
-	"\x04Game\x12\x17.kestrel.v1.GameRequest\x1a\x18.kestrel.v1.GameResponse\x12<\n" +
-	"\x05Inbox\x12\x18.kestrel.v1.InboxRequest\x1a\x19.kestrel.v1.InboxResponse\x129\n" +
+	"\x04Game\x12\x17.kestrel.v1.GameRequest\x1a\x18.kestrel.v1.GameResponse\x129\n" +
 	"\x04Move\x12\x17.kestrel.v1.MoveRequest\x1a\x18.kestrel.v1.MoveResponse\x12K\n" +
 	"\n" +
 	"Withdrawal\x12\x1d.kestrel.v1.WithdrawalRequest\x1a\x1e.kestrel.v1.WithdrawalResponse\x12N\n" +
@@ -3638,7 +3385,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_ledger_proto_goTypes = []any{
 	(Stage)(0),                    // 0: kestrel.v1.Stage
 	(*SubmitRequest)(nil),         // 1: kestrel.v1.SubmitRequest
@@ -3666,30 +3413,27 @@ var file_ledger_proto_goTypes = []any{
 	(*GameResponse)(nil),          // 23: kestrel.v1.GameResponse
 	(*Game)(nil),                  // 24: kestrel.v1.Game
 	(*Claim)(nil),                 // 25: kestrel.v1.Claim
-	(*InboxRequest)(nil),          // 26: kestrel.v1.InboxRequest
-	(*InboxResponse)(nil),         // 27: kestrel.v1.InboxResponse
-	(*Message)(nil),               // 28: kestrel.v1.Message
-	(*MoveRequest)(nil),           // 29: kestrel.v1.MoveRequest
-	(*MoveResponse)(nil),          // 30: kestrel.v1.MoveResponse
-	(*Move)(nil),                  // 31: kestrel.v1.Move
-	(*MessageID)(nil),             // 32: kestrel.v1.MessageID
-	(*WithdrawalRequest)(nil),     // 33: kestrel.v1.WithdrawalRequest
-	(*WithdrawalResponse)(nil),    // 34: kestrel.v1.WithdrawalResponse
-	(*WithdrawalsRequest)(nil),    // 35: kestrel.v1.WithdrawalsRequest
-	(*WithdrawalsResponse)(nil),   // 36: kestrel.v1.WithdrawalsResponse
-	(*Withdrawal)(nil),            // 37: kestrel.v1.Withdrawal
-	(*Sale)(nil),                  // 38: kestrel.v1.Sale
-	(*PaymentsRequest)(nil),       // 39: kestrel.v1.PaymentsRequest
-	(*PaymentsResponse)(nil),      // 40: kestrel.v1.PaymentsResponse
-	(*Payment)(nil),               // 41: kestrel.v1.Payment
-	(*RatesRequest)(nil),          // 42: kestrel.v1.RatesRequest
-	(*RatesResponse)(nil),         // 43: kestrel.v1.RatesResponse
-	(*Moment)(nil),                // 44: kestrel.v1.Moment
-	(*timestamppb.Timestamp)(nil), // 45: google.protobuf.Timestamp
+	(*MoveRequest)(nil),           // 26: kestrel.v1.MoveRequest
+	(*MoveResponse)(nil),          // 27: kestrel.v1.MoveResponse
+	(*Move)(nil),                  // 28: kestrel.v1.Move
+	(*MessageID)(nil),             // 29: kestrel.v1.MessageID
+	(*WithdrawalRequest)(nil),     // 30: kestrel.v1.WithdrawalRequest
+	(*WithdrawalResponse)(nil),    // 31: kestrel.v1.WithdrawalResponse
+	(*WithdrawalsRequest)(nil),    // 32: kestrel.v1.WithdrawalsRequest
+	(*WithdrawalsResponse)(nil),   // 33: kestrel.v1.WithdrawalsResponse
+	(*Withdrawal)(nil),            // 34: kestrel.v1.Withdrawal
+	(*Sale)(nil),                  // 35: kestrel.v1.Sale
+	(*PaymentsRequest)(nil),       // 36: kestrel.v1.PaymentsRequest
+	(*PaymentsResponse)(nil),      // 37: kestrel.v1.PaymentsResponse
+	(*Payment)(nil),               // 38: kestrel.v1.Payment
+	(*RatesRequest)(nil),          // 39: kestrel.v1.RatesRequest
+	(*RatesResponse)(nil),         // 40: kestrel.v1.RatesResponse
+	(*Moment)(nil),                // 41: kestrel.v1.Moment
+	(*timestamppb.Timestamp)(nil), // 42: google.protobuf.Timestamp
 }
 var file_ledger_proto_depIdxs = []int32{
 	3,  // 0: kestrel.v1.SubmitResponse.receipts:type_name -> kestrel.v1.Receipt
-	45, // 1: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
+	42, // 1: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
 	9,  // 2: kestrel.v1.StatusResponse.constants:type_name -> kestrel.v1.Constants
 	8,  // 3: kestrel.v1.StatusResponse.program:type_name -> kestrel.v1.Program
 	12, // 4: kestrel.v1.ReplicaResponse.disk:type_name -> kestrel.v1.Disk
@@ -3699,57 +3443,54 @@ var file_ledger_proto_depIdxs = []int32{
 	21, // 8: kestrel.v1.EpochResponse.epoch:type_name -> kestrel.v1.Epoch
 	24, // 9: kestrel.v1.GameResponse.game:type_name -> kestrel.v1.Game
 	25, // 10: kestrel.v1.Game.claims:type_name -> kestrel.v1.Claim
-	28, // 11: kestrel.v1.InboxResponse.messages:type_name -> kestrel.v1.Message
-	31, // 12: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
-	44, // 13: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
-	32, // 14: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
-	37, // 15: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
-	37, // 16: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
-	37, // 17: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
-	0,  // 18: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
-	44, // 19: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
-	44, // 20: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
-	44, // 21: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
-	44, // 22: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
-	44, // 23: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
-	44, // 24: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
-	38, // 25: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
-	41, // 26: kestrel.v1.PaymentsResponse.payments:type_name -> kestrel.v1.Payment
-	44, // 27: kestrel.v1.Payment.paid:type_name -> kestrel.v1.Moment
-	45, // 28: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
-	1,  // 29: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
-	4,  // 30: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
-	6,  // 31: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
-	10, // 32: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
-	13, // 33: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
-	17, // 34: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
-	19, // 35: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
-	22, // 36: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
-	26, // 37: kestrel.v1.Ledger.Inbox:input_type -> kestrel.v1.InboxRequest
-	29, // 38: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
-	33, // 39: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
-	35, // 40: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
-	39, // 41: kestrel.v1.Ledger.Payments:input_type -> kestrel.v1.PaymentsRequest
-	42, // 42: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
-	2,  // 43: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
-	5,  // 44: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
-	7,  // 45: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
-	11, // 46: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
-	14, // 47: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
-	18, // 48: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
-	20, // 49: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
-	23, // 50: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
-	27, // 51: kestrel.v1.Ledger.Inbox:output_type -> kestrel.v1.InboxResponse
-	30, // 52: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
-	34, // 53: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
-	36, // 54: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
-	40, // 55: kestrel.v1.Ledger.Payments:output_type -> kestrel.v1.PaymentsResponse
-	43, // 56: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
-	43, // [43:57] is the sub-list for method output_type
-	29, // [29:43] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	28, // 11: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
+	41, // 12: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
+	29, // 13: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
+	34, // 14: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
+	34, // 15: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
+	34, // 16: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
+	0,  // 17: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
+	41, // 18: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
+	41, // 19: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
+	41, // 20: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
+	41, // 21: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
+	41, // 22: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
+	41, // 23: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
+	35, // 24: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
+	38, // 25: kestrel.v1.PaymentsResponse.payments:type_name -> kestrel.v1.Payment
+	41, // 26: kestrel.v1.Payment.paid:type_name -> kestrel.v1.Moment
+	42, // 27: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
+	1,  // 28: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
+	4,  // 29: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
+	6,  // 30: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
+	10, // 31: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
+	13, // 32: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
+	17, // 33: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
+	19, // 34: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
+	22, // 35: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
+	26, // 36: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
+	30, // 37: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
+	32, // 38: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
+	36, // 39: kestrel.v1.Ledger.Payments:input_type -> kestrel.v1.PaymentsRequest
+	39, // 40: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
+	2,  // 41: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
+	5,  // 42: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
+	7,  // 43: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
+	11, // 44: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
+	14, // 45: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
+	18, // 46: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
+	20, // 47: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
+	23, // 48: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
+	27, // 49: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
+	31, // 50: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
+	33, // 51: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
+	37, // 52: kestrel.v1.Ledger.Payments:output_type -> kestrel.v1.PaymentsResponse
+	40, // 53: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
+	41, // [41:54] is the sub-list for method output_type
+	28, // [28:41] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -3767,7 +3508,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   44,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

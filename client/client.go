@@ -213,16 +213,6 @@ func NewTransport() *http.Transport {
 	}
 }
 
-// States returns a client of each replica's store of states, on c's connections.
-// They try each call once, and check nothing.
-func (c *Client) States() (stores []api.StatesClient) {
-	for _, r := range c.replicas {
-		stores = append(stores, api.NewStatesClient(c.http, c.url(r.addr),
-			connect.WithReadMaxBytes(api.MaxPartMessage), connect.WithAcceptCompression("gzip", nil, nil)))
-	}
-	return stores
-}
-
 // Parts returns a client of each replica's states and inboxes, on c's connections.
 // They try each call once, and check nothing.
 func (c *Client) Parts() (stores []api.PartsClient) {

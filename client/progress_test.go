@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,11 +17,10 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
-// A validator that restarted under a flood once asked for the graph again and
-// again, and a theft was paid. Each probe had waited behind the graph's bytes.
+// Under a flood a probe can wait behind a long answer's bytes. That answer must not be asked for again and again.
 func TestASlowAnswerThatKeepsComingIsNotThrownAway(t *testing.T) {
 	t.Parallel()
-	graph, _ := proto.Marshal(&api.GameResponse{Height: 1, Game: &api.Game{Graph: make([]byte, 300)}})
+	game, _ := proto.Marshal(&api.GameResponse{Height: 1, Game: &api.Game{Claims: []*api.Claim{{Span: strings.Repeat("0", 297)}}}})
 	var calls atomic.Int32
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path != api.LedgerGameProcedure {
@@ -29,7 +29,7 @@ func TestASlowAnswerThatKeepsComingIsNotThrownAway(t *testing.T) {
 		}
 		calls.Add(1)
 		w.Header().Set("Content-Type", "application/proto")
-		for piece := range slices.Chunk(graph, 1) { // for 3 s, and a probe is given 2
+		for piece := range slices.Chunk(game, 1) { // for 3 s, and a probe is given 2
 			_, _ = w.Write(piece)
 			w.(http.Flusher).Flush()
 			wait.For(r.Context(), 10*time.Millisecond)
@@ -45,7 +45,7 @@ func TestASlowAnswerThatKeepsComingIsNotThrownAway(t *testing.T) {
 	defer server.CloseClientConnections()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	if _, err := c.GameGraph(ctx); err != nil || calls.Load() != 1 {
+	if _, err := c.Game(ctx); err != nil || calls.Load() != 1 {
 		t.Errorf("it asked %d times: %v", calls.Load(), err)
 	}
 }

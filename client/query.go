@@ -71,34 +71,6 @@ func (c *Client) Game(ctx context.Context) (*api.GameResponse, error) {
 	return query(ctx, c, api.LedgerClient.Game, &api.GameRequest{})
 }
 
-// GameGraph is Game with the whole graph, encoded, in the game's Graph.
-func (c *Client) GameGraph(ctx context.Context) (*api.GameResponse, error) {
-	return query(ctx, c, api.LedgerClient.Game, &api.GameRequest{Graph: true})
-}
-
-// Inbox reads at most limit of an epoch's messages from the first'th on; 0
-// means api.MaxInboxMessages.
-func (c *Client) Inbox(ctx context.Context, epoch uint64, first, limit uint32) (*api.InboxResponse, error) {
-	return query(ctx, c, api.LedgerClient.Inbox, &api.InboxRequest{Epoch: epoch, First: first, Limit: limit})
-}
-
-// Messages reads all that an epoch's inbox holds so far.
-func (c *Client) Messages(ctx context.Context, epoch uint64) ([]chain.Message, error) {
-	var messages []chain.Message
-	for {
-		answer, err := c.Inbox(ctx, epoch, uint32(len(messages)), 0)
-		if err != nil {
-			return nil, err
-		}
-		for _, m := range answer.Messages {
-			messages = append(messages, m.Chain())
-		}
-		if len(messages) >= int(answer.Total) {
-			return messages, nil
-		}
-	}
-}
-
 // Move finds a saved move of any kind. The answer's Move is nil if no committed
 // block holds it. It is safe to order another in its place only if the answer's
 // Height has also reached the move's expiry.

@@ -121,7 +121,6 @@ func TestQueriesAgreeWithTheBlocks(t *testing.T) {
 	}
 	sending.Wait()
 
-	var messages []chain.Message
 	var ofFirst []string // the ids of account 1's withdrawals
 	var number uint32
 	height := cl.Height()
@@ -131,7 +130,6 @@ func TestQueriesAgreeWithTheBlocks(t *testing.T) {
 		if g := gameOnly[i]; len(g.Entries) > 0 || g.Header != b.Header || g.Outcome.Digest() != b.Results {
 			t.Errorf("block %d without its users is %+v", b.Height, g)
 		}
-		messages = append(messages, b.Outcome.Messages...)
 		for _, e := range b.Entries {
 			answer, err := cl.Withdrawal(c.ctx, e.ID(c.genesis.ID()))
 			must(t, err)
@@ -149,14 +147,6 @@ func TestQueriesAgreeWithTheBlocks(t *testing.T) {
 			if number++; e.Sender == account(1) {
 				ofFirst = append(ofFirst, w.Id)
 			}
-		}
-	}
-	for first := range len(messages) + 1 {
-		answer, err := cl.Inbox(c.ctx, 1, uint32(first), 9)
-		must(t, err)
-		want := messages[first:min(first+9, len(messages))]
-		if !slices.EqualFunc(answer.Messages, want, func(a *api.Message, b chain.Message) bool { return a.Chain() == b }) || answer.Total != 24 {
-			t.Errorf("the inbox from %d is %v, want %v", first, answer, want)
 		}
 	}
 	slices.Reverse(ofFirst)

@@ -120,8 +120,6 @@ func (c *cluster) askOld(m *member) (unavailable int) {
 	}
 	list, err := once(m).Withdrawals(c.ctx, &api.WithdrawalsRequest{Key: account(1).String(), Limit: 5})
 	judge(len(list.GetWithdrawals()) == 5 && list.Withdrawals[0].Saved.Height == agedBlocks, list, err)
-	inbox, err := once(m).Inbox(c.ctx, &api.InboxRequest{Epoch: 1})
-	judge(len(inbox.GetMessages()) == int(c.genesis.Constants.EpochBlocks), len(inbox.GetMessages()), err)
 	return unavailable
 }
 

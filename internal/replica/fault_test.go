@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 )
 
@@ -231,17 +232,21 @@ func (u *users) awaitMore() {
 // check fails unless a replica's blocks and indexes hold exactly the moves that were saved.
 func (u *users) check(m *member) {
 	c, cl := u.c, u.c.dial(m)
-	found := 0
+	found, inbox := 0, chain.Inbox{}
 	for _, b := range c.blocks(cl, u.top) {
 		must(c.t, b.Verify())
+		inbox = b.Outcome.Standing.Open
 		for _, e := range b.Entries {
 			if found++; u.saved[e.ID(c.genesis.ID())] != b.Height {
 				c.t.Errorf("%s has a move in block %d that was not saved there", m.name, b.Height)
 			}
 		}
 	}
-	messages, err := cl.Messages(c.ctx, 1)
-	must(c.t, err)
+	var messages []chain.Hash
+	must(c.t, partclient.Over(cl.Parts()).Inbox(c.ctx, inbox, 0, func(more []chain.Hash) error {
+		messages = append(messages, more...)
+		return nil
+	}))
 	indexed := 0
 	for i := range testAccounts {
 		for before, more := (chain.MoveID{}), true; more; {

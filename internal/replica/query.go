@@ -154,24 +154,21 @@ func (r *Replica) Epoch(ctx context.Context, request *api.EpochRequest) (*api.Ep
 
 // Game implements api.LedgerHandler. A large game takes milliseconds to
 // describe, so each description is made once a block.
-func (r *Replica) Game(ctx context.Context, request *api.GameRequest) (*api.GameResponse, error) {
-	cache := &r.games[0]
-	if request.Graph {
-		cache = &r.games[1]
-	}
+func (r *Replica) Game(ctx context.Context, _ *api.GameRequest) (*api.GameResponse, error) {
+	cache := &r.game
 	var answer *api.GameResponse
 	err := r.read(ctx, func(l *ledger.Ledger) {
 		cache.Lock()
 		defer cache.Unlock()
 		if cache.answer == nil || cache.answer.Height != l.Height() {
-			cache.answer = describeGame(l, request.Graph)
+			cache.answer = describeGame(l)
 		}
 		answer = cache.answer
 	})
 	return answer, err
 }
 
-func describeGame(l *ledger.Ledger, withGraph bool) *api.GameResponse {
+func describeGame(l *ledger.Ledger) *api.GameResponse {
 	answer, g := &api.GameResponse{Height: l.Height()}, l.Game()
 	if g == nil {
 		return answer
@@ -182,28 +179,5 @@ func describeGame(l *ledger.Ledger, withGraph bool) *api.GameResponse {
 			Span: c.Span.String(), End: l.ClaimedEnd(i).String(), Claimant: l.Claimant(i).String(), Total: c.Total, Refuted: c.Refuted,
 		})
 	}
-	if withGraph {
-		answer.Game.Graph = g.AppendMirror(nil)
-	}
 	return answer
-}
-
-// Inbox implements api.LedgerHandler.
-func (r *Replica) Inbox(ctx context.Context, request *api.InboxRequest) (*api.InboxResponse, error) {
-	answer := new(api.InboxResponse)
-	var e ledger.Epoch
-	err := r.read(ctx, func(l *ledger.Ledger) {
-		e, _ = l.Epoch(request.Epoch)
-		answer.Height, answer.Total, answer.Closed = l.Height(), e.Messages, e.ClosedAt > 0
-	})
-	if err != nil || request.First >= answer.Total {
-		return answer, err
-	}
-	count := min(cmp.Or(request.Limit, api.MaxInboxMessages), api.MaxInboxMessages, answer.Total-request.First)
-	messages, err := r.state.archive.Messages(e.Number, e.OpenedAt, request.First, count)
-	answer.Messages = make([]*api.Message, len(messages))
-	for i, m := range messages {
-		answer.Messages[i] = api.NewMessage(m)
-	}
-	return answer, err
 }

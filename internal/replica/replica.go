@@ -107,7 +107,7 @@ type Replica struct {
 	barriers    barriers
 	waiting     waitingMoves
 	streams     atomic.Int64 // open calls of Follow
-	games       [2]struct {  // without the graph, and with it
+	game        struct {     // the last answer to Game
 		sync.Mutex
 		answer *api.GameResponse
 	}
@@ -247,7 +247,6 @@ func (r *Replica) serve(ctx context.Context, clients, seats net.Listener, wallet
 	r.metrics.watch(r)
 	mux := daemon.NewMux(r.metrics.registry, r.ready)
 	mux.Handle(api.NewLedgerHandler(r, daemon.RPCOptions(maxRequest)))
-	mux.Handle(partstore.ReadOnly(r.states.store))
 	mux.Handle(r.partsHandler())
 
 	tasks, ctx := errgroup.WithContext(ctx)

@@ -59,7 +59,7 @@ var floods = map[string]func(conn net.Conn){
 	"bulk": func(c net.Conn) { repeat(c, bulk) },
 	// The dearest queries.
 	"queries": func(c net.Conn) {
-		repeat(c, slices.Concat(post("Game", "json", []byte(`{"graph":true}`)), post("Seats", "json", []byte(`{}`)), post("Inbox", "json", []byte(`{"epoch":1}`))))
+		repeat(c, slices.Concat(post("Game", "json", []byte(`{}`)), post("Seats", "json", []byte(`{}`))))
 	},
 	"explorer": func(c net.Conn) {
 		repeat(c, fmt.Appendf(nil, "GET /explorer/game?epoch=%d HTTP/1.1\r\nHost: x\r\n\r\nGET /explorer/overview HTTP/1.1\r\nHost: x\r\n\r\n", 1+rand.N(*epoch+1)))

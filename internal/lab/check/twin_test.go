@@ -122,7 +122,7 @@ func (w *twins) offer(entries []chain.Entry) *chain.Outcome {
 	w.compareLane(entries)
 	var mirror []byte
 	if g := w.ledger.Game(); g != nil {
-		mirror = g.AppendMirror(nil)
+		mirror, _ = g.AppendBinary(nil) // it cannot fail
 	}
 	d, m, playing := w.ledger.Draft(), w.model, w.model.game
 	if epoch := w.random.Uint64N(m.confirmed + 3); w.random.IntN(4) == 0 {
@@ -207,8 +207,8 @@ func (w *twins) compareOrders(before []byte, playing *game, b chain.Block) {
 		order, i, j := slices.Clone(made), w.random.IntN(len(made)), w.random.IntN(len(made))
 		order[i], order[j] = order[j], order[i]
 		b.Outcome.Game.Bisections = order
-		mirror, err := realgame.ReadMirror(before)
-		must(w.t, err)
+		mirror := new(realgame.Game)
+		must(w.t, mirror.UnmarshalBinary(before))
 		if err := mirror.Follow(&b); playing.mayList(order, made) != (err == nil) {
 			w.t.Fatalf("with bisections %d and %d of block %d swapped, a mirror says %v, and the model the opposite", i, j, b.Height, err)
 		}

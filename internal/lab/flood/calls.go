@@ -169,20 +169,28 @@ func fromLeader(r *api.Receipt) bool {
 	return r.Reason == chain.OK.String() || r.Reason == chain.Busy.String()
 }
 
-// dearCalls have the longest answers of the Ledger service.
+// dearCalls have the longest answers that a replica gives, or those that cost it most for their length.
 func (l *line) dearCalls() []call {
 	v, _ := l.view.Get()
-	inbox := unary(api.LedgerInboxProcedure, &api.InboxRequest{Epoch: 1 + rand.N(v.epoch)})
-	return []call{
+	calls := []call{
 		streaming(api.LedgerFollowProcedure, &api.FollowRequest{From: 1 + rand.N(v.height+1)}),
 		streaming(api.LedgerFollowProcedure, &api.FollowRequest{From: 1, GameOnly: true}),
-		unary(api.LedgerGameProcedure, &api.GameRequest{Graph: true}),
-		inbox,
-		{inbox.path, "application/json", []byte(`{"epoch":1}`)},
+		unary(api.LedgerGameProcedure, &api.GameRequest{}),
+		{api.LedgerGameProcedure, "application/json", []byte(`{}`)},
 	}
+	for _, inbox := range []chain.Inbox{v.standing.Closed, v.standing.Open} {
+		// No two of these are alike, so the replica can keep none of them ready.
+		inbox.Messages -= rand.N(min(inbox.Messages, 16) + 1)
+		if ids := parts.InboxIDs(inbox, rand.N(inbox.Messages+1)); len(ids) > 0 {
+			calls = append(calls, partCall(ids[0]))
+		}
+	}
+	return calls
 }
 
-// download fetches states, and meanwhile blocks, inboxes and graphs.
+func partCall(id parts.ID) call { return unary(api.PartsPartProcedure, api.NewPartRequest(id)) }
+
+// download fetches states, and meanwhile blocks, inboxes and claims.
 func (l *line) download(ctx context.Context) error {
 	var fetching atomic.Bool // a connection carries one state at a time
 	return l.keepCalling(ctx, 8, func(ctx context.Context, c caller) error {
@@ -203,29 +211,27 @@ func (l *line) download(ctx context.Context) error {
 	})
 }
 
-// holdings is empty if the replica refuses to say.
-func (c caller) holdings(ctx context.Context) ([]*api.Holding, error) {
-	var body bytes.Buffer
-	var answer api.HoldingsResponse
-	if err := c.post(ctx, unary(api.StatesHoldingsProcedure, new(api.HoldingsRequest)), http.NoBody, &body); err != nil {
-		return nil, err
-	}
-	err := proto.Unmarshal(body.Bytes(), &answer)
-	return answer.States, err
-}
+// partsPerVisit is the fewest parts that a caller asks for, or sends, before it does anything else.
+const partsPerVisit = 64
 
-// partsPerCall is the most that Download and Upload take.
-const partsPerCall = 64
+// ask makes a call and reads its answer, which stays empty if the replica refuses.
+func (c caller) ask(ctx context.Context, k call, answer proto.Message) error {
+	var body bytes.Buffer
+	err := c.post(ctx, k, bytes.NewReader(k.body), &body)
+	if proto.Unmarshal(body.Bytes(), answer) != nil {
+		proto.Reset(answer)
+	}
+	return err
+}
 
 // downloadStates fetches every part of every state that the replica holds.
 func (c caller) downloadStates(ctx context.Context) (fetched bool, err error) {
-	states, err := c.holdings(ctx)
-	for _, state := range states {
+	var kept api.KeptStatesResponse
+	err = c.ask(ctx, unary(api.PartsKeptStatesProcedure, new(api.KeptStatesRequest)), &kept)
+	for _, state := range kept.States {
 		ids := c.partsOf(ctx, state.Root)
-		for some := range slices.Chunk(ids, partsPerCall) {
-			// A small state is asked for many times over.
-			some = slices.Repeat(some, partsPerCall/len(some))
-			if err := c.call(ctx, streaming(api.StatesDownloadProcedure, &api.DownloadRequest{Ids: some})); err != nil {
+		for i := 0; len(ids) > 0 && i < max(len(ids), partsPerVisit); i++ { // A small state is asked for many times over.
+			if err := c.call(ctx, partCall(ids[i%len(ids)])); err != nil {
 				return false, err
 			}
 			fetched = true
@@ -235,47 +241,29 @@ func (c caller) downloadStates(ctx context.Context) (fetched bool, err error) {
 }
 
 // partsOf is empty if the state's index cannot be had.
-func (c caller) partsOf(ctx context.Context, state string) (ids []*api.PartID) {
-	const envelope = 5 // before each message of a stream
-	k := streaming(api.StatesDownloadProcedure, &api.DownloadRequest{Ids: []*api.PartID{{Hash: state, Index: true}}})
-	var body bytes.Buffer
+func (c caller) partsOf(ctx context.Context, state string) []parts.ID {
 	var root chain.StateRoot
-	var part api.Part
-	if c.post(ctx, k, bytes.NewReader(k.body), &body) != nil || body.Len() < envelope || root.UnmarshalText([]byte(state)) != nil {
+	var answer api.PartResponse
+	if root.UnmarshalText([]byte(state)) != nil || c.ask(ctx, partCall(parts.IndexOf(root)), &answer) != nil {
 		return nil
 	}
-	head := body.Next(envelope)
-	if proto.Unmarshal(body.Next(int(head[2])<<16|int(head[3])<<8|int(head[4])), &part) != nil {
+	index, err := parts.DecodeIndex(root, answer.Packed)
+	if err != nil {
 		return nil
 	}
-	if index, err := parts.DecodeIndex(root, part.Data); err == nil {
-		for _, id := range index.IDs() {
-			ids = append(ids, &api.PartID{Hash: id.Hash.String()})
-		}
-	}
-	return ids
+	return index.IDs()
 }
 
-// falseParts are an upload of parts that the replica lacks, if it lacks any, so
-// that it has to hash them, and would make the true ones wait if it could.
-func (c caller) falseParts(ctx context.Context) (call, error) {
-	states, err := c.holdings(ctx)
-	var ids []*api.PartID
-	for _, state := range states {
-		ids = append(ids, state.Wanted...)
-	}
-	ids = append(ids, &api.PartID{Hash: randomSpan().String()})
-	data := parts.Encode((*[parts.Span]byte)(noise()))
-	return streaming(api.StatesUploadProcedure, &api.Part{Id: ids[rand.N(max(len(ids)-1, 1))], Data: data}), err
+// falsePart is noise of a part's size. The public port takes no uploads, so it is sent to
+// the procedure that reads the most before it refuses.
+func falsePart() call {
+	return unary(api.LedgerSubmitProcedure, &api.SubmitRequest{Envelope: noise()[:parts.Span]})
 }
 
 func (l *line) uploadFalseParts(ctx context.Context) error {
+	k := falsePart()
 	return l.keepCalling(ctx, 1, func(ctx context.Context, c caller) error {
-		k, err := c.falseParts(ctx)
-		if err != nil {
-			return err
-		}
-		copies := make([]io.Reader, partsPerCall)
+		copies := make([]io.Reader, partsPerVisit)
 		for i := range copies {
 			copies[i] = bytes.NewReader(k.body)
 		}
@@ -286,10 +274,7 @@ func (l *line) uploadFalseParts(ctx context.Context) error {
 // stallUpload sends all but the last byte of a part, and waits for the replica to give up.
 func (l *line) stallUpload(ctx context.Context) error {
 	return l.keepCalling(ctx, 2, func(ctx context.Context, c caller) error {
-		k, err := c.falseParts(ctx)
-		if err != nil {
-			return err
-		}
+		k := falsePart()
 		body, w := io.Pipe()
 		defer body.Close()
 		defer context.AfterFunc(ctx, func() { _ = body.Close() })()

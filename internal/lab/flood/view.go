@@ -18,11 +18,12 @@ import (
 
 // view is what the tactics know of the ledger. It is replaced after each block, and never changed.
 type view struct {
-	current bool // false until the first
-	height  uint64
-	epoch   uint64       // that is in play, or will be next
-	due     []chain.Name // of every move that the ledger needs, the true ones first
-	moves   []chain.Move // the true ones, if the truth is known
+	current  bool // false until the first
+	height   uint64
+	standing chain.Standing // zero in the first
+	epoch    uint64         // that is in play, or will be next
+	due      []chain.Name   // of every move that the ledger needs, the true ones first
+	moves    []chain.Move   // the true ones, if the truth is known
 }
 
 func (f *flood) expiry(v view) uint64 { return v.height + 1 + f.Genesis.Constants.MoveLifetime/2 }
@@ -68,7 +69,9 @@ func (f *flood) follow(ctx context.Context, ledger *client.Client) error {
 			return err
 		}
 		if b.Height+1 >= head {
-			f.view.Set(m.describe(b.Height))
+			v := m.describe(b.Height)
+			v.standing = b.Outcome.Standing
+			f.view.Set(v)
 		}
 	}
 	return nil

@@ -1,5 +1,5 @@
-// Package partstore is where a replica keeps Kestrel's newest confirmed states,
-// and the service through which they come and go. It hashes and never executes.
+// Package partstore is where a replica keeps Kestrel's newest confirmed states
+// and inboxes. It hashes and never executes.
 //
 // The ledger says which states to keep, by their roots. A root vouches for an
 // index and an index for its parts (see package parts), so the store takes a
@@ -195,20 +195,12 @@ func (s *Store) report(id parts.ID, damage error) {
 
 // Put stores a part that is lacking, and returns once it would survive a power cut.
 func (s *Store) Put(id parts.ID, data []byte) error {
-	if err := s.check(id, data); err != nil {
-		return err
-	}
-	return s.putChecked(id, data)
-}
-
-func (s *Store) check(id parts.ID, data []byte) error {
 	if !s.lacks(id) {
 		return ErrNotLacking
 	}
-	return id.Check(data, batchhash.Root)
-}
-
-func (s *Store) putChecked(id parts.ID, data []byte) error {
+	if err := id.Check(data, batchhash.Root); err != nil {
+		return err
+	}
 	_, err, _ := s.writes.Do(fileName(id), func() (any, error) { return nil, s.write(id, data) })
 	return err
 }

@@ -11,10 +11,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"connectrpc.com/connect"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/lab/partstoretest"
@@ -205,55 +203,5 @@ func replace(t *testing.T, disk vfs.FS, path string, data []byte) {
 		must(t, err)
 		_, err = f.Write(data)
 		must(t, errors.Join(err, f.Close()))
-	}
-}
-
-func TestFalseAndStalledCallsHoldUpNobody(t *testing.T) {
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	r, old, state := partstoretest.Start(t), partstoretest.Noise(1, 48), partstoretest.Noise(2, 70)
-	oldIDs, _ := partstoretest.Parts(old)
-	ids, data := partstoretest.Parts(state)
-	r.Keep(recorded(old, state))
-	partstoretest.Fill(t, r.Store, old)
-
-	unread := new(api.DownloadRequest) // more than a connection's buffers hold
-	for _, id := range oldIDs {
-		unread.Ids = append(unread.Ids, api.NewPartID(id))
-	}
-	for range 2 {
-		_, err := r.Dial().Download(ctx, unread)
-		must(t, err)
-		stalled, err := r.Dial().Upload(ctx)
-		must(t, err)
-		must(t, stalled.Send(nil))
-	}
-	forged, err := r.Dial().Upload(ctx)
-	must(t, err)
-	must(t, forged.Send(&api.Part{Id: api.NewPartID(ids[0]), Data: old.Index().Encode()}))
-	if _, err := forged.CloseAndReceive(); connect.CodeOf(err) != connect.CodeInvalidArgument {
-		t.Fatalf("a false index was answered %v", err)
-	}
-
-	honest, total := r.Dial(), 0
-	for !r.Whole() {
-		stored, err := partclient.Supply(ctx, honest, func(id parts.ID) []byte { return data[id] })
-		must(t, err)
-		total += stored
-	}
-	if total != len(ids) {
-		t.Errorf("it stored %d parts of %d", total, len(ids))
-	}
-	must(t, partclient.Download(ctx, []api.StatesClient{honest}, ids, partclient.Patience{Silent: time.Minute}, func(parts.ID, []byte) error { return nil }))
-}
-
-func TestTheOtherPortsTakeNoUploads(t *testing.T) {
-	r, state := partstoretest.Start(t), partstoretest.Noise(1, 1)
-	r.Keep(recorded(state))
-	_, r.Server.Config.Handler = partstore.ReadOnly(r.Store)
-	_, data := partstoretest.Parts(state)
-	_, err := partclient.Supply(t.Context(), r.Dial(), func(id parts.ID) []byte { return data[id] })
-	if connect.CodeOf(err) != connect.CodePermissionDenied || countFiles(t, r.Disk) > 0 {
-		t.Errorf("an upload was answered %v", err)
 	}
 }

@@ -361,8 +361,8 @@ func TestAMirrorEqualsTheGameThatItFollows(t *testing.T) {
 		mirror := new(Game)
 		for block := range 40 {
 			if block%20 == 0 {
-				var err error
-				if mirror, err = ReadMirror(g.AppendMirror(nil)); err != nil {
+				mirror = new(Game)
+				if err := mirror.UnmarshalBinary(withoutPublished(g)); err != nil {
 					t.Fatalf("seed %d: the mirror does not load: %v", seed, err)
 				}
 			}
@@ -388,28 +388,6 @@ func withoutPublished(g *Game) []byte {
 		bare.levels[h].published = make([][]chain.Span, len(bare.levels[h].facts))
 	}
 	return snapshot(&bare)
-}
-
-func FuzzMirror(f *testing.F) {
-	for seed := range uint64(4) {
-		s, g := newScribbler(seed)
-		for range 12 {
-			s.block(g, nil)
-		}
-		f.Add(g.AppendMirror(nil))
-	}
-	f.Fuzz(func(t *testing.T, data []byte) {
-		g, err := ReadMirror(data)
-		if err != nil {
-			return
-		}
-		for info := range g.Nodes(g.TraceBits()) {
-			g.Due(info.Node)
-		}
-		if _, err := ReadMirror(g.AppendMirror(nil)); err != nil {
-			t.Fatal(err)
-		}
-	})
 }
 
 func FuzzSnapshot(f *testing.F) {

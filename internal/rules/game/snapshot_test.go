@@ -91,24 +91,3 @@ func TestASnapshotHoldsOnlyTheSpansThatAreStillNeeded(t *testing.T) {
 		t.Errorf("it is restored as another game: %v", err)
 	}
 }
-
-func TestAMirrorIsSmallAndRefusesWhatItDoesNotKnow(t *testing.T) {
-	g := newWideTable(t)
-	g.block(counting().wideClaim(), counting(15).wideClaim())
-	encoded := g.AppendMirror(nil)
-	if 2*len(encoded) > len(withoutPublished(g.Game)) {
-		t.Errorf("%d nodes take %d bytes", g.Len(), len(encoded))
-	}
-	// The encoding ends with the number of a claim's right child.
-	last := len(encoded) - 1
-	for name, data := range map[string][]byte{
-		"another version":         slices.Concat([]byte{mirrorVersion + 1}, encoded[1:]),
-		"a byte too many":         slices.Concat(encoded, []byte{0}),
-		"a child that is absent":  slices.Concat(encoded[:last], []byte{1}),
-		"a child before the rest": slices.Concat(encoded[:last], []byte{0xff}),
-	} {
-		if _, err := ReadMirror(data); err == nil {
-			t.Errorf("one with %s was taken", name)
-		}
-	}
-}

@@ -242,7 +242,9 @@ func (d *duel) commit() *chain.Block {
 	d.must(errors.Join(d.Apply(b), d.follower.Apply(b), d.mirror.Follow(b)))
 	if d.random.IntN(16) == 0 {
 		d.require(bytes.Equal(d.Snapshot(), d.follower.Snapshot()), "the replicas differ")
-		d.require(d.Game() == nil || bytes.Equal(d.Game().AppendMirror(nil), d.mirror.AppendMirror(nil)), "the mirror differs")
+		for height := 0; d.Game() != nil && height <= d.c.TraceBits; height++ {
+			d.require(slices.Equal(slices.Collect(d.Game().Nodes(height)), slices.Collect(d.mirror.Nodes(height))), "the mirror differs")
+		}
 		d.follower = d.restart(d.follower)
 	}
 	return b

@@ -214,11 +214,9 @@ func (w *writer) writeValidator(i int) {
 		r := replicas[(i+j)%len(replicas)]
 		config.SeatPorts = append(config.SeatPorts, w.route(n, r, r.Door))
 	}
-	if i < len(w.Keys) {
-		config.Key = keyFile
-		w.keep(os.MkdirAll(filepath.Join(w.dir, n.Name), 0o755))
-		w.keep(client.WriteKey(filepath.Join(w.dir, n.Name, keyFile), w.Keys[i]))
-	}
+	config.Key = keyFile
+	w.keep(os.MkdirAll(filepath.Join(w.dir, n.Name), 0o755))
+	w.keep(client.WriteKey(filepath.Join(w.dir, n.Name, keyFile), w.Keys[i]))
 	w.writeNode(n, config)
 }
 

@@ -6,18 +6,18 @@ import type { GenEnum, GenFile, GenMessage, GenService } from "@bufbuild/protobu
 import { enumDesc, fileDesc, messageDesc, serviceDesc } from "@bufbuild/protobuf/codegenv2";
 import type { Timestamp } from "@bufbuild/protobuf/wkt";
 import { file_google_protobuf_timestamp } from "@bufbuild/protobuf/wkt";
-import type { Message as Message$1 } from "@bufbuild/protobuf";
+import type { Message } from "@bufbuild/protobuf";
 
 /**
  * Describes the file ledger.proto.
  */
 export const file_ledger: GenFile = /*@__PURE__*/
-  fileDesc("CgxsZWRnZXIucHJvdG8SCmtlc3RyZWwudjEiIQoNU3VibWl0UmVxdWVzdBIQCghlbnZlbG9wZRgBIAEoDCJYCg5TdWJtaXRSZXNwb25zZRIPCgdyZWZ1c2FsGAEgASgJEiUKCHJlY2VpcHRzGAIgAygLMhMua2VzdHJlbC52MS5SZWNlaXB0Eg4KBmhlaWdodBgDIAEoBCI1CgdSZWNlaXB0EgoKAmlkGAEgASgJEg4KBnJlYXNvbhgCIAEoCRIOCgZoZWlnaHQYAyABKAQiMAoNRm9sbG93UmVxdWVzdBIMCgRmcm9tGAEgASgEEhEKCWdhbWVfb25seRgCIAEoCCJSCg5Gb2xsb3dSZXNwb25zZRINCgVibG9jaxgBIAEoDBIMCgRoZWFkGAIgASgEEhUKDWJsb2NrX3RpbWVfbXMYAyABKAQSDAoEcmVzdBgEIAEoDSIPCg1TdGF0dXNSZXF1ZXN0IvcCCg5TdGF0dXNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDAoEaGVhZBgCIAEoCRIoCgR0aW1lGAMgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcBINCgVjaGFpbhgEIAEoCRIMCgRuYW1lGAUgASgJEigKCWNvbnN0YW50cxgGIAEoCzIVLmtlc3RyZWwudjEuQ29uc3RhbnRzEhUKDWRpc3B1dGVfYm91bmQYByABKAQSEgoKb3Blbl9lcG9jaBgIIAEoBBIXCg9jb25maXJtZWRfZXBvY2gYCSABKAQSEAoIYWNjb3VudHMYCiABKA0SDgoGZXNjcm93GAsgASgEEgwKBGZlZXMYDCABKAQSDQoFYnVybnQYDSABKAQSFQoNdW5wYWlkX2Vwb2NocxgOIAMoBBIkCgdwcm9ncmFtGA8gASgLMhMua2VzdHJlbC52MS5Qcm9ncmFtEhYKDnJlY29yZGVkX2Vwb2NoGBAgASgEIiwKB1Byb2dyYW0SDQoFZW50cnkYASABKAQSEgoKZGF0YV9zdGFydBgCIAEoBCKdAwoJQ29uc3RhbnRzEhUKDWJsb2NrX3RpbWVfbnMYASABKAQSEwoLYmxvY2tfbW92ZXMYAiABKAQSEgoKbGFuZV9tb3ZlcxgDIAEoBBISCgpsYW5lX2J5dGVzGAQgASgEEhQKDGVwb2NoX2Jsb2NrcxgFIAEoBBISCgp0cmFjZV9iaXRzGAYgASgNEhMKC2Jsb2NrX3N0ZXBzGAcgASgEEhwKFHJlc2VydmVkX3dpdGhkcmF3YWxzGAggASgEEg0KBXNlYXRzGAkgASgEEhMKC2NsYWltX3F1b3RhGAogASgEEg4KBndpbmRvdxgLIAEoBBIWCg50aWNrc19wZXJfbW92ZRgMIAEoBBIZChFjZW5zb3JzaGlwX2J1ZGdldBgNIAEoBBIWCg5hYnNlbmNlX2J1ZGdldBgOIAEoBBIMCgRib25kGA8gASgEEhAKCG1vdmVfZmVlGBAgASgEEhMKC2FjY291bnRfZmVlGBEgASgEEhUKDW1vdmVfbGlmZXRpbWUYEiABKAQSFAoMc3BsaXRfbGV2ZWxzGBMgASgNIhAKDlJlcGxpY2FSZXF1ZXN0IvYBCg9SZXBsaWNhUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEgoKAmlkGAIgASgEEg4KBmxlYWRlchgDIAEoBBIMCgR0ZXJtGAQgASgEEhAKCHJlcGxpY2FzGAUgASgNEhEKCWdhdGVfb3BlbhgGIAEoCBIPCgdzZXJ2aW5nGAcgASgIEgsKA3doeRgIIAEoCRINCgVjaGFpbhgJIAEoCRIVCg1ibG9ja190aW1lX21zGAogASgEEg8KB3dhaXRpbmcYCyABKAQSHgoEZGlzaxgUIAEoCzIQLmtlc3RyZWwudjEuRGlzaxIPCgd2ZXJzaW9uGCggASgJImoKBERpc2sSDAoEbG9zdBgBIAEoCBIWCg5ibG9ja3NfbGFja2luZxgCIAEoBBIWCg5ibG9ja3NfZmV0Y2hlZBgDIAEoBBIUCgxkYW1hZ2VfZm91bmQYBCABKAQSDgoGc2NydWJzGAUgASgEIjYKDkFjY291bnRSZXF1ZXN0Eg0KA2tleRgBIAEoCUgAEg8KBWluZGV4GAIgASgNSABCBAoCYnkiRwoPQWNjb3VudFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIkCgdhY2NvdW50GAIgASgLMhMua2VzdHJlbC52MS5BY2NvdW50IoEBCgdBY2NvdW50EgsKA2tleRgBIAEoCRINCgVpbmRleBgCIAEoDRIPCgdiYWxhbmNlGAMgASgEEh4KBHNlYXQYBCABKAsyEC5rZXN0cmVsLnYxLlNlYXQSFwoPZnJlZV93aXRoZHJhd2FsGAUgASgIEhAKCGV4cG9zdXJlGAYgASgEIlEKBFNlYXQSCwoDa2V5GAEgASgJEg0KBWluZGV4GAIgASgNEg0KBXN0YWtlGAMgASgEEg4KBmxvY2tlZBgEIAEoBBIOCgZjbGFpbXMYBSABKAQiDgoMU2VhdHNSZXF1ZXN0IkAKDVNlYXRzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEh8KBXNlYXRzGAIgAygLMhAua2VzdHJlbC52MS5TZWF0Ih4KDEVwb2NoUmVxdWVzdBIOCgZudW1iZXIYASABKAQiQQoNRXBvY2hSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSIAoFZXBvY2gYAiABKAsyES5rZXN0cmVsLnYxLkVwb2NoIoICCgVFcG9jaBIOCgZudW1iZXIYASABKAQSDgoGb3BlbmVkGAIgASgEEg4KBmNsb3NlZBgDIAEoBBIRCgljb25maXJtZWQYBCABKAQSEAoIbWVzc2FnZXMYBSABKA0SEwoLd2l0aGRyYXdhbHMYBiABKA0SDQoFc3RhcnQYByABKAkSDQoFaW5ib3gYCCABKAkSDAoEc3BhbhgJIAEoCRILCgNlbmQYCiABKAkSEAoIY2xhaW1hbnQYCyABKAkSFAoMdW5wYWlkX3BhZ2VzGAwgAygNEgwKBHBhaWQYDSABKAQSDgoGY2xhaW1zGA4gASgNEhAKCHJlY29yZGVkGA8gASgEIhwKC0dhbWVSZXF1ZXN0Eg0KBWdyYXBoGAEgASgIIj4KDEdhbWVSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSHgoEZ2FtZRgCIAEoCzIQLmtlc3RyZWwudjEuR2FtZSJ5CgRHYW1lEg0KBWVwb2NoGAEgASgEEg0KBXRpY2tzGAIgASgEEhIKCmVudHJ5X29wZW4YAyABKAgSIQoGY2xhaW1zGAQgAygLMhEua2VzdHJlbC52MS5DbGFpbRINCgVub2RlcxgFIAEoBBINCgVncmFwaBgGIAEoDCJUCgVDbGFpbRIMCgRzcGFuGAEgASgJEgsKA2VuZBgCIAEoCRIQCghjbGFpbWFudBgDIAEoCRINCgV0b3RhbBgEIAEoBBIPCgdyZWZ1dGVkGAUgASgIIjsKDEluYm94UmVxdWVzdBINCgVlcG9jaBgBIAEoBBINCgVmaXJzdBgCIAEoDRINCgVsaW1pdBgDIAEoDSJlCg1JbmJveFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIlCghtZXNzYWdlcxgCIAMoCzITLmtlc3RyZWwudjEuTWVzc2FnZRINCgV0b3RhbBgDIAEoDRIOCgZjbG9zZWQYBCABKAgiYgoHTWVzc2FnZRIMCgRraW5kGAEgASgNEhEKCWFsbG93YW5jZRgCIAEoDRIMCgRmcm9tGAMgASgNEgoKAnRvGAQgASgNEg4KBmFtb3VudBgFIAEoBBIMCgRzZWVkGAYgASgEIhkKC01vdmVSZXF1ZXN0EgoKAmlkGAEgASgJIj4KDE1vdmVSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSHgoEbW92ZRgCIAEoCzIQLmtlc3RyZWwudjEuTW92ZSLDAQoETW92ZRIKCgJpZBgBIAEoCRIMCgRraW5kGAIgASgJEg4KBnNlbmRlchgDIAEoCRIKCgJ0bxgEIAEoCRIOCgZhbW91bnQYBSABKAQSIQoFc2F2ZWQYBiABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBImCgdtZXNzYWdlGAcgASgLMhUua2VzdHJlbC52MS5NZXNzYWdlSUQSKgoKd2l0aGRyYXdhbBgIIAEoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbCI5CglNZXNzYWdlSUQSDQoFY2hhaW4YASABKAkSDQoFZXBvY2gYAiABKAQSDgoGbnVtYmVyGAMgASgNIh8KEVdpdGhkcmF3YWxSZXF1ZXN0EgoKAmlkGAEgASgJIlAKEldpdGhkcmF3YWxSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSKgoKd2l0aGRyYXdhbBgCIAEoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbCJAChJXaXRoZHJhd2Fsc1JlcXVlc3QSCwoDa2V5GAEgASgJEg0KBWxpbWl0GAIgASgNEg4KBmJlZm9yZRgDIAEoCSJgChNXaXRoZHJhd2Fsc1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIrCgt3aXRoZHJhd2FscxgCIAMoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbBIMCgRtb3JlGAMgASgIIsEDCgpXaXRoZHJhd2FsEgoKAmlkGAEgASgJEg4KBnNlbmRlchgCIAEoCRIKCgJ0bxgDIAEoCRIOCgZhbW91bnQYBCABKAQSDQoFZXBvY2gYBSABKAQSDgoGbnVtYmVyGAYgASgNEgwKBHBhZ2UYByABKA0SIAoFc3RhZ2UYCCABKA4yES5rZXN0cmVsLnYxLlN0YWdlEhEKCXJlamVjdGlvbhgJIAEoCRILCgN3aHkYCiABKAkSIQoFc2F2ZWQYCyABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIiCgZjbG9zZWQYDCABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIlCgljb25maXJtZWQYDSABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIjCgdzZXR0bGVkGA4gASgLMhIua2VzdHJlbC52MS5Nb21lbnQSJAoIZXhwZWN0ZWQYDyABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIiCgZsYXRlc3QYECABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIPCgdvdmVyZHVlGBEgASgIEh4KBHNhbGUYFCABKAsyEC5rZXN0cmVsLnYxLlNhbGUiNQoEU2FsZRINCgVidXllchgBIAEoCRINCgVwcmljZRgCIAEoBBIPCgdhcnJpdmVkGAMgASgEIjwKD1BheW1lbnRzUmVxdWVzdBILCgNrZXkYASABKAkSDQoFbGltaXQYAiABKA0SDQoFYWZ0ZXIYAyABKAkiVwoQUGF5bWVudHNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSJQoIcGF5bWVudHMYAiADKAsyEy5rZXN0cmVsLnYxLlBheW1lbnQSDAoEbW9yZRgDIAEoCCJ3CgdQYXltZW50Eg4KBmN1cnNvchgBIAEoCRIMCgRraW5kGAIgASgJEg4KBmFtb3VudBgDIAEoBBIMCgRtb3ZlGAQgASgJEg4KBnNlbmRlchgFIAEoCRIgCgRwYWlkGAYgASgLMhIua2VzdHJlbC52MS5Nb21lbnQiDgoMUmF0ZXNSZXF1ZXN0IlUKDVJhdGVzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEgwKBHNsb3QYAiABKAQSEQoJY2FsbF91bml0GAMgASgEEhMKC3VyZ2VudF9zbG90GAQgASgEIkIKBk1vbWVudBIOCgZoZWlnaHQYASABKAQSKAoEdGltZRgCIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXAqjwEKBVN0YWdlEhUKEVNUQUdFX1VOU1BFQ0lGSUVEEAASDwoLU1RBR0VfU0FWRUQQARIRCg1TVEFHRV9DTEFJTUVEEAISEgoOU1RBR0VfRElTUFVURUQQAxITCg9TVEFHRV9DT05GSVJNRUQQBBIOCgpTVEFHRV9QQUlEEAUSEgoOU1RBR0VfUkVKRUNURUQQBjKnBwoGTGVkZ2VyEj8KBlN1Ym1pdBIZLmtlc3RyZWwudjEuU3VibWl0UmVxdWVzdBoaLmtlc3RyZWwudjEuU3VibWl0UmVzcG9uc2USQQoGRm9sbG93Ehkua2VzdHJlbC52MS5Gb2xsb3dSZXF1ZXN0Ghoua2VzdHJlbC52MS5Gb2xsb3dSZXNwb25zZTABEj8KBlN0YXR1cxIZLmtlc3RyZWwudjEuU3RhdHVzUmVxdWVzdBoaLmtlc3RyZWwudjEuU3RhdHVzUmVzcG9uc2USQgoHUmVwbGljYRIaLmtlc3RyZWwudjEuUmVwbGljYVJlcXVlc3QaGy5rZXN0cmVsLnYxLlJlcGxpY2FSZXNwb25zZRJCCgdBY2NvdW50Ehoua2VzdHJlbC52MS5BY2NvdW50UmVxdWVzdBobLmtlc3RyZWwudjEuQWNjb3VudFJlc3BvbnNlEjwKBVNlYXRzEhgua2VzdHJlbC52MS5TZWF0c1JlcXVlc3QaGS5rZXN0cmVsLnYxLlNlYXRzUmVzcG9uc2USPAoFRXBvY2gSGC5rZXN0cmVsLnYxLkVwb2NoUmVxdWVzdBoZLmtlc3RyZWwudjEuRXBvY2hSZXNwb25zZRI5CgRHYW1lEhcua2VzdHJlbC52MS5HYW1lUmVxdWVzdBoYLmtlc3RyZWwudjEuR2FtZVJlc3BvbnNlEjwKBUluYm94Ehgua2VzdHJlbC52MS5JbmJveFJlcXVlc3QaGS5rZXN0cmVsLnYxLkluYm94UmVzcG9uc2USOQoETW92ZRIXLmtlc3RyZWwudjEuTW92ZVJlcXVlc3QaGC5rZXN0cmVsLnYxLk1vdmVSZXNwb25zZRJLCgpXaXRoZHJhd2FsEh0ua2VzdHJlbC52MS5XaXRoZHJhd2FsUmVxdWVzdBoeLmtlc3RyZWwudjEuV2l0aGRyYXdhbFJlc3BvbnNlEk4KC1dpdGhkcmF3YWxzEh4ua2VzdHJlbC52MS5XaXRoZHJhd2Fsc1JlcXVlc3QaHy5rZXN0cmVsLnYxLldpdGhkcmF3YWxzUmVzcG9uc2USRQoIUGF5bWVudHMSGy5rZXN0cmVsLnYxLlBheW1lbnRzUmVxdWVzdBocLmtlc3RyZWwudjEuUGF5bWVudHNSZXNwb25zZRI8CgVSYXRlcxIYLmtlc3RyZWwudjEuUmF0ZXNSZXF1ZXN0Ghkua2VzdHJlbC52MS5SYXRlc1Jlc3BvbnNlQidaJWdpdGh1Yi5jb20va2VzdHJlbC1icmlkZ2Uva2VzdHJlbC9hcGliBnByb3RvMw", [file_google_protobuf_timestamp]);
+  fileDesc("CgxsZWRnZXIucHJvdG8SCmtlc3RyZWwudjEiIQoNU3VibWl0UmVxdWVzdBIQCghlbnZlbG9wZRgBIAEoDCJYCg5TdWJtaXRSZXNwb25zZRIPCgdyZWZ1c2FsGAEgASgJEiUKCHJlY2VpcHRzGAIgAygLMhMua2VzdHJlbC52MS5SZWNlaXB0Eg4KBmhlaWdodBgDIAEoBCI1CgdSZWNlaXB0EgoKAmlkGAEgASgJEg4KBnJlYXNvbhgCIAEoCRIOCgZoZWlnaHQYAyABKAQiMAoNRm9sbG93UmVxdWVzdBIMCgRmcm9tGAEgASgEEhEKCWdhbWVfb25seRgCIAEoCCJSCg5Gb2xsb3dSZXNwb25zZRINCgVibG9jaxgBIAEoDBIMCgRoZWFkGAIgASgEEhUKDWJsb2NrX3RpbWVfbXMYAyABKAQSDAoEcmVzdBgEIAEoDSIPCg1TdGF0dXNSZXF1ZXN0IvcCCg5TdGF0dXNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDAoEaGVhZBgCIAEoCRIoCgR0aW1lGAMgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcBINCgVjaGFpbhgEIAEoCRIMCgRuYW1lGAUgASgJEigKCWNvbnN0YW50cxgGIAEoCzIVLmtlc3RyZWwudjEuQ29uc3RhbnRzEhUKDWRpc3B1dGVfYm91bmQYByABKAQSEgoKb3Blbl9lcG9jaBgIIAEoBBIXCg9jb25maXJtZWRfZXBvY2gYCSABKAQSEAoIYWNjb3VudHMYCiABKA0SDgoGZXNjcm93GAsgASgEEgwKBGZlZXMYDCABKAQSDQoFYnVybnQYDSABKAQSFQoNdW5wYWlkX2Vwb2NocxgOIAMoBBIkCgdwcm9ncmFtGA8gASgLMhMua2VzdHJlbC52MS5Qcm9ncmFtEhYKDnJlY29yZGVkX2Vwb2NoGBAgASgEIiwKB1Byb2dyYW0SDQoFZW50cnkYASABKAQSEgoKZGF0YV9zdGFydBgCIAEoBCKdAwoJQ29uc3RhbnRzEhUKDWJsb2NrX3RpbWVfbnMYASABKAQSEwoLYmxvY2tfbW92ZXMYAiABKAQSEgoKbGFuZV9tb3ZlcxgDIAEoBBISCgpsYW5lX2J5dGVzGAQgASgEEhQKDGVwb2NoX2Jsb2NrcxgFIAEoBBISCgp0cmFjZV9iaXRzGAYgASgNEhMKC2Jsb2NrX3N0ZXBzGAcgASgEEhwKFHJlc2VydmVkX3dpdGhkcmF3YWxzGAggASgEEg0KBXNlYXRzGAkgASgEEhMKC2NsYWltX3F1b3RhGAogASgEEg4KBndpbmRvdxgLIAEoBBIWCg50aWNrc19wZXJfbW92ZRgMIAEoBBIZChFjZW5zb3JzaGlwX2J1ZGdldBgNIAEoBBIWCg5hYnNlbmNlX2J1ZGdldBgOIAEoBBIMCgRib25kGA8gASgEEhAKCG1vdmVfZmVlGBAgASgEEhMKC2FjY291bnRfZmVlGBEgASgEEhUKDW1vdmVfbGlmZXRpbWUYEiABKAQSFAoMc3BsaXRfbGV2ZWxzGBMgASgNIhAKDlJlcGxpY2FSZXF1ZXN0IvYBCg9SZXBsaWNhUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEgoKAmlkGAIgASgEEg4KBmxlYWRlchgDIAEoBBIMCgR0ZXJtGAQgASgEEhAKCHJlcGxpY2FzGAUgASgNEhEKCWdhdGVfb3BlbhgGIAEoCBIPCgdzZXJ2aW5nGAcgASgIEgsKA3doeRgIIAEoCRINCgVjaGFpbhgJIAEoCRIVCg1ibG9ja190aW1lX21zGAogASgEEg8KB3dhaXRpbmcYCyABKAQSHgoEZGlzaxgUIAEoCzIQLmtlc3RyZWwudjEuRGlzaxIPCgd2ZXJzaW9uGCggASgJImoKBERpc2sSDAoEbG9zdBgBIAEoCBIWCg5ibG9ja3NfbGFja2luZxgCIAEoBBIWCg5ibG9ja3NfZmV0Y2hlZBgDIAEoBBIUCgxkYW1hZ2VfZm91bmQYBCABKAQSDgoGc2NydWJzGAUgASgEIjYKDkFjY291bnRSZXF1ZXN0Eg0KA2tleRgBIAEoCUgAEg8KBWluZGV4GAIgASgNSABCBAoCYnkiRwoPQWNjb3VudFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIkCgdhY2NvdW50GAIgASgLMhMua2VzdHJlbC52MS5BY2NvdW50IoEBCgdBY2NvdW50EgsKA2tleRgBIAEoCRINCgVpbmRleBgCIAEoDRIPCgdiYWxhbmNlGAMgASgEEh4KBHNlYXQYBCABKAsyEC5rZXN0cmVsLnYxLlNlYXQSFwoPZnJlZV93aXRoZHJhd2FsGAUgASgIEhAKCGV4cG9zdXJlGAYgASgEIlEKBFNlYXQSCwoDa2V5GAEgASgJEg0KBWluZGV4GAIgASgNEg0KBXN0YWtlGAMgASgEEg4KBmxvY2tlZBgEIAEoBBIOCgZjbGFpbXMYBSABKAQiDgoMU2VhdHNSZXF1ZXN0IkAKDVNlYXRzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEh8KBXNlYXRzGAIgAygLMhAua2VzdHJlbC52MS5TZWF0Ih4KDEVwb2NoUmVxdWVzdBIOCgZudW1iZXIYASABKAQiQQoNRXBvY2hSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSIAoFZXBvY2gYAiABKAsyES5rZXN0cmVsLnYxLkVwb2NoIoICCgVFcG9jaBIOCgZudW1iZXIYASABKAQSDgoGb3BlbmVkGAIgASgEEg4KBmNsb3NlZBgDIAEoBBIRCgljb25maXJtZWQYBCABKAQSEAoIbWVzc2FnZXMYBSABKA0SEwoLd2l0aGRyYXdhbHMYBiABKA0SDQoFc3RhcnQYByABKAkSDQoFaW5ib3gYCCABKAkSDAoEc3BhbhgJIAEoCRILCgNlbmQYCiABKAkSEAoIY2xhaW1hbnQYCyABKAkSFAoMdW5wYWlkX3BhZ2VzGAwgAygNEgwKBHBhaWQYDSABKAQSDgoGY2xhaW1zGA4gASgNEhAKCHJlY29yZGVkGA8gASgEIg0KC0dhbWVSZXF1ZXN0Ij4KDEdhbWVSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSHgoEZ2FtZRgCIAEoCzIQLmtlc3RyZWwudjEuR2FtZSJqCgRHYW1lEg0KBWVwb2NoGAEgASgEEg0KBXRpY2tzGAIgASgEEhIKCmVudHJ5X29wZW4YAyABKAgSIQoGY2xhaW1zGAQgAygLMhEua2VzdHJlbC52MS5DbGFpbRINCgVub2RlcxgFIAEoBCJUCgVDbGFpbRIMCgRzcGFuGAEgASgJEgsKA2VuZBgCIAEoCRIQCghjbGFpbWFudBgDIAEoCRINCgV0b3RhbBgEIAEoBBIPCgdyZWZ1dGVkGAUgASgIIhkKC01vdmVSZXF1ZXN0EgoKAmlkGAEgASgJIj4KDE1vdmVSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSHgoEbW92ZRgCIAEoCzIQLmtlc3RyZWwudjEuTW92ZSLDAQoETW92ZRIKCgJpZBgBIAEoCRIMCgRraW5kGAIgASgJEg4KBnNlbmRlchgDIAEoCRIKCgJ0bxgEIAEoCRIOCgZhbW91bnQYBSABKAQSIQoFc2F2ZWQYBiABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBImCgdtZXNzYWdlGAcgASgLMhUua2VzdHJlbC52MS5NZXNzYWdlSUQSKgoKd2l0aGRyYXdhbBgIIAEoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbCI5CglNZXNzYWdlSUQSDQoFY2hhaW4YASABKAkSDQoFZXBvY2gYAiABKAQSDgoGbnVtYmVyGAMgASgNIh8KEVdpdGhkcmF3YWxSZXF1ZXN0EgoKAmlkGAEgASgJIlAKEldpdGhkcmF3YWxSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSKgoKd2l0aGRyYXdhbBgCIAEoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbCJAChJXaXRoZHJhd2Fsc1JlcXVlc3QSCwoDa2V5GAEgASgJEg0KBWxpbWl0GAIgASgNEg4KBmJlZm9yZRgDIAEoCSJgChNXaXRoZHJhd2Fsc1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIrCgt3aXRoZHJhd2FscxgCIAMoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbBIMCgRtb3JlGAMgASgIIsEDCgpXaXRoZHJhd2FsEgoKAmlkGAEgASgJEg4KBnNlbmRlchgCIAEoCRIKCgJ0bxgDIAEoCRIOCgZhbW91bnQYBCABKAQSDQoFZXBvY2gYBSABKAQSDgoGbnVtYmVyGAYgASgNEgwKBHBhZ2UYByABKA0SIAoFc3RhZ2UYCCABKA4yES5rZXN0cmVsLnYxLlN0YWdlEhEKCXJlamVjdGlvbhgJIAEoCRILCgN3aHkYCiABKAkSIQoFc2F2ZWQYCyABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIiCgZjbG9zZWQYDCABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIlCgljb25maXJtZWQYDSABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIjCgdzZXR0bGVkGA4gASgLMhIua2VzdHJlbC52MS5Nb21lbnQSJAoIZXhwZWN0ZWQYDyABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIiCgZsYXRlc3QYECABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIPCgdvdmVyZHVlGBEgASgIEh4KBHNhbGUYFCABKAsyEC5rZXN0cmVsLnYxLlNhbGUiNQoEU2FsZRINCgVidXllchgBIAEoCRINCgVwcmljZRgCIAEoBBIPCgdhcnJpdmVkGAMgASgEIjwKD1BheW1lbnRzUmVxdWVzdBILCgNrZXkYASABKAkSDQoFbGltaXQYAiABKA0SDQoFYWZ0ZXIYAyABKAkiVwoQUGF5bWVudHNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSJQoIcGF5bWVudHMYAiADKAsyEy5rZXN0cmVsLnYxLlBheW1lbnQSDAoEbW9yZRgDIAEoCCJ3CgdQYXltZW50Eg4KBmN1cnNvchgBIAEoCRIMCgRraW5kGAIgASgJEg4KBmFtb3VudBgDIAEoBBIMCgRtb3ZlGAQgASgJEg4KBnNlbmRlchgFIAEoCRIgCgRwYWlkGAYgASgLMhIua2VzdHJlbC52MS5Nb21lbnQiDgoMUmF0ZXNSZXF1ZXN0IlUKDVJhdGVzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEgwKBHNsb3QYAiABKAQSEQoJY2FsbF91bml0GAMgASgEEhMKC3VyZ2VudF9zbG90GAQgASgEIkIKBk1vbWVudBIOCgZoZWlnaHQYASABKAQSKAoEdGltZRgCIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXAqjwEKBVN0YWdlEhUKEVNUQUdFX1VOU1BFQ0lGSUVEEAASDwoLU1RBR0VfU0FWRUQQARIRCg1TVEFHRV9DTEFJTUVEEAISEgoOU1RBR0VfRElTUFVURUQQAxITCg9TVEFHRV9DT05GSVJNRUQQBBIOCgpTVEFHRV9QQUlEEAUSEgoOU1RBR0VfUkVKRUNURUQQBjLpBgoGTGVkZ2VyEj8KBlN1Ym1pdBIZLmtlc3RyZWwudjEuU3VibWl0UmVxdWVzdBoaLmtlc3RyZWwudjEuU3VibWl0UmVzcG9uc2USQQoGRm9sbG93Ehkua2VzdHJlbC52MS5Gb2xsb3dSZXF1ZXN0Ghoua2VzdHJlbC52MS5Gb2xsb3dSZXNwb25zZTABEj8KBlN0YXR1cxIZLmtlc3RyZWwudjEuU3RhdHVzUmVxdWVzdBoaLmtlc3RyZWwudjEuU3RhdHVzUmVzcG9uc2USQgoHUmVwbGljYRIaLmtlc3RyZWwudjEuUmVwbGljYVJlcXVlc3QaGy5rZXN0cmVsLnYxLlJlcGxpY2FSZXNwb25zZRJCCgdBY2NvdW50Ehoua2VzdHJlbC52MS5BY2NvdW50UmVxdWVzdBobLmtlc3RyZWwudjEuQWNjb3VudFJlc3BvbnNlEjwKBVNlYXRzEhgua2VzdHJlbC52MS5TZWF0c1JlcXVlc3QaGS5rZXN0cmVsLnYxLlNlYXRzUmVzcG9uc2USPAoFRXBvY2gSGC5rZXN0cmVsLnYxLkVwb2NoUmVxdWVzdBoZLmtlc3RyZWwudjEuRXBvY2hSZXNwb25zZRI5CgRHYW1lEhcua2VzdHJlbC52MS5HYW1lUmVxdWVzdBoYLmtlc3RyZWwudjEuR2FtZVJlc3BvbnNlEjkKBE1vdmUSFy5rZXN0cmVsLnYxLk1vdmVSZXF1ZXN0Ghgua2VzdHJlbC52MS5Nb3ZlUmVzcG9uc2USSwoKV2l0aGRyYXdhbBIdLmtlc3RyZWwudjEuV2l0aGRyYXdhbFJlcXVlc3QaHi5rZXN0cmVsLnYxLldpdGhkcmF3YWxSZXNwb25zZRJOCgtXaXRoZHJhd2FscxIeLmtlc3RyZWwudjEuV2l0aGRyYXdhbHNSZXF1ZXN0Gh8ua2VzdHJlbC52MS5XaXRoZHJhd2Fsc1Jlc3BvbnNlEkUKCFBheW1lbnRzEhsua2VzdHJlbC52MS5QYXltZW50c1JlcXVlc3QaHC5rZXN0cmVsLnYxLlBheW1lbnRzUmVzcG9uc2USPAoFUmF0ZXMSGC5rZXN0cmVsLnYxLlJhdGVzUmVxdWVzdBoZLmtlc3RyZWwudjEuUmF0ZXNSZXNwb25zZUInWiVnaXRodWIuY29tL2tlc3RyZWwtYnJpZGdlL2tlc3RyZWwvYXBpYgZwcm90bzM", [file_google_protobuf_timestamp]);
 
 /**
  * @generated from message kestrel.v1.SubmitRequest
  */
-export type SubmitRequest = Message$1<"kestrel.v1.SubmitRequest"> & {
+export type SubmitRequest = Message<"kestrel.v1.SubmitRequest"> & {
   /**
    * @generated from field: bytes envelope = 1;
    */
@@ -34,7 +34,7 @@ export const SubmitRequestSchema: GenMessage<SubmitRequest> = /*@__PURE__*/
 /**
  * @generated from message kestrel.v1.SubmitResponse
  */
-export type SubmitResponse = Message$1<"kestrel.v1.SubmitResponse"> & {
+export type SubmitResponse = Message<"kestrel.v1.SubmitResponse"> & {
   /**
    * The reason, such as "bad_signature", if the envelope was refused whole.
    *
@@ -67,7 +67,7 @@ export const SubmitResponseSchema: GenMessage<SubmitResponse> = /*@__PURE__*/
 /**
  * @generated from message kestrel.v1.Receipt
  */
-export type Receipt = Message$1<"kestrel.v1.Receipt"> & {
+export type Receipt = Message<"kestrel.v1.Receipt"> & {
   /**
    * @generated from field: string id = 1;
    */
@@ -99,7 +99,7 @@ export const ReceiptSchema: GenMessage<Receipt> = /*@__PURE__*/
 /**
  * @generated from message kestrel.v1.FollowRequest
  */
-export type FollowRequest = Message$1<"kestrel.v1.FollowRequest"> & {
+export type FollowRequest = Message<"kestrel.v1.FollowRequest"> & {
   /**
    * The first height wanted; 0 means the next block to be committed.
    *
@@ -126,7 +126,7 @@ export const FollowRequestSchema: GenMessage<FollowRequest> = /*@__PURE__*/
 /**
  * @generated from message kestrel.v1.FollowResponse
  */
-export type FollowResponse = Message$1<"kestrel.v1.FollowResponse"> & {
+export type FollowResponse = Message<"kestrel.v1.FollowResponse"> & {
   /**
    * The next block, encoded, or up to 256 KiB of it; empty in a heartbeat.
    *
@@ -164,7 +164,7 @@ export const FollowResponseSchema: GenMessage<FollowResponse> = /*@__PURE__*/
 /**
  * @generated from message kestrel.v1.StatusRequest
  */
-export type StatusRequest = Message$1<"kestrel.v1.StatusRequest"> & {
+export type StatusRequest = Message<"kestrel.v1.StatusRequest"> & {
 };
 
 /**
@@ -177,7 +177,7 @@ export const StatusRequestSchema: GenMessage<StatusRequest> = /*@__PURE__*/
 /**
  * @generated from message kestrel.v1.StatusResponse
  */
-export type StatusResponse = Message$1<"kestrel.v1.StatusResponse"> & {
+export type StatusResponse = Message<"kestrel.v1.StatusResponse"> & {
   /**
    * @generated from field: uint64 height = 1;
    */
@@ -282,7 +282,7 @@ export const StatusResponseSchema: GenMessage<StatusResponse> = /*@__PURE__*/
  *
  * @generated from message kestrel.v1.Program
  */
-export type Program = Message$1<"kestrel.v1.Program"> & {
+export type Program = Message<"kestrel.v1.Program"> & {
   /**
    * The pc of an epoch's first step, and the end of the guest's code.
    *
@@ -306,7 +306,7 @@ export const ProgramSchema: GenMessage<Program> = /*@__PURE__*/
 /**
  * @generated from message kestrel.v1.Constants
  */
-export type Constants = Message$1<"kestrel.v1.Constants"> & {
+export type Constants = Message<"kestrel.v1.Constants"> & {
   /**
    * @generated from field: uint64 block_time_ns = 1;
    */
@@ -413,7 +413,7 @@ export const ConstantsSchema: GenMessage<Constants> = /*@__PURE__*/
 /**
  * @generated from message kestrel.v1.ReplicaRequest
  */
-export type ReplicaRequest = Message$1<"kestrel.v1.ReplicaRequest"> & {
+export type ReplicaRequest = Message<"kestrel.v1.ReplicaRequest"> & {
 };
 
 /**
@@ -426,7 +426,7 @@ export const ReplicaRequestSchema: GenMessage<ReplicaRequest> = /*@__PURE__*/
 /**
  * @generated from message kestrel.v1.ReplicaResponse
  */
-export type ReplicaResponse = Message$1<"kestrel.v1.ReplicaResponse"> & {
+export type ReplicaResponse = Message<"kestrel.v1.ReplicaResponse"> & {
   /**
    * The last block that this replica applied, which may be far behind.
    *
@@ -519,7 +519,7 @@ export const ReplicaResponseSchema: GenMessage<ReplicaResponse> = /*@__PURE__*/
  *
  * @generated from message kestrel.v1.Disk
  */
-export type Disk = Message$1<"kestrel.v1.Disk"> & {
+export type Disk = Message<"kestrel.v1.Disk"> & {
   /**
    * Whether it counts as a lost disk: it may vote and serve, but it does not yet
    * hold all that it should. At most two replicas may be so at a time.
@@ -565,7 +565,7 @@ export const DiskSchema: GenMessage<Disk> = /*@__PURE__*/
 /**
  * @generated from message kestrel.v1.AccountRequest
  */
-export type AccountRequest = Message$1<"kestrel.v1.AccountRequest"> & {
+export type AccountRequest = Message<"kestrel.v1.AccountRequest"> & {
   /**
    * @generated from oneof kestrel.v1.AccountRequest.by
    */
@@ -594,7 +594,7 @@ export const AccountRequestSchema: GenMessage<AccountRequest> = /*@__PURE__*/
 /**
  * @generated from message kestrel.v1.AccountResponse
  */
-export type AccountResponse = Message$1<"kestrel.v1.AccountResponse"> & {
+export type AccountResponse = Message<"kestrel.v1.AccountResponse"> & {
   /**
    * @generated from field: uint64 height = 1;
    */
@@ -616,7 +616,7 @@ export const AccountResponseSchema: GenMessage<AccountResponse> = /*@__PURE__*/
 /**
  * @generated from message kestrel.v1.Account
  */
-export type Account = Message$1<"kestrel.v1.Account"> & {
+export type Account = Message<"kestrel.v1.Account"> & {
   /**
    * @generated from field: string key = 1;
    */
@@ -664,7 +664,7 @@ export const AccountSchema: GenMessage<Account> = /*@__PURE__*/
 /**
  * @generated from message kestrel.v1.Seat
  */
-export type Seat = Message$1<"kestrel.v1.Seat"> & {
+export type Seat = Message<"kestrel.v1.Seat"> & {
   /**
    * @generated from field: string key = 1;
    */
@@ -705,7 +705,7 @@ export const SeatSchema: GenMessage<Seat> = /*@__PURE__*/
 /**
  * @generated from message kestrel.v1.SeatsRequest
  */
-export type SeatsRequest = Message$1<"kestrel.v1.SeatsRequest"> & {
+export type SeatsRequest = Message<"kestrel.v1.SeatsRequest"> & {
 };
 
 /**
@@ -718,7 +718,7 @@ export const SeatsRequestSchema: GenMessage<SeatsRequest> = /*@__PURE__*/
 /**
  * @generated from message kestrel.v1.SeatsResponse
  */
-export type SeatsResponse = Message$1<"kestrel.v1.SeatsResponse"> & {
+export type SeatsResponse = Message<"kestrel.v1.SeatsResponse"> & {
   /**
    * @generated from field: uint64 height = 1;
    */
@@ -740,7 +740,7 @@ export const SeatsResponseSchema: GenMessage<SeatsResponse> = /*@__PURE__*/
 /**
  * @generated from message kestrel.v1.EpochRequest
  */
-export type EpochRequest = Message$1<"kestrel.v1.EpochRequest"> & {
+export type EpochRequest = Message<"kestrel.v1.EpochRequest"> & {
   /**
    * 0 means the epoch whose inbox is open.
    *
@@ -759,7 +759,7 @@ export const EpochRequestSchema: GenMessage<EpochRequest> = /*@__PURE__*/
 /**
  * @generated from message kestrel.v1.EpochResponse
  */
-export type EpochResponse = Message$1<"kestrel.v1.EpochResponse"> & {
+export type EpochResponse = Message<"kestrel.v1.EpochResponse"> & {
   /**
    * @generated from field: uint64 height = 1;
    */
@@ -781,7 +781,7 @@ export const EpochResponseSchema: GenMessage<EpochResponse> = /*@__PURE__*/
 /**
  * @generated from message kestrel.v1.Epoch
  */
-export type Epoch = Message$1<"kestrel.v1.Epoch"> & {
+export type Epoch = Message<"kestrel.v1.Epoch"> & {
   /**
    * @generated from field: uint64 number = 1;
    */
@@ -880,13 +880,7 @@ export const EpochSchema: GenMessage<Epoch> = /*@__PURE__*/
 /**
  * @generated from message kestrel.v1.GameRequest
  */
-export type GameRequest = Message$1<"kestrel.v1.GameRequest"> & {
-  /**
-   * Also send the whole graph, which can take tens of megabytes.
-   *
-   * @generated from field: bool graph = 1;
-   */
-  graph: boolean;
+export type GameRequest = Message<"kestrel.v1.GameRequest"> & {
 };
 
 /**
@@ -899,7 +893,7 @@ export const GameRequestSchema: GenMessage<GameRequest> = /*@__PURE__*/
 /**
  * @generated from message kestrel.v1.GameResponse
  */
-export type GameResponse = Message$1<"kestrel.v1.GameResponse"> & {
+export type GameResponse = Message<"kestrel.v1.GameResponse"> & {
   /**
    * @generated from field: uint64 height = 1;
    */
@@ -921,7 +915,7 @@ export const GameResponseSchema: GenMessage<GameResponse> = /*@__PURE__*/
 /**
  * @generated from message kestrel.v1.Game
  */
-export type Game = Message$1<"kestrel.v1.Game"> & {
+export type Game = Message<"kestrel.v1.Game"> & {
   /**
    * @generated from field: uint64 epoch = 1;
    */
@@ -950,13 +944,6 @@ export type Game = Message$1<"kestrel.v1.Game"> & {
    * @generated from field: uint64 nodes = 5;
    */
   nodes: bigint;
-
-  /**
-   * The graph, encoded, for a validator that starts in mid-game.
-   *
-   * @generated from field: bytes graph = 6;
-   */
-  graph: Uint8Array;
 };
 
 /**
@@ -969,7 +956,7 @@ export const GameSchema: GenMessage<Game> = /*@__PURE__*/
 /**
  * @generated from message kestrel.v1.Claim
  */
-export type Claim = Message$1<"kestrel.v1.Claim"> & {
+export type Claim = Message<"kestrel.v1.Claim"> & {
   /**
    * @generated from field: string span = 1;
    */
@@ -1008,118 +995,9 @@ export const ClaimSchema: GenMessage<Claim> = /*@__PURE__*/
   messageDesc(file_ledger, 24);
 
 /**
- * @generated from message kestrel.v1.InboxRequest
- */
-export type InboxRequest = Message$1<"kestrel.v1.InboxRequest"> & {
-  /**
-   * @generated from field: uint64 epoch = 1;
-   */
-  epoch: bigint;
-
-  /**
-   * @generated from field: uint32 first = 2;
-   */
-  first: number;
-
-  /**
-   * At most 8,192, which is also what 0 means.
-   *
-   * @generated from field: uint32 limit = 3;
-   */
-  limit: number;
-};
-
-/**
- * Describes the message kestrel.v1.InboxRequest.
- * Use `create(InboxRequestSchema)` to create a new message.
- */
-export const InboxRequestSchema: GenMessage<InboxRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 25);
-
-/**
- * @generated from message kestrel.v1.InboxResponse
- */
-export type InboxResponse = Message$1<"kestrel.v1.InboxResponse"> & {
-  /**
-   * @generated from field: uint64 height = 1;
-   */
-  height: bigint;
-
-  /**
-   * @generated from field: repeated kestrel.v1.Message messages = 2;
-   */
-  messages: Message[];
-
-  /**
-   * How many messages the epoch holds, and whether that is final.
-   *
-   * @generated from field: uint32 total = 3;
-   */
-  total: number;
-
-  /**
-   * @generated from field: bool closed = 4;
-   */
-  closed: boolean;
-};
-
-/**
- * Describes the message kestrel.v1.InboxResponse.
- * Use `create(InboxResponseSchema)` to create a new message.
- */
-export const InboxResponseSchema: GenMessage<InboxResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 26);
-
-/**
- * @generated from message kestrel.v1.Message
- */
-export type Message = Message$1<"kestrel.v1.Message"> & {
-  /**
-   * 1 deposit, 2 transfer, 3 withdrawal, 4 call.
-   *
-   * @generated from field: uint32 kind = 1;
-   */
-  kind: number;
-
-  /**
-   * @generated from field: uint32 allowance = 2;
-   */
-  allowance: number;
-
-  /**
-   * Indexes of accounts.
-   *
-   * @generated from field: uint32 from = 3;
-   */
-  from: number;
-
-  /**
-   * @generated from field: uint32 to = 4;
-   */
-  to: number;
-
-  /**
-   * @generated from field: uint64 amount = 5;
-   */
-  amount: bigint;
-
-  /**
-   * @generated from field: uint64 seed = 6;
-   */
-  seed: bigint;
-};
-
-/**
- * Describes the message kestrel.v1.Message.
- * Use `create(MessageSchema)` to create a new message.
- */
-export const MessageSchema: GenMessage<Message> = /*@__PURE__*/
-  messageDesc(file_ledger, 27);
-
-/**
  * @generated from message kestrel.v1.MoveRequest
  */
-export type MoveRequest = Message$1<"kestrel.v1.MoveRequest"> & {
+export type MoveRequest = Message<"kestrel.v1.MoveRequest"> & {
   /**
    * @generated from field: string id = 1;
    */
@@ -1131,12 +1009,12 @@ export type MoveRequest = Message$1<"kestrel.v1.MoveRequest"> & {
  * Use `create(MoveRequestSchema)` to create a new message.
  */
 export const MoveRequestSchema: GenMessage<MoveRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 28);
+  messageDesc(file_ledger, 25);
 
 /**
  * @generated from message kestrel.v1.MoveResponse
  */
-export type MoveResponse = Message$1<"kestrel.v1.MoveResponse"> & {
+export type MoveResponse = Message<"kestrel.v1.MoveResponse"> & {
   /**
    * @generated from field: uint64 height = 1;
    */
@@ -1156,12 +1034,12 @@ export type MoveResponse = Message$1<"kestrel.v1.MoveResponse"> & {
  * Use `create(MoveResponseSchema)` to create a new message.
  */
 export const MoveResponseSchema: GenMessage<MoveResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 29);
+  messageDesc(file_ledger, 26);
 
 /**
  * @generated from message kestrel.v1.Move
  */
-export type Move = Message$1<"kestrel.v1.Move"> & {
+export type Move = Message<"kestrel.v1.Move"> & {
   /**
    * @generated from field: string id = 1;
    */
@@ -1217,14 +1095,14 @@ export type Move = Message$1<"kestrel.v1.Move"> & {
  * Use `create(MoveSchema)` to create a new message.
  */
 export const MoveSchema: GenMessage<Move> = /*@__PURE__*/
-  messageDesc(file_ledger, 30);
+  messageDesc(file_ledger, 27);
 
 /**
  * MessageID names the number'th message of an epoch, counting from 0.
  *
  * @generated from message kestrel.v1.MessageID
  */
-export type MessageID = Message$1<"kestrel.v1.MessageID"> & {
+export type MessageID = Message<"kestrel.v1.MessageID"> & {
   /**
    * @generated from field: string chain = 1;
    */
@@ -1246,12 +1124,12 @@ export type MessageID = Message$1<"kestrel.v1.MessageID"> & {
  * Use `create(MessageIDSchema)` to create a new message.
  */
 export const MessageIDSchema: GenMessage<MessageID> = /*@__PURE__*/
-  messageDesc(file_ledger, 31);
+  messageDesc(file_ledger, 28);
 
 /**
  * @generated from message kestrel.v1.WithdrawalRequest
  */
-export type WithdrawalRequest = Message$1<"kestrel.v1.WithdrawalRequest"> & {
+export type WithdrawalRequest = Message<"kestrel.v1.WithdrawalRequest"> & {
   /**
    * @generated from field: string id = 1;
    */
@@ -1263,12 +1141,12 @@ export type WithdrawalRequest = Message$1<"kestrel.v1.WithdrawalRequest"> & {
  * Use `create(WithdrawalRequestSchema)` to create a new message.
  */
 export const WithdrawalRequestSchema: GenMessage<WithdrawalRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 32);
+  messageDesc(file_ledger, 29);
 
 /**
  * @generated from message kestrel.v1.WithdrawalResponse
  */
-export type WithdrawalResponse = Message$1<"kestrel.v1.WithdrawalResponse"> & {
+export type WithdrawalResponse = Message<"kestrel.v1.WithdrawalResponse"> & {
   /**
    * @generated from field: uint64 height = 1;
    */
@@ -1285,12 +1163,12 @@ export type WithdrawalResponse = Message$1<"kestrel.v1.WithdrawalResponse"> & {
  * Use `create(WithdrawalResponseSchema)` to create a new message.
  */
 export const WithdrawalResponseSchema: GenMessage<WithdrawalResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 33);
+  messageDesc(file_ledger, 30);
 
 /**
  * @generated from message kestrel.v1.WithdrawalsRequest
  */
-export type WithdrawalsRequest = Message$1<"kestrel.v1.WithdrawalsRequest"> & {
+export type WithdrawalsRequest = Message<"kestrel.v1.WithdrawalsRequest"> & {
   /**
    * @generated from field: string key = 1;
    */
@@ -1316,12 +1194,12 @@ export type WithdrawalsRequest = Message$1<"kestrel.v1.WithdrawalsRequest"> & {
  * Use `create(WithdrawalsRequestSchema)` to create a new message.
  */
 export const WithdrawalsRequestSchema: GenMessage<WithdrawalsRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 34);
+  messageDesc(file_ledger, 31);
 
 /**
  * @generated from message kestrel.v1.WithdrawalsResponse
  */
-export type WithdrawalsResponse = Message$1<"kestrel.v1.WithdrawalsResponse"> & {
+export type WithdrawalsResponse = Message<"kestrel.v1.WithdrawalsResponse"> & {
   /**
    * @generated from field: uint64 height = 1;
    */
@@ -1343,12 +1221,12 @@ export type WithdrawalsResponse = Message$1<"kestrel.v1.WithdrawalsResponse"> & 
  * Use `create(WithdrawalsResponseSchema)` to create a new message.
  */
 export const WithdrawalsResponseSchema: GenMessage<WithdrawalsResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 35);
+  messageDesc(file_ledger, 32);
 
 /**
  * @generated from message kestrel.v1.Withdrawal
  */
-export type Withdrawal = Message$1<"kestrel.v1.Withdrawal"> & {
+export type Withdrawal = Message<"kestrel.v1.Withdrawal"> & {
   /**
    * @generated from field: string id = 1;
    */
@@ -1463,14 +1341,14 @@ export type Withdrawal = Message$1<"kestrel.v1.Withdrawal"> & {
  * Use `create(WithdrawalSchema)` to create a new message.
  */
 export const WithdrawalSchema: GenMessage<Withdrawal> = /*@__PURE__*/
-  messageDesc(file_ledger, 36);
+  messageDesc(file_ledger, 33);
 
 /**
  * Sale is the purchase of a withdrawal.
  *
  * @generated from message kestrel.v1.Sale
  */
-export type Sale = Message$1<"kestrel.v1.Sale"> & {
+export type Sale = Message<"kestrel.v1.Sale"> & {
   /**
    * @generated from field: string buyer = 1;
    */
@@ -1497,12 +1375,12 @@ export type Sale = Message$1<"kestrel.v1.Sale"> & {
  * Use `create(SaleSchema)` to create a new message.
  */
 export const SaleSchema: GenMessage<Sale> = /*@__PURE__*/
-  messageDesc(file_ledger, 37);
+  messageDesc(file_ledger, 34);
 
 /**
  * @generated from message kestrel.v1.PaymentsRequest
  */
-export type PaymentsRequest = Message$1<"kestrel.v1.PaymentsRequest"> & {
+export type PaymentsRequest = Message<"kestrel.v1.PaymentsRequest"> & {
   /**
    * @generated from field: string key = 1;
    */
@@ -1528,12 +1406,12 @@ export type PaymentsRequest = Message$1<"kestrel.v1.PaymentsRequest"> & {
  * Use `create(PaymentsRequestSchema)` to create a new message.
  */
 export const PaymentsRequestSchema: GenMessage<PaymentsRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 38);
+  messageDesc(file_ledger, 35);
 
 /**
  * @generated from message kestrel.v1.PaymentsResponse
  */
-export type PaymentsResponse = Message$1<"kestrel.v1.PaymentsResponse"> & {
+export type PaymentsResponse = Message<"kestrel.v1.PaymentsResponse"> & {
   /**
    * @generated from field: uint64 height = 1;
    */
@@ -1557,14 +1435,14 @@ export type PaymentsResponse = Message$1<"kestrel.v1.PaymentsResponse"> & {
  * Use `create(PaymentsResponseSchema)` to create a new message.
  */
 export const PaymentsResponseSchema: GenMessage<PaymentsResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 39);
+  messageDesc(file_ledger, 36);
 
 /**
  * Payment is money that reached an account's ledger balance. It is final.
  *
  * @generated from message kestrel.v1.Payment
  */
-export type Payment = Message$1<"kestrel.v1.Payment"> & {
+export type Payment = Message<"kestrel.v1.Payment"> & {
   /**
    * Its place in the list. It never changes, and is the same at every replica.
    *
@@ -1608,12 +1486,12 @@ export type Payment = Message$1<"kestrel.v1.Payment"> & {
  * Use `create(PaymentSchema)` to create a new message.
  */
 export const PaymentSchema: GenMessage<Payment> = /*@__PURE__*/
-  messageDesc(file_ledger, 40);
+  messageDesc(file_ledger, 37);
 
 /**
  * @generated from message kestrel.v1.RatesRequest
  */
-export type RatesRequest = Message$1<"kestrel.v1.RatesRequest"> & {
+export type RatesRequest = Message<"kestrel.v1.RatesRequest"> & {
 };
 
 /**
@@ -1621,7 +1499,7 @@ export type RatesRequest = Message$1<"kestrel.v1.RatesRequest"> & {
  * Use `create(RatesRequestSchema)` to create a new message.
  */
 export const RatesRequestSchema: GenMessage<RatesRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 41);
+  messageDesc(file_ledger, 38);
 
 /**
  * Tips, in cents, that outbid what recent blocks left waiting. They follow from
@@ -1631,7 +1509,7 @@ export const RatesRequestSchema: GenMessage<RatesRequest> = /*@__PURE__*/
  *
  * @generated from message kestrel.v1.RatesResponse
  */
-export type RatesResponse = Message$1<"kestrel.v1.RatesResponse"> & {
+export type RatesResponse = Message<"kestrel.v1.RatesResponse"> & {
   /**
    * @generated from field: uint64 height = 1;
    */
@@ -1665,14 +1543,14 @@ export type RatesResponse = Message$1<"kestrel.v1.RatesResponse"> & {
  * Use `create(RatesResponseSchema)` to create a new message.
  */
 export const RatesResponseSchema: GenMessage<RatesResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 42);
+  messageDesc(file_ledger, 39);
 
 /**
  * Moment is a block and its time, which for a block to come is an estimate.
  *
  * @generated from message kestrel.v1.Moment
  */
-export type Moment = Message$1<"kestrel.v1.Moment"> & {
+export type Moment = Message<"kestrel.v1.Moment"> & {
   /**
    * @generated from field: uint64 height = 1;
    */
@@ -1689,7 +1567,7 @@ export type Moment = Message$1<"kestrel.v1.Moment"> & {
  * Use `create(MomentSchema)` to create a new message.
  */
 export const MomentSchema: GenMessage<Moment> = /*@__PURE__*/
-  messageDesc(file_ledger, 43);
+  messageDesc(file_ledger, 40);
 
 /**
  * @generated from enum kestrel.v1.Stage
@@ -1841,16 +1719,6 @@ export const Ledger: GenService<{
     methodKind: "unary";
     input: typeof GameRequestSchema;
     output: typeof GameResponseSchema;
-  },
-  /**
-   * Inbox reads a range of an epoch's messages.
-   *
-   * @generated from rpc kestrel.v1.Ledger.Inbox
-   */
-  inbox: {
-    methodKind: "unary";
-    input: typeof InboxRequestSchema;
-    output: typeof InboxResponseSchema;
   },
   /**
    * Move finds a saved move of any kind by its id.

@@ -97,7 +97,8 @@ export type WatcherStatus = Message<"kestrel.v1.WatcherStatus"> & {
   ticksLeft: bigint;
 
   /**
-   * Set once the ledger has confirmed a false claim.
+   * Set once the ledger has confirmed a false claim, and while a watcher finds
+   * that Kestrel owes more than the escrow holds.
    *
    * @generated from field: string alarm = 11;
    */
@@ -222,8 +223,7 @@ export type BalanceResponse = Message<"kestrel.v1.BalanceResponse"> & {
   epoch: bigint;
 
   /**
-   * Left out unless it was asked for, and the watcher has executed that far. A
-   * validator that is busy with a dispute may not have.
+   * Left out unless it was asked for, and the watcher has executed that far.
    *
    * @generated from field: kestrel.v1.UnconfirmedBalance unconfirmed = 3;
    */
@@ -349,9 +349,9 @@ export const PageResponseSchema: GenMessage<PageResponse> = /*@__PURE__*/
   messageDesc(file_watcher, 7);
 
 /**
- * Watcher is served by every validator, with or without a key. It knows what
- * the ledger does not: the state of Kestrel itself. A watcher that has not
- * caught up fails with the code "unavailable" rather than give an old answer.
+ * Watcher is served by every watcher and provider. It knows what the ledger does
+ * not: the state of Kestrel itself. One that has not caught up fails with the code
+ * "unavailable" rather than give an old answer. A validator serves only Status.
  *
  * @generated from service kestrel.v1.Watcher
  */
@@ -379,8 +379,8 @@ export const Watcher: GenService<{
   },
   /**
    * Verdict says what Kestrel made of a message, within a block of its saving.
-   * It fails with "not_found" if this watcher did not execute that epoch and
-   * is not going to.
+   * It fails with "not_found" if the epoch was already old when this watcher
+   * started, or if it has lost its disk since.
    *
    * @generated from rpc kestrel.v1.Watcher.Verdict
    */
@@ -390,8 +390,8 @@ export const Watcher: GenService<{
     output: typeof VerdictResponseSchema;
   },
   /**
-   * Page proves a page of an outbox: of the last confirmed epoch, or of an
-   * older one that is not paid in full. Otherwise it fails with "not_found".
+   * Page proves a page of the last confirmed epoch's outbox. Every older one is
+   * paid. Otherwise it fails with "not_found".
    *
    * @generated from rpc kestrel.v1.Watcher.Page
    */
