@@ -195,13 +195,13 @@ func TestEveryKindOfFloodReachesBothPortsAndBuysNothing(t *testing.T) {
 	}
 	// Of the second flood, which may be over before a slow machine has set it going, only copies is new.
 	for _, o := range slices.Concat(r.Floods[0].Did, r.Floods[1].Did[3:4]) {
-		offers := o.Port == flood.Seats && o.How <= flood.Slow
-		answers := !offers && o.How != flood.Withhold && o.How != flood.Slow
+		plays := o.Port == flood.Seats && o.How <= flood.Slow
+		answers := o.Port == flood.Seats || o.How != flood.Withhold && o.How != flood.Slow
 		// The leader asks for a copy only if the honest validator's own move has not come first, and
 		// that may win every time. So whether copies are asked for and taken is tested with no
 		// validator running, in cmd/kestrel's TestAFloodOfCopiesWorksOutTheTruthAndPaysAWithdrawal.
-		unheard := o.Offers == 0 || o.Requested == 0 && o.How != flood.Copies
-		if o.Hosts != 2 || o.Sent == 0 || offers && unheard || answers && o.Answered == 0 {
+		unheard := o.Backings == 0 || o.Questions == 0 && o.How != flood.Copies
+		if o.Hosts != 2 || o.Sent == 0 || plays && unheard || answers && o.Answered == 0 {
 			t.Errorf("it did too little: %s", o.Describe())
 		}
 	}

@@ -34,7 +34,7 @@ type floodCmd struct {
 
 func (*floodCmd) Help() string {
 	return "Attacks both ports of every replica. Use it only on a cluster of your own. " +
-		"For copies and withhold it also executes the chain, as a validator does, to learn the true moves."
+		"For copies it also executes the chain, as a validator does, to learn the true moves."
 }
 
 func (c *floodCmd) Run(ctx context.Context) (err error) {

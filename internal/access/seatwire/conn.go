@@ -32,9 +32,17 @@ func NewConn(raw net.Conn, cipher Cipher) *Conn {
 
 // Send writes a message.
 func (c *Conn) Send(m Message) error {
+	return c.SendBy(m, func(frames []byte) error {
+		_, err := c.Write(frames)
+		return err
+	})
+}
+
+// SendBy seals a message, and has write put its frames on the connection before any other's.
+func (c *Conn) SendBy(m Message, write func(frames []byte) error) error {
 	c.sending.Lock()
 	defer c.sending.Unlock()
-	if _, err := c.Write(c.Cipher.Seal(nil, 0, m)); err != nil {
+	if err := write(c.Cipher.Seal(nil, 0, m)); err != nil {
 		return fmt.Errorf("sending to %s: %w", c.RemoteAddr(), err)
 	}
 	return nil

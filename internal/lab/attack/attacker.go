@@ -48,6 +48,7 @@ type Attacker struct {
 	height, head uint64 // of the last block taken, and of the last known to exist
 	decided      uint64 // the last epoch that is
 	fault        uint64
+	leeching     bool
 }
 
 type key struct {

@@ -32,10 +32,12 @@ type campaign struct {
 	// side is away.
 	foremost *lie
 
-	owners  map[chain.Node]*lie // of the nodes that a lie means to defend
-	pending []chain.Node        // owned and rivaled; some have been answered
-	ordered map[taskKey]bool    // Each legal move is ordered once, and stays in a hand until it is needed no more.
-	hands   map[way]*hand
+	owners   map[chain.Node]*lie // of the nodes that a lie means to defend
+	pending  []chain.Node        // owned and rivaled; some have been answered
+	ordered  map[taskKey]bool    // Each legal move is ordered once, and stays in a hand until it is needed no more.
+	hands    map[way]*hand
+	baited   []card // See bait.
+	baitedAt uint64
 
 	falseLeaves []chain.Node // reached by lies that will try to prove them
 	bonded      map[int]bool // validators who have a bond locked

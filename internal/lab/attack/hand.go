@@ -95,19 +95,47 @@ func (c *campaign) spoiler() int {
 	return signer
 }
 
+// Leech says whether every liar is to back, besides its own moves, the largest that any of them holds.
+// The leader then reads up to 199 copies of each, and that holds its clock back.
+func (a *Attacker) Leech(on bool) { a.update(func() { a.leeching = on }) }
+
+// bait returns those moves. They are chosen once in a block, so that all the liars back the same.
+func (c *campaign) bait() []card {
+	if c.baitedAt < c.height {
+		var all []card
+		for w, h := range c.hands {
+			if !w.illegal {
+				c.discardAnswered(h)
+				all = append(all, h.cards...)
+			}
+		}
+		all = slices.DeleteFunc(all, func(k card) bool { return k.claim || k.copy })
+		slices.SortFunc(all, func(a, b card) int { return chain.Size(b.move) - chain.Size(a.move) })
+		c.baited = all[:min(len(all), seatwire.MaxNodes)]
+		if len(all) > 0 {
+			c.baitedAt = c.height
+		}
+	}
+	return c.baited
+}
+
 // backing is what a client should back now.
-func (c *campaign) backing(w way) seatwire.Backing {
+func (c *campaign) backing(w way, leeching bool) seatwire.Backing {
 	h := c.hand(w)
 	if w.illegal {
 		h.cards = slices.DeleteFunc(h.cards, func(k card) bool { return c.height >= k.dealt+illegalBlocks })
 	} else {
 		c.discardAnswered(h)
 	}
-	if len(h.cards) == 0 || h.askedAfter >= c.height || w.illegal && !c.idle(w.signer) {
+	cards := h.cards
+	if leeching && !w.illegal {
+		cards = slices.Concat(cards, c.bait())
+	}
+	if len(cards) == 0 || h.askedAfter >= c.height || w.illegal && !c.idle(w.signer) {
 		return seatwire.Backing{}
 	}
 	b := seatwire.Backing{Epoch: c.close.Epoch, Start: c.close.Start, Inbox: c.close.Inbox}
-	for _, k := range h.cards {
+	for _, k := range cards {
 		n := k.node
 		if k.copy && len(h.cards) > seatwire.MaxNodes {
 			n = c.game.Root(c.truth.span) // which stands for them all
@@ -125,7 +153,11 @@ func (c *campaign) answer(w way, name chain.Name, height uint64) (chain.Move, bo
 	h.askedAfter = max(h.askedAfter, height)
 	i := slices.IndexFunc(h.cards, func(k card) bool { return k.name() == name })
 	if i < 0 {
-		return nil, false
+		i = slices.IndexFunc(c.baited, func(k card) bool { return k.name() == name })
+		if i < 0 || w.illegal {
+			return nil, false
+		}
+		return c.baited[i].move, true
 	}
 	k := h.cards[i]
 	if w.illegal {

@@ -75,7 +75,7 @@ func (s *seats) back() {
 func (s *seats) backOne(w way) {
 	var b seatwire.Backing
 	if c := s.playing(); c != nil {
-		b = c.backing(w)
+		b = c.backing(w, s.leeching)
 	}
 	if client := s.clients[w]; client != nil && !slices.Equal(b.Nodes, client.backed) {
 		client.backed = b.Nodes

@@ -196,7 +196,7 @@ func (w *world) attack(b *chain.Block) (over bool) {
 func (w *world) ask(c *campaign, client way) {
 	g := w.ledger.Game()
 	var questions []taskKey
-	for _, n := range c.backing(client).Nodes {
+	for _, n := range c.backing(client, false).Nodes {
 		if _, known := g.Info(n); !known && n.Height == w.constants.TraceBits {
 			questions = append(questions, taskKey{n, true})
 		}

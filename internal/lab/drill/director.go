@@ -236,9 +236,12 @@ func (d *director) restarted(v *victim, epochs []uint64) {
 	}
 }
 
-func (d *director) fireLoadHalves() {
+func (d *director) fireLoadCues() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	for closed := range uint64(len(d.disputes) + 1) {
+		d.fire(cue{closed + 1, scenario.LoadStart})
+	}
 	for epoch := range d.load.Progress().Halves {
 		d.fire(cue{epoch + 1, scenario.LoadHalf})
 	}

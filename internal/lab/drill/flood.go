@@ -25,8 +25,8 @@ import (
 // A flood goes straight to the replicas, since a proxy would hide its hosts'
 // addresses. It runs as kestrel flood, in a process that is held to a quarter
 // of the cores, so that it cannot starve the proxies and pass for a censor. Only
-// the kinds that need the true history stay in this process, which has it. They
-// send little but what the leader asks for.
+// copies stay in this process, which has the true history, and the leeching of the
+// seats that hold lies. Those send little but what the leader asks for.
 
 // floodStop is how long that process may take to end. It has far more to do than
 // cores to do it on, and on one core it has needed 46 s to notice the signal and report.
@@ -149,6 +149,10 @@ func (fl *flooder) flood(ctx context.Context, number int, f scenario.Flood) (Flo
 	at := 0
 	if f.At != nil {
 		at = 1 + fl.leading()
+	}
+	if slices.Contains(f.How, flood.Leech) && f.Port != flood.Public {
+		fl.attack.Leech(true)
+		defer fl.attack.Leech(false)
 	}
 	var didHere, didApart []flood.Outcome
 	parts, ctx := errgroup.WithContext(ctx) // which ends once both parts have

@@ -50,7 +50,7 @@ func (s *supervisor) supervise() error {
 		}
 		s.lags = append(s.lags, time.Since(due))
 		s.measureHonest()
-		s.fireLoadHalves()
+		s.fireLoadCues()
 		o := s.injector.currentOutage()
 		survey := s.injector.survey()
 		if err := s.injector.replaceDestroyed(o, survey); err != nil {

@@ -4,10 +4,9 @@
 //
 // The dishonest seats and the hosts are dealt out among the kinds of flood. Each
 // kind is a list of tactics (tactics.go, hosts.go), and each tactic is a function that uses
-// one connection for as long as it lasts and is then called again. Seats speak
-// the frames of the seats' port to every replica, and join whichever leads
-// (seat.go). Seats and hosts alike make calls (calls.go) and abuse the protocols
-// beneath them (raw.go). What is due comes from a mirror of the game (view.go).
+// one connection for as long as it lasts and is then called again. Seats play with
+// every replica (seats.go) and download from each (fetch.go). Hosts make calls (calls.go)
+// and abuse the protocols beneath them. What is due comes from a mirror of the game (view.go).
 // Everything that passes is counted, so that a flood that does nothing is seen.
 package flood
 
@@ -27,6 +26,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
 	"github.com/kestrel-bridge/kestrel/internal/lab/record"
 	"github.com/kestrel-bridge/kestrel/internal/lab/setting"
@@ -41,7 +41,7 @@ type Kind uint8
 const (
 	Garbage    Kind = iota // worthless moves, as many as the replicas will read
 	Copies                 // every due move of the true history
-	Withhold               // offers of every due move, and no move
+	Withhold               // questions that are never answered
 	Slow                   // dribbling senders and readers
 	Handshakes             // finished, unfinished and never begun
 	Downloads              // of the state and old blocks
@@ -51,9 +51,10 @@ const (
 	Hoard                  // memory and places, held for as long as possible
 	Silent                 // connections that say nothing
 	Queries                // the dearest ones
+	Leech                  // copies of the largest moves, as many as the seats can have themselves asked for
 )
 
-var kindWords = []string{"garbage", "copies", "withhold", "slow", "handshakes", "downloads", "uploads", "stakes", "burn", "hoard", "silent", "queries"}
+var kindWords = []string{"garbage", "copies", "withhold", "slow", "handshakes", "downloads", "uploads", "stakes", "burn", "hoard", "silent", "queries", "leech"}
 
 func (k Kind) String() string { return kindWords[k] }
 
@@ -63,8 +64,8 @@ func (k Kind) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
 // UnmarshalText reads a kind's name.
 func (k *Kind) UnmarshalText(text []byte) error { return setting.ParseWord(k, kindWords, text) }
 
-// NeedsTruth reports whether the kind offers the moves of the true history.
-func (k Kind) NeedsTruth() bool { return k == Copies || k == Withhold }
+// NeedsTruth reports whether the kind makes the moves of the true history.
+func (k Kind) NeedsTruth() bool { return k == Copies }
 
 // MaxHosts is how many addresses of loopback a flood can use.
 const MaxHosts = 250 * 250
@@ -72,7 +73,7 @@ const MaxHosts = 250 * 250
 // Plan says what a flood does.
 type Plan struct {
 	Hosts int    `toml:"hosts" default:"16" help:"Distinct source addresses. They are used only against replicas on loopback; otherwise this machine is the one host."`
-	How   []Kind `toml:"how" required:"" placeholder:"KIND" help:"Shared out among the seats and hosts: garbage, copies, withhold, slow, handshakes, downloads, uploads, stakes, burn, hoard, silent, queries."`
+	How   []Kind `toml:"how" required:"" placeholder:"KIND" help:"Shared out among the seats and hosts: garbage, copies, withhold, slow, handshakes, downloads, uploads, stakes, burn, hoard, silent, queries, leech."`
 	Port  Port   `toml:"port" placeholder:"PORT" help:"Flood only this port: public or seats."`
 }
 
@@ -89,7 +90,7 @@ type Options struct {
 	Record *record.Writer
 	// For, if set, ends the flood so long after it has got going, for which the ledger must have answered it.
 	For time.Duration
-	// Lying is how many seats, from the first, also play lies. Those keep a turn at the leader for that.
+	// Lying is how many seats, from the first, also play lies. Those leave their turns to the lies.
 	Lying int
 	// At, if set, is the one replica whose public port is flooded, counting from 1.
 	At int
@@ -104,11 +105,12 @@ type Options struct {
 type flood struct {
 	Plan
 	Options
-	id    chain.ID
-	seats []*seat
-	view  wait.Latest[view]
-	junk  junk
-	tally tally
+	id     chain.ID
+	seats  []*seat
+	seated []chain.Key // These hold all the seats, the honest ones too.
+	view   wait.Latest[view]
+	junk   junk
+	tally  tally
 }
 
 // seat is a dishonest validator.
@@ -158,12 +160,13 @@ func Run(ctx context.Context, p Plan, o Options) ([]Outcome, error) {
 
 func (f *flood) findSeats(ctx context.Context, ledger *client.Client) error {
 	answer, err := ledger.Seats(ctx)
-	seated := map[string]bool{}
 	for _, s := range answer.GetSeats() {
-		seated[s.Key] = true
+		var key chain.Key
+		err = errors.Join(err, key.UnmarshalText([]byte(s.Key)))
+		f.seated = append(f.seated, key)
 	}
 	for i := range int(f.Genesis.Constants.Seats) {
-		if secret := attack.Secret(f.Seed, i); seated[chain.KeyOf(secret).String()] {
+		if secret := attack.Secret(f.Seed, i); slices.Contains(f.seated, chain.KeyOf(secret)) {
 			f.seats = append(f.seats, &seat{number: i / len(f.How), index: i, secret: secret})
 		}
 	}
@@ -215,10 +218,11 @@ func (f *flood) targets() (replicas []int) {
 // multiply makes the lines of one tactic to one replica.
 func (l line) multiply(count int, seats []*seat) (lines []line) {
 	switch count {
-	case eachSeat, eachTurn:
+	case eachSeat, eachSeatTwice:
 		for _, s := range seats {
 			l.seat, l.number = s, s.number
-			if lines = append(lines, l); count == eachTurn && s.index >= l.Lying {
+			lines = append(lines, l)
+			if count == eachSeatTwice {
 				lines = append(lines, l)
 			}
 		}
@@ -242,6 +246,8 @@ type line struct {
 	replica int
 	seat    *seat // nil for a stranger
 	counts  *counts
+	caller  *seatwire.Caller // It is made at the seat's first call, and keeps the tickets.
+	packet  []byte           // A stranger sends this again and again.
 
 	hosts []netip.Addr
 	// number picks the host of the next connection, and varies the tactic. It

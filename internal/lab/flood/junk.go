@@ -30,11 +30,6 @@ func randomSpan() (h chain.Span) {
 	return h
 }
 
-// freshClaim names a claim that nobody has made, and which is therefore due.
-func freshClaim(epoch uint64) chain.Name {
-	return chain.NameOf(chain.Claim{Epoch: epoch, Span: randomSpan()})
-}
-
 // largestWitness is the most that a proof can carry and still be read.
 var largestWitness = sync.OnceValue(func() []byte {
 	witness := noise()[:64<<10]

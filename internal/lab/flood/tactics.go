@@ -16,8 +16,8 @@ type tactic struct {
 const (
 	// eachSeat gives a tactic one line for each of its kind's seats, which proves its key.
 	eachSeat = -1
-	// eachTurn gives it two, which is as many as the leader reads, unless the seat needs one for its lies.
-	eachTurn = -2
+	// eachSeatTwice gives it two, which is as many as a replica keeps for downloads.
+	eachSeatTwice = -2
 	// eachHost gives it one for each host, up to mostHostsAtOnce.
 	eachHost        = -3
 	mostHostsAtOnce = 256
@@ -32,4 +32,29 @@ const (
 )
 
 // tactics are those of each kind at the seats' port. The rest are in hosts.go.
-var tactics = map[Kind][]tactic{}
+var tactics = map[Kind][]tactic{
+	Garbage:  {{Seats, eachSeat, soon, (*line).sendGarbageFrames}},
+	Copies:   {{Seats, eachSeat, soon, (*line).giveCopies}},
+	Withhold: {{Seats, eachSeat, soon, (*line).withhold}},
+	Slow: {
+		{Seats, eachSeat, soon, (*line).dribbleAnswers},
+		{Seats, eachSeatTwice, later, (*line).sipParts},
+		{Seats, 200, later, (*line).dribbleKnock},
+	},
+	Handshakes: {
+		{Seats, eachSeat, soon, (*line).shakeHands},
+		{Seats, 80, atOnce, (*line).knock},
+		{Seats, 600, later, (*line).stopKnocking},
+	},
+	Downloads: {{Seats, eachSeatTwice, soon, (*line).downloadParts}},
+	Uploads:   {{Seats, eachSeat, soon, (*line).supplyFalseParts}},
+	Burn: {
+		{Seats, eachSeat, soon, (*line).burnSweeps},
+		{Seats, eachSeatTwice, soon, (*line).burnParts},
+	},
+	Hoard: {
+		{Seats, eachSeatTwice, soon, (*line).hoardQuestions},
+		{Seats, eachSeatTwice, soon, (*line).hoardParts},
+	},
+	Leech: {{Seats, eachSeat, soon, (*line).leech}},
+}

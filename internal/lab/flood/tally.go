@@ -45,11 +45,10 @@ type Outcome struct {
 	Answered int64 `json:"answered"`
 	// Relayed counts the envelopes of valid moves whose answer shows that they reached the leader.
 	Relayed int64 `json:"relayed"`
-	// Offers named a move to the leader, which Requested some. Bodies were sent, and of those Accepted.
-	Offers    int64 `json:"offers"`
-	Requested int64 `json:"requested"`
-	Bodies    int64 `json:"bodies"`
-	Accepted  int64 `json:"accepted"`
+	// Backings were sent, for which the replicas asked so many Questions. The seats gave so many Replies, true or not.
+	Backings  int64 `json:"backings"`
+	Questions int64 `json:"questions"`
+	Replies   int64 `json:"replies"`
 }
 
 // Describe says what was done, for people.
@@ -62,8 +61,8 @@ func (o Outcome) Describe() string {
 	if o.Relayed > 0 {
 		text += fmt.Sprintf(", %d by the leader", o.Relayed)
 	}
-	if o.Offers > 0 {
-		text += fmt.Sprintf("; %d offers, %d requested, %d sent, %d accepted", o.Offers, o.Requested, o.Bodies, o.Accepted)
+	if o.Backings+o.Questions > 0 {
+		text += fmt.Sprintf("; %d backings, %d questions, %d replies", o.Backings, o.Questions, o.Replies)
 	}
 	return text
 }
@@ -76,7 +75,7 @@ func Sort(outcomes []Outcome) {
 // counts is an Outcome in the making.
 type counts struct {
 	connections, sent, received, calls, answered atomic.Int64
-	relayed, offers, requested, bodies, accepted atomic.Int64
+	relayed, backings, questions, replies        atomic.Int64
 
 	mu    sync.Mutex
 	hosts map[string]bool
@@ -113,7 +112,7 @@ func (t *tally) outcomes() (outcomes []Outcome) {
 		c.mu.Unlock()
 		o.Connections, o.Sent, o.Received = c.connections.Load(), c.sent.Load(), c.received.Load()
 		o.Calls, o.Answered, o.Relayed = c.calls.Load(), c.answered.Load(), c.relayed.Load()
-		o.Offers, o.Requested, o.Bodies, o.Accepted = c.offers.Load(), c.requested.Load(), c.bodies.Load(), c.accepted.Load()
+		o.Backings, o.Questions, o.Replies = c.backings.Load(), c.questions.Load(), c.replies.Load()
 		outcomes = append(outcomes, o)
 	}
 	Sort(outcomes)

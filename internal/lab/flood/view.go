@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
 	"github.com/kestrel-bridge/kestrel/internal/rules/game"
 	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
@@ -20,10 +21,15 @@ import (
 type view struct {
 	current  bool // false until the first
 	height   uint64
-	standing chain.Standing // zero in the first
-	epoch    uint64         // that is in play, or will be next
-	due      []chain.Name   // of every move that the ledger needs, the true ones first
-	moves    []chain.Move   // the true ones, if the truth is known
+	epoch    uint64 // that is in play, or will be next
+	standing chain.Standing
+	still    bool         // The last two blocks have changed nothing in the game.
+	largest  []chain.Node // These are some of the nodes that are due, those with the longest answers first.
+
+	// The rest is set only if copies are made, and the truth is known.
+	truth   chain.Span
+	moves   []chain.Move // These are the true moves that are due.
+	answers map[chain.Name]chain.Move
 }
 
 func (f *flood) expiry(v view) uint64 { return v.height + 1 + f.Genesis.Constants.MoveLifetime/2 }
@@ -31,12 +37,13 @@ func (f *flood) expiry(v view) uint64 { return v.height + 1 + f.Genesis.Constant
 // mirror follows the epochs that are in play or unpaid.
 type mirror struct {
 	*flood
-	game   *game.Game // nil between a confirmation and the next close
-	epoch  uint64
-	pages  uint32 // of the epoch in play
-	unpaid map[chain.Name]bool
-	truths map[uint64]attack.Truth
-	moves  map[chain.Name]chain.Move // that were due in the last view
+	game    *game.Game // nil between a confirmation and the next close
+	epoch   uint64
+	pages   uint32 // of the epoch in play
+	unpaid  map[chain.Name]bool
+	truths  map[uint64]attack.Truth
+	moves   map[chain.Name]chain.Move // that were due in the last view
+	stirred uint64                    // This is the last block that changed the game.
 }
 
 // follow keeps the view current until ctx ends.
@@ -69,9 +76,7 @@ func (f *flood) follow(ctx context.Context, ledger *client.Client) error {
 			return err
 		}
 		if b.Height+1 >= head {
-			v := m.describe(b.Height)
-			v.standing = b.Outcome.Standing
-			f.view.Set(v)
+			f.view.Set(m.describe(b))
 		}
 	}
 	return nil
@@ -82,6 +87,9 @@ func (m *mirror) take(b *chain.Block) error {
 		if err := m.game.Follow(b); err != nil {
 			return err
 		}
+	}
+	if g := b.Outcome.Game; len(g.Claims)+len(g.Bisections)+len(g.Proofs) > 0 || b.Outcome.Closed != nil {
+		m.stirred = b.Height
 	}
 	if c := b.Outcome.Confirmed; c != nil {
 		for page := range m.pages {
@@ -120,30 +128,44 @@ func (m *mirror) truth(epoch uint64) (attack.Truth, bool) {
 	return t, ok
 }
 
-func (m *mirror) describe(height uint64) view {
-	v, listed := view{current: true, height: height, epoch: m.epoch}, map[chain.Name]bool{}
+func (m *mirror) describe(b *chain.Block) view {
+	v := view{current: true, height: b.Height, epoch: m.epoch, standing: b.Outcome.Standing, still: b.Height >= m.stirred+2, largest: m.largest()}
+	if !slices.Contains(m.How, Copies) {
+		return v
+	}
 	var jobs []func() chain.Move
-	m.listDue(func(name chain.Name, work func() chain.Move) {
-		if listed[name] {
-			return
-		}
-		listed[name], v.due = true, append(v.due, name)
+	v.truth = m.listTrue(func(name chain.Name, work func() chain.Move) {
 		if known := m.moves[name]; known != nil {
 			work = func() chain.Move { return known }
 		}
-		if work != nil {
-			jobs = append(jobs, work)
-		}
+		jobs = append(jobs, work)
 	})
-	v.moves, m.moves = workOut(jobs), map[chain.Name]chain.Move{}
+	v.moves, v.answers = workOut(jobs), map[chain.Name]chain.Move{}
 	for _, move := range v.moves {
-		m.moves[chain.NameOf(move)] = move
+		v.answers[chain.NameOf(move)] = move
 	}
+	m.moves = v.answers
 	return v
 }
 
+// largest picks due nodes under any claim: leaves first, whose proofs may be the longest answers, and then the widest splits.
+func (m *mirror) largest() []chain.Node {
+	if m.game == nil {
+		return nil
+	}
+	var roots []chain.Node
+	for _, c := range m.game.Claims() {
+		roots = append(roots, m.game.Root(c.Span))
+	}
+	due, _ := m.game.DueUnder([][]chain.Node{roots})
+	if leaves := slices.IndexFunc(due, func(n chain.Node) bool { return n.Height == 0 }); leaves > 0 {
+		due = append(due[leaves:], due[:leaves]...)
+	}
+	return due[:min(len(due), seatwire.MaxNodes)]
+}
+
 // workOut uses every core. On one, a large game's moves take longer than a
-// block, and the seats would offer only what the ledger has already.
+// block, and the seats would give only what the ledger has already.
 func workOut(jobs []func() chain.Move) []chain.Move {
 	moves := make([]chain.Move, len(jobs))
 	var g errgroup.Group
@@ -158,41 +180,24 @@ func workOut(jobs []func() chain.Move) []chain.Move {
 	return moves
 }
 
-// listDue names every due move, with the way to work it out if it is to be sent.
-func (m *mirror) listDue(list func(chain.Name, func() chain.Move)) {
+// listTrue names the honest side's moves, with the way to work each out. It returns the true span, if that is known.
+func (m *mirror) listTrue(list func(chain.Name, func() chain.Move)) chain.Span {
 	for name := range m.unpaid {
 		if t, ok := m.truth(name.Node.Epoch); ok {
 			list(name, func() chain.Move { return t.PayPage(name.Page) })
 		}
-		list(name, nil)
 	}
-	if m.game == nil {
-		return
+	t, ok := m.truth(m.epoch)
+	if m.game == nil || !ok {
+		return chain.Span{}
 	}
-	if t, ok := m.truth(m.epoch); ok {
-		m.listTrue(t, list, slices.Contains(m.How, Copies))
-	}
-	if slices.Equal(m.How, []Kind{Copies}) {
-		return // copies need no other names, and listing those of 2,400 claims would put them blocks behind
-	}
-	for _, c := range m.game.Claims() {
-		for _, due := range m.game.Due(m.game.Root(c.Span)) {
-			list(nodeName(due.Node), nil)
-		}
-	}
-}
-
-// listTrue lists the honest side's moves, and works out the answers only if they will be sent.
-func (m *mirror) listTrue(t attack.Truth, list func(chain.Name, func() chain.Move), answer bool) {
 	c := m.Genesis.Constants
 	span := t.Span(0, c.TraceBits)
 	if strategy.Unclaimed(m.game, span) {
 		list(chain.NameOf(chain.Claim{Epoch: m.epoch, Span: span}), func() chain.Move { return strategy.Claim(c, m.epoch, t) })
 	}
-	for _, due := range strategy.Due(m.game, span) {
-		if answer {
-			list(nodeName(due.Node), func() chain.Move { return strategy.Answer(c, due.Node, t) })
-		}
-		list(nodeName(due.Node), nil)
+	for _, due := range m.game.Due(m.game.Root(span)) {
+		list(nodeName(due.Node), func() chain.Move { return strategy.Answer(c, due.Node, t) })
 	}
+	return span
 }

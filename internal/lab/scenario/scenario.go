@@ -190,7 +190,7 @@ func (s *Scenario) fillIn(d *document) {
 	}
 	for i := range s.Censors {
 		defaultEpoch("censor", i, &s.Censors[i].Epoch)
-		if s.Censors[i].On == LoadHalf { // no move of the epoch's game can be held back sooner
+		if on := s.Censors[i].On; on == LoadHalf || on == LoadStart { // no move of the epoch's game can be held back sooner
 			s.Censors[i].On = Close
 		}
 	}

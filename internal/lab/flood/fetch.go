@@ -1,0 +1,144 @@
+package flood
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
+)
+
+// What seats do on their connections for downloads, and what anyone does with a first packet.
+
+// everyPart lists the parts that a wiped validator needs. It takes the state's index from the replica.
+func (l *line) everyPart(conn *seatwire.Conn) ([]parts.ID, error) {
+	v, _ := l.view.Get()
+	s, id := v.standing, parts.IndexOf(v.standing.State)
+	ids := append(append(parts.InboxIDs(s.Closed, 0), parts.InboxIDs(s.Open, 0)...), id)
+	if err := conn.Send(seatwire.Want(id)); err != nil {
+		return nil, err
+	}
+	m, err := conn.Receive(0)
+	packed, _ := m.(seatwire.Part)
+	if data, err := partclient.Unpack(id, packed); err == nil {
+		index, _ := parts.DecodeIndex(s.State, data) // Unpack has checked it.
+		ids = append(ids, index.IDs()...)
+	}
+	return ids, err
+}
+
+// want keeps more wants on their way than the replica will read, and has the replies dealt with by read.
+func (l *line) want(ctx context.Context, alter func(parts.ID) parts.ID, read func(*seatwire.Conn) error) error {
+	conn, err := l.call(ctx, seatwire.Fetch)
+	if err != nil {
+		return err
+	}
+	ids, err := l.everyPart(conn)
+	if err != nil {
+		return err
+	}
+	go func() {
+		for conn.Send(seatwire.Want(alter(ids[rand.N(len(ids))]))) == nil {
+		}
+	}()
+	return read(conn)
+}
+
+func unaltered(id parts.ID) parts.ID { return id }
+
+// readParts ends when there is another state or inbox to list. It throws the bytes away unopened, so that
+// downloading costs the flood little. They are counted as they are read.
+func (l *line) readParts(conn *seatwire.Conn) (err error) {
+	first, _ := l.view.Get()
+	buffer := make([]byte, 64<<10)
+	for v := first; err == nil && v.standing.Closed == first.standing.Closed; v, _ = l.view.Get() {
+		_, err = conn.Read(buffer)
+	}
+	return err
+}
+
+func (l *line) downloadParts(ctx context.Context) error { return l.want(ctx, unaltered, l.readParts) }
+
+// burnParts wants pieces of an inbox that start anywhere, which no replica can have ready, and parts that do not exist.
+func (l *line) burnParts(ctx context.Context) error {
+	return l.want(ctx, func(id parts.ID) parts.ID {
+		if id.Kind == parts.OfInbox {
+			id.First = min(id.First+rand.N[uint32](256), id.Messages-1)
+			return id
+		}
+		if v, _ := l.view.Get(); v.standing.Closed.Messages > 0 && rand.N(4) > 0 {
+			return parts.InboxIDs(v.standing.Closed, rand.N(v.standing.Closed.Messages))[0]
+		}
+		return parts.ID{Hash: chain.Hash(randomSpan())}
+	}, l.readParts)
+}
+
+// hoardParts reads nothing until its buffers are full. Then it hangs up, or draws all that has piled up at once.
+func (l *line) hoardParts(ctx context.Context) error {
+	return l.want(ctx, unaltered, func(conn *seatwire.Conn) error {
+		wait.For(ctx, time.Until(time.Now().Truncate(5*l.blockTime()).Add(5*l.blockTime()))) // All seats stop waiting together.
+		if l.earlier%2 == 0 {
+			return nil
+		}
+		return errors.Join(conn.SetReadDeadline(time.Now().Add(l.blockTime())), l.readParts(conn))
+	})
+}
+
+// sipParts reads a little in each sweep.
+func (l *line) sipParts(ctx context.Context) error {
+	return l.want(ctx, unaltered, func(conn *seatwire.Conn) (err error) {
+		for sip := make([]byte, 256); err == nil && wait.For(ctx, seatwire.TimingOf(l.blockTime()).Sweep); {
+			_, err = conn.Read(sip)
+		}
+		return err
+	})
+}
+
+// shakeHands makes a connection for each purpose in turn, and hangs up. A relayed one costs two replicas a handshake of TLS.
+func (l *line) shakeHands(ctx context.Context) error {
+	_, err := l.call(ctx, []seatwire.Purpose{seatwire.Play, seatwire.Fetch, seatwire.Relay}[l.earlier%3])
+	return err
+}
+
+// strangersKnock names a seat, which may be the honest one, and has a ticket and a MAC that are wrong.
+func (l *line) strangersKnock() []byte {
+	packet, _ := seatwire.NewCaller(l.anySeat(), l.id, l.Genesis.Authority).Knock(l.addr(), seatwire.Play)
+	if len(l.seated) > 0 {
+		copy(packet[2:], l.seated[l.number%len(l.seated)][:])
+	}
+	return packet
+}
+
+// knock is the quickest way for a stranger to be judged, and to be sent a notice.
+func (l *line) knock(ctx context.Context) error {
+	if l.packet == nil || l.earlier%1000 == 0 {
+		l.packet = l.strangersKnock()
+	}
+	conn, err := l.dial(ctx)
+	if err != nil {
+		return err
+	}
+	return l.sendAndAwait(conn, l.packet)
+}
+
+// stopKnocking holds a connection on which it has said nothing, or half of a knock.
+func (l *line) stopKnocking(ctx context.Context) error {
+	conn, err := l.dial(ctx)
+	if err != nil {
+		return err
+	}
+	return sendAndHold(conn, noise()[:l.number%2*seatwire.KnockSize/2])
+}
+
+func (l *line) dribbleKnock(ctx context.Context) error {
+	conn, err := l.dial(ctx)
+	if err != nil {
+		return err
+	}
+	return dribble(ctx, conn, l.strangersKnock())
+}
