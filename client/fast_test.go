@@ -76,7 +76,7 @@ func (b *bazaar) sell(leastTip uint64) (arrived uint64, err error) {
 	defer c.Close()
 	_, err = c.Sell(b.Context(), b.exit, func(_ context.Context, terms Terms) (chain.Receipt, error) {
 		b.sent = append(b.sent, terms)
-		if len(terms.Quotes) > chain.MaxQuotes || slices.ContainsFunc(terms.Quotes, func(q chain.Quote) bool { return !q.Verify(b.exit.Chain, b.exit.Amount) }) {
+		if len(terms.Quotes) > chain.MaxQuotes || slices.ContainsFunc(terms.Quotes, func(q chain.Quote) bool { return q.Seller != b.exit.Seller || !q.Verify(b.exit.Chain, b.exit.Amount) }) {
 			b.Errorf("it carries %+v", terms.Quotes)
 		}
 		i := slices.IndexFunc(terms.Quotes, func(q chain.Quote) bool { return slices.Contains(b.good, q.Provider) })
@@ -129,6 +129,9 @@ func TestNoAnswerKeepsAnHonestProviderFromBuying(t *testing.T) {
 	b.add(100_00, false, func(_ context.Context, r *api.QuoteResponse) { r.Quote.Signature[0]++ })
 	b.add(100_00, false, func(_ context.Context, r *api.QuoteResponse) { r.Quote, r.Overdraft = nil, true })
 	b.add(100_00, false, honestly) // which starts the clock for the others
+	b.add(100_00, true, func(_ context.Context, r *api.QuoteResponse) {
+		r.Quote = api.NewQuote(chain.Quote{Seller: 8, Price: 100_00}.Sign(b.exit.Chain, 100_00, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))))
+	})
 	b.add(100_01, true, honestly)
 	b.add(1, true, honestly)
 	b.add(99_85, true, func(context.Context, *api.QuoteResponse) { time.Sleep(200 * time.Millisecond) })

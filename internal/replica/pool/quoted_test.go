@@ -30,9 +30,12 @@ func stall(i int) (k chain.Key) {
 	return k
 }
 
-func newFair(t *testing.T, blockMoves uint64) *fair {
+func newFair(t *testing.T, blockMoves uint64, edits ...func(*chain.Constants)) *fair {
 	g := &genesis.Genesis{Constants: chain.Reference()}
 	g.Constants.BlockMoves, g.Constants.LaneMoves = blockMoves, 1
+	for _, edit := range edits {
+		edit(&g.Constants)
+	}
 	for i := range 1100 {
 		g.Accounts = append(g.Accounts, genesis.Account{Key: stall(i), Ledger: 10_00})
 	}
@@ -103,12 +106,13 @@ func TestQuotesThatWaitTieUpNoneOfAProvidersMoney(t *testing.T) {
 	for range 100 {
 		f.add("parked", crook, 1, f.sale(providerAccount, crook, 10_000_00, 10_000_00, 0))
 	}
+	f.add("payment", crook, 0, chain.Pay{To: stall(crook), Amount: 1}) // Nor do they tie up the seller's.
 	for i := range 100 {
 		f.add("exit", firstSeller+i, 0, f.sale(providerAccount, firstSeller+i, 100_00, 100_00, 0))
 	}
 	f.add("payment", providerAccount, 0, chain.Pay{To: stall(crook), Amount: 500_000_00})
 	f.block()
-	f.expect(map[string]int{"parked ok": 1, "parked uncovered": 99, "exit ok": 100, "payment ok": 1})
+	f.expect(map[string]int{"parked ok": 1, "parked uncovered": 99, "exit ok": 100, "payment ok": 2})
 }
 
 func TestASaleThatWinsASlotComesBeforeTheMovesThatWouldVoidIt(t *testing.T) {
@@ -155,4 +159,16 @@ func TestAFreeWithdrawalKeepsItsPlaceWhenItsQuotesFail(t *testing.T) {
 	f.again("exit", firstSeller, 0, f.sale(crook, firstSeller, 50, 50, 10_00-50))
 	f.block()
 	f.expect(map[string]int{"bait ok": 1, "exit provider_dry": 1, "free ok": 1})
+}
+
+func TestASaleTakesNoStepsFromAHigherBidOrAFreeWithdrawal(t *testing.T) {
+	f := newFair(t, 2048, func(c *chain.Constants) { c.TraceBits, c.EpochBlocks = 14, 10 })
+	room, _ := f.ledger.Room()
+	f.add("free", firstSeller, 0, chain.Withdraw{To: stall(crook), Amount: 1})
+	f.add("high", crook, 5, chain.Withdraw{To: stall(crook), Amount: 1})
+	for range room {
+		f.add("exit", accomplice, 3, f.sale(providerAccount, accomplice, 50, math.MaxUint64, 0))
+	}
+	f.block()
+	f.expect(map[string]int{"free ok": 1, "high ok": 1, "exit ok": int(room) - 2, "exit busy": 2})
 }

@@ -182,6 +182,17 @@ func TestAQuoteGoesStaleAndOldSpendingIsForgotten(t *testing.T) {
 	w.expect(chain.OK, pauper, selling(10, w.quote(bob, 5, 10))) // this block takes the place of the first withdrawal's
 	old.Cover = math.MaxUint64
 	w.expect(chain.StaleQuote, pauper, selling(10, old))
+	old.Height, old.Block = w.Height()-chain.QuoteBlocks, w.Head().Hash() // which has taken that block's place
+	w.expect(chain.StaleQuote, pauper, selling(10, old))
+}
+
+func TestDebitsInSeveralBlocksCannotWrap(t *testing.T) {
+	w := market(t, small())
+	q := w.quote(bob, 480, 600)
+	q.Seller = 0
+	w.expect(chain.OK, alice, selling(600))
+	w.expect(chain.OK, alice, selling(math.MaxUint64-599))
+	w.expect(chain.Uncovered, alice, selling(500, q))
 }
 
 func TestOneQuoteServesUntilItsCoverOrItsFloorIsReached(t *testing.T) {
