@@ -1,7 +1,13 @@
 package scenarios_test
 
 import (
+	"flag"
+	"fmt"
+	"maps"
 	"runtime"
+	"slices"
+	"strings"
+	"sync"
 	"testing"
 )
 
@@ -47,4 +53,75 @@ func TestNoTheftThroughAHang(t *testing.T) {
 			}
 		})
 	}
+}
+
+// eachCallStory hangs one kind of call on the leader and a follower, from the middle of the first
+// epoch until the second is paid. It has them make every call that a replica's life holds: they
+// run, take a state and scrub; one is wiped and one restarted. Meanwhile the validator has to
+// defend both epochs, each time from an empty disk, so it depends wholly on the replicas.
+const eachCallStory = `
+	chain = { block_time = "200ms", trace_bits = 16, window = 75, censorship_budget = 0, absence_budget = 60 }
+	validators.dishonest = 2
+	load.withdrawals = 40
+	attack = [
+		{ epoch = 1, claims = 1, lie_kind = ["steal"], start = "soonest" },
+		{ epoch = 2, claims = 1, lie_kind = ["steal"], start = "soonest" },
+	]
+	fault = [
+		{ on = "load_half", who = ["leader", "follower1"], action = "hang_disk", calls = [%q], until_paid = true, for_s = 150 },
+		{ on = "close", who = "honest1", action = "wipe" },
+		{ on = "confirm", after_s = 1, who = "follower1", action = "wipe" },
+		{ on = "confirm", after_s = 7, who = "leader", action = "kill" },
+		{ epoch = 2, on = "close", who = "honest1", action = "wipe" },
+	]
+	expect = { at_least = { false_claims = 1, paid = 80 }, at_most = { block_gap_max_ms = 15_000 } }`
+
+var everyFile = flag.Bool("every-file", false, "hang each system call on each sort of file by itself, which takes some 180 drills")
+
+// No list of calls is kept here. The kinds are those that the kernel sees the replicas make,
+// and any that first shows itself during one of the drills gets a drill of its own.
+// It is not parallel, since it fills the machine by itself.
+func TestEachKindOfDiskCallHangsInTurnOnAMinorityOfReplicas(t *testing.T) {
+	long(t)
+	needsSeccomp(t)
+	t.Setenv("GOMAXPROCS", "2") // Otherwise the idle threads of so many processes cost more than their work.
+	var mu sync.Mutex
+	var tried, felt []string
+	for untried := []string{"nothing"}; len(untried) > 0 && !t.Failed(); {
+		made := map[string]bool{}
+		t.Run(fmt.Sprint("after ", len(tried)), func(t *testing.T) {
+			for _, kind := range untried {
+				t.Run(kind, func(t *testing.T) {
+					t.Parallel()
+					r, _, passed := play(t, write(t, fmt.Sprintf(eachCallStory, kind)))
+					if !passed {
+						t.Errorf("violations: %v; hangs: %v", r.Violations, r.Hangs)
+					}
+					mu.Lock()
+					defer mu.Unlock()
+					if r.HangsFelt > 0 {
+						felt = append(felt, kind)
+					}
+					for _, call := range r.DiskCalls {
+						if !*everyFile {
+							call, _, _ = strings.Cut(call, " ")
+						}
+						made[call] = true
+					}
+				})
+			}
+		})
+		tried = append(tried, untried...)
+		untried = without(slices.Sorted(maps.Keys(made)), tried)
+	}
+	// Pebble makes a few kinds of call only now and then, so a drill may go by without its own.
+	unfelt := without(tried[1:], felt)
+	t.Logf("%d kinds of call were hung, and these were not made meanwhile: %q", len(tried)-1, unfelt)
+	if len(felt) == 0 || len(unfelt) > len(felt)/10 {
+		t.Error("too few of the hangs were felt")
+	}
+}
+
+func without(list, others []string) []string {
+	return slices.DeleteFunc(slices.Clone(list), func(s string) bool { return slices.Contains(others, s) })
 }

@@ -41,3 +41,18 @@ func TestAValidatorNeedsNoGenesis(t *testing.T) {
 		until grep -qs 'caught up' log; do kill -0 $! || exit 1; sleep 0.1; done
 		grep 'has the recorded state' log`, "downloaded=true")
 }
+
+func TestADaemonOutlivesItsTerminalAndTheReaderOfItsLog(t *testing.T) {
+	term := startChain(t)
+	term.run(`mkfifo pipe
+		kestrel validator --config validator1/config.toml --data-dir spare --listen 127.0.0.1:0 2>pipe &
+		daemon=$!; trap "kill $daemon" EXIT
+		exec 3<pipe
+		while read -r line <&3 && [[ $line != *listen=* ]]; do :; done
+		kill -HUP $daemon
+		grep -m1 SIGHUP <&3
+		exec 3<&-
+		kill -HUP $daemon # It logs this one to a pipe that nobody reads.
+		sleep 0.5
+		curl -s $(grep -oP 'listen=\K\S+' <<<$line)/healthz`, "ignoring SIGHUP", "ok")
+}

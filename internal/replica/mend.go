@@ -119,11 +119,22 @@ func (r *Replica) keepScrubbing(ctx context.Context) error {
 	for wait.For(ctx, max(scrubBlocks*r.blockTime, scrubShare*took)) {
 		start := time.Now()
 		r.member.Scrub()
-		damage := r.genesis.check()
 		if wantsSnapshot := r.state.archive.Scrub(ctx); wantsSnapshot {
 			r.state.replayCost.Store(alwaysWorthwhile)
 		}
-		took = time.Since(start) // without the wait for a peer, which would lengthen the next pause
+		took = time.Since(start)
+	}
+	return nil
+}
+
+// keepCheckingGenesis does the same for the genesis. The operator's copy is not on the
+// watched disk, so if it hangs, it must hold up nothing but this.
+func (r *Replica) keepCheckingGenesis(ctx context.Context) error {
+	var took time.Duration
+	for wait.For(ctx, max(scrubBlocks*r.blockTime, scrubShare*took)) {
+		start := time.Now()
+		damage := r.genesis.check()
+		took = time.Since(start) // This leaves out the wait for a peer, which would lengthen the next pause.
 		if storage.IsDamage(damage) && r.genesis.fetch(ctx, damage) != nil {
 			r.state.archive.Found(inGenesis, damage)
 		}

@@ -256,7 +256,7 @@ func (r *Replica) serve(ctx context.Context, clients, seats net.Listener, wallet
 	r.state.fetch = func(blocks archive.Range) error { return r.state.archive.Mend(ctx, blocks, r.archivePeers()) }
 	for _, task := range []func(context.Context) error{
 		r.member.Run, r.keepRoute, r.keepPassingBarriers, r.state.keepSynced, r.state.keepSnapshots, r.keepArchive, r.keepScrubbing,
-		r.states.run, r.keepInboxes, r.keepSeatsTold,
+		r.keepCheckingGenesis, r.states.run, r.keepInboxes, r.keepSeatsTold,
 	} {
 		tasks.Go(func() error { return task(ctx) })
 	}

@@ -136,8 +136,16 @@ func (in *injector) play(number int) error {
 // endure waits for the end of a fault, and reports false if the run ends first.
 // A fault that was meant to outlast the scenario does not keep the run going.
 func (in *injector) endure(f scenario.Fault, ends time.Time) bool {
+	var paid <-chan struct{}
+	if f.UntilPaid {
+		paid = in.paid
+	}
 	select {
+	case <-paid:
 	case <-time.After(time.Until(ends)):
+		if f.UntilPaid {
+			in.fail(fmt.Errorf("the epochs were not all paid in the %s for which %s lasted", f.Lasts(in.Chain), f.Action))
+		}
 	case <-in.ctx.Done():
 	case <-in.longPaid:
 		in.mu.Lock()

@@ -27,7 +27,7 @@ type faultyDisk struct {
 
 	mu     sync.Mutex
 	faults []*diskFault    // These have begun, in order. Some may have ended.
-	seen   map[string]bool // These are the kinds of call that have been made.
+	seen   map[string]bool // These are the kinds of call that have been made to the data directory.
 }
 
 type diskFault struct {
@@ -60,12 +60,15 @@ func (d *faultyDisk) meet(call process.Call, of func(scenario.Action) bool) (met
 	kind := kindOfCall(call)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.seen[kind] = true
+	if call.Effect != process.Logs {
+		d.seen[kind] = true
+	}
 	for _, f := range d.faults {
 		select {
 		case <-f.ended:
 		default:
-			if of(f.Action) && affects(f.Action, call.Effect) && (len(f.Calls) == 0 || slices.Contains(f.Calls, kind)) {
+			named := len(f.Calls) == 0 || slices.Contains(f.Calls, kind) || slices.Contains(f.Calls, call.Name)
+			if named && of(f.Action) && affects(f.Action, call.Effect) {
 				f.held[kind], met = true, f
 			}
 		}

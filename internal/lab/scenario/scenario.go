@@ -96,6 +96,8 @@ type Fault struct {
 	For       chain.Duration `toml:"for_s"`
 	ForBudget float64        `toml:"for_budget"`
 	Calls     []string       `toml:"calls"` // If any are listed, only these kinds of call hang.
+	// UntilPaid ends the fault once every epoch is paid. The run fails if its time is up first.
+	UntilPaid bool `toml:"until_paid"`
 }
 
 // Lasts is how long the fault lasts. A share of the budget is turned into time
