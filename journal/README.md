@@ -38,6 +38,8 @@ replaced says so at its top. The terms are in [the glossary](../docs/glossary.md
 - [replication](replication.md): carrying 9 MiB blocks on Raft.
 - [boot-gate](boot-gate.md): letting a replica with an old or empty disk back in.
 - [damage](damage.md): an archive that knows what it has lost, and a return that does not grow with the chain.
+- [hangs](hangs.md): a replica that withdraws while its disk does not answer, a log that drops, and hanging a real process.
+- [safe-to-stop](safe-to-stop.md): why `ready` is not enough to go on to the next replica.
 - [lost-logs](lost-logs.md): setting a damaged log aside, and when that needs an operator.
 
 **The validator**
