@@ -43,8 +43,8 @@ type rig struct {
 	addresses [2]string
 	view      View
 
-	taken    atomic.Int64
-	readPart func(parts.ID) ([]byte, bool)
+	taken   atomic.Int64
+	dialTCP func(ctx context.Context, address string) (net.Conn, error) // It may be nil.
 }
 
 var question = seatwire.Question{Move: chain.Name{Kind: chain.KindProve}}
@@ -71,7 +71,7 @@ func (emptyDesk) Due(backers []round.Backer) []round.Due { return make([]round.D
 
 func newRig(t *testing.T, linkRate float64, readPart func(parts.ID) ([]byte, bool)) *rig {
 	t.Parallel()
-	r := &rig{t: t, readPart: readPart}
+	r := &rig{t: t}
 	r.view = View{Replica: 1, Leader: 1, Term: 1, Serving: true, Height: 1, Standing: chain.Standing{Stage: chain.Disputing}}
 	for seat := range 20 {
 		r.view.Seats = append(r.view.Seats, chain.KeyOf(secret(seat)))
@@ -131,6 +131,9 @@ func (r *rig) dial(seat int, purpose seatwire.Purpose) (conn *seatwire.Conn) {
 	caller, address := seatwire.NewCaller(secret(seat), chain.ID{}, r.authority), r.addresses[0]
 	if purpose == seatwire.Relay {
 		address = r.addresses[1]
+	}
+	if r.dialTCP != nil {
+		caller.Dial = r.dialTCP
 	}
 	r.await("a connection", func() bool {
 		conn, _ = caller.Call(r.t.Context(), address, purpose)
