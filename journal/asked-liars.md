@@ -13,6 +13,9 @@ Every scenario had to keep its meaning, and several depend on a lie that moves i
 
 That takes two backings a block, and with blocks of 100 ms there may be only one head. So a head now gives back two.
 
+It made poor copiers, though. The honest seat's backing stands, so it is asked first: in the first epoch of `relay` it made 149 moves, where
+at the old port the copiers had left it 30. So a copying group now has a few members carry its lies, and the rest back the true claim.
+
 One trick is gone, because the ledger no longer allows it. A late lie could send a chain of splits for one block, each due only after the one
 before. A turn asks only what was due after the last block. The simulator's attackers can still do it, so its searches err on the safe side.
 

@@ -181,16 +181,18 @@ func TestTheLastMomentDelaysTheTrueClaim(t *testing.T) {
 
 // A seat is asked only under what it backs, and a backing holds few nodes.
 func TestOneSeatCopiesMoreMovesInABlockThanItCanName(t *testing.T) {
-	w := newWorld(t, small(20), Group{Lies: 64, LieAt: []Place{Spread}}, Group{Members: 1, Tactics: []Tactic{Copy}})
-	w.away = always
-	most, copier := 0, len(w.attacker.ours)-1
-	w.onBlock = func(b *chain.Block) {
-		copies := slices.DeleteFunc(slices.Clone(b.Entries), func(e chain.Entry) bool { return w.attacker.ours[e.Sender] != copier })
-		most = max(most, len(copies))
-	}
-	w.truthWon(w.run())
-	if most != 64 {
-		t.Errorf("it made at most %d moves in a block", most)
+	for _, ownLies := range []int{0, 1} { // With a lie of its own it cannot just back the truth.
+		w := newWorld(t, small(20), Group{Lies: 64, LieAt: []Place{Spread}}, Group{Members: 1, Claims: ownLies, Tactics: []Tactic{Copy}})
+		w.away = always
+		most, copier := 0, len(w.attacker.ours)-1
+		w.onBlock = func(b *chain.Block) {
+			copies := slices.DeleteFunc(slices.Clone(b.Entries), func(e chain.Entry) bool { return w.attacker.ours[e.Sender] != copier })
+			most = max(most, len(copies))
+		}
+		w.truthWon(w.run())
+		if most < 64 {
+			t.Errorf("with %d lies it made at most %d moves in a block", ownLies, most)
+		}
 	}
 }
 

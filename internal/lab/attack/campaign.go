@@ -6,7 +6,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/rules/game"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
-	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
 )
 
 // campaign is the attack on one epoch, from its close to its decision. Blocks,
@@ -38,6 +37,7 @@ type campaign struct {
 	hands    map[way]*hand
 	baited   []card // See bait.
 	baitedAt uint64
+	raced    map[chain.Node]func() chain.Move // the true moves that racers have been asked for
 
 	falseLeaves []chain.Node // reached by lies that will try to prove them
 	bonded      map[int]bool // validators who have a bond locked
@@ -56,7 +56,7 @@ func newCampaign(c chain.Constants, closing *chain.Block, squads []*squad, ours 
 		game:   game.New(closed.Epoch, closed.Start, c.TraceBits, c.Window),
 		closed: closing.Height, height: closing.Height,
 		bySpan: map[chain.Span]*lie{}, owners: map[chain.Node]*lie{}, ordered: map[taskKey]bool{},
-		hands: map[way]*hand{}, bonded: map[int]bool{},
+		hands: map[way]*hand{}, raced: map[chain.Node]func() chain.Move{}, bonded: map[int]bool{},
 	}
 }
 
@@ -177,14 +177,13 @@ func (c *campaign) postClaims(b *batch) {
 		if l.posted || !c.mayClaim(l) {
 			continue
 		}
-		c.enqueue(b, l.signer(), taskKey{c.game.Root(l.span), true}, l)
+		c.enqueue(b, signer{l.squad, l.member()}, taskKey{c.game.Root(l.span), true}, l)
 	}
 }
 
 // contested reports whether anyone defends the true claim.
 func (c *campaign) contested() bool {
-	copies := func(s *squad) bool { return s.uses(Copy, CopyAbandon) }
-	return c.opposed || c.trulyClaimed() && slices.ContainsFunc(c.squads, copies)
+	return c.opposed || c.trulyClaimed() && slices.ContainsFunc(c.squads, (*squad).copies)
 }
 
 // pushChampion plays for a win, while nobody defends the truth: one lie answers
@@ -252,23 +251,6 @@ func (c *campaign) defend(b *batch, l *lie, n chain.Node) {
 		return
 	}
 	c.enqueue(b, l.signer(), taskKey{node: n}, l)
-}
-
-// copyHonest posts the true claim if that is the squad's job, and then races the
-// honest side to each move.
-func (c *campaign) copyHonest(b *batch, s *squad) {
-	t := c.truth
-	if len(s.truthTeller) > 0 && strategy.Unclaimed(c.game, t.span) {
-		c.enqueue(b, signer{s, s.truthTeller[0]}, taskKey{c.game.Root(t.span), true}, t)
-	}
-	if !s.uses(Copy, CopyAbandon) {
-		return
-	}
-	for i, due := range strategy.Due(c.game, t.span) {
-		if s.uses(Copy) || due.Node.Height >= t.bits/2 {
-			c.enqueue(b, signer{s, inTurn(s.members, i)}, taskKey{node: due.Node}, t)
-		}
-	}
 }
 
 // decided takes the epoch's confirmation, and gives the last orders.

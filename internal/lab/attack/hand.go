@@ -127,6 +127,11 @@ func (c *campaign) backing(w way, leeching bool) seatwire.Backing {
 	} else {
 		c.discardAnswered(h)
 	}
+	b := seatwire.Backing{Epoch: c.close.Epoch, Start: c.close.Start, Inbox: c.close.Inbox}
+	if !w.illegal && len(h.cards) == 0 && c.races(w.signer) {
+		b.Nodes = []chain.Node{c.game.Root(c.truth.span)}
+		return b
+	}
 	cards := h.cards
 	if leeching && !w.illegal {
 		cards = slices.Concat(cards, c.bait())
@@ -134,7 +139,6 @@ func (c *campaign) backing(w way, leeching bool) seatwire.Backing {
 	if len(cards) == 0 || h.askedAfter >= c.height || w.illegal && !c.idle(w.signer) {
 		return seatwire.Backing{}
 	}
-	b := seatwire.Backing{Epoch: c.close.Epoch, Start: c.close.Start, Inbox: c.close.Inbox}
 	for _, k := range cards {
 		n := k.node
 		if k.copy && len(h.cards) > seatwire.MaxNodes {
@@ -148,16 +152,16 @@ func (c *campaign) backing(w way, leeching bool) seatwire.Backing {
 }
 
 // answer gives a client's move for a question that came after the block at a height.
-func (c *campaign) answer(w way, name chain.Name, height uint64) (chain.Move, bool) {
+// Working it out may take a replay, so that is left to the caller.
+func (c *campaign) answer(w way, name chain.Name, height uint64) (func() chain.Move, bool) {
 	h := c.hand(w)
 	h.askedAfter = max(h.askedAfter, height)
 	i := slices.IndexFunc(h.cards, func(k card) bool { return k.name() == name })
+	if i < 0 && (w.illegal || name.Kind == chain.KindClaim) {
+		return nil, false
+	}
 	if i < 0 {
-		i = slices.IndexFunc(c.baited, func(k card) bool { return k.name() == name })
-		if i < 0 || w.illegal {
-			return nil, false
-		}
-		return c.baited[i].move, true
+		return c.unheld(w.signer, name)
 	}
 	k := h.cards[i]
 	if w.illegal {
@@ -166,5 +170,15 @@ func (c *campaign) answer(w way, name chain.Name, height uint64) (chain.Move, bo
 	} else if k.claim && !k.copy {
 		k.squad.claiming = true
 	}
-	return k.move, true
+	return func() chain.Move { return k.move }, true
+}
+
+// unheld answers about a node for which a liar holds no move of its own: as a leech, or as a racer.
+func (c *campaign) unheld(member int, name chain.Name) (func() chain.Move, bool) {
+	i := slices.IndexFunc(c.baited, func(k card) bool { return k.name() == name })
+	if i < 0 {
+		return c.raceFor(member, name.Node)
+	}
+	move := c.baited[i].move
+	return func() chain.Move { return move }, true
 }

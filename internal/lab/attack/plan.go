@@ -10,7 +10,7 @@
 // A Plan and the constants fix who claims what (this file) and where it goes
 // wrong (places.go and nest.go). A campaign turns each block of one epoch's game
 // into the next moves, without sending any (campaign.go, timing.go and tricks.go),
-// and says what each seat must back to be asked for them (hand.go). A thin shell does
+// and says what each seat must back to be asked for them (hand.go and copy.go). A thin shell does
 // the rest (attacker.go, send.go and seats.go). The Stuffer fills blocks
 // and floods the API.
 package attack

@@ -85,15 +85,16 @@ func (s *seats) backOne(w way) {
 
 // answer passes pages and parts, which would only help the honest side.
 func (s *seats) answer(w way, q seatwire.Question) seatwire.Answer {
-	move, ok := s.play(w, q)
+	workOut, ok := s.play(w, q)
 	if !ok {
 		return nil
 	}
+	move := workOut()
 	s.record.Answer(chain.KeyOf(s.keys[w.signer].secret), move)
 	return chain.AppendMove(nil, move)
 }
 
-func (s *seats) play(w way, q seatwire.Question) (chain.Move, bool) {
+func (s *seats) play(w way, q seatwire.Question) (func() chain.Move, bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	c := s.playing()

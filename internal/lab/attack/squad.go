@@ -78,4 +78,10 @@ func (l *lie) member() int { return l.squad.claimants[l.index] }
 // playsLies reports whether the lie answers nodes that only other lies rival.
 func (l *lie) playsLies() bool { return l.nest != nil || l.squad.uses(SelfPlay) }
 
-func (l *lie) signer() signer { return signer{l.squad, l.member()} }
+// signer is who answers for the lie's nodes.
+func (l *lie) signer() signer {
+	if l.squad.copies() {
+		return signer{l.squad, inTurn(l.squad.carriers(), l.index)}
+	}
+	return signer{l.squad, l.member()}
+}

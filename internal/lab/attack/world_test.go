@@ -210,7 +210,7 @@ func (w *world) ask(c *campaign, client way) {
 			continue
 		}
 		w.inFlight[q.node] = true
-		w.sendSoon(chain.KeyOf(w.attacker.keys[client.signer].secret), m, func(chain.Reason) { delete(w.inFlight, q.node) })
+		w.sendSoon(chain.KeyOf(w.attacker.keys[client.signer].secret), m(), func(chain.Reason) { delete(w.inFlight, q.node) })
 	}
 }
 

@@ -151,9 +151,10 @@ func (c *checker) checkDeadline(e *epoch, withdrawals []settlement) {
 	budgets := c.constants.CensorshipBudget + c.constants.AbsenceBudget
 	promised := c.constants.Window + disputeBound(c.constants) + imposedTicks - min(imposedTicks, budgets)
 	// Only a drill's notes say when there was no leader, so only then can the seconds be judged.
-	if took := c.block(finish).Time - c.block(e.closed).Time; c.Note.Complete && took-lostMillis > c.blockMillis(promised) {
+	took, allowed := c.block(finish).Time-c.block(e.closed).Time, c.blockMillis(promised)+c.blockMillis(1)/2 // A block may be half a block late.
+	if c.Note.Complete && took-lostMillis > allowed {
 		c.report(Deadline, finish, "epoch %d waited %d ms from its close, of which the leader was hindered for %d; it was promised %d",
-			e.number, took, lostMillis, c.blockMillis(promised))
+			e.number, took, lostMillis, allowed)
 	}
 	deadline := e.closed + promised + lostBlocks
 	for number, s := range withdrawals {

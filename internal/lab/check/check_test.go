@@ -370,7 +370,7 @@ func stall(s *stage, blocks int) (heights []uint64) {
 func delay(s *stage, more time.Duration) {
 	s.play()
 	for _, b := range s.Blocks[4:] {
-		b.Time += at(deadline(s)).Add(more).Sub(at(s.height())).Milliseconds()
+		b.Time += at(deadline(s)).Add(time.Second + more).Sub(at(s.height())).Milliseconds()
 	}
 }
 

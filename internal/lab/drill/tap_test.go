@@ -111,7 +111,12 @@ func TestACensorStopsMovesUntilItsTicksAreSpentAndNothingElse(t *testing.T) {
 			tap.carry(tap.validator, tap.leader, backing, backing)
 			tap.carry(tap.leader, tap.validator, ask, ask)
 			tap.carry(tap.validator, tap.leader, page, round.arrives)
-			tap.locked(func() { tap.censorship.impose(&chain.Block{Header: chain.Header{Tick: round.tick}}, false) })
+			tap.locked(func() {
+				tap.censorship.impose(&chain.Block{Header: chain.Header{Tick: round.tick}}, false)
+				if tap.censorship.withheld == round.tick {
+					t.Errorf("after a block whose tick is %v, a move counts as waiting: %v", round.tick, tap.censorship.withheld)
+				}
+			})
 		}
 	}
 }
