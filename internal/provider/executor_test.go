@@ -2,7 +2,9 @@ package provider
 
 import (
 	"bytes"
+	"debug/elf"
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/api"
@@ -30,15 +32,15 @@ type world struct {
 
 func newWorld(t *testing.T) *world { return newWorldOf(t, guest.ELF()) }
 
-func newWorldOf(t *testing.T, elf []byte) *world {
+func newWorldOf(t *testing.T, program []byte) *world {
 	c := chain.Reference()
 	c.TraceBits, c.EpochBlocks, c.Window, c.TicksPerMove, c.CensorshipBudget, c.AbsenceBudget = 16, 2, 12, 1, 1, 1
 	w := &world{T: t, genesis: &genesis.Genesis{
-		Constants: c, Guest: elf, Seats: []genesis.Seat{{Account: 2, Stake: 3 * c.Bond}},
-		Accounts: []genesis.Account{{Key: alice, Ledger: 100, Kestrel: 100}, {Key: bob, Ledger: 100}, {Key: seated}},
+		Constants: c, Guest: program, Seats: []genesis.Seat{{Account: 2, Stake: 3 * c.Bond}},
+		Accounts: []genesis.Account{{Key: alice, Ledger: 1000, Kestrel: 100}, {Key: bob, Ledger: 100}, {Key: seated}},
 	}}
 	var err error
-	w.start, w.genesis.Program, err = machine.Genesis(elf, w.genesis.Balances())
+	w.start, w.genesis.Program, err = machine.Genesis(program, w.genesis.Balances())
 	w.must(err)
 	w.genesis.Start = w.start.Root()
 	w.must(w.genesis.Finalize())
@@ -263,5 +265,29 @@ func TestDoubtsAGameOnceALieCouldWin(t *testing.T) {
 		if err := got.doubt(c.now, stall); !errors.Is(err, c.want) || got.truthLeads() != c.leads {
 			t.Errorf("with %s it has %+v, and its doubt is %v", name, got, err)
 		}
+	}
+}
+
+func TestOneThatStartsBetweenTwoPagesRaisesNoFalseAlarm(t *testing.T) {
+	w := newWorld(t)
+	first := w.block(alice, chain.Deposit{To: alice, Amount: 1})
+	w.block(alice, slices.Concat([]chain.Move{selling(1)}, slices.Repeat([]chain.Move{selling(500)}, abi.PageRecords))...)
+	e := w.executor(first, w.start)
+	w.must(w.feed(e, w.blocks[1:]...))
+	w.claim(e.closed.end.Root())
+	w.confirm()
+	page, path := e.closed.end.Page(0)
+	b := w.block(alice, chain.PayPage{Epoch: 1, Page: &page, Path: path})
+	if late := w.executor(b, w.start); b.Outcome.Standing.Stage != chain.Paying || late.shortfall() != nil {
+		t.Errorf("while %s it says %v", b.Outcome.Standing.Stage, late.shortfall())
+	}
+}
+
+func TestGivesNoVerdictThatAStoppedGuestLeftFromAnOlderEpoch(t *testing.T) {
+	w := newWorldOf(t, machine.BuildELF(0x10000, machine.ELFSegment{Address: 0x10000, Flags: elf.PF_R | elf.PF_X, Bytes: make([]byte, 4)}))
+	old := w.start.Clone()
+	old.Write(abi.Verdicts, []byte{abi.Accepted})
+	if e := w.executor(w.block(alice, selling(1)), old); !e.stopped || !bytes.Equal(e.open.verdicts, []byte{0}) {
+		t.Errorf("stopped is %t, and the verdicts are %v", e.stopped, e.open.verdicts)
 	}
 }
