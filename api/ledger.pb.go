@@ -444,6 +444,8 @@ type StatusResponse struct {
 	// The newest epoch whose end state a majority of the replicas has stored, or
 	// 0. The open epoch cannot close while it is more than two ahead of this.
 	RecordedEpoch uint64 `protobuf:"varint,16,opt,name=recorded_epoch,json=recordedEpoch,proto3" json:"recorded_epoch,omitempty"`
+	// What a payment must add to open the next account. It rises past 5 million accounts.
+	AccountPrice  uint64 `protobuf:"varint,20,opt,name=account_price,json=accountPrice,proto3" json:"account_price,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -586,6 +588,13 @@ func (x *StatusResponse) GetProgram() *Program {
 func (x *StatusResponse) GetRecordedEpoch() uint64 {
 	if x != nil {
 		return x.RecordedEpoch
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetAccountPrice() uint64 {
+	if x != nil {
+		return x.AccountPrice
 	}
 	return 0
 }
@@ -3125,7 +3134,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\"\n" +
 	"\rblock_time_ms\x18\x03 \x01(\x04R\vblockTimeMs\x12\x12\n" +
 	"\x04rest\x18\x04 \x01(\rR\x04rest\"\x0f\n" +
-	"\rStatusRequest\"\x91\x04\n" +
+	"\rStatusRequest\"\xb6\x04\n" +
 	"\x0eStatusResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\tR\x04head\x12.\n" +
@@ -3144,7 +3153,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05burnt\x18\r \x01(\x04R\x05burnt\x12#\n" +
 	"\runpaid_epochs\x18\x0e \x03(\x04R\funpaidEpochs\x12-\n" +
 	"\aprogram\x18\x0f \x01(\v2\x13.kestrel.v1.ProgramR\aprogram\x12%\n" +
-	"\x0erecorded_epoch\x18\x10 \x01(\x04R\rrecordedEpoch\">\n" +
+	"\x0erecorded_epoch\x18\x10 \x01(\x04R\rrecordedEpoch\x12#\n" +
+	"\raccount_price\x18\x14 \x01(\x04R\faccountPrice\">\n" +
 	"\aProgram\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\x04R\x05entry\x12\x1d\n" +
 	"\n" +

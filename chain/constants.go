@@ -124,6 +124,21 @@ func (c Constants) PlacesReserve() uint64 {
 	return min(c.BlockReserve()/abi.BasicAllowance, c.EpochMessages()/2/c.EpochBlocks)
 }
 
+// Accounts are never closed, so whoever filled their table would shut everyone else out for
+// good. Past cheapAccounts the price rises in a straight line, to dearestAccount times the fee.
+// At the reference constants the rising part alone costs $103 million.
+const (
+	cheapAccounts  = 5_000_000
+	dearestAccount = 60
+)
+
+// AccountPrice is the fee for opening an account when there are so many already.
+func (c Constants) AccountPrice(accounts int) uint64 {
+	const dear = abi.MaxAccounts - cheapAccounts
+	rank := uint64(min(max(accounts+1-cheapAccounts, 0), dear))
+	return c.AccountFee + c.AccountFee*(dearestAccount-1)*rank/dear
+}
+
 // Bounds are what follows from the constants. docs/protocol.md argues each.
 type Bounds struct {
 	PathMoves uint64 `json:"path_moves"` // honest moves on one path

@@ -123,3 +123,19 @@ func TestADurationWithoutAUnitIsInSeconds(t *testing.T) {
 		t.Error("a word was read as a duration")
 	}
 }
+
+func TestFillingTheTableOfAccountsCostsAHundredMillionDollars(t *testing.T) {
+	c := chain.Reference()
+	for accounts, want := range map[int]uint64{0: 1_00, 4_999_999: 1_00, 5_000_573: 1_00, 5_000_574: 1_01, 6_694_303: 30_50, 1<<23 - 2: 59_99, 1<<23 - 1: 60_00} {
+		if got := c.AccountPrice(accounts); got != want {
+			t.Errorf("with %d accounts the next costs %d, want %d", accounts, got, want)
+		}
+	}
+	var total uint64
+	for accounts := 3_000_000; accounts < 1<<23; accounts++ {
+		total += c.AccountPrice(accounts)
+	}
+	if total/1e8 != 105 {
+		t.Errorf("filling the table costs %d cents", total)
+	}
+}

@@ -15,8 +15,10 @@ func ReadMove(r *wire.Reader) Move { return readMove(r) }
 // Size is the length of m's encoding, which is what it takes of the game lane.
 func Size(m Move) int {
 	switch m := m.(type) {
-	case Pay, Deposit, Transfer:
+	case Deposit, Transfer:
 		return 1 + 32 + 8
+	case Pay:
+		return 1 + 32 + 8 + 8
 	case Withdraw:
 		return 1 + 32 + 8 + 4 + quoteSize*len(m.Quotes)
 	case Claim:
@@ -61,7 +63,7 @@ func writeMove(m Move, w *wire.Writer) {
 func readMove(r *wire.Reader) Move {
 	switch Kind(r.U8()) {
 	case KindPay:
-		return Pay{r.B32(), r.U64()}
+		return Pay{r.B32(), r.U64(), r.U64()}
 	case KindStake:
 		return Stake{r.U64()}
 	case KindUnstake:
@@ -92,11 +94,11 @@ func readMove(r *wire.Reader) Move {
 	return nil
 }
 
-func (m Pay) write(w *wire.Writer)      { w.B32(m.To); w.U64(m.Amount) }
+func (m Pay) write(w *wire.Writer)      { w.B32(m.To); w.U64(m.Amount); w.U64(m.MaxAccountFee) }
 func (m Stake) write(w *wire.Writer)    { w.U64(m.Amount) }
 func (m Unstake) write(w *wire.Writer)  { w.U64(m.Amount) }
-func (m Deposit) write(w *wire.Writer)  { Pay(m).write(w) }
-func (m Transfer) write(w *wire.Writer) { Pay(m).write(w) }
+func (m Deposit) write(w *wire.Writer)  { w.B32(m.To); w.U64(m.Amount) }
+func (m Transfer) write(w *wire.Writer) { w.B32(m.To); w.U64(m.Amount) }
 func (m Call) write(w *wire.Writer)     { w.U32(m.Allowance); w.U64(m.Argument); w.U64(m.Seed) }
 func (m Split) write(w *wire.Writer)    { m.Node.Write(w); wire.WriteList(w, m.Spans, writeSpan) }
 func (m Prove) write(w *wire.Writer)    { m.Node.Write(w); w.Bytes(m.Witness) }

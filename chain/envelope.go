@@ -134,20 +134,23 @@ type Entry struct {
 }
 
 // ID names the entry by its sender, its expiry, its salt and what it asks for. It
-// leaves out what the sender would pay to be served: the tip, and the quotes for a fast
-// exit. The ledger applies an id once, so a sender that keeps the expiry and the salt
-// may sign again with other prices at any time, and cannot be made to pay twice.
+// leaves out what the sender would pay to be served: the tip, the quotes for a fast
+// exit, and the limit on an account's price. The ledger applies an id once, so a sender
+// that keeps the expiry and the salt may sign again with other prices at any time, and
+// cannot be made to pay twice.
 func (e Entry) ID(chain ID) MoveID {
 	w := make(wire.Writer, 0, 256)
 	w.B32(chain)
 	w.B32(e.Sender)
 	w.U64(e.Expiry)
 	w.U64(e.Salt)
-	if m, ok := e.Move.(Withdraw); ok {
-		w.U8(uint8(KindWithdraw))
-		w.B32(m.To)
-		w.U64(m.Amount)
-	} else {
+	switch kind := e.Move.Kind(); kind {
+	case KindPay, KindWithdraw:
+		to, amount := Money(e.Move)
+		w.U8(uint8(kind))
+		w.B32(to)
+		w.U64(amount)
+	default:
 		writeMove(e.Move, &w)
 	}
 	return sha256.Sum256(w)

@@ -65,6 +65,9 @@ func (k Kind) Message() bool { return k >= KindDeposit && k <= KindCall }
 type Pay struct {
 	To     Key
 	Amount uint64
+	// MaxAccountFee is the most that the sender will pay to open that account. Like a
+	// tip it is signed, but is no part of the move's id, so it is safe to raise.
+	MaxAccountFee uint64
 }
 
 // Stake moves ledger money into the sender's seat, taking a seat if need be.

@@ -41,6 +41,7 @@ const (
 	StaleQuote
 	ProviderDry
 	Uncovered
+	AccountTooDear
 )
 
 type reasonText struct{ name, meaning string }
@@ -75,6 +76,7 @@ var reasons = []reasonText{
 	StaleQuote:     {"stale_quote", "the quote has expired, or names no recent block of this chain"},
 	ProviderDry:    {"provider_dry", "the provider no longer has the money to pay that price"},
 	Uncovered:      {"uncovered", "the sender may have spent the balance in Kestrel that the quote counts on"},
+	AccountTooDear: {"account_too_dear", "opening the recipient's account costs more than the payment allows; send it again with a higher limit"},
 }
 
 func (r Reason) text() reasonText {

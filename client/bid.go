@@ -65,12 +65,12 @@ func (c *Client) SendOrderWith(
 			stop()
 			outbid <- found
 		}()
-		receipt, err := deliver(waiting, o.Sign(secret, tip))
+		receipt, err := deliver(waiting, a.order.Sign(secret, tip))
 		stop()
 		_, refused := errors.AsType[chain.Reason](err)
 		switch found := <-outbid; {
 		case refused && tip != first:
-			return deliver(ctx, o.Sign(secret, first)) // The ledger keeps the earlier bid when it refuses a later one.
+			return deliver(ctx, a.order.Sign(secret, first)) // The ledger keeps the earlier bid when it refuses a later one.
 		case err == nil || refused || !found:
 			return receipt, err
 		}
@@ -85,7 +85,17 @@ func (c *Client) Bid(ctx context.Context, secret ed25519.PrivateKey, o Order) (c
 	if err != nil {
 		return chain.Envelope{}, err
 	}
-	return o.Sign(secret, a.tip), nil
+	return a.order.Sign(secret, a.tip), nil
+}
+
+// LimitAccountFee gives a payment that names no MaxAccountFee a quarter more than the
+// present price of an account, which may rise while it waits. It returns any other move as it is.
+func LimitAccountFee(move chain.Move, price uint64) chain.Move {
+	if pay, ok := move.(chain.Pay); ok && pay.MaxAccountFee == 0 {
+		pay.MaxAccountFee = price + price/4
+		return pay
+	}
+	return move
 }
 
 // auction is one order's bidding for a place in a block.
@@ -106,6 +116,7 @@ func (c *Client) openAuction(ctx context.Context, secret ed25519.PrivateKey, o O
 	if err != nil {
 		return nil, err
 	}
+	o.Move = LimitAccountFee(o.Move, status.AccountPrice)
 	a := &auction{client: c, constants: status.Constants.Chain(), order: o}
 	a.tip, err = a.currentTip(ctx)
 	return a, err
@@ -165,10 +176,10 @@ func chooseTip(c chain.Constants, rates *api.RatesResponse, sender *api.Account,
 func mostCost(c chain.Constants, move chain.Move) uint64 {
 	fee := c.MoveFee * chain.Units(move)
 	_, amount := chain.Money(move)
-	switch move.Kind() {
-	case chain.KindPay:
-		return max(amount+fee+c.AccountFee, amount)
-	case chain.KindDeposit, chain.KindStake:
+	switch m := move.(type) {
+	case chain.Pay:
+		return max(amount+fee+m.MaxAccountFee, amount, m.MaxAccountFee)
+	case chain.Deposit, chain.Stake:
 		return max(amount+fee, amount)
 	}
 	return fee

@@ -70,7 +70,7 @@ type moveJSON struct {
 	Seed      *uint64    `json:"seed,omitempty,string"`
 }
 
-// MarshalJSON implements json.Marshaler. It leaves out the price of a fast exit, as the id does.
+// MarshalJSON implements json.Marshaler. It leaves out the price of a fast exit or of an account, as the id does.
 func (o Order) MarshalJSON() ([]byte, error) {
 	to, amount := chain.Money(o.Move)
 	var move moveJSON

@@ -72,7 +72,7 @@ func (v *vectors) secret() ed25519.PrivateKey {
 func (v *vectors) move(turn int, to chain.Key, amount uint64) (chain.Move, object) {
 	call := chain.Call{Allowance: uint32(v.pick(1, 1<<20, 1<<20+1, 1<<26, math.MaxUint32)), Argument: amount, Seed: v.random.Uint64()}
 	moves := []chain.Move{
-		chain.Pay{To: to, Amount: amount}, chain.Deposit{To: to, Amount: amount}, chain.Transfer{To: to, Amount: amount},
+		chain.Pay{To: to, Amount: amount, MaxAccountFee: 1_00}, chain.Deposit{To: to, Amount: amount}, chain.Transfer{To: to, Amount: amount},
 		chain.Withdraw{To: to, Amount: amount},
 		chain.Stake{Amount: amount}, chain.Unstake{Amount: amount}, call,
 	}
@@ -83,6 +83,9 @@ func (v *vectors) move(turn int, to chain.Key, amount uint64) (chain.Move, objec
 	}
 	if move.Kind() == chain.KindCall {
 		o = object{"kind": "call", "allowance": big(uint64(call.Allowance)), "argument": big(amount), "seed": big(call.Seed)}
+	}
+	if pay, ok := move.(chain.Pay); ok {
+		o["maxAccountFee"] = big(pay.MaxAccountFee)
 	}
 	return move, o
 }
@@ -161,7 +164,7 @@ func (v *vectors) bids() {
 		maxTip, outbid := v.pick(0, 100, 100, 100, 1e6), int(v.pick(0, 1, 2, 3, 5, 30))
 		tip := chooseTip(c, rates, sender, move, maxTip, outbid)
 		v.add("bid", object{
-			"constants": object{"moveFee": big(c.MoveFee), "accountFee": big(c.AccountFee)},
+			"constants": object{"moveFee": big(c.MoveFee)},
 			"rates":     object{"slot": big(rates.Slot), "callUnit": big(rates.CallUnit)},
 			"sender":    object{"balance": big(sender.Balance), "freeWithdrawal": sender.FreeWithdrawal},
 			"move":      described, "maxTip": big(maxTip), "outbid": outbid, "tip": big(tip),

@@ -39,7 +39,7 @@ type constantFlags struct {
 
 	Bond       uint64 `type:"dollars" default:"100000.00" help:"The bond in force, in dollars."`
 	MoveFee    uint64 `type:"dollars" default:"0.01" help:"The fee for a user's move, in dollars."`
-	AccountFee uint64 `type:"dollars" default:"1.00" help:"The fee for opening an account, in dollars."`
+	AccountFee uint64 `type:"dollars" default:"1.00" help:"The fee for opening one of the first 5 million accounts, in dollars."`
 
 	MoveLifetime uint64 `default:"1000" help:"How many blocks ahead an expiry may lie."`
 }

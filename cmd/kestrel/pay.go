@@ -7,8 +7,9 @@ import (
 )
 
 type payCmd struct {
-	To     chain.Key `arg:"" help:"The recipient's address."`
-	Amount uint64    `arg:"" type:"amount" help:"In dollars, such as 25.00."`
+	To            chain.Key `arg:"" help:"The recipient's address."`
+	Amount        uint64    `arg:"" type:"amount" help:"In dollars, such as 25.00."`
+	MaxAccountFee uint64    `type:"amount" placeholder:"DOLLARS" help:"The most to pay for opening the recipient's account. By default, a quarter more than the present price."`
 	signFlags
 }
 
@@ -17,5 +18,5 @@ func (c *payCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return w.Send(ctx, chain.Pay{To: c.To, Amount: c.Amount})
+	return w.Send(ctx, chain.Pay{To: c.To, Amount: c.Amount, MaxAccountFee: c.MaxAccountFee})
 }

@@ -19,6 +19,7 @@ func TestAUserDepositsWithdrawsAndIsPaid(t *testing.T) {
 	term.fail("cp alice.key open.key; chmod 644 open.key; kestrel withdraw 1 --key open.key", "chmod 600")
 	term.fail("kestrel balance "+alice, "has no account")
 
+	term.fail("kestrel pay "+alice+" 10 --max-account-fee 0.99", "account_too_dear", "--max-account-fee")
 	term.run("kestrel pay "+alice+" 10", "Saved in block")
 	term.env = append(term.env, "KESTREL_KEY=alice.key")
 	term.fail("kestrel deposit 10 --json", `"reason":"no_funds"`, "does not cover")

@@ -35,7 +35,7 @@ func TestAnIsolatedLeaderSaysNothingStale(t *testing.T) {
 
 	// By the old leader's state, both of these would be refused.
 	majority := c.dial(followers...)
-	_, err := majority.Deliver(c.ctx, c.sign(1, chain.Pay{To: account(stranger), Amount: 10}))
+	_, err := majority.Deliver(c.ctx, c.sign(1, chain.Pay{To: account(stranger), Amount: 10, MaxAccountFee: 100}))
 	must(t, err)
 	_, err = majority.Deliver(c.ctx, c.sign(1, chain.Pay{To: account(2), Amount: 10}))
 	must(t, err)

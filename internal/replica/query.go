@@ -77,7 +77,7 @@ func (r *Replica) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 			answer.Head, answer.Time = l.Head().Hash().String(), timestamppb.New(time.UnixMilli(l.Head().Time))
 		}
 		answer.OpenEpoch, answer.ConfirmedEpoch, answer.Accounts = l.OpenEpoch(), l.ConfirmedEpoch(), uint32(l.Accounts())
-		answer.RecordedEpoch = l.RecordedEpoch()
+		answer.RecordedEpoch, answer.AccountPrice = l.RecordedEpoch(), r.constants.AccountPrice(l.Accounts())
 		totals := l.Totals()
 		answer.Escrow, answer.Fees, answer.Burnt = totals.Escrow, totals.Fees, totals.Burnt
 		for n := uint64(1); n <= l.ConfirmedEpoch(); n++ {

@@ -33,6 +33,11 @@ export function chooseTip({ constants: c, rates, sender }: Market, move: Move, m
   return min(going << BigInt(Math.min(outbid, 16)), most);
 }
 
+/** Gives a payment that names no `maxAccountFee` a quarter more than the present price of an account, which may rise while it waits. */
+export function limitAccountFee(move: Move, price: bigint): Move {
+  return move.kind === 'pay' && !move.maxAccountFee ? { ...move, maxAccountFee: price + price / 4n } : move;
+}
+
 /** Says how long a bid waits before it is reconsidered. No tip has a call's steps released sooner. */
 export function rebidMs(c: Constants, move: Move): number {
   const untilReleased = move.kind === 'call' ? move.allowance / max(stepsPerBlock(c), 1n) : 0n;
@@ -42,7 +47,7 @@ export function rebidMs(c: Constants, move: Move): number {
 // mostCost is the most that a move takes from its sender's ledger balance, besides its tip.
 function mostCost(c: Constants, move: Move, units: bigint): bigint {
   const fee = c.moveFee * units;
-  if (move.kind === 'pay') return move.amount + fee + c.accountFee;
+  if (move.kind === 'pay') return move.amount + fee + (move.maxAccountFee ?? 0n);
   return move.kind === 'deposit' || move.kind === 'stake' ? move.amount + fee : fee;
 }
 

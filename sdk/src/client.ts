@@ -1,7 +1,7 @@
 import type { Client as Rpc } from '@connectrpc/connect';
 import { bytesToHex, randomBytes } from '@noble/hashes/utils.js';
 
-import { chooseTip, DEFAULT_MAX_TIP, rebidMs } from './bid.js';
+import { chooseTip, DEFAULT_MAX_TIP, limitAccountFee, rebidMs } from './bid.js';
 import { dial, Failover, pause, type CallOptions } from './failover.js';
 import { Selling, WORTH_ANOTHER_TRY, type Known, type Terms } from './fast.js';
 import { Ledger, Stage, type Constants, type MessageID, type Receipt, type StatusResponse, type Withdrawal } from './gen/ledger_pb.js';
@@ -136,7 +136,9 @@ export class Client {
    * the ledger refuses it. It is safe to call again at any time, and however often.
    */
   async sendOrder(key: Key, order: Order, options: SendOptions = {}): Promise<Saved> {
-    const constants = (await this.ledger.status({}, options)).constants!;
+    const status = await this.ledger.status({}, options);
+    const constants = status.constants!;
+    order = new Order({ ...order, move: limitAccountFee(order.move, status.accountPrice) });
     const bid = (tip: bigint, signal = options.signal) => {
       const signed = order.sign(key, tip);
       options.onBid?.(tip);

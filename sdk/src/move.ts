@@ -11,8 +11,8 @@ import { encodeQuote } from './quote.js';
 
 /** A user's move. `to` is an address, and money is in cents. */
 export type Move =
-  /** Moves money on the ledger, and opens the recipient's account if it has none. */
-  | { kind: 'pay'; to: string; amount: bigint }
+  /** Moves money on the ledger, and opens the recipient's account if it has none and that costs at most `maxAccountFee`. */
+  | { kind: 'pay'; to: string; amount: bigint; maxAccountFee?: bigint }
   /** Moves ledger money into Kestrel. */
   | { kind: 'deposit'; to: string; amount: bigint }
   /** Moves money within Kestrel. */
@@ -79,7 +79,8 @@ export class Order implements OrderFields {
 
   toJSON() {
     const { id, chain, sender, expiry, salt } = this;
-    const move = Object.fromEntries(Object.entries(this.move).map(([name, value]) => [name, String(value)]));
+    const asked = Object.entries(this.move).filter(([name]) => name !== 'maxAccountFee');
+    const move = Object.fromEntries(asked.map(([name, value]) => [name, String(value)]));
     return { format: ORDER_FORMAT, id, chain, sender, expiry: String(expiry), salt: String(salt), move };
   }
 
@@ -87,7 +88,8 @@ export class Order implements OrderFields {
   sign(key: Key, tip: bigint, quotes: Quote[] = []): Signed {
     if (key.address !== this.sender) throw new Error(`the order is from ${this.sender}, and the key is that of ${key.address}`);
     const price = this.move.kind === 'withdraw' ? [uint(4, BigInt(quotes.length)), ...quotes.map(encodeQuote)] : [];
-    const body = concatBytes(this.#head(), uint(8, tip), uint(4, 1n), this.#asked(), ...price);
+    const limit = this.move.kind === 'pay' ? [uint(8, this.move.maxAccountFee ?? 0n)] : [];
+    const body = concatBytes(this.#head(), uint(8, tip), uint(4, 1n), this.#asked(), ...limit, ...price);
     const signature = key.sign(concatBytes(utf8ToBytes('kestrel envelope\0'), sha256(body)));
     return { order: this, tip, envelope: concatBytes(body, signature) };
   }

@@ -62,6 +62,7 @@ async function passHeight(height) {
 
 async function newUser(inKestrel) {
   const key = Key.generate();
+  await assert.rejects(client.send(treasury, { ...pay(key, 1_00n), maxAccountFee: 99n }), { reason: 'account_too_dear' });
   await client.send(treasury, pay(key, 1_00n));
   await client.send(treasury, { kind: 'deposit', to: key.address, amount: inKestrel });
   return key;

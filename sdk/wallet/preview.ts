@@ -1,6 +1,6 @@
 // What a move would cost and do, and why it should not be signed. Nothing here calls the network or touches the page.
 
-import { chooseTip, formatDollars as dollars } from '../src/index.js';
+import { chooseTip, formatDollars as dollars, limitAccountFee } from '../src/index.js';
 import type { Account, BalanceResponse, Constants, Epoch, Game, RatesResponse, StatusResponse } from '../src/index.js';
 import { sameMove, type Entry, type Payment } from './store.js';
 import { duration } from './words.js';
@@ -38,13 +38,14 @@ export interface Preview {
 /** A fast withdrawal's fee and tip come out of its price, so it takes nothing from the ledger balance. */
 export function preview(move: Payment, known: Known, fast = false): Preview {
   if (fast) return { fee: 0n, tip: 0n, problem: problem(move, known, 0n), warnings: warnings(move, known), notes: [] };
-  const { constants, rates, account } = known.standing;
-  const tip = chooseTip({ constants, rates, sender: account }, move, known.maxTip);
+  const { status, constants, rates, account } = known.standing;
+  const tip = chooseTip({ constants, rates, sender: account }, limitAccountFee(move, status.accountPrice), known.maxTip);
   const opens = move.kind === 'pay' && !known.recipientExists;
   const free = move.kind === 'withdraw' && tip === 0n && account?.freeWithdrawal;
-  const fee = free ? 0n : constants.moveFee + (opens ? constants.accountFee : 0n);
+  const fee = free ? 0n : constants.moveFee + (opens ? status.accountPrice : 0n);
   const notes = [
-    opens && `Nobody has paid this address before, so the fee includes ${dollars(constants.accountFee)} to open its account.`,
+    opens && `Nobody has paid this address before, so the fee includes ${dollars(status.accountPrice)} to open its account.`,
+    opens && status.accountPrice > constants.accountFee && 'That price rises with each new account. You will pay at most a quarter more.',
     tip > 0n && `Blocks are crowded. If others outbid it, the tip may rise as far as your limit of ${dollars(known.maxTip)}.`,
     tip < rates.slot &&
       `Blocks are crowded, and the going tip of ${dollars(rates.slot)} is more than your limit or your ledger balance allows. ` +

@@ -66,7 +66,7 @@ func TestSeatsAndNewAccountsMoveLedgerMoney(t *testing.T) {
 	s := newStage(t)
 	s.block(
 		s.sign(liar, chain.Unstake{Amount: 6}), // leaves less than a bond, so it all returns
-		s.sign(alice, chain.Pay{To: key(newcomer), Amount: 3 * bond}),
+		s.sign(alice, chain.Pay{To: key(newcomer), Amount: 3 * bond, MaxAccountFee: 100}),
 		s.sign(newcomer, chain.Stake{Amount: 2 * bond}),
 		s.sign(newcomer, chain.Unstake{Amount: bond}),
 	)

@@ -102,7 +102,7 @@ func (c *checker) mostCost(e chain.Entry) uint64 {
 	cost := saturatingSum(c.constants.MoveFee*chain.Units(e.Move), e.Tip)
 	switch m := e.Move.(type) {
 	case chain.Pay:
-		return saturatingSum(saturatingSum(cost, m.Amount), c.constants.AccountFee)
+		return saturatingSum(saturatingSum(cost, m.Amount), m.MaxAccountFee)
 	case chain.Deposit, chain.Stake:
 		_, amount := chain.Money(m)
 		return saturatingSum(cost, amount)

@@ -374,7 +374,8 @@ func (w *twins) drawEntry() chain.Entry {
 	withdrawal := chain.Withdraw{To: to, Amount: amount}
 	quoted := chain.Withdraw{To: to, Amount: amount, Quotes: w.drawQuotes(sender, amount)}
 	e := w.entry(sender, pick[chain.Move](w,
-		chain.Pay{To: to, Amount: amount}, chain.Stake{Amount: amount}, chain.Unstake{Amount: w.near(1, free, free-m.Bond, 1)},
+		chain.Pay{To: to, Amount: amount, MaxAccountFee: w.near(m.AccountFee, 2*m.AccountFee)},
+		chain.Stake{Amount: amount}, chain.Unstake{Amount: w.near(1, free, free-m.Bond, 1)},
 		chain.Deposit{To: to, Amount: w.near(1, 7)}, chain.Transfer{To: to, Amount: amount}, withdrawal, quoted, w.drawWithdrawal(sender), w.drawWithdrawal(sender),
 		chain.Call{Allowance: uint32(allowance), Argument: amount, Seed: w.salt}, claim, claim, page, page, page))
 	if w.random.IntN(4) == 0 {

@@ -48,16 +48,19 @@ var noAmount = broke(IllegalMove, "its amount is 0")
 
 func (m *model) pay(from chain.Account, move chain.Pay, fee uint64) *breach {
 	to, exists := m.accounts[move.To]
+	var price uint64
 	if !exists {
-		to, fee = chain.Account(len(m.balances)), fee+m.AccountFee
+		to, price = chain.Account(len(m.balances)), m.priceOfAccount(uint64(len(m.balances))+1)
 	}
 	switch {
 	case move.Amount == 0:
 		return noAmount
 	case to >= abi.MaxAccounts:
 		return broke(Overfull, "it opens an account that the guest cannot hold")
+	case price > move.MaxAccountFee:
+		return broke(IllegalMove, "the account costs %d, and it will pay only %d", price, move.MaxAccountFee)
 	}
-	if b := m.charge(from, fee, move.Amount); b != nil {
+	if b := m.charge(from, fee+price, move.Amount); b != nil {
 		return b
 	}
 	if !exists {
@@ -65,6 +68,14 @@ func (m *model) pay(from chain.Account, move chain.Pay, fee uint64) *breach {
 	}
 	m.balances[to] += move.Amount
 	return nil
+}
+
+// priceOfAccount is what the n'th account costs, counting from 1.
+func (m *model) priceOfAccount(n uint64) uint64 {
+	if n <= 5_000_000 {
+		return m.AccountFee
+	}
+	return m.AccountFee + 59*m.AccountFee*(n-5_000_000)/(1<<23-5_000_000)
 }
 
 func (m *model) stake(sender chain.Key, amount, fee uint64) *breach {

@@ -33,7 +33,7 @@ func TestAMistakeNamesItsLine(t *testing.T) {
 		{"seed = -1 #!", "whole number"},
 		{"seed = 1\naccounts = 1.5 #!", "whole number"},
 		{"seed = 1\naccounts = 'many' #!", "whole number"},
-		{"seed = 1\naccounts = 5e6 #!", "accounts"},
+		{"seed = 1\naccounts = 9e6 #!", "accounts"},
 		{"epochs = 1\ntrace_steps = [1, 2] #!", "2 entries"},
 		{"[load]\nzipf = 1\namount = 'huge' #!", `unknown value "huge"`},
 		{"[load]\nzipf = nan #!", "number"},
@@ -59,7 +59,7 @@ func TestAMistakeNamesItsLine(t *testing.T) {
 		{"epochs = 1\n[[flood]]\nhow = 'slow'\nepoch = 2 #!", "from 1 to 1"},
 		{"[load]\ntip = 1\nfast_share = 2 #!", "between 0 and 1"},
 		{"providers.count = 1\n[[fault]]\naction = 'wipe'\nwho = ['provider2'] #!", "no provider2"},
-		{"accounts = 4e6\n[stuffing]\naccounts = 5e5 #!", "room for only"},
+		{"accounts = 8e6\n[stuffing]\naccounts = 5e5 #!", "room for only"},
 		{"[expect.at_most]\nwait_max = 1\nwait_min = 1 #!", "unknown key"},
 	} {
 		line := strings.Count(c.text[:strings.Index(c.text, "#!")], "\n") + 1

@@ -207,7 +207,7 @@ func TestAMoveThatCostsNothingMayWaitBesideOneThatCostsEverything(t *testing.T) 
 	c.MoveFee = 0
 	m := newMarket(t, c, 0)
 	m.bid("everything", 1, 0, chain.Pay{To: userKey(0), Amount: 1e6})
-	m.bid("nothing", 1, 0, chain.Transfer(pay))
+	m.bid("nothing", 1, 0, chain.Transfer{To: pay.To, Amount: 1})
 	m.expect("everything", "nothing")
 }
 
@@ -245,7 +245,7 @@ func TestATransferGetsTheSlotOfAFreeWithdrawalThatFails(t *testing.T) {
 	m.bid("second", 1, 0, exit)
 	m.expect("second", "another's") // so the first is no longer free
 	m.bid("everything", 1, 1, chain.Pay{To: userKey(0), Amount: 1e6 - 2})
-	m.bid("transfer", 3, 0, chain.Transfer(pay))
+	m.bid("transfer", 3, 0, chain.Transfer{To: pay.To, Amount: 1})
 	m.expect("everything", "first no_funds", "transfer")
 }
 

@@ -25,7 +25,7 @@ func TestTheUsersLaneAnswersAsAPlainListWould(t *testing.T) {
 		for range 12 {
 			for range random.Uint64N(2 * c.BlockMoves) {
 				call := chain.Call{Allowance: uint32(abi.BasicAllowance + random.Uint64N(c.BlockSteps-abi.BasicAllowance+1))}
-				move := []chain.Move{exit, pay, chain.Transfer(pay), call, call, exit}[random.IntN(kinds)]
+				move := []chain.Move{exit, pay, chain.Transfer{To: pay.To, Amount: 1}, call, call, exit}[random.IntN(kinds)]
 				e := m.entry(random.IntN(1+random.IntN(40)), random.Uint64N(tips)*random.Uint64N(2), move)
 				if m.pool.Add(m.ledger, e, fmt.Sprint(e.Salt)) == chain.OK {
 					twin.add(e)

@@ -210,7 +210,7 @@ func TestTheAccountThatHasGoneLongestWithoutAFreeWithdrawalGoesFirstAndIsEvicted
 	c.EpochBlocks = 1
 	m := newMarket(t, c, maxFree+1)
 	m.bid("first", 1, 0, exit)
-	m.bid("open an account", 2, 0, chain.Pay{To: userKey(1e6), Amount: 1})
+	m.bid("open an account", 2, 0, chain.Pay{To: userKey(1e6), Amount: 1, MaxAccountFee: 100})
 	m.expect("first", "open an account")
 	m.bid("second", 1, 0, exit)
 	for i := range maxFree - 1 {
@@ -227,7 +227,7 @@ func TestANewAccountDoesNotJumpTheFreeQueue(t *testing.T) {
 	m := newMarket(t, c, 2)
 	m.bid("message", 1, 0, exit)
 	m.expect("message")
-	m.bid("open an account", 2, 0, chain.Pay{To: userKey(1e6), Amount: 1})
+	m.bid("open an account", 2, 0, chain.Pay{To: userKey(1e6), Amount: 1, MaxAccountFee: 100})
 	m.expect("open an account")
 	m.bid("new", 1e6, 0, exit)
 	m.bid("old", firstPauper, 0, exit)

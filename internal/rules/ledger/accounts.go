@@ -164,6 +164,7 @@ func (d *Draft) setBalance(a chain.Account, balance uint64) {
 
 func checkPay(v view, t *terms, m chain.Pay) chain.Reason {
 	_, exists := v.Account(m.To)
+	price := v.Constants().AccountPrice(v.Accounts())
 	switch {
 	case m.Amount == 0:
 		return chain.Malformed
@@ -171,8 +172,10 @@ func checkPay(v view, t *terms, m chain.Pay) chain.Reason {
 		return chain.UnsafeKey
 	case !exists && v.Accounts() == abi.MaxAccounts:
 		return chain.AccountsFull
+	case !exists && price > m.MaxAccountFee:
+		return chain.AccountTooDear
 	case !exists:
-		t.fee += v.Constants().AccountFee
+		t.fee += price
 	}
 	t.amount = m.Amount
 	return chain.OK

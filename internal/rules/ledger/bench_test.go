@@ -45,13 +45,13 @@ func BenchmarkTheLargestLedger(b *testing.B) {
 		}
 		slowest = max(slowest, time.Since(start))
 	}
-	opening := func() chain.Move { return chain.Pay{To: numbered(l.Accounts()), Amount: 1} }
+	opening := func() chain.Move { return chain.Pay{To: numbered(l.Accounts()), Amount: 1, MaxAccountFee: 60_00} }
 	withdrawal := func() chain.Move { return chain.Withdraw{To: numbered(random.IntN(abi.MaxAccounts)), Amount: 1} }
 	for l.Accounts() < abi.MaxAccounts {
 		block(opening)
 	}
 	block(withdrawal) // which closes the first epoch, and nobody claims that
-	for room, _ := l.Room(); room > c.BlockMoves; room, _ = l.Room() {
+	for room, _ := l.Room(); room > 0; room, _ = l.Room() {
 		block(withdrawal)
 	}
 	report := func(unit string, work func()) {

@@ -61,7 +61,7 @@ func TestAPageThatTheEscrowCannotCoverWaitsUntilItCan(t *testing.T) {
 	expectShortfall(0, 1)
 	w.expect(chain.OK, honest, page)
 	expectShortfall(10, 0)
-	w.expect(chain.OK, alice, chain.Pay{To: stranger, Amount: 1})
+	w.expect(chain.OK, alice, chain.Pay{To: stranger, Amount: 1, MaxAccountFee: 100})
 	w.expect(chain.OK, alice, chain.Deposit{To: alice, Amount: 9})
 	w.expect(chain.OverEscrow, honest, page)
 	expectShortfall(1, 0)

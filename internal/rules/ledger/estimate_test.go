@@ -20,7 +20,7 @@ func TestAnEstimateIsWhatTheMoveThenTakes(t *testing.T) {
 		reason chain.Reason
 	}{
 		{sender: alice, move: chain.Withdraw{To: bob, Amount: 9}, free: true},
-		{sender: alice, tip: 5, move: chain.Pay{To: stranger, Amount: 40}},
+		{sender: alice, tip: 5, move: chain.Pay{To: stranger, Amount: 40, MaxAccountFee: 100}},
 		{sender: alice, move: chain.Pay{To: bob, Amount: funds}, reason: chain.NoFunds},
 		{sender: alice, move: chain.Stake{Amount: 2 * bond}},
 		{sender: alice, tip: 7, move: chain.Unstake{Amount: 2}},

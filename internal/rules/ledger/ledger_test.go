@@ -22,22 +22,23 @@ func TestRefusalsOfUserMoves(t *testing.T) {
 		move   chain.Move
 		want   chain.Reason
 	}{
-		"no account":              {stranger, chain.Withdraw{To: alice, Amount: 1}, chain.UnknownAccount},
-		"no recipient":            {alice, chain.Withdraw{To: stranger, Amount: 1}, chain.UnknownAccount},
-		"nothing":                 {alice, chain.Transfer{To: bob}, chain.Malformed},
-		"a payment of nothing":    {alice, chain.Pay{To: bob}, chain.Malformed},
-		"a stake of nothing":      {honest, chain.Stake{}, chain.Malformed},
-		"an unstake of nothing":   {honest, chain.Unstake{}, chain.Malformed},
-		"no room for the fee":     {alice, chain.Deposit{To: alice, Amount: funds}, chain.NoFunds},
-		"amount and fee wrap":     {alice, chain.Pay{To: bob, Amount: math.MaxUint64}, chain.NoFunds},
-		"the zero key":            {alice, chain.Pay{Amount: 1}, chain.UnsafeKey},
-		"the identity, negated":   {alice, chain.Pay{To: chain.Key{0: 1, 31: 0x80}, Amount: 1}, chain.UnsafeKey},
-		"no fee for an account":   {alice, chain.Pay{To: stranger, Amount: funds - 1}, chain.NoFunds},
-		"call below the minimum":  {alice, chain.Call{Allowance: abi.BasicAllowance - 1}, chain.Malformed},
-		"call that can never fit": {alice, chain.Call{Allowance: 1 << 20}, chain.Oversized},
-		"stake below a bond":      {alice, chain.Stake{Amount: bond - 1}, chain.Unbonded},
-		"unstake without a seat":  {alice, chain.Unstake{Amount: 1}, chain.Unbonded},
-		"unstake too much":        {honest, chain.Unstake{Amount: bond + 1}, chain.NoFunds},
+		"no account":                {stranger, chain.Withdraw{To: alice, Amount: 1}, chain.UnknownAccount},
+		"no recipient":              {alice, chain.Withdraw{To: stranger, Amount: 1}, chain.UnknownAccount},
+		"nothing":                   {alice, chain.Transfer{To: bob}, chain.Malformed},
+		"a payment of nothing":      {alice, chain.Pay{To: bob}, chain.Malformed},
+		"a stake of nothing":        {honest, chain.Stake{}, chain.Malformed},
+		"an unstake of nothing":     {honest, chain.Unstake{}, chain.Malformed},
+		"no room for the fee":       {alice, chain.Deposit{To: alice, Amount: funds}, chain.NoFunds},
+		"amount and fee wrap":       {alice, chain.Pay{To: bob, Amount: math.MaxUint64}, chain.NoFunds},
+		"too little for an account": {alice, chain.Pay{To: stranger, Amount: 1, MaxAccountFee: 99}, chain.AccountTooDear},
+		"the zero key":              {alice, chain.Pay{Amount: 1}, chain.UnsafeKey},
+		"the identity, negated":     {alice, chain.Pay{To: chain.Key{0: 1, 31: 0x80}, Amount: 1}, chain.UnsafeKey},
+		"no fee for an account":     {alice, chain.Pay{To: stranger, Amount: funds - 1, MaxAccountFee: 100}, chain.NoFunds},
+		"call below the minimum":    {alice, chain.Call{Allowance: abi.BasicAllowance - 1}, chain.Malformed},
+		"call that can never fit":   {alice, chain.Call{Allowance: 1 << 20}, chain.Oversized},
+		"stake below a bond":        {alice, chain.Stake{Amount: bond - 1}, chain.Unbonded},
+		"unstake without a seat":    {alice, chain.Unstake{Amount: 1}, chain.Unbonded},
+		"unstake too much":          {honest, chain.Unstake{Amount: bond + 1}, chain.NoFunds},
 	} {
 		t.Run(name, func(t *testing.T) { newWorld(t, small()).expect(c.want, c.sender, c.move) })
 	}
@@ -388,7 +389,7 @@ func TestPageNeverPaysMoreThanTheEscrow(t *testing.T) {
 func TestApplyRefusesABlockWithOtherResults(t *testing.T) {
 	w := newWorld(t, small())
 	d := w.Draft()
-	_ = d.Try(w.entry(alice, chain.Pay{To: stranger, Amount: 1}))
+	_ = d.Try(w.entry(alice, chain.Pay{To: stranger, Amount: 1, MaxAccountFee: 100}))
 	b, before := d.BuildAndUndo(0), w.Snapshot()
 	b.Results[0] ^= 1
 	if w.Apply(b) == nil || !bytes.Equal(before, w.Snapshot()) {
@@ -431,7 +432,7 @@ func randomEntry(t *rapid.T, w *world) chain.Entry {
 	to := key.Draw(t, "to")
 	amount := rapid.SampledFrom([]uint64{0, 1, 7, bond, 2 * bond, funds, math.MaxUint64}).Draw(t, "amount")
 	move := rapid.SampledFrom([]chain.Move{
-		chain.Pay{To: to, Amount: amount}, chain.Withdraw{To: to, Amount: amount}, chain.Claim{}, chain.PayPage{},
+		chain.Pay{To: to, Amount: amount, MaxAccountFee: amount}, chain.Withdraw{To: to, Amount: amount}, chain.Claim{}, chain.PayPage{},
 		chain.Stake{Amount: amount}, chain.Unstake{Amount: amount},
 		chain.Deposit{To: to, Amount: amount}, chain.Transfer{To: to, Amount: amount}, chain.Call{Allowance: 300_000},
 	}).Draw(t, "move")

@@ -127,7 +127,7 @@ func TestAPageMayEmptyTheEscrowButNoMore(t *testing.T) {
 	}
 }
 
-func TestNoAccountIsOpenedThatTheGuestCannotHold(t *testing.T) {
+func TestTheLastAccountIsDearAndNoneIsOpenedAfterIt(t *testing.T) {
 	g := &genesis.Genesis{Constants: small(), Accounts: make([]genesis.Account, abi.MaxAccounts-1)}
 	for i := range g.Accounts {
 		binary.LittleEndian.PutUint32(g.Accounts[i].Key[1:], uint32(i))
@@ -139,11 +139,15 @@ func TestNoAccountIsOpenedThatTheGuestCannotHold(t *testing.T) {
 	}
 	d := l.Draft()
 	for i, c := range []struct {
-		to   chain.Key
-		want chain.Reason
-	}{{bob, chain.OK}, {stranger, chain.AccountsFull}, {bob, chain.OK}} {
-		if got := d.Try(chain.Entry{Sender: alice, Expiry: 1, Salt: uint64(i), Move: chain.Pay{To: c.to, Amount: 1}}); got != c.want {
-			t.Fatalf("payment %d: %v", i, got)
+		to         chain.Key
+		most, fees uint64
+		want       chain.Reason
+	}{
+		{bob, 59_99, 0, chain.AccountTooDear}, {bob, 70_00, 60_01, chain.OK}, {stranger, 70_00, 60_01, chain.AccountsFull}, {bob, 0, 60_02, chain.OK},
+	} {
+		got := d.Try(chain.Entry{Sender: alice, Expiry: 1, Salt: uint64(i), Move: chain.Pay{To: c.to, Amount: 1, MaxAccountFee: c.most}})
+		if got != c.want || l.Totals().Fees != c.fees {
+			t.Fatalf("payment %d: %v, and the fees come to %d", i, got, l.Totals().Fees)
 		}
 	}
 }
@@ -183,11 +187,11 @@ func TestASnapshotIsOnlyForItsOwnChain(t *testing.T) {
 // A replica that lags restores a snapshot over the state that it has.
 func TestRestoreLeavesNothingOfTheStateBefore(t *testing.T) {
 	w := newWorld(t, small())
-	w.expect(chain.OK, bob, chain.Pay{To: chain.Key{'n'}, Amount: 1})
+	w.expect(chain.OK, bob, chain.Pay{To: chain.Key{'n'}, Amount: 1, MaxAccountFee: 100})
 	early := w.Snapshot()
 	w.expect(chain.OK, alice, chain.Withdraw{To: bob, Amount: 1})
 	w.until(closed)
-	w.try(w.entry(alice, chain.Pay{To: stranger, Amount: 1}), w.entry(alice, chain.Stake{Amount: bond}),
+	w.try(w.entry(alice, chain.Pay{To: stranger, Amount: 1, MaxAccountFee: 100}), w.entry(alice, chain.Stake{Amount: bond}),
 		w.entry(alice, chain.Withdraw{To: bob, Amount: 1}), w.entry(honest, anyStory('t').claim(1)))
 	if err := w.Restore(early); err != nil || !bytes.Equal(w.Snapshot(), early) {
 		t.Fatalf("the state is not the snapshot's: %v", err)

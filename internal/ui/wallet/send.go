@@ -206,6 +206,7 @@ func (w *Wallet) atTheGoingRate(ctx context.Context, j *job) (chain.Receipt, err
 	if warning := w.overdraft(ctx, j.move); warning != "" {
 		w.note("Warning: %s.", warning)
 	}
+	j.move = client.LimitAccountFee(j.move, j.status.AccountPrice)
 	err := w.agree(ctx, j, w.usualTerms(j))
 	if err == nil {
 		err = w.commit(ctx, j)
@@ -213,6 +214,7 @@ func (w *Wallet) atTheGoingRate(ctx context.Context, j *job) (chain.Receipt, err
 	if err != nil {
 		return chain.Receipt{}, j.stopped(err)
 	}
+	j.order.Move = j.move // An order that was kept has no limit, and takes the one that was just agreed.
 	if w.PrintOnly {
 		e, err := ask(ctx, w, func(ctx context.Context) (chain.Envelope, error) { return w.Ledger.Bid(ctx, w.Secret, j.order.Order) })
 		if err != nil {
@@ -253,6 +255,8 @@ func (w *Wallet) explainFailure(k *kept, receipt chain.Receipt, err error) error
 			k.ID(), k.Expiry, err, w.OrdersDir)
 	case reason == chain.Expired:
 		return errors.Join(errExpired(k), w.report(receipt, ""))
+	case reason == chain.AccountTooDear:
+		err = fmt.Errorf("%w, with --max-account-fee", err)
 	case reason == chain.UnknownAccount:
 		err = fmt.Errorf("%w; anyone who has one can open another with kestrel pay", err)
 	case reason == chain.NoFunds && k.Move.Kind() == chain.KindWithdraw:

@@ -42,11 +42,12 @@ func (w *Wallet) agree(ctx context.Context, j *job, costs string) error {
 func (w *Wallet) usualTerms(j *job) string {
 	c := j.status.Constants
 	fee := "Its fee is " + phrase.Dollars(c.GetMoveFee())
-	switch j.move.Kind() {
-	case chain.KindWithdraw:
+	switch m := j.move.(type) {
+	case chain.Withdraw:
 		fee += ", or nothing for the first of an epoch that has no tip"
-	case chain.KindPay:
-		fee += fmt.Sprintf(", and %s more if it opens an account", phrase.Dollars(c.GetAccountFee()))
+	case chain.Pay:
+		fee += fmt.Sprintf(". If it opens an account, that now costs %s more, and it will pay at most %s",
+			phrase.Dollars(j.status.AccountPrice), phrase.Dollars(m.MaxAccountFee))
 	}
 	return fmt.Sprintf("%s.\nIf blocks are crowded it tips up to %s. Both come from your ledger balance.", fee, phrase.Dollars(w.Ledger.MaxTip()))
 }
