@@ -55,7 +55,7 @@ func TestAWatcherThatHasLostItsDiskCatchesUpThoughAReplicaHangs(t *testing.T) {
 }
 
 func TestAWatcherThatIsCutOffGivesNoAnswerAndWaitsInNoTurn(t *testing.T) {
-	term := startChain(t)
+	term := startWithProviders(t)
 	term.run("kestrel deposit 1")
 	status, err := term.ledger().Status(term.ctx)
 	must(t, err)
@@ -67,8 +67,10 @@ func TestAWatcherThatIsCutOffGivesNoAnswerAndWaitsInNoTurn(t *testing.T) {
 	if b, err := client.DialWatcher(addr).Balance(term.ctx, status.ChainID(), 0); err == nil {
 		t.Errorf("it could not know that this was current: %v", b)
 	}
-	daemontest.CallEveryProcedure(t, addr, 20, daemontest.Samples{"chain": status.Chain, "epoch": 1}, "/", "/wallet")
-	daemontest.ExpectNoneStuck(t, addr)
+	for _, addr := range []string{addr, term.chain.Providers[0].API, term.chain.Validators[0].API} {
+		daemontest.CallEveryProcedure(t, addr, 20, daemontest.Samples{"chain": status.Chain, "epoch": 1}, "/", "/wallet", "/readyz", "/explorer/overview")
+		daemontest.ExpectNoneStuck(t, addr)
+	}
 }
 
 // kestrel init would refuse this guest, but a real bug can be rare enough to pass its trial.
