@@ -25,6 +25,7 @@ type attackCmd struct {
 	Group    attack.Group `embed:""`
 	Fill     bool         `help:"Meanwhile, fill the blocks with the cheapest legal traffic."`
 	Garbage  bool         `help:"Meanwhile, flood the API with garbage."`
+	Leech    bool         `help:"Have every liar back the largest of the others' moves too, to be asked for copies."`
 	Cores    int          `help:"Cores for the true history. The default is all."`
 	jsonFlag
 }
@@ -62,6 +63,7 @@ func (c *attackCmd) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	attacker.Leech(c.Leech)
 	slog.Info("attacking", "epoch", c.Group.Epoch)
 	if err := c.attack(ctx, attacker, attack.NewStuffer(attack.Plan{Seed: c.Seed}, g, options.Record)); err != nil {
 		return err

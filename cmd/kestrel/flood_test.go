@@ -14,5 +14,5 @@ func TestAFloodOfCopiesWorksOutTheTruthAndPaysAWithdrawal(t *testing.T) {
 		trap "kill $! || true" EXIT
 		kestrel withdraw 1 --wait --watchers= >/dev/null
 		kill $!; wait
-		jq -e '.[] | select(.port == "seats") | .offers > 0 and .requested > 0 and .bodies > 0 and .accepted > 0' flood.json`)
+		jq -e '.[] | select(.port == "seats") | .backings > 0 and .questions > 0 and .replies > 0' flood.json`)
 }

@@ -133,9 +133,13 @@ func TestNoBlocksPileUpWithoutAQuorum(t *testing.T) {
 	if last := blocks[len(blocks)-1]; last.Time < healed {
 		t.Errorf("the ledger stalled at %d, yet block %d was built during the stall", status.Height, last.Height)
 	}
-	for i, b := range blocks[1:] {
-		if gap := time.Duration(b.Time-blocks[i].Time+1) * time.Millisecond; gap < time.Duration(c.genesis.Constants.BlockTime) {
-			t.Errorf("block %d came %v after the last", b.Height, gap)
+	// A block may be late, and the next on time. But no two are built in one slot of the schedule.
+	blockTime := time.Duration(c.genesis.Constants.BlockTime)
+	for i, first := range blocks {
+		for between, b := range blocks[i+1:] {
+			if gap := time.Duration(b.Time-first.Time+1) * time.Millisecond; gap < time.Duration(between)*blockTime+blockTime/4 {
+				t.Errorf("block %d came %v after block %d", b.Height, gap, first.Height)
+			}
 		}
 	}
 }

@@ -100,9 +100,10 @@ func (l *leader) run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		r.metrics.delaySeconds.Observe(time.Since(due).Seconds())
-		due = round.NextDue(due, time.Now(), r.blockTime)
-		if err := l.commitBlock(ctx, tick); err != nil {
+		now := time.Now()
+		r.metrics.delaySeconds.Observe(now.Sub(due).Seconds())
+		due = round.NextDue(due, now, r.blockTime)
+		if err := l.commitBlock(ctx, now, tick); err != nil {
 			return err
 		}
 		l.lane = ledger.Lane{}
@@ -152,8 +153,8 @@ func (l *leader) placeLane(d *ledger.Draft, tick bool) {
 	}
 }
 
-func (l *leader) commitBlock(ctx context.Context, tick bool) error {
-	r, start := l.replica, time.Now()
+func (l *leader) commitBlock(ctx context.Context, start time.Time, tick bool) error {
+	r := l.replica
 	r.state.mu.Lock()
 	l.pool.Record(r.states.heldByMajority())
 	b, answers := l.pool.Build(r.state.ledger, start.UnixMilli(), func(d *ledger.Draft) { l.placeLane(d, tick) })

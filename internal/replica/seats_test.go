@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"testing"
@@ -112,7 +113,7 @@ func TestAKeyPlaysOnceItHasStakedAndIsToldWhenItLacksABond(t *testing.T) {
 	const newcomer = 5
 	p := c.newPlayer(newcomer)
 	c.awaitBlocks(20)
-	if news, _ := p.News(); news != (seat.News{}) {
+	if news, _ := p.News(); news.Newest.Serving || !errors.Is(news.Trouble, seatwire.Unseated) {
 		t.Fatalf("a key without a seat was told %+v", news)
 	}
 	_, err := c.dial().Deliver(c.ctx, c.sign(newcomer, chain.Stake{Amount: c.genesis.Constants.Bond}))

@@ -211,7 +211,7 @@ func (l *line) download(ctx context.Context) error {
 	})
 }
 
-// partsPerVisit is the fewest parts that a caller asks for, or sends, before it does anything else.
+// partsPerVisit is the fewest parts that a caller asks for before it does anything else.
 const partsPerVisit = 64
 
 // ask makes a call and reads its answer, which stays empty if the replica refuses.
@@ -254,20 +254,16 @@ func (c caller) partsOf(ctx context.Context, state string) []parts.ID {
 	return index.IDs()
 }
 
-// falsePart is noise of a part's size. The public port takes no uploads, so it is sent to
+// falsePart is as much noise as a request may hold. The public port takes no uploads, so it is sent to
 // the procedure that reads the most before it refuses.
 func falsePart() call {
-	return unary(api.LedgerSubmitProcedure, &api.SubmitRequest{Envelope: noise()[:parts.Span]})
+	return unary(api.LedgerSubmitProcedure, &api.SubmitRequest{Envelope: noise()[:largestRequest-1<<10]})
 }
 
 func (l *line) uploadFalseParts(ctx context.Context) error {
 	k := falsePart()
 	return l.keepCalling(ctx, 1, func(ctx context.Context, c caller) error {
-		copies := make([]io.Reader, partsPerVisit)
-		for i := range copies {
-			copies[i] = bytes.NewReader(k.body)
-		}
-		return c.post(ctx, k, io.MultiReader(copies...), io.Discard)
+		return c.post(ctx, k, bytes.NewReader(k.body), io.Discard)
 	})
 }
 

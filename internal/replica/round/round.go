@@ -146,7 +146,8 @@ func (r *Rounds) Cut(late time.Duration) (now, tick bool) {
 }
 
 // NextDue is when the block after one is due, if that one was due at due and built at built.
-// Blocks keep their schedule though one is late, and those that were missed are not made up.
+// Blocks keep their schedule though one is late. Those that were missed are not made up, and
+// neither is one that would come hard on the heels of the late one.
 func NextDue(due, built time.Time, blockTime time.Duration) time.Time {
-	return due.Add(blockTime * (1 + max(built.Sub(due), 0)/blockTime))
+	return due.Add(blockTime * (1 + (built.Sub(due)+blockTime/4)/blockTime))
 }

@@ -347,9 +347,9 @@ func TestDownloadsShareWhatIsLeftAndPauseForACommit(t *testing.T) {
 }
 
 func TestBlocksKeepTheirScheduleAndMissedOnesAreNotMadeUp(t *testing.T) {
-	for built, want := range map[int64]int64{100: 102, 101: 102, 102: 104, 131: 132} {
-		if got := NextDue(time.Unix(100, 0), time.Unix(built, 0), 2*time.Second); got.Unix() != want {
-			t.Errorf("after a block built at %d, the next is due at %d", built, got.Unix())
+	for built, want := range map[int64]int64{10_000: 12_000, 11_499: 12_000, 11_500: 14_000, 31_000: 32_000} {
+		if got := NextDue(time.UnixMilli(10_000), time.UnixMilli(built), 2*time.Second); got.UnixMilli() != want {
+			t.Errorf("after a block built at %d, the next is due at %d", built, got.UnixMilli())
 		}
 	}
 }
