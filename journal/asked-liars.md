@@ -32,3 +32,6 @@ The first rule failed the first drill that it saw, wrongly. A liar's split had m
 reached down to it. A node is due only from then.
 
 There are no offers to show when a restarted validator was ready. So a recovery now ends at the commit of its last move, which is never sooner than before.
+
+The same rule found a fault in the replica, in the sixteenth random scenario. While pages were due, every block was a tick, whether or not its round had ended. On a busy machine a round
+then lasted two ticks, and a censor who paid for five kept the pages out of eight. Now a tick means the same until the epoch is paid.

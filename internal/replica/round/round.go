@@ -135,14 +135,15 @@ func (r *Rounds) full() bool { return r.constants.LaneFull(r.moves, r.bytes) }
 func (r *Rounds) ended() bool { return r.clock >= r.timing.Round || r.full() }
 
 // Cut says whether to build now a block that has been due for the time late, and if so whether
-// it is a tick. Applied must follow. Outside a game a tick counts for nothing, so no block waits for one.
+// it is a tick. Applied must follow. The budgets count ticks until an epoch is paid. After that
+// a tick counts for nothing, so no block waits for one.
 func (r *Rounds) Cut(late time.Duration) (now, tick bool) {
-	inGame := r.standing.Stage == chain.Disputing
-	if r.phase != listening || late < 0 || inGame && !r.ended() && late < r.timing.Grace {
+	counts := r.standing.Stage == chain.Disputing || r.standing.Stage == chain.Paying
+	if r.phase != listening || late < 0 || counts && !r.ended() && late < r.timing.Grace {
 		return false, false
 	}
 	r.phase = building
-	return true, !r.full() && (!inGame || r.ended() && !r.jammed)
+	return true, !r.full() && (!counts || r.ended() && !r.jammed)
 }
 
 // NextDue is when the block after one is due, if that one was due at due and built at built.

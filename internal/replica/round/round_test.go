@@ -280,7 +280,16 @@ func TestARoundDiesWithItsTermOrItsStage(t *testing.T) {
 	}
 }
 
-func TestNoBlockWaitsOutsideAGameAndPartsComeAFewAtATime(t *testing.T) {
+// A seat is asked once in a round, so a tick in mid-round would be one in which it could not pay.
+func TestATickWaitsForItsRoundWhilePagesAreDue(t *testing.T) {
+	b := newTable(t, chain.KindPayPage, 1)
+	b.Applied(chain.Standing{Stage: chain.Paying, Closed: b.standing.Closed})
+	b.cuts(0, false, false)
+	b.sweeps(75)
+	b.cuts(0, true, true)
+}
+
+func TestNoBlockWaitsOnceAnEpochIsPaidAndPartsComeAFewAtATime(t *testing.T) {
 	b := newTable(t, 0, 200)
 	b.seats = []*Seat{new(Seat)}
 	l, _ := b.seats[0].Connect()
