@@ -29,6 +29,9 @@ with two million moves still alive. These are single runs on a busy machine, wit
 | taking a peer's | 5,904 ms | one assignment, and 4,051 ms outside it |
 | the slowest of 4,400 full blocks | 1,368 ms | 32 ms |
 
+On an idle machine with 8 cores, and the inbox's present limit of 2^21, freezing took 0.08 ms and the slowest block 20 ms. Neither run had a game or sales.
+A drill with 8,388,000 accounts and blocks of 250 ms kept every promise. Its longest gap was 439 ms, in the epoch in which a follower and the validator were wiped, and no replica passed 1,039 MiB.
+
 ## The table
 
 It had 4.2 million places, and $1.2 million would fill it for good. It now has 2^23. The balances moved down to `0x0200_0000`, so that no
