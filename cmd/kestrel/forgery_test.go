@@ -5,11 +5,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/chromedp/chromedp"
@@ -127,6 +130,46 @@ func TestAStoredOrderIsPaidOnceHoweverItIsSent(t *testing.T) {
 		t.Errorf("it is said to be in the blocks %v", heights)
 	}
 	term.run("kestrel balance "+thief, "Ledger   $1.00")
+}
+
+// Blocks are too small for the crowd, so bids replace each other, and the replicas are killed in turn meanwhile.
+func TestOrdersAreEachPaidOnceWhileTheirBidsRaceAndReplicasDie(t *testing.T) {
+	const orders, bids = 150, 4
+	term := startChainWith(t, func(p *cluster.Plan) {
+		c := &p.Constants
+		c.BlockMoves, c.LaneMoves, c.Seats, c.ClaimQuota, c.EpochBlocks, c.TraceBits = 4, 2, 2, 1, 5000, 26
+	})
+	shop := term.run("kestrel key new shop.key")
+	term.run("kestrel pay " + shop + " 1")
+	ledger, secret := term.ledger(), term.secret(cluster.TreasuryKey)
+	var heights [orders][bids]uint64
+	var senders sync.WaitGroup
+	for i := range orders {
+		o, err := ledger.Prepare(term.ctx, chain.KeyOf(secret), chain.Pay{To: chain.KeyOf(term.secret("shop.key")), Amount: 1_00})
+		must(t, err)
+		for j := range bids {
+			senders.Go(func() {
+				time.Sleep(rand.N(time.Second))
+				receipt, err := ledger.Fork(j%ledger.Len()).Deliver(term.ctx, o.Sign(secret, rand.Uint64N(20)))
+				if err != nil {
+					t.Error(err)
+				}
+				heights[i][j] = receipt.Height
+			})
+		}
+	}
+	for _, r := range term.chain.Replicas {
+		term.awaitBlocks(5)
+		r.Kill()
+		must(t, term.chain.Start(term.ctx, []*cluster.Daemon{r}))
+	}
+	senders.Wait()
+	for i := range heights {
+		if slices.Min(heights[i][:]) != slices.Max(heights[i][:]) {
+			t.Errorf("order %d is said to be in the blocks %v", i, heights[i])
+		}
+	}
+	term.run("kestrel balance --watchers= "+shop, fmt.Sprintf("Ledger   $%d.00", 1+orders))
 }
 
 // One payment of $10 once paid $200, although the page came from the user's own node.

@@ -257,32 +257,36 @@ describe('a devnet', { timeout: 300_000 }, () => {
     });
   });
 
-  test('raises a tip within the limit while a crowd fills its blocks', async () => {
+  test('raises its tip for an order that waits, and pays for one bid', async () => {
+    const [key, tips, rates] = [await newUser(1n), [], [0n, 7n]];
+    const outbid = async (url, init) => {
+      if (isSubmit(url) && tips.length === 1) await once(init.signal, 'abort');
+      if (!url.endsWith('/Rates')) return fetch(url, init);
+      const answer = { ...(await client.ledger.rates({})), slot: rates[Math.min(tips.length, 1)] };
+      return new Response(toBinary(RatesResponseSchema, answer), { headers: { 'Content-Type': 'application/proto' } });
+    };
+    const prepared = await client.prepare(key.address, { kind: 'deposit', to: key.address, amount: 1n });
+    const order = new Order({ ...prepared, expiry: prepared.expiry + 30n });
+    await new Client({ ...options, fetch: outbid }).sendOrder(key, order, { maxTip: 7n, onBid: (tip) => tips.push(tip) });
+    assert.deepEqual([tips, (await account(key)).balance], [[0n, 7n], 1_00n - 1n - 1n - 7n]);
+  });
+
+  test('takes a tip within the limit while a crowd fills its blocks', async () => {
     const key = await newUser(1n);
     let done = false;
     const queue = async () => {
-      while (!done) await client.deliver((await client.prepare(treasury.address, pay(treasury, 1n))).sign(treasury, 2n));
+      while (!done) await client.send(treasury, pay(key, 1n), { maxTip: 0n }).catch((error) => assert.equal(error.reason, 'expired'));
     };
     const queues = Array.from({ length: 200 }, queue);
-    await until(async () => (await client.ledger.rates({})).slot > 0n);
-
-    // It is told at first that blocks have room, and that first bid gets no answer, so it has to bid again.
-    let calm = true;
-    const misled = async (url, init) => {
-      if (isSubmit(url) && tips.length === 1) await once(init.signal, 'abort');
-      if (!calm || !url.endsWith('/Rates')) return fetch(url, init);
-      calm = false;
-      return new Response(toBinary(RatesResponseSchema, { ...(await client.ledger.rates({})), slot: 0n }), {
-        headers: { 'Content-Type': 'application/proto' },
-      });
-    };
-    const [order, tips] = [await client.prepare(key.address, { kind: 'deposit', to: key.address, amount: 1n }), []];
-    await new Client({ ...options, fetch: misled })
-      .sendOrder(key, order, { maxTip: 10n, onBid: (tip) => tips.push(tip) })
-      .finally(() => (done = true));
+    const tips = [];
+    await until(async () => {
+      if ((await client.ledger.rates({})).slot === 0n) return false;
+      await client.send(key, { kind: 'deposit', to: key.address, amount: 1n }, { maxTip: 10n, onBid: (tip) => tips.push(tip) });
+      return tips.at(-1) > 0n;
+    });
+    done = true;
     await Promise.all(queues);
-    assert.ok(tips[0] === 0n && tips[1] > 2n && tips.every((tip) => tip <= 10n), `${tips}`);
-    assert.ok(tips.includes(1_00n - 2n - (await account(key)).balance)); // One deposit, its fee and one of the tips.
+    assert.ok(tips.every((tip) => tip <= 10n));
   });
 
   test('pays each payment once while the replica in use is paused, and the leader is killed', async () => {
