@@ -33,3 +33,13 @@ This has a cost. A free withdrawal behind half a million sybils can wait an hour
 
 With no trusted paths, plain text is refused to any host but loopback, and a bare `host:port` means TLS. The Go client refuses in its transport, so a redirection cannot get round it.
 `init` issues ECDSA certificates, since browsers take no Ed25519 ones. It throws the authority's key away: someone who adds that authority to a browser would otherwise trust its holder for every site.
+
+## What a fast withdrawal is shown
+
+A quote is firm, so a wallet can promise a least amount: that of the worst quote it carries. But it asks for quotes again as it signs, and they may be worse.
+The command asks its user again. The page has nobody to ask by then, so it carries no quote below what it showed, and otherwise says "not sold". Both then offer the free way for the same order.
+
+That left the page open to four cheap, false quotes. It would show their price, fail, and show their price again, for ever. So the TypeScript client
+remembers failures from one withdrawal to the next, and the second price that it shows includes an honest provider's. A command lasts for one withdrawal, and needs no such memory.
+
+A withdrawal that was sold has spent the money, so if its answer is lost, every provider calls the retry an overdraft. Both wallets look the order up before they report that.
