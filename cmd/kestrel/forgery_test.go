@@ -93,9 +93,11 @@ func TestAForgedChainIDDoesNotHideAnOrder(t *testing.T) {
 		return s, err
 	})
 	forger := " --replicas " + term.link("/Status", func(w http.ResponseWriter, r *http.Request, _ http.Handler) { status.ServeHTTP(w, r) })
-	for _, pinned := range []string{"", "--chain $(cat treasury.key.orders/chain)", "--orders-dir new"} {
+	for flag, complaint := range map[string]string{
+		"": "has been used on chain", "--chain $(cat treasury.key.orders/chain)": "and not of", "--orders-dir new": "two chains",
+	} {
 		lie.Store(true)
-		term.fail(pay+forger+" "+pinned, "sent nothing", chain.ID{1}.String())
+		term.fail(pay+forger+" "+flag, "sent nothing", complaint, chain.ID{1}.String())
 	}
 	term.run(pay+forger, "already made this move")
 	term.run("kestrel balance "+thief, "Ledger   $10.00")
@@ -207,4 +209,11 @@ func TestOneWatchersLieIsNotReportedAgainstAnothersWord(t *testing.T) {
 	id := anID.FindString(term.run("kestrel transfer " + thief + " 7"))
 	term.run("kestrel status --wait "+id, "Kestrel accepted it")
 	term.run("kestrel status "+id+" --watchers "+liar.Listener.Addr().String()+","+term.chain.Watchers[0].API, "is not known", "disagree")
+
+	// With only the liar to ask, a script that retries still makes one transfer.
+	again := "kestrel transfer " + thief + " 9 --watchers " + liar.Listener.Addr().String()
+	term.fail(again, "rejected: overdraft")
+	term.fail(again, "sent nothing", "said to have been rejected", "--anew")
+	term.run("kestrel transfer "+thief+" 9 --anew", "This is a new payment", "Kestrel accepted it")
+	term.run("kestrel balance "+thief, "$25.00, unconfirmed")
 }

@@ -127,7 +127,7 @@ func TestANewPaymentIsMadeOnlyOnceTheOldHasExpiredAndItsOwnerSaysSo(t *testing.T
 	pay := "kestrel pay $(kestrel key show treasury.key) 10"
 	id := term.interrupt(pay+" --replicas "+term.lossyLink(false), "true")
 	term.awaitBlocks(31)
-	term.fail(pay, id+" expired unsaved", "sent nothing", "--anew")
+	term.fail(pay, id+" is said to have expired unsaved", "sent nothing", "--anew")
 	term.run(pay+" --anew", "This is a new payment", "Saved in block")
 	term.fail("kestrel status "+id, "no block up to")
 	term.run("test -z $(find *.orders -name '*.json')")

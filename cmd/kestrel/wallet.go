@@ -34,7 +34,7 @@ type signFlags struct {
 	MaxTip    uint64 `type:"dollars" default:"1.00" help:"The most dollars to bid for a place in a crowded block."`
 	OrdersDir string `type:"path" placeholder:"DIR" help:"Where to keep an order until its fate is known. By default, beside the key file."`
 	Yes       bool   `short:"y" help:"Sign without asking. A command asks only on a terminal."`
-	Anew      bool   `env:"-" help:"If an earlier order for this move has expired unsaved, make a new payment in its place."`
+	Anew      bool   `env:"-" help:"If an earlier order for this move has expired or was rejected, make a new payment in its place."`
 }
 
 var errNoKey = errors.New("name your key file with --key or KESTREL_KEY; kestrel key new makes one")

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
@@ -19,7 +20,8 @@ import (
 // order again, and makes no second one.
 //
 // A refused order is kept too. Whoever saw it could send it again once the
-// account is topped up, so a second order could pay twice.
+// account is topped up, so a second order could pay twice. So is one that Kestrel
+// is said to have rejected, since that may be only a watcher's word.
 //
 // The file is named after the order's id, and holds its JSON. The command that is
 // sending it holds a lock on it, which ends with that process. So two commands that
@@ -32,8 +34,9 @@ type kept struct {
 }
 
 const (
-	orderSuffix = ".json"
-	chainFile   = "chain"
+	orderSuffix    = ".json"
+	rejectedSuffix = ".rejected" + orderSuffix
+	chainFile      = "chain"
 )
 
 // release leaves the order to a later command.
@@ -42,6 +45,21 @@ func (k *kept) release() { _ = k.file.Close() } // Nothing is left to write.
 // forget deletes the order.
 func (k *kept) forget() error {
 	return errors.Join(os.Remove(k.path), syncDir(filepath.Dir(k.path)))
+}
+
+// markRejected notes that the owner has been told that Kestrel rejected the move.
+func (k *kept) markRejected() error {
+	return errors.Join(os.Rename(k.path, strings.TrimSuffix(k.path, orderSuffix)+rejectedSuffix), syncDir(filepath.Dir(k.path)))
+}
+
+func (k *kept) rejected() bool { return strings.HasSuffix(k.path, rejectedSuffix) }
+
+// failure says why an order that can do no more is thought to have moved no money.
+func (k *kept) failure() string {
+	if k.rejected() {
+		return fmt.Sprintf("order %s is said to have been rejected by Kestrel", k.ID())
+	}
+	return fmt.Sprintf("order %s is said to have expired unsaved at block %d", k.ID(), k.Expiry)
 }
 
 // asksFor reports whether the order is for a move, whatever its tip and its price.

@@ -14,9 +14,9 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
 
-// expiredKept is how long an order is remembered that expired unsaved. It is
+// failedKept is how long an order is remembered that expired or was rejected. It is
 // counted by this machine's clock, which no answer can move.
-const expiredKept = 24 * time.Hour
+const failedKept = 24 * time.Hour
 
 // Send makes a move, and reports what Kestrel made of it if a watcher knows.
 // A refusal or a rejection is reported, and is also the error.
@@ -44,7 +44,7 @@ type job struct {
 
 	order    *kept         // locked; nil until it is resumed or made
 	earlier  chain.Receipt // of the order, if an earlier command had it saved
-	replaces *kept         // locked; an earlier order for the move that is said to have expired, or nil
+	replaces *kept         // locked; an earlier order for the move that is said to have failed, or nil
 	sent     bool          // this command has sent a copy of the order
 }
 
@@ -87,7 +87,11 @@ func (w *Wallet) send(ctx context.Context, move chain.Move, deliver courier, rep
 	if err != nil && !errors.Is(err, ErrRejected) {
 		return fmt.Errorf("the move is saved and goes on; run the same command again to follow it, or: kestrel status %s\n%w", receipt.ID, err)
 	}
-	if err := j.order.forget(); err != nil {
+	finish := j.order.forget
+	if err != nil {
+		finish = j.order.markRejected
+	}
+	if err := finish(); err != nil {
 		w.note("Delete %s, or the same command will report this move again and make no new one: %v", j.order.path, err)
 	}
 	return err
@@ -123,14 +127,14 @@ func (w *Wallet) begin(ctx context.Context, j *job) (err error) {
 		}
 	}
 	if j.order == nil && j.replaces != nil && !w.Anew && w.Confirm == nil {
-		return errExpired(j.replaces)
+		return errFailed(j.replaces)
 	}
 	return nil
 }
 
-// revisit gives the job an earlier order that is for its move, and deletes one that expired long ago.
+// revisit gives the job an earlier order that is for its move, and deletes one that failed long ago.
 func (w *Wallet) revisit(ctx context.Context, j *job, k *kept) error {
-	wanted, old := k.asksFor(j.move), time.Since(k.written) > expiredKept
+	wanted, old := k.asksFor(j.move), time.Since(k.written) > failedKept
 	if !wanted && !old {
 		return nil
 	}
@@ -147,15 +151,15 @@ func (w *Wallet) revisit(ctx context.Context, j *job, k *kept) error {
 		}
 	}()
 	answer, err := w.move(ctx, k.ID())
-	expired := err == nil && answer.Move == nil && answer.Height >= k.Expiry
+	failed := k.rejected() || err == nil && answer.Move == nil && answer.Height >= k.Expiry
 	switch {
-	case expired && old:
+	case failed && old:
 		return k.forget()
 	case !wanted:
+	case failed:
+		j.replaces = cmp.Or(j.replaces, k)
 	case err != nil:
 		return fmt.Errorf("looking up move %s, which an earlier run ordered: %w", k.ID(), err)
-	case expired:
-		j.replaces = cmp.Or(j.replaces, k)
 	case answer.Move != nil:
 		w.note("An earlier run already made this move, as %s, so no second one is made. For another, run the command again when this one has ended.", k.ID())
 		j.order, j.earlier = k, receiptOf(k, answer.Move)
@@ -166,11 +170,10 @@ func (w *Wallet) revisit(ctx context.Context, j *job, k *kept) error {
 	return nil
 }
 
-// errExpired leaves it to the owner to pay anew. If a script that retries could do that,
+// errFailed leaves it to the owner to pay anew. If a script that retries could do that,
 // then whoever forged this one answer would be paid each time round.
-func errExpired(k *kept) error {
-	return fmt.Errorf("the replica says that order %s expired unsaved at block %d, so no money moved\n"+
-		"To make a new payment in its place, run the command again with --anew", k.ID(), k.Expiry)
+func errFailed(k *kept) error {
+	return fmt.Errorf("%s\nTo make a new payment in its place, run the command again with --anew", k.failure())
 }
 
 // commit gives the job an order, on disk, unless it has one. No copy has been signed before this.
@@ -190,7 +193,7 @@ func (w *Wallet) commit(ctx context.Context, j *job) error {
 	}
 	if j.replaces != nil {
 		if err := j.replaces.forget(); err != nil {
-			return fmt.Errorf("deleting the order that expired: %w", err)
+			return fmt.Errorf("deleting the order that failed: %w", err)
 		}
 	}
 	k, err := keep(w.OrdersDir, o)
@@ -254,7 +257,7 @@ func (w *Wallet) explainFailure(k *kept, receipt chain.Receipt, err error) error
 			"Run exactly the same command again. It will send this same order, which is kept in %s, and will not make a second",
 			k.ID(), k.Expiry, err, w.OrdersDir)
 	case reason == chain.Expired:
-		return errors.Join(errExpired(k), w.report(receipt, ""))
+		return errors.Join(errFailed(k), w.report(receipt, ""))
 	case reason == chain.AccountTooDear:
 		err = fmt.Errorf("%w, with --max-account-fee", err)
 	case reason == chain.UnknownAccount:

@@ -21,8 +21,7 @@ var errDeclined = errors.New("you did not agree to it")
 // A shell may have changed the amount, as when it turns $25.00 into 5.00.
 func (w *Wallet) agree(ctx context.Context, j *job, costs string) error {
 	if j.order == nil && j.replaces != nil {
-		w.note("An earlier run ordered this as %s, which the replica says expired unsaved at block %d. This is a new payment.",
-			j.replaces.ID(), j.replaces.Expiry)
+		w.note("This is a new payment. An earlier run asked for the same, but its %s.", j.replaces.failure())
 	}
 	if w.Confirm == nil {
 		return nil

@@ -28,7 +28,7 @@ type Wallet struct {
 	Secret   ed25519.PrivateKey // nil if it only reads
 	// OrdersDir keeps each order until its fate is known, and the id of their chain.
 	OrdersDir string
-	// Anew allows a new order in place of one that is said to have expired unsaved.
+	// Anew allows a new order in place of one that is said to have expired unsaved, or to have been rejected.
 	Anew bool
 	// Timeout bounds each call, but not the wait for a payout.
 	Timeout time.Duration
