@@ -122,7 +122,10 @@ func (r *run) sell(ctx context.Context, c *client.Client, d dispatch, e chain.En
 		return receipt
 	}
 	exit.Providers = slices.Concat(r.market.Hostile, r.market.Honest)
-	receipt, _ = c.Sell(ctx, exit, send)
+	receipt, err := c.Sell(ctx, exit, send)
+	if err != nil {
+		asked.Unsold = err.Error()
+	}
 	r.writer.FastExit(asked)
 	return receipt
 }

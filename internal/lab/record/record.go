@@ -126,6 +126,8 @@ type FastExit struct {
 	ID    chain.MoveID `json:"id"`
 	Asked time.Time    `json:"asked"` // when it began
 	Tries int          `json:"tries"` // how often it had gathered quotes when it last sent some
+	// Unsold says why it gave up, for someone who reads the record.
+	Unsold string `json:"unsold,omitempty"`
 }
 
 // Served says that a replica served a block.
