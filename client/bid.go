@@ -118,35 +118,37 @@ func (c *Client) openAuction(ctx context.Context, secret ed25519.PrivateKey, o O
 	}
 	o.Move = LimitAccountFee(o.Move, status.AccountPrice)
 	a := &auction{client: c, constants: status.Constants.Chain(), order: o}
-	a.tip, err = a.currentTip(ctx)
+	a.tip, _, err = a.currentTip(ctx)
 	return a, err
 }
 
-func (a *auction) currentTip(ctx context.Context) (uint64, error) {
+// currentTip is what to bid now. The rate is that for a slot.
+func (a *auction) currentTip(ctx context.Context) (tip, rate uint64, err error) {
 	if a.order.Move.Kind().Game() {
-		return 0, nil
+		return 0, 0, nil
 	}
 	account, err := a.client.Account(ctx, a.order.Sender)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	rates, err := a.client.Rates(ctx)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
-	return chooseTip(a.constants, rates, account.Account, a.order.Move, a.client.maxTip, a.outbid), nil
+	return chooseTip(a.constants, rates, account.Account, a.order.Move, a.client.maxTip, a.outbid), rates.Slot, nil
 }
 
 // awaitBetterTip reports false if ctx ends first. A higher tip is better. So is none at
-// all, since a withdrawal that can no longer meet the rate then joins the free queue.
+// all for a withdrawal that can no longer meet the rate, since it then joins the free queue.
 func (a *auction) awaitBetterTip(ctx context.Context) bool {
 	blocks := uint64(rebidBlocks)
 	if call, ok := a.order.Move.(chain.Call); ok {
 		blocks += uint64(call.Allowance) / max(a.constants.ReleasedSteps(1), 1) // No tip has its steps released sooner.
 	}
 	for wait.For(ctx, max(time.Duration(blocks)*time.Duration(a.constants.BlockTime), rebidTime)) {
-		tip, err := a.currentTip(ctx)
-		if err == nil && (tip > a.tip || tip == 0 && a.tip > 0) {
+		tip, rate, err := a.currentTip(ctx)
+		goesFree := a.order.Move.Kind() == chain.KindWithdraw && tip == 0 && 0 < a.tip && a.tip < rate
+		if err == nil && (tip > a.tip || goesFree) {
 			a.tip, a.outbid = tip, a.outbid+1
 			return true
 		}

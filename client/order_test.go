@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 var payer = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
@@ -104,6 +105,22 @@ func TestAnOrderIsSignedAgainAsTheRateMoves(t *testing.T) {
 				t.Errorf("it bid %v, and returned %v", tips, err)
 			}
 		})
+	}
+}
+
+func TestABidIsNotLoweredWhenTheRateFalls(t *testing.T) {
+	t.Parallel()
+	ledger := new(crowded)
+	ledger.rate.Store(2)
+	_, err := dial(t, ledger).SendOrderWith(t.Context(), payer, orderOf(chain.Withdraw{Amount: 9}), func(ctx context.Context, e chain.Envelope) (chain.Receipt, error) {
+		ledger.rate.Store(0)
+		if e.Tip != 2 || !wait.For(ctx, 1500*time.Millisecond) {
+			t.Errorf("the bid of %d was made or given up", e.Tip)
+		}
+		return chain.Receipt{Height: 1}, nil
+	})
+	if err != nil {
+		t.Error(err)
 	}
 }
 

@@ -144,7 +144,7 @@ export class Client {
       options.onBid?.(tip);
       return this.deliver(signed, { signal });
     };
-    const first = await this.#tip(constants, order, 0, options);
+    const { tip: first } = await this.#tip(constants, order, 0, options);
     for (let [tip, outbid] = [first, 0]; ; outbid++) {
       const round = new AbortController();
       const signal = options.signal ? AbortSignal.any([options.signal, round.signal]) : round.signal;
@@ -161,20 +161,21 @@ export class Client {
     }
   }
 
-  async #tip(constants: Constants, order: Order, outbid: number, options: SendOptions): Promise<bigint> {
+  async #tip(constants: Constants, order: Order, outbid: number, options: SendOptions) {
     const [{ account: sender }, rates] = await Promise.all([
       this.ledger.account({ by: { case: 'key', value: order.sender } }, options),
       this.ledger.rates({}, options),
     ]);
-    return chooseTip({ constants, rates, sender }, order.move, options.maxTip ?? DEFAULT_MAX_TIP, outbid);
+    return { tip: chooseTip({ constants, rates, sender }, order.move, options.maxTip ?? DEFAULT_MAX_TIP, outbid), rate: rates.slot };
   }
 
-  // A higher tip is better. So is none at all, since a withdrawal that can no longer meet the rate then joins the free queue.
+  // A higher tip is better. So is none at all for a withdrawal that can no longer meet the rate, since it then joins the free queue.
   async #awaitBetterTip(constants: Constants, order: Order, tip: bigint, outbid: number, options: SendOptions): Promise<bigint> {
     for (;;) {
       await pause(rebidMs(constants, order.move), options.signal);
-      const next = await this.#tip(constants, order, outbid, options);
-      if (next > tip || (next === 0n && tip > 0n)) return next;
+      const { tip: next, rate } = await this.#tip(constants, order, outbid, options);
+      const goesFree = order.move.kind === 'withdraw' && next === 0n && 0n < tip && tip < rate;
+      if (next > tip || goesFree) return next;
     }
   }
 
