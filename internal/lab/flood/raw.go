@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
@@ -26,7 +27,7 @@ func (l *line) secure(ctx context.Context, protocol string) (net.Conn, error) {
 }
 
 func (l *line) usesTLS() bool {
-	return strings.HasPrefix(l.Replicas[l.replica], "https://")
+	return strings.HasPrefix(client.URL(l.Replicas[l.replica]), "https://")
 }
 
 // sendAndAwait counts a call, and an answer if one byte comes back.

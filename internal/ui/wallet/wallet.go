@@ -112,7 +112,7 @@ func ask[T any](ctx context.Context, w *Wallet, call func(context.Context) (T, e
 
 func explain(err error) error {
 	if errors.Is(err, context.DeadlineExceeded) {
-		return fmt.Errorf("no replica answered; check --replicas or KESTREL_REPLICAS (%w)", err)
+		return fmt.Errorf("no replica answered; check --replicas or KESTREL_REPLICAS, and with TLS, --ca (%w)", err)
 	}
 	return err
 }
