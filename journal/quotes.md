@@ -9,7 +9,20 @@ The first three have one cause: a quote bound nobody, so the competition was in 
 **What was built.** The provider signs its quote, the withdrawal carries it, and the ledger makes the sale in the block that saves it ([protocol](../docs/protocol.md#a-fast-exit)).
 The provider has not executed that block, so the ledger must make sure for it that the seller has not spent the money since. It knows no balance in Kestrel, but it sees every debit.
 
-The last commit with open offers is `a78bdfe`.
+The last commit with open offers is `a78bdfe`. Their figures are the worst of three earlier runs. Those for quotes are one run each, on one 8-core machine, at `3e0beb8`, except
+for the bank run, which was made just before that commit, with the old seats' port.
+
+| | open offers | quotes |
+|---|---|---|
+| `fast`: request to cash, median and 99th percentile | 3,235 and 4,020 ms | 1,193 and 1,976 ms, beside two hostile providers |
+| `fast`: valid withdrawals bought; at the first try | 38,000 of 38,000 | 38,000 of 38,000; all |
+| `bank-run`: request to cash | 3,258 and 4,219 ms | 1,222 and 2,003 ms |
+| `bank-run`: valid withdrawals bought | 229,696 | 229,690 of 229,695 |
+| overdrafts bought, in either | 0 | 0, of about 2,000 that cheats sent with quotes in each |
+| `sybils`: a user with nothing on the ledger | waits 257 blocks to be saved | has the money after 1 block |
+| `undercut`: eight hostile providers | one was enough to shut the market | 950 of 950 bought, none at the first try, at a median of 2.6 blocks |
+
+The load sends in the first four fifths of each block's time, so its median wait for a block is 1.2 s. Users who came at random would see 1.0.
 
 **Choices.**
 
