@@ -72,7 +72,8 @@ type WatcherStatus struct {
 	// The span of the true history, once the epoch is closed and executed.
 	Span string `protobuf:"bytes,7,opt,name=span,proto3" json:"span,omitempty"`
 	// False while it knows of a false claim that is ahead of the true one.
-	Agrees      bool   `protobuf:"varint,8,opt,name=agrees,proto3" json:"agrees,omitempty"`
+	Agrees bool `protobuf:"varint,8,opt,name=agrees,proto3" json:"agrees,omitempty"`
+	// Only a watcher counts these. A validator is told of no claim but the best.
 	FalseClaims uint32 `protobuf:"varint,9,opt,name=false_claims,json=falseClaims,proto3" json:"false_claims,omitempty"`
 	// The ticks that a lie would still have to gain to be confirmed. Until the
 	// true history is known, every claim counts as a lie.
@@ -80,18 +81,14 @@ type WatcherStatus struct {
 	// Set once the ledger has confirmed a false claim, and while a watcher finds
 	// that Kestrel owes more than the escrow holds.
 	Alarm string `protobuf:"bytes,11,opt,name=alarm,proto3" json:"alarm,omitempty"`
-	// The moves that are owed now, and how many of them are on offer to the leader.
-	MovesDue      uint32 `protobuf:"varint,12,opt,name=moves_due,json=movesDue,proto3" json:"moves_due,omitempty"`
-	MovesInFlight uint32 `protobuf:"varint,13,opt,name=moves_in_flight,json=movesInFlight,proto3" json:"moves_in_flight,omitempty"`
-	// Those that it has yet to work out or offer.
-	MovesPending uint32 `protobuf:"varint,18,opt,name=moves_pending,json=movesPending,proto3" json:"moves_pending,omitempty"`
-	// Since this start: the moves offered, each counted once, and those that a tick left out.
-	MovesSent   uint64 `protobuf:"varint,14,opt,name=moves_sent,json=movesSent,proto3" json:"moves_sent,omitempty"`
-	MovesMissed uint64 `protobuf:"varint,15,opt,name=moves_missed,json=movesMissed,proto3" json:"moves_missed,omitempty"`
+	// The moves that were due under a validator's claim when its last turn began.
+	MovesDue uint32 `protobuf:"varint,12,opt,name=moves_due,json=movesDue,proto3" json:"moves_due,omitempty"`
+	// The questions that it has answered with a move since this start.
+	MovesSent uint64 `protobuf:"varint,14,opt,name=moves_sent,json=movesSent,proto3" json:"moves_sent,omitempty"`
 	// How much of the work of catching up is done, from 0 to 1.
 	Rebuild float64 `protobuf:"fixed64,16,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
-	// The ledger's height when, after this start, every due move had first been
-	// sent. Until then it is 0.
+	// The ledger's height when, after this start, it was first ready.
+	// Until then it is 0.
 	RecoveredHeight uint64 `protobuf:"varint,17,opt,name=recovered_height,json=recoveredHeight,proto3" json:"recovered_height,omitempty"`
 	// Since this start, the most confirmed epochs that it executed in one recovery
 	// because neither its disk nor the replicas had the state.
@@ -216,30 +213,9 @@ func (x *WatcherStatus) GetMovesDue() uint32 {
 	return 0
 }
 
-func (x *WatcherStatus) GetMovesInFlight() uint32 {
-	if x != nil {
-		return x.MovesInFlight
-	}
-	return 0
-}
-
-func (x *WatcherStatus) GetMovesPending() uint32 {
-	if x != nil {
-		return x.MovesPending
-	}
-	return 0
-}
-
 func (x *WatcherStatus) GetMovesSent() uint64 {
 	if x != nil {
 		return x.MovesSent
-	}
-	return 0
-}
-
-func (x *WatcherStatus) GetMovesMissed() uint64 {
-	if x != nil {
-		return x.MovesMissed
 	}
 	return 0
 }
@@ -634,7 +610,7 @@ const file_watcher_proto_rawDesc = "" +
 	"\n" +
 	"\rwatcher.proto\x12\n" +
 	"kestrel.v1\x1a\fledger.proto\"\x16\n" +
-	"\x14WatcherStatusRequest\"\xd8\x04\n" +
+	"\x14WatcherStatusRequest\"\xfa\x03\n" +
 	"\rWatcherStatus\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12'\n" +
@@ -649,16 +625,13 @@ const file_watcher_proto_rawDesc = "" +
 	"ticks_left\x18\n" +
 	" \x01(\x04R\tticksLeft\x12\x14\n" +
 	"\x05alarm\x18\v \x01(\tR\x05alarm\x12\x1b\n" +
-	"\tmoves_due\x18\f \x01(\rR\bmovesDue\x12&\n" +
-	"\x0fmoves_in_flight\x18\r \x01(\rR\rmovesInFlight\x12#\n" +
-	"\rmoves_pending\x18\x12 \x01(\rR\fmovesPending\x12\x1d\n" +
+	"\tmoves_due\x18\f \x01(\rR\bmovesDue\x12\x1d\n" +
 	"\n" +
-	"moves_sent\x18\x0e \x01(\x04R\tmovesSent\x12!\n" +
-	"\fmoves_missed\x18\x0f \x01(\x04R\vmovesMissed\x12\x18\n" +
+	"moves_sent\x18\x0e \x01(\x04R\tmovesSent\x12\x18\n" +
 	"\arebuild\x18\x10 \x01(\x01R\arebuild\x12)\n" +
 	"\x10recovered_height\x18\x11 \x01(\x04R\x0frecoveredHeight\x12'\n" +
 	"\x0freplayed_epochs\x18\x1e \x01(\rR\x0ereplayedEpochs\x12\x18\n" +
-	"\aversion\x18( \x01(\tR\aversion\"b\n" +
+	"\aversion\x18( \x01(\tR\aversionJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10J\x04\b\x12\x10\x13\"b\n" +
 	"\x0eBalanceRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\tR\x05chain\x12 \n" +

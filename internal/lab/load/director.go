@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 )
 
-// maxInFlight bounds the requests that await an answer, unless the plan keeps a rate.
+// maxInFlight bounds the requests that await an answer, unless the plan keeps a rate or four blocks hold more.
 const maxInFlight = 8192
 
 // director decides what to send, from the blocks and the answers. It does no I/O.
@@ -114,7 +114,7 @@ func (d *director) release() []dispatch {
 	}
 	var batch []dispatch
 	for _, source := range []func(most int) []*request{d.retries, d.scripted, d.secondRequests, d.background} {
-		for _, r := range source(max(maxInFlight-d.inFlight, 0)) {
+		for _, r := range source(max(max(maxInFlight, 4*int(d.author.limits.BlockMoves))-d.inFlight, 0)) {
 			batch = append(batch, d.dispatch(r))
 		}
 	}

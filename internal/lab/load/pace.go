@@ -110,7 +110,7 @@ func (p Plan) Blocks(c chain.Constants) uint64 {
 	for epoch := range p.Epochs {
 		m := p.mix(epoch)
 		calls := limits.calls(m, 0)
-		steady := m.withdrawals - m.burst + m.credits + m.spends
+		steady := m.withdrawals - m.burst + m.credits + m.spends + m.smallCalls
 		steps := uint64(steady) * abi.BasicAllowance
 		for _, allowance := range calls {
 			steps += uint64(allowance)

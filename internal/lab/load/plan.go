@@ -54,7 +54,8 @@ type Config struct {
 	FastShare float64 `toml:"fast_share" placeholder:"SHARE" help:"The share that is sold to a provider, to be paid at once."`
 	Tip       uint64  `toml:"tip" placeholder:"CENTS" help:"What every request bids for each unit, in cents."`
 
-	Calls Calls `toml:"calls" default:"ordinary" help:"Or costliest."`
+	Calls      Calls `toml:"calls" default:"ordinary" help:"Or costliest."`
+	SmallCalls []int `toml:"small_calls" placeholder:"N" help:"For each epoch, more calls that are as small and as random as can be. The trace's calls then come last."`
 	// These land in an epoch that the run does not wait for.
 	Background int `toml:"background" help:"Withdrawals a block while the last epoch's game is fought."`
 }
@@ -125,6 +126,9 @@ func (p Plan) Validate() error {
 	for _, n := range p.Withdrawals {
 		limits = append(limits, limit{"load.withdrawals", float64(n), 0, chain.MaxEpochMessages})
 	}
+	for _, n := range p.SmallCalls {
+		limits = append(limits, limit{"load.small_calls", float64(n), 0, chain.MaxEpochMessages})
+	}
 	for _, l := range limits {
 		if math.IsNaN(l.value) || l.value < l.low || l.value > l.up {
 			return &setting.Error{Key: l.key, Problem: fmt.Sprintf("is %v; set it between %.0f and %.0f", l.value, l.low, l.up)}
@@ -144,6 +148,8 @@ func (p Plan) Validate() error {
 		return &setting.Error{Key: "load.fast_share", Problem: "cannot be had with own_connections, which makes one call for each request"}
 	case len(p.Withdrawals) > 0 && len(p.Withdrawals) != p.Epochs:
 		return &setting.Error{Key: "load.withdrawals", Problem: fmt.Sprintf(perEpoch, len(p.Withdrawals), p.Epochs)}
+	case len(p.SmallCalls) > 0 && len(p.SmallCalls) != p.Epochs:
+		return &setting.Error{Key: "load.small_calls", Problem: fmt.Sprintf(perEpoch, len(p.SmallCalls), p.Epochs)}
 	case len(p.TraceSteps) > 0 && len(p.TraceSteps) != p.Epochs:
 		return &setting.Error{Key: "trace_steps", Problem: fmt.Sprintf(perEpoch, len(p.TraceSteps), p.Epochs)}
 	}
@@ -161,6 +167,7 @@ type mix struct {
 	overdrafts, replays, badSignatures int
 	credits                            int // deposits and transfers
 	spends                             int // the transfers of cheats, which come with their overdrafts
+	smallCalls                         int
 	burst                              int // how many of the withdrawals come last
 	steps                              uint64
 }
@@ -171,6 +178,9 @@ func (p Plan) mix(epoch int) mix {
 	var m mix
 	if len(p.Withdrawals) > 0 {
 		m.withdrawals = p.Withdrawals[epoch]
+	}
+	if len(p.SmallCalls) > 0 {
+		m.smallCalls = p.SmallCalls[epoch]
 	}
 	if len(p.TraceSteps) > 0 {
 		m.steps = p.TraceSteps[epoch]
@@ -185,7 +195,7 @@ func (p Plan) mix(epoch int) mix {
 	return m
 }
 
-// messages is how many messages the epoch's inbox gets, besides calls.
+// messages is how many messages the epoch's inbox gets, besides the trace's calls.
 func (m mix) messages() int {
-	return m.withdrawals - m.replays - m.badSignatures + m.credits + m.spends
+	return m.withdrawals - m.replays - m.badSignatures + m.credits + m.spends + m.smallCalls
 }

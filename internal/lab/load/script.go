@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 )
 
@@ -136,8 +137,27 @@ func (a *author) cast(m mix) epochScript {
 		calls = append(calls, a.newCall(allowance))
 	}
 	steady := len(withdrawals) - m.burst
-	s.requests = append(interleave(calls, interleave(others, withdrawals[:steady])), withdrawals[steady:]...)
+	others = interleave(others, withdrawals[:steady])
+	early := 0
+	if m.smallCalls > 0 {
+		// A validator that executes an inbox while it arrives gains least if all the work is at its end.
+		// The trace's calls get half as many blocks again as they need, so that none is left for the next epoch.
+		others = interleave(others, a.smallCalls(m.smallCalls))
+		late := min(a.limits.blocksFor(0, m.steps)*3/2+a.limits.landing, a.limits.EpochBlocks)
+		early = len(others) * int(a.limits.EpochBlocks-late) / int(a.limits.EpochBlocks)
+	}
+	s.requests = slices.Concat(others[:early], interleave(calls, others[early:]), withdrawals[steady:])
 	return s
+}
+
+// smallCalls are random in every field that a sender may choose, so that their inbox compresses least.
+func (a *author) smallCalls(n int) []*request {
+	calls := make([]*request, n)
+	for i := range calls {
+		calls[i] = a.newRequest(call, a.random.IntN(a.Accounts))
+		calls[i].move = chain.Call{Allowance: abi.BasicAllowance, Argument: a.random.Uint64(), Seed: a.random.Uint64()}
+	}
+	return calls
 }
 
 func (a *author) castWithdrawal(role role, early bool) *request {

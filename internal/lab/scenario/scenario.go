@@ -180,7 +180,7 @@ func Parse(text []byte) (*Scenario, error) {
 
 // fillIn supplies the defaults that depend on other keys.
 func (s *Scenario) fillIn(d *document) {
-	needed := uint64(max(1, len(s.TraceSteps), len(s.Load.Withdrawals)))
+	needed := uint64(max(1, len(s.TraceSteps), len(s.Load.Withdrawals), len(s.Load.SmallCalls)))
 	defaultEpoch := func(list string, i int, epoch *uint64) {
 		if !d.has(member(item(list, i), "epoch")) {
 			*epoch = 1
@@ -213,6 +213,7 @@ func (s *Scenario) fillIn(d *document) {
 	}
 	s.fillInMarket(d)
 	s.TraceSteps, s.Load.Withdrawals = repeatLast(s.TraceSteps, s.Epochs), repeatLast(s.Load.Withdrawals, s.Epochs)
+	s.Load.SmallCalls = repeatLast(s.Load.SmallCalls, s.Epochs)
 }
 
 func (s *Scenario) fillInMarket(d *document) {

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file watcher.proto.
  */
 export const file_watcher: GenFile = /*@__PURE__*/
-  fileDesc("Cg13YXRjaGVyLnByb3RvEgprZXN0cmVsLnYxIhYKFFdhdGNoZXJTdGF0dXNSZXF1ZXN0IokDCg1XYXRjaGVyU3RhdHVzEg4KBmhlaWdodBgBIAEoBBINCgVlcG9jaBgCIAEoBBIXCg9jb25maXJtZWRfZXBvY2gYAyABKAQSDQoFcmVhZHkYBCABKAgSCwoDd2h5GAUgASgJEgsKA2tleRgGIAEoCRIMCgRzcGFuGAcgASgJEg4KBmFncmVlcxgIIAEoCBIUCgxmYWxzZV9jbGFpbXMYCSABKA0SEgoKdGlja3NfbGVmdBgKIAEoBBINCgVhbGFybRgLIAEoCRIRCgltb3Zlc19kdWUYDCABKA0SFwoPbW92ZXNfaW5fZmxpZ2h0GA0gASgNEhUKDW1vdmVzX3BlbmRpbmcYEiABKA0SEgoKbW92ZXNfc2VudBgOIAEoBBIUCgxtb3Zlc19taXNzZWQYDyABKAQSDwoHcmVidWlsZBgQIAEoARIYChByZWNvdmVyZWRfaGVpZ2h0GBEgASgEEhcKD3JlcGxheWVkX2Vwb2NocxgeIAEoDRIPCgd2ZXJzaW9uGCggASgJIkUKDkJhbGFuY2VSZXF1ZXN0Eg8KB2FjY291bnQYASABKA0SDQoFY2hhaW4YAiABKAkSEwoLdW5jb25maXJtZWQYAyABKAgiZgoPQmFsYW5jZVJlc3BvbnNlEg8KB2JhbGFuY2UYASABKAQSDQoFZXBvY2gYAiABKAQSMwoLdW5jb25maXJtZWQYAyABKAsyHi5rZXN0cmVsLnYxLlVuY29uZmlybWVkQmFsYW5jZSI1ChJVbmNvbmZpcm1lZEJhbGFuY2USDwoHYmFsYW5jZRgBIAEoBBIOCgZoZWlnaHQYAiABKAQiVgoPVmVyZGljdFJlc3BvbnNlEhAKCGFjY2VwdGVkGAEgASgIEhEKCXJlamVjdGlvbhgCIAEoCRIRCgljb25maXJtZWQYAyABKAgSCwoDd2h5GAQgASgJIiwKC1BhZ2VSZXF1ZXN0Eg0KBWVwb2NoGAEgASgEEg4KBm51bWJlchgCIAEoDSIqCgxQYWdlUmVzcG9uc2USDAoEcGFnZRgBIAEoDBIMCgRwYXRoGAIgAygJMo4CCgdXYXRjaGVyEkUKBlN0YXR1cxIgLmtlc3RyZWwudjEuV2F0Y2hlclN0YXR1c1JlcXVlc3QaGS5rZXN0cmVsLnYxLldhdGNoZXJTdGF0dXMSQgoHQmFsYW5jZRIaLmtlc3RyZWwudjEuQmFsYW5jZVJlcXVlc3QaGy5rZXN0cmVsLnYxLkJhbGFuY2VSZXNwb25zZRI9CgdWZXJkaWN0EhUua2VzdHJlbC52MS5NZXNzYWdlSUQaGy5rZXN0cmVsLnYxLlZlcmRpY3RSZXNwb25zZRI5CgRQYWdlEhcua2VzdHJlbC52MS5QYWdlUmVxdWVzdBoYLmtlc3RyZWwudjEuUGFnZVJlc3BvbnNlQidaJWdpdGh1Yi5jb20va2VzdHJlbC1icmlkZ2Uva2VzdHJlbC9hcGliBnByb3RvMw", [file_ledger]);
+  fileDesc("Cg13YXRjaGVyLnByb3RvEgprZXN0cmVsLnYxIhYKFFdhdGNoZXJTdGF0dXNSZXF1ZXN0ItUCCg1XYXRjaGVyU3RhdHVzEg4KBmhlaWdodBgBIAEoBBINCgVlcG9jaBgCIAEoBBIXCg9jb25maXJtZWRfZXBvY2gYAyABKAQSDQoFcmVhZHkYBCABKAgSCwoDd2h5GAUgASgJEgsKA2tleRgGIAEoCRIMCgRzcGFuGAcgASgJEg4KBmFncmVlcxgIIAEoCBIUCgxmYWxzZV9jbGFpbXMYCSABKA0SEgoKdGlja3NfbGVmdBgKIAEoBBINCgVhbGFybRgLIAEoCRIRCgltb3Zlc19kdWUYDCABKA0SEgoKbW92ZXNfc2VudBgOIAEoBBIPCgdyZWJ1aWxkGBAgASgBEhgKEHJlY292ZXJlZF9oZWlnaHQYESABKAQSFwoPcmVwbGF5ZWRfZXBvY2hzGB4gASgNEg8KB3ZlcnNpb24YKCABKAlKBAgNEA5KBAgPEBBKBAgSEBMiRQoOQmFsYW5jZVJlcXVlc3QSDwoHYWNjb3VudBgBIAEoDRINCgVjaGFpbhgCIAEoCRITCgt1bmNvbmZpcm1lZBgDIAEoCCJmCg9CYWxhbmNlUmVzcG9uc2USDwoHYmFsYW5jZRgBIAEoBBINCgVlcG9jaBgCIAEoBBIzCgt1bmNvbmZpcm1lZBgDIAEoCzIeLmtlc3RyZWwudjEuVW5jb25maXJtZWRCYWxhbmNlIjUKElVuY29uZmlybWVkQmFsYW5jZRIPCgdiYWxhbmNlGAEgASgEEg4KBmhlaWdodBgCIAEoBCJWCg9WZXJkaWN0UmVzcG9uc2USEAoIYWNjZXB0ZWQYASABKAgSEQoJcmVqZWN0aW9uGAIgASgJEhEKCWNvbmZpcm1lZBgDIAEoCBILCgN3aHkYBCABKAkiLAoLUGFnZVJlcXVlc3QSDQoFZXBvY2gYASABKAQSDgoGbnVtYmVyGAIgASgNIioKDFBhZ2VSZXNwb25zZRIMCgRwYWdlGAEgASgMEgwKBHBhdGgYAiADKAkyjgIKB1dhdGNoZXISRQoGU3RhdHVzEiAua2VzdHJlbC52MS5XYXRjaGVyU3RhdHVzUmVxdWVzdBoZLmtlc3RyZWwudjEuV2F0Y2hlclN0YXR1cxJCCgdCYWxhbmNlEhoua2VzdHJlbC52MS5CYWxhbmNlUmVxdWVzdBobLmtlc3RyZWwudjEuQmFsYW5jZVJlc3BvbnNlEj0KB1ZlcmRpY3QSFS5rZXN0cmVsLnYxLk1lc3NhZ2VJRBobLmtlc3RyZWwudjEuVmVyZGljdFJlc3BvbnNlEjkKBFBhZ2USFy5rZXN0cmVsLnYxLlBhZ2VSZXF1ZXN0Ghgua2VzdHJlbC52MS5QYWdlUmVzcG9uc2VCJ1olZ2l0aHViLmNvbS9rZXN0cmVsLWJyaWRnZS9rZXN0cmVsL2FwaWIGcHJvdG8z", [file_ledger]);
 
 /**
  * @generated from message kestrel.v1.WatcherStatusRequest
@@ -84,6 +84,8 @@ export type WatcherStatus = Message<"kestrel.v1.WatcherStatus"> & {
   agrees: boolean;
 
   /**
+   * Only a watcher counts these. A validator is told of no claim but the best.
+   *
    * @generated from field: uint32 false_claims = 9;
    */
   falseClaims: number;
@@ -105,35 +107,18 @@ export type WatcherStatus = Message<"kestrel.v1.WatcherStatus"> & {
   alarm: string;
 
   /**
-   * The moves that are owed now, and how many of them are on offer to the leader.
+   * The moves that were due under a validator's claim when its last turn began.
    *
    * @generated from field: uint32 moves_due = 12;
    */
   movesDue: number;
 
   /**
-   * @generated from field: uint32 moves_in_flight = 13;
-   */
-  movesInFlight: number;
-
-  /**
-   * Those that it has yet to work out or offer.
-   *
-   * @generated from field: uint32 moves_pending = 18;
-   */
-  movesPending: number;
-
-  /**
-   * Since this start: the moves offered, each counted once, and those that a tick left out.
+   * The questions that it has answered with a move since this start.
    *
    * @generated from field: uint64 moves_sent = 14;
    */
   movesSent: bigint;
-
-  /**
-   * @generated from field: uint64 moves_missed = 15;
-   */
-  movesMissed: bigint;
 
   /**
    * How much of the work of catching up is done, from 0 to 1.
@@ -143,8 +128,8 @@ export type WatcherStatus = Message<"kestrel.v1.WatcherStatus"> & {
   rebuild: number;
 
   /**
-   * The ledger's height when, after this start, every due move had first been
-   * sent. Until then it is 0.
+   * The ledger's height when, after this start, it was first ready.
+   * Until then it is 0.
    *
    * @generated from field: uint64 recovered_height = 17;
    */
