@@ -45,6 +45,7 @@ replaced says so at its top. The terms are in [the glossary](../docs/glossary.md
 **The validator**
 
 - [validator](validator.md): one way back from every failure.
+- [oracle](oracle.md): a validator that knows only the newest head, and a disk that it never waits for.
 - [states](states.md): getting a state back with no friends, while 199 other seats download it too.
 - [parts](parts.md): one downloader with no timeout, an inbox that is proved against any earlier root, and watchers that catch up from a block.
 - [seat](seat.md): a seat's end of the door: joining every leader, and never hanging up first.

@@ -55,14 +55,13 @@ const (
 // owns the second group of fields and all that a session holds. The handlers use only the others.
 type provider struct {
 	policy
-	genesis    *genesis.Genesis
-	chain      chain.ID
-	genesisDir string
-	alarmPath  string
-	secret     ed25519.PrivateKey // A watcher has none.
-	parts      *partclient.Downloader
-	verdicts   verdictFiles
-	log        *slog.Logger
+	genesis   *genesis.Genesis
+	chain     chain.ID
+	alarmPath string
+	secret    ed25519.PrivateKey // A watcher has none.
+	parts     *partclient.Downloader
+	verdicts  verdictFiles
+	log       *slog.Logger
 
 	ledger     *client.Client
 	alarm      error               // It is set once a false claim has been confirmed.
@@ -108,7 +107,7 @@ func open(c Watching, log *slog.Logger) (p *provider, err error) {
 		return nil, err
 	}
 	p = &provider{
-		genesisDir: c.Genesis, alarmPath: filepath.Join(c.DataDir, alarmFile), log: log,
+		alarmPath: filepath.Join(c.DataDir, alarmFile), log: log,
 		fresh: freshness{wanted: make(chan struct{}, 1)}, unwritten: make(chan epoch, unwrittenEpochs),
 	}
 	if p.genesis, err = genesisdir.ReadManifest(c.Genesis); err != nil {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
-	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
@@ -133,14 +132,6 @@ func (p *provider) awaitNewerRecord(ctx context.Context, recorded uint64) error 
 // restore returns the recorded epoch, with its state.
 func (p *provider) restore(ctx context.Context, s chain.Standing) (epoch, error) {
 	base := epoch{number: recordedEpoch(s)}
-	if base.number == 0 {
-		// The replicas have this state only once a validator has given it to them.
-		state, err := p.genesisState()
-		if err == nil && state.Root() == s.State {
-			return epoch{end: state}, nil
-		}
-		p.log.Warn("its own genesis does not give the first state, so it asks the replicas for that", "error", err)
-	}
 	var err error
 	base.end, err = p.download(ctx, s.State)
 	if err != nil || base.number == 0 {
@@ -153,15 +144,6 @@ func (p *provider) restore(ctx context.Context, s chain.Standing) (epoch, error)
 	base.withdrawals = min(answer.Epoch.GetWithdrawals(), chain.MaxEpochMessages)
 	base.verdicts = machine.Verdicts(base.end, 0, min(answer.Epoch.GetMessages(), chain.MaxEpochMessages))
 	return base, nil
-}
-
-func (p *provider) genesisState() (*machine.State, error) {
-	g, err := genesisdir.Read(p.genesisDir)
-	if err != nil {
-		return nil, fmt.Errorf("reading the genesis: %w", err)
-	}
-	state, _, err := machine.Genesis(g.Guest, g.Balances())
-	return state, err
 }
 
 // download keeps what it got of a state that it could not finish, since the next may share those parts.
