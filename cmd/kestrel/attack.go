@@ -17,16 +17,16 @@ import (
 )
 
 type attackCmd struct {
-	Genesis  string       `required:"" type:"path" placeholder:"DIR" help:"The chain's genesis."`
-	Replicas []string     `required:"" placeholder:"ADDR" help:"The ledger's replicas."`
-	Doors    []string     `placeholder:"ADDR" help:"Their ports for seats. By default, 300 higher."`
-	Record   string       `type:"path" placeholder:"DIR" help:"A record to start or to add to, for kestrel check."`
-	Seed     uint64       `default:"1" help:"The seed from which the genesis drew its dishonest validators."`
-	Group    attack.Group `embed:""`
-	Fill     bool         `help:"Meanwhile, fill the blocks with the cheapest legal traffic."`
-	Garbage  bool         `help:"Meanwhile, flood the API with garbage."`
-	Leech    bool         `help:"Have every liar back the largest of the others' moves too, to be asked for copies."`
-	Cores    int          `help:"Cores for the true history. The default is all."`
+	Genesis   string       `required:"" type:"path" placeholder:"DIR" help:"The chain's genesis."`
+	Replicas  []string     `required:"" placeholder:"ADDR" help:"The ledger's replicas."`
+	SeatPorts []string     `aliases:"doors" placeholder:"ADDR" help:"Their ports for seats. By default, 300 higher."`
+	Record    string       `type:"path" placeholder:"DIR" help:"A record to start or to add to, for kestrel check."`
+	Seed      uint64       `default:"1" help:"The seed from which the genesis drew its dishonest validators."`
+	Group     attack.Group `embed:""`
+	Fill      bool         `help:"Meanwhile, fill the blocks with the cheapest legal traffic."`
+	Garbage   bool         `help:"Meanwhile, flood the API with garbage."`
+	Leech     bool         `help:"Have every liar back the largest of the others' moves too, to be asked for copies."`
+	Cores     int          `help:"Cores for the true history. The default is all."`
 	jsonFlag
 }
 
@@ -45,7 +45,7 @@ func (c *attackCmd) Run(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	options := attack.Options{Doors: c.Doors, Cores: c.Cores, Log: slog.Default()}
+	options := attack.Options{SeatPorts: c.SeatPorts, Cores: c.Cores, Log: slog.Default()}
 	if c.Record != "" {
 		if err := record.Create(c.Record, g); err != nil {
 			return err

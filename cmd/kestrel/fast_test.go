@@ -224,7 +224,7 @@ func (term *terminal) claimFalsely() {
 	must(term.t, err)
 	var doors []string
 	for _, r := range term.chain.Replicas {
-		doors = append(doors, r.Door)
+		doors = append(doors, r.SeatPort)
 	}
 	must(term.t, overlay.Post(term.ctx, term.secret("validator1/validator.key"), g, doors, overlay.BlankClaim(g.Constants, 1, chain.StateRoot{1})))
 }

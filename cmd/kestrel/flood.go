@@ -16,13 +16,13 @@ import (
 )
 
 type floodCmd struct {
-	Genesis  string        `required:"" type:"path" placeholder:"DIR" help:"The chain's genesis."`
-	Replicas []string      `required:"" placeholder:"ADDR" help:"The replicas' public ports."`
-	Doors    []string      `placeholder:"ADDR" help:"Their seats' ports, in the same order. By default, where kestrel init puts them."`
-	Seed     uint64        `default:"1" help:"The seed from which the genesis drew its dishonest validators."`
-	Plan     flood.Plan    `embed:""`
-	At       int           `placeholder:"N" help:"Flood the public port of only the Nth replica."`
-	For      time.Duration `help:"How long to flood. By default, until it is interrupted."`
+	Genesis   string        `required:"" type:"path" placeholder:"DIR" help:"The chain's genesis."`
+	Replicas  []string      `required:"" placeholder:"ADDR" help:"The replicas' public ports."`
+	SeatPorts []string      `aliases:"doors" placeholder:"ADDR" help:"Their seats' ports, in the same order. By default, where kestrel init puts them."`
+	Seed      uint64        `default:"1" help:"The seed from which the genesis drew its dishonest validators."`
+	Plan      flood.Plan    `embed:""`
+	At        int           `placeholder:"N" help:"Flood the public port of only the Nth replica."`
+	For       time.Duration `help:"How long to flood. By default, until it is interrupted."`
 
 	Machines int          `default:"1" help:"How many machines flood together, and share out the seats."`
 	Machine  int          `default:"1" help:"Which of them this is, counting from 1."`
@@ -80,10 +80,10 @@ func (c *floodCmd) options() (o flood.Options, err error) {
 	if c.Machine < 1 || c.Machine > c.Machines {
 		return o, fmt.Errorf("--machine must be from 1 to %d, which is --machines", c.Machines)
 	}
-	o = flood.Options{Seed: c.Seed, Replicas: c.Replicas, Doors: c.Doors, For: c.For, At: c.At,
+	o = flood.Options{Seed: c.Seed, Replicas: c.Replicas, SeatPorts: c.SeatPorts, For: c.For, At: c.At,
 		Lying: c.Lying, Except: c.Except, Machine: c.Machine - 1, Machines: c.Machines}
-	if len(o.Doors) == 0 {
-		if o.Doors, err = seat.DefaultPorts(c.Replicas); err != nil {
+	if len(o.SeatPorts) == 0 {
+		if o.SeatPorts, err = seat.DefaultPorts(c.Replicas); err != nil {
 			return o, err
 		}
 	}

@@ -21,7 +21,7 @@ type initCmd struct {
 	Dir        string   `type:"path" default:"cluster" help:"Where to write a directory for each daemon."`
 	Replicas   []string `required:"" env:"-" aliases:"replica" placeholder:"HOST:PORT" help:"Where clients will reach each replica."`
 	Peers      []string `aliases:"peer" placeholder:"HOST:PORT" help:"Where the replicas will reach each other. By default, 100 ports higher."`
-	Doors      []string `aliases:"door" placeholder:"HOST:PORT" help:"Where seats will reach each replica. By default, 300 ports higher."`
+	SeatPorts  []string `aliases:"door,doors" placeholder:"HOST:PORT" help:"Where seats will reach each replica. By default, 300 ports higher."`
 	Validators []string `aliases:"validator" placeholder:"HOST:PORT" help:"Where each validator will serve its status. Each gets a seat and one bond."`
 	Watchers   []string `aliases:"watcher" env:"-" placeholder:"HOST:PORT" help:"Where each watcher will serve balances, verdicts and the explorer."`
 	Providers  []string `aliases:"provider" env:"-" placeholder:"HOST:PORT" help:"Where each provider will serve its quotes. Each gets an account with the capital."`
@@ -63,7 +63,7 @@ func (c *initCmd) Run(context.Context) error {
 		return err
 	}
 	id, err := cluster.Init(c.Dir, plan, cluster.Layout{
-		Replicas: c.Replicas, Peers: c.Peers, Doors: c.Doors, Validators: c.Validators, Watchers: c.Watchers, Providers: c.Providers, TLS: tls,
+		Replicas: c.Replicas, Peers: c.Peers, SeatPorts: c.SeatPorts, Validators: c.Validators, Watchers: c.Watchers, Providers: c.Providers, TLS: tls,
 	})
 	if err != nil {
 		return err

@@ -67,7 +67,7 @@ func startChainOver(t *testing.T, tls *cluster.TLS, change func(*cluster.Plan)) 
 	dir := t.TempDir()
 	plan := cluster.Plan{Name: t.Name(), Constants: c, Guest: guest.ELF(), Funds: treasury}
 	change(&plan)
-	layout := cluster.Layout{Replicas: addrs[:3], Peers: addrs[3:6], Doors: addrs[6:9], Validators: addrs[9:10], Watchers: addrs[10:11], TLS: tls}
+	layout := cluster.Layout{Replicas: addrs[:3], Peers: addrs[3:6], SeatPorts: addrs[6:9], Validators: addrs[9:10], Watchers: addrs[10:11], TLS: tls}
 	if plan.Capital > 0 {
 		layout.Providers = addrs[11:]
 	}

@@ -101,7 +101,7 @@ func startFullLoad(t *testing.T) *fullLoad {
 	addrs, err := ports.Take(15)
 	must(t, err)
 	dir := t.TempDir()
-	layout := cluster.Layout{Replicas: addrs[:5], Peers: addrs[5:10], Doors: addrs[10:], Exempt: []string{"127.0.0.1"}}
+	layout := cluster.Layout{Replicas: addrs[:5], Peers: addrs[5:10], SeatPorts: addrs[10:], Exempt: []string{"127.0.0.1"}}
 	authority, err := layout.Certify()
 	must(t, err)
 	l.genesis = loadGenesis(t, l.secrets, authority)
@@ -115,7 +115,7 @@ func startFullLoad(t *testing.T) *fullLoad {
 		must(t, nodes.Stop())
 	})
 	must(t, nodes.Start(ctx, nodes.Replicas))
-	l.id, l.addrs, l.doors = l.genesis.ID(), layout.Replicas, layout.Doors
+	l.id, l.addrs, l.doors = l.genesis.ID(), layout.Replicas, layout.SeatPorts
 	for i := range l.addrs {
 		l.clients = append(l.clients, l.dial(i))
 	}

@@ -82,7 +82,7 @@ func TestAWatcherRaisesTheAlarmWhenTheGuestMakesMoney(t *testing.T) {
 	must(t, err)
 	user, buyer := ed25519.NewKeyFromSeed(make([]byte, 32)), ed25519.NewKeyFromSeed([]byte(strings.Repeat("b", 32)))
 	layout := cluster.Layout{
-		Replicas: addrs[:1], Peers: addrs[1:2], Doors: addrs[2:3], Watchers: addrs[3:4], Providers: addrs[4:], ProviderKeys: []ed25519.PrivateKey{buyer},
+		Replicas: addrs[:1], Peers: addrs[1:2], SeatPorts: addrs[2:3], Watchers: addrs[3:4], Providers: addrs[4:], ProviderKeys: []ed25519.PrivateKey{buyer},
 	}
 	f := cluster.Founding{
 		Constants: chain.Reference(), Guest: guesttest.Minting(),

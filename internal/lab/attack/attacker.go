@@ -20,10 +20,10 @@ import (
 
 // Options are the attacker's means. None is needed.
 type Options struct {
-	Doors  []string // the replicas' ports for seats; without them, those at the default distance from the public ones
-	Cores  int      // for the true history, the forgeries and the moves; zero means all
-	Record *record.Writer
-	Log    *slog.Logger
+	SeatPorts []string // the replicas' ports for seats; without them, those at the default distance from the public ones
+	Cores     int      // for the true history, the forgeries and the moves; zero means all
+	Record    *record.Writer
+	Log       *slog.Logger
 }
 
 // Attacker carries out a plan. Its methods are safe for concurrent use.
@@ -62,7 +62,7 @@ func New(p Plan, g *genesis.Genesis, o Options) (*Attacker, error) {
 		return nil, err
 	}
 	a := &Attacker{
-		plan: p, chain: g.ID(), constants: g.Constants, genesis: g, doors: o.Doors, record: o.Record, log: cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
+		plan: p, chain: g.ID(), constants: g.Constants, genesis: g, doors: o.SeatPorts, record: o.Record, log: cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
 		keys: map[int]*key{thief: {secret: Secret(p.Seed, thief)}}, ours: map[chain.Key]int{},
 		changed: make(chan struct{}, 1), campaigns: map[uint64]*campaign{}, spans: map[uint64]chain.Span{},
 	}

@@ -159,7 +159,7 @@ func (fl *flooder) flood(ctx context.Context, number int, f scenario.Flood) (Flo
 	if len(here) > 0 {
 		parts.Go(func() (err error) {
 			didHere, err = flood.Run(ctx, f.Plan, flood.Options{
-				Genesis: fl.genesis, Seed: fl.Seed, Replicas: fl.apis, Doors: fl.layout.Doors, Truth: fl.trueHistory,
+				Genesis: fl.genesis, Seed: fl.Seed, Replicas: fl.apis, SeatPorts: fl.layout.SeatPorts, Truth: fl.trueHistory,
 				Record: fl.record, For: time.Duration(f.For), Lying: fl.lying(f.Epoch), Except: apart, At: at,
 			})
 			return err
@@ -192,7 +192,7 @@ func (fl *flooder) floodApart(ctx context.Context, number int, f scenario.Flood,
 	}
 	o := process.Options{Log: log, Env: cluster.Environment(), Argv: []string{
 		program, "flood", "--json", "--genesis", filepath.Join(fl.scratch, cluster.GenesisDir), "--seed", fmt.Sprint(fl.Seed),
-		"--replicas", strings.Join(fl.apis, ","), "--doors", strings.Join(fl.layout.Doors, ","), "--for", time.Duration(f.For).String(),
+		"--replicas", strings.Join(fl.apis, ","), "--seat-ports", strings.Join(fl.layout.SeatPorts, ","), "--for", time.Duration(f.For).String(),
 		"--hosts", fmt.Sprint(f.Hosts), "--how", kinds(f.How), "--lying", fmt.Sprint(fl.lying(f.Epoch)), "--record", fl.out,
 		"--at", fmt.Sprint(at),
 	}}

@@ -134,7 +134,7 @@ func (s *stage) hire() error {
 		}
 	}
 	s.attack, err = attack.New(s.AttackPlan(), s.genesis, attack.Options{
-		Doors: s.doors, Cores: cores, Record: s.record, Log: slog.New(slog.NewTextHandler(log, nil)),
+		SeatPorts: s.doors, Cores: cores, Record: s.record, Log: slog.New(slog.NewTextHandler(log, nil)),
 	})
 	return err
 }
@@ -154,7 +154,7 @@ func (s *stage) layOut(g gate) error {
 	layout := &s.layout
 	layout.Providers, addrs = addrs[:s.Providers.Count], addrs[s.Providers.Count:]
 	layout.Watchers, addrs = addrs[:watchers], addrs[watchers:]
-	layout.Replicas, layout.Peers, layout.Doors, layout.Validators = addrs[:n], addrs[n:2*n], addrs[2*n:3*n], addrs[3*n:]
+	layout.Replicas, layout.Peers, layout.SeatPorts, layout.Validators = addrs[:n], addrs[n:2*n], addrs[2*n:3*n], addrs[3*n:]
 	layout.Keys = s.keys
 	// The proxies stand for all the users' hosts at once. Floods come from other addresses.
 	layout.Exempt, layout.PublicCores = []string{"127.0.0.1"}, s.Ledger.PublicCores
@@ -163,7 +163,7 @@ func (s *stage) layOut(g gate) error {
 		return err
 	}
 	layout.Route = func(from, to *cluster.Daemon, addr string) (_ string, err error) {
-		r := slices.Index(layout.Doors, addr)
+		r := slices.Index(layout.SeatPorts, addr)
 		if r < 0 {
 			return s.network.Link(from.Name, to.Name, addr)
 		}
@@ -192,7 +192,7 @@ func (s *stage) layOut(g gate) error {
 	}
 	for _, node := range s.cluster.Replicas {
 		public, publicErr := s.network.Link(clients, node.Name, node.API)
-		door, doorErr := s.seatLink(clients, node.Name, node.Door)
+		door, doorErr := s.seatLink(clients, node.Name, node.SeatPort)
 		if err := errors.Join(publicErr, doorErr); err != nil {
 			return err
 		}

@@ -67,7 +67,7 @@ func (t *taps) serve(ctx context.Context, near net.Conn, caller *seatwire.Caller
 	if err != nil {
 		return
 	}
-	addr := t.layout.Doors[replica]
+	addr := t.layout.SeatPorts[replica]
 	if purpose == seatwire.Fetch {
 		passOn(ctx, near, packet, addr)
 		return

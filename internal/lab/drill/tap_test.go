@@ -39,7 +39,7 @@ func newTapped(test *testing.T, purpose seatwire.Purpose) *tapped {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	t.must(err)
 	defer listener.Close()
-	s.genesis, s.layout.Doors = &genesis.Genesis{Authority: authority}, []string{listener.Addr().String()}
+	s.genesis, s.layout.SeatPorts = &genesis.Genesis{Authority: authority}, []string{listener.Addr().String()}
 	tap, err := newTaps(gate{t.director})
 	t.must(err)
 	other, err := newTaps(gate{t.director})

@@ -79,10 +79,10 @@ type Plan struct {
 
 // Options are the flood's targets and means.
 type Options struct {
-	Genesis  *genesis.Genesis // the manifest is enough
-	Seed     uint64           // of the dishonest validators
-	Replicas []string         // their public ports
-	Doors    []string         // their seats' ports, in the same order
+	Genesis   *genesis.Genesis // the manifest is enough
+	Seed      uint64           // of the dishonest validators
+	Replicas  []string         // their public ports
+	SeatPorts []string         // their seats' ports, in the same order
 
 	// Truth gives an epoch's true history, once that is known. It may be nil.
 	Truth func(epoch uint64) (attack.Truth, bool)
@@ -122,7 +122,7 @@ type seat struct {
 
 // Run floods until ctx ends, and says what was done.
 func Run(ctx context.Context, p Plan, o Options) ([]Outcome, error) {
-	if len(p.How) == 0 || p.Hosts < 1 || p.Hosts > MaxHosts || len(o.Doors) != len(o.Replicas) {
+	if len(p.How) == 0 || p.Hosts < 1 || p.Hosts > MaxHosts || len(o.SeatPorts) != len(o.Replicas) {
 		return nil, fmt.Errorf("a flood needs a kind, from 1 to %d hosts, and both ports of each replica", MaxHosts)
 	}
 	if o.At < 0 || o.At > len(o.Replicas) {
@@ -280,7 +280,7 @@ func (l line) repeat(ctx context.Context, t tactic) func() {
 
 func (l *line) addr() string {
 	if l.port == Seats {
-		return l.Doors[l.replica]
+		return l.SeatPorts[l.replica]
 	}
 	_, addr, _ := strings.Cut(client.URL(l.Replicas[l.replica]), "://")
 	return addr

@@ -23,12 +23,12 @@ const (
 
 // Daemon is a replica, a validator, a watcher or a provider. It is safe for concurrent use.
 type Daemon struct {
-	Name    string `json:"name"`
-	Command string `json:"command"` // replica, validator, watcher or provider
-	API     string `json:"api"`
-	Peer    string `json:"peer,omitempty"` // where the other replicas reach a replica
-	Door    string `json:"door,omitempty"` // where seats reach a replica
-	TLS     bool   `json:"tls,omitempty"`  // of its public port
+	Name     string `json:"name"`
+	Command  string `json:"command"` // replica, validator, watcher or provider
+	API      string `json:"api"`
+	Peer     string `json:"peer,omitempty"`      // where the other replicas reach a replica
+	SeatPort string `json:"seat_port,omitempty"` // where seats reach a replica
+	TLS      bool   `json:"tls,omitempty"`       // of its public port
 
 	// These take effect at the next start; see process.Options.
 	Log   string        `json:"-"`

@@ -20,8 +20,8 @@ const TreasuryKey = "treasury.key"
 
 // By default, a replica's other ports lie this far above that of its API.
 const (
-	PeerOffset = 100
-	DoorOffset = seat.PortOffset
+	PeerOffset     = 100
+	SeatPortOffset = seat.PortOffset
 )
 
 // Plan describes the chain that Init founds.
@@ -89,16 +89,16 @@ func (l *Layout) complete() error {
 	if len(l.Peers) == 0 {
 		l.Peers = raisePorts(l.Replicas, PeerOffset)
 	}
-	if len(l.Doors) == 0 {
-		l.Doors = raisePorts(l.Replicas, DoorOffset)
+	if len(l.SeatPorts) == 0 {
+		l.SeatPorts = raisePorts(l.Replicas, SeatPortOffset)
 	}
 	if len(l.Peers) != len(l.Replicas) {
 		return fmt.Errorf("%d replicas need as many peer addresses, not %d", len(l.Replicas), len(l.Peers))
 	}
-	if len(l.Doors) != len(l.Replicas) {
-		return fmt.Errorf("%d replicas need as many addresses for seats, not %d", len(l.Replicas), len(l.Doors))
+	if len(l.SeatPorts) != len(l.Replicas) {
+		return fmt.Errorf("%d replicas need as many addresses for seats, not %d", len(l.Replicas), len(l.SeatPorts))
 	}
-	all := slices.Concat(l.Replicas, l.Peers, l.Doors, l.Validators, l.Watchers, l.Providers)
+	all := slices.Concat(l.Replicas, l.Peers, l.SeatPorts, l.Validators, l.Watchers, l.Providers)
 	for i, addr := range all {
 		if _, _, ok := splitAddr(addr); !ok {
 			return fmt.Errorf("%q is not an address; write host:port", addr)

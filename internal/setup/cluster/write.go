@@ -40,7 +40,7 @@ const (
 type Layout struct {
 	Replicas   []string // their APIs
 	Peers      []string // where they reach each other, in the same order
-	Doors      []string // where seats reach them, likewise
+	SeatPorts  []string // where seats reach them, likewise
 	Validators []string
 	Keys       []ed25519.PrivateKey // one for each
 	Watchers   []string
@@ -81,7 +81,7 @@ func Write(dir string, g *genesis.Genesis, l Layout) error {
 	w := writer{dir: dir, genesis: g, Layout: l}
 	for i, addr := range l.Replicas {
 		w.cluster.Replicas = append(w.cluster.Replicas, &Daemon{
-			Name: fmt.Sprint("replica", i+1), Command: "replica", API: addr, Peer: l.Peers[i], Door: l.Doors[i],
+			Name: fmt.Sprint("replica", i+1), Command: "replica", API: addr, Peer: l.Peers[i], SeatPort: l.SeatPorts[i],
 		})
 	}
 	for i, addr := range l.Validators {
@@ -193,7 +193,7 @@ func (w *writer) writeReplica(i int, credentials consensus.Credentials) {
 	n := w.cluster.Replicas[i]
 	config := replica.Config{
 		Genesis: GenesisDir, Credentials: credentialsDir, DataDir: dataDir,
-		Listen: listenAddr(n.API), PeerListen: listenAddr(n.Peer), SeatListen: listenAddr(n.Door),
+		Listen: listenAddr(n.API), PeerListen: listenAddr(n.Peer), SeatListen: listenAddr(n.SeatPort),
 	}
 	config.Public, config.WalletConfig = w.public(), w.wallet()
 	for _, peer := range w.cluster.Replicas {
@@ -212,7 +212,7 @@ func (w *writer) writeValidator(i int) {
 	config.Chain, config.Authority = w.genesis.ID().String(), w.genesis.Authority.String()
 	for j := range replicas {
 		r := replicas[(i+j)%len(replicas)]
-		config.SeatPorts = append(config.SeatPorts, w.route(n, r, r.Door))
+		config.SeatPorts = append(config.SeatPorts, w.route(n, r, r.SeatPort))
 	}
 	config.Key = keyFile
 	w.keep(os.MkdirAll(filepath.Join(w.dir, n.Name), 0o755))
