@@ -1,7 +1,6 @@
 package validator
 
 import (
-	"context"
 	"crypto/ed25519"
 	"errors"
 	"log/slog"
@@ -12,6 +11,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/internal/access/seat"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/sys/cache"
 	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
 	"github.com/kestrel-bridge/kestrel/internal/vm/history"
@@ -106,11 +107,17 @@ func TestAWrongAnswerIsNotSentAndItsHistoryIsComputedAfreshOnce(t *testing.T) {
 func TestExecutionWaitsUntilATurnOfQuestionsIsOver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const blockTime, roundTrip, roundTrips = 2 * time.Second, 100 * time.Millisecond, 7
-		h, _ := smallHistory(t)
+		h, start := smallHistory(t)
+		manifest := &genesis.Genesis{Program: h.Inputs().Program, Constants: chain.Constants{TraceBits: smallBits, BlockTime: chain.Duration(blockTime)}}
 		v, sound := idle(t), faulty{h, nowhere, nowhere, h.End()}.truth()
 		yielded := func() time.Duration {
 			began := time.Now()
-			v.yield(context.Background(), blockTime)
+			r, messages := newRun(2), make(chan []chain.Hash)
+			r.begin(start)
+			close(messages)
+			if _, err := v.compute(t.Context(), manifest, r, messages); err != nil {
+				t.Fatal(err)
+			}
 			return time.Since(began)
 		}
 		if took := yielded(); took > 0 {
@@ -127,6 +134,24 @@ func TestExecutionWaitsUntilATurnOfQuestionsIsOver(t *testing.T) {
 			t.Errorf("through a turn it waited %s", took)
 		}
 	})
+}
+
+func TestItIsNotDefendingUntilTheLeaderShowsItsBackingOfThisGame(t *testing.T) {
+	h, start := smallHistory(t)
+	now, sound := time.Now(), faulty{h, nowhere, nowhere, h.End()}.truth()
+	head := seatwire.Head{Backed: true, Standing: chain.Standing{Stage: chain.Disputing, State: start.Root(), Closed: chain.Inbox{Epoch: 1}}}
+	for name, change := range map[string]func(*outlook){
+		"sound":                      func(*outlook) {},
+		"only a follower shows it":   func(o *outlook) { o.Leader.Backed = false },
+		"the leader's game is older": func(o *outlook) { o.Leader.Standing.Closed.Epoch-- },
+		"the game has other inputs":  func(o *outlook) { o.Newest.Standing.Closed.Root[0]++ },
+	} {
+		o := outlook{seat.News{Newest: head, NewestAt: now, Leader: head, LeaderAt: now}, holdings{truth: sound}, now}
+		change(&o)
+		if err := o.defence(); (err == nil) != (name == "sound") {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
 }
 
 func TestTheTimedLoopRunsToItsEnd(t *testing.T) {
