@@ -84,7 +84,7 @@ func startChainOver(t *testing.T, tls *cluster.TLS, change func(*cluster.Plan)) 
 	return &terminal{t, ctx, dir, append(os.Environ(),
 		"PATH="+dir+string(os.PathListSeparator)+os.Getenv("PATH"),
 		"KESTREL_REPLICAS="+strings.Join(addrs[:3], ","), "KESTREL_WATCHERS="+addrs[10], "KESTREL_KEY="+cluster.TreasuryKey,
-		"KESTREL_DOORS="+strings.Join(addrs[6:9], ","), "KESTREL_PROVIDERS="+strings.Join(addrs[11:], ","),
+		"KESTREL_SEAT_PORTS="+strings.Join(addrs[6:9], ","), "KESTREL_PROVIDERS="+strings.Join(addrs[11:], ","),
 	), nodes}
 }
 
