@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -314,6 +315,22 @@ func trusting(t *testing.T, path string) client.Option {
 		t.Fatal(err)
 	}
 	return option
+}
+
+func TestStrangersGetStreamsInConnectAndInGRPCWeb(t *testing.T) {
+	addr := serve(t, newTestPort(t, Public{}), connect.NewServerStreamHandlerSimple(api.LedgerFollowProcedure,
+		func(_ context.Context, _ *api.FollowRequest, stream *connect.ServerStream[api.FollowResponse]) error {
+			return cmp.Or(stream.Send(&api.FollowResponse{Head: 7}), error(connect.NewError(connect.CodeAborted, nil)))
+		}))
+	for _, options := range [][]connect.ClientOption{nil, {connect.WithGRPCWeb()}} {
+		stream, err := api.NewLedgerClient(http.DefaultClient, "http://"+addr, options...).Follow(t.Context(), new(api.FollowRequest))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if !stream.Receive() || stream.Msg().Head != 7 || stream.Receive() || connect.CodeOf(stream.Err()) != connect.CodeAborted {
+			t.Errorf("with %d options, the stream ends with %v", len(options), stream.Err())
+		}
+	}
 }
 
 func TestOnlyExemptCallersGetHTTP2(t *testing.T) {

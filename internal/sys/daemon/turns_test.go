@@ -298,7 +298,8 @@ func TestALongAnswerTakesMorePlacesUntilItIsSent(t *testing.T) {
 	first, second := r.seat(1, 0, aside), r.seat(2, 0, aside)
 	r.hold(r.now, first, 10*placeBytes)
 	r.hold(r.now, second, 10*placeBytes)
-	if r.settle(); len(r.reset) != 1 || r.taken != 11 {
+	r.settle()
+	if len(r.reset) != 1 || r.taken != 11 {
 		t.Fatalf("%d were put out, and %d places are taken", len(r.reset), r.taken)
 	}
 	r.sent(first)
