@@ -41,17 +41,21 @@ type dials struct {
 
 	leader     uint8 // This replica leads the highest term that any head has told of.
 	term       uint64
-	leaderLost time.Time // No sound link has led to it since then. It is zero while one does.
+	leaderLost time.Time // A relay has been wanted since then. It is zero while none is.
+	suspect    bool      // The last turn was slow, so a relay is wanted even if a new direct link is heard.
 }
 
 func newDials(ports int) dials {
 	return dials{timing: seatwire.TimingOf(0), direct: make([]attempt, ports)}
 }
 
-// sound reports whether a link needs no replacement.
-func (d *dials) sound(l *link, now time.Time) bool {
-	return !l.slow && now.Sub(l.heard) < d.timing.Redial
-}
+func (d *dials) heardLately(l *link, now time.Time) bool { return now.Sub(l.heard) < d.timing.Redial }
+
+// sound reports whether a link is fit to play on.
+func (d *dials) sound(l *link, now time.Time) bool { return !l.slow && d.heardLately(l, now) }
+
+// judge notes whether a link's answers had all arrived when its round's time was up.
+func (d *dials) judge(l *link, slow bool) { l.slow, d.suspect = slow, slow }
 
 func (d *dials) anySound(now time.Time, such func(*link) bool) bool {
 	return slices.ContainsFunc(d.links, func(l *link) bool { return d.sound(l, now) && such(l) })
@@ -59,12 +63,17 @@ func (d *dials) anySound(now time.Time, such func(*link) bool) bool {
 
 // start returns the routes to dial now. Each must be followed by a call of finish.
 func (d *dials) start(now time.Time) (routes []route) {
+	// A path may carry handshakes and heads, and yet lose answers. A new direct link would take
+	// the turn from a relayed one that works, so a slow one is not replaced while there is such.
+	relayed := d.anySound(now, func(l *link) bool { return l.purpose == seatwire.Relay })
 	for port := range d.direct {
 		r := route{port, seatwire.Play}
-		if !d.anySound(now, func(l *link) bool { return l.route == r }) && d.begin(&d.direct[port], now) {
+		willDo := func(l *link) bool { return l.route == r && d.heardLately(l, now) && (!l.slow || relayed) }
+		if !slices.ContainsFunc(d.links, willDo) && d.begin(&d.direct[port], now) {
 			routes = append(routes, r)
 		}
 	}
+	d.suspect = d.suspect && !relayed
 	if port, ok := d.relayPort(now); ok && d.begin(&d.relayed, now) {
 		d.via = port
 		routes = append(routes, route{port, seatwire.Relay})
@@ -80,11 +89,11 @@ func (d *dials) begin(a *attempt, now time.Time) bool {
 	return true
 }
 
-// relayPort picks a follower through which to reach the leader, if no sound link leads there.
+// relayPort picks a follower through which to reach the leader, if no link there can be trusted.
 // A direct call gets a moment's start, since it is the better way. The followers take turns,
 // so that one which cannot reach the leader either is not tried for ever.
 func (d *dials) relayPort(now time.Time) (port int, ok bool) {
-	if d.leader == 0 || d.anySound(now, func(l *link) bool { return l.head.Replica == d.leader }) {
+	if d.leader == 0 || !d.suspect && d.anySound(now, func(l *link) bool { return l.head.Replica == d.leader }) {
 		d.leaderLost = time.Time{}
 		return 0, false
 	}
@@ -96,7 +105,7 @@ func (d *dials) relayPort(now time.Time) (port int, ok bool) {
 	}
 	for i := range d.direct {
 		r := route{(d.via + 1 + i) % len(d.direct), seatwire.Play}
-		if d.anySound(now, func(l *link) bool { return l.route == r && l.head.Leader == d.leader }) {
+		if d.anySound(now, func(l *link) bool { return l.route == r && l.head.Leader == d.leader && l.head.Replica != d.leader }) {
 			return r.port, true
 		}
 	}

@@ -70,12 +70,20 @@ func TestASilentLeaderIsDialledDirectlyAndThenThroughEachFollowerInTurn(t *testi
 	}
 }
 
-func TestASlowLinkIsReplacedThoughItIsHeard(t *testing.T) {
+func TestAPathThatLosesOnlyAnswersIsLeftForARelay(t *testing.T) {
 	e, links := newExchange(t)
 	e.after(5000, links)
-	links[0].slow = true
+	e.judge(links[0], true)
 	e.after(0, links, direct(0))
-	e.after(5000, append(links, e.succeed(direct(0))))
+	second := e.succeed(direct(0))
+	links = append(links, second)
+	e.after(250, links, through(1))
+	links = append(links, e.succeed(through(1)))
+	e.after(5000, links)
+
+	e.judge(second, true)
+	e.after(5000, links)
+	e.after(5000, links[:4], direct(0))
 }
 
 func TestTheLinksOfARouteAreBounded(t *testing.T) {

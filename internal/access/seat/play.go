@@ -90,7 +90,7 @@ func (p *player) beginTurn(replica uint8, first seatwire.Ask) int {
 			slow := p.conn.Unacknowledged() > 0
 			p.mu.Lock()
 			defer p.mu.Unlock()
-			p.link.slow = slow
+			p.dials.judge(p.link, slow)
 		})
 	}
 	p.turns[replica]++
