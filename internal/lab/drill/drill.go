@@ -160,6 +160,10 @@ func (s *supervisor) boot() error {
 	if err := s.seatLeader(ctx); err != nil {
 		return err
 	}
+	// A provider starts from the first block, and users who came sooner would meet no honest one.
+	if err := s.cluster.AwaitReady(ctx, s.cluster.Providers); err != nil {
+		return err
+	}
 	s.narrator.say(0, setting, "watch it in the explorer, at %s", s.cluster.Watchers[0].URL())
 	s.mu.Lock()
 	defer s.mu.Unlock()

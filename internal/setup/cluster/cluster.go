@@ -91,6 +91,11 @@ func (c *Cluster) Start(ctx context.Context, nodes []*Daemon) error {
 			return err
 		}
 	}
+	return c.AwaitReady(ctx, nodes)
+}
+
+// AwaitReady waits until some daemons that have been started are all ready.
+func (c *Cluster) AwaitReady(ctx context.Context, nodes []*Daemon) error {
 	for _, n := range nodes {
 		for !n.Ready(ctx) {
 			select {
