@@ -68,19 +68,24 @@ const (
 
 // manyLines is how many lines such a tactic has to each replica. Each needs a file descriptor.
 func (f *flood) manyLines() int {
-	tactics, fixed := 0, 0
+	sharing, fixed := 0, 0
 	for _, kind := range f.How {
 		for _, t := range hostTactics[kind] {
 			if t.lines == many {
-				tactics++
+				sharing++
 			}
 			fixed += max(t.lines, 0)
+		}
+		for _, t := range tactics[kind] {
+			if f.Port != Public {
+				fixed += max(t.lines, 2*len(f.seats)/len(f.How))
+			}
 		}
 	}
 	files := syscall.Rlimit{Cur: math.MaxInt32}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // without an answer, it uses all that it wants
-	spare := int(min(files.Cur, math.MaxInt32))/len(f.targets()) - min(fixed+5*len(f.seats), filesKept) - mostHostsAtOnce
-	return max(min(spare, mostLines)/max(tactics, 1), mostHostsAtOnce)
+	spare := int(min(files.Cur, math.MaxInt32))/len(f.targets()) - min(fixed, filesKept) - mostHostsAtOnce
+	return max(min(spare, mostLines)/max(sharing, 1), mostHostsAtOnce)
 }
 
 // http1 is a call as HTTP/1.1 sends it. One without a codec is a GET.
