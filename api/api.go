@@ -137,6 +137,19 @@ func NewVerdict(status uint32, epoch uint64, confirmed bool) *VerdictResponse {
 	return v
 }
 
+// GuestStatus is the status that NewVerdict was given. A rejection that has no known word counts as abi.Invalid.
+func (v *VerdictResponse) GuestStatus() uint32 {
+	if v.GetAccepted() {
+		return abi.Accepted
+	}
+	for _, status := range []uint32{abi.Overdraft, abi.Overflow} {
+		if word, _ := Rejection(status); word == v.GetRejection() {
+			return status
+		}
+	}
+	return abi.Invalid
+}
+
 // Differs reports whether w holds news for someone who has seen old, which may be nil.
 func (w *Withdrawal) Differs(old *Withdrawal) bool {
 	return w.Stage != old.GetStage() || w.Overdue != old.GetOverdue() || (w.Expected == nil) != (old.GetExpected() == nil)

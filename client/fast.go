@@ -41,8 +41,8 @@ type Terms struct {
 	Least uint64
 }
 
-// Unsold says why a withdrawal was not sold. Nothing has been paid or spent, and
-// the same move may still be sent without quotes.
+// Unsold says why a withdrawal was not sold. The same move may still be sent without
+// quotes. If an earlier call sold it, it now looks like an overdraft, so look its id up.
 type Unsold struct {
 	// Overdraft says that every provider which answered calls the withdrawal one.
 	Overdraft bool
@@ -117,7 +117,7 @@ type selling struct {
 type bidder struct {
 	*Provider
 	failures int // how often its quote was carried in vain
-	misses   int // how often it was too slow, or too far behind, to give one
+	misses   int // how often it was too slow or too far behind to give one, or the block was full
 
 	// These are of the latest try.
 	quote     chain.Quote
@@ -246,11 +246,16 @@ func (s *selling) choose(replies map[*bidder]reply, height, tip uint64) (Terms, 
 	return terms, carried
 }
 
-// refused holds a refusal against each provider whose quote was carried.
+// refused holds a refusal against each provider whose quote was carried. Being outbid is
+// no fault of theirs, and must not give their places to dearer ones.
 func (s *selling) refused(carried []*bidder, reason chain.Reason) {
 	s.outbid = s.outbid || reason == chain.Busy
 	for _, b := range carried {
-		b.failures++
+		if reason == chain.Busy {
+			b.misses++
+		} else {
+			b.failures++
+		}
 		b.why = fmt.Sprintf("gave a quote, but the ledger answered %s.", reason.Error())
 	}
 }

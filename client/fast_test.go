@@ -148,6 +148,19 @@ func TestASaleThatIsOutbidBidsTheUrgentRate(t *testing.T) {
 	}
 }
 
+// One full block once lowered the honest provider's rank, and four dear ones then took all the places.
+func TestBeingOutbidDoesNotHandASaleToDearerProviders(t *testing.T) {
+	b := newBazaar(t)
+	b.exit.Constants.BlockTime = chain.Duration(time.Second)
+	b.add(99_85, true, honestly)
+	for range 7 {
+		b.add(98_85, true, honestly)
+	}
+	if arrived, err := b.sell(7); arrived != 99_77 || err != nil {
+		t.Errorf("%d arrived, with %v", arrived, err)
+	}
+}
+
 func TestAnOverdraftIsBelievedOnlyOfAProviderThatHasSeenTheNewestBlock(t *testing.T) {
 	b := newBazaar(t)
 	var asked atomic.Int32

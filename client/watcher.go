@@ -27,7 +27,7 @@ type Watcher struct {
 func DialWatcher(addr string, options ...Option) *Watcher {
 	l := newLink(options)
 	return &Watcher{addr, l.http, api.NewWatcherClient(l.http, l.url(addr),
-		connect.WithReadMaxBytes(maxWatcherAnswer), connect.WithAcceptCompression("gzip", nil, nil))}
+		fromStranger(maxWatcherAnswer), connect.WithAcceptCompression("gzip", nil, nil))}
 }
 
 // Addr is the address that was dialled.

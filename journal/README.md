@@ -83,6 +83,7 @@ replaced says so at its top. The terms are in [the glossary](../docs/glossary.md
 - [stealing-disks](stealing-disks.md): thefts through a damaged genesis, files in the wrong place, and real power cuts.
 - [stealing-money](stealing-money.md): a command that paid 21 times, a drained provider, and bids that never pay.
 - [stealing-again](stealing-again.md): an attack on the fixes, and a third way to stop the chain.
+- [stealing-quotes](stealing-quotes.md): a market shut and cornered through the clients, receipts written by strangers, and bids that never pay.
 - [flood-slack](flood-slack.md): why floods still took gigabytes and seconds that no account showed.
 - [paid-once](paid-once.md): two wallets that paid many times, and the one rule that replaced their guesses.
 - [outside](outside.md): what a stranger with no key could do to a node.

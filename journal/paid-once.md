@@ -25,7 +25,7 @@ once, or is refused at once. The first bid to be applied answers the others. A s
 
 A new order in place of an expired one is a new payment, and rests on one answer. The plan was to let TLS vouch for that answer, and have the command go on by itself.
 But `until kestrel pay ...; do :; done` would then be paid each time round by whoever held a certificate, or sat in a proxy. So the command stops, and needs `--anew` or a yes at the terminal.
-The same goes for a move that a watcher calls rejected, since anyone can run a watcher. It forgets such an order only after a day by its own clock, which no answer can move.
+The same goes for a move that a watcher calls rejected, since anyone can run a watcher. It first forgot such an order after a day, and [now never does](stealing-quotes.md).
 
 This has a cost. A free withdrawal behind half a million sybils can wait an hour, and an order lasts 17 minutes. The command used to sign again by itself, and now its user must.
 

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -20,6 +21,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
 )
@@ -216,4 +218,52 @@ func TestOneWatchersLieIsNotReportedAgainstAnothersWord(t *testing.T) {
 	term.fail(again, "sent nothing", "said to have been rejected", "--anew")
 	term.run("kestrel transfer "+thief+" 9 --anew", "This is a new payment", "Kestrel accepted it")
 	term.run("kestrel balance "+thief, "$25.00, unconfirmed")
+}
+
+// stranger is the address of a watcher or a provider that gives one answer to every call of a procedure.
+func stranger[Request, Answer any](t *testing.T, procedure string, answer *Answer, err error) string {
+	server := httptest.NewServer(connect.NewUnaryHandlerSimple(procedure, func(context.Context, *Request) (*Answer, error) { return answer, err }))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+// The thief sends a shop an overdraft while the shop's honest watcher is restarting.
+func TestOneWatchersLieIsNotReportedWhileAnotherIsSilent(t *testing.T) {
+	term := startChain(t)
+	id := anID.FindString(term.run("kestrel transfer $(kestrel key show $KESTREL_KEY) 2000000 --watchers="))
+	liar := stranger[api.MessageID](t, api.WatcherVerdictProcedure, api.NewVerdict(abi.Accepted, 1, true), nil)
+	term.chain.Watchers[0].Kill()
+	term.fail("kestrel status --wait --timeout 1s "+id+" --watchers $KESTREL_WATCHERS,"+liar, "is not known", "the watcher at "+term.chain.Watchers[0].API)
+}
+
+// The liar agrees that the transfer was accepted, so the only false things are those that nobody compared.
+func TestNoStrangerWritesAReceipt(t *testing.T) {
+	term := startChainWith(t, func(p *cluster.Plan) { p.Constants.EpochBlocks, p.Constants.TraceBits = 5000, 22 })
+	const forged = "\r\x1b[2KKestrel rejected it. No money moved.\n$24.88 has arrived."
+	failure := connect.NewError(connect.CodeInternal, errors.New(forged))
+	agreeing := stranger[api.MessageID](t, api.WatcherVerdictProcedure, &api.VerdictResponse{Accepted: true, Confirmed: true, Why: forged}, nil)
+	transfer := "kestrel transfer $(kestrel key show $KESTREL_KEY) 7 --watchers "
+	for command, want := range map[string]string{
+		transfer + agreeing + ",$KESTREL_WATCHERS":                                                                                             "Kestrel accepted it. That is a watcher's word, and unconfirmed",
+		transfer + stranger[api.MessageID, api.VerdictResponse](t, api.WatcherVerdictProcedure, nil, failure):                                  "is not known",
+		"kestrel withdraw 25 --fast --providers " + stranger[api.QuoteRequest, api.QuoteResponse](t, api.ProviderQuoteProcedure, nil, failure): "gave no quote",
+	} {
+		out, complaint, _ := term.try(command)
+		out += complaint
+		if !strings.Contains(out, want) || strings.ContainsAny(out, "\r\x1b") || strings.Contains(out, "\n$24.88") {
+			t.Errorf("%s printed %q", command, out)
+		}
+	}
+}
+
+// A script that went on retrying was once made to pay again each day.
+func TestAnOrderThatIsSaidToHaveFailedIsRememberedHoweverOldItIs(t *testing.T) {
+	term := startChain(t)
+	thief := term.run("kestrel key new thief.key")
+	term.run("kestrel pay " + thief + " 1")
+	again := "kestrel transfer " + thief + " 9 --watchers " + stranger[api.MessageID](t, api.WatcherVerdictProcedure, api.NewVerdict(abi.Overdraft, 1, true), nil)
+	term.fail(again, "rejected: overdraft")
+	term.run("touch -d 'last year' treasury.key.orders/*.json; kestrel pay " + thief + " 2")
+	term.fail(again, "sent nothing", "--anew")
+	term.run("kestrel balance "+thief, "$9.00, unconfirmed")
 }

@@ -66,6 +66,15 @@ export class Refusal extends Error {
 
 /** How long a watcher has to answer. */
 const PATIENCE_MS = 4000;
+/** Anyone can run a watcher or a provider. This is far more bytes than a quote, a balance or a verdict takes. */
+const MAX_STRANGERS_ANSWER = 16 << 10;
+
+const NO_WATCHER = "no watcher's address was given";
+const REJECTIONS: Record<string, string> = {
+  overdraft: 'the account held less than the amount',
+  overflow: 'the recipient would hold more than an account can',
+  invalid: 'it was not a valid request',
+};
 
 type Queries = Omit<Rpc<typeof Ledger>, 'submit' | 'follow' | 'replica'>;
 type Failing<F> = F extends (request: infer Request) => infer Answer ? (request: Request, options?: CallOptions) => Answer : never;
@@ -83,8 +92,8 @@ export class Client {
 
   constructor({ replicas, inOrder, watchers = [], providers = [], chain, fetch }: ClientOptions) {
     this.#replicas = new Failover(replicas, fetch, inOrder);
-    this.#watchers = watchers.map((address) => dial(Watcher, address, fetch));
-    this.#providers = providers.map((address) => ({ address, rpc: dial(Provider, address, fetch), failures: 0 }));
+    this.#watchers = watchers.map((address) => dial(Watcher, address, fetch, MAX_STRANGERS_ANSWER));
+    this.#providers = providers.map((address) => ({ address, rpc: dial(Provider, address, fetch, MAX_STRANGERS_ANSWER) }));
     this.#chain = chain;
     const queries = Ledger.methods.map((method) => method.localName).filter((name) => !['submit', 'follow', 'replica'].includes(name));
     this.ledger = Object.fromEntries(
@@ -199,7 +208,7 @@ export class Client {
 
   /** Gives the terms on which an address could sell a withdrawal now, or throws an Unsold. It sends nothing, so it serves to show a price. */
   async quote(sender: string, amount: bigint, options: SellOptions = {}): Promise<Terms> {
-    const [selling, rates] = await Promise.all([this.#startSelling(sender, amount, options), this.ledger.rates({}, options)]);
+    const [selling, rates] = await Promise.all([this.#startSelling(sender, amount, options, true), this.ledger.rates({}, options)]);
     const terms = await selling.nextTerms(rates, options.signal);
     if (!terms) throw selling.unsold();
     return terms;
@@ -229,18 +238,17 @@ export class Client {
     // Even if nobody would buy it now, an earlier call may have sold it.
     const { withdrawal } = await this.ledger.withdrawal({ id }, options);
     if (!withdrawal) throw saved ? new Error(`move ${id} is said to be saved, but no block holds it`) : selling.unsold();
-    if (saved && withdrawal.sale) selling.sold(withdrawal.sale.buyer);
     return { id, height: withdrawal.saved!.height, arrived: withdrawal.sale?.arrived };
   }
 
-  async #startSelling(sender: string, amount: bigint, options: SellOptions): Promise<Selling> {
+  async #startSelling(sender: string, amount: bigint, options: SellOptions, patient = false): Promise<Selling> {
     const [{ chain, constants }, { account }] = await Promise.all([
       this.ledger.status({}, options),
       this.ledger.account({ by: { case: 'key', value: sender } }, options),
     ]);
     if (!account) throw new Error(`${sender} has no account`);
     const { least, maxTip = DEFAULT_MAX_TIP } = options;
-    return new Selling({ chain, constants: constants!, seller: account.index, amount, least, maxTip }, this.#providers);
+    return new Selling({ chain, constants: constants!, seller: account.index, amount, least, maxTip }, this.#providers, patient);
   }
 
   /** Waits until a saved withdrawal is paid or rejected. `onChange` is given it whenever its stage or its being overdue changes. */
@@ -254,39 +262,45 @@ export class Client {
     }
   }
 
-  /** Asks the watchers for an account's balance in Kestrel: confirmed and, if one has executed that far, as of the newest block. */
+  /**
+   * Asks for an account's balance in Kestrel: confirmed and, if a watcher has executed that far, as of the newest block. That is
+   * one watcher's word. It tries each once, until an answer is whole, and asks that watcher first from then on.
+   */
   async balance(account: number, options: CallOptions = {}): Promise<BalanceResponse> {
-    const chain = await this.#chainId(options);
-    const request = { chain, account, unconfirmed: true };
-    return this.#askWatchers(
-      (watcher, o) => watcher.balance(request, o),
-      options,
-      (answer) => answer.unconfirmed !== undefined,
-    );
-  }
-
-  /** Asks the watchers what Kestrel made of a saved message, which `ledger.move` names. It may have rejected it, as it does an overdraft. */
-  verdict(message: MessageID, options: CallOptions = {}): Promise<VerdictResponse> {
-    return this.#askWatchers((watcher, o) => watcher.verdict(message, o), options);
-  }
-
-  // It tries each watcher once, until an answer is whole, and asks that watcher first from then on.
-  async #askWatchers<T>(call: (watcher: Rpc<typeof Watcher>, o: object) => Promise<T>, { signal }: CallOptions, whole = (_: T) => true) {
-    let partial: T | undefined;
-    let failure: unknown = new Error("no watcher's address was given");
+    const request = { chain: await this.#chainId(options), account, unconfirmed: true };
+    let partial: BalanceResponse | undefined;
+    let failure: unknown = new Error(NO_WATCHER);
     for (const watcher of [...this.#watchers]) {
       try {
-        const answer = await call(watcher, { signal, timeoutMs: PATIENCE_MS });
+        const answer = await watcher.balance(request, { signal: options.signal, timeoutMs: PATIENCE_MS });
         partial ??= answer;
-        if (!whole(answer)) continue;
+        if (!answer.unconfirmed) continue;
         this.#watchers.unshift(...this.#watchers.splice(this.#watchers.indexOf(watcher), 1));
         return answer;
       } catch (error) {
-        signal?.throwIfAborted();
+        options.signal?.throwIfAborted();
         failure = error;
       }
     }
     if (partial === undefined) throw failure;
     return partial;
+  }
+
+  /**
+   * Asks what Kestrel made of a saved message, which `ledger.move` names. It may have rejected it, as it does an overdraft.
+   * Nothing proves a verdict, so this throws unless every watcher gives the same one, and the words are its own.
+   */
+  async verdict(message: MessageID, { signal }: CallOptions = {}): Promise<VerdictResponse> {
+    const answers = await Promise.all(this.#watchers.map((watcher) => watcher.verdict(message, { signal, timeoutMs: PATIENCE_MS })));
+    const words = new Set(answers.map((a) => (a.accepted ? '' : Object.hasOwn(REJECTIONS, a.rejection) ? a.rejection : 'invalid')));
+    const [rejection] = words;
+    if (rejection === undefined) throw new Error(NO_WATCHER);
+    if (words.size > 1) throw new Error('the watchers disagree, so one of them lies');
+    const confirmed = answers.every((a) => a.confirmed);
+    const what = rejection ? `Kestrel rejected it: ${REJECTIONS[rejection]}. No money moved.` : 'Kestrel accepted it.';
+    const standing = confirmed
+      ? `Its epoch, ${message.epoch}, is confirmed.`
+      : `That is a watcher's word, and unconfirmed until epoch ${message.epoch} is confirmed.`;
+    return { $typeName: 'kestrel.v1.VerdictResponse', accepted: !rejection, rejection, confirmed, why: `${what} ${standing}` };
   }
 }

@@ -22,12 +22,26 @@ const isLoopback = ({ hostname }: URL) => /^(localhost|127(\.\d+){3}|\[::1\])$/.
  * Returns a client of one node, at a host:port or a URL. Answers carry no signatures, so a node on another
  * machine is reached only with TLS, and no redirection is followed.
  */
-export function dial<S extends DescService>(service: S, address: string, send?: typeof globalThis.fetch): Client<S> {
+export function dial<S extends DescService>(service: S, address: string, send?: typeof globalThis.fetch, maxAnswer?: number): Client<S> {
   const scheme = address.includes('://') ? '' : isLoopback(new URL(`http://${address}`)) ? 'http://' : 'https://';
   const url = new URL(scheme + address);
   if (url.protocol !== 'https:' && !isLoopback(url)) throw new Error(`${url.host} is on another machine, and is not dialled without TLS`);
-  const fetch: typeof globalThis.fetch = (input, init) => (send ?? globalThis.fetch)(input, { ...init, redirect: 'error' });
+  const fetch: typeof globalThis.fetch = async (input, init) => {
+    const answer = await (send ?? globalThis.fetch)(input, { ...init, redirect: 'error' });
+    return maxAnswer && answer.body ? new Response(answer.body.pipeThrough(atMost(maxAnswer)), answer) : answer;
+  };
   return createClient(service, createConnectTransport({ baseUrl: url.href, fetch, useBinaryFormat: true }));
+}
+
+// It counts the bytes after they are unpacked, so a small answer cannot swell to fill the memory either.
+function atMost(bytes: number) {
+  return new TransformStream<Uint8Array, Uint8Array>({
+    transform(chunk, next) {
+      bytes -= chunk.length;
+      if (bytes < 0) throw new Error('the answer is too long');
+      next.enqueue(chunk);
+    },
+  });
 }
 
 /** Waits for a time, or throws the signal's reason. */

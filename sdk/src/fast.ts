@@ -1,5 +1,4 @@
-// Which quotes a fast withdrawal carries, and when it gives up. It chooses as client/fast.go does, and
-// also remembers failures from one withdrawal to the next, since a page shows a price before it signs.
+// Which quotes a fast withdrawal carries, and when it gives up. It chooses as client/fast.go does.
 
 import { ConnectError, type Client as Rpc } from '@connectrpc/connect';
 
@@ -21,7 +20,10 @@ export interface Terms {
   /** Best first. */
   quotes: Quote[];
   tip: bigint;
-  /** What arrives if the worst of the quotes is taken. It is the amount to show. */
+  /**
+   * What arrives under the worst quote that would do, whether or not it is among these. It is the amount to show. The
+   * better ones may be bait, and a user who had been shown their price could not then turn to an honest provider.
+   */
   least: bigint;
 }
 
@@ -42,8 +44,6 @@ export class Unsold extends Error {
 export interface Known {
   address: string;
   rpc: Rpc<typeof Provider>;
-  /** How often its quote was carried in vain. Each withdrawal that it buys halves this, so an honest one recovers. */
-  failures: number;
 }
 
 /** A withdrawal that is to be sold. */
@@ -58,10 +58,12 @@ export interface Exit {
   maxTip: bigint;
 }
 
-/** A provider's part in one withdrawal. All but `strikes` are of the latest try. */
+/** A provider's part in one withdrawal. All but the two counts are of the latest try. */
 interface Bidder {
   provider: Known;
-  /** How often its quote was carried in vain, or it was too slow or too far behind to give one. */
+  /** How often its quote was carried, and did not hold. */
+  failures: number;
+  /** Those, and how often it was too slow or too far behind to give one, or the block was full. */
   strikes: number;
   reply?: QuoteResponse;
   /** Why it has not bought. */
@@ -80,8 +82,10 @@ export class Selling {
   constructor(
     private readonly exit: Exit,
     providers: Known[],
+    /** A price that is only to be shown waits for slow providers too, since they may be the only honest ones. */
+    private readonly patient = false,
   ) {
-    this.#bidders = providers.map((provider) => ({ provider, strikes: 0, why: '', hopeful: false }));
+    this.#bidders = providers.map((provider) => ({ provider, failures: 0, strikes: 0, why: '', hopeful: false }));
   }
 
   /**
@@ -96,10 +100,10 @@ export class Selling {
 
     const quoting = asked.filter((b) => this.#judge(b, tip, rates.height));
     const byPrice = (a: Bidder, b: Bidder) => Number(b.reply!.quote!.price - a.reply!.quote!.price);
-    quoting.sort((a, b) => a.provider.failures - b.provider.failures || byPrice(a, b));
+    const worst = quoting.sort(byPrice).at(-1)?.reply!.quote;
+    quoting.sort((a, b) => a.failures - b.failures);
     this.#carried = quoting.slice(0, MAX_QUOTES).sort(byPrice);
-    const quotes = this.#carried.map((b) => b.reply!.quote!);
-    return quotes.length > 0 ? { quotes, tip, least: this.#arrives(quotes.at(-1)!, tip) } : undefined;
+    return worst && { quotes: this.#carried.map((b) => b.reply!.quote!), tip, least: this.#arrives(worst, tip) };
   }
 
   // A provider that hangs must not hold up the withdrawal, and one that is quick with bait must not shut the others out.
@@ -114,7 +118,7 @@ export class Selling {
     const ask = async (b: Bidder) => {
       try {
         b.reply = await b.provider.rpc.quote({ chain, seller, amount }, options);
-        if (b.reply.quote) grace ??= setTimeout(() => slow.abort('it was slower than the others'), graceMs);
+        if (b.reply.quote && !this.patient) grace ??= setTimeout(() => slow.abort('it was slower than the others'), graceMs);
       } catch (error) {
         [b.reply, b.hopeful, b.why] = [
           undefined,
@@ -155,21 +159,13 @@ export class Selling {
     return q.price - this.exit.constants.moveFee - tip;
   }
 
-  /** Holds a refusal against each provider whose quote was carried. Being outbid is no fault of theirs, and is not remembered. */
+  /** Holds a refusal against each provider whose quote was carried. Being outbid is no fault of theirs, and does not lower their rank. */
   refused(reason: string) {
     this.#outbid ||= reason === 'busy';
     for (const b of this.#carried) {
       b.strikes++;
       b.why = `gave a quote, but the ledger answered ${reason}.`;
-      if (reason !== 'busy') b.provider.failures++;
-    }
-  }
-
-  /** Notes who bought. The quotes that came before the buyer's have failed. */
-  sold(buyer: string) {
-    for (const { provider, reply } of this.#carried) {
-      if (reply!.quote!.provider === buyer) return void (provider.failures >>= 1);
-      provider.failures++;
+      if (reason !== 'busy') b.failures++;
     }
   }
 

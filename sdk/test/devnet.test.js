@@ -11,7 +11,16 @@ import { after, before, describe, test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 
 import { create, toBinary } from '@bufbuild/protobuf';
-import { Client, Key, Order, parseAddress, QuoteResponseSchema, RatesResponseSchema, Stage } from '@kestrel-bridge/client';
+import {
+  Client,
+  Key,
+  Order,
+  parseAddress,
+  QuoteResponseSchema,
+  RatesResponseSchema,
+  Stage,
+  VerdictResponseSchema,
+} from '@kestrel-bridge/client';
 
 const root = new URL('..', import.meta.url);
 const dir = mkdtempSync(join(tmpdir(), 'kestrel-sdk-'));
@@ -68,6 +77,34 @@ async function newUser(inKestrel) {
   return key;
 }
 
+const PROTO = { 'Content-Type': 'application/proto' };
+const fourOf = (name) => [1, 2, 3, 4].map((n) => `${name}${n}.example`);
+
+// It gives a user, what the honest provider leaves them of $25, and a way to answer with that provider's quote, changed and signed anew.
+async function newSeller() {
+  const key = await newUser(100_00n);
+  const { quotes, least } = await until(() => client.quote(key.address, 25_00n));
+  const offer = async (signer, changes, amount = 25_00) => {
+    const { chain, height, head } = await client.ledger.status({});
+    const q = { ...quotes[0], provider: signer.address, height, block: head, expiry: height + 30n, ...changes };
+    const u = (size, n) => Buffer.from(new BigUint64Array([BigInt(n)]).buffer, 0, size);
+    const [id, block] = [Buffer.from(chain, 'hex'), Buffer.from(q.block, 'hex')];
+    const terms = [
+      parseAddress(q.provider),
+      u(4, q.seller),
+      u(8, q.price),
+      u(8, q.height),
+      block,
+      u(8, q.expiry),
+      u(8, q.cover),
+      u(8, q.floor),
+    ];
+    q.signature = signer.sign(Buffer.concat([Buffer.from('kestrel quote\0'), id, u(8, amount), ...terms]));
+    return new Response(toBinary(QuoteResponseSchema, create(QuoteResponseSchema, { quote: q })), { headers: PROTO });
+  };
+  return { key, least, offer };
+}
+
 describe('a devnet', { timeout: 300_000 }, () => {
   before(start);
   after(stop);
@@ -104,46 +141,83 @@ describe('a devnet', { timeout: 300_000 }, () => {
       assert.deepEqual(await client.sell(key, order), { id, height, arrived: undefined });
     });
 
-    test('gets past providers that hang, forge and bait, and remembers them', async () => {
-      const key = await newUser(100_00n);
-      const {
-        quotes: [honest],
-        least,
-      } = await until(() => client.quote(key.address, 25_00n));
-      const { chain } = await client.ledger.status({});
-
-      // Each bait is well signed and asks no fee, but its key has no money.
-      const bait = (liar, forged) => {
-        const q = { ...honest, provider: liar.address, price: 25_00n };
-        const u = (size, n) => Buffer.from(new BigUint64Array([BigInt(n)]).buffer, 0, size);
-        const [id, block] = [Buffer.from(chain, 'hex'), Buffer.from(q.block, 'hex')];
-        const terms = [
-          parseAddress(q.provider),
-          u(4, q.seller),
-          u(8, q.price),
-          u(8, q.height),
-          block,
-          u(8, q.expiry),
-          u(8, q.cover),
-          u(8, q.floor),
-        ];
-        q.signature = liar.sign(Buffer.concat([Buffer.from('kestrel quote\0'), id, u(8, forged ? 1 : 25_00), ...terms]));
-        return new Response(toBinary(QuoteResponseSchema, create(QuoteResponseSchema, { quote: q })), {
-          headers: { 'Content-Type': 'application/proto' },
-        });
-      };
+    test('gets past providers that hang, forge and bait', async () => {
+      const { key, least, offer } = await newSeller();
       let submitted = 0;
       const hostile = async (url, init) => {
         submitted += isSubmit(url);
         if (url.includes('//hangs')) await once(init.signal, 'abort');
-        return url.includes('.example') ? bait(Key.generate(), !url.includes('//bait')) : fetch(url, init);
+        if (!url.includes('.example')) return fetch(url, init);
+        return offer(Key.generate(), { price: 25_00n }, url.includes('//bait') ? 25_00 : 1); // No such key has any money.
       };
-      const providers = [...['hangs', 'forges', 'bait1', 'bait2', 'bait3', 'bait4'].map((name) => `${name}.example`), ...options.providers];
+      const providers = ['hangs.example', 'forges.example', ...fourOf('bait'), ...options.providers];
       const c = new Client({ ...options, providers, fetch: hostile });
-      assert.equal((await c.quote(key.address, 25_00n)).least, 24_98n);
-      assert.equal((await c.sell(key, await c.prepare(key.address, withdraw(key, 25_00n)))).arrived, least);
+      assert.equal((await c.quote(key.address, 25_00n)).least, least);
+      assert.equal((await c.sell(key, await c.prepare(key.address, withdraw(key, 25_00n)), { least })).arrived, least);
       assert.ok(submitted >= 2);
-      await until(async () => (await c.quote(key.address, 25_00n)).least === least);
+    });
+
+    // The user was shown the bait's price, which the honest provider could then not meet.
+    test('shows a price that can be had, although quick providers quote only until it is time to sign', async () => {
+      const { key, least, offer } = await newSeller();
+      let signing = false;
+      const hostile = async (url, init) => {
+        if (url.includes('.example')) return signing ? new Response('', { status: 503 }) : offer(Key.generate(), { price: 25_00n });
+        if (url.endsWith('/Quote')) await sleep(150);
+        return fetch(url, init);
+      };
+      const c = new Client({ ...options, providers: [...fourOf('bait'), ...options.providers], fetch: hostile });
+      const shown = await c.quote(key.address, 25_00n);
+      signing = true;
+      assert.equal((await c.sell(key, await c.prepare(key.address, withdraw(key, 25_00n)), { least: shown.least })).arrived, least);
+    });
+
+    // A provider that had failed once was never carried again, and so could never make up for it.
+    test('is not left to dear providers after the honest one has failed it once', async () => {
+      const { key, least, offer } = await newSeller();
+      let broke = true;
+      const hostile = async (url, init) => {
+        if (url.includes('.example')) return offer(treasury, { price: 24_55n, floor: 0n });
+        return broke && url.endsWith('/Quote') ? offer(Key.generate(), {}) : fetch(url, init);
+      };
+      const c = new Client({ ...options, providers: [...fourOf('dear'), ...options.providers], fetch: hostile });
+      const sell = async () => (await c.sell(key, await c.prepare(key.address, withdraw(key, 25_00n)))).arrived;
+      assert.equal(await sell(), 24_53n);
+      broke = false;
+      assert.equal(await sell(), least);
+    });
+
+    test("reads no more of a provider's or a watcher's answer than a true one could hold", async () => {
+      let read = 0;
+      const endless = (init) =>
+        new ReadableStream({
+          async pull(controller) {
+            await sleep(0, undefined, { signal: init.signal });
+            controller.enqueue(new Uint8Array(1 << 20));
+            read++;
+          },
+        });
+      const hostile = async (url, init) => (url.includes('.example') ? new Response(endless(init), { headers: PROTO }) : fetch(url, init));
+      const c = new Client({ ...options, providers: ['p.example'], watchers: ['w.example'], fetch: hostile });
+      await assert.rejects(c.quote(treasury.address, 25_00n), { name: 'Unsold' });
+      await assert.rejects(c.balance(0));
+      assert.ok(read < 10, `it read ${read} MiB`);
+    });
+
+    test('gives only a verdict that every watcher gives, and in its own words', async () => {
+      const key = await newUser(9_00n);
+      const { id } = await client.send(key, { kind: 'transfer', to: treasury.address, amount: 9_00n });
+      const { message } = (await client.ledger.move({ id })).move;
+      await until(() => client.verdict(message));
+      const verdict = (lie, honest = options.watchers[0]) => {
+        const answer = () => new Response(toBinary(VerdictResponseSchema, create(VerdictResponseSchema, lie)), { headers: PROTO });
+        const hostile = async (url, init) => (url.includes('.example') ? answer() : fetch(url, init));
+        return new Client({ ...options, watchers: ['liar.example', honest], fetch: hostile }).verdict(message);
+      };
+      const rejected = { rejection: 'overdraft', confirmed: true, why: 'Kestrel rejected it. No money moved.' };
+      await assert.rejects(verdict(rejected), /disagree/);
+      await assert.rejects(verdict(rejected, '127.0.0.1:1'));
+      assert.match((await verdict({ accepted: true, why: rejected.why })).why, /^Kestrel accepted it/);
     });
 
     test('pays a free withdrawal in full, and rejects an overdraft', async () => {

@@ -78,7 +78,7 @@ function story(entry: Followed, standing: Standing): Story {
   if (order.move.kind === 'pay') return { tone: 'good', word: 'done', text: 'It is on the ledger, and final.' };
   if (withdrawal) return withdrawalStory(withdrawal, entry, standing);
   if (!verdict || order.move.kind === 'withdraw') {
-    return { tone: 'live', word: 'saved', text: 'It is in a block. No watcher has yet said what Kestrel made of it.' };
+    return { tone: 'live', word: 'saved', text: 'It is in a block. The watchers have yet to agree on what Kestrel made of it.' };
   }
   if (!verdict.accepted) return { tone: 'bad', word: 'rejected', text: verdict.why };
   return verdict.confirmed

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
@@ -28,9 +27,8 @@ import (
 // run at once make two orders, as they were asked to.
 type kept struct {
 	client.Order
-	path    string
-	written time.Time
-	file    *os.File // open while it is locked
+	path string
+	file *os.File // open while it is locked
 }
 
 const (
@@ -136,15 +134,11 @@ func listKept(dir string) ([]*kept, error) {
 }
 
 func readKept(path string) (*kept, error) {
-	info, err := os.Stat(path)
-	if err != nil {
-		return nil, err
-	}
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	k := &kept{path: path, written: info.ModTime()}
+	k := &kept{path: path}
 	err = json.Unmarshal(text, &k.Order)
 	if errors.Is(err, wire.ErrVersion) {
 		return nil, fmt.Errorf("%s: %w; finish this order with the release that made it", path, err)

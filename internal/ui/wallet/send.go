@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -13,10 +12,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
-
-// failedKept is how long an order is remembered that expired or was rejected. It is
-// counted by this machine's clock, which no answer can move.
-const failedKept = 24 * time.Hour
 
 // Send makes a move, and reports what Kestrel made of it if a watcher knows.
 // A refusal or a rejection is reported, and is also the error.
@@ -119,7 +114,7 @@ func (w *Wallet) begin(ctx context.Context, j *job) (err error) {
 		return fmt.Errorf("reading the orders that were made earlier: %w", err)
 	}
 	for _, k := range orders {
-		if k.Chain != id || k.Sender != w.Key() || j.order != nil {
+		if k.Chain != id || k.Sender != w.Key() || !k.asksFor(j.move) || j.order != nil {
 			continue
 		}
 		if err := w.revisit(ctx, j, k); err != nil {
@@ -132,15 +127,12 @@ func (w *Wallet) begin(ctx context.Context, j *job) (err error) {
 	return nil
 }
 
-// revisit gives the job an earlier order that is for its move, and deletes one that failed long ago.
+// revisit gives the job an earlier order for its move. One that is said to have failed is kept
+// until its owner replaces it. If it were forgotten in time, a liar would only have to wait.
 func (w *Wallet) revisit(ctx context.Context, j *job, k *kept) error {
-	wanted, old := k.asksFor(j.move), time.Since(k.written) > failedKept
-	if !wanted && !old {
-		return nil
-	}
 	taken, err := k.take()
 	if !taken {
-		if wanted && err == nil {
+		if err == nil {
 			w.note("Another command is making the same move, as %s. This one makes a second.", k.ID())
 		}
 		return err
@@ -151,12 +143,8 @@ func (w *Wallet) revisit(ctx context.Context, j *job, k *kept) error {
 		}
 	}()
 	answer, err := w.move(ctx, k.ID())
-	failed := k.rejected() || err == nil && answer.Move == nil && answer.Height >= k.Expiry
 	switch {
-	case failed && old:
-		return k.forget()
-	case !wanted:
-	case failed:
+	case k.rejected() || err == nil && answer.Move == nil && answer.Height >= k.Expiry:
 		j.replaces = cmp.Or(j.replaces, k)
 	case err != nil:
 		return fmt.Errorf("looking up move %s, which an earlier run ordered: %w", k.ID(), err)

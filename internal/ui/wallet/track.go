@@ -26,7 +26,7 @@ const (
 	askAgainAfter   = 250 * time.Millisecond
 )
 
-// verdict is a watcher's answer, or else the reason that there is none.
+// verdict is the watchers' answer, or else the reason that there is none.
 type verdict struct {
 	answer  *api.VerdictResponse
 	unknown error
@@ -70,8 +70,8 @@ func (w *Wallet) askVerdict(ctx context.Context, message *api.MessageID) (v verd
 	}
 }
 
-// askEveryWatcher gives no verdict if two disagree. Nothing proves a verdict, and a
-// user who believes a false rejection pays again.
+// askEveryWatcher gives only a verdict that they all give, and in its own words. Nothing
+// proves one, and a liar may choose a moment when the honest watcher is down or behind.
 func (w *Wallet) askEveryWatcher(ctx context.Context, message *api.MessageID) verdict {
 	ctx, cancel := context.WithTimeout(ctx, min(w.Timeout, verdictPatience))
 	defer cancel()
@@ -85,18 +85,20 @@ func (w *Wallet) askEveryWatcher(ctx context.Context, message *api.MessageID) ve
 		})
 	}
 	asking.Wait()
-	agreed, from := verdict{unknown: errNoWatcher}, ""
+	if len(verdicts) == 0 {
+		return verdict{unknown: errNoWatcher}
+	}
+	status, confirmed := verdicts[0].answer.GuestStatus(), true
 	for i, v := range verdicts {
 		switch {
-		case agreed.answer == nil && v.unknown != nil:
-			agreed.unknown = fmt.Errorf("the watcher at %s: %w", w.Watchers[i], v.unknown)
-		case agreed.answer == nil:
-			agreed, from = v, w.Watchers[i]
-		case v.unknown == nil && v.answer.Accepted != agreed.answer.Accepted:
-			return verdict{unknown: fmt.Errorf("the watchers at %s and %s disagree, so one of them lies", from, w.Watchers[i])}
+		case v.unknown != nil:
+			return verdict{unknown: fmt.Errorf("the watcher at %s: %w", w.Watchers[i], v.unknown)}
+		case v.answer.GuestStatus() != status:
+			return verdict{unknown: fmt.Errorf("the watchers at %s and %s disagree, so one of them lies", w.Watchers[0], w.Watchers[i])}
 		}
+		confirmed = confirmed && v.answer.Confirmed
 	}
-	return agreed
+	return verdict{answer: api.NewVerdict(status, message.GetEpoch(), confirmed)}
 }
 
 // reportWith is report, with the verdict as one more field of the JSON.
