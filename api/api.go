@@ -25,7 +25,7 @@ func NewConstants(c chain.Constants) *Constants {
 		Seats: c.Seats, ClaimQuota: c.ClaimQuota,
 		Window: c.Window, TicksPerMove: c.TicksPerMove, CensorshipBudget: c.CensorshipBudget, AbsenceBudget: c.AbsenceBudget,
 		Bond: c.Bond, MoveFee: c.MoveFee, AccountFee: c.AccountFee,
-		MoveLifetime: c.MoveLifetime, SplitLevels: uint32(c.SplitLevels),
+		UnbondBlocks: c.UnbondBlocks, MoveLifetime: c.MoveLifetime, SplitLevels: uint32(c.SplitLevels),
 	}
 }
 
@@ -37,7 +37,7 @@ func (c *Constants) Chain() chain.Constants {
 		Seats: c.Seats, ClaimQuota: c.ClaimQuota,
 		Window: c.Window, TicksPerMove: c.TicksPerMove, CensorshipBudget: c.CensorshipBudget, AbsenceBudget: c.AbsenceBudget,
 		Bond: c.Bond, MoveFee: c.MoveFee, AccountFee: c.AccountFee,
-		MoveLifetime: c.MoveLifetime, SplitLevels: int(c.SplitLevels),
+		UnbondBlocks: c.UnbondBlocks, MoveLifetime: c.MoveLifetime, SplitLevels: int(c.SplitLevels),
 	}
 }
 

@@ -674,6 +674,7 @@ type Constants struct {
 	AccountFee          uint64                 `protobuf:"varint,17,opt,name=account_fee,json=accountFee,proto3" json:"account_fee,omitempty"`
 	MoveLifetime        uint64                 `protobuf:"varint,18,opt,name=move_lifetime,json=moveLifetime,proto3" json:"move_lifetime,omitempty"`
 	SplitLevels         uint32                 `protobuf:"varint,19,opt,name=split_levels,json=splitLevels,proto3" json:"split_levels,omitempty"`
+	UnbondBlocks        uint64                 `protobuf:"varint,20,opt,name=unbond_blocks,json=unbondBlocks,proto3" json:"unbond_blocks,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -837,6 +838,13 @@ func (x *Constants) GetMoveLifetime() uint64 {
 func (x *Constants) GetSplitLevels() uint32 {
 	if x != nil {
 		return x.SplitLevels
+	}
+	return 0
+}
+
+func (x *Constants) GetUnbondBlocks() uint64 {
+	if x != nil {
+		return x.UnbondBlocks
 	}
 	return 0
 }
@@ -1250,7 +1258,10 @@ type Account struct {
 	// Whether it still has the open epoch's free withdrawal: its first without a tip.
 	FreeWithdrawal bool `protobuf:"varint,5,opt,name=free_withdrawal,json=freeWithdrawal,proto3" json:"free_withdrawal,omitempty"`
 	// What it has paid as a provider, for the withdrawals of epochs that are not yet paid in full.
-	Exposure      uint64 `protobuf:"varint,6,opt,name=exposure,proto3" json:"exposure,omitempty"`
+	Exposure uint64 `protobuf:"varint,6,opt,name=exposure,proto3" json:"exposure,omitempty"`
+	// What has left its seat and is not yet in its balance, and the block that will put it there.
+	Unbonding     uint64 `protobuf:"varint,7,opt,name=unbonding,proto3" json:"unbonding,omitempty"`
+	UnbondingDue  uint64 `protobuf:"varint,8,opt,name=unbonding_due,json=unbondingDue,proto3" json:"unbonding_due,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1327,15 +1338,32 @@ func (x *Account) GetExposure() uint64 {
 	return 0
 }
 
+func (x *Account) GetUnbonding() uint64 {
+	if x != nil {
+		return x.Unbonding
+	}
+	return 0
+}
+
+func (x *Account) GetUnbondingDue() uint64 {
+	if x != nil {
+		return x.UnbondingDue
+	}
+	return 0
+}
+
 type Seat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Index uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// The owner, who holds the stake.
+	Key   string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Index uint32 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	// The whole stake, and the part of it that claims have locked.
 	Stake  uint64 `protobuf:"varint,3,opt,name=stake,proto3" json:"stake,omitempty"`
 	Locked uint64 `protobuf:"varint,4,opt,name=locked,proto3" json:"locked,omitempty"`
 	// Made in the game that is being played.
-	Claims        uint64 `protobuf:"varint,5,opt,name=claims,proto3" json:"claims,omitempty"`
+	Claims uint64 `protobuf:"varint,5,opt,name=claims,proto3" json:"claims,omitempty"`
+	// The key that may play for the seat. It can move no money out.
+	PlayingKey    string `protobuf:"bytes,6,opt,name=playing_key,json=playingKey,proto3" json:"playing_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1403,6 +1431,13 @@ func (x *Seat) GetClaims() uint64 {
 		return x.Claims
 	}
 	return 0
+}
+
+func (x *Seat) GetPlayingKey() string {
+	if x != nil {
+		return x.PlayingKey
+	}
+	return ""
 }
 
 type SeatsRequest struct {
@@ -3158,7 +3193,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\aProgram\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\x04R\x05entry\x12\x1d\n" +
 	"\n" +
-	"data_start\x18\x02 \x01(\x04R\tdataStart\"\x85\x05\n" +
+	"data_start\x18\x02 \x01(\x04R\tdataStart\"\xaa\x05\n" +
 	"\tConstants\x12\"\n" +
 	"\rblock_time_ns\x18\x01 \x01(\x04R\vblockTimeNs\x12\x1f\n" +
 	"\vblock_moves\x18\x02 \x01(\x04R\n" +
@@ -3186,7 +3221,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\vaccount_fee\x18\x11 \x01(\x04R\n" +
 	"accountFee\x12#\n" +
 	"\rmove_lifetime\x18\x12 \x01(\x04R\fmoveLifetime\x12!\n" +
-	"\fsplit_levels\x18\x13 \x01(\rR\vsplitLevels\"\x10\n" +
+	"\fsplit_levels\x18\x13 \x01(\rR\vsplitLevels\x12#\n" +
+	"\runbond_blocks\x18\x14 \x01(\x04R\funbondBlocks\"\x10\n" +
 	"\x0eReplicaRequest\"\xde\x02\n" +
 	"\x0fReplicaResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x0e\n" +
@@ -3215,20 +3251,24 @@ const file_ledger_proto_rawDesc = "" +
 	"\x02by\"X\n" +
 	"\x0fAccountResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12-\n" +
-	"\aaccount\x18\x02 \x01(\v2\x13.kestrel.v1.AccountR\aaccount\"\xb6\x01\n" +
+	"\aaccount\x18\x02 \x01(\v2\x13.kestrel.v1.AccountR\aaccount\"\xf9\x01\n" +
 	"\aAccount\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x18\n" +
 	"\abalance\x18\x03 \x01(\x04R\abalance\x12$\n" +
 	"\x04seat\x18\x04 \x01(\v2\x10.kestrel.v1.SeatR\x04seat\x12'\n" +
 	"\x0ffree_withdrawal\x18\x05 \x01(\bR\x0efreeWithdrawal\x12\x1a\n" +
-	"\bexposure\x18\x06 \x01(\x04R\bexposure\"t\n" +
+	"\bexposure\x18\x06 \x01(\x04R\bexposure\x12\x1c\n" +
+	"\tunbonding\x18\a \x01(\x04R\tunbonding\x12#\n" +
+	"\runbonding_due\x18\b \x01(\x04R\funbondingDue\"\x95\x01\n" +
 	"\x04Seat\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +
 	"\x05stake\x18\x03 \x01(\x04R\x05stake\x12\x16\n" +
 	"\x06locked\x18\x04 \x01(\x04R\x06locked\x12\x16\n" +
-	"\x06claims\x18\x05 \x01(\x04R\x06claims\"\x0e\n" +
+	"\x06claims\x18\x05 \x01(\x04R\x06claims\x12\x1f\n" +
+	"\vplaying_key\x18\x06 \x01(\tR\n" +
+	"playingKey\"\x0e\n" +
 	"\fSeatsRequest\"O\n" +
 	"\rSeatsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12&\n" +

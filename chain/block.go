@@ -33,8 +33,8 @@ type Header struct {
 }
 
 // Outcome is what a block did, besides applying its entries. After the entries
-// the game's clock ticks, then a claim may be confirmed, then a state may be recorded,
-// and then an epoch may close.
+// the game's clock ticks, then a claim may be confirmed, then unbonded money is returned,
+// then a state may be recorded, and then an epoch may close.
 type Outcome struct {
 	Epoch           uint64    // whose inbox was open; epochs count from 1
 	FirstMessage    uint32    // how many messages it held before this block
@@ -46,10 +46,11 @@ type Outcome struct {
 	Game      GameChanges
 	Payouts   []Payout
 	Confirmed *Confirmation
+	Returns   []Return // in the order of their accounts
 	Closed    *Close
 
-	// Totals after the block. Balances, stakes and these three add up to the
-	// money at genesis.
+	// Totals after the block. Balances, stakes, what is unbonding and these three
+	// add up to the money at genesis.
 	Escrow, Fees, Burnt uint64
 
 	// Standing is here so that a block's hash vouches for the state and the inboxes
@@ -71,6 +72,14 @@ const payoutSize = 8 + 4 + abi.RecordSize + 4
 
 // Paid reports whether money moved. Otherwise the status says why not.
 func (p Payout) Paid() bool { return p.Status == abi.Accepted }
+
+// Return is money that has left a seat, has waited, and is now in its owner's ledger balance.
+type Return struct {
+	Account Account `json:"account"`
+	Amount  uint64  `json:"amount"`
+}
+
+const returnSize = 4 + 8
 
 // Confirmation decides an epoch.
 type Confirmation struct {
@@ -119,7 +128,7 @@ func (b *Block) Verify() error {
 }
 
 // blockVersion is the first byte of an encoded block. No hash covers it.
-const blockVersion = 3
+const blockVersion = 4
 
 // Encode is the block as it is stored and served.
 func (b *Block) Encode() []byte {
@@ -160,7 +169,7 @@ func bodySize(entries []Entry) int {
 }
 
 func (o *Outcome) size() int {
-	return 768 + o.Game.size() + abi.MessageSize*len(o.Messages) + payoutSize*len(o.Payouts) + SaleSize*len(o.Sales)
+	return 768 + o.Game.size() + abi.MessageSize*len(o.Messages) + payoutSize*len(o.Payouts) + SaleSize*len(o.Sales) + returnSize*len(o.Returns)
 }
 
 func (h Header) write(w *wire.Writer) {
@@ -195,6 +204,7 @@ func (o *Outcome) write(w *wire.Writer) {
 		w.B32(c.End)
 		w.B32(c.Claimant)
 	}
+	wire.WriteList(w, o.Returns, func(r Return, w *wire.Writer) { w.U32(uint32(r.Account)); w.U64(r.Amount) })
 	w.Bool(o.Closed != nil)
 	if c := o.Closed; c != nil {
 		w.U64(c.Epoch)
@@ -220,6 +230,7 @@ func readOutcome(r *wire.Reader) Outcome {
 	if r.Bool() {
 		o.Confirmed = &Confirmation{r.U64(), r.B32(), r.B32(), r.B32()}
 	}
+	o.Returns = wire.ReadList(r, returnSize, func(r *wire.Reader) Return { return Return{Account(r.U32()), r.U64()} })
 	if r.Bool() {
 		o.Closed = &Close{r.U64(), r.B32(), r.B32(), r.U32(), r.U32()}
 	}

@@ -21,6 +21,7 @@ var (
 		chain.Pay{To: chain.Key{1}, Amount: 2}, chain.Stake{Amount: 3}, chain.Unstake{Amount: 4},
 		chain.Deposit{To: chain.Key{5}, Amount: 6}, chain.Transfer{To: chain.Key{7}, Amount: 8},
 		chain.Withdraw{To: chain.Key{9}, Amount: 10, Quotes: []chain.Quote{quote.Sign(here, 10, secret)}}, chain.Call{Allowance: 11, Argument: 12, Seed: 13},
+		chain.Rekey{Key: chain.Key{14}},
 		chain.Claim{Epoch: 1, Span: chain.Span{2}, Spans: []chain.Span{{8}, {9}}, End: chain.StateRoot{3}, Path: []chain.Span{{4}, {5}}},
 		chain.Split{Node: node, Spans: []chain.Span{{6}, {7}}},
 		chain.Prove{Node: node, Witness: []byte("witness")},

@@ -57,6 +57,9 @@ type Constants struct {
 	MoveFee    uint64 `json:"move_fee" toml:"move_fee"`
 	AccountFee uint64 `json:"account_fee" toml:"account_fee"`
 
+	// UnbondBlocks is how long money waits when it leaves a seat, so that holding seats has a price.
+	UnbondBlocks uint64 `json:"unbond_blocks" toml:"unbond_blocks"`
+
 	// MoveLifetime is how many blocks ahead an expiry may lie. It bounds the
 	// ids that the ledger must remember.
 	MoveLifetime uint64 `json:"move_lifetime" toml:"move_lifetime"`
@@ -70,7 +73,7 @@ func Reference() Constants {
 		Seats: 200, ClaimQuota: 16,
 		Window: 300, TicksPerMove: 2, CensorshipBudget: 90, AbsenceBudget: 120,
 		Bond: 100_000_00, MoveFee: 1, AccountFee: 100,
-		MoveLifetime: 1000,
+		UnbondBlocks: 302_400, MoveLifetime: 1000,
 	}
 }
 
@@ -218,6 +221,7 @@ func (c Constants) Validate() error {
 		{"bond", c.Bond, 1, 1 << 48},
 		{"move_fee", c.MoveFee, 0, 1 << 32},
 		{"account_fee", c.AccountFee, 0, 1 << 32},
+		{"unbond_blocks", c.UnbondBlocks, 1, most},
 		{"move_lifetime", c.MoveLifetime, 2, most},
 	} {
 		if r.value < r.low || r.value > r.up {

@@ -17,7 +17,7 @@ func TestTheReferenceConstantsAreThoseOfTheProtocol(t *testing.T) {
 		"block_time": "2s", "block_moves": 2048, "lane_moves": 1536, "lane_bytes": 8388608, "epoch_blocks": 1800,
 		"trace_bits": 32, "split_levels": 7, "block_steps": 67108864, "reserved_withdrawals": 512, "seats": 200,
 		"claim_quota": 16, "window": 300, "ticks_per_move": 2, "censorship_budget": 90, "absence_budget": 120,
-		"bond": 10000000, "move_fee": 1, "account_fee": 100, "move_lifetime": 1000}`), &want))
+		"bond": 10000000, "move_fee": 1, "account_fee": 100, "unbond_blocks": 302400, "move_lifetime": 1000}`), &want))
 	if got := chain.Reference(); got != want {
 		t.Fatalf("%+v", got)
 	}
@@ -37,7 +37,7 @@ func TestEachConstantIsTakenInItsRangeAndNowhereElse(t *testing.T) {
 		"lane_bytes": {80 << 10, 8 << 20}, "epoch_blocks": {1, most}, "block_steps": {256, 1 << 32},
 		"seats": {1, 4096}, "claim_quota": {1, 4096}, "window": {1, most}, "ticks_per_move": {1, most},
 		"censorship_budget": {0, most}, "absence_budget": {0, most},
-		"bond": {1, 1 << 48}, "move_fee": {0, 1 << 32}, "account_fee": {0, 1 << 32}, "move_lifetime": {2, most},
+		"bond": {1, 1 << 48}, "move_fee": {0, 1 << 32}, "account_fee": {0, 1 << 32}, "unbond_blocks": {1, most}, "move_lifetime": {2, most},
 	} {
 		low, high := limits[0], limits[1]
 		for _, value := range []int64{max(low-1, 0), low, high, high + 1} {

@@ -76,6 +76,8 @@ func readMove(r *wire.Reader) Move {
 		return Withdraw{r.B32(), r.U64(), wire.ReadList(r, quoteSize, readQuote)}
 	case KindCall:
 		return Call{r.U32(), r.U64(), r.U64()}
+	case KindRekey:
+		return Rekey{r.B32()}
 	case KindClaim:
 		return Claim{r.U64(), r.B32(), readSpans(r), r.B32(), readSpans(r)}
 	case KindSplit:
@@ -97,6 +99,7 @@ func readMove(r *wire.Reader) Move {
 func (m Pay) write(w *wire.Writer)      { w.B32(m.To); w.U64(m.Amount); w.U64(m.MaxAccountFee) }
 func (m Stake) write(w *wire.Writer)    { w.U64(m.Amount) }
 func (m Unstake) write(w *wire.Writer)  { w.U64(m.Amount) }
+func (m Rekey) write(w *wire.Writer)    { w.B32(m.Key) }
 func (m Deposit) write(w *wire.Writer)  { w.B32(m.To); w.U64(m.Amount) }
 func (m Transfer) write(w *wire.Writer) { w.B32(m.To); w.U64(m.Amount) }
 func (m Call) write(w *wire.Writer)     { w.U32(m.Allowance); w.U64(m.Argument); w.U64(m.Seed) }

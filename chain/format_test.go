@@ -80,7 +80,7 @@ func TestEachKindHasItsNumberNameAndLane(t *testing.T) {
 		got = append(got, fmt.Sprint(uint8(k), " ", k, map[bool]string{true: " game"}[k.Game()], map[bool]string{true: " message"}[k.Message()]))
 	}
 	want := "1 pay, 2 stake, 3 unstake, 4 deposit message, 5 transfer message, 6 withdraw message, 7 call message, " +
-		"8 claim game, 9 split game, 10 prove game, 11 pay_page game"
+		"8 rekey, 9 claim game, 10 split game, 11 prove game, 12 pay_page game"
 	if strings.Join(got, ", ") != want {
 		t.Errorf("%q", got)
 	}
@@ -248,7 +248,7 @@ func TestANameSaysWhatAMoveIsAboutAndIsReadBack(t *testing.T) {
 		{Kind: chain.KindProve, Node: node},
 		{Kind: chain.KindPayPage, Node: chain.Node{Epoch: 1}, Page: 2},
 	} {
-		if got := chain.NameOf(moves[7+i]); got != want {
+		if got := chain.NameOf(moves[8+i]); got != want {
 			t.Errorf("the name is %+v, not %+v", got, want)
 		}
 		var w wire.Writer
@@ -327,12 +327,12 @@ func TestABisectionHasOneEncoding(t *testing.T) {
 
 func TestABlockStartsWithItsVersion(t *testing.T) {
 	data := sampleBlock().Encode()
-	if data[0] != 3 {
+	if data[0] != 4 {
 		t.Errorf("it starts with %d", data[0])
 	}
-	data[0] = 4
+	data[0] = 5
 	if _, err := chain.DecodeBlock(data); !errors.Is(err, wire.ErrVersion) {
-		t.Errorf("a block of version 4 gives %v", err)
+		t.Errorf("a block of version 5 gives %v", err)
 	}
 }
 

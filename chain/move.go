@@ -43,6 +43,7 @@ const (
 	KindTransfer
 	KindWithdraw
 	KindCall
+	KindRekey
 	KindClaim
 	KindSplit
 	KindProve
@@ -50,7 +51,7 @@ const (
 )
 
 var kindNames = [...]string{
-	"", "pay", "stake", "unstake", "deposit", "transfer", "withdraw", "call", "claim", "split", "prove", "pay_page",
+	"", "pay", "stake", "unstake", "deposit", "transfer", "withdraw", "call", "rekey", "claim", "split", "prove", "pay_page",
 }
 
 func (k Kind) String() string { return kindNames[k] }
@@ -70,12 +71,17 @@ type Pay struct {
 	MaxAccountFee uint64
 }
 
-// Stake moves ledger money into the sender's seat, taking a seat if need be.
+// Stake moves money into the sender's seat, taking a seat if need be. It takes first
+// from what the sender has unbonding, and then from its ledger balance.
 type Stake struct{ Amount uint64 }
 
-// Unstake takes free stake back. A seat left with less than a bond is vacated,
-// and the rest of its stake is returned too.
+// Unstake takes free stake back, which reaches the sender's balance UnbondBlocks later.
+// A seat left with less than a bond is vacated, and the rest of its stake leaves too.
 type Unstake struct{ Amount uint64 }
+
+// Rekey names the key that may play for the sender's seat, in place of the last.
+// Until its first Rekey, a seat is played with its owner's own key.
+type Rekey struct{ Key Key }
 
 // Deposit moves ledger money into escrow, and credits To in Kestrel.
 type Deposit struct {
@@ -201,6 +207,9 @@ func (Withdraw) Kind() Kind { return KindWithdraw }
 
 // Kind implements Move.
 func (Call) Kind() Kind { return KindCall }
+
+// Kind implements Move.
+func (Rekey) Kind() Kind { return KindRekey }
 
 // Kind implements Move.
 func (Claim) Kind() Kind { return KindClaim }

@@ -69,7 +69,7 @@ var reasons = []reasonText{
 	BadProof:       {"bad_proof", "the hashes or the witness do not prove what the move says"},
 	OverEscrow:     {"over_escrow", "the escrow holds less than the confirmed state says is owed"},
 	Busy:           {"busy", "there is no room for the move now; send it again later"},
-	UnsafeKey:      {"unsafe_key", "anyone can sign for the recipient's key, so it may not have an account"},
+	UnsafeKey:      {"unsafe_key", "anyone can sign for that key, so it may not have an account or play for a seat"},
 	Refuted:        {"refuted", "a rival of the leaf has been proved already"},
 	WrongPort:      {"wrong_port", "a seat sends this move to the seats' port (seat_listen), and not to the public one"},
 	BadQuote:       {"bad_quote", "the quote is not its provider's for this withdrawal, or its price would leave nothing after the fee and the tip"},

@@ -64,6 +64,7 @@ type orderJSON struct {
 type moveJSON struct {
 	Kind      string     `json:"kind"`
 	To        *chain.Key `json:"to,omitempty"`
+	Key       *chain.Key `json:"key,omitempty"`
 	Amount    *uint64    `json:"amount,omitempty,string"`
 	Allowance *uint32    `json:"allowance,omitempty,string"`
 	Argument  *uint64    `json:"argument,omitempty,string"`
@@ -79,6 +80,8 @@ func (o Order) MarshalJSON() ([]byte, error) {
 		move = moveJSON{To: &to, Amount: &amount}
 	case chain.Stake, chain.Unstake:
 		move = moveJSON{Amount: &amount}
+	case chain.Rekey:
+		move = moveJSON{Key: &m.Key}
 	case chain.Call:
 		move = moveJSON{Allowance: &m.Allowance, Argument: &m.Argument, Seed: &m.Seed}
 	default:
@@ -112,7 +115,7 @@ func (m moveJSON) move() chain.Move {
 	for _, move := range []chain.Move{
 		chain.Pay{To: to, Amount: amount}, chain.Deposit{To: to, Amount: amount},
 		chain.Transfer{To: to, Amount: amount}, chain.Withdraw{To: to, Amount: amount},
-		chain.Stake{Amount: amount}, chain.Unstake{Amount: amount},
+		chain.Stake{Amount: amount}, chain.Unstake{Amount: amount}, chain.Rekey{Key: orZero(m.Key)},
 		chain.Call{Allowance: orZero(m.Allowance), Argument: orZero(m.Argument), Seed: orZero(m.Seed)},
 	} {
 		if move.Kind().String() == m.Kind {

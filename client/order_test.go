@@ -30,7 +30,7 @@ func TestAnOrderIsReadBackWholeOrNotAtAll(t *testing.T) {
 	to := chain.KeyOf(payer)
 	for _, move := range []chain.Move{
 		chain.Pay{To: to, Amount: 77}, chain.Deposit{To: to, Amount: 77}, chain.Transfer{To: to, Amount: 77}, chain.Withdraw{To: to, Amount: 77},
-		chain.Stake{Amount: 77}, chain.Unstake{Amount: 77}, chain.Call{Allowance: 77, Seed: 2},
+		chain.Stake{Amount: 77}, chain.Unstake{Amount: 77}, chain.Rekey{Key: chain.Key{7}}, chain.Call{Allowance: 77, Seed: 2},
 	} {
 		var read client.Order
 		text, err := json.Marshal(orderOf(move))

@@ -74,7 +74,7 @@ func (v *vectors) move(turn int, to chain.Key, amount uint64) (chain.Move, objec
 	moves := []chain.Move{
 		chain.Pay{To: to, Amount: amount, MaxAccountFee: 1_00}, chain.Deposit{To: to, Amount: amount}, chain.Transfer{To: to, Amount: amount},
 		chain.Withdraw{To: to, Amount: amount},
-		chain.Stake{Amount: amount}, chain.Unstake{Amount: amount}, call,
+		chain.Stake{Amount: amount}, chain.Unstake{Amount: amount}, call, chain.Rekey{Key: to},
 	}
 	move := moves[turn%len(moves)]
 	o := object{"kind": move.Kind().String(), "amount": big(amount)}
@@ -84,6 +84,9 @@ func (v *vectors) move(turn int, to chain.Key, amount uint64) (chain.Move, objec
 	if move.Kind() == chain.KindCall {
 		o = object{"kind": "call", "allowance": big(uint64(call.Allowance)), "argument": big(amount), "seed": big(call.Seed)}
 	}
+	if move.Kind() == chain.KindRekey {
+		o = object{"kind": "rekey", "key": to}
+	}
 	if pay, ok := move.(chain.Pay); ok {
 		o["maxAccountFee"] = big(pay.MaxAccountFee)
 	}
@@ -91,14 +94,14 @@ func (v *vectors) move(turn int, to chain.Key, amount uint64) (chain.Move, objec
 }
 
 func (v *vectors) envelopes() {
-	for turn := range 28 {
+	for turn := range 32 {
 		secret := v.secret()
 		move, described := v.move(turn, chain.KeyOf(v.secret()), v.pick(1, 25_00, 1<<53+1, math.MaxUint64))
 		o := Order{Chain: chain.ID(v.secret().Seed()), Sender: chain.KeyOf(secret), Expiry: v.random.Uint64(), Salt: v.random.Uint64(), Move: move}
 		tip := v.pick(0, 7, math.MaxUint64)
 		quotes := []object{}
 		if w, ok := move.(chain.Withdraw); ok {
-			for range turn / 7 * 4 / 3 { // None, one, two and then four.
+			for range turn / 8 * 4 / 3 { // None, one, two and then four.
 				q, described := v.quote(o.Chain, w.Amount)
 				w.Quotes, quotes = append(w.Quotes, q), append(quotes, described)
 			}

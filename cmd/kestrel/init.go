@@ -26,6 +26,8 @@ type initCmd struct {
 	Watchers   []string `aliases:"watcher" env:"-" placeholder:"HOST:PORT" help:"Where each watcher will serve balances, verdicts and the explorer."`
 	Providers  []string `aliases:"provider" env:"-" placeholder:"HOST:PORT" help:"Where each provider will serve its quotes. Each gets an account with the capital."`
 
+	Owners []chain.Key `aliases:"owner" env:"-" placeholder:"ADDRESS" help:"Who owns each validator's seat and holds its stake. Without them, init draws owner1.key and so on."`
+
 	TLS     bool     `name:"tls" env:"-" help:"Use TLS even if every daemon is on loopback. On any other address it is always used."`
 	TLSCert []string `name:"tls-cert" env:"-" type:"existingfile" placeholder:"FILE" help:"Your own certificate chains, in PEM, which browsers need. Each daemon gets one that names its host. Without them, init issues its own."`
 	TLSKey  []string `name:"tls-key" env:"-" type:"existingfile" placeholder:"FILE" help:"Their private keys, in the same order."`
@@ -63,7 +65,7 @@ func (c *initCmd) Run(context.Context) error {
 		return err
 	}
 	id, err := cluster.Init(c.Dir, plan, cluster.Layout{
-		Replicas: c.Replicas, Peers: c.Peers, SeatPorts: c.SeatPorts, Validators: c.Validators, Watchers: c.Watchers, Providers: c.Providers, TLS: tls,
+		Replicas: c.Replicas, Peers: c.Peers, SeatPorts: c.SeatPorts, Validators: c.Validators, Watchers: c.Watchers, Providers: c.Providers, Owners: c.Owners, TLS: tls,
 	})
 	if err != nil {
 		return err
@@ -77,6 +79,9 @@ func (c *initCmd) Run(context.Context) error {
 		fmt.Printf("  %-24s kestrel %s --config %s/config.toml\n", n.API, n.Command, n.Name)
 	}
 	fmt.Printf("\nThe chain's money is held by %s. Keep it secret, like each daemon's key.\n", filepath.Join(c.Dir, cluster.TreasuryKey))
+	if len(c.Validators) > 0 && len(c.Owners) == 0 {
+		fmt.Printf("The seats' stakes are held by %s. No daemon needs those, so keep them offline.\n", filepath.Join(c.Dir, "owner*.key"))
+	}
 	fmt.Printf("Users' commands need:\n\n  export KESTREL_CHAIN=%s KESTREL_REPLICAS=%s", id, urls(written.Replicas))
 	if ca := filepath.Join(c.Dir, cluster.GenesisDir, cluster.CAFile); exists(ca) {
 		fmt.Printf(" KESTREL_CA=%s", ca)

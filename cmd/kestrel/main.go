@@ -35,7 +35,8 @@ type commands struct {
 	Watcher    watcherCmd    `cmd:"" group:"operators" help:"Run a watcher, which tells users their balances in Kestrel, and raises alarms."`
 	Provider   providerCmd   `cmd:"" group:"operators" help:"Run a provider, which buys withdrawals so that their owners are paid at once."`
 	Bond       bondCmd       `cmd:"" group:"operators" help:"Stake money, and so take a validator's seat."`
-	Unbond     unbondCmd     `cmd:"" group:"operators" help:"Take stake back."`
+	Unbond     unbondCmd     `cmd:"" group:"operators" help:"Take stake back, which then waits for the chain's unbond_blocks."`
+	PlayingKey playingKeyCmd `cmd:"" group:"operators" help:"Replace the key with which a validator plays for your seat."`
 	PayPage    payPageCmd    `cmd:"" group:"operators" help:"Pay a page of withdrawals by hand, if no validator has."`
 	Params     paramsCmd     `cmd:"" group:"operators" help:"Derive the bounds and the bond from the constants."`
 	Machine    machineCmd    `cmd:"" group:"operators" help:"Try a program on the machine."`

@@ -41,6 +41,7 @@ type constantFlags struct {
 	MoveFee    uint64 `type:"dollars" default:"0.01" help:"The fee for a user's move, in dollars."`
 	AccountFee uint64 `type:"dollars" default:"1.00" help:"The fee for opening one of the first 5 million accounts, in dollars."`
 
+	UnbondBlocks uint64 `default:"302400" help:"Blocks for which money waits when it leaves a seat."`
 	MoveLifetime uint64 `default:"1000" help:"How many blocks ahead an expiry may lie."`
 }
 

@@ -106,6 +106,8 @@ func (r *Replica) Account(ctx context.Context, request *api.AccountRequest) (*ap
 		}
 		if a, ok := l.Account(key); ok {
 			answer.Account = &api.Account{Key: key.String(), Index: uint32(a.Index), Balance: a.Balance, FreeWithdrawal: !a.Withdrew, Exposure: l.Exposure(a.Index)}
+			unbonding := l.Unbonding(a.Index)
+			answer.Account.Unbonding, answer.Account.UnbondingDue = unbonding.Amount, unbonding.Due
 		}
 		if seat, ok := l.Seat(key); ok {
 			answer.Account.Seat = r.describeSeat(seat)
@@ -126,7 +128,7 @@ func (r *Replica) Seats(ctx context.Context, _ *api.SeatsRequest) (*api.SeatsRes
 
 func (r *Replica) describeSeat(s ledger.Seat) *api.Seat {
 	locked := s.Claims * r.constants.Bond
-	return &api.Seat{Key: s.Key.String(), Index: uint32(s.Account), Stake: s.Free + locked, Locked: locked, Claims: s.Claims}
+	return &api.Seat{Key: s.Key.String(), PlayingKey: s.Playing.String(), Index: uint32(s.Account), Stake: s.Free + locked, Locked: locked, Claims: s.Claims}
 }
 
 // Epoch implements api.LedgerHandler.

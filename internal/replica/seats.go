@@ -110,7 +110,7 @@ func (r *Replica) seatsView() seatport.View {
 	l := r.state.ledger
 	v.Height, v.Standing = l.Height(), l.Standing()
 	for _, seat := range l.Seats() {
-		v.Seats = append(v.Seats, seat.Key)
+		v.Seats = append(v.Seats, seatwire.Seat{Owner: seat.Key, Playing: seat.Playing})
 	}
 	if g := l.Game(); g != nil {
 		v.Claims = g.Claims()

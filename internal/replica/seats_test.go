@@ -24,11 +24,16 @@ type player struct {
 
 // newPlayer connects an account's key to the given replicas, or to all.
 func (c *cluster) newPlayer(account int, members ...*member) *player {
+	return c.newPlayerFor(account, account, members...)
+}
+
+// newPlayerFor connects a playing key on behalf of a seat's owner.
+func (c *cluster) newPlayerFor(owner, playing int, members ...*member) *player {
 	if len(members) == 0 {
 		members = c.members
 	}
 	p := &player{c: c}
-	config := seat.Config{Secret: secret(account), Chain: c.genesis.ID(), Authority: c.genesis.Authority}
+	config := seat.Config{Secret: secret(playing), Owner: account(owner), Chain: c.genesis.ID(), Authority: c.genesis.Authority}
 	for _, m := range members {
 		config.Ports = append(config.Ports, m.doorAddr)
 	}
@@ -123,6 +128,30 @@ func TestAKeyPlaysOnceItHasStakedAndIsToldWhenItLacksABond(t *testing.T) {
 	p.claim(1, chain.StateRoot{2})
 	p.await("the refusal", func(n seat.News) bool { return n.Leader.Refusal == chain.Unbonded && n.Leader.Rival > 0 })
 	if got := c.claimants(); !slices.Equal(got, []chain.Key{account(newcomer)}) {
+		t.Errorf("the claimants are %v", got)
+	}
+}
+
+func TestAnOwnerShutsOutAThiefInTheMiddleOfAGame(t *testing.T) {
+	c := startGame(t, 3)
+	const squatter, next = 5, 99 // The next key has no account.
+	send := func(sender int, m chain.Move) {
+		_, err := c.dial().Deliver(c.ctx, c.sign(sender, m))
+		must(t, err)
+	}
+	thief := c.newPlayer(seated)
+	stolen := thief.prepare(1, chain.StateRoot{1})
+	send(squatter, chain.Stake{Amount: c.genesis.Constants.Bond})
+	send(squatter, chain.Rekey{Key: account(next)})
+	send(seated, chain.Rekey{Key: account(next)})
+	thief.await("a refusal", func(n seat.News) bool { return errors.Is(n.Trouble, seatwire.Unproved) })
+	thief.Back(stolen)
+	c.awaitBlocks(20)
+
+	p := c.newPlayerFor(seated, next)
+	p.claim(1, chain.StateRoot{2})
+	p.awaitClaimed()
+	if got := c.claimants(); !slices.Equal(got, []chain.Key{account(seated)}) {
 		t.Errorf("the claimants are %v", got)
 	}
 }

@@ -11,7 +11,8 @@ import (
 
 // Config is a validator's settings; see package daemon.
 type Config struct {
-	Key       string `toml:"key" type:"path" placeholder:"FILE" help:"The key of its seat."`
+	Key       string `toml:"key" type:"path" placeholder:"FILE" help:"Its seat's playing key."`
+	Owner     string `toml:"owner,omitempty" placeholder:"ADDRESS" help:"The owner of its seat, if that is not the playing key itself."`
 	Chain     string `toml:"chain" placeholder:"ID" help:"The chain's id, as in genesis.json."`
 	Authority string `toml:"authority" placeholder:"ADDRESS" help:"The key that vouches for the replicas, as in genesis.json."`
 
@@ -31,7 +32,9 @@ type Config struct {
 func (c Config) seat() (s seat.Config, err error) {
 	switch {
 	case c.Key == "":
-		return s, daemon.BadKey("key", "is not set; name the file that holds its seat's key, or run kestrel watcher, which needs none")
+		return s, daemon.BadKey("key", "is not set; name the file that holds its seat's playing key, or run kestrel watcher, which needs none")
+	case c.Owner != "" && s.Owner.UnmarshalText([]byte(c.Owner)) != nil:
+		return s, daemon.BadKey("owner", "is not an address; give that of the account which staked for the seat")
 	case s.Chain.UnmarshalText([]byte(c.Chain)) != nil:
 		return s, daemon.BadKey("chain", "is not 64 hexadecimal digits; copy it from genesis.json")
 	case s.Authority.UnmarshalText([]byte(c.Authority)) != nil:

@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
 
-var errSeatless = errors.New("its key has no seat; take one with kestrel bond")
+var errSeatless = errors.New("its owner has no seat; check the setting owner, or take one with kestrel bond")
 
 // outlook is the newest heads and the holdings at one moment. Everything that the
 // validator says of itself is a function of one, so nothing can go on saying "ready".
@@ -99,7 +99,7 @@ func (v *Validator) Status() *api.WatcherStatus { return v.status(v.look()) }
 
 func (v *Validator) status(o outlook) *api.WatcherStatus {
 	status := &api.WatcherStatus{
-		Height: o.Newest.Height, Ready: true, Key: chain.KeyOf(v.options.Seat.Secret).String(), Version: daemon.Version(),
+		Height: o.Newest.Height, Ready: true, Key: v.options.Seat.Seat().String(), Version: daemon.Version(),
 		Agrees: o.alarm == nil && !o.lieAhead(), TicksLeft: o.ticksLeft(),
 		MovesSent: v.movesSent.Load(), Rebuild: 1, RecoveredHeight: v.recoveredAt.Load(), ReplayedEpochs: o.mostReplayed,
 	}

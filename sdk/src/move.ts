@@ -19,8 +19,10 @@ export type Move =
   | { kind: 'transfer'; to: string; amount: bigint }
   /** Takes money out of Kestrel. */
   | { kind: 'withdraw'; to: string; amount: bigint }
-  /** Moves ledger money into the sender's seat, or back out. */
+  /** Moves ledger money into the sender's seat, or back out, which takes the chain's `unbondBlocks`. */
   | { kind: 'stake' | 'unstake'; amount: bigint }
+  /** Names the address whose key may play for the sender's seat. */
+  | { kind: 'rekey'; key: string }
   /** Runs an application in Kestrel for at most `allowance` steps. */
   | { kind: 'call'; allowance: bigint; argument: bigint; seed: bigint };
 
@@ -44,7 +46,7 @@ export interface Signed {
   envelope: Uint8Array;
 }
 
-const KINDS = { pay: 1n, stake: 2n, unstake: 3n, deposit: 4n, transfer: 5n, withdraw: 6n, call: 7n };
+const KINDS = { pay: 1n, stake: 2n, unstake: 3n, deposit: 4n, transfer: 5n, withdraw: 6n, call: 7n, rekey: 8n };
 const ORDER_FORMAT = 1;
 
 /**
@@ -116,6 +118,8 @@ function fields(move: Move): Uint8Array[] {
     case 'stake':
     case 'unstake':
       return [uint(8, move.amount)];
+    case 'rekey':
+      return [parseAddress(move.key)];
     case 'call':
       return [uint(4, move.allowance), uint(8, move.argument), uint(8, move.seed)];
   }

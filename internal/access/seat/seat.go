@@ -28,7 +28,8 @@ type Oracle func(context.Context, seatwire.Question) seatwire.Answer
 
 // Config is all that a seat needs in order to play.
 type Config struct {
-	Secret    ed25519.PrivateKey
+	Secret    ed25519.PrivateKey // This is the playing key.
+	Owner     chain.Key          // It is zero if the playing key owns the seat itself.
 	Chain     chain.ID
 	Authority chain.Key
 	Ports     []string // These are the addresses of the replicas' ports for seats, in any order.
@@ -37,6 +38,9 @@ type Config struct {
 	// Dial, if set, makes the connections in place of the system's TCP.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 }
+
+// Seat is the owner's key, by which the ledger knows the seat.
+func (c Config) Seat() chain.Key { return cmp.Or(c.Owner, chain.KeyOf(c.Secret)) }
 
 // News is what the replicas have said. A time is zero until its head has been heard.
 type News struct {
@@ -83,6 +87,7 @@ func New(config Config) *Client {
 		caller: seatwire.NewCaller(config.Secret, config.Chain, config.Authority),
 		dials:  newDials(len(config.Ports)), turns: map[uint8]int{},
 	}
+	c.caller.Owner = config.Seat()
 	if config.Dial != nil {
 		c.caller.Dial = config.Dial
 	}

@@ -18,10 +18,11 @@ import (
 type Caller struct {
 	// Dial makes the connections. It may be replaced before the first call.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// Owner names the seat. It is the playing key itself, unless it is replaced before the first call.
+	Owner chain.Key
 
 	chain     chain.ID
 	authority chain.Key
-	seat      chain.Key
 	key       noise.DHKey
 
 	mu    sync.Mutex
@@ -38,12 +39,12 @@ type host struct {
 	tickets [purposes]uint64
 }
 
-// NewCaller returns the caller for a seat's key. It accepts any replica whose
+// NewCaller returns the caller for a playing key. It accepts any replica whose
 // certificate the authority signed, at whatever address.
 func NewCaller(secret ed25519.PrivateKey, id chain.ID, authority chain.Key) *Caller {
 	return &Caller{
-		Dial:  dialTCP,
-		chain: id, authority: authority, seat: chain.KeyOf(secret), key: exchangeKey(secret),
+		Dial: dialTCP, Owner: chain.KeyOf(secret),
+		chain: id, authority: authority, key: exchangeKey(secret),
 		hosts: map[string]*host{},
 	}
 }
@@ -134,7 +135,7 @@ func (c *Caller) spend(address string, purpose Purpose) {
 func (c *Caller) knock(address string, purpose Purpose) ([]byte, *noise.HandshakeState) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	k, h := knock{purpose: purpose, seat: c.seat}, c.hosts[address]
+	k, h := knock{purpose: purpose, seat: c.Owner}, c.hosts[address]
 	if h == nil {
 		return append(k.encode(), make([]byte, noiseSize+macSize)...), nil
 	}

@@ -29,7 +29,8 @@ type Host struct {
 
 // caller is what a Host keeps for one seat.
 type caller struct {
-	pair     *pair // It is nil until someone first knocks in the seat's name.
+	playing  chain.Key
+	pair     *pair // It is nil until someone first knocks in the seat's name under this playing key.
 	tickets  [purposes]uint64
 	admitted [purposes]time.Time
 }
@@ -47,13 +48,17 @@ func NewHost(id chain.ID, certPEM, keyPEM []byte, timing Timing) (*Host, error) 
 	return &Host{chain: id, key: exchangeKey(secret), certificate: credentials.Certificate[0], redial: timing.Redial}, nil
 }
 
-// Seat replaces the keys that may be admitted.
-func (h *Host) Seat(keys []chain.Key) {
+// Seat is a seat as its port knows it. A knock names the owner, and proves the playing key.
+type Seat struct{ Owner, Playing chain.Key }
+
+// Seat replaces the seats that may be admitted. One that has a new playing key keeps
+// its tickets and its times, so replacing the key earns it no more connections.
+func (h *Host) Seat(seats []Seat) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	callers := make(map[chain.Key]*caller, len(keys))
-	for _, key := range keys {
-		c := h.callers[key]
+	callers := make(map[chain.Key]*caller, len(seats))
+	for _, s := range seats {
+		c := h.callers[s.Owner]
 		if c == nil {
 			// The tickets start at random, so that no knock from before a restart is good.
 			c = new(caller)
@@ -61,14 +66,17 @@ func (h *Host) Seat(keys []chain.Key) {
 				c.tickets[purpose] = rand.Uint64()
 			}
 		}
-		callers[key] = c
+		if c.playing != s.Playing {
+			c.playing, c.pair = s.Playing, nil
+		}
+		callers[s.Owner] = c
 	}
 	h.callers = callers
 }
 
 // Guest is a seat that has been admitted.
 type Guest struct {
-	Seat    chain.Key
+	Seat    Seat
 	Purpose Purpose
 	Cipher  Cipher // It is unset for Relay.
 	Onward  []byte // For Relay, this is the knock to pass to the leader.
@@ -90,7 +98,7 @@ func (h *Host) Admit(packet []byte, fromFollower bool, now time.Time) (guest Gue
 	if c == nil {
 		return h.refuse(Unseated, k.purpose, 0)
 	}
-	if k.ticket != c.tickets[k.purpose] || !h.proves(c, k, packet[:KnockSize]) {
+	if k.ticket != c.tickets[k.purpose] || !h.proves(c, packet[:KnockSize]) {
 		return h.refuse(Unproved, k.purpose, c.tickets[k.purpose])
 	}
 	// The ticket is spent even if the knock is too soon, or someone could repeat that knock later.
@@ -100,7 +108,7 @@ func (h *Host) Admit(packet []byte, fromFollower bool, now time.Time) (guest Gue
 	}
 	c.admitted[k.purpose] = now
 
-	guest = Guest{Seat: k.seat, Purpose: k.purpose}
+	guest = Guest{Seat: Seat{k.seat, c.playing}, Purpose: k.purpose}
 	if k.purpose == Relay {
 		guest.Onward = append([]byte(nil), packet[KnockSize:]...)
 		return guest, nil, nil
@@ -127,10 +135,10 @@ func properRest(k knock, rest []byte) bool {
 }
 
 // proves checks a knock's MAC.
-func (h *Host) proves(c *caller, k knock, packet []byte) bool {
+func (h *Host) proves(c *caller, packet []byte) bool {
 	if c.pair == nil {
 		var err error
-		c.pair, err = newPair(h.chain, h.key, k.seat)
+		c.pair, err = newPair(h.chain, h.key, c.playing)
 		if err != nil {
 			return false
 		}

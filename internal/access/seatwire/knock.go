@@ -31,9 +31,9 @@ const (
 	purposes
 )
 
-// A knock is a connection's first packet. It holds a version, a purpose, the seat's key
+// A knock is a connection's first packet. It holds a version, a purpose, the key of the seat's owner
 // and a ticket, then the first message of Noise's KK handshake, and last a MAC of all that,
-// under a key that only this seat and this replica can work out. So a stranger costs the
+// under a key that only its playing key and this replica can work out. So a stranger costs the
 // replica one hash, and no connection is ever half made: one reply ends the handshake.
 //
 // A ticket is a number that the replica chooses, and is good once. That makes a knock
@@ -51,7 +51,7 @@ const (
 // knock is the fields at the start of a knock.
 type knock struct {
 	purpose Purpose
-	seat    chain.Key
+	seat    chain.Key // This is the owner's.
 	ticket  uint64
 }
 
@@ -78,7 +78,7 @@ type Refusal uint8
 // The refusals.
 const (
 	welcome    Refusal = iota // The rest of the reply ends the handshake.
-	Unseated                  // The key holds no seat, as far as this replica knows.
+	Unseated                  // The owner holds no seat, as far as this replica knows.
 	Unproved                  // The ticket or the MAC is wrong.
 	TooSoon                   // The seat has had a connection for this purpose within Timing.Redial.
 	Unreadable                // The packet is no knock of this version, or not one that may come this way.
@@ -87,9 +87,9 @@ const (
 func (r Refusal) Error() string {
 	switch r {
 	case Unseated:
-		return "the replica says that this key holds no seat"
+		return "the replica says that this owner holds no seat"
 	case Unproved:
-		return "the replica does not accept this seat's proof; is it of another chain?"
+		return "the replica does not accept this seat's proof; has its playing key been replaced, or is it of another chain?"
 	case TooSoon:
 		return "the replica has just admitted another connection of this seat's"
 	}

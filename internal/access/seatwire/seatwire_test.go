@@ -49,8 +49,12 @@ func (m *meeting) boot(replica int) {
 	if err != nil {
 		m.t.Fatal(err)
 	}
-	host.Seat([]chain.Key{chain.KeyOf(secret(1)), chain.KeyOf(secret(2))})
+	host.Seat([]seatwire.Seat{seatOf(1, 1), seatOf(2, 2)})
 	m.host = host
+}
+
+func seatOf(owner, playing byte) seatwire.Seat {
+	return seatwire.Seat{Owner: chain.KeyOf(secret(owner)), Playing: chain.KeyOf(secret(playing))}
 }
 
 // knock expects a refusal, or with nil an admission. It returns the packet, and the two ends' ciphers.
@@ -81,6 +85,23 @@ func TestASeatLearnsItsTicketAndMayDialOnceASecondForEachPurpose(t *testing.T) {
 	m.knock(seatwire.Play, nil)
 	m.host.Seat(nil)
 	m.knock(seatwire.Play, seatwire.Unseated)
+}
+
+func TestOnlyThePlayingKeyIsAdmittedAndANewOneEarnsNoConnection(t *testing.T) {
+	m := newMeeting(t)
+	m.knock(seatwire.Play, seatwire.Unproved)
+	m.knock(seatwire.Play, nil)
+	m.host.Seat([]seatwire.Seat{seatOf(2, 3), seatOf(1, 3)}) // The other seat has named the new key first.
+	m.knock(seatwire.Play, seatwire.Unproved)
+	m.knock(seatwire.Play, seatwire.Unproved)
+
+	m.caller = seatwire.NewCaller(secret(3), id, m.authority)
+	m.knock(seatwire.Play, seatwire.Unseated)
+	m.caller.Owner = chain.KeyOf(secret(1))
+	m.knock(seatwire.Play, seatwire.Unproved)
+	m.knock(seatwire.Play, seatwire.TooSoon)
+	m.now = m.now.Add(time.Second)
+	m.knock(seatwire.Play, nil)
 }
 
 func TestAKnockThatWasOverheardOrAlteredIsOfNoUse(t *testing.T) {

@@ -70,9 +70,11 @@ func TestSeatsAndNewAccountsMoveLedgerMoney(t *testing.T) {
 		s.sign(newcomer, chain.Stake{Amount: 2 * bond}),
 		s.sign(newcomer, chain.Unstake{Amount: bond}),
 	)
+	s.block()
 	s.link()
+	s.read(1, record.Read{Account: &record.Account{Key: key(liar), Balance: 5000}})
 	for who, balance := range map[int]uint64{liar: 5000 - 1 + bond + 5, alice: 5000 - 101 - 3*bond, newcomer: 2*bond - 2} {
-		s.read(1, record.Read{Account: &record.Account{Key: key(who), Balance: balance}})
+		s.read(2, record.Read{Account: &record.Account{Key: key(who), Balance: balance}})
 	}
 	if report := s.judge(); !report.OK {
 		t.Error(report)
@@ -181,6 +183,11 @@ var doctored = []struct {
 	{"a locked bond is taken back", UnbondedMove, func(s *stage) {
 		s.block(s.sign(liar, lieAt(s.fill(), 0).claim()), s.sign(liar, chain.Unstake{Amount: 6}))
 	}},
+	{"a stake comes back without waiting", WrongOutcome, func(s *stage) {
+		s.block(s.sign(liar, chain.Unstake{Amount: 5}))
+		s.last().Returns = []chain.Return{{Account: liar, Amount: 4}}
+	}},
+	{"a key is named for a seat that nobody holds", UnbondedMove, func(s *stage) { s.block(s.sign(bob, chain.Rekey{Key: key(alice)})) }},
 	{"a seat is taken with less than a bond", UnbondedMove, func(s *stage) { s.block(s.sign(bob, chain.Stake{Amount: bond - 1})) }},
 	{"a seat is taken when none is free", Overfull, func(s *stage) { s.block(s.sign(bob, chain.Stake{Amount: bond})) }},
 	{"a vacated seat plays on", UnbondedMove, func(s *stage) {

@@ -2,6 +2,8 @@ package check
 
 import (
 	"encoding/binary"
+	"maps"
+	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
@@ -26,6 +28,7 @@ type model struct {
 	accounts map[chain.Key]chain.Account
 	balances []uint64
 	seats    map[chain.Key]*seat
+	leaving  map[chain.Account]leaving
 	sales    map[withdrawalID]chain.Sale
 	sent     map[chain.Account][]sent
 	headers  []chain.Hash // of the blocks so far, which the caller adds
@@ -43,7 +46,13 @@ type model struct {
 
 type room struct{ moves, laneMoves, laneBytes uint64 }
 
-type seat struct{ stake, claims uint64 }
+type seat struct {
+	stake, claims uint64
+	rekeyedIn     uint64 // the last epoch in which it had its free rekey
+}
+
+// leaving is what an account has unbonding.
+type leaving struct{ amount, since uint64 }
 
 // inbox is the open epoch.
 type inbox struct {
@@ -71,7 +80,7 @@ func newModel(g *genesis.Genesis, honest map[chain.Key]bool) *model {
 	m := &model{
 		Constants: g.Constants, program: g.Program, honest: honest, state: g.Start,
 		accounts: make(map[chain.Key]chain.Account, len(g.Accounts)), seats: map[chain.Key]*seat{},
-		sales: map[withdrawalID]chain.Sale{}, sent: map[chain.Account][]sent{},
+		leaving: map[chain.Account]leaving{}, sales: map[withdrawalID]chain.Sale{}, sent: map[chain.Account][]sent{},
 		open: inbox{epoch: 1, opened: 1, withdrawers: map[chain.Key]bool{}},
 	}
 	for i, a := range g.Accounts {
@@ -125,6 +134,13 @@ func (m *model) endBlock(tick bool) chain.Outcome {
 		m.game.endBlock(tick)
 		if winner := m.game.winner(); winner != nil {
 			m.confirm(winner)
+		}
+	}
+	for _, account := range slices.Sorted(maps.Keys(m.leaving)) {
+		if l := m.leaving[account]; m.height-l.since >= m.UnbondBlocks {
+			m.balances[account] += l.amount
+			m.outcome.Returns = append(m.outcome.Returns, chain.Return{Account: account, Amount: l.amount})
+			delete(m.leaving, account)
 		}
 	}
 	m.recorded = m.recording
@@ -253,8 +269,15 @@ func (m *model) confirm(winner *claim) {
 
 func (m *model) vacateIfShort(key chain.Key) {
 	if s := m.seats[key]; s.stake < m.Bond {
-		m.balances[m.accounts[key]] += s.stake
+		m.leave(m.accounts[key], s.stake)
 		delete(m.seats, key)
+	}
+}
+
+// leave adds to what an account has unbonding, all of which then waits from this block.
+func (m *model) leave(account chain.Account, amount uint64) {
+	if amount != 0 {
+		m.leaving[account] = leaving{m.leaving[account].amount + amount, m.height}
 	}
 }
 

@@ -75,6 +75,7 @@ func (c *checker) compareOutcomes(height uint64, got, want *chain.Outcome) {
 	compareLists(c, height, "message", got.Messages, want.Messages)
 	compareLists(c, height, "sale", got.Sales, want.Sales)
 	compareLists(c, height, "payout", got.Payouts, want.Payouts)
+	compareLists(c, height, "return of a stake", got.Returns, want.Returns)
 	compareLists(c, height, "claim", got.Game.Claims, want.Game.Claims)
 	compareLists(c, height, "bisection", got.Game.Bisections, want.Game.Bisections)
 	compareLists(c, height, "proof", got.Game.Proofs, want.Game.Proofs)

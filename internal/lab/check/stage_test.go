@@ -64,7 +64,7 @@ func newStage(t *testing.T) *stage {
 	c := chain.Reference()
 	c.TraceBits, c.EpochBlocks, c.BlockMoves, c.LaneMoves, c.Seats, c.ClaimQuota = bits, 3, 12, 4, 3, 2
 	c.Window, c.TicksPerMove, c.CensorshipBudget, c.AbsenceBudget, c.Bond = window, 1, 2, 2, bond
-	c.SplitLevels = levels
+	c.SplitLevels, c.UnbondBlocks = levels, 1
 	g := &genesis.Genesis{Constants: c, Guest: guest.ELF(), Seats: []genesis.Seat{
 		{Account: honest, Stake: bond}, {Account: liar, Stake: bond + 5}, {Account: lateLiar, Stake: 3 * bond},
 	}}

@@ -225,10 +225,14 @@ func (w *twins) compareMoney() {
 		if got, ok := w.ledger.Account(key); !ok || got != want {
 			w.t.Fatalf("after block %d the ledger has %+v, and the model %+v", m.height, got, want)
 		}
+		if got := w.ledger.Unbonding(index); got.Amount != m.leaving[index].amount {
+			w.t.Fatalf("after block %d the ledger has %+v unbonding, and the model %+v", m.height, got, m.leaving[index])
+		}
 	}
 	for key, s := range m.seats {
-		want := ledger.Seat{Account: m.accounts[key], Key: key, Free: s.stake - s.claims*m.Bond, Claims: s.claims}
-		if got, _ := w.ledger.Seat(key); got != want {
+		got, _ := w.ledger.Seat(key)
+		want := ledger.Seat{Account: m.accounts[key], Key: key, Playing: got.Playing, Rekeyed: s.rekeyedIn, Free: s.stake - s.claims*m.Bond, Claims: s.claims}
+		if got != want {
 			w.t.Fatalf("after block %d the ledger has %+v, and the model %+v", m.height, got, want)
 		}
 	}
@@ -258,13 +262,14 @@ func (w *twins) compareNodes() {
 // what is allowed, over several epochs. The claims are made up, and so are their
 // outboxes, which hold whatever a broken guest or a confirmed lie might write.
 func TestTheModelAndTheLedgerKeepTheSameBooks(t *testing.T) {
-	payouts, sales, toBuyers := 0, 0, 0
+	payouts, sales, toBuyers, returns := 0, 0, 0, 0
 	for seed := range uint64(48) {
 		s := newStage(t)
 		c := &s.Genesis.Constants
 		c.TraceBits, c.BlockSteps, c.ReservedWithdrawals = []int{12, 17, 24}[seed%3], []uint64{512, 1 << 16, 1 << 22}[seed/3%3], seed%4
 		c.Window, c.CensorshipBudget, c.AbsenceBudget, c.MoveLifetime = 9, 0, 0, 4
 		c.Seats, c.MoveFee, c.LaneMoves, c.BlockMoves = 4, 1+2*(seed%2), 2+seed%2, []uint64{4, 100}[seed/2%2]
+		c.UnbondBlocks = 1 + seed%7
 		s.Genesis.Accounts[honest].Ledger = 0
 		s.Genesis.Accounts[alice].Kestrel, s.Genesis.Seats[2].Stake = 5000, 50*bond
 		w := newTwins(s, seed)
@@ -285,7 +290,7 @@ func TestTheModelAndTheLedgerKeepTheSameBooks(t *testing.T) {
 			}
 			w.random.Shuffle(len(entries), func(i, j int) { entries[i], entries[j] = entries[j], entries[i] })
 			o := w.offer(entries)
-			payouts, sales = payouts+len(o.Payouts), sales+len(o.Sales)
+			payouts, sales, returns = payouts+len(o.Payouts), sales+len(o.Sales), returns+len(o.Returns)
 			for _, p := range o.Payouts {
 				if p.Payee != p.To {
 					toBuyers++
@@ -293,8 +298,8 @@ func TestTheModelAndTheLedgerKeepTheSameBooks(t *testing.T) {
 			}
 		}
 	}
-	if payouts < 2000 || sales < 500 || toBuyers < 50 {
-		t.Fatalf("there were only %d payouts, %d sales and %d payouts to buyers", payouts, sales, toBuyers)
+	if payouts < 2000 || sales < 500 || toBuyers < 50 || returns < 50 {
+		t.Fatalf("there were only %d payouts, %d sales, %d payouts to buyers and %d returns", payouts, sales, toBuyers, returns)
 	}
 }
 
@@ -375,7 +380,7 @@ func (w *twins) drawEntry() chain.Entry {
 	quoted := chain.Withdraw{To: to, Amount: amount, Quotes: w.drawQuotes(sender, amount)}
 	e := w.entry(sender, pick[chain.Move](w,
 		chain.Pay{To: to, Amount: amount, MaxAccountFee: w.near(m.AccountFee, 2*m.AccountFee)},
-		chain.Stake{Amount: amount}, chain.Unstake{Amount: w.near(1, free, free-m.Bond, 1)},
+		chain.Stake{Amount: amount}, chain.Unstake{Amount: w.near(1, free, free-m.Bond, 1)}, chain.Rekey{Key: pick(w, to, to, chain.Key{})},
 		chain.Deposit{To: to, Amount: w.near(1, 7)}, chain.Transfer{To: to, Amount: amount}, withdrawal, quoted, w.drawWithdrawal(sender), w.drawWithdrawal(sender),
 		chain.Call{Allowance: uint32(allowance), Argument: amount, Seed: w.salt}, claim, claim, page, page, page))
 	if w.random.IntN(4) == 0 {

@@ -22,6 +22,8 @@ func (m *model) userMove(e chain.Entry) *breach {
 		return m.stake(e.Sender, move.Amount, fee)
 	case chain.Unstake:
 		return m.unstake(e.Sender, move.Amount, fee)
+	case chain.Rekey:
+		return m.rekey(e.Sender, move.Key, e.Tip)
 	case chain.Deposit:
 		return m.send(abi.Deposit, from, move.To, move.Amount, fee)
 	case chain.Transfer:
@@ -88,8 +90,14 @@ func (m *model) stake(sender chain.Key, amount, fee uint64) *breach {
 	case !seated && uint64(len(m.seats)) == m.Seats:
 		return broke(Overfull, "all %d seats are taken", m.Seats)
 	}
-	if b := m.charge(m.accounts[sender], fee, amount); b != nil {
+	owner := m.accounts[sender]
+	waiting := m.leaving[owner]
+	if b := m.charge(owner, fee, amount-min(amount, waiting.amount)); b != nil {
 		return b
+	}
+	delete(m.leaving, owner)
+	if waiting.amount > amount {
+		m.leaving[owner] = leaving{waiting.amount - amount, waiting.since}
 	}
 	if !seated {
 		m.seats[sender] = new(seat)
@@ -111,9 +119,29 @@ func (m *model) unstake(sender chain.Key, amount, fee uint64) *breach {
 		return broke(IllegalMove, "its sender's balance and the %d that it takes do not cover the fee", amount)
 	}
 	s.stake -= amount
-	m.balances[m.accounts[sender]] += amount
+	forFee := min(amount, fee)
+	m.balances[m.accounts[sender]] += forFee
+	m.leave(m.accounts[sender], amount-forFee)
 	m.vacateIfShort(sender)
 	return m.charge(m.accounts[sender], fee, 0)
+}
+
+// rekey moves no money but its fee. The blocks do not show which key a seat played with.
+func (m *model) rekey(sender, key chain.Key, tip uint64) *breach {
+	s, fee := m.seats[sender], m.MoveFee+tip
+	switch {
+	case s == nil:
+		return broke(UnbondedMove, "its sender has no seat")
+	case key.SmallOrder():
+		return broke(IllegalMove, "anyone can sign for its key")
+	case s.rekeyedIn != m.open.epoch:
+		fee = tip
+	}
+	if b := m.charge(m.accounts[sender], fee, 0); b != nil {
+		return b
+	}
+	s.rekeyedIn = m.open.epoch
+	return nil
 }
 
 // send admits a deposit, a transfer or a withdrawal.

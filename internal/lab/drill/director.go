@@ -121,7 +121,7 @@ func (d *director) advance(p *dispute, b *chain.Block) error {
 	}
 	for _, e := range b.Entries {
 		claim, ok := e.Move.(chain.Claim)
-		if ok && claim.Epoch == p.Epoch && slices.Contains(keysOf(d.keys), e.Sender) {
+		if ok && claim.Epoch == p.Epoch && slices.Contains(d.layout.Owners, e.Sender) {
 			p.truth, p.knowsTruth = claim.Span, true
 		}
 	}

@@ -32,7 +32,8 @@ type stage struct {
 	teardown     []func() // to be run from the last to the first
 
 	genesis *genesis.Genesis
-	keys    []ed25519.PrivateKey // of the honest validators
+	keys    []ed25519.PrivateKey // with which the honest validators play at first
+	owners  []ed25519.PrivateKey // of their seats
 	record  *record.Writer       // of the attackers, and for notes
 	load    *load.Load
 	market  load.Market
@@ -45,6 +46,7 @@ type stage struct {
 
 	layout                      cluster.Layout
 	network                     *proxy.Network
+	taps                        *taps
 	cluster                     *cluster.Cluster
 	replicas, honest, providers []*victim
 	public, doors               []string       // the replicas' addresses for clients, whose links can fail
@@ -74,7 +76,9 @@ func keysOf(secrets []ed25519.PrivateKey) []chain.Key {
 func (s *stage) found(guest []byte) (err error) {
 	for i := range s.Validators.Honest {
 		s.keys = append(s.keys, s.secretOf("honest validator", i+1))
+		s.owners = append(s.owners, s.secretOf("owner of a seat", i+1))
 	}
+	s.layout.Owners = keysOf(s.owners)
 	s.layout.Replicas = make([]string, scenario.Replicas) // layOut fills them in
 	authority, err := s.layout.Certify()
 	if err != nil {
@@ -89,7 +93,7 @@ func (s *stage) found(guest []byte) (err error) {
 	}
 	s.genesis, err = cluster.Founding{
 		Name: "drill", Constants: s.Chain, Guest: guest, Authority: authority,
-		Users: users, Validators: keysOf(s.keys), Providers: providers, Others: s.AttackPlan().Accounts(s.Chain),
+		Users: users, Validators: keysOf(s.keys), Owners: s.layout.Owners, Providers: providers, Others: s.AttackPlan().Accounts(s.Chain),
 	}.Genesis()
 	if err != nil {
 		return err
@@ -158,7 +162,7 @@ func (s *stage) layOut(g gate) error {
 	layout.Keys = s.keys
 	// The proxies stand for all the users' hosts at once. Floods come from other addresses.
 	layout.Exempt, layout.PublicCores = []string{"127.0.0.1"}, s.Ledger.PublicCores
-	taps, err := newTaps(g)
+	s.taps, err = newTaps(g)
 	if err != nil {
 		return err
 	}
@@ -168,7 +172,7 @@ func (s *stage) layOut(g gate) error {
 			return s.network.Link(from.Name, to.Name, addr)
 		}
 		if needsTaps(s.Scenario) {
-			addr, err = taps.open(slices.Index(layout.Validators, from.API), r)
+			addr, err = s.taps.open(slices.Index(layout.Validators, from.API), r)
 			if err != nil {
 				return "", err
 			}

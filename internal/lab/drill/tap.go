@@ -2,9 +2,11 @@ package drill
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"io"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -16,25 +18,46 @@ import (
 // to the replica. It passes every message on untouched, but for the answers that the gate stops.
 type taps struct {
 	gate
-	hosts   []*seatwire.Host   // There is one for each replica.
-	callers []*seatwire.Caller // There is one for each honest validator.
+	hosts []*seatwire.Host // There is one for each replica.
+
+	// These two have an entry for each honest validator, and change with its playing key.
+	mu      sync.Mutex
+	seats   []seatwire.Seat
+	callers []*seatwire.Caller
 }
 
 func newTaps(g gate) (*taps, error) {
-	t := &taps{gate: g}
+	t := &taps{gate: g, seats: make([]seatwire.Seat, len(g.keys)), callers: make([]*seatwire.Caller, len(g.keys))}
 	for _, c := range g.layout.Credentials {
 		// With no times of its own, a tap leaves it to the replica to limit new connections.
 		host, err := seatwire.NewHost(g.genesis.ID(), c.Cert, c.Key, seatwire.Timing{})
 		if err != nil {
 			return nil, err
 		}
-		host.Seat(keysOf(g.keys))
 		t.hosts = append(t.hosts, host)
 	}
-	for _, secret := range g.keys {
-		t.callers = append(t.callers, seatwire.NewCaller(secret, g.genesis.ID(), g.genesis.Authority))
+	for validator, secret := range g.keys {
+		t.playWith(validator, secret)
 	}
 	return t, nil
+}
+
+// playWith has the taps admit a validator's playing key, and call the replicas with it.
+func (t *taps) playWith(validator int, secret ed25519.PrivateKey) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	caller := seatwire.NewCaller(secret, t.genesis.ID(), t.genesis.Authority)
+	caller.Owner = t.layout.Owners[validator]
+	t.callers[validator], t.seats[validator] = caller, seatwire.Seat{Owner: caller.Owner, Playing: chain.KeyOf(secret)}
+	for _, host := range t.hosts {
+		host.Seat(t.seats)
+	}
+}
+
+func (t *taps) caller(validator int) *seatwire.Caller {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.callers[validator]
 }
 
 // open returns the address of a tap between an honest validator and a replica.
@@ -51,7 +74,7 @@ func (t *taps) open(validator, replica int) (string, error) {
 	go func() {
 		for ctx.Err() == nil {
 			if near, err := listener.Accept(); err == nil {
-				go t.serve(ctx, near, t.callers[validator], replica)
+				go t.serve(ctx, near, t.caller(validator), replica)
 			}
 		}
 	}()

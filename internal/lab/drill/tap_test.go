@@ -34,6 +34,7 @@ func newTapped(test *testing.T, purpose seatwire.Purpose) *tapped {
 	t := &tapped{T: test, director: newDirector(test.Context(), s)}
 	t.Cleanup(s.close)
 	s.keys, s.layout.Replicas = []ed25519.PrivateKey{attack.Secret(1, 1)}, make([]string, 1)
+	s.layout.Owners = []chain.Key{{7}}
 	authority, err := s.layout.Certify()
 	t.must(err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

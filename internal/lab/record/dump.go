@@ -87,6 +87,8 @@ func describeEntries(entries []chain.Entry, id chain.ID) []object {
 			d["amount"] = m.Amount
 		case chain.Unstake:
 			d["amount"] = m.Amount
+		case chain.Rekey:
+			d["key"] = m.Key
 		case chain.Call:
 			d["allowance"], d["argument"], d["seed"] = m.Allowance, m.Argument, m.Seed
 		case chain.Claim:

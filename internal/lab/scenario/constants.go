@@ -10,6 +10,9 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 )
 
+// drillUnbondBlocks stands for the reference's week, so that stakes come back while the checker looks on.
+const drillUnbondBlocks = 40
+
 // settleConstants keeps every constant that the file states. Of the rest, it
 // moves from the reference only those that would be unsafe or unusable.
 func (s *Scenario) settleConstants(d *document) error {
@@ -19,6 +22,9 @@ func (s *Scenario) settleConstants(d *document) error {
 			*constant = value
 			s.Derived = append(s.Derived, fmt.Sprintf("%s = %d, %s", key, value, why))
 		}
+	}
+	if !d.has("chain.unbond_blocks") {
+		c.UnbondBlocks = drillUnbondBlocks
 	}
 	validators := uint64(s.Validators.Honest + s.Validators.Dishonest)
 	derive("seats", &c.Seats, max(c.Seats, validators), "to seat every validator")

@@ -112,9 +112,10 @@ func TestTheMarketsDefaults(t *testing.T) {
 	}
 }
 
-func TestWithNoOverrideOnlyTheEpochIsShortened(t *testing.T) {
+func TestWithNoOverrideOnlyTheEpochAndUnbondingAreShortened(t *testing.T) {
 	s := parse(t, "trace_steps = [4e9]\nload.withdrawals = [40000]")
 	want := chain.Reference()
+	want.UnbondBlocks = 40
 	if blocks := s.Chain.EpochBlocks; blocks*want.BlockSteps < 4e9 || blocks > 100 {
 		t.Errorf("an epoch of %d blocks", blocks)
 	}

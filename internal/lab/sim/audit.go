@@ -223,7 +223,7 @@ func (w *world) money() uint64 {
 	for a := range chain.Account(w.ledger.Accounts()) {
 		account := w.ledger.AccountAt(a)
 		seat, _ := w.ledger.Seat(account.Key)
-		sum += account.Balance + seat.Free + seat.Claims*w.Constants.Bond
+		sum += account.Balance + w.ledger.Unbonding(a).Amount + seat.Free + seat.Claims*w.Constants.Bond
 	}
 	return sum
 }

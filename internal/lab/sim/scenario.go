@@ -128,6 +128,7 @@ func Draw(seed, game uint64, flaws Flaws) Scenario {
 
 func drawConstants(rng *rand.Rand) chain.Constants {
 	c := chain.Reference()
+	c.UnbondBlocks = 7
 	c.TraceBits, c.EpochBlocks = 10+rng.IntN(7), 1+rng.Uint64N(3)
 	c.SplitLevels = 1 + rng.IntN(chain.MaxSplitLevels)
 	c.LaneMoves, c.LaneBytes = pick[uint64](rng, 1, 2, 3, 4, 8, 64), chain.MaxProofSize*(2+rng.Uint64N(3))

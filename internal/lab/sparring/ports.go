@@ -1,6 +1,7 @@
 package sparring
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -49,9 +50,10 @@ type ports struct {
 func (p *ports) open(g *genesis.Genesis) error {
 	_, authority, _ := ed25519.GenerateKey(nil) // The system's randomness does not fail.
 	p.Before, p.chain, p.authority, p.blockTime = func(Step) {}, g.ID(), chain.KeyOf(authority), time.Duration(g.Constants.BlockTime)
-	var seats []chain.Key
+	var seats []seatwire.Seat
 	for _, s := range g.Seats {
-		seats = append(seats, g.Accounts[s.Account].Key)
+		owner := g.Accounts[s.Account].Key
+		seats = append(seats, seatwire.Seat{Owner: owner, Playing: cmp.Or(s.Playing, owner)})
 	}
 	for replica := 1; replica <= Replicas; replica++ {
 		public, secret, _ := ed25519.GenerateKey(nil)
@@ -138,7 +140,7 @@ func (l *Ledger) serve(replica int, raw net.Conn) {
 		return
 	}
 	n := &line{
-		Conn: seatwire.NewConn(raw, guest.Cipher), step: step, seat: guest.Seat, before: l.Before, closed: make(chan struct{}),
+		Conn: seatwire.NewConn(raw, guest.Cipher), step: step, seat: guest.Seat.Owner, before: l.Before, closed: make(chan struct{}),
 		asks: make(chan seatwire.Ask), answers: make(chan seatwire.Answer, seatwire.MaxAsked), turn: make(chan struct{}, 1),
 	}
 	if guest.Purpose == seatwire.Fetch {

@@ -44,7 +44,7 @@ import (
 // with every format in the data directory, the log's too: an older release then
 // stops before it has changed anything.
 const (
-	format    = 5
+	format    = 6
 	labelFile = "label"
 )
 

@@ -116,7 +116,7 @@ func (m market) blocksUntil(victim chain.Entry, most int, attack func()) {
 // An unstake pays its tip out of the stake, so a seat could fill the queue with bids of which only one would ever pay.
 func TestASeatCannotEvictBidsWithMovesThatUndoEachOther(t *testing.T) {
 	const seat, stake = 2, 5e5
-	for name, undone := range map[string]chain.Move{"unstakes": chain.Unstake{Amount: stake}, "stakes": chain.Stake{Amount: 1}} {
+	for name, undone := range map[string]chain.Move{"unstakes": chain.Unstake{Amount: stake}, "stakes": chain.Stake{Amount: 1}, "rekeys": chain.Rekey{Key: userKey(7)}} {
 		t.Run(name, func(t *testing.T) {
 			c := chain.Reference()
 			c.Bond = stake
@@ -134,6 +134,26 @@ func TestASeatCannotEvictBidsWithMovesThatUndoEachOther(t *testing.T) {
 			m.bid("stake again", seat, 0, chain.Stake{Amount: stake})
 		})
 	}
+}
+
+// A thief who holds a playing key would otherwise keep it by outbidding an owner who has no money on the ledger.
+func TestASeatsFreeRekeyGoesBeforeEveryBidButItsSecondDoesNot(t *testing.T) {
+	const seat = 2
+	c := withSlots(2)
+	c.Bond = 5
+	m := newMarket(t, c, 0)
+	m.bid("stake", seat, 0, chain.Stake{Amount: c.Bond})
+	m.expect("stake")
+	for range 10 {
+		m.bid("stuffing", 1, 1000, pay)
+	}
+	rekey := chain.Rekey{Key: userKey(7)}
+	m.bid("stuck", seat, 0, chain.Stake{Amount: 1})
+	m.bid("rekey", seat, 0, rekey)
+	m.send(chain.Busy, "another at once", m.entry(seat, 0, rekey))
+	m.expect("rekey", "stuffing")
+	m.send(chain.Busy, "a bid behind the stuck one", m.entry(seat, 0, rekey))
+	m.expect("stuffing", "stuffing")
 }
 
 // The largest call never fits beside another, so it never paid, and all lower calls waited behind it.

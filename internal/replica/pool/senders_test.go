@@ -44,7 +44,7 @@ func (u *userLane[T]) check(t *testing.T, l *ledger.Ledger) {
 	senders, copies := map[chain.Key]sender{}, 0
 	for _, m := range u.byID {
 		s, free := senders[m.entry.Sender], m.queue == &u.free
-		senders[m.entry.Sender] = sender{moves: s.moves + 1, cost: s.cost + m.cost, hasFree: s.hasFree || free, restakes: s.restakes || m.restakes()}
+		senders[m.entry.Sender] = sender{moves: s.moves + 1, cost: s.cost + m.cost, hasFree: s.hasFree || free, forSeat: s.forSeat | m.forSeat}
 		copies += len(m.tickets) - 1
 		if account, _ := l.Account(m.entry.Sender); free && (m.cost != 0 || m.units != 1 || !account.Withdrew && m.turn != account.LastFree) {
 			t.Fatalf("a free withdrawal waits as %+v", m)

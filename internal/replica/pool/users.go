@@ -34,10 +34,13 @@ const (
 // sure of half of the lane, and the account that has gone longest without one
 // goes first. Withdrawals that carry quotes have one as well, and quoted.go says why.
 //
+// A seat's free rekey bids for nothing, and goes before them all. A thief who holds the playing key
+// would otherwise stuff the lane to keep it. There is one for each seat in an epoch, so they take little.
+//
 // A move may be signed again with another tip, and keeps its id. It waits at most once
 // in each way, and the first of its bids to be applied answers them all.
 type userLane[T any] struct {
-	quoted, bids, withdrawals, transfers, calls, free userQueue[T]
+	quoted, bids, withdrawals, transfers, calls, free, rekeys userQueue[T]
 
 	byID     map[bidKey]*userMove[T]
 	senders  map[chain.Key]*sender // of the moves that wait
@@ -88,6 +91,7 @@ type userMove[T any] struct {
 	tickets []T
 	queue   *userQueue[T]
 	cost    uint64
+	forSeat seatMoves
 
 	// These give its place in its queue. The turn of a free withdrawal is the
 	// epoch of its sender's last one.
@@ -99,14 +103,27 @@ type sender struct {
 	cost     uint64 // of them all
 	lastTurn uint64
 	hasFree  bool
-	restakes bool // a stake or an unstake waits
+	forSeat  seatMoves // that wait
 }
 
-// restakes reports whether a move changes its sender's seat. One such move can make
-// the sender's others fail for nothing, so only one may wait.
-func (m *userMove[T]) restakes() bool {
-	kind := m.entry.Move.Kind()
-	return kind == chain.KindStake || kind == chain.KindUnstake
+// seatMoves is a set of the two sorts of move that change their sender's seat. One such move can make the
+// sender's others fail for nothing, so only one of each sort may wait. A free rekey is a sort
+// of its own so that its owner's own bid, if that is stuck, cannot keep it out.
+type seatMoves uint8
+
+const (
+	seatBid seatMoves = 1 << iota
+	freeRekey
+)
+
+func seatMoveOf(move chain.Move, free bool) seatMoves {
+	switch kind := move.Kind(); {
+	case kind == chain.KindRekey && free:
+		return freeRekey
+	case kind == chain.KindRekey, kind == chain.KindStake, kind == chain.KindUnstake:
+		return seatBid
+	}
+	return 0
 }
 
 func (m *userMove[T]) before(other *userMove[T]) bool { return m.compare(other) < 0 }
@@ -125,7 +142,7 @@ func newUserLane[T any]() *userLane[T] {
 	queue := func(limit int) userQueue[T] { return userQueue[T]{btree.NewG(16, (*userMove[T]).before), limit} }
 	return &userLane[T]{
 		quoted: queue(maxBids), bids: queue(maxBids), withdrawals: queue(maxBids), transfers: queue(maxBids), calls: queue(maxCalls), free: queue(maxFree),
-		byID: map[bidKey]*userMove[T]{}, senders: map[chain.Key]*sender{},
+		rekeys: queue(maxBids), byID: map[bidKey]*userMove[T]{}, senders: map[chain.Key]*sender{},
 	}
 }
 
@@ -203,11 +220,16 @@ func (u *userLane[T]) place(l *ledger.Ledger, m *userMove[T]) chain.Reason {
 	}
 	account, _ := l.Account(m.entry.Sender)
 	s := cmp.Or(u.senders[account.Key], &sender{})
-	if m.restakes() && s.restakes {
+	m.forSeat = seatMoveOf(m.entry.Move, estimate.Free)
+	if m.forSeat&s.forSeat != 0 {
 		return chain.Busy
 	}
 	u.arrivals++
 	m.arrival = u.arrivals
+	if m.forSeat == freeRekey {
+		m.queue = &u.rekeys
+		return chain.OK
+	}
 	if estimate.Free && !s.hasFree {
 		m.queue, m.turn = &u.free, account.LastFree
 		return chain.OK
@@ -236,7 +258,7 @@ func (u *userLane[T]) place(l *ledger.Ledger, m *userMove[T]) chain.Reason {
 
 func (u *userLane[T]) insert(m *userMove[T]) {
 	s := cmp.Or(u.senders[m.entry.Sender], &sender{})
-	s.moves, s.cost, s.restakes = s.moves+1, s.cost+m.cost, s.restakes || m.restakes()
+	s.moves, s.cost, s.forSeat = s.moves+1, s.cost+m.cost, s.forSeat|m.forSeat
 	if m.queue == &u.free {
 		s.hasFree = true
 	} else {
@@ -251,7 +273,7 @@ func (u *userLane[T]) remove(m *userMove[T]) {
 	delete(u.byID, m.key)
 	s := u.senders[m.entry.Sender]
 	s.moves, s.cost, s.hasFree = s.moves-1, s.cost-m.cost, s.hasFree && m.queue != &u.free
-	s.restakes = s.restakes && !m.restakes()
+	s.forSeat &^= m.forSeat
 	if s.moves == 0 {
 		delete(u.senders, m.entry.Sender)
 	}
@@ -287,6 +309,7 @@ func (u *userLane[T]) fill(l *ledger.Ledger, d *ledger.Draft) []Answer[T] {
 		u.promoteFree(l)
 	}
 	f := filling[T]{lane: u, ledger: l, draft: d, height: l.Height() + 1}
+	f.serve(d.Room(), &u.rekeys)
 
 	// Half of the steps that are kept for withdrawals go to free ones before any
 	// bidder can take them. The rest of their half of the slots is held for them.
@@ -348,7 +371,7 @@ func (u *userLane[T]) expired(height uint64) []*userMove[T] {
 }
 
 func (u *userLane[T]) list(wanted func(*userMove[T]) bool) (moves []*userMove[T]) {
-	for _, q := range append([]*userQueue[T]{&u.free}, u.paying()...) {
+	for _, q := range append([]*userQueue[T]{&u.rekeys, &u.free}, u.paying()...) {
 		q.Ascend(func(m *userMove[T]) bool {
 			if wanted(m) {
 				moves = append(moves, m)

@@ -40,8 +40,9 @@ type cut struct {
 // seat is all that a replica holds for a seat.
 type seat struct {
 	round.Seat
-	playing []*playing // There are at most seatwire.MaxPlaying.
-	relay   *relay     // It may be nil.
+	playedBy chain.Key  // Every connection here has proved this playing key.
+	playing  []*playing // There are at most seatwire.MaxPlaying.
+	relay    *relay     // It may be nil.
 	downloads
 }
 
@@ -135,37 +136,46 @@ func (l *loop) show(v *View) {
 	}
 }
 
-// reseat drops the seats that have been given up, and adds those that have been taken.
-func (l *loop) reseat(keys []chain.Key) {
+// reseat drops the seats that have been given up, and adds those that have been taken. A seat
+// with a new playing key loses its connections and keeps all else, so it gets no second turn or share.
+func (l *loop) reseat(seats []seatwire.Seat) {
 	old := map[chain.Key]*seat{}
 	for _, s := range l.seats {
 		old[s.Key] = s
 	}
 	l.seats = nil
-	for _, key := range keys {
-		s := old[key]
+	for _, now := range seats {
+		s := old[now.Owner]
 		if s == nil {
-			s = &seat{Seat: round.Seat{Key: key}}
+			s = &seat{Seat: round.Seat{Key: now.Owner}}
+		}
+		if s.playedBy != now.Playing {
+			l.hangUp(s)
+			s.playedBy = now.Playing
 		}
 		l.seats = append(l.seats, s)
-		delete(old, key)
+		delete(old, now.Owner)
 	}
 	for _, s := range old {
-		for len(s.playing) > 0 {
-			l.dropPlaying(s.playing[0], nil)
-		}
-		for len(s.fetching) > 0 {
-			s.dropFetching(s.fetching[0])
-		}
-		s.dropRelay()
+		l.hangUp(s)
 	}
+}
+
+func (l *loop) hangUp(s *seat) {
+	for len(s.playing) > 0 {
+		l.dropPlaying(s.playing[0], nil)
+	}
+	for len(s.fetching) > 0 {
+		s.dropFetching(s.fetching[0])
+	}
+	s.dropRelay()
 }
 
 // adopt takes over the connections that have been admitted since the last sweep.
 func (l *loop) adopt() {
 	for range len(l.arrivals) {
 		a := <-l.arrivals
-		i := slices.IndexFunc(l.seats, func(s *seat) bool { return s.Key == a.Seat })
+		i := slices.Index(l.view.Seats, a.Seat) // The playing key may have been replaced since it was admitted.
 		switch {
 		case i < 0:
 			a.reset()

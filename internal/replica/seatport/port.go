@@ -49,7 +49,7 @@ type View struct {
 	Serving         bool
 	Height          uint64
 	Standing        chain.Standing
-	Seats           []chain.Key
+	Seats           []seatwire.Seat
 	Claims          []game.Claim
 }
 

@@ -74,7 +74,7 @@ func newRig(t *testing.T, linkRate float64, readPart func(parts.ID) ([]byte, boo
 	r := &rig{t: t}
 	r.view = View{Replica: 1, Leader: 1, Term: 1, Serving: true, Height: 1, Standing: chain.Standing{Stage: chain.Disputing}}
 	for seat := range 20 {
-		r.view.Seats = append(r.view.Seats, chain.KeyOf(secret(seat)))
+		r.view.Seats = append(r.view.Seats, seatwire.Seat{Owner: chain.KeyOf(secret(seat)), Playing: chain.KeyOf(secret(seat))})
 	}
 	credentials, err := consensus.NewCredentials(2)
 	must(t, err)

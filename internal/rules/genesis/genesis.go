@@ -55,6 +55,8 @@ type Founder struct {
 type Seat struct {
 	Account chain.Account `json:"account"`
 	Stake   uint64        `json:"stake"`
+	// Playing is the key that plays for the seat. If it is zero, the account's own key does.
+	Playing chain.Key `json:"playing,omitzero"`
 }
 
 // Finalize checks the genesis, and pins its guest and its accounts.
@@ -124,6 +126,9 @@ func (g *Genesis) Validate() error {
 	for _, s := range g.Seats {
 		if int(s.Account) >= len(g.Accounts) || seated[s.Account] || s.Stake < g.Constants.Bond {
 			return fmt.Errorf("the seat of account %d needs an account of its own and a bond", s.Account)
+		}
+		if s.Playing != (chain.Key{}) && s.Playing.SmallOrder() {
+			return fmt.Errorf("anyone can sign for the playing key of account %d, %s", s.Account, s.Playing)
 		}
 		seated[s.Account] = true
 		add(s.Stake)

@@ -27,6 +27,7 @@ type view interface {
 	Accounts() int
 	Seat(chain.Key) (Seat, bool)
 	seatsTaken() uint64
+	Unbonding(chain.Account) Unbonding
 
 	Epoch(number uint64) (Epoch, bool)
 	OpenEpoch() uint64

@@ -68,8 +68,8 @@ func (d *Draft) BuildAndUndo(timeMillis int64) *chain.Block {
 	return b
 }
 
-// endBlock ends the block: the clock ticks, a claim may win, a state may be
-// recorded, an epoch may close.
+// endBlock ends the block: the clock ticks, a claim may win, unbonded money is
+// returned, a state may be recorded, an epoch may close.
 func (d *Draft) endBlock(timeMillis int64) *chain.Block {
 	l, out := d.l, &d.outcome
 	tick := !d.noTick && !d.LaneFull()
@@ -79,6 +79,7 @@ func (d *Draft) endBlock(timeMillis int64) *chain.Block {
 			d.confirm(winner)
 		}
 	}
+	d.returnUnbonded()
 	if d.recorded > l.RecordedEpoch() {
 		d.remember(d.recorded).RecordedAt = d.height
 	}
@@ -101,6 +102,18 @@ func (d *Draft) endBlock(timeMillis int64) *chain.Block {
 }
 
 func (d *Draft) onUndo(f func()) { d.undo = append(d.undo, f) }
+
+// rememberEntry makes a change to one account's entry in a map undoable.
+func rememberEntry[V any](d *Draft, m map[chain.Account]V, a chain.Account) {
+	old, existed := m[a]
+	d.onUndo(func() {
+		if existed {
+			m[a] = old
+		} else {
+			delete(m, a)
+		}
+	})
+}
 
 func (d *Draft) rollBack() {
 	l := d.l

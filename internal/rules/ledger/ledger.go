@@ -11,6 +11,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -30,12 +31,13 @@ type Ledger struct {
 	judge     Judge
 
 	counters
-	accounts *accounts
-	seats    map[chain.Account]Seat
-	epochs   []Epoch // all of them; the last is open
-	game     *game.Game
-	claims   []claimed // in the order of the game's
-	applied  appliedMoves
+	accounts  *accounts
+	seats     map[chain.Account]Seat
+	unbonding map[chain.Account]Unbonding
+	epochs    []Epoch // all of them; the last is open
+	game      *game.Game
+	claims    []claimed // in the order of the game's
+	applied   appliedMoves
 }
 
 // counters is the part of the state that a draft saves by copying.
@@ -47,7 +49,7 @@ type counters struct {
 	inbox  inbox
 }
 
-// Totals is the money that is in no account and no seat.
+// Totals is the money that belongs to no account.
 type Totals struct{ Escrow, Fees, Burnt uint64 }
 
 // New returns the ledger before its first block.
@@ -57,11 +59,12 @@ func New(g *genesis.Genesis, judge Judge) (*Ledger, error) {
 	}
 	l := &Ledger{
 		id: g.ID(), constants: g.Constants, program: g.Program, judge: judge,
-		counters: counters{state: g.Start},
-		accounts: &accounts{founders: make([]chain.Key, len(g.Accounts))},
-		seats:    map[chain.Account]Seat{},
-		epochs:   []Epoch{{Number: 1, OpenedAt: 1}},
-		applied:  newAppliedMoves(),
+		counters:  counters{state: g.Start},
+		accounts:  &accounts{founders: make([]chain.Key, len(g.Accounts))},
+		seats:     map[chain.Account]Seat{},
+		unbonding: map[chain.Account]Unbonding{},
+		epochs:    []Epoch{{Number: 1, OpenedAt: 1}},
+		applied:   newAppliedMoves(),
 	}
 	for i, a := range g.Accounts {
 		l.accounts.founders[i] = a.Key
@@ -73,7 +76,8 @@ func New(g *genesis.Genesis, judge Judge) (*Ledger, error) {
 		return nil, fmt.Errorf("reading the genesis: %w", err)
 	}
 	for _, s := range g.Seats {
-		l.seats[s.Account] = Seat{Account: s.Account, Key: l.accounts.key(s.Account), Free: s.Stake}
+		owner := l.accounts.key(s.Account)
+		l.seats[s.Account] = Seat{Account: s.Account, Key: owner, Playing: cmp.Or(s.Playing, owner), Free: s.Stake}
 	}
 	return l, nil
 }

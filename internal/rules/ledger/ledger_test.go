@@ -239,6 +239,7 @@ func TestSeatThatHasClaimedCannotLeave(t *testing.T) {
 	w.expect(chain.Locked, liar, chain.Unstake{Amount: 1})
 	w.until(confirmed)
 	w.expect(chain.OK, liar, chain.Unstake{Amount: 1}) // what is left is no bond
+	w.until(returned)
 	if w.Seated(liar) || w.balance(liar) != 3*bond-2*small().MoveFee {
 		t.Fatalf("seated %v with %d", w.Seated(liar), w.balance(liar))
 	}
@@ -263,7 +264,7 @@ func TestDisputeBurnsTheLosersBond(t *testing.T) {
 	if c := w.until(confirmed).Outcome.Confirmed; c.End != truth.end || c.Claimant != honest {
 		t.Fatalf("confirmed %+v", c)
 	}
-	want := []ledger.Seat{{Account: 3, Key: honest, Free: bond}, {Account: 4, Key: liar, Free: 2 * bond}}
+	want := []ledger.Seat{{Account: 3, Key: honest, Playing: honest, Free: bond}, {Account: 4, Key: liar, Playing: liar, Free: 2 * bond}}
 	if !slices.Equal(w.Seats(), want) || w.Totals().Burnt != bond {
 		t.Fatalf("seats %+v, totals %+v", w.Seats(), w.Totals())
 	}
@@ -433,7 +434,7 @@ func randomEntry(t *rapid.T, w *world) chain.Entry {
 	amount := rapid.SampledFrom([]uint64{0, 1, 7, bond, 2 * bond, funds, math.MaxUint64}).Draw(t, "amount")
 	move := rapid.SampledFrom([]chain.Move{
 		chain.Pay{To: to, Amount: amount, MaxAccountFee: amount}, chain.Withdraw{To: to, Amount: amount}, chain.Claim{}, chain.PayPage{},
-		chain.Stake{Amount: amount}, chain.Unstake{Amount: amount},
+		chain.Stake{Amount: amount}, chain.Unstake{Amount: amount}, chain.Rekey{Key: alice},
 		chain.Deposit{To: to, Amount: amount}, chain.Transfer{To: to, Amount: amount}, chain.Call{Allowance: 300_000},
 	}).Draw(t, "move")
 	switch move.(type) {

@@ -9,14 +9,20 @@ import (
 )
 
 // Seat is the right to play. It always holds at least a bond, free or locked.
+//
+// A seat is known by its owner, who is also the sender of its game moves. The playing key only
+// opens the seats' port, to a caller who names the owner. No rule looks a seat up by that key, so
+// nothing is gained by naming another seat's, and replacing it voids no move that is on its way.
 type Seat struct {
 	Account chain.Account
-	Key     chain.Key
+	Key     chain.Key // the owner's
+	Playing chain.Key
+	Rekeyed uint64 // the epoch that was open at its last Rekey, or 0
 	Free    uint64 // stake that backs no claim
 	Claims  uint64 // in the game being played; each locks one bond
 }
 
-// Seat finds the seat of a key.
+// Seat finds the seat that a key owns.
 func (l *Ledger) Seat(key chain.Key) (Seat, bool) {
 	account, ok := l.accounts.find(key)
 	if !ok {
@@ -26,7 +32,7 @@ func (l *Ledger) Seat(key chain.Key) (Seat, bool) {
 	return seat, ok
 }
 
-// Seated reports whether a key holds a seat.
+// Seated reports whether a key owns a seat.
 func (l *Ledger) Seated(key chain.Key) bool {
 	_, ok := l.Seat(key)
 	return ok
@@ -40,20 +46,13 @@ func (l *Ledger) Seats() []Seat {
 // putSeat stores a seat, or vacates it if it no longer holds a bond.
 func (d *Draft) putSeat(seat Seat) {
 	seats := d.l.seats
-	old, existed := seats[seat.Account]
-	d.onUndo(func() {
-		if existed {
-			seats[seat.Account] = old
-		} else {
-			delete(seats, seat.Account)
-		}
-	})
+	rememberEntry(d, seats, seat.Account)
 	if seat.Claims > 0 || seat.Free >= d.l.constants.Bond {
 		seats[seat.Account] = seat
 		return
 	}
 	delete(seats, seat.Account)
-	d.credit(seat.Account, seat.Free)
+	d.unbond(seat.Account, seat.Free)
 }
 
 func (l *Ledger) seatsTaken() uint64 { return uint64(len(l.seats)) }
@@ -67,11 +66,11 @@ func checkStake(v view, t *terms, amount uint64) chain.Reason {
 	case !seated && v.seatsTaken() >= v.Constants().Seats:
 		return chain.SeatsFull
 	}
-	t.amount = amount
+	t.amount, t.staked = amount, min(amount, v.Unbonding(t.sender.Index).Amount)
 	return chain.OK
 }
 
-// checkUnstake lets the fee come out of the stake that is returned, so that a
+// checkUnstake lets the fee come out of the stake that leaves, so that a
 // validator with an empty account can still leave.
 func checkUnstake(v view, t *terms, amount uint64) chain.Reason {
 	switch seat, seated := v.Seat(t.sender.Key); {
@@ -84,14 +83,46 @@ func checkUnstake(v view, t *terms, amount uint64) chain.Reason {
 	case amount > seat.Free:
 		return chain.NoFunds
 	}
-	t.refund = amount
+	t.staked = amount
 	return chain.OK
 }
 
-// restake moves money into or out of the sender's seat.
-func (d *Draft) restake(t terms) {
+// checkRekey charges no fee for a seat's first in each epoch, so that an owner
+// with an empty account can still shut out a thief.
+func checkRekey(v view, t *terms, key chain.Key) chain.Reason {
+	switch seat, seated := v.Seat(t.sender.Key); {
+	case !seated:
+		return chain.Unbonded
+	case key.SmallOrder():
+		return chain.UnsafeKey
+	case seat.Rekeyed < v.OpenEpoch():
+		t.fee, t.free = 0, true
+	}
+	return chain.OK
+}
+
+func (d *Draft) stake(t terms) {
+	owner := t.sender
+	seat, seated := d.l.seats[owner.Index]
+	if !seated {
+		seat = Seat{Account: owner.Index, Key: owner.Key, Playing: owner.Key}
+	}
+	seat.Free += t.amount
+	d.rebond(owner.Index, t.staked)
+	d.putSeat(seat)
+}
+
+func (d *Draft) unstake(t terms) {
 	seat := d.l.seats[t.sender.Index]
-	d.putSeat(Seat{t.sender.Index, t.sender.Key, seat.Free + t.amount - t.refund, seat.Claims})
+	seat.Free -= t.staked
+	d.unbond(seat.Account, t.staked-min(t.staked, t.fee))
+	d.putSeat(seat)
+}
+
+func (d *Draft) rekey(owner chain.Account, key chain.Key) {
+	seat := d.l.seats[owner]
+	seat.Playing, seat.Rekeyed = key, d.l.OpenEpoch()
+	d.putSeat(seat)
 }
 
 // settleBonds frees the winning claim's bond and burns all the others.

@@ -12,7 +12,7 @@ import (
 )
 
 // snapshotVersion is a snapshot's first byte. It also covers the game's graph inside.
-const snapshotVersion = 4
+const snapshotVersion = 5
 
 // CheckSnapshotVersion returns wire.ErrVersion for a snapshot from a release with another format.
 func CheckSnapshotVersion(snapshot []byte) error {
@@ -34,6 +34,7 @@ func (l *Ledger) Freeze() Frozen {
 	c := *l
 	c.accounts, c.applied = l.accounts.freeze(), appliedMoves{blocks: maps.Clone(l.applied.blocks)}
 	c.epochs, c.seats, c.claims = slices.Clone(l.epochs[settled:]), maps.Clone(l.seats), slices.Clone(l.claims)
+	c.unbonding = maps.Clone(l.unbonding)
 	if l.game != nil {
 		c.game = l.game.Freeze()
 	}
@@ -60,6 +61,11 @@ func (l *Ledger) Snapshot() []byte {
 	w.B32(l.id)
 	writeCounters(&w, &l.counters)
 	wire.WriteList(&w, l.Seats(), Seat.write)
+	wire.WriteList(&w, slices.Sorted(maps.Keys(l.unbonding)), func(a chain.Account, w *wire.Writer) {
+		w.U32(uint32(a))
+		w.U64(l.unbonding[a].Amount)
+		w.U64(l.unbonding[a].Due)
+	})
 	wire.WriteList(&w, l.epochs, Epoch.write)
 	wire.WriteList(&w, l.claims, func(c claimed, w *wire.Writer) { w.U32(uint32(c.by)); w.B32(c.end) })
 	var sales int
@@ -107,8 +113,13 @@ func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 	next := &Ledger{id: l.id, constants: l.constants, program: l.program, judge: l.judge}
 	next.counters = readCounters(r)
 	next.seats = map[chain.Account]Seat{}
-	for _, seat := range wire.ReadList(r, 52, readSeat) {
+	for _, seat := range wire.ReadList(r, 92, readSeat) {
 		next.seats[seat.Account] = seat
+	}
+	next.unbonding = map[chain.Account]Unbonding{}
+	for range r.Len(20) {
+		a := chain.Account(r.U32())
+		next.unbonding[a] = Unbonding{r.U64(), r.U64()}
 	}
 	next.epochs = wire.ReadList(r, 200, readEpoch)
 	next.claims = wire.ReadList(r, 36, func(r *wire.Reader) claimed { return claimed{chain.Account(r.U32()), r.B32()} })
@@ -171,11 +182,15 @@ func readCounters(r *wire.Reader) (c counters) {
 func (s Seat) write(w *wire.Writer) {
 	w.U32(uint32(s.Account))
 	w.B32(s.Key)
+	w.B32(s.Playing)
+	w.U64(s.Rekeyed)
 	w.U64(s.Free)
 	w.U64(s.Claims)
 }
 
-func readSeat(r *wire.Reader) Seat { return Seat{chain.Account(r.U32()), r.B32(), r.U64(), r.U64()} }
+func readSeat(r *wire.Reader) Seat {
+	return Seat{chain.Account(r.U32()), r.B32(), r.B32(), r.U64(), r.U64(), r.U64()}
+}
 
 func (e Epoch) write(w *wire.Writer) {
 	for _, n := range []uint64{e.Number, e.OpenedAt, e.ClosedAt, e.ConfirmedAt, e.PaidAt, e.RecordedAt, e.Unfunded} {

@@ -16,10 +16,13 @@ type terms struct {
 	payer   Account        // the sender, or the provider whose quote is taken
 	amount  uint64         // goes to a recipient, a seat or the escrow
 	fee     uint64         // goes to the fees, and includes the tip
-	refund  uint64         // comes out of the sender's seat first
-	free    bool           // it is the sender's free withdrawal of this epoch
+	staked  uint64         // pays before the balance does: an unstake's amount, or what a stake takes back from unbonding
+	free    bool           // it is the sender's free withdrawal or free rekey of this epoch
 	message *chain.Message // for the inbox, if the move has one
 }
+
+// cost is what the move takes from its payer's ledger balance.
+func (t terms) cost() uint64 { return max(t.amount+t.fee, t.staked) - t.staked }
 
 func termsOf(v view, e chain.Entry) (terms, chain.Reason) {
 	sender, _ := v.Account(e.Sender)
@@ -31,6 +34,8 @@ func termsOf(v view, e chain.Entry) (terms, chain.Reason) {
 		reason = checkStake(v, &t, m.Amount)
 	case chain.Unstake:
 		reason = checkUnstake(v, &t, m.Amount)
+	case chain.Rekey:
+		reason = checkRekey(v, &t, m.Key)
 	case chain.Deposit:
 		t.amount, reason = m.Amount, checkMessage(v, &t, abi.Deposit, m.To, m.Amount)
 	case chain.Transfer:
@@ -46,7 +51,7 @@ func termsOf(v view, e chain.Entry) (terms, chain.Reason) {
 	// All the money there is fits in a uint64, so a sum that does not is more than anyone has.
 	fee, feeOverflow := bits.Add64(t.fee, e.Tip, 0)
 	cost, costOverflow := bits.Add64(fee, t.amount, 0)
-	if feeOverflow+costOverflow > 0 || cost > t.payer.Balance+t.refund {
+	if feeOverflow+costOverflow > 0 || cost > t.payer.Balance+t.staked {
 		return t, chain.NoFunds
 	}
 	t.fee = fee
@@ -57,7 +62,7 @@ func termsOf(v view, e chain.Entry) (terms, chain.Reason) {
 type Estimate struct {
 	// Cost is what it takes from the ledger balance of its sender, or of the provider who buys it.
 	Cost uint64
-	// Free says that it is its sender's free withdrawal of the open epoch.
+	// Free says that it is its sender's free withdrawal, or free rekey, of the open epoch.
 	Free bool
 }
 
@@ -68,7 +73,7 @@ func (l *Ledger) Estimate(e chain.Entry) (Estimate, chain.Reason) {
 	if reason != chain.OK {
 		return Estimate{}, reason
 	}
-	return Estimate{Cost: max(t.amount+t.fee, t.refund) - t.refund, Free: t.free}, chain.OK
+	return Estimate{Cost: t.cost(), Free: t.free}, chain.OK
 }
 
 func checkUserMove(v view, used usage, e chain.Entry) (effect, chain.Reason) {
@@ -87,7 +92,7 @@ func checkUserMove(v view, used usage, e chain.Entry) (effect, chain.Reason) {
 	}
 	return func(d *Draft) {
 		l := d.l
-		d.setBalance(t.payer.Index, t.payer.Balance+t.refund-t.amount-t.fee)
+		d.setBalance(t.payer.Index, t.payer.Balance-t.cost())
 		l.totals.Fees += t.fee
 		d.applyUserMove(t, e.Move)
 		l.applied.add(id, d.height)
@@ -100,8 +105,12 @@ func (d *Draft) applyUserMove(t terms, move chain.Move) {
 	switch m := move.(type) {
 	case chain.Pay:
 		d.pay(m)
-	case chain.Stake, chain.Unstake:
-		d.restake(t)
+	case chain.Stake:
+		d.stake(t)
+	case chain.Unstake:
+		d.unstake(t)
+	case chain.Rekey:
+		d.rekey(t.sender.Index, m.Key)
 	case chain.Deposit:
 		d.l.totals.Escrow += m.Amount
 	case chain.Withdraw:

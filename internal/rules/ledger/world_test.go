@@ -34,7 +34,7 @@ func small() chain.Constants {
 	c := chain.Reference()
 	c.TraceBits, c.EpochBlocks, c.Seats, c.ClaimQuota, c.Bond = 20, 4, 3, 2, bond
 	c.TicksPerMove, c.CensorshipBudget, c.AbsenceBudget, c.Window = 1, 1, 1, 25
-	c.ReservedWithdrawals = 2
+	c.ReservedWithdrawals, c.UnbondBlocks = 2, 5
 	return c
 }
 
@@ -140,7 +140,7 @@ func (w *world) money() uint64 {
 	totals := w.Totals()
 	sum := totals.Escrow + totals.Fees + totals.Burnt
 	for i := range w.Accounts() {
-		sum += w.AccountAt(chain.Account(i)).Balance
+		sum += w.AccountAt(chain.Account(i)).Balance + w.Unbonding(chain.Account(i)).Amount
 	}
 	for _, seat := range w.Seats() {
 		sum += seat.Free + seat.Claims*bond

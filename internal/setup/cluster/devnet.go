@@ -12,6 +12,7 @@ func DevnetConstants() chain.Constants {
 	c := chain.Reference()
 	c.BlockTime, c.EpochBlocks, c.TraceBits = chain.Duration(250*time.Millisecond), 20, 24
 	c.Window, c.CensorshipBudget, c.AbsenceBudget = 100, 10, 35
+	c.UnbondBlocks = 40
 	return c
 }
 

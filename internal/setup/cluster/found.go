@@ -16,7 +16,8 @@ type Founding struct {
 	Authority chain.Key // from Layout.Certify
 
 	Users      []genesis.Account // they come first, so they keep their indexes
-	Validators []chain.Key       // each gets a seat and exactly one bond
+	Validators []chain.Key       // each plays for a seat that has exactly one bond
+	Owners     []chain.Key       // who own those seats, in the same order; without them, each key owns its own
 	Others     []genesis.Founder // such as the attackers of a drill
 	Providers  []genesis.Account // they come last
 }
@@ -24,17 +25,21 @@ type Founding struct {
 // Genesis loads the guest, and returns the finalized genesis.
 func (f Founding) Genesis() (*genesis.Genesis, error) {
 	g := &genesis.Genesis{Name: f.Name, Constants: f.Constants, Guest: f.Guest, Authority: f.Authority, Accounts: f.Users}
-	add := func(a genesis.Account, stake uint64) {
+	add := func(a genesis.Account, stake uint64, playing chain.Key) {
 		if stake > 0 {
-			g.Seats = append(g.Seats, genesis.Seat{Account: chain.Account(len(g.Accounts)), Stake: stake})
+			g.Seats = append(g.Seats, genesis.Seat{Account: chain.Account(len(g.Accounts)), Stake: stake, Playing: playing})
 		}
 		g.Accounts = append(g.Accounts, a)
 	}
-	for _, key := range f.Validators {
-		add(genesis.Account{Key: key}, f.Constants.Bond)
+	for i, key := range f.Validators {
+		owner := key
+		if len(f.Owners) > 0 {
+			owner = f.Owners[i]
+		}
+		add(genesis.Account{Key: owner}, f.Constants.Bond, key)
 	}
 	for _, a := range f.Others {
-		add(a.Account, a.Stake)
+		add(a.Account, a.Stake, chain.Key{})
 	}
 	g.Accounts = append(g.Accounts, f.Providers...)
 	state, program, err := machine.Genesis(f.Guest, g.Balances())

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"net"
 	"path/filepath"
@@ -54,8 +55,12 @@ func Init(dir string, p Plan, l Layout) (chain.ID, error) {
 	if err := bare.TryGuest(p.Guest); err != nil {
 		return chain.ID{}, fmt.Errorf("no chain was founded, since this guest would lose its users' money: %w", err)
 	}
+	owners, err := l.drawOwners()
+	if err != nil {
+		return chain.ID{}, err
+	}
 	treasury := newKey()
-	f := Founding{Name: p.Name, Constants: p.Constants, Guest: p.Guest, Authority: authority, Others: p.Others}
+	f := Founding{Name: p.Name, Constants: p.Constants, Guest: p.Guest, Authority: authority, Owners: l.Owners, Others: p.Others}
 	f.Users = append(slices.Clip(p.Users), genesis.Account{Key: chain.KeyOf(treasury), Ledger: p.Funds, Kestrel: p.Funds})
 	if p.Faucet > 0 {
 		l.Faucet = newKey()
@@ -76,7 +81,7 @@ func Init(dir string, p Plan, l Layout) (chain.ID, error) {
 	if err := Write(dir, g, l); err != nil {
 		return chain.ID{}, err
 	}
-	return g.ID(), client.WriteKey(filepath.Join(dir, TreasuryKey), treasury)
+	return g.ID(), errors.Join(client.WriteKey(filepath.Join(dir, TreasuryKey), treasury), writeOwners(dir, owners))
 }
 
 func newKey() ed25519.PrivateKey {

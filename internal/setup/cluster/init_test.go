@@ -42,6 +42,7 @@ func TestEachNodesDirectoryStandsAlone(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
+	owner := genesis.Account{Key: chain.KeyOf(must(client.ReadKey(filepath.Join(dir, "owner1.key"))))}
 	if err := os.RemoveAll(dir); err != nil {
 		t.Fatal(err)
 	}
@@ -58,8 +59,8 @@ func TestEachNodesDirectoryStandsAlone(t *testing.T) {
 		t.Error("the genesis is not the one that was asked for")
 	}
 	key, seat := must(client.ReadKey(filepath.Join(elsewhere, "validator1", keyFile))), g.Seats[0]
-	if want := (genesis.Account{Key: chain.KeyOf(key)}); g.Accounts[seat.Account] != want || seat.Stake != g.Constants.Bond {
-		t.Errorf("the validator should have one bond and nothing else, but has %+v and %+v", seat, g.Accounts[seat.Account])
+	if g.Accounts[seat.Account] != owner || seat.Playing != chain.KeyOf(key) || seat.Stake != g.Constants.Bond {
+		t.Errorf("the validator should play for an owner with one bond and nothing else, but has %+v and %+v", seat, g.Accounts[seat.Account])
 	}
 }
 
@@ -67,6 +68,7 @@ func TestBadAddressesAreRefusedBeforeAnythingIsWritten(t *testing.T) {
 	for says, layout := range map[string]Layout{
 		`"a" is not an address`: {Replicas: []string{"a"}},
 		"a:101 is given to two": {Replicas: []string{"a:1", "a:101"}},
+		"as many owners":        {Replicas: []string{"127.0.0.1:1"}, Owners: []chain.Key{{7}}},
 		"as many peer":          {Replicas: []string{"a:1", "b:1"}, Peers: []string{"a:2"}},
 	} {
 		dir := t.TempDir()

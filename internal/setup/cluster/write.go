@@ -43,6 +43,7 @@ type Layout struct {
 	SeatPorts  []string // where seats reach them, likewise
 	Validators []string
 	Keys       []ed25519.PrivateKey // one for each
+	Owners     []chain.Key          // of their seats, unless each of those keys owns its own
 	Watchers   []string
 
 	Providers    []string
@@ -215,6 +216,9 @@ func (w *writer) writeValidator(i int) {
 		config.SeatPorts = append(config.SeatPorts, w.route(n, r, r.SeatPort))
 	}
 	config.Key = keyFile
+	if len(w.Owners) > 0 {
+		config.Owner = w.Owners[i].String()
+	}
 	w.keep(os.MkdirAll(filepath.Join(w.dir, n.Name), 0o755))
 	w.keep(client.WriteKey(filepath.Join(w.dir, n.Name, keyFile), w.Keys[i]))
 	w.writeNode(n, config)

@@ -88,4 +88,6 @@ func (p Params) explainBond(t table) {
 		verdict = "is TOO LITTLE"
 	}
 	t.row("bond", dollars(p.Bond), "the largest of the three; the %s in force %s", dollars(inForce), verdict)
+	t.row("squat_price", dollars(p.SquatPrice), "to hold all other seats: their accounts, and $%.0f at %g%% a year for unbond_blocks (%s)",
+		p.squatted(), 100*e.Interest, p.time(p.Constants.UnbondBlocks))
 }

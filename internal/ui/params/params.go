@@ -49,6 +49,9 @@ type Params struct {
 	BondForDelay  float64 `json:"bond_for_delay"`
 	BondForGamble float64 `json:"bond_for_gamble"`
 
+	// SquatPrice is the least that it costs, in dollars, to hold every seat but one for however short a time.
+	SquatPrice float64 `json:"squat_price"`
+
 	Constants chain.Constants `json:"constants"`
 	Economy   Economy         `json:"economy"`
 	Hardware  Hardware        `json:"hardware"`
@@ -73,6 +76,7 @@ func Derive(c chain.Constants, e Economy, h Hardware) (Params, error) {
 	p.BondForDelay = p.heldUp() * e.Interest * p.time(p.DisputeBound).Hours() / hoursPerYear
 	p.BondForGamble = e.Escrow * e.AbsenceChance
 	p.Bond = max(p.BondForCost, p.BondForDelay, p.BondForGamble)
+	p.SquatPrice = p.squatted()*e.Interest*p.time(c.UnbondBlocks).Hours()/hoursPerYear + float64((c.Seats-1)*c.AccountFee)/100
 	return p, nil
 }
 
@@ -85,6 +89,11 @@ func (p Params) slotsPerLie() uint64 { return 2 * p.PathMoves }
 // heldUp is one epoch's withdrawals, in dollars.
 func (p Params) heldUp() float64 {
 	return p.Economy.HourlyOutflow * p.time(p.Constants.EpochBlocks).Hours()
+}
+
+// squatted is the stake of every seat but one, in dollars.
+func (p Params) squatted() float64 {
+	return float64(p.Constants.Seats-1) * float64(p.Constants.Bond) / 100
 }
 
 func (p Params) time(blocks uint64) time.Duration {

@@ -18,6 +18,10 @@ type balance struct {
 	Stake  uint64    `json:"stake"`
 	Locked uint64    `json:"locked"`
 
+	PlayingKey   string `json:"playing_key,omitempty"`
+	Unbonding    uint64 `json:"unbonding,omitempty"`
+	UnbondingDue uint64 `json:"unbonding_due,omitempty"`
+
 	// If a watcher was named: the balance in Kestrel, and the epoch that it is from.
 	Kestrel *uint64 `json:"kestrel,omitempty"`
 	Epoch   *uint64 `json:"epoch,omitempty"`
@@ -33,9 +37,13 @@ func (w *Wallet) Balance(ctx context.Context, key chain.Key) error {
 	}
 	a := answer.Account
 	b := balance{Key: key, Height: answer.Height, Ledger: a.Balance, Stake: a.Seat.GetStake(), Locked: a.Seat.GetLocked()}
+	b.PlayingKey, b.Unbonding, b.UnbondingDue = a.Seat.GetPlayingKey(), a.Unbonding, a.UnbondingDue
 	text := fmt.Sprintf("Account  %s\nLedger   %s, at block %d\n", key, phrase.Dollars(b.Ledger), b.Height)
 	if b.Stake > 0 {
-		text += fmt.Sprintf("Stake    %s, of which claims lock %s\n", phrase.Dollars(b.Stake), phrase.Dollars(b.Locked))
+		text += fmt.Sprintf("Stake    %s, of which claims lock %s\nPlayer   %s\n", phrase.Dollars(b.Stake), phrase.Dollars(b.Locked), b.PlayingKey)
+	}
+	if b.Unbonding > 0 {
+		text += fmt.Sprintf("Leaving  %s, which block %d will add to the ledger balance\n", phrase.Dollars(b.Unbonding), b.UnbondingDue)
 	}
 	inKestrel, err := w.inKestrel(ctx, a)
 	switch {

@@ -44,6 +44,10 @@ func (w *Wallet) usualTerms(j *job) string {
 	switch m := j.move.(type) {
 	case chain.Withdraw:
 		fee += ", or nothing for the first of an epoch that has no tip"
+	case chain.Rekey:
+		fee += ", or nothing for a seat's first of an epoch"
+	case chain.Unstake:
+		fee += fmt.Sprintf(". The money reaches your balance after %d blocks, and whatever is still unbonding waits with it", c.GetUnbondBlocks())
 	case chain.Pay:
 		fee += fmt.Sprintf(". If it opens an account, that now costs %s more, and it will pay at most %s",
 			phrase.Dollars(j.status.AccountPrice), phrase.Dollars(m.MaxAccountFee))
@@ -74,6 +78,7 @@ func (w *Wallet) overdraft(ctx context.Context, move chain.Move) string {
 
 var nouns = map[string]string{
 	"pay": "a payment", "withdraw": "a withdrawal", "unstake": "a return of stake", "pay_page": "the payout of a page", "prove": "a proof",
+	"rekey": "a change of playing key",
 }
 
 // describe writes, for example, "a transfer of $25.00 to kes1...".
@@ -90,6 +95,9 @@ func describe(m *api.Move) string {
 
 func describeMove(move chain.Move) string {
 	to, amount := chain.Money(move)
+	if rekey, ok := move.(chain.Rekey); ok {
+		to = rekey.Key
+	}
 	m := &api.Move{Kind: move.Kind().String(), Amount: amount}
 	if to != (chain.Key{}) {
 		m.To = to.String()

@@ -27,7 +27,7 @@ function unsaved(id, height) {
   ];
 }
 
-const NOUNS = { pay: 'payment', withdraw: 'withdrawal', pay_page: 'payout of a page', prove: 'proof', buy: 'purchase of withdrawals' };
+const NOUNS = { pay: 'payment', withdraw: 'withdrawal', pay_page: 'payout of a page', prove: 'proof', rekey: 'change of playing key' };
 
 function verdictTag(verdict) {
   const word = verdict.accepted ? 'accepted' : `rejected: ${verdict.rejection}`;
@@ -120,6 +120,8 @@ function account({ account, withdrawals: { withdrawals, more }, in_kestrel: inKe
         inKestrel?.unconfirmed && ['In Kestrel now (unconfirmed)', dollars(inKestrel.unconfirmed.balance)],
         account.seat && ['Staked', dollars(account.seat.stake)],
         account.seat && [`Locked by ${count(account.seat.claims, 'claim')}`, dollars(account.seat.locked)],
+        account.seat && ['Playing key', h('span.hex', account.seat.playing_key)],
+        account.unbonding > 0 && [`Unbonding until block ${number(account.unbonding_due)}`, dollars(account.unbonding)],
       ]), !inKestrel && h('p.note', 'The ledger does not know balances in Kestrel. The page of a watcher shows them.'))),
   ];
 }

@@ -1,0 +1,20 @@
+package main
+
+import (
+	"context"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+type playingKeyCmd struct {
+	Address chain.Key `arg:"" help:"The address of the new playing key. The move is signed with the key of the seat's owner."`
+	signFlags
+}
+
+func (c *playingKeyCmd) Run(ctx context.Context) error {
+	w, err := c.signer()
+	if err != nil {
+		return err
+	}
+	return w.Send(ctx, chain.Rekey{Key: c.Address})
+}
