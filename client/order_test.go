@@ -37,8 +37,8 @@ func TestAnOrderIsReadBackWholeOrNotAtAll(t *testing.T) {
 		if err := errors.Join(err, json.Unmarshal(text, &read)); err != nil || !reflect.DeepEqual(read, orderOf(move)) {
 			t.Errorf("%s is read as %+v: %v", text, read, err)
 		}
-		for old, changed := range map[string]string{`"77"`: `"78"`, `"500"`: `"501"`, `"salt"`: `"pepper"`, `"kind":"`: `"kind":"x`} {
-			if json.Unmarshal([]byte(strings.Replace(string(text), old, changed, 1)), &read) == nil {
+		for old, changed := range map[string]string{`"77"`: `"78"`, `"500"`: `"501"`, `"salt"`: `"pepper"`, `"kind":"`: `"kind":"x`, chain.Key{7}.String(): to.String()} {
+			if strings.Contains(string(text), old) && json.Unmarshal([]byte(strings.Replace(string(text), old, changed, 1)), &read) == nil {
 				t.Errorf("a %s is read with %s in place of %s", move.Kind(), changed, old)
 			}
 		}

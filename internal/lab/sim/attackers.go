@@ -209,13 +209,13 @@ func spoil(move chain.Move) (chain.Move, bool) {
 	return nil, false
 }
 
-// churn has one attacker try to leave with its stake, locked or not, to name the honest key as its own, or to take a seat.
+// churn has one attacker try to leave with its stake, locked or not, or to take a seat.
+// One that has a seat also names the honest key as its playing key.
 func (b *band) churn() {
 	w := b.w
 	who := outsiderAccount + chain.Account(w.rng.Uint64N(w.Constants.Seats))
-	if seat, ok := w.ledger.Seat(keyOf(who)); ok && w.ledger.Height()%3 == 0 {
+	if seat, ok := w.ledger.Seat(keyOf(who)); ok {
 		w.send(b.outbox, who, chain.Rekey{Key: keyOf(honestAccount)})
-	} else if ok {
 		w.send(b.outbox, who, chain.Unstake{Amount: seat.Free + w.rng.Uint64N(2)*w.Constants.Bond})
 	} else {
 		w.send(b.outbox, who, chain.Stake{Amount: w.ledger.AccountAt(who).Balance + w.ledger.Unbonding(who).Amount - w.rng.Uint64N(2)*w.Constants.MoveFee})
