@@ -44,7 +44,7 @@ func (c *connection) serve(ctx context.Context, config *tls.Config, handler http
 		limit.N = maxHeaderBytes
 		_ = c.SetReadDeadline(time.Now().Add(patience)) // if it fails, so does the read
 		r, err := http.ReadRequest(in)
-		if err != nil || len(r.Header) > maxHeaderFields {
+		if err != nil || !acceptable(r.Header) {
 			return
 		}
 		r = r.WithContext(ctx)
@@ -62,6 +62,18 @@ func (c *connection) serve(ctx context.Context, config *tls.Config, handler http
 		_ = c.SetReadDeadline(time.Now().Add(patience))
 		_, _ = io.Copy(io.Discard, c)
 	}
+}
+
+// acceptable refuses too many fields, and a space in a field's name, which the library's
+// parser leaves to its server. A proxy might take "Content-Length :" for a length where
+// the port did not, and the body would then pass for the next request.
+func acceptable(header http.Header) bool {
+	for name := range header {
+		if strings.Contains(name, " ") {
+			return false
+		}
+	}
+	return len(header) <= maxHeaderFields
 }
 
 // answer reads a request's body, and sends the handler's answer or a refusal.

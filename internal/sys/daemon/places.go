@@ -22,10 +22,11 @@ const (
 	entryCost = time.Millisecond
 
 	// A caller may be put out, however light its host, once it has been silent for
-	// longSilence, or once its call has lasted for longCall. A call that long is a
-	// stream, or a bid too low for a block to take.
+	// longSilence, or once it has been in for longStay, which is time enough to have a move
+	// saved. A new call does not renew the stay. If it did, callers who made one
+	// cheap call after another could keep every place for good.
 	longSilence = 500 * time.Millisecond
-	longCall    = 3 * time.Second
+	longStay    = 3 * time.Second
 
 	// sampled is how many callers are looked at to find one to put out.
 	sampled = 32
@@ -50,7 +51,7 @@ func (s *schedule) admit(now time.Duration, c *caller, from netip.Addr) bool {
 		s.hosts.Add(hostOf(from), h)
 	}
 	h.charge(now, entryCost)
-	c.host, c.began, c.fresh = h, now, !h.heavy(now)
+	c.host, c.came, c.began, c.fresh = h, now, now, !h.heavy(now)
 	if c.fresh && s.fresh >= maxFresh || !s.makeRoom(now, 1, h) {
 		s.turnedAway++
 		return false
@@ -107,7 +108,7 @@ func (s *schedule) makeRoom(now time.Duration, places int, h *host) bool {
 
 // victim is the most burdensome of a sample of the callers, if its burden is above least.
 //
-// It is nil unless heavy, silent or streaming callers hold a quarter of the
+// It is nil unless heavy, silent or long-staying callers hold a quarter of the
 // sample's places. So a crowd does not push out the few providers and watchers among it.
 func (s *schedule) victim(now, least time.Duration) (worst *caller) {
 	places, burdensome := 0, 0
@@ -128,7 +129,7 @@ func (s *schedule) victim(now, least time.Duration) (worst *caller) {
 	return worst
 }
 
-// burden is above the allowance if a caller is heavy, silent or streaming. An
+// burden is above the allowance if a caller is heavy or silent, or has stayed long. An
 // unsent answer counts at once for the time that it will take on the link.
 func (c *caller) burden(now time.Duration) time.Duration {
 	silence := c.silence
@@ -136,13 +137,17 @@ func (c *caller) burden(now time.Duration) time.Duration {
 		silence += now - c.since
 	}
 	burden := c.host.cost(now) + silence/(longSilence/allowance) + time.Duration(c.places-1)*placeBytes*byteTime
-	if now-c.began > longCall {
+	if now-c.came > longStay {
 		burden += allowance
 	}
 	return burden
 }
 
+// evict puts a caller out, unless it is out already.
 func (s *schedule) evict(c *caller) {
+	if c.places == 0 {
+		return
+	}
 	s.leave(c)
 	s.out = append(s.out, c)
 	s.putOut++

@@ -161,7 +161,10 @@ func TestStrangersGetHTTP1(t *testing.T) {
 	for i := range maxHeaderFields + 1 {
 		fields += fmt.Sprintf("H%d: v\r\n", i)
 	}
-	for _, request := range []string{"nonsense\r\n", get("/" + strings.Repeat("a", maxHeaderBytes)), post(fields+"H: v", ""), get("/panic")} {
+	for _, request := range []string{
+		"nonsense\r\n", get("/" + strings.Repeat("a", maxHeaderBytes)), post(fields+"H: v", ""), get("/panic"),
+		post(fmt.Sprint("Content-Length : ", len(get("/"))), get("/")),
+	} {
 		expectReset(t, send(t, addr, 1, request))
 	}
 	expectAnswer(t, send(t, addr, 1, get("/")), "200 ok")

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -98,14 +99,38 @@ func (h health) Check(_ context.Context, r *grpchealth.CheckRequest) (*grpchealt
 }
 
 // RPCOptions are the options of a daemon's ConnectRPC handlers: a limit on the
-// size of a request, no compression, and JSON that spells out every field.
+// size of a request, no compression or nesting, and JSON that spells out every field.
 func RPCOptions(maxRequest int) connect.HandlerOption {
 	return connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(maxRequest),
 		connect.WithCompression("gzip", nil, nil),
+		connect.WithCodec(flatCodec{}),
 		connect.WithCodec(jsonCodec("json")),
 		connect.WithCodec(jsonCodec("json; charset=utf-8")),
 	)
+}
+
+// flatCodec is Protobuf, for requests that hold nothing nested. The library skips an
+// unknown group by recursion, whatever its limit. So 20 KB of groups inside groups would
+// grow a stack of a megabyte or two, which the connection would keep for as long as it stayed.
+type flatCodec struct{}
+
+func (flatCodec) Name() string { return "proto" }
+
+func (flatCodec) Marshal(m any) ([]byte, error) { return proto.Marshal(m.(proto.Message)) }
+
+func (flatCodec) Unmarshal(data []byte, m any) error {
+	for rest := data; len(rest) > 0; {
+		if _, kind, _ := protowire.ConsumeTag(rest); kind == protowire.StartGroupType {
+			return errors.New("a request may hold no groups")
+		}
+		_, _, size := protowire.ConsumeField(rest)
+		if size < 0 {
+			return protowire.ParseError(size)
+		}
+		rest = rest[size:]
+	}
+	return proto.UnmarshalOptions{RecursionLimit: 1, DiscardUnknown: true}.Unmarshal(data, m.(proto.Message))
 }
 
 // JSON is how daemons and commands print a message: with the schema's own

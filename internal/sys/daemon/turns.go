@@ -80,6 +80,7 @@ type caller struct {
 	index int           // in that queue, while it is queued
 
 	procedure string        // of the handler that is running, or empty
+	came      time.Duration // when it was let in
 	began     time.Duration // when its newest call did, or else when it came
 	silence   time.Duration // for which it has kept the port waiting, since the last request or answer
 
@@ -226,7 +227,7 @@ func (s *schedule) decide(now time.Duration) (d decision) {
 		s.running = slices.Delete(s.running, 0, 1)
 	}
 	for s.waiting() > 0 && len(s.running) < s.turns && s.linkFree <= now+linkBurst {
-		c := s.next()
+		c := s.next(now)
 		if s.shut(c.procedure) {
 			s.evict(c)
 			continue
@@ -250,13 +251,19 @@ func (s *schedule) decide(now time.Duration) (d decision) {
 func (s *schedule) waiting() int { return len(s.light) + len(s.heavy) }
 
 // next is the caller whose turn it is. It stays at the head of its queue.
-func (s *schedule) next() *caller {
+//
+// A host's other connections may have run since one was ranked, and a thousand of
+// them must not all go at the rank of the first. So each queue's head is looked at afresh.
+func (s *schedule) next(now time.Duration) *caller {
+	for len(s.light) > 0 && s.light[0].host.heavy(now) {
+		c := heap.Pop(&s.light).(*caller)
+		s.start(c)
+		s.ask(now, c)
+	}
 	if len(s.heavy) == 0 || len(s.light) > 0 && s.owed <= 0 {
 		return s.light[0]
 	}
-	// A host's other connections may have run since this one was ranked, and a
-	// thousand of them must not all go at the rank of the first. A rank may lag
-	// by a tenth of the cost, so that they are not all ranked anew at every turn.
+	// A rank may lag by a tenth of the cost, so that they are not all ranked anew at every turn.
 	for s.heavy[0].rank < s.heavy[0].host.lightAt-halfLife/8 {
 		s.heavy[0].rank = s.heavy[0].host.lightAt
 		heap.Fix(&s.heavy, 0)

@@ -240,10 +240,10 @@ func TestWhoMakesWayForANewcomer(t *testing.T) {
 		"no light caller":             {places, 0, aside, 2500 * ms, 0, false},
 		"nor one with a slow link":    {places, 0, silent, 300 * ms, 0, false},
 		"a silent one":                {places / 2, 0, silent, longSilence, 0, true},
-		"a stream":                    {places / 2, 0, aside, longCall + ms, 0, true},
+		"a stream":                    {places / 2, 0, aside, longStay + ms, 0, true},
 		"a heavy one":                 {places / 2, 2 * allowance, aside, 0, 0, true},
 		"but not for a heavier":       {places / 2, 2 * allowance, aside, 0, 3 * allowance, false},
-		"nor a crowd's few followers": {places / 50, time.Second, aside, longCall + ms, 0, false},
+		"nor a crowd's few followers": {places / 50, time.Second, aside, longStay + ms, 0, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := rehearse(1, places)
@@ -265,6 +265,50 @@ func TestWhoMakesWayForANewcomer(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestOneCallAfterAnotherDoesNotKeepAPlaceForGood(t *testing.T) {
+	r := rehearse(1, 1)
+	c := r.seat(1, 0, aside)
+	for range 2 {
+		r.now += 2 * time.Second
+		r.askAgain(c)
+		r.sent(c)
+		r.begin(r.now, c, "submit")
+		r.play(usage{}, aside)
+	}
+	if r.come(2) == nil {
+		t.Error("the newcomer is turned away")
+	}
+}
+
+func TestAHostThatWakesManyConnectionsAtOnceIsLightForOnlyItsAllowance(t *testing.T) {
+	r := rehearse(1, 200)
+	var flood []*caller
+	for range 100 {
+		flood = append(flood, r.seat(1, 0, silent))
+	}
+	r.now += 10 * halfLife
+	for _, c := range flood {
+		r.askAgain(c)
+	}
+	user := r.come(2)
+	for turns := 0; r.play(usage{time: turnLength}, aside) != user; turns++ {
+		if turns > 10 {
+			t.Fatal("the flood goes on ahead of the user, though its host is heavy")
+		}
+	}
+}
+
+// The shell closes a channel for each caller that is put out, and would panic at the second.
+func TestACallerThatMakesRoomForItsOwnAnswerInVainIsPutOutOnce(t *testing.T) {
+	r := rehearse(1, 2)
+	c := r.seat(1, 0, aside)
+	r.now += 2 * longStay
+	r.hold(r.now, c, 5*placeBytes)
+	if r.settle(); len(r.reset) != 1 {
+		t.Errorf("it is put out %d times", len(r.reset))
 	}
 }
 

@@ -69,7 +69,7 @@ func (e *Explorer) serveOverview(*http.Request) (document, error) {
 
 func (e *Explorer) serveSearch(r *http.Request) (d document, err error) {
 	err = e.atDesk(r.Context(), func(ctx context.Context) error {
-		f, err := e.search(ctx, r.FormValue("q"))
+		f, err := e.search(ctx, r.URL.Query().Get("q"))
 		if err == nil {
 			d, err = encode(f)
 		}
@@ -97,8 +97,8 @@ func (e *Explorer) serveGame(r *http.Request) (document, error) {
 }
 
 func (e *Explorer) serveCloseup(r *http.Request) (document, error) {
-	at, badAt := strconv.ParseUint(r.FormValue("at"), 10, 64)
-	height, badHeight := strconv.ParseUint(r.FormValue("height"), 10, 8)
+	at, badAt := strconv.ParseUint(r.URL.Query().Get("at"), 10, 64)
+	height, badHeight := strconv.ParseUint(r.URL.Query().Get("height"), 10, 8)
 	if badAt != nil || badHeight != nil {
 		return document{}, errBadRequest
 	}
@@ -121,7 +121,7 @@ func (e *Explorer) serveCloseup(r *http.Request) (document, error) {
 }
 
 func (e *Explorer) requestedStage(r *http.Request) (*stage, error) {
-	epoch, err := strconv.ParseUint(r.FormValue("epoch"), 10, 64)
+	epoch, err := strconv.ParseUint(r.URL.Query().Get("epoch"), 10, 64)
 	if err != nil {
 		return nil, errBadRequest
 	}
