@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -228,6 +229,41 @@ func TestAnythingThatWasNotAskedForResetsAConnection(t *testing.T) {
 	r.view.Seats = r.view.Seats[:19]
 	r.endRound()
 	r.awaitReset(conn, "the loss of the seat")
+}
+
+func TestANewPlayingKeyResetsTheOldOnesConnectionsAndEarnsNoSecondTurn(t *testing.T) {
+	r := newRig(t, 125e6, nil)
+	const next = 99
+	old := []*seatwire.Conn{r.asked(0, seatwire.Play), r.dial(0, seatwire.Fetch)}
+	bystander := r.asked(1, seatwire.Play)
+	r.view.Seats = slices.Clone(r.view.Seats)
+	r.view.Seats[0].Playing = chain.KeyOf(secret(next))
+	r.view.Seats[2].Playing = r.view.Seats[1].Playing
+	r.ports[0].Tell(r.view) // The view changes, and the round goes on.
+	for _, conn := range old {
+		r.awaitReset(conn, "a new playing key")
+	}
+
+	caller := seatwire.NewCaller(secret(next), chain.ID{}, r.authority)
+	caller.Owner = chain.KeyOf(secret(0))
+	var conn *seatwire.Conn
+	r.await("a connection", func() bool {
+		conn, _ = caller.Call(t.Context(), r.addresses[0], seatwire.Play)
+		return conn != nil
+	})
+	defer conn.Close()
+	must(t, conn.Send(seatwire.Backing{Nodes: make([]chain.Node, 1)}))
+	for range 4 {
+		m, err := conn.Receive(patience)
+		must(t, err)
+		if _, asked := m.(seatwire.Ask); asked {
+			t.Fatal("the seat has a second turn in one round")
+		}
+	}
+	must(t, bystander.Send(seatwire.Answer{}))
+	r.endRound()
+	r.awaitAsk(conn)
+	r.awaitAsk(bystander)
 }
 
 func TestNoAnswerIsJudgedWhileABlockIsOnItsWay(t *testing.T) {
