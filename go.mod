@@ -2,6 +2,9 @@ module github.com/kestrel-bridge/kestrel
 
 go 1.26.0
 
+// Go's listeners would otherwise take Multipath TCP, to whose subflows the limits that we set on a socket do not apply.
+godebug multipathtcp=0
+
 require (
 	connectrpc.com/connect v1.21.1
 	connectrpc.com/cors v0.1.0
