@@ -37,7 +37,7 @@ func (r *Rounds) Jammed(g *Gauge, now time.Time, answerBytes int, count func() u
 // Share is what each downloading seat may have of the link.
 type Share struct {
 	Bytes int // It may be sent this much in this sweep.
-	Pace  int // The kernel is to send it no more than this many bytes a second.
+	Pace  int // The kernel is to put no more than this many bytes a second on the link for it, with their headers.
 }
 
 // Share divides the link equally among the seats that have parts to come, in a sweep that began gap
@@ -45,14 +45,15 @@ type Share struct {
 // share while a block is on its way to the other replicas, since downloads would hold up its commit.
 //
 // The kernel is told the pace because seats could otherwise stop reading until their
-// buffers were full, and then draw them all onto the link at once.
+// buffers were full, and then draw them all onto the link at once, or during a commit.
+// The pace never falls to nothing, since the kernel would not take back the pause after a packet.
 func (r *Rounds) Share(gap time.Duration, sent, downloading int) Share {
 	rate := r.linkRate * seatwire.DownloadPercent / 100
-	share := Share{Pace: int(rate * 9 / 8 / float64(downloading))}
-	if r.phase != building {
-		share.Bytes = max(int(rate*min(gap, 2*r.timing.Sweep).Seconds())-sent, 0) / downloading
+	each := rate / float64(downloading)
+	if r.phase == building {
+		return Share{Pace: int(each / 8)}
 	}
-	return share
+	return Share{Bytes: max(int(rate*min(gap, 2*r.timing.Sweep).Seconds())-sent, 0) / downloading, Pace: int(each * 9 / 8)}
 }
 
 // Allowance is how many bytes of parts a seat may be sent now. It is negative while the seat is in debt.

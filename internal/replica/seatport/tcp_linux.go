@@ -19,8 +19,8 @@ import (
 // room to spare at a round trip of 100 ms. The smaller is for a connection that carries only wants.
 const leastReceiveBuffer, mostReceiveBuffer = 4 << 10, 2 << 20
 
-// tuning is what has been set on a socket, and what it has been charged.
-type tuning struct{ receiveBuffer, pacing, charged int }
+// tuning is what has been set on a socket, what it has been charged, and the payload of its packets when it last was.
+type tuning struct{ receiveBuffer, pacing, charged, segment int }
 
 // tuneListener sets what accepted sockets inherit. A connection is not accepted until it has sent something.
 func tuneListener(listener net.Listener) error {
@@ -65,8 +65,12 @@ func (s *socket) limitReceiving(room int) {
 	}
 }
 
-// pace has the kernel send no more than so many bytes a second.
+// pace has the kernel take no more of the link than so many bytes a second. The kernel
+// counts only payloads, and a seat can ask for packets that are mostly headers.
 func (s *socket) pace(rate int) {
+	if s.segment > 0 {
+		rate = rate * s.segment / (s.segment + packetOverhead)
+	}
 	rate = min(max(rate, 1), 1<<31-1)
 	if rate != s.pacing {
 		s.pacing = rate
@@ -85,6 +89,7 @@ func (s *socket) cost() (overhead int, queued bool) {
 		return 0, false
 	}
 	before := s.charged
+	s.segment = int(info.Snd_mss)
 	s.charged = packetOverhead*int(info.Segs_out) + int(info.Bytes_retrans)
 	return max(s.charged-before, 0), info.Notsent_bytes > 0 || info.Unacked > 0
 }
@@ -92,6 +97,22 @@ func (s *socket) cost() (overhead int, queued bool) {
 // sendWithBBR is for a relay, whose bytes meet the same losses before the leader's link as a seat's own.
 func (s *socket) sendWithBBR() {
 	_ = unix.SetsockoptString(s.fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+}
+
+// frameOverhead is what a packet takes of an Ethernet link besides the bytes that an interface counts.
+// A flood of the smallest packets fills a link while those bytes come to only 71% of it.
+const frameOverhead = 24
+
+// receivedBy reads the kernel's table of interfaces, and returns what one's packets have taken of its link.
+func receivedBy(table []byte, name string) (uint64, error) {
+	for row := range bytes.Lines(table) {
+		if fields := bytes.Fields(bytes.Replace(row, []byte(":"), []byte(" "), 1)); len(fields) > 2 && string(fields[0]) == name {
+			counted, badBytes := strconv.ParseUint(string(fields[1]), 10, 64)
+			packets, badPackets := strconv.ParseUint(string(fields[2]), 10, 64)
+			return counted + frameOverhead*packets, errors.Join(badBytes, badPackets)
+		}
+	}
+	return 0, errors.New("there is no such interface")
 }
 
 // InterfaceCounter returns a function that reads how many bytes a network interface has received.
@@ -103,13 +124,11 @@ func InterfaceCounter(name string) (func() uint64, error) {
 		if err != nil {
 			return err
 		}
-		for row := range bytes.Lines(table) {
-			if fields := bytes.Fields(bytes.Replace(row, []byte(":"), []byte(" "), 1)); len(fields) > 1 && string(fields[0]) == name {
-				last, err = strconv.ParseUint(string(fields[1]), 10, 64)
-				return err
-			}
+		count, err := receivedBy(table, name)
+		if err == nil {
+			last = count
 		}
-		return errors.New("there is no such interface")
+		return err
 	}
 	if err := read(); err != nil {
 		return nil, fmt.Errorf("reading the counter of %s: %w", name, err)

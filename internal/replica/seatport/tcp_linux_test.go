@@ -3,6 +3,7 @@ package seatport
 import (
 	"context"
 	"encoding/binary"
+	"io"
 	"net"
 	"sync/atomic"
 	"syscall"
@@ -107,6 +108,68 @@ func TestASeatThatAsksForTinyPacketsPaysForTheirHeaders(t *testing.T) {
 		}
 		return err
 	}))
+}
+
+// hoard has a seat leave parts unread until the kernel holds all that it will. The function that
+// it returns reads them for a while, and says how many bytes a second that took of the link.
+func (r *rig) hoard(segment int) (draw func() float64) {
+	dialer := net.Dialer{Control: func(_, _ string, c syscall.RawConn) error {
+		return c.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG, segment)
+			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF, 16<<10)
+		})
+	}}
+	var conn net.Conn
+	r.dialTCP = func(ctx context.Context, address string) (_ net.Conn, err error) {
+		conn, err = dialer.DialContext(ctx, "tcp", address)
+		return conn, err
+	}
+	r.download(0, false, nil)
+	r.await("a hoard", func() bool { return r.ports[0].Counts.BytesOut.Load() > fetchingSendBuffer })
+	cost := func() (bytes float64) {
+		must(r.t, control(conn, func(fd int) error {
+			info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+			bytes = float64(info.Bytes_received) + packetOverhead*float64(info.Segs_in)
+			return err
+		}))
+		return bytes
+	}
+	return func() float64 {
+		start, before := time.Now(), cost()
+		must(r.t, conn.SetReadDeadline(start.Add(500*time.Millisecond)))
+		_, _ = io.Copy(io.Discard, conn) // It ends at the deadline.
+		return (cost() - before) / time.Since(start).Seconds()
+	}
+}
+
+// These two allow for the bytes that the seat's own kernel had room for.
+func TestAHoardInTinyPacketsCannotOverfillTheLink(t *testing.T) {
+	const linkRate = 400e3
+	if rate := newRig(t, linkRate, largest).hoard(88)(); rate > 1.25*linkRate {
+		t.Errorf("it took %.0f%% of the link", 100*rate/linkRate)
+	}
+}
+
+func TestAHoardCannotBeDrawnWhileABlockIsOnItsWay(t *testing.T) {
+	const linkRate = 400e3
+	r := newRig(t, linkRate, largest)
+	draw := r.hoard(1460)
+	r.cut()
+	for range 2 {
+		before := r.ports[0].Counts.SweepTime.Load()
+		r.await("a sweep", func() bool { return r.ports[0].Counts.SweepTime.Load() > before })
+	}
+	if rate := draw(); rate > linkRate/2 {
+		t.Errorf("it took %.0f%% of the link", 100*rate/linkRate)
+	}
+}
+
+func TestALinkThatIsFullOfTheSmallestPacketsCountsAsFull(t *testing.T) {
+	// This is a second of a gigabit, in frames of 60 bytes.
+	got, err := receivedBy([]byte("    lo: 1 1 0\n  eth0:89285700 1488095 0\n"), "eth0")
+	if err != nil || got < 124_999_000 || got > 125_000_000 {
+		t.Errorf("it counts %d bytes: %v", got, err)
+	}
 }
 
 func TestAFloodThatReachesNoSocketStillStopsTheTicks(t *testing.T) {
