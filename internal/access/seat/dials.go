@@ -19,7 +19,7 @@ type link struct {
 	hangUp func()
 	head   seatwire.Head // This is the last that it brought. It is zero before the first.
 	heard  time.Time     // This is when, or when the connection was made.
-	// slow says that some answers of its last turn had not arrived when the round's time was up.
+	// slow says that it carried too few of its last turn's answers in a round's time.
 	// After a flood TCP can stay slow for many rounds, and a new connection starts afresh.
 	slow bool
 }
@@ -54,7 +54,14 @@ func (d *dials) heardLately(l *link, now time.Time) bool { return now.Sub(l.hear
 // sound reports whether a link is fit to play on.
 func (d *dials) sound(l *link, now time.Time) bool { return !l.slow && d.heardLately(l, now) }
 
-// judge notes whether a link's answers had all arrived when its round's time was up.
+// isSlow reports whether a link should be replaced, given the bytes that it carried in a round's time and those that were
+// left. One that is merely busy is kept, since a new one starts slowly, and liars can keep any link busy with real moves.
+func isSlow(carried, left int64, round time.Duration) bool {
+	const newLinkRate = 4e6 // A new link carries about this many bytes a second in its first round.
+	return left > 0 && float64(carried) < newLinkRate*round.Seconds()
+}
+
+// judge notes whether a link was slow in its last turn.
 func (d *dials) judge(l *link, slow bool) { l.slow, d.suspect = slow, slow }
 
 func (d *dials) anySound(now time.Time, such func(*link) bool) bool {

@@ -86,6 +86,13 @@ func TestAPathThatLosesOnlyAnswersIsLeftForARelay(t *testing.T) {
 	e.after(5000, links[:4], direct(0))
 }
 
+func TestALinkThatIsMerelyBusyIsNotSlow(t *testing.T) {
+	const round = 1500 * time.Millisecond
+	if isSlow(0, 0, round) || isSlow(7<<20, 1<<20, round) || !isSlow(3<<20, 1<<20, round) || !isSlow(0, 1, round) {
+		t.Error("a link is slow unless it has carried everything, or as much as a new one would")
+	}
+}
+
 func TestTheLinksOfARouteAreBounded(t *testing.T) {
 	e, links := newExchange(t)
 	hungUp := false

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -31,6 +32,7 @@ type player struct {
 
 	questions chan asked
 	answers   chan chan seatwire.Answer // Each gets one answer, and they are in the order of the questions.
+	sent      atomic.Int64              // This counts the bytes of those that have been written.
 	mayBack   chan struct{}             // It holds a token for each backing that the heads have allowed.
 }
 
@@ -83,16 +85,17 @@ func (p *player) listen(context.Context) error {
 
 // beginTurn counts a turn. If it is for moves, the link is judged by whether they arrive within the round.
 func (p *player) beginTurn(replica uint8, first seatwire.Ask) int {
-	p.mu.Lock()
-	defer p.mu.Unlock()
 	if len(first.Questions) > 0 && !first.Questions[0].ForPart() {
-		time.AfterFunc(p.dials.timing.Round, func() {
-			slow := p.conn.Unacknowledged() > 0
+		round, before := p.timing().Round, p.sent.Load()-int64(p.conn.Unacknowledged())
+		time.AfterFunc(round, func() {
+			left := int64(p.conn.Unacknowledged())
 			p.mu.Lock()
 			defer p.mu.Unlock()
-			p.dials.judge(p.link, slow)
+			p.dials.judge(p.link, isSlow(p.sent.Load()-left-before, left, round))
 		})
 	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	p.turns[replica]++
 	return p.turns[replica]
 }
@@ -157,6 +160,7 @@ func (p *player) send(ctx context.Context) error {
 			if err := p.conn.Send(answer); err != nil {
 				return err
 			}
+			p.sent.Add(int64(seatwire.FramedSize(len(answer))))
 		case <-ctx.Done():
 			return ctx.Err()
 		}

@@ -56,8 +56,10 @@ type Timing struct {
 	// Sweep is how often a replica serves each connection: every 20 ms.
 	Sweep time.Duration
 	// Round is how long the leader must have listened before a block may be a tick: 1.5 s.
-	// That is what an honest seat needs to send a lane, with some to spare.
 	Round time.Duration
+	// Stretch is how much longer it listens for each whole MiB of answers that it takes: 62.5 ms. So a round
+	// has 1.94 s for the largest lane, which takes an honest seat 1.7 s on a connection that is new.
+	Stretch time.Duration
 	// Grace is how long a block that is due may wait for its round to end: 1 s.
 	Grace time.Duration
 	// Head is the longest time between two heads: 500 ms.
@@ -75,7 +77,7 @@ func TimingOf(block time.Duration) Timing {
 	return Timing{
 		Block: block,
 		Sweep: max(block/100, leastSweep),
-		Round: max(block*3/4, leastRound),
+		Round: max(block*3/4, leastRound), Stretch: block / 32,
 		Grace: max(block/2, leastRound),
 		Head:  redial / 2, Redial: redial,
 	}

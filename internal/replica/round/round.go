@@ -132,7 +132,11 @@ func (r *Rounds) Jam() { r.jammed = true }
 
 func (r *Rounds) full() bool { return r.constants.LaneFull(r.moves, r.bytes) }
 
-func (r *Rounds) ended() bool { return r.clock >= r.timing.Round || r.full() }
+// ended gives a round more time for the moves that it takes, since TCP is slow to start. Liars gain
+// less from that than they would by filling a lane with the same moves.
+func (r *Rounds) ended() bool {
+	return r.clock >= r.timing.Round+r.timing.Stretch*time.Duration(r.bytes>>20) || r.full()
+}
 
 // Cut says whether to build now a block that has been due for the time late, and if so whether
 // it is a tick. Applied must follow. The budgets count ticks until an epoch is paid. After that

@@ -147,6 +147,24 @@ func TestSevenRoundTripsAskForALaneAndThenItIsNoTick(t *testing.T) {
 	}
 }
 
+// The pace is that of a new connection in seatport's BenchmarkALaneFromAfar. The block is due from
+// the start, as it is after a slow commit, so the round has no time but its own.
+func TestARoundLastsUntilANewConnectionHasCarriedALane(t *testing.T) {
+	const proofs, size, lastAt, gap = 214, 38_898, 1750 * time.Millisecond, 3300 * time.Microsecond
+	b := newTable(t, chain.KindProve, proofs)
+	l := b.newSeat()
+	b.BeginTurns(b.seats)
+	for now := time.Duration(0); b.judged < proofs; now += 20 * time.Millisecond {
+		b.cuts(0, false, false)
+		for b.Ask(l); len(l.debts) > 0 && now >= lastAt-time.Duration(proofs-1-b.judged)*gap; {
+			b.answer(l, append(slices.Clone(good), make([]byte, size-1)...), nil)
+		}
+		b.sweeps(1)
+	}
+	b.sweeps(8)
+	b.cuts(0, true, true)
+}
+
 func TestEachSeatIsAskedEverythingOnceInAnOrderOfItsOwn(t *testing.T) {
 	b := newTable(t, chain.KindSplit, 6)
 	firsts := map[[2]seatwire.Question]bool{}

@@ -25,7 +25,7 @@ import (
 // patience bounds every wait in these tests. None of them measures speed.
 const patience = 30 * time.Second
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -70,24 +70,37 @@ type emptyDesk struct{ round.Desk }
 
 func (emptyDesk) Due(backers []round.Backer) []round.Due { return make([]round.Due, len(backers)) }
 
+// firstView is the leader's, with 20 seats.
+func firstView() View {
+	view := View{Replica: 1, Leader: 1, Term: 1, Serving: true, Height: 1, Standing: chain.Standing{Stage: chain.Disputing}}
+	for seat := range 20 {
+		view.Seats = append(view.Seats, seatwire.Seat{Owner: chain.KeyOf(secret(seat)), Playing: chain.KeyOf(secret(seat))})
+	}
+	return view
+}
+
+func newHosts(t testing.TB, n int, blockTime time.Duration) (hosts []*seatwire.Host, authority chain.Key) {
+	credentials, err := consensus.NewCredentials(n)
+	must(t, err)
+	authority, err = credentials[0].Authority()
+	must(t, err)
+	for _, own := range credentials {
+		host, err := seatwire.NewHost(chain.ID{}, own.Cert, own.Key, seatwire.TimingOf(blockTime))
+		must(t, err)
+		hosts = append(hosts, host)
+	}
+	return hosts, authority
+}
+
 func newRig(t *testing.T, linkRate float64, readPart func(parts.ID) ([]byte, bool)) *rig {
 	t.Parallel()
-	r := &rig{t: t}
-	r.view = View{Replica: 1, Leader: 1, Term: 1, Serving: true, Height: 1, Standing: chain.Standing{Stage: chain.Disputing}}
-	for seat := range 20 {
-		r.view.Seats = append(r.view.Seats, seatwire.Seat{Owner: chain.KeyOf(secret(seat)), Playing: chain.KeyOf(secret(seat))})
-	}
-	credentials, err := consensus.NewCredentials(2)
-	must(t, err)
-	r.authority, err = credentials[0].Authority()
-	must(t, err)
 	c := chain.Reference()
 	c.BlockTime = chain.Duration(100 * time.Millisecond)
+	hosts, authority := newHosts(t, 2, time.Duration(c.BlockTime))
+	r := &rig{t: t, authority: authority, view: firstView()}
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait)
-	for i, own := range credentials {
-		host, err := seatwire.NewHost(chain.ID{}, own.Cert, own.Key, seatwire.TimingOf(time.Duration(c.BlockTime)))
-		must(t, err)
+	for i, host := range hosts {
 		p := New(Config{
 			Host: host, Constants: c, LinkRate: linkRate, Log: slog.New(slog.DiscardHandler), Desk: emptyDesk{}, ReadPart: readPart, Tunnel: r.tunnel,
 		})
