@@ -1044,7 +1044,9 @@ type Disk struct {
 	// Files and runs of blocks that it has found damaged.
 	DamageFound uint64 `protobuf:"varint,4,opt,name=damage_found,json=damageFound,proto3" json:"damage_found,omitempty"`
 	// How often it has read and checked every block.
-	Scrubs        uint64 `protobuf:"varint,5,opt,name=scrubs,proto3" json:"scrubs,omitempty"`
+	Scrubs uint64 `protobuf:"varint,5,opt,name=scrubs,proto3" json:"scrubs,omitempty"`
+	// The oldest block that it keeps. Those below are pruned, and do not count as lacking.
+	Floor         uint64 `protobuf:"varint,6,opt,name=floor,proto3" json:"floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1110,6 +1112,13 @@ func (x *Disk) GetDamageFound() uint64 {
 func (x *Disk) GetScrubs() uint64 {
 	if x != nil {
 		return x.Scrubs
+	}
+	return 0
+}
+
+func (x *Disk) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
 	}
 	return 0
 }
@@ -2032,8 +2041,11 @@ func (x *Claim) GetRefuted() bool {
 }
 
 type MoveRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The move's expiry, if the caller knows it. Without it, a replica that has
+	// pruned any block cannot say that a move is in none, and says "pruned".
+	Expiry        uint64 `protobuf:"varint,2,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2073,6 +2085,13 @@ func (x *MoveRequest) GetId() string {
 		return x.Id
 	}
 	return ""
+}
+
+func (x *MoveRequest) GetExpiry() uint64 {
+	if x != nil {
+		return x.Expiry
+	}
+	return 0
 }
 
 type MoveResponse struct {
@@ -2296,8 +2315,10 @@ func (x *MessageID) GetNumber() uint32 {
 }
 
 type WithdrawalRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// As in MoveRequest.
+	Expiry        uint64 `protobuf:"varint,2,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2337,6 +2358,13 @@ func (x *WithdrawalRequest) GetId() string {
 		return x.Id
 	}
 	return ""
+}
+
+func (x *WithdrawalRequest) GetExpiry() uint64 {
+	if x != nil {
+		return x.Expiry
+	}
+	return 0
 }
 
 type WithdrawalResponse struct {
@@ -2454,10 +2482,12 @@ func (x *WithdrawalsRequest) GetBefore() string {
 }
 
 type WithdrawalsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	Withdrawals   []*Withdrawal          `protobuf:"bytes,2,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
-	More          bool                   `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Height      uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Withdrawals []*Withdrawal          `protobuf:"bytes,2,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
+	More        bool                   `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	// If this is above 1, the withdrawals that were saved before this block are pruned, and not listed.
+	Floor         uint64 `protobuf:"varint,4,opt,name=floor,proto3" json:"floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2511,6 +2541,13 @@ func (x *WithdrawalsResponse) GetMore() bool {
 		return x.More
 	}
 	return false
+}
+
+func (x *WithdrawalsResponse) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
 }
 
 type Withdrawal struct {
@@ -2835,7 +2872,9 @@ type PaymentsResponse struct {
 	Height   uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	Payments []*Payment             `protobuf:"bytes,2,rep,name=payments,proto3" json:"payments,omitempty"`
 	// Whether blocks up to that height hold more.
-	More          bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	More bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	// The first block whose payments can be listed. The earlier ones are pruned.
+	Floor         uint64 `protobuf:"varint,4,opt,name=floor,proto3" json:"floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2889,6 +2928,13 @@ func (x *PaymentsResponse) GetMore() bool {
 		return x.More
 	}
 	return false
+}
+
+func (x *PaymentsResponse) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
 }
 
 // Payment is money that reached an account's ledger balance. It is final.
@@ -3238,13 +3284,14 @@ const file_ledger_proto_rawDesc = "" +
 	" \x01(\x04R\vblockTimeMs\x12\x18\n" +
 	"\awaiting\x18\v \x01(\x04R\awaiting\x12$\n" +
 	"\x04disk\x18\x14 \x01(\v2\x10.kestrel.v1.DiskR\x04disk\x12\x18\n" +
-	"\aversion\x18( \x01(\tR\aversion\"\xa3\x01\n" +
+	"\aversion\x18( \x01(\tR\aversion\"\xb9\x01\n" +
 	"\x04Disk\x12\x12\n" +
 	"\x04lost\x18\x01 \x01(\bR\x04lost\x12%\n" +
 	"\x0eblocks_lacking\x18\x02 \x01(\x04R\rblocksLacking\x12%\n" +
 	"\x0eblocks_fetched\x18\x03 \x01(\x04R\rblocksFetched\x12!\n" +
 	"\fdamage_found\x18\x04 \x01(\x04R\vdamageFound\x12\x16\n" +
-	"\x06scrubs\x18\x05 \x01(\x04R\x06scrubs\"B\n" +
+	"\x06scrubs\x18\x05 \x01(\x04R\x06scrubs\x12\x14\n" +
+	"\x05floor\x18\x06 \x01(\x04R\x05floor\"B\n" +
 	"\x0eAccountRequest\x12\x12\n" +
 	"\x03key\x18\x01 \x01(\tH\x00R\x03key\x12\x16\n" +
 	"\x05index\x18\x02 \x01(\rH\x00R\x05indexB\x04\n" +
@@ -3311,9 +3358,10 @@ const file_ledger_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\tR\x03end\x12\x1a\n" +
 	"\bclaimant\x18\x03 \x01(\tR\bclaimant\x12\x14\n" +
 	"\x05total\x18\x04 \x01(\x04R\x05total\x12\x18\n" +
-	"\arefuted\x18\x05 \x01(\bR\arefuted\"\x1d\n" +
+	"\arefuted\x18\x05 \x01(\bR\arefuted\"5\n" +
 	"\vMoveRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"L\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
+	"\x06expiry\x18\x02 \x01(\x04R\x06expiry\"L\n" +
 	"\fMoveResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12$\n" +
 	"\x04move\x18\x02 \x01(\v2\x10.kestrel.v1.MoveR\x04move\"\xfd\x01\n" +
@@ -3331,9 +3379,10 @@ const file_ledger_proto_rawDesc = "" +
 	"\tMessageID\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06number\x18\x03 \x01(\rR\x06number\"#\n" +
+	"\x06number\x18\x03 \x01(\rR\x06number\";\n" +
 	"\x11WithdrawalRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"d\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
+	"\x06expiry\x18\x02 \x01(\x04R\x06expiry\"d\n" +
 	"\x12WithdrawalResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x126\n" +
 	"\n" +
@@ -3342,11 +3391,12 @@ const file_ledger_proto_rawDesc = "" +
 	"\x12WithdrawalsRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06before\x18\x03 \x01(\tR\x06before\"{\n" +
+	"\x06before\x18\x03 \x01(\tR\x06before\"\x91\x01\n" +
 	"\x13WithdrawalsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x128\n" +
 	"\vwithdrawals\x18\x02 \x03(\v2\x16.kestrel.v1.WithdrawalR\vwithdrawals\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"\xc9\x04\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\x12\x14\n" +
+	"\x05floor\x18\x04 \x01(\x04R\x05floor\"\xc9\x04\n" +
 	"\n" +
 	"Withdrawal\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
@@ -3375,11 +3425,12 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0fPaymentsRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\tR\x05after\"o\n" +
+	"\x05after\x18\x03 \x01(\tR\x05after\"\x85\x01\n" +
 	"\x10PaymentsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12/\n" +
 	"\bpayments\x18\x02 \x03(\v2\x13.kestrel.v1.PaymentR\bpayments\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"\xa1\x01\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\x12\x14\n" +
+	"\x05floor\x18\x04 \x01(\x04R\x05floor\"\xa1\x01\n" +
 	"\aPayment\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x16\n" +

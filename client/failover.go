@@ -153,7 +153,7 @@ func (c *Client) attempt(ctx context.Context, call func(context.Context, replica
 	defer context.AfterFunc(v.ctx, cancel)()
 	r := c.replicas[v.replica]
 	err := call(callCtx, r)
-	if err == nil || final(err) || over(ctx) {
+	if err == nil || final(err) || isPruned(err) || over(ctx) {
 		return err
 	}
 	c.leave(v, err)
@@ -165,6 +165,9 @@ func (c *Client) retry(ctx context.Context, call func(context.Context, replica) 
 	var last error
 	for failures := 1; ; failures++ {
 		err := c.attempt(ctx, call)
+		if isPruned(err) {
+			return c.askEach(ctx, call, err)
+		}
 		if err == nil || final(err) {
 			return err
 		}

@@ -45,7 +45,7 @@ var errStopped = errors.New("the caller stopped following")
 
 // Follow yields every block from the given height on, in order and once each,
 // whatever happens to the replicas; 0 means the next to be committed. It ends
-// with an error only when ctx does, or with ErrFork.
+// with an error only when ctx does, with ErrFork, or with ErrPruned.
 func (c *Client) Follow(ctx context.Context, from uint64, options ...FollowOption) iter.Seq2[*chain.Block, error] {
 	return func(yield func(*chain.Block, error) bool) {
 		f := &follower{client: c, onHead: func(uint64) {}, yield: yield, next: from}
@@ -63,8 +63,11 @@ func (f *follower) run(ctx context.Context) error {
 	for failures := 1; ; failures++ {
 		v := c.current()
 		err := f.stream(ctx, c.replicas[v.replica])
+		if isPruned(err) {
+			err = f.streamFromAny(ctx, err)
+		}
 		switch {
-		case errors.Is(err, errStopped), errors.Is(err, ErrFork):
+		case errors.Is(err, errStopped), errors.Is(err, ErrFork), errors.Is(err, ErrPruned):
 			return err
 		case over(ctx):
 			<-ctx.Done()

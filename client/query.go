@@ -72,14 +72,20 @@ func (c *Client) Game(ctx context.Context) (*api.GameResponse, error) {
 }
 
 // Move finds a saved move of any kind. The answer's Move is nil if no committed
-// block holds it. It is safe to order another in its place only if the answer's
-// Height has also reached the move's expiry.
+// block holds it. Once blocks have been pruned, it fails with ErrPruned instead; see FindOrder.
 func (c *Client) Move(ctx context.Context, id chain.MoveID) (*api.MoveResponse, error) {
 	return query(ctx, c, api.LedgerClient.Move, &api.MoveRequest{Id: id.String()})
 }
 
+// FindOrder is Move for a caller that has the order, and fails with ErrPruned only if that
+// is older than the replicas' retention. If the answer's Move is nil, it is safe to order
+// another in its place only if the answer's Height has also reached the order's expiry.
+func (c *Client) FindOrder(ctx context.Context, o Order) (*api.MoveResponse, error) {
+	return query(ctx, c, api.LedgerClient.Move, &api.MoveRequest{Id: o.ID().String(), Expiry: o.Expiry})
+}
+
 // Withdrawal says how far a withdrawal has come. The answer's Withdrawal is
-// nil if no committed block holds one with this id.
+// nil if no committed block holds one with this id. As with Move, pruning makes that ErrPruned.
 func (c *Client) Withdrawal(ctx context.Context, id chain.MoveID) (*api.WithdrawalResponse, error) {
 	return query(ctx, c, api.LedgerClient.Withdrawal, &api.WithdrawalRequest{Id: id.String()})
 }

@@ -137,6 +137,24 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not yet hold all that it should, and counts as a lost disk."
 
+      # Every replica stores the same blocks, so their disks fill together. The trend is taken over
+      # six hours, which spans several of the hourly steps in which old blocks are deleted.
+      - alert: DiskFilling
+        expr: >
+          kestrel_ledger_disk_free_bytes < 0.2 * kestrel_ledger_disk_size_bytes
+          or predict_linear(kestrel_ledger_disk_free_bytes[6h], 7 * 86400) < 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: The disk of {{ $labels.instance }} is four fifths full, or will be full within a week. Shorten its retention, or add room.
+
+      - alert: DiskNearlyFull
+        expr: kestrel_ledger_disk_free_bytes < 0.05 * kestrel_ledger_disk_size_bytes
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: Less than a twentieth of the disk of {{ $labels.instance }} is free, and it stops when none is. Shorten its retention now.
+
       - alert: TwoDisksLost
         expr: sum(kestrel_ledger_disk_lost) >= 2
         for: 1m

@@ -177,6 +177,25 @@ tests:
           - {labels: '{alertname="DiskHangs", instance="a"}', value: 1}
           - {labels: '{alertname="LogDropping", instance="b"}', value: 1}
 
+  - name: a disk that is filling raises a ticket, and one that is nearly full pages
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_ledger_disk_size_bytes{instance="steady"}', values: 100000x120}
+      - {series: 'kestrel_ledger_disk_free_bytes{instance="steady"}', values: 21000x120}
+      - {series: 'kestrel_ledger_disk_size_bytes{instance="tight"}', values: 100000x120}
+      - {series: 'kestrel_ledger_disk_free_bytes{instance="tight"}', values: 19000x120}
+      - {series: 'kestrel_ledger_disk_size_bytes{instance="flooded"}', values: 100000x120}
+      - {series: 'kestrel_ledger_disk_free_bytes{instance="flooded"}', values: 90000-10x120}
+      - {series: 'kestrel_ledger_disk_size_bytes{instance="full"}', values: 100000x120}
+      - {series: 'kestrel_ledger_disk_free_bytes{instance="full"}', values: 50000x115 4900x4}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 2h
+        exp_samples:
+          - {labels: '{alertname="DiskFilling", instance="tight"}', value: 1}
+          - {labels: '{alertname="DiskFilling", instance="flooded"}', value: 1}
+          - {labels: '{alertname="DiskNearlyFull", instance="full"}', value: 1}
+
   - name: a watcher pages at once for a cent that the escrow does not cover, and may take some minutes to start
     interval: 1m
     input_series:

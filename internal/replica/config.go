@@ -22,6 +22,8 @@ type Config struct {
 	PeerListen string   `toml:"peer_listen" default:"127.0.0.1:7501" help:"The address at which it listens for the other replicas."`
 	Peers      []string `toml:"peers" placeholder:"ADDR" help:"The addresses at which it dials replicas 1, 2, 3 and so on. Its own is listed, but not dialled."`
 
+	Retention Retention `toml:"retention,omitempty" default:"30d" placeholder:"TIME" help:"How long it keeps blocks, such as 30d or 12h, or forever. It keeps what the ledger still needs in any case."`
+
 	ElectionTimeout chain.Duration `toml:"election_timeout,omitempty" default:"800ms" help:"The least silence after which a leader is replaced."`
 	SeatMbit        int            `toml:"seat_mbit,omitempty" default:"1000" help:"The megabits a second that its link carries, each way. Seats' downloads are held to 80% of this."`
 	SeatInterface   string         `toml:"seat_interface,omitempty" placeholder:"NAME" help:"The network interface by which seats come. While a flood jams it, the game's clock stands. By default it is that of seat_listen; write none to let the clock run."`

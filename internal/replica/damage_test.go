@@ -44,7 +44,7 @@ func age(t testing.TB, disk vfs.FS, dir string, g *genesis.Genesis, blocks uint6
 	must(t, err)
 	a, err := archive.Open(disk, filepath.Join(dir, "archive"), g.ID(), log)
 	must(t, err)
-	s, err := openState(t.Context(), l, a, newMetrics(), log)
+	s, err := openState(t.Context(), l, a, Forever, newMetrics(), log)
 	must(t, err)
 	template, end := oldWithdrawal(g, 0, 0).Entries()[0], new(machine.State)
 	for height := uint64(1); height <= blocks; height++ {

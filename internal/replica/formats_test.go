@@ -44,11 +44,16 @@ func contents(t *testing.T, disk vfs.FS, dir string) map[string]string {
 	return files
 }
 
+// refusal starts a replica that can open no port, and returns why it stopped.
+func (c *cluster) refusal(m *member) error {
+	noPorts := func(_, _ string) (net.Listener, error) { return nil, errors.New("it got as far as opening its ports") }
+	return run(c.ctx, m.cfg, environment{m.disk, noPorts}, slog.New(slog.DiscardHandler))
+}
+
 // expectRefusal starts a replica, which must stop by itself, name the format and leave its disk as it was.
 func (c *cluster) expectRefusal(m *member, says string) {
 	before := contents(c.t, m.disk, m.cfg.DataDir)
-	noPorts := func(_, _ string) (net.Listener, error) { return nil, errors.New("it got as far as opening its ports") }
-	err := run(c.ctx, m.cfg, environment{m.disk, noPorts}, slog.New(slog.DiscardHandler))
+	err := c.refusal(m)
 	if err == nil || !strings.Contains(err.Error(), says) {
 		c.t.Errorf("it ended with %v, and should have said %q", err, says)
 	}
@@ -73,8 +78,8 @@ func TestANewerGenesisIsNotReplacedWithAPeers(t *testing.T) {
 	m := c.members[0]
 	m.stop()
 	m.cfg.Genesis = t.TempDir()
-	must(t, os.WriteFile(filepath.Join(m.cfg.Genesis, "genesis.json"), []byte(`{"sequencers": 3, "format": 2}`), 0o644))
-	c.expectRefusal(m, "the genesis has format 2")
+	must(t, os.WriteFile(filepath.Join(m.cfg.Genesis, "genesis.json"), []byte(`{"sequencers": 3, "format": 3}`), 0o644))
+	c.expectRefusal(m, "the genesis has format 3")
 }
 
 func TestANewerSnapshotIsNotTakenForDamage(t *testing.T) {
@@ -90,7 +95,7 @@ func TestANewerSnapshotIsNotTakenForDamage(t *testing.T) {
 	a, err := archive.Open(crash(disk), "/archive", g.ID(), log)
 	must(t, err)
 	defer a.Close()
-	if _, err := openState(t.Context(), l, a, newMetrics(), log); !errors.Is(err, wire.ErrVersion) || a.Health().Damage > 0 {
+	if _, err := openState(t.Context(), l, a, Forever, newMetrics(), log); !errors.Is(err, wire.ErrVersion) || a.Health().Damage > 0 {
 		t.Errorf("it opened with %v, and found %d pieces of damage", err, a.Health().Damage)
 	}
 }

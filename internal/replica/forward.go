@@ -22,7 +22,7 @@ import (
 // envelope that has no decision yet is sent again.
 
 const (
-	forwardPath     = "/forward/1"
+	forwardPath     = "/forward/2"
 	maxDecisionSize = 8 + 8 + 4 + 9*chain.MaxEnvelopeMoves
 )
 

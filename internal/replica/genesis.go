@@ -106,19 +106,19 @@ func (c genesisCopies) fetch(ctx context.Context, damage error) *genesis.Genesis
 func fetchGenesis(ctx context.Context, client *http.Client, peer consensus.ID) (g *genesis.Genesis, zipped []byte, err error) {
 	ctx, cancel := context.WithTimeout(ctx, genesisPatience)
 	defer cancel()
-	body, err := get(ctx, client, peer.URL()+genesisPath)
+	response, err := get(ctx, client, peer.URL()+genesisPath)
 	if err != nil {
 		return nil, nil, err
 	}
-	defer body.Close()
-	if zipped, err = io.ReadAll(io.LimitReader(body, maxGenesis)); err != nil {
+	defer response.Body.Close()
+	if zipped, err = io.ReadAll(io.LimitReader(response.Body, maxGenesis)); err != nil {
 		return nil, nil, err
 	}
 	g, err = genesisdir.Unzip(zipped)
 	return g, zipped, err
 }
 
-func get(ctx context.Context, client *http.Client, url string) (io.ReadCloser, error) {
+func get(ctx context.Context, client *http.Client, url string) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, err
@@ -130,5 +130,5 @@ func get(ctx context.Context, client *http.Client, url string) (io.ReadCloser, e
 	if response.StatusCode != http.StatusOK {
 		return nil, errors.Join(errors.New(response.Status), response.Body.Close())
 	}
-	return response.Body, nil
+	return response, nil
 }

@@ -22,8 +22,11 @@ import (
 // Replicas fetch missing blocks from each other even before their boot gates
 // open, since any block in an archive is committed. The answer to a request for a range
 // is a frame for each block that the peer can read, the newest first. A frame
-// holds the block's mark, and then the block.
-const blocksPath = "/blocks/1"
+// holds the block's mark, and then the block. A header gives the peer's floor.
+const (
+	blocksPath  = "/blocks/2"
+	floorHeader = "Kestrel-Floor"
+)
 
 const (
 	// fetchPatience is how long a peer may take over one block before another is asked.
@@ -40,6 +43,7 @@ func (s *state) serveBlocks(w http.ResponseWriter, request *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
+	w.Header().Set(floorHeader, strconv.FormatUint(s.archive.Floor(), 10))
 	_ = s.sendBlocks(request.Context(), w, archive.Range{First: first, Last: last}) // the peer asks another for the rest
 }
 
@@ -97,16 +101,24 @@ func (r *Replica) fetchBlocks(ctx context.Context, peer consensus.ID, want archi
 	defer cancel()
 	silent := time.AfterFunc(fetchPatience, cancel)
 	defer silent.Stop()
-	body, err := get(ctx, r.member.Client(), fmt.Sprintf("%s%s?first=%d&last=%d", peer.URL(), blocksPath, want.First, want.Last))
+	response, err := get(ctx, r.member.Client(), fmt.Sprintf("%s%s?first=%d&last=%d", peer.URL(), blocksPath, want.First, want.Last))
 	if err != nil {
 		return err
 	}
-	defer body.Close()
-	return readBlocks(body, func(record archive.Record) error {
+	defer response.Body.Close()
+	floor, err := strconv.ParseUint(response.Header.Get(floorHeader), 10, 64)
+	if err != nil {
+		return fmt.Errorf("reading its floor: %w", err)
+	}
+	err = readBlocks(response.Body, func(record archive.Record) error {
 		silent.Stop() // this replica's own disk may be the slow one
 		defer silent.Reset(fetchPatience)
 		return take(record)
 	})
+	if err == nil && want.First < floor {
+		return archive.Pruned{Floor: floor}
+	}
+	return err
 }
 
 func (r *Replica) keepArchive(ctx context.Context) error {
@@ -146,6 +158,6 @@ func (r *Replica) disk() *api.Disk {
 	status, health := r.member.Status(), r.state.archive.Health()
 	return &api.Disk{
 		Lost: status.Lost || health.Lacking > 0 || !r.states.store.Whole(), BlocksLacking: health.Lacking, BlocksFetched: health.Fetched,
-		DamageFound: status.Damage + health.Damage + r.states.store.Damaged(), Scrubs: health.Scrubs,
+		DamageFound: status.Damage + health.Damage + r.states.store.Damaged(), Scrubs: health.Scrubs, Floor: r.state.archive.Floor(),
 	}
 }

@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -13,6 +15,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica/seatport"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 const metricPrefix = "kestrel_ledger_"
@@ -116,6 +119,7 @@ func (m *metrics) watch(r *Replica) {
 	counter("fetched_blocks", "Blocks that the archive took from peers.", (*api.Disk).GetBlocksFetched)
 	counter("scrubs", "Times that every block was read and checked.", (*api.Disk).GetScrubs)
 	gauge("lacking_blocks", "Blocks that are still to be fetched or indexed.", func() float64 { return float64(r.disk().BlocksLacking) })
+	gauge("floor", "The oldest block that the replica keeps.", func() float64 { return float64(r.state.archive.Floor()) })
 	gauge("disk_lost", "1 while the replica counts as a lost disk.", func() float64 { return float64(oneIf(r.disk().Lost)) })
 	gauge("state_parts_lacking", "Parts of the recorded states that this replica lacks.", func() float64 { return float64(len(r.states.store.Lacking(true))) })
 	gauge("serving", "1 while the replica is in touch with a leader.", func() float64 { return float64(oneIf(r.ready() == nil)) })
@@ -126,6 +130,24 @@ func (m *metrics) watch(r *Replica) {
 		h, _ := r.state.head.Get()
 		return time.Since(h.appliedAt).Seconds()
 	})
+}
+
+// keepMeasuringSpace asks the disk apart from any scrape, since the call may hang.
+func (m *metrics) keepMeasuringSpace(ctx context.Context, disk vfs.FS, dir string) error {
+	const every = 10 * time.Second
+	// A vector without labels shows nothing until it is set, so a disk that cannot say does not pass for a full one.
+	gauge := func(name, help string) *prometheus.GaugeVec {
+		return promauto.With(m.registry).NewGaugeVec(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, nil)
+	}
+	free := gauge("disk_free_bytes", "The room left on the disk that holds the data directory.")
+	size := gauge("disk_size_bytes", "The size of that disk.")
+	for ; ctx.Err() == nil; wait.For(ctx, every) {
+		if usage, err := disk.GetDiskUsage(dir); err == nil {
+			free.WithLabelValues().Set(float64(usage.AvailBytes))
+			size.WithLabelValues().Set(float64(usage.TotalBytes))
+		}
+	}
+	return nil
 }
 
 func (m *metrics) watchSeats(c *seatport.Counts) {

@@ -22,7 +22,7 @@ func (r *Replica) Move(ctx context.Context, request *api.MoveRequest) (*api.Move
 		return nil, err
 	}
 	answer := &api.MoveResponse{Height: now.head.Height}
-	m, found, err := r.state.archive.Move(id)
+	m, found, err := r.state.archive.Move(id, r.earliest(request.Expiry))
 	if found && m.Height <= now.head.Height {
 		answer.Move, err = r.describeMove(now, m)
 	}

@@ -33,6 +33,12 @@ func (r *Replica) Payments(ctx context.Context, request *api.PaymentsRequest) (*
 	if err != nil || !known {
 		return answer, err
 	}
+	answer.Floor = r.state.listedFrom()
+	if request.After == "" {
+		from.Height = answer.Floor
+	} else if max(from.Height, 1) < answer.Floor {
+		return nil, archive.Pruned{Floor: answer.Floor}
+	}
 	limit := int(min(cmp.Or(request.Limit, maxListed), maxListed))
 	list, err := r.state.archive.Payments(key, account.Index, from, answer.Height, limit+1)
 	if err != nil {

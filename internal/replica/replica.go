@@ -56,7 +56,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
-	"github.com/kestrel-bridge/kestrel/internal/ui/explorer"
 )
 
 // maxRequest holds the largest envelope in JSON, with room to tell its sender
@@ -171,7 +170,7 @@ func run(ctx context.Context, cfg Config, h environment, log *slog.Logger) (err 
 	if damage != nil {
 		a.Found(inGenesis, damage)
 	}
-	if r.state, err = openState(ctx, l, a, r.metrics, log); err != nil {
+	if r.state, err = openState(ctx, l, a, cfg.Retention, r.metrics, log); err != nil {
 		return err
 	}
 	store, err := partstore.Open(h.fs, filepath.Join(cfg.DataDir, "states"), log)
@@ -199,7 +198,7 @@ func run(ctx context.Context, cfg Config, h environment, log *slog.Logger) (err 
 		return err
 	}
 	log.Info("listening", "replica", r.member.ID(), "chain", r.chain, "api", clients.Addr().String(), "seats", seats.Addr().String())
-	return r.serve(ctx, clients, seats, cfg.WalletConfig)
+	return r.serve(ctx, clients, seats, cfg, h.fs)
 }
 
 func newReplica(replicas int, log *slog.Logger) *Replica {
@@ -243,14 +242,14 @@ func (r *Replica) join(cfg Config, credentials consensus.Credentials, h environm
 	return nil
 }
 
-func (r *Replica) serve(ctx context.Context, clients, seats net.Listener, wallet explorer.WalletConfig) error {
+func (r *Replica) serve(ctx context.Context, clients, seats net.Listener, cfg Config, disk vfs.FS) error {
 	r.metrics.watch(r)
 	mux := daemon.NewMux(r.metrics.registry, r.ready)
 	mux.Handle(api.NewLedgerHandler(r, daemon.RPCOptions(maxRequest)))
 	mux.Handle(r.partsHandler())
 
 	tasks, ctx := errgroup.WithContext(ctx)
-	if err := r.mountExplorer(ctx, mux, wallet); err != nil {
+	if err := r.mountExplorer(ctx, mux, cfg.WalletConfig); err != nil {
 		return err
 	}
 	r.state.fetch = func(blocks archive.Range) error { return r.state.archive.Mend(ctx, blocks, r.archivePeers()) }
@@ -263,6 +262,7 @@ func (r *Replica) serve(ctx context.Context, clients, seats net.Listener, wallet
 	for range uploadWriters {
 		tasks.Go(func() error { return r.storeUploads(ctx) })
 	}
+	tasks.Go(func() error { return r.metrics.keepMeasuringSpace(ctx, disk, cfg.DataDir) })
 	tasks.Go(func() error { return r.public.Serve(ctx, clients, mux) })
 	tasks.Go(func() error { return r.seats.Serve(ctx, seats) })
 	err := tasks.Wait()

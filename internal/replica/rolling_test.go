@@ -18,9 +18,20 @@ func startAgedAndWhole(t *testing.T) *cluster {
 	t.Parallel()
 	constants := testConstants()
 	constants.EpochBlocks = 310
-	g, disk, state := testGenesis(t, constants), vfs.NewCrashableMem(), new(machine.State)
+	g, disk := testGenesis(t, constants), vfs.NewCrashableMem()
 	c := newCluster(t, g, certify(t, g, 5))
 	age(t, disk, "/data", g, agedBlocks, 1)
+	storeBlankState(t, disk)
+	for _, m := range c.members {
+		m.disk, m.cfg.AcceptLossAfter = crash(disk), agedBlocks // They have no logs.
+	}
+	c.startAll()
+	return c
+}
+
+// storeBlankState stores the state in which every epoch of an aged chain ends.
+func storeBlankState(t *testing.T, disk vfs.FS) {
+	state := new(machine.State)
 	store, err := partstore.Open(disk, "/data/states", slog.New(slog.DiscardHandler))
 	must(t, err)
 	store.Keep([]partstore.State{{Root: state.Root()}})
@@ -28,11 +39,6 @@ func startAgedAndWhole(t *testing.T) *cluster {
 	for lacking := store.Lacking(false); len(lacking) > 0; lacking = store.Lacking(false) {
 		must(t, store.Put(lacking[0], data[lacking[0]]))
 	}
-	for _, m := range c.members {
-		m.disk, m.cfg.AcceptLossAfter = crash(disk), agedBlocks // They have no logs.
-	}
-	c.startAll()
-	return c
 }
 
 // An emptied replica says that it is ready long before it has the oldest blocks. An

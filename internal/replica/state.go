@@ -32,11 +32,12 @@ const syncInterval = time.Second
 // state is the ledger and its archive. It is the consensus.StateMachine, to which
 // one goroutine applies the committed blocks. Any other may read it.
 type state struct {
-	chain   chain.ID
-	archive *archive.Archive
-	blocks  *blockCache
-	metrics *metrics
-	log     *slog.Logger
+	chain     chain.ID
+	archive   *archive.Archive
+	blocks    *blockCache
+	metrics   *metrics
+	log       *slog.Logger
+	retention Retention
 	// fetch returns once the archive holds a range of blocks. It is set before consensus starts.
 	fetch func(archive.Range) error
 
@@ -64,8 +65,8 @@ type head struct {
 // openState brings a ledger at its genesis as far as the archive can take it:
 // to its newest good snapshot, and through the good blocks that follow. If
 // damage leaves it short, consensus treats it like any replica with an old disk.
-func openState(ctx context.Context, l *ledger.Ledger, a *archive.Archive, m *metrics, log *slog.Logger) (*state, error) {
-	s := &state{chain: l.ID(), archive: a, blocks: newBlockCache(a), metrics: m, log: log, ledger: l}
+func openState(ctx context.Context, l *ledger.Ledger, a *archive.Archive, keep Retention, m *metrics, log *slog.Logger) (*state, error) {
+	s := &state{chain: l.ID(), archive: a, blocks: newBlockCache(a), metrics: m, log: log, retention: keep, ledger: l}
 	var err error
 	if s.mark, err = a.Restore(s.restore); err != nil {
 		return nil, err
@@ -79,7 +80,8 @@ func openState(ctx context.Context, l *ledger.Ledger, a *archive.Archive, m *met
 	if err != nil {
 		return nil, fmt.Errorf("replaying the archive: %w", err)
 	}
-	log.Info("read the disk", "height", l.Height(), "replayed", l.Height()-from)
+	s.prune()
+	log.Info("read the disk", "floor", a.Floor(), "height", l.Height(), "replayed", l.Height()-from)
 	s.saved.Store(new(s.mark.Position))
 	s.head.Set(head{s.mark.Height, time.Now()})
 	return s, nil
@@ -185,7 +187,7 @@ func (s *state) sync() error {
 	return nil
 }
 
-// keepSnapshots bounds the time that a restart takes.
+// keepSnapshots bounds the time that a restart takes, and the room that the blocks take.
 func (s *state) keepSnapshots(ctx context.Context) error {
 	worthwhile := int64(leastReplayCost)
 	for {
@@ -195,6 +197,7 @@ func (s *state) keepSnapshots(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		}
+		s.prune()
 		if s.replayCost.Load() < worthwhile {
 			continue
 		}

@@ -24,7 +24,7 @@ func openOn(t testing.TB, disk *vfs.MemFS, g *genesis.Genesis) *state {
 	a, err := archive.Open(disk, "/archive", g.ID(), log)
 	must(t, err)
 	t.Cleanup(func() { must(t, a.Close()) })
-	s, err := openState(t.Context(), l, a, newMetrics(), log)
+	s, err := openState(t.Context(), l, a, Forever, newMetrics(), log)
 	must(t, err)
 	return s
 }
@@ -116,7 +116,7 @@ func TestASnapshotAheadOfTheBlocksLeavesThemToBeFetched(t *testing.T) {
 	saveSnapshot(t, s, source)
 	restarted := openOn(t, crash(disk), g)
 	expectSame(t, restarted, source)
-	if _, _, err := restarted.archive.Withdrawal(chain.MoveID{1}); !errors.Is(err, archive.ErrIncomplete) {
+	if _, _, err := restarted.archive.Withdrawal(chain.MoveID{1}, 1); !errors.Is(err, archive.ErrIncomplete) {
 		t.Errorf("without blocks 4 and 5, a search ended with %v", err)
 	}
 }

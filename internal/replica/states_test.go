@@ -32,12 +32,16 @@ func (m *member) choosyDisk() vfs.FS {
 	}))
 }
 
-func startQuickEpochs(t *testing.T, retain int) *cluster {
-	t.Parallel()
+func quickEpochs() chain.Constants {
 	constants := testConstants()
 	constants.EpochBlocks, constants.TraceBits = 1, 12
 	constants.Window, constants.TicksPerMove, constants.CensorshipBudget, constants.AbsenceBudget = 15, 1, 0, 0
-	g := testGenesis(t, constants)
+	return constants
+}
+
+func startQuickEpochs(t *testing.T, retain int) *cluster {
+	t.Parallel()
+	g := testGenesis(t, quickEpochs())
 	c := newCluster(t, g, certify(t, g, 5))
 	for _, m := range c.members {
 		m.cfg.RetainEntries = retain

@@ -63,6 +63,9 @@ func (r *Replica) Submit(ctx context.Context, request *api.SubmitRequest) (*api.
 // undecided tells a caller why its submission has no answer, and that another replica may
 // give one. It blames the replica's health only if something is wrong with that.
 func undecided(cause, unready error) error {
+	if pruned, ok := errors.AsType[archive.Pruned](cause); ok {
+		return connect.NewError(connect.CodeOutOfRange, fmt.Errorf("the move can no longer be saved, but it may have been: %w", pruned))
+	}
 	if unready != nil && !errors.Is(cause, archive.ErrIncomplete) {
 		cause = unready
 	}
@@ -119,8 +122,7 @@ func (r *Replica) recall(s submission) (decision, bool, error) {
 	if s.entries[0].Move.Kind().Game() {
 		return decision{}, false, nil
 	}
-	expiry := s.entries[0].Expiry
-	height, err := r.state.archive.HeightOf(s.ids[0], expiry-min(expiry, r.constants.MoveLifetime))
+	height, err := r.state.archive.HeightOf(s.ids[0], r.earliest(s.entries[0].Expiry))
 	return decision{height, []chain.Receipt{{Reason: chain.Duplicate, Height: height}}}, height > 0, err
 }
 

@@ -30,7 +30,7 @@ func (r *Replica) Withdrawal(ctx context.Context, request *api.WithdrawalRequest
 		return nil, err
 	}
 	answer := &api.WithdrawalResponse{Height: now.head.Height}
-	w, ok, err := r.state.archive.Withdrawal(id)
+	w, ok, err := r.state.archive.Withdrawal(id, r.earliest(request.Expiry))
 	if ok && w.Height <= now.head.Height {
 		answer.Withdrawal, err = r.describeWithdrawal(now, w)
 	}
@@ -63,7 +63,7 @@ func (r *Replica) Withdrawals(ctx context.Context, request *api.WithdrawalsReque
 	if err != nil {
 		return nil, err
 	}
-	answer.More = len(list) > limit
+	answer.More, answer.Floor = len(list) > limit, r.state.archive.Floor()
 	for _, w := range list[:min(len(list), limit)] {
 		described, err := r.describeWithdrawal(now, w)
 		if err != nil {
@@ -83,7 +83,7 @@ func (r *Replica) startOfList(now payoutForecast, before string) (archive.Serial
 	if err != nil {
 		return archive.Serial{}, err
 	}
-	w, ok, err := r.state.archive.Withdrawal(id)
+	w, ok, err := r.state.archive.Withdrawal(id, 1)
 	if err == nil && (!ok || w.Height > now.head.Height) {
 		err = connect.NewError(connect.CodeInvalidArgument, errors.New("before must be the id of a saved withdrawal"))
 	}

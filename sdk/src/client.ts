@@ -236,7 +236,7 @@ export class Client {
       if (!selling.hopeful) break;
     }
     // Even if nobody would buy it now, an earlier call may have sold it.
-    const { withdrawal } = await this.ledger.withdrawal({ id }, options);
+    const { withdrawal } = await this.ledger.withdrawal({ id, expiry: order.expiry }, options);
     if (!withdrawal) throw saved ? new Error(`move ${id} is said to be saved, but no block holds it`) : selling.unsold();
     return { id, height: withdrawal.saved!.height, arrived: withdrawal.sale?.arrived };
   }

@@ -13,6 +13,17 @@ export interface CallOptions {
   signal?: AbortSignal;
 }
 
+/**
+ * The answer may lie in blocks that no replica within reach still keeps. That does not mean "no": a move may have
+ * been saved, so do not prepare another in its place. To look up a recent order, give its expiry with its id.
+ */
+export class Pruned extends Error {
+  override readonly name = 'Pruned';
+  constructor(said: ConnectError) {
+    super(`that may be older than the history that these replicas keep, so they cannot say (${said.rawMessage})`, { cause: said });
+  }
+}
+
 const LEAST_PATIENCE_MS = 1000;
 const MOST_PATIENCE_MS = 10_000; // unless blocks take longer
 
@@ -94,6 +105,7 @@ export class Failover {
         return await this.#attempt(visit, call, signal);
       } catch (error) {
         if (ConnectError.from(error).code === Code.InvalidArgument) throw error;
+        if (ConnectError.from(error).code === Code.OutOfRange) return this.#askOthers(visit, call, ConnectError.from(error), signal);
         if (signal?.aborted) break;
         last = error;
         this.#leave(visit, error);
@@ -103,6 +115,19 @@ export class Failover {
     }
     if (last === undefined) throw signal.reason;
     throw new Error(`no replica answered in time; the last failure was ${ConnectError.from(last).message}`, { cause: signal.reason });
+  }
+
+  // Each replica has its own retention. The one in use stays so, since nothing is wrong with it.
+  async #askOthers<T>(visit: Visit, call: Call<T>, said: ConnectError, signal?: AbortSignal): Promise<T> {
+    for (const replica of this.#replicas.filter((_, index) => index !== visit.index)) {
+      const brief = AbortSignal.timeout(this.#patience());
+      try {
+        return await call(replica, { signal: signal ? AbortSignal.any([signal, brief]) : brief });
+      } catch {
+        signal?.throwIfAborted();
+      }
+    }
+    throw new Pruned(said);
   }
 
   async #attempt<T>(visit: Visit, call: Call<T>, signal?: AbortSignal): Promise<T> {

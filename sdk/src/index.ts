@@ -4,7 +4,7 @@ export { formatAddress, parseAddress } from './address.js';
 export { chooseTip, DEFAULT_MAX_TIP, limitAccountFee, type Market } from './bid.js';
 export { Client, Refusal, type ClientOptions, type Saved, type SellOptions, type SendOptions, type Sold } from './client.js';
 export { formatDollars, parseDollars } from './dollars.js';
-export { type CallOptions } from './failover.js';
+export { Pruned, type CallOptions } from './failover.js';
 export { Unsold, type Terms } from './fast.js';
 export { Key } from './key.js';
 export { Order, type Move, type OrderFields, type Signed } from './move.js';

@@ -100,7 +100,7 @@ export class Outbox {
   }
 
   async #ask(entry: Entry) {
-    const { move, height } = await this.client.ledger.move({ id: entry.order.id });
+    const { move, height } = await this.client.ledger.move({ id: entry.order.id, expiry: entry.order.expiry });
     if (!move) {
       if (height >= entry.order.expiry) await this.store.change(entry, { state: 'expired' });
       return;

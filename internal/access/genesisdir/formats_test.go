@@ -27,16 +27,16 @@ func TestANewerFormatIsToldFromAFlippedBit(t *testing.T) {
 		_, err := genesisdir.Read(dir)
 		return err
 	}
-	if err := read(`"format": 1`, `"format": 3`); err == nil || errors.Is(err, wire.ErrVersion) {
+	if err := read(`"format": 2`, `"format": 3`); err == nil || errors.Is(err, wire.ErrVersion) {
 		t.Errorf("a flipped bit in the format gives %v", err)
 	}
-	if err := read(`"format": 1`, `"format": 3`, "a chain", "another chain"); !errors.Is(err, wire.ErrVersion) {
+	if err := read(`"format": 2`, `"format": 3`, "a chain", "another chain"); !errors.Is(err, wire.ErrVersion) {
 		t.Errorf("a newer format with the same fields gives %v", err)
 	}
-	if err := read(`"format": 1`, `"fee_market": true, "format": 2`); !errors.Is(err, wire.ErrVersion) {
+	if err := read(`"format": 2`, `"fee_market": true, "format": 3`); !errors.Is(err, wire.ErrVersion) {
 		t.Errorf("a newer format with a new field gives %v", err)
 	}
-	if err := read(`"format": 1,`, ""); err != nil {
+	if err := read(`"format": 2,`, ""); err != nil {
 		t.Errorf("a genesis that names no format gives %v", err)
 	}
 }

@@ -34,7 +34,7 @@ var files = []string{manifestFile, guestFile, accountsFile}
 
 // format is the version of all three files. A later one must give the chain another
 // id, so that readManifest can tell it from damage.
-const format = 1
+const format = 2
 
 // manifest names the chain that the genesis founds. Otherwise a flipped bit
 // could make it the genesis of another chain, and no less valid.
@@ -150,7 +150,7 @@ func inDir(dir string, read func(fs.FS) (*genesis.Genesis, error)) (*genesis.Gen
 	return g, nil
 }
 
-// parseManifest takes a manifest that names no format for one of format 1.
+// parseManifest takes a manifest that names no format for one of the present format.
 func parseManifest(text []byte) (manifest, error) {
 	m := manifest{Format: format, Genesis: new(genesis.Genesis)}
 	decoder := json.NewDecoder(bytes.NewReader(text))

@@ -140,11 +140,14 @@ func (s *supervisor) awaitMending() (*api.StatusResponse, error) {
 
 // auditArchives reads the disks of the replicas, which have stopped.
 func (s *supervisor) auditArchives(head *api.StatusResponse) (failures []error) {
+	// The audit covers what the retention promises, whatever the replicas say that they keep.
+	newest := s.height()
+	from := min(head.Height, newest-min(newest, s.Ledger.Retention.Blocks(s.Chain.BlockTime))+1)
 	for _, r := range s.replicas {
 		if s.injector.outage.destroyed(r.Name) {
 			continue
 		}
-		if err := auditArchive(filepath.Join(r.Data(), "archive"), s.genesis.ID(), head); err != nil {
+		if err := auditArchive(filepath.Join(r.Data(), "archive"), s.genesis.ID(), from, head); err != nil {
 			failures = append(failures, fmt.Errorf("the archive of %s is not whole: %w", r.Name, err))
 		} else {
 			s.wholeArchives++
@@ -153,9 +156,9 @@ func (s *supervisor) auditArchives(head *api.StatusResponse) (failures []error) 
 	return failures
 }
 
-// auditArchive checks that an archive's blocks lead by their hashes from the
-// genesis to a known head, that its index finds every user's move in them, and that no file is damaged.
-func auditArchive(dir string, id chain.ID, head *api.StatusResponse) error {
+// auditArchive checks that an archive's blocks lead by their hashes from a
+// floor to a known head, that its index finds every user's move in them, and that no file is damaged.
+func auditArchive(dir string, id chain.ID, floor uint64, head *api.StatusResponse) error {
 	var said strings.Builder
 	a, err := archive.Open(vfs.Default, dir, id, slog.New(slog.NewTextHandler(&said, &slog.HandlerOptions{Level: slog.LevelWarn})))
 	if err != nil {
@@ -166,8 +169,12 @@ func auditArchive(dir string, id chain.ID, head *api.StatusResponse) error {
 		return err
 	}
 	a.Reach(head.Height)
-	parent := chain.Hash(id)
-	for height := uint64(1); height <= head.Height; height++ {
+	a.Prune(floor)
+	var parent chain.Hash // The head's hash vouches for the parent of a floor.
+	if floor == 1 {
+		parent = chain.Hash(id)
+	}
+	for height := floor; height <= head.Height; height++ {
 		if parent, err = auditBlock(a, id, height, parent); err != nil {
 			return fmt.Errorf("block %d: %w", height, err)
 		}
@@ -191,7 +198,7 @@ func auditBlock(a *archive.Archive, id chain.ID, height uint64, parent chain.Has
 	if err != nil {
 		return chain.Hash{}, err
 	}
-	if b.Parent != parent || b.Verify() != nil {
+	if parent != (chain.Hash{}) && b.Parent != parent || b.Verify() != nil {
 		return chain.Hash{}, errors.New("it fails its hashes")
 	}
 	for _, e := range b.Entries {

@@ -64,10 +64,10 @@ func TestTheAuditFailsAnArchiveThatIsNotWhole(t *testing.T) {
 	mark := archive.Mark{Height: 1}
 	err = errors.Join(a.Append(b, archive.Record{Mark: mark, Encoded: b.Encode()}), a.SaveSnapshot(archive.Snapshot{Mark: mark}), a.Close())
 	head := &api.StatusResponse{Height: 1, Head: b.Hash().String()}
-	if err := errors.Join(err, auditArchive(whole, id, head)); err != nil {
+	if err := errors.Join(err, auditArchive(whole, id, 1, head)); err != nil {
 		t.Fatal(err)
 	}
-	if auditArchive(whole, id, &api.StatusResponse{Height: 1, Head: chain.Hash{}.String()}) == nil {
+	if auditArchive(whole, id, 1, &api.StatusResponse{Height: 1, Head: chain.Hash{}.String()}) == nil {
 		t.Error("an archive with another head passed")
 	}
 	for pattern, at := range map[string]int64{"blocks/*": 70, "index/*.sst": 10, "snapshot-a": 10, "label": 10} {
@@ -77,7 +77,7 @@ func TestTheAuditFailsAnArchiveThatIsNotWhole(t *testing.T) {
 		if err := errors.Join(err, flipBit(paths[0], at, 0)); err != nil {
 			t.Fatal(err)
 		}
-		if auditArchive(dir, id, head) == nil {
+		if auditArchive(dir, id, 1, head) == nil {
 			t.Errorf("an archive with a bit flipped in %s passed", pattern)
 		}
 	}

@@ -2,6 +2,7 @@ package drill
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
 	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // cue is one trigger of one epoch.
@@ -47,7 +49,16 @@ func newDirector(ctx context.Context, s *stage) *director {
 // watch follows one replica directly. All are watched, so that no fault
 // delays the news of a block.
 func (d *director) watch(i int) error {
-	for b, err := range d.direct.Pin(i).Follow(d.ctx, 1, client.GameOnly()) {
+	for {
+		// A replica that was away for long may come back without the blocks that it missed.
+		if err := d.watchFrom(i, d.height()+1); !errors.Is(err, client.ErrPruned) || !wait.For(d.ctx, pollTime) {
+			return err
+		}
+	}
+}
+
+func (d *director) watchFrom(i int, height uint64) error {
+	for b, err := range d.direct.Pin(i).Follow(d.ctx, height, client.GameOnly()) {
 		if err == nil {
 			err = d.block(d.withEntries(i, b))
 		}

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 )
 
@@ -15,6 +16,18 @@ func diskUsed(dir string) (size uint64) {
 		size += uint64(stamp.size)
 	}
 	return size
+}
+
+// growth is the size of the fullest replica's data directory, at even steps through a run.
+type growth []uint64
+
+// ratio is the most that was used by the end, over the most that was used by half-way. Compactions and
+// whole files of blocks make the size a sawtooth, and a disk has to hold its peaks.
+func (g growth) ratio() float64 {
+	if len(g) < 2 {
+		return 1
+	}
+	return float64(slices.Max(g)) / float64(max(slices.Max(g[:len(g)/2]), 1))
 }
 
 // stamp tells one version of a file from another.

@@ -33,6 +33,10 @@ type Report struct {
 	ReplicaRSSMiB  uint64 `json:"replica_rss_mib"`  // of the replica that used most
 	BystanderMaxMS int64  `json:"bystander_max_ms"` // in the worst flood
 	Elections      uint64 `json:"elections"`        // terms of Raft that began after the first leader's
+	// ReplicaDiskMiB is the most that any replica had on its disk, and DiskGrowth that over the most by half-way.
+	ReplicaDiskMiB uint64  `json:"replica_disk_mib"`
+	DiskGrowth     float64 `json:"disk_growth"`
+	PrunedBlocks   uint64  `json:"pruned_blocks"` // by the replica that had pruned fewest
 	// These two are what the users were told; see load.Progress.
 	SavedShare float64 `json:"saved_share"`
 	SavedPerS  float64 `json:"saved_per_s"`
@@ -122,6 +126,10 @@ func (s *supervisor) report() *Report {
 	if slices.Sort(s.lags); len(s.lags) > 0 {
 		r.Machine.LagP99MS = s.lags[len(s.lags)*99/100].Milliseconds()
 	}
+	if len(s.disks) > 0 {
+		r.ReplicaDiskMiB, r.PrunedBlocks = mebibytes(slices.Max(s.disks)), max(slices.Min(s.floors), 1)-1
+	}
+	r.DiskGrowth = s.disks.ratio()
 	users := s.load.Progress()
 	r.Elections, r.SavedShare, r.SavedPerS = s.lastTerm-s.firstTerm, users.SavedShare, users.SavedPerS
 	r.FreeWaitBlocks, r.PennilessCashBlocks, r.Sybils = s.freeWait, s.pennilessCash, []attack.SybilTraffic{}

@@ -159,7 +159,7 @@ func (s *stage) layOut(g gate) error {
 	layout.Providers, addrs = addrs[:s.Providers.Count], addrs[s.Providers.Count:]
 	layout.Watchers, addrs = addrs[:watchers], addrs[watchers:]
 	layout.Replicas, layout.Peers, layout.SeatPorts, layout.Validators = addrs[:n], addrs[n:2*n], addrs[2*n:3*n], addrs[3*n:]
-	layout.Keys = s.keys
+	layout.Keys, layout.Retention = s.keys, s.Ledger.Retention
 	// The proxies stand for all the users' hosts at once. Floods come from other addresses.
 	layout.Exempt, layout.PublicCores = []string{"127.0.0.1"}, s.Ledger.PublicCores
 	s.taps, err = newTaps(g)

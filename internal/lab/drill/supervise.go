@@ -33,6 +33,9 @@ type supervisor struct {
 	wholeArchives     int
 	sampled, saved    int
 	savedAt, diskPeak uint64
+	surveys           int
+	disks             growth
+	floors            []uint64 // of each replica, when it last answered
 	lags              []time.Duration
 }
 
@@ -57,6 +60,7 @@ func (s *supervisor) supervise() error {
 			return err
 		}
 		s.noteLeader(survey)
+		s.measureReplicas(survey)
 		if over, err := s.over(survey); over || err != nil {
 			return err
 		}
@@ -71,6 +75,26 @@ func (s *supervisor) measureHonest() {
 		next := v[s.sampled%len(v)]
 		next.Usage()
 		s.diskPeak = max(s.diskPeak, diskUsed(next.Data()))
+	}
+}
+
+// measureReplicas samples the replicas' disks once a second.
+func (s *supervisor) measureReplicas(survey []*api.ReplicaResponse) {
+	if s.floors == nil {
+		s.floors = make([]uint64, len(survey))
+	}
+	for i, r := range survey {
+		if r != nil {
+			s.floors[i] = r.Disk.GetFloor()
+		}
+	}
+	s.surveys++
+	if s.surveys%int(time.Second/pollTime) == 0 {
+		var largest uint64
+		for _, r := range s.replicas {
+			largest = max(largest, diskUsed(r.Data()))
+		}
+		s.disks = append(s.disks, largest)
 	}
 }
 

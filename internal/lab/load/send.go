@@ -331,6 +331,8 @@ func (r *run) deliver(ctx context.Context, d dispatch) chain.Receipt {
 		var receipt chain.Receipt
 		if len(receipts) == 1 {
 			receipt = receipts[0]
+		} else if d.role == replay && errors.Is(err, client.ErrPruned) {
+			return receipt // The original is older than the retention, and no answer will come.
 		} else if !errors.As(err, &receipt.Reason) {
 			continue
 		}

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // Observer follows each replica of a cluster from block 1, and records what
@@ -47,6 +49,9 @@ func Observe(dir string, addrs []string) (*Observer, error) {
 func (o *Observer) follow(ctx context.Context, replica *client.Client, addr string) {
 	for next := uint64(1); ctx.Err() == nil; {
 		for b, err := range replica.Follow(ctx, next) {
+			if errors.Is(err, client.ErrPruned) {
+				next = o.skip(ctx, replica, next)
+			}
 			if err != nil {
 				break
 			}
@@ -55,6 +60,14 @@ func (o *Observer) follow(ctx context.Context, replica *client.Client, addr stri
 			next = b.Height + 1
 		}
 	}
+}
+
+// skip is where to go on with a replica that was away for long, and has come back without the next block.
+// The others supply those between. If none does, the record has a gap, which fails the check.
+func (o *Observer) skip(ctx context.Context, replica *client.Client, next uint64) uint64 {
+	wait.For(ctx, 100*time.Millisecond)
+	status, _ := replica.Replica(ctx) // If it does not answer, it is asked again.
+	return max(next, status.GetDisk().GetFloor())
 }
 
 // keep records a block unless it has the same already. A block that does not

@@ -41,6 +41,8 @@ type Limits struct {
 	HonestCPUS       *float64 `toml:"honest_cpu_s"`
 	HonestRSSMiB     *float64 `toml:"honest_rss_mib"`
 	HonestDiskMiB    *float64 `toml:"honest_disk_mib"`
+	DiskGrowth       *float64 `toml:"disk_growth"`
+	PrunedBlocks     *float64 `toml:"pruned_blocks"`
 	ReplicaRSSMiB    *float64 `toml:"replica_rss_mib"`
 	RecoveryMoves    *float64 `toml:"recovery_moves"`
 	RecoveryBlocks   *float64 `toml:"recovery_blocks"`

@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
 	"github.com/kestrel-bridge/kestrel/internal/lab/flood"
 	"github.com/kestrel-bridge/kestrel/internal/lab/load"
+	"github.com/kestrel-bridge/kestrel/internal/replica"
 )
 
 // Replicas is the size of the ledger in every scenario.
@@ -53,6 +54,8 @@ type Ledger struct {
 	LeaderCores int `toml:"leader_cores"`
 	// PublicCores is each replica's setting of that name, which is its number of turns.
 	PublicCores int `toml:"public_cores"`
+	// Retention is each replica's setting of that name.
+	Retention replica.Retention `toml:"retention"`
 }
 
 // Validators is the [validators] table.

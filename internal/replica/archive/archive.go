@@ -10,11 +10,12 @@
 //
 // A block that is damaged is treated just like one that never arrived: it is
 // fetched from whichever peer has it (mend.go). A scrubber reads everything
-// from time to time, to find damage before a client does (scrub.go).
+// from time to time, to find damage before a client does (scrub.go). Old blocks
+// are deleted, and what depends on them is answered with [Pruned] (prune.go).
 //
 // Writes are not synced as they happen: until Sync returns, the consensus log
 // is what keeps a block safe. An archive is safe for concurrent use, with one
-// caller of Append, Replay and Reach, one of Keep, and one of Scrub.
+// caller of Append, Replay and Reach, one of Prune, one of Keep, and one of Scrub.
 package archive
 
 import (
@@ -61,10 +62,12 @@ type incomplete struct{}
 func (incomplete) Error() string { return "this replica is restoring a part of its archive" }
 
 // As makes the error "unavailable" to a client, through whichever handler returns it.
-func (e incomplete) As(target any) bool {
+func (e incomplete) As(target any) bool { return asCode(target, connect.CodeUnavailable, e) }
+
+func asCode(target any, code connect.Code, e error) bool {
 	coded, ok := target.(**connect.Error)
 	if ok {
-		*coded = connect.NewError(connect.CodeUnavailable, errors.New(e.Error()))
+		*coded = connect.NewError(code, errors.New(e.Error()))
 	}
 	return ok
 }
@@ -104,6 +107,8 @@ type Archive struct {
 	scrubber  scrubber
 
 	height   atomic.Uint64
+	kept     atomic.Uint64 // the first block that Prune has not let go of
+	swept    uint64        // Keep has deleted the files before this block
 	damage   atomic.Uint64 // how much has been found
 	fetched  atomic.Uint64 // blocks
 	lastPeer atomic.Int64  // the last to have supplied all that was asked
@@ -111,6 +116,7 @@ type Archive struct {
 
 	mu      sync.Mutex
 	doubted heights // blocks that the index covers, but that the disk may not hold
+	forgone heights // blocks that this archive would keep, but that no replica has any more
 }
 
 // Open opens the archive in dir, or creates it. Damage is no reason to fail.
@@ -119,6 +125,7 @@ func Open(disk vfs.FS, dir string, id chain.ID, log *slog.Logger) (*Archive, err
 	disk = storage.Forgiving{FS: disk}
 	a := &Archive{chain: id, fs: disk, dir: dir, log: log, wake: make(chan struct{}, 1)}
 	a.blocks = segments{fs: disk, dir: disk.PathJoin(dir, "blocks"), chain: id, dirty: map[string]bool{}}
+	a.kept.Store(1)
 	err := storage.MakeDir(disk, dir)
 	if err != nil {
 		return nil, err
@@ -230,6 +237,9 @@ func (a *Archive) Read(height uint64) (Record, error) {
 	if err == nil {
 		return r, nil
 	}
+	if a.unkept().covers(only(height)) {
+		return Record{}, Pruned{a.Floor()}
+	}
 	if due && storage.IsDamage(err) && a.markUnreadable(height) {
 		a.Found(fmt.Sprint("block ", height), err)
 	}
@@ -247,7 +257,7 @@ func (a *Archive) Sync() error { return a.blocks.sync() }
 
 // Health is how an archive stands. The counts start at 0 when it is opened.
 type Health struct {
-	// Lacking is how many blocks are known to be missing, damaged or not yet indexed.
+	// Lacking is how many blocks are known to be missing, damaged or not yet indexed, and have not been let go of.
 	Lacking uint64
 	// Damage counts what was found damaged, and Fetched the blocks that came from peers.
 	Damage, Fetched uint64

@@ -23,6 +23,7 @@ import (
 // else records where blocks are.
 const (
 	segmentBlocks = 1024
+	segmentSuffix = ".blocks"
 	slotSize      = 8 + 8 + 8 + 4 + sha256.Size
 	// MaxBlock is more than the size of any encoded block.
 	MaxBlock = 64 << 20
@@ -49,7 +50,7 @@ type segments struct {
 
 func (s *segments) locate(height uint64) (path string, slot int64) {
 	within := height % segmentBlocks
-	return s.fs.PathJoin(s.dir, fmt.Sprintf("%012d.blocks", height-within)), int64(within * slotSize)
+	return s.fs.PathJoin(s.dir, fmt.Sprintf("%012d%s", height-within, segmentSuffix)), int64(within * slotSize)
 }
 
 // withoutFile is the heights up to last whose segments are not in the directory.
@@ -109,6 +110,15 @@ func (s *segments) read(height uint64) (Record, error) {
 		return Record{}, fmt.Errorf("%s: %w", path, err)
 	}
 	return r, nil
+}
+
+// decode is read for a caller that wants the block itself.
+func (s *segments) decode(height uint64) (*chain.Block, error) {
+	r, err := s.read(height)
+	if err != nil {
+		return nil, err
+	}
+	return chain.DecodeBlock(r.Encoded)
 }
 
 // write adds a block at the end of its segment, and points its slot there.

@@ -1,5 +1,10 @@
 package archive
 
+import "math"
+
+// highest is above every height, and leaves room to add one.
+const highest = math.MaxUint64 - 1
+
 // Range is the heights from First to Last. It is empty if Last is the lower.
 type Range struct{ First, Last uint64 }
 

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -89,6 +90,7 @@ func moveKey(id chain.MoveID) []byte { return append([]byte{keyMove}, id[:]...) 
 
 // index makes all of a block's keys. Blocks are indexed in any order, so the
 // keys must follow from the block alone, and no two blocks may share one.
+// Pruning deletes a block's keys by making them again.
 // Queries read them with find and scan, which refuse to guess.
 func index(chainID chain.ID, b *chain.Block, put func(key, value []byte)) {
 	out := &b.Outcome
@@ -165,9 +167,9 @@ func (a *Archive) HeightOf(id chain.MoveID, since uint64) (uint64, error) {
 	return wire.NewReader(value).U64(), err
 }
 
-// Move finds a move by its id.
-func (a *Archive) Move(id chain.MoveID) (Move, bool, error) {
-	value, err := a.find(moveKey(id), 1)
+// Move finds a move by its id. The caller knows that no block before since holds it.
+func (a *Archive) Move(id chain.MoveID, since uint64) (Move, bool, error) {
+	value, err := a.find(moveKey(id), since)
 	if err != nil || value == nil {
 		return Move{}, false, err
 	}
@@ -179,28 +181,37 @@ func (a *Archive) Move(id chain.MoveID) (Move, bool, error) {
 	return m, true, nil
 }
 
-// Withdrawal finds a withdrawal by its id.
-func (a *Archive) Withdrawal(id chain.MoveID) (Withdrawal, bool, error) {
-	m, _, err := a.Move(id)
+// Withdrawal is Move for a withdrawal.
+func (a *Archive) Withdrawal(id chain.MoveID, since uint64) (Withdrawal, bool, error) {
+	m, _, err := a.Move(id, since)
 	w, ok := m.Withdrawal()
 	return w, ok, err
 }
 
 // Withdrawals lists at most limit of those that an account sent before the
-// given one, newest first.
+// given one, newest first. The list ends at the floor.
 func (a *Archive) Withdrawals(sender chain.Account, before Serial, limit int) ([]Withdrawal, error) {
 	var ids []chain.MoveID
 	lower, upper := key(keyAccount, uint64(sender)), key(keyAccount, uint64(sender), before.Epoch, uint64(before.Number))
-	err := a.scan(1, lower, upper, func(it *pebble.Iterator) {
+	err := a.scanKept(1, lower, upper, func(it *pebble.Iterator) {
 		for it.Last(); it.Valid() && len(ids) < limit; it.Prev() {
 			ids = append(ids, wire.NewReader(it.Value()).B32())
 		}
 	})
-	list := make([]Withdrawal, len(ids))
-	for i := 0; i < len(ids) && err == nil; i++ {
-		list[i], _, err = a.Withdrawal(ids[i])
+	if err != nil {
+		return nil, err
 	}
-	return list, err
+	var list []Withdrawal
+	for _, id := range ids {
+		w, _, err := a.Withdrawal(id, 1)
+		if _, pruned := errors.AsType[Pruned](err); pruned || err == nil && w.Height < a.Floor() {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		list = append(list, w)
+	}
+	return list, nil
 }
 
 // Settlement finds how a withdrawal ended.

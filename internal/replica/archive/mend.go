@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -13,7 +12,8 @@ import (
 )
 
 // Peer calls take with each block of a range that another replica can read, the
-// newest first, and stops at take's first error.
+// newest first, and stops at take's first error. If it has given all that the replica
+// can read, and the range starts below that replica's floor, it returns Pruned.
 type Peer func(ctx context.Context, want Range, take func(Record) error) error
 
 const (
@@ -35,13 +35,16 @@ func (a *Archive) poke() {
 func (a *Archive) wanted() heights { return a.wantedIn(Range{1, a.Height()}) }
 
 // wantedIn is the blocks of a range that are to be mended: those that have
-// never been read into the present index, and those that are in doubt.
+// never been read into the present index, and those that are in doubt, unless they have been let go of.
 func (a *Archive) wantedIn(r Range) heights {
-	held := a.index.current.Load().coverage()
+	held, unkept := a.index.current.Load().coverage(), a.unkept()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, doubted := range a.doubted {
 		held = held.without(doubted)
+	}
+	for _, gone := range unkept {
+		held = held.with(gone)
 	}
 	return held.lacking(r)
 }
@@ -65,19 +68,20 @@ func (a *Archive) markUnreadable(height uint64) (news bool) {
 	return !wanted.covers(only(height-1)) && !wanted.covers(only(height+1))
 }
 
-// Keep mends whatever the archive lacks, the newest blocks first, until ctx
-// ends. It fails only if it cannot make a new index.
+// Keep mends whatever the archive lacks, the newest blocks first, and deletes what
+// it has let go of, until ctx ends. It fails only if it cannot make a new index.
 func (a *Archive) Keep(ctx context.Context, peers []Peer) error {
 	var complained time.Time
 	// No peer could supply some block from ceiling on, so those wait until the older ones have been tried.
-	const none = math.MaxUint64 - 1
-	for ceiling, busy := uint64(none), false; ctx.Err() == nil; {
+	for ceiling, busy := uint64(highest), false; ctx.Err() == nil; {
 		if a.index.current.Load().damaged.Load() {
 			if err := a.discardIndex(); err != nil {
 				return fmt.Errorf("replacing the damaged index: %w", err)
 			}
 		}
-		wanted := a.wanted().without(Range{ceiling, none})
+		began := time.Now()
+		unswept := a.sweep(ctx)
+		wanted := a.wanted().without(Range{ceiling, highest})
 		switch {
 		case len(wanted) > 0:
 			busy = true
@@ -91,12 +95,14 @@ func (a *Archive) Keep(ctx context.Context, peers []Peer) error {
 			} else if len(wanted) > 1 || next != wanted[0] {
 				wait.For(ctx, time.Since(start)/2) // new blocks share the disk and the index
 			}
-		case ceiling != none:
-			ceiling = none
+		case ceiling != highest:
+			ceiling = highest
+		case unswept:
+			wait.For(ctx, time.Since(began)) // New blocks come first here too.
 		case busy:
 			busy = false
 			a.flushIndex()
-			a.log.Info("the archive is whole", "height", a.Height())
+			a.log.Info("the archive is whole", "from", a.Floor(), "height", a.Height())
 		default:
 			select {
 			case <-a.wake:
@@ -109,6 +115,7 @@ func (a *Archive) Keep(ctx context.Context, peers []Peer) error {
 
 // Mend returns nil once no block of a range is known to be missing from the
 // disk or the index. It asks each peer in turn for those that it cannot read.
+// If every peer answers, it forgoes those that none has and that some have pruned.
 func (a *Archive) Mend(ctx context.Context, r Range, peers []Peer) error {
 	lacking := a.wantedIn(Range{max(r.First, 1), r.Last})
 	for _, wanted := range slices.Backward(lacking) {
@@ -119,13 +126,17 @@ func (a *Archive) Mend(ctx context.Context, r Range, peers []Peer) error {
 		}
 	}
 	failure, first := ctx.Err(), int(a.lastPeer.Load())
+	peersFloor := uint64(1)
 	for i := 0; i < len(peers) && len(lacking) > 0 && ctx.Err() == nil; i++ {
 		peer := (first + i) % len(peers)
-		var err error
-		if lacking, err = a.fetch(ctx, lacking, peers[peer]); len(lacking) == 0 {
+		rest, floor, err := a.fetch(ctx, lacking, peers[peer])
+		if len(rest) == 0 {
 			a.lastPeer.Store(int64(peer))
 		}
-		failure = errors.Join(failure, err)
+		lacking, peersFloor, failure = rest, max(peersFloor, floor), errors.Join(failure, err)
+	}
+	if len(lacking) > 0 && failure == nil && ctx.Err() == nil {
+		lacking = a.forgo(lacking, peersFloor)
 	}
 	if len(lacking) > 0 {
 		return errors.Join(fmt.Errorf("no peer supplied block %d", lacking[len(lacking)-1].Last), failure)
@@ -135,11 +146,7 @@ func (a *Archive) Mend(ctx context.Context, r Range, peers []Peer) error {
 
 // takeStored reports whether a wanted block is on the disk after all.
 func (a *Archive) takeStored(height uint64) bool {
-	r, err := a.blocks.read(height)
-	if err != nil {
-		return false
-	}
-	b, err := chain.DecodeBlock(r.Encoded)
+	b, err := a.blocks.decode(height)
 	if err == nil {
 		a.blocks.distrust(height)
 		a.mended(b)
@@ -147,8 +154,9 @@ func (a *Archive) takeStored(height uint64) bool {
 	return err == nil
 }
 
-// fetch takes what one peer has of the blocks that are lacking, and returns the rest.
-func (a *Archive) fetch(ctx context.Context, lacking heights, peer Peer) (rest heights, err error) {
+// fetch takes what one peer has of the blocks that are lacking, and returns
+// the rest. It also returns the peer's floor, if that is above any of them.
+func (a *Archive) fetch(ctx context.Context, lacking heights, peer Peer) (rest heights, floor uint64, err error) {
 	rest, unsynced := lacking, 0
 	for i := len(lacking) - 1; i >= 0 && err == nil; i-- {
 		err = peer(ctx, lacking[i], func(r Record) error {
@@ -165,8 +173,11 @@ func (a *Archive) fetch(ctx context.Context, lacking heights, peer Peer) (rest h
 			unsynced = 0
 			return a.Sync()
 		})
+		if pruned, ok := errors.AsType[Pruned](err); ok {
+			floor, err = pruned.Floor, nil
+		}
 	}
-	return rest, err
+	return rest, floor, err
 }
 
 // accept stores a peer's block, if it matches its hashes and the block that follows it here.

@@ -134,7 +134,7 @@ func (a *Archive) findMoveOf(p *Payment) (err error) {
 		id = wire.NewReader(value).B32()
 	}
 	var found bool
-	if p.Move, found, err = a.Move(id); err == nil && !found {
+	if p.Move, found, err = a.Move(id, 1); err == nil && !found {
 		err = fmt.Errorf("the index lacks the move behind a payment in block %d", p.Height)
 	}
 	return err

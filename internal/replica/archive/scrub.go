@@ -42,16 +42,16 @@ func (a *Archive) Scrub(ctx context.Context) (wantsSnapshot bool) {
 	}
 	a.doubtMissingFiles()
 	older, s := a.checkSnapshots(), &a.scrubber
-	newest := a.Height()
-	unread := a.scrubBlocks(ctx, Range{older + 1, newest})
+	kept, newest := a.kept.Load(), a.Height()
+	unread := a.scrubBlocks(ctx, Range{max(older+1, kept), newest})
 	if !s.started {
 		// A replica that restarts more often than a pass takes must still read every block in the end.
-		s.started, s.block = true, rand.Uint64N(unread+1)
+		s.started, s.block = true, unread-rand.Uint64N(unread-min(kept-1, unread)+1)
 	}
-	if s.block == 0 || s.block >= unread {
+	if s.block < kept || s.block >= unread {
 		s.block, s.whole = unread, true
 	}
-	if s.block = a.scrubBlocks(ctx, Range{1, s.block}); s.block == 0 && s.whole {
+	if s.block = a.scrubBlocks(ctx, Range{kept, s.block}); s.block < kept && s.whole {
 		s.passes.Add(1)
 	}
 	a.scrubManifest(ctx)
@@ -63,14 +63,15 @@ func (a *Archive) Scrub(ctx context.Context) (wantsSnapshot bool) {
 // take hours to find. Until then the replica would say that its disk is whole.
 func (a *Archive) doubtMissingFiles() {
 	height := a.Height() // before the list, since a block is written before it counts
-	wanted, news := a.wanted(), false
-	for _, missing := range a.blocks.withoutFile(height) {
-		if !wanted.covers(missing) {
-			a.doubt(missing)
-			news = true
-		}
+	known := a.wanted()
+	missing := a.blocks.withoutFile(height)
+	for _, r := range slices.Concat(known, a.unkept()) { // after the list, since a block is let go of before it is deleted
+		missing = missing.without(r)
 	}
-	if news {
+	for _, r := range missing {
+		a.doubt(r)
+	}
+	if len(missing) > 0 {
 		a.Found("the files of blocks", fs.ErrNotExist)
 		a.poke()
 	}
@@ -96,7 +97,8 @@ func (a *Archive) scrubManifest(ctx context.Context) {
 	damage := storage.Confirm(a.fs, a.indexDir(), func() error {
 		again := newDatabase()
 		err := again.open(a.indexDir(), storage.ReadOnly(a.indexOptions(func(error) {})))
-		if err == nil && slices.ContainsFunc(covered, func(r Range) bool { return !again.coverage().covers(r) }) {
+		kept := covered.without(Range{1, a.kept.Load() - 1}) // The others may have been pruned meanwhile.
+		if err == nil && slices.ContainsFunc(kept, func(r Range) bool { return !again.coverage().covers(r) }) {
 			err = errors.New("its manifest has lost tables")
 		}
 		return errors.Join(err, again.close())

@@ -83,6 +83,14 @@ func (a *Archive) Restore(load func(Snapshot) error) (Mark, error) {
 	return Mark{}, nil
 }
 
+// oldestSnapshot is the height of the oldest good snapshot, or 0 if there is none.
+func (a *Archive) oldestSnapshot() uint64 {
+	a.snapshots.mu.Lock()
+	defer a.snapshots.mu.Unlock()
+	heights := a.snapshots.heights[:]
+	return cmp.Or(slices.Min(heights), slices.Max(heights))
+}
+
 // checkSnapshots returns the height of the older snapshot, which is 0 unless both are good.
 func (a *Archive) checkSnapshots() uint64 {
 	a.snapshots.mu.Lock()

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,8 +31,8 @@ type indexStore struct {
 	// replacing is shared by all who use the current database.
 	replacing sync.RWMutex
 	current   atomic.Pointer[database]
-	// adding keeps the set on disk in the order of the batches.
-	adding sync.Mutex
+	// committing keeps the set on disk in the order of the batches.
+	committing sync.Mutex
 }
 
 // database is one life of the index, from its opening until it is found damaged.
@@ -41,7 +42,7 @@ type database struct {
 	damaged atomic.Bool
 }
 
-// coverage is the blocks whose keys the database holds. It only grows, until damage is found.
+// coverage is the blocks whose keys the database holds. Above the floor it only grows, until damage is found.
 func (d *database) coverage() heights {
 	if d.damaged.Load() {
 		return nil
@@ -167,20 +168,26 @@ func (a *Archive) addToIndex(b *chain.Block) {
 		defer batch.Close()
 		put := func(key, value []byte) { _ = batch.Set(key, value, nil) } // only an indexed batch can fail
 		index(a.chain, b, put)
-
-		a.index.adding.Lock()
-		defer a.index.adding.Unlock()
-		covered := d.covered.Load().with(only(b.Height))
-		var w wire.Writer
-		w.U32(indexVersion)
-		wire.WriteList(&w, covered, func(r Range, w *wire.Writer) { w.U64(r.First); w.U64(r.Last) })
-		put(key(keyCovered), w)
-		err := batch.Commit(pebble.NoSync)
-		if err == nil {
-			d.covered.Store(&covered)
-		}
-		return err
+		return a.commit(d, batch, func(covered heights) heights { return covered.with(only(b.Height)) })
 	})
+}
+
+// commit writes a batch together with the change that it makes to the covered blocks.
+func (a *Archive) commit(d *database, batch *pebble.Batch, change func(heights) heights) error {
+	a.index.committing.Lock()
+	defer a.index.committing.Unlock()
+	covered := change(*d.covered.Load())
+	var w wire.Writer
+	w.U32(indexVersion)
+	wire.WriteList(&w, covered, func(r Range, w *wire.Writer) { w.U64(r.First); w.U64(r.Last) })
+	if err := batch.Set(key(keyCovered), w, nil); err != nil {
+		return err
+	}
+	if err := batch.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	d.covered.Store(&covered)
+	return nil
 }
 
 // flushIndex starts to write the index to the disk, so that a restart need not
@@ -229,15 +236,26 @@ func (a *Archive) find(key []byte, since uint64) (value []byte, err error) {
 		value, err = d.get(key)
 		return err
 	})
-	if value == nil && !certain {
+	switch {
+	case value != nil:
+		return value, err
+	case !certain:
 		return nil, ErrIncomplete
 	}
-	return value, err
+	return nil, cmp.Or(err, a.vouchSince(since))
 }
 
 // scan gives visit the keys from lower up to upper, which only blocks from
 // since on can have written. It must not query the archive.
 func (a *Archive) scan(since uint64, lower, upper []byte, visit func(*pebble.Iterator)) error {
+	if err := a.scanKept(since, lower, upper, visit); err != nil {
+		return err
+	}
+	return a.vouchSince(since)
+}
+
+// scanKept is scan for a caller that disregards whatever lies below the floor when it returns.
+func (a *Archive) scanKept(since uint64, lower, upper []byte, visit func(*pebble.Iterator)) error {
 	var certain bool
 	err := a.withIndex(func(d *database) error {
 		if certain = a.coversSince(d, since); !certain {
@@ -256,8 +274,10 @@ func (a *Archive) scan(since uint64, lower, upper []byte, visit func(*pebble.Ite
 	return err
 }
 
-// coversSince must be asked before the keys are read, or a block could be indexed in between.
+// coversSince reports whether the index lacks no block from since on, apart from those below
+// the floor. It must be asked before the keys are read, or a block could be indexed in between.
 func (a *Archive) coversSince(d *database, since uint64) bool {
-	needed := Range{max(since, 1), a.Height()}
-	return d.coverage().covers(needed)
+	height := a.Height() // first, since a block is indexed before it counts
+	covered := d.coverage()
+	return covered.covers(Range{max(since, a.Floor()), height})
 }

@@ -56,6 +56,8 @@ type Layout struct {
 	Exempt []string
 	// PublicCores is every daemon's setting of that name.
 	PublicCores int
+	// Retention is every replica's setting of that name.
+	Retention replica.Retention
 	// Faucet, if set, is a key that the wallet page gives to everyone, for play money.
 	Faucet ed25519.PrivateKey
 
@@ -193,7 +195,7 @@ func (w *writer) wallet() explorer.WalletConfig {
 func (w *writer) writeReplica(i int, credentials consensus.Credentials) {
 	n := w.cluster.Replicas[i]
 	config := replica.Config{
-		Genesis: GenesisDir, Credentials: credentialsDir, DataDir: dataDir,
+		Genesis: GenesisDir, Credentials: credentialsDir, DataDir: dataDir, Retention: w.Retention,
 		Listen: listenAddr(n.API), PeerListen: listenAddr(n.Peer), SeatListen: listenAddr(n.SeatPort),
 	}
 	config.Public, config.WalletConfig = w.public(), w.wallet()

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
 
@@ -173,6 +174,8 @@ func answer(work func(*http.Request) (document, error)) http.HandlerFunc {
 			http.Error(w, err.Error(), http.StatusBadRequest)
 		case errors.Is(err, errNoGame):
 			http.Error(w, err.Error(), http.StatusNotFound)
+		case errors.Is(err, client.ErrPruned):
+			http.Error(w, "the blocks that the replicas keep do not hold that; it may be in older ones, which are pruned, or it may not be saved yet", http.StatusGone)
 		case errors.Is(err, errBusy):
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		case err != nil: // which may name addresses that are not for strangers

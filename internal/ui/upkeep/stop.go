@@ -9,6 +9,7 @@ package upkeep
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -44,7 +45,7 @@ type Verdict struct {
 }
 
 // Condition is how one replica stands. It is sound if it serves, has stored a
-// block that is newer than the question, and holds every block and recorded state.
+// block that is newer than the question, and holds the recorded states and every block from its floor on.
 type Condition struct {
 	Replica uint64 `json:"replica"`
 	Sound   bool   `json:"sound"`
@@ -129,9 +130,25 @@ func (q Question) judge(answers []*api.ReplicaResponse, newest uint64) (Verdict,
 	case len(awaited) > 0:
 		v.Why = fmt.Sprintf("one more failure would then stop the ledger; wait for replica %d, or do without it by giving --despite %[1]d", awaited[0])
 	default:
-		v.Safe, v.Why = true, fmt.Sprintf("%d others make blocks, and each holds every block and recorded state", sound)
+		v.Safe, v.Why = true, fmt.Sprintf("%d others make blocks, and each holds every block that it keeps and every recorded state", sound)
+		v.Why += q.loneHistory(byNumber)
 	}
 	return v, nil
+}
+
+// loneHistory warns of the old blocks that no other replica has, since each has its own retention.
+// The ledger can do without them, so they are no reason to refuse.
+func (q Question) loneHistory(byNumber map[uint64]*api.ReplicaResponse) string {
+	own, others := byNumber[q.Replica].GetDisk().GetFloor(), uint64(math.MaxUint64)
+	for number, a := range byNumber {
+		if number != q.Replica && !slices.Contains(q.Despite, number) {
+			others = min(others, a.Disk.GetFloor())
+		}
+	}
+	if own == 0 || own >= others {
+		return ""
+	}
+	return fmt.Sprintf("; but it alone keeps blocks %d to %d, so back it up before you empty it", own, others-1)
 }
 
 // conditionOf judges one replica. Its answer is nil if it gave none.

@@ -123,6 +123,8 @@ func (w *Wallet) Withdrawals(ctx context.Context, key chain.Key) error {
 	}
 	if answer.More {
 		text.WriteString("There are older ones, which the API's Withdrawals lists.\n")
+	} else if answer.Floor > 1 {
+		fmt.Fprintf(&text, "Any from before block %d are pruned, and not listed.\n", answer.Floor)
 	} else if len(answer.Withdrawals) == 0 {
 		text.WriteString("The account has sent no withdrawals.\n")
 	}
@@ -138,6 +140,9 @@ func (w *Wallet) Payments(ctx context.Context, key chain.Key, after string) erro
 		if err != nil {
 			return err
 		}
+		if after == "" && answer.Floor > 1 {
+			w.note("Payments from before block %d are pruned, and not listed.", answer.Floor)
+		}
 		for _, p := range answer.Payments {
 			line := fmt.Sprintf("%-12s %s  %-7s %14s  %s\n", p.Cursor, clock(p.Paid.GetTime().AsTime()), p.Kind, phrase.Dollars(p.Amount), p.Move)
 			if err := w.report(p, line); err != nil {
@@ -148,7 +153,7 @@ func (w *Wallet) Payments(ctx context.Context, key chain.Key, after string) erro
 		more = answer.More
 	}
 	if after == "" {
-		w.note("The account has been paid nothing.")
+		w.note("No payment to the account is listed.")
 	}
 	return nil
 }

@@ -142,10 +142,12 @@ func (w *Wallet) revisit(ctx context.Context, j *job, k *kept) error {
 			k.release()
 		}
 	}()
-	answer, err := w.move(ctx, k.ID())
+	answer, err := ask(ctx, w, func(ctx context.Context) (*api.MoveResponse, error) { return w.Ledger.FindOrder(ctx, k.Order) })
 	switch {
 	case k.rejected() || err == nil && answer.Move == nil && answer.Height >= k.Expiry:
 		j.replaces = cmp.Or(j.replaces, k)
+	case errors.Is(err, client.ErrPruned):
+		return errForgotten(k, err)
 	case err != nil:
 		return fmt.Errorf("looking up move %s, which an earlier run ordered: %w", k.ID(), err)
 	case answer.Move != nil:
@@ -162,6 +164,11 @@ func (w *Wallet) revisit(ctx context.Context, j *job, k *kept) error {
 // then whoever forged this one answer would be paid each time round.
 func errFailed(k *kept) error {
 	return fmt.Errorf("%s\nTo make a new payment in its place, run the command again with --anew", k.failure())
+}
+
+// errForgotten leaves it to the owner to find out what became of an order that is older than the replicas' retention.
+func errForgotten(k *kept, pruned error) error {
+	return fmt.Errorf("an earlier run ordered this move, as %s, and it may have been made: %w\nIf you know that you want another, delete %s", k.ID(), pruned, k.path)
 }
 
 // commit gives the job an order, on disk, unless it has one. No copy has been signed before this.
@@ -240,6 +247,8 @@ func (w *Wallet) explainFailure(k *kept, receipt chain.Receipt, err error) error
 	switch {
 	case err == nil:
 		return nil
+	case errors.Is(err, client.ErrPruned):
+		return errForgotten(k, err)
 	case !refused:
 		return fmt.Errorf("move %s may or may not be saved, up to block %d: %w\n"+
 			"Run exactly the same command again. It will send this same order, which is kept in %s, and will not make a second",

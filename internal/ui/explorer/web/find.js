@@ -102,7 +102,7 @@ function timeline(w, stage, doomed) {
   ];
 }
 
-function account({ account, withdrawals: { withdrawals, more }, in_kestrel: inKestrel }) {
+function account({ account, withdrawals: { withdrawals, more, floor }, in_kestrel: inKestrel }) {
   const waiting = withdrawals.filter(w => !w.settled && !w.sale).length;
   const rows = withdrawals.map(w => h('li', h('a.row', { href: `#/find/${w.id}` },
     h('b', dollars(w.amount)),
@@ -112,7 +112,8 @@ function account({ account, withdrawals: { withdrawals, more }, in_kestrel: inKe
     lead(`Account ${number(account.index)}`, h('span.hex', account.key)),
     h('div.pair',
       card('Withdrawals',
-        h('p', !rows.length ? 'It has sent none.' : waiting ? `${count(waiting, 'is', 'are')} on the way.` : 'All are settled.', more && ` These are the last ${rows.length}.`),
+        h('p', !rows.length ? (floor > 1 ? 'None is listed.' : 'It has sent none.') : waiting ? `${count(waiting, 'is', 'are')} on the way.` : 'All are settled.', more && ` These are the last ${rows.length}.`,
+          !more && floor > 1 && ` Any from before block ${number(floor)} are pruned.`),
         h('ul.rows', rows)),
       card('Balances', facts([
         ['On the ledger', dollars(account.balance)],

@@ -1,0 +1,153 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
+)
+
+// Pruning goes in three steps, and the archive is right after a crash in any of them. The
+// floor rises, so that nobody relies on the blocks below it. Their keys leave the index, in the
+// batch that takes them out of the covered set. Their files are then deleted.
+//
+// The floor is not stored. An archive opens with a floor of 1, and its owner works
+// out the true one from the ledger. So if the retention is made longer, the older
+// blocks are simply lacking, and are fetched from any peer that still has them.
+
+// Pruned is the error for an answer that depends on blocks below a floor.
+// It says nothing about what they held. Another replica may keep them.
+type Pruned struct{ Floor uint64 }
+
+func (p Pruned) Error() string {
+	return fmt.Sprintf("pruned: the answer may lie before block %d, which is the oldest that this replica keeps", p.Floor)
+}
+
+// As makes the error "out_of_range" to a client, through whichever handler returns it.
+func (p Pruned) As(target any) bool { return asCode(target, connect.CodeOutOfRange, p) }
+
+// Prune lets go of the blocks before a height, and has Keep delete them. It keeps
+// those from the oldest good snapshot on, since a restart may have to replay them.
+func (a *Archive) Prune(before uint64) {
+	before = min(before, a.oldestSnapshot())
+	if before > a.kept.Load() {
+		a.kept.Store(before)
+		a.poke()
+	}
+}
+
+// Floor is the lowest height from which the archive answers for every block. It never falls.
+func (a *Archive) Floor() uint64 {
+	unkept := a.unkept()
+	if len(unkept) == 0 {
+		return 1
+	}
+	return unkept[len(unkept)-1].Last + 1
+}
+
+// vouchSince fails if a block from since on may have been pruned. It must be asked
+// after the keys are read, or some could be deleted in between.
+func (a *Archive) vouchSince(since uint64) error {
+	if floor := a.Floor(); max(since, 1) < floor {
+		return Pruned{floor}
+	}
+	return nil
+}
+
+// unkept is the blocks that the archive has let go of.
+func (a *Archive) unkept() heights {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.forgone.with(Range{1, a.kept.Load() - 1})
+}
+
+// forgo stops looking for the blocks below a peer's floor that no peer could supply, and
+// returns the other lacking ones. No replica prunes a block that the ledger still needs.
+func (a *Archive) forgo(lacking heights, peersFloor uint64) heights {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, r := range lacking.without(Range{peersFloor, highest}) {
+		a.forgone = a.forgone.with(r)
+	}
+	return lacking.without(Range{1, peersFloor - 1})
+}
+
+// sweep deletes a bounded part of what has been let go of, and reports whether it should be called again.
+func (a *Archive) sweep(ctx context.Context) (more bool) {
+	kept := a.kept.Load()
+	stale := a.index.current.Load().coverage().without(Range{kept, highest})
+	if len(stale) > 0 {
+		err := a.dropFromIndex(stale[0])
+		if err != nil {
+			a.log.Warn("cannot prune the index", "error", err)
+		}
+		return err == nil
+	}
+	if first := kept - kept%segmentBlocks; first > a.swept {
+		// After a crash the index should not cover a block whose file has gone, since only the block
+		// says which keys are its own. But on a full disk the flush fails, and the files must go even so.
+		a.flushIndex()(ctx)
+		if err := a.blocks.removeBefore(first); err != nil {
+			a.log.Warn("cannot delete old blocks", "error", err)
+			return false
+		}
+		a.swept = first
+	}
+	return false
+}
+
+// dropFromIndex deletes the keys of the first blocks of a range, by indexing them again. The keys
+// of a damaged block stay until the index is next built anew, and no query takes them for a whole answer.
+func (a *Archive) dropFromIndex(r Range) error {
+	return a.withIndex(func(d *database) error {
+		batch := d.db.NewBatch()
+		defer batch.Close()
+		// Pebble compacts the tombstones sooner if it knows how much they free.
+		drop := func(key, value []byte) { _ = batch.DeleteSized(key, uint32(len(value)), nil) } // only an indexed batch can fail
+		next := r.First
+		for ; next <= r.Last && next < r.First+mendBlocks && batch.Len() < sweepBytes; next++ {
+			b, err := a.blocks.decode(next)
+			if err == nil {
+				index(a.chain, b, drop)
+			} else if !storage.IsDamage(err) {
+				return fmt.Errorf("reading block %d: %w", next, err)
+			}
+		}
+		return a.commit(d, batch, func(covered heights) heights { return covered.without(Range{r.First, next - 1}) })
+	})
+}
+
+// sweepBytes is about the most tombstones in a batch, behind which a new block's keys may have to wait.
+const sweepBytes = 1 << 20
+
+// removeBefore deletes the segments that start before a height.
+func (s *segments) removeBefore(first uint64) error {
+	names, err := s.fs.List(s.dir)
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		number, isSegment := strings.CutSuffix(name, segmentSuffix)
+		start, malformed := strconv.ParseUint(number, 10, 64)
+		if isSegment && malformed == nil && start < first {
+			err = errors.Join(err, s.remove(s.fs.PathJoin(s.dir, name)))
+		}
+	}
+	return err
+}
+
+func (s *segments) remove(path string) error {
+	s.syncing.Lock() // A sync would make the file again.
+	defer s.syncing.Unlock()
+	s.writing.Lock()
+	delete(s.dirty, path)
+	s.writing.Unlock()
+	return s.fs.Remove(path)
+}

@@ -1,0 +1,126 @@
+package replica
+
+import (
+	"fmt"
+	"math"
+	"sort"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/replica/rates"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+)
+
+// Retention is how long a replica keeps a block. Zero means DefaultRetention.
+type Retention time.Duration
+
+// The retentions that have names.
+const (
+	DefaultRetention = 30 * day
+	Forever          = Retention(math.MaxInt64)
+
+	day = Retention(24 * time.Hour)
+)
+
+// MarshalText writes what UnmarshalText reads.
+func (r Retention) MarshalText() ([]byte, error) {
+	switch {
+	case r == Forever:
+		return []byte("forever"), nil
+	case r%day == 0:
+		return fmt.Appendf(nil, "%dd", r/day), nil
+	}
+	return []byte(time.Duration(r).String()), nil
+}
+
+// UnmarshalText reads "forever", a whole number of days such as "30d", or a duration such as "90m". It
+// refuses zero and a bare number, since whoever writes those may mean to keep everything, or mean days.
+func (r *Retention) UnmarshalText(text []byte) error {
+	number, inDays := strings.CutSuffix(string(text), "d")
+	days, daysErr := strconv.ParseUint(number, 10, 16)
+	duration, _ := time.ParseDuration(string(text)) // It is 0 after an error.
+	switch {
+	case string(text) == "forever":
+		*r = Forever
+	case inDays && daysErr == nil && days > 0:
+		*r = Retention(days) * day
+	case duration > 0:
+		*r = Retention(duration)
+	default:
+		return fmt.Errorf(`%q is not a retention; write one such as "30d", "12h" or "forever"`, text)
+	}
+	return nil
+}
+
+// Blocks is how many blocks take at least as long as the retention. Missed blocks are not
+// made up, so counting them errs towards keeping, and no wrong clock can delete anything.
+func (r Retention) Blocks(blockTime chain.Duration) uint64 {
+	if r == 0 {
+		r = DefaultRetention
+	}
+	return uint64(r)/uint64(blockTime) + 1
+}
+
+// history is what pruning needs to know of a ledger.
+type history interface {
+	Height() uint64
+	Constants() chain.Constants
+	RecordedEpoch() uint64
+	OpenEpoch() uint64
+	Epoch(number uint64) (ledger.Epoch, bool)
+}
+
+// firstKept is the oldest block that a replica keeps. Every question about the
+// blocks of the retention can be answered from there on, and the ledger needs no earlier one.
+func firstKept(l history, r Retention) uint64 {
+	c := l.Constants()
+	// A move may lie a lifetime before its expiry, and its sender gets as long again to hear that it has expired.
+	span := max(r.Blocks(c.BlockTime), 2*c.MoveLifetime, rates.Window)
+	if l.Height() <= span {
+		return 1
+	}
+	// An epoch's blocks pay the withdrawals of the one before, and a payout is described by its withdrawal.
+	epoch := epochAt(l, l.Height()-span).Number - 1
+	// The recorded epoch is paid. The inboxes that a wiped node needs are its own and the later ones.
+	first, _ := l.Epoch(max(min(epoch, l.RecordedEpoch()), 1))
+	return first.OpenedAt
+}
+
+// firstListed is the first block from which every payout is of a withdrawal at or above a floor.
+func firstListed(l history, floor uint64) uint64 {
+	if floor <= 1 {
+		return 1
+	}
+	return max(floor, epochAt(l, floor-1).PaidAt+1)
+}
+
+// epochAt is the epoch whose inbox was open in a block.
+func epochAt(l history, height uint64) ledger.Epoch {
+	opened := sort.Search(int(l.OpenEpoch()), func(i int) bool {
+		e, _ := l.Epoch(uint64(i) + 1)
+		return e.OpenedAt > height
+	})
+	e, _ := l.Epoch(uint64(opened))
+	return e
+}
+
+// prune tells the archive what it need no longer keep.
+func (s *state) prune() {
+	var first uint64
+	s.look(func(l *ledger.Ledger) { first = firstKept(l, s.retention) })
+	s.archive.Prune(first)
+}
+
+// listedFrom is the first block of which this replica can list all that touched an account.
+func (s *state) listedFrom() (first uint64) {
+	floor := s.archive.Floor()
+	s.look(func(l *ledger.Ledger) { first = firstListed(l, floor) })
+	return first
+}
+
+// earliest is the first block that can hold a move with an expiry.
+func (r *Replica) earliest(expiry uint64) uint64 {
+	return expiry - min(expiry, r.constants.MoveLifetime)
+}

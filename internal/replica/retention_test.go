@@ -1,0 +1,297 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
+	"github.com/kestrel-bridge/kestrel/internal/replica/rates"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
+	"github.com/kestrel-bridge/kestrel/internal/sys/storage/storagetest"
+	"github.com/kestrel-bridge/kestrel/internal/ui/upkeep"
+)
+
+func TestARetentionIsReadAsWritten(t *testing.T) {
+	for text, want := range map[string]Retention{"30d": DefaultRetention, "1h30m0s": Retention(90 * time.Minute), "forever": Forever} {
+		var got Retention
+		must(t, got.UnmarshalText([]byte(text)))
+		if written, _ := got.MarshalText(); got != want || string(written) != text {
+			t.Errorf("%s was read as %d, and written as %s", text, got, written)
+		}
+	}
+	for _, text := range []string{"", "0", "0d", "0s", "30", "-1h", "1.5d", "99999d", "never"} {
+		if new(Retention).UnmarshalText([]byte(text)) == nil {
+			t.Errorf("%q was taken", text)
+		}
+	}
+}
+
+// drawnHistory has epochs of very uneven lengths, which obey the rule for closing.
+type drawnHistory struct {
+	constants        chain.Constants
+	height, recorded uint64
+	epochs           []ledger.Epoch
+}
+
+func drawHistory(random *rand.Rand) drawnHistory {
+	h := drawnHistory{constants: chain.Constants{BlockTime: chain.Duration(time.Second), MoveLifetime: 2 + random.Uint64N(100)}}
+	for number := range 1 + random.Uint64N(20) {
+		length := 1 + random.Uint64N(1<<random.UintN(10))
+		if number > 0 {
+			h.epochs[number-1].PaidAt = h.height + 1 + random.Uint64N(length)
+		}
+		h.epochs, h.height = append(h.epochs, ledger.Epoch{Number: number + 1, OpenedAt: h.height + 1}), h.height+length
+	}
+	h.recorded = h.OpenEpoch() - 1
+	if h.recorded > 0 && random.IntN(2) == 0 {
+		h.recorded--
+		h.epochs[h.recorded].PaidAt = 0
+	}
+	return h
+}
+
+func (h drawnHistory) Height() uint64             { return h.height }
+func (h drawnHistory) Constants() chain.Constants { return h.constants }
+func (h drawnHistory) RecordedEpoch() uint64      { return h.recorded }
+func (h drawnHistory) OpenEpoch() uint64          { return uint64(len(h.epochs)) }
+
+func (h drawnHistory) Epoch(number uint64) (ledger.Epoch, bool) { return h.epochs[number-1], true }
+
+func TestTheFloorIsBelowAllThatIsNeededOrPromised(t *testing.T) {
+	random, pruned := rand.New(rand.NewPCG(1, 1)), 0
+	for range 20_000 {
+		h, seconds := drawHistory(random), 1+random.Uint64N(1<<random.UintN(11))
+		floor := firstKept(h, Retention(seconds)*Retention(time.Second))
+		if firstKept(h, Forever) != 1 {
+			t.Fatal("it prunes what is kept for ever")
+		}
+		if floor == 1 {
+			continue
+		}
+		pruned++
+		listed := firstListed(h, floor)
+		for need, from := range map[string]uint64{
+			"the retention":      h.height - min(h.height, seconds+listed-floor),
+			"an expired move":    h.height - min(h.height, 2*h.constants.MoveLifetime),
+			"the rates":          h.height - min(h.height, rates.Window),
+			"the closed inbox":   h.epochs[max(len(h.epochs)-2, 0)].OpenedAt,
+			"the recorded epoch": h.epochs[max(h.recorded, 1)-1].OpenedAt,
+		} {
+			if floor > from {
+				t.Fatalf("the floor is %d, and %s needs block %d, in %+v", floor, need, from, h)
+			}
+		}
+		for _, e := range h.epochs {
+			if e.OpenedAt < floor && (e.PaidAt == 0 || e.PaidAt >= listed) {
+				t.Fatalf("the floor is %d and lists start at %d, but epoch %d is paid at %d", floor, listed, e.Number, e.PaidAt)
+			}
+		}
+	}
+	if pruned < 5000 {
+		t.Errorf("only %d histories were pruned", pruned)
+	}
+}
+
+const brief = Retention(time.Second)
+
+// startAgedKeeping starts a replica for each retention, all with the same old chain.
+func startAgedKeeping(t *testing.T, retentions ...Retention) *cluster {
+	t.Parallel()
+	constants := testConstants()
+	constants.EpochBlocks, constants.MoveLifetime = 310, 100
+	g, disk := testGenesis(t, constants), vfs.NewCrashableMem()
+	c := newCluster(t, g, certify(t, g, len(retentions)))
+	age(t, disk, "/data", g, agedBlocks, 1)
+	storeBlankState(t, disk)
+	for i, m := range c.members {
+		m.disk, m.cfg.AcceptLossAfter, m.cfg.Retention = crash(disk), agedBlocks, retentions[i] // They have no logs.
+	}
+	c.startAll()
+	return c
+}
+
+// awaitFloor waits until a replica is whole, and has pruned its first file of blocks or none at all.
+func (c *cluster) awaitFloor(m *member, pruned bool) (floor uint64) {
+	c.t.Helper()
+	c.await(fmt.Sprint(m.name, " to be whole, and to have pruned: ", pruned), func() bool {
+		status, err := once(m).Replica(c.ctx, &api.ReplicaRequest{})
+		_, absent := m.disk.Stat("/data/archive/blocks/000000000000.blocks")
+		floor = status.GetDisk().GetFloor()
+		return err == nil && status.Serving && !status.Disk.Lost && (floor > 1) == pruned && (absent != nil) == pruned
+	})
+	return floor
+}
+
+func (c *cluster) restart(m *member, disk *vfs.MemFS) {
+	m.stop()
+	m.disk = disk
+	c.start(m)
+}
+
+func (c *cluster) oldOrder(height uint64) client.Order {
+	e := oldWithdrawal(c.genesis, height, 0)
+	return client.Order{Chain: e.Chain, Sender: e.Sender, Expiry: e.Expiry, Salt: e.Salt, Move: e.Moves[0]}
+}
+
+func TestWhatMayHaveBeenPrunedIsNeverDenied(t *testing.T) {
+	c := startAgedKeeping(t, brief, brief, Forever)
+	c.awaitFloor(c.members[1], true)
+	floor := c.awaitFloor(c.members[0], true)
+	short, all, old := c.dial(c.members[:2]...), c.dial(), c.oldOrder(7)
+	for what, ask := range map[string]func(*client.Client) (height uint64, err error){
+		"an order": func(cl *client.Client) (uint64, error) {
+			answer, err := cl.FindOrder(c.ctx, old)
+			return answer.GetMove().GetSaved().GetHeight(), err
+		},
+		"a withdrawal": func(cl *client.Client) (uint64, error) {
+			answer, err := cl.Withdrawal(c.ctx, old.ID())
+			return answer.GetWithdrawal().GetSaved().GetHeight(), err
+		},
+		"sending it again": func(cl *client.Client) (uint64, error) {
+			receipt, err := cl.Deliver(c.ctx, old.Sign(secret(1), 0))
+			return receipt.Height, err
+		},
+		"a stream": func(cl *client.Client) (uint64, error) {
+			for b, err := range cl.Follow(c.ctx, 7) {
+				if err != nil {
+					return 0, err
+				}
+				return b.Height, nil
+			}
+			return 0, nil
+		},
+	} {
+		if _, err := ask(short); !errors.Is(err, client.ErrPruned) {
+			t.Errorf("%s, of replicas that have pruned it, gave %v", what, err)
+		}
+		if height, err := ask(all); err != nil || height != 7 {
+			t.Errorf("%s, with one replica that keeps it, gave block %d and %v", what, height, err)
+		}
+	}
+
+	unsent := c.oldOrder(agedBlocks - 1)
+	unsent.Salt++
+	if answer, err := short.FindOrder(c.ctx, unsent); err != nil || answer.Move != nil {
+		t.Errorf("a recent order that was never sent gave %v, %v", answer, err)
+	}
+	if _, err := short.Deliver(c.ctx, unsent.Sign(secret(1), 0)); !errors.Is(err, chain.Expired) {
+		t.Errorf("sending it gave %v", err)
+	}
+	list, err := short.Withdrawals(c.ctx, account(1), c.oldOrder(floor+3).ID(), 0)
+	if err != nil || len(list.Withdrawals) != 3 || list.More || list.Floor != floor {
+		t.Errorf("the end of the list of withdrawals is %v, %v", list, err)
+	}
+}
+
+func TestReplicasWithDifferentRetentionsRefillEachOther(t *testing.T) {
+	c := startAgedKeeping(t, brief, Forever, Forever)
+	short, long := c.members[0], c.members[1]
+	floor := c.awaitFloor(short, true)
+
+	c.restart(short, vfs.NewCrashableMem())
+	c.awaitFloor(short, true)
+	for b, err := range c.dial().Follow(c.ctx, 0) {
+		must(t, err)
+		closed := b.Outcome.Standing.Closed
+		must(t, partclient.Over(c.dial(short).Parts()).Inbox(c.ctx, closed, 0, func([]chain.Hash) error { return nil }))
+		break
+	}
+	c.restart(short, crash(short.disk))
+	c.awaitFloor(short, true)
+	if disk := c.diskOf(short); disk.DamageFound > 0 {
+		t.Errorf("after a restart it takes what it pruned for damage: %v", disk)
+	}
+
+	c.restart(long, vfs.NewCrashableMem())
+	c.awaitFloor(long, false)
+	c.awaitWhole(long)
+
+	last := c.members[2]
+	long.cfg.Retention = brief
+	c.restart(long, long.disk)
+	c.awaitFloor(long, true)
+	var v upkeep.Verdict
+	c.await("the last long history to be safe to stop", func() bool {
+		v, _ = upkeep.Ask(c.ctx, c.dial(), upkeep.Question{Replica: 3})
+		return v.Safe
+	})
+	if !strings.Contains(v.Why, fmt.Sprint("it alone keeps blocks 1 to ", floor-1)) {
+		t.Errorf("the verdict gives no warning: %s", v.Why)
+	}
+	c.restart(last, vfs.NewCrashableMem())
+	if got := c.awaitFloor(last, true); got > floor {
+		t.Errorf("it settled on the floor %d, and its peers keep from %d", got, floor)
+	}
+}
+
+// backUp does what the runbook says: it copies a running replica's archive and states, file by file.
+func backUp(t *testing.T, m *member) *vfs.MemFS {
+	backup := vfs.NewCrashableMem()
+	for _, dir := range []string{"/data/archive/snapshot", "/data/archive", "/data/states"} {
+		for _, path := range storagetest.Files(m.disk, "/data") {
+			if _, err := backup.Stat(path); err == nil || !strings.HasPrefix(path, dir) || strings.Contains(path, "/index/") {
+				continue
+			}
+			must(t, storage.MakeDir(backup, backup.PathDir(path)))
+			_ = vfs.CopyAcrossFS(m.disk, path, backup, path) // It may have just been deleted.
+		}
+	}
+	return backup
+}
+
+func TestABackupRestoresAHistoryThatEveryPeerHasPruned(t *testing.T) {
+	c := startAgedKeeping(t, brief, brief, Forever)
+	m := c.members[2]
+	backup := backUp(t, m)
+	c.awaitFloor(c.members[0], true)
+	c.awaitFloor(c.members[1], true)
+	c.awaitBlocks(20)
+	c.restart(m, backup)
+	c.awaitFloor(m, false)
+	c.awaitWhole(m)
+}
+
+func TestABackupRestoresALedgerThatHasLostEveryDisk(t *testing.T) {
+	c := startAgedKeeping(t, brief, brief, brief)
+	pay := c.sign(2, chain.Pay{To: account(3), Amount: 5})
+	pay.Expiry = c.status().Height + c.genesis.Constants.MoveLifetime
+	receipt, err := c.dial().Deliver(c.ctx, pay.Sign(secret(2)))
+	must(t, err)
+	first := c.members[0]
+	c.awaitFloor(first, true)
+	_, err = c.dial(first).Move(c.ctx, receipt.ID) // It answers once it has archived the payment.
+	must(t, err)
+	backup := backUp(t, first)
+	for _, m := range c.members {
+		m.stop()
+		m.disk, m.cfg.AcceptLossAfter = vfs.NewCrashableMem(), 0
+	}
+	first.disk = backup
+	for _, m := range c.members {
+		c.start(m)
+	}
+	c.await("the gate to ask for an operator", func() bool {
+		status, _ := once(first).Replica(c.ctx, &api.ReplicaRequest{})
+		_, number, _ := strings.Cut(status.GetWhy(), "--accept-loss-after ")
+		_, err := fmt.Sscan(number, &first.cfg.AcceptLossAfter)
+		return err == nil
+	})
+	c.restart(first, first.disk)
+	for _, m := range c.members {
+		c.awaitFloor(m, true)
+		answer, err := c.dial(m).Account(c.ctx, account(3))
+		if err != nil || answer.Account.Balance != testFunds+5 {
+			t.Errorf("%s says %v, %v", m.name, answer, err)
+		}
+	}
+}
