@@ -147,7 +147,7 @@ func (r *Rounds) Cut(late time.Duration) (now, tick bool) {
 		return false, false
 	}
 	r.phase = building
-	return true, !r.full() && (!counts || r.ended() && !r.jammed)
+	return true, !counts || r.ended() && !r.full() && !r.jammed
 }
 
 // NextDue is when the block after one is due, if that one was due at due and built at built.

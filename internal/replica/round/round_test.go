@@ -316,6 +316,7 @@ func TestNoBlockWaitsOnceAnEpochIsPaidAndPartsComeAFewAtATime(t *testing.T) {
 			b.answer(l, good, nil)
 		}
 	}
+	b.bytes = b.constants.LaneBytes // Parts may end a round, but they fill no block.
 	b.cuts(0, true, true)
 
 	b = newTable(t, 0, 1)
