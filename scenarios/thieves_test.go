@@ -111,7 +111,7 @@ func TestThousandsOfHostsCannotKeepTheValidatorFromConnecting(t *testing.T) {
 	must(x.ledger.Send(x.ctx, secret, chain.Withdraw{To: chain.KeyOf(secret), Amount: 2500}))
 	x.awaitBlocks(6)
 	lie := overlay.BlankClaim(x.genesis.Constants, 1, chain.StateRoot{1})
-	if err := overlay.Post(x.ctx, attack.Secret(1, 0), x.genesis, x.doors, lie); err != nil {
+	if err := overlay.Post(x.ctx, chain.KeyOf(attack.Secret(1, 0)), attack.Secret(1, 0), x.genesis, x.doors, lie); err != nil {
 		t.Fatal(err)
 	}
 

@@ -226,7 +226,8 @@ func (term *terminal) claimFalsely() {
 	for _, r := range term.chain.Replicas {
 		doors = append(doors, r.SeatPort)
 	}
-	must(term.t, overlay.Post(term.ctx, term.secret("validator1/validator.key"), g, doors, overlay.BlankClaim(g.Constants, 1, chain.StateRoot{1})))
+	owner, playing := chain.KeyOf(term.secret("owner1.key")), term.secret("validator1/validator.key")
+	must(term.t, overlay.Post(term.ctx, owner, playing, g, doors, overlay.BlankClaim(g.Constants, 1, chain.StateRoot{1})))
 }
 
 var providerMetric = regexp.MustCompile(`kestrel_(provider|watcher)_\w+`)

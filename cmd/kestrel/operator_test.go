@@ -4,7 +4,7 @@ import "testing"
 
 func TestAValidatorSaysAtOnceThatItHasNoSeat(t *testing.T) {
 	term := startChain(t)
-	term.run(`kestrel validator --config validator1/config.toml --key $KESTREL_KEY --data-dir spare --listen 127.0.0.1:0 2>log &
+	term.run(`kestrel validator --config validator1/config.toml --key $KESTREL_KEY --owner= --data-dir spare --listen 127.0.0.1:0 2>log &
 		trap "kill $!" EXIT
 		until grep -q 'has no seat' log; do sleep 0.1; done
 		metrics=$(grep -oP 'listen=\K\S+' log)/metrics

@@ -180,7 +180,7 @@ func (l *fullLoad) claim() (pages []chain.Move) {
 		if closed := b.Outcome.Closed; closed != nil && closed.Withdrawals != loadWithdrawals {
 			l.t.Fatalf("the epoch closed with %d withdrawals", closed.Withdrawals)
 		} else if closed != nil {
-			must(l.t, overlay.Post(l.ctx, l.secrets[0], l.genesis, l.doors, claim))
+			must(l.t, overlay.Post(l.ctx, chain.KeyOf(l.secrets[0]), l.secrets[0], l.genesis, l.doors, claim))
 		}
 		if b.Outcome.Confirmed != nil {
 			break

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
+	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
 )
 
 func TestAUserDepositsWithdrawsAndIsPaid(t *testing.T) {
@@ -37,10 +38,11 @@ func TestAUserDepositsWithdrawsAndIsPaid(t *testing.T) {
 }
 
 func TestAPageIsPaidByHand(t *testing.T) {
-	term := startChain(t)
+	term := startChainWith(t, func(p *cluster.Plan) { p.Constants.UnbondBlocks = 10 })
 	term.run("kestrel bond", "Saved")
 	term.run("kestrel balance --json", `"stake":10000000`)
-	term.run("kestrel unbond; kestrel balance --json", `"stake":0`, fmt.Sprintf(`"ledger":%d`, treasury-2))
+	term.run(`kestrel unbond; while kestrel balance --json | grep unbonding >/dev/null; do sleep 0.1; done`)
+	term.run("kestrel balance --json", `"stake":0`, fmt.Sprintf(`"ledger":%d`, treasury-2))
 	term.fail("kestrel unbond", "holds no seat")
 
 	// The validator claims and dies, so nobody pays.

@@ -11,10 +11,10 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 )
 
-// Post has a seat back a claim until the game holds it, and then walk away.
-func Post(ctx context.Context, secret ed25519.PrivateKey, g *genesis.Genesis, ports []string, claim chain.Claim) error {
+// Post has a seat back a claim until the game holds it, and then walk away. The secret is its playing key.
+func Post(ctx context.Context, owner chain.Key, secret ed25519.PrivateKey, g *genesis.Genesis, ports []string, claim chain.Claim) error {
 	c := seat.New(seat.Config{
-		Secret: secret, Chain: g.ID(), Authority: g.Authority, Ports: ports,
+		Secret: secret, Owner: owner, Chain: g.ID(), Authority: g.Authority, Ports: ports,
 		Oracle: func(_ context.Context, q seatwire.Question) seatwire.Answer {
 			if q.Move != chain.NameOf(claim) {
 				return nil
