@@ -59,6 +59,8 @@ func (e *Explorer) Mount(mux *http.ServeMux) {
 			w.Header().Set("X-Content-Type-Options", "nosniff")
 			w.Header().Set("Referrer-Policy", "no-referrer")
 			w.Header().Set("Cache-Control", "no-cache")
+			// No page needs a range, and a list of 2,000 would keep a turn for ten times its length.
+			r.Header.Del("Range")
 			serve(w, r)
 		})
 	}

@@ -148,3 +148,13 @@ func TestTheWorkerRestsThreeQuartersOfTheTime(t *testing.T) {
 		equal(t, "ten jobs of a second, and nine rests, on a made-up clock", time.Since(began), 37*time.Second)
 	})
 }
+
+func TestAFileIsSentWholeWhateverRangesAreAsked(t *testing.T) {
+	mux := http.NewServeMux()
+	New(t.Context(), Options{}).Mount(mux)
+	request, answer := httptest.NewRequest(http.MethodGet, "/explorer/wallet.js", nil), httptest.NewRecorder()
+	request.Header.Set("Range", "bytes="+strings.Repeat("0-0,", 2000))
+	if mux.ServeHTTP(answer, request); answer.Code != http.StatusOK {
+		t.Errorf("the answer is %d, of %d bytes", answer.Code, answer.Body.Len())
+	}
+}
