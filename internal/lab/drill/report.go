@@ -12,12 +12,14 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/check"
 	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
 	"github.com/kestrel-bridge/kestrel/internal/setup/process"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
 
 // Report is the checker's report, with what only the drill can know.
 // docs/scenarios.md describes each key.
 type Report struct {
 	check.Report
+	Build     string          `json:"build"` // It names the commit, if the program was built by go build in a checkout.
 	Seed      uint64          `json:"seed"`
 	Constants chain.Constants `json:"constants"`
 	Derived   []string        `json:"derived"` // the constants that are neither stated nor the reference's
@@ -117,7 +119,7 @@ func (s *supervisor) report() *Report {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	r := &Report{
-		Seed: s.Seed, Constants: s.Chain, Bounds: s.Chain.Bounds(), Machine: s.machine,
+		Build: daemon.Version(), Seed: s.Seed, Constants: s.Chain, Bounds: s.Chain.Bounds(), Machine: s.machine,
 		ReplayedEpochs: s.recoveries.replayed, HonestDiskMiB: mebibytes(s.diskPeak), Attacks: s.attack.Report(),
 		DamagedFiles: len(s.injector.damaged), Damage: append([]Damage{}, s.injector.damaged...), WholeArchives: s.wholeArchives,
 		Floods:     append([]FloodReport{}, s.flooder.floods...),
