@@ -96,7 +96,7 @@ func (l *leader) run(ctx context.Context) error {
 	head, _ := r.state.head.Get()
 	due := time.Now().Add(max(r.blockTime-time.Since(head.appliedAt), r.blockTime/2))
 	for {
-		tick, err := l.gather(ctx, due)
+		tick, err := l.gather(ctx, r.seats.Cut(due))
 		if err != nil {
 			return err
 		}
@@ -113,11 +113,13 @@ func (l *leader) run(ctx context.Context) error {
 
 // gather takes in the public's moves until the seats' port says to build the block that is
 // due, and whether it is a tick. Nothing that the public sends can make that sooner or later.
-func (l *leader) gather(ctx context.Context, due time.Time) (tick bool, err error) {
-	cut := l.replica.seats.Cut(due)
-	for {
+func (l *leader) gather(ctx context.Context, cut <-chan bool) (tick bool, err error) {
+	for arrivals := l.arrivals; ; {
+		if l.pool.Sated() {
+			arrivals = nil // Those who wait keep their order.
+		}
 		select {
-		case p := <-l.arrivals:
+		case p := <-arrivals:
 			l.admit(p)
 		case tick := <-cut:
 			return tick, nil

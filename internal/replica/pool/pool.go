@@ -16,6 +16,7 @@ type Pool[T any] struct {
 	pages pageQueue[T]
 	users *userLane[T]
 	held  uint64 // the epoch whose end state the next block is to record
+	added int    // how many users' moves it has been offered since the last block
 }
 
 // Answer is the receipt for a move that has left the pool, without its id.
@@ -51,8 +52,13 @@ func (p *Pool[T]) Add(l *ledger.Ledger, e chain.Entry, ticket T) chain.Reason {
 	if e.Move.Kind() == chain.KindPayPage {
 		return p.pages.add(e, ticket)
 	}
+	p.added++
 	return p.users.add(l, e, ticket)
 }
+
+// Sated says that further moves must wait until a block has been built. A bid costs nothing if it is void
+// by then, as one sale can make any number of them. So those of one block must not be enough to fill a queue.
+func (p *Pool[T]) Sated() bool { return p.added >= maxBids }
 
 // Record has the blocks to come record the state after an epoch. The caller
 // vouches that a majority of the replicas holds it.
@@ -62,6 +68,7 @@ func (p *Pool[T]) Record(epoch uint64) { p.held = epoch }
 // leave the pool. No answer is true until the block is committed; if it never
 // is, the caller must send those moves again.
 func (p *Pool[T]) Build(l *ledger.Ledger, timeMillis int64, seats func(*ledger.Draft)) (*chain.Block, []Answer[T]) {
+	p.added = 0
 	d := l.Draft()
 	d.Record(p.held)
 	seats(d)

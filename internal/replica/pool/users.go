@@ -13,9 +13,8 @@ import (
 
 // Bounds on the users' lane. A full queue evicts its last move for a better one.
 const (
-	maxBids  = 1 << 16
-	maxCalls = 1 << 14
-	maxFree  = 1 << 18
+	maxBids = 1 << 16
+	maxFree = 1 << 18
 	// maxCopies bounds the tickets beyond each move's first. A caller that hangs up leaves its ticket here.
 	maxCopies = 1 << 16
 )
@@ -141,7 +140,7 @@ func (m *userMove[T]) compare(other *userMove[T]) int {
 func newUserLane[T any]() *userLane[T] {
 	queue := func(limit int) userQueue[T] { return userQueue[T]{btree.NewG(16, (*userMove[T]).before), limit} }
 	return &userLane[T]{
-		quoted: queue(maxBids), bids: queue(maxBids), withdrawals: queue(maxBids), transfers: queue(maxBids), calls: queue(maxCalls), free: queue(maxFree),
+		quoted: queue(maxBids), bids: queue(maxBids), withdrawals: queue(maxBids), transfers: queue(maxBids), calls: queue(maxBids), free: queue(maxFree),
 		rekeys: queue(maxBids), byID: map[bidKey]*userMove[T]{}, senders: map[chain.Key]*sender{},
 	}
 }

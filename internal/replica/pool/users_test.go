@@ -12,7 +12,7 @@ import (
 )
 
 // The sizes of the lane's queues.
-const maxBids, maxCalls, maxFree, maxCopies = 1 << 16, 1 << 14, 1 << 18, 1 << 16
+const maxBids, maxFree, maxCopies = 1 << 16, 1 << 18, 1 << 16
 
 // Accounts below firstPauper hold a million cents each, and the others nothing.
 const firstPauper = 100
@@ -146,14 +146,14 @@ func TestParkedCallsKeepOutNoOtherMove(t *testing.T) {
 	c := chain.Reference()
 	m, largest := newMarket(t, c, 1), chain.Call{Allowance: uint32(c.BlockSteps)}
 	m.send(chain.NoFunds, "penniless", m.entry(firstPauper, 0, largest))
-	for i := range maxCalls {
+	for i := range maxBids {
 		m.bid("parked", 2+i%50, 64, largest)
 	}
 	m.send(chain.Busy, "parked", m.entry(2, 64, largest))
 	m.bid("deposit", 2, 0, chain.Deposit{To: userKey(1), Amount: 1}) // from a sender whose calls wait
 	m.bid("higher call", 1, 2, chain.Call{Allowance: 1000})
 	m.expect("parked busy", "higher call", "deposit")
-	if m.pool.Len() != maxCalls-1 || len(m.pool.Drain()) != maxCalls-1 || m.pool.Len() != 0 {
+	if m.pool.Len() != maxBids-1 || len(m.pool.Drain()) != maxBids-1 || m.pool.Len() != 0 {
 		t.Errorf("%d moves are left after the pool was drained", m.pool.Len())
 	}
 }
