@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -332,4 +333,20 @@ func TestAProviderThatIsFedFalseBlocksFindsOutAndRecovers(t *testing.T) {
 	term.run("until grep -q 'are not the ledger' provider1/log; do sleep 0.1; done")
 	term.awaitBook(n, "found a true replica", func(b *api.BookResponse) bool { return b.Buying })
 	term.run("kestrel withdraw 5 --fast", "\nbought ")
+}
+
+// A replica that has pruned cannot say that no block holds an id, unless it is told the order's expiry too.
+func TestTheFreeWayIsOfferedOnAChainThatHasBeenPruned(t *testing.T) {
+	term := startChain(t)
+	ledger := api.NewLedgerClient(http.DefaultClient, term.chain.Replicas[0].URL())
+	move := connect.NewUnaryHandlerSimple(api.LedgerMoveProcedure, func(ctx context.Context, r *api.MoveRequest) (*api.MoveResponse, error) {
+		answer, err := ledger.Move(ctx, r)
+		if err == nil && answer.Move == nil && r.Expiry == 0 {
+			return nil, connect.NewError(connect.CodeOutOfRange, errors.New("pruned"))
+		}
+		return answer, err
+	})
+	pruned := term.link("/Move", func(w http.ResponseWriter, r *http.Request, _ http.Handler) { move.ServeHTTP(w, r) })
+	term.interrupt("kestrel withdraw 8 --replicas "+term.lossyLink(false), "true")
+	term.fail("kestrel withdraw 8 --fast --providers= --replicas "+pruned, "no provider bought it", "without --fast")
 }

@@ -113,7 +113,7 @@ func (w *Wallet) submitQuoted(ctx context.Context, j *job, terms client.Terms) (
 func (w *Wallet) offerTheFreeWay(ctx context.Context, j *job, unsold *client.Unsold) (chain.Receipt, error) {
 	if j.order != nil {
 		// A copy that an earlier run sent may have been saved meanwhile, and be why the money is gone.
-		answer, err := w.move(ctx, j.order.ID())
+		answer, err := w.find(ctx, j.order)
 		if err != nil {
 			return chain.Receipt{}, w.explainFailure(j.order, chain.Receipt{}, err)
 		}

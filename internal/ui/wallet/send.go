@@ -142,7 +142,7 @@ func (w *Wallet) revisit(ctx context.Context, j *job, k *kept) error {
 			k.release()
 		}
 	}()
-	answer, err := ask(ctx, w, func(ctx context.Context) (*api.MoveResponse, error) { return w.Ledger.FindOrder(ctx, k.Order) })
+	answer, err := w.find(ctx, k)
 	switch {
 	case k.rejected() || err == nil && answer.Move == nil && answer.Height >= k.Expiry:
 		j.replaces = cmp.Or(j.replaces, k)

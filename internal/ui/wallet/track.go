@@ -53,6 +53,11 @@ func (w *Wallet) move(ctx context.Context, id chain.MoveID) (*api.MoveResponse, 
 	return ask(ctx, w, func(ctx context.Context) (*api.MoveResponse, error) { return w.Ledger.Move(ctx, id) })
 }
 
+// find is move for an order that may not be saved. Only so can a replica that prunes say that it is not.
+func (w *Wallet) find(ctx context.Context, k *kept) (*api.MoveResponse, error) {
+	return ask(ctx, w, func(ctx context.Context) (*api.MoveResponse, error) { return w.Ledger.FindOrder(ctx, k.Order) })
+}
+
 func (w *Wallet) verdictOn(ctx context.Context, id chain.MoveID) verdict {
 	answer, err := w.move(ctx, id)
 	if err != nil {
