@@ -150,6 +150,31 @@ func (v *VerdictResponse) GuestStatus() uint32 {
 	return abi.Invalid
 }
 
+// Word is the kind as people say it, such as "payout".
+func (k EventKind) Word() string {
+	return strings.ToLower(strings.TrimPrefix(k.String(), "EVENT_KIND_"))
+}
+
+// Unjudged reports whether the event is a message to Kestrel, and lacks its verdict.
+func (e *Event) Unjudged() bool {
+	return e.GetMove().GetMessage() != nil && e.Verdict == nil && e.Kind != EventKind_EVENT_KIND_SALE && e.Kind != EventKind_EVENT_KIND_PAYOUT
+}
+
+// Judge gives an event of an account's feed its verdict, and counts what that moved within Kestrel.
+func (e *Event) Judge(account chain.Key, verdict *VerdictResponse) {
+	e.Verdict = verdict
+	if !verdict.Accepted {
+		return
+	}
+	transfer := e.Kind == EventKind_EVENT_KIND_TRANSFER
+	if e.Move.To == account.String() && (transfer || e.Kind == EventKind_EVENT_KIND_DEPOSIT) {
+		e.Received = e.Move.Amount
+	}
+	if e.Move.Sender == account.String() && (transfer || e.Kind == EventKind_EVENT_KIND_WITHDRAWAL) {
+		e.Sent = e.Move.Amount
+	}
+}
+
 // Differs reports whether w holds news for someone who has seen old, which may be nil.
 func (w *Withdrawal) Differs(old *Withdrawal) bool {
 	return w.Stage != old.GetStage() || w.Overdue != old.GetOverdue() || (w.Expected == nil) != (old.GetExpected() == nil)

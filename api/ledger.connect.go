@@ -54,8 +54,8 @@ const (
 	LedgerWithdrawalProcedure = "/kestrel.v1.Ledger/Withdrawal"
 	// LedgerWithdrawalsProcedure is the fully-qualified name of the Ledger's Withdrawals RPC.
 	LedgerWithdrawalsProcedure = "/kestrel.v1.Ledger/Withdrawals"
-	// LedgerPaymentsProcedure is the fully-qualified name of the Ledger's Payments RPC.
-	LedgerPaymentsProcedure = "/kestrel.v1.Ledger/Payments"
+	// LedgerFeedProcedure is the fully-qualified name of the Ledger's Feed RPC.
+	LedgerFeedProcedure = "/kestrel.v1.Ledger/Feed"
 	// LedgerRatesProcedure is the fully-qualified name of the Ledger's Rates RPC.
 	LedgerRatesProcedure = "/kestrel.v1.Ledger/Rates"
 )
@@ -86,8 +86,9 @@ type LedgerClient interface {
 	Withdrawal(context.Context, *WithdrawalRequest) (*WithdrawalResponse, error)
 	// Withdrawals lists those that an account sent, newest first.
 	Withdrawals(context.Context, *WithdrawalsRequest) (*WithdrawalsResponse, error)
-	// Payments lists what an account has been paid on the ledger, oldest first.
-	Payments(context.Context, *PaymentsRequest) (*PaymentsResponse, error)
+	// Feed lists all that has touched an account. The ledger does not know what Kestrel
+	// made of a deposit or a transfer, so whoever credits those reads a watcher's Feed.
+	Feed(context.Context, *FeedRequest) (*FeedResponse, error)
 	// Rates says what to bid for a place in the next block.
 	Rates(context.Context, *RatesRequest) (*RatesResponse, error)
 }
@@ -169,10 +170,10 @@ func NewLedgerClient(httpClient connect.HTTPClient, baseURL string, opts ...conn
 			connect.WithSchema(ledgerMethods.ByName("Withdrawals")),
 			connect.WithClientOptions(opts...),
 		),
-		payments: connect.NewClient[PaymentsRequest, PaymentsResponse](
+		feed: connect.NewClient[FeedRequest, FeedResponse](
 			httpClient,
-			baseURL+LedgerPaymentsProcedure,
-			connect.WithSchema(ledgerMethods.ByName("Payments")),
+			baseURL+LedgerFeedProcedure,
+			connect.WithSchema(ledgerMethods.ByName("Feed")),
 			connect.WithClientOptions(opts...),
 		),
 		rates: connect.NewClient[RatesRequest, RatesResponse](
@@ -197,7 +198,7 @@ type ledgerClient struct {
 	move        *connect.Client[MoveRequest, MoveResponse]
 	withdrawal  *connect.Client[WithdrawalRequest, WithdrawalResponse]
 	withdrawals *connect.Client[WithdrawalsRequest, WithdrawalsResponse]
-	payments    *connect.Client[PaymentsRequest, PaymentsResponse]
+	feed        *connect.Client[FeedRequest, FeedResponse]
 	rates       *connect.Client[RatesRequest, RatesResponse]
 }
 
@@ -296,9 +297,9 @@ func (c *ledgerClient) Withdrawals(ctx context.Context, req *WithdrawalsRequest)
 	return nil, err
 }
 
-// Payments calls kestrel.v1.Ledger.Payments.
-func (c *ledgerClient) Payments(ctx context.Context, req *PaymentsRequest) (*PaymentsResponse, error) {
-	response, err := c.payments.CallUnary(ctx, connect.NewRequest(req))
+// Feed calls kestrel.v1.Ledger.Feed.
+func (c *ledgerClient) Feed(ctx context.Context, req *FeedRequest) (*FeedResponse, error) {
+	response, err := c.feed.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -340,8 +341,9 @@ type LedgerHandler interface {
 	Withdrawal(context.Context, *WithdrawalRequest) (*WithdrawalResponse, error)
 	// Withdrawals lists those that an account sent, newest first.
 	Withdrawals(context.Context, *WithdrawalsRequest) (*WithdrawalsResponse, error)
-	// Payments lists what an account has been paid on the ledger, oldest first.
-	Payments(context.Context, *PaymentsRequest) (*PaymentsResponse, error)
+	// Feed lists all that has touched an account. The ledger does not know what Kestrel
+	// made of a deposit or a transfer, so whoever credits those reads a watcher's Feed.
+	Feed(context.Context, *FeedRequest) (*FeedResponse, error)
 	// Rates says what to bid for a place in the next block.
 	Rates(context.Context, *RatesRequest) (*RatesResponse, error)
 }
@@ -419,10 +421,10 @@ func NewLedgerHandler(svc LedgerHandler, opts ...connect.HandlerOption) (string,
 		connect.WithSchema(ledgerMethods.ByName("Withdrawals")),
 		connect.WithHandlerOptions(opts...),
 	)
-	ledgerPaymentsHandler := connect.NewUnaryHandlerSimple(
-		LedgerPaymentsProcedure,
-		svc.Payments,
-		connect.WithSchema(ledgerMethods.ByName("Payments")),
+	ledgerFeedHandler := connect.NewUnaryHandlerSimple(
+		LedgerFeedProcedure,
+		svc.Feed,
+		connect.WithSchema(ledgerMethods.ByName("Feed")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerRatesHandler := connect.NewUnaryHandlerSimple(
@@ -455,8 +457,8 @@ func NewLedgerHandler(svc LedgerHandler, opts ...connect.HandlerOption) (string,
 			ledgerWithdrawalHandler.ServeHTTP(w, r)
 		case LedgerWithdrawalsProcedure:
 			ledgerWithdrawalsHandler.ServeHTTP(w, r)
-		case LedgerPaymentsProcedure:
-			ledgerPaymentsHandler.ServeHTTP(w, r)
+		case LedgerFeedProcedure:
+			ledgerFeedHandler.ServeHTTP(w, r)
 		case LedgerRatesProcedure:
 			ledgerRatesHandler.ServeHTTP(w, r)
 		default:
@@ -512,8 +514,8 @@ func (UnimplementedLedgerHandler) Withdrawals(context.Context, *WithdrawalsReque
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Ledger.Withdrawals is not implemented"))
 }
 
-func (UnimplementedLedgerHandler) Payments(context.Context, *PaymentsRequest) (*PaymentsResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Ledger.Payments is not implemented"))
+func (UnimplementedLedgerHandler) Feed(context.Context, *FeedRequest) (*FeedResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Ledger.Feed is not implemented"))
 }
 
 func (UnimplementedLedgerHandler) Rates(context.Context, *RatesRequest) (*RatesResponse, error) {

@@ -88,6 +88,78 @@ func (Stage) EnumDescriptor() ([]byte, []int) {
 	return file_ledger_proto_rawDescGZIP(), []int{0}
 }
 
+type EventKind int32
+
+const (
+	EventKind_EVENT_KIND_UNSPECIFIED EventKind = 0
+	// Each of these four is a move that the account sent, or that names it as the recipient.
+	EventKind_EVENT_KIND_PAYMENT    EventKind = 1
+	EventKind_EVENT_KIND_DEPOSIT    EventKind = 2
+	EventKind_EVENT_KIND_TRANSFER   EventKind = 3
+	EventKind_EVENT_KIND_WITHDRAWAL EventKind = 4
+	// A withdrawal was bought, and the account is its recipient or its buyer.
+	EventKind_EVENT_KIND_SALE EventKind = 5
+	// The escrow paid the account a withdrawal, as its recipient or as its buyer.
+	EventKind_EVENT_KIND_PAYOUT EventKind = 6
+	// The account sent some other user's move, such as a stake or a call.
+	EventKind_EVENT_KIND_OTHER EventKind = 7
+	// Money that had left the account's seat came back to its balance. It has no move.
+	EventKind_EVENT_KIND_RETURN EventKind = 8
+)
+
+// Enum value maps for EventKind.
+var (
+	EventKind_name = map[int32]string{
+		0: "EVENT_KIND_UNSPECIFIED",
+		1: "EVENT_KIND_PAYMENT",
+		2: "EVENT_KIND_DEPOSIT",
+		3: "EVENT_KIND_TRANSFER",
+		4: "EVENT_KIND_WITHDRAWAL",
+		5: "EVENT_KIND_SALE",
+		6: "EVENT_KIND_PAYOUT",
+		7: "EVENT_KIND_OTHER",
+		8: "EVENT_KIND_RETURN",
+	}
+	EventKind_value = map[string]int32{
+		"EVENT_KIND_UNSPECIFIED": 0,
+		"EVENT_KIND_PAYMENT":     1,
+		"EVENT_KIND_DEPOSIT":     2,
+		"EVENT_KIND_TRANSFER":    3,
+		"EVENT_KIND_WITHDRAWAL":  4,
+		"EVENT_KIND_SALE":        5,
+		"EVENT_KIND_PAYOUT":      6,
+		"EVENT_KIND_OTHER":       7,
+		"EVENT_KIND_RETURN":      8,
+	}
+)
+
+func (x EventKind) Enum() *EventKind {
+	p := new(EventKind)
+	*p = x
+	return p
+}
+
+func (x EventKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (EventKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_ledger_proto_enumTypes[1].Descriptor()
+}
+
+func (EventKind) Type() protoreflect.EnumType {
+	return &file_ledger_proto_enumTypes[1]
+}
+
+func (x EventKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use EventKind.Descriptor instead.
+func (EventKind) EnumDescriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{1}
+}
+
 type SubmitRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Envelope      []byte                 `protobuf:"bytes,1,opt,name=envelope,proto3" json:"envelope,omitempty"`
@@ -2805,31 +2877,34 @@ func (x *Sale) GetArrived() uint64 {
 	return 0
 }
 
-type PaymentsRequest struct {
+type FeedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// At most 100, which is also what 0 means.
 	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
-	// The cursor of the last payment that the caller has seen. Empty starts at the first.
-	After         string `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	// Where to go on from: the cursor of an answer or of an event, or a block's height,
+	// which stands for the end of that block. Empty is the answer's floor, or with
+	// newest_first the newest block. A cursor below the floor fails with "out_of_range".
+	Cursor        string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	NewestFirst   bool   `protobuf:"varint,4,opt,name=newest_first,json=newestFirst,proto3" json:"newest_first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *PaymentsRequest) Reset() {
-	*x = PaymentsRequest{}
+func (x *FeedRequest) Reset() {
+	*x = FeedRequest{}
 	mi := &file_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *PaymentsRequest) String() string {
+func (x *FeedRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*PaymentsRequest) ProtoMessage() {}
+func (*FeedRequest) ProtoMessage() {}
 
-func (x *PaymentsRequest) ProtoReflect() protoreflect.Message {
+func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2841,189 +2916,288 @@ func (x *PaymentsRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use PaymentsRequest.ProtoReflect.Descriptor instead.
-func (*PaymentsRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
+func (*FeedRequest) Descriptor() ([]byte, []int) {
 	return file_ledger_proto_rawDescGZIP(), []int{35}
 }
 
-func (x *PaymentsRequest) GetKey() string {
+func (x *FeedRequest) GetKey() string {
 	if x != nil {
 		return x.Key
 	}
 	return ""
 }
 
-func (x *PaymentsRequest) GetLimit() uint32 {
+func (x *FeedRequest) GetLimit() uint32 {
 	if x != nil {
 		return x.Limit
 	}
 	return 0
 }
 
-func (x *PaymentsRequest) GetAfter() string {
-	if x != nil {
-		return x.After
-	}
-	return ""
-}
-
-type PaymentsResponse struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Height   uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	Payments []*Payment             `protobuf:"bytes,2,rep,name=payments,proto3" json:"payments,omitempty"`
-	// Whether blocks up to that height hold more.
-	More bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
-	// The first block whose payments can be listed. The earlier ones are pruned.
-	Floor         uint64 `protobuf:"varint,4,opt,name=floor,proto3" json:"floor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PaymentsResponse) Reset() {
-	*x = PaymentsResponse{}
-	mi := &file_ledger_proto_msgTypes[36]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PaymentsResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PaymentsResponse) ProtoMessage() {}
-
-func (x *PaymentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[36]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PaymentsResponse.ProtoReflect.Descriptor instead.
-func (*PaymentsResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{36}
-}
-
-func (x *PaymentsResponse) GetHeight() uint64 {
-	if x != nil {
-		return x.Height
-	}
-	return 0
-}
-
-func (x *PaymentsResponse) GetPayments() []*Payment {
-	if x != nil {
-		return x.Payments
-	}
-	return nil
-}
-
-func (x *PaymentsResponse) GetMore() bool {
-	if x != nil {
-		return x.More
-	}
-	return false
-}
-
-func (x *PaymentsResponse) GetFloor() uint64 {
-	if x != nil {
-		return x.Floor
-	}
-	return 0
-}
-
-// Payment is money that reached an account's ledger balance. It is final.
-type Payment struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Its place in the list. It never changes, and is the same at every replica.
-	Cursor string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// "payment": another account paid it. "payout": the escrow paid it a withdrawal,
-	// as the recipient or as the buyer. "sale": a buyer paid it for a withdrawal.
-	Kind   string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
-	Amount uint64 `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
-	// The id and the sender of the payment, or of the withdrawal.
-	Move          string  `protobuf:"bytes,4,opt,name=move,proto3" json:"move,omitempty"`
-	Sender        string  `protobuf:"bytes,5,opt,name=sender,proto3" json:"sender,omitempty"`
-	Paid          *Moment `protobuf:"bytes,6,opt,name=paid,proto3" json:"paid,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Payment) Reset() {
-	*x = Payment{}
-	mi := &file_ledger_proto_msgTypes[37]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Payment) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Payment) ProtoMessage() {}
-
-func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[37]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Payment.ProtoReflect.Descriptor instead.
-func (*Payment) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{37}
-}
-
-func (x *Payment) GetCursor() string {
+func (x *FeedRequest) GetCursor() string {
 	if x != nil {
 		return x.Cursor
 	}
 	return ""
 }
 
-func (x *Payment) GetKind() string {
+func (x *FeedRequest) GetNewestFirst() bool {
 	if x != nil {
-		return x.Kind
+		return x.NewestFirst
 	}
-	return ""
+	return false
 }
 
-func (x *Payment) GetAmount() uint64 {
+type FeedResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Events []*Event               `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
+	// Whether blocks up to that height hold more.
+	More bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	// Where to go on from. Store this, and not the last event's: it keeps up with the
+	// blocks while nothing touches the account, and so does not fall below the floor.
+	Cursor string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The first block that is listed. Those before it have been pruned.
+	Floor         uint64 `protobuf:"varint,5,opt,name=floor,proto3" json:"floor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedResponse) Reset() {
+	*x = FeedResponse{}
+	mi := &file_ledger_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedResponse) ProtoMessage() {}
+
+func (x *FeedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[36]
 	if x != nil {
-		return x.Amount
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
+func (*FeedResponse) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *FeedResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
 	}
 	return 0
 }
 
-func (x *Payment) GetMove() string {
+func (x *FeedResponse) GetEvents() []*Event {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *FeedResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *FeedResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *FeedResponse) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+// Event is something that touched an account. It is never taken back.
+type Event struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its place in the feed. It never changes, and is the same at every replica and watcher.
+	Cursor string    `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Kind   EventKind `protobuf:"varint,2,opt,name=kind,proto3,enum=kestrel.v1.EventKind" json:"kind,omitempty"`
+	At     *Moment   `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
+	// The move, or for a sale or a payout the withdrawal, as it stands now.
+	Move *Move `protobuf:"bytes,4,opt,name=move,proto3" json:"move,omitempty"`
+	// What the event gave the account and took from it, on the ledger or in Kestrel, without fees
+	// or what it staked. What needs a verdict is counted only once that is given, and accepts it.
+	// Credit what was received, and never the move's amount, which may be an overdraft.
+	Received uint64 `protobuf:"varint,5,opt,name=received,proto3" json:"received,omitempty"`
+	Sent     uint64 `protobuf:"varint,6,opt,name=sent,proto3" json:"sent,omitempty"`
+	// What Kestrel made of a move that is a message. The ledger knows only a settled withdrawal's.
+	Verdict       *VerdictResponse `protobuf:"bytes,7,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Event) Reset() {
+	*x = Event{}
+	mi := &file_ledger_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Event) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Event) ProtoMessage() {}
+
+func (x *Event) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Event.ProtoReflect.Descriptor instead.
+func (*Event) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *Event) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *Event) GetKind() EventKind {
+	if x != nil {
+		return x.Kind
+	}
+	return EventKind_EVENT_KIND_UNSPECIFIED
+}
+
+func (x *Event) GetAt() *Moment {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
+func (x *Event) GetMove() *Move {
 	if x != nil {
 		return x.Move
 	}
-	return ""
+	return nil
 }
 
-func (x *Payment) GetSender() string {
+func (x *Event) GetReceived() uint64 {
 	if x != nil {
-		return x.Sender
+		return x.Received
 	}
-	return ""
+	return 0
 }
 
-func (x *Payment) GetPaid() *Moment {
+func (x *Event) GetSent() uint64 {
 	if x != nil {
-		return x.Paid
+		return x.Sent
+	}
+	return 0
+}
+
+func (x *Event) GetVerdict() *VerdictResponse {
+	if x != nil {
+		return x.Verdict
 	}
 	return nil
+}
+
+type VerdictResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Accepted bool                   `protobuf:"varint,1,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	// If it was not: "overdraft", "overflow" or "invalid". No money moved.
+	Rejection string `protobuf:"bytes,2,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	// Until the message's epoch is confirmed, the verdict rests only on this
+	// watcher's own execution. An honest watcher's never changes.
+	Confirmed bool `protobuf:"varint,3,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	// All of that, in sentences for the sender.
+	Why           string `protobuf:"bytes,4,opt,name=why,proto3" json:"why,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerdictResponse) Reset() {
+	*x = VerdictResponse{}
+	mi := &file_ledger_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerdictResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerdictResponse) ProtoMessage() {}
+
+func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerdictResponse.ProtoReflect.Descriptor instead.
+func (*VerdictResponse) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *VerdictResponse) GetAccepted() bool {
+	if x != nil {
+		return x.Accepted
+	}
+	return false
+}
+
+func (x *VerdictResponse) GetRejection() string {
+	if x != nil {
+		return x.Rejection
+	}
+	return ""
+}
+
+func (x *VerdictResponse) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
+	}
+	return false
+}
+
+func (x *VerdictResponse) GetWhy() string {
+	if x != nil {
+		return x.Why
+	}
+	return ""
 }
 
 type RatesRequest struct {
@@ -3034,7 +3208,7 @@ type RatesRequest struct {
 
 func (x *RatesRequest) Reset() {
 	*x = RatesRequest{}
-	mi := &file_ledger_proto_msgTypes[38]
+	mi := &file_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3046,7 +3220,7 @@ func (x *RatesRequest) String() string {
 func (*RatesRequest) ProtoMessage() {}
 
 func (x *RatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[38]
+	mi := &file_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3059,7 +3233,7 @@ func (x *RatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RatesRequest.ProtoReflect.Descriptor instead.
 func (*RatesRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{38}
+	return file_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 // Tips, in cents, that outbid what recent blocks left waiting. They follow from
@@ -3082,7 +3256,7 @@ type RatesResponse struct {
 
 func (x *RatesResponse) Reset() {
 	*x = RatesResponse{}
-	mi := &file_ledger_proto_msgTypes[39]
+	mi := &file_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3094,7 +3268,7 @@ func (x *RatesResponse) String() string {
 func (*RatesResponse) ProtoMessage() {}
 
 func (x *RatesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[39]
+	mi := &file_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3107,7 +3281,7 @@ func (x *RatesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RatesResponse.ProtoReflect.Descriptor instead.
 func (*RatesResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{39}
+	return file_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RatesResponse) GetHeight() uint64 {
@@ -3149,7 +3323,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_ledger_proto_msgTypes[40]
+	mi := &file_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3161,7 +3335,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[40]
+	mi := &file_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3174,7 +3348,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{40}
+	return file_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Moment) GetHeight() uint64 {
@@ -3421,23 +3595,31 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04Sale\x12\x14\n" +
 	"\x05buyer\x18\x01 \x01(\tR\x05buyer\x12\x14\n" +
 	"\x05price\x18\x02 \x01(\x04R\x05price\x12\x18\n" +
-	"\aarrived\x18\x03 \x01(\x04R\aarrived\"O\n" +
-	"\x0fPaymentsRequest\x12\x10\n" +
+	"\aarrived\x18\x03 \x01(\x04R\aarrived\"p\n" +
+	"\vFeedRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\tR\x05after\"\x85\x01\n" +
-	"\x10PaymentsResponse\x12\x16\n" +
-	"\x06height\x18\x01 \x01(\x04R\x06height\x12/\n" +
-	"\bpayments\x18\x02 \x03(\v2\x13.kestrel.v1.PaymentR\bpayments\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\x12\x14\n" +
-	"\x05floor\x18\x04 \x01(\x04R\x05floor\"\xa1\x01\n" +
-	"\aPayment\x12\x16\n" +
-	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x12\n" +
-	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x16\n" +
-	"\x06amount\x18\x03 \x01(\x04R\x06amount\x12\x12\n" +
-	"\x04move\x18\x04 \x01(\tR\x04move\x12\x16\n" +
-	"\x06sender\x18\x05 \x01(\tR\x06sender\x12&\n" +
-	"\x04paid\x18\x06 \x01(\v2\x12.kestrel.v1.MomentR\x04paid\"\x0e\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12!\n" +
+	"\fnewest_first\x18\x04 \x01(\bR\vnewestFirst\"\x93\x01\n" +
+	"\fFeedResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12)\n" +
+	"\x06events\x18\x02 \x03(\v2\x11.kestrel.v1.EventR\x06events\x12\x12\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\x12\x16\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\x12\x14\n" +
+	"\x05floor\x18\x05 \x01(\x04R\x05floor\"\xfb\x01\n" +
+	"\x05Event\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12)\n" +
+	"\x04kind\x18\x02 \x01(\x0e2\x15.kestrel.v1.EventKindR\x04kind\x12\"\n" +
+	"\x02at\x18\x03 \x01(\v2\x12.kestrel.v1.MomentR\x02at\x12$\n" +
+	"\x04move\x18\x04 \x01(\v2\x10.kestrel.v1.MoveR\x04move\x12\x1a\n" +
+	"\breceived\x18\x05 \x01(\x04R\breceived\x12\x12\n" +
+	"\x04sent\x18\x06 \x01(\x04R\x04sent\x125\n" +
+	"\averdict\x18\a \x01(\v2\x1b.kestrel.v1.VerdictResponseR\averdict\"{\n" +
+	"\x0fVerdictResponse\x12\x1a\n" +
+	"\baccepted\x18\x01 \x01(\bR\baccepted\x12\x1c\n" +
+	"\trejection\x18\x02 \x01(\tR\trejection\x12\x1c\n" +
+	"\tconfirmed\x18\x03 \x01(\bR\tconfirmed\x12\x10\n" +
+	"\x03why\x18\x04 \x01(\tR\x03why\"\x0e\n" +
 	"\fRatesRequest\"y\n" +
 	"\rRatesResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
@@ -3456,7 +3638,17 @@ const file_ledger_proto_rawDesc = "" +
 	"\x0fSTAGE_CONFIRMED\x10\x04\x12\x0e\n" +
 	"\n" +
 	"STAGE_PAID\x10\x05\x12\x12\n" +
-	"\x0eSTAGE_REJECTED\x10\x062\xe9\x06\n" +
+	"\x0eSTAGE_REJECTED\x10\x06*\xe4\x01\n" +
+	"\tEventKind\x12\x1a\n" +
+	"\x16EVENT_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
+	"\x12EVENT_KIND_PAYMENT\x10\x01\x12\x16\n" +
+	"\x12EVENT_KIND_DEPOSIT\x10\x02\x12\x17\n" +
+	"\x13EVENT_KIND_TRANSFER\x10\x03\x12\x19\n" +
+	"\x15EVENT_KIND_WITHDRAWAL\x10\x04\x12\x13\n" +
+	"\x0fEVENT_KIND_SALE\x10\x05\x12\x15\n" +
+	"\x11EVENT_KIND_PAYOUT\x10\x06\x12\x14\n" +
+	"\x10EVENT_KIND_OTHER\x10\a\x12\x15\n" +
+	"\x11EVENT_KIND_RETURN\x10\b2\xdd\x06\n" +
 	"\x06Ledger\x12?\n" +
 	"\x06Submit\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse\x12A\n" +
 	"\x06Follow\x12\x19.kestrel.v1.FollowRequest\x1a\x1a.kestrel.v1.FollowResponse0\x01\x12?\n" +
@@ -3469,8 +3661,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04Move\x12\x17.kestrel.v1.MoveRequest\x1a\x18.kestrel.v1.MoveResponse\x12K\n" +
 	"\n" +
 	"Withdrawal\x12\x1d.kestrel.v1.WithdrawalRequest\x1a\x1e.kestrel.v1.WithdrawalResponse\x12N\n" +
-	"\vWithdrawals\x12\x1e.kestrel.v1.WithdrawalsRequest\x1a\x1f.kestrel.v1.WithdrawalsResponse\x12E\n" +
-	"\bPayments\x12\x1b.kestrel.v1.PaymentsRequest\x1a\x1c.kestrel.v1.PaymentsResponse\x12<\n" +
+	"\vWithdrawals\x12\x1e.kestrel.v1.WithdrawalsRequest\x1a\x1f.kestrel.v1.WithdrawalsResponse\x129\n" +
+	"\x04Feed\x12\x17.kestrel.v1.FeedRequest\x1a\x18.kestrel.v1.FeedResponse\x12<\n" +
 	"\x05Rates\x12\x18.kestrel.v1.RatesRequest\x1a\x19.kestrel.v1.RatesResponseB'Z%github.com/kestrel-bridge/kestrel/apib\x06proto3"
 
 var (
@@ -3485,113 +3677,118 @@ func file_ledger_proto_rawDescGZIP() []byte {
 	return file_ledger_proto_rawDescData
 }
 
-var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_ledger_proto_goTypes = []any{
 	(Stage)(0),                    // 0: kestrel.v1.Stage
-	(*SubmitRequest)(nil),         // 1: kestrel.v1.SubmitRequest
-	(*SubmitResponse)(nil),        // 2: kestrel.v1.SubmitResponse
-	(*Receipt)(nil),               // 3: kestrel.v1.Receipt
-	(*FollowRequest)(nil),         // 4: kestrel.v1.FollowRequest
-	(*FollowResponse)(nil),        // 5: kestrel.v1.FollowResponse
-	(*StatusRequest)(nil),         // 6: kestrel.v1.StatusRequest
-	(*StatusResponse)(nil),        // 7: kestrel.v1.StatusResponse
-	(*Program)(nil),               // 8: kestrel.v1.Program
-	(*Constants)(nil),             // 9: kestrel.v1.Constants
-	(*ReplicaRequest)(nil),        // 10: kestrel.v1.ReplicaRequest
-	(*ReplicaResponse)(nil),       // 11: kestrel.v1.ReplicaResponse
-	(*Disk)(nil),                  // 12: kestrel.v1.Disk
-	(*AccountRequest)(nil),        // 13: kestrel.v1.AccountRequest
-	(*AccountResponse)(nil),       // 14: kestrel.v1.AccountResponse
-	(*Account)(nil),               // 15: kestrel.v1.Account
-	(*Seat)(nil),                  // 16: kestrel.v1.Seat
-	(*SeatsRequest)(nil),          // 17: kestrel.v1.SeatsRequest
-	(*SeatsResponse)(nil),         // 18: kestrel.v1.SeatsResponse
-	(*EpochRequest)(nil),          // 19: kestrel.v1.EpochRequest
-	(*EpochResponse)(nil),         // 20: kestrel.v1.EpochResponse
-	(*Epoch)(nil),                 // 21: kestrel.v1.Epoch
-	(*GameRequest)(nil),           // 22: kestrel.v1.GameRequest
-	(*GameResponse)(nil),          // 23: kestrel.v1.GameResponse
-	(*Game)(nil),                  // 24: kestrel.v1.Game
-	(*Claim)(nil),                 // 25: kestrel.v1.Claim
-	(*MoveRequest)(nil),           // 26: kestrel.v1.MoveRequest
-	(*MoveResponse)(nil),          // 27: kestrel.v1.MoveResponse
-	(*Move)(nil),                  // 28: kestrel.v1.Move
-	(*MessageID)(nil),             // 29: kestrel.v1.MessageID
-	(*WithdrawalRequest)(nil),     // 30: kestrel.v1.WithdrawalRequest
-	(*WithdrawalResponse)(nil),    // 31: kestrel.v1.WithdrawalResponse
-	(*WithdrawalsRequest)(nil),    // 32: kestrel.v1.WithdrawalsRequest
-	(*WithdrawalsResponse)(nil),   // 33: kestrel.v1.WithdrawalsResponse
-	(*Withdrawal)(nil),            // 34: kestrel.v1.Withdrawal
-	(*Sale)(nil),                  // 35: kestrel.v1.Sale
-	(*PaymentsRequest)(nil),       // 36: kestrel.v1.PaymentsRequest
-	(*PaymentsResponse)(nil),      // 37: kestrel.v1.PaymentsResponse
-	(*Payment)(nil),               // 38: kestrel.v1.Payment
-	(*RatesRequest)(nil),          // 39: kestrel.v1.RatesRequest
-	(*RatesResponse)(nil),         // 40: kestrel.v1.RatesResponse
-	(*Moment)(nil),                // 41: kestrel.v1.Moment
-	(*timestamppb.Timestamp)(nil), // 42: google.protobuf.Timestamp
+	(EventKind)(0),                // 1: kestrel.v1.EventKind
+	(*SubmitRequest)(nil),         // 2: kestrel.v1.SubmitRequest
+	(*SubmitResponse)(nil),        // 3: kestrel.v1.SubmitResponse
+	(*Receipt)(nil),               // 4: kestrel.v1.Receipt
+	(*FollowRequest)(nil),         // 5: kestrel.v1.FollowRequest
+	(*FollowResponse)(nil),        // 6: kestrel.v1.FollowResponse
+	(*StatusRequest)(nil),         // 7: kestrel.v1.StatusRequest
+	(*StatusResponse)(nil),        // 8: kestrel.v1.StatusResponse
+	(*Program)(nil),               // 9: kestrel.v1.Program
+	(*Constants)(nil),             // 10: kestrel.v1.Constants
+	(*ReplicaRequest)(nil),        // 11: kestrel.v1.ReplicaRequest
+	(*ReplicaResponse)(nil),       // 12: kestrel.v1.ReplicaResponse
+	(*Disk)(nil),                  // 13: kestrel.v1.Disk
+	(*AccountRequest)(nil),        // 14: kestrel.v1.AccountRequest
+	(*AccountResponse)(nil),       // 15: kestrel.v1.AccountResponse
+	(*Account)(nil),               // 16: kestrel.v1.Account
+	(*Seat)(nil),                  // 17: kestrel.v1.Seat
+	(*SeatsRequest)(nil),          // 18: kestrel.v1.SeatsRequest
+	(*SeatsResponse)(nil),         // 19: kestrel.v1.SeatsResponse
+	(*EpochRequest)(nil),          // 20: kestrel.v1.EpochRequest
+	(*EpochResponse)(nil),         // 21: kestrel.v1.EpochResponse
+	(*Epoch)(nil),                 // 22: kestrel.v1.Epoch
+	(*GameRequest)(nil),           // 23: kestrel.v1.GameRequest
+	(*GameResponse)(nil),          // 24: kestrel.v1.GameResponse
+	(*Game)(nil),                  // 25: kestrel.v1.Game
+	(*Claim)(nil),                 // 26: kestrel.v1.Claim
+	(*MoveRequest)(nil),           // 27: kestrel.v1.MoveRequest
+	(*MoveResponse)(nil),          // 28: kestrel.v1.MoveResponse
+	(*Move)(nil),                  // 29: kestrel.v1.Move
+	(*MessageID)(nil),             // 30: kestrel.v1.MessageID
+	(*WithdrawalRequest)(nil),     // 31: kestrel.v1.WithdrawalRequest
+	(*WithdrawalResponse)(nil),    // 32: kestrel.v1.WithdrawalResponse
+	(*WithdrawalsRequest)(nil),    // 33: kestrel.v1.WithdrawalsRequest
+	(*WithdrawalsResponse)(nil),   // 34: kestrel.v1.WithdrawalsResponse
+	(*Withdrawal)(nil),            // 35: kestrel.v1.Withdrawal
+	(*Sale)(nil),                  // 36: kestrel.v1.Sale
+	(*FeedRequest)(nil),           // 37: kestrel.v1.FeedRequest
+	(*FeedResponse)(nil),          // 38: kestrel.v1.FeedResponse
+	(*Event)(nil),                 // 39: kestrel.v1.Event
+	(*VerdictResponse)(nil),       // 40: kestrel.v1.VerdictResponse
+	(*RatesRequest)(nil),          // 41: kestrel.v1.RatesRequest
+	(*RatesResponse)(nil),         // 42: kestrel.v1.RatesResponse
+	(*Moment)(nil),                // 43: kestrel.v1.Moment
+	(*timestamppb.Timestamp)(nil), // 44: google.protobuf.Timestamp
 }
 var file_ledger_proto_depIdxs = []int32{
-	3,  // 0: kestrel.v1.SubmitResponse.receipts:type_name -> kestrel.v1.Receipt
-	42, // 1: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
-	9,  // 2: kestrel.v1.StatusResponse.constants:type_name -> kestrel.v1.Constants
-	8,  // 3: kestrel.v1.StatusResponse.program:type_name -> kestrel.v1.Program
-	12, // 4: kestrel.v1.ReplicaResponse.disk:type_name -> kestrel.v1.Disk
-	15, // 5: kestrel.v1.AccountResponse.account:type_name -> kestrel.v1.Account
-	16, // 6: kestrel.v1.Account.seat:type_name -> kestrel.v1.Seat
-	16, // 7: kestrel.v1.SeatsResponse.seats:type_name -> kestrel.v1.Seat
-	21, // 8: kestrel.v1.EpochResponse.epoch:type_name -> kestrel.v1.Epoch
-	24, // 9: kestrel.v1.GameResponse.game:type_name -> kestrel.v1.Game
-	25, // 10: kestrel.v1.Game.claims:type_name -> kestrel.v1.Claim
-	28, // 11: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
-	41, // 12: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
-	29, // 13: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
-	34, // 14: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
-	34, // 15: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
-	34, // 16: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
+	4,  // 0: kestrel.v1.SubmitResponse.receipts:type_name -> kestrel.v1.Receipt
+	44, // 1: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
+	10, // 2: kestrel.v1.StatusResponse.constants:type_name -> kestrel.v1.Constants
+	9,  // 3: kestrel.v1.StatusResponse.program:type_name -> kestrel.v1.Program
+	13, // 4: kestrel.v1.ReplicaResponse.disk:type_name -> kestrel.v1.Disk
+	16, // 5: kestrel.v1.AccountResponse.account:type_name -> kestrel.v1.Account
+	17, // 6: kestrel.v1.Account.seat:type_name -> kestrel.v1.Seat
+	17, // 7: kestrel.v1.SeatsResponse.seats:type_name -> kestrel.v1.Seat
+	22, // 8: kestrel.v1.EpochResponse.epoch:type_name -> kestrel.v1.Epoch
+	25, // 9: kestrel.v1.GameResponse.game:type_name -> kestrel.v1.Game
+	26, // 10: kestrel.v1.Game.claims:type_name -> kestrel.v1.Claim
+	29, // 11: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
+	43, // 12: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
+	30, // 13: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
+	35, // 14: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
+	35, // 15: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
+	35, // 16: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
 	0,  // 17: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
-	41, // 18: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
-	41, // 19: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
-	41, // 20: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
-	41, // 21: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
-	41, // 22: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
-	41, // 23: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
-	35, // 24: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
-	38, // 25: kestrel.v1.PaymentsResponse.payments:type_name -> kestrel.v1.Payment
-	41, // 26: kestrel.v1.Payment.paid:type_name -> kestrel.v1.Moment
-	42, // 27: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
-	1,  // 28: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
-	4,  // 29: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
-	6,  // 30: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
-	10, // 31: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
-	13, // 32: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
-	17, // 33: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
-	19, // 34: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
-	22, // 35: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
-	26, // 36: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
-	30, // 37: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
-	32, // 38: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
-	36, // 39: kestrel.v1.Ledger.Payments:input_type -> kestrel.v1.PaymentsRequest
-	39, // 40: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
-	2,  // 41: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
-	5,  // 42: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
-	7,  // 43: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
-	11, // 44: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
-	14, // 45: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
-	18, // 46: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
-	20, // 47: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
-	23, // 48: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
-	27, // 49: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
-	31, // 50: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
-	33, // 51: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
-	37, // 52: kestrel.v1.Ledger.Payments:output_type -> kestrel.v1.PaymentsResponse
-	40, // 53: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
-	41, // [41:54] is the sub-list for method output_type
-	28, // [28:41] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	43, // 18: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
+	43, // 19: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
+	43, // 20: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
+	43, // 21: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
+	43, // 22: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
+	43, // 23: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
+	36, // 24: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
+	39, // 25: kestrel.v1.FeedResponse.events:type_name -> kestrel.v1.Event
+	1,  // 26: kestrel.v1.Event.kind:type_name -> kestrel.v1.EventKind
+	43, // 27: kestrel.v1.Event.at:type_name -> kestrel.v1.Moment
+	29, // 28: kestrel.v1.Event.move:type_name -> kestrel.v1.Move
+	40, // 29: kestrel.v1.Event.verdict:type_name -> kestrel.v1.VerdictResponse
+	44, // 30: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
+	2,  // 31: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
+	5,  // 32: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
+	7,  // 33: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
+	11, // 34: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
+	14, // 35: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
+	18, // 36: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
+	20, // 37: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
+	23, // 38: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
+	27, // 39: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
+	31, // 40: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
+	33, // 41: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
+	37, // 42: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
+	41, // 43: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
+	3,  // 44: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
+	6,  // 45: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
+	8,  // 46: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
+	12, // 47: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
+	15, // 48: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
+	19, // 49: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
+	21, // 50: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
+	24, // 51: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
+	28, // 52: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
+	32, // 53: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
+	34, // 54: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
+	38, // 55: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
+	42, // 56: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
+	44, // [44:57] is the sub-list for method output_type
+	31, // [31:44] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -3608,8 +3805,8 @@ func file_ledger_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   41,
+			NumEnums:      2,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -38,6 +38,8 @@ const (
 	WatcherBalanceProcedure = "/kestrel.v1.Watcher/Balance"
 	// WatcherVerdictProcedure is the fully-qualified name of the Watcher's Verdict RPC.
 	WatcherVerdictProcedure = "/kestrel.v1.Watcher/Verdict"
+	// WatcherFeedProcedure is the fully-qualified name of the Watcher's Feed RPC.
+	WatcherFeedProcedure = "/kestrel.v1.Watcher/Feed"
 	// WatcherPageProcedure is the fully-qualified name of the Watcher's Page RPC.
 	WatcherPageProcedure = "/kestrel.v1.Watcher/Page"
 )
@@ -53,6 +55,11 @@ type WatcherClient interface {
 	// It fails with "not_found" if the epoch was already old when this watcher
 	// started, or if it has lost its disk since.
 	Verdict(context.Context, *MessageID) (*VerdictResponse, error)
+	// Feed is the ledger's Feed, with Kestrel's verdicts. Oldest first, it never passes
+	// a message whose verdict it lacks. The answer ends before that one, and a call that
+	// would begin with it fails: with "unavailable" until it is executed, and with
+	// "data_loss" if this watcher will never know. Newest first, it leaves such verdicts out.
+	Feed(context.Context, *FeedRequest) (*FeedResponse, error)
 	// Page proves a page of the last confirmed epoch's outbox. Every older one is
 	// paid. Otherwise it fails with "not_found".
 	Page(context.Context, *PageRequest) (*PageResponse, error)
@@ -87,6 +94,12 @@ func NewWatcherClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(watcherMethods.ByName("Verdict")),
 			connect.WithClientOptions(opts...),
 		),
+		feed: connect.NewClient[FeedRequest, FeedResponse](
+			httpClient,
+			baseURL+WatcherFeedProcedure,
+			connect.WithSchema(watcherMethods.ByName("Feed")),
+			connect.WithClientOptions(opts...),
+		),
 		page: connect.NewClient[PageRequest, PageResponse](
 			httpClient,
 			baseURL+WatcherPageProcedure,
@@ -101,6 +114,7 @@ type watcherClient struct {
 	status  *connect.Client[WatcherStatusRequest, WatcherStatus]
 	balance *connect.Client[BalanceRequest, BalanceResponse]
 	verdict *connect.Client[MessageID, VerdictResponse]
+	feed    *connect.Client[FeedRequest, FeedResponse]
 	page    *connect.Client[PageRequest, PageResponse]
 }
 
@@ -131,6 +145,15 @@ func (c *watcherClient) Verdict(ctx context.Context, req *MessageID) (*VerdictRe
 	return nil, err
 }
 
+// Feed calls kestrel.v1.Watcher.Feed.
+func (c *watcherClient) Feed(ctx context.Context, req *FeedRequest) (*FeedResponse, error) {
+	response, err := c.feed.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Page calls kestrel.v1.Watcher.Page.
 func (c *watcherClient) Page(ctx context.Context, req *PageRequest) (*PageResponse, error) {
 	response, err := c.page.CallUnary(ctx, connect.NewRequest(req))
@@ -151,6 +174,11 @@ type WatcherHandler interface {
 	// It fails with "not_found" if the epoch was already old when this watcher
 	// started, or if it has lost its disk since.
 	Verdict(context.Context, *MessageID) (*VerdictResponse, error)
+	// Feed is the ledger's Feed, with Kestrel's verdicts. Oldest first, it never passes
+	// a message whose verdict it lacks. The answer ends before that one, and a call that
+	// would begin with it fails: with "unavailable" until it is executed, and with
+	// "data_loss" if this watcher will never know. Newest first, it leaves such verdicts out.
+	Feed(context.Context, *FeedRequest) (*FeedResponse, error)
 	// Page proves a page of the last confirmed epoch's outbox. Every older one is
 	// paid. Otherwise it fails with "not_found".
 	Page(context.Context, *PageRequest) (*PageResponse, error)
@@ -181,6 +209,12 @@ func NewWatcherHandler(svc WatcherHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(watcherMethods.ByName("Verdict")),
 		connect.WithHandlerOptions(opts...),
 	)
+	watcherFeedHandler := connect.NewUnaryHandlerSimple(
+		WatcherFeedProcedure,
+		svc.Feed,
+		connect.WithSchema(watcherMethods.ByName("Feed")),
+		connect.WithHandlerOptions(opts...),
+	)
 	watcherPageHandler := connect.NewUnaryHandlerSimple(
 		WatcherPageProcedure,
 		svc.Page,
@@ -195,6 +229,8 @@ func NewWatcherHandler(svc WatcherHandler, opts ...connect.HandlerOption) (strin
 			watcherBalanceHandler.ServeHTTP(w, r)
 		case WatcherVerdictProcedure:
 			watcherVerdictHandler.ServeHTTP(w, r)
+		case WatcherFeedProcedure:
+			watcherFeedHandler.ServeHTTP(w, r)
 		case WatcherPageProcedure:
 			watcherPageHandler.ServeHTTP(w, r)
 		default:
@@ -216,6 +252,10 @@ func (UnimplementedWatcherHandler) Balance(context.Context, *BalanceRequest) (*B
 
 func (UnimplementedWatcherHandler) Verdict(context.Context, *MessageID) (*VerdictResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Watcher.Verdict is not implemented"))
+}
+
+func (UnimplementedWatcherHandler) Feed(context.Context, *FeedRequest) (*FeedResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.Watcher.Feed is not implemented"))
 }
 
 func (UnimplementedWatcherHandler) Page(context.Context, *PageRequest) (*PageResponse, error) {

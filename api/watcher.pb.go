@@ -427,78 +427,6 @@ func (x *UnconfirmedBalance) GetHeight() uint64 {
 	return 0
 }
 
-type VerdictResponse struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Accepted bool                   `protobuf:"varint,1,opt,name=accepted,proto3" json:"accepted,omitempty"`
-	// If it was not: "overdraft", "overflow" or "invalid". No money moved.
-	Rejection string `protobuf:"bytes,2,opt,name=rejection,proto3" json:"rejection,omitempty"`
-	// Until the message's epoch is confirmed, the verdict rests only on this
-	// watcher's own execution. An honest watcher's never changes.
-	Confirmed bool `protobuf:"varint,3,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
-	// All of that, in sentences for the sender.
-	Why           string `protobuf:"bytes,4,opt,name=why,proto3" json:"why,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *VerdictResponse) Reset() {
-	*x = VerdictResponse{}
-	mi := &file_watcher_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *VerdictResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*VerdictResponse) ProtoMessage() {}
-
-func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_watcher_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use VerdictResponse.ProtoReflect.Descriptor instead.
-func (*VerdictResponse) Descriptor() ([]byte, []int) {
-	return file_watcher_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *VerdictResponse) GetAccepted() bool {
-	if x != nil {
-		return x.Accepted
-	}
-	return false
-}
-
-func (x *VerdictResponse) GetRejection() string {
-	if x != nil {
-		return x.Rejection
-	}
-	return ""
-}
-
-func (x *VerdictResponse) GetConfirmed() bool {
-	if x != nil {
-		return x.Confirmed
-	}
-	return false
-}
-
-func (x *VerdictResponse) GetWhy() string {
-	if x != nil {
-		return x.Why
-	}
-	return ""
-}
-
 type PageRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -509,7 +437,7 @@ type PageRequest struct {
 
 func (x *PageRequest) Reset() {
 	*x = PageRequest{}
-	mi := &file_watcher_proto_msgTypes[6]
+	mi := &file_watcher_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -521,7 +449,7 @@ func (x *PageRequest) String() string {
 func (*PageRequest) ProtoMessage() {}
 
 func (x *PageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_watcher_proto_msgTypes[6]
+	mi := &file_watcher_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -534,7 +462,7 @@ func (x *PageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageRequest.ProtoReflect.Descriptor instead.
 func (*PageRequest) Descriptor() ([]byte, []int) {
-	return file_watcher_proto_rawDescGZIP(), []int{6}
+	return file_watcher_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PageRequest) GetEpoch() uint64 {
@@ -562,7 +490,7 @@ type PageResponse struct {
 
 func (x *PageResponse) Reset() {
 	*x = PageResponse{}
-	mi := &file_watcher_proto_msgTypes[7]
+	mi := &file_watcher_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +502,7 @@ func (x *PageResponse) String() string {
 func (*PageResponse) ProtoMessage() {}
 
 func (x *PageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_watcher_proto_msgTypes[7]
+	mi := &file_watcher_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +515,7 @@ func (x *PageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageResponse.ProtoReflect.Descriptor instead.
 func (*PageResponse) Descriptor() ([]byte, []int) {
-	return file_watcher_proto_rawDescGZIP(), []int{7}
+	return file_watcher_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PageResponse) GetPage() []byte {
@@ -642,22 +570,18 @@ const file_watcher_proto_rawDesc = "" +
 	"\vunconfirmed\x18\x03 \x01(\v2\x1e.kestrel.v1.UnconfirmedBalanceR\vunconfirmed\"F\n" +
 	"\x12UnconfirmedBalance\x12\x18\n" +
 	"\abalance\x18\x01 \x01(\x04R\abalance\x12\x16\n" +
-	"\x06height\x18\x02 \x01(\x04R\x06height\"{\n" +
-	"\x0fVerdictResponse\x12\x1a\n" +
-	"\baccepted\x18\x01 \x01(\bR\baccepted\x12\x1c\n" +
-	"\trejection\x18\x02 \x01(\tR\trejection\x12\x1c\n" +
-	"\tconfirmed\x18\x03 \x01(\bR\tconfirmed\x12\x10\n" +
-	"\x03why\x18\x04 \x01(\tR\x03why\";\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\";\n" +
 	"\vPageRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\"6\n" +
 	"\fPageResponse\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x12\x12\n" +
-	"\x04path\x18\x02 \x03(\tR\x04path2\x8e\x02\n" +
+	"\x04path\x18\x02 \x03(\tR\x04path2\xc9\x02\n" +
 	"\aWatcher\x12E\n" +
 	"\x06Status\x12 .kestrel.v1.WatcherStatusRequest\x1a\x19.kestrel.v1.WatcherStatus\x12B\n" +
 	"\aBalance\x12\x1a.kestrel.v1.BalanceRequest\x1a\x1b.kestrel.v1.BalanceResponse\x12=\n" +
 	"\aVerdict\x12\x15.kestrel.v1.MessageID\x1a\x1b.kestrel.v1.VerdictResponse\x129\n" +
+	"\x04Feed\x12\x17.kestrel.v1.FeedRequest\x1a\x18.kestrel.v1.FeedResponse\x129\n" +
 	"\x04Page\x12\x17.kestrel.v1.PageRequest\x1a\x18.kestrel.v1.PageResponseB'Z%github.com/kestrel-bridge/kestrel/apib\x06proto3"
 
 var (
@@ -672,33 +596,37 @@ func file_watcher_proto_rawDescGZIP() []byte {
 	return file_watcher_proto_rawDescData
 }
 
-var file_watcher_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_watcher_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_watcher_proto_goTypes = []any{
 	(*WatcherStatusRequest)(nil), // 0: kestrel.v1.WatcherStatusRequest
 	(*WatcherStatus)(nil),        // 1: kestrel.v1.WatcherStatus
 	(*BalanceRequest)(nil),       // 2: kestrel.v1.BalanceRequest
 	(*BalanceResponse)(nil),      // 3: kestrel.v1.BalanceResponse
 	(*UnconfirmedBalance)(nil),   // 4: kestrel.v1.UnconfirmedBalance
-	(*VerdictResponse)(nil),      // 5: kestrel.v1.VerdictResponse
-	(*PageRequest)(nil),          // 6: kestrel.v1.PageRequest
-	(*PageResponse)(nil),         // 7: kestrel.v1.PageResponse
-	(*MessageID)(nil),            // 8: kestrel.v1.MessageID
+	(*PageRequest)(nil),          // 5: kestrel.v1.PageRequest
+	(*PageResponse)(nil),         // 6: kestrel.v1.PageResponse
+	(*MessageID)(nil),            // 7: kestrel.v1.MessageID
+	(*FeedRequest)(nil),          // 8: kestrel.v1.FeedRequest
+	(*VerdictResponse)(nil),      // 9: kestrel.v1.VerdictResponse
+	(*FeedResponse)(nil),         // 10: kestrel.v1.FeedResponse
 }
 var file_watcher_proto_depIdxs = []int32{
-	4, // 0: kestrel.v1.BalanceResponse.unconfirmed:type_name -> kestrel.v1.UnconfirmedBalance
-	0, // 1: kestrel.v1.Watcher.Status:input_type -> kestrel.v1.WatcherStatusRequest
-	2, // 2: kestrel.v1.Watcher.Balance:input_type -> kestrel.v1.BalanceRequest
-	8, // 3: kestrel.v1.Watcher.Verdict:input_type -> kestrel.v1.MessageID
-	6, // 4: kestrel.v1.Watcher.Page:input_type -> kestrel.v1.PageRequest
-	1, // 5: kestrel.v1.Watcher.Status:output_type -> kestrel.v1.WatcherStatus
-	3, // 6: kestrel.v1.Watcher.Balance:output_type -> kestrel.v1.BalanceResponse
-	5, // 7: kestrel.v1.Watcher.Verdict:output_type -> kestrel.v1.VerdictResponse
-	7, // 8: kestrel.v1.Watcher.Page:output_type -> kestrel.v1.PageResponse
-	5, // [5:9] is the sub-list for method output_type
-	1, // [1:5] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	4,  // 0: kestrel.v1.BalanceResponse.unconfirmed:type_name -> kestrel.v1.UnconfirmedBalance
+	0,  // 1: kestrel.v1.Watcher.Status:input_type -> kestrel.v1.WatcherStatusRequest
+	2,  // 2: kestrel.v1.Watcher.Balance:input_type -> kestrel.v1.BalanceRequest
+	7,  // 3: kestrel.v1.Watcher.Verdict:input_type -> kestrel.v1.MessageID
+	8,  // 4: kestrel.v1.Watcher.Feed:input_type -> kestrel.v1.FeedRequest
+	5,  // 5: kestrel.v1.Watcher.Page:input_type -> kestrel.v1.PageRequest
+	1,  // 6: kestrel.v1.Watcher.Status:output_type -> kestrel.v1.WatcherStatus
+	3,  // 7: kestrel.v1.Watcher.Balance:output_type -> kestrel.v1.BalanceResponse
+	9,  // 8: kestrel.v1.Watcher.Verdict:output_type -> kestrel.v1.VerdictResponse
+	10, // 9: kestrel.v1.Watcher.Feed:output_type -> kestrel.v1.FeedResponse
+	6,  // 10: kestrel.v1.Watcher.Page:output_type -> kestrel.v1.PageResponse
+	6,  // [6:11] is the sub-list for method output_type
+	1,  // [1:6] is the sub-list for method input_type
+	1,  // [1:1] is the sub-list for extension type_name
+	1,  // [1:1] is the sub-list for extension extendee
+	0,  // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_watcher_proto_init() }
@@ -713,7 +641,7 @@ func file_watcher_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_watcher_proto_rawDesc), len(file_watcher_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -42,9 +42,12 @@ type Envelope struct {
 // Sign returns the envelope with its sender and signature filled in.
 func (e Envelope) Sign(secret ed25519.PrivateKey) Envelope {
 	e.Sender = KeyOf(secret)
-	copy(e.Signature[:], ed25519.Sign(secret, signed(e.body())))
+	copy(e.Signature[:], ed25519.Sign(secret, e.ToSign()))
 	return e
 }
+
+// ToSign is the message that the sender signs, with plain Ed25519.
+func (e Envelope) ToSign() []byte { return signed(e.body()) }
 
 // Encode is the envelope as it is submitted.
 func (e Envelope) Encode() []byte { return append(e.body(), e.Signature[:]...) }

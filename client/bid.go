@@ -2,9 +2,8 @@ package client
 
 import (
 	"context"
-	"crypto/ed25519"
+	"crypto"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
@@ -30,12 +29,12 @@ func (c *Client) MaxTip() uint64 { return c.maxTip }
 // Send prepares a new order and sends it. After an error the move may still be saved,
 // and a second Send would be a second payment. A caller who may want to try again
 // should use Prepare and SendOrder.
-func (c *Client) Send(ctx context.Context, secret ed25519.PrivateKey, move chain.Move) (chain.Receipt, error) {
-	o, err := c.Prepare(ctx, chain.KeyOf(secret), move)
+func (c *Client) Send(ctx context.Context, signer crypto.Signer, move chain.Move) (chain.Receipt, error) {
+	o, err := c.prepareFor(ctx, signer, move)
 	if err != nil {
 		return chain.Receipt{}, err
 	}
-	return c.SendOrder(ctx, secret, o)
+	return c.SendOrder(ctx, signer, o)
 }
 
 // SendOrder signs an order at the going rate, and bids again while it waits, until it is
@@ -43,21 +42,28 @@ func (c *Client) Send(ctx context.Context, secret ed25519.PrivateKey, move chain
 //
 // Only chain.Expired is a final refusal. After any other, a copy that was signed
 // could still be applied, so send the same order again and prepare no other.
-func (c *Client) SendOrder(ctx context.Context, secret ed25519.PrivateKey, o Order) (chain.Receipt, error) {
-	return c.SendOrderWith(ctx, secret, o, c.Deliver)
+func (c *Client) SendOrder(ctx context.Context, signer crypto.Signer, o Order) (chain.Receipt, error) {
+	return c.SendOrderWith(ctx, signer, o, c.Deliver)
 }
 
 // SendOrderWith is SendOrder for a caller who wants to see each bid. It calls deliver
 // in Deliver's place, one bid at a time, and ends that call's context once it has a better bid.
 func (c *Client) SendOrderWith(
-	ctx context.Context, secret ed25519.PrivateKey, o Order, deliver func(context.Context, chain.Envelope) (chain.Receipt, error),
+	ctx context.Context, signer crypto.Signer, o Order, deliver func(context.Context, chain.Envelope) (chain.Receipt, error),
 ) (chain.Receipt, error) {
-	a, err := c.openAuction(ctx, secret, o)
+	a, err := c.openAuction(ctx, o)
 	if err != nil {
 		return chain.Receipt{ID: o.ID()}, err
 	}
-	for first := a.tip; ; {
-		tip := a.tip
+	var first chain.Envelope
+	for {
+		bid, err := a.order.Sign(signer, a.tip)
+		if err != nil {
+			return chain.Receipt{ID: o.ID()}, err
+		}
+		if a.outbid == 0 {
+			first = bid
+		}
 		waiting, stop := context.WithCancel(ctx)
 		outbid := make(chan bool)
 		go func() {
@@ -65,12 +71,12 @@ func (c *Client) SendOrderWith(
 			stop()
 			outbid <- found
 		}()
-		receipt, err := deliver(waiting, a.order.Sign(secret, tip))
+		receipt, err := deliver(waiting, bid)
 		stop()
 		_, refused := errors.AsType[chain.Reason](err)
 		switch found := <-outbid; {
-		case refused && tip != first:
-			return deliver(ctx, a.order.Sign(secret, first)) // The ledger keeps the earlier bid when it refuses a later one.
+		case refused && bid.Tip != first.Tip:
+			return deliver(ctx, first) // The ledger keeps the earlier bid when it refuses a later one.
 		case err == nil || refused || !found:
 			return receipt, err
 		}
@@ -80,12 +86,12 @@ func (c *Client) SendOrderWith(
 // Bid signs an order with the going rate as its tip, as far as the client's limit
 // and the sender's ledger balance allow. A withdrawal that cannot meet the rate
 // goes as the account's free one, if it has one.
-func (c *Client) Bid(ctx context.Context, secret ed25519.PrivateKey, o Order) (chain.Envelope, error) {
-	a, err := c.openAuction(ctx, secret, o)
+func (c *Client) Bid(ctx context.Context, signer crypto.Signer, o Order) (chain.Envelope, error) {
+	a, err := c.openAuction(ctx, o)
 	if err != nil {
 		return chain.Envelope{}, err
 	}
-	return a.order.Sign(secret, a.tip), nil
+	return a.order.Sign(signer, a.tip)
 }
 
 // LimitAccountFee gives a payment that names no MaxAccountFee a quarter more than the
@@ -108,10 +114,7 @@ type auction struct {
 }
 
 // openAuction chooses the first tip.
-func (c *Client) openAuction(ctx context.Context, secret ed25519.PrivateKey, o Order) (*auction, error) {
-	if signer := chain.KeyOf(secret); signer != o.Sender {
-		return nil, fmt.Errorf("the order is from %s, and the key is that of %s", o.Sender, signer)
-	}
+func (c *Client) openAuction(ctx context.Context, o Order) (*auction, error) {
 	status, err := c.Status(ctx)
 	if err != nil {
 		return nil, err

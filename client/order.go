@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"crypto"
 	"crypto/ed25519"
+	cryptorand "crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -36,14 +38,49 @@ func (c *Client) Prepare(ctx context.Context, sender chain.Key, move chain.Move)
 	return Order{Chain: status.ChainID(), Sender: sender, Expiry: expiry, Salt: rand.Uint64(), Move: move}, nil
 }
 
+func (c *Client) prepareFor(ctx context.Context, signer crypto.Signer, move chain.Move) (Order, error) {
+	sender, err := KeyOf(signer)
+	if err != nil {
+		return Order{}, err
+	}
+	return c.Prepare(ctx, sender, move)
+}
+
 // ID is the id of every move that is signed for the order.
 func (o Order) ID() chain.MoveID {
 	return chain.Entry{Sender: o.Sender, Expiry: o.Expiry, Salt: o.Salt, Move: o.Move}.ID(o.Chain)
 }
 
-// Sign signs the order with a tip. The secret must be its sender's.
-func (o Order) Sign(secret ed25519.PrivateKey, tip uint64) chain.Envelope {
-	return chain.Envelope{Chain: o.Chain, Expiry: o.Expiry, Salt: o.Salt, Tip: tip, Moves: []chain.Move{o.Move}}.Sign(secret)
+// Sign signs the order with a tip. The signer must hold its sender's key, and may be an
+// ed25519.PrivateKey or a hardware module. It is asked once for each bid.
+func (o Order) Sign(signer crypto.Signer, tip uint64) (chain.Envelope, error) {
+	key, err := KeyOf(signer)
+	if err != nil {
+		return chain.Envelope{}, err
+	}
+	if key != o.Sender {
+		return chain.Envelope{}, fmt.Errorf("the order is from %s, and the key is that of %s", o.Sender, key)
+	}
+	e := chain.Envelope{Chain: o.Chain, Sender: o.Sender, Expiry: o.Expiry, Salt: o.Salt, Tip: tip, Moves: []chain.Move{o.Move}}
+	message := e.ToSign()
+	signature, err := signer.Sign(cryptorand.Reader, message, crypto.Hash(0))
+	if err != nil {
+		return chain.Envelope{}, fmt.Errorf("signing move %s: %w", o.ID(), err)
+	}
+	if !ed25519.Verify(key[:], message, signature) {
+		return chain.Envelope{}, errors.New("the signer's signature does not hold; it must sign with plain Ed25519, and not hash the message first")
+	}
+	copy(e.Signature[:], signature)
+	return e, nil
+}
+
+// KeyOf is the account that a signer signs for.
+func KeyOf(signer crypto.Signer) (chain.Key, error) {
+	public, _ := signer.Public().(ed25519.PublicKey)
+	if len(public) != ed25519.PublicKeySize {
+		return chain.Key{}, errors.New("the signer's key is not one of Ed25519")
+	}
+	return chain.Key(public), nil
 }
 
 const orderFormat = 1

@@ -2,9 +2,11 @@ package client_test
 
 import (
 	"context"
+	"crypto"
 	"crypto/ed25519"
 	"encoding/json"
 	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"reflect"
@@ -48,7 +50,7 @@ func TestAnOrderIsReadBackWholeOrNotAtAll(t *testing.T) {
 func TestAReceiptForAnotherMoveIsNotBelieved(t *testing.T) {
 	r := &scripted{answers: make(chan chain.Receipt, 1)}
 	r.answers <- chain.Receipt{ID: chain.MoveID{1}, Height: 4}
-	if got, err := dial(t, r).Deliver(t.Context(), orderOf(chain.Stake{}).Sign(payer, 0)); err == nil || got.Saved() {
+	if got, err := dial(t, r).Deliver(t.Context(), signed(t, orderOf(chain.Stake{}), payer, 0)); err == nil || got.Saved() {
 		t.Errorf("got %v, %v", got, err)
 	}
 }
@@ -131,5 +133,44 @@ func TestARedirectionDoesNotLeadIntoPlainText(t *testing.T) {
 	defer server.Close()
 	if _, err := client.DialWatcher(server.URL).Status(t.Context()); err == nil || !strings.Contains(err.Error(), "without TLS") {
 		t.Errorf("the call gives %v", err)
+	}
+}
+
+func signed(t testing.TB, o client.Order, signer crypto.Signer, tip uint64) chain.Envelope {
+	t.Helper()
+	e, err := o.Sign(signer, tip)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return e
+}
+
+// module stands for a key that never leaves its hardware.
+type module struct {
+	public crypto.PublicKey
+	sign   func(message []byte) ([]byte, error)
+}
+
+func (m module) Public() crypto.PublicKey { return m.public }
+
+func (m module) Sign(_ io.Reader, message []byte, _ crypto.SignerOpts) ([]byte, error) {
+	return m.sign(message)
+}
+
+func TestAnOrderIsSignedByAnySignerThatHoldsItsSendersKey(t *testing.T) {
+	o := orderOf(chain.Stake{Amount: 5})
+	plain := func(message []byte) ([]byte, error) { return ed25519.Sign(payer, message), nil }
+	if e, reason := chain.Open(signed(t, o, module{payer.Public(), plain}, 3).Encode(), o.Chain); reason != chain.OK || e.Tip != 3 {
+		t.Errorf("the module's envelope opens as %+v, %v", e, reason)
+	}
+	for want, m := range map[string]module{
+		"not one of Ed25519": {"some other kind", plain},
+		"the order is from":  {make(ed25519.PublicKey, ed25519.PublicKeySize), plain},
+		"it is locked":       {payer.Public(), func([]byte) ([]byte, error) { return nil, errors.New("it is locked") }},
+		"does not hold":      {payer.Public(), func(message []byte) ([]byte, error) { return plain(message[1:]) }},
+	} {
+		if _, err := o.Sign(m, 0); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("the error is %v, and should say %q", err, want)
+		}
 	}
 }

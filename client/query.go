@@ -100,10 +100,10 @@ func (c *Client) Withdrawals(ctx context.Context, key chain.Key, before chain.Mo
 	return query(ctx, c, api.LedgerClient.Withdrawals, request)
 }
 
-// Payments lists at most limit of the payments, payouts and sales that an account
-// has received, oldest first. To go on, pass the cursor of the last as after.
-func (c *Client) Payments(ctx context.Context, key chain.Key, after string, limit uint32) (*api.PaymentsResponse, error) {
-	return query(ctx, c, api.LedgerClient.Payments, &api.PaymentsRequest{Key: key.String(), After: after, Limit: limit})
+// Feed lists a page of all that has touched an account. To go on, pass the answer's Cursor.
+// It lacks the verdicts on deposits and transfers, so whoever credits those calls Watcher.Feed.
+func (c *Client) Feed(ctx context.Context, request *api.FeedRequest) (*api.FeedResponse, error) {
+	return query(ctx, c, api.LedgerClient.Feed, request)
 }
 
 // Rates says what to bid for a place in the next block.

@@ -2,7 +2,7 @@ package client
 
 import (
 	"context"
-	"crypto/ed25519"
+	"crypto"
 	"errors"
 
 	"connectrpc.com/connect"
@@ -40,12 +40,12 @@ func (c *Client) SubmitRaw(ctx context.Context, envelope []byte) ([]chain.Receip
 }
 
 // Sign prepares a new order, and signs it with no tip.
-func (c *Client) Sign(ctx context.Context, secret ed25519.PrivateKey, move chain.Move) (chain.Envelope, error) {
-	o, err := c.Prepare(ctx, chain.KeyOf(secret), move)
+func (c *Client) Sign(ctx context.Context, signer crypto.Signer, move chain.Move) (chain.Envelope, error) {
+	o, err := c.prepareFor(ctx, signer, move)
 	if err != nil {
 		return chain.Envelope{}, err
 	}
-	return o.Sign(secret, 0), nil
+	return o.Sign(signer, 0)
 }
 
 // Deliver submits an envelope of one move, again and again while the ledger is

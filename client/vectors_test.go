@@ -28,7 +28,7 @@ const vectorsFile = "../sdk/test/vectors.jsonl"
 // client does. Its own tests read the file.
 func TestTheTypeScriptVectorsAreCurrent(t *testing.T) {
 	v := vectors{random: rand.New(rand.NewPCG(1, 1))}
-	v.envelopes()
+	v.envelopes(t)
 	v.addresses()
 	v.amounts()
 	v.bids()
@@ -93,7 +93,7 @@ func (v *vectors) move(turn int, to chain.Key, amount uint64) (chain.Move, objec
 	return move, o
 }
 
-func (v *vectors) envelopes() {
+func (v *vectors) envelopes(t *testing.T) {
 	for turn := range 32 {
 		secret := v.secret()
 		move, described := v.move(turn, chain.KeyOf(v.secret()), v.pick(1, 25_00, 1<<53+1, math.MaxUint64))
@@ -107,9 +107,13 @@ func (v *vectors) envelopes() {
 			}
 			o.Move = w
 		}
+		e, err := o.Sign(secret, tip)
+		if err != nil {
+			t.Fatal(err)
+		}
 		v.add("envelope", object{
 			"secret": hex.EncodeToString(secret.Seed()) + "\n", "order": o, "move": described, "tip": big(tip), "quotes": quotes,
-			"envelope": hex.EncodeToString(o.Sign(secret, tip).Encode()),
+			"envelope": hex.EncodeToString(e.Encode()),
 		})
 	}
 }

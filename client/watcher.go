@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 
 	"connectrpc.com/connect"
@@ -11,7 +12,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 )
 
-// maxWatcherAnswer is far more than a page and its path take.
+// maxWatcherAnswer is far more than a page of a feed takes.
 const maxWatcherAnswer = 1 << 20
 
 // Watcher talks to one validator or watcher, and tries each call once. It is
@@ -56,6 +57,22 @@ func (w *Watcher) NewestBalance(ctx context.Context, id chain.ID, account chain.
 // that is saved may still be rejected, as an overdraft is.
 func (w *Watcher) Verdict(ctx context.Context, message *api.MessageID) (*api.VerdictResponse, error) {
 	return w.rpc.Verdict(ctx, message)
+}
+
+// ErrGap says that a watcher can never go on with a feed from a cursor: it was not running
+// when the next event was judged, or the ledger has pruned that far. Another watcher
+// may know. Otherwise, settle the account by its balances, and go on from their height.
+var ErrGap = errors.New("the feed has a gap")
+
+// Feed lists a page of all that has touched an account, with Kestrel's verdicts. To go on,
+// pass the answer's Cursor. Oldest first, it never passes an event whose verdict it lacks.
+// All of the answer is this watcher's word, so ask only one of your own.
+func (w *Watcher) Feed(ctx context.Context, request *api.FeedRequest) (*api.FeedResponse, error) {
+	answer, err := w.rpc.Feed(ctx, request)
+	if code := connect.CodeOf(err); code == connect.CodeDataLoss || code == connect.CodeOutOfRange {
+		return nil, fmt.Errorf("%w: %w", ErrGap, err)
+	}
+	return answer, err
 }
 
 // Page returns the move that pays a page of a confirmed epoch.

@@ -83,7 +83,7 @@ func TestAFastWithdrawalIsPaidByAProviderAndTheProviderByTheEscrow(t *testing.T)
 	term.run("kestrel status --mine", "$25.00  bought for $24.88")
 	term.run("until kestrel status " + id + " | grep 'has since paid the buyer'; do sleep 0.1; done")
 	term.run("kestrel balance "+alice, "Ledger   $25.88")
-	term.run("kestrel payments --key provider1/provider.key", "payout          $25.00  "+id)
+	term.run("kestrel feed --key provider1/provider.key", id+"  sale       -$24.90", id+"  payout     +$25.00")
 	term.awaitBook(cheap, "was repaid", func(b *api.BookResponse) bool { return b.Exposure == 0 && b.Balance > capital })
 
 	// An overdraft fails at once. Whatever else is not bought is not made either, until its owner says so.
@@ -92,11 +92,14 @@ func TestAFastWithdrawalIsPaidByAProviderAndTheProviderByTheEscrow(t *testing.T)
 	term.fail("kestrel withdraw 10 --fast --max-cost 0.05 --to "+alice, "and the limit is $0.05")
 	term.run("for i in 1 2; do kestrel withdraw 10 --wait --to "+alice+"; done", "\npaid ")
 
-	listed := strings.Split(term.run("kestrel payments "+alice, "payment          $1.00", "sale            $24.88  "+id), "\n")
-	rest := term.run("kestrel payments " + alice + " --after " + strings.Fields(listed[1])[0])
-	if len(listed) != 4 || rest != strings.Join(listed[2:], "\n") || strings.Count(rest, "payout          $10.00") != 2 {
-		t.Errorf("the payments are %q, and after the second come %q", listed, rest)
+	term.run("kestrel transfer " + alice + " 2000000 --watchers=")
+	listed := strings.Split(term.run("kestrel feed "+alice, "payment    +$1.00", id+"  withdrawal ($25.00)", id+"  sale       +$24.88"), "\n")
+	rest := term.run("kestrel feed " + alice + " --after " + strings.Fields(listed[2])[0])
+	if len(listed) != 8 || rest != strings.Join(listed[3:], "\n") || strings.Count(rest, "payout     +$10.00") != 2 {
+		t.Errorf("the feed is %q, and after its third event come %q", listed, rest)
 	}
+	term.run("kestrel feed "+alice, "transfer   ($2,000,000.00) rejected: overdraft")
+	term.run("kestrel feed --watchers= "+alice, "transfer   ($2,000,000.00) no verdict")
 	cheap.Kill()
 	dear.Kill()
 	term.fail("kestrel withdraw 1 --fast", "no provider bought it", "gave no quote")

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -43,6 +44,10 @@ func (term *terminal) forgeExpiry() string {
 		api.LedgerMoveProcedure: connect.NewUnaryHandlerSimple(api.LedgerMoveProcedure, func(ctx context.Context, _ *api.MoveRequest) (*api.MoveResponse, error) {
 			status, err := ledger.Status(ctx)
 			return &api.MoveResponse{Height: status.GetHeight()}, err
+		}),
+		api.LedgerFeedProcedure: connect.NewUnaryHandlerSimple(api.LedgerFeedProcedure, func(ctx context.Context, _ *api.FeedRequest) (*api.FeedResponse, error) {
+			status, err := ledger.Status(ctx)
+			return &api.FeedResponse{Height: status.GetHeight()}, err
 		}),
 		api.LedgerStatusProcedure: connect.NewUnaryHandlerSimple(api.LedgerStatusProcedure, func(ctx context.Context, _ *api.StatusRequest) (*api.StatusResponse, error) {
 			status, err := ledger.Status(ctx)
@@ -124,7 +129,7 @@ func TestAStoredOrderIsPaidOnceHoweverItIsSent(t *testing.T) {
 	var heights []uint64
 	for tip, blocks := range []int{1, 1, 30} { // The last is past its expiry.
 		term.awaitBlocks(blocks)
-		tipped, err := ledger.Deliver(term.ctx, o.Sign(secret, uint64(tip)))
+		tipped, err := ledger.Deliver(term.ctx, term.sign(o, secret, uint64(tip)))
 		must(t, err)
 		sent, err := ledger.SendOrder(term.ctx, secret, o)
 		must(t, err)
@@ -154,7 +159,7 @@ func TestOrdersAreEachPaidOnceWhileTheirBidsRaceAndReplicasDie(t *testing.T) {
 		for j := range bids {
 			senders.Go(func() {
 				time.Sleep(rand.N(time.Second))
-				receipt, err := ledger.Fork(j%ledger.Len()).Deliver(term.ctx, o.Sign(secret, rand.Uint64N(20)))
+				receipt, err := ledger.Fork(j%ledger.Len()).Deliver(term.ctx, term.sign(o, secret, rand.Uint64N(20)))
 				if err != nil {
 					t.Error(err)
 				}
@@ -266,4 +271,12 @@ func TestAnOrderThatIsSaidToHaveFailedIsRememberedHoweverOldItIs(t *testing.T) {
 	term.run("touch -d 'last year' treasury.key.orders/*.json; kestrel pay " + thief + " 2")
 	term.fail(again, "sent nothing", "--anew")
 	term.run("kestrel balance "+thief, "$9.00, unconfirmed")
+}
+
+func (term *terminal) sign(o client.Order, signer crypto.Signer, tip uint64) chain.Envelope {
+	e, err := o.Sign(signer, tip)
+	if err != nil {
+		term.t.Error(err)
+	}
+	return e
 }

@@ -25,7 +25,7 @@ type commands struct {
 	Transfer transferCmd `cmd:"" group:"users" help:"Pay someone within Kestrel."`
 	Withdraw withdrawCmd `cmd:"" group:"users" help:"Move money from Kestrel to the ledger."`
 	Status   statusCmd   `cmd:"" group:"users" help:"Show the chain, a move, or an account's withdrawals."`
-	Payments paymentsCmd `cmd:"" group:"users" help:"List what an account has been paid on the ledger, oldest first."`
+	Feed     feedCmd     `cmd:"" group:"users" help:"List all that has touched an account, oldest first."`
 	Game     gameCmd     `cmd:"" group:"users" help:"Show an epoch's game, live or finished, and how validators are doing in it."`
 
 	Init       initCmd       `cmd:"" group:"operators" help:"Write the genesis, keys and certificates for daemons on separate machines."`

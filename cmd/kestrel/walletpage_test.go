@@ -72,6 +72,7 @@ func TestTheWalletInABrowser(t *testing.T) {
 	b.press("[value=free]")
 	b.sign("Withdraw $100.00")
 	b.see("It should arrive in about")
+	b.shoot("wallet")
 	b.do(chromedp.Reload())
 	term.chain.Replicas[0].Kill()
 	b.see(`\$100\.00 reached your ledger balance at .*, in full`, `In Kestrel\s+\$435\.00`, `\$24\.90 reached`)
@@ -86,6 +87,40 @@ func TestTheWalletInABrowser(t *testing.T) {
 	b.press("#forget")
 	b.press("#really-forget")
 	b.see("Make a new key")
+}
+
+// TestTheWalletNeedsNoStorageToShowMoneyInFlight also has strangers crowd that money out of the feed's first page.
+func TestTheWalletNeedsNoStorageToShowMoneyInFlight(t *testing.T) {
+	term, b := openWallet(t)
+	term.chain.Validators[0].Kill() // No withdrawal is paid.
+	b.holds(`(navigator.storage.persist = async () => window.askedToKeep = true, true)`)
+	b.loadTreasury(term)
+	b.holds("window.askedToKeep === true")
+	b.holds(recordRequests)
+
+	me, friend := term.run("kestrel key show $KESTREL_KEY"), term.run("kestrel key new friend.key >/dev/null; kestrel key show friend.key")
+	term.run("kestrel pay " + friend + " 5")
+	b.fill("transfer", "40", friend)
+	b.holds(`(e => !e.disabled && (e.click(), true))(document.querySelector('#sign'))`)
+	b.holds(fmt.Sprintf(`(e => e.open && /Transfer of \$40\.00/.test(e.innerText) && e.innerText.replace(/\s/g, '').includes(%q))(document.querySelector('#review'))`, friend))
+	b.press("#go-back")
+	b.fill("withdraw", "100", "")
+	b.press("[value=free]")
+	b.sign("Withdraw $100.00")
+	b.see(`In Kestrel\s+\$999,900\.00`)
+	b.holds(`sent.filter(r => r.includes('/Submit')).length === 1`)
+
+	term.run("for i in $(seq 12); do kestrel pay " + me + " 0.01 --key friend.key; done; kestrel transfer " + me + " 9000 --key friend.key --watchers=")
+	b.holds(`(indexedDB.deleteDatabase('kestrel-wallet'), true)`)
+	b.do(chromedp.Reload())
+	b.loadTreasuryHolding(term, `999,900\.00`)
+	b.see(`Withdrawal of \$100\.00\s+(on its way|held up|overdue)`, `Transfer of \$9,000\.00\s+rejected`, `Payment of \$0\.01\s+done`)
+	b.shoot("history")
+	b.click("Older")
+	b.see(`Payment of \$5\.00\s+done`)
+	b.click("Newer")
+	term.chain.Watchers[0].Kill()
+	b.see(`Transfer of \$9,000\.00\s+no verdict`)
 }
 
 // TestTheWalletSellsForNoLessThanItShowed raises the price just after the user has seen it.
@@ -175,9 +210,14 @@ func openWallet(t *testing.T) (*terminal, browser) {
 
 func (b browser) loadTreasury(term *terminal) {
 	b.t.Helper()
+	b.loadTreasuryHolding(term, `1,000,000\.00`)
+}
+
+func (b browser) loadTreasuryHolding(term *terminal, pattern string) {
+	b.t.Helper()
 	b.see("Choose its file")
 	b.do(chromedp.SetUploadFiles(chromedp.CSS("#key-file"), []string{filepath.Join(term.dir, cluster.TreasuryKey)}))
-	b.see(term.run("kestrel key show $KESTREL_KEY"), `In Kestrel\s+\$1,000,000\.00`)
+	b.see(term.run("kestrel key show $KESTREL_KEY"), `In Kestrel\s+\$`+pattern)
 }
 
 func (b browser) press(selector string) {
@@ -193,10 +233,13 @@ func (b browser) fill(kind, amount, to string) {
 	b.do(chromedp.SendKeys(chromedp.CSS("#amount"), amount), chromedp.SendKeys(chromedp.CSS("#to"), to))
 }
 
-// sign waits until the form's button offers a move, and presses it twice, as an impatient user would.
+// sign waits until the form's button offers a move, and presses it and then the review's twice, as an impatient user would.
 func (b browser) sign(label string) {
 	b.t.Helper()
 	b.holds(fmt.Sprintf(`(e => !e.disabled && e.innerText === %q && (e.click(), e.click(), true))(document.querySelector('#sign'))`, label))
+	b.holds(`document.querySelector('#review').open`)
+	b.shoot("review")
+	b.holds(`(e => !e.disabled && (e.click(), e.click(), true))(document.querySelector('#confirm'))`)
 	b.holds(`document.querySelector('#amount').value === ''`)
 }
 

@@ -67,8 +67,9 @@ func TestAWatcherThatIsCutOffGivesNoAnswerAndWaitsInNoTurn(t *testing.T) {
 	if b, err := client.DialWatcher(addr).Balance(term.ctx, status.ChainID(), 0); err == nil {
 		t.Errorf("it could not know that this was current: %v", b)
 	}
+	samples := daemontest.Samples{"chain": status.Chain, "epoch": 1, "key": chain.Key{1}}
 	for _, addr := range []string{addr, term.chain.Providers[0].API, term.chain.Validators[0].API} {
-		daemontest.CallEveryProcedure(t, addr, 20, daemontest.Samples{"chain": status.Chain, "epoch": 1}, "/", "/wallet", "/readyz", "/explorer/overview")
+		daemontest.CallEveryProcedure(t, addr, 20, samples, "/", "/wallet", "/readyz", "/explorer/overview")
 		daemontest.ExpectNoneStuck(t, addr)
 	}
 }

@@ -54,7 +54,7 @@ func (p *provider) handler(ctx context.Context, port *daemon.Port, wallet explor
 	registry.MustRegister(metrics{p})
 	port.Register(registry)
 	mux := daemon.NewMux(registry, p.ready)
-	mux.Handle(api.NewWatcherHandler(watcher{p}, daemon.RPCOptions(maxRequest)))
+	mux.Handle(api.NewWatcherHandler(newWatcher(p), daemon.RPCOptions(maxRequest)))
 	if p.buys() {
 		mux.Handle(api.NewProviderHandler(p, daemon.RPCOptions(maxRequest)))
 		return mux

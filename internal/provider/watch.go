@@ -60,7 +60,15 @@ func (f *freshness) head(ctx context.Context) (head ledgerHead, err error) {
 }
 
 // watcher implements api.WatcherHandler.
-type watcher struct{ *provider }
+type watcher struct {
+	*provider
+	feeds *client.Client // It is apart from the session's, which is replaced with each start.
+	desks chan struct{}  // It holds a token for each feed that is being fetched.
+}
+
+func newWatcher(p *provider) watcher {
+	return watcher{p, p.ledger.Fork(0), make(chan struct{}, feedDesks)}
+}
 
 func (w watcher) Status(context.Context, *api.WatcherStatusRequest) (*api.WatcherStatus, error) {
 	v, window := w.current(), w.genesis.Constants.Window
@@ -155,13 +163,20 @@ func (w watcher) Verdict(ctx context.Context, m *api.MessageID) (*api.VerdictRes
 	if m.Chain != w.chain.String() || m.Epoch == 0 {
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("watches chain %s; pass the message as that ledger's Move gives it", w.chain))
 	}
-	v, executed, err := w.await(ctx, func(v view, _ ledgerHead) bool {
-		return m.Epoch < v.open.number || m.Epoch == v.open.number && int(m.Number) < len(v.open.verdicts)
-	})
+	v, _, err := w.await(ctx, func(v view, _ ledgerHead) bool { return v.executed(m) })
 	if err != nil {
 		return nil, err
 	}
-	if !executed {
+	return w.verdict(v, m)
+}
+
+func (k kestrel) executed(m *api.MessageID) bool {
+	return m.Epoch < k.open.number || m.Epoch == k.open.number && int(m.Number) < len(k.open.verdicts)
+}
+
+// verdict fails with "unavailable" if it does not know yet, and with "not_found" if it never will.
+func (w watcher) verdict(v view, m *api.MessageID) (*api.VerdictResponse, error) {
+	if !v.executed(m) {
 		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("has yet to execute message %d of epoch %d", m.Number, m.Epoch))
 	}
 	status, err := w.findVerdict(v, m)

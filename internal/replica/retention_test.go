@@ -158,8 +158,15 @@ func TestWhatMayHaveBeenPrunedIsNeverDenied(t *testing.T) {
 			return answer.GetWithdrawal().GetSaved().GetHeight(), err
 		},
 		"sending it again": func(cl *client.Client) (uint64, error) {
-			receipt, err := cl.Deliver(c.ctx, old.Sign(secret(1), 0))
+			receipt, err := cl.Deliver(c.ctx, oldWithdrawal(c.genesis, 7, 0).Sign(secret(1)))
 			return receipt.Height, err
+		},
+		"a feed": func(cl *client.Client) (uint64, error) {
+			answer, err := cl.Feed(c.ctx, &api.FeedRequest{Key: account(1).String(), Cursor: "6", Limit: 1})
+			if err != nil {
+				return 0, err
+			}
+			return answer.Events[0].At.Height, nil
 		},
 		"a stream": func(cl *client.Client) (uint64, error) {
 			for b, err := range cl.Follow(c.ctx, 7) {
@@ -184,12 +191,20 @@ func TestWhatMayHaveBeenPrunedIsNeverDenied(t *testing.T) {
 	if answer, err := short.FindOrder(c.ctx, unsent); err != nil || answer.Move != nil {
 		t.Errorf("a recent order that was never sent gave %v, %v", answer, err)
 	}
-	if _, err := short.Deliver(c.ctx, unsent.Sign(secret(1), 0)); !errors.Is(err, chain.Expired) {
+	signed, err := unsent.Sign(secret(1), 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := short.Deliver(c.ctx, signed); !errors.Is(err, chain.Expired) {
 		t.Errorf("sending it gave %v", err)
 	}
 	list, err := short.Withdrawals(c.ctx, account(1), c.oldOrder(floor+3).ID(), 0)
 	if err != nil || len(list.Withdrawals) != 3 || list.More || list.Floor != floor {
 		t.Errorf("the end of the list of withdrawals is %v, %v", list, err)
+	}
+	feed, err := short.Feed(c.ctx, &api.FeedRequest{Key: account(1).String(), Limit: 1})
+	if err != nil || feed.Floor < floor || len(feed.Events) != 1 || feed.Events[0].At.Height != feed.Floor {
+		t.Errorf("without a cursor, the feed is %v, %v", feed, err)
 	}
 }
 

@@ -4,10 +4,12 @@ import { bytesToHex, randomBytes } from '@noble/hashes/utils.js';
 import { chooseTip, DEFAULT_MAX_TIP, limitAccountFee, rebidMs } from './bid.js';
 import { dial, Failover, pause, type CallOptions } from './failover.js';
 import { Selling, WORTH_ANOTHER_TRY, type Known, type Terms } from './fast.js';
-import { Ledger, Stage, type Constants, type MessageID, type Receipt, type StatusResponse, type Withdrawal } from './gen/ledger_pb.js';
+import { judge } from './feed.js';
+import { Ledger, Stage } from './gen/ledger_pb.js';
+import type { Constants, FeedResponse, MessageID, Receipt, StatusResponse, VerdictResponse, Withdrawal } from './gen/ledger_pb.js';
 import { Provider } from './gen/provider_pb.js';
-import { Watcher, type BalanceResponse, type VerdictResponse } from './gen/watcher_pb.js';
-import type { Key } from './key.js';
+import { Watcher, type BalanceResponse } from './gen/watcher_pb.js';
+import type { Signer } from './key.js';
 import { Order, type Move, type Signed } from './move.js';
 
 /** Each address is a host:port or a URL, and any host but loopback needs TLS. The watchers are in order of preference. */
@@ -69,6 +71,8 @@ const PATIENCE_MS = 4000;
 /** Anyone can run a watcher or a provider. This is far more bytes than a quote, a balance or a verdict takes. */
 const MAX_STRANGERS_ANSWER = 16 << 10;
 
+const KEPT_VERDICTS = 1000;
+
 const NO_WATCHER = "no watcher's address was given";
 const REJECTIONS: Record<string, string> = {
   overdraft: 'the account held less than the amount',
@@ -77,6 +81,7 @@ const REJECTIONS: Record<string, string> = {
 };
 
 type Queries = Omit<Rpc<typeof Ledger>, 'submit' | 'follow' | 'replica'>;
+type FeedQuery = Parameters<Queries['feed']>[0];
 type Failing<F> = F extends (request: infer Request) => infer Answer ? (request: Request, options?: CallOptions) => Answer : never;
 
 /** Talks to one chain. Calls may overlap. No answer of the ledger's is older than one that was given before the call began. */
@@ -87,6 +92,7 @@ export class Client {
   readonly #replicas: Failover;
   readonly #watchers: Rpc<typeof Watcher>[];
   readonly #providers: Known[];
+  readonly #confirmed = new Map<string, VerdictResponse>(); // so that a page that is read again costs the watchers little
   #chain: string | undefined;
   #height = 0n; // the highest in any answer
 
@@ -136,33 +142,36 @@ export class Client {
    * Prepares a new order and sends it. After an error the move may still be saved, and a second `send` would be
    * a second payment. A program that may want to try again should use `prepare` and `sendOrder`.
    */
-  async send(key: Key, move: Move, options: SendOptions = {}): Promise<Saved> {
-    return this.sendOrder(key, await this.prepare(key.address, move, options), options);
+  async send(signer: Signer, move: Move, options: SendOptions = {}): Promise<Saved> {
+    return this.sendOrder(signer, await this.prepare(signer.address, move, options), options);
   }
 
   /**
    * Signs an order at the going rate, and bids again while it waits, until it is saved. It throws a Refusal if
    * the ledger refuses it. It is safe to call again at any time, and however often.
    */
-  async sendOrder(key: Key, order: Order, options: SendOptions = {}): Promise<Saved> {
+  async sendOrder(signer: Signer, order: Order, options: SendOptions = {}): Promise<Saved> {
     const status = await this.ledger.status({}, options);
     const constants = status.constants!;
     order = new Order({ ...order, move: limitAccountFee(order.move, status.accountPrice) });
-    const bid = (tip: bigint, signal = options.signal) => {
-      const signed = order.sign(key, tip);
-      options.onBid?.(tip);
+    const bid = (signed: Signed, signal = options.signal) => {
+      options.onBid?.(signed.tip);
       return this.deliver(signed, { signal });
     };
-    const { tip: first } = await this.#tip(constants, order, 0, options);
-    for (let [tip, outbid] = [first, 0]; ; outbid++) {
+    const first = await order.sign(signer, (await this.#tip(constants, order, 0, options)).tip);
+    for (let [signed, outbid] = [first, 0]; ; outbid++) {
       const round = new AbortController();
       const signal = options.signal ? AbortSignal.any([options.signal, round.signal]) : round.signal;
       try {
-        const next = await Promise.race([bid(tip, signal), this.#awaitBetterTip(constants, order, tip, outbid, { ...options, signal })]);
+        const next = await Promise.race([
+          bid(signed, signal),
+          this.#awaitBetterTip(constants, order, signed.tip, outbid, { ...options, signal }),
+        ]);
         if (typeof next !== 'bigint') return next;
-        tip = next;
+        round.abort();
+        signed = await order.sign(signer, next);
       } catch (error) {
-        if (!(error instanceof Refusal) || tip === first) throw error;
+        if (!(error instanceof Refusal) || signed.tip === first.tip) throw error;
         return bid(first); // The ledger keeps the earlier bid when it refuses a later one.
       } finally {
         round.abort();
@@ -219,7 +228,7 @@ export class Client {
    * when it is outbid or none of them holds. It throws an Unsold when nobody is left to try, and never goes the free way by
    * itself. Like `sendOrder`, it is safe to call again at any time.
    */
-  async sell(key: Key, order: Order, options: SellOptions = {}): Promise<Sold> {
+  async sell(signer: Signer, order: Order, options: SellOptions = {}): Promise<Sold> {
     const { id, sender, move } = order;
     if (move.kind !== 'withdraw') throw new Error('only a withdrawal can be sold');
     const selling = await this.#startSelling(sender, move.amount, options);
@@ -227,7 +236,7 @@ export class Client {
     for (; ; await pause(this.#replicas.blockMs / 2, options.signal)) {
       const terms = await selling.nextTerms(await this.ledger.rates({}, options), options.signal);
       if (terms) {
-        const { height, reason } = await this.#submit(order.sign(key, terms.tip, terms.quotes), options);
+        const { height, reason } = await this.#submit(await order.sign(signer, terms.tip, terms.quotes), options);
         saved = height > 0n;
         if (saved) break;
         if (!WORTH_ANOTHER_TRY.includes(reason)) throw new Refusal(reason, order);
@@ -284,6 +293,20 @@ export class Client {
     }
     if (partial === undefined) throw failure;
     return partial;
+  }
+
+  /**
+   * Lists a page of all that has touched an account, with the verdicts that `verdict` gives. To go on, pass the answer's
+   * `cursor`. Oldest first it never passes an event that lacks its verdict: the page ends before it, or the call throws.
+   */
+  async feed(query: FeedQuery, options: CallOptions = {}): Promise<FeedResponse> {
+    return judge(await this.ledger.feed(query, options), query, async (message) => {
+      const name = `${message.epoch} ${message.number}`;
+      const verdict = this.#confirmed.get(name) ?? (await this.verdict(message, options));
+      if (this.#confirmed.size === KEPT_VERDICTS) this.#confirmed.clear();
+      if (verdict.confirmed) this.#confirmed.set(name, verdict);
+      return verdict;
+    });
   }
 
   /**

@@ -6,7 +6,7 @@ export { Client, Refusal, type ClientOptions, type Saved, type SellOptions, type
 export { formatDollars, parseDollars } from './dollars.js';
 export { Pruned, type CallOptions } from './failover.js';
 export { Unsold, type Terms } from './fast.js';
-export { Key } from './key.js';
+export { Key, type Signer } from './key.js';
 export { Order, type Move, type OrderFields, type Signed } from './move.js';
 export { verifyQuote } from './quote.js';
 

@@ -2,13 +2,25 @@ import * as ed25519 from '@noble/ed25519';
 import { sha512 } from '@noble/hashes/sha2.js';
 import { bytesToHex, hexToBytes, randomBytes } from '@noble/hashes/utils.js';
 
-import { formatAddress } from './address.js';
+import { formatAddress, parseAddress } from './address.js';
 
 // A browser gives its own hashes only to pages that came by TLS or from the same machine.
 ed25519.hashes.sha512 = sha512;
 
-/** An account's secret key. Logging it, or turning it into JSON, shows only its address. */
-export class Key {
+/** Whatever signs for an account. The key itself may stay in a hardware module, or on another machine. */
+export interface Signer {
+  readonly address: string;
+  /** Signs bytes with plain Ed25519. It is called once for each bid, and may take its time. */
+  sign(message: Uint8Array): Promise<Uint8Array>;
+}
+
+/** Says whether an address's key made a signature. */
+export function verify(signature: Uint8Array, message: Uint8Array, address: string): boolean {
+  return signature.length === 64 && ed25519.verify(signature, message, parseAddress(address));
+}
+
+/** An account's secret key, in memory. Logging it, or turning it into JSON, shows only its address. */
+export class Key implements Signer {
   readonly address: string;
   readonly #seed: Uint8Array;
 
@@ -34,8 +46,7 @@ export class Key {
     return `${bytesToHex(this.#seed)}\n`;
   }
 
-  /** Signs bytes with Ed25519. */
-  sign(message: Uint8Array): Uint8Array {
+  async sign(message: Uint8Array): Promise<Uint8Array> {
     return ed25519.sign(message, this.#seed);
   }
 }

@@ -6,7 +6,7 @@ import { bytesToHex, concatBytes, utf8ToBytes } from '@noble/hashes/utils.js';
 import { parseAddress } from './address.js';
 import { hash, uint } from './bytes.js';
 import type { Quote } from './gen/provider_pb.js';
-import type { Key } from './key.js';
+import { verify, type Signer } from './key.js';
 import { encodeQuote } from './quote.js';
 
 /** A user's move. `to` is an address, and money is in cents. */
@@ -87,12 +87,15 @@ export class Order implements OrderFields {
   }
 
   /** Signs the order with a tip and, if it is a withdrawal that must be sold, with quotes. It needs no network. */
-  sign(key: Key, tip: bigint, quotes: Quote[] = []): Signed {
-    if (key.address !== this.sender) throw new Error(`the order is from ${this.sender}, and the key is that of ${key.address}`);
+  async sign(signer: Signer, tip: bigint, quotes: Quote[] = []): Promise<Signed> {
+    if (signer.address !== this.sender) throw new Error(`the order is from ${this.sender}, and the key is that of ${signer.address}`);
     const price = this.move.kind === 'withdraw' ? [uint(4, BigInt(quotes.length)), ...quotes.map(encodeQuote)] : [];
     const limit = this.move.kind === 'pay' ? [uint(8, this.move.maxAccountFee ?? 0n)] : [];
     const body = concatBytes(this.#head(), uint(8, tip), uint(4, 1n), this.#asked(), ...limit, ...price);
-    const signature = key.sign(concatBytes(utf8ToBytes('kestrel envelope\0'), sha256(body)));
+    const message = concatBytes(utf8ToBytes('kestrel envelope\0'), sha256(body));
+    const signature = await signer.sign(message);
+    if (!verify(signature, message, this.sender))
+      throw new Error("the signer's signature does not hold; it must sign with plain Ed25519, and not hash the message first");
     return { order: this, tip, envelope: concatBytes(body, signature) };
   }
 

@@ -13,6 +13,8 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { create, toBinary } from '@bufbuild/protobuf';
 import {
   Client,
+  EventKind,
+  formatAddress,
   Key,
   Order,
   parseAddress,
@@ -99,7 +101,7 @@ async function newSeller() {
       u(8, q.cover),
       u(8, q.floor),
     ];
-    q.signature = signer.sign(Buffer.concat([Buffer.from('kestrel quote\0'), id, u(8, amount), ...terms]));
+    q.signature = await signer.sign(Buffer.concat([Buffer.from('kestrel quote\0'), id, u(8, amount), ...terms]));
     return new Response(toBinary(QuoteResponseSchema, create(QuoteResponseSchema, { quote: q })), { headers: PROTO });
   };
   return { key, least, offer };
@@ -231,11 +233,38 @@ describe('a devnet', { timeout: 300_000 }, () => {
       assert.equal((await paid).stage, Stage.PAID);
       assert.ok(stages.includes(Stage.CLAIMED) && new Set(stages).size === stages.length);
       assert.equal((await client.awaitWithdrawal(overdraft.id)).stage, Stage.REJECTED);
-      const { payments } = await client.ledger.payments({ key: key.address });
+      const { events } = await client.feed({ key: key.address });
       assert.deepEqual(
-        payments.map((p) => `${p.kind} ${p.amount}`),
-        ['payment 100', 'payout 6000'],
+        events.map((e) => `${EventKind[e.kind]} +${e.received} -${e.sent} ${e.verdict?.rejection ?? ''}`.trim()),
+        ['PAYMENT +100 -0', 'DEPOSIT +10000 -0', 'WITHDRAWAL +0 -6000', 'WITHDRAWAL +0 -0 overdraft', 'PAYOUT +6000 -0'],
       );
+    });
+
+    test('lists no event past a deposit that a watcher does not judge', async () => {
+      const key = await newUser(5_00n);
+      await client.send(treasury, pay(key, 7n));
+      const blind = new Client({ ...options, fetch: (url, init) => (url.endsWith('/Verdict') ? Response.error() : fetch(url, init)) });
+      const { events, cursor, more } = await blind.feed({ key: key.address });
+      assert.deepEqual([events.map((e) => e.received), more], [[100n], true]);
+      await assert.rejects(blind.feed({ key: key.address, cursor }));
+      const received = async (c, query) => (await c.feed({ key: key.address, ...query })).events.map((e) => e.received);
+      assert.deepEqual(await received(blind, { newestFirst: true }), [7n, 0n, 100n]);
+      assert.deepEqual(await until(() => received(client, { cursor })), [5_00n, 7n]);
+    });
+
+    test('signs with a key that it cannot read, however slowly', async () => {
+      const { privateKey, publicKey } = await crypto.subtle.generateKey('Ed25519', false, ['sign']);
+      const signer = {
+        address: formatAddress(new Uint8Array(await crypto.subtle.exportKey('raw', publicKey))),
+        async sign(message) {
+          await new Promise((resolve) => setTimeout(resolve, 1200));
+          return new Uint8Array(await crypto.subtle.sign('Ed25519', privateKey, message));
+        },
+      };
+      await client.send(treasury, pay(signer, 5_00n));
+      const { id } = await client.send(signer, pay(treasury, 1_00n));
+      const { events } = await client.ledger.feed({ key: signer.address, newestFirst: true, limit: 1 });
+      assert.deepEqual([events[0].move.id, events[0].sent], [id, 1_00n]);
     });
 
     test('gives the reason for a refusal, and for a bad question', async () => {
@@ -267,7 +296,7 @@ describe('a devnet', { timeout: 300_000 }, () => {
       const saved = await client.sendOrder(treasury, Order.parse(stored));
       for (const tip of [1n, 2n]) {
         await passHeight(saved.height + tip);
-        assert.deepEqual(await client.deliver(Order.parse(stored).sign(treasury, tip)), saved);
+        assert.deepEqual(await client.deliver(await Order.parse(stored).sign(treasury, tip)), saved);
       }
       assert.equal((await account(key)).balance, 7n);
     });
@@ -380,12 +409,9 @@ describe('a devnet', { timeout: 300_000 }, () => {
       }
     };
     await Promise.all(Array.from({ length: 20 }, sender)).finally(() => process.kill(paused, 'SIGCONT'));
-    const payments = [];
-    for (let more = true; more;) {
-      const page = await c.ledger.payments({ key: key.address, after: payments.at(-1)?.cursor });
-      payments.push(...page.payments);
-      more = page.more;
-    }
-    assert.deepEqual(payments.map((p) => p.move).sort(), ids.sort());
+    const events = [];
+    for (let page = { more: true }; page.more; events.push(...page.events))
+      page = await c.ledger.feed({ key: key.address, cursor: page.cursor });
+    assert.deepEqual(events.map((e) => e.move.id).sort(), ids.sort());
   });
 });

@@ -19,7 +19,7 @@ function vectors(of) {
   return found;
 }
 
-test('orders, their ids and their envelopes', () => {
+test('orders, their ids and their envelopes', async () => {
   for (const v of vectors('envelope')) {
     const [key, stored] = [Key.import(v.secret), Order.parse(JSON.stringify(v.order))];
     const order = new Order({ ...stored, move: v.move });
@@ -29,11 +29,12 @@ test('orders, their ids and their envelopes', () => {
       assert.deepEqual(verdicts, [true, false, false]);
     }
     assert.deepEqual(
-      [key.export(), hex(order.sign(key, v.tip, quotes).envelope), JSON.parse(JSON.stringify(order))],
+      [key.export(), hex((await order.sign(key, v.tip, quotes)).envelope), JSON.parse(JSON.stringify(order))],
       [v.secret, v.envelope, v.order],
     );
     assert.throws(() => Order.parse(JSON.stringify({ ...v.order, salt: '1' })), /does not match its id/);
-    assert.throws(() => order.sign(Key.generate(), 0n), /the order is from/);
+    await assert.rejects(order.sign(Key.generate(), 0n), /the order is from/);
+    await assert.rejects(order.sign({ address: key.address, sign: (message) => key.sign(message.slice(1)) }, 0n), /does not hold/);
   }
 });
 

@@ -1,12 +1,13 @@
-// The list of the user's moves, each with how it stands.
+// The list of all that has touched the account: its feed, and the orders from this browser that no block holds.
 
 import { timestampMs } from '@bufbuild/protobuf/wkt';
 
 import { formatDollars as dollars, Stage, type Moment, type Withdrawal } from '../src/index.js';
-import { clock, h, meter, number, tag } from './dom.js';
-import type { Followed } from './outbox.js';
+import { capital, clock, h, meter, number, tag } from './dom.js';
+import type { Item, Page } from './history.js';
 import type { Standing } from './preview.js';
-import { duration, short } from './words.js';
+import type { Entry } from './store.js';
+import { duration, NOUNS, short } from './words.js';
 
 /** How a move stands. `progress` runs from 0 to 1. */
 interface Story {
@@ -16,8 +17,6 @@ interface Story {
   progress?: number;
 }
 
-const NOUNS = { pay: 'Payment', deposit: 'Deposit', transfer: 'Transfer', withdraw: 'Withdrawal' };
-
 const REFUSALS: Record<string, string> = {
   no_funds: 'your ledger balance does not cover it and its fee',
   unknown_account: 'the sender or the recipient has no account',
@@ -26,42 +25,87 @@ const REFUSALS: Record<string, string> = {
   unsafe_key: 'anyone could sign for that address, so it may not have an account',
 };
 
-export function activity(entries: Followed[], standing: Standing) {
-  if (entries.length === 0)
-    return h('p.note', 'This browser remembers no moves. Any that were made elsewhere, or before its data was cleared, still go on.');
+export function activity(me: string, entries: Entry[], page: Page | undefined, standing: Standing) {
+  const { items = [], height = 0n, newer, older } = page ?? {};
+  const unlisted = (e: Entry) => !items.some(({ move }) => move.id === e.order.id) && (e.state !== 'saved' || (e.height ?? 0n) > height);
+  const rows = [
+    ...entries.filter((e) => !newer && unlisted(e)).map((e) => ({ time: e.time, row: entryRow(e) })),
+    ...items.map((item) => ({
+      time: timeOf(item.move.saved) + (inFlight(me, item) ? AHEAD_MS : 0),
+      row: itemRow(me, item, entries, standing),
+    })),
+  ].sort((a, b) => b.time - a.time);
+  if (rows.length === 0 && !newer) return h('p.note', page ? 'Nothing has touched this account lately.' : 'Reading your history…');
+  return [
+    h(
+      'ul.rows.moves',
+      rows.map(({ row }) => row),
+    ),
+    (newer || older) &&
+      h(
+        'div.line.turns',
+        newer && h('button.quiet', { 'data-turn': 'newer' }, 'Newer'),
+        older && h('button.quiet', { 'data-turn': 'older' }, 'Older'),
+      ),
+  ];
+}
+
+/** The account's own money in flight is listed first, as if it had been sent a century later. */
+const AHEAD_MS = 100 * 365 * 86_400_000;
+const inFlight = (me: string, { move: { withdrawal: w }, verdict }: Item) =>
+  w?.sender === me && !w.settled && !w.sale && verdict?.accepted !== false;
+
+const timeOf = (moment?: Moment) => (moment?.time ? timestampMs(moment.time) : 0);
+const party = (word: string, address: string) => [` · ${word} `, h('span.hex', { title: address }, short(address))];
+
+function row(title: string, { tone, word, text, progress }: Story, notes: unknown[], buttons?: unknown) {
   return h(
-    'ul.rows.moves',
-    entries.map((entry) => {
-      const { id, move, sender } = entry.order;
-      const { tone, word, text, progress } = story(entry, standing);
-      const fast = entry.least !== undefined;
-      const title = `${sender === entry.owner ? NOUNS[move.kind] : 'Play money'} of ${dollars(move.amount)}`;
-      return h(
-        'li',
-        h('div.row', h('b.grow', title), tag(tone, word)),
-        h('p', text),
-        progress !== undefined && meter(tone, progress, 1, 'How far it has come'),
-        h(
-          'p.note',
-          clock(entry.time),
-          move.to !== entry.owner && [' · to ', h('span.hex', { title: move.to }, short(move.to))],
-          entry.state === 'saved' && [' · ', h('a', { href: `./#/find/${id}`, target: '_blank' }, 'Details')],
-        ),
-        entry.state === 'refused' &&
-          h(
-            'div.line',
-            h('button.quiet', { 'data-resend': entry.serial }, fast ? 'Send it the free way' : 'Send the same move again'),
-            fast && h('button.quiet', { 'data-requote': entry.serial }, 'Get a new price'),
-          ),
-      );
-    }),
+    'li',
+    h('div.row', h('b.grow', title), tag(tone, word)),
+    h('p', text),
+    progress !== undefined && meter(tone, progress, 1, 'How far it has come'),
+    h('p.note', notes),
+    buttons,
   );
 }
 
-function story(entry: Followed, standing: Standing): Story {
-  const { state, order, verdict, withdrawal, refusal, unsold } = entry;
+function entryRow(entry: Entry) {
+  const { move, sender } = entry.order;
+  const fast = entry.least !== undefined;
+  return row(
+    `${sender === entry.owner ? NOUNS[move.kind] : 'Play money'} of ${dollars(move.amount)}`,
+    entryStory(entry),
+    [clock(entry.time), move.to !== entry.owner && party('to', move.to)],
+    entry.state === 'refused' &&
+      h(
+        'div.line',
+        h('button.quiet', { 'data-resend': entry.serial }, fast ? 'Send it the free way' : 'Send the same move again'),
+        fast && h('button.quiet', { 'data-requote': entry.serial }, 'Get a new price'),
+      ),
+  );
+}
+
+// A stranger can buy their own overdraft of any size, so what they send is shown by what arrived.
+function itemRow(me: string, item: Item, entries: Entry[], standing: Standing) {
+  const { id, kind, sender, to, amount, saved, withdrawal } = item.move;
+  const shown = sender !== me && withdrawal?.sale ? withdrawal.sale.arrived : amount;
+  const noun = Object.hasOwn(NOUNS, kind) ? NOUNS[kind as keyof typeof NOUNS] : capital(kind);
+  const meantFast = entries.some((e) => e.order.id === id && e.least !== undefined);
+  return row(
+    shown > 0n ? `${noun} of ${dollars(shown)}` : noun,
+    withdrawal ? withdrawalStory(me, withdrawal, item, meantFast, standing) : itemStory(item),
+    [
+      clock(timeOf(saved)),
+      sender !== me && party('from', sender),
+      to && to !== me && party('to', to),
+      kind !== 'return' && [' · ', h('a', { href: `./#/find/${id}`, target: '_blank' }, 'Details')],
+    ],
+  );
+}
+
+function entryStory({ state, order, least, refusal, unsold }: Entry): Story {
   const refused = unsold
-    ? `No provider bought it for ${dollars(entry.least!)} or more. ${unsold.join(' ')}`
+    ? `No provider bought it for ${dollars(least!)} or more. ${unsold.join(' ')}`
     : refusal && `The ledger refused it: ${Object.hasOwn(REFUSALS, refusal) ? REFUSALS[refusal] : refusal}.`;
   if (state === 'sending') return { tone: 'live', word: 'sending', text: 'It is signed, and not yet in a block. Do not make it again.' };
   if (state === 'expired') {
@@ -75,29 +119,45 @@ function story(entry: Followed, standing: Standing): Story {
     const text = `${refused} No money moved. The order holds until block ${number(order.expiry)}, and sending it again cannot make it twice.`;
     return { tone: 'bad', word: unsold ? 'not sold' : 'refused', text };
   }
-  if (order.move.kind === 'pay') return { tone: 'good', word: 'done', text: 'It is on the ledger, and final.' };
-  if (withdrawal) return withdrawalStory(withdrawal, entry, standing);
-  if (!verdict || order.move.kind === 'withdraw') {
-    return { tone: 'live', word: 'saved', text: 'It is in a block. The watchers have yet to agree on what Kestrel made of it.' };
-  }
+  return { tone: 'live', word: 'saved', text: 'It is in a block.' };
+}
+
+function itemStory({ move, verdict }: Item): Story {
+  if (!move.message) return { tone: 'good', word: 'done', text: 'It is on the ledger, and final.' };
+  if (!verdict)
+    return {
+      tone: 'plain',
+      word: 'no verdict',
+      text: 'It is in a block, but the watchers have not all said that Kestrel accepted it. It may have moved no money.',
+    };
   if (!verdict.accepted) return { tone: 'bad', word: 'rejected', text: verdict.why };
   return verdict.confirmed
     ? { tone: 'good', word: 'done', text: 'Kestrel accepted it, and that is confirmed.' }
     : { tone: 'good', word: 'accepted', text: 'Kestrel accepted it, says a watcher. Its epoch is still to be confirmed.' };
 }
 
-function withdrawalStory(w: Withdrawal, { verdict, owner, time, least }: Followed, { status: { height }, constants }: Standing): Story {
-  const at = (moment?: Moment) => clock(moment?.time ? timestampMs(moment.time) : time);
+function withdrawalStory(
+  me: string,
+  w: Withdrawal,
+  { verdict }: Item,
+  meantFast: boolean,
+  { status: { height }, constants }: Standing,
+): Story {
+  const at = (moment?: Moment) => clock(timeOf(moment));
   const arrived = (amount: bigint, moment?: Moment) =>
-    `${dollars(amount)} reached ${w.to === owner ? 'your' : 'the recipient’s'} ledger balance at ${at(moment)}`;
-  if (w.sale)
-    return { tone: 'good', word: 'paid', text: `${arrived(w.sale.arrived, w.saved)}. Fees took ${dollars(w.amount - w.sale.arrived)}.` };
+    `${dollars(amount)} reached ${w.to === me ? 'your' : 'the recipient’s'} ledger balance at ${at(moment)}`;
+  if (w.sale) {
+    const fees = w.sender === me ? ` Fees took ${dollars(w.amount - w.sale.arrived)}.` : '';
+    return { tone: 'good', word: 'paid', text: `${arrived(w.sale.arrived, w.saved)}.${fees}` };
+  }
   if (w.stage === Stage.PAID) return { tone: 'good', word: 'paid', text: `${arrived(w.amount, w.settled)}, in full.` };
   if (w.stage === Stage.REJECTED) return { tone: 'bad', word: 'rejected', text: w.why };
   if (verdict && !verdict.accepted) return { tone: 'bad', word: 'will be rejected', text: verdict.why };
+  if (!verdict && w.sender !== me)
+    return { tone: 'plain', word: 'no verdict', text: 'It is paid only if its sender held that much, and no watcher says.' };
   if (w.overdue || !w.expected) return { tone: 'warn', word: w.overdue ? 'overdue' : 'held up', text: w.why };
   const [saved, disputed] = [w.saved!.height, w.stage === Stage.DISPUTED];
-  const unbought = least !== undefined ? 'It had been sent the free way too, and that came first, so it is paid in full. ' : '';
+  const unbought = meantFast ? 'It had been sent the free way too, and that came first, so it is paid in full. ' : '';
   return {
     tone: disputed ? 'warn' : 'live',
     word: disputed ? 'disputed' : 'on its way',

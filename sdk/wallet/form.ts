@@ -1,9 +1,10 @@
-// The form that makes a move. What is signed is the move that was last drawn, and never for less than was drawn with it.
+// The form that makes a move. What is signed is the move that was reviewed, and never for less than was shown with it.
 
 import { formatDollars as dollars, parseAddress, parseDollars, Unsold, type Client } from '../src/index.js';
 import { facts, h, show } from './dom.js';
 import { element, on } from './page.js';
 import { preview, usualWait, type Known } from './preview.js';
+import { review, type Proposal } from './review.js';
 import type { Payment } from './store.js';
 import { duration, sentence } from './words.js';
 
@@ -30,7 +31,7 @@ export class Form {
   #quote?: { amount: bigint; least?: bigint; whyNot?: string }; // It has one of the last two.
   #recipient?: { address: string; exists: boolean };
   #asked = { about: '', at: 0, pending: false };
-  #drawn?: { move: Payment; least?: bigint }; // set only while it may be signed
+  #drawn?: Proposal; // set only while it may be signed
   #last?: { amount: bigint; arrives: bigint };
   #restUntil = 0;
   #signing = false;
@@ -89,7 +90,7 @@ export class Form {
 
   async #submit() {
     const drawn = this.#drawn;
-    if (!drawn) return;
+    if (!drawn || !(await review(drawn))) return;
     this.#signing = true;
     this.#draw();
     try {
@@ -167,29 +168,34 @@ export class Form {
     const move: Payment | undefined = whole ? { kind, to, amount } : undefined;
     const p = move && preview(move, { ...this.#facts, recipientExists: recipientExists! }, fast);
     const warnings = p && !p.problem ? p.warnings : [];
-    show(
-      element('preview'),
-      p?.problem
-        ? h('p.alert.bad', p.problem)
-        : p && [
-            facts([
-              fast
-                ? ['Fees, from the amount', `at most ${dollars(amount! - arrives!)}`]
-                : ['Fee, from your ledger balance', p.fee > 0n ? dollars(p.fee) : 'None'],
-              p.tip > 0n && ['Tip, from your ledger balance', dollars(p.tip)],
-              [to === this.me ? 'You get' : 'They get', h('b', fast && 'at least ', dollars(arrives!))],
-            ]),
-            p.notes.map((note) => h('p.note', note)),
-            warnings.map((warning) => h('p.alert.warn', warning)),
-          ],
-    );
+    const costs = p
+      ? [
+          fast
+            ? ['Fees, from the amount', `at most ${dollars(amount! - arrives!)}`]
+            : ['Fee, from your ledger balance', p.fee > 0n ? dollars(p.fee) : 'None'],
+          p.tip > 0n && ['Tip, from your ledger balance', dollars(p.tip)],
+          [to === this.me ? 'You get' : 'They get', `${fast ? 'at least ' : ''}${dollars(arrives!)}`],
+        ]
+      : [];
+    const terms = () =>
+      p && [facts(costs), p.notes.map((note) => h('p.note', note)), warnings.map((warning) => h('p.alert.warn', warning))];
+    show(element('preview'), p?.problem ? h('p.alert.bad', p.problem) : terms());
     element('anyway').hidden = warnings.length === 0;
 
     if (whole && this.#last?.amount === amount && arrives < this.#last.arrives) this.#restUntil = Date.now() + NOTICE_MS;
     if (whole) this.#last = { amount, arrives };
     const agreed = warnings.length === 0 || this.#fields.anyway.checked;
     const ready = move && !p?.problem && agreed && !this.#signing && Date.now() >= this.#restUntil;
-    this.#drawn = ready ? { move, least: fast ? least : undefined } : undefined;
+    this.#drawn = ready
+      ? {
+          move,
+          least: fast ? least : undefined,
+          about: KINDS[kind].about,
+          toSelf: to === this.me,
+          chain: this.#facts.standing.status.name,
+          terms,
+        }
+      : undefined;
     const button = element<HTMLButtonElement>('sign');
     button.disabled = !this.#drawn;
     show(button, this.#signing ? 'Signing…' : [KINDS[kind].verb, amount && ` ${dollars(amount)}`, amount && fast && ' fast']);

@@ -13,10 +13,11 @@ import {
 import { activity } from './activity.js';
 import { h, number, show } from './dom.js';
 import { Form } from './form.js';
-import { Outbox, type Followed } from './outbox.js';
+import { History } from './history.js';
+import { Outbox } from './outbox.js';
 import { element, on, repeat } from './page.js';
 import type { Standing } from './preview.js';
-import { Store, type Payment } from './store.js';
+import { Store, type Entry, type Payment } from './store.js';
 import { blockMs, sentence } from './words.js';
 
 /** The node's explorer.WalletConfig. */
@@ -32,15 +33,16 @@ const PLAY_MONEY = 1000_00n;
 /** How long the ledger may be silent before the user is told. */
 const SILENCE_MS = 6000;
 
-/** The page once it has a key. Two loops keep its fields current: one asks the ledger, and one the watchers. */
+/** The page once it has a key. Three loops keep it current: one asks the ledger, one for the balance in Kestrel, and one for the feed. */
 class Wallet {
   readonly #client: Client;
   readonly #outbox: Outbox;
+  readonly #history: History;
   readonly #form: Form;
   #standing?: Standing;
   #inKestrel?: BalanceResponse;
   #watcherFailed = false;
-  #entries: Followed[] = [];
+  #entries: Entry[] = [];
   #maxTip = DEFAULT_MAX_TIP;
 
   constructor(
@@ -61,6 +63,7 @@ class Wallet {
       nodes.faucet ? [key, Key.import(nodes.faucet)] : [key],
       () => void this.#draw(),
     );
+    this.#history = new History(this.#client, key.address);
     this.#form = new Form(this.#client, key.address, (move, least) => this.#start(key, move, least));
   }
 
@@ -69,8 +72,13 @@ class Wallet {
     element<HTMLInputElement>('max-tip').value = dollars(this.#maxTip).slice(1);
     show(element('address'), this.key.address);
     this.#listen();
+    void askToKeepStorage();
     const rest = () => Math.min(Math.max(this.#standing ? blockMs(this.#standing.constants) / 2 : 0, 250), 1000);
-    await Promise.all([repeat(rest, () => this.#askLedger()), repeat(rest, () => this.#askWatchers())]);
+    await Promise.all([
+      repeat(rest, () => this.#askLedger()),
+      repeat(rest, () => this.#askWatchers()),
+      repeat(rest, () => this.#askFeed()),
+    ]);
   }
 
   async #start(signer: Key, move: Payment, least?: bigint) {
@@ -85,7 +93,8 @@ class Wallet {
       await this.#start(Key.import(this.nodes.faucet), { kind: 'pay', to: this.key.address, amount: PLAY_MONEY });
     });
     on('activity', 'click', 'move-failure', ({ target }) => {
-      const { resend, requote } = (target as HTMLElement).dataset;
+      const { resend, requote, turn } = (target as HTMLElement).dataset;
+      if (turn) return this.#history.turn(turn === 'older');
       const entry = this.#entries.find((e) => String(e.serial) === (resend ?? requote));
       if (entry && requote) return this.#form.fill(entry.order.move);
       return entry && this.#outbox.retry(entry, { maxTip: this.#maxTip });
@@ -154,6 +163,10 @@ class Wallet {
     await this.#draw();
   }
 
+  async #askFeed() {
+    if (this.#standing && (await this.#history.refresh(this.#standing.status.height).catch(() => false))) await this.#draw();
+  }
+
   async #draw() {
     if (!this.#standing) return;
     this.#entries = await this.#outbox.list(this.#standing.status.chain);
@@ -167,7 +180,7 @@ class Wallet {
     element('unopened').hidden = Boolean(account);
     element('faucet').hidden = !this.nodes.faucet;
     element('faucet').classList.toggle('primary', !account);
-    show(element('activity'), activity(this.#entries, standing));
+    show(element('activity'), activity(this.key.address, this.#entries, this.#history.page, standing));
     this.#form.update({ standing, inKestrel, entries: this.#entries, maxTip: this.#maxTip });
   }
 
@@ -179,6 +192,15 @@ class Wallet {
     if (unconfirmed.balance === 0n && balance === 0n) return 'Deposits arrive here.';
     return unconfirmed.balance === balance ? 'All of it is confirmed.' : `Unconfirmed. The last confirmed balance is ${dollars(balance)}.`;
   }
+}
+
+// A browser that is short of room may clear a site's storage, and the key with it, unless it has agreed not to.
+async function askToKeepStorage() {
+  const kept = await navigator.storage?.persist?.().catch(() => false);
+  show(
+    element('kept'),
+    kept ? 'This browser has agreed not to clear it by itself.' : 'This browser has not agreed to keep it, and may clear it by itself.',
+  );
 }
 
 // askForKey returns once a key is stored. It never replaces one that another tab has stored meanwhile.

@@ -1,34 +1,27 @@
-// Sending the user's moves, and following each to its end.
+// Sending the user's moves, until each is saved or has expired.
 //
 // An order is stored before it is first signed. Any tab may then sign and send it, since the ledger applies it once.
 // Only the user ever makes a new order. If one has expired they are told, and decide.
 
-import { Order, Refusal, Unsold, type Client, type Key, type Withdrawal } from '../src/index.js';
+import { Order, Refusal, Unsold, type Client, type Signer } from '../src/index.js';
 import { sameMove, type Entry, type Payment, type Store } from './store.js';
 
-/** How many finished moves are shown. Unfinished ones always are. */
+/** How many of the newest entries are listed though they are finished. Unfinished ones always are. */
 const SHOWN = 8;
 /** How long the ledger has to give its height, before the user is told that nothing was signed. */
 const PREPARE_MS = 15_000;
-/** How often a verdict that is already known is asked for again, until it is confirmed. */
-const RECHECK_MS = 10_000;
-
-/** An entry, and what the ledger last said of it if it is a saved withdrawal. */
-export type Followed = Entry & { withdrawal?: Withdrawal };
 
 export class Outbox {
   // These are by the entry's serial.
   readonly #sending = new Set<number>();
   readonly #asking = new Set<number>();
-  readonly #askedAt = new Map<number, number>();
-  readonly #withdrawals = new Map<number, Withdrawal>();
 
   constructor(
     private readonly client: Client,
     private readonly store: Store,
     private readonly owner: string,
     /** The owner's key, and the one that gives play money. */
-    private readonly keys: Key[],
+    private readonly signers: Signer[],
     private readonly changed: () => void,
   ) {}
 
@@ -54,13 +47,14 @@ export class Outbox {
   // After any error but a refusal the entry stays as it is, and so is sent again.
   async #send(entry: Entry) {
     const { serial, order, maxTip, least } = entry;
-    const key = this.keys.find(({ address }) => address === order.sender);
-    if (!key || this.#sending.has(serial)) return;
+    const signer = this.signers.find(({ address }) => address === order.sender);
+    if (!signer || this.#sending.has(serial)) return;
     this.#sending.add(serial);
     try {
-      if (least === undefined) await this.client.sendOrder(key, new Order(order), { maxTip });
-      else await this.client.sell(key, new Order(order), { maxTip, least });
-      await this.store.change(entry, { state: 'saved' });
+      const { height } = await (least === undefined
+        ? this.client.sendOrder(signer, new Order(order), { maxTip })
+        : this.client.sell(signer, new Order(order), { maxTip, least }));
+      await this.store.change(entry, { state: 'saved', height });
     } catch (error) {
       if (error instanceof Unsold) await this.store.change(entry, { state: 'refused', unsold: error.why });
       if (!(error instanceof Refusal)) return;
@@ -71,53 +65,28 @@ export class Outbox {
     }
   }
 
-  /** Lists the moves to show, newest first, without waiting for the network. */
-  async list(chain: string): Promise<Followed[]> {
+  /** Lists the entries that may be worth showing, newest first, without waiting for the network. */
+  async list(chain: string): Promise<Entry[]> {
     const entries = await this.store.list(chain, this.owner);
-    return entries
-      .map((entry) => ({ ...entry, withdrawal: this.#withdrawals.get(entry.serial) }))
-      .filter((e, i) => i < SHOWN || e.state === 'sending' || e.state === 'refused' || awaited(e));
+    return entries.filter((e, i) => i < SHOWN || e.state === 'sending' || e.state === 'refused');
   }
 
   /** Starts whatever is to be sent or asked for each entry, unless that is already under way. */
-  follow(entries: Followed[]) {
+  follow(entries: Entry[]) {
     for (const entry of entries) {
       if (entry.state === 'sending') void this.#send(entry);
-      if (this.#asking.has(entry.serial) || !this.#due(entry)) continue;
+      if (entry.state !== 'refused' || this.#asking.has(entry.serial)) continue;
       this.#asking.add(entry.serial);
-      this.#askedAt.set(entry.serial, Date.now());
       void this.#ask(entry)
         .catch(() => {}) // the next round asks again
         .finally(() => this.#asking.delete(entry.serial));
     }
   }
 
-  #due({ serial, state, order, verdict, withdrawal }: Followed): boolean {
-    if (state !== 'saved' || order.move.kind === 'pay') return state === 'refused';
-    if (order.move.kind === 'withdraw') return !withdrawal || !ended(withdrawal);
-    const since = Date.now() - (this.#askedAt.get(serial) ?? 0);
-    return !verdict || (!verdict.confirmed && since > RECHECK_MS);
-  }
-
+  // Anyone who saw a refused move could have it applied, until it expires.
   async #ask(entry: Entry) {
     const { move, height } = await this.client.ledger.move({ id: entry.order.id, expiry: entry.order.expiry });
-    if (!move) {
-      if (height >= entry.order.expiry) await this.store.change(entry, { state: 'expired' });
-      return;
-    }
-    if (entry.state !== 'saved') await this.store.change(entry, { state: 'saved' });
-    if (move.withdrawal) {
-      this.#withdrawals.set(entry.serial, move.withdrawal);
-      if (ended(move.withdrawal)) await this.store.change(entry, { ended: true });
-      this.changed();
-    }
-    if (move.message && !(move.withdrawal && (entry.verdict || ended(move.withdrawal)))) {
-      const { accepted, confirmed, why } = await this.client.verdict(move.message);
-      await this.store.change(entry, { verdict: { accepted, confirmed, why } });
-      this.changed();
-    }
+    if (move) await this.store.change(entry, { state: 'saved', height: move.saved!.height });
+    else if (height >= entry.order.expiry) await this.store.change(entry, { state: 'expired' });
   }
 }
-
-const ended = (w: Withdrawal) => Boolean(w.sale ?? w.settled);
-const awaited = (e: Entry) => e.state === 'saved' && e.order.move.kind === 'withdraw' && !e.ended;

@@ -24,10 +24,8 @@ export interface Entry {
   refusal?: string;
   /** Set in place of `refusal` if no provider bought it, with a sentence for each. */
   unsold?: string[];
-  /** Set once a withdrawal is bought, paid or rejected. */
-  ended?: boolean;
-  /** It is kept because watchers forget old epochs. */
-  verdict?: { accepted: boolean; confirmed: boolean; why: string };
+  /** The block that saved it. From there on, the account's feed tells its story. */
+  height?: bigint;
 }
 
 interface Settings {

@@ -2,6 +2,8 @@
 
 import type { Constants } from '../src/index.js';
 
+export const NOUNS = { pay: 'Payment', deposit: 'Deposit', transfer: 'Transfer', withdraw: 'Withdrawal' };
+
 export const blockMs = (c: Constants) => Number(c.blockTimeNs / 1_000_000n);
 
 /** Says how long some blocks take, such as "4 minutes". */

@@ -221,7 +221,7 @@ func (l *line) askDearly(ctx context.Context) error {
 	key, id := chain.KeyOf(l.anySeat()), randomSpan().String()
 	calls := []call{
 		asJSON(api.LedgerGameProcedure, `{}`), asJSON(api.LedgerSeatsProcedure, `{}`), asJSON(api.LedgerRatesProcedure, `{}`),
-		asJSON(api.LedgerWithdrawalsProcedure, `{"key":%q}`, key), asJSON(api.LedgerPaymentsProcedure, `{"key":%q}`, key),
+		asJSON(api.LedgerWithdrawalsProcedure, `{"key":%q}`, key), asJSON(api.LedgerFeedProcedure, `{"key":%q}`, key),
 		asJSON(api.LedgerMoveProcedure, `{"id":%q}`, id),
 		{path: "/metrics"}, {path: "/explorer/overview"}, {path: "/explorer/search?q=" + id}, {path: fmt.Sprint("/explorer/game?epoch=", 1+rand.N(v.epoch))},
 	}

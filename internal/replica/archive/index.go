@@ -15,7 +15,7 @@ import (
 )
 
 // indexVersion must change whenever index does. An index of an older version is built anew.
-const indexVersion = 4
+const indexVersion = 5
 
 // A key is one of these bytes, then big-endian numbers or an id.
 const (
@@ -26,8 +26,8 @@ const (
 	keyPage    = 'p' // epoch, page: the height that paid it, and its statuses
 	keyTime    = 't' // height: the block's time
 
-	keyCredited   = 'r' // account, place: a payout or a sale that it received
-	keyPaid       = 'y' // an account's key, place: a payment that it received
+	keyFeed       = 'r' // account, place: an event that touched it
+	keyFeedByKey  = 'y' // an account's key, place: the same, if the block does not name its index
 	keyWithdrawal = 'w' // epoch, number: the id of a withdrawal
 )
 
@@ -57,6 +57,12 @@ type Withdrawal struct {
 	To     chain.Key
 	Amount uint64
 	Sale   Sale
+}
+
+// Sale is the purchase of a withdrawal, as in a chain.Sale. It is zero if there was none.
+type Sale struct {
+	Buyer          chain.Account
+	Price, Arrived uint64
 }
 
 // Move is a saved move of any kind. A field that its kind lacks is zero.
@@ -96,7 +102,7 @@ func index(chainID chain.ID, b *chain.Block, put func(key, value []byte)) {
 	out := &b.Outcome
 	put(key(keyTime, b.Height), binary.LittleEndian.AppendUint64(nil, uint64(b.Time)))
 	indexMoves(chainID, b, put)
-	indexPayments(chainID, b, put)
+	indexEvents(chainID, b, put)
 
 	var w wire.Writer
 	for _, m := range out.Messages {

@@ -17,6 +17,7 @@ import (
 const (
 	recentEpochs      = 6
 	recentWithdrawals = 20
+	recentEvents      = 30
 )
 
 // message is a message of the API, in the JSON that the API itself speaks.
@@ -100,6 +101,7 @@ type found struct {
 
 	Account     message `json:"account"`
 	Withdrawals message `json:"withdrawals"` // the account's last
+	Feed        message `json:"feed"`        // its last events
 	InKestrel   message `json:"in_kestrel"`  // its balance, if a watcher serves the page
 
 	UnsavedAt uint64 `json:"unsaved_at,omitempty,string"` // no block up to this one holds a move with that id
@@ -138,6 +140,19 @@ func (e *Explorer) move(ctx context.Context, id chain.MoveID) (found, error) {
 	return f, nil
 }
 
+// feed has verdicts if a watcher serves the page, and can answer at once.
+func (e *Explorer) feed(ctx context.Context, key chain.Key) (*api.FeedResponse, error) {
+	request := &api.FeedRequest{Key: key.String(), Limit: recentEvents, NewestFirst: true}
+	if e.Watcher != nil {
+		brief, cancel := context.WithTimeout(ctx, patience/4)
+		defer cancel()
+		if answer, err := e.Watcher.Feed(brief, request); err == nil {
+			return answer, nil
+		}
+	}
+	return e.Ledger.Feed(ctx, request)
+}
+
 func (e *Explorer) account(ctx context.Context, read func() (*api.AccountResponse, error)) (found, error) {
 	answer, err := read()
 	if err != nil || answer.Account == nil {
@@ -148,7 +163,11 @@ func (e *Explorer) account(ctx context.Context, read func() (*api.AccountRespons
 		return found{}, err
 	}
 	list, err := e.Ledger.Withdrawals(ctx, key, chain.MoveID{}, recentWithdrawals)
-	f := found{Account: message{answer.Account}, Withdrawals: message{list}}
+	if err != nil {
+		return found{}, err
+	}
+	feed, err := e.feed(ctx, key)
+	f := found{Account: message{answer.Account}, Withdrawals: message{list}, Feed: message{feed}}
 	if status, unknown := e.chainStatus(); unknown == nil && e.Watcher != nil {
 		f.InKestrel = orNull(e.Watcher.NewestBalance(ctx, status.ChainID(), chain.Account(answer.Account.Index)))
 	}

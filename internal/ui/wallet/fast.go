@@ -96,7 +96,10 @@ func (w *Wallet) submitQuoted(ctx context.Context, j *job, terms client.Terms) (
 	order, move := j.order.Order, j.move.(chain.Withdraw)
 	move.Quotes = terms.Quotes
 	order.Move = move
-	e := order.Sign(w.Secret, terms.Tip)
+	e, err := order.Sign(w.Secret, terms.Tip)
+	if err != nil {
+		return chain.Receipt{}, err
+	}
 	if w.PrintOnly {
 		return chain.Receipt{}, cmp.Or(w.printRequest(e), errPrinted)
 	}

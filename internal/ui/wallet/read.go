@@ -130,30 +130,3 @@ func (w *Wallet) Withdrawals(ctx context.Context, key chain.Key) error {
 	}
 	return w.report(answer, text.String())
 }
-
-// Payments reports all that an account has been paid after a cursor, oldest first.
-func (w *Wallet) Payments(ctx context.Context, key chain.Key, after string) error {
-	for more := true; more; {
-		answer, err := ask(ctx, w, func(ctx context.Context) (*api.PaymentsResponse, error) {
-			return w.Ledger.Payments(ctx, key, after, 0)
-		})
-		if err != nil {
-			return err
-		}
-		if after == "" && answer.Floor > 1 {
-			w.note("Payments from before block %d are pruned, and not listed.", answer.Floor)
-		}
-		for _, p := range answer.Payments {
-			line := fmt.Sprintf("%-12s %s  %-7s %14s  %s\n", p.Cursor, clock(p.Paid.GetTime().AsTime()), p.Kind, phrase.Dollars(p.Amount), p.Move)
-			if err := w.report(p, line); err != nil {
-				return err
-			}
-			after = p.Cursor
-		}
-		more = answer.More
-	}
-	if after == "" {
-		w.note("No payment to the account is listed.")
-	}
-	return nil
-}

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file ledger.proto.
  */
 export const file_ledger: GenFile = /*@__PURE__*/
-  fileDesc("CgxsZWRnZXIucHJvdG8SCmtlc3RyZWwudjEiIQoNU3VibWl0UmVxdWVzdBIQCghlbnZlbG9wZRgBIAEoDCJYCg5TdWJtaXRSZXNwb25zZRIPCgdyZWZ1c2FsGAEgASgJEiUKCHJlY2VpcHRzGAIgAygLMhMua2VzdHJlbC52MS5SZWNlaXB0Eg4KBmhlaWdodBgDIAEoBCI1CgdSZWNlaXB0EgoKAmlkGAEgASgJEg4KBnJlYXNvbhgCIAEoCRIOCgZoZWlnaHQYAyABKAQiMAoNRm9sbG93UmVxdWVzdBIMCgRmcm9tGAEgASgEEhEKCWdhbWVfb25seRgCIAEoCCJSCg5Gb2xsb3dSZXNwb25zZRINCgVibG9jaxgBIAEoDBIMCgRoZWFkGAIgASgEEhUKDWJsb2NrX3RpbWVfbXMYAyABKAQSDAoEcmVzdBgEIAEoDSIPCg1TdGF0dXNSZXF1ZXN0Io4DCg5TdGF0dXNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDAoEaGVhZBgCIAEoCRIoCgR0aW1lGAMgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcBINCgVjaGFpbhgEIAEoCRIMCgRuYW1lGAUgASgJEigKCWNvbnN0YW50cxgGIAEoCzIVLmtlc3RyZWwudjEuQ29uc3RhbnRzEhUKDWRpc3B1dGVfYm91bmQYByABKAQSEgoKb3Blbl9lcG9jaBgIIAEoBBIXCg9jb25maXJtZWRfZXBvY2gYCSABKAQSEAoIYWNjb3VudHMYCiABKA0SDgoGZXNjcm93GAsgASgEEgwKBGZlZXMYDCABKAQSDQoFYnVybnQYDSABKAQSFQoNdW5wYWlkX2Vwb2NocxgOIAMoBBIkCgdwcm9ncmFtGA8gASgLMhMua2VzdHJlbC52MS5Qcm9ncmFtEhYKDnJlY29yZGVkX2Vwb2NoGBAgASgEEhUKDWFjY291bnRfcHJpY2UYFCABKAQiLAoHUHJvZ3JhbRINCgVlbnRyeRgBIAEoBBISCgpkYXRhX3N0YXJ0GAIgASgEIrQDCglDb25zdGFudHMSFQoNYmxvY2tfdGltZV9ucxgBIAEoBBITCgtibG9ja19tb3ZlcxgCIAEoBBISCgpsYW5lX21vdmVzGAMgASgEEhIKCmxhbmVfYnl0ZXMYBCABKAQSFAoMZXBvY2hfYmxvY2tzGAUgASgEEhIKCnRyYWNlX2JpdHMYBiABKA0SEwoLYmxvY2tfc3RlcHMYByABKAQSHAoUcmVzZXJ2ZWRfd2l0aGRyYXdhbHMYCCABKAQSDQoFc2VhdHMYCSABKAQSEwoLY2xhaW1fcXVvdGEYCiABKAQSDgoGd2luZG93GAsgASgEEhYKDnRpY2tzX3Blcl9tb3ZlGAwgASgEEhkKEWNlbnNvcnNoaXBfYnVkZ2V0GA0gASgEEhYKDmFic2VuY2VfYnVkZ2V0GA4gASgEEgwKBGJvbmQYDyABKAQSEAoIbW92ZV9mZWUYECABKAQSEwoLYWNjb3VudF9mZWUYESABKAQSFQoNbW92ZV9saWZldGltZRgSIAEoBBIUCgxzcGxpdF9sZXZlbHMYEyABKA0SFQoNdW5ib25kX2Jsb2NrcxgUIAEoBCIQCg5SZXBsaWNhUmVxdWVzdCL2AQoPUmVwbGljYVJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIKCgJpZBgCIAEoBBIOCgZsZWFkZXIYAyABKAQSDAoEdGVybRgEIAEoBBIQCghyZXBsaWNhcxgFIAEoDRIRCglnYXRlX29wZW4YBiABKAgSDwoHc2VydmluZxgHIAEoCBILCgN3aHkYCCABKAkSDQoFY2hhaW4YCSABKAkSFQoNYmxvY2tfdGltZV9tcxgKIAEoBBIPCgd3YWl0aW5nGAsgASgEEh4KBGRpc2sYFCABKAsyEC5rZXN0cmVsLnYxLkRpc2sSDwoHdmVyc2lvbhgoIAEoCSJ5CgREaXNrEgwKBGxvc3QYASABKAgSFgoOYmxvY2tzX2xhY2tpbmcYAiABKAQSFgoOYmxvY2tzX2ZldGNoZWQYAyABKAQSFAoMZGFtYWdlX2ZvdW5kGAQgASgEEg4KBnNjcnVicxgFIAEoBBINCgVmbG9vchgGIAEoBCI2Cg5BY2NvdW50UmVxdWVzdBINCgNrZXkYASABKAlIABIPCgVpbmRleBgCIAEoDUgAQgQKAmJ5IkcKD0FjY291bnRSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSJAoHYWNjb3VudBgCIAEoCzITLmtlc3RyZWwudjEuQWNjb3VudCKrAQoHQWNjb3VudBILCgNrZXkYASABKAkSDQoFaW5kZXgYAiABKA0SDwoHYmFsYW5jZRgDIAEoBBIeCgRzZWF0GAQgASgLMhAua2VzdHJlbC52MS5TZWF0EhcKD2ZyZWVfd2l0aGRyYXdhbBgFIAEoCBIQCghleHBvc3VyZRgGIAEoBBIRCgl1bmJvbmRpbmcYByABKAQSFQoNdW5ib25kaW5nX2R1ZRgIIAEoBCJmCgRTZWF0EgsKA2tleRgBIAEoCRINCgVpbmRleBgCIAEoDRINCgVzdGFrZRgDIAEoBBIOCgZsb2NrZWQYBCABKAQSDgoGY2xhaW1zGAUgASgEEhMKC3BsYXlpbmdfa2V5GAYgASgJIg4KDFNlYXRzUmVxdWVzdCJACg1TZWF0c1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIfCgVzZWF0cxgCIAMoCzIQLmtlc3RyZWwudjEuU2VhdCIeCgxFcG9jaFJlcXVlc3QSDgoGbnVtYmVyGAEgASgEIkEKDUVwb2NoUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEiAKBWVwb2NoGAIgASgLMhEua2VzdHJlbC52MS5FcG9jaCKCAgoFRXBvY2gSDgoGbnVtYmVyGAEgASgEEg4KBm9wZW5lZBgCIAEoBBIOCgZjbG9zZWQYAyABKAQSEQoJY29uZmlybWVkGAQgASgEEhAKCG1lc3NhZ2VzGAUgASgNEhMKC3dpdGhkcmF3YWxzGAYgASgNEg0KBXN0YXJ0GAcgASgJEg0KBWluYm94GAggASgJEgwKBHNwYW4YCSABKAkSCwoDZW5kGAogASgJEhAKCGNsYWltYW50GAsgASgJEhQKDHVucGFpZF9wYWdlcxgMIAMoDRIMCgRwYWlkGA0gASgEEg4KBmNsYWltcxgOIAEoDRIQCghyZWNvcmRlZBgPIAEoBCINCgtHYW1lUmVxdWVzdCI+CgxHYW1lUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEh4KBGdhbWUYAiABKAsyEC5rZXN0cmVsLnYxLkdhbWUiagoER2FtZRINCgVlcG9jaBgBIAEoBBINCgV0aWNrcxgCIAEoBBISCgplbnRyeV9vcGVuGAMgASgIEiEKBmNsYWltcxgEIAMoCzIRLmtlc3RyZWwudjEuQ2xhaW0SDQoFbm9kZXMYBSABKAQiVAoFQ2xhaW0SDAoEc3BhbhgBIAEoCRILCgNlbmQYAiABKAkSEAoIY2xhaW1hbnQYAyABKAkSDQoFdG90YWwYBCABKAQSDwoHcmVmdXRlZBgFIAEoCCIpCgtNb3ZlUmVxdWVzdBIKCgJpZBgBIAEoCRIOCgZleHBpcnkYAiABKAQiPgoMTW92ZVJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIeCgRtb3ZlGAIgASgLMhAua2VzdHJlbC52MS5Nb3ZlIsMBCgRNb3ZlEgoKAmlkGAEgASgJEgwKBGtpbmQYAiABKAkSDgoGc2VuZGVyGAMgASgJEgoKAnRvGAQgASgJEg4KBmFtb3VudBgFIAEoBBIhCgVzYXZlZBgGIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EiYKB21lc3NhZ2UYByABKAsyFS5rZXN0cmVsLnYxLk1lc3NhZ2VJRBIqCgp3aXRoZHJhd2FsGAggASgLMhYua2VzdHJlbC52MS5XaXRoZHJhd2FsIjkKCU1lc3NhZ2VJRBINCgVjaGFpbhgBIAEoCRINCgVlcG9jaBgCIAEoBBIOCgZudW1iZXIYAyABKA0iLwoRV2l0aGRyYXdhbFJlcXVlc3QSCgoCaWQYASABKAkSDgoGZXhwaXJ5GAIgASgEIlAKEldpdGhkcmF3YWxSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSKgoKd2l0aGRyYXdhbBgCIAEoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbCJAChJXaXRoZHJhd2Fsc1JlcXVlc3QSCwoDa2V5GAEgASgJEg0KBWxpbWl0GAIgASgNEg4KBmJlZm9yZRgDIAEoCSJvChNXaXRoZHJhd2Fsc1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIrCgt3aXRoZHJhd2FscxgCIAMoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbBIMCgRtb3JlGAMgASgIEg0KBWZsb29yGAQgASgEIsEDCgpXaXRoZHJhd2FsEgoKAmlkGAEgASgJEg4KBnNlbmRlchgCIAEoCRIKCgJ0bxgDIAEoCRIOCgZhbW91bnQYBCABKAQSDQoFZXBvY2gYBSABKAQSDgoGbnVtYmVyGAYgASgNEgwKBHBhZ2UYByABKA0SIAoFc3RhZ2UYCCABKA4yES5rZXN0cmVsLnYxLlN0YWdlEhEKCXJlamVjdGlvbhgJIAEoCRILCgN3aHkYCiABKAkSIQoFc2F2ZWQYCyABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIiCgZjbG9zZWQYDCABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIlCgljb25maXJtZWQYDSABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIjCgdzZXR0bGVkGA4gASgLMhIua2VzdHJlbC52MS5Nb21lbnQSJAoIZXhwZWN0ZWQYDyABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIiCgZsYXRlc3QYECABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIPCgdvdmVyZHVlGBEgASgIEh4KBHNhbGUYFCABKAsyEC5rZXN0cmVsLnYxLlNhbGUiNQoEU2FsZRINCgVidXllchgBIAEoCRINCgVwcmljZRgCIAEoBBIPCgdhcnJpdmVkGAMgASgEIjwKD1BheW1lbnRzUmVxdWVzdBILCgNrZXkYASABKAkSDQoFbGltaXQYAiABKA0SDQoFYWZ0ZXIYAyABKAkiZgoQUGF5bWVudHNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSJQoIcGF5bWVudHMYAiADKAsyEy5rZXN0cmVsLnYxLlBheW1lbnQSDAoEbW9yZRgDIAEoCBINCgVmbG9vchgEIAEoBCJ3CgdQYXltZW50Eg4KBmN1cnNvchgBIAEoCRIMCgRraW5kGAIgASgJEg4KBmFtb3VudBgDIAEoBBIMCgRtb3ZlGAQgASgJEg4KBnNlbmRlchgFIAEoCRIgCgRwYWlkGAYgASgLMhIua2VzdHJlbC52MS5Nb21lbnQiDgoMUmF0ZXNSZXF1ZXN0IlUKDVJhdGVzUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEgwKBHNsb3QYAiABKAQSEQoJY2FsbF91bml0GAMgASgEEhMKC3VyZ2VudF9zbG90GAQgASgEIkIKBk1vbWVudBIOCgZoZWlnaHQYASABKAQSKAoEdGltZRgCIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXAqjwEKBVN0YWdlEhUKEVNUQUdFX1VOU1BFQ0lGSUVEEAASDwoLU1RBR0VfU0FWRUQQARIRCg1TVEFHRV9DTEFJTUVEEAISEgoOU1RBR0VfRElTUFVURUQQAxITCg9TVEFHRV9DT05GSVJNRUQQBBIOCgpTVEFHRV9QQUlEEAUSEgoOU1RBR0VfUkVKRUNURUQQBjLpBgoGTGVkZ2VyEj8KBlN1Ym1pdBIZLmtlc3RyZWwudjEuU3VibWl0UmVxdWVzdBoaLmtlc3RyZWwudjEuU3VibWl0UmVzcG9uc2USQQoGRm9sbG93Ehkua2VzdHJlbC52MS5Gb2xsb3dSZXF1ZXN0Ghoua2VzdHJlbC52MS5Gb2xsb3dSZXNwb25zZTABEj8KBlN0YXR1cxIZLmtlc3RyZWwudjEuU3RhdHVzUmVxdWVzdBoaLmtlc3RyZWwudjEuU3RhdHVzUmVzcG9uc2USQgoHUmVwbGljYRIaLmtlc3RyZWwudjEuUmVwbGljYVJlcXVlc3QaGy5rZXN0cmVsLnYxLlJlcGxpY2FSZXNwb25zZRJCCgdBY2NvdW50Ehoua2VzdHJlbC52MS5BY2NvdW50UmVxdWVzdBobLmtlc3RyZWwudjEuQWNjb3VudFJlc3BvbnNlEjwKBVNlYXRzEhgua2VzdHJlbC52MS5TZWF0c1JlcXVlc3QaGS5rZXN0cmVsLnYxLlNlYXRzUmVzcG9uc2USPAoFRXBvY2gSGC5rZXN0cmVsLnYxLkVwb2NoUmVxdWVzdBoZLmtlc3RyZWwudjEuRXBvY2hSZXNwb25zZRI5CgRHYW1lEhcua2VzdHJlbC52MS5HYW1lUmVxdWVzdBoYLmtlc3RyZWwudjEuR2FtZVJlc3BvbnNlEjkKBE1vdmUSFy5rZXN0cmVsLnYxLk1vdmVSZXF1ZXN0Ghgua2VzdHJlbC52MS5Nb3ZlUmVzcG9uc2USSwoKV2l0aGRyYXdhbBIdLmtlc3RyZWwudjEuV2l0aGRyYXdhbFJlcXVlc3QaHi5rZXN0cmVsLnYxLldpdGhkcmF3YWxSZXNwb25zZRJOCgtXaXRoZHJhd2FscxIeLmtlc3RyZWwudjEuV2l0aGRyYXdhbHNSZXF1ZXN0Gh8ua2VzdHJlbC52MS5XaXRoZHJhd2Fsc1Jlc3BvbnNlEkUKCFBheW1lbnRzEhsua2VzdHJlbC52MS5QYXltZW50c1JlcXVlc3QaHC5rZXN0cmVsLnYxLlBheW1lbnRzUmVzcG9uc2USPAoFUmF0ZXMSGC5rZXN0cmVsLnYxLlJhdGVzUmVxdWVzdBoZLmtlc3RyZWwudjEuUmF0ZXNSZXNwb25zZUInWiVnaXRodWIuY29tL2tlc3RyZWwtYnJpZGdlL2tlc3RyZWwvYXBpYgZwcm90bzM", [file_google_protobuf_timestamp]);
+  fileDesc("CgxsZWRnZXIucHJvdG8SCmtlc3RyZWwudjEiIQoNU3VibWl0UmVxdWVzdBIQCghlbnZlbG9wZRgBIAEoDCJYCg5TdWJtaXRSZXNwb25zZRIPCgdyZWZ1c2FsGAEgASgJEiUKCHJlY2VpcHRzGAIgAygLMhMua2VzdHJlbC52MS5SZWNlaXB0Eg4KBmhlaWdodBgDIAEoBCI1CgdSZWNlaXB0EgoKAmlkGAEgASgJEg4KBnJlYXNvbhgCIAEoCRIOCgZoZWlnaHQYAyABKAQiMAoNRm9sbG93UmVxdWVzdBIMCgRmcm9tGAEgASgEEhEKCWdhbWVfb25seRgCIAEoCCJSCg5Gb2xsb3dSZXNwb25zZRINCgVibG9jaxgBIAEoDBIMCgRoZWFkGAIgASgEEhUKDWJsb2NrX3RpbWVfbXMYAyABKAQSDAoEcmVzdBgEIAEoDSIPCg1TdGF0dXNSZXF1ZXN0Io4DCg5TdGF0dXNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDAoEaGVhZBgCIAEoCRIoCgR0aW1lGAMgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcBINCgVjaGFpbhgEIAEoCRIMCgRuYW1lGAUgASgJEigKCWNvbnN0YW50cxgGIAEoCzIVLmtlc3RyZWwudjEuQ29uc3RhbnRzEhUKDWRpc3B1dGVfYm91bmQYByABKAQSEgoKb3Blbl9lcG9jaBgIIAEoBBIXCg9jb25maXJtZWRfZXBvY2gYCSABKAQSEAoIYWNjb3VudHMYCiABKA0SDgoGZXNjcm93GAsgASgEEgwKBGZlZXMYDCABKAQSDQoFYnVybnQYDSABKAQSFQoNdW5wYWlkX2Vwb2NocxgOIAMoBBIkCgdwcm9ncmFtGA8gASgLMhMua2VzdHJlbC52MS5Qcm9ncmFtEhYKDnJlY29yZGVkX2Vwb2NoGBAgASgEEhUKDWFjY291bnRfcHJpY2UYFCABKAQiLAoHUHJvZ3JhbRINCgVlbnRyeRgBIAEoBBISCgpkYXRhX3N0YXJ0GAIgASgEIrQDCglDb25zdGFudHMSFQoNYmxvY2tfdGltZV9ucxgBIAEoBBITCgtibG9ja19tb3ZlcxgCIAEoBBISCgpsYW5lX21vdmVzGAMgASgEEhIKCmxhbmVfYnl0ZXMYBCABKAQSFAoMZXBvY2hfYmxvY2tzGAUgASgEEhIKCnRyYWNlX2JpdHMYBiABKA0SEwoLYmxvY2tfc3RlcHMYByABKAQSHAoUcmVzZXJ2ZWRfd2l0aGRyYXdhbHMYCCABKAQSDQoFc2VhdHMYCSABKAQSEwoLY2xhaW1fcXVvdGEYCiABKAQSDgoGd2luZG93GAsgASgEEhYKDnRpY2tzX3Blcl9tb3ZlGAwgASgEEhkKEWNlbnNvcnNoaXBfYnVkZ2V0GA0gASgEEhYKDmFic2VuY2VfYnVkZ2V0GA4gASgEEgwKBGJvbmQYDyABKAQSEAoIbW92ZV9mZWUYECABKAQSEwoLYWNjb3VudF9mZWUYESABKAQSFQoNbW92ZV9saWZldGltZRgSIAEoBBIUCgxzcGxpdF9sZXZlbHMYEyABKA0SFQoNdW5ib25kX2Jsb2NrcxgUIAEoBCIQCg5SZXBsaWNhUmVxdWVzdCL2AQoPUmVwbGljYVJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIKCgJpZBgCIAEoBBIOCgZsZWFkZXIYAyABKAQSDAoEdGVybRgEIAEoBBIQCghyZXBsaWNhcxgFIAEoDRIRCglnYXRlX29wZW4YBiABKAgSDwoHc2VydmluZxgHIAEoCBILCgN3aHkYCCABKAkSDQoFY2hhaW4YCSABKAkSFQoNYmxvY2tfdGltZV9tcxgKIAEoBBIPCgd3YWl0aW5nGAsgASgEEh4KBGRpc2sYFCABKAsyEC5rZXN0cmVsLnYxLkRpc2sSDwoHdmVyc2lvbhgoIAEoCSJ5CgREaXNrEgwKBGxvc3QYASABKAgSFgoOYmxvY2tzX2xhY2tpbmcYAiABKAQSFgoOYmxvY2tzX2ZldGNoZWQYAyABKAQSFAoMZGFtYWdlX2ZvdW5kGAQgASgEEg4KBnNjcnVicxgFIAEoBBINCgVmbG9vchgGIAEoBCI2Cg5BY2NvdW50UmVxdWVzdBINCgNrZXkYASABKAlIABIPCgVpbmRleBgCIAEoDUgAQgQKAmJ5IkcKD0FjY291bnRSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSJAoHYWNjb3VudBgCIAEoCzITLmtlc3RyZWwudjEuQWNjb3VudCKrAQoHQWNjb3VudBILCgNrZXkYASABKAkSDQoFaW5kZXgYAiABKA0SDwoHYmFsYW5jZRgDIAEoBBIeCgRzZWF0GAQgASgLMhAua2VzdHJlbC52MS5TZWF0EhcKD2ZyZWVfd2l0aGRyYXdhbBgFIAEoCBIQCghleHBvc3VyZRgGIAEoBBIRCgl1bmJvbmRpbmcYByABKAQSFQoNdW5ib25kaW5nX2R1ZRgIIAEoBCJmCgRTZWF0EgsKA2tleRgBIAEoCRINCgVpbmRleBgCIAEoDRINCgVzdGFrZRgDIAEoBBIOCgZsb2NrZWQYBCABKAQSDgoGY2xhaW1zGAUgASgEEhMKC3BsYXlpbmdfa2V5GAYgASgJIg4KDFNlYXRzUmVxdWVzdCJACg1TZWF0c1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIfCgVzZWF0cxgCIAMoCzIQLmtlc3RyZWwudjEuU2VhdCIeCgxFcG9jaFJlcXVlc3QSDgoGbnVtYmVyGAEgASgEIkEKDUVwb2NoUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEiAKBWVwb2NoGAIgASgLMhEua2VzdHJlbC52MS5FcG9jaCKCAgoFRXBvY2gSDgoGbnVtYmVyGAEgASgEEg4KBm9wZW5lZBgCIAEoBBIOCgZjbG9zZWQYAyABKAQSEQoJY29uZmlybWVkGAQgASgEEhAKCG1lc3NhZ2VzGAUgASgNEhMKC3dpdGhkcmF3YWxzGAYgASgNEg0KBXN0YXJ0GAcgASgJEg0KBWluYm94GAggASgJEgwKBHNwYW4YCSABKAkSCwoDZW5kGAogASgJEhAKCGNsYWltYW50GAsgASgJEhQKDHVucGFpZF9wYWdlcxgMIAMoDRIMCgRwYWlkGA0gASgEEg4KBmNsYWltcxgOIAEoDRIQCghyZWNvcmRlZBgPIAEoBCINCgtHYW1lUmVxdWVzdCI+CgxHYW1lUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEh4KBGdhbWUYAiABKAsyEC5rZXN0cmVsLnYxLkdhbWUiagoER2FtZRINCgVlcG9jaBgBIAEoBBINCgV0aWNrcxgCIAEoBBISCgplbnRyeV9vcGVuGAMgASgIEiEKBmNsYWltcxgEIAMoCzIRLmtlc3RyZWwudjEuQ2xhaW0SDQoFbm9kZXMYBSABKAQiVAoFQ2xhaW0SDAoEc3BhbhgBIAEoCRILCgNlbmQYAiABKAkSEAoIY2xhaW1hbnQYAyABKAkSDQoFdG90YWwYBCABKAQSDwoHcmVmdXRlZBgFIAEoCCIpCgtNb3ZlUmVxdWVzdBIKCgJpZBgBIAEoCRIOCgZleHBpcnkYAiABKAQiPgoMTW92ZVJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIeCgRtb3ZlGAIgASgLMhAua2VzdHJlbC52MS5Nb3ZlIsMBCgRNb3ZlEgoKAmlkGAEgASgJEgwKBGtpbmQYAiABKAkSDgoGc2VuZGVyGAMgASgJEgoKAnRvGAQgASgJEg4KBmFtb3VudBgFIAEoBBIhCgVzYXZlZBgGIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EiYKB21lc3NhZ2UYByABKAsyFS5rZXN0cmVsLnYxLk1lc3NhZ2VJRBIqCgp3aXRoZHJhd2FsGAggASgLMhYua2VzdHJlbC52MS5XaXRoZHJhd2FsIjkKCU1lc3NhZ2VJRBINCgVjaGFpbhgBIAEoCRINCgVlcG9jaBgCIAEoBBIOCgZudW1iZXIYAyABKA0iLwoRV2l0aGRyYXdhbFJlcXVlc3QSCgoCaWQYASABKAkSDgoGZXhwaXJ5GAIgASgEIlAKEldpdGhkcmF3YWxSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSKgoKd2l0aGRyYXdhbBgCIAEoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbCJAChJXaXRoZHJhd2Fsc1JlcXVlc3QSCwoDa2V5GAEgASgJEg0KBWxpbWl0GAIgASgNEg4KBmJlZm9yZRgDIAEoCSJvChNXaXRoZHJhd2Fsc1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIrCgt3aXRoZHJhd2FscxgCIAMoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbBIMCgRtb3JlGAMgASgIEg0KBWZsb29yGAQgASgEIsEDCgpXaXRoZHJhd2FsEgoKAmlkGAEgASgJEg4KBnNlbmRlchgCIAEoCRIKCgJ0bxgDIAEoCRIOCgZhbW91bnQYBCABKAQSDQoFZXBvY2gYBSABKAQSDgoGbnVtYmVyGAYgASgNEgwKBHBhZ2UYByABKA0SIAoFc3RhZ2UYCCABKA4yES5rZXN0cmVsLnYxLlN0YWdlEhEKCXJlamVjdGlvbhgJIAEoCRILCgN3aHkYCiABKAkSIQoFc2F2ZWQYCyABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIiCgZjbG9zZWQYDCABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIlCgljb25maXJtZWQYDSABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIjCgdzZXR0bGVkGA4gASgLMhIua2VzdHJlbC52MS5Nb21lbnQSJAoIZXhwZWN0ZWQYDyABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIiCgZsYXRlc3QYECABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIPCgdvdmVyZHVlGBEgASgIEh4KBHNhbGUYFCABKAsyEC5rZXN0cmVsLnYxLlNhbGUiNQoEU2FsZRINCgVidXllchgBIAEoCRINCgVwcmljZRgCIAEoBBIPCgdhcnJpdmVkGAMgASgEIk8KC0ZlZWRSZXF1ZXN0EgsKA2tleRgBIAEoCRINCgVsaW1pdBgCIAEoDRIOCgZjdXJzb3IYAyABKAkSFAoMbmV3ZXN0X2ZpcnN0GAQgASgIIm4KDEZlZWRSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSIQoGZXZlbnRzGAIgAygLMhEua2VzdHJlbC52MS5FdmVudBIMCgRtb3JlGAMgASgIEg4KBmN1cnNvchgEIAEoCRINCgVmbG9vchgFIAEoBCLKAQoFRXZlbnQSDgoGY3Vyc29yGAEgASgJEiMKBGtpbmQYAiABKA4yFS5rZXN0cmVsLnYxLkV2ZW50S2luZBIeCgJhdBgDIAEoCzISLmtlc3RyZWwudjEuTW9tZW50Eh4KBG1vdmUYBCABKAsyEC5rZXN0cmVsLnYxLk1vdmUSEAoIcmVjZWl2ZWQYBSABKAQSDAoEc2VudBgGIAEoBBIsCgd2ZXJkaWN0GAcgASgLMhsua2VzdHJlbC52MS5WZXJkaWN0UmVzcG9uc2UiVgoPVmVyZGljdFJlc3BvbnNlEhAKCGFjY2VwdGVkGAEgASgIEhEKCXJlamVjdGlvbhgCIAEoCRIRCgljb25maXJtZWQYAyABKAgSCwoDd2h5GAQgASgJIg4KDFJhdGVzUmVxdWVzdCJVCg1SYXRlc1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIMCgRzbG90GAIgASgEEhEKCWNhbGxfdW5pdBgDIAEoBBITCgt1cmdlbnRfc2xvdBgEIAEoBCJCCgZNb21lbnQSDgoGaGVpZ2h0GAEgASgEEigKBHRpbWUYAiABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wKo8BCgVTdGFnZRIVChFTVEFHRV9VTlNQRUNJRklFRBAAEg8KC1NUQUdFX1NBVkVEEAESEQoNU1RBR0VfQ0xBSU1FRBACEhIKDlNUQUdFX0RJU1BVVEVEEAMSEwoPU1RBR0VfQ09ORklSTUVEEAQSDgoKU1RBR0VfUEFJRBAFEhIKDlNUQUdFX1JFSkVDVEVEEAYq5AEKCUV2ZW50S2luZBIaChZFVkVOVF9LSU5EX1VOU1BFQ0lGSUVEEAASFgoSRVZFTlRfS0lORF9QQVlNRU5UEAESFgoSRVZFTlRfS0lORF9ERVBPU0lUEAISFwoTRVZFTlRfS0lORF9UUkFOU0ZFUhADEhkKFUVWRU5UX0tJTkRfV0lUSERSQVdBTBAEEhMKD0VWRU5UX0tJTkRfU0FMRRAFEhUKEUVWRU5UX0tJTkRfUEFZT1VUEAYSFAoQRVZFTlRfS0lORF9PVEhFUhAHEhUKEUVWRU5UX0tJTkRfUkVUVVJOEAgy3QYKBkxlZGdlchI/CgZTdWJtaXQSGS5rZXN0cmVsLnYxLlN1Ym1pdFJlcXVlc3QaGi5rZXN0cmVsLnYxLlN1Ym1pdFJlc3BvbnNlEkEKBkZvbGxvdxIZLmtlc3RyZWwudjEuRm9sbG93UmVxdWVzdBoaLmtlc3RyZWwudjEuRm9sbG93UmVzcG9uc2UwARI/CgZTdGF0dXMSGS5rZXN0cmVsLnYxLlN0YXR1c1JlcXVlc3QaGi5rZXN0cmVsLnYxLlN0YXR1c1Jlc3BvbnNlEkIKB1JlcGxpY2ESGi5rZXN0cmVsLnYxLlJlcGxpY2FSZXF1ZXN0Ghsua2VzdHJlbC52MS5SZXBsaWNhUmVzcG9uc2USQgoHQWNjb3VudBIaLmtlc3RyZWwudjEuQWNjb3VudFJlcXVlc3QaGy5rZXN0cmVsLnYxLkFjY291bnRSZXNwb25zZRI8CgVTZWF0cxIYLmtlc3RyZWwudjEuU2VhdHNSZXF1ZXN0Ghkua2VzdHJlbC52MS5TZWF0c1Jlc3BvbnNlEjwKBUVwb2NoEhgua2VzdHJlbC52MS5FcG9jaFJlcXVlc3QaGS5rZXN0cmVsLnYxLkVwb2NoUmVzcG9uc2USOQoER2FtZRIXLmtlc3RyZWwudjEuR2FtZVJlcXVlc3QaGC5rZXN0cmVsLnYxLkdhbWVSZXNwb25zZRI5CgRNb3ZlEhcua2VzdHJlbC52MS5Nb3ZlUmVxdWVzdBoYLmtlc3RyZWwudjEuTW92ZVJlc3BvbnNlEksKCldpdGhkcmF3YWwSHS5rZXN0cmVsLnYxLldpdGhkcmF3YWxSZXF1ZXN0Gh4ua2VzdHJlbC52MS5XaXRoZHJhd2FsUmVzcG9uc2USTgoLV2l0aGRyYXdhbHMSHi5rZXN0cmVsLnYxLldpdGhkcmF3YWxzUmVxdWVzdBofLmtlc3RyZWwudjEuV2l0aGRyYXdhbHNSZXNwb25zZRI5CgRGZWVkEhcua2VzdHJlbC52MS5GZWVkUmVxdWVzdBoYLmtlc3RyZWwudjEuRmVlZFJlc3BvbnNlEjwKBVJhdGVzEhgua2VzdHJlbC52MS5SYXRlc1JlcXVlc3QaGS5rZXN0cmVsLnYxLlJhdGVzUmVzcG9uc2VCJ1olZ2l0aHViLmNvbS9rZXN0cmVsLWJyaWRnZS9rZXN0cmVsL2FwaWIGcHJvdG8z", [file_google_protobuf_timestamp]);
 
 /**
  * @generated from message kestrel.v1.SubmitRequest
@@ -1440,9 +1440,9 @@ export const SaleSchema: GenMessage<Sale> = /*@__PURE__*/
   messageDesc(file_ledger, 34);
 
 /**
- * @generated from message kestrel.v1.PaymentsRequest
+ * @generated from message kestrel.v1.FeedRequest
  */
-export type PaymentsRequest = Message<"kestrel.v1.PaymentsRequest"> & {
+export type FeedRequest = Message<"kestrel.v1.FeedRequest"> & {
   /**
    * @generated from field: string key = 1;
    */
@@ -1456,33 +1456,40 @@ export type PaymentsRequest = Message<"kestrel.v1.PaymentsRequest"> & {
   limit: number;
 
   /**
-   * The cursor of the last payment that the caller has seen. Empty starts at the first.
+   * Where to go on from: the cursor of an answer or of an event, or a block's height,
+   * which stands for the end of that block. Empty is the answer's floor, or with
+   * newest_first the newest block. A cursor below the floor fails with "out_of_range".
    *
-   * @generated from field: string after = 3;
+   * @generated from field: string cursor = 3;
    */
-  after: string;
+  cursor: string;
+
+  /**
+   * @generated from field: bool newest_first = 4;
+   */
+  newestFirst: boolean;
 };
 
 /**
- * Describes the message kestrel.v1.PaymentsRequest.
- * Use `create(PaymentsRequestSchema)` to create a new message.
+ * Describes the message kestrel.v1.FeedRequest.
+ * Use `create(FeedRequestSchema)` to create a new message.
  */
-export const PaymentsRequestSchema: GenMessage<PaymentsRequest> = /*@__PURE__*/
+export const FeedRequestSchema: GenMessage<FeedRequest> = /*@__PURE__*/
   messageDesc(file_ledger, 35);
 
 /**
- * @generated from message kestrel.v1.PaymentsResponse
+ * @generated from message kestrel.v1.FeedResponse
  */
-export type PaymentsResponse = Message<"kestrel.v1.PaymentsResponse"> & {
+export type FeedResponse = Message<"kestrel.v1.FeedResponse"> & {
   /**
    * @generated from field: uint64 height = 1;
    */
   height: bigint;
 
   /**
-   * @generated from field: repeated kestrel.v1.Payment payments = 2;
+   * @generated from field: repeated kestrel.v1.Event events = 2;
    */
-  payments: Payment[];
+  events: Event[];
 
   /**
    * Whether blocks up to that height hold more.
@@ -1492,70 +1499,125 @@ export type PaymentsResponse = Message<"kestrel.v1.PaymentsResponse"> & {
   more: boolean;
 
   /**
-   * The first block whose payments can be listed. The earlier ones are pruned.
+   * Where to go on from. Store this, and not the last event's: it keeps up with the
+   * blocks while nothing touches the account, and so does not fall below the floor.
    *
-   * @generated from field: uint64 floor = 4;
+   * @generated from field: string cursor = 4;
+   */
+  cursor: string;
+
+  /**
+   * The first block that is listed. Those before it have been pruned.
+   *
+   * @generated from field: uint64 floor = 5;
    */
   floor: bigint;
 };
 
 /**
- * Describes the message kestrel.v1.PaymentsResponse.
- * Use `create(PaymentsResponseSchema)` to create a new message.
+ * Describes the message kestrel.v1.FeedResponse.
+ * Use `create(FeedResponseSchema)` to create a new message.
  */
-export const PaymentsResponseSchema: GenMessage<PaymentsResponse> = /*@__PURE__*/
+export const FeedResponseSchema: GenMessage<FeedResponse> = /*@__PURE__*/
   messageDesc(file_ledger, 36);
 
 /**
- * Payment is money that reached an account's ledger balance. It is final.
+ * Event is something that touched an account. It is never taken back.
  *
- * @generated from message kestrel.v1.Payment
+ * @generated from message kestrel.v1.Event
  */
-export type Payment = Message<"kestrel.v1.Payment"> & {
+export type Event = Message<"kestrel.v1.Event"> & {
   /**
-   * Its place in the list. It never changes, and is the same at every replica.
+   * Its place in the feed. It never changes, and is the same at every replica and watcher.
    *
    * @generated from field: string cursor = 1;
    */
   cursor: string;
 
   /**
-   * "payment": another account paid it. "payout": the escrow paid it a withdrawal,
-   * as the recipient or as the buyer. "sale": a buyer paid it for a withdrawal.
+   * @generated from field: kestrel.v1.EventKind kind = 2;
+   */
+  kind: EventKind;
+
+  /**
+   * @generated from field: kestrel.v1.Moment at = 3;
+   */
+  at?: Moment | undefined;
+
+  /**
+   * The move, or for a sale or a payout the withdrawal, as it stands now.
    *
-   * @generated from field: string kind = 2;
+   * @generated from field: kestrel.v1.Move move = 4;
    */
-  kind: string;
+  move?: Move | undefined;
 
   /**
-   * @generated from field: uint64 amount = 3;
-   */
-  amount: bigint;
-
-  /**
-   * The id and the sender of the payment, or of the withdrawal.
+   * What the event gave the account and took from it, on the ledger or in Kestrel, without fees
+   * or what it staked. What needs a verdict is counted only once that is given, and accepts it.
+   * Credit what was received, and never the move's amount, which may be an overdraft.
    *
-   * @generated from field: string move = 4;
+   * @generated from field: uint64 received = 5;
    */
-  move: string;
+  received: bigint;
 
   /**
-   * @generated from field: string sender = 5;
+   * @generated from field: uint64 sent = 6;
    */
-  sender: string;
+  sent: bigint;
 
   /**
-   * @generated from field: kestrel.v1.Moment paid = 6;
+   * What Kestrel made of a move that is a message. The ledger knows only a settled withdrawal's.
+   *
+   * @generated from field: kestrel.v1.VerdictResponse verdict = 7;
    */
-  paid?: Moment | undefined;
+  verdict?: VerdictResponse | undefined;
 };
 
 /**
- * Describes the message kestrel.v1.Payment.
- * Use `create(PaymentSchema)` to create a new message.
+ * Describes the message kestrel.v1.Event.
+ * Use `create(EventSchema)` to create a new message.
  */
-export const PaymentSchema: GenMessage<Payment> = /*@__PURE__*/
+export const EventSchema: GenMessage<Event> = /*@__PURE__*/
   messageDesc(file_ledger, 37);
+
+/**
+ * @generated from message kestrel.v1.VerdictResponse
+ */
+export type VerdictResponse = Message<"kestrel.v1.VerdictResponse"> & {
+  /**
+   * @generated from field: bool accepted = 1;
+   */
+  accepted: boolean;
+
+  /**
+   * If it was not: "overdraft", "overflow" or "invalid". No money moved.
+   *
+   * @generated from field: string rejection = 2;
+   */
+  rejection: string;
+
+  /**
+   * Until the message's epoch is confirmed, the verdict rests only on this
+   * watcher's own execution. An honest watcher's never changes.
+   *
+   * @generated from field: bool confirmed = 3;
+   */
+  confirmed: boolean;
+
+  /**
+   * All of that, in sentences for the sender.
+   *
+   * @generated from field: string why = 4;
+   */
+  why: string;
+};
+
+/**
+ * Describes the message kestrel.v1.VerdictResponse.
+ * Use `create(VerdictResponseSchema)` to create a new message.
+ */
+export const VerdictResponseSchema: GenMessage<VerdictResponse> = /*@__PURE__*/
+  messageDesc(file_ledger, 38);
 
 /**
  * @generated from message kestrel.v1.RatesRequest
@@ -1568,7 +1630,7 @@ export type RatesRequest = Message<"kestrel.v1.RatesRequest"> & {
  * Use `create(RatesRequestSchema)` to create a new message.
  */
 export const RatesRequestSchema: GenMessage<RatesRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 38);
+  messageDesc(file_ledger, 39);
 
 /**
  * Tips, in cents, that outbid what recent blocks left waiting. They follow from
@@ -1612,7 +1674,7 @@ export type RatesResponse = Message<"kestrel.v1.RatesResponse"> & {
  * Use `create(RatesResponseSchema)` to create a new message.
  */
 export const RatesResponseSchema: GenMessage<RatesResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 39);
+  messageDesc(file_ledger, 40);
 
 /**
  * Moment is a block and its time, which for a block to come is an estimate.
@@ -1636,7 +1698,7 @@ export type Moment = Message<"kestrel.v1.Moment"> & {
  * Use `create(MomentSchema)` to create a new message.
  */
 export const MomentSchema: GenMessage<Moment> = /*@__PURE__*/
-  messageDesc(file_ledger, 40);
+  messageDesc(file_ledger, 41);
 
 /**
  * @generated from enum kestrel.v1.Stage
@@ -1693,6 +1755,72 @@ export enum Stage {
  */
 export const StageSchema: GenEnum<Stage> = /*@__PURE__*/
   enumDesc(file_ledger, 0);
+
+/**
+ * @generated from enum kestrel.v1.EventKind
+ */
+export enum EventKind {
+  /**
+   * @generated from enum value: EVENT_KIND_UNSPECIFIED = 0;
+   */
+  UNSPECIFIED = 0,
+
+  /**
+   * Each of these four is a move that the account sent, or that names it as the recipient.
+   *
+   * @generated from enum value: EVENT_KIND_PAYMENT = 1;
+   */
+  PAYMENT = 1,
+
+  /**
+   * @generated from enum value: EVENT_KIND_DEPOSIT = 2;
+   */
+  DEPOSIT = 2,
+
+  /**
+   * @generated from enum value: EVENT_KIND_TRANSFER = 3;
+   */
+  TRANSFER = 3,
+
+  /**
+   * @generated from enum value: EVENT_KIND_WITHDRAWAL = 4;
+   */
+  WITHDRAWAL = 4,
+
+  /**
+   * A withdrawal was bought, and the account is its recipient or its buyer.
+   *
+   * @generated from enum value: EVENT_KIND_SALE = 5;
+   */
+  SALE = 5,
+
+  /**
+   * The escrow paid the account a withdrawal, as its recipient or as its buyer.
+   *
+   * @generated from enum value: EVENT_KIND_PAYOUT = 6;
+   */
+  PAYOUT = 6,
+
+  /**
+   * The account sent some other user's move, such as a stake or a call.
+   *
+   * @generated from enum value: EVENT_KIND_OTHER = 7;
+   */
+  OTHER = 7,
+
+  /**
+   * Money that had left the account's seat came back to its balance. It has no move.
+   *
+   * @generated from enum value: EVENT_KIND_RETURN = 8;
+   */
+  RETURN = 8,
+}
+
+/**
+ * Describes the enum kestrel.v1.EventKind.
+ */
+export const EventKindSchema: GenEnum<EventKind> = /*@__PURE__*/
+  enumDesc(file_ledger, 1);
 
 /**
  * Ledger is served by every replica. A key is written as its address, which
@@ -1824,14 +1952,15 @@ export const Ledger: GenService<{
     output: typeof WithdrawalsResponseSchema;
   },
   /**
-   * Payments lists what an account has been paid on the ledger, oldest first.
+   * Feed lists all that has touched an account. The ledger does not know what Kestrel
+   * made of a deposit or a transfer, so whoever credits those reads a watcher's Feed.
    *
-   * @generated from rpc kestrel.v1.Ledger.Payments
+   * @generated from rpc kestrel.v1.Ledger.Feed
    */
-  payments: {
+  feed: {
     methodKind: "unary";
-    input: typeof PaymentsRequestSchema;
-    output: typeof PaymentsResponseSchema;
+    input: typeof FeedRequestSchema;
+    output: typeof FeedResponseSchema;
   },
   /**
    * Rates says what to bid for a place in the next block.

@@ -4,7 +4,7 @@
 
 import type { GenFile, GenMessage, GenService } from "@bufbuild/protobuf/codegenv2";
 import { fileDesc, messageDesc, serviceDesc } from "@bufbuild/protobuf/codegenv2";
-import type { MessageIDSchema } from "./ledger_pb.js";
+import type { FeedRequestSchema, FeedResponseSchema, MessageIDSchema, VerdictResponseSchema } from "./ledger_pb.js";
 import { file_ledger } from "./ledger_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file watcher.proto.
  */
 export const file_watcher: GenFile = /*@__PURE__*/
-  fileDesc("Cg13YXRjaGVyLnByb3RvEgprZXN0cmVsLnYxIhYKFFdhdGNoZXJTdGF0dXNSZXF1ZXN0ItUCCg1XYXRjaGVyU3RhdHVzEg4KBmhlaWdodBgBIAEoBBINCgVlcG9jaBgCIAEoBBIXCg9jb25maXJtZWRfZXBvY2gYAyABKAQSDQoFcmVhZHkYBCABKAgSCwoDd2h5GAUgASgJEgsKA2tleRgGIAEoCRIMCgRzcGFuGAcgASgJEg4KBmFncmVlcxgIIAEoCBIUCgxmYWxzZV9jbGFpbXMYCSABKA0SEgoKdGlja3NfbGVmdBgKIAEoBBINCgVhbGFybRgLIAEoCRIRCgltb3Zlc19kdWUYDCABKA0SEgoKbW92ZXNfc2VudBgOIAEoBBIPCgdyZWJ1aWxkGBAgASgBEhgKEHJlY292ZXJlZF9oZWlnaHQYESABKAQSFwoPcmVwbGF5ZWRfZXBvY2hzGB4gASgNEg8KB3ZlcnNpb24YKCABKAlKBAgNEA5KBAgPEBBKBAgSEBMiRQoOQmFsYW5jZVJlcXVlc3QSDwoHYWNjb3VudBgBIAEoDRINCgVjaGFpbhgCIAEoCRITCgt1bmNvbmZpcm1lZBgDIAEoCCJmCg9CYWxhbmNlUmVzcG9uc2USDwoHYmFsYW5jZRgBIAEoBBINCgVlcG9jaBgCIAEoBBIzCgt1bmNvbmZpcm1lZBgDIAEoCzIeLmtlc3RyZWwudjEuVW5jb25maXJtZWRCYWxhbmNlIjUKElVuY29uZmlybWVkQmFsYW5jZRIPCgdiYWxhbmNlGAEgASgEEg4KBmhlaWdodBgCIAEoBCJWCg9WZXJkaWN0UmVzcG9uc2USEAoIYWNjZXB0ZWQYASABKAgSEQoJcmVqZWN0aW9uGAIgASgJEhEKCWNvbmZpcm1lZBgDIAEoCBILCgN3aHkYBCABKAkiLAoLUGFnZVJlcXVlc3QSDQoFZXBvY2gYASABKAQSDgoGbnVtYmVyGAIgASgNIioKDFBhZ2VSZXNwb25zZRIMCgRwYWdlGAEgASgMEgwKBHBhdGgYAiADKAkyjgIKB1dhdGNoZXISRQoGU3RhdHVzEiAua2VzdHJlbC52MS5XYXRjaGVyU3RhdHVzUmVxdWVzdBoZLmtlc3RyZWwudjEuV2F0Y2hlclN0YXR1cxJCCgdCYWxhbmNlEhoua2VzdHJlbC52MS5CYWxhbmNlUmVxdWVzdBobLmtlc3RyZWwudjEuQmFsYW5jZVJlc3BvbnNlEj0KB1ZlcmRpY3QSFS5rZXN0cmVsLnYxLk1lc3NhZ2VJRBobLmtlc3RyZWwudjEuVmVyZGljdFJlc3BvbnNlEjkKBFBhZ2USFy5rZXN0cmVsLnYxLlBhZ2VSZXF1ZXN0Ghgua2VzdHJlbC52MS5QYWdlUmVzcG9uc2VCJ1olZ2l0aHViLmNvbS9rZXN0cmVsLWJyaWRnZS9rZXN0cmVsL2FwaWIGcHJvdG8z", [file_ledger]);
+  fileDesc("Cg13YXRjaGVyLnByb3RvEgprZXN0cmVsLnYxIhYKFFdhdGNoZXJTdGF0dXNSZXF1ZXN0ItUCCg1XYXRjaGVyU3RhdHVzEg4KBmhlaWdodBgBIAEoBBINCgVlcG9jaBgCIAEoBBIXCg9jb25maXJtZWRfZXBvY2gYAyABKAQSDQoFcmVhZHkYBCABKAgSCwoDd2h5GAUgASgJEgsKA2tleRgGIAEoCRIMCgRzcGFuGAcgASgJEg4KBmFncmVlcxgIIAEoCBIUCgxmYWxzZV9jbGFpbXMYCSABKA0SEgoKdGlja3NfbGVmdBgKIAEoBBINCgVhbGFybRgLIAEoCRIRCgltb3Zlc19kdWUYDCABKA0SEgoKbW92ZXNfc2VudBgOIAEoBBIPCgdyZWJ1aWxkGBAgASgBEhgKEHJlY292ZXJlZF9oZWlnaHQYESABKAQSFwoPcmVwbGF5ZWRfZXBvY2hzGB4gASgNEg8KB3ZlcnNpb24YKCABKAlKBAgNEA5KBAgPEBBKBAgSEBMiRQoOQmFsYW5jZVJlcXVlc3QSDwoHYWNjb3VudBgBIAEoDRINCgVjaGFpbhgCIAEoCRITCgt1bmNvbmZpcm1lZBgDIAEoCCJmCg9CYWxhbmNlUmVzcG9uc2USDwoHYmFsYW5jZRgBIAEoBBINCgVlcG9jaBgCIAEoBBIzCgt1bmNvbmZpcm1lZBgDIAEoCzIeLmtlc3RyZWwudjEuVW5jb25maXJtZWRCYWxhbmNlIjUKElVuY29uZmlybWVkQmFsYW5jZRIPCgdiYWxhbmNlGAEgASgEEg4KBmhlaWdodBgCIAEoBCIsCgtQYWdlUmVxdWVzdBINCgVlcG9jaBgBIAEoBBIOCgZudW1iZXIYAiABKA0iKgoMUGFnZVJlc3BvbnNlEgwKBHBhZ2UYASABKAwSDAoEcGF0aBgCIAMoCTLJAgoHV2F0Y2hlchJFCgZTdGF0dXMSIC5rZXN0cmVsLnYxLldhdGNoZXJTdGF0dXNSZXF1ZXN0Ghkua2VzdHJlbC52MS5XYXRjaGVyU3RhdHVzEkIKB0JhbGFuY2USGi5rZXN0cmVsLnYxLkJhbGFuY2VSZXF1ZXN0Ghsua2VzdHJlbC52MS5CYWxhbmNlUmVzcG9uc2USPQoHVmVyZGljdBIVLmtlc3RyZWwudjEuTWVzc2FnZUlEGhsua2VzdHJlbC52MS5WZXJkaWN0UmVzcG9uc2USOQoERmVlZBIXLmtlc3RyZWwudjEuRmVlZFJlcXVlc3QaGC5rZXN0cmVsLnYxLkZlZWRSZXNwb25zZRI5CgRQYWdlEhcua2VzdHJlbC52MS5QYWdlUmVxdWVzdBoYLmtlc3RyZWwudjEuUGFnZVJlc3BvbnNlQidaJWdpdGh1Yi5jb20va2VzdHJlbC1icmlkZ2Uva2VzdHJlbC9hcGliBnByb3RvMw", [file_ledger]);
 
 /**
  * @generated from message kestrel.v1.WatcherStatusRequest
@@ -249,45 +249,6 @@ export const UnconfirmedBalanceSchema: GenMessage<UnconfirmedBalance> = /*@__PUR
   messageDesc(file_watcher, 4);
 
 /**
- * @generated from message kestrel.v1.VerdictResponse
- */
-export type VerdictResponse = Message<"kestrel.v1.VerdictResponse"> & {
-  /**
-   * @generated from field: bool accepted = 1;
-   */
-  accepted: boolean;
-
-  /**
-   * If it was not: "overdraft", "overflow" or "invalid". No money moved.
-   *
-   * @generated from field: string rejection = 2;
-   */
-  rejection: string;
-
-  /**
-   * Until the message's epoch is confirmed, the verdict rests only on this
-   * watcher's own execution. An honest watcher's never changes.
-   *
-   * @generated from field: bool confirmed = 3;
-   */
-  confirmed: boolean;
-
-  /**
-   * All of that, in sentences for the sender.
-   *
-   * @generated from field: string why = 4;
-   */
-  why: string;
-};
-
-/**
- * Describes the message kestrel.v1.VerdictResponse.
- * Use `create(VerdictResponseSchema)` to create a new message.
- */
-export const VerdictResponseSchema: GenMessage<VerdictResponse> = /*@__PURE__*/
-  messageDesc(file_watcher, 5);
-
-/**
  * @generated from message kestrel.v1.PageRequest
  */
 export type PageRequest = Message<"kestrel.v1.PageRequest"> & {
@@ -307,7 +268,7 @@ export type PageRequest = Message<"kestrel.v1.PageRequest"> & {
  * Use `create(PageRequestSchema)` to create a new message.
  */
 export const PageRequestSchema: GenMessage<PageRequest> = /*@__PURE__*/
-  messageDesc(file_watcher, 6);
+  messageDesc(file_watcher, 5);
 
 /**
  * @generated from message kestrel.v1.PageResponse
@@ -331,7 +292,7 @@ export type PageResponse = Message<"kestrel.v1.PageResponse"> & {
  * Use `create(PageResponseSchema)` to create a new message.
  */
 export const PageResponseSchema: GenMessage<PageResponse> = /*@__PURE__*/
-  messageDesc(file_watcher, 7);
+  messageDesc(file_watcher, 6);
 
 /**
  * Watcher is served by every watcher and provider. It knows what the ledger does
@@ -373,6 +334,19 @@ export const Watcher: GenService<{
     methodKind: "unary";
     input: typeof MessageIDSchema;
     output: typeof VerdictResponseSchema;
+  },
+  /**
+   * Feed is the ledger's Feed, with Kestrel's verdicts. Oldest first, it never passes
+   * a message whose verdict it lacks. The answer ends before that one, and a call that
+   * would begin with it fails: with "unavailable" until it is executed, and with
+   * "data_loss" if this watcher will never know. Newest first, it leaves such verdicts out.
+   *
+   * @generated from rpc kestrel.v1.Watcher.Feed
+   */
+  feed: {
+    methodKind: "unary";
+    input: typeof FeedRequestSchema;
+    output: typeof FeedResponseSchema;
   },
   /**
    * Page proves a page of the last confirmed epoch's outbox. Every older one is

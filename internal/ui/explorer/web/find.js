@@ -102,7 +102,7 @@ function timeline(w, stage, doomed) {
   ];
 }
 
-function account({ account, withdrawals: { withdrawals, more, floor }, in_kestrel: inKestrel }) {
+function account({ account, withdrawals: { withdrawals, more, floor }, feed, in_kestrel: inKestrel }) {
   const waiting = withdrawals.filter(w => !w.settled && !w.sale).length;
   const rows = withdrawals.map(w => h('li', h('a.row', { href: `#/find/${w.id}` },
     h('b', dollars(w.amount)),
@@ -124,5 +124,22 @@ function account({ account, withdrawals: { withdrawals, more, floor }, in_kestre
         account.seat && ['Playing key', h('span.hex', account.seat.playing_key)],
         account.unbonding > 0 && [`Unbonding until block ${number(account.unbonding_due)}`, dollars(account.unbonding)],
       ]), !inKestrel && h('p.note', 'The ledger does not know balances in Kestrel. The page of a watcher shows them.'))),
+    card('History',
+      h('p', feed.events.length ? 'All that has touched the account, newest first.' : 'Nothing has touched it.',
+        feed.more ? ` These are the last ${feed.events.length}, and kestrel feed lists the rest.` : feed.floor > 1 && ` The blocks before ${number(feed.floor)} have been pruned.`),
+      h('ul.rows.events', feed.events.map(e => event(e, account.key)))),
   ];
+}
+
+// Only money that is known to have moved has a sign, so an overdraft never reads as a credit.
+function event({ kind, at, move, received, sent, verdict }, me) {
+  const m = move ?? { id: me, sender: me }; // A stake's return has no move.
+  const word = kind === 'EVENT_KIND_OTHER' ? m.kind : kind.replace('EVENT_KIND_', '').toLowerCase();
+  const moved = [received > 0 && `+${dollars(received)}`, sent > 0 && `−${dollars(sent)}`].filter(Boolean).join(' ');
+  const [side, other] = m.sender !== me ? ['from', m.sender] : ['to', m.to !== me && m.to];
+  const needsVerdict = m.message && word !== 'sale' && word !== 'payout';
+  return h('li', h('a.row', { href: `#/find/${m.id}` },
+    h('b', capital(word), ' ', moved || m.amount > 0 && `(${dollars(m.amount)})`),
+    h('span.grow', clock(at.time), other && [` · ${side} `, h('span.hex', { title: other }, `${other.slice(0, 10)}…${other.slice(-6)}`)]),
+    verdict ? verdictTag(verdict) : needsVerdict && tag('plain', 'no verdict')));
 }

@@ -6,13 +6,13 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 )
 
-type paymentsCmd struct {
+type feedCmd struct {
 	Account *chain.Key `arg:"" optional:"" help:"Whose, if not your own."`
-	After   string     `placeholder:"CURSOR" env:"-" help:"List only those after the one with this cursor."`
+	After   string     `placeholder:"CURSOR" env:"-" help:"List only those after the one with this cursor, or after the block with this height."`
 	walletFlags
 }
 
-func (c *paymentsCmd) Run(ctx context.Context) error {
+func (c *feedCmd) Run(ctx context.Context) error {
 	w, err := c.reader()
 	if err != nil {
 		return err
@@ -21,5 +21,5 @@ func (c *paymentsCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return w.Payments(ctx, key, c.After)
+	return w.Feed(ctx, key, c.After)
 }

@@ -1,0 +1,142 @@
+// Exchange credits its customers' deposits and pays their withdrawals exactly once,
+// however often it is killed. README.md says why that holds.
+package main
+
+import (
+	"context"
+	"crypto"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"strings"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+)
+
+// requests is what the exchange's front end writes, to requests.json.
+type requests struct {
+	Addresses   map[string]chain.Key // Each customer has one for deposits. Its key is kept offline.
+	Withdrawals map[string]request   // The front end gives each an id.
+}
+
+type request struct {
+	Customer string
+	To       chain.Key
+	Amount   uint64
+}
+
+// books is all that the exchange remembers. A real one would keep it in its database.
+type books struct {
+	Cursor            map[string]string // These three are by customer.
+	Credited, Debited map[string]uint64
+	Orders            map[string]client.Order // These two are by the withdrawal's id.
+	Paid              map[string]bool
+}
+
+type exchange struct {
+	books
+	chain   chain.ID
+	ledger  *client.Client
+	watcher *client.Watcher
+	signer  crypto.Signer // It pays the withdrawals, and could be a hardware module.
+}
+
+// credit books a page of a customer's feed. The money and the cursor are saved together.
+func (x *exchange) credit(ctx context.Context, customer string, address chain.Key) error {
+	cursor, known := x.Cursor[customer]
+	if !known {
+		cursor = "0" // An empty cursor would pass over whatever has been pruned.
+	}
+	feed, err := x.watcher.Feed(ctx, &api.FeedRequest{Key: address.String(), Cursor: cursor})
+	if errors.Is(err, client.ErrGap) {
+		log.Printf("settling %s by its balances, since %v", customer, err)
+		return x.settle(ctx, customer, address)
+	} else if err != nil {
+		return err
+	}
+	for _, e := range feed.Events {
+		x.Credited[customer] += e.Received // It is 0 for a transfer that Kestrel rejected.
+	}
+	x.Cursor[customer] = feed.Cursor
+	x.save()
+	return nil
+}
+
+// settle gets past a gap. Nothing is spent from the address, so it holds all that it has received.
+func (x *exchange) settle(ctx context.Context, customer string, address chain.Key) error {
+	onLedger, err := x.ledger.Account(ctx, address)
+	if err != nil || onLedger.Account == nil {
+		return err
+	}
+	inKestrel, err := x.watcher.NewestBalance(ctx, x.chain, chain.Account(onLedger.Account.Index))
+	if err != nil || inKestrel.Unconfirmed.GetHeight() != onLedger.Height {
+		return err // If a block came between the two answers, the next round tries again.
+	}
+	x.Credited[customer], x.Cursor[customer] = onLedger.Account.Balance+inKestrel.Unconfirmed.Balance, fmt.Sprint(onLedger.Height)
+	x.save()
+	return nil
+}
+
+// pay saves the debit and the order together, before anything is signed. An order is applied at most once.
+func (x *exchange) pay(ctx context.Context, id string, r request) error {
+	order, ordered := x.Orders[id]
+	if x.Paid[id] || !ordered && r.Amount > x.Credited[r.Customer]-x.Debited[r.Customer] {
+		return nil
+	}
+	if !ordered {
+		me, err := client.KeyOf(x.signer)
+		if err == nil {
+			order, err = x.ledger.Prepare(ctx, me, chain.Pay{To: r.To, Amount: r.Amount})
+		}
+		if err != nil {
+			return err
+		}
+		x.Orders[id], x.Debited[r.Customer] = order, x.Debited[r.Customer]+r.Amount
+		x.save()
+	}
+	_, err := x.ledger.SendOrder(ctx, x.signer, order)
+	x.Paid[id] = err == nil
+	if errors.Is(err, chain.Expired) { // No other answer makes a new order safe.
+		delete(x.Orders, id)
+		x.Debited[r.Customer] -= r.Amount
+	}
+	x.save()
+	return err
+}
+
+func main() {
+	replicas, watcher := flag.String("replicas", "127.0.0.1:7401", "the ledger's replicas"), flag.String("watcher", "127.0.0.1:7901", "its own watcher")
+	keyFile := flag.String("key", "exchange.key", "the key of the account that pays withdrawals")
+	x := exchange{books: books{map[string]string{}, map[string]uint64{}, map[string]uint64{}, map[string]client.Order{}, map[string]bool{}}}
+	flag.TextVar(&x.chain, "chain", chain.ID{}, "the chain's id")
+	flag.Parse()
+	var keyErr, dialErr error
+	x.signer, keyErr = client.ReadKey(*keyFile)
+	x.ledger, dialErr = client.Dial(strings.Split(*replicas, ","), client.WithChain(x.chain))
+	x.watcher = client.DialWatcher(*watcher)
+	must(errors.Join(keyErr, dialErr, lock(), load("books.json", &x.books)))
+
+	for ; ; time.Sleep(100 * time.Millisecond) {
+		var wanted requests
+		must(load("requests.json", &wanted))
+		for customer, address := range wanted.Addresses {
+			try(customer, func(ctx context.Context) error { return x.credit(ctx, customer, address) })
+		}
+		for id, r := range wanted.Withdrawals {
+			try(id, func(ctx context.Context) error { return x.pay(ctx, id, r) })
+		}
+	}
+}
+
+// try gives a step half a minute. Any step may fail, since the next round takes it again.
+func try(name string, step func(context.Context) error) {
+	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
+	defer cancel()
+	if err := step(ctx); err != nil {
+		log.Printf("%s: %v", name, err)
+	}
+}

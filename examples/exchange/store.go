@@ -1,0 +1,53 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"log"
+	"os"
+	"syscall"
+)
+
+// This file stands in for a database.
+
+// save replaces the books whole, and returns once a power cut could not undo that.
+// It ends the program if it fails, since nothing may be done that the books do not show.
+func (b *books) save() {
+	text, err := json.Marshal(b)
+	must(err)
+	file, err := os.Create("books.new")
+	must(err)
+	_, err = file.Write(text)
+	must(errors.Join(err, file.Sync(), file.Close()))
+	must(os.Rename("books.new", "books.json"))
+	dir, err := os.Open(".")
+	must(err)
+	must(errors.Join(dir.Sync(), dir.Close()))
+}
+
+// load leaves the value as it is if there is no such file.
+func load(name string, value any) error {
+	text, err := os.ReadFile(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return json.Unmarshal(text, value)
+}
+
+// lock keeps a second exchange away from the books, for as long as this one runs.
+func lock() error {
+	dir, err := syscall.Open(".", syscall.O_RDONLY, 0)
+	if err == nil && syscall.Flock(dir, syscall.LOCK_EX|syscall.LOCK_NB) != nil {
+		return errors.New("another exchange is running in this directory")
+	}
+	return err
+}
+
+func must(err error) {
+	if err != nil {
+		log.Fatal(err)
+	}
+}

@@ -1,0 +1,96 @@
+package provider
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+)
+
+// Each call for a feed makes a watcher call a replica. So that strangers cannot have it
+// use up its share of that replica, it makes only so many at once, each for only so long.
+const (
+	feedDesks    = 4
+	feedPatience = 5 * time.Second
+)
+
+// Feed takes the events from the ledger, which keeps them, and adds the verdicts, which only it knows.
+func (w watcher) Feed(ctx context.Context, r *api.FeedRequest) (*api.FeedResponse, error) {
+	var account chain.Key
+	if err := account.UnmarshalText([]byte(r.Key)); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("key: %w", err))
+	}
+	feed, err := w.fetchFeed(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	v, _, err := w.await(ctx, func(v view, _ ledgerHead) bool { return v.height >= feed.Height })
+	if err != nil {
+		return nil, err
+	}
+	return feed, judge(feed, account, r.NewestFirst, func(m *api.MessageID) (*api.VerdictResponse, error) {
+		if m.Chain != w.chain.String() {
+			return nil, fmt.Errorf("its replica serves chain %s, and it watches %s", m.Chain, w.chain)
+		}
+		return w.verdict(v, m)
+	})
+}
+
+func (w watcher) fetchFeed(ctx context.Context, r *api.FeedRequest) (feed *api.FeedResponse, err error) {
+	err = daemon.Aside(ctx, func() (err error) {
+		ctx, cancel := context.WithTimeout(ctx, feedPatience)
+		defer cancel()
+		select {
+		case w.desks <- struct{}{}:
+			defer func() { <-w.desks }()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		feed, err = w.feeds.Feed(ctx, r)
+		return err
+	})
+	refusal, _ := errors.AsType[*connect.Error](err)
+	switch {
+	case err == nil:
+		return feed, nil
+	case errors.Is(err, client.ErrPruned):
+		return nil, connect.NewError(connect.CodeOutOfRange, err)
+	case connect.CodeOf(err) == connect.CodeInvalidArgument:
+		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New(refusal.Message()))
+	}
+	// The cause may name addresses that are not for strangers.
+	return nil, connect.NewError(connect.CodeUnavailable, errors.New("it is busy, or cannot reach the ledger"))
+}
+
+// judge gives a feed's events their verdicts. A program reads oldest first, and credits what
+// it is given. So that feed is cut short before the first event that cannot be judged, and no cursor
+// that it hands out lies beyond one. People read newest first, and are better served by a gap.
+func judge(feed *api.FeedResponse, account chain.Key, newestFirst bool, verdictOn func(*api.MessageID) (*api.VerdictResponse, error)) error {
+	for i, e := range feed.Events {
+		if !e.Unjudged() {
+			continue
+		}
+		verdict, err := verdictOn(e.Move.Message)
+		switch {
+		case err == nil:
+			e.Judge(account, verdict)
+		case newestFirst:
+		case i > 0:
+			feed.Events, feed.Cursor, feed.More = feed.Events[:i], feed.Events[i-1].Cursor, true
+			return nil
+		case connect.CodeOf(err) == connect.CodeNotFound:
+			return connect.NewError(connect.CodeDataLoss, fmt.Errorf(
+				"has no verdict on the %s at %s, in epoch %d; ask a watcher that was running then", e.Move.Kind, e.Cursor, e.Move.Message.Epoch))
+		default:
+			return err
+		}
+	}
+	return nil
+}

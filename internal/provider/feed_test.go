@@ -1,0 +1,64 @@
+package provider
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+)
+
+func TestAFeedNeverPassesATransferThatItCannotJudge(t *testing.T) {
+	const accepted, overdraft, forgotten, unexecuted = 1, 2, 3, 4
+	me := chain.Key{1}
+	verdictOn := func(m *api.MessageID) (*api.VerdictResponse, error) {
+		switch m.Number {
+		case accepted:
+			return api.NewVerdict(abi.Accepted, 1, false), nil
+		case overdraft:
+			return api.NewVerdict(abi.Overdraft, 1, false), nil
+		case forgotten:
+			return nil, connect.NewError(connect.CodeNotFound, errors.New("forgotten"))
+		}
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New("not yet"))
+	}
+	for _, c := range []struct {
+		transfers   []uint32
+		newestFirst bool
+		received    []uint64
+		cursor      string
+		code        connect.Code
+	}{
+		{transfers: []uint32{accepted, overdraft, accepted}, received: []uint64{7, 0, 7}, cursor: "end"},
+		{transfers: []uint32{accepted, overdraft, forgotten, accepted}, received: []uint64{7, 0}, cursor: "1"},
+		{transfers: []uint32{accepted, unexecuted}, received: []uint64{7}, cursor: "0"},
+		{transfers: []uint32{forgotten, accepted}, code: connect.CodeDataLoss},
+		{transfers: []uint32{unexecuted}, code: connect.CodeUnavailable},
+		{transfers: []uint32{unexecuted, accepted, forgotten}, newestFirst: true, received: []uint64{0, 7, 0}, cursor: "end"},
+	} {
+		feed := &api.FeedResponse{Cursor: "end"}
+		for i, number := range c.transfers {
+			move := &api.Move{To: me.String(), Amount: 7, Message: &api.MessageID{Number: number}}
+			feed.Events = append(feed.Events, &api.Event{Cursor: fmt.Sprint(i), Kind: api.EventKind_EVENT_KIND_TRANSFER, Move: move})
+		}
+		err := judge(feed, me, c.newestFirst, verdictOn)
+		if err != nil || c.code != 0 {
+			if connect.CodeOf(err) != c.code {
+				t.Errorf("%+v: the error is %v", c, err)
+			}
+			continue
+		}
+		var received []uint64
+		for _, e := range feed.Events {
+			received = append(received, e.Received)
+		}
+		if !slices.Equal(received, c.received) || feed.Cursor != c.cursor || feed.More != (c.cursor != "end") {
+			t.Errorf("%+v: the feed is %v", c, feed)
+		}
+	}
+}

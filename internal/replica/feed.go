@@ -1,0 +1,141 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+)
+
+// Feed implements api.LedgerHandler.
+func (r *Replica) Feed(ctx context.Context, request *api.FeedRequest) (*api.FeedResponse, error) {
+	key, err := parseKey(request.Key)
+	if err != nil {
+		return nil, err
+	}
+	var now payoutForecast
+	var account ledger.Account
+	var known bool
+	err = r.read(ctx, func(l *ledger.Ledger) {
+		now = newPayoutForecast(l)
+		account, known = l.Account(key)
+	})
+	if err != nil {
+		return nil, err
+	}
+	answer := &api.FeedResponse{Height: now.head.Height, Floor: r.state.listedFrom(), Cursor: fmt.Sprint(now.head.Height)}
+	page, err := pageOf(request, answer.Floor, answer.Height)
+	if err != nil || !known {
+		return answer, err
+	}
+	limit := int(min(cmp.Or(request.Limit, maxListed), maxListed))
+	page.Key, page.Account, page.Limit = key, account.Index, limit+1
+	events, err := r.state.archive.Feed(page)
+	if err != nil {
+		return nil, err
+	}
+	for _, e := range events[:min(len(events), limit)] {
+		described, err := r.describeEvent(now, account, e)
+		if err != nil {
+			return nil, err
+		}
+		answer.Events = append(answer.Events, described)
+	}
+	answer.More = len(events) > limit
+	if answer.More {
+		answer.Cursor = answer.Events[limit-1].Cursor
+	} else if request.NewestFirst {
+		answer.Cursor = fmt.Sprint(answer.Floor - 1)
+	}
+	return answer, nil
+}
+
+func badCursor() error {
+	return connect.NewError(connect.CodeInvalidArgument, errors.New("cursor must come from this chain's feed, or be the height of one of its blocks"))
+}
+
+// pageOf is the stretch of the blocks from floor to head that lies beyond a request's cursor.
+func pageOf(request *api.FeedRequest, floor, head uint64) (archive.Page, error) {
+	page := archive.Page{From: archive.Place{Height: floor}, Until: archive.Place{Height: head + 1}, NewestFirst: request.NewestFirst}
+	if request.Cursor == "" {
+		return page, nil
+	}
+	heightText, indexText, ofEvent := strings.Cut(request.Cursor, "-")
+	height, err := strconv.ParseUint(heightText, 10, 64)
+	if err != nil || height > head {
+		return page, badCursor()
+	}
+	before, after := archive.Place{Height: height + 1}, archive.Place{Height: height + 1}
+	if ofEvent {
+		index, err := strconv.ParseUint(indexText, 10, 32)
+		if err != nil || height == 0 {
+			return page, badCursor()
+		}
+		before, after = archive.Place{Height: height, Index: index}, archive.Place{Height: height, Index: index + 1}
+	}
+	switch {
+	case request.NewestFirst:
+		page.Until = before
+	case after.Height < floor:
+		return page, archive.Pruned{Floor: floor}
+	default:
+		page.From = after
+	}
+	return page, nil
+}
+
+var eventKinds = map[chain.Kind]api.EventKind{
+	chain.KindPay: api.EventKind_EVENT_KIND_PAYMENT, chain.KindDeposit: api.EventKind_EVENT_KIND_DEPOSIT,
+	chain.KindTransfer: api.EventKind_EVENT_KIND_TRANSFER, chain.KindWithdraw: api.EventKind_EVENT_KIND_WITHDRAWAL,
+}
+
+// describeEvent counts what moved on the ledger. What moved within Kestrel is counted with the verdict.
+func (r *Replica) describeEvent(now payoutForecast, account ledger.Account, e archive.Event) (*api.Event, error) {
+	at, err := r.state.archive.Time(e.Height)
+	if err != nil {
+		return nil, err
+	}
+	described, m := &api.Event{Cursor: fmt.Sprintf("%d-%d", e.Height, e.Index), At: &api.Moment{Height: e.Height, Time: timestamppb.New(at)}}, e.Move
+	if e.Kind != archive.Returned {
+		described.Move, err = r.describeMove(now, m)
+		if err != nil {
+			return nil, err
+		}
+	}
+	switch e.Kind {
+	case archive.Returned:
+		described.Kind, described.Received = api.EventKind_EVENT_KIND_RETURN, e.Amount
+	case archive.PaidOut:
+		described.Kind, described.Received = api.EventKind_EVENT_KIND_PAYOUT, e.Amount
+	case archive.Sold:
+		described.Kind = api.EventKind_EVENT_KIND_SALE
+		if m.To == account.Key {
+			described.Received = m.Sale.Arrived
+		}
+		if m.Sale.Buyer == account.Index {
+			described.Sent = m.Sale.Price
+		}
+	case archive.Moved:
+		described.Kind = cmp.Or(eventKinds[m.Kind], api.EventKind_EVENT_KIND_OTHER)
+		if m.To == account.Key && m.Kind == chain.KindPay {
+			described.Received = m.Amount
+		}
+		if m.Sender == account.Key && (m.Kind == chain.KindPay || m.Kind == chain.KindDeposit) {
+			described.Sent = m.Amount
+		}
+		if w := described.Move.Withdrawal; w.GetStage().Final() {
+			described.Judge(account.Key, &api.VerdictResponse{Accepted: w.Stage == api.Stage_STAGE_PAID, Rejection: w.Rejection, Confirmed: true, Why: w.Why})
+		}
+	}
+	return described, nil
+}

@@ -1,0 +1,59 @@
+// Reading the account's feed, a page at a time. Nothing of it is stored, so every browser shows the same.
+
+import type { Client, Event, Withdrawal } from '../src/index.js';
+
+/** How many events a page holds. */
+const PAGE_EVENTS = 12;
+
+/** A saved move as it stands now, however many events it has led to. A stake's return is given the same form. */
+export interface Item {
+  move: Pick<NonNullable<Event['move']>, 'id' | 'kind' | 'sender' | 'to' | 'amount' | 'saved' | 'message' | 'withdrawal'>;
+  verdict?: Event['verdict'];
+}
+
+export interface Page {
+  height: bigint;
+  items: Item[];
+  /** Whether there is a page before it. */
+  newer: boolean;
+  /** The cursor of the page after it, if there is one. */
+  older?: string;
+}
+
+export class History {
+  page?: Page;
+  readonly #cursors: string[] = []; // The last is that of the page to show, unless that is the newest.
+  #shown?: string;
+
+  constructor(
+    private readonly client: Client,
+    private readonly key: string,
+  ) {}
+
+  turn(older: boolean) {
+    if (!older) this.#cursors.pop();
+    else if (this.page?.older && this.page.older !== this.#cursors.at(-1)) this.#cursors.push(this.page.older);
+  }
+
+  /** Reads the page again unless it is as new as a block, and says whether it did. Without a watcher, it lacks verdicts. */
+  async refresh(newest: bigint): Promise<boolean> {
+    const cursor = this.#cursors.at(-1);
+    if (this.page && this.page.height >= newest && cursor === this.#shown) return false;
+    const feed = await this.client.feed({ key: this.key, cursor, limit: PAGE_EVENTS, newestFirst: true });
+    const items = new Map<string, Item>();
+    // A crowd of other people's small payments must not push the account's own money out of sight.
+    if (feed.more && !cursor) for (const w of await this.#inFlight()) items.set(w.id, { move: { ...w, kind: 'withdraw', withdrawal: w } });
+    for (const e of feed.events) {
+      const move = e.move ?? { id: e.cursor, kind: 'return', sender: this.key, to: '', amount: e.received, saved: e.at };
+      items.set(move.id, { move, verdict: e.verdict ?? items.get(move.id)?.verdict });
+    }
+    this.page = { height: feed.height, items: [...items.values()], newer: Boolean(cursor), older: feed.more ? feed.cursor : undefined };
+    this.#shown = cursor;
+    return true;
+  }
+
+  async #inFlight(): Promise<Withdrawal[]> {
+    const { withdrawals } = await this.client.ledger.withdrawals({ key: this.key, limit: 2 * PAGE_EVENTS });
+    return withdrawals.filter((w) => !w.settled && !w.sale);
+  }
+}

@@ -1,0 +1,52 @@
+// The last look at a move before it is signed. It is drawn once, so nothing changes under the user's hand.
+
+import { formatDollars as dollars } from '../src/index.js';
+import { h, show } from './dom.js';
+import { element } from './page.js';
+import type { Payment } from './store.js';
+import { NOUNS } from './words.js';
+
+/** The button that signs waits this long, so that the second half of a double click cannot press it. */
+const DOUBLE_CLICK_MS = 600;
+
+/** A move that the form would sign, and all that it showed with it. */
+export interface Proposal {
+  move: Payment;
+  /** Set for a fast withdrawal: the least that may arrive. */
+  least?: bigint;
+  about: string;
+  toSelf: boolean;
+  /** The chain's name. */
+  chain: string;
+  terms: () => unknown;
+}
+
+/** Says whether the user agrees. The address is shown whole, since one can be made to match the ends of another. */
+export function review({ move, least, about, toSelf, chain, terms }: Proposal): Promise<boolean> {
+  const [dialog, confirm] = [element<HTMLDialogElement>('review'), element<HTMLButtonElement>('confirm')];
+  if (dialog.open) return Promise.resolve(false);
+  show(element('review-title'), `${least === undefined ? NOUNS[move.kind] : 'Fast withdrawal'} of ${dollars(move.amount)}`);
+  show(
+    element('reviewed'),
+    h('p.note', about, ` The chain is “${chain}”.`),
+    h('p', toSelf ? 'To your own address:' : 'To this address. Check all of it:'),
+    h(
+      'p.hex.address',
+      move.to.match(/.{1,4}/g)!.map((group) => h('span', group)),
+    ),
+    terms(),
+    h('p.note', 'Once it is signed, it cannot be called back.'),
+  );
+  confirm.disabled = true;
+  const timer = setTimeout(() => (confirm.disabled = false), DOUBLE_CLICK_MS);
+  confirm.onclick = () => dialog.close('sign');
+  element('go-back').onclick = () => dialog.close();
+  dialog.returnValue = '';
+  dialog.showModal();
+  return new Promise((resolve) => {
+    dialog.onclose = () => {
+      clearTimeout(timer);
+      resolve(dialog.returnValue === 'sign');
+    };
+  });
+}
