@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"time"
@@ -61,6 +62,11 @@ func (c Config) validate() error {
 		}
 	}
 	return nil
+}
+
+// retainEntries keeps no block in the log for longer than the retention.
+func (c Config) retainEntries(constants chain.Constants) int {
+	return int(min(uint64(cmp.Or(c.RetainEntries, consensus.DefaultRetainEntries)), c.Retention.Blocks(constants.BlockTime)))
 }
 
 func (c Config) peers() map[consensus.ID]string {

@@ -233,7 +233,7 @@ func (r *Replica) join(cfg Config, credentials consensus.Credentials, h environm
 	r.member, err = consensus.Open(consensus.Config{
 		Credentials: credentials, Peers: cfg.peers(), Listener: listener, Handler: mux, Tunnel: r.seats.ServeTunnel, Held: true,
 		Dir: filepath.Join(cfg.DataDir, "log"), FS: h.fs, Watchdog: watchdog, Logger: r.log,
-		ElectionTimeout: time.Duration(cfg.ElectionTimeout), RetainEntries: cfg.RetainEntries, AcceptLossAfter: cfg.AcceptLossAfter,
+		ElectionTimeout: time.Duration(cfg.ElectionTimeout), RetainEntries: cfg.retainEntries(r.constants), AcceptLossAfter: cfg.AcceptLossAfter,
 	}, r.state)
 	if err != nil {
 		_ = listener.Close() // consensus may have closed it already

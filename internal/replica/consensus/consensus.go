@@ -33,6 +33,9 @@ import (
 // MaxEntry is the size of the largest entry, in bytes.
 const MaxEntry = 16 << 20
 
+// DefaultRetainEntries stands in for a Config.RetainEntries of 0.
+const DefaultRetainEntries = 4096
+
 // ID names a replica. Zero names none.
 type ID uint64
 

@@ -96,7 +96,7 @@ func Open(cfg Config, machine StateMachine) (*Member, error) {
 	}
 	n.core = newCore(coreConfig{
 		id: id, peers: slices.Sorted(maps.Keys(peers)), nonce: nonce(rand.Uint64()),
-		retain: cmp.Or(cfg.RetainEntries, 4096), logger: n.logger, acceptLossAfter: cfg.AcceptLossAfter,
+		retain: cmp.Or(cfg.RetainEntries, DefaultRetainEntries), logger: n.logger, acceptLossAfter: cfg.AcceptLossAfter,
 		held: cfg.Held && len(peers) > 0,
 	}, log, n.applier.at)
 	return n, nil

@@ -34,6 +34,8 @@ type store struct {
 	witness vfs.File
 	log     memLog // as written
 	header  header
+	// unflushed counts the bytes written since the store last asked Pebble to flush.
+	unflushed int
 
 	synced  atomic.Uint64 // the Serial of the last header that is durable
 	damaged chan error    // holds news of damage until the writer calls rewrite
@@ -232,7 +234,7 @@ func (s *store) rewrite(damage error) error {
 // not be written to again.
 func (s *store) write(writes []write) (err error) {
 	defer storage.Catch(&err)
-	batch := s.db.NewBatch()
+	batch, base := s.db.NewBatch(), s.log.base
 	for _, w := range writes {
 		if err := s.stage(batch, w); err != nil {
 			return err
@@ -246,12 +248,21 @@ func (s *store) write(writes []write) (err error) {
 	if err := errors.Join(err, batch.Set(headerKey, value, nil)); err != nil {
 		return err
 	}
+	s.unflushed += batch.Len()
 	if err := batch.Commit(pebble.Sync); err != nil {
 		return err
 	}
 	s.synced.Store(s.header.Serial)
-	return errors.Join(noteSerial(s.witness, s.header.Serial), batch.Close())
+	if s.log.base != base && s.unflushed >= flushBytes {
+		s.unflushed = 0
+		_, err = s.db.AsyncFlush()
+	}
+	return errors.Join(err, noteSerial(s.witness, s.header.Serial), batch.Close())
 }
+
+// flushBytes is the least that is worth a flush when entries are dropped. Until a flush they
+// stay in Pebble's write-ahead logs, which would otherwise each grow to the size of a memtable.
+const flushBytes = 2 << 20
 
 func (s *store) stage(batch *pebble.Batch, w write) error {
 	err := errors.Join(

@@ -13,6 +13,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kestrel-bridge/kestrel/internal/sys/frame"
+	"github.com/kestrel-bridge/kestrel/internal/sys/storage/storagetest"
 )
 
 // randomWrite compacts, truncates, appends to or replaces a log.
@@ -94,4 +95,38 @@ func FuzzParseMessage(f *testing.F) {
 			t.Errorf("%x became %x", once, twice)
 		}
 	})
+}
+
+func TestDroppedEntriesLeaveTheDisk(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	s, log, err := openStore(fs, "log", slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
+	must(t, err)
+	const entrySize, entries, kept = 16 << 10, 8000, 200
+	for index := uint64(1); index <= entries; index++ {
+		w := log.unchanged()
+		w.entries = []*pb.Entry{{Term: new(uint64(1)), Index: new(index), Data: entryFor(index, entrySize)}}
+		if len(log.entries) == kept {
+			w.base = log.at(index - kept/2)
+		}
+		log.change(w)
+		must(t, s.write([]write{w}))
+	}
+	cut := fs.CrashClone(vfs.CrashCloneCfg{})
+	must(t, s.db.Flush()) // A busy machine may be behind with that.
+	must(t, s.close())
+	var used int64
+	for _, path := range storagetest.Files(fs, "log") {
+		info, err := fs.Stat(path)
+		must(t, err)
+		used += info.Size()
+	}
+	if used > entrySize*entries/3 {
+		t.Errorf("it keeps at most %d KiB of entries, and takes %d", entrySize*kept>>10, used>>10)
+	}
+	s, got, err := openStore(cut, "log", slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
+	must(t, err)
+	defer s.close()
+	if got.base != log.base || got.last() != log.last() {
+		t.Errorf("after a power cut it has %v, want %v", got.unchanged(), log.unchanged())
+	}
 }
