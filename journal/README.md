@@ -85,6 +85,7 @@ replaced says so at its top. The terms are in [the glossary](../docs/glossary.md
 - [stealing-again](stealing-again.md): an attack on the fixes, and a third way to stop the chain.
 - [stealing-quotes](stealing-quotes.md): a market shut and cornered through the clients, receipts written by strangers, and bids that never pay.
 - [flood-slack](flood-slack.md): why floods still took gigabytes and seconds that no account showed.
+- [pruning](pruning.md): a floor that is never stored, and a log that outgrew the blocks.
 - [owner](owner.md): a seat lost to a tip of 5 cents, and why the ledger never looks up a playing key.
 - [paid-once](paid-once.md): two wallets that paid many times, and the one rule that replaced their guesses.
 - [outside](outside.md): what a stranger with no key could do to a node.
