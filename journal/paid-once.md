@@ -40,6 +40,6 @@ A quote is firm, so a wallet can promise a least amount: that of the worst quote
 The command asks its user again. The page has nobody to ask by then, so it carries no quote below what it showed, and otherwise says "not sold". Both then offer the free way for the same order.
 
 That left the page open to four cheap, false quotes. It would show their price, fail, and show their price again, for ever. So the TypeScript client
-remembers failures from one withdrawal to the next, and the second price that it shows includes an honest provider's. A command lasts for one withdrawal, and needs no such memory.
+remembered failures from one withdrawal to the next. That [was broken twice](stealing-quotes.md), and it now shows the price of the worst quote that would do.
 
 A withdrawal that was sold has spent the money, so if its answer is lost, every provider calls the retry an overdraft. Both wallets look the order up before they report that.

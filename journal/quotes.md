@@ -44,6 +44,7 @@ every try. Now the time doubles with each try, and lateness does not lower a pro
 **What is left.** The pool lets in only bids that their sender can pay for, so that nobody evicts others for free. But a sale takes a provider's money without reserving it. So an account can fill a queue with bids and
 then void them all, by buying a withdrawal. It pays for those that blocks take while it fills the queue, and those that it evicts are answered `busy` and sent again. In the same way void quotes can evict
 true ones from their own queue, but only if 65,536 arrive within one block. Refusing such a sale in the pool was worse: a hostile provider could then fail a whole withdrawal, with the honest quotes in it.
+Both were [priced later](stealing-quotes.md#bids-that-never-pay), and the leader now takes in too few moves in one block to fill a queue.
 
 **A drill that began too soon.** Once providers downloaded their first state, like any other, `fast.toml` failed at `7ebbf7c`: 98.8% at the first try, and 3,066 ms at the 99th
 percentile. All the retries that we sampled had been asked for in the 1.1 s between the chain's first block and the moment when the honest providers had that state, so they met only hostile
