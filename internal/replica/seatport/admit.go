@@ -29,7 +29,7 @@ func (a arrival) reset() {
 }
 
 // accept keeps nothing for a stranger. The kernel holds each connection until it has sent something,
-// and if that is not a good knock, it is reset at once. This is one goroutine, and it waits for no caller.
+// and if that is not a good knock, it is reset at once. It waits for no caller.
 func (p *Port) accept(ctx context.Context, listener net.Listener) {
 	packet := make([]byte, 2*seatwire.KnockSize+1)
 	for {
@@ -37,18 +37,29 @@ func (p *Port) accept(ctx context.Context, listener net.Listener) {
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		var s *socket
 		if err == nil {
-			s, err = detach(conn)
+			err = p.judge(ctx, conn, packet)
 		}
 		if err != nil {
 			wait.For(ctx, p.timing.Sweep) // The process may be out of descriptors.
-			continue
 		}
-		awaitKnock(s)
-		n, _ := s.read(packet) // Whatever went wrong, there is then no knock.
-		p.admit(ctx, s, packet[:n], false)
 	}
+}
+
+// judge waits for its listener's turn, and reads a connection's first packet into a buffer.
+func (p *Port) judge(ctx context.Context, conn net.Conn, packet []byte) error {
+	p.judging <- struct{}{}
+	defer func() { <-p.judging }()
+	s, err := detach(conn)
+	if err != nil {
+		return err
+	}
+	awaitKnock(s)
+	n, _ := s.read(packet) // Whatever went wrong, there is then no knock.
+	if seat, ok := p.admit(ctx, s, packet[:n], false); ok {
+		p.callers.note(seat, conn.RemoteAddr())
+	}
+	return nil
 }
 
 // ServeTunnel takes a connection that a follower relays for a seat.
@@ -63,7 +74,7 @@ func (p *Port) ServeTunnel(ctx context.Context, conn *net.TCPConn) {
 	}
 }
 
-func (p *Port) admit(ctx context.Context, s *socket, packet []byte, fromFollower bool) {
+func (p *Port) admit(ctx context.Context, s *socket, packet []byte, fromFollower bool) (seat seatwire.Seat, proved bool) {
 	guest, reply, refusal := p.Host.Admit(packet, fromFollower, time.Now())
 	a := arrival{Guest: guest, near: s}
 	switch err := s.write(reply); {
@@ -75,6 +86,7 @@ func (p *Port) admit(ctx context.Context, s *socket, packet []byte, fromFollower
 	default:
 		p.handOver(a)
 	}
+	return guest.Seat, refusal == nil
 }
 
 // tunnelPatience bounds the opening of a tunnel, and with Timing.Redial, how many a seat has opening at once.

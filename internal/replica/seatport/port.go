@@ -2,7 +2,7 @@
 //
 // One goroutine, the loop, owns every connection, and serves each once in a sweep. It cannot
 // block. Its sockets never wait, it reads no disk, and the only lock that it takes is never
-// held across one. So it takes at most a core, and admitting connections (admit.go) another.
+// held across one. So it takes at most a core, and admitting connections (admit.go, lobby.go) another.
 //
 // A seat can make the loop do only what it was asked to, and nothing that is held for one
 // seat is needed by another. The loop has no queue of its own, and every close is a reset.
@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -73,6 +74,9 @@ type Port struct {
 	arrivals chan arrival     // A seat is admitted too seldom to fill it.
 	orders   chan func(*loop) // The leader's calls run between sweeps.
 	stopped  chan struct{}
+
+	judging chan struct{} // One listener at a time holds its one place, and they get it in turn.
+	callers callers
 }
 
 // New returns a port that admits nobody until it is told of the seats.
@@ -80,6 +84,7 @@ func New(c Config) *Port {
 	p := &Port{
 		Config: c, timing: seatwire.TimingOf(time.Duration(c.Constants.BlockTime)),
 		arrivals: make(chan arrival, 4*c.Constants.Seats), orders: make(chan func(*loop)), stopped: make(chan struct{}),
+		judging: make(chan struct{}, 1), callers: callers{last: map[chain.Key]netip.Addr{}},
 	}
 	p.told.Store(new(View))
 	return p
@@ -100,6 +105,7 @@ func (p *Port) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	var admitting sync.WaitGroup
 	admitting.Go(func() { p.accept(ctx, listener) })
+	admitting.Go(func() { p.keepLobbies(ctx, listener) })
 	l := &loop{
 		Port: p, rounds: round.New(p.Constants, p.LinkRate, rand.New(rand.NewChaCha8(seed()))),
 		view: new(View), scratch: make([]byte, sweepBytes),

@@ -41,6 +41,7 @@ type rig struct {
 	t         *testing.T
 	authority chain.Key
 	ports     [2]*Port // The first leads.
+	listeners [2]net.Listener
 	addresses [2]string
 	view      View
 
@@ -109,7 +110,7 @@ func newRig(t *testing.T, linkRate float64, readPart func(parts.ID) ([]byte, boo
 		p.Tell(view)
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		must(t, err)
-		r.ports[i], r.addresses[i] = p, listener.Addr().String()
+		r.ports[i], r.listeners[i], r.addresses[i] = p, listener, listener.Addr().String()
 		serving.Go(func() { _ = p.Serve(t.Context(), listener) })
 	}
 	r.ports[0].Lead(r, r.view)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"strconv"
 
@@ -23,7 +22,7 @@ const leastReceiveBuffer, mostReceiveBuffer = 4 << 10, 2 << 20
 type tuning struct{ receiveBuffer, pacing, charged, segment int }
 
 // tuneListener sets what accepted sockets inherit. A connection is not accepted until it has sent something.
-func tuneListener(listener net.Listener) error {
+func tuneListener(listener any) error {
 	return control(listener, func(fd int) error {
 		// The buffer's size at the handshake decides how large a window the connection can ever have.
 		setBuffer(fd, unix.SO_RCVBUFFORCE, unix.SO_RCVBUF, mostReceiveBuffer)

@@ -5,6 +5,7 @@ package seatport
 import (
 	"errors"
 	"net"
+	"net/netip"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,7 +14,11 @@ import (
 
 type tuning struct{}
 
-func tuneListener(net.Listener) error { return errors.New("the seats' port is defended only on Linux") }
+var errUndefended = errors.New("the seats' port is defended only on Linux")
+
+func tuneListener(net.Listener) error              { return errUndefended }
+func openLobby(net.Listener) (net.Listener, error) { return nil, errUndefended }
+func steer(net.Listener, []netip.Addr) error       { return errUndefended }
 
 // awaitKnock waits a moment, since a connection is accepted before it has sent anything.
 func awaitKnock(s *socket) {
