@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
@@ -70,8 +71,9 @@ func dueInGame(l *ledger.Ledger, backers []round.Backer) []round.Due {
 		for _, index := range bySeat[i] {
 			due[i].Questions = append(due[i].Questions, &questions[index])
 		}
-		for _, n := range b.Backing.Nodes {
-			if n != g.Root(n.Span) {
+		for at, n := range b.Backing.Nodes {
+			// A claim that was asked for twice would earn credit twice.
+			if n != g.Root(n.Span) || slices.Contains(b.Backing.Nodes[:at], n) {
 				continue
 			}
 			if _, exists := g.Info(n); exists {

@@ -175,6 +175,18 @@ func TestABackingOfOtherInputsSpendsNoBond(t *testing.T) {
 	p.awaitClaimed()
 }
 
+func TestAClaimThatIsBackedManyTimesIsAskedForOnce(t *testing.T) {
+	c := startGame(t, 1)
+	p := c.newPlayer(seated)
+	backing := p.prepare(1, chain.StateRoot{1})
+	backing.Nodes = slices.Repeat(backing.Nodes, seatwire.MaxNodes)
+	p.answers.Clear()
+	p.Back(backing)
+	if news := p.await("a turn", func(n seat.News) bool { return n.Leader.Due > 0 }); news.Leader.Due != 1 {
+		t.Errorf("%d moves are due", news.Leader.Due)
+	}
+}
+
 func TestAFalseAnswerEntersNoBlock(t *testing.T) {
 	c := startGame(t, 1)
 	p := c.newPlayer(seated)
