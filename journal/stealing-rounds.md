@@ -1,0 +1,66 @@
+# An attack on the rounds, from beneath
+
+Someone who had not written the seats' port tried for under an hour to make a tick leave out an honest move, to stop the ticks, or to keep a
+validator from recovering. No theft or halt was found in the rules of the rounds. What worked lay between those rules and the kernel again.
+
+The attacks ran against the real port and the real seat's client, on the kernel's TCP, with a desk that stood in for the ledger. None ran against a whole cluster.
+
+## What worked
+
+**A lane takes TCP longer than a round.** The simulation's link carries 100 Mbit/s from its first byte. We put the kernel's own TCP at both ends of such a link,
+with a round trip of 100 ms (`BenchmarkALaneFromAfar`). A new connection took 1.61 to 1.72 s over 210 of the largest proofs, and a round had 1.5.
+Nobody had seen it, because a round that begins promptly is followed by 0.4 s in which answers are still read. A commit of 0.5 s takes that away, and liars can do the same by making a block late.
+The seat made it worse. It called a link slow if any answer was unacknowledged after 1.5 s, so it dialled afresh after every such round, and was always on a new connection.
+
+| with commits of 0.5 s | before | after |
+|---|---|---|
+| rounds with 210 proofs due that ticked without some | 4 of 4 | 0 of 8 |
+| new connections while 3,199 proofs were due | 14 | 0 or 1 |
+
+No move that we watched stayed due through more than its two ticks, but one that fell due in mid-round would have.
+A round now lasts 62.5 ms longer for each MiB that it takes, and a link is slow only if it carried less than a new one would.
+We did not lengthen every round, since the time between a round's end and its block is all that keeps copies from slowing the ticks.
+
+**A flood of calls kept a restarted validator out.** The port judges about 31,000 knocks a second, and the kernel drops the calls that do not fit its queue. Our floods waited for
+each reply, so they never had more than 80 in it. One that sends a byte and hangs up fills it, with far less traffic than a jam.
+
+| calls a second | 20 seats got in after |
+|---|---|
+| 113,000 | up to 13 s |
+| 316,000 | up to 17 s, and four not before the flood's end at 24 s |
+| 356,000, with lobbies, and 180 of those flooded too | 20 to 40 ms |
+
+A quicker judge would only raise the price, and counting a full queue as a jam would let 35,000 calls a second stop the ticks. So the address from which a seat was last admitted now has a listener of its
+own on the same port, a **lobby**, and a small program in the kernel sorts calls by their sender. With every queue flooded the kernel held 29,000 sockets.
+
+**A hoard escaped the pace.** A seat can leave parts unread until the kernel holds half a megabyte for each connection, and then draw them when it likes. The kernel's pacing was meant to stop that, but it
+counts only payloads, and it was not lowered for a commit. With packets of 88 bytes a hoard took 206% of the link, and during a commit, when downloads are meant to pause, 108%.
+The pace now allows for headers, and falls to a ninth during a commit.
+
+## Found by reading or in simulation, and mended
+
+- **The smallest packets were no jam.** They fill a link while its counter of bytes shows 71%, and a jam began at 80%. Each packet now counts with its 24 bytes of framing.
+- **Go's listeners take Multipath TCP** where the kernel offers it, and the limits that we set on a socket do not reach its subflows. It is now off. We did not try it.
+- **A backing could name one claim 32 times,** and each copy earned credit. In the simulation below that cost up to ten more ticks for small rations, and two for the best.
+
+## What did not work
+
+**Rationing real moves for copies.** 199 simulated seats back the same few moves in each round, give away first the one that most of them have been asked for, and pad every copy.
+The dispute bound allows 45 blocks that are neither full nor ticks.
+
+| moves in each round | 16 proofs | 32 | 48 | 200 | 200 splits | 500 | 1,000 |
+|---|---|---|---|---|---|---|---|
+| such blocks, before rounds grew with their moves | 8 | 24 | 22 | 15 | 0 | 8 | 8 |
+| and after | 8 | 30 | 30 | 17 | 4 | 13 | 12 |
+
+With the claims as well, the best is 44, and it is kept as a test. Those moves then fill none of the 35 blocks that the bound also allows. Passing a question to reach one that earns
+credit halved the bytes, and keeping answers for the next round gained nothing.
+
+We also read, without finding a way in: the lane against the block, ways to make an honest answer earn nothing, the relay's limit, the recording of a state, the downloader, and the validator's loop and cache.
+
+## What is still open
+
+- A validator that comes back at a new address, or whose address more than eight seats share, has only the common queue. So has everyone at a replica that has just started.
+- Nothing watches the link for what a replica *sends*. Downloads and the public port may together take all of it.
+- A flood that fills the link for less than 160 ms of every 200 is no jam, and counts as censorship.
+- The benchmark's seat answers at once. A real one has 0.2 s of the largest lane's round to spare for computing, beyond what overlaps with sending.
