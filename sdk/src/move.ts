@@ -6,7 +6,7 @@ import { bytesToHex, concatBytes, utf8ToBytes } from '@noble/hashes/utils.js';
 import { parseAddress } from './address.js';
 import { hash, uint } from './bytes.js';
 import type { Quote } from './gen/provider_pb.js';
-import { verify, type Signer } from './key.js';
+import { Key, verify, type Signer } from './key.js';
 import { encodeQuote } from './quote.js';
 
 /** A user's move. `to` is an address, and money is in cents. */
@@ -94,7 +94,8 @@ export class Order implements OrderFields {
     const body = concatBytes(this.#head(), uint(8, tip), uint(4, 1n), this.#asked(), ...limit, ...price);
     const message = concatBytes(utf8ToBytes('kestrel envelope\0'), sha256(body));
     const signature = await signer.sign(message);
-    if (!verify(signature, message, this.sender))
+    // Checking takes several times as long as signing, and a Key needs none.
+    if (!(signer instanceof Key) && !verify(signature, message, this.sender))
       throw new Error("the signer's signature does not hold; it must sign with plain Ed25519, and not hash the message first");
     return { order: this, tip, envelope: concatBytes(body, signature) };
   }
