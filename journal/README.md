@@ -90,3 +90,4 @@ replaced says so at its top. The terms are in [the glossary](../docs/glossary.md
 - [owner](owner.md): a seat lost to a tip of 5 cents, and why the ledger never looks up a playing key.
 - [paid-once](paid-once.md): two wallets that paid many times, and the one rule that replaced their guesses.
 - [outside](outside.md): what a stranger with no key could do to a node.
+- [feed](feed.md): one feed for each account, and what an exchange does when its watcher has lost a verdict.
