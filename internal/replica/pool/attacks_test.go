@@ -156,6 +156,25 @@ func TestASeatsFreeRekeyGoesBeforeEveryBidButItsSecondDoesNot(t *testing.T) {
 	m.expect("stuffing", "stuffing")
 }
 
+func TestARekeyThatIsOutbidGoesFirstInTheNextEpoch(t *testing.T) {
+	const seat = 2
+	c := withSlots(2)
+	c.Bond, c.EpochBlocks = 5, 4
+	m := newMarket(t, c, 0)
+	m.bid("stake", seat, 0, chain.Stake{Amount: c.Bond})
+	m.bid("message", 1, 0, exit)
+	m.block()
+	m.bid("first", seat, 0, chain.Rekey{Key: userKey(7)})
+	m.expect("first")
+	for range 10 {
+		m.bid("stuffing", 1, 1000, pay)
+	}
+	m.bid("second", seat, 0, chain.Rekey{Key: userKey(8)})
+	m.expect("stuffing", "stuffing")
+	m.expect("stuffing", "stuffing")
+	m.expect("second", "stuffing")
+}
+
 // The largest call never fits beside another, so it never paid, and all lower calls waited behind it.
 func TestACallThatIsOutbidInEveryBlockDoesNotHoldUpLowerCalls(t *testing.T) {
 	c := chain.Reference()

@@ -351,8 +351,15 @@ func (u *userLane[T]) mostFree(c chain.Constants) int {
 }
 
 // promoteFree follows the close of an epoch, after which each account has a free
-// withdrawal again. It moves one that waits among the bids to the free queue.
+// withdrawal again. It moves one that waits among the bids to the free queue, and likewise a seat's rekey.
 func (u *userLane[T]) promoteFree(l *ledger.Ledger) {
+	for _, m := range u.list(func(m *userMove[T]) bool { return m.entry.Move.Kind() == chain.KindRekey }) {
+		if estimate, _ := l.Estimate(m.entry); estimate.Free && u.senders[m.entry.Sender].forSeat&freeRekey == 0 {
+			u.remove(m)
+			m.queue, m.forSeat, m.cost = &u.rekeys, freeRekey, 0
+			u.insert(m)
+		}
+	}
 	for _, m := range u.list(func(m *userMove[T]) bool { return m.queue == &u.withdrawals }) {
 		if estimate, _ := l.Estimate(m.entry); estimate.Free && !u.senders[m.entry.Sender].hasFree {
 			u.remove(m)
