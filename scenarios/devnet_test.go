@@ -43,7 +43,7 @@ func startDevnet(t *testing.T, args ...string) *devnet {
 func validator(t *testing.T, dir, key, listen string, ports ...string) *exec.Cmd {
 	dir = filepath.Join(dir, "genesis")
 	g := must(genesisdir.ReadManifest(dir))
-	return kestrel(t, "validator", "--chain", g.ID().String(), "--authority", g.Authority.String(), "--genesis", dir,
+	return kestrel(t, "validator", "--chain", g.ID().String(), "--authority", g.Authority.String(),
 		"--key", key, "--data-dir", t.TempDir(), "--listen", listen, "--seat-ports", strings.Join(ports, ","))
 }
 
