@@ -31,9 +31,9 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
-// oldWithdrawal is the i'th withdrawal in a block of an aged chain.
-func oldWithdrawal(g *genesis.Genesis, height uint64, i int) chain.Envelope {
-	return chain.Envelope{Chain: g.ID(), Expiry: height, Salt: uint64(i), Moves: []chain.Move{chain.Withdraw{Amount: 1, To: g.Accounts[1].Key}}, Sender: g.Accounts[1].Key}
+// oldWithdrawal is the first withdrawal in a block of an aged chain.
+func oldWithdrawal(g *genesis.Genesis, height uint64) chain.Envelope {
+	return chain.Envelope{Chain: g.ID(), Expiry: height, Moves: []chain.Move{chain.Withdraw{Amount: 1, To: g.Accounts[1].Key}}, Sender: g.Accounts[1].Key}
 }
 
 // age writes the archive of a chain that has run for some blocks, with
@@ -46,7 +46,7 @@ func age(t testing.TB, disk vfs.FS, dir string, g *genesis.Genesis, blocks uint6
 	must(t, err)
 	s, err := openState(t.Context(), l, a, Forever, newMetrics(), log)
 	must(t, err)
-	template, end := oldWithdrawal(g, 0, 0).Entries()[0], new(machine.State)
+	template, end := oldWithdrawal(g, 0).Entries()[0], new(machine.State)
 	for height := uint64(1); height <= blocks; height++ {
 		d := l.Draft()
 		d.Record(l.ConfirmedEpoch())
@@ -112,7 +112,7 @@ func (c *cluster) askOld(m *member) (unavailable int) {
 		}
 	}
 	for height := uint64(1); height <= agedBlocks; height += 249 {
-		e := oldWithdrawal(c.genesis, height, 0).Sign(secret(1))
+		e := oldWithdrawal(c.genesis, height).Sign(secret(1))
 		found, err := once(m).Withdrawal(c.ctx, &api.WithdrawalRequest{Id: e.Entries()[0].ID(c.genesis.ID()).String()})
 		judge(found.GetWithdrawal().GetSaved().GetHeight() == height, found, err)
 		again, err := once(m).Submit(c.ctx, &api.SubmitRequest{Envelope: e.Encode()})

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -139,7 +140,7 @@ func (c *cluster) restart(m *member, disk *vfs.MemFS) {
 }
 
 func (c *cluster) oldOrder(height uint64) client.Order {
-	e := oldWithdrawal(c.genesis, height, 0)
+	e := oldWithdrawal(c.genesis, height)
 	return client.Order{Chain: e.Chain, Sender: e.Sender, Expiry: e.Expiry, Salt: e.Salt, Move: e.Moves[0]}
 }
 
@@ -158,7 +159,7 @@ func TestWhatMayHaveBeenPrunedIsNeverDenied(t *testing.T) {
 			return answer.GetWithdrawal().GetSaved().GetHeight(), err
 		},
 		"sending it again": func(cl *client.Client) (uint64, error) {
-			receipt, err := cl.Deliver(c.ctx, oldWithdrawal(c.genesis, 7, 0).Sign(secret(1)))
+			receipt, err := cl.Deliver(c.ctx, oldWithdrawal(c.genesis, 7).Sign(secret(1)))
 			return receipt.Height, err
 		},
 		"a feed": func(cl *client.Client) (uint64, error) {
@@ -184,6 +185,18 @@ func TestWhatMayHaveBeenPrunedIsNeverDenied(t *testing.T) {
 		if height, err := ask(all); err != nil || height != 7 {
 			t.Errorf("%s, with one replica that keeps it, gave block %d and %v", what, height, err)
 		}
+	}
+
+	for _, page := range []string{"game?epoch=1", "search?q=" + old.ID().String()} {
+		c.await("the explorer to say that "+page+" is pruned", func() bool {
+			response, err := http.Get("http://" + c.members[0].addr + "/explorer/" + page)
+			must(t, err)
+			defer response.Body.Close()
+			if response.StatusCode == http.StatusOK {
+				t.Fatalf("the explorer shows %s", page)
+			}
+			return response.StatusCode == http.StatusGone
+		})
 	}
 
 	unsent := c.oldOrder(agedBlocks - 1)

@@ -177,7 +177,7 @@ func answer(work func(*http.Request) (document, error)) http.HandlerFunc {
 		case errors.Is(err, errNoGame):
 			http.Error(w, err.Error(), http.StatusNotFound)
 		case errors.Is(err, client.ErrPruned):
-			http.Error(w, "the blocks that the replicas keep do not hold that; it may be in older ones, which are pruned, or it may not be saved yet", http.StatusGone)
+			http.Error(w, "that is in none of the blocks that the replicas keep; the older ones are pruned, so they cannot say whether it was in those", http.StatusGone)
 		case errors.Is(err, errBusy):
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		case err != nil: // which may name addresses that are not for strangers

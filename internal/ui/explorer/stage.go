@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/client"
 )
 
 const (
@@ -69,10 +70,14 @@ func (e *Explorer) stageOf(ctx context.Context, epoch uint64) (*stage, error) {
 	if epoch == 0 || epoch >= status.OpenEpoch {
 		return nil, errNoGame
 	}
+	newest := epoch+1 == status.OpenEpoch
 	var answer *api.EpochResponse
 	err = e.atDesk(ctx, func(ctx context.Context) (err error) {
 		answer, err = e.Ledger.Epoch(ctx, epoch)
-		return err
+		if err != nil || newest {
+			return err
+		}
+		return e.refusePruned(ctx, answer.Epoch.GetClosed())
 	})
 	if err != nil {
 		return nil, err
@@ -81,7 +86,21 @@ func (e *Explorer) stageOf(ctx context.Context, epoch uint64) (*stage, error) {
 	if err != nil {
 		return nil, err
 	}
-	return e.install(m, epoch, epoch+1 == status.OpenEpoch)
+	return e.install(m, epoch, newest)
+}
+
+// refusePruned fails if a block is pruned, since a game that starts there would be shown
+// as waiting for its first claim. Any other trouble is left for the stage to meet.
+func (e *Explorer) refusePruned(ctx context.Context, height uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, patience/8)
+	defer cancel()
+	for _, err := range e.Ledger.Follow(ctx, height, client.GameOnly()) {
+		if errors.Is(err, client.ErrPruned) {
+			return err
+		}
+		break
+	}
+	return nil
 }
 
 func (e *Explorer) find(epoch uint64) *stage {
