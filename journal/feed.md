@@ -32,4 +32,4 @@ block of them takes 20 ms of a core, against 6. The feed's cost under a flood of
 **Checks.** The example's test killed it 70 times, wiped its watcher and killed a replica, and the money was right. It fails if the order is not saved
 before it is sent (39 payments where 25 were due), if the move's amount is credited, or if the watcher passes over a verdict that it has lost.
 
-**A wrong guess.** Checking each signature seemed free. In JavaScript it takes several times as long as signing, so only an outside signer's is checked.
+**A wrong guess.** Checking each signature seemed free. In JavaScript it takes 2.5 ms, where signing takes 0.6, so only an outside signer's is checked.
