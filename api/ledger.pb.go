@@ -978,7 +978,9 @@ type ReplicaResponse struct {
 	Waiting uint64 `protobuf:"varint,11,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	Disk    *Disk  `protobuf:"bytes,20,opt,name=disk,proto3" json:"disk,omitempty"`
 	// The build that it runs, as `kestrel --version` prints it.
-	Version       string `protobuf:"bytes,40,opt,name=version,proto3" json:"version,omitempty"`
+	Version string `protobuf:"bytes,40,opt,name=version,proto3" json:"version,omitempty"`
+	// The highest certificate that it has seen for each replica's place, in their order.
+	Holders       []*Holder `protobuf:"bytes,41,rep,name=holders,proto3" json:"holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1104,6 +1106,74 @@ func (x *ReplicaResponse) GetVersion() string {
 	return ""
 }
 
+func (x *ReplicaResponse) GetHolders() []*Holder {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
+// The key that holds a replica's place. A higher generation replaces a lower.
+type Holder struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replica       uint64                 `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	Generation    uint32                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Key           string                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Holder) Reset() {
+	*x = Holder{}
+	mi := &file_ledger_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Holder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Holder) ProtoMessage() {}
+
+func (x *Holder) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Holder.ProtoReflect.Descriptor instead.
+func (*Holder) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Holder) GetReplica() uint64 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *Holder) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Holder) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
 // What a replica knows of its own disk. The counts start at 0 with the process.
 type Disk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1125,7 +1195,7 @@ type Disk struct {
 
 func (x *Disk) Reset() {
 	*x = Disk{}
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1207,7 @@ func (x *Disk) String() string {
 func (*Disk) ProtoMessage() {}
 
 func (x *Disk) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1220,7 @@ func (x *Disk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disk.ProtoReflect.Descriptor instead.
 func (*Disk) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Disk) GetLost() bool {
@@ -1208,7 +1278,7 @@ type AccountRequest struct {
 
 func (x *AccountRequest) Reset() {
 	*x = AccountRequest{}
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1290,7 @@ func (x *AccountRequest) String() string {
 func (*AccountRequest) ProtoMessage() {}
 
 func (x *AccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1303,7 @@ func (x *AccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountRequest.ProtoReflect.Descriptor instead.
 func (*AccountRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AccountRequest) GetBy() isAccountRequest_By {
@@ -1287,7 +1357,7 @@ type AccountResponse struct {
 
 func (x *AccountResponse) Reset() {
 	*x = AccountResponse{}
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1369,7 @@ func (x *AccountResponse) String() string {
 func (*AccountResponse) ProtoMessage() {}
 
 func (x *AccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[13]
+	mi := &file_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1382,7 @@ func (x *AccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountResponse.ProtoReflect.Descriptor instead.
 func (*AccountResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AccountResponse) GetHeight() uint64 {
@@ -1349,7 +1419,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1431,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[14]
+	mi := &file_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1444,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Account) GetKey() string {
@@ -1451,7 +1521,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1533,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[15]
+	mi := &file_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1546,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Seat) GetKey() string {
@@ -1529,7 +1599,7 @@ type SeatsRequest struct {
 
 func (x *SeatsRequest) Reset() {
 	*x = SeatsRequest{}
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1611,7 @@ func (x *SeatsRequest) String() string {
 func (*SeatsRequest) ProtoMessage() {}
 
 func (x *SeatsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[16]
+	mi := &file_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1624,7 @@ func (x *SeatsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeatsRequest.ProtoReflect.Descriptor instead.
 func (*SeatsRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 type SeatsResponse struct {
@@ -1567,7 +1637,7 @@ type SeatsResponse struct {
 
 func (x *SeatsResponse) Reset() {
 	*x = SeatsResponse{}
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1649,7 @@ func (x *SeatsResponse) String() string {
 func (*SeatsResponse) ProtoMessage() {}
 
 func (x *SeatsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[17]
+	mi := &file_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1662,7 @@ func (x *SeatsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeatsResponse.ProtoReflect.Descriptor instead.
 func (*SeatsResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SeatsResponse) GetHeight() uint64 {
@@ -1619,7 +1689,7 @@ type EpochRequest struct {
 
 func (x *EpochRequest) Reset() {
 	*x = EpochRequest{}
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1701,7 @@ func (x *EpochRequest) String() string {
 func (*EpochRequest) ProtoMessage() {}
 
 func (x *EpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[18]
+	mi := &file_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1714,7 @@ func (x *EpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRequest.ProtoReflect.Descriptor instead.
 func (*EpochRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *EpochRequest) GetNumber() uint64 {
@@ -1664,7 +1734,7 @@ type EpochResponse struct {
 
 func (x *EpochResponse) Reset() {
 	*x = EpochResponse{}
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +1746,7 @@ func (x *EpochResponse) String() string {
 func (*EpochResponse) ProtoMessage() {}
 
 func (x *EpochResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[19]
+	mi := &file_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +1759,7 @@ func (x *EpochResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochResponse.ProtoReflect.Descriptor instead.
 func (*EpochResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *EpochResponse) GetHeight() uint64 {
@@ -1735,7 +1805,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +1817,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[20]
+	mi := &file_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +1830,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -1876,7 +1946,7 @@ type GameRequest struct {
 
 func (x *GameRequest) Reset() {
 	*x = GameRequest{}
-	mi := &file_ledger_proto_msgTypes[21]
+	mi := &file_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +1958,7 @@ func (x *GameRequest) String() string {
 func (*GameRequest) ProtoMessage() {}
 
 func (x *GameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[21]
+	mi := &file_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +1971,7 @@ func (x *GameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GameRequest.ProtoReflect.Descriptor instead.
 func (*GameRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{21}
+	return file_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 type GameResponse struct {
@@ -1914,7 +1984,7 @@ type GameResponse struct {
 
 func (x *GameResponse) Reset() {
 	*x = GameResponse{}
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +1996,7 @@ func (x *GameResponse) String() string {
 func (*GameResponse) ProtoMessage() {}
 
 func (x *GameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[22]
+	mi := &file_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2009,7 @@ func (x *GameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GameResponse.ProtoReflect.Descriptor instead.
 func (*GameResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{22}
+	return file_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GameResponse) GetHeight() uint64 {
@@ -1971,7 +2041,7 @@ type Game struct {
 
 func (x *Game) Reset() {
 	*x = Game{}
-	mi := &file_ledger_proto_msgTypes[23]
+	mi := &file_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1983,7 +2053,7 @@ func (x *Game) String() string {
 func (*Game) ProtoMessage() {}
 
 func (x *Game) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[23]
+	mi := &file_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1996,7 +2066,7 @@ func (x *Game) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Game.ProtoReflect.Descriptor instead.
 func (*Game) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{23}
+	return file_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Game) GetEpoch() uint64 {
@@ -2049,7 +2119,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_ledger_proto_msgTypes[24]
+	mi := &file_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2131,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[24]
+	mi := &file_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2144,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{24}
+	return file_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Claim) GetSpan() string {
@@ -2124,7 +2194,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_ledger_proto_msgTypes[25]
+	mi := &file_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2206,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[25]
+	mi := &file_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2149,7 +2219,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{25}
+	return file_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MoveRequest) GetId() string {
@@ -2178,7 +2248,7 @@ type MoveResponse struct {
 
 func (x *MoveResponse) Reset() {
 	*x = MoveResponse{}
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2190,7 +2260,7 @@ func (x *MoveResponse) String() string {
 func (*MoveResponse) ProtoMessage() {}
 
 func (x *MoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2203,7 +2273,7 @@ func (x *MoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveResponse.ProtoReflect.Descriptor instead.
 func (*MoveResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{26}
+	return file_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MoveResponse) GetHeight() uint64 {
@@ -2241,7 +2311,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2253,7 +2323,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2266,7 +2336,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{27}
+	return file_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Move) GetId() string {
@@ -2337,7 +2407,7 @@ type MessageID struct {
 
 func (x *MessageID) Reset() {
 	*x = MessageID{}
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2419,7 @@ func (x *MessageID) String() string {
 func (*MessageID) ProtoMessage() {}
 
 func (x *MessageID) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2362,7 +2432,7 @@ func (x *MessageID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageID.ProtoReflect.Descriptor instead.
 func (*MessageID) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{28}
+	return file_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *MessageID) GetChain() string {
@@ -2397,7 +2467,7 @@ type WithdrawalRequest struct {
 
 func (x *WithdrawalRequest) Reset() {
 	*x = WithdrawalRequest{}
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2409,7 +2479,7 @@ func (x *WithdrawalRequest) String() string {
 func (*WithdrawalRequest) ProtoMessage() {}
 
 func (x *WithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2422,7 +2492,7 @@ func (x *WithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{29}
+	return file_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WithdrawalRequest) GetId() string {
@@ -2449,7 +2519,7 @@ type WithdrawalResponse struct {
 
 func (x *WithdrawalResponse) Reset() {
 	*x = WithdrawalResponse{}
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2461,7 +2531,7 @@ func (x *WithdrawalResponse) String() string {
 func (*WithdrawalResponse) ProtoMessage() {}
 
 func (x *WithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2474,7 +2544,7 @@ func (x *WithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{30}
+	return file_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WithdrawalResponse) GetHeight() uint64 {
@@ -2504,7 +2574,7 @@ type WithdrawalsRequest struct {
 
 func (x *WithdrawalsRequest) Reset() {
 	*x = WithdrawalsRequest{}
-	mi := &file_ledger_proto_msgTypes[31]
+	mi := &file_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2516,7 +2586,7 @@ func (x *WithdrawalsRequest) String() string {
 func (*WithdrawalsRequest) ProtoMessage() {}
 
 func (x *WithdrawalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[31]
+	mi := &file_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2529,7 +2599,7 @@ func (x *WithdrawalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalsRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawalsRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{31}
+	return file_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WithdrawalsRequest) GetKey() string {
@@ -2566,7 +2636,7 @@ type WithdrawalsResponse struct {
 
 func (x *WithdrawalsResponse) Reset() {
 	*x = WithdrawalsResponse{}
-	mi := &file_ledger_proto_msgTypes[32]
+	mi := &file_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2648,7 @@ func (x *WithdrawalsResponse) String() string {
 func (*WithdrawalsResponse) ProtoMessage() {}
 
 func (x *WithdrawalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[32]
+	mi := &file_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +2661,7 @@ func (x *WithdrawalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalsResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawalsResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{32}
+	return file_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WithdrawalsResponse) GetHeight() uint64 {
@@ -2659,7 +2729,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_ledger_proto_msgTypes[33]
+	mi := &file_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2671,7 +2741,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[33]
+	mi := &file_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2684,7 +2754,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{33}
+	return file_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Withdrawal) GetId() string {
@@ -2828,7 +2898,7 @@ type Sale struct {
 
 func (x *Sale) Reset() {
 	*x = Sale{}
-	mi := &file_ledger_proto_msgTypes[34]
+	mi := &file_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2840,7 +2910,7 @@ func (x *Sale) String() string {
 func (*Sale) ProtoMessage() {}
 
 func (x *Sale) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[34]
+	mi := &file_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2853,7 +2923,7 @@ func (x *Sale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sale.ProtoReflect.Descriptor instead.
 func (*Sale) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{34}
+	return file_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Sale) GetBuyer() string {
@@ -2893,7 +2963,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_ledger_proto_msgTypes[35]
+	mi := &file_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2905,7 +2975,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[35]
+	mi := &file_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2918,7 +2988,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{35}
+	return file_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FeedRequest) GetKey() string {
@@ -2966,7 +3036,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_ledger_proto_msgTypes[36]
+	mi := &file_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2978,7 +3048,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[36]
+	mi := &file_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2991,7 +3061,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{36}
+	return file_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *FeedResponse) GetHeight() uint64 {
@@ -3051,7 +3121,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_ledger_proto_msgTypes[37]
+	mi := &file_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3063,7 +3133,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[37]
+	mi := &file_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3076,7 +3146,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{37}
+	return file_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Event) GetCursor() string {
@@ -3144,7 +3214,7 @@ type VerdictResponse struct {
 
 func (x *VerdictResponse) Reset() {
 	*x = VerdictResponse{}
-	mi := &file_ledger_proto_msgTypes[38]
+	mi := &file_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3156,7 +3226,7 @@ func (x *VerdictResponse) String() string {
 func (*VerdictResponse) ProtoMessage() {}
 
 func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[38]
+	mi := &file_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3169,7 +3239,7 @@ func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictResponse.ProtoReflect.Descriptor instead.
 func (*VerdictResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{38}
+	return file_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *VerdictResponse) GetAccepted() bool {
@@ -3208,7 +3278,7 @@ type RatesRequest struct {
 
 func (x *RatesRequest) Reset() {
 	*x = RatesRequest{}
-	mi := &file_ledger_proto_msgTypes[39]
+	mi := &file_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3220,7 +3290,7 @@ func (x *RatesRequest) String() string {
 func (*RatesRequest) ProtoMessage() {}
 
 func (x *RatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[39]
+	mi := &file_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3233,7 +3303,7 @@ func (x *RatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RatesRequest.ProtoReflect.Descriptor instead.
 func (*RatesRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{39}
+	return file_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 // Tips, in cents, that outbid what recent blocks left waiting. They follow from
@@ -3256,7 +3326,7 @@ type RatesResponse struct {
 
 func (x *RatesResponse) Reset() {
 	*x = RatesResponse{}
-	mi := &file_ledger_proto_msgTypes[40]
+	mi := &file_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3268,7 +3338,7 @@ func (x *RatesResponse) String() string {
 func (*RatesResponse) ProtoMessage() {}
 
 func (x *RatesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[40]
+	mi := &file_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3281,7 +3351,7 @@ func (x *RatesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RatesResponse.ProtoReflect.Descriptor instead.
 func (*RatesResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{40}
+	return file_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RatesResponse) GetHeight() uint64 {
@@ -3323,7 +3393,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_ledger_proto_msgTypes[41]
+	mi := &file_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3335,7 +3405,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[41]
+	mi := &file_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3348,7 +3418,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{41}
+	return file_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Moment) GetHeight() uint64 {
@@ -3443,7 +3513,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\rmove_lifetime\x18\x12 \x01(\x04R\fmoveLifetime\x12!\n" +
 	"\fsplit_levels\x18\x13 \x01(\rR\vsplitLevels\x12#\n" +
 	"\runbond_blocks\x18\x14 \x01(\x04R\funbondBlocks\"\x10\n" +
-	"\x0eReplicaRequest\"\xde\x02\n" +
+	"\x0eReplicaRequest\"\x8c\x03\n" +
 	"\x0fReplicaResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +
@@ -3458,7 +3528,14 @@ const file_ledger_proto_rawDesc = "" +
 	" \x01(\x04R\vblockTimeMs\x12\x18\n" +
 	"\awaiting\x18\v \x01(\x04R\awaiting\x12$\n" +
 	"\x04disk\x18\x14 \x01(\v2\x10.kestrel.v1.DiskR\x04disk\x12\x18\n" +
-	"\aversion\x18( \x01(\tR\aversion\"\xb9\x01\n" +
+	"\aversion\x18( \x01(\tR\aversion\x12,\n" +
+	"\aholders\x18) \x03(\v2\x12.kestrel.v1.HolderR\aholders\"T\n" +
+	"\x06Holder\x12\x18\n" +
+	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\rR\n" +
+	"generation\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\"\xb9\x01\n" +
 	"\x04Disk\x12\x12\n" +
 	"\x04lost\x18\x01 \x01(\bR\x04lost\x12%\n" +
 	"\x0eblocks_lacking\x18\x02 \x01(\x04R\rblocksLacking\x12%\n" +
@@ -3678,7 +3755,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_ledger_proto_goTypes = []any{
 	(Stage)(0),                    // 0: kestrel.v1.Stage
 	(EventKind)(0),                // 1: kestrel.v1.EventKind
@@ -3693,102 +3770,104 @@ var file_ledger_proto_goTypes = []any{
 	(*Constants)(nil),             // 10: kestrel.v1.Constants
 	(*ReplicaRequest)(nil),        // 11: kestrel.v1.ReplicaRequest
 	(*ReplicaResponse)(nil),       // 12: kestrel.v1.ReplicaResponse
-	(*Disk)(nil),                  // 13: kestrel.v1.Disk
-	(*AccountRequest)(nil),        // 14: kestrel.v1.AccountRequest
-	(*AccountResponse)(nil),       // 15: kestrel.v1.AccountResponse
-	(*Account)(nil),               // 16: kestrel.v1.Account
-	(*Seat)(nil),                  // 17: kestrel.v1.Seat
-	(*SeatsRequest)(nil),          // 18: kestrel.v1.SeatsRequest
-	(*SeatsResponse)(nil),         // 19: kestrel.v1.SeatsResponse
-	(*EpochRequest)(nil),          // 20: kestrel.v1.EpochRequest
-	(*EpochResponse)(nil),         // 21: kestrel.v1.EpochResponse
-	(*Epoch)(nil),                 // 22: kestrel.v1.Epoch
-	(*GameRequest)(nil),           // 23: kestrel.v1.GameRequest
-	(*GameResponse)(nil),          // 24: kestrel.v1.GameResponse
-	(*Game)(nil),                  // 25: kestrel.v1.Game
-	(*Claim)(nil),                 // 26: kestrel.v1.Claim
-	(*MoveRequest)(nil),           // 27: kestrel.v1.MoveRequest
-	(*MoveResponse)(nil),          // 28: kestrel.v1.MoveResponse
-	(*Move)(nil),                  // 29: kestrel.v1.Move
-	(*MessageID)(nil),             // 30: kestrel.v1.MessageID
-	(*WithdrawalRequest)(nil),     // 31: kestrel.v1.WithdrawalRequest
-	(*WithdrawalResponse)(nil),    // 32: kestrel.v1.WithdrawalResponse
-	(*WithdrawalsRequest)(nil),    // 33: kestrel.v1.WithdrawalsRequest
-	(*WithdrawalsResponse)(nil),   // 34: kestrel.v1.WithdrawalsResponse
-	(*Withdrawal)(nil),            // 35: kestrel.v1.Withdrawal
-	(*Sale)(nil),                  // 36: kestrel.v1.Sale
-	(*FeedRequest)(nil),           // 37: kestrel.v1.FeedRequest
-	(*FeedResponse)(nil),          // 38: kestrel.v1.FeedResponse
-	(*Event)(nil),                 // 39: kestrel.v1.Event
-	(*VerdictResponse)(nil),       // 40: kestrel.v1.VerdictResponse
-	(*RatesRequest)(nil),          // 41: kestrel.v1.RatesRequest
-	(*RatesResponse)(nil),         // 42: kestrel.v1.RatesResponse
-	(*Moment)(nil),                // 43: kestrel.v1.Moment
-	(*timestamppb.Timestamp)(nil), // 44: google.protobuf.Timestamp
+	(*Holder)(nil),                // 13: kestrel.v1.Holder
+	(*Disk)(nil),                  // 14: kestrel.v1.Disk
+	(*AccountRequest)(nil),        // 15: kestrel.v1.AccountRequest
+	(*AccountResponse)(nil),       // 16: kestrel.v1.AccountResponse
+	(*Account)(nil),               // 17: kestrel.v1.Account
+	(*Seat)(nil),                  // 18: kestrel.v1.Seat
+	(*SeatsRequest)(nil),          // 19: kestrel.v1.SeatsRequest
+	(*SeatsResponse)(nil),         // 20: kestrel.v1.SeatsResponse
+	(*EpochRequest)(nil),          // 21: kestrel.v1.EpochRequest
+	(*EpochResponse)(nil),         // 22: kestrel.v1.EpochResponse
+	(*Epoch)(nil),                 // 23: kestrel.v1.Epoch
+	(*GameRequest)(nil),           // 24: kestrel.v1.GameRequest
+	(*GameResponse)(nil),          // 25: kestrel.v1.GameResponse
+	(*Game)(nil),                  // 26: kestrel.v1.Game
+	(*Claim)(nil),                 // 27: kestrel.v1.Claim
+	(*MoveRequest)(nil),           // 28: kestrel.v1.MoveRequest
+	(*MoveResponse)(nil),          // 29: kestrel.v1.MoveResponse
+	(*Move)(nil),                  // 30: kestrel.v1.Move
+	(*MessageID)(nil),             // 31: kestrel.v1.MessageID
+	(*WithdrawalRequest)(nil),     // 32: kestrel.v1.WithdrawalRequest
+	(*WithdrawalResponse)(nil),    // 33: kestrel.v1.WithdrawalResponse
+	(*WithdrawalsRequest)(nil),    // 34: kestrel.v1.WithdrawalsRequest
+	(*WithdrawalsResponse)(nil),   // 35: kestrel.v1.WithdrawalsResponse
+	(*Withdrawal)(nil),            // 36: kestrel.v1.Withdrawal
+	(*Sale)(nil),                  // 37: kestrel.v1.Sale
+	(*FeedRequest)(nil),           // 38: kestrel.v1.FeedRequest
+	(*FeedResponse)(nil),          // 39: kestrel.v1.FeedResponse
+	(*Event)(nil),                 // 40: kestrel.v1.Event
+	(*VerdictResponse)(nil),       // 41: kestrel.v1.VerdictResponse
+	(*RatesRequest)(nil),          // 42: kestrel.v1.RatesRequest
+	(*RatesResponse)(nil),         // 43: kestrel.v1.RatesResponse
+	(*Moment)(nil),                // 44: kestrel.v1.Moment
+	(*timestamppb.Timestamp)(nil), // 45: google.protobuf.Timestamp
 }
 var file_ledger_proto_depIdxs = []int32{
 	4,  // 0: kestrel.v1.SubmitResponse.receipts:type_name -> kestrel.v1.Receipt
-	44, // 1: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
+	45, // 1: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
 	10, // 2: kestrel.v1.StatusResponse.constants:type_name -> kestrel.v1.Constants
 	9,  // 3: kestrel.v1.StatusResponse.program:type_name -> kestrel.v1.Program
-	13, // 4: kestrel.v1.ReplicaResponse.disk:type_name -> kestrel.v1.Disk
-	16, // 5: kestrel.v1.AccountResponse.account:type_name -> kestrel.v1.Account
-	17, // 6: kestrel.v1.Account.seat:type_name -> kestrel.v1.Seat
-	17, // 7: kestrel.v1.SeatsResponse.seats:type_name -> kestrel.v1.Seat
-	22, // 8: kestrel.v1.EpochResponse.epoch:type_name -> kestrel.v1.Epoch
-	25, // 9: kestrel.v1.GameResponse.game:type_name -> kestrel.v1.Game
-	26, // 10: kestrel.v1.Game.claims:type_name -> kestrel.v1.Claim
-	29, // 11: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
-	43, // 12: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
-	30, // 13: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
-	35, // 14: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
-	35, // 15: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
-	35, // 16: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
-	0,  // 17: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
-	43, // 18: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
-	43, // 19: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
-	43, // 20: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
-	43, // 21: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
-	43, // 22: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
-	43, // 23: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
-	36, // 24: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
-	39, // 25: kestrel.v1.FeedResponse.events:type_name -> kestrel.v1.Event
-	1,  // 26: kestrel.v1.Event.kind:type_name -> kestrel.v1.EventKind
-	43, // 27: kestrel.v1.Event.at:type_name -> kestrel.v1.Moment
-	29, // 28: kestrel.v1.Event.move:type_name -> kestrel.v1.Move
-	40, // 29: kestrel.v1.Event.verdict:type_name -> kestrel.v1.VerdictResponse
-	44, // 30: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
-	2,  // 31: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
-	5,  // 32: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
-	7,  // 33: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
-	11, // 34: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
-	14, // 35: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
-	18, // 36: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
-	20, // 37: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
-	23, // 38: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
-	27, // 39: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
-	31, // 40: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
-	33, // 41: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
-	37, // 42: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
-	41, // 43: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
-	3,  // 44: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
-	6,  // 45: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
-	8,  // 46: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
-	12, // 47: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
-	15, // 48: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
-	19, // 49: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
-	21, // 50: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
-	24, // 51: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
-	28, // 52: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
-	32, // 53: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
-	34, // 54: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
-	38, // 55: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
-	42, // 56: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
-	44, // [44:57] is the sub-list for method output_type
-	31, // [31:44] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	14, // 4: kestrel.v1.ReplicaResponse.disk:type_name -> kestrel.v1.Disk
+	13, // 5: kestrel.v1.ReplicaResponse.holders:type_name -> kestrel.v1.Holder
+	17, // 6: kestrel.v1.AccountResponse.account:type_name -> kestrel.v1.Account
+	18, // 7: kestrel.v1.Account.seat:type_name -> kestrel.v1.Seat
+	18, // 8: kestrel.v1.SeatsResponse.seats:type_name -> kestrel.v1.Seat
+	23, // 9: kestrel.v1.EpochResponse.epoch:type_name -> kestrel.v1.Epoch
+	26, // 10: kestrel.v1.GameResponse.game:type_name -> kestrel.v1.Game
+	27, // 11: kestrel.v1.Game.claims:type_name -> kestrel.v1.Claim
+	30, // 12: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
+	44, // 13: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
+	31, // 14: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
+	36, // 15: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
+	36, // 16: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
+	36, // 17: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
+	0,  // 18: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
+	44, // 19: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
+	44, // 20: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
+	44, // 21: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
+	44, // 22: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
+	44, // 23: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
+	44, // 24: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
+	37, // 25: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
+	40, // 26: kestrel.v1.FeedResponse.events:type_name -> kestrel.v1.Event
+	1,  // 27: kestrel.v1.Event.kind:type_name -> kestrel.v1.EventKind
+	44, // 28: kestrel.v1.Event.at:type_name -> kestrel.v1.Moment
+	30, // 29: kestrel.v1.Event.move:type_name -> kestrel.v1.Move
+	41, // 30: kestrel.v1.Event.verdict:type_name -> kestrel.v1.VerdictResponse
+	45, // 31: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
+	2,  // 32: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
+	5,  // 33: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
+	7,  // 34: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
+	11, // 35: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
+	15, // 36: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
+	19, // 37: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
+	21, // 38: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
+	24, // 39: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
+	28, // 40: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
+	32, // 41: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
+	34, // 42: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
+	38, // 43: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
+	42, // 44: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
+	3,  // 45: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
+	6,  // 46: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
+	8,  // 47: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
+	12, // 48: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
+	16, // 49: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
+	20, // 50: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
+	22, // 51: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
+	25, // 52: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
+	29, // 53: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
+	33, // 54: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
+	35, // 55: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
+	39, // 56: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
+	43, // 57: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
+	45, // [45:58] is the sub-list for method output_type
+	32, // [32:45] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -3796,7 +3875,7 @@ func file_ledger_proto_init() {
 	if File_ledger_proto != nil {
 		return
 	}
-	file_ledger_proto_msgTypes[12].OneofWrappers = []any{
+	file_ledger_proto_msgTypes[13].OneofWrappers = []any{
 		(*AccountRequest_Key)(nil),
 		(*AccountRequest_Index)(nil),
 	}
@@ -3806,7 +3885,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -36,6 +36,7 @@ replaced says so at its top. The terms are in [the glossary](../docs/glossary.md
 - [public-port](public-port.md): one account for each host, in place of eight limiters.
 - [turns](turns.md): timed turns and fixed places, in place of those accounts.
 - [replication](replication.md): carrying 9 MiB blocks on Raft.
+- [places](places.md): replacing a replica's key while the chain is halted, or the old holder runs.
 - [boot-gate](boot-gate.md): letting a replica with an old or empty disk back in.
 - [damage](damage.md): an archive that knows what it has lost, and a return that does not grow with the chain.
 - [hangs](hangs.md): a replica that withdraws while its disk does not answer, a log that drops, and hanging a real process.

@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
 	"github.com/kestrel-bridge/kestrel/internal/lab/load"
 	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
+	"github.com/kestrel-bridge/kestrel/internal/replica"
 	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
 )
 
@@ -32,6 +33,11 @@ type initCmd struct {
 	TLSCert []string `name:"tls-cert" env:"-" type:"existingfile" placeholder:"FILE" help:"Your own certificate chains, in PEM, which browsers need. Each daemon gets one that names its host. Without them, init issues its own."`
 	TLSKey  []string `name:"tls-key" env:"-" type:"existingfile" placeholder:"FILE" help:"Their private keys, in the same order."`
 	CA      []byte   `env:"-" type:"filecontent" placeholder:"FILE" help:"The certificate that vouches for those, if the system's roots do not."`
+
+	Authority     chain.Key   `group:"Keys made elsewhere, with kestrel key new:" env:"-" placeholder:"ADDRESS" help:"The key that certifies the replicas. Each replica's operator then makes a key, and gets a certificate from kestrel certify."`
+	Treasury      chain.Key   `group:"Keys made elsewhere, with kestrel key new:" env:"-" placeholder:"ADDRESS" help:"The key that holds the funds."`
+	ValidatorKeys []chain.Key `group:"Keys made elsewhere, with kestrel key new:" env:"-" placeholder:"ADDRESS" help:"The validators' keys, in their order."`
+	ProviderKeys  []chain.Key `group:"Keys made elsewhere, with kestrel key new:" env:"-" placeholder:"ADDRESS" help:"The providers' keys, in their order."`
 	chainFlags
 }
 
@@ -64,6 +70,7 @@ func (c *initCmd) Run(context.Context) error {
 	if err != nil {
 		return err
 	}
+	plan.Brought = cluster.Brought{Authority: c.Authority, Treasury: c.Treasury, Validators: c.ValidatorKeys, Providers: c.ProviderKeys}
 	id, err := cluster.Init(c.Dir, plan, cluster.Layout{
 		Replicas: c.Replicas, Peers: c.Peers, SeatPorts: c.SeatPorts, Validators: c.Validators, Watchers: c.Watchers, Providers: c.Providers, Owners: c.Owners, TLS: tls,
 	})
@@ -78,10 +85,7 @@ func (c *initCmd) Run(context.Context) error {
 	for _, n := range written.Daemons() {
 		fmt.Printf("  %-24s kestrel %s --config %s/config.toml\n", n.API, n.Command, n.Name)
 	}
-	fmt.Printf("\nThe chain's money is held by %s. Keep it secret, like each daemon's key.\n", filepath.Join(c.Dir, cluster.TreasuryKey))
-	if len(c.Validators) > 0 && len(c.Owners) == 0 {
-		fmt.Printf("The seats' stakes are held by %s. No daemon needs those, so keep them offline.\n", filepath.Join(c.Dir, "owner*.key"))
-	}
+	c.explainKeys()
 	fmt.Printf("Users' commands need:\n\n  export KESTREL_CHAIN=%s KESTREL_REPLICAS=%s", id, urls(written.Replicas))
 	if ca := filepath.Join(c.Dir, cluster.GenesisDir, cluster.CAFile); exists(ca) {
 		fmt.Printf(" KESTREL_CA=%s", ca)
@@ -94,6 +98,28 @@ func (c *initCmd) Run(context.Context) error {
 		fmt.Println("\nBrowsers do not know the authority that init made. For the wallet page, give your own certificates with --tls-cert.")
 	}
 	return nil
+}
+
+// explainKeys says which secrets were written, and which their owners must add.
+func (c *initCmd) explainKeys() {
+	fmt.Println()
+	if c.Treasury == (chain.Key{}) {
+		fmt.Printf("The chain's money is held by %s. Keep it secret, like each daemon's key.\n", filepath.Join(c.Dir, cluster.TreasuryKey))
+	}
+	if len(c.Validators) > 0 && len(c.Owners) == 0 {
+		fmt.Printf("The seats' stakes are held by %s. No daemon needs those, so keep them offline.\n", filepath.Join(c.Dir, "owner*.key"))
+	}
+	if c.Authority == (chain.Key{}) {
+		fmt.Printf("Move %s offline, and keep a copy. It replaces a replica's key that is lost or stolen.\n", filepath.Join(c.Dir, cluster.AuthorityKey))
+	} else {
+		fmt.Printf("Each replica needs a key from its operator, and a certificate from the authority:\n\n"+
+			"  kestrel key new credentials/%s\n"+
+			"  kestrel certify ADDRESS --replica N --of %d --generation 1 --authority-key FILE > credentials/%s\n\n",
+			replica.KeyFile, len(c.Replicas), replica.CertificateFile)
+	}
+	if len(c.ValidatorKeys)+len(c.ProviderKeys) > 0 {
+		fmt.Println("The operator of a validator or a provider whose key you gave saves it in the file that its config.toml names.")
+	}
 }
 
 func urls(daemons []*cluster.Daemon) string {

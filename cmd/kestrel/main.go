@@ -28,18 +28,20 @@ type commands struct {
 	Feed     feedCmd     `cmd:"" group:"users" help:"List all that has touched an account, oldest first."`
 	Game     gameCmd     `cmd:"" group:"users" help:"Show an epoch's game, live or finished, and how validators are doing in it."`
 
-	Init       initCmd       `cmd:"" group:"operators" help:"Write the genesis, keys and certificates for daemons on separate machines."`
-	Replica    replicaCmd    `cmd:"" group:"operators" aliases:"ledger" help:"Run a replica of the ledger."`
-	SafeToStop safeToStopCmd `cmd:"" group:"operators" help:"Say whether the ledger can do without a replica and its disk."`
-	Validator  validatorCmd  `cmd:"" group:"operators" help:"Run a validator, which claims and defends each epoch's result."`
-	Watcher    watcherCmd    `cmd:"" group:"operators" help:"Run a watcher, which tells users their balances in Kestrel, and raises alarms."`
-	Provider   providerCmd   `cmd:"" group:"operators" help:"Run a provider, which buys withdrawals so that their owners are paid at once."`
-	Bond       bondCmd       `cmd:"" group:"operators" help:"Stake money, and so take a validator's seat."`
-	Unbond     unbondCmd     `cmd:"" group:"operators" help:"Take stake back, which then waits for the chain's unbond_blocks."`
-	PlayingKey playingKeyCmd `cmd:"" group:"operators" help:"Replace the key with which a validator plays for your seat."`
-	PayPage    payPageCmd    `cmd:"" group:"operators" help:"Pay a page of withdrawals by hand, if no validator has."`
-	Params     paramsCmd     `cmd:"" group:"operators" help:"Derive the bounds and the bond from the constants."`
-	Machine    machineCmd    `cmd:"" group:"operators" help:"Try a program on the machine."`
+	Init        initCmd        `cmd:"" group:"operators" help:"Write the genesis, keys and certificates for daemons on separate machines."`
+	Replica     replicaCmd     `cmd:"" group:"operators" aliases:"ledger" help:"Run a replica of the ledger."`
+	SafeToStop  safeToStopCmd  `cmd:"" group:"operators" help:"Say whether the ledger can do without a replica and its disk."`
+	Certify     certifyCmd     `cmd:"" group:"operators" help:"Give a replica's place to a key, as the chain's authority."`
+	Generations generationsCmd `cmd:"" group:"operators" help:"Show which key holds each replica's place, and who knows it."`
+	Validator   validatorCmd   `cmd:"" group:"operators" help:"Run a validator, which claims and defends each epoch's result."`
+	Watcher     watcherCmd     `cmd:"" group:"operators" help:"Run a watcher, which tells users their balances in Kestrel, and raises alarms."`
+	Provider    providerCmd    `cmd:"" group:"operators" help:"Run a provider, which buys withdrawals so that their owners are paid at once."`
+	Bond        bondCmd        `cmd:"" group:"operators" help:"Stake money, and so take a validator's seat."`
+	Unbond      unbondCmd      `cmd:"" group:"operators" help:"Take stake back, which then waits for the chain's unbond_blocks."`
+	PlayingKey  playingKeyCmd  `cmd:"" group:"operators" help:"Replace the key with which a validator plays for your seat."`
+	PayPage     payPageCmd     `cmd:"" group:"operators" help:"Pay a page of withdrawals by hand, if no validator has."`
+	Params      paramsCmd      `cmd:"" group:"operators" help:"Derive the bounds and the bond from the constants."`
+	Machine     machineCmd     `cmd:"" group:"operators" help:"Try a program on the machine."`
 
 	Demo   demoCmd   `cmd:"" group:"lab" help:"Watch a withdrawal get paid, through a dispute and a crash."`
 	Devnet devnetCmd `cmd:"" group:"lab" help:"Run a whole bridge on this machine, until interrupted."`

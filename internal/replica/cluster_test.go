@@ -20,8 +20,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/lab/proxy"
-	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
@@ -95,16 +95,15 @@ func startCluster(t *testing.T, size int, constants chain.Constants) *cluster {
 }
 
 // certify makes the credentials of a chain's replicas, which changes its id.
-func certify(t *testing.T, g *genesis.Genesis, replicas int) []consensus.Credentials {
-	credentials, err := consensus.NewCredentials(replicas)
+func certify(t *testing.T, g *genesis.Genesis, replicas int) []place.Credentials {
+	_, credentials, err := place.Found(replicas)
 	must(t, err)
-	g.Authority, err = credentials[0].Authority()
-	must(t, err)
+	g.Authority = credentials[0].Authority
 	return credentials
 }
 
 // newCluster lays out replicas with empty disks, and starts none.
-func newCluster(t *testing.T, g *genesis.Genesis, credentials []consensus.Credentials) *cluster {
+func newCluster(t *testing.T, g *genesis.Genesis, credentials []place.Credentials) *cluster {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	c := &cluster{t: t, ctx: ctx, genesis: g, network: proxy.New()}
 	t.Cleanup(cancel)
@@ -117,7 +116,7 @@ func newCluster(t *testing.T, g *genesis.Genesis, credentials []consensus.Creden
 			Genesis: dir, Credentials: filepath.Join(dir, m.name), DataDir: "/data", Listen: "api", PeerListen: "peer", SeatListen: "door",
 			ElectionTimeout: chain.Duration(400 * time.Millisecond), RetainEntries: 4,
 		}
-		must(t, own.Save(m.cfg.Credentials))
+		must(t, SaveCredentials(m.cfg.Credentials, own))
 		m.addr, m.doorAddr = c.link("client", m, m.api), c.link("seat", m, m.door)
 		c.members = append(c.members, m)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 	"github.com/kestrel-bridge/kestrel/internal/ui/explorer"
@@ -44,7 +45,7 @@ func (c Config) validate() error {
 	case c.Genesis == "":
 		return daemon.BadKey("genesis", "is not set; name the genesis directory that kestrel init wrote")
 	case c.Credentials == "":
-		return daemon.BadKey("credentials", "is not set; name the directory that holds this replica's cert.pem")
+		return daemon.BadKey("credentials", "is not set; name the directory that holds this replica's %s and %s", KeyFile, CertificateFile)
 	case c.DataDir == "":
 		return daemon.BadKey("data_dir", "is not set; name a directory on a disk of this replica's own")
 	case len(c.Peers) == 0:
@@ -79,17 +80,14 @@ func (c Config) peers() map[consensus.ID]string {
 
 // credentials reads the replica's credentials. It checks Peers against them, since replicas
 // that disagree on their number could each make a ledger of their own.
-func (c Config) credentials() (consensus.Credentials, error) {
-	var replicas int
-	credentials, err := consensus.LoadCredentials(c.Credentials)
-	if err == nil {
-		replicas, err = credentials.Replicas()
-	}
+func (c Config) credentials() (place.Credentials, error) {
+	credentials, err := LoadCredentials(c.Credentials)
 	switch {
 	case err != nil:
-		err = daemon.BadKey("credentials", "%v; name the directory that holds this replica's cert.pem", err)
-	case replicas != len(c.Peers):
-		err = daemon.BadKey("peers", "lists %d, but this ledger has %d replicas; list them all in order, even one that is down or gone", len(c.Peers), replicas)
+		err = daemon.BadKey("credentials", "%v; name the directory that holds this replica's %s and %s. "+
+			"If they are lost, make a key with kestrel key new, and have the authority run kestrel certify", err, KeyFile, CertificateFile)
+	case int(credentials.Replicas) != len(c.Peers):
+		err = daemon.BadKey("peers", "lists %d, but this ledger has %d replicas; list them all in order, even one that is down or gone", len(c.Peers), credentials.Replicas)
 	}
 	return credentials, err
 }

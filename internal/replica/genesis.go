@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
@@ -34,7 +35,7 @@ const (
 // damaged one after another, and after the next power cut none would start.
 type genesisCopies struct {
 	cfg         Config
-	credentials consensus.Credentials
+	credentials place.Credentials
 	fs          vfs.FS
 	log         *slog.Logger
 }
@@ -86,7 +87,8 @@ func (c genesisCopies) check() error {
 
 // fetch asks each peer once, and saves the first good copy. It returns nil if none has one.
 func (c genesisCopies) fetch(ctx context.Context, damage error) *genesis.Genesis {
-	client, peers, failures := consensus.Dial(c.credentials, c.cfg.peers())
+	client, peers := consensus.Dial(c.credentials, c.cfg.peers())
+	var failures error
 	for _, peer := range peers {
 		g, zipped, err := fetchGenesis(ctx, client, peer)
 		client.CloseIdleConnections()

@@ -59,6 +59,9 @@ func (r *Replica) Replica(context.Context, *api.ReplicaRequest) (*api.ReplicaRes
 		Chain: r.chain.String(), BlockTimeMs: uint64(r.blockTime.Milliseconds()), Waiting: uint64(r.waiting.count.Load()),
 	}
 	answer.Disk = r.disk()
+	for _, c := range r.member.Status().Roster {
+		answer.Holders = append(answer.Holders, &api.Holder{Replica: uint64(c.Place), Generation: c.Generation, Key: c.Key.String()})
+	}
 	if err := r.ready(); err != nil {
 		answer.Serving, answer.Why = false, err.Error()
 	}

@@ -45,6 +45,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
@@ -219,7 +220,7 @@ func (r *Replica) newLedger(g *genesis.Genesis) (*ledger.Ledger, error) {
 	return ledger.New(g, judge.Check)
 }
 
-func (r *Replica) join(cfg Config, credentials consensus.Credentials, h environment, watchdog *storage.Watchdog) error {
+func (r *Replica) join(cfg Config, credentials place.Credentials, h environment, watchdog *storage.Watchdog) error {
 	listener, err := h.listen("tcp", cfg.PeerListen)
 	if err != nil {
 		return daemon.BadKey("peer_listen", "%v; choose a free address of this machine", err)

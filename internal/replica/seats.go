@@ -6,21 +6,19 @@ import (
 	"net"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/replica/seatport"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
 
-func (r *Replica) newSeatPort(cfg Config, credentials consensus.Credentials) (*seatport.Port, error) {
-	if authority, err := credentials.Authority(); err != nil || authority != r.authority {
+func (r *Replica) newSeatPort(cfg Config, credentials place.Credentials) (*seatport.Port, error) {
+	if credentials.Authority != r.authority {
 		return nil, daemon.BadKey("credentials", "are not those that the genesis vouches for, so no seat would accept them; "+
-			"name the directory that kestrel init wrote with this genesis")
+			"have the certificate signed by %s, and not by %s", r.authority, credentials.Authority)
 	}
-	host, err := seatwire.NewHost(r.chain, credentials.Cert, credentials.Key, seatwire.TimingOf(r.blockTime))
-	if err != nil {
-		return nil, daemon.BadKey("credentials", "%v; name the directory that holds this replica's cert.pem", err)
-	}
+	host := seatwire.NewHost(r.chain, credentials, seatwire.TimingOf(r.blockTime))
 	received, err := r.watchLink(cfg)
 	if err != nil {
 		return nil, daemon.BadKey("seat_interface", "%v; name the interface by which seats reach this machine, or write %q", err, noInterface)
@@ -102,6 +100,7 @@ func (r *Replica) keepSeatsTold(ctx context.Context) error {
 func (r *Replica) seatsView() seatport.View {
 	raft, _ := r.member.View()
 	v := seatport.View{Replica: uint8(r.member.ID()), Term: raft.Term, Serving: raft.Leading || r.ready() == nil}
+	v.Roster = r.member.Status().Roster
 	if v.Serving {
 		v.Leader = uint8(raft.Leader)
 	}

@@ -12,8 +12,10 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/access/seat"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/sys/cache"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/vm/history"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
@@ -22,13 +24,15 @@ import (
 // run is the execution of one epoch. It can start before the state that it begins in is
 // known, so that the inbox and that state are downloaded at once.
 type run struct {
-	epoch uint64
-	start chan *machine.State // It is given one state.
+	epoch    uint64
+	repeated bool                // An earlier run of the epoch failed a check.
+	start    chan *machine.State // It is given one state.
 
 	// Only the loop uses these two.
-	begun bool
-	stop  context.CancelFunc
+	from *machine.State // It is nil until the run has been given its state.
+	stop context.CancelFunc
 
+	closed   atomic.Pointer[chain.Inbox]     // It is set once a head has said that the epoch is closed.
 	history  atomic.Pointer[history.History] // It is set while the history is unfinished.
 	done     atomic.Bool
 	computed bool // The disk lacked some of the history. The loop reads this once the run has ended.
@@ -38,8 +42,8 @@ func newRun(epoch uint64) *run { return &run{epoch: epoch, start: make(chan *mac
 
 // begin gives the run its state, unless it has one.
 func (r *run) begin(start *machine.State) {
-	if !r.begun {
-		r.begun = true
+	if r.from == nil {
+		r.from = start
 		r.start <- start
 	}
 }
@@ -54,6 +58,9 @@ func (r *run) progress() float64 {
 // queuedParts holds the longest inbox, so that it is downloaded and saved while its state is still to come.
 const queuedParts = abi.MaxMessages / parts.PartMessages
 
+// errOtherInbox may be the fault of the disk, or of a thief's heads. So it is never a reason to give up.
+var errOtherInbox = errors.New("its messages do not have the inbox's root")
+
 // execute returns once the epoch is closed and hashed, and a sample of its moves has been checked.
 func (v *Validator) execute(ctx context.Context, manifest *genesis.Genesis, r *run) (*truth, error) {
 	var closed chain.Inbox
@@ -62,7 +69,7 @@ func (v *Validator) execute(ctx context.Context, manifest *genesis.Genesis, r *r
 	messages := make(chan []chain.Hash, queuedParts)
 	tasks, running := errgroup.WithContext(ctx)
 	tasks.Go(func() (err error) {
-		closed, err = v.gather(running, r.epoch, messages)
+		closed, err = v.gather(running, r, messages)
 		if err == nil {
 			closedAt = time.Now()
 			close(messages)
@@ -77,7 +84,10 @@ func (v *Validator) execute(ctx context.Context, manifest *genesis.Genesis, r *r
 		return nil, fmt.Errorf("executing epoch %d: %w", r.epoch, err)
 	}
 	if h.Inputs().Inbox != closed.Root {
-		return nil, &UnprovableError{Epoch: r.epoch, Err: errors.New("its messages do not have the inbox's root")}
+		if r.repeated {
+			wait.For(ctx, time.Duration(manifest.Constants.BlockTime)) // The next attempt needs another head.
+		}
+		return nil, &UnprovableError{Epoch: r.epoch, Err: errOtherInbox}
 	}
 	t := newTruth(manifest.Constants, closed, h)
 	if err := t.rehearse(v.Cores()); err != nil {
@@ -124,8 +134,8 @@ func (v *Validator) compute(ctx context.Context, manifest *genesis.Genesis, r *r
 
 // gather sends an epoch's messages in order: those that the disk holds, and then those that
 // each head adds. It returns the inbox once that is closed and all of it has been sent.
-func (v *Validator) gather(ctx context.Context, epoch uint64, to chan<- []chain.Hash) (chain.Inbox, error) {
-	file := v.file(epoch, inboxFile)
+func (v *Validator) gather(ctx context.Context, r *run, to chan<- []chain.Hash) (chain.Inbox, error) {
+	file := v.file(r.epoch, inboxFile)
 	saved := readMessages(ctx, file)
 	count := uint32(len(saved))
 	to <- saved // There is room for these, so the download starts before the state is there.
@@ -146,13 +156,14 @@ func (v *Validator) gather(ctx context.Context, epoch uint64, to chan<- []chain.
 	for {
 		news, heard := v.seat.News()
 		s := news.Newest.Standing
-		if s.Closed.Epoch == epoch {
-			return s.Closed, v.downloads.Inbox(ctx, s.Closed, count, keep)
-		}
-		if s.Open.Epoch == epoch {
-			if err := v.downloads.Inbox(ctx, s.Open, count, keep); err != nil {
-				return chain.Inbox{}, err
+		switch r.epoch {
+		case s.Closed.Epoch:
+			r.closed.Store(&s.Closed)
+			if v.downloadInbox(ctx, news, s.Closed, count, keep) {
+				return s.Closed, nil
 			}
+		case s.Open.Epoch:
+			v.downloadInbox(ctx, news, s.Open, count, keep)
 		}
 		select {
 		case <-heard:
@@ -160,6 +171,26 @@ func (v *Validator) gather(ctx context.Context, epoch uint64, to chan<- []chain.
 			return chain.Inbox{}, ctx.Err()
 		}
 	}
+}
+
+// downloadInbox reports whether it got an inbox that some news named, and that news still stands.
+// It gives up when the news is retracted, since nobody has the parts of a thief's inbox.
+func (v *Validator) downloadInbox(ctx context.Context, named seat.News, inbox chain.Inbox, first uint32, keep func([]chain.Hash) error) bool {
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	go func() {
+		defer giveUp()
+		for news, heard := v.seat.News(); news.Retractions == named.Retractions; news, heard = v.seat.News() {
+			select {
+			case <-heard:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	err := v.downloads.Inbox(ctx, inbox, first, keep) // It fails only when a context ends.
+	news, _ := v.seat.News()
+	return err == nil && news.Retractions == named.Retractions
 }
 
 // readMessages relies on the file's checksums. The inbox's root is checked when the epoch closes.

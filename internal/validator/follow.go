@@ -64,12 +64,13 @@ type follower struct {
 	events chan func() error
 
 	holdings
-	recorded   uint64             // The standing's recorded state comes after this epoch.
-	stopSearch context.CancelFunc // It is nil unless that state is being looked for.
-	runs       map[uint64]*run    // There are at most two, by epoch.
-	pruned     uint64             // Nothing from before this epoch's state is left on the disk.
-	suspect    uint64             // A history of this epoch has failed a check.
-	replayed   uint32             // This is the count of the recovery that is going on.
+	recorded    uint64             // The standing's recorded state comes after this epoch.
+	stopSearch  context.CancelFunc // It is nil unless that state is being looked for.
+	runs        map[uint64]*run    // There are at most two, by epoch.
+	pruned      uint64             // Nothing from before this epoch's state is left on the disk.
+	suspect     uint64             // A history of this epoch has failed a check.
+	replayed    uint32             // This is the count of the recovery that is going on.
+	retractions int                // It has taken account of so many; see seat.News.
 }
 
 func newFollower(ctx context.Context, v *Validator, manifest *genesis.Genesis, tasks *sync.WaitGroup) *follower {
@@ -83,6 +84,10 @@ func (f *follower) run() (err error) {
 	for err == nil {
 		news, heard := f.seat.News()
 		if news.Newest.Serving {
+			if news.Retractions != f.retractions {
+				f.retractions = news.Retractions
+				f.keepOnlyProved(news.Newest.Standing)
+			}
 			f.follow(news.Newest.Standing)
 		}
 		f.publish()
@@ -99,6 +104,31 @@ func (f *follower) run() (err error) {
 		}
 	}
 	return err
+}
+
+// keepOnlyProved drops the work that a standing does not bear out, since earlier heads may have
+// been a thief's. If they were true it keeps all that a game needs, so a new key costs no tick.
+func (f *follower) keepOnlyProved(s chain.Standing) {
+	recorded := recordedEpoch(s)
+	start, proved := f.confirmed(s, recorded)
+	keepRun := false
+	if r := f.runs[recorded+1]; proved && r != nil && r.from == start.State {
+		closed := r.closed.Load()
+		// A false head can also have made the loop drop what a true run gave it.
+		whole := !r.done.Load() || f.states[r.epoch] != nil && (f.truth != nil || s.Stage != chain.Disputing)
+		keepRun = whole && (closed == nil || *closed == s.Closed)
+	}
+	for epoch := range f.runs {
+		if !keepRun || epoch != recorded+1 {
+			f.endRun(epoch)
+		}
+	}
+	maps.DeleteFunc(f.states, func(epoch uint64, _ *state) bool {
+		kept := proved && epoch == recorded || keepRun && epoch == recorded+1
+		return !kept
+	})
+	f.endSearch()
+	f.pruned, f.suspect = 0, 0
 }
 
 // spawn starts a task, and has the loop call the function that it returns. It
@@ -193,7 +223,7 @@ func (f *follower) endSearch() {
 
 func (f *follower) startRun(epoch uint64, confirmed bool) {
 	r, manifest := newRun(epoch), f.manifest
-	f.runs[epoch] = r
+	f.runs[epoch], r.repeated = r, epoch == f.suspect
 	r.stop = f.spawn(func(ctx context.Context) func() error {
 		t, err := f.execute(ctx, manifest, r)
 		return func() error {
@@ -243,7 +273,7 @@ func (f *follower) setTruth(t *truth) {
 // is in the program or the machine, and a claim would only lose the bond.
 func (f *follower) distrust(doubt *UnprovableError) error {
 	epoch := doubt.Epoch
-	if epoch == f.suspect {
+	if epoch == f.suspect && !errors.Is(doubt.Err, errOtherInbox) {
 		return doubt
 	}
 	f.log.Error("discarding a history, to compute it afresh", "error", doubt)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 )
 
@@ -17,8 +18,9 @@ type route struct {
 type link struct {
 	route
 	hangUp func()
-	head   seatwire.Head // This is the last that it brought. It is zero before the first.
-	heard  time.Time     // This is when, or when the connection was made.
+	holder place.Certificate // This is of the replica at the other end.
+	head   seatwire.Head     // This is the last that it brought. It is zero before the first.
+	heard  time.Time         // This is when, or when the connection was made.
 	// slow says that it carried too few of its last turn's answers in a round's time.
 	// After a flood TCP can stay slow for many rounds, and a new connection starts afresh.
 	slow bool
@@ -144,6 +146,15 @@ func (d *dials) makeRoom(r route) {
 		quietest := slices.MinFunc(same, func(a, b *link) int { return a.heard.Compare(b.heard) })
 		quietest.hangUp()
 		d.forget(quietest)
+	}
+}
+
+// expel hangs up on every holder that has been replaced.
+func (d *dials) expel(roster place.Roster) {
+	for _, l := range d.links {
+		if roster.Refuses(l.holder) {
+			l.hangUp()
+		}
 	}
 }
 

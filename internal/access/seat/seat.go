@@ -13,11 +13,13 @@ import (
 	"crypto/ed25519"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
@@ -52,6 +54,9 @@ type News struct {
 	LeaderAt time.Time
 	// Trouble is why the last direct call to any replica failed. It is nil if that call succeeded.
 	Trouble error
+	// Retractions counts the times that a replica which had sent heads turned out to have been replaced.
+	// The news then goes back to what the others said last, and whoever has acted on a head must check its work.
+	Retractions int
 }
 
 // with returns the news after a head.
@@ -74,10 +79,11 @@ type Client struct {
 	news    wait.Latest[News]
 	sources []partclient.Source
 
-	// mu guards dials, turns and the changes to news. It is never held across I/O.
-	mu    sync.Mutex
-	dials dials
-	turns map[uint8]int // It counts the turns that each replica has begun.
+	// mu guards dials, turns, believed and the changes to news. It is never held across I/O.
+	mu       sync.Mutex
+	dials    dials
+	turns    map[uint8]int       // It counts the turns that each replica has begun.
+	believed []place.Certificate // These have sent heads, and none is known to have been replaced.
 }
 
 // New returns a client that does nothing until it is run.
@@ -152,6 +158,9 @@ func (c *Client) connect(ctx context.Context, r route) {
 
 	c.mu.Lock()
 	l, repeated := c.dials.finish(r, err, hangUp, time.Now())
+	if err == nil {
+		l.holder = conn.Holder
+	}
 	if r.purpose == seatwire.Play {
 		news, _ := c.news.Get()
 		news.Trouble = err
@@ -175,8 +184,28 @@ func (c *Client) connect(ctx context.Context, r route) {
 func (c *Client) heard(l *link, h seatwire.Head) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	now := time.Now()
-	c.dials.heard(l, h, now)
+	roster := c.caller.Learn(h.Roster)
+	c.dials.expel(roster)
 	news, _ := c.news.Get()
-	c.news.Set(news.with(h, now))
+	if slices.ContainsFunc(c.believed, roster.Refuses) {
+		// Its key may have been stolen, and nothing says since when.
+		c.log.Warn("a replica's key has been replaced, so its heads are forgotten")
+		c.believed = slices.DeleteFunc(c.believed, roster.Refuses)
+		c.dials.leader, c.dials.term = 0, 0
+		news = News{Retractions: news.Retractions + 1}
+		for _, other := range c.dials.links {
+			if !roster.Refuses(other.holder) {
+				news = news.with(other.head, other.heard)
+			}
+		}
+	}
+	if !roster.Refuses(l.holder) {
+		if !slices.Contains(c.believed, l.holder) {
+			c.believed = append(c.believed, l.holder)
+		}
+		now := time.Now()
+		c.dials.heard(l, h, now)
+		news = news.with(h, now)
+	}
+	c.news.Set(news)
 }

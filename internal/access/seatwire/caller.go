@@ -3,15 +3,16 @@ package seatwire
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/x509"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"sync"
 
 	"github.com/flynn/noise"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
 )
 
 // Caller is a seat's end of the handshake. It is safe for concurrent use.
@@ -25,22 +26,26 @@ type Caller struct {
 	authority chain.Key
 	key       noise.DHKey
 
-	mu    sync.Mutex
-	hosts map[string]*host // It holds what the notices have said, by the address of their replica.
+	mu     sync.Mutex
+	hosts  map[string]*host // It holds what the notices have said, by the address of their replica.
+	roster place.Roster     // It refuses none of the hosts.
 }
+
+// ErrReplaced means that the replica at an address has a key that the authority has since replaced.
+var ErrReplaced = errors.New("the replica's key has been replaced")
 
 // theLeader stands for the address of the replica to which the followers relay.
 const theLeader = ""
 
 // host is what a Caller knows of one replica.
 type host struct {
-	pair    *pair
-	key     chain.Key
-	tickets [purposes]uint64
+	pair        *pair
+	certificate place.Certificate
+	tickets     [purposes]uint64
 }
 
 // NewCaller returns the caller for a playing key. It accepts any replica whose
-// certificate the authority signed, at whatever address.
+// certificate the authority signed, at whatever address, until it learns of a higher one.
 func NewCaller(secret ed25519.PrivateKey, id chain.ID, authority chain.Key) *Caller {
 	return &Caller{
 		Dial: dialTCP, Owner: chain.KeyOf(secret),
@@ -77,7 +82,8 @@ func (c *Caller) try(ctx context.Context, address string, purpose Purpose) (*Con
 	}
 	conn := NewConn(raw, Cipher{})
 	keep := context.AfterFunc(ctx, func() { conn.Close() })
-	packet, finish := c.Knock(address, purpose)
+	packet, holder, finish := c.knocks(address, purpose)
+	conn.Holder = holder
 	_, _ = raw.Write(packet) // The read sees any failure, and a notice that came before it.
 	reply, err := conn.readFrame(0)
 	if err == nil {
@@ -96,13 +102,19 @@ func (c *Caller) try(ctx context.Context, address string, purpose Purpose) (*Con
 // Knock returns a connection's first packet, and the function that takes the frame which
 // comes in reply. Call does this and the I/O; Knock is for callers that bring their own socket.
 func (c *Caller) Knock(address string, purpose Purpose) (packet []byte, finish func(reply []byte) (Cipher, error)) {
-	packet, handshake := c.knock(address, purpose)
+	packet, _, finish = c.knocks(address, purpose)
+	return packet, finish
+}
+
+// knocks is Knock, and also names the only holder who can complete the handshake.
+func (c *Caller) knocks(address string, purpose Purpose) ([]byte, place.Certificate, func(reply []byte) (Cipher, error)) {
+	packet, holder, handshake := c.knock(address, purpose)
 	if purpose == Relay {
 		var onward []byte
-		onward, handshake = c.knock(theLeader, Relayed)
+		onward, holder, handshake = c.knock(theLeader, Relayed)
 		packet = append(packet, onward...)
 	}
-	return packet, func(reply []byte) (cipher Cipher, err error) {
+	return packet, holder, func(reply []byte) (cipher Cipher, err error) {
 		body := reply[min(HeaderSize, len(reply)):]
 		if len(body) == 0 || Refusal(body[0]) != welcome {
 			return Cipher{}, c.learn(address, body)
@@ -132,17 +144,17 @@ func (c *Caller) spend(address string, purpose Purpose) {
 }
 
 // knock makes one knock. To a replica that it has not met it sends blanks, which fetch a notice.
-func (c *Caller) knock(address string, purpose Purpose) ([]byte, *noise.HandshakeState) {
+func (c *Caller) knock(address string, purpose Purpose) ([]byte, place.Certificate, *noise.HandshakeState) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	k, h := knock{purpose: purpose, seat: c.Owner}, c.hosts[address]
 	if h == nil {
-		return append(k.encode(), make([]byte, noiseSize+macSize)...), nil
+		return append(k.encode(), make([]byte, noiseSize+macSize)...), place.Certificate{}, nil
 	}
 	k.ticket = h.tickets[purpose]
 	handshake := h.pair.handshake(true, k)
 	packet, _, _, _ := handshake.WriteMessage(k.encode(), nil) // Both keys passed the same exchange in newPair.
-	return append(packet, h.pair.mac(packet)...), handshake
+	return append(packet, h.pair.mac(packet)...), h.certificate, handshake
 }
 
 // learn takes in a notice, and returns its refusal.
@@ -151,12 +163,15 @@ func (c *Caller) learn(address string, body []byte) error {
 	if err != nil {
 		return fmt.Errorf("reading the reply, which may not be from a seats' port: %w", err)
 	}
-	key, err := c.vouched(n.certificate)
-	if err != nil {
-		return err
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.admit(n.certificate)
+	switch {
+	case c.roster.Refuses(n.certificate):
+		return fmt.Errorf("%w: it is %s", ErrReplaced, n.certificate)
+	case n.certificate.Place == 0 || c.roster.Holder(n.certificate.Place) != n.certificate:
+		return errors.New("the chain's authority does not vouch for the certificate at this address")
+	}
 	if n.purpose == Relayed {
 		// The follower passed the knock on, so it took its own ticket.
 		if follower := c.hosts[address]; follower != nil {
@@ -164,26 +179,30 @@ func (c *Caller) learn(address string, body []byte) error {
 		}
 		address = theLeader
 	}
-	if h := c.hosts[address]; h == nil || h.key != key {
-		pair, err := newPair(c.chain, c.key, key)
+	if h := c.hosts[address]; h == nil || h.certificate != n.certificate {
+		pair, err := newPair(c.chain, c.key, n.certificate.Key)
 		if err != nil {
 			return err
 		}
-		c.hosts[address] = &host{pair: pair, key: key}
+		c.hosts[address] = &host{pair: pair, certificate: n.certificate}
 	}
 	c.hosts[address].tickets[n.purpose] = n.ticket
 	return n.refusal
 }
 
-// vouched returns the key in a certificate that the authority has signed.
-func (c *Caller) vouched(der []byte) (chain.Key, error) {
-	certificate, err := x509.ParseCertificate(der)
-	if err != nil {
-		return chain.Key{}, fmt.Errorf("reading the replica's certificate: %w", err)
+// Learn takes in the roster of a head, and returns the caller's own. From then on it calls no holder that this refuses.
+func (c *Caller) Learn(told place.Roster) place.Roster {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.admit(told...)
+	return c.roster
+}
+
+// admit adds to the roster, and forgets the replicas that it then refuses. It is called with the lock held.
+func (c *Caller) admit(told ...place.Certificate) {
+	roster, changed := c.roster.With(c.authority, told...)
+	if changed {
+		c.roster = roster
+		maps.DeleteFunc(c.hosts, func(_ string, h *host) bool { return roster.Refuses(h.certificate) })
 	}
-	key, ok := certificate.PublicKey.(ed25519.PublicKey)
-	if !ok || !ed25519.Verify(c.authority[:], certificate.RawTBSCertificate, certificate.Signature) {
-		return chain.Key{}, errors.New("the chain's authority does not vouch for the certificate at this address")
-	}
-	return chain.Key(key), nil
 }

@@ -1,11 +1,7 @@
 package seatwire
 
 import (
-	"crypto/ed25519"
 	"crypto/hmac"
-	"crypto/tls"
-	"errors"
-	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -13,6 +9,7 @@ import (
 	"github.com/flynn/noise"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
 )
 
 // Host is a replica's end of the handshake. It does no I/O, and keeps nothing for
@@ -20,7 +17,7 @@ import (
 type Host struct {
 	chain       chain.ID
 	key         noise.DHKey
-	certificate []byte
+	certificate place.Certificate
 	redial      time.Duration
 
 	mu      sync.Mutex
@@ -35,17 +32,9 @@ type caller struct {
 	admitted [purposes]time.Time
 }
 
-// NewHost takes a replica's certificate and key in PEM. It admits nobody until Seat is called.
-func NewHost(id chain.ID, certPEM, keyPEM []byte, timing Timing) (*Host, error) {
-	credentials, err := tls.X509KeyPair(certPEM, keyPEM)
-	if err != nil {
-		return nil, fmt.Errorf("reading the replica's certificate: %w", err)
-	}
-	secret, ok := credentials.PrivateKey.(ed25519.PrivateKey)
-	if !ok {
-		return nil, errors.New("the replica's key is not an Ed25519 key")
-	}
-	return &Host{chain: id, key: exchangeKey(secret), certificate: credentials.Certificate[0], redial: timing.Redial}, nil
+// NewHost returns a host that admits nobody until Seat is called.
+func NewHost(id chain.ID, own place.Credentials, timing Timing) *Host {
+	return &Host{chain: id, key: exchangeKey(own.Secret), certificate: own.Certificate, redial: timing.Redial}
 }
 
 // Seat is a seat as its port knows it. A knock names the owner, and proves the playing key.

@@ -12,6 +12,7 @@ import (
 	"github.com/flynn/noise"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
@@ -41,7 +42,7 @@ const (
 // or MAC is wrong gets a notice, which holds the right ticket and the replica's certificate.
 // So a seat needs to know only the authority, and can follow a replica that has a new key.
 const (
-	version = 2
+	version = 3
 
 	fieldsSize, noiseSize, macSize = 1 + 1 + 32 + 8, 48, 16
 	// KnockSize is the length of a knock.
@@ -101,19 +102,19 @@ type notice struct {
 	refusal     Refusal
 	purpose     Purpose
 	ticket      uint64 // The next knock for that purpose should carry this.
-	certificate []byte
+	certificate place.Certificate
 }
 
 func (n notice) encode() []byte {
 	w := wire.Writer{byte(n.refusal), byte(n.purpose)}
 	w.U64(n.ticket)
-	w.Bytes(n.certificate)
+	n.certificate.Write(&w)
 	return append(appendHeader(nil, len(w), 0), w...)
 }
 
 func decodeNotice(body []byte) (notice, error) {
 	r := wire.NewReader(body)
-	n := notice{Refusal(r.U8()), Purpose(r.U8()), r.U64(), r.Bytes()}
+	n := notice{Refusal(r.U8()), Purpose(r.U8()), r.U64(), place.ReadCertificate(r)}
 	if n.purpose >= purposes {
 		r.Fail()
 	}

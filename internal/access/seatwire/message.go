@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
@@ -38,6 +39,7 @@ type Head struct {
 	Leader    uint8 // It is 0 if none is known, and equals Replica only if the sender is building blocks.
 	Term      uint64
 	BlockTime time.Duration
+	Roster    place.Roster // It says who holds each place, as far as the sender knows.
 
 	// Serving says that the sender has caught up with the others. Without it, the
 	// rest is zero, since a replica that has an old disk would tell of old blocks.
@@ -65,6 +67,7 @@ func (h Head) Encode() (Tag, []byte) {
 	w := wire.Writer{h.Replica, h.Leader}
 	w.U64(h.Term)
 	w.U64(uint64(h.BlockTime))
+	h.Roster.Write(&w)
 	w.Bool(h.Serving)
 	w.U64(h.Height)
 	h.Standing.Write(&w)
@@ -78,7 +81,7 @@ func (h Head) Encode() (Tag, []byte) {
 
 func readHead(r *wire.Reader) Head {
 	return Head{
-		Replica: r.U8(), Leader: r.U8(), Term: r.U64(), BlockTime: time.Duration(r.U64()),
+		Replica: r.U8(), Leader: r.U8(), Term: r.U64(), BlockTime: time.Duration(r.U64()), Roster: place.ReadRoster(r),
 		Serving: r.Bool(), Height: r.U64(), Standing: chain.ReadStanding(r),
 		Backed: r.Bool(), Claimed: r.Bool(), Rival: r.U32(), Due: r.U32(), Refusal: chain.Reason(r.U8()),
 	}

@@ -73,7 +73,9 @@ type Timing struct {
 // blocks from spending its processors on sweeps, and leave a round time for its round trips.
 func TimingOf(block time.Duration) Timing {
 	const leastSweep, leastRound, leastRedial = 3 * time.Millisecond, 24 * time.Millisecond, 200 * time.Millisecond
-	redial := max(block/2, leastRedial)
+	// A seat takes the block time from a head, so without a ceiling one false head could keep it from ever dialling again.
+	const mostRedial = 5 * time.Second
+	redial := min(max(block/2, leastRedial), mostRedial)
 	return Timing{
 		Block: block,
 		Sweep: max(block/100, leastSweep),

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
-	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
@@ -22,7 +22,7 @@ var id = chain.ID{7}
 // meeting is a replica and a seat, with a clock of their own.
 type meeting struct {
 	t           testing.TB
-	credentials []consensus.Credentials
+	credentials []place.Credentials
 	authority   chain.Key
 	host        *seatwire.Host
 	caller      *seatwire.Caller
@@ -31,24 +31,18 @@ type meeting struct {
 
 func newMeeting(t testing.TB) *meeting {
 	m := &meeting{t: t, now: time.Unix(1, 0)}
-	var err error
-	m.credentials, err = consensus.NewCredentials(2)
-	if err == nil {
-		m.authority, err = m.credentials[0].Authority()
-	}
+	_, credentials, err := place.Found(2)
 	if err != nil {
 		t.Fatal(err)
 	}
+	m.credentials, m.authority = credentials, credentials[0].Authority
 	m.boot(0)
 	m.caller = seatwire.NewCaller(secret(1), id, m.authority)
 	return m
 }
 
 func (m *meeting) boot(replica int) {
-	host, err := seatwire.NewHost(id, m.credentials[replica].Cert, m.credentials[replica].Key, seatwire.TimingOf(2*time.Second))
-	if err != nil {
-		m.t.Fatal(err)
-	}
+	host := seatwire.NewHost(id, m.credentials[replica], seatwire.TimingOf(2*time.Second))
 	host.Seat([]seatwire.Seat{seatOf(1, 1), seatOf(2, 2)})
 	m.host = host
 }
@@ -201,7 +195,7 @@ func messages() []seatwire.Message {
 	standing := chain.Standing{State: chain.StateRoot{1}, Stage: chain.Paying, Closed: chain.Inbox{Epoch: 2, Messages: 3, Root: chain.Hash{4}}}
 	node, part := chain.Node{Epoch: 1, Start: 2, Height: 3, Base: chain.Base{4}, Span: chain.Span{5}}, parts.IndexOf(chain.StateRoot{6})
 	return []seatwire.Message{
-		seatwire.Head{Replica: 1, Leader: 2, Term: 3, BlockTime: 4, Serving: true, Height: 5, Standing: standing, Backed: true, Rival: 6, Due: 7, Refusal: 8},
+		seatwire.Head{Replica: 1, Leader: 2, Term: 3, BlockTime: 4, Roster: place.Roster{{Place: 9}}, Serving: true, Height: 5, Standing: standing, Backed: true, Rival: 6, Due: 7, Refusal: 8},
 		seatwire.Ask{Begins: true, Questions: []seatwire.Question{{Move: chain.Name{Kind: chain.KindSplit, Node: node}}, {Part: part}}},
 		seatwire.Backing{Epoch: 1, Start: chain.StateRoot{2}, Inbox: chain.Hash{3}, Nodes: slices.Repeat([]chain.Node{node}, seatwire.MaxNodes)},
 		seatwire.Backing{}, seatwire.Want(part), seatwire.Answer{1}, seatwire.Part{2},

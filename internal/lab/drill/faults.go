@@ -111,7 +111,14 @@ func (in *injector) play(number int) error {
 			defer v.disk.begin(f)() // It ends even if the run does, so that the node can stop.
 		}
 	}
-	err = each(victims, func(_ int, v *victim) error { return v.harm(f.Action, in.oldDisk(f.Epoch, v)) })
+	err = each(victims, func(_ int, v *victim) error {
+		if f.Action.Rekeys() {
+			if err := in.rekey(v, f.Action); err != nil {
+				return err
+			}
+		}
+		return v.harm(f.Action, in.oldDisk(f.Epoch, v))
+	})
 	struck()
 	if err == nil && f.Action.Damages() {
 		err = each(victims, func(i int, v *victim) error { return in.damage(number, i, v) })

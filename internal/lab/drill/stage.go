@@ -162,10 +162,7 @@ func (s *stage) layOut(g gate) error {
 	layout.Keys, layout.Retention = s.keys, s.Ledger.Retention
 	// The proxies stand for all the users' hosts at once. Floods come from other addresses.
 	layout.Exempt, layout.PublicCores = []string{"127.0.0.1"}, s.Ledger.PublicCores
-	s.taps, err = newTaps(g)
-	if err != nil {
-		return err
-	}
+	s.taps = newTaps(g)
 	layout.Route = func(from, to *cluster.Daemon, addr string) (_ string, err error) {
 		r := slices.Index(layout.SeatPorts, addr)
 		if r < 0 {

@@ -7,9 +7,11 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 )
 
@@ -18,7 +20,7 @@ import (
 // to the replica. It passes every message on untouched, but for the answers that the gate stops.
 type taps struct {
 	gate
-	hosts []*seatwire.Host // There is one for each replica.
+	hosts []atomic.Pointer[seatwire.Host] // There is one for each replica.
 
 	// These two have an entry for each honest validator, and change with its playing key.
 	mu      sync.Mutex
@@ -26,20 +28,28 @@ type taps struct {
 	callers []*seatwire.Caller
 }
 
-func newTaps(g gate) (*taps, error) {
-	t := &taps{gate: g, seats: make([]seatwire.Seat, len(g.keys)), callers: make([]*seatwire.Caller, len(g.keys))}
+func newTaps(g gate) *taps {
+	t := &taps{
+		gate: g, hosts: make([]atomic.Pointer[seatwire.Host], len(g.layout.Credentials)),
+		seats: make([]seatwire.Seat, len(g.keys)), callers: make([]*seatwire.Caller, len(g.keys)),
+	}
 	for _, c := range g.layout.Credentials {
-		// With no times of its own, a tap leaves it to the replica to limit new connections.
-		host, err := seatwire.NewHost(g.genesis.ID(), c.Cert, c.Key, seatwire.Timing{})
-		if err != nil {
-			return nil, err
-		}
-		t.hosts = append(t.hosts, host)
+		t.impersonate(c)
 	}
 	for validator, secret := range g.keys {
 		t.playWith(validator, secret)
 	}
-	return t, nil
+	return t
+}
+
+// impersonate gives the taps a replica's credentials, in place of any that they had.
+func (t *taps) impersonate(c place.Credentials) {
+	// With no times of its own, a tap leaves it to the replica to limit new connections.
+	host := seatwire.NewHost(t.genesis.ID(), c, seatwire.Timing{})
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	host.Seat(t.seats)
+	t.hosts[c.Place-1].Store(host)
 }
 
 // playWith has the taps admit a validator's playing key, and call the replicas with it.
@@ -49,8 +59,8 @@ func (t *taps) playWith(validator int, secret ed25519.PrivateKey) {
 	caller := seatwire.NewCaller(secret, t.genesis.ID(), t.genesis.Authority)
 	caller.Owner = t.layout.Owners[validator]
 	t.callers[validator], t.seats[validator] = caller, seatwire.Seat{Owner: caller.Owner, Playing: chain.KeyOf(secret)}
-	for _, host := range t.hosts {
-		host.Seat(t.seats)
+	for i := range t.hosts {
+		t.hosts[i].Load().Seat(t.seats)
 	}
 }
 
@@ -95,10 +105,10 @@ func (t *taps) serve(ctx context.Context, near net.Conn, caller *seatwire.Caller
 		passOn(ctx, near, packet, addr)
 		return
 	}
-	guest, reply, err := t.hosts[replica].Admit(packet, false, time.Now())
+	guest, reply, err := t.hosts[replica].Load().Admit(packet, false, time.Now())
 	if err == nil && purpose == seatwire.Relay {
 		// A seat accepts any replica as the leader, so the first plays them all.
-		guest, reply, err = t.hosts[0].Admit(guest.Onward, true, time.Now())
+		guest, reply, err = t.hosts[0].Load().Admit(guest.Onward, true, time.Now())
 	}
 	if err != nil {
 		_, _ = near.Write(reply) // The validator calls again in any case.

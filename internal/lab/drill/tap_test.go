@@ -41,15 +41,12 @@ func newTapped(test *testing.T, purpose seatwire.Purpose) *tapped {
 	t.must(err)
 	defer listener.Close()
 	s.genesis, s.layout.SeatPorts = &genesis.Genesis{Authority: authority}, []string{listener.Addr().String()}
-	tap, err := newTaps(gate{t.director})
-	t.must(err)
-	other, err := newTaps(gate{t.director})
-	t.must(err)
+	tap, other := newTaps(gate{t.director}), newTaps(gate{t.director})
 	addr, err := tap.open(0, 0)
 	t.must(err)
 
 	admitted := make(chan *seatwire.Conn, 1)
-	go func() { admitted <- admit(listener, other.hosts[0]) }()
+	go func() { admitted <- admit(listener, other.hosts[0].Load()) }()
 	t.validator, err = other.callers[0].Call(test.Context(), addr, purpose)
 	t.must(err)
 	t.leader = <-admitted

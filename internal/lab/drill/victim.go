@@ -46,7 +46,7 @@ func (v *victim) harm(action scenario.Action, oldDisk string) error {
 	case scenario.Kill, scenario.Corrupt, scenario.Truncate:
 		v.downs++
 		v.Kill()
-	case scenario.Wipe, scenario.Destroy, scenario.Stale:
+	case scenario.Wipe, scenario.Destroy, scenario.Stale, scenario.Rekey, scenario.RekeyLive:
 		if !v.gone || action != scenario.Destroy {
 			v.downs++
 		}

@@ -74,11 +74,13 @@ const (
 	HangReads // reads of its data never return
 	HangDisk  // no call to its data directory returns
 	HangLog   // writes to its log never return
+	Rekey     // a replica is wiped, and given a key of the next generation
+	RekeyLive // likewise, but the new key is first used while the old process still runs
 )
 
 var actionWords = []string{
 	"kill", "pause", "cut_off", "mute", "deaf", "isolate_peers", "wipe", "stale", "destroy", "slow_disk",
-	"corrupt", "truncate", "rot", "starve", "hang_reads", "hang_disk", "hang_log",
+	"corrupt", "truncate", "rot", "starve", "hang_reads", "hang_disk", "hang_log", "rekey", "rekey_live",
 }
 
 func (a Action) String() string { return actionWords[a] }
@@ -88,8 +90,11 @@ func (a *Action) UnmarshalText(text []byte) error { return setting.ParseWord(a, 
 
 // Restarts reports whether the action ends a process and later starts another.
 func (a Action) Restarts() bool {
-	return a == Kill || a == Wipe || a == Stale || a == Corrupt || a == Truncate
+	return a == Kill || a == Wipe || a == Stale || a == Corrupt || a == Truncate || a.Rekeys()
 }
+
+// Rekeys reports whether the action replaces a replica's key.
+func (a Action) Rekeys() bool { return a == Rekey || a == RekeyLive }
 
 // Damages reports whether the action changes a file that is drawn from the seed.
 func (a Action) Damages() bool { return a == Corrupt || a == Truncate || a == Rot }

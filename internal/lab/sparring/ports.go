@@ -4,11 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
-	"crypto/rand"
-	"crypto/x509"
-	"encoding/pem"
-	"errors"
-	"fmt"
 	"net"
 	"slices"
 	"strconv"
@@ -16,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/access/seat"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
@@ -45,30 +41,46 @@ type ports struct {
 	authority chain.Key
 	blockTime time.Duration
 	hosts     [1 + Replicas]*seatwire.Host
+
+	signer      ed25519.PrivateKey // This is the authority's.
+	seats       []seatwire.Seat
+	credentials []place.Credentials
+	roster      place.Roster
 }
 
 func (p *ports) open(g *genesis.Genesis) error {
-	_, authority, _ := ed25519.GenerateKey(nil) // The system's randomness does not fail.
+	authority, credentials, err := place.Found(Replicas)
+	if err != nil {
+		return err
+	}
 	p.Before, p.chain, p.authority, p.blockTime = func(Step) {}, g.ID(), chain.KeyOf(authority), time.Duration(g.Constants.BlockTime)
-	var seats []seatwire.Seat
+	p.signer, p.credentials = authority, credentials
 	for _, s := range g.Seats {
 		owner := g.Accounts[s.Account].Key
-		seats = append(seats, seatwire.Seat{Owner: owner, Playing: cmp.Or(s.Playing, owner)})
+		p.seats = append(p.seats, seatwire.Seat{Owner: owner, Playing: cmp.Or(s.Playing, owner)})
 	}
-	for replica := 1; replica <= Replicas; replica++ {
-		public, secret, _ := ed25519.GenerateKey(nil)
-		certificate, certificateErr := x509.CreateCertificate(rand.Reader, new(x509.Certificate), new(x509.Certificate), public, authority)
-		key, keyErr := x509.MarshalPKCS8PrivateKey(secret)
-		// A seat may call as often as it likes, so that a benchmark's restart does not wait.
-		host, err := seatwire.NewHost(p.chain, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}),
-			pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), seatwire.Timing{})
-		if err := errors.Join(certificateErr, keyErr, err); err != nil {
-			return fmt.Errorf("making a replica's credentials: %w", err)
-		}
-		host.Seat(seats)
-		p.hosts[replica] = host
+	for _, own := range credentials {
+		p.install(own)
 	}
 	return nil
+}
+
+func (p *ports) install(own place.Credentials) {
+	// A seat may call as often as it likes, so that a benchmark's restart does not wait.
+	p.hosts[own.Place] = seatwire.NewHost(p.chain, own, seatwire.Timing{})
+	p.hosts[own.Place].Seat(p.seats)
+	p.credentials[own.Place-1] = own
+	p.roster, _ = p.roster.With(p.authority, own.Certificate)
+}
+
+// Rekey replaces a replica's key, and returns the old credentials. It may be called until the first connection is made.
+func (p *ports) Rekey(replica uint8) (place.Credentials, error) {
+	old := p.credentials[replica-1]
+	next, err := place.Draw(p.signer, Replicas, replica, old.Generation+1)
+	if err == nil {
+		p.install(next)
+	}
+	return old, err
 }
 
 // Seat is how a key reaches the replicas. A port's address is its replica's number.
@@ -216,7 +228,7 @@ func (l *Ledger) head(n *line) seatwire.Head {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	h := seatwire.Head{
-		Replica: uint8(n.step.Replica), Leader: Leader, Term: 1, BlockTime: l.blockTime,
+		Replica: uint8(n.step.Replica), Leader: Leader, Term: 1, BlockTime: l.blockTime, Roster: l.roster,
 		Serving: true, Height: l.rules.Height(), Standing: l.rules.Standing(),
 	}
 	g := l.rules.Game()

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"io"
 	"log/slog"
@@ -16,15 +17,18 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
 )
 
 // cluster is real members on real sockets, with Pebble on a filesystem that
 // loses unsynced writes. Each member reaches each other through a proxy.
 type cluster struct {
-	t       testing.TB
-	timeout time.Duration
-	members map[ID]*member
-	values  atomic.Uint64
+	t         testing.TB
+	timeout   time.Duration
+	authority ed25519.PrivateKey
+	members   map[ID]*member
+	values    atomic.Uint64
 	// delay is the time that bytes take one way.
 	delay atomic.Int64
 
@@ -33,7 +37,7 @@ type cluster struct {
 }
 
 type member struct {
-	credentials Credentials
+	credentials place.Credentials
 	peers       map[ID]string
 	disk        disk
 
@@ -81,9 +85,9 @@ type incarnation struct {
 const testPatience = 60 * time.Second
 
 func newCluster(t testing.TB, n int, timeout time.Duration) *cluster {
-	all, err := NewCredentials(n)
+	authority, all, err := place.Found(n)
 	must(t, err)
-	c := &cluster{t: t, timeout: timeout, members: make(map[ID]*member)}
+	c := &cluster{t: t, timeout: timeout, authority: authority, members: make(map[ID]*member)}
 	for i, credentials := range all {
 		c.members[ID(i+1)] = &member{credentials: credentials, peers: make(map[ID]string), disk: emptyDisk()}
 	}

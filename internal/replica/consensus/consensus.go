@@ -5,6 +5,7 @@
 // its disk has been wiped or rolled back. So after every boot it assumes the
 // worst: it neither votes, acknowledges nor serves until it has learnt from
 // the others everything that it could have promised them. See gate.go.
+// The same gate lets in a replica whose key replaces another's. See roster.go.
 //
 // Every decision is made by a core that does no I/O. Ticks, messages and
 // finished work go in; things to store, send and apply come out. A [Member]
@@ -27,6 +28,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 )
 
@@ -88,7 +90,7 @@ type StateMachine interface {
 // Config describes one replica.
 type Config struct {
 	// Credentials say which replica this is, and whom it trusts.
-	Credentials Credentials
+	Credentials place.Credentials
 	// Peers holds the address at which this replica dials each other one. It
 	// is empty for a ledger of one. An entry for the replica itself is ignored.
 	Peers map[ID]string
@@ -157,6 +159,8 @@ type Status struct {
 	Damage uint64
 	// The log holds the entries after Compacted, up to Last.
 	Compacted, Applied, Committed, Last uint64
+	// Roster holds the highest certificate that the replica has seen for each place.
+	Roster place.Roster
 	// Peers is in order of ID.
 	Peers []PeerStatus
 }
@@ -182,6 +186,8 @@ var (
 	ErrDeposed = errors.New("the replica stopped leading before the entry was applied")
 	// ErrTooLarge means that a proposal is larger than [MaxEntry].
 	ErrTooLarge = errors.New("the entry is too large")
+	// ErrReplaced means that the authority has given this replica's place to another key.
+	ErrReplaced = errors.New("this replica's key has been replaced")
 	// ErrStopped means that [Member.Run] has ended.
 	ErrStopped = errors.New("the replica has stopped")
 )

@@ -8,6 +8,9 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
 )
 
 const (
@@ -25,7 +28,7 @@ const (
 	maxRetainedBytes = 64 << 20  // of saved entries, kept for peers that lag
 )
 
-// core makes all of a replica's decisions. It is driven by tick, receive,
+// core makes all of a replica's decisions. It is driven by tick, hear, meet,
 // stored, applied and imported, and by its user's propose and read. After any
 // of those, drain says what is to be done.
 type core struct {
@@ -56,7 +59,9 @@ type core struct {
 	reads   reads
 	// unstored holds, for each write under way, the messages that wait for it.
 	unstored [][]*pb.Message
-	out      output
+	// rosterWaits is how many of those must finish before the roster is durable.
+	rosterWaits int
+	out         output
 }
 
 type coreConfig struct {
@@ -66,11 +71,15 @@ type coreConfig struct {
 	retain int // saved entries to keep in the log
 	logger *slog.Logger
 
+	own       place.Certificate // It is for the place id.
+	authority chain.Key
+
 	acceptLossAfter uint64
 	held            bool // the gate pursues no goal; see [Config.Held]
 }
 
 // output is work for the shell. Writes are made in order, and so are jobs.
+// Each message is to be sent with the log's roster.
 type output struct {
 	sends  []send
 	writes []write // each is answered with stored, once it is synced
@@ -102,6 +111,7 @@ func newCore(cfg coreConfig, log memLog, saved Position) *core {
 		c.gate = new(gate)
 		return c
 	}
+	c.learn(c.own)
 	c.shutGate()
 	return c
 }
@@ -140,6 +150,7 @@ func (c *core) stored(n int) {
 		}
 	}
 	c.unstored = slices.Delete(c.unstored, 0, n)
+	c.rosterStored(n)
 	if c.gate != nil && len(c.unstored) == 0 {
 		c.gateStored()
 	}
@@ -234,7 +245,7 @@ func (c *core) yieldIfStalled() {
 	}
 }
 
-// receive takes a message from a peer.
+// receive takes a message from the holder of a place.
 func (c *core) receive(from ID, m message) {
 	switch m := m.(type) {
 	case probe:
@@ -417,7 +428,7 @@ func (c *core) view() View {
 
 func (c *core) status() Status {
 	s := Status{
-		View: c.view(), ID: c.id, Lost: c.lost, Hang: c.hang,
+		View: c.view(), ID: c.id, Lost: c.lost, Hang: c.hang, Roster: c.log.roster,
 		Compacted: c.log.base.Index, Applied: c.done.Index, Committed: c.done.Index, Last: c.log.last().Index,
 	}
 	if s.Open {

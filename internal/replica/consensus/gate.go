@@ -19,7 +19,8 @@ import (
 // Warm: the leader commits a Rejoin entry that holds this boot's nonce. The
 // entry is younger than anything that an earlier boot did, and a quorum took
 // it without this replica. So it lies beyond every old acknowledgement that
-// can still count, and no candidate that got an old vote can still win.
+// can still count, and no candidate that got an old vote can still win. A quorum of
+// running replicas must also have reported, for the sake of their rosters.
 //
 // Cold: every other replica reports twice under one nonce, so there was a
 // moment between the rounds when each was in the boot that reported. The
@@ -128,13 +129,27 @@ func (c *core) takeReport(from ID, r report) {
 		return
 	}
 	g.reports[from], g.heardAt[from] = r, c.now
+	var warm goal
+	running := 0
+	for _, id := range c.peers {
+		r := g.reports[id]
+		if r.Open {
+			running++
+		}
+		if r.Rejoin != (Position{}) {
+			warm = goal{exit: "warm", source: id, last: r.Rejoin, term: r.Term}
+		}
+	}
 	switch {
-	case r.Rejoin != Position{}:
-		c.pursue(goal{exit: "warm", source: from, last: r.Rejoin, term: r.Term})
+	case warm.source != 0 && running >= c.quorum():
+		c.pursue(warm)
 	case len(g.reports) == len(c.peers):
 		c.endRound()
 	}
 }
+
+// quorum is a majority of all the places.
+func (c *core) quorum() int { return (len(c.peers)+1)/2 + 1 }
 
 // endRound takes the cold exit if this round's nonces are those of the last.
 func (c *core) endRound() {
@@ -293,7 +308,7 @@ func (c *core) waiting() string {
 		return fmt.Sprintf("replicas %v have lost their logs, which is a majority, so entries after %d may be missing: "+
 			"restore a disk, or else start one replica with --accept-loss-after %[2]d", g.lost, g.goal.last.Index)
 	}
-	quorum, running := (len(c.peers)+1)/2+1, len(c.peers)-len(silent)-len(recovering)
+	quorum, running := c.quorum(), len(c.peers)-len(silent)-len(recovering)
 	if running >= quorum || len(silent) == 0 {
 		if c.held {
 			return "fetching what it must hold besides its log"
@@ -312,10 +327,17 @@ type prober struct {
 	// rejoin is where this replica, as leader, put the Rejoin for nonce.
 	nonce  nonce
 	rejoin Position
+	// unanswered is its last probe, if that waits for the roster to be stored.
+	unanswered *probe
 }
 
 func (c *core) answerProbe(from ID, p probe) {
 	c.probers[from].recoveringUntil = c.now + electionTicks
+	if c.rosterWaits > 0 {
+		c.probers[from].unanswered = &p
+		return
+	}
+	c.probers[from].unanswered = nil
 	var rejoin Position
 	switch c.view().Leader {
 	case c.id:
@@ -332,7 +354,7 @@ func (c *core) answerProbe(from ID, p probe) {
 // report counts entries that are still on their way to the disk: a leader
 // sends those, and may hold the prober's old acknowledgement.
 func (c *core) report(p probe) report {
-	return report{Probe: p, Nonce: c.nonce, Term: c.term(), Last: c.log.last(), Lost: c.lost, AcceptLossAfter: c.acceptLossAfter}
+	return report{Probe: p, Nonce: c.nonce, Term: c.term(), Last: c.log.last(), Open: c.raft != nil, Lost: c.lost, AcceptLossAfter: c.acceptLossAfter}
 }
 
 // rejoin proposes a peer's Rejoin, once a term. It returns the position once

@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
@@ -70,10 +71,7 @@ const MinElectionTimeout = electionTicks * time.Millisecond
 // Open reads a replica's log. Nothing else happens until [Member.Run], which
 // must be called, since it is what closes the log and the listener again.
 func Open(cfg Config, machine StateMachine) (*Member, error) {
-	id, tlsConfig, err := cfg.Credentials.identity()
-	if err != nil {
-		return nil, err
-	}
+	id := ID(cfg.Credentials.Place)
 	peers := maps.Clone(cfg.Peers)
 	delete(peers, id)
 	timeout := cmp.Or(cfg.ElectionTimeout, DefaultElectionTimeout)
@@ -89,15 +87,17 @@ func Open(cfg Config, machine StateMachine) (*Member, error) {
 	}
 	n.life, n.stop = context.WithCancelCause(context.Background())
 	n.disk, n.loseDisk = context.WithCancelCause(context.Background())
-	n.transport = newTransport(tlsConfig, peers, timeout, n.logger)
-	var log memLog
-	if n.store, log, err = openStore(cmp.Or[vfs.FS](cfg.FS, vfs.Default), cfg.Dir, n.logger, n.diskFailed); err != nil {
+	n.transport = newTransport(cfg.Credentials, peers, timeout, n.logger)
+	n.transport.meet = n.meet
+	store, log, err := openStore(cmp.Or[vfs.FS](cfg.FS, vfs.Default), cfg.Dir, n.logger, n.diskFailed)
+	if err != nil {
 		return nil, fmt.Errorf("opening the log in %s: %w", cfg.Dir, err)
 	}
+	n.store = store
 	n.core = newCore(coreConfig{
 		id: id, peers: slices.Sorted(maps.Keys(peers)), nonce: nonce(rand.Uint64()),
 		retain: cmp.Or(cfg.RetainEntries, DefaultRetainEntries), logger: n.logger, acceptLossAfter: cfg.AcceptLossAfter,
-		held: cfg.Held && len(peers) > 0,
+		held: cfg.Held && len(peers) > 0, own: cfg.Credentials.Certificate, authority: cfg.Credentials.Authority,
 	}, log, n.applier.at)
 	return n, nil
 }
@@ -116,7 +116,7 @@ func (n *Member) Run(ctx context.Context) error {
 	running.Go(n.runClock)
 	running.Go(n.runJobs)
 	n.step(func(*core) {})
-	if err := n.transport.run(n.life, n.listener, handlers{message: n.receive, state: n.serveState, tunnel: n.serveTunnel, http: n.handler}); err != nil {
+	if err := n.transport.run(n.life, n.listener, handlers{letter: n.hear, state: n.serveState, tunnel: n.serveTunnel, http: n.handler}); err != nil {
 		n.stop(err)
 	}
 	running.Wait()
@@ -167,8 +167,9 @@ func (n *Member) step(input func(*core)) {
 		n.stop(out.err)
 		return
 	}
+	n.transport.follow(n.core.log.roster)
 	for _, s := range out.sends {
-		n.transport.send(s.to, s.m)
+		n.transport.send(s.to, letter{n.core.log.roster, s.m})
 	}
 	n.writes.put(out.writes...)
 	n.jobs.put(out.jobs...)
@@ -189,7 +190,15 @@ func (n *Member) publish(now progress) {
 	}
 }
 
-func (n *Member) receive(from ID, m message) { n.step(func(c *core) { c.receive(from, m) }) }
+func (n *Member) hear(from place.Certificate, l letter) {
+	n.step(func(c *core) { c.hear(from, l.roster, l.m) })
+}
+
+func (n *Member) meet(peer place.Certificate, told place.Roster) error {
+	err := ErrStopped
+	n.step(func(c *core) { err = c.meet(peer, told) })
+	return err
+}
 
 // runClock counts ticks and never reads the time, so a wrong clock is harmless
 // and a pause is just a slow tick.
@@ -292,14 +301,11 @@ func (n *Member) ID() ID { return n.id }
 // they are addressed to, over HTTP/2.
 func (n *Member) Client() *http.Client { return n.transport.client }
 
-// Dial is [Member.Client] for a replica that cannot open its member yet. It also lists the other replicas.
-func Dial(credentials Credentials, peers map[ID]string) (*http.Client, []ID, error) {
-	id, tlsConfig, err := credentials.identity()
-	if err != nil {
-		return nil, nil, err
-	}
-	others := slices.DeleteFunc(slices.Sorted(maps.Keys(peers)), func(peer ID) bool { return peer == id })
-	return newTransport(tlsConfig, peers, DefaultElectionTimeout, slog.Default()).client, others, nil
+// Dial is [Member.Client] for a replica that cannot open its member yet, and so has no roster.
+// It also lists the other replicas.
+func Dial(credentials place.Credentials, peers map[ID]string) (*http.Client, []ID) {
+	others := slices.DeleteFunc(slices.Sorted(maps.Keys(peers)), func(peer ID) bool { return peer == ID(credentials.Place) })
+	return newTransport(credentials, peers, DefaultElectionTimeout, slog.Default()).client, others
 }
 
 // View returns the current view, and a channel that is closed when it changes.

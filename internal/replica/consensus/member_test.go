@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"os"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/sys/frame"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
@@ -170,47 +172,49 @@ func TestPeersCallEachOthersHandlers(t *testing.T) {
 	}
 }
 
+// callAs opens a stream to a member with any credentials, and reports whether that member listens.
+// The caller keeps no roster, as a thief would not.
+func (c *cluster) callAs(own place.Credentials, at, expects ID) (net.Conn, error) {
+	t := newTransport(own, map[ID]string{expects: c.node(at).address}, testPatience, c.logger())
+	conn, err := t.dial(c.t.Context(), expects, protocolStream)
+	if err != nil {
+		return nil, err
+	}
+	c.t.Cleanup(func() { _ = conn.Close() })
+	_ = frame.Write(conn)
+	_, err = patientConn{conn, testPatience}.Read(make([]byte, 1))
+	return conn, err
+}
+
 func TestStrangersAreRefused(t *testing.T) {
 	c := newCluster(t, 3, testTimeout)
-	foreign, err := NewCredentials(3)
+	_, foreign, err := place.Found(3)
 	must(t, err)
-	_, stranger, err := foreign[0].identity()
-	must(t, err)
-	_, own, err := c.members[1].credentials.identity()
-	must(t, err)
+	own := c.members[1].credentials
+	stranger, copied, promoted := foreign[0], own, own
+	stranger.Authority, copied.Secret, promoted.Generation = own.Authority, stranger.Secret, 2
 	for name, test := range map[string]struct {
-		shows   []tls.Certificate
+		shows   place.Credentials
 		expects ID
 		welcome bool
 	}{
-		"a peer":                       {own.Certificates, 2, true},
-		"no certificate":               {nil, 2, false},
-		"another ledger's certificate": {stranger.Certificates, 2, false},
-		"the wrong replica answers":    {own.Certificates, 3, false},
+		"a peer":                        {own, 2, true},
+		"another ledger's certificate":  {stranger, 2, false},
+		"a certificate without its key": {copied, 2, false},
+		"a generation of its own":       {promoted, 2, false},
+		"the replica's own place":       {c.members[2].credentials, 2, false},
+		"the wrong replica answers":     {own, 3, false},
 	} {
-		conn, err := tls.Dial("tcp", c.node(2).address, &tls.Config{
-			RootCAs: own.RootCAs, Certificates: test.shows, ServerName: test.expects.host(), NextProtos: []string{protocolStream},
-		})
-		if err == nil {
-			_ = frame.Write(conn)
-			_, err = patientConn{conn, testPatience}.Read(make([]byte, 1))
-			_ = conn.Close()
-		}
-		if (err == nil) != test.welcome {
+		if _, err := c.callAs(test.shows, 2, test.expects); (err == nil) != test.welcome {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
-}
-
-func TestCredentialsRoundTrip(t *testing.T) {
-	all, err := NewCredentials(2)
+	conn, err := tls.Dial("tcp", c.node(2).address, &tls.Config{InsecureSkipVerify: true, NextProtos: []string{protocolStream}})
 	must(t, err)
-	dir := t.TempDir()
-	must(t, all[1].Save(dir))
-	loaded, err := LoadCredentials(dir)
-	must(t, err)
-	if id, _, err := loaded.identity(); id != 2 || err != nil {
-		t.Errorf("loaded replica %d: %v", id, err)
+	defer conn.Close()
+	_ = frame.Write(conn)
+	if _, err := (patientConn{conn, testPatience}).Read(make([]byte, 1)); err == nil {
+		t.Error("a caller with no certificate is heard")
 	}
 }
 

@@ -7,11 +7,20 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
 // A message is one of *pb.Message, probe, report, fetch and fetched. Any of
 // them may be lost, repeated or overtaken, and may outlive its sender.
 type message any
+
+// letter is a message as it travels, with the roster that its sender had.
+type letter struct {
+	roster place.Roster
+	m      message
+}
 
 // nonce tells one attempt to pass the gate from every other.
 type nonce uint64
@@ -32,6 +41,8 @@ type report struct {
 	// Rejoin is where the reporter, as leader, committed the prober's Rejoin.
 	// It is zero if it has not.
 	Rejoin Position
+	// Open says that the reporter has passed its own gate, and so has regained any roster that it lost.
+	Open bool
 	// Lost says that the reporter may have forgotten anything that it promised.
 	Lost bool
 	// AcceptLossAfter is its operator's [Config.AcceptLossAfter].
@@ -78,7 +89,7 @@ func bulky(m message) bool {
 
 // weight is about the number of bytes that m takes.
 func weight(m message) int {
-	const header = 128
+	const header = 1 << 10 // This allows for the roster.
 	switch m := m.(type) {
 	case *pb.Message:
 		return header + sizeOf(m.Entries)
@@ -88,8 +99,8 @@ func weight(m message) int {
 	return header
 }
 
-// On the wire a message is its kind, then its fields in big-endian order, then
-// whatever it holds of Raft's as protobuf.
+// On the wire a letter is the roster behind its length, and then the message. That is
+// its kind, then its fields in big-endian order, then whatever it holds of Raft's as protobuf.
 const (
 	kindRaft byte = iota + 1
 	kindProbe
@@ -100,6 +111,34 @@ const (
 
 // maxMessage bounds an encoded message.
 const maxMessage = MaxEntry + 1<<20
+
+func appendLetter(b []byte, l letter) ([]byte, error) {
+	w := wire.Writer(b)
+	w.Bytes(encodeRoster(l.roster))
+	return appendMessage(w, l.m)
+}
+
+// parseLetter keeps no reference to b.
+func parseLetter(b []byte) (l letter, err error) {
+	roster := wire.NewReader(b).Bytes()
+	l.roster, err = decodeRoster(roster)
+	if err == nil {
+		l.m, err = parseMessage(b[4+len(roster):])
+	}
+	return l, err
+}
+
+func encodeRoster(roster place.Roster) []byte {
+	var w wire.Writer
+	roster.Write(&w)
+	return w
+}
+
+func decodeRoster(b []byte) (place.Roster, error) {
+	r := wire.NewReader(b)
+	roster := place.ReadRoster(r)
+	return roster, r.Done()
+}
 
 func appendMessage(b []byte, m message) ([]byte, error) {
 	switch m := m.(type) {

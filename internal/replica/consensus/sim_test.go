@@ -8,6 +8,9 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 )
 
 var (
@@ -42,6 +45,8 @@ type storm struct {
 	absent ID
 	// anyNumberLost lets a majority lose its logs.
 	anyNumberLost bool
+	// rekeying is the chance that a fault replaces a key.
+	rekeying float64
 }
 
 const stormMoments = 2500
@@ -69,7 +74,7 @@ func (s *storm) run() {
 		if s.chance(s.faultRate) {
 			s.strike()
 		}
-		for _, r := range s.replicas {
+		for _, r := range s.processes() {
 			if r.core == nil && r.id != s.absent && s.chance(0.05) {
 				s.boot(r)
 			}
@@ -124,8 +129,14 @@ func (s *storm) carry() {
 			s.network = append(s.network, p)
 		case !s.blocked[[2]ID{p.from, p.to}] && !s.chance(s.loss):
 			if s.chance(s.repeat) {
-				s.post(p.from, send{p.to, p.m})
+				again := p
+				again.due = 0
+				if m, ok := p.m.(*pb.Message); ok {
+					again.m = proto.Clone(m)
+				}
+				s.network = append(s.network, again)
 			}
+			p.toOusted = len(s.ousted) > 0 && s.chance(0.8)
 			s.deliver(p)
 		}
 	}
@@ -145,6 +156,10 @@ func (s *storm) strike() {
 		if leader.core != nil && leader.core.view().Leader == leader.id && s.chance(0.25) {
 			r = leader
 		}
+	}
+	if s.rekeying > 0 && s.chance(s.rekeying) {
+		s.strikeKey(r)
+		return
 	}
 	switch s.IntN(14) {
 	case 0, 1, 2:
@@ -181,18 +196,23 @@ func (s *storm) fell(r *replica) {
 		s.loseLog(r)
 		return
 	}
+	if s.mayForget(r) && s.chance(s.lossOfDisks) {
+		// The log and the state need not go back to the same moment.
+		some := pick(s, s.backups[r.id]...)
+		s.swapDisk(r, pick(s, blankDisk(), some, some, simDisk{some.log, r.archive}, simDisk{r.log, some.archive}, simDisk{archive: r.archive}))
+		s.tally["lost disks"]++
+	}
+}
+
+// mayForget reports whether the replicas that have forgotten would still be a minority with this one.
+func (s *storm) mayForget(r *replica) bool {
 	forgetful := 1
 	for _, other := range s.replicas {
 		if other != r && other.forgetful {
 			forgetful++
 		}
 	}
-	if 2*forgetful < len(s.replicas) && s.chance(s.lossOfDisks) {
-		// The log and the state need not go back to the same moment.
-		some := pick(s, s.backups[r.id]...)
-		s.swapDisk(r, pick(s, blankDisk(), some, some, simDisk{some.log, r.archive}, simDisk{r.log, some.archive}, simDisk{archive: r.archive}))
-		s.tally["lost disks"]++
-	}
+	return 2*forgetful < len(s.replicas)
 }
 
 // partition makes a replica mute or deaf, splits the world, or cuts links at random.

@@ -19,7 +19,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 )
 
-// store keeps a memLog in Pebble: one header, and each entry's term and data
+// store keeps a memLog in Pebble: one header, the roster, and each entry's term and data
 // under its index. One goroutine writes, and any other may call check.
 //
 // A damaged log is moved aside. If that happens at a boot, the store starts
@@ -42,7 +42,7 @@ type store struct {
 	damage  atomic.Uint64 // how many logs have been moved aside
 }
 
-const storeFormat = 3
+const storeFormat = 4
 
 type header struct {
 	Format  uint8
@@ -55,6 +55,8 @@ type header struct {
 	// Terms is a checksum of the entries' terms. When Pebble loses a table, an
 	// entry that had been overwritten can come back under a newer header.
 	Terms uint32
+	// Roster is a checksum of the roster, for the same reason.
+	Roster uint32
 }
 
 func headerOf(log *memLog, serial uint64) header {
@@ -62,10 +64,13 @@ func headerOf(log *memLog, serial uint64) header {
 	for _, e := range log.entries {
 		terms = binary.BigEndian.AppendUint64(terms, e.GetTerm())
 	}
-	return header{storeFormat, serial, log.term, log.vote, log.vouched, log.base, log.last().Index, crc32.ChecksumIEEE(terms)}
+	return header{
+		storeFormat, serial, log.term, log.vote, log.vouched, log.base, log.last().Index,
+		crc32.ChecksumIEEE(terms), crc32.ChecksumIEEE(encodeRoster(log.roster)),
+	}
 }
 
-var headerKey = []byte("header")
+var headerKey, rosterKey = []byte("header"), []byte("roster")
 
 func entryKey(index uint64) []byte { return binary.BigEndian.AppendUint64([]byte("entry"), index) }
 
@@ -156,6 +161,13 @@ func load(db *pebble.DB) (h header, log memLog, err error) {
 		return h, log, fmt.Errorf("header: %w", err)
 	}
 	log = memLog{term: h.Term, vote: h.Vote, vouched: h.Vouched, base: h.Base}
+	value, err = get(db, rosterKey)
+	if err == nil {
+		log.roster, err = decodeRoster(value)
+	}
+	if err != nil {
+		return h, log, fmt.Errorf("roster: %w", err)
+	}
 	for index := log.base.Index + 1; index <= h.Last; index++ {
 		value, err := get(db, entryKey(index))
 		if err != nil {
@@ -245,7 +257,7 @@ func (s *store) write(writes []write) (err error) {
 	}
 	s.header = headerOf(&s.log, s.header.Serial+1)
 	value, err := binary.Append(nil, binary.BigEndian, s.header)
-	if err := errors.Join(err, batch.Set(headerKey, value, nil)); err != nil {
+	if err := errors.Join(err, batch.Set(headerKey, value, nil), batch.Set(rosterKey, encodeRoster(s.log.roster), nil)); err != nil {
 		return err
 	}
 	s.unflushed += batch.Len()

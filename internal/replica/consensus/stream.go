@@ -17,7 +17,7 @@ import (
 // open. Each peer has two, so that large entries never delay a heartbeat. A
 // stream drops what it cannot deliver, since the core repeats what matters.
 //
-// A frame is a message behind its length; an empty one keeps the stream alive.
+// A frame is a letter behind its length; an empty one keeps the stream alive.
 // The receiver sends single bytes back while it is hearing anything. So a
 // connection that has gone dead in either direction is soon noticed and
 // replaced, rather than left to TCP's ever longer retries.
@@ -27,7 +27,7 @@ type peerStream struct {
 	// patience is the silence after which a connection counts as dead.
 	patience time.Duration
 
-	queue     *queue[message]
+	queue     *queue[letter]
 	queued    atomic.Int64
 	connected atomic.Bool
 }
@@ -35,19 +35,19 @@ type peerStream struct {
 // maxQueuedBytes bounds the messages that wait in a stream.
 const maxQueuedBytes = 2 * maxInflightBytes
 
-func (s *peerStream) send(m message) {
+func (s *peerStream) send(l letter) {
 	if s.queued.Load() < maxQueuedBytes {
-		s.queued.Add(int64(weight(m)))
-		s.queue.put(m)
+		s.queued.Add(int64(weight(l.m)))
+		s.queue.put(l)
 	}
 }
 
-func (s *peerStream) take() []message {
-	messages := s.queue.take()
-	for _, m := range messages {
-		s.queued.Add(-int64(weight(m)))
+func (s *peerStream) take() []letter {
+	letters := s.queue.take()
+	for _, l := range letters {
+		s.queued.Add(-int64(weight(l.m)))
 	}
-	return messages
+	return letters
 }
 
 // run connects again and again until ctx ends, and tells failed why.
@@ -102,7 +102,7 @@ func (s *peerStream) writeFrames(ctx context.Context, conn net.Conn) error {
 		case <-idle.C:
 			err = frame.Write(w)
 		case <-s.queue.filled:
-			scratch, err = writeMessages(w, scratch, s.take())
+			scratch, err = writeLetters(w, scratch, s.take())
 		}
 		if err := cmp.Or(err, w.Flush()); err != nil {
 			return err
@@ -110,10 +110,10 @@ func (s *peerStream) writeFrames(ctx context.Context, conn net.Conn) error {
 	}
 }
 
-// writeMessages encodes in scratch, and returns it for the next call.
-func writeMessages(w io.Writer, scratch []byte, messages []message) (_ []byte, err error) {
-	for _, m := range messages {
-		if scratch, err = appendMessage(scratch[:0], m); err != nil {
+// writeLetters encodes in scratch, and returns it for the next call.
+func writeLetters(w io.Writer, scratch []byte, letters []letter) (_ []byte, err error) {
+	for _, l := range letters {
+		if scratch, err = appendLetter(scratch[:0], l); err != nil {
 			return nil, err
 		}
 		if err := frame.Write(w, scratch); err != nil {
@@ -124,7 +124,7 @@ func writeMessages(w io.Writer, scratch []byte, messages []message) (_ []byte, e
 }
 
 // readFrames is the far end of a stream. It returns when the connection fails.
-func readFrames(conn io.ReadWriter, pulse time.Duration, deliver func(message)) error {
+func readFrames(conn io.ReadWriter, pulse time.Duration, deliver func(letter)) error {
 	r := bufio.NewReaderSize(&pulsingReader{conn: conn, every: pulse}, 64<<10)
 	var body []byte
 	for {
@@ -135,11 +135,11 @@ func readFrames(conn io.ReadWriter, pulse time.Duration, deliver func(message)) 
 		if len(body) == 0 {
 			continue
 		}
-		m, err := parseMessage(body)
+		l, err := parseLetter(body)
 		if err != nil {
 			return err
 		}
-		deliver(m)
+		deliver(l)
 	}
 }
 

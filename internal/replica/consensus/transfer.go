@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/frame"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
@@ -61,9 +62,9 @@ func (n *Member) closeWhenLost(ctx context.Context, peer ID, conn net.Conn) {
 	_ = conn.Close()
 }
 
-func (n *Member) serveState(to ID, conn net.Conn) {
+func (n *Member) serveState(to place.Certificate, conn net.Conn) {
 	if err := n.exportState(patientConn{conn, statePatience}); err != nil {
-		n.logger.Warn("could not send the state to a peer", "peer", to, "error", err)
+		n.logger.Warn("could not send the state to a peer", "peer", to.Place, "error", err)
 	}
 }
 

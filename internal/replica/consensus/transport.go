@@ -11,41 +11,51 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
 )
 
 // One port serves four protocols, which the TLS handshake chooses between.
 const (
-	protocolStream = "kestrel-stream/3"
-	protocolState  = "kestrel-state/3"
-	protocolTunnel = "kestrel-tunnel/1"
+	protocolStream = "kestrel-stream/4"
+	protocolState  = "kestrel-state/4"
+	protocolTunnel = "kestrel-tunnel/2"
 	protocolHTTP   = "h2"
 )
 
 // transport joins a replica to its peers over mutual TLS. Who is at the other
-// end of a connection is decided by its certificate alone.
+// end of a connection is decided by its certificate alone; see handshake.go.
 type transport struct {
-	tls       *tls.Config
+	own place.Credentials
+	// meet judges the other end of a handshake, once its certificate has been checked.
+	meet      func(place.Certificate, place.Roster) error
 	addresses map[ID]string
 	streams   map[ID]streamPair
 	client    *http.Client
 	logger    *slog.Logger
 	// pulse and patience are as in a stream.
 	pulse, patience time.Duration
+
+	// mu guards the rest. It may be taken under the member's, but not the other way round.
+	mu      sync.Mutex
+	roster  place.Roster
+	holders map[*peerConn]place.Certificate // It has each open connection whose other end has introduced itself.
 }
 
 type streamPair struct{ control, bulk *peerStream }
 
 // handlers serve what peers send.
 type handlers struct {
-	message func(from ID, m message)
-	state   func(from ID, conn net.Conn)
-	tunnel  func(from ID, conn net.Conn)
-	http    http.Handler
+	letter func(from place.Certificate, l letter)
+	state  func(from place.Certificate, conn net.Conn)
+	tunnel func(from place.Certificate, conn net.Conn)
+	http   http.Handler
 }
 
-func newTransport(config *tls.Config, addresses map[ID]string, electionTimeout time.Duration, logger *slog.Logger) *transport {
+func newTransport(own place.Credentials, addresses map[ID]string, electionTimeout time.Duration, logger *slog.Logger) *transport {
 	t := &transport{
-		tls: config, addresses: addresses, streams: make(map[ID]streamPair), logger: logger,
+		own: own, meet: func(place.Certificate, place.Roster) error { return nil }, holders: make(map[*peerConn]place.Certificate),
+		addresses: addresses, streams: make(map[ID]streamPair), logger: logger,
 		pulse: electionTimeout / electionTicks, patience: max(2*electionTimeout, 2*time.Second),
 	}
 	for id := range addresses {
@@ -66,7 +76,7 @@ func newTransport(config *tls.Config, addresses map[ID]string, electionTimeout t
 func (t *transport) newStream(to ID) *peerStream {
 	return &peerStream{
 		dial:  func(ctx context.Context) (net.Conn, error) { return t.dial(ctx, to, protocolStream) },
-		pulse: t.pulse, patience: t.patience, queue: newQueue[message](),
+		pulse: t.pulse, patience: t.patience, queue: newQueue[letter](),
 	}
 }
 
@@ -91,23 +101,33 @@ func (t *transport) dial(ctx context.Context, to ID, protocol string) (net.Conn,
 	if !ok {
 		return nil, fmt.Errorf("replica %d is not a peer", to)
 	}
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: t.patience}, Config: t.tls.Clone()}
-	dialer.Config.ServerName, dialer.Config.NextProtos = to.host(), []string{protocol}
-	return dialer.DialContext(ctx, "tcp", address)
+	ctx, cancel := context.WithTimeout(ctx, t.patience)
+	defer cancel()
+	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	near := &peerConn{raw, t}
+	conn := tls.Client(near, t.tlsConfig(near, func(id ID) bool { return id == to }, protocol))
+	if err := conn.HandshakeContext(ctx); err != nil {
+		_ = near.Close() // The first error says more.
+		return nil, err
+	}
+	return conn, nil
 }
 
-func (t *transport) send(to ID, m message) {
-	if bulky(m) {
-		t.streams[to].bulk.send(m)
+func (t *transport) send(to ID, l letter) {
+	if bulky(l.m) {
+		t.streams[to].bulk.send(l)
 	} else {
-		t.streams[to].control.send(m)
+		t.streams[to].control.send(l)
 	}
 }
 
 func (t *transport) connected(to ID) bool { return t.streams[to].control.connected.Load() }
 
 // run serves the listener and keeps the streams open until ctx ends. Neither
-// h.message nor h.state is running when it returns.
+// h.letter nor h.state is running when it returns.
 func (t *transport) run(ctx context.Context, listener net.Listener, h handlers) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var dialling sync.WaitGroup
@@ -118,7 +138,7 @@ func (t *transport) run(ctx context.Context, listener net.Listener, h handlers) 
 	var serving sync.RWMutex // shared by the connections
 	server := t.newServer(ctx, h, serving.RLocker())
 	context.AfterFunc(ctx, func() { _ = server.Close() })
-	err := server.Serve(tls.NewListener(listener, server.TLSConfig))
+	err := server.Serve(tls.NewListener(peerListener{listener, t}, server.TLSConfig))
 	cancel()
 	dialling.Wait()
 	serving.Lock()
@@ -144,23 +164,21 @@ func (t *transport) failureLogger(peer ID, l *peerStream) func(error) {
 
 func (t *transport) newServer(ctx context.Context, h handlers, serving sync.Locker) *http.Server {
 	type protocol = func(*http.Server, *tls.Conn, http.Handler)
-	serve := func(handle func(ID, net.Conn)) protocol {
+	serve := func(handle func(place.Certificate, net.Conn)) protocol {
 		return func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
 			serving.Lock()
 			defer serving.Unlock()
 			if ctx.Err() == nil {
-				handle(callerOf(conn.ConnectionState()), conn)
+				caller, _, _ := introduced(conn.ConnectionState()) // The handshake has read it once already.
+				handle(caller, conn)
 			}
 		}
 	}
-	config := t.tls.Clone()
-	config.NextProtos = []string{protocolStream, protocolState, protocolTunnel, protocolHTTP}
-	config.VerifyConnection = func(s tls.ConnectionState) error {
-		if _, ok := t.addresses[callerOf(s)]; !ok {
-			return errors.New("the caller is not a peer")
-		}
-		return nil
-	}
+	protocols := []string{protocolStream, protocolState, protocolTunnel, protocolHTTP}
+	isPeer := func(id ID) bool { return t.addresses[id] != "" }
+	config := &tls.Config{NextProtos: protocols, GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		return t.tlsConfig(hello.Conn.(*peerConn), isPeer, protocols...), nil
+	}}
 	if h.http == nil {
 		h.http = http.NotFoundHandler()
 	}
@@ -175,17 +193,10 @@ func (t *transport) newServer(ctx context.Context, h handlers, serving sync.Lock
 		TLSNextProto: map[string]protocol{
 			protocolState:  serve(h.state),
 			protocolTunnel: serve(h.tunnel),
-			protocolStream: serve(func(from ID, conn net.Conn) {
-				err := readFrames(patientConn{conn, t.patience}, t.pulse, func(m message) { h.message(from, m) })
-				t.logger.Debug("a peer's stream closed", "peer", from, "error", err)
+			protocolStream: serve(func(from place.Certificate, conn net.Conn) {
+				err := readFrames(patientConn{conn, t.patience}, t.pulse, func(l letter) { h.letter(from, l) })
+				t.logger.Debug("a peer's stream closed", "peer", from.Place, "error", err)
 			}),
 		},
 	}
-}
-
-func callerOf(s tls.ConnectionState) ID {
-	if len(s.PeerCertificates) == 0 {
-		return 0
-	}
-	return parseHost(s.PeerCertificates[0].Subject.CommonName)
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"net"
+
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
 )
 
 // Tunnel opens a TCP connection of its own to the [Config.Tunnel] of a peer.
@@ -19,7 +21,7 @@ func (n *Member) Tunnel(ctx context.Context, to ID) (net.Conn, error) {
 		return nil, fmt.Errorf("opening a tunnel: %w", err)
 	}
 	// The peer sends one byte in TLS, and then nothing until the caller has written.
-	bare := conn.(*tls.Conn).NetConn()
+	bare := conn.(*tls.Conn).NetConn().(*peerConn).release()
 	defer context.AfterFunc(ctx, func() { _ = bare.Close() })()
 	if _, err := io.ReadFull(conn, make([]byte, 1)); err != nil {
 		_ = bare.Close() // the first error says more
@@ -28,8 +30,8 @@ func (n *Member) Tunnel(ctx context.Context, to ID) (net.Conn, error) {
 	return bare, nil
 }
 
-func (n *Member) serveTunnel(_ ID, conn net.Conn) {
+func (n *Member) serveTunnel(_ place.Certificate, conn net.Conn) {
 	if _, err := conn.Write([]byte{1}); err == nil && n.tunnel != nil {
-		n.tunnel(n.life, conn.(*tls.Conn).NetConn().(*net.TCPConn))
+		n.tunnel(n.life, conn.(*tls.Conn).NetConn().(*peerConn).Conn.(*net.TCPConn))
 	}
 }

@@ -10,6 +10,9 @@ import (
 	"testing/cryptotest"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
 )
 
 // world runs real cores with nothing around them but lists: of messages in
@@ -17,12 +20,20 @@ import (
 // holds it decides what happens next. It panics when a promise is broken.
 type world struct {
 	replicas []*replica // replica i+1
-	network  []packet
-	retain   int
-	boots    uint64
-	values   uint64
+	// ousted holds the processes whose keys have been replaced. They never hear of it, and run on.
+	ousted []*replica
+	// reachOusted makes settle deliver to them, in place of their successors.
+	reachOusted bool
+	network     []packet
+	retain      int
+	boots       uint64
+	values      uint64
 	// tamper, if set, weakens a core's gate. It runs after each input.
 	tamper func(*core)
+	// bend, if set, changes each packet as it arrives.
+	bend func(*packet)
+	// shortcut, if set, runs on a core before each input.
+	shortcut func(*core)
 
 	committed []*pb.Entry // entry i+1, as first committed anywhere
 	leaders   map[uint64]nonce
@@ -35,10 +46,15 @@ type packet struct {
 	from, to ID
 	m        message
 	due      int
+	sender   place.Certificate
+	roster   place.Roster
+	// toOusted says that an old holder of the place gets it, if one is running.
+	toOusted bool
 }
 
 type replica struct {
-	id ID
+	id  ID
+	own place.Certificate
 	simDisk
 	// forgetful says that the disk was lost and the gate has not opened since.
 	forgetful bool
@@ -105,19 +121,23 @@ func play(t *testing.T, n int, seed uint64, story func(*world)) (err error) {
 	}()
 	w := &world{retain: 1000, leaders: make(map[uint64]nonce), tally: make(map[string]int)}
 	for i := range n {
-		w.replicas = append(w.replicas, &replica{id: ID(i + 1), simDisk: blankDisk()})
+		w.replicas = append(w.replicas, &replica{id: ID(i + 1), own: certificateOf(n, ID(i+1), 1), simDisk: blankDisk()})
 	}
 	story(w)
 	return nil
 }
+
+// processes lists the replicas, and the old holders of their places.
+func (w *world) processes() []*replica { return slices.Concat(w.replicas, w.ousted) }
 
 func (w *world) at(id ID) *replica { return w.replicas[id-1] }
 
 func (w *world) boot(r *replica) {
 	w.boots++
 	cfg := coreConfig{id: r.id, nonce: nonce(w.boots << 32), retain: w.retain, logger: slog.New(slog.DiscardHandler)}
+	cfg.own, cfg.authority = r.own, chain.KeyOf(simAuthority)
 	for _, peer := range w.replicas {
-		if peer != r {
+		if peer.id != r.id {
 			cfg.peers = append(cfg.peers, peer.id)
 		}
 	}
@@ -131,16 +151,19 @@ func (w *world) crash(r *replica, landed int) {
 	for _, write := range r.writes[:landed] {
 		r.log.change(write)
 	}
-	*r = replica{id: r.id, simDisk: r.afterCrash(), forgetful: r.forgetful}
+	*r = replica{id: r.id, own: r.own, simDisk: r.afterCrash(), forgetful: r.forgetful}
 }
 
 // swapDisk crashes a replica and gives it an older disk.
 func (w *world) swapDisk(r *replica, older simDisk) {
-	*r = replica{id: r.id, simDisk: older.afterCrash(), forgetful: true}
+	*r = replica{id: r.id, own: r.own, simDisk: older.afterCrash(), forgetful: true}
 }
 
 func (w *world) step(r *replica, input func(*core)) {
 	gate := r.core.gate
+	if w.shortcut != nil {
+		w.shortcut(r.core)
+	}
 	input(r.core)
 	if w.tamper != nil && r.core.gate != nil {
 		w.tamper(r.core)
@@ -150,7 +173,7 @@ func (w *world) step(r *replica, input func(*core)) {
 		fail(errCrashed, "replica %d: %v", r.id, out.err)
 	}
 	for _, s := range out.sends {
-		w.post(r.id, s)
+		w.post(r, s)
 	}
 	r.writes, r.jobs = append(r.writes, out.writes...), append(r.jobs, out.jobs...)
 	if r.core.raft == nil {
@@ -164,8 +187,8 @@ func (w *world) step(r *replica, input func(*core)) {
 	w.checkReaders(r)
 }
 
-// post passes a message through its encoding, so that replicas share nothing.
-func (w *world) post(from ID, s send) {
+// post passes a message through its encoding, so that replicas share nothing that can change.
+func (w *world) post(from *replica, s send) {
 	encoded, err := appendMessage(nil, s.m)
 	if err == nil {
 		s.m, err = parseMessage(encoded)
@@ -173,12 +196,23 @@ func (w *world) post(from ID, s send) {
 	if err != nil {
 		panic(err)
 	}
-	w.network = append(w.network, packet{from: from, to: s.to, m: s.m})
+	w.network = append(w.network, packet{from: from.id, to: s.to, m: s.m, sender: from.own, roster: from.core.log.roster})
 }
 
 func (w *world) deliver(p packet) {
-	if r := w.at(p.to); r.core != nil {
-		w.step(r, func(c *core) { c.receive(p.from, p.m) })
+	if w.bend != nil {
+		w.bend(&p)
+	}
+	r := w.at(p.to)
+	for _, old := range w.ousted {
+		// A replica that knows of the newcomer does not connect to an old holder.
+		if p.toOusted && old.id == p.to && old.core != nil && !p.roster.Refuses(old.own) {
+			r = old
+			w.tally["messages to old holders"]++
+		}
+	}
+	if r.core != nil {
+		w.step(r, func(c *core) { c.hear(p.sender, p.roster, p.m) })
 	}
 }
 
@@ -284,7 +318,7 @@ func (w *world) settle(pass func(packet) bool) {
 			fail(errStuck, "the replicas never fall quiet")
 		}
 		busy = false
-		for _, r := range w.replicas {
+		for _, r := range w.processes() {
 			if len(r.writes) > 0 && !r.diskHangs {
 				busy = true
 				w.sync(r, len(r.writes))
@@ -299,6 +333,7 @@ func (w *world) settle(pass func(packet) bool) {
 		for _, p := range flying {
 			if pass(p) {
 				busy = true
+				p.toOusted = w.reachOusted
 				w.deliver(p)
 			} else {
 				w.network = append(w.network, p)
@@ -312,7 +347,7 @@ func everything(packet) bool { return true }
 // pass lets time pass for everyone, and loses the messages that do not pass.
 func (w *world) pass(ticks int, pass func(packet) bool) {
 	for range ticks {
-		for _, r := range w.replicas {
+		for _, r := range w.processes() {
 			if r.core != nil {
 				w.step(r, (*core).tick)
 			}

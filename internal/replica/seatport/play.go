@@ -131,7 +131,7 @@ func (l *loop) speak(p *playing, headDue bool) error {
 
 func (l *loop) head(s *seat) seatwire.Head {
 	v := l.view
-	h := seatwire.Head{Replica: v.Replica, Leader: v.Leader, Term: v.Term, BlockTime: l.timing.Block}
+	h := seatwire.Head{Replica: v.Replica, Leader: v.Leader, Term: v.Term, BlockTime: l.timing.Block, Roster: v.Roster}
 	if v.Leader == v.Replica && !l.leading {
 		h.Leader = 0
 	}

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/replica/round"
 	"github.com/kestrel-bridge/kestrel/internal/rules/game"
@@ -50,6 +51,7 @@ type View struct {
 	Serving         bool
 	Height          uint64
 	Standing        chain.Standing
+	Roster          place.Roster
 	Seats           []seatwire.Seat
 	Claims          []game.Claim
 }

@@ -16,8 +16,8 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
-	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/replica/round"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
@@ -81,16 +81,12 @@ func firstView() View {
 }
 
 func newHosts(t testing.TB, n int, blockTime time.Duration) (hosts []*seatwire.Host, authority chain.Key) {
-	credentials, err := consensus.NewCredentials(n)
-	must(t, err)
-	authority, err = credentials[0].Authority()
+	_, credentials, err := place.Found(n)
 	must(t, err)
 	for _, own := range credentials {
-		host, err := seatwire.NewHost(chain.ID{}, own.Cert, own.Key, seatwire.TimingOf(blockTime))
-		must(t, err)
-		hosts = append(hosts, host)
+		hosts = append(hosts, seatwire.NewHost(chain.ID{}, own, seatwire.TimingOf(blockTime)))
 	}
-	return hosts, authority
+	return hosts, credentials[0].Authority
 }
 
 func newRig(t *testing.T, linkRate float64, readPart func(parts.ID) ([]byte, bool)) *rig {

@@ -10,8 +10,8 @@
 //	provider1/   config.toml  genesis/  provider.key   data/
 //
 // With TLS, each also holds tls.crt, tls.key and perhaps ca.pem.
-// Beside them lie genesis/, for clients, and cluster.json, which lists the
-// daemons and is written last.
+// Beside them lie genesis/, for clients, authority.key, and cluster.json, which
+// lists the daemons and is written last.
 package cluster
 
 import (

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -34,21 +35,43 @@ type Plan struct {
 	Capital   uint64 // of each provider, on the ledger
 	Faucet    uint64 // play money, whose key the wallet page gives to everyone
 
+	Brought Brought
+
 	// Accounts whose keys the caller has drawn, as in a Founding.
 	Users  []genesis.Account
 	Others []genesis.Founder
 }
 
-// Init tries the guest, draws keys for a treasury and for the layout's validators and
-// providers, founds the chain, and writes its cluster in dir.
-func Init(dir string, p Plan, l Layout) (chain.ID, error) {
+// Brought holds the public halves of keys that their owners have made. Init draws those that are left out.
+type Brought struct {
+	Authority, Treasury   chain.Key
+	Validators, Providers []chain.Key // There is one for each in the layout, or none.
+}
+
+// keysFor returns the keys that were brought for some daemons, or else draws them.
+func keysFor(daemons []string, brought []chain.Key) (keys []chain.Key, drawn []ed25519.PrivateKey, err error) {
+	if len(brought) > 0 && len(brought) != len(daemons) {
+		return nil, nil, fmt.Errorf("%d keys were given for the %d daemons at %v; give one for each, in the same order", len(brought), len(daemons), daemons)
+	}
+	for range len(daemons) - len(brought) {
+		secret := newKey()
+		brought, drawn = append(brought, chain.KeyOf(secret)), append(drawn, secret)
+	}
+	return brought, drawn, nil
+}
+
+// Init tries the guest, draws the keys that were not brought, founds the chain, and writes its cluster in dir.
+func Init(dir string, p Plan, l Layout) (_ chain.ID, err error) {
 	if err := l.complete(); err != nil {
 		return chain.ID{}, err
 	}
 	if err := l.Secure(); err != nil {
 		return chain.ID{}, err
 	}
-	authority, err := l.Certify()
+	authority := p.Brought.Authority
+	if authority == (chain.Key{}) {
+		authority, err = l.Certify()
+	}
 	if err != nil {
 		return chain.ID{}, err
 	}
@@ -61,18 +84,22 @@ func Init(dir string, p Plan, l Layout) (chain.ID, error) {
 	}
 	treasury := newKey()
 	f := Founding{Name: p.Name, Constants: p.Constants, Guest: p.Guest, Authority: authority, Owners: l.Owners, Others: p.Others}
-	f.Users = append(slices.Clip(p.Users), genesis.Account{Key: chain.KeyOf(treasury), Ledger: p.Funds, Kestrel: p.Funds})
+	f.Users = append(slices.Clip(p.Users), genesis.Account{Key: cmp.Or(p.Brought.Treasury, chain.KeyOf(treasury)), Ledger: p.Funds, Kestrel: p.Funds})
 	if p.Faucet > 0 {
 		l.Faucet = newKey()
 		f.Users = append(f.Users, genesis.Account{Key: chain.KeyOf(l.Faucet), Ledger: p.Faucet})
 	}
-	for range l.Validators {
-		key := newKey()
-		l.Keys, f.Validators = append(l.Keys, key), append(f.Validators, chain.KeyOf(key))
+	f.Validators, l.Keys, err = keysFor(l.Validators, p.Brought.Validators)
+	if err != nil {
+		return chain.ID{}, err
 	}
-	for range l.Providers {
-		key := newKey()
-		l.ProviderKeys, f.Providers = append(l.ProviderKeys, key), append(f.Providers, genesis.Account{Key: chain.KeyOf(key), Ledger: p.Capital})
+	var providers []chain.Key
+	providers, l.ProviderKeys, err = keysFor(l.Providers, p.Brought.Providers)
+	if err != nil {
+		return chain.ID{}, err
+	}
+	for _, key := range providers {
+		f.Providers = append(f.Providers, genesis.Account{Key: key, Ledger: p.Capital})
 	}
 	g, err := f.Genesis()
 	if err != nil {
@@ -81,7 +108,10 @@ func Init(dir string, p Plan, l Layout) (chain.ID, error) {
 	if err := Write(dir, g, l); err != nil {
 		return chain.ID{}, err
 	}
-	return g.ID(), errors.Join(client.WriteKey(filepath.Join(dir, TreasuryKey), treasury), writeOwners(dir, owners))
+	if p.Brought.Treasury == (chain.Key{}) {
+		err = client.WriteKey(filepath.Join(dir, TreasuryKey), treasury)
+	}
+	return g.ID(), errors.Join(err, writeOwners(dir, owners))
 }
 
 func newKey() ed25519.PrivateKey {

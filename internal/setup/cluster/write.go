@@ -16,9 +16,9 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/provider"
 	"github.com/kestrel-bridge/kestrel/internal/replica"
-	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 	"github.com/kestrel-bridge/kestrel/internal/ui/explorer"
@@ -28,6 +28,8 @@ import (
 const (
 	// GenesisDir holds the genesis, in the cluster's directory and in each daemon's.
 	GenesisDir = "genesis"
+	// AuthorityKey is the file of the key that certifies the replicas. It belongs on no daemon's machine.
+	AuthorityKey = "authority.key"
 
 	credentialsDir = "credentials"
 	keyFile        = "validator.key"
@@ -42,14 +44,16 @@ type Layout struct {
 	Peers      []string // where they reach each other, in the same order
 	SeatPorts  []string // where seats reach them, likewise
 	Validators []string
-	Keys       []ed25519.PrivateKey // one for each
+	Keys       []ed25519.PrivateKey // one for each, or none if their operators bring their own
 	Owners     []chain.Key          // of their seats, unless each of those keys owns its own
 	Watchers   []string
 
 	Providers    []string
-	ProviderKeys []ed25519.PrivateKey // one for each; the genesis must fund their accounts
+	ProviderKeys []ed25519.PrivateKey // likewise; the genesis must fund their accounts
 
-	Credentials []consensus.Credentials // of the replicas, from Certify
+	// Certify makes these two. Without them, the replicas' operators bring their own credentials.
+	Authority   ed25519.PrivateKey
+	Credentials []place.Credentials
 	// TLS is nil if the public ports speak plain text, which clients take only on loopback.
 	TLS *TLS
 	// Exempt lists the callers that no daemon's public port limits.
@@ -67,13 +71,11 @@ type Layout struct {
 
 // Certify makes the replicas' credentials, and returns the authority that the genesis must carry.
 func (l *Layout) Certify() (authority chain.Key, err error) {
-	if l.Credentials, err = consensus.NewCredentials(len(l.Replicas)); err != nil {
+	l.Authority, l.Credentials, err = place.Found(len(l.Replicas))
+	if err != nil {
 		return chain.Key{}, err
 	}
-	if len(l.Credentials) == 0 {
-		return chain.Key{}, errors.New("a chain needs at least one replica")
-	}
-	return l.Credentials[0].Authority()
+	return chain.KeyOf(l.Authority), nil
 }
 
 // Write lays out a cluster in dir, which must not hold one already.
@@ -102,8 +104,11 @@ func Write(dir string, g *genesis.Genesis, l Layout) error {
 	if w.ca() != "" {
 		w.keep(os.WriteFile(filepath.Join(dir, GenesisDir, CAFile), l.TLS.CA, 0o644))
 	}
-	for i, credentials := range l.Credentials {
-		w.writeReplica(i, credentials)
+	if l.Authority != nil {
+		w.keep(client.WriteKey(filepath.Join(dir, AuthorityKey), l.Authority))
+	}
+	for i := range l.Replicas {
+		w.writeReplica(i)
 	}
 	for i := range l.Validators {
 		w.writeValidator(i)
@@ -192,7 +197,7 @@ func (w *writer) wallet() explorer.WalletConfig {
 	return c
 }
 
-func (w *writer) writeReplica(i int, credentials consensus.Credentials) {
+func (w *writer) writeReplica(i int) {
 	n := w.cluster.Replicas[i]
 	config := replica.Config{
 		Genesis: GenesisDir, Credentials: credentialsDir, DataDir: dataDir, Retention: w.Retention,
@@ -203,7 +208,11 @@ func (w *writer) writeReplica(i int, credentials consensus.Credentials) {
 		config.Peers = append(config.Peers, w.route(n, peer, peer.Peer))
 	}
 	w.writeNode(n, config)
-	w.keep(credentials.Save(filepath.Join(w.dir, n.Name, credentialsDir)))
+	credentials := filepath.Join(w.dir, n.Name, credentialsDir)
+	w.keep(os.MkdirAll(credentials, 0o700))
+	if w.Credentials != nil {
+		w.keep(replica.SaveCredentials(credentials, w.Credentials[i]))
+	}
 }
 
 // writeValidator starts each validator's list at a different place, to spread the load.
@@ -222,7 +231,9 @@ func (w *writer) writeValidator(i int) {
 		config.Owner = w.Owners[i].String()
 	}
 	w.keep(os.MkdirAll(filepath.Join(w.dir, n.Name), 0o755))
-	w.keep(client.WriteKey(filepath.Join(w.dir, n.Name, keyFile), w.Keys[i]))
+	if w.Keys != nil {
+		w.keep(client.WriteKey(filepath.Join(w.dir, n.Name, keyFile), w.Keys[i]))
+	}
 	w.writeNode(n, config)
 }
 
@@ -245,7 +256,9 @@ func (w *writer) writeWatcher(i int) {
 func (w *writer) writeProvider(i int) {
 	n := w.cluster.Providers[i]
 	w.writeNode(n, provider.Config{Key: providerKey, Listen: listenAddr(n.API), Watching: w.watching(n, i)})
-	w.keep(client.WriteKey(filepath.Join(w.dir, n.Name, providerKey), w.ProviderKeys[i]))
+	if w.ProviderKeys != nil {
+		w.keep(client.WriteKey(filepath.Join(w.dir, n.Name, providerKey), w.ProviderKeys[i]))
+	}
 }
 
 func (w *writer) writeNode(n *Daemon, config any) {

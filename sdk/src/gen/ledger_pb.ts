@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file ledger.proto.
  */
 export const file_ledger: GenFile = /*@__PURE__*/
-  fileDesc("CgxsZWRnZXIucHJvdG8SCmtlc3RyZWwudjEiIQoNU3VibWl0UmVxdWVzdBIQCghlbnZlbG9wZRgBIAEoDCJYCg5TdWJtaXRSZXNwb25zZRIPCgdyZWZ1c2FsGAEgASgJEiUKCHJlY2VpcHRzGAIgAygLMhMua2VzdHJlbC52MS5SZWNlaXB0Eg4KBmhlaWdodBgDIAEoBCI1CgdSZWNlaXB0EgoKAmlkGAEgASgJEg4KBnJlYXNvbhgCIAEoCRIOCgZoZWlnaHQYAyABKAQiMAoNRm9sbG93UmVxdWVzdBIMCgRmcm9tGAEgASgEEhEKCWdhbWVfb25seRgCIAEoCCJSCg5Gb2xsb3dSZXNwb25zZRINCgVibG9jaxgBIAEoDBIMCgRoZWFkGAIgASgEEhUKDWJsb2NrX3RpbWVfbXMYAyABKAQSDAoEcmVzdBgEIAEoDSIPCg1TdGF0dXNSZXF1ZXN0Io4DCg5TdGF0dXNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDAoEaGVhZBgCIAEoCRIoCgR0aW1lGAMgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcBINCgVjaGFpbhgEIAEoCRIMCgRuYW1lGAUgASgJEigKCWNvbnN0YW50cxgGIAEoCzIVLmtlc3RyZWwudjEuQ29uc3RhbnRzEhUKDWRpc3B1dGVfYm91bmQYByABKAQSEgoKb3Blbl9lcG9jaBgIIAEoBBIXCg9jb25maXJtZWRfZXBvY2gYCSABKAQSEAoIYWNjb3VudHMYCiABKA0SDgoGZXNjcm93GAsgASgEEgwKBGZlZXMYDCABKAQSDQoFYnVybnQYDSABKAQSFQoNdW5wYWlkX2Vwb2NocxgOIAMoBBIkCgdwcm9ncmFtGA8gASgLMhMua2VzdHJlbC52MS5Qcm9ncmFtEhYKDnJlY29yZGVkX2Vwb2NoGBAgASgEEhUKDWFjY291bnRfcHJpY2UYFCABKAQiLAoHUHJvZ3JhbRINCgVlbnRyeRgBIAEoBBISCgpkYXRhX3N0YXJ0GAIgASgEIrQDCglDb25zdGFudHMSFQoNYmxvY2tfdGltZV9ucxgBIAEoBBITCgtibG9ja19tb3ZlcxgCIAEoBBISCgpsYW5lX21vdmVzGAMgASgEEhIKCmxhbmVfYnl0ZXMYBCABKAQSFAoMZXBvY2hfYmxvY2tzGAUgASgEEhIKCnRyYWNlX2JpdHMYBiABKA0SEwoLYmxvY2tfc3RlcHMYByABKAQSHAoUcmVzZXJ2ZWRfd2l0aGRyYXdhbHMYCCABKAQSDQoFc2VhdHMYCSABKAQSEwoLY2xhaW1fcXVvdGEYCiABKAQSDgoGd2luZG93GAsgASgEEhYKDnRpY2tzX3Blcl9tb3ZlGAwgASgEEhkKEWNlbnNvcnNoaXBfYnVkZ2V0GA0gASgEEhYKDmFic2VuY2VfYnVkZ2V0GA4gASgEEgwKBGJvbmQYDyABKAQSEAoIbW92ZV9mZWUYECABKAQSEwoLYWNjb3VudF9mZWUYESABKAQSFQoNbW92ZV9saWZldGltZRgSIAEoBBIUCgxzcGxpdF9sZXZlbHMYEyABKA0SFQoNdW5ib25kX2Jsb2NrcxgUIAEoBCIQCg5SZXBsaWNhUmVxdWVzdCL2AQoPUmVwbGljYVJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIKCgJpZBgCIAEoBBIOCgZsZWFkZXIYAyABKAQSDAoEdGVybRgEIAEoBBIQCghyZXBsaWNhcxgFIAEoDRIRCglnYXRlX29wZW4YBiABKAgSDwoHc2VydmluZxgHIAEoCBILCgN3aHkYCCABKAkSDQoFY2hhaW4YCSABKAkSFQoNYmxvY2tfdGltZV9tcxgKIAEoBBIPCgd3YWl0aW5nGAsgASgEEh4KBGRpc2sYFCABKAsyEC5rZXN0cmVsLnYxLkRpc2sSDwoHdmVyc2lvbhgoIAEoCSJ5CgREaXNrEgwKBGxvc3QYASABKAgSFgoOYmxvY2tzX2xhY2tpbmcYAiABKAQSFgoOYmxvY2tzX2ZldGNoZWQYAyABKAQSFAoMZGFtYWdlX2ZvdW5kGAQgASgEEg4KBnNjcnVicxgFIAEoBBINCgVmbG9vchgGIAEoBCI2Cg5BY2NvdW50UmVxdWVzdBINCgNrZXkYASABKAlIABIPCgVpbmRleBgCIAEoDUgAQgQKAmJ5IkcKD0FjY291bnRSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSJAoHYWNjb3VudBgCIAEoCzITLmtlc3RyZWwudjEuQWNjb3VudCKrAQoHQWNjb3VudBILCgNrZXkYASABKAkSDQoFaW5kZXgYAiABKA0SDwoHYmFsYW5jZRgDIAEoBBIeCgRzZWF0GAQgASgLMhAua2VzdHJlbC52MS5TZWF0EhcKD2ZyZWVfd2l0aGRyYXdhbBgFIAEoCBIQCghleHBvc3VyZRgGIAEoBBIRCgl1bmJvbmRpbmcYByABKAQSFQoNdW5ib25kaW5nX2R1ZRgIIAEoBCJmCgRTZWF0EgsKA2tleRgBIAEoCRINCgVpbmRleBgCIAEoDRINCgVzdGFrZRgDIAEoBBIOCgZsb2NrZWQYBCABKAQSDgoGY2xhaW1zGAUgASgEEhMKC3BsYXlpbmdfa2V5GAYgASgJIg4KDFNlYXRzUmVxdWVzdCJACg1TZWF0c1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIfCgVzZWF0cxgCIAMoCzIQLmtlc3RyZWwudjEuU2VhdCIeCgxFcG9jaFJlcXVlc3QSDgoGbnVtYmVyGAEgASgEIkEKDUVwb2NoUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEiAKBWVwb2NoGAIgASgLMhEua2VzdHJlbC52MS5FcG9jaCKCAgoFRXBvY2gSDgoGbnVtYmVyGAEgASgEEg4KBm9wZW5lZBgCIAEoBBIOCgZjbG9zZWQYAyABKAQSEQoJY29uZmlybWVkGAQgASgEEhAKCG1lc3NhZ2VzGAUgASgNEhMKC3dpdGhkcmF3YWxzGAYgASgNEg0KBXN0YXJ0GAcgASgJEg0KBWluYm94GAggASgJEgwKBHNwYW4YCSABKAkSCwoDZW5kGAogASgJEhAKCGNsYWltYW50GAsgASgJEhQKDHVucGFpZF9wYWdlcxgMIAMoDRIMCgRwYWlkGA0gASgEEg4KBmNsYWltcxgOIAEoDRIQCghyZWNvcmRlZBgPIAEoBCINCgtHYW1lUmVxdWVzdCI+CgxHYW1lUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEh4KBGdhbWUYAiABKAsyEC5rZXN0cmVsLnYxLkdhbWUiagoER2FtZRINCgVlcG9jaBgBIAEoBBINCgV0aWNrcxgCIAEoBBISCgplbnRyeV9vcGVuGAMgASgIEiEKBmNsYWltcxgEIAMoCzIRLmtlc3RyZWwudjEuQ2xhaW0SDQoFbm9kZXMYBSABKAQiVAoFQ2xhaW0SDAoEc3BhbhgBIAEoCRILCgNlbmQYAiABKAkSEAoIY2xhaW1hbnQYAyABKAkSDQoFdG90YWwYBCABKAQSDwoHcmVmdXRlZBgFIAEoCCIpCgtNb3ZlUmVxdWVzdBIKCgJpZBgBIAEoCRIOCgZleHBpcnkYAiABKAQiPgoMTW92ZVJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIeCgRtb3ZlGAIgASgLMhAua2VzdHJlbC52MS5Nb3ZlIsMBCgRNb3ZlEgoKAmlkGAEgASgJEgwKBGtpbmQYAiABKAkSDgoGc2VuZGVyGAMgASgJEgoKAnRvGAQgASgJEg4KBmFtb3VudBgFIAEoBBIhCgVzYXZlZBgGIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EiYKB21lc3NhZ2UYByABKAsyFS5rZXN0cmVsLnYxLk1lc3NhZ2VJRBIqCgp3aXRoZHJhd2FsGAggASgLMhYua2VzdHJlbC52MS5XaXRoZHJhd2FsIjkKCU1lc3NhZ2VJRBINCgVjaGFpbhgBIAEoCRINCgVlcG9jaBgCIAEoBBIOCgZudW1iZXIYAyABKA0iLwoRV2l0aGRyYXdhbFJlcXVlc3QSCgoCaWQYASABKAkSDgoGZXhwaXJ5GAIgASgEIlAKEldpdGhkcmF3YWxSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSKgoKd2l0aGRyYXdhbBgCIAEoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbCJAChJXaXRoZHJhd2Fsc1JlcXVlc3QSCwoDa2V5GAEgASgJEg0KBWxpbWl0GAIgASgNEg4KBmJlZm9yZRgDIAEoCSJvChNXaXRoZHJhd2Fsc1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIrCgt3aXRoZHJhd2FscxgCIAMoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbBIMCgRtb3JlGAMgASgIEg0KBWZsb29yGAQgASgEIsEDCgpXaXRoZHJhd2FsEgoKAmlkGAEgASgJEg4KBnNlbmRlchgCIAEoCRIKCgJ0bxgDIAEoCRIOCgZhbW91bnQYBCABKAQSDQoFZXBvY2gYBSABKAQSDgoGbnVtYmVyGAYgASgNEgwKBHBhZ2UYByABKA0SIAoFc3RhZ2UYCCABKA4yES5rZXN0cmVsLnYxLlN0YWdlEhEKCXJlamVjdGlvbhgJIAEoCRILCgN3aHkYCiABKAkSIQoFc2F2ZWQYCyABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIiCgZjbG9zZWQYDCABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIlCgljb25maXJtZWQYDSABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIjCgdzZXR0bGVkGA4gASgLMhIua2VzdHJlbC52MS5Nb21lbnQSJAoIZXhwZWN0ZWQYDyABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIiCgZsYXRlc3QYECABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIPCgdvdmVyZHVlGBEgASgIEh4KBHNhbGUYFCABKAsyEC5rZXN0cmVsLnYxLlNhbGUiNQoEU2FsZRINCgVidXllchgBIAEoCRINCgVwcmljZRgCIAEoBBIPCgdhcnJpdmVkGAMgASgEIk8KC0ZlZWRSZXF1ZXN0EgsKA2tleRgBIAEoCRINCgVsaW1pdBgCIAEoDRIOCgZjdXJzb3IYAyABKAkSFAoMbmV3ZXN0X2ZpcnN0GAQgASgIIm4KDEZlZWRSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSIQoGZXZlbnRzGAIgAygLMhEua2VzdHJlbC52MS5FdmVudBIMCgRtb3JlGAMgASgIEg4KBmN1cnNvchgEIAEoCRINCgVmbG9vchgFIAEoBCLKAQoFRXZlbnQSDgoGY3Vyc29yGAEgASgJEiMKBGtpbmQYAiABKA4yFS5rZXN0cmVsLnYxLkV2ZW50S2luZBIeCgJhdBgDIAEoCzISLmtlc3RyZWwudjEuTW9tZW50Eh4KBG1vdmUYBCABKAsyEC5rZXN0cmVsLnYxLk1vdmUSEAoIcmVjZWl2ZWQYBSABKAQSDAoEc2VudBgGIAEoBBIsCgd2ZXJkaWN0GAcgASgLMhsua2VzdHJlbC52MS5WZXJkaWN0UmVzcG9uc2UiVgoPVmVyZGljdFJlc3BvbnNlEhAKCGFjY2VwdGVkGAEgASgIEhEKCXJlamVjdGlvbhgCIAEoCRIRCgljb25maXJtZWQYAyABKAgSCwoDd2h5GAQgASgJIg4KDFJhdGVzUmVxdWVzdCJVCg1SYXRlc1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIMCgRzbG90GAIgASgEEhEKCWNhbGxfdW5pdBgDIAEoBBITCgt1cmdlbnRfc2xvdBgEIAEoBCJCCgZNb21lbnQSDgoGaGVpZ2h0GAEgASgEEigKBHRpbWUYAiABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wKo8BCgVTdGFnZRIVChFTVEFHRV9VTlNQRUNJRklFRBAAEg8KC1NUQUdFX1NBVkVEEAESEQoNU1RBR0VfQ0xBSU1FRBACEhIKDlNUQUdFX0RJU1BVVEVEEAMSEwoPU1RBR0VfQ09ORklSTUVEEAQSDgoKU1RBR0VfUEFJRBAFEhIKDlNUQUdFX1JFSkVDVEVEEAYq5AEKCUV2ZW50S2luZBIaChZFVkVOVF9LSU5EX1VOU1BFQ0lGSUVEEAASFgoSRVZFTlRfS0lORF9QQVlNRU5UEAESFgoSRVZFTlRfS0lORF9ERVBPU0lUEAISFwoTRVZFTlRfS0lORF9UUkFOU0ZFUhADEhkKFUVWRU5UX0tJTkRfV0lUSERSQVdBTBAEEhMKD0VWRU5UX0tJTkRfU0FMRRAFEhUKEUVWRU5UX0tJTkRfUEFZT1VUEAYSFAoQRVZFTlRfS0lORF9PVEhFUhAHEhUKEUVWRU5UX0tJTkRfUkVUVVJOEAgy3QYKBkxlZGdlchI/CgZTdWJtaXQSGS5rZXN0cmVsLnYxLlN1Ym1pdFJlcXVlc3QaGi5rZXN0cmVsLnYxLlN1Ym1pdFJlc3BvbnNlEkEKBkZvbGxvdxIZLmtlc3RyZWwudjEuRm9sbG93UmVxdWVzdBoaLmtlc3RyZWwudjEuRm9sbG93UmVzcG9uc2UwARI/CgZTdGF0dXMSGS5rZXN0cmVsLnYxLlN0YXR1c1JlcXVlc3QaGi5rZXN0cmVsLnYxLlN0YXR1c1Jlc3BvbnNlEkIKB1JlcGxpY2ESGi5rZXN0cmVsLnYxLlJlcGxpY2FSZXF1ZXN0Ghsua2VzdHJlbC52MS5SZXBsaWNhUmVzcG9uc2USQgoHQWNjb3VudBIaLmtlc3RyZWwudjEuQWNjb3VudFJlcXVlc3QaGy5rZXN0cmVsLnYxLkFjY291bnRSZXNwb25zZRI8CgVTZWF0cxIYLmtlc3RyZWwudjEuU2VhdHNSZXF1ZXN0Ghkua2VzdHJlbC52MS5TZWF0c1Jlc3BvbnNlEjwKBUVwb2NoEhgua2VzdHJlbC52MS5FcG9jaFJlcXVlc3QaGS5rZXN0cmVsLnYxLkVwb2NoUmVzcG9uc2USOQoER2FtZRIXLmtlc3RyZWwudjEuR2FtZVJlcXVlc3QaGC5rZXN0cmVsLnYxLkdhbWVSZXNwb25zZRI5CgRNb3ZlEhcua2VzdHJlbC52MS5Nb3ZlUmVxdWVzdBoYLmtlc3RyZWwudjEuTW92ZVJlc3BvbnNlEksKCldpdGhkcmF3YWwSHS5rZXN0cmVsLnYxLldpdGhkcmF3YWxSZXF1ZXN0Gh4ua2VzdHJlbC52MS5XaXRoZHJhd2FsUmVzcG9uc2USTgoLV2l0aGRyYXdhbHMSHi5rZXN0cmVsLnYxLldpdGhkcmF3YWxzUmVxdWVzdBofLmtlc3RyZWwudjEuV2l0aGRyYXdhbHNSZXNwb25zZRI5CgRGZWVkEhcua2VzdHJlbC52MS5GZWVkUmVxdWVzdBoYLmtlc3RyZWwudjEuRmVlZFJlc3BvbnNlEjwKBVJhdGVzEhgua2VzdHJlbC52MS5SYXRlc1JlcXVlc3QaGS5rZXN0cmVsLnYxLlJhdGVzUmVzcG9uc2VCJ1olZ2l0aHViLmNvbS9rZXN0cmVsLWJyaWRnZS9rZXN0cmVsL2FwaWIGcHJvdG8z", [file_google_protobuf_timestamp]);
+  fileDesc("CgxsZWRnZXIucHJvdG8SCmtlc3RyZWwudjEiIQoNU3VibWl0UmVxdWVzdBIQCghlbnZlbG9wZRgBIAEoDCJYCg5TdWJtaXRSZXNwb25zZRIPCgdyZWZ1c2FsGAEgASgJEiUKCHJlY2VpcHRzGAIgAygLMhMua2VzdHJlbC52MS5SZWNlaXB0Eg4KBmhlaWdodBgDIAEoBCI1CgdSZWNlaXB0EgoKAmlkGAEgASgJEg4KBnJlYXNvbhgCIAEoCRIOCgZoZWlnaHQYAyABKAQiMAoNRm9sbG93UmVxdWVzdBIMCgRmcm9tGAEgASgEEhEKCWdhbWVfb25seRgCIAEoCCJSCg5Gb2xsb3dSZXNwb25zZRINCgVibG9jaxgBIAEoDBIMCgRoZWFkGAIgASgEEhUKDWJsb2NrX3RpbWVfbXMYAyABKAQSDAoEcmVzdBgEIAEoDSIPCg1TdGF0dXNSZXF1ZXN0Io4DCg5TdGF0dXNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDAoEaGVhZBgCIAEoCRIoCgR0aW1lGAMgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcBINCgVjaGFpbhgEIAEoCRIMCgRuYW1lGAUgASgJEigKCWNvbnN0YW50cxgGIAEoCzIVLmtlc3RyZWwudjEuQ29uc3RhbnRzEhUKDWRpc3B1dGVfYm91bmQYByABKAQSEgoKb3Blbl9lcG9jaBgIIAEoBBIXCg9jb25maXJtZWRfZXBvY2gYCSABKAQSEAoIYWNjb3VudHMYCiABKA0SDgoGZXNjcm93GAsgASgEEgwKBGZlZXMYDCABKAQSDQoFYnVybnQYDSABKAQSFQoNdW5wYWlkX2Vwb2NocxgOIAMoBBIkCgdwcm9ncmFtGA8gASgLMhMua2VzdHJlbC52MS5Qcm9ncmFtEhYKDnJlY29yZGVkX2Vwb2NoGBAgASgEEhUKDWFjY291bnRfcHJpY2UYFCABKAQiLAoHUHJvZ3JhbRINCgVlbnRyeRgBIAEoBBISCgpkYXRhX3N0YXJ0GAIgASgEIrQDCglDb25zdGFudHMSFQoNYmxvY2tfdGltZV9ucxgBIAEoBBITCgtibG9ja19tb3ZlcxgCIAEoBBISCgpsYW5lX21vdmVzGAMgASgEEhIKCmxhbmVfYnl0ZXMYBCABKAQSFAoMZXBvY2hfYmxvY2tzGAUgASgEEhIKCnRyYWNlX2JpdHMYBiABKA0SEwoLYmxvY2tfc3RlcHMYByABKAQSHAoUcmVzZXJ2ZWRfd2l0aGRyYXdhbHMYCCABKAQSDQoFc2VhdHMYCSABKAQSEwoLY2xhaW1fcXVvdGEYCiABKAQSDgoGd2luZG93GAsgASgEEhYKDnRpY2tzX3Blcl9tb3ZlGAwgASgEEhkKEWNlbnNvcnNoaXBfYnVkZ2V0GA0gASgEEhYKDmFic2VuY2VfYnVkZ2V0GA4gASgEEgwKBGJvbmQYDyABKAQSEAoIbW92ZV9mZWUYECABKAQSEwoLYWNjb3VudF9mZWUYESABKAQSFQoNbW92ZV9saWZldGltZRgSIAEoBBIUCgxzcGxpdF9sZXZlbHMYEyABKA0SFQoNdW5ib25kX2Jsb2NrcxgUIAEoBCIQCg5SZXBsaWNhUmVxdWVzdCKbAgoPUmVwbGljYVJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIKCgJpZBgCIAEoBBIOCgZsZWFkZXIYAyABKAQSDAoEdGVybRgEIAEoBBIQCghyZXBsaWNhcxgFIAEoDRIRCglnYXRlX29wZW4YBiABKAgSDwoHc2VydmluZxgHIAEoCBILCgN3aHkYCCABKAkSDQoFY2hhaW4YCSABKAkSFQoNYmxvY2tfdGltZV9tcxgKIAEoBBIPCgd3YWl0aW5nGAsgASgEEh4KBGRpc2sYFCABKAsyEC5rZXN0cmVsLnYxLkRpc2sSDwoHdmVyc2lvbhgoIAEoCRIjCgdob2xkZXJzGCkgAygLMhIua2VzdHJlbC52MS5Ib2xkZXIiOgoGSG9sZGVyEg8KB3JlcGxpY2EYASABKAQSEgoKZ2VuZXJhdGlvbhgCIAEoDRILCgNrZXkYAyABKAkieQoERGlzaxIMCgRsb3N0GAEgASgIEhYKDmJsb2Nrc19sYWNraW5nGAIgASgEEhYKDmJsb2Nrc19mZXRjaGVkGAMgASgEEhQKDGRhbWFnZV9mb3VuZBgEIAEoBBIOCgZzY3J1YnMYBSABKAQSDQoFZmxvb3IYBiABKAQiNgoOQWNjb3VudFJlcXVlc3QSDQoDa2V5GAEgASgJSAASDwoFaW5kZXgYAiABKA1IAEIECgJieSJHCg9BY2NvdW50UmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEiQKB2FjY291bnQYAiABKAsyEy5rZXN0cmVsLnYxLkFjY291bnQiqwEKB0FjY291bnQSCwoDa2V5GAEgASgJEg0KBWluZGV4GAIgASgNEg8KB2JhbGFuY2UYAyABKAQSHgoEc2VhdBgEIAEoCzIQLmtlc3RyZWwudjEuU2VhdBIXCg9mcmVlX3dpdGhkcmF3YWwYBSABKAgSEAoIZXhwb3N1cmUYBiABKAQSEQoJdW5ib25kaW5nGAcgASgEEhUKDXVuYm9uZGluZ19kdWUYCCABKAQiZgoEU2VhdBILCgNrZXkYASABKAkSDQoFaW5kZXgYAiABKA0SDQoFc3Rha2UYAyABKAQSDgoGbG9ja2VkGAQgASgEEg4KBmNsYWltcxgFIAEoBBITCgtwbGF5aW5nX2tleRgGIAEoCSIOCgxTZWF0c1JlcXVlc3QiQAoNU2VhdHNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSHwoFc2VhdHMYAiADKAsyEC5rZXN0cmVsLnYxLlNlYXQiHgoMRXBvY2hSZXF1ZXN0Eg4KBm51bWJlchgBIAEoBCJBCg1FcG9jaFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIgCgVlcG9jaBgCIAEoCzIRLmtlc3RyZWwudjEuRXBvY2giggIKBUVwb2NoEg4KBm51bWJlchgBIAEoBBIOCgZvcGVuZWQYAiABKAQSDgoGY2xvc2VkGAMgASgEEhEKCWNvbmZpcm1lZBgEIAEoBBIQCghtZXNzYWdlcxgFIAEoDRITCgt3aXRoZHJhd2FscxgGIAEoDRINCgVzdGFydBgHIAEoCRINCgVpbmJveBgIIAEoCRIMCgRzcGFuGAkgASgJEgsKA2VuZBgKIAEoCRIQCghjbGFpbWFudBgLIAEoCRIUCgx1bnBhaWRfcGFnZXMYDCADKA0SDAoEcGFpZBgNIAEoBBIOCgZjbGFpbXMYDiABKA0SEAoIcmVjb3JkZWQYDyABKAQiDQoLR2FtZVJlcXVlc3QiPgoMR2FtZVJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIeCgRnYW1lGAIgASgLMhAua2VzdHJlbC52MS5HYW1lImoKBEdhbWUSDQoFZXBvY2gYASABKAQSDQoFdGlja3MYAiABKAQSEgoKZW50cnlfb3BlbhgDIAEoCBIhCgZjbGFpbXMYBCADKAsyES5rZXN0cmVsLnYxLkNsYWltEg0KBW5vZGVzGAUgASgEIlQKBUNsYWltEgwKBHNwYW4YASABKAkSCwoDZW5kGAIgASgJEhAKCGNsYWltYW50GAMgASgJEg0KBXRvdGFsGAQgASgEEg8KB3JlZnV0ZWQYBSABKAgiKQoLTW92ZVJlcXVlc3QSCgoCaWQYASABKAkSDgoGZXhwaXJ5GAIgASgEIj4KDE1vdmVSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSHgoEbW92ZRgCIAEoCzIQLmtlc3RyZWwudjEuTW92ZSLDAQoETW92ZRIKCgJpZBgBIAEoCRIMCgRraW5kGAIgASgJEg4KBnNlbmRlchgDIAEoCRIKCgJ0bxgEIAEoCRIOCgZhbW91bnQYBSABKAQSIQoFc2F2ZWQYBiABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBImCgdtZXNzYWdlGAcgASgLMhUua2VzdHJlbC52MS5NZXNzYWdlSUQSKgoKd2l0aGRyYXdhbBgIIAEoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbCI5CglNZXNzYWdlSUQSDQoFY2hhaW4YASABKAkSDQoFZXBvY2gYAiABKAQSDgoGbnVtYmVyGAMgASgNIi8KEVdpdGhkcmF3YWxSZXF1ZXN0EgoKAmlkGAEgASgJEg4KBmV4cGlyeRgCIAEoBCJQChJXaXRoZHJhd2FsUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEioKCndpdGhkcmF3YWwYAiABKAsyFi5rZXN0cmVsLnYxLldpdGhkcmF3YWwiQAoSV2l0aGRyYXdhbHNSZXF1ZXN0EgsKA2tleRgBIAEoCRINCgVsaW1pdBgCIAEoDRIOCgZiZWZvcmUYAyABKAkibwoTV2l0aGRyYXdhbHNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSKwoLd2l0aGRyYXdhbHMYAiADKAsyFi5rZXN0cmVsLnYxLldpdGhkcmF3YWwSDAoEbW9yZRgDIAEoCBINCgVmbG9vchgEIAEoBCLBAwoKV2l0aGRyYXdhbBIKCgJpZBgBIAEoCRIOCgZzZW5kZXIYAiABKAkSCgoCdG8YAyABKAkSDgoGYW1vdW50GAQgASgEEg0KBWVwb2NoGAUgASgEEg4KBm51bWJlchgGIAEoDRIMCgRwYWdlGAcgASgNEiAKBXN0YWdlGAggASgOMhEua2VzdHJlbC52MS5TdGFnZRIRCglyZWplY3Rpb24YCSABKAkSCwoDd2h5GAogASgJEiEKBXNhdmVkGAsgASgLMhIua2VzdHJlbC52MS5Nb21lbnQSIgoGY2xvc2VkGAwgASgLMhIua2VzdHJlbC52MS5Nb21lbnQSJQoJY29uZmlybWVkGA0gASgLMhIua2VzdHJlbC52MS5Nb21lbnQSIwoHc2V0dGxlZBgOIAEoCzISLmtlc3RyZWwudjEuTW9tZW50EiQKCGV4cGVjdGVkGA8gASgLMhIua2VzdHJlbC52MS5Nb21lbnQSIgoGbGF0ZXN0GBAgASgLMhIua2VzdHJlbC52MS5Nb21lbnQSDwoHb3ZlcmR1ZRgRIAEoCBIeCgRzYWxlGBQgASgLMhAua2VzdHJlbC52MS5TYWxlIjUKBFNhbGUSDQoFYnV5ZXIYASABKAkSDQoFcHJpY2UYAiABKAQSDwoHYXJyaXZlZBgDIAEoBCJPCgtGZWVkUmVxdWVzdBILCgNrZXkYASABKAkSDQoFbGltaXQYAiABKA0SDgoGY3Vyc29yGAMgASgJEhQKDG5ld2VzdF9maXJzdBgEIAEoCCJuCgxGZWVkUmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEiEKBmV2ZW50cxgCIAMoCzIRLmtlc3RyZWwudjEuRXZlbnQSDAoEbW9yZRgDIAEoCBIOCgZjdXJzb3IYBCABKAkSDQoFZmxvb3IYBSABKAQiygEKBUV2ZW50Eg4KBmN1cnNvchgBIAEoCRIjCgRraW5kGAIgASgOMhUua2VzdHJlbC52MS5FdmVudEtpbmQSHgoCYXQYAyABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIeCgRtb3ZlGAQgASgLMhAua2VzdHJlbC52MS5Nb3ZlEhAKCHJlY2VpdmVkGAUgASgEEgwKBHNlbnQYBiABKAQSLAoHdmVyZGljdBgHIAEoCzIbLmtlc3RyZWwudjEuVmVyZGljdFJlc3BvbnNlIlYKD1ZlcmRpY3RSZXNwb25zZRIQCghhY2NlcHRlZBgBIAEoCBIRCglyZWplY3Rpb24YAiABKAkSEQoJY29uZmlybWVkGAMgASgIEgsKA3doeRgEIAEoCSIOCgxSYXRlc1JlcXVlc3QiVQoNUmF0ZXNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDAoEc2xvdBgCIAEoBBIRCgljYWxsX3VuaXQYAyABKAQSEwoLdXJnZW50X3Nsb3QYBCABKAQiQgoGTW9tZW50Eg4KBmhlaWdodBgBIAEoBBIoCgR0aW1lGAIgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcCqPAQoFU3RhZ2USFQoRU1RBR0VfVU5TUEVDSUZJRUQQABIPCgtTVEFHRV9TQVZFRBABEhEKDVNUQUdFX0NMQUlNRUQQAhISCg5TVEFHRV9ESVNQVVRFRBADEhMKD1NUQUdFX0NPTkZJUk1FRBAEEg4KClNUQUdFX1BBSUQQBRISCg5TVEFHRV9SRUpFQ1RFRBAGKuQBCglFdmVudEtpbmQSGgoWRVZFTlRfS0lORF9VTlNQRUNJRklFRBAAEhYKEkVWRU5UX0tJTkRfUEFZTUVOVBABEhYKEkVWRU5UX0tJTkRfREVQT1NJVBACEhcKE0VWRU5UX0tJTkRfVFJBTlNGRVIQAxIZChVFVkVOVF9LSU5EX1dJVEhEUkFXQUwQBBITCg9FVkVOVF9LSU5EX1NBTEUQBRIVChFFVkVOVF9LSU5EX1BBWU9VVBAGEhQKEEVWRU5UX0tJTkRfT1RIRVIQBxIVChFFVkVOVF9LSU5EX1JFVFVSThAIMt0GCgZMZWRnZXISPwoGU3VibWl0Ehkua2VzdHJlbC52MS5TdWJtaXRSZXF1ZXN0Ghoua2VzdHJlbC52MS5TdWJtaXRSZXNwb25zZRJBCgZGb2xsb3cSGS5rZXN0cmVsLnYxLkZvbGxvd1JlcXVlc3QaGi5rZXN0cmVsLnYxLkZvbGxvd1Jlc3BvbnNlMAESPwoGU3RhdHVzEhkua2VzdHJlbC52MS5TdGF0dXNSZXF1ZXN0Ghoua2VzdHJlbC52MS5TdGF0dXNSZXNwb25zZRJCCgdSZXBsaWNhEhoua2VzdHJlbC52MS5SZXBsaWNhUmVxdWVzdBobLmtlc3RyZWwudjEuUmVwbGljYVJlc3BvbnNlEkIKB0FjY291bnQSGi5rZXN0cmVsLnYxLkFjY291bnRSZXF1ZXN0Ghsua2VzdHJlbC52MS5BY2NvdW50UmVzcG9uc2USPAoFU2VhdHMSGC5rZXN0cmVsLnYxLlNlYXRzUmVxdWVzdBoZLmtlc3RyZWwudjEuU2VhdHNSZXNwb25zZRI8CgVFcG9jaBIYLmtlc3RyZWwudjEuRXBvY2hSZXF1ZXN0Ghkua2VzdHJlbC52MS5FcG9jaFJlc3BvbnNlEjkKBEdhbWUSFy5rZXN0cmVsLnYxLkdhbWVSZXF1ZXN0Ghgua2VzdHJlbC52MS5HYW1lUmVzcG9uc2USOQoETW92ZRIXLmtlc3RyZWwudjEuTW92ZVJlcXVlc3QaGC5rZXN0cmVsLnYxLk1vdmVSZXNwb25zZRJLCgpXaXRoZHJhd2FsEh0ua2VzdHJlbC52MS5XaXRoZHJhd2FsUmVxdWVzdBoeLmtlc3RyZWwudjEuV2l0aGRyYXdhbFJlc3BvbnNlEk4KC1dpdGhkcmF3YWxzEh4ua2VzdHJlbC52MS5XaXRoZHJhd2Fsc1JlcXVlc3QaHy5rZXN0cmVsLnYxLldpdGhkcmF3YWxzUmVzcG9uc2USOQoERmVlZBIXLmtlc3RyZWwudjEuRmVlZFJlcXVlc3QaGC5rZXN0cmVsLnYxLkZlZWRSZXNwb25zZRI8CgVSYXRlcxIYLmtlc3RyZWwudjEuUmF0ZXNSZXF1ZXN0Ghkua2VzdHJlbC52MS5SYXRlc1Jlc3BvbnNlQidaJWdpdGh1Yi5jb20va2VzdHJlbC1icmlkZ2Uva2VzdHJlbC9hcGliBnByb3RvMw", [file_google_protobuf_timestamp]);
 
 /**
  * @generated from message kestrel.v1.SubmitRequest
@@ -517,6 +517,13 @@ export type ReplicaResponse = Message<"kestrel.v1.ReplicaResponse"> & {
    * @generated from field: string version = 40;
    */
   version: string;
+
+  /**
+   * The highest certificate that it has seen for each replica's place, in their order.
+   *
+   * @generated from field: repeated kestrel.v1.Holder holders = 41;
+   */
+  holders: Holder[];
 };
 
 /**
@@ -525,6 +532,35 @@ export type ReplicaResponse = Message<"kestrel.v1.ReplicaResponse"> & {
  */
 export const ReplicaResponseSchema: GenMessage<ReplicaResponse> = /*@__PURE__*/
   messageDesc(file_ledger, 10);
+
+/**
+ * The key that holds a replica's place. A higher generation replaces a lower.
+ *
+ * @generated from message kestrel.v1.Holder
+ */
+export type Holder = Message<"kestrel.v1.Holder"> & {
+  /**
+   * @generated from field: uint64 replica = 1;
+   */
+  replica: bigint;
+
+  /**
+   * @generated from field: uint32 generation = 2;
+   */
+  generation: number;
+
+  /**
+   * @generated from field: string key = 3;
+   */
+  key: string;
+};
+
+/**
+ * Describes the message kestrel.v1.Holder.
+ * Use `create(HolderSchema)` to create a new message.
+ */
+export const HolderSchema: GenMessage<Holder> = /*@__PURE__*/
+  messageDesc(file_ledger, 11);
 
 /**
  * What a replica knows of its own disk. The counts start at 0 with the process.
@@ -579,7 +615,7 @@ export type Disk = Message<"kestrel.v1.Disk"> & {
  * Use `create(DiskSchema)` to create a new message.
  */
 export const DiskSchema: GenMessage<Disk> = /*@__PURE__*/
-  messageDesc(file_ledger, 11);
+  messageDesc(file_ledger, 12);
 
 /**
  * @generated from message kestrel.v1.AccountRequest
@@ -608,7 +644,7 @@ export type AccountRequest = Message<"kestrel.v1.AccountRequest"> & {
  * Use `create(AccountRequestSchema)` to create a new message.
  */
 export const AccountRequestSchema: GenMessage<AccountRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 12);
+  messageDesc(file_ledger, 13);
 
 /**
  * @generated from message kestrel.v1.AccountResponse
@@ -630,7 +666,7 @@ export type AccountResponse = Message<"kestrel.v1.AccountResponse"> & {
  * Use `create(AccountResponseSchema)` to create a new message.
  */
 export const AccountResponseSchema: GenMessage<AccountResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 13);
+  messageDesc(file_ledger, 14);
 
 /**
  * @generated from message kestrel.v1.Account
@@ -690,7 +726,7 @@ export type Account = Message<"kestrel.v1.Account"> & {
  * Use `create(AccountSchema)` to create a new message.
  */
 export const AccountSchema: GenMessage<Account> = /*@__PURE__*/
-  messageDesc(file_ledger, 14);
+  messageDesc(file_ledger, 15);
 
 /**
  * @generated from message kestrel.v1.Seat
@@ -740,7 +776,7 @@ export type Seat = Message<"kestrel.v1.Seat"> & {
  * Use `create(SeatSchema)` to create a new message.
  */
 export const SeatSchema: GenMessage<Seat> = /*@__PURE__*/
-  messageDesc(file_ledger, 15);
+  messageDesc(file_ledger, 16);
 
 /**
  * @generated from message kestrel.v1.SeatsRequest
@@ -753,7 +789,7 @@ export type SeatsRequest = Message<"kestrel.v1.SeatsRequest"> & {
  * Use `create(SeatsRequestSchema)` to create a new message.
  */
 export const SeatsRequestSchema: GenMessage<SeatsRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 16);
+  messageDesc(file_ledger, 17);
 
 /**
  * @generated from message kestrel.v1.SeatsResponse
@@ -775,7 +811,7 @@ export type SeatsResponse = Message<"kestrel.v1.SeatsResponse"> & {
  * Use `create(SeatsResponseSchema)` to create a new message.
  */
 export const SeatsResponseSchema: GenMessage<SeatsResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 17);
+  messageDesc(file_ledger, 18);
 
 /**
  * @generated from message kestrel.v1.EpochRequest
@@ -794,7 +830,7 @@ export type EpochRequest = Message<"kestrel.v1.EpochRequest"> & {
  * Use `create(EpochRequestSchema)` to create a new message.
  */
 export const EpochRequestSchema: GenMessage<EpochRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 18);
+  messageDesc(file_ledger, 19);
 
 /**
  * @generated from message kestrel.v1.EpochResponse
@@ -816,7 +852,7 @@ export type EpochResponse = Message<"kestrel.v1.EpochResponse"> & {
  * Use `create(EpochResponseSchema)` to create a new message.
  */
 export const EpochResponseSchema: GenMessage<EpochResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 19);
+  messageDesc(file_ledger, 20);
 
 /**
  * @generated from message kestrel.v1.Epoch
@@ -915,7 +951,7 @@ export type Epoch = Message<"kestrel.v1.Epoch"> & {
  * Use `create(EpochSchema)` to create a new message.
  */
 export const EpochSchema: GenMessage<Epoch> = /*@__PURE__*/
-  messageDesc(file_ledger, 20);
+  messageDesc(file_ledger, 21);
 
 /**
  * @generated from message kestrel.v1.GameRequest
@@ -928,7 +964,7 @@ export type GameRequest = Message<"kestrel.v1.GameRequest"> & {
  * Use `create(GameRequestSchema)` to create a new message.
  */
 export const GameRequestSchema: GenMessage<GameRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 21);
+  messageDesc(file_ledger, 22);
 
 /**
  * @generated from message kestrel.v1.GameResponse
@@ -950,7 +986,7 @@ export type GameResponse = Message<"kestrel.v1.GameResponse"> & {
  * Use `create(GameResponseSchema)` to create a new message.
  */
 export const GameResponseSchema: GenMessage<GameResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 22);
+  messageDesc(file_ledger, 23);
 
 /**
  * @generated from message kestrel.v1.Game
@@ -991,7 +1027,7 @@ export type Game = Message<"kestrel.v1.Game"> & {
  * Use `create(GameSchema)` to create a new message.
  */
 export const GameSchema: GenMessage<Game> = /*@__PURE__*/
-  messageDesc(file_ledger, 23);
+  messageDesc(file_ledger, 24);
 
 /**
  * @generated from message kestrel.v1.Claim
@@ -1032,7 +1068,7 @@ export type Claim = Message<"kestrel.v1.Claim"> & {
  * Use `create(ClaimSchema)` to create a new message.
  */
 export const ClaimSchema: GenMessage<Claim> = /*@__PURE__*/
-  messageDesc(file_ledger, 24);
+  messageDesc(file_ledger, 25);
 
 /**
  * @generated from message kestrel.v1.MoveRequest
@@ -1057,7 +1093,7 @@ export type MoveRequest = Message<"kestrel.v1.MoveRequest"> & {
  * Use `create(MoveRequestSchema)` to create a new message.
  */
 export const MoveRequestSchema: GenMessage<MoveRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 25);
+  messageDesc(file_ledger, 26);
 
 /**
  * @generated from message kestrel.v1.MoveResponse
@@ -1082,7 +1118,7 @@ export type MoveResponse = Message<"kestrel.v1.MoveResponse"> & {
  * Use `create(MoveResponseSchema)` to create a new message.
  */
 export const MoveResponseSchema: GenMessage<MoveResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 26);
+  messageDesc(file_ledger, 27);
 
 /**
  * @generated from message kestrel.v1.Move
@@ -1143,7 +1179,7 @@ export type Move = Message<"kestrel.v1.Move"> & {
  * Use `create(MoveSchema)` to create a new message.
  */
 export const MoveSchema: GenMessage<Move> = /*@__PURE__*/
-  messageDesc(file_ledger, 27);
+  messageDesc(file_ledger, 28);
 
 /**
  * MessageID names the number'th message of an epoch, counting from 0.
@@ -1172,7 +1208,7 @@ export type MessageID = Message<"kestrel.v1.MessageID"> & {
  * Use `create(MessageIDSchema)` to create a new message.
  */
 export const MessageIDSchema: GenMessage<MessageID> = /*@__PURE__*/
-  messageDesc(file_ledger, 28);
+  messageDesc(file_ledger, 29);
 
 /**
  * @generated from message kestrel.v1.WithdrawalRequest
@@ -1196,7 +1232,7 @@ export type WithdrawalRequest = Message<"kestrel.v1.WithdrawalRequest"> & {
  * Use `create(WithdrawalRequestSchema)` to create a new message.
  */
 export const WithdrawalRequestSchema: GenMessage<WithdrawalRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 29);
+  messageDesc(file_ledger, 30);
 
 /**
  * @generated from message kestrel.v1.WithdrawalResponse
@@ -1218,7 +1254,7 @@ export type WithdrawalResponse = Message<"kestrel.v1.WithdrawalResponse"> & {
  * Use `create(WithdrawalResponseSchema)` to create a new message.
  */
 export const WithdrawalResponseSchema: GenMessage<WithdrawalResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 30);
+  messageDesc(file_ledger, 31);
 
 /**
  * @generated from message kestrel.v1.WithdrawalsRequest
@@ -1249,7 +1285,7 @@ export type WithdrawalsRequest = Message<"kestrel.v1.WithdrawalsRequest"> & {
  * Use `create(WithdrawalsRequestSchema)` to create a new message.
  */
 export const WithdrawalsRequestSchema: GenMessage<WithdrawalsRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 31);
+  messageDesc(file_ledger, 32);
 
 /**
  * @generated from message kestrel.v1.WithdrawalsResponse
@@ -1283,7 +1319,7 @@ export type WithdrawalsResponse = Message<"kestrel.v1.WithdrawalsResponse"> & {
  * Use `create(WithdrawalsResponseSchema)` to create a new message.
  */
 export const WithdrawalsResponseSchema: GenMessage<WithdrawalsResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 32);
+  messageDesc(file_ledger, 33);
 
 /**
  * @generated from message kestrel.v1.Withdrawal
@@ -1403,7 +1439,7 @@ export type Withdrawal = Message<"kestrel.v1.Withdrawal"> & {
  * Use `create(WithdrawalSchema)` to create a new message.
  */
 export const WithdrawalSchema: GenMessage<Withdrawal> = /*@__PURE__*/
-  messageDesc(file_ledger, 33);
+  messageDesc(file_ledger, 34);
 
 /**
  * Sale is the purchase of a withdrawal.
@@ -1437,7 +1473,7 @@ export type Sale = Message<"kestrel.v1.Sale"> & {
  * Use `create(SaleSchema)` to create a new message.
  */
 export const SaleSchema: GenMessage<Sale> = /*@__PURE__*/
-  messageDesc(file_ledger, 34);
+  messageDesc(file_ledger, 35);
 
 /**
  * @generated from message kestrel.v1.FeedRequest
@@ -1475,7 +1511,7 @@ export type FeedRequest = Message<"kestrel.v1.FeedRequest"> & {
  * Use `create(FeedRequestSchema)` to create a new message.
  */
 export const FeedRequestSchema: GenMessage<FeedRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 35);
+  messageDesc(file_ledger, 36);
 
 /**
  * @generated from message kestrel.v1.FeedResponse
@@ -1519,7 +1555,7 @@ export type FeedResponse = Message<"kestrel.v1.FeedResponse"> & {
  * Use `create(FeedResponseSchema)` to create a new message.
  */
 export const FeedResponseSchema: GenMessage<FeedResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 36);
+  messageDesc(file_ledger, 37);
 
 /**
  * Event is something that touched an account. It is never taken back.
@@ -1578,7 +1614,7 @@ export type Event = Message<"kestrel.v1.Event"> & {
  * Use `create(EventSchema)` to create a new message.
  */
 export const EventSchema: GenMessage<Event> = /*@__PURE__*/
-  messageDesc(file_ledger, 37);
+  messageDesc(file_ledger, 38);
 
 /**
  * @generated from message kestrel.v1.VerdictResponse
@@ -1617,7 +1653,7 @@ export type VerdictResponse = Message<"kestrel.v1.VerdictResponse"> & {
  * Use `create(VerdictResponseSchema)` to create a new message.
  */
 export const VerdictResponseSchema: GenMessage<VerdictResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 38);
+  messageDesc(file_ledger, 39);
 
 /**
  * @generated from message kestrel.v1.RatesRequest
@@ -1630,7 +1666,7 @@ export type RatesRequest = Message<"kestrel.v1.RatesRequest"> & {
  * Use `create(RatesRequestSchema)` to create a new message.
  */
 export const RatesRequestSchema: GenMessage<RatesRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 39);
+  messageDesc(file_ledger, 40);
 
 /**
  * Tips, in cents, that outbid what recent blocks left waiting. They follow from
@@ -1674,7 +1710,7 @@ export type RatesResponse = Message<"kestrel.v1.RatesResponse"> & {
  * Use `create(RatesResponseSchema)` to create a new message.
  */
 export const RatesResponseSchema: GenMessage<RatesResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 40);
+  messageDesc(file_ledger, 41);
 
 /**
  * Moment is a block and its time, which for a block to come is an estimate.
@@ -1698,7 +1734,7 @@ export type Moment = Message<"kestrel.v1.Moment"> & {
  * Use `create(MomentSchema)` to create a new message.
  */
 export const MomentSchema: GenMessage<Moment> = /*@__PURE__*/
-  messageDesc(file_ledger, 41);
+  messageDesc(file_ledger, 42);
 
 /**
  * @generated from enum kestrel.v1.Stage

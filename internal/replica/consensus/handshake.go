@@ -1,0 +1,135 @@
+package consensus
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+)
+
+// TLS proves only that each end holds the key in its X.509 certificate, which it signs
+// itself. That carries the end's real certificate and its roster, in a field that TLS ignores.
+// So no connection of any protocol is made with a holder that has been replaced, and that
+// holder learns why from its first attempt.
+
+// peerConn is a TCP connection, which the transport closes if the holder at its other end is replaced.
+type peerConn struct {
+	net.Conn
+	transport *transport
+}
+
+func (c *peerConn) Close() error { return c.release().Close() }
+
+// release makes the transport forget the connection, and returns it.
+func (c *peerConn) release() net.Conn {
+	c.transport.mu.Lock()
+	defer c.transport.mu.Unlock()
+	delete(c.transport.holders, c)
+	return c.Conn
+}
+
+// peerListener accepts peerConns.
+type peerListener struct {
+	net.Listener
+	transport *transport
+}
+
+func (l peerListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &peerConn{conn, l.transport}, nil
+}
+
+// follow gives the transport the core's roster, and closes every connection that it refuses.
+func (t *transport) follow(roster place.Roster) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if slices.Equal(roster, t.roster) {
+		return
+	}
+	t.roster = roster
+	for conn, holder := range t.holders {
+		if roster.Refuses(holder) {
+			_ = conn.Conn.Close() // Its user sees that, and closes it again.
+		}
+	}
+}
+
+// tlsConfig serves for either end of one connection. The other end must hold a place that is expected.
+func (t *transport) tlsConfig(conn *peerConn, expected func(ID) bool, protocols ...string) *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, NextProtos: protocols, SessionTicketsDisabled: true,
+		GetCertificate:       func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return t.introduction() },
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return t.introduction() },
+		// VerifyConnection takes the place of X.509's checks.
+		InsecureSkipVerify: true, ClientAuth: tls.RequireAnyClientCert,
+		VerifyConnection: func(s tls.ConnectionState) error {
+			holder, told, err := introduced(s)
+			switch {
+			case err != nil:
+				return err
+			case !holder.SignedBy(t.own.Authority):
+				return errors.New("this chain's authority did not sign the other end's certificate")
+			case !expected(ID(holder.Place)) || holder.Replicas != t.own.Replicas:
+				return fmt.Errorf("the other end is replica %d of %d, which was not expected", holder.Place, holder.Replicas)
+			}
+			// It is listed before it is judged, so that no change of the roster can pass it by.
+			t.mu.Lock()
+			t.holders[conn] = holder
+			t.mu.Unlock()
+			return t.meet(holder, told)
+		},
+	}
+}
+
+// introduction is what this end shows in a handshake.
+func (t *transport) introduction() (*tls.Certificate, error) {
+	var w wire.Writer
+	t.own.Write(&w)
+	t.mu.Lock()
+	t.roster.Write(&w)
+	t.mu.Unlock()
+	leaf := &x509.Certificate{SubjectKeyId: w}
+	der, err := x509.CreateCertificate(rand.Reader, leaf, leaf, t.own.Secret.Public(), t.own.Secret)
+	return &tls.Certificate{Certificate: [][]byte{der}, PrivateKey: t.own.Secret}, err
+}
+
+// introduced reads the other end's introduction. It checks no signature.
+func introduced(s tls.ConnectionState) (holder place.Certificate, told place.Roster, err error) {
+	leaf := s.PeerCertificates[0] // TLS has required one.
+	r := wire.NewReader(leaf.SubjectKeyId)
+	holder, told = place.ReadCertificate(r), place.ReadRoster(r)
+	if r.Done() != nil || !ed25519.PublicKey(holder.Key[:]).Equal(leaf.PublicKey) {
+		err = errors.New("the other end shows no certificate for its key")
+	}
+	return holder, told, err
+}
+
+const hostPrefix = "replica-"
+
+// host is a replica's name in the URLs that [Member.Client] takes.
+func (id ID) host() string { return hostPrefix + strconv.FormatUint(uint64(id), 10) }
+
+// URL is the base of the requests that [Member.Client] carries to this replica.
+func (id ID) URL() string { return "https://" + id.host() }
+
+// parseHost is the inverse of host. It gives zero for any other name.
+func parseHost(name string) ID {
+	digits, ok := strings.CutPrefix(name, hostPrefix)
+	id, err := strconv.ParseUint(digits, 10, 64)
+	if !ok || err != nil {
+		return 0
+	}
+	return ID(id)
+}
