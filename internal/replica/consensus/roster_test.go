@@ -36,6 +36,7 @@ func (w *world) rekey(id ID, disk simDisk) *replica {
 
 // strikeKey replaces a replica's key, or restarts an old holder. The newcomer counts as a lost disk.
 func (s *storm) strikeKey(r *replica) {
+	s.misdirected = s.Uint64()
 	switch {
 	case len(s.ousted) > 0 && s.chance(0.2):
 		s.crash(pick(s, s.ousted...), 0)
@@ -82,7 +83,7 @@ func noGenerations(w *world) {
 
 func TestSimulationLosesEntriesIfAnOldHolderIsHeard(t *testing.T) {
 	for seed := range uint64(100) {
-		err := play(t, 5, seed, func(w *world) { noGenerations(w); rekeyingStorm(w, seed) })
+		err := play(t, 3, seed, func(w *world) { noGenerations(w); rekeyingStorm(w, seed) })
 		if errors.Is(err, errForked) {
 			return
 		}

@@ -47,6 +47,8 @@ type storm struct {
 	anyNumberLost bool
 	// rekeying is the chance that a fault replaces a key.
 	rekeying float64
+	// misdirected has a bit for each place whose messages reach old holders, and not their successors.
+	misdirected uint64
 }
 
 const stormMoments = 2500
@@ -136,7 +138,7 @@ func (s *storm) carry() {
 				}
 				s.network = append(s.network, again)
 			}
-			p.toOusted = len(s.ousted) > 0 && s.chance(0.8)
+			p.toOusted = s.misdirected>>p.from&1 == 1
 			s.deliver(p)
 		}
 	}
