@@ -112,6 +112,9 @@ func (in *injector) play(number int) error {
 		}
 	}
 	err = each(victims, func(_ int, v *victim) error {
+		if f.Action.Rekeys() && v.honest {
+			return in.replacePlayingKey(number, v, struck)
+		}
 		if f.Action.Rekeys() {
 			if err := in.rekey(v, f.Action); err != nil {
 				return err

@@ -6,12 +6,17 @@ import (
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
-// replacePlayingKey acts for the owner of an honest validator's seat, who has no money on the
-// ledger. The validator is down, and will start with the new key. The fault's number names that key.
-func (in *injector) replacePlayingKey(fault int, v *victim) error {
+// replacePlayingKey kills an honest validator, calls struck, and acts for the owner of its seat, who
+// has no money on the ledger. The validator will start with a new key, which the fault's number names.
+func (in *injector) replacePlayingKey(fault int, v *victim, struck func()) error {
+	if err := v.harm(scenario.Kill, ""); err != nil {
+		return err
+	}
+	struck()
 	number := slices.Index(in.honest, v)
 	owner, secret := in.owners[number], in.secretOf("playing key of "+v.Name, fault)
 	order, err := in.direct.Prepare(in.ctx, chain.KeyOf(owner), chain.Rekey{Key: chain.KeyOf(secret)})

@@ -318,8 +318,8 @@ func (s *Scenario) checkFaults(d *document) error {
 			return d.errorf(member(table, "action"), "is missing")
 		case len(f.Who) == 0:
 			return d.errorf(member(table, "who"), "names nobody")
-		case f.Action.Rekeys() && slices.ContainsFunc(f.Who, func(w Who) bool { return w.Role != Leader && w.Role != Follower }):
-			return d.errorf(member(table, "who"), "must name replicas, since only they have places")
+		case f.Action.Rekeys() && slices.ContainsFunc(f.Who, func(w Who) bool { return w.Role == Provider || w.Role == Honest && f.Action == RekeyLive }):
+			return d.errorf(member(table, "who"), "must name replicas or, for rekey, honest validators")
 		case len(f.Calls) > 0 && !f.Action.Hangs():
 			return d.errorf(member(table, "calls"), "goes only with an action that hangs calls")
 		case f.After < 0:

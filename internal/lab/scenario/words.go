@@ -74,8 +74,8 @@ const (
 	HangReads // reads of its data never return
 	HangDisk  // no call to its data directory returns
 	HangLog   // writes to its log never return
-	Rekey     // a replica is wiped, and given a key of the next generation
-	RekeyLive // likewise, but the new key is first used while the old process still runs
+	Rekey     // a replica is wiped, and given a key of the next generation; a validator gets a new playing key
+	RekeyLive // for a replica alone, whose new key is first used while the old process still runs
 )
 
 var actionWords = []string{
@@ -93,7 +93,7 @@ func (a Action) Restarts() bool {
 	return a == Kill || a == Wipe || a == Stale || a == Corrupt || a == Truncate || a.Rekeys()
 }
 
-// Rekeys reports whether the action replaces a replica's key.
+// Rekeys reports whether the action replaces a node's key.
 func (a Action) Rekeys() bool { return a == Rekey || a == RekeyLive }
 
 // Damages reports whether the action changes a file that is drawn from the seed.
