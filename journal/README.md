@@ -30,6 +30,7 @@ replaced says so at its top. The terms are in [the glossary](../docs/glossary.md
 - [snapshots](snapshots.md): room for 8 million accounts, and four slow things that held the blocks' lock.
 - [replica](replica.md): when a refusal is true, and what broke under load.
 - [rounds](rounds.md): the ledger asks, on one clock, and no block waits for a seat.
+- [jam](jam.md): whether a flood of the leader's link should stop the game's clock; both were built.
 - [knock](knock.md): admitting a seat for one hash, with no clock and no list of the replicas' keys.
 - [door](door.md): the seats' port that rounds replaced, which pulled the moves that seats offered.
 - [scale](scale.md): 200 seats in three sites, where sending cost more than reading, and 200 processes on one machine.

@@ -61,6 +61,6 @@ We also read, without finding a way in: the lane against the block, ways to make
 ## What is still open
 
 - A validator that comes back at a new address, or whose address more than eight seats share, has only the common queue. So has everyone at a replica that has just started.
-- Nothing watches the link for what a replica *sends*. Downloads and the public port may together take all of it.
+- Nothing watches the link for what a replica *sends*. Downloads and the public port could together take all of it, until [the downloads' share was cut](jam.md).
 - A flood that fills the link for less than 160 ms of every 200 is no jam, and counts as censorship.
 - The benchmark's seat answers at once. A real one has 0.2 s of the largest lane's round to spare for computing, beyond what overlaps with sending.

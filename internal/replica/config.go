@@ -27,7 +27,7 @@ type Config struct {
 	Retention Retention `toml:"retention,omitempty" default:"30d" placeholder:"TIME" help:"How long it keeps blocks, such as 30d or 12h, or forever. It keeps what the ledger still needs in any case."`
 
 	ElectionTimeout chain.Duration `toml:"election_timeout,omitempty" default:"800ms" help:"The least silence after which a leader is replaced."`
-	SeatMbit        int            `toml:"seat_mbit,omitempty" default:"1000" help:"The megabits a second that its link carries, each way. Seats' downloads are held to 80% of this."`
+	SeatMbit        int            `toml:"seat_mbit,omitempty" default:"1000" help:"The megabits a second that its link carries, each way. Seats' downloads are held to 70% of this."`
 	SeatInterface   string         `toml:"seat_interface,omitempty" placeholder:"NAME" help:"The network interface by which seats come. While a flood jams it, the game's clock stands. By default it is that of seat_listen; write none to let the clock run."`
 	RetainEntries   int            `toml:"retain_entries,omitempty" default:"4096" help:"How many blocks the log keeps for a replica that lags; one further behind is sent a snapshot."`
 	AcceptLossAfter uint64         `toml:"accept_loss_after,omitempty" placeholder:"ENTRY" help:"Go on although most replicas have lost their logs, if the best log ends at this entry. /readyz gives the number."`

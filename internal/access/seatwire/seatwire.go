@@ -30,8 +30,8 @@ import "time"
 const DefaultMbit = 1000
 
 // DownloadPercent of a replica's link is shared equally by the seats that are
-// downloading. The rest is left for packets' headers, questions and the other replicas.
-const DownloadPercent = 80
+// downloading. The rest is for packets' headers, questions, and the fifth that the public port may take.
+const DownloadPercent = 70
 
 // What one seat may have at one replica.
 const (

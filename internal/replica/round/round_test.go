@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
@@ -358,19 +359,26 @@ func TestOnlyBytesThatAreNotAnswersJamARound(t *testing.T) {
 func TestDownloadsShareWhatIsLeftAndPauseForACommit(t *testing.T) {
 	b := newTable(t, chain.KindProve, 1)
 	share := b.Share(20*time.Millisecond, 400_000, 200)
-	if share.Bytes != 8000 || b.Share(time.Hour, 0, 200).Bytes != 20_000 {
+	if share.Bytes != 6750 || b.Share(time.Hour, 0, 200).Bytes != 17_500 {
 		t.Fatalf("the share is %+v", share)
 	}
 	var a Allowance
 	a.Grant(share)
 	a.Grant(share)
 	a.Finish(0)
-	if a != 8000-leastPrice {
+	if a != 6750-leastPrice {
 		t.Errorf("after a missing part the allowance is %d", a)
 	}
 	b.cuts(time.Second, true, false)
 	if b.Share(20*time.Millisecond, 0, 1).Bytes != 0 {
 		t.Error("downloads go on during a commit")
+	}
+}
+
+func TestDownloadsAndStrangersTogetherCannotFillTheLink(t *testing.T) {
+	most := 200*newTable(t, chain.KindProve, 1).Share(20*time.Millisecond, 0, 200).Pace + daemon.StrangersRate
+	if most >= seatwire.DefaultMbit*1e6/8 {
+		t.Errorf("they may be sent %d bytes a second, and questions would then be lost", most)
 	}
 }
 

@@ -21,8 +21,9 @@ const (
 	allowance = 10 * time.Millisecond
 	halfLife  = 30 * time.Second
 
-	// byteTime is how long a byte takes at 200 Mbit/s, which strangers share for both directions.
-	byteTime = 40 * time.Nanosecond
+	// StrangersRate is the bytes a second that strangers share for both directions, which is 200 Mbit/s.
+	StrangersRate = 25_000_000
+	byteTime      = time.Second / StrangersRate
 	// linkBurst is how far they may run ahead of that rate.
 	linkBurst = 5 * time.Millisecond
 

@@ -28,11 +28,11 @@ func TestTheWorstRecoveryCountsEveryStage(t *testing.T) {
 		seconds float64
 		verdict string
 	}{
-		{func(*Hardware) {}, 185, "which fits"},
-		{func(h *Hardware) { h.Cores = 64 }, 180, "which fits"},
-		{func(h *Hardware) { h.Cores = 1 }, 523, "DOES NOT FIT"},
-		{func(h *Hardware) { h.Replicas = 3 }, 253, "DOES NOT FIT"},
-		{func(h *Hardware) { h.LinkMbit = 10_000 }, 62, "which fits"},
+		{func(*Hardware) {}, 205, "which fits"},
+		{func(h *Hardware) { h.Cores = 64 }, 199, "which fits"},
+		{func(h *Hardware) { h.Cores = 1 }, 543, "DOES NOT FIT"},
+		{func(h *Hardware) { h.Replicas = 3 }, 283, "DOES NOT FIT"},
+		{func(h *Hardware) { h.LinkMbit = 10_000 }, 64, "which fits"},
 	} {
 		h := reference
 		row.change(&h)
