@@ -75,6 +75,7 @@ replaced says so at its top. The terms are in [the glossary](../docs/glossary.md
 - [asked-liars](asked-liars.md): liars, censors and a checker for a port at which nobody may speak unasked.
 - [checker](checker.md): a verdict that shares nothing with the rules.
 - [simulator](simulator.md): random and exhaustive games, and what they found.
+- [proofs](proofs.md): models of the game, the tick rule and the boot gate, and the hole that one showed.
 - [mutation](mutation.md): thousands of wrong edits to the rules, and the gaps in the tests that they showed.
 
 **Trying to break it**

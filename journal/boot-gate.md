@@ -32,7 +32,7 @@ leads again in a term that it may have led, and holds all that it may have ackno
 
 - At any moment, the replicas that have lost a disk and not yet passed the gate are a minority.
 - An earlier boot is dead. Two processes with one certificate, or a resumed image of memory, break it. [A new key](places.md) does not.
-- It is an argument and a search, not a proof.
+- It is an argument, a search and [a small model](../proofs/README.md), not a proof.
 
 ## Evidence
 
