@@ -34,6 +34,17 @@ It forgoes a block when all its peers have answered without it, and at least one
 - **That our own load would cope.** Its replays of old requests were answered "pruned", and it sent them again for ever.
 - **That an id is enough.** Once anything is pruned, an unknown id may be an old one. So a query for a move now carries its expiry.
 
+## What it gave
+
+`upkeep.toml`, before it replaced any key: 529,200 withdrawals paid in 36 epochs on 8 cores, with a replica and the validator wiped.
+
+| retention | `replica_disk_mib` | `disk_growth` | `save_p99_ms` |
+|---|---|---|---|
+| a minute | 99 | 1.04 | 121 |
+| for ever | 354 | 2.06 | 117 |
+
+The blocks and the index took 520 bytes for each withdrawal, before the feed added its keys. The runbook's sizes are worked out from that.
+
 ## What still grows
 
 The ledger's list of epochs, by about 2 MB a year, in memory and in each snapshot. A watcher's verdicts, by a byte for each message. And the blocks of an epoch that does not close,
