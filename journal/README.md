@@ -86,6 +86,7 @@ replaced says so at its top. The terms are in [the glossary](../docs/glossary.md
 - [stealing-disks](stealing-disks.md): thefts through a damaged genesis, files in the wrong place, and real power cuts.
 - [stealing-money](stealing-money.md): a command that paid 21 times, a drained provider, and bids that never pay.
 - [stealing-again](stealing-again.md): an attack on the fixes, and a third way to stop the chain.
+- [stealing-turns](stealing-turns.md): every user shut out of the public port for 2 Mbit/s, and what fresh hosts can still do.
 - [stealing-rounds](stealing-rounds.md): a round too short for real TCP, a flood that kept validators out, and the most that copies can cost.
 - [stealing-quotes](stealing-quotes.md): a market shut and cornered through the clients, receipts written by strangers, and bids that never pay.
 - [flood-slack](flood-slack.md): why floods still took gigabytes and seconds that no account showed.
