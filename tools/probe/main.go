@@ -1,13 +1,14 @@
 // Probe is a second witness to the promises. It was written from the documents,
-// imports nothing of the bridge, and speaks to both ports by itself, so
-// that a mistake which the client and the checker share cannot hide from it.
+// imports nothing of the bridge, and signs its own moves, so that a mistake
+// which the client and the checker share cannot hide from it.
 //
 //	go -C tools build -o ../bin/ ./probe
-//	bin/probe -record probe.jsonl -key cluster/treasury.key -replicas A,B,C,D,E -watchers V -for 10m
-//	bin/probe -record probe.jsonl
+//	bin/probe -record probe.jsonl -key cluster/treasury.key -ca cluster/genesis/ca.pem \
+//		-replicas A,B,C,D,E -watchers W -providers P -for 10m
+//	bin/probe -record probe.jsonl -outages outages.txt
 //
-// With -replicas it plays a few users, sends each of their moves to two
-// replicas at once, reads from every node, and records each call. In either
+// With -replicas it plays a few users, sends each of their orders to two replicas
+// at once and at two prices, reads from every node, and records each call. In either
 // form it then judges the record, and exits 0 only if every promise held.
 package main
 
@@ -19,29 +20,47 @@ import (
 	"time"
 )
 
+// A plan says whom the probe calls, and for how long.
+type plan struct {
+	record, key, ca               string
+	replicas, watchers, providers []string
+	users                         int
+	span                          time.Duration
+}
+
 func main() {
-	path := flag.String("record", "probe.jsonl", "the record, a line of JSON for each call")
-	key := flag.String("key", "", "a key with money on the ledger and in Kestrel")
-	replicas := flag.String("replicas", "", "the replicas' addresses; without them the record is only judged")
-	doors := flag.String("doors", "", "their ports for seats; by default, 300 higher")
-	watchers := flag.String("watchers", "", "the addresses of honest watchers")
-	users := flag.Int("users", 8, "how many users to play")
-	span := flag.Duration("for", time.Minute, "how long to send withdrawals; an interrupt ends that early")
+	var p plan
+	flag.StringVar(&p.record, "record", "probe.jsonl", "the record, a line of JSON for each call")
+	flag.StringVar(&p.key, "key", "", "a key with money on the ledger and in Kestrel")
+	flag.StringVar(&p.ca, "ca", "", "the certificate that vouches for the nodes; without it they are called in the clear")
+	flag.Func("replicas", "the replicas' addresses; without them the record is only judged", list(&p.replicas))
+	flag.Func("watchers", "the addresses of honest watchers", list(&p.watchers))
+	flag.Func("providers", "the addresses of honest providers", list(&p.providers))
+	flag.IntVar(&p.users, "users", 8, "how many users to play")
+	flag.DurationVar(&p.span, "for", time.Minute, "how long to send withdrawals; an interrupt ends that early")
+	outagesPath := flag.String("outages", "", "a file of the times that the promise in seconds leaves out, each as two Unix times on a line")
 	flag.Parse()
 
-	if *replicas != "" {
-		exitOn(play(*path, *key, list(*replicas), list(*doors), list(*watchers), *users, *span))
+	if len(p.replicas) > 0 {
+		exitOn(play(p))
 	}
-	calls, err := readRecord(*path)
+	calls, err := readRecord(p.record)
 	exitOn(err)
-	v := judge(calls)
+	outages, err := readOutages(*outagesPath)
+	exitOn(err)
+	v := judge(calls, outages)
 	fmt.Print(v)
 	if len(v.broken) > 0 {
 		os.Exit(1)
 	}
 }
 
-func list(s string) []string { return strings.FieldsFunc(s, func(r rune) bool { return r == ',' }) }
+func list(into *[]string) func(string) error {
+	return func(s string) error {
+		*into = strings.Split(s, ",")
+		return nil
+	}
+}
 
 func exitOn(err error) {
 	if err != nil {

@@ -2,6 +2,8 @@ package main
 
 import (
 	"bytes"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -28,6 +30,10 @@ type intent struct {
 	Number int    `json:",omitzero"` // of the user's withdrawals, counting from 1
 	Amount uint64 `json:",omitzero"`
 	Refuse string `json:",omitzero"` // the reason for which the move must be refused
+	ID     string `json:",omitzero"` // by the probe's own hashing
+	Price  uint64 `json:",omitzero"` // of the quote that some copy carries
+	Again  bool   `json:",omitzero"` // the order is known to be saved
+	Owner  bool   `json:",omitzero"` // the call is about the bond that is unbonding
 }
 
 // An answer holds the fields that are judged, of every kind of response.
@@ -41,6 +47,8 @@ type answer struct {
 		Window    uint64 `json:"window,string"`
 		Bond      uint64 `json:"bond,string"`
 		Lifetime  uint64 `json:"move_lifetime,string"`
+		Fee       uint64 `json:"move_fee,string"`
+		Unbond    uint64 `json:"unbond_blocks,string"`
 		BlockTime int64  `json:"block_time_ns,string"`
 	} `json:"constants,omitzero"`
 	Refusal  string `json:"refusal,omitzero"`
@@ -50,15 +58,45 @@ type answer struct {
 		Height uint64 `json:"height,string"`
 	} `json:"receipts,omitzero"`
 	Account struct {
-		Index   uint32 `json:"index"`
-		Balance uint64 `json:"balance,string"`
+		Index     uint32 `json:"index"`
+		Balance   uint64 `json:"balance,string"`
+		Unbonding uint64 `json:"unbonding,string"`
 	} `json:"account,omitzero"`
 	Withdrawal withdrawal `json:"withdrawal,omitzero"`
+	Pruned     bool       `json:",omitzero"` // The probe sets this, on the error that says so.
+	Quote      quote      `json:"quote,omitzero"`
+
+	// Only a feed has these.
+	Events []event `json:"events,omitzero"`
+	Cursor string  `json:"cursor,omitzero"`
+	More   bool    `json:"more,omitzero"`
 
 	// Only a watcher gives these.
-	Epoch   uint64 `json:"epoch,string,omitzero"`
-	Balance uint64 `json:"balance,string,omitzero"`
-	Alarm   string `json:"alarm,omitzero"`
+	Epoch       uint64 `json:"epoch,string,omitzero"`
+	Balance     uint64 `json:"balance,string,omitzero"`
+	Alarm       string `json:"alarm,omitzero"`
+	Unconfirmed struct {
+		Balance uint64 `json:"balance,string"`
+		Height  uint64 `json:"height,string"`
+	} `json:"unconfirmed,omitzero"`
+}
+
+type quote struct {
+	Provider  string `json:"provider"`
+	Seller    uint32 `json:"seller"`
+	Price     uint64 `json:"price,string"`
+	Height    uint64 `json:"height,string"`
+	Block     string `json:"block"`
+	Expiry    uint64 `json:"expiry,string"`
+	Cover     uint64 `json:"cover,string"`
+	Floor     uint64 `json:"floor,string"`
+	Signature []byte `json:"signature"`
+}
+
+type event struct {
+	Cursor   string `json:"cursor"`
+	At       moment `json:"at"`
+	Received uint64 `json:"received,string"`
 }
 
 type withdrawal struct {
@@ -69,12 +107,14 @@ type withdrawal struct {
 	Closed  moment `json:"closed"`
 	Settled moment `json:"settled"`
 	Sale    struct {
-		Price uint64 `json:"price,string"`
+		Price   uint64 `json:"price,string"`
+		Arrived uint64 `json:"arrived,string"`
 	} `json:"sale,omitzero"`
 }
 
 type moment struct {
-	Height uint64 `json:"height,string"`
+	Height uint64    `json:"height,string"`
+	Time   time.Time `json:"time,omitzero"`
 }
 
 // verdict is the reason that a submission was given, and the block that holds it, if any.
@@ -87,28 +127,42 @@ func (a answer) verdict() (reason string, height uint64) {
 
 // A recorder makes calls, and writes each down.
 type recorder struct {
-	http  http.Client
-	began time.Time
-	mu    sync.Mutex
-	out   *json.Encoder
+	http   http.Client
+	scheme string
+	began  time.Time
+	mu     sync.Mutex
+	out    *json.Encoder
+}
+
+func newRecorder(out io.Writer, ca string) (*recorder, error) {
+	transport := &http.Transport{MaxIdleConnsPerHost: 32}
+	r := &recorder{http: http.Client{Transport: transport, Timeout: 10 * time.Second}, scheme: "http://", began: time.Now(), out: json.NewEncoder(out)}
+	if ca == "" {
+		return r, nil
+	}
+	certificates, err := os.ReadFile(ca)
+	if err != nil {
+		return nil, err
+	}
+	r.scheme, transport.TLSClientConfig = "https://", &tls.Config{RootCAs: x509.NewCertPool()}
+	if !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(certificates) {
+		return nil, fmt.Errorf("%s holds no certificate", ca)
+	}
+	return r, nil
 }
 
 // call tries a method such as "Ledger/Status" once, and reports whether it was answered.
 func (r *recorder) call(node, method string, about intent, request map[string]any) (answer, bool) {
 	c := call{Began: time.Since(r.began), Node: node, Method: method, About: about}
-	if err := r.post("http://"+node+"/kestrel.v1."+method, request, &c.Answer); err != nil {
+	if err := r.post(r.scheme+node+"/kestrel.v1."+method, request, &c.Answer); err != nil {
 		c.Error = err.Error()
+		c.Answer.Pruned = strings.Contains(c.Error, `"out_of_range"`)
 	}
-	r.write(c)
-	return c.Answer, c.Error == ""
-}
-
-// write records a call that has just ended.
-func (r *recorder) write(c call) {
 	c.Ended = time.Since(r.began)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	exitOn(r.out.Encode(c))
+	return c.Answer, c.Error == ""
 }
 
 func (r *recorder) post(url string, request map[string]any, into *answer) error {
@@ -145,4 +199,27 @@ func readRecord(path string) ([]call, error) {
 		calls = append(calls, c)
 	}
 	return calls, nil
+}
+
+// An outage is a time in which the ledger had no leader, or the leader was starved or its link
+// jammed. Whoever caused the faults must say when, and may not let two outages overlap.
+type outage struct{ from, until time.Time }
+
+func readOutages(path string) ([]outage, error) {
+	if path == "" {
+		return nil, nil
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var outages []outage
+	for line := range strings.Lines(string(text)) {
+		var from, until int64
+		if _, err := fmt.Sscan(line, &from, &until); err != nil {
+			return nil, fmt.Errorf("%s, line %d: %w", path, len(outages)+1, err)
+		}
+		outages = append(outages, outage{time.Unix(from, 0), time.Unix(until, 0)})
+	}
+	return outages, nil
 }
