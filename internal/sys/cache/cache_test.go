@@ -164,3 +164,23 @@ func TestWritesToADiskThatHangsAreDroppedBeyondTheBacklog(t *testing.T) {
 		}
 	})
 }
+
+// FuzzFile checks that a file gives only what was written to it, whatever has become of it.
+func FuzzFile(f *testing.F) {
+	dir, records := f.TempDir(), []string{"one", "", "three"}
+	file := open(Dir(dir)).File("f")
+	var good []byte
+	for _, record := range records {
+		good = file.frame(good, []byte(record))
+	}
+	f.Add(good)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if err := os.WriteFile(filepath.Join(dir, "f"), data, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		got := read(t, open(Dir(dir)).File("f"))
+		if len(got) > len(records) || !slices.Equal(got, records[:len(got)]) {
+			t.Fatalf("it gave %q", got)
+		}
+	})
+}

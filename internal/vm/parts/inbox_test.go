@@ -94,3 +94,29 @@ func BenchmarkTheCostliestProof(b *testing.B) {
 		x.Part(parts.ID{Kind: parts.OfInbox, Messages: 1<<21 - 1, First: parts.PartMessages - 1})
 	}
 }
+
+// FuzzInboxPart checks that, under any name, only the true part of an inbox passes.
+func FuzzInboxPart(f *testing.F) {
+	var x parts.Inbox
+	messages := make([]chain.Hash, 37)
+	for i := range messages {
+		messages[i] = chain.Message{Kind: 1, Amount: uint64(i)}.Chunk()
+		x.Append(messages[i])
+	}
+	inbox := named(messages)
+	for _, first := range []uint32{0, 21, 36} {
+		id := parts.InboxIDs(inbox, first)[0]
+		proof, body, _ := x.Part(id)
+		var name wire.Writer
+		id.Write(&name)
+		f.Add([]byte(name), slices.Concat(proof, body))
+	}
+	f.Fuzz(func(t *testing.T, name, data []byte) {
+		id := parts.ReadID(wire.NewReader(name))
+		proof, body, ok := x.Part(id)
+		// The ledger vouches for the root and the length together.
+		if id.Check(data, merkle.Root) == nil && ok && id.Hash == inbox.Root && id.Messages == inbox.Messages && !slices.Equal(data, slices.Concat(proof, body)) {
+			t.Fatalf("%s passed as something else", id)
+		}
+	})
+}
