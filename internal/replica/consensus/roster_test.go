@@ -34,12 +34,14 @@ func (w *world) rekey(id ID, disk simDisk) *replica {
 	return w.at(id)
 }
 
-// strikeKey replaces a replica's key, or restarts an old holder. The newcomer counts as a lost disk.
+// strikeKey replaces a replica's key, restarts an old holder, or sets it against its successor. The newcomer counts as a lost disk.
 func (s *storm) strikeKey(r *replica) {
 	s.misdirected = s.Uint64()
 	switch {
 	case len(s.ousted) > 0 && s.chance(0.2):
 		s.crash(pick(s, s.ousted...), 0)
+	case len(s.ousted) > 0 && s.chance(0.6):
+		s.splitBetweenHolders()
 	case s.mayForget(r):
 		s.rekey(r.id, pick(s, blankDisk(), blankDisk(), r.afterCrash()))
 		s.ousted = s.ousted[max(0, len(s.ousted)-3):]
@@ -47,9 +49,24 @@ func (s *storm) strikeKey(r *replica) {
 	}
 }
 
+// splitBetweenHolders leaves some replicas with the latest old holder, and the rest with its successor.
+func (s *storm) splitBetweenHolders() {
+	shared := s.ousted[len(s.ousted)-1].id
+	for _, from := range s.replicas {
+		for _, to := range s.replicas {
+			apart := s.misdirected>>from.id&1 != s.misdirected>>to.id&1
+			s.blocked[[2]ID{from.id, to.id}] = apart && from.id != shared && to.id != shared
+		}
+	}
+}
+
 func rekeyingStorm(w *world, seed uint64) {
 	s := newStorm(w, seed)
-	s.rekeying = pick(s, 0.05, 0.2)
+	s.rekeying = pick(s, 0.05, 0.2, 0.7)
+	if s.rekeying > 0.5 {
+		// Two holders need a calm in which each can gather a quorum.
+		s.faultRate, s.loss, s.load = 0.01, 0, 0.3
+	}
 	s.run()
 }
 
