@@ -37,10 +37,13 @@ Playing the thief found two more faults. A head with a block time of a thousand 
 
 ## Evidence
 
-    go test ./internal/replica/consensus -run WithKeysReplaced -v -seeds 1000
+    go test ./internal/replica/consensus -run WithKeysReplaced -v -seeds 4000 -timeout 1h
     kestrel drill scenarios/rekey.toml
 
-In the simulation, old holders never learn that they were replaced, and go on leading, voting and rebooting.
+In the simulation, old holders never learn that they were replaced, and go on leading, voting and rebooting. No seed of 4,000 failed at three replicas, or at five, where 17,118 keys were replaced.
+
+**The search is weak,** and the scripts are the better evidence. With no generations at all, the first storm broke only 5 of 60 seeds at three replicas and 4 at five, where it never forked
+the log. With calm spells, and partitions that set the two holders against each other, it breaks 21 and 6.
 
 ## What is left
 
