@@ -106,7 +106,8 @@ func readBisection(r *wire.Reader, last Bisection) (b Bisection) {
 	}
 	b.Left, b.Right = r.B32(), r.B32()
 	span, ok := trace.Join(b.Node.Start, b.Node.Height, b.Left, b.Right)
-	if b.Node.Span = span; !ok || b.Node.Height == 0 || last.firstByte(b.Node) != first {
+	b.Node.Span = span
+	if !ok || b.Node.Height == 0 || last.firstByte(b.Node) != first {
 		r.Fail()
 	}
 	return b

@@ -64,10 +64,6 @@ func (c *Client) leave(v *visit, cause error) {
 	c.visit = newVisit((v.replica + 1) % len(c.replicas))
 }
 
-// Switch moves on to the next replica, taking along the calls that are waiting.
-// It is for a caller who knows that the one in use has failed it.
-func (c *Client) Switch() { c.leave(c.current(), errors.New("the caller chose another replica")) }
-
 // heard records that a replica is serving.
 func (c *Client) heard(blockTimeMillis uint64) {
 	c.blockTime.Store(int64(blockTimeMillis) * int64(time.Millisecond))

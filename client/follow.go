@@ -111,7 +111,8 @@ func (f *follower) receive(m *api.FollowResponse) error {
 	if len(f.parts)+len(m.Block)+int(m.Rest) > maxAnswer {
 		return errors.New("the replica sent a block that is too large")
 	}
-	if f.parts = append(slices.Grow(f.parts, len(m.Block)+int(m.Rest)), m.Block...); m.Rest > 0 {
+	f.parts = append(slices.Grow(f.parts, len(m.Block)+int(m.Rest)), m.Block...)
+	if m.Rest > 0 {
 		return nil
 	}
 	f.onHead(m.Head)

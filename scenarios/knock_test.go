@@ -29,7 +29,7 @@ func TestARepeatedKnockDoesNotKeepItsSeatOut(t *testing.T) {
 	const busySeats = 100
 	long(t)
 	x := newTarget(t, "--dishonest="+strconv.Itoa(busySeats+1), "--set=trace_bits=18")
-	addr, honest := x.doors[0], x.caller(0)
+	addr, honest := x.seatPorts[0], x.caller(0)
 	var knock []byte
 	honest.Dial = func(ctx context.Context, address string) (net.Conn, error) {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)

@@ -28,12 +28,12 @@ import (
 type target struct {
 	*testing.T
 	*devnet
-	ctx     context.Context
-	dir     string
-	port    int
-	genesis *genesis.Genesis
-	ledger  *client.Client
-	doors   []string
+	ctx       context.Context
+	dir       string
+	port      int
+	genesis   *genesis.Genesis
+	ledger    *client.Client
+	seatPorts []string
 }
 
 // newTarget is for tests that do not run in parallel, since they share their ports.
@@ -44,7 +44,7 @@ func newTarget(t *testing.T, args ...string) *target {
 	x.Cancel = func() error { return x.Process.Signal(os.Interrupt) }
 	t.Cleanup(func() { cancel(); _ = x.Wait() })
 	x.genesis = must(genesisdir.ReadManifest(filepath.Join(x.dir, "genesis")))
-	x.ledger, x.doors = must(client.Dial(x.Replicas)), must(seat.DefaultPorts(x.Replicas))
+	x.ledger, x.seatPorts = must(client.Dial(x.Replicas)), must(seat.DefaultPorts(x.Replicas))
 	return x
 }
 
@@ -111,7 +111,7 @@ func TestThousandsOfHostsCannotKeepTheValidatorFromConnecting(t *testing.T) {
 	must(x.ledger.Send(x.ctx, secret, chain.Withdraw{To: chain.KeyOf(secret), Amount: 2500}))
 	x.awaitBlocks(6)
 	lie := overlay.BlankClaim(x.genesis.Constants, 1, chain.StateRoot{1})
-	if err := overlay.Post(x.ctx, chain.KeyOf(attack.Secret(1, 0)), attack.Secret(1, 0), x.genesis, x.doors, lie); err != nil {
+	if err := overlay.Post(x.ctx, chain.KeyOf(attack.Secret(1, 0)), attack.Secret(1, 0), x.genesis, x.seatPorts, lie); err != nil {
 		t.Fatal(err)
 	}
 
@@ -121,11 +121,11 @@ func TestThousandsOfHostsCannotKeepTheValidatorFromConnecting(t *testing.T) {
 	defer running.Wait()
 	defer stop()
 	var knocks [][]byte
-	for _, addr := range x.doors {
+	for _, addr := range x.seatPorts {
 		knocks = append(knocks, x.falseKnock(1, addr))
 	}
 	began := time.Now()
-	for i, addr := range x.doors {
+	for i, addr := range x.seatPorts {
 		crowdOut(flooding, &running, addr, knocks[i], &calls)
 	}
 	x.awaitBlocks(12)
@@ -134,7 +134,7 @@ func TestThousandsOfHostsCannotKeepTheValidatorFromConnecting(t *testing.T) {
 	if err := client.WriteKey(key, attack.Secret(1, 1)); err != nil {
 		t.Fatal(err)
 	}
-	v := validator(t, x.dir, key, "127.0.0.1:"+strconv.Itoa(x.port+200), x.fromNewHost(x.doors)...)
+	v := validator(t, x.dir, key, "127.0.0.1:"+strconv.Itoa(x.port+200), x.fromNewHost(x.seatPorts)...)
 	if err := v.Start(); err != nil {
 		t.Fatal(err)
 	}

@@ -19,7 +19,7 @@ import (
 type attackCmd struct {
 	Genesis   string       `required:"" type:"path" placeholder:"DIR" help:"The chain's genesis."`
 	Replicas  []string     `required:"" placeholder:"ADDR" help:"The ledger's replicas."`
-	SeatPorts []string     `aliases:"doors" placeholder:"ADDR" help:"Their ports for seats. By default, 300 higher."`
+	SeatPorts []string     `placeholder:"ADDR" help:"Their ports for seats. By default, 300 higher."`
 	Record    string       `type:"path" placeholder:"DIR" help:"A record to start or to add to, for kestrel check."`
 	Seed      uint64       `default:"1" help:"The seed from which the genesis drew its dishonest validators."`
 	Group     attack.Group `embed:""`

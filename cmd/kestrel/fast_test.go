@@ -48,9 +48,9 @@ func (term *terminal) secret(file string) ed25519.PrivateKey {
 }
 
 // awaitBook returns the first book of a provider's that is as wanted.
-func (term *terminal) awaitBook(n *cluster.Daemon, what string, wanted func(*api.BookResponse) bool) *api.BookResponse {
+func (term *terminal) awaitBook(d *cluster.Daemon, what string, wanted func(*api.BookResponse) bool) *api.BookResponse {
 	term.t.Helper()
-	provider := client.DialProvider(n.API)
+	provider := client.DialProvider(d.API)
 	defer provider.Close()
 	for ; ; time.Sleep(20 * time.Millisecond) {
 		book, err := provider.Book(term.ctx)
@@ -58,16 +58,16 @@ func (term *terminal) awaitBook(n *cluster.Daemon, what string, wanted func(*api
 			return book
 		}
 		if term.ctx.Err() != nil {
-			log, _ := os.ReadFile(n.Log)
-			term.t.Fatalf("%s never %s:\n%s", n.Name, what, log)
+			log, _ := os.ReadFile(d.Log)
+			term.t.Fatalf("%s never %s:\n%s", d.Name, what, log)
 		}
 	}
 }
 
-func (term *terminal) restart(n *cluster.Daemon, settings string) {
-	n.Kill()
-	term.run(fmt.Sprintf("printf '%s' >>%s/config.toml", settings, n.Name))
-	must(term.t, n.Start())
+func (term *terminal) restart(d *cluster.Daemon, settings string) {
+	d.Kill()
+	term.run(fmt.Sprintf("printf '%s' >>%s/config.toml", settings, d.Name))
+	must(term.t, d.Start())
 }
 
 func TestAFastWithdrawalIsPaidByAProviderAndTheProviderByTheEscrow(t *testing.T) {
@@ -226,12 +226,12 @@ func (term *terminal) claimFalsely() {
 	term.run(`until kestrel status | grep 'is being decided'; do sleep 0.05; done`)
 	g, err := genesisdir.ReadManifest(filepath.Join(term.dir, cluster.GenesisDir))
 	must(term.t, err)
-	var doors []string
+	var seatPorts []string
 	for _, r := range term.chain.Replicas {
-		doors = append(doors, r.SeatPort)
+		seatPorts = append(seatPorts, r.SeatPort)
 	}
 	owner, playing := chain.KeyOf(term.secret("owner1.key")), term.secret("validator1/validator.key")
-	must(term.t, overlay.Post(term.ctx, owner, playing, g, doors, overlay.BlankClaim(g.Constants, 1, chain.StateRoot{1})))
+	must(term.t, overlay.Post(term.ctx, owner, playing, g, seatPorts, overlay.BlankClaim(g.Constants, 1, chain.StateRoot{1})))
 }
 
 var providerMetric = regexp.MustCompile(`kestrel_(provider|watcher)_\w+`)

@@ -18,7 +18,7 @@ import (
 type floodCmd struct {
 	Genesis   string        `required:"" type:"path" placeholder:"DIR" help:"The chain's genesis."`
 	Replicas  []string      `required:"" placeholder:"ADDR" help:"The replicas' public ports."`
-	SeatPorts []string      `aliases:"doors" placeholder:"ADDR" help:"Their seats' ports, in the same order. By default, where kestrel init puts them."`
+	SeatPorts []string      `placeholder:"ADDR" help:"Their seats' ports, in the same order. By default, where kestrel init puts them."`
 	Seed      uint64        `default:"1" help:"The seed from which the genesis drew its dishonest validators."`
 	Plan      flood.Plan    `embed:""`
 	At        int           `placeholder:"N" help:"Flood the public port of only the Nth replica."`

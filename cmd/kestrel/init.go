@@ -22,7 +22,7 @@ type initCmd struct {
 	Dir        string   `type:"path" default:"cluster" help:"Where to write a directory for each daemon."`
 	Replicas   []string `required:"" env:"-" aliases:"replica" placeholder:"HOST:PORT" help:"Where clients will reach each replica."`
 	Peers      []string `aliases:"peer" placeholder:"HOST:PORT" help:"Where the replicas will reach each other. By default, 100 ports higher."`
-	SeatPorts  []string `aliases:"door,doors" placeholder:"HOST:PORT" help:"Where seats will reach each replica. By default, 300 ports higher."`
+	SeatPorts  []string `placeholder:"HOST:PORT" help:"Where seats will reach each replica. By default, 300 ports higher."`
 	Validators []string `aliases:"validator" placeholder:"HOST:PORT" help:"Where each validator will serve its status. Each gets a seat and one bond."`
 	Watchers   []string `aliases:"watcher" env:"-" placeholder:"HOST:PORT" help:"Where each watcher will serve balances, verdicts and the explorer."`
 	Providers  []string `aliases:"provider" env:"-" placeholder:"HOST:PORT" help:"Where each provider will serve its quotes. Each gets an account with the capital."`
@@ -171,7 +171,8 @@ func (f chainFlags) plan(name string, constants chain.Constants) (cluster.Plan, 
 	if users < 0 || users > abi.MaxAccounts || attackers.Dishonest < 0 {
 		return p, fmt.Errorf("there can be from 0 to %d accounts, and 0 or more dishonest validators", abi.MaxAccounts)
 	}
-	if p.Users = load.Accounts(attackers.Seed, users); attackers.Dishonest > 0 {
+	p.Users = load.Accounts(attackers.Seed, users)
+	if attackers.Dishonest > 0 {
 		p.Others = attackers.Accounts(p.Constants)
 	}
 	return p, nil

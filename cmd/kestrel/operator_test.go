@@ -20,9 +20,9 @@ func TestAMistakeNamesItsKeyAndItsRemedy(t *testing.T) {
 		validator = "timeout 20 kestrel validator --config validator1/config.toml --data-dir spare --listen 127.0.0.1:0 "
 	)
 	// Told of no others, a replica would elect itself and fork the ledger.
-	term.fail(ledger+"--peers 127.0.0.1:1", "peers (--peers, KESTREL_NODE_PEERS): lists 1, but this ledger has 3 replicas; list them all")
+	term.fail(ledger+"--peers 127.0.0.1:1", "peers (--peers, KESTREL_DAEMON_PEERS): lists 1, but this ledger has 3 replicas; list them all")
 	term.fail(ledger+"--election-timeout 1ms", "election_timeout (", "; leave it out")
-	term.fail("KESTREL_NODE_RETAIN_ENTRIES=-1 "+ledger, "retain_entries (", "; leave it out")
+	term.fail("KESTREL_DAEMON_RETAIN_ENTRIES=-1 "+ledger, "retain_entries (", "; leave it out")
 	term.fail(ledger+"--genesis nowhere", "genesis (", "; name the genesis directory")
 	term.fail(ledger+"--credentials nowhere", "credentials (", "; name the directory")
 	term.fail(validator+"--seat-ports localhost", "seat_ports (", "; write each as host:port")

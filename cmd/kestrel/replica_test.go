@@ -76,16 +76,16 @@ func loadGenesis(t *testing.T, secrets []ed25519.PrivateKey, authority chain.Key
 }
 
 type fullLoad struct {
-	t       *testing.T
-	ctx     context.Context
-	cancel  func()
-	secrets []ed25519.PrivateKey
-	genesis *genesis.Genesis
-	id      chain.ID
-	addrs   []string
-	doors   []string
-	clients []*client.Client
-	salt    atomic.Uint64
+	t         *testing.T
+	ctx       context.Context
+	cancel    func()
+	secrets   []ed25519.PrivateKey
+	genesis   *genesis.Genesis
+	id        chain.ID
+	addrs     []string
+	seatPorts []string
+	clients   []*client.Client
+	salt      atomic.Uint64
 }
 
 func startFullLoad(t *testing.T) *fullLoad {
@@ -115,7 +115,7 @@ func startFullLoad(t *testing.T) *fullLoad {
 		must(t, nodes.Stop())
 	})
 	must(t, nodes.Start(ctx, nodes.Replicas))
-	l.id, l.addrs, l.doors = l.genesis.ID(), layout.Replicas, layout.SeatPorts
+	l.id, l.addrs, l.seatPorts = l.genesis.ID(), layout.Replicas, layout.SeatPorts
 	for i := range l.addrs {
 		l.clients = append(l.clients, l.dial(i))
 	}
@@ -180,7 +180,7 @@ func (l *fullLoad) claim() (pages []chain.Move) {
 		if closed := b.Outcome.Closed; closed != nil && closed.Withdrawals != loadWithdrawals {
 			l.t.Fatalf("the epoch closed with %d withdrawals", closed.Withdrawals)
 		} else if closed != nil {
-			must(l.t, overlay.Post(l.ctx, chain.KeyOf(l.secrets[0]), l.secrets[0], l.genesis, l.doors, claim))
+			must(l.t, overlay.Post(l.ctx, chain.KeyOf(l.secrets[0]), l.secrets[0], l.genesis, l.seatPorts, claim))
 		}
 		if b.Outcome.Confirmed != nil {
 			break

@@ -48,10 +48,7 @@ func (f *freshness) keepAsking(ctx context.Context, ledger *client.Client) {
 
 func (f *freshness) head(ctx context.Context) (head ledgerHead, err error) {
 	began := time.Now()
-	select {
-	case f.wanted <- struct{}{}:
-	default:
-	}
+	wait.Wake(f.wanted)
 	err = f.answer.Await(ctx, func(h ledgerHead) bool {
 		head = h
 		return h.asked.After(began)

@@ -74,16 +74,16 @@ type cluster struct {
 }
 
 type member struct {
-	name             string
-	cfg              Config
-	api, peer, door  *port
-	addr             string // where clients reach it
-	doorAddr         string
-	disk             *vfs.MemFS // nil for the real one
-	refusesParts     atomic.Bool
-	refusesOldBlocks atomic.Bool
-	hung             sync.RWMutex // the disk hangs while it is locked
-	stop             func()
+	name                string
+	cfg                 Config
+	api, peer, seatPort *port
+	addr                string // where clients reach it
+	seatAddr            string
+	disk                *vfs.MemFS // nil for the real one
+	refusesParts        atomic.Bool
+	refusesOldBlocks    atomic.Bool
+	hung                sync.RWMutex // the disk hangs while it is locked
+	stop                func()
 }
 
 func startCluster(t *testing.T, size int, constants chain.Constants) *cluster {
@@ -111,13 +111,13 @@ func newCluster(t *testing.T, g *genesis.Genesis, credentials []place.Credential
 	dir := t.TempDir()
 	must(t, genesisdir.Write(dir, g))
 	for i, own := range credentials {
-		m := &member{name: fmt.Sprint("replica", i+1), api: newPort(t), peer: newPort(t), door: newPort(t), disk: vfs.NewCrashableMem()}
+		m := &member{name: fmt.Sprint("replica", i+1), api: newPort(t), peer: newPort(t), seatPort: newPort(t), disk: vfs.NewCrashableMem()}
 		m.cfg = Config{
-			Genesis: dir, Credentials: filepath.Join(dir, m.name), DataDir: "/data", Listen: "api", PeerListen: "peer", SeatListen: "door",
+			Genesis: dir, Credentials: filepath.Join(dir, m.name), DataDir: "/data", Listen: "api", PeerListen: "peer", SeatListen: "seats",
 			ElectionTimeout: chain.Duration(400 * time.Millisecond), RetainEntries: 4,
 		}
 		must(t, SaveCredentials(m.cfg.Credentials, own))
-		m.addr, m.doorAddr = c.link("client", m, m.api), c.link("seat", m, m.door)
+		m.addr, m.seatAddr = c.link("client", m, m.api), c.link("seat", m, m.seatPort)
 		c.members = append(c.members, m)
 	}
 	for _, m := range c.members {
@@ -146,15 +146,15 @@ func (c *cluster) link(from string, to *member, p *port) string {
 
 func (c *cluster) start(m *member) {
 	ctx, cancel := context.WithCancel(context.Background())
-	h := environment{hangWhileLocked(m.choosyDisk(), &m.hung), func(_, addr string) (net.Listener, error) {
-		return map[string]*port{"api": m.api, "peer": m.peer, "door": m.door}[addr].lease(), nil
+	env := environment{hangWhileLocked(m.choosyDisk(), &m.hung), func(_, addr string) (net.Listener, error) {
+		return map[string]*port{"api": m.api, "peer": m.peer, "seats": m.seatPort}[addr].lease(), nil
 	}}
 	if m.disk == nil {
-		h.fs = vfs.Default
+		env.fs = vfs.Default
 	}
 	log := slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("replica", m.name)
 	ended := make(chan error, 1)
-	go func() { ended <- run(ctx, m.cfg, h, log) }()
+	go func() { ended <- run(ctx, m.cfg, env, log) }()
 	m.stop = sync.OnceFunc(func() {
 		cancel()
 		if err := <-ended; err != nil {

@@ -33,7 +33,7 @@ func (d *desk) Due(backers []round.Backer) []round.Due {
 	var questions []*seatwire.Question
 	switch stage := s.ledger.Stage(); {
 	case stage == chain.Recording || stage == chain.Resting:
-		for _, id := range d.replica.states.store.Lacking(false) {
+		for _, id := range d.replica.kept.store.Lacking(false) {
 			questions = append(questions, &seatwire.Question{Part: id})
 		}
 	case d.lane == nil:
@@ -135,7 +135,7 @@ func (r *Replica) storeUploads(ctx context.Context) error {
 	for {
 		select {
 		case u := <-r.uploads:
-			if err := r.states.store.Put(u.id, u.data); err != nil && !errors.Is(err, partstore.ErrNotLacking) {
+			if err := r.kept.store.Put(u.id, u.data); err != nil && !errors.Is(err, partstore.ErrNotLacking) {
 				r.log.Warn("cannot store a part of a state", "error", err)
 			}
 		case <-ctx.Done():

@@ -119,8 +119,8 @@ func (f *forwarder) receive(from io.Reader) error {
 			return err
 		}
 		r := wire.NewReader(body)
-		serial, v := r.U64(), decision{height: r.U64()}
-		v.receipts = wire.ReadList(r, 9, func(r *wire.Reader) chain.Receipt {
+		serial, d := r.U64(), decision{height: r.U64()}
+		d.receipts = wire.ReadList(r, 9, func(r *wire.Reader) chain.Receipt {
 			return chain.Receipt{Reason: chain.Reason(r.U8()), Height: r.U64()}
 		})
 		if err := r.Done(); err != nil {
@@ -129,7 +129,7 @@ func (f *forwarder) receive(from io.Reader) error {
 		f.mu.Lock()
 		if item := f.waiting[serial]; item != nil {
 			delete(f.waiting, serial)
-			item.answer <- v
+			item.answer <- d
 		}
 		f.mu.Unlock()
 	}
@@ -176,7 +176,7 @@ func takeForwarded(ctx context.Context, from io.Reader, l *leader, out *replies)
 			return errors.Join(wire.ErrMalformed, reason)
 		}
 		serial := binary.LittleEndian.Uint64(body)
-		if err := l.enqueue(ctx, envelope.Entries(), func(v decision) { out.add(serial, v) }); err != nil {
+		if err := l.enqueue(ctx, envelope.Entries(), func(d decision) { out.add(serial, d) }); err != nil {
 			return err
 		}
 	}
@@ -191,11 +191,11 @@ type replies struct {
 	frames wire.Writer
 }
 
-func (o *replies) add(serial uint64, v decision) {
+func (o *replies) add(serial uint64, d decision) {
 	var w wire.Writer
 	w.U64(serial)
-	w.U64(v.height)
-	wire.WriteList(&w, v.receipts, func(r chain.Receipt, w *wire.Writer) { w.U8(uint8(r.Reason)); w.U64(r.Height) })
+	w.U64(d.height)
+	wire.WriteList(&w, d.receipts, func(r chain.Receipt, w *wire.Writer) { w.U8(uint8(r.Reason)); w.U64(r.Height) })
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.frames.Bytes(w)

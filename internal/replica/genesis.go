@@ -54,7 +54,8 @@ func (c genesisCopies) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 // load reads the genesis, and says what was wrong with the operator's copy. Like
 // the boot gate, it waits for the peers for as long as it takes.
 func (c genesisCopies) load(ctx context.Context) (g *genesis.Genesis, damage, err error) {
-	if g, damage = genesisdir.Read(c.cfg.Genesis); damage == nil {
+	g, damage = genesisdir.Read(c.cfg.Genesis)
+	if damage == nil {
 		return g, nil, nil
 	}
 	if errors.Is(damage, wire.ErrVersion) {
@@ -70,7 +71,8 @@ func (c genesisCopies) load(ctx context.Context) (g *genesis.Genesis, damage, er
 		return nil, nil, damage
 	}
 	for ; ctx.Err() == nil; wait.For(ctx, time.Second) {
-		if g = c.fetch(ctx, damage); g != nil {
+		g = c.fetch(ctx, damage)
+		if g != nil {
 			return g, damage, nil
 		}
 	}

@@ -52,7 +52,7 @@ func newLeader(r *Replica, term uint64) *leader {
 
 func (l *leader) submit(ctx context.Context, s submission) (decision, error) {
 	answer := make(chan decision, 1)
-	if err := l.enqueue(ctx, s.entries, func(v decision) { answer <- v }); err != nil {
+	if err := l.enqueue(ctx, s.entries, func(d decision) { answer <- d }); err != nil {
 		return decision{}, err
 	}
 	return await(ctx, answer, l.closed)
@@ -60,8 +60,8 @@ func (l *leader) submit(ctx context.Context, s submission) (decision, error) {
 
 func await(ctx context.Context, answer <-chan decision, closed <-chan struct{}) (decision, error) {
 	select {
-	case v := <-answer:
-		return v, nil
+	case d := <-answer:
+		return d, nil
 	case <-closed:
 		if len(answer) > 0 {
 			return <-answer, nil
@@ -158,7 +158,7 @@ func (l *leader) placeLane(d *ledger.Draft, tick bool) {
 func (l *leader) commitBlock(ctx context.Context, start time.Time, tick bool) error {
 	r := l.replica
 	r.state.mu.Lock()
-	l.pool.Record(r.states.heldByMajority())
+	l.pool.Record(r.kept.heldByMajority())
 	b, answers := l.pool.Build(r.state.ledger, start.UnixMilli(), func(d *ledger.Draft) { l.placeLane(d, tick) })
 	r.state.mu.Unlock()
 	data := proposal(b)

@@ -157,7 +157,7 @@ func (r *Replica) keepCheckingGenesis(ctx context.Context) error {
 func (r *Replica) disk() *api.Disk {
 	status, health := r.member.Status(), r.state.archive.Health()
 	return &api.Disk{
-		Lost: status.Lost || health.Lacking > 0 || !r.states.store.Whole(), BlocksLacking: health.Lacking, BlocksFetched: health.Fetched,
-		DamageFound: status.Damage + health.Damage + r.states.store.Damaged(), Scrubs: health.Scrubs, Floor: r.state.archive.Floor(),
+		Lost: status.Lost || health.Lacking > 0 || !r.kept.store.Whole(), BlocksLacking: health.Lacking, BlocksFetched: health.Fetched,
+		DamageFound: status.Damage + health.Damage + r.kept.store.Damaged(), Scrubs: health.Scrubs, Floor: r.state.archive.Floor(),
 	}
 }

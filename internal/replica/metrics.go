@@ -88,7 +88,7 @@ func (m *metrics) watch(r *Replica) {
 			return float64(value(r.state.ledger))
 		})
 	}
-	ofNode := func(name, help string, value func(consensus.Status) uint64) {
+	ofMember := func(name, help string, value func(consensus.Status) uint64) {
 		gauge(name, help, func() float64 { return float64(value(r.member.Status())) })
 	}
 	ofLedger("height", "The last block applied.", (*ledger.Ledger).Height)
@@ -101,11 +101,11 @@ func (m *metrics) watch(r *Replica) {
 	ofLedger("claims", "The claims in the game being played.", func(l *ledger.Ledger) uint64 { return uint64(newPayoutForecast(l).claims) })
 	ofLedger("payout_wait_blocks", "Blocks since the close of the oldest epoch that is still to be confirmed or paid.", longestWait)
 	ofLedger("payout_promise_blocks", "The wait within which promise 2 says that an epoch is paid.", func(l *ledger.Ledger) uint64 { return promise(l.Constants()) })
-	ofNode("gate_open", "1 once the boot gate has opened.", func(s consensus.Status) uint64 { return oneIf(s.Open) })
-	ofNode("leading", "1 while this replica leads.", func(s consensus.Status) uint64 { return oneIf(s.Leading) })
-	ofNode("disk_hangs", "1 while a call to the disk is overdue.", func(s consensus.Status) uint64 { return oneIf(s.Hang != nil) })
-	ofNode("term", "The Raft term.", func(s consensus.Status) uint64 { return s.Term })
-	ofNode("peers_connected", "The other replicas that this one can reach.", func(s consensus.Status) (n uint64) {
+	ofMember("gate_open", "1 once the boot gate has opened.", func(s consensus.Status) uint64 { return oneIf(s.Open) })
+	ofMember("leading", "1 while this replica leads.", func(s consensus.Status) uint64 { return oneIf(s.Leading) })
+	ofMember("disk_hangs", "1 while a call to the disk is overdue.", func(s consensus.Status) uint64 { return oneIf(s.Hang != nil) })
+	ofMember("term", "The Raft term.", func(s consensus.Status) uint64 { return s.Term })
+	ofMember("peers_connected", "The other replicas that this one can reach.", func(s consensus.Status) (n uint64) {
 		for _, p := range s.Peers {
 			n += oneIf(p.Connected)
 		}
@@ -121,7 +121,7 @@ func (m *metrics) watch(r *Replica) {
 	gauge("lacking_blocks", "Blocks that are still to be fetched or indexed.", func() float64 { return float64(r.disk().BlocksLacking) })
 	gauge("floor", "The oldest block that the replica keeps.", func() float64 { return float64(r.state.archive.Floor()) })
 	gauge("disk_lost", "1 while the replica counts as a lost disk.", func() float64 { return float64(oneIf(r.disk().Lost)) })
-	gauge("state_parts_lacking", "Parts of the recorded states that this replica lacks.", func() float64 { return float64(len(r.states.store.Lacking(true))) })
+	gauge("state_parts_lacking", "Parts of the recorded states that this replica lacks.", func() float64 { return float64(len(r.kept.store.Lacking(true))) })
 	gauge("serving", "1 while the replica is in touch with a leader.", func() float64 { return float64(oneIf(r.ready() == nil)) })
 	gauge("waiting_moves", "Moves taken from clients and not yet answered.", func() float64 { return float64(r.waiting.count.Load()) })
 	m.watchSeats(&r.seats.Counts)

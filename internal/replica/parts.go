@@ -28,7 +28,7 @@ func (r *Replica) ReadPart(id parts.ID) (packed []byte, ok bool) {
 	if packed, ok := r.first.get(id); ok {
 		return packed, true
 	}
-	return r.states.store.Get(id)
+	return r.kept.store.Get(id)
 }
 
 // partsService is the API of parts, on the public port and on the peers'.
@@ -54,7 +54,7 @@ func (s partsService) Part(_ context.Context, request *api.PartRequest) (*api.Pa
 
 // KeptStates implements api.PartsHandler.
 func (s partsService) KeptStates(context.Context, *api.KeptStatesRequest) (*api.KeptStatesResponse, error) {
-	return &api.KeptStatesResponse{States: s.replica.states.describe()}, nil
+	return &api.KeptStatesResponse{States: s.replica.kept.describe()}, nil
 }
 
 // keepInboxes reads from the archive the messages that were not added as their

@@ -76,7 +76,8 @@ func (r *Replica) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 		Program: &api.Program{Entry: r.program.Entry, DataStart: r.program.DataStart},
 	}
 	return answer, r.read(ctx, func(l *ledger.Ledger) {
-		if answer.Height = l.Height(); answer.Height > 0 {
+		answer.Height = l.Height()
+		if answer.Height > 0 {
 			answer.Head, answer.Time = l.Head().Hash().String(), timestamppb.New(time.UnixMilli(l.Head().Time))
 		}
 		answer.OpenEpoch, answer.ConfirmedEpoch, answer.Accounts = l.OpenEpoch(), l.ConfirmedEpoch(), uint32(l.Accounts())

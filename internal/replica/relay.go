@@ -10,13 +10,13 @@ import (
 
 // relay sends a submission to each leader in turn until one decides it. The
 // replica had reached height since before it sent the first copy.
-func (r *Replica) relay(ctx context.Context, s submission, since uint64) (v decision, err error) {
+func (r *Replica) relay(ctx context.Context, s submission, since uint64) (d decision, err error) {
 	resent := false
 	err = daemon.Aside(ctx, func() error {
 		for {
 			route, replaced := r.route.Get()
 			if route != nil {
-				v, err = route.submit(ctx, s)
+				d, err = route.submit(ctx, s)
 				if !errors.Is(err, errRouteClosed) {
 					return err
 				}
@@ -30,31 +30,31 @@ func (r *Replica) relay(ctx context.Context, s submission, since uint64) (v deci
 		}
 	})
 	if err != nil || !resent {
-		return v, err
+		return d, err
 	}
-	return r.reconcile(ctx, s, since, v)
+	return r.reconcile(ctx, s, since, d)
 }
 
 var errUndecided = errors.New("an earlier copy of the move may still be waiting")
 
 // reconcile corrects the decision on a second copy, of which the sender knows
 // nothing. A move may have been refused only because the first copy was applied.
-func (r *Replica) reconcile(ctx context.Context, s submission, since uint64, v decision) (decision, error) {
-	if err := r.state.reach(ctx, v.height); err != nil {
+func (r *Replica) reconcile(ctx context.Context, s submission, since uint64, d decision) (decision, error) {
+	if err := r.state.reach(ctx, d.height); err != nil {
 		return decision{}, err
 	}
-	heights, err := r.heightsOf(s, since, v.height)
+	heights, err := r.heightsOf(s, since, d.height)
 	if err != nil {
 		return decision{}, err
 	}
 	for i, id := range s.ids {
 		if height := heights[id]; height > since {
-			v.receipts[i] = chain.Receipt{Reason: chain.OK, Height: height}
-		} else if v.receipts[i].Reason == chain.Busy {
+			d.receipts[i] = chain.Receipt{Reason: chain.OK, Height: height}
+		} else if d.receipts[i].Reason == chain.Busy {
 			return decision{}, errUndecided
 		}
 	}
-	return v, nil
+	return d, nil
 }
 
 // heightsOf finds the blocks that hold a submission's moves. Game moves have no

@@ -75,7 +75,7 @@ const archiveDir = "archive"
 //   - The route belongs to keepRoute. The leader or forwarder that it names runs on
 //     that goroutine for one term, and a leader's pool is touched by no other.
 //   - lastBarrier and barriers belong to keepPassingBarriers.
-//   - states, member, public and seats each have their own goroutines and locks.
+//   - kept, member, public and seats each have their own goroutines and locks.
 //
 // Every call has a goroutine of its own. It reads these, and changes the ledger
 // only by handing moves to the route. serve starts the goroutines that last.
@@ -95,7 +95,7 @@ type Replica struct {
 	log     *slog.Logger
 	metrics *metrics
 	state   *state
-	states  *keptStates
+	kept    *keptStates
 	member  *consensus.Member
 	public  *daemon.Port
 	seats   *seatport.Port
@@ -129,12 +129,12 @@ type environment struct {
 	listen func(network, addr string) (net.Listener, error)
 }
 
-func run(ctx context.Context, cfg Config, h environment, log *slog.Logger) (err error) {
-	// Every store reaches the disk through h.fs, so that no call can hang unnoticed.
+func run(ctx context.Context, cfg Config, env environment, log *slog.Logger) (err error) {
+	// Every store reaches the disk through env.fs, so that no call can hang unnoticed.
 	watchdog := new(storage.Watchdog)
-	h.fs = watchdog.Watch(h.fs)
+	env.fs = watchdog.Watch(env.fs)
 	// At some points Pebble meets a failed write with a panic that does not name its cause.
-	h.fs = vfs.OnDiskFull(h.fs, sync.OnceFunc(func() {
+	env.fs = vfs.OnDiskFull(env.fs, sync.OnceFunc(func() {
 		log.Error("the disk is full; make room, and start the replica again if it stops", "data_dir", cfg.DataDir)
 	}))
 	if err := cfg.validate(); err != nil {
@@ -148,7 +148,7 @@ func run(ctx context.Context, cfg Config, h environment, log *slog.Logger) (err 
 	if r.public, err = daemon.NewPort(cfg.Public, log); err != nil {
 		return err
 	}
-	r.genesis = genesisCopies{cfg, credentials, h.fs, log}
+	r.genesis = genesisCopies{cfg, credentials, env.fs, log}
 	g, damage, err := r.genesis.load(ctx)
 	if ctx.Err() != nil {
 		return ctx.Err()
@@ -163,7 +163,7 @@ func run(ctx context.Context, cfg Config, h environment, log *slog.Logger) (err 
 	if r.seats, err = r.newSeatPort(cfg, credentials); err != nil {
 		return err
 	}
-	a, err := archive.Open(h.fs, filepath.Join(cfg.DataDir, archiveDir), r.chain, log)
+	a, err := archive.Open(env.fs, filepath.Join(cfg.DataDir, archiveDir), r.chain, log)
 	if err != nil {
 		return daemon.BadKey("data_dir", "%v; name a directory that is empty or that this replica wrote with this release, and that no other process uses", err)
 	}
@@ -174,32 +174,32 @@ func run(ctx context.Context, cfg Config, h environment, log *slog.Logger) (err 
 	if r.state, err = openState(ctx, l, a, cfg.Retention, r.metrics, log); err != nil {
 		return err
 	}
-	store, err := partstore.Open(h.fs, filepath.Join(cfg.DataDir, "states"), log)
+	store, err := partstore.Open(env.fs, filepath.Join(cfg.DataDir, "states"), log)
 	if err != nil {
 		return daemon.BadKey("data_dir", "%v; name a directory that this replica may write to, and run the release that wrote it", err)
 	}
 	if r.state.ledger.RecordedEpoch() == 0 {
 		r.keepFirstState(g)
 	}
-	r.states = newKeptStates(r, store)
-	r.states.update() // before a peer can ask
+	r.kept = newKeptStates(r, store)
+	r.kept.update() // before a peer can ask
 
 	// The ports open only now, so that nobody waits on a replica that is still reading.
-	clients, err := h.listen("tcp", cfg.Listen)
+	clients, err := env.listen("tcp", cfg.Listen)
 	if err != nil {
 		return daemon.BadKey("listen", "%v; choose a free address of this machine", err)
 	}
 	defer clients.Close()
-	seats, err := h.listen("tcp", cfg.SeatListen)
+	seats, err := env.listen("tcp", cfg.SeatListen)
 	if err != nil {
 		return daemon.BadKey("seat_listen", "%v; choose a free address of this machine", err)
 	}
 	defer seats.Close()
-	if err := r.join(cfg, credentials, h, watchdog); err != nil {
+	if err := r.join(cfg, credentials, env, watchdog); err != nil {
 		return err
 	}
 	log.Info("listening", "replica", r.member.ID(), "chain", r.chain, "api", clients.Addr().String(), "seats", seats.Addr().String())
-	return r.serve(ctx, clients, seats, cfg, h.fs)
+	return r.serve(ctx, clients, seats, cfg, env.fs)
 }
 
 func newReplica(replicas int, log *slog.Logger) *Replica {
@@ -220,8 +220,8 @@ func (r *Replica) newLedger(g *genesis.Genesis) (*ledger.Ledger, error) {
 	return ledger.New(g, judge.Check)
 }
 
-func (r *Replica) join(cfg Config, credentials place.Credentials, h environment, watchdog *storage.Watchdog) error {
-	listener, err := h.listen("tcp", cfg.PeerListen)
+func (r *Replica) join(cfg Config, credentials place.Credentials, env environment, watchdog *storage.Watchdog) error {
+	listener, err := env.listen("tcp", cfg.PeerListen)
 	if err != nil {
 		return daemon.BadKey("peer_listen", "%v; choose a free address of this machine", err)
 	}
@@ -233,7 +233,7 @@ func (r *Replica) join(cfg Config, credentials place.Credentials, h environment,
 	mux.Handle(api.LedgerReplicaProcedure, connect.NewUnaryHandlerSimple(api.LedgerReplicaProcedure, r.Replica)) // for their explorers
 	r.member, err = consensus.Open(consensus.Config{
 		Credentials: credentials, Peers: cfg.peers(), Listener: listener, Handler: mux, Tunnel: r.seats.ServeTunnel, Held: true,
-		Dir: filepath.Join(cfg.DataDir, "log"), FS: h.fs, Watchdog: watchdog, Logger: r.log,
+		Dir: filepath.Join(cfg.DataDir, "log"), FS: env.fs, Watchdog: watchdog, Logger: r.log,
 		ElectionTimeout: time.Duration(cfg.ElectionTimeout), RetainEntries: cfg.retainEntries(r.constants), AcceptLossAfter: cfg.AcceptLossAfter,
 	}, r.state)
 	if err != nil {
@@ -256,7 +256,7 @@ func (r *Replica) serve(ctx context.Context, clients, seats net.Listener, cfg Co
 	r.state.fetch = func(blocks archive.Range) error { return r.state.archive.Mend(ctx, blocks, r.archivePeers()) }
 	for _, task := range []func(context.Context) error{
 		r.member.Run, r.keepRoute, r.keepPassingBarriers, r.state.keepSynced, r.state.keepSnapshots, r.keepArchive, r.keepScrubbing,
-		r.keepCheckingGenesis, r.states.run, r.keepInboxes, r.keepSeatsTold,
+		r.keepCheckingGenesis, r.kept.run, r.keepInboxes, r.keepSeatsTold,
 	} {
 		tasks.Go(func() error { return task(ctx) })
 	}

@@ -35,7 +35,7 @@ func (c *cluster) newPlayerFor(owner, playing int, members ...*member) *player {
 	p := &player{c: c}
 	config := seat.Config{Secret: secret(playing), Owner: account(owner), Chain: c.genesis.ID(), Authority: c.genesis.Authority}
 	for _, m := range members {
-		config.Ports = append(config.Ports, m.doorAddr)
+		config.Ports = append(config.Ports, m.seatAddr)
 	}
 	config.Oracle = func(_ context.Context, q seatwire.Question) seatwire.Answer {
 		stored, _ := p.answers.Load(q)

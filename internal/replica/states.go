@@ -287,7 +287,8 @@ func (k *keptStates) poll(ctx context.Context) {
 func (k *keptStates) askWhoHolds(ctx context.Context) uint64 {
 	heard := [][]*api.KeptState{k.describe()}
 	for answer := range k.askPeers(ctx) {
-		if heard = append(heard, answer); newestHeld(heard, k.replica.replicas) > 0 {
+		heard = append(heard, answer)
+		if newestHeld(heard, k.replica.replicas) > 0 {
 			break
 		}
 	}

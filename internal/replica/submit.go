@@ -46,12 +46,12 @@ func (r *Replica) Submit(ctx context.Context, request *api.SubmitRequest) (*api.
 		r.metrics.refused(reason)
 		return &api.SubmitResponse{Refusal: reason.String()}, nil
 	}
-	v, err := r.decide(ctx, s)
+	d, err := r.decide(ctx, s)
 	if err != nil {
 		return nil, undecided(err, r.ready())
 	}
-	answer := &api.SubmitResponse{Height: v.height, Receipts: make([]*api.Receipt, len(v.receipts))}
-	for i, receipt := range v.receipts {
+	answer := &api.SubmitResponse{Height: d.height, Receipts: make([]*api.Receipt, len(d.receipts))}
+	for i, receipt := range d.receipts {
 		receipt.ID = s.ids[i]
 		answer.Receipts[i] = api.NewReceipt(receipt)
 		r.metrics.refused(receipt.Reason)
@@ -83,8 +83,8 @@ func (r *Replica) open(encoded []byte) (submission, chain.Reason) {
 
 // decide takes a submission to the leader, unless this replica can answer it.
 func (r *Replica) decide(ctx context.Context, s submission) (decision, error) {
-	if v, ok, _ := r.recall(s); ok { // if the archive cannot tell, the ledger still applies no move twice
-		return v, nil
+	if d, ok, _ := r.recall(s); ok { // if the archive cannot tell, the ledger still applies no move twice
+		return d, nil
 	}
 	ctx, done := r.waiting.add(ctx, len(s.entries))
 	defer done()
@@ -98,23 +98,23 @@ func (r *Replica) decide(ctx context.Context, s submission) (decision, error) {
 		}
 		seen = r.screen(s)
 	}
-	v, err := seen.decision, error(nil)
+	d, err := seen.decision, error(nil)
 	if !seen.refused {
-		v, err = r.relay(ctx, s, seen.height)
+		d, err = r.relay(ctx, s, seen.height)
 	}
-	if err != nil || v.receipts[0].Saved() || s.entries[0].Move.Kind().Game() {
-		return v, err
+	if err != nil || d.receipts[0].Saved() || s.entries[0].Move.Kind().Game() {
+		return d, err
 	}
 
 	// An earlier copy may have been applied meanwhile, and the ledger forgets
 	// a move once it has expired.
-	if err := r.state.reach(ctx, v.height); err != nil {
+	if err := r.state.reach(ctx, d.height); err != nil {
 		return decision{}, err
 	}
 	if recalled, ok, err := r.recall(s); ok || err != nil {
 		return recalled, err
 	}
-	return v, nil
+	return d, nil
 }
 
 // recall answers a user move that a committed block already holds.

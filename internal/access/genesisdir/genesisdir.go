@@ -130,7 +130,8 @@ func Check(dir string) error {
 	}
 	defer f.Close()
 	digest := sha256.New()
-	if _, err = io.Copy(digest, f); err == nil && chain.Hash(digest.Sum(nil)) != g.AccountsDigest {
+	_, err = io.Copy(digest, f)
+	if err == nil && chain.Hash(digest.Sum(nil)) != g.AccountsDigest {
 		return mismatch(accountsFile)
 	}
 	return err

@@ -32,7 +32,7 @@ type Attacker struct {
 	chain     chain.ID
 	constants chain.Constants
 	genesis   *genesis.Genesis
-	doors     []string
+	seatPorts []string
 	record    *record.Writer
 	log       *slog.Logger
 	keys      map[int]*key // of the validators and the thief
@@ -62,7 +62,7 @@ func New(p Plan, g *genesis.Genesis, o Options) (*Attacker, error) {
 		return nil, err
 	}
 	a := &Attacker{
-		plan: p, chain: g.ID(), constants: g.Constants, genesis: g, doors: o.SeatPorts, record: o.Record, log: cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
+		plan: p, chain: g.ID(), constants: g.Constants, genesis: g, seatPorts: o.SeatPorts, record: o.Record, log: cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
 		keys: map[int]*key{thief: {secret: Secret(p.Seed, thief)}}, ours: map[chain.Key]int{},
 		changed: make(chan struct{}, 1), campaigns: map[uint64]*campaign{}, spans: map[uint64]chain.Span{},
 	}
@@ -188,10 +188,7 @@ func (a *Attacker) update(change func()) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	change()
-	select {
-	case a.changed <- struct{}{}:
-	default:
-	}
+	wait.Wake(a.changed)
 }
 
 func (a *Attacker) squadsOf(epoch uint64) []*squad {

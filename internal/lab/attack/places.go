@@ -72,7 +72,8 @@ func (p *placer) sketch(i int) sketch {
 		kind: kind, at: p.steps[number], repeat: round > 0,
 		leafSalt: p.salt(i - round%2*p.Lies), salt: p.salt(i), draw: p.random.Uint64(),
 	}
-	if s.nest = p.nests[s.at]; s.nest != nil {
+	s.nest = p.nests[s.at]
+	if s.nest != nil {
 		s.repeat, s.inNest = false, p.nested[s.at]
 		p.nested[s.at]++
 	}

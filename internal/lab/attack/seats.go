@@ -26,7 +26,7 @@ type seatClient struct {
 
 // takeSeats connects every member of a group, so that no first move waits for a handshake.
 func (a *Attacker) takeSeats(ctx context.Context, replicas []string) (_ *seats, err error) {
-	s := &seats{Attacker: a, ctx: ctx, ports: a.doors, clients: map[way]*seatClient{}}
+	s := &seats{Attacker: a, ctx: ctx, ports: a.seatPorts, clients: map[way]*seatClient{}}
 	if len(s.ports) == 0 {
 		s.ports, err = seat.DefaultPorts(replicas)
 		if err != nil {

@@ -121,7 +121,8 @@ func (c *campaign) lastMoment(l *lie) bool {
 	var timer uint64
 	for n := c.game.Root(c.truth.span); ; {
 		info, _ := c.game.Info(n)
-		if timer += info.Local; !info.Bisected {
+		timer += info.Local
+		if !info.Bisected {
 			return c.lastCall(timer)
 		}
 		n = l.onPath(info.Children())

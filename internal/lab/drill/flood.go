@@ -68,7 +68,8 @@ func (s *stage) trueHistory(epoch uint64) (attack.Truth, bool) {
 func (s *stage) lying(from uint64) (most int) {
 	members := map[uint64]int{}
 	for _, group := range s.attack.Report() {
-		if members[group.Epoch] += group.Members; group.Epoch >= from {
+		members[group.Epoch] += group.Members
+		if group.Epoch >= from {
 			most = max(most, members[group.Epoch])
 		}
 	}
@@ -215,7 +216,8 @@ func (fl *flooder) floodApart(ctx context.Context, number int, f scenario.Flood,
 	defer context.AfterFunc(ctx, func() { _ = p.Stop(floodStop) })() // Err says how it ended
 	err = p.Err()
 	text, _ := os.ReadFile(log)
-	if text = bytes.TrimSpace(text); len(text) == 0 && ctx.Err() != nil {
+	text = bytes.TrimSpace(text)
+	if len(text) == 0 && ctx.Err() != nil {
 		return nil, 0, nil // it was stopped before it could catch the signal
 	}
 	if last := text[bytes.LastIndexByte(text, '\n')+1:]; err != nil || json.Unmarshal(last, &did) != nil {

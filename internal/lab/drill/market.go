@@ -194,7 +194,8 @@ func (s *stage) sendUntilSaved(ctx context.Context, c *client.Client) (uint64, e
 			if receipts[0].Saved() {
 				return receipts[0].Height, nil
 			}
-			if reason = receipts[0].Reason; reason != chain.Busy && reason != chain.Expired {
+			reason = receipts[0].Reason
+			if reason != chain.Busy && reason != chain.Expired {
 				return 0, reason
 			}
 		}

@@ -49,7 +49,7 @@ type stage struct {
 	taps                        *taps
 	cluster                     *cluster.Cluster
 	replicas, honest, providers []*victim
-	public, doors               []string       // the replicas' addresses for clients, whose links can fail
+	public, seatPorts           []string       // the replicas' addresses for clients, whose links can fail
 	apis                        []string       // and those that go straight to them
 	leaderCores                 []int          // which nothing else uses
 	direct                      *client.Client // the director's, whose links cannot
@@ -138,7 +138,7 @@ func (s *stage) hire() error {
 		}
 	}
 	s.attack, err = attack.New(s.AttackPlan(), s.genesis, attack.Options{
-		SeatPorts: s.doors, Cores: cores, Record: s.record, Log: slog.New(slog.NewTextHandler(log, nil)),
+		SeatPorts: s.seatPorts, Cores: cores, Record: s.record, Log: slog.New(slog.NewTextHandler(log, nil)),
 	})
 	return err
 }
@@ -193,12 +193,12 @@ func (s *stage) layOut(g gate) error {
 	}
 	for _, node := range s.cluster.Replicas {
 		public, publicErr := s.network.Link(clients, node.Name, node.API)
-		door, doorErr := s.seatLink(clients, node.Name, node.SeatPort)
-		if err := errors.Join(publicErr, doorErr); err != nil {
+		seatPort, seatErr := s.seatLink(clients, node.Name, node.SeatPort)
+		if err := errors.Join(publicErr, seatErr); err != nil {
 			return err
 		}
 		s.apis = append(s.apis, node.URL())
-		s.replicas, s.public, s.doors = append(s.replicas, &victim{Daemon: node}), append(s.public, s.dialled(public)), append(s.doors, door)
+		s.replicas, s.public, s.seatPorts = append(s.replicas, &victim{Daemon: node}), append(s.public, s.dialled(public)), append(s.seatPorts, seatPort)
 	}
 	s.direct, err = client.Dial(s.apis)
 	return err
@@ -310,7 +310,8 @@ func (s *stage) shareCores() error {
 		}
 	}
 	taken := each * len(s.honest)
-	if s.machine.Exclusive = taken > 0 && 2*taken <= len(all); !s.machine.Exclusive {
+	s.machine.Exclusive = taken > 0 && 2*taken <= len(all)
+	if !s.machine.Exclusive {
 		return nil
 	}
 	s.onClose(func() { _ = process.Confine(all) }) // they were ours a moment ago

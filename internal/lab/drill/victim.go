@@ -105,7 +105,8 @@ func (v *victim) raise() (restarted []uint64, err error) {
 		return nil, nil
 	}
 	restarted, v.downIn = v.downIn, nil
-	if err = v.Start(); v.pauses > 0 {
+	err = v.Start()
+	if v.pauses > 0 {
 		v.Pause()
 	}
 	return restarted, err

@@ -150,7 +150,8 @@ func Run(ctx context.Context, p Plan, o Options) ([]Outcome, error) {
 			f.launch(ctx, &running, place)
 		}
 	}
-	if err = f.follow(ctx, ledger); ctx.Err() != nil || errors.Is(err, context.DeadlineExceeded) {
+	err = f.follow(ctx, ledger)
+	if ctx.Err() != nil || errors.Is(err, context.DeadlineExceeded) {
 		err = nil
 	}
 	stop()

@@ -89,11 +89,11 @@ func (f *flood) manyLines() int {
 }
 
 // http1 is a call as HTTP/1.1 sends it. One without a codec is a GET.
-func (k call) http1() []byte {
-	if k.codec == "" {
-		return fmt.Appendf(nil, "GET %s HTTP/1.1\r\nHost: x\r\n\r\n", k.path)
+func (c call) http1() []byte {
+	if c.codec == "" {
+		return fmt.Appendf(nil, "GET %s HTTP/1.1\r\nHost: x\r\n\r\n", c.path)
 	}
-	return append(postHead(k.path, k.codec, len(k.body)), k.body...)
+	return append(postHead(c.path, c.codec, len(c.body)), c.body...)
 }
 
 func postHead(path, codec string, length int) []byte {
@@ -225,7 +225,7 @@ func (l *line) askDearly(ctx context.Context) error {
 		asJSON(api.LedgerMoveProcedure, `{"id":%q}`, id),
 		{path: "/metrics"}, {path: "/explorer/overview"}, {path: "/explorer/search?q=" + id}, {path: fmt.Sprint("/explorer/game?epoch=", 1+rand.N(v.epoch))},
 	}
-	calls = append(calls, slices.DeleteFunc(l.dearCalls(), func(k call) bool { return strings.Contains(k.codec, "connect+") })...)
+	calls = append(calls, slices.DeleteFunc(l.dearCalls(), func(c call) bool { return strings.Contains(c.codec, "connect+") })...)
 	return l.pipeline(ctx, 1, func() call { return calls[rand.N(len(calls))] })
 }
 

@@ -121,7 +121,8 @@ func nodeName(n chain.Node) chain.Name {
 func (m *mirror) truth(epoch uint64) (attack.Truth, bool) {
 	t, ok := m.truths[epoch]
 	if !ok && m.Truth != nil {
-		if t, ok = m.Truth(epoch); ok {
+		t, ok = m.Truth(epoch)
+		if ok {
 			m.truths[epoch] = t
 		}
 	}

@@ -180,7 +180,8 @@ func (d *director) scripted(most int) []*request {
 	burst := min(s.burst, len(s.requests))
 	n := min(most, limits.due(len(s.requests)-burst, burst, s.burstBlocks, left))
 	due := s.requests[:n]
-	if s.requests, s.sent = s.requests[n:], s.sent+n; s.sent >= len(s.requests) {
+	s.requests, s.sent = s.requests[n:], s.sent+n
+	if s.sent >= len(s.requests) {
 		d.halves = uint64(d.author.Epochs - len(d.script) + 1)
 	}
 	if len(s.requests) == 0 {

@@ -71,12 +71,7 @@ func New(p Plan, g *genesis.Genesis) (*Load, error) {
 
 // AskAgain has the users who collect twice ask once more for all that they
 // were paid. Call it when a fault ends.
-func (l *Load) AskAgain() {
-	select {
-	case l.faults <- struct{}{}:
-	default:
-	}
-}
+func (l *Load) AskAgain() { wait.Wake(l.faults) }
 
 // Linger keeps Run going until release is called, so that the users are still
 // there after a fault that outlasts their last payout. Call it before Run.
@@ -94,7 +89,8 @@ func (l *Load) Progress() Progress { return *l.progress.Load() }
 // Task is Progress for a progress bar.
 func (l *Load) Task() (label string, share float64) {
 	p := l.Progress()
-	if share = float64(p.Saved+p.Refused) / float64(p.Planned); share < 1 {
+	share = float64(p.Saved+p.Refused) / float64(p.Planned)
+	if share < 1 {
 		return "sending", share
 	}
 	return "waiting out the window", p.window
@@ -108,14 +104,14 @@ type run struct {
 	crowd    *crowd           // nil unless each request has its own connection
 	reader   *reader
 	senders  sync.WaitGroup
-	answers  chan answer
+	answers  chan reply
 	inFlight map[int]chan struct{} // closed once all that a user has sent is answered
 	counts   Progress
 	epochs   []tally // of the script
 	fail     context.CancelCauseFunc
 }
 
-type answer struct {
+type reply struct {
 	dispatch
 	receipt chain.Receipt
 	due     time.Time
@@ -126,7 +122,7 @@ type answer struct {
 // epoch that is open, and adds them to the record in dir. It waits out any
 // fault, and returns once its withdrawals are settled or ctx ends.
 func (l *Load) Run(ctx context.Context, addrs []string, dir string, options ...client.Option) (err error) {
-	r := &run{Load: l, answers: make(chan answer, maxInFlight), inFlight: map[int]chan struct{}{}, counts: l.Progress()}
+	r := &run{Load: l, answers: make(chan reply, maxInFlight), inFlight: map[int]chan struct{}{}, counts: l.Progress()}
 	for i := range max(len(addrs), 1) {
 		c, err := client.Dial(slices.Concat(addrs[i:], addrs[:i]), append(options, client.InOrder())...)
 		if err != nil {
@@ -225,7 +221,7 @@ func (r *run) finish() {
 	r.progress.Store(new(r.counts))
 }
 
-func (r *run) count(a answer) {
+func (r *run) count(a reply) {
 	if a.epoch > 0 {
 		t := &r.epochs[a.epoch-1]
 		t.add(a, time.Now())
@@ -269,7 +265,7 @@ func (r *run) launch(ctx context.Context, batch []dispatch) {
 		}
 		sends[i] = func() {
 			defer close(answered)
-			a := answer{dispatch: d, due: released.Add(d.after)}
+			a := reply{dispatch: d, due: released.Add(d.after)}
 			a.late = time.Since(a.due)
 			if d.role == overdraft || d.role == replay && d.original.fast {
 				await(earlier)

@@ -20,7 +20,7 @@ type tally struct {
 	first, last             time.Time // when the first was due, and when the last was answered
 }
 
-func (t *tally) add(a answer, now time.Time) {
+func (t *tally) add(a reply, now time.Time) {
 	if t.first.IsZero() || a.due.Before(t.first) {
 		t.first = a.due
 	}

@@ -197,7 +197,8 @@ func (d *document) decodeList(path string, in any, out reflect.Value) error {
 // decodeScalar says what it wanted. No number in a scenario is negative.
 func decodeScalar(in any, out reflect.Value) (want string, ok bool) {
 	if k := out.Kind(); k == reflect.Bool || k == reflect.String {
-		if ok = reflect.TypeOf(in).Kind() == k; ok {
+		ok = reflect.TypeOf(in).Kind() == k
+		if ok {
 			out.Set(reflect.ValueOf(in).Convert(out.Type()))
 		}
 		return "a " + k.String(), ok

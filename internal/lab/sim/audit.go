@@ -123,7 +123,8 @@ func (w *world) audit(b *chain.Block) {
 func (w *world) auditGame(r *round, b *chain.Block) {
 	stall := w.Constants.Bounds().StallTicks
 	if _, lie := r.totals(); lie > w.result.FalseTotal {
-		if w.result.FalseTotal = lie; lie > stall {
+		w.result.FalseTotal = lie
+		if lie > stall {
 			w.broke(FalseTotal, "a false claim has %d ticks, and the bound is %d", lie, stall)
 		}
 	}
@@ -189,7 +190,8 @@ func (w *world) auditPayouts(payouts []chain.Payout) {
 	for _, r := range w.rounds {
 		// No block is slow here, since there is no link for answers to hold.
 		wait, bound := height-r.closedAt, c.Window+c.Bounds().WorstDelay-c.Bounds().SlowBlocks
-		if w.result.Wait = max(w.result.Wait, wait); wait > bound {
+		w.result.Wait = max(w.result.Wait, wait)
+		if wait > bound {
 			w.broke(WaitBound, "epoch %d is unpaid after %d blocks", r.Epoch, bound)
 			w.over = true
 		}

@@ -29,7 +29,8 @@ func (w *world) look() {
 	for _, move := range moves {
 		anyNew = anyNew || !d.waiting[chain.NameOf(move)]
 	}
-	if d.absent = w.strikes(w.Absence, anyNew, func(r *round) uint64 { return r.absent }); d.absent {
+	d.absent = w.strikes(w.Absence, anyNew, func(r *round) uint64 { return r.absent })
+	if d.absent {
 		clear(d.waiting)
 		moves = nil
 	}
@@ -89,7 +90,8 @@ func (w *world) spend(tick bool) {
 // is censored, takes out even those that were there.
 func (w *world) deliver() {
 	d := &w.defender
-	if d.arrived = nil; !d.censored {
+	d.arrived = nil
+	if !d.censored {
 		for ; len(d.flying) > 0 && d.flying[0].arrives <= w.ledger.Height()+1; d.flying = d.flying[1:] {
 			w.offer(d.flying[0].ticket)
 			d.arrived = append(d.arrived, d.flying[0].entry.Move)

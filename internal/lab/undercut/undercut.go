@@ -42,25 +42,25 @@ func Account(secret ed25519.PrivateKey) genesis.Account {
 
 // New returns one that writes what it sends to w.
 func New(g *genesis.Genesis, secret ed25519.PrivateKey, w *record.Writer) *Provider {
-	u := &Provider{genesis: g, chain: g.ID(), secret: secret, record: w}
-	u.bait.Store(new(chain.Quote))
-	return u
+	p := &Provider{genesis: g, chain: g.ID(), secret: secret, record: w}
+	p.bait.Store(new(chain.Quote))
+	return p
 }
 
 // Quote implements api.ProviderHandler.
-func (u *Provider) Quote(_ context.Context, r *api.QuoteRequest) (*api.QuoteResponse, error) {
-	q := u.quote(chain.Account(r.Seller), r.Amount)
+func (p *Provider) Quote(_ context.Context, r *api.QuoteRequest) (*api.QuoteResponse, error) {
+	q := p.quote(chain.Account(r.Seller), r.Amount)
 	return &api.QuoteResponse{Quote: api.NewQuote(q), Height: q.Height}, nil
 }
 
-func (u *Provider) quote(seller chain.Account, amount uint64) chain.Quote {
-	q := *u.bait.Load()
+func (p *Provider) quote(seller chain.Account, amount uint64) chain.Quote {
+	q := *p.bait.Load()
 	q.Seller, q.Price, q.Floor = seller, amount, q.Floor-min(q.Floor, amount)
-	return q.Sign(u.chain, amount, u.secret)
+	return q.Sign(p.chain, amount, p.secret)
 }
 
 // Run serves quotes on a listener, and voids them through the replicas at addrs, until ctx ends.
-func (u *Provider) Run(ctx context.Context, listener net.Listener, addrs []string) error {
+func (p *Provider) Run(ctx context.Context, listener net.Listener, addrs []string) error {
 	c, err := client.Dial(addrs)
 	if err != nil {
 		return err
@@ -69,7 +69,7 @@ func (u *Provider) Run(ctx context.Context, listener net.Listener, addrs []strin
 	var running sync.WaitGroup
 	defer running.Wait()
 	mux := http.NewServeMux()
-	mux.Handle(api.NewProviderHandler(u))
+	mux.Handle(api.NewProviderHandler(p))
 	server := &http.Server{Handler: mux, Protocols: new(http.Protocols)}
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
@@ -79,19 +79,19 @@ func (u *Provider) Run(ctx context.Context, listener net.Listener, addrs []strin
 	for b, err := range c.Follow(ctx, 0, client.GameOnly()) {
 		var account *api.AccountResponse
 		if err == nil {
-			account, err = c.Account(ctx, chain.KeyOf(u.secret))
+			account, err = c.Account(ctx, chain.KeyOf(p.secret))
 		}
 		if err != nil {
 			return unlessEnded(ctx, err)
 		}
-		u.bait.Store(&chain.Quote{Height: b.Height, Block: b.Hash(), Expiry: math.MaxUint64, Cover: math.MaxUint64, Floor: account.Account.GetBalance()})
-		amount := tip + u.genesis.Constants.MoveFee + 1
-		own := u.quote(chain.Account(account.Account.GetIndex()), amount)
+		p.bait.Store(&chain.Quote{Height: b.Height, Block: b.Hash(), Expiry: math.MaxUint64, Cover: math.MaxUint64, Floor: account.Account.GetBalance()})
+		amount := tip + p.genesis.Constants.MoveFee + 1
+		own := p.quote(chain.Account(account.Account.GetIndex()), amount)
 		e := chain.Envelope{
-			Chain: u.chain, Expiry: b.Height + 2, Tip: tip,
+			Chain: p.chain, Expiry: b.Height + 2, Tip: tip,
 			Moves: []chain.Move{chain.Withdraw{To: own.Provider, Amount: amount, Quotes: []chain.Quote{own}}},
 		}
-		running.Go(func() { _, _ = u.record.Submit(ctx, c, e.Sign(u.secret).Encode()) }) // the record has the answer
+		running.Go(func() { _, _ = p.record.Submit(ctx, c, e.Sign(p.secret).Encode()) }) // the record has the answer
 	}
 	return nil
 }

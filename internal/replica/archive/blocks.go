@@ -103,7 +103,8 @@ func (s *segments) read(height uint64) (Record, error) {
 		return Record{}, fmt.Errorf("%s: %w", path, storage.ErrDigest)
 	}
 	r.Encoded = make([]byte, size)
-	if _, err = io.ReadFull(io.NewSectionReader(f, offset, int64(size)), r.Encoded); err == nil && s.digest(r) != digest {
+	_, err = io.ReadFull(io.NewSectionReader(f, offset, int64(size)), r.Encoded)
+	if err == nil && s.digest(r) != digest {
 		err = storage.ErrDigest
 	}
 	if err != nil {

@@ -25,12 +25,7 @@ const (
 	retryTime = 250 * time.Millisecond
 )
 
-func (a *Archive) poke() {
-	select {
-	case a.wake <- struct{}{}:
-	default:
-	}
-}
+func (a *Archive) poke() { wait.Wake(a.wake) }
 
 func (a *Archive) wanted() heights { return a.wantedIn(Range{1, a.Height()}) }
 
@@ -87,7 +82,8 @@ func (a *Archive) Keep(ctx context.Context, peers []Peer) error {
 			busy = true
 			next, start := wanted[len(wanted)-1].top(mendBlocks), time.Now()
 			if err := a.Mend(ctx, next, peers); err != nil && ctx.Err() == nil {
-				if ceiling = next.First; time.Since(complained) > 10*time.Second {
+				ceiling = next.First
+				if time.Since(complained) > 10*time.Second {
 					complained = time.Now()
 					a.log.Warn("cannot mend the archive yet", "error", err)
 				}
@@ -167,7 +163,8 @@ func (a *Archive) fetch(ctx context.Context, lacking heights, peer Peer) (rest h
 				return fmt.Errorf("a peer's block %d: %w", r.Height, err)
 			}
 			rest = rest.without(only(r.Height))
-			if unsynced += len(r.Encoded); unsynced < mendBytes {
+			unsynced += len(r.Encoded)
+			if unsynced < mendBytes {
 				return nil
 			}
 			unsynced = 0

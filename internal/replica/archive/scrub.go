@@ -51,7 +51,8 @@ func (a *Archive) Scrub(ctx context.Context) (wantsSnapshot bool) {
 	if s.block < kept || s.block >= unread {
 		s.block, s.whole = unread, true
 	}
-	if s.block = a.scrubBlocks(ctx, Range{kept, s.block}); s.block < kept && s.whole {
+	s.block = a.scrubBlocks(ctx, Range{kept, s.block})
+	if s.block < kept && s.whole {
 		s.passes.Add(1)
 	}
 	a.scrubManifest(ctx)

@@ -258,7 +258,8 @@ func (a *Archive) scan(since uint64, lower, upper []byte, visit func(*pebble.Ite
 func (a *Archive) scanKept(since uint64, lower, upper []byte, visit func(*pebble.Iterator)) error {
 	var certain bool
 	err := a.withIndex(func(d *database) error {
-		if certain = a.coversSince(d, since); !certain {
+		certain = a.coversSince(d, since)
+		if !certain {
 			return nil
 		}
 		it, err := d.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})

@@ -170,7 +170,8 @@ func (c *core) endRound() {
 	}
 	g.lost = nil
 	if begun := best.last.Index > 0; begun {
-		if g.lost = c.lostMajority(best.last); g.lost == nil {
+		g.lost = c.lostMajority(best.last)
+		if g.lost == nil {
 			c.pursue(best)
 			return
 		}

@@ -88,7 +88,8 @@ func (l *memLog) between(after, through uint64) []*pb.Entry {
 func fitting(entries []*pb.Entry, limit uint64) []*pb.Entry {
 	var size uint64
 	for i, e := range entries {
-		if size += uint64(len(e.Data)) + entryOverhead; size > limit && i > 0 {
+		size += uint64(len(e.Data)) + entryOverhead
+		if size > limit && i > 0 {
 			return entries[:i:i]
 		}
 	}

@@ -78,54 +78,54 @@ func Open(cfg Config, machine StateMachine) (*Member, error) {
 	if timeout < MinElectionTimeout {
 		return nil, fmt.Errorf("an election timeout of %v is less than %v", timeout, MinElectionTimeout)
 	}
-	n := &Member{
+	m := &Member{
 		id: id, logger: cmp.Or(cfg.Logger, slog.Default()), tickEvery: timeout / electionTicks,
 		listener: cfg.Listener, handler: cfg.Handler, tunnel: cfg.Tunnel, watchdog: cmp.Or(cfg.Watchdog, new(storage.Watchdog)),
 		applier: applier{machine: machine, at: machine.Saved()},
 		writes:  newQueue[write](), jobs: newQueue[job](),
 		viewChanged: make(chan struct{}), progressed: make(chan struct{}),
 	}
-	n.life, n.stop = context.WithCancelCause(context.Background())
-	n.disk, n.loseDisk = context.WithCancelCause(context.Background())
-	n.transport = newTransport(cfg.Credentials, peers, timeout, n.logger)
-	n.transport.meet = n.meet
-	store, log, err := openStore(cmp.Or[vfs.FS](cfg.FS, vfs.Default), cfg.Dir, n.logger, n.diskFailed)
+	m.life, m.stop = context.WithCancelCause(context.Background())
+	m.disk, m.loseDisk = context.WithCancelCause(context.Background())
+	m.transport = newTransport(cfg.Credentials, peers, timeout, m.logger)
+	m.transport.meet = m.meet
+	store, log, err := openStore(cmp.Or[vfs.FS](cfg.FS, vfs.Default), cfg.Dir, m.logger, m.diskFailed)
 	if err != nil {
 		return nil, fmt.Errorf("opening the log in %s: %w", cfg.Dir, err)
 	}
-	n.store = store
-	n.core = newCore(coreConfig{
+	m.store = store
+	m.core = newCore(coreConfig{
 		id: id, peers: slices.Sorted(maps.Keys(peers)), nonce: nonce(rand.Uint64()),
-		retain: cmp.Or(cfg.RetainEntries, DefaultRetainEntries), logger: n.logger, acceptLossAfter: cfg.AcceptLossAfter,
+		retain: cmp.Or(cfg.RetainEntries, DefaultRetainEntries), logger: m.logger, acceptLossAfter: cfg.AcceptLossAfter,
 		held: cfg.Held && len(peers) > 0, own: cfg.Credentials.Certificate, authority: cfg.Credentials.Authority,
-	}, log, n.applier.at)
-	return n, nil
+	}, log, m.applier.at)
+	return m, nil
 }
 
 // Run takes part in the ledger until ctx ends, and then returns nil. It
 // returns an error if the disk or the state machine fails, having acknowledged
 // nothing that was not stored. The machine is not called after it returns.
-func (n *Member) Run(ctx context.Context) error {
-	defer context.AfterFunc(ctx, func() { n.stop(ErrStopped) })()
+func (m *Member) Run(ctx context.Context) error {
+	defer context.AfterFunc(ctx, func() { m.stop(ErrStopped) })()
 	closed := make(chan error, 1)
 	go func() {
-		n.runWrites()
-		closed <- n.store.close()
+		m.runWrites()
+		closed <- m.store.close()
 	}()
 	var running sync.WaitGroup
-	running.Go(n.runClock)
-	running.Go(n.runJobs)
-	n.step(func(*core) {})
-	if err := n.transport.run(n.life, n.listener, handlers{letter: n.hear, state: n.serveState, tunnel: n.serveTunnel, http: n.handler}); err != nil {
-		n.stop(err)
+	running.Go(m.runClock)
+	running.Go(m.runJobs)
+	m.step(func(*core) {})
+	if err := m.transport.run(m.life, m.listener, handlers{letter: m.hear, state: m.serveState, tunnel: m.serveTunnel, http: m.handler}); err != nil {
+		m.stop(err)
 	}
 	running.Wait()
-	n.mu.Lock()
-	n.publish(progress{view: View{Term: n.seen.view.Term}})
-	n.mu.Unlock()
+	m.mu.Lock()
+	m.publish(progress{view: View{Term: m.seen.view.Term}})
+	m.mu.Unlock()
 
-	closing := n.awaitClose(closed)
-	if err := context.Cause(n.life); !errors.Is(err, ErrStopped) {
+	closing := m.awaitClose(closed)
+	if err := context.Cause(m.life); !errors.Is(err, ErrStopped) {
 		return err
 	}
 	return closing
@@ -133,160 +133,160 @@ func (n *Member) Run(ctx context.Context) error {
 
 // awaitClose waits for a slow disk, but not long for one that has failed:
 // Pebble retries a full disk for ever.
-func (n *Member) awaitClose(closed <-chan error) error {
+func (m *Member) awaitClose(closed <-chan error) error {
 	const patience = 2 * time.Second
 	select {
 	case err := <-closed:
 		return err
-	case <-n.disk.Done():
+	case <-m.disk.Done():
 	}
 	select {
 	case err := <-closed:
-		return errors.Join(context.Cause(n.disk), err)
+		return errors.Join(context.Cause(m.disk), err)
 	case <-time.After(patience):
-		return context.Cause(n.disk)
+		return context.Cause(m.disk)
 	}
 }
 
-func (n *Member) diskFailed(err error) {
+func (m *Member) diskFailed(err error) {
 	err = fmt.Errorf("storing the log: %w", err)
-	n.stop(err)
-	n.loseDisk(err)
+	m.stop(err)
+	m.loseDisk(err)
 }
 
 // step gives the core one input and hands out the work that follows.
-func (n *Member) step(input func(*core)) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.life.Err() != nil {
+func (m *Member) step(input func(*core)) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.life.Err() != nil {
 		return
 	}
-	input(n.core)
-	out := n.core.drain()
+	input(m.core)
+	out := m.core.drain()
 	if out.err != nil {
-		n.stop(out.err)
+		m.stop(out.err)
 		return
 	}
-	n.transport.follow(n.core.log.roster)
+	m.transport.follow(m.core.log.roster)
 	for _, s := range out.sends {
-		n.transport.send(s.to, letter{n.core.log.roster, s.m})
+		m.transport.send(s.to, letter{m.core.log.roster, s.m})
 	}
-	n.writes.put(out.writes...)
-	n.jobs.put(out.jobs...)
-	n.publish(progress{view: n.core.view(), done: n.core.done, freed: n.core.reads.freed})
+	m.writes.put(out.writes...)
+	m.jobs.put(out.jobs...)
+	m.publish(progress{view: m.core.view(), done: m.core.done, freed: m.core.reads.freed})
 }
 
-func (n *Member) publish(now progress) {
-	if now.view.Leader != n.seen.view.Leader && now.view.Leader != 0 {
-		n.logger.Info("leader elected", "leader", now.view.Leader, "term", now.view.Term)
+func (m *Member) publish(now progress) {
+	if now.view.Leader != m.seen.view.Leader && now.view.Leader != 0 {
+		m.logger.Info("leader elected", "leader", now.view.Leader, "term", now.view.Term)
 	}
-	if now.view != n.seen.view {
-		close(n.viewChanged)
-		n.viewChanged = make(chan struct{})
+	if now.view != m.seen.view {
+		close(m.viewChanged)
+		m.viewChanged = make(chan struct{})
 	}
-	if now != n.seen {
-		close(n.progressed)
-		n.seen, n.progressed = now, make(chan struct{})
+	if now != m.seen {
+		close(m.progressed)
+		m.seen, m.progressed = now, make(chan struct{})
 	}
 }
 
-func (n *Member) hear(from place.Certificate, l letter) {
-	n.step(func(c *core) { c.hear(from, l.roster, l.m) })
+func (m *Member) hear(from place.Certificate, l letter) {
+	m.step(func(c *core) { c.hear(from, l.roster, l.m) })
 }
 
-func (n *Member) meet(peer place.Certificate, told place.Roster) error {
+func (m *Member) meet(peer place.Certificate, told place.Roster) error {
 	err := ErrStopped
-	n.step(func(c *core) { err = c.meet(peer, told) })
+	m.step(func(c *core) { err = c.meet(peer, told) })
 	return err
 }
 
 // runClock counts ticks and never reads the time, so a wrong clock is harmless
 // and a pause is just a slow tick.
-func (n *Member) runClock() {
+func (m *Member) runClock() {
 	const remindEvery = 5 * electionTicks
-	ticker := time.NewTicker(n.tickEvery)
+	ticker := time.NewTicker(m.tickEvery)
 	defer ticker.Stop()
 	for {
 		select {
-		case <-n.life.Done():
+		case <-m.life.Done():
 			return
 		case <-ticker.C:
 		}
-		n.step(func(c *core) {
-			c.setHang(n.watchdog.Tick(stallTicks))
+		m.step(func(c *core) {
+			c.setHang(m.watchdog.Tick(stallTicks))
 			c.tick()
 			if c.gate != nil && c.now%remindEvery == 0 {
-				n.logger.Warn("boot gate still shut", "why", c.waiting())
+				m.logger.Warn("boot gate still shut", "why", c.waiting())
 			}
 		})
 	}
 }
 
 // runWrites syncs together all the writes that arrived during the last sync.
-func (n *Member) runWrites() {
+func (m *Member) runWrites() {
 	for {
 		select {
-		case <-n.life.Done():
+		case <-m.life.Done():
 			return
-		case damage := <-n.store.damaged:
-			if err := n.store.rewrite(damage); err != nil {
-				n.diskFailed(err)
+		case damage := <-m.store.damaged:
+			if err := m.store.rewrite(damage); err != nil {
+				m.diskFailed(err)
 				return
 			}
 			continue
-		case <-n.writes.filled:
+		case <-m.writes.filled:
 		}
-		writes := n.writes.take()
-		if err := n.store.write(writes); err != nil {
-			n.diskFailed(err)
+		writes := m.writes.take()
+		if err := m.store.write(writes); err != nil {
+			m.diskFailed(err)
 			return
 		}
-		n.step(func(c *core) { c.stored(len(writes)) })
+		m.step(func(c *core) { c.stored(len(writes)) })
 	}
 }
 
-func (n *Member) runJobs() {
+func (m *Member) runJobs() {
 	for {
 		select {
-		case <-n.life.Done():
+		case <-m.life.Done():
 			return
-		case <-n.jobs.filled:
+		case <-m.jobs.filled:
 		}
-		for _, j := range n.jobs.take() {
-			if n.life.Err() == nil {
-				n.runJob(j)
+		for _, j := range m.jobs.take() {
+			if m.life.Err() == nil {
+				m.runJob(j)
 			}
 		}
 	}
 }
 
-func (n *Member) runJob(j job) {
+func (m *Member) runJob(j job) {
 	if j.entry != nil {
-		if err := n.applier.apply(j.entry); err != nil {
-			n.stop(err)
+		if err := m.applier.apply(j.entry); err != nil {
+			m.stop(err)
 			return
 		}
-		saved := n.applier.machine.Saved()
-		n.step(func(c *core) { c.applied(j.entry, saved) })
+		saved := m.applier.machine.Saved()
+		m.step(func(c *core) { c.applied(j.entry, saved) })
 		return
 	}
-	n.logger.Info("copying a peer's state", "peer", j.source)
-	if err := n.importState(n.life, j.source); err != nil {
-		n.logger.Warn("could not copy a peer's state", "peer", j.source, "error", err)
-		wait.For(n.life, electionTicks*n.tickEvery/2)
+	m.logger.Info("copying a peer's state", "peer", j.source)
+	if err := m.importState(m.life, j.source); err != nil {
+		m.logger.Warn("could not copy a peer's state", "peer", j.source, "error", err)
+		wait.For(m.life, electionTicks*m.tickEvery/2)
 	}
-	saved := n.applier.machine.Saved()
-	n.step(func(c *core) { c.imported(saved) })
+	saved := m.applier.machine.Saved()
+	m.step(func(c *core) { c.imported(saved) })
 }
 
 // Scrub reads the log as a boot would. Nothing else reads it while the member
 // runs, so without this a majority of the logs could be damaged one by one,
 // unnoticed until a power cut. A log that fails is written again from memory.
-func (n *Member) Scrub() { n.store.check() }
+func (m *Member) Scrub() { m.store.check() }
 
 // Release lets the gate open; see [Config.Held].
-func (n *Member) Release() {
-	n.step(func(c *core) {
+func (m *Member) Release() {
+	m.step(func(c *core) {
 		if c.held {
 			c.held = false
 			c.probeAll()
@@ -295,11 +295,11 @@ func (n *Member) Release() {
 }
 
 // ID is the replica that the credentials name.
-func (n *Member) ID() ID { return n.id }
+func (m *Member) ID() ID { return m.id }
 
 // Client carries requests to the [Config.Handler] of the peer whose [ID.URL]
 // they are addressed to, over HTTP/2.
-func (n *Member) Client() *http.Client { return n.transport.client }
+func (m *Member) Client() *http.Client { return m.transport.client }
 
 // Dial is [Member.Client] for a replica that cannot open its member yet, and so has no roster.
 // It also lists the other replicas.
@@ -309,20 +309,20 @@ func Dial(credentials place.Credentials, peers map[ID]string) (*http.Client, []I
 }
 
 // View returns the current view, and a channel that is closed when it changes.
-func (n *Member) View() (View, <-chan struct{}) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return n.seen.view, n.viewChanged
+func (m *Member) View() (View, <-chan struct{}) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.seen.view, m.viewChanged
 }
 
 // Status describes the replica as it stands.
-func (n *Member) Status() Status {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	s := n.core.status()
-	s.View, s.Damage = n.seen.view, n.store.damage.Load()
+func (m *Member) Status() Status {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	s := m.core.status()
+	s.View, s.Damage = m.seen.view, m.store.damage.Load()
 	for i, peer := range s.Peers {
-		s.Peers[i].Connected = n.transport.connected(peer.ID)
+		s.Peers[i].Connected = m.transport.connected(peer.ID)
 	}
 	return s
 }
@@ -333,13 +333,13 @@ func (n *Member) Status() Status {
 // After [ErrNotLeader] or [ErrTooLarge] the entry will never be applied. After
 // any other error it still may be. A leader that has lost its quorum steps
 // down within two election timeouts, so ctx needs no deadline.
-func (n *Member) Propose(ctx context.Context, term uint64, data []byte) error {
+func (m *Member) Propose(ctx context.Context, term uint64, data []byte) error {
 	at, err := Position{}, ErrStopped
-	n.step(func(c *core) { at, err = c.propose(term, data) })
+	m.step(func(c *core) { at, err = c.propose(term, data) })
 	if err != nil {
 		return err
 	}
-	return n.await(ctx, func(p progress) (bool, error) {
+	return m.await(ctx, func(p progress) (bool, error) {
 		if p.done.Term == term && p.done.Index >= at.Index {
 			return true, nil
 		}
@@ -351,27 +351,27 @@ func (n *Member) Propose(ctx context.Context, term uint64, data []byte) error {
 // committed anywhere before the call. Concurrent calls share one round of
 // messages. It fails at once behind the gate, and otherwise waits for a leader
 // with a quorum for as long as ctx allows.
-func (n *Member) Barrier(ctx context.Context) error {
+func (m *Member) Barrier(ctx context.Context) error {
 	ticket, err := uint64(0), ErrStopped
-	n.step(func(c *core) { ticket, err = c.read() })
+	m.step(func(c *core) { ticket, err = c.read() })
 	if err != nil {
 		return err
 	}
-	return n.await(ctx, func(p progress) (bool, error) { return p.freed >= ticket, nil })
+	return m.await(ctx, func(p progress) (bool, error) { return p.freed >= ticket, nil })
 }
 
 // await waits until check says that the wait is over, and how it ended.
-func (n *Member) await(ctx context.Context, check func(progress) (over bool, err error)) error {
+func (m *Member) await(ctx context.Context, check func(progress) (over bool, err error)) error {
 	for {
-		n.mu.Lock()
-		seen, progressed := n.seen, n.progressed
-		n.mu.Unlock()
+		m.mu.Lock()
+		seen, progressed := m.seen, m.progressed
+		m.mu.Unlock()
 		if over, err := check(seen); over {
 			return err
 		}
 		select {
 		case <-progressed:
-		case <-n.life.Done():
+		case <-m.life.Done():
 			return ErrStopped
 		case <-ctx.Done():
 			return ctx.Err()

@@ -1,6 +1,10 @@
 package consensus
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+)
 
 // queue hands work from the core, which must never wait, to one goroutine.
 // Whoever fills it bounds it.
@@ -21,10 +25,7 @@ func (q *queue[T]) put(items ...T) {
 	q.mu.Lock()
 	q.items = append(q.items, items...)
 	q.mu.Unlock()
-	select {
-	case q.filled <- struct{}{}:
-	default:
-	}
+	wait.Wake(q.filled)
 }
 
 // take empties the queue.

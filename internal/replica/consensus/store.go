@@ -306,7 +306,8 @@ func (s *store) close() (err error) {
 	}
 	defer storage.Catch(&err)
 	db, witness := s.db, s.witness
-	if s.db, s.witness = nil, nil; witness != nil {
+	s.db, s.witness = nil, nil
+	if witness != nil {
 		defer witness.Close()
 	}
 	return db.Close()

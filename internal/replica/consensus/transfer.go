@@ -30,19 +30,19 @@ const (
 )
 
 // importState replaces the machine's state with that of source.
-func (n *Member) importState(ctx context.Context, source ID) error {
-	n.importing.Lock()
-	defer n.importing.Unlock()
-	conn, err := n.transport.dial(ctx, source, protocolState)
+func (m *Member) importState(ctx context.Context, source ID) error {
+	m.importing.Lock()
+	defer m.importing.Unlock()
+	conn, err := m.transport.dial(ctx, source, protocolState)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go n.closeWhenLost(ctx, source, conn)
+	go m.closeWhenLost(ctx, source, conn)
 
 	stream := patientConn{conn, statePatience}
-	request := append(binary.BigEndian.AppendUint64(nil, n.applier.at.Index), n.applier.machine.Have()...)
+	request := append(binary.BigEndian.AppendUint64(nil, m.applier.at.Index), m.applier.machine.Have()...)
 	if err := frame.Write(stream, request); err != nil {
 		return err
 	}
@@ -50,25 +50,25 @@ func (n *Member) importState(ctx context.Context, source ID) error {
 	if _, err := state.Peek(1); err != nil {
 		return fmt.Errorf("the peer sent no state: %w", err)
 	}
-	return n.applier.install(state)
+	return m.applier.install(state)
 }
 
 // closeWhenLost ends a transfer when ctx does, or as soon as the streams find the
 // peer gone, so that another source can be tried.
-func (n *Member) closeWhenLost(ctx context.Context, peer ID, conn net.Conn) {
-	for wait.For(ctx, n.transport.patience); ctx.Err() == nil && n.transport.connected(peer); {
-		wait.For(ctx, n.transport.pulse)
+func (m *Member) closeWhenLost(ctx context.Context, peer ID, conn net.Conn) {
+	for wait.For(ctx, m.transport.patience); ctx.Err() == nil && m.transport.connected(peer); {
+		wait.For(ctx, m.transport.pulse)
 	}
 	_ = conn.Close()
 }
 
-func (n *Member) serveState(to place.Certificate, conn net.Conn) {
-	if err := n.exportState(patientConn{conn, statePatience}); err != nil {
-		n.logger.Warn("could not send the state to a peer", "peer", to.Place, "error", err)
+func (m *Member) serveState(to place.Certificate, conn net.Conn) {
+	if err := m.exportState(patientConn{conn, statePatience}); err != nil {
+		m.logger.Warn("could not send the state to a peer", "peer", to.Place, "error", err)
 	}
 }
 
-func (n *Member) exportState(stream io.ReadWriter) error {
+func (m *Member) exportState(stream io.ReadWriter) error {
 	request, err := frame.Read(stream, nil, 8+maxHave)
 	if err != nil {
 		return fmt.Errorf("reading the request: %w", err)
@@ -76,11 +76,11 @@ func (n *Member) exportState(stream io.ReadWriter) error {
 	if len(request) < 8 {
 		return fmt.Errorf("reading the request: %w", wire.ErrMalformed)
 	}
-	if !n.importing.TryRLock() {
+	if !m.importing.TryRLock() {
 		return errors.New("this replica is importing a state itself")
 	}
-	defer n.importing.RUnlock()
-	machine := n.applier.machine
+	defer m.importing.RUnlock()
+	machine := m.applier.machine
 	if machine.Saved().Index <= binary.BigEndian.Uint64(request) {
 		return errors.New("the peer is not behind")
 	}

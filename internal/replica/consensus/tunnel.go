@@ -13,10 +13,10 @@ import (
 // Tunnel opens a TCP connection of its own to the [Config.Tunnel] of a peer.
 // The two prove who they are, and then leave TLS, so the caller must bring its
 // own encryption. A tunnel shares no queue with the log or with another tunnel.
-func (n *Member) Tunnel(ctx context.Context, to ID) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, 5*n.transport.patience)
+func (m *Member) Tunnel(ctx context.Context, to ID) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, 5*m.transport.patience)
 	defer cancel()
-	conn, err := n.transport.dial(ctx, to, protocolTunnel)
+	conn, err := m.transport.dial(ctx, to, protocolTunnel)
 	if err != nil {
 		return nil, fmt.Errorf("opening a tunnel: %w", err)
 	}
@@ -30,8 +30,8 @@ func (n *Member) Tunnel(ctx context.Context, to ID) (net.Conn, error) {
 	return bare, nil
 }
 
-func (n *Member) serveTunnel(_ place.Certificate, conn net.Conn) {
-	if _, err := conn.Write([]byte{1}); err == nil && n.tunnel != nil {
-		n.tunnel(n.life, conn.(*tls.Conn).NetConn().(*peerConn).Conn.(*net.TCPConn))
+func (m *Member) serveTunnel(_ place.Certificate, conn net.Conn) {
+	if _, err := conn.Write([]byte{1}); err == nil && m.tunnel != nil {
+		m.tunnel(m.life, conn.(*tls.Conn).NetConn().(*peerConn).Conn.(*net.TCPConn))
 	}
 }

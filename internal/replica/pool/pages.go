@@ -22,7 +22,8 @@ func (q *pageQueue[T]) add(e chain.Entry, ticket T) chain.Reason {
 	name := chain.NameOf(e.Move)
 	page := q.byName[name]
 	if page == nil {
-		if page = (&waitingPage[T]{entry: e}); q.byName == nil {
+		page = &waitingPage[T]{entry: e}
+		if q.byName == nil {
 			q.byName = map[chain.Name]*waitingPage[T]{}
 		}
 		q.byName[name], q.waiting = page, append(q.waiting, page)

@@ -61,7 +61,8 @@ func Summarize(c chain.Constants, b *chain.Block) Block {
 	}
 	slices.Sort(bids)
 	// Free withdrawals get more than their half only when no bidder is left.
-	if s.slot = 1; len(bids) > 0 && untipped <= len(bids)+1 {
+	s.slot = 1
+	if len(bids) > 0 && untipped <= len(bids)+1 {
 		s.slot = bids[0] + 1
 	}
 	if least := max(int(c.BlockMoves-c.LaneMoves)/2, 1); len(bids) >= least {

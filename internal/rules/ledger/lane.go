@@ -16,32 +16,32 @@ type Lane struct {
 }
 
 // Add takes a seat's game move for the block after l's last, or says why not.
-func (n *Lane) Add(l *Ledger, sender chain.Key, move chain.Move) chain.Reason {
+func (lane *Lane) Add(l *Ledger, sender chain.Key, move chain.Move) chain.Reason {
 	e := chain.Entry{Sender: sender, Expiry: l.Height() + 1, Move: move}
 	if _, reason := check(l, usage{}, e); reason != chain.OK {
 		return reason
 	}
-	if n.Entries == nil {
-		n.claims, n.proved = map[chain.Key]uint64{}, map[chain.Node]bool{}
+	if lane.Entries == nil {
+		lane.claims, lane.proved = map[chain.Key]uint64{}, map[chain.Node]bool{}
 	}
 	switch m := move.(type) {
 	case chain.Claim:
 		seat, _ := l.Seat(sender)
-		seat.Claims += n.claims[sender]
-		seat.Free -= n.claims[sender] * l.constants.Bond
+		seat.Claims += lane.claims[sender]
+		seat.Free -= lane.claims[sender] * l.constants.Bond
 		if reason := canClaim(l, seat, m.Span); reason != chain.OK {
 			return reason
 		}
-		n.claims[sender]++
+		lane.claims[sender]++
 	case chain.Prove:
 		place := m.Node
 		place.Span = chain.Span{}
-		if n.proved[place] {
+		if lane.proved[place] {
 			return chain.Refuted
 		}
-		n.proved[place] = true
+		lane.proved[place] = true
 	}
-	n.Entries = append(n.Entries, e)
+	lane.Entries = append(lane.Entries, e)
 	return chain.OK
 }
 

@@ -71,7 +71,8 @@ func ParseWitness(at uint64, b []byte) (*Witness, error) {
 		var leaf Span
 		r.Raw(leaf[:EffectSize])
 		var ok bool
-		if w.Effects[i], ok = ParseEffect(leaf); !ok {
+		w.Effects[i], ok = ParseEffect(leaf)
+		if !ok {
 			r.Fail()
 		}
 	}

@@ -96,7 +96,8 @@ func EndsWith(span Span, start uint64, seal StateRoot, path []Span) bool {
 func SpanEndingWith(start uint64, seal StateRoot, path []Span) (span Span, ok bool) {
 	span, end := seal.Seal(), start+1<<len(path)
 	for i, left := range path {
-		if span, ok = Join(end-2<<i, i+1, left, span); !ok {
+		span, ok = Join(end-2<<i, i+1, left, span)
+		if !ok {
 			return Span{}, false
 		}
 	}

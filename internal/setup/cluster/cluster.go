@@ -55,9 +55,9 @@ func Open(dir string) (*Cluster, error) {
 		return nil, fmt.Errorf("%s: %w", filepath.Join(dir, manifestFile), err)
 	}
 	program, err := os.Executable()
-	for _, n := range c.Daemons() {
-		n.dir, n.program, n.crashes = filepath.Join(dir, n.Name), program, c.crashes
-		n.Log = filepath.Join(n.dir, "log")
+	for _, d := range c.Daemons() {
+		d.dir, d.program, d.crashes = filepath.Join(dir, d.Name), program, c.crashes
+		d.Log = filepath.Join(d.dir, "log")
 	}
 	return c, err
 }
@@ -68,10 +68,10 @@ func (c *Cluster) Daemons() []*Daemon {
 }
 
 // Addrs lists the addresses of the daemons' APIs.
-func Addrs(nodes []*Daemon) []string {
-	addrs := make([]string, len(nodes))
-	for i, n := range nodes {
-		addrs[i] = n.API
+func Addrs(daemons []*Daemon) []string {
+	addrs := make([]string, len(daemons))
+	for i, d := range daemons {
+		addrs[i] = d.API
 	}
 	return addrs
 }
@@ -80,29 +80,29 @@ func Addrs(nodes []*Daemon) []string {
 func (c *Cluster) Crashes() <-chan error { return c.crashes }
 
 // Start starts some of the daemons and waits until all of them are ready.
-func (c *Cluster) Start(ctx context.Context, nodes []*Daemon) error {
-	for _, n := range nodes {
+func (c *Cluster) Start(ctx context.Context, daemons []*Daemon) error {
+	for _, d := range daemons {
 		// Whatever held the port would answer in the daemon's place.
-		listener, err := net.Listen("tcp", n.API)
+		listener, err := net.Listen("tcp", d.API)
 		if err != nil {
-			return fmt.Errorf("%s cannot start; is it running already? %w", n.Name, err)
+			return fmt.Errorf("%s cannot start; is it running already? %w", d.Name, err)
 		}
-		if err := errors.Join(listener.Close(), n.Start()); err != nil {
+		if err := errors.Join(listener.Close(), d.Start()); err != nil {
 			return err
 		}
 	}
-	return c.AwaitReady(ctx, nodes)
+	return c.AwaitReady(ctx, daemons)
 }
 
 // AwaitReady waits until some daemons that have been started are all ready.
-func (c *Cluster) AwaitReady(ctx context.Context, nodes []*Daemon) error {
-	for _, n := range nodes {
-		for !n.Ready(ctx) {
+func (c *Cluster) AwaitReady(ctx context.Context, daemons []*Daemon) error {
+	for _, d := range daemons {
+		for !d.Ready(ctx) {
 			select {
 			case err := <-c.crashes:
 				return err
 			case <-ctx.Done():
-				return fmt.Errorf("%s is not ready (see %s): %w", n.Name, n.Log, context.Cause(ctx))
+				return fmt.Errorf("%s is not ready (see %s): %w", d.Name, d.Log, context.Cause(ctx))
 			case <-time.After(20 * time.Millisecond):
 			}
 		}
@@ -115,32 +115,32 @@ func (c *Cluster) Stop() error {
 	return errors.Join(stopAll(slices.Concat(c.Validators, c.Watchers, c.Providers)), stopAll(c.Replicas))
 }
 
-func stopAll(nodes []*Daemon) error {
-	errs := make([]error, len(nodes))
+func stopAll(daemons []*Daemon) error {
+	errs := make([]error, len(daemons))
 	var stopping sync.WaitGroup
-	for i, n := range nodes {
-		stopping.Go(func() { errs[i] = n.Stop() })
+	for i, d := range daemons {
+		stopping.Go(func() { errs[i] = d.Stop() })
 	}
 	stopping.Wait()
 	return errors.Join(errs...)
 }
 
 // URL is where the daemon's public port is reached.
-func (n *Daemon) URL() string {
-	if n.TLS {
-		return "https://" + n.API
+func (d *Daemon) URL() string {
+	if d.TLS {
+		return "https://" + d.API
 	}
-	return client.URL(n.API)
+	return client.URL(d.API)
 }
 
 // prober checks no certificate, since it only asks processes that this one has started whether they are up.
 var prober = &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: true}}
 
 // Ready asks the daemon whether it is ready.
-func (n *Daemon) Ready(ctx context.Context) bool {
+func (d *Daemon) Ready(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.URL()+"/readyz", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, d.URL()+"/readyz", nil)
 	if err != nil {
 		return false
 	}

@@ -44,7 +44,7 @@ type Daemon struct {
 }
 
 // Data is the daemon's data directory: all that it has besides keys and configuration.
-func (n *Daemon) Data() string { return filepath.Join(n.dir, dataDir) }
+func (d *Daemon) Data() string { return filepath.Join(d.dir, dataDir) }
 
 // Environment is this process's, for a child that is another command. A variable
 // that was meant for this one would beat the child's own settings.
@@ -53,35 +53,35 @@ func Environment() []string {
 }
 
 // Start starts the daemon, unless it is running.
-func (n *Daemon) Start() error {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.running != nil {
+func (d *Daemon) Start() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.running != nil {
 		return nil
 	}
 	p, err := process.Start(process.Options{
-		Argv: []string{n.program, n.Command, "--config", filepath.Join(n.dir, configFile)},
+		Argv: []string{d.program, d.Command, "--config", filepath.Join(d.dir, configFile)},
 		Env:  Environment(),
-		Log:  n.Log, Cores: n.Cores, Disk: n.Disk,
+		Log:  d.Log, Cores: d.Cores, Disk: d.Disk,
 	})
 	if err != nil {
-		return fmt.Errorf("starting %s: %w", n.Name, err)
+		return fmt.Errorf("starting %s: %w", d.Name, err)
 	}
-	n.running = p
-	go n.reportCrash(p)
+	d.running = p
+	go d.reportCrash(p)
 	return nil
 }
 
-func (n *Daemon) reportCrash(p *process.Process) {
+func (d *Daemon) reportCrash(p *process.Process) {
 	err := cmp.Or(p.Err(), errors.New("exit status 0"))
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.running != p {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.running != p {
 		return
 	}
-	n.ended()
+	d.ended()
 	select {
-	case n.crashes <- fmt.Errorf("%s ended by itself (%w); %s says: %s", n.Name, err, n.Log, lastWords(n.Log)):
+	case d.crashes <- fmt.Errorf("%s ended by itself (%w); %s says: %s", d.Name, err, d.Log, lastWords(d.Log)):
 	default: // an earlier crash is still unread
 	}
 }
@@ -98,60 +98,60 @@ func lastWords(log string) string {
 	return line
 }
 
-func (n *Daemon) ended() {
-	n.spent, n.running = n.usage(), nil
+func (d *Daemon) ended() {
+	d.spent, d.running = d.usage(), nil
 }
 
 // Kill ends the daemon as a crash would.
-func (n *Daemon) Kill() {
-	n.ifRunning(func(p *process.Process) {
+func (d *Daemon) Kill() {
+	d.ifRunning(func(p *process.Process) {
 		p.Kill()
-		n.ended()
+		d.ended()
 	})
 }
 
 // Stop ends the daemon cleanly.
-func (n *Daemon) Stop() (err error) {
-	n.ifRunning(func(p *process.Process) {
+func (d *Daemon) Stop() (err error) {
+	d.ifRunning(func(p *process.Process) {
 		if err = p.Stop(stopGrace); err != nil {
-			err = fmt.Errorf("%s did not stop cleanly: %w; %s says: %s", n.Name, err, n.Log, lastWords(n.Log))
+			err = fmt.Errorf("%s did not stop cleanly: %w; %s says: %s", d.Name, err, d.Log, lastWords(d.Log))
 		}
-		n.ended()
+		d.ended()
 	})
 	return err
 }
 
 // Confine holds the daemon to the given cores, now and whenever it starts again.
-func (n *Daemon) Confine(cores []int) (err error) {
-	n.ifRunning(func(p *process.Process) { n.Cores, err = cores, p.Confine(cores) })
+func (d *Daemon) Confine(cores []int) (err error) {
+	d.ifRunning(func(p *process.Process) { d.Cores, err = cores, p.Confine(cores) })
 	return err
 }
 
 // Pause freezes the daemon.
-func (n *Daemon) Pause() { n.ifRunning((*process.Process).Pause) }
+func (d *Daemon) Pause() { d.ifRunning((*process.Process).Pause) }
 
 // Resume lets a frozen daemon run on.
-func (n *Daemon) Resume() { n.ifRunning((*process.Process).Resume) }
+func (d *Daemon) Resume() { d.ifRunning((*process.Process).Resume) }
 
-func (n *Daemon) ifRunning(do func(*process.Process)) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.running != nil {
-		do(n.running)
+func (d *Daemon) ifRunning(do func(*process.Process)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.running != nil {
+		do(d.running)
 	}
 }
 
 // Usage is the CPU time of all the daemon's processes so far, and the highest of their peaks.
-func (n *Daemon) Usage() process.Usage {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return n.usage()
+func (d *Daemon) Usage() process.Usage {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.usage()
 }
 
-func (n *Daemon) usage() process.Usage {
-	if n.running == nil {
-		return n.spent
+func (d *Daemon) usage() process.Usage {
+	if d.running == nil {
+		return d.spent
 	}
-	u := n.running.Usage()
-	return process.Usage{CPU: n.spent.CPU + u.CPU, PeakRSS: max(n.spent.PeakRSS, u.PeakRSS)}
+	u := d.running.Usage()
+	return process.Usage{CPU: d.spent.CPU + u.CPU, PeakRSS: max(d.spent.PeakRSS, u.PeakRSS)}
 }

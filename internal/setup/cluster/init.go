@@ -119,7 +119,7 @@ func newKey() ed25519.PrivateKey {
 	return key
 }
 
-// complete supplies the peer and door addresses if there are none, and checks all of them.
+// complete supplies the addresses for peers and seats if there are none, and checks all of them.
 func (l *Layout) complete() error {
 	if len(l.Peers) == 0 {
 		l.Peers = raisePorts(l.Replicas, PeerOffset)

@@ -36,10 +36,10 @@ func writeOwners(dir string, secrets []ed25519.PrivateKey) error {
 }
 
 // ReplacePlayingKey gives a validator the key that it will play with from its next start.
-func (n *Daemon) ReplacePlayingKey(secret ed25519.PrivateKey) error {
-	path := filepath.Join(n.dir, keyFile)
+func (d *Daemon) ReplacePlayingKey(secret ed25519.PrivateKey) error {
+	path := filepath.Join(d.dir, keyFile)
 	if err := os.Remove(path); err != nil {
-		return fmt.Errorf("removing the key of %s: %w", n.Name, err)
+		return fmt.Errorf("removing the key of %s: %w", d.Name, err)
 	}
 	return client.WriteKey(path, secret)
 }

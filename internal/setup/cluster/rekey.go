@@ -15,38 +15,38 @@ import (
 )
 
 // SetCredentials replaces a replica's credentials. A process that is running keeps the old ones.
-func (n *Daemon) SetCredentials(c place.Credentials) error {
-	dir := filepath.Join(n.dir, credentialsDir)
+func (d *Daemon) SetCredentials(c place.Credentials) error {
+	dir := filepath.Join(d.dir, credentialsDir)
 	if err := os.RemoveAll(dir); err != nil {
-		return fmt.Errorf("removing the credentials of %s: %w", n.Name, err)
+		return fmt.Errorf("removing the credentials of %s: %w", d.Name, err)
 	}
 	return replica.SaveCredentials(dir, c)
 }
 
 // Supplant starts a second process on other ports, with the credentials that the replica has
 // been given since it started. The first must then stop by itself, and say why. Both are gone afterwards.
-func (n *Daemon) Supplant() error {
+func (d *Daemon) Supplant() error {
 	const patience, anyPort = 20 * time.Second, "127.0.0.1:0"
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	old := n.running
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	old := d.running
 	if old == nil {
 		return nil
 	}
-	defer n.ended()
+	defer d.ended()
 	defer old.Kill()
 
-	data := n.Data() + "-newcomer"
+	data := d.Data() + "-newcomer"
 	defer os.RemoveAll(data)
 	newcomer, err := process.Start(process.Options{
 		Argv: []string{
-			n.program, n.Command, "--config", filepath.Join(n.dir, configFile),
+			d.program, d.Command, "--config", filepath.Join(d.dir, configFile),
 			"--data-dir", data, "--listen", anyPort, "--peer-listen", anyPort, "--seat-listen", anyPort,
 		},
-		Env: Environment(), Log: n.Log + "-newcomer",
+		Env: Environment(), Log: d.Log + "-newcomer",
 	})
 	if err != nil {
-		return fmt.Errorf("starting the newcomer in the place of %s: %w", n.Name, err)
+		return fmt.Errorf("starting the newcomer in the place of %s: %w", d.Name, err)
 	}
 	defer newcomer.Kill()
 
@@ -57,8 +57,8 @@ func (n *Daemon) Supplant() error {
 	case <-time.After(patience):
 		err = errors.New("it still runs")
 	}
-	if said := lastWords(n.Log); !strings.Contains(said, consensus.ErrReplaced.Error()) {
-		return fmt.Errorf("%s did not give way to its new key (%w); %s says: %s", n.Name, err, n.Log, said)
+	if said := lastWords(d.Log); !strings.Contains(said, consensus.ErrReplaced.Error()) {
+		return fmt.Errorf("%s did not give way to its new key (%w); %s says: %s", d.Name, err, d.Log, said)
 	}
 	return nil
 }

@@ -198,17 +198,17 @@ func (w *writer) wallet() explorer.WalletConfig {
 }
 
 func (w *writer) writeReplica(i int) {
-	n := w.cluster.Replicas[i]
+	d := w.cluster.Replicas[i]
 	config := replica.Config{
 		Genesis: GenesisDir, Credentials: credentialsDir, DataDir: dataDir, Retention: w.Retention,
-		Listen: listenAddr(n.API), PeerListen: listenAddr(n.Peer), SeatListen: listenAddr(n.SeatPort),
+		Listen: listenAddr(d.API), PeerListen: listenAddr(d.Peer), SeatListen: listenAddr(d.SeatPort),
 	}
 	config.Public, config.WalletConfig = w.public(), w.wallet()
 	for _, peer := range w.cluster.Replicas {
-		config.Peers = append(config.Peers, w.route(n, peer, peer.Peer))
+		config.Peers = append(config.Peers, w.route(d, peer, peer.Peer))
 	}
-	w.writeNode(n, config)
-	credentials := filepath.Join(w.dir, n.Name, credentialsDir)
+	w.writeDaemon(d, config)
+	credentials := filepath.Join(w.dir, d.Name, credentialsDir)
 	w.keep(os.MkdirAll(credentials, 0o700))
 	if w.Credentials != nil {
 		w.keep(replica.SaveCredentials(credentials, w.Credentials[i]))
@@ -218,64 +218,64 @@ func (w *writer) writeReplica(i int) {
 // writeValidator starts each validator's list at a different place, to spread the load.
 func (w *writer) writeValidator(i int) {
 	replicas, validators := w.cluster.Replicas, w.cluster.Validators
-	n := validators[i]
-	config := validator.Config{DataDir: dataDir, Listen: listenAddr(n.API)}
+	d := validators[i]
+	config := validator.Config{DataDir: dataDir, Listen: listenAddr(d.API)}
 	config.Public = w.public()
 	config.Chain, config.Authority = w.genesis.ID().String(), w.genesis.Authority.String()
 	for j := range replicas {
 		r := replicas[(i+j)%len(replicas)]
-		config.SeatPorts = append(config.SeatPorts, w.route(n, r, r.SeatPort))
+		config.SeatPorts = append(config.SeatPorts, w.route(d, r, r.SeatPort))
 	}
 	config.Key = keyFile
 	if len(w.Owners) > 0 {
 		config.Owner = w.Owners[i].String()
 	}
-	w.keep(os.MkdirAll(filepath.Join(w.dir, n.Name), 0o755))
+	w.keep(os.MkdirAll(filepath.Join(w.dir, d.Name), 0o755))
 	if w.Keys != nil {
-		w.keep(client.WriteKey(filepath.Join(w.dir, n.Name, keyFile), w.Keys[i]))
+		w.keep(client.WriteKey(filepath.Join(w.dir, d.Name, keyFile), w.Keys[i]))
 	}
-	w.writeNode(n, config)
+	w.writeDaemon(d, config)
 }
 
 // watching is the settings of the i'th watcher or provider. Each list starts at a different place, to spread the load.
-func (w *writer) watching(n *Daemon, i int) provider.Watching {
+func (w *writer) watching(d *Daemon, i int) provider.Watching {
 	replicas := w.cluster.Replicas
 	config := provider.Watching{Genesis: GenesisDir, DataDir: dataDir, CA: w.ca(), Public: w.public()}
 	for j := range replicas {
 		r := replicas[(i+j)%len(replicas)]
-		config.Replicas = append(config.Replicas, w.dialled(w.route(n, r, r.API)))
+		config.Replicas = append(config.Replicas, w.dialled(w.route(d, r, r.API)))
 	}
 	return config
 }
 
 func (w *writer) writeWatcher(i int) {
-	n := w.cluster.Watchers[i]
-	w.writeNode(n, provider.WatcherConfig{Listen: listenAddr(n.API), Watching: w.watching(n, i), WalletConfig: w.wallet()})
+	d := w.cluster.Watchers[i]
+	w.writeDaemon(d, provider.WatcherConfig{Listen: listenAddr(d.API), Watching: w.watching(d, i), WalletConfig: w.wallet()})
 }
 
 func (w *writer) writeProvider(i int) {
-	n := w.cluster.Providers[i]
-	w.writeNode(n, provider.Config{Key: providerKey, Listen: listenAddr(n.API), Watching: w.watching(n, i)})
+	d := w.cluster.Providers[i]
+	w.writeDaemon(d, provider.Config{Key: providerKey, Listen: listenAddr(d.API), Watching: w.watching(d, i)})
 	if w.ProviderKeys != nil {
-		w.keep(client.WriteKey(filepath.Join(w.dir, n.Name, providerKey), w.ProviderKeys[i]))
+		w.keep(client.WriteKey(filepath.Join(w.dir, d.Name, providerKey), w.ProviderKeys[i]))
 	}
 }
 
-func (w *writer) writeNode(n *Daemon, config any) {
-	dir := filepath.Join(w.dir, n.Name)
+func (w *writer) writeDaemon(d *Daemon, config any) {
+	dir := filepath.Join(w.dir, d.Name)
 	w.keep(linkFiles(filepath.Join(w.dir, GenesisDir), filepath.Join(dir, GenesisDir)))
 	if w.TLS != nil {
-		w.writeCertificate(n, dir)
+		w.writeCertificate(d, dir)
 	}
 	text, err := toml.Marshal(config)
 	w.keep(err)
-	header := fmt.Sprintf("# Run with: kestrel %s --config %s\n# Every key is listed by: kestrel %[1]s --help\n\n", n.Command, configFile)
+	header := fmt.Sprintf("# Run with: kestrel %s --config %s\n# Every key is listed by: kestrel %[1]s --help\n\n", d.Command, configFile)
 	w.keep(os.WriteFile(filepath.Join(dir, configFile), append([]byte(header), text...), 0o644))
 }
 
 // writeCertificate also gives the daemon its own copy of the authority, since a genesis may be lost and fetched again.
-func (w *writer) writeCertificate(n *Daemon, dir string) {
-	host, _, _ := splitAddr(n.API)
+func (w *writer) writeCertificate(d *Daemon, dir string) {
+	host, _, _ := splitAddr(d.API)
 	c, err := w.TLS.certificateFor(host)
 	w.keep(err)
 	w.keep(os.WriteFile(filepath.Join(dir, tlsCertFile), c.Chain, 0o644))
@@ -283,7 +283,7 @@ func (w *writer) writeCertificate(n *Daemon, dir string) {
 	if w.ca() != "" {
 		w.keep(os.WriteFile(filepath.Join(dir, CAFile), w.TLS.CA, 0o644))
 	}
-	n.TLS = true
+	d.TLS = true
 }
 
 // linkFiles makes a directory with the same files as another. They are hard

@@ -2,7 +2,7 @@
 // how they are configured, how they log, and how they serve HTTP to strangers.
 //
 // A daemon's settings are the fields of one struct. The field DataDir is the flag
-// --data-dir, the variable KESTREL_NODE_DATA_DIR, and the key data_dir of the
+// --data-dir, the variable KESTREL_DAEMON_DATA_DIR, and the key data_dir of the
 // file that --config names. A flag beats a variable, which beats the file.
 package daemon
 
@@ -80,7 +80,7 @@ func OwnVariables() kong.Option {
 	})
 }
 
-func variableOf(key string) string { return "KESTREL_NODE_" + strings.ToUpper(key) }
+func variableOf(key string) string { return "KESTREL_DAEMON_" + strings.ToUpper(key) }
 
 func keyOf(flag *kong.Flag) string { return strings.ReplaceAll(flag.Name, "-", "_") }
 

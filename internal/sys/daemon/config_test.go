@@ -46,9 +46,9 @@ func parse(args ...string) (settings, error) {
 
 func TestFlagBeatsVariableBeatsFile(t *testing.T) {
 	path := writeFile(t, "data_dir = 'data'\nlisten = 'file'\npeers = ['a', 'b']\ncores = 1\ntimeout = 0.5\nlog_level = 'warn'")
-	t.Setenv("KESTREL_NODE_CONFIG", path)
-	t.Setenv("KESTREL_NODE_LISTEN", "variable")
-	t.Setenv("KESTREL_NODE_CORES", "2")
+	t.Setenv("KESTREL_DAEMON_CONFIG", path)
+	t.Setenv("KESTREL_DAEMON_LISTEN", "variable")
+	t.Setenv("KESTREL_DAEMON_CORES", "2")
 	t.Setenv("KESTREL_PEERS", "a user's variable")
 	got, err := parse("--cores=3")
 	want := settings{

@@ -123,16 +123,6 @@ func (c Public) loadTLS() (config *tls.Config, err error) {
 	return config, err
 }
 
-// Serve serves a handler in the clear to callers on this machine, whom it does
-// not limit. It is for tests and tools; a daemon has a Port.
-func Serve(ctx context.Context, l net.Listener, handler http.Handler, log *slog.Logger) error {
-	p, err := NewPort(Public{Exempt: []string{"127.0.0.0/8", "::1"}}, log)
-	if err != nil {
-		return err
-	}
-	return p.Serve(ctx, l, handler)
-}
-
 // Serve serves until ctx ends, which also ends the context of every request. It
 // then closes the listener, which must be of TCP, and returns nil. Call it only once.
 func (p *Port) Serve(ctx context.Context, l net.Listener, handler http.Handler) error {

@@ -98,7 +98,8 @@ func Confirm(disk vfs.FS, dir string, read func() error) (damage error) {
 	}
 	before := list()
 	for range 2 {
-		if damage = read(); !IsDamage(damage) || !slices.Equal(before, list()) {
+		damage = read()
+		if !IsDamage(damage) || !slices.Equal(before, list()) {
 			return nil
 		}
 	}

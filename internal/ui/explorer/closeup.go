@@ -108,7 +108,8 @@ func (m *mirror) rivalsAt(start uint64, height int) []game.Info {
 		if n.Start != start {
 			continue
 		}
-		if byBase[n.Base] = append(byBase[n.Base], n); len(byBase[n.Base]) > len(most) {
+		byBase[n.Base] = append(byBase[n.Base], n)
+		if len(byBase[n.Base]) > len(most) {
 			most = byBase[n.Base]
 		}
 	}
@@ -144,7 +145,8 @@ func (m *mirror) step(at uint64) *step {
 			s.Instruction, s.PC = disasm.Instruction(ran.pc, ran.word), fmt.Sprintf("%#x", ran.pc)
 		}
 		for lie := range m.game.Rivals(n.Node) {
-			if s.Said = append(s.Said, leaf(at, lie.Span)); len(s.Said) == maxRivals {
+			s.Said = append(s.Said, leaf(at, lie.Span))
+			if len(s.Said) == maxRivals {
 				break
 			}
 		}

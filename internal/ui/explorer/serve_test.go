@@ -55,7 +55,9 @@ func startExplorer(t *testing.T) (*silentLedger, *Explorer, func(path string) *h
 	rpc.Handle(api.NewLedgerHandler(ledger))
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
-	go func() { _ = daemon.Serve(t.Context(), listener, rpc, slog.New(slog.DiscardHandler)) }() // ends with the test
+	port, err := daemon.NewPort(daemon.Public{Exempt: []string{"127.0.0.0/8"}}, slog.New(slog.DiscardHandler))
+	must(t, err)
+	go func() { _ = port.Serve(t.Context(), listener, rpc) }() // ends with the test
 	c, err := client.Dial([]string{listener.Addr().String()})
 	must(t, err)
 	e, mux := New(t.Context(), Options{Ledger: c}), http.NewServeMux()

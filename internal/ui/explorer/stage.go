@@ -121,7 +121,8 @@ func (e *Explorer) install(m *mirror, epoch uint64, newest bool) (*stage, error)
 	}
 	place := &e.newest
 	if !newest {
-		if place = &e.older; e.older != nil && time.Since(e.older.awaited) < yieldAfter {
+		place = &e.older
+		if e.older != nil && time.Since(e.older.awaited) < yieldAfter {
 			return nil, errBusy
 		}
 	}

@@ -225,7 +225,8 @@ func moment(m *api.Moment) string {
 
 // clock gives the date only if it is not today's.
 func clock(t time.Time) string {
-	if t = t.Local(); t.Format(time.DateOnly) != time.Now().Format(time.DateOnly) {
+	t = t.Local()
+	if t.Format(time.DateOnly) != time.Now().Format(time.DateOnly) {
 		return t.Format(time.DateTime)
 	}
 	return t.Format(time.TimeOnly)

@@ -65,7 +65,8 @@ func (w *Wallet) Unbond(ctx context.Context, amount uint64) error {
 		if err != nil {
 			return err
 		}
-		if amount = answer.Account.Seat.GetStake(); amount == 0 {
+		amount = answer.Account.Seat.GetStake()
+		if amount == 0 {
 			return fmt.Errorf("account %s holds no seat", w.Key())
 		}
 	}

@@ -61,7 +61,8 @@ func Descend(n chain.Node, h History, at uint64, height int) chain.Node {
 	for n.Height > height {
 		half := n.Height - 1
 		left, right := chain.Bisection{Node: n, Left: h.Span(n.Start, half), Right: h.Span(n.Start+1<<half, half)}.Children()
-		if n = left; at >= right.Start {
+		n = left
+		if at >= right.Start {
 			n = right
 		}
 	}

@@ -82,7 +82,8 @@ func illegal(word uint32) string {
 	case 0x2f:
 		needs = "the A extension (atomics)"
 	case 0x07, 0x27: // loads and stores, told apart by their width
-		if needs = "the F or D extension (floating point)"; funct3 == 0 || funct3 > 4 {
+		needs = "the F or D extension (floating point)"
+		if funct3 == 0 || funct3 > 4 {
 			needs = "the V extension (vectors)"
 		}
 	case 0x43, 0x47, 0x4b, 0x4f, 0x53:
@@ -92,7 +93,8 @@ func illegal(word uint32) string {
 	case 0x0f:
 		needs = "the Zifencei or Zicbom extension (cache control)"
 	case opcodeSystem:
-		if needs = "the Zicsr extension (control registers and counters)"; funct3 == 0 {
+		needs = "the Zicsr extension (control registers and counters)"
+		if funct3 == 0 {
 			needs = "the privileged architecture"
 		}
 	case 0x13, 0x1b, 0x33, 0x3b:

@@ -93,7 +93,8 @@ func (p *pipeline) execute(ctx context.Context, from mark, stretch int, state *m
 	var messages []merkle.Hash
 	cpu, read := machine.NewCPU(p.code), from.read
 	cpu.Reset(machine.Start{Registers: from.registers, Tile: state.ReadTile, Message: func(index uint32) merkle.Hash {
-		if read = max(read, int(index)+1); read > len(messages) {
+		read = max(read, int(index)+1)
+		if read > len(messages) {
 			messages = p.inbox.await(ctx, read)
 		}
 		return machine.Message(messages, index)

@@ -16,7 +16,8 @@ func (c *CPU) execute(frame *Frame, i uint) uint {
 		code := c.code.instructions[c.pc/4:]
 		var ran uint
 		ran, jumped = c.straight(code[:min(uint(len(code)), trace.FrameSteps-i)], frame[i:])
-		if i += ran; !jumped {
+		i += ran
+		if !jumped {
 			c.pc += 4 * uint32(ran)
 		}
 	}

@@ -78,7 +78,8 @@ func (l *Live) Run(steps uint64) (idle bool) {
 	for c.steps < end && !c.halted {
 		first := trace.FrameSteps - uint(min(end-c.steps, trace.FrameSteps))
 		stopped := c.execute(&frame, first)
-		if c.steps += uint64(stopped - first); stopped == trace.FrameSteps {
+		c.steps += uint64(stopped - first)
+		if stopped == trace.FrameSteps {
 			continue
 		}
 		if l.waitsForMessage() {

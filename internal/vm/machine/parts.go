@@ -43,7 +43,8 @@ func Assemble(x *parts.Index, part func(parts.ID) []byte) (*State, error) {
 	for _, e := range x.Entries {
 		memory, err := parts.Memory(part(e.ID()))
 		if err == nil {
-			if level[e.Place] = subtreeOf(memory); level[e.Place].root(partHeight) != e.Hash {
+			level[e.Place] = subtreeOf(memory)
+			if level[e.Place].root(partHeight) != e.Hash {
 				err = parts.ErrFalse
 			}
 		}
@@ -69,7 +70,8 @@ func joinLevel(level []*subtree, height int) *subtree {
 	for ; len(level) > 1; level, height = level[:len(level)/2], height+1 {
 		for i := range len(level) / 2 {
 			halves := [2]*subtree{level[2*i], level[2*i+1]}
-			if level[i] = nil; halves != [2]*subtree{} {
+			level[i] = nil
+			if halves != [2]*subtree{} {
 				level[i] = &subtree{hash: merkle.Pair(halves[0].root(height), halves[1].root(height)), halves: halves}
 			}
 		}
