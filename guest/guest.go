@@ -1,6 +1,6 @@
 // Package guest embeds Kestrel's own program, which runs inside the machine.
 // Its source is in program/, its contract with the bridge in abi/, and what
-// each message does in docs/guest.md.
+// each message does in docs/machine.md.
 //
 // The build is committed because it is part of the genesis state: every
 // validator must run the same bytes, whatever compiler it has.

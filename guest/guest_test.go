@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/guest/guesttest"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
@@ -63,7 +64,7 @@ func TestStatuses(t *testing.T) {
 	}
 }
 
-// modelCall is the pseudocode in docs/guest.md. It returns the steps taken.
+// modelCall is the pseudocode in docs/machine.md. It returns the steps taken.
 func modelCall(m chain.Message, balances []uint64, scratch map[uint64]uint64) uint64 {
 	v0, v1, v2, v3 := m.Seed, uint64(m.From), m.Amount, uint64(m.Allowance)
 	account, left, due := uint64(m.From)%(1<<22), m.Allowance-51, uint64(0)
@@ -144,9 +145,7 @@ func TestCallsStoreOnlyToScratchAndNoFasterThanTheCap(t *testing.T) {
 
 // A full inbox has no End, and its withdrawals fill the outbox to the last record.
 func TestAFullInboxIsHandledToItsLastMessage(t *testing.T) {
-	if os.Getenv("KESTREL_LONG") != "1" {
-		t.Skip("set KESTREL_LONG=1")
-	}
+	needs.Time(t)
 	start, program, err := machine.Genesis(guest.ELF(), []uint64{abi.MaxMessages - 1})
 	if err != nil {
 		t.Fatal(err)

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
 func needsSeccomp(t *testing.T) {
@@ -82,7 +84,7 @@ var everyFile = flag.Bool("every-file", false, "hang each system call on each so
 // and any that first shows itself during one of the drills gets a drill of its own.
 // It is not parallel, since it fills the machine by itself.
 func TestEachKindOfDiskCallHangsInTurnOnAMinorityOfReplicas(t *testing.T) {
-	long(t)
+	needs.Time(t)
 	needsSeccomp(t)
 	t.Setenv("GOMAXPROCS", "2") // Otherwise the idle threads of so many processes cost more than their work.
 	var mu sync.Mutex

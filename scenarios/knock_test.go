@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
@@ -27,7 +28,7 @@ func (o overheard) Write(packet []byte) (int, error) {
 // seats knock as often as they can.
 func TestARepeatedKnockDoesNotKeepItsSeatOut(t *testing.T) {
 	const busySeats = 100
-	long(t)
+	needs.Time(t)
 	x := newTarget(t, "--dishonest="+strconv.Itoa(busySeats+1), "--set=trace_bits=18")
 	addr, honest := x.seatPorts[0], x.caller(0)
 	var knock []byte

@@ -4,12 +4,13 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/lab/record"
 )
 
 // The owner has no money on the ledger, and the stuffers outbid it for every slot.
 func TestAPlayingKeyIsReplacedInTheMiddleOfAGameWhileBlocksAreStuffed(t *testing.T) {
-	long(t)
+	needs.Time(t)
 	r, out, passed := play(t, write(t, `
 		chain = { block_time = "250ms", trace_bits = 20, window = 70, block_moves = 200 }
 		validators.dishonest = 8

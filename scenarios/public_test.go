@@ -5,11 +5,12 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/internal/lab/flood"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
 // It is mob.toml in little, and not parallel, since the floods would starve the other drills.
 func TestUsersWithConnectionsOfTheirOwnAreSavedDuringAFlood(t *testing.T) {
-	long(t)
+	needs.Time(t)
 	if runtime.GOOS != "linux" {
 		t.Skip("it needs many addresses on loopback")
 	}

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
 var (
@@ -15,7 +17,7 @@ var (
 
 // TestRandomScenarios mixes the values of every key, within the budgets.
 func TestRandomScenarios(t *testing.T) {
-	long(t)
+	needs.Time(t)
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/check"
 	"github.com/kestrel-bridge/kestrel/internal/lab/drill"
 	"github.com/kestrel-bridge/kestrel/internal/lab/flood"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
 )
 
@@ -60,12 +61,6 @@ func play(t *testing.T, file string) (r drill.Report, out string, passed bool) {
 	out = t.TempDir()
 	passed = run(t, &r, "drill", file, "--out", out)
 	return r, out, passed
-}
-
-func long(t *testing.T) {
-	if os.Getenv("KESTREL_LONG") == "" {
-		t.Skip("set KESTREL_LONG=1 to run it")
-	}
 }
 
 func TestEveryScenarioParses(t *testing.T) {
@@ -145,7 +140,7 @@ func TestATriggerThatNeverFiresAndAMissedLimitFailTheRun(t *testing.T) {
 }
 
 func TestOneRestartFiresForEachEpochThatHadTheNodeDown(t *testing.T) {
-	long(t)
+	needs.Time(t)
 	t.Parallel()
 	r, _, passed := play(t, write(t, `
 		chain = { block_time = "50ms", trace_bits = 16, window = 120 }
@@ -161,7 +156,7 @@ func TestOneRestartFiresForEachEpochThatHadTheNodeDown(t *testing.T) {
 }
 
 func TestAFaultThatOutlastsTheScenarioIsEndedWithANote(t *testing.T) {
-	long(t)
+	needs.Time(t)
 	t.Parallel()
 	r, _, passed := play(t, write(t, `
 		chain = { block_time = "50ms", trace_bits = 16, window = 50 }
@@ -209,7 +204,7 @@ func TestEveryKindOfFloodReachesBothPortsAndBuysNothing(t *testing.T) {
 
 // A stricter check at the followers once stopped the flood that was meant for the leader, and no test noticed.
 func TestAFloodOfStakesReachesTheLeaderAndBuysNothing(t *testing.T) {
-	long(t)
+	needs.Time(t)
 	if runtime.GOOS != "linux" {
 		t.Skip("it needs many addresses on loopback")
 	}

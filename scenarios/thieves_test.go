@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/access/seat"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
@@ -102,7 +103,8 @@ func (x *target) falseKnock(number int, addr string) []byte {
 
 // No replica has seen the validator's address, as is so when it moves or they restart.
 func TestThousandsOfHostsCannotKeepTheValidatorFromConnecting(t *testing.T) {
-	if long(t); runtime.GOOS != "linux" {
+	needs.Time(t)
+	if runtime.GOOS != "linux" {
 		t.Skip("only Linux has so many addresses of its own")
 	}
 	x := newTarget(t, "--dishonest=2", "--set=block_time=250ms", "--set=trace_bits=18", "--set=epoch_blocks=4",

@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
 )
 
-// These are the commands of docs/checking.md.
+// These are the commands of docs/testing.md.
 func TestALoadLeavesARecordThatChecks(t *testing.T) {
 	term := startChainWith(t, func(p *cluster.Plan) { p.Users = load.Accounts(1, 1000) })
 	const load = "kestrel load --genesis genesis --record run --withdrawals 100 --zipf 1.1 --overdraft 0.1 --replay 0.05"

@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 	"net/http/httptrace"
-	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -17,6 +16,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
@@ -35,8 +35,9 @@ const (
 // TestFullLoad checks the answers, and logs the times, which journal/replica.md
 // quotes. Its blocks are eight times the reference's, so that it ends in minutes.
 func TestFullLoad(t *testing.T) {
-	if os.Getenv("KESTREL_LONG") == "" || runtime.NumCPU() < 8 {
-		t.Skip("it needs KESTREL_LONG=1, and 8 cores for five replicas and all their clients")
+	needs.Time(t)
+	if runtime.NumCPU() < 8 {
+		t.Skip("it needs 8 cores for five replicas and all their clients")
 	}
 	l := startFullLoad(t)
 	var following sync.WaitGroup

@@ -1,5 +1,5 @@
 // Package guesttest checks a guest on the real machine: that it moves money as
-// docs/guest.md says, fills in its tables, stays within every allowance, and
+// docs/machine.md says, fills in its tables, stays within every allowance, and
 // halts only when its inbox is done.
 package guesttest
 
@@ -120,7 +120,7 @@ func (c *Chain) checkResults(t testing.TB, messages []chain.Message) (verdicts [
 	return verdicts
 }
 
-// apply is the table in docs/guest.md.
+// apply is the table in docs/machine.md.
 func (c *Chain) apply(m chain.Message) (status uint8) {
 	debits := m.Kind == abi.Transfer || m.Kind == abi.Withdraw
 	credits := m.Kind == abi.Transfer || m.Kind == abi.Deposit

@@ -1,5 +1,5 @@
 // Program is Kestrel itself: the code that runs inside the machine.
-// docs/guest.md says what each message does.
+// docs/machine.md says what each message does.
 //
 // It is freestanding Go. It is entered from start_riscv64.s and never touches
 // the runtime, so it must not allocate or panic, and every function is nosplit.

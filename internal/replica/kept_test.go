@@ -20,7 +20,7 @@ import (
 )
 
 // keptRelease holds a genesis, one replica's credentials, which guard nothing else, and the data directory that it wrote.
-// docs/formats.md says when it may be made afresh.
+// docs/runbook.md says when it may be made afresh.
 const keptRelease = "testdata/kept-release.zip"
 
 var renew = flag.Bool("renew", false, "write "+keptRelease+" afresh")
@@ -53,7 +53,7 @@ func TestTheKeptDataDirectoryIsStillRead(t *testing.T) {
 		return vfs.CopyAcrossFS(vfs.Default, filepath.Join(dir, path), m.disk, "/"+path)
 	}))
 	if err := c.refusal(m); !strings.Contains(err.Error(), "opening its ports") {
-		t.Fatalf("%v\nThis release cannot read what the last one wrote. See docs/formats.md.", err)
+		t.Fatalf("%v\nThis release cannot read what the last one wrote. See docs/runbook.md.", err)
 	}
 	c.startAll()
 	c.awaitBlocks(2)

@@ -7,7 +7,7 @@
 //
 // It fails if an edit passes the tests and the package's testdata/survivors.txt
 // does not say why that is harmless, or if that file explains an edit that no
-// longer survives. docs/mutation.md says how to work with it.
+// longer survives. docs/testing.md says how to work with it.
 package main
 
 import (

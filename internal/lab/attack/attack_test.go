@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 )
 
@@ -280,7 +280,7 @@ func testTactics(t *testing.T, c chain.Constants) {
 
 func TestAnyCombination(t *testing.T) {
 	games := 40
-	if os.Getenv("KESTREL_LONG") != "" {
+	if needs.Long() {
 		games = 2000
 	}
 	for seed := range uint64(games) {
@@ -337,15 +337,9 @@ func TestAlteredLeavesAreWellFormed(t *testing.T) {
 	}
 }
 
-func long(t *testing.T) {
-	if os.Getenv("KESTREL_LONG") == "" {
-		t.Skip("set KESTREL_LONG=1")
-	}
-}
-
 // With -v this prints the figures of journal/elimination.md.
 func TestAtTheReferenceConstants(t *testing.T) {
-	long(t)
+	needs.Time(t)
 	c := chain.Reference()
 	c.EpochBlocks = 2
 	for name, g := range map[string]Group{

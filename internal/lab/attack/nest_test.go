@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 )
 
@@ -101,7 +102,7 @@ func TestTheWorstAttackAddsFullBlocksAndBothBudgetsToTheWindow(t *testing.T) {
 
 // With -v this prints the figures of journal/worst-attack.md.
 func TestTheWorstAttackAtTheReferenceConstants(t *testing.T) {
-	long(t)
+	needs.Time(t)
 	for levels, least := range map[int]uint64{1: 680, 4: 560, 7: 548} {
 		t.Run(fmt.Sprint("split_levels=", levels), func(t *testing.T) {
 			c := chain.Reference()

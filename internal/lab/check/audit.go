@@ -22,7 +22,7 @@ func (b *bank) balance(a chain.Account) uint64 {
 	return b.start[a]
 }
 
-// handle does what docs/guest.md says of a message, and returns its status.
+// handle does what docs/machine.md says of a message, and returns its status.
 func (b *bank) handle(m chain.Message) uint32 {
 	debits := m.Kind == abi.Transfer || m.Kind == abi.Withdraw
 	credits := m.Kind == abi.Transfer || m.Kind == abi.Deposit

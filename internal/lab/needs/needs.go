@@ -1,4 +1,5 @@
-// Package needs is for tests that run a program which Go does not bring.
+// Package needs skips a test that needs more than Go and a few minutes.
+// tools/test ends with the reasons, so each is worded in one way.
 package needs
 
 import (
@@ -7,9 +8,20 @@ import (
 	"testing"
 )
 
+// Long reports whether the long tests were asked for, with KESTREL_LONG=1. Searches then go further.
+func Long() bool { return os.Getenv("KESTREL_LONG") != "" }
+
+// Time skips a test unless the long tests were asked for. Its package must be among those that .ci/run asks.
+func Time(t testing.TB) {
+	t.Helper()
+	if !Long() {
+		t.Skip("they are long; KESTREL_LONG=1 runs them")
+	}
+}
+
 // Program returns the path of an installed program. Without it the test is
-// skipped, and the README's test command lists it at the end. Under CI=true the
-// test fails instead, since nobody reads the output of a run that passed.
+// skipped. Under CI=true the test fails instead, since nobody reads the output
+// of a run that passed.
 func Program(t testing.TB, name string) string {
 	t.Helper()
 	path, err := exec.LookPath(name)
@@ -19,6 +31,6 @@ func Program(t testing.TB, name string) string {
 	if os.Getenv("CI") == "true" {
 		t.Fatalf("this test needs the program %s: %v", name, err)
 	}
-	t.Skipf("NOT TESTED: the program %s is not installed; .ci/run names its Debian package", name)
+	t.Skipf("%s is not installed; .ci/run names its Debian package", name)
 	return ""
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/rules/game"
 	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
 )
@@ -252,7 +253,7 @@ func TestEverySmallGameBreaksNoRule(t *testing.T) {
 		{tiny{bits: 2, levels: 2, lane: 2, perMove: 1, spare: 1}, 3, true, 8},
 		{tiny{bits: 3, levels: 2, lane: 2, perMove: 1, spare: 1}, 2, true, 509},
 	} {
-		if c.long && !long() {
+		if c.long && !needs.Long() {
 			continue
 		}
 		for i, lies := range lieSets(c.bits, c.lies) {

@@ -1,18 +1,17 @@
 package sim
 
 import (
-	"os"
 	"reflect"
 	"slices"
 	"strings"
 	"testing"
-)
 
-func long() bool { return os.Getenv("KESTREL_LONG") != "" }
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
+)
 
 func TestRandomGamesBreakNoRule(t *testing.T) {
 	games := 1000
-	if long() {
+	if needs.Long() {
 		games = 100_000
 	}
 	r, err := Run(t.Context(), 1, games, Flaws{})

@@ -8,20 +8,18 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
-	"os"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/sys/frame"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 const testTimeout = 300 * time.Millisecond
-
-func long() bool { return os.Getenv("KESTREL_LONG") != "" }
 
 func TestSavedEntriesSurviveAPowerCutEverywhere(t *testing.T) {
 	for _, n := range []int{1, 3, 5} {
@@ -241,7 +239,7 @@ func TestFaultsUnderLoad(t *testing.T) {
 		})
 	}
 	rounds, random := 1, rand.New(rand.NewPCG(1, 1))
-	if long() {
+	if needs.Long() {
 		rounds = 10
 	}
 	c.checkAll() // a replica counts as a fault until it has passed its first gate

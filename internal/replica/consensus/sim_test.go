@@ -11,6 +11,8 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
 var (
@@ -22,7 +24,7 @@ func seeds() (first, end uint64) {
 	switch {
 	case *seedCount > 0:
 		return *firstSeed, *firstSeed + *seedCount
-	case long():
+	case needs.Long():
 		return 0, 2000
 	}
 	return 0, 100

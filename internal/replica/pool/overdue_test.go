@@ -1,12 +1,12 @@
 package pool_test
 
 import (
-	"os"
 	"slices"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
 // heldOpen is a market whose second epoch cannot close, because nobody claims the first.
@@ -44,9 +44,7 @@ func TestMessagesThatCannotFitDoNotKeepAStakeOut(t *testing.T) {
 
 // Large blocks use up the inbox's places long before its steps.
 func TestTransfersLeavePlacesForWithdrawalsWhileAnEpochCannotClose(t *testing.T) {
-	if os.Getenv("KESTREL_LONG") != "1" {
-		t.Skip("set KESTREL_LONG=1")
-	}
+	needs.Time(t)
 	c := chain.Reference()
 	c.BlockMoves, c.MoveFee, c.MoveLifetime, c.EpochBlocks = 1<<18, 0, 2, 40
 	m := heldOpen(t, c)

@@ -17,7 +17,7 @@ import (
 // machine's leaves. Together these hold the judge to qemu too.
 
 func scale(short, long int) int {
-	if os.Getenv("KESTREL_LONG") == "1" {
+	if needs.Long() {
 		return long
 	}
 	return short

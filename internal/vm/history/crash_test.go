@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
 const victimDir = "KESTREL_TEST_HISTORY_DIR"
@@ -17,7 +19,7 @@ const victimDir = "KESTREL_TEST_HISTORY_DIR"
 // same file as its successor.
 func TestKilledAndPausedWhileComputing(t *testing.T) {
 	bits, rounds := 23, 6
-	if os.Getenv("KESTREL_LONG") != "" {
+	if needs.Long() {
 		bits, rounds = 27, 30
 	}
 	e := kestrel(t, bits, 1<<bits/500)
