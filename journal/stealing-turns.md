@@ -26,10 +26,10 @@ The explorer parsed a multipart body outside any turn. The first two have tests.
 |---|---|---|
 | A new connection for each call of 2.8 s, which is the answer to the first fix. | 63 of 200, from 15 s to 25 s | 200 |
 | Each fetches `wallet.js` once a minute. | 517 of 800 in the first 40 s, half after 6.5 s, if they start together | 200, if they are spread over the minute |
-| Each fetches it again and again. | **0 of 200,** from 10 s to 20 s | not run |
+| Each fetches it again and again. | **0 of 200** from 10 s to 20 s, and 436 of 1,200 in the first minute | not run |
 | Each sends requests of 20 KB that are refused. | 65 of 200, from 8 s to 18 s | not run |
 
-We tried ranking a light caller 10 s later for each millisecond that its host has cost above 4. Against the second attack, 602 of 800 were then answered, half of them in 1.3 s.
+We tried ranking a light caller 10 s later for each millisecond that its host has cost above 4. Against the second attack, 602 of 800 were then answered, half of them in 1.3 s, and against the third 717 of 1,200.
 It is not kept, because it was not run against `overload.toml`, where it might starve users who are half served. It would also only raise the number of hosts needed: with 30,000, the first attack let 64 of 200 in.
 
 ## What did not work
