@@ -9,6 +9,10 @@ import (
 
 // For waits for d, and reports false if ctx has ended.
 func For(ctx context.Context, d time.Duration) bool {
+	if d <= 0 {
+		// Under synctest, two timers that are already due can crash the race detector (golang.org/issue/78156).
+		return ctx.Err() == nil
+	}
 	select {
 	case <-time.After(d):
 	case <-ctx.Done():
