@@ -114,7 +114,7 @@ func (c *crowd) next() (batch []shot) {
 		batch = append(batch, c.aim(c.random.IntN(len(c.accounts)), bids, chain.Pay{To: to, Amount: 1}))
 	}
 	largest := chain.Call{Allowance: uint32(min(c.BlockSteps, c.EpochSteps()-c.BlockReserve(), math.MaxUint32))}
-	for range c.quota(calls, c.BlockMoves/8) {
+	for range c.quota(calls, c.BlockMoves/2) {
 		largest.Seed = c.random.Uint64()
 		batch = append(batch, c.aim(c.random.IntN(len(c.accounts)), calls, largest))
 	}
@@ -130,7 +130,7 @@ func (c *crowd) quota(q queue, filling uint64) uint64 {
 	if c.fullAt[q] > 0 && c.height <= c.fullAt[q]+2*answerBlocks {
 		n = min(n, c.landed[q]+filling/16)
 	}
-	const all = 3 // the three quotas come to less than this many blocks' worth
+	const all = 3 // the three quotas come to about this many blocks' worth
 	affordable := c.blockTime().Seconds() * sybilsPerSecond / float64(all*c.BlockMoves)
 	return max(1, uint64(float64(n)*min(affordable, 1)))
 }

@@ -46,7 +46,7 @@ func (s *siege) play(blocks int) {
 }
 
 func TestSybilsFillEveryQueueOfThePoolAndKeepItFull(t *testing.T) {
-	const full = 1<<16 + 1<<14 + 1<<18
+	const full = 1<<16 + 1<<16 + 1<<18
 	s := newSiege(t, 500_000)
 	s.play(120)
 	for range 10 {
