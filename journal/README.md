@@ -89,6 +89,7 @@ replaced says so at its top. The terms are in [the glossary](../docs/glossary.md
 - [stealing-turns](stealing-turns.md): every user shut out of the public port for 2 Mbit/s, and what fresh hosts can still do.
 - [stealing-rounds](stealing-rounds.md): a round too short for real TCP, a flood that kept validators out, and the most that copies can cost.
 - [stealing-quotes](stealing-quotes.md): a market shut and cornered through the clients, receipts written by strangers, and bids that never pay.
+- [changed-tests](changed-tests.md): a review of the fault tests that were replaced, and three that had become weaker.
 - [flood-slack](flood-slack.md): why floods still took gigabytes and seconds that no account showed.
 - [pruning](pruning.md): a floor that is never stored, and a log that outgrew the blocks.
 - [owner](owner.md): a seat lost to a tip of 5 cents, and why the ledger never looks up a playing key.

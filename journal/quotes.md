@@ -48,4 +48,4 @@ Both were [priced later](stealing-quotes.md#bids-that-never-pay), and the leader
 
 **A drill that began too soon.** Once providers downloaded their first state, like any other, `fast.toml` failed at `7ebbf7c`: 98.8% at the first try, and 3,066 ms at the 99th
 percentile. All the retries that we sampled had been asked for in the 1.1 s between the chain's first block and the moment when the honest providers had that state, so they met only hostile
-quotes. That is no state in which a running chain can be. The drill now waits for its providers before the load begins, and its limits are unchanged.
+quotes. A running chain is in that state only if every honest provider restarts at once. The drill now waits for its providers before the load begins, and its limits are unchanged.

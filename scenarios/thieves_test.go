@@ -182,3 +182,23 @@ func (x *target) fromNewHost(addrs []string) (list []string) {
 	}
 	return list
 }
+
+// Seats once stopped the chain by using up their shares of the link, reconnecting, and leaving their sockets full.
+func TestSeatsThatUseAllTheirSharesCannotStopTheBlocks(t *testing.T) {
+	long(t)
+	r, _, passed := play(t, write(t, `
+		accounts = 50_000
+		chain = { block_time = "500ms", trace_bits = 24, epoch_blocks = 20, window = 40, censorship_budget = 0, absence_budget = 10 }
+		validators.dishonest = 199
+		load.withdrawals = 20_000
+		flood = [{ on = "load_start", port = "seats", how = ["downloads", "handshakes", "hoard", "burn"] }]
+		expect.at_most = { block_gap_max_ms = 15_000, elections = 0 }`))
+	if !passed {
+		t.Errorf("violations: %v", r.Violations)
+	}
+	for _, o := range r.Floods[0].Did {
+		if o.Answered == 0 {
+			t.Errorf("it did too little: %s", o.Describe())
+		}
+	}
+}

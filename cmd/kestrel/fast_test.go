@@ -23,6 +23,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
@@ -301,40 +302,75 @@ func (term *terminal) linkThat(first func()) string {
 	})
 }
 
-// forger is the address of a replica as seen through a link that forges blocks,
-// hashes and all, so that the first account seems to pay for every withdrawal.
-func (term *terminal) forger() string {
+// forger is the address of a replica as seen through a link that forges blocks, hashes and all,
+// so that every deposit seems to go to one account. While hides is set, the ledger's status agrees.
+func (term *terminal) forger(favourite chain.Account, hides *atomic.Bool) string {
+	var hashes sync.Map // These are of the forged blocks, by height.
 	follow := func(ctx context.Context, r *api.FollowRequest, stream *connect.ServerStream[api.FollowResponse]) error {
 		var parent chain.Hash
 		for b, err := range term.ledger().Follow(ctx, 1) {
 			if err != nil {
 				return err
 			}
-			for i := range b.Outcome.Messages {
-				b.Outcome.Messages[i].From = 0
+			for i, m := range b.Outcome.Messages {
+				if m.Kind == abi.Deposit {
+					b.Outcome.Messages[i].To = favourite
+				}
 			}
 			b.Parent, b.Results = cmp.Or(parent, b.Parent), b.Outcome.Digest()
-			if parent = b.Hash(); b.Height >= r.From {
+			parent = b.Hash()
+			hashes.Store(b.Height, parent.String())
+			if b.Height >= r.From {
 				_ = stream.Send(&api.FollowResponse{Block: b.Encode(), Head: b.Height, BlockTimeMs: 10_000}) // ctx ends with the stream
 			}
 		}
 		return nil
 	}
-	forged := connect.NewServerStreamHandlerSimple(api.LedgerFollowProcedure, follow)
-	return term.link("/Follow", func(w http.ResponseWriter, r *http.Request, _ http.Handler) { forged.ServeHTTP(w, r) })
+	ledger := term.ledger()
+	status := func(ctx context.Context, _ *api.StatusRequest) (*api.StatusResponse, error) {
+		answer, err := ledger.Status(ctx)
+		if err == nil && hides.Load() {
+			hash, _ := hashes.Load(answer.Height)
+			answer.Head, _ = hash.(string) // The provider looks at this only if it has that block.
+		}
+		return answer, err
+	}
+	return term.link("", func(w http.ResponseWriter, r *http.Request, replica http.Handler) {
+		switch r.URL.Path {
+		case api.LedgerFollowProcedure:
+			replica = connect.NewServerStreamHandlerSimple(api.LedgerFollowProcedure, follow)
+		case api.LedgerStatusProcedure:
+			replica = connect.NewUnaryHandlerSimple(api.LedgerStatusProcedure, status)
+		}
+		replica.ServeHTTP(w, r)
+	})
 }
 
-func TestAProviderThatIsFedFalseBlocksFindsOutAndRecovers(t *testing.T) {
+func TestAProviderThatIsFedFalseBlocksBuysNoOverdraftAndRecovers(t *testing.T) {
 	term := startChainWith(t, func(p *cluster.Plan) { p.Capital, p.Constants.EpochBlocks, p.Constants.TraceBits = capital, 5000, 22 })
 	n := term.chain.Providers[0]
 	term.chain.Providers[1].Kill()
-	term.run(fmt.Sprintf(`sed -i "s/^replicas = \[/&'%s', /" provider1/config.toml`, term.forger()))
+	term.run("kestrel pay $(kestrel key new alice.key) 1")
+	alice, err := term.ledger().Account(term.ctx, chain.KeyOf(term.secret("alice.key")))
+	must(t, err)
+	var hides atomic.Bool
+	forger := term.forger(chain.Account(alice.Account.Index), &hides)
+	term.run(fmt.Sprintf(`sed -i "s/^replicas = \[/&'%s', /" provider1/config.toml`, forger))
 	defer n.Kill() // or the link would wait for its stream
 	term.restart(n, "")
+	term.awaitBook(n, "followed the forger", func(b *api.BookResponse) bool { return b.Buying })
 
-	term.run("kestrel pay $(kestrel key new alice.key) 1; kestrel withdraw 1 --watchers= --key alice.key")
+	// It takes the treasury's deposit for Alice's, and quotes for her overdraft. The ledger must refuse that quote.
+	hides.Store(true)
+	term.run("kestrel deposit 60")
+	status, err := term.ledger().Status(term.ctx)
+	must(t, err)
+	term.awaitBook(n, "took the false block", func(b *api.BookResponse) bool { return b.Buying && b.Height >= status.Height })
+	term.fail("kestrel withdraw 50 --fast --key alice.key --watchers=", "no provider bought it", "stale_quote")
+
+	hides.Store(false)
 	term.run("until grep -q 'are not the ledger' provider1/log; do sleep 0.1; done")
-	term.awaitBook(n, "found a true replica", func(b *api.BookResponse) bool { return b.Buying })
+	term.awaitBook(n, "found a true replica", func(b *api.BookResponse) bool { return b.Buying && b.Exposure == 0 })
 	term.run("kestrel withdraw 5 --fast", "\nbought ")
 }
 
