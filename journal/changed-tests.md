@@ -4,7 +4,7 @@ Someone who wrote none of the changes read them all against `3722c91`. A "wrong 
 
 | test | verdict | why |
 |---|---|---|
-| `starved.toml` | **weaker; mended** | Counting ticks for blocks is fair, since every block was once a tick or full. But a leader whose clock counted its pauses passed, and one that ticked by the wall clock alone met the limit of 42 exactly, and broke only `slow_move`. With blocks of 100 ms they take 52 and 63 ticks, and the true one 38. The limits are unchanged. |
+| `starved.toml` | **weaker; mended** | Counting ticks for blocks is fair, since every block was once a tick or full. But a leader whose clock counted its pauses passed, and one that ticked by the wall clock alone met the limit of 42 exactly, and broke only `slow_move`. With blocks of 100 ms and the same limits, the second takes 46 and 63 ticks, and the true leader 38 in all three runs. The first takes 40 and 52, so only the rounds' own tests are sure to catch it. |
 | a provider that is fed false blocks | **weaker; mended** | It had stopped checking that no overdraft is bought. Now the provider does quote for one, and the ledger must refuse. It fails if the ledger ignores a quote's hash. |
 | the seat in debt (`debt_test.go`) | **weaker; mended** | Debts and TLS are gone, but no quick test limited the gap between blocks under 199 greedy seats. `TestSeatsThatUseAllTheirSharesCannotStopTheBlocks` does, to the same 30 block times. |
 | `storm.toml`'s attacker (`986fb3f`) | **weaker in one way** | It was changed after it filled 29 blocks of the 30 required. No limit moved, and liars no longer waste their turns. But a liar with no move of its own has stopped leeching, and nothing requires the run to have a slow block. The most that copies can cost is tested only by [simulation](stealing-rounds.md). |
@@ -21,6 +21,8 @@ Someone who wrote none of the changes read them all against `3722c91`. A "wrong 
 | the seats' floods | rightly replaced | Each old kind has an heir, with as many strangers' connections. A seat has one turn, so one that lies floods only while the game stands still. We compared the code, and not the load. |
 | the liars | rightly replaced | A late lie cannot chain splits in one block, since the ledger asks only for what is due. |
 | tests of `pull`, `door`, `seat`, `seatport` | rightly replaced | Seven wrong edits each failed an heir: the wall clock, a tick before its round ends, a block that waits for ever, no credit for copies, no allowance for the link, a second turn by reconnecting, and connections that outlive a seat. |
+| `false_claims` in `upkeep` and `rekey` | the tests were wrong | The figure is for one epoch, and both asked for the total. Each now asks for all of an epoch's lies. |
+| the audit of archives, and the observer | as strict | The audit starts where the retention does, which is block 1 by default. A gap in the record still fails. |
 | forged rates and offers | rightly deleted | A provider sends no move, and there are no offers. |
 | CI's limit on long tests, 20 to 30 minutes | no test's limit | It covers a whole package, which has grown. |
 

@@ -185,7 +185,7 @@ func (x *target) fromNewHost(addrs []string) (list []string) {
 
 // Seats once stopped the chain by using up their shares of the link, reconnecting, and leaving their sockets full.
 func TestSeatsThatUseAllTheirSharesCannotStopTheBlocks(t *testing.T) {
-	long(t)
+	needs.Time(t)
 	r, _, passed := play(t, write(t, `
 		accounts = 50_000
 		chain = { block_time = "500ms", trace_bits = 24, epoch_blocks = 20, window = 40, censorship_budget = 0, absence_budget = 10 }
