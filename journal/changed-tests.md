@@ -17,6 +17,7 @@ Someone who wrote none of the changes read them all against `3722c91`. A "wrong 
 | the checker's bound, 320 to 340 | rightly replaced | The promise changed, to 640 blocks of the 650 allowed. No scenario's `wait_max` rose, and the seconds are now judged too. |
 | `no_ticks` and *hindered* | stricter, with a gap | Idle blocks count against the deadline unless the leader was hindered. But any election, or any fault on the leader, excuses a gap of any length. Only `block_gap_max_ms` and `elections` catch that. |
 | `sybils`, `fast`, `bank-run` | stricter | Limits were only added or tightened. |
+| the sybils' calls (`432f045`) | stricter | Their queue grew fourfold, and they must fill it in the same 120 blocks. |
 | thieves and knocks | as strict | The same crowd and the same deadline. The repeated knock now allows the seat one try, where it had a minute. |
 | the seats' floods | rightly replaced | Each old kind has an heir, with as many strangers' connections. A seat has one turn, so one that lies floods only while the game stands still. We compared the code, and not the load. |
 | the liars | rightly replaced | A late lie cannot chain splits in one block, since the ledger asks only for what is due. |
