@@ -1,26 +1,33 @@
 # Journal
 
 Each entry gives a problem, the options with their numbers, what went wrong, and the choice. Its figures are
-from when it was written; [docs/results.md](../docs/results.md) has the current ones. An entry about code that has since been
-replaced says so at its top. The terms are in [the glossary](../docs/glossary.md), and the drills' words and figures in [docs/scenarios.md](../docs/scenarios.md).
-"The baseline" is `6287170`, the first commit that worked from end to end.
+from when it was written; [the results](../docs/results.md) have the current ones. The terms are in [the glossary](../docs/glossary.md).
+
+**Read these ten first**
+
+1. [levels](levels.md): one level of bisection or two; both were built.
+2. [wide-splits](wide-splits.md): six moves on a path instead of 34, and the widths that were compared.
+3. [frames](frames.md): frames of 32, 64 or 128 leaves, and two effects to a chunk.
+4. [worst-attack](worst-attack.md): the longest wait that we can cause, a search for a longer one, and a validator that took 5 GB.
+5. [rounds](rounds.md): the ledger asks, on one clock, and no block waits for a seat.
+6. [oracle](oracle.md): a validator that knows only the newest head, and a disk that it never waits for.
+7. [stealing-rounds](stealing-rounds.md): a round too short for real TCP, a flood that kept validators out, and the most that copies can cost.
+8. [boot-gate](boot-gate.md): letting a replica with an old or empty disk back in.
+9. [paid-once](paid-once.md): two wallets that paid many times, and the one rule that replaced their guesses.
+10. [quotes](quotes.md): making the quote the buy, so that the money arrives in one block.
 
 **The game**
 
-- [levels](levels.md): one level of bisection or two; both were built.
 - [clock](clock.md): which tick a node gets when its rival arrives, and how the first rule broke the bound.
 - [timers](timers.md): every claim's total, in every block, by summing the whole graph again.
-- [wide-splits](wide-splits.md): six moves on a path instead of 34, and the widths that were compared.
 - [elimination](elimination.md): confirming the last unrefuted claim, and against whom that gains nothing.
 
 **The machine**
 
 - [witness](witness.md): what a leaf and its witness hold.
-- [frames](frames.md): frames of 32, 64 or 128 leaves, and two effects to a chunk.
 - [history](history.md): answering for 2^32 leaves without keeping them.
 - [commit-speed](commit-speed.md): what made hashing cheaper, and the two targets that were missed.
 - [upper-registers](upper-registers.md): a missing instruction that made execution seven times as slow on Intel processors.
-- [baseline](baseline.md): the first version that worked, timed in turn with a later one.
 - [guest](guest.md): how Kestrel's program meters itself, and is built without a runtime.
 
 **The ledger**
@@ -28,40 +35,30 @@ replaced says so at its top. The terms are in [the glossary](../docs/glossary.md
 - [ledger](ledger.md): drafting blocks with an undo log, and five holes that building it showed.
 - [refusals](refusals.md): checks that cannot write, records that name their epoch, a short escrow, and an epoch that stays open.
 - [snapshots](snapshots.md): room for 8 million accounts, and four slow things that held the blocks' lock.
-- [replica](replica.md): when a refusal is true, and what broke under load.
-- [rounds](rounds.md): the ledger asks, on one clock, and no block waits for a seat.
 - [jam](jam.md): whether a flood of the leader's link should stop the game's clock; both were built.
 - [knock](knock.md): admitting a seat for one hash, with no clock and no list of the replicas' keys.
-- [door](door.md): the seats' port that rounds replaced, which pulled the moves that seats offered.
-- [scale](scale.md): 200 seats in three sites, where sending cost more than reading, and 200 processes on one machine.
-- [public-port](public-port.md): one account for each host, in place of eight limiters.
 - [turns](turns.md): timed turns and fixed places, in place of those accounts.
 - [replication](replication.md): carrying 9 MiB blocks on Raft.
 - [places](places.md): replacing a replica's key while the chain is halted, or the old holder runs.
-- [boot-gate](boot-gate.md): letting a replica with an old or empty disk back in.
 - [damage](damage.md): an archive that knows what it has lost, and a return that does not grow with the chain.
+- [pruning](pruning.md): a floor that is never stored, and a log that outgrew the blocks.
 - [hangs](hangs.md): a replica that withdraws while its disk does not answer, a log that drops, and hanging a real process.
 - [safe-to-stop](safe-to-stop.md): why `ready` is not enough to go on to the next replica.
 - [lost-logs](lost-logs.md): setting a damaged log aside, and when that needs an operator.
 
 **The validator**
 
-- [validator](validator.md): one way back from every failure.
-- [oracle](oracle.md): a validator that knows only the newest head, and a disk that it never waits for.
 - [states](states.md): getting a state back with no friends, while 199 other seats download it too.
 - [parts](parts.md): one downloader with no timeout, an inbox that is proved against any earlier root, and watchers that catch up from a block.
-- [seat](seat.md): a seat's end of the door: joining every leader, and never hanging up first.
-- [advance](advance.md): answering a lie in its own block, which wide splits made needless.
-- [payouts](payouts.md): sending the pages before the confirmation, which was later taken out.
+- [owner](owner.md): a seat lost to a tip of 5 cents, and why the ledger never looks up a playing key.
 
 **Users**
 
 - [bids](bids.md): giving the users' lane to the highest bid, and keeping a free way out.
 - [rates](rates.md): telling users what to bid, and bidding again without paying twice.
-- [fast-exits](fast-exits.md): letting anyone who executes the inbox buy a withdrawal.
-- [quotes](quotes.md): making the quote the buy, so that the money arrives in one block.
 - [provider](provider.md): a buyer of withdrawals that remembers nothing.
 - [verdicts](verdicts.md): telling users within a block what Kestrel made of a move.
+- [feed](feed.md): one feed for each account, and what an exchange does when its watcher has lost a verdict.
 - [mistakes](mistakes.md): amounts, addresses, and a command that is run twice.
 - [wallet-page](wallet-page.md): signing in a browser, where reloads and second tabs must not pay twice.
 - [explorer](explorer.md): a web page inside a process with deadlines.
@@ -80,19 +77,28 @@ replaced says so at its top. The terms are in [the glossary](../docs/glossary.md
 
 **Trying to break it**
 
-- [worst-attack](worst-attack.md): the longest wait that we can cause, a search for a longer one, and a validator that took 5 GB.
 - [stealing-splits](stealing-splits.md): a stranger's attempts on wide splits, a theft with a large lane, and a review of the changed tests.
-- [stealing-door](stealing-door.md): a theft and two halts at the seats' port, and four lesser attacks.
 - [stealing-disks](stealing-disks.md): thefts through a damaged genesis, files in the wrong place, and real power cuts.
 - [stealing-money](stealing-money.md): a command that paid 21 times, a drained provider, and bids that never pay.
-- [stealing-again](stealing-again.md): an attack on the fixes, and a third way to stop the chain.
 - [stealing-turns](stealing-turns.md): every user shut out of the public port for 2 Mbit/s, and what fresh hosts can still do.
-- [stealing-rounds](stealing-rounds.md): a round too short for real TCP, a flood that kept validators out, and the most that copies can cost.
 - [stealing-quotes](stealing-quotes.md): a market shut and cornered through the clients, receipts written by strangers, and bids that never pay.
 - [changed-tests](changed-tests.md): a review of the fault tests that were replaced, and three that had become weaker.
-- [flood-slack](flood-slack.md): why floods still took gigabytes and seconds that no account showed.
-- [pruning](pruning.md): a floor that is never stored, and a log that outgrew the blocks.
-- [owner](owner.md): a seat lost to a tip of 5 cents, and why the ledger never looks up a playing key.
-- [paid-once](paid-once.md): two wallets that paid many times, and the one rule that replaced their guesses.
-- [outside](outside.md): what a stranger with no key could do to a node.
-- [feed](feed.md): one feed for each account, and what an exchange does when its watcher has lost a verdict.
+
+**About code that has been replaced**
+
+"The door" was the first seats' port, and "the baseline" is `6287170`, the first commit that worked from end to end.
+
+- [baseline](old/baseline.md): the first version that worked, timed in turn with a later one.
+- [advance](old/advance.md): answering a lie in its own block, which wide splits made needless.
+- [payouts](old/payouts.md): sending the pages before the confirmation, which was later taken out.
+- [validator](old/validator.md): one way back from every failure.
+- [replica](old/replica.md): when a refusal is true, and what broke under load.
+- [door](old/door.md): the seats' port that rounds replaced, which pulled the moves that seats offered.
+- [seat](old/seat.md): a seat's end of the door: joining every leader, and never hanging up first.
+- [scale](old/scale.md): 200 seats in three sites, where sending cost more than reading, and 200 processes on one machine.
+- [stealing-door](old/stealing-door.md): a theft and two halts at the seats' port, and four lesser attacks.
+- [stealing-again](old/stealing-again.md): an attack on the fixes, and a third way to stop the chain.
+- [outside](old/outside.md): what a stranger with no key could do to a node.
+- [public-port](old/public-port.md): one account for each host, in place of eight limiters.
+- [flood-slack](old/flood-slack.md): why floods still took gigabytes and seconds that no account showed.
+- [fast-exits](old/fast-exits.md): letting anyone who executes the inbox buy a withdrawal.

@@ -40,7 +40,7 @@ Against five real replicas at four times the reference pace (500 ms blocks), 199
 3. *It moved only on nodes that it could see.* A validator that answers in advance then beat any late lie
    within three blocks, before a single proof. But a liar can send in advance too. So, once it had no tick to spare,
    ours sent the heights below on a guess, and we answered by having the validator go further ahead
-   ([advance.md](advance.md)). Blocks beyond the window, of which 2 is the floor, and in brackets the best lie's
+   ([advance.md](old/advance.md)). Blocks beyond the window, of which 2 is the floor, and in brackets the best lie's
    total, in one drill each on a busy machine (2^32 leaves, a window of 100, 300 ms blocks):
 
    | attack | guessing 5 heights, against 2 in advance | guessing its whole path, against up to 8 |

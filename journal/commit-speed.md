@@ -1,7 +1,7 @@
 # Making the commitment cheap
 
 A validator must hash an epoch's 2^32 steps again after it loses its disk, and that time counts against its absence budget. We set three targets
-for it. Two are multiples of `hash_ns`, the time of one SHA-256 of a tree's node on the same machine. [The baseline](baseline.md) is the first version that worked.
+for it. Two are multiples of `hash_ns`, the time of one SHA-256 of a tree's node on the same machine. [The baseline](old/baseline.md) is the first version that worked.
 
 Figures are from `kestrel bench commit` on an AMD EPYC virtual machine. The first column is
 `--steps-log2 30` with seeds 11 to 13, on an idle one of 8 cores. The second is `--steps-log2 29` with

@@ -1,6 +1,6 @@
 # The drill: causing faults from outside, and measuring honestly
 
-> The censor and the tap described here came before the seats had a port of their own. They now hold back offers, as [the seat's entry](seat.md#the-drills-censor)
+> The censor and the tap described here came before the seats had a port of their own. They later held back offers, as [the seat's entry](old/seat.md#the-drills-censor)
 > describes. Answers in advance are gone too, and the counts of moves are from plain bisection, which [wide splits](wide-splits.md) replaced.
 
 ## The problem

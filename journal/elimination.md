@@ -12,7 +12,7 @@ block that the true claim is never refuted, and that the rule fires when it shou
 
 **What it gains.** Blocks from the close to the payout, at the reference constants, against a defender that
 answers in the next block. The floor is 302. A *wary* defender also sends the answers that one move of a liar
-would make due; `kestrel validator` went further still ([advance.md](advance.md)). "By time" adds the ticks that the winner still lacked.
+would make due; `kestrel validator` went further still ([advance.md](old/advance.md)). "By time" adds the ticks that the winner still lacked.
 
 | attack | by time | with elimination | wary, by time | wary, with elimination |
 |---|---|---|---|---|

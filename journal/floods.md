@@ -1,5 +1,7 @@
 # Floods in a drill
 
+> A flood still runs in this way. The ports that it met here have been replaced, by [rounds](rounds.md) and [turns](turns.md).
+
 **The problem.** A flood of worthless calls had bought a theft, and no scenario could have found it. `stuffing.garbage` sends
 a few hundred requests a second, through the same proxy as the users. [`internal/lab/flood`](../internal/lab/flood/flood.go) attacks both ports from
 many addresses. The difficulty is that it shares one machine with its victims and with the drill that judges it.
@@ -56,7 +58,7 @@ on one 8-core virtual machine, which most floods kept fully busy. No lie gained 
   With three eighths that run took 2.13.
 - *The collector doubled the flood.* Under `downloads` the live heap levelled off near 1.5 GB, and Go let it grow to twice that. A replica now
   collects at one and a half times. With that, and later changes to the seats' clocks, 124 blocks of `door.toml`'s attack in epoch 1 took 2.15 s
-  each and 1,851 MiB. The real cause was [a leak](flood-slack.md).
-- *The long gap under `downloads`* came in the flood's first blocks. [Finding slack](flood-slack.md) has the causes, and the later runs.
+  each and 1,851 MiB. The real cause was [a leak](old/flood-slack.md).
+- *The long gap under `downloads`* came in the flood's first blocks. [Finding slack](old/flood-slack.md) has the causes, and the later runs.
 - *From separate machines the public port's garbage was weak.* Each machine is one host, so its slow connections pushed out its own
   garbage. Each replica dropped 2.5 million connections, and the leader read 29 million offers. The links were tunnels that use the machines' own cores.

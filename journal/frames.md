@@ -3,7 +3,7 @@
 > The format is still in use. The figures for the dispute bound D and for the flood are from plain bisection, which [wide splits](wide-splits.md) replaced.
 > A proof could then have 64 KiB, and now has 40.
 
-**The problem.** [The baseline](baseline.md) spent 1.7 hashes' time on a step, against a target of 1.0. An effect is
+**The problem.** [The baseline](old/baseline.md) spent 1.7 hashes' time on a step, against a target of 1.0. An effect is
 16 bytes and a leaf 32, so half of all hashes were of zeros and two effects.
 
 **Options.** `kestrel bench commit --steps-log2 30 --cores 8 --seed S` for S = 11, 12, 13, taking the

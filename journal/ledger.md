@@ -1,6 +1,6 @@
 # Drafting blocks without changing the ledger
 
-> Drafts still work in this way. The pool no longer has queues for seats, since [the leader pulls their moves](door.md), and users no longer only
+> Drafts still work in this way. The pool no longer has queues for seats, since [the ledger asks for their moves](rounds.md), and users no longer only
 > take turns, since [they can bid](bids.md).
 
 **The problem.** A refused move takes no slot, and a block that is not full must hold every valid

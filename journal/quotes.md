@@ -1,6 +1,6 @@
 # A quote is the buy
 
-**The problem.** With [open offers](fast-exits.md) a fast exit took two blocks: one to save the withdrawal, and one for a provider's buy. An attack on the market then found four faults.
+**The problem.** With [open offers](old/fast-exits.md) a fast exit took two blocks: one to save the withdrawal, and one for a provider's buy. An attack on the market then found four faults.
 A provider with no money that quoted one cent shut it, since wallets offered the lowest quote: 0 of 5 were bought. A rival that tipped a cent more won 40 of 40 races, and users gained nothing
 by that. A purse of $10,000, passed through again and again, tied up a provider's million for $1,009. And a user with nothing on the ledger could not bid, so its offer waited behind every free withdrawal.
 

@@ -1,5 +1,7 @@
 # What to bid, and bidding again
 
+> A move's id [no longer covers its tip](paid-once.md), which replaced the rules here for when a client may sign again.
+
 **The problem.** With [bids](bids.md), a user who tips too little waits for as long as the stuffers can pay, and one who guesses
 high wastes money. Only the leader has a pool, and loses it with its term, so asking it would give an answer that depends on whom and when you ask.
 

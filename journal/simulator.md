@@ -1,7 +1,7 @@
 # Looking for a game that breaks a promise
 
 > Both searches are still run. The figures are from plain bisection, which [wide splits](wide-splits.md) replaced. The pool's queues for seats, in which
-> two of the faults below lay, went with their tests when [the leader began to pull seats' moves](door.md).
+> two of the faults below lay, went with their tests when [the leader began to pull seats' moves](old/door.md).
 
 **The problem.** The argument for the bounds is a page long, and an error of one tick a move would pass every
 drill: the reference constants then had 22 ticks to spare, and a drill plays one game in a quarter of an hour.

@@ -1,5 +1,7 @@
 # Getting a state back with no friends
 
+> The replicas still keep the state. [Parts](parts.md) has the later rule for closing an epoch, and the downloader that replaced this one.
+
 **Problem.** A validator that lost its disk asked its peers for a snapshot, and replayed from the genesis meanwhile. On
 a chain of 11 short epochs it was still replaying when a `steal` claim won. It also lost with an honest peer listed: once
 behind two peers that hang, and once because slow readers held all 64 of that peer's slots. One flipped bit in its

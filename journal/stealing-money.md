@@ -1,5 +1,7 @@
 # Stealing from users and providers
 
+> A move's id [no longer covers its tip](paid-once.md), which replaced the rules here for when a client may sign again.
+
 Someone who had written none of the bids, the fast exits or the wallets tried to take money through them, with seats, a million
 accounts, hostile watchers and providers, and the path to a public port without TLS. Nothing was minted, and the ledger paid nothing
 twice. The clients and the pool did break.

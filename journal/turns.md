@@ -1,7 +1,7 @@
 # Turns in place of prices
 
 **The problem.** The drills' users all came through one exempt proxy, so nothing had ever sent the public port a crowd. With a connection for each user,
-a replica saved 14% of 900 withdrawals a second. [The accounts](public-port.md) guessed what each thing cost, and when memory was short they dropped the oldest
+a replica saved 14% of 900 withdrawals a second. [The accounts](old/public-port.md) guessed what each thing cost, and when memory was short they dropped the oldest
 connection, whose call was the nearest to finishing. Whatever had no price was free: 4,000 silent connections a second let 2 users of 36 in, TLS's key
 updates stretched blocks to 5.9 s, and closed sockets held 228 MB of the kernel's memory.
 

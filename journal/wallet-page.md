@@ -1,5 +1,7 @@
 # A wallet in the browser
 
+> A move's id [no longer covers its tip](paid-once.md), which replaced the rules here for when a client may sign again.
+
 A user used to need Go and a terminal. So we wrote a TypeScript client, and a page on it whose key never leaves the browser.
 The hard part was not the signing. A browser is reloaded, closed and opened twice, and none of that may make a move twice.
 

@@ -32,10 +32,10 @@ heights is needed: a node between two such heights is never due, since it is bis
 alternative was a special case in the ledger, the strategy and the checker.
 
 **Nothing is sent in advance, and nothing is answered in the block that makes it.** Answers in advance
-([advance.md](advance.md)) cannot guess among 128 children. The validator also used to answer, in one block, a whole chain
+([advance.md](old/advance.md)) cannot guess among 128 children. The validator also used to answer, in one block, a whole chain
 of nodes whose rivals existed already. That saved up to 33 blocks after a crash and now saves at most 5, and only
 against liars who choose to play each other first, which the worst attack does not. Pages sent before the confirmation
-([payouts.md](payouts.md)) went too. With all three gone, what the validator owes is a list of the due nodes
+([payouts.md](old/payouts.md)) went too. With all three gone, what the validator owes is a list of the due nodes
 (`strategy.Agenda`), and the simulator plays that same code. One late lie costs 4 blocks
 (`go test ./internal/lab/sim -run Elimination -v`).
 

@@ -32,7 +32,7 @@ const (
 	loadSenders     = 50 // seats that all send every page
 )
 
-// TestFullLoad checks the answers, and logs the times, which journal/replica.md
+// TestFullLoad checks the answers, and logs the times, which journal/old/replica.md
 // quotes. Its blocks are eight times the reference's, so that it ends in minutes.
 func TestFullLoad(t *testing.T) {
 	needs.Time(t)

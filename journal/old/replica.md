@@ -1,7 +1,7 @@
 # The replica: what it answers, and how it stays up under load
 
 > **Much of this has been replaced.** Seats' moves now come by [a port of their own](door.md). The turns and fair queues gave way to
-> [one account for each host](public-port.md), and that port can speak TLS. Blocks are kept in [plain files](damage.md), and not in Pebble.
+> [one account for each host](public-port.md), and that port can speak TLS. Blocks are kept in [plain files](../damage.md), and not in Pebble.
 > The rule for when a refusal is true still holds.
 
 ## When a refusal is true

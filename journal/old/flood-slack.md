@@ -1,6 +1,8 @@
 # Finding slack under floods
 
-**The problem.** No flood could buy a tick, but [`door.toml`](../scenarios/door.toml) met its other limits with little to spare: 2.23 s a block
+> **Both ports have been replaced,** by [rounds](../rounds.md) and [turns](../turns.md).
+
+**The problem.** No flood could buy a tick, but [`door.toml`](../../scenarios/door.toml) met its other limits with little to spare: 2.23 s a block
 of 2.25, a gap of 5.6 s of 6, and 2,598 MiB of 3,072. `downloads` alone failed, with a gap of 9.9 s and 3,759 MiB. The ports' accounts
 said that they held under a gigabyte and handed out one core each, so something was not being counted.
 
@@ -83,5 +85,5 @@ Each is `door.toml` at full size, with a few lines changed in a scratch copy.
 | has no limit to its patience | **Fails.** No block is made for 86 s after the flood starts, and the drill gives up. |
 
 We had expected the wall clock alone to fail. But a leader that has cores to spare hears the honest seat long before the block is due, so it is
-[`starved.toml`](../scenarios/starved.toml) that guards the clock. The dispute is also over six blocks after the close, so `door.toml`'s
+[`starved.toml`](../../scenarios/starved.toml) that guards the clock. The dispute is also over six blocks after the close, so `door.toml`'s
 limit on the lies' timers is tested only by the flood's first seconds. The other 296 blocks test the time and the memory.

@@ -1,5 +1,7 @@
 # A seat's end of the door
 
+> **This port has been replaced.** The ledger now asks the seats [in rounds](../rounds.md), and no block waits for one.
+
 **Problem.** With [the door](door.md), which is the seats' own port, moves go straight to the leader, which asks for them by name, and stops waiting for offers
 less than half a block after it has sent the last block. So a seat must be connected to the right replica, and be heard
 by it, within a second. The old client used one replica at a time, and moved on when that one had been silent

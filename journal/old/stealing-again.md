@@ -1,6 +1,8 @@
 # Attacking the fixes
 
-**The problem.** Each earlier attack, on [the seats' port](stealing-door.md) and on [users' money](stealing-money.md), ended in a fix, and nobody had attacked those fixes. So someone who wrote none of them took `764ad2e`, and
+> **This port has been replaced.** The ledger now asks the seats [in rounds](../rounds.md), and no block waits for one.
+
+**The problem.** Each earlier attack, on [the seats' port](stealing-door.md) and on [users' money](../stealing-money.md), ended in a fix, and nobody had attacked those fixes. So someone who wrote none of them took `764ad2e`, and
 tried the pacing of new blocks, the signed knock, and the pool's newest rules.
 
 ## Lying seats could stop the chain

@@ -1,5 +1,7 @@
 # Two hundred seats at once
 
+> **This port has been replaced.** The ledger now asks the seats [in rounds](../rounds.md), and no block waits for one.
+
 **Problem.** A wide claim is 5 KB, and every honest validator has every one ready. We feared that the leader would
 drown in copies. We had only measured that on one machine, with one honest validator. And `crowd`, which runs 200 validator
 processes on one machine, had gaps of 6 to 9 s between blocks and had once been killed for memory.

@@ -1,6 +1,6 @@
 # Sending the pages before the confirmation
 
-> **This code has been taken out.** The validator sends nothing in advance since [wide splits](wide-splits.md), and seats' pages no longer wait in the pool,
+> **This code has been taken out.** The validator sends nothing in advance since [wide splits](../wide-splits.md), and seats' pages no longer wait in the pool,
 > since [the leader pulls them](door.md). A page that comes before its confirmation is now simply refused as `early`.
 
 **Problem.** A validator sent an epoch's pages when it saw the confirmation. So any fault or censor that

@@ -1,11 +1,11 @@
 # Fast exits
 
-*Open offers and the `buy` move have since given way to [quotes](quotes.md).*
+*Open offers and the `buy` move have since given way to [quotes](../quotes.md).*
 
 **The problem.** Counted from the request, a withdrawal waits up to 70 minutes with no attack at all: the rest of its hour, and
 then the window. No change to the game mends that. But anyone who executes the inbox knows within a block whether it will be accepted.
 
-**The choice.** The ledger lets such a party buy the withdrawal ([protocol.md](../docs/protocol.md#a-fast-exit)). The other ways
+**The choice.** The ledger lets such a party buy the withdrawal ([protocol.md](../../docs/protocol.md#a-fast-exit)). The other ways
 that we know add trust or a second signature: a provider that pays on a promise, or a claim ticket that the user must sell.
 
 **Decisions in the rules.**
@@ -34,7 +34,7 @@ that we know add trust or a second signature: a provider that pays on a promise,
 Two blocks are the least: one saves the withdrawal, and the next holds the buy. The wait of one that is not bought was measured on epochs of 65 and 224 blocks. With
 the reference's 1,800 it would be up to 70 minutes. A provider used 30 CPU-seconds and 308 MiB in `fast.toml`.
 
-**How it is checked.** The checker's model of the market was written from [protocol.md](../docs/protocol.md#a-fast-exit) and the formats.
+**How it is checked.** The checker's model of the market was written from [protocol.md](../../docs/protocol.md#a-fast-exit) and the formats.
 It agreed with the ledger on every move of the random test that offers both the same ones, and that test catches each of eight mistakes that were put in
 the ledger on purpose. The audit asks separately whether each withdrawal was paid once. In the simulator, foolish buyers name
 everything in every block, and some buyers race the page; its rule `paid_once` catches the four of those mistakes that concern who is paid.

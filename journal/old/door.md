@@ -1,5 +1,7 @@
 # A door for the seats
 
+> **This port has been replaced.** The ledger now asks the seats [in rounds](../rounds.md), and no block waits for one.
+
 "The door" is the code's name for the seats' port.
 
 **Problem.** The safety argument needs a tick to hold every valid game move that had reached the ledger. The pool kept
@@ -10,13 +12,13 @@ attack found, and each only moved the queue. We wanted a rule instead: *overload
 
 **What we built.** Seats have a port of their own, with mutual TLS, so every cost has one of 200 names on it. They offer
 moves by name, and the leader requests those that are due. It waits for each connection by a clock that runs only while it is
-waiting for that connection. [The protocol](../docs/protocol.md#the-seats-port) has the numbers.
+waiting for that connection. [The protocol](../../docs/protocol.md#the-seats-port) has the numbers.
 
 ## Variants that we measured
 
 Each row is one drill on an 8-core virtual machine that also ran the five replicas and all the attackers. The variants were
 edits of a line or two in a scratch copy. Unless it says otherwise: blocks of 2 s, 199 dishonest seats that flood from 4 hosts
-with one [kind of flood](../docs/scenarios.md#the-file), 500 lies, `trace_bits = 25` and a window of 30. In all of those drills the best lie reached 0 ticks.
+with one [kind of flood](../../docs/scenarios.md#the-file), 500 lies, `trace_bits = 25` and a window of 30. In all of those drills the best lie reached 0 ticks.
 
 *When offers close.* Under `withhold`, from the close to the payout, which is 32 blocks:
 

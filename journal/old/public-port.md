@@ -1,6 +1,6 @@
 # One account for each host
 
-*[Turns](turns.md) have since replaced this.*
+*[Turns](../turns.md) have since replaced this.*
 
 **The problem.** Eight limiters stood between a stranger and the pool, one for each attack that had been found: on
 connections, on bytes in transit, on each host's rate, on streams of blocks, on unchecked envelopes, on turns at the

@@ -1,7 +1,7 @@
 # The baseline, and what has changed since
 
-> `dd8b309`, `7e3a357` and `764ad2e` have [wide splits](wide-splits.md). Every other commit on this page played plain bisection, which those replaced.
-> [docs/results.md](../docs/results.md) has the current figures.
+> `dd8b309`, `7e3a357` and `764ad2e` have [wide splits](../wide-splits.md). Every other commit on this page played plain bisection, which those replaced.
+> [docs/results.md](../../docs/results.md) has the current figures.
 
 The baseline is commit **`6287170`**, the first in which `kestrel demo` paid everyone through a real dispute.
 Later versions are measured against it. The two commits took turns, three runs each, with fresh seeds and no
@@ -46,7 +46,7 @@ The honest side makes a fifth of the moves, but spends more than twice the proce
 In the log of one more run, on 8 cores, a wiped validator had its history after 4.5 s, and took another 17 s to catch up with the game.
 A profile of that part, in a later run, put 83% of the validator's time in working out moves, and 70% in running the guest again from a checkpoint. A wide move needs
 several neighbouring stretches or frames, and `history` starts from the checkpoint again for each. Replaying once for each move may cure it, and is not built.
-At 2^32 steps, below, a lie costs less than it did, and we have not traced why the two differ. With blocks of 2 s, `wiped.toml` recovered in 11 blocks ([states](states.md#measured)). Each commit brings its own attacker.
+At 2^32 steps, below, a lie costs less than it did, and we have not traced why the two differ. With blocks of 2 s, `wiped.toml` recovered in 11 blocks ([states](../states.md#measured)). Each commit brings its own attacker.
 
 Before each drill of the second comparison came `taskset -c 0-7 ./kestrel bench commit --steps-log2 29 --cores 8 --seed $s --json`, with the drill's seed.
 The ranges overlap.
@@ -141,7 +141,7 @@ the true claim won and each lie met a proof.
 | `rss_mib` | 2,373; 2,333; 2,411 (2,333 to 2,411) | 1,861; 1,868; 1,859 (1,859 to 1,868) | 2,048 |
 
 Committing costs half of what it did, and a wiped validator is ready in 24 s rather than 43. On this processor
-committing is at its target and no better: one run was 3% over. The 0.6 of [commit-speed.md](commit-speed.md) needs
+committing is at its target and no better: one run was 3% over. The 0.6 of [commit-speed.md](../commit-speed.md) needs
 AVX-512. Two things got worse. With the disk intact, `moves_per_s` fell by a sixth, which we have not
 traced; it is still twenty times what a full lane needs. And a finished history holds 23 MiB more.
 `ready_s` with the disk intact has not moved beyond the baseline's range. `rss_mib` includes the ledger and the
@@ -161,7 +161,7 @@ These ran alone, at 2^29 steps. In each pair, here and below, one core and eight
 | 8 cores | 5.46; 5.41; 5.34 (5.34 to 5.46) | 3.13; 3.13; 3.31 (3.13 to 3.31) |
 | ratio (target 6.5: **missed**) | 5.9; 5.8; 6.0 (5.8 to 6.0) | 5.5; 5.2; 4.9 (4.9 to 5.5) |
 
-Both times fell, and the ratio with them; [commit-speed.md](commit-speed.md) says what limits it.
+Both times fell, and the ratio with them; [commit-speed.md](../commit-speed.md) says what limits it.
 
 At 2^30 steps we have only another machine of 32 cores (family 26, with AVX-512), whose load average was 16 to 51.
 Both commits had seeds 4901, 28270 and 22470.
@@ -203,13 +203,13 @@ Every run executed 952 million steps, met 2,400 false claims with 2,400 proofs, 
 400, each matched with an independent replay. The censor spent all of its 90 ticks in each.
 
 The wait is now the window, the full blocks and two more, whatever the best lie reached, because the true claim is
-confirmed by [elimination](elimination.md). The outage and the censorship fall inside the window, which is why
+confirmed by [elimination](../elimination.md). The outage and the censorship fall inside the window, which is why
 `excess_blocks` is negative. The baseline also waited out the best lie's total. So the gain is 117 blocks against
 its worst run, and about 30 against the other two.
 
 **Lies came no less close.** The best reached 107 or 108 in every run, and in two of the baseline's only 26 and 29.
 We did not trace why the censor gained so little in those two. Each commit brings its own attacker, and the later
-one [is stronger](attacker.md), so this row does not compare the defenders alone.
+one [is stronger](../attacker.md), so this row does not compare the defenders alone.
 
 The wrong answer that the next section describes did not show in these three runs. It depends on when the leader dies.
 

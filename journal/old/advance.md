@@ -1,7 +1,7 @@
 # Answering a lie in its own block
 
-> **This code has been taken out.** It was written for plain bisection, in which a path is 34 moves. With [wide splits](wide-splits.md) a path is
-> 6 moves, and nothing is sent in advance. Answering in advance also [made a validator take 5 GB](worst-attack.md#the-validator-that-took-5-gb).
+> **This code has been taken out.** It was written for plain bisection, in which a path is 34 moves. With [wide splits](../wide-splits.md) a path is
+> 6 moves, and nothing is sent in advance. Answering in advance also [made a validator take 5 GB](../worst-attack.md#the-validator-that-took-5-gb).
 
 **Problem.** A validator that answers every due node in the next block still loses one tick at each
 height, because the true claim's timer stands still from the block that rivals a node to the block that
@@ -24,7 +24,7 @@ We chose 3.
 
 **Measured** with `kestrel drill` on five replicas, 2^32 leaves, a window of 100 ticks and 300 ms blocks,
 one run each on a busy machine. The figure is `excess_blocks`, which is the longest wait less the window. It cannot be
-below 2, since one block is needed to claim and one to pay. [The scenarios' page](../docs/scenarios.md) explains the attacks' names.
+below 2, since one block is needed to claim and one to pay. [The scenarios' page](../../docs/scenarios.md) explains the attacks' names.
 
 | attack | next block | one height in advance | two heights |
 |---|---|---|---|
@@ -51,7 +51,7 @@ the window, for 500 lies over 2^26 leaves:
 So while there is still time to refute every lie, the reach is cut to what the last block's traffic allows.
 Against 2,400 lies all three took 63 to 65 blocks (70 or 71 from `last_block`): the lane is full whatever we do.
 
-**The attacker then learnt to guess ahead** (see [attacker.md](attacker.md)), which stops the timer once for
+**The attacker then learnt to guess ahead** (see [attacker.md](../attacker.md)), which stops the timer once for
 every reach + 1 heights. So late in the window, when refuting comes too late, the validator goes up to eight
 heights ahead, as far as two lanes' worth of moves allows. This is `excess_blocks` again, with blocks of 500 ms:
 

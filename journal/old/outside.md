@@ -1,10 +1,10 @@
 # What a stranger could do to a node
 
 > **These limiters have been replaced.** Validators now use [a port of their own](door.md), the public port keeps [one account for each host](public-port.md),
-> and a wiped validator [gets its state from the replicas](states.md), and not from a peer.
+> and a wiped validator [gets its state from the replicas](../states.md), and not from a peer.
 
 **The problem.** Every queue had a bound, and the tests of each bound passed. Nobody had attacked a
-whole node from another machine. [`tools/flood`](../tools/flood/main.go) does, with no key and no
+whole node from another machine. [`tools/flood`](../../tools/flood/main.go) does, with no key and no
 certificate. The figures are from one run each, on 2-core virtual machines with 8 GiB unless they say
 loopback. The tool's opening comment says how to run it.
 

@@ -1,5 +1,7 @@
 # Stealing through the door
 
+> **This port has been replaced.** The ledger now asks the seats [in rounds](../rounds.md), and no block waits for one.
+
 **Problem.** [The door](door.md) promises that overload may delay a block, but never makes a tick, and that no seat can delay a block
 for long. Someone who had written none of it tried to break both, with 199 seats, thousands of hosts and no censor. Seven attacks worked.
 Unless it says otherwise, each figure is one run against a devnet of five replicas on a shared, busy machine, before and after its fix.

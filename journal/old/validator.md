@@ -1,7 +1,7 @@
 # A validator that remembers nothing
 
 > The one path of recovery stands. The rules for sending a move again were replaced by [the seat's offers](seat.md), and the figures are from
-> plain bisection, which [wide splits](wide-splits.md) replaced.
+> plain bisection, which [wide splits](../wide-splits.md) replaced.
 
 **Problem.** Moves can be lost by a silent replica, a fallen leader, a censor, a full pool or a crash, and each
 tick that passes without one counts for a lie. A path of recovery for each cause would be five paths that are
