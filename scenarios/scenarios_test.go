@@ -178,6 +178,7 @@ func write(t *testing.T, text string) string {
 
 // It is not parallel, since the floods would starve the other drills.
 func TestEveryKindOfFloodReachesBothPortsAndBuysNothing(t *testing.T) {
+	needs.Time(t)
 	if runtime.GOOS != "linux" {
 		t.Skip("it needs many addresses on loopback")
 	}

@@ -1,10 +1,15 @@
 package scenarios_test
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
+)
 
 // The only validator once replayed the whole chain after each of these faults,
 // and on an old chain a theft was paid before it was back.
 func TestALoneValidatorGetsItsStateFromTheReplicas(t *testing.T) {
+	needs.Time(t)
 	t.Parallel()
 	r, _, passed := play(t, write(t, `
 		chain = { block_time = "50ms", trace_bits = 16, window = 100, censorship_budget = 0 }

@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
 )
 
@@ -38,6 +39,7 @@ type exchangeTrial struct {
 }
 
 func TestTheExampleExchangeMovesMoneyOnceHoweverItIsKilled(t *testing.T) {
+	needs.Time(t)
 	program := filepath.Join(t.TempDir(), "exchange")
 	if out, err := exec.Command("go", "build", "-o", program, module+"examples/exchange").CombinedOutput(); err != nil {
 		t.Fatalf("building the example: %v\n%s", err, out)

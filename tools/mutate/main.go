@@ -34,13 +34,11 @@ import (
 // so a package may move to another folder.
 var guarded = map[string][]string{
 	"chain":  {"check", "ledger"},
-	"door":   nil,
 	"game":   {"ledger", "check"},
 	"judge":  nil,
 	"ledger": {"check"},
 	"merkle": {"judge"},
 	"pool":   nil,
-	"pull":   {"seatport"},
 	"trace":  {"judge"},
 	"wire":   {"chain"},
 }
