@@ -34,3 +34,6 @@ A stake takes from that sum first. The money never reaches a balance early, so s
 
 Squatting is dearer, and still possible. Holding 199 seats for an hour ties up $19.9M for a week, which is $38,000 at 10% a year. Against an escrow of $1B that is little, so the honest validator must still have its seat before the attack.
 Rent would charge the honest seat too, whose defence is unpaid. Letting a larger stake put out a smaller would let the richer side put out the honest one.
+
+**On real processes,** an owner with no money had its rekey saved in the block after its validator was killed in a game, though stuffers that tipped 5 cents filled that block. The validator came back
+with the new key, and the best lie reached 5 of 70 ticks.

@@ -43,6 +43,8 @@ It forgoes a block when all its peers have answered without it, and at least one
 | a minute | 99 | 1.04 | 121 |
 | for ever | 354 | 2.06 | 117 |
 
+With every replica's key replaced in turn as well, and the playing key in a game, `disk_growth` was 1.09 and 1.90, and every promise held.
+
 The blocks and the index took 520 bytes for each withdrawal, before the feed added its keys. The runbook's sizes are worked out from that.
 
 ## What still grows
