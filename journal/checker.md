@@ -3,7 +3,7 @@
 **Problem.** A drill is only as good as its verdict. A checker that calls the ledger's code agrees with
 the ledger's bugs, and one that only adds up totals misses a payout sent to the wrong user.
 
-**The model.** The checker has its own model of the rules. It was written from [the protocol](../docs/protocol.md) and [the guest's page](../docs/guest.md), without reading the ledger, the game,
+**The model.** The checker has its own model of the rules. It was written from [the protocol](../docs/protocol.md) and [the guest's page](../docs/machine.md#the-guest), without reading the ledger, the game,
 the pool or the guest. It sees a block's entries and must reach the same outcome, byte for byte. It
 visits every node in every block to run the timers, where the game keeps them up to date. On its first
 real record the two agreed. When the clock rule was corrected ([clock.md](clock.md)) both were changed

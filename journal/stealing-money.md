@@ -68,7 +68,7 @@ These were ruled out by reading, and not run.
 
 ## Wrong edits
 
-The [mutation tester](../docs/mutation.md) left 97 of 500 edits to the pool unexplained, 80 of 1,130 to the ledger's code for users, and 50 of 415 to the
+The [mutation tester](../docs/testing.md#mutation) left 97 of 500 edits to the pool unexplained, 80 of 1,130 to the ledger's code for users, and 50 of 415 to the
 formats of moves. The worst had the pool answer a move that failed in its block as `ok`. `Quote` and `Room` had no test in the ledger at all, and `Owed` had no caller, so it is gone.
 
 Those of the ledger and the formats are now caught or explained. The pool, with its new rules, had 656 edits: 597 were caught, 21 were explained, and 38 were neither.
