@@ -3,6 +3,7 @@ package scenarios_test
 import (
 	"bytes"
 	"encoding/json"
+	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -27,6 +28,12 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	defer os.RemoveAll(binDir)
+	// Two drills on two cores starve each other's leaders, which then rightly make no ticks. A -parallel flag overrides this.
+	if runtime.NumCPU() < 4 {
+		if err := flag.Set("test.parallel", "1"); err != nil {
+			panic(err)
+		}
+	}
 	m.Run()
 }
 
@@ -79,6 +86,9 @@ func TestDemo(t *testing.T) {
 	t.Parallel()
 	for name, flags := range map[string][]string{"kestrel": nil, "miner": {"--guest", "../examples/miner/miner.elf"}} {
 		t.Run(name, func(t *testing.T) {
+			if flags != nil {
+				needs.Time(t)
+			}
 			t.Parallel()
 			var got struct {
 				OK           bool
