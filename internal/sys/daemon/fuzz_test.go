@@ -33,7 +33,8 @@ func FuzzStranger(f *testing.F) {
 	mux := http.NewServeMux()
 	mux.Handle("/{$}", testMux())
 	mux.Handle("/stream", testMux())
-	serving.Go(func() { _ = p.Serve(f.Context(), l, mux) }) // If it fails, so do the calls.
+	ctx := f.Context()                              // It may not be asked for once the fuzzing has begun.
+	serving.Go(func() { _ = p.Serve(ctx, l, mux) }) // If it fails, so do the calls.
 	f.Cleanup(serving.Wait)
 	f.Fuzz(func(t *testing.T, request string) {
 		conn := send(t, l.Addr().String(), 1, request)
