@@ -4,6 +4,7 @@
 //
 //	go run -C tools ./mutate                  # every package in the table below
 //	go run -C tools ./mutate -only payPage ledger
+//	go run -C tools ./mutate -sample 200 consensus
 //
 // It fails if an edit passes the tests and the package's testdata/survivors.txt
 // does not say why that is harmless, or if that file explains an edit that no
@@ -14,6 +15,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"flag"
 	"fmt"
@@ -48,6 +50,7 @@ type options struct {
 	jobs          int
 	only          *regexp.Regexp
 	again         string // an earlier run's output
+	sample        int    // It is 0 if every edit is wanted.
 	shard, shards int
 	list          bool
 }
@@ -56,6 +59,7 @@ func main() {
 	o := options{only: regexp.MustCompile(""), shard: 1, shards: 1}
 	flag.StringVar(&o.root, "root", "..", "the `folder` of the module to edit")
 	flag.IntVar(&o.jobs, "jobs", runtime.NumCPU(), "how many edits to try at once")
+	flag.IntVar(&o.sample, "sample", 0, "try only `n` edits of each package, drawn by the hash of their names")
 	flag.BoolVar(&o.list, "list", false, "print the edits, and try none")
 	flag.Func("only", "try only the edits whose names match this `regexp`", func(s string) (err error) {
 		o.only, err = regexp.Compile(s)
@@ -150,7 +154,16 @@ func runPackage(ctx context.Context, o options, m *module, name string, out io.W
 	return report(out, name, all, fates, explained)
 }
 
+// choose draws a sample by hashes, so that it is the same on every machine, a larger
+// one holds a smaller one, and a change to the code replaces few of its edits.
 func (o options) choose(all []*edit) (chosen []*edit) {
+	if o.sample > 0 {
+		all = slices.SortedFunc(slices.Values(all), func(a, b *edit) int {
+			first, second := sha256.Sum256([]byte(a.name)), sha256.Sum256([]byte(b.name))
+			return bytes.Compare(first[:], second[:])
+		})
+		all = all[:min(o.sample, len(all))]
+	}
 	for i, e := range all {
 		printed := o.again == "" || strings.Contains(o.again, "\n"+e.name+"\n")
 		if printed && i%o.shards == o.shard-1 && o.only.MatchString(e.name) {

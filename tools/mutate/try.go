@@ -121,6 +121,8 @@ func (m *module) tryAll(ctx context.Context, edits []*edit, suites []suite) (map
 			var err error
 			if fates[i], err = m.try(ctx, edits[i], suites); err != nil {
 				stop(fmt.Errorf("trying %s: %w", edits[i].name, err))
+			} else if fates[i] == survived {
+				fmt.Fprintf(os.Stderr, "%s survives: %s\n", edits[i].place, edits[i].name) // The report may be an hour away.
 			}
 		})
 		if i%50 == 49 {
