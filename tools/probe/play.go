@@ -207,12 +207,10 @@ func (p *probe) misbehave() {
 		"wrong_chain":   foreign.sign(move, 0),
 		"malformed":     good.sign(append(slices.Clone(move), 0), 0),
 		"bad_signature": good.sign(move, 0),
+		"bad_quote":     good.sign(withdrawTo(u.sink, 7, forged), 0),
 		"unbonded":      good.sign(madeUpSplit(p.confirmed.Load()+1), 0),
 	}
 	bad["bad_signature"][128] ^= 1
-	if rand.N(2) == 0 {
-		bad["bad_signature"] = good.sign(withdrawTo(u.sink, 7, forged), 0)
-	}
 	for reason, e := range bad {
 		p.submit(intent{Refuse: reason}, e)
 	}
