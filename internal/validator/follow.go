@@ -41,7 +41,7 @@ type holdings struct {
 	truth  *truth // It is nil unless the epoch in dispute has been executed.
 
 	progress func() float64 // This is of the oldest epoch that is being executed, or nil.
-	alarm    error          // It is nil unless a false claim has been confirmed since the start.
+	alarm    error          // It is nil unless a false claim has been confirmed since the start, or the last retraction.
 	// mostReplayed is the most confirmed epochs that it has had to compute in one recovery.
 	mostReplayed uint32
 }
@@ -128,7 +128,10 @@ func (f *follower) keepOnlyProved(s chain.Standing) {
 		return !kept
 	})
 	f.endSearch()
-	f.pruned, f.suspect = 0, 0
+	// A thief may also have raised the alarm, or left false messages on the disk for epochs that are yet to come.
+	f.pruned, f.suspect, f.alarm = 0, 0, nil
+	kept := f.runs[recorded+1] != nil
+	f.prune(func(epoch uint64, _ string) bool { return epoch > recorded+1 || epoch > recorded && !kept })
 }
 
 // spawn starts a task, and has the loop call the function that it returns. It

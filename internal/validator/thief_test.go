@@ -2,8 +2,10 @@ package validator_test
 
 import (
 	"context"
+	"math"
 	"net"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,7 +14,9 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/lab/sparring"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/sys/cache"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
@@ -43,13 +47,20 @@ func (w *world) thief(stolen place.Credentials, head seatwire.Head, open *atomic
 
 // A validator with an empty disk cannot tell the thief from a replica. It must forget all that it was told once it hears a true one.
 func TestAValidatorThatFirstMeetsAThiefStillWins(t *testing.T) {
+	wild := new(machine.State)
+	wild.SetRegisters(trace.Registers{math.MaxUint64, math.MaxUint64, math.MaxUint64})
 	for name, forge := range map[string]func(*seatwire.Head){
 		"a later epoch":  func(h *seatwire.Head) { h.Standing.Closed.Epoch, h.Standing.Open.Epoch = 100, 101 },
 		"an empty inbox": func(h *seatwire.Head) { h.Standing.Closed.Messages, h.Standing.Closed.Root = 0, chain.Hash{1} },
 		"another inbox":  func(h *seatwire.Head) { h.Standing.Closed.Root = chain.Hash{1} },
 		"another state":  func(h *seatwire.Head) { h.Standing.State = chain.StateRoot{1} },
 		"no game":        func(h *seatwire.Head) { h.Standing.Stage, h.Standing.End = chain.Paying, chain.StateRoot{1} },
-		"a slow chain":   func(h *seatwire.Head) { h.BlockTime = 1000 * time.Hour },
+		"endless epochs": func(h *seatwire.Head) { h.Standing.Open.Epoch = 1 << 40 },
+		"the last epoch": func(h *seatwire.Head) {
+			h.Standing.Closed.Epoch, h.Standing.Open.Epoch = math.MaxUint64-1, math.MaxUint64
+		},
+		"a wild state": func(h *seatwire.Head) { h.Standing.State = wild.Root() },
+		"a slow chain": func(h *seatwire.Head) { h.BlockTime = 1000 * time.Hour },
 	} {
 		t.Run(name, func(t *testing.T) {
 			play(t, func(w *world) {
@@ -60,6 +71,7 @@ func TestAValidatorThatFirstMeetsAThiefStillWins(t *testing.T) {
 					Replica: 3, Leader: 3, Term: 99, BlockTime: w.timing.Block, Serving: true, Height: 1 << 40, Standing: w.Standing(),
 				}
 				forge(&head)
+				w.Supply(wild)
 				var open atomic.Int32
 				// The true replicas give it parts, so that it sets to work, but no head.
 				reachable := make(chan struct{})
@@ -68,7 +80,9 @@ func TestAValidatorThatFirstMeetsAThiefStillWins(t *testing.T) {
 						<-reachable
 					}
 				})
-				o, _ := w.options()
+				o, dataDir := w.options()
+				trap := filepath.Join(dataDir, "200.inbox") // It stands for the messages that a thief gave it for a later epoch.
+				w.must(os.WriteFile(trap, nil, 0o600))
 				dial, callThief := o.Seat.Dial, w.thief(stolen, head, &open)
 				o.Seat.Dial = func(ctx context.Context, address string) (net.Conn, error) {
 					if address == "3" {
@@ -76,10 +90,11 @@ func TestAValidatorThatFirstMeetsAThiefStillWins(t *testing.T) {
 					}
 					return dial(ctx, address)
 				}
-				w.start(o)
+				p := w.start(o)
 				time.Sleep(10 * time.Second)
-				if open.Load() == 0 {
-					w.Error("the thief is not being heard")
+				possible := head.Standing.Open.Epoch < 1000
+				if heard := p.Status().Height == head.Height; heard != possible {
+					w.Errorf("the thief is being heard: %t", heard)
 				}
 				close(reachable)
 				time.Sleep(10 * time.Second)
@@ -88,6 +103,12 @@ func TestAValidatorThatFirstMeetsAThiefStillWins(t *testing.T) {
 				w.win()
 				if open.Load() > 0 {
 					w.Error("the thief is still connected")
+				}
+				if alarm := p.Status().Alarm; alarm != "" {
+					w.Errorf("the thief's alarm stands: %s", alarm)
+				}
+				if _, err := os.Stat(trap); err == nil && possible {
+					w.Error("the thief's messages are still on the disk")
 				}
 			})
 		})

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
@@ -62,6 +64,9 @@ func (p *player) listen(context.Context) error {
 		}
 		switch m := m.(type) {
 		case seatwire.Head:
+			if m.Serving && !possible(m.Standing) {
+				return errors.New("the replica tells of epochs that no ledger could have")
+			}
 			replica = m.Replica
 			p.heard(p.link, m)
 			for range seatwire.BackingsPerHead {
@@ -81,6 +86,15 @@ func (p *player) listen(context.Context) error {
 			return fmt.Errorf("the replica sent a %T", m)
 		}
 	}
+}
+
+// possible bounds the work that a head can ask for, since its sender may hold a key that has been replaced.
+func possible(s chain.Standing) bool {
+	oldest := s.Open.Epoch
+	if s.Stage != chain.Resting {
+		oldest--
+	}
+	return 0 < oldest && oldest < math.MaxInt64 && (s.Stage == chain.Resting || s.Closed.Epoch == oldest)
 }
 
 // beginTurn counts a turn. If it is for moves, the link is judged by whether they arrive within the round.

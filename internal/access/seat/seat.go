@@ -46,7 +46,7 @@ func (c Config) Seat() chain.Key { return cmp.Or(c.Owner, chain.KeyOf(c.Secret))
 
 // News is what the replicas have said. A time is zero until its head has been heard.
 type News struct {
-	// Newest is the highest head from any replica that serves. Whatever it says is committed.
+	// Newest is the highest head from any replica that serves. Whatever it says is committed, and its epoch never falls.
 	Newest   seatwire.Head
 	NewestAt time.Time
 	// Leader is the last head from the leader of the highest term. Only that one shows whether the seat is being asked.
@@ -61,7 +61,7 @@ type News struct {
 
 // with returns the news after a head.
 func (n News) with(h seatwire.Head, now time.Time) News {
-	if h.Serving && h.Height >= n.Newest.Height {
+	if h.Serving && h.Height >= n.Newest.Height && h.Standing.Open.Epoch >= n.Newest.Standing.Open.Epoch {
 		n.Newest, n.NewestAt = h, now
 	}
 	if h.Serving && h.Leader == h.Replica && h.Term >= n.Leader.Term {
