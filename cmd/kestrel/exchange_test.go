@@ -38,6 +38,9 @@ type exchangeTrial struct {
 	deposits, kills   int
 }
 
+// refusedRequests is how many withdrawals the exchange is asked for from the start, and must never pay.
+const refusedRequests = 2
+
 func TestTheExampleExchangeMovesMoneyOnceHoweverItIsKilled(t *testing.T) {
 	needs.Time(t)
 	program := filepath.Join(t.TempDir(), "exchange")
@@ -72,7 +75,7 @@ func TestTheExampleExchangeMovesMoneyOnceHoweverItIsKilled(t *testing.T) {
 	if log := x.log.String(); !strings.Contains(log, "settling ann") || !strings.Contains(log, "expired") {
 		t.Errorf("it should have met a gap and an expired order:\n%s", log)
 	}
-	t.Logf("It was killed %d times, and paid %d withdrawals.", x.kills, len(x.requests.Withdrawals)-1)
+	t.Logf("It was killed %d times, and paid %d withdrawals.", x.kills, len(x.requests.Withdrawals)-refusedRequests)
 }
 
 func (x *exchangeTrial) open() {
@@ -93,7 +96,11 @@ func (x *exchangeTrial) open() {
 	for _, name := range []string{"ann", "bob", "cyd"} {
 		x.requests.Addresses[name], x.credited[name] = account(name, 100_00), 100_00
 	}
-	x.requests.Withdrawals = map[string]map[string]any{"more than it has": {"Customer": "bob", "To": x.payee, "Amount": 90_000_00}}
+	nobody := chain.KeyOf(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+	x.requests.Withdrawals = map[string]map[string]any{
+		"more than it has":     {"Customer": "bob", "To": x.payee, "Amount": 90_000_00},
+		"a cent to no account": {"Customer": "bob", "To": nobody, "Amount": 1},
+	}
 }
 
 func (x *exchangeTrial) send(move chain.Move) {
@@ -130,7 +137,7 @@ func (x *exchangeTrial) deposit(name string) {
 }
 
 func (x *exchangeTrial) withdraw(name string) {
-	amount := uint64(1 + len(x.requests.Withdrawals))
+	amount := uint64(2 + len(x.requests.Withdrawals) - refusedRequests)
 	x.requests.Withdrawals[fmt.Sprint("w", amount)] = map[string]any{"Customer": name, "To": x.payee, "Amount": amount}
 	x.debited[name] += amount
 	text, err := json.Marshal(x.requests)
@@ -226,7 +233,7 @@ func (x *exchangeTrial) strandAnOrder() {
 // expectBooks compares the books with what was sent, and the ledger with what was asked for.
 func (x *exchangeTrial) expectBooks() {
 	x.t.Helper()
-	due := len(x.requests.Withdrawals) - 1
+	due := len(x.requests.Withdrawals) - refusedRequests
 	x.await("balanced its books", func(b exchangeBooks) bool {
 		maps.DeleteFunc(b.Paid, func(_ string, paid bool) bool { return !paid })
 		return maps.Equal(b.Credited, x.credited) && maps.Equal(b.Debited, x.debited) && len(b.Paid) == due

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto"
 	"errors"
@@ -88,6 +89,11 @@ func (x *exchange) pay(ctx context.Context, id string, r request) error {
 		return nil
 	}
 	if !ordered {
+		// The payer bears the price of a new account, so a customer could drain the exchange a cent at a time.
+		payee, err := x.ledger.Account(ctx, r.To)
+		if err != nil || payee.Account == nil {
+			return cmp.Or(err, error(chain.UnknownAccount))
+		}
 		me, err := client.KeyOf(x.signer)
 		if err == nil {
 			order, err = x.ledger.Prepare(ctx, me, chain.Pay{To: r.To, Amount: r.Amount})
