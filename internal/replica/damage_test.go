@@ -123,9 +123,15 @@ func (c *cluster) askOld(m *member) (unavailable int) {
 	return unavailable
 }
 
-func (c *cluster) diskOf(m *member) *api.Disk {
-	status, _ := once(m).Replica(c.ctx, &api.ReplicaRequest{})
-	return status.GetDisk()
+// diskOf asks until the replica answers, since one call may fail on a busy machine.
+func (c *cluster) diskOf(m *member) (disk *api.Disk) {
+	c.t.Helper()
+	c.await(m.name+" to describe its disk", func() bool {
+		status, _ := once(m).Replica(c.ctx, &api.ReplicaRequest{})
+		disk = status.GetDisk()
+		return disk != nil
+	})
+	return disk
 }
 
 // awaitWhole checks a replica's answers until it has mended its disk and gives them all.
@@ -133,7 +139,7 @@ func (c *cluster) awaitWhole(m *member) {
 	c.t.Helper()
 	c.await(m.name+" to be whole", func() bool {
 		disk := c.diskOf(m)
-		return disk != nil && c.askOld(m) == 0 && disk.BlocksLacking == 0
+		return c.askOld(m) == 0 && disk.BlocksLacking == 0
 	})
 }
 
