@@ -345,3 +345,34 @@ func TestALargeEntryIsNotRepeatedToAFollowerThatIsBeingProbed(t *testing.T) {
 		w.recover()
 	}))
 }
+
+// Two rounds are not enough unless they are of the same boots. Here an entry is on replica 1
+// when replica 3 reports, and on replica 3 when replica 1 does, in each of replica 2's rounds.
+func TestTwoRoundsOfDifferentBootsLoseNoEntry(t *testing.T) {
+	must(t, play(t, 5, 1, func(w *world) {
+		w.found()
+		old := map[ID]simDisk{1: w.at(1).afterCrash(), 2: w.at(2).afterCrash(), 3: w.at(3).afterCrash()}
+		secondCopy := w.at(3).afterCrash()
+		rollBack := func(id ID, to simDisk) {
+			w.swapDisk(w.at(id), to)
+			w.boot(w.at(id))
+		}
+		w.propose(w.at(1), 8)
+		w.settle(among(1, 2, 3))
+		w.network = nil
+
+		rollBack(2, old[2])
+		rollBack(3, old[3])
+		w.settle(recovering(2, 3, 4, 5))
+		w.settle(recovering(3, 1, 2, 4, 5))
+		rollBack(1, old[1])
+		w.settle(recovering(2, 1, 4, 5))
+		w.settle(recovering(1, 2, 3, 4, 5))
+		rollBack(3, secondCopy)
+		w.settle(recovering(2, 3))
+
+		w.network = nil
+		w.pass(10*electionTicks, among(2, 4, 5))
+		w.recover()
+	}))
+}

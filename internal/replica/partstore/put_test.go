@@ -1,0 +1,40 @@
+package partstore_test
+
+import (
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/partstoretest"
+)
+
+// A replica tells its leader which states it holds, and a state that a majority holds is recorded.
+func TestAPartIsLackingUntilItsWriteHasSucceeded(t *testing.T) {
+	state := partstoretest.Noise(1, 1)
+	ids, data := partstoretest.Parts(state)
+	write := func() error { return nil }
+	s := partstoretest.Open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			return write()
+		}
+		return nil
+	})))
+	s.Keep(recorded(state))
+	for _, id := range ids {
+		for _, failure := range []error{syscall.EIO, nil} {
+			write = func() error {
+				if !slices.Contains(s.Lacking(true), id) {
+					t.Errorf("%s counts as held while it is being written", id)
+				}
+				return failure
+			}
+			err := s.Put(id, data[id])
+			if lacking := slices.Contains(s.Lacking(true), id); (err != nil) != (failure != nil) || lacking != (failure != nil) {
+				t.Fatalf("the disk gave %v and Put gave %v, and it is %t that %s is lacking", failure, err, lacking, id)
+			}
+		}
+	}
+}
