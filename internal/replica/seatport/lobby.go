@@ -29,17 +29,36 @@ const (
 	mostLobbies = 400
 )
 
-// callers remembers the address from which each seat was last admitted. It is safe for concurrent use.
+// callers remembers the addresses from which each seat was admitted. It is safe for concurrent use.
 type callers struct {
 	mu   sync.Mutex
-	last map[chain.Key]netip.Addr // It is by the seat's owner.
+	last map[chain.Key]caller // It is by the seat's owner.
+}
+
+// caller is the last playing key with which a seat was admitted, and where that first and last came from.
+type caller struct {
+	playing     chain.Key
+	first, last netip.Addr
+}
+
+// home is where the holder of a playing key is expected. A thief with the key before it will have
+// called last, to keep the owner's validator from its lobby, and is unlikely to have called first.
+func (c caller) home(playing chain.Key) netip.Addr {
+	if playing != c.playing {
+		return c.first
+	}
+	return c.last
 }
 
 func (c *callers) note(seat seatwire.Seat, from net.Addr) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if tcp, ok := from.(*net.TCPAddr); ok {
-		c.last[seat.Owner] = tcp.AddrPort().Addr().Unmap()
+		before, address := c.last[seat.Owner], tcp.AddrPort().Addr().Unmap()
+		if before.playing != seat.Playing {
+			before.first = address
+		}
+		c.last[seat.Owner] = caller{seat.Playing, before.first, address}
 	}
 }
 
@@ -47,11 +66,11 @@ func (c *callers) note(seat seatwire.Seat, from net.Addr) {
 func (c *callers) addresses(seats []seatwire.Seat) []netip.Addr {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	last, sharing := map[chain.Key]netip.Addr{}, map[netip.Addr]int{}
+	last, sharing := map[chain.Key]caller{}, map[netip.Addr]int{}
 	for _, s := range seats {
-		if address, ok := c.last[s.Owner]; ok {
-			last[s.Owner] = address
-			sharing[address]++
+		if known, ok := c.last[s.Owner]; ok {
+			last[s.Owner] = known
+			sharing[known.home(s.Playing)]++
 		}
 	}
 	c.last = last

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 )
 
@@ -44,6 +45,28 @@ func TestASeatGetsInWhileStrangersFillTheQueueOfConnections(t *testing.T) {
 		}
 	}()
 	r.asked(0, seatwire.Play)
+}
+
+func TestANewPlayingKeyTakesTheLobbyBackFromAThief(t *testing.T) {
+	r := newRig(t, 125e6, nil)
+	port, home, thief, stranger := r.ports[0], netip.MustParseAddr("127.0.0.2"), netip.MustParseAddr("127.0.0.3"), netip.MustParseAddr("127.0.0.4")
+	for _, from := range []netip.Addr{home, thief} {
+		r.dialTCP = func(ctx context.Context, address string) (net.Conn, error) {
+			return (&net.Dialer{LocalAddr: &net.TCPAddr{IP: from.AsSlice()}}).DialContext(ctx, "tcp", address)
+		}
+		r.dial(0, seatwire.Play)
+	}
+
+	must(t, control(r.listeners[0], func(fd int) error { return unix.Listen(fd, 1) }))
+	const brief = 100 * time.Millisecond
+	port.judging <- struct{}{}
+	defer func() { <-port.judging }()
+	r.await("a full queue", func() bool { return say(t, stranger, r.addresses[0], 10*brief) != nil })
+	r.await("room for the thief", func() bool { return say(t, thief, r.addresses[0], brief) == nil })
+	r.view.Seats = slices.Clone(r.view.Seats)
+	r.view.Seats[0].Playing = chain.KeyOf(secret(99))
+	port.Tell(r.view)
+	r.await("room for the seat", func() bool { return say(t, home, r.addresses[0], brief) == nil })
 }
 
 func TestEachAddressReachesItsOwnLobby(t *testing.T) {

@@ -13,7 +13,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -86,7 +85,7 @@ func New(c Config) *Port {
 	p := &Port{
 		Config: c, timing: seatwire.TimingOf(time.Duration(c.Constants.BlockTime)),
 		arrivals: make(chan arrival, 4*c.Constants.Seats), orders: make(chan func(*loop)), stopped: make(chan struct{}),
-		judging: make(chan struct{}, 1), callers: callers{last: map[chain.Key]netip.Addr{}},
+		judging: make(chan struct{}, 1), callers: callers{last: map[chain.Key]caller{}},
 	}
 	p.told.Store(new(View))
 	return p
