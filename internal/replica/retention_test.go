@@ -146,6 +146,7 @@ func (c *cluster) oldOrder(height uint64) client.Order {
 
 func TestWhatMayHaveBeenPrunedIsNeverDenied(t *testing.T) {
 	c := startAgedKeeping(t, brief, brief, Forever)
+	c.awaitFloor(c.members[2], false)
 	c.awaitFloor(c.members[1], true)
 	floor := c.awaitFloor(c.members[0], true)
 	short, all, old := c.dial(c.members[:2]...), c.dial(), c.oldOrder(7)
