@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"maps"
 	"path"
 	"regexp"
@@ -23,7 +24,7 @@ type Hang struct {
 // faultyDisk holds up a node's calls for as long as faults say so. It outlasts
 // the node's processes, as a disk does. It is safe for concurrent use.
 type faultyDisk struct {
-	syncDelay time.Duration // This is how long a flush takes while the disk is slow.
+	syncDelay time.Duration // This is how long a flush takes while the disk is slow, unless the fault says.
 
 	mu     sync.Mutex
 	faults []*diskFault    // These have begun, in order. Some may have ended.
@@ -47,8 +48,8 @@ func (d *faultyDisk) begin(f scenario.Fault) (end func()) {
 
 // hold implements process.Disk.
 func (d *faultyDisk) hold(call process.Call) {
-	if d.meet(call, func(a scenario.Action) bool { return a == scenario.SlowDisk }) != nil {
-		time.Sleep(d.syncDelay)
+	if f := d.meet(call, func(a scenario.Action) bool { return a == scenario.SlowDisk }); f != nil {
+		time.Sleep(cmp.Or(time.Duration(f.Flush), d.syncDelay))
 	}
 	for f := d.meet(call, scenario.Action.Hangs); f != nil; f = d.meet(call, scenario.Action.Hangs) {
 		<-f.ended

@@ -99,6 +99,8 @@ type Fault struct {
 	For       chain.Duration `toml:"for_s"`
 	ForBudget float64        `toml:"for_budget"`
 	Calls     []string       `toml:"calls"` // If any are listed, only these kinds of call hang.
+	// Flush is how long each flush of a slow disk waits. If it is 0, that is half a block time.
+	Flush chain.Duration `toml:"flush_s"`
 	// UntilPaid ends the fault once every epoch is paid. The run fails if its time is up first.
 	UntilPaid bool `toml:"until_paid"`
 }
@@ -322,6 +324,8 @@ func (s *Scenario) checkFaults(d *document) error {
 			return d.errorf(member(table, "who"), "must name replicas or, for rekey, honest validators")
 		case len(f.Calls) > 0 && !f.Action.Hangs():
 			return d.errorf(member(table, "calls"), "goes only with an action that hangs calls")
+		case f.Flush < 0 || f.Flush > 0 && f.Action != SlowDisk:
+			return d.errorf(member(table, "flush_s"), "must be positive, and goes only with slow_disk")
 		case f.After < 0:
 			return d.errorf(member(table, "after_s"), "is negative")
 		case f.For < 0:
