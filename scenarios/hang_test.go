@@ -128,3 +128,19 @@ func TestEachKindOfDiskCallHangsInTurnOnAMinorityOfReplicas(t *testing.T) {
 func without(list, others []string) []string {
 	return slices.DeleteFunc(slices.Clone(list), func(s string) bool { return slices.Contains(others, s) })
 }
+
+// No call is ever overdue, but each commit ends after the next block and its grace.
+const slowCommits = `
+	chain = { block_time = "250ms", trace_bits = 16, epoch_blocks = 4, window = 14, censorship_budget = 0, absence_budget = 2 }
+	validators.dishonest = 2
+	load.withdrawals = 20
+	attack = [{ claims = 2, lie_kind = ["steal"] }]
+	fault = [{ action = "slow_disk", for_s = 60, until_paid = true, `
+
+func TestALeaderWithASlowDiskCannotStopTheTicks(t *testing.T) {
+	r, _, passed := play(t, write(t, slowCommits+`who = ["leader"], flush_s = 2 }]
+		expect.at_least = { elections = 1 }`))
+	if !passed {
+		t.Errorf("violations: %v", r.Violations)
+	}
+}

@@ -17,7 +17,7 @@ const (
 	// electionTicks is the election timeout. A leader sends heartbeats at every tick.
 	electionTicks = 10
 	// stallTicks is how long a call to the disk may take before the disk is said to hang,
-	// and how long a leader may fail to apply what is committed before it hands over.
+	// and how long a leader may be late in applying what is committed before it hands over.
 	stallTicks = 5 * electionTicks
 
 	maxBatchBytes    = 4 << 20   // of the entries in one message, unless there is only one
@@ -53,7 +53,8 @@ type core struct {
 	raft *raft.RawNode
 
 	now     uint64 // in ticks
-	stalled int    // ticks for which this leader has been unfit, since it last tried to hand over
+	stalled int    // ticks for which this leader has been unfit, since it was last prompt or tried to hand over
+	behind  int    // ticks for which it has been unfit, since it last caught up
 	offers  int    // times that it has tried
 	probers map[ID]*prober
 	reads   reads
@@ -222,11 +223,15 @@ func (c *core) setHang(hang error) {
 // committed, from staying leader by heartbeats alone.
 func (c *core) yieldIfStalled() {
 	s := c.raft.BasicStatus()
-	if s.RaftState != raft.StateLeader || c.hang == nil && c.done.Index >= s.GetCommit() {
-		c.stalled = 0
+	if s.RaftState != raft.StateLeader {
+		c.stalled, c.behind = 0, 0
+		return
+	}
+	if c.hang == nil && c.done.Index >= s.GetCommit() {
 		return
 	}
 	c.stalled++
+	c.behind++
 	if c.stalled < stallTicks {
 		return
 	}
@@ -365,11 +370,16 @@ func (c *core) extend(entry []byte) (Position, error) {
 // applied says that the oldest job, an entry, is done.
 func (c *core) applied(e *pb.Entry, saved Position) {
 	c.saved = saved
-	if c.hang == nil {
-		c.stalled = 0
-	}
 	if e.GetIndex() > c.done.Index {
 		c.done = positionOf(e)
+	}
+	// Only catching up promptly clears a leader's record. If any entry did, a disk
+	// that answers just before it is said to hang would keep the lead for ever.
+	if c.hang == nil && c.done.Index >= c.raft.BasicStatus().GetCommit() {
+		if c.behind < electionTicks {
+			c.stalled = 0
+		}
+		c.behind = 0
 	}
 	c.step(&pb.Message{Type: pb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: []*pb.Entry{e}})
 	c.compact()

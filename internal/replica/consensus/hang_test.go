@@ -49,3 +49,26 @@ func TestReplicasWhoseDisksHangNeitherLeadNorServeUntilTheyAnswer(t *testing.T) 
 		}))
 	}
 }
+
+// No call of its is ever overdue, and it applies every entry in the end.
+func TestALeaderThatIsLateWithEveryEntryHandsOver(t *testing.T) {
+	for late, keepsLead := range map[int]bool{electionTicks - 1: true, electionTicks: false, stallTicks - 1: false} {
+		must(t, play(t, 5, 1, func(w *world) {
+			w.recover()
+			old := w.replicas[slices.IndexFunc(w.replicas, func(r *replica) bool { return r.core.view().Leading })]
+			term := old.core.view().Term
+			for range 2 * stallTicks / late {
+				old.diskHangs = true
+				w.propose(old, 8)
+				w.settle(everything)
+				w.pass(late, everything)
+				old.diskHangs = false
+				w.settle(everything)
+			}
+			if kept := old.core.view().Term == term; kept != keepsLead {
+				t.Errorf("a leader that is %d ticks late with each entry keeps the lead: %v", late, kept)
+			}
+			w.recover()
+		}))
+	}
+}
