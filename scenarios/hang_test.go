@@ -144,3 +144,11 @@ func TestALeaderWithASlowDiskCannotStopTheTicks(t *testing.T) {
 		t.Errorf("violations: %v", r.Violations)
 	}
 }
+
+func TestRoundsEndThoughEveryCommitIsSlow(t *testing.T) {
+	needs.Time(t)
+	r, _, passed := play(t, write(t, slowCommits+`who = ["leader", "follower1", "follower2", "follower3", "follower4"], flush_s = 0.5 }]`))
+	if !passed {
+		t.Errorf("violations: %v", r.Violations)
+	}
+}

@@ -96,7 +96,9 @@ func (l *leader) run(ctx context.Context) error {
 	head, _ := r.state.head.Get()
 	due := time.Now().Add(max(r.blockTime-time.Since(head.appliedAt), r.blockTime/2))
 	for {
-		tick, err := l.gather(ctx, r.seats.Cut(due))
+		// A round's clock stands during a commit. So the grace runs from the end of one that
+		// is slow, or each block would follow the last at once, and no round would ever end.
+		tick, err := l.gather(ctx, r.seats.Cut(due.Add(max(time.Since(due), 0))))
 		if err != nil {
 			return err
 		}
