@@ -201,7 +201,11 @@ func TestDownloadsTheInboxesWhileTheStateIsStillToCome(t *testing.T) {
 		w.traffic()
 		w.block()
 		w.intercept(func(s sparring.Step) {
-			if want, ok := s.Message.(seatwire.Want); ok && want.Kind == parts.OfMemory {
+			switch want, ok := s.Message.(seatwire.Want); {
+			case ok && want.Kind == parts.OfIndex:
+				// If the index took no time, the slow parts that it lists could get ahead of the inboxes on every connection.
+				time.Sleep(time.Millisecond)
+			case ok && want.Kind == parts.OfMemory:
 				time.Sleep(time.Second)
 			}
 		})
