@@ -81,6 +81,7 @@ from when it was written; [the results](../docs/results.md) have the current one
 - [stealing-disks](stealing-disks.md): thefts through a damaged genesis, files in the wrong place, and real power cuts.
 - [stealing-money](stealing-money.md): a command that paid 21 times, a drained provider, and bids that never pay.
 - [stealing-turns](stealing-turns.md): every user shut out of the public port for 2 Mbit/s, and what fresh hosts can still do.
+- [stealing-recovery](stealing-recovery.md): ticks stopped by a leader that was slow and never quite hung.
 - [stealing-upkeep](stealing-upkeep.md): a validator killed by one head from a replaced key, and a lobby that a thief kept.
 - [stealing-quotes](stealing-quotes.md): a market shut and cornered through the clients, receipts written by strangers, and bids that never pay.
 - [changed-tests](changed-tests.md): a review of the fault tests that were replaced, and three that had become weaker.

@@ -1,0 +1,58 @@
+# An attack on recovery, hangs and the lane
+
+Someone who had written none of the code spent a quarter of an hour on a validator's recovery, on hangs and elections together with the seats' port, and on the seam
+between the round, the lane and the block. No theft was found. One faulty replica could stop the ticks, with no help from the liars.
+
+Every figure is from one drill on real processes. Several drills shared a machine of 8 cores.
+
+## What worked: a leader that is slow, and never quite hangs
+
+A call to the disk was overdue after 4 s, and a leader handed over if it applied nothing for as long. So one whose flushes took 3.5 s kept the lead for ever.
+A round's clock stands during a commit, and a block's grace ran from when it was due. So each block was already past its grace when the last was applied, and the round got
+one sweep in each. That is a tick in 75 blocks, or by arithmetic 22 hours for a quiet epoch. Blocks went on, and no call was ever overdue.
+
+No drill had seen it, for two reasons. `slow_disk` always waited half a block time, and the checker excuses every block whose leader is under a fault. It now takes `flush_s`.
+
+- **A leader that is late with every block hands over.** Only catching up within an election timeout clears its record. Before, any entry did, so by our reading a new leader with a long backlog kept the lead too.
+- **The grace runs from the end of a slow commit.** So a round gets a second of each block, whatever made the commit slow. Without this, ticks would still stop if no replica were quicker.
+
+Blocks were of 2 s and the window was 20 ticks. The disk was slow for 150 s from the close.
+
+| each flush takes | wait before | after | the leader now hands over after |
+|---|---|---|---|
+| 1 s at the leader | 63 s | 47 s | 10 s |
+| 2.5 s | 170 s | 48 s | 7 s |
+| 3.5 s | 194 s, with no tick for 152 | 49 s | 7 s |
+| 3.5 s, with a follower as slow, or one frozen | not run | 49 s | 7 s |
+| 3.5 s at all five | the true claim at 0 after 130 s | at 13 | it does not |
+
+    KESTREL_LONG=1 go test ./scenarios -run 'SlowDisk|EveryCommitIsSlow'
+
+We did not hand over whenever a leader is behind for more than half of the time, since a busy machine with quick blocks might then have one election after another.
+
+## What did not work
+
+**Provoking elections with the new rule.** Liars would have to make five blocks in a row take 0.8 s each to apply. With 3,184 nested lies and their proofs, stuffed blocks and six kinds of flood,
+all on 8 cores, there was no election, and the longest gap between blocks was 2.6 s. That drill had 50,000 accounts and 2^26 steps, so it was not of full size.
+
+**A trap in one epoch, sprung in the next.** Two drills had three epochs of 20 lies each, and seats that flooded from the first confirmation on. From then, or from the payout, two replicas stayed faulty: a leader whose disk hung and a frozen follower,
+or a deaf leader and a follower whose reads hung. The validator was wiped at a confirmation and at a close, given an old disk, and killed while its disk hung. Every state was recorded, and the best lie reached 5 of 60.
+
+**A move that the lane takes and a block refuses.** We found none, by reading, and the drill with 3,184 lies logged none in 25,449 moves.
+
+- The lane goes first in a block, and nothing is judged between the cut and the applying. So no unstake or rekey comes between the two checks, and both know a seat by its owner.
+- Every move publishes down to the same heights, so no split can give halves to another node that is due.
+- Claims count against their seat's bonds and quota, and rival proofs against each other.
+- A page can be refused after another only if the escrow is short, which takes a guest that makes money or a lie that has won.
+
+**A state that can never be recorded.** A liar who could upload another index for the same root would make the replicas wait for parts that nobody has. An index and a part each have only one encoding.
+
+We also read, without finding a way in: the validator's loop with old heads, the cache, the downloader, the pruning of states, and the choice of a relay.
+
+## What is still open
+
+- A leader whose flushes take just under an election timeout keeps the lead. At 0.7 s there were 0.43 ticks a second in place of 0.5, so the longest wait could pass its promise in seconds.
+- So does one that is prompt now and then, or whose links to its peers are slow. Ticks then go on, but may take two blocks each. Neither was run.
+- The checker still excuses a leader on a slow disk, so only a scenario's own limits can catch such delay.
+- If a block ever did refuse a move that the lane took, the round would still count the question as taken.
+- A slow relay, and a validator that is cut off from the leader alone, were only read.
