@@ -138,6 +138,7 @@ const slowCommits = `
 	fault = [{ action = "slow_disk", for_s = 60, until_paid = true, `
 
 func TestALeaderWithASlowDiskCannotStopTheTicks(t *testing.T) {
+	needsSeccomp(t)
 	r, _, passed := play(t, write(t, slowCommits+`who = ["leader"], flush_s = 2 }]
 		expect.at_least = { elections = 1 }`))
 	if !passed {
@@ -147,6 +148,7 @@ func TestALeaderWithASlowDiskCannotStopTheTicks(t *testing.T) {
 
 func TestRoundsEndThoughEveryCommitIsSlow(t *testing.T) {
 	needs.Time(t)
+	needsSeccomp(t)
 	r, _, passed := play(t, write(t, slowCommits+`who = ["leader", "follower1", "follower2", "follower3", "follower4"], flush_s = 0.5 }]`))
 	if !passed {
 		t.Errorf("violations: %v", r.Violations)

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -28,11 +29,10 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	defer os.RemoveAll(binDir)
-	// Two drills on two cores starve each other's leaders, which then rightly make no ticks. A -parallel flag overrides this.
-	if runtime.NumCPU() < 4 {
-		if err := flag.Set("test.parallel", "1"); err != nil {
-			panic(err)
-		}
+	// The promises assume eight cores. Drills that share them starve each other's
+	// leaders, which then rightly make no ticks. A -parallel flag overrides this.
+	if err := flag.Set("test.parallel", strconv.Itoa(max(runtime.NumCPU()/8, 1))); err != nil {
+		panic(err)
 	}
 	m.Run()
 }
