@@ -35,14 +35,23 @@ import (
 // tests get a turn when its own pass. Names are the last part of an import path,
 // so a package may move to another folder.
 var guarded = map[string][]string{
-	"chain":  {"check", "ledger"},
-	"game":   {"ledger", "check"},
-	"judge":  nil,
-	"ledger": {"check"},
-	"merkle": {"judge"},
-	"pool":   nil,
-	"trace":  {"judge"},
-	"wire":   {"chain"},
+	"chain":    {"check", "ledger"},
+	"game":     {"ledger", "check"},
+	"judge":    nil,
+	"ledger":   {"check"},
+	"merkle":   {"judge"},
+	"pool":     nil,
+	"strategy": nil,
+	"trace":    {"judge"},
+	"wire":     {"chain"},
+}
+
+// shell does the same for packages that are edited only when they are named. Their
+// survivors are not all explained, and their tests use real clocks, so a catch may be chance.
+var shell = map[string][]string{
+	"round":    {"seatport"},
+	"seat":     {"validator"},
+	"seatwire": {"seatport", "validator"},
 }
 
 type options struct {
@@ -143,7 +152,7 @@ func runPackage(ctx context.Context, o options, m *module, name string, out io.W
 	if err != nil {
 		return err
 	}
-	suites, err := m.suites(ctx, append([]string{name}, guarded[name]...))
+	suites, err := m.suites(ctx, slices.Concat([]string{name}, guarded[name], shell[name]))
 	if err != nil {
 		return err
 	}

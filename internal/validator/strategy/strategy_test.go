@@ -3,6 +3,7 @@ package strategy
 import (
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -141,6 +142,67 @@ func TestTheWeakestPathComesFirst(t *testing.T) {
 	due := Due(g, truth.Span(0, bits))
 	if len(due) != 2 || due[0].Node.Start != early.at || due[0].Path != 0 || due[1].Path != 6 {
 		t.Errorf("got %+v", due)
+	}
+}
+
+func TestOfEqualPathsTheLongestComesFirstAndThenTheLeftmost(t *testing.T) {
+	g, deep := newGame(), lieAt(0)
+	root := g.Root(truth.Span(0, bits))
+	liars := []blank{lieAt(3 << 30), deep, lieAt(1 << 30), lieAt(2 << 30)}
+	for _, h := range append(liars, truth) {
+		_ = g.Play(Claim(reference, 1, h))
+	}
+	for _, h := range []blank{truth, deep} {
+		_ = g.Play(Answer(reference, Path(reference, g.Root(h.Span(0, bits)), h, 0)[0], h))
+	}
+	g.EndBlock(true)
+	var want, got []chain.Node
+	for _, at := range []uint64{1 << 30, 2 << 30, 3 << 30} {
+		want = append(want, Path(reference, root, truth, at)[0])
+	}
+	want = append(want, Path(reference, root, truth, 0)[1])
+	for _, move := range Moves(reference, g, truth) {
+		got = append(got, chain.NameOf(move).Node)
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("it answers %+v, and should answer %+v", got, want)
+	}
+
+	// A path that has been rivaled for less time comes before them all, however short it is.
+	g = newGame()
+	play(t, g, truth, deep)
+	play(t, g, truth, deep)
+	play(t, g, liars[0])
+	if due := Due(g, root.Span); len(due) != 2 || due[0].Node != want[3] {
+		t.Errorf("got %+v", due)
+	}
+}
+
+// A validator rehearses these paths before it claims, so they must be the ones that a dispute takes.
+func TestAPathIsTheNodesThatADisputeMakesDue(t *testing.T) {
+	for _, at := range []uint64{0, 1 << 31, 0x1234_5678, 0x8765_4321, 1<<bits - 2} {
+		g, liar := newGame(), lieAt(at)
+		var due []chain.Node
+		for range 10 {
+			play(t, g, truth, liar)
+			for _, d := range Due(g, liar.Span(0, bits)) {
+				due = append(due, d.Node)
+			}
+		}
+		if path := Path(reference, g.Root(liar.Span(0, bits)), liar, at); !slices.Equal(path, slices.Compact(due)) {
+			t.Errorf("the path to %d is %+v, and the dispute took %+v", at, path, due)
+		}
+	}
+}
+
+func TestNoClaimIsMadeWhileTheGameTakesNone(t *testing.T) {
+	g := newGame()
+	play(t, g, lieAt(1), lieAt(2))
+	for g.EntryOpen() {
+		play(t, g)
+	}
+	if moves := Moves(reference, g, truth); len(moves) > 0 {
+		t.Errorf("got %+v", moves)
 	}
 }
 

@@ -1,0 +1,121 @@
+package seat
+
+import (
+	"context"
+	"crypto/ed25519"
+	"net"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
+)
+
+// playWith has an oracle play on one connection, under a false clock. It returns the
+// replica's end, from which the first backing has been read, and a channel that says why the play ended.
+func playWith(t *testing.T, oracle Oracle) (*Client, *seatwire.Conn, <-chan error) {
+	_, credentials, err := place.Found(1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := New(Config{Secret: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), Authority: credentials[0].Authority, Oracle: oracle})
+	host := seatwire.NewHost(chain.ID{}, credentials[0], seatwire.TimingOf(time.Second))
+	host.Seat([]seatwire.Seat{{Owner: c.config.Seat(), Playing: c.config.Seat()}})
+	var guest seatwire.Guest
+	var cipher seatwire.Cipher
+	for range 2 { // The first knock learns the ticket.
+		packet, finish := c.caller.Knock("replica", seatwire.Play)
+		var reply []byte
+		guest, reply, _ = host.Admit(packet, false, time.Now())
+		cipher, err = finish(reply)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	near, far := net.Pipe()
+	replica, ended := seatwire.NewConn(far, guest.Cipher), make(chan error, 1)
+	go func() { ended <- c.play(t.Context(), seatwire.NewConn(near, cipher), new(link)) }()
+	if _, err := replica.Receive(time.Second); err != nil {
+		t.Fatal(err)
+	}
+	return c, replica, ended
+}
+
+func ask(t *testing.T, replica *seatwire.Conn, begins bool, questions int) {
+	t.Helper()
+	q := seatwire.Question{Part: parts.IndexOf(chain.StateRoot{1})}
+	if err := replica.Send(seatwire.Ask{Begins: begins, Questions: slices.Repeat([]seatwire.Question{q}, questions)}); err != nil {
+		t.Fatal(err)
+	}
+	synctest.Wait()
+}
+
+// If one of them held its place, liars who made turns long could stop the seat for good.
+func TestQuestionsOfAnOldTurnArePassedAndHoldUpNoNewOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const old, working = 3 * ahead, ahead + 1
+		ready := make(chan struct{})
+		_, replica, _ := playWith(t, func(context.Context, seatwire.Question) seatwire.Answer {
+			<-ready
+			return seatwire.Answer{1}
+		})
+		ask(t, replica, true, old)
+		ask(t, replica, true, 1)
+		ask(t, replica, false, 1)
+		close(ready)
+		for i := range old + 2 {
+			m, err := replica.Receive(time.Second)
+			if answer, _ := m.(seatwire.Answer); err != nil || (len(answer) > 0) != (i < working || i >= old) {
+				t.Fatalf("question %d gets %v, %v", i, m, err)
+			}
+		}
+	})
+}
+
+func TestASeatHoldsTwoWholeTurnsAndHangsUpOnAReplicaThatAsksForEver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, replica, ended := playWith(t, func(ctx context.Context, _ seatwire.Question) seatwire.Answer {
+			<-ctx.Done()
+			return nil
+		})
+		ask(t, replica, true, seatwire.MaxAsked)
+		ask(t, replica, true, seatwire.MaxAsked)
+		if len(ended) > 0 {
+			t.Fatalf("it hung up after two turns: %v", <-ended)
+		}
+		ask(t, replica, true, seatwire.MaxAsked)
+		if len(ended) == 0 {
+			t.Error("it did not hang up")
+		}
+	})
+}
+
+// A replica resets a connection that sends more backings than its heads have allowed.
+func TestANewBackingWaitsForAHead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, replica, _ := playWith(t, nil)
+		backings := make(chan seatwire.Backing, 100)
+		go func() {
+			for m, err := replica.Receive(0); err == nil; m, err = replica.Receive(0) {
+				backings <- m.(seatwire.Backing)
+			}
+		}()
+		for heads := range 3 {
+			for epoch := range uint64(10) {
+				c.Back(seatwire.Backing{Epoch: epoch})
+				synctest.Wait()
+			}
+			if len(backings) != heads*seatwire.BackingsPerHead {
+				t.Fatalf("after %d heads it has sent %d backings", heads, len(backings))
+			}
+			if err := replica.Send(seatwire.Head{BlockTime: time.Second}); err != nil {
+				t.Fatal(err)
+			}
+			synctest.Wait()
+		}
+	})
+}
