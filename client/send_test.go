@@ -21,6 +21,7 @@ import (
 type direct struct{ http.Handler }
 
 func (d direct) RoundTrip(request *http.Request) (*http.Response, error) {
+	request.Header.Del("Connect-Timeout-Ms") // The handler would otherwise race with the caller to time out.
 	answer := httptest.NewRecorder()
 	d.ServeHTTP(answer, request)
 	if err := request.Context().Err(); err != nil {
@@ -29,10 +30,9 @@ func (d direct) RoundTrip(request *http.Request) (*http.Response, error) {
 	return answer.Result(), nil
 }
 
-func dialDirect(t *testing.T, replicas int, ledger api.LedgerHandler, options ...client.Option) *client.Client {
+func dialDirect(t *testing.T, ledger api.LedgerHandler, options ...client.Option) *client.Client {
 	_, handler := api.NewLedgerHandler(ledger)
-	addrs := []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"}[:replicas]
-	c, err := client.Dial(addrs, append(options, client.InOrder(), client.WithHTTPClient(&http.Client{Transport: direct{handler}}))...)
+	c, err := client.Dial([]string{"127.0.0.1:1"}, append(options, client.WithHTTPClient(&http.Client{Transport: direct{handler}}))...)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -95,7 +95,7 @@ func TestASendSignsOneOrderWhateverItIsToldAndHoweverLongItWaits(t *testing.T) {
 				ledger := &reticent{answer: c.answer, ids: map[chain.MoveID]bool{}}
 				ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 				defer cancel()
-				_, err := dialDirect(t, 1, ledger).Send(ctx, payer, chain.Withdraw{Amount: 9})
+				_, err := dialDirect(t, ledger).Send(ctx, payer, chain.Withdraw{Amount: 9})
 				if !errors.Is(err, c.want) || len(ledger.ids) != 1 {
 					t.Errorf("it signed %d orders, and returned %v", len(ledger.ids), err)
 				}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 )
 
@@ -118,5 +119,43 @@ func TestTheNewsNeverGoesBack(t *testing.T) {
 	}
 	if n.Newest.Replica != 2 || n.Leader.Replica != 1 {
 		t.Errorf("the news is %+v", n)
+	}
+}
+
+func TestADeposedLeadersHeadsNameNoLeaderAndAreNotItsWord(t *testing.T) {
+	e, links := newExchange(t)
+	var n News
+	for i, h := range []seatwire.Head{
+		{Replica: 2, Leader: 2, Term: 7, Serving: true, Height: 3}, {Replica: 2, Leader: 2, Term: 7, Serving: true, Height: 4},
+		{Replica: 1, Leader: 1, Term: 6, Serving: true, Height: 2},
+	} {
+		e.heard(links[h.Replica-1], h, e.now)
+		n = n.with(h, time.Unix(int64(i), 0))
+	}
+	if e.leader != 2 || n.Leader.Height != 4 || n.LeaderAt.Unix() != 1 {
+		t.Errorf("it would dial replica %d as the leader, and the news is %+v", e.leader, n)
+	}
+}
+
+func TestAReplacedReplicasHeadsAreForgottenAndTheOthersAreKept(t *testing.T) {
+	authority, credentials, err := place.Found(3)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := New(Config{Secret: credentials[0].Secret, Authority: credentials[0].Authority, Ports: make([]string, 3)})
+	for port, height := range []uint64{1000, 5, 6} {
+		l, _ := c.dials.finish(direct(port), nil, func() {}, time.Now())
+		l.holder = credentials[port].Certificate
+		c.heard(l, seatwire.Head{Serving: true, Height: height})
+	}
+	heir := credentials[0].Certificate
+	heir.Generation++
+	heir, err = heir.Sign(authority)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.heard(c.dials.links[1], seatwire.Head{Serving: true, Height: 5, Roster: place.Roster{heir}})
+	if news, _ := c.News(); news.Newest.Height != 6 || news.Retractions != 1 {
+		t.Errorf("the news is %+v", news)
 	}
 }

@@ -389,3 +389,107 @@ func TestBlocksKeepTheirScheduleAndMissedOnesAreNotMadeUp(t *testing.T) {
 		}
 	}
 }
+
+func TestALineHasRoomForWhatItOwesAndTwoBackings(t *testing.T) {
+	b := newTable(t, chain.KindSplit, 3)
+	l, backingSize := b.newSeat(), seatwire.FramedSize(seatwire.MaxBackingSize)
+	expect := func(answers, backings int) {
+		t.Helper()
+		size := b.questions[0].MaxSize()
+		if l.Room() != answers*seatwire.FramedSize(size)+backings*backingSize || l.Expects() != min(answers, 1)*size {
+			t.Fatalf("with %d answers and %d backings to come it has room for %d bytes, and expects %d", answers, backings, l.Room(), l.Expects())
+		}
+	}
+	expect(0, 2)
+	b.asks(l, 3)
+	for owed := 3; owed > 0; owed-- {
+		expect(owed, 2)
+		b.answer(l, good, nil)
+	}
+	b.answer(l, nil, ErrUnasked)
+	for left := seatwire.MaxBackings - 1; left > 0; left-- {
+		expect(0, min(left, 2))
+		_ = l.Back(backing()) // The next call shows that it was taken.
+	}
+	expect(0, 0)
+	l.Headed()
+	if l.backings != seatwire.BackingsPerHead || len(l.seat.lines) != 1 {
+		t.Errorf("after a head it may send %d backings, and it stands in the queue %d times", l.backings, len(l.seat.lines))
+	}
+}
+
+// A seat passes the questions of every turn but the newest, so a false beginning would lose answers.
+func TestOnlyTheFirstQuestionsOfATurnBeginIt(t *testing.T) {
+	b := newTable(t, chain.KindProve, 100)
+	l := b.newSeat()
+	for range 2 {
+		b.BeginTurns(b.seats)
+		for trip := range 3 {
+			ask := b.Ask(l)
+			if len(ask.Questions) == 0 || ask.Begins != (trip == 0) {
+				t.Fatalf("round trip %d has %d questions, and it is %t that they begin a turn", trip, len(ask.Questions), ask.Begins)
+			}
+			for range ask.Questions {
+				b.answer(l, good, nil)
+			}
+		}
+		b.sweeps(75)
+		b.cuts(0, true, true)
+		if len(b.Ask(l).Questions) > 0 {
+			t.Fatal("it asks while a block is being built")
+		}
+		b.Applied(b.standing)
+		if len(b.Ask(l).Questions) > 0 {
+			t.Fatal("it asks with the credit of the last round")
+		}
+	}
+}
+
+// A seat hangs up on a replica that asks for more.
+func TestATurnNeverHasMoreUnansweredQuestionsThanASeatHolds(t *testing.T) {
+	b := newTable(t, chain.KindSplit, 2*seatwire.MaxAsked)
+	l := b.newSeat()
+	b.BeginTurns(b.seats)
+	l.seat.turn.credit = 1 << 30
+	b.asks(l, seatwire.MaxAsked)
+	b.answer(l, good, nil)
+	b.asks(l, 1)
+}
+
+func TestTheTurnGoesToALineThatBacksThisGameAndItsQuestionsAreRememberedForTheHeads(t *testing.T) {
+	b := newTable(t, chain.KindSplit, 3)
+	backer := b.newSeat()
+	s := backer.seat
+	blank := b.connect(s)
+	_ = blank.Back(seatwire.Backing{}) // A new line may.
+	b.asks(blank, 0)
+	b.asks(backer, 3)
+	if _, ok := s.Backing(b.standing); !ok || len(b.LastDue(s).Questions) != 3 {
+		t.Errorf("it is %t that the seat backs something, and %d questions were due", ok, len(b.LastDue(s).Questions))
+	}
+
+	b.standing.Closed.Epoch++
+	b.Applied(b.standing)
+	b.answer(backer, good, nil)
+	if _, ok := s.Backing(b.standing); ok || len(b.LastDue(s).Questions) > 0 || b.judged > 0 {
+		t.Error("a backing, a question or an answer has outlived its game")
+	}
+}
+
+func TestADebtForDownloadsIsPaidOffAndNotForgiven(t *testing.T) {
+	var a Allowance
+	a.Spend(3 * leastPrice)
+	a.Finish(3 * leastPrice)
+	a.Spend(100)
+	a.Finish(100)
+	a.Grant(Share{Bytes: leastPrice})
+	if a != -3*leastPrice {
+		t.Errorf("the allowance is %d", a)
+	}
+	b := newTable(t, chain.KindProve, 1)
+	share := b.Share(20*time.Millisecond, 1<<30, 1)
+	b.cuts(time.Second, true, false)
+	if paused := b.Share(20*time.Millisecond, 0, 1); share.Bytes != 0 || paused.Pace <= 0 || 8*paused.Pace > share.Pace {
+		t.Errorf("a full link leaves %+v, and a commit %+v", share, paused)
+	}
+}

@@ -6,7 +6,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/rules/game"
 )
 
 // playRound takes over the leader's loop, begins a round, and sweeps for exactly its length by a false
@@ -46,5 +48,71 @@ func TestTheLastSweepHearsWhatHasArrivedAndTheLinksTimeForThatDoesNotCount(t *te
 	})
 	if tick || r.taken.Load() != 1 {
 		t.Errorf("%d answers were taken, and it is %t that the block is a tick", r.taken.Load(), tick)
+	}
+}
+
+// If they did, one long answer would stop the clock for good.
+func TestTheBytesOfOneSweepDoNotCountInTheNext(t *testing.T) {
+	r := newRig(t, 125e6, nil)
+	if !r.playRound(func(l *loop) { l.answerBytes = 1 << 30 }) {
+		t.Error("the round is no tick")
+	}
+}
+
+func TestPiecesThatOutgrowTheirAnswerResetAConnection(t *testing.T) {
+	r := newRig(t, 125e6, nil)
+	conn := r.asked(0, seatwire.Play)
+	var frames []byte
+	for range chain.MaxProofSize/seatwire.PieceSize + 1 {
+		frames = conn.Cipher.SealFrame(frames, 0, seatwire.TagPiece, make([]byte, seatwire.PieceSize))
+	}
+	_, _ = conn.Write(frames) // The reset may come first, and the read then fails too.
+	r.await("a reset", func() bool { return r.ports[0].Counts.Resets.Load() == 1 })
+}
+
+func TestAHeadShowsTheStrongestRivalOfWhatASeatBacks(t *testing.T) {
+	totals := []uint64{5, 9, 7, 2}
+	for range totals {
+		totals = append(totals[1:], totals[0])
+		var claims []game.Claim
+		for _, total := range totals {
+			claims = append(claims, game.Claim{Span: chain.Span{byte(total)}, Total: total})
+		}
+		if r := rivalsOf(claims); r.bestBut(chain.Span{9}) != 7 || r.bestBut(chain.Span{7}) != 9 || r.bestBut(chain.Span{}) != 9 {
+			t.Errorf("of %v the best are %+v and %+v", totals, r.best, r.second)
+		}
+	}
+}
+
+func TestALeaderThatHasSteppedDownSaysSoAndAsksForNoMoreMoves(t *testing.T) {
+	r := newRig(t, 125e6, nil)
+	r.ports[0].Follow()
+	next := r.view
+	next.Height++
+	r.ports[0].Tell(next)
+	conn := r.dial(0, seatwire.Play)
+	must(t, conn.Send(seatwire.Backing{Nodes: make([]chain.Node, 1)}))
+	for range 3 {
+		m, err := conn.Receive(patience)
+		must(t, err)
+		if head, ok := m.(seatwire.Head); !ok || head.Leader != 0 || head.Height != next.Height {
+			t.Fatalf("the seat is sent %+v", m)
+		}
+	}
+}
+
+func TestOneConnectionTooManyPushesOutTheLastInTheQueue(t *testing.T) {
+	l, s := &loop{Port: new(Port)}, new(seat)
+	var sockets []*socket
+	for range seatwire.MaxPlaying + 1 {
+		fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM, 0)
+		must(t, err)
+		sockets = append(sockets, &socket{fd: fd})
+		l.addPlaying(s, arrival{near: sockets[len(sockets)-1]})
+		must(t, s.playing[len(s.playing)-1].line.Back(seatwire.Backing{}))
+	}
+	defer l.hangUp(s)
+	if len(s.playing) != seatwire.MaxPlaying || s.playing[0].socket != sockets[1] {
+		t.Errorf("the seat has %d connections, or still has its oldest", len(s.playing))
 	}
 }

@@ -366,3 +366,11 @@ func TestAMistakeInThePortsSettingsNamesItsKey(t *testing.T) {
 		}
 	}
 }
+
+func TestAStrangerThatHangsUpGivesItsPlaceBack(t *testing.T) {
+	p := newTestPort(t, Public{})
+	conn := send(t, serve(t, p, testMux()), 1, get("/"))
+	expectAnswer(t, conn, "200 ok")
+	conn.Close()
+	p.await(t, func(s *schedule) bool { return s.taken == 0 && len(s.callers) == 0 })
+}

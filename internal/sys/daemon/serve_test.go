@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"bytes"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -46,4 +47,16 @@ func TestNoRequestOfTheSchemaIsNested(t *testing.T) {
 		}
 		return true
 	})
+}
+
+func TestADaemonThatIsNotReadySaysWhyAndIsStillHealthy(t *testing.T) {
+	for why, want := range map[error]int{nil: http.StatusOK, errors.New("no leader"): http.StatusServiceUnavailable} {
+		mux := NewMux(nil, func() error { return why })
+		ready, healthy := httptest.NewRecorder(), httptest.NewRecorder()
+		mux.ServeHTTP(ready, httptest.NewRequest(http.MethodGet, "/readyz", nil))
+		mux.ServeHTTP(healthy, httptest.NewRequest(http.MethodGet, "/healthz", nil))
+		if ready.Code != want || healthy.Code != http.StatusOK || why != nil && ready.Body.String() != why.Error()+"\n" {
+			t.Errorf("with the error %v it answers %d and %d: %s", why, ready.Code, healthy.Code, ready.Body)
+		}
+	}
 }

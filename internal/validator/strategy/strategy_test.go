@@ -1,6 +1,7 @@
 package strategy
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -60,6 +61,9 @@ func lieAt(at uint64) blank {
 }
 
 func (b blank) Span(start uint64, height int) chain.Span {
+	if start>>bits != 0 || start%(1<<height) != 0 {
+		panic("no node starts there")
+	}
 	if b.lies && b.at>>height == start>>height {
 		return b.spans[height]
 	}
@@ -69,7 +73,7 @@ func (b blank) Span(start uint64, height int) chain.Span {
 	return blankSpans[height]
 }
 
-func (blank) Witness(uint64) []byte { return nil }
+func (blank) Witness(at uint64) []byte { return fmt.Append(nil, at) }
 
 func newGame() *game.Game { return game.New(1, chain.StateRoot{}, bits, window) }
 
@@ -148,7 +152,10 @@ func TestTheWeakestPathComesFirst(t *testing.T) {
 func TestOfEqualPathsTheLongestComesFirstAndThenTheLeftmost(t *testing.T) {
 	g, deep := newGame(), lieAt(0)
 	root := g.Root(truth.Span(0, bits))
-	liars := []blank{lieAt(3 << 30), deep, lieAt(1 << 30), lieAt(2 << 30)}
+	liars := []blank{lieAt(3 << 30), deep}
+	for i := range uint64(30) { // A sort keeps a short list in the order in which it came.
+		liars = append(liars, lieAt((30-i)<<27))
+	}
 	for _, h := range append(liars, truth) {
 		_ = g.Play(Claim(reference, 1, h))
 	}
@@ -157,8 +164,8 @@ func TestOfEqualPathsTheLongestComesFirstAndThenTheLeftmost(t *testing.T) {
 	}
 	g.EndBlock(true)
 	var want, got []chain.Node
-	for _, at := range []uint64{1 << 30, 2 << 30, 3 << 30} {
-		want = append(want, Path(reference, root, truth, at)[0])
+	for i := range uint64(30) {
+		want = append(want, Path(reference, root, truth, (1+i)<<27)[0])
 	}
 	want = append(want, Path(reference, root, truth, 0)[1])
 	for _, move := range Moves(reference, g, truth) {
@@ -173,7 +180,7 @@ func TestOfEqualPathsTheLongestComesFirstAndThenTheLeftmost(t *testing.T) {
 	play(t, g, truth, deep)
 	play(t, g, truth, deep)
 	play(t, g, liars[0])
-	if due := Due(g, root.Span); len(due) != 2 || due[0].Node != want[3] {
+	if due := Due(g, root.Span); len(due) != 2 || due[0].Node != want[30] {
 		t.Errorf("got %+v", due)
 	}
 }
@@ -192,6 +199,15 @@ func TestAPathIsTheNodesThatADisputeMakesDue(t *testing.T) {
 		if path := Path(reference, g.Root(liar.Span(0, bits)), liar, at); !slices.Equal(path, slices.Compact(due)) {
 			t.Errorf("the path to %d is %+v, and the dispute took %+v", at, path, due)
 		}
+	}
+}
+
+func TestAPathOfHalvesEndsInTheProofOfItsLeaf(t *testing.T) {
+	halves := reference
+	halves.SplitLevels = 1
+	path := Path(halves, newGame().Root(truth.Span(0, bits)), truth, 77)
+	if proof, _ := Answer(halves, path[len(path)-1], truth).(chain.Prove); len(path) != bits || string(proof.Witness) != "77" {
+		t.Errorf("a path of %d nodes ends in %+v", len(path), proof)
 	}
 }
 

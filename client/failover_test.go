@@ -1,0 +1,127 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+)
+
+// mute is a replica that stops answering after its first probes.
+type mute struct {
+	scripted
+	until time.Time
+	calls []time.Time // These are the times at which it was asked for the status.
+}
+
+func (m *mute) Replica(ctx context.Context, _ *api.ReplicaRequest) (*api.ReplicaResponse, error) {
+	if time.Now().Before(m.until) {
+		return &api.ReplicaResponse{Serving: true, BlockTimeMs: 1000}, nil
+	}
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func (m *mute) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusResponse, error) {
+	m.calls = append(m.calls, time.Now())
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestAReplicaThatFallsSilentIsLeftAfterABlockAndThenAfterEverLongerWaitsUpToALimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := &mute{until: time.Now().Add(5 * time.Second)}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if _, err := dialDirect(t, m).Status(ctx); !errors.Is(err, context.DeadlineExceeded) {
+			t.Fatal(err)
+		}
+		var waits []int
+		for i := 1; i < len(m.calls); i++ {
+			waits = append(waits, int(m.calls[i].Sub(m.calls[i-1])/time.Second))
+		}
+		// Each is the patience, and the third of it that comes before a probe.
+		if !slices.Equal(waits, []int{6, 2, 5, 10, 13, 13}) {
+			t.Errorf("it waited for %v seconds", waits)
+		}
+	})
+}
+
+// forgetful is a replica that has pruned whatever it is asked for.
+type forgetful struct{ scripted }
+
+var errOutOfRange = connect.NewError(connect.CodeOutOfRange, errors.New("it keeps a day"))
+
+func (*forgetful) Status(context.Context, *api.StatusRequest) (*api.StatusResponse, error) {
+	return nil, errOutOfRange
+}
+
+func (*forgetful) Follow(context.Context, *api.FollowRequest, *connect.ServerStream[api.FollowResponse]) error {
+	return errOutOfRange
+}
+
+func TestWhatOneReplicaHasPrunedIsAskedOfEachOtherAndThenSaidToBePruned(t *testing.T) {
+	block := &chain.Block{Header: chain.Header{Height: 7}}
+	keeper := &scripted{height: 7, stream: []*api.FollowResponse{{Block: block.Encode()}}}
+	for last, want := range map[api.LedgerHandler]error{keeper: nil, new(forgetful): client.ErrPruned} {
+		c := dial(t, new(forgetful), new(forgetful), last)
+		if _, err := c.Status(t.Context()); !errors.Is(err, want) {
+			t.Errorf("a call ends with %v, and not %v", err, want)
+		}
+		for _, err := range c.Follow(t.Context(), 7) {
+			if !errors.Is(err, want) {
+				t.Errorf("a stream gives %v, and not %v", err, want)
+			}
+			break
+		}
+	}
+	if keeper.from.Load() != 7 {
+		t.Errorf("the blocks were asked for from %d", keeper.from.Load())
+	}
+}
+
+// named is a replica of one chain.
+type named struct {
+	scripted
+	id chain.ID
+}
+
+func (n *named) Status(context.Context, *api.StatusRequest) (*api.StatusResponse, error) {
+	return &api.StatusResponse{Chain: n.id.String()}, nil
+}
+
+func TestNoOrderIsPreparedForAnotherChain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ours := chain.ID{1}
+		for _, id := range []chain.ID{ours, {2}} {
+			o, err := dialDirect(t, &named{id: id}, client.WithChain(ours)).Prepare(t.Context(), chain.KeyOf(payer), chain.Stake{})
+			if (err == nil) != (id == ours) || err == nil && o.Chain != ours {
+				t.Errorf("a replica of chain %s gives %+v, %v", id, o, err)
+			}
+		}
+	})
+}
+
+func TestOnlyThisMachineIsDialledWithoutTLS(t *testing.T) {
+	for addr, want := range map[string]string{
+		"localhost:1": "http://localhost:1", "127.0.0.2:1": "http://127.0.0.2:1", ":1": "http://:1",
+		"192.0.2.1:1": "https://192.0.2.1:1", "localhost.example:1": "https://localhost.example:1", "[": "https://[",
+	} {
+		if got := client.URL(addr); got != want {
+			t.Errorf("%s is dialled as %s", addr, got)
+		}
+	}
+	for _, address := range []string{"http://192.0.2.1:1", "http://["} {
+		if client.RefusePlainText(address) == nil {
+			t.Errorf("%s is not refused", address)
+		}
+	}
+}
