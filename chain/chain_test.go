@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
 var (
@@ -82,6 +83,41 @@ func TestTheSameMoveFromTwoSendersHasTwoIDs(t *testing.T) {
 	theirs.Sender[0]++
 	if ours.ID(here) == theirs.ID(here) {
 		t.Fatal("a stranger's copy would make the move a duplicate")
+	}
+}
+
+// An id that left out part of what is asked for would make one move a duplicate of another.
+func TestAnIDCoversEveryByteOfAMoveButItsPrices(t *testing.T) {
+	unpriced := func(m chain.Move) []byte {
+		switch priced := m.(type) {
+		case chain.Pay:
+			m = chain.Pay{To: priced.To, Amount: priced.Amount}
+		case chain.Withdraw:
+			m = chain.Withdraw{To: priced.To, Amount: priced.Amount}
+		}
+		return chain.AppendMove(nil, m)
+	}
+	for _, m := range moves {
+		data, id := chain.AppendMove(nil, m), chain.Entry{Move: m}.ID(here)
+		for i := range data {
+			data[i] ^= 1
+			r := wire.NewReader(data)
+			if other := chain.ReadMove(r); r.Done() == nil {
+				if same := (chain.Entry{Move: other, Tip: 1}).ID(here) == id; same != bytes.Equal(unpriced(other), unpriced(m)) {
+					t.Fatalf("%s: it is %t that the id stays the same when byte %d changes", m.Kind(), same, i)
+				}
+			}
+			data[i] ^= 1
+		}
+	}
+}
+
+func TestOnlyAQuotesOwnFailuresCallForOtherQuotes(t *testing.T) {
+	for r := range chain.Reason(255) {
+		want := r == chain.BadQuote || r == chain.StaleQuote || r == chain.ProviderDry || r == chain.Uncovered
+		if r.QuoteFailed() != want {
+			t.Errorf("it should be %t that %s is a quote's failure", want, r.String())
+		}
 	}
 }
 

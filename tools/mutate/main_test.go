@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -77,5 +78,20 @@ func TestEverySurvivorNeedsAReasonAndEveryReasonASurvivor(t *testing.T) {
 	}
 	if _, err := try("«> →", boundary); err == nil {
 		t.Fatal("an edit was excused without a reason")
+	}
+}
+
+func TestASampleIsPartOfEveryLargerOneWhateverTheOrderOfTheCode(t *testing.T) {
+	var all []*edit
+	for _, name := range strings.Split("abcdefghijklmnopqrstuvwxyz", "") {
+		all = append(all, &edit{name: name})
+	}
+	draw := func(n int) []*edit {
+		return options{only: regexp.MustCompile(""), sample: n, shard: 1, shards: 1}.choose(all)
+	}
+	few := draw(5)
+	slices.Reverse(all)
+	if more := draw(100); len(few) != 5 || len(more) != len(all) || !slices.Equal(few, more[:5]) {
+		t.Errorf("samples of 5 and of 100 have %d and %d edits, or the smaller is not part of the larger", len(few), len(more))
 	}
 }

@@ -119,3 +119,22 @@ func TestANewBackingWaitsForAHead(t *testing.T) {
 		}
 	})
 }
+
+// No clock runs on parts, so a turn for them says nothing about a link.
+func TestALinkIsJudgedARoundAfterATurnForMovesBegins(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, replica, _ := playWith(t, func(context.Context, seatwire.Question) seatwire.Answer { return nil })
+		c.dials.suspect = true
+		for _, q := range []seatwire.Question{{Part: parts.IndexOf(chain.StateRoot{1})}, {Move: chain.Name{Kind: chain.KindProve}}} {
+			if err := replica.Send(seatwire.Ask{Begins: true, Questions: []seatwire.Question{q}}); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(c.timing().Round + 1)
+			c.mu.Lock()
+			if c.dials.suspect != q.ForPart() {
+				t.Errorf("after a turn for %v it is %t that the link is still suspect", q, c.dials.suspect)
+			}
+			c.mu.Unlock()
+		}
+	})
+}

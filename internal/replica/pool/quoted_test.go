@@ -172,3 +172,37 @@ func TestASaleTakesNoStepsFromAHigherBidOrAFreeWithdrawal(t *testing.T) {
 	f.block()
 	f.expect(map[string]int{"free ok": 1, "high ok": 1, "exit ok": int(room) - 2, "exit busy": 2})
 }
+
+func TestAsManySalesGoFirstAsHigherBidsLeaveSlotsFor(t *testing.T) {
+	const slots = 8
+	for higher := range slots + 1 {
+		f := newFair(t, slots)
+		for i := range slots {
+			tip := uint64(1)
+			if i < higher {
+				tip = 3
+			}
+			f.add("payment", firstSeller+slots+i, tip, chain.Pay{To: stall(providerAccount), Amount: 1})
+			f.add("sale", firstSeller+i, 2, f.sale(providerAccount, firstSeller+i, 100, math.MaxUint64, 0))
+		}
+		b, _ := f.pool.Build(f.ledger, 0, func(*ledger.Draft) {})
+		for i, e := range b.Entries {
+			if len(b.Entries) != slots || (e.Move.Kind() == chain.KindWithdraw) != (i < slots-higher) {
+				t.Fatalf("with %d higher bids, move %d of %d is a %s", higher, i, len(b.Entries), e.Move.Kind())
+			}
+		}
+	}
+}
+
+func TestThePoolIsSatedByAQueuesWorthOfBidsUntilTheNextBlock(t *testing.T) {
+	f := newFair(t, 2)
+	for range 2 {
+		for added := range maxBids + 2 {
+			if f.pool.Sated() != (added >= maxBids) {
+				t.Fatalf("after %d bids it is %t that the pool is sated", added, f.pool.Sated())
+			}
+			f.again("copy", crook, 1, chain.Pay{To: stall(providerAccount), Amount: 10_01})
+		}
+		f.block()
+	}
+}

@@ -116,3 +116,10 @@ func TestOneConnectionTooManyPushesOutTheLastInTheQueue(t *testing.T) {
 		t.Errorf("the seat has %d connections, or still has its oldest", len(s.playing))
 	}
 }
+
+// A seat hangs up on a connection when its holder's key is replaced, and it is the leader who speaks on this one.
+func TestARelayedConnectionIsHeldByTheLeader(t *testing.T) {
+	if holder := newRig(t, 125e6, nil).dial(0, seatwire.Relay).Holder; holder.Place != 1 {
+		t.Errorf("its holder is %s", holder)
+	}
+}
