@@ -214,6 +214,11 @@ func (c *campaign) defendLies(b *batch) {
 		seen[n] = true
 		return done || !c.owners[n].plays(n)
 	})
+	for w, h := range c.hands {
+		if !w.illegal {
+			c.discardAnswered(h) // so that withRoom counts only the moves that remain
+		}
+	}
 	var leaves []chain.Node
 	var splits, bytes uint64 // that are on their way
 	for _, n := range c.pending {
@@ -250,7 +255,7 @@ func (c *campaign) defend(b *batch, l *lie, n chain.Node) {
 	if answers := opposed || l == c.foremost || l.playsLies(); !answers || !c.mayMove(l, n) {
 		return
 	}
-	c.enqueue(b, l.signer(), taskKey{node: n}, l)
+	c.enqueue(b, c.withRoom(l.signer()), taskKey{node: n}, l)
 }
 
 // decided takes the epoch's confirmation, and gives the last orders.

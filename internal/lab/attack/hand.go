@@ -55,6 +55,21 @@ func (c *campaign) idle(signer int) bool {
 	return h.coming == 0 && len(h.cards) == 0
 }
 
+// withRoom returns the given signer if its backing can hold one more node, and otherwise
+// the member of its squad who has the fewest moves to make. A few liars own far more nodes
+// than the rest, and a move that is not backed cannot help to fill a block. A squad that copies
+// keeps to its carriers, since its other members are racing.
+func (c *campaign) withRoom(by signer) signer {
+	load := func(member int) int {
+		h := c.hand(way{signer: member})
+		return h.coming + len(h.cards)
+	}
+	if !by.squad.copies() && load(by.member) >= seatwire.MaxNodes {
+		by.member = slices.MinFunc(by.squad.members, func(a, b int) int { return load(a) - load(b) })
+	}
+	return by
+}
+
 // discardAnswered drops the moves that the game no longer needs. There are no receipts,
 // so any other stays until a block holds it.
 func (c *campaign) discardAnswered(h *hand) {
