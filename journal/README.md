@@ -84,7 +84,7 @@ from when it was written; [the results](../docs/results.md) have the current one
 - [stealing-recovery](stealing-recovery.md): ticks stopped by a leader that was slow and never quite hung.
 - [stealing-upkeep](stealing-upkeep.md): a validator killed by one head from a replaced key, and a lobby that a thief kept.
 - [stealing-quotes](stealing-quotes.md): a market shut and cornered through the clients, receipts written by strangers, and bids that never pay.
-- [changed-tests](changed-tests.md): a review of the fault tests that were replaced, and three that had become weaker.
+- [changed-tests](changed-tests.md): two reviews of the fault tests that were changed, and which of them became weaker.
 
 **About code that has been replaced**
 

@@ -29,3 +29,24 @@ Someone who wrote none of the changes read them all against `3722c91`. A "wrong 
 
 **`no_ticks` in `cold.toml`, at block 637.** It was blamed on parts that filled a round and so withheld the tick, which `db66c69` fixed. We ran two epochs of 10,000 withdrawals among 300,000 accounts,
 with `lane_bytes = 262144`. Without that commit the run broke `no_ticks` six blocks after the first epoch was paid, and with it the run passed. We did not see the record of the first failure.
+
+## Later changes
+
+A second reader, who wrote none of these, checked them at `5c5a39c` by reading alone. The figures are their authors'. **Four are weaker, and were not mended at that commit.**
+
+| test | verdict | why |
+|---|---|---|
+| timed packages run apart (`d33e2f0`) | **weaker** | `no_ticks`, `slow_move`, the demo and two wallet tests failed at a load average of 130, and the load was then removed. No limit moved, and such a machine is outside the promises. But starvation was inferred, and nobody found why the wallet tests failed. |
+| one drill for each eight cores (`dc998e5`, `d46ba39`) | **weaker** | Eight drills on eight cores broke `no_ticks` and `slow_move`, and they passed unchanged with fewer at once. That fits the promises, but it is a lighter load after a failure, and not a fix. Only a planned fault now starves a node. One drill [fails alone on two cores](../docs/testing.md#drills). Three drills became long tests, which CI still runs. |
+| the control without generations (`cb20056`) | **weaker** | It found no fork at five replicas, and was moved to three. The storm was strengthened later, but nothing shows that it can find this fork at five. One scripted story, `TestAnOldHolderIsPartOfNoQuorum`, does. |
+| the refill test in `retention_test.go` | **weaker in one way** | Asking for the peers' exact floor was wrong, since they serve what is left in a partly pruned file. But it now takes any lower floor above 1, and never reads a block there. It should. |
+| `TestFullLoad` (`5c5a39c`) | as strict, with **an open failure** | It has the whole machine, as at `3722c91`. But it failed on 8 cores, which the test itself says are enough. We saw no run of `3722c91` on 8, so a loss of speed is not ruled out. CI's limit on a long package also rose, to 45 minutes. |
+| `starved.toml` (`53df9eb`) | stricter | The limits are the same, and each pause now spans more blocks. A clock that counts its pauses can still pass, as the first table says. |
+| the fooled provider and the greedy seats (`53df9eb`) | as strict | The ledger must refuse the overdraft's quote by name, and the provider must end with no exposure. The gap is still 30 block times, in a long test. It requires that each flood was answered, but not that the link was full. |
+| the worst attack (`cf60b80`) | as strict | The test is untouched. It failed because the attacker caused too short a wait, 536 blocks of 548, and the attacker now causes exactly 548. Drills measured earlier met the weaker one. |
+| waiting for the third replica (`d33e2f0`) | rightly replaced | `ErrPruned` speaks only of replicas within reach, and the test had not waited for the one that keeps everything. Its assertions are the same. |
+| overlapping downloads (`7ec9f63`) | rightly replaced | No real index arrives in no time. A validator that fetched its state first would still fail. Nothing gives an inbox priority over slow parts, and the test no longer meets that order by chance. |
+| the thief's heads (`77d6393`), the exchange (`03f1255`) | stricter | There are three more forgeries, checks of the alarm and the disk, and one more request that must never be paid. The other amounts are the same. |
+| `diskOf` (`f1c191b`) | stricter | A failed call could pass for "no blocks lacking". It now asks again, within the same deadline. |
+| `consensus.play` under `-race` (`a45b130`) | as strict | CI had no race detector before, and it still plays every story without one. |
+| `3ea0eef`, `db05061`, `ef19570` | as strict, or stricter | They change two existing tests. The order of paths has 32 liars for 4, and a send's false replica no longer races its caller to time out. |
