@@ -73,7 +73,7 @@ from when it was written; [the results](../docs/results.md) have the current one
 - [checker](checker.md): a verdict that shares nothing with the rules.
 - [simulator](simulator.md): random and exhaustive games, and what they found.
 - [proofs](proofs.md): models of the game, the tick rule and the boot gate, and the hole that one showed.
-- [mutation](mutation.md): thousands of wrong edits to the rules, and the gaps in the tests that they showed.
+- [mutation](mutation.md): thousands of wrong edits to the rules and the shell, and the gaps in the tests that they showed.
 
 **Trying to break it**
 

@@ -99,8 +99,64 @@ The new gaps were in the newest code:
 The packages used to be tried one after another, and a shard left most cores idle while it ran the tests with no edit, or waited for its last
 survivor. They now share the cores.
 
-**Not covered.** The code that does the input and output at both ends of the door, `seatport` and `seat`, is not edited. An edit of `pull` can be caught by `seatport`'s tests, which
-use real clocks, so on a busy machine such a catch may be chance.
+`door` and `pull` have since been replaced.
+
+## The shell
+
+**The problem.** A second reviewer made 88 wrong edits by hand, mostly outside the rules. 21 passed every test, and 4 more were caught only by luck.
+The seats' port, the validator and the provider were then written anew, which might have removed those gaps or moved them.
+
+**The edits by hand.** Four have no heir: the validator makes no survey, has no pacer and follows no one replica, and a provider sends no buys.
+The other 21 were made again at dc998e5, three of them in two places, and tried against the tests of their own package and its nearest users.
+
+| of the 24 edits | | |
+|---|---|---|
+| caught | 7 | among them an unchecked inbox, a skipped rehearsal, four about the round's clock and phases, and a question that keeps its core |
+| caught by luck | 2 | an entry acknowledged before its write, and a refusal sent before the commit |
+| passed | 15 | among them a cold exit that ignores the nonces, a `Send` that signs a second order, and an old turn's question that keeps its place for ever |
+
+Each of those 17 now fails a test of its own, which was seen to fail. None of these tests needs a race to be won. They stop a write half-way,
+take over the seats' loop for one round of a false clock, or index a block from inside a read.
+
+**The edits by machine.** All but the strategy are samples (`-sample`), so each share is uncertain by up to ten points. The first run was at dc998e5, with each package's own tests alone.
+Its survivors were then tried again with the new tests, and for `round`, `seat` and `seatwire` with their users' tests too, which accounts for part of the fall.
+
+| package | edits tried that compile | survived the first run | survive now |
+|---|---|---|---|
+| strategy, in full | 116 | 51 | 0 |
+| round | 393 | 70 | 18 |
+| seatwire | 117 | 49 | 17 |
+| seat | 117 | 71 | 29 |
+| seatport | 115 | 50 | 42 |
+| consensus | 195 | 88 | 73 |
+| daemon, all of it | 115 | 36 | 34 |
+| client | 118 | 53 | 37 |
+| validator | 99 | 46 | 42 |
+
+No survivor that was read, as nearly all were, showed a fault in the code. Those that remain are not explained one by one. Many change a size, a timeout, a socket's option, a log line or a metric. Others
+are real gaps, in handling errors above all. The tests of the replica, the commands and the drills were not run on them, and would catch some. The gaps that mattered, and now have tests:
+
+- **A copy of a gate's first round of reports could count as its second,** and a cold goal could take the last peer's term for the highest.
+- **Nothing said which questions begin a turn.** A seat passes all questions from before a beginning, so a false one would lose honest answers.
+- **The bytes of one sweep could count in every later one,** which stops the round's clock for good. Nor did any test bound the pieces of an answer.
+- **A question about another history could raise a doubt,** and a second doubt ends the validator.
+- **The client's tests never met a pruned replica, a replica of another chain, or one that falls silent** after it has answered.
+
+**The rules' lists had fallen behind.** 62 of their 269 lines named edits that no longer exist, all in `chain`, the ledger and the pool, and were removed. The 203 others that name one edit were tried, and all still survive.
+The code that is new since has survivors that no list explains, so the command fails on these four packages until they have been run in full:
+
+| sample | edits that compile | survive, explained | survive, unexplained |
+|---|---|---|---|
+| ledger | 193 | 0 | 19 |
+| pool | 99 | 0 | 13 |
+| chain | 96 | 10 | 6 |
+| game | 96 | 7 | 1 |
+
+Those figures are from before the tests that they led to. A move's id could leave out the whole move, unless it was a payment or a withdrawal. The set of unfunded pages
+was never tested beyond its first byte, nor the count of slots that sales may take first. `Draft.Full` has no caller.
+
+**A wrong guess.** One edit by hand seemed to be caught, but by a test that had nothing to do with it. That test failed 5 runs in 150 with no edit:
+the index of a state took no time to fetch, so the slow parts that it lists could get ahead of the inboxes on every connection. Always read which test it was that failed.
 
 ## Review of changed fault tests
 
