@@ -138,7 +138,7 @@ are real gaps, in handling errors above all. The tests of the replica, the comma
 
 - **A copy of a gate's first round of reports could count as its second,** and a cold goal could take the last peer's term for the highest.
 - **Nothing said which questions begin a turn.** A seat passes all questions from before a beginning, so a false one would lose honest answers.
-- **The bytes of one sweep could count in every later one,** which stops the round's clock for good. Nor did any test bound the pieces of an answer.
+- **The bytes of one sweep could count in every later one,** which stops the round's clock for good.
 - **A question about another history could raise a doubt,** and a second doubt ends the validator.
 - **The client's tests never met a pruned replica, a replica of another chain, or one that falls silent** after it has answered.
 
@@ -152,8 +152,11 @@ The code that is new since has survivors that no list explains, so the command f
 | chain | 96 | 10 | 6 |
 | game | 96 | 7 | 1 |
 
-Those figures are from before the tests that they led to. A move's id could leave out the whole move, unless it was a payment or a withdrawal. The set of unfunded pages
-was never tested beyond its first byte, nor the count of slots that sales may take first. `Draft.Full` has no caller.
+Those figures are from before the tests that they led to. A move's id could leave out the whole move, unless it was a payment or a withdrawal. Nothing counted
+the slots that sales may take first. `Draft.Full` has no caller.
+
+**Two known gaps.** The ledger's set of unfunded pages is not tested beyond its first byte. And `TestPiecesThatOutgrowTheirAnswerResetAConnection` still passes
+without the bound on an answer's pieces, since another check resets that connection. It needs a question for a part.
 
 **A wrong guess.** One edit by hand seemed to be caught, but by a test that had nothing to do with it. That test failed 5 runs in 150 with no edit:
 the index of a state took no time to fetch, so the slow parts that it lists could get ahead of the inboxes on every connection. Always read which test it was that failed.
