@@ -101,6 +101,7 @@ from when it was written; [the results](../docs/results.md) have the current one
 - [stealing-door](old/stealing-door.md): a theft and two halts at the seats' port, and four lesser attacks.
 - [stealing-again](old/stealing-again.md): an attack on the fixes, and a third way to stop the chain.
 - [outside](old/outside.md): what a stranger with no key could do to a node.
+- [promises](old/promises.md): the outside check of that design, which 395 faults did not break and an attack did.
 - [public-port](old/public-port.md): one account for each host, in place of eight limiters.
 - [flood-slack](old/flood-slack.md): why floods still took gigabytes and seconds that no account showed.
 - [fast-exits](old/fast-exits.md): letting anyone who executes the inbox buy a withdrawal.
