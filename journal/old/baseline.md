@@ -1,6 +1,6 @@
 # The baseline, and what has changed since
 
-> `dd8b309`, `7e3a357` and `764ad2e` have [wide splits](../wide-splits.md). Every other commit on this page played plain bisection, which those replaced.
+> `e5cb0bb`, `f827583`, `3722c91`, `dd8b309`, `7e3a357` and `764ad2e` have [wide splits](../wide-splits.md). Every other commit on this page played plain bisection, which those replaced.
 > [docs/results.md](../../docs/results.md) has the current figures.
 
 The baseline is commit **`6287170`**, the first in which `kestrel demo` paid everyone through a real dispute.
@@ -11,6 +11,54 @@ warm-up. Every run is given, in the order in which it ran, with the range in bra
 AVX-512) and 125 GiB, which ran nothing else, on a shared host. Go 1.26.8. In a checkout of each commit:
 
     CGO_ENABLED=0 go build -o kestrel ./cmd/kestrel
+
+## The present seats' port, on the flood at a quarter of the time
+
+There were two comparisons, `6287170` with `f827583`, and `3722c91` with `e5cb0bb`, each on a fresh machine. `3722c91` has wide splits and the first seats' port.
+`e5cb0bb` is `f827583` with a few later fixes. All played the same settings, which this makes from the file in `e5cb0bb`.
+The drill had 24 cores, and after two minutes `bench defend` began on the other eight.
+
+    s=$RANDOM
+    { sed -e "s/^seed = .*/seed = $s/" -e 's/3_800_000_000/950_000_000/' -e 's/for_s = 20/for_s = 5/' \
+          -e '/^\[expect/,$d' scenarios/flood.toml
+      printf '[chain]\nblock_time = "500ms"\ntrace_bits = 30\n'; } > /tmp/quarter.toml
+    (sleep 120; taskset -c 24-31 ./kestrel bench defend --lies 3184 --cold --cores 8 --seed $s --json) &
+    taskset -c 0-23 ./kestrel drill /tmp/quarter.toml --out /tmp/quarter; wait
+
+| | `6287170` | `f827583` | `3722c91` | `e5cb0bb` |
+|---|---|---|---|---|
+| seeds | 3048, 26214, 3931 | 5220, 14040, 12774 | 9150, 13287, 25137 | 12432, 18275, 15695 |
+| **`wait_max`**, blocks | 498; 498; 497 | 312; 312; 312 | 314; 314; 314 | 312; 313; 312 |
+| **`wait_max_s`** | 255.3; 253.9; 254.0 | 156.6; 157.1; 156.6 | 165.0; 163.3; 163.0 | 156.6; 157.2; 156.7 |
+| **`false_timer_max`**, of 300 | 108; 111; 109 | 113; 110; 114 | 112; 111; 112 | 114; 112; 111 |
+| `recovery_blocks` | 23; 21; 21 | 13; 12; 15 | 14; 12; 12 | 14; 13; 13 |
+| `imposed_blocks` | 100; 102; 101 | 101; 99; 100 | 100; 101; 101 | 101; 101; 100 |
+| `full_blocks` | 75; 75; 75 | 9; 9; 10 | 12; 12; 12 | 10; 10; 9 |
+| `honest_moves` | 47,253; 47,301; 47,394 | 8,984; 9,008; 9,013 | 9,022; 9,010; 9,002 | 9,007; 9,012; 9,013 |
+| `honest_cpu_s` | 161.7; 158.1; 159.0 | 93.3; 91.6; 96.5 | 90.9; 89.6; 84.6 | **94.7; 94.9; 93.4** |
+| `honest_rss_mib` | 583; 620; 638 | 407; 400; 402 | 465; 463; 454 | 405; 403; 399 |
+| `replica_rss_mib` | not reported | 1,088; 1,136; 1,133 | 1,262; 1,210; 1,252 | 1,129; 1,159; 1,182 |
+| `save_p99_ms` | 524; 508; 509 | 499; 500; 500 | 510; 509; 508 | 501; 500; 499 |
+| `block_gap_max_ms` | 1,460; 944; 1,318 | 1,197; 1,695; 1,173 | 1,572; 1,392; 1,385 | 1,181; 1,312; 1,307 |
+| CPU-seconds of both commands | 1,675; 1,605; 1,651 | 1,630; 1,605; 1,703 | 1,385; 1,342; 1,314 | **1,654; 1,662; 1,588** |
+| **defend `--cold`**, at 2^32 steps | | | | |
+| `ready_s` | 44.2; 43.2; 43.7 | 23.1; 23.3; 33.3 | 25.3; 24.4; 23.6 | 25.2; 23.8; 22.6 |
+| `moves_per_s` | 20,114; 19,037; 19,538 | 8,196; 7,585; 5,649 | 6,447; 6,709; 7,132 | 7,453; 7,692; 8,069 |
+| `lie_cpu_ms` | 4.0; 4.3; 4.4 | 2.1; 2.2; 3.0 | 2.4; 2.3; 2.0 | 2.4; 2.2; 2.2 |
+| `rss_mib` | 1,201; 1,189; 1,153 | 994; 1,044; 1,022 | 1,060; 1,069; 1,088 | 1,036; 990; 1,044 |
+
+No run failed, and none is left out. Each drill executed 952 million steps, met 2,400 false claims with 2,400 proofs, paid 39,000 withdrawals and rejected 400, with no violation.
+The shared host was busy during the third run of `f827583`, whose cores waited 437 s in all. They waited 51 s in the first run of `6287170`, and under 8 s in the others.
+
+**Against the baseline**, the wait is 186 blocks and 38% shorter. Recovery, the honest side's processor time and its memory all fell by a third or more.
+Lies came no less close. `moves_per_s` is lower, but a move now carries several levels, and a game needs a fifth as many.
+
+**Against `3722c91`**, the wait is one or two blocks and 4% shorter. The seconds come mostly from blocks that keep to their schedule: 502 ms each on average, where they took 520.
+The honest validator holds about 60 MiB less, and the largest replica about 90 less. `full_blocks`, `save_p99_ms` and the `rss_mib` of `defend` are a little lower.
+The ranges overlap for the best lie and the recovery. We claim no gain in `block_gap_max_ms` or `moves_per_s`, since one run of `f827583` was worse in each than any of `3722c91`.
+
+**Two things got worse.** The honest validator spends 6% more processor time, and the whole run 23% more, which is about 310 CPU-seconds.
+That total includes the replicas, the liars, the load and the checker, and we have not traced which of them grew. Each commit brings its own attacker.
 
 ## Wide splits and the seats' port, on the flood at an eighth of the time
 
@@ -41,12 +89,25 @@ There were two comparisons, `6287170` with `dd8b309` and `5865837` with `7e3a357
 Every promise held in all twelve. Each executed 476 million steps, met 2,400 false claims with 2,400 proofs, and paid 9,750 withdrawals.
 The wait is 189 blocks shorter than the baseline's, and 70 shorter than that of `5865837`. In seconds the medians are 34% and 14% shorter.
 
-**Lies came closer, and the defence cost more.** The best lie gained about 27 ticks on `5865837`, and the recovery took about as many blocks longer.
+**With `trace_bits = 29`, lies came closer, and the defence cost more.** The best lie gained about 27 ticks on `5865837`, and the recovery took about as many blocks longer.
 The honest side makes a fifth of the moves, but spends more than twice the processor time on them, and that work does not shrink with the blocks.
 In the log of one more run, on 8 cores, a wiped validator had its history after 4.5 s, and took another 17 s to catch up with the game.
 A profile of that part, in a later run, put 83% of the validator's time in working out moves, and 70% in running the guest again from a checkpoint. A wide move needs
-several neighbouring stretches or frames, and `history` starts from the checkpoint again for each. Replaying once for each move may cure it, and is not built.
-At 2^32 steps, below, a lie costs less than it did, and we have not traced why the two differ. With blocks of 2 s, `wiped.toml` recovered in 11 blocks ([states](../states.md#measured)). Each commit brings its own attacker.
+several neighbouring stretches or frames, and `history` starts from the checkpoint again for each.
+
+**We blamed wide splits for this, and were wrong: it came from the size that we chose for timing.** At 30 bits, and at the reference 32, the moves publish heights 12 and 6,
+and a frame is 2^6 leaves. At 29 they publish 11 and 5 instead. At 30 bits, with twice the steps, the doubling and the slow recovery are gone:
+
+| at a quarter of the time | plain bisection, `3532b19` | wide splits, `3722c91` |
+|---|---|---|
+| `honest_cpu_s` | 87 to 92 | 85 to 91 |
+| `recovery_blocks` | 12 to 13 | 12 to 14 |
+| `false_timer_max` | 107 to 108 | **111 to 112** |
+| `block_gap_max_ms` | 1,025 to 1,232 | **1,385 to 1,572** |
+
+So wide splits cost the honest side no more than bisection, and no less. The best lie gains about 4 ticks rather than 27, and the longest gap between blocks is still longer.
+These two commits did not take turns, and differ in more than their splits. The baseline ran beside `3532b19` and again on the day of `3722c91`, with like results (`honest_cpu_s` 145 to 165, then 158 to 162).
+With blocks of 2 s, `wiped.toml` recovered in 11 blocks ([states](../states.md#measured)). Each commit brings its own attacker.
 
 Before each drill of the second comparison came `taskset -c 0-7 ./kestrel bench commit --steps-log2 29 --cores 8 --seed $s --json`, with the drill's seed.
 The ranges overlap.
