@@ -1,0 +1,15 @@
+package ledger
+
+import "testing"
+
+func TestASetOfPagesGainsOrLosesOnlyThePageThatIsNamed(t *testing.T) {
+	const pages = 27
+	for named := range uint32(pages) {
+		gained, lost := pageSet("").with(3).with(named), allPages(pages).without(named)
+		for page := range uint32(2 * pages) {
+			if gained.has(page) != (page == named || page == 3) || lost.has(page) != (page != named && page < pages) {
+				t.Fatalf("with page %d gained or lost, page %d is in the sets: %t and %t", named, page, gained.has(page), lost.has(page))
+			}
+		}
+	}
+}
