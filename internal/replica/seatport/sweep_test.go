@@ -1,6 +1,8 @@
 package seatport
 
 import (
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -8,7 +10,9 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/replica/round"
 	"github.com/kestrel-bridge/kestrel/internal/rules/game"
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
 // playRound takes over the leader's loop, begins a round, and sweeps for exactly its length by a false
@@ -59,14 +63,32 @@ func TestTheBytesOfOneSweepDoNotCountInTheNext(t *testing.T) {
 	}
 }
 
-func TestPiecesThatOutgrowTheirAnswerResetAConnection(t *testing.T) {
-	r := newRig(t, 125e6, nil)
-	conn := r.asked(0, seatwire.Play)
+// partDesk asks for a part, whose answer takes several pieces, and notes how long the answer was.
+type partDesk struct{ length *atomic.Int64 }
+
+var partQuestion = seatwire.Question{Part: parts.ID{Kind: parts.OfMemory, Hash: chain.Hash{1}}}
+
+func (partDesk) Due(backers []round.Backer) []round.Due {
+	return slices.Repeat([]round.Due{{Questions: []*seatwire.Question{&partQuestion}}}, len(backers))
+}
+
+func (d partDesk) Take(_ chain.Key, _ seatwire.Question, answer []byte) round.Verdict {
+	d.length.Store(int64(len(answer)))
+	return round.Needless
+}
+
+func TestPiecesArePutTogetherButMayNotOutgrowTheirAnswer(t *testing.T) {
+	r, desk := newRig(t, 125e6, nil), partDesk{new(atomic.Int64)}
+	r.ports[0].Lead(desk, r.view)
+	must(t, r.asked(0, seatwire.Play).Send(make(seatwire.Answer, seatwire.PieceSize+1)))
+	r.await("the whole answer", func() bool { return desk.length.Load() == seatwire.PieceSize+1 })
+
+	conn := r.asked(1, seatwire.Play)
 	var frames []byte
-	for range chain.MaxProofSize/seatwire.PieceSize + 1 {
+	for range partQuestion.MaxSize()/seatwire.PieceSize + 1 {
 		frames = conn.Cipher.SealFrame(frames, 0, seatwire.TagPiece, make([]byte, seatwire.PieceSize))
 	}
-	_, _ = conn.Write(frames) // The reset may come first, and the read then fails too.
+	_, _ = conn.Write(frames) // The reset may come first.
 	r.await("a reset", func() bool { return r.ports[0].Counts.Resets.Load() == 1 })
 }
 
