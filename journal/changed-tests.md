@@ -50,3 +50,6 @@ A second reader, who wrote none of these, checked them at `5c5a39c` by reading a
 | `diskOf` (`f1c191b`) | stricter | A failed call could pass for "no blocks lacking". It now asks again, within the same deadline. |
 | `consensus.play` under `-race` (`a45b130`) | as strict | CI had no race detector before, and it still plays every story without one. |
 | `3ea0eef`, `db05061`, `ef19570` | as strict, or stricter | They change two existing tests. The order of paths has 32 liars for 4, and a send's false replica no longer races its caller to time out. |
+
+**`TestFullLoad` on eight cores** had indeed slowed: about 4,000 withdrawals a block, where `3722c91` fills all 16,384. The client had changed under it, from shared HTTP/2 to a connection for each call in the clear.
+With `client.AsExempt()`, which is its old transport, it fills every block and passed on eight cores twice. So a program that keeps thousands of calls waiting should be exempt. This change has not been reviewed.
