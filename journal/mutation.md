@@ -153,7 +153,7 @@ The code that is new since has survivors that no list explains, so the command f
 | game | 96 | 7 | 1 |
 
 Those figures are from before the tests that they led to. A move's id could leave out the whole move, unless it was a payment or a withdrawal. Nothing counted
-the slots that sales may take first. `Draft.Full` has no caller.
+the slots that sales may take first. `Draft.Full` had no caller, and is gone.
 
 **A wrong guess.** One edit by hand seemed to be caught, but by a test that had nothing to do with it. That test failed 5 runs in 150 with no edit:
 the index of a state took no time to fetch, so the slow parts that it lists could get ahead of the inboxes on every connection. Always read which test it was that failed.

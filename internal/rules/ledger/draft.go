@@ -31,9 +31,6 @@ func (l *Ledger) Draft() *Draft {
 	return d
 }
 
-// Full reports whether the block has room for no move at all.
-func (d *Draft) Full() bool { return d.Room() <= 0 }
-
 // Room is how many more moves the block can hold.
 func (d *Draft) Room() int { return int(d.l.constants.BlockMoves) - len(d.entries) }
 
