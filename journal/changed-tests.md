@@ -53,3 +53,5 @@ A second reader, who wrote none of these, checked them at `5c5a39c` by reading a
 
 **`TestFullLoad` on eight cores** had indeed slowed: about 4,000 withdrawals a block, where `3722c91` fills all 16,384. The client had changed under it, from shared HTTP/2 to a connection for each call in the clear.
 With `client.AsExempt()`, which is its old transport, it fills every block and passed on eight cores twice. So a program that keeps thousands of calls waiting should be exempt. This change has not been reviewed.
+
+**`986fb3f` is undone,** since it changed a workload after a failure and was not as strict. Every liar leeches again.

@@ -148,7 +148,7 @@ func (c *campaign) backing(w way, leeching bool) seatwire.Backing {
 		return b
 	}
 	cards := h.cards
-	if leeching && !w.illegal && len(cards) > 0 { // A liar that backed bait alone would spend its turn before its own moves were ready.
+	if leeching && !w.illegal {
 		cards = slices.Concat(cards, c.bait())
 	}
 	if len(cards) == 0 || h.askedAfter >= c.height || w.illegal && !c.idle(w.signer) {
