@@ -155,9 +155,14 @@ func (k EventKind) Word() string {
 	return strings.ToLower(strings.TrimPrefix(k.String(), "EVENT_KIND_"))
 }
 
+// Settles reports whether the event is a withdrawal's sale or payout, and not the move itself.
+func (e *Event) Settles() bool {
+	return e.Kind == EventKind_EVENT_KIND_SALE || e.Kind == EventKind_EVENT_KIND_PAYOUT
+}
+
 // Unjudged reports whether the event is a message to Kestrel, and lacks its verdict.
 func (e *Event) Unjudged() bool {
-	return e.GetMove().GetMessage() != nil && e.Verdict == nil && e.Kind != EventKind_EVENT_KIND_SALE && e.Kind != EventKind_EVENT_KIND_PAYOUT
+	return e.GetMove().GetMessage() != nil && e.Verdict == nil && !e.Settles()
 }
 
 // Judge gives an event of an account's feed its verdict, and counts what that moved within Kestrel.

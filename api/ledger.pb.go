@@ -2304,7 +2304,13 @@ type Move struct {
 	// does not know; pass this to a watcher's Verdict.
 	Message *MessageID `protobuf:"bytes,7,opt,name=message,proto3" json:"message,omitempty"`
 	// Set if the move is a withdrawal.
-	Withdrawal    *Withdrawal `protobuf:"bytes,8,opt,name=withdrawal,proto3" json:"withdrawal,omitempty"`
+	Withdrawal *Withdrawal `protobuf:"bytes,8,opt,name=withdrawal,proto3" json:"withdrawal,omitempty"`
+	// What it cost. The fee includes the price of an account that it opened. Both come out of the
+	// sender's ledger balance, or else out of a sold withdrawal's price, or an unstake's amount.
+	Fee uint64 `protobuf:"varint,9,opt,name=fee,proto3" json:"fee,omitempty"`
+	Tip uint64 `protobuf:"varint,10,opt,name=tip,proto3" json:"tip,omitempty"`
+	// Set if the move replaced a seat's playing key: the new one.
+	PlayingKey    string `protobuf:"bytes,11,opt,name=playing_key,json=playingKey,proto3" json:"playing_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2393,6 +2399,27 @@ func (x *Move) GetWithdrawal() *Withdrawal {
 		return x.Withdrawal
 	}
 	return nil
+}
+
+func (x *Move) GetFee() uint64 {
+	if x != nil {
+		return x.Fee
+	}
+	return 0
+}
+
+func (x *Move) GetTip() uint64 {
+	if x != nil {
+		return x.Tip
+	}
+	return 0
+}
+
+func (x *Move) GetPlayingKey() string {
+	if x != nil {
+		return x.PlayingKey
+	}
+	return ""
 }
 
 // MessageID names the number'th message of an epoch, counting from 0.
@@ -3114,7 +3141,11 @@ type Event struct {
 	Received uint64 `protobuf:"varint,5,opt,name=received,proto3" json:"received,omitempty"`
 	Sent     uint64 `protobuf:"varint,6,opt,name=sent,proto3" json:"sent,omitempty"`
 	// What Kestrel made of a move that is a message. The ledger knows only a settled withdrawal's.
-	Verdict       *VerdictResponse `protobuf:"bytes,7,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	Verdict *VerdictResponse `protobuf:"bytes,7,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	// All that the event added to the account's ledger balance and took from it, with fees, tips and stakes.
+	// These need no verdict. Over any stretch of blocks, they add up exactly to the change in that balance.
+	LedgerIn      uint64 `protobuf:"varint,8,opt,name=ledger_in,json=ledgerIn,proto3" json:"ledger_in,omitempty"`
+	LedgerOut     uint64 `protobuf:"varint,9,opt,name=ledger_out,json=ledgerOut,proto3" json:"ledger_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3196,6 +3227,20 @@ func (x *Event) GetVerdict() *VerdictResponse {
 		return x.Verdict
 	}
 	return nil
+}
+
+func (x *Event) GetLedgerIn() uint64 {
+	if x != nil {
+		return x.LedgerIn
+	}
+	return 0
+}
+
+func (x *Event) GetLedgerOut() uint64 {
+	if x != nil {
+		return x.LedgerOut
+	}
+	return 0
 }
 
 type VerdictResponse struct {
@@ -3615,7 +3660,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x06expiry\x18\x02 \x01(\x04R\x06expiry\"L\n" +
 	"\fMoveResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12$\n" +
-	"\x04move\x18\x02 \x01(\v2\x10.kestrel.v1.MoveR\x04move\"\xfd\x01\n" +
+	"\x04move\x18\x02 \x01(\v2\x10.kestrel.v1.MoveR\x04move\"\xc2\x02\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x16\n" +
@@ -3626,7 +3671,12 @@ const file_ledger_proto_rawDesc = "" +
 	"\amessage\x18\a \x01(\v2\x15.kestrel.v1.MessageIDR\amessage\x126\n" +
 	"\n" +
 	"withdrawal\x18\b \x01(\v2\x16.kestrel.v1.WithdrawalR\n" +
-	"withdrawal\"O\n" +
+	"withdrawal\x12\x10\n" +
+	"\x03fee\x18\t \x01(\x04R\x03fee\x12\x10\n" +
+	"\x03tip\x18\n" +
+	" \x01(\x04R\x03tip\x12\x1f\n" +
+	"\vplaying_key\x18\v \x01(\tR\n" +
+	"playingKey\"O\n" +
 	"\tMessageID\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\tR\x05chain\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -3683,7 +3733,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x06events\x18\x02 \x03(\v2\x11.kestrel.v1.EventR\x06events\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\tR\x06cursor\x12\x14\n" +
-	"\x05floor\x18\x05 \x01(\x04R\x05floor\"\xfb\x01\n" +
+	"\x05floor\x18\x05 \x01(\x04R\x05floor\"\xb7\x02\n" +
 	"\x05Event\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12)\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x15.kestrel.v1.EventKindR\x04kind\x12\"\n" +
@@ -3691,7 +3741,10 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04move\x18\x04 \x01(\v2\x10.kestrel.v1.MoveR\x04move\x12\x1a\n" +
 	"\breceived\x18\x05 \x01(\x04R\breceived\x12\x12\n" +
 	"\x04sent\x18\x06 \x01(\x04R\x04sent\x125\n" +
-	"\averdict\x18\a \x01(\v2\x1b.kestrel.v1.VerdictResponseR\averdict\"{\n" +
+	"\averdict\x18\a \x01(\v2\x1b.kestrel.v1.VerdictResponseR\averdict\x12\x1b\n" +
+	"\tledger_in\x18\b \x01(\x04R\bledgerIn\x12\x1d\n" +
+	"\n" +
+	"ledger_out\x18\t \x01(\x04R\tledgerOut\"{\n" +
 	"\x0fVerdictResponse\x12\x1a\n" +
 	"\baccepted\x18\x01 \x01(\bR\baccepted\x12\x1c\n" +
 	"\trejection\x18\x02 \x01(\tR\trejection\x12\x1c\n" +

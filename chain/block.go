@@ -41,7 +41,8 @@ type Outcome struct {
 	FirstWithdrawal uint32    // and how many of those were withdrawals
 	Messages        []Message // one for each entry whose kind is a message, in order
 
-	Sales []Sale // one for each entry that carries quotes, in order
+	Charges []Charge // one for each entry of the users' lane, in order
+	Sales   []Sale   // one for each entry that carries quotes, in order
 
 	Game      GameChanges
 	Payouts   []Payout
@@ -57,6 +58,17 @@ type Outcome struct {
 	// from which a node catches up, as well as for the messages that follow them.
 	Standing Standing
 }
+
+// Charge is what a user's move cost. That depends on the ledger as the move found it,
+// so without this no reader of a block could tell how it changed a balance.
+type Charge struct {
+	// Fee has left circulation. It includes the tip, and the price of an account that was opened.
+	Fee uint64
+	// Debit is all that left the ledger balance of the sender, or of the buyer if the move was sold.
+	Debit uint64
+}
+
+const chargeSize = 8 + 8
 
 // Payout settles an epoch's Number'th withdrawal, counting from 0.
 type Payout struct {
@@ -128,7 +140,7 @@ func (b *Block) Verify() error {
 }
 
 // blockVersion is the first byte of an encoded block. No hash covers it.
-const blockVersion = 4
+const blockVersion = 5
 
 // Encode is the block as it is stored and served.
 func (b *Block) Encode() []byte {
@@ -169,7 +181,8 @@ func bodySize(entries []Entry) int {
 }
 
 func (o *Outcome) size() int {
-	return 768 + o.Game.size() + abi.MessageSize*len(o.Messages) + payoutSize*len(o.Payouts) + SaleSize*len(o.Sales) + returnSize*len(o.Returns)
+	return 768 + o.Game.size() + abi.MessageSize*len(o.Messages) + chargeSize*len(o.Charges) +
+		payoutSize*len(o.Payouts) + SaleSize*len(o.Sales) + returnSize*len(o.Returns)
 }
 
 func (h Header) write(w *wire.Writer) {
@@ -187,6 +200,7 @@ func (o *Outcome) write(w *wire.Writer) {
 	w.U32(o.FirstMessage)
 	w.U32(o.FirstWithdrawal)
 	wire.WriteList(w, o.Messages, func(m Message, w *wire.Writer) { w.B32(m.Chunk()) })
+	wire.WriteList(w, o.Charges, func(c Charge, w *wire.Writer) { w.U64(c.Fee); w.U64(c.Debit) })
 	wire.WriteList(w, o.Sales, WriteSale)
 	o.Game.write(w)
 	wire.WriteList(w, o.Payouts, func(p Payout, w *wire.Writer) {
@@ -222,6 +236,7 @@ func (o *Outcome) write(w *wire.Writer) {
 func readOutcome(r *wire.Reader) Outcome {
 	o := Outcome{Epoch: r.U64(), FirstMessage: r.U32(), FirstWithdrawal: r.U32()}
 	o.Messages = wire.ReadList(r, abi.MessageSize, func(r *wire.Reader) Message { return ParseMessage(r.B32()) })
+	o.Charges = wire.ReadList(r, chargeSize, func(r *wire.Reader) Charge { return Charge{r.U64(), r.U64()} })
 	o.Sales = wire.ReadList(r, SaleSize, ReadSale)
 	o.Game = readGameChanges(r)
 	o.Payouts = wire.ReadList(r, payoutSize, func(r *wire.Reader) Payout {

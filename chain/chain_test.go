@@ -141,6 +141,7 @@ func sampleBlock() *chain.Block {
 			Epoch: 1, FirstMessage: 2, FirstWithdrawal: 3, Escrow: 4, Fees: 5, Burnt: 6,
 			Messages: []chain.Message{{Kind: 1, Allowance: 2, From: 3, To: 4, Amount: 5, Seed: 6}},
 			Payouts:  []chain.Payout{{Epoch: 1, Number: 2, Record: chain.Record{Status: 3, To: 4, Amount: 5}, Payee: 6}},
+			Charges:  []chain.Charge{{Fee: 1, Debit: 2}},
 			Sales:    []chain.Sale{{Epoch: 1, Number: 2, Buyer: 3, To: 4, Amount: 5, Price: 6, Arrived: 7}},
 			Game: chain.GameChanges{
 				Claims: []chain.Span{{1}}, Proofs: []chain.Node{{Epoch: 1, Start: 2, Base: chain.Base{3}, Span: chain.Span{4}}},

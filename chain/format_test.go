@@ -327,12 +327,12 @@ func TestABisectionHasOneEncoding(t *testing.T) {
 
 func TestABlockStartsWithItsVersion(t *testing.T) {
 	data := sampleBlock().Encode()
-	if data[0] != 4 {
+	if data[0] != 5 {
 		t.Errorf("it starts with %d", data[0])
 	}
-	data[0] = 5
+	data[0] = 6
 	if _, err := chain.DecodeBlock(data); !errors.Is(err, wire.ErrVersion) {
-		t.Errorf("a block of version 5 gives %v", err)
+		t.Errorf("a block of version 6 gives %v", err)
 	}
 }
 

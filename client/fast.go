@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -84,8 +83,8 @@ func (c *Client) Sell(ctx context.Context, x FastExit, send func(context.Context
 			}
 			s.refused(carried, receipt.Reason)
 		}
-		if unsold := s.hopeless(); unsold != nil && ctx.Err() == nil {
-			return chain.Receipt{}, unsold
+		if !slices.ContainsFunc(s.bidders, (*bidder).worthWaitingFor) && ctx.Err() == nil {
+			return chain.Receipt{}, s.unsold()
 		}
 		// Providers need a moment to execute a block, and this still leaves time to reach the next.
 		if !wait.For(ctx, max(time.Duration(x.Constants.BlockTime)/2, 20*time.Millisecond)) {
@@ -100,7 +99,7 @@ func (x FastExit) Gather(ctx context.Context, tip uint64) (Terms, error) {
 	s := newSelling(x)
 	terms, carried := s.choose(s.gather(ctx, 1), 0, tip)
 	if len(carried) == 0 {
-		return Terms{}, s.hopeless()
+		return Terms{}, s.unsold()
 	}
 	terms.Try = 1
 	return terms, nil
@@ -117,7 +116,7 @@ type selling struct {
 type bidder struct {
 	*Provider
 	failures int // how often its quote was carried in vain
-	misses   int // how often it was too slow or too far behind to give one, or the block was full
+	misses   int // how often its answer did not come, or it was too far behind to give one, or the block was full
 
 	// These are of the latest try.
 	quote     chain.Quote
@@ -128,6 +127,8 @@ type bidder struct {
 }
 
 func (b *bidder) worthAsking() bool { return b.failures+b.misses < maxFailures }
+
+func (b *bidder) worthWaitingFor() bool { return b.hopeful && b.worthAsking() }
 
 // reply is a provider's answer, or else why there is none.
 type reply struct {
@@ -229,8 +230,8 @@ func (s *selling) choose(replies map[*bidder]reply, height, tip uint64) (Terms, 
 		switch {
 		case b.hopeful:
 			carried = append(carried, b)
-		case errors.Is(r.err, context.Canceled), r.err == nil && r.Quote == nil && r.Height < height:
-			// It was slower than the others, or it has yet to see the block that funds the seller.
+		case r.err != nil, r.Quote == nil && r.Height < height:
+			// Its answer was late or lost, or it has yet to see the block that funds the seller.
 			b.misses++
 			b.hopeful = true
 		}
@@ -260,13 +261,9 @@ func (s *selling) refused(carried []*bidder, reason chain.Reason) {
 	}
 }
 
-// hopeless is nil as long as some provider is worth another try.
-func (s *selling) hopeless() *Unsold {
+func (s *selling) unsold() *Unsold {
 	unsold, answers, overdrafts := new(Unsold), 0, 0
 	for _, b := range s.bidders {
-		if b.hopeful && b.worthAsking() {
-			return nil
-		}
 		unsold.Why = append(unsold.Why, b.addr+" "+b.why)
 		if b.answered {
 			answers++

@@ -174,6 +174,23 @@ func TestAnOverdraftIsBelievedOnlyOfAProviderThatHasSeenTheNewestBlock(t *testin
 	}
 }
 
+// A crowded port resets its callers now and then, and that once sent a withdrawal the slow way.
+func TestALostAnswerFromTheOnlyProviderDoesNotEndASale(t *testing.T) {
+	for lost, sold := range map[int32]bool{1: true, maxFailures - 1: true, maxFailures: false} {
+		b := newBazaar(t)
+		var asked atomic.Int32
+		b.add(99_85, true, func(context.Context, *api.QuoteResponse) {
+			if asked.Add(1) <= lost {
+				panic(http.ErrAbortHandler)
+			}
+		})
+		_, err := b.sell(0)
+		if _, unsold := errors.AsType[*Unsold](err); sold && err != nil || !sold && !unsold {
+			t.Errorf("after %d lost answers it ends with %v", lost, err)
+		}
+	}
+}
+
 func TestAWithdrawalThatIsNotSoldIsToldWhy(t *testing.T) {
 	overdraft := func(_ context.Context, r *api.QuoteResponse) {
 		r.Quote, r.Overdraft, r.Why = nil, true, "It is an overdraft."

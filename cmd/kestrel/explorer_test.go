@@ -62,7 +62,7 @@ func TestTheExplorerInABrowser(t *testing.T) {
 	b.see("Epoch 1 is confirmed", "7 lies proved", "It really did")
 	b.find(term.run("kestrel key show $KESTREL_KEY"))
 	b.see("All are settled", `In Kestrel, after epoch \d\s+\$999,975\.00`)
-	b.see(`Payout \+\$25\.00`, `Withdrawal −\$25\.00`, `Withdrawal \(\$1,000,000\.01\)[^$]*rejected: overdraft`)
+	b.see(`Payout \+\$25\.00[^$]*ledger \+\$25\.00`, `fee \$0\.01 · ledger −\$0\.01`, `Withdrawal −\$25\.00`, `Withdrawal \(\$1,000,000\.01\)[^$]*rejected: overdraft`)
 	b.shoot("account")
 	b.click("$25.00")
 	b.see(`\$25\.00 was paid`)

@@ -35,7 +35,7 @@ func TestTheWalletInABrowser(t *testing.T) {
 	b.see(`On the ledger\s+\$1,000\.00`)
 	b.fill("deposit", "600", "")
 	b.sign("Deposit $600.00")
-	b.see(`In Kestrel\s+\$600\.00`, `On the ledger\s+\$399\.99`, "Kestrel accepted it")
+	b.see(`In Kestrel\s+\$600\.00`, `On the ledger\s+\$399\.99`, "Kestrel accepted it", `fee \$0\.01`)
 
 	friend := term.run("kestrel key show $KESTREL_KEY")
 	b.fill("transfer", "1.005", friend[:10]+friend[11:]+"q")

@@ -123,7 +123,7 @@ func (r *Replica) describeEvent(now payoutForecast, account ledger.Account, e ar
 			described.Received = m.Sale.Arrived
 		}
 		if m.Sale.Buyer == account.Index {
-			described.Sent = m.Sale.Price
+			described.Sent, described.LedgerOut = m.Sale.Price, m.Debit
 		}
 	case archive.Moved:
 		described.Kind = cmp.Or(eventKinds[m.Kind], api.EventKind_EVENT_KIND_OTHER)
@@ -133,9 +133,13 @@ func (r *Replica) describeEvent(now payoutForecast, account ledger.Account, e ar
 		if m.Sender == account.Key && (m.Kind == chain.KindPay || m.Kind == chain.KindDeposit) {
 			described.Sent = m.Amount
 		}
-		if w := described.Move.Withdrawal; w.GetStage().Final() {
-			described.Judge(account.Key, &api.VerdictResponse{Accepted: w.Stage == api.Stage_STAGE_PAID, Rejection: w.Rejection, Confirmed: true, Why: w.Why})
+		if m.Sender == account.Key && m.Sale == (archive.Sale{}) {
+			described.LedgerOut = m.Debit
 		}
+	}
+	described.LedgerIn = described.Received
+	if w := described.Move.GetWithdrawal(); e.Kind == archive.Moved && w.GetStage().Final() {
+		described.Judge(account.Key, &api.VerdictResponse{Accepted: w.Stage == api.Stage_STAGE_PAID, Rejection: w.Rejection, Confirmed: true, Why: w.Why})
 	}
 	return described, nil
 }

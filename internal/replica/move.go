@@ -35,10 +35,12 @@ func (r *Replica) describeMove(now payoutForecast, m archive.Move) (*api.Move, e
 		return nil, err
 	}
 	described := &api.Move{
-		Id: m.ID.String(), Kind: m.Kind.String(), Sender: m.Sender.String(), Amount: m.Amount,
+		Id: m.ID.String(), Kind: m.Kind.String(), Sender: m.Sender.String(), Amount: m.Amount, Fee: m.Fee - m.Tip, Tip: m.Tip,
 		Saved: &api.Moment{Height: m.Height, Time: timestamppb.New(at)},
 	}
-	if m.To != (chain.Key{}) {
+	if m.Kind == chain.KindRekey {
+		described.PlayingKey = m.To.String()
+	} else if m.To != (chain.Key{}) {
 		described.To = m.To.String()
 	}
 	if m.Kind.Message() {

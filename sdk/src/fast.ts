@@ -63,7 +63,7 @@ interface Bidder {
   provider: Known;
   /** How often its quote was carried, and did not hold. */
   failures: number;
-  /** Those, and how often it was too slow or too far behind to give one, or the block was full. */
+  /** Those, and how often its answer did not come, or it was too far behind to give one, or the block was full. */
   strikes: number;
   reply?: QuoteResponse;
   /** Why it has not bought. */
@@ -120,11 +120,9 @@ export class Selling {
         b.reply = await b.provider.rpc.quote({ chain, seller, amount }, options);
         if (b.reply.quote && !this.patient) grace ??= setTimeout(() => slow.abort('it was slower than the others'), graceMs);
       } catch (error) {
-        [b.reply, b.hopeful, b.why] = [
-          undefined,
-          slow.signal.aborted,
-          `gave no quote: ${ConnectError.from(error).rawMessage.slice(0, 200)}.`,
-        ];
+        b.reply = undefined;
+        b.hopeful = true; // Its answer was late or lost, and the next may not be.
+        b.why = `gave no quote: ${ConnectError.from(error).rawMessage.slice(0, 200)}.`;
       }
     };
     await Promise.all(asked.map(ask));

@@ -143,6 +143,14 @@ describe('a devnet', { timeout: 300_000 }, () => {
       assert.deepEqual(await client.sell(key, order), { id, height, arrived: undefined });
     });
 
+    test('asks the only provider again when its answer is lost', async () => {
+      const { key, least } = await newSeller();
+      let asked = 0;
+      const lossy = async (url, init) => (url.endsWith('/Quote') && asked++ === 0 ? Response.error() : fetch(url, init));
+      const c = new Client({ ...options, providers: options.providers.slice(0, 1), fetch: lossy });
+      assert.equal((await c.sell(key, await c.prepare(key.address, withdraw(key, 25_00n)))).arrived, least);
+    });
+
     test('gets past providers that hang, forge and bait', async () => {
       const { key, least, offer } = await newSeller();
       let submitted = 0;
@@ -238,6 +246,8 @@ describe('a devnet', { timeout: 300_000 }, () => {
         events.map((e) => `${EventKind[e.kind]} +${e.received} -${e.sent} ${e.verdict?.rejection ?? ''}`.trim()),
         ['PAYMENT +100 -0', 'DEPOSIT +10000 -0', 'WITHDRAWAL +0 -6000', 'WITHDRAWAL +0 -0 overdraft', 'PAYOUT +6000 -0'],
       );
+      const sum = events.reduce((sum, e) => sum + e.ledgerIn - e.ledgerOut, 0n);
+      assert.deepEqual([sum, events.at(-2).move.fee], [(await account(key)).balance, 1n]);
     });
 
     test('lists no event past a deposit that a watcher does not judge', async () => {

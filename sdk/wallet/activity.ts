@@ -87,7 +87,7 @@ function entryRow(entry: Entry) {
 
 // A stranger can buy their own overdraft of any size, so what they send is shown by what arrived.
 function itemRow(me: string, item: Item, entries: Entry[], standing: Standing) {
-  const { id, kind, sender, to, amount, saved, withdrawal } = item.move;
+  const { id, kind, sender, to, amount, saved, withdrawal, playingKey, fee = 0n, tip = 0n } = item.move;
   const shown = sender !== me && withdrawal?.sale ? withdrawal.sale.arrived : amount;
   const noun = Object.hasOwn(NOUNS, kind) ? NOUNS[kind as keyof typeof NOUNS] : capital(kind);
   const meantFast = entries.some((e) => e.order.id === id && e.least !== undefined);
@@ -98,6 +98,8 @@ function itemRow(me: string, item: Item, entries: Entry[], standing: Standing) {
       clock(timeOf(saved)),
       sender !== me && party('from', sender),
       to && to !== me && party('to', to),
+      playingKey && party('to', playingKey),
+      sender === me && !withdrawal?.sale && fee + tip > 0n && ` · fee ${dollars(fee + tip)}`,
       kind !== 'return' && [' · ', h('a', { href: `./#/find/${id}`, target: '_blank' }, 'Details')],
     ],
   );

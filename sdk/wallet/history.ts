@@ -7,9 +7,11 @@ const PAGE_EVENTS = 12;
 
 /** A saved move as it stands now, however many events it has led to. A stake's return is given the same form. */
 export interface Item {
-  move: Pick<NonNullable<Event['move']>, 'id' | 'kind' | 'sender' | 'to' | 'amount' | 'saved' | 'message' | 'withdrawal'>;
+  move: Pick<Move, 'id' | 'kind' | 'sender' | 'to' | 'amount' | 'saved' | 'message' | 'withdrawal'> &
+    Partial<Pick<Move, 'fee' | 'tip' | 'playingKey'>>;
   verdict?: Event['verdict'];
 }
+type Move = NonNullable<Event['move']>;
 
 export interface Page {
   height: bigint;

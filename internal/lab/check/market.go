@@ -52,6 +52,7 @@ func (m *model) sell(seller chain.Account, move chain.Withdraw, fee uint64) *bre
 	m.balances[sale.Buyer] -= sale.Price
 	m.balances[sale.To] += sale.Arrived
 	m.outcome.Fees += fee
+	m.outcome.Charges[len(m.outcome.Charges)-1] = chain.Charge{Fee: fee, Debit: sale.Price} // The seller was charged nothing.
 	m.outcome.Sales = append(m.outcome.Sales, sale)
 	m.sales[withdrawalID{sale.Epoch, sale.Number}] = sale
 	m.open.withdrawals++

@@ -73,6 +73,7 @@ func (c *checker) compareOutcomes(height uint64, got, want *chain.Outcome) {
 	compare(Conservation, "the sum of the fees", got.Fees, want.Fees)
 	compare(Conservation, "the sum of the burnt bonds", got.Burnt, want.Burnt)
 	compareLists(c, height, "message", got.Messages, want.Messages)
+	compareLists(c, height, "charge", got.Charges, want.Charges)
 	compareLists(c, height, "sale", got.Sales, want.Sales)
 	compareLists(c, height, "payout", got.Payouts, want.Payouts)
 	compareLists(c, height, "return of a stake", got.Returns, want.Returns)

@@ -43,6 +43,7 @@ func (m *model) charge(from chain.Account, fee, amount uint64) *breach {
 	}
 	m.balances[from] -= fee + amount
 	m.outcome.Fees += fee
+	m.outcome.Charges = append(m.outcome.Charges, chain.Charge{Fee: fee, Debit: fee + amount})
 	return nil
 }
 
@@ -120,10 +121,12 @@ func (m *model) unstake(sender chain.Key, amount, fee uint64) *breach {
 	}
 	s.stake -= amount
 	forFee := min(amount, fee)
-	m.balances[m.accounts[sender]] += forFee
+	m.balances[m.accounts[sender]] -= fee - forFee
+	m.outcome.Fees += fee
+	m.outcome.Charges = append(m.outcome.Charges, chain.Charge{Fee: fee, Debit: fee - forFee})
 	m.leave(m.accounts[sender], amount-forFee)
 	m.vacateIfShort(sender)
-	return m.charge(m.accounts[sender], fee, 0)
+	return nil
 }
 
 // rekey moves no money but its fee. The blocks do not show which key a seat played with.

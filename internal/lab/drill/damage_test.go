@@ -60,6 +60,7 @@ func TestTheAuditFailsAnArchiveThatIsNotWhole(t *testing.T) {
 		t.Fatal(err)
 	}
 	b := &chain.Block{Header: chain.Header{Height: 1, Parent: chain.Hash(id)}, Entries: []chain.Entry{{Move: chain.Pay{Amount: 1}}}}
+	b.Outcome.Charges = make([]chain.Charge, 1)
 	b.Body, b.Results = chain.BodyDigest(b.Entries), b.Outcome.Digest()
 	mark := archive.Mark{Height: 1}
 	err = errors.Join(a.Append(b, archive.Record{Mark: mark, Encoded: b.Encode()}), a.SaveSnapshot(archive.Snapshot{Mark: mark}), a.Close())

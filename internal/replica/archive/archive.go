@@ -45,7 +45,7 @@ import (
 // with every format in the data directory, the log's too: an older release then
 // stops before it has changed anything.
 const (
-	format    = 6
+	format    = 7
 	labelFile = "label"
 )
 

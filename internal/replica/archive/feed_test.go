@@ -17,6 +17,7 @@ func TestEventsOfEveryKindComeInOrderFromAnyPlaceInEitherDirection(t *testing.T)
 	second := &chain.Block{Header: chain.Header{Height: 2}, Outcome: chain.Outcome{Epoch: 2}}
 	add := func(b *chain.Block, sender chain.Key, move chain.Move) {
 		b.Entries = append(b.Entries, chain.Entry{Sender: sender, Move: move})
+		b.Outcome.Charges = append(b.Outcome.Charges, chain.Charge{})
 		if to, _ := chain.Money(move); move.Kind().Message() {
 			b.Outcome.Messages = append(b.Outcome.Messages, chain.Message{From: chain.Account(sender[0]), To: chain.Account(to[0])})
 		}

@@ -15,7 +15,7 @@ import (
 )
 
 // indexVersion must change whenever index does. An index of an older version is built anew.
-const indexVersion = 5
+const indexVersion = 6
 
 // A key is one of these bytes, then big-endian numbers or an id.
 const (
@@ -71,9 +71,11 @@ type Move struct {
 	Height uint64
 	Kind   chain.Kind
 	Sender chain.Key
-	To     chain.Key
+	To     chain.Key // For a rekey, this is the new playing key.
 	Amount uint64
 	Sale   Sale
+	Tip    uint64
+	chain.Charge
 
 	// Where the open inbox stood before the move: its epoch, the withdrawals
 	// that it held, and its messages. So a message has these as its numbers.
@@ -127,11 +129,18 @@ func index(chainID chain.ID, b *chain.Block, put func(key, value []byte)) {
 
 func indexMoves(chainID chain.ID, b *chain.Block, put func(key, value []byte)) {
 	out := &b.Outcome
-	serial, messages, sales := Serial{out.Epoch, out.FirstWithdrawal}, uint32(0), out.Sales
+	serial, messages, sales, charges := Serial{out.Epoch, out.FirstWithdrawal}, uint32(0), out.Sales, out.Charges
 	var w wire.Writer
 	for _, e := range b.Entries {
 		id, kind := e.ID(chainID), e.Move.Kind()
 		to, amount := chain.Money(e.Move)
+		if rekey, ok := e.Move.(chain.Rekey); ok {
+			to = rekey.Key
+		}
+		var charge chain.Charge
+		if !kind.Game() {
+			charge, charges = charges[0], charges[1:]
+		}
 		var sale chain.Sale
 		if chain.Quoted(e.Move) {
 			sale, sales = sales[0], sales[1:]
@@ -145,6 +154,9 @@ func indexMoves(chainID chain.ID, b *chain.Block, put func(key, value []byte)) {
 		w.U32(uint32(sale.Buyer))
 		w.U64(sale.Price)
 		w.U64(sale.Arrived)
+		w.U64(e.Tip)
+		w.U64(charge.Fee)
+		w.U64(charge.Debit)
 		w.U64(serial.Epoch)
 		w.U32(serial.Number)
 		w.U32(out.FirstMessage + messages)
@@ -180,7 +192,10 @@ func (a *Archive) Move(id chain.MoveID, since uint64) (Move, bool, error) {
 		return Move{}, false, err
 	}
 	r := wire.NewReader(value)
-	m := Move{id, r.U64(), chain.Kind(r.U8()), r.B32(), r.B32(), r.U64(), Sale{chain.Account(r.U32()), r.U64(), r.U64()}, Serial{r.U64(), r.U32()}, r.U32()}
+	m := Move{
+		id, r.U64(), chain.Kind(r.U8()), r.B32(), r.B32(), r.U64(), Sale{chain.Account(r.U32()), r.U64(), r.U64()},
+		r.U64(), chain.Charge{Fee: r.U64(), Debit: r.U64()}, Serial{r.U64(), r.U32()}, r.U32(),
+	}
 	if err := r.Done(); err != nil {
 		return Move{}, false, fmt.Errorf("reading move %s from the index: %w", id, err)
 	}

@@ -94,6 +94,7 @@ func checkUserMove(v view, used usage, e chain.Entry) (effect, chain.Reason) {
 		l := d.l
 		d.setBalance(t.payer.Index, t.payer.Balance-t.cost())
 		l.totals.Fees += t.fee
+		d.outcome.Charges = append(d.outcome.Charges, chain.Charge{Fee: t.fee, Debit: t.cost()})
 		d.applyUserMove(t, e.Move)
 		l.applied.add(id, d.height)
 		d.onUndo(func() { l.applied.forget(d.height) })

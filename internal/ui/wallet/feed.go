@@ -33,7 +33,7 @@ func (w *Wallet) Feed(ctx context.Context, key chain.Key, cursor string) error {
 				}
 				e.Judge(key, v.answer)
 			}
-			if err := w.report(e, eventLine(e)); err != nil {
+			if err := w.report(e, eventLine(e, key)); err != nil {
 				return err
 			}
 		}
@@ -46,7 +46,8 @@ func (w *Wallet) Feed(ctx context.Context, key chain.Key, cursor string) error {
 }
 
 // eventLine signs only money that is known to have moved, so an overdraft never reads as a credit.
-func eventLine(e *api.Event) string {
+// It ends with the change in the ledger balance, if there is one.
+func eventLine(e *api.Event, account chain.Key) string {
 	kind := e.Kind.Word()
 	if e.Kind == api.EventKind_EVENT_KIND_OTHER {
 		kind = e.Move.GetKind()
@@ -61,11 +62,22 @@ func eventLine(e *api.Event) string {
 	if amount := e.Move.GetAmount(); len(words) == 0 && amount > 0 {
 		words = append(words, "("+phrase.Dollars(amount)+")")
 	}
+	if key := e.Move.GetPlayingKey(); key != "" {
+		words = append(words, "to "+key)
+	}
 	switch {
 	case e.Unjudged():
 		words = append(words, "no verdict")
 	case e.Verdict != nil && !e.Verdict.Accepted:
 		words = append(words, "rejected: "+e.Verdict.Rejection)
+	}
+	if fee := e.Move.GetFee() + e.Move.GetTip(); fee > 0 && e.Move.Sender == account.String() && !e.Settles() {
+		words = append(words, "fee "+phrase.Dollars(fee))
+	}
+	if e.LedgerIn > e.LedgerOut {
+		words = append(words, "[ledger +"+phrase.Dollars(e.LedgerIn-e.LedgerOut)+"]")
+	} else if e.LedgerIn < e.LedgerOut {
+		words = append(words, "[ledger -"+phrase.Dollars(e.LedgerOut-e.LedgerIn)+"]")
 	}
 	return fmt.Sprintf("%-12s %s  %-64s  %-10s %s\n", e.Cursor, clock(e.At.GetTime().AsTime()), e.Move.GetId(), kind, strings.Join(words, " "))
 }

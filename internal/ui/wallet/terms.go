@@ -87,8 +87,8 @@ func describe(m *api.Move) string {
 	if m.Amount > 0 {
 		text += " of " + phrase.Dollars(m.Amount)
 	}
-	if m.To != "" {
-		text += " to " + m.To
+	if to := cmp.Or(m.To, m.PlayingKey); to != "" {
+		text += " to " + to
 	}
 	return text
 }

@@ -140,6 +140,9 @@ func (w *Wallet) track(ctx context.Context, id chain.MoveID, answer *api.MoveRes
 			"If a kestrel command sent it, run that again: it sends the same order, and makes no second", answer.Height, id)
 	}
 	text := fmt.Sprintf("Move %s\nis %s,\nfrom %s,\nsaved at %s", m.Id, describe(m), m.Sender, moment(m.Saved))
+	if fee := m.Fee + m.Tip; fee > 0 {
+		text += ", for a fee of " + phrase.Dollars(fee)
+	}
 	switch {
 	case m.Withdrawal != nil:
 		// Anyone can buy their own overdraft for a few cents, so its amount must not come first.

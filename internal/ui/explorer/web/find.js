@@ -47,6 +47,9 @@ function move(m, verdict, watcher) {
       verdict && ['Kestrel’s verdict', verdictTag(verdict)],
       ['From', findLink(m.sender)],
       m.to && ['To', findLink(m.to)],
+      m.playing_key && ['New playing key', h('span.hex', m.playing_key)],
+      m.fee > 0 && ['Fee', dollars(m.fee)],
+      m.tip > 0 && ['Tip', dollars(m.tip)],
       m.message && ['Epoch', h('a', { href: `#/epoch/${m.message.epoch}` }, `Epoch ${number(m.message.epoch)}`)],
     ]), h('p.note', 'Its id is ', h('span.hex', m.id))),
   ];
@@ -132,14 +135,16 @@ function account({ account, withdrawals: { withdrawals, more, floor }, feed, in_
 }
 
 // Only money that is known to have moved has a sign, so an overdraft never reads as a credit.
-function event({ kind, at, move, received, sent, verdict }, me) {
+function event({ kind, at, move, received, sent, verdict, ledger_in: added, ledger_out: taken }, me) {
   const m = move ?? { id: me, sender: me }; // A stake's return has no move.
   const word = kind === 'EVENT_KIND_OTHER' ? m.kind : kind.replace('EVENT_KIND_', '').toLowerCase();
   const moved = [received > 0 && `+${dollars(received)}`, sent > 0 && `−${dollars(sent)}`].filter(Boolean).join(' ');
-  const [side, other] = m.sender !== me ? ['from', m.sender] : ['to', m.to !== me && m.to];
-  const needsVerdict = m.message && word !== 'sale' && word !== 'payout';
+  const [side, other] = m.sender !== me ? ['from', m.sender] : ['to', m.playing_key || m.to !== me && m.to];
+  const settles = word === 'sale' || word === 'payout', needsVerdict = m.message && !settles;
+  const fee = m.sender === me && !settles && BigInt(m.fee ?? 0) + BigInt(m.tip ?? 0), change = BigInt(added) - BigInt(taken);
   return h('li', h('a.row', { href: `#/find/${m.id}` },
     h('b', capital(word), ' ', moved || m.amount > 0 && `(${dollars(m.amount)})`),
-    h('span.grow', clock(at.time), other && [` · ${side} `, h('span.hex', { title: other }, `${other.slice(0, 10)}…${other.slice(-6)}`)]),
+    h('span.grow', clock(at.time), other && [` · ${side} `, h('span.hex', { title: other }, `${other.slice(0, 10)}…${other.slice(-6)}`)],
+      fee > 0 && ` · fee ${dollars(fee)}`, change !== 0n && ` · ledger ${change > 0 ? '+' + dollars(change) : '−' + dollars(-change)}`),
     verdict ? verdictTag(verdict) : needsVerdict && tag('plain', 'no verdict')));
 }
