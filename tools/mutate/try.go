@@ -10,6 +10,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -28,7 +31,13 @@ const (
 // suite is one package's tests, as they are built and run with no edit.
 type suite struct {
 	goPackage
-	digest [sha256.Size]byte
+	digest  [sha256.Size]byte
+	batches []batch // The quickest tests come first, since they catch most edits.
+}
+
+// batch is tests that take about as long as each other, and are run together.
+type batch struct {
+	tests []string // If there are none, all are meant.
 	// An edit that loops for ever is caught when it has used this much processor
 	// time. A limit on the clock would catch harmless edits on a busy machine.
 	cpuLimit time.Duration
@@ -49,7 +58,6 @@ func (m *module) suites(ctx context.Context, names []string) ([]suite, error) {
 
 // runUnedited builds and runs the tests of a package, which must pass.
 func (m *module) runUnedited(ctx context.Context, name string) (s suite, err error) {
-	s.cpuLimit = time.Hour
 	program := filepath.Join(m.scratch, name+".test")
 	if s.goPackage, err = m.find(name); err != nil {
 		return s, err
@@ -57,12 +65,41 @@ func (m *module) runUnedited(ctx context.Context, name string) (s suite, err err
 	if s.digest, err = m.buildInTurn(ctx, s, program); err != nil {
 		return s, err
 	}
-	cmd := s.command(ctx, program)
-	if out, err := cmd.CombinedOutput(); err != nil {
-		return s, fmt.Errorf("the tests of %s fail with no edit: %w\n%s", name, err, out)
+	run := func(tests []string) (out []byte, cpu time.Duration, err error) {
+		cmd := s.command(ctx, program, batch{tests, time.Hour})
+		out, err = cmd.CombinedOutput()
+		if err != nil {
+			return nil, 0, fmt.Errorf("the tests of %s fail with no edit: %w\n%s", name, err, out)
+		}
+		return out, cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime(), nil
 	}
-	s.cpuLimit = 3*(cmd.ProcessState.UserTime()+cmd.ProcessState.SystemTime()) + 5*time.Second
+	out, _, err := run(nil)
+	if err != nil {
+		return s, err
+	}
+	for _, tests := range byTime(out) {
+		_, cpu, err := run(tests)
+		if err != nil {
+			return s, err
+		}
+		s.batches = append(s.batches, batch{tests, 3*cpu + 5*time.Second})
+	}
 	return s, nil
+}
+
+var passedTest = regexp.MustCompile(`(?m)^--- PASS: (\S+) \(([0-9.]+)s\)$`)
+
+// byTime reads what tests printed, and sorts them into those that took under a
+// fifth of a second, those that took under two seconds, and the rest.
+func byTime(out []byte) [][]string {
+	limits := []float64{0.2, 2}
+	batches := make([][]string, len(limits)+1)
+	for _, passed := range passedTest.FindAllStringSubmatch(string(out), -1) {
+		seconds, _ := strconv.ParseFloat(passed[2], 64) // It is a number, as it matched.
+		i, _ := slices.BinarySearch(limits, seconds)
+		batches[i] = append(batches[i], passed[1])
+	}
+	return slices.DeleteFunc(batches, func(tests []string) bool { return tests == nil })
 }
 
 // buildInTurn builds with no edit. Side by side, such builds would each compile
@@ -99,10 +136,13 @@ func (m *module) build(ctx context.Context, s suite, overlay, program string) (d
 
 // command runs the tests up to the first failure, in at most 3 GiB. Tests that
 // draw their cases at random get a fixed seed, so that two runs give one report.
-func (s suite) command(ctx context.Context, program string) *exec.Cmd {
-	seconds := int(s.cpuLimit.Seconds())
-	script := fmt.Sprintf(`ulimit -t %d; ulimit -d %d; exec "$0" -test.failfast -test.timeout=%ds`, seconds, 3<<20, 60+4*seconds)
+func (s suite) command(ctx context.Context, program string, b batch) *exec.Cmd {
+	seconds := int(b.cpuLimit.Seconds())
+	script := fmt.Sprintf(`ulimit -t %d; ulimit -d %d; exec "$0" "$@" -test.v -test.failfast -test.timeout=%ds`, seconds, 3<<20, 60+4*seconds)
 	cmd := exec.CommandContext(ctx, "sh", "-c", script, program)
+	if b.tests != nil {
+		cmd.Args = append(cmd.Args, "-test.run=^("+strings.Join(b.tests, "|")+")$")
+	}
 	cmd.Dir = s.Dir
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=2", "RAPID_SEED=1", "RAPID_NOFAILFILE=true", "RAPID_SHRINKTIME=0s")
 	return cmd
@@ -158,11 +198,13 @@ func (m *module) try(ctx context.Context, e *edit, suites []suite) (fate, error)
 		case digest == s.digest:
 			continue // these tests are the same program as before, so they pass
 		}
-		var failure *exec.ExitError
-		if err := s.command(ctx, program).Run(); errors.As(err, &failure) {
-			return caught, nil
-		} else if err != nil {
-			return untried, err
+		for _, b := range s.batches {
+			var failure *exec.ExitError
+			if err := s.command(ctx, program, b).Run(); errors.As(err, &failure) {
+				return caught, nil
+			} else if err != nil {
+				return untried, err
+			}
 		}
 	}
 	return survived, nil
