@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/lab/cluster"
 )
 
 // The runbook's commands found a chain from public keys alone. One replica's credentials
@@ -46,6 +46,8 @@ func TestOperatorsMakeTheirOwnKeysAndReplaceALostOne(t *testing.T) {
 	must(t, nodes.Start(ctx, nodes.Daemons()))
 	const pay = "$kestrel pay $($kestrel key show authority.key) 5 --key treasury.key --yes"
 	term.run(pay)
+	// Only a seat's first change of key in an epoch is free, and a thief can force a second.
+	term.run("for key in next.key validator.key; do $kestrel playing-key $($kestrel key new $key) --key owner.key; done; $kestrel balance --key owner.key", "$99.99")
 
 	for _, i := range []int{4, 0, 1} {
 		nodes.Replicas[i].Kill()

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
 
 func TestTheDashboardReadsMetricsThatExistAndEveryDaemonNamesItsBuild(t *testing.T) {
@@ -15,7 +15,7 @@ func TestTheDashboardReadsMetricsThatExistAndEveryDaemonNamesItsBuild(t *testing
 	if must(t, err); !json.Valid(dashboard) {
 		t.Fatal("the dashboard is not JSON")
 	}
-	term := startChainWith(t, func(p *cluster.Plan) { p.Capital = capital })
+	term := startChainWith(t, func(p *setup.Plan) { p.Capital = capital })
 	// A counter with labels shows only once it has counted something.
 	term.run("kestrel deposit 1")
 	_, _ = term.ledger().Submit(term.ctx, chain.Envelope{Moves: []chain.Move{chain.Stake{}}})

@@ -13,7 +13,8 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
-	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/lab/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
 
 // playMoney is what the wallet page of a devnet has to give away, in cents.
@@ -60,14 +61,14 @@ func (c *devnetCmd) open() (*cluster.Cluster, error) {
 		return nil, err
 	}
 	plan.Faucet = playMoney
-	if _, err := cluster.Init(c.Dir, plan, cluster.DevnetLayout(c.Port, c.Validators, c.Providers)); err != nil {
+	if _, _, err := setup.Init(c.Dir, plan, cluster.DevnetLayout(c.Port, c.Validators, c.Providers)); err != nil {
 		return nil, err
 	}
 	return cluster.Open(c.Dir)
 }
 
 func (c *devnetCmd) announce(devnet *cluster.Cluster) error {
-	g, err := genesisdir.ReadManifest(filepath.Join(c.Dir, cluster.GenesisDir))
+	g, err := genesisdir.ReadManifest(filepath.Join(c.Dir, setup.GenesisDir))
 	if err != nil {
 		return err
 	}
@@ -75,7 +76,7 @@ func (c *devnetCmd) announce(devnet *cluster.Cluster) error {
 	providers := strings.Join(cluster.Addrs(devnet.Providers), ",")
 	watchers := cluster.Addrs(devnet.Watchers)
 	// A watcher's explorer also knows Kestrel's balances and verdicts.
-	explorer, key := client.URL(slices.Concat(watchers, replicas)[0]), filepath.Join(c.Dir, cluster.TreasuryKey)
+	explorer, key := client.URL(slices.Concat(watchers, replicas)[0]), filepath.Join(c.Dir, setup.TreasuryKey)
 	if c.JSON {
 		return printJSON(map[string]any{
 			"chain": g.ID(), "replicas": replicas, "validators": validators, "watchers": watchers,

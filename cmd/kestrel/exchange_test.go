@@ -18,7 +18,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
-	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
 
 // exchangeTrial plays the customers of examples/exchange, and knows what each is owed without asking any feed.
@@ -48,7 +48,7 @@ func TestTheExampleExchangeMovesMoneyOnceHoweverItIsKilled(t *testing.T) {
 		t.Fatalf("building the example: %v\n%s", err, out)
 	}
 	x := &exchangeTrial{program: program, credited: map[string]uint64{}, debited: map[string]uint64{}}
-	x.terminal = startChainWith(t, func(p *cluster.Plan) { p.Capital, p.Constants.MoveLifetime = 10_000_00, 60 })
+	x.terminal = startChainWith(t, func(p *setup.Plan) { p.Capital, p.Constants.MoveLifetime = 10_000_00, 60 })
 	x.open()
 
 	x.trade(24)
@@ -83,7 +83,7 @@ func (x *exchangeTrial) open() {
 	status, err := x.client.Status(x.ctx)
 	must(x.t, err)
 	x.id = status.ChainID()
-	x.treasury, err = client.ReadKey(filepath.Join(x.dir, cluster.TreasuryKey))
+	x.treasury, err = client.ReadKey(filepath.Join(x.dir, setup.TreasuryKey))
 	must(x.t, err)
 	account := func(name string, cents uint64) chain.Key {
 		secret, err := client.NewKey(filepath.Join(x.dir, name+".key"))

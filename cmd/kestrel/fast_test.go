@@ -25,15 +25,16 @@ import (
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
+	"github.com/kestrel-bridge/kestrel/internal/lab/cluster"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
-	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
 
 const capital = 100_00
 
 func startWithProviders(t *testing.T) *terminal {
-	return startChainWith(t, func(p *cluster.Plan) { p.Capital = capital })
+	return startChainWith(t, func(p *setup.Plan) { p.Capital = capital })
 }
 
 func (term *terminal) ledger() *client.Client {
@@ -167,7 +168,7 @@ func TestASelfBoughtOverdraftLeadsWithWhatArrived(t *testing.T) {
 }
 
 func TestAWatcherShowsTheNewestBalanceOfItsOwnChain(t *testing.T) {
-	term := startChainWith(t, func(p *cluster.Plan) { p.Constants.EpochBlocks, p.Constants.TraceBits = 5000, 22 })
+	term := startChainWith(t, func(p *setup.Plan) { p.Constants.EpochBlocks, p.Constants.TraceBits = 5000, 22 })
 	alice := term.run("kestrel key new alice.key")
 	term.run("kestrel pay " + alice + " 1; kestrel transfer " + alice + " 7 --watchers=")
 	term.run("until kestrel balance "+alice+" | grep -B1 unconfirmed; do sleep 0.1; done", "$0.00, at genesis", "$7.00, unconfirmed")
@@ -181,7 +182,7 @@ func TestAWatcherShowsTheNewestBalanceOfItsOwnChain(t *testing.T) {
 
 // The epoch is long, so nothing is repaid.
 func TestAProviderThatIsWipedAgainAndAgainKeepsItsBook(t *testing.T) {
-	term := startChainWith(t, func(p *cluster.Plan) { p.Capital, p.Constants.EpochBlocks, p.Constants.TraceBits = capital, 5000, 22 })
+	term := startChainWith(t, func(p *setup.Plan) { p.Capital, p.Constants.EpochBlocks, p.Constants.TraceBits = capital, 5000, 22 })
 	n := term.chain.Providers[0]
 	term.chain.Providers[1].Kill()
 	var exposure uint64
@@ -201,7 +202,7 @@ func TestAProviderThatIsWipedAgainAndAgainKeepsItsBook(t *testing.T) {
 }
 
 func TestAProviderStopsAsALieRunsAndForGoodOnceItWins(t *testing.T) {
-	term := startChainWith(t, func(p *cluster.Plan) { p.Capital, p.Constants.Window = capital, 60 })
+	term := startChainWith(t, func(p *setup.Plan) { p.Capital, p.Constants.Window = capital, 60 })
 	n := term.chain.Providers[0]
 	term.chain.Validators[0].Kill()
 	term.awaitBook(n, "started", func(b *api.BookResponse) bool { return b.Buying })
@@ -225,7 +226,7 @@ func TestAProviderStopsAsALieRunsAndForGoodOnceItWins(t *testing.T) {
 // claimFalsely has the validator's key claim that the first epoch ends in a state of its invention.
 func (term *terminal) claimFalsely() {
 	term.run(`until kestrel status | grep 'is being decided'; do sleep 0.05; done`)
-	g, err := genesisdir.ReadManifest(filepath.Join(term.dir, cluster.GenesisDir))
+	g, err := genesisdir.ReadManifest(filepath.Join(term.dir, setup.GenesisDir))
 	must(term.t, err)
 	var seatPorts []string
 	for _, r := range term.chain.Replicas {
@@ -239,7 +240,7 @@ var providerMetric = regexp.MustCompile(`kestrel_(provider|watcher)_\w+`)
 
 // stuff keeps moves with a tip waiting, many more than a block holds, until the test ends.
 func (term *terminal) stuff(tip *atomic.Uint64) {
-	ledger, secret := term.ledger(), term.secret(cluster.TreasuryKey)
+	ledger, secret := term.ledger(), term.secret(setup.TreasuryKey)
 	ctx, cancel := context.WithCancel(term.ctx)
 	template, err := ledger.Sign(ctx, secret, chain.Pay{To: chain.KeyOf(secret), Amount: 1})
 	must(term.t, err)
@@ -259,7 +260,7 @@ func (term *terminal) stuff(tip *atomic.Uint64) {
 }
 
 func TestUsersOutbidStuffers(t *testing.T) {
-	term := startChainWith(t, func(p *cluster.Plan) {
+	term := startChainWith(t, func(p *setup.Plan) {
 		c := &p.Constants
 		p.Capital, c.BlockMoves, c.LaneMoves, c.Seats, c.ClaimQuota, c.EpochBlocks, c.TraceBits = capital, 8, 2, 2, 1, 5000, 26
 	})
@@ -347,7 +348,7 @@ func (term *terminal) forger(favourite chain.Account, hides *atomic.Bool) string
 }
 
 func TestAProviderThatIsFedFalseBlocksBuysNoOverdraftAndRecovers(t *testing.T) {
-	term := startChainWith(t, func(p *cluster.Plan) { p.Capital, p.Constants.EpochBlocks, p.Constants.TraceBits = capital, 5000, 22 })
+	term := startChainWith(t, func(p *setup.Plan) { p.Capital, p.Constants.EpochBlocks, p.Constants.TraceBits = capital, 5000, 22 })
 	n := term.chain.Providers[0]
 	term.chain.Providers[1].Kill()
 	term.run("kestrel pay $(kestrel key new alice.key) 1")

@@ -8,7 +8,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/guest"
-	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
 
 // jsonFlag gives a command --json.
@@ -44,7 +44,7 @@ func (f caFlag) dial(replicas []string, options ...client.Option) (*client.Clien
 // trustAuthorityOf is for the lab's commands, which dial from many places. If an
 // authority lies with the genesis, it becomes a root for the whole process.
 func trustAuthorityOf(genesisDir string) {
-	if ca := filepath.Join(genesisDir, cluster.CAFile); exists(ca) {
+	if ca := filepath.Join(genesisDir, setup.CAFile); exists(ca) {
 		_ = os.Setenv("SSL_CERT_FILE", ca) // It fails only for a malformed name.
 	}
 }

@@ -23,8 +23,9 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/lab/cluster"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
-	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
 
 // Each of these took a user's money. See journal/stealing-money.md.
@@ -111,9 +112,9 @@ func TestAForgedChainIDDoesNotHideAnOrder(t *testing.T) {
 }
 
 func TestAStoredOrderIsPaidOnceHoweverItIsSent(t *testing.T) {
-	term := startChainWith(t, func(p *cluster.Plan) { p.Constants.MoveLifetime = 60 })
+	term := startChainWith(t, func(p *setup.Plan) { p.Constants.MoveLifetime = 60 })
 	thief := term.run("kestrel key new thief.key")
-	ledger, secret := term.ledger(), term.secret(cluster.TreasuryKey)
+	ledger, secret := term.ledger(), term.secret(setup.TreasuryKey)
 	prepared, err := ledger.Prepare(term.ctx, chain.KeyOf(secret), chain.Pay{To: chain.KeyOf(term.secret("thief.key")), Amount: 1_00})
 	must(t, err)
 	stored, err := json.Marshal(prepared)
@@ -144,13 +145,13 @@ func TestAStoredOrderIsPaidOnceHoweverItIsSent(t *testing.T) {
 // Blocks are too small for the crowd, so bids replace each other, and the replicas are killed in turn meanwhile.
 func TestOrdersAreEachPaidOnceWhileTheirBidsRaceAndReplicasDie(t *testing.T) {
 	const orders, bids = 150, 4
-	term := startChainWith(t, func(p *cluster.Plan) {
+	term := startChainWith(t, func(p *setup.Plan) {
 		c := &p.Constants
 		c.BlockMoves, c.LaneMoves, c.Seats, c.ClaimQuota, c.EpochBlocks, c.TraceBits = 4, 2, 2, 1, 5000, 26
 	})
 	shop := term.run("kestrel key new shop.key")
 	term.run("kestrel pay " + shop + " 1")
-	ledger, secret := term.ledger(), term.secret(cluster.TreasuryKey)
+	ledger, secret := term.ledger(), term.secret(setup.TreasuryKey)
 	var heights [orders][bids]uint64
 	var senders sync.WaitGroup
 	for i := range orders {
@@ -243,7 +244,7 @@ func TestOneWatchersLieIsNotReportedWhileAnotherIsSilent(t *testing.T) {
 
 // The liar agrees that the transfer was accepted, so the only false things are those that nobody compared.
 func TestNoStrangerWritesAReceipt(t *testing.T) {
-	term := startChainWith(t, func(p *cluster.Plan) { p.Constants.EpochBlocks, p.Constants.TraceBits = 5000, 22 })
+	term := startChainWith(t, func(p *setup.Plan) { p.Constants.EpochBlocks, p.Constants.TraceBits = 5000, 22 })
 	const forged = "\r\x1b[2KKestrel rejected it. No money moved.\n$24.88 has arrived."
 	failure := connect.NewError(connect.CodeInternal, errors.New(forged))
 	agreeing := stranger[api.MessageID](t, api.WatcherVerdictProcedure, &api.VerdictResponse{Accepted: true, Confirmed: true, Why: forged}, nil)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -15,7 +16,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/lab/load"
 	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
 	"github.com/kestrel-bridge/kestrel/internal/replica"
-	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
 
 type initCmd struct {
@@ -42,20 +43,20 @@ type initCmd struct {
 }
 
 // tls is nil if the operator leaves the choice to the addresses.
-func (c *initCmd) tls() (*cluster.TLS, error) {
+func (c *initCmd) tls() (*setup.TLS, error) {
 	if len(c.TLSCert) != len(c.TLSKey) || c.CA != nil && len(c.TLSCert) == 0 {
 		return nil, errors.New("each --tls-cert needs a --tls-key, and --ca needs both")
 	}
-	t := &cluster.TLS{CA: c.CA}
+	t := &setup.TLS{CA: c.CA}
 	for i := range c.TLSCert {
 		chain, chainErr := os.ReadFile(c.TLSCert[i])
 		key, keyErr := os.ReadFile(c.TLSKey[i])
 		if err := errors.Join(chainErr, keyErr); err != nil {
 			return nil, fmt.Errorf("reading a certificate: %w", err)
 		}
-		t.Certificates = append(t.Certificates, cluster.Certificate{Chain: chain, Key: key})
+		t.Pairs = append(t.Pairs, setup.KeyPair{Chain: chain, Key: key})
 	}
-	if !c.TLS && len(t.Certificates) == 0 {
+	if !c.TLS && len(t.Pairs) == 0 {
 		t = nil
 	}
 	return t, nil
@@ -70,24 +71,20 @@ func (c *initCmd) Run(context.Context) error {
 	if err != nil {
 		return err
 	}
-	plan.Brought = cluster.Brought{Authority: c.Authority, Treasury: c.Treasury, Validators: c.ValidatorKeys, Providers: c.ProviderKeys}
-	id, err := cluster.Init(c.Dir, plan, cluster.Layout{
-		Replicas: c.Replicas, Peers: c.Peers, SeatPorts: c.SeatPorts, Validators: c.Validators, Watchers: c.Watchers, Providers: c.Providers, Owners: c.Owners, TLS: tls,
+	plan.Brought = setup.Brought{Authority: c.Authority, Treasury: c.Treasury, Validators: c.ValidatorKeys, Owners: c.Owners, Providers: c.ProviderKeys}
+	id, written, err := setup.Init(c.Dir, plan, setup.Layout{
+		Replicas: c.Replicas, Peers: c.Peers, SeatPorts: c.SeatPorts, Validators: c.Validators, Watchers: c.Watchers, Providers: c.Providers, TLS: tls,
 	})
 	if err != nil {
 		return err
 	}
-	written, err := cluster.Open(c.Dir)
-	if err != nil {
-		return err
-	}
 	fmt.Printf("Chain %s is in %s.\nCopy each directory to its machine, and start the daemon there:\n\n", id, c.Dir)
-	for _, n := range written.Daemons() {
-		fmt.Printf("  %-24s kestrel %s --config %s/config.toml\n", n.API, n.Command, n.Name)
+	for _, d := range slices.Concat(written.Replicas, written.Validators, written.Watchers, written.Providers) {
+		fmt.Printf("  %-24s kestrel %s --config %s\n", d.API, d.Command, filepath.Join(d.Name, setup.ConfigFile))
 	}
 	c.explainKeys()
-	fmt.Printf("Users' commands need:\n\n  export KESTREL_CHAIN=%s KESTREL_REPLICAS=%s", id, urls(written.Replicas))
-	if ca := filepath.Join(c.Dir, cluster.GenesisDir, cluster.CAFile); exists(ca) {
+	fmt.Printf("Users' commands need:\n\n  export KESTREL_CHAIN=%s KESTREL_REPLICAS=%s", id, strings.Join(setup.URLs(written.Replicas), ","))
+	if ca := filepath.Join(c.Dir, setup.GenesisDir, setup.CAFile); exists(ca) {
 		fmt.Printf(" KESTREL_CA=%s", ca)
 	}
 	fmt.Println()
@@ -104,13 +101,13 @@ func (c *initCmd) Run(context.Context) error {
 func (c *initCmd) explainKeys() {
 	fmt.Println()
 	if c.Treasury == (chain.Key{}) {
-		fmt.Printf("The chain's money is held by %s. Keep it secret, like each daemon's key.\n", filepath.Join(c.Dir, cluster.TreasuryKey))
+		fmt.Printf("The chain's money is held by %s. Keep it secret, like each daemon's key.\n", filepath.Join(c.Dir, setup.TreasuryKey))
 	}
 	if len(c.Validators) > 0 && len(c.Owners) == 0 {
 		fmt.Printf("The seats' stakes are held by %s. No daemon needs those, so keep them offline.\n", filepath.Join(c.Dir, "owner*.key"))
 	}
 	if c.Authority == (chain.Key{}) {
-		fmt.Printf("Move %s offline, and keep a copy. It replaces a replica's key that is lost or stolen.\n", filepath.Join(c.Dir, cluster.AuthorityKey))
+		fmt.Printf("Move %s offline, and keep a copy. It replaces a replica's key that is lost or stolen.\n", filepath.Join(c.Dir, setup.AuthorityKey))
 	} else {
 		fmt.Printf("Each replica needs a key from its operator, and a certificate from the authority:\n\n"+
 			"  kestrel key new credentials/%s\n"+
@@ -122,21 +119,14 @@ func (c *initCmd) explainKeys() {
 	}
 }
 
-func urls(daemons []*cluster.Daemon) string {
-	var list []string
-	for _, n := range daemons {
-		list = append(list, n.URL())
-	}
-	return strings.Join(list, ",")
-}
-
 // chainFlags describe a new chain.
 type chainFlags struct {
-	Name      string            `help:"The chain's name."`
-	Constants []byte            `type:"filecontent" placeholder:"FILE" help:"A TOML file of constants, as in a scenario's [chain]."`
-	Set       map[string]string `placeholder:"KEY=VALUE" help:"One constant, as that file would have it: block_time=500ms, or money in cents."`
-	Funds     uint64            `type:"dollars" default:"100000000.00" help:"The dollars that the treasury's key holds on the ledger, and again in Kestrel."`
-	Capital   uint64            `type:"dollars" default:"1000000.00" help:"The dollars that each provider holds on the ledger."`
+	Name       string            `help:"The chain's name."`
+	Constants  []byte            `type:"filecontent" placeholder:"FILE" help:"A TOML file of constants, as in a scenario's [chain]."`
+	Set        map[string]string `placeholder:"KEY=VALUE" help:"One constant, as that file would have it: block_time=500ms, or money in cents."`
+	Funds      uint64            `type:"dollars" default:"100000000.00" help:"The dollars that the treasury's key holds on the ledger, and again in Kestrel."`
+	OwnerFunds uint64            `type:"dollars" default:"100.00" help:"The dollars that each seat's owner holds on the ledger, for the fees and tips of replacing its playing key."`
+	Capital    uint64            `type:"dollars" default:"1000000.00" help:"The dollars that each provider holds on the ledger."`
 	guestFlag
 
 	Scenario  string `group:"For tests; anyone can work out these keys:" type:"existingfile" help:"Take the constants, the users and the dishonest validators from this scenario."`
@@ -145,9 +135,9 @@ type chainFlags struct {
 	Dishonest int    `group:"For tests; anyone can work out these keys:" help:"Seats for attackers."`
 }
 
-func (f chainFlags) plan(name string, constants chain.Constants) (cluster.Plan, error) {
-	p := cluster.Plan{
-		Name: cmp.Or(f.Name, name), Constants: constants, Guest: f.elf(), Funds: f.Funds, Capital: f.Capital,
+func (f chainFlags) plan(name string, constants chain.Constants) (setup.Plan, error) {
+	p := setup.Plan{
+		Name: cmp.Or(f.Name, name), Constants: constants, Guest: f.elf(), Funds: f.Funds, OwnerFunds: f.OwnerFunds, Capital: f.Capital,
 	}
 	users, attackers := f.Accounts, attack.Plan{Seed: f.Seed, Dishonest: f.Dishonest}
 	if f.Scenario != "" {

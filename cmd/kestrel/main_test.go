@@ -12,7 +12,8 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
-	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/lab/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
 
 // TestMain lets the test binary stand in for kestrel, so that the tests can
@@ -44,15 +45,15 @@ type terminal struct {
 	chain *cluster.Cluster
 }
 
-func startChain(t *testing.T) *terminal { return startChainWith(t, func(*cluster.Plan) {}) }
+func startChain(t *testing.T) *terminal { return startChainWith(t, func(*setup.Plan) {}) }
 
 // startChainWith lets the test change the chain first. With capital, it has two providers.
-func startChainWith(t *testing.T, change func(*cluster.Plan)) *terminal {
+func startChainWith(t *testing.T, change func(*setup.Plan)) *terminal {
 	return startChainOver(t, nil, change)
 }
 
 // startChainOver gives the public ports TLS, unless that is nil.
-func startChainOver(t *testing.T, tls *cluster.TLS, change func(*cluster.Plan)) *terminal {
+func startChainOver(t *testing.T, tls *setup.TLS, change func(*setup.Plan)) *terminal {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
@@ -65,13 +66,13 @@ func startChainOver(t *testing.T, tls *cluster.TLS, change func(*cluster.Plan)) 
 	c.BlockTime, c.EpochBlocks, c.TraceBits = chain.Duration(100*time.Millisecond), 5, 16
 	c.Window, c.TicksPerMove, c.CensorshipBudget, c.AbsenceBudget = 30, 1, 1, 10
 	dir := t.TempDir()
-	plan := cluster.Plan{Name: t.Name(), Constants: c, Guest: guest.ELF(), Funds: treasury}
+	plan := setup.Plan{Name: t.Name(), Constants: c, Guest: guest.ELF(), Funds: treasury}
 	change(&plan)
-	layout := cluster.Layout{Replicas: addrs[:3], Peers: addrs[3:6], SeatPorts: addrs[6:9], Validators: addrs[9:10], Watchers: addrs[10:11], TLS: tls}
+	layout := setup.Layout{Replicas: addrs[:3], Peers: addrs[3:6], SeatPorts: addrs[6:9], Validators: addrs[9:10], Watchers: addrs[10:11], TLS: tls}
 	if plan.Capital > 0 {
 		layout.Providers = addrs[11:]
 	}
-	_, err = cluster.Init(dir, plan, layout)
+	_, _, err = setup.Init(dir, plan, layout)
 	must(t, err)
 	nodes, err := cluster.Open(dir)
 	must(t, err)
@@ -83,7 +84,7 @@ func startChainOver(t *testing.T, tls *cluster.TLS, change func(*cluster.Plan)) 
 	must(t, os.Symlink(program, filepath.Join(dir, "kestrel")))
 	return &terminal{t, ctx, dir, append(os.Environ(),
 		"PATH="+dir+string(os.PathListSeparator)+os.Getenv("PATH"),
-		"KESTREL_REPLICAS="+strings.Join(addrs[:3], ","), "KESTREL_WATCHERS="+addrs[10], "KESTREL_KEY="+cluster.TreasuryKey,
+		"KESTREL_REPLICAS="+strings.Join(addrs[:3], ","), "KESTREL_WATCHERS="+addrs[10], "KESTREL_KEY="+setup.TreasuryKey,
 		"KESTREL_SEAT_PORTS="+strings.Join(addrs[6:9], ","), "KESTREL_PROVIDERS="+strings.Join(addrs[11:], ","),
 	), nodes}
 }

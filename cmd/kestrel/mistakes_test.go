@@ -18,7 +18,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
-	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/setup"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
@@ -123,7 +123,7 @@ func TestACommandThatIsRunAgainMakesNoSecondMove(t *testing.T) {
 }
 
 func TestANewPaymentIsMadeOnlyOnceTheOldHasExpiredAndItsOwnerSaysSo(t *testing.T) {
-	term := startChainWith(t, func(p *cluster.Plan) { p.Constants.MoveLifetime = 60 })
+	term := startChainWith(t, func(p *setup.Plan) { p.Constants.MoveLifetime = 60 })
 	pay := "kestrel pay $(kestrel key show treasury.key) 10"
 	id := term.interrupt(pay+" --replicas "+term.lossyLink(false), "true")
 	term.awaitBlocks(31)
@@ -153,7 +153,7 @@ func TestOnATerminalACommandShowsItsTermsAndAsks(t *testing.T) {
 }
 
 func TestAnOverdueWithdrawalSaysSoAndWhy(t *testing.T) {
-	term := startChainWith(t, func(p *cluster.Plan) { p.Constants.BlockTime /= 2 })
+	term := startChainWith(t, func(p *setup.Plan) { p.Constants.BlockTime /= 2 })
 	term.chain.Validators[0].Kill()
 	id := anID.FindString(term.run("kestrel withdraw 25 --watchers="))
 	term.run("until kestrel status --watchers= "+id+" | grep -A1 ^overdue; do sleep 0.2; done", "No validator has claimed", "no telling")

@@ -35,7 +35,7 @@ func TestAMistakeNamesItsKeyAndItsRemedy(t *testing.T) {
 func TestAValidatorNeedsNoGenesis(t *testing.T) {
 	term := startChain(t)
 	term.chain.Validators[0].Kill()
-	term.run(`rm -rf genesis validator1/genesis validator1/data
+	term.run(`rm -rf genesis validator1/data
 		kestrel validator --config validator1/config.toml --listen 127.0.0.1:0 2>log &
 		trap "kill $!" EXIT
 		until grep -qs 'caught up' log; do kill -0 $! || exit 1; sleep 0.1; done

@@ -16,10 +16,11 @@ import (
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/guest"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/lab/cluster"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
-	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/setup"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
@@ -102,11 +103,11 @@ func startFullLoad(t *testing.T) *fullLoad {
 	addrs, err := ports.Take(15)
 	must(t, err)
 	dir := t.TempDir()
-	layout := cluster.Layout{Replicas: addrs[:5], Peers: addrs[5:10], SeatPorts: addrs[10:], Exempt: []string{"127.0.0.1"}}
+	layout := setup.Layout{Replicas: addrs[:5], Peers: addrs[5:10], SeatPorts: addrs[10:], Exempt: []string{"127.0.0.1"}}
 	authority, err := layout.Certify()
 	must(t, err)
 	l.genesis = loadGenesis(t, l.secrets, authority)
-	must(t, cluster.Write(dir, l.genesis, layout))
+	must(t, setup.Write(dir, l.genesis, layout))
 	nodes, err := cluster.Open(dir)
 	must(t, err)
 	t.Cleanup(func() {

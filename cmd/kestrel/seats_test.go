@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
-	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
 
 // Squatters once took every empty seat with money that came back at once. The honest operator could
@@ -17,7 +17,7 @@ import (
 func TestSquattersCannotTakeTheSeatOfAValidatorThatChangesItsKey(t *testing.T) {
 	const squatters, seed = 198, 77
 	bond := chain.Reference().Bond
-	term := startChainWith(t, func(p *cluster.Plan) {
+	term := startChainWith(t, func(p *setup.Plan) {
 		p.Others = attack.Plan{Seed: 1, Dishonest: 1}.Accounts(p.Constants)
 		for i := range squatters + 1 {
 			p.Users = append(p.Users, genesis.Account{Key: chain.KeyOf(attack.Secret(seed, i)), Ledger: bond + 10})

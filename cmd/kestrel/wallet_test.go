@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
-	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
 
 func TestAUserDepositsWithdrawsAndIsPaid(t *testing.T) {
@@ -38,7 +38,7 @@ func TestAUserDepositsWithdrawsAndIsPaid(t *testing.T) {
 }
 
 func TestAPageIsPaidByHand(t *testing.T) {
-	term := startChainWith(t, func(p *cluster.Plan) { p.Constants.UnbondBlocks = 10 })
+	term := startChainWith(t, func(p *setup.Plan) { p.Constants.UnbondBlocks = 10 })
 	term.run("kestrel bond", "Saved")
 	term.run("kestrel balance --json", `"stake":10000000`)
 	term.run(`kestrel unbond; while kestrel balance --json | grep unbonding >/dev/null; do sleep 0.1; done`)

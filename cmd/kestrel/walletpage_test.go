@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
-	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
 
 // recordRequests notes all that the page sends, with each body in hexadecimal.
@@ -199,7 +199,7 @@ func TestTheWalletMakesAMoveOnceAcrossAReload(t *testing.T) {
 
 func openWallet(t *testing.T) (*terminal, browser) {
 	program := needs.Program(t, "chromium")
-	term := startChainWith(t, func(p *cluster.Plan) {
+	term := startChainWith(t, func(p *setup.Plan) {
 		p.Name, p.Capital, p.Faucet, p.Constants.MoveLifetime = markup, 10_000_00, 10_000_00, 100
 	})
 	b := openBrowser(term, program)
@@ -216,7 +216,7 @@ func (b browser) loadTreasury(term *terminal) {
 func (b browser) loadTreasuryHolding(term *terminal, pattern string) {
 	b.t.Helper()
 	b.see("Choose its file")
-	b.do(chromedp.SetUploadFiles(chromedp.CSS("#key-file"), []string{filepath.Join(term.dir, cluster.TreasuryKey)}))
+	b.do(chromedp.SetUploadFiles(chromedp.CSS("#key-file"), []string{filepath.Join(term.dir, setup.TreasuryKey)}))
 	b.see(term.run("kestrel key show $KESTREL_KEY"), `In Kestrel\s+\$`+pattern)
 }
 

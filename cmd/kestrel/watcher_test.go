@@ -12,8 +12,9 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/guest/guesttest"
+	"github.com/kestrel-bridge/kestrel/internal/lab/cluster"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
-	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/setup"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon/daemontest"
 )
 
@@ -82,10 +83,11 @@ func TestAWatcherRaisesTheAlarmWhenTheGuestMakesMoney(t *testing.T) {
 	addrs, err := ports.Take(5)
 	must(t, err)
 	user, buyer := ed25519.NewKeyFromSeed(make([]byte, 32)), ed25519.NewKeyFromSeed([]byte(strings.Repeat("b", 32)))
-	layout := cluster.Layout{
-		Replicas: addrs[:1], Peers: addrs[1:2], SeatPorts: addrs[2:3], Watchers: addrs[3:4], Providers: addrs[4:], ProviderKeys: []ed25519.PrivateKey{buyer},
+	layout := setup.Layout{
+		Replicas: addrs[:1], Peers: addrs[1:2], SeatPorts: addrs[2:3], Watchers: addrs[3:4], Providers: addrs[4:],
 	}
-	f := cluster.Founding{
+	layout.Keep(layout.Roster().Providers[0].KeyFile(), buyer)
+	f := setup.Founding{
 		Constants: chain.Reference(), Guest: guesttest.Minting(),
 		Users: []genesis.Account{{Key: chain.KeyOf(user), Ledger: 500, Kestrel: 500}}, Providers: []genesis.Account{{Key: chain.KeyOf(buyer), Ledger: 500}},
 	}
@@ -95,7 +97,7 @@ func TestAWatcherRaisesTheAlarmWhenTheGuestMakesMoney(t *testing.T) {
 	g, err := f.Genesis()
 	must(t, err)
 	dir := t.TempDir()
-	must(t, cluster.Write(dir, g, layout))
+	must(t, setup.Write(dir, g, layout))
 	nodes, err := cluster.Open(dir)
 	must(t, err)
 	t.Cleanup(func() { must(t, nodes.Stop()) })

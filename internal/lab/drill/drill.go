@@ -241,7 +241,7 @@ func (s *supervisor) act(running *sync.WaitGroup) error {
 // closeRecord waits until the record holds every block that a client can have seen.
 func (s *supervisor) closeRecord(observer *record.Observer) error {
 	s.record.Note(record.Note{
-		Honest: s.layout.Owners, Providers: keysOf(s.layout.ProviderKeys), Complete: true, Epochs: uint64(s.Epochs), Imposed: s.censorship.imposed,
+		Honest: s.layout.Owners, Providers: keysOf(s.buyers), Complete: true, Epochs: uint64(s.Epochs), Imposed: s.censorship.imposed,
 		Faulted: s.injector.excuses.faulted, Hindered: s.injector.excuses.hindered,
 	})
 	ctx, cancel := context.WithTimeout(context.Background(), patience/2)

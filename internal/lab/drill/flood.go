@@ -16,10 +16,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
+	"github.com/kestrel-bridge/kestrel/internal/lab/cluster"
 	"github.com/kestrel-bridge/kestrel/internal/lab/flood"
+	"github.com/kestrel-bridge/kestrel/internal/lab/process"
 	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
-	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
-	"github.com/kestrel-bridge/kestrel/internal/setup/process"
+	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
 
 // A flood goes straight to the replicas, since a proxy would hide its hosts'
@@ -192,7 +193,7 @@ func (fl *flooder) floodApart(ctx context.Context, number int, f scenario.Flood,
 		return nil, 0, err
 	}
 	o := process.Options{Log: log, Env: cluster.Environment(), Argv: []string{
-		program, "flood", "--json", "--genesis", filepath.Join(fl.scratch, cluster.GenesisDir), "--seed", fmt.Sprint(fl.Seed),
+		program, "flood", "--json", "--genesis", filepath.Join(fl.scratch, setup.GenesisDir), "--seed", fmt.Sprint(fl.Seed),
 		"--replicas", strings.Join(fl.apis, ","), "--seat-ports", strings.Join(fl.layout.SeatPorts, ","), "--for", time.Duration(f.For).String(),
 		"--hosts", fmt.Sprint(f.Hosts), "--how", kinds(f.How), "--lying", fmt.Sprint(fl.lying(f.Epoch)), "--record", fl.out,
 		"--at", fmt.Sprint(at),

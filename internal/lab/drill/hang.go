@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/internal/lab/process"
 	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
-	"github.com/kestrel-bridge/kestrel/internal/setup/process"
 )
 
 // Hang is what one fault that hangs calls did to one node.

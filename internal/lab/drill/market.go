@@ -36,7 +36,7 @@ func (s *stage) fundProviders(users []genesis.Account) (accounts []genesis.Accou
 	}
 	for i := range s.Providers.Count {
 		secret := s.secretOf("provider", i+1)
-		s.layout.ProviderKeys = append(s.layout.ProviderKeys, secret)
+		s.buyers = append(s.buyers, secret)
 		accounts = append(accounts, genesis.Account{Key: chain.KeyOf(secret), Ledger: capital})
 	}
 	for i := range s.Providers.Hostile {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
+	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
 
 // rekey plays the authority and a replica's operator, and gives the replica a key of the next generation.
@@ -13,7 +14,7 @@ func (in *injector) rekey(v *victim, action scenario.Action) error {
 	defer v.mu.Unlock()
 	i := slices.Index(in.replicas, v)
 	old := in.layout.Credentials[i] // The victim's lock guards its own entry.
-	next, err := place.Draw(in.layout.Authority, old.Replicas, old.Place, old.Generation+1)
+	next, err := place.Draw(in.layout.Secrets[setup.AuthorityKey], old.Replicas, old.Place, old.Generation+1)
 	if err != nil {
 		return err
 	}

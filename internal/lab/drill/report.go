@@ -10,8 +10,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
 	"github.com/kestrel-bridge/kestrel/internal/lab/check"
+	"github.com/kestrel-bridge/kestrel/internal/lab/process"
 	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
-	"github.com/kestrel-bridge/kestrel/internal/setup/process"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
 

@@ -15,13 +15,14 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
+	"github.com/kestrel-bridge/kestrel/internal/lab/cluster"
 	"github.com/kestrel-bridge/kestrel/internal/lab/load"
+	"github.com/kestrel-bridge/kestrel/internal/lab/process"
 	"github.com/kestrel-bridge/kestrel/internal/lab/proxy"
 	"github.com/kestrel-bridge/kestrel/internal/lab/record"
 	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
-	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
-	"github.com/kestrel-bridge/kestrel/internal/setup/process"
+	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
 
 // stage is everything that a scenario is played with.
@@ -34,6 +35,7 @@ type stage struct {
 	genesis *genesis.Genesis
 	keys    []ed25519.PrivateKey // with which the honest validators play at first
 	owners  []ed25519.PrivateKey // of their seats
+	buyers  []ed25519.PrivateKey // the honest providers' keys
 	record  *record.Writer       // of the attackers, and for notes
 	load    *load.Load
 	market  load.Market
@@ -44,7 +46,7 @@ type stage struct {
 	sybils  *attack.Sybils // nil unless the scenario has some
 	oracle  *attack.Oracle // nil unless a flood needs one
 
-	layout                      cluster.Layout
+	layout                      setup.Layout
 	network                     *proxy.Network
 	taps                        *taps
 	cluster                     *cluster.Cluster
@@ -91,7 +93,7 @@ func (s *stage) found(guest []byte) (err error) {
 			users = append(users, genesis.Account{Key: chain.KeyOf(s.pennilessUser(number)), Kestrel: pennilessBalance})
 		}
 	}
-	s.genesis, err = cluster.Founding{
+	s.genesis, err = setup.Founding{
 		Name: "drill", Constants: s.Chain, Guest: guest, Authority: authority,
 		Users: users, Validators: keysOf(s.keys), Owners: s.layout.Owners, Providers: providers, Others: s.AttackPlan().Accounts(s.Chain),
 	}.Genesis()
@@ -159,11 +161,15 @@ func (s *stage) layOut(g gate) error {
 	layout.Providers, addrs = addrs[:s.Providers.Count], addrs[s.Providers.Count:]
 	layout.Watchers, addrs = addrs[:watchers], addrs[watchers:]
 	layout.Replicas, layout.Peers, layout.SeatPorts, layout.Validators = addrs[:n], addrs[n:2*n], addrs[2*n:3*n], addrs[3*n:]
-	layout.Keys, layout.Retention = s.keys, s.Ledger.Retention
+	layout.Retention = s.Ledger.Retention
+	roster, secrets := layout.Roster(), slices.Concat(s.keys, s.buyers)
+	for i, d := range slices.Concat(roster.Validators, roster.Providers) {
+		layout.Keep(d.KeyFile(), secrets[i])
+	}
 	// The proxies stand for all the users' hosts at once. Floods come from other addresses.
 	layout.Exempt, layout.PublicCores = []string{"127.0.0.1"}, s.Ledger.PublicCores
 	s.taps = newTaps(g)
-	layout.Route = func(from, to *cluster.Daemon, addr string) (_ string, err error) {
+	layout.Route = func(from, to setup.Listing, addr string) (_ string, err error) {
 		r := slices.Index(layout.SeatPorts, addr)
 		if r < 0 {
 			return s.network.Link(from.Name, to.Name, addr)
@@ -179,7 +185,7 @@ func (s *stage) layOut(g gate) error {
 	if err := s.secure(); err != nil {
 		return err
 	}
-	if err := cluster.Write(s.scratch, s.genesis, *layout); err != nil {
+	if err := setup.Write(s.scratch, s.genesis, *layout); err != nil {
 		return err
 	}
 	if s.cluster, err = cluster.Open(s.scratch); err != nil {
@@ -218,9 +224,9 @@ func (s *stage) secure() error {
 	if !s.Load.OwnConnections {
 		return nil
 	}
-	s.layout.TLS = new(cluster.TLS)
+	s.layout.TLS = new(setup.TLS)
 	// The drill's clients are dialled in many places, so the authority becomes a root for the whole process.
-	return errors.Join(s.layout.Secure(), os.Setenv("SSL_CERT_FILE", filepath.Join(s.scratch, cluster.GenesisDir, cluster.CAFile)))
+	return errors.Join(s.layout.Secure(), os.Setenv("SSL_CERT_FILE", filepath.Join(s.scratch, setup.GenesisDir, setup.CAFile)))
 }
 
 // dialled is the address of a link to a public port, as a client must write it.

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/internal/lab/cluster"
 	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
-	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 

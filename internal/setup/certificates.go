@@ -1,4 +1,4 @@
-package cluster
+package setup
 
 import (
 	"crypto/ecdsa"
@@ -25,13 +25,13 @@ const CAFile = "ca.pem"
 // authority's key is not kept, so nobody can issue another, or renew one.
 const certificateYears = 10
 
-// Certificate is a certificate chain and its private key, both in PEM.
-type Certificate struct{ Chain, Key []byte }
+// KeyPair is a certificate chain and its private key, both in PEM.
+type KeyPair struct{ Chain, Key []byte }
 
 // TLS says how the daemons' public ports prove who they are.
 type TLS struct {
-	// Certificates hold one for each daemon's host. If there are none, Init issues them.
-	Certificates []Certificate
+	// Pairs hold one for each daemon's host. If there are none, Init issues them.
+	Pairs []KeyPair
 	// CA vouches for them, in PEM. If it is nil, the system's roots do.
 	CA []byte
 }
@@ -49,7 +49,7 @@ func (l *Layout) Secure() error {
 	if l.TLS == nil && !slices.ContainsFunc(hosts, func(host string) bool { return !client.IsLoopback(host) }) {
 		return nil
 	}
-	if l.TLS == nil || len(l.TLS.Certificates) == 0 {
+	if l.TLS == nil || len(l.TLS.Pairs) == 0 {
 		issued, err := issue(hosts)
 		if err != nil {
 			return fmt.Errorf("issuing the certificates: %w", err)
@@ -57,22 +57,22 @@ func (l *Layout) Secure() error {
 		l.TLS = issued
 	}
 	for _, host := range hosts {
-		if _, err := l.TLS.certificateFor(host); err != nil {
+		if _, err := l.TLS.pairFor(host); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// certificateFor returns the first certificate that a client would accept from a host.
-func (t *TLS) certificateFor(host string) (Certificate, error) {
+// pairFor returns the first certificate that a client would accept from a host.
+func (t *TLS) pairFor(host string) (KeyPair, error) {
 	var roots *x509.CertPool
 	if t.CA != nil {
 		roots = x509.NewCertPool()
 		roots.AppendCertsFromPEM(t.CA) // If it holds none, no certificate passes.
 	}
 	var faults []error
-	for i, c := range t.Certificates {
+	for i, c := range t.Pairs {
 		pair, err := tls.X509KeyPair(c.Chain, c.Key)
 		if err == nil {
 			intermediates := x509.NewCertPool()
@@ -84,7 +84,7 @@ func (t *TLS) certificateFor(host string) (Certificate, error) {
 		}
 		faults = append(faults, fmt.Errorf("certificate %d: %w", i+1, err))
 	}
-	return Certificate{}, fmt.Errorf("no certificate is good for %s; give one with its key, and name a private authority with --ca\n%w",
+	return KeyPair{}, fmt.Errorf("no certificate is good for %s; give one with its key, and name a private authority with --ca\n%w",
 		host, errors.Join(faults...))
 }
 
@@ -128,7 +128,7 @@ func issue(hosts []string) (*TLS, error) {
 		if err := errors.Join(certErr, keyErr); err != nil {
 			return nil, err
 		}
-		t.Certificates = append(t.Certificates, Certificate{inPEM("CERTIFICATE", cert), inPEM("PRIVATE KEY", secret)})
+		t.Pairs = append(t.Pairs, KeyPair{inPEM("CERTIFICATE", cert), inPEM("PRIVATE KEY", secret)})
 	}
 	return t, nil
 }

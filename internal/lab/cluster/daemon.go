@@ -11,24 +11,15 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-bridge/kestrel/internal/setup/process"
+	"github.com/kestrel-bridge/kestrel/internal/lab/process"
+	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
 
-const (
-	configFile = "config.toml"
-	dataDir    = "data"
-
-	stopGrace = 10 * time.Second
-)
+const stopGrace = 10 * time.Second
 
 // Daemon is a replica, a validator, a watcher or a provider. It is safe for concurrent use.
 type Daemon struct {
-	Name     string `json:"name"`
-	Command  string `json:"command"` // replica, validator, watcher or provider
-	API      string `json:"api"`
-	Peer     string `json:"peer,omitempty"`      // where the other replicas reach a replica
-	SeatPort string `json:"seat_port,omitempty"` // where seats reach a replica
-	TLS      bool   `json:"tls,omitempty"`       // of its public port
+	setup.Listing
 
 	// These take effect at the next start; see process.Options.
 	Log   string        `json:"-"`
@@ -44,7 +35,7 @@ type Daemon struct {
 }
 
 // Data is the daemon's data directory: all that it has besides keys and configuration.
-func (d *Daemon) Data() string { return filepath.Join(d.dir, dataDir) }
+func (d *Daemon) Data() string { return filepath.Join(d.dir, setup.DataDir) }
 
 // Environment is this process's, for a child that is another command. A variable
 // that was meant for this one would beat the child's own settings.
@@ -60,7 +51,7 @@ func (d *Daemon) Start() error {
 		return nil
 	}
 	p, err := process.Start(process.Options{
-		Argv: []string{d.program, d.Command, "--config", filepath.Join(d.dir, configFile)},
+		Argv: []string{d.program, d.Command, "--config", filepath.Join(d.dir, setup.ConfigFile)},
 		Env:  Environment(),
 		Log:  d.Log, Cores: d.Cores, Disk: d.Disk,
 	})

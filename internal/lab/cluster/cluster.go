@@ -1,17 +1,5 @@
-// Package cluster founds a chain, lays out a directory for each of its daemons,
-// and runs those daemons on this machine with their ordinary commands.
-//
-// A daemon's directory holds all that it needs, under relative paths, so it can
-// be copied to another machine:
-//
-//	replica1/    config.toml  genesis/  credentials/   data/
-//	validator1/  config.toml  genesis/  validator.key  data/
-//	watcher1/    config.toml  genesis/                 data/
-//	provider1/   config.toml  genesis/  provider.key   data/
-//
-// With TLS, each also holds tls.crt, tls.key and perhaps ca.pem.
-// Beside them lie genesis/, for clients, authority.key, and cluster.json, which
-// lists the daemons and is written last.
+// Package cluster runs the daemons that package setup has laid out, on this machine and
+// with their ordinary commands. The devnet, the drills and the tests all use it.
 package cluster
 
 import (
@@ -28,10 +16,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
-
-const manifestFile = "cluster.json"
 
 // Cluster is the daemons of one chain.
 type Cluster struct {
@@ -43,16 +29,16 @@ type Cluster struct {
 	crashes chan error
 }
 
-// Open reads the cluster that Write laid out in dir. Its daemons will be run by
+// Open reads the cluster that setup.Write laid out in dir. Its daemons will be run by
 // this very program. The error is fs.ErrNotExist if there is no cluster.
 func Open(dir string) (*Cluster, error) {
-	manifest, err := os.ReadFile(filepath.Join(dir, manifestFile))
+	roster, err := os.ReadFile(filepath.Join(dir, setup.RosterFile))
 	if err != nil {
 		return nil, err
 	}
 	c := &Cluster{crashes: make(chan error, 1)}
-	if err := json.Unmarshal(manifest, c); err != nil {
-		return nil, fmt.Errorf("%s: %w", filepath.Join(dir, manifestFile), err)
+	if err := json.Unmarshal(roster, c); err != nil {
+		return nil, fmt.Errorf("%s: %w", filepath.Join(dir, setup.RosterFile), err)
 	}
 	program, err := os.Executable()
 	for _, d := range c.Daemons() {
@@ -123,14 +109,6 @@ func stopAll(daemons []*Daemon) error {
 	}
 	stopping.Wait()
 	return errors.Join(errs...)
-}
-
-// URL is where the daemon's public port is reached.
-func (d *Daemon) URL() string {
-	if d.TLS {
-		return "https://" + d.API
-	}
-	return client.URL(d.API)
 }
 
 // prober checks no certificate, since it only asks processes that this one has started whether they are up.

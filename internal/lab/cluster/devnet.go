@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
 
 // DevnetConstants are shrunk so that a withdrawal is paid in about half a minute.
@@ -18,15 +19,15 @@ func DevnetConstants() chain.Constants {
 
 // DevnetLayout puts five replicas on loopback from a port up, the validators
 // from 200 ports higher, the providers from 400 higher, and a watcher 500 higher.
-func DevnetLayout(port, validators, providers int) Layout {
+func DevnetLayout(port, validators, providers int) setup.Layout {
 	row := func(first, n int) (addrs []string) {
 		for i := range n {
 			addrs = append(addrs, fmt.Sprintf("127.0.0.1:%d", first+i))
 		}
 		return addrs
 	}
-	return Layout{
-		Replicas: row(port, 5), Validators: row(port+2*PeerOffset, validators),
-		Providers: row(port+4*PeerOffset, providers), Watchers: row(port+5*PeerOffset, 1),
+	return setup.Layout{
+		Replicas: row(port, 5), Validators: row(port+2*setup.PeerOffset, validators),
+		Providers: row(port+4*setup.PeerOffset, providers), Watchers: row(port+5*setup.PeerOffset, 1),
 	}
 }

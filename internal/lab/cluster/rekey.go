@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"os"
@@ -8,19 +9,30 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
+	"github.com/kestrel-bridge/kestrel/internal/lab/process"
 	"github.com/kestrel-bridge/kestrel/internal/replica"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
-	"github.com/kestrel-bridge/kestrel/internal/setup/process"
+	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
 
 // SetCredentials replaces a replica's credentials. A process that is running keeps the old ones.
 func (d *Daemon) SetCredentials(c place.Credentials) error {
-	dir := filepath.Join(d.dir, credentialsDir)
+	dir := filepath.Join(d.dir, setup.CredentialsDir)
 	if err := os.RemoveAll(dir); err != nil {
 		return fmt.Errorf("removing the credentials of %s: %w", d.Name, err)
 	}
 	return replica.SaveCredentials(dir, c)
+}
+
+// ReplacePlayingKey gives a validator the key that it will play with from its next start.
+func (d *Daemon) ReplacePlayingKey(secret ed25519.PrivateKey) error {
+	path := filepath.Join(d.dir, "..", d.KeyFile())
+	if err := os.Remove(path); err != nil {
+		return fmt.Errorf("removing the key of %s: %w", d.Name, err)
+	}
+	return client.WriteKey(path, secret)
 }
 
 // Supplant starts a second process on other ports, with the credentials that the replica has
@@ -40,7 +52,7 @@ func (d *Daemon) Supplant() error {
 	defer os.RemoveAll(data)
 	newcomer, err := process.Start(process.Options{
 		Argv: []string{
-			d.program, d.Command, "--config", filepath.Join(d.dir, configFile),
+			d.program, d.Command, "--config", filepath.Join(d.dir, setup.ConfigFile),
 			"--data-dir", data, "--listen", anyPort, "--peer-listen", anyPort, "--seat-listen", anyPort,
 		},
 		Env: Environment(), Log: d.Log + "-newcomer",

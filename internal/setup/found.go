@@ -1,4 +1,4 @@
-package cluster
+package setup
 
 import (
 	"fmt"
@@ -17,7 +17,8 @@ type Founding struct {
 
 	Users      []genesis.Account // they come first, so they keep their indexes
 	Validators []chain.Key       // each plays for a seat that has exactly one bond
-	Owners     []chain.Key       // who own those seats, in the same order; without them, each key owns its own
+	Owners     []chain.Key       // who own those seats, in the same order
+	OwnerFunds uint64            // what each of those has on the ledger, for fees and tips
 	Others     []genesis.Founder // such as the attackers of a drill
 	Providers  []genesis.Account // they come last
 }
@@ -32,11 +33,7 @@ func (f Founding) Genesis() (*genesis.Genesis, error) {
 		g.Accounts = append(g.Accounts, a)
 	}
 	for i, key := range f.Validators {
-		owner := key
-		if len(f.Owners) > 0 {
-			owner = f.Owners[i]
-		}
-		add(genesis.Account{Key: owner}, f.Constants.Bond, key)
+		add(genesis.Account{Key: f.Owners[i], Ledger: f.OwnerFunds}, f.Constants.Bond, key)
 	}
 	for _, a := range f.Others {
 		add(a.Account, a.Stake, chain.Key{})
@@ -47,5 +44,8 @@ func (f Founding) Genesis() (*genesis.Genesis, error) {
 		return nil, fmt.Errorf("loading the guest: %w", err)
 	}
 	g.Program, g.Start = program, state.Root()
-	return g, g.Finalize()
+	if err := g.Finalize(); err != nil {
+		return nil, fmt.Errorf("checking the genesis: %w", err)
+	}
+	return g, nil
 }

@@ -1,0 +1,184 @@
+package setup
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/seat"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/vm/bare"
+)
+
+// By default, a replica's other ports lie this far above that of its API.
+const (
+	PeerOffset     = 100
+	SeatPortOffset = seat.PortOffset
+)
+
+// Plan describes the chain that Init founds.
+type Plan struct {
+	Name       string
+	Constants  chain.Constants
+	Guest      []byte
+	Funds      uint64 // of the treasury, on the ledger and again in Kestrel
+	OwnerFunds uint64 // of each seat's owner, on the ledger
+	Capital    uint64 // of each provider, on the ledger
+	Faucet     uint64 // play money, whose key the wallet page gives to everyone
+
+	Brought Brought
+
+	// Accounts whose keys the caller has drawn, as in a Founding.
+	Users  []genesis.Account
+	Others []genesis.Founder
+}
+
+// Brought holds the public halves of keys that their owners have made. Init draws those that are left out.
+type Brought struct {
+	Authority, Treasury           chain.Key
+	Validators, Owners, Providers []chain.Key // There is one for each in the layout, or none.
+}
+
+// Init tries the guest, draws the keys that were not brought, founds the chain, and writes its cluster in dir.
+func Init(dir string, p Plan, l Layout) (chain.ID, Roster, error) {
+	g, err := p.found(&l)
+	if err != nil {
+		return chain.ID{}, Roster{}, fmt.Errorf("no chain was founded: %w", err)
+	}
+	return g.ID(), l.Roster(), Write(dir, g, l)
+}
+
+// found completes the layout, and returns the genesis.
+func (p Plan) found(l *Layout) (_ *genesis.Genesis, err error) {
+	if err := cmp.Or(l.complete(), p.Brought.check(*l)); err != nil {
+		return nil, err
+	}
+	if err := l.Secure(); err != nil {
+		return nil, err
+	}
+	if err := bare.TryGuest(p.Guest); err != nil {
+		return nil, fmt.Errorf("this guest would lose its users' money: %w", err)
+	}
+	keys := p.Brought
+	if keys.Authority == (chain.Key{}) {
+		keys.Authority, err = l.Certify()
+	}
+	if err != nil {
+		return nil, err
+	}
+	keys.drawRest(l)
+	l.Owners = keys.Owners
+	f := Founding{
+		Name: p.Name, Constants: p.Constants, Guest: p.Guest, Authority: keys.Authority,
+		Users:      append(slices.Clip(p.Users), genesis.Account{Key: keys.Treasury, Ledger: p.Funds, Kestrel: p.Funds}),
+		Validators: keys.Validators, Owners: keys.Owners, OwnerFunds: p.OwnerFunds, Others: p.Others,
+	}
+	if p.Faucet > 0 {
+		l.Faucet = newKey()
+		f.Users = append(f.Users, genesis.Account{Key: chain.KeyOf(l.Faucet), Ledger: p.Faucet})
+	}
+	for _, key := range keys.Providers {
+		f.Providers = append(f.Providers, genesis.Account{Key: key, Ledger: p.Capital})
+	}
+	return f.Genesis()
+}
+
+// check refuses a key that is to have two accounts, since no replica would start from such a genesis.
+func (b Brought) check(l Layout) error {
+	for _, list := range []struct {
+		what          string
+		keys, daemons int
+	}{
+		{"validators' keys", len(b.Validators), len(l.Validators)},
+		{"owners", len(b.Owners), len(l.Validators)},
+		{"providers' keys", len(b.Providers), len(l.Providers)},
+	} {
+		if list.keys > 0 && list.keys != list.daemons {
+			return fmt.Errorf("%d daemons need as many %s, in the same order, not %d", list.daemons, list.what, list.keys)
+		}
+	}
+	accounts := slices.Concat([]chain.Key{b.Treasury}, b.Owners, b.Providers)
+	for i, key := range accounts {
+		if slices.Contains(accounts[:i], key) {
+			return fmt.Errorf("%s is given twice; the treasury, each owner and each provider need a key of their own", key)
+		}
+	}
+	return nil
+}
+
+// drawRest draws the treasury's key and the lists that were left out, and has the layout keep their secrets.
+// The owners' keys lie outside every daemon's directory, so that none is copied to a machine.
+func (b *Brought) drawRest(l *Layout) {
+	if b.Treasury == (chain.Key{}) {
+		b.Treasury = l.Keep(TreasuryKey, newKey())
+	}
+	roster := l.Roster()
+	for i := len(b.Owners); i < len(l.Validators); i++ {
+		b.Owners = append(b.Owners, l.Keep(fmt.Sprintf("owner%d.key", i+1), newKey()))
+	}
+	for _, d := range roster.Validators[len(b.Validators):] {
+		b.Validators = append(b.Validators, l.Keep(d.KeyFile(), newKey()))
+	}
+	for _, d := range roster.Providers[len(b.Providers):] {
+		b.Providers = append(b.Providers, l.Keep(d.KeyFile(), newKey()))
+	}
+}
+
+func newKey() ed25519.PrivateKey {
+	_, key, _ := ed25519.GenerateKey(nil) // the system's randomness cannot fail
+	return key
+}
+
+// complete supplies the addresses for peers and seats if there are none, and checks all of them.
+func (l *Layout) complete() error {
+	if len(l.Peers) == 0 {
+		l.Peers = raisePorts(l.Replicas, PeerOffset)
+	}
+	if len(l.SeatPorts) == 0 {
+		l.SeatPorts = raisePorts(l.Replicas, SeatPortOffset)
+	}
+	if len(l.Peers) != len(l.Replicas) {
+		return fmt.Errorf("%d replicas need as many peer addresses, not %d", len(l.Replicas), len(l.Peers))
+	}
+	if len(l.SeatPorts) != len(l.Replicas) {
+		return fmt.Errorf("%d replicas need as many addresses for seats, not %d", len(l.Replicas), len(l.SeatPorts))
+	}
+	all := slices.Concat(l.Replicas, l.Peers, l.SeatPorts, l.Validators, l.Watchers, l.Providers)
+	for i, addr := range all {
+		if _, _, ok := splitAddr(addr); !ok {
+			return fmt.Errorf("%q is not an address; write host:port", addr)
+		}
+		if slices.Contains(all[:i], addr) {
+			return fmt.Errorf("%s is given to two daemons, or to two ports of one", addr)
+		}
+	}
+	return nil
+}
+
+func raisePorts(addrs []string, offset int) (raised []string) {
+	for _, addr := range addrs {
+		host, port, _ := splitAddr(addr)
+		raised = append(raised, net.JoinHostPort(host, strconv.Itoa(port+offset)))
+	}
+	return raised
+}
+
+func splitAddr(addr string) (host string, port int, ok bool) {
+	host, digits, _ := net.SplitHostPort(addr)
+	port, _ = strconv.Atoi(digits)
+	return host, port, host != "" && port > 0 && port < 1<<16
+}
+
+// listenAddr is where a daemon listens that others reach at addr. A machine may
+// know its own name by another address than they do, so a name means all of them.
+func listenAddr(addr string) string {
+	host, port, _ := splitAddr(addr)
+	if host == "localhost" || net.ParseIP(host) != nil {
+		return addr
+	}
+	return ":" + strconv.Itoa(port)
+}

@@ -1,0 +1,255 @@
+package setup
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
+	"github.com/kestrel-bridge/kestrel/internal/provider"
+	"github.com/kestrel-bridge/kestrel/internal/replica"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+	"github.com/kestrel-bridge/kestrel/internal/ui/explorer"
+	"github.com/kestrel-bridge/kestrel/internal/validator"
+)
+
+// Layout says where a chain's daemons are to be found. Addresses are host:port.
+type Layout struct {
+	Replicas   []string // their APIs
+	Peers      []string // where they reach each other, in the same order
+	SeatPorts  []string // where seats reach them, likewise
+	Validators []string
+	Owners     []chain.Key // of their seats, in the same order
+	Watchers   []string
+	Providers  []string
+
+	// Credentials are the replicas'. Without them, the replicas' operators bring their own.
+	Credentials []place.Credentials
+	// Secrets are the keys to be written, by the names of their files.
+	Secrets map[string]ed25519.PrivateKey
+	// TLS is nil if the public ports speak plain text, which clients take only on loopback.
+	TLS *TLS
+	// Exempt lists the callers that no daemon's public port limits.
+	Exempt []string
+	// PublicCores is every daemon's setting of that name.
+	PublicCores int
+	// Retention is every replica's setting of that name.
+	Retention replica.Retention
+	// Faucet, if set, is a key that the wallet page gives to everyone, for play money.
+	Faucet ed25519.PrivateKey
+
+	// Route, if set, gives the address that one daemon dials to reach another at addr.
+	Route func(from, to Listing, addr string) (string, error)
+}
+
+// Keep has a key written to a file, and returns its public half.
+func (l *Layout) Keep(file string, secret ed25519.PrivateKey) chain.Key {
+	if l.Secrets == nil {
+		l.Secrets = map[string]ed25519.PrivateKey{}
+	}
+	l.Secrets[file] = secret
+	return chain.KeyOf(secret)
+}
+
+// Certify makes the replicas' credentials, and returns the authority that the genesis must carry.
+func (l *Layout) Certify() (chain.Key, error) {
+	authority, credentials, err := place.Found(len(l.Replicas))
+	if err != nil {
+		return chain.Key{}, fmt.Errorf("making the replicas' credentials: %w", err)
+	}
+	l.Credentials = credentials
+	return l.Keep(AuthorityKey, authority), nil
+}
+
+// Write lays out a cluster in dir, which must not hold one already.
+func Write(dir string, g *genesis.Genesis, l Layout) error {
+	if _, err := os.Stat(filepath.Join(dir, RosterFile)); err == nil {
+		return fmt.Errorf("%s holds a cluster already; name another directory, or delete it with its keys", dir)
+	}
+	w := writer{Layout: l, dir: dir, genesis: g, roster: l.Roster()}
+	w.note(genesisdir.Write(filepath.Join(dir, GenesisDir), g))
+	w.writeAuthority(GenesisDir)
+	for i, d := range w.roster.Replicas {
+		w.writeReplica(i, d)
+	}
+	for i, d := range w.roster.Validators {
+		w.writeValidator(i, d)
+	}
+	for i, d := range w.roster.Watchers {
+		w.writeDaemon(d, provider.WatcherConfig{Listen: listenAddr(d.API), Watching: w.watching(i, d), WalletConfig: w.wallet()})
+	}
+	for i, d := range w.roster.Providers {
+		w.writeDaemon(d, provider.Config{Key: filepath.Base(d.KeyFile()), Listen: listenAddr(d.API), Watching: w.watching(i, d)})
+	}
+	for file, secret := range l.Secrets {
+		w.note(client.WriteKey(filepath.Join(dir, file), secret))
+	}
+	roster, err := json.MarshalIndent(w.roster, "", "  ")
+	w.note(err)
+	w.writeFile(".", RosterFile, append(roster, '\n'), 0o644)
+	if w.err != nil {
+		return fmt.Errorf("writing the cluster in %s: %w", dir, w.err)
+	}
+	return nil
+}
+
+// writer keeps its first error. After one it never writes the roster, so nothing takes the cluster for whole.
+type writer struct {
+	Layout
+	dir     string
+	genesis *genesis.Genesis
+	roster  Roster
+	err     error
+}
+
+func (w *writer) note(err error) { w.err = cmp.Or(w.err, err) }
+
+func (w *writer) writeFile(dir, name string, data []byte, mode os.FileMode) {
+	if w.err == nil {
+		dir = filepath.Join(w.dir, dir)
+		w.err = errors.Join(os.MkdirAll(dir, 0o755), os.WriteFile(filepath.Join(dir, name), data, mode))
+	}
+}
+
+func (w *writer) route(from, to Listing, addr string) string {
+	if w.Route == nil || from == to {
+		return addr
+	}
+	addr, err := w.Route(from, to, addr)
+	w.note(err)
+	return addr
+}
+
+// replicasFrom starts the list of the replicas at a different place for each daemon, to spread the load.
+func (w *writer) replicasFrom(i int) []Listing {
+	first := i % len(w.roster.Replicas)
+	return slices.Concat(w.roster.Replicas[first:], w.roster.Replicas[:first])
+}
+
+// ca names the file with which a daemon checks the replicas' certificates, if it needs one.
+func (w *writer) ca() string {
+	if w.TLS == nil || w.TLS.CA == nil {
+		return ""
+	}
+	return CAFile
+}
+
+// public lets the pages that replicas and watchers serve call every daemon.
+func (w *writer) public() daemon.Public {
+	p := daemon.Public{Exempt: w.Exempt, PublicCores: w.PublicCores}
+	if w.TLS != nil {
+		p.TLSCert, p.TLSKey = tlsCertFile, tlsKeyFile
+	}
+	for _, d := range slices.Concat(w.roster.Replicas, w.roster.Watchers) {
+		p.Origins = append(p.Origins, d.URL())
+		if port, loopback := strings.CutPrefix(d.API, "127.0.0.1:"); loopback && !d.TLS {
+			p.Origins = append(p.Origins, client.URL("localhost:"+port)) // which a browser takes for another site
+		}
+	}
+	return p
+}
+
+func (w *writer) wallet() explorer.WalletConfig {
+	c := explorer.WalletConfig{
+		WalletChain:    w.genesis.ID().String(),
+		WalletReplicas: URLs(w.roster.Replicas), WalletWatchers: URLs(w.roster.Watchers), WalletProviders: URLs(w.roster.Providers),
+	}
+	if w.Faucet != nil {
+		c.WalletFaucet = hex.EncodeToString(w.Faucet.Seed())
+	}
+	return c
+}
+
+func (w *writer) writeReplica(i int, d Listing) {
+	config := replica.Config{
+		Genesis: w.copyGenesis(d), Credentials: CredentialsDir, DataDir: DataDir, Retention: w.Retention,
+		Listen: listenAddr(d.API), PeerListen: listenAddr(d.Peer), SeatListen: listenAddr(d.SeatPort),
+		Public: w.public(), WalletConfig: w.wallet(),
+	}
+	for _, peer := range w.roster.Replicas {
+		config.Peers = append(config.Peers, w.route(d, peer, peer.Peer))
+	}
+	w.writeDaemon(d, config)
+	credentials := filepath.Join(w.dir, d.Name, CredentialsDir)
+	w.note(os.MkdirAll(credentials, 0o700))
+	if w.Credentials != nil {
+		w.note(replica.SaveCredentials(credentials, w.Credentials[i]))
+	}
+}
+
+func (w *writer) writeValidator(i int, d Listing) {
+	config := validator.Config{
+		Key: filepath.Base(d.KeyFile()), Owner: w.Owners[i].String(),
+		Chain: w.genesis.ID().String(), Authority: w.genesis.Authority.String(),
+		DataDir: DataDir, Listen: listenAddr(d.API), Public: w.public(),
+	}
+	for _, r := range w.replicasFrom(i) {
+		config.SeatPorts = append(config.SeatPorts, w.route(d, r, r.SeatPort))
+	}
+	w.writeDaemon(d, config)
+}
+
+// watching is the settings of the i'th watcher or provider.
+func (w *writer) watching(i int, d Listing) provider.Watching {
+	config := provider.Watching{Genesis: w.copyGenesis(d), DataDir: DataDir, CA: w.ca(), Public: w.public()}
+	for _, r := range w.replicasFrom(i) {
+		config.Replicas = append(config.Replicas, r.dialled(w.route(d, r, r.API)))
+	}
+	return config
+}
+
+func (w *writer) writeDaemon(d Listing, config any) {
+	text, err := toml.Marshal(config)
+	w.note(err)
+	header := fmt.Sprintf("# Run with: kestrel %s --config %s\n# Every key is listed by: kestrel %[1]s --help\n\n", d.Command, ConfigFile)
+	w.writeFile(d.Name, ConfigFile, append([]byte(header), text...), 0o644)
+	if w.TLS == nil {
+		return
+	}
+	host, _, _ := splitAddr(d.API)
+	pair, err := w.TLS.pairFor(host)
+	w.note(err)
+	w.writeFile(d.Name, tlsCertFile, pair.Chain, 0o644)
+	w.writeFile(d.Name, tlsKeyFile, pair.Key, 0o600)
+	w.writeAuthority(d.Name) // The daemon has its own copy, since a genesis may be lost and fetched again.
+}
+
+func (w *writer) writeAuthority(dir string) {
+	if w.ca() != "" {
+		w.writeFile(dir, CAFile, w.TLS.CA, 0o644)
+	}
+}
+
+// copyGenesis gives a daemon the genesis, and returns the setting that names it.
+func (w *writer) copyGenesis(d Listing) string {
+	w.note(linkFiles(filepath.Join(w.dir, GenesisDir), filepath.Join(w.dir, d.Name, GenesisDir)))
+	return GenesisDir
+}
+
+// linkFiles makes a directory with the same files as another. They are hard
+// links where that works, since a genesis can be large.
+func linkFiles(from, to string) error {
+	files, err := os.ReadDir(from)
+	if err := errors.Join(err, os.RemoveAll(to), os.MkdirAll(to, 0o755)); err != nil {
+		return err
+	}
+	for _, f := range files {
+		if os.Link(filepath.Join(from, f.Name()), filepath.Join(to, f.Name())) != nil {
+			return errors.Join(os.RemoveAll(to), os.CopyFS(to, os.DirFS(from)))
+		}
+	}
+	return nil
+}
