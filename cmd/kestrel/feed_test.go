@@ -6,12 +6,12 @@ import (
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
-	"github.com/kestrel-bridge/kestrel/internal/setup/cluster"
+	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
 
 // TestAFeedAddsUpToTheLedgerBalance has an account change its balance in every way that there is.
 func TestAFeedAddsUpToTheLedgerBalance(t *testing.T) {
-	term := startChainWith(t, func(p *cluster.Plan) { p.Capital, p.Constants.UnbondBlocks = capital, 40 })
+	term := startChainWith(t, func(p *setup.Plan) { p.Capital, p.Constants.UnbondBlocks = capital, 40 })
 	ledger, watcher, bond := term.ledger(), client.DialWatcher(term.chain.Watchers[0].API), chain.Reference().Bond
 	term.run("kestrel pay $(kestrel key new alice.key) 300000; kestrel key new bob.key")
 	secret := term.secret("alice.key")
