@@ -88,7 +88,7 @@ from when it was written; [the results](../docs/results.md) have the current one
 
 **About code that has been replaced**
 
-"The door" was the first seats' port, and "the baseline" is `6287170`, the first commit that worked from end to end.
+"The door" was the first seats' port, `door.toml` is now `swamp.toml`, and "the baseline" is `6287170`, the first commit that worked from end to end.
 
 - [baseline](old/baseline.md): the first version that worked, timed in turn with a later one.
 - [advance](old/advance.md): answering a lie in its own block, which wide splits made needless.
