@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/ui/wallet"
 )
 
 type balanceCmd struct {
@@ -11,12 +12,8 @@ type balanceCmd struct {
 	walletFlags
 }
 
-func (c *balanceCmd) Run(ctx context.Context) error {
+func (c *balanceCmd) Run(ctx context.Context, w *wallet.Wallet) error {
 	key, err := c.orOwn(c.Account)
-	if err != nil {
-		return err
-	}
-	w, err := c.reader()
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/ui/wallet"
 )
 
 type depositCmd struct {
@@ -12,11 +13,7 @@ type depositCmd struct {
 	signFlags
 }
 
-func (c *depositCmd) Run(ctx context.Context) error {
-	w, err := c.signer()
-	if err != nil {
-		return err
-	}
+func (c *depositCmd) Run(ctx context.Context, w *wallet.Wallet) error {
 	to, err := c.orOwn(c.To)
 	if err != nil {
 		return err

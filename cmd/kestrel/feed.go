@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/ui/wallet"
 )
 
 type feedCmd struct {
@@ -12,11 +13,7 @@ type feedCmd struct {
 	walletFlags
 }
 
-func (c *feedCmd) Run(ctx context.Context) error {
-	w, err := c.reader()
-	if err != nil {
-		return err
-	}
+func (c *feedCmd) Run(ctx context.Context, w *wallet.Wallet) error {
 	key, err := c.orOwn(c.Account)
 	if err != nil {
 		return err

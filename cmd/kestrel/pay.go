@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/ui/wallet"
 )
 
 type payCmd struct {
@@ -13,10 +14,6 @@ type payCmd struct {
 	signFlags
 }
 
-func (c *payCmd) Run(ctx context.Context) error {
-	w, err := c.signer()
-	if err != nil {
-		return err
-	}
+func (c *payCmd) Run(ctx context.Context, w *wallet.Wallet) error {
 	return w.Send(ctx, chain.Pay{To: c.To, Amount: c.Amount, MaxAccountFee: c.MaxAccountFee})
 }

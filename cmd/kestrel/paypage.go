@@ -1,6 +1,10 @@
 package main
 
-import "context"
+import (
+	"context"
+
+	"github.com/kestrel-bridge/kestrel/internal/ui/wallet"
+)
 
 type payPageCmd struct {
 	Epoch uint64 `arg:"" help:"A confirmed epoch."`
@@ -8,10 +12,6 @@ type payPageCmd struct {
 	signFlags
 }
 
-func (c *payPageCmd) Run(ctx context.Context) error {
-	w, err := c.signer()
-	if err != nil {
-		return err
-	}
+func (c *payPageCmd) Run(ctx context.Context, w *wallet.Wallet) error {
 	return w.PayPage(ctx, c.Epoch, c.Page)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/ui/wallet"
 )
 
 type playingKeyCmd struct {
@@ -11,10 +12,6 @@ type playingKeyCmd struct {
 	signFlags
 }
 
-func (c *playingKeyCmd) Run(ctx context.Context) error {
-	w, err := c.signer()
-	if err != nil {
-		return err
-	}
+func (c *playingKeyCmd) Run(ctx context.Context, w *wallet.Wallet) error {
 	return w.Send(ctx, chain.Rekey{Key: c.Address})
 }

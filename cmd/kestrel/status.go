@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/ui/wallet"
 )
 
 type statusCmd struct {
@@ -16,11 +17,8 @@ type statusCmd struct {
 	walletFlags
 }
 
-func (c *statusCmd) Run(ctx context.Context) error {
-	w, err := c.reader()
+func (c *statusCmd) Run(ctx context.Context, w *wallet.Wallet) error {
 	switch {
-	case err != nil:
-		return err
 	case strings.HasPrefix(strings.ToLower(c.Subject), "k"): // No id does, since it is hexadecimal.
 		c.Account = new(chain.Key)
 		if err := c.Account.UnmarshalText([]byte(c.Subject)); err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/ui/wallet"
 )
 
 type transferCmd struct {
@@ -12,10 +13,6 @@ type transferCmd struct {
 	signFlags
 }
 
-func (c *transferCmd) Run(ctx context.Context) error {
-	w, err := c.signer()
-	if err != nil {
-		return err
-	}
+func (c *transferCmd) Run(ctx context.Context, w *wallet.Wallet) error {
 	return w.Send(ctx, chain.Transfer{To: c.To, Amount: c.Amount})
 }

@@ -39,7 +39,10 @@ type signFlags struct {
 
 var errNoKey = errors.New("name your key file with --key or KESTREL_KEY; kestrel key new makes one")
 
-func (f walletFlags) reader(options ...client.Option) (*wallet.Wallet, error) {
+// ProvideWallet is kong's hook for the wallet that a command's Run takes. This one can only read.
+func (f walletFlags) ProvideWallet() (*wallet.Wallet, error) { return f.open() }
+
+func (f walletFlags) open(options ...client.Option) (*wallet.Wallet, error) {
 	c, trust, err := f.dial(f.Replicas, append(options, client.WithChain(f.Chain))...)
 	return &wallet.Wallet{
 		Ledger: c, Watchers: f.Watchers, Dialling: []client.Option{trust}, Timeout: f.Timeout,
@@ -47,11 +50,12 @@ func (f walletFlags) reader(options ...client.Option) (*wallet.Wallet, error) {
 	}, err
 }
 
-func (f signFlags) signer() (*wallet.Wallet, error) {
+// ProvideWallet gives a command that makes a move a wallet that can sign.
+func (f signFlags) ProvideWallet() (*wallet.Wallet, error) {
 	if f.Key == "" {
 		return nil, errNoKey
 	}
-	w, err := f.reader(client.WithMaxTip(f.MaxTip))
+	w, err := f.open(client.WithMaxTip(f.MaxTip))
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/ui/wallet"
 )
 
 type withdrawCmd struct {
@@ -17,11 +18,7 @@ type withdrawCmd struct {
 	signFlags
 }
 
-func (c *withdrawCmd) Run(ctx context.Context) error {
-	w, err := c.signer()
-	if err != nil {
-		return err
-	}
+func (c *withdrawCmd) Run(ctx context.Context, w *wallet.Wallet) error {
 	to, err := c.orOwn(c.To)
 	if err != nil {
 		return err
