@@ -3,6 +3,7 @@ package chain
 import (
 	"crypto/sha256"
 	"errors"
+	"fmt"
 
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
@@ -165,7 +166,7 @@ func DecodeBlock(data []byte) (*Block, error) {
 		Outcome: readOutcome(r),
 	}
 	if err := r.Done(); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("reading a block: %w", err)
 	}
 	return b, nil
 }

@@ -31,7 +31,7 @@ type GameChanges struct {
 }
 
 // A bisection is written as its node's place and its halves, from which the
-// node's span follows. The leader sends thousands in a block to each of 200 seats,
+// node's span follows. Every watcher is sent thousands in a block,
 // and nearly all are of a rival or a child of the node before. So a first byte
 // names such a place, and only any other is written out.
 const (
@@ -77,7 +77,8 @@ func (c *GameChanges) write(w *wire.Writer) {
 	wire.WriteList(w, c.Claims, writeSpan)
 	wire.WriteList(w, c.Bisections, func(b Bisection, w *wire.Writer) {
 		first := last.firstByte(b.Node)
-		if w.U8(first); first == elsewhere {
+		w.U8(first)
+		if first == elsewhere {
 			b.Node.writePlace(w)
 		}
 		w.B32(b.Left)

@@ -9,9 +9,6 @@ func AppendMove(b []byte, m Move) []byte {
 	return w
 }
 
-// ReadMove reads what AppendMove wrote. If r has failed afterwards, the move may be nil.
-func ReadMove(r *wire.Reader) Move { return readMove(r) }
-
 // Size is the length of m's encoding, which is what it takes of the game lane.
 func Size(m Move) int {
 	switch m := m.(type) {
@@ -60,7 +57,8 @@ func writeMove(m Move, w *wire.Writer) {
 	m.write(w)
 }
 
-func readMove(r *wire.Reader) Move {
+// ReadMove reads what AppendMove wrote. If r has failed afterwards, the move may be nil.
+func ReadMove(r *wire.Reader) Move {
 	switch Kind(r.U8()) {
 	case KindPay:
 		return Pay{r.B32(), r.U64(), r.U64()}

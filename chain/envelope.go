@@ -80,7 +80,7 @@ func DecodeEnvelope(data []byte) (Envelope, Reason) {
 		return Envelope{}, Oversized
 	}
 	for range n {
-		m := readMove(r)
+		m := ReadMove(r)
 		switch {
 		case m == nil, n > 1 && !m.Kind().Game():
 			return Envelope{}, Malformed
@@ -169,4 +169,4 @@ func (e Entry) write(w *wire.Writer) {
 	writeMove(e.Move, w)
 }
 
-func readEntry(r *wire.Reader) Entry { return Entry{r.B32(), r.U64(), r.U64(), r.U64(), readMove(r)} }
+func readEntry(r *wire.Reader) Entry { return Entry{r.B32(), r.U64(), r.U64(), r.U64(), ReadMove(r)} }

@@ -31,33 +31,33 @@ func (c *safeToStopCmd) Run(ctx context.Context) error {
 	}
 	defer ledger.Close()
 	for told := ""; ; {
-		v, err := upkeep.Ask(ctx, ledger, upkeep.Question{Replica: c.Replica, Despite: c.Despite})
+		advice, err := upkeep.Advise(ctx, ledger, upkeep.Stop{Replica: c.Replica, Despite: c.Despite})
 		if err != nil {
 			return err
 		}
 		var text string
-		for _, other := range v.Others {
+		for _, other := range advice.Others {
 			text += fmt.Sprintf("replica %d %s\n", other.Replica, other.Why)
 		}
 		if text != told {
 			fmt.Fprint(c.narration(), text)
 			told = text
 		}
-		if v.Safe || !c.Wait || !wait.For(ctx, time.Second) {
-			return c.conclude(v)
+		if advice.Safe || !c.Wait || !wait.For(ctx, time.Second) {
+			return c.conclude(advice)
 		}
 	}
 }
 
-func (c *safeToStopCmd) conclude(v upkeep.Verdict) error {
+func (c *safeToStopCmd) conclude(advice upkeep.Advice) error {
 	if c.JSON {
-		if err := printJSON(v); err != nil {
+		if err := printJSON(advice); err != nil {
 			return err
 		}
 	}
-	if !v.Safe {
-		return fmt.Errorf("replica %d is not safe to stop: %s", c.Replica, v.Why)
+	if !advice.Safe {
+		return fmt.Errorf("replica %d is not safe to stop: %s", c.Replica, advice.Why)
 	}
-	fmt.Fprintf(c.narration(), "Replica %d is safe to stop: %s.\n", c.Replica, v.Why)
+	fmt.Fprintf(c.narration(), "Replica %d is safe to stop: %s.\n", c.Replica, advice.Why)
 	return nil
 }

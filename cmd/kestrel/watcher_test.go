@@ -86,7 +86,7 @@ func TestAWatcherRaisesTheAlarmWhenTheGuestMakesMoney(t *testing.T) {
 	layout := setup.Layout{
 		Replicas: addrs[:1], Peers: addrs[1:2], SeatPorts: addrs[2:3], Watchers: addrs[3:4], Providers: addrs[4:],
 	}
-	layout.Keep(layout.Roster().Providers[0].KeyFile(), buyer)
+	layout.Keep(layout.Daemons().Providers[0].KeyFile(), buyer)
 	f := setup.Founding{
 		Constants: chain.Reference(), Guest: guesttest.Minting(),
 		Users: []genesis.Account{{Key: chain.KeyOf(user), Ledger: 500, Kestrel: 500}}, Providers: []genesis.Account{{Key: chain.KeyOf(buyer), Ledger: 500}},

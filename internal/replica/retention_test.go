@@ -249,9 +249,9 @@ func TestReplicasWithDifferentRetentionsRefillEachOther(t *testing.T) {
 	long.cfg.Retention = brief
 	c.restart(long, long.disk)
 	c.awaitFloor(long, true)
-	var v upkeep.Verdict
+	var v upkeep.Advice
 	c.await("the last long history to be safe to stop", func() bool {
-		v, _ = upkeep.Ask(c.ctx, c.dial(), upkeep.Question{Replica: 3})
+		v, _ = upkeep.Advise(c.ctx, c.dial(), upkeep.Stop{Replica: 3})
 		return v.Safe
 	})
 	if !strings.Contains(v.Why, fmt.Sprint("it alone keeps blocks 1 to ", floor-1)) {

@@ -45,8 +45,8 @@ func storeBlankState(t *testing.T, disk vfs.FS) {
 // operator who went on at that word, through all five, destroyed those blocks.
 func TestEmptyingEveryReplicaOnceItIsSafeToStopLosesNoBlock(t *testing.T) {
 	c := startAgedAndWhole(t)
-	ask := func(i int) upkeep.Verdict {
-		v, err := upkeep.Ask(c.ctx, c.dial(), upkeep.Question{Replica: uint64(i%len(c.members) + 1)})
+	ask := func(i int) upkeep.Advice {
+		v, err := upkeep.Advise(c.ctx, c.dial(), upkeep.Stop{Replica: uint64(i%len(c.members) + 1)})
 		must(t, err)
 		return v
 	}

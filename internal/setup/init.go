@@ -44,12 +44,12 @@ type Brought struct {
 }
 
 // Init tries the guest, draws the keys that were not brought, founds the chain, and writes its cluster in dir.
-func Init(dir string, p Plan, l Layout) (chain.ID, Roster, error) {
+func Init(dir string, p Plan, l Layout) (chain.ID, Daemons, error) {
 	g, err := p.found(&l)
 	if err != nil {
-		return chain.ID{}, Roster{}, fmt.Errorf("no chain was founded: %w", err)
+		return chain.ID{}, Daemons{}, fmt.Errorf("no chain was founded: %w", err)
 	}
-	return g.ID(), l.Roster(), Write(dir, g, l)
+	return g.ID(), l.Daemons(), Write(dir, g, l)
 }
 
 // found completes the layout, and returns the genesis.
@@ -116,14 +116,14 @@ func (b *Brought) drawRest(l *Layout) {
 	if b.Treasury == (chain.Key{}) {
 		b.Treasury = l.Keep(TreasuryKey, newKey())
 	}
-	roster := l.Roster()
+	daemons := l.Daemons()
 	for i := len(b.Owners); i < len(l.Validators); i++ {
 		b.Owners = append(b.Owners, l.Keep(fmt.Sprintf("owner%d.key", i+1), newKey()))
 	}
-	for _, d := range roster.Validators[len(b.Validators):] {
+	for _, d := range daemons.Validators[len(b.Validators):] {
 		b.Validators = append(b.Validators, l.Keep(d.KeyFile(), newKey()))
 	}
-	for _, d := range roster.Providers[len(b.Providers):] {
+	for _, d := range daemons.Providers[len(b.Providers):] {
 		b.Providers = append(b.Providers, l.Keep(d.KeyFile(), newKey()))
 	}
 }

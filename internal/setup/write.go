@@ -76,42 +76,42 @@ func (l *Layout) Certify() (chain.Key, error) {
 
 // Write lays out a cluster in dir, which must not hold one already.
 func Write(dir string, g *genesis.Genesis, l Layout) error {
-	if _, err := os.Stat(filepath.Join(dir, RosterFile)); err == nil {
+	if _, err := os.Stat(filepath.Join(dir, DaemonsFile)); err == nil {
 		return fmt.Errorf("%s holds a cluster already; name another directory, or delete it with its keys", dir)
 	}
-	w := writer{Layout: l, dir: dir, genesis: g, roster: l.Roster()}
+	w := writer{Layout: l, dir: dir, genesis: g, daemons: l.Daemons()}
 	w.note(genesisdir.Write(filepath.Join(dir, GenesisDir), g))
 	w.writeAuthority(GenesisDir)
-	for i, d := range w.roster.Replicas {
+	for i, d := range w.daemons.Replicas {
 		w.writeReplica(i, d)
 	}
-	for i, d := range w.roster.Validators {
+	for i, d := range w.daemons.Validators {
 		w.writeValidator(i, d)
 	}
-	for i, d := range w.roster.Watchers {
+	for i, d := range w.daemons.Watchers {
 		w.writeDaemon(d, provider.WatcherConfig{Listen: listenAddr(d.API), Watching: w.watching(i, d), WalletConfig: w.wallet()})
 	}
-	for i, d := range w.roster.Providers {
+	for i, d := range w.daemons.Providers {
 		w.writeDaemon(d, provider.Config{Key: filepath.Base(d.KeyFile()), Listen: listenAddr(d.API), Watching: w.watching(i, d)})
 	}
 	for file, secret := range l.Secrets {
 		w.note(client.WriteKey(filepath.Join(dir, file), secret))
 	}
-	roster, err := json.MarshalIndent(w.roster, "", "  ")
+	list, err := json.MarshalIndent(w.daemons, "", "  ")
 	w.note(err)
-	w.writeFile(".", RosterFile, append(roster, '\n'), 0o644)
+	w.writeFile(".", DaemonsFile, append(list, '\n'), 0o644)
 	if w.err != nil {
 		return fmt.Errorf("writing the cluster in %s: %w", dir, w.err)
 	}
 	return nil
 }
 
-// writer keeps its first error. After one it never writes the roster, so nothing takes the cluster for whole.
+// writer keeps its first error. After one it never writes DaemonsFile, so nothing takes the cluster for whole.
 type writer struct {
 	Layout
 	dir     string
 	genesis *genesis.Genesis
-	roster  Roster
+	daemons Daemons
 	err     error
 }
 
@@ -135,8 +135,8 @@ func (w *writer) route(from, to Listing, addr string) string {
 
 // replicasFrom starts the list of the replicas at a different place for each daemon, to spread the load.
 func (w *writer) replicasFrom(i int) []Listing {
-	first := i % len(w.roster.Replicas)
-	return slices.Concat(w.roster.Replicas[first:], w.roster.Replicas[:first])
+	first := i % len(w.daemons.Replicas)
+	return slices.Concat(w.daemons.Replicas[first:], w.daemons.Replicas[:first])
 }
 
 // ca names the file with which a daemon checks the replicas' certificates, if it needs one.
@@ -153,7 +153,7 @@ func (w *writer) public() daemon.Public {
 	if w.TLS != nil {
 		p.TLSCert, p.TLSKey = tlsCertFile, tlsKeyFile
 	}
-	for _, d := range slices.Concat(w.roster.Replicas, w.roster.Watchers) {
+	for _, d := range slices.Concat(w.daemons.Replicas, w.daemons.Watchers) {
 		p.Origins = append(p.Origins, d.URL())
 		if port, loopback := strings.CutPrefix(d.API, "127.0.0.1:"); loopback && !d.TLS {
 			p.Origins = append(p.Origins, client.URL("localhost:"+port)) // which a browser takes for another site
@@ -165,7 +165,7 @@ func (w *writer) public() daemon.Public {
 func (w *writer) wallet() explorer.WalletConfig {
 	c := explorer.WalletConfig{
 		WalletChain:    w.genesis.ID().String(),
-		WalletReplicas: URLs(w.roster.Replicas), WalletWatchers: URLs(w.roster.Watchers), WalletProviders: URLs(w.roster.Providers),
+		WalletReplicas: URLs(w.daemons.Replicas), WalletWatchers: URLs(w.daemons.Watchers), WalletProviders: URLs(w.daemons.Providers),
 	}
 	if w.Faucet != nil {
 		c.WalletFaucet = hex.EncodeToString(w.Faucet.Seed())
@@ -179,7 +179,7 @@ func (w *writer) writeReplica(i int, d Listing) {
 		Listen: listenAddr(d.API), PeerListen: listenAddr(d.Peer), SeatListen: listenAddr(d.SeatPort),
 		Public: w.public(), WalletConfig: w.wallet(),
 	}
-	for _, peer := range w.roster.Replicas {
+	for _, peer := range w.daemons.Replicas {
 		config.Peers = append(config.Peers, w.route(d, peer, peer.Peer))
 	}
 	w.writeDaemon(d, config)

@@ -32,13 +32,13 @@ type Cluster struct {
 // Open reads the cluster that setup.Write laid out in dir. Its daemons will be run by
 // this very program. The error is fs.ErrNotExist if there is no cluster.
 func Open(dir string) (*Cluster, error) {
-	roster, err := os.ReadFile(filepath.Join(dir, setup.RosterFile))
+	list, err := os.ReadFile(filepath.Join(dir, setup.DaemonsFile))
 	if err != nil {
 		return nil, err
 	}
 	c := &Cluster{crashes: make(chan error, 1)}
-	if err := json.Unmarshal(roster, c); err != nil {
-		return nil, fmt.Errorf("%s: %w", filepath.Join(dir, setup.RosterFile), err)
+	if err := json.Unmarshal(list, c); err != nil {
+		return nil, fmt.Errorf("%s: %w", filepath.Join(dir, setup.DaemonsFile), err)
 	}
 	program, err := os.Executable()
 	for _, d := range c.Daemons() {

@@ -162,8 +162,8 @@ func (s *stage) layOut(g gate) error {
 	layout.Watchers, addrs = addrs[:watchers], addrs[watchers:]
 	layout.Replicas, layout.Peers, layout.SeatPorts, layout.Validators = addrs[:n], addrs[n:2*n], addrs[2*n:3*n], addrs[3*n:]
 	layout.Retention = s.Ledger.Retention
-	roster, secrets := layout.Roster(), slices.Concat(s.keys, s.buyers)
-	for i, d := range slices.Concat(roster.Validators, roster.Providers) {
+	daemons, secrets := layout.Daemons(), slices.Concat(s.keys, s.buyers)
+	for i, d := range slices.Concat(daemons.Validators, daemons.Providers) {
 		layout.Keep(d.KeyFile(), secrets[i])
 	}
 	// The proxies stand for all the users' hosts at once. Floods come from other addresses.

@@ -2,7 +2,7 @@
 //
 // A node says what a stretch of the history holds, given everything before it.
 // It has no author, so equal statements merge, whoever makes them. Nodes that
-// give different answers to the same question are rivals. A rivaled node is
+// say different things about the same stretch are rivals. A rivaled node is
 // bisected into its halves or, if it is a single leaf, proved to the judge.
 //
 // Players do not bisect. A claim or a split publishes the spans that lie several
@@ -130,7 +130,7 @@ func (g *Game) bisect(height int, id nodeID, spans []chain.Span) {
 }
 
 // bisectRivals follows the adding of a node. If it has a rival, then so has the
-// eldest answer to its question. Any other rival was dealt with when it was made.
+// eldest node of its stretch. Any other rival was dealt with when it was made.
 func (g *Game) bisectRivals(height int, id nodeID) {
 	l := &g.levels[height]
 	for _, id := range [...]nodeID{l.facts[id].eldest, id} {

@@ -19,26 +19,26 @@ type level struct {
 	// published holds, for each node, the spans below it that it was made with.
 	// With fewer than two, the game lacks its halves.
 	published [][]chain.Span
-	eldest    map[question]nodeID
-	later     map[answer]nodeID // all but the eldest
-	old       nodeID            // nodes from this one on were made in the current block
+	eldest    map[stretch]nodeID
+	later     map[variant]nodeID // all but the eldest
+	old       nodeID             // nodes from this one on were made in the current block
 }
 
-// question is what rivals have in common.
-type question struct {
+// stretch is what rivals have in common.
+type stretch struct {
 	start uint64
 	base  chain.Base
 }
 
-// answer tells a node from its rivals, among which eldest came first.
-type answer struct {
+// variant tells a node from its rivals, among which eldest came first.
+type variant struct {
 	eldest nodeID
 	span   chain.Span
 }
 
 type fact struct {
-	question
-	answer
+	stretch
+	variant
 }
 
 type state struct {
@@ -49,7 +49,7 @@ type state struct {
 	paths
 
 	rivaled, proved bool
-	settled         bool // kept by the eldest answer to a leaf's question: one of the answers is proved
+	settled         bool // kept by the eldest of rival leaves: one of them is proved
 }
 
 func (s *state) bisected() bool { return s.left != none }
@@ -66,28 +66,28 @@ func (g *Game) level(n chain.Node) *level {
 
 func (g *Game) find(n chain.Node) nodeID {
 	if l := g.level(n); l != nil {
-		_, id := l.find(question{n.Start, n.Base}, n.Span)
+		_, id := l.find(stretch{n.Start, n.Base}, n.Span)
 		return id
 	}
 	return none
 }
 
-// find returns the first node that answered q, and the one that answers span.
-func (l *level) find(q question, span chain.Span) (eldest, id nodeID) {
-	eldest, ok := l.eldest[q]
+// find returns the first node about a stretch, and the one that gives it span.
+func (l *level) find(about stretch, span chain.Span) (eldest, id nodeID) {
+	eldest, ok := l.eldest[about]
 	if !ok {
 		return none, none
 	}
 	if l.facts[eldest].span == span {
 		return eldest, eldest
 	}
-	if id, ok := l.later[answer{eldest, span}]; ok {
+	if id, ok := l.later[variant{eldest, span}]; ok {
 		return eldest, id
 	}
 	return eldest, none
 }
 
-// rivals yields every node that answers the same question as eldest, and eldest.
+// rivals yields every node about the same stretch as eldest, and eldest.
 func (l *level) rivals(eldest nodeID) iter.Seq[nodeID] {
 	return func(yield func(nodeID) bool) {
 		for id := eldest; id != none && yield(id); id = l.states[id].next {
@@ -95,11 +95,11 @@ func (l *level) rivals(eldest nodeID) iter.Seq[nodeID] {
 	}
 }
 
-// add makes n unless it exists. If its question has been answered before, n is
-// born rivaled, and the timer of the eldest answer stops.
+// add makes n unless it exists. If its stretch has a node already, n is
+// born rivaled, and the timer of the eldest stops.
 func (g *Game) add(n chain.Node, published []chain.Span) nodeID {
-	l, q := &g.levels[n.Height], question{n.Start, n.Base}
-	eldest, id := l.find(q, n.Span)
+	l, about := &g.levels[n.Height], stretch{n.Start, n.Base}
+	eldest, id := l.find(about, n.Span)
 	if id != none {
 		return id
 	}
@@ -112,7 +112,7 @@ func (g *Game) add(n chain.Node, published []chain.Span) nodeID {
 		e.local, e.rivaled = e.timer(g.ticks), true
 		s.next, e.next, s.rivaled = e.next, id, true
 	}
-	l.push(fact{q, answer{eldest, n.Span}}, s, published)
+	l.push(fact{about, variant{eldest, n.Span}}, s, published)
 	return id
 }
 
@@ -132,12 +132,12 @@ func (g *Game) markProved(leaf nodeID) {
 
 func (l *level) push(f fact, s state, published []chain.Span) {
 	if l.eldest == nil {
-		l.eldest, l.later = map[question]nodeID{}, map[answer]nodeID{}
+		l.eldest, l.later = map[stretch]nodeID{}, map[variant]nodeID{}
 	}
 	if id := nodeID(len(l.facts)); f.eldest == id {
-		l.eldest[f.question] = id
+		l.eldest[f.stretch] = id
 	} else {
-		l.later[f.answer] = id
+		l.later[f.variant] = id
 	}
 	l.facts, l.states, l.published = append(l.facts, f), append(l.states, s), append(l.published, published)
 }
@@ -146,9 +146,9 @@ func (l *level) push(f fact, s state, published []chain.Span) {
 func (l *level) truncate(n nodeID) {
 	for i, f := range l.facts[n:] {
 		if f.eldest == n+nodeID(i) {
-			delete(l.eldest, f.question)
+			delete(l.eldest, f.stretch)
 		} else {
-			delete(l.later, f.answer)
+			delete(l.later, f.variant)
 		}
 	}
 	clear(l.published[n:])

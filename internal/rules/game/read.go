@@ -103,7 +103,7 @@ func (g *Game) Rivals(n chain.Node) iter.Seq[Info] {
 		if l == nil {
 			return
 		}
-		eldest, self := l.find(question{n.Start, n.Base}, n.Span)
+		eldest, self := l.find(stretch{n.Start, n.Base}, n.Span)
 		for id := range l.rivals(eldest) {
 			if id != self && !yield(g.info(n.Height, id)) {
 				return
@@ -118,7 +118,7 @@ func (g *Game) Rivaled(n chain.Node) bool {
 	if l == nil {
 		return false
 	}
-	eldest, self := l.find(question{n.Start, n.Base}, n.Span)
+	eldest, self := l.find(stretch{n.Start, n.Base}, n.Span)
 	return eldest != none && (self != eldest || l.states[self].rivaled)
 }
 

@@ -6,7 +6,6 @@ import "github.com/kestrel-bridge/kestrel/chain"
 type Referee interface {
 	CanClaim(chain.Span) chain.Reason
 	CanSplit(chain.Node) chain.Reason
-	CanProve(chain.Node) chain.Reason
 	CheckClaim(span chain.Span, spans []chain.Span) (Effect, chain.Reason)
 	CheckSplit(chain.Split) (Effect, chain.Reason)
 	CheckProof(chain.Node) (Effect, chain.Reason)

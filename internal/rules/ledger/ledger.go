@@ -55,7 +55,7 @@ type Totals struct{ Escrow, Fees, Burnt uint64 }
 // New returns the ledger before its first block.
 func New(g *genesis.Genesis, judge Judge) (*Ledger, error) {
 	if err := g.Constants.Validate(); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("reading the genesis: %w", err)
 	}
 	l := &Ledger{
 		id: g.ID(), constants: g.Constants, program: g.Program, judge: judge,

@@ -107,7 +107,8 @@ func (l *Ledger) Load(snapshot []byte) (*Ledger, error) {
 		return nil, err
 	}
 	r := wire.NewReader(snapshot)
-	if r.U8(); r.B32() != l.id {
+	r.U8() // the version
+	if r.B32() != l.id {
 		return nil, errors.New("the snapshot is of another chain")
 	}
 	next := &Ledger{id: l.id, constants: l.constants, program: l.program, judge: l.judge}

@@ -12,82 +12,82 @@ import (
 
 // Explain writes each figure beside the arithmetic that gives it.
 func (p Params) Explain(w io.Writer) error {
-	t := table{tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)}
-	p.explainSafety(t)
-	p.explainDelay(t)
-	p.explainRecovery(t)
-	p.explainBond(t)
-	return t.Flush()
+	s := sheet{tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)}
+	p.explainSafety(s)
+	p.explainDelay(s)
+	p.explainRecovery(s)
+	p.explainBond(s)
+	return s.Flush()
 }
 
-type table struct{ *tabwriter.Writer }
+type sheet struct{ *tabwriter.Writer }
 
-func (t table) row(name string, value any, format string, args ...any) {
-	fmt.Fprintf(t, "  %s\t%v\t%s\n", name, value, fmt.Sprintf(format, args...))
+func (s sheet) row(name string, value any, format string, args ...any) {
+	fmt.Fprintf(s, "  %s\t%v\t%s\n", name, value, fmt.Sprintf(format, args...))
 }
 
-func (p Params) explainSafety(t table) {
+func (p Params) explainSafety(s sheet) {
 	c := p.Constants
-	fmt.Fprintln(t, "Why a lie cannot win, in ticks")
-	t.row("path_moves", p.PathMoves, "1 claim + %d splits + 1 proof, with up to %d levels of halves in a move", p.PathMoves-2, c.SplitLevels)
-	t.row("censorship_budget", p.CensorshipBudget, "in which honest moves are kept out")
-	t.row("absence_budget", p.AbsenceBudget, "in which the honest validator is down, cut off or computing")
-	t.row("stall_ticks", p.StallTicks, "%d x %d + %d + %d: the highest total that a lie can reach",
+	fmt.Fprintln(s, "Why a lie cannot win, in ticks")
+	s.row("path_moves", p.PathMoves, "1 claim + %d splits + 1 proof, with up to %d levels of halves in a move", p.PathMoves-2, c.SplitLevels)
+	s.row("censorship_budget", p.CensorshipBudget, "in which honest moves are kept out")
+	s.row("absence_budget", p.AbsenceBudget, "in which the honest validator is down, cut off or computing")
+	s.row("stall_ticks", p.StallTicks, "%d x %d + %d + %d: the highest total that a lie can reach",
 		p.PathMoves, c.TicksPerMove, p.CensorshipBudget, p.AbsenceBudget)
-	t.row("window", p.Window, "confirms a claim (%s), which leaves a margin of %d", p.time(p.Window), p.Window-p.StallTicks)
+	s.row("window", p.Window, "confirms a claim (%s), which leaves a margin of %d", p.time(p.Window), p.Window-p.StallTicks)
 }
 
-func (p Params) explainDelay(t table) {
+func (p Params) explainDelay(s sheet) {
 	c, n := p.Constants, p.MaxClaims
 	fills := func(name string, blocks uint64, moves any, size int) {
-		t.row(name, blocks, "%v moves of at most %d bytes", moves, size)
+		s.row(name, blocks, "%v moves of at most %d bytes", moves, size)
 	}
-	fmt.Fprintf(t, "\nWhy the delay is bounded, in blocks; %d game moves or %d bytes fill one\n", c.LaneMoves, c.LaneBytes-chain.MaxProofSize)
-	t.row("max_claims", n, "%d seats x %d claims", c.Seats, c.ClaimQuota)
-	t.row("small_moves", p.SmallMoves, "%d claims + %d x 2 x %d splits, by everyone together", n, p.PathMoves-2, n-1)
-	t.row("proofs", p.Proofs, "one for each place at which %d histories part", n)
+	fmt.Fprintf(s, "\nWhy the delay is bounded, in blocks; %d game moves or %d bytes fill one\n", c.LaneMoves, c.LaneBytes-chain.MaxProofSize)
+	s.row("max_claims", n, "%d seats x %d claims", c.Seats, c.ClaimQuota)
+	s.row("small_moves", p.SmallMoves, "%d claims + %d x 2 x %d splits, by everyone together", n, p.PathMoves-2, n-1)
+	s.row("proofs", p.Proofs, "one for each place at which %d histories part", n)
 	fills("small_move_blocks", p.SmallMoveBlocks, p.SmallMoves, chain.MaxMoveSize)
 	fills("proof_blocks", p.ProofBlocks, p.Proofs, chain.MaxProofSize)
 	fills("payout_blocks", p.PayoutBlocks, chain.Pages(uint32(c.EpochMessages())), chain.MaxMoveSize)
-	t.row("slow_blocks", p.SlowBlocks, "9/7 x (%d + %d): neither full nor ticks, because answers held the leader's link", p.SmallMoveBlocks, p.ProofBlocks)
-	t.row("worst_delay", p.WorstDelay, "%d stalled + %d + %d + %d full + %d slow + %d to send the payouts",
+	s.row("slow_blocks", p.SlowBlocks, "9/7 x (%d + %d): neither full nor ticks, because answers held the leader's link", p.SmallMoveBlocks, p.ProofBlocks)
+	s.row("worst_delay", p.WorstDelay, "%d stalled + %d + %d + %d full + %d slow + %d to send the payouts",
 		p.StallTicks, p.SmallMoveBlocks, p.ProofBlocks, p.PayoutBlocks, p.SlowBlocks, p.SendTicks)
-	t.row("dispute_bound", p.DisputeBound, "the same with some slack, rounded up (%s)", p.time(p.DisputeBound))
-	t.row("longest_wait", p.LongestWait, "%d + %d, from an epoch's close to its last payout (%s)", p.Window, p.DisputeBound, p.time(p.LongestWait))
-	t.row("wait_bound_s", p.WaitBoundS, "%d x %s + %s for a late block, while the ledger has a leader that is neither starved nor jammed",
+	s.row("dispute_bound", p.DisputeBound, "the same with some slack, rounded up (%s)", p.time(p.DisputeBound))
+	s.row("longest_wait", p.LongestWait, "%d + %d, from an epoch's close to its last payout (%s)", p.Window, p.DisputeBound, p.time(p.LongestWait))
+	s.row("wait_bound_s", p.WaitBoundS, "%d x %s + %s for a late block, while the ledger has a leader that is neither starved nor jammed",
 		p.LongestWait, c.BlockTime, p.grace())
 }
 
-func (p Params) explainRecovery(t table) {
+func (p Params) explainRecovery(s sheet) {
 	r, h := p.Recovery, p.Hardware
 	seconds := func(d time.Duration) string { return fmt.Sprintf("%.1f", d.Seconds()) }
-	fmt.Fprintln(t, "\nHow long a validator can need after losing its disk, in seconds, from assumed hardware")
-	t.row("download_mb_s", fmt.Sprintf("%.2f", r.Rate/1e6), "%d replicas x %d%% of %g Mbit/s / %d seats",
+	fmt.Fprintln(s, "\nHow long a validator can need after losing its disk, in seconds, from assumed hardware")
+	s.row("download_mb_s", fmt.Sprintf("%.2f", r.Rate/1e6), "%d replicas x %d%% of %g Mbit/s / %d seats",
 		h.majority(), seatwire.DownloadPercent, h.LinkMbit, p.Constants.Seats)
-	t.row("state_s", seconds(r.State), "%.0f MB with every table full, if none of it compresses", float64(r.StateBytes)/1e6)
-	t.row("inbox_s", seconds(r.Inbox), "%.0f MB in %d messages", float64(r.InboxBytes)/1e6, p.Constants.EpochMessages())
-	t.row("history_s", seconds(r.History), "2^%d steps of %d x %g ns on one core, each with %d hashes of %g ns, on %d cores in all",
+	s.row("state_s", seconds(r.State), "%.0f MB with every table full, if none of it compresses", float64(r.StateBytes)/1e6)
+	s.row("inbox_s", seconds(r.Inbox), "%.0f MB in %d messages", float64(r.InboxBytes)/1e6, p.Constants.EpochMessages())
+	s.row("history_s", seconds(r.History), "2^%d steps of %d x %g ns on one core, each with %d hashes of %g ns, on %d cores in all",
 		p.Constants.TraceBits, worstStepRatio, h.StepNs, worstHashesPerStep, h.HashNs, h.Cores)
 	verdict := "fits"
 	if !p.RecoveryFits {
 		verdict = "DOES NOT FIT"
 	}
-	t.row("worst_recovery_s", p.WorstRecoveryS, "their sum, which %s the absence budget of %g", verdict, r.Budget.Seconds())
+	s.row("worst_recovery_s", p.WorstRecoveryS, "their sum, which %s the absence budget of %g", verdict, r.Budget.Seconds())
 }
 
-func (p Params) explainBond(t table) {
+func (p Params) explainBond(s sheet) {
 	e, inForce := p.Economy, float64(p.Constants.Bond)/100
 	dollars := func(v float64) string { return fmt.Sprintf("$%.2f", v) }
-	fmt.Fprintln(t, "\nThe bond, from assumed inputs")
-	t.row("bond_for_cost", dollars(p.BondForCost), "%g x (%d slots x $%g + %g core-seconds at $%g an hour)",
+	fmt.Fprintln(s, "\nThe bond, from assumed inputs")
+	s.row("bond_for_cost", dollars(p.BondForCost), "%g x (%d slots x $%g + %g core-seconds at $%g an hour)",
 		e.SafetyRatio, p.slotsPerLie(), e.SlotCost, e.LieCPU, e.CoreHourCost)
-	t.row("bond_for_delay", dollars(p.BondForDelay), "$%.0f held up for %s, at %g%% a year", p.heldUp(), p.time(p.DisputeBound), 100*e.Interest)
-	t.row("bond_for_gamble", dollars(p.BondForGamble), "$%.0f in escrow x a chance of %g that nobody defends", e.Escrow, e.AbsenceChance)
+	s.row("bond_for_delay", dollars(p.BondForDelay), "$%.0f held up for %s, at %g%% a year", p.heldUp(), p.time(p.DisputeBound), 100*e.Interest)
+	s.row("bond_for_gamble", dollars(p.BondForGamble), "$%.0f in escrow x a chance of %g that nobody defends", e.Escrow, e.AbsenceChance)
 	verdict := "is enough"
 	if inForce < p.Bond-0.005 {
 		verdict = "is TOO LITTLE"
 	}
-	t.row("bond", dollars(p.Bond), "the largest of the three; the %s in force %s", dollars(inForce), verdict)
-	t.row("squat_price", dollars(p.SquatPrice), "to hold all other seats: their accounts, and $%.0f at %g%% a year for unbond_blocks (%s)",
+	s.row("bond", dollars(p.Bond), "the largest of the three; the %s in force %s", dollars(inForce), verdict)
+	s.row("squat_price", dollars(p.SquatPrice), "to hold all other seats: their accounts, and $%.0f at %g%% a year for unbond_blocks (%s)",
 		p.squatted(), 100*e.Interest, p.time(p.Constants.UnbondBlocks))
 }

@@ -1,4 +1,4 @@
-// Package upkeep tells an operator whether a replica may be stopped.
+// Package upkeep tells an operator whether a replica may be stopped, and which keys the replicas know of.
 //
 // A replica that is stopped may never come back, so the question is whether the
 // ledger can do without it and without its disk. That depends only on the others.
@@ -28,16 +28,16 @@ const (
 	pollTime      = 100 * time.Millisecond
 )
 
-// Question asks whether a replica may be stopped. Replicas count from 1.
-type Question struct {
+// Stop is an operator's plan to stop a replica. Replicas count from 1.
+type Stop struct {
 	Replica uint64
 	// Despite lists other replicas that the operator knows to be lost or down, and
 	// will do without. A majority must be sound even so.
 	Despite []uint64
 }
 
-// Verdict answers a Question. It is true of a moment ago, and of one replica at a time.
-type Verdict struct {
+// Advice says whether a Stop is safe. It is true of a moment ago, and of one replica at a time.
+type Advice struct {
 	Safe bool   `json:"safe"`
 	Why  string `json:"why"`
 	// Others has each replica but the one asked about, in order.
@@ -45,19 +45,19 @@ type Verdict struct {
 }
 
 // Condition is how one replica stands. It is sound if it serves, has stored a
-// block that is newer than the question, and holds the recorded states and every block from its floor on.
+// block that is newer than the first survey, and holds the recorded states and every block from its floor on.
 type Condition struct {
 	Replica uint64 `json:"replica"`
 	Sound   bool   `json:"sound"`
 	Why     string `json:"why"`
 }
 
-// Ask puts a question to all the replicas of a client. It takes a block time or two.
-// An error means that the question cannot be answered as it was put.
-func Ask(ctx context.Context, ledger *client.Client, q Question) (Verdict, error) {
-	answers := survey(ctx, ledger)
+// Advise asks all the replicas of a client how they stand. It takes a block time or two.
+// An error means that the plan names no replica of one chain.
+func Advise(ctx context.Context, ledger *client.Client, stop Stop) (Advice, error) {
+	answers, _ := survey(ctx, ledger) // The advice says who is silent.
 	if len(answers) == 0 {
-		return q.judge(nil, 0)
+		return stop.judge(nil, 0)
 	}
 	var newest uint64
 	for _, a := range answers {
@@ -65,58 +65,58 @@ func Ask(ctx context.Context, ledger *client.Client, q Question) (Verdict, error
 	}
 	// Whoever stores a newer block holds all that any replica did, and has a disk that still writes.
 	deadline := time.Now().Add(callPatience + patientBlocks*time.Duration(answers[0].BlockTimeMs)*time.Millisecond)
-	behind := func(a *api.ReplicaResponse) bool { return a.Id != q.Replica && a.Serving && a.Height <= newest }
+	behind := func(a *api.ReplicaResponse) bool { return a.Id != stop.Replica && a.Serving && a.Height <= newest }
 	for slices.ContainsFunc(answers, behind) && time.Now().Before(deadline) && wait.For(ctx, pollTime) {
-		answers = survey(ctx, ledger)
+		answers, _ = survey(ctx, ledger)
 	}
-	return q.judge(answers, newest)
+	return stop.judge(answers, newest)
 }
 
-// survey asks at every address at once, and returns the answers that came.
-func survey(ctx context.Context, ledger *client.Client) []*api.ReplicaResponse {
+// survey asks at every address at once, and returns the answers that came, and for each address why none did.
+func survey(ctx context.Context, ledger *client.Client) ([]*api.ReplicaResponse, []error) {
 	ctx, cancel := context.WithTimeout(ctx, callPatience)
 	defer cancel()
-	answers := make([]*api.ReplicaResponse, ledger.Len())
+	answers, failures := make([]*api.ReplicaResponse, ledger.Len()), make([]error, ledger.Len())
 	var asking sync.WaitGroup
 	for i := range answers {
-		asking.Go(func() { answers[i], _ = ledger.Pin(i).Replica(ctx) }) // The verdict says who is silent.
+		asking.Go(func() { answers[i], failures[i] = ledger.Pin(i).Replica(ctx) })
 	}
 	asking.Wait()
-	return slices.DeleteFunc(answers, func(a *api.ReplicaResponse) bool { return a == nil })
+	return slices.DeleteFunc(answers, func(a *api.ReplicaResponse) bool { return a == nil }), failures
 }
 
 // judge decides from the replicas' answers. Newest is the highest block that any of them had at first.
-func (q Question) judge(answers []*api.ReplicaResponse, newest uint64) (Verdict, error) {
-	v := Verdict{Others: []Condition{}}
+func (stop Stop) judge(answers []*api.ReplicaResponse, newest uint64) (Advice, error) {
+	advice := Advice{Others: []Condition{}}
 	if len(answers) == 0 {
-		v.Why = "no replica answers"
-		return v, nil
+		advice.Why = "no replica answers"
+		return advice, nil
 	}
 	replicas := uint64(answers[0].Replicas)
 	// Each is counted under its own number, so two addresses of one replica do not pass for two.
 	byNumber := map[uint64]*api.ReplicaResponse{}
 	for _, a := range answers {
 		if a.Chain != answers[0].Chain {
-			return v, fmt.Errorf("the addresses lead to two chains, %s and %s; list the replicas of one", answers[0].Chain, a.Chain)
+			return advice, fmt.Errorf("the addresses lead to two chains, %s and %s; list the replicas of one", answers[0].Chain, a.Chain)
 		}
 		byNumber[a.Id] = a
 	}
-	for _, number := range append([]uint64{q.Replica}, q.Despite...) {
+	for _, number := range append([]uint64{stop.Replica}, stop.Despite...) {
 		if number < 1 || number > replicas {
-			return v, fmt.Errorf("there is no replica %d; this ledger's are 1 to %d", number, replicas)
+			return advice, fmt.Errorf("there is no replica %d; this ledger's are 1 to %d", number, replicas)
 		}
 	}
 
 	var sound int
 	var awaited []uint64
 	for number := uint64(1); number <= replicas; number++ {
-		if number == q.Replica {
+		if number == stop.Replica {
 			continue
 		}
 		c := conditionOf(number, byNumber[number], newest)
-		v.Others = append(v.Others, c)
+		advice.Others = append(advice.Others, c)
 		switch {
-		case slices.Contains(q.Despite, number): // It is not counted even if it looks sound.
+		case slices.Contains(stop.Despite, number): // It is not counted even if it looks sound.
 		case c.Sound:
 			sound++
 		default:
@@ -126,22 +126,22 @@ func (q Question) judge(answers []*api.ReplicaResponse, newest uint64) (Verdict,
 	// A majority makes blocks, lets the replica back through its gate, and can lose a minority of disks.
 	switch majority := int(replicas/2 + 1); {
 	case sound < majority:
-		v.Why = fmt.Sprintf("it would leave %s, and the ledger needs %d", phrase.Count(sound, "sound replica"), majority)
+		advice.Why = fmt.Sprintf("it would leave %s, and the ledger needs %d", phrase.Count(sound, "sound replica"), majority)
 	case len(awaited) > 0:
-		v.Why = fmt.Sprintf("one more failure would then stop the ledger; wait for replica %d, or do without it by giving --despite %[1]d", awaited[0])
+		advice.Why = fmt.Sprintf("one more failure would then stop the ledger; wait for replica %d, or do without it by giving --despite %[1]d", awaited[0])
 	default:
-		v.Safe, v.Why = true, fmt.Sprintf("%d others make blocks, and each holds every block that it keeps and every recorded state", sound)
-		v.Why += q.loneHistory(byNumber)
+		advice.Safe, advice.Why = true, fmt.Sprintf("%d others make blocks, and each holds every block that it keeps and every recorded state", sound)
+		advice.Why += stop.loneHistory(byNumber)
 	}
-	return v, nil
+	return advice, nil
 }
 
 // loneHistory warns of the old blocks that no other replica has, since each has its own retention.
 // The ledger can do without them, so they are no reason to refuse.
-func (q Question) loneHistory(byNumber map[uint64]*api.ReplicaResponse) string {
-	own, others := byNumber[q.Replica].GetDisk().GetFloor(), uint64(math.MaxUint64)
+func (stop Stop) loneHistory(byNumber map[uint64]*api.ReplicaResponse) string {
+	own, others := byNumber[stop.Replica].GetDisk().GetFloor(), uint64(math.MaxUint64)
 	for number, a := range byNumber {
-		if number != q.Replica && !slices.Contains(q.Despite, number) {
+		if number != stop.Replica && !slices.Contains(stop.Despite, number) {
 			others = min(others, a.Disk.GetFloor())
 		}
 	}

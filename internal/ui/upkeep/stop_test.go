@@ -37,7 +37,7 @@ func TestWhenAReplicaIsSafeToStop(t *testing.T) {
 		for i := range uint64(5) {
 			all = append(all, &api.ReplicaResponse{Id: i + 1, Replicas: 5, Chain: "ours", Serving: true, Height: newest + 1, Disk: new(api.Disk)})
 		}
-		v, err := Question{1, c.despite}.judge(c.change(all), newest)
+		v, err := Stop{1, c.despite}.judge(c.change(all), newest)
 		if v.Safe != c.safe || !strings.Contains(fmt.Sprint(v, err), c.says) {
 			t.Errorf("%s: got %v, %v", c.name, v, err)
 		}

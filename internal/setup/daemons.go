@@ -22,7 +22,7 @@ import (
 
 // These lie beside the daemons' directories.
 const (
-	RosterFile   = "cluster.json"
+	DaemonsFile  = "cluster.json"
 	GenesisDir   = "genesis"       // Each daemon that reads the genesis has a copy under this name too.
 	TreasuryKey  = "treasury.key"  // It holds the funds.
 	AuthorityKey = "authority.key" // It certifies the replicas.
@@ -38,8 +38,8 @@ const (
 	tlsKeyFile  = "tls.key"
 )
 
-// Roster is what RosterFile holds.
-type Roster struct {
+// Daemons is what DaemonsFile holds.
+type Daemons struct {
 	Replicas   []Listing `json:"replicas"`
 	Validators []Listing `json:"validators"`
 	Watchers   []Listing `json:"watchers,omitempty"`
@@ -56,15 +56,15 @@ type Listing struct {
 	TLS      bool   `json:"tls,omitempty"`       // of its public port
 }
 
-// Roster names the daemons of a layout whose addresses and TLS are complete.
-func (l Layout) Roster() Roster {
+// Daemons names the daemons of a layout whose addresses and TLS are complete.
+func (l Layout) Daemons() Daemons {
 	list := func(command string, addrs []string) (listings []Listing) {
 		for i, addr := range addrs {
 			listings = append(listings, Listing{Name: fmt.Sprint(command, i+1), Command: command, API: addr, TLS: l.TLS != nil})
 		}
 		return listings
 	}
-	r := Roster{list("replica", l.Replicas), list("validator", l.Validators), list("watcher", l.Watchers), list("provider", l.Providers)}
+	r := Daemons{list("replica", l.Replicas), list("validator", l.Validators), list("watcher", l.Watchers), list("provider", l.Providers)}
 	for i := range r.Replicas {
 		r.Replicas[i].Peer, r.Replicas[i].SeatPort = l.Peers[i], l.SeatPorts[i]
 	}
