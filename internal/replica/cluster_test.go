@@ -113,7 +113,7 @@ func newCluster(t *testing.T, g *genesis.Genesis, credentials []place.Credential
 	for i, own := range credentials {
 		m := &member{name: fmt.Sprint("replica", i+1), api: newPort(t), peer: newPort(t), seatPort: newPort(t), disk: vfs.NewCrashableMem()}
 		m.cfg = Config{
-			Genesis: dir, Credentials: filepath.Join(dir, m.name), DataDir: "/data", Listen: "api", PeerListen: "peer", SeatListen: "seats",
+			Chain: chain.Hash(g.ID()), Genesis: dir, Credentials: filepath.Join(dir, m.name), DataDir: "/data", Listen: "api", PeerListen: "peer", SeatListen: "seats",
 			ElectionTimeout: chain.Duration(400 * time.Millisecond), RetainEntries: 4,
 		}
 		must(t, SaveCredentials(m.cfg.Credentials, own))
@@ -144,11 +144,13 @@ func (c *cluster) link(from string, to *member, p *port) string {
 	return addr
 }
 
+func (m *member) listen(_, addr string) (net.Listener, error) {
+	return map[string]*port{"api": m.api, "peer": m.peer, "seats": m.seatPort}[addr].lease(), nil
+}
+
 func (c *cluster) start(m *member) {
 	ctx, cancel := context.WithCancel(context.Background())
-	env := environment{hangWhileLocked(m.choosyDisk(), &m.hung), func(_, addr string) (net.Listener, error) {
-		return map[string]*port{"api": m.api, "peer": m.peer, "seats": m.seatPort}[addr].lease(), nil
-	}}
+	env := environment{hangWhileLocked(m.choosyDisk(), &m.hung), m.listen}
 	if m.disk == nil {
 		env.fs = vfs.Default
 	}

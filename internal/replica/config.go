@@ -15,6 +15,8 @@ import (
 
 // Config is a replica's settings; see package daemon.
 type Config struct {
+	Chain chain.Hash `toml:"chain,omitzero" placeholder:"ID" help:"The chain's id, as in genesis.json. With it, a replica whose genesis is damaged can start on a peer's."`
+
 	Genesis     string `toml:"genesis" type:"path" placeholder:"DIR" help:"The chain's genesis."`
 	Credentials string `toml:"credentials" type:"path" placeholder:"DIR" help:"This replica's certificate and key, which say which replica it is."`
 	DataDir     string `toml:"data_dir" type:"path" placeholder:"DIR" help:"Where it keeps its log and its blocks."`

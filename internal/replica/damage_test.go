@@ -22,12 +22,13 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
+	"github.com/kestrel-bridge/kestrel/internal/lab/storagetest"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/rules/judge"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
-	"github.com/kestrel-bridge/kestrel/internal/sys/storage/storagetest"
+	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
@@ -208,10 +209,8 @@ func TestAReplicaThatTakesASnapshotFirstHoldsTheBlocksSinceTheRecordedState(t *t
 	g, disk := testGenesis(t, constants), vfs.NewMem()
 	age(t, disk, "/", g, agedBlocks, 1)
 	source := openOn(t, disk, g)
-	var stream bytes.Buffer
-	must(t, source.Export(&stream, nil))
 	target := fetchFrom(t, openOn(t, vfs.NewMem(), g), peerOf(source))
-	must(t, target.Import(&stream))
+	must(t, target.Import(source.Export()))
 	recorded, _ := source.ledger.Epoch(source.ledger.RecordedEpoch())
 	if got, want := target.archive.Health(), (archive.Health{Lacking: recorded.ClosedAt, Fetched: agedBlocks - recorded.ClosedAt}); got != want || want.Lacking == 0 {
 		t.Errorf("it says %+v, not %+v", got, want)
@@ -363,6 +362,49 @@ func TestEveryGenesisRotsInTurnAndThenThePowerIsCut(t *testing.T) {
 	}
 	c.cutPower(c.members...)
 	c.startAll()
+}
+
+// A thief with a replaced key may answer a replica that has yet to read its roster, so no peer is believed.
+func TestAGenesisOfAnotherChainIsTakenFromNobody(t *testing.T) {
+	c := startCluster(t, 3, testConstants())
+	m, liar := c.members[0], c.members[1] // The liar is asked first.
+	other := *c.genesis
+	other.Name = "other"
+	dir := t.TempDir()
+	must(t, genesisdir.Write(dir, &other))
+	var forged bytes.Buffer
+	must(t, genesisdir.Zip(&forged, dir))
+	must(t, storage.Write(liar.disk, "/data/"+spareGenesis, forged.Bytes()))
+	expectTrueSpare := func(when string) {
+		t.Helper()
+		c.await("the damage to be mended", func() bool { return c.diskOf(m).GetDamageFound() > 0 })
+		spare, err := storage.Read(m.disk, "/data/"+spareGenesis)
+		if err != nil || bytes.Equal(spare, forged.Bytes()) || !bytes.Contains(spare, []byte(c.genesis.ID().String())) {
+			t.Fatalf("%s, it did not save its own chain's genesis: %v", when, err)
+		}
+	}
+
+	m.cfg.Genesis = t.TempDir()
+	must(t, genesisdir.Write(m.cfg.Genesis, c.genesis))
+	c.restart(m, m.disk)
+	c.awaitServing(m, true)
+	must(t, os.Remove(filepath.Join(m.cfg.Genesis, "accounts.bin")))
+	expectTrueSpare("while it ran")
+
+	// On an empty disk there is no archive to contradict a false genesis.
+	c.restart(m, vfs.NewCrashableMem())
+	expectTrueSpare("on an empty disk")
+	m.stop()
+	must(t, storage.Write(m.disk, "/data/"+spareGenesis, forged.Bytes()))
+	c.start(m)
+	expectTrueSpare("with a false spare")
+	c.awaitServing(m, true)
+
+	m.stop()
+	m.cfg.Genesis = dir
+	c.expectRefusal(m, "but the setting chain is")
+	m.cfg.Genesis, m.cfg.Chain = t.TempDir(), chain.Hash{}
+	c.expectRefusal(m, "without the setting chain")
 }
 
 var rejoinHours = flag.Uint64("hours", 0, "the age of the chain in TestTimeToRejoin")

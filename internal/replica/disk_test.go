@@ -2,10 +2,11 @@ package replica
 
 import (
 	"log/slog"
-	"net"
+	"math/rand/v2"
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -16,18 +17,50 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 )
 
-func TestAFullDiskIsNamedInTheLog(t *testing.T) {
-	m := startCluster(t, 1, testConstants()).members[0]
-	full := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpCreate {
+// runUntilFull runs a replica on a disk that has room for some writes, and leaves the disk as the process's end would.
+func (c *cluster) runUntilFull(m *member, writes int64) {
+	var made atomic.Int64
+	disk := errorfs.Wrap(m.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && made.Add(1) > writes {
 			return syscall.ENOSPC
 		}
 		return nil
 	}))
-	var said strings.Builder
-	err := run(t.Context(), m.cfg, environment{full, net.Listen}, slog.New(slog.NewTextHandler(&said, nil)))
-	if err == nil || !strings.Contains(said.String(), "the disk is full") {
-		t.Fatalf("it ended with %v, and logged %q", err, &said)
+	var warnings lineCounter
+	log := slog.New(slog.NewTextHandler(&warnings, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	err := run(c.ctx, m.cfg, environment{disk, m.listen}, log)
+	const want = "the disk that holds /data is full: make room, and start the replica again"
+	if err == nil || err.Error() != want || warnings.full.Load() > 0 {
+		c.t.Fatalf("with room for %d writes it ended with %v, after %d lines about the disk", writes, err, warnings.full.Load())
+	}
+	m.disk = m.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
+}
+
+// lineCounter counts the lines of a log that pass on a full disk's error.
+type lineCounter struct{ full atomic.Int64 }
+
+func (l *lineCounter) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), syscall.ENOSPC.Error()) {
+		l.full.Add(1)
+	}
+	return len(line), nil
+}
+
+// The disk fills at each write of a start in turn, and then among the blocks. A ledger of one has no peer to make up for a loss.
+func TestAFullDiskStopsAReplicaWithOneSentenceAndLosesNothing(t *testing.T) {
+	c := startCluster(t, 1, testConstants())
+	m := c.members[0]
+	receipt, err := c.dial().Deliver(c.ctx, c.sign(1, chain.Pay{To: account(2), Amount: 1}))
+	must(t, err)
+	m.stop()
+	for writes := int64(0); writes < 200; writes += 1 + writes/100*6 {
+		c.runUntilFull(m, writes)
+	}
+	c.start(m)
+	c.awaitServing(m, true)
+	c.awaitBlocks(2)
+	if blocks := c.blocks(c.dial(), c.status().Height); len(blocks[receipt.Height-1].Entries) != 1 || c.diskOf(m).Lost {
+		t.Errorf("with room again, it has lost a payment, or says %v", c.diskOf(m))
 	}
 }
 

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -86,8 +85,8 @@ func TestANewerSnapshotIsNotTakenForDamage(t *testing.T) {
 	g, disk, log := testGenesis(t, testConstants()), vfs.NewCrashableMem(), slog.New(slog.DiscardHandler)
 	s := openOn(t, disk, g)
 	extend(t, s, 3, 2)
-	snapshot, _ := s.snapshot()
-	snapshot.Ledger[0]++
+	snapshot := s.snapshot()
+	snapshot.Encoded[0]++
 	must(t, s.archive.SaveSnapshot(snapshot))
 
 	l, err := ledger.New(g, judge.Check)
@@ -104,12 +103,11 @@ func TestAPeersNewerSnapshotIsNotSaved(t *testing.T) {
 	g, disk := testGenesis(t, testConstants()), vfs.NewCrashableMem()
 	peer := openOn(t, vfs.NewCrashableMem(), g)
 	extend(t, peer, 3, 2)
-	var export bytes.Buffer
-	must(t, peer.Export(&export, nil))
-	export.Bytes()[export.Len()-len(peer.ledger.Snapshot())]++
+	export := peer.Export()
+	export[len(export)-len(peer.ledger.Snapshot())]++
 
 	s := fetchFrom(t, openOn(t, disk, g), peerOf(peer))
-	if err := s.Import(&export); !errors.Is(err, wire.ErrVersion) || s.height() != 0 {
+	if err := s.Import(export); !errors.Is(err, wire.ErrVersion) || s.height() != 0 {
 		t.Errorf("the import ended with %v at block %d", err, s.height())
 	}
 	for path := range contents(t, disk, "/archive") {

@@ -12,8 +12,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
-	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
@@ -26,23 +26,24 @@ const (
 	spareGenesis    = "genesis.zip"
 	inGenesis       = "the genesis; a peer's is used until it is copied again"
 	maxGenesis      = 1 << 30
-	genesisPatience = time.Minute
+	genesisPatience = time.Minute // for all of one peer's answer
 )
 
 // genesisCopies are a replica's two places for the genesis. The first is the
 // operator's, which is often read-only and is left alone. If that is damaged, a
 // peer's is saved in the data directory. Otherwise the replicas' copies could be
 // damaged one after another, and after the next power cut none would start.
+//
+// Like a validator, a replica takes a copy on nobody's word. The chain's id is the hash of the right one.
 type genesisCopies struct {
-	cfg         Config
-	credentials place.Credentials
-	fs          vfs.FS
-	log         *slog.Logger
+	cfg Config
+	fs  vfs.FS
+	log *slog.Logger
 }
 
 func (c genesisCopies) sparePath() string { return filepath.Join(c.cfg.DataDir, spareGenesis) }
 
-// ServeHTTP gives a peer the genesis as a zip file. The peer checks what it gets.
+// ServeHTTP gives a peer the genesis as a zip file.
 func (c genesisCopies) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 	if zipped, err := storage.Read(c.fs, c.sparePath()); err == nil {
 		_, _ = w.Write(zipped)
@@ -51,27 +52,30 @@ func (c genesisCopies) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 	}
 }
 
-// load reads the genesis, and says what was wrong with the operator's copy. Like
-// the boot gate, it waits for the peers for as long as it takes.
-func (c genesisCopies) load(ctx context.Context) (g *genesis.Genesis, damage, err error) {
+// load reads the genesis, and says what was wrong with the operator's copy.
+func (c genesisCopies) load(ctx context.Context, peers consensus.Peers) (g *genesis.Genesis, damage, err error) {
+	defer peers.Client.CloseIdleConnections()
+	id := chain.ID(c.cfg.Chain)
 	g, damage = genesisdir.Read(c.cfg.Genesis)
-	if damage == nil {
-		return g, nil, nil
+	switch {
+	case damage == nil && id != chain.ID{} && g.ID() != id:
+		return nil, nil, fmt.Errorf("it founds chain %s, but the setting chain is %s", g.ID(), id)
+	case damage == nil, errors.Is(damage, wire.ErrVersion):
+		return g, nil, damage
+	case id == chain.ID{}:
+		return nil, nil, fmt.Errorf("%w, and without the setting chain no other copy can be checked", damage)
 	}
-	if errors.Is(damage, wire.ErrVersion) {
-		return nil, nil, damage
-	}
-	if zipped, err := storage.Read(c.fs, c.sparePath()); err == nil {
-		g, err = genesisdir.Unzip(zipped)
-		return g, damage, err
+	zipped, _ := storage.Read(c.fs, c.sparePath()) // Unzip refuses anything but the genesis.
+	if spare, err := genesisdir.Unzip(zipped, id); err == nil {
+		return spare, damage, nil
 	}
 	// A directory that is missing at the first start is more likely a wrong setting than damage.
 	_, neverRan := c.fs.Stat(filepath.Join(c.cfg.DataDir, archiveDir))
-	if len(c.cfg.Peers) == 1 || neverRan != nil && !genesisdir.Exists(c.cfg.Genesis) {
+	if len(peers.IDs) == 0 || neverRan != nil && !genesisdir.Exists(c.cfg.Genesis) {
 		return nil, nil, damage
 	}
-	for ; ctx.Err() == nil; wait.For(ctx, time.Second) {
-		g = c.fetch(ctx, damage)
+	for ; ctx.Err() == nil; wait.For(ctx, time.Second) { // Like the boot gate, it waits for as long as it takes.
+		g = c.fetch(ctx, peers, id, damage)
 		if g != nil {
 			return g, damage, nil
 		}
@@ -79,23 +83,34 @@ func (c genesisCopies) load(ctx context.Context) (g *genesis.Genesis, damage, er
 	return nil, nil, ctx.Err()
 }
 
-// check returns nil if a start would find a good copy.
-func (c genesisCopies) check() error {
+// scrubGenesis sees to it that a start would find a good copy.
+func (r *Replica) scrubGenesis(ctx context.Context) {
+	c := r.genesis
 	if storage.Check(c.fs, c.sparePath()) == nil {
-		return nil
+		return
 	}
-	return genesisdir.Check(c.cfg.Genesis)
+	damage := genesisdir.Check(c.cfg.Genesis)
+	if storage.IsDamage(damage) && c.fetch(ctx, r.member.Peers(), r.chain, damage) != nil {
+		r.state.archive.Found(inGenesis, damage)
+	}
 }
 
-// fetch asks each peer once, and saves the first good copy. It returns nil if none has one.
-func (c genesisCopies) fetch(ctx context.Context, damage error) *genesis.Genesis {
-	client, peers := consensus.Dial(c.credentials, c.cfg.peers())
+// fetch asks each peer once, and saves the first copy that founds the chain. It returns nil if none has one.
+func (c genesisCopies) fetch(ctx context.Context, peers consensus.Peers, id chain.ID, damage error) (g *genesis.Genesis) {
 	var failures error
-	for _, peer := range peers {
-		g, zipped, err := fetchGenesis(ctx, client, peer)
-		client.CloseIdleConnections()
+	for _, peer := range peers.IDs {
+		var zipped []byte
+		ctx, cancel := context.WithTimeout(ctx, genesisPatience)
+		err := peers.Get(ctx, peer, genesisPath, genesisPatience, func(from io.Reader) (err error) {
+			zipped, err = io.ReadAll(io.LimitReader(from, maxGenesis))
+			if err == nil {
+				g, err = genesisdir.Unzip(zipped, id)
+			}
+			return err
+		})
+		cancel()
 		if err != nil {
-			failures = errors.Join(failures, fmt.Errorf("replica %d: %w", peer, err))
+			failures = errors.Join(failures, err)
 			continue
 		}
 		if err := storage.Write(storage.Forgiving{FS: c.fs}, c.sparePath(), zipped); err != nil {
@@ -105,34 +120,4 @@ func (c genesisCopies) fetch(ctx context.Context, damage error) *genesis.Genesis
 	}
 	c.log.Warn("the genesis is damaged, and no peer has supplied it yet", "damage", damage, "error", failures)
 	return nil
-}
-
-func fetchGenesis(ctx context.Context, client *http.Client, peer consensus.ID) (g *genesis.Genesis, zipped []byte, err error) {
-	ctx, cancel := context.WithTimeout(ctx, genesisPatience)
-	defer cancel()
-	response, err := get(ctx, client, peer.URL()+genesisPath)
-	if err != nil {
-		return nil, nil, err
-	}
-	defer response.Body.Close()
-	if zipped, err = io.ReadAll(io.LimitReader(response.Body, maxGenesis)); err != nil {
-		return nil, nil, err
-	}
-	g, err = genesisdir.Unzip(zipped)
-	return g, zipped, err
-}
-
-func get(ctx context.Context, client *http.Client, url string) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return nil, err
-	}
-	response, err := client.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	if response.StatusCode != http.StatusOK {
-		return nil, errors.Join(errors.New(response.Status), response.Body.Close())
-	}
-	return response, nil
 }

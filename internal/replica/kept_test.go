@@ -15,8 +15,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
 	"github.com/kestrel-bridge/kestrel/internal/lab/partstoretest"
+	"github.com/kestrel-bridge/kestrel/internal/lab/storagetest"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
-	"github.com/kestrel-bridge/kestrel/internal/sys/storage/storagetest"
 )
 
 // keptRelease holds a genesis, one replica's credentials, which guard nothing else, and the data directory that it wrote.

@@ -129,14 +129,24 @@ type environment struct {
 	listen func(network, addr string) (net.Listener, error)
 }
 
-func run(ctx context.Context, cfg Config, env environment, log *slog.Logger) (err error) {
-	// Every store reaches the disk through env.fs, so that no call can hang unnoticed.
-	watchdog := new(storage.Watchdog)
-	env.fs = watchdog.Watch(env.fs)
-	// At some points Pebble meets a failed write with a panic that does not name its cause.
-	env.fs = vfs.OnDiskFull(env.fs, sync.OnceFunc(func() {
-		log.Error("the disk is full; make room, and start the replica again if it stops", "data_dir", cfg.DataDir)
-	}))
+// run does not wait for a replica whose disk is full, since the call that found it so never returns.
+// To the stores that is a crash, so nothing that they have acknowledged is lost.
+func run(ctx context.Context, cfg Config, env environment, log *slog.Logger) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	full, ended := make(chan struct{}, 1), make(chan error, 1)
+	watchdog := &storage.Watchdog{Full: func() { wait.Wake(full) }}
+	env.fs = watchdog.Watch(env.fs) // Every store reaches the disk through this, so that no call goes unwatched.
+	go func() { ended <- start(ctx, cfg, env, watchdog, log) }()
+	select {
+	case err := <-ended:
+		return err
+	case <-full:
+		return fmt.Errorf("the disk that holds %s is full: make room, and start the replica again", cfg.DataDir)
+	}
+}
+
+func start(ctx context.Context, cfg Config, env environment, watchdog *storage.Watchdog, log *slog.Logger) (err error) {
 	if err := cfg.validate(); err != nil {
 		return err
 	}
@@ -148,8 +158,8 @@ func run(ctx context.Context, cfg Config, env environment, log *slog.Logger) (er
 	if r.public, err = daemon.NewPort(cfg.Public, log); err != nil {
 		return err
 	}
-	r.genesis = genesisCopies{cfg, credentials, env.fs, log}
-	g, damage, err := r.genesis.load(ctx)
+	r.genesis = genesisCopies{cfg, env.fs, log}
+	g, damage, err := r.genesis.load(ctx, consensus.Dial(credentials, cfg.peers()))
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
@@ -165,7 +175,7 @@ func run(ctx context.Context, cfg Config, env environment, log *slog.Logger) (er
 	}
 	a, err := archive.Open(env.fs, filepath.Join(cfg.DataDir, archiveDir), r.chain, log)
 	if err != nil {
-		return daemon.BadKey("data_dir", "%v; name a directory that is empty or that this replica wrote with this release, and that no other process uses", err)
+		return badDataDir(err)
 	}
 	defer func() { err = errors.Join(err, a.Close()) }()
 	if damage != nil {
@@ -176,13 +186,11 @@ func run(ctx context.Context, cfg Config, env environment, log *slog.Logger) (er
 	}
 	store, err := partstore.Open(env.fs, filepath.Join(cfg.DataDir, "states"), log)
 	if err != nil {
-		return daemon.BadKey("data_dir", "%v; name a directory that this replica may write to, and run the release that wrote it", err)
+		return badDataDir(err)
 	}
 	if r.state.ledger.RecordedEpoch() == 0 {
 		r.keepFirstState(g)
 	}
-	r.kept = newKeptStates(r, store)
-	r.kept.update() // before a peer can ask
 
 	// The ports open only now, so that nobody waits on a replica that is still reading.
 	clients, err := env.listen("tcp", cfg.Listen)
@@ -198,8 +206,14 @@ func run(ctx context.Context, cfg Config, env environment, log *slog.Logger) (er
 	if err := r.join(cfg, credentials, env, watchdog); err != nil {
 		return err
 	}
+	r.kept = newKeptStates(r, store, r.member.Peers())
 	log.Info("listening", "replica", r.member.ID(), "chain", r.chain, "api", clients.Addr().String(), "seats", seats.Addr().String())
 	return r.serve(ctx, clients, seats, cfg, env.fs)
+}
+
+// badDataDir never advises an empty directory, since this one may hold the last copy of something.
+func badDataDir(err error) error {
+	return daemon.BadKey("data_dir", "%v; name this replica's own directory, which it may write to and no other process uses, and run the release that wrote it", err)
 }
 
 func newReplica(replicas int, log *slog.Logger) *Replica {
@@ -255,11 +269,14 @@ func (r *Replica) serve(ctx context.Context, clients, seats net.Listener, cfg Co
 	}
 	r.state.fetch = func(blocks archive.Range) error { return r.state.archive.Mend(ctx, blocks, r.archivePeers()) }
 	for _, task := range []func(context.Context) error{
-		r.member.Run, r.keepRoute, r.keepPassingBarriers, r.state.keepSynced, r.state.keepSnapshots, r.keepArchive, r.keepScrubbing,
-		r.keepCheckingGenesis, r.kept.run, r.keepInboxes, r.keepSeatsTold,
+		r.member.Run, r.keepRoute, r.keepPassingBarriers, r.state.keepSynced, r.state.keepSnapshots, r.kept.run, r.keepInboxes, r.keepSeatsTold,
 	} {
 		tasks.Go(func() error { return task(ctx) })
 	}
+	tasks.Go(func() error { return r.state.archive.Keep(ctx, r.archivePeers()) })
+	tasks.Go(func() error { return r.keepScrubbing(ctx, r.scrubData) })
+	// The operator's genesis is not on the watched disk, so if it hangs, it must hold up nothing else.
+	tasks.Go(func() error { return r.keepScrubbing(ctx, r.scrubGenesis) })
 	for range uploadWriters {
 		tasks.Go(func() error { return r.storeUploads(ctx) })
 	}

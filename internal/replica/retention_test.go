@@ -15,10 +15,10 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
+	"github.com/kestrel-bridge/kestrel/internal/lab/storagetest"
 	"github.com/kestrel-bridge/kestrel/internal/replica/rates"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
-	"github.com/kestrel-bridge/kestrel/internal/sys/storage/storagetest"
 	"github.com/kestrel-bridge/kestrel/internal/ui/upkeep"
 )
 
@@ -227,8 +227,9 @@ func TestReplicasWithDifferentRetentionsRefillEachOther(t *testing.T) {
 	short, long := c.members[0], c.members[1]
 	floor := c.awaitFloor(short, true)
 
+	truth := c.blocks(c.dial(long), agedBlocks)
 	c.restart(short, vfs.NewCrashableMem())
-	c.awaitFloor(short, true)
+	c.expectHistory(short, c.awaitFloor(short, true), truth)
 	for b, err := range c.dial().Follow(c.ctx, 0) {
 		must(t, err)
 		closed := b.Outcome.Standing.Closed
@@ -242,7 +243,7 @@ func TestReplicasWithDifferentRetentionsRefillEachOther(t *testing.T) {
 	}
 
 	c.restart(long, vfs.NewCrashableMem())
-	c.awaitFloor(long, false)
+	c.expectHistory(long, c.awaitFloor(long, false), truth)
 	c.awaitWhole(long)
 
 	last := c.members[2]
@@ -258,8 +259,46 @@ func TestReplicasWithDifferentRetentionsRefillEachOther(t *testing.T) {
 		t.Errorf("the verdict gives no warning: %s", v.Why)
 	}
 	c.restart(last, vfs.NewCrashableMem())
-	if got := c.awaitFloor(last, true); got > floor {
-		t.Errorf("it settled on the floor %d, and its peers keep from %d", got, floor)
+	// A peer deletes whole files, and still serves what is left below its floor in the first that it keeps.
+	got, oldest := c.awaitFloor(last, true), min(c.oldestServed(short, floor), c.oldestServed(long, floor))
+	if got != oldest {
+		t.Errorf("it settled on the floor %d, and its peers have the blocks from %d", got, oldest)
+	}
+	c.expectHistory(last, got, truth)
+}
+
+// oldestServed is the first block of those that a replica sends without a gap, up to one that it is known to keep.
+func (c *cluster) oldestServed(m *member, kept uint64) uint64 {
+	cl := c.dial(m)
+	for ; kept > 1; kept-- {
+		for _, err := range cl.Follow(c.ctx, kept-1) {
+			if errors.Is(err, client.ErrPruned) {
+				return kept
+			}
+			must(c.t, err)
+			break
+		}
+	}
+	return kept
+}
+
+// expectHistory has one replica send every block from the floor that it claims, and find each one's withdrawal in its index.
+func (c *cluster) expectHistory(m *member, floor uint64, truth []*chain.Block) {
+	c.t.Helper()
+	cl, head, next := c.dial(m), c.status().Height, floor
+	for b, err := range cl.Follow(c.ctx, floor) { // The client checks that each block follows the last.
+		must(c.t, err)
+		must(c.t, b.Verify())
+		if b.Height <= agedBlocks {
+			found, err := cl.FindOrder(c.ctx, c.oldOrder(next))
+			if b.Hash() != truth[next-1].Hash() || err != nil || found.GetMove().GetSaved().GetHeight() != next {
+				c.t.Fatalf("%s claims the floor %d, but block %d is wrong, or its withdrawal is %v, %v", m.name, floor, next, found, err)
+			}
+		}
+		next++
+		if next > head {
+			return
+		}
 	}
 }
 

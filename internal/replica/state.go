@@ -88,16 +88,16 @@ func openState(ctx context.Context, l *ledger.Ledger, a *archive.Archive, keep R
 }
 
 // restore moves the ledger to a snapshot, unless the archive has another block at its height.
-func (s *state) restore(snapshot archive.Snapshot) error {
-	if err := ledger.CheckSnapshotVersion(snapshot.Ledger); err != nil {
+func (s *state) restore(snapshot archive.Record) error {
+	if err := ledger.CheckSnapshotVersion(snapshot.Encoded); err != nil {
 		return err
 	}
 	if encoded, err := s.archive.Block(snapshot.Height); err == nil {
-		if b, err := chain.DecodeBlock(encoded); err != nil || b.Header != ledger.SnapshotHead(snapshot.Ledger) {
+		if b, err := chain.DecodeBlock(encoded); err != nil || b.Header != ledger.SnapshotHead(snapshot.Encoded) {
 			return fmt.Errorf("it is of another block %d than the archive's", snapshot.Height)
 		}
 	}
-	return s.ledger.Restore(snapshot.Ledger)
+	return s.ledger.Restore(snapshot.Encoded)
 }
 
 // proposal is a block as the log holds it. Each replica works out the outcome
@@ -190,34 +190,37 @@ func (s *state) sync() error {
 // keepSnapshots bounds the time that a restart takes, and the room that the blocks take.
 func (s *state) keepSnapshots(ctx context.Context) error {
 	worthwhile := int64(leastReplayCost)
-	for {
-		_, applied := s.head.Get()
-		select {
-		case <-applied:
-		case <-ctx.Done():
-			return nil
-		}
+	s.afterEachBlock(ctx, func() {
 		s.prune()
 		if s.replayCost.Load() < worthwhile {
-			continue
+			return
 		}
 		s.replayCost.Store(0)
-		snapshot, _ := s.snapshot()
+		snapshot := s.snapshot()
 		if err := s.archive.SaveSnapshot(snapshot); err != nil {
 			s.log.Warn("could not save a snapshot, so a restart will take longer", "error", err)
 		}
-		worthwhile = max(leastReplayCost, 2*int64(len(snapshot.Ledger)))
-	}
+		worthwhile = max(leastReplayCost, 2*int64(len(snapshot.Encoded)))
+	})
+	return nil
 }
 
-// snapshot is the ledger as it stands, and the first block that a replica which takes it must hold before it votes.
-func (s *state) snapshot() (archive.Snapshot, uint64) {
+// afterEachBlock calls do now, and whenever the head has moved, until ctx ends. No block waits for it.
+func (s *state) afterEachBlock(ctx context.Context, do func()) {
+	_ = s.head.Await(ctx, func(head) bool { // It fails only when ctx ends.
+		do()
+		return false
+	})
+}
+
+// snapshot is the ledger as it stands.
+func (s *state) snapshot() archive.Record {
 	s.advancing.Lock()
 	s.mu.Lock()
-	mark, frozen, first := s.mark, s.ledger.Freeze(), firstNeeded(s.ledger)
+	mark, frozen := s.mark, s.ledger.Freeze()
 	s.mu.Unlock()
 	s.advancing.Unlock()
-	return archive.Snapshot{Mark: mark, Ledger: frozen.Snapshot()}, first
+	return archive.Record{Mark: mark, Encoded: frozen.Snapshot()}
 }
 
 // height is the last block applied.

@@ -31,15 +31,14 @@ func openOn(t testing.TB, disk *vfs.MemFS, g *genesis.Genesis) *state {
 
 // saveSnapshot gives one state's archive a snapshot of another, or of itself.
 func saveSnapshot(t testing.TB, to, of *state) {
-	snapshot, _ := of.snapshot()
-	must(t, to.archive.SaveSnapshot(snapshot))
+	must(t, to.archive.SaveSnapshot(of.snapshot()))
 }
 
 // peerOf is a state as its peers see it, without the network.
 func peerOf(s *state) archive.Peer {
 	return func(ctx context.Context, want archive.Range, take func(archive.Record) error) error {
 		var stream bytes.Buffer
-		return errors.Join(s.sendBlocks(ctx, &stream, want), readBlocks(&stream, take))
+		return errors.Join(s.archive.Send(ctx, &stream, want), archive.Receive(&stream, want, take))
 	}
 }
 
@@ -129,13 +128,12 @@ func TestABrokenImportChangesNothingAndIsResumed(t *testing.T) {
 	extend(t, twin, 2, 3)
 	must(t, target.sync())
 
-	var whole bytes.Buffer
-	must(t, source.Export(&whole, target.Have()))
+	whole := source.Export()
 	fetchFrom(t, target, func(ctx context.Context, want archive.Range, take func(archive.Record) error) error {
 		return peerOf(source)(ctx, archive.Range{First: 6, Last: want.Last}, take)
 	})
-	for name, stream := range map[string][]byte{"half a stream": whole.Bytes()[:whole.Len()/2], "half the blocks": whole.Bytes()} {
-		if target.Import(bytes.NewReader(stream)) == nil {
+	for name, stream := range map[string][]byte{"half a stream": whole[:len(whole)/2], "half the blocks": whole} {
+		if target.Import(stream) == nil {
 			t.Fatalf("%s was imported", name)
 		}
 		expectSame(t, target, twin)
@@ -143,7 +141,7 @@ func TestABrokenImportChangesNothingAndIsResumed(t *testing.T) {
 		expectSame(t, openOn(t, crash(disk), g), twin)
 	}
 
-	must(t, fetchFrom(t, target, peerOf(source)).Import(&whole))
+	must(t, fetchFrom(t, target, peerOf(source)).Import(whole))
 	if fetched := target.archive.Health().Fetched; fetched != 8 {
 		t.Errorf("it lacked 8 blocks, and fetched %d", fetched)
 	}
@@ -160,9 +158,7 @@ func TestAnotherChainIsRefused(t *testing.T) {
 	if _, err := archive.Open(crash(disk), "/archive", other.ID(), slog.New(slog.DiscardHandler)); err == nil {
 		t.Error("its archive was opened")
 	}
-	var stream bytes.Buffer
-	must(t, s.Export(&stream, nil))
-	if fetchFrom(t, openOn(t, vfs.NewMem(), &other), peerOf(s)).Import(&stream) == nil {
+	if fetchFrom(t, openOn(t, vfs.NewMem(), &other), peerOf(s)).Import(s.Export()) == nil {
 		t.Error("its state was imported")
 	}
 }
@@ -214,13 +210,11 @@ func FuzzImport(f *testing.F) {
 	g := testGenesis(f, testConstants())
 	source := openOn(f, vfs.NewMem(), g)
 	extend(f, source, 2, 1)
-	var stream bytes.Buffer
-	must(f, source.Export(&stream, nil))
-	f.Add(stream.Bytes())
+	f.Add(source.Export())
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		s := fetchFrom(t, openOn(t, vfs.NewMem(), g), peerOf(source))
 		before := s.ledger.Snapshot()
-		if s.Import(bytes.NewReader(stream)) != nil && !bytes.Equal(s.ledger.Snapshot(), before) {
+		if s.Import(stream) != nil && !bytes.Equal(s.ledger.Snapshot(), before) {
 			t.Fatal("a stream that was refused changed the ledger")
 		}
 	})
@@ -232,7 +226,7 @@ func FuzzBlocks(f *testing.F) {
 	source := openOn(f, vfs.NewMem(), g)
 	extend(f, source, 2, 1)
 	var stream bytes.Buffer
-	must(f, source.sendBlocks(f.Context(), &stream, archive.Range{First: 1, Last: 1}))
+	must(f, source.archive.Send(f.Context(), &stream, archive.Range{First: 1, Last: 1}))
 	f.Add(stream.Bytes())
 	want, err := source.archive.Block(1)
 	must(f, err)
@@ -240,8 +234,8 @@ func FuzzBlocks(f *testing.F) {
 		s := fetchFrom(t, openOn(t, vfs.NewMem(), g), peerOf(source))
 		must(t, s.fetch(archive.Range{First: 2, Last: 2}))
 		err := s.archive.Mend(t.Context(), archive.Range{First: 1, Last: 1}, []archive.Peer{
-			func(_ context.Context, _ archive.Range, take func(archive.Record) error) error {
-				return readBlocks(bytes.NewReader(stream), take)
+			func(_ context.Context, want archive.Range, take func(archive.Record) error) error {
+				return archive.Receive(bytes.NewReader(stream), want, take)
 			},
 		})
 		if got, _ := s.archive.Block(1); (err == nil || got != nil) && !bytes.Equal(got, want) {

@@ -9,10 +9,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-bridge/kestrel/api"
-	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
@@ -37,9 +37,9 @@ const (
 type keptStates struct {
 	replica *Replica
 	store   *partstore.Store
-	peers   func() []api.PartsClient
-	parts   func() *partclient.Downloader // from the peers
-	held    atomic.Uint64                 // see heldByMajority
+	peers   []api.PartsClient
+	parts   *partclient.Downloader // from the peers
+	held    atomic.Uint64          // see heldByMajority
 
 	// ahead lists the states that the peers kept when this replica started. The store
 	// keeps those instead, until this replica's ledger has recorded as new a state.
@@ -47,22 +47,13 @@ type keptStates struct {
 	updating sync.Mutex // so that an older list cannot overtake a newer one
 }
 
-func newKeptStates(r *Replica, store *partstore.Store) *keptStates {
+func newKeptStates(r *Replica, store *partstore.Store, peers consensus.Peers) *keptStates {
 	k := &keptStates{replica: r, store: store}
-	k.peers = sync.OnceValue(func() []api.PartsClient { // the member is opened later
-		var urls []string
-		for id := consensus.ID(1); int(id) <= r.replicas; id++ {
-			if id != r.member.ID() {
-				urls = append(urls, id.URL())
-			}
-		}
-		peers, err := client.Dial(urls, client.WithHTTPClient(r.member.Client()))
-		if err != nil {
-			return nil // a ledger of one has no peers
-		}
-		return peers.Parts()
-	})
-	k.parts = sync.OnceValue(func() *partclient.Downloader { return partclient.Over(k.peers()) })
+	for _, id := range peers.IDs {
+		k.peers = append(k.peers, api.NewPartsClient(peers.Client, id.URL(), connect.WithReadMaxBytes(2*partclient.MaxPacked)))
+	}
+	k.parts = partclient.Over(k.peers)
+	k.update() // A peer may ask before run has begun.
 	return k
 }
 
@@ -71,7 +62,6 @@ func (k *keptStates) run(ctx context.Context) error {
 	for _, task := range []func(context.Context){k.catchUp, k.follow, k.prune, k.mend, k.poll} {
 		tasks.Go(func() { task(ctx) })
 	}
-	k.store.Scrub(ctx, k.replica.blockTime/4)
 	tasks.Wait()
 	return nil
 }
@@ -101,14 +91,7 @@ func (s *state) statesToKeep() (states []partstore.State) {
 }
 
 func (k *keptStates) follow(ctx context.Context) {
-	for ctx.Err() == nil {
-		_, applied := k.replica.state.head.Get()
-		k.update()
-		select {
-		case <-applied:
-		case <-ctx.Done():
-		}
-	}
+	k.replica.state.afterEachBlock(ctx, func() { k.update() })
 }
 
 // prune first passes a barrier. After a crash the ledger may be some blocks
@@ -121,7 +104,8 @@ func (k *keptStates) prune(ctx context.Context) {
 		}
 		current := k.update()
 		if done, err := k.store.Prune(); done || err != nil {
-			if pruned = current; err != nil {
+			pruned = current
+			if err != nil {
 				k.replica.log.Warn("cannot delete an old state", "error", err)
 			}
 		}
@@ -157,7 +141,7 @@ func (k *keptStates) fetch(ctx context.Context, ids []parts.ID) error {
 		}
 	}()
 	// It fails only when ctx ends, and the writers say if one of them caused that.
-	_ = k.parts().Parts(ctx, ids, func(id parts.ID, data []byte) error {
+	_ = k.parts.Parts(ctx, ids, func(id parts.ID, data []byte) error {
 		writers.Go(func() error {
 			if err := k.store.Put(id, data); !errors.Is(err, partstore.ErrNotLacking) {
 				return err
@@ -185,8 +169,8 @@ func isSubset(some, all []parts.ID) bool {
 // can supply those, and waiting for one would keep it out of the ledger for nothing.
 func (k *keptStates) catchUp(ctx context.Context) {
 	defer k.replica.member.Release()
-	obtainable := func(id parts.ID) bool { return k.parts().Lacking(id) <= len(k.peers())/2 }
-	for left, since := 0, time.Now(); len(k.peers()) > 0 && ctx.Err() == nil; wait.For(ctx, bootPause) {
+	obtainable := func(id parts.ID) bool { return k.parts.Lacking(id) <= len(k.peers)/2 }
+	for left, since := 0, time.Now(); len(k.peers) > 0 && ctx.Err() == nil; wait.For(ctx, bootPause) {
 		if !k.learnFromPeers(ctx) {
 			continue
 		}
@@ -221,7 +205,8 @@ func (k *keptStates) learnFromPeers(ctx context.Context) bool {
 		if lastRecorded(states) > lastRecorded(newest) {
 			newest = states
 		}
-		if heard++; heard > len(k.peers())/2 {
+		heard++
+		if heard > len(k.peers)/2 {
 			k.ahead.Store(&newest)
 			k.update()
 			return true
@@ -252,14 +237,14 @@ func (k *keptStates) askPeers(ctx context.Context) iter.Seq[[]*api.KeptState] {
 	return func(yield func([]*api.KeptState) bool) {
 		ctx, cancel := context.WithTimeout(ctx, peerPatience)
 		defer cancel()
-		answers := make(chan *api.KeptStatesResponse, len(k.peers()))
-		for _, peer := range k.peers() {
+		answers := make(chan *api.KeptStatesResponse, len(k.peers))
+		for _, peer := range k.peers {
 			go func() {
 				answer, _ := peer.KeptStates(ctx, &api.KeptStatesRequest{}) // consensus logs a peer that cannot be reached
 				answers <- answer
 			}()
 		}
-		for range k.peers() {
+		for range k.peers {
 			if answer := <-answers; answer != nil && !yield(answer.States) {
 				return
 			}

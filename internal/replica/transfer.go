@@ -1,92 +1,90 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
-	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
-	"github.com/kestrel-bridge/kestrel/internal/sys/frame"
 )
 
 // A replica that the log has left behind is sent the ledger's snapshot, which
 // the sender takes from memory and so cannot be damaged. Before it votes, it
 // fetches the blocks that a validator could need, from any peer. It fetches the
 // older ones afterwards, so the time that it takes does not grow with the chain.
-
-const maxSnapshot = 2 << 30
-
-// firstNeeded is the first block after the recorded state. A validator that has
-// lost its disk needs no message from before it.
-func firstNeeded(l *ledger.Ledger) uint64 {
-	recorded, _ := l.Epoch(l.RecordedEpoch()) // The genesis has no epoch, and closed at height 0.
-	return recorded.ClosedAt + 1
-}
-
-// Have implements consensus.StateMachine. The snapshot is sent whole.
-func (s *state) Have() []byte { return nil }
+//
+// Blocks are served even before the boot gate opens, since any block in an archive is committed.
+const (
+	blocksPath = "/blocks/3"
+	// blocksPatience is how long a peer may be silent before another is asked.
+	blocksPatience = 5 * time.Second
+)
 
 // Export implements consensus.StateMachine.
-func (s *state) Export(to io.Writer, _ []byte) error {
-	snapshot, first := s.snapshot()
-	var opening wire.Writer
-	opening.B32(s.chain)
-	snapshot.Write(&opening)
-	opening.U64(first)
-	if err := frame.Write(to, opening); err != nil {
-		return err
-	}
-	return frame.Write(to, snapshot.Ledger)
-}
+func (s *state) Export() []byte { return s.snapshot().Encode() }
 
 // Import implements consensus.StateMachine.
-func (s *state) Import(from io.Reader) error {
-	body, err := frame.Read(from, nil, 1<<10)
+func (s *state) Import(exported []byte) error {
+	snapshot, err := archive.DecodeRecord(exported)
+	var next *ledger.Ledger
+	if err == nil {
+		next, err = s.ledger.Load(snapshot.Encoded)
+	}
 	if err != nil {
-		return fmt.Errorf("reading the start of the peer's snapshot: %w", err)
-	}
-	opening := wire.NewReader(body)
-	id, snapshot, first := opening.B32(), archive.Snapshot{Mark: archive.ReadMark(opening)}, opening.U64()
-	if opening.Done() != nil || id != s.chain {
-		return errors.New("the peer runs another chain; give every replica the same genesis")
-	}
-	if snapshot.Ledger, err = frame.Read(from, nil, maxSnapshot); err != nil {
 		return fmt.Errorf("reading the peer's snapshot: %w", err)
 	}
-	if err := ledger.CheckSnapshotVersion(snapshot.Ledger); err != nil {
-		return fmt.Errorf("taking a peer's state: %w", err)
-	}
-	if snapshot.Height < s.height() || snapshot.Height != ledger.SnapshotHead(snapshot.Ledger).Height {
+	if snapshot.Height < s.height() || snapshot.Height != next.Height() {
 		return fmt.Errorf("the peer's snapshot of block %d does not extend this replica's chain", snapshot.Height)
 	}
-	s.log.Info("fetching blocks from the peers", "from", first, "to", snapshot.Height)
-	if err := s.fetch(archive.Range{First: first, Last: snapshot.Height}); err != nil {
+	// A validator that has lost its disk needs no message from before the recorded state.
+	recorded, _ := next.Epoch(next.RecordedEpoch()) // The genesis has no epoch, and closed at height 0.
+	s.log.Info("fetching blocks from the peers", "from", recorded.ClosedAt+1, "to", snapshot.Height)
+	if err := s.fetch(archive.Range{First: recorded.ClosedAt + 1, Last: snapshot.Height}); err != nil {
 		return fmt.Errorf("fetching the blocks before the peer's snapshot: %w", err)
 	}
-	return s.adopt(snapshot)
-}
-
-// adopt moves the ledger to a snapshot, once that is durable.
-func (s *state) adopt(snapshot archive.Snapshot) error {
 	if err := s.archive.SaveSnapshot(snapshot); err != nil {
 		return fmt.Errorf("saving the peer's snapshot: %w", err)
 	}
-	next, err := s.ledger.Load(snapshot.Ledger)
-	if err != nil {
-		return fmt.Errorf("taking a peer's state: %w", err)
-	}
+	s.adopt(next, snapshot.Mark)
+	return nil
+}
+
+// adopt replaces the ledger with one whose snapshot is durable.
+func (s *state) adopt(next *ledger.Ledger, mark archive.Mark) {
 	s.advancing.Lock()
 	defer s.advancing.Unlock()
 	s.mu.Lock()
 	*s.ledger = *next
 	s.mu.Unlock()
-	s.mark = snapshot.Mark
-	s.archive.Reach(snapshot.Height)
-	s.markSaved(snapshot.Position)
-	s.replayCost.Store(alwaysWorthwhile) // the other snapshot is old, or missing
-	s.head.Set(head{snapshot.Height, time.Now()})
-	return nil
+	s.mark = mark
+	s.archive.Reach(mark.Height)
+	s.markSaved(mark.Position)
+	s.replayCost.Store(alwaysWorthwhile) // The other snapshot is old, or missing.
+	s.head.Set(head{mark.Height, time.Now()})
+}
+
+func (s *state) serveBlocks(w http.ResponseWriter, request *http.Request) {
+	first, err1 := strconv.ParseUint(request.FormValue("first"), 10, 64)
+	last, err2 := strconv.ParseUint(request.FormValue("last"), 10, 64)
+	if err := errors.Join(err1, err2); err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	_ = s.archive.Send(request.Context(), w, archive.Range{First: first, Last: last}) // The peer asks another for the rest.
+}
+
+func (r *Replica) archivePeers() (all []archive.Peer) {
+	peers := r.member.Peers()
+	for _, id := range peers.IDs {
+		all = append(all, func(ctx context.Context, want archive.Range, take func(archive.Record) error) error {
+			path := fmt.Sprintf("%s?first=%d&last=%d", blocksPath, want.First, want.Last)
+			return peers.Get(ctx, id, path, blocksPatience, func(from io.Reader) error { return archive.Receive(from, want, take) })
+		})
+	}
+	return all
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/lab/partstoretest"
+	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
 	"github.com/kestrel-bridge/kestrel/internal/replica/round"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
@@ -89,8 +90,7 @@ func TestAPeersSnapshotSurvivesAPowerCutOnceItIsAdopted(t *testing.T) {
 	g, disk := testGenesis(t, testConstants()), vfs.NewCrashableMem()
 	source, target := openOn(t, vfs.NewMem(), g), openOn(t, disk, g)
 	extend(t, source, 3, 2)
-	snapshot, _ := source.snapshot()
-	must(t, target.adopt(snapshot))
+	must(t, fetchFrom(t, target, peerOf(source)).Import(source.Export()))
 	expectSame(t, target, source)
 	expectSame(t, openOn(t, crash(disk), g), source)
 }
@@ -100,7 +100,7 @@ func TestNoStateIsDeletedUntilABarrierHasPassed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, disk := unplugged(t, testConstants()), vfs.NewMem()
 		r.gateOpen.Store(true)
-		k := newKeptStates(r, partstoretest.Open(t, disk))
+		k := newKeptStates(r, partstoretest.Open(t, disk), consensus.Peers{})
 		known, unknown := partstoretest.Noise(1, 1), partstoretest.Noise(2, 1)
 		states := []partstore.State{{Epoch: 1, Root: known.Root(), Recorded: true}, {Epoch: 2, Root: unknown.Root()}}
 		k.store.Keep(states)

@@ -175,7 +175,7 @@ func (w *writer) wallet() explorer.WalletConfig {
 
 func (w *writer) writeReplica(i int, d Listing) {
 	config := replica.Config{
-		Genesis: w.copyGenesis(d), Credentials: CredentialsDir, DataDir: DataDir, Retention: w.Retention,
+		Chain: chain.Hash(w.genesis.ID()), Genesis: w.copyGenesis(d), Credentials: CredentialsDir, DataDir: DataDir, Retention: w.Retention,
 		Listen: listenAddr(d.API), PeerListen: listenAddr(d.Peer), SeatListen: listenAddr(d.SeatPort),
 		Public: w.public(), WalletConfig: w.wallet(),
 	}

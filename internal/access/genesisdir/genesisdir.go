@@ -105,8 +105,8 @@ func Zip(to io.Writer, dir string) error {
 	return z.Close()
 }
 
-// Unzip reads and checks what Zip wrote.
-func Unzip(zipped []byte) (*genesis.Genesis, error) {
+// Unzip reads what Zip wrote, and refuses anything but the genesis of the given chain.
+func Unzip(zipped []byte, id chain.ID) (*genesis.Genesis, error) {
 	z, err := zip.NewReader(bytes.NewReader(zipped), int64(len(zipped)))
 	if err != nil {
 		return nil, err
@@ -115,7 +115,11 @@ func Unzip(zipped []byte) (*genesis.Genesis, error) {
 	if slices.ContainsFunc(z.File, func(f *zip.File) bool { return f.Method != zip.Store || f.UncompressedSize64 > uint64(len(zipped)) }) {
 		return nil, zip.ErrFormat
 	}
-	return readAll(z)
+	g, err := readAll(z)
+	if err == nil && g.ID() != id {
+		return nil, fmt.Errorf("it is the genesis of chain %s, and not of %s", g.ID(), id)
+	}
+	return g, err
 }
 
 // Check is Read for a caller that does not want the accounts in memory.

@@ -33,7 +33,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 )
@@ -70,27 +69,6 @@ func asCode(target any, code connect.Code, e error) bool {
 		*coded = connect.NewError(code, errors.New(e.Error()))
 	}
 	return ok
-}
-
-// Mark is a block's height, and its place in the consensus log.
-type Mark struct {
-	Height uint64
-	consensus.Position
-}
-
-// Write encodes the mark.
-func (m Mark) Write(w *wire.Writer) {
-	w.U64(m.Height)
-	w.U64(m.Term)
-	w.U64(m.Index)
-}
-
-// MarkSize is the length of what Mark.Write writes.
-const MarkSize = 3 * 8
-
-// ReadMark reads what Mark.Write wrote.
-func ReadMark(r *wire.Reader) Mark {
-	return Mark{r.U64(), consensus.Position{Term: r.U64(), Index: r.U64()}}
 }
 
 // Archive is an open archive.
@@ -133,7 +111,8 @@ func Open(disk vfs.FS, dir string, id chain.ID, log *slog.Logger) (*Archive, err
 	if a.lock, err = disk.Lock(disk.PathJoin(dir, "LOCK")); err != nil {
 		return nil, fmt.Errorf("locking %s: %w", dir, err)
 	}
-	if err = a.checkLabel(); err == nil {
+	err = a.checkLabel()
+	if err == nil {
 		err = a.openIndex()
 	}
 	if err != nil {
@@ -150,9 +129,6 @@ func (a *Archive) checkLabel() error {
 	path := a.fs.PathJoin(a.dir, labelFile)
 	label, err := storage.Read(a.fs, path)
 	version := wire.NewReader(label).U32()
-	if _, pebbles := a.fs.Stat(a.fs.PathJoin(a.blocks.dir, "LOCK")); pebbles == nil {
-		version, err = 1, nil // it had no label, and kept its blocks in Pebble
-	}
 	switch {
 	case err == nil && version != format:
 		return wire.CheckVersion("the archive", version, format)

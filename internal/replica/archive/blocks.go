@@ -7,6 +7,8 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -25,15 +27,9 @@ const (
 	segmentBlocks = 1024
 	segmentSuffix = ".blocks"
 	slotSize      = 8 + 8 + 8 + 4 + sha256.Size
-	// MaxBlock is more than the size of any encoded block.
-	MaxBlock = 64 << 20
+	// maxBlock is more than the size of any encoded block.
+	maxBlock = 64 << 20
 )
-
-// Record is a block as the archive keeps it, and as replicas send it to each other.
-type Record struct {
-	Mark
-	Encoded []byte
-}
 
 // segments is the directory of blocks. It keeps no file open, so that it reads
 // what a restart would read.
@@ -53,20 +49,17 @@ func (s *segments) locate(height uint64) (path string, slot int64) {
 	return s.fs.PathJoin(s.dir, fmt.Sprintf("%012d%s", height-within, segmentSuffix)), int64(within * slotSize)
 }
 
-// withoutFile is the heights up to last whose segments are not in the directory.
-func (s *segments) withoutFile(last uint64) (missing heights) {
+// files is the heights whose segments are in the directory.
+func (s *segments) files() (listed heights, err error) {
 	names, err := s.fs.List(s.dir)
-	if err != nil && !storage.IsDamage(err) {
-		return nil
-	}
-	slices.Sort(names)
-	for first := uint64(0); first <= last; first += segmentBlocks {
-		path, _ := s.locate(first)
-		if _, listed := slices.BinarySearch(names, s.fs.PathBase(path)); !listed {
-			missing = missing.with(Range{max(first, 1), min(first+segmentBlocks-1, last)})
+	slices.Sort(names) // Each segment then extends the last range, so the set stays small.
+	for _, name := range names {
+		number, isSegment := strings.CutSuffix(name, segmentSuffix)
+		if first, malformed := strconv.ParseUint(number, 10, 63); isSegment && malformed == nil && first%segmentBlocks == 0 {
+			listed = listed.with(Range{first, first + segmentBlocks - 1})
 		}
 	}
-	return missing
+	return listed, err
 }
 
 // digest covers the height and the chain too, so that a good block in the wrong place fails it.
@@ -74,7 +67,7 @@ func (s *segments) digest(r Record) [sha256.Size]byte {
 	var w wire.Writer
 	w.U32(format)
 	w.B32(s.chain)
-	r.Write(&w)
+	r.write(&w)
 	h := sha256.New()
 	h.Write(w)
 	h.Write(r.Encoded)
@@ -99,7 +92,7 @@ func (s *segments) read(height uint64) (Record, error) {
 	switch {
 	case size == 0:
 		return Record{}, fmt.Errorf("%s has no such block: %w", path, fs.ErrNotExist)
-	case size > MaxBlock || offset < 0:
+	case size > maxBlock || offset < 0:
 		return Record{}, fmt.Errorf("%s: %w", path, storage.ErrDigest)
 	}
 	r.Encoded = make([]byte, size)

@@ -4,9 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"strconv"
-	"strings"
 
 	"connectrpc.com/connect"
 
@@ -91,7 +88,7 @@ func (a *Archive) sweep(ctx context.Context) (more bool) {
 	}
 	if first := kept - kept%segmentBlocks; first > a.swept {
 		// After a crash the index should not cover a block whose file has gone, since only the block
-		// says which keys are its own. But on a full disk the flush fails, and the files must go even so.
+		// says which keys are its own. If the flush fails, the files must go even so.
 		a.flushIndex()(ctx)
 		if err := a.blocks.removeBefore(first); err != nil {
 			a.log.Warn("cannot delete old blocks", "error", err)
@@ -127,23 +124,18 @@ func (a *Archive) dropFromIndex(r Range) error {
 const sweepBytes = 1 << 20
 
 // removeBefore deletes the segments that start before a height.
-func (s *segments) removeBefore(first uint64) error {
-	names, err := s.fs.List(s.dir)
-	if err != nil {
-		return err
-	}
-	slices.Sort(names)
-	for _, name := range names {
-		number, isSegment := strings.CutSuffix(name, segmentSuffix)
-		start, malformed := strconv.ParseUint(number, 10, 64)
-		if isSegment && malformed == nil && start < first {
-			err = errors.Join(err, s.remove(s.fs.PathJoin(s.dir, name)))
+func (s *segments) removeBefore(height uint64) error {
+	listed, err := s.files()
+	for _, r := range listed {
+		for first := r.First; first < min(r.Last, height); first += segmentBlocks {
+			err = errors.Join(err, s.remove(first))
 		}
 	}
 	return err
 }
 
-func (s *segments) remove(path string) error {
+func (s *segments) remove(first uint64) error {
+	path, _ := s.locate(first)
 	s.syncing.Lock() // A sync would make the file again.
 	defer s.syncing.Unlock()
 	s.writing.Lock()

@@ -65,7 +65,11 @@ func (a *Archive) Scrub(ctx context.Context) (wantsSnapshot bool) {
 func (a *Archive) doubtMissingFiles() {
 	height := a.Height() // before the list, since a block is written before it counts
 	known := a.wanted()
-	missing := a.blocks.withoutFile(height)
+	listed, err := a.blocks.files()
+	if err != nil && !storage.IsDamage(err) {
+		return
+	}
+	missing := listed.lacking(Range{1, height})
 	for _, r := range slices.Concat(known, a.unkept()) { // after the list, since a block is let go of before it is deleted
 		missing = missing.without(r)
 	}

@@ -22,15 +22,9 @@ type snapshots struct {
 	heights [2]uint64  // of each file, or 0 if it is absent or damaged
 }
 
-// Snapshot is the ledger's state after a block.
-type Snapshot struct {
-	Mark
-	Ledger []byte
-}
-
 // SaveSnapshot replaces the older snapshot, or a damaged one. It first syncs
 // the blocks, since the log need not keep those that a snapshot has passed.
-func (a *Archive) SaveSnapshot(s Snapshot) error {
+func (a *Archive) SaveSnapshot(s Record) error {
 	if err := a.Sync(); err != nil {
 		return err
 	}
@@ -40,8 +34,8 @@ func (a *Archive) SaveSnapshot(s Snapshot) error {
 	heights := a.snapshots.heights[:]
 	older := slices.Index(heights, slices.Min(heights))
 	var mark wire.Writer
-	s.Write(&mark)
-	if err := storage.Write(a.fs, a.fs.PathJoin(a.dir, snapshotFiles[older]), mark, s.Ledger); err != nil {
+	s.write(&mark)
+	if err := storage.Write(a.fs, a.fs.PathJoin(a.dir, snapshotFiles[older]), mark, s.Encoded); err != nil {
 		return err
 	}
 	heights[older] = s.Height
@@ -51,17 +45,19 @@ func (a *Archive) SaveSnapshot(s Snapshot) error {
 // Restore offers the snapshots to load, the newer first, until it takes one. The
 // archive then stands at that snapshot's mark, which is zero if it took none.
 // A snapshot that load refuses counts as damaged, unless the error is wire.ErrVersion.
-func (a *Archive) Restore(load func(Snapshot) error) (Mark, error) {
+func (a *Archive) Restore(load func(Record) error) (Mark, error) {
 	a.snapshots.mu.Lock()
 	defer a.snapshots.mu.Unlock()
-	var found [2]Snapshot
+	var found [2]Record
 	for i, name := range snapshotFiles {
-		if data, err := storage.Read(a.fs, a.fs.PathJoin(a.dir, name)); err == nil && len(data) >= MarkSize {
-			found[i] = Snapshot{ReadMark(wire.NewReader(data)), data[MarkSize:]}
-			a.snapshots.heights[i] = found[i].Height
-		} else if !errors.Is(err, fs.ErrNotExist) {
+		data, err := storage.Read(a.fs, a.fs.PathJoin(a.dir, name))
+		if err == nil {
+			found[i], err = DecodeRecord(data)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			a.Found(name, err)
 		}
+		a.snapshots.heights[i] = found[i].Height
 	}
 	order := []int{0, 1}
 	slices.SortFunc(order, func(i, j int) int { return cmp.Compare(found[j].Height, found[i].Height) })

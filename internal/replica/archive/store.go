@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -192,7 +191,7 @@ func (a *Archive) commit(d *database, batch *pebble.Batch, change func(heights) 
 
 // flushIndex starts to write the index to the disk, so that a restart need not
 // index the same blocks again. The function that it returns waits for that, and
-// reports whether it came about: on a full disk, Pebble would retry for ever.
+// reports whether it came about: Pebble retries a flush that fails for ever.
 func (a *Archive) flushIndex() (wait func(context.Context) bool) {
 	var flushed <-chan struct{}
 	err := a.withIndex(func(d *database) (err error) {
@@ -217,14 +216,11 @@ func (a *Archive) flushIndex() (wait func(context.Context) bool) {
 const flushPatience = 3 * time.Second
 
 func (d *database) get(key []byte) ([]byte, error) {
-	value, closer, err := d.db.Get(key)
+	value, err := storage.Get(d.db, key)
 	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil //nolint:nilnil // no stored value is empty
-	} else if err != nil {
-		return nil, err
+		err = nil // No stored value is empty.
 	}
-	value = bytes.Clone(value)
-	return value, closer.Close()
+	return value, err
 }
 
 // find returns a copy of a key's value. Only blocks from since on can have

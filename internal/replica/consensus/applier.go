@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"fmt"
-	"io"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 )
@@ -25,7 +24,7 @@ func (a *applier) apply(e *pb.Entry) error {
 	return nil
 }
 
-func (a *applier) install(state io.Reader) error {
+func (a *applier) install(state []byte) error {
 	if err := a.machine.Import(state); err != nil {
 		return err
 	}

@@ -20,7 +20,6 @@ package consensus
 import (
 	"context"
 	"errors"
-	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -56,9 +55,8 @@ func (p Position) behind(q Position) bool {
 
 // StateMachine is what the log's entries act on.
 //
-// Apply, Have and Import are called one at a time, from a goroutine that
-// nothing else waits for. Saved may be called at any moment. Export may run
-// beside Apply and beside other Exports, but never beside Import.
+// Apply and Import are called one at a time, from a goroutine that nothing else
+// waits for. Saved and Export may be called at any moment.
 type StateMachine interface {
 	// Apply applies the next committed entry. Indexes rise, with gaps where
 	// the log holds entries of its own. It may keep data but not change it.
@@ -71,20 +69,13 @@ type StateMachine interface {
 	// should trail Apply by no more than some tens of megabytes.
 	Saved() Position
 
-	// Have says, in at most 4 KiB, what the machine holds already, so that a
-	// peer's Export can leave that out.
-	Have() []byte
+	// Export encodes the machine's state, as of one applied position no older than Saved.
+	Export() []byte
 
-	// Export streams the machine's state, as of one applied position no older
-	// than Saved, to a peer whose Have is given. That peer is behind Saved.
-	Export(w io.Writer, have []byte) error
-
-	// Import replaces the state with the one that Export wrote. On success
+	// Import replaces the state with one that a peer exported. On success
 	// the new state is durable and Saved is its position. After an error or a
-	// crash the machine stands where it stood, though Have may have grown.
-	// It may ask the peers' Handlers for more than the stream holds.
-	// A stream that breaks off gives a read error, never a clean io.EOF.
-	Import(r io.Reader) error
+	// crash the machine stands where it stood. It may ask the [Peers] for more.
+	Import(state []byte) error
 }
 
 // Config describes one replica.
@@ -98,7 +89,7 @@ type Config struct {
 	Listener net.Listener
 	// Dir holds the log, and nothing else. A damaged log is moved to a name beside it.
 	Dir string
-	// Handler, if set, serves the requests that peers make with [Member.Client].
+	// Handler, if set, serves the requests that peers make through [Peers].
 	Handler http.Handler
 	// Tunnel, if set, serves a connection that a peer opened with [Member.Tunnel].
 	// It must return when the context ends.
@@ -106,7 +97,7 @@ type Config struct {
 
 	// Held keeps the gate shut until [Member.Release], for a program that must first
 	// fetch something from the peers that the log does not hold. Handler and
-	// [Member.Client] work meanwhile. A ledger of one is never held.
+	// [Member.Peers] work meanwhile. A ledger of one is never held.
 	Held bool
 
 	// ElectionTimeout is the least silence after which a leader is replaced;

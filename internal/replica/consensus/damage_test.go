@@ -13,8 +13,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kestrel-bridge/kestrel/internal/lab/storagetest"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
-	"github.com/kestrel-bridge/kestrel/internal/sys/storage/storagetest"
+	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 )
 
 // setLogAside crashes a replica, and leaves it its state but no log.
@@ -249,7 +250,7 @@ func TestADamagedLogIsIntactOrIsMovedAsideWhole(t *testing.T) {
 func TestAnOverwrittenEntryThatComesBackIsDamage(t *testing.T) {
 	disk := vfs.NewMem()
 	s := filledStore(t, disk)
-	older, err := get(s.db, entryKey(4))
+	older, err := storage.Get(s.db, entryKey(4))
 	must(t, errors.Join(err, s.db.Set(entryKey(5), older, pebble.Sync), s.close()))
 	s, log := quietStore(t, disk)
 	defer s.close()

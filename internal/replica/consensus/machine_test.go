@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"slices"
 	"sync"
 )
@@ -67,23 +66,22 @@ func (a *archive) all() []record {
 	return slices.Clip(a.records)
 }
 
-func (a *archive) Have() []byte { return binary.BigEndian.AppendUint64(nil, uint64(len(a.all()))) }
-
-func (a *archive) Export(w io.Writer, have []byte) error {
-	return binary.Write(w, binary.BigEndian, a.all()[binary.BigEndian.Uint64(have):])
+func (a *archive) Export() []byte {
+	state, _ := binary.Append(nil, binary.BigEndian, a.all()) // A record has a fixed size.
+	return state
 }
 
-func (a *archive) Import(r io.Reader) error {
-	stream, err := io.ReadAll(r)
-	if err != nil {
+func (a *archive) Import(state []byte) error {
+	all := make([]record, len(state)/binary.Size(record{}))
+	if _, err := binary.Decode(state, binary.BigEndian, all); err != nil {
 		return err
-	}
-	more := make([]record, len(stream)/binary.Size(record{}))
-	if _, err := binary.Decode(stream, binary.BigEndian, more); err != nil || len(more) == 0 {
-		return errors.Join(errors.New("no records"), err)
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if len(all) <= len(a.records) {
+		return errors.New("no new records")
+	}
+	more := all[len(a.records):]
 	a.records = append(a.records, more...)
 	a.durable, a.imported = len(a.records), a.imported+len(more)
 	return nil

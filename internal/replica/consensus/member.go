@@ -32,7 +32,7 @@ type Member struct {
 	logger    *slog.Logger
 	tickEvery time.Duration
 	listener  net.Listener
-	handler   http.Handler
+	handler   *http.ServeMux
 	tunnel    func(context.Context, *net.TCPConn)
 	transport *transport
 	store     *store
@@ -40,8 +40,6 @@ type Member struct {
 	applier   applier
 	writes    *queue[write]
 	jobs      *queue[job]
-	// importing is held by an import, and shared by exports.
-	importing sync.RWMutex
 	// life ends when the member fails or is told to stop, with the reason.
 	life context.Context
 	stop context.CancelCauseFunc
@@ -80,13 +78,17 @@ func Open(cfg Config, machine StateMachine) (*Member, error) {
 	}
 	m := &Member{
 		id: id, logger: cmp.Or(cfg.Logger, slog.Default()), tickEvery: timeout / electionTicks,
-		listener: cfg.Listener, handler: cfg.Handler, tunnel: cfg.Tunnel, watchdog: cmp.Or(cfg.Watchdog, new(storage.Watchdog)),
+		listener: cfg.Listener, handler: http.NewServeMux(), tunnel: cfg.Tunnel, watchdog: cmp.Or(cfg.Watchdog, new(storage.Watchdog)),
 		applier: applier{machine: machine, at: machine.Saved()},
 		writes:  newQueue[write](), jobs: newQueue[job](),
 		viewChanged: make(chan struct{}), progressed: make(chan struct{}),
 	}
 	m.life, m.stop = context.WithCancelCause(context.Background())
 	m.disk, m.loseDisk = context.WithCancelCause(context.Background())
+	m.handler.HandleFunc("GET "+statePath, m.serveState)
+	if cfg.Handler != nil {
+		m.handler.Handle("/", cfg.Handler)
+	}
 	m.transport = newTransport(cfg.Credentials, peers, timeout, m.logger)
 	m.transport.meet = m.meet
 	store, log, err := openStore(cmp.Or[vfs.FS](cfg.FS, vfs.Default), cfg.Dir, m.logger, m.diskFailed)
@@ -104,7 +106,7 @@ func Open(cfg Config, machine StateMachine) (*Member, error) {
 
 // Run takes part in the ledger until ctx ends, and then returns nil. It
 // returns an error if the disk or the state machine fails, having acknowledged
-// nothing that was not stored. The machine is not called after it returns.
+// nothing that was not stored. The machine is not changed after it returns.
 func (m *Member) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { m.stop(ErrStopped) })()
 	closed := make(chan error, 1)
@@ -116,7 +118,7 @@ func (m *Member) Run(ctx context.Context) error {
 	running.Go(m.runClock)
 	running.Go(m.runJobs)
 	m.step(func(*core) {})
-	if err := m.transport.run(m.life, m.listener, handlers{letter: m.hear, state: m.serveState, tunnel: m.serveTunnel, http: m.handler}); err != nil {
+	if err := m.transport.run(m.life, m.listener, handlers{letter: m.hear, tunnel: m.serveTunnel, http: m.handler}); err != nil {
 		m.stop(err)
 	}
 	running.Wait()
@@ -297,15 +299,16 @@ func (m *Member) Release() {
 // ID is the replica that the credentials name.
 func (m *Member) ID() ID { return m.id }
 
-// Client carries requests to the [Config.Handler] of the peer whose [ID.URL]
-// they are addressed to, over HTTP/2.
+// Peers reaches the other replicas, and no holder of a key that is known to be replaced.
+func (m *Member) Peers() Peers { return m.transport.peers() }
+
+// Client is that of [Member.Peers].
 func (m *Member) Client() *http.Client { return m.transport.client }
 
-// Dial is [Member.Client] for a replica that cannot open its member yet, and so has no roster.
-// It also lists the other replicas.
-func Dial(credentials place.Credentials, peers map[ID]string) (*http.Client, []ID) {
-	others := slices.DeleteFunc(slices.Sorted(maps.Keys(peers)), func(peer ID) bool { return peer == ID(credentials.Place) })
-	return newTransport(credentials, peers, DefaultElectionTimeout, slog.Default()).client, others
+// Dial is [Member.Peers] for a replica that cannot open its member yet. It has no roster,
+// so the holder of a replaced key may answer, and the caller must check all that it is sent.
+func Dial(credentials place.Credentials, addresses map[ID]string) Peers {
+	return newTransport(credentials, addresses, DefaultElectionTimeout, slog.Default()).peers()
 }
 
 // View returns the current view, and a channel that is closed when it changes.

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -147,7 +146,7 @@ func (s *store) read() (h header, log memLog, err error) {
 }
 
 func load(db *pebble.DB) (h header, log memLog, err error) {
-	value, err := get(db, headerKey)
+	value, err := storage.Get(db, headerKey)
 	switch {
 	case errors.Is(err, pebble.ErrNotFound):
 		return h, log, nil
@@ -161,7 +160,7 @@ func load(db *pebble.DB) (h header, log memLog, err error) {
 		return h, log, fmt.Errorf("header: %w", err)
 	}
 	log = memLog{term: h.Term, vote: h.Vote, vouched: h.Vouched, base: h.Base}
-	value, err = get(db, rosterKey)
+	value, err = storage.Get(db, rosterKey)
 	if err == nil {
 		log.roster, err = decodeRoster(value)
 	}
@@ -169,7 +168,7 @@ func load(db *pebble.DB) (h header, log memLog, err error) {
 		return h, log, fmt.Errorf("roster: %w", err)
 	}
 	for index := log.base.Index + 1; index <= h.Last; index++ {
-		value, err := get(db, entryKey(index))
+		value, err := storage.Get(db, entryKey(index))
 		if err != nil {
 			return h, log, fmt.Errorf("entry %d: %w", index, err)
 		}
@@ -182,15 +181,6 @@ func load(db *pebble.DB) (h header, log memLog, err error) {
 		return h, log, errors.New("the entries are not those that the header describes")
 	}
 	return h, log, nil
-}
-
-func get(db *pebble.DB, key []byte) ([]byte, error) {
-	value, closer, err := db.Get(key)
-	if err != nil {
-		return nil, err
-	}
-	value = bytes.Clone(value)
-	return value, closer.Close()
 }
 
 // check reports damage if a boot would not now find every write that has been synced.

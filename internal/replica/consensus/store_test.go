@@ -2,18 +2,15 @@ package consensus
 
 import (
 	"bytes"
-	"io"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"testing/iotest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/kestrel-bridge/kestrel/internal/sys/frame"
-	"github.com/kestrel-bridge/kestrel/internal/sys/storage/storagetest"
+	"github.com/kestrel-bridge/kestrel/internal/lab/storagetest"
 )
 
 // randomWrite compacts, truncates, appends to or replaces a log.
@@ -57,21 +54,6 @@ func TestTheStoreEqualsTheLogAfterEveryPowerCut(t *testing.T) {
 		}
 		fs = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: random.IntN(2) * 50, RNG: random})
 		must(t, s.close())
-	}
-}
-
-func TestAStateThatBreaksOffNeverEndsCleanly(t *testing.T) {
-	var stream bytes.Buffer
-	for _, part := range []string{"one", "", "two"} {
-		_, err := io.WriteString(frameWriter{&stream}, part)
-		must(t, err)
-	}
-	must(t, frame.Write(&stream))
-	must(t, iotest.TestReader(&frameReader{r: bytes.NewReader(stream.Bytes())}, []byte("onetwo")))
-	for size := range stream.Len() {
-		if _, err := io.ReadAll(&frameReader{r: bytes.NewReader(stream.Bytes()[:size])}); err == nil {
-			t.Errorf("%d of %d bytes read as a whole state", size, stream.Len())
-		}
 	}
 }
 

@@ -2,132 +2,109 @@ package consensus
 
 import (
 	"bufio"
+	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-	"net"
+	"maps"
+	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
-	"github.com/kestrel-bridge/kestrel/internal/access/place"
-	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/frame"
-	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
-// A state is pulled by the replica that needs it, over a connection of its
-// own. The request is one frame: the index that the asker has applied, then
-// its Have. The answer is the export in frames, and an empty frame ends it.
+// Peers is how a replica gets from the others whatever the log does not carry.
+type Peers struct {
+	// IDs lists them from the next one on, so that no two replicas ask the same one first.
+	IDs []ID
+	// Client carries a request, over HTTP/2, to the [Config.Handler] of the peer whose [ID.URL] it names.
+	Client *http.Client
+}
 
+func (t *transport) peers() Peers {
+	own := ID(t.own.Place)
+	ids := slices.DeleteFunc(slices.Sorted(maps.Keys(t.addresses)), func(id ID) bool { return id == own })
+	next, _ := slices.BinarySearch(ids, own)
+	return Peers{slices.Concat(ids[next:], ids[:next]), t.client}
+}
+
+// Get gives read a peer's answer. An answer that breaks off gives read an error, and never a clean end.
+// So does a peer that keeps it waiting for longer than patience. The time that read itself takes does not count.
+func (p Peers) Get(ctx context.Context, from ID, path string, patience time.Duration, read func(io.Reader) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	silence := time.AfterFunc(patience, func() { cancel(fmt.Errorf("it was silent for %v", patience)) })
+	defer silence.Stop()
+	body, err := p.open(ctx, from.URL()+path)
+	if err == nil {
+		defer body.Close()
+		err = read(bufio.NewReaderSize(patientReader{body, silence, patience}, 64<<10))
+	}
+	if err != nil {
+		return fmt.Errorf("getting %s from replica %d: %w", path, from, errors.Join(err, context.Cause(ctx)))
+	}
+	return nil
+}
+
+func (p Peers) open(ctx context.Context, url string) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := p.Client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode != http.StatusOK {
+		defer response.Body.Close()
+		why, _ := io.ReadAll(io.LimitReader(response.Body, 256)) // The status is enough without it.
+		return nil, fmt.Errorf("%s: %s", response.Status, bytes.TrimSpace(why))
+	}
+	return response.Body, nil
+}
+
+// patientReader runs a timer while a read waits.
+type patientReader struct {
+	from     io.Reader
+	silence  *time.Timer
+	patience time.Duration
+}
+
+func (r patientReader) Read(b []byte) (int, error) {
+	r.silence.Reset(r.patience)
+	defer r.silence.Stop()
+	return r.from.Read(b)
+}
+
+// A replica that the log has left behind names the index that it has applied, and is sent a peer's state in one frame.
 const (
-	maxHave    = 4 << 10
-	stateFrame = 256 << 10
-	// statePatience is the silence that ends a transfer. It leaves time for a
-	// slow disk at either end.
+	statePath = "/state/5"
+	maxState  = 2 << 30
+	// statePatience leaves a busy peer time to encode the largest state.
 	statePatience = 20 * time.Second
 )
 
 // importState replaces the machine's state with that of source.
 func (m *Member) importState(ctx context.Context, source ID) error {
-	m.importing.Lock()
-	defer m.importing.Unlock()
-	conn, err := m.transport.dial(ctx, source, protocolState)
+	var state []byte
+	err := m.Peers().Get(ctx, source, fmt.Sprint(statePath, "?after=", m.applier.at.Index), statePatience, func(from io.Reader) (err error) {
+		state, err = frame.Read(from, nil, maxState)
+		return err
+	})
 	if err != nil {
 		return err
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go m.closeWhenLost(ctx, source, conn)
-
-	stream := patientConn{conn, statePatience}
-	request := append(binary.BigEndian.AppendUint64(nil, m.applier.at.Index), m.applier.machine.Have()...)
-	if err := frame.Write(stream, request); err != nil {
-		return err
-	}
-	state := bufio.NewReaderSize(&frameReader{r: stream}, stateFrame)
-	if _, err := state.Peek(1); err != nil {
-		return fmt.Errorf("the peer sent no state: %w", err)
 	}
 	return m.applier.install(state)
 }
 
-// closeWhenLost ends a transfer when ctx does, or as soon as the streams find the
-// peer gone, so that another source can be tried.
-func (m *Member) closeWhenLost(ctx context.Context, peer ID, conn net.Conn) {
-	for wait.For(ctx, m.transport.patience); ctx.Err() == nil && m.transport.connected(peer); {
-		wait.For(ctx, m.transport.pulse)
+func (m *Member) serveState(w http.ResponseWriter, request *http.Request) {
+	after, err := strconv.ParseUint(request.FormValue("after"), 10, 64)
+	if err != nil || m.applier.machine.Saved().Index <= after {
+		http.Error(w, "it has saved no later state", http.StatusConflict)
+		return
 	}
-	_ = conn.Close()
-}
-
-func (m *Member) serveState(to place.Certificate, conn net.Conn) {
-	if err := m.exportState(patientConn{conn, statePatience}); err != nil {
-		m.logger.Warn("could not send the state to a peer", "peer", to.Place, "error", err)
-	}
-}
-
-func (m *Member) exportState(stream io.ReadWriter) error {
-	request, err := frame.Read(stream, nil, 8+maxHave)
-	if err != nil {
-		return fmt.Errorf("reading the request: %w", err)
-	}
-	if len(request) < 8 {
-		return fmt.Errorf("reading the request: %w", wire.ErrMalformed)
-	}
-	if !m.importing.TryRLock() {
-		return errors.New("this replica is importing a state itself")
-	}
-	defer m.importing.RUnlock()
-	machine := m.applier.machine
-	if machine.Saved().Index <= binary.BigEndian.Uint64(request) {
-		return errors.New("the peer is not behind")
-	}
-	w := bufio.NewWriterSize(frameWriter{stream}, stateFrame)
-	if err := machine.Export(w, request[8:]); err != nil {
-		return err
-	}
-	if err := w.Flush(); err != nil {
-		return err
-	}
-	return frame.Write(stream)
-}
-
-// frameWriter cuts a stream into frames that are never empty.
-type frameWriter struct{ w io.Writer }
-
-func (f frameWriter) Write(b []byte) (written int, err error) {
-	for body := range slices.Chunk(b, stateFrame) {
-		if err := frame.Write(f.w, body); err != nil {
-			return written, err
-		}
-		written += len(body)
-	}
-	return written, nil
-}
-
-// frameReader joins frames into a stream, which ends cleanly only at an empty one.
-type frameReader struct {
-	r     io.Reader
-	left  uint32
-	ended bool
-}
-
-func (f *frameReader) Read(b []byte) (n int, err error) {
-	if f.left == 0 && !f.ended {
-		err = binary.Read(f.r, binary.LittleEndian, &f.left)
-		f.ended = err == nil && f.left == 0
-	}
-	if f.ended {
-		return 0, io.EOF
-	}
-	if err == nil {
-		n, err = f.r.Read(b[:min(len(b), int(f.left))])
-		f.left -= uint32(n)
-	}
-	if errors.Is(err, io.EOF) {
-		err = io.ErrUnexpectedEOF
-	}
-	return n, err
+	_ = frame.Write(w, m.applier.machine.Export()) // The peer reports a frame that breaks off.
 }

@@ -15,10 +15,9 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
 )
 
-// One port serves four protocols, which the TLS handshake chooses between.
+// One port serves three protocols, which the TLS handshake chooses between.
 const (
 	protocolStream = "kestrel-stream/4"
-	protocolState  = "kestrel-state/4"
 	protocolTunnel = "kestrel-tunnel/2"
 	protocolHTTP   = "h2"
 )
@@ -47,7 +46,6 @@ type streamPair struct{ control, bulk *peerStream }
 // handlers serve what peers send.
 type handlers struct {
 	letter func(from place.Certificate, l letter)
-	state  func(from place.Certificate, conn net.Conn)
 	tunnel func(from place.Certificate, conn net.Conn)
 	http   http.Handler
 }
@@ -127,7 +125,7 @@ func (t *transport) send(to ID, l letter) {
 func (t *transport) connected(to ID) bool { return t.streams[to].control.connected.Load() }
 
 // run serves the listener and keeps the streams open until ctx ends. Neither
-// h.letter nor h.state is running when it returns.
+// h.letter nor h.tunnel is running when it returns.
 func (t *transport) run(ctx context.Context, listener net.Listener, h handlers) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var dialling sync.WaitGroup
@@ -174,14 +172,11 @@ func (t *transport) newServer(ctx context.Context, h handlers, serving sync.Lock
 			}
 		}
 	}
-	protocols := []string{protocolStream, protocolState, protocolTunnel, protocolHTTP}
+	protocols := []string{protocolStream, protocolTunnel, protocolHTTP}
 	isPeer := func(id ID) bool { return t.addresses[id] != "" }
 	config := &tls.Config{NextProtos: protocols, GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		return t.tlsConfig(hello.Conn.(*peerConn), isPeer, protocols...), nil
 	}}
-	if h.http == nil {
-		h.http = http.NotFoundHandler()
-	}
 	return &http.Server{
 		Handler:           h.http,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
@@ -191,7 +186,6 @@ func (t *transport) newServer(ctx context.Context, h handlers, serving sync.Lock
 		ReadHeaderTimeout: t.patience, // bounds the handshake too
 		ErrorLog:          slog.NewLogLogger(t.logger.Handler(), slog.LevelDebug),
 		TLSNextProto: map[string]protocol{
-			protocolState:  serve(h.state),
 			protocolTunnel: serve(h.tunnel),
 			protocolStream: serve(func(from place.Certificate, conn net.Conn) {
 				err := readFrames(patientConn{conn, t.patience}, t.pulse, func(l letter) { h.letter(from, l) })

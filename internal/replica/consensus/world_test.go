@@ -244,8 +244,7 @@ func (w *world) work(r *replica, reachable func(ID) bool) {
 		return
 	}
 	if source := w.at(j.source); source.core != nil && reachable(j.source) && source.archive.Saved().Index > r.applier.at.Index {
-		var stream bytes.Buffer
-		if err := errors.Join(source.archive.Export(&stream, r.archive.Have()), r.applier.install(&stream)); err != nil {
+		if err := r.applier.install(source.archive.Export()); err != nil {
 			fail(errWrongData, "replica %d: %v", r.id, err)
 		}
 		if r.core.gate != nil {

@@ -43,14 +43,6 @@ func parseFileName(name string) (id parts.ID, ok bool) {
 
 func (f files) path(id parts.ID) string { return f.fs.PathJoin(f.dir, fileName(id)) }
 
-// create makes the directory, durably if its parent is durable.
-func (f files) create() error {
-	if err := f.fs.MkdirAll(f.dir, 0o755); err != nil {
-		return err
-	}
-	return storage.SyncDir(f.fs, f.fs.PathDir(f.dir))
-}
-
 // list names the parts that have a file. It first syncs the directory, since a
 // process that was killed may have renamed a file and not synced that.
 func (f files) list() ([]parts.ID, error) {

@@ -20,7 +20,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/singleflight"
@@ -29,7 +28,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
-	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/vm/batchhash"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
@@ -73,7 +71,7 @@ type Store struct {
 // takes and deletes nothing until Keep has told it what the ledger wants.
 func Open(fs vfs.FS, dir string, log *slog.Logger) (*Store, error) {
 	s := &Store{files: files{storage.Forgiving{FS: fs}, dir}, log: log, held: map[parts.ID]bool{}, lists: map[trace.StateRoot][]parts.ID{}}
-	if err := s.files.create(); err != nil {
+	if err := storage.MakeDir(fs, dir); err != nil {
 		return nil, fmt.Errorf("making the directory for states: %w", err)
 	}
 	ids, err := s.files.list()
@@ -190,7 +188,7 @@ func (s *Store) forget(id parts.ID, why error) {
 
 func (s *Store) report(id parts.ID, damage error) {
 	s.damaged.Add(1)
-	s.log.Warn("a stored part of a state is damaged, and will be fetched again", "file", s.files.path(id), "error", damage)
+	s.log.Warn("found damage", "in", s.files.path(id), "error", damage)
 }
 
 // Put stores a part that is lacking, and returns once it would survive a power cut.
@@ -267,23 +265,19 @@ func (s *Store) release() (needed map[parts.ID]bool, ok bool) {
 	return s.needed, true // findNeeded replaces the map, and never changes it
 }
 
-// Scrub reads every part again and again, with a pause before each, until ctx
-// ends. Otherwise damage would be found only when a validator needs the part.
+// Scrub reads every part. Otherwise damage would be found only when a validator needs it.
 // It also checks each against its hash, which Get leaves to whoever receives it.
-func (s *Store) Scrub(ctx context.Context, between time.Duration) {
-	for wait.For(ctx, between) {
-		s.mu.Lock()
-		ids := slices.Collect(maps.Keys(s.held))
-		s.mu.Unlock()
-		for _, id := range ids {
-			if !wait.For(ctx, between) {
-				return
-			}
-			if packed, ok := s.Get(id); ok {
-				if _, err := partclient.Unpack(id, packed); err != nil {
-					s.forget(id, err)
-				}
-			}
+func (s *Store) Scrub(ctx context.Context) {
+	s.mu.Lock()
+	ids := slices.Collect(maps.Keys(s.held))
+	s.mu.Unlock()
+	for _, id := range ids {
+		packed, ok := s.Get(id)
+		if ctx.Err() != nil {
+			return
+		}
+		if _, err := partclient.Unpack(id, packed); ok && err != nil {
+			s.forget(id, err)
 		}
 	}
 }

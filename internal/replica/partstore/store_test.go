@@ -1,7 +1,6 @@
 package partstore_test
 
 import (
-	"context"
 	"errors"
 	"io"
 	"log/slog"
@@ -9,7 +8,6 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -123,9 +121,7 @@ func TestFindsEveryKindOfDamageAndTakesThePartAgain(t *testing.T) {
 			return s
 		},
 		"the scrubber": func(t *testing.T, s *partstore.Store, _ vfs.FS, _ parts.ID) *partstore.Store {
-			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-			defer cancel()
-			s.Scrub(ctx, time.Second)
+			s.Scrub(t.Context())
 			return s
 		},
 		"a restart": func(t *testing.T, _ *partstore.Store, disk vfs.FS, _ parts.ID) *partstore.Store {

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"log/slog"
@@ -43,6 +44,16 @@ func OpenPebble(dir string, options *pebble.Options) (db *pebble.DB, err error) 
 }
 
 func isOptions(name string) bool { return strings.HasPrefix(name, "OPTIONS-") }
+
+// Get returns a copy of a key's value, or else pebble.ErrNotFound.
+func Get(db *pebble.DB, key []byte) ([]byte, error) {
+	value, closer, err := db.Get(key)
+	if err != nil {
+		return nil, err
+	}
+	value = bytes.Clone(value)
+	return value, closer.Close()
+}
 
 // Catch, when deferred, turns a panic into an error. That is how Pebble
 // reports a failed write, and some kinds of damage.

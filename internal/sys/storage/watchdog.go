@@ -1,10 +1,12 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -15,6 +17,10 @@ import (
 // It counts ticks and never reads the time, so a process that was paused does not
 // blame its disk. The zero Watchdog is ready, and it is safe for concurrent use.
 type Watchdog struct {
+	// Full, if set, is told of each call that finds the disk full, and that call then never returns. Pebble
+	// would meet the error with a panic or with endless retries, whereas every store is safe against a crash.
+	Full func()
+
 	mu    sync.Mutex
 	now   uint64             // This counts the calls of Tick.
 	calls map[*call]struct{} // These have not returned. Each holds a goroutine, which bounds them.
@@ -43,25 +49,47 @@ func (w *Watchdog) Tick(patience uint64) error {
 	return fmt.Errorf("%s %s has not returned", oldest.what, oldest.path)
 }
 
-func (w *Watchdog) begin(what, path string) (end func()) {
+// subject is the file or the directory on which a watched call acts.
+type subject struct {
+	dog  *Watchdog
+	path string
+}
+
+// do makes a call under the watchdog's eye.
+func (s subject) do(what string, act func() error) error {
+	w := s.dog
 	w.mu.Lock()
-	defer w.mu.Unlock()
 	if w.calls == nil {
 		w.calls = map[*call]struct{}{}
 	}
-	c := &call{what, path, w.now}
+	c := &call{what, s.path, w.now}
 	w.calls[c] = struct{}{}
-	return func() {
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		delete(w.calls, c)
+	w.mu.Unlock()
+
+	err := act()
+	if w.Full != nil && (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) {
+		w.Full()
+		select {}
 	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	delete(w.calls, c)
+	return err
+}
+
+// result is do for a call that returns something.
+func result[T any](s subject, what string, act func() (T, error)) (value T, err error) {
+	err = s.do(what, func() (err error) {
+		value, err = act()
+		return err
+	})
+	return value, err
 }
 
 // Watch returns the same disk, with every call to it and to its files watched.
 func (w *Watchdog) Watch(disk vfs.FS) vfs.FS { return watchedDisk{disk, w} }
 
-// These types embed nothing. If the interfaces gain a method, the package
+// These types embed no interface. If one gains a method, the package
 // stops compiling, and the new kind of call cannot go unwatched.
 type (
 	watchedDisk struct {
@@ -69,24 +97,23 @@ type (
 		dog  *Watchdog
 	}
 	watchedFile struct {
+		subject
 		file vfs.File
-		path string
-		dog  *Watchdog
 	}
 	watchedLock struct {
+		subject
 		lock io.Closer
-		path string
-		dog  *Watchdog
 	}
 )
 
+func (d watchedDisk) at(path string) subject { return subject{d.dog, path} }
+
 func (d watchedDisk) open(path string, open func() (vfs.File, error)) (vfs.File, error) {
-	defer d.dog.begin("opening", path)()
-	file, err := open()
+	file, err := result(d.at(path), "opening", open)
 	if err != nil {
 		return nil, err
 	}
-	return watchedFile{file, path, d.dog}, nil
+	return watchedFile{d.at(path), file}, nil
 }
 
 func (d watchedDisk) Create(path string, c vfs.DiskWriteCategory) (vfs.File, error) {
@@ -110,52 +137,43 @@ func (d watchedDisk) ReuseForWrite(old, path string, c vfs.DiskWriteCategory) (v
 }
 
 func (d watchedDisk) Link(old, path string) error {
-	defer d.dog.begin("linking", old)()
-	return d.disk.Link(old, path)
+	return d.at(old).do("linking", func() error { return d.disk.Link(old, path) })
 }
 
 func (d watchedDisk) Remove(path string) error {
-	defer d.dog.begin("removing", path)()
-	return d.disk.Remove(path)
+	return d.at(path).do("removing", func() error { return d.disk.Remove(path) })
 }
 
 func (d watchedDisk) RemoveAll(path string) error {
-	defer d.dog.begin("removing", path)()
-	return d.disk.RemoveAll(path)
+	return d.at(path).do("removing", func() error { return d.disk.RemoveAll(path) })
 }
 
 func (d watchedDisk) Rename(old, path string) error {
-	defer d.dog.begin("renaming", old)()
-	return d.disk.Rename(old, path)
+	return d.at(old).do("renaming", func() error { return d.disk.Rename(old, path) })
 }
 
 func (d watchedDisk) MkdirAll(path string, mode os.FileMode) error {
-	defer d.dog.begin("making", path)()
-	return d.disk.MkdirAll(path, mode)
+	return d.at(path).do("making", func() error { return d.disk.MkdirAll(path, mode) })
 }
 
 func (d watchedDisk) Lock(path string) (io.Closer, error) {
-	defer d.dog.begin("locking", path)()
-	lock, err := d.disk.Lock(path)
+	lock, err := result(d.at(path), "locking", func() (io.Closer, error) { return d.disk.Lock(path) })
 	if err != nil {
 		return nil, err
 	}
-	return watchedLock{lock, path, d.dog}, nil
+	return watchedLock{d.at(path), lock}, nil
 }
 
 func (d watchedDisk) List(path string) ([]string, error) {
-	defer d.dog.begin("listing", path)()
-	return d.disk.List(path)
+	return result(d.at(path), "listing", func() ([]string, error) { return d.disk.List(path) })
 }
 
 func (d watchedDisk) Stat(path string) (vfs.FileInfo, error) {
-	defer d.dog.begin("examining", path)()
-	return d.disk.Stat(path)
+	return result(d.at(path), "examining", func() (vfs.FileInfo, error) { return d.disk.Stat(path) })
 }
 
 func (d watchedDisk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
-	defer d.dog.begin("measuring the disk of", path)()
-	return d.disk.GetDiskUsage(path)
+	return result(d.at(path), "measuring the disk of", func() (vfs.DiskUsage, error) { return d.disk.GetDiskUsage(path) })
 }
 
 func (d watchedDisk) PathBase(path string) string     { return d.disk.PathBase(path) }
@@ -163,64 +181,39 @@ func (d watchedDisk) PathJoin(parts ...string) string { return d.disk.PathJoin(p
 func (d watchedDisk) PathDir(path string) string      { return d.disk.PathDir(path) }
 func (d watchedDisk) Unwrap() vfs.FS                  { return d.disk }
 
-func (l watchedLock) Close() error {
-	defer l.dog.begin("unlocking", l.path)()
-	return l.lock.Close()
-}
+func (l watchedLock) Close() error { return l.do("unlocking", l.lock.Close) }
 
-func (f watchedFile) Close() error {
-	defer f.dog.begin("closing", f.path)()
-	return f.file.Close()
-}
+func (f watchedFile) Close() error                { return f.do("closing", f.file.Close) }
+func (f watchedFile) Sync() error                 { return f.do("syncing", f.file.Sync) }
+func (f watchedFile) SyncData() error             { return f.do("syncing", f.file.SyncData) }
+func (f watchedFile) Stat() (vfs.FileInfo, error) { return result(f.subject, "examining", f.file.Stat) }
 
 func (f watchedFile) Read(p []byte) (int, error) {
-	defer f.dog.begin("reading", f.path)()
-	return f.file.Read(p)
+	return result(f.subject, "reading", func() (int, error) { return f.file.Read(p) })
 }
 
 func (f watchedFile) ReadAt(p []byte, offset int64) (int, error) {
-	defer f.dog.begin("reading", f.path)()
-	return f.file.ReadAt(p, offset)
+	return result(f.subject, "reading", func() (int, error) { return f.file.ReadAt(p, offset) })
 }
 
 func (f watchedFile) Prefetch(offset, length int64) error {
-	defer f.dog.begin("reading ahead in", f.path)()
-	return f.file.Prefetch(offset, length)
+	return f.do("reading ahead in", func() error { return f.file.Prefetch(offset, length) })
 }
 
 func (f watchedFile) Write(p []byte) (int, error) {
-	defer f.dog.begin("writing", f.path)()
-	return f.file.Write(p)
+	return result(f.subject, "writing", func() (int, error) { return f.file.Write(p) })
 }
 
 func (f watchedFile) WriteAt(p []byte, offset int64) (int, error) {
-	defer f.dog.begin("writing", f.path)()
-	return f.file.WriteAt(p, offset)
+	return result(f.subject, "writing", func() (int, error) { return f.file.WriteAt(p, offset) })
 }
 
 func (f watchedFile) Preallocate(offset, length int64) error {
-	defer f.dog.begin("making room for", f.path)()
-	return f.file.Preallocate(offset, length)
+	return f.do("making room for", func() error { return f.file.Preallocate(offset, length) })
 }
 
-func (f watchedFile) Stat() (vfs.FileInfo, error) {
-	defer f.dog.begin("examining", f.path)()
-	return f.file.Stat()
-}
-
-func (f watchedFile) Sync() error {
-	defer f.dog.begin("syncing", f.path)()
-	return f.file.Sync()
-}
-
-func (f watchedFile) SyncData() error {
-	defer f.dog.begin("syncing", f.path)()
-	return f.file.SyncData()
-}
-
-func (f watchedFile) SyncTo(length int64) (full bool, err error) {
-	defer f.dog.begin("syncing", f.path)()
-	return f.file.SyncTo(length)
+func (f watchedFile) SyncTo(length int64) (whole bool, err error) {
+	return result(f.subject, "syncing", func() (bool, error) { return f.file.SyncTo(length) })
 }
 
 // Fd is used by Pebble only to give the kernel advice, which does not wait for the disk.

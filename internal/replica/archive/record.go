@@ -1,0 +1,86 @@
+package archive
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+	"github.com/kestrel-bridge/kestrel/internal/sys/frame"
+)
+
+// Record is a block, or a snapshot of the ledger after one, as an archive keeps it and as replicas send it to each other.
+type Record struct {
+	Mark
+	Encoded []byte
+}
+
+// Mark is a block's height, and its place in the consensus log.
+type Mark struct {
+	Height uint64
+	consensus.Position
+}
+
+const markSize = 3 * 8
+
+func (m Mark) write(w *wire.Writer) {
+	w.U64(m.Height)
+	w.U64(m.Term)
+	w.U64(m.Index)
+}
+
+// Encode is the mark, and then the rest.
+func (r Record) Encode() []byte {
+	w := make(wire.Writer, 0, markSize+len(r.Encoded))
+	r.write(&w)
+	return append(w, r.Encoded...)
+}
+
+// DecodeRecord is the inverse of Encode. The record shares data's bytes.
+func DecodeRecord(data []byte) (Record, error) {
+	if len(data) < markSize {
+		return Record{}, wire.ErrMalformed
+	}
+	r := wire.NewReader(data)
+	return Record{Mark{r.U64(), consensus.Position{Term: r.U64(), Index: r.U64()}}, data[markSize:]}, nil
+}
+
+// Send writes the floor, and then a frame for each block of a range that can be read, the newest first.
+func (a *Archive) Send(ctx context.Context, to io.Writer, want Range) error {
+	err := binary.Write(to, binary.LittleEndian, a.Floor())
+	for height := min(want.Last, a.Height()); height >= max(want.First, 1) && err == nil && ctx.Err() == nil; height-- {
+		if r, lacking := a.Read(height); lacking == nil {
+			err = frame.Write(to, r.Encode())
+		}
+	}
+	return err
+}
+
+// Receive reads what Send wrote, and returns as a [Peer] does.
+func Receive(from io.Reader, want Range, take func(Record) error) error {
+	var floor uint64
+	if err := binary.Read(from, binary.LittleEndian, &floor); err != nil {
+		return fmt.Errorf("reading the peer's floor: %w", err)
+	}
+	for {
+		data, err := frame.Read(from, nil, markSize+maxBlock)
+		switch {
+		case errors.Is(err, io.EOF) && want.First < floor:
+			return Pruned{floor}
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		}
+		r, err := DecodeRecord(data)
+		if err == nil {
+			err = take(r)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,43 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+)
+
+// Rounds of scrubbing are scrubBlocks block times apart, and take at most one part in scrubShare of the time.
+const (
+	scrubBlocks = 30
+	scrubShare  = 20
+)
+
+// keepScrubbing looks for damage, round after round, before a client or a restart meets it.
+func (r *Replica) keepScrubbing(ctx context.Context, round func(context.Context)) error {
+	var took time.Duration
+	for wait.For(ctx, max(scrubBlocks*r.blockTime, scrubShare*took)) {
+		start := time.Now()
+		round(ctx)
+		took = time.Since(start)
+	}
+	return nil
+}
+
+// scrubData reads the stores in the data directory. Each of them mends what it finds.
+func (r *Replica) scrubData(ctx context.Context) {
+	r.member.Scrub()
+	r.kept.store.Scrub(ctx)
+	if wantsSnapshot := r.state.archive.Scrub(ctx); wantsSnapshot {
+		r.state.replayCost.Store(alwaysWorthwhile)
+	}
+}
+
+func (r *Replica) disk() *api.Disk {
+	status, health := r.member.Status(), r.state.archive.Health()
+	return &api.Disk{
+		Lost: status.Lost || health.Lacking > 0 || !r.kept.store.Whole(), BlocksLacking: health.Lacking, BlocksFetched: health.Fetched,
+		DamageFound: status.Damage + health.Damage + r.kept.store.Damaged(), Scrubs: health.Scrubs, Floor: r.state.archive.Floor(),
+	}
+}
