@@ -114,8 +114,7 @@ func (v *Validator) compute(ctx context.Context, manifest *genesis.Genesis, r *r
 	if err != nil {
 		return nil, err
 	}
-	// Close waits for work that only the first proof needs, so the claim does not wait for Close.
-	defer func() { go h.Close() }()
+	defer h.Close()
 	r.history.Store(h)
 	defer r.history.Store(nil)
 	for {

@@ -10,33 +10,30 @@ import (
 )
 
 // archive is what a history keeps: the span of each stretch, and the machine
-// at each checkpoint. It holds memory as changes, not as copies, at about 50
-// bytes for each store to a tile that has had none since the last checkpoint.
+// at each checkpoint. It holds memory and its tree as changes, not as copies, at up to
+// 90 bytes for each store to a tile that has had none since the last checkpoint.
 type archive struct {
 	*epoch
 	spans       []merkle.Hash
-	checkpoints []checkpoint // the first is the epoch's start
-	last        mark         // of the last checkpoint
-	logs        [machine.Tiles]tileLog
-	roots       rootLog
-	size        int // of the changes, in bytes
+	top         pyramid      // It grows over the spans as they come, so that little is left for the close.
+	checkpoints []checkpoint // The first is the epoch's start.
+	last        mark         // This is of the last checkpoint.
+	words       [machine.Tiles]tileLog[word]
+	roots       [upperTiles]tileLog[merkle.Hash]
+	size        int // The logs take this many bytes.
 }
 
 type checkpoint struct {
 	registers trace.Registers
-	stretch   int     // the first after it
-	read      int     // as in mark
-	roots     version // the last before it
+	stretch   int // This is the first after it.
+	read      int // This is as in mark.
 }
 
 func newArchive(e *epoch) *archive {
 	a := &archive{epoch: e}
 	a.last.registers = e.start.Registers()
 	a.last.registers[0] = e.program.Entry
-	for id, root := range e.start.TileRoots() {
-		a.roots.append(id, root)
-	}
-	a.checkpoints = []checkpoint{{registers: a.last.registers, roots: a.roots.last}}
+	a.checkpoints = []checkpoint{{registers: a.last.registers}}
 	return a
 }
 
@@ -44,25 +41,20 @@ func newArchive(e *epoch) *archive {
 func (a *archive) complete() bool { return a.last.halted || len(a.spans) == a.stretches() }
 
 func (a *archive) add(s *segment) {
-	for _, word := range s.words {
-		address := uint64(word.key) * 8
-		id := machine.TileOf(address)
-		log := &a.logs[id]
-		log.append(newStamp(len(a.checkpoints), address), word.value)
-		if log.len%writesPerCopy == 0 {
-			tile := new(machine.Tile)
-			a.readTile(len(a.checkpoints), id, tile)
-			log.copies = append(log.copies, tile)
-		}
+	next := len(a.checkpoints)
+	for _, w := range s.words {
+		var value word
+		binary.LittleEndian.PutUint64(value[:], w.value)
+		id := machine.Node(w.key / tileWords)
+		a.words[id].append(a.start, machine.Tiles+id, newStamp(next, uint32(w.key%tileWords)), value)
 	}
-	for _, tile := range s.tiles {
-		a.roots.append(tile.key, tile.value)
+	for _, root := range s.roots {
+		name := root.key / machine.TileChunks
+		a.roots[name].append(a.start, name, newStamp(next, uint32(root.key%machine.TileChunks)), root.value)
 	}
-	a.size += bytesPerWrite*len(s.words) + bytesPerRoot*len(s.tiles)
+	a.size += bytesPerWord*len(s.words) + bytesPerRoot*len(s.roots)
 	a.spans, a.last = append(a.spans, s.spans...), s.end
-	a.checkpoints = append(a.checkpoints, checkpoint{
-		registers: s.end.registers, stretch: len(a.spans), read: s.end.read, roots: a.roots.last,
-	})
+	a.checkpoints = append(a.checkpoints, checkpoint{registers: s.end.registers, stretch: len(a.spans), read: s.end.read})
 }
 
 // checkpointBefore is the number of the last checkpoint at or before a stretch's start.
@@ -70,140 +62,99 @@ func (a *archive) checkpointBefore(stretch int) int {
 	return sort.Search(len(a.checkpoints), func(i int) bool { return a.checkpoints[i].stretch > stretch }) - 1
 }
 
-// readTile is a tile as it was at a checkpoint.
-func (a *archive) readTile(checkpoint int, id machine.TileID, into *machine.Tile) {
-	log := &a.logs[id]
-	later := newStamp(checkpoint+1, 0)
-	copies := sort.Search(len(log.copies), func(i int) bool {
-		return log.pages[(i+1)*writesPerCopy/writesPerPage-1][writesPerPage-1].stamp >= later
-	})
-	if copies == 0 {
-		a.start.ReadTile(id, into)
+// readTile is a tile of any tier as it was at a checkpoint.
+func (a *archive) readTile(checkpoint int, name machine.Node, into *machine.Tile) {
+	if name >= machine.Tiles {
+		a.words[name-machine.Tiles].read(a.start, name, checkpoint, into)
 	} else {
-		*into = *log.copies[copies-1]
-	}
-	for i := copies * writesPerCopy; i < log.len; i += writesPerPage {
-		page := log.pages[i/writesPerPage]
-		for j := range min(writesPerPage, log.len-i) {
-			if page[j].stamp >= later {
-				return
-			}
-			*(*[8]byte)(into[page[j].stamp.offset():]) = page[j].value
-		}
+		a.roots[name].read(a.start, name, checkpoint, into)
 	}
 }
 
 // lastState is the machine at the last checkpoint, hashed afresh from its contents.
 func (a *archive) lastState() *machine.State {
-	state := a.start.Clone()
-	state.SetRegisters(a.last.registers)
-	var tile machine.Tile
-	for i := range a.logs {
-		if id := machine.TileID(i); a.logs[id].len > 0 {
-			a.readTile(len(a.checkpoints)-1, id, &tile)
-			state.Write(id.Address(), tile[:])
+	var written []machine.TileID
+	for id := range a.words {
+		if a.words[id].len > 0 {
+			written = append(written, machine.TileID(id))
 		}
 	}
+	state := a.start.Clone()
+	state.SetRegisters(a.last.registers)
+	state.SetTiles(written, func(id machine.TileID) *machine.Tile {
+		tile := new(machine.Tile)
+		a.readTile(len(a.checkpoints)-1, machine.Tiles+machine.Node(id), tile)
+		return tile
+	})
 	return state
 }
 
-// tileLog is the writes to one tile, in order. It also keeps a copy of the tile
-// after every writesPerCopy of them, which bounds the work of readTile.
-type tileLog struct {
+// tileLog is the writes to one tile, in order. It also keeps a copy of the tile after
+// every writesPerCopy of them, which bounds the work of reading it. Its methods
+// are told the tile's name, and the state that the writes were made to.
+type tileLog[V word | merkle.Hash] struct {
 	len    int
-	tail   *logPage // the last of pages; appends are scattered, and this saves each a cache miss
-	pages  []*logPage
-	copies []*machine.Tile
+	tail   *logPage[V] // This is the last of pages. Appends are scattered, and it saves each a cache miss.
+	pages  []*logPage[V]
+	copies []tileCopy
+}
+
+type logPage[V any] [writesPerPage]struct {
+	stamp stamp
+	value V
+}
+
+type tileCopy struct {
+	last stamp // This is of the last write that it shows.
+	tile *machine.Tile
 }
 
 const (
 	writesPerPage = 64
 	writesPerCopy = 32 * writesPerPage
-	bytesPerWrite = 12 + machine.TileSize/writesPerCopy
+	bytesPerWord  = 4 + 8 + machine.TileSize/writesPerCopy
+	bytesPerRoot  = 4 + 32 + machine.TileSize/writesPerCopy
 )
 
-type logPage [writesPerPage]struct {
-	stamp stamp
-	value [8]byte
-}
-
-func (l *tileLog) append(at stamp, value uint64) {
+func (l *tileLog[V]) append(start *machine.State, name machine.Node, at stamp, value V) {
 	i := l.len % writesPerPage
 	if i == 0 {
-		l.tail = new(logPage)
+		l.tail = new(logPage[V])
 		l.pages = append(l.pages, l.tail)
 	}
-	l.tail[i].stamp = at
-	binary.LittleEndian.PutUint64(l.tail[i].value[:], value)
+	l.tail[i].stamp, l.tail[i].value = at, value
 	l.len++
+	if l.len%writesPerCopy == 0 {
+		tile := new(machine.Tile)
+		l.read(start, name, int(at/tileWords), tile)
+		l.copies = append(l.copies, tileCopy{at, tile})
+	}
 }
 
-// stamp is the first checkpoint that shows a write, and then the word's place
+func (l *tileLog[V]) read(start *machine.State, name machine.Node, checkpoint int, into *machine.Tile) {
+	later := newStamp(checkpoint+1, 0)
+	copies := sort.Search(len(l.copies), func(i int) bool { return l.copies[i].last >= later })
+	if copies == 0 {
+		readStateTile(start, name, into)
+	} else {
+		*into = *l.copies[copies-1].tile
+	}
+	values := valuesOf[V](into)
+	for i := copies * writesPerCopy; i < l.len; i += writesPerPage {
+		page := l.pages[i/writesPerPage]
+		for j := range min(writesPerPage, l.len-i) {
+			if page[j].stamp >= later {
+				return
+			}
+			values[page[j].stamp%tileWords] = page[j].value
+		}
+	}
+}
+
+// stamp is the first checkpoint that shows a write, and then the value's place
 // in its tile. That leaves room for 2^23 checkpoints; there are at most 2^20 + 1.
 type stamp uint32
 
 const tileWords = machine.TileSize / 8
 
-func newStamp(checkpoint int, address uint64) stamp {
-	return stamp(checkpoint*tileWords) + stamp(address/8%tileWords)
-}
-
-func (s stamp) offset() uint32 { return uint32(s % tileWords * 8) }
-
-// version numbers the entries of a rootLog from 1. Version 0 is a tile of zeros.
-type version uint32
-
-// versions is the version of every tile's root at some moment.
-type versions [machine.Tiles]version
-
-// rootLog is each root that a tile had at a checkpoint, in order of time. Each
-// volume opens with a table of the versions then current, which bounds the work of at.
-type rootLog struct {
-	volumes []*volume
-	last    version
-}
-
-const (
-	rootsPerVolume = 1 << 16
-	bytesPerRoot   = 32 + 2 + 4*machine.Tiles/rootsPerVolume
-)
-
-type volume struct {
-	before versions
-	tiles  []machine.TileID
-	roots  []merkle.Hash
-}
-
-func (l *rootLog) append(id machine.TileID, root merkle.Hash) {
-	if l.last%rootsPerVolume == 0 {
-		v := new(volume)
-		if l.last > 0 {
-			l.at(l.last, &v.before)
-			v.tiles, v.roots = make([]machine.TileID, 0, rootsPerVolume), make([]merkle.Hash, 0, rootsPerVolume)
-		}
-		l.volumes = append(l.volumes, v)
-	}
-	v := l.volumes[len(l.volumes)-1]
-	v.tiles, v.roots = append(v.tiles, id), append(v.roots, root)
-	l.last++
-}
-
-// at is the versions that were current just after last.
-func (l *rootLog) at(last version, into *versions) {
-	if last == 0 {
-		*into = versions{}
-		return
-	}
-	n := (last - 1) / rootsPerVolume
-	*into = l.volumes[n].before
-	for i, id := range l.volumes[n].tiles[:last-n*rootsPerVolume] {
-		into[id] = n*rootsPerVolume + version(i) + 1
-	}
-}
-
-func (l *rootLog) root(v version) merkle.Hash {
-	if v == 0 {
-		return merkle.Zero(machine.TileHeight)
-	}
-	return l.volumes[(v-1)/rootsPerVolume].roots[(v-1)%rootsPerVolume]
-}
+func newStamp(checkpoint int, place uint32) stamp { return stamp(checkpoint*tileWords) + stamp(place) }

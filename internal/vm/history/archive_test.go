@@ -2,7 +2,6 @@ package history
 
 import (
 	"encoding/binary"
-	"maps"
 	"math/rand/v2"
 	"testing"
 
@@ -11,60 +10,39 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
-// Short histories never fill a volume of roots, or write a tile often enough
-// to have it copied, so the archive is also tested alone.
-
-func TestArchiveShowsATileAtEveryCheckpoint(t *testing.T) {
+// Short histories never write a tile often enough to have it copied, so the archive is also tested alone.
+func TestArchiveShowsATileOfAnyTierAtEveryCheckpoint(t *testing.T) {
 	const id = machine.TileID(77)
-	random := rand.New(rand.NewPCG(1, 0))
-	tile, start := machine.Tile{1, 2, 3}, new(machine.State)
-	start.Write(id.Address(), tile[:])
-	a, want := newArchive(&epoch{start: start}), []machine.Tile{tile}
-	for range 200 {
+	const bottom, upper = machine.Tiles + machine.Node(id), (machine.Tiles + machine.Node(id)) / machine.TileChunks
+	random, start := rand.New(rand.NewPCG(1, 0)), new(machine.State)
+	start.Write(id.Address(), []byte{1, 2, 3})
+	var words, roots machine.Tile
+	readStateTile(start, bottom, &words)
+	readStateTile(start, upper, &roots)
+	a, want := newArchive(&epoch{start: start}), [][2]machine.Tile{{words, roots}}
+	for range 300 {
 		var s segment
-		for _, word := range random.Perm(tileWords)[:random.IntN(3)*random.IntN(tileWords/2)] {
+		for _, place := range random.Perm(tileWords)[:random.IntN(3)*random.IntN(tileWords/2)] {
 			value := random.Uint64()
-			binary.LittleEndian.PutUint64(tile[8*word:], value)
-			s.words = append(s.words, entry[trace.Word, uint64]{trace.Word(int(id)*tileWords + word), value})
+			binary.LittleEndian.PutUint64(words[8*place:], value)
+			s.words = append(s.words, entry[trace.Word, uint64]{trace.Word(int(id)*tileWords + place), value})
+			if place < machine.TileChunks {
+				root := merkle.Hash{byte(value), 31: byte(value >> 8)}
+				copy(roots[32*place:], root[:])
+				s.roots = append(s.roots, entry[machine.Node, merkle.Hash]{upper*machine.TileChunks + machine.Node(place), root})
+			}
 		}
 		a.add(&s)
-		want = append(want, tile)
+		want = append(want, [2]machine.Tile{words, roots})
 	}
-	if len(a.logs[id].copies) < 3 {
+	if len(a.roots[upper].copies) < 3 {
 		t.Fatal("the test is too short to make copies")
 	}
 	for checkpoint := range want {
-		if a.readTile(checkpoint, id, &tile); tile != want[checkpoint] {
+		a.readTile(checkpoint, bottom, &words)
+		a.readTile(checkpoint, upper, &roots)
+		if want[checkpoint] != [2]machine.Tile{words, roots} {
 			t.Fatalf("wrong tile at checkpoint %d", checkpoint)
-		}
-	}
-}
-
-func TestRootLogShowsEveryRootAtAnyVersion(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 0))
-	var log rootLog
-	current := map[machine.TileID]merkle.Hash{}
-	want := map[version]map[machine.TileID]merkle.Hash{0: {}}
-	for log.last < 2*rootsPerVolume+10 {
-		id := machine.TileID(random.IntN(1 + random.IntN(machine.Tiles)))
-		var root trace.StateRoot
-		binary.LittleEndian.PutUint64(root[:], random.Uint64())
-		log.append(id, merkle.Hash(root))
-		if current[id] = merkle.Hash(root); (log.last+1)%rootsPerVolume < 3 || log.last%40_000 == 0 {
-			want[log.last] = maps.Clone(current)
-		}
-	}
-	var got versions
-	for last, roots := range want {
-		log.at(last, &got)
-		for id, v := range &got {
-			root, ok := roots[machine.TileID(id)]
-			if !ok {
-				root = merkle.Zero(machine.TileHeight)
-			}
-			if log.root(v) != root {
-				t.Fatalf("wrong root for tile %d after version %d", id, last)
-			}
 		}
 	}
 }

@@ -71,7 +71,7 @@ func records(file []byte) (contents [][]byte, ends []int) {
 // sparse is fine with fewer checkpoints, so a file shows which of the two wrote each part.
 var sparse = func() layout {
 	l := fine
-	l.gapStretches, l.gapTiles = 9, 1000
+	l.gapStretches, l.gapRoots = 9, 1000
 	return l
 }()
 

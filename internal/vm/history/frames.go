@@ -26,6 +26,15 @@ func chunks[T trace.Registers | machine.Frame](values []T) []merkle.Hash {
 	return unsafe.Slice((*merkle.Hash)(unsafe.Pointer(&values[0])), len(values)*perValue)
 }
 
+// word is a uint64 as it lies in memory. It needs no alignment, so a log of them has no gaps.
+type word = [8]byte
+
+// valuesOf is the same memory as a tile.
+func valuesOf[V word | merkle.Hash](tile *machine.Tile) []V {
+	var value V
+	return unsafe.Slice((*V)(unsafe.Pointer(tile)), machine.TileSize/unsafe.Sizeof(value))
+}
+
 // seals is the seal of each frame, given its registers and its memory's root.
 func (h *hasher) seals(registers []trace.Registers, memory []merkle.Hash) []merkle.Hash {
 	h.states = resize(h.states, len(registers)<<(trace.RegistersHeight-1))
@@ -63,4 +72,5 @@ func reduce(row []merkle.Hash, heights int) []merkle.Hash {
 	return row
 }
 
-func resize(s []merkle.Hash, n int) []merkle.Hash { return slices.Grow(s[:0], n)[:n] }
+// resize keeps as many of the hashes as fit.
+func resize(s []merkle.Hash, n int) []merkle.Hash { return slices.Grow(s, max(n-len(s), 0))[:n] }

@@ -44,7 +44,7 @@ type Options struct {
 	Yield func()       // called every few milliseconds of work, which waits for it; may be nil
 }
 
-// History is one epoch's history. It is safe for concurrent use.
+// History is one epoch's history. It is safe for concurrent use, except that one goroutine at a time supplies the inbox.
 //
 // The methods that read the result wait until it is finished. They go on
 // working after Close, unless it came first: then they return zero values.
@@ -55,8 +55,7 @@ type History struct {
 	computed atomic.Bool
 
 	cancel   context.CancelFunc
-	finished chan struct{} // closed once result is final
-	stopped  chan struct{} // closed once nothing runs
+	finished chan struct{} // closed once result is final, and nothing runs
 	result   *result       // nil if Close came first
 }
 
@@ -80,8 +79,8 @@ type layout struct {
 	coreBatches int
 
 	// A checkpoint is due after this many stretches, or once this many tiles
-	// have changed. They bound the executing and the hashing of a replay.
-	gapStretches, gapTiles int
+	// have new roots. They bound the executing and the hashing of a replay.
+	gapStretches, gapRoots int
 
 	// A due checkpoint is put off while the archive holds more than baseBytes
 	// and bytesPerStretch for each stretch so far. Kestrel's guest never gets
@@ -91,7 +90,7 @@ type layout struct {
 
 var defaultLayout = layout{
 	stretchBits: 12, batchStretches: 64, coreBatches: 16,
-	gapStretches: 8, gapTiles: 64,
+	gapStretches: 8, gapRoots: 128,
 	baseBytes: 640 << 20, bytesPerStretch: 256,
 }
 
@@ -109,7 +108,10 @@ func (e *epoch) workers() int {
 // New starts computing the history of the epoch that begins in start. The
 // caller supplies the inbox with Append and CloseInbox, and must call Close.
 func New(start *machine.State, p trace.Program, options Options) (*History, error) {
-	return newWithLayout(start, p, options, defaultLayout)
+	// A shorter history can afford as many checkpoints as the longest has, and its chain's blocks are shorter too.
+	l := defaultLayout
+	l.gapStretches = max(l.gapStretches>>max(machine.MaxBits-options.Bits, 0), 1)
+	return newWithLayout(start, p, options, l)
 }
 
 func newWithLayout(start *machine.State, p trace.Program, options Options, l layout) (*History, error) {
@@ -130,8 +132,8 @@ func newWithLayout(start *machine.State, p trace.Program, options Options, l lay
 
 	ctx, cancel := context.WithCancel(context.Background())
 	h := &History{
-		epoch:  &epoch{Options: options, layout: l, start: start.Clone(), program: p, code: code, inbox: newInbox()},
-		cancel: cancel, finished: make(chan struct{}), stopped: make(chan struct{}),
+		epoch:  &epoch{Options: options, layout: l, start: start.Clone(), program: p, code: code, inbox: new(inbox)},
+		cancel: cancel, finished: make(chan struct{}),
 	}
 	go h.run(ctx)
 	return h, nil
@@ -139,30 +141,25 @@ func newWithLayout(start *machine.State, p trace.Program, options Options, l lay
 
 // run takes what it can from the disk, computes the rest, and publishes the result.
 func (h *History) run(ctx context.Context) {
-	defer close(h.stopped)
+	defer close(h.finished)
 	e := h.epoch
 	a, state := h.restore(ctx)
 	if !a.complete() {
 		h.computed.Store(true)
-		h.compute(ctx, a, state)
-		state = nil
+		state = h.compute(ctx, a, state)
 	}
 	messages := e.inbox.await(ctx, abi.MaxMessages+1)
 	if ctx.Err() == nil {
 		h.result = newResult(a, messages, state)
 	}
-	close(h.finished)
-	if h.result != nil {
-		h.result.inboxTree() // now, rather than in the way of the first witness
-	}
 }
 
 // Append adds messages to the inbox, one chunk each, and returns at once. It
 // panics after CloseInbox, or beyond abi.MaxMessages.
-func (h *History) Append(messages []merkle.Hash) { h.epoch.inbox.append(messages) }
+func (h *History) Append(messages []merkle.Hash) { h.epoch.inbox.add(messages, false) }
 
 // CloseInbox says that the inbox is whole, and so zero from here on.
-func (h *History) CloseInbox() { h.epoch.inbox.close() }
+func (h *History) CloseInbox() { h.epoch.inbox.add(nil, true) }
 
 // Wait returns nil once the history is finished, which is never before CloseInbox.
 func (h *History) Wait(ctx context.Context) error {
@@ -180,7 +177,7 @@ func (h *History) Wait(ctx context.Context) error {
 // Close stops the work.
 func (h *History) Close() {
 	h.cancel()
-	<-h.stopped
+	<-h.finished
 }
 
 // Progress is the share of the leaves hashed so far. It jumps to 1 at the halt.
@@ -260,7 +257,7 @@ func (h *History) End() *machine.State {
 	if !h.done() {
 		return nil
 	}
-	return h.result.end().Clone()
+	return h.result.end.Clone()
 }
 
 // HaltLeaf is the position of the first step that halts, or 2^Bits if none does.

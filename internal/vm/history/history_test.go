@@ -36,7 +36,7 @@ func TestEqualsNaiveUnderAnyLayoutCoresAndArrival(t *testing.T) {
 				random := rand.New(rand.NewPCG(seed, want.steps))
 				l := layout{
 					stretchBits: trace.FrameBits + random.IntN(5), batchStretches: 1 + random.IntN(6),
-					gapStretches: 1 + random.IntN(8), gapTiles: 1 + random.IntN(40),
+					gapStretches: 1 + random.IntN(8), gapRoots: 1 + random.IntN(40),
 					baseBytes: 1 << random.IntN(24), bytesPerStretch: random.IntN(500),
 				}
 				h := begin(t, e, Options{Cores: 1 + random.IntN(9)}, l)
@@ -166,7 +166,7 @@ func TestHeavyStoresDoNotOutgrowTheArchive(t *testing.T) {
 		t.Fatal("fewer checkpoints changed the history")
 	}
 	// It may overshoot by one checkpoint, and always takes the last.
-	const everyWord = 0x4000/8*bytesPerWrite + 6*bytesPerRoot + 2*bytesPerWrite
+	const everyWord = 0x4000/8*bytesPerWord + 6*bytesPerRoot + 2*bytesPerWord
 	limit := tight.baseBytes + tight.bytesPerStretch*len(h.result.spans) + 2*everyWord
 	if h.result.size > limit || free.result.size <= limit {
 		t.Fatalf("the archive holds %d bytes, and would hold %d without its limit of %d", h.result.size, free.result.size, limit)

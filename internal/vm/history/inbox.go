@@ -2,58 +2,34 @@ package history
 
 import (
 	"context"
-	"sync"
 
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
-// inbox is the epoch's messages so far.
-type inbox struct {
-	mu       sync.Mutex
-	messages []merkle.Hash // only ever appended to, so a copy of the slice needs no lock
+// inbox is the epoch's messages so far. One goroutine at a time adds to it.
+type inbox struct{ wait.Latest[arrived] }
+
+type arrived struct {
+	messages []merkle.Hash // They are only ever appended to, so a copy of the slice stays true.
 	closed   bool
-	changed  chan struct{} // closed and replaced at each change
 }
 
-func newInbox() *inbox { return &inbox{changed: make(chan struct{})} }
-
-func (in *inbox) append(messages []merkle.Hash) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	if in.closed && len(messages) > 0 || len(in.messages)+len(messages) > abi.MaxMessages {
+func (in *inbox) add(messages []merkle.Hash, closed bool) {
+	before, _ := in.Get()
+	if before.closed && len(messages) > 0 || len(before.messages)+len(messages) > abi.MaxMessages {
 		panic("history: append to an inbox that is closed or full")
 	}
-	in.messages = append(in.messages, messages...)
-	in.announce()
-}
-
-func (in *inbox) close() {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.closed = true
-	in.announce()
-}
-
-func (in *inbox) announce() {
-	close(in.changed)
-	in.changed = make(chan struct{})
+	in.Set(arrived{append(before.messages, messages...), before.closed || closed})
 }
 
 // await returns the messages once there are n or the inbox is closed. It also
 // returns when ctx ends, and then whatever was made from them must be dropped.
-func (in *inbox) await(ctx context.Context, n int) []merkle.Hash {
-	for {
-		in.mu.Lock()
-		messages, closed, changed := in.messages, in.closed, in.changed
-		in.mu.Unlock()
-		if closed || len(messages) >= n {
-			return messages
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return messages
-		}
-	}
+func (in *inbox) await(ctx context.Context, n int) (messages []merkle.Hash) {
+	_ = in.Await(ctx, func(now arrived) bool {
+		messages = now.messages
+		return now.closed || len(messages) >= n
+	})
+	return messages
 }

@@ -38,21 +38,19 @@ type batch struct {
 	tape  *machine.Tape // until it is hashed
 	marks []mark        // at the end of each stretch
 
-	hashed      chan struct{} // closed once the rest, and the marks' seals, are filled in
-	spans       []merkle.Hash
-	stores      []machine.Store
-	tileChanges []change
-	tileRoots   []merkle.Hash
+	hashed chan struct{} // closed once the rest, and the marks' seals, are filled in
+	spans  []merkle.Hash
+	stores []machine.Store
+	roots  [upperTiers]climb // as it entered each tier above the bottom one
 }
 
 // compute extends the archive from its last checkpoint, whose state is given,
-// until it is complete or ctx ends.
-func (h *History) compute(ctx context.Context, a *archive, state *machine.State) {
+// until it is complete or ctx ends. It returns the state in which execution ended.
+func (h *History) compute(ctx context.Context, a *archive, state *machine.State) (end *machine.State) {
 	p, r := newPipeline(a.epoch, state), newRecorder(a)
 	var running sync.WaitGroup
-	defer running.Wait()
 	from, stretch := a.last, len(a.spans)
-	running.Go(func() { p.execute(ctx, from, stretch, state) })
+	running.Go(func() { end = p.execute(ctx, from, stretch, state) })
 	for range p.workers() {
 		running.Go(func() { new(worker).run(p) })
 	}
@@ -67,27 +65,24 @@ func (h *History) compute(ctx context.Context, a *archive, state *machine.State)
 			}
 		}
 		h.report(r.stretches, &b.marks[len(b.marks)-1])
+		a.top.grow(a.spans)
 	}
+	running.Wait()
+	return end
 }
 
 func newPipeline(e *epoch, state *machine.State) *pipeline {
 	tapes := e.workers() + 2
 	p := &pipeline{
-		epoch: e, tree: newTree(),
+		epoch: e, tree: new(tree),
 		blank: make(chan *machine.Tape, tapes), executed: make(chan *batch, tapes), ordered: make(chan *batch, 8*tapes),
 	}
-	var c climb
-	c.startAtTiles()
-	for id, root := range state.TileRoots() {
-		c.addTile(id, root)
-	}
-	p.tree.readTile = state.ReadTile
-	p.tree.finish(&c, nil)
+	p.tree.reset(func(name machine.Node, into *machine.Tile) { readStateTile(state, name, into) })
 	return p
 }
 
-// execute runs from the start of a stretch to the halt or the last leaf.
-func (p *pipeline) execute(ctx context.Context, from mark, stretch int, state *machine.State) {
+// execute runs from the start of a stretch to the halt or the last leaf, and returns the state there.
+func (p *pipeline) execute(ctx context.Context, from mark, stretch int, state *machine.State) *machine.State {
 	defer close(p.ordered)
 	defer close(p.executed)
 	var messages []merkle.Hash
@@ -114,11 +109,12 @@ func (p *pipeline) execute(ctx context.Context, from mark, stretch int, state *m
 			})
 		}
 		if ctx.Err() != nil {
-			return // the batch may have read zeros for messages that were yet to come
+			return nil // The batch may have read zeros for messages that were yet to come.
 		}
 		p.executed <- b
 		p.ordered <- b
 	}
+	return cpu.End(state)
 }
 
 // takeTape makes a tape only if none is free. Each grows to megabytes, and an
@@ -167,8 +163,8 @@ func (w *worker) climbTree(p *pipeline) (*batch, bool) {
 			held.Unlock()
 			held = next
 		}
-		if height == machine.TileHeight {
-			b.tileChanges, b.tileRoots = slices.Clone(c.changes), slices.Clone(c.hashes)
+		if height > 0 && height%machine.TileHeight == 0 {
+			b.roots[height/machine.TileHeight-1] = climb{changes: slices.Clone(c.changes), hashes: slices.Clone(c.hashes)}
 		}
 		if height == 0 {
 			p.tree.store(c, b.tape.Stores)

@@ -15,7 +15,7 @@ import (
 
 // The file has a record for each segment, whose contents docs/machine.md lists.
 // Change fileFormat whenever the same inputs would give other bytes.
-const fileFormat = "kestrel history 4"
+const fileFormat = "kestrel history 5"
 
 var (
 	errDamaged = errors.New("a record is damaged")
@@ -70,9 +70,9 @@ func appendRecord(b []byte, s *segment, inputs merkle.Hash) []byte {
 		w.U32(uint32(word.key))
 		w.U64(word.value)
 	})
-	wire.WriteList(&w, s.tiles, func(tile entry[machine.TileID, merkle.Hash], w *wire.Writer) {
-		w.U16(uint16(tile.key))
-		w.B32(tile.value)
+	wire.WriteList(&w, s.roots, func(root entry[machine.Node, merkle.Hash], w *wire.Writer) {
+		w.U32(uint32(root.key))
+		w.B32(root.value)
 	})
 	return w
 }
@@ -87,9 +87,7 @@ func parseRecord(b []byte) (*record, error) {
 	r.end.steps, r.end.read, r.end.halted = from.U64(), int(from.U32()), from.Bool()
 	r.spans = wire.ReadList(from, 32, func(from *wire.Reader) merkle.Hash { return from.B32() })
 	r.words = wire.ReadList(from, 4+8, readWord)
-	r.tiles = wire.ReadList(from, 2+32, func(from *wire.Reader) entry[machine.TileID, merkle.Hash] {
-		return entry[machine.TileID, merkle.Hash]{machine.TileID(from.U16()), from.B32()}
-	})
+	r.roots = wire.ReadList(from, 4+32, readRoot)
 	if from.Done() != nil || len(r.spans) == 0 {
 		return nil, errDamaged
 	}
@@ -97,9 +95,17 @@ func parseRecord(b []byte) (*record, error) {
 }
 
 func readWord(from *wire.Reader) entry[trace.Word, uint64] {
-	word := entry[trace.Word, uint64]{trace.Word(from.U32()), from.U64()}
-	if !word.key.IsMemory() {
+	w := entry[trace.Word, uint64]{trace.Word(from.U32()), from.U64()}
+	if !w.key.IsMemory() {
 		from.Fail()
 	}
-	return word
+	return w
+}
+
+func readRoot(from *wire.Reader) entry[machine.Node, merkle.Hash] {
+	root := entry[machine.Node, merkle.Hash]{machine.Node(from.U32()), from.B32()}
+	if root.key >= 2*machine.Tiles {
+		from.Fail()
+	}
+	return root
 }

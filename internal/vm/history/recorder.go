@@ -22,7 +22,7 @@ type segment struct {
 	end   mark
 	spans []merkle.Hash // of each stretch
 	words []entry[trace.Word, uint64]
-	tiles []entry[machine.TileID, merkle.Hash]
+	roots []entry[machine.Node, merkle.Hash] // of tiles, in every tier
 }
 
 type entry[K, V any] struct {
@@ -64,7 +64,7 @@ type recorder struct {
 	// Since the last checkpoint.
 	spans []merkle.Hash
 	words changes[trace.Word, uint64]
-	tiles changes[machine.TileID, merkle.Hash]
+	roots changes[machine.Node, merkle.Hash]
 }
 
 func newRecorder(a *archive) *recorder { return &recorder{archive: a, stretches: len(a.spans)} }
@@ -73,26 +73,27 @@ func newRecorder(a *archive) *recorder { return &recorder{archive: a, stretches:
 // A segment lasts until the next, and must be in the archive by then.
 func (r *recorder) segments(b *batch) iter.Seq[*segment] {
 	return func(yield func(*segment) bool) {
-		store, tile := 0, 0
 		for i := range b.marks {
 			end := uint32((i + 1) * r.archive.stretchFrames())
-			for ; store < len(b.stores) && b.stores[store].Frame < end; store++ {
-				r.words.set(b.stores[store].Word, b.stores[store].Value)
+			for ; len(b.stores) > 0 && b.stores[0].Frame < end; b.stores = b.stores[1:] {
+				r.words.set(b.stores[0].Word, b.stores[0].Value)
 			}
-			for ; tile < len(b.tileChanges) && b.tileChanges[tile].frame < end; tile++ {
-				r.tiles.set(machine.TileID(b.tileChanges[tile].index), b.tileRoots[tile])
+			for tier := range b.roots {
+				for c := &b.roots[tier]; len(c.changes) > 0 && c.changes[0].frame < end; c.changes, c.hashes = c.changes[1:], c.hashes[1:] {
+					r.roots.set(c.changes[0].node, c.hashes[0])
+				}
 			}
 			r.spans = append(r.spans, b.spans[i])
 			r.stretches++
 			if !r.checkpointDue(b.marks[i].halted) {
 				continue
 			}
-			if !yield(&segment{end: b.marks[i], spans: r.spans, words: r.words.entries, tiles: r.tiles.entries}) {
+			if !yield(&segment{end: b.marks[i], spans: r.spans, words: r.words.entries, roots: r.roots.entries}) {
 				return
 			}
 			r.spans = r.spans[:0]
 			r.words.reset()
-			r.tiles.reset()
+			r.roots.reset()
 		}
 	}
 }
@@ -100,7 +101,7 @@ func (r *recorder) segments(b *batch) iter.Seq[*segment] {
 func (r *recorder) checkpointDue(halted bool) bool {
 	a := r.archive
 	last := halted || r.stretches == a.stretches()
-	far := len(r.spans) >= a.gapStretches || len(r.tiles.entries) >= a.gapTiles
+	far := len(r.spans) >= a.gapStretches || len(r.roots.entries) >= a.gapRoots
 	affordable := a.size <= a.baseBytes+a.bytesPerStretch*r.stretches
 	return last || far && affordable
 }

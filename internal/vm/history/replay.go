@@ -1,8 +1,6 @@
 package history
 
 import (
-	"math"
-
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
@@ -19,16 +17,12 @@ type replayer struct {
 	registers trace.Registers // where seek left the CPU
 	hasher    hasher
 
-	tree       *tree
-	climb      climb
-	have, want versions // of the tiles' roots that are in the tree, and that should be
+	tree  tree
+	climb climb
 }
 
-// unknown is the version of a root that a replay may have changed.
-const unknown = version(math.MaxUint32)
-
 func newReplayer(a *archive, messages []merkle.Hash) *replayer {
-	return &replayer{archive: a, messages: messages, cpu: machine.NewCPU(a.code), tree: newTree()}
+	return &replayer{archive: a, messages: messages, cpu: machine.NewCPU(a.code)}
 }
 
 // run leaves the next frames, and only those, on the tape.
@@ -40,29 +34,9 @@ func (r *replayer) run(frames int) {
 // rewindCPU moves the CPU to a checkpoint.
 func (r *replayer) rewindCPU(checkpoint int, message func(uint32) merkle.Hash) {
 	r.registers = r.checkpoints[checkpoint].registers
-	r.cpu.Reset(machine.Start{Registers: r.registers, Tile: r.tilesAt(checkpoint), Message: message})
-}
-
-func (r *replayer) tilesAt(checkpoint int) func(machine.TileID, *machine.Tile) {
-	return func(id machine.TileID, into *machine.Tile) { r.readTile(checkpoint, id, into) }
-}
-
-// rewindTree moves the tree to a checkpoint, rehashing only above tiles that differ.
-func (r *replayer) rewindTree(checkpoint int) {
-	for _, id := range r.tree.opened {
-		r.have[id] = unknown
-	}
-	r.tree.closeTiles()
-	r.tree.readTile = r.tilesAt(checkpoint)
-	r.roots.at(r.checkpoints[checkpoint].roots, &r.want)
-	r.climb.startAtTiles()
-	for id, v := range &r.want {
-		if r.have[id] != v {
-			r.have[id] = v
-			r.climb.addTile(machine.TileID(id), r.roots.root(v))
-		}
-	}
-	r.tree.finish(&r.climb, nil)
+	r.cpu.Reset(machine.Start{Registers: r.registers, Message: message, Tile: func(id machine.TileID, into *machine.Tile) {
+		r.readTile(checkpoint, machine.Tiles+machine.Node(id), into)
+	}})
 }
 
 // seek moves the CPU to the start of a frame, and the tree too if asked. The
@@ -70,9 +44,7 @@ func (r *replayer) rewindTree(checkpoint int) {
 func (r *replayer) seek(frame int, withTree bool) {
 	checkpoint := r.checkpointBefore(frame / r.stretchFrames())
 	r.rewindCPU(checkpoint, func(index uint32) merkle.Hash { return machine.Message(r.messages, index) })
-	if withTree {
-		r.rewindTree(checkpoint)
-	}
+	r.tree.reset(func(name machine.Node, into *machine.Tile) { r.readTile(checkpoint, name, into) })
 	for left := frame - r.checkpoints[checkpoint].stretch*r.stretchFrames(); left > 0; left -= len(r.tape.Frames) {
 		r.run(min(left, 4*r.stretchFrames()))
 		r.registers = r.tape.Registers[len(r.tape.Registers)-1]

@@ -18,9 +18,8 @@ import (
 type result struct {
 	*archive
 	messages  []merkle.Hash
-	top       pyramid // the spans of a stretch and more
-	inboxTree func() pyramid
-	end       func() *machine.State
+	inboxTree pyramid // the inbox's nodes of height inboxKept and more
+	end       *machine.State
 
 	replayers chan *replayer // idle ones; a sync.Pool would keep the whole archive alive after its last use
 	hashes    memo[stretchHashes]
@@ -30,26 +29,23 @@ type result struct {
 // inboxKept is the lowest height at which the inbox's tree is kept.
 const inboxKept = 6
 
-// newResult takes a complete archive, and its last state if that is at hand.
+// newResult takes a complete archive and its last state.
 func newResult(a *archive, messages []merkle.Hash, end *machine.State) *result {
-	r := &result{archive: a, messages: messages, end: sync.OnceValue(a.lastState)}
-	r.hashes, r.effects = newMemo[stretchHashes](), newMemo[*machine.Frame]()
-	if end != nil {
-		r.end = func() *machine.State { return end }
+	r := &result{
+		archive: a, messages: messages, end: end,
+		replayers: make(chan *replayer, 2*a.Cores), // A witness can need two.
+		hashes:    newMemo[stretchHashes](), effects: newMemo[*machine.Frame](),
 	}
-	r.inboxTree = sync.OnceValue(func() pyramid {
-		var bottom []merkle.Hash
-		for group := range slices.Chunk(messages, 1<<inboxKept) {
-			bottom = append(bottom, batchhash.Root(group, inboxKept))
-		}
-		return newPyramid(bottom, merkle.Zero(inboxKept), trace.InboxHeight-inboxKept)
-	})
-	r.replayers = make(chan *replayer, 2*a.Cores) // a witness can need two
+	var bottom []merkle.Hash
+	for group := range slices.Chunk(messages, 1<<inboxKept) {
+		bottom = append(bottom, batchhash.Root(group, inboxKept))
+	}
+	r.inboxTree.finish(bottom, merkle.Zero(inboxKept))
 	var idle merkle.Hash
 	if len(a.spans) < a.stretches() {
 		idle = batchhash.Root(r.stretchHashes(len(a.spans)).spans, a.stretchBits-trace.FrameBits)
 	}
-	r.top = newPyramid(a.spans, idle, a.Bits-a.stretchBits)
+	a.top.finish(a.spans, idle)
 	return r
 }
 
@@ -143,7 +139,7 @@ func (r *result) witnesses(from, to uint64) iter.Seq2[uint64, []byte] {
 // inboxNode is the inbox as a merkle.Nodes.
 func (r *result) inboxNode(height int, index uint64) merkle.Hash {
 	if height >= inboxKept {
-		return r.inboxTree().node(height-inboxKept, index)
+		return r.inboxTree.node(height-inboxKept, index)
 	}
 	n := uint64(len(r.messages))
 	return batchhash.Root(r.messages[min(index<<height, n):min((index+1)<<height, n)], height)

@@ -17,87 +17,91 @@ import (
 // the tree together, a height at a time: they are written to that row in order,
 // each takes its sibling as it then stands, and all are hashed in one batch.
 // A climb uses one row at a time, so several can follow each other up.
+//
+// The tree is held in tiers of seven heights. A tile of the bottom tier is memory, and a tile
+// of any other holds the roots of 128 tiles below. A tile is named by the node at its root, and is
+// hashed only when a path first enters it. So a replay pays for its own paths, and not for all of memory.
 type tree struct {
-	top   [2 * machine.Tiles]merkle.Hash   // laid out like a TileTree; the tiles' roots are the second half
-	tiles [machine.Tiles]*machine.TileTree // nil until opened
-
-	readTile func(machine.TileID, *machine.Tile) // what a tile held before any store
-	opened   []machine.TileID
-	spare    []*machine.TileTree
-	tile     machine.Tile
+	tiles    [2 * machine.Tiles]*machine.TileTree // Each is nil until it is opened.
+	tiers    [upperTiers + 1]tier                 // A tile is opened from its bottom row, so each has one user at a time.
+	readTile func(machine.Node, *machine.Tile)    // It gives what a tile held before any store.
 }
 
-// climb is a list of changed nodes of one height, in order of frame and index.
+const (
+	upperTiers = trace.MemoryHeight / machine.TileHeight
+	// upperTiles bounds the names of the tiles that hold roots. The top one is tile 0: the tree ends part of the way up it.
+	upperTiles = 2 * machine.Tiles / machine.TileChunks
+)
+
+type tier struct {
+	opened  []machine.Node
+	spare   []*machine.TileTree
+	scratch machine.Tile
+}
+
+// readStateTile copies out a tile of any tier.
+func readStateTile(s *machine.State, name machine.Node, into *machine.Tile) {
+	if name >= machine.Tiles {
+		s.ReadTile(machine.TileID(name-machine.Tiles), into)
+		return
+	}
+	roots := valuesOf[merkle.Hash](into)
+	for i := range roots {
+		roots[i] = s.Node(name*machine.TileChunks + machine.Node(i))
+	}
+}
+
+// climb is a list of changed nodes of one height, in order of frame and then from left to right.
 type climb struct {
 	height  int
 	changes []change
-	hashes  []merkle.Hash // the new value of each
+	hashes  []merkle.Hash // These are the changes' new values.
 	pairs   []merkle.Hash
-	indexes []uint32
+	parents []machine.Node
 }
 
-type change struct{ frame, index uint32 }
-
-// newTree is the tree of a memory of zeros.
-func newTree() *tree {
-	t := new(tree)
-	for h := range machine.TreeHeight + 1 {
-		row, zero := t.top[machine.Tiles>>h:2*machine.Tiles>>h], merkle.Zero(machine.TileHeight+h)
-		for i := range row {
-			row[i] = zero
-		}
-	}
-	return t
+type change struct {
+	frame uint32
+	node  machine.Node
 }
-
-func (t *tree) root() merkle.Hash { return t.top[1] }
 
 // node is the tree as a merkle.Nodes.
 func (t *tree) node(height int, index uint64) merkle.Hash {
-	if height == trace.MemoryHeight {
-		return t.root()
-	}
-	return t.pair(height, uint32(index))[index%2]
+	n := machine.NodeAt(height, index)
+	return t.pair(height, n)[n%2]
 }
 
-// pair is a node and its sibling, left one first.
-func (t *tree) pair(height int, index uint32) *[2]merkle.Hash {
-	if height >= machine.TileHeight {
-		return (*[2]merkle.Hash)(t.top[(1<<(trace.MemoryHeight-height)+index)&^1:])
+// pair is a node of some height and its sibling, left one first.
+func (t *tree) pair(height int, n machine.Node) *[2]merkle.Hash {
+	below := machine.TileHeight - height%machine.TileHeight
+	name, width := n>>below, machine.Node(1)<<below
+	if t.tiles[name] == nil {
+		t.open(&t.tiers[height/machine.TileHeight], name)
 	}
-	id, width := machine.TileID(index>>(machine.TileHeight-height)), uint32(machine.TileChunks)>>height
-	if t.tiles[id] == nil {
-		t.open(id)
-	}
-	return (*[2]merkle.Hash)(t.tiles[id][width+index&(width-2):])
+	return (*[2]merkle.Hash)(t.tiles[name][width+n&(width-2):])
 }
 
-func (t *tree) open(id machine.TileID) {
-	if n := len(t.spare); n > 0 {
-		t.tiles[id], t.spare = t.spare[n-1], t.spare[:n-1]
+func (t *tree) open(in *tier, name machine.Node) {
+	if n := len(in.spare); n > 0 {
+		t.tiles[name], in.spare = in.spare[n-1], in.spare[:n-1]
 	} else {
-		t.tiles[id] = new(machine.TileTree)
+		t.tiles[name] = new(machine.TileTree)
 	}
-	t.readTile(id, &t.tile)
-	t.tiles[id].Build(&t.tile)
-	t.opened = append(t.opened, id)
+	t.readTile(name, &in.scratch)
+	t.tiles[name].Build(&in.scratch)
+	in.opened = append(in.opened, name)
 }
 
-// closeTiles forgets everything below the tiles' roots.
-func (t *tree) closeTiles() {
-	for _, id := range t.opened {
-		t.spare, t.tiles[id] = append(t.spare, t.tiles[id]), nil
+// reset makes t the tree of another memory.
+func (t *tree) reset(readTile func(machine.Node, *machine.Tile)) {
+	for i := range t.tiers {
+		in := &t.tiers[i]
+		for _, name := range in.opened {
+			in.spare, t.tiles[name] = append(in.spare, t.tiles[name]), nil
+		}
+		in.opened = in.opened[:0]
 	}
-	t.opened = t.opened[:0]
-}
-
-// startAtTiles begins a climb that sets tiles' roots, in order of id, by addTile.
-func (c *climb) startAtTiles() {
-	c.height, c.changes, c.hashes = machine.TileHeight, c.changes[:0], c.hashes[:0]
-}
-
-func (c *climb) addTile(id machine.TileID, root merkle.Hash) {
-	c.changes, c.hashes = append(c.changes, change{index: uint32(id)}), append(c.hashes, root)
+	t.readTile = readTile
 }
 
 // store begins a climb. It writes the stores to the bottom row, and leaves c at height 1.
@@ -105,14 +109,14 @@ func (t *tree) store(c *climb, stores []machine.Store) {
 	c.height, c.changes, c.pairs = 0, c.changes[:0], c.pairs[:0]
 	for len(stores) > 0 {
 		frame := stores[0].Frame
-		c.indexes = c.indexes[:0]
+		c.parents = c.parents[:0]
 		for ; len(stores) > 0 && stores[0].Frame == frame; stores = stores[1:] {
-			word := uint32(stores[0].Word)
-			binary.LittleEndian.PutUint64(t.pair(0, word/4)[word/4%2][word%4*8:], stores[0].Value)
-			c.indexes = append(c.indexes, word/8)
+			chunk := machine.NodeAt(0, uint64(stores[0].Word/4))
+			binary.LittleEndian.PutUint64(t.pair(0, chunk)[chunk%2][stores[0].Word%4*8:], stores[0].Value)
+			c.parents = append(c.parents, chunk/2)
 		}
-		slices.Sort(c.indexes)
-		for _, parent := range slices.Compact(c.indexes) {
+		slices.Sort(c.parents)
+		for _, parent := range slices.Compact(c.parents) {
 			c.changes = append(c.changes, change{frame, parent})
 			c.pairs = append(c.pairs, t.pair(0, 2*parent)[:]...)
 		}
@@ -125,12 +129,12 @@ func (t *tree) lift(c *climb) {
 	parents := c.changes[:0]
 	c.pairs = c.pairs[:0]
 	for i, at := range c.changes {
-		pair := t.pair(c.height, at.index)
-		pair[at.index%2] = c.hashes[i]
-		if i+1 < len(c.changes) && c.changes[i+1] == (change{at.frame, at.index ^ 1}) {
+		pair := t.pair(c.height, at.node)
+		pair[at.node%2] = c.hashes[i]
+		if i+1 < len(c.changes) && c.changes[i+1] == (change{at.frame, at.node ^ 1}) {
 			continue // its sibling changes in the same frame, and will stand for both
 		}
-		parents = append(parents, change{at.frame, at.index / 2})
+		parents = append(parents, change{at.frame, at.node / 2})
 		c.pairs = append(c.pairs, pair[0], pair[1])
 	}
 	c.changes = parents
@@ -138,7 +142,7 @@ func (t *tree) lift(c *climb) {
 }
 
 func (c *climb) hashPairs() {
-	c.hashes = slices.Grow(c.hashes[:0], len(c.changes))[:len(c.changes)]
+	c.hashes = resize(c.hashes, len(c.changes))
 	batchhash.Pairs(c.hashes, c.pairs)
 	c.height++
 }
@@ -149,15 +153,15 @@ func (t *tree) finish(c *climb, roots []merkle.Hash) {
 	for c.height < trace.MemoryHeight {
 		t.lift(c)
 	}
-	next := 0
+	root, next := &t.pair(trace.MemoryHeight, 1)[1], 0
 	for f := range roots {
 		if next < len(c.changes) && int(c.changes[next].frame) == f {
-			t.top[1] = c.hashes[next]
+			*root = c.hashes[next]
 			next++
 		}
-		roots[f] = t.root()
+		roots[f] = *root
 	}
 	if n := len(c.hashes); n > 0 {
-		t.top[1] = c.hashes[n-1]
+		*root = c.hashes[n-1]
 	}
 }

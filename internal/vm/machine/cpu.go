@@ -89,9 +89,22 @@ func (c *CPU) Run(t *Tape, frames int) {
 				}
 			}
 		}
-		t.Registers[f] = trace.Registers(c.x[:32])
-		t.Registers[f][0] = uint64(c.pc)
+		t.Registers[f] = c.registers()
 	}
+}
+
+func (c *CPU) registers() trace.Registers {
+	registers := trace.Registers(c.x[:32])
+	registers[0] = uint64(c.pc)
+	return registers
+}
+
+// End hashes the state that c has reached from start. That takes over its tiles, so it must not run again.
+func (c *CPU) End(start *State) *State {
+	end := &State{registers: c.registers(), memory: start.memory}
+	slices.Sort(c.used)
+	end.SetTiles(c.used, func(id TileID) *Tile { return c.tiles[id] })
+	return end
 }
 
 func (c *CPU) runFrame(frame *Frame) {

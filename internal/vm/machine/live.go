@@ -63,11 +63,7 @@ func (l *Live) Steps() uint64 { return l.cpu.steps }
 func (l *Live) Ended() bool { return l.cpu.halted || l.cpu.steps == trace.Steps(l.bits) }
 
 // Registers is the pc, and then x1 to x31.
-func (l *Live) Registers() trace.Registers {
-	registers := trace.Registers(l.cpu.x[:32])
-	registers[0] = uint64(l.cpu.pc)
-	return registers
-}
+func (l *Live) Registers() trace.Registers { return l.cpu.registers() }
 
 // Run executes at most the given number of steps. It reports true once there
 // is nothing more to do: the guest waits for a message, or the epoch has ended.
@@ -133,7 +129,7 @@ func (l *Live) NextEpoch() {
 }
 
 // End hashes the state in which an epoch has ended. That is the last use of l.
-func (l *Live) End() *State { return l.cpu.state(l.start, l.Registers()) }
+func (l *Live) End() *State { return l.cpu.End(l.start) }
 
 // Read fills buf from an address, as State.Read does. Until Run reports true,
 // the guest may be half-way through a message.

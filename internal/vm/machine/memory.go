@@ -1,6 +1,10 @@
 package machine
 
 import (
+	"math/bits"
+	"slices"
+	"sync"
+
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
@@ -27,6 +31,12 @@ func TileOf(address uint64) TileID { return TileID(address / TileSize) }
 
 // Address is where the tile starts.
 func (id TileID) Address() uint64 { return uint64(id) * TileSize }
+
+// Node numbers the nodes of the memory's tree. The root is 1, and the children of n are 2n and 2n+1.
+type Node uint32
+
+// NodeAt is the index'th node of a height, which at height 0 is a chunk.
+func NodeAt(height int, index uint64) Node { return 1<<(trace.MemoryHeight-height) + Node(index) }
 
 // TileTree is every node of one tile's tree. The root is at 1, the children of
 // i are at 2i and 2i+1, and so the chunks are the second half.
@@ -59,48 +69,70 @@ func (n *subtree) root(height int) merkle.Hash {
 	return n.hash
 }
 
-func (n *subtree) half(side TileID) *subtree {
+func (n *subtree) half(side Node) *subtree {
 	if n == nil {
 		return nil
 	}
 	return n.halves[side&1]
 }
 
+// at is a node of the whole tree n, and its height above the tiles. It must not lie within a tile.
+func (n *subtree) at(node Node) (_ *subtree, height int) {
+	depth := bits.Len32(uint32(node >> 1))
+	for d := depth - 1; d >= 0; d-- {
+		n = n.half(node >> d)
+	}
+	return n, TreeHeight - depth
+}
+
 // find is a tile of the whole tree n. The caller must not change it.
 func (n *subtree) find(id TileID) *Tile {
-	for h := TreeHeight - 1; h >= 0; h-- {
-		n = n.half(id >> h)
-	}
-	if n == nil {
+	leaf, _ := n.at(Tiles + Node(id))
+	if leaf == nil {
 		return &zeroTile
 	}
-	return n.tile
+	return leaf.tile
 }
 
-// siblings fills in the path from a tile to the root of the whole tree n.
-func (n *subtree) siblings(id TileID, path []merkle.Hash) {
-	for h := TreeHeight - 1; h >= 0; h-- {
-		path[h] = n.half(id>>h ^ 1).root(h)
-		n = n.half(id >> h)
+// tilesPerCore is about a millisecond's hashing, which is worth handing to another core.
+const tilesPerCore = 128
+
+// with is a tree like n, except for some tiles, whose ids are in order. It keeps
+// the tiles that it is given, and may ask for several at once.
+func (n *subtree) with(height int, ids []TileID, tileOf func(TileID) *Tile) *subtree {
+	if len(ids) == 0 {
+		return n
 	}
-}
-
-// with is a tree like n, except for one tile, which it keeps.
-func (n *subtree) with(height int, id TileID, tile *Tile) *subtree {
 	if height == 0 {
-		if *tile == zeroTile {
-			return nil
-		}
-		var nodes TileTree
-		nodes.Build(tile)
-		return &subtree{hash: nodes[1], tile: tile}
+		return n.withTile(tileOf(ids[0]))
 	}
-	halves, side := [2]*subtree{n.half(0), n.half(1)}, id>>(height-1)&1
-	halves[side] = halves[side].with(height-1, id, tile)
-	if halves == [2]*subtree{} {
+	middle, _ := slices.BinarySearch(ids, (ids[0]>>(height-1)|1)<<(height-1))
+	var left, right *subtree
+	var other sync.WaitGroup
+	makeLeft := func() { left = n.half(0).with(height-1, ids[:middle], tileOf) }
+	if middle >= tilesPerCore {
+		other.Go(makeLeft)
+	} else {
+		makeLeft()
+	}
+	right = n.half(1).with(height-1, ids[middle:], tileOf)
+	other.Wait()
+	if left == nil && right == nil {
 		return nil
 	}
-	return &subtree{hash: merkle.Pair(halves[0].root(height-1), halves[1].root(height-1)), halves: halves}
+	return &subtree{hash: merkle.Pair(left.root(height-1), right.root(height-1)), halves: [2]*subtree{left, right}}
+}
+
+func (n *subtree) withTile(tile *Tile) *subtree {
+	switch {
+	case *tile == zeroTile:
+		return nil
+	case n != nil && *tile == *n.tile:
+		return n
+	}
+	var nodes TileTree
+	nodes.Build(tile)
+	return &subtree{hash: nodes[1], tile: tile}
 }
 
 // walk visits the tiles under the index'th node of its level, in order, until

@@ -31,41 +31,15 @@ func CheckBits(bits int) error {
 // the state under its last seal and the steps it took. It makes no history,
 // and so needs less than a tenth of the work.
 func (e Epoch) Execute(ctx context.Context) (end *State, steps uint64, err error) {
-	if err := CheckBits(e.Bits); err != nil {
-		return nil, 0, err
-	}
-	code, err := Decode(e.Start, e.Program)
+	live, err := NewLive(e.Start, e.Program, e.Bits)
 	if err != nil {
 		return nil, 0, err
 	}
-	registers := e.Start.registers
-	registers[0] = e.Program.Entry
-	cpu := NewCPU(code)
-	cpu.Reset(Start{Registers: registers, Tile: e.Start.ReadTile, Message: func(index uint32) merkle.Hash {
-		return Message(e.Inbox, index)
-	}})
-	var tape Tape
-	for left := 1 << (e.Bits - trace.FrameBits); left > 0 && !cpu.halted; left -= len(tape.Frames) {
-		if err := ctx.Err(); err != nil {
-			return nil, 0, err
-		}
-		tape.Reset()
-		cpu.Run(&tape, min(left, 64))
-		registers = tape.Registers[len(tape.Frames)-1]
+	live.inbox, live.closed = e.Inbox, true
+	if err := live.CatchUp(ctx); err != nil {
+		return nil, 0, err
 	}
-	return cpu.state(e.Start, registers), cpu.steps, nil
-}
-
-// state is the state that a CPU has reached from start. It takes over the CPU's
-// tiles, so the CPU must not run again.
-func (c *CPU) state(start *State, registers trace.Registers) *State {
-	end := &State{registers: registers, memory: start.memory}
-	for _, id := range c.used {
-		if tile := c.tiles[id]; *tile != *end.memory.find(id) {
-			end.memory = end.memory.with(TreeHeight, id, tile)
-		}
-	}
-	return end
+	return live.End(), live.Steps(), nil
 }
 
 // Message is the index'th chunk of an inbox, which is zero past its end.

@@ -60,12 +60,27 @@ func (s *State) Write(address uint64, buf []byte) {
 	if address < abi.MemoryStart || address > abi.MemoryEnd || uint64(len(buf)) > abi.MemoryEnd-address {
 		panic(fmt.Sprintf("machine: write of %d bytes at %#x is outside memory", len(buf), address))
 	}
-	for len(buf) > 0 {
-		tile := *s.memory.find(TileOf(address))
-		n := copy(tile[address%TileSize:], buf)
-		s.memory = s.memory.with(TreeHeight, TileOf(address), &tile)
-		buf, address = buf[n:], address+uint64(n)
+	var ids []TileID
+	for at := address; at < address+uint64(len(buf)); at = TileOf(at).Address() + TileSize {
+		ids = append(ids, TileOf(at))
 	}
+	s.SetTiles(ids, func(id TileID) *Tile {
+		tile, from := *s.memory.find(id), max(id.Address(), address)
+		copy(tile[from%TileSize:], buf[from-address:])
+		return &tile
+	})
+}
+
+// SetTiles replaces some tiles, whose ids are in order, and hashes them on every core.
+// It keeps what tileOf returns, and calls it for several tiles at once.
+func (s *State) SetTiles(ids []TileID, tileOf func(TileID) *Tile) {
+	s.memory = s.memory.with(TreeHeight, ids, tileOf)
+}
+
+// Node is the hash of a node that is a tile's root, or lies above those.
+func (s *State) Node(node Node) merkle.Hash {
+	n, height := s.memory.at(node)
+	return n.root(height)
 }
 
 // ReadTile copies out one tile.
@@ -94,7 +109,9 @@ func (s *State) Page(number uint32) (page trace.Page, path [trace.PagePathLen]me
 	for h := range inTile {
 		path[h] = nodes[at>>h^1]
 	}
-	s.memory.siblings(TileOf(address), path[inTile:inTile+TreeHeight])
+	for h := range TreeHeight {
+		path[inTile+h] = s.Node((Tiles+Node(TileOf(address)))>>h ^ 1)
+	}
 	path[len(path)-1] = s.registers.Root()
 	return page, path
 }
