@@ -36,17 +36,15 @@ type Cache struct {
 	owner uint32 // This seeds every checksum.
 	log   *slog.Logger
 
-	// listed is closed once found is known, and late once that has taken too long.
-	listed, late chan struct{}
+	writes wait.Backlog // It makes every call that changes the disk.
 
-	// mu guards the rest, and the fields of each File that say so. It is never held during a call to the disk.
+	listed chan struct{} // It is closed once found is known, or that has taken too long.
+
+	// mu guards found, and the fields of each File that say so. It is never held during a call to the disk.
 	mu sync.Mutex
 	// found names the files that were there at the start. No others are ever read,
 	// since this process has whatever it wrote. That bounds the reads that can hang.
-	found   []string
-	queue   []func() // One goroutine at a time makes these calls, in order.
-	backlog int      // The queue holds this many bytes, which is at most maxBacklog.
-	drained chan struct{}
+	found []string
 }
 
 // Open returns at once. A file that was written for another owner reads as empty,
@@ -54,11 +52,12 @@ type Cache struct {
 func Open(disk Disk, owner string, log *slog.Logger) *Cache {
 	c := &Cache{
 		disk: disk, owner: crc32.Checksum([]byte(owner), castagnoli), log: log,
-		listed: make(chan struct{}), late: make(chan struct{}),
+		writes: wait.Backlog{Limit: maxBacklog}, listed: make(chan struct{}),
 	}
-	late := time.AfterFunc(patience, func() { close(c.late) })
+	listed := sync.OnceFunc(func() { close(c.listed) })
+	late := time.AfterFunc(patience, listed)
 	go func() {
-		defer close(c.listed)
+		defer listed()
 		defer late.Stop()
 		names, err := disk.List()
 		if err != nil {
@@ -74,7 +73,6 @@ func Open(disk Disk, owner string, log *slog.Logger) *Cache {
 func (c *Cache) wasFound(ctx context.Context, name string) bool {
 	select {
 	case <-c.listed:
-	case <-c.late:
 	case <-ctx.Done():
 	}
 	c.mu.Lock()
@@ -88,7 +86,7 @@ func (c *Cache) Prune(obsolete func(name string) bool) {
 	defer c.mu.Unlock()
 	c.found = slices.DeleteFunc(slices.Clone(c.found), obsolete)
 	const cost = 1 << 10
-	c.enqueue(cost, func() {
+	c.writes.Add(cost, func() {
 		names, err := c.disk.List()
 		for _, name := range names {
 			if obsolete(name) {
@@ -101,59 +99,5 @@ func (c *Cache) Prune(obsolete func(name string) bool) {
 	})
 }
 
-// enqueue reports false if there is no room for a job that holds so many bytes. The caller holds mu.
-func (c *Cache) enqueue(cost int, job func()) bool {
-	if c.backlog+cost > maxBacklog {
-		return false
-	}
-	c.backlog += cost
-	c.queue = append(c.queue, func() {
-		job()
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.backlog -= cost
-	})
-	if c.drained == nil {
-		c.drained = make(chan struct{})
-		go c.drain()
-	}
-	return true
-}
-
-func (c *Cache) drain() {
-	for jobs := c.take(); len(jobs) > 0; jobs = c.take() {
-		for i, job := range jobs {
-			jobs[i] = nil
-			job()
-		}
-		wait.For(context.Background(), writePause)
-	}
-}
-
-// take empties the queue. If it was empty already, the caller must stop draining.
-func (c *Cache) take() (jobs []func()) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	jobs, c.queue = c.queue, nil
-	if len(jobs) == 0 {
-		close(c.drained)
-		c.drained = nil
-	}
-	return jobs
-}
-
 // Flush gives the disk a moment to take what is in the queue, and reports whether it did.
-func (c *Cache) Flush() bool {
-	c.mu.Lock()
-	drained := c.drained
-	c.mu.Unlock()
-	if drained == nil {
-		return true
-	}
-	select {
-	case <-drained:
-		return true
-	case <-time.After(patience):
-		return false
-	}
-}
+func (c *Cache) Flush() bool { return c.writes.Flush(patience) }

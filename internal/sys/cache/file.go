@@ -116,11 +116,18 @@ func (f *File) Append(contents []byte) {
 	}
 	records, offset := f.pending, f.offset-int64(len(*f.pending))
 	const overhead = 128
-	if !c.enqueue(overhead+len(contents), func() { f.write(offset, f.take(records)) }) {
+	if !c.writes.Add(overhead+len(contents), func() { f.writeGathered(offset, records) }) {
 		f.giveUp(errSlow)
 		return
 	}
 	*records = f.frame(*records, contents)
+}
+
+func (f *File) writeGathered(offset int64, records *[]byte) {
+	if data := f.take(records); len(data) > 0 {
+		f.write(offset, data)
+		time.Sleep(writePause)
+	}
 }
 
 func (f *File) take(records *[]byte) (data []byte) {
@@ -140,7 +147,7 @@ func (f *File) Save(records iter.Seq[[]byte]) {
 	f.cache.mu.Lock()
 	defer f.cache.mu.Unlock()
 	const cost = maxBacklog / 4 // A disk that hangs must not keep many of them in memory.
-	queued := f.cache.enqueue(cost, func() {
+	queued := f.cache.writes.Add(cost, func() {
 		var framed []byte
 		for contents := range records {
 			offset := f.offset
@@ -156,9 +163,6 @@ func (f *File) Save(records iter.Seq[[]byte]) {
 }
 
 func (f *File) write(offset int64, data []byte) bool {
-	if len(data) == 0 {
-		return true
-	}
 	err := f.cache.disk.Write(f.name, offset, data)
 	if err != nil {
 		f.cache.mu.Lock()

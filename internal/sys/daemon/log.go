@@ -5,10 +5,12 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
-	"sync"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // A log is a file or a pipe that the daemon does not control, and a write to
@@ -53,7 +55,7 @@ func (l Logging) Logged(out io.Writer, daemon func(*slog.Logger) error) error {
 	}()
 
 	err := daemon(log)
-	if !queue.flush(logPatience) {
+	if !queue.writes.Flush(logPatience) {
 		os.Exit(exitStatus(err))
 	}
 	return err
@@ -62,7 +64,9 @@ func (l Logging) Logged(out io.Writer, daemon func(*slog.Logger) error) error {
 // To returns the log that Logged would, for a daemon that shares its process.
 func (l Logging) To(out io.Writer) *slog.Logger { return l.logger(l.queue(out)) }
 
-func (l Logging) queue(out io.Writer) *logQueue { return &logQueue{out: out, direct: l.logger(out)} }
+func (l Logging) queue(out io.Writer) *logQueue {
+	return &logQueue{writes: wait.Backlog{Limit: maxLogBacklog}, out: out, direct: l.logger(out)}
+}
 
 func exitStatus(err error) int {
 	if err != nil {
@@ -83,74 +87,25 @@ func (l Logging) logger(w io.Writer) *slog.Logger {
 
 // logQueue is a writer of whole lines that never blocks. It is safe for concurrent use.
 type logQueue struct {
-	// Only the goroutine that runs drain uses these two, and there is at most one.
+	writes wait.Backlog // Only its jobs use out and direct.
 	out    io.Writer
 	direct *slog.Logger // It writes to out, and says how many lines were dropped.
 
-	// mu guards the rest, and is never held during a write.
-	mu      sync.Mutex
-	backlog []byte        // It holds whole lines, and at most maxLogBacklog bytes.
-	dropped int           // These lines came after all of the backlog.
-	drained chan struct{} // It is nil unless drain runs, and is closed when that returns.
+	dropped atomic.Int64 // These lines came after all that wait to be written.
 }
 
 // Write queues a line. Once one is dropped, so are all that follow until the
-// backlog has been taken, so that the log shows exactly where its gap is.
+// others have been written, so that the log shows exactly where its gap is.
 func (q *logQueue) Write(line []byte) (int, error) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if q.dropped > 0 || len(q.backlog)+len(line) > maxLogBacklog {
-		q.dropped++
+	line = slices.Clone(line)
+	write := func() { _, _ = q.out.Write(line) } // There is nowhere to report that the log has failed.
+	if q.dropped.Load() > 0 || !q.writes.Add(len(line), write) {
 		droppedLines.Add(1)
-	} else {
-		q.backlog = append(q.backlog, line...)
-	}
-	if q.drained == nil {
-		q.drained = make(chan struct{})
-		go q.drain()
+		if q.dropped.Add(1) == 1 {
+			q.writes.Add(0, func() {
+				q.direct.Error("lines were dropped here, because the log did not take them in time", "lines", q.dropped.Swap(0))
+			})
+		}
 	}
 	return len(line), nil
-}
-
-// drain writes until nothing is left.
-func (q *logQueue) drain() {
-	for {
-		lines, dropped := q.take()
-		if len(lines) == 0 && dropped == 0 {
-			return
-		}
-		_, _ = q.out.Write(lines) // There is nowhere to report that the log has failed.
-		if dropped > 0 {
-			q.direct.Error("lines were dropped here, because the log did not take them in time", "lines", dropped)
-		}
-	}
-}
-
-// take empties the queue. If it was empty already, the caller must stop draining.
-func (q *logQueue) take() (lines []byte, dropped int) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	lines, dropped = q.backlog, q.dropped
-	q.backlog, q.dropped = nil, 0
-	if len(lines) == 0 && dropped == 0 {
-		close(q.drained)
-		q.drained = nil
-	}
-	return lines, dropped
-}
-
-// flush reports whether every line so far was written in time.
-func (q *logQueue) flush(patience time.Duration) bool {
-	q.mu.Lock()
-	drained := q.drained
-	q.mu.Unlock()
-	if drained == nil {
-		return true
-	}
-	select {
-	case <-drained:
-		return true
-	case <-time.After(patience):
-		return false
-	}
 }

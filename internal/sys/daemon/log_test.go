@@ -24,18 +24,18 @@ func TestALogThatHangsHoldsNobodyUpAndSaysWhatItDropped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const lines = 50_000
 		file, before := &stuckFile{freed: make(chan struct{})}, droppedLines.Load()
-		queue := &logQueue{out: file, direct: Logging{}.logger(file)}
+		queue := Logging{}.queue(file)
 		log := Logging{}.logger(queue)
 		for i := range lines {
 			log.Info(strings.Repeat("x", 1+i%50), "number", i)
 		}
-		if queue.flush(logPatience) {
+		if queue.writes.Flush(logPatience) {
 			t.Fatal("a log that hangs was said to be flushed")
 		}
 		close(file.freed)
 		synctest.Wait()
 		log.Info("afterwards")
-		if !queue.flush(logPatience) {
+		if !queue.writes.Flush(logPatience) {
 			t.Fatal("a log that works was not flushed")
 		}
 
