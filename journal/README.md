@@ -43,6 +43,7 @@ from when it was written; [the results](../docs/results.md) have the current one
 - [damage](damage.md): an archive that knows what it has lost, and a return that does not grow with the chain.
 - [pruning](pruning.md): a floor that is never stored, and a log that outgrew the blocks.
 - [hangs](hangs.md): a replica that withdraws while its disk does not answer, a log that drops, and hanging a real process.
+- [slow-leader](slow-leader.md): applying what a majority has stored, and a leader whose lateness adds up.
 - [safe-to-stop](safe-to-stop.md): why `ready` is not enough to go on to the next replica.
 - [lost-logs](lost-logs.md): setting a damaged log aside, and when that needs an operator.
 

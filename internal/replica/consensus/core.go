@@ -17,8 +17,14 @@ const (
 	// electionTicks is the election timeout. A leader sends heartbeats at every tick.
 	electionTicks = 10
 	// stallTicks is how long a call to the disk may take before the disk is said to hang,
-	// and how long a leader may be late in applying what is committed before it hands over.
+	// and how long a leader may be late in all before it hands over.
 	stallTicks = 5 * electionTicks
+	// A leader is late once it has taken promptTicks to apply what is committed. That is less than
+	// a block leaves beside its round. One tick of its lateness is forgiven in each forgiveTicks.
+	promptTicks, forgiveTicks = 4, 200
+	// maxAhead is how many of the log's writes may be under way before the state machine waits for them.
+	// An entry takes two, since Raft also asks for one when the entry is committed.
+	maxAhead = 4
 
 	maxBatchBytes    = 4 << 20   // of the entries in one message, unless there is only one
 	maxProbeBytes    = 64 << 10  // of the entries sent to a follower whose log is unknown
@@ -53,9 +59,9 @@ type core struct {
 	raft *raft.RawNode
 
 	now     uint64 // in ticks
-	stalled int    // ticks for which this leader has been unfit, since it was last prompt or tried to hand over
-	behind  int    // ticks for which it has been unfit, since it last caught up
-	offers  int    // times that it has tried
+	behind  int    // This leader last had nothing to apply so many ticks ago.
+	late    int    // It has been late for so many ticks that are not forgiven, and never more than stallTicks.
+	offers  int    // It has tried to hand over so many times.
 	probers map[ID]*prober
 	reads   reads
 	// unstored holds, for each write under way, the messages that wait for it.
@@ -204,7 +210,7 @@ func (c *core) tick() {
 		return
 	}
 	c.raft.Tick()
-	c.yieldIfStalled()
+	c.yieldIfLate()
 }
 
 // setHang says how the disk stands.
@@ -212,30 +218,36 @@ func (c *core) setHang(hang error) {
 	switch {
 	case hang != nil && c.hang == nil:
 		c.logger.Error("the disk hangs, so this replica neither leads nor serves until it answers", "error", hang)
-		c.stalled = stallTicks
+		c.late = stallTicks
 	case hang == nil && c.hang != nil:
 		c.logger.Warn("the disk answers again")
 	}
 	c.hang = hang
 }
 
-// yieldIfStalled keeps a leader whose disk hangs, or that cannot apply what is
-// committed, from staying leader by heartbeats alone.
-func (c *core) yieldIfStalled() {
+// yieldIfLate keeps a leader whose disk hangs, or that is slow to apply what is committed, from
+// staying leader by heartbeats alone. Its lateness adds up, so being prompt now and then does not save it.
+// The time that the others take to commit is not held against it, since no heir would do better.
+func (c *core) yieldIfLate() {
 	s := c.raft.BasicStatus()
 	if s.RaftState != raft.StateLeader {
-		c.stalled, c.behind = 0, 0
+		c.behind, c.late = 0, 0
 		return
 	}
-	if c.hang == nil && c.done.Index >= s.GetCommit() {
+	if c.done.Index < s.GetCommit() {
+		c.behind++
+	}
+	if c.hang == nil && c.behind <= promptTicks {
+		if c.late > 0 && c.now%forgiveTicks == 0 {
+			c.late--
+		}
 		return
 	}
-	c.stalled++
-	c.behind++
-	if c.stalled < stallTicks {
+	c.late++
+	if c.late < stallTicks {
 		return
 	}
-	c.stalled = stallTicks - electionTicks // By then Raft has given up on this heir.
+	c.late = stallTicks - electionTicks // By then Raft has given up on this heir.
 	var heirs []ID
 	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		if ID(id) != c.id && p.Match >= s.GetCommit() {
@@ -292,6 +304,7 @@ func (c *core) ready(rd raft.Ready) {
 		switch m.GetType() {
 		case pb.MsgStorageAppend:
 			c.store(c.writeFor(m), m.Responses...)
+			c.runAhead(m.Responses)
 		case pb.MsgStorageApply:
 			for _, e := range m.Entries {
 				c.out.jobs = append(c.out.jobs, job{entry: e})
@@ -302,6 +315,17 @@ func (c *core) ready(rd raft.Ready) {
 	}
 	for _, r := range rd.ReadStates {
 		c.takeReadIndex(r)
+	}
+}
+
+// runAhead lets an entry be applied once a majority has stored it, though this replica's own write is
+// still under way. So a slow flush at the leader holds up no block. Votes and acknowledgements do wait
+// for the disk, and a state that a crash leaves ahead of its log is as good as one that was imported.
+func (c *core) runAhead(replies []*pb.Message) {
+	for _, m := range replies {
+		if m.GetType() == pb.MsgStorageAppendResp && m.Snapshot == nil && len(c.unstored) <= maxAhead {
+			c.step(m) // Raft hears it again when the write ends, and ignores that.
+		}
 	}
 }
 
@@ -373,12 +397,7 @@ func (c *core) applied(e *pb.Entry, saved Position) {
 	if e.GetIndex() > c.done.Index {
 		c.done = positionOf(e)
 	}
-	// Only catching up promptly clears a leader's record. If any entry did, a disk
-	// that answers just before it is said to hang would keep the lead for ever.
-	if c.hang == nil && c.done.Index >= c.raft.BasicStatus().GetCommit() {
-		if c.behind < electionTicks {
-			c.stalled = 0
-		}
+	if c.done.Index >= c.raft.BasicStatus().GetCommit() {
 		c.behind = 0
 	}
 	c.step(&pb.Message{Type: pb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: []*pb.Entry{e}})

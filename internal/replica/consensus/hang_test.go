@@ -50,25 +50,79 @@ func TestReplicasWhoseDisksHangNeitherLeadNorServeUntilTheyAnswer(t *testing.T) 
 	}
 }
 
+// leading returns the replica that leads, once the world has recovered.
+func (w *world) leading() *replica {
+	w.recover()
+	return w.replicas[slices.IndexFunc(w.replicas, func(r *replica) bool { return r.core.view().Leading })]
+}
+
 // No call of its is ever overdue, and it applies every entry in the end.
-func TestALeaderThatIsLateWithEveryEntryHandsOver(t *testing.T) {
-	for late, keepsLead := range map[int]bool{electionTicks - 1: true, electionTicks: false, stallTicks - 1: false} {
+func TestALeaderHandsOverOnceItsLatenessAddsUp(t *testing.T) {
+	const blockTicks = 25
+	for _, c := range []struct {
+		takes, every int // It takes so many ticks over one entry in so many, and none over the others.
+		keepsLead    bool
+	}{
+		{promptTicks, 1, true},
+		{promptTicks + 1, 1, false},
+		{electionTicks, 1, false},
+		{stallTicks - 1, 1, false},
+		{electionTicks, 10, false},
+		{electionTicks, 60, true},
+	} {
 		must(t, play(t, 5, 1, func(w *world) {
-			w.recover()
-			old := w.replicas[slices.IndexFunc(w.replicas, func(r *replica) bool { return r.core.view().Leading })]
-			term := old.core.view().Term
-			for range 2 * stallTicks / late {
-				old.diskHangs = true
+			old := w.leading()
+			term, overPrompt := old.core.view().Term, 0
+			for entry := 0; entry < 640 && old.core.view().Term == term; entry++ {
+				old.machineHangs = entry%c.every == 0
+				if old.machineHangs {
+					overPrompt += c.takes - promptTicks
+				}
 				w.propose(old, 8)
 				w.settle(everything)
-				w.pass(late, everything)
-				old.diskHangs = false
+				w.pass(c.takes, everything)
+				old.machineHangs = false
 				w.settle(everything)
+				w.pass(max(blockTicks-c.takes, 0), everything)
 			}
-			if kept := old.core.view().Term == term; kept != keepsLead {
-				t.Errorf("a leader that is %d ticks late with each entry keeps the lead: %v", late, kept)
+			if kept := old.core.view().Term == term; kept != c.keepsLead || overPrompt > 2*stallTicks {
+				t.Errorf("%+v: the leader kept the lead: %v, and was late for %d ticks", c, kept, overPrompt)
 			}
 			w.recover()
 		}))
 	}
+}
+
+func TestALeaderAppliesWhatTheOthersHaveStoredAndSurvivesTheLossOfItsOwnWrites(t *testing.T) {
+	must(t, play(t, 5, 1, func(w *world) {
+		old := w.leading()
+		w.settle(everything)
+		old.diskHangs = true
+		for ahead := 1; ahead <= maxAhead; ahead++ {
+			at := w.propose(old, 8)
+			w.settle(everything)
+			if applied := old.applier.at == at; applied != (ahead <= maxAhead/2) {
+				t.Errorf("with %d entries not yet stored, the last entry was applied: %v", ahead, applied)
+			}
+		}
+		w.crash(old, 0)
+		if old.archive.Saved().Index <= old.log.last().Index {
+			t.Fatal("the crash did not leave the state ahead of the log")
+		}
+		w.recover()
+	}))
+}
+
+func TestALeaderWhoseLogFallsEverFurtherBehindHandsOver(t *testing.T) {
+	must(t, play(t, 5, 1, func(w *world) {
+		old := w.leading()
+		old.diskHangs = true
+		for range maxAhead + promptTicks + stallTicks + 2 {
+			w.propose(old, 8)
+			w.pass(1, everything)
+		}
+		if old.core.view().Leading {
+			t.Error("it keeps the lead")
+		}
+	}))
 }

@@ -107,7 +107,7 @@ func sizeOf(entries []*pb.Entry) (size int) {
 }
 
 // raftStorage shows a memLog to Raft. It may run ahead of the disk, because
-// Raft counts an entry as stored only when it is told so.
+// the core holds back each vote and acknowledgement until the disk has what it stands for.
 type raftStorage struct {
 	log    *memLog
 	voters []uint64

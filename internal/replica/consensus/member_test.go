@@ -153,8 +153,8 @@ func TestALeaderWhoseDiskHangsHandsOver(t *testing.T) {
 	free := sync.OnceFunc(func() { close(release) })
 	defer free()
 	c.members[old].drag.Store(new(func() { <-release }))
-	if c.write(1, 100) == old {
-		t.Error("the leader applied an entry that its disk does not hold")
+	if c.write(maxAhead/2+1, 100) == old {
+		t.Error("the leader has run further ahead of its disk than it may")
 	}
 	free()
 	c.checkAll()

@@ -99,13 +99,21 @@ func noGenerations(w *world) {
 }
 
 func TestSimulationLosesEntriesIfAnOldHolderIsHeard(t *testing.T) {
-	for seed := range uint64(100) {
-		err := play(t, 3, seed, func(w *world) { noGenerations(w); rekeyingStorm(w, seed) })
-		if errors.Is(err, errForked) {
-			return
+	forks := func(replicas int) bool {
+		for seed := range uint64(100) {
+			err := play(t, replicas, seed, func(w *world) { noGenerations(w); rekeyingStorm(w, seed) })
+			if errors.Is(err, errForked) {
+				t.Logf("seed %d forks the log of %d replicas", seed, replicas)
+				return true
+			}
+		}
+		return false
+	}
+	for _, replicas := range []int{3, 5} {
+		if !forks(replicas) {
+			t.Errorf("no committed entry of %d replicas was lost", replicas)
 		}
 	}
-	t.Error("no committed entry was lost")
 }
 
 // withAndWithoutRule checks that a story forks the log once a rule is taken out, and not before.

@@ -59,8 +59,8 @@ type replica struct {
 	simDisk
 	// forgetful says that the disk was lost and the gate has not opened since.
 	forgetful bool
-	// diskHangs keeps settle from syncing.
-	diskHangs bool
+	// diskHangs keeps settle from syncing, and machineHangs keeps it from applying.
+	diskHangs, machineHangs bool
 
 	// The rest is lost in a crash.
 	core    *core
@@ -326,7 +326,7 @@ func (w *world) settle(pass func(packet) bool) {
 				busy = true
 				w.sync(r, len(r.writes))
 			}
-			for len(r.jobs) > 0 {
+			for len(r.jobs) > 0 && !r.machineHangs {
 				busy = true
 				w.work(r, func(source ID) bool { return pass(packet{from: source, to: r.id}) })
 			}
