@@ -3,13 +3,11 @@ package scenarios_test
 import (
 	"bytes"
 	"encoding/json"
-	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -29,11 +27,6 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	defer os.RemoveAll(binDir)
-	// The promises assume eight cores. Drills that share them starve each other's
-	// leaders, which then rightly make no ticks. A -parallel flag overrides this.
-	if err := flag.Set("test.parallel", strconv.Itoa(max(runtime.NumCPU()/8, 1))); err != nil {
-		panic(err)
-	}
 	m.Run()
 }
 
