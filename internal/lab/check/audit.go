@@ -136,7 +136,7 @@ func (c *checker) settle(withdrawals []settlement, p chain.Payout, height uint64
 
 // checkDeadline holds an epoch to the window and the dispute bound. Ticks that
 // the run imposed beyond the two budgets are outside the promise, and add to it.
-// So does what was lost while the leader was hindered.
+// So does what was lost while the leader was hindered or starved.
 func (c *checker) checkDeadline(e *epoch, withdrawals []settlement) {
 	awaited := e.number <= c.Note.Epochs
 	if awaited && e.confirmed == 0 {
@@ -153,7 +153,7 @@ func (c *checker) checkDeadline(e *epoch, withdrawals []settlement) {
 	// Only a drill's notes say when there was no leader, so only then can the seconds be judged.
 	took, allowed := c.block(finish).Time-c.block(e.closed).Time, c.blockMillis(promised)+c.blockMillis(1)/2 // A block may be half a block late.
 	if c.Note.Complete && took-lostMillis > allowed {
-		c.report(Deadline, finish, "epoch %d waited %d ms from its close, of which the leader was hindered for %d; it was promised %d",
+		c.report(Deadline, finish, "epoch %d waited %d ms from its close, of which the leader was hindered or starved for %d; it was promised %d",
 			e.number, took, lostMillis, allowed)
 	}
 	deadline := e.closed + promised + lostBlocks

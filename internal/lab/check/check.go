@@ -40,9 +40,9 @@ type checker struct {
 	blocks    []*chain.Block // one unbroken chain, from height 1
 	honest    map[chain.Key]bool
 	absent    heights             // no honest move was owed in these
-	hindered  heights             // as in record.Note
 	keys      func() []chain.Key  // of the accounts
 	timelines map[string]timeline // by host
+	excused   int                 // as in Report; only the goroutine that called Record changes it
 	findings
 }
 
@@ -65,7 +65,7 @@ func Record(ctx context.Context, r *record.Record) (*Report, error) {
 		c.honest[key] = true
 	}
 	c.linkBlocks()
-	c.absent, c.hindered = c.listAbsences(), heightsOf(r.Note.Hindered)
+	c.absent = c.listAbsences()
 	c.checkTicking()
 	c.keys, c.timelines = sync.OnceValue(c.listKeys), c.gatherTimelines()
 	served := c.checkReplicas()
@@ -103,6 +103,7 @@ func Record(ctx context.Context, r *record.Record) (*Report, error) {
 		report.add(figures)
 	}
 	report.WatcherReads = c.checkWatchers()
+	report.Excused = c.excused
 	report.Violations = c.violations()
 	report.OK = len(report.Violations) == 0
 	return report, nil

@@ -136,7 +136,36 @@ var doctored = []struct {
 	}},
 	{"the true claim misses two ticks of a lie's", SlowMove, func(s *stage) { s.play(); s.Note.Faulted = nil }},
 	{"a page misses two ticks", SlowMove, func(s *stage) { payAt(s, 4+window+3); s.Note.Faulted = nil }},
-	{"blocks stop being ticks", NoTicks, func(s *stage) { s.fill(); stall(s, mostIdle+1) }},
+	{"blocks stop being ticks", NoTicks, func(s *stage) { s.fill(); stall(s, mostIdle+1, 0) }},
+	{"blocks stop being ticks for longer than the leader was starved", NoTicks, func(s *stage) {
+		s.fill()
+		s.Note.StarvedLeader = stall(s, mostIdle+2, time.Second/5-time.Millisecond)
+	}},
+	{"blocks stop being ticks after a long election", NoTicks, func(s *stage) {
+		s.fill()
+		s.Note.Hindered = stall(s, 50, 2*time.Second)
+		stall(s, mostIdle+1, 0)
+	}},
+	{"blocks stop being ticks while only the validator is starved", NoTicks, func(s *stage) {
+		s.fill()
+		s.Note.StarvedHonest = stall(s, mostIdle+1, 2*time.Second)
+	}},
+	{"a payout is later than an election made it", Deadline, func(s *stage) {
+		delay(s, time.Hour)
+		s.Note.Hindered = lapseBefore(s, 5, time.Hour-time.Millisecond)
+	}},
+	{"a validator takes longer to recover than the absence budget", SlowMove, func(s *stage) {
+		answerAfter(s, 5)
+		s.Note.Faulted = []uint64{5}
+	}},
+	{"a true split is later than starvation made it", SlowMove, func(s *stage) {
+		answerAfter(s, 2)
+		s.Note.StarvedHonest = lapseBefore(s, 6, 2*time.Second-time.Millisecond)
+	}},
+	{"a true split is slow after the validator was starved", SlowMove, func(s *stage) {
+		answerAfter(s, 2)
+		s.Note.StarvedHonest = lapseBefore(s, 4, 2*time.Second)
+	}},
 	{"a claim is not the one that its seat gave", Unsigned, func(s *stage) { give(s, liar, 1) }},
 	{"a claim is put down to another seat", Unsigned, func(s *stage) { give(s, lateLiar, 0) }},
 	{"the escrow leaks", Conservation, func(s *stage) { s.play(); s.last().Escrow-- }},
@@ -353,7 +382,7 @@ func payAt(s *stage, height uint64) {
 	s.block(s.sign(honest, spans(truth.Span).claim()))
 	s.idleUntil(height - 1)
 	s.block(s.sign(honest, payPage(truth)))
-	s.Note.Faulted = []uint64{5}
+	s.Note.Faulted = blocksFrom(5, height)
 }
 
 // answerAfter has the truth's first split, which falls due in block 4, come after so many ticks without it.
@@ -363,13 +392,25 @@ func answerAfter(s *stage, ticks uint64) {
 	s.block(s.sign(honest, moves[0]))
 }
 
-// stall adds blocks that are no ticks, and returns their heights.
-func stall(s *stage, blocks int) (heights []uint64) {
+// stall adds blocks that are no ticks, and returns lapses that lose so much before each.
+func stall(s *stage, blocks int, lost time.Duration) (lapses []record.Lapse) {
 	s.idle = true
 	for range blocks {
-		heights = append(heights, s.block().Height)
+		lapses = append(lapses, lapseBefore(s, s.block().Height, lost)...)
 	}
 	s.idle = false
+	return lapses
+}
+
+// lapseBefore loses so much between a block and its parent.
+func lapseBefore(s *stage, height uint64, lost time.Duration) []record.Lapse {
+	return []record.Lapse{{From: s.Blocks[height-2].Time, To: s.Blocks[height-1].Time, Lost: lost.Milliseconds()}}
+}
+
+func blocksFrom(first, last uint64) (heights []uint64) {
+	for height := first; height <= last; height++ {
+		heights = append(heights, height)
+	}
 	return heights
 }
 
@@ -394,7 +435,7 @@ func give(s *stage, by int, frame uint64) {
 func claimAt(s *stage, height uint64) {
 	truth := s.fill()
 	s.block(s.sign(liar, lieAt(truth, 0).claim()), s.sign(honest, spans(truth.Span).claim()))
-	s.Note.Faulted = []uint64{5}
+	s.Note.Faulted = blocksFrom(5, height)
 	s.idleUntil(height - 1)
 	s.block(s.sign(lateLiar, lieAt(truth, 1).claim()))
 }
@@ -422,10 +463,14 @@ func TestRecordsAtTheEdgePass(t *testing.T) {
 	for name, script := range map[string]func(*stage){
 		"a payout in the last block allowed":               func(s *stage) { payAt(s, deadline(s)) },
 		"a payout in the last second allowed":              func(s *stage) { delay(s, 0) },
-		"a payout that waited for a leader":                func(s *stage) { delay(s, time.Hour); s.Note.Hindered = []uint64{5} },
+		"a payout that waited for a leader":                func(s *stage) { delay(s, time.Hour); s.Note.Hindered = lapseBefore(s, 5, time.Hour) },
 		"a true split in its second tick":                  func(s *stage) { answerAfter(s, 1) },
 		"a true split that was censored":                   func(s *stage) { answerAfter(s, 3); s.Note.Imposed = []uint64{5, 7} },
-		"a true split from a validator that is recovering": func(s *stage) { answerAfter(s, 9); s.Note.Faulted = []uint64{5} },
+		"a true split from a validator that is recovering": func(s *stage) { answerAfter(s, 4); s.Note.Faulted = []uint64{5} },
+		"a true split from a validator that was starved for a block": func(s *stage) {
+			answerAfter(s, 2)
+			s.Note.StarvedHonest = lapseBefore(s, 6, 2*time.Second)
+		},
 		"a true node that liars disputed before the true claim reached it": func(s *stage) {
 			truth := s.fill()
 			early, late := lieAt(truth, 0), lieAt(truth, 20)
@@ -436,8 +481,12 @@ func TestRecordsAtTheEdgePass(t *testing.T) {
 			s.block(s.sign(honest, ours[0]))
 			s.Note.Imposed = []uint64{6, 7, 8, 9}
 		},
-		"a few blocks that are no ticks":    func(s *stage) { rivalClaims(s); stall(s, mostIdle) },
-		"no ticks from a starved leader":    func(s *stage) { rivalClaims(s); s.Note.Hindered = stall(s, 200) },
+		"a few blocks that are no ticks": func(s *stage) { rivalClaims(s); stall(s, mostIdle, 0) },
+		"no ticks from a starved leader": func(s *stage) { rivalClaims(s); s.Note.Hindered = stall(s, 200, 2*time.Second) },
+		"one more, since other programs took half a block from the leader": func(s *stage) {
+			rivalClaims(s)
+			s.Note.StarvedLeader = stall(s, mostIdle+1, time.Second/4)
+		},
 		"a claim that a seat gave":          func(s *stage) { give(s, liar, 0) },
 		"a claim in the last block allowed": func(s *stage) { claimAt(s, 4+window) },
 		"a claim a block later, since a block was full": func(s *stage) {
@@ -447,7 +496,7 @@ func TestRecordsAtTheEdgePass(t *testing.T) {
 			near, _ := s.path(first, 63)
 			nearTruth, _ := s.path(truth.Span, 63)
 			s.block(s.sign(liar, near[0]), s.sign(honest, nearTruth[0]), s.sign(liar, near[1]), s.sign(honest, nearTruth[1]))
-			s.Note.Faulted = []uint64{6}
+			s.Note.Faulted = blocksFrom(6, 5+window)
 			s.idleUntil(4 + window)
 			s.block(s.sign(lateLiar, second.claim()))
 		},

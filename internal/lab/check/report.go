@@ -14,6 +14,8 @@ import (
 type Report struct {
 	OK         bool        `json:"ok"`
 	Violations []Violation `json:"violations"`
+	// Excused counts the slow moves, and the runs without ticks, that would be violations but for measured starvation.
+	Excused int `json:"excused"`
 	// Figures are those of the worst epoch, each for itself, except that the
 	// counts of withdrawals, and their shares, are over all epochs.
 	Figures

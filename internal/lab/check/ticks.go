@@ -2,13 +2,15 @@ package check
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/lab/record"
 )
 
 // The leader says which blocks are ticks, and the model must take its word. So the rules in this
 // file hold it to what a tick means. It may not tick while it leaves a true move out, and it may
-// not stop ticking. They need a drill's notes, which say when a fault was an excuse.
+// not stop ticking. They need a drill's notes, which say when a fault or a crowded machine was an excuse.
 
 // mostIdle is the longest run of blocks that may be neither full nor ticks, and hold no game
 // move. Seats can slow a round only by making real moves, which the dispute bound allows for.
@@ -46,33 +48,62 @@ func (c *checker) full(b *chain.Block) bool { return laneOf(b).fills(c.constants
 
 func (c *checker) idle(b *chain.Block) bool { return !b.Tick && !c.full(b) }
 
-// listAbsences finds the blocks in which no honest move was owed. A validator that a fault has
-// hit is away until it next moves, since nothing else shows that it has recovered. The
-// deadline and the false claims' timers bound how long that may take.
+// listAbsences finds the blocks in which no honest move was owed. A validator that a fault has hit
+// is away until it next moves, since nothing else shows that it has recovered. But it must be
+// back within the absence budget, which is all that the protocol allows it for that.
 func (c *checker) listAbsences() heights {
 	absent, faulted := heightsOf(c.Note.Imposed), heightsOf(c.Note.Faulted)
-	away := false
+	var left uint64 // It may be away for so many more ticks.
 	for _, b := range c.blocks {
-		moved := slices.ContainsFunc(b.Entries, func(e chain.Entry) bool { return c.honest[e.Sender] })
-		away = faulted[b.Height] || away && !moved
-		if away {
+		switch {
+		case faulted[b.Height]:
+			absent[b.Height], left = true, c.constants.AbsenceBudget
+		case slices.ContainsFunc(b.Entries, func(e chain.Entry) bool { return c.honest[e.Sender] }):
+			left = 0
+		case left > 0 && b.Tick:
 			absent[b.Height] = true
+			left--
 		}
 	}
 	return absent
 }
 
+// lostBefore is how many milliseconds of some lapses fell between a block and its parent.
+func (c *checker) lostBefore(b *chain.Block, lapses []record.Lapse) (millis int64) {
+	from := b.Time - c.gap(b)
+	first := sort.Search(len(lapses), func(i int) bool { return lapses[i].To > from })
+	for _, l := range lapses[first:] {
+		if l.From >= b.Time {
+			break
+		}
+		millis += l.Lost * (min(l.To, b.Time) - max(l.From, from)) / (l.To - l.From)
+	}
+	return millis
+}
+
 // checkPrompt judges a move that was due after one block, and until another took it or the game ended.
+// It is allowed a tick more for each block's time that the validator was starved meanwhile.
 func (c *checker) checkPrompt(after, through uint64, what string, name any) {
-	var ticks uint64
+	if !c.Note.Complete || len(c.honest) == 0 {
+		return
+	}
+	var ticks, starved int64
 	for height := after + 1; height <= min(through, c.height()); height++ {
-		if c.block(height).Tick && !c.absent[height] {
-			ticks++
+		if b := c.block(height); !c.absent[height] {
+			starved += c.lostBefore(b, c.Note.StarvedHonest)
+			if b.Tick {
+				ticks++
+			}
 		}
 	}
 	// One that falls due in the middle of a round is in the next, which is its second tick.
-	if allowed := max(2, c.constants.TicksPerMove); ticks > allowed && c.Note.Complete && len(c.honest) > 0 {
-		c.report(SlowMove, through, "%s %+v was due from block %d, through %d ticks that no fault excuses", what, name, after, ticks)
+	switch over := ticks - int64(max(2, c.constants.TicksPerMove)); {
+	case over <= 0:
+	case starved >= c.blockMillis(uint64(over)):
+		c.excused++
+	default:
+		c.report(SlowMove, through, "%s %+v was due from block %d, through %d ticks that no fault excuses, in which the honest side was starved for %d ms",
+			what, name, after, ticks, starved)
 	}
 }
 
@@ -107,32 +138,47 @@ func (c *checker) checkTicking() {
 	if !c.Note.Complete {
 		return
 	}
-	run := 0
-	for _, b := range c.blocks {
-		run++
-		if b.Tick || c.hindered[b.Height] || laneOf(b).laneMoves > 0 {
-			run = 0
-		}
-		if run == mostIdle+1 {
-			c.report(NoTicks, b.Height, "this and the %d blocks before it are no ticks and hold no game move, though nothing hindered the leader", mostIdle)
-		}
+	stalls := c.stalls(c.leaderLost)
+	for _, height := range stalls {
+		c.report(NoTicks, height, "this and the %d blocks before it are no ticks and hold no game move, though the leader was not hindered or starved for so long", mostIdle)
 	}
+	c.excused += max(len(c.stalls(func(b *chain.Block) int64 { return c.lostBefore(b, c.Note.Hindered) }))-len(stalls), 0)
 }
 
-// lostTo is what the blocks after one height and up to another lost while the leader
-// was hindered: those that were idle, and the milliseconds beyond a block time for the rest.
-func (c *checker) lostTo(after, through uint64) (blocks uint64, millis int64) {
-	for _, b := range c.blocks[after:through] {
-		switch {
-		case !c.hindered[b.Height]:
-		case c.idle(b):
-			blocks++
-			millis += c.gap(b)
-		default:
-			millis += max(c.gap(b)-c.blockMillis(1), 0)
+// stalls lists the blocks at which a run with no tick and no game move became too long. Each block gives its
+// round at least half a block's time, so a leader that loses so much may need one block more.
+func (c *checker) stalls(lost func(*chain.Block) int64) (heights []uint64) {
+	var run int64 // It is counted in milliseconds, and each block adds a block's time.
+	reported := false
+	for _, b := range c.blocks {
+		run = max(run+c.blockMillis(1)-2*lost(b), 0)
+		if b.Tick || laneOf(b).laneMoves > 0 {
+			run, reported = 0, false
+		}
+		if run >= (mostIdle+1)*c.blockMillis(1) && !reported {
+			heights, reported = append(heights, b.Height), true
 		}
 	}
-	return blocks, millis
+	return heights
+}
+
+// leaderLost is how many milliseconds before a block the promise leaves out.
+func (c *checker) leaderLost(b *chain.Block) int64 {
+	return max(c.lostBefore(b, c.Note.Hindered), c.lostBefore(b, c.Note.StarvedLeader))
+}
+
+// lostTo is what the blocks after one height and up to another lost while the leader was hindered or starved.
+// No block is excused more than it wasted: all of its time if it was idle, and otherwise what passed a block's time.
+func (c *checker) lostTo(after, through uint64) (blocks uint64, millis int64) {
+	var idle int64 // It is counted as in stalls.
+	for _, b := range c.blocks[after:through] {
+		lost, wasted := c.leaderLost(b), max(c.gap(b)-c.blockMillis(1), 0)
+		if c.idle(b) {
+			idle, wasted = idle+min(2*lost, c.blockMillis(1)), c.gap(b)
+		}
+		millis += min(lost, wasted)
+	}
+	return uint64(idle / c.blockMillis(1)), millis
 }
 
 // gap is how long after its parent a block was built. The first has none.

@@ -118,6 +118,12 @@ func (d *Daemon) Confine(cores []int) (err error) {
 	return err
 }
 
+// PID is the number of the daemon's process, or 0 while it is down.
+func (d *Daemon) PID() (pid int) {
+	d.ifRunning(func(p *process.Process) { pid = p.PID() })
+	return pid
+}
+
 // Pause freezes the daemon.
 func (d *Daemon) Pause() { d.ifRunning((*process.Process).Pause) }
 

@@ -13,7 +13,8 @@
 // faults (faults.go) or floods (flood.go), and the taps ask whether an honest answer
 // may pass (gate.go). What these parts decide is pure: how far a dispute has
 // come (dispute.go), when a censor holds (censor.go), who can reach whom
-// (outage.go), and how long a recovery took (recovery.go).
+// (outage.go), how long a recovery took (recovery.go), and what the checker may excuse
+// (hindrance.go, starvation.go).
 package drill
 
 import (
@@ -175,7 +176,7 @@ func (s *supervisor) boot() error {
 // seatLeader moves the first leader to the cores that are kept for it, and aims
 // any users who have connections of their own at it. No proxy stands in their way.
 func (s *supervisor) seatLeader(ctx context.Context) error {
-	for !s.noteLeader(s.injector.survey()) {
+	for !s.injector.noteLeader(s.injector.survey()) {
 		if !wait.For(ctx, pollTime) {
 			return fmt.Errorf("waiting for a leader: %w", context.Cause(ctx))
 		}
@@ -215,6 +216,7 @@ func (s *supervisor) act(running *sync.WaitGroup) error {
 	for _, v := range s.honest {
 		start("asking a validator", func() error { return s.recoveries.watchReplays(v) })
 	}
+	start("measuring starvation", s.watchStarvation)
 	start("asking a watcher", s.askWatcher)
 	if s.oracle != nil {
 		start("working out the truth for a flood", func() error { return s.oracle.Run(s.ctx, s.public, s.needsOracle) })
@@ -242,7 +244,7 @@ func (s *supervisor) act(running *sync.WaitGroup) error {
 func (s *supervisor) closeRecord(observer *record.Observer) error {
 	s.record.Note(record.Note{
 		Honest: s.layout.Owners, Providers: keysOf(s.buyers), Complete: true, Epochs: uint64(s.Epochs), Imposed: s.censorship.imposed,
-		Faulted: s.injector.excuses.faulted, Hindered: s.injector.excuses.hindered,
+		Faulted: s.injector.faulted, Hindered: s.injector.hindrances.end(time.Now()), StarvedLeader: s.starvedLeader.lapses, StarvedHonest: s.starvedHonest.lapses,
 	})
 	ctx, cancel := context.WithTimeout(context.Background(), patience/2)
 	defer cancel()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
+	"github.com/kestrel-bridge/kestrel/internal/lab/record"
 	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
 )
@@ -129,18 +130,67 @@ func TestOnlyAValidatorThatCannotReachAQuorumIsHeldDown(t *testing.T) {
 
 func TestWhichFaultsAreExcuses(t *testing.T) {
 	for _, c := range []struct {
-		action            scenario.Action
-		nodes             string
-		faulted, hindered bool
+		action    scenario.Action
+		nodes     string
+		faulted   bool
+		hindrance hindrance
 	}{
-		{scenario.Starve, "r1", false, true},
-		{scenario.Kill, "r2 r3", false, false},
-		{scenario.SlowDisk, "r2 r3 r4", false, true},
-		{scenario.SlowDisk, "v1", true, false},
-		{scenario.CutOff, "r1 r2 r3", true, true},
+		{scenario.Starve, "r1", false, outOfBounds},
+		{scenario.HangDisk, "r1", false, leaderLost},
+		{scenario.HangLog, "r1 r2 r3 v1", false, unhindered},
+		{scenario.Kill, "r2 r3", false, unhindered},
+		{scenario.SlowDisk, "r2 r3 r4", false, outOfBounds},
+		{scenario.SlowDisk, "v1", true, unhindered},
+		{scenario.CutOff, "r1 r2 r3", true, outOfBounds},
 	} {
-		if o := outageOf(c.action, c.nodes); o.troublesHonest() != c.faulted || o.hinders("r1") != c.hindered {
-			t.Errorf("%s of %s: faulted %v, hindered %v", c.action, c.nodes, o.troublesHonest(), o.hinders("r1"))
+		if o := outageOf(c.action, c.nodes); o.troublesHonest() != c.faulted || o.hinders("r1") != c.hindrance {
+			t.Errorf("%s of %s: faulted %v, hindrance %v", c.action, c.nodes, o.troublesHonest(), o.hinders("r1"))
+		}
+	}
+}
+
+func TestASoundMajorityIsExcusedOnlyForAFailover(t *testing.T) {
+	at := func(second int64) time.Time { return time.Unix(second, 0) }
+	for name, c := range map[string]struct {
+		story    func(*hindrances)
+		from, to int64 // The excuse lasts for these milliseconds, which end with a block's time.
+	}{
+		"a short pause":          {func(h *hindrances) { h.set(leaderLost, at(100)); h.set(unhindered, at(101)) }, 100_000, 103_000},
+		"a leader that hangs on": {func(h *hindrances) { h.set(leaderLost, at(100)) }, 100_000, 110_000},
+		"no majority":            {func(h *hindrances) { h.set(outOfBounds, at(100)) }, 100_000, 902_000},
+		"a quick election":       {func(h *hindrances) { h.led = at(100); h.elected(at(101)) }, 98_400, 103_000},
+		"an endless election":    {func(h *hindrances) { h.led = at(100); h.elected(at(800)) }, 98_400, 108_400},
+		"an election that waits for the gates": {func(h *hindrances) {
+			h.set(outOfBounds, at(100))
+			h.set(unhindered, at(200))
+			h.led, h.unable = at(100), at(300)
+			h.elected(at(800))
+		}, 98_400, 310_000},
+	} {
+		h := hindrances{blockTime: 2 * time.Second}
+		c.story(&h)
+		if got := h.end(at(900)); !slices.Equal(got, []record.Lapse{{From: c.from, To: c.to, Lost: c.to - c.from}}) {
+			t.Errorf("%s: %v", name, got)
+		}
+	}
+}
+
+func TestOnlyWhatOtherProgramsTakeIsStarvation(t *testing.T) {
+	const ms = time.Millisecond
+	from, to := time.Unix(0, 0), time.Unix(1, 0)
+	for name, c := range map[string]struct {
+		idle, drill time.Duration // of two cores, in a second
+		lost        int64
+	}{
+		"the drill fills the machine": {0, 1900 * ms, 0},
+		"a quiet machine":             {1700 * ms, 100 * ms, 0},
+		"others take half":            {0, 1000 * ms, 200},
+		"others take it all":          {0, 0, 400},
+	} {
+		s := starvation{last: waits{"a": 50 * ms, "b": 0}}
+		s.sample(from, to, waits{"a": 450 * ms, "b": 300 * ms, "new": time.Hour}, outsideShare(cpuUse{at: from}, cpuUse{to, c.idle, c.drill}, 2))
+		if s.total() != c.lost {
+			t.Errorf("%s: %d ms were lost, want %d", name, s.total(), c.lost)
 		}
 	}
 }

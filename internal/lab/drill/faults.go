@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,41 +31,56 @@ type injector struct {
 	striking int    // those of them that are about to hit an honest validator
 	calm     moment // when the last of them ended
 	damaged  []Damage
-	excuses  excuses
+
+	hindrances hindrances
+	faulted    []uint64 // This is as in record.Note.
+	faulting   bool     // A fault has troubled the honest validators since the last block, even if it has ended.
 }
 
-// excuses lists the blocks for which the checker must allow.
-type excuses struct {
-	faulted, hindered []uint64 // These are as in record.Note.
-	// These are about the next block. They catch a fault that begins and ends between two.
-	faulting, hindering bool
-	term                uint64 // The last that was seen to have a leader.
-}
-
-// noteExcuses marks the next block with the faults that are in progress.
-func (in *injector) noteExcuses() {
-	in.excuses.faulting = in.excuses.faulting || in.outage.troublesHonest()
-	in.excuses.hindering = in.excuses.hindering || in.outage.hinders(in.outage.replicas[in.leader]) || in.lastTerm != in.excuses.term
-	in.excuses.term = in.lastTerm
-}
-
-// account closes a block's excuses. It is called with the lock held.
+// account notes whether a fault troubled the honest validators before a block. It is called with the lock held.
 func (in *injector) account(height uint64) {
-	in.noteExcuses()
-	e := &in.excuses
-	if e.faulting {
-		e.faulted = append(e.faulted, height)
+	if in.faulting {
+		in.faulted = append(in.faulted, height)
 	}
-	if e.hindering {
-		e.hindered = append(e.hindered, height)
+	in.faulting = in.outage.troublesHonest()
+}
+
+// noteLeader reports whether a survey shows a leader, and tells of any new one.
+func (in *injector) noteLeader(survey []*api.ReplicaResponse) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	now, leader := time.Now(), leaderOf(survey)
+	var open []string
+	for i, r := range in.replicas {
+		if survey[i].GetGateOpen() {
+			open = append(open, r.Name)
+		}
 	}
-	e.faulting, e.hindering = false, false
-	in.noteExcuses()
+	if !in.outage.hasMajority(open) {
+		in.hindrances.unable = now
+	}
+	if leader < 0 || survey[leader].Term < in.lastTerm {
+		return false
+	}
+	term := survey[leader].Term
+	if leader != in.leader || in.firstTerm == 0 {
+		in.narrator.say(survey[leader].Height, ledger, "%s leads the ledger", in.replicas[leader].Name)
+	}
+	if in.firstTerm > 0 && term > in.lastTerm {
+		in.hindrances.elected(now)
+	}
+	in.leader, in.firstTerm, in.lastTerm, in.hindrances.led = leader, cmp.Or(in.firstTerm, term), term, now
+	in.noteHindrance()
+	return true
+}
+
+func (in *injector) noteHindrance() {
+	in.hindrances.set(in.outage.hinders(in.replicas[in.leader].Name), time.Now())
 }
 
 func newInjector(rn *run, onRestart func(*victim, []uint64), onStrike func()) *injector {
 	in := &injector{
-		run: rn, onRestart: onRestart, onStrike: onStrike,
+		run: rn, onRestart: onRestart, onStrike: onStrike, hindrances: hindrances{blockTime: time.Duration(rn.Chain.BlockTime)},
 		casts: map[uint64]func() ([]*victim, error){}, oldDisks: map[uint64]chan struct{}{},
 	}
 	for _, f := range rn.Faults {
@@ -187,7 +203,8 @@ func names(victims []*victim) []string {
 // setHarms replaces the list, which the network's rule may still be reading.
 func (in *injector) setHarms(harms []*harm) {
 	in.outage.harms = harms
-	in.noteExcuses()
+	in.faulting = in.faulting || in.outage.troublesHonest()
+	in.noteHindrance()
 	in.network.SetRule(in.outage.passes)
 }
 

@@ -83,6 +83,7 @@ type flooder struct {
 	flooding  int                 // floods that have started and not ended
 	floodEnds map[uint64][]func() // of those that last until an epoch is paid
 	floods    []FloodReport
+	processes []*process.Process // These are all that floods have started.
 }
 
 // endEpoch ends the floods that were to last until an epoch was paid. It is called with the lock held.
@@ -214,6 +215,9 @@ func (fl *flooder) floodApart(ctx context.Context, number int, f scenario.Flood,
 	if err != nil {
 		return nil, 0, err
 	}
+	fl.mu.Lock()
+	fl.processes = append(fl.processes, p)
+	fl.mu.Unlock()
 	defer context.AfterFunc(ctx, func() { _ = p.Stop(floodStop) })() // Err says how it ended
 	err = p.Err()
 	text, _ := os.ReadFile(log)

@@ -78,22 +78,30 @@ func (o outage) holdsDown() bool {
 	return !slices.ContainsFunc(o.honest, func(v string) bool { return slices.ContainsFunc(o.heard(v), hasQuorum) })
 }
 
-func (o outage) harmed(node string) bool {
-	return o.suffers(node, func(scenario.Action) bool { return true })
-}
-
 // troublesHonest reports whether a fault is on an honest validator, or keeps them all from a quorum.
 func (o outage) troublesHonest() bool {
-	return o.holdsDown() || slices.ContainsFunc(o.honest, o.harmed)
+	return o.holdsDown() || slices.ContainsFunc(o.honest, o.unsound)
 }
 
-// hinders reports whether a fault is on the leader, or on so many replicas that every quorum has one.
-func (o outage) hinders(leader string) bool {
-	sound := slices.DeleteFunc(slices.Clone(o.replicas), o.harmed)
-	return o.harmed(leader) || 2*len(sound) <= len(o.replicas)
+// hinders says what the faults do to a ledger with this leader. The promise leaves out a leader
+// that is starved, and holds only while a majority is sound.
+func (o outage) hinders(leader string) hindrance {
+	switch {
+	case !o.hasMajority(o.replicas) || o.suffers(leader, func(a scenario.Action) bool { return a == scenario.Starve }):
+		return outOfBounds
+	case o.unsound(leader):
+		return leaderLost
+	default:
+		return unhindered
+	}
 }
 
-// cutsLinks reports whether an action is carried out by the proxies.
-func cutsLinks(action scenario.Action) bool {
-	return action == scenario.CutOff || action == scenario.Mute || action == scenario.Deaf || action == scenario.IsolatePeers
+// unsound reports whether a fault may keep a node from its work. Nothing may wait for a log, or for damage to be mended.
+func (o outage) unsound(node string) bool {
+	return o.suffers(node, func(a scenario.Action) bool { return a != scenario.HangLog && a != scenario.Rot })
+}
+
+// hasMajority reports whether those of some replicas that are sound are most of all.
+func (o outage) hasMajority(some []string) bool {
+	return 2*len(slices.DeleteFunc(slices.Clone(some), o.unsound)) > len(o.replicas)
 }

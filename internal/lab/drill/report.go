@@ -89,6 +89,9 @@ type Machine struct {
 	// LagP99MS is how late the drill's own process woke. The proxies live in
 	// it, so more than a small part of a block means that it disturbed the run.
 	LagP99MS int64 `json:"lag_p99_ms"`
+	// These are how long the leader and the honest validators waited for cores that other programs had.
+	StarvedLeaderMS int64 `json:"starved_leader_ms"`
+	StarvedHonestMS int64 `json:"starved_honest_ms"`
 }
 
 func thisMachine() Machine { return Machine{Cores: runtime.NumCPU(), Processor: process.Processor()} }
@@ -125,7 +128,9 @@ func (s *supervisor) report() *Report {
 		Floods:     append([]FloodReport{}, s.flooder.floods...),
 		Recoveries: []Recovery{}, Notes: []string{}, Derived: append([]string{}, s.Derived...),
 	}
-	if slices.Sort(s.lags); len(s.lags) > 0 {
+	r.Machine.StarvedLeaderMS, r.Machine.StarvedHonestMS = s.starvedLeader.total(), s.starvedHonest.total()
+	slices.Sort(s.lags)
+	if len(s.lags) > 0 {
 		r.Machine.LagP99MS = s.lags[len(s.lags)*99/100].Milliseconds()
 	}
 	if len(s.disks) > 0 {

@@ -1,7 +1,6 @@
 package drill
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,8 +8,6 @@ import (
 	"sync"
 	"syscall"
 	"time"
-
-	"github.com/kestrel-bridge/kestrel/api"
 )
 
 // run is one playing of a scenario: what all of its parts share.
@@ -53,21 +50,6 @@ func (r *run) leading() int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.leader
-}
-
-// noteLeader reports whether a survey shows a leader, and tells of any new one.
-func (r *run) noteLeader(survey []*api.ReplicaResponse) bool {
-	now := leaderOf(survey)
-	if now < 0 {
-		return false
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if now != r.leader || r.firstTerm == 0 {
-		r.narrator.say(survey[now].Height, ledger, "%s leads the ledger", r.replicas[now].Name)
-	}
-	r.leader, r.firstTerm, r.lastTerm = now, cmp.Or(r.firstTerm, survey[now].Term), max(r.lastTerm, survey[now].Term)
-	return true
 }
 
 // fail ends the run, unless err is nil or the run has ended already.

@@ -53,6 +53,7 @@ type stage struct {
 	replicas, honest, providers []*victim
 	public, seatPorts           []string       // the replicas' addresses for clients, whose links can fail
 	apis                        []string       // and those that go straight to them
+	cores                       []int          // that the drill was given
 	leaderCores                 []int          // which nothing else uses
 	direct                      *client.Client // the director's, whose links cannot
 	machine                     Machine
@@ -213,10 +214,16 @@ func (s *stage) layOut(g gate) error {
 // seatLink is the address at which a party reaches a seats' port. Much of that port's
 // defence lies in how it uses TCP, which a proxy hides, so there is none unless a fault needs it.
 func (s *stage) seatLink(from, to, addr string) (string, error) {
-	if !slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return cutsLinks(f.Action) }) {
+	if !s.cutsLinks() {
 		return addr, nil
 	}
 	return s.network.Link(from, to, addr)
+}
+
+// cutsLinks reports whether some fault is carried out by the proxies.
+func (s *stage) cutsLinks() bool {
+	cutting := []scenario.Action{scenario.CutOff, scenario.Mute, scenario.Deaf, scenario.IsolatePeers}
+	return slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return slices.Contains(cutting, f.Action) })
 }
 
 // secure gives the public ports TLS if users have connections of their own, since a handshake is most of what those cost.
@@ -292,7 +299,7 @@ func (s *stage) named(who scenario.Who) *victim {
 // theirs to themselves.
 func (s *stage) shareCores() error {
 	all, err := process.Cores()
-	s.machine = thisMachine()
+	s.cores, s.machine = all, thisMachine()
 	if err != nil {
 		s.narrator.say(0, setting, "honest validators are not held to their cores: %v", err)
 		return nil

@@ -189,6 +189,10 @@ func (n *Narrator) conclude(r *Report) {
 		n.say(0, checker, "against %s the honest side made %s and locked %s; the best lie reached %d of %d ticks",
 			phrase.Count(r.FalseClaims, "false claim"), phrase.Count(r.HonestMoves, "move"), phrase.Count(r.HonestBondsPeak, "bond"), r.FalseTimerMax, r.Constants.Window)
 	}
+	if m := r.Machine; r.Excused > 0 || !r.OK && m.StarvedLeaderMS+m.StarvedHonestMS > 0 {
+		n.say(0, checker, "other programs on this machine kept the leader from a core for %d ms, and the honest side for %d ms, which excuses %s",
+			m.StarvedLeaderMS, m.StarvedHonestMS, phrase.Count(r.Excused, "delay"))
+	}
 	for _, v := range r.Violations {
 		n.say(0, topic{"BROKEN", "1;31"}, "%s", v)
 	}

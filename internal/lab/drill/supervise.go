@@ -27,6 +27,9 @@ type supervisor struct {
 	freeWait      uint64   // how many blocks the free withdrawal took
 	pennilessCash uint64   // and how many the fast exit beside it
 
+	// These belong to watchStarvation until it returns.
+	starvedLeader, starvedHonest starvation
+
 	// The rest belongs to the goroutine that called Run.
 	stopStuffing      func()
 	allPaid           sync.Once
@@ -59,7 +62,7 @@ func (s *supervisor) supervise() error {
 		if err := s.injector.replaceDestroyed(o, survey); err != nil {
 			return err
 		}
-		s.noteLeader(survey)
+		s.injector.noteLeader(survey)
 		s.measureReplicas(survey)
 		if over, err := s.over(survey); over || err != nil {
 			return err

@@ -121,6 +121,9 @@ func (p *Process) Confine(cores []int) error { return confine(p.cmd.Process.Pid,
 // Confine holds this process to the given cores.
 func Confine(cores []int) error { return confine(os.Getpid(), cores) }
 
+// PID is the child's number.
+func (p *Process) PID() int { return p.cmd.Process.Pid }
+
 // Pause freezes the child.
 func (p *Process) Pause() { p.signal(syscall.SIGSTOP) }
 

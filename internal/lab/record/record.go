@@ -153,9 +153,19 @@ type Note struct {
 	Imposed []uint64 `json:"imposed,omitempty"`
 	// Faulted are blocks in which a fault was on an honest validator, or kept them all from a quorum.
 	Faulted []uint64 `json:"faulted,omitempty"`
-	// Hindered are blocks before which the ledger lost its leader, or the leader
-	// was starved, or its link was attacked.
-	Hindered []uint64 `json:"hindered,omitempty"`
+	// Hindered is when the ledger had no leader or no sound majority, or a fault starved its leader.
+	Hindered []Lapse `json:"hindered,omitempty"`
+	// These are what programs outside the drill were measured to take from the leader, and from the honest validators.
+	StarvedLeader []Lapse `json:"starved_leader,omitempty"`
+	StarvedHonest []Lapse `json:"starved_honest,omitempty"`
+}
+
+// Lapse says that so many milliseconds were lost between two times, which are counted as blocks count them.
+// Those of one list are in order, and do not overlap.
+type Lapse struct {
+	From int64 `json:"from"`
+	To   int64 `json:"to"`
+	Lost int64 `json:"lost"`
 }
 
 func (n *Note) add(more Note) {
@@ -166,6 +176,8 @@ func (n *Note) add(more Note) {
 	n.Imposed = append(n.Imposed, more.Imposed...)
 	n.Faulted = append(n.Faulted, more.Faulted...)
 	n.Hindered = append(n.Hindered, more.Hindered...)
+	n.StarvedLeader = append(n.StarvedLeader, more.StarvedLeader...)
+	n.StarvedHonest = append(n.StarvedHonest, more.StarvedHonest...)
 }
 
 func genesisDir(dir string) string { return filepath.Join(dir, "genesis") }

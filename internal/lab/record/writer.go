@@ -20,7 +20,7 @@ import (
 // event's checksum, and the event, whose first byte is its kind. The first event
 // names the client, after the version of the file.
 const (
-	version      = 2
+	version      = 3
 	eventsSuffix = ".events"
 	frameHeader  = 12
 )

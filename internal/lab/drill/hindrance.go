@@ -1,0 +1,79 @@
+package drill
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/record"
+)
+
+// Promise 2 leaves out the time in which the ledger has no leader. A sound majority must not take
+// for ever to find one, so only so much of that time is excused. These go by the election timeout of 0.8 s.
+const (
+	// silence is the longest that a follower waits for a leader before it stands for election.
+	silence = 1600 * time.Millisecond
+	// failover is the 4 s after which a leader gives up on its disk, and then two elections and a half.
+	failover = 4*time.Second + 5*silence/2
+)
+
+// hindrance is what the faults in progress do to the ledger.
+type hindrance uint8
+
+const (
+	unhindered  hindrance = iota
+	leaderLost            // The others can replace it, and have until the failover to do so.
+	outOfBounds           // The promise does not hold for as long as this lasts.
+)
+
+// hindrances works out the times that promise 2 leaves out, from the faults and the surveys of the replicas.
+type hindrances struct {
+	blockTime time.Duration
+	lapses    []record.Lapse // They are in no order, and may overlap.
+
+	state hindrance
+	since time.Time // The state began then.
+	// These are when a survey last found a leader, and last found too few sound replicas to elect one.
+	led, unable time.Time
+}
+
+// set says what the faults do from now on.
+func (h *hindrances) set(state hindrance, now time.Time) {
+	if state == h.state {
+		return
+	}
+	switch h.state {
+	case leaderLost:
+		h.excuse(h.since, now, h.since.Add(failover))
+	case outOfBounds:
+		h.excuse(h.since, now, now)
+	case unhindered:
+	}
+	h.state, h.since = state, now
+}
+
+// elected follows the first survey to find a leader in a new term. The old one may
+// have thought that it led for as long as the others took to miss it.
+func (h *hindrances) elected(now time.Time) {
+	from := h.led.Add(-silence)
+	h.excuse(from, now, slices.MaxFunc([]time.Time{from, h.unable}, time.Time.Compare).Add(failover))
+}
+
+// excuse adds a block's time at the end, since blocks keep to their schedule when they resume.
+func (h *hindrances) excuse(from, to, limit time.Time) {
+	end := min(to.UnixMilli(), limit.UnixMilli()) + h.blockTime.Milliseconds()
+	h.lapses = append(h.lapses, record.Lapse{From: from.UnixMilli(), To: end})
+}
+
+// end returns the times in order, with no moment in two of them.
+func (h *hindrances) end(now time.Time) (apart []record.Lapse) {
+	h.set(unhindered, now)
+	slices.SortFunc(h.lapses, func(a, b record.Lapse) int { return cmp.Compare(a.From, b.From) })
+	var covered int64
+	for _, l := range h.lapses {
+		if from := max(l.From, covered); from < l.To {
+			apart, covered = append(apart, record.Lapse{From: from, To: l.To, Lost: l.To - from}), l.To
+		}
+	}
+	return apart
+}
