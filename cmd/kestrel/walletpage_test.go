@@ -161,46 +161,54 @@ func TestTheWalletMakesAMoveOnceAcrossAReload(t *testing.T) {
 	term, b := openWallet(t)
 	b.loadTreasury(term)
 
-	// deposit signs one, and holds up every request to submit it until the page calls release.
-	deposit := func(dollars, meanwhile string) {
-		b.holds(`(window.held = new Promise(r => window.release = r), window.tried = false, window.fetch = (real => async (url, init) => {
-			if (url.endsWith('/Submit')) { ` + meanwhile + `; tried = true; await held }
-			return real(url, init) })(window.fetch), true)`)
-		b.fill("deposit", dollars, "")
-		b.sign("Deposit $" + dollars)
-		b.see("not yet in a block")
-		b.holds("tried")
-	}
-
-	deposit("1.00", "") // which never leaves
+	b.depositHeldUp("1.00", "") // which never leaves
 	b.fill("deposit", "1", "")
 	b.see("Signing another could pay twice")
 	b.do(chromedp.Reload())
 	b.see(`Deposit of \$1\.00\s+(accepted|done)`, `In Kestrel\s+\$1,000,001\.00`)
 
-	deposit("20.00", "await real(url, init)") // whose answer never comes
+	b.depositHeldUp("20.00", "await real(url, init)") // whose answer never comes
 	b.do(chromedp.Reload())
 	b.see(`Deposit of \$20\.00\s+(accepted|done)`, `In Kestrel\s+\$1,000,021\.00`)
 
 	// A second tab sends the same order, and so does the first once it is let go.
-	deposit("300.00", "")
+	b.depositHeldUp("300.00", "")
 	b.holds("!!(window.second = open('wallet'))")
 	b.holds(`/300\.00\s+(accepted|done)/.test(second.document.body?.innerText)`)
 	b.holds("(second.close(), release(), true)")
-	b.see(`Deposit of \$300\.00\s+(accepted|done)`, `In Kestrel\s+\$1,000,321\.00`)
+	b.see(`Deposit of \$300\.00\s+(accepted|done)`, `In Kestrel\s+\$1,000,321\.00`, `On the ledger\s+\$999,678\.97`)
+}
 
-	deposit("4,000.00", "") // which expires, and is not made anew
+func TestTheWalletDoesNotMakeAnExpiredMoveAnew(t *testing.T) {
+	term, b := openWalletWhereMovesLast(t, 100) // An order lasts half as long.
+	b.loadTreasury(term)
+	b.depositHeldUp("4,000.00", "")
 	term.awaitBlocks(52)
 	b.holds("(release(), true)")
 	b.fill("deposit", "50000", "")
 	b.sign("Deposit $50,000.00")
-	b.see(`Deposit of \$50,000\.00\s+done`, `Deposit of \$4,000\.00\s+not made`, `In Kestrel\s+\$1,050,321\.00`, `On the ledger\s+\$949,678\.96`)
+	b.see(`Deposit of \$50,000\.00\s+done`, `Deposit of \$4,000\.00\s+not made`, `In Kestrel\s+\$1,050,000\.00`, `On the ledger\s+\$949,999\.99`)
 }
 
-func openWallet(t *testing.T) (*terminal, browser) {
+// depositHeldUp signs a deposit, and holds up every request to submit it until the page calls release.
+func (b browser) depositHeldUp(dollars, meanwhile string) {
+	b.t.Helper()
+	b.holds(`(window.held = new Promise(r => window.release = r), window.tried = false, window.fetch = (real => async (url, init) => {
+		if (url.endsWith('/Submit')) { ` + meanwhile + `; tried = true; await held }
+		return real(url, init) })(window.fetch), true)`)
+	b.fill("deposit", dollars, "")
+	b.sign("Deposit $" + dollars)
+	b.see("not yet in a block")
+	b.holds("tried")
+}
+
+// openWallet makes orders outlast the test. So one that the page sends again can always be paid, however slow the browser is.
+func openWallet(t *testing.T) (*terminal, browser) { return openWalletWhereMovesLast(t, 3000) }
+
+func openWalletWhereMovesLast(t *testing.T, blocks uint64) (*terminal, browser) {
 	program := needs.Program(t, "chromium")
 	term := startChainWith(t, func(p *setup.Plan) {
-		p.Name, p.Capital, p.Faucet, p.Constants.MoveLifetime = markup, 10_000_00, 10_000_00, 100
+		p.Name, p.Capital, p.Faucet, p.Constants.MoveLifetime = markup, 10_000_00, 10_000_00, blocks
 	})
 	b := openBrowser(term, program)
 	b.do(chromedp.EmulateViewport(1040, 740))
