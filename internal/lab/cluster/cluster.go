@@ -42,7 +42,7 @@ func Open(dir string) (*Cluster, error) {
 	}
 	program, err := os.Executable()
 	for _, d := range c.Daemons() {
-		d.dir, d.program, d.crashes = filepath.Join(dir, d.Name), program, c.crashes
+		d.dir, d.Program, d.crashes = filepath.Join(dir, d.Name), program, c.crashes
 		d.Log = filepath.Join(d.dir, "log")
 	}
 	return c, err

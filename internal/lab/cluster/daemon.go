@@ -22,12 +22,13 @@ type Daemon struct {
 	setup.Listing
 
 	// These take effect at the next start; see process.Options.
-	Log   string        `json:"-"`
-	Cores []int         `json:"-"`
-	Disk  *process.Disk `json:"-"`
+	Program string        `json:"-"`
+	Log     string        `json:"-"`
+	Cores   []int         `json:"-"`
+	Disk    *process.Disk `json:"-"`
 
-	dir, program string
-	crashes      chan<- error
+	dir     string
+	crashes chan<- error
 
 	mu      sync.Mutex
 	running *process.Process // nil while it is down
@@ -51,7 +52,7 @@ func (d *Daemon) Start() error {
 		return nil
 	}
 	p, err := process.Start(process.Options{
-		Argv: []string{d.program, d.Command, "--config", filepath.Join(d.dir, setup.ConfigFile)},
+		Argv: []string{d.Program, d.Command, "--config", filepath.Join(d.dir, setup.ConfigFile)},
 		Env:  Environment(),
 		Log:  d.Log, Cores: d.Cores, Disk: d.Disk,
 	})

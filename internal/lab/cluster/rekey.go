@@ -52,7 +52,7 @@ func (d *Daemon) Supplant() error {
 	defer os.RemoveAll(data)
 	newcomer, err := process.Start(process.Options{
 		Argv: []string{
-			d.program, d.Command, "--config", filepath.Join(d.dir, setup.ConfigFile),
+			d.Program, d.Command, "--config", filepath.Join(d.dir, setup.ConfigFile),
 			"--data-dir", data, "--listen", anyPort, "--peer-listen", anyPort, "--seat-listen", anyPort,
 		},
 		Env: Environment(), Log: d.Log + "-newcomer",
