@@ -42,6 +42,7 @@ from when it was written; [the results](../docs/results.md) have the current one
 - [places](places.md): replacing a replica's key while the chain is halted, or the old holder runs.
 - [damage](damage.md): an archive that knows what it has lost, and a return that does not grow with the chain.
 - [pruning](pruning.md): a floor that is never stored, and a log that outgrew the blocks.
+- [one-of-each](one-of-each.md): one way to fetch from a peer, one to scrub, and a full disk taken as a crash.
 - [hangs](hangs.md): a replica that withdraws while its disk does not answer, a log that drops, and hanging a real process.
 - [slow-leader](slow-leader.md): applying what a majority has stored, and a leader whose lateness adds up.
 - [safe-to-stop](safe-to-stop.md): why `ready` is not enough to go on to the next replica.

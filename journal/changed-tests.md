@@ -39,7 +39,7 @@ A second reader, who wrote none of these, checked them at `5c5a39c` by reading a
 | timed packages run apart (`d33e2f0`) | **weaker** | `no_ticks`, `slow_move`, the demo and two wallet tests failed at a load average of 130, and the load was then removed. No limit moved, and such a machine is outside the promises. But starvation was inferred, and nobody found why the wallet tests failed. |
 | one drill for each eight cores (`dc998e5`, `d46ba39`) | **weaker** | Eight drills on eight cores broke `no_ticks` and `slow_move`, and they passed unchanged with fewer at once. That fits the promises, but it is a lighter load after a failure, and not a fix. Only a planned fault now starves a node. One drill [fails alone on two cores](../docs/testing.md#drills). Three drills became long tests, which CI still runs. |
 | the control without generations (`cb20056`) | **weaker** | It found no fork at five replicas, and was moved to three. The storm was strengthened later, but nothing shows that it can find this fork at five. One scripted story, `TestAnOldHolderIsPartOfNoQuorum`, does. |
-| the refill test in `retention_test.go` | **weaker in one way** | Asking for the peers' exact floor was wrong, since they serve what is left in a partly pruned file. But it now takes any lower floor above 1, and never reads a block there. It should. |
+| the refill test in `retention_test.go` | **weaker in one way** | Asking for the peers' exact floor was wrong, since they serve what is left in a partly pruned file. But it then took any lower floor above 1, and never read a block there. It has since been mended: the floor must be the oldest block that a peer serves, and every block from there is read and checked. |
 | `TestFullLoad` (`5c5a39c`) | as strict, with **an open failure** | It has the whole machine, as at `3722c91`. But it failed on 8 cores, which the test itself says are enough. We saw no run of `3722c91` on 8, so a loss of speed is not ruled out. CI's limit on a long package also rose, to 45 minutes. |
 | `starved.toml` (`53df9eb`) | stricter | The limits are the same, and each pause now spans more blocks. A clock that counts its pauses can still pass, as the first table says. |
 | the fooled provider and the greedy seats (`53df9eb`) | as strict | The ledger must refuse the overdraft's quote by name, and the provider must end with no exposure. The gap is still 30 block times, in a long test. It requires that each flood was answered, but not that the link was full. |

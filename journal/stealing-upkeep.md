@@ -48,5 +48,4 @@ None of these was tried.
 - Any replaced key clears a true alarm too, as a restart does. The log keeps it.
 - The lobby goes back to the wrong address if the thief called a restarted replica first, or if the validator has moved under the old key. Someone on the path can move a lobby by sending a knock on from an address of their own.
 - The program that sorts calls must fit `net.core.optmem_max`. By our count, 200 lobbies for IPv6 addresses can exceed the 20 KB that older kernels allow. The replica then warns, and new addresses get none.
-- A running replica that replaces a damaged genesis dials with an empty roster, and does not compare what it gets with its own chain's id. An old key could so leave it unable to restart, until the operator restores the genesis.
 - The example exchange still bears each withdrawal's fee and tip, and does one thing at a time, so a withdrawal that waits for a block holds up its books for as much as 30 s. Strangers who can reach its watcher compete for that one's four calls to the ledger.

@@ -28,11 +28,11 @@ const (
 type blockCache struct {
 	archive         *archive.Archive
 	loads           chan struct{}
-	applied, loaded *recentBlocks
+	applied, loaded *cachedBlocks
 }
 
-// recentBlocks holds the blocks last added to it, within cacheBlocks and cacheBytes.
-type recentBlocks struct {
+// cachedBlocks holds the blocks last added to it, within cacheBlocks and cacheBytes.
+type cachedBlocks struct {
 	mu     sync.Mutex
 	blocks *simplelru.LRU[uint64, *cachedBlock]
 	bytes  int
@@ -59,16 +59,16 @@ func newCachedBlock(encoded []byte) *cachedBlock {
 func (b *cachedBlock) size() int { return 2 * len(b.whole) }
 
 func newBlockCache(a *archive.Archive) *blockCache {
-	return &blockCache{archive: a, loads: make(chan struct{}, cacheLoads), applied: newRecentBlocks(), loaded: newRecentBlocks()}
+	return &blockCache{archive: a, loads: make(chan struct{}, cacheLoads), applied: newCachedBlocks(), loaded: newCachedBlocks()}
 }
 
-func newRecentBlocks() *recentBlocks {
-	s := new(recentBlocks)
+func newCachedBlocks() *cachedBlocks {
+	s := new(cachedBlocks)
 	s.blocks, _ = simplelru.NewLRU(cacheBlocks, func(_ uint64, b *cachedBlock) { s.bytes -= b.size() }) // only a size below 1 is refused
 	return s
 }
 
-func (s *recentBlocks) add(height uint64, encoded []byte) *cachedBlock {
+func (s *cachedBlocks) add(height uint64, encoded []byte) *cachedBlock {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if b, ok := s.blocks.Peek(height); ok {
@@ -84,7 +84,7 @@ func (s *recentBlocks) add(height uint64, encoded []byte) *cachedBlock {
 }
 
 // find does not count as a use, or a reader could choose which blocks stay.
-func (s *recentBlocks) find(height uint64) *cachedBlock {
+func (s *cachedBlocks) find(height uint64) *cachedBlock {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	b, _ := s.blocks.Peek(height)

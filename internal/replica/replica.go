@@ -155,7 +155,8 @@ func start(ctx context.Context, cfg Config, env environment, watchdog *storage.W
 		return err
 	}
 	r := newReplica(len(cfg.Peers), log)
-	if r.public, err = daemon.NewPort(cfg.Public, log); err != nil {
+	r.public, err = daemon.NewPort(cfg.Public, log)
+	if err != nil {
 		return err
 	}
 	r.genesis = genesisCopies{cfg, env.fs, log}
@@ -170,7 +171,8 @@ func start(ctx context.Context, cfg Config, env environment, watchdog *storage.W
 	if err != nil {
 		return daemon.BadKey("genesis", "%v; name the genesis directory that kestrel init wrote", err)
 	}
-	if r.seats, err = r.newSeatPort(cfg, credentials); err != nil {
+	r.seats, err = r.newSeatPort(cfg, credentials)
+	if err != nil {
 		return err
 	}
 	a, err := archive.Open(env.fs, filepath.Join(cfg.DataDir, archiveDir), r.chain, log)
@@ -181,7 +183,8 @@ func start(ctx context.Context, cfg Config, env environment, watchdog *storage.W
 	if damage != nil {
 		a.Found(inGenesis, damage)
 	}
-	if r.state, err = openState(ctx, l, a, cfg.Retention, r.metrics, log); err != nil {
+	r.state, err = openState(ctx, l, a, cfg.Retention, r.metrics, log)
+	if err != nil {
 		return err
 	}
 	store, err := partstore.Open(env.fs, filepath.Join(cfg.DataDir, "states"), log)
@@ -327,7 +330,7 @@ func (r *Replica) runRoute(ctx context.Context, view consensus.View) error {
 	case view.Open && view.Leader != 0 && view.Leader != r.member.ID():
 		f := newForwarder()
 		r.route.Set(f)
-		return f.run(ctx, r.member.Client(), view.Leader.URL())
+		return f.run(ctx, r.member.Peers().Client, view.Leader.URL())
 	}
 	<-ctx.Done()
 	return nil

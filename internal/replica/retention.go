@@ -63,8 +63,8 @@ func (r Retention) Blocks(blockTime chain.Duration) uint64 {
 	return uint64(r)/uint64(blockTime) + 1
 }
 
-// history is what pruning needs to know of a ledger.
-type history interface {
+// timeline is what pruning needs to know of a ledger.
+type timeline interface {
 	Height() uint64
 	Constants() chain.Constants
 	RecordedEpoch() uint64
@@ -74,7 +74,7 @@ type history interface {
 
 // firstKept is the oldest block that a replica keeps. Every question about the
 // blocks of the retention can be answered from there on, and the ledger needs no earlier one.
-func firstKept(l history, r Retention) uint64 {
+func firstKept(l timeline, r Retention) uint64 {
 	c := l.Constants()
 	// A move may lie a lifetime before its expiry, and its sender gets as long again to hear that it has expired.
 	span := max(r.Blocks(c.BlockTime), 2*c.MoveLifetime, rates.Window)
@@ -89,7 +89,7 @@ func firstKept(l history, r Retention) uint64 {
 }
 
 // firstListed is the first block from which every payout is of a withdrawal at or above a floor.
-func firstListed(l history, floor uint64) uint64 {
+func firstListed(l timeline, floor uint64) uint64 {
 	if floor <= 1 {
 		return 1
 	}
@@ -97,7 +97,7 @@ func firstListed(l history, floor uint64) uint64 {
 }
 
 // epochAt is the epoch whose inbox was open in a block.
-func epochAt(l history, height uint64) ledger.Epoch {
+func epochAt(l timeline, height uint64) ledger.Epoch {
 	opened := sort.Search(int(l.OpenEpoch()), func(i int) bool {
 		e, _ := l.Epoch(uint64(i) + 1)
 		return e.OpenedAt > height

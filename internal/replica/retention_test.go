@@ -37,15 +37,15 @@ func TestARetentionIsReadAsWritten(t *testing.T) {
 	}
 }
 
-// drawnHistory has epochs of very uneven lengths, which obey the rule for closing.
-type drawnHistory struct {
+// drawnTimeline has epochs of very uneven lengths, which obey the rule for closing.
+type drawnTimeline struct {
 	constants        chain.Constants
 	height, recorded uint64
 	epochs           []ledger.Epoch
 }
 
-func drawHistory(random *rand.Rand) drawnHistory {
-	h := drawnHistory{constants: chain.Constants{BlockTime: chain.Duration(time.Second), MoveLifetime: 2 + random.Uint64N(100)}}
+func drawTimeline(random *rand.Rand) drawnTimeline {
+	h := drawnTimeline{constants: chain.Constants{BlockTime: chain.Duration(time.Second), MoveLifetime: 2 + random.Uint64N(100)}}
 	for number := range 1 + random.Uint64N(20) {
 		length := 1 + random.Uint64N(1<<random.UintN(10))
 		if number > 0 {
@@ -61,17 +61,17 @@ func drawHistory(random *rand.Rand) drawnHistory {
 	return h
 }
 
-func (h drawnHistory) Height() uint64             { return h.height }
-func (h drawnHistory) Constants() chain.Constants { return h.constants }
-func (h drawnHistory) RecordedEpoch() uint64      { return h.recorded }
-func (h drawnHistory) OpenEpoch() uint64          { return uint64(len(h.epochs)) }
+func (h drawnTimeline) Height() uint64             { return h.height }
+func (h drawnTimeline) Constants() chain.Constants { return h.constants }
+func (h drawnTimeline) RecordedEpoch() uint64      { return h.recorded }
+func (h drawnTimeline) OpenEpoch() uint64          { return uint64(len(h.epochs)) }
 
-func (h drawnHistory) Epoch(number uint64) (ledger.Epoch, bool) { return h.epochs[number-1], true }
+func (h drawnTimeline) Epoch(number uint64) (ledger.Epoch, bool) { return h.epochs[number-1], true }
 
 func TestTheFloorIsBelowAllThatIsNeededOrPromised(t *testing.T) {
 	random, pruned := rand.New(rand.NewPCG(1, 1)), 0
 	for range 20_000 {
-		h, seconds := drawHistory(random), 1+random.Uint64N(1<<random.UintN(11))
+		h, seconds := drawTimeline(random), 1+random.Uint64N(1<<random.UintN(11))
 		floor := firstKept(h, Retention(seconds)*Retention(time.Second))
 		if firstKept(h, Forever) != 1 {
 			t.Fatal("it prunes what is kept for ever")
@@ -99,7 +99,7 @@ func TestTheFloorIsBelowAllThatIsNeededOrPromised(t *testing.T) {
 		}
 	}
 	if pruned < 5000 {
-		t.Errorf("only %d histories were pruned", pruned)
+		t.Errorf("only %d timelines were pruned", pruned)
 	}
 }
 

@@ -51,13 +51,13 @@ type state struct {
 
 	inboxes    partstore.Inboxes
 	summaries  summaries
-	head       wait.Latest[head]
+	head       wait.Latest[lastBlock]
 	saved      atomic.Pointer[consensus.Position]
 	replayCost atomic.Int64 // of the blocks since the last snapshot
 }
 
-// head is the last block applied and archived, and when by this replica's own clock.
-type head struct {
+// lastBlock is the last block applied and archived, and when by this replica's own clock.
+type lastBlock struct {
 	height    uint64
 	appliedAt time.Time
 }
@@ -68,11 +68,12 @@ type head struct {
 func openState(ctx context.Context, l *ledger.Ledger, a *archive.Archive, keep Retention, m *metrics, log *slog.Logger) (*state, error) {
 	s := &state{chain: l.ID(), archive: a, blocks: newBlockCache(a), metrics: m, log: log, retention: keep, ledger: l}
 	var err error
-	if s.mark, err = a.Restore(s.restore); err != nil {
+	s.mark, err = a.Restore(s.restore)
+	if err != nil {
 		return nil, err
 	}
 	from := l.Height()
-	err = a.Replay(func(b *chain.Block, r archive.Record) error {
+	err = a.Replay(func(b *chain.Block, r archive.Marked) error {
 		s.mark = r.Mark
 		s.replayCost.Add(int64(blockCost + len(r.Encoded)))
 		return cmp.Or(ctx.Err(), l.Apply(b))
@@ -83,12 +84,12 @@ func openState(ctx context.Context, l *ledger.Ledger, a *archive.Archive, keep R
 	s.prune()
 	log.Info("read the disk", "floor", a.Floor(), "height", l.Height(), "replayed", l.Height()-from)
 	s.saved.Store(new(s.mark.Position))
-	s.head.Set(head{s.mark.Height, time.Now()})
+	s.head.Set(lastBlock{s.mark.Height, time.Now()})
 	return s, nil
 }
 
 // restore moves the ledger to a snapshot, unless the archive has another block at its height.
-func (s *state) restore(snapshot archive.Record) error {
+func (s *state) restore(snapshot archive.Marked) error {
 	if err := ledger.CheckSnapshotVersion(snapshot.Encoded); err != nil {
 		return err
 	}
@@ -117,7 +118,7 @@ func (s *state) Apply(at consensus.Position, data []byte) error {
 	if err != nil {
 		return fmt.Errorf("applying block %d: %w", proposed.Height, err)
 	}
-	s.head.Set(head{b.Height, time.Now()})
+	s.head.Set(lastBlock{b.Height, time.Now()})
 	s.metrics.applied(b, time.Since(start))
 	if c := b.Outcome.Confirmed; c != nil {
 		s.log.Info("confirmed", "epoch", c.Epoch, "height", b.Height, "end", c.End)
@@ -142,7 +143,7 @@ func (s *state) execute(at consensus.Position, proposed *chain.Block) (*chain.Bl
 		return nil, err
 	}
 	encoded, mark := b.Encode(), archive.Mark{Height: b.Height, Position: at}
-	if err := s.archive.Append(b, archive.Record{Mark: mark, Encoded: encoded}); err != nil {
+	if err := s.archive.Append(b, archive.Marked{Mark: mark, Encoded: encoded}); err != nil {
 		return nil, err
 	}
 	s.blocks.applied.add(b.Height, encoded)
@@ -207,20 +208,20 @@ func (s *state) keepSnapshots(ctx context.Context) error {
 
 // afterEachBlock calls do now, and whenever the head has moved, until ctx ends. No block waits for it.
 func (s *state) afterEachBlock(ctx context.Context, do func()) {
-	_ = s.head.Await(ctx, func(head) bool { // It fails only when ctx ends.
+	_ = s.head.Await(ctx, func(lastBlock) bool { // It fails only when ctx ends.
 		do()
 		return false
 	})
 }
 
 // snapshot is the ledger as it stands.
-func (s *state) snapshot() archive.Record {
+func (s *state) snapshot() archive.Marked {
 	s.advancing.Lock()
 	s.mu.Lock()
 	mark, frozen := s.mark, s.ledger.Freeze()
 	s.mu.Unlock()
 	s.advancing.Unlock()
-	return archive.Record{Mark: mark, Encoded: frozen.Snapshot()}
+	return archive.Marked{Mark: mark, Encoded: frozen.Snapshot()}
 }
 
 // height is the last block applied.
@@ -234,5 +235,5 @@ func (s *state) reach(ctx context.Context, height uint64) error {
 	if s.height() >= height {
 		return nil
 	}
-	return daemon.Aside(ctx, func() error { return s.head.Await(ctx, func(h head) bool { return h.height >= height }) })
+	return daemon.Aside(ctx, func() error { return s.head.Await(ctx, func(h lastBlock) bool { return h.height >= height }) })
 }

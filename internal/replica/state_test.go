@@ -36,7 +36,7 @@ func saveSnapshot(t testing.TB, to, of *state) {
 
 // peerOf is a state as its peers see it, without the network.
 func peerOf(s *state) archive.Peer {
-	return func(ctx context.Context, want archive.Range, take func(archive.Record) error) error {
+	return func(ctx context.Context, want archive.Range, take func(archive.Marked) error) error {
 		var stream bytes.Buffer
 		return errors.Join(s.archive.Send(ctx, &stream, want), archive.Receive(&stream, want, take))
 	}
@@ -129,7 +129,7 @@ func TestABrokenImportChangesNothingAndIsResumed(t *testing.T) {
 	must(t, target.sync())
 
 	whole := source.Export()
-	fetchFrom(t, target, func(ctx context.Context, want archive.Range, take func(archive.Record) error) error {
+	fetchFrom(t, target, func(ctx context.Context, want archive.Range, take func(archive.Marked) error) error {
 		return peerOf(source)(ctx, archive.Range{First: 6, Last: want.Last}, take)
 	})
 	for name, stream := range map[string][]byte{"half a stream": whole[:len(whole)/2], "half the blocks": whole} {
@@ -234,7 +234,7 @@ func FuzzBlocks(f *testing.F) {
 		s := fetchFrom(t, openOn(t, vfs.NewMem(), g), peerOf(source))
 		must(t, s.fetch(archive.Range{First: 2, Last: 2}))
 		err := s.archive.Mend(t.Context(), archive.Range{First: 1, Last: 1}, []archive.Peer{
-			func(_ context.Context, want archive.Range, take func(archive.Record) error) error {
+			func(_ context.Context, want archive.Range, take func(archive.Marked) error) error {
 				return archive.Receive(bytes.NewReader(stream), want, take)
 			},
 		})

@@ -30,7 +30,7 @@ func (s *state) Export() []byte { return s.snapshot().Encode() }
 
 // Import implements consensus.StateMachine.
 func (s *state) Import(exported []byte) error {
-	snapshot, err := archive.DecodeRecord(exported)
+	snapshot, err := archive.DecodeMarked(exported)
 	var next *ledger.Ledger
 	if err == nil {
 		next, err = s.ledger.Load(snapshot.Encoded)
@@ -65,7 +65,7 @@ func (s *state) adopt(next *ledger.Ledger, mark archive.Mark) {
 	s.archive.Reach(mark.Height)
 	s.markSaved(mark.Position)
 	s.replayCost.Store(alwaysWorthwhile) // The other snapshot is old, or missing.
-	s.head.Set(head{mark.Height, time.Now()})
+	s.head.Set(lastBlock{mark.Height, time.Now()})
 }
 
 func (s *state) serveBlocks(w http.ResponseWriter, request *http.Request) {
@@ -81,7 +81,7 @@ func (s *state) serveBlocks(w http.ResponseWriter, request *http.Request) {
 func (r *Replica) archivePeers() (all []archive.Peer) {
 	peers := r.member.Peers()
 	for _, id := range peers.IDs {
-		all = append(all, func(ctx context.Context, want archive.Range, take func(archive.Record) error) error {
+		all = append(all, func(ctx context.Context, want archive.Range, take func(archive.Marked) error) error {
 			path := fmt.Sprintf("%s?first=%d&last=%d", blocksPath, want.First, want.Last)
 			return peers.Get(ctx, id, path, blocksPatience, func(from io.Reader) error { return archive.Receive(from, want, take) })
 		})

@@ -182,7 +182,8 @@ func readManifest(dir fs.FS) (*genesis.Genesis, error) {
 		return nil, fmt.Errorf("%s: %w", manifestFile, err)
 	}
 	g := m.Genesis
-	if g.Guest, err = fs.ReadFile(dir, guestFile); err != nil {
+	g.Guest, err = fs.ReadFile(dir, guestFile)
+	if err != nil {
 		return nil, err
 	}
 	if sha256.Sum256(g.Guest) != g.GuestDigest {

@@ -165,7 +165,7 @@ func auditArchive(dir string, id chain.ID, floor uint64, head *api.StatusRespons
 		return err
 	}
 	defer a.Close()
-	if _, err := a.Restore(func(archive.Record) error { return nil }); err != nil {
+	if _, err := a.Restore(func(archive.Marked) error { return nil }); err != nil {
 		return err
 	}
 	a.Reach(head.Height)

@@ -63,7 +63,7 @@ func TestTheAuditFailsAnArchiveThatIsNotWhole(t *testing.T) {
 	b.Outcome.Charges = make([]chain.Charge, 1)
 	b.Body, b.Results = chain.BodyDigest(b.Entries), b.Outcome.Digest()
 	mark := archive.Mark{Height: 1}
-	err = errors.Join(a.Append(b, archive.Record{Mark: mark, Encoded: b.Encode()}), a.SaveSnapshot(archive.Record{Mark: mark}), a.Close())
+	err = errors.Join(a.Append(b, archive.Marked{Mark: mark, Encoded: b.Encode()}), a.SaveSnapshot(archive.Marked{Mark: mark}), a.Close())
 	head := &api.StatusResponse{Height: 1, Head: b.Hash().String()}
 	if err := errors.Join(err, auditArchive(whole, id, 1, head)); err != nil {
 		t.Fatal(err)

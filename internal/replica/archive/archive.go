@@ -106,9 +106,10 @@ func Open(disk vfs.FS, dir string, id chain.ID, log *slog.Logger) (*Archive, err
 	a.kept.Store(1)
 	err := storage.MakeDir(disk, dir)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("making the archive's directory: %w", err)
 	}
-	if a.lock, err = disk.Lock(disk.PathJoin(dir, "LOCK")); err != nil {
+	a.lock, err = disk.Lock(disk.PathJoin(dir, "LOCK"))
+	if err != nil {
 		return nil, fmt.Errorf("locking %s: %w", dir, err)
 	}
 	err = a.checkLabel()
@@ -116,7 +117,7 @@ func Open(disk vfs.FS, dir string, id chain.ID, log *slog.Logger) (*Archive, err
 		err = a.openIndex()
 	}
 	if err != nil {
-		return nil, errors.Join(err, a.lock.Close())
+		return nil, fmt.Errorf("opening the archive: %w", errors.Join(err, a.lock.Close()))
 	}
 	return a, nil
 }
@@ -164,7 +165,7 @@ func (a *Archive) Reach(height uint64) {
 }
 
 // Append stores the ledger's next block, given in both its forms.
-func (a *Archive) Append(b *chain.Block, r Record) error {
+func (a *Archive) Append(b *chain.Block, r Marked) error {
 	if err := a.blocks.write(r); err != nil {
 		return fmt.Errorf("archiving block %d: %w", b.Height, err)
 	}
@@ -179,7 +180,7 @@ func (a *Archive) extend(b *chain.Block) {
 
 // Replay hands apply each stored block after the archive's height, up to the
 // first that is missing or damaged. Those blocks are durable once it returns.
-func (a *Archive) Replay(apply func(*chain.Block, Record) error) error {
+func (a *Archive) Replay(apply func(*chain.Block, Marked) error) error {
 	for {
 		r, err := a.blocks.read(a.Height() + 1)
 		if storage.IsDamage(err) {
@@ -191,12 +192,13 @@ func (a *Archive) Replay(apply func(*chain.Block, Record) error) error {
 			}
 			a.doubtMissingFiles()
 			return a.Sync()
-		} else if err != nil {
-			return err
 		}
-		b, err := chain.DecodeBlock(r.Encoded)
+		var b *chain.Block
+		if err == nil {
+			b, err = chain.DecodeBlock(r.Encoded)
+		}
 		if err != nil {
-			return fmt.Errorf("reading block %d: %w", r.Height, err)
+			return fmt.Errorf("reading block %d: %w", a.Height()+1, err)
 		}
 		if err := apply(b, r); err != nil {
 			return err
@@ -207,19 +209,19 @@ func (a *Archive) Replay(apply func(*chain.Block, Record) error) error {
 }
 
 // Read reads a block and checks it. One that fails is fetched again in the background.
-func (a *Archive) Read(height uint64) (Record, error) {
+func (a *Archive) Read(height uint64) (Marked, error) {
 	due := height > 0 && height <= a.Height()
 	r, err := a.blocks.read(height)
 	if err == nil {
 		return r, nil
 	}
 	if a.unkept().covers(only(height)) {
-		return Record{}, Pruned{a.Floor()}
+		return Marked{}, Pruned{a.Floor()}
 	}
 	if due && storage.IsDamage(err) && a.markUnreadable(height) {
 		a.Found(fmt.Sprint("block ", height), err)
 	}
-	return Record{}, fmt.Errorf("%w, and lacks block %d", ErrIncomplete, height)
+	return Marked{}, fmt.Errorf("%w, and lacks block %d", ErrIncomplete, height)
 }
 
 // Block is Read for a caller that wants only the encoded block.

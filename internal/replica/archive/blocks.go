@@ -63,7 +63,7 @@ func (s *segments) files() (listed heights, err error) {
 }
 
 // digest covers the height and the chain too, so that a good block in the wrong place fails it.
-func (s *segments) digest(r Record) [sha256.Size]byte {
+func (s *segments) digest(r Marked) [sha256.Size]byte {
 	var w wire.Writer
 	w.U32(format)
 	w.B32(s.chain)
@@ -75,25 +75,25 @@ func (s *segments) digest(r Record) [sha256.Size]byte {
 }
 
 // read returns a block exactly as it was written, or else an error.
-func (s *segments) read(height uint64) (Record, error) {
+func (s *segments) read(height uint64) (Marked, error) {
 	path, at := s.locate(height)
 	f, err := s.fs.Open(path)
 	if err != nil {
-		return Record{}, err
+		return Marked{}, err
 	}
 	defer f.Close()
 	slot := make([]byte, slotSize)
 	if _, err := io.ReadFull(io.NewSectionReader(f, at, slotSize), slot); err != nil {
-		return Record{}, fmt.Errorf("%s: %w", path, err)
+		return Marked{}, fmt.Errorf("%s: %w", path, err)
 	}
-	fields, r := wire.NewReader(slot), Record{Mark: Mark{Height: height}}
+	fields, r := wire.NewReader(slot), Marked{Mark: Mark{Height: height}}
 	r.Term, r.Index = fields.U64(), fields.U64()
 	offset, size, digest := int64(fields.U64()), fields.U32(), fields.B32()
 	switch {
 	case size == 0:
-		return Record{}, fmt.Errorf("%s has no such block: %w", path, fs.ErrNotExist)
+		return Marked{}, fmt.Errorf("%s has no such block: %w", path, fs.ErrNotExist)
 	case size > maxBlock || offset < 0:
-		return Record{}, fmt.Errorf("%s: %w", path, storage.ErrDigest)
+		return Marked{}, fmt.Errorf("%s: %w", path, storage.ErrDigest)
 	}
 	r.Encoded = make([]byte, size)
 	_, err = io.ReadFull(io.NewSectionReader(f, offset, int64(size)), r.Encoded)
@@ -101,7 +101,7 @@ func (s *segments) read(height uint64) (Record, error) {
 		err = storage.ErrDigest
 	}
 	if err != nil {
-		return Record{}, fmt.Errorf("%s: %w", path, err)
+		return Marked{}, fmt.Errorf("%s: %w", path, err)
 	}
 	return r, nil
 }
@@ -116,7 +116,7 @@ func (s *segments) decode(height uint64) (*chain.Block, error) {
 }
 
 // write adds a block at the end of its segment, and points its slot there.
-func (s *segments) write(r Record) (err error) {
+func (s *segments) write(r Marked) (err error) {
 	digest := s.digest(r)
 	path, at := s.locate(r.Height)
 	s.writing.Lock()

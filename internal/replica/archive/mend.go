@@ -14,7 +14,7 @@ import (
 // Peer calls take with each block of a range that another replica can read, the
 // newest first, and stops at take's first error. If it has given all that the replica
 // can read, and the range starts below that replica's floor, it returns Pruned.
-type Peer func(ctx context.Context, want Range, take func(Record) error) error
+type Peer func(ctx context.Context, want Range, take func(Marked) error) error
 
 const (
 	// mendBlocks is how many blocks are mended at a time, between looks at what is most urgent.
@@ -155,7 +155,7 @@ func (a *Archive) takeStored(height uint64) bool {
 func (a *Archive) fetch(ctx context.Context, lacking heights, peer Peer) (rest heights, floor uint64, err error) {
 	rest, unsynced := lacking, 0
 	for i := len(lacking) - 1; i >= 0 && err == nil; i-- {
-		err = peer(ctx, lacking[i], func(r Record) error {
+		err = peer(ctx, lacking[i], func(r Marked) error {
 			if !rest.covers(only(r.Height)) {
 				return fmt.Errorf("the peer sent block %d unasked", r.Height)
 			}
@@ -178,7 +178,7 @@ func (a *Archive) fetch(ctx context.Context, lacking heights, peer Peer) (rest h
 }
 
 // accept stores a peer's block, if it matches its hashes and the block that follows it here.
-func (a *Archive) accept(r Record) error {
+func (a *Archive) accept(r Marked) error {
 	b, err := chain.DecodeBlock(r.Encoded)
 	if err != nil {
 		return err

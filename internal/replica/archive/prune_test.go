@@ -29,7 +29,7 @@ func isPruned(err error) bool {
 
 // prunedPeer keeps the blocks from a floor on.
 func (h history) prunedPeer(floor uint64) Peer {
-	return func(ctx context.Context, want Range, take func(Record) error) error {
+	return func(ctx context.Context, want Range, take func(Marked) error) error {
 		if err := h.peer(Range{1, floor - 1})(ctx, want, take); err != nil || want.First >= floor {
 			return err
 		}
@@ -160,7 +160,7 @@ func TestAPowerCutAnywhereInPruningLeavesNoDamageAndNoKeys(t *testing.T) {
 
 func TestAnEmptyArchiveTakesWhatItsPeersKeep(t *testing.T) {
 	h := newHistory()
-	down := func(context.Context, Range, func(Record) error) error { return errors.New("it is down") }
+	down := func(context.Context, Range, func(Marked) error) error { return errors.New("it is down") }
 	for name, c := range map[string]struct {
 		peers          []Peer
 		floor, lacking uint64
@@ -196,7 +196,7 @@ func TestABlockThatNobodyHasAnyMoreCostsNoOtherBlock(t *testing.T) {
 	a := open(t, disk)
 	defer a.Close()
 	const lost = 600
-	must(t, a.blocks.write(Record{Mark: Mark{Height: lost}}))
+	must(t, a.blocks.write(Marked{Mark: Mark{Height: lost}}))
 	if _, err := a.Read(lost); !errors.Is(err, ErrIncomplete) {
 		t.Fatal(err)
 	}

@@ -86,8 +86,8 @@ func (a *Archive) doubtMissingFiles() {
 func (a *Archive) scrubBlocks(ctx context.Context, r Range) uint64 {
 	height := r.Last
 	for budget := scrubBytes; height >= r.First && budget > 0 && ctx.Err() == nil; height-- {
-		record, _ := a.Read(height) // which reports what it finds
-		budget -= readCost + len(record.Encoded)
+		block, _ := a.Read(height) // which reports what it finds
+		budget -= readCost + len(block.Encoded)
 	}
 	return height
 }

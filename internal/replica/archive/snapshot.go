@@ -24,9 +24,9 @@ type snapshots struct {
 
 // SaveSnapshot replaces the older snapshot, or a damaged one. It first syncs
 // the blocks, since the log need not keep those that a snapshot has passed.
-func (a *Archive) SaveSnapshot(s Record) error {
+func (a *Archive) SaveSnapshot(s Marked) error {
 	if err := a.Sync(); err != nil {
-		return err
+		return fmt.Errorf("syncing the blocks before a snapshot: %w", err)
 	}
 	a.flushIndex()
 	a.snapshots.mu.Lock()
@@ -36,7 +36,7 @@ func (a *Archive) SaveSnapshot(s Record) error {
 	var mark wire.Writer
 	s.write(&mark)
 	if err := storage.Write(a.fs, a.fs.PathJoin(a.dir, snapshotFiles[older]), mark, s.Encoded); err != nil {
-		return err
+		return fmt.Errorf("writing %s: %w", snapshotFiles[older], err)
 	}
 	heights[older] = s.Height
 	return nil
@@ -45,14 +45,14 @@ func (a *Archive) SaveSnapshot(s Record) error {
 // Restore offers the snapshots to load, the newer first, until it takes one. The
 // archive then stands at that snapshot's mark, which is zero if it took none.
 // A snapshot that load refuses counts as damaged, unless the error is wire.ErrVersion.
-func (a *Archive) Restore(load func(Record) error) (Mark, error) {
+func (a *Archive) Restore(load func(Marked) error) (Mark, error) {
 	a.snapshots.mu.Lock()
 	defer a.snapshots.mu.Unlock()
-	var found [2]Record
+	var found [2]Marked
 	for i, name := range snapshotFiles {
 		data, err := storage.Read(a.fs, a.fs.PathJoin(a.dir, name))
 		if err == nil {
-			found[i], err = DecodeRecord(data)
+			found[i], err = DecodeMarked(data)
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			a.Found(name, err)

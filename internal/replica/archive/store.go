@@ -89,7 +89,8 @@ func (a *Archive) loadIndex() error {
 
 func (d *database) open(dir string, options *pebble.Options) (err error) {
 	defer storage.Catch(&err)
-	if d.db, err = storage.OpenPebble(dir, options); err != nil {
+	d.db, err = storage.OpenPebble(dir, options)
+	if err != nil {
 		return err
 	}
 	value, err := d.get(key(keyCovered))

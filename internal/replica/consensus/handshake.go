@@ -118,10 +118,10 @@ func introduced(s tls.ConnectionState) (holder place.Certificate, told place.Ros
 
 const hostPrefix = "replica-"
 
-// host is a replica's name in the URLs that [Member.Client] takes.
+// host is a replica's name in the URLs that [Peers.Client] takes.
 func (id ID) host() string { return hostPrefix + strconv.FormatUint(uint64(id), 10) }
 
-// URL is the base of the requests that [Member.Client] carries to this replica.
+// URL is the base of the requests that [Peers.Client] carries to this replica.
 func (id ID) URL() string { return "https://" + id.host() }
 
 // parseHost is the inverse of host. It gives zero for any other name.

@@ -302,9 +302,6 @@ func (m *Member) ID() ID { return m.id }
 // Peers reaches the other replicas, and no holder of a key that is known to be replaced.
 func (m *Member) Peers() Peers { return m.transport.peers() }
 
-// Client is that of [Member.Peers].
-func (m *Member) Client() *http.Client { return m.transport.client }
-
 // Dial is [Member.Peers] for a replica that cannot open its member yet. It has no roster,
 // so the holder of a replaced key may answer, and the caller must check all that it is sent.
 func Dial(credentials place.Credentials, addresses map[ID]string) Peers {

@@ -162,7 +162,7 @@ func TestALeaderWhoseDiskHangsHandsOver(t *testing.T) {
 
 func TestPeersCallEachOthersHandlers(t *testing.T) {
 	c := newCluster(t, 3, testTimeout)
-	response, err := c.node(1).Client().Get(ID(3).URL() + "/submit")
+	response, err := c.node(1).Peers().Client.Get(ID(3).URL() + "/submit")
 	must(t, err)
 	defer response.Body.Close()
 	if body, _ := io.ReadAll(response.Body); string(body) != "replica-3/submit" || response.ProtoMajor != 2 {

@@ -197,7 +197,7 @@ func (s *Store) Put(id parts.ID, data []byte) error {
 		return ErrNotLacking
 	}
 	if err := id.Check(data, batchhash.Root); err != nil {
-		return err
+		return fmt.Errorf("checking %s: %w", id, err)
 	}
 	_, err, _ := s.writes.Do(fileName(id), func() (any, error) { return nil, s.write(id, data) })
 	return err

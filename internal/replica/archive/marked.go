@@ -12,8 +12,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/frame"
 )
 
-// Record is a block, or a snapshot of the ledger after one, as an archive keeps it and as replicas send it to each other.
-type Record struct {
+// Marked is a block, or a snapshot of the ledger after one, with its mark: as an archive keeps it and as replicas send it to each other.
+type Marked struct {
 	Mark
 	Encoded []byte
 }
@@ -33,19 +33,19 @@ func (m Mark) write(w *wire.Writer) {
 }
 
 // Encode is the mark, and then the rest.
-func (r Record) Encode() []byte {
+func (r Marked) Encode() []byte {
 	w := make(wire.Writer, 0, markSize+len(r.Encoded))
 	r.write(&w)
 	return append(w, r.Encoded...)
 }
 
-// DecodeRecord is the inverse of Encode. The record shares data's bytes.
-func DecodeRecord(data []byte) (Record, error) {
+// DecodeMarked is the inverse of Encode. The result shares data's bytes.
+func DecodeMarked(data []byte) (Marked, error) {
 	if len(data) < markSize {
-		return Record{}, wire.ErrMalformed
+		return Marked{}, wire.ErrMalformed
 	}
 	r := wire.NewReader(data)
-	return Record{Mark{r.U64(), consensus.Position{Term: r.U64(), Index: r.U64()}}, data[markSize:]}, nil
+	return Marked{Mark{r.U64(), consensus.Position{Term: r.U64(), Index: r.U64()}}, data[markSize:]}, nil
 }
 
 // Send writes the floor, and then a frame for each block of a range that can be read, the newest first.
@@ -60,7 +60,7 @@ func (a *Archive) Send(ctx context.Context, to io.Writer, want Range) error {
 }
 
 // Receive reads what Send wrote, and returns as a [Peer] does.
-func Receive(from io.Reader, want Range, take func(Record) error) error {
+func Receive(from io.Reader, want Range, take func(Marked) error) error {
 	var floor uint64
 	if err := binary.Read(from, binary.LittleEndian, &floor); err != nil {
 		return fmt.Errorf("reading the peer's floor: %w", err)
@@ -75,7 +75,7 @@ func Receive(from io.Reader, want Range, take func(Record) error) error {
 		case err != nil:
 			return err
 		}
-		r, err := DecodeRecord(data)
+		r, err := DecodeMarked(data)
 		if err == nil {
 			err = take(r)
 		}
