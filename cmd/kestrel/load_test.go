@@ -2,8 +2,14 @@ package main
 
 import (
 	"testing"
+	"time"
 
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
 	"github.com/kestrel-bridge/kestrel/internal/lab/load"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
+	"github.com/kestrel-bridge/kestrel/internal/replica"
 	"github.com/kestrel-bridge/kestrel/internal/setup"
 )
 
@@ -16,4 +22,30 @@ func TestALoadLeavesARecordThatChecks(t *testing.T) {
 	term.run("kestrel check run --json", `"ok":true`, `"paid":85,"rejected":10`)
 	term.run("kestrel check run --dump", `{"submission":`, `{"block":`, `{"read":`)
 	term.fail("rm run/observer-*; kestrel check run", "needs an observer")
+}
+
+func TestLoadAndAttackJoinAPrunedChain(t *testing.T) {
+	needs.Time(t)
+	term := startChainOver(t, setup.Layout{Retention: replica.Retention(time.Second)}, func(p *setup.Plan) {
+		p.Constants.BlockTime, p.Constants.MoveLifetime = chain.Duration(50*time.Millisecond), 40
+		p.Constants.Window, p.Constants.AbsenceBudget = 60, 40
+		p.Users, p.Others = load.Accounts(1, 1000), attack.Plan{Seed: 1, Dishonest: 1}.Accounts(p.Constants)
+	})
+	const load = "kestrel load --genesis genesis --record run --withdrawals 10"
+	for _, node := range term.chain.Replicas {
+		c, err := client.Dial([]string{node.API})
+		must(t, err)
+		defer c.Close()
+		for pruned := false; !pruned; {
+			status, err := c.Replica(term.ctx)
+			must(t, err)
+			pruned = status.GetDisk().GetFloor() > 1
+			if !pruned {
+				term.run(load, "saved and 0 refused")
+			}
+		}
+	}
+	term.fail("kestrel attack --genesis genesis --epoch 1", "epoch 1 is decided already")
+	term.run("kestrel attack --genesis genesis --start after_honest & sleep 1; "+load+"; wait $!",
+		"saved and 0 refused", "made 1 false claims", "no lie was confirmed")
 }

@@ -49,11 +49,11 @@ func startChain(t *testing.T) *terminal { return startChainWith(t, func(*setup.P
 
 // startChainWith lets the test change the chain first. With capital, it has two providers.
 func startChainWith(t *testing.T, change func(*setup.Plan)) *terminal {
-	return startChainOver(t, nil, change)
+	return startChainOver(t, setup.Layout{}, change)
 }
 
-// startChainOver gives the public ports TLS, unless that is nil.
-func startChainOver(t *testing.T, tls *setup.TLS, change func(*setup.Plan)) *terminal {
+// startChainOver keeps the settings of a layout, and fills in its addresses.
+func startChainOver(t *testing.T, layout setup.Layout, change func(*setup.Plan)) *terminal {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
@@ -68,7 +68,7 @@ func startChainOver(t *testing.T, tls *setup.TLS, change func(*setup.Plan)) *ter
 	dir := t.TempDir()
 	plan := setup.Plan{Name: t.Name(), Constants: c, Guest: guest.ELF(), Funds: treasury}
 	change(&plan)
-	layout := setup.Layout{Replicas: addrs[:3], Peers: addrs[3:6], SeatPorts: addrs[6:9], Validators: addrs[9:10], Watchers: addrs[10:11], TLS: tls}
+	layout.Replicas, layout.Peers, layout.SeatPorts, layout.Validators, layout.Watchers = addrs[:3], addrs[3:6], addrs[6:9], addrs[9:10], addrs[10:11]
 	if plan.Capital > 0 {
 		layout.Providers = addrs[11:]
 	}

@@ -17,7 +17,7 @@ import (
 )
 
 func TestThePublicPortsCanSpeakTLS(t *testing.T) {
-	term := startChainOver(t, new(setup.TLS), func(p *setup.Plan) { p.Users = load.Accounts(1, 10) })
+	term := startChainOver(t, setup.Layout{TLS: new(setup.TLS)}, func(p *setup.Plan) { p.Users = load.Accounts(1, 10) })
 	term.run(`CA=genesis/ca.pem
 		kestrel withdraw 1 --wait --ca $CA
 		kestrel balance --ca $CA
@@ -56,7 +56,7 @@ func TestInitSetsUpTLSOrTakesAnOperatorsCertificates(t *testing.T) {
 
 func TestTheWalletInABrowserOverTLS(t *testing.T) {
 	program := needs.Program(t, "chromium")
-	term := startChainOver(t, new(setup.TLS), func(p *setup.Plan) { p.Capital = 10_000_00 })
+	term := startChainOver(t, setup.Layout{TLS: new(setup.TLS)}, func(p *setup.Plan) { p.Capital = 10_000_00 })
 
 	// The browser is told to trust the one key that init issued for this host, and no other.
 	dir := filepath.Join(term.dir, term.chain.Watchers[0].Name)

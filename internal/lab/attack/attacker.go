@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"log/slog"
 	"runtime"
 	"slices"
@@ -145,6 +146,14 @@ func (a *Attacker) Run(ctx context.Context, addrs []string) error {
 		return err
 	}
 	defer c.Close()
+	recorded, err := a.executor.join(ctx, c)
+	if err != nil {
+		return fmt.Errorf("fetching the recorded state: %w", err)
+	}
+	if recorded.Number >= a.lastEpoch {
+		return fmt.Errorf("epoch %d is decided already", a.lastEpoch)
+	}
+	from := recorded.Closed + 1
 	s := &sender{Attacker: a, client: c, cores: make(chan struct{}, a.executor.options.Cores)}
 	working, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -158,8 +167,8 @@ func (a *Attacker) Run(ctx context.Context, addrs []string) error {
 	var wg sync.WaitGroup
 	for _, work := range []func() error{
 		func() error { return s.stake(working) },
-		func() error { return a.execute(working, c) },
-		func() error { return a.follow(working, c, func(orders []order) { s.dispatch(ctx, orders) }) },
+		func() error { return a.execute(working, c, from) },
+		func() error { return a.follow(working, c, from, func(orders []order) { s.dispatch(ctx, orders) }) },
 	} {
 		wg.Go(func() {
 			if err := work(); err != nil {
@@ -233,18 +242,19 @@ func (a *Attacker) orders() []order {
 }
 
 // follow feeds blocks to the campaigns, and dispatches each one's last orders.
-func (a *Attacker) follow(ctx context.Context, c *client.Client, dispatch func([]order)) error {
+func (a *Attacker) follow(ctx context.Context, c *client.Client, from uint64, dispatch func([]order)) error {
 	onHead := client.OnHead(func(head uint64) {
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		a.head = max(a.head, head)
 	})
-	for b, err := range c.Follow(ctx, 1, onHead) {
+	for b, err := range c.Follow(ctx, from, onHead) {
 		var last []order
 		if err == nil {
 			a.update(func() { last, err = a.take(b) })
 		}
-		if dispatch(last); err != nil {
+		dispatch(last)
+		if err != nil {
 			return err
 		}
 	}

@@ -6,14 +6,18 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
+	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
 	"github.com/kestrel-bridge/kestrel/internal/vm/history"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
 // executor follows the inbox, as a validator does. It hashes only the epochs
@@ -24,7 +28,6 @@ type executor struct {
 	thief   chain.Account
 
 	state   *machine.State // before the open epoch
-	held    uint64         // the money in that state
 	inbox   []chain.Message
 	chunks  []chain.Hash
 	history *history.History // of the open epoch, if it is attacked
@@ -36,19 +39,48 @@ func newExecutor(g *genesis.Genesis, thief chain.Key, cores int) (executor, erro
 		return executor{}, errors.New("the genesis holds no attackers with this seed; use the seed that it was made with")
 	}
 	x := executor{thief: chain.Account(index), options: history.Options{Bits: g.Constants.TraceBits, Cores: cores}}
-	for _, a := range g.Accounts {
-		x.held += a.Kestrel
-	}
 	var err error
 	x.state, x.program, err = machine.Genesis(g.Guest, g.Balances())
 	return x, err
 }
 
+// join starts the executor from the newest recorded state, since the blocks before that may have
+// been pruned. It returns that state's epoch, whose number and closing height are 0 for the genesis.
+func (x *executor) join(ctx context.Context, c *client.Client) (*api.Epoch, error) {
+	downloads, got := partclient.Over(c.Parts()), map[parts.ID][]byte{}
+	for {
+		status, err := c.Status(ctx)
+		if err != nil || status.RecordedEpoch == 0 {
+			return new(api.Epoch), err
+		}
+		answer, err := c.Epoch(ctx, status.RecordedEpoch)
+		if err != nil {
+			return nil, err
+		}
+		var root chain.StateRoot
+		if err := root.UnmarshalText([]byte(answer.Epoch.GetEnd())); err != nil {
+			return nil, err
+		}
+		// The replicas drop a state once a newer one is recorded. What has been got is kept for the next try.
+		brief, cancel := context.WithTimeout(ctx, downloadPatience)
+		index, err := downloads.State(brief, root, nil, got)
+		cancel()
+		if err == nil {
+			x.state, err = machine.Assemble(index, func(id parts.ID) []byte { return got[id] })
+			return answer.Epoch, err
+		}
+	}
+}
+
+// downloadPatience is how long join downloads a state before it asks whether there is a newer one.
+const downloadPatience = 5 * time.Second
+
 // take handles a block. It returns the truth of an attacked epoch that the block
 // closes, once that is computed.
 func (x *executor) take(ctx context.Context, o *chain.Outcome, attacked bool) (t *truth, ok bool, err error) {
 	if attacked && x.history == nil {
-		if x.history, err = history.New(x.state, x.program, x.options); err != nil {
+		x.history, err = history.New(x.state, x.program, x.options)
+		if err != nil {
 			return nil, false, err
 		}
 	}
@@ -66,9 +98,10 @@ func (x *executor) take(ctx context.Context, o *chain.Outcome, attacked bool) (t
 	if err != nil {
 		return nil, false, fmt.Errorf("executing epoch %d: %w", o.Epoch, err)
 	}
-	box, in, out := readOutbox(o.Epoch, end, x.inbox)
-	t = &truth{History: x.history, outbox: box, epoch: o.Epoch, bits: x.options.Bits, thief: x.thief, held: x.held + in - out}
-	x.state, x.held, x.inbox, x.chunks, x.history = end, t.held, nil, nil, nil
+	box, out := readOutbox(o.Epoch, end, x.inbox)
+	// Every earlier epoch is paid by now, so this one's withdrawals are the only call on the escrow.
+	t = &truth{History: x.history, outbox: box, epoch: o.Epoch, bits: x.options.Bits, thief: x.thief, held: o.Escrow - out}
+	x.state, x.inbox, x.chunks, x.history = end, nil, nil, nil
 	if attacked {
 		t.span = t.Span(0, t.bits)
 	}
@@ -96,9 +129,9 @@ func (x *executor) close() {
 
 // execute computes the truth of each attacked epoch and forges its lies, and
 // hands each to the campaign as soon as it exists.
-func (a *Attacker) execute(ctx context.Context, c *client.Client) error {
+func (a *Attacker) execute(ctx context.Context, c *client.Client, from uint64) error {
 	defer a.executor.close()
-	for b, err := range c.Follow(ctx, 1, client.GameOnly()) {
+	for b, err := range c.Follow(ctx, from, client.GameOnly()) {
 		if err != nil {
 			return err
 		}

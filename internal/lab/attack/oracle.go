@@ -2,6 +2,7 @@ package attack
 
 import (
 	"context"
+	"fmt"
 	"sync"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -52,19 +53,29 @@ func (o *Oracle) TrueHistory(epoch uint64) (Truth, bool) {
 
 // Run executes the chain at addrs until ctx ends, and then returns nil.
 func (o *Oracle) Run(ctx context.Context, addrs []string, wanted func(epoch uint64) bool) error {
+	if err := o.execute(ctx, addrs, wanted); ctx.Err() == nil {
+		return fmt.Errorf("working out the true history: %w", err)
+	}
+	return nil
+}
+
+func (o *Oracle) execute(ctx context.Context, addrs []string, wanted func(epoch uint64) bool) error {
 	c, err := client.Dial(addrs)
 	if err != nil {
 		return err
 	}
 	defer c.Close()
 	defer o.executor.close()
-	for b, err := range c.Follow(ctx, 1, client.GameOnly()) {
-		var t *truth
-		var known bool
-		if err == nil {
-			t, known, err = o.executor.take(ctx, &b.Outcome, wanted(b.Outcome.Epoch))
+	recorded, err := o.executor.join(ctx, c)
+	if err != nil {
+		return err
+	}
+	for b, err := range c.Follow(ctx, recorded.Closed+1, client.GameOnly()) {
+		if err != nil {
+			return err
 		}
-		if err != nil && ctx.Err() == nil {
+		t, known, err := o.executor.take(ctx, &b.Outcome, wanted(b.Outcome.Epoch))
+		if err != nil {
 			return err
 		}
 		if known {

@@ -29,14 +29,11 @@ type outbox struct {
 	accepted    []uint32 // the numbers of those that are to be paid
 }
 
-// readOutbox also returns what the epoch deposited, and what it pays out.
-func readOutbox(epoch uint64, end *machine.State, inbox []chain.Message) (o outbox, in, out uint64) {
+// readOutbox also returns what the epoch pays out.
+func readOutbox(epoch uint64, end *machine.State, inbox []chain.Message) (o outbox, out uint64) {
 	o.end = end
 	var page chain.Page
 	for i, m := range inbox {
-		if m.Kind == abi.Deposit {
-			in += m.Amount
-		}
 		if m.Kind != abi.Withdraw {
 			continue
 		}
@@ -49,7 +46,7 @@ func readOutbox(epoch uint64, end *machine.State, inbox []chain.Message) (o outb
 		}
 		o.withdrawals = append(o.withdrawals, i)
 	}
-	return o, in, out
+	return o, out
 }
 
 func (t *truth) lastLeaf() uint64 { return 1<<t.bits - 1 }

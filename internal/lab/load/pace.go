@@ -157,7 +157,7 @@ func (c *calendar) follow(b *chain.Block) {
 		c.fighting, c.claimed, c.ticks = false, false, 0
 	}
 	if b.Outcome.Closed != nil {
-		c.epoch, c.opened, c.fighting = c.epoch+1, b.Height+1, true
+		c.epoch, c.opened, c.fighting = b.Outcome.Closed.Epoch+1, b.Height+1, true
 	}
 }
 

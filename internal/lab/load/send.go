@@ -167,14 +167,24 @@ type followed struct {
 	newest bool
 }
 
+// follow starts at the last close, which is never pruned. Every epoch before that one is paid.
 func (r *run) follow(ctx context.Context, blocks chan<- followed) error {
+	c := r.clients[0]
+	status, err := c.Status(ctx)
+	if err != nil {
+		return fmt.Errorf("asking how the ledger stands: %w", err)
+	}
+	if status.ChainID() != r.chain {
+		return fmt.Errorf("the replicas run chain %s, but the genesis is that of %s", status.Chain, r.chain)
+	}
+	open, err := c.Epoch(ctx, status.OpenEpoch)
+	if err != nil {
+		return fmt.Errorf("looking up epoch %d: %w", status.OpenEpoch, err)
+	}
 	var head uint64
-	for b, err := range r.clients[0].Follow(ctx, 1, client.OnHead(func(h uint64) { head = h })) {
+	for b, err := range c.Follow(ctx, max(open.Epoch.GetOpened(), 2)-1, client.OnHead(func(h uint64) { head = h })) {
 		if err != nil {
 			return err
-		}
-		if b.Height == 1 && b.Parent != chain.Hash(r.chain) {
-			return fmt.Errorf("the replicas run chain %s, but the genesis is that of %s", b.Parent, r.chain)
 		}
 		select {
 		case blocks <- followed{b, b.Height >= head}:
