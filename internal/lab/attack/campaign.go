@@ -5,7 +5,6 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/rules/game"
-	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 )
 
 // campaign is the attack on one epoch, from its close to its decision. Blocks,
@@ -31,13 +30,12 @@ type campaign struct {
 	// side is away.
 	foremost *lie
 
-	owners   map[chain.Node]*lie // of the nodes that a lie means to defend
-	pending  []chain.Node        // owned and rivaled; some have been answered
-	ordered  map[taskKey]bool    // Each legal move is ordered once, and stays in a hand until it is needed no more.
-	hands    map[way]*hand
-	baited   []card // See bait.
-	baitedAt uint64
-	raced    map[chain.Node]func() chain.Move // the true moves that racers have been asked for
+	owners  map[chain.Node]*lie // of the nodes that a lie means to defend
+	pending []chain.Node        // owned and rivaled; some have been answered
+	ordered map[taskKey]bool    // Each legal move is ordered once, and stays in a hand until it is needed no more.
+	hands   map[way]*hand
+	ration  ration
+	raced   map[chain.Node]func() chain.Move // the true moves that racers have been asked for
 
 	falseLeaves []chain.Node // reached by lies that will try to prove them
 	bonded      map[int]bool // validators who have a bond locked
@@ -56,7 +54,7 @@ func newCampaign(c chain.Constants, closing *chain.Block, squads []*squad, ours 
 		game:   game.New(closed.Epoch, closed.Start, c.TraceBits, c.Window),
 		closed: closing.Height, height: closing.Height,
 		bySpan: map[chain.Span]*lie{}, owners: map[chain.Node]*lie{}, ordered: map[taskKey]bool{},
-		hands: map[way]*hand{}, raced: map[chain.Node]func() chain.Move{}, bonded: map[int]bool{},
+		hands: map[way]*hand{}, raced: map[chain.Node]func() chain.Move{}, ration: newRation(), bonded: map[int]bool{},
 	}
 }
 
@@ -94,6 +92,7 @@ func (c *campaign) follow(b *chain.Block) error {
 		c.sawNode(left, c.owners[bisection.Node])
 		c.sawNode(right, c.owners[bisection.Node])
 	}
+	c.redeal()
 	return nil
 }
 
@@ -214,31 +213,8 @@ func (c *campaign) defendLies(b *batch) {
 		seen[n] = true
 		return done || !c.owners[n].plays(n)
 	})
-	for w, h := range c.hands {
-		if !w.illegal {
-			c.discardAnswered(h) // so that withRoom counts only the moves that remain
-		}
-	}
-	var leaves []chain.Node
-	var splits, bytes uint64 // that are on their way
 	for _, n := range c.pending {
-		if n.Height == 0 {
-			leaves = append(leaves, n)
-			continue
-		}
 		c.defend(b, c.owners[n], n)
-		if c.ordered[taskKey{node: n}] {
-			splits, bytes = splits+1, bytes+uint64(len(n.Span))<<c.constants.SplitWidth(n.Height)
-		}
-	}
-	// Splits fill a block by their number and proofs by their size, so a block that
-	// has both wastes some of each. While there are splits, proofs only top it up.
-	for _, leaf := range leaves {
-		if splits > 0 && c.constants.LaneFull(splits, bytes) {
-			break
-		}
-		c.defend(b, c.owners[leaf], leaf)
-		bytes += trace.MaxWitnessSize
 	}
 }
 
@@ -255,7 +231,7 @@ func (c *campaign) defend(b *batch, l *lie, n chain.Node) {
 	if answers := opposed || l == c.foremost || l.playsLies(); !answers || !c.mayMove(l, n) {
 		return
 	}
-	c.enqueue(b, c.withRoom(l.signer()), taskKey{node: n}, l)
+	c.enqueue(b, l.signer(), taskKey{node: n}, l)
 }
 
 // decided takes the epoch's confirmation, and gives the last orders.

@@ -15,8 +15,11 @@ import (
 
 func (s *squad) copies() bool { return s.uses(Copy, CopyAbandon) }
 
-// carriers are the members who answer for a copying squad's lies. Each has room for two nodes of each.
-func (s *squad) carriers() []int {
+// players are the members who answer for a squad's lies. In one that copies, each has room for two nodes of each.
+func (s *squad) players() []int {
+	if !s.copies() {
+		return s.members
+	}
 	const liesEach = seatwire.MaxNodes / 2
 	return s.members[:min((s.Claims+liesEach-1)/liesEach, len(s.members))]
 }
@@ -24,7 +27,7 @@ func (s *squad) carriers() []int {
 // races reports whether a member of a copying squad has nothing to do but back the true claim.
 func (c *campaign) races(member int) bool {
 	s := c.squadOf[member]
-	return s != nil && s.copies() && c.trulyClaimed() && s.unposted[member] == 0 && !slices.Contains(s.carriers(), member) &&
+	return s != nil && s.copies() && c.trulyClaimed() && s.unposted[member] == 0 && !slices.Contains(s.players(), member) &&
 		!slices.ContainsFunc(c.squads, func(other *squad) bool { return other != s && slices.Contains(other.members, member) })
 }
 

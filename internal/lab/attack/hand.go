@@ -1,6 +1,8 @@
 package attack
 
 import (
+	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -38,6 +40,9 @@ type card struct {
 	copy  bool   // It is a move of the true history.
 }
 
+// shared reports whether any liar may make the move. A claim needs its maker's bond, and copies are a race.
+func (k card) shared() bool { return !k.claim && !k.copy }
+
 // illegalBlocks is how long a liar waits to be asked a question that it means to answer wrongly.
 const illegalBlocks = 3
 
@@ -51,37 +56,19 @@ func (c *campaign) hand(w way) *hand {
 // idle reports whether a validator has no legal move to make, and so has its turn to spare.
 func (c *campaign) idle(signer int) bool {
 	h := c.hand(way{signer: signer})
-	c.discardAnswered(h)
 	return h.coming == 0 && len(h.cards) == 0
 }
 
-// withRoom returns the given signer if its backing can hold one more node, and otherwise
-// the member of its squad who has the fewest moves to make. A few liars own far more nodes
-// than the rest, and a move that is not backed cannot help to fill a block. A squad that copies
-// keeps to its carriers, since its other members are racing.
-func (c *campaign) withRoom(by signer) signer {
-	load := func(member int) int {
-		h := c.hand(way{signer: member})
-		return h.coming + len(h.cards)
+// needless reports whether the game can do without a move. There are no receipts,
+// so any other stays in a hand until a block holds it.
+func (c *campaign) needless(k card) bool {
+	switch {
+	case k.claim:
+		return c.game.CanClaim(k.node.Span) != chain.OK
+	case k.node.Height == 0:
+		return c.game.CanProve(k.node) != chain.OK
 	}
-	if !by.squad.copies() && load(by.member) >= seatwire.MaxNodes {
-		by.member = slices.MinFunc(by.squad.members, func(a, b int) int { return load(a) - load(b) })
-	}
-	return by
-}
-
-// discardAnswered drops the moves that the game no longer needs. There are no receipts,
-// so any other stays until a block holds it.
-func (c *campaign) discardAnswered(h *hand) {
-	h.cards = slices.DeleteFunc(h.cards, func(k card) bool {
-		switch {
-		case k.claim:
-			return c.game.CanClaim(k.node.Span) != chain.OK
-		case k.node.Height == 0:
-			return c.game.CanProve(k.node) != chain.OK
-		}
-		return c.game.CanSplit(k.node) != chain.OK
-	})
+	return c.game.CanSplit(k.node) != chain.OK
 }
 
 // deal takes the moves of an order's tasks, once all are worked out.
@@ -91,15 +78,78 @@ func (c *campaign) deal(o order, moves []chain.Move) {
 		w.signer = c.spoiler()
 	}
 	h := c.hand(w)
+	var cards []card
 	for i, t := range o.tasks {
 		if t.key != (taskKey{}) {
-			h.cards = append(h.cards, card{t.key, o.squad, moves[i], c.height, t.copy})
+			cards = append(cards, card{t.key, o.squad, moves[i], c.height, t.copy})
 		}
 	}
 	if !w.illegal {
 		h.coming -= len(moves)
+		cards = slices.DeleteFunc(cards, c.needless)
+		c.ration.add(c.constants, cards)
+	}
+	h.cards = append(h.cards, cards...)
+}
+
+// redeal follows each block. It drops the moves that are done with, and deals the shared ones out
+// afresh. A flooded seat loses many turns, and a move that stayed with it would hold up all those below.
+func (c *campaign) redeal() {
+	var shared []card
+	for w, h := range c.hands {
+		h.cards = slices.DeleteFunc(h.cards, func(k card) bool {
+			switch {
+			case w.illegal:
+				return c.height >= k.dealt+illegalBlocks
+			case c.needless(k):
+				return true
+			case k.shared():
+				shared = append(shared, k)
+			}
+			return k.shared()
+		})
+	}
+	slices.SortFunc(shared, func(a, b card) int {
+		return cmp.Or(b.node.Height-a.node.Height, bytes.Compare(a.node.Span[:], b.node.Span[:]), bytes.Compare(a.node.Base[:], b.node.Base[:]))
+	})
+	for i, k := range shared {
+		h := c.hand(way{signer: inTurn(k.squad.players(), i+int(c.height))})
+		h.cards = append(h.cards, k)
+	}
+	c.ration = newRation()
+	c.ration.add(c.constants, shared)
+}
+
+// ration is the shared moves that the liars offer in one round. They keep the rest back.
+//
+// Each split makes others due, so liars who went down as fast as they could would end with too few
+// moves at a time to fill a block. And a block that has both splits and proofs wastes some of each, since
+// the first fill it by their number and the second by their size. So they offer the highest
+// moves first, up to a lane and a half, of which the half is for seats that miss their turn.
+type ration struct {
+	moves map[taskKey]chain.Move
+	size  uint64 // It is the sum of their sizes.
+	bait  []card // Leeches back these, which are the largest of the first that were added.
+}
+
+func newRation() ration { return ration{moves: map[taskKey]chain.Move{}} }
+
+// add takes as many of some cards' shared moves as there is room for.
+func (r *ration) add(c chain.Constants, cards []card) {
+	var added []card
+	for _, k := range cards {
+		if k.shared() && !c.LaneFull(uint64(len(r.moves))*2/3, r.size*2/3) {
+			r.moves[k.taskKey], r.size = k.move, r.size+uint64(chain.Size(k.move))
+			added = append(added, k)
+		}
+	}
+	if len(r.bait) == 0 {
+		slices.SortStableFunc(added, func(a, b card) int { return chain.Size(b.move) - chain.Size(a.move) })
+		r.bait = added[:min(len(added), seatwire.MaxNodes)]
 	}
 }
+
+func (r *ration) keepsBack(k card) bool { return k.shared() && r.moves[k.taskKey] == nil }
 
 // spoiler picks a validator to give wrong answers. Any seat may be asked about any node.
 func (c *campaign) spoiler() int {
@@ -114,44 +164,25 @@ func (c *campaign) spoiler() int {
 // The leader then reads up to 199 copies of each, and that holds its clock back.
 func (a *Attacker) Leech(on bool) { a.update(func() { a.leeching = on }) }
 
-// bait returns those moves. They are chosen once in a block, so that all the liars back the same.
-func (c *campaign) bait() []card {
-	if c.baitedAt < c.height {
-		var all []card
-		for w, h := range c.hands {
-			if !w.illegal {
-				c.discardAnswered(h)
-				all = append(all, h.cards...)
-			}
-		}
-		all = slices.DeleteFunc(all, func(k card) bool { return k.claim || k.copy })
-		slices.SortFunc(all, func(a, b card) int { return chain.Size(b.move) - chain.Size(a.move) })
-		c.baited = all[:min(len(all), seatwire.MaxNodes)]
-		if len(all) > 0 {
-			c.baitedAt = c.height
-		}
-	}
-	return c.baited
-}
-
 // backing is what a client should back now.
 func (c *campaign) backing(w way, leeching bool) seatwire.Backing {
 	h := c.hand(w)
-	if w.illegal {
-		h.cards = slices.DeleteFunc(h.cards, func(k card) bool { return c.height >= k.dealt+illegalBlocks })
-	} else {
-		c.discardAnswered(h)
-	}
 	b := seatwire.Backing{Epoch: c.close.Epoch, Start: c.close.Start, Inbox: c.close.Inbox}
 	if !w.illegal && len(h.cards) == 0 && c.races(w.signer) {
 		b.Nodes = []chain.Node{c.game.Root(c.truth.span)}
 		return b
 	}
-	cards := h.cards
-	if leeching && !w.illegal {
-		cards = slices.Concat(cards, c.bait())
+	if h.askedAfter >= c.height || w.illegal && !c.idle(w.signer) {
+		return seatwire.Backing{}
 	}
-	if len(cards) == 0 || h.askedAfter >= c.height || w.illegal && !c.idle(w.signer) {
+	cards := h.cards
+	if !w.illegal {
+		cards = slices.DeleteFunc(slices.Clone(cards), c.ration.keepsBack)
+	}
+	if leeching && !w.illegal {
+		cards = append(cards, c.ration.bait...)
+	}
+	if len(cards) == 0 {
 		return seatwire.Backing{}
 	}
 	for _, k := range cards {
@@ -188,12 +219,10 @@ func (c *campaign) answer(w way, name chain.Name, height uint64) (func() chain.M
 	return func() chain.Move { return k.move }, true
 }
 
-// unheld answers about a node for which a liar holds no move of its own: as a leech, or as a racer.
+// unheld answers about a node whose move is not in a liar's hand: for another liar, or as a racer.
 func (c *campaign) unheld(member int, name chain.Name) (func() chain.Move, bool) {
-	i := slices.IndexFunc(c.baited, func(k card) bool { return k.name() == name })
-	if i < 0 {
-		return c.raceFor(member, name.Node)
+	if move, ok := c.ration.moves[taskKey{node: name.Node}]; ok {
+		return func() chain.Move { return move }, true
 	}
-	move := c.baited[i].move
-	return func() chain.Move { return move }, true
+	return c.raceFor(member, name.Node)
 }

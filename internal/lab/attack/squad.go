@@ -81,7 +81,7 @@ func (l *lie) playsLies() bool { return l.nest != nil || l.squad.uses(SelfPlay) 
 // signer is who answers for the lie's nodes.
 func (l *lie) signer() signer {
 	if l.squad.copies() {
-		return signer{l.squad, inTurn(l.squad.carriers(), l.index)}
+		return signer{l.squad, inTurn(l.squad.players(), l.index)}
 	}
 	return signer{l.squad, l.member()}
 }
