@@ -41,7 +41,8 @@ func (c *attackCmd) Run(ctx context.Context) (err error) {
 		return err
 	}
 	if c.Group.Epoch == 0 {
-		if c.Group.Epoch, err = openEpoch(ctx, c.Replicas); err != nil {
+		c.Group.Epoch, err = openEpoch(ctx, c.Replicas)
+		if err != nil {
 			return err
 		}
 	}
@@ -50,7 +51,8 @@ func (c *attackCmd) Run(ctx context.Context) (err error) {
 		if err := record.Create(c.Record, g); err != nil {
 			return err
 		}
-		if options.Record, err = record.Open(c.Record, "attack"); err != nil {
+		options.Record, err = record.Open(c.Record, "attack")
+		if err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, options.Record.Close()) }()

@@ -44,7 +44,8 @@ func (c *floodCmd) Run(ctx context.Context) (err error) {
 		return err
 	}
 	if c.Record != "" {
-		if o.Record, err = record.Open(c.Record, "flood"); err != nil {
+		o.Record, err = record.Open(c.Record, "flood")
+		if err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, o.Record.Close()) }()
@@ -83,7 +84,8 @@ func (c *floodCmd) options() (o flood.Options, err error) {
 	o = flood.Options{Seed: c.Seed, Replicas: c.Replicas, SeatPorts: c.SeatPorts, For: c.For, At: c.At,
 		Lying: c.Lying, Except: c.Except, Machine: c.Machine - 1, Machines: c.Machines}
 	if len(o.SeatPorts) == 0 {
-		if o.SeatPorts, err = seat.DefaultPorts(c.Replicas); err != nil {
+		o.SeatPorts, err = seat.DefaultPorts(c.Replicas)
+		if err != nil {
 			return o, err
 		}
 	}

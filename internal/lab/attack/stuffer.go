@@ -29,7 +29,7 @@ type Stuffer struct {
 	record    *record.Writer
 	secrets   []ed25519.PrivateKey
 
-	fill, garbage toggle
+	fill, garbage wait.Latest[bool]
 }
 
 // The garbage that each replica gets.
@@ -51,10 +51,10 @@ func NewStuffer(p Plan, g *genesis.Genesis, w *record.Writer) *Stuffer {
 }
 
 // Fill switches the filling of blocks on or off.
-func (s *Stuffer) Fill(on bool) { s.fill.set(on) }
+func (s *Stuffer) Fill(on bool) { s.fill.Set(on) }
 
 // Garbage switches the flood of garbage on or off.
-func (s *Stuffer) Garbage(on bool) { s.garbage.set(on) }
+func (s *Stuffer) Garbage(on bool) { s.garbage.Set(on) }
 
 // Run stuffs the replicas at addrs, whenever it is switched on, until ctx ends.
 func (s *Stuffer) Run(ctx context.Context, addrs []string, options ...client.Option) error {
@@ -89,7 +89,7 @@ func (s *Stuffer) fillBlocks(ctx context.Context, c *client.Client) {
 	var asked time.Time
 	for salt := rand.New(rand.NewPCG(s.seed, uint64(time.Now().UnixNano()))); ; {
 		slots <- struct{}{}
-		if !s.fill.wait(ctx) {
+		if !switchedOn(ctx, &s.fill) {
 			return
 		}
 		if time.Since(asked) > s.blockTime() {
@@ -117,7 +117,7 @@ func (s *Stuffer) payment(salt, height uint64) chain.Envelope {
 }
 
 func (s *Stuffer) sendGarbage(ctx context.Context, c *client.Client, web *http.Client, random *rand.Rand) {
-	for n := 1; s.garbage.wait(ctx) && wait.For(ctx, garbagePause); n++ {
+	for n := 1; switchedOn(ctx, &s.garbage) && wait.For(ctx, garbagePause); n++ {
 		ctx, cancel := context.WithTimeout(ctx, 4*s.blockTime()+time.Second)
 		switch {
 		case n%oversizedOneIn == 0:
@@ -175,7 +175,7 @@ func (s *Stuffer) stall(ctx context.Context, addr string) {
 	if err != nil {
 		return
 	}
-	for s.garbage.wait(ctx) {
+	for switchedOn(ctx, &s.garbage) {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", u.Host)
 		if err == nil {
 			_, _ = conn.Write([]byte("POST " + api.LedgerSubmitProcedure + " HTTP/1.1\r\nHost: ledger\r\n"))
@@ -200,37 +200,7 @@ func noise(random *rand.Rand, size int) []byte {
 	return b
 }
 
-// toggle is a switch for which goroutines can wait. The zero value is off.
-type toggle struct {
-	mu      sync.Mutex
-	on      bool
-	changed chan struct{}
-}
-
-func (t *toggle) set(on bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.on = on
-	if on && t.changed != nil {
-		close(t.changed)
-		t.changed = nil
-	}
-}
-
-// wait returns true once the switch is on, or false if ctx ends.
-func (t *toggle) wait(ctx context.Context) bool {
-	t.mu.Lock()
-	on := t.on
-	if !on && t.changed == nil {
-		t.changed = make(chan struct{})
-	}
-	changed := t.changed
-	t.mu.Unlock()
-	if !on {
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
+// switchedOn returns true once a switch is on, or false if ctx ends.
+func switchedOn(ctx context.Context, toggle *wait.Latest[bool]) bool {
+	return toggle.Await(ctx, func(on bool) bool { return on }) == nil && ctx.Err() == nil
 }

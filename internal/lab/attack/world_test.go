@@ -177,7 +177,8 @@ func (w *world) attack(b *chain.Block) (over bool) {
 		w.lies = c.lies
 	}
 	last, err := a.take(b)
-	if over = errors.Is(err, errOver); !over {
+	over = errors.Is(err, errOver)
+	if !over {
 		w.must(errors.Join(err, a.executeBlock(w.Context(), b)))
 	}
 	for _, o := range append(last, a.orders()...) {

@@ -227,10 +227,10 @@ func (s *supervisor) act(running *sync.WaitGroup) error {
 	start("the stuffers", func() error { return s.stuffer.Run(stuffing, s.public, client.AsExempt()) })
 	if s.sybils != nil {
 		start("the sybils", func() error { return s.sybils.Run(stuffing, s.public, client.AsExempt()) })
-		start(freeUser, s.withdrawForFree)
+		start(freeUser, func() error { return s.behindSybils(s.withdrawForFree) })
 	}
 	if sellsWithNothing {
-		start(fastUser, s.sellWithNothing)
+		start(fastUser, func() error { return s.behindSybils(s.sellWithNothing) })
 	}
 	for i := range s.hostile {
 		start("a "+hostileProvider, func() error { return s.undercut(i) })

@@ -90,20 +90,14 @@ func (s *stage) pennilessUser(number int) ed25519.PrivateKey {
 	return s.secretOf("penniless user", number)
 }
 
-// awaitSybils waits until the sybils have filled the free queue, or every epoch is
-// paid. It reports false if the run ends first.
-func (s *supervisor) awaitSybils() bool {
+// behindSybils has a user act once the sybils have filled the free queue, or every epoch is paid.
+func (s *supervisor) behindSybils(act func(*client.Client) error) error {
 	select {
 	case <-s.sybils.Parked():
 	case <-s.paid:
 	case <-s.ctx.Done():
 	}
-	return s.ctx.Err() == nil
-}
-
-// sellWithNothing notes how many blocks the second penniless user waits for the money.
-func (s *supervisor) sellWithNothing() error {
-	if !s.awaitSybils() {
+	if s.ctx.Err() != nil {
 		return nil
 	}
 	c, err := client.Dial(s.public)
@@ -111,6 +105,11 @@ func (s *supervisor) sellWithNothing() error {
 		return err
 	}
 	defer c.Close()
+	return act(c)
+}
+
+// sellWithNothing notes how many blocks the second penniless user waits for the money.
+func (s *supervisor) sellWithNothing(c *client.Client) error {
 	secret, began := s.pennilessUser(2), s.height()
 	account, err := c.Account(s.ctx, chain.KeyOf(secret))
 	if err != nil {
@@ -143,15 +142,7 @@ func (s *supervisor) sellWithNothing() error {
 }
 
 // withdrawForFree notes how long the first penniless user's free withdrawal takes to be saved.
-func (s *supervisor) withdrawForFree() error {
-	if !s.awaitSybils() {
-		return nil
-	}
-	c, err := client.Dial(s.public)
-	if err != nil {
-		return err
-	}
-	defer c.Close()
+func (s *supervisor) withdrawForFree(c *client.Client) error {
 	began := s.height()
 	s.narrator.say(began, users, "a user with nothing to bid asks for a free withdrawal, behind the sybils' overdrafts")
 	ctx, giveUp := context.WithCancel(s.ctx)

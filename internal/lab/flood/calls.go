@@ -1,17 +1,17 @@
 package flood
 
 import (
+	"bufio"
 	"bytes"
 	"context"
-	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
-	"sync/atomic"
+	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kestrel-bridge/kestrel/api"
@@ -20,81 +20,63 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
-// caller makes calls over one connection to the public port.
+// caller makes calls over one connection to the public port, which takes one at a time.
 type caller struct {
 	*line
-	http *http.Client
+	conn    net.Conn
+	answers *bufio.Reader
 }
 
-var errHungUp = errors.New("the replica has hung up")
-
-const anyURL = "http://replica"
-
-// connect returns a caller whose calls fail once its connection has.
-func (l *line) connect(ctx context.Context) (caller, error) {
-	conn, err := l.connectHTTP1(ctx)
-	var used atomic.Bool
-	return caller{l, &http.Client{Transport: &http.Transport{
-		DisableCompression: true, MaxConnsPerHost: 1,
-		DialContext: func(context.Context, string, string) (net.Conn, error) {
-			if used.Swap(true) {
-				return nil, errHungUp
-			}
-			return struct{ net.Conn }{conn}, nil
-		},
-	}}}, err
-}
-
-// post makes a call, and copies its answer. After a
-// refusal of the call itself it rests a moment, to leave the flood's cores to
-// the calls that get through.
-func (c caller) post(ctx context.Context, k call, body io.Reader, answer io.Writer) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, anyURL+k.path, body)
-	if err != nil {
-		return err
+// keepCalling connects, and then does one thing after another until one fails.
+func (l *line) keepCalling(ctx context.Context, next func(caller) error) error {
+	conn, err := l.connect(ctx)
+	for c := (caller{l, conn, bufio.NewReader(conn)}); err == nil; {
+		err = next(c)
 	}
-	request.Header.Set("Content-Type", k.codec)
-	c.counts.calls.Add(1)
-	response, err := c.http.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		wait.For(ctx, soon)
-		return nil
-	}
-	c.counts.answered.Add(1)
-	_, err = io.Copy(answer, io.LimitReader(response.Body, mostOfAnAnswer))
 	return err
 }
 
-// mostOfAnAnswer ends a download that would otherwise last, so that another begins.
-const mostOfAnAnswer = 64 << 20
-
-func (c caller) call(ctx context.Context, k call) error {
-	return c.post(ctx, k, bytes.NewReader(k.body), io.Discard)
-}
-
-// keepCalling has so many calls open at once, until one fails. The public port takes one at a time.
-func (l *line) keepCalling(ctx context.Context, atOnce int, next func(context.Context, caller) error) error {
-	c, err := l.connect(ctx)
-	if err != nil {
+// post makes a call, and copies its answer. After a refusal of the call itself
+// it rests a moment, to leave the flood's cores to the calls that get through.
+func (c caller) post(ctx context.Context, k call, answer io.Writer) error {
+	c.counts.calls.Add(1)
+	if _, err := c.conn.Write(k.http1()); err != nil {
 		return err
 	}
-	if l.port == Public {
-		atOnce = 1
+	served, err := c.read(answer)
+	if served {
+		c.counts.answered.Add(1)
+	} else if err == nil {
+		wait.For(ctx, soon)
 	}
-	calls, ctx := errgroup.WithContext(ctx)
-	for range atOnce {
-		calls.Go(func() (err error) {
-			for err == nil {
-				err = next(ctx, c)
-			}
+	return err
+}
+
+// read copies the next answer, unless it is a refusal.
+func (c caller) read(answer io.Writer) (served bool, err error) {
+	response, err := http.ReadResponse(c.answers, nil) //nolint:bodyclose // It is read to its end, or else the connection is dropped.
+	if err != nil {
+		return false, err
+	}
+	served = response.StatusCode == http.StatusOK
+	if !served {
+		answer = io.Discard
+	}
+	_, err = io.Copy(answer, response.Body)
+	return served, err
+}
+
+// pipeline sends a call so many times at once, and then reads the answers.
+func (c caller) pipeline(k call, times int) error {
+	c.counts.calls.Add(int64(times))
+	go c.conn.Write(bytes.Repeat(k.http1(), times)) //nolint:errcheck // if it fails, so does a read
+	for range times {
+		if _, err := c.read(io.Discard); err != nil {
 			return err
-		})
+		}
+		c.counts.answered.Add(1)
 	}
-	return calls.Wait()
+	return nil
 }
 
 func submission(request []byte) call {
@@ -109,16 +91,16 @@ func (l *line) sendGarbage(ctx context.Context) error {
 	if sort == junkSorts {
 		return l.sendIdleRequests(ctx)
 	}
-	return l.keepCalling(ctx, 1, func(ctx context.Context, c caller) error {
+	return l.keepCalling(ctx, func(c caller) error {
 		v, _ := l.view.Get()
 		requests := l.junkRequests(sort, v)
-		return c.call(ctx, submission(requests[rand.N(len(requests))]))
+		return c.post(ctx, submission(requests[rand.N(len(requests))]), io.Discard)
 	})
 }
 
 // submitCopies sends the due moves in envelopes, as if seats still came by the public port.
 func (l *line) submitCopies(ctx context.Context) error {
-	return l.keepCalling(ctx, 1, func(ctx context.Context, c caller) error {
+	return l.keepCalling(ctx, func(c caller) error {
 		v, changed := l.view.Get()
 		for moves := range slices.Chunk(v.moves, largestRequest/(6<<10)) { // which fit unless they are proofs
 			if err := c.submitTrue(ctx, l.sign(l.anySeat(), v, moves...)); err != nil {
@@ -138,7 +120,7 @@ func (l *line) submitCopies(ctx context.Context) error {
 // and valid, so no follower can refuse it. The leader saves one of each seat in a
 // block and answers the rest as busy, so a seat pays for few of them.
 func (l *line) submitStakes(ctx context.Context) error {
-	return l.keepCalling(ctx, 1, func(ctx context.Context, c caller) error {
+	return l.keepCalling(ctx, func(c caller) error {
 		v, _ := l.view.Get()
 		secret := l.anySeat()
 		if len(l.seats) > 0 {
@@ -150,11 +132,9 @@ func (l *line) submitStakes(ctx context.Context) error {
 
 // submitTrue records the envelope, unless its answer shows that none of it was taken.
 func (c caller) submitTrue(ctx context.Context, envelope []byte) error {
-	var body bytes.Buffer
 	var answer api.SubmitResponse
-	k := submission(request(envelope))
-	err := c.post(ctx, k, bytes.NewReader(k.body), &body)
-	if err != nil || proto.Unmarshal(body.Bytes(), &answer) != nil || len(answer.Receipts) == 0 ||
+	err := c.ask(ctx, submission(request(envelope)), &answer)
+	if err != nil || len(answer.Receipts) == 0 ||
 		slices.ContainsFunc(answer.Receipts, func(r *api.Receipt) bool { return r.Reason == chain.OK.String() }) {
 		c.Record.Sent(envelope)
 	}
@@ -190,24 +170,18 @@ func (l *line) dearCalls() []call {
 
 func partCall(id parts.ID) call { return unary(api.PartsPartProcedure, api.NewPartRequest(id)) }
 
-// download fetches states, and meanwhile blocks, inboxes and claims.
+// download fetches states, blocks, inboxes and claims.
 func (l *line) download(ctx context.Context) error {
-	var fetching atomic.Bool // a connection carries one state at a time
-	return l.keepCalling(ctx, 8, func(ctx context.Context, c caller) error {
-		if rand.N(4) == 0 && !fetching.Swap(true) {
-			defer fetching.Store(false)
+	return l.keepCalling(ctx, func(c caller) error {
+		if rand.N(4) == 0 {
 			if fetched, err := c.downloadStates(ctx); fetched || err != nil {
 				return err
 			}
 		}
 		calls := l.dearCalls()
 		// A stream that has caught up would cost the replica next to nothing.
-		brief, cancel := context.WithTimeout(ctx, later)
-		defer cancel()
-		if err := c.call(brief, calls[rand.N(len(calls))]); brief.Err() == nil {
-			return err
-		}
-		return ctx.Err()
+		defer time.AfterFunc(later, func() { c.conn.Close() }).Stop()
+		return c.post(ctx, calls[rand.N(len(calls))], io.Discard)
 	})
 }
 
@@ -217,7 +191,7 @@ const partsPerVisit = 64
 // ask makes a call and reads its answer, which stays empty if the replica refuses.
 func (c caller) ask(ctx context.Context, k call, answer proto.Message) error {
 	var body bytes.Buffer
-	err := c.post(ctx, k, bytes.NewReader(k.body), &body)
+	err := c.post(ctx, k, &body)
 	if proto.Unmarshal(body.Bytes(), answer) != nil {
 		proto.Reset(answer)
 	}
@@ -231,7 +205,7 @@ func (c caller) downloadStates(ctx context.Context) (fetched bool, err error) {
 	for _, state := range kept.States {
 		ids := c.partsOf(ctx, state.Root)
 		for i := 0; len(ids) > 0 && i < max(len(ids), partsPerVisit); i++ { // A small state is asked for many times over.
-			if err := c.call(ctx, partCall(ids[i%len(ids)])); err != nil {
+			if err := c.post(ctx, partCall(ids[i%len(ids)]), io.Discard); err != nil {
 				return false, err
 			}
 			fetched = true
@@ -262,20 +236,18 @@ func falsePart() call {
 
 func (l *line) uploadFalseParts(ctx context.Context) error {
 	k := falsePart()
-	return l.keepCalling(ctx, 1, func(ctx context.Context, c caller) error {
-		return c.post(ctx, k, bytes.NewReader(k.body), io.Discard)
-	})
+	return l.keepCalling(ctx, func(c caller) error { return c.post(ctx, k, io.Discard) })
 }
 
-// stallUpload sends all but the last byte of a part, and waits for the replica to give up.
+// stallUpload sends all but the last byte of a part, and waits for the replica to give up. It does not say how long the part is.
 func (l *line) stallUpload(ctx context.Context) error {
-	return l.keepCalling(ctx, 2, func(ctx context.Context, c caller) error {
-		k := falsePart()
-		body, w := io.Pipe()
-		defer body.Close()
-		defer context.AfterFunc(ctx, func() { _ = body.Close() })()
-		go w.Write(k.body[:len(k.body)-1]) //nolint:errcheck // it fails only once the call has ended
-		defer wait.For(ctx, soon)
-		return c.post(ctx, k, body, io.Discard)
-	})
+	k := falsePart()
+	const format = "POST %s HTTP/1.1\r\nHost: x\r\nContent-Type: %s\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n"
+	request := fmt.Appendf(nil, format, k.path, k.codec, len(k.body)-1, k.body[:len(k.body)-1])
+	conn, err := l.connect(ctx)
+	if err != nil {
+		return err
+	}
+	l.counts.calls.Add(1)
+	return sendAndHold(conn, request)
 }

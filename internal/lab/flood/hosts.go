@@ -1,7 +1,6 @@
 package flood
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"fmt"
@@ -9,7 +8,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
-	"net/http"
 	"slices"
 	"strings"
 	"syscall"
@@ -88,23 +86,9 @@ func (f *flood) manyLines() int {
 	return max(min(spare, mostLines)/max(sharing, 1), mostHostsAtOnce)
 }
 
-// http1 is a call as HTTP/1.1 sends it. One without a codec is a GET.
-func (c call) http1() []byte {
-	if c.codec == "" {
-		return fmt.Appendf(nil, "GET %s HTTP/1.1\r\nHost: x\r\n\r\n", c.path)
-	}
-	return append(postHead(c.path, c.codec, len(c.body)), c.body...)
-}
-
-func postHead(path, codec string, length int) []byte {
-	return fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: x\r\nContent-Type: %s\r\nContent-Length: %d\r\n\r\n", path, codec, length)
-}
-
-func (l *line) connectHTTP1(ctx context.Context) (net.Conn, error) { return l.secure(ctx, "http/1.1") }
-
 // greet finishes a handshake, waits for the first word of an answer, and hangs up.
 func (l *line) greet(ctx context.Context) error {
-	conn, err := l.connectHTTP1(ctx)
+	conn, err := l.connect(ctx)
 	if err != nil {
 		return err
 	}
@@ -151,7 +135,7 @@ func (l *line) sayNothing(ctx context.Context) error {
 
 // beginRequest announces the largest request, and sends so many bytes of it.
 func (l *line) beginRequest(ctx context.Context, bytes int) (net.Conn, error) {
-	conn, err := l.connectHTTP1(ctx)
+	conn, err := l.connect(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -187,7 +171,7 @@ func (l *line) hoardRequests(ctx context.Context) error {
 	if l.number%2 == 0 {
 		return l.stallLargeRequest(ctx)
 	}
-	conn, err := l.connectHTTP1(ctx)
+	conn, err := l.connect(ctx)
 	if err != nil {
 		return err
 	}
@@ -197,7 +181,7 @@ func (l *line) hoardRequests(ctx context.Context) error {
 
 // hoardAnswers asks for more than the sockets hold, and reads none of it.
 func (l *line) hoardAnswers(ctx context.Context) error {
-	conn, err := l.connectHTTP1(ctx)
+	conn, err := l.connect(ctx)
 	if err != nil {
 		return err
 	}
@@ -226,7 +210,7 @@ func (l *line) askDearly(ctx context.Context) error {
 		{path: "/metrics"}, {path: "/explorer/overview"}, {path: "/explorer/search?q=" + id}, {path: fmt.Sprint("/explorer/game?epoch=", 1+rand.N(v.epoch))},
 	}
 	calls = append(calls, slices.DeleteFunc(l.dearCalls(), func(c call) bool { return strings.Contains(c.codec, "connect+") })...)
-	return l.pipeline(ctx, 1, func() call { return calls[rand.N(len(calls))] })
+	return l.keepCalling(ctx, func(c caller) error { return c.pipeline(calls[rand.N(len(calls))], 1) })
 }
 
 // sendIdleRequests sends the smallest queries for a while, a thousand at a time.
@@ -236,30 +220,7 @@ func (l *line) sendIdleRequests(ctx context.Context) error {
 		unary(api.LedgerSeatsProcedure, new(api.SeatsRequest)), unary(api.LedgerEpochProcedure, new(api.EpochRequest)),
 	}
 	k := calls[rand.N(len(calls))]
-	return l.pipeline(ctx, 1000, func() call { return k })
-}
-
-// pipeline sends so many calls at a time, and then reads their answers.
-func (l *line) pipeline(ctx context.Context, atOnce int, next func() call) error {
-	conn, err := l.connectHTTP1(ctx)
-	if err != nil {
-		return err
-	}
-	for answers := bufio.NewReader(conn); ; {
-		l.counts.calls.Add(int64(atOnce))
-		go conn.Write(bytes.Repeat(next().http1(), atOnce)) //nolint:errcheck // if it fails, so does a read
-		for range atOnce {
-			answer, err := http.ReadResponse(answers, nil)
-			if err != nil {
-				return err
-			}
-			if _, err := io.Copy(io.Discard, answer.Body); err != nil {
-				return err
-			}
-			_ = answer.Body.Close() // it has been read to its end
-			l.counts.answered.Add(1)
-		}
-	}
+	return l.keepCalling(ctx, func(c caller) error { return c.pipeline(k, 1000) })
 }
 
 // burnTurns sends what costs a replica far more to read than it costs to write:
@@ -271,7 +232,7 @@ func (l *line) burnTurns(ctx context.Context) error {
 	case sort == 2:
 		return l.sendIdleRequests(ctx)
 	}
-	conn, err := l.connectHTTP1(ctx)
+	conn, err := l.connect(ctx)
 	if err != nil {
 		return err
 	}

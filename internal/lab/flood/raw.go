@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"net"
 	"strings"
@@ -15,13 +16,13 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
-// secure connects, and makes whatever handshake the line's port asks for.
-func (l *line) secure(ctx context.Context, protocol string) (net.Conn, error) {
+// connect dials a public port, and makes a handshake if that speaks TLS.
+func (l *line) connect(ctx context.Context) (net.Conn, error) {
 	conn, err := l.dial(ctx)
 	if err != nil || !l.usesTLS() {
 		return conn, err
 	}
-	config := &tls.Config{InsecureSkipVerify: true, NextProtos: []string{protocol}} // an attacker does not mind who answers
+	config := &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"http/1.1"}} // an attacker does not mind who answers
 	secured := tls.Client(conn, config)
 	return secured, secured.HandshakeContext(ctx)
 }
@@ -74,4 +75,16 @@ func unary(path string, m proto.Message) call {
 func streaming(path string, m proto.Message) call {
 	body := unary(path, m).body
 	return call{path, "application/connect+proto", append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(body))), body...)}
+}
+
+// http1 is a call as HTTP/1.1 sends it. One without a codec is a GET.
+func (c call) http1() []byte {
+	if c.codec == "" {
+		return fmt.Appendf(nil, "GET %s HTTP/1.1\r\nHost: x\r\n\r\n", c.path)
+	}
+	return append(postHead(c.path, c.codec, len(c.body)), c.body...)
+}
+
+func postHead(path, codec string, length int) []byte {
+	return fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: x\r\nContent-Type: %s\r\nContent-Length: %d\r\n\r\n", path, codec, length)
 }

@@ -86,7 +86,8 @@ func (c *counts) connected(from net.Addr, s *seat) {
 	c.connections.Add(1)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.hosts[string(from.(*net.TCPAddr).IP.To16())] = true; s != nil {
+	c.hosts[string(from.(*net.TCPAddr).IP.To16())] = true
+	if s != nil {
 		c.seats[s] = true
 	}
 }

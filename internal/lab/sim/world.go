@@ -83,7 +83,8 @@ func Play(s Scenario, log io.Writer) Result {
 	}
 	w.result.Violations = []Violation{}
 	var err error
-	if w.ledger, err = ledger.New(w.genesis(), w.judge); err != nil {
+	w.ledger, err = ledger.New(w.genesis(), w.judge)
+	if err != nil {
 		w.broke(Agreement, "%v", err)
 		return w.result
 	}
