@@ -31,7 +31,7 @@ each reply, so they never had more than 80 in it. One that sends a byte and hang
 | 356,000, with lobbies, and 180 of those flooded too | 20 to 40 ms |
 
 A quicker judge would only raise the price, and counting a full queue as a jam would let 35,000 calls a second stop the ticks. So the address from which a seat was last admitted now has a listener of its
-own on the same port, a **lobby**, and a small program in the kernel sorts calls by their sender. With every queue flooded the kernel held 29,000 sockets.
+own on the same port, a **lobby**, and a small program in the kernel sorts calls by their sender. With every queue flooded the kernel held 29,000 sockets. [Badges](badges.md) have since taken the place of addresses.
 
 **A hoard escaped the pace.** A seat can leave parts unread until the kernel holds half a megabyte for each connection, and then draw them when it likes. The kernel's pacing was meant to stop that, but it
 counts only payloads, and it was not lowered for a commit. With packets of 88 bytes a hoard took 206% of the link, and during a commit, when downloads are meant to pause, 108%.
@@ -60,7 +60,6 @@ We also read, without finding a way in: the lane against the block, ways to make
 
 ## What is still open
 
-- A validator that comes back at a new address, or whose address more than eight seats share, has only the common queue. So has everyone at a replica that has just started.
 - Nothing watches the link for what a replica *sends*. Downloads and the public port could together take all of it, until [the downloads' share was cut](jam.md).
 - A flood that fills the link for less than 160 ms of every 200 is no jam, and counts as censorship.
 - The benchmark's seat answers at once. A real one has 0.2 s of the largest lane's round to spare for computing, beyond what overlaps with sending.

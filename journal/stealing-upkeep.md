@@ -23,7 +23,7 @@ It also keeps the messages of each epoch that a head names, and nothing deleted 
 A retraction now clears both. The alarm was shown in a test; for the messages, the test only plants a file.
 
 **A stolen playing key took the seat's [lobby](stealing-rounds.md) with it.** The lobby follows the last call, and the thief calls last. The owner then replaces the key, which resets the seat's connections.
-Its validator has only the common queue, and a flood of calls can keep it out for good. The lobby now goes back to where the old key first called from. The test has real sockets, and a queue that is never served stands for the flood.
+Its validator has only the common queue, and a flood of calls can keep it out for good. We had the lobby go back to where the old key first called from, and [later](badges.md) tied it to the key itself.
 
 **A customer could drain the example exchange.** A payment to a new key opens an account at the payer's expense, and the exchange debited only the amount. So each cent that was withdrawn to a new key cost it an account's price.
 Against real processes it paid such a cent. It now waits until the recipient has an account.
@@ -46,6 +46,4 @@ None of these was tried.
 
 - A thief who is heard first can still have a validator download a state of its choice, and delete the true one from its disk. If no game is open, its messages can stay in the open epoch's run until the close. Each costs one rebuild.
 - Any replaced key clears a true alarm too, as a restart does. The log keeps it.
-- The lobby goes back to the wrong address if the thief called a restarted replica first, or if the validator has moved under the old key. Someone on the path can move a lobby by sending a knock on from an address of their own.
-- The program that sorts calls must fit `net.core.optmem_max`. By our count, 200 lobbies for IPv6 addresses can exceed the 20 KB that older kernels allow. The replica then warns, and new addresses get none.
 - The example exchange still bears each withdrawal's fee and tip, and does one thing at a time, so a withdrawal that waits for a block holds up its books for as much as 30 s. Strangers who can reach its watcher compete for that one's four calls to the ledger.

@@ -237,6 +237,7 @@ var ways = map[string]string{
 	"internal/access/seatwire/tcp_linux.go": "It sets and reads a socket's options, which never waits.",
 	"internal/access/seatwire/tcp_other.go": "It does the same.",
 	"internal/access/seatwire/caller.go":    "It has the Dial that these tests replace.",
+	"internal/access/seatwire/hail.go":      "That Dial replaces it too, and hangs the same call.",
 }
 
 func TestAValidatorHasNoOtherWayOutOfItsProcess(t *testing.T) {

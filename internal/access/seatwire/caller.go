@@ -17,7 +17,7 @@ import (
 
 // Caller is a seat's end of the handshake. It is safe for concurrent use.
 type Caller struct {
-	// Dial makes the connections. It may be replaced before the first call.
+	// Dial, if it is set before the first call, makes the connections in place of the system's network. Nothing is then hailed.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// Owner names the seat. It is the playing key itself, unless it is replaced before the first call.
 	Owner chain.Key
@@ -42,29 +42,31 @@ type host struct {
 	pair        *pair
 	certificate place.Certificate
 	tickets     [purposes]uint64
+	salt        uint64
 }
 
 // NewCaller returns the caller for a playing key. It accepts any replica whose
 // certificate the authority signed, at whatever address, until it learns of a higher one.
 func NewCaller(secret ed25519.PrivateKey, id chain.ID, authority chain.Key) *Caller {
-	return &Caller{
-		Dial: dialTCP, Owner: chain.KeyOf(secret),
-		chain: id, authority: authority, key: exchangeKey(secret),
-		hosts: map[string]*host{},
-	}
+	return &Caller{Owner: chain.KeyOf(secret), chain: id, authority: authority, key: exchangeKey(secret), hosts: map[string]*host{}}
 }
 
-func dialTCP(ctx context.Context, address string) (net.Conn, error) {
+// DialTCP connects to a replica that has not answered a hail.
+func DialTCP(ctx context.Context, address string) (net.Conn, error) {
 	return (&net.Dialer{Control: tuneCall}).DialContext(ctx, "tcp", address)
 }
 
 // Call connects to the replica at an address for Play or Fetch, or through it to the leader for Relay.
 // It knocks again at once if a notice has put it right. After any error, wait for Timing.Redial.
 func (c *Caller) Call(ctx context.Context, address string, purpose Purpose) (conn *Conn, err error) {
-	// The first knock learns the ticket, and a second validator with the same key may take that one.
+	dial := dialer(c.Dial)
+	if dial == nil {
+		dial, err = c.hail(ctx, address, purpose)
+	}
+	// A knock may have to fetch the ticket, and a second validator with the same key may take that one.
 	const tries = 3
-	for range tries {
-		conn, err = c.try(ctx, address, purpose)
+	for try := 0; try < tries && dial != nil; try++ {
+		conn, err = c.try(ctx, dial, address, purpose)
 		if !errors.Is(err, Unproved) {
 			break
 		}
@@ -75,8 +77,10 @@ func (c *Caller) Call(ctx context.Context, address string, purpose Purpose) (con
 	return conn, nil
 }
 
-func (c *Caller) try(ctx context.Context, address string, purpose Purpose) (*Conn, error) {
-	raw, err := c.Dial(ctx, address)
+type dialer func(ctx context.Context, address string) (net.Conn, error)
+
+func (c *Caller) try(ctx context.Context, dial dialer, address string, purpose Purpose) (*Conn, error) {
+	raw, err := dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}
@@ -151,7 +155,7 @@ func (c *Caller) knock(address string, purpose Purpose) ([]byte, place.Certifica
 	if h == nil {
 		return append(k.encode(), make([]byte, noiseSize+macSize)...), place.Certificate{}, nil
 	}
-	k.ticket = h.tickets[purpose]
+	k.ticket, k.badge = h.tickets[purpose], h.pair.badge(c.Owner, h.salt)
 	handshake := h.pair.handshake(true, k)
 	packet, _, _, _ := handshake.WriteMessage(k.encode(), nil) // Both keys passed the same exchange in newPair.
 	return append(packet, h.pair.mac(packet)...), h.certificate, handshake
@@ -186,7 +190,8 @@ func (c *Caller) learn(address string, body []byte) error {
 		}
 		c.hosts[address] = &host{pair: pair, certificate: n.certificate}
 	}
-	c.hosts[address].tickets[n.purpose] = n.ticket
+	h := c.hosts[address]
+	h.tickets[n.purpose], h.salt = n.ticket, n.salt
 	return n.refusal
 }
 

@@ -90,3 +90,51 @@ func TestTheTimesAreThoseOfTheProtocol(t *testing.T) {
 		}
 	}
 }
+
+// A firewall may drop hails, and someone off the path may answer one, but cannot know its echo.
+func TestASeatWhoseHailsGetNoTrueAnswerCallsAllTheSame(t *testing.T) {
+	m := newMeeting(t)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	hails, err := net.ListenPacket("udp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer hails.Close()
+	go func() {
+		hail, nobodys := make([]byte, seatwire.HailSize), seatwire.NewHost(id, m.credentials[0], seatwire.Timing{})
+		_, from, _ := hails.ReadFrom(hail)
+		hail[seatwire.BadgeOffset-1]++
+		_, _ = hails.WriteTo(nobodys.Hailed(hail), from)
+	}()
+	go func() {
+		packet := make([]byte, seatwire.KnockSize)
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			defer conn.Close()
+			_, _ = conn.Read(packet)
+			_, reply, _ := m.host.Admit(packet, false, m.now)
+			_, _ = conn.Write(reply)
+		}
+	}()
+	conn, err := m.caller.Call(t.Context(), listener.Addr().String(), seatwire.Play)
+	if err != nil {
+		t.Fatal(err)
+	}
+	conn.Close()
+}
+
+// Otherwise a replica could be made to flood whoever a datagram names as its sender.
+func TestTheReplyToAHailIsMuchShorterThanItAndSpendsNoTicket(t *testing.T) {
+	m := newMeeting(t)
+	m.knock(seatwire.Play, seatwire.Unproved)
+	packet, _ := m.caller.Knock("replica", seatwire.Play)
+	hail := make([]byte, seatwire.HailSize)
+	copy(hail, packet)
+	if reply := m.host.Hailed(hail); len(reply) == 0 || len(reply) > len(hail)/8 || m.host.Hailed(packet) != nil {
+		t.Errorf("the reply has %d bytes, or a short datagram has one too", len(reply))
+	}
+	m.knock(seatwire.Play, nil)
+}

@@ -1,7 +1,6 @@
 package seatwire
 
 import (
-	"crypto/hmac"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -22,12 +21,13 @@ type Host struct {
 
 	mu      sync.Mutex
 	callers map[chain.Key]*caller // It has an entry for each seat.
+	salt    uint64                // The badges were last made with this.
 }
 
 // caller is what a Host keeps for one seat.
 type caller struct {
 	playing  chain.Key
-	pair     *pair // It is nil until someone first knocks in the seat's name under this playing key.
+	pair     *pair // It is nil if the playing key is one that nobody could hold.
 	tickets  [purposes]uint64
 	admitted [purposes]time.Time
 }
@@ -56,7 +56,8 @@ func (h *Host) Seat(seats []Seat) {
 			}
 		}
 		if c.playing != s.Playing {
-			c.playing, c.pair = s.Playing, nil
+			c.playing = s.Playing
+			c.pair, _ = newPair(h.chain, h.key, s.Playing) // Without a pair, every knock is refused.
 		}
 		callers[s.Owner] = c
 	}
@@ -77,23 +78,22 @@ const FirstLimit = MaxBackingSize + Overhead
 // Admit judges a connection's first packet, which came from a follower or from the seat
 // itself. The reply is to be sent whatever the error, which is a Refusal. It is empty for Relay.
 func (h *Host) Admit(packet []byte, fromFollower bool, now time.Time) (guest Guest, reply []byte, err error) {
-	k, ok := readKnock(packet)
-	if !ok || fromFollower != (k.purpose == Relayed) || !properRest(k, packet[KnockSize:]) {
-		return h.refuse(Unreadable, Play, 0)
-	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	k, ok := readKnock(packet)
 	c := h.callers[k.seat]
-	if c == nil {
-		return h.refuse(Unseated, k.purpose, 0)
-	}
-	if k.ticket != c.tickets[k.purpose] || !h.proves(c, packet[:KnockSize]) {
-		return h.refuse(Unproved, k.purpose, c.tickets[k.purpose])
+	switch {
+	case !ok || fromFollower != (k.purpose == Relayed) || !properRest(k, packet[KnockSize:]):
+		return h.refuse(Unreadable, knock{})
+	case c == nil:
+		return h.refuse(Unseated, k)
+	case k.ticket != c.tickets[k.purpose] || c.pair == nil || !c.pair.vouchesFor(packet[:KnockSize]):
+		return h.refuse(Unproved, k)
 	}
 	// The ticket is spent even if the knock is too soon, or someone could repeat that knock later.
 	c.tickets[k.purpose]++
 	if now.Sub(c.admitted[k.purpose]) < h.redial {
-		return h.refuse(TooSoon, k.purpose, c.tickets[k.purpose])
+		return h.refuse(TooSoon, k)
 	}
 	c.admitted[k.purpose] = now
 
@@ -103,12 +103,13 @@ func (h *Host) Admit(packet []byte, fromFollower bool, now time.Time) (guest Gue
 		return guest, nil, nil
 	}
 	handshake := c.pair.handshake(false, k)
-	if _, _, _, err = handshake.ReadMessage(nil, packet[fieldsSize:][:noiseSize]); err == nil {
+	_, _, _, err = handshake.ReadMessage(nil, packet[fieldsSize:][:noiseSize])
+	if err == nil {
 		reply = append(appendHeader(nil, 1+noiseSize, FirstLimit), byte(welcome))
 		reply, guest.Cipher.receiving, guest.Cipher.sending, err = handshake.WriteMessage(reply, nil)
 	}
 	if err != nil {
-		return h.refuse(Unproved, k.purpose, c.tickets[k.purpose])
+		return h.refuse(Unproved, k)
 	}
 	return guest, reply, nil
 }
@@ -123,19 +124,11 @@ func properRest(k knock, rest []byte) bool {
 	return ok && len(rest) == KnockSize && onward.purpose == Relayed && onward.seat == k.seat
 }
 
-// proves checks a knock's MAC.
-func (h *Host) proves(c *caller, packet []byte) bool {
-	if c.pair == nil {
-		var err error
-		c.pair, err = newPair(h.chain, h.key, c.playing)
-		if err != nil {
-			return false
-		}
+// refuse is called with the lock held.
+func (h *Host) refuse(why Refusal, k knock) (Guest, []byte, error) {
+	n := notice{refusal: why, purpose: k.purpose, salt: h.salt, certificate: h.certificate}
+	if c := h.callers[k.seat]; c != nil {
+		n.ticket = c.tickets[k.purpose]
 	}
-	signed := packet[:KnockSize-macSize]
-	return hmac.Equal(c.pair.mac(signed), packet[len(signed):])
-}
-
-func (h *Host) refuse(why Refusal, purpose Purpose, ticket uint64) (Guest, []byte, error) {
-	return Guest{}, notice{why, purpose, ticket, h.certificate}.encode(), why
+	return Guest{}, n.encode(), why
 }

@@ -32,8 +32,8 @@ const (
 	purposes
 )
 
-// A knock is a connection's first packet. It holds a version, a purpose, the key of the seat's owner
-// and a ticket, then the first message of Noise's KK handshake, and last a MAC of all that,
+// A knock is a connection's first packet. It holds a version, a purpose, the key of the seat's owner,
+// a ticket and a badge (hail.go), then the first message of Noise's KK handshake, and last a MAC of all that,
 // under a key that only its playing key and this replica can work out. So a stranger costs the
 // replica one hash, and no connection is ever half made: one reply ends the handshake.
 //
@@ -42,9 +42,11 @@ const (
 // or MAC is wrong gets a notice, which holds the right ticket and the replica's certificate.
 // So a seat needs to know only the authority, and can follow a replica that has a new key.
 const (
-	version = 3
+	version = 4
 
-	fieldsSize, noiseSize, macSize = 1 + 1 + 32 + 8, 48, 16
+	// BadgeOffset is where in a knock the kernel finds its badge.
+	BadgeOffset                    = 1 + 1 + 32 + 8
+	fieldsSize, noiseSize, macSize = BadgeOffset + len(Badge{}), 48, 16
 	// KnockSize is the length of a knock.
 	KnockSize = fieldsSize + noiseSize + macSize
 )
@@ -54,12 +56,14 @@ type knock struct {
 	purpose Purpose
 	seat    chain.Key // This is the owner's.
 	ticket  uint64
+	badge   Badge // Only the kernel reads it.
 }
 
 func (k knock) encode() []byte {
 	w := wire.Writer{version, byte(k.purpose)}
 	w.B32(k.seat)
 	w.U64(k.ticket)
+	w.Raw(k.badge[:])
 	return w
 }
 
@@ -68,8 +72,8 @@ func readKnock(packet []byte) (knock, bool) {
 	if len(packet) < KnockSize || packet[0] != version || Purpose(packet[1]) >= purposes {
 		return knock{}, false
 	}
-	r := wire.NewReader(packet[1:fieldsSize])
-	return knock{Purpose(r.U8()), r.B32(), r.U64()}, true
+	r := wire.NewReader(packet[1:BadgeOffset])
+	return knock{Purpose(r.U8()), r.B32(), r.U64(), Badge(packet[BadgeOffset:])}, true
 }
 
 // Refusal is why a replica turned a knock away. It is the first byte of the reply,
@@ -97,24 +101,26 @@ func (r Refusal) Error() string {
 	return "the replica cannot read the first packet; does it run another release?"
 }
 
-// notice is the reply that refuses a knock.
+// notice is the reply to a hail, or to a knock that is refused.
 type notice struct {
 	refusal     Refusal
 	purpose     Purpose
 	ticket      uint64 // The next knock for that purpose should carry this.
+	salt        uint64 // Its badge should be made with this.
 	certificate place.Certificate
 }
 
 func (n notice) encode() []byte {
 	w := wire.Writer{byte(n.refusal), byte(n.purpose)}
 	w.U64(n.ticket)
+	w.U64(n.salt)
 	n.certificate.Write(&w)
 	return append(appendHeader(nil, len(w), 0), w...)
 }
 
 func decodeNotice(body []byte) (notice, error) {
 	r := wire.NewReader(body)
-	n := notice{Refusal(r.U8()), Purpose(r.U8()), r.U64(), place.ReadCertificate(r)}
+	n := notice{Refusal(r.U8()), Purpose(r.U8()), r.U64(), r.U64(), place.ReadCertificate(r)}
 	if n.purpose >= purposes {
 		r.Fail()
 	}
@@ -161,6 +167,12 @@ func (p *pair) mac(data []byte) []byte {
 	h := hmac.New(sha256.New, p.macKey[:])
 	h.Write(data)
 	return h.Sum(nil)[:macSize]
+}
+
+// vouchesFor checks the MAC at the end of a knock.
+func (p *pair) vouchesFor(packet []byte) bool {
+	signed := packet[:KnockSize-macSize]
+	return hmac.Equal(p.mac(signed), packet[len(signed):])
 }
 
 var suite = noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.HashSHA256)

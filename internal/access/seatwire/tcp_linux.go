@@ -23,6 +23,15 @@ func tuneCall(_, _ string, c syscall.RawConn) error {
 	})
 }
 
+// tuneBadgedCall also puts the knock in the SYN, where the replica's kernel looks for its badge. That kernel
+// does not keep it, so ours sends it again at the end of TCP's handshake. If the SYN is lost, the next goes without it.
+func tuneBadgedCall(network, address string, c syscall.RawConn) error {
+	return errors.Join(tuneCall(network, address, c), c.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_FASTOPEN_CONNECT, 1)
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_FASTOPEN_NO_COOKIE, 1)
+	}))
+}
+
 // Other seats can overflow the queue before the leader's link with answers that were asked
 // for. A sender that halves its rate at each loss then misses every tick, and BBR does not.
 func askForBBR(fd int) error {

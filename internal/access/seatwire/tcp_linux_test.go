@@ -13,7 +13,7 @@ func TestACallSendsWithBBRAndKeepsTheLastPacketOfItsHandshakeForTheKnock(t *test
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	conn, err := dialTCP(t.Context(), listener.Addr().String())
+	conn, err := DialTCP(t.Context(), listener.Addr().String())
 	if err != nil {
 		t.Fatal(err)
 	}

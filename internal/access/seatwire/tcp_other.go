@@ -9,7 +9,8 @@ import (
 
 // Other systems run without the rules in tcp_linux.go.
 
-func tuneCall(_, _ string, _ syscall.RawConn) error { return nil }
+func tuneCall(_, _ string, _ syscall.RawConn) error       { return nil }
+func tuneBadgedCall(_, _ string, _ syscall.RawConn) error { return nil }
 
 // CheckBBR returns an error, since only Linux is asked for BBR.
 func CheckBBR() error { return errors.New("only Linux can be asked for BBR") }

@@ -56,9 +56,7 @@ func (p *Port) judge(ctx context.Context, conn net.Conn, packet []byte) error {
 	}
 	awaitKnock(s)
 	n, _ := s.read(packet) // Whatever went wrong, there is then no knock.
-	if seat, ok := p.admit(ctx, s, packet[:n], false); ok {
-		p.callers.note(seat, conn.RemoteAddr())
-	}
+	p.admit(ctx, s, packet[:n], false)
 	return nil
 }
 
@@ -74,7 +72,7 @@ func (p *Port) ServeTunnel(ctx context.Context, conn *net.TCPConn) {
 	}
 }
 
-func (p *Port) admit(ctx context.Context, s *socket, packet []byte, fromFollower bool) (seat seatwire.Seat, proved bool) {
+func (p *Port) admit(ctx context.Context, s *socket, packet []byte, fromFollower bool) {
 	guest, reply, refusal := p.Host.Admit(packet, fromFollower, time.Now())
 	a := arrival{Guest: guest, near: s}
 	switch err := s.write(reply); {
@@ -86,7 +84,6 @@ func (p *Port) admit(ctx context.Context, s *socket, packet []byte, fromFollower
 	default:
 		p.handOver(a)
 	}
-	return guest.Seat, refusal == nil
 }
 
 // tunnelPatience bounds the opening of a tunnel, and with Timing.Redial, how many a seat has opening at once.

@@ -161,16 +161,15 @@ func leadAfar(b *testing.B, desk round.Desk, size int) (*Port, View) {
 	go func() { _ = port.Serve(b.Context(), listener) }()
 	port.Lead(desk, view)
 
-	dial := seatwire.NewCaller(secret(0), chain.ID{}, authority).Dial
 	honest := player.New(player.Config{
 		Secret: secret(0), Authority: authority, Ports: []string{fmt.Sprint(farAddress, ":", farPort)},
 		Oracle: func(context.Context, seatwire.Question) seatwire.Answer { return make([]byte, size) },
 		Dial: func(ctx context.Context, address string) (conn net.Conn, err error) {
-			link.in(func() { conn, err = dial(ctx, address) })
+			link.in(func() { conn, err = seatwire.DialTCP(ctx, address) })
 			return conn, err
 		},
 	})
-	honest.Back(seatwire.Backing{Nodes: make([]chain.Node, 1)})
+	honest.Back(backing)
 	go honest.Run(b.Context())
 	return port, view
 }

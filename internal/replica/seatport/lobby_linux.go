@@ -5,10 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/netip"
 	"os"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 )
 
 // openLobby adds a listener to the common one's port. That is made shareable only
@@ -45,41 +46,40 @@ func openLobby(common net.Listener) (lobby net.Listener, err error) {
 	return lobby, nil
 }
 
-// steer has the kernel send each address's connections to its lobby, and all others to the common listener.
-func steer(common net.Listener, served []netip.Addr) error {
-	const (
-		ipHeader              = 1<<32 - 0x100000 // Loads from here on read the packet's IP header.
-		loadByte, loadWord    = unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, unix.BPF_LD | unix.BPF_W | unix.BPF_ABS
-		set, store, recall    = unix.BPF_LD | unix.BPF_IMM, unix.BPF_ST, unix.BPF_LD | unix.BPF_MEM
-		ifEqual, ifBits, skip = unix.BPF_JMP | unix.BPF_JEQ, unix.BPF_JMP | unix.BPF_JSET, unix.BPF_JMP | unix.BPF_JA
-		choose                = unix.BPF_RET
-	)
-	// The program first stores the four words of the sender's address, as IPv6 writes it.
+// steer has the kernel send a call to the lobby of the badge in its first packet, and all others to the common listener.
+// The program reads the packet's payload. If that is too short, it stops with 0, which is the common listener too.
+func steer(common net.Listener, badges []seatwire.Badge) error {
+	const store, recall, ifEqual = unix.BPF_ST, unix.BPF_LD | unix.BPF_MEM, unix.BPF_JMP | unix.BPF_JEQ
 	program := []unix.SockFilter{
-		{Code: loadByte, K: ipHeader}, {Code: ifBits, K: 0x20, Jt: 8}, // This bit tells version 6 from 4.
-		{Code: set}, {Code: store, K: 0}, {Code: store, K: 1}, {Code: set, K: 0xffff}, {Code: store, K: 2},
-		{Code: loadWord, K: ipHeader + 12}, {Code: store, K: 3}, {Code: skip, K: 8},
+		{Code: unix.BPF_LD | unix.BPF_ABS, K: seatwire.BadgeOffset}, {Code: store, K: 0},
+		{Code: unix.BPF_LD | unix.BPF_ABS, K: seatwire.BadgeOffset + 4}, {Code: store, K: 1},
 	}
-	for word := range uint32(4) {
-		program = append(program, unix.SockFilter{Code: loadWord, K: ipHeader + 8 + 4*word}, unix.SockFilter{Code: store, K: word})
+	for i, badge := range badges {
+		program = append(program, []unix.SockFilter{
+			{Code: recall, K: 0}, {Code: ifEqual, K: binary.BigEndian.Uint32(badge[:]), Jf: 3},
+			{Code: recall, K: 1}, {Code: ifEqual, K: binary.BigEndian.Uint32(badge[4:]), Jf: 1},
+			{Code: unix.BPF_RET, K: uint32(1 + i)},
+		}...)
 	}
-	for i, address := range served {
-		if !address.IsValid() {
-			continue
-		}
-		bytes := address.As16()
-		for word := 3; word >= 0; word-- {
-			value, toNextAddress := binary.BigEndian.Uint32(bytes[4*word:]), uint8(2*word+1)
-			program = append(program, unix.SockFilter{Code: recall, K: uint32(word)}, unix.SockFilter{Code: ifEqual, K: value, Jf: toNextAddress})
-		}
-		program = append(program, unix.SockFilter{Code: choose, K: uint32(1 + i)})
-	}
-	program = append(program, unix.SockFilter{Code: choose, K: 0})
-	err := control(common, func(fd int) error {
-		return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
+	return attach(common, unix.SO_ATTACH_REUSEPORT_CBPF, append(program, unix.SockFilter{Code: unix.BPF_RET, K: 0}))
+}
+
+// dropShortHails keeps datagrams that cost the link little from taking a place in a socket's queue.
+func dropShortHails(socket *net.UDPConn) error {
+	const udpHeader = 8
+	return attach(socket, unix.SO_ATTACH_FILTER, []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_LEN}, {Code: unix.BPF_JMP | unix.BPF_JEQ, K: udpHeader + seatwire.HailSize, Jf: 1},
+		{Code: unix.BPF_RET, K: udpHeader + seatwire.HailSize}, {Code: unix.BPF_RET, K: 0},
+	})
+}
+
+// attach gives the kernel a program in classic BPF, which takes no privilege.
+func attach(socket any, option int, program []unix.SockFilter) error {
+	err := control(socket, func(fd int) error {
+		return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, option, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
 	})
 	if err != nil {
-		return fmt.Errorf("sorting connections by their address: %w", err)
+		return fmt.Errorf("giving the kernel a program that sorts packets: %w", err)
 	}
 	return nil
 }

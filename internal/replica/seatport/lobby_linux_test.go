@@ -3,8 +3,10 @@ package seatport
 import (
 	"context"
 	"net"
-	"net/netip"
 	"slices"
+	"strconv"
+	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -14,94 +16,141 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 )
 
-// say connects from an address and sends a byte, which is enough to be put in a queue.
-func say(t *testing.T, from netip.Addr, to string, patience time.Duration) error {
-	conn, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: from.AsSlice()}, Timeout: patience}).Dial("tcp", to)
+// say puts a packet in a SYN, and returns once the kernel has found the call a place in a queue.
+func say(t *testing.T, to string, packet []byte, patience time.Duration) error {
+	conn, err := (&net.Dialer{Timeout: patience, Control: func(_, _ string, c syscall.RawConn) error {
+		return c.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_FASTOPEN_CONNECT, 1)
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_FASTOPEN_NO_COOKIE, 1)
+		})
+	}}).Dial("tcp", to)
+	must(t, err)
+	t.Cleanup(func() { conn.Close() })
+	must(t, conn.SetDeadline(time.Now().Add(patience)))
+	_, err = conn.Write(packet)
 	if err == nil {
-		t.Cleanup(func() { conn.Close() })
-		_, err = conn.Write([]byte{0})
+		_, err = conn.Write([]byte{0}) // This one waits for the handshake.
 	}
 	return err
 }
 
-func TestASeatGetsInWhileStrangersFillTheQueueOfConnections(t *testing.T) {
-	r := newRig(t, 125e6, nil)
-	port, home, elsewhere := r.ports[0], netip.MustParseAddr("127.0.0.2"), netip.MustParseAddr("127.0.0.3")
-	r.dialTCP = func(ctx context.Context, address string) (net.Conn, error) {
-		return (&net.Dialer{LocalAddr: &net.TCPAddr{IP: home.AsSlice()}}).DialContext(ctx, "tcp", address)
-	}
-	r.dial(0, seatwire.Play)
+// knockOf returns a knock with a seat's badge.
+func (r *rig) knockOf(caller *seatwire.Caller) []byte {
+	r.await("a connection", func() bool {
+		conn, err := caller.Call(r.t.Context(), r.addresses[0], seatwire.Fetch)
+		return err == nil && conn.Close() == nil
+	})
+	packet, _ := caller.Knock(r.addresses[0], seatwire.Play)
+	return packet
+}
 
-	// A queue that is short and never served stands for one that a flood fills faster than it is served.
-	must(t, control(r.listeners[0], func(fd int) error { return unix.Listen(fd, 1) }))
-	const brief = 100 * time.Millisecond
-	port.judging <- struct{}{}
-	func() {
-		defer func() { <-port.judging }()
-		r.await("a full queue", func() bool { return say(t, elsewhere, r.addresses[0], 10*brief) != nil })
-		r.await("room for the seat", func() bool { return say(t, home, r.addresses[0], brief) == nil })
-		if say(t, elsewhere, r.addresses[0], brief) == nil {
-			t.Error("a stranger has found room too")
-		}
-	}()
+// fill stops the port judging knocks, and repeats some until their queues are full. A queue that is
+// never served stands for one that a flood fills faster than it is served.
+func (r *rig) fill(packets ...[]byte) (resume func()) {
+	must(r.t, control(r.listeners[0], func(fd int) error { return unix.Listen(fd, 1) }))
+	r.ports[0].judging <- struct{}{}
+	resume = sync.OnceFunc(func() { <-r.ports[0].judging })
+	r.t.Cleanup(resume)
+	for _, packet := range packets {
+		r.await("a full queue", func() bool { return say(r.t, r.addresses[0], packet, 500*time.Millisecond) != nil })
+	}
+	return resume
+}
+
+// awaitRoom returns once a seat's knock has a place in a queue.
+func (r *rig) awaitRoom(caller *seatwire.Caller) {
+	r.await("room for the seat", func() bool {
+		brief, cancel := context.WithTimeout(r.t.Context(), 200*time.Millisecond)
+		defer cancel()
+		_, _ = caller.Call(brief, r.addresses[0], seatwire.Play) // Nothing is judged, so this only learns the salt.
+		packet, _ := caller.Knock(r.addresses[0], seatwire.Play)
+		return say(r.t, r.addresses[0], packet, 500*time.Millisecond) == nil
+	})
+}
+
+// The seat has never called, and everyone has its address.
+func TestASeatGetsInWhileStrangersAndOtherSeatsFillTheirQueues(t *testing.T) {
+	r := newRig(t, 125e6, nil)
+	resume := r.fill([]byte{0}, r.knockOf(r.caller(1)))
+	r.awaitRoom(r.caller(0))
+	if say(t, r.addresses[0], []byte{0}, 100*time.Millisecond) == nil {
+		t.Error("a stranger has found room too")
+	}
+	resume()
 	r.asked(0, seatwire.Play)
 }
 
-func TestANewPlayingKeyTakesTheLobbyBackFromAThief(t *testing.T) {
-	r := newRig(t, 125e6, nil)
-	port, home, thief, stranger := r.ports[0], netip.MustParseAddr("127.0.0.2"), netip.MustParseAddr("127.0.0.3"), netip.MustParseAddr("127.0.0.4")
-	for _, from := range []netip.Addr{home, thief} {
-		r.dialTCP = func(ctx context.Context, address string) (net.Conn, error) {
-			return (&net.Dialer{LocalAddr: &net.TCPAddr{IP: from.AsSlice()}}).DialContext(ctx, "tcp", address)
-		}
-		r.dial(0, seatwire.Play)
-	}
-
-	must(t, control(r.listeners[0], func(fd int) error { return unix.Listen(fd, 1) }))
-	const brief = 100 * time.Millisecond
-	port.judging <- struct{}{}
-	defer func() { <-port.judging }()
-	r.await("a full queue", func() bool { return say(t, stranger, r.addresses[0], 10*brief) != nil })
-	r.await("room for the thief", func() bool { return say(t, thief, r.addresses[0], brief) == nil })
+func TestANewPlayingKeyTakesTheLobbyFromAThief(t *testing.T) {
+	r, heir := newRig(t, 125e6, nil), 99
+	stolen := r.knockOf(r.caller(0))
+	r.fill([]byte{0})
 	r.view.Seats = slices.Clone(r.view.Seats)
-	r.view.Seats[0].Playing = chain.KeyOf(secret(99))
-	port.Tell(r.view)
-	r.await("room for the seat", func() bool { return say(t, home, r.addresses[0], brief) == nil })
+	r.view.Seats[0].Playing = chain.KeyOf(secret(heir))
+	r.ports[0].Tell(r.view)
+	caller := r.caller(heir)
+	caller.Owner = chain.KeyOf(secret(0))
+	r.awaitRoom(caller)
+	if say(t, r.addresses[0], stolen, 100*time.Millisecond) == nil {
+		t.Error("the thief has found room too")
+	}
 }
 
-func TestEachAddressReachesItsOwnLobby(t *testing.T) {
+func TestAnOverheardBadgeIsSoonOfNoUse(t *testing.T) {
+	r := newRig(t, 125e6, nil)
+	caller := r.caller(0)
+	badge := func() seatwire.Badge { return seatwire.Badge(r.knockOf(caller)[seatwire.BadgeOffset:]) }
+	overheard := r.knockOf(caller)
+	r.await("a new badge", func() bool { return badge() != seatwire.Badge(overheard[seatwire.BadgeOffset:]) })
+	r.fill([]byte{0})
+	r.awaitRoom(caller)
+	if say(t, r.addresses[0], overheard, 100*time.Millisecond) == nil {
+		t.Error("the old badge has found room")
+	}
+}
+
+func TestEachBadgeReachesItsOwnLobby(t *testing.T) {
 	common, err := net.Listen("tcp", ":0")
 	must(t, err)
-	listeners := []net.Listener{common}
-	served := make([]netip.Addr, mostLobbies)
-	for i := range served {
+	listeners, badges := []net.Listener{common}, make([]seatwire.Badge, 400)
+	for i := range badges {
 		lobby, err := openLobby(common)
 		must(t, err)
-		listeners, served[i] = append(listeners, lobby), netip.AddrFrom4([4]byte{127, 1, byte(i >> 8), byte(i)})
+		listeners = append(listeners, lobby)
+		// Each shares either of its words with many others.
+		badges[i] = seatwire.Badge{3: byte(i / 20), 7: byte(i % 20)}
 	}
 	for _, l := range listeners {
 		defer l.Close()
 	}
-	// These two differ from the next by one word each.
-	served[0], served[1], served[2], served[3] = netip.MustParseAddr("0.0.0.1"), netip.MustParseAddr("100::1"), netip.IPv6Loopback(), netip.Addr{}
-	must(t, steer(common, served))
-	reaches := map[netip.Addr]int{served[4]: 5, served[mostLobbies-1]: mostLobbies, netip.MustParseAddr("127.1.0.3"): 0}
+	must(t, steer(common, badges))
+	hosts := []string{"127.0.0.1"}
 	if six, err := net.Listen("tcp", "[::1]:0"); err == nil {
 		six.Close()
-		reaches[served[2]] = 3
+		hosts = append(hosts, "::1")
 	}
-	for from, want := range reaches {
-		must(t, say(t, from, netip.AddrPortFrom(from, common.Addr().(*net.TCPAddr).AddrPort().Port()).String(), patience))
-		must(t, listeners[want].(*net.TCPListener).SetDeadline(time.Now().Add(patience)))
-		conn, err := listeners[want].Accept()
-		must(t, err)
-		conn.Close()
+	for _, host := range hosts {
+		for badge, want := range map[seatwire.Badge]int{badges[0]: 1, badges[21]: 22, badges[399]: 400, {3: 20}: 0, {7: 20}: 0} {
+			address := net.JoinHostPort(host, strconv.Itoa(common.Addr().(*net.TCPAddr).Port))
+			must(t, say(t, address, append(make([]byte, seatwire.BadgeOffset), badge[:]...), patience))
+			must(t, listeners[want].(*net.TCPListener).SetDeadline(time.Now().Add(patience)))
+			conn, err := listeners[want].Accept()
+			must(t, err)
+			conn.Close()
+		}
 	}
 }
 
-func TestAnAddressKeepsItsLobbyWhileOthersComeAndGo(t *testing.T) {
-	a, b, c := netip.MustParseAddr("::a"), netip.MustParseAddr("::b"), netip.MustParseAddr("::c")
-	if got := assign([]netip.Addr{a, b}, []netip.Addr{b, c}); !slices.Equal(got, []netip.Addr{c, b}) {
-		t.Errorf("the lobbies serve %v", got)
+func TestOnlyADatagramOfAHailsLengthTakesAPlaceInTheQueue(t *testing.T) {
+	socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	must(t, err)
+	defer socket.Close()
+	must(t, dropShortHails(socket))
+	for _, length := range []int{0, seatwire.HailSize - 1, seatwire.HailSize} {
+		_, err := socket.WriteTo(make([]byte, length), socket.LocalAddr())
+		must(t, err)
+	}
+	must(t, socket.SetDeadline(time.Now().Add(patience)))
+	if n, err := socket.Read(make([]byte, 2*seatwire.HailSize)); n != seatwire.HailSize {
+		t.Errorf("the first datagram has %d bytes: %v", n, err)
 	}
 }

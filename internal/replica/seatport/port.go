@@ -2,7 +2,7 @@
 //
 // One goroutine, the loop, owns every connection, and serves each once in a sweep. It cannot
 // block. Its sockets never wait, it reads no disk, and the only lock that it takes is never
-// held across one. So it takes at most a core, and admitting connections (admit.go, lobby.go) another.
+// held across one. So it takes at most a core, judging knocks (admit.go) another, and answering hails (lobby.go) a third.
 //
 // A seat can make the loop do only what it was asked to, and nothing that is held for one
 // seat is needed by another. The loop has no queue of its own, and every close is a reset.
@@ -23,6 +23,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/replica/round"
 	"github.com/kestrel-bridge/kestrel/internal/rules/game"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
@@ -76,8 +77,8 @@ type Port struct {
 	orders   chan func(*loop) // The leader's calls run between sweeps.
 	stopped  chan struct{}
 
-	judging chan struct{} // One listener at a time holds its one place, and they get it in turn.
-	callers callers
+	judging  chan struct{} // One listener at a time holds its one place, and they get it in turn.
+	reseated chan struct{} // It holds a token if the seats have changed since their badges were made.
 }
 
 // New returns a port that admits nobody until it is told of the seats.
@@ -85,7 +86,7 @@ func New(c Config) *Port {
 	p := &Port{
 		Config: c, timing: seatwire.TimingOf(time.Duration(c.Constants.BlockTime)),
 		arrivals: make(chan arrival, 4*c.Constants.Seats), orders: make(chan func(*loop)), stopped: make(chan struct{}),
-		judging: make(chan struct{}, 1), callers: callers{last: map[chain.Key]caller{}},
+		judging: make(chan struct{}, 1), reseated: make(chan struct{}, 1),
 	}
 	p.told.Store(new(View))
 	return p
@@ -95,6 +96,7 @@ func New(c Config) *Port {
 func (p *Port) Tell(v View) {
 	if !slices.Equal(v.Seats, p.told.Load().Seats) {
 		p.Host.Seat(v.Seats)
+		defer wait.Wake(p.reseated)
 	}
 	p.told.Store(&v)
 }
@@ -107,6 +109,7 @@ func (p *Port) Serve(ctx context.Context, listener net.Listener) error {
 	var admitting sync.WaitGroup
 	admitting.Go(func() { p.accept(ctx, listener) })
 	admitting.Go(func() { p.keepLobbies(ctx, listener) })
+	admitting.Go(func() { p.answerHails(ctx, listener.Addr()) })
 	l := &loop{
 		Port: p, rounds: round.New(p.Constants, p.LinkRate, rand.New(rand.NewChaCha8(seed()))),
 		view: new(View), scratch: make([]byte, sweepBytes),

@@ -49,6 +49,8 @@ type rig struct {
 	dialTCP func(ctx context.Context, address string) (net.Conn, error) // It may be nil.
 }
 
+var backing = seatwire.Backing{Epoch: 1, Nodes: make([]chain.Node, 1)}
+
 var question = seatwire.Question{Move: chain.Name{Kind: chain.KindProve}}
 
 func (r *rig) Due(backers []round.Backer) []round.Due {
@@ -74,6 +76,7 @@ func (emptyDesk) Due(backers []round.Backer) []round.Due { return make([]round.D
 // firstView is the leader's, with 20 seats.
 func firstView() View {
 	view := View{Replica: 1, Leader: 1, Term: 1, Serving: true, Height: 1, Standing: chain.Standing{Stage: chain.Disputing}}
+	view.Standing.Closed.Epoch, view.Standing.Open.Epoch = backing.Epoch, backing.Epoch+1
 	for seat := range 20 {
 		view.Seats = append(view.Seats, seatwire.Seat{Owner: chain.KeyOf(secret(seat)), Playing: chain.KeyOf(secret(seat))})
 	}
@@ -136,16 +139,18 @@ func (r *rig) await(what string, done func() bool) {
 	}
 }
 
+func (r *rig) caller(seat int) *seatwire.Caller {
+	return seatwire.NewCaller(secret(seat), chain.ID{}, r.authority)
+}
+
 // dial calls the leader, or for a relay the follower.
 func (r *rig) dial(seat int, purpose seatwire.Purpose) (conn *seatwire.Conn) {
 	r.t.Helper()
-	caller, address := seatwire.NewCaller(secret(seat), chain.ID{}, r.authority), r.addresses[0]
+	caller, address := r.caller(seat), r.addresses[0]
 	if purpose == seatwire.Relay {
 		address = r.addresses[1]
 	}
-	if r.dialTCP != nil {
-		caller.Dial = r.dialTCP
-	}
+	caller.Dial = r.dialTCP
 	r.await("a connection", func() bool {
 		conn, _ = caller.Call(r.t.Context(), address, purpose)
 		return conn != nil
@@ -158,7 +163,7 @@ func (r *rig) dial(seat int, purpose seatwire.Purpose) (conn *seatwire.Conn) {
 func (r *rig) asked(seat int, purpose seatwire.Purpose) *seatwire.Conn {
 	r.t.Helper()
 	conn := r.dial(seat, purpose)
-	must(r.t, conn.Send(seatwire.Backing{Nodes: make([]chain.Node, 1)}))
+	must(r.t, conn.Send(backing))
 	r.awaitAsk(conn)
 	return conn
 }
@@ -254,7 +259,7 @@ func TestANewPlayingKeyResetsTheOldOnesConnectionsAndEarnsNoSecondTurn(t *testin
 		r.awaitReset(conn, "a new playing key")
 	}
 
-	caller := seatwire.NewCaller(secret(next), chain.ID{}, r.authority)
+	caller := r.caller(next)
 	caller.Owner = chain.KeyOf(secret(0))
 	var conn *seatwire.Conn
 	r.await("a connection", func() bool {
@@ -262,7 +267,7 @@ func TestANewPlayingKeyResetsTheOldOnesConnectionsAndEarnsNoSecondTurn(t *testin
 		return conn != nil
 	})
 	defer conn.Close()
-	must(t, conn.Send(seatwire.Backing{Nodes: make([]chain.Node, 1)}))
+	must(t, conn.Send(backing))
 	for range 4 {
 		m, err := conn.Receive(patience)
 		must(t, err)

@@ -113,7 +113,7 @@ func TestALeaderThatHasSteppedDownSaysSoAndAsksForNoMoreMoves(t *testing.T) {
 	next.Height++
 	r.ports[0].Tell(next)
 	conn := r.dial(0, seatwire.Play)
-	must(t, conn.Send(seatwire.Backing{Nodes: make([]chain.Node, 1)}))
+	must(t, conn.Send(backing))
 	for range 3 {
 		m, err := conn.Receive(patience)
 		must(t, err)

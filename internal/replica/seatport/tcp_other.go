@@ -5,9 +5,10 @@ package seatport
 import (
 	"errors"
 	"net"
-	"net/netip"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 )
 
 // Other systems run without the rules in tcp_linux.go. They will do for a devnet, and not for a real chain.
@@ -18,7 +19,8 @@ var errUndefended = errors.New("the seats' port is defended only on Linux")
 
 func tuneListener(net.Listener) error              { return errUndefended }
 func openLobby(net.Listener) (net.Listener, error) { return nil, errUndefended }
-func steer(net.Listener, []netip.Addr) error       { return errUndefended }
+func steer(net.Listener, []seatwire.Badge) error   { return errUndefended }
+func dropShortHails(*net.UDPConn) error            { return nil }
 
 // awaitKnock waits a moment, since a connection is accepted before it has sent anything.
 func awaitKnock(s *socket) {

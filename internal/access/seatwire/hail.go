@@ -1,0 +1,108 @@
+package seatwire
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"os"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+// Badge lets a replica's kernel tell one seat's calls from all others before it puts them in any queue. It is a MAC
+// of the replica's salt, which changes every few seconds, so whoever overhears a badge cannot use it for long.
+//
+// A seat that has just started knows neither the salt nor the replica's key. So before each call it sends a hail,
+// which is a datagram to the same port, and is answered with a notice. Anyone can hail. But a hail takes longer
+// to cross a link than to answer, so strangers cannot fill its queue without a jam, and one that is lost is soon sent again.
+type Badge [8]byte
+
+func (p *pair) badge(owner chain.Key, salt uint64) Badge {
+	return Badge(p.mac(binary.LittleEndian.AppendUint64(owner[:], salt)))
+}
+
+const (
+	// HailSize is the length of a hail: a knock's fields, and then padding. Any path carries this much in one packet.
+	HailSize = 1200
+	// A hail is sent again after hailPause, hailTries times in all. Without an answer the seat calls as a stranger would.
+	hailPause, hailTries = 20 * time.Millisecond, 50
+)
+
+// echo is what the reply to a hail begins with. It is the hail's ticket, which is random, so that only someone on the path can reply.
+func echo(hail []byte) []byte { return hail[BadgeOffset-8 : BadgeOffset : BadgeOffset] }
+
+// Badges returns the badges of some seats under a salt, which the notices carry from now on. One that cannot call gets a random one.
+func (h *Host) Badges(seats []Seat, salt uint64) []Badge {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.salt = salt
+	badges := make([]Badge, len(seats))
+	for i, s := range seats {
+		binary.LittleEndian.PutUint64(badges[i][:], rand.Uint64())
+		if c := h.callers[s.Owner]; c != nil && c.pair != nil {
+			badges[i] = c.pair.badge(s.Owner, salt)
+		}
+	}
+	return badges
+}
+
+// Hailed returns the reply to a datagram, or nil if that is no hail. It changes nothing.
+func (h *Host) Hailed(datagram []byte) []byte {
+	k, ok := readKnock(datagram)
+	if !ok || len(datagram) != HailSize {
+		return nil
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	why := Unproved
+	if h.callers[k.seat] == nil {
+		why = Unseated
+	}
+	_, reply, _ := h.refuse(why, k)
+	return append(echo(datagram), reply[HeaderSize:]...)
+}
+
+// hail takes in a replica's notice, and returns the way to call it. It fails only if the notice shows that no call would do.
+func (c *Caller) hail(ctx context.Context, address string, purpose Purpose) (dialer, error) {
+	hail := make([]byte, HailSize)
+	copy(hail, knock{purpose: purpose, seat: c.Owner, ticket: rand.Uint64()}.encode())
+	body, from, answered := exchange(ctx, address, hail)
+	if !answered {
+		return DialTCP, nil
+	}
+	if err := c.learn(address, body); !errors.Is(err, Unproved) {
+		return nil, err
+	}
+	// This dial sends nothing until the first write, so it could not try each of a name's addresses.
+	return func(ctx context.Context, _ string) (net.Conn, error) {
+		return (&net.Dialer{Control: tuneBadgedCall}).DialContext(ctx, "tcp", from.String())
+	}, nil
+}
+
+// exchange sends a hail until it is answered, or refused, or has been sent often enough.
+func exchange(ctx context.Context, address string, hail []byte) (body []byte, from net.Addr, answered bool) {
+	conn, err := new(net.Dialer).DialContext(ctx, "udp", address)
+	if err != nil {
+		return nil, nil, false
+	}
+	defer conn.Close()
+	reply := make([]byte, HailSize)
+	for range hailTries {
+		_ = conn.SetDeadline(time.Now().Add(hailPause)) // The write sees any failure.
+		n, err := conn.Write(hail)
+		if err == nil {
+			n, err = conn.Read(reply)
+		}
+		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) || ctx.Err() != nil {
+			break
+		}
+		if body, ok := bytes.CutPrefix(reply[:n], echo(hail)); ok {
+			return body, conn.RemoteAddr(), true
+		}
+	}
+	return nil, nil, false
+}

@@ -1,0 +1,155 @@
+package scenarios_test
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"os"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+)
+
+// callFlood calls one replica as fast as the kernel will let it, and waits for no reply.
+type callFlood struct {
+	to           unix.SockaddrInet4
+	badged       []atomic.Pointer[[]byte] // These are knocks with the badges of the attacker's own seats.
+	calls, hails atomic.Int64
+}
+
+// hangUp sends a packet from one of 65,536 hosts, or from the honest seat's, and resets the connection. A failure only weakens the flood.
+func (f *callFlood) hangUp(host *unix.SockaddrInet4, packet []byte) {
+	fd, _ := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	defer unix.Close(fd)
+	_ = unix.SetsockoptLinger(fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_FASTOPEN_NO_COOKIE, 1)
+	if host != nil {
+		_ = unix.Bind(fd, host)
+	}
+	to := f.to
+	_ = unix.Sendto(fd, packet, unix.MSG_FASTOPEN, &to)
+	f.calls.Add(1)
+}
+
+func (f *callFlood) asStrangers(ctx context.Context) {
+	for i := 0; ctx.Err() == nil; i++ {
+		f.hangUp(&unix.SockaddrInet4{Addr: [4]byte{127, 9, byte(i >> 8), byte(i)}}, []byte{0})
+	}
+}
+
+func (f *callFlood) asSeats(ctx context.Context) {
+	for i := 0; ctx.Err() == nil; i++ {
+		f.hangUp(nil, *f.badged[i%len(f.badged)].Load())
+	}
+}
+
+func (f *callFlood) withHails(ctx context.Context) {
+	socket := must(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 9, 0, 1)}))
+	defer socket.Close()
+	hail := make([]byte, seatwire.HailSize)
+	for copy(hail, *f.badged[0].Load()); ctx.Err() == nil; f.hails.Add(1) {
+		_, _ = socket.WriteToUDPAddrPort(hail, netip.AddrPortFrom(netip.AddrFrom4(f.to.Addr), uint16(f.to.Port)))
+	}
+}
+
+// keepBadge keeps one of the flood's badges good.
+func (f *callFlood) keepBadge(ctx context.Context, i int, caller *seatwire.Caller, addr string) {
+	for wait.For(ctx, time.Second) {
+		brief, cancel := context.WithTimeout(ctx, time.Second)
+		if conn, err := caller.Call(brief, addr, seatwire.Fetch); err == nil {
+			conn.Close()
+		}
+		cancel()
+		knock, _ := caller.Knock(addr, seatwire.Play)
+		f.badged[i].Store(&knock)
+	}
+}
+
+// flood starts a flood at the first replica from every dishonest seat but the first, and from strangers.
+func (x *target) flood(seats int) *callFlood {
+	addr := x.seatPorts[0]
+	to := netip.MustParseAddrPort(addr)
+	f := &callFlood{to: unix.SockaddrInet4{Addr: to.Addr().As4(), Port: int(to.Port())}, badged: make([]atomic.Pointer[[]byte], seats-1)}
+	ctx, stop := context.WithCancel(x.ctx)
+	var running sync.WaitGroup
+	x.Cleanup(func() { stop(); running.Wait() })
+	for i := range f.badged {
+		caller := x.caller(1 + i)
+		must(caller.Call(ctx, addr, seatwire.Fetch)).Close()
+		knock, _ := caller.Knock(addr, seatwire.Play)
+		f.badged[i].Store(&knock)
+		running.Go(func() { f.keepBadge(ctx, i, caller, addr) })
+	}
+	for _, part := range []func(context.Context){f.asStrangers, f.asStrangers, f.asStrangers, f.asSeats, f.asSeats, f.withHails, f.withHails} {
+		running.Go(func() { part(ctx) })
+	}
+	return f
+}
+
+// admitted has a seat start afresh ten times, and counts how often its first call gets in. It waits
+// for less than the second after which TCP would try again.
+func (x *target) admitted(what string, fresh func() *seatwire.Caller) (times int) {
+	var longest time.Duration
+	for range 10 {
+		wait.For(x.ctx, 250*time.Millisecond) // A seat may not call more often.
+		ctx, cancel := context.WithTimeout(x.ctx, 900*time.Millisecond)
+		began := time.Now()
+		if conn, err := fresh().Call(ctx, x.seatPorts[0], seatwire.Play); err == nil {
+			conn.Close()
+			times, longest = times+1, max(longest, time.Since(began))
+		}
+		cancel()
+	}
+	x.Logf("%s got in %d times of 10, within %v", what, times, longest)
+	return times
+}
+
+// No replica has seen the honest seat before, and it shares its address with all the others.
+func TestAFloodOfCallsCannotKeepASeatOut(t *testing.T) {
+	needs.Time(t)
+	const seats = 199
+	x := newTarget(t, "--dishonest="+strconv.Itoa(seats), "--providers=0", "--set=block_time=250ms", "--set=trace_bits=18")
+	f, began := x.flood(seats), time.Now()
+	getsIn := func(what string, fresh func() *seatwire.Caller) {
+		// One call may meet a change of the salt.
+		if x.admitted(what, fresh) < 9 {
+			t.Errorf("%s was kept out", what)
+		}
+	}
+	getsIn("a seat that has never called", func() *seatwire.Caller { return x.caller(0) })
+	if x.admitted("a seat that shows no badge", func() *seatwire.Caller {
+		caller := x.caller(0)
+		caller.Dial = seatwire.DialTCP
+		return caller
+	}) > 5 {
+		t.Error("the flood is too weak to show anything")
+	}
+
+	// The second seat's key has been in the attacker's hands, and its lobby is full.
+	owner, next := attack.Secret(1, 1), attack.Secret(1, seats)
+	must(x.ledger.Send(x.ctx, owner, chain.Rekey{Key: chain.KeyOf(next)}))
+	x.awaitBlocks(2)
+	getsIn("a seat whose stolen key was replaced", func() *seatwire.Caller {
+		caller := x.caller(seats)
+		caller.Owner = chain.KeyOf(owner)
+		return caller
+	})
+
+	_, _ = x.Process.Signal(os.Interrupt), x.Wait()
+	x.devnet = startDevnet(t, "--dir", x.dir, "--port", strconv.Itoa(x.port))
+	x.Cancel = func() error { return x.Process.Signal(os.Interrupt) }
+	x.awaitBlocks(2)
+	getsIn("a seat at a replica that has just started", func() *seatwire.Caller { return x.caller(0) })
+	seconds := time.Since(began).Seconds()
+	t.Logf("%.0f calls and %.0f hails a second", float64(f.calls.Load())/seconds, float64(f.hails.Load())/seconds)
+}
