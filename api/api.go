@@ -64,7 +64,8 @@ func (r *SubmitResponse) Chain() (receipts []chain.Receipt, err error) {
 	}
 	receipts = make([]chain.Receipt, len(r.Receipts))
 	for i, receipt := range r.Receipts {
-		if receipts[i], err = receipt.Chain(); err != nil {
+		receipts[i], err = receipt.Chain()
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -101,6 +102,25 @@ func (e *Epoch) Confirmation() (chain.Confirmation, error) {
 		c.Span.UnmarshalText([]byte(e.Span)), c.End.UnmarshalText([]byte(e.End)), c.Claimant.UnmarshalText([]byte(e.Claimant)),
 	)
 	return c, err
+}
+
+// NewTally sums up a game's claims for someone who expects it to end in a state.
+func NewTally(claims []*Claim, end string) *Tally {
+	t := new(Tally)
+	for _, claim := range claims {
+		rival := claim.Total
+		if claim.End == end && !claim.Refuted {
+			// Of two claims at most one is true, even if both end in the true state.
+			rival, t.Total = min(claim.Total, t.Total), max(claim.Total, t.Total)
+			if !t.Claimed {
+				t.Claimed = true
+				continue
+			}
+		}
+		t.Rivals++
+		t.RivalTotal = max(t.RivalTotal, rival)
+	}
+	return t
 }
 
 // Word is the stage as people say it, such as "saved".

@@ -1939,7 +1939,10 @@ func (x *Epoch) GetRecorded() uint64 {
 }
 
 type GameRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The state in which the caller expects the epoch to end, if it knows one. The answer
+	// then has a tally in place of the claims, and so is short however many there are.
+	End           string `protobuf:"bytes,1,opt,name=end,proto3" json:"end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1972,6 +1975,13 @@ func (x *GameRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GameRequest.ProtoReflect.Descriptor instead.
 func (*GameRequest) Descriptor() ([]byte, []int) {
 	return file_ledger_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *GameRequest) GetEnd() string {
+	if x != nil {
+		return x.End
+	}
+	return ""
 }
 
 type GameResponse struct {
@@ -2035,6 +2045,7 @@ type Game struct {
 	// In the order in which they were made.
 	Claims        []*Claim `protobuf:"bytes,4,rep,name=claims,proto3" json:"claims,omitempty"`
 	Nodes         uint64   `protobuf:"varint,5,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	Tally         *Tally   `protobuf:"bytes,6,opt,name=tally,proto3" json:"tally,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2104,6 +2115,84 @@ func (x *Game) GetNodes() uint64 {
 	return 0
 }
 
+func (x *Game) GetTally() *Tally {
+	if x != nil {
+		return x.Tally
+	}
+	return nil
+}
+
+// Tally sets the best claim for an end state against all the others.
+type Tally struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Whether some claim that is not refuted ends in that state, and the highest total of those.
+	Claimed bool   `protobuf:"varint,1,opt,name=claimed,proto3" json:"claimed,omitempty"`
+	Total   uint64 `protobuf:"varint,2,opt,name=total,proto3" json:"total,omitempty"`
+	// How many other claims there are, whatever they end in, and their highest total.
+	Rivals        uint32 `protobuf:"varint,3,opt,name=rivals,proto3" json:"rivals,omitempty"`
+	RivalTotal    uint64 `protobuf:"varint,4,opt,name=rival_total,json=rivalTotal,proto3" json:"rival_total,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tally) Reset() {
+	*x = Tally{}
+	mi := &file_ledger_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tally) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tally) ProtoMessage() {}
+
+func (x *Tally) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tally.ProtoReflect.Descriptor instead.
+func (*Tally) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Tally) GetClaimed() bool {
+	if x != nil {
+		return x.Claimed
+	}
+	return false
+}
+
+func (x *Tally) GetTotal() uint64 {
+	if x != nil {
+		return x.Total
+	}
+	return 0
+}
+
+func (x *Tally) GetRivals() uint32 {
+	if x != nil {
+		return x.Rivals
+	}
+	return 0
+}
+
+func (x *Tally) GetRivalTotal() uint64 {
+	if x != nil {
+		return x.RivalTotal
+	}
+	return 0
+}
+
 type Claim struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Span     string                 `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
@@ -2119,7 +2208,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_ledger_proto_msgTypes[25]
+	mi := &file_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2220,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[25]
+	mi := &file_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2233,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{25}
+	return file_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Claim) GetSpan() string {
@@ -2194,7 +2283,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2206,7 +2295,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[26]
+	mi := &file_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +2308,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{26}
+	return file_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MoveRequest) GetId() string {
@@ -2248,7 +2337,7 @@ type MoveResponse struct {
 
 func (x *MoveResponse) Reset() {
 	*x = MoveResponse{}
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2260,7 +2349,7 @@ func (x *MoveResponse) String() string {
 func (*MoveResponse) ProtoMessage() {}
 
 func (x *MoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[27]
+	mi := &file_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2273,7 +2362,7 @@ func (x *MoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveResponse.ProtoReflect.Descriptor instead.
 func (*MoveResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{27}
+	return file_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MoveResponse) GetHeight() uint64 {
@@ -2317,7 +2406,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2329,7 +2418,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[28]
+	mi := &file_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2342,7 +2431,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{28}
+	return file_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Move) GetId() string {
@@ -2434,7 +2523,7 @@ type MessageID struct {
 
 func (x *MessageID) Reset() {
 	*x = MessageID{}
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2446,7 +2535,7 @@ func (x *MessageID) String() string {
 func (*MessageID) ProtoMessage() {}
 
 func (x *MessageID) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[29]
+	mi := &file_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2459,7 +2548,7 @@ func (x *MessageID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageID.ProtoReflect.Descriptor instead.
 func (*MessageID) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{29}
+	return file_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *MessageID) GetChain() string {
@@ -2494,7 +2583,7 @@ type WithdrawalRequest struct {
 
 func (x *WithdrawalRequest) Reset() {
 	*x = WithdrawalRequest{}
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2506,7 +2595,7 @@ func (x *WithdrawalRequest) String() string {
 func (*WithdrawalRequest) ProtoMessage() {}
 
 func (x *WithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[30]
+	mi := &file_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2519,7 +2608,7 @@ func (x *WithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{30}
+	return file_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WithdrawalRequest) GetId() string {
@@ -2546,7 +2635,7 @@ type WithdrawalResponse struct {
 
 func (x *WithdrawalResponse) Reset() {
 	*x = WithdrawalResponse{}
-	mi := &file_ledger_proto_msgTypes[31]
+	mi := &file_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2558,7 +2647,7 @@ func (x *WithdrawalResponse) String() string {
 func (*WithdrawalResponse) ProtoMessage() {}
 
 func (x *WithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[31]
+	mi := &file_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2571,7 +2660,7 @@ func (x *WithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{31}
+	return file_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WithdrawalResponse) GetHeight() uint64 {
@@ -2601,7 +2690,7 @@ type WithdrawalsRequest struct {
 
 func (x *WithdrawalsRequest) Reset() {
 	*x = WithdrawalsRequest{}
-	mi := &file_ledger_proto_msgTypes[32]
+	mi := &file_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2613,7 +2702,7 @@ func (x *WithdrawalsRequest) String() string {
 func (*WithdrawalsRequest) ProtoMessage() {}
 
 func (x *WithdrawalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[32]
+	mi := &file_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2626,7 +2715,7 @@ func (x *WithdrawalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalsRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawalsRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{32}
+	return file_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WithdrawalsRequest) GetKey() string {
@@ -2663,7 +2752,7 @@ type WithdrawalsResponse struct {
 
 func (x *WithdrawalsResponse) Reset() {
 	*x = WithdrawalsResponse{}
-	mi := &file_ledger_proto_msgTypes[33]
+	mi := &file_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2675,7 +2764,7 @@ func (x *WithdrawalsResponse) String() string {
 func (*WithdrawalsResponse) ProtoMessage() {}
 
 func (x *WithdrawalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[33]
+	mi := &file_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2688,7 +2777,7 @@ func (x *WithdrawalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawalsResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawalsResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{33}
+	return file_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WithdrawalsResponse) GetHeight() uint64 {
@@ -2756,7 +2845,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_ledger_proto_msgTypes[34]
+	mi := &file_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2768,7 +2857,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[34]
+	mi := &file_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2781,7 +2870,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{34}
+	return file_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Withdrawal) GetId() string {
@@ -2925,7 +3014,7 @@ type Sale struct {
 
 func (x *Sale) Reset() {
 	*x = Sale{}
-	mi := &file_ledger_proto_msgTypes[35]
+	mi := &file_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2937,7 +3026,7 @@ func (x *Sale) String() string {
 func (*Sale) ProtoMessage() {}
 
 func (x *Sale) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[35]
+	mi := &file_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2950,7 +3039,7 @@ func (x *Sale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sale.ProtoReflect.Descriptor instead.
 func (*Sale) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{35}
+	return file_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Sale) GetBuyer() string {
@@ -2990,7 +3079,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_ledger_proto_msgTypes[36]
+	mi := &file_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3002,7 +3091,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[36]
+	mi := &file_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3015,7 +3104,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{36}
+	return file_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *FeedRequest) GetKey() string {
@@ -3063,7 +3152,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_ledger_proto_msgTypes[37]
+	mi := &file_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3075,7 +3164,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[37]
+	mi := &file_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3088,7 +3177,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{37}
+	return file_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *FeedResponse) GetHeight() uint64 {
@@ -3152,7 +3241,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_ledger_proto_msgTypes[38]
+	mi := &file_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3164,7 +3253,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[38]
+	mi := &file_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3177,7 +3266,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{38}
+	return file_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Event) GetCursor() string {
@@ -3259,7 +3348,7 @@ type VerdictResponse struct {
 
 func (x *VerdictResponse) Reset() {
 	*x = VerdictResponse{}
-	mi := &file_ledger_proto_msgTypes[39]
+	mi := &file_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3271,7 +3360,7 @@ func (x *VerdictResponse) String() string {
 func (*VerdictResponse) ProtoMessage() {}
 
 func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[39]
+	mi := &file_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3284,7 +3373,7 @@ func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictResponse.ProtoReflect.Descriptor instead.
 func (*VerdictResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{39}
+	return file_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *VerdictResponse) GetAccepted() bool {
@@ -3323,7 +3412,7 @@ type RatesRequest struct {
 
 func (x *RatesRequest) Reset() {
 	*x = RatesRequest{}
-	mi := &file_ledger_proto_msgTypes[40]
+	mi := &file_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3335,7 +3424,7 @@ func (x *RatesRequest) String() string {
 func (*RatesRequest) ProtoMessage() {}
 
 func (x *RatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[40]
+	mi := &file_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3348,7 +3437,7 @@ func (x *RatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RatesRequest.ProtoReflect.Descriptor instead.
 func (*RatesRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{40}
+	return file_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 // Tips, in cents, that outbid what recent blocks left waiting. They follow from
@@ -3371,7 +3460,7 @@ type RatesResponse struct {
 
 func (x *RatesResponse) Reset() {
 	*x = RatesResponse{}
-	mi := &file_ledger_proto_msgTypes[41]
+	mi := &file_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3383,7 +3472,7 @@ func (x *RatesResponse) String() string {
 func (*RatesResponse) ProtoMessage() {}
 
 func (x *RatesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[41]
+	mi := &file_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3396,7 +3485,7 @@ func (x *RatesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RatesResponse.ProtoReflect.Descriptor instead.
 func (*RatesResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{41}
+	return file_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RatesResponse) GetHeight() uint64 {
@@ -3438,7 +3527,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_ledger_proto_msgTypes[42]
+	mi := &file_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3450,7 +3539,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[42]
+	mi := &file_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3463,7 +3552,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{42}
+	return file_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Moment) GetHeight() uint64 {
@@ -3637,18 +3726,26 @@ const file_ledger_proto_rawDesc = "" +
 	"\funpaid_pages\x18\f \x03(\rR\vunpaidPages\x12\x12\n" +
 	"\x04paid\x18\r \x01(\x04R\x04paid\x12\x16\n" +
 	"\x06claims\x18\x0e \x01(\rR\x06claims\x12\x1a\n" +
-	"\brecorded\x18\x0f \x01(\x04R\brecorded\"\r\n" +
-	"\vGameRequest\"L\n" +
+	"\brecorded\x18\x0f \x01(\x04R\brecorded\"\x1f\n" +
+	"\vGameRequest\x12\x10\n" +
+	"\x03end\x18\x01 \x01(\tR\x03end\"L\n" +
 	"\fGameResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12$\n" +
-	"\x04game\x18\x02 \x01(\v2\x10.kestrel.v1.GameR\x04game\"\x92\x01\n" +
+	"\x04game\x18\x02 \x01(\v2\x10.kestrel.v1.GameR\x04game\"\xbb\x01\n" +
 	"\x04Game\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05ticks\x18\x02 \x01(\x04R\x05ticks\x12\x1d\n" +
 	"\n" +
 	"entry_open\x18\x03 \x01(\bR\tentryOpen\x12)\n" +
 	"\x06claims\x18\x04 \x03(\v2\x11.kestrel.v1.ClaimR\x06claims\x12\x14\n" +
-	"\x05nodes\x18\x05 \x01(\x04R\x05nodes\"y\n" +
+	"\x05nodes\x18\x05 \x01(\x04R\x05nodes\x12'\n" +
+	"\x05tally\x18\x06 \x01(\v2\x11.kestrel.v1.TallyR\x05tally\"p\n" +
+	"\x05Tally\x12\x18\n" +
+	"\aclaimed\x18\x01 \x01(\bR\aclaimed\x12\x14\n" +
+	"\x05total\x18\x02 \x01(\x04R\x05total\x12\x16\n" +
+	"\x06rivals\x18\x03 \x01(\rR\x06rivals\x12\x1f\n" +
+	"\vrival_total\x18\x04 \x01(\x04R\n" +
+	"rivalTotal\"y\n" +
 	"\x05Claim\x12\x12\n" +
 	"\x04span\x18\x01 \x01(\tR\x04span\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\tR\x03end\x12\x1a\n" +
@@ -3808,7 +3905,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_ledger_proto_goTypes = []any{
 	(Stage)(0),                    // 0: kestrel.v1.Stage
 	(EventKind)(0),                // 1: kestrel.v1.EventKind
@@ -3837,29 +3934,30 @@ var file_ledger_proto_goTypes = []any{
 	(*GameRequest)(nil),           // 24: kestrel.v1.GameRequest
 	(*GameResponse)(nil),          // 25: kestrel.v1.GameResponse
 	(*Game)(nil),                  // 26: kestrel.v1.Game
-	(*Claim)(nil),                 // 27: kestrel.v1.Claim
-	(*MoveRequest)(nil),           // 28: kestrel.v1.MoveRequest
-	(*MoveResponse)(nil),          // 29: kestrel.v1.MoveResponse
-	(*Move)(nil),                  // 30: kestrel.v1.Move
-	(*MessageID)(nil),             // 31: kestrel.v1.MessageID
-	(*WithdrawalRequest)(nil),     // 32: kestrel.v1.WithdrawalRequest
-	(*WithdrawalResponse)(nil),    // 33: kestrel.v1.WithdrawalResponse
-	(*WithdrawalsRequest)(nil),    // 34: kestrel.v1.WithdrawalsRequest
-	(*WithdrawalsResponse)(nil),   // 35: kestrel.v1.WithdrawalsResponse
-	(*Withdrawal)(nil),            // 36: kestrel.v1.Withdrawal
-	(*Sale)(nil),                  // 37: kestrel.v1.Sale
-	(*FeedRequest)(nil),           // 38: kestrel.v1.FeedRequest
-	(*FeedResponse)(nil),          // 39: kestrel.v1.FeedResponse
-	(*Event)(nil),                 // 40: kestrel.v1.Event
-	(*VerdictResponse)(nil),       // 41: kestrel.v1.VerdictResponse
-	(*RatesRequest)(nil),          // 42: kestrel.v1.RatesRequest
-	(*RatesResponse)(nil),         // 43: kestrel.v1.RatesResponse
-	(*Moment)(nil),                // 44: kestrel.v1.Moment
-	(*timestamppb.Timestamp)(nil), // 45: google.protobuf.Timestamp
+	(*Tally)(nil),                 // 27: kestrel.v1.Tally
+	(*Claim)(nil),                 // 28: kestrel.v1.Claim
+	(*MoveRequest)(nil),           // 29: kestrel.v1.MoveRequest
+	(*MoveResponse)(nil),          // 30: kestrel.v1.MoveResponse
+	(*Move)(nil),                  // 31: kestrel.v1.Move
+	(*MessageID)(nil),             // 32: kestrel.v1.MessageID
+	(*WithdrawalRequest)(nil),     // 33: kestrel.v1.WithdrawalRequest
+	(*WithdrawalResponse)(nil),    // 34: kestrel.v1.WithdrawalResponse
+	(*WithdrawalsRequest)(nil),    // 35: kestrel.v1.WithdrawalsRequest
+	(*WithdrawalsResponse)(nil),   // 36: kestrel.v1.WithdrawalsResponse
+	(*Withdrawal)(nil),            // 37: kestrel.v1.Withdrawal
+	(*Sale)(nil),                  // 38: kestrel.v1.Sale
+	(*FeedRequest)(nil),           // 39: kestrel.v1.FeedRequest
+	(*FeedResponse)(nil),          // 40: kestrel.v1.FeedResponse
+	(*Event)(nil),                 // 41: kestrel.v1.Event
+	(*VerdictResponse)(nil),       // 42: kestrel.v1.VerdictResponse
+	(*RatesRequest)(nil),          // 43: kestrel.v1.RatesRequest
+	(*RatesResponse)(nil),         // 44: kestrel.v1.RatesResponse
+	(*Moment)(nil),                // 45: kestrel.v1.Moment
+	(*timestamppb.Timestamp)(nil), // 46: google.protobuf.Timestamp
 }
 var file_ledger_proto_depIdxs = []int32{
 	4,  // 0: kestrel.v1.SubmitResponse.receipts:type_name -> kestrel.v1.Receipt
-	45, // 1: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
+	46, // 1: kestrel.v1.StatusResponse.time:type_name -> google.protobuf.Timestamp
 	10, // 2: kestrel.v1.StatusResponse.constants:type_name -> kestrel.v1.Constants
 	9,  // 3: kestrel.v1.StatusResponse.program:type_name -> kestrel.v1.Program
 	14, // 4: kestrel.v1.ReplicaResponse.disk:type_name -> kestrel.v1.Disk
@@ -3869,58 +3967,59 @@ var file_ledger_proto_depIdxs = []int32{
 	18, // 8: kestrel.v1.SeatsResponse.seats:type_name -> kestrel.v1.Seat
 	23, // 9: kestrel.v1.EpochResponse.epoch:type_name -> kestrel.v1.Epoch
 	26, // 10: kestrel.v1.GameResponse.game:type_name -> kestrel.v1.Game
-	27, // 11: kestrel.v1.Game.claims:type_name -> kestrel.v1.Claim
-	30, // 12: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
-	44, // 13: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
-	31, // 14: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
-	36, // 15: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
-	36, // 16: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
-	36, // 17: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
-	0,  // 18: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
-	44, // 19: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
-	44, // 20: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
-	44, // 21: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
-	44, // 22: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
-	44, // 23: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
-	44, // 24: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
-	37, // 25: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
-	40, // 26: kestrel.v1.FeedResponse.events:type_name -> kestrel.v1.Event
-	1,  // 27: kestrel.v1.Event.kind:type_name -> kestrel.v1.EventKind
-	44, // 28: kestrel.v1.Event.at:type_name -> kestrel.v1.Moment
-	30, // 29: kestrel.v1.Event.move:type_name -> kestrel.v1.Move
-	41, // 30: kestrel.v1.Event.verdict:type_name -> kestrel.v1.VerdictResponse
-	45, // 31: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
-	2,  // 32: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
-	5,  // 33: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
-	7,  // 34: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
-	11, // 35: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
-	15, // 36: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
-	19, // 37: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
-	21, // 38: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
-	24, // 39: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
-	28, // 40: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
-	32, // 41: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
-	34, // 42: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
-	38, // 43: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
-	42, // 44: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
-	3,  // 45: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
-	6,  // 46: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
-	8,  // 47: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
-	12, // 48: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
-	16, // 49: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
-	20, // 50: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
-	22, // 51: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
-	25, // 52: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
-	29, // 53: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
-	33, // 54: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
-	35, // 55: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
-	39, // 56: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
-	43, // 57: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
-	45, // [45:58] is the sub-list for method output_type
-	32, // [32:45] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	28, // 11: kestrel.v1.Game.claims:type_name -> kestrel.v1.Claim
+	27, // 12: kestrel.v1.Game.tally:type_name -> kestrel.v1.Tally
+	31, // 13: kestrel.v1.MoveResponse.move:type_name -> kestrel.v1.Move
+	45, // 14: kestrel.v1.Move.saved:type_name -> kestrel.v1.Moment
+	32, // 15: kestrel.v1.Move.message:type_name -> kestrel.v1.MessageID
+	37, // 16: kestrel.v1.Move.withdrawal:type_name -> kestrel.v1.Withdrawal
+	37, // 17: kestrel.v1.WithdrawalResponse.withdrawal:type_name -> kestrel.v1.Withdrawal
+	37, // 18: kestrel.v1.WithdrawalsResponse.withdrawals:type_name -> kestrel.v1.Withdrawal
+	0,  // 19: kestrel.v1.Withdrawal.stage:type_name -> kestrel.v1.Stage
+	45, // 20: kestrel.v1.Withdrawal.saved:type_name -> kestrel.v1.Moment
+	45, // 21: kestrel.v1.Withdrawal.closed:type_name -> kestrel.v1.Moment
+	45, // 22: kestrel.v1.Withdrawal.confirmed:type_name -> kestrel.v1.Moment
+	45, // 23: kestrel.v1.Withdrawal.settled:type_name -> kestrel.v1.Moment
+	45, // 24: kestrel.v1.Withdrawal.expected:type_name -> kestrel.v1.Moment
+	45, // 25: kestrel.v1.Withdrawal.latest:type_name -> kestrel.v1.Moment
+	38, // 26: kestrel.v1.Withdrawal.sale:type_name -> kestrel.v1.Sale
+	41, // 27: kestrel.v1.FeedResponse.events:type_name -> kestrel.v1.Event
+	1,  // 28: kestrel.v1.Event.kind:type_name -> kestrel.v1.EventKind
+	45, // 29: kestrel.v1.Event.at:type_name -> kestrel.v1.Moment
+	31, // 30: kestrel.v1.Event.move:type_name -> kestrel.v1.Move
+	42, // 31: kestrel.v1.Event.verdict:type_name -> kestrel.v1.VerdictResponse
+	46, // 32: kestrel.v1.Moment.time:type_name -> google.protobuf.Timestamp
+	2,  // 33: kestrel.v1.Ledger.Submit:input_type -> kestrel.v1.SubmitRequest
+	5,  // 34: kestrel.v1.Ledger.Follow:input_type -> kestrel.v1.FollowRequest
+	7,  // 35: kestrel.v1.Ledger.Status:input_type -> kestrel.v1.StatusRequest
+	11, // 36: kestrel.v1.Ledger.Replica:input_type -> kestrel.v1.ReplicaRequest
+	15, // 37: kestrel.v1.Ledger.Account:input_type -> kestrel.v1.AccountRequest
+	19, // 38: kestrel.v1.Ledger.Seats:input_type -> kestrel.v1.SeatsRequest
+	21, // 39: kestrel.v1.Ledger.Epoch:input_type -> kestrel.v1.EpochRequest
+	24, // 40: kestrel.v1.Ledger.Game:input_type -> kestrel.v1.GameRequest
+	29, // 41: kestrel.v1.Ledger.Move:input_type -> kestrel.v1.MoveRequest
+	33, // 42: kestrel.v1.Ledger.Withdrawal:input_type -> kestrel.v1.WithdrawalRequest
+	35, // 43: kestrel.v1.Ledger.Withdrawals:input_type -> kestrel.v1.WithdrawalsRequest
+	39, // 44: kestrel.v1.Ledger.Feed:input_type -> kestrel.v1.FeedRequest
+	43, // 45: kestrel.v1.Ledger.Rates:input_type -> kestrel.v1.RatesRequest
+	3,  // 46: kestrel.v1.Ledger.Submit:output_type -> kestrel.v1.SubmitResponse
+	6,  // 47: kestrel.v1.Ledger.Follow:output_type -> kestrel.v1.FollowResponse
+	8,  // 48: kestrel.v1.Ledger.Status:output_type -> kestrel.v1.StatusResponse
+	12, // 49: kestrel.v1.Ledger.Replica:output_type -> kestrel.v1.ReplicaResponse
+	16, // 50: kestrel.v1.Ledger.Account:output_type -> kestrel.v1.AccountResponse
+	20, // 51: kestrel.v1.Ledger.Seats:output_type -> kestrel.v1.SeatsResponse
+	22, // 52: kestrel.v1.Ledger.Epoch:output_type -> kestrel.v1.EpochResponse
+	25, // 53: kestrel.v1.Ledger.Game:output_type -> kestrel.v1.GameResponse
+	30, // 54: kestrel.v1.Ledger.Move:output_type -> kestrel.v1.MoveResponse
+	34, // 55: kestrel.v1.Ledger.Withdrawal:output_type -> kestrel.v1.WithdrawalResponse
+	36, // 56: kestrel.v1.Ledger.Withdrawals:output_type -> kestrel.v1.WithdrawalsResponse
+	40, // 57: kestrel.v1.Ledger.Feed:output_type -> kestrel.v1.FeedResponse
+	44, // 58: kestrel.v1.Ledger.Rates:output_type -> kestrel.v1.RatesResponse
+	46, // [46:59] is the sub-list for method output_type
+	33, // [33:46] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -3938,7 +4037,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

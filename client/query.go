@@ -71,6 +71,11 @@ func (c *Client) Game(ctx context.Context) (*api.GameResponse, error) {
 	return query(ctx, c, api.LedgerClient.Game, &api.GameRequest{})
 }
 
+// Tally is Game for a caller that knows the epoch's end state, and needs no list of the claims.
+func (c *Client) Tally(ctx context.Context, end chain.StateRoot) (*api.GameResponse, error) {
+	return query(ctx, c, api.LedgerClient.Game, &api.GameRequest{End: end.String()})
+}
+
 // Move finds a saved move of any kind. The answer's Move is nil if no committed
 // block holds it. Once blocks have been pruned, it fails with ErrPruned instead; see FindOrder.
 func (c *Client) Move(ctx context.Context, id chain.MoveID) (*api.MoveResponse, error) {

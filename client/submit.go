@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto"
 	"errors"
@@ -48,27 +49,29 @@ func (c *Client) Sign(ctx context.Context, signer crypto.Signer, move chain.Move
 	return o.Sign(signer, 0)
 }
 
-// Deliver submits an envelope of one move, again and again while the ledger is
-// busy. The error is nil if the move is saved, and a chain.Reason if it was
-// refused. The receipt holds the move's id in any case.
-func (c *Client) Deliver(ctx context.Context, e chain.Envelope) (chain.Receipt, error) {
+// SubmitOne is Submit for an envelope of one move. The receipt holds the move's id in any case.
+func (c *Client) SubmitOne(ctx context.Context, e chain.Envelope) (chain.Receipt, error) {
 	if len(e.Moves) != 1 {
 		return chain.Receipt{}, errors.New("the envelope must hold exactly one move")
 	}
 	receipt := chain.Receipt{ID: e.Entries()[0].ID(e.Chain)}
+	receipts, err := c.Submit(ctx, e)
+	if len(receipts) == 1 && receipts[0].ID == receipt.ID {
+		return receipts[0], nil
+	}
+	errors.As(err, &receipt.Reason)
+	return receipt, cmp.Or(err, errors.New("the answer does not hold the move's receipt"))
+}
+
+// Deliver is SubmitOne, again and again while the ledger is busy. The error is nil
+// if the move is saved, and a chain.Reason if it was refused.
+func (c *Client) Deliver(ctx context.Context, e chain.Envelope) (chain.Receipt, error) {
 	for {
-		receipts, err := c.Submit(ctx, e)
-		if len(receipts) == 1 && receipts[0].ID == receipt.ID {
-			receipt = receipts[0]
-			if receipt.Saved() {
-				return receipt, nil
-			}
+		receipt, err := c.SubmitOne(ctx, e)
+		if err == nil && !receipt.Saved() {
 			err = receipt.Reason
-		} else if err == nil {
-			err = errors.New("the answer does not hold the move's receipt")
 		}
 		if !errors.Is(err, chain.Busy) {
-			errors.As(err, &receipt.Reason)
 			return receipt, err
 		}
 		if !wait.For(ctx, c.pace()) {

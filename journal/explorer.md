@@ -33,6 +33,9 @@ with 1,429. That difference is within this machine's noise, so it does not show 
 cure. In both, every withdrawal was paid, and the best lie reached 10 and 5 of 100 ticks. Close-ups were
 what gave way: up to 3% were refused after four seconds, and the page does without them.
 
+**Later, less of it.** Each mirror had a goroutine that followed the chain, with a context, a timer, a lock and two layers of cache. Now the request that looks takes the mirror a slice further, as a job of the one
+worker. A cache of close-ups went too: a stranger passes it by asking for another, and the desks bound that work anyway.
+
 ## Trying it as a new operator
 
 Some twenty mistakes in the settings, and the runbook's recoveries, were tried by hand. Two results mattered.

@@ -29,6 +29,10 @@ The total is then right, but the deposits in the gap are not told apart.
 **What it costs.** With transfers among a million accounts, each adds 303 bytes to the compacted index, against 189 without the feed. Indexing a full
 block of them takes 20 ms of a core, against 6. The feed's cost under a flood of calls has not been measured.
 
+**Fees.** At first the feed listed none, so it did not add up to a balance. An index must follow from its block alone, and a block did not show them. Whether a withdrawal or a rekey is free, what an account
+costs, and how much of a stake was unbonding all depend on the ledger as the move found it. Working those out again in the index would be a second copy of the rules, and would need blocks in order. So the outcome
+gives each user's move a charge, for 16 bytes, and the checker's model verifies it. `ledger_in` and `ledger_out` are apart from `received` and `sent`, which mix in Kestrel's money and wait for verdicts.
+
 **Checks.** The example's test killed it 70 times, wiped its watcher and killed a replica, and the money was right. It fails if the order is not saved
 before it is sent (39 payments where 25 were due), if the move's amount is credited, or if the watcher passes over a verdict that it has lost.
 

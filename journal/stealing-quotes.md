@@ -41,10 +41,13 @@ give hostile providers another way to void their quotes.
 
 ## What is still open
 
-These were reasoned, and not tried.
+The first two were later tried on the ledger's own rules, at the reference window. The third was only reasoned.
 
-- **A decoy claim.** A provider keeps no history, so it takes any claim that ends in the true state for an honest one. With no honest validator, a lie can eliminate such a decoy and win while the provider is still buying.
-- **A copy that is kept back.** Whoever forges a refusal holds a signed copy, whose quotes last up to 30 blocks. A user who then chooses the free way, or a better price, may get the price that they first agreed to.
+- **A decoy claim.** A provider keeps no history, so it takes any claim that ends in the true state for an honest one. A lie that entered at block 292 refuted such a decoy, and won at 303. The provider quoted until 294, and a quote
+  lasts 30. With an honest validator the truth won. No rule short of a history would help: until the lie enters, the game looks like any quiet one.
+- **A copy that is kept back.** Whoever forges a refusal holds a signed copy, whose quotes last up to 30 blocks. Sent 29 blocks late it was sold, and the free copy was a `duplicate`. So the user is paid once, and at a price
+  that they had agreed to. To prevent that, the free way would have to wait a minute after every refusal.
 - **The rate remembers 8 blocks.** One full block in eight, at about 40 cents a slot, makes wallets decline a fast exit of $25 as too dear. That costs about $100,000 an hour.
-- **A provider reads 3,184 claims only every 16 blocks.** Once a lie is within that of `stall_ticks`, it stops buying for part of each 16.
-- **One lost answer** from the only provider ends a fast exit, and the free way is offered. That may be why 5 of a bank run's 229,695 went unsold.
+
+Two more are mended. A provider read 3,184 claims only every 16 blocks, so a lie within that of `stall_ticks` stopped it for part of each 16, and `worst` gets within 10. It now asks for their tally after every block.
+And one lost answer from the only provider ended a fast exit. Both clients now ask up to five times.

@@ -24,9 +24,6 @@ func (c *gameCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	t := explorer.Terminal{Ledger: ledger, Timeout: c.Timeout, Out: os.Stdout, JSON: c.JSON}
-	for _, addr := range c.Watchers {
-		t.Watchers = append(t.Watchers, client.DialWatcher(addr, trust))
-	}
+	t := explorer.Terminal{Ledger: ledger, Watchers: dialEach(c.Watchers, client.DialWatcher, trust), Timeout: c.Timeout, Out: os.Stdout, JSON: c.JSON}
 	return t.Show(ctx, c.Epoch, c.Wait)
 }

@@ -44,10 +44,20 @@ func (f walletFlags) ProvideWallet() (*wallet.Wallet, error) { return f.open() }
 
 func (f walletFlags) open(options ...client.Option) (*wallet.Wallet, error) {
 	c, trust, err := f.dial(f.Replicas, append(options, client.WithChain(f.Chain))...)
+	if err != nil {
+		return nil, err
+	}
 	return &wallet.Wallet{
-		Ledger: c, Watchers: f.Watchers, Dialling: []client.Option{trust}, Timeout: f.Timeout,
+		Ledger: c, Watchers: dialEach(f.Watchers, client.DialWatcher, trust), Timeout: f.Timeout,
 		Out: os.Stdout, Notes: f.narration(), JSON: f.JSON,
-	}, err
+	}, nil
+}
+
+func dialEach[T any](addrs []string, dial func(string, ...client.Option) T, trust client.Option) (dialled []T) {
+	for _, addr := range addrs {
+		dialled = append(dialled, dial(addr, trust))
+	}
+	return dialled
 }
 
 // ProvideWallet gives a command that makes a move a wallet that can sign.

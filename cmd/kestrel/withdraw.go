@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/ui/wallet"
 )
 
@@ -24,8 +25,12 @@ func (c *withdrawCmd) Run(ctx context.Context, w *wallet.Wallet) error {
 		return err
 	}
 	move := chain.Withdraw{To: to, Amount: c.Amount}
-	if c.Fast {
-		return w.WithdrawFast(ctx, move, c.Providers, c.MaxCost, c.Wait)
+	if !c.Fast {
+		return w.Withdraw(ctx, move, c.Wait)
 	}
-	return w.Withdraw(ctx, move, c.Wait)
+	trust, err := client.WithCAFile(c.CA)
+	if err != nil {
+		return err
+	}
+	return w.WithdrawFast(ctx, move, dialEach(c.Providers, client.DialProvider, trust), c.MaxCost, c.Wait)
 }

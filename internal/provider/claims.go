@@ -12,37 +12,14 @@ import (
 // by a proof against it. One that ends in the true state can take no money.
 type claims struct {
 	epoch, closedAt uint64
-	asOf            uint64 // This is closedAt until a replica has listed the claims.
-
-	lies                 uint32
-	claimed              bool // Some claim ends in the true state, and is not refuted.
-	lieTotal, truthTotal uint64
-}
-
-// listed returns the claims as a replica's answer has them, if that is newer.
-func (c claims) listed(answer *api.GameResponse, closed epoch) claims {
-	if closed.end == nil || answer.GetGame().GetEpoch() != c.epoch || answer.GetHeight() <= c.asOf {
-		return c
-	}
-	next, trueEnd := claims{epoch: c.epoch, closedAt: c.closedAt, asOf: answer.Height}, closed.end.Root().String()
-	for _, claim := range answer.Game.Claims {
-		lie := claim.Total
-		if claim.End == trueEnd && !claim.Refuted {
-			// Of two claims at most one is true, even if both end in the true state.
-			lie, next.truthTotal = min(claim.Total, next.truthTotal), max(claim.Total, next.truthTotal)
-			if !next.claimed {
-				next.claimed = true
-				continue
-			}
-		}
-		next.lies++
-		next.lieTotal = max(next.lieTotal, lie)
-	}
-	return next
+	asOf            uint64     // This is closedAt until a replica has given a tally.
+	tally           *api.Tally // It is for the true end state, so its rivals are the lies. It is nil until then.
 }
 
 // truthLeads reports whether no lie is ahead of the true claim.
-func (c claims) truthLeads() bool { return c.lies == 0 || c.claimed && c.truthTotal >= c.lieTotal }
+func (c claims) truthLeads() bool {
+	return c.tally.GetRivals() == 0 || c.tally.Claimed && c.tally.Total >= c.tally.RivalTotal
+}
 
 var (
 	errLieAhead      = errors.New("a lie has run for longer than an honest validator would let it")
@@ -54,14 +31,15 @@ var (
 // lie's total passes stall, and the true claim is made within that many ticks of the close.
 func (c claims) doubt(height, stall uint64) error {
 	var why error
+	claimed, lieTotal := c.tally.GetClaimed(), c.tally.GetRivalTotal()
 	switch {
 	case c.epoch == 0:
 		return nil
-	case c.lieTotal > stall:
+	case lieTotal > stall:
 		why = errLieAhead
-	case !c.claimed && c.asOf > c.closedAt+stall:
+	case !claimed && c.asOf > c.closedAt+stall:
 		why = errUnclaimed // Lies that only fight each other run up no total, and yet one of them wins.
-	case c.lieTotal+less(height, c.asOf) > stall, !c.claimed && height > c.closedAt+stall:
+	case lieTotal+less(height, c.asOf) > stall, !claimed && height > c.closedAt+stall:
 		why = errClaimsUnknown
 	default:
 		return nil

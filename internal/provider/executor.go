@@ -66,8 +66,8 @@ var (
 // names that hash, and the ledger refuses any but its own. So whoever feeds a
 // provider false blocks or false parts can only stop it from buying.
 //
-// To catch up, call execute and endEpoch with what that first block names, and then
-// join. Then call follow and finish for each block. After an error it is of no more use.
+// To catch up, call join with that first block.
+// Then call follow and finish for each block. After an error it is of no more use.
 type executor struct {
 	kestrel
 	genesis *genesis.Genesis
@@ -100,6 +100,7 @@ func (e *executor) execute(ctx context.Context, messages []chain.Hash) error {
 	if err := e.live.CatchUp(ctx); err != nil {
 		return err
 	}
+	e.balances = e.balances.after(e.live)
 	verdicts := machine.Verdicts(e.live, first, e.live.Messages())
 	e.stopped = e.live.Ended()
 	if e.stopped {
@@ -135,16 +136,28 @@ func (e *executor) endEpoch(ctx context.Context) error {
 	return e.beginAfter(e.closed)
 }
 
-// join takes the block whose standing the executor has caught up with.
-func (e *executor) join(b *chain.Block) {
-	if s := b.Outcome.Standing; s.Stage >= chain.Paying {
+// join catches up with a block, given the messages of the inboxes that its standing names.
+func (e *executor) join(ctx context.Context, b *chain.Block, closed, open []chain.Hash) error {
+	s := b.Outcome.Standing
+	if s.Stage != chain.Resting {
+		if err := e.execute(ctx, closed); err != nil {
+			return err
+		}
+		if err := e.endEpoch(ctx); err != nil {
+			return err
+		}
+	}
+	if err := e.execute(ctx, open); err != nil {
+		return err
+	}
+	if s.Stage >= chain.Paying {
 		e.confirm(s.End)
 		// It has not seen which pages are paid, and must not raise a false alarm. If the
 		// escrow cannot cover those that are left, the replicas raise one of their own.
 		e.confirmed.unpaid = 0
 	}
-	e.balances = e.balances.after(e.live)
 	e.reach(b)
+	return nil
 }
 
 // follow takes the next block. Call finish before the one after.
@@ -182,11 +195,7 @@ func (e *executor) executeBlock(ctx context.Context, b *chain.Block) error {
 	for i, m := range out.Messages {
 		messages[i] = m.Chunk()
 	}
-	if err := e.execute(ctx, messages); err != nil {
-		return err
-	}
-	e.balances = e.balances.after(e.live)
-	return nil
+	return e.execute(ctx, messages)
 }
 
 func (e *executor) confirm(end chain.StateRoot) {

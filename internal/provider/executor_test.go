@@ -73,24 +73,15 @@ func (w *world) block(sender chain.Key, moves ...chain.Move) *chain.Block {
 // executor has caught up with a block, as a session does, from the state that the block names.
 func (w *world) executor(at *chain.Block, state *machine.State) *executor {
 	s := at.Outcome.Standing
-	inbox := func(named chain.Inbox) chan []chain.Hash {
-		all := make(chan []chain.Hash, len(w.blocks))
-		for _, b := range w.blocks[:at.Height] {
-			var messages []chain.Hash
-			for _, m := range b.Outcome.Messages {
-				messages = append(messages, m.Chunk())
-			}
-			if b.Outcome.Epoch == named.Epoch {
-				all <- messages
-			}
+	inboxes := map[uint64][]chain.Hash{}
+	for _, b := range w.blocks[:at.Height] {
+		for _, m := range b.Outcome.Messages {
+			inboxes[b.Outcome.Epoch] = append(inboxes[b.Outcome.Epoch], m.Chunk())
 		}
-		return all
 	}
-	base := make(chan epoch, 1)
-	base <- epoch{number: recordedEpoch(s), end: state}
-	e, err := (&provider{genesis: w.genesis}).executeDownloads(w.Context(), s, base, inbox(s.Closed), inbox(s.Open))
+	e, err := newExecutor(w.genesis, epoch{number: recordedEpoch(s), end: state})
 	w.must(err)
-	e.join(at)
+	w.must(e.join(w.Context(), at, inboxes[s.Closed.Epoch], inboxes[s.Open.Epoch]))
 	return e
 }
 
@@ -260,8 +251,10 @@ func TestDoubtsAGameOnceALieCouldWin(t *testing.T) {
 		"no answer since the close, later": {0, 109, nil, errClaimsUnknown, true},
 		"no answer for long":               {110, 119, []*api.Claim{truth(9)}, errClaimsUnknown, true},
 	} {
-		answer := &api.GameResponse{Height: c.asOf, Game: &api.Game{Epoch: 1, Claims: c.claims}}
-		got := claims{epoch: 1, closedAt: closedAt, asOf: closedAt}.listed(answer, closed)
+		got := claims{epoch: 1, closedAt: closedAt, asOf: closedAt}
+		if c.asOf > 0 {
+			got.asOf, got.tally = c.asOf, api.NewTally(c.claims, closed.end.Root().String())
+		}
 		if err := got.doubt(c.now, stall); !errors.Is(err, c.want) || got.truthLeads() != c.leads {
 			t.Errorf("with %s it has %+v, and its doubt is %v", name, got, err)
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // Each call for a feed makes a watcher call a replica. So that strangers cannot have it
@@ -35,7 +36,7 @@ func (w watcher) Feed(ctx context.Context, r *api.FeedRequest) (*api.FeedRespons
 	if err != nil {
 		return nil, err
 	}
-	return feed, judge(feed, account, r.NewestFirst, func(m *api.MessageID) (*api.VerdictResponse, error) {
+	return feed, addVerdicts(feed, account, r.NewestFirst, func(m *api.MessageID) (*api.VerdictResponse, error) {
 		if m.Chain != w.chain.String() {
 			return nil, fmt.Errorf("its replica serves chain %s, and it watches %s", m.Chain, w.chain)
 		}
@@ -44,17 +45,13 @@ func (w watcher) Feed(ctx context.Context, r *api.FeedRequest) (*api.FeedRespons
 }
 
 func (w watcher) fetchFeed(ctx context.Context, r *api.FeedRequest) (feed *api.FeedResponse, err error) {
-	err = daemon.Aside(ctx, func() (err error) {
+	err = daemon.Aside(ctx, func() error {
 		ctx, cancel := context.WithTimeout(ctx, feedPatience)
 		defer cancel()
-		select {
-		case w.desks <- struct{}{}:
-			defer func() { <-w.desks }()
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-		feed, err = w.feeds.Feed(ctx, r)
-		return err
+		return wait.Holding(ctx, w.desks, func() (err error) {
+			feed, err = w.feeds.Feed(ctx, r)
+			return err
+		})
 	})
 	refusal, _ := errors.AsType[*connect.Error](err)
 	switch {
@@ -69,10 +66,10 @@ func (w watcher) fetchFeed(ctx context.Context, r *api.FeedRequest) (feed *api.F
 	return nil, connect.NewError(connect.CodeUnavailable, errors.New("it is busy, or cannot reach the ledger"))
 }
 
-// judge gives a feed's events their verdicts. A program reads oldest first, and credits what
+// addVerdicts gives a feed's events their verdicts. A program reads oldest first, and credits what
 // it is given. So that feed is cut short before the first event that cannot be judged, and no cursor
 // that it hands out lies beyond one. People read newest first, and are better served by a gap.
-func judge(feed *api.FeedResponse, account chain.Key, newestFirst bool, verdictOn func(*api.MessageID) (*api.VerdictResponse, error)) error {
+func addVerdicts(feed *api.FeedResponse, account chain.Key, newestFirst bool, verdictOn func(*api.MessageID) (*api.VerdictResponse, error)) error {
 	for i, e := range feed.Events {
 		if !e.Unjudged() {
 			continue

@@ -46,7 +46,7 @@ func TestAFeedNeverPassesATransferThatItCannotJudge(t *testing.T) {
 			move := &api.Move{To: me.String(), Amount: 7, Message: &api.MessageID{Number: number}}
 			feed.Events = append(feed.Events, &api.Event{Cursor: fmt.Sprint(i), Kind: api.EventKind_EVENT_KIND_TRANSFER, Move: move})
 		}
-		err := judge(feed, me, c.newestFirst, verdictOn)
+		err := addVerdicts(feed, me, c.newestFirst, verdictOn)
 		if err != nil || c.code != 0 {
 			if connect.CodeOf(err) != c.code {
 				t.Errorf("%+v: the error is %v", c, err)

@@ -38,7 +38,6 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/ui/explorer"
-	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
 const (
@@ -63,9 +62,8 @@ type provider struct {
 	verdicts  verdictFiles
 	log       *slog.Logger
 
-	ledger     *client.Client
-	alarm      error               // It is set once a false claim has been confirmed.
-	unfinished map[parts.ID][]byte // These are of the last state whose download was cut short.
+	ledger *client.Client
+	alarm  error // It is set once a false claim has been confirmed.
 
 	view      wait.Latest[view]
 	fresh     freshness
@@ -94,7 +92,8 @@ func Run(ctx context.Context, c Config, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	if p.secret, err = client.ReadKey(c.Key); err != nil {
+	p.secret, err = client.ReadKey(c.Key)
+	if err != nil {
 		return daemon.BadKey("key", "%v; name the file, of mode 600, that holds the key of its account", err)
 	}
 	p.fees, p.maxWithdrawal = Fees{c.FlatFee, c.FeeBps, max(c.DryFeeBps, c.FeeBps)}, c.MaxWithdrawal
@@ -110,7 +109,8 @@ func open(c Watching, log *slog.Logger) (p *provider, err error) {
 		alarmPath: filepath.Join(c.DataDir, alarmFile), log: log,
 		fresh: freshness{wanted: make(chan struct{}, 1)}, unwritten: make(chan epoch, unwrittenEpochs),
 	}
-	if p.genesis, err = genesisdir.ReadManifest(c.Genesis); err != nil {
+	p.genesis, err = genesisdir.ReadManifest(c.Genesis)
+	if err != nil {
 		return nil, daemon.BadKey("genesis", "%v; name the genesis directory that kestrel init wrote", err)
 	}
 	if err := p.readAlarm(); err != nil {
@@ -120,7 +120,8 @@ func open(c Watching, log *slog.Logger) (p *provider, err error) {
 	if err != nil {
 		return nil, daemon.BadKey("ca", "%v; name a file of certificates in PEM, or leave it out", err)
 	}
-	if p.ledger, err = client.Dial(c.Replicas, client.InOrder(), trust); err != nil {
+	p.ledger, err = client.Dial(c.Replicas, client.InOrder(), trust)
+	if err != nil {
 		return nil, daemon.BadKey("replicas", "%v; write each as host:port", err)
 	}
 	p.chain, p.life = p.genesis.ID(), quoteLife(p.genesis.Constants)
@@ -201,12 +202,13 @@ func (p *provider) keepVerdicts(e epoch) {
 
 func (p *provider) writeVerdicts(ctx context.Context) {
 	for {
-		e, err := receive(ctx, p.unwritten)
-		if err != nil {
+		select {
+		case <-ctx.Done():
 			return
-		}
-		if err := p.verdicts.write(e.number, e.verdicts); err != nil {
-			p.log.Warn("cannot write an epoch's verdicts, so they will be forgotten", "epoch", e.number, "error", err)
+		case e := <-p.unwritten:
+			if err := p.verdicts.write(e.number, e.verdicts); err != nil {
+				p.log.Warn("cannot write an epoch's verdicts, so they will be forgotten", "epoch", e.number, "error", err)
+			}
 		}
 	}
 }

@@ -129,7 +129,7 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	v, flag := m.p.current(), map[bool]uint64{true: 1}
 	add(gauge, "watcher_ready", "1 if it has caught up, and hears the ledger.", flag[v.unready == nil])
 	add(gauge, "watcher_height", "The last block that it has executed.", v.height)
-	add(gauge, "watcher_lie_ahead", "1 while a lie's total is above stall_ticks.", flag[v.claims.lieTotal > m.p.stallTicks()])
+	add(gauge, "watcher_lie_ahead", "1 while a lie's total is above stall_ticks.", flag[v.claims.tally.GetRivalTotal() > m.p.stallTicks()])
 	add(gauge, "watcher_false_confirmed", "1 once the ledger has confirmed a false claim.", flag[errors.Is(v.unready, errFalseConfirmed)])
 	add(gauge, "watcher_uncovered_cents", "How much more Kestrel owes, in balances and unpaid withdrawals, than the escrow holds.", v.uncovered())
 	if !m.p.buys() {

@@ -5,28 +5,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
-	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
-	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
-
-// claimsPerBlock is how many claims, on average, a watcher reads from a replica in each block.
-const claimsPerBlock = 200
 
 // session follows the ledger from one start.
 type session struct {
 	*provider
 	executor *executor
 	claims   claims
-	game     wait.Latest[*api.GameResponse] // keepAskingForClaims sets it.
-	book     *book                          // A watcher's stays empty.
+	book     *book // A watcher's stays empty.
 
 	head      uint64
-	looked    time.Time // This is when look was last called.
+	looked    time.Time // This is when look last returned.
 	handed    uint64    // This is the last epoch whose verdicts were sent to be written.
 	why       error     // This is why a provider is not buying, as it was last logged.
 	uncovered bool      // It has been logged that the escrow does not cover Kestrel.
@@ -34,16 +27,13 @@ type session struct {
 
 // session returns only when it cannot go on.
 func (p *provider) session(ctx context.Context) error {
-	var askers sync.WaitGroup
-	defer askers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	s, first, err := p.start(ctx)
 	if err != nil {
 		return err
 	}
-	askers.Go(func() { s.keepAskingForClaims(ctx) })
-	askers.Go(func() { p.fresh.keepAsking(ctx, p.ledger) })
+	go p.fresh.keepAsking(ctx, p.ledger)
 	if err := s.conclude(ctx, first); err != nil {
 		return err
 	}
@@ -127,12 +117,6 @@ func (s *session) take(ctx context.Context, b *chain.Block) error {
 
 // conclude shows what a block has led to, before it does anything that might wait.
 func (s *session) conclude(ctx context.Context, b *chain.Block) error {
-	answer, _ := s.game.Get()
-	known := s.claims.lies
-	s.claims = s.claims.listed(answer, s.executor.closed)
-	if s.claims.lies > known {
-		s.log.Warn("ALARM: false claims", "epoch", s.claims.epoch, "all", s.claims.lies, "true_claim_made", s.claims.claimed)
-	}
 	newAlarm := s.alarm == nil && s.executor.alarm != nil
 	s.alarm = cmp.Or(s.alarm, s.executor.alarm)
 	s.publish()
@@ -144,7 +128,7 @@ func (s *session) conclude(ctx context.Context, b *chain.Block) error {
 		s.keepVerdicts(confirmed)
 	}
 	// While it is a little behind, it looks no more often than blocks come.
-	if s.buys() && (b.Height >= s.head || s.nearHead() && time.Since(s.looked) >= s.blockTime()) {
+	if b.Height >= s.head || s.nearHead() && time.Since(s.looked) >= s.blockTime() {
 		if err := s.look(ctx); err != nil {
 			return err
 		}
@@ -187,27 +171,39 @@ func (s *session) note(v view) {
 	s.why = why
 }
 
-// keepAskingForClaims reads the claims after each block of a game, or less often if
-// they are many. No block waits for that: until an answer comes, they grow doubtful.
-func (s *session) keepAskingForClaims(ctx context.Context) {
-	for next := uint64(0); s.view.Await(ctx, func(v view) bool { return v.claims.epoch > 0 && v.height >= next }) == nil; {
-		next = s.current().height + 1
-		answer, err := s.ledger.Game(ctx)
-		if err == nil {
-			s.game.Set(answer)
-			next += uint64(len(answer.GetGame().GetClaims()) / claimsPerBlock)
-		}
-	}
-}
-
-// look asks for the provider's funds, since the blocks' outcomes do not show payments.
-// It also compares its last block with the ledger's: on false blocks it would lose nothing,
-// but nor would it ever hear that its quotes were being refused. Without an answer the
-// book's own count will do, once it has one.
+// look asks the ledger for what the blocks' outcomes do not show.
 func (s *session) look(ctx context.Context) error {
-	s.looked = time.Now()
+	defer func() { s.looked = time.Now() }() // A slow answer must leave time to take in the blocks that came meanwhile.
 	ctx, cancel := context.WithTimeout(ctx, max(2*s.blockTime(), 2*time.Second))
 	defer cancel()
+	s.lookAtGame(ctx)
+	if s.buys() {
+		return s.lookAtFunds(ctx)
+	}
+	return nil
+}
+
+// lookAtGame asks how the claims stand, once it knows the true end state. Without an answer they grow doubtful.
+func (s *session) lookAtGame(ctx context.Context) {
+	end := s.executor.closed.end
+	if end == nil {
+		return
+	}
+	answer, err := s.ledger.Tally(ctx, end.Root())
+	if err != nil || answer.Game.GetEpoch() != s.claims.epoch {
+		return
+	}
+	tally := answer.Game.GetTally()
+	if tally.GetRivals() > s.claims.tally.GetRivals() {
+		s.log.Warn("ALARM: false claims", "epoch", s.claims.epoch, "all", tally.Rivals, "true_claim_made", tally.Claimed)
+	}
+	s.claims.asOf, s.claims.tally = answer.Height, tally
+}
+
+// lookAtFunds also compares its last block with the ledger's: on false blocks it would lose
+// nothing, but nor would it ever hear that its quotes were being refused. Without an answer
+// the book's own count will do, once it has one.
+func (s *session) lookAtFunds(ctx context.Context) error {
 	status, err := s.ledger.Status(ctx)
 	if err == nil && status.Height == s.executor.height && status.Head != s.executor.hash.String() {
 		return errFalseBlocks

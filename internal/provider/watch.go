@@ -36,7 +36,9 @@ type ledgerHead struct {
 
 func (f *freshness) keepAsking(ctx context.Context, ledger *client.Client) {
 	for ; ; wait.For(ctx, askPause) {
-		if _, err := receive(ctx, f.wanted); err != nil {
+		select {
+		case <-f.wanted:
+		case <-ctx.Done():
 			return
 		}
 		asked := time.Now()
@@ -71,7 +73,7 @@ func (w watcher) Status(context.Context, *api.WatcherStatusRequest) (*api.Watche
 	v, window := w.current(), w.genesis.Constants.Window
 	status := &api.WatcherStatus{
 		Height: v.height, Epoch: cmp.Or(v.claims.epoch, v.open.number), ConfirmedEpoch: v.confirmed.number, Version: daemon.Version(),
-		Ready: v.unready == nil, Agrees: v.claims.truthLeads(), FalseClaims: v.claims.lies, TicksLeft: less(window, v.claims.lieTotal),
+		Ready: v.unready == nil, Agrees: v.claims.truthLeads(), FalseClaims: v.claims.tally.GetRivals(), TicksLeft: less(window, v.claims.tally.GetRivalTotal()),
 	}
 	if v.unready != nil {
 		status.Why = v.unready.Error()

@@ -19,33 +19,23 @@ import (
 
 // Feed implements api.LedgerHandler.
 func (r *Replica) Feed(ctx context.Context, request *api.FeedRequest) (*api.FeedResponse, error) {
-	key, err := parseKey(request.Key)
-	if err != nil {
-		return nil, err
-	}
-	var now payoutForecast
-	var account ledger.Account
-	var known bool
-	err = r.read(ctx, func(l *ledger.Ledger) {
-		now = newPayoutForecast(l)
-		account, known = l.Account(key)
-	})
+	now, account, err := r.readAccount(ctx, request.Key)
 	if err != nil {
 		return nil, err
 	}
 	answer := &api.FeedResponse{Height: now.head.Height, Floor: r.state.listedFrom(), Cursor: fmt.Sprint(now.head.Height)}
 	page, err := pageOf(request, answer.Floor, answer.Height)
-	if err != nil || !known {
+	if err != nil || account == nil {
 		return answer, err
 	}
 	limit := int(min(cmp.Or(request.Limit, maxListed), maxListed))
-	page.Key, page.Account, page.Limit = key, account.Index, limit+1
+	page.Key, page.Account, page.Limit = account.Key, account.Index, limit+1
 	events, err := r.state.archive.Feed(page)
 	if err != nil {
 		return nil, err
 	}
 	for _, e := range events[:min(len(events), limit)] {
-		described, err := r.describeEvent(now, account, e)
+		described, err := r.describeEvent(now, *account, e)
 		if err != nil {
 			return nil, err
 		}

@@ -52,7 +52,7 @@ type progress struct {
 // usualPayoutBlocks is more than validators need to pay every page of an epoch.
 const usualPayoutBlocks = 10
 
-func (f payoutForecast) progress(e ledger.Epoch, w archive.Withdrawal, settled archive.Settlement) progress {
+func (f payoutForecast) progress(e ledger.Epoch, w archive.Move, settled archive.Settlement) progress {
 	if settled.Height > 0 {
 		return settledProgress(settled.Status)
 	}
@@ -110,7 +110,7 @@ func (f payoutForecast) awaitingFunds(e ledger.Epoch) progress {
 
 // awaitingClose is the progress of a withdrawal in the open epoch, which stays
 // open until the one before it is confirmed, paid and recorded.
-func (f payoutForecast) awaitingClose(e ledger.Epoch, w archive.Withdrawal) progress {
+func (f payoutForecast) awaitingClose(e ledger.Epoch, w archive.Move) progress {
 	next, promised := f.head.Height+1, promise(f.constants)
 	due := max(e.DueAt(f.constants), w.Height)
 	p := progress{

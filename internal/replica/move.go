@@ -46,8 +46,8 @@ func (r *Replica) describeMove(now payoutForecast, m archive.Move) (*api.Move, e
 	if m.Kind.Message() {
 		described.Message = &api.MessageID{Chain: r.chain.String(), Epoch: m.Epoch, Number: m.Message}
 	}
-	if w, ok := m.Withdrawal(); ok {
-		described.Withdrawal, err = r.describeWithdrawal(now, w)
+	if m.Kind == chain.KindWithdraw {
+		described.Withdrawal, err = r.describeWithdrawal(now, m)
 	}
 	return described, err
 }

@@ -44,7 +44,8 @@ func parseID(field, text string) (id chain.MoveID, err error) {
 }
 
 func parseKey(address string) (key chain.Key, err error) {
-	if err = key.UnmarshalText([]byte(address)); err != nil {
+	err = key.UnmarshalText([]byte(address))
+	if err != nil {
 		err = connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("key is %w", err))
 	}
 	return key, err
@@ -160,7 +161,7 @@ func (r *Replica) Epoch(ctx context.Context, request *api.EpochRequest) (*api.Ep
 
 // Game implements api.LedgerHandler. A large game takes milliseconds to
 // describe, so each description is made once a block.
-func (r *Replica) Game(ctx context.Context, _ *api.GameRequest) (*api.GameResponse, error) {
+func (r *Replica) Game(ctx context.Context, request *api.GameRequest) (*api.GameResponse, error) {
 	cache := &r.game
 	var answer *api.GameResponse
 	err := r.read(ctx, func(l *ledger.Ledger) {
@@ -171,6 +172,10 @@ func (r *Replica) Game(ctx context.Context, _ *api.GameRequest) (*api.GameRespon
 		}
 		answer = cache.answer
 	})
+	if g := answer.GetGame(); g != nil && request.End != "" {
+		brief := &api.Game{Epoch: g.Epoch, Ticks: g.Ticks, EntryOpen: g.EntryOpen, Nodes: g.Nodes, Tally: api.NewTally(g.Claims, request.End)}
+		answer = &api.GameResponse{Height: answer.Height, Game: brief}
+	}
 	return answer, err
 }
 

@@ -113,6 +113,20 @@ func (c *cluster) claimants() (keys []chain.Key) {
 	return keys
 }
 
+// A provider asks for the tally after every block, which it could not do for a list of 3,184 claims.
+func TestATallyStandsInForTheListOfClaims(t *testing.T) {
+	c := startGame(t, 1)
+	p := c.newPlayer(seated)
+	p.claim(1, chain.StateRoot{1})
+	p.awaitClaimed()
+	for end, rivals := range map[chain.StateRoot]uint32{{1}: 0, {2}: 1} {
+		answer, err := c.dial().Tally(c.ctx, end)
+		if g := answer.GetGame(); err != nil || len(g.Claims) > 0 || g.Tally.Claimed != (rivals == 0) || g.Tally.Rivals != rivals {
+			t.Errorf("for the state %s, the answer is %v, %v", end, answer, err)
+		}
+	}
+}
+
 func TestAKeyPlaysOnceItHasStakedAndIsToldWhenItLacksABond(t *testing.T) {
 	c := startGame(t, 3)
 	const newcomer = 5

@@ -115,7 +115,7 @@ func TestASnapshotAheadOfTheBlocksLeavesThemToBeFetched(t *testing.T) {
 	saveSnapshot(t, s, source)
 	restarted := openOn(t, crash(disk), g)
 	expectSame(t, restarted, source)
-	if _, _, err := restarted.archive.Withdrawal(chain.MoveID{1}, 1); !errors.Is(err, archive.ErrIncomplete) {
+	if _, _, err := restarted.archive.Move(chain.MoveID{1}, 1); !errors.Is(err, archive.ErrIncomplete) {
 		t.Errorf("without blocks 4 and 5, a search ended with %v", err)
 	}
 }

@@ -21,37 +21,30 @@ const maxListed = 100
 
 // Withdrawal implements api.LedgerHandler.
 func (r *Replica) Withdrawal(ctx context.Context, request *api.WithdrawalRequest) (*api.WithdrawalResponse, error) {
-	id, err := parseID("id", request.Id)
+	answer, err := r.Move(ctx, &api.MoveRequest{Id: request.Id, Expiry: request.Expiry})
+	return &api.WithdrawalResponse{Height: answer.GetHeight(), Withdrawal: answer.GetMove().GetWithdrawal()}, err
+}
+
+// readAccount returns the account with an address, or nil if there is none, and the forecast as of the same block.
+func (r *Replica) readAccount(ctx context.Context, address string) (now payoutForecast, account *ledger.Account, err error) {
+	key, err := parseKey(address)
 	if err != nil {
-		return nil, err
+		return now, nil, err
 	}
-	var now payoutForecast
-	if err := r.read(ctx, func(l *ledger.Ledger) { now = newPayoutForecast(l) }); err != nil {
-		return nil, err
-	}
-	answer := &api.WithdrawalResponse{Height: now.head.Height}
-	w, ok, err := r.state.archive.Withdrawal(id, r.earliest(request.Expiry))
-	if ok && w.Height <= now.head.Height {
-		answer.Withdrawal, err = r.describeWithdrawal(now, w)
-	}
-	return answer, err
+	err = r.read(ctx, func(l *ledger.Ledger) {
+		now = newPayoutForecast(l)
+		if a, ok := l.Account(key); ok {
+			account = &a
+		}
+	})
+	return now, account, err
 }
 
 // Withdrawals implements api.LedgerHandler.
 func (r *Replica) Withdrawals(ctx context.Context, request *api.WithdrawalsRequest) (*api.WithdrawalsResponse, error) {
-	key, err := parseKey(request.Key)
-	if err != nil {
-		return nil, err
-	}
-	var now payoutForecast
-	var account ledger.Account
-	var known bool
-	err = r.read(ctx, func(l *ledger.Ledger) {
-		now = newPayoutForecast(l)
-		account, known = l.Account(key)
-	})
+	now, account, err := r.readAccount(ctx, request.Key)
 	answer := &api.WithdrawalsResponse{Height: now.head.Height}
-	if err != nil || !known {
+	if err != nil || account == nil {
 		return answer, err
 	}
 	before, err := r.startOfList(now, request.Before)
@@ -83,8 +76,8 @@ func (r *Replica) startOfList(now payoutForecast, before string) (archive.Serial
 	if err != nil {
 		return archive.Serial{}, err
 	}
-	w, ok, err := r.state.archive.Withdrawal(id, 1)
-	if err == nil && (!ok || w.Height > now.head.Height) {
+	w, ok, err := r.state.archive.Move(id, 1)
+	if err == nil && (!ok || w.Kind != chain.KindWithdraw || w.Height > now.head.Height) {
 		err = connect.NewError(connect.CodeInvalidArgument, errors.New("before must be the id of a saved withdrawal"))
 	}
 	return w.Serial, err
@@ -92,7 +85,7 @@ func (r *Replica) startOfList(now payoutForecast, before string) (archive.Serial
 
 // describeWithdrawal describes a withdrawal as of the forecast's block,
 // although the archive may have moved on since.
-func (r *Replica) describeWithdrawal(now payoutForecast, w archive.Withdrawal) (*api.Withdrawal, error) {
+func (r *Replica) describeWithdrawal(now payoutForecast, w archive.Move) (*api.Withdrawal, error) {
 	settled, err := r.state.archive.Settlement(w)
 	if err != nil {
 		return nil, err

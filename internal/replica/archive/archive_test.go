@@ -126,7 +126,7 @@ func (h history) question(t testing.TB, a *Archive) (unanswered int) {
 		judge(height == b.Height, err, "the move", b.Height)
 		paid, err := a.Feed(Page{Key: chain.Key{3}, Account: 3, From: Place{Height: b.Height}, Until: Place{Height: top + 1}, Limit: 1})
 		judge(len(paid) == 1 && paid[0].Height == b.Height && paid[0].Kind == Sold && paid[0].Move.ID == id, err, "the sale", b.Height)
-		w, found, err := a.Withdrawal(id, 1)
+		w, found, err := a.Move(id, 1)
 		if judge(found && w.Height == b.Height && w.Amount == b.Height && w.Sale == Sale{3, b.Height - 1, b.Height - 2}, err, "the withdrawal", b.Height); err == nil && b.Height+busyEvery <= top {
 			settled, err := a.Settlement(w)
 			judge(settled == Settlement{b.Height + busyEvery, abi.Accepted}, err, "the payout", b.Height)
@@ -136,7 +136,7 @@ func (h history) question(t testing.TB, a *Archive) (unanswered int) {
 	}
 	list, err := a.Withdrawals(1, Serial{Epoch: top/busyEvery + 1}, historyBlocks)
 	judge(len(list) == int(top/busyEvery), err, "the account", top)
-	_, found, err := a.Withdrawal(chain.MoveID{1}, 1)
+	_, found, err := a.Move(chain.MoveID{1}, 1)
 	judge(!found, err, "a move that was never made", top)
 	return unanswered
 }
@@ -303,7 +303,7 @@ func TestABlockThatNoPeerHasHoldsUpNoOther(t *testing.T) {
 	defer keep(t, a, h.peer(only(1008)))()
 	awaitLacking(t, a, 1)
 	h.question(t, a)
-	if _, err := a.Settlement(Withdrawal{Height: 1008 - busyEvery, Serial: Serial{Epoch: 1008/busyEvery - 1}}); !errors.Is(err, ErrIncomplete) {
+	if _, err := a.Settlement(Move{Height: 1008 - busyEvery, Serial: Serial{Epoch: 1008/busyEvery - 1}}); !errors.Is(err, ErrIncomplete) {
 		t.Errorf("a withdrawal that the missing block paid gave %v", err)
 	}
 	if _, err := a.HeightOf(chain.MoveID{1}, 1008); !errors.Is(err, ErrIncomplete) {

@@ -48,17 +48,6 @@ type Serial struct {
 // Page is the page of the outbox that holds the withdrawal's record.
 func (s Serial) Page() uint32 { return s.Number / abi.PageRecords }
 
-// Withdrawal is a saved withdrawal.
-type Withdrawal struct {
-	ID     chain.MoveID
-	Height uint64
-	Serial
-	Sender chain.Key
-	To     chain.Key
-	Amount uint64
-	Sale   Sale
-}
-
 // Sale is the purchase of a withdrawal, as in a chain.Sale. It is zero if there was none.
 type Sale struct {
 	Buyer          chain.Account
@@ -81,11 +70,6 @@ type Move struct {
 	// that it held, and its messages. So a message has these as its numbers.
 	Serial
 	Message uint32
-}
-
-// Withdrawal reports false for a move of another kind.
-func (m Move) Withdrawal() (Withdrawal, bool) {
-	return Withdrawal{m.ID, m.Height, m.Serial, m.Sender, m.To, m.Amount, m.Sale}, m.Kind == chain.KindWithdraw
 }
 
 // Settlement is how a withdrawal ended. Its height is 0 if it has not.
@@ -202,16 +186,9 @@ func (a *Archive) Move(id chain.MoveID, since uint64) (Move, bool, error) {
 	return m, true, nil
 }
 
-// Withdrawal is Move for a withdrawal.
-func (a *Archive) Withdrawal(id chain.MoveID, since uint64) (Withdrawal, bool, error) {
-	m, _, err := a.Move(id, since)
-	w, ok := m.Withdrawal()
-	return w, ok, err
-}
-
 // Withdrawals lists at most limit of those that an account sent before the
 // given one, newest first. The list ends at the floor.
-func (a *Archive) Withdrawals(sender chain.Account, before Serial, limit int) ([]Withdrawal, error) {
+func (a *Archive) Withdrawals(sender chain.Account, before Serial, limit int) ([]Move, error) {
 	var ids []chain.MoveID
 	lower, upper := key(keyAccount, uint64(sender)), key(keyAccount, uint64(sender), before.Epoch, uint64(before.Number))
 	err := a.scanKept(1, lower, upper, func(it *pebble.Iterator) {
@@ -222,9 +199,9 @@ func (a *Archive) Withdrawals(sender chain.Account, before Serial, limit int) ([
 	if err != nil {
 		return nil, err
 	}
-	var list []Withdrawal
+	var list []Move
 	for _, id := range ids {
-		w, _, err := a.Withdrawal(id, 1)
+		w, _, err := a.Move(id, 1)
 		if _, pruned := errors.AsType[Pruned](err); pruned || err == nil && w.Height < a.Floor() {
 			break
 		} else if err != nil {
@@ -236,7 +213,7 @@ func (a *Archive) Withdrawals(sender chain.Account, before Serial, limit int) ([
 }
 
 // Settlement finds how a withdrawal ended.
-func (a *Archive) Settlement(w Withdrawal) (Settlement, error) {
+func (a *Archive) Settlement(w Move) (Settlement, error) {
 	value, err := a.find(key(keyPage, w.Epoch, uint64(w.Page())), w.Height)
 	at := 8 + 4*int(w.Number%abi.PageRecords)
 	if err != nil || len(value) < at+4 {

@@ -70,7 +70,7 @@ func TestATableOfTheSameSizeHidesNoWithdrawal(t *testing.T) {
 	}
 	a := open(t, disk)
 	defer a.Close()
-	if _, found, err := a.Withdrawal(h[busyEvery-1].Entries[0].ID(testChain), 1); !found && err == nil {
+	if _, found, err := a.Move(h[busyEvery-1].Entries[0].ID(testChain), 1); !found && err == nil {
 		t.Error("it denies that a saved withdrawal exists")
 	}
 }

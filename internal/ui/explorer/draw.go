@@ -28,7 +28,7 @@ func draw(g Game, steps []*step) string {
 	for _, c := range g.Claims[:min(len(g.Claims), claimsShown)] {
 		full := int(c.Total * barColumns / g.Window)
 		fmt.Fprintf(&b, "Claim %-5d %s [%s%s] %d of %d, %s\n",
-			c.Number, c.Span, strings.Repeat("#", full), strings.Repeat("-", barColumns-full), c.Total, g.Window, c.Verdict)
+			c.Number, c.Span, strings.Repeat("#", full), strings.Repeat("-", barColumns-full), c.Total, g.Window, c.Fate)
 	}
 	if rest := g.Claims[min(len(g.Claims), claimsShown):]; len(rest) > 0 {
 		best := slices.MaxFunc(rest, func(a, b Claim) int { return cmp.Compare(a.Total, b.Total) })

@@ -9,13 +9,12 @@
 //
 // It is a guest in a process that has deadlines, and strangers decide how much
 // it is asked. So it does nothing until someone looks, keeps at most two mirrors
-// (stage.go), shares each answer among all who ask at about the same time, and
+// (viewing.go), shares the overview and each game among all who ask, and
 // does its work one piece at a time, with rests between (throttle.go).
 package explorer
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
@@ -36,20 +35,21 @@ type Options struct {
 // Explorer answers questions about one chain. It is safe for concurrent use.
 type Explorer struct {
 	Options
-	ctx    context.Context
-	worker worker
-	desks  chan struct{} // one for each request that is being worked on
+	ctx           context.Context
+	worker, desks throttle
 
 	status   memo[*api.StatusResponse]
 	overview memo[document]
 
-	mu            sync.Mutex
-	newest, older *stage
+	newest, older viewing
+	idle          *time.Timer // It empties the viewings.
 }
 
-// New returns an explorer, whose mirrors last no longer than ctx.
+// New returns an explorer, which asks the ledger nothing once ctx has ended.
 func New(ctx context.Context, o Options) *Explorer {
-	return &Explorer{Options: o, ctx: ctx, worker: make(worker, 1), desks: make(chan struct{}, maxDesks)}
+	e := &Explorer{Options: o, ctx: ctx, worker: newWorker(), desks: newDesks()}
+	e.idle = time.AfterFunc(forgetAfter, e.forget)
+	return e
 }
 
 func (e *Explorer) chainStatus() (*api.StatusResponse, error) {

@@ -35,10 +35,10 @@ type Game struct {
 	Merges     int `json:"merges"` // how often a bisection named a half that was there already
 	Proofs     int `json:"proofs"`
 
-	Blocks     []Block `json:"blocks"` // the last is at Height
-	FullBlocks int     `json:"full_blocks"`
-	BlockMoves uint64  `json:"block_moves"`
-	LaneMoves  uint64  `json:"lane_moves"`
+	Blocks     []Traffic `json:"blocks"` // the last is at Height
+	FullBlocks int       `json:"full_blocks"`
+	BlockMoves uint64    `json:"block_moves"`
+	LaneMoves  uint64    `json:"lane_moves"`
 }
 
 // Claim is a claim and its timer.
@@ -47,18 +47,18 @@ type Claim struct {
 	Span     string    `json:"span"`   // its first digits
 	Claimant chain.Key `json:"claimant"`
 	Total    uint64    `json:"total"` // at most the window
-	Verdict  Verdict   `json:"verdict"`
+	Fate     Fate      `json:"verdict"`
 }
 
-// Verdict is what has become of a claim.
-type Verdict string
+// Fate is what has become of a claim.
+type Fate string
 
 // A claim stands until it is refuted or the game is decided.
 const (
-	Confirmed Verdict = "confirmed"
-	Standing  Verdict = "standing"
-	Lost      Verdict = "lost" // without being refuted
-	Refuted   Verdict = "refuted"
+	Confirmed Fate = "confirmed"
+	Standing  Fate = "standing"
+	Lost      Fate = "lost" // without being refuted
+	Refuted   Fate = "refuted"
 )
 
 // Mark is a place where rivals disagree, so that one of them lies: the
@@ -69,22 +69,21 @@ type Mark struct {
 	Proved bool   `json:"proved"`
 }
 
-// Block counts a block's moves by lane.
-type Block struct {
+// Traffic counts a block's moves by lane.
+type Traffic struct {
 	Game  int  `json:"game"`
 	Users int  `json:"users"`
 	Full  bool `json:"full"` // so it was not a tick
 }
 
 func (m *mirror) describe() Game {
-	_, decided := m.game.Winner()
 	c := m.constants
 	g := Game{
-		Epoch: m.game.Epoch(), Height: m.height, Replayed: m.share(m.height), Decided: decided,
+		Epoch: m.game.Epoch(), Height: m.height, Replayed: m.share(), Decided: m.decided(),
 		TraceBits: c.TraceBits, MoveHeights: moveHeights(c), Window: c.Window, Ticks: m.game.Ticks(), Claims: m.claims(), Marks: m.marks(),
 		Nodes: m.game.Len(), Splits: m.splits, Bisections: m.bisections, Proofs: len(m.proofs),
 		Merges: len(m.claimants) + 2*m.bisections - m.game.Len(),
-		Blocks: append([]Block{}, m.blocks...), FullBlocks: m.fullBlocks, BlockMoves: c.BlockMoves, LaneMoves: c.LaneMoves,
+		Blocks: append([]Traffic{}, m.blocks...), FullBlocks: m.fullBlocks, BlockMoves: c.BlockMoves, LaneMoves: c.LaneMoves,
 	}
 	g.Headline, g.Story = m.tell(g.Claims)
 	return g
@@ -101,20 +100,20 @@ func (m *mirror) claims() []Claim {
 	winner, decided := m.game.Winner()
 	claims := make([]Claim, len(m.claimants))
 	for i, c := range m.game.Claims() {
-		verdict := Standing
+		fate := Standing
 		switch {
 		case decided && i == winner:
-			verdict = Confirmed
+			fate = Confirmed
 		case c.Refuted:
-			verdict = Refuted
+			fate = Refuted
 		case decided:
-			verdict = Lost
+			fate = Lost
 		}
-		claims[i] = Claim{i + 1, fmt.Sprintf("%.8s", c.Span), m.claimants[i], min(c.Total, m.constants.Window), verdict}
+		claims[i] = Claim{i + 1, fmt.Sprintf("%.8s", c.Span), m.claimants[i], min(c.Total, m.constants.Window), fate}
 	}
-	order := []Verdict{Confirmed, Standing, Lost, Refuted}
+	order := []Fate{Confirmed, Standing, Lost, Refuted}
 	slices.SortStableFunc(claims, func(a, b Claim) int {
-		return cmp.Or(slices.Index(order, a.Verdict)-slices.Index(order, b.Verdict), cmp.Compare(b.Total, a.Total))
+		return cmp.Or(slices.Index(order, a.Fate)-slices.Index(order, b.Fate), cmp.Compare(b.Total, a.Total))
 	})
 	return claims
 }
@@ -144,14 +143,14 @@ func (m *mirror) tell(claims []Claim) (headline, story string) {
 	switch {
 	case len(claims) == 0:
 		return fmt.Sprintf("Epoch %d waits for a claim.", epoch), "It has closed, and validators are working out its result."
-	case claims[0].Verdict == Confirmed:
+	case claims[0].Fate == Confirmed:
 		return m.tellDecided(claims[0], claims[1:])
 	case len(claims) == 1:
 		return fmt.Sprintf("Epoch %d has one claim, and nobody disputes it.", epoch),
 			fmt.Sprintf("Unless a rival comes, it is confirmed in %s.", phrase.Count(window-claims[0].Total, "more tick"))
 	}
 	standing := 0
-	for standing < len(claims) && claims[standing].Verdict == Standing {
+	for standing < len(claims) && claims[standing].Fate == Standing {
 		standing++
 	}
 	story = fmt.Sprintf("%s disagree, and at most one is true. ", phrase.Count(len(claims), "claim"))

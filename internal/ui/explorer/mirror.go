@@ -2,9 +2,12 @@ package explorer
 
 import (
 	"cmp"
+	"context"
+	"fmt"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/rules/game"
 	"github.com/kestrel-bridge/kestrel/internal/rules/judge"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
@@ -16,7 +19,7 @@ const maxBlocks = 1024
 
 // mirror is an epoch's game, and what the graph forgets: who claimed, what each
 // proof showed, and how full the blocks were. The ledger's quota of claims
-// bounds it. It is pure.
+// bounds it.
 type mirror struct {
 	constants chain.Constants
 	program   trace.Program
@@ -29,7 +32,7 @@ type mirror struct {
 	splits     int
 	bisections int // which the ledger made from the spans that claims and splits published
 	proofs     map[chain.Node]instruction
-	blocks     []Block
+	blocks     []Traffic
 	fullBlocks int
 }
 
@@ -50,21 +53,51 @@ func newMirror(status *api.StatusResponse, epoch *api.Epoch) (*mirror, error) {
 	}, err
 }
 
-func (m *mirror) replaying() bool { return m.height < m.present }
+// openMirror returns the mirror of a closed epoch, as it was before its game.
+func openMirror(ctx context.Context, ledger *client.Client, status *api.StatusResponse, epoch uint64) (*mirror, error) {
+	answer, err := ledger.Epoch(ctx, epoch)
+	if err != nil {
+		return nil, fmt.Errorf("looking up epoch %d: %w", epoch, err)
+	}
+	return newMirror(status, answer.Epoch)
+}
 
-// share is how much of the replay is done at a height.
-func (m *mirror) share(height uint64) float64 {
-	if height >= m.present {
+// replay follows the ledger's blocks until the game is decided, or the caller has had enough.
+func (m *mirror) replay(ctx context.Context, ledger *client.Client, enough func() bool) error {
+	if m.decided() || enough() {
+		return nil
+	}
+	for b, err := range ledger.Follow(ctx, m.height+1) {
+		if err == nil {
+			err = m.follow(b)
+		}
+		if err != nil || m.decided() || enough() {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *mirror) decided() bool {
+	_, decided := m.game.Winner()
+	return decided
+}
+
+func (m *mirror) replaying() bool { return m.height < m.present && !m.decided() }
+
+// share is how much of the replay is done.
+func (m *mirror) share() float64 {
+	if !m.replaying() {
 		return 1
 	}
-	return float64(height-m.closed) / float64(m.present-m.closed)
+	return float64(m.height-m.closed) / float64(m.present-m.closed)
 }
 
 func (m *mirror) follow(b *chain.Block) error {
 	if err := m.game.Follow(b); err != nil {
 		return err
 	}
-	block := Block{Full: !b.Tick}
+	block := Traffic{Full: !b.Tick}
 	for _, e := range b.Entries {
 		if e.Move.Kind().Game() {
 			block.Game++

@@ -87,11 +87,11 @@ func (t table) says(want string) {
 	}
 }
 
-func (t table) verdicts() (verdicts []Verdict) {
+func (t table) fates() (fates []Fate) {
 	for _, c := range t.describe().Claims {
-		verdicts = append(verdicts, c.Verdict)
+		fates = append(fates, c.Fate)
 	}
-	return verdicts
+	return fates
 }
 
 func TestALieIsNarrowedDownAndProved(test *testing.T) {
@@ -105,7 +105,7 @@ func TestALieIsNarrowedDownAndProved(test *testing.T) {
 	t.round(step1, t.truth, seal)
 	t.round(step1, t.truth, seal)
 	t.says("3 claims disagree")
-	equal(test, "verdicts before any proof", t.verdicts(), []Verdict{Standing, Standing, Standing})
+	equal(test, "fates before any proof", t.fates(), []Fate{Standing, Standing, Standing})
 	equal(test, "the heights of moves", t.describe().MoveHeights, []int{10, 7, 4, 2, 0})
 	equal(test, "marks after the claims and one split", t.describe().Marks, []Mark{{0, 4, false}, {624, 4, false}})
 
@@ -142,7 +142,7 @@ func TestALiarWhoWalksAwayLosesWithoutBeingCalledRefuted(test *testing.T) {
 	}
 	t.says("Claim 2 beat 1 rival in")
 	t.says("$100,000.00 in bonds was burnt. No rival gained more than 3 of the 50 ticks")
-	equal(test, "verdicts", t.verdicts(), []Verdict{Confirmed, Lost})
+	equal(test, "fates", t.fates(), []Fate{Confirmed, Lost})
 	equal(test, "marks", t.describe().Marks, []Mark{{0, 7, false}})
 	if text := draw(t.describe(), nil); !strings.Contains(text, "|"+strings.Repeat("-", 4)+"?"+strings.Repeat("-", 59)+"|") {
 		t.Fatalf("the lie is not drawn in the middle of the first eighth:\n%s", text)

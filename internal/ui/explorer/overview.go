@@ -20,10 +20,10 @@ const (
 	recentEvents      = 30
 )
 
-// message is a message of the API, in the JSON that the API itself speaks.
-type message struct{ proto.Message }
+// apiJSON is a message of the API, in the JSON that the API itself speaks.
+type apiJSON struct{ proto.Message }
 
-func (m message) MarshalJSON() ([]byte, error) {
+func (m apiJSON) MarshalJSON() ([]byte, error) {
 	if m.Message == nil || !m.ProtoReflect().IsValid() {
 		return []byte("null"), nil
 	}
@@ -33,11 +33,11 @@ func (m message) MarshalJSON() ([]byte, error) {
 // overview is how the bridge is. Whatever did not answer is null, since the
 // health of the replicas matters most when the ledger is down.
 type overview struct {
-	Status   message   `json:"status"`
-	Epochs   []message `json:"epochs"` // the newest first
+	Status   apiJSON   `json:"status"`
+	Epochs   []apiJSON `json:"epochs"` // the newest first
 	Bonds    *bonds    `json:"bonds"`
-	Replicas []message `json:"replicas"`
-	Watcher  message   `json:"watcher"`
+	Replicas []apiJSON `json:"replicas"`
+	Watcher  apiJSON   `json:"watcher"`
 }
 
 // bonds sums up the seats. Money is in strings, which JavaScript does not round.
@@ -52,7 +52,7 @@ func (e *Explorer) survey() overview {
 	// A replica that is down would otherwise hold up every answer for long.
 	brief, cancel := context.WithTimeout(e.ctx, patience/4)
 	defer cancel()
-	o := overview{Replicas: make([]message, len(e.Replicas))}
+	o := overview{Replicas: make([]apiJSON, len(e.Replicas))}
 	var asking sync.WaitGroup
 	for i := range o.Replicas {
 		asking.Go(func() { o.Replicas[i] = orNull(e.Replicas[i].Replica(brief)) })
@@ -63,7 +63,7 @@ func (e *Explorer) survey() overview {
 	if status, err := e.chainStatus(); err == nil {
 		ctx, cancel := context.WithTimeout(e.ctx, patience)
 		defer cancel()
-		o.Status, o.Epochs = message{status}, make([]message, min(status.OpenEpoch, recentEpochs))
+		o.Status, o.Epochs = apiJSON{status}, make([]apiJSON, min(status.OpenEpoch, recentEpochs))
 		for i := range o.Epochs {
 			asking.Go(func() {
 				answer, err := e.Ledger.Epoch(ctx, status.OpenEpoch-uint64(i))
@@ -75,15 +75,15 @@ func (e *Explorer) survey() overview {
 		}
 	}
 	asking.Wait()
-	o.Epochs = slices.DeleteFunc(o.Epochs, func(m message) bool { return m.Message == nil })
+	o.Epochs = slices.DeleteFunc(o.Epochs, func(m apiJSON) bool { return m.Message == nil })
 	return o
 }
 
-func orNull(m proto.Message, err error) message {
+func orNull(m proto.Message, err error) apiJSON {
 	if err != nil {
-		return message{}
+		return apiJSON{}
 	}
-	return message{m}
+	return apiJSON{m}
 }
 
 func sumSeats(seats []*api.Seat) *bonds {
@@ -96,13 +96,13 @@ func sumSeats(seats []*api.Seat) *bonds {
 
 // found is the answer to a search: a move, an account, or neither.
 type found struct {
-	Move    message `json:"move"`
-	Verdict message `json:"verdict"` // on it, if a watcher serves the page and knows
+	Move    apiJSON `json:"move"`
+	Verdict apiJSON `json:"verdict"` // on it, if a watcher serves the page and knows
 
-	Account     message `json:"account"`
-	Withdrawals message `json:"withdrawals"` // the account's last
-	Feed        message `json:"feed"`        // its last events
-	InKestrel   message `json:"in_kestrel"`  // its balance, if a watcher serves the page
+	Account     apiJSON `json:"account"`
+	Withdrawals apiJSON `json:"withdrawals"` // the account's last
+	Feed        apiJSON `json:"feed"`        // its last events
+	InKestrel   apiJSON `json:"in_kestrel"`  // its balance, if a watcher serves the page
 
 	UnsavedAt uint64 `json:"unsaved_at,omitempty,string"` // no block up to this one holds a move with that id
 	Mistake   string `json:"mistake,omitempty"`           // why the query is not an address
@@ -130,7 +130,7 @@ func (e *Explorer) move(ctx context.Context, id chain.MoveID) (found, error) {
 	if answer.GetMove() == nil {
 		return found{UnsavedAt: answer.GetHeight()}, err
 	}
-	f := found{Move: message{answer.Move}}
+	f := found{Move: apiJSON{answer.Move}}
 	if m := answer.Move.Message; m != nil && e.Watcher != nil {
 		// The page asks again each second, so no desk need wait for a verdict.
 		brief, cancel := context.WithTimeout(ctx, patience/4)
@@ -167,7 +167,7 @@ func (e *Explorer) account(ctx context.Context, read func() (*api.AccountRespons
 		return found{}, err
 	}
 	feed, err := e.feed(ctx, key)
-	f := found{Account: message{answer.Account}, Withdrawals: message{list}, Feed: message{feed}}
+	f := found{Account: apiJSON{answer.Account}, Withdrawals: apiJSON{list}, Feed: apiJSON{feed}}
 	if status, unknown := e.chainStatus(); unknown == nil && e.Watcher != nil {
 		f.InKestrel = orNull(e.Watcher.NewestBalance(ctx, status.ChainID(), chain.Account(answer.Account.Index)))
 	}

@@ -9,9 +9,9 @@ import (
 	"errors"
 	"io/fs"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
@@ -27,13 +27,6 @@ var embedded embed.FS
 const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'; connect-src 'self'"
 
-// Answers that cannot be shared are worked out at maxDesks desks, each of which
-// serves one request in deskTime at most.
-const (
-	maxDesks = 4
-	deskTime = 40 * time.Millisecond
-)
-
 var errBadRequest = errors.New("epoch, at and height must be numbers, and lie within the history")
 
 // Mount serves the explorer at /, the wallet at /wallet, and all that they need
@@ -48,7 +41,7 @@ func (e *Explorer) Mount(mux *http.ServeMux) {
 			http.ServeFileFS(w, r, web, "wallet.html")
 		},
 
-		"/explorer/nodes":    answer(func(*http.Request) (document, error) { return encode(e.Wallet) }),
+		"/explorer/nodes":    answer(func(context.Context, url.Values) (document, error) { return encode(e.Wallet) }),
 		"/explorer/overview": answer(e.serveOverview),
 		"/explorer/search":   answer(e.serveSearch),
 		"/explorer/game":     answer(e.serveGame),
@@ -66,82 +59,55 @@ func (e *Explorer) Mount(mux *http.ServeMux) {
 	}
 }
 
-func (e *Explorer) serveOverview(*http.Request) (document, error) {
+func (e *Explorer) serveOverview(context.Context, url.Values) (document, error) {
 	return e.overview.get(func() (document, error) { return encode(e.survey()) })
 }
 
-func (e *Explorer) serveSearch(r *http.Request) (d document, err error) {
-	err = e.atDesk(r.Context(), func(ctx context.Context) error {
-		f, err := e.search(ctx, r.URL.Query().Get("q"))
-		if err == nil {
-			d, err = encode(f)
+func (e *Explorer) serveSearch(ctx context.Context, query url.Values) (document, error) {
+	return e.desks.do(ctx, func(ctx context.Context) (document, error) {
+		f, err := e.search(ctx, query.Get("q"))
+		if err != nil {
+			return document{}, err
 		}
-		return err
+		return encode(f)
 	})
-	return d, err
 }
 
-func (e *Explorer) serveGame(r *http.Request) (document, error) {
-	s, err := e.requestedStage(r)
+func (e *Explorer) serveGame(ctx context.Context, query url.Values) (document, error) {
+	epoch, err := strconv.ParseUint(query.Get("epoch"), 10, 64)
 	if err != nil {
-		return document{}, err
-	}
-	return s.game.get(func() (d document, err error) {
-		err = e.look(e.ctx, s, func(m *mirror) (err error) {
-			if s.described.plain == nil || s.describedAt != m.height {
-				s.described, err = encode(m.describe())
-				s.describedAt = m.height
-			}
-			d = s.described
-			return err
-		})
-		return d, err
-	})
-}
-
-func (e *Explorer) serveCloseup(r *http.Request) (document, error) {
-	at, badAt := strconv.ParseUint(r.URL.Query().Get("at"), 10, 64)
-	height, badHeight := strconv.ParseUint(r.URL.Query().Get("height"), 10, 8)
-	if badAt != nil || badHeight != nil {
 		return document{}, errBadRequest
 	}
-	s, err := e.requestedStage(r)
-	if err != nil {
-		return document{}, err
-	}
-	return s.closeups.of([2]uint64{at, height}).get(func() (d document, err error) {
-		err = e.atDesk(e.ctx, func(ctx context.Context) error {
-			return e.look(ctx, s, func(m *mirror) (err error) {
-				if bits := m.constants.TraceBits; int(height) > bits || at>>bits != 0 {
-					return errBadRequest
-				}
-				d, err = encode(m.closeup(at, int(height)))
-				return err
-			})
+	look := func(ctx context.Context) (document, error) {
+		return e.look(ctx, epoch, func(s *viewing) (_ document, err error) {
+			if s.described.plain == nil {
+				s.described, err = encode(s.describe())
+			}
+			return s.described, err
 		})
-		return d, err
+	}
+	// Any other request waits at a desk, so few can be in front of those who watch the live game.
+	if status, err := e.chainStatus(); err == nil && epoch+1 == status.OpenEpoch {
+		return look(ctx)
+	}
+	return e.desks.do(ctx, look)
+}
+
+func (e *Explorer) serveCloseup(ctx context.Context, query url.Values) (document, error) {
+	epoch, badEpoch := strconv.ParseUint(query.Get("epoch"), 10, 64)
+	at, badAt := strconv.ParseUint(query.Get("at"), 10, 64)
+	height, badHeight := strconv.ParseUint(query.Get("height"), 10, 8)
+	if errors.Join(badEpoch, badAt, badHeight) != nil {
+		return document{}, errBadRequest
+	}
+	return e.desks.do(ctx, func(ctx context.Context) (document, error) {
+		return e.look(ctx, epoch, func(s *viewing) (document, error) {
+			if bits := s.constants.TraceBits; int(height) > bits || at>>bits != 0 {
+				return document{}, errBadRequest
+			}
+			return encode(s.closeup(at, int(height)))
+		})
 	})
-}
-
-func (e *Explorer) requestedStage(r *http.Request) (*stage, error) {
-	epoch, err := strconv.ParseUint(r.URL.Query().Get("epoch"), 10, 64)
-	if err != nil {
-		return nil, errBadRequest
-	}
-	return e.stageOf(r.Context(), epoch)
-}
-
-// atDesk waits for a free desk, and does a job there.
-func (e *Explorer) atDesk(ctx context.Context, job func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, 2*patience)
-	defer cancel()
-	select {
-	case e.desks <- struct{}{}:
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	defer func(free time.Time) { time.AfterFunc(time.Until(free), func() { <-e.desks }) }(time.Now().Add(deskTime))
-	return job(ctx)
 }
 
 // document is JSON that is ready to send to any number of browsers.
@@ -163,12 +129,14 @@ func encode(v any) (document, error) {
 }
 
 // answer sends a document, or else a sentence for the page to show.
-func answer(work func(*http.Request) (document, error)) http.HandlerFunc {
+func answer(work func(context.Context, url.Values) (document, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		// The explorer keeps to its own share of a core, and waits for that and for the ledger.
 		var d document
 		err := daemon.Aside(r.Context(), func() (err error) {
-			d, err = work(r)
+			ctx, cancel := context.WithTimeout(r.Context(), 2*patience)
+			defer cancel()
+			d, err = work(ctx, r.URL.Query())
 			return err
 		})
 		switch {

@@ -3,6 +3,7 @@ package explorer
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -23,35 +24,38 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
 
-// silentLedger has closed epochs 1 to 9, and never sends a block.
-type silentLedger struct {
+// slowLedger has closed epochs 1 to 9. It takes a whole slice of a replay over each block, and has pruned the game of epoch 3.
+type slowLedger struct {
 	api.UnimplementedLedgerHandler
 	calls, streams atomic.Int64
 }
 
-func (l *silentLedger) Replica(context.Context, *api.ReplicaRequest) (*api.ReplicaResponse, error) {
+func (l *slowLedger) Replica(context.Context, *api.ReplicaRequest) (*api.ReplicaResponse, error) {
 	return &api.ReplicaResponse{Serving: true, BlockTimeMs: 60_000}, nil
 }
 
-func (l *silentLedger) Status(context.Context, *api.StatusRequest) (*api.StatusResponse, error) {
+func (l *slowLedger) Status(context.Context, *api.StatusRequest) (*api.StatusResponse, error) {
 	l.calls.Add(1)
 	return &api.StatusResponse{Height: 100, OpenEpoch: 10, Constants: api.NewConstants(chain.Reference())}, nil
 }
 
-func (l *silentLedger) Epoch(_ context.Context, r *api.EpochRequest) (*api.EpochResponse, error) {
+func (l *slowLedger) Epoch(_ context.Context, r *api.EpochRequest) (*api.EpochResponse, error) {
 	zero := chain.Hash{}.String()
 	return &api.EpochResponse{Height: 100, Epoch: &api.Epoch{Number: r.Number, Closed: 10 * r.Number, Start: zero, Inbox: zero}}, nil
 }
 
-func (l *silentLedger) Follow(ctx context.Context, _ *api.FollowRequest, _ *connect.ServerStream[api.FollowResponse]) error {
+func (l *slowLedger) Follow(_ context.Context, r *api.FollowRequest, stream *connect.ServerStream[api.FollowResponse]) error {
+	if r.From == 31 {
+		return connect.NewError(connect.CodeOutOfRange, errors.New("pruned"))
+	}
 	l.streams.Add(1)
-	defer l.streams.Add(-1)
-	<-ctx.Done()
-	return nil
+	time.Sleep(replaySlice)
+	b := chain.Block{Header: chain.Header{Height: r.From}}
+	return stream.Send(&api.FollowResponse{Block: b.Encode(), Head: 100, BlockTimeMs: 60_000})
 }
 
-func startExplorer(t *testing.T) (*silentLedger, *Explorer, func(path string) *httptest.ResponseRecorder) {
-	ledger, rpc := new(silentLedger), http.NewServeMux()
+func startExplorer(t *testing.T) (*slowLedger, *Explorer, func(path string) *httptest.ResponseRecorder) {
+	ledger, rpc := new(slowLedger), http.NewServeMux()
 	rpc.Handle(api.NewLedgerHandler(ledger))
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
@@ -84,21 +88,21 @@ func TestOldGamesNeverPushOutTheLiveOne(t *testing.T) {
 	equal(t, "calls before anyone looks at a game", ledger.calls.Load()+ledger.streams.Load(), 0)
 
 	game := func(epoch int) int { return get(fmt.Sprint("/explorer/game?epoch=", epoch)).Code }
-	equal(t, "the live game", game(9), http.StatusOK)
-	live, err := e.stageOf(t.Context(), 9)
-	must(t, err)
+	liveHeight := func() uint64 {
+		var g Game
+		must(t, json.Unmarshal(get("/explorer/game?epoch=9").Body.Bytes(), &g))
+		return g.Height
+	}
+	equal(t, "the live game, after one slice", liveHeight(), 91)
+	equal(t, "a pruned game", game(3), http.StatusGone)
 	equal(t, "an old game", game(1), http.StatusOK)
 	equal(t, "another, while someone waits for that replay", game(2), http.StatusServiceUnavailable)
 	await(t, "a replay that nobody waits for gives way", func() bool { return game(2) == http.StatusOK })
-	await(t, "only two games are followed", func() bool { return ledger.streams.Load() == 2 })
-	must(t, live.ctx.Err())
+	equal(t, "the live game, after another slice", liveHeight(), 92)
+	equal(t, "blocks followed", ledger.streams.Load(), 4)
 
-	live.idle.Reset(0)
-	await(t, "a game that nobody looks at is dropped", func() bool {
-		e.mu.Lock()
-		defer e.mu.Unlock()
-		return e.newest == nil && ledger.streams.Load() == 1
-	})
+	e.forget()
+	equal(t, "the live game, once it has been dropped", liveHeight(), 91)
 }
 
 func TestACrowdSharesItsAnswers(t *testing.T) {
@@ -141,10 +145,12 @@ func TestBadRequestsAreRefusedUnderThePolicy(t *testing.T) {
 
 func TestTheWorkerRestsThreeQuartersOfTheTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w, began := make(worker, 1), time.Now()
+		w, began := newWorker(), time.Now()
 		var jobs sync.WaitGroup
 		for range 10 {
-			jobs.Go(func() { _ = w.do(t.Context(), func() error { time.Sleep(time.Second); return nil }) })
+			jobs.Go(func() {
+				_, _ = w.do(t.Context(), func(context.Context) (document, error) { time.Sleep(time.Second); return document{}, nil })
+			})
 		}
 		jobs.Wait()
 		equal(t, "ten jobs of a second, and nine rests, on a made-up clock", time.Since(began), 37*time.Second)

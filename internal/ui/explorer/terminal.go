@@ -6,12 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/term"
 
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/ui/progress"
 )
 
@@ -33,47 +33,35 @@ type Terminal struct {
 }
 
 // Show draws an epoch's game as it stands; 0 means the last epoch that closed.
-// With wait, it goes on until the game is decided.
-func (t Terminal) Show(ctx context.Context, epoch uint64, wait bool) error {
+// It may go on drawing it until it is decided.
+func (t Terminal) Show(ctx context.Context, epoch uint64, untilDecided bool) error {
 	m, err := t.open(ctx, epoch)
 	if err != nil {
 		return err
 	}
-	every, inPlace := reprintEvery, wait && !t.JSON && term.IsTerminal(int(t.Out.Fd()))
+	every, inPlace := reprintEvery, untilDecided && !t.JSON && term.IsTerminal(int(t.Out.Fd()))
 	if inPlace {
 		every = redrawEvery
 	}
-	var height atomic.Uint64
-	height.Store(m.height)
+	var share wait.Latest[float64]
 	display := progress.New(os.Stderr)
-	stopBar := display.Show(func() (string, float64) { return "replaying the game's blocks", m.share(height.Load()) }, display.Line)
-	defer stopBar()
-
-	var drawn time.Time
-	show := func() (done bool, err error) {
-		_, decided := m.game.Winner()
-		if height.Store(m.height); m.replaying() || !decided && time.Since(drawn) < every {
-			return false, nil
-		}
-		stopBar()
-		drawn = time.Now()
-		return decided || !wait, t.print(ctx, m, inPlace)
-	}
-	if done, err := show(); done || err != nil {
-		return err
-	}
-	for b, err := range t.Ledger.Follow(ctx, m.height+1) {
-		if err == nil {
-			err = m.follow(b)
-		}
-		if err != nil {
+	stopBar := display.Show(func() (string, float64) {
+		done, _ := share.Get()
+		return "replaying the game's blocks", done
+	}, display.Line)
+	err = m.replay(ctx, t.Ledger, func() bool {
+		share.Set(m.share())
+		return !m.replaying()
+	})
+	stopBar()
+	for err == nil {
+		if err := t.print(ctx, m, inPlace); err != nil || !untilDecided || m.decided() {
 			return err
 		}
-		if done, err := show(); done || err != nil {
-			return err
-		}
+		drawn := time.Now()
+		err = m.replay(ctx, t.Ledger, func() bool { return time.Since(drawn) >= every })
 	}
-	return nil
+	return err
 }
 
 func (t Terminal) open(ctx context.Context, epoch uint64) (*mirror, error) {
@@ -84,17 +72,13 @@ func (t Terminal) open(ctx context.Context, epoch uint64) (*mirror, error) {
 	case err != nil:
 		return nil, fmt.Errorf("no replica answered: %w", err)
 	case status.OpenEpoch == 1:
-		return nil, errors.New("no epoch has closed, so there is no game yet; an epoch closes only once it holds a message")
+		return nil, errors.New("no epoch has closed, so there is no game yet; an epoch closes only once it holds a apiJSON")
 	case epoch >= status.OpenEpoch:
 		return nil, fmt.Errorf("%w; the last to close was %d", errNoGame, status.OpenEpoch-1)
 	case epoch == 0:
 		epoch = status.OpenEpoch - 1
 	}
-	answer, err := t.Ledger.Epoch(ctx, epoch)
-	if err != nil {
-		return nil, err
-	}
-	return newMirror(status, answer.Epoch)
+	return openMirror(ctx, t.Ledger, status, epoch)
 }
 
 func (t Terminal) print(ctx context.Context, m *mirror, inPlace bool) error {
@@ -105,12 +89,13 @@ func (t Terminal) print(ctx context.Context, m *mirror, inPlace bool) error {
 			steps = append(steps, m.step(mark.Start))
 		}
 	}
-	text, watchers := draw(g, steps), map[string]message{}
+	text, watchers := draw(g, steps), map[string]apiJSON{}
 	for _, w := range t.Watchers {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		status, err := w.Status(ctx)
 		cancel()
-		if watchers[w.Addr()] = orNull(status, err); err != nil {
+		watchers[w.Addr()] = orNull(status, err)
+		if err != nil {
 			text += fmt.Sprintf("\nValidator %s DOES NOT ANSWER: %v\n", w.Addr(), err)
 		} else {
 			text += "\n" + drawWatcher(w.Addr(), status)

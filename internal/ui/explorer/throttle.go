@@ -4,32 +4,42 @@ import (
 	"context"
 	"sync"
 	"time"
-
-	lru "github.com/hashicorp/golang-lru/v2"
 )
 
 const (
-	// restsPerWork keeps the explorer to a quarter of one core.
+	// restsPerWork keeps the worker, which does all that needs a mirror, to a quarter of one core.
 	restsPerWork = 3
+	// Answers that cannot be shared are worked out at maxDesks desks, each of which serves one request in deskTime at most.
+	maxDesks = 4
+	deskTime = 40 * time.Millisecond
 	// freshFor is how long an answer is shared before it is worked out again.
 	freshFor = 500 * time.Millisecond
-	maxMemos = 256
 )
 
-// worker does jobs one at a time, in the order in which they came, and rests
-// after each in proportion to the time that it took.
-type worker chan struct{} // full while it works or rests
+// throttle does so many jobs at a time, in the order in which they came, and rests after each.
+type throttle struct {
+	places chan struct{} // It holds a token for each job, and each rest.
+	rest   func(took time.Duration) time.Duration
+}
+
+func newWorker() throttle {
+	return throttle{make(chan struct{}, 1), func(took time.Duration) time.Duration { return restsPerWork * took }}
+}
+
+func newDesks() throttle {
+	return throttle{make(chan struct{}, maxDesks), func(took time.Duration) time.Duration { return deskTime - took }}
+}
 
 // do returns as soon as the job is done. It is the next job that waits out the rest.
-func (w worker) do(ctx context.Context, job func() error) error {
+func (t throttle) do(ctx context.Context, job func(context.Context) (document, error)) (document, error) {
 	select {
-	case w <- struct{}{}:
+	case t.places <- struct{}{}:
 	case <-ctx.Done():
-		return ctx.Err()
+		return document{}, ctx.Err()
 	}
 	began := time.Now()
-	defer func() { time.AfterFunc(restsPerWork*time.Since(began), func() { <-w }) }()
-	return job()
+	defer func() { time.AfterFunc(t.rest(time.Since(began)), func() { <-t.places }) }()
+	return job(ctx)
 }
 
 // memo holds the last answer to a question, or the last failure, while it is fresh.
@@ -48,19 +58,4 @@ func (m *memo[T]) get(work func() (T, error)) (T, error) {
 		m.made = time.Now()
 	}
 	return m.value, m.err
-}
-
-// memos holds a memo for each of the last maxMemos questions.
-type memos[Q comparable, T any] struct {
-	once sync.Once
-	all  *lru.Cache[Q, *memo[T]]
-}
-
-func (m *memos[Q, T]) of(question Q) *memo[T] {
-	m.once.Do(func() { m.all, _ = lru.New[Q, *memo[T]](maxMemos) }) // only a size below 1 is refused
-	fresh := new(memo[T])
-	if known, ok, _ := m.all.PeekOrAdd(question, fresh); ok {
-		return known
-	}
-	return fresh
 }

@@ -14,19 +14,14 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
 
-// WithdrawFast sells a withdrawal to one of the providers at some addresses, and gives up at
+// WithdrawFast sells a withdrawal to one of some providers, and gives up at
 // most mostCost of the amount; 0 means client.DefaultMostCost. If none buys it, it says why.
 // It then goes the free way only if its owner is there to agree, and is tracked as in Withdraw.
-func (w *Wallet) WithdrawFast(ctx context.Context, move chain.Withdraw, addrs []string, mostCost uint64, untilFinal bool) error {
-	exit := client.FastExit{Amount: move.Amount, MostCost: mostCost}
-	for _, addr := range addrs {
-		p := client.DialProvider(addr, w.Dialling...)
-		defer p.Close()
-		exit.Providers = append(exit.Providers, p)
-	}
+func (w *Wallet) WithdrawFast(ctx context.Context, move chain.Withdraw, providers []*client.Provider, mostCost uint64, untilFinal bool) error {
+	exit := client.FastExit{Amount: move.Amount, MostCost: mostCost, Providers: providers}
 	sell := func(ctx context.Context, j *job) (chain.Receipt, error) { return w.sell(ctx, j, exit) }
 	return w.send(ctx, move, sell, func(receipt chain.Receipt) error {
-		answer, err := w.move(ctx, receipt.ID)
+		answer, err := askOf(ctx, w, w.Ledger.Move, receipt.ID)
 		if err != nil {
 			return err
 		}
@@ -104,11 +99,7 @@ func (w *Wallet) submitQuoted(ctx context.Context, j *job, terms client.Terms) (
 		return chain.Receipt{}, cmp.Or(w.printRequest(e), errPrinted)
 	}
 	w.announce(j)
-	receipts, err := ask(ctx, w, func(ctx context.Context) ([]chain.Receipt, error) { return w.Ledger.Submit(ctx, e) })
-	if len(receipts) != 1 || receipts[0].ID != order.ID() {
-		return chain.Receipt{}, cmp.Or(err, errors.New("the answer does not hold the move's receipt"))
-	}
-	return receipts[0], nil
+	return askOf(ctx, w, w.Ledger.SubmitOne, e)
 }
 
 // offerTheFreeWay says why a withdrawal was not sold. It keeps its order, so that
@@ -116,7 +107,7 @@ func (w *Wallet) submitQuoted(ctx context.Context, j *job, terms client.Terms) (
 func (w *Wallet) offerTheFreeWay(ctx context.Context, j *job, unsold *client.Unsold) (chain.Receipt, error) {
 	if j.order != nil {
 		// A copy that an earlier run sent may have been saved meanwhile, and be why the money is gone.
-		answer, err := w.find(ctx, j.order)
+		answer, err := askOf(ctx, w, w.Ledger.FindOrder, j.order.Order)
 		if err != nil {
 			return chain.Receipt{}, w.explainFailure(j.order, chain.Receipt{}, err)
 		}

@@ -16,9 +16,7 @@ import (
 func (w *Wallet) Feed(ctx context.Context, key chain.Key, cursor string) error {
 	listed := 0
 	for more := true; more; {
-		answer, err := ask(ctx, w, func(ctx context.Context) (*api.FeedResponse, error) {
-			return w.Ledger.Feed(ctx, &api.FeedRequest{Key: key.String(), Cursor: cursor})
-		})
+		answer, err := askOf(ctx, w, w.Ledger.Feed, &api.FeedRequest{Key: key.String(), Cursor: cursor})
 		if err != nil {
 			return err
 		}

@@ -142,7 +142,7 @@ func (w *Wallet) revisit(ctx context.Context, j *job, k *kept) error {
 			k.release()
 		}
 	}()
-	answer, err := w.find(ctx, k)
+	answer, err := askOf(ctx, w, w.Ledger.FindOrder, k.Order)
 	switch {
 	case k.rejected() || err == nil && answer.Move == nil && answer.Height >= k.Expiry:
 		j.replaces = cmp.Or(j.replaces, k)

@@ -12,7 +12,6 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
@@ -49,17 +48,8 @@ func (v verdict) err() error {
 	return fmt.Errorf("%w: %s (unconfirmed)", ErrRejected, v.answer.Rejection)
 }
 
-func (w *Wallet) move(ctx context.Context, id chain.MoveID) (*api.MoveResponse, error) {
-	return ask(ctx, w, func(ctx context.Context) (*api.MoveResponse, error) { return w.Ledger.Move(ctx, id) })
-}
-
-// find is move for an order that may not be saved. Only so can a replica that prunes say that it is not.
-func (w *Wallet) find(ctx context.Context, k *kept) (*api.MoveResponse, error) {
-	return ask(ctx, w, func(ctx context.Context) (*api.MoveResponse, error) { return w.Ledger.FindOrder(ctx, k.Order) })
-}
-
 func (w *Wallet) verdictOn(ctx context.Context, id chain.MoveID) verdict {
-	answer, err := w.move(ctx, id)
+	answer, err := askOf(ctx, w, w.Ledger.Move, id)
 	if err != nil {
 		return verdict{unknown: err}
 	}
@@ -82,12 +72,8 @@ func (w *Wallet) askEveryWatcher(ctx context.Context, message *api.MessageID) ve
 	defer cancel()
 	verdicts := make([]verdict, len(w.Watchers))
 	var asking sync.WaitGroup
-	for i, addr := range w.Watchers {
-		asking.Go(func() {
-			watcher := client.DialWatcher(addr, w.Dialling...)
-			defer watcher.Close()
-			verdicts[i].answer, verdicts[i].unknown = watcher.Verdict(ctx, message)
-		})
+	for i, watcher := range w.Watchers {
+		asking.Go(func() { verdicts[i].answer, verdicts[i].unknown = watcher.Verdict(ctx, message) })
 	}
 	asking.Wait()
 	if len(verdicts) == 0 {
@@ -97,9 +83,9 @@ func (w *Wallet) askEveryWatcher(ctx context.Context, message *api.MessageID) ve
 	for i, v := range verdicts {
 		switch {
 		case v.unknown != nil:
-			return verdict{unknown: fmt.Errorf("the watcher at %s: %w", w.Watchers[i], v.unknown)}
+			return verdict{unknown: fmt.Errorf("the watcher at %s: %w", w.Watchers[i].Addr(), v.unknown)}
 		case v.answer.GuestStatus() != status:
-			return verdict{unknown: fmt.Errorf("the watchers at %s and %s disagree, so one of them lies", w.Watchers[0], w.Watchers[i])}
+			return verdict{unknown: fmt.Errorf("the watchers at %s and %s disagree, so one of them lies", w.Watchers[0].Addr(), w.Watchers[i].Addr())}
 		}
 		confirmed = confirmed && v.answer.Confirmed
 	}
@@ -116,7 +102,8 @@ func (w *Wallet) reportWith(value any, v verdict, text string) error {
 	if err := errors.Join(err, json.Unmarshal(line, &fields)); err != nil {
 		return err
 	}
-	if fields["verdict"], err = encode(v.answer); err != nil {
+	fields["verdict"], err = encode(v.answer)
+	if err != nil {
 		return err
 	}
 	return w.report(fields, text)
@@ -125,7 +112,7 @@ func (w *Wallet) reportWith(value any, v verdict, text string) error {
 // Track reports where a move of any kind stands and, if it is to wait, follows
 // it to its end. A rejection is reported, and is also the error.
 func (w *Wallet) Track(ctx context.Context, id chain.MoveID, untilFinal bool) error {
-	answer, err := w.move(ctx, id)
+	answer, err := askOf(ctx, w, w.Ledger.Move, id)
 	if err != nil {
 		return err
 	}

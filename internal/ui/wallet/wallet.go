@@ -23,8 +23,7 @@ import (
 // Wallet acts for one user.
 type Wallet struct {
 	Ledger   *client.Client
-	Watchers []string
-	Dialling []client.Option    // for the watchers
+	Watchers []*client.Watcher
 	Secret   ed25519.PrivateKey // nil if it only reads
 	// OrdersDir keeps each order until its fate is known, and the id of their chain.
 	OrdersDir string
@@ -89,7 +88,7 @@ func (w *Wallet) PayPage(ctx context.Context, epoch uint64, number uint32) error
 	if w.PrintOnly {
 		return w.printRequest(e)
 	}
-	receipt, err := ask(ctx, w, func(ctx context.Context) (chain.Receipt, error) { return w.Ledger.Deliver(ctx, e) })
+	receipt, err := askOf(ctx, w, w.Ledger.Deliver, e)
 	if err != nil {
 		return fmt.Errorf("paying the page: %w", err)
 	}
@@ -97,7 +96,7 @@ func (w *Wallet) PayPage(ctx context.Context, epoch uint64, number uint32) error
 }
 
 func (w *Wallet) account(ctx context.Context, key chain.Key) (*api.AccountResponse, error) {
-	answer, err := ask(ctx, w, func(ctx context.Context) (*api.AccountResponse, error) { return w.Ledger.Account(ctx, key) })
+	answer, err := askOf(ctx, w, w.Ledger.Account, key)
 	if err == nil && answer.Account == nil {
 		err = fmt.Errorf("%s has no account; anyone who has one can open it with kestrel pay", key)
 	}
@@ -111,6 +110,11 @@ func ask[T any](ctx context.Context, w *Wallet, call func(context.Context) (T, e
 	return answer, explain(err)
 }
 
+// askOf is ask for a call that takes one argument.
+func askOf[A, T any](ctx context.Context, w *Wallet, call func(context.Context, A) (T, error), argument A) (T, error) {
+	return ask(ctx, w, func(ctx context.Context) (T, error) { return call(ctx, argument) })
+}
+
 func explain(err error) error {
 	if errors.Is(err, context.DeadlineExceeded) {
 		return fmt.Errorf("no replica answered; check --replicas or KESTREL_REPLICAS, and with TLS, --ca (%w)", err)
@@ -122,16 +126,14 @@ var errNoWatcher = errors.New("only a watcher knows Kestrel's state; name one wi
 
 func askWatchers[T any](ctx context.Context, w *Wallet, call func(context.Context, *client.Watcher) (T, error)) (answer T, err error) {
 	err = errNoWatcher
-	for _, addr := range w.Watchers {
-		watcher := client.DialWatcher(addr, w.Dialling...)
+	for _, watcher := range w.Watchers {
 		limited, cancel := context.WithTimeout(ctx, w.Timeout/time.Duration(len(w.Watchers)))
 		answer, err = call(limited, watcher)
 		cancel()
-		watcher.Close()
 		if err == nil {
 			break
 		}
-		err = fmt.Errorf("the watcher at %s: %w", addr, err)
+		err = fmt.Errorf("the watcher at %s: %w", watcher.Addr(), err)
 	}
 	return answer, err
 }

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file ledger.proto.
  */
 export const file_ledger: GenFile = /*@__PURE__*/
-  fileDesc("CgxsZWRnZXIucHJvdG8SCmtlc3RyZWwudjEiIQoNU3VibWl0UmVxdWVzdBIQCghlbnZlbG9wZRgBIAEoDCJYCg5TdWJtaXRSZXNwb25zZRIPCgdyZWZ1c2FsGAEgASgJEiUKCHJlY2VpcHRzGAIgAygLMhMua2VzdHJlbC52MS5SZWNlaXB0Eg4KBmhlaWdodBgDIAEoBCI1CgdSZWNlaXB0EgoKAmlkGAEgASgJEg4KBnJlYXNvbhgCIAEoCRIOCgZoZWlnaHQYAyABKAQiMAoNRm9sbG93UmVxdWVzdBIMCgRmcm9tGAEgASgEEhEKCWdhbWVfb25seRgCIAEoCCJSCg5Gb2xsb3dSZXNwb25zZRINCgVibG9jaxgBIAEoDBIMCgRoZWFkGAIgASgEEhUKDWJsb2NrX3RpbWVfbXMYAyABKAQSDAoEcmVzdBgEIAEoDSIPCg1TdGF0dXNSZXF1ZXN0Io4DCg5TdGF0dXNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDAoEaGVhZBgCIAEoCRIoCgR0aW1lGAMgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcBINCgVjaGFpbhgEIAEoCRIMCgRuYW1lGAUgASgJEigKCWNvbnN0YW50cxgGIAEoCzIVLmtlc3RyZWwudjEuQ29uc3RhbnRzEhUKDWRpc3B1dGVfYm91bmQYByABKAQSEgoKb3Blbl9lcG9jaBgIIAEoBBIXCg9jb25maXJtZWRfZXBvY2gYCSABKAQSEAoIYWNjb3VudHMYCiABKA0SDgoGZXNjcm93GAsgASgEEgwKBGZlZXMYDCABKAQSDQoFYnVybnQYDSABKAQSFQoNdW5wYWlkX2Vwb2NocxgOIAMoBBIkCgdwcm9ncmFtGA8gASgLMhMua2VzdHJlbC52MS5Qcm9ncmFtEhYKDnJlY29yZGVkX2Vwb2NoGBAgASgEEhUKDWFjY291bnRfcHJpY2UYFCABKAQiLAoHUHJvZ3JhbRINCgVlbnRyeRgBIAEoBBISCgpkYXRhX3N0YXJ0GAIgASgEIrQDCglDb25zdGFudHMSFQoNYmxvY2tfdGltZV9ucxgBIAEoBBITCgtibG9ja19tb3ZlcxgCIAEoBBISCgpsYW5lX21vdmVzGAMgASgEEhIKCmxhbmVfYnl0ZXMYBCABKAQSFAoMZXBvY2hfYmxvY2tzGAUgASgEEhIKCnRyYWNlX2JpdHMYBiABKA0SEwoLYmxvY2tfc3RlcHMYByABKAQSHAoUcmVzZXJ2ZWRfd2l0aGRyYXdhbHMYCCABKAQSDQoFc2VhdHMYCSABKAQSEwoLY2xhaW1fcXVvdGEYCiABKAQSDgoGd2luZG93GAsgASgEEhYKDnRpY2tzX3Blcl9tb3ZlGAwgASgEEhkKEWNlbnNvcnNoaXBfYnVkZ2V0GA0gASgEEhYKDmFic2VuY2VfYnVkZ2V0GA4gASgEEgwKBGJvbmQYDyABKAQSEAoIbW92ZV9mZWUYECABKAQSEwoLYWNjb3VudF9mZWUYESABKAQSFQoNbW92ZV9saWZldGltZRgSIAEoBBIUCgxzcGxpdF9sZXZlbHMYEyABKA0SFQoNdW5ib25kX2Jsb2NrcxgUIAEoBCIQCg5SZXBsaWNhUmVxdWVzdCKbAgoPUmVwbGljYVJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIKCgJpZBgCIAEoBBIOCgZsZWFkZXIYAyABKAQSDAoEdGVybRgEIAEoBBIQCghyZXBsaWNhcxgFIAEoDRIRCglnYXRlX29wZW4YBiABKAgSDwoHc2VydmluZxgHIAEoCBILCgN3aHkYCCABKAkSDQoFY2hhaW4YCSABKAkSFQoNYmxvY2tfdGltZV9tcxgKIAEoBBIPCgd3YWl0aW5nGAsgASgEEh4KBGRpc2sYFCABKAsyEC5rZXN0cmVsLnYxLkRpc2sSDwoHdmVyc2lvbhgoIAEoCRIjCgdob2xkZXJzGCkgAygLMhIua2VzdHJlbC52MS5Ib2xkZXIiOgoGSG9sZGVyEg8KB3JlcGxpY2EYASABKAQSEgoKZ2VuZXJhdGlvbhgCIAEoDRILCgNrZXkYAyABKAkieQoERGlzaxIMCgRsb3N0GAEgASgIEhYKDmJsb2Nrc19sYWNraW5nGAIgASgEEhYKDmJsb2Nrc19mZXRjaGVkGAMgASgEEhQKDGRhbWFnZV9mb3VuZBgEIAEoBBIOCgZzY3J1YnMYBSABKAQSDQoFZmxvb3IYBiABKAQiNgoOQWNjb3VudFJlcXVlc3QSDQoDa2V5GAEgASgJSAASDwoFaW5kZXgYAiABKA1IAEIECgJieSJHCg9BY2NvdW50UmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEiQKB2FjY291bnQYAiABKAsyEy5rZXN0cmVsLnYxLkFjY291bnQiqwEKB0FjY291bnQSCwoDa2V5GAEgASgJEg0KBWluZGV4GAIgASgNEg8KB2JhbGFuY2UYAyABKAQSHgoEc2VhdBgEIAEoCzIQLmtlc3RyZWwudjEuU2VhdBIXCg9mcmVlX3dpdGhkcmF3YWwYBSABKAgSEAoIZXhwb3N1cmUYBiABKAQSEQoJdW5ib25kaW5nGAcgASgEEhUKDXVuYm9uZGluZ19kdWUYCCABKAQiZgoEU2VhdBILCgNrZXkYASABKAkSDQoFaW5kZXgYAiABKA0SDQoFc3Rha2UYAyABKAQSDgoGbG9ja2VkGAQgASgEEg4KBmNsYWltcxgFIAEoBBITCgtwbGF5aW5nX2tleRgGIAEoCSIOCgxTZWF0c1JlcXVlc3QiQAoNU2VhdHNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSHwoFc2VhdHMYAiADKAsyEC5rZXN0cmVsLnYxLlNlYXQiHgoMRXBvY2hSZXF1ZXN0Eg4KBm51bWJlchgBIAEoBCJBCg1FcG9jaFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIgCgVlcG9jaBgCIAEoCzIRLmtlc3RyZWwudjEuRXBvY2giggIKBUVwb2NoEg4KBm51bWJlchgBIAEoBBIOCgZvcGVuZWQYAiABKAQSDgoGY2xvc2VkGAMgASgEEhEKCWNvbmZpcm1lZBgEIAEoBBIQCghtZXNzYWdlcxgFIAEoDRITCgt3aXRoZHJhd2FscxgGIAEoDRINCgVzdGFydBgHIAEoCRINCgVpbmJveBgIIAEoCRIMCgRzcGFuGAkgASgJEgsKA2VuZBgKIAEoCRIQCghjbGFpbWFudBgLIAEoCRIUCgx1bnBhaWRfcGFnZXMYDCADKA0SDAoEcGFpZBgNIAEoBBIOCgZjbGFpbXMYDiABKA0SEAoIcmVjb3JkZWQYDyABKAQiDQoLR2FtZVJlcXVlc3QiPgoMR2FtZVJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIeCgRnYW1lGAIgASgLMhAua2VzdHJlbC52MS5HYW1lImoKBEdhbWUSDQoFZXBvY2gYASABKAQSDQoFdGlja3MYAiABKAQSEgoKZW50cnlfb3BlbhgDIAEoCBIhCgZjbGFpbXMYBCADKAsyES5rZXN0cmVsLnYxLkNsYWltEg0KBW5vZGVzGAUgASgEIlQKBUNsYWltEgwKBHNwYW4YASABKAkSCwoDZW5kGAIgASgJEhAKCGNsYWltYW50GAMgASgJEg0KBXRvdGFsGAQgASgEEg8KB3JlZnV0ZWQYBSABKAgiKQoLTW92ZVJlcXVlc3QSCgoCaWQYASABKAkSDgoGZXhwaXJ5GAIgASgEIj4KDE1vdmVSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSHgoEbW92ZRgCIAEoCzIQLmtlc3RyZWwudjEuTW92ZSLyAQoETW92ZRIKCgJpZBgBIAEoCRIMCgRraW5kGAIgASgJEg4KBnNlbmRlchgDIAEoCRIKCgJ0bxgEIAEoCRIOCgZhbW91bnQYBSABKAQSIQoFc2F2ZWQYBiABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBImCgdtZXNzYWdlGAcgASgLMhUua2VzdHJlbC52MS5NZXNzYWdlSUQSKgoKd2l0aGRyYXdhbBgIIAEoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbBILCgNmZWUYCSABKAQSCwoDdGlwGAogASgEEhMKC3BsYXlpbmdfa2V5GAsgASgJIjkKCU1lc3NhZ2VJRBINCgVjaGFpbhgBIAEoCRINCgVlcG9jaBgCIAEoBBIOCgZudW1iZXIYAyABKA0iLwoRV2l0aGRyYXdhbFJlcXVlc3QSCgoCaWQYASABKAkSDgoGZXhwaXJ5GAIgASgEIlAKEldpdGhkcmF3YWxSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSKgoKd2l0aGRyYXdhbBgCIAEoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbCJAChJXaXRoZHJhd2Fsc1JlcXVlc3QSCwoDa2V5GAEgASgJEg0KBWxpbWl0GAIgASgNEg4KBmJlZm9yZRgDIAEoCSJvChNXaXRoZHJhd2Fsc1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIrCgt3aXRoZHJhd2FscxgCIAMoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbBIMCgRtb3JlGAMgASgIEg0KBWZsb29yGAQgASgEIsEDCgpXaXRoZHJhd2FsEgoKAmlkGAEgASgJEg4KBnNlbmRlchgCIAEoCRIKCgJ0bxgDIAEoCRIOCgZhbW91bnQYBCABKAQSDQoFZXBvY2gYBSABKAQSDgoGbnVtYmVyGAYgASgNEgwKBHBhZ2UYByABKA0SIAoFc3RhZ2UYCCABKA4yES5rZXN0cmVsLnYxLlN0YWdlEhEKCXJlamVjdGlvbhgJIAEoCRILCgN3aHkYCiABKAkSIQoFc2F2ZWQYCyABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIiCgZjbG9zZWQYDCABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIlCgljb25maXJtZWQYDSABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIjCgdzZXR0bGVkGA4gASgLMhIua2VzdHJlbC52MS5Nb21lbnQSJAoIZXhwZWN0ZWQYDyABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIiCgZsYXRlc3QYECABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIPCgdvdmVyZHVlGBEgASgIEh4KBHNhbGUYFCABKAsyEC5rZXN0cmVsLnYxLlNhbGUiNQoEU2FsZRINCgVidXllchgBIAEoCRINCgVwcmljZRgCIAEoBBIPCgdhcnJpdmVkGAMgASgEIk8KC0ZlZWRSZXF1ZXN0EgsKA2tleRgBIAEoCRINCgVsaW1pdBgCIAEoDRIOCgZjdXJzb3IYAyABKAkSFAoMbmV3ZXN0X2ZpcnN0GAQgASgIIm4KDEZlZWRSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSIQoGZXZlbnRzGAIgAygLMhEua2VzdHJlbC52MS5FdmVudBIMCgRtb3JlGAMgASgIEg4KBmN1cnNvchgEIAEoCRINCgVmbG9vchgFIAEoBCLxAQoFRXZlbnQSDgoGY3Vyc29yGAEgASgJEiMKBGtpbmQYAiABKA4yFS5rZXN0cmVsLnYxLkV2ZW50S2luZBIeCgJhdBgDIAEoCzISLmtlc3RyZWwudjEuTW9tZW50Eh4KBG1vdmUYBCABKAsyEC5rZXN0cmVsLnYxLk1vdmUSEAoIcmVjZWl2ZWQYBSABKAQSDAoEc2VudBgGIAEoBBIsCgd2ZXJkaWN0GAcgASgLMhsua2VzdHJlbC52MS5WZXJkaWN0UmVzcG9uc2USEQoJbGVkZ2VyX2luGAggASgEEhIKCmxlZGdlcl9vdXQYCSABKAQiVgoPVmVyZGljdFJlc3BvbnNlEhAKCGFjY2VwdGVkGAEgASgIEhEKCXJlamVjdGlvbhgCIAEoCRIRCgljb25maXJtZWQYAyABKAgSCwoDd2h5GAQgASgJIg4KDFJhdGVzUmVxdWVzdCJVCg1SYXRlc1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIMCgRzbG90GAIgASgEEhEKCWNhbGxfdW5pdBgDIAEoBBITCgt1cmdlbnRfc2xvdBgEIAEoBCJCCgZNb21lbnQSDgoGaGVpZ2h0GAEgASgEEigKBHRpbWUYAiABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wKo8BCgVTdGFnZRIVChFTVEFHRV9VTlNQRUNJRklFRBAAEg8KC1NUQUdFX1NBVkVEEAESEQoNU1RBR0VfQ0xBSU1FRBACEhIKDlNUQUdFX0RJU1BVVEVEEAMSEwoPU1RBR0VfQ09ORklSTUVEEAQSDgoKU1RBR0VfUEFJRBAFEhIKDlNUQUdFX1JFSkVDVEVEEAYq5AEKCUV2ZW50S2luZBIaChZFVkVOVF9LSU5EX1VOU1BFQ0lGSUVEEAASFgoSRVZFTlRfS0lORF9QQVlNRU5UEAESFgoSRVZFTlRfS0lORF9ERVBPU0lUEAISFwoTRVZFTlRfS0lORF9UUkFOU0ZFUhADEhkKFUVWRU5UX0tJTkRfV0lUSERSQVdBTBAEEhMKD0VWRU5UX0tJTkRfU0FMRRAFEhUKEUVWRU5UX0tJTkRfUEFZT1VUEAYSFAoQRVZFTlRfS0lORF9PVEhFUhAHEhUKEUVWRU5UX0tJTkRfUkVUVVJOEAgy3QYKBkxlZGdlchI/CgZTdWJtaXQSGS5rZXN0cmVsLnYxLlN1Ym1pdFJlcXVlc3QaGi5rZXN0cmVsLnYxLlN1Ym1pdFJlc3BvbnNlEkEKBkZvbGxvdxIZLmtlc3RyZWwudjEuRm9sbG93UmVxdWVzdBoaLmtlc3RyZWwudjEuRm9sbG93UmVzcG9uc2UwARI/CgZTdGF0dXMSGS5rZXN0cmVsLnYxLlN0YXR1c1JlcXVlc3QaGi5rZXN0cmVsLnYxLlN0YXR1c1Jlc3BvbnNlEkIKB1JlcGxpY2ESGi5rZXN0cmVsLnYxLlJlcGxpY2FSZXF1ZXN0Ghsua2VzdHJlbC52MS5SZXBsaWNhUmVzcG9uc2USQgoHQWNjb3VudBIaLmtlc3RyZWwudjEuQWNjb3VudFJlcXVlc3QaGy5rZXN0cmVsLnYxLkFjY291bnRSZXNwb25zZRI8CgVTZWF0cxIYLmtlc3RyZWwudjEuU2VhdHNSZXF1ZXN0Ghkua2VzdHJlbC52MS5TZWF0c1Jlc3BvbnNlEjwKBUVwb2NoEhgua2VzdHJlbC52MS5FcG9jaFJlcXVlc3QaGS5rZXN0cmVsLnYxLkVwb2NoUmVzcG9uc2USOQoER2FtZRIXLmtlc3RyZWwudjEuR2FtZVJlcXVlc3QaGC5rZXN0cmVsLnYxLkdhbWVSZXNwb25zZRI5CgRNb3ZlEhcua2VzdHJlbC52MS5Nb3ZlUmVxdWVzdBoYLmtlc3RyZWwudjEuTW92ZVJlc3BvbnNlEksKCldpdGhkcmF3YWwSHS5rZXN0cmVsLnYxLldpdGhkcmF3YWxSZXF1ZXN0Gh4ua2VzdHJlbC52MS5XaXRoZHJhd2FsUmVzcG9uc2USTgoLV2l0aGRyYXdhbHMSHi5rZXN0cmVsLnYxLldpdGhkcmF3YWxzUmVxdWVzdBofLmtlc3RyZWwudjEuV2l0aGRyYXdhbHNSZXNwb25zZRI5CgRGZWVkEhcua2VzdHJlbC52MS5GZWVkUmVxdWVzdBoYLmtlc3RyZWwudjEuRmVlZFJlc3BvbnNlEjwKBVJhdGVzEhgua2VzdHJlbC52MS5SYXRlc1JlcXVlc3QaGS5rZXN0cmVsLnYxLlJhdGVzUmVzcG9uc2VCJ1olZ2l0aHViLmNvbS9rZXN0cmVsLWJyaWRnZS9rZXN0cmVsL2FwaWIGcHJvdG8z", [file_google_protobuf_timestamp]);
+  fileDesc("CgxsZWRnZXIucHJvdG8SCmtlc3RyZWwudjEiIQoNU3VibWl0UmVxdWVzdBIQCghlbnZlbG9wZRgBIAEoDCJYCg5TdWJtaXRSZXNwb25zZRIPCgdyZWZ1c2FsGAEgASgJEiUKCHJlY2VpcHRzGAIgAygLMhMua2VzdHJlbC52MS5SZWNlaXB0Eg4KBmhlaWdodBgDIAEoBCI1CgdSZWNlaXB0EgoKAmlkGAEgASgJEg4KBnJlYXNvbhgCIAEoCRIOCgZoZWlnaHQYAyABKAQiMAoNRm9sbG93UmVxdWVzdBIMCgRmcm9tGAEgASgEEhEKCWdhbWVfb25seRgCIAEoCCJSCg5Gb2xsb3dSZXNwb25zZRINCgVibG9jaxgBIAEoDBIMCgRoZWFkGAIgASgEEhUKDWJsb2NrX3RpbWVfbXMYAyABKAQSDAoEcmVzdBgEIAEoDSIPCg1TdGF0dXNSZXF1ZXN0Io4DCg5TdGF0dXNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSDAoEaGVhZBgCIAEoCRIoCgR0aW1lGAMgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcBINCgVjaGFpbhgEIAEoCRIMCgRuYW1lGAUgASgJEigKCWNvbnN0YW50cxgGIAEoCzIVLmtlc3RyZWwudjEuQ29uc3RhbnRzEhUKDWRpc3B1dGVfYm91bmQYByABKAQSEgoKb3Blbl9lcG9jaBgIIAEoBBIXCg9jb25maXJtZWRfZXBvY2gYCSABKAQSEAoIYWNjb3VudHMYCiABKA0SDgoGZXNjcm93GAsgASgEEgwKBGZlZXMYDCABKAQSDQoFYnVybnQYDSABKAQSFQoNdW5wYWlkX2Vwb2NocxgOIAMoBBIkCgdwcm9ncmFtGA8gASgLMhMua2VzdHJlbC52MS5Qcm9ncmFtEhYKDnJlY29yZGVkX2Vwb2NoGBAgASgEEhUKDWFjY291bnRfcHJpY2UYFCABKAQiLAoHUHJvZ3JhbRINCgVlbnRyeRgBIAEoBBISCgpkYXRhX3N0YXJ0GAIgASgEIrQDCglDb25zdGFudHMSFQoNYmxvY2tfdGltZV9ucxgBIAEoBBITCgtibG9ja19tb3ZlcxgCIAEoBBISCgpsYW5lX21vdmVzGAMgASgEEhIKCmxhbmVfYnl0ZXMYBCABKAQSFAoMZXBvY2hfYmxvY2tzGAUgASgEEhIKCnRyYWNlX2JpdHMYBiABKA0SEwoLYmxvY2tfc3RlcHMYByABKAQSHAoUcmVzZXJ2ZWRfd2l0aGRyYXdhbHMYCCABKAQSDQoFc2VhdHMYCSABKAQSEwoLY2xhaW1fcXVvdGEYCiABKAQSDgoGd2luZG93GAsgASgEEhYKDnRpY2tzX3Blcl9tb3ZlGAwgASgEEhkKEWNlbnNvcnNoaXBfYnVkZ2V0GA0gASgEEhYKDmFic2VuY2VfYnVkZ2V0GA4gASgEEgwKBGJvbmQYDyABKAQSEAoIbW92ZV9mZWUYECABKAQSEwoLYWNjb3VudF9mZWUYESABKAQSFQoNbW92ZV9saWZldGltZRgSIAEoBBIUCgxzcGxpdF9sZXZlbHMYEyABKA0SFQoNdW5ib25kX2Jsb2NrcxgUIAEoBCIQCg5SZXBsaWNhUmVxdWVzdCKbAgoPUmVwbGljYVJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIKCgJpZBgCIAEoBBIOCgZsZWFkZXIYAyABKAQSDAoEdGVybRgEIAEoBBIQCghyZXBsaWNhcxgFIAEoDRIRCglnYXRlX29wZW4YBiABKAgSDwoHc2VydmluZxgHIAEoCBILCgN3aHkYCCABKAkSDQoFY2hhaW4YCSABKAkSFQoNYmxvY2tfdGltZV9tcxgKIAEoBBIPCgd3YWl0aW5nGAsgASgEEh4KBGRpc2sYFCABKAsyEC5rZXN0cmVsLnYxLkRpc2sSDwoHdmVyc2lvbhgoIAEoCRIjCgdob2xkZXJzGCkgAygLMhIua2VzdHJlbC52MS5Ib2xkZXIiOgoGSG9sZGVyEg8KB3JlcGxpY2EYASABKAQSEgoKZ2VuZXJhdGlvbhgCIAEoDRILCgNrZXkYAyABKAkieQoERGlzaxIMCgRsb3N0GAEgASgIEhYKDmJsb2Nrc19sYWNraW5nGAIgASgEEhYKDmJsb2Nrc19mZXRjaGVkGAMgASgEEhQKDGRhbWFnZV9mb3VuZBgEIAEoBBIOCgZzY3J1YnMYBSABKAQSDQoFZmxvb3IYBiABKAQiNgoOQWNjb3VudFJlcXVlc3QSDQoDa2V5GAEgASgJSAASDwoFaW5kZXgYAiABKA1IAEIECgJieSJHCg9BY2NvdW50UmVzcG9uc2USDgoGaGVpZ2h0GAEgASgEEiQKB2FjY291bnQYAiABKAsyEy5rZXN0cmVsLnYxLkFjY291bnQiqwEKB0FjY291bnQSCwoDa2V5GAEgASgJEg0KBWluZGV4GAIgASgNEg8KB2JhbGFuY2UYAyABKAQSHgoEc2VhdBgEIAEoCzIQLmtlc3RyZWwudjEuU2VhdBIXCg9mcmVlX3dpdGhkcmF3YWwYBSABKAgSEAoIZXhwb3N1cmUYBiABKAQSEQoJdW5ib25kaW5nGAcgASgEEhUKDXVuYm9uZGluZ19kdWUYCCABKAQiZgoEU2VhdBILCgNrZXkYASABKAkSDQoFaW5kZXgYAiABKA0SDQoFc3Rha2UYAyABKAQSDgoGbG9ja2VkGAQgASgEEg4KBmNsYWltcxgFIAEoBBITCgtwbGF5aW5nX2tleRgGIAEoCSIOCgxTZWF0c1JlcXVlc3QiQAoNU2VhdHNSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSHwoFc2VhdHMYAiADKAsyEC5rZXN0cmVsLnYxLlNlYXQiHgoMRXBvY2hSZXF1ZXN0Eg4KBm51bWJlchgBIAEoBCJBCg1FcG9jaFJlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIgCgVlcG9jaBgCIAEoCzIRLmtlc3RyZWwudjEuRXBvY2giggIKBUVwb2NoEg4KBm51bWJlchgBIAEoBBIOCgZvcGVuZWQYAiABKAQSDgoGY2xvc2VkGAMgASgEEhEKCWNvbmZpcm1lZBgEIAEoBBIQCghtZXNzYWdlcxgFIAEoDRITCgt3aXRoZHJhd2FscxgGIAEoDRINCgVzdGFydBgHIAEoCRINCgVpbmJveBgIIAEoCRIMCgRzcGFuGAkgASgJEgsKA2VuZBgKIAEoCRIQCghjbGFpbWFudBgLIAEoCRIUCgx1bnBhaWRfcGFnZXMYDCADKA0SDAoEcGFpZBgNIAEoBBIOCgZjbGFpbXMYDiABKA0SEAoIcmVjb3JkZWQYDyABKAQiGgoLR2FtZVJlcXVlc3QSCwoDZW5kGAEgASgJIj4KDEdhbWVSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSHgoEZ2FtZRgCIAEoCzIQLmtlc3RyZWwudjEuR2FtZSKMAQoER2FtZRINCgVlcG9jaBgBIAEoBBINCgV0aWNrcxgCIAEoBBISCgplbnRyeV9vcGVuGAMgASgIEiEKBmNsYWltcxgEIAMoCzIRLmtlc3RyZWwudjEuQ2xhaW0SDQoFbm9kZXMYBSABKAQSIAoFdGFsbHkYBiABKAsyES5rZXN0cmVsLnYxLlRhbGx5IkwKBVRhbGx5Eg8KB2NsYWltZWQYASABKAgSDQoFdG90YWwYAiABKAQSDgoGcml2YWxzGAMgASgNEhMKC3JpdmFsX3RvdGFsGAQgASgEIlQKBUNsYWltEgwKBHNwYW4YASABKAkSCwoDZW5kGAIgASgJEhAKCGNsYWltYW50GAMgASgJEg0KBXRvdGFsGAQgASgEEg8KB3JlZnV0ZWQYBSABKAgiKQoLTW92ZVJlcXVlc3QSCgoCaWQYASABKAkSDgoGZXhwaXJ5GAIgASgEIj4KDE1vdmVSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSHgoEbW92ZRgCIAEoCzIQLmtlc3RyZWwudjEuTW92ZSLyAQoETW92ZRIKCgJpZBgBIAEoCRIMCgRraW5kGAIgASgJEg4KBnNlbmRlchgDIAEoCRIKCgJ0bxgEIAEoCRIOCgZhbW91bnQYBSABKAQSIQoFc2F2ZWQYBiABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBImCgdtZXNzYWdlGAcgASgLMhUua2VzdHJlbC52MS5NZXNzYWdlSUQSKgoKd2l0aGRyYXdhbBgIIAEoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbBILCgNmZWUYCSABKAQSCwoDdGlwGAogASgEEhMKC3BsYXlpbmdfa2V5GAsgASgJIjkKCU1lc3NhZ2VJRBINCgVjaGFpbhgBIAEoCRINCgVlcG9jaBgCIAEoBBIOCgZudW1iZXIYAyABKA0iLwoRV2l0aGRyYXdhbFJlcXVlc3QSCgoCaWQYASABKAkSDgoGZXhwaXJ5GAIgASgEIlAKEldpdGhkcmF3YWxSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSKgoKd2l0aGRyYXdhbBgCIAEoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbCJAChJXaXRoZHJhd2Fsc1JlcXVlc3QSCwoDa2V5GAEgASgJEg0KBWxpbWl0GAIgASgNEg4KBmJlZm9yZRgDIAEoCSJvChNXaXRoZHJhd2Fsc1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIrCgt3aXRoZHJhd2FscxgCIAMoCzIWLmtlc3RyZWwudjEuV2l0aGRyYXdhbBIMCgRtb3JlGAMgASgIEg0KBWZsb29yGAQgASgEIsEDCgpXaXRoZHJhd2FsEgoKAmlkGAEgASgJEg4KBnNlbmRlchgCIAEoCRIKCgJ0bxgDIAEoCRIOCgZhbW91bnQYBCABKAQSDQoFZXBvY2gYBSABKAQSDgoGbnVtYmVyGAYgASgNEgwKBHBhZ2UYByABKA0SIAoFc3RhZ2UYCCABKA4yES5rZXN0cmVsLnYxLlN0YWdlEhEKCXJlamVjdGlvbhgJIAEoCRILCgN3aHkYCiABKAkSIQoFc2F2ZWQYCyABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIiCgZjbG9zZWQYDCABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIlCgljb25maXJtZWQYDSABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIjCgdzZXR0bGVkGA4gASgLMhIua2VzdHJlbC52MS5Nb21lbnQSJAoIZXhwZWN0ZWQYDyABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIiCgZsYXRlc3QYECABKAsyEi5rZXN0cmVsLnYxLk1vbWVudBIPCgdvdmVyZHVlGBEgASgIEh4KBHNhbGUYFCABKAsyEC5rZXN0cmVsLnYxLlNhbGUiNQoEU2FsZRINCgVidXllchgBIAEoCRINCgVwcmljZRgCIAEoBBIPCgdhcnJpdmVkGAMgASgEIk8KC0ZlZWRSZXF1ZXN0EgsKA2tleRgBIAEoCRINCgVsaW1pdBgCIAEoDRIOCgZjdXJzb3IYAyABKAkSFAoMbmV3ZXN0X2ZpcnN0GAQgASgIIm4KDEZlZWRSZXNwb25zZRIOCgZoZWlnaHQYASABKAQSIQoGZXZlbnRzGAIgAygLMhEua2VzdHJlbC52MS5FdmVudBIMCgRtb3JlGAMgASgIEg4KBmN1cnNvchgEIAEoCRINCgVmbG9vchgFIAEoBCLxAQoFRXZlbnQSDgoGY3Vyc29yGAEgASgJEiMKBGtpbmQYAiABKA4yFS5rZXN0cmVsLnYxLkV2ZW50S2luZBIeCgJhdBgDIAEoCzISLmtlc3RyZWwudjEuTW9tZW50Eh4KBG1vdmUYBCABKAsyEC5rZXN0cmVsLnYxLk1vdmUSEAoIcmVjZWl2ZWQYBSABKAQSDAoEc2VudBgGIAEoBBIsCgd2ZXJkaWN0GAcgASgLMhsua2VzdHJlbC52MS5WZXJkaWN0UmVzcG9uc2USEQoJbGVkZ2VyX2luGAggASgEEhIKCmxlZGdlcl9vdXQYCSABKAQiVgoPVmVyZGljdFJlc3BvbnNlEhAKCGFjY2VwdGVkGAEgASgIEhEKCXJlamVjdGlvbhgCIAEoCRIRCgljb25maXJtZWQYAyABKAgSCwoDd2h5GAQgASgJIg4KDFJhdGVzUmVxdWVzdCJVCg1SYXRlc1Jlc3BvbnNlEg4KBmhlaWdodBgBIAEoBBIMCgRzbG90GAIgASgEEhEKCWNhbGxfdW5pdBgDIAEoBBITCgt1cmdlbnRfc2xvdBgEIAEoBCJCCgZNb21lbnQSDgoGaGVpZ2h0GAEgASgEEigKBHRpbWUYAiABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wKo8BCgVTdGFnZRIVChFTVEFHRV9VTlNQRUNJRklFRBAAEg8KC1NUQUdFX1NBVkVEEAESEQoNU1RBR0VfQ0xBSU1FRBACEhIKDlNUQUdFX0RJU1BVVEVEEAMSEwoPU1RBR0VfQ09ORklSTUVEEAQSDgoKU1RBR0VfUEFJRBAFEhIKDlNUQUdFX1JFSkVDVEVEEAYq5AEKCUV2ZW50S2luZBIaChZFVkVOVF9LSU5EX1VOU1BFQ0lGSUVEEAASFgoSRVZFTlRfS0lORF9QQVlNRU5UEAESFgoSRVZFTlRfS0lORF9ERVBPU0lUEAISFwoTRVZFTlRfS0lORF9UUkFOU0ZFUhADEhkKFUVWRU5UX0tJTkRfV0lUSERSQVdBTBAEEhMKD0VWRU5UX0tJTkRfU0FMRRAFEhUKEUVWRU5UX0tJTkRfUEFZT1VUEAYSFAoQRVZFTlRfS0lORF9PVEhFUhAHEhUKEUVWRU5UX0tJTkRfUkVUVVJOEAgy3QYKBkxlZGdlchI/CgZTdWJtaXQSGS5rZXN0cmVsLnYxLlN1Ym1pdFJlcXVlc3QaGi5rZXN0cmVsLnYxLlN1Ym1pdFJlc3BvbnNlEkEKBkZvbGxvdxIZLmtlc3RyZWwudjEuRm9sbG93UmVxdWVzdBoaLmtlc3RyZWwudjEuRm9sbG93UmVzcG9uc2UwARI/CgZTdGF0dXMSGS5rZXN0cmVsLnYxLlN0YXR1c1JlcXVlc3QaGi5rZXN0cmVsLnYxLlN0YXR1c1Jlc3BvbnNlEkIKB1JlcGxpY2ESGi5rZXN0cmVsLnYxLlJlcGxpY2FSZXF1ZXN0Ghsua2VzdHJlbC52MS5SZXBsaWNhUmVzcG9uc2USQgoHQWNjb3VudBIaLmtlc3RyZWwudjEuQWNjb3VudFJlcXVlc3QaGy5rZXN0cmVsLnYxLkFjY291bnRSZXNwb25zZRI8CgVTZWF0cxIYLmtlc3RyZWwudjEuU2VhdHNSZXF1ZXN0Ghkua2VzdHJlbC52MS5TZWF0c1Jlc3BvbnNlEjwKBUVwb2NoEhgua2VzdHJlbC52MS5FcG9jaFJlcXVlc3QaGS5rZXN0cmVsLnYxLkVwb2NoUmVzcG9uc2USOQoER2FtZRIXLmtlc3RyZWwudjEuR2FtZVJlcXVlc3QaGC5rZXN0cmVsLnYxLkdhbWVSZXNwb25zZRI5CgRNb3ZlEhcua2VzdHJlbC52MS5Nb3ZlUmVxdWVzdBoYLmtlc3RyZWwudjEuTW92ZVJlc3BvbnNlEksKCldpdGhkcmF3YWwSHS5rZXN0cmVsLnYxLldpdGhkcmF3YWxSZXF1ZXN0Gh4ua2VzdHJlbC52MS5XaXRoZHJhd2FsUmVzcG9uc2USTgoLV2l0aGRyYXdhbHMSHi5rZXN0cmVsLnYxLldpdGhkcmF3YWxzUmVxdWVzdBofLmtlc3RyZWwudjEuV2l0aGRyYXdhbHNSZXNwb25zZRI5CgRGZWVkEhcua2VzdHJlbC52MS5GZWVkUmVxdWVzdBoYLmtlc3RyZWwudjEuRmVlZFJlc3BvbnNlEjwKBVJhdGVzEhgua2VzdHJlbC52MS5SYXRlc1JlcXVlc3QaGS5rZXN0cmVsLnYxLlJhdGVzUmVzcG9uc2VCJ1olZ2l0aHViLmNvbS9rZXN0cmVsLWJyaWRnZS9rZXN0cmVsL2FwaWIGcHJvdG8z", [file_google_protobuf_timestamp]);
 
 /**
  * @generated from message kestrel.v1.SubmitRequest
@@ -957,6 +957,13 @@ export const EpochSchema: GenMessage<Epoch> = /*@__PURE__*/
  * @generated from message kestrel.v1.GameRequest
  */
 export type GameRequest = Message<"kestrel.v1.GameRequest"> & {
+  /**
+   * The state in which the caller expects the epoch to end, if it knows one. The answer
+   * then has a tally in place of the claims, and so is short however many there are.
+   *
+   * @generated from field: string end = 1;
+   */
+  end: string;
 };
 
 /**
@@ -1020,6 +1027,11 @@ export type Game = Message<"kestrel.v1.Game"> & {
    * @generated from field: uint64 nodes = 5;
    */
   nodes: bigint;
+
+  /**
+   * @generated from field: kestrel.v1.Tally tally = 6;
+   */
+  tally?: Tally | undefined;
 };
 
 /**
@@ -1028,6 +1040,44 @@ export type Game = Message<"kestrel.v1.Game"> & {
  */
 export const GameSchema: GenMessage<Game> = /*@__PURE__*/
   messageDesc(file_ledger, 24);
+
+/**
+ * Tally sets the best claim for an end state against all the others.
+ *
+ * @generated from message kestrel.v1.Tally
+ */
+export type Tally = Message<"kestrel.v1.Tally"> & {
+  /**
+   * Whether some claim that is not refuted ends in that state, and the highest total of those.
+   *
+   * @generated from field: bool claimed = 1;
+   */
+  claimed: boolean;
+
+  /**
+   * @generated from field: uint64 total = 2;
+   */
+  total: bigint;
+
+  /**
+   * How many other claims there are, whatever they end in, and their highest total.
+   *
+   * @generated from field: uint32 rivals = 3;
+   */
+  rivals: number;
+
+  /**
+   * @generated from field: uint64 rival_total = 4;
+   */
+  rivalTotal: bigint;
+};
+
+/**
+ * Describes the message kestrel.v1.Tally.
+ * Use `create(TallySchema)` to create a new message.
+ */
+export const TallySchema: GenMessage<Tally> = /*@__PURE__*/
+  messageDesc(file_ledger, 25);
 
 /**
  * @generated from message kestrel.v1.Claim
@@ -1068,7 +1118,7 @@ export type Claim = Message<"kestrel.v1.Claim"> & {
  * Use `create(ClaimSchema)` to create a new message.
  */
 export const ClaimSchema: GenMessage<Claim> = /*@__PURE__*/
-  messageDesc(file_ledger, 25);
+  messageDesc(file_ledger, 26);
 
 /**
  * @generated from message kestrel.v1.MoveRequest
@@ -1093,7 +1143,7 @@ export type MoveRequest = Message<"kestrel.v1.MoveRequest"> & {
  * Use `create(MoveRequestSchema)` to create a new message.
  */
 export const MoveRequestSchema: GenMessage<MoveRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 26);
+  messageDesc(file_ledger, 27);
 
 /**
  * @generated from message kestrel.v1.MoveResponse
@@ -1118,7 +1168,7 @@ export type MoveResponse = Message<"kestrel.v1.MoveResponse"> & {
  * Use `create(MoveResponseSchema)` to create a new message.
  */
 export const MoveResponseSchema: GenMessage<MoveResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 27);
+  messageDesc(file_ledger, 28);
 
 /**
  * @generated from message kestrel.v1.Move
@@ -1199,7 +1249,7 @@ export type Move = Message<"kestrel.v1.Move"> & {
  * Use `create(MoveSchema)` to create a new message.
  */
 export const MoveSchema: GenMessage<Move> = /*@__PURE__*/
-  messageDesc(file_ledger, 28);
+  messageDesc(file_ledger, 29);
 
 /**
  * MessageID names the number'th message of an epoch, counting from 0.
@@ -1228,7 +1278,7 @@ export type MessageID = Message<"kestrel.v1.MessageID"> & {
  * Use `create(MessageIDSchema)` to create a new message.
  */
 export const MessageIDSchema: GenMessage<MessageID> = /*@__PURE__*/
-  messageDesc(file_ledger, 29);
+  messageDesc(file_ledger, 30);
 
 /**
  * @generated from message kestrel.v1.WithdrawalRequest
@@ -1252,7 +1302,7 @@ export type WithdrawalRequest = Message<"kestrel.v1.WithdrawalRequest"> & {
  * Use `create(WithdrawalRequestSchema)` to create a new message.
  */
 export const WithdrawalRequestSchema: GenMessage<WithdrawalRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 30);
+  messageDesc(file_ledger, 31);
 
 /**
  * @generated from message kestrel.v1.WithdrawalResponse
@@ -1274,7 +1324,7 @@ export type WithdrawalResponse = Message<"kestrel.v1.WithdrawalResponse"> & {
  * Use `create(WithdrawalResponseSchema)` to create a new message.
  */
 export const WithdrawalResponseSchema: GenMessage<WithdrawalResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 31);
+  messageDesc(file_ledger, 32);
 
 /**
  * @generated from message kestrel.v1.WithdrawalsRequest
@@ -1305,7 +1355,7 @@ export type WithdrawalsRequest = Message<"kestrel.v1.WithdrawalsRequest"> & {
  * Use `create(WithdrawalsRequestSchema)` to create a new message.
  */
 export const WithdrawalsRequestSchema: GenMessage<WithdrawalsRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 32);
+  messageDesc(file_ledger, 33);
 
 /**
  * @generated from message kestrel.v1.WithdrawalsResponse
@@ -1339,7 +1389,7 @@ export type WithdrawalsResponse = Message<"kestrel.v1.WithdrawalsResponse"> & {
  * Use `create(WithdrawalsResponseSchema)` to create a new message.
  */
 export const WithdrawalsResponseSchema: GenMessage<WithdrawalsResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 33);
+  messageDesc(file_ledger, 34);
 
 /**
  * @generated from message kestrel.v1.Withdrawal
@@ -1459,7 +1509,7 @@ export type Withdrawal = Message<"kestrel.v1.Withdrawal"> & {
  * Use `create(WithdrawalSchema)` to create a new message.
  */
 export const WithdrawalSchema: GenMessage<Withdrawal> = /*@__PURE__*/
-  messageDesc(file_ledger, 34);
+  messageDesc(file_ledger, 35);
 
 /**
  * Sale is the purchase of a withdrawal.
@@ -1493,7 +1543,7 @@ export type Sale = Message<"kestrel.v1.Sale"> & {
  * Use `create(SaleSchema)` to create a new message.
  */
 export const SaleSchema: GenMessage<Sale> = /*@__PURE__*/
-  messageDesc(file_ledger, 35);
+  messageDesc(file_ledger, 36);
 
 /**
  * @generated from message kestrel.v1.FeedRequest
@@ -1531,7 +1581,7 @@ export type FeedRequest = Message<"kestrel.v1.FeedRequest"> & {
  * Use `create(FeedRequestSchema)` to create a new message.
  */
 export const FeedRequestSchema: GenMessage<FeedRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 36);
+  messageDesc(file_ledger, 37);
 
 /**
  * @generated from message kestrel.v1.FeedResponse
@@ -1575,7 +1625,7 @@ export type FeedResponse = Message<"kestrel.v1.FeedResponse"> & {
  * Use `create(FeedResponseSchema)` to create a new message.
  */
 export const FeedResponseSchema: GenMessage<FeedResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 37);
+  messageDesc(file_ledger, 38);
 
 /**
  * Event is something that touched an account. It is never taken back.
@@ -1647,7 +1697,7 @@ export type Event = Message<"kestrel.v1.Event"> & {
  * Use `create(EventSchema)` to create a new message.
  */
 export const EventSchema: GenMessage<Event> = /*@__PURE__*/
-  messageDesc(file_ledger, 38);
+  messageDesc(file_ledger, 39);
 
 /**
  * @generated from message kestrel.v1.VerdictResponse
@@ -1686,7 +1736,7 @@ export type VerdictResponse = Message<"kestrel.v1.VerdictResponse"> & {
  * Use `create(VerdictResponseSchema)` to create a new message.
  */
 export const VerdictResponseSchema: GenMessage<VerdictResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 39);
+  messageDesc(file_ledger, 40);
 
 /**
  * @generated from message kestrel.v1.RatesRequest
@@ -1699,7 +1749,7 @@ export type RatesRequest = Message<"kestrel.v1.RatesRequest"> & {
  * Use `create(RatesRequestSchema)` to create a new message.
  */
 export const RatesRequestSchema: GenMessage<RatesRequest> = /*@__PURE__*/
-  messageDesc(file_ledger, 40);
+  messageDesc(file_ledger, 41);
 
 /**
  * Tips, in cents, that outbid what recent blocks left waiting. They follow from
@@ -1743,7 +1793,7 @@ export type RatesResponse = Message<"kestrel.v1.RatesResponse"> & {
  * Use `create(RatesResponseSchema)` to create a new message.
  */
 export const RatesResponseSchema: GenMessage<RatesResponse> = /*@__PURE__*/
-  messageDesc(file_ledger, 41);
+  messageDesc(file_ledger, 42);
 
 /**
  * Moment is a block and its time, which for a block to come is an estimate.
@@ -1767,7 +1817,7 @@ export type Moment = Message<"kestrel.v1.Moment"> & {
  * Use `create(MomentSchema)` to create a new message.
  */
 export const MomentSchema: GenMessage<Moment> = /*@__PURE__*/
-  messageDesc(file_ledger, 42);
+  messageDesc(file_ledger, 43);
 
 /**
  * @generated from enum kestrel.v1.Stage
