@@ -34,7 +34,7 @@ func draw(g Game, steps []*step) string {
 		best := slices.MaxFunc(rest, func(a, b Claim) int { return cmp.Compare(a.Total, b.Total) })
 		fmt.Fprintf(&b, "and %s more, none above %d\n", phrase.Number(len(rest)), best.Total)
 	}
-	if len(g.Marks) > 0 {
+	if len(g.Rifts) > 0 {
 		fmt.Fprintf(&b, "\nTrace   %s\n", traceLine(g))
 		fmt.Fprintf(&b, "Tree    %s, after %s by the ledger and %s\n",
 			phrase.Count(g.Nodes, "node"), phrase.Count(g.Bisections, "bisection"), phrase.Count(g.Merges, "merge"))
@@ -56,15 +56,15 @@ func draw(g Game, steps []*step) string {
 	return b.String()
 }
 
-// traceLine draws the least stretch that holds all of several marks, and in
+// traceLine draws the least stretch that holds all of several rifts, and in
 // each column the least settled of those there.
 func traceLine(g Game) string {
-	height, first := g.TraceBits, g.Marks[0]
-	if len(g.Marks) > 1 {
-		height = max(first.Height, bits.Len64(first.Start^g.Marks[len(g.Marks)-1].Start))
+	height, first := g.TraceBits, g.Rifts[0]
+	if len(g.Rifts) > 1 {
+		height = max(first.Height, bits.Len64(first.Start^g.Rifts[len(g.Rifts)-1].Start))
 	}
 	start, line := first.Start>>height<<height, []byte(strings.Repeat("-", columns))
-	for _, m := range g.Marks {
+	for _, m := range g.Rifts {
 		middle := m.Start + uint64(1)<<m.Height/2
 		if at := &line[(middle-start)*columns>>height]; !m.Proved {
 			*at = '?'

@@ -27,7 +27,7 @@ type Game struct {
 	Ticks       uint64 `json:"ticks"`
 
 	Claims []Claim `json:"claims"` // the winner, then those that stand, then the refuted; the highest total first
-	Marks  []Mark  `json:"marks"`  // from left to right
+	Rifts  []Rift  `json:"marks"`  // from left to right
 
 	Nodes      int `json:"nodes"`
 	Splits     int `json:"splits"`
@@ -61,9 +61,9 @@ const (
 	Refuted   Fate = "refuted"
 )
 
-// Mark is a place where rivals disagree, so that one of them lies: the
+// Rift is a place where rivals disagree, so that one of them lies: the
 // 2^Height leaves from Start, which is as far as they have narrowed it down.
-type Mark struct {
+type Rift struct {
 	Start  uint64 `json:"start"`
 	Height int    `json:"height"`
 	Proved bool   `json:"proved"`
@@ -80,7 +80,7 @@ func (m *mirror) describe() Game {
 	c := m.constants
 	g := Game{
 		Epoch: m.game.Epoch(), Height: m.height, Replayed: m.share(), Decided: m.decided(),
-		TraceBits: c.TraceBits, MoveHeights: moveHeights(c), Window: c.Window, Ticks: m.game.Ticks(), Claims: m.claims(), Marks: m.marks(),
+		TraceBits: c.TraceBits, MoveHeights: moveHeights(c), Window: c.Window, Ticks: m.game.Ticks(), Claims: m.claims(), Rifts: m.rifts(),
 		Nodes: m.game.Len(), Splits: m.splits, Bisections: m.bisections, Proofs: len(m.proofs),
 		Merges: len(m.claimants) + 2*m.bisections - m.game.Len(),
 		Blocks: append([]Traffic{}, m.blocks...), FullBlocks: m.fullBlocks, BlockMoves: c.BlockMoves, LaneMoves: c.LaneMoves,
@@ -118,10 +118,10 @@ func (m *mirror) claims() []Claim {
 	return claims
 }
 
-// marks finds where each disagreement has got to. Rivals that are both bisected
+// rifts finds where each disagreement has got to. Rivals that are both bisected
 // have rival halves, so a disagreement ends only at a proof or at a due node.
-func (m *mirror) marks() []Mark {
-	marks := []Mark{}
+func (m *mirror) rifts() []Rift {
+	rifts := []Rift{}
 	for height := range m.constants.TraceBits + 1 {
 		proved := map[uint64]bool{}
 		for n := range m.game.Nodes(height) {
@@ -130,11 +130,11 @@ func (m *mirror) marks() []Mark {
 			}
 		}
 		for start := range proved {
-			marks = append(marks, Mark{start, height, proved[start]})
+			rifts = append(rifts, Rift{start, height, proved[start]})
 		}
 	}
-	slices.SortFunc(marks, func(a, b Mark) int { return cmp.Or(cmp.Compare(a.Start, b.Start), b.Height-a.Height) })
-	return marks
+	slices.SortFunc(rifts, func(a, b Rift) int { return cmp.Or(cmp.Compare(a.Start, b.Start), b.Height-a.Height) })
+	return rifts
 }
 
 // tell says how the game stands, given its claims in order.

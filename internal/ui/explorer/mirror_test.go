@@ -107,13 +107,13 @@ func TestALieIsNarrowedDownAndProved(test *testing.T) {
 	t.says("3 claims disagree")
 	equal(test, "fates before any proof", t.fates(), []Fate{Standing, Standing, Standing})
 	equal(test, "the heights of moves", t.describe().MoveHeights, []int{10, 7, 4, 2, 0})
-	equal(test, "marks after the claims and one split", t.describe().Marks, []Mark{{0, 4, false}, {624, 4, false}})
+	equal(test, "rifts after the claims and one split", t.describe().Rifts, []Rift{{0, 4, false}, {624, 4, false}})
 
 	for range testBits {
 		t.round(step1, t.truth, seal)
 	}
 	t.says("refuted all but claim 2")
-	equal(test, "marks", t.describe().Marks, []Mark{{1, 0, true}, {639, 0, true}})
+	equal(test, "rifts", t.describe().Rifts, []Rift{{1, 0, true}, {639, 0, true}})
 	equal(test, "the step", t.step(1), &step{
 		At: 1, Instruction: "addi a0, a0, 1", PC: "0x1004", Did: "a0 = 0x2b, pc = 0x1008", Said: []string{"a0 = 0x99, pc = 0x1008"},
 	})
@@ -143,7 +143,7 @@ func TestALiarWhoWalksAwayLosesWithoutBeingCalledRefuted(test *testing.T) {
 	t.says("Claim 2 beat 1 rival in")
 	t.says("$100,000.00 in bonds was burnt. No rival gained more than 3 of the 50 ticks")
 	equal(test, "fates", t.fates(), []Fate{Confirmed, Lost})
-	equal(test, "marks", t.describe().Marks, []Mark{{0, 7, false}})
+	equal(test, "rifts", t.describe().Rifts, []Rift{{0, 7, false}})
 	if text := draw(t.describe(), nil); !strings.Contains(text, "|"+strings.Repeat("-", 4)+"?"+strings.Repeat("-", 59)+"|") {
 		t.Fatalf("the lie is not drawn in the middle of the first eighth:\n%s", text)
 	}

@@ -84,9 +84,9 @@ func (t Terminal) open(ctx context.Context, epoch uint64) (*mirror, error) {
 func (t Terminal) print(ctx context.Context, m *mirror, inPlace bool) error {
 	g := m.describe()
 	var steps []*step
-	for _, mark := range g.Marks {
-		if mark.Proved && len(steps) < stepsShown {
-			steps = append(steps, m.step(mark.Start))
+	for _, rift := range g.Rifts {
+		if rift.Proved && len(steps) < stepsShown {
+			steps = append(steps, m.step(rift.Start))
 		}
 	}
 	text, watchers := draw(g, steps), map[string]apiJSON{}
