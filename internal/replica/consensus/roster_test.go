@@ -50,8 +50,17 @@ func (s *storm) strikeKey(r *replica) {
 }
 
 // splitBetweenHolders leaves some replicas with the latest old holder, and the rest with its successor.
+// Once the successor is past its gate, the old holder gets just enough followers for a second quorum.
 func (s *storm) splitBetweenHolders() {
 	shared := s.ousted[len(s.ousted)-1].id
+	if successor := s.at(shared).core; successor != nil && successor.view().Open {
+		followers := slices.DeleteFunc(slices.Clone(successor.peers), func(id ID) bool { return id == successor.view().Leader })
+		s.Shuffle(len(followers), func(i, j int) { followers[i], followers[j] = followers[j], followers[i] })
+		s.misdirected = 0
+		for _, id := range followers[:len(s.replicas)/2] {
+			s.misdirected |= 1 << id
+		}
+	}
 	for _, from := range s.replicas {
 		for _, to := range s.replicas {
 			apart := s.misdirected>>from.id&1 != s.misdirected>>to.id&1
@@ -62,7 +71,7 @@ func (s *storm) splitBetweenHolders() {
 
 func rekeyingStorm(w *world, seed uint64) {
 	s := newStorm(w, seed)
-	s.rekeying = pick(s, 0.05, 0.2, 0.7)
+	s.rekeying = pick(s, 0.05, 0.2, 0.7, 1)
 	if s.rekeying > 0.5 {
 		// Two holders need a calm in which each can gather a quorum.
 		s.faultRate, s.loss, s.load = 0.01, 0, 0.3
@@ -76,7 +85,7 @@ func TestSimulationWithKeysReplaced(t *testing.T) {
 			tally := make(map[string]int)
 			seed, end := seeds()
 			if *seedCount == 0 {
-				end /= 4 // Old holders make a storm slower.
+				end /= 3 // Old holders make a storm slower.
 			}
 			for ; seed < end; seed++ {
 				if err := play(t, n, seed, func(w *world) { w.tally = tally; rekeyingStorm(w, seed) }); err != nil {
@@ -95,7 +104,11 @@ func TestSimulationWithKeysReplaced(t *testing.T) {
 
 // noGenerations gives a newcomer the old holder's credentials.
 func noGenerations(w *world) {
-	w.bend = func(p *packet) { p.sender, p.roster = certificateOf(len(w.replicas), p.from, 1), nil }
+	first := make(map[ID]place.Certificate)
+	for _, r := range w.replicas {
+		first[r.id] = certificateOf(len(w.replicas), r.id, 1)
+	}
+	w.bend = func(p *packet) { p.sender, p.roster = first[p.from], nil }
 }
 
 func TestSimulationLosesEntriesIfAnOldHolderIsHeard(t *testing.T) {
