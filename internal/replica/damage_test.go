@@ -166,7 +166,7 @@ func TestEveryKindOfFileDamagedInTurnNeedsNoOperator(t *testing.T) {
 			for i, kind := range []string{
 				`archive/label`, `archive/LOCK`, `snapshot-a`, `snapshot-b`, `0000\.blocks`, `2048\.blocks`,
 				`index/.*\.sst`, `index/MANIFEST`, `index/OPTIONS`, `index/marker\.manifest`, `index/marker\.format`, `index/LOCK`,
-				`log/.*\.log`, `log/.*\.sst`, `log/MANIFEST`, `log/OPTIONS`, `log/marker\.manifest`, `log/marker\.format`, `log/LOCK`, `log/witness`,
+				`log/.*\.log`, `log/.*\.sst`, `log/MANIFEST`, `log/OPTIONS`, `log/marker\.manifest`, `log/marker\.format`, `log/LOCK`, `log/serial`,
 			} {
 				m := c.members[i%len(c.members)]
 				m.stop()

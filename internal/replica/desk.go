@@ -88,7 +88,7 @@ func dueInGame(l *ledger.Ledger, backers []round.Backer) []round.Due {
 	return due
 }
 
-func (d *desk) Take(seat chain.Key, q seatwire.Question, answer []byte) round.Verdict {
+func (d *desk) Take(seat chain.Key, q seatwire.Question, answer []byte) round.Grade {
 	if q.ForPart() {
 		return d.takePart(q.Part, answer)
 	}
@@ -119,7 +119,7 @@ type upload struct {
 const uploadsQueued, uploadWriters = 128, 4
 
 // takePart drops a part if the disk has fallen behind. It will be asked for again.
-func (d *desk) takePart(id parts.ID, data []byte) round.Verdict {
+func (d *desk) takePart(id parts.ID, data []byte) round.Grade {
 	if id.Check(data, batchhash.Root) != nil {
 		return round.Wrong
 	}

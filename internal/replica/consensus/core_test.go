@@ -29,11 +29,11 @@ func TestACopyOfTheFirstRoundsReportsIsNoSecondRound(t *testing.T) {
 		first := c.currentProbe()
 		reportAll(c, first)
 		reportAll(c, first)
-		if c.gate.stage != stageProbing {
+		if c.gate.phase != phaseProbing {
 			t.Fatal("it has a goal after one round")
 		}
 		reportAll(c, c.currentProbe())
-		if c.gate.stage != stageFetching {
+		if c.gate.phase != phaseFetching {
 			t.Error("it has no goal after two rounds")
 		}
 	})
@@ -44,13 +44,13 @@ func TestAFetchThatIsGivenUpStartsFromNoReportWithTwiceThePatience(t *testing.T)
 		var waits []uint64
 		for range 7 {
 			for range 2 {
-				if c.gate.stage != stageProbing {
+				if c.gate.phase != phaseProbing {
 					t.Fatal("it has a goal before two new rounds")
 				}
 				reportAll(c, c.currentProbe())
 			}
 			began := c.now
-			for c.gate.stage == stageFetching && c.now-began <= maxPatience {
+			for c.gate.phase == phaseFetching && c.now-began <= maxPatience {
 				c.tick()
 			}
 			waits = append(waits, (c.now-began)/electionTicks)
@@ -127,8 +127,8 @@ func TestAColdGoalHasTheHighestTermOfAnyPeerAndOnlyItsSourceIsHeard(t *testing.T
 		if want := (goal{exit: "cold", source: 2, last: last, term: 7}); c.gate.goal != want {
 			t.Errorf("the goal is %+v", c.gate.goal)
 		}
-		c.takeFetched(1, fetched{fetchedHeader: fetchedHeader{Fetch: c.gate.asked, Outcome: outcomeCompacted}})
-		if c.gate.stage != stageFetching {
+		c.takeFetched(1, fetched{fetchedHeader: fetchedHeader{Fetch: c.gate.asked, Supply: supplyCompacted}})
+		if c.gate.phase != phaseFetching {
 			t.Error("it acts on an answer from a peer that it did not ask")
 		}
 	})

@@ -149,8 +149,8 @@ func TestAPowerCutAtAnyPointOfTheFirstStart(t *testing.T) {
 // loseLog is fell for a storm in which any number of logs may be lost, so long
 // as one log is left to show that the chain has begun. No disk is merely old.
 func (s *storm) loseLog(r *replica) {
-	witness := slices.ContainsFunc(s.replicas, func(other *replica) bool { return other != r && other.log.last().Index > 0 })
-	if witness && s.chance(s.lossOfDisks/4) {
+	note := slices.ContainsFunc(s.replicas, func(other *replica) bool { return other != r && other.log.last().Index > 0 })
+	if note && s.chance(s.lossOfDisks/4) {
 		s.swapDisk(r, pick(s, blankDisk(), simDisk{archive: r.archive}))
 		s.tally["lost logs"]++
 	}
@@ -218,7 +218,7 @@ func filesOf(disk vfs.FS, kind string) []string {
 }
 
 func eachDamage(t *testing.T, try func(t *testing.T, harm func(vfs.FS))) {
-	for _, kind := range []string{".log", ".sst", "/MANIFEST", "OPTIONS", "marker.manifest", "marker.format", "LOCK", witnessFile} {
+	for _, kind := range []string{".log", ".sst", "/MANIFEST", "OPTIONS", "marker.manifest", "marker.format", "LOCK", serialFile} {
 		for _, harm := range storagetest.Harms {
 			t.Run(kind+" "+harm.Name, func(t *testing.T) {
 				try(t, func(disk vfs.FS) { must(t, harm.Do(disk, slices.Max(filesOf(disk, kind)))) })
@@ -234,12 +234,12 @@ func TestADamagedLogIsIntactOrIsMovedAsideWhole(t *testing.T) {
 		s := filledStore(t, disk)
 		must(t, s.close())
 		harm(disk)
-		written := s.header
+		written := s.summary
 		files := len(storagetest.Files(disk, "/log"))
 		s, log := quietStore(t, disk)
 		defer s.close()
-		if headerOf(&log, s.header.Serial) != written && (log.vouched || len(log.entries) > 0) {
-			t.Errorf("it vouches for %+v in place of %+v", s.header, written)
+		if summaryOf(&log, s.summary.Serial) != written && (log.vouched || len(log.entries) > 0) {
+			t.Errorf("it vouches for %+v in place of %+v", s.summary, written)
 		}
 		if aside := storagetest.Files(disk, "/log.damaged-1"); s.damage.Load() > 0 && (len(aside) != files || log.vouched) {
 			t.Errorf("of %d files, it kept %v", files, aside)
@@ -273,8 +273,8 @@ func TestALogThatRotsWhileOpenIsWrittenAgain(t *testing.T) {
 		}
 		again, log := quietStore(t, disk.CrashClone(vfs.CrashCloneCfg{}))
 		defer again.close()
-		if headerOf(&log, 0) != headerOf(&s.log, 0) || len(log.entries) != 13 {
-			t.Errorf("after a power cut it reads %+v, not %+v", again.header, s.header)
+		if summaryOf(&log, 0) != summaryOf(&s.log, 0) || len(log.entries) != 13 {
+			t.Errorf("after a power cut it reads %+v, not %+v", again.summary, s.summary)
 		}
 	})
 }
@@ -307,7 +307,7 @@ func TestACompactionThatMeetsDamageStopsNothing(t *testing.T) {
 func TestALogOfAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
 	disk := vfs.NewMem()
 	s := filledStore(t, disk)
-	must(t, errors.Join(s.db.Set(headerKey, []byte{storeFormat + 1}, pebble.Sync), s.close()))
+	must(t, errors.Join(s.db.Set(summaryKey, []byte{storeFormat + 1}, pebble.Sync), s.close()))
 	before := disk.String()
 	if _, _, err := openStore(disk, "/log", slog.New(slog.DiscardHandler), func(error) {}); !errors.Is(err, wire.ErrVersion) || disk.String() != before {
 		t.Errorf("opening it gave %v, and left\n%s", err, disk)

@@ -36,7 +36,7 @@ import (
 // replica then vouches for its own, and none opens until all have synced that.
 // So once a log has an entry, a replica that reports a loss has really had one.
 type gate struct {
-	stage stage
+	phase phase
 	round uint64
 	// first is the nonces of the last full round, and reports is this round.
 	first   map[ID]nonce
@@ -53,13 +53,13 @@ type gate struct {
 	deadline, patience uint64
 }
 
-type stage int
+type phase int
 
 const (
-	stageProbing stage = iota
-	stageFetching
-	stageImporting
-	stageSealing // the last write is on its way to the disk
+	phaseProbing phase = iota
+	phaseFetching
+	phaseImporting
+	phaseSealing // the last write is on its way to the disk
 )
 
 type goal struct {
@@ -92,7 +92,7 @@ func (c *core) shutGate() {
 // probeAfresh forgets the goal and every report. An old goal must never be
 // taken up again: on the way to it, newer entries could be overwritten.
 func (c *core) probeAfresh() {
-	c.gate.stage, c.gate.first, c.gate.lost = stageProbing, nil, nil
+	c.gate.phase, c.gate.first, c.gate.lost = phaseProbing, nil, nil
 	c.nextRound()
 }
 
@@ -115,9 +115,9 @@ func (c *core) probeAll() {
 
 func (c *core) tickGate() {
 	switch g := c.gate; {
-	case g.stage == stageProbing:
+	case g.phase == phaseProbing:
 		c.probeAll()
-	case g.stage == stageFetching && c.now >= g.deadline:
+	case g.phase == phaseFetching && c.now >= g.deadline:
 		g.patience = min(2*g.patience, maxPatience)
 		c.probeAfresh()
 	}
@@ -125,7 +125,7 @@ func (c *core) tickGate() {
 
 func (c *core) takeReport(from ID, r report) {
 	g := c.gate
-	if g == nil || g.stage != stageProbing || r.Probe != c.currentProbe() {
+	if g == nil || g.phase != phaseProbing || r.Probe != c.currentProbe() {
 		return
 	}
 	g.reports[from], g.heardAt[from] = r, c.now
@@ -197,9 +197,9 @@ func (c *core) gateStored() {
 	wasLost := c.lost
 	c.lost = !c.log.vouched
 	switch {
-	case c.gate.stage == stageSealing:
+	case c.gate.phase == phaseSealing:
 		c.startRaft()
-	case c.gate.stage == stageProbing && wasLost && !c.lost:
+	case c.gate.phase == phaseProbing && wasLost && !c.lost:
 		c.nextRound() // the others may have been waiting only for this one
 	}
 }
@@ -240,29 +240,29 @@ func (c *core) fetchAfter(after Position) {
 	g := c.gate
 	if c.log.holds(g.goal.last) {
 		c.vouch(g.goal.term)
-		g.stage = stageSealing
+		g.phase = phaseSealing
 		return
 	}
-	g.stage, g.deadline = stageFetching, c.now+g.patience
+	g.phase, g.deadline = phaseFetching, c.now+g.patience
 	g.asked = fetch{Probe: c.currentProbe(), After: after, Target: g.goal.last}
 	c.send(g.goal.source, g.asked)
 }
 
 func (c *core) takeFetched(from ID, f fetched) {
 	g := c.gate
-	if g == nil || g.stage != stageFetching || f.Fetch != g.asked || from != g.goal.source {
+	if g == nil || g.phase != phaseFetching || f.Fetch != g.asked || from != g.goal.source {
 		return
 	}
 	switch {
-	case f.Outcome == outcomeEntries && len(f.entries) > 0:
+	case f.Supply == supplyEntries && len(f.entries) > 0:
 		c.adopt(f.entries)
 		c.fetchAfter(positionOf(f.entries[len(f.entries)-1]))
-	case f.Outcome == outcomeCompacted:
-		g.stage = stageImporting
+	case f.Supply == supplyCompacted:
+		g.phase = phaseImporting
 		c.importFrom(from)
-	case f.Outcome == outcomeDiverged && g.asked.After != c.done:
+	case f.Supply == supplyDiverged && g.asked.After != c.done:
 		c.fetchAfter(c.done) // committed, and so common to both logs
-	case f.Outcome == outcomeDiverged:
+	case f.Supply == supplyDiverged:
 		c.out.err = fmt.Errorf("replica %d has the best log but lacks entry %d, which this replica applied: too many disks were lost", from, c.done.Index)
 	default:
 		c.probeAfresh()
@@ -289,12 +289,12 @@ func (c *core) term() uint64 { return max(c.view().Term, c.log.last().Term) }
 // waiting says why the gate is shut.
 func (c *core) waiting() string {
 	g := c.gate
-	switch g.stage {
-	case stageFetching:
+	switch g.phase {
+	case phaseFetching:
 		return fmt.Sprintf("fetching entries %d to %d from replica %d", g.asked.After.Index+1, g.goal.last.Index, g.goal.source)
-	case stageImporting:
+	case phaseImporting:
 		return fmt.Sprintf("copying the state of replica %d", g.goal.source)
-	case stageSealing:
+	case phaseSealing:
 		return "writing to its disk"
 	}
 	var silent, recovering []ID
@@ -379,11 +379,11 @@ func (c *core) answerFetch(from ID, f fetch) {
 	answer := fetched{fetchedHeader: fetchedHeader{Fetch: f}}
 	switch {
 	case f.After.Index < c.log.base.Index:
-		answer.Outcome = outcomeCompacted
+		answer.Supply = supplyCompacted
 	case !c.log.holds(f.Target):
-		answer.Outcome = outcomeLost
+		answer.Supply = supplyLost
 	case !c.log.holds(f.After):
-		answer.Outcome = outcomeDiverged
+		answer.Supply = supplyDiverged
 	default:
 		answer.entries = fitting(c.log.between(f.After.Index, f.Target.Index), maxBatchBytes)
 	}

@@ -68,7 +68,7 @@ func (w *world) wipe(id ID) {
 // a Rejoin either: those who have not answered are taken to have nothing.
 func askAMajority(c *core) {
 	g := c.gate
-	if g.stage != stageProbing || len(g.reports) <= len(c.peers)/2 {
+	if g.phase != phaseProbing || len(g.reports) <= len(c.peers)/2 {
 		return
 	}
 	for _, id := range c.peers {
@@ -83,7 +83,7 @@ func askAMajority(c *core) {
 func probeOnce() func(*core) {
 	var first map[ID]report
 	return func(c *core) {
-		if c.id != 2 || c.gate.stage != stageProbing {
+		if c.id != 2 || c.gate.phase != phaseProbing {
 			return
 		}
 		if c.gate.first == nil {

@@ -50,14 +50,14 @@ type Member struct {
 	// mu guards the core. Nothing waits for a disk or a socket while holding it.
 	mu   sync.Mutex
 	core *core
-	seen progress
+	seen milestones
 	// viewChanged is closed and replaced when seen.view changes, and
 	// progressed when any of seen does.
 	viewChanged, progressed chan struct{}
 }
 
-// progress is all that a caller can be waiting for.
-type progress struct {
+// milestones is all that a caller can be waiting for.
+type milestones struct {
 	view  View
 	done  Position
 	freed uint64
@@ -123,7 +123,7 @@ func (m *Member) Run(ctx context.Context) error {
 	}
 	running.Wait()
 	m.mu.Lock()
-	m.publish(progress{view: View{Term: m.seen.view.Term}})
+	m.publish(milestones{view: View{Term: m.seen.view.Term}})
 	m.mu.Unlock()
 
 	closing := m.awaitClose(closed)
@@ -175,10 +175,10 @@ func (m *Member) step(input func(*core)) {
 	}
 	m.writes.put(out.writes...)
 	m.jobs.put(out.jobs...)
-	m.publish(progress{view: m.core.view(), done: m.core.done, freed: m.core.reads.freed})
+	m.publish(milestones{view: m.core.view(), done: m.core.done, freed: m.core.reads.freed})
 }
 
-func (m *Member) publish(now progress) {
+func (m *Member) publish(now milestones) {
 	if now.view.Leader != m.seen.view.Leader && now.view.Leader != 0 {
 		m.logger.Info("leader elected", "leader", now.view.Leader, "term", now.view.Term)
 	}
@@ -339,7 +339,7 @@ func (m *Member) Propose(ctx context.Context, term uint64, data []byte) error {
 	if err != nil {
 		return err
 	}
-	return m.await(ctx, func(p progress) (bool, error) {
+	return m.await(ctx, func(p milestones) (bool, error) {
 		if p.done.Term == term && p.done.Index >= at.Index {
 			return true, nil
 		}
@@ -357,11 +357,11 @@ func (m *Member) Barrier(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return m.await(ctx, func(p progress) (bool, error) { return p.freed >= ticket, nil })
+	return m.await(ctx, func(p milestones) (bool, error) { return p.freed >= ticket, nil })
 }
 
 // await waits until check says that the wait is over, and how it ended.
-func (m *Member) await(ctx context.Context, check func(progress) (over bool, err error)) error {
+func (m *Member) await(ctx context.Context, check func(milestones) (over bool, err error)) error {
 	for {
 		m.mu.Lock()
 		seen, progressed := m.seen, m.progressed

@@ -62,17 +62,17 @@ type fetched struct {
 }
 
 type fetchedHeader struct {
-	Fetch   fetch
-	Outcome outcome
+	Fetch  fetch
+	Supply supply
 }
 
-type outcome uint8
+type supply uint8
 
 const (
-	outcomeEntries   outcome = iota // the entries follow
-	outcomeCompacted                // they are gone from the log: import the state
-	outcomeDiverged                 // the log does not hold After
-	outcomeLost                     // the log no longer holds Target
+	supplyEntries   supply = iota // the entries follow
+	supplyCompacted               // they are gone from the log: import the state
+	supplyDiverged                // the log does not hold After
+	supplyLost                    // the log no longer holds Target
 )
 
 // bulky reports whether m travels in the stream for entries, where it cannot

@@ -51,7 +51,7 @@ func TestAProposalIsNotSavedByAnotherLeadersEntryInItsPlace(t *testing.T) {
 	m.mu.Lock()
 	at := m.core.log.last()
 	at.Term++
-	m.publish(progress{view: View{Term: at.Term, Leader: 2}, done: at})
+	m.publish(milestones{view: View{Term: at.Term, Leader: 2}, done: at})
 	m.mu.Unlock()
 	if err := <-proposed; !errors.Is(err, ErrDeposed) {
 		t.Errorf("the proposal ends with %v", err)

@@ -69,7 +69,7 @@ func (c *core) replaced(before place.Roster) {
 			c.logger.Warn("a replica's key has been replaced", "place", holder.Place, "generation", holder.Generation, "key", holder.Key)
 		}
 	}
-	if c.gate != nil && c.gate.stage <= stageFetching {
+	if c.gate != nil && c.gate.phase <= phaseFetching {
 		c.probeAfresh()
 	}
 }

@@ -215,7 +215,7 @@ func forgedReport(victim *core) report {
 func TestAThiefAloneOpensNoGate(t *testing.T) {
 	withAndWithoutRule(t, func(w *world) {
 		w.tamper = func(c *core) {
-			if r := c.gate.reports[2]; c.gate.stage == stageProbing && r.Rejoin != (Position{}) {
+			if r := c.gate.reports[2]; c.gate.phase == phaseProbing && r.Rejoin != (Position{}) {
 				c.pursue(goal{source: 2, last: r.Rejoin})
 			}
 		}

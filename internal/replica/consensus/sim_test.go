@@ -269,8 +269,8 @@ func TestASeedReplays(t *testing.T) {
 
 // noGate starts Raft on whatever the disk holds.
 func noGate(c *core) {
-	if c.gate.stage != stageSealing {
-		c.gate.stage = stageSealing
+	if c.gate.phase != phaseSealing {
+		c.gate.phase = phaseSealing
 		c.store(c.log.unchanged())
 	}
 }

@@ -18,7 +18,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 )
 
-// store keeps a memLog in Pebble: one header, the roster, and each entry's term and data
+// store keeps a memLog in Pebble: one summary, the roster, and each entry's term and data
 // under its index. One goroutine writes, and any other may call check.
 //
 // A damaged log is moved aside. If that happens at a boot, the store starts
@@ -30,20 +30,20 @@ type store struct {
 	failed func(error)
 
 	db      *pebble.DB
-	witness vfs.File
+	note    vfs.File
 	log     memLog // as written
-	header  header
+	summary summary
 	// unflushed counts the bytes written since the store last asked Pebble to flush.
 	unflushed int
 
-	synced  atomic.Uint64 // the Serial of the last header that is durable
+	synced  atomic.Uint64 // the Serial of the last summary that is durable
 	damaged chan error    // holds news of damage until the writer calls rewrite
 	damage  atomic.Uint64 // how many logs have been moved aside
 }
 
 const storeFormat = 4
 
-type header struct {
+type summary struct {
 	Format  uint8
 	Serial  uint64 // counts the writes
 	Term    uint64
@@ -52,24 +52,24 @@ type header struct {
 	Base    Position
 	Last    uint64
 	// Terms is a checksum of the entries' terms. When Pebble loses a table, an
-	// entry that had been overwritten can come back under a newer header.
+	// entry that had been overwritten can come back under a newer summary.
 	Terms uint32
 	// Roster is a checksum of the roster, for the same reason.
 	Roster uint32
 }
 
-func headerOf(log *memLog, serial uint64) header {
+func summaryOf(log *memLog, serial uint64) summary {
 	terms := make([]byte, 0, 8*len(log.entries))
 	for _, e := range log.entries {
 		terms = binary.BigEndian.AppendUint64(terms, e.GetTerm())
 	}
-	return header{
+	return summary{
 		storeFormat, serial, log.term, log.vote, log.vouched, log.base, log.last().Index,
 		crc32.ChecksumIEEE(terms), crc32.ChecksumIEEE(encodeRoster(log.roster)),
 	}
 }
 
-var headerKey, rosterKey = []byte("header"), []byte("roster")
+var summaryKey, rosterKey = []byte("header"), []byte("roster")
 
 func entryKey(index uint64) []byte { return binary.BigEndian.AppendUint64([]byte("entry"), index) }
 
@@ -79,14 +79,14 @@ func openStore(disk vfs.FS, dir string, logger *slog.Logger, failed func(error))
 	s := &store{fs: disk, dir: dir, logger: logger, failed: failed, damaged: make(chan error, 1)}
 	// It is read before it is opened for writing, since that deletes whatever a damaged manifest does not list.
 	var err error
-	if s.header, s.log, err = s.readUpTo(notedSerial(disk, dir)); err == nil {
+	if s.summary, s.log, err = s.readUpTo(notedSerial(disk, dir)); err == nil {
 		err = s.open()
 	}
 	if storage.IsDamage(err) {
-		s.header, s.log = header{}, memLog{}
+		s.summary, s.log = summary{}, memLog{}
 		err = s.replace(err)
 	}
-	s.synced.Store(s.header.Serial)
+	s.synced.Store(s.summary.Serial)
 	log := s.log
 	log.entries = slices.Clone(log.entries)
 	return s, log, err
@@ -109,7 +109,7 @@ func (s *store) open() (err error) {
 	if err != nil {
 		return err
 	}
-	if s.witness, err = s.fs.OpenReadWrite(s.fs.PathJoin(s.dir, witnessFile), vfs.WriteCategoryUnspecified); err != nil {
+	if s.note, err = s.fs.OpenReadWrite(s.fs.PathJoin(s.dir, serialFile), vfs.WriteCategoryUnspecified); err != nil {
 		return errors.Join(err, s.close())
 	}
 	return nil
@@ -123,7 +123,7 @@ func (s *store) report(damage error) {
 }
 
 // readUpTo is read for a log of which a write is known to have been synced.
-func (s *store) readUpTo(synced uint64) (header, memLog, error) {
+func (s *store) readUpTo(synced uint64) (summary, memLog, error) {
 	h, log, err := s.read()
 	if err == nil && h.Serial < synced {
 		err = fmt.Errorf("it ends at write %d, but write %d was synced", h.Serial, synced)
@@ -132,7 +132,7 @@ func (s *store) readUpTo(synced uint64) (header, memLog, error) {
 }
 
 // read reads the log as a boot would find it, and changes no file.
-func (s *store) read() (h header, log memLog, err error) {
+func (s *store) read() (h summary, log memLog, err error) {
 	if names, err := s.fs.List(s.dir); errors.Is(err, fs.ErrNotExist) || err == nil && len(names) == 0 {
 		return h, log, nil
 	}
@@ -145,8 +145,8 @@ func (s *store) read() (h header, log memLog, err error) {
 	return h, log, errors.Join(err, db.Close())
 }
 
-func load(db *pebble.DB) (h header, log memLog, err error) {
-	value, err := storage.Get(db, headerKey)
+func load(db *pebble.DB) (h summary, log memLog, err error) {
+	value, err := storage.Get(db, summaryKey)
 	switch {
 	case errors.Is(err, pebble.ErrNotFound):
 		return h, log, nil
@@ -156,8 +156,8 @@ func load(db *pebble.DB) (h header, log memLog, err error) {
 	if err := wire.CheckFirstByte("the log", value, storeFormat); err != nil {
 		return h, log, err
 	}
-	if h, err = parseFixed[header](value); err != nil {
-		return h, log, fmt.Errorf("header: %w", err)
+	if h, err = parseFixed[summary](value); err != nil {
+		return h, log, fmt.Errorf("summary: %w", err)
 	}
 	log = memLog{term: h.Term, vote: h.Vote, vouched: h.Vouched, base: h.Base}
 	value, err = storage.Get(db, rosterKey)
@@ -177,8 +177,8 @@ func load(db *pebble.DB) (h header, log memLog, err error) {
 		}
 		log.entries = append(log.entries, &pb.Entry{Index: new(index), Term: new(binary.BigEndian.Uint64(value)), Data: value[8:]})
 	}
-	if headerOf(&log, h.Serial) != h {
-		return h, log, errors.New("the entries are not those that the header describes")
+	if summaryOf(&log, h.Serial) != h {
+		return h, log, errors.New("the entries are not those that the summary describes")
 	}
 	return h, log, nil
 }
@@ -221,7 +221,7 @@ func (s *store) rewrite(damage error) error {
 	_ = s.close() // it may repeat the damage
 	whole := s.log.unchanged()
 	whole.keep, whole.entries = s.log.base.Index, s.log.entries
-	s.header, s.log = header{Serial: s.header.Serial}, memLog{}
+	s.summary, s.log = summary{Serial: s.summary.Serial}, memLog{}
 	if err := s.replace(damage); err != nil {
 		return err
 	}
@@ -242,24 +242,24 @@ func (s *store) write(writes []write) (err error) {
 			return err
 		}
 	}
-	if batch.Empty() && headerOf(&s.log, s.header.Serial) == s.header {
+	if batch.Empty() && summaryOf(&s.log, s.summary.Serial) == s.summary {
 		return batch.Close()
 	}
-	s.header = headerOf(&s.log, s.header.Serial+1)
-	value, err := binary.Append(nil, binary.BigEndian, s.header)
-	if err := errors.Join(err, batch.Set(headerKey, value, nil), batch.Set(rosterKey, encodeRoster(s.log.roster), nil)); err != nil {
+	s.summary = summaryOf(&s.log, s.summary.Serial+1)
+	value, err := binary.Append(nil, binary.BigEndian, s.summary)
+	if err := errors.Join(err, batch.Set(summaryKey, value, nil), batch.Set(rosterKey, encodeRoster(s.log.roster), nil)); err != nil {
 		return err
 	}
 	s.unflushed += batch.Len()
 	if err := batch.Commit(pebble.Sync); err != nil {
 		return err
 	}
-	s.synced.Store(s.header.Serial)
+	s.synced.Store(s.summary.Serial)
 	if s.log.base != base && s.unflushed >= flushBytes {
 		s.unflushed = 0
 		_, err = s.db.AsyncFlush()
 	}
-	return errors.Join(err, noteSerial(s.witness, s.header.Serial), batch.Close())
+	return errors.Join(err, noteSerial(s.note, s.summary.Serial), batch.Close())
 }
 
 // flushBytes is the least that is worth a flush when entries are dropped. Until a flush they
@@ -295,10 +295,10 @@ func (s *store) close() (err error) {
 		return nil
 	}
 	defer storage.Catch(&err)
-	db, witness := s.db, s.witness
-	s.db, s.witness = nil, nil
-	if witness != nil {
-		defer witness.Close()
+	db, note := s.db, s.note
+	s.db, s.note = nil, nil
+	if note != nil {
+		defer note.Close()
 	}
 	return db.Close()
 }

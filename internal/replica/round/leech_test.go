@@ -24,7 +24,7 @@ func (p *leeches) Due(backers []Backer) []Due {
 	return slices.Repeat([]Due{{Questions: p.open}}, len(backers))
 }
 
-func (p *leeches) Take(_ chain.Key, q seatwire.Question, _ []byte) Verdict {
+func (p *leeches) Take(_ chain.Key, q seatwire.Question, _ []byte) Grade {
 	if p.made[q] {
 		return Needless
 	}

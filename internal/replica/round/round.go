@@ -29,7 +29,7 @@ type Desk interface {
 	// Due lists what to ask each of some seats. It takes them all at once, since one pass over the game serves them all.
 	Due([]Backer) []Due
 	// Take checks an answer, and keeps it if it is of use. No question is put to it twice in a round once it has been taken.
-	Take(seat chain.Key, q seatwire.Question, answer []byte) Verdict
+	Take(seat chain.Key, q seatwire.Question, answer []byte) Grade
 }
 
 // Backer is a seat whose turn begins.
@@ -45,14 +45,14 @@ type Due struct {
 	Refusal chain.Reason
 }
 
-// Verdict is what a Desk makes of an answer.
-type Verdict uint8
+// Grade is what a Desk makes of an answer.
+type Grade uint8
 
-// The verdicts.
+// The grades.
 const (
-	Taken    Verdict = iota
-	Needless         // The answer may well be true, but it came too late.
-	Wrong            // It is malformed, or fails its hashes.
+	Taken    Grade = iota
+	Needless       // The answer may well be true, but it came too late.
+	Wrong          // It is malformed, or fails its hashes.
 )
 
 // phase says whether a round is under way.

@@ -44,9 +44,9 @@ func (b *table) Due(backers []Backer) []Due {
 	return slices.Repeat([]Due{{Questions: b.questions}}, len(backers))
 }
 
-func (b *table) Take(_ chain.Key, _ seatwire.Question, answer []byte) Verdict {
+func (b *table) Take(_ chain.Key, _ seatwire.Question, answer []byte) Grade {
 	b.judged++
-	return Verdict(answer[0])
+	return Grade(answer[0])
 }
 
 func (b *table) newSeat() *Line {

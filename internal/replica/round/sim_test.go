@@ -135,7 +135,7 @@ func (w *world) Due(backers []Backer) []Due {
 	return slices.Repeat([]Due{{Questions: w.open}}, len(backers))
 }
 
-func (w *world) Take(_ chain.Key, q seatwire.Question, answer []byte) Verdict {
+func (w *world) Take(_ chain.Key, q seatwire.Question, answer []byte) Grade {
 	switch {
 	case w.applies != 0:
 		w.t.Fatal("an answer was judged while a block was being committed")

@@ -139,7 +139,7 @@ func (p *pile) Due(backers []round.Backer) []round.Due {
 	return slices.Repeat([]round.Due{{Questions: p.open}}, len(backers))
 }
 
-func (p *pile) Take(_ chain.Key, q seatwire.Question, _ []byte) round.Verdict {
+func (p *pile) Take(_ chain.Key, q seatwire.Question, _ []byte) round.Grade {
 	if p.taken[q] {
 		return round.Needless
 	}

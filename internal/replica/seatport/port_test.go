@@ -61,7 +61,7 @@ func (r *rig) Due(backers []round.Backer) []round.Due {
 	return due
 }
 
-func (r *rig) Take(_ chain.Key, _ seatwire.Question, answer []byte) round.Verdict {
+func (r *rig) Take(_ chain.Key, _ seatwire.Question, answer []byte) round.Grade {
 	if answer[0] != 1 {
 		return round.Wrong
 	}

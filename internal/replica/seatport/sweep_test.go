@@ -72,7 +72,7 @@ func (partDesk) Due(backers []round.Backer) []round.Due {
 	return slices.Repeat([]round.Due{{Questions: []*seatwire.Question{&partQuestion}}}, len(backers))
 }
 
-func (d partDesk) Take(_ chain.Key, _ seatwire.Question, answer []byte) round.Verdict {
+func (d partDesk) Take(_ chain.Key, _ seatwire.Question, answer []byte) round.Grade {
 	d.length.Store(int64(len(answer)))
 	return round.Needless
 }
