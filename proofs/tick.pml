@@ -29,10 +29,15 @@ bit laneFull, jammed;
 /* This is the honest seat's turn. Overdue questions were asked in an earlier round, and earn no credit. */
 bit begun;
 byte toAsk, asked, overdue, credit;
-hidden byte m, gap;
+hidden byte m, gap, over;
 
 #define HAS(set, i) ((set >> i) & 1)
 #define ENDED (clock >= ROUND || laneFull)
+#ifdef WITHOUT_CAPPED_GAP
+#define HEARD true
+#else
+#define HEARD (begun && toAsk == 0 && asked == 0)
+#endif
 #ifdef WITHOUT_PAUSED_JUDGING
 #define JUDGING true
 #else
@@ -131,10 +136,8 @@ active proctype leader() {
 	do
 	/* In a plain sweep, the answers to all earlier questions have arrived. */
 	:: d_step { !building -> readAnswers(); ask(); advance(1) }
-	/* So they have after a long gap, but the seat has had only one round trip. */
-#ifdef WITHOUT_CAPPED_GAP
-	:: d_step { !building -> readAnswers(); ask(); advance(ROUND) }
-#endif
+	/* So they have after a long gap, but the seat has had only one round trip. It counts only if the turn is over. */
+	:: d_step { !building -> readAnswers(); over = HEARD; ask(); advance((over -> ROUND : 1)) }
 	/* Other seats' answers have held the link, so none of the honest seat's came. */
 #ifdef WITHOUT_HELD_LINK
 	:: d_step { !building -> ask(); advance(1) }

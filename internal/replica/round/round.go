@@ -86,6 +86,7 @@ type Rounds struct {
 	moves, bytes uint64 // These measure the answers that were taken, and never pass a lane by more than one answer.
 	taken        map[seatwire.Question]bool
 	jammed       bool
+	heard        bool // When this sweep had read the lines, every seat that has one had finished its turn.
 }
 
 // New returns rounds that ask nothing until they have a desk and a block has been applied.
@@ -102,7 +103,7 @@ func (r *Rounds) Applied(s chain.Standing) {
 	newMatter := r.phase == idle || s.Stage != r.standing.Stage || s.Closed.Epoch != r.standing.Closed.Epoch
 	if newMatter || r.ended() {
 		r.number++
-		r.clock, r.moves, r.bytes, r.taken, r.jammed = 0, 0, 0, map[seatwire.Question]bool{}, false
+		r.clock, r.moves, r.bytes, r.taken, r.jammed, r.heard = 0, 0, 0, map[seatwire.Question]bool{}, false, false
 	}
 	if newMatter {
 		r.oldest = r.number
@@ -116,14 +117,19 @@ func (r *Rounds) Building() bool { return r.phase == building }
 // Swept moves the clock on after the loop has read and asked every line once. The sweep began
 // gap after the one before, and read so many bytes of answers.
 //
-// A long gap does not count in full, so a slow leader cannot use up a seat's time. Nor does the
-// time for which other answers held the link. Bytes that are sent never hold the clock back, or
-// seats could stop the ticks by downloading.
+// A long gap does not count in full until every seat has been heard, so a slow leader cannot use up
+// a seat's time. Nor does the time for which other answers held the link. Bytes that are sent never
+// hold the clock back, or seats could stop the ticks by downloading.
 func (r *Rounds) Swept(gap time.Duration, answerBytes int) {
-	if r.phase == listening {
-		held := time.Duration(float64(answerBytes) / r.linkRate * float64(time.Second))
-		r.clock += max(min(gap, 2*r.timing.Sweep)-held, 0)
+	if r.phase != listening {
+		return
 	}
+	most := 2 * r.timing.Sweep
+	if r.heard {
+		most = r.timing.Round
+	}
+	held := time.Duration(float64(answerBytes) / r.linkRate * float64(time.Second))
+	r.clock += max(min(gap, most)-held, 0)
 }
 
 // Jam says that bytes which nobody asked for have filled the link, so that an honest answer

@@ -279,6 +279,33 @@ func TestTheClockCountsOnlyTimeInWhichASeatCouldBeHeard(t *testing.T) {
 	b.cuts(0, false, false)
 }
 
+func TestALongGapCountsOnlyOnceEverySeatHasBeenHeard(t *testing.T) {
+	b := newTable(t, chain.KindProve, 2)
+	b.seats = []*Seat{{}} // This one is not connected, and nobody waits for it.
+	l := b.newSeat()
+	stall := func(asked int, ends bool) {
+		t.Helper()
+		b.asks(l, asked)
+		b.Swept(time.Hour, 0)
+		b.cuts(0, ends, ends)
+	}
+	stall(1, false) // Its turn has just begun.
+	b.answer(l, good, nil)
+	stall(1, false) // It owed nothing, but was still to be asked.
+	stall(0, false) // It owes an answer.
+	b.answer(l, good, nil)
+	newcomer := new(Seat)
+	line, _ := newcomer.Connect()
+	b.seats = append(b.seats, newcomer)
+	stall(0, false) // The newcomer's backing has not been read.
+	line.Disconnect()
+	stall(0, true)
+	b.Applied(b.standing)
+	b.questions = nil
+	stall(0, false) // The next round's first gap began before it did.
+	stall(0, true)
+}
+
 func TestARoundDiesWithItsTermOrItsStage(t *testing.T) {
 	for _, end := range []func(*table){
 		func(b *table) { b.Serve(b) },

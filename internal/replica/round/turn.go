@@ -3,6 +3,7 @@ package round
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 )
@@ -36,6 +37,7 @@ func (r *Rounds) BeginTurns(seats []*Seat) {
 	if r.phase != listening {
 		return
 	}
+	r.heard = !slices.ContainsFunc(seats, r.awaits)
 	var beginning []*Seat
 	var backers []Backer
 	for _, s := range seats {
@@ -53,6 +55,15 @@ func (r *Rounds) BeginTurns(seats []*Seat) {
 	for i, due := range r.desk.Due(backers) {
 		r.deal(&beginning[i].turn, due)
 	}
+}
+
+// awaits reports whether a seat may yet have something to say in this round. One that
+// is connected and has had no turn may, since its backing could be on its way.
+func (r *Rounds) awaits(s *Seat) bool {
+	if s.turn.round != r.number {
+		return len(s.lines) > 0
+	}
+	return s.turn.left > 0 || s.turn.owed > 0
 }
 
 func (r *Rounds) deal(t *turn, due Due) {
