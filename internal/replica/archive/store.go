@@ -65,7 +65,8 @@ func (a *Archive) openIndex() error {
 
 func (a *Archive) indexOptions(failed func(error)) *pebble.Options {
 	options := storage.PebbleOptions(storage.NamedTables{FS: a.fs}, a.log, failed)
-	options.DisableWAL, options.CacheSize = true, 64<<20
+	// The memtables count against the cache, and two are usual. Without more, each lookup would read its filters from the disk.
+	options.DisableWAL, options.CacheSize = true, 128<<20
 	// A block that fills half a memtable would make its writer wait for the disk.
 	options.MemTableSize, options.MemTableStopWritesThreshold, options.L0StopWritesThreshold = 32<<20, 4, 64
 	for i := range options.Levels {

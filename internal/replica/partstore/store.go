@@ -60,11 +60,10 @@ type Store struct {
 	pruning sync.RWMutex
 
 	// mu guards the rest, and is never held while waiting for the disk.
-	mu     sync.Mutex
-	kept   []State
-	held   map[parts.ID]bool              // synced, and not found damaged since
-	lists  map[trace.StateRoot][]parts.ID // by root, what each index that was seen lists
-	needed map[parts.ID]bool              // by the kept states, as far as their indexes are known
+	mu    sync.Mutex
+	kept  []State
+	held  map[parts.ID]bool              // synced, and not found damaged since
+	lists map[trace.StateRoot][]parts.ID // by root, what each index that was seen lists
 }
 
 // Open checks every file in a directory, which it makes if need be. The store
@@ -96,21 +95,10 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (*Store, error) {
 func (s *Store) Keep(states []State) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !slices.Equal(s.kept, states) {
-		s.kept = states
-		s.findNeeded()
-	}
+	s.kept = states
 }
 
-func (s *Store) findNeeded() {
-	s.needed = map[parts.ID]bool{}
-	for _, state := range s.kept {
-		for _, id := range s.partsOf(state) {
-			s.needed[id] = true
-		}
-	}
-}
-
+// partsOf names only the index, until that has come.
 func (s *Store) partsOf(state State) []parts.ID {
 	return append([]parts.ID{parts.IndexOf(state.Root)}, s.lists[state.Root]...)
 }
@@ -155,7 +143,7 @@ func (s *Store) holds(id parts.ID) bool {
 func (s *Store) lacks(id parts.ID) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.needed[id] && !s.held[id]
+	return !s.held[id] && slices.ContainsFunc(s.kept, func(state State) bool { return slices.Contains(s.partsOf(state), id) })
 }
 
 // Get reads a part, packed, and checks it against the digest that it was stored
@@ -231,7 +219,6 @@ func (s *Store) add(id parts.ID, packed []byte) error {
 	s.held[id] = true
 	if id.Kind == parts.OfIndex {
 		s.lists[trace.StateRoot(id.Hash)] = list
-		s.findNeeded()
 	}
 	return nil
 }
@@ -255,14 +242,18 @@ func (s *Store) Prune() (done bool, err error) {
 func (s *Store) release() (needed map[parts.ID]bool, ok bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	needed = map[parts.ID]bool{}
 	for _, state := range s.kept {
 		if _, known := s.lists[state.Root]; state.Recorded && !known {
 			return nil, false
 		}
+		for _, id := range s.partsOf(state) {
+			needed[id] = true
+		}
 	}
-	maps.DeleteFunc(s.held, func(id parts.ID, _ bool) bool { return !s.needed[id] })
-	maps.DeleteFunc(s.lists, func(root trace.StateRoot, _ []parts.ID) bool { return !s.needed[parts.IndexOf(root)] })
-	return s.needed, true // findNeeded replaces the map, and never changes it
+	maps.DeleteFunc(s.held, func(id parts.ID, _ bool) bool { return !needed[id] })
+	maps.DeleteFunc(s.lists, func(root trace.StateRoot, _ []parts.ID) bool { return !needed[parts.IndexOf(root)] })
+	return needed, true
 }
 
 // Scrub reads every part. Otherwise damage would be found only when a validator needs it.
