@@ -16,7 +16,7 @@ func TestAMoveThatCannotBePaidIsNotForwarded(t *testing.T) {
 	r := &Replica{state: &state{ledger: l}}
 	for tip, hopeless := range map[uint64]bool{0: false, math.MaxUint64: true} {
 		e := chain.Entry{Sender: account(1), Expiry: 1, Tip: tip, Move: chain.Pay{To: account(2), Amount: 1}}
-		if seen := r.screen(submission{entries: []chain.Entry{e}}); seen.refused != hopeless {
+		if seen, refused := r.screen(submission{entries: []chain.Entry{e}, ids: []chain.MoveID{{}}}); refused != hopeless {
 			t.Errorf("with a tip of %d: %+v", tip, seen)
 		}
 	}

@@ -83,24 +83,21 @@ func (r *Replica) open(encoded []byte) (submission, chain.Reason) {
 
 // decide takes a submission to the leader, unless this replica can answer it.
 func (r *Replica) decide(ctx context.Context, s submission) (decision, error) {
-	if d, ok, _ := r.recall(s); ok { // if the archive cannot tell, the ledger still applies no move twice
-		return d, nil
-	}
 	ctx, done := r.waiting.add(ctx, len(s.entries))
 	defer done()
 
 	// Moves that are sure to be refused stop here, and never reach the leader. But the
 	// state that refused them may have been old, so they are screened again after a barrier.
-	seen := r.screen(s)
-	if seen.refused {
+	d, decided := r.screen(s)
+	if decided && !d.receipts[0].Saved() {
 		if err := r.barrier(ctx); err != nil {
 			return decision{}, err
 		}
-		seen = r.screen(s)
+		d, decided = r.screen(s)
 	}
-	d, err := seen.decision, error(nil)
-	if !seen.refused {
-		d, err = r.relay(ctx, s, seen.height)
+	var err error
+	if !decided {
+		d, err = r.relay(ctx, s, d.height)
 	}
 	if err != nil || d.receipts[0].Saved() || s.entries[0].Move.Kind().Game() {
 		return d, err
@@ -111,43 +108,37 @@ func (r *Replica) decide(ctx context.Context, s submission) (decision, error) {
 	if err := r.state.reach(ctx, d.height); err != nil {
 		return decision{}, err
 	}
-	if recalled, ok, err := r.recall(s); ok || err != nil {
-		return recalled, err
+	height, err := r.recall(s)
+	if height > 0 {
+		d.receipts[0] = chain.Receipt{Reason: chain.Duplicate, Height: height}
 	}
-	return d, nil
+	return d, err
 }
 
-// recall answers a user move that a committed block already holds.
-func (r *Replica) recall(s submission) (decision, bool, error) {
-	if s.entries[0].Move.Kind().Game() {
-		return decision{}, false, nil
-	}
-	height, err := r.state.archive.HeightOf(s.ids[0], r.earliest(s.entries[0].Expiry))
-	return decision{height, []chain.Receipt{{Reason: chain.Duplicate, Height: height}}}, height > 0, err
+// recall is the height of the committed block that holds a user's move, or 0 if none does.
+func (r *Replica) recall(s submission) (uint64, error) {
+	return r.state.archive.HeightOf(s.ids[0], r.earliest(s.entries[0].Expiry))
 }
 
-// screening is what this replica's own state makes of a submission.
-type screening struct {
-	decision      // with receipts only if it is refused
-	refused  bool // every move of it
-}
-
-func (r *Replica) screen(s submission) screening {
+// screen is what this replica's own state makes of a submission. That decides
+// it if each move is saved already or would be refused. Otherwise only the height is of use.
+func (r *Replica) screen(s submission) (d decision, decided bool) {
 	r.state.mu.RLock()
 	defer r.state.mu.RUnlock()
 	l := r.state.ledger
-	seen := screening{decision: decision{height: l.Height()}}
-	var receipts []chain.Receipt
-	for _, e := range s.entries {
-		reason := pool.Screen(l, e)
-		if reason == chain.OK && !e.Move.Kind().Game() {
-			_, reason = l.Estimate(e) // the pool would refuse it too
+	d.height = l.Height()
+	for i, e := range s.entries {
+		receipt := chain.Receipt{Reason: chain.Duplicate, Height: l.AppliedAt(s.ids[i])}
+		if receipt.Height == 0 {
+			receipt.Reason = pool.Screen(l, e)
 		}
-		if reason == chain.OK {
-			return seen
+		if receipt.Reason == chain.OK && !e.Move.Kind().Game() {
+			_, receipt.Reason = l.Estimate(e) // the pool would refuse it too
 		}
-		receipts = append(receipts, chain.Receipt{Reason: reason})
+		if receipt.Reason == chain.OK {
+			return d, false
+		}
+		d.receipts = append(d.receipts, receipt)
 	}
-	seen.receipts, seen.refused = receipts, true
-	return seen
+	return d, true
 }

@@ -42,7 +42,8 @@ type userLane[T any] struct {
 	quoted, bids, withdrawals, transfers, calls, free, rekeys userQueue[T]
 
 	byID     map[bidKey]*userMove[T]
-	senders  map[chain.Key]*sender // of the moves that wait
+	byExpiry *btree.BTreeG[*userMove[T]] // It holds the same moves, so that no block has to look at them all.
+	senders  map[chain.Key]*sender       // of the moves that wait
 	copies   int
 	arrivals uint64
 	turn     uint64 // the latest that has been served
@@ -90,6 +91,7 @@ type userMove[T any] struct {
 	tickets []T
 	queue   *userQueue[T]
 	cost    uint64
+	steps   uint64 // It is a call's allowance, and 0 for any other move.
 	forSeat seatMoves
 
 	// These give its place in its queue. The turn of a free withdrawal is the
@@ -137,11 +139,15 @@ func (m *userMove[T]) compare(other *userMove[T]) int {
 	)
 }
 
+func (m *userMove[T]) expiresBefore(other *userMove[T]) bool {
+	return cmp.Or(cmp.Compare(m.entry.Expiry, other.entry.Expiry), cmp.Compare(m.arrival, other.arrival)) < 0
+}
+
 func newUserLane[T any]() *userLane[T] {
 	queue := func(limit int) userQueue[T] { return userQueue[T]{btree.NewG(16, (*userMove[T]).before), limit} }
 	return &userLane[T]{
 		quoted: queue(maxBids), bids: queue(maxBids), withdrawals: queue(maxBids), transfers: queue(maxBids), calls: queue(maxBids), free: queue(maxFree),
-		rekeys: queue(maxBids), byID: map[bidKey]*userMove[T]{}, senders: map[chain.Key]*sender{},
+		rekeys: queue(maxBids), byID: map[bidKey]*userMove[T]{}, byExpiry: btree.NewG(16, (*userMove[T]).expiresBefore), senders: map[chain.Key]*sender{},
 	}
 }
 
@@ -241,11 +247,11 @@ func (u *userLane[T]) place(l *ledger.Ledger, m *userMove[T]) chain.Reason {
 	if estimate.Free {
 		m.cost = l.Constants().MoveFee // since only one of the two can be free
 	}
-	switch m.entry.Move.(type) {
+	switch move := m.entry.Move.(type) {
 	case chain.Withdraw:
 		m.queue = &u.withdrawals
 	case chain.Call:
-		m.queue = &u.calls
+		m.queue, m.steps = &u.calls, uint64(move.Allowance)
 	case chain.Transfer, chain.Deposit:
 		m.queue = &u.transfers
 	}
@@ -265,10 +271,12 @@ func (u *userLane[T]) insert(m *userMove[T]) {
 	}
 	u.senders[m.entry.Sender], u.byID[m.key] = s, m
 	m.queue.ReplaceOrInsert(m)
+	u.byExpiry.ReplaceOrInsert(m)
 }
 
 func (u *userLane[T]) remove(m *userMove[T]) {
 	m.queue.Delete(m)
+	u.byExpiry.Delete(m)
 	delete(u.byID, m.key)
 	s := u.senders[m.entry.Sender]
 	s.moves, s.cost, s.hasFree = s.moves-1, s.cost-m.cost, s.hasFree && m.queue != &u.free
@@ -307,7 +315,7 @@ func (u *userLane[T]) fill(l *ledger.Ledger, d *ledger.Draft) []Answer[T] {
 		u.epoch = l.OpenEpoch()
 		u.promoteFree(l)
 	}
-	f := filling[T]{lane: u, ledger: l, draft: d, height: l.Height() + 1}
+	f := filling[T]{lane: u, ledger: l, draft: d, height: l.Height() + 1, waiting: map[*userQueue[T]]bool{}}
 	f.serve(d.Room(), &u.rekeys)
 
 	// Half of the steps that are kept for withdrawals go to free ones before any
@@ -323,13 +331,8 @@ func (u *userLane[T]) fill(l *ledger.Ledger, d *ledger.Draft) []Answer[T] {
 	f.serve(d.Room(), u.paying()...)
 
 	u.dropQuoted()
-	for _, m := range f.setAside {
-		if u.byID[m.key] == m { // unless another bid for it was saved meanwhile
-			m.queue.ReplaceOrInsert(m)
-		}
-	}
 	// No later block can take these moves. Their senders wait to hear that before they pay anew.
-	for _, m := range u.expired(f.height + 1) {
+	for m, ok := u.byExpiry.Min(); ok && m.entry.Expiry <= f.height; m, ok = u.byExpiry.Min() {
 		u.answer(m, chain.Receipt{Reason: chain.Expired})
 	}
 	answers := u.answers
@@ -353,14 +356,17 @@ func (u *userLane[T]) mostFree(c chain.Constants) int {
 // promoteFree follows the close of an epoch, after which each account has a free
 // withdrawal again. It moves one that waits among the bids to the free queue, and likewise a seat's rekey.
 func (u *userLane[T]) promoteFree(l *ledger.Ledger) {
-	for _, m := range u.list(func(m *userMove[T]) bool { return m.entry.Move.Kind() == chain.KindRekey }) {
+	for _, m := range list(u.bids.BTreeG) {
+		if m.entry.Move.Kind() != chain.KindRekey {
+			continue
+		}
 		if estimate, _ := l.Estimate(m.entry); estimate.Free && u.senders[m.entry.Sender].forSeat&freeRekey == 0 {
 			u.remove(m)
 			m.queue, m.forSeat, m.cost = &u.rekeys, freeRekey, 0
 			u.insert(m)
 		}
 	}
-	for _, m := range u.list(func(m *userMove[T]) bool { return m.queue == &u.withdrawals }) {
+	for _, m := range list(u.withdrawals.BTreeG) {
 		if estimate, _ := l.Estimate(m.entry); estimate.Free && !u.senders[m.entry.Sender].hasFree {
 			u.remove(m)
 			account, _ := l.Account(m.entry.Sender)
@@ -370,21 +376,12 @@ func (u *userLane[T]) promoteFree(l *ledger.Ledger) {
 	}
 }
 
-// expired lists the moves that the block at a height can no longer take. The
-// order is fixed, so that a simulation can be replayed.
-func (u *userLane[T]) expired(height uint64) []*userMove[T] {
-	return u.list(func(m *userMove[T]) bool { return m.entry.Expiry < height })
-}
-
-func (u *userLane[T]) list(wanted func(*userMove[T]) bool) (moves []*userMove[T]) {
-	for _, q := range append([]*userQueue[T]{&u.rekeys, &u.free}, u.paying()...) {
-		q.Ascend(func(m *userMove[T]) bool {
-			if wanted(m) {
-				moves = append(moves, m)
-			}
-			return true
-		})
-	}
+// list copies a tree's moves, so that the caller may take them out as it goes.
+func list[T any](tree *btree.BTreeG[*userMove[T]]) (moves []*userMove[T]) {
+	tree.Ascend(func(m *userMove[T]) bool {
+		moves = append(moves, m)
+		return true
+	})
 	return moves
 }
 
@@ -393,7 +390,7 @@ func (u *userLane[T]) drain() (tickets []T) {
 	for _, a := range u.answers {
 		tickets = append(tickets, a.Ticket)
 	}
-	for _, m := range u.list(func(*userMove[T]) bool { return true }) {
+	for _, m := range list(u.byExpiry) {
 		tickets = append(tickets, m.tickets...)
 	}
 	*u = *newUserLane[T]()
@@ -407,9 +404,11 @@ type filling[T any] struct {
 	draft  *ledger.Draft
 	height uint64
 
-	setAside []*userMove[T] // that found no room, and wait for the next block
-	waiting  map[*userQueue[T]]bool
-	kept     uint64 // the steps of the best call that is set aside, which lower calls must leave
+	waiting map[*userQueue[T]]bool // These queues give this block nothing more.
+	// passed is the last call that was passed over, or nil. It and those before it stay in their queue for the
+	// next block. kept is the steps of the first of them, which lower calls must leave.
+	passed *userMove[T]
+	kept   uint64
 }
 
 // serve gives up to so many slots to the best moves of some queues, and returns how many it gave.
@@ -428,21 +427,38 @@ func (f *filling[T]) serve(slots int, queues ...*userQueue[T]) (taken int) {
 
 func (f *filling[T]) best(queues []*userQueue[T]) (best *userMove[T]) {
 	for _, q := range queues {
-		if m, ok := q.Min(); ok && !f.waiting[q] && (best == nil || m.before(best)) {
+		if m := f.head(q); m != nil && (best == nil || m.before(best)) {
 			best = m
 		}
 	}
 	return best
 }
 
+// head is the next move that a queue offers to this block, or nil.
+func (f *filling[T]) head(q *userQueue[T]) (head *userMove[T]) {
+	if f.waiting[q] {
+		return nil
+	}
+	if q != &f.lane.calls || f.passed == nil {
+		head, _ = q.Min()
+		return head
+	}
+	_, released := f.ledger.Room()
+	q.AscendGreaterOrEqual(f.passed, func(m *userMove[T]) bool {
+		if m == f.passed || f.kept+m.steps > released {
+			f.passed = m
+		} else {
+			head = m
+		}
+		return head == nil
+	})
+	return head
+}
+
 func (f *filling[T]) try(m *userMove[T]) bool {
 	u := f.lane
-	call, isCall := m.entry.Move.(chain.Call)
-	steps, reason := uint64(call.Allowance), chain.Busy
 	_, released := f.ledger.Room()
-	if !isCall || f.kept == 0 || f.kept+steps <= released {
-		reason = f.draft.Try(m.entry)
-	}
+	reason := f.draft.Try(m.entry)
 	switch {
 	case reason == chain.OK:
 		if m.queue != &u.free {
@@ -452,18 +468,13 @@ func (f *filling[T]) try(m *userMove[T]) bool {
 		return true
 	case reason != chain.Busy:
 		u.answer(m, chain.Receipt{Reason: reason})
-	case isCall && (f.kept > 0 || steps <= released):
+	case m.queue == &u.calls && m.steps <= released:
 		// A call whose steps are released lacks only room in this block. If it held up the
 		// others, then one that is outbid in every block would do so for ever, and never pay.
-		f.kept = cmp.Or(f.kept, steps)
-		m.queue.Delete(m)
-		f.setAside = append(f.setAside, m)
+		f.passed, f.kept = m, cmp.Or(f.kept, m.steps)
 	default:
 		// The whole queue waits with it. Otherwise small calls with low bids would
 		// use up the steps as they are released, and a large one would never fit.
-		if f.waiting == nil {
-			f.waiting = map[*userQueue[T]]bool{}
-		}
 		f.waiting[m.queue] = true
 	}
 	return false

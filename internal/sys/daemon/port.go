@@ -34,8 +34,10 @@ type Public struct {
 }
 
 const (
-	// These two apply to exempt callers.
-	maxStreams  = 8192 // calls at once on one connection
+	// maxStreams bounds an exempt caller's calls on one connection, and it dials another for more. The
+	// library looks through all of a connection's calls for each frame that it sends, so many would cost their square.
+	maxStreams = 512
+	// idleTimeout is how long such a connection may go unused.
 	idleTimeout = 2 * time.Minute
 
 	stopTimeout = 250 * time.Millisecond
