@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// One read can bring 150 of TLS's key updates, which take about a turn to follow.
-	maxRead  = 4 << 10
-	maxWrite = 32 << 10
+	// Each of these costs about a turn. One read can bring 75 of TLS's key updates.
+	maxRead  = 2 << 10
+	maxWrite = 8 << 10
 
 	// The kernel doubles these. Left alone, it would give each socket megabytes,
 	// out of an allowance that the replicas' own links need too.

@@ -21,12 +21,16 @@ const (
 	// since accepting it happens outside any turn.
 	entryCost = time.Millisecond
 
-	// A caller may be put out, however light its host, once it has been silent for
+	// A caller may be put out once its burden is above bearable. That is more than a host's
+	// allowance, or a crowd whose members each made a few calls would put each other out.
+	bearable = 10 * time.Millisecond
+	// However little its host has cost, its burden is above that once it has been silent for
 	// longSilence, or once it has been in for longStay, which is time enough to have a move
-	// saved. A new call does not renew the stay. If it did, callers who made one
-	// cheap call after another could keep every place for good.
-	longSilence = 500 * time.Millisecond
-	longStay    = 3 * time.Second
+	// saved. A new call does not renew the stay, and nor does a new connection within betweenStays.
+	// If they did, callers who made one cheap call after another could keep every place for good.
+	longSilence  = 500 * time.Millisecond
+	longStay     = 3 * time.Second
+	betweenStays = time.Minute
 
 	// sampled is how many callers are looked at to find one to put out.
 	sampled = 32
@@ -46,7 +50,7 @@ func hostOf(addr netip.Addr) netip.Addr {
 func (s *schedule) admit(now time.Duration, c *caller, from netip.Addr) bool {
 	h, known := s.hosts.Get(hostOf(from))
 	if !known {
-		h = new(host)
+		h = &host{came: now - betweenStays}
 		h.setCost(now, 0)
 		s.hosts.Add(hostOf(from), h)
 	}
@@ -59,10 +63,24 @@ func (s *schedule) admit(now time.Duration, c *caller, from netip.Addr) bool {
 	if c.fresh {
 		s.fresh++
 	}
+	if h.mayStay(now) {
+		h.came = now
+	}
 	c.places, c.place = 1, len(s.callers)
 	s.callers = append(s.callers, c)
 	s.taken++
 	return s.ask(now, c)
+}
+
+// mayStay reports whether a host would begin a new stay, if it were let in.
+func (h *host) mayStay(now time.Duration) bool { return now-h.came >= betweenStays }
+
+// overstay is the burden of having been in since a time.
+func overstay(now, came time.Duration) time.Duration {
+	if now-came > longStay {
+		return bearable
+	}
+	return 0
 }
 
 func (s *schedule) start(c *caller) {
@@ -94,10 +112,15 @@ func (s *schedule) sent(c *caller) {
 	}
 }
 
-// makeRoom puts callers out until a host can have so many more places, and reports whether it can.
+// makeRoom puts callers out until a host can have so many more places, and reports whether
+// it can. One that has had its own stay cannot put another out merely for having had one.
 func (s *schedule) makeRoom(now time.Duration, places int, h *host) bool {
+	least := max(bearable, h.cost(now))
+	if !h.mayStay(now) {
+		least += overstay(now, h.came)
+	}
 	for s.taken+places > s.places {
-		victim := s.victim(now, max(allowance, h.cost(now)))
+		victim := s.victim(now, least)
 		if victim == nil {
 			return false
 		}
@@ -116,7 +139,7 @@ func (s *schedule) victim(now, least time.Duration) (worst *caller) {
 		c := s.callers[s.random.IntN(len(s.callers))]
 		burden := c.burden(now)
 		places += c.places
-		if burden > allowance {
+		if burden > bearable {
 			burdensome += c.places
 		}
 		if burden > least {
@@ -129,18 +152,14 @@ func (s *schedule) victim(now, least time.Duration) (worst *caller) {
 	return worst
 }
 
-// burden is above the allowance if a caller is heavy or silent, or has stayed long. An
-// unsent answer counts at once for the time that it will take on the link.
+// burden is above bearable if a caller's host has cost much, or if it is silent, has stayed long, or holds more than one place.
 func (c *caller) burden(now time.Duration) time.Duration {
 	silence := c.silence
 	if c.activity == silent {
 		silence += now - c.since
 	}
-	burden := c.host.cost(now) + silence/(longSilence/allowance) + time.Duration(c.places-1)*placeBytes*byteTime
-	if now-c.came > longStay {
-		burden += allowance
-	}
-	return burden
+	unsent := time.Duration(c.places-1) * bearable
+	return c.host.cost(now) + silence/(longSilence/bearable) + unsent + overstay(now, c.came) + overstay(now, c.host.came)
 }
 
 // evict puts a caller out, unless it is out already.

@@ -187,7 +187,7 @@ func TestThoseWhoKeepThePortWaitingAreResetForANewcomer(t *testing.T) {
 			addr := serve(t, p, testMux())
 			slow := send(t, addr, 1, c.request)
 			p.await(t, func(s *schedule) bool {
-				return s.taken == c.places && s.callers[0].burden(time.Since(p.made)) > 2*allowance
+				return s.taken == c.places && s.callers[0].burden(time.Since(p.made)) > 2*bearable
 			})
 			expectAnswer(t, send(t, addr, 2, get("/")), "200 ok")
 			expectReset(t, slow)

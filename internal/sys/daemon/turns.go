@@ -16,9 +16,10 @@ import (
 // made, and decide says who is to run and who is to be put out.
 
 const (
-	// A host is light while its recent cost is under the allowance, which covers
-	// a few withdrawals with a handshake each. A cost halves in each halfLife.
-	allowance = 10 * time.Millisecond
+	// A host is light while its recent cost is under the allowance. Thousands of hosts can each
+	// spend theirs ahead of a user, so it covers only one connection, its handshake and a
+	// withdrawal. Whoever needs more goes by what it has cost. A cost halves in each halfLife.
+	allowance = entryCost + 1500*time.Microsecond
 	halfLife  = 30 * time.Second
 
 	// StrangersRate is the bytes a second that strangers share for both directions, which is 200 Mbit/s.
@@ -30,19 +31,24 @@ const (
 	// lightShare is how much time light hosts get, while both kinds wait, for each unit that heavy ones get.
 	lightShare = 3
 
-	// A turn ends at the first read or write after turnLength. One that lasts for
-	// longestTurn is taken back, and its call is stuck, most likely on a disk or a lock.
-	turnLength  = 2 * time.Millisecond
+	// A turn ends at the first read or write after turnLength, which is short so that a host
+	// cannot go far beyond its allowance. One that lasts for longestTurn is taken
+	// back, and its call is stuck, most likely on a disk or a lock.
+	turnLength  = 500 * time.Microsecond
 	longestTurn = 100 * time.Millisecond
 	// A procedure is shut while it has this many stuck calls for each turn. So a
 	// disk that hangs costs the port under a second for each procedure that reads it.
 	stuckPerTurn = 8
 )
 
-// host is what the port remembers of an address. It is one number: the time at
-// which its cost will have decayed to the allowance. Hosts can be ranked by that
-// number, and the ranking does not change as time passes.
-type host struct{ lightAt time.Duration }
+// host is what the port remembers of an address.
+type host struct {
+	// lightAt is when its cost will have decayed to the allowance. Hosts can be
+	// ranked by that, and the ranking does not change as time passes.
+	lightAt time.Duration
+	// came is when its newest stay began, which is when it was let in for the first time in betweenStays.
+	came time.Duration
+}
 
 func (h *host) heavy(now time.Duration) bool { return h.lightAt > now }
 

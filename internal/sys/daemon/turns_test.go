@@ -241,8 +241,8 @@ func TestWhoMakesWayForANewcomer(t *testing.T) {
 		"nor one with a slow link":    {places, 0, silent, 300 * ms, 0, false},
 		"a silent one":                {places / 2, 0, silent, longSilence, 0, true},
 		"a stream":                    {places / 2, 0, aside, longStay + ms, 0, true},
-		"a heavy one":                 {places / 2, 2 * allowance, aside, 0, 0, true},
-		"but not for a heavier":       {places / 2, 2 * allowance, aside, 0, 3 * allowance, false},
+		"a heavy one":                 {places / 2, 2 * bearable, aside, 0, 0, true},
+		"but not for a heavier":       {places / 2, 2 * bearable, aside, 0, 3 * bearable, false},
 		"nor a crowd's few followers": {places / 50, time.Second, aside, longStay + ms, 0, false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -280,6 +280,45 @@ func TestOneCallAfterAnotherDoesNotKeepAPlaceForGood(t *testing.T) {
 	}
 	if r.come(2) == nil {
 		t.Error("the newcomer is turned away")
+	}
+}
+
+func TestOneConnectionAfterAnotherDoesNotKeepAPlaceEither(t *testing.T) {
+	r := rehearse(1, 2)
+	for _, host := range []int{1, 2, 3} {
+		r.leave(r.seat(host, 0, aside))
+	}
+	r.now += longStay + ms
+	r.seat(1, 0, aside)
+	r.seat(2, 0, aside)
+	if r.come(3) != nil {
+		t.Error("a host that has had its stay puts out another")
+	}
+	if r.seat(4, 0, aside) == nil || r.seat(5, 0, aside) == nil {
+		t.Fatal("a host that has had no stay is turned away")
+	}
+	r.now += betweenStays
+	if r.seat(1, 0, aside) == nil || r.seat(2, 0, aside) == nil || r.come(6) != nil {
+		t.Error("a host that comes back much later gets no new stay")
+	}
+}
+
+// The hosts come at a pace that keeps the light queue full, and waste nothing on being turned away.
+func TestThousandsOfFreshHostsSpendLittleAheadOfUsers(t *testing.T) {
+	const hosts, bound = 4000, 2500 * time.Microsecond
+	r, ahead := rehearse(1, maxPlaces), time.Duration(0)
+	for came := 0; came < hosts || len(r.light) > 0; {
+		for ; came < hosts && r.fresh < maxFresh; came++ {
+			r.come(came)
+		}
+		c := r.play(usage{time: turnLength}, aside)
+		if !c.heavy {
+			ahead += turnLength
+		}
+		r.askAgain(c)
+	}
+	if ahead > hosts*bound {
+		t.Errorf("each spent %v while it was light", ahead/hosts)
 	}
 }
 
@@ -350,6 +389,14 @@ func TestALongAnswerTakesMorePlacesUntilItIsSent(t *testing.T) {
 	r.sent(second)
 	if r.taken != 1 {
 		t.Errorf("%d places stay taken", r.taken)
+	}
+}
+
+func TestASecondPlaceIsGivenUpToANewcomer(t *testing.T) {
+	r := rehearse(1, 2)
+	r.hold(r.now, r.seat(1, 0, aside), placeBytes)
+	if r.come(2) == nil {
+		t.Error("the newcomer is turned away")
 	}
 }
 
