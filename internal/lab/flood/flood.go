@@ -52,9 +52,10 @@ const (
 	Silent                 // connections that say nothing
 	Queries                // the dearest ones
 	Leech                  // copies of the largest moves, as many as the seats can have themselves asked for
+	Burst                  // every host at once, before any has been charged for anything
 )
 
-var kindWords = []string{"garbage", "copies", "withhold", "slow", "handshakes", "downloads", "uploads", "stakes", "burn", "hoard", "silent", "queries", "leech"}
+var kindWords = []string{"garbage", "copies", "withhold", "slow", "handshakes", "downloads", "uploads", "stakes", "burn", "hoard", "silent", "queries", "leech", "burst"}
 
 func (k Kind) String() string { return kindWords[k] }
 
@@ -73,7 +74,7 @@ const MaxHosts = 250 * 250
 // Plan says what a flood does.
 type Plan struct {
 	Hosts int    `toml:"hosts" default:"16" help:"Distinct source addresses. They are used only against replicas on loopback; otherwise this machine is the one host."`
-	How   []Kind `toml:"how" required:"" placeholder:"KIND" help:"Shared out among the seats and hosts: garbage, copies, withhold, slow, handshakes, downloads, uploads, stakes, burn, hoard, silent, queries, leech."`
+	How   []Kind `toml:"how" required:"" placeholder:"KIND" help:"Shared out among the seats and hosts: garbage, copies, withhold, slow, handshakes, downloads, uploads, stakes, burn, hoard, silent, queries, leech, burst."`
 	Port  Port   `toml:"port" placeholder:"PORT" help:"Flood only this port: public or seats."`
 }
 
@@ -230,6 +231,8 @@ func (l line) multiply(count int, seats []*seat) (lines []line) {
 		return lines
 	case eachHost:
 		count = min(len(l.hosts), mostHostsAtOnce)
+	case allHosts:
+		count = len(l.hosts)
 	case many:
 		count = l.manyLines()
 	}

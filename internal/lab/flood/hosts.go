@@ -53,6 +53,7 @@ var hostTactics = map[Kind][]tactic{
 	// Each line connects once a second, so this is also the number of connections a second.
 	Silent:  slices.Repeat([]tactic{{Public, many, later, (*line).sayNothing}}, 4),
 	Queries: {{Public, many, later, (*line).askDearly}},
+	Burst:   {{Public, allHosts, later, (*line).fetchPage}},
 }
 
 const (
@@ -211,6 +212,11 @@ func (l *line) askDearly(ctx context.Context) error {
 	}
 	calls = append(calls, slices.DeleteFunc(l.dearCalls(), func(c call) bool { return strings.Contains(c.codec, "connect+") })...)
 	return l.keepCalling(ctx, func(c caller) error { return c.pipeline(calls[rand.N(len(calls))], 1) })
+}
+
+// fetchPage does what a visitor does, again and again: it fetches the wallet's script.
+func (l *line) fetchPage(ctx context.Context) error {
+	return l.pipeline(ctx, 1, func() call { return call{path: "/explorer/wallet.js"} })
 }
 
 // sendIdleRequests sends the smallest queries for a while, a thousand at a time.

@@ -23,6 +23,8 @@ const (
 	mostHostsAtOnce = 256
 	// many gives it its share of the lines that it takes to fill the public port; see manyLines.
 	many = -4
+	// allHosts gives it one for each host, however many there are.
+	allHosts = -5
 )
 
 const (
