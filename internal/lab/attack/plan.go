@@ -90,12 +90,14 @@ func stuffer(i int) int { return thief - 1 - i }
 
 // Secret is the key of the i'th dishonest validator. Anyone who knows the seed
 // has it, so it is for tests only.
-func Secret(seed uint64, i int) ed25519.PrivateKey {
+func Secret(seed uint64, i int) ed25519.PrivateKey { return ed25519.NewKeyFromSeed(keySeed(seed, i)) }
+
+func keySeed(seed uint64, i int) []byte {
 	material := wire.Writer("kestrel attacker\x00")
 	material.U64(seed)
 	material.U64(uint64(i))
 	digest := sha256.Sum256(material)
-	return ed25519.NewKeyFromSeed(digest[:])
+	return digest[:]
 }
 
 // Dishonest counts the validators with this seed that a genesis seats.

@@ -134,7 +134,9 @@ func (s *Sybils) send(ctx context.Context, c *client.Client, shot shot, refusals
 	ctx, hangUp := context.WithTimeout(ctx, max(answerBlocks*s.crowd.blockTime(), time.Second))
 	defer hangUp()
 	shot.envelope.Chain = s.chain
-	receipts, _ := s.record.Submit(ctx, c, shot.envelope.Sign(Secret(s.seed, sybil(shot.from))).Encode())
+	// A private key is its seed and its public key. To work that out again would cost as much as the signature.
+	secret := slices.Concat(keySeed(s.seed, sybil(shot.from)), s.crowd.accounts[shot.from].Key[:])
+	receipts, _ := s.record.Submit(ctx, c, shot.envelope.Sign(secret).Encode())
 	if len(receipts) == 1 && !receipts[0].Saved() {
 		select {
 		case refusals <- refusal{shot, receipts[0].Reason}:

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -133,6 +134,13 @@ func (s *stage) hire() error {
 		cores = min(cores, len(left))
 	}
 	runtime.GOMAXPROCS(4 * cores)
+	if len(s.Attacks) == 0 && (s.Load.OwnConnections || s.Stuffing.Accounts > 0) {
+		// Thousands of calls a second make much garbage. The collector takes a quarter
+		// of the threads, so it would have every core, and the users' calls would leave late.
+		runtime.GOMAXPROCS(cores)
+		percent := debug.SetGCPercent(400)
+		s.onClose(func() { debug.SetGCPercent(percent) })
+	}
 	s.onClose(runtime.SetDefaultGOMAXPROCS)
 	s.stuffer = attack.NewStuffer(s.AttackPlan(), s.genesis, s.record)
 	if s.Stuffing.Accounts > 0 {

@@ -3,7 +3,6 @@ package load
 import (
 	"bufio"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -31,10 +30,12 @@ type crowd struct {
 	replicas []api.LedgerClient
 	addrs    []string
 	dialled  atomic.Uint32
+	greeter  *greeter
 }
 
-func newCrowd(addrs []string) *crowd {
-	c := &crowd{addrs: addrs}
+// newCrowd returns a crowd that can be used until ctx ends.
+func newCrowd(ctx context.Context, addrs []string) *crowd {
+	c := &crowd{addrs: addrs, greeter: newGreeter(ctx)}
 	for _, addr := range addrs {
 		c.replicas = append(c.replicas, api.NewLedgerClient(c, client.URL(addr), connect.WithAcceptCompression("gzip", nil, nil)))
 	}
@@ -80,8 +81,10 @@ func (c *crowd) Do(request *http.Request) (*http.Response, error) {
 	context.AfterFunc(request.Context(), func() { _ = socket.Close() })
 	var conn io.ReadWriter = socket
 	if request.URL.Scheme == "https" {
-		// To check the certificate would cost only the load, and not the replica.
-		conn = tls.Client(socket, &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"http/1.1"}})
+		conn, err = c.greeter.greet(socket)
+		if err != nil {
+			return nil, err
+		}
 	}
 	if err := request.Write(conn); err != nil {
 		return nil, err

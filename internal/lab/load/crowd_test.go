@@ -39,7 +39,7 @@ func TestEachOfACrowdHasItsOwnHostAndHandshakeAndOneTry(t *testing.T) {
 		submit.ServeHTTP(w, r)
 	}))
 	defer server.Close()
-	c := newCrowd([]string{server.URL})
+	c := newCrowd(t.Context(), []string{server.URL})
 	for i := range 10 {
 		if receipt, err := c.submit(t.Context(), nil, i, nil); err != nil || receipt.Saved() != (i%2 == 0) {
 			t.Errorf("request %d ends with %+v, %v", i, receipt, err)

@@ -114,7 +114,8 @@ func (r *run) sell(ctx context.Context, c *client.Client, d dispatch, e chain.En
 	if d.role == overdraft {
 		terms, err := exit.Gather(ctx, r.tip+1)
 		if d.spend != nil {
-			r.deliver(ctx, dispatch{request: d.spend, expiry: d.expiry})
+			spend := dispatch{request: d.spend, expiry: d.expiry}
+			r.deliver(ctx, spend, r.sign(spend))
 		}
 		if err == nil {
 			receipt, _ = send(ctx, terms)

@@ -131,16 +131,6 @@ func (l *Load) Run(ctx context.Context, addrs []string, dir string, options ...c
 		defer c.Close()
 		r.clients = append(r.clients, c)
 	}
-	if plan := l.director.author.Plan; plan.OwnConnections {
-		targets := l.crowdAt
-		if targets == nil {
-			targets = addrs
-		}
-		if !plan.Spread {
-			targets = targets[:1]
-		}
-		r.crowd = newCrowd(targets)
-	}
 	for _, s := range l.director.script {
 		r.epochs = append(r.epochs, tally{planned: len(s.requests)})
 	}
@@ -153,6 +143,16 @@ func (l *Load) Run(ctx context.Context, addrs []string, dir string, options ...c
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	r.fail = cancel
+	if plan := l.director.author.Plan; plan.OwnConnections {
+		targets := l.crowdAt
+		if targets == nil {
+			targets = addrs
+		}
+		if !plan.Spread {
+			targets = targets[:1]
+		}
+		r.crowd = newCrowd(ctx, targets)
+	}
 
 	for i := range addrs {
 		r.senders.Go(func() { r.reader.run(ctx, i) })
@@ -267,8 +267,9 @@ func (r *run) keepSchedule(epoch int, t *tally) {
 // waits for an overdraft, or a busy user could send only one a block.
 func (r *run) launch(ctx context.Context, batch []dispatch) {
 	var released time.Time // once all are ready, which takes a while if there are many
-	sends := make([]func(), len(batch))
+	sends, envelopes := make([]func(), len(batch)), make([]func() chain.Envelope, len(batch))
 	for i, d := range batch {
+		envelopes[i] = sync.OnceValue(func() chain.Envelope { return r.sign(d) })
 		earlier, answered := r.inFlight[d.from], make(chan struct{})
 		if d.role != overdraft {
 			r.inFlight[d.from] = answered
@@ -280,7 +281,7 @@ func (r *run) launch(ctx context.Context, batch []dispatch) {
 			if d.role == overdraft || d.role == replay && d.original.fast {
 				await(earlier)
 			}
-			a.receipt = r.deliver(ctx, d)
+			a.receipt = r.deliver(ctx, d, envelopes[i]())
 			if ctx.Err() == nil {
 				select {
 				case r.answers <- a:
@@ -291,6 +292,12 @@ func (r *run) launch(ctx context.Context, batch []dispatch) {
 		}
 	}
 	released = time.Now()
+	// Those that are not yet due are signed meanwhile, so that a crowd's cores are left for its handshakes.
+	r.senders.Go(func() {
+		for i := 0; i < len(batch) && ctx.Err() == nil; i++ {
+			envelopes[i]()
+		}
+	})
 	// Every one of them runs, even once ctx has ended, since others may be waiting for it.
 	r.senders.Go(func() {
 		for i, send := range sends {
@@ -302,18 +309,23 @@ func (r *run) launch(ctx context.Context, batch []dispatch) {
 	})
 }
 
-// deliver sends one envelope until it is saved, or refused for good. A crowd sends it only once.
-func (r *run) deliver(ctx context.Context, d dispatch) chain.Receipt {
-	if ctx.Err() != nil {
-		return chain.Receipt{}
-	}
+func (r *run) sign(d dispatch) chain.Envelope {
 	e := chain.Envelope{Chain: r.chain, Expiry: d.expiry, Salt: d.salt, Moves: []chain.Move{d.move}}
 	if !d.move.Kind().Game() {
 		e.Tip = r.tip * chain.Units(d.move)
 	}
-	e = e.Sign(Secret(r.seed, d.from))
+	// A private key is its seed and its public key. To work that out again would cost as much as the signature.
+	e = e.Sign(slices.Concat(keySeed(r.seed, d.from), r.director.author.accounts[d.from].Key[:]))
 	if d.role == badSignature {
 		e = missign(e, Secret(r.seed, d.from+1))
+	}
+	return e
+}
+
+// deliver sends one envelope until it is saved, or refused for good. A crowd sends it only once.
+func (r *run) deliver(ctx context.Context, d dispatch, e chain.Envelope) chain.Receipt {
+	if ctx.Err() != nil {
+		return chain.Receipt{}
 	}
 	via := int(d.salt)
 	if d.original != nil {
