@@ -216,7 +216,7 @@ func (l *line) askDearly(ctx context.Context) error {
 
 // fetchPage does what a visitor does, again and again: it fetches the wallet's script.
 func (l *line) fetchPage(ctx context.Context) error {
-	return l.pipeline(ctx, 1, func() call { return call{path: "/explorer/wallet.js"} })
+	return l.keepCalling(ctx, func(c caller) error { return c.post(ctx, call{path: "/explorer/wallet.js"}, io.Discard) })
 }
 
 // sendIdleRequests sends the smallest queries for a while, a thousand at a time.

@@ -6,6 +6,8 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // readyGreetings is as many as a replica lets in at once.
@@ -18,14 +20,18 @@ const readyGreetings = 4096
 type greeter struct {
 	ctx               context.Context
 	ready, unanswered chan *greeting
+	// cores has a place for each handshake that may be worked on at once. A user who waits
+	// for one has dialled and is being timed, and the other cores let the next dial on time.
+	cores chan struct{}
 }
 
 func newGreeter(ctx context.Context) *greeter {
-	g := &greeter{ctx, make(chan *greeting, readyGreetings), make(chan *greeting, readyGreetings)}
+	g := &greeter{ctx, make(chan *greeting, readyGreetings), make(chan *greeting, readyGreetings), make(chan struct{}, halfOfTheCores())}
 	go func() {
-		for ctx.Err() == nil {
+		var next *greeting
+		for wait.Holding(ctx, g.cores, func() error { next = newGreeting(ctx); return ctx.Err() }) == nil {
 			select {
-			case g.ready <- newGreeting(ctx):
+			case g.ready <- next:
 			case <-ctx.Done():
 			}
 		}
@@ -33,7 +39,7 @@ func newGreeter(ctx context.Context) *greeter {
 	return g
 }
 
-// greet says hello on a socket, and returns once the answer has begun to arrive.
+// greet makes a handshake on a socket.
 func (g *greeter) greet(socket net.Conn) (*tls.Conn, error) {
 	next := g.take()
 	answer := bufio.NewReaderSize(socket, 16)
@@ -50,8 +56,10 @@ func (g *greeter) greet(socket net.Conn) (*tls.Conn, error) {
 		return nil, err
 	}
 	next.Conn, next.answer = socket, answer
-	next.resume()
-	return next.secured, nil
+	return next.secured, wait.Holding(g.ctx, g.cores, func() error {
+		next.resume()
+		return next.secured.Handshake()
+	})
 }
 
 func (g *greeter) take() *greeting {
@@ -81,7 +89,7 @@ func newGreeting(ctx context.Context) *greeting {
 	g := &greeting{written: make(chan struct{}), resumed: make(chan bool, 1), over: ctx.Done()}
 	// To check the certificate would cost only the load, and not the replica.
 	g.secured = tls.Client(g, &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"http/1.1"}})
-	go g.secured.Handshake() //nolint:errcheck // the first write returns its error
+	go g.secured.Handshake() //nolint:errcheck // greet asks again, and gets its error
 	<-g.written
 	return g
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -266,47 +267,69 @@ func (r *run) keepSchedule(epoch int, t *tally) {
 // replay of a fast exit, since it carries no quotes and might be saved in its place. Nothing
 // waits for an overdraft, or a busy user could send only one a block.
 func (r *run) launch(ctx context.Context, batch []dispatch) {
-	var released time.Time // once all are ready, which takes a while if there are many
-	sends, envelopes := make([]func(), len(batch)), make([]func() chain.Envelope, len(batch))
+	sends := make([]sending, len(batch))
 	for i, d := range batch {
-		envelopes[i] = sync.OnceValue(func() chain.Envelope { return r.sign(d) })
-		earlier, answered := r.inFlight[d.from], make(chan struct{})
+		sends[i] = sending{dispatch: d, earlier: r.inFlight[d.from], answered: make(chan struct{})}
 		if d.role != overdraft {
-			r.inFlight[d.from] = answered
-		}
-		sends[i] = func() {
-			defer close(answered)
-			a := reply{dispatch: d, due: released.Add(d.after)}
-			a.late = time.Since(a.due)
-			if d.role == overdraft || d.role == replay && d.original.fast {
-				await(earlier)
-			}
-			a.receipt = r.deliver(ctx, d, envelopes[i]())
-			if ctx.Err() == nil {
-				select {
-				case r.answers <- a:
-				case <-ctx.Done():
-				}
-			}
-			await(earlier)
+			r.inFlight[d.from] = sends[i].answered
 		}
 	}
-	released = time.Now()
+	released := time.Now() // once all are ready, which takes a while if there are many
 	// Those that are not yet due are signed meanwhile, so that a crowd's cores are left for its handshakes.
-	r.senders.Go(func() {
-		for i := 0; i < len(batch) && ctx.Err() == nil; i++ {
-			envelopes[i]()
-		}
-	})
+	signers := halfOfTheCores()
+	for first := range signers {
+		r.senders.Go(func() {
+			for i := first; i < len(sends) && ctx.Err() == nil; i += signers {
+				r.signed(&sends[i])
+			}
+		})
+	}
 	// Every one of them runs, even once ctx has ended, since others may be waiting for it.
 	r.senders.Go(func() {
-		for i, send := range sends {
-			if early := time.Until(released.Add(batch[i].after)); early > 0 {
+		for i := range sends {
+			due := released.Add(sends[i].after)
+			if early := time.Until(due); early > 0 {
 				wait.For(ctx, early)
 			}
-			r.senders.Go(send)
+			r.senders.Go(func() { r.send(ctx, &sends[i], due) })
 		}
 	})
+}
+
+func halfOfTheCores() int { return max(runtime.GOMAXPROCS(0)/2, 1) }
+
+// sending is a request of a batch.
+type sending struct {
+	dispatch
+	earlier  chan struct{} // It is closed once all that its user sent before is answered, and is nil if there is none.
+	answered chan struct{}
+
+	signing  sync.Once
+	envelope chain.Envelope
+}
+
+func (r *run) signed(s *sending) chain.Envelope {
+	s.signing.Do(func() { s.envelope = r.sign(s.dispatch) })
+	return s.envelope
+}
+
+func (r *run) send(ctx context.Context, s *sending, due time.Time) {
+	defer close(s.answered)
+	defer await(s.earlier)
+	a := reply{dispatch: s.dispatch, due: due, late: time.Since(due)}
+	if s.role == overdraft || s.role == replay && s.original.fast {
+		await(s.earlier)
+	}
+	if ctx.Err() != nil {
+		return
+	}
+	a.receipt = r.deliver(ctx, s.dispatch, r.signed(s))
+	if ctx.Err() == nil {
+		select {
+		case r.answers <- a:
+		case <-ctx.Done():
+		}
+	}
 }
 
 func (r *run) sign(d dispatch) chain.Envelope {
@@ -324,9 +347,6 @@ func (r *run) sign(d dispatch) chain.Envelope {
 
 // deliver sends one envelope until it is saved, or refused for good. A crowd sends it only once.
 func (r *run) deliver(ctx context.Context, d dispatch, e chain.Envelope) chain.Receipt {
-	if ctx.Err() != nil {
-		return chain.Receipt{}
-	}
 	via := int(d.salt)
 	if d.original != nil {
 		via = int(d.original.salt) + 1 // another replica than the first time
