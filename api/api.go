@@ -95,15 +95,6 @@ func (e *Epoch) Close() (chain.Close, error) {
 	return c, err
 }
 
-// Confirmation is how the epoch was decided. It fails if it is not yet.
-func (e *Epoch) Confirmation() (chain.Confirmation, error) {
-	c := chain.Confirmation{Epoch: e.Number}
-	err := errors.Join(
-		c.Span.UnmarshalText([]byte(e.Span)), c.End.UnmarshalText([]byte(e.End)), c.Claimant.UnmarshalText([]byte(e.Claimant)),
-	)
-	return c, err
-}
-
 // NewTally sums up a game's claims for someone who expects it to end in a state.
 func NewTally(claims []*Claim, end string) *Tally {
 	t := new(Tally)

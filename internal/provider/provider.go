@@ -67,7 +67,7 @@ type provider struct {
 
 	view      wait.Latest[view]
 	fresh     freshness
-	unwritten chan epoch
+	unwritten wait.Backlog
 	quotes    atomic.Uint64
 }
 
@@ -107,7 +107,7 @@ func open(c Watching, log *slog.Logger) (p *provider, err error) {
 	}
 	p = &provider{
 		alarmPath: filepath.Join(c.DataDir, alarmFile), log: log,
-		fresh: freshness{wanted: make(chan struct{}, 1)}, unwritten: make(chan epoch, unwrittenEpochs),
+		fresh: freshness{wanted: make(chan struct{}, 1)}, unwritten: wait.Backlog{Limit: unwrittenEpochs},
 	}
 	p.genesis, err = genesisdir.ReadManifest(c.Genesis)
 	if err != nil {
@@ -143,7 +143,6 @@ func (p *provider) serve(ctx context.Context, addr string, public daemon.Public,
 	p.log.Info("serving", "listen", listener.Addr().String(), "chain", p.chain)
 	tasks, ctx := errgroup.WithContext(ctx)
 	handler := p.handler(ctx, port, wallet)
-	go p.writeVerdicts(ctx) // Nothing waits for it, since its disk may hang.
 	tasks.Go(func() error { return port.Serve(ctx, listener, handler) })
 	tasks.Go(func() error {
 		p.run(ctx)
@@ -192,23 +191,13 @@ func (p *provider) noteAlarm() {
 }
 
 // keepVerdicts has a confirmed epoch's verdicts written, and does not wait for the disk.
-func (p *provider) keepVerdicts(e epoch) {
-	select {
-	case p.unwritten <- epoch{number: e.number, verdicts: e.verdicts}:
-	default:
-		p.log.Warn("the disk is stuck, so an epoch's verdicts will be forgotten", "epoch", e.number)
-	}
-}
-
-func (p *provider) writeVerdicts(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case e := <-p.unwritten:
-			if err := p.verdicts.write(e.number, e.verdicts); err != nil {
-				p.log.Warn("cannot write an epoch's verdicts, so they will be forgotten", "epoch", e.number, "error", err)
-			}
+func (p *provider) keepVerdicts(epoch uint64, verdicts []byte) {
+	write := func() {
+		if err := p.verdicts.write(epoch, verdicts); err != nil {
+			p.log.Warn("cannot write an epoch's verdicts, so they will be forgotten", "epoch", epoch, "error", err)
 		}
+	}
+	if !p.unwritten.Add(1, write) {
+		p.log.Warn("the disk is stuck, so an epoch's verdicts will be forgotten", "epoch", epoch)
 	}
 }

@@ -125,7 +125,7 @@ func (s *session) conclude(ctx context.Context, b *chain.Block) error {
 	}
 	if confirmed := s.executor.confirmed; confirmed.number > s.handed {
 		s.handed = confirmed.number
-		s.keepVerdicts(confirmed)
+		s.keepVerdicts(confirmed.number, confirmed.verdicts)
 	}
 	// While it is a little behind, it looks no more often than blocks come.
 	if b.Height >= s.head || s.nearHead() && time.Since(s.looked) >= s.blockTime() {

@@ -84,8 +84,11 @@ func (p *provider) restore(ctx context.Context, s chain.Standing) (epoch, error)
 		return base, fmt.Errorf("downloading the state: %w", err)
 	}
 	base.end, err = machine.Assemble(index, func(id parts.ID) []byte { return got[id] })
-	if err != nil || base.number == 0 {
-		return base, err
+	if err != nil {
+		return base, fmt.Errorf("putting the state together: %w", err)
+	}
+	if base.number == 0 {
+		return base, nil
 	}
 	answer, err := p.ledger.Epoch(ctx, base.number)
 	if err != nil {

@@ -22,7 +22,8 @@ func (r *Replica) mountExplorer(ctx context.Context, mux *http.ServeMux, wallet 
 	for id := consensus.ID(1); int(id) <= r.replicas; id++ {
 		peer := self
 		if id != r.member.ID() {
-			if peer, err = client.Dial([]string{id.URL()}, client.WithHTTPClient(r.member.Peers().Client)); err != nil {
+			peer, err = client.Dial([]string{id.URL()}, client.WithHTTPClient(r.member.Peers().Client))
+			if err != nil {
 				return err
 			}
 		}
