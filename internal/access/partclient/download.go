@@ -202,7 +202,7 @@ func (d *Downloader) call(ctx context.Context, source int, w *want) {
 	waiter.to <- arrival{w.id, data}
 }
 
-func fetch(ctx context.Context, source Source, id parts.ID) ([]byte, outcome) {
+func fetch(ctx context.Context, source Source, id parts.ID) ([]byte, reply) {
 	packed, err := source.Part(ctx, id)
 	switch {
 	case errors.Is(err, ErrLacking):

@@ -50,16 +50,16 @@ type want struct {
 // dealings are what has passed between one source and one want.
 type dealings struct {
 	owes      bool
-	last      outcome
+	last      reply
 	declined  int // The source has lacked the part, or sent a false one, this many times.
 	notBefore time.Time
 }
 
-// outcome is how a call ended.
-type outcome int
+// reply is how a call ended.
+type reply int
 
 const (
-	failed outcome = iota
+	failed reply = iota
 	lacked
 	lied
 	supplied
@@ -120,7 +120,7 @@ func (s *schedule) abandoned(source int) { s.sources[source].calls-- }
 
 // answered ends any other call. Unless the source supplied the part, it returns how long
 // it will be before that source may be asked for it again.
-func (s *schedule) answered(source int, w *want, how outcome, now time.Time) (pause time.Duration) {
+func (s *schedule) answered(source int, w *want, how reply, now time.Time) (pause time.Duration) {
 	d := &w.at[source]
 	s.sources[source].calls--
 	w.owing--

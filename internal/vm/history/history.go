@@ -5,8 +5,8 @@
 // pipeline executes the guest once, in order, and hashes the stretches on every
 // core (pipeline.go). It keeps each stretch's span, and every few stretches a
 // checkpoint: the registers, the words that changed, and the new roots of their
-// tiles. Memory is never copied, because the archive of those changes can show
-// any tile and any tile's root as they were at any checkpoint (archive.go).
+// tiles. Memory is never copied, because the timeline of those changes can show
+// any tile and any tile's root as they were at any checkpoint (timeline.go).
 //
 // A span of a stretch or more is then a lookup. For anything deeper, a replay
 // runs from the checkpoint before it, which takes about a millisecond wherever
@@ -82,7 +82,7 @@ type layout struct {
 	// have new roots. They bound the executing and the hashing of a replay.
 	gapStretches, gapRoots int
 
-	// A due checkpoint is put off while the archive holds more than baseBytes
+	// A due checkpoint is put off while the timeline holds more than baseBytes
 	// and bytesPerStretch for each stretch so far. Kestrel's guest never gets
 	// there; a program that stores far more pays in slow replays, not in memory.
 	baseBytes, bytesPerStretch int
@@ -143,14 +143,14 @@ func newWithLayout(start *machine.State, p trace.Program, options Options, l lay
 func (h *History) run(ctx context.Context) {
 	defer close(h.finished)
 	e := h.epoch
-	a, state := h.restore(ctx)
-	if !a.complete() {
+	tl, state := h.restore(ctx)
+	if !tl.complete() {
 		h.computed.Store(true)
-		state = h.compute(ctx, a, state)
+		state = h.compute(ctx, tl, state)
 	}
 	messages := e.inbox.await(ctx, abi.MaxMessages+1)
 	if ctx.Err() == nil {
-		h.result = newResult(a, messages, state)
+		h.result = newResult(tl, messages, state)
 	}
 }
 
@@ -192,7 +192,7 @@ func (h *History) Steps() uint64 { return h.steps.Load() }
 // Computed reports whether any of the work had to be done, because the file lacked it.
 func (h *History) Computed() bool { return h.computed.Load() }
 
-func (h *History) report(stretches int, end *mark) {
+func (h *History) report(stretches int, end *boundary) {
 	if end.halted {
 		stretches = h.epoch.stretches()
 	}

@@ -157,7 +157,7 @@ func TestManyReadersAtOnce(t *testing.T) {
 	readers.Wait()
 }
 
-func TestHeavyStoresDoNotOutgrowTheArchive(t *testing.T) {
+func TestHeavyStoresDoNotOutgrowTheTimeline(t *testing.T) {
 	e := scribbler(t, 17, 10_000, 0x3fff)
 	tight := fine
 	tight.baseBytes, tight.bytesPerStretch = 10_000, 50
@@ -169,7 +169,7 @@ func TestHeavyStoresDoNotOutgrowTheArchive(t *testing.T) {
 	const everyWord = 0x4000/8*bytesPerWord + 6*bytesPerRoot + 2*bytesPerWord
 	limit := tight.baseBytes + tight.bytesPerStretch*len(h.result.spans) + 2*everyWord
 	if h.result.size > limit || free.result.size <= limit {
-		t.Fatalf("the archive holds %d bytes, and would hold %d without its limit of %d", h.result.size, free.result.size, limit)
+		t.Fatalf("the timeline holds %d bytes, and would hold %d without its limit of %d", h.result.size, free.result.size, limit)
 	}
 	if err := h.Prove(t.Context(), 100_000, 100_100); err != nil {
 		t.Fatal(err)

@@ -22,7 +22,7 @@ type pipeline struct {
 	blank    chan *machine.Tape // has room for every tape that may be made
 	tapes    int                // how many have been; only execute uses it
 	executed chan *batch        // for the workers
-	ordered  chan *batch        // the same, for the archive
+	ordered  chan *batch        // the same, for the timeline
 
 	entrance sync.Mutex // the station at which a worker takes a batch
 	rowLocks [(trace.MemoryHeight + rowsPerLock - 1) / rowsPerLock]sync.Mutex
@@ -35,37 +35,37 @@ const rowsPerLock = 4
 
 // batch is some consecutive stretches.
 type batch struct {
-	tape  *machine.Tape // until it is hashed
-	marks []mark        // at the end of each stretch
+	tape       *machine.Tape // until it is hashed
+	boundaries []boundary    // at the end of each stretch
 
-	hashed chan struct{} // closed once the rest, and the marks' seals, are filled in
+	hashed chan struct{} // closed once the rest, and the boundaries' seals, are filled in
 	spans  []merkle.Hash
 	stores []machine.Store
 	roots  [upperTiers]climb // as it entered each tier above the bottom one
 }
 
-// compute extends the archive from its last checkpoint, whose state is given,
+// compute extends the timeline from its last checkpoint, whose state is given,
 // until it is complete or ctx ends. It returns the state in which execution ended.
-func (h *History) compute(ctx context.Context, a *archive, state *machine.State) (end *machine.State) {
-	p, r := newPipeline(a.epoch, state), newRecorder(a)
+func (h *History) compute(ctx context.Context, tl *timeline, state *machine.State) (end *machine.State) {
+	p, r := newPipeline(tl.epoch, state), newRecorder(tl)
 	var running sync.WaitGroup
-	from, stretch := a.last, len(a.spans)
+	from, stretch := tl.last, len(tl.spans)
 	running.Go(func() { end = p.execute(ctx, from, stretch, state) })
 	for range p.workers() {
 		running.Go(func() { new(worker).run(p) })
 	}
-	inputs, encoded := newInputDigest(a.epoch), []byte(nil)
+	inputs, encoded := newInputDigest(tl.epoch), []byte(nil)
 	for b := range p.ordered {
 		<-b.hashed
 		for s := range r.segments(b) {
-			a.add(s)
-			if a.File != nil {
+			tl.add(s)
+			if tl.File != nil {
 				encoded = appendRecord(encoded[:0], s, inputs.upTo(ctx, s.end.read))
-				a.File.Append(encoded)
+				tl.File.Append(encoded)
 			}
 		}
-		h.report(r.stretches, &b.marks[len(b.marks)-1])
-		a.top.grow(a.spans)
+		h.report(r.stretches, &b.boundaries[len(b.boundaries)-1])
+		tl.top.grow(tl.spans)
 	}
 	running.Wait()
 	return end
@@ -82,7 +82,7 @@ func newPipeline(e *epoch, state *machine.State) *pipeline {
 }
 
 // execute runs from the start of a stretch to the halt or the last leaf, and returns the state there.
-func (p *pipeline) execute(ctx context.Context, from mark, stretch int, state *machine.State) *machine.State {
+func (p *pipeline) execute(ctx context.Context, from boundary, stretch int, state *machine.State) *machine.State {
 	defer close(p.ordered)
 	defer close(p.executed)
 	var messages []merkle.Hash
@@ -99,11 +99,11 @@ func (p *pipeline) execute(ctx context.Context, from mark, stretch int, state *m
 		if p.Yield != nil {
 			p.Yield()
 		}
-		b := &batch{tape: p.takeTape(), marks: make([]mark, 0, p.batchStretches), hashed: make(chan struct{})}
+		b := &batch{tape: p.takeTape(), boundaries: make([]boundary, 0, p.batchStretches), hashed: make(chan struct{})}
 		b.tape.Reset()
-		for ; len(b.marks) < p.batchStretches && more(); stretch++ {
+		for ; len(b.boundaries) < p.batchStretches && more(); stretch++ {
 			cpu.Run(b.tape, p.stretchFrames())
-			b.marks = append(b.marks, mark{
+			b.boundaries = append(b.boundaries, boundary{
 				registers: b.tape.Registers[len(b.tape.Registers)-1],
 				steps:     from.steps + cpu.Steps(), read: read, halted: cpu.Halted(),
 			})
@@ -182,10 +182,10 @@ func (w *worker) climbTree(p *pipeline) (*batch, bool) {
 func (w *worker) hash(p *pipeline, b *batch) {
 	frames := p.stretchFrames()
 	frameSpans := make([]merkle.Hash, 0, len(b.tape.Frames))
-	for i := range b.marks {
+	for i := range b.boundaries {
 		from, to := i*frames, (i+1)*frames
 		seals := w.hasher.seals(b.tape.Registers[from:to], w.roots[from:to])
-		b.marks[i].seal = seals[frames-1]
+		b.boundaries[i].seal = seals[frames-1]
 		frameSpans = append(frameSpans, w.hasher.spans(b.tape.Frames[from:to], seals)...)
 	}
 	b.spans = reduce(frameSpans, p.stretchBits-trace.FrameBits)

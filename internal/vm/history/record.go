@@ -22,8 +22,8 @@ var (
 	errStale   = errors.New("a record belongs to another start state or inbox")
 )
 
-// record is a segment as it is on the disk.
-type record struct {
+// savedSegment is a segment as a record of the file holds it.
+type savedSegment struct {
 	segment
 	inputs merkle.Hash // see inputDigest
 }
@@ -77,9 +77,9 @@ func appendRecord(b []byte, s *segment, inputs merkle.Hash) []byte {
 	return w
 }
 
-func parseRecord(b []byte) (*record, error) {
+func parseRecord(b []byte) (*savedSegment, error) {
 	from := wire.NewReader(b)
-	r := &record{inputs: from.B32()}
+	r := &savedSegment{inputs: from.B32()}
 	r.end.seal = from.B32()
 	for i := range r.end.registers {
 		r.end.registers[i] = from.U64()

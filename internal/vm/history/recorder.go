@@ -8,8 +8,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
-// mark is the machine between two stretches, but for its memory.
-type mark struct {
+// boundary is the machine between two stretches, but for its memory.
+type boundary struct {
 	registers trace.Registers
 	seal      merkle.Hash
 	steps     uint64
@@ -19,7 +19,7 @@ type mark struct {
 
 // segment is everything that is kept of the way from one checkpoint to the next.
 type segment struct {
-	end   mark
+	end   boundary
 	spans []merkle.Hash // of each stretch
 	words []entry[trace.Word, uint64]
 	roots []entry[machine.Node, merkle.Hash] // of tiles, in every tier
@@ -58,8 +58,8 @@ func (l *changes[K, V]) reset() {
 
 // recorder decides where the checkpoints go, and sums up what lies between them.
 type recorder struct {
-	archive   *archive
-	stretches int // seen so far, the archive's included
+	timeline  *timeline
+	stretches int // seen so far, the timeline's included
 
 	// Since the last checkpoint.
 	spans []merkle.Hash
@@ -67,14 +67,14 @@ type recorder struct {
 	roots changes[machine.Node, merkle.Hash]
 }
 
-func newRecorder(a *archive) *recorder { return &recorder{archive: a, stretches: len(a.spans)} }
+func newRecorder(tl *timeline) *recorder { return &recorder{timeline: tl, stretches: len(tl.spans)} }
 
 // segments takes in the next batch, and yields each segment that ends in it.
-// A segment lasts until the next, and must be in the archive by then.
+// A segment lasts until the next, and must be in the timeline by then.
 func (r *recorder) segments(b *batch) iter.Seq[*segment] {
 	return func(yield func(*segment) bool) {
-		for i := range b.marks {
-			end := uint32((i + 1) * r.archive.stretchFrames())
+		for i := range b.boundaries {
+			end := uint32((i + 1) * r.timeline.stretchFrames())
 			for ; len(b.stores) > 0 && b.stores[0].Frame < end; b.stores = b.stores[1:] {
 				r.words.set(b.stores[0].Word, b.stores[0].Value)
 			}
@@ -85,10 +85,10 @@ func (r *recorder) segments(b *batch) iter.Seq[*segment] {
 			}
 			r.spans = append(r.spans, b.spans[i])
 			r.stretches++
-			if !r.checkpointDue(b.marks[i].halted) {
+			if !r.checkpointDue(b.boundaries[i].halted) {
 				continue
 			}
-			if !yield(&segment{end: b.marks[i], spans: r.spans, words: r.words.entries, roots: r.roots.entries}) {
+			if !yield(&segment{end: b.boundaries[i], spans: r.spans, words: r.words.entries, roots: r.roots.entries}) {
 				return
 			}
 			r.spans = r.spans[:0]
@@ -99,9 +99,9 @@ func (r *recorder) segments(b *batch) iter.Seq[*segment] {
 }
 
 func (r *recorder) checkpointDue(halted bool) bool {
-	a := r.archive
-	last := halted || r.stretches == a.stretches()
-	far := len(r.spans) >= a.gapStretches || len(r.roots.entries) >= a.gapRoots
-	affordable := a.size <= a.baseBytes+a.bytesPerStretch*r.stretches
+	tl := r.timeline
+	last := halted || r.stretches == tl.stretches()
+	far := len(r.spans) >= tl.gapStretches || len(r.roots.entries) >= tl.gapRoots
+	affordable := tl.size <= tl.baseBytes+tl.bytesPerStretch*r.stretches
 	return last || far && affordable
 }

@@ -9,7 +9,7 @@ import (
 // replayer runs short parts of a finished history again. It is large, and
 // cheaper to move than to make, so replayers are pooled.
 type replayer struct {
-	*archive
+	*timeline
 	messages []merkle.Hash
 
 	cpu       *machine.CPU
@@ -21,8 +21,8 @@ type replayer struct {
 	climb climb
 }
 
-func newReplayer(a *archive, messages []merkle.Hash) *replayer {
-	return &replayer{archive: a, messages: messages, cpu: machine.NewCPU(a.code)}
+func newReplayer(tl *timeline, messages []merkle.Hash) *replayer {
+	return &replayer{timeline: tl, messages: messages, cpu: machine.NewCPU(tl.code)}
 }
 
 // run leaves the next frames, and only those, on the tape.
@@ -40,7 +40,7 @@ func (r *replayer) rewindCPU(checkpoint int, message func(uint32) merkle.Hash) {
 }
 
 // seek moves the CPU to the start of a frame, and the tree too if asked. The
-// frame must be in the archive, or in the first idle stretch.
+// frame must be in the timeline, or in the first idle stretch.
 func (r *replayer) seek(frame int, withTree bool) {
 	checkpoint := r.checkpointBefore(frame / r.stretchFrames())
 	r.rewindCPU(checkpoint, func(index uint32) merkle.Hash { return machine.Message(r.messages, index) })

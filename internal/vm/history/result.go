@@ -16,12 +16,12 @@ import (
 
 // result is a finished history. Only its caches change.
 type result struct {
-	*archive
+	*timeline
 	messages  []merkle.Hash
 	inboxTree pyramid // the inbox's nodes of height inboxKept and more
 	end       *machine.State
 
-	replayers chan *replayer // idle ones; a sync.Pool would keep the whole archive alive after its last use
+	replayers chan *replayer // idle ones; a sync.Pool would keep the whole timeline alive after its last use
 	hashes    memo[stretchHashes]
 	effects   memo[*machine.Frame]
 }
@@ -29,11 +29,11 @@ type result struct {
 // inboxKept is the lowest height at which the inbox's tree is kept.
 const inboxKept = 6
 
-// newResult takes a complete archive and its last state.
-func newResult(a *archive, messages []merkle.Hash, end *machine.State) *result {
+// newResult takes a complete timeline and its last state.
+func newResult(tl *timeline, messages []merkle.Hash, end *machine.State) *result {
 	r := &result{
-		archive: a, messages: messages, end: end,
-		replayers: make(chan *replayer, 2*a.Cores), // A witness can need two.
+		timeline: tl, messages: messages, end: end,
+		replayers: make(chan *replayer, 2*tl.Cores), // A witness can need two.
 		hashes:    newMemo[stretchHashes](), effects: newMemo[*machine.Frame](),
 	}
 	var bottom []merkle.Hash
@@ -42,10 +42,10 @@ func newResult(a *archive, messages []merkle.Hash, end *machine.State) *result {
 	}
 	r.inboxTree.finish(bottom, merkle.Zero(inboxKept))
 	var idle merkle.Hash
-	if len(a.spans) < a.stretches() {
-		idle = batchhash.Root(r.stretchHashes(len(a.spans)).spans, a.stretchBits-trace.FrameBits)
+	if len(tl.spans) < tl.stretches() {
+		idle = batchhash.Root(r.stretchHashes(len(tl.spans)).spans, tl.stretchBits-trace.FrameBits)
 	}
-	a.top.finish(a.spans, idle)
+	tl.top.finish(tl.spans, idle)
 	return r
 }
 
@@ -101,7 +101,7 @@ func (r *result) replayer() *replayer {
 	case replay := <-r.replayers:
 		return replay
 	default:
-		return newReplayer(r.archive, r.messages)
+		return newReplayer(r.timeline, r.messages)
 	}
 }
 

@@ -10,8 +10,8 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
-// Short histories never write a tile often enough to have it copied, so the archive is also tested alone.
-func TestArchiveShowsATileOfAnyTierAtEveryCheckpoint(t *testing.T) {
+// Short histories never write a tile often enough to have it copied, so the timeline is also tested alone.
+func TestTimelineShowsATileOfAnyTierAtEveryCheckpoint(t *testing.T) {
 	const id = machine.TileID(77)
 	const bottom, upper = machine.Tiles + machine.Node(id), (machine.Tiles + machine.Node(id)) / machine.TileChunks
 	random, start := rand.New(rand.NewPCG(1, 0)), new(machine.State)
@@ -19,7 +19,7 @@ func TestArchiveShowsATileOfAnyTierAtEveryCheckpoint(t *testing.T) {
 	var words, roots machine.Tile
 	readStateTile(start, bottom, &words)
 	readStateTile(start, upper, &roots)
-	a, want := newArchive(&epoch{start: start}), [][2]machine.Tile{{words, roots}}
+	tl, want := newTimeline(&epoch{start: start}), [][2]machine.Tile{{words, roots}}
 	for range 300 {
 		var s segment
 		for _, place := range random.Perm(tileWords)[:random.IntN(3)*random.IntN(tileWords/2)] {
@@ -32,15 +32,15 @@ func TestArchiveShowsATileOfAnyTierAtEveryCheckpoint(t *testing.T) {
 				s.roots = append(s.roots, entry[machine.Node, merkle.Hash]{upper*machine.TileChunks + machine.Node(place), root})
 			}
 		}
-		a.add(&s)
+		tl.add(&s)
 		want = append(want, [2]machine.Tile{words, roots})
 	}
-	if len(a.roots[upper].copies) < 3 {
+	if len(tl.roots[upper].copies) < 3 {
 		t.Fatal("the test is too short to make copies")
 	}
 	for checkpoint := range want {
-		a.readTile(checkpoint, bottom, &words)
-		a.readTile(checkpoint, upper, &roots)
+		tl.readTile(checkpoint, bottom, &words)
+		tl.readTile(checkpoint, upper, &roots)
 		if want[checkpoint] != [2]machine.Tile{words, roots} {
 			t.Fatalf("wrong tile at checkpoint %d", checkpoint)
 		}

@@ -9,15 +9,15 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
-// archive is what a history keeps: the span of each stretch, and the machine
+// timeline is what a history keeps: the span of each stretch, and the machine
 // at each checkpoint. It holds memory and its tree as changes, not as copies, at up to
 // 90 bytes for each store to a tile that has had none since the last checkpoint.
-type archive struct {
+type timeline struct {
 	*epoch
 	spans       []merkle.Hash
 	top         pyramid      // It grows over the spans as they come, so that little is left for the close.
 	checkpoints []checkpoint // The first is the epoch's start.
-	last        mark         // This is of the last checkpoint.
+	last        boundary     // This is of the last checkpoint.
 	words       [machine.Tiles]tileLog[word]
 	roots       [upperTiles]tileLog[merkle.Hash]
 	size        int // The logs take this many bytes.
@@ -26,64 +26,64 @@ type archive struct {
 type checkpoint struct {
 	registers trace.Registers
 	stretch   int // This is the first after it.
-	read      int // This is as in mark.
+	read      int // This is as in boundary.
 }
 
-func newArchive(e *epoch) *archive {
-	a := &archive{epoch: e}
-	a.last.registers = e.start.Registers()
-	a.last.registers[0] = e.program.Entry
-	a.checkpoints = []checkpoint{{registers: a.last.registers}}
-	return a
+func newTimeline(e *epoch) *timeline {
+	tl := &timeline{epoch: e}
+	tl.last.registers = e.start.Registers()
+	tl.last.registers[0] = e.program.Entry
+	tl.checkpoints = []checkpoint{{registers: tl.last.registers}}
+	return tl
 }
 
 // complete reports whether every stretch is either here or idle.
-func (a *archive) complete() bool { return a.last.halted || len(a.spans) == a.stretches() }
+func (tl *timeline) complete() bool { return tl.last.halted || len(tl.spans) == tl.stretches() }
 
-func (a *archive) add(s *segment) {
-	next := len(a.checkpoints)
+func (tl *timeline) add(s *segment) {
+	next := len(tl.checkpoints)
 	for _, w := range s.words {
 		var value word
 		binary.LittleEndian.PutUint64(value[:], w.value)
 		id := machine.Node(w.key / tileWords)
-		a.words[id].append(a.start, machine.Tiles+id, newStamp(next, uint32(w.key%tileWords)), value)
+		tl.words[id].append(tl.start, machine.Tiles+id, newStamp(next, uint32(w.key%tileWords)), value)
 	}
 	for _, root := range s.roots {
 		name := root.key / machine.TileChunks
-		a.roots[name].append(a.start, name, newStamp(next, uint32(root.key%machine.TileChunks)), root.value)
+		tl.roots[name].append(tl.start, name, newStamp(next, uint32(root.key%machine.TileChunks)), root.value)
 	}
-	a.size += bytesPerWord*len(s.words) + bytesPerRoot*len(s.roots)
-	a.spans, a.last = append(a.spans, s.spans...), s.end
-	a.checkpoints = append(a.checkpoints, checkpoint{registers: s.end.registers, stretch: len(a.spans), read: s.end.read})
+	tl.size += bytesPerWord*len(s.words) + bytesPerRoot*len(s.roots)
+	tl.spans, tl.last = append(tl.spans, s.spans...), s.end
+	tl.checkpoints = append(tl.checkpoints, checkpoint{registers: s.end.registers, stretch: len(tl.spans), read: s.end.read})
 }
 
 // checkpointBefore is the number of the last checkpoint at or before a stretch's start.
-func (a *archive) checkpointBefore(stretch int) int {
-	return sort.Search(len(a.checkpoints), func(i int) bool { return a.checkpoints[i].stretch > stretch }) - 1
+func (tl *timeline) checkpointBefore(stretch int) int {
+	return sort.Search(len(tl.checkpoints), func(i int) bool { return tl.checkpoints[i].stretch > stretch }) - 1
 }
 
 // readTile is a tile of any tier as it was at a checkpoint.
-func (a *archive) readTile(checkpoint int, name machine.Node, into *machine.Tile) {
+func (tl *timeline) readTile(checkpoint int, name machine.Node, into *machine.Tile) {
 	if name >= machine.Tiles {
-		a.words[name-machine.Tiles].read(a.start, name, checkpoint, into)
+		tl.words[name-machine.Tiles].read(tl.start, name, checkpoint, into)
 	} else {
-		a.roots[name].read(a.start, name, checkpoint, into)
+		tl.roots[name].read(tl.start, name, checkpoint, into)
 	}
 }
 
 // lastState is the machine at the last checkpoint, hashed afresh from its contents.
-func (a *archive) lastState() *machine.State {
+func (tl *timeline) lastState() *machine.State {
 	var written []machine.TileID
-	for id := range a.words {
-		if a.words[id].len > 0 {
+	for id := range tl.words {
+		if tl.words[id].len > 0 {
 			written = append(written, machine.TileID(id))
 		}
 	}
-	state := a.start.Clone()
-	state.SetRegisters(a.last.registers)
+	state := tl.start.Clone()
+	state.SetRegisters(tl.last.registers)
 	state.SetTiles(written, func(id machine.TileID) *machine.Tile {
 		tile := new(machine.Tile)
-		a.readTile(len(a.checkpoints)-1, machine.Tiles+machine.Node(id), tile)
+		tl.readTile(len(tl.checkpoints)-1, machine.Tiles+machine.Node(id), tile)
 		return tile
 	})
 	return state
@@ -94,12 +94,12 @@ func (a *archive) lastState() *machine.State {
 // are told the tile's name, and the state that the writes were made to.
 type tileLog[V word | merkle.Hash] struct {
 	len    int
-	tail   *logPage[V] // This is the last of pages. Appends are scattered, and it saves each a cache miss.
-	pages  []*logPage[V]
+	tail   *logSlab[V] // This is the last of slabs. Appends are scattered, and it saves each a cache miss.
+	slabs  []*logSlab[V]
 	copies []tileCopy
 }
 
-type logPage[V any] [writesPerPage]struct {
+type logSlab[V any] [writesPerSlab]struct {
 	stamp stamp
 	value V
 }
@@ -110,17 +110,17 @@ type tileCopy struct {
 }
 
 const (
-	writesPerPage = 64
-	writesPerCopy = 32 * writesPerPage
+	writesPerSlab = 64
+	writesPerCopy = 32 * writesPerSlab
 	bytesPerWord  = 4 + 8 + machine.TileSize/writesPerCopy
 	bytesPerRoot  = 4 + 32 + machine.TileSize/writesPerCopy
 )
 
 func (l *tileLog[V]) append(start *machine.State, name machine.Node, at stamp, value V) {
-	i := l.len % writesPerPage
+	i := l.len % writesPerSlab
 	if i == 0 {
-		l.tail = new(logPage[V])
-		l.pages = append(l.pages, l.tail)
+		l.tail = new(logSlab[V])
+		l.slabs = append(l.slabs, l.tail)
 	}
 	l.tail[i].stamp, l.tail[i].value = at, value
 	l.len++
@@ -140,13 +140,13 @@ func (l *tileLog[V]) read(start *machine.State, name machine.Node, checkpoint in
 		*into = *l.copies[copies-1].tile
 	}
 	values := valuesOf[V](into)
-	for i := copies * writesPerCopy; i < l.len; i += writesPerPage {
-		page := l.pages[i/writesPerPage]
-		for j := range min(writesPerPage, l.len-i) {
-			if page[j].stamp >= later {
+	for i := copies * writesPerCopy; i < l.len; i += writesPerSlab {
+		slab := l.slabs[i/writesPerSlab]
+		for j := range min(writesPerSlab, l.len-i) {
+			if slab[j].stamp >= later {
 				return
 			}
-			values[page[j].stamp%tileWords] = page[j].value
+			values[slab[j].stamp%tileWords] = slab[j].value
 		}
 	}
 }
