@@ -108,7 +108,8 @@ func (v *Validator) compute(ctx context.Context, manifest *genesis.Genesis, r *r
 		return nil, ctx.Err()
 	}
 	h, err := history.New(start, manifest.Program, history.Options{
-		Bits: manifest.Constants.TraceBits, Cores: v.Cores(), File: v.file(r.epoch, historyFile), Log: v.log,
+		Bits: manifest.Constants.TraceBits, SplitLevels: manifest.Constants.SplitLevels,
+		Cores: v.Cores(), File: v.file(r.epoch, historyFile), Log: v.log,
 		Yield: func() { v.yield(ctx, time.Duration(manifest.Constants.BlockTime)) },
 	})
 	if err != nil {

@@ -25,7 +25,7 @@ func TestKilledAndPausedWhileComputing(t *testing.T) {
 	e := kestrel(t, bits, 1<<bits/500)
 	if dir := os.Getenv(victimDir); dir != "" {
 		_, f := keptIn(t, dir)
-		h := begin(t, e, Options{File: f}, defaultLayout)
+		h := begin(t, e, Options{File: f}, layoutOf(Options{Bits: e.Bits}))
 		for i := range 100 {
 			h.Append(e.Inbox[i*len(e.Inbox)/100 : (i+1)*len(e.Inbox)/100])
 			time.Sleep(5 * time.Millisecond)
@@ -62,7 +62,7 @@ func TestKilledAndPausedWhileComputing(t *testing.T) {
 	}
 
 	_, f := keptIn(t, dir)
-	got, want := whole(t, e, Options{File: f}, defaultLayout), whole(t, e, Options{}, defaultLayout)
+	got, want := whole(t, e, Options{File: f}, layoutOf(Options{Bits: e.Bits})), whole(t, e, Options{}, layoutOf(Options{Bits: e.Bits}))
 	if got.Span(0, bits) != want.Span(0, bits) || got.End().Root() != want.End().Root() {
 		t.Fatal("the history differs from one that was never interrupted")
 	}

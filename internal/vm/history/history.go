@@ -1,15 +1,15 @@
 // Package history computes an epoch's true history, and then answers for any
 // span or witness in it, without keeping its leaves.
 //
-// The leaves are cut into stretches of 4,096. While the inbox is arriving, a
+// The leaves are cut into stretches of at most 4,096. While the inbox is arriving, a
 // pipeline executes the guest once, in order, and hashes the stretches on every
 // core (pipeline.go). It keeps each stretch's span, and every few stretches a
 // checkpoint: the registers, the words that changed, and the new roots of their
 // tiles. Memory is never copied, because the timeline of those changes can show
-// any tile and any tile's root as they were at any checkpoint (timeline.go).
+// any tile of memory or of its tree as it was at any checkpoint (timeline.go).
 //
 // A span of a stretch or more is then a lookup. For anything deeper, a replay
-// runs from the checkpoint before it, which takes about a millisecond wherever
+// runs from the checkpoint before it, which takes under a millisecond wherever
 // it lies (replay.go). Stretches after the halt are all alike and cost nothing.
 //
 // The same checkpoints, written to a file as they are made, let a restarted
@@ -17,6 +17,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,7 @@ import (
 	"runtime"
 	"sync/atomic"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
@@ -37,11 +39,12 @@ var ErrClosed = errors.New("the history was closed before it was finished")
 
 // Options says how to compute a history. Only Bits changes the result.
 type Options struct {
-	Bits  int          // the history has 2^Bits leaves
-	Cores int          // how many to hash on, besides one that executes; zero means all
-	File  *cache.File  // where this history alone keeps its checkpoints; nil means nowhere
-	Log   *slog.Logger // told of records that are wrong; may be nil
-	Yield func()       // called every few milliseconds of work, which waits for it; may be nil
+	Bits        int          // the history has 2^Bits leaves
+	SplitLevels int          // the chain's, so that the spans which its splits publish are at hand; zero means the most
+	Cores       int          // how many to hash on, besides one that executes; zero means all
+	File        *cache.File  // where this history alone keeps its checkpoints; nil means nowhere
+	Log         *slog.Logger // told of records that are wrong; may be nil
+	Yield       func()       // called every few milliseconds of work, which waits for it; may be nil
 }
 
 // History is one epoch's history. It is safe for concurrent use, except that one goroutine at a time supplies the inbox.
@@ -88,10 +91,22 @@ type layout struct {
 	baseBytes, bytesPerStretch int
 }
 
-var defaultLayout = layout{
-	stretchBits: 12, batchStretches: 64, coreBatches: 16,
-	gapStretches: 8, gapRoots: 128,
-	baseBytes: 640 << 20, bytesPerStretch: 256,
+// layoutOf makes a stretch as long as the spans that one of a path's splits publishes. Every split
+// above that is then a lookup, and the next needs only one stretch to be replayed.
+func layoutOf(o Options) layout {
+	const longestStretch, mostStretches, mostCheckpoints = 12, 21, 17 // These are logarithms.
+	c, height := chain.Constants{SplitLevels: cmp.Or(o.SplitLevels, chain.MaxSplitLevels)}, o.Bits
+	for height > longestStretch {
+		height -= c.SplitWidth(height)
+	}
+	height = max(height, o.Bits-mostStretches, trace.FrameBits)
+	stretchesIn := func(bits int) int { return 1 << max(bits-height, 0) }
+	return layout{
+		stretchBits: height, batchStretches: stretchesIn(18), coreBatches: 16,
+		// A shorter history can afford as many checkpoints as the longest, and its chain's blocks may be shorter too.
+		gapStretches: stretchesIn(max(o.Bits-mostCheckpoints, 11)), gapRoots: 128,
+		baseBytes: 640 << 20, bytesPerStretch: 1 << height / 16,
+	}
 }
 
 func (e *epoch) stretches() int     { return 1 << (e.Bits - e.stretchBits) }
@@ -108,16 +123,13 @@ func (e *epoch) workers() int {
 // New starts computing the history of the epoch that begins in start. The
 // caller supplies the inbox with Append and CloseInbox, and must call Close.
 func New(start *machine.State, p trace.Program, options Options) (*History, error) {
-	// A shorter history can afford as many checkpoints as the longest has, and its chain's blocks are shorter too.
-	l := defaultLayout
-	l.gapStretches = max(l.gapStretches>>max(machine.MaxBits-options.Bits, 0), 1)
-	return newWithLayout(start, p, options, l)
-}
-
-func newWithLayout(start *machine.State, p trace.Program, options Options, l layout) (*History, error) {
 	if err := machine.CheckBits(options.Bits); err != nil {
 		return nil, err
 	}
+	return newWithLayout(start, p, options, layoutOf(options))
+}
+
+func newWithLayout(start *machine.State, p trace.Program, options Options, l layout) (*History, error) {
 	code, err := machine.Decode(start, p)
 	if err != nil {
 		return nil, err

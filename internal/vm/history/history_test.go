@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
@@ -31,7 +32,7 @@ func TestEqualsNaiveUnderAnyLayoutCoresAndArrival(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			want := newNaive(t, e)
-			want.compare(t, whole(t, e, Options{}, defaultLayout), 0)
+			want.compare(t, whole(t, e, Options{}, layoutOf(Options{Bits: e.Bits})), 0)
 			for seed := range uint64(8) {
 				random := rand.New(rand.NewPCG(seed, want.steps))
 				l := layout{
@@ -79,7 +80,7 @@ func TestProveCanFail(t *testing.T) {
 
 func TestIdleTailOfAFullHistory(t *testing.T) {
 	e := kestrel(t, 32, 30)
-	h := whole(t, e, Options{}, defaultLayout)
+	h := whole(t, e, Options{}, layoutOf(Options{Bits: e.Bits}))
 	e.Bits = 16
 	short := newNaive(t, e)
 	if h.Span(0, 16) != short.rows[16][0] || h.Span(1<<32-1<<12, 12) != short.rows[12][15] {
@@ -215,9 +216,21 @@ func TestCacheKeepsRecentKeysAndDropsOldOnes(t *testing.T) {
 
 func TestAShortHistoryIsHashedOnFewerCores(t *testing.T) {
 	for bits, want := range map[int]int{16: 1, 22: 1, 23: 2, 25: 8, 32: 8} {
-		e := epoch{Options: Options{Bits: bits, Cores: 8}, layout: defaultLayout}
+		e := epoch{Options: Options{Bits: bits, Cores: 8}, layout: layoutOf(Options{Bits: bits})}
 		if got := e.workers(); got != want {
 			t.Errorf("2^%d leaves are hashed on %d of 8 cores, not on %d", bits, got, want)
+		}
+	}
+}
+
+func TestNoSplitNeedsMoreThanOneStretchReplayed(t *testing.T) {
+	c := chain.Reference()
+	for bits := 10; bits <= machine.MaxBits; bits++ {
+		stretch := layoutOf(Options{Bits: bits}).stretchBits
+		for height := bits; height > 0; height -= c.SplitWidth(height) {
+			if below := height - c.SplitWidth(height); below < stretch && height > max(stretch, 12) {
+				t.Errorf("of 2^%d leaves, a split goes from height %d to %d, past stretches of height %d", bits, height, below, stretch)
+			}
 		}
 	}
 }

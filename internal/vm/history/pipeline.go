@@ -130,7 +130,7 @@ func (p *pipeline) takeTape() *machine.Tape {
 // worker is one core's scratch space.
 type worker struct {
 	climb  climb
-	roots  []merkle.Hash // of memory, at the end of each frame
+	roots  []merkle.Hash // at the end of each frame: first of memory, and then of the whole state
 	hasher hasher
 }
 
@@ -179,14 +179,19 @@ func (w *worker) climbTree(p *pipeline) (*batch, bool) {
 	return b, true
 }
 
+// framesAtOnce is enough to fill the widest batches of hashes, and few enough to stay in a core's cache.
+const framesAtOnce = 64
+
 func (w *worker) hash(p *pipeline, b *batch) {
-	frames := p.stretchFrames()
 	frameSpans := make([]merkle.Hash, 0, len(b.tape.Frames))
-	for i := range b.boundaries {
-		from, to := i*frames, (i+1)*frames
+	for from := 0; from < len(b.tape.Frames); from += framesAtOnce {
+		to := min(from+framesAtOnce, len(b.tape.Frames))
 		seals := w.hasher.seals(b.tape.Registers[from:to], w.roots[from:to])
-		b.boundaries[i].seal = seals[frames-1]
 		frameSpans = append(frameSpans, w.hasher.spans(b.tape.Frames[from:to], seals)...)
+		copy(w.roots[from:], seals)
+	}
+	for i := range b.boundaries {
+		b.boundaries[i].seal = w.roots[(i+1)*p.stretchFrames()-1]
 	}
 	b.spans = reduce(frameSpans, p.stretchBits-trace.FrameBits)
 }

@@ -46,7 +46,7 @@ func (r *replayer) seek(frame int, withTree bool) {
 	r.rewindCPU(checkpoint, func(index uint32) merkle.Hash { return machine.Message(r.messages, index) })
 	r.tree.reset(func(name machine.Node, into *machine.Tile) { r.readTile(checkpoint, name, into) })
 	for left := frame - r.checkpoints[checkpoint].stretch*r.stretchFrames(); left > 0; left -= len(r.tape.Frames) {
-		r.run(min(left, 4*r.stretchFrames()))
+		r.run(min(left, 4*framesAtOnce))
 		r.registers = r.tape.Registers[len(r.tape.Registers)-1]
 		if withTree {
 			for i := range r.tape.Stores {
