@@ -19,7 +19,7 @@ const (
 )
 
 // diskFormat is the version of all three. Files of another format or chain read as empty.
-const diskFormat = 2
+const diskFormat = 3
 
 // OpenCache opens the data directory of a chain's validator.
 func OpenCache(disk cache.Disk, id chain.ID, log *slog.Logger) *cache.Cache {

@@ -3,7 +3,7 @@
 package history
 
 import (
-	"slices"
+	"math/bits"
 	"unsafe"
 
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
@@ -72,5 +72,11 @@ func reduce(row []merkle.Hash, heights int) []merkle.Hash {
 	return row
 }
 
-// resize keeps as many of the hashes as fit.
-func resize(s []merkle.Hash, n int) []merkle.Hash { return slices.Grow(s, max(n-len(s), 0))[:n] }
+// resize keeps as many of the hashes as fit. It doubles their room where append would add
+// a quarter, since each move of a row of megabytes is to memory that the kernel has yet to map.
+func resize(s []merkle.Hash, n int) []merkle.Hash {
+	if n > cap(s) {
+		s = append(make([]merkle.Hash, 0, 1<<bits.Len(uint(n-1))), s...)
+	}
+	return s[:n]
+}

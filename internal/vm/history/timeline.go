@@ -53,7 +53,9 @@ func (tl *timeline) add(s *segment) {
 		tl.roots[name].append(tl.start, name, newStamp(next, uint32(root.key%machine.TileChunks)), root.value)
 	}
 	tl.size += bytesPerWord*len(s.words) + bytesPerRoot*len(s.roots)
-	tl.spans, tl.last = append(tl.spans, s.spans...), s.end
+	had := len(tl.spans)
+	tl.spans, tl.last = resize(tl.spans, had+len(s.spans)), s.end
+	copy(tl.spans[had:], s.spans)
 	tl.checkpoints = append(tl.checkpoints, checkpoint{registers: s.end.registers, stretch: len(tl.spans), read: s.end.read})
 }
 
