@@ -21,8 +21,8 @@ type link struct {
 	holder place.Certificate // This is of the replica at the other end.
 	head   seatwire.Head     // This is the last that it brought. It is zero before the first.
 	heard  time.Time         // This is when, or when the connection was made.
-	// slow says that it carried too few of its last turn's answers in a round's time.
-	// After a flood TCP can stay slow for many rounds, and a new connection starts afresh.
+	// slow says that it has let a tick leave out a move. A path may lose or delay answers, and after a flood TCP
+	// can stay slow for many rounds. So the next link takes its place, and it is never trusted again.
 	slow bool
 }
 
@@ -36,7 +36,7 @@ type attempt struct {
 // dials decides when to dial. It does no I/O and reads no clock.
 type dials struct {
 	timing  seatwire.Timing // It follows the block time in the heads.
-	links   []*link         // Each route has at most one more than seatwire.MaxPlaying.
+	links   []*link         // They are oldest first. Each route has at most one more than seatwire.MaxPlaying.
 	direct  []attempt       // There is one for each port.
 	relayed attempt
 	via     int // The last relayed call went through this port.
@@ -44,27 +44,34 @@ type dials struct {
 	leader     uint8 // This replica leads the highest term that any head has told of.
 	term       uint64
 	leaderLost time.Time // A relay has been wanted since then. It is zero while none is.
-	suspect    bool      // The last turn was slow, so a relay is wanted even if a new direct link is heard.
+	suspect    bool      // A link to the leader was slow or has ended, so a relay is wanted in case the next does no better.
 }
 
 func newDials(ports int) dials {
 	return dials{timing: seatwire.TimingOf(0), direct: make([]attempt, ports)}
 }
 
-func (d *dials) heardLately(l *link, now time.Time) bool { return now.Sub(l.heard) < d.timing.Redial }
-
 // sound reports whether a link is fit to play on.
-func (d *dials) sound(l *link, now time.Time) bool { return !l.slow && d.heardLately(l, now) }
-
-// isSlow reports whether a link should be replaced, given the bytes that it carried in a round's time and those that were
-// left. One that is merely busy is kept, since a new one starts slowly, and liars can keep any link busy with real moves.
-func isSlow(carried, left int64, round time.Duration) bool {
-	const newLinkRate = 4e6 // A new link carries about this many bytes a second in its first round.
-	return left > 0 && float64(carried) < newLinkRate*round.Seconds()
+func (d *dials) sound(l *link, now time.Time) bool {
+	return !l.slow && now.Sub(l.heard) < d.timing.Redial
 }
 
-// judge notes whether a link was slow in its last turn.
-func (d *dials) judge(l *link, slow bool) { l.slow, d.suspect = slow, slow }
+// standsBy reports whether a link must not send its first backing yet. That would take the turn from an older link to the same
+// replica which works. So whoever can break one path costs the seat a turn or two, and not one for each call that it lets through.
+func (d *dials) standsBy(l *link, now time.Time) bool {
+	older := d.links[:max(slices.Index(d.links, l), 0)]
+	return slices.ContainsFunc(older, func(o *link) bool { return o.head.Replica == l.head.Replica && d.sound(o, now) })
+}
+
+// tookTurn hangs up on the links to a replica that are not sound, once it has given the turn to one that is.
+// They would otherwise get the turn back whenever this one passed a question.
+func (d *dials) tookTurn(l *link, now time.Time) {
+	for _, other := range d.links {
+		if other.head.Replica == l.head.Replica && d.sound(l, now) && !d.sound(other, now) {
+			other.hangUp()
+		}
+	}
+}
 
 func (d *dials) anySound(now time.Time, such func(*link) bool) bool {
 	return slices.ContainsFunc(d.links, func(l *link) bool { return d.sound(l, now) && such(l) })
@@ -72,17 +79,13 @@ func (d *dials) anySound(now time.Time, such func(*link) bool) bool {
 
 // start returns the routes to dial now. Each must be followed by a call of finish.
 func (d *dials) start(now time.Time) (routes []route) {
-	// A path may carry handshakes and heads, and yet lose answers. A new direct link would take
-	// the turn from a relayed one that works, so a slow one is not replaced while there is such.
-	relayed := d.anySound(now, func(l *link) bool { return l.purpose == seatwire.Relay })
 	for port := range d.direct {
 		r := route{port, seatwire.Play}
-		willDo := func(l *link) bool { return l.route == r && d.heardLately(l, now) && (!l.slow || relayed) }
-		if !slices.ContainsFunc(d.links, willDo) && d.begin(&d.direct[port], now) {
+		if !d.anySound(now, func(l *link) bool { return l.route == r }) && d.begin(&d.direct[port], now) {
 			routes = append(routes, r)
 		}
 	}
-	d.suspect = d.suspect && !relayed
+	d.suspect = d.suspect && !d.anySound(now, func(l *link) bool { return l.purpose == seatwire.Relay })
 	if port, ok := d.relayPort(now); ok && d.begin(&d.relayed, now) {
 		d.via = port
 		routes = append(routes, route{port, seatwire.Relay})
@@ -159,6 +162,7 @@ func (d *dials) expel(roster place.Roster) {
 }
 
 func (d *dials) forget(l *link) {
+	d.suspect = d.suspect || l.head.Replica == d.leader
 	d.links = slices.DeleteFunc(d.links, func(other *link) bool { return other == l })
 }
 
@@ -166,6 +170,10 @@ func (d *dials) heard(l *link, h seatwire.Head, now time.Time) {
 	l.head, l.heard = h, now
 	d.timing = seatwire.TimingOf(h.BlockTime)
 	if h.Leader != 0 && h.Term >= d.term {
+		d.suspect = d.suspect && h.Leader == d.leader
 		d.leader, d.term = h.Leader, h.Term
+	}
+	if h.Missed {
+		l.slow, d.suspect = true, true
 	}
 }

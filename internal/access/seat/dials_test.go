@@ -71,27 +71,52 @@ func TestASilentLeaderIsDialledDirectlyAndThenThroughEachFollowerInTurn(t *testi
 	}
 }
 
-func TestAPathThatLosesOnlyAnswersIsLeftForARelay(t *testing.T) {
+func TestALinkThatMissesATickGivesWayToTheOldestThatIsSound(t *testing.T) {
 	e, links := newExchange(t)
+	miss := func(l *link) {
+		e.heard(l, seatwire.Head{Replica: 1, Leader: 1, Term: 1, BlockTime: 2 * time.Second, Missed: true}, e.now)
+	}
 	e.after(5000, links)
-	e.judge(links[0], true)
+	miss(links[0])
 	e.after(0, links, direct(0))
 	second := e.succeed(direct(0))
 	links = append(links, second)
 	e.after(250, links, through(1))
-	links = append(links, e.succeed(through(1)))
+	relayed := e.succeed(through(1))
+	links = append(links, relayed)
 	e.after(5000, links)
+	if e.standsBy(second, e.now) || !e.standsBy(relayed, e.now) || e.standsBy(links[2], e.now) {
+		t.Fatal("only the relay is to stand by")
+	}
 
-	e.judge(second, true)
+	miss(second)
+	e.after(0, links, direct(0))
+	third := e.succeed(direct(0))
+	links = append(links, third)
 	e.after(5000, links)
-	e.after(5000, links[:4], direct(0))
+	if e.standsBy(relayed, e.now) || !e.standsBy(third, e.now) {
+		t.Fatal("only the new direct link is to stand by")
+	}
+
+	var hungUp []*link
+	for _, l := range links {
+		l.hangUp = func() { hungUp = append(hungUp, l) }
+	}
+	links[1].slow = true
+	e.tookTurn(second, e.now)
+	e.tookTurn(relayed, e.now)
+	if !slices.Equal(hungUp, []*link{links[0], second}) {
+		t.Errorf("it has hung up on %v", hungUp)
+	}
 }
 
-func TestALinkThatIsMerelyBusyIsNotSlow(t *testing.T) {
-	const round = 1500 * time.Millisecond
-	if isSlow(0, 0, round) || isSlow(7<<20, 1<<20, round) || !isSlow(3<<20, 1<<20, round) || !isSlow(0, 1, round) {
-		t.Error("a link is slow unless it has carried everything, or as much as a new one would")
-	}
+func TestARelayIsCalledAfterALinkToTheLeaderEndsThoughTheNextIsHeard(t *testing.T) {
+	e, links := newExchange(t)
+	e.after(5000, links)
+	e.forget(links[0])
+	e.after(0, links[1:], direct(0))
+	links[0] = e.succeed(direct(0))
+	e.after(250, links, through(1))
 }
 
 func TestTheLinksOfARouteAreBounded(t *testing.T) {

@@ -34,7 +34,7 @@ type player struct {
 
 	questions chan asked
 	answers   chan chan seatwire.Answer // Each gets one answer, and they are in the order of the questions.
-	sent      atomic.Int64              // This counts the bytes of those that have been written.
+	working   atomic.Int32              // The oracle is working on this many.
 	mayBack   chan struct{}             // It holds a token for each backing that the heads have allowed.
 }
 
@@ -68,13 +68,14 @@ func (p *player) listen(context.Context) error {
 				return errors.New("the replica tells of epochs that no ledger could have")
 			}
 			replica = m.Replica
+			m.Missed = m.Missed && p.working.Load() == 0 // Otherwise the oracle is to blame, and not the link.
 			p.heard(p.link, m)
 			for range seatwire.BackingsPerHead {
 				wait.Wake(p.mayBack)
 			}
 		case seatwire.Ask:
 			if m.Begins {
-				turn = p.beginTurn(replica, m)
+				turn = p.beginTurn(replica)
 			}
 			if len(p.questions)+len(m.Questions) > cap(p.questions) {
 				return errors.New("the replica asks more than it may")
@@ -97,19 +98,10 @@ func possible(s chain.Standing) bool {
 	return 0 < oldest && oldest < math.MaxInt64 && (s.Stage == chain.Resting || s.Closed.Epoch == oldest)
 }
 
-// beginTurn counts a turn. If it is for moves, the link is judged by whether they arrive within the round.
-func (p *player) beginTurn(replica uint8, first seatwire.Ask) int {
-	if len(first.Questions) > 0 && !first.Questions[0].ForPart() {
-		round, before := p.timing().Round, p.sent.Load()-int64(p.conn.Unacknowledged())
-		time.AfterFunc(round, func() {
-			left := int64(p.conn.Unacknowledged())
-			p.mu.Lock()
-			defer p.mu.Unlock()
-			p.dials.judge(p.link, isSlow(p.sent.Load()-left-before, left, round))
-		})
-	}
+func (p *player) beginTurn(replica uint8) int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.dials.tookTurn(p.link, time.Now())
 	p.turns[replica]++
 	return p.turns[replica]
 }
@@ -120,20 +112,38 @@ func (p *player) outdated(q asked) bool {
 	return q.turn != p.turns[q.replica]
 }
 
-// back sends the backing, and then each new one, but no more than the heads allow.
+func (p *player) standsBy() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.dials.standsBy(p.link, time.Now())
+}
+
+// back sends the backing once the link is needed, and then each new one, but no more than the heads allow.
 func (p *player) back(ctx context.Context) error {
-	for {
+	for backed := false; ; {
+		if _, err := receive(ctx, p.mayBack); err != nil {
+			return err
+		}
+		if !backed && p.standsBy() {
+			continue
+		}
+		backed = true
 		backing, changed := p.backing.Get()
 		if err := p.conn.Send(backing); err != nil {
 			return err
 		}
-		for _, event := range []<-chan struct{}{changed, p.mayBack} {
-			select {
-			case <-event:
-			case <-ctx.Done():
-				return ctx.Err()
-			}
+		if _, err := receive(ctx, changed); err != nil {
+			return err
 		}
+	}
+}
+
+func receive[T any](ctx context.Context, from <-chan T) (next T, err error) {
+	select {
+	case next = <-from:
+		return next, nil
+	case <-ctx.Done():
+		return next, ctx.Err()
 	}
 }
 
@@ -141,11 +151,9 @@ func (p *player) back(ctx context.Context) error {
 // which will be asked again if they are still due.
 func (p *player) start(ctx context.Context) error {
 	for {
-		var q asked
-		select {
-		case q = <-p.questions:
-		case <-ctx.Done():
-			return ctx.Err()
+		q, err := receive(ctx, p.questions)
+		if err != nil {
+			return err
 		}
 		answer := make(chan seatwire.Answer, 1)
 		select {
@@ -157,26 +165,26 @@ func (p *player) start(ctx context.Context) error {
 			answer <- nil
 			continue
 		}
-		go func() { answer <- p.config.Oracle(ctx, q.Question) }()
+		p.working.Add(1)
+		go func() {
+			defer p.working.Add(-1)
+			answer <- p.config.Oracle(ctx, q.Question)
+		}()
 	}
 }
 
 func (p *player) send(ctx context.Context) error {
 	for {
-		var next chan seatwire.Answer
-		select {
-		case next = <-p.answers:
-		case <-ctx.Done():
-			return ctx.Err()
+		next, err := receive(ctx, p.answers)
+		if err != nil {
+			return err
 		}
-		select {
-		case answer := <-next:
-			if err := p.conn.Send(answer); err != nil {
-				return err
-			}
-			p.sent.Add(int64(seatwire.FramedSize(len(answer))))
-		case <-ctx.Done():
-			return ctx.Err()
+		answer, err := receive(ctx, next)
+		if err != nil {
+			return err
+		}
+		if err := p.conn.Send(answer); err != nil {
+			return err
 		}
 	}
 }

@@ -16,7 +16,7 @@ import (
 )
 
 // playWith has an oracle play on one connection, under a false clock. It returns the
-// replica's end, from which the first backing has been read, and a channel that says why the play ended.
+// replica's end, which has sent a head and from which the first backing has been read, and a channel that says why the play ended.
 func playWith(t *testing.T, oracle Oracle) (*Client, *seatwire.Conn, <-chan error) {
 	_, credentials, err := place.Found(1)
 	if err != nil {
@@ -39,6 +39,9 @@ func playWith(t *testing.T, oracle Oracle) (*Client, *seatwire.Conn, <-chan erro
 	near, far := net.Pipe()
 	replica, ended := seatwire.NewConn(far, guest.Cipher), make(chan error, 1)
 	go func() { ended <- c.play(t.Context(), seatwire.NewConn(near, cipher), new(link)) }()
+	if err := replica.Send(seatwire.Head{BlockTime: time.Second}); err != nil {
+		t.Fatal(err)
+	}
 	if _, err := replica.Receive(time.Second); err != nil {
 		t.Fatal(err)
 	}
@@ -109,7 +112,7 @@ func TestANewBackingWaitsForAHead(t *testing.T) {
 				c.Back(seatwire.Backing{Epoch: epoch})
 				synctest.Wait()
 			}
-			if len(backings) != heads*seatwire.BackingsPerHead {
+			if 1+len(backings) != (1+heads)*seatwire.BackingsPerHead { // The first of each came before.
 				t.Fatalf("after %d heads it has sent %d backings", heads, len(backings))
 			}
 			if err := replica.Send(seatwire.Head{BlockTime: time.Second}); err != nil {
@@ -120,21 +123,23 @@ func TestANewBackingWaitsForAHead(t *testing.T) {
 	})
 }
 
-// No clock runs on parts, so a turn for them says nothing about a link.
-func TestALinkIsJudgedARoundAfterATurnForMovesBegins(t *testing.T) {
+func TestALinkIsNotBlamedForATickThatTheOracleMissed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, replica, _ := playWith(t, func(context.Context, seatwire.Question) seatwire.Answer { return nil })
-		c.dials.suspect = true
-		for _, q := range []seatwire.Question{{Part: parts.IndexOf(chain.StateRoot{1})}, {Move: chain.Name{Kind: chain.KindProve}}} {
-			if err := replica.Send(seatwire.Ask{Begins: true, Questions: []seatwire.Question{q}}); err != nil {
+		ready := make(chan seatwire.Answer)
+		c, replica, _ := playWith(t, func(context.Context, seatwire.Question) seatwire.Answer { return <-ready })
+		ask(t, replica, true, 1)
+		for _, working := range []bool{true, false} {
+			if err := replica.Send(seatwire.Head{BlockTime: time.Second, Missed: true}); err != nil {
 				t.Fatal(err)
 			}
-			time.Sleep(c.timing().Round + 1)
-			c.mu.Lock()
-			if c.dials.suspect != q.ForPart() {
-				t.Errorf("after a turn for %v it is %t that the link is still suspect", q, c.dials.suspect)
+			synctest.Wait()
+			if c.dials.suspect == working {
+				t.Errorf("it is %t both that the oracle is working and that the link is blamed", working)
 			}
-			c.mu.Unlock()
+			if working {
+				ready <- nil
+				synctest.Wait()
+			}
 		}
 	})
 }

@@ -2,8 +2,8 @@
 // tells each what the seat backs, and passes their questions to an oracle.
 //
 // It does not know what the game holds or what it has sent before, and it never waits
-// for one replica. When a connection falls silent it dials another, directly and through
-// a follower, and keeps the old one, since no timeout can tell a slow leader from a dead one.
+// for one replica. When a connection falls silent or misses a tick it dials another, directly and through
+// a follower. It keeps the old one meanwhile, since no timeout can tell a slow leader from a dead one.
 // When to dial is decided in dials.go, which does no I/O.
 package seat
 

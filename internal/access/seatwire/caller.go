@@ -27,8 +27,8 @@ type Caller struct {
 	key       noise.DHKey
 
 	mu     sync.Mutex
-	hosts  map[string]*host // It holds what the notices have said, by the address of their replica.
-	roster place.Roster     // It refuses none of the hosts.
+	hosts  map[string]*acquaintance // It holds what the notices have said, by the address of their replica.
+	roster place.Roster             // It refuses none of the hosts.
 }
 
 // ErrReplaced means that the replica at an address has a key that the authority has since replaced.
@@ -37,8 +37,8 @@ var ErrReplaced = errors.New("the replica's key has been replaced")
 // theLeader stands for the address of the replica to which the followers relay.
 const theLeader = ""
 
-// host is what a Caller knows of one replica.
-type host struct {
+// acquaintance is what a Caller knows of one replica.
+type acquaintance struct {
 	pair        *pair
 	certificate place.Certificate
 	tickets     [purposes]uint64
@@ -48,7 +48,7 @@ type host struct {
 // NewCaller returns the caller for a playing key. It accepts any replica whose
 // certificate the authority signed, at whatever address, until it learns of a higher one.
 func NewCaller(secret ed25519.PrivateKey, id chain.ID, authority chain.Key) *Caller {
-	return &Caller{Owner: chain.KeyOf(secret), chain: id, authority: authority, key: exchangeKey(secret), hosts: map[string]*host{}}
+	return &Caller{Owner: chain.KeyOf(secret), chain: id, authority: authority, key: exchangeKey(secret), hosts: map[string]*acquaintance{}}
 }
 
 // DialTCP connects to a replica that has not answered a hail.
@@ -188,7 +188,7 @@ func (c *Caller) learn(address string, body []byte) error {
 		if err != nil {
 			return err
 		}
-		c.hosts[address] = &host{pair: pair, certificate: n.certificate}
+		c.hosts[address] = &acquaintance{pair: pair, certificate: n.certificate}
 	}
 	h := c.hosts[address]
 	h.tickets[n.purpose], h.salt = n.ticket, n.salt
@@ -208,6 +208,6 @@ func (c *Caller) admit(told ...place.Certificate) {
 	roster, changed := c.roster.With(c.authority, told...)
 	if changed {
 		c.roster = roster
-		maps.DeleteFunc(c.hosts, func(_ string, h *host) bool { return roster.Refuses(h.certificate) })
+		maps.DeleteFunc(c.hosts, func(_ string, h *acquaintance) bool { return roster.Refuses(h.certificate) })
 	}
 }

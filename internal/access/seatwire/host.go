@@ -20,12 +20,12 @@ type Host struct {
 	redial      time.Duration
 
 	mu      sync.Mutex
-	callers map[chain.Key]*caller // It has an entry for each seat.
-	salt    uint64                // The badges were last made with this.
+	callers map[chain.Key]*knocker // It has an entry for each seat.
+	salt    uint64                 // The badges were last made with this.
 }
 
-// caller is what a Host keeps for one seat.
-type caller struct {
+// knocker is what a Host keeps for one seat.
+type knocker struct {
 	playing  chain.Key
 	pair     *pair // It is nil if the playing key is one that nobody could hold.
 	tickets  [purposes]uint64
@@ -45,12 +45,12 @@ type Seat struct{ Owner, Playing chain.Key }
 func (h *Host) Seat(seats []Seat) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	callers := make(map[chain.Key]*caller, len(seats))
+	callers := make(map[chain.Key]*knocker, len(seats))
 	for _, s := range seats {
 		c := h.callers[s.Owner]
 		if c == nil {
 			// The tickets start at random, so that no knock from before a restart is good.
-			c = new(caller)
+			c = new(knocker)
 			for purpose := range c.tickets {
 				c.tickets[purpose] = rand.Uint64()
 			}

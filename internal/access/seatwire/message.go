@@ -47,6 +47,10 @@ type Head struct {
 	Height   uint64
 	Standing chain.Standing
 
+	// Missed says that there has been a tick since the last head, and that this connection had the turn and had not
+	// finished it, though it passed nothing. Only the leader can tell, since a relay hides both delay and loss from TCP.
+	Missed bool
+
 	// The rest is about the seat to which the head is sent, and is zero unless a game is open.
 
 	// Backed says that the sender holds a backing of the seat's that is about this game.
@@ -71,6 +75,7 @@ func (h Head) Encode() (Tag, []byte) {
 	w.Bool(h.Serving)
 	w.U64(h.Height)
 	h.Standing.Write(&w)
+	w.Bool(h.Missed)
 	w.Bool(h.Backed)
 	w.Bool(h.Claimed)
 	w.U32(h.Rival)
@@ -82,7 +87,7 @@ func (h Head) Encode() (Tag, []byte) {
 func readHead(r *wire.Reader) Head {
 	return Head{
 		Replica: r.U8(), Leader: r.U8(), Term: r.U64(), BlockTime: time.Duration(r.U64()), Roster: place.ReadRoster(r),
-		Serving: r.Bool(), Height: r.U64(), Standing: chain.ReadStanding(r),
+		Serving: r.Bool(), Height: r.U64(), Standing: chain.ReadStanding(r), Missed: r.Bool(),
 		Backed: r.Bool(), Claimed: r.Bool(), Rival: r.U32(), Due: r.U32(), Refusal: chain.Reason(r.U8()),
 	}
 }

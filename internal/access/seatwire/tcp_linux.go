@@ -49,14 +49,3 @@ func CheckBBR() error {
 	}
 	return nil
 }
-
-// Unacknowledged is how many of the bytes that were sent have yet to reach the other end.
-func (c *Conn) Unacknowledged() (bytes int) {
-	if socket, ok := c.Conn.(syscall.Conn); ok {
-		if raw, err := socket.SyscallConn(); err == nil {
-			// A socket that has failed has nothing on its way.
-			_ = raw.Control(func(fd uintptr) { bytes, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) })
-		}
-	}
-	return bytes
-}

@@ -14,6 +14,3 @@ func tuneBadgedCall(_, _ string, _ syscall.RawConn) error { return nil }
 
 // CheckBBR returns an error, since only Linux is asked for BBR.
 func CheckBBR() error { return errors.New("only Linux can be asked for BBR") }
-
-// Unacknowledged is always 0.
-func (c *Conn) Unacknowledged() int { return 0 }

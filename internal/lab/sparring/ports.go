@@ -236,8 +236,11 @@ func (l *Ledger) head(n *line) seatwire.Head {
 		return h
 	}
 	var backed chain.Span
-	if n.backing.About(h.Standing) {
-		h.Backed, backed = true, n.backing.Nodes[0].Span
+	// As at a real port, a head tells of the seat's backing, whichever of its connections brought that.
+	if i := slices.IndexFunc(l.lines, func(other *line) bool {
+		return other.seat == n.seat && other.step.Replica == n.step.Replica && other.backing.About(h.Standing)
+	}); i >= 0 {
+		h.Backed, backed = true, l.lines[i].backing.Nodes[0].Span
 		_, h.Claimed = g.Info(g.Root(backed))
 		if !h.Claimed {
 			h.Refusal = l.rules.CanClaim(n.seat, backed)

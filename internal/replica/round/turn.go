@@ -111,6 +111,12 @@ func (r *Rounds) Ask(l *Line) (ask seatwire.Ask) {
 	return ask
 }
 
+// Missed reports whether a line has a turn for moves in this round, and has neither finished it nor passed a question.
+func (r *Rounds) Missed(l *Line) bool {
+	t := &l.seat.turn
+	return t.line == l && t.round == r.number && t.left+t.owed > 0 && !t.passed && !t.Questions[0].ForPart()
+}
+
 // Behind reports whether a line owes an answer from before the last round. It must then be
 // reset, or a seat could save up credit from many turns and spend it all in one.
 func (r *Rounds) Behind(l *Line) bool { return len(l.debts) > 0 && l.debts[0].round < r.number-1 }

@@ -98,13 +98,25 @@ func (l *loop) sweep(now time.Time) {
 		l.Counts.Jams.Add(1)
 	}
 	if l.cut != nil {
-		if build, tick := l.rounds.Cut(time.Since(l.cut.due)); build {
-			l.cut.tick <- tick
-			l.cut = nil
-		}
+		l.tryCut()
 	}
 	l.Counts.BytesOut.Add(uint64(l.sentBytes))
 	l.Counts.SweepTime.Add(int64(time.Since(now)))
+}
+
+// tryCut lets the leader build its block, unless that is to wait.
+func (l *loop) tryCut() {
+	build, tick := l.rounds.Cut(time.Since(l.cut.due))
+	if !build {
+		return
+	}
+	l.cut.tick <- tick
+	l.cut = nil
+	for _, s := range l.seats {
+		for _, p := range s.playing {
+			p.missed = tick && l.rounds.Missed(p.line)
+		}
+	}
 }
 
 // look takes up the view that the port was last told. A leader learns of its own blocks from Applied instead.

@@ -20,6 +20,7 @@ type playing struct {
 	pieces  []byte // They are less than the answer that is expected.
 	heard   uint32 // This counts the bytes of its whole frames, modulo 2^32.
 	greeted bool   // It has been sent a head.
+	missed  bool   // Its next head is to say so; see seatwire.Head.
 }
 
 func (l *loop) addPlaying(s *seat, a arrival) {
@@ -107,9 +108,10 @@ var errDeaf = errors.New("the seat does not read")
 func (l *loop) speak(p *playing, headDue bool) error {
 	var messages []seatwire.Message
 	if headDue || !p.greeted {
-		p.greeted = true
+		head := l.head(p.seat)
+		head.Missed, p.missed, p.greeted = p.missed, false, true
 		p.line.Headed()
-		messages = append(messages, l.head(p.seat))
+		messages = append(messages, head)
 	}
 	if ask := l.rounds.Ask(p.line); len(ask.Questions) > 0 {
 		messages = append(messages, ask)

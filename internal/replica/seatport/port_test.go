@@ -40,9 +40,9 @@ func secret(seat int) ed25519.PrivateKey {
 type rig struct {
 	t         *testing.T
 	authority chain.Key
-	ports     [2]*Port // The first leads.
-	listeners [2]net.Listener
-	addresses [2]string
+	ports     []*Port // The first leads.
+	listeners []net.Listener
+	addresses []string
 	view      View
 
 	taken   atomic.Int64
@@ -93,23 +93,26 @@ func newHosts(t testing.TB, n int, blockTime time.Duration) (hosts []*seatwire.H
 }
 
 func newRig(t *testing.T, linkRate float64, readPart func(parts.ID) ([]byte, bool)) *rig {
+	return newRigOf(t, 2, 100*time.Millisecond, func(_ *rig, _ int, c *Config) { c.LinkRate, c.ReadPart = linkRate, readPart })
+}
+
+func newRigOf(t *testing.T, replicas int, blockTime time.Duration, configure func(r *rig, replica int, c *Config)) *rig {
 	t.Parallel()
-	c := chain.Reference()
-	c.BlockTime = chain.Duration(100 * time.Millisecond)
-	hosts, authority := newHosts(t, 2, time.Duration(c.BlockTime))
+	constants := chain.Reference()
+	constants.BlockTime = chain.Duration(blockTime)
+	hosts, authority := newHosts(t, replicas, blockTime)
 	r := &rig{t: t, authority: authority, view: firstView()}
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait)
 	for i, host := range hosts {
-		p := New(Config{
-			Host: host, Constants: c, LinkRate: linkRate, Log: slog.New(slog.DiscardHandler), Desk: emptyDesk{}, ReadPart: readPart, Tunnel: r.tunnel,
-		})
-		view := r.view
+		c := Config{Host: host, Constants: constants, Log: slog.New(slog.DiscardHandler), Desk: emptyDesk{}, Tunnel: r.tunnel}
+		configure(r, i, &c)
+		p, view := New(c), r.view
 		view.Replica = uint8(i + 1)
 		p.Tell(view)
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		must(t, err)
-		r.ports[i], r.listeners[i], r.addresses[i] = p, listener, listener.Addr().String()
+		r.ports, r.listeners, r.addresses = append(r.ports, p), append(r.listeners, listener), append(r.addresses, listener.Addr().String())
 		serving.Go(func() { _ = p.Serve(t.Context(), listener) })
 	}
 	r.ports[0].Lead(r, r.view)
@@ -117,14 +120,20 @@ func newRig(t *testing.T, linkRate float64, readPart func(parts.ID) ([]byte, boo
 }
 
 func (r *rig) tunnel(context.Context, uint8) (net.Conn, error) {
+	return connectTo(func(conn *net.TCPConn) { r.ports[0].ServeTunnel(r.t.Context(), conn) })
+}
+
+// connectTo returns one end of a new connection, and has the other served.
+func connectTo(serve func(*net.TCPConn)) (net.Conn, error) {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
 		return nil, err
 	}
 	go func() {
-		defer listener.Close()
-		if conn, err := listener.AcceptTCP(); err == nil {
-			r.ports[0].ServeTunnel(r.t.Context(), conn)
+		conn, err := listener.AcceptTCP()
+		listener.Close()
+		if err == nil {
+			serve(conn)
 		}
 	}()
 	return net.Dial("tcp", listener.Addr().String())

@@ -1,0 +1,172 @@
+package seatport
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	player "github.com/kestrel-bridge/kestrel/internal/access/seat"
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/replica/round"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+)
+
+const detourBlock = 400 * time.Millisecond
+
+// delayed returns a connection that leads to the same place as another, and is late both ways.
+func delayed(far net.Conn, by time.Duration) (net.Conn, error) {
+	carry := func(to, from net.Conn) {
+		type piece struct {
+			data []byte
+			at   time.Time
+		}
+		pieces := make(chan piece, 1<<12)
+		defer close(pieces)
+		go func() {
+			defer to.Close()
+			for p := range pieces {
+				time.Sleep(time.Until(p.at))
+				_, _ = to.Write(p.data) // The other direction sees any failure.
+			}
+		}()
+		for {
+			data := make([]byte, 16<<10)
+			n, err := from.Read(data)
+			if err != nil {
+				return
+			}
+			pieces <- piece{data[:n], time.Now().Add(by)}
+		}
+	}
+	return connectTo(func(near *net.TCPConn) {
+		go carry(near, far)
+		carry(far, near)
+	})
+}
+
+// sabotaged is a connection to the leader that works until the seat sends its first answer.
+type sabotaged struct {
+	net.Conn
+	strike func(net.Conn) error
+	struck atomic.Bool
+}
+
+func (s *sabotaged) Write(frame []byte) (int, error) {
+	if len(frame) > seatwire.Overhead+seatwire.MaxBackingSize {
+		s.struck.Store(true)
+	}
+	if s.struck.Load() {
+		return len(frame), s.strike(s.Conn)
+	}
+	return s.Conn.Write(frame)
+}
+
+// splits is a desk at which each seat has 500 splits of its own due in each round.
+type splits struct{ taken int }
+
+func (s *splits) Due(backers []round.Backer) []round.Due {
+	due := make([]round.Due, len(backers))
+	for i, b := range backers {
+		for n := range uint64(500) {
+			name := chain.Name{Kind: chain.KindSplit, Node: chain.Node{Epoch: uint64(b.Seat[0]), Start: n}}
+			due[i].Questions = append(due[i].Questions, &seatwire.Question{Move: name})
+		}
+	}
+	return due
+}
+
+func (s *splits) Take(chain.Key, seatwire.Question, []byte) round.Grade {
+	s.taken++
+	return round.Taken
+}
+
+// The other seats download from every replica meanwhile, and keep calling for relays whose questions they never answer.
+func TestASeatFindsAWayToTheLeaderThatCarriesItsMovesInTime(t *testing.T) {
+	sabotage := func(strike func(net.Conn) error) func(net.Conn) (net.Conn, error) {
+		return func(conn net.Conn) (net.Conn, error) { return &sabotaged{Conn: conn, strike: strike}, nil }
+	}
+	cut := func(conn net.Conn) (net.Conn, error) { return nil, errors.Join(conn.Close(), io.EOF) }
+	slow := func(conn net.Conn) (net.Conn, error) { return delayed(conn, detourBlock/6) }
+	sound := func(conn net.Conn) (net.Conn, error) { return conn, nil }
+	for name, paths := range map[string]struct {
+		direct, relays func(net.Conn) (net.Conn, error)
+	}{
+		"cut off from the leader":  {cut, sound},
+		"and so are two followers": {cut, cut},
+		"and two relays are slow":  {cut, slow},
+		"the direct path is slow":  {slow, sound},
+		"and so are two relays":    {slow, slow},
+		"it swallows answers":      {sabotage(func(net.Conn) error { return nil }), sound},
+		"it is reset at an answer": {sabotage(net.Conn.Close), sound},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, desk := newRigOf(t, 4, detourBlock, func(r *rig, replica int, c *Config) {
+				c.LinkRate, c.ReadPart = 25e6, largest
+				if replica < 3 {
+					c.Tunnel = func(ctx context.Context, leader uint8) (net.Conn, error) {
+						conn, err := r.tunnel(ctx, leader)
+						if err != nil {
+							return nil, err
+						}
+						return paths.relays(conn)
+					}
+				}
+			}), new(splits)
+			r.ports[0].Lead(desk, r.view)
+			r.harass()
+			honest := player.New(player.Config{
+				Secret: secret(0), Authority: r.authority, Ports: r.addresses,
+				Oracle: func(context.Context, seatwire.Question) seatwire.Answer { return make([]byte, 3000) },
+				Dial: func(ctx context.Context, address string) (net.Conn, error) {
+					conn, err := seatwire.DialTCP(ctx, address)
+					if err != nil || address != r.addresses[0] {
+						return conn, err
+					}
+					return paths.direct(conn)
+				},
+			})
+			honest.Back(backing)
+			go honest.Run(t.Context())
+
+			lost, inARow := 0, 0
+			r.await("five ticks in a row that leave out no move", func() bool {
+				defer r.apply()
+				if !<-r.ports[0].Cut(time.Now().Add(detourBlock)) {
+					return false
+				}
+				inARow++
+				if desk.taken < 500 {
+					lost, inARow = lost+1, 0
+				}
+				desk.taken = 0
+				return inARow == 5
+			})
+			t.Logf("%d ticks were lost", lost)
+		})
+	}
+}
+
+// harass has every seat but the first do what costs the replicas most, until the test ends.
+func (r *rig) harass() {
+	ctx := r.t.Context()
+	for seat := 1; seat < len(r.view.Seats); seat++ {
+		caller, address := r.caller(seat), r.addresses[seat%len(r.addresses)]
+		for purpose, message := range map[seatwire.Purpose]seatwire.Message{seatwire.Relay: backing, seatwire.Fetch: seatwire.Want{}} {
+			go func() {
+				for wait.For(ctx, detourBlock/2) {
+					if conn, err := caller.Call(ctx, address, purpose); err == nil {
+						_ = conn.SetDeadline(time.Now().Add(detourBlock)) // This ends the copy.
+						_, _ = conn.Send(message), conn.Send(message)
+						_, _ = io.Copy(io.Discard, conn)
+						conn.Close()
+					}
+				}
+			}()
+		}
+	}
+}
