@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -147,6 +149,23 @@ func TestABrokenImportChangesNothingAndIsResumed(t *testing.T) {
 	}
 	expectSame(t, target, source)
 	expectSame(t, openOn(t, crash(disk), g), source)
+}
+
+func TestAReplicaThatStopsDoesNotSeemToLackItsBlocks(t *testing.T) {
+	s := openOn(t, vfs.NewMem(), testGenesis(t, testConstants()))
+	extend(t, s, 2, 0)
+	stopping, stop := context.WithCancel(t.Context())
+	stop()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.serveBlocks(w, r.WithContext(stopping)) }))
+	defer server.Close()
+	response, err := http.Get(server.URL + "?first=1&last=2")
+	if err == nil {
+		defer response.Body.Close()
+		err = archive.Receive(response.Body, archive.Range{First: 1, Last: 2}, func(archive.Marked) error { return nil })
+	}
+	if err == nil {
+		t.Error("its answer ended cleanly, without the blocks")
+	}
 }
 
 func TestAnotherChainIsRefused(t *testing.T) {

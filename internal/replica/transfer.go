@@ -75,7 +75,10 @@ func (s *state) serveBlocks(w http.ResponseWriter, request *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	_ = s.archive.Send(request.Context(), w, archive.Range{First: first, Last: last}) // The peer asks another for the rest.
+	if s.archive.Send(request.Context(), w, archive.Range{First: first, Last: last}) != nil {
+		// A clean end would say that this replica lacks the rest, and the peer might then forgo it.
+		panic(http.ErrAbortHandler)
+	}
 }
 
 func (r *Replica) archivePeers() (all []archive.Peer) {

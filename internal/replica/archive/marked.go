@@ -56,7 +56,7 @@ func (a *Archive) Send(ctx context.Context, to io.Writer, want Range) error {
 			err = frame.Write(to, r.Encode())
 		}
 	}
-	return err
+	return errors.Join(err, ctx.Err())
 }
 
 // Receive reads what Send wrote, and returns as a [Peer] does.
