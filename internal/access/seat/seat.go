@@ -98,7 +98,7 @@ func New(config Config) *Client {
 		c.caller.Dial = config.Dial
 	}
 	for _, address := range config.Ports {
-		c.sources = append(c.sources, newSource(c, address))
+		c.sources = append(c.sources, &source{client: c, address: address, sending: make(chan context.Context, 1)})
 	}
 	return c
 }
@@ -112,12 +112,12 @@ func (c *Client) News() (News, <-chan struct{}) { return c.news.Get() }
 // Sources has one source of parts for each replica. They serve only while the client runs.
 func (c *Client) Sources() []partclient.Source { return c.sources }
 
-// Run keeps the connections until ctx ends.
+// Run keeps the connections until ctx ends. It is called once.
 func (c *Client) Run(ctx context.Context) {
 	var connections sync.WaitGroup
 	defer connections.Wait()
 	for _, s := range c.sources {
-		connections.Go(func() { s.(*source).run(ctx) })
+		s.(*source).sending <- ctx
 	}
 	for {
 		c.mu.Lock()
@@ -159,7 +159,7 @@ func (c *Client) connect(ctx context.Context, r route) {
 	c.mu.Lock()
 	l, repeated := c.dials.finish(r, err, hangUp, time.Now())
 	if err == nil {
-		l.holder = conn.Holder
+		l.holder = conn.Cipher.Holder
 	}
 	if r.purpose == seatwire.Play {
 		news, _ := c.news.Get()

@@ -19,83 +19,57 @@ const fetchPatience = 5 * time.Second
 type source struct {
 	client  *Client
 	address string
-	wants   chan *want
-}
+	// sending holds the context of the client's run, except while a caller has taken it to send a want. It guards the rest.
+	sending chan context.Context
 
-// want is one call of Part. Whoever takes it from source.wants must finish it.
-type want struct {
-	id     parts.ID
-	packed []byte
-	err    error
-	done   chan struct{}
+	conn   *seatwire.Conn // It is nil unless the last call succeeded.
+	hangUp func()         // It closes conn.
+	redial time.Time      // No call may begin before then.
+	read   chan struct{}  // It is closed once the last part that was wanted on conn has been read, and nil if none was.
 }
-
-func (w *want) finish(packed []byte, err error) {
-	w.packed, w.err = packed, err
-	close(w.done)
-}
-
-func newSource(c *Client, address string) *source { return &source{c, address, make(chan *want)} }
 
 // Part implements partclient.Source. Once a want is on its way it cannot be taken back,
 // so the call lasts until the reply, and the downloader counts it until then.
 func (s *source) Part(ctx context.Context, id parts.ID) ([]byte, error) {
-	w := &want{id: id, done: make(chan struct{})}
-	select {
-	case s.wants <- w:
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	run, err := receive(ctx, s.sending)
+	if err != nil {
+		return nil, err
 	}
-	<-w.done
-	return w.packed, w.err
+	if s.conn == nil || s.conn.Send(seatwire.Want(id)) != nil {
+		err = s.dial(run, seatwire.Want(id))
+	}
+	conn, earlier, read := s.conn, s.read, make(chan struct{})
+	defer close(read)
+	s.read = read
+	s.sending <- run
+	if err != nil {
+		return nil, err
+	}
+	if earlier != nil {
+		<-earlier
+	}
+	return receivePart(conn)
 }
 
-func (s *source) run(ctx context.Context) {
-	for {
-		select {
-		case first := <-s.wants:
-			conn, err := s.client.call(ctx, s.address, seatwire.Fetch)
-			redial := time.Now().Add(s.client.timing().Redial)
-			if err == nil {
-				s.fetch(ctx, conn, first)
-			} else {
-				first.finish(nil, err)
-			}
-			wait.For(ctx, time.Until(redial))
-		case <-ctx.Done():
-			return
-		}
+// dial replaces the connection, and sends its first want.
+func (s *source) dial(run context.Context, first seatwire.Want) error {
+	if s.conn != nil {
+		s.hangUp()
 	}
+	wait.For(run, time.Until(s.redial))
+	conn, err := s.client.call(run, s.address, seatwire.Fetch)
+	s.conn, s.read, s.redial = conn, nil, time.Now().Add(s.client.timing().Redial)
+	if err != nil {
+		return err
+	}
+	life, hangUp := context.WithCancel(run)
+	context.AfterFunc(life, func() { conn.Close() })
+	s.hangUp = hangUp
+	return conn.Send(first)
 }
 
-// fetch sends wants on a connection until it fails, or ctx ends.
-func (s *source) fetch(ctx context.Context, conn *seatwire.Conn, w *want) {
-	ctx, hangUp := context.WithCancel(ctx)
-	defer hangUp()
-	context.AfterFunc(ctx, func() { conn.Close() })
-
-	sent := make(chan *want, partclient.Outstanding)
-	defer close(sent)
-	go func() {
-		for w := range sent {
-			w.finish(receivePart(conn, hangUp))
-		}
-	}()
-	for {
-		sent <- w
-		if conn.Send(seatwire.Want(w.id)) != nil {
-			return
-		}
-		select {
-		case w = <-s.wants:
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-// receivePart hangs up on any failure, since the next part could not be told from this one.
-func receivePart(conn *seatwire.Conn, hangUp func()) ([]byte, error) {
+// receivePart closes the connection on any failure, since the next part could not be told from this one.
+func receivePart(conn *seatwire.Conn) ([]byte, error) {
 	m, err := conn.Receive(fetchPatience)
 	part, ok := m.(seatwire.Part)
 	switch {
@@ -106,7 +80,6 @@ func receivePart(conn *seatwire.Conn, hangUp func()) ([]byte, error) {
 	}
 	if err != nil {
 		conn.Close()
-		hangUp()
 	}
 	return part, err
 }

@@ -86,8 +86,7 @@ func (c *Caller) try(ctx context.Context, dial dialer, address string, purpose P
 	}
 	conn := NewConn(raw, Cipher{})
 	keep := context.AfterFunc(ctx, func() { conn.Close() })
-	packet, holder, finish := c.knocks(address, purpose)
-	conn.Holder = holder
+	packet, finish := c.Knock(address, purpose)
 	_, _ = raw.Write(packet) // The read sees any failure, and a notice that came before it.
 	reply, err := conn.readFrame(0)
 	if err == nil {
@@ -103,22 +102,15 @@ func (c *Caller) try(ctx context.Context, dial dialer, address string, purpose P
 	return conn, nil
 }
 
-// Knock returns a connection's first packet, and the function that takes the frame which
-// comes in reply. Call does this and the I/O; Knock is for callers that bring their own socket.
+// Knock returns a connection's first packet, and the function that takes the frame which comes in reply. It does no I/O.
 func (c *Caller) Knock(address string, purpose Purpose) (packet []byte, finish func(reply []byte) (Cipher, error)) {
-	packet, _, finish = c.knocks(address, purpose)
-	return packet, finish
-}
-
-// knocks is Knock, and also names the only holder who can complete the handshake.
-func (c *Caller) knocks(address string, purpose Purpose) ([]byte, place.Certificate, func(reply []byte) (Cipher, error)) {
 	packet, holder, handshake := c.knock(address, purpose)
 	if purpose == Relay {
 		var onward []byte
 		onward, holder, handshake = c.knock(theLeader, Relayed)
 		packet = append(packet, onward...)
 	}
-	return packet, holder, func(reply []byte) (cipher Cipher, err error) {
+	return packet, func(reply []byte) (cipher Cipher, err error) {
 		body := reply[min(HeaderSize, len(reply)):]
 		if len(body) == 0 || Refusal(body[0]) != welcome {
 			return Cipher{}, c.learn(address, body)
@@ -134,6 +126,7 @@ func (c *Caller) knocks(address string, purpose Purpose) ([]byte, place.Certific
 		if purpose == Relay {
 			c.spend(theLeader, Relayed)
 		}
+		cipher.Holder = holder
 		return cipher, nil
 	}
 }

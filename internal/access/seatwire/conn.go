@@ -8,8 +8,6 @@ import (
 	"net"
 	"sync"
 	"time"
-
-	"github.com/kestrel-bridge/kestrel/internal/access/place"
 )
 
 // maxMessage bounds what Receive puts together. The largest messages are a part, and an Ask with MaxAsked questions.
@@ -19,8 +17,6 @@ const maxMessage = 256 << 10
 type Conn struct {
 	net.Conn
 	Cipher Cipher
-	// Holder is the certificate of the replica at the other end, if a Caller made the connection.
-	Holder place.Certificate
 
 	sending sync.Mutex
 	in      *bufio.Reader

@@ -5,6 +5,8 @@ import (
 	"errors"
 
 	"github.com/flynn/noise"
+
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
 )
 
 // A frame is a header in the clear, and then a tag and a body, encrypted. The header
@@ -45,7 +47,11 @@ var ErrForged = errors.New("a frame does not decrypt")
 
 // Cipher seals and opens the frames of one connection. Frames must be sent in the order
 // in which they were sealed. One goroutine may seal while another opens.
-type Cipher struct{ sending, receiving *noise.CipherState }
+type Cipher struct {
+	// Holder is, at a seat's end, the certificate of the only replica that can open and seal the same frames.
+	Holder             place.Certificate
+	sending, receiving *noise.CipherState
+}
 
 // Seal appends the frames of a message.
 func (c Cipher) Seal(to []byte, limit uint32, m Message) []byte {

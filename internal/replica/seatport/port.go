@@ -10,6 +10,7 @@ package seatport
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -110,10 +111,10 @@ func (p *Port) Serve(ctx context.Context, listener net.Listener) error {
 	admitting.Go(func() { p.accept(ctx, listener) })
 	admitting.Go(func() { p.keepLobbies(ctx, listener) })
 	admitting.Go(func() { p.answerHails(ctx, listener.Addr()) })
-	l := &loop{
-		Port: p, rounds: round.New(p.Constants, p.LinkRate, rand.New(rand.NewChaCha8(seed()))),
-		view: new(View), scratch: make([]byte, sweepBytes),
-	}
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // The system's randomness does not fail.
+	random := rand.New(rand.NewChaCha8(seed))
+	l := &loop{Port: p, rounds: round.New(p.Constants, p.LinkRate, random), view: new(View), scratch: make([]byte, sweepBytes)}
 	l.rounds.Serve(p.Desk)
 	l.run(ctx)
 	close(p.stopped)
@@ -123,13 +124,6 @@ func (p *Port) Serve(ctx context.Context, listener net.Listener) error {
 		l.reseat(nil)
 	}
 	return nil
-}
-
-func seed() (s [32]byte) {
-	for i := range s {
-		s[i] = byte(rand.Uint32())
-	}
-	return s
 }
 
 // order has the loop run f between two sweeps, unless the port has stopped.

@@ -141,7 +141,7 @@ func TestOneConnectionTooManyPushesOutTheLastInTheQueue(t *testing.T) {
 
 // A seat hangs up on a connection when its holder's key is replaced, and it is the leader who speaks on this one.
 func TestARelayedConnectionIsHeldByTheLeader(t *testing.T) {
-	if holder := newRig(t, 125e6, nil).dial(0, seatwire.Relay).Holder; holder.Place != 1 {
+	if holder := newRig(t, 125e6, nil).dial(0, seatwire.Relay).Cipher.Holder; holder.Place != 1 {
 		t.Errorf("its holder is %s", holder)
 	}
 }

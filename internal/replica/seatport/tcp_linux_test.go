@@ -155,10 +155,7 @@ func TestAHoardCannotBeDrawnWhileABlockIsOnItsWay(t *testing.T) {
 	r := newRig(t, linkRate, largest)
 	draw := r.hoard(1460)
 	r.cut()
-	for range 2 {
-		before := r.ports[0].Counts.SweepTime.Load()
-		r.await("a sweep", func() bool { return r.ports[0].Counts.SweepTime.Load() > before })
-	}
+	r.awaitSweeps(2)
 	if rate := draw(); rate > linkRate/2 {
 		t.Errorf("it took %.0f%% of the link", 100*rate/linkRate)
 	}
