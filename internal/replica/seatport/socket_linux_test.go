@@ -56,7 +56,7 @@ func TestASocketKeepsWhatTheKernelHasNoRoomForAndFailsOnceItsPeerHasGone(t *test
 	}()
 	r := &rig{t: t}
 	r.await("the rest", func() bool { return s.write(nil) != nil || len(ended) > 0 })
-	if len(ended) == 0 || !bytes.Equal(got, sent) {
+	if len(ended) == 0 || <-ended != nil || !bytes.Equal(got, sent) {
 		t.Fatal("something else has arrived")
 	}
 	far.Close()
