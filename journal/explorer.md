@@ -34,7 +34,8 @@ cure. In both, every withdrawal was paid, and the best lie reached 10 and 5 of 1
 what gave way: up to 3% were refused after four seconds, and the page does without them.
 
 **Later, less of it.** Each mirror had a goroutine that followed the chain, with a context, a timer, a lock and two layers of cache. Now the request that looks takes the mirror a slice further, as a job of the one
-worker. A cache of close-ups went too: a stranger passes it by asking for another, and the desks bound that work anyway.
+worker. A cache of close-ups went too: a stranger passes it by asking for another, and the desks bound that work anyway. With 100 clients on a replica through a game of 209,743 nodes, all 9,972 requests were answered,
+and the slowest in a hundred took 0.7 s for the game and 2.3 s for a close-up.
 
 ## Trying it as a new operator
 

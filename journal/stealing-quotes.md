@@ -50,4 +50,5 @@ The first two were later tried on the ledger's own rules, at the reference windo
 - **The rate remembers 8 blocks.** One full block in eight, at about 40 cents a slot, makes wallets decline a fast exit of $25 as too dear. That costs about $100,000 an hour.
 
 Two more are mended. A provider read 3,184 claims only every 16 blocks, so a lie within that of `stall_ticks` stopped it for part of each 16, and `worst` gets within 10. It now asks for their tally after every block.
+In a small drill with 3,184 lies and an absence budget of 2, it stopped seven times before, and never after.
 And one lost answer from the only provider ended a fast exit. Both clients now ask up to five times.
