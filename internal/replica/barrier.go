@@ -69,7 +69,7 @@ func (r *Replica) passBarrier(ctx context.Context) bool {
 	defer cancel()
 	number := r.barriers.begun.Add(1)
 	if r.member.Barrier(ctx) != nil {
-		r.waiting.dismiss()
+		r.barriers.failed.Set(number)
 		return false
 	}
 	r.barriers.passed.Set(number)
@@ -109,6 +109,7 @@ type barriers struct {
 	wanted chan struct{}
 	begun  atomic.Uint64
 	passed wait.Latest[uint64]
+	failed wait.Latest[uint64] // Each failure ends the calls that wait for the leader.
 }
 
 // barrier returns once the state holds every block that was committed before the call.

@@ -112,6 +112,14 @@ func (c *blockCache) load(height uint64, f form) ([]byte, error) {
 	return b.whole, nil
 }
 
+func (c *blockCache) decoded(height uint64) (*chain.Block, error) {
+	encoded, err := c.load(height, whole)
+	if err != nil {
+		return nil, err
+	}
+	return chain.DecodeBlock(encoded)
+}
+
 // part copies out the part of an encoded block that starts at an offset, and
 // says how many bytes follow it.
 func (c *blockCache) part(height uint64, f form, offset int) (part []byte, rest uint32, err error) {

@@ -40,9 +40,9 @@ func newPayoutForecast(l *ledger.Ledger) payoutForecast {
 	return f
 }
 
-// progress is how far a withdrawal has come. Its heights are 0 once it is
+// outlook is how far a withdrawal has come. Its heights are 0 once it is
 // settled, and expected is also 0 when there is no telling.
-type progress struct {
+type outlook struct {
 	stage            api.Stage
 	rejection, why   string
 	expected, latest uint64
@@ -52,9 +52,9 @@ type progress struct {
 // usualPayoutBlocks is more than validators need to pay every page of an epoch.
 const usualPayoutBlocks = 10
 
-func (f payoutForecast) progress(e ledger.Epoch, w archive.Move, settled archive.Settlement) progress {
+func (f payoutForecast) outlook(e ledger.Epoch, w archive.Move, settled archive.Settlement) outlook {
 	if settled.Height > 0 {
-		return settledProgress(settled.Status)
+		return settledOutlook(settled.Status)
 	}
 	if f.shortfall > 0 {
 		return f.awaitingFunds(e)
@@ -63,7 +63,7 @@ func (f payoutForecast) progress(e ledger.Epoch, w archive.Move, settled archive
 		return f.awaitingClose(e, w)
 	}
 	next := f.head.Height + 1
-	p := progress{stage: api.Stage_STAGE_SAVED, expected: f.confirmation() + 1, latest: e.ClosedAt + promise(f.constants)}
+	p := outlook{stage: api.Stage_STAGE_SAVED, expected: f.confirmation() + 1, latest: e.ClosedAt + promise(f.constants)}
 	switch {
 	case e.ConfirmedAt > 0 && next <= e.ConfirmedAt+usualPayoutBlocks:
 		p.stage, p.expected = api.Stage_STAGE_CONFIRMED, next
@@ -96,10 +96,10 @@ func (f payoutForecast) progress(e ledger.Epoch, w archive.Move, settled archive
 	return p
 }
 
-// awaitingFunds is the progress of a withdrawal that the escrow's shortfall holds up.
+// awaitingFunds is the outlook of a withdrawal that the escrow's shortfall holds up.
 // No time can be promised, since only more money in the escrow would end the wait.
-func (f payoutForecast) awaitingFunds(e ledger.Epoch) progress {
-	p := progress{stage: api.Stage_STAGE_SAVED, overdue: true}
+func (f payoutForecast) awaitingFunds(e ledger.Epoch) outlook {
+	p := outlook{stage: api.Stage_STAGE_SAVED, overdue: true}
 	if e.ConfirmedAt > 0 {
 		p.stage = api.Stage_STAGE_CONFIRMED
 	}
@@ -108,12 +108,12 @@ func (f payoutForecast) awaitingFunds(e ledger.Epoch) progress {
 	return p
 }
 
-// awaitingClose is the progress of a withdrawal in the open epoch, which stays
+// awaitingClose is the outlook of a withdrawal in the open epoch, which stays
 // open until the one before it is confirmed, paid and recorded.
-func (f payoutForecast) awaitingClose(e ledger.Epoch, w archive.Move) progress {
+func (f payoutForecast) awaitingClose(e ledger.Epoch, w archive.Move) outlook {
 	next, promised := f.head.Height+1, promise(f.constants)
 	due := max(e.DueAt(f.constants), w.Height)
-	p := progress{
+	p := outlook{
 		stage: api.Stage_STAGE_SAVED, why: fmt.Sprintf("The request is saved, and waits for epoch %d to close.", e.Number),
 		expected: max(due, next, f.confirmation()) + 1 + f.constants.Window + 1, latest: max(due, next) + promised,
 	}
@@ -161,12 +161,12 @@ func (f payoutForecast) confirmation() uint64 {
 	}
 }
 
-func settledProgress(status uint32) progress {
+func settledOutlook(status uint32) outlook {
 	if status == abi.Accepted {
-		return progress{stage: api.Stage_STAGE_PAID, why: "The money is in the recipient's account on the ledger."}
+		return outlook{stage: api.Stage_STAGE_PAID, why: "The money is in the recipient's account on the ledger."}
 	}
 	word, reason := api.Rejection(status)
-	return progress{stage: api.Stage_STAGE_REJECTED, rejection: word, why: "Kestrel rejected it: " + reason + ". No money moved."}
+	return outlook{stage: api.Stage_STAGE_REJECTED, rejection: word, why: "Kestrel rejected it: " + reason + ". No money moved."}
 }
 
 // estimate is the time of a block at or after the head.

@@ -13,7 +13,7 @@ import (
 func TestAShortEscrowIsNotBlamedOnValidators(t *testing.T) {
 	now := payoutForecast{constants: chain.Reference(), head: chain.Header{Height: 9000}, last: ledger.Epoch{Number: 1}, shortfall: 12_34}
 	for _, e := range []ledger.Epoch{{Number: 1, OpenedAt: 1, ClosedAt: 1800, ConfirmedAt: 2101}, {Number: 2, OpenedAt: 1801}} {
-		p := now.progress(e, archive.Move{Height: e.OpenedAt}, archive.Settlement{})
+		p := now.outlook(e, archive.Move{Height: e.OpenedAt}, archive.Settlement{})
 		if !strings.Contains(p.why, "the escrow has $12.34 too little") || strings.Contains(p.why, "validator") || p.expected != 0 || !p.overdue {
 			t.Errorf("epoch %d: %+v", e.Number, p)
 		}
@@ -67,7 +67,7 @@ func TestStagesAndForecasts(t *testing.T) {
 		if tc.status != 0 {
 			settled.Height = tc.now.head.Height
 		}
-		p := tc.now.progress(tc.epoch, archive.Move{Height: tc.epoch.OpenedAt}, settled)
+		p := tc.now.outlook(tc.epoch, archive.Move{Height: tc.epoch.OpenedAt}, settled)
 		got := p.stage.Word() + p.rejection
 		if p.overdue && strings.HasPrefix(p.why, "It is overdue: ") {
 			got += " overdue"

@@ -28,47 +28,20 @@ const (
 
 // forwarder is the follower's end of one such stream.
 type forwarder struct {
-	outgoing chan *forwarded // calls wait here in order, and the public port bounds them
-	closed   chan struct{}
+	arrivals chan *pending // Calls wait here in order, and the public port bounds them.
 
+	// mu guards waiting, which holds what to do with the decision on each serial number.
+	// The leader's pool bounds it, since the leader decides on every envelope that it does not keep.
 	mu      sync.Mutex
-	serial  uint64
-	waiting map[uint64]*forwarded
-}
-
-type forwarded struct {
-	serial  uint64
-	encoded []byte
-	answer  chan decision
+	waiting map[uint64]func(decision)
 }
 
 func newForwarder() *forwarder {
-	return &forwarder{outgoing: make(chan *forwarded), closed: make(chan struct{}), waiting: map[uint64]*forwarded{}}
-}
-
-func (f *forwarder) submit(ctx context.Context, s submission) (decision, error) {
-	item := &forwarded{encoded: s.encoded, answer: make(chan decision, 1)}
-	f.mu.Lock()
-	f.serial++
-	item.serial = f.serial
-	f.waiting[item.serial] = item
-	f.mu.Unlock()
-	defer func() {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		delete(f.waiting, item.serial)
-	}()
-	select {
-	case f.outgoing <- item:
-	case <-f.closed:
-	case <-ctx.Done():
-	}
-	return await(ctx, item.answer, f.closed)
+	return &forwarder{arrivals: make(chan *pending), waiting: map[uint64]func(decision){}}
 }
 
 // run carries submissions to the leader at url until ctx ends or the stream breaks.
 func (f *forwarder) run(ctx context.Context, client *http.Client, url string) error {
-	defer close(f.closed)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	body, up := io.Pipe()
@@ -92,21 +65,24 @@ func (f *forwarder) run(ctx context.Context, client *http.Client, url string) er
 
 // send flushes whenever no other submission is waiting.
 func (f *forwarder) send(ctx context.Context, w *bufio.Writer) error {
-	for {
-		var item *forwarded
+	for serial := uint64(1); ; serial++ {
+		var p *pending
 		select {
-		case item = <-f.outgoing:
+		case p = <-f.arrivals:
 		default:
 			if err := w.Flush(); err != nil {
 				return err
 			}
 			select {
-			case item = <-f.outgoing:
+			case p = <-f.arrivals:
 			case <-ctx.Done():
 				return ctx.Err()
 			}
 		}
-		if err := frame.Write(w, binary.LittleEndian.AppendUint64(nil, item.serial), item.encoded); err != nil {
+		f.mu.Lock()
+		f.waiting[serial] = p.done
+		f.mu.Unlock()
+		if err := frame.Write(w, binary.LittleEndian.AppendUint64(nil, serial), p.encoded); err != nil {
 			return err
 		}
 	}
@@ -127,9 +103,9 @@ func (f *forwarder) receive(from io.Reader) error {
 			return err
 		}
 		f.mu.Lock()
-		if item := f.waiting[serial]; item != nil {
+		if done := f.waiting[serial]; done != nil {
 			delete(f.waiting, serial)
-			item.answer <- d
+			done(d)
 		}
 		f.mu.Unlock()
 	}
@@ -137,9 +113,8 @@ func (f *forwarder) receive(from io.Reader) error {
 
 // serveForward is the leader's end of a follower's stream.
 func (r *Replica) serveForward(w http.ResponseWriter, request *http.Request) {
-	current, _ := r.route.Get()
-	l, ok := current.(*leader)
-	if !ok {
+	to, replaced := r.intake.Get()
+	if !to.leads {
 		http.Error(w, "not the leader", http.StatusServiceUnavailable)
 		return
 	}
@@ -148,13 +123,13 @@ func (r *Replica) serveForward(w http.ResponseWriter, request *http.Request) {
 	out := &replies{wake: make(chan struct{}, 1)}
 	go func() {
 		defer cancel()
-		err := takeForwarded(ctx, bufio.NewReaderSize(request.Body, 64<<10), l, out)
+		err := takeForwarded(ctx, bufio.NewReaderSize(request.Body, 64<<10), to, out)
 		r.log.Debug("a follower's stream ended", "error", err)
 	}()
 	for control := http.NewResponseController(w); control.Flush() == nil; {
 		select {
 		case <-out.wake:
-		case <-l.closed:
+		case <-replaced:
 			return
 		case <-ctx.Done():
 			return
@@ -165,7 +140,7 @@ func (r *Replica) serveForward(w http.ResponseWriter, request *http.Request) {
 	}
 }
 
-func takeForwarded(ctx context.Context, from io.Reader, l *leader, out *replies) error {
+func takeForwarded(ctx context.Context, from io.Reader, to intake, out *replies) error {
 	for {
 		body, err := frame.Read(from, nil, 8+chain.MaxEnvelopeSize)
 		if err != nil {
@@ -176,8 +151,10 @@ func takeForwarded(ctx context.Context, from io.Reader, l *leader, out *replies)
 			return errors.Join(wire.ErrMalformed, reason)
 		}
 		serial := binary.LittleEndian.Uint64(body)
-		if err := l.enqueue(ctx, envelope.Entries(), func(d decision) { out.add(serial, d) }); err != nil {
-			return err
+		select {
+		case to.arrivals <- newPending(submission{entries: envelope.Entries()}, func(d decision) { out.add(serial, d) }):
+		case <-ctx.Done():
+			return ctx.Err()
 		}
 	}
 }

@@ -21,20 +21,10 @@ type leader struct {
 	replica  *Replica
 	term     uint64
 	arrivals chan *pending
-	closed   chan struct{}
 
 	lane    ledger.Lane // The seats' loop fills it, except from the cut of a block until that is applied.
 	pool    *pool.Pool[ticket]
 	refused []pool.Answer[ticket] // by the pool as they arrived, since the last block
-}
-
-// pending is an envelope of which some moves are not yet answered.
-type pending struct {
-	entries []chain.Entry
-	done    func(decision) // must not block
-
-	receipts []chain.Receipt
-	left     int
 }
 
 // ticket tells the leader which move of which envelope the pool has answered.
@@ -44,49 +34,11 @@ type ticket struct {
 }
 
 func newLeader(r *Replica, term uint64) *leader {
-	return &leader{
-		replica: r, term: term, arrivals: make(chan *pending), closed: make(chan struct{}),
-		pool: pool.New[ticket](),
-	}
-}
-
-func (l *leader) submit(ctx context.Context, s submission) (decision, error) {
-	answer := make(chan decision, 1)
-	if err := l.enqueue(ctx, s.entries, func(d decision) { answer <- d }); err != nil {
-		return decision{}, err
-	}
-	return await(ctx, answer, l.closed)
-}
-
-func await(ctx context.Context, answer <-chan decision, closed <-chan struct{}) (decision, error) {
-	select {
-	case d := <-answer:
-		return d, nil
-	case <-closed:
-		if len(answer) > 0 {
-			return <-answer, nil
-		}
-		return decision{}, errRouteClosed
-	case <-ctx.Done():
-		return decision{}, ctx.Err()
-	}
-}
-
-// enqueue hands entries to the leader, which calls done unless its term ends first.
-func (l *leader) enqueue(ctx context.Context, entries []chain.Entry, done func(decision)) error {
-	select {
-	case l.arrivals <- &pending{entries, done, make([]chain.Receipt, len(entries)), len(entries)}:
-		return nil
-	case <-l.closed:
-		return errRouteClosed
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return &leader{replica: r, term: term, arrivals: make(chan *pending), pool: pool.New[ticket]()}
 }
 
 // run builds blocks until ctx ends or the replica stops leading.
 func (l *leader) run(ctx context.Context) error {
-	defer close(l.closed)
 	r := l.replica
 	defer r.metrics.poolMoves.Set(0)
 
@@ -140,7 +92,7 @@ func (l *leader) admit(p *pending) {
 			l.refused = append(l.refused, pool.Answer[ticket]{Ticket: ticket{p, i}, Receipt: chain.Receipt{Reason: reason}})
 		}
 	}
-	p.entries = nil
+	p.submission = submission{} // The pool may keep the ticket for an hour.
 }
 
 // placeLane puts the seats' moves into a block. The lane takes none that a block would refuse.

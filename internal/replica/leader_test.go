@@ -43,7 +43,7 @@ func TestBidsThatAreVoidWithinABlockKeepNobodyOut(t *testing.T) {
 			lead := newLeader(&Replica{state: &state{ledger: l}}, 1)
 			lead.arrivals = make(chan *pending, len(entries))
 			for _, e := range entries {
-				must(t, lead.enqueue(t.Context(), []chain.Entry{e}, nil))
+				lead.arrivals <- newPending(submission{entries: []chain.Entry{e}}, nil)
 			}
 			for range 2 {
 				buildOnceQuiet(t, lead)

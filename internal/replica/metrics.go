@@ -123,7 +123,7 @@ func (m *metrics) watch(r *Replica) {
 	gauge("disk_lost", "1 while the replica counts as a lost disk.", func() float64 { return float64(oneIf(r.disk().Lost)) })
 	gauge("state_parts_lacking", "Parts of the recorded states that this replica lacks.", func() float64 { return float64(len(r.kept.store.Lacking(true))) })
 	gauge("serving", "1 while the replica is in touch with a leader.", func() float64 { return float64(oneIf(r.ready() == nil)) })
-	gauge("waiting_moves", "Moves taken from clients and not yet answered.", func() float64 { return float64(r.waiting.count.Load()) })
+	gauge("waiting_moves", "Moves taken from clients and not yet answered.", func() float64 { return float64(r.waiting.Load()) })
 	m.watchSeats(&r.seats.Counts)
 	gauge("followers", "Open streams of blocks.", func() float64 { return float64(r.streams.Load()) })
 	gauge("block_age_seconds", "Time since a block was applied.", func() float64 {

@@ -57,7 +57,7 @@ func (r *Replica) Replica(context.Context, *api.ReplicaRequest) (*api.ReplicaRes
 	answer := &api.ReplicaResponse{
 		Height: r.state.height(), Id: uint64(r.member.ID()), Leader: uint64(view.Leader), Term: view.Term,
 		Replicas: uint32(r.replicas), GateOpen: view.Open, Serving: true, Version: daemon.Version(),
-		Chain: r.chain.String(), BlockTimeMs: uint64(r.blockTime.Milliseconds()), Waiting: uint64(r.waiting.count.Load()),
+		Chain: r.chain.String(), BlockTimeMs: uint64(r.blockTime.Milliseconds()), Waiting: uint64(r.waiting.Load()),
 	}
 	answer.Disk = r.disk()
 	for _, c := range r.member.Status().Roster {

@@ -2,7 +2,8 @@ package replica
 
 import (
 	"context"
-	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -26,43 +27,28 @@ func (r *Replica) Rates(ctx context.Context, _ *api.RatesRequest) (*api.RatesRes
 	return &api.RatesResponse{Height: height, Slot: going.Slot, CallUnit: going.CallUnit, UrgentSlot: going.UrgentSlot}, err
 }
 
-// summaries holds what the rates need of the newest blocks, each at its height
-// modulo their number. It is safe for concurrent use.
+// summaries holds what the rates need of the newest blocks, by their heights. It is safe for concurrent use.
 type summaries struct {
-	mu   sync.Mutex
-	ring [2 * rates.Window]summary
+	byHeight *lru.Cache[uint64, rates.Block]
 }
 
-type summary struct {
-	height uint64
-	rates.Block
+func newSummaries() summaries {
+	cache, _ := lru.New[uint64, rates.Block](2 * rates.Window) // only a size below 1 is refused
+	return summaries{cache}
 }
 
-func (s *summaries) add(c chain.Constants, b *chain.Block) rates.Block {
+func (s summaries) add(c chain.Constants, b *chain.Block) rates.Block {
 	block := rates.Summarize(c, b)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.ring[b.Height%uint64(len(s.ring))] = summary{b.Height, block}
+	s.byHeight.Add(b.Height, block)
 	return block
 }
 
-func (s *summaries) find(height uint64) (rates.Block, bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	found := s.ring[height%uint64(len(s.ring))]
-	return found.Block, found.height == height
-}
-
 // upTo gives the window that ends at a height. After a start, it reads the blocks from the disk.
-func (s *summaries) upTo(height uint64, c chain.Constants, from *blockCache) (blocks []rates.Block, err error) {
+func (s summaries) upTo(height uint64, c chain.Constants, from *blockCache) (blocks []rates.Block, err error) {
 	for h := height - min(height, rates.Window) + 1; h <= height; h++ {
-		block, ok := s.find(h)
+		block, ok := s.byHeight.Get(h)
 		if !ok {
-			encoded, err := from.load(h, whole)
-			if err != nil {
-				return nil, err
-			}
-			b, err := chain.DecodeBlock(encoded)
+			b, err := from.decoded(h)
 			if err != nil {
 				return nil, err
 			}

@@ -25,7 +25,7 @@ func TestAMoveThatCannotBePaidIsNotForwarded(t *testing.T) {
 // A replica that has just started has no summaries, and must read the blocks.
 func TestTheRatesAreTheSameFromBlocksAsFromSummaries(t *testing.T) {
 	c, blocks := testConstants(), newBlockCache(nil)
-	var running, started summaries
+	running, started := newSummaries(), newSummaries()
 	const height = 3 * rates.Window
 	for h := uint64(1); h <= height; h++ {
 		b := &chain.Block{Header: chain.Header{Height: h}, Entries: []chain.Entry{{Tip: h, Move: chain.Pay{}}}}

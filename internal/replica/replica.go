@@ -72,13 +72,13 @@ const archiveDir = "archive"
 //   - The ledger and the archive (state) change only on the goroutine on which
 //     consensus applies entries. Handlers read the ledger under state.mu. The leader
 //     takes that lock too, to try a block, and undoes the block before it lets go.
-//   - The route belongs to keepRoute. The leader or forwarder that it names runs on
+//   - The intake belongs to keepIntake. The leader or forwarder that it names runs on
 //     that goroutine for one term, and a leader's pool is touched by no other.
 //   - lastBarrier and barriers belong to keepPassingBarriers.
 //   - kept, member, public and seats each have their own goroutines and locks.
 //
 // Every call has a goroutine of its own. It reads these, and changes the ledger
-// only by handing moves to the route. serve starts the goroutines that last.
+// only by handing moves to the intake. serve starts the goroutines that last.
 type Replica struct {
 	// These follow from the genesis and the settings, and never change.
 	chain     chain.ID
@@ -101,11 +101,11 @@ type Replica struct {
 	seats   *seatport.Port
 	uploads chan upload
 
-	route       wait.Latest[route] // nil while no leader is known
+	intake      wait.Latest[intake] // It is zero while no leader is known.
 	lastBarrier wait.Latest[lastBarrier]
 	gateOpen    atomic.Bool
 	barriers    barriers
-	waiting     waitingMoves
+	waiting     atomic.Int64 // moves that have had no answer yet
 	streams     atomic.Int64 // open calls of Follow
 	game        struct {     // the last answer to Game
 		sync.Mutex
@@ -272,7 +272,7 @@ func (r *Replica) serve(ctx context.Context, clients, seats net.Listener, cfg Co
 	}
 	r.state.fetch = func(blocks archive.Range) error { return r.state.archive.Mend(ctx, blocks, r.archivePeers()) }
 	for _, task := range []func(context.Context) error{
-		r.member.Run, r.keepRoute, r.keepPassingBarriers, r.state.keepSynced, r.state.keepSnapshots, r.kept.run, r.keepInboxes, r.keepSeatsTold,
+		r.member.Run, r.keepIntake, r.keepPassingBarriers, r.state.keepSynced, r.state.keepSnapshots, r.kept.run, r.keepInboxes, r.keepSeatsTold,
 	} {
 		tasks.Go(func() error { return task(ctx) })
 	}
@@ -291,9 +291,9 @@ func (r *Replica) serve(ctx context.Context, clients, seats net.Listener, cfg Co
 	return err
 }
 
-// keepRoute builds blocks while this replica leads, and otherwise forwards moves
+// keepIntake builds blocks while this replica leads, and otherwise forwards moves
 // to the one that does. It starts afresh whenever the leader or the term changes.
-func (r *Replica) keepRoute(ctx context.Context) error {
+func (r *Replica) keepIntake(ctx context.Context) error {
 	for ctx.Err() == nil {
 		view, changed := r.member.View()
 		r.gateOpen.Store(view.Open)
@@ -305,31 +305,31 @@ func (r *Replica) keepRoute(ctx context.Context) error {
 			case <-during.Done():
 			}
 		}()
-		err := r.runRoute(during, view)
-		r.route.Set(nil)
+		err := r.runIntake(during, view)
+		r.intake.Set(intake{})
 		if errors.Is(err, consensus.ErrTooLarge) {
 			cancel()
 			return err
 		}
-		r.log.Debug("the route to the leader closed", "leader", view.Leader, "term", view.Term, "error", err)
+		r.log.Debug("the way to the leader closed", "leader", view.Leader, "term", view.Term, "error", err)
 		wait.For(during, 20*time.Millisecond) // unless the view has changed
 		cancel()
 	}
 	return nil
 }
 
-func (r *Replica) runRoute(ctx context.Context, view consensus.View) error {
+func (r *Replica) runIntake(ctx context.Context, view consensus.View) error {
 	switch {
 	case view.Leading:
 		// A proposal that fails may still commit. No second block of its height
 		// follows, since it fails only when the term does, and the next term's
 		// leader first applies all that went before.
 		l := newLeader(r, view.Term)
-		r.route.Set(l)
+		r.intake.Set(intake{l.arrivals, true})
 		return l.run(ctx)
 	case view.Open && view.Leader != 0 && view.Leader != r.member.ID():
 		f := newForwarder()
-		r.route.Set(f)
+		r.intake.Set(intake{f.arrivals, false})
 		return f.run(ctx, r.member.Peers().Client, view.Leader.URL())
 	}
 	<-ctx.Done()

@@ -66,7 +66,7 @@ type lastBlock struct {
 // to its newest good snapshot, and through the good blocks that follow. If
 // damage leaves it short, consensus treats it like any replica with an old disk.
 func openState(ctx context.Context, l *ledger.Ledger, a *archive.Archive, keep Retention, m *metrics, log *slog.Logger) (*state, error) {
-	s := &state{chain: l.ID(), archive: a, blocks: newBlockCache(a), metrics: m, log: log, retention: keep, ledger: l}
+	s := &state{chain: l.ID(), archive: a, blocks: newBlockCache(a), summaries: newSummaries(), metrics: m, log: log, retention: keep, ledger: l}
 	var err error
 	s.mark, err = a.Restore(s.restore)
 	if err != nil {

@@ -270,7 +270,7 @@ func FuzzVerdicts(f *testing.F) {
 	f.Add(out.take())
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		forwarder := newForwarder()
-		forwarder.waiting[1] = &forwarded{answer: make(chan decision, 1)}
+		forwarder.waiting[1] = func(decision) {}
 		if forwarder.receive(bytes.NewReader(stream)) == nil {
 			t.Fatal("the stream ended without an error")
 		}

@@ -27,14 +27,6 @@ type submission struct {
 	ids     []chain.MoveID
 }
 
-// route takes submissions to the pool of one leader in one term.
-type route interface {
-	// submit fails with errRouteClosed if the moves must be sent again.
-	submit(ctx context.Context, s submission) (decision, error)
-}
-
-var errRouteClosed = errors.New("the leader has changed")
-
 // Submit implements api.LedgerHandler.
 func (r *Replica) Submit(ctx context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
 	start := time.Now()
@@ -83,8 +75,9 @@ func (r *Replica) open(encoded []byte) (submission, chain.Reason) {
 
 // decide takes a submission to the leader, unless this replica can answer it.
 func (r *Replica) decide(ctx context.Context, s submission) (decision, error) {
-	ctx, done := r.waiting.add(ctx, len(s.entries))
-	defer done()
+	// Nothing limits these calls here. The public port bounds them, and the pool their moves.
+	r.waiting.Add(int64(len(s.entries)))
+	defer r.waiting.Add(-int64(len(s.entries)))
 
 	// Moves that are sure to be refused stop here, and never reach the leader. But the
 	// state that refused them may have been old, so they are screened again after a barrier.
@@ -97,7 +90,7 @@ func (r *Replica) decide(ctx context.Context, s submission) (decision, error) {
 	}
 	var err error
 	if !decided {
-		d, err = r.relay(ctx, s, d.height)
+		d, err = r.sendToLeader(ctx, s, d.height)
 	}
 	if err != nil || d.receipts[0].Saved() || s.entries[0].Move.Kind().Game() {
 		return d, err

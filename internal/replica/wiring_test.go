@@ -78,7 +78,7 @@ func TestARefusalWaitsForTheNextBlockToCommit(t *testing.T) {
 	overdraft := chain.Entry{Sender: account(1), Expiry: 9, Move: chain.Pay{To: account(2), Amount: testFunds + 1}}
 	go func() {
 		// It fails only once the test has ended.
-		_ = lead.enqueue(t.Context(), []chain.Entry{overdraft}, func(d decision) { t.Errorf("it answers %+v with no commit", d) })
+		lead.arrivals <- newPending(submission{entries: []chain.Entry{overdraft}}, func(d decision) { t.Errorf("it answers %+v with no commit", d) })
 		cut <- true
 	}()
 	if _, err := lead.gather(t.Context(), cut); err != nil || len(lead.refused) != 1 {

@@ -94,7 +94,7 @@ func (r *Replica) describeWithdrawal(now payoutForecast, w archive.Move) (*api.W
 		settled = archive.Settlement{}
 	}
 	e := r.epochAsOf(now, w.Epoch)
-	p := now.progress(e, w, settled)
+	p := now.outlook(e, w, settled)
 	moment := func(height uint64) *api.Moment {
 		if height == 0 {
 			return nil

@@ -8,28 +8,55 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
 
-// relay sends a submission to each leader in turn until one decides it. The
-// replica had reached height since before it sent the first copy.
-func (r *Replica) relay(ctx context.Context, s submission, since uint64) (d decision, err error) {
-	resent := false
+// intake takes moves to the pool of one leader in one term. Once it is replaced, nothing reads
+// from it, and those of its moves that had no decision get none. The zero intake takes nothing.
+type intake struct {
+	arrivals chan<- *pending
+	leads    bool // It is set if this replica is that leader, and not if it forwards to it.
+}
+
+// pending is a submission of which some moves are not yet answered.
+type pending struct {
+	submission
+	done func(decision) // It must not block.
+
+	receipts []chain.Receipt
+	left     int
+}
+
+func newPending(s submission, done func(decision)) *pending {
+	return &pending{s, done, make([]chain.Receipt, len(s.entries)), len(s.entries)}
+}
+
+var errNoBarrier = errors.New("the replica has lost touch with its leader")
+
+// sendToLeader sends a submission to each leader in turn until one decides it. It gives up when a barrier
+// fails, so that the caller tries another replica. The replica had reached height since before it sent the first copy.
+func (r *Replica) sendToLeader(ctx context.Context, s submission, since uint64) (d decision, err error) {
+	copies, decided := 0, make(chan decision, 1)
+	_, failed := r.barriers.failed.Get()
 	err = daemon.Aside(ctx, func() error {
-		for {
-			route, replaced := r.route.Get()
-			if route != nil {
-				d, err = route.submit(ctx, s)
-				if !errors.Is(err, errRouteClosed) {
-					return err
-				}
-				resent = true
-			}
+		for to, replaced := r.intake.Get(); ; {
 			select {
+			case to.arrivals <- newPending(s, func(d decision) { decided <- d }):
+				to.arrivals = nil
+				copies++
 			case <-replaced:
+				if len(decided) > 0 {
+					d = <-decided
+					return nil
+				}
+				to, replaced = r.intake.Get()
+			case d = <-decided:
+				return nil
+			case <-failed:
+				return errNoBarrier
 			case <-ctx.Done():
 				return ctx.Err()
 			}
 		}
 	})
-	if err != nil || !resent {
+	if err != nil || copies == 1 {
 		return d, err
 	}
 	return r.reconcile(ctx, s, since, d)
@@ -67,11 +94,7 @@ func (r *Replica) heightsOf(s submission, since, until uint64) (map[chain.MoveID
 	}
 	heights := map[chain.MoveID]uint64{}
 	for height := since + 1; height <= until; height++ {
-		encoded, err := r.state.blocks.load(height, whole)
-		if err != nil {
-			return nil, err
-		}
-		b, err := chain.DecodeBlock(encoded)
+		b, err := r.state.blocks.decoded(height)
 		if err != nil {
 			return nil, err
 		}
