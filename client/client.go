@@ -78,8 +78,8 @@ type Option func(*link)
 // InOrder starts with the first address, for a caller that lists the nearest first.
 func InOrder() Option { return func(l *link) { l.inOrder = true } }
 
-// AsExempt speaks only HTTP/2, so that all calls share one connection. A daemon allows
-// that only to the callers that its operator exempts. Over TLS they get it without this option.
+// AsExempt speaks only HTTP/2, so that calls share a connection from the first. A daemon allows that only
+// to the callers that its operator exempts. Without this option they get it over TLS, or once they have many calls waiting.
 func AsExempt() Option { return func(l *link) { l.exempt = true } }
 
 // WithHTTPClient sends all requests through h.
@@ -117,14 +117,15 @@ func newLink(options []Option) link {
 		option(&l)
 	}
 	if l.http == nil {
-		transport := NewTransport()
-		transport.TLSClientConfig = &tls.Config{RootCAs: l.roots}
+		usual, http2 := NewTransport(), NewTransport()
+		usual.TLSClientConfig, http2.TLSClientConfig = &tls.Config{RootCAs: l.roots}, &tls.Config{RootCAs: l.roots}
+		http2.Protocols.SetHTTP1(false)
+		http2.Protocols.SetUnencryptedHTTP2(true)
+		http2.MaxConnsPerHost = 32 // or a burst of first calls would each dial
+		l.http, l.ownsHTTP = &http.Client{Transport: &sharing{usual: usual, http2: http2}}, true
 		if l.exempt {
-			transport.Protocols.SetHTTP1(false)
-			transport.Protocols.SetUnencryptedHTTP2(true)
-			transport.MaxConnsPerHost = 32 // or a burst of first calls would each dial
+			l.http.Transport = http2
 		}
-		l.http, l.ownsHTTP = &http.Client{Transport: transport}, true
 	}
 	return l
 }
@@ -190,7 +191,7 @@ func URL(addr string) string {
 	return "https://" + addr
 }
 
-// NewTransport returns the transport that a Client uses unless it is given
+// NewTransport returns the transport with which a Client starts unless it is given
 // another: HTTP/1.1, or HTTP/2 where TLS offers that. It sends plain text only on loopback.
 func NewTransport() *http.Transport {
 	var protocols http.Protocols

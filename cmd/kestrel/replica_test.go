@@ -127,7 +127,7 @@ func startFullLoad(t *testing.T) *fullLoad {
 // dial returns a client that prefers the i'th replica, counting round.
 func (l *fullLoad) dial(i int) *client.Client {
 	i %= len(l.addrs)
-	c, err := client.Dial(slices.Concat(l.addrs[i:], l.addrs[:i]), client.InOrder(), client.AsExempt())
+	c, err := client.Dial(slices.Concat(l.addrs[i:], l.addrs[:i]), client.InOrder())
 	must(l.t, err)
 	l.t.Cleanup(c.Close)
 	return c

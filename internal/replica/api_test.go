@@ -181,7 +181,7 @@ func TestThousandsWaitAtOneFollower(t *testing.T) {
 	}
 	c.startAll()
 	_, followers := c.roles()
-	cl, err := client.Dial([]string{followers[0].addr}, client.AsExempt())
+	cl, err := client.Dial([]string{followers[0].addr})
 	must(t, err)
 	defer cl.Close()
 	const moves = 5000

@@ -21,8 +21,8 @@ const (
 	// since accepting it happens outside any turn.
 	entryCost = time.Millisecond
 
-	// A caller may be put out once its burden is above bearable. That is more than a host's
-	// allowance, or a crowd whose members each made a few calls would put each other out.
+	// A caller may be put out once its burden is above bearable. That is more than
+	// lightCost, or a crowd whose members each made a few calls would put each other out.
 	bearable = 10 * time.Millisecond
 	// However little its host has cost, its burden is above that once it has been silent for
 	// longSilence, or once it has been in for longStay, which is time enough to have a move
@@ -131,7 +131,7 @@ func (s *schedule) makeRoom(now time.Duration, places int, h *host) bool {
 
 // victim is the most burdensome of a sample of the callers, if its burden is above least.
 //
-// It is nil unless heavy, silent or long-staying callers hold a quarter of the
+// It is nil unless callers whose burden is above bearable hold a quarter of the
 // sample's places. So a crowd does not push out the few providers and watchers among it.
 func (s *schedule) victim(now, least time.Duration) (worst *caller) {
 	places, burdensome := 0, 0

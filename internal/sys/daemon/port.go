@@ -51,7 +51,7 @@ const (
 // host. Hosts that have lately cost little are served first, and the rest share
 // a quarter of the time (turns.go). The places for connections are fixed in
 // number. When they are full a newcomer is reset before its handshake, unless it
-// can replace a caller that is heavy or silent, or has stayed long (places.go).
+// can replace a caller that has cost much, is silent, or has stayed long (places.go).
 //
 // HTTP/2 would give a peer work and queues outside its turns, so strangers get
 // HTTP/1.1 (http1.go). Exempt callers get the library's server, and no limits.

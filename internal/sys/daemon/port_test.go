@@ -357,6 +357,35 @@ func TestOnlyExemptCallersGetHTTP2(t *testing.T) {
 	}
 }
 
+func TestAClientWithManyCallsWaitingSharesConnectionsIfItIsExempt(t *testing.T) {
+	const calls = 300
+	for _, exempt := range [][]string{nil, {"127.0.0.0/8"}} {
+		var arrived, calling sync.WaitGroup
+		var shared atomic.Int64
+		arrived.Add(calls)
+		status := connect.NewUnaryHandlerSimple(api.WatcherStatusProcedure, func(ctx context.Context, _ *api.WatcherStatusRequest) (*api.WatcherStatus, error) {
+			arrived.Done()
+			return new(api.WatcherStatus), Aside(ctx, func() error { arrived.Wait(); return nil })
+		})
+		watcher := client.DialWatcher(serve(t, newTestPort(t, Public{Exempt: exempt}), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			shared.Add(int64(r.ProtoMajor - 1))
+			status.ServeHTTP(w, r)
+		})))
+		for range calls {
+			calling.Go(func() {
+				if _, err := watcher.Status(t.Context()); err != nil {
+					t.Errorf("with %v exempt: %v", exempt, err)
+					arrived.Done()
+				}
+			})
+		}
+		calling.Wait()
+		if (shared.Load() > calls/2) != (exempt != nil) {
+			t.Errorf("with %v exempt, %d calls came by HTTP/2", exempt, shared.Load())
+		}
+	}
+}
+
 func TestAMistakeInThePortsSettingsNamesItsKey(t *testing.T) {
 	for key, c := range map[string]Public{
 		"tls_key": {TLSCert: "a"}, "tls_cert": {TLSCert: "a", TLSKey: "b"}, "exempt": {Exempt: []string{"localhost"}}, "public_cores": {PublicCores: -1},

@@ -16,10 +16,10 @@ import (
 // made, and decide says who is to run and who is to be put out.
 
 const (
-	// A host is light while its recent cost is under the allowance. Thousands of hosts can each
+	// A host is light while its recent cost is under lightCost. Thousands of hosts can each
 	// spend theirs ahead of a user, so it covers only one connection, its handshake and a
 	// withdrawal. Whoever needs more goes by what it has cost. A cost halves in each halfLife.
-	allowance = entryCost + 1500*time.Microsecond
+	lightCost = entryCost + 1500*time.Microsecond
 	halfLife  = 30 * time.Second
 
 	// StrangersRate is the bytes a second that strangers share for both directions, which is 200 Mbit/s.
@@ -32,7 +32,7 @@ const (
 	lightShare = 3
 
 	// A turn ends at the first read or write after turnLength, which is short so that a host
-	// cannot go far beyond its allowance. One that lasts for longestTurn is taken
+	// cannot go far beyond lightCost. One that lasts for longestTurn is taken
 	// back, and its call is stuck, most likely on a disk or a lock.
 	turnLength  = 500 * time.Microsecond
 	longestTurn = 100 * time.Millisecond
@@ -43,7 +43,7 @@ const (
 
 // host is what the port remembers of an address.
 type host struct {
-	// lightAt is when its cost will have decayed to the allowance. Hosts can be
+	// lightAt is when its cost will have decayed to lightCost. Hosts can be
 	// ranked by that, and the ranking does not change as time passes.
 	lightAt time.Duration
 	// came is when its newest stay began, which is when it was let in for the first time in betweenStays.
@@ -53,13 +53,13 @@ type host struct {
 func (h *host) heavy(now time.Duration) bool { return h.lightAt > now }
 
 func (h *host) cost(now time.Duration) time.Duration {
-	return time.Duration(float64(allowance) * math.Exp2(float64(h.lightAt-now)/float64(halfLife)))
+	return time.Duration(float64(lightCost) * math.Exp2(float64(h.lightAt-now)/float64(halfLife)))
 }
 
 func (h *host) charge(now, spent time.Duration) { h.setCost(now, h.cost(now)+spent) }
 
 func (h *host) setCost(now, cost time.Duration) {
-	h.lightAt = now + time.Duration(float64(halfLife)*math.Log2(float64(max(cost, 1))/float64(allowance)))
+	h.lightAt = now + time.Duration(float64(halfLife)*math.Log2(float64(max(cost, 1))/float64(lightCost)))
 }
 
 // activity is what a caller is doing.

@@ -73,8 +73,8 @@ func (r *rehearsal) seat(host int, cost time.Duration, next activity) *caller {
 func TestACostHalvesUntilItsHostIsLight(t *testing.T) {
 	var h host
 	h.setCost(0, 0)
-	h.charge(0, 4*allowance)
-	if got := h.cost(halfLife); (got - 2*allowance).Abs() > time.Microsecond {
+	h.charge(0, 4*lightCost)
+	if got := h.cost(halfLife); (got - 2*lightCost).Abs() > time.Microsecond {
 		t.Errorf("after a half-life the cost is %v", got)
 	}
 	if !h.heavy(2*halfLife-ms) || h.heavy(2*halfLife+ms) {
@@ -147,7 +147,7 @@ func TestTheCheapestHeavyHostGoesFirstEvenIfItHasLongBeenIdle(t *testing.T) {
 	r.now = 100 * halfLife
 	dear := r.seat(1, time.Second, aside)
 	r.now += ms
-	cheap := r.seat(2, 2*allowance, aside)
+	cheap := r.seat(2, 2*lightCost, aside)
 	r.now += ms
 	r.begin(r.now, cheap, "")
 	r.come(3) // who keeps both waiting
@@ -322,7 +322,7 @@ func TestThousandsOfFreshHostsSpendLittleAheadOfUsers(t *testing.T) {
 	}
 }
 
-func TestAHostThatWakesManyConnectionsAtOnceIsLightForOnlyItsAllowance(t *testing.T) {
+func TestAHostThatWakesManyConnectionsAtOnceIsLightForOnlyOneCall(t *testing.T) {
 	r := rehearse(1, 200)
 	var flood []*caller
 	for range 100 {
