@@ -36,6 +36,7 @@ from when it was written; [the results](../docs/results.md) have the current one
 - [refusals](refusals.md): checks that cannot write, records that name their epoch, a short escrow, and an epoch that stays open.
 - [snapshots](snapshots.md): room for 8 million accounts, and four slow things that held the blocks' lock.
 - [jam](jam.md): whether a flood of the leader's link should stop the game's clock; both were built.
+- [detours](detours.md): leaving a path to the leader that has cost a tick.
 - [badges](badges.md): a queue for each seat's calls, which the kernel picks by a secret in the SYN.
 - [knock](knock.md): admitting a seat for one hash, with no clock and no list of the replicas' keys.
 - [turns](turns.md): timed turns and fixed places, in place of those accounts.

@@ -54,4 +54,3 @@ We also read, without finding a way in: the validator's loop with old heads, the
 - A leader whose links to its peers are slow keeps the lead. Ticks then go on, but may take two blocks each. (One with flushes of 0.7 s did too, until [the rule was replaced](slow-leader.md).)
 - The checker still excuses a leader on a slow disk, so only a scenario's own limits can catch such delay.
 - If a block ever did refuse a move that the lane took, the round would still count the question as taken, which could cost that move one tick.
-- A slow relay, and a validator that is cut off from the leader alone, were only read.

@@ -17,8 +17,8 @@ import (
 // of the replica's salt, which changes every few seconds, so whoever overhears a badge cannot use it for long.
 //
 // A seat that has just started knows neither the salt nor the replica's key. So before each call it sends a hail,
-// which is a datagram to the same port, and is answered with a notice. Anyone can hail. But a hail takes longer
-// to cross a link than to answer, so strangers cannot fill its queue without a jam, and one that is lost is soon sent again.
+// which is a datagram to the same port, and is answered with a notice. Anyone can hail. But a hail is so long that one core
+// answers about as many as a gigabit carries, and one that is lost is soon sent again.
 type Badge [8]byte
 
 func (p *pair) badge(owner chain.Key, salt uint64) Badge {

@@ -147,18 +147,27 @@ func (p *pile) Take(_ chain.Key, q seatwire.Question, _ []byte) round.Grade {
 	return round.Taken
 }
 
-// leadAfar starts a leader, and an honest seat at the far end of a link that gives answers of one size.
-func leadAfar(b *testing.B, desk round.Desk, size int) (*Port, View) {
-	link, constants := newFarLink(b), chain.Reference()
-	hosts, authority := newHosts(b, 1, time.Duration(constants.BlockTime))
-	port := New(Config{Host: hosts[0], Constants: constants, LinkRate: 125e6, Log: slog.New(slog.DiscardHandler), Desk: emptyDesk{}})
-	view := firstView()
-	port.Tell(view)
-	var listener net.Listener
-	var err error
-	link.in(func() { listener, err = net.Listen("tcp", fmt.Sprint(nearAddress, ":", farPort)) })
-	must(b, err)
-	go func() { _ = port.Serve(b.Context(), listener) }()
+// leadAfar starts some replicas, of which the first leads. An honest seat, which gives answers of one size, reaches only the last, from the far end of a link.
+func leadAfar(b *testing.B, replicas int, desk round.Desk, size int) (*Port, View) {
+	link, constants, view := newFarLink(b), chain.Reference(), firstView()
+	hosts, authority := newHosts(b, replicas, time.Duration(constants.BlockTime))
+	var ports []*Port
+	tunnel := func(context.Context, uint8) (net.Conn, error) {
+		return connectTo(func(conn *net.TCPConn) { ports[0].ServeTunnel(b.Context(), conn) })
+	}
+	for i, host := range hosts {
+		port := New(Config{Host: host, Constants: constants, LinkRate: 125e6, Log: slog.New(slog.DiscardHandler), Desk: emptyDesk{}, Tunnel: tunnel})
+		own := view
+		own.Replica = uint8(i + 1)
+		port.Tell(own)
+		var listener net.Listener
+		var err error
+		link.in(func() { listener, err = net.Listen("tcp", fmt.Sprint(nearAddress, ":", farPort+replicas-1-i)) })
+		must(b, err)
+		go func() { _ = port.Serve(b.Context(), listener) }()
+		ports = append(ports, port)
+	}
+	port := ports[0]
 	port.Lead(desk, view)
 
 	honest := player.New(player.Config{
@@ -180,10 +189,17 @@ func leadAfar(b *testing.B, desk round.Desk, size int) (*Port, View) {
 //	go test ./internal/replica/seatport -run - -bench Afar -benchtime 10x
 func BenchmarkALaneFromAfar(b *testing.B) {
 	const blockTime, commit = 2 * time.Second, 500 * time.Millisecond
-	for kind, moves := range map[chain.Kind]struct{ size, count int }{chain.KindProve: {38_898, 210}, chain.KindSplit: {4182, 1500}} {
-		b.Run(kind.String(), func(b *testing.B) {
+	for name, moves := range map[string]struct {
+		kind                  chain.Kind
+		size, count, replicas int
+	}{
+		"proofs": {chain.KindProve, 38_898, 210, 1}, "relayed proofs": {chain.KindProve, 38_898, 210, 2},
+		"splits": {chain.KindSplit, 4182, 1500, 1}, "relayed splits": {chain.KindSplit, 4182, 1500, 2},
+	} {
+		b.Run(name, func(b *testing.B) {
 			desk := &pile{taken: map[seatwire.Question]bool{}}
-			port, view := leadAfar(b, desk, moves.size)
+			port, view := leadAfar(b, moves.replicas, desk, moves.size)
+			time.Sleep(2 * blockTime) // The seat finds its way meanwhile.
 			due, began, longest, missed := time.Now().Add(blockTime), time.Now(), time.Duration(0), 0
 			for ; b.Loop(); port.Applied(view) {
 				tick := <-port.Cut(due)
@@ -193,12 +209,15 @@ func BenchmarkALaneFromAfar(b *testing.B) {
 					missed++
 				}
 				for view.Height%2 == 1 && len(desk.open) < moves.count {
-					name := chain.Name{Kind: kind, Node: chain.Node{Epoch: view.Height, Start: uint64(len(desk.open))}}
+					name := chain.Name{Kind: moves.kind, Node: chain.Node{Epoch: view.Height, Start: uint64(len(desk.open))}}
 					desk.open = append(desk.open, &seatwire.Question{Move: name})
 				}
 				time.Sleep(commit)
 				began = time.Now()
 				view.Height++
+			}
+			if len(desk.taken) == 0 && b.N > 1 {
+				b.Error("the seat has not played")
 			}
 			b.ReportMetric(float64(missed), "missed_ticks")
 			b.ReportMetric(longest.Seconds(), "s/lane")

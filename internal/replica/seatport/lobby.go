@@ -70,8 +70,9 @@ func (p *Port) answerHails(ctx context.Context, at net.Addr) {
 		return
 	}
 	context.AfterFunc(ctx, func() { socket.Close() })
-	// The buffer holds what a gigabit brings in 17 ms, in case this goroutine has to wait for a core.
-	if err := errors.Join(socket.SetReadBuffer(2<<20), dropShortHails(socket)); err != nil {
+	// A gigabit brings this much in 17 ms. Hails may have to wait that long for a core, and their replies for the link.
+	const buffer = 2 << 20
+	if err := errors.Join(socket.SetReadBuffer(buffer), socket.SetWriteBuffer(buffer), dropShortHails(socket)); err != nil {
 		p.Log.Warn(exposed, "error", err)
 	}
 	for datagram := make([]byte, seatwire.HailSize); ctx.Err() == nil; {
