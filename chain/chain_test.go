@@ -19,7 +19,7 @@ var (
 	node   = chain.Node{Epoch: 1, Start: 2, Height: 3, Base: chain.Base{4}, Span: chain.Span{5}}
 	quote  = chain.Quote{Seller: 1, Price: 2, Height: 3, Block: chain.Hash{4}, Expiry: 5, Cover: 6, Floor: 7}
 	moves  = []chain.Move{
-		chain.Pay{To: chain.Key{1}, Amount: 2}, chain.Stake{Amount: 3}, chain.Unstake{Amount: 4},
+		chain.Pay{To: chain.Key{1}, Amount: 2, MaxAccountFee: 15}, chain.Stake{Amount: 3}, chain.Unstake{Amount: 4},
 		chain.Deposit{To: chain.Key{5}, Amount: 6}, chain.Transfer{To: chain.Key{7}, Amount: 8},
 		chain.Withdraw{To: chain.Key{9}, Amount: 10, Quotes: []chain.Quote{quote.Sign(here, 10, secret)}}, chain.Call{Allowance: 11, Argument: 12, Seed: 13},
 		chain.Rekey{Key: chain.Key{14}},
@@ -40,6 +40,9 @@ func TestEveryMoveSurvivesAndEveryBitIsSigned(t *testing.T) {
 		data := want.Encode()
 		if got, reason := chain.Open(data, here); reason != chain.OK || !reflect.DeepEqual(got, want) {
 			t.Fatalf("%s: %v, %+v", m.Kind(), reason, got)
+		}
+		if r := wire.NewReader(chain.AppendMove(nil, m)); !reflect.DeepEqual(chain.ReadMove(r), m) || r.Done() != nil {
+			t.Errorf("%s is not read back with nothing after it", m.Kind())
 		}
 		if got, want := chain.Size(m), len(chain.AppendMove(nil, m)); got != want {
 			t.Errorf("%s: size %d, encoded in %d", m.Kind(), got, want)
@@ -150,6 +153,11 @@ func sampleBlock() *chain.Block {
 					Left: chain.Span{4}, Right: chain.Span{5},
 				}},
 			},
+			Returns: []chain.Return{{Account: 1, Amount: 2}},
+			Standing: chain.Standing{
+				State: chain.StateRoot{1}, Stage: chain.Recording, Closed: chain.Inbox{Epoch: 2, Messages: 3, Root: chain.Hash{4}},
+				Withdrawals: 5, End: chain.StateRoot{6}, Open: chain.Inbox{Epoch: 7, Messages: 8, Root: chain.Hash{9}},
+			},
 			Confirmed: &chain.Confirmation{Epoch: 1, Span: chain.Span{2}, End: chain.StateRoot{3}, Claimant: chain.Key{4}},
 			Closed:    &chain.Close{Epoch: 1, Start: chain.StateRoot{2}, Inbox: chain.Hash{3}, Messages: 4, Withdrawals: 5},
 		},
@@ -203,6 +211,19 @@ func TestReferenceBoundsAreThoseOfTheProtocol(t *testing.T) {
 	}
 	if got := chain.Reference().Bounds(); got != want {
 		t.Fatalf("%+v", got)
+	}
+}
+
+// With the smallest lane and the largest inbox, a byte more or less in a page would show.
+func TestThePayoutsFillAsManyBlocksAsTheirPagesTake(t *testing.T) {
+	c := chain.Reference()
+	c.LaneBytes = 2 * chain.MaxProofSize
+	if got := c.Bounds().PayoutBlocks; got != 16384*5400/40960 {
+		t.Errorf("by their bytes they fill %d blocks", got)
+	}
+	c.LaneMoves = 1
+	if got := c.Bounds().PayoutBlocks; got != 16384 {
+		t.Errorf("by their number they fill %d blocks", got)
 	}
 }
 

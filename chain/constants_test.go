@@ -105,6 +105,22 @@ func TestAnEpochAdmitsWhatItsTightestLimitAllows(t *testing.T) {
 	}
 }
 
+func TestAnEpochIsNearlyFullOnceAWholeBlockWouldNotFit(t *testing.T) {
+	if c := chain.Reference(); c.NearlyFull(1<<21-2048) || !c.NearlyFull(1<<21-2047) {
+		t.Fatal("it is nearly full elsewhere")
+	}
+}
+
+func TestPlacesAreKeptForTheReservedWithdrawalsInAtMostHalfOfTheInbox(t *testing.T) {
+	for epochBlocks, want := range map[uint64]uint64{1800: 512, 4096: 256} {
+		c := chain.Reference()
+		c.EpochBlocks = epochBlocks
+		if got := c.PlacesReserve(); got != want {
+			t.Errorf("with %d blocks in an epoch, each keeps %d places", epochBlocks, got)
+		}
+	}
+}
+
 func TestALaneIsFullAtItsLastMove(t *testing.T) {
 	if c := chain.Reference(); c.LaneFull(1535, 0) || !c.LaneFull(1536, 0) || !c.LaneFull(1537, 0) {
 		t.Fatal("the lane fills elsewhere")
@@ -130,6 +146,11 @@ func TestFillingTheTableOfAccountsCostsAHundredMillionDollars(t *testing.T) {
 		if got := c.AccountPrice(accounts); got != want {
 			t.Errorf("with %d accounts the next costs %d, want %d", accounts, got, want)
 		}
+	}
+	// With so high a fee, one place in the table is worth some cents.
+	dear := chain.Constants{AccountFee: 1 << 32}
+	if dear.AccountPrice(4_999_999) != 1<<32 || dear.AccountPrice(1<<23) != 60<<32 {
+		t.Error("the price rises before the five millionth account, or after the last")
 	}
 	var total uint64
 	for accounts := 3_000_000; accounts < 1<<23; accounts++ {

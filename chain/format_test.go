@@ -86,6 +86,19 @@ func TestEachKindHasItsNumberNameAndLane(t *testing.T) {
 	}
 }
 
+func TestEachStageHasItsNumberAndNameAndNoOtherIsRead(t *testing.T) {
+	for number, name := range []string{"resting", "disputing", "paying", "recording", "unknown", "unknown"} {
+		var w wire.Writer
+		stage := chain.Stage(number)
+		chain.Standing{Stage: stage}.Write(&w)
+		r := wire.NewReader(w)
+		chain.ReadStanding(r)
+		if stage.String() != name || (r.Done() == nil) != (name != "unknown") {
+			t.Errorf("stage %d is called %s, and reading it gives %v", number, stage, r.Done())
+		}
+	}
+}
+
 func TestOnlyUsersMovesNameMoney(t *testing.T) {
 	wanted := make([]chain.Pay, len(moves))
 	copy(wanted, []chain.Pay{
@@ -110,7 +123,7 @@ func TestEveryReasonHasANameOfItsOwnAndAMeaning(t *testing.T) {
 			t.Errorf("reason %d, %q, is read back as %d: %v", r, r.Error(), read, err)
 		}
 	}
-	if r <= chain.WrongPort || chain.Reason(200).String() != "reason_200" || new(chain.Reason).UnmarshalText([]byte("no such")) == nil {
+	if r <= chain.AccountTooDear || chain.Reason(200).String() != "reason_200" || new(chain.Reason).UnmarshalText([]byte("no such")) == nil {
 		t.Errorf("the names end at %d, or an unknown reason is taken for a known one", r)
 	}
 	if (chain.Receipt{}).Saved() || !(chain.Receipt{Height: 1}).Saved() {
@@ -180,6 +193,9 @@ func TestBlocksOfManySmallItemsSurvive(t *testing.T) {
 		{},
 		{Entries: slices.Repeat(sample.Entries[1:2], n)},
 		{Outcome: chain.Outcome{Messages: slices.Repeat(o.Messages, n)}},
+		{Outcome: chain.Outcome{Charges: slices.Repeat(o.Charges, n)}},
+		{Outcome: chain.Outcome{Sales: slices.Repeat(o.Sales, n)}},
+		{Outcome: chain.Outcome{Returns: slices.Repeat(o.Returns, n)}},
 		{Outcome: chain.Outcome{Payouts: slices.Repeat(o.Payouts, n)}},
 		{Outcome: chain.Outcome{Game: chain.GameChanges{Claims: slices.Repeat(o.Game.Claims, n)}}},
 		{Outcome: chain.Outcome{Game: chain.GameChanges{Bisections: slices.Repeat(o.Game.Bisections, n)}}},

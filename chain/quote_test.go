@@ -14,11 +14,15 @@ func TestEveryCallHasAUnit(t *testing.T) {
 	}
 }
 
-// A reader that took each item to be larger than it is would refuse a long list.
-func TestLongListsOfSalesAreRead(t *testing.T) {
-	b, err := DecodeBlock((&Block{Outcome: Outcome{Sales: make([]Sale, 1000)}}).Encode())
-	if err != nil || len(b.Outcome.Sales) != 1000 {
-		t.Fatal(err)
+func TestOnlyAWithdrawalWithAQuoteIsQuoted(t *testing.T) {
+	if !Quoted(Withdraw{Quotes: make([]Quote, 1)}) || Quoted(Withdraw{}) || Quoted(Pay{}) {
+		t.Fatal("another move is")
+	}
+}
+
+func TestTheLimitsOnQuotesAreThoseOfTheProtocol(t *testing.T) {
+	if MaxQuotes != 4 || QuoteBlocks != 30 || MaxBlockSales != 4096 {
+		t.Fatalf("they are %d, %d and %d", MaxQuotes, QuoteBlocks, MaxBlockSales)
 	}
 }
 
