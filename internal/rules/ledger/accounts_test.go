@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
@@ -47,6 +48,29 @@ func TestTheIndexOfAccountsAgreesWithAMap(t *testing.T) {
 	}
 }
 
+// A lookup probes to the end of a run of slots that are taken. The test also fails if building the index
+// gave it much more room than it needs, or so little that its shards had to grow.
+func TestAnIndexOfAccountsHasShortRunsAndLittleRoomToSpare(t *testing.T) {
+	keys := make([]chain.Key, 40*indexShards)
+	for i := range keys {
+		binary.LittleEndian.PutUint32(keys[i][:], uint32(i))
+	}
+	var a *accounts
+	allocations := testing.AllocsPerRun(1, func() { a = indexed(t, keys...) })
+	var slots, runs int
+	for _, s := range a.shards {
+		slots += len(s.slots)
+		for i := 1; i < len(s.slots); i++ {
+			if s.slots[i] != 0 && s.slots[i-1] == 0 {
+				runs++
+			}
+		}
+	}
+	if runs < len(keys)/3 || slots > 4*len(keys) || allocations > 50 {
+		t.Fatalf("%d keys lie in %d runs among %d slots, which took %v allocations", len(keys), runs, slots, allocations)
+	}
+}
+
 // Whoever could tell where a key lands could open accounts that all collide, and slow every lookup.
 func TestEachIndexOfAccountsHashesInItsOwnWay(t *testing.T) {
 	var keys []chain.Key
@@ -87,5 +111,19 @@ func TestAFrozenTableKeepsItsItems(t *testing.T) {
 				t.Fatalf("copy %d has %d items, and item %d is %d, want %d", n, f.len, i, f.at(i), want)
 			}
 		}
+	}
+}
+
+func TestATableCopiesAChunkOnlyWhileAFrozenCopySharesIt(t *testing.T) {
+	var live table[int]
+	live.push(0)
+	live.freeze()
+	live.set(0, 1)
+	own := live.chunks[0]
+	for range chunkItems - 1 {
+		live.push(2)
+	}
+	if live.chunks[0] != own || len(live.chunks) != 1 {
+		t.Fatal("it copied the chunk again, or began another too soon")
 	}
 }

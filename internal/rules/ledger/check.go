@@ -32,6 +32,7 @@ type view interface {
 	Epoch(number uint64) (Epoch, bool)
 	OpenEpoch() uint64
 	ConfirmedEpoch() uint64
+	Stage() chain.Stage
 	inboxSteps() uint64
 	payee(epoch uint64, number uint32, r chain.Record) chain.Account
 

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"math"
@@ -37,6 +38,9 @@ func (w *world) checkEpochs(b *chain.Block) {
 	restored, snapshot := w.fresh(), w.Snapshot()
 	if err := restored.Restore(snapshot); err != nil || restored.Head() != b.Header || ledger.SnapshotHead(snapshot) != b.Header {
 		w.t.Fatalf("the snapshot after block %d has another head: %v", b.Height, err)
+	}
+	if err := restored.CheckInvariants(); err != nil || !bytes.Equal(restored.Snapshot(), snapshot) {
+		w.t.Fatalf("the snapshot after block %d does not come back: %v", b.Height, err)
 	}
 	snapshot[0]++
 	if !errors.Is(restored.Restore(snapshot), wire.ErrVersion) {

@@ -1,6 +1,11 @@
 package ledger
 
-import "github.com/kestrel-bridge/kestrel/chain"
+import (
+	"fmt"
+	"maps"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
 
 // Sold lists the sales of the epochs that have pages still to be paid.
 func (l *Ledger) Sold() (sales []chain.Sale) {
@@ -8,4 +13,35 @@ func (l *Ledger) Sold() (sales []chain.Sale) {
 		sales = append(sales, e.sales...)
 	}
 	return sales
+}
+
+// CheckInvariants holds the fields of each epoch that no block shows to what their comments say.
+func (l *Ledger) CheckInvariants() error {
+	for _, e := range l.epochs {
+		var unpaid, unfunded uint32
+		for page := range uint32(8 * max(len(e.unpaid), len(e.unfunded))) {
+			switch {
+			case e.unpaid.has(page) && e.unfunded.has(page):
+				unpaid, unfunded = unpaid+1, unfunded+1
+			case e.unpaid.has(page):
+				unpaid++
+			case e.unfunded.has(page):
+				return fmt.Errorf("page %d of epoch %d is paid, and yet unfunded", page, e.Number)
+			}
+		}
+		if unpaid != e.PagesLeft || unpaid == 0 && e.unpaid != "" || (unfunded == 0) != (e.Unfunded == 0) {
+			return fmt.Errorf("epoch %d has %d unpaid pages, of which %d are unfunded: %+v", e.Number, unpaid, unfunded, e)
+		}
+		spent := map[chain.Account]uint64{}
+		for _, s := range e.sales {
+			spent[s.Buyer] += s.Price
+		}
+		if !maps.Equal(spent, e.spent) {
+			return fmt.Errorf("the sales of epoch %d come to %v, and not %v", e.Number, spent, e.spent)
+		}
+		if shown, _ := l.Epoch(e.Number); shown.sales != nil || shown.spent != nil {
+			return fmt.Errorf("a check could change the sales of epoch %d", e.Number)
+		}
+	}
+	return nil
 }

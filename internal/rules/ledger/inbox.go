@@ -104,7 +104,7 @@ func roomFor(v view, kind uint32) room {
 	// An epoch that runs out of places closes early. So places need keeping only
 	// while the epoch before it can prevent that.
 	var reservedPlaces uint64
-	if last, ok := v.Epoch(open.Number - 1); ok && last.Stage() != chain.Resting {
+	if v.Stage() != chain.Resting {
 		reservedPlaces = reservedBlocks * c.PlacesReserve()
 	}
 	left := func(all, taken uint64) uint64 { return all - min(all, taken) }

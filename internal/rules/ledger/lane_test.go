@@ -66,6 +66,15 @@ func TestALaneCountsTheBondsAndTheQuotaOfItsOwnClaims(t *testing.T) {
 	}
 }
 
+func TestALaneCountsTheClaimsOfEarlierBlocksToo(t *testing.T) {
+	w := disputing(t, small(), 1)
+	w.expect(chain.OK, liar, anyStory('x').claim(1))
+	var lane ledger.Lane
+	if lane.Add(w.Ledger, liar, anyStory('y').claim(1)) != chain.OK || lane.Add(w.Ledger, liar, anyStory('z').claim(1)) != chain.OverQuota {
+		t.Fatal("a seat's quota of two does not end with its second claim")
+	}
+}
+
 func TestTheLeaderMayWithholdATickButNotForceOne(t *testing.T) {
 	c := small()
 	w := disputing(t, c, 1)

@@ -36,7 +36,7 @@ type Ledger struct {
 	unbonding map[chain.Account]Unbonding
 	epochs    []Epoch // all of them; the last is open
 	game      *game.Game
-	claims    []claimed // in the order of the game's
+	claims    []claimed // in the order of the game's; one that a block has made never changes
 	applied   appliedMoves
 }
 

@@ -311,13 +311,20 @@ func TestAProofIsJudgedInItsEpochsContextAndItsBytesFillTheLane(t *testing.T) {
 		b := theirSplits[i]
 		w.try(w.entry(honest, a), w.entry(liar, b))
 	}
+	if err := w.Restore(w.Snapshot()); err != nil {
+		t.Fatal(err)
+	}
+	var lane ledger.Lane
+	if lane.Add(w.Ledger, honest, chain.Prove{Node: ours}) != chain.OK || lane.Add(w.Ledger, liar, chain.Prove{Node: theirs}) != chain.Refuted {
+		t.Error("a lane does not say that the second of two rival leaves is refuted")
+	}
 	b, got := w.try(
 		w.entry(honest, chain.Prove{Node: ours, Witness: make([]byte, chain.MaxProofSize-100)}),
-		w.entry(liar, chain.Prove{Node: theirs}), w.entry(liar, anyStory('y').claim(1)))
-	if !slices.Equal(got, []chain.Reason{chain.OK, chain.Refuted, chain.OK}) {
+		w.entry(liar, chain.Prove{Node: theirs}), w.entry(liar, anyStory('y').claim(1)), w.entry(liar, anyStory('z').claim(1)))
+	if !slices.Equal(got, []chain.Reason{chain.OK, chain.Refuted, chain.OK, chain.Busy}) {
 		t.Errorf("answers %v", got)
 	}
-	if judged.Start != epoch.Start || judged.Inbox != epoch.Inbox {
+	if judged != (trace.EpochInputs{Program: w.genesis.Program, Start: w.genesis.Start, Inbox: epoch.Inbox, Bits: c.TraceBits}) {
 		t.Errorf("judged in %+v", judged)
 	}
 	if b.Tick {

@@ -13,3 +13,11 @@ func TestASetOfPagesGainsOrLosesOnlyThePageThatIsNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestASetOfPagesTakesABitForEach(t *testing.T) {
+	for pages := range uint32(70) {
+		if all, last := allPages(pages+1), pageSet("").with(pages); len(all) != int(pages/8+1) || len(last) != len(all) || last.with(0).without(0) != last.without(0) {
+			t.Fatalf("with %d pages the sets are %x and %x", pages+1, all, last)
+		}
+	}
+}

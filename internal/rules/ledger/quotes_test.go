@@ -108,6 +108,8 @@ func TestEachTermOfAQuoteHoldsToTheCent(t *testing.T) {
 		"leaving nothing":                   {func(q *chain.Quote) { q.Price = 4 }, chain.BadQuote},
 		"expiring with this block":          {func(q *chain.Quote) { q.Expiry = 2 }, chain.OK},
 		"expired":                           {func(q *chain.Quote) { q.Expiry = 1 }, chain.StaleQuote},
+		"long expired":                      {func(q *chain.Quote) { q.Expiry = 0 }, chain.StaleQuote},
+		"on a block so high that it wraps":  {func(q *chain.Quote) { q.Height, q.Block = math.MaxUint64-1, chain.Hash{} }, chain.StaleQuote},
 		"on another chain's block":          {func(q *chain.Quote) { q.Block[0]++ }, chain.StaleQuote},
 		"on a block to come":                {func(q *chain.Quote) { q.Height += chain.QuoteBlocks }, chain.StaleQuote},
 		"on no block":                       {func(q *chain.Quote) { q.Height, q.Block = 0, chain.Hash{} }, chain.StaleQuote},
@@ -184,6 +186,62 @@ func TestAQuoteGoesStaleAndOldSpendingIsForgotten(t *testing.T) {
 	w.expect(chain.StaleQuote, pauper, selling(10, old))
 	old.Height, old.Block = w.Height()-chain.QuoteBlocks, w.Head().Hash() // which has taken that block's place
 	w.expect(chain.StaleQuote, pauper, selling(10, old))
+	w.expect(chain.StaleQuote, pauper, selling(10, old)) // and still has
+}
+
+func TestAProviderMaySpendItsLastCentAndNoMore(t *testing.T) {
+	w := market(t, small())
+	dear := w.quote(bob, funds+1, 2*funds)
+	w.try(w.entry(pauper, selling(2*funds, dear, w.quote(alice, funds, 2*funds))))
+	w.holds(bob, funds)
+	w.holds(alice, 0)
+}
+
+func TestDebitsCountInEveryBlockSinceAQuotesOwn(t *testing.T) {
+	w := market(t, small())
+	q := w.quote(bob, 480, 500)
+	w.try()
+	w.expect(chain.OK, pauper, selling(1))
+	w.expect(chain.Uncovered, pauper, selling(500, q))
+}
+
+func TestSalesOfTwoEpochsExposeTheirBuyerUntilEachIsPaid(t *testing.T) {
+	w := market(t, small())
+	w.expect(chain.OK, pauper, selling(500, w.quote(bob, 480, funds)))
+	w.until(closed)
+	b, _ := w.try(w.entry(pauper, chain.Withdraw{To: alice, Amount: 300, Quotes: []chain.Quote{w.quote(bob, 290, funds)}}),
+		w.entry(pauper, selling(200, w.quote(bob, 190, funds))))
+	if want := (chain.Sale{Epoch: 2, Buyer: 1, Amount: 300, Price: 290, Arrived: 289}); b.Outcome.Sales[0] != want || w.Exposure(1) != 960 {
+		t.Fatalf("the sale is %+v, and the exposure %d", b.Outcome.Sales[0], w.Exposure(1))
+	}
+	w.settle(accepted(2, 500))
+	if w.Exposure(1) != 480 {
+		t.Fatalf("with the first epoch paid, the exposure is %d", w.Exposure(1))
+	}
+	w.until(closed)
+	truth, page := outbox(2, accepted(0, 300), chain.Record{Status: abi.Overdraft, To: 2, Amount: 200})
+	w.expect(chain.OK, honest, truth.claim(2))
+	w.until(confirmed)
+	if p := w.expect(chain.OK, stranger, page).Outcome.Payouts; p[0].Payee != 1 || p[1].Payee != 2 || w.Exposure(1) != 0 {
+		t.Fatalf("the payouts are %+v, and the exposure %d", p, w.Exposure(1))
+	}
+}
+
+// Once their ids are forgotten the sales are most of the snapshot, which the world restores after every block.
+func TestASnapshotOfLittleButSalesIsRestored(t *testing.T) {
+	c := small()
+	c.MoveLifetime = 10
+	w := market(t, c)
+	var entries []chain.Entry
+	for range 500 {
+		entries = append(entries, w.entry(pauper, selling(2, w.quote(bob, 2, funds))))
+	}
+	for w.try(entries...); w.Height() < 15; {
+		w.try()
+	}
+	if len(w.Sold()) != len(entries) {
+		t.Fatalf("%d were sold", len(w.Sold()))
+	}
 }
 
 func TestDebitsInSeveralBlocksCannotWrap(t *testing.T) {

@@ -74,3 +74,62 @@ func TestAnOwnerReplacesThePlayingKeyFreeOnceAnEpochAndKeepsItsClaim(t *testing.
 		t.Fatalf("a snapshot gives the seats %+v, and the error %v", restored.Seats(), err)
 	}
 }
+
+func TestOnlyASeatsFirstRekeyOfAnEpochIsEstimatedAsFree(t *testing.T) {
+	w := newWorld(t, small())
+	w.expect(chain.OK, alice, chain.Stake{Amount: bond})
+	for _, want := range []ledger.Estimate{{Free: true}, {Cost: 1}} {
+		e := w.entry(alice, chain.Rekey{Key: bob})
+		if got, _ := w.Estimate(e); got != want {
+			t.Fatalf("it is estimated as %+v, want %+v", got, want)
+		}
+		w.try(e)
+	}
+}
+
+func TestASeatTakesAnyStakeButEachClaimNeedsAWholeBond(t *testing.T) {
+	w := disputing(t, small(), 1)
+	w.expect(chain.OK, bob, chain.Stake{Amount: bond})
+	w.expect(chain.OK, bob, chain.Stake{Amount: bond - 1})
+	if seat, _ := w.Seat(bob); seat != (ledger.Seat{Account: 1, Key: bob, Playing: bob, Free: 2*bond - 1}) {
+		t.Fatalf("the seat is %+v", seat)
+	}
+	w.expect(chain.NoFunds, bob, chain.Unstake{Amount: 2 * bond})
+	w.expect(chain.OK, bob, anyStory('x').claim(1))
+	w.expect(chain.Unbonded, bob, anyStory('y').claim(1))
+}
+
+func TestASeatOfTheGenesisIsPlayedWithTheKeyThatItNames(t *testing.T) {
+	w := newWorld(t, small())
+	w.genesis.Seats[0].Playing = stranger
+	if seat, _ := w.fresh().Seat(honest); seat.Playing != stranger {
+		t.Fatalf("the seat is %+v", seat)
+	}
+}
+
+func TestSumsThatAreDueTogetherComeBackInTheOrderOfTheirAccounts(t *testing.T) {
+	const seats = 20
+	c := newCrowd(t, seats, seats)
+	c.block(seats, chain.Unstake{Amount: bond})
+	c.restoresItself()
+	for range c.Constants().UnbondBlocks - 1 {
+		c.block(0, nil)
+	}
+	var want []chain.Return
+	for a := range chain.Account(seats) {
+		want = append(want, chain.Return{Account: a, Amount: bond - 1})
+	}
+	b := c.Draft().BuildAndUndo(0)
+	if err := c.Apply(b); err != nil || !slices.Equal(b.Outcome.Returns, want) || c.AccountAt(seats-1).Balance != 1<<20+bond-1 {
+		t.Fatalf("the block returns %+v: %v", b.Outcome.Returns, err)
+	}
+}
+
+func TestACentUnbondsButNothingStartsNoWaitAgain(t *testing.T) {
+	w := newWorld(t, small())
+	due := w.expect(chain.OK, liar, chain.Unstake{Amount: 2}).Height + small().UnbondBlocks
+	w.expect(chain.OK, liar, chain.Unstake{Amount: 1}) // which the fee takes
+	if u := w.Unbonding(4); u != (ledger.Unbonding{Amount: 1, Due: due}) {
+		t.Fatalf("%+v is unbonding", u)
+	}
+}

@@ -33,8 +33,7 @@ func (l *Ledger) Freeze() Frozen {
 	settled := max(len(l.epochs)-2, 0)
 	c := *l
 	c.accounts, c.applied = l.accounts.freeze(), appliedMoves{blocks: maps.Clone(l.applied.blocks)}
-	c.epochs, c.seats, c.claims = slices.Clone(l.epochs[settled:]), maps.Clone(l.seats), slices.Clone(l.claims)
-	c.unbonding = maps.Clone(l.unbonding)
+	c.epochs, c.seats, c.unbonding = slices.Clone(l.epochs[settled:]), maps.Clone(l.seats), maps.Clone(l.unbonding)
 	if l.game != nil {
 		c.game = l.game.Freeze()
 	}

@@ -97,6 +97,9 @@ func TestASnapshotGrowsOnlyWithWhatMustBeRemembered(t *testing.T) {
 func TestASnapshotThatNoLedgerCouldHaveIsRefused(t *testing.T) {
 	c := newCrowd(t, 2, 0)
 	sound := c.Snapshot()
+	if sound[0] != 5 {
+		t.Errorf("it starts with the version %d", sound[0])
+	}
 	if c.Restore(slices.Concat(sound[:len(sound)-4], []byte{1, 0, 0, 0, 9})) == nil {
 		t.Error("one with a game of one byte was taken")
 	}

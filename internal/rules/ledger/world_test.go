@@ -66,7 +66,7 @@ type frozenAs struct {
 
 func newWorld(t testingT, c chain.Constants) *world {
 	g := &genesis.Genesis{
-		Constants: c,
+		Constants: c, Program: trace.Program{Entry: 4, DataStart: 8}, Start: chain.StateRoot{'g'},
 		Accounts: []genesis.Account{
 			{Key: alice, Ledger: funds, Kestrel: funds}, {Key: bob, Ledger: funds, Kestrel: funds},
 			{Key: pauper, Kestrel: funds}, {Key: honest}, {Key: liar},
@@ -116,6 +116,9 @@ func (w *world) try(entries ...chain.Entry) (*chain.Block, []chain.Reason) {
 	}
 	b := d.BuildAndUndo(0)
 	w.compareLane(entries)
+	if err := w.CheckInvariants(); err != nil {
+		w.t.Fatalf("once the draft of block %d is undone: %v", b.Height, err)
+	}
 	if !bytes.Equal(before, w.Snapshot()) {
 		w.t.Fatalf("drafting block %d changed the ledger", b.Height)
 	}
@@ -125,8 +128,12 @@ func (w *world) try(entries ...chain.Entry) (*chain.Block, []chain.Reason) {
 	}
 	w.frozen = append(w.frozen[max(len(w.frozen)-2, 0):], frozenAs{frozen, before})
 	for _, f := range w.frozen {
-		if !bytes.Equal(f.Snapshot(), f.snapshot) {
+		snapshot := f.Snapshot()
+		if !bytes.Equal(snapshot, f.snapshot) {
 			w.t.Fatalf("block %d changed a ledger that was frozen before it", b.Height)
+		}
+		if len(snapshot) != cap(snapshot) {
+			w.t.Fatalf("a snapshot of %d bytes was not given exactly its room in advance", len(snapshot))
 		}
 	}
 	if got := w.money(); got != supply {
