@@ -193,11 +193,11 @@ func (m *naive) compare(t *testing.T, g *Game) {
 			t.Fatalf("due: got %v, want %v", g.Due(n.Node), due)
 		}
 	}
-	m.compareDueUnder(t, g)
+	compareDueUnder(t, g, 70)
 }
 
-// compareDueUnder has enough players for two words of bits. Each backs two nodes, and one that does not exist.
-func (m *naive) compareDueUnder(t *testing.T, g *Game) {
+// compareDueUnder has each player back a node that does not exist, and two that do.
+func compareDueUnder(t *testing.T, g *Game, players int) {
 	var all []chain.Node
 	for height := range g.levels {
 		for info := range g.Nodes(height) {
@@ -207,19 +207,23 @@ func (m *naive) compareDueUnder(t *testing.T, g *Game) {
 	if len(all) == 0 {
 		return
 	}
-	backed := make([][]chain.Node, 70)
+	backed := make([][]chain.Node, players)
 	for i := range backed {
-		backed[i] = []chain.Node{all[len(all)-1-i%len(all)], all[i*i%len(all)], {Epoch: g.epoch, Height: 200}}
+		backed[i] = []chain.Node{{Epoch: g.epoch, Height: 200}, all[len(all)-1-i%len(all)], all[i*i%len(all)]}
 	}
 	nodes, byPlayer := g.DueUnder(backed)
+	wanted := map[chain.Node]bool{}
 	for i, tops := range backed {
 		want := map[chain.Node]bool{}
-		for _, due := range append(g.Due(tops[0]), g.Due(tops[1])...) {
-			want[due.Node] = true
+		for _, due := range append(g.Due(tops[1]), g.Due(tops[2])...) {
+			want[due.Node], wanted[due.Node] = true, true
 		}
 		if len(byPlayer[i]) != len(want) || slices.ContainsFunc(byPlayer[i], func(at int32) bool { return !want[nodes[at]] }) {
 			t.Fatalf("player %d is given %v of %v, and not %v", i, byPlayer[i], nodes, want)
 		}
+	}
+	if len(nodes) != len(wanted) {
+		t.Fatalf("%d nodes are returned, and %d are due under what is backed", len(nodes), len(wanted))
 	}
 }
 
@@ -330,6 +334,30 @@ func TestTimersEqualANaiveRecomputation(t *testing.T) {
 			m.compare(t, g)
 			if _, decided := g.Winner(); decided {
 				break
+			}
+		}
+	}
+}
+
+// The numbers of players lie on both sides of where a set of them needs another word.
+func TestWhatIsDueUnderManyPlayersIsWhatIsDueUnderEach(t *testing.T) {
+	for seed := range uint64(40) {
+		s, g := newScribbler(seed)
+		for block := range 30 {
+			s.block(g, nil)
+			compareDueUnder(t, g, []int{1, 2, 64, 65, 128, 129}[block%6])
+		}
+	}
+}
+
+func TestAFrozenGameStaysAsItWas(t *testing.T) {
+	for seed := range uint64(20) {
+		s, g := newScribbler(seed)
+		for range 10 {
+			frozen, want := g.Freeze(), snapshot(g)
+			s.block(g, nil)
+			if !bytes.Equal(snapshot(frozen), want) {
+				t.Fatalf("seed %d: its snapshot is not the one that the game had", seed)
 			}
 		}
 	}
