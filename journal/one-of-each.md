@@ -16,8 +16,12 @@ tells a broken answer from a whole one, and its pings notice a dead peer. The pr
 
 ## The genesis
 
-The roster cannot help here, since a replica that needs a genesis may have no disk. Nor can the archive's label, for the same reason. So a replica's settings name its chain,
+Neither the roster nor the archive's label can help, since the disk may be empty. So a replica's settings name its chain,
 as a validator's do, and a copy counts only if it hashes to that. The setting is optional, but without it a start takes no other copy.
+
+## Inboxes
+
+The index held a second copy of every message, so that a restarted replica could refill its inboxes. It now reads the blocks. For two million messages that takes 1.2 s, where it took 0.7.
 
 ## Scrubbing
 
@@ -27,7 +31,7 @@ the blocks, so every round now reads them all. The operator's genesis uses the s
 ## A full disk
 
 We had logged the first error and let each store cope. On a real file system that was filled under a running replica, Pebble retried without a pause and logged 11.6 MB in three seconds. One restart advised an empty directory, and another
-hung until it was killed. Handling the error in each store would have meant finding every panic in Pebble.
+hung until it was killed.
 
 But every store already survives a crash at any write, and the [watchdog](hangs.md) already sees every call. So the call that finds the disk full never returns, and the process ends with one sentence. The same trial then logged 595 bytes.
-We had guessed that a replica should limp on without snapshots. That only put off the stop, and made it messier. It now needs room for what Pebble reserves: with 1 MiB free the old one ran, and this one stops.
+We had wrongly guessed that a replica should limp on. It now needs room for what Pebble reserves: with 1 MiB free the old one ran, and this one stops.

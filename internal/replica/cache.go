@@ -100,11 +100,11 @@ func (c *blockCache) load(height uint64, f form) ([]byte, error) {
 	if b == nil {
 		c.loads <- struct{}{}
 		defer func() { <-c.loads }()
-		encoded, err := c.archive.Block(height)
+		stored, err := c.archive.Read(height)
 		if err != nil {
 			return nil, err
 		}
-		b = c.loaded.add(height, encoded)
+		b = c.loaded.add(height, stored.Encoded)
 	}
 	if f == gameOnly {
 		return b.gameOnly()

@@ -60,13 +60,11 @@ func (s partsService) KeptStates(context.Context, *api.KeptStatesRequest) (*api.
 // keepInboxes reads from the archive the messages that were not added as their
 // blocks were applied, because the replica has restarted or taken a peer's snapshot.
 func (r *Replica) keepInboxes(ctx context.Context) error {
-	for ctx.Err() == nil {
+	var unread [2]uint64 // Each inbox, the even and the odd, has all the messages before this block.
+	for ; ctx.Err() == nil; wait.For(ctx, r.blockTime/4) {
 		for _, e := range r.state.newestEpochs() {
-			if err := r.state.fillInbox(ctx, e); err != nil {
-				r.log.Debug("cannot read an inbox from the archive yet", "epoch", e.Number, "error", err)
-			}
+			unread[e.Number%2] = r.state.fillInbox(ctx, e, max(unread[e.Number%2], e.OpenedAt))
 		}
-		wait.For(ctx, r.blockTime/4)
 	}
 	return nil
 }
@@ -83,15 +81,16 @@ func (s *state) newestEpochs() (epochs []ledger.Epoch) {
 	return epochs
 }
 
-// fillInbox adds a few parts at a time, since a block waits for each addition.
-func (s *state) fillInbox(ctx context.Context, e ledger.Epoch) error {
-	const step = 4 * parts.PartMessages
-	for first := s.inboxes.Len(e.Number); first < e.Messages && ctx.Err() == nil; first += step {
-		messages, err := s.archive.Messages(e.Number, e.OpenedAt, first, min(step, e.Messages-first))
+// fillInbox adds the messages from a block on, and returns the first block that it did not read.
+// It stops at one that the archive lacks, which the archive then fetches.
+func (s *state) fillInbox(ctx context.Context, e ledger.Epoch, height uint64) uint64 {
+	for ; s.inboxes.Len(e.Number) < e.Messages && ctx.Err() == nil; height++ {
+		b, err := s.archive.Block(height)
 		if err != nil {
-			return err
+			s.log.Debug("cannot read an inbox from the archive yet", "epoch", e.Number, "error", err)
+			break
 		}
-		s.inboxes.Extend(e.Number, first, messages)
+		s.inboxes.Extend(b.Outcome.Epoch, b.Outcome.FirstMessage, b.Outcome.Messages)
 	}
-	return nil
+	return height
 }

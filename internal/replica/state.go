@@ -93,10 +93,8 @@ func (s *state) restore(snapshot archive.Marked) error {
 	if err := ledger.CheckSnapshotVersion(snapshot.Encoded); err != nil {
 		return err
 	}
-	if encoded, err := s.archive.Block(snapshot.Height); err == nil {
-		if b, err := chain.DecodeBlock(encoded); err != nil || b.Header != ledger.SnapshotHead(snapshot.Encoded) {
-			return fmt.Errorf("it is of another block %d than the archive's", snapshot.Height)
-		}
+	if b, err := s.archive.Block(snapshot.Height); err == nil && b.Header != ledger.SnapshotHead(snapshot.Encoded) {
+		return fmt.Errorf("it is of another block %d than the archive's", snapshot.Height)
 	}
 	return s.ledger.Restore(snapshot.Encoded)
 }

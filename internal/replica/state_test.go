@@ -196,8 +196,9 @@ func TestALargeBlockIsServedInParts(t *testing.T) {
 	constants.BlockMoves = 5000
 	s := openOn(t, vfs.NewMem(), testGenesis(t, constants))
 	extend(t, s, 1, 5000)
-	want, err := s.archive.Block(1)
+	stored, err := s.archive.Read(1)
 	must(t, err)
+	want := stored.Encoded
 	for _, cache := range []*blockCache{s.blocks, newBlockCache(s.archive)} {
 		var got, part []byte
 		for rest := uint32(1); rest > 0; got = append(got, part...) {
@@ -247,7 +248,7 @@ func FuzzBlocks(f *testing.F) {
 	var stream bytes.Buffer
 	must(f, source.archive.Send(f.Context(), &stream, archive.Range{First: 1, Last: 1}))
 	f.Add(stream.Bytes())
-	want, err := source.archive.Block(1)
+	want, err := source.archive.Read(1)
 	must(f, err)
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		s := fetchFrom(t, openOn(t, vfs.NewMem(), g), peerOf(source))
@@ -257,7 +258,7 @@ func FuzzBlocks(f *testing.F) {
 				return archive.Receive(bytes.NewReader(stream), want, take)
 			},
 		})
-		if got, _ := s.archive.Block(1); (err == nil || got != nil) && !bytes.Equal(got, want) {
+		if got, _ := s.archive.Read(1); (err == nil || got.Encoded != nil) && !bytes.Equal(got.Encoded, want.Encoded) {
 			t.Fatal("the archive took a block that is not the parent of the next")
 		}
 	})

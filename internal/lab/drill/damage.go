@@ -190,11 +190,7 @@ func auditArchive(dir string, id chain.ID, floor uint64, head *api.StatusRespons
 }
 
 func auditBlock(a *archive.Archive, id chain.ID, height uint64, parent chain.Hash) (chain.Hash, error) {
-	encoded, err := a.Block(height)
-	if err != nil {
-		return chain.Hash{}, err
-	}
-	b, err := chain.DecodeBlock(encoded)
+	b, err := a.Block(height)
 	if err != nil {
 		return chain.Hash{}, err
 	}

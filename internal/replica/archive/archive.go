@@ -44,7 +44,7 @@ import (
 // with every format in the data directory, the log's too: an older release then
 // stops before it has changed anything.
 const (
-	format    = 7
+	format    = 8
 	labelFile = "label"
 )
 
@@ -224,10 +224,13 @@ func (a *Archive) Read(height uint64) (Marked, error) {
 	return Marked{}, fmt.Errorf("%w, and lacks block %d", ErrIncomplete, height)
 }
 
-// Block is Read for a caller that wants only the encoded block.
-func (a *Archive) Block(height uint64) ([]byte, error) {
+// Block is Read for a caller that wants the block decoded.
+func (a *Archive) Block(height uint64) (*chain.Block, error) {
 	r, err := a.Read(height)
-	return r.Encoded, err
+	if err != nil {
+		return nil, err
+	}
+	return chain.DecodeBlock(r.Encoded)
 }
 
 // Sync makes the blocks that were written before it survive a power cut.

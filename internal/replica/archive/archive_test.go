@@ -131,8 +131,8 @@ func (h history) question(t testing.TB, a *Archive) (unanswered int) {
 			settled, err := a.Settlement(w)
 			judge(settled == Settlement{b.Height + busyEvery, abi.Accepted}, err, "the payout", b.Height)
 		}
-		messages, err := a.Messages(b.Outcome.Epoch, b.Height, 0, 1)
-		judge(len(messages) == 1, err, "the inbox", b.Height)
+		whole, err := a.Block(b.Height)
+		judge(whole != nil && len(whole.Outcome.Messages) == 1, err, "the inbox", b.Height)
 	}
 	list, err := a.Withdrawals(1, Serial{Epoch: top/busyEvery + 1}, historyBlocks)
 	judge(len(list) == int(top/busyEvery), err, "the account", top)

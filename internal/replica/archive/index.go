@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -15,13 +14,12 @@ import (
 )
 
 // indexVersion must change whenever index does. An index of an older version is built anew.
-const indexVersion = 6
+const indexVersion = 7
 
 // A key is one of these bytes, then big-endian numbers or an id.
 const (
 	keyAccount = 'a' // account, epoch, number: the id of a withdrawal that it sent
 	keyCovered = 'c' // indexVersion, and the blocks that have been indexed
-	keyInbox   = 'i' // epoch, count of messages so far: one block's messages
 	keyMove    = 'm' // id: the height of a move, and the rest of a Move
 	keyPage    = 'p' // epoch, page: the height that paid it, and its statuses
 	keyTime    = 't' // height: the block's time
@@ -90,15 +88,8 @@ func index(chainID chain.ID, b *chain.Block, put func(key, value []byte)) {
 	indexMoves(chainID, b, put)
 	indexEvents(chainID, b, put)
 
-	var w wire.Writer
-	for _, m := range out.Messages {
-		w.B32(m.Chunk())
-	}
-	if len(w) > 0 {
-		put(key(keyInbox, out.Epoch, uint64(out.FirstMessage)+uint64(len(out.Messages))), w)
-	}
-
 	// A page is paid whole, so its payouts lie together. One key holds them all.
+	var w wire.Writer
 	for rest := out.Payouts; len(rest) > 0; {
 		page := key(keyPage, rest[0].Epoch, uint64(rest[0].Number/abi.PageRecords))
 		w = w[:0]
@@ -220,29 +211,4 @@ func (a *Archive) Settlement(w Move) (Settlement, error) {
 		return Settlement{}, err
 	}
 	return Settlement{binary.LittleEndian.Uint64(value), binary.LittleEndian.Uint32(value[at:])}, nil
-}
-
-// Messages reads count of an epoch's messages, from the first'th on. All of
-// them must be in blocks that the ledger has applied, from opened on.
-func (a *Archive) Messages(epoch, opened uint64, first, count uint32) (messages []chain.Message, err error) {
-	messages = make([]chain.Message, 0, count)
-	err = a.scan(opened, key(keyInbox, epoch, uint64(first)+1), key(keyInbox, epoch+1), func(it *pebble.Iterator) {
-		for it.First(); it.Valid() && len(messages) < int(count); it.Next() {
-			end, chunks := binary.BigEndian.Uint64(it.Key()[1+8:]), it.Value()
-			wanted := (end - uint64(first) - uint64(len(messages))) * abi.MessageSize
-			for chunk := range slices.Chunk(chunks[max(len(chunks)-int(wanted), 0):], abi.MessageSize) {
-				if len(messages) == int(count) {
-					return
-				}
-				messages = append(messages, chain.ParseMessage(chain.Hash(chunk)))
-			}
-		}
-	})
-	if err != nil {
-		return nil, err
-	}
-	if len(messages) < int(count) {
-		return nil, fmt.Errorf("the archive lacks messages of epoch %d", epoch)
-	}
-	return messages, nil
 }

@@ -1,9 +1,7 @@
 package partstore
 
 import (
-	"bytes"
 	"errors"
-	"fmt"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,15 +12,15 @@ import (
 )
 
 // files is a directory with one file for each part. A file is named after its
-// part, so there is no list of files to be damaged. It holds a version, the name
-// again, the packed part, and the digest that package storage adds.
+// part, so there is no list of files to be damaged. It holds a version, the
+// packed part, and the digest that package storage adds, which covers the name.
 type files struct {
 	fs  vfs.FS
 	dir string
 }
 
 const (
-	fileVersion = 1
+	fileVersion = 2
 	draftSuffix = ".new" // as storage.Write has it
 )
 
@@ -56,8 +54,6 @@ func (f files) list() ([]parts.ID, error) {
 	return ids, errors.Join(err, storage.SyncDir(f.fs, f.dir))
 }
 
-func header(id parts.ID) []byte { return append([]byte{fileVersion}, fileName(id)...) }
-
 func (f files) read(id parts.ID) (packed []byte, err error) {
 	data, err := storage.Read(f.fs, f.path(id))
 	if err != nil {
@@ -66,16 +62,12 @@ func (f files) read(id parts.ID) (packed []byte, err error) {
 	if err := wire.CheckFirstByte(f.path(id), data, fileVersion); err != nil {
 		return nil, err
 	}
-	packed, ok := bytes.CutPrefix(data, header(id))
-	if !ok {
-		return nil, fmt.Errorf("%s holds another part", f.path(id))
-	}
-	return packed, nil
+	return data[1:], nil
 }
 
 // write replaces a part's file, durably. Only one may run for each part.
 func (f files) write(id parts.ID, packed []byte) error {
-	return storage.Write(f.fs, f.path(id), header(id), packed)
+	return storage.Write(f.fs, f.path(id), []byte{fileVersion}, packed)
 }
 
 // removeAllBut deletes drafts and the parts that are not needed. It leaves any

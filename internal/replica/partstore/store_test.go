@@ -166,7 +166,7 @@ func TestTakesThePartsAgainIfItsDirectoryIsDeleted(t *testing.T) {
 func TestSaysSoAndChangesNothingIfAFileIsOfALaterRelease(t *testing.T) {
 	disk := vfs.NewMem()
 	partstoretest.Open(t, disk)
-	must(t, storage.Write(disk, partstoretest.Dir+"/part-"+strings.Repeat("0", 64), []byte{2}))
+	must(t, storage.Write(disk, partstoretest.Dir+"/part-"+strings.Repeat("0", 64), []byte{3}))
 	if _, err := partstore.Open(disk, partstoretest.Dir, slog.Default()); !errors.Is(err, wire.ErrVersion) || countFiles(t, disk) != 1 {
 		t.Errorf("got %v", err)
 	}
@@ -175,7 +175,7 @@ func TestSaysSoAndChangesNothingIfAFileIsOfALaterRelease(t *testing.T) {
 func TestAnotherFileInAPartsPlaceIsDamageAndNoNewerFormat(t *testing.T) {
 	disk := vfs.NewMem()
 	partstoretest.Open(t, disk)
-	must(t, storage.Write(disk, "/label", []byte{2}))
+	must(t, storage.Write(disk, "/label", []byte{3}))
 	must(t, disk.Rename("/label", partstoretest.Dir+"/part-"+strings.Repeat("0", 64)))
 	if damaged := partstoretest.Open(t, disk).Damaged(); damaged != 1 {
 		t.Errorf("it found %d damaged files", damaged)
