@@ -205,7 +205,7 @@ func FuzzRecord(f *testing.F) {
 	f.Add(appendRecord(nil, &segment{spans: make([]merkle.Hash, 2)}, merkle.Hash{}))
 	f.Fuzz(func(t *testing.T, contents []byte) {
 		if r, err := parseRecord(contents); err == nil {
-			newTimeline(&epoch{start: new(machine.State)}).add(&r.segment)
+			newTimeline(&epoch{start: new(machine.State), layout: fine}).add(&r.segment)
 		}
 	})
 }

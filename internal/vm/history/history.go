@@ -85,6 +85,8 @@ type layout struct {
 	// have new roots. They bound the executing and the hashing of a replay.
 	gapStretches, gapRoots int
 
+	copySlabs int // A tile is copied whenever its log has filled so many slabs.
+
 	// A due checkpoint is put off while the timeline holds more than baseBytes
 	// and bytesPerStretch for each stretch so far. Kestrel's guest never gets
 	// there; a program that stores far more pays in slow replays, not in memory.
@@ -103,8 +105,8 @@ func layoutOf(o Options) layout {
 	stretchesIn := func(bits int) int { return 1 << max(bits-height, 0) }
 	return layout{
 		stretchBits: height, batchStretches: stretchesIn(18), coreBatches: 16,
-		// A shorter history can afford as many checkpoints as the longest, and its chain's blocks may be shorter too.
-		gapStretches: stretchesIn(max(o.Bits-mostCheckpoints, 11)), gapRoots: 128,
+		// A shorter history can afford as many checkpoints and copies as the longest, and its chain's blocks may be shorter too.
+		gapStretches: stretchesIn(max(o.Bits-mostCheckpoints, 11)), gapRoots: 128, copySlabs: 1 << max(o.Bits-27, 2),
 		baseBytes: 640 << 20, bytesPerStretch: 1 << height / 16,
 	}
 }

@@ -37,7 +37,7 @@ func TestEqualsNaiveUnderAnyLayoutCoresAndArrival(t *testing.T) {
 				random := rand.New(rand.NewPCG(seed, want.steps))
 				l := layout{
 					stretchBits: trace.FrameBits + random.IntN(5), batchStretches: 1 + random.IntN(6),
-					gapStretches: 1 + random.IntN(8), gapRoots: 1 + random.IntN(40),
+					gapStretches: 1 + random.IntN(8), gapRoots: 1 + random.IntN(40), copySlabs: 1 + random.IntN(3),
 					baseBytes: 1 << random.IntN(24), bytesPerStretch: random.IntN(500),
 				}
 				h := begin(t, e, Options{Cores: 1 + random.IntN(9)}, l)
@@ -167,7 +167,8 @@ func TestHeavyStoresDoNotOutgrowTheTimeline(t *testing.T) {
 		t.Fatal("fewer checkpoints changed the history")
 	}
 	// It may overshoot by one checkpoint, and always takes the last.
-	const everyWord = 0x4000/8*bytesPerWord + 6*bytesPerRoot + 2*bytesPerWord
+	const copied = machine.TileSize / writesPerSlab
+	const everyWord = (0x4000/8+2)*(bytesPerWord+copied) + 12*(bytesPerRoot+copied)
 	limit := tight.baseBytes + tight.bytesPerStretch*len(h.result.spans) + 2*everyWord
 	if h.result.size > limit || free.result.size <= limit {
 		t.Fatalf("the timeline holds %d bytes, and would hold %d without its limit of %d", h.result.size, free.result.size, limit)
@@ -194,23 +195,6 @@ func TestBadArguments(t *testing.T) {
 			h.Span(uint64(node[0]), node[1])
 			t.Error("it has a span")
 		})
-	}
-}
-
-func TestCacheKeepsRecentKeysAndDropsOldOnes(t *testing.T) {
-	c := newMemo[int]()
-	computed := 0
-	get := func(key int) {
-		if got := c.get(key, func() int { computed++; return -key }); got != -key {
-			t.Fatalf("key %d has the value %d", key, got)
-		}
-	}
-	for key := range 5 * memoKeys {
-		get(key)
-		get(max(0, key-memoKeys/2))
-	}
-	if computed != 5*memoKeys || c.Len() > 2*memoKeys {
-		t.Fatalf("computed %d values and kept %d", computed, c.Len())
 	}
 }
 

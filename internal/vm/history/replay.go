@@ -1,8 +1,11 @@
 package history
 
 import (
+	"slices"
+
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/vm/batchhash"
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
@@ -39,39 +42,55 @@ func (r *replayer) rewindCPU(checkpoint int, message func(uint32) merkle.Hash) {
 	}})
 }
 
-// seek moves the CPU to the start of a frame, and the tree too if asked. The
-// frame must be in the timeline, or in the first idle stretch.
-func (r *replayer) seek(frame int, withTree bool) {
+// seek moves the CPU and the tree to the start of a frame, which
+// must be in the timeline, or in the first idle stretch.
+func (r *replayer) seek(frame int) {
 	checkpoint := r.checkpointBefore(frame / r.stretchFrames())
 	r.rewindCPU(checkpoint, func(index uint32) merkle.Hash { return machine.Message(r.messages, index) })
 	r.tree.reset(func(name machine.Node, into *machine.Tile) { r.readTile(checkpoint, name, into) })
 	for left := frame - r.checkpoints[checkpoint].stretch*r.stretchFrames(); left > 0; left -= len(r.tape.Frames) {
 		r.run(min(left, 4*framesAtOnce))
 		r.registers = r.tape.Registers[len(r.tape.Registers)-1]
-		if withTree {
-			for i := range r.tape.Stores {
-				r.tape.Stores[i].Frame = 0 // only the last root matters, so they can share their paths
-			}
-			r.tree.store(&r.climb, r.tape.Stores)
-			r.tree.finish(&r.climb, nil)
+		for i := range r.tape.Stores {
+			r.tape.Stores[i].Frame = 0 // only the last root matters, so they can share their paths
 		}
+		r.tree.store(&r.climb, r.tape.Stores)
+		r.tree.finish(&r.climb, nil)
 	}
 }
 
-// hashStretch replays one stretch, and returns the seal and the span of each of its frames.
-func (r *replayer) hashStretch(stretch int) stretchHashes {
-	frames := r.stretchFrames()
-	r.seek(stretch*frames, true)
-	r.run(frames)
-	hashes := stretchHashes{seals: make([]merkle.Hash, frames), spans: make([]merkle.Hash, frames)}
-	r.tree.store(&r.climb, r.tape.Stores)
-	r.tree.finish(&r.climb, hashes.seals)
-	copy(hashes.seals, r.hasher.seals(r.tape.Registers, hashes.seals))
-	copy(hashes.spans, r.hasher.spans(r.tape.Frames, hashes.seals))
-	return hashes
+// replayed is all that is in one stretch, by frame.
+type replayed struct {
+	effects      []machine.Frame
+	seals, spans []merkle.Hash
 }
 
-type stretchHashes struct{ seals, spans []merkle.Hash }
+func (r *replayer) stretch(number int) *replayed {
+	frames := r.stretchFrames()
+	r.seek(number * frames)
+	r.run(frames)
+	s := &replayed{effects: slices.Clone(r.tape.Frames), seals: make([]merkle.Hash, frames)}
+	r.tree.store(&r.climb, r.tape.Stores)
+	r.tree.finish(&r.climb, s.seals)
+	copy(s.seals, r.hasher.seals(r.tape.Registers, s.seals))
+	s.spans = slices.Clone(r.hasher.spans(r.tape.Frames, s.seals))
+	return s
+}
+
+// span is of a node that starts in the stretch's frame'th frame, and ends within the stretch.
+func (s *replayed) span(frame int, start uint64, height int) trace.Span {
+	switch {
+	case height >= trace.FrameBits:
+		height -= trace.FrameBits
+		return trace.Span(batchhash.Root(s.spans[frame:][:1<<height], height))
+	case height > 0:
+		span, _ := trace.Join(start, height, s.span(frame, start, height-1), s.span(frame, start+1<<(height-1), height-1))
+		return span
+	case trace.IsSeal(start):
+		return trace.Span(s.seals[frame])
+	}
+	return s.effects[frame][start%trace.FrameLeaves].Leaf()
+}
 
 // firstRead is the number of steps before the first load from the i'th message
 // or a later one, which must come between the given checkpoint and the next.

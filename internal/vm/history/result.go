@@ -22,20 +22,24 @@ type result struct {
 	end       *machine.State
 
 	replayers chan *replayer // idle ones; a sync.Pool would keep the whole timeline alive after its last use
-	hashes    memo[stretchHashes]
-	effects   memo[*machine.Frame]
+	// recent has the stretches that were last replayed. Callers who ask for one at once share one replay.
+	recent *lru.Cache[int, func() *replayed]
 }
 
-// inboxKept is the lowest height at which the inbox's tree is kept.
-const inboxKept = 6
+const (
+	// inboxKept is the lowest height at which the inbox's tree is kept.
+	inboxKept = 6
+	// recentLeaves bounds the stretches that are remembered, to 68 MiB.
+	recentLeaves = 1 << 22
+)
 
 // newResult takes a complete timeline and its last state.
 func newResult(tl *timeline, messages []merkle.Hash, end *machine.State) *result {
 	r := &result{
 		timeline: tl, messages: messages, end: end,
 		replayers: make(chan *replayer, 2*tl.Cores), // A witness can need two.
-		hashes:    newMemo[stretchHashes](), effects: newMemo[*machine.Frame](),
 	}
+	r.recent, _ = lru.New[int, func() *replayed](recentLeaves >> tl.stretchBits) // Only a size below 1 is refused.
 	var bottom []merkle.Hash
 	for group := range slices.Chunk(messages, 1<<inboxKept) {
 		bottom = append(bottom, batchhash.Root(group, inboxKept))
@@ -43,7 +47,7 @@ func newResult(tl *timeline, messages []merkle.Hash, end *machine.State) *result
 	r.inboxTree.finish(bottom, merkle.Zero(inboxKept))
 	var idle merkle.Hash
 	if len(tl.spans) < tl.stretches() {
-		idle = batchhash.Root(r.stretchHashes(len(tl.spans)).spans, tl.stretchBits-trace.FrameBits)
+		idle = batchhash.Root(r.stretch(len(tl.spans)).spans, tl.stretchBits-trace.FrameBits)
 	}
 	tl.top.finish(tl.spans, idle)
 	return r
@@ -59,41 +63,23 @@ func (r *result) span(start uint64, height int) trace.Span {
 		return trace.Span(r.top.node(height-r.stretchBits, start>>height))
 	}
 	frame := r.frameOf(start)
-	stretch, inStretch := frame/r.stretchFrames(), frame%r.stretchFrames()
-	switch {
-	case height >= trace.FrameBits:
-		height -= trace.FrameBits
-		return trace.Span(batchhash.Root(r.stretchHashes(stretch).spans[inStretch:][:1<<height], height))
-	case height > 0:
-		span, _ := trace.Join(start, height, r.span(start, height-1), r.span(start+1<<(height-1), height-1))
-		return span
-	case trace.IsSeal(start):
-		return trace.Span(r.stretchHashes(stretch).seals[inStretch])
+	return r.stretch(frame/r.stretchFrames()).span(frame%r.stretchFrames(), start, height)
+}
+
+// stretch only peeks, since a split asks a hundred times, and every core would wait for the lock.
+func (r *result) stretch(number int) *replayed {
+	if known, ok := r.recent.Peek(number); ok {
+		return known()
 	}
-	return r.frameEffects(frame)[start%trace.FrameLeaves].Leaf()
-}
-
-func (r *result) stretchHashes(stretch int) stretchHashes {
-	return r.hashes.get(stretch, func() stretchHashes {
+	own := sync.OnceValue(func() *replayed {
 		replay := r.replayer()
 		defer r.release(replay)
-		return replay.hashStretch(stretch)
+		return replay.stretch(number)
 	})
-}
-
-func (r *result) frameEffects(frame int) *machine.Frame {
-	return r.effects.get(frame, func() *machine.Frame {
-		replay := r.replayer()
-		defer r.release(replay)
-		replay.seek(max(frame-1, 0), false)
-		replay.run(1)
-		if frame > 0 { // a witness in this frame will need the one before
-			before := replay.tape.Frames[0]
-			r.effects.get(frame-1, func() *machine.Frame { return &before })
-			replay.run(1)
-		}
-		return new(replay.tape.Frames[0])
-	})
+	if other, ok, _ := r.recent.PeekOrAdd(number, own); ok {
+		return other()
+	}
+	return own()
 }
 
 func (r *result) replayer() *replayer {
@@ -118,7 +104,7 @@ func (r *result) witnesses(from, to uint64) iter.Seq2[uint64, []byte] {
 	return func(yield func(uint64, []byte) bool) {
 		replay := r.replayer()
 		defer r.release(replay)
-		replay.seek(r.frameOf(from), true)
+		replay.seek(r.frameOf(from))
 		replay.run(1)
 		inputs := trace.EpochInputs{Program: r.program, Start: r.start.Root()}
 		source := trace.Source{
@@ -155,28 +141,4 @@ func (r *result) firstRead(i int) uint64 {
 	replay := r.replayer()
 	defer r.release(replay)
 	return replay.firstRead(before, i)
-}
-
-// memo remembers the values of the keys that were last asked for, and has room
-// for twice memoKeys. Callers who ask for one key at once share one computation.
-type memo[V any] struct{ *lru.Cache[int, func() V] }
-
-// memoKeys is enough for every path of the largest game: a path goes into one
-// stretch, which takes 4 KiB here, and needs two frames, which take 1 KiB each.
-const memoKeys = 1 << 13
-
-func newMemo[V any]() memo[V] {
-	values, _ := lru.New[int, func() V](2 * memoKeys) // only a size below 1 is refused
-	return memo[V]{values}
-}
-
-func (c memo[V]) get(key int, compute func() V) V {
-	if value, ok := c.Get(key); ok {
-		return value()
-	}
-	value := sync.OnceValue(compute)
-	if other, ok, _ := c.PeekOrAdd(key, value); ok {
-		return other()
-	}
-	return value()
 }

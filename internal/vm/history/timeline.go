@@ -46,13 +46,14 @@ func (tl *timeline) add(s *segment) {
 		var value word
 		binary.LittleEndian.PutUint64(value[:], w.value)
 		id := machine.Node(w.key / tileWords)
-		tl.words[id].append(tl.start, machine.Tiles+id, newStamp(next, uint32(w.key%tileWords)), value)
+		tl.words[id].append(tl.epoch, machine.Tiles+id, newStamp(next, uint32(w.key%tileWords)), value)
 	}
 	for _, root := range s.roots {
 		name := root.key / machine.TileChunks
-		tl.roots[name].append(tl.start, name, newStamp(next, uint32(root.key%machine.TileChunks)), root.value)
+		tl.roots[name].append(tl.epoch, name, newStamp(next, uint32(root.key%machine.TileChunks)), root.value)
 	}
-	tl.size += bytesPerWord*len(s.words) + bytesPerRoot*len(s.roots)
+	copied := machine.TileSize / writesPerSlab / tl.copySlabs
+	tl.size += (bytesPerWord+copied)*len(s.words) + (bytesPerRoot+copied)*len(s.roots)
 	had := len(tl.spans)
 	tl.spans, tl.last = resize(tl.spans, had+len(s.spans)), s.end
 	copy(tl.spans[had:], s.spans)
@@ -67,9 +68,9 @@ func (tl *timeline) checkpointBefore(stretch int) int {
 // readTile is a tile of any tier as it was at a checkpoint.
 func (tl *timeline) readTile(checkpoint int, name machine.Node, into *machine.Tile) {
 	if name >= machine.Tiles {
-		tl.words[name-machine.Tiles].read(tl.start, name, checkpoint, into)
+		tl.words[name-machine.Tiles].read(tl.epoch, name, checkpoint, into)
 	} else {
-		tl.roots[name].read(tl.start, name, checkpoint, into)
+		tl.roots[name].read(tl.epoch, name, checkpoint, into)
 	}
 }
 
@@ -92,8 +93,8 @@ func (tl *timeline) lastState() *machine.State {
 }
 
 // tileLog is the writes to one tile, in order. It also keeps a copy of the tile after
-// every writesPerCopy of them, which bounds the work of reading it. Its methods
-// are told the tile's name, and the state that the writes were made to.
+// every few slabs of them, which bounds the work of reading it. Its methods
+// are told the tile's name, and the epoch in which the writes were made.
 type tileLog[V word | merkle.Hash] struct {
 	len    int
 	tail   *logSlab[V] // This is the last of slabs. Appends are scattered, and it saves each a cache miss.
@@ -113,12 +114,11 @@ type tileCopy struct {
 
 const (
 	writesPerSlab = 64
-	writesPerCopy = 32 * writesPerSlab
-	bytesPerWord  = 4 + 8 + machine.TileSize/writesPerCopy
-	bytesPerRoot  = 4 + 32 + machine.TileSize/writesPerCopy
+	bytesPerWord  = 4 + 8
+	bytesPerRoot  = 4 + 32
 )
 
-func (l *tileLog[V]) append(start *machine.State, name machine.Node, at stamp, value V) {
+func (l *tileLog[V]) append(e *epoch, name machine.Node, at stamp, value V) {
 	i := l.len % writesPerSlab
 	if i == 0 {
 		l.tail = new(logSlab[V])
@@ -126,23 +126,23 @@ func (l *tileLog[V]) append(start *machine.State, name machine.Node, at stamp, v
 	}
 	l.tail[i].stamp, l.tail[i].value = at, value
 	l.len++
-	if l.len%writesPerCopy == 0 {
+	if l.len%(e.copySlabs*writesPerSlab) == 0 {
 		tile := new(machine.Tile)
-		l.read(start, name, int(at/tileWords), tile)
+		l.read(e, name, int(at/tileWords), tile)
 		l.copies = append(l.copies, tileCopy{at, tile})
 	}
 }
 
-func (l *tileLog[V]) read(start *machine.State, name machine.Node, checkpoint int, into *machine.Tile) {
+func (l *tileLog[V]) read(e *epoch, name machine.Node, checkpoint int, into *machine.Tile) {
 	later := newStamp(checkpoint+1, 0)
 	copies := sort.Search(len(l.copies), func(i int) bool { return l.copies[i].last >= later })
 	if copies == 0 {
-		readStateTile(start, name, into)
+		readStateTile(e.start, name, into)
 	} else {
 		*into = *l.copies[copies-1].tile
 	}
 	values := valuesOf[V](into)
-	for i := copies * writesPerCopy; i < l.len; i += writesPerSlab {
+	for i := copies * e.copySlabs * writesPerSlab; i < l.len; i += writesPerSlab {
 		slab := l.slabs[i/writesPerSlab]
 		for j := range min(writesPerSlab, l.len-i) {
 			if slab[j].stamp >= later {

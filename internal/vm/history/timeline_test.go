@@ -10,7 +10,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
 )
 
-// Short histories never write a tile often enough to have it copied, so the timeline is also tested alone.
+// Short histories never fill the logs of the longest, so the timeline is also tested alone.
 func TestTimelineShowsATileOfAnyTierAtEveryCheckpoint(t *testing.T) {
 	const id = machine.TileID(77)
 	const bottom, upper = machine.Tiles + machine.Node(id), (machine.Tiles + machine.Node(id)) / machine.TileChunks
@@ -19,7 +19,7 @@ func TestTimelineShowsATileOfAnyTierAtEveryCheckpoint(t *testing.T) {
 	var words, roots machine.Tile
 	readStateTile(start, bottom, &words)
 	readStateTile(start, upper, &roots)
-	tl, want := newTimeline(&epoch{start: start}), [][2]machine.Tile{{words, roots}}
+	tl, want := newTimeline(&epoch{start: start, layout: layoutOf(Options{Bits: 32})}), [][2]machine.Tile{{words, roots}}
 	for range 300 {
 		var s segment
 		for _, place := range random.Perm(tileWords)[:random.IntN(3)*random.IntN(tileWords/2)] {
