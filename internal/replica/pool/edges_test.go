@@ -192,6 +192,24 @@ func TestACallThatLacksStepsBesideThoseKeptForAnotherIsPassed(t *testing.T) {
 	m.expect("highest", "fits exactly", "payment")
 }
 
+func TestAnEpochsLastBlockLeavesLittleToHashBeforeTheClaim(t *testing.T) {
+	c := chain.Reference()
+	c.EpochBlocks = 300
+	m := newMarket(t, c, 0)
+	for range c.EpochBlocks - 2 {
+		m.block()
+	}
+	largest, eighth := chain.Call{Allowance: uint32(c.BlockSteps)}, chain.Call{Allowance: uint32(c.BlockSteps / 8)}
+	m.bid("in time", 1, 9*64, largest)
+	m.expect("in time")
+	m.bid("too large", 2, 9*64, largest)
+	m.bid("first", 3, 3*8, eighth)
+	m.bid("second", 4, 2*8, eighth)
+	m.bid("too many", 5, 8, eighth)
+	m.bid("payment", 6, 0, pay)
+	m.expect("first", "second", "payment")
+}
+
 func TestOnlyAnotherStakeMustWaitForOneThatWaits(t *testing.T) {
 	c := withSlots(2)
 	c.Bond = 10

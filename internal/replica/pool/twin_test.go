@@ -114,6 +114,7 @@ type plainBlock struct {
 	taken   []string
 	passed  map[*plainMove]bool
 	stopped map[string]bool // the queues that wait behind their first move
+	spent   uint64          // the steps of the calls that were taken
 	kept    uint64          // the steps of the first call that was passed
 }
 
@@ -126,8 +127,12 @@ func (b *plainBlock) serve(slots int, queues ...string) {
 		steps := uint64(call.Allowance)
 		_, released := b.ledger.Room()
 		leavesKeptSteps := !isCall || b.kept == 0 || b.kept+steps <= released
+		c := b.ledger.Constants()
+		open, _ := b.ledger.Epoch(b.ledger.OpenEpoch())
+		delaysClaim := b.ledger.Height()+1 == open.DueAt(c) && b.spent+steps > max(c.BlockSteps/4, c.ReleasedSteps(1))
 		switch {
-		case leavesKeptSteps && b.draft.Try(m.Entry) == chain.OK:
+		case leavesKeptSteps && !delaysClaim && b.draft.Try(m.Entry) == chain.OK:
+			b.spent += steps
 			if slots--; m.queue != "free" {
 				b.turn = max(b.turn, m.turn)
 			}

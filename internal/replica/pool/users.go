@@ -2,6 +2,7 @@ package pool
 
 import (
 	"cmp"
+	"math"
 	"math/bits"
 
 	"github.com/google/btree"
@@ -315,7 +316,7 @@ func (u *userLane[T]) fill(l *ledger.Ledger, d *ledger.Draft) []Answer[T] {
 		u.epoch = l.OpenEpoch()
 		u.promoteFree(l)
 	}
-	f := filling[T]{lane: u, ledger: l, draft: d, height: l.Height() + 1, waiting: map[*userQueue[T]]bool{}}
+	f := filling[T]{lane: u, ledger: l, draft: d, height: l.Height() + 1, steps: mostCallSteps(l), waiting: map[*userQueue[T]]bool{}}
 	f.serve(d.Room(), &u.rekeys)
 
 	// Half of the steps that are kept for withdrawals go to free ones before any
@@ -351,6 +352,16 @@ func (u *userLane[T]) mostFree(c chain.Constants) int {
 		}
 	}
 	return int(c.BlockMoves)
+}
+
+// mostCallSteps is how many steps the next block's calls may have. Nobody can claim an epoch until
+// they have hashed its last block, so a block of calls there would add to the wait of every withdrawal.
+func mostCallSteps(l *ledger.Ledger) uint64 {
+	c := l.Constants()
+	if open, _ := l.Epoch(l.OpenEpoch()); open.DueAt(c) == l.Height()+1 {
+		return max(c.BlockSteps/4, c.ReleasedSteps(1))
+	}
+	return math.MaxUint64
 }
 
 // promoteFree follows the close of an epoch, after which each account has a free
@@ -403,6 +414,7 @@ type filling[T any] struct {
 	ledger *ledger.Ledger // which shows the draft's effects
 	draft  *ledger.Draft
 	height uint64
+	steps  uint64 // Its calls may have this many more.
 
 	waiting map[*userQueue[T]]bool // These queues give this block nothing more.
 	// passed is the last call that was passed over, or nil. It and those before it stay in their queue for the
@@ -458,9 +470,13 @@ func (f *filling[T]) head(q *userQueue[T]) (head *userMove[T]) {
 func (f *filling[T]) try(m *userMove[T]) bool {
 	u := f.lane
 	_, released := f.ledger.Room()
-	reason := f.draft.Try(m.entry)
+	reason := chain.Busy
+	if m.steps <= f.steps {
+		reason = f.draft.Try(m.entry)
+	}
 	switch {
 	case reason == chain.OK:
+		f.steps -= m.steps
 		if m.queue != &u.free {
 			u.turn = max(u.turn, m.turn)
 		}
