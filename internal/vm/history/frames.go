@@ -72,11 +72,11 @@ func reduce(row []merkle.Hash, heights int) []merkle.Hash {
 	return row
 }
 
-// resize keeps as many of the hashes as fit. It doubles their room where append would add
+// resize keeps as many of the values as fit. It doubles their room where append would add
 // a quarter, since each move of a row of megabytes is to memory that the kernel has yet to map.
-func resize(s []merkle.Hash, n int) []merkle.Hash {
+func resize[T any](s []T, n int) []T {
 	if n > cap(s) {
-		s = append(make([]merkle.Hash, 0, 1<<bits.Len(uint(n-1))), s...)
+		s = append(make([]T, 0, 1<<bits.Len(uint(n-1))), s...)
 	}
 	return s[:n]
 }

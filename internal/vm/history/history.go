@@ -74,8 +74,9 @@ type epoch struct {
 
 // layout is the spacing of the work. No answer depends on it.
 type layout struct {
-	stretchBits    int // a stretch has 2^stretchBits leaves
-	batchStretches int // a core takes this many at a time
+	stretchBits  int // a stretch has 2^stretchBits leaves
+	legStretches int // a leg has this many, and a checkpoint can only follow one
+	batchLegs    int // a core takes this many at a time
 
 	// A history is hashed on no more cores than it has this many batches for.
 	// Each core needs megabytes of its own, which a short history would not repay.
@@ -104,9 +105,9 @@ func layoutOf(o Options) layout {
 	height = max(height, o.Bits-mostStretches, trace.FrameBits)
 	stretchesIn := func(bits int) int { return 1 << max(bits-height, 0) }
 	return layout{
-		stretchBits: height, batchStretches: stretchesIn(18), coreBatches: 16,
+		stretchBits: height, legStretches: stretchesIn(11), batchLegs: stretchesIn(18) / stretchesIn(11), coreBatches: 16,
 		// A shorter history can afford as many checkpoints and copies as the longest, and its chain's blocks may be shorter too.
-		gapStretches: stretchesIn(max(o.Bits-mostCheckpoints, 11)), gapRoots: 128, copySlabs: 1 << max(o.Bits-27, 2),
+		gapStretches: stretchesIn(o.Bits - mostCheckpoints), gapRoots: 128, copySlabs: 1 << max(o.Bits-27, 2),
 		baseBytes: 640 << 20, bytesPerStretch: 1 << height / 16,
 	}
 }
@@ -119,7 +120,7 @@ func (e *epoch) workers() int {
 	if e.coreBatches == 0 {
 		return e.Cores
 	}
-	return min(max(e.stretches()/e.batchStretches/e.coreBatches, 1), e.Cores)
+	return min(max(e.stretches()/e.legStretches/e.batchLegs/e.coreBatches, 1), e.Cores)
 }
 
 // New starts computing the history of the epoch that begins in start. The

@@ -36,7 +36,7 @@ func TestEqualsNaiveUnderAnyLayoutCoresAndArrival(t *testing.T) {
 			for seed := range uint64(8) {
 				random := rand.New(rand.NewPCG(seed, want.steps))
 				l := layout{
-					stretchBits: trace.FrameBits + random.IntN(5), batchStretches: 1 + random.IntN(6),
+					stretchBits: trace.FrameBits + random.IntN(5), legStretches: 1 + random.IntN(3), batchLegs: 1 + random.IntN(6),
 					gapStretches: 1 + random.IntN(8), gapRoots: 1 + random.IntN(40), copySlabs: 1 + random.IntN(3),
 					baseBytes: 1 << random.IntN(24), bytesPerStretch: random.IntN(500),
 				}

@@ -180,4 +180,4 @@ func whole(t testing.TB, e machine.Epoch, options Options, l layout) *History {
 }
 
 // fine puts many stretches, batches and checkpoints into a short history.
-var fine = layout{stretchBits: trace.FrameBits + 1, batchStretches: 3, gapStretches: 4, gapRoots: 12, copySlabs: 1, baseBytes: 1 << 30}
+var fine = layout{stretchBits: trace.FrameBits + 1, legStretches: 1, batchLegs: 3, gapStretches: 4, gapRoots: 12, copySlabs: 1, baseBytes: 1 << 30}

@@ -33,10 +33,10 @@ type pipeline struct {
 // better, but a worker that has caught up with another sleeps at each one.
 const rowsPerLock = 4
 
-// batch is some consecutive stretches.
+// batch is some consecutive legs.
 type batch struct {
 	tape       *machine.Tape // until it is hashed
-	boundaries []boundary    // at the end of each stretch
+	boundaries []boundary    // at the end of each leg
 
 	hashed chan struct{} // closed once the rest, and the boundaries' seals, are filled in
 	spans  []merkle.Hash
@@ -99,10 +99,12 @@ func (p *pipeline) execute(ctx context.Context, from boundary, stretch int, stat
 		if p.Yield != nil {
 			p.Yield()
 		}
-		b := &batch{tape: p.takeTape(), boundaries: make([]boundary, 0, p.batchStretches), hashed: make(chan struct{})}
+		b := &batch{tape: p.takeTape(), boundaries: make([]boundary, 0, p.batchLegs), hashed: make(chan struct{})}
 		b.tape.Reset()
-		for ; len(b.boundaries) < p.batchStretches && more(); stretch++ {
-			cpu.Run(b.tape, p.stretchFrames())
+		for len(b.boundaries) < p.batchLegs && more() {
+			leg := min(p.legStretches, p.stretches()-stretch)
+			cpu.Run(b.tape, leg*p.stretchFrames())
+			stretch += leg
 			b.boundaries = append(b.boundaries, boundary{
 				registers: b.tape.Registers[len(b.tape.Registers)-1],
 				steps:     from.steps + cpu.Steps(), read: read, halted: cpu.Halted(),
@@ -117,12 +119,13 @@ func (p *pipeline) execute(ctx context.Context, from boundary, stretch int, stat
 	return cpu.End(state)
 }
 
-// takeTape makes a tape only if none is free. Each grows to megabytes, and an
+// takeTape makes a tape only if none is free. Each takes megabytes, and an
 // epoch that is executed while its messages arrive needs only one or two.
 func (p *pipeline) takeTape() *machine.Tape {
 	if len(p.blank) == 0 && p.tapes < cap(p.blank) {
 		p.tapes++
-		return new(machine.Tape)
+		frames := min(p.batchLegs*p.legStretches, p.stretches()) * p.stretchFrames()
+		return &machine.Tape{Frames: make([]machine.Frame, 0, frames), Registers: make([]trace.Registers, 0, frames)}
 	}
 	return <-p.blank
 }
@@ -191,7 +194,7 @@ func (w *worker) hash(p *pipeline, b *batch) {
 		copy(w.roots[from:], seals)
 	}
 	for i := range b.boundaries {
-		b.boundaries[i].seal = w.roots[(i+1)*p.stretchFrames()-1]
+		b.boundaries[i].seal = w.roots[min((i+1)*p.legStretches*p.stretchFrames(), len(w.roots))-1]
 	}
 	b.spans = reduce(frameSpans, p.stretchBits-trace.FrameBits)
 }

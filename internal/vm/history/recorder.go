@@ -74,7 +74,8 @@ func newRecorder(tl *timeline) *recorder { return &recorder{timeline: tl, stretc
 func (r *recorder) segments(b *batch) iter.Seq[*segment] {
 	return func(yield func(*segment) bool) {
 		for i := range b.boundaries {
-			end := uint32((i + 1) * r.timeline.stretchFrames())
+			from, to := i*r.timeline.legStretches, min((i+1)*r.timeline.legStretches, len(b.spans))
+			end := uint32(to * r.timeline.stretchFrames())
 			for ; len(b.stores) > 0 && b.stores[0].Frame < end; b.stores = b.stores[1:] {
 				r.words.set(b.stores[0].Word, b.stores[0].Value)
 			}
@@ -83,8 +84,8 @@ func (r *recorder) segments(b *batch) iter.Seq[*segment] {
 					r.roots.set(c.changes[0].node, c.hashes[0])
 				}
 			}
-			r.spans = append(r.spans, b.spans[i])
-			r.stretches++
+			r.spans = append(r.spans, b.spans[from:to]...)
+			r.stretches += to - from
 			if !r.checkpointDue(b.boundaries[i].halted) {
 				continue
 			}

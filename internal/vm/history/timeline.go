@@ -57,7 +57,8 @@ func (tl *timeline) add(s *segment) {
 	had := len(tl.spans)
 	tl.spans, tl.last = resize(tl.spans, had+len(s.spans)), s.end
 	copy(tl.spans[had:], s.spans)
-	tl.checkpoints = append(tl.checkpoints, checkpoint{registers: s.end.registers, stretch: len(tl.spans), read: s.end.read})
+	tl.checkpoints = resize(tl.checkpoints, next+1)
+	tl.checkpoints[next] = checkpoint{registers: s.end.registers, stretch: len(tl.spans), read: s.end.read}
 }
 
 // checkpointBefore is the number of the last checkpoint at or before a stretch's start.
