@@ -100,6 +100,26 @@ func TestTheWorstAttackAddsFullBlocksAndBothBudgetsToTheWindow(t *testing.T) {
 	})
 }
 
+func TestLiarsWhoMissTheirTurnsCostTheOthersNoFullBlock(t *testing.T) {
+	const claims, members = 200, 20
+	fill := func(flooded int) (full int) {
+		c := small(32)
+		c.LaneMoves, c.LaneBytes = 96, 16*chain.MaxProofSize
+		w := newWorld(t, c, Group{Members: members, Claims: claims, LieAt: []Place{Nested}, Start: AfterHonest, Tactics: []Tactic{Prove}})
+		w.flooded = func(liar int) bool { return liar < flooded && w.attacker.squads[0].outcome.Claims == claims }
+		w.onBlock = func(b *chain.Block) {
+			if !b.Tick {
+				full++
+			}
+		}
+		w.truthWon(w.run())
+		return full
+	}
+	if all, most := fill(0), fill(members/5); all < 28 || most < all {
+		t.Errorf("they filled %d blocks, and %d with a fifth of them shut out", all, most)
+	}
+}
+
 // With -v this prints the figures of journal/worst-attack.md.
 func TestTheWorstAttackAtTheReferenceConstants(t *testing.T) {
 	needs.Time(t)

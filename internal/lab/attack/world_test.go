@@ -28,6 +28,7 @@ type world struct {
 
 	withdrawals int                    // in each epoch
 	away        func(tick uint64) bool // whether the honest validator is
+	flooded     func(liar int) bool    // whether a liar misses its turn
 	onBlock     func(*chain.Block)
 
 	honest      executor
@@ -90,7 +91,7 @@ func newWorld(t *testing.T, c chain.Constants, groups ...Group) *world {
 	}
 	w := &world{
 		T: t, constants: c, pool: instant.New[func(chain.Reason)](), withdrawals: 3,
-		away: func(uint64) bool { return false }, onBlock: func(*chain.Block) {},
+		away: func(uint64) bool { return false }, flooded: func(int) bool { return false }, onBlock: func(*chain.Block) {},
 		truths: map[uint64]*truth{}, inFlight: map[chain.Node]bool{},
 	}
 	state, program, err := machine.Genesis(g.Guest, g.Balances())
@@ -186,8 +187,10 @@ func (w *world) attack(b *chain.Block) (over bool) {
 	}
 	if c := a.playing(); c != nil {
 		for signer := range a.plan.Dishonest {
-			w.ask(c, way{signer: signer})
-			w.ask(c, way{signer, true})
+			if !w.flooded(signer) {
+				w.ask(c, way{signer: signer})
+				w.ask(c, way{signer, true})
+			}
 		}
 	}
 	return over
