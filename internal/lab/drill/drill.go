@@ -4,8 +4,8 @@
 // The replicas and the honest validators are separate processes, started by
 // their ordinary commands, with no fault code in them. The users and the
 // attackers run in this process, and use only the replicas' two ports. The links
-// between them go through proxies. Those to the seats' ports do so only if a fault
-// cuts links, and an honest validator's go through a tap only if its answers must be held back.
+// between them go through proxies only if a fault cuts links, and an honest
+// validator's go through a tap only if its answers must be held back.
 //
 // A supervisor starts the cluster, and decides when the run is over
 // (supervise.go). A director follows the blocks, and mirrors each epoch's game to

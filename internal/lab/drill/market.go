@@ -50,7 +50,7 @@ const hostileProvider = "hostile provider"
 // openMarket tells the users where the providers are. Their links to the honest ones can fail.
 func (s *stage) openMarket() error {
 	for _, node := range s.cluster.Providers {
-		addr, err := s.network.Link(clients, node.Name, node.API)
+		addr, err := s.link(clients, node.Name, node.API)
 		if err != nil {
 			return err
 		}

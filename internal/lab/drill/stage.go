@@ -175,21 +175,17 @@ func (s *stage) layOut(g gate) error {
 	for i, d := range slices.Concat(daemons.Validators, daemons.Providers) {
 		layout.Keep(d.KeyFile(), secrets[i])
 	}
-	// The proxies stand for all the users' hosts at once. Floods come from other addresses.
+	// This address stands for all the users' hosts at once. Floods come from other addresses.
 	layout.Exempt, layout.PublicCores = []string{"127.0.0.1"}, s.Ledger.PublicCores
 	s.taps = newTaps(g)
 	layout.Route = func(from, to setup.Listing, addr string) (_ string, err error) {
-		r := slices.Index(layout.SeatPorts, addr)
-		if r < 0 {
-			return s.network.Link(from.Name, to.Name, addr)
-		}
-		if needsTaps(s.Scenario) {
+		if r := slices.Index(layout.SeatPorts, addr); r >= 0 && needsTaps(s.Scenario) {
 			addr, err = s.taps.open(slices.Index(layout.Validators, from.API), r)
 			if err != nil {
 				return "", err
 			}
 		}
-		return s.seatLink(from.Name, to.Name, addr)
+		return s.link(from.Name, to.Name, addr)
 	}
 	if err := s.secure(); err != nil {
 		return err
@@ -207,8 +203,8 @@ func (s *stage) layOut(g gate) error {
 		s.providers = append(s.providers, &victim{Daemon: node})
 	}
 	for _, node := range s.cluster.Replicas {
-		public, publicErr := s.network.Link(clients, node.Name, node.API)
-		seatPort, seatErr := s.seatLink(clients, node.Name, node.SeatPort)
+		public, publicErr := s.link(clients, node.Name, node.API)
+		seatPort, seatErr := s.link(clients, node.Name, node.SeatPort)
 		if err := errors.Join(publicErr, seatErr); err != nil {
 			return err
 		}
@@ -219,9 +215,9 @@ func (s *stage) layOut(g gate) error {
 	return err
 }
 
-// seatLink is the address at which a party reaches a seats' port. Much of that port's
-// defence lies in how it uses TCP, which a proxy hides, so there is none unless a fault needs it.
-func (s *stage) seatLink(from, to, addr string) (string, error) {
+// link is the address at which one party reaches another. Much of the ports' defence lies in how they use
+// TCP, which a proxy hides, and a proxy takes cores from the system. So there is none unless a fault needs it.
+func (s *stage) link(from, to, addr string) (string, error) {
 	if !s.cutsLinks() {
 		return addr, nil
 	}
