@@ -54,12 +54,15 @@ func (c *floodCmd) Run(ctx context.Context) (err error) {
 	defer stop()
 	executed := make(chan error, 1)
 	if slices.ContainsFunc(c.Plan.How, func(k flood.Kind) bool { return k.NeedsTruth() && !slices.Contains(c.Except, k) }) {
-		oracle, run, err := c.oracle(ctx)
+		oracle, err := c.oracle()
 		if err != nil {
 			return err
 		}
 		o.Truth = oracle.TrueHistory
-		go func() { executed <- run(); stop() }()
+		go func() {
+			executed <- oracle.Run(ctx, c.Replicas, func(uint64) bool { return true })
+			stop()
+		}()
 	} else {
 		executed <- nil
 	}
@@ -93,16 +96,10 @@ func (c *floodCmd) options() (o flood.Options, err error) {
 	return o, err
 }
 
-// oracle works out the true history of each epoch that is not yet confirmed.
-func (c *floodCmd) oracle(ctx context.Context) (_ *attack.Oracle, run func() error, _ error) {
+func (c *floodCmd) oracle() (*attack.Oracle, error) {
 	g, err := genesisdir.Read(c.Genesis)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	open, err := openEpoch(ctx, c.Replicas)
-	if err != nil {
-		return nil, nil, err
-	}
-	oracle, err := attack.NewOracle(c.Seed, g, runtime.GOMAXPROCS(0))
-	return oracle, func() error { return oracle.Run(ctx, c.Replicas, func(epoch uint64) bool { return epoch+1 >= open }) }, err
+	return attack.NewOracle(c.Seed, g, runtime.GOMAXPROCS(0))
 }

@@ -2,7 +2,6 @@ package flood
 
 import (
 	"context"
-	"maps"
 	"runtime"
 	"slices"
 
@@ -34,15 +33,14 @@ type view struct {
 
 func (f *flood) expiry(v view) uint64 { return v.height + 1 + f.Genesis.Constants.MoveLifetime/2 }
 
-// mirror follows the epochs that are in play or unpaid.
+// mirror follows the closed epoch until it is paid. The next cannot close before that.
 type mirror struct {
 	*flood
-	game    *game.Game // nil between a confirmation and the next close
-	epoch   uint64
-	pages   uint32 // of the epoch in play
-	unpaid  map[chain.Name]bool
-	truths  map[uint64]attack.Truth
-	moves   map[chain.Name]chain.Move // that were due in the last view
+	epoch   uint64                    // It is in play, or will be next.
+	game    *game.Game                // It is nil between a confirmation and the next close.
+	unpaid  map[uint32]bool           // These are pages, once the epoch is confirmed.
+	truth   attack.Truth              // It is zero until that of the closed epoch is known.
+	moves   map[chain.Name]chain.Move // These were due in the last view.
 	stirred uint64                    // This is the last block that changed the game.
 }
 
@@ -52,7 +50,7 @@ func (f *flood) follow(ctx context.Context, ledger *client.Client) error {
 	if err != nil {
 		return err
 	}
-	m := &mirror{flood: f, epoch: status.ConfirmedEpoch + 1, unpaid: map[chain.Name]bool{}, truths: map[uint64]attack.Truth{}}
+	m := &mirror{flood: f, epoch: status.ConfirmedEpoch + 1, unpaid: map[uint32]bool{}}
 	oldest, err := ledger.Epoch(ctx, append(status.UnpaidEpochs, m.epoch)[0])
 	if err != nil {
 		return err
@@ -92,17 +90,16 @@ func (m *mirror) take(b *chain.Block) error {
 		m.stirred = b.Height
 	}
 	if c := b.Outcome.Confirmed; c != nil {
-		for page := range m.pages {
-			m.unpaid[pageName(c.Epoch, page)] = true
+		for page := range chain.Pages(b.Outcome.Standing.Withdrawals) {
+			m.unpaid[page] = true
 		}
-		m.game, m.epoch, m.pages = nil, c.Epoch+1, 0
-		maps.DeleteFunc(m.truths, func(epoch uint64, _ attack.Truth) bool { return epoch < c.Epoch })
+		m.game, m.epoch = nil, c.Epoch+1
 	}
 	for _, p := range b.Outcome.Payouts {
-		delete(m.unpaid, pageName(p.Epoch, p.Number/abi.PageRecords))
+		delete(m.unpaid, p.Number/abi.PageRecords)
 	}
 	if c, constants := b.Outcome.Closed, m.Genesis.Constants; c != nil {
-		m.game, m.epoch, m.pages = game.New(c.Epoch, c.Start, constants.TraceBits, constants.Window), c.Epoch, chain.Pages(c.Withdrawals)
+		m.game, m.epoch, m.truth = game.New(c.Epoch, c.Start, constants.TraceBits, constants.Window), c.Epoch, attack.Truth{}
 	}
 	return nil
 }
@@ -118,24 +115,13 @@ func nodeName(n chain.Node) chain.Name {
 	return chain.NameOf(chain.Split{Node: n})
 }
 
-func (m *mirror) truth(epoch uint64) (attack.Truth, bool) {
-	t, ok := m.truths[epoch]
-	if !ok && m.Truth != nil {
-		t, ok = m.Truth(epoch)
-		if ok {
-			m.truths[epoch] = t
-		}
-	}
-	return t, ok
-}
-
 func (m *mirror) describe(b *chain.Block) view {
 	v := view{current: true, height: b.Height, epoch: m.epoch, standing: b.Outcome.Standing, still: b.Height >= m.stirred+2, largest: m.largest()}
 	if !slices.Contains(m.How, Copies) {
 		return v
 	}
 	var jobs []func() chain.Move
-	v.truth = m.listTrue(func(name chain.Name, work func() chain.Move) {
+	v.truth = m.listTrue(v.standing.Closed.Epoch, func(name chain.Name, work func() chain.Move) {
 		if known := m.moves[name]; known != nil {
 			work = func() chain.Move { return known }
 		}
@@ -182,14 +168,18 @@ func workOut(jobs []func() chain.Move) []chain.Move {
 }
 
 // listTrue names the honest side's moves, with the way to work each out. It returns the true span, if that is known.
-func (m *mirror) listTrue(list func(chain.Name, func() chain.Move)) chain.Span {
-	for name := range m.unpaid {
-		if t, ok := m.truth(name.Node.Epoch); ok {
-			list(name, func() chain.Move { return t.PayPage(name.Page) })
-		}
+func (m *mirror) listTrue(epoch uint64, list func(chain.Name, func() chain.Move)) chain.Span {
+	if m.truth.History == nil && m.Truth != nil {
+		m.truth, _ = m.Truth(epoch)
 	}
-	t, ok := m.truth(m.epoch)
-	if m.game == nil || !ok {
+	t := m.truth
+	if t.History == nil {
+		return chain.Span{}
+	}
+	for page := range m.unpaid {
+		list(pageName(epoch, page), func() chain.Move { return t.PayPage(page) })
+	}
+	if m.game == nil {
 		return chain.Span{}
 	}
 	c := m.Genesis.Constants
