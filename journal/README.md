@@ -58,6 +58,7 @@ from when it was written; [the results](../docs/results.md) have the current one
 
 **Users**
 
+- [full-pool](full-pool.md): why bids were late when the pool was full.
 - [bids](bids.md): giving the users' lane to the highest bid, and keeping a free way out.
 - [rates](rates.md): telling users what to bid, and bidding again without paying twice.
 - [provider](provider.md): a buyer of withdrawals that remembers nothing.
@@ -84,7 +85,8 @@ from when it was written; [the results](../docs/results.md) have the current one
 - [stealing-splits](stealing-splits.md): a stranger's attempts on wide splits, a theft with a large lane, and a review of the changed tests.
 - [stealing-disks](stealing-disks.md): thefts through a damaged genesis, files in the wrong place, and real power cuts.
 - [stealing-money](stealing-money.md): a command that paid 21 times, a drained provider, and bids that never pay.
-- [stealing-turns](stealing-turns.md): every user shut out of the public port for 2 Mbit/s, and what fresh hosts can still do.
+- [stealing-turns](stealing-turns.md): every user shut out of the public port for 2 Mbit/s.
+- [fresh-hosts](fresh-hosts.md): how little a host may spend ahead of a user, and what thousands can still do.
 - [stealing-recovery](stealing-recovery.md): ticks stopped by a leader that was slow and never quite hung.
 - [stealing-upkeep](stealing-upkeep.md): a validator killed by one head from a replaced key, and a lobby that a thief kept.
 - [stealing-quotes](stealing-quotes.md): a market shut and cornered through the clients, receipts written by strangers, and bids that never pay.

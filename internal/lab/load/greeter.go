@@ -26,7 +26,7 @@ type greeter struct {
 }
 
 func newGreeter(ctx context.Context) *greeter {
-	g := &greeter{ctx, make(chan *greeting, readyGreetings), make(chan *greeting, readyGreetings), make(chan struct{}, halfOfTheCores())}
+	g := &greeter{ctx, make(chan *greeting, readyGreetings), make(chan *greeting, readyGreetings), make(chan struct{}, mostCores())}
 	go func() {
 		var next *greeting
 		for wait.Holding(ctx, g.cores, func() error { next = newGreeting(ctx); return ctx.Err() }) == nil {

@@ -276,7 +276,7 @@ func (r *run) launch(ctx context.Context, batch []dispatch) {
 	}
 	released := time.Now() // once all are ready, which takes a while if there are many
 	// Those that are not yet due are signed meanwhile, so that a crowd's cores are left for its handshakes.
-	signers := halfOfTheCores()
+	signers := mostCores()
 	for first := range signers {
 		r.senders.Go(func() {
 			for i := first; i < len(sends) && ctx.Err() == nil; i += signers {
@@ -296,7 +296,8 @@ func (r *run) launch(ctx context.Context, batch []dispatch) {
 	})
 }
 
-func halfOfTheCores() int { return max(runtime.GOMAXPROCS(0)/2, 1) }
+// mostCores leaves a quarter of them to send the requests on time.
+func mostCores() int { return max(runtime.GOMAXPROCS(0)*3/4, 1) }
 
 // sending is a request of a batch.
 type sending struct {
