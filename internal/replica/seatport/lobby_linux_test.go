@@ -76,6 +76,7 @@ func TestASeatGetsInWhileStrangersAndOtherSeatsFillTheirQueues(t *testing.T) {
 	if say(t, r.addresses[0], []byte{0}, 100*time.Millisecond) == nil {
 		t.Error("a stranger has found room too")
 	}
+	must(t, attach(r.listeners[0], unix.SO_ATTACH_FILTER, []unix.SockFilter{{Code: unix.BPF_RET}})) // It now drops every packet.
 	resume()
 	r.asked(0, seatwire.Play)
 }
