@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync/atomic"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,9 +17,10 @@ import (
 
 // Ask has the leader ask each of its connections for all that is due, and puts the
 // answers in the pool. It waits for them until ctx ends, and then resets the
-// connections that still owe any. It counts the answers, and fails if one is wrong.
+// connections that still owe any. It fails if an answer is wrong. It counts the questions that were answered,
+// and not the answers, since a validator that has dialled again is asked twice.
 func (l *Ledger) Ask(ctx context.Context) (answered int, _ error) {
-	var count atomic.Int64
+	var heard sync.Map
 	var turns errgroup.Group
 	l.mu.Lock()
 	for _, n := range l.leaderLines() {
@@ -30,7 +31,7 @@ func (l *Ledger) Ask(ctx context.Context) (answered int, _ error) {
 				if len(answer) == 0 {
 					continue
 				}
-				count.Add(1)
+				heard.Store(questions[i], true)
 				if err := l.take(n.seat, questions[i], answer); err != nil {
 					return fmt.Errorf("the answer to %+v: %w", questions[i], err)
 				}
@@ -40,7 +41,10 @@ func (l *Ledger) Ask(ctx context.Context) (answered int, _ error) {
 	}
 	l.mu.Unlock()
 	err := turns.Wait()
-	return int(count.Load()), err
+	for range heard.Range {
+		answered++
+	}
+	return answered, err
 }
 
 // Put asks the leader's oldest connection any questions at all, and returns the answers unchecked.
