@@ -23,7 +23,8 @@ var binDir string
 
 func TestMain(m *testing.M) {
 	var err error
-	if binDir, err = os.MkdirTemp("", "kestrel-test-"); err != nil {
+	binDir, err = os.MkdirTemp("", "kestrel-test-")
+	if err != nil {
 		panic(err)
 	}
 	defer os.RemoveAll(binDir)

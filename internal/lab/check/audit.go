@@ -185,14 +185,13 @@ func (c *checker) finish(e *epoch, withdrawals []settlement) uint64 {
 // imposed counts the blocks after one height and up to another in which the
 // run held every honest validator back, and the ticks among them.
 func (c *checker) imposed(after, through uint64) (blocks, ticks uint64) {
-	counted := map[uint64]bool{}
-	for _, height := range c.Note.Imposed {
-		if height > after && height <= through && !counted[height] {
-			counted[height] = true
+	for height := range heightsOf(c.Note.Imposed) {
+		if height > after && height <= through {
+			blocks++
 			if c.block(height).Tick {
 				ticks++
 			}
 		}
 	}
-	return uint64(len(counted)), ticks
+	return blocks, ticks
 }

@@ -119,7 +119,8 @@ func (m *model) beginBlock() {
 // take counts an entry against the block's room, legal or not, and applies it if it is legal.
 func (m *model) take(e chain.Entry) *breach {
 	u, inLane := &m.used, e.Move.Kind().Game()
-	if u.moves++; inLane {
+	u.moves++
+	if inLane {
 		u.laneMoves, u.laneBytes = u.laneMoves+1, u.laneBytes+uint64(chain.Size(e.Move))
 	}
 	if u.moves > m.BlockMoves || inLane && (u.laneMoves > m.LaneMoves || u.laneBytes > m.LaneBytes) {

@@ -215,7 +215,8 @@ func (s *stage) node(span spans, leaf uint64, height int) chain.Node {
 	for n.Height > height {
 		halves := span.below(n.Start, n.Height, 1)
 		left, right := chain.Bisection{Node: n, Left: halves[0], Right: halves[1]}.Children()
-		if n = left; leaf >= right.Start {
+		n = left
+		if leaf >= right.Start {
 			n = right
 		}
 	}

@@ -36,7 +36,8 @@ func (c *checker) execute(ctx context.Context, epochs []*epoch) ([]truth, error)
 			break
 		}
 		var t truth
-		if t, state, err = c.executeEpoch(ctx, state, e); err != nil {
+		t, state, err = c.executeEpoch(ctx, state, e)
+		if err != nil {
 			return nil, fmt.Errorf("executing epoch %d: %w", e.number, err)
 		}
 		truths = append(truths, t)

@@ -108,7 +108,8 @@ func (w *twins) drawMoves() (entries []chain.Entry) {
 			if w.random.IntN(8) == 0 {
 				levels = 1 + w.random.IntN(min(n.Height, 7))
 			}
-			if move = (chain.Split{Node: n, Spans: player.below(n.Start, n.Height, levels)}); n.Height == bits {
+			move = (chain.Split{Node: n, Spans: player.below(n.Start, n.Height, levels)})
+			if n.Height == bits {
 				move = player.claimOfWidth(levels)
 			}
 		}

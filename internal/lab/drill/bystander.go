@@ -1,7 +1,6 @@
 package drill
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -39,7 +38,8 @@ func (s *stage) standBy(ctx context.Context) (Bystander, error) {
 		}
 		took = append(took, time.Since(began))
 	}
-	if slices.Sort(took); len(took) == 0 {
+	slices.Sort(took)
+	if len(took) == 0 {
 		return Bystander{}, nil
 	}
 	return Bystander{len(took) - 1, took[len(took)/2].Milliseconds(), took[len(took)-1].Milliseconds()}, nil
@@ -71,14 +71,12 @@ func (s *stage) visit(ctx context.Context, addrs []string) error {
 // deliver is c.Deliver, with each answer recorded.
 func (s *stage) deliver(ctx context.Context, c *client.Client, e chain.Envelope) (chain.Receipt, error) {
 	for {
-		receipts, err := s.record.Submit(ctx, c, e.Encode())
+		receipt, err := s.submit(ctx, c, e)
 		switch {
-		case len(receipts) != 1:
-			return chain.Receipt{}, cmp.Or(err, errors.New("it got no receipt"))
-		case receipts[0].Saved():
-			return receipts[0], nil
-		case receipts[0].Reason != chain.Busy:
-			return receipts[0], receipts[0].Reason
+		case err != nil || receipt.Saved():
+			return receipt, err
+		case receipt.Reason != chain.Busy:
+			return receipt, receipt.Reason
 		}
 	}
 }

@@ -175,7 +175,8 @@ func auditArchive(dir string, id chain.ID, floor uint64, head *api.StatusRespons
 		parent = chain.Hash(id)
 	}
 	for height := floor; height <= head.Height; height++ {
-		if parent, err = auditBlock(a, id, height, parent); err != nil {
+		parent, err = auditBlock(a, id, height, parent)
+		if err != nil {
 			return fmt.Errorf("block %d: %w", height, err)
 		}
 	}

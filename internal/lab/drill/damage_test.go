@@ -40,7 +40,8 @@ func TestDamageFollowsFromTheSeed(t *testing.T) {
 			path := filepath.Join(dir, "file")
 			err := os.WriteFile(path, make([]byte, 1000), 0o600)
 			_, damaging := damageFile(rand.New(rand.NewPCG(1, 1)), dir, action)
-			if err = errors.Join(err, damaging); err == nil {
+			err = errors.Join(err, damaging)
+			if err == nil {
 				left[i], err = os.ReadFile(path)
 			}
 			if zeros := bytes.Count(left[i], []byte{0}); err != nil || zeros == 1000 || (len(left[i]) < 1000) != (action == scenario.Truncate) {

@@ -114,7 +114,8 @@ func (s *supervisor) perform() (failures []error) {
 	}
 	var head *api.StatusResponse // set if the archives are to be audited
 	defer func() {
-		if failed(s.cluster.Stop()); head != nil {
+		failed(s.cluster.Stop())
+		if head != nil {
 			failures = append(failures, s.auditArchives(head)...)
 		}
 	}()
@@ -123,13 +124,15 @@ func (s *supervisor) perform() (failures []error) {
 		return []error{err}
 	}
 	var running sync.WaitGroup
-	if err = s.boot(); err == nil {
+	err = s.boot()
+	if err == nil {
 		err = s.act(&running)
 	}
 	if err == nil && s.auditsArchives() {
 		head, err = s.awaitMending()
 	}
-	if failed(err); err == nil {
+	failed(err)
+	if err == nil {
 		cues := s.cues()
 		for i, c := range cues {
 			if s.awaited(c) && slices.Index(cues, c) == i {

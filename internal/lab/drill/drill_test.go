@@ -122,7 +122,8 @@ func TestOnlyAValidatorThatCannotReachAQuorumIsHeldDown(t *testing.T) {
 		if o.holdsDown() != c.want {
 			t.Errorf("%s of %s: want %v", c.action, c.nodes, c.want)
 		}
-		if o.honest = []string{"v1", "v2"}; o.holdsDown() && c.nodes == "v1" {
+		o.honest = []string{"v1", "v2"}
+		if o.holdsDown() && c.nodes == "v1" {
 			t.Errorf("%s of one validator holds down two", c.action)
 		}
 	}
@@ -281,7 +282,8 @@ func TestGames500WaitsUntilTheAttackReachesNoFurther(t *testing.T) {
 func TestLiesCountAsGamesIfTheyPartAboveTheLastSplit(t *testing.T) {
 	c := chain.Reference()
 	for levels, want := range map[int]int{1: 2, 4: 4, 7: 6} {
-		if c.SplitLevels = levels; lastParting(c) != want {
+		c.SplitLevels = levels
+		if lastParting(c) != want {
 			t.Errorf("with %d levels they must part by height %d, want %d", levels, lastParting(c), want)
 		}
 	}

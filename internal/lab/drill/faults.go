@@ -91,7 +91,8 @@ func newInjector(rn *run, onRestart func(*victim, []uint64), onStrike func()) *i
 
 // start begins one of the scenario's faults. It is called with the lock held.
 func (in *injector) start(number int) {
-	if in.pending++; strikesAtOnce(in.Faults[number]) {
+	in.pending++
+	if strikesAtOnce(in.Faults[number]) {
 		in.striking++
 	}
 	in.busy.Go(func() { in.fail(in.play(number)) })
@@ -244,7 +245,8 @@ func (in *injector) victims(f scenario.Fault) ([]*victim, error) {
 	var victims, cast []*victim
 	if f.HitsReplica() {
 		var err error
-		if cast, err = in.casts[f.Epoch](); err != nil {
+		cast, err = in.casts[f.Epoch]()
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -108,6 +109,15 @@ func (s *supervisor) behindSybils(act func(*client.Client) error) error {
 	return act(c)
 }
 
+// submit sends one move once, and records the answer.
+func (s *stage) submit(ctx context.Context, c *client.Client, e chain.Envelope) (chain.Receipt, error) {
+	receipts, err := s.record.Submit(ctx, c, e.Encode())
+	if len(receipts) != 1 {
+		return chain.Receipt{}, cmp.Or(err, errors.New("it got no receipt"))
+	}
+	return receipts[0], nil
+}
+
 // sellWithNothing notes how many blocks the second penniless user waits for the money.
 func (s *supervisor) sellWithNothing(c *client.Client) error {
 	secret, began := s.pennilessUser(2), s.height()
@@ -122,11 +132,7 @@ func (s *supervisor) sellWithNothing(c *client.Client) error {
 	receipt, err := c.Sell(s.ctx, exit, func(ctx context.Context, terms client.Terms) (chain.Receipt, error) {
 		move := chain.Withdraw{To: chain.KeyOf(secret), Amount: pennilessBalance, Quotes: terms.Quotes}
 		e := chain.Envelope{Chain: exit.Chain, Expiry: began + s.Chain.MoveLifetime, Tip: terms.Tip, Moves: []chain.Move{move}}
-		receipts, err := s.record.Submit(ctx, c, e.Sign(secret).Encode())
-		if len(receipts) != 1 {
-			return chain.Receipt{}, errors.Join(err, errors.New("it got no receipt"))
-		}
-		return receipts[0], nil
+		return s.submit(ctx, c, e.Sign(secret))
 	})
 
 	s.mu.Lock()
@@ -178,14 +184,11 @@ func (s *stage) sendUntilSaved(ctx context.Context, c *client.Client) (uint64, e
 			return 0, err
 		}
 		for reason := chain.Busy; reason != chain.Expired; wait.For(ctx, rand.N(time.Duration(s.Chain.BlockTime))) {
-			receipts, err := s.record.Submit(ctx, c, e.Encode())
-			if len(receipts) != 1 {
-				return 0, errors.Join(err, errors.New("it got no receipt"))
+			receipt, err := s.submit(ctx, c, e)
+			if err != nil || receipt.Saved() {
+				return receipt.Height, err
 			}
-			if receipts[0].Saved() {
-				return receipts[0].Height, nil
-			}
-			reason = receipts[0].Reason
+			reason = receipt.Reason
 			if reason != chain.Busy && reason != chain.Expired {
 				return 0, reason
 			}

@@ -94,7 +94,8 @@ func (n *Narrator) print(text string) {
 func (n *Narrator) show(height uint64, scene string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	switch n.footer = scene; {
+	n.footer = scene
+	switch {
 	case n.width > 0:
 		n.print("")
 	case scene != "" && time.Since(n.spoke) >= n.every:

@@ -119,7 +119,8 @@ func (s *stage) hire() error {
 		return err
 	}
 	s.onClose(func() { log.Close() })
-	if s.load, err = load.New(s.LoadPlan(), s.genesis); err != nil {
+	s.load, err = load.New(s.LoadPlan(), s.genesis)
+	if err != nil {
 		return err
 	}
 	s.dismiss = s.load.Linger()
@@ -144,7 +145,8 @@ func (s *stage) hire() error {
 	s.onClose(runtime.SetDefaultGOMAXPROCS)
 	s.stuffer = attack.NewStuffer(s.AttackPlan(), s.genesis, s.record)
 	if s.Stuffing.Accounts > 0 {
-		if s.sybils, err = attack.NewSybils(s.AttackPlan(), s.genesis, s.record); err != nil {
+		s.sybils, err = attack.NewSybils(s.AttackPlan(), s.genesis, s.record)
+		if err != nil {
 			return err
 		}
 	}
@@ -193,7 +195,8 @@ func (s *stage) layOut(g gate) error {
 	if err := setup.Write(s.scratch, s.genesis, *layout); err != nil {
 		return err
 	}
-	if s.cluster, err = cluster.Open(s.scratch); err != nil {
+	s.cluster, err = cluster.Open(s.scratch)
+	if err != nil {
 		return err
 	}
 	for _, node := range s.cluster.Validators {

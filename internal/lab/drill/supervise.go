@@ -131,7 +131,8 @@ func (s *supervisor) over(survey []*api.ReplicaResponse) (bool, error) {
 	if s.Stuffing.Tip > 0 || s.Stuffing.Accounts > 0 {
 		s.stopStuffing() // or a load that it outbids would never end
 	}
-	if s.dismiss(); len(s.acting) > 0 {
+	s.dismiss()
+	if len(s.acting) > 0 {
 		return false, s.unfinished()
 	}
 	last := s.disputes[len(s.disputes)-1].settled

@@ -77,7 +77,8 @@ func (v *victim) heal(action scenario.Action, epoch uint64) (restarted []uint64,
 	defer v.mu.Unlock()
 	switch {
 	case action == scenario.Pause:
-		if v.pauses--; v.pauses == 0 {
+		v.pauses--
+		if v.pauses == 0 {
 			v.Resume()
 		}
 	case action.Restarts():
@@ -101,7 +102,8 @@ func (v *victim) replace() (bool, error) {
 }
 
 func (v *victim) raise() (restarted []uint64, err error) {
-	if v.downs--; v.downs > 0 {
+	v.downs--
+	if v.downs > 0 {
 		return nil, nil
 	}
 	restarted, v.downIn = v.downIn, nil
