@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -85,6 +86,29 @@ func TestWhatOneReplicaHasPrunedIsAskedOfEachOtherAndThenSaidToBePruned(t *testi
 	}
 	if keeper.from.Load() != 7 {
 		t.Errorf("the blocks were asked for from %d", keeper.from.Load())
+	}
+}
+
+// shaky is a replica that is first silent, then cannot serve, and then answers.
+type shaky struct {
+	scripted
+	asked atomic.Int32
+}
+
+func (s *shaky) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusResponse, error) {
+	switch s.asked.Add(1) {
+	case 1:
+		<-ctx.Done()
+		return nil, ctx.Err()
+	case 2:
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New("an election is under way"))
+	}
+	return &api.StatusResponse{Height: 7}, nil
+}
+
+func TestAReplicaThatCannotAnswerForAMomentIsNotTakenToHavePruned(t *testing.T) {
+	if status, err := dial(t, new(forgetful), new(shaky), new(forgetful)).Status(t.Context()); status.GetHeight() != 7 {
+		t.Errorf("got %v, %v", status, err)
 	}
 }
 

@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
+
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // ErrPruned means that the answer may lie in blocks that no replica within reach still keeps.
@@ -20,34 +23,53 @@ func explainPruned(said error) error {
 	return fmt.Errorf("%w (%s)", ErrPruned, coded.Message())
 }
 
+// keeperPatience outlasts an election. Until it is over, a replica that is there but cannot answer may yet be the one that keeps more.
+const keeperPatience = 4 * time.Second
+
 // askEach puts a call that one replica answered "pruned" to the others in turn, since each has its
 // own retention. The replica in use stays so, since nothing is wrong with it.
 func (c *Client) askEach(ctx context.Context, call func(context.Context, replica) error, said error) error {
-	for _, r := range c.others() {
+	return c.findKeeper(ctx, said, func(r replica) (bool, error) {
 		brief, cancel := context.WithTimeout(ctx, c.patience())
+		defer cancel()
 		err := call(brief, r)
-		cancel()
 		if err == nil || final(err) {
-			return err
+			return true, err
 		}
-	}
-	return explainPruned(said)
+		if over(brief) {
+			return false, errSilent
+		}
+		return false, err
+	})
 }
 
 // streamFromAny is askEach for a stream of blocks. It returns how the first stream ended that got anywhere.
 func (f *follower) streamFromAny(ctx context.Context, said error) error {
-	for _, r := range f.client.others() {
+	return f.client.findKeeper(ctx, said, func(r replica) (bool, error) {
 		from := f.next
 		err := f.stream(ctx, r)
-		if f.next != from || errors.Is(err, ErrFork) || over(ctx) {
-			return err
-		}
-	}
-	return explainPruned(said)
+		return f.next != from || errors.Is(err, ErrFork) || over(ctx), err
+	})
 }
 
-// others lists the replicas that are not in use.
-func (c *Client) others() []replica {
+// findKeeper tries the replicas that are not in use until one settles the matter. It tries again those that were silent or said that they could not serve.
+func (c *Client) findKeeper(ctx context.Context, said error, try func(replica) (settled bool, err error)) error {
 	i := c.current().replica
-	return slices.Concat(c.replicas[i+1:], c.replicas[:i])
+	left := slices.Concat(c.replicas[i+1:], c.replicas[:i])
+	for giveUp := time.Now().Add(keeperPatience); ; {
+		var again []replica
+		for _, r := range left {
+			settled, err := try(r)
+			if settled {
+				return err
+			}
+			if errors.Is(err, errSilent) || connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeUnavailable {
+				again = append(again, r)
+			}
+		}
+		left = again
+		if len(left) == 0 || time.Now().After(giveUp) || !wait.For(ctx, leastPatience/4) {
+			return explainPruned(said)
+		}
+	}
 }
