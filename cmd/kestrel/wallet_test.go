@@ -71,7 +71,8 @@ func TestTheAPIsExamples(t *testing.T) {
 	for _, example := range regexp.MustCompile("(?s)```sh\n(.*?)```\n```json\n(.*?)```").FindAllStringSubmatch(string(page), -1) {
 		script, want = script+example[1], want+example[2]
 	}
-	got := startWithProviders(t).run(script)
+	// The window is that of the page. One example looks at the game, and would wait for ever if it were over.
+	got := startChainWith(t, func(p *setup.Plan) { p.Capital, p.Constants.Window = capital, 100 }).run(script)
 	numbers := regexp.MustCompile(`\d[\d.]*`)
 	if script == "" || numbers.ReplaceAllString(got, "0") != numbers.ReplaceAllString(strings.TrimSpace(want), "0") {
 		t.Fatalf("the examples print\n%s\nbut the page says\n%s", got, want)
