@@ -347,6 +347,23 @@ func (term *terminal) forger(favourite chain.Account, hides *atomic.Bool) string
 	})
 }
 
+// Its blocks come in time, but each question about its money takes longer than a block.
+func TestAProviderKeepsUpThoughItsReplicaAnswersSlowly(t *testing.T) {
+	term := startWithProviders(t)
+	n := term.chain.Providers[0]
+	term.chain.Providers[1].Kill()
+	slow := term.link("/Account", func(w http.ResponseWriter, r *http.Request, replica http.Handler) {
+		time.Sleep(250 * time.Millisecond)
+		replica.ServeHTTP(w, r)
+	})
+	term.run(fmt.Sprintf(`sed -i "s/^replicas = .*/replicas = ['%s']/" provider1/config.toml`, slow))
+	defer n.Kill() // or the link would wait for its stream
+	term.restart(n, "")
+	term.awaitBook(n, "came back", func(b *api.BookResponse) bool { return b.Buying })
+	term.awaitBlocks(30)
+	term.run("kestrel withdraw 5 --fast", "\nbought ")
+}
+
 func TestAProviderThatIsFedFalseBlocksBuysNoOverdraftAndRecovers(t *testing.T) {
 	term := startChainWith(t, func(p *setup.Plan) { p.Capital, p.Constants.EpochBlocks, p.Constants.TraceBits = capital, 5000, 22 })
 	n := term.chain.Providers[0]

@@ -127,8 +127,9 @@ func (s *session) conclude(ctx context.Context, b *chain.Block) error {
 		s.handed = confirmed.number
 		s.keepVerdicts(confirmed.number, confirmed.verdicts)
 	}
-	// While it is a little behind, it looks no more often than blocks come.
-	if b.Height >= s.head || s.nearHead() && time.Since(s.looked) >= s.blockTime() {
+	// It cannot tell that blocks are waiting in its socket, since each names the head as it was when it was sent.
+	// So it rests between looks, or slow answers would leave it further behind with every block.
+	if s.nearHead() && time.Since(s.looked) >= s.blockTime()/2 {
 		if err := s.look(ctx); err != nil {
 			return err
 		}
@@ -173,7 +174,7 @@ func (s *session) note(v view) {
 
 // look asks the ledger for what the blocks' outcomes do not show.
 func (s *session) look(ctx context.Context) error {
-	defer func() { s.looked = time.Now() }() // A slow answer must leave time to take in the blocks that came meanwhile.
+	defer func() { s.looked = time.Now() }()
 	ctx, cancel := context.WithTimeout(ctx, max(2*s.blockTime(), 2*time.Second))
 	defer cancel()
 	s.lookAtGame(ctx)
