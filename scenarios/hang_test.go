@@ -22,7 +22,7 @@ func needsSeccomp(t *testing.T) {
 // These are small copies of the two epochs of hang.toml, with a provider to hang as well.
 // Each hang outlasts the window, so a validator that waited for one would lose the escrow.
 func TestNoTheftThroughAHang(t *testing.T) {
-	needs.Time(t)
+	needs.TimeOrCores(t)
 	needsSeccomp(t)
 	t.Parallel()
 	const setting = `

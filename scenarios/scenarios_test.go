@@ -81,7 +81,7 @@ func TestDemo(t *testing.T) {
 	for name, flags := range map[string][]string{"kestrel": nil, "miner": {"--guest", "../examples/miner/miner.elf"}} {
 		t.Run(name, func(t *testing.T) {
 			if flags != nil {
-				needs.Time(t)
+				needs.TimeOrCores(t)
 			}
 			t.Parallel()
 			var got struct {
@@ -143,15 +143,18 @@ func TestATriggerThatNeverFiresAndAMissedLimitFailTheRun(t *testing.T) {
 	}
 }
 
+// The second kill begins and ends within the first, however long the epochs take.
 func TestOneRestartFiresForEachEpochThatHadTheNodeDown(t *testing.T) {
 	needs.Time(t)
 	t.Parallel()
 	r, _, passed := play(t, write(t, `
 		chain = { block_time = "50ms", trace_bits = 16, window = 120 }
+		validators.honest = 2
 		fault = [
-			{ epoch = 2, on = "close", who = "honest1", action = "kill", for_s = 1 },
-			{ epoch = 1, on = "confirm", after_s = 0.3, who = "honest1", action = "kill" },
+			{ epoch = 1, on = "confirm", who = "honest1", action = "kill", for_s = 120, until_paid = true },
+			{ epoch = 2, on = "close", who = "honest1", action = "kill" },
 			{ epoch = 1, on = "restart", who = "follower4", action = "pause" },
+			{ epoch = 2, on = "restart", who = "follower3", action = "pause" },
 		]
 		load.withdrawals = 10`))
 	if !passed || len(r.Recoveries) != 1 {

@@ -5,6 +5,7 @@ package needs
 import (
 	"os"
 	"os/exec"
+	"runtime"
 	"testing"
 )
 
@@ -16,6 +17,17 @@ func Time(t testing.TB) {
 	t.Helper()
 	if !Long() {
 		t.Skip("they are long; KESTREL_LONG=1 runs them")
+	}
+}
+
+// Cramped reports whether the quick tests are being run on a machine with few cores, where they must be quicker still.
+func Cramped() bool { return !Long() && runtime.NumCPU() < 8 }
+
+// TimeOrCores is Time for a test that adds nothing to the wait where there are cores to spare.
+func TimeOrCores(t testing.TB) {
+	t.Helper()
+	if Cramped() {
+		Time(t)
 	}
 }
 

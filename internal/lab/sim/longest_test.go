@@ -2,6 +2,8 @@ package sim
 
 import (
 	"testing"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
 // worstKnown is scenarios/worst.toml in miniature.
@@ -29,6 +31,7 @@ func TestTheWorstKnownAttackInMiniature(t *testing.T) {
 }
 
 func TestTheSearchFindsBothBudgetsAndFullBlocks(t *testing.T) {
+	needs.TimeOrCores(t)
 	from := Miniature(1, 1)
 	c := &from.Constants
 	c.TraceBits, c.Window, c.CensorshipBudget, c.AbsenceBudget = 14, 20, 4, 5

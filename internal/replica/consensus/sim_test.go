@@ -26,6 +26,8 @@ func seeds() (first, end uint64) {
 		return *firstSeed, *firstSeed + *seedCount
 	case needs.Long():
 		return 0, 2000
+	case needs.Cramped():
+		return 0, 40
 	}
 	return 0, 100
 }
