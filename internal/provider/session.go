@@ -34,7 +34,7 @@ func (p *provider) session(ctx context.Context) error {
 		return err
 	}
 	go p.fresh.keepAsking(ctx, p.ledger)
-	if err := s.conclude(ctx, first); err != nil {
+	if err := s.conclude(ctx); err != nil {
 		return err
 	}
 	for b, err := range p.ledger.Follow(ctx, first.Height+1, client.GameOnly(), client.OnHead(func(head uint64) { s.head = head })) {
@@ -109,14 +109,14 @@ func (s *session) take(ctx context.Context, b *chain.Block) error {
 	} else if b.Outcome.Confirmed != nil {
 		s.claims = claims{}
 	}
-	if err := s.conclude(ctx, b); err != nil {
+	if err := s.conclude(ctx); err != nil {
 		return err
 	}
 	return s.executor.finish(ctx, b)
 }
 
 // conclude shows what a block has led to, before it does anything that might wait.
-func (s *session) conclude(ctx context.Context, b *chain.Block) error {
+func (s *session) conclude(ctx context.Context) error {
 	newAlarm := s.alarm == nil && s.executor.alarm != nil
 	s.alarm = cmp.Or(s.alarm, s.executor.alarm)
 	s.publish()
