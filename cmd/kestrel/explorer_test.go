@@ -36,7 +36,7 @@ func TestTheExplorerInABrowser(t *testing.T) {
 	b.see("No move or account is called " + regexp.QuoteMeta(markup))
 	b.holds(`document.querySelectorAll('img').length === 1`)
 
-	term.fail("kestrel game", "no epoch has closed")
+	term.fail("kestrel game", "no epoch has closed, so there is no game yet; an epoch closes only once it holds a message")
 	term.run("kestrel attack --genesis genesis --members 2 --claims 7 --lies 7 --lie-at withdrawal,uniform --start after_honest --epoch 1 >attack.log 2>&1 &")
 	withdraw := func(dollars string) string {
 		return term.run("kestrel withdraw " + dollars + " --watchers= --json | jq -r .id")

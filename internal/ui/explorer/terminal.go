@@ -72,7 +72,7 @@ func (t Terminal) open(ctx context.Context, epoch uint64) (*mirror, error) {
 	case err != nil:
 		return nil, fmt.Errorf("no replica answered: %w", err)
 	case status.OpenEpoch == 1:
-		return nil, errors.New("no epoch has closed, so there is no game yet; an epoch closes only once it holds a apiJSON")
+		return nil, errors.New("no epoch has closed, so there is no game yet; an epoch closes only once it holds a message")
 	case epoch >= status.OpenEpoch:
 		return nil, fmt.Errorf("%w; the last to close was %d", errNoGame, status.OpenEpoch-1)
 	case epoch == 0:
