@@ -32,7 +32,6 @@ const syncInterval = time.Second
 // state is the ledger and its archive. It is the consensus.StateMachine, to which
 // one goroutine applies the committed blocks. Any other may read it.
 type state struct {
-	chain     chain.ID
 	archive   *archive.Archive
 	blocks    *blockCache
 	metrics   *metrics
@@ -66,7 +65,7 @@ type lastBlock struct {
 // to its newest good snapshot, and through the good blocks that follow. If
 // damage leaves it short, consensus treats it like any replica with an old disk.
 func openState(ctx context.Context, l *ledger.Ledger, a *archive.Archive, keep Retention, m *metrics, log *slog.Logger) (*state, error) {
-	s := &state{chain: l.ID(), archive: a, blocks: newBlockCache(a), summaries: newSummaries(), metrics: m, log: log, retention: keep, ledger: l}
+	s := &state{archive: a, blocks: newBlockCache(a), summaries: newSummaries(), metrics: m, log: log, retention: keep, ledger: l}
 	var err error
 	s.mark, err = a.Restore(s.restore)
 	if err != nil {

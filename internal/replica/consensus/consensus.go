@@ -138,7 +138,6 @@ type View struct {
 // Status describes a replica to its operator.
 type Status struct {
 	View
-	ID ID
 	// Waiting says in a sentence why the gate is shut. It is empty once open.
 	Waiting string
 	// Lost says that the replica started without its log, and has not yet passed the gate.
@@ -148,8 +147,8 @@ type Status struct {
 	Hang error
 	// Damage is how many damaged logs the member has moved aside.
 	Damage uint64
-	// The log holds the entries after Compacted, up to Last.
-	Compacted, Applied, Committed, Last uint64
+	// Applied and Committed are indexes of the log.
+	Applied, Committed uint64
 	// Roster holds the highest certificate that the replica has seen for each place.
 	Roster place.Roster
 	// Peers is in order of ID.
@@ -161,10 +160,6 @@ type PeerStatus struct {
 	ID ID
 	// Connected says that a connection to the peer works in both directions.
 	Connected bool
-	// Recovering says that the peer was lately heard from behind its gate.
-	Recovering bool
-	// Match is the last index that the peer acknowledged. Only a leader knows.
-	Match uint64
 }
 
 var (

@@ -456,21 +456,14 @@ func (c *core) view() View {
 }
 
 func (c *core) status() Status {
-	s := Status{
-		View: c.view(), ID: c.id, Lost: c.lost, Hang: c.hang, Roster: c.log.roster,
-		Compacted: c.log.base.Index, Applied: c.done.Index, Committed: c.done.Index, Last: c.log.last().Index,
-	}
+	s := Status{View: c.view(), Lost: c.lost, Hang: c.hang, Roster: c.log.roster, Applied: c.done.Index, Committed: c.done.Index}
 	if s.Open {
 		s.Committed = c.raft.BasicStatus().GetCommit()
 	} else {
 		s.Waiting = c.waiting()
 	}
 	for _, id := range c.peers {
-		peer := PeerStatus{ID: id, Recovering: c.now < c.probers[id].recoveringUntil}
-		if s.Leader == c.id {
-			peer.Match = c.progress(id).Match
-		}
-		s.Peers = append(s.Peers, peer)
+		s.Peers = append(s.Peers, PeerStatus{ID: id})
 	}
 	return s
 }

@@ -31,15 +31,11 @@ func Write(w io.Writer, parts ...[]byte) error {
 // uses buffer, which may be nil, if the frame fits there. The error is io.EOF
 // only if the stream has ended between two frames.
 func Read(r io.Reader, buffer []byte, limit int) ([]byte, error) {
-	var size [4]byte
-	if _, err := io.ReadFull(r, size[:]); err != nil {
+	var header [4]byte
+	if _, err := io.ReadFull(r, header[:]); err != nil {
 		return nil, err
 	}
-	return ReadBody(r, buffer, binary.LittleEndian.Uint32(size[:]), limit)
-}
-
-// ReadBody is Read for a caller that has read the length itself.
-func ReadBody(r io.Reader, buffer []byte, size uint32, limit int) ([]byte, error) {
+	size := binary.LittleEndian.Uint32(header[:])
 	if int64(size) > int64(limit) {
 		return nil, fmt.Errorf("%w: it has %d bytes, and the limit is %d", ErrTooLarge, size, limit)
 	}
