@@ -18,6 +18,14 @@ type Standing struct {
 	Open Inbox // It holds the messages so far.
 }
 
+// RecordedEpoch is the epoch that State follows.
+func (s Standing) RecordedEpoch() uint64 {
+	if s.Stage == Resting {
+		return s.Open.Epoch - 1
+	}
+	return s.Closed.Epoch - 1
+}
+
 // Inbox names the first messages of an epoch by their root.
 type Inbox struct {
 	Epoch    uint64

@@ -79,7 +79,7 @@ func (w *world) executor(at *chain.Block, state *machine.State) *executor {
 			inboxes[b.Outcome.Epoch] = append(inboxes[b.Outcome.Epoch], m.Chunk())
 		}
 	}
-	e, err := newExecutor(w.genesis, epoch{number: recordedEpoch(s), end: state})
+	e, err := newExecutor(w.genesis, epoch{number: s.RecordedEpoch(), end: state})
 	w.must(err)
 	w.must(e.join(w.Context(), at, inboxes[s.Closed.Epoch], inboxes[s.Open.Epoch]))
 	return e

@@ -76,7 +76,7 @@ func (p *provider) start(ctx context.Context) (*session, *chain.Block, error) {
 		return nil, nil, fmt.Errorf("asking how the ledger stands: %w", err)
 	}
 	s.head = status.Height
-	p.log.Info("caught up", "height", b.Height, "from_epoch", recordedEpoch(standing), "took", time.Since(began).Round(time.Millisecond))
+	p.log.Info("caught up", "height", b.Height, "from_epoch", standing.RecordedEpoch(), "took", time.Since(began).Round(time.Millisecond))
 	return s, b, nil
 }
 

@@ -30,21 +30,13 @@ func (p *provider) newestBlock(ctx context.Context) (*chain.Block, error) {
 	return nil, ctx.Err() // Follow yields a block or an error, so this is never reached.
 }
 
-// recordedEpoch is the epoch that a standing's state follows.
-func recordedEpoch(s chain.Standing) uint64 {
-	if s.Stage == chain.Resting {
-		return s.Open.Epoch - 1
-	}
-	return s.Closed.Epoch - 1
-}
-
 // catchUp downloads the state and the inboxes that a block names, and executes
 // the messages. This is the only way in which it catches up.
 func (p *provider) catchUp(ctx context.Context, b *chain.Block) (*executor, error) {
 	standing := b.Outcome.Standing
-	p.show(fmt.Errorf("it is catching up from the state after epoch %d", recordedEpoch(standing)))
+	p.show(fmt.Errorf("it is catching up from the state after epoch %d", standing.RecordedEpoch()))
 	downloading, stop := context.WithCancelCause(ctx)
-	go func() { stop(p.awaitNewerRecord(downloading, recordedEpoch(standing))) }()
+	go func() { stop(p.awaitNewerRecord(downloading, standing.RecordedEpoch())) }()
 	var closed, open []chain.Hash
 	base, err := p.restore(downloading, standing)
 	if err == nil {
@@ -78,7 +70,7 @@ func (p *provider) awaitNewerRecord(ctx context.Context, recorded uint64) error 
 
 // restore returns the recorded epoch, with its state.
 func (p *provider) restore(ctx context.Context, s chain.Standing) (epoch, error) {
-	base, got := epoch{number: recordedEpoch(s)}, map[parts.ID][]byte{}
+	base, got := epoch{number: s.RecordedEpoch()}, map[parts.ID][]byte{}
 	index, err := p.parts.State(ctx, s.State, nil, got)
 	if err != nil {
 		return base, fmt.Errorf("downloading the state: %w", err)

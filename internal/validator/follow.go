@@ -16,17 +16,9 @@ import (
 // the true one, which cannot happen while the budgets hold.
 var ErrFalseConfirmed = errors.New("the ledger has confirmed a false claim")
 
-// recordedEpoch is the epoch after which the newest recorded state comes.
-func recordedEpoch(s chain.Standing) uint64 {
-	if s.Stage == chain.Resting {
-		return s.Open.Epoch - 1
-	}
-	return s.Closed.Epoch - 1
-}
-
 // confirmedRoot is the root of the state after an epoch, if the standing tells it.
 func confirmedRoot(s chain.Standing, epoch uint64) (root chain.StateRoot, known bool) {
-	if epoch == recordedEpoch(s) {
+	if epoch == s.RecordedEpoch() {
 		return s.State, true
 	}
 	return s.End, s.Stage > chain.Disputing && epoch == s.Closed.Epoch
@@ -109,7 +101,7 @@ func (f *follower) run() (err error) {
 // keepOnlyProved drops the work that a standing does not bear out, since earlier heads may have
 // been a thief's. If they were true it keeps all that a game needs, so a new key costs no tick.
 func (f *follower) keepOnlyProved(s chain.Standing) {
-	recorded := recordedEpoch(s)
+	recorded := s.RecordedEpoch()
 	start, proved := f.confirmed(s, recorded)
 	keepRun := false
 	if r := f.runs[recorded+1]; proved && r != nil && r.from == start.State {
@@ -158,8 +150,8 @@ func (f *follower) spawn(task func(context.Context) (then func() error)) (stop c
 // follow stops the work that the standing has made useless, and starts what it
 // calls for. It assumes nothing of the standing before, except that it was not newer.
 func (f *follower) follow(s chain.Standing) {
-	if recordedEpoch(s) != f.recorded {
-		f.recorded = recordedEpoch(s)
+	if s.RecordedEpoch() != f.recorded {
+		f.recorded = s.RecordedEpoch()
 		f.endSearch()
 	}
 	for epoch := range f.runs {

@@ -52,8 +52,8 @@ func (o outlook) readiness() error {
 		return fmt.Errorf("waiting for the ledger: %w", o.Trouble)
 	case !o.fresh(o.NewestAt):
 		return errors.New("waiting for the ledger")
-	case o.states[recordedEpoch(s)] == nil:
-		return fmt.Errorf("fetching the state after epoch %d", recordedEpoch(s))
+	case o.states[s.RecordedEpoch()] == nil:
+		return fmt.Errorf("fetching the state after epoch %d", s.RecordedEpoch())
 	case s.Stage != chain.Resting && o.states[s.Closed.Epoch] == nil:
 		return fmt.Errorf("executing epoch %d", s.Closed.Epoch)
 	case o.gameOpen():

@@ -98,13 +98,16 @@ type Frontier struct {
 }
 
 // Append adds the next chunk.
-func (f *Frontier) Append(chunk Hash) {
-	h := 0
+func (f *Frontier) Append(chunk Hash) { f.Graft(0, chunk) }
+
+// Graft adds the next 2^height chunks by their root. Len must be a multiple of that number.
+func (f *Frontier) Graft(height int, root Hash) {
+	h := height
 	for ; f.Len>>h&1 == 1; h++ {
-		chunk = Pair(f.Peaks[h], chunk)
+		root = Pair(f.Peaks[h], root)
 	}
-	f.Peaks[h] = chunk
-	f.Len++
+	f.Peaks[h] = root
+	f.Len += 1 << height
 }
 
 // Root is the root at the given height, with zeros after the chunks so far.

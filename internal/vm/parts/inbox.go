@@ -71,28 +71,18 @@ func checkInbox(id ID, data []byte, root func([]merkle.Hash, int) merkle.Hash) e
 	proof, messages := chunksOf(data[1:id.ProofSize()]), Messages(id, data)
 	before := cover(0, id.First)
 	for i, s := range before {
-		graft(&tree, s.height, proof[i])
+		tree.Graft(s.height, proof[i])
 	}
 	for _, s := range cover(id.First, id.End()) {
-		graft(&tree, s.height, root(messages[s.first-id.First:][:1<<s.height], s.height))
+		tree.Graft(s.height, root(messages[s.first-id.First:][:1<<s.height], s.height))
 	}
 	for i, s := range cover(id.End(), id.Messages) {
-		graft(&tree, s.height, proof[len(before)+i])
+		tree.Graft(s.height, proof[len(before)+i])
 	}
 	if tree.Root(trace.InboxHeight) != id.Hash {
 		return ErrFalse
 	}
 	return nil
-}
-
-// graft appends a full subtree to a tree whose length is a multiple of the subtree's.
-func graft(tree *merkle.Frontier, height int, node merkle.Hash) {
-	h := height
-	for ; tree.Len>>h&1 == 1; h++ {
-		node = merkle.Pair(tree.Peaks[h], node)
-	}
-	tree.Peaks[h] = node
-	tree.Len += 1 << height
 }
 
 // lowestKept is the height of the smallest subtrees whose roots an Inbox keeps. That
