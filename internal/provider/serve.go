@@ -9,12 +9,12 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+	"github.com/kestrel-bridge/kestrel/internal/sys/scrape"
 	"github.com/kestrel-bridge/kestrel/internal/ui/explorer"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
@@ -51,7 +51,7 @@ func (p *provider) current() view {
 // handler serves the watcher's API, and with it either quotes or the explorer.
 func (p *provider) handler(ctx context.Context, port *daemon.Port, wallet explorer.WalletConfig) http.Handler {
 	registry := daemon.NewRegistry()
-	registry.MustRegister(metrics{p})
+	scrape.Register(registry, "kestrel_", p.scrape)
 	port.Register(registry)
 	mux := daemon.NewMux(registry, p.ready)
 	mux.Handle(api.NewWatcherHandler(newWatcher(p), daemon.RPCOptions(maxRequest)))
@@ -116,30 +116,22 @@ func (p *provider) Book(context.Context, *api.BookRequest) (*api.BookResponse, e
 	return answer, nil
 }
 
-// metrics shows the view to Prometheus. The rules in deploy/ read it.
-type metrics struct{ p *provider }
-
-func (m metrics) Describe(out chan<- *prometheus.Desc) { prometheus.DescribeByCollect(m, out) }
-
-func (m metrics) Collect(out chan<- prometheus.Metric) {
-	add := func(kind prometheus.ValueType, name, help string, value uint64) {
-		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("kestrel_"+name, help, nil, nil), kind, float64(value))
-	}
-	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
-	v, flag := m.p.current(), map[bool]uint64{true: 1}
-	add(gauge, "watcher_ready", "1 if it has caught up, and hears the ledger.", flag[v.unready == nil])
-	add(gauge, "watcher_height", "The last block that it has executed.", v.height)
-	add(gauge, "watcher_lie_ahead", "1 while a lie's total is above stall_ticks.", flag[v.claims.tally.GetRivalTotal() > m.p.stallTicks()])
-	add(gauge, "watcher_false_confirmed", "1 once the ledger has confirmed a false claim.", flag[errors.Is(v.unready, errFalseConfirmed)])
-	add(gauge, "watcher_uncovered_cents", "How much more Kestrel owes, in balances and unpaid withdrawals, than the escrow holds.", v.uncovered())
-	if !m.p.buys() {
+// scrape shows the view to Prometheus. The rules in deploy/ read it.
+func (p *provider) scrape(s *scrape.Readings) {
+	v := p.current()
+	s.Flag("watcher_ready", "1 if it has caught up, and hears the ledger.", v.unready == nil)
+	s.Gauge("watcher_height", "The last block that it has executed.", float64(v.height))
+	s.Flag("watcher_lie_ahead", "1 while a lie's total is above stall_ticks.", v.claims.tally.GetRivalTotal() > p.stallTicks())
+	s.Flag("watcher_false_confirmed", "1 once the ledger has confirmed a false claim.", errors.Is(v.unready, errFalseConfirmed))
+	s.Gauge("watcher_uncovered_cents", "How much more Kestrel owes, in balances and unpaid withdrawals, than the escrow holds.", float64(v.uncovered()))
+	if !p.buys() {
 		return
 	}
-	add(gauge, "provider_buying", "1 if it is a ready watcher, and sees no reason to stop.", flag[v.whyNotBuying() == nil])
-	add(gauge, "provider_balance_cents", "Its balance on the ledger.", v.balance)
-	add(gauge, "provider_exposure_cents", "What it has paid for withdrawals that the escrow has yet to pay.", v.exposure)
-	add(counter, "provider_bought_total", "Withdrawals that it bought, in the blocks that it has followed.", v.bought)
-	add(counter, "provider_earned_cents_total", "What the escrow paid it for those, less their prices.", v.earned)
-	add(counter, "provider_lost_cents_total", "The prices of those that the escrow did not pay it for.", v.lost)
-	add(counter, "provider_quotes_total", "Quotes that it has signed.", m.p.quotes.Load())
+	s.Flag("provider_buying", "1 if it is a ready watcher, and sees no reason to stop.", v.whyNotBuying() == nil)
+	s.Gauge("provider_balance_cents", "Its balance on the ledger.", float64(v.balance))
+	s.Gauge("provider_exposure_cents", "What it has paid for withdrawals that the escrow has yet to pay.", float64(v.exposure))
+	s.Counter("provider_bought", "Withdrawals that it bought, in the blocks that it has followed.", float64(v.bought))
+	s.Counter("provider_earned_cents", "What the escrow paid it for those, less their prices.", float64(v.earned))
+	s.Counter("provider_lost_cents", "The prices of those that the escrow did not pay it for.", float64(v.lost))
+	s.Counter("provider_quotes", "Quotes that it has signed.", float64(p.quotes.Load()))
 }

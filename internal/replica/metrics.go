@@ -2,7 +2,7 @@ package replica
 
 import (
 	"context"
-	"sync/atomic"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica/seatport"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+	"github.com/kestrel-bridge/kestrel/internal/sys/scrape"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
@@ -75,61 +76,59 @@ func (m *metrics) refused(reason chain.Reason) {
 	}
 }
 
-// watch adds the gauges that are read off a replica when it is scraped.
-func (m *metrics) watch(r *Replica) {
-	r.public.Register(m.registry)
-	gauge := func(name, help string, value func() float64) {
-		promauto.With(m.registry).NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, value)
-	}
-	ofLedger := func(name, help string, value func(*ledger.Ledger) uint64) {
-		gauge(name, help, func() float64 {
-			r.state.mu.RLock()
-			defer r.state.mu.RUnlock()
-			return float64(value(r.state.ledger))
-		})
-	}
-	ofMember := func(name, help string, value func(consensus.Status) uint64) {
-		gauge(name, help, func() float64 { return float64(value(r.member.Status())) })
-	}
-	ofLedger("height", "The last block applied.", (*ledger.Ledger).Height)
-	ofLedger("open_epoch", "The epoch whose inbox is open.", (*ledger.Ledger).OpenEpoch)
-	ofLedger("confirmed_epoch", "The last epoch confirmed.", (*ledger.Ledger).ConfirmedEpoch)
-	ofLedger("recorded_epoch", "The newest epoch whose end state a majority of the replicas has stored.", (*ledger.Ledger).RecordedEpoch)
-	ofLedger("escrow_cents", "The money that backs Kestrel's balances.", func(l *ledger.Ledger) uint64 { return l.Totals().Escrow })
-	ofLedger("escrow_shortfall_cents", "What the escrow lacks to pay a confirmed epoch.", (*ledger.Ledger).Shortfall)
-	ofLedger("seats", "The seats that are taken.", func(l *ledger.Ledger) uint64 { return uint64(len(l.Seats())) })
-	ofLedger("claims", "The claims in the game being played.", func(l *ledger.Ledger) uint64 { return uint64(newPayoutForecast(l).claims) })
-	ofLedger("payout_wait_blocks", "Blocks since the close of the oldest epoch that is still to be confirmed or paid.", longestWait)
-	ofLedger("payout_promise_blocks", "The wait within which promise 2 says that an epoch is paid.", func(l *ledger.Ledger) uint64 { return promise(l.Constants()) })
-	ofMember("gate_open", "1 once the boot gate has opened.", func(s consensus.Status) uint64 { return oneIf(s.Open) })
-	ofMember("leading", "1 while this replica leads.", func(s consensus.Status) uint64 { return oneIf(s.Leading) })
-	ofMember("disk_hangs", "1 while a call to the disk is overdue.", func(s consensus.Status) uint64 { return oneIf(s.Hang != nil) })
-	ofMember("term", "The Raft term.", func(s consensus.Status) uint64 { return s.Term })
-	ofMember("peers_connected", "The other replicas that this one can reach.", func(s consensus.Status) (n uint64) {
-		for _, p := range s.Peers {
-			n += oneIf(p.Connected)
-		}
-		return n
-	})
-	counter := func(name, help string, value func(*api.Disk) uint64) {
-		options := prometheus.CounterOpts{Name: metricPrefix + name + "_total", Help: help}
-		promauto.With(m.registry).NewCounterFunc(options, func() float64 { return float64(value(r.disk())) })
-	}
-	counter("damage", "Damaged files and blocks that were found.", (*api.Disk).GetDamageFound)
-	counter("fetched_blocks", "Blocks that the archive took from peers.", (*api.Disk).GetBlocksFetched)
-	counter("scrubs", "Times that every block was read and checked.", (*api.Disk).GetScrubs)
-	gauge("lacking_blocks", "Blocks that are still to be fetched or indexed.", func() float64 { return float64(r.disk().BlocksLacking) })
-	gauge("floor", "The oldest block that the replica keeps.", func() float64 { return float64(r.state.archive.Floor()) })
-	gauge("disk_lost", "1 while the replica counts as a lost disk.", func() float64 { return float64(oneIf(r.disk().Lost)) })
-	gauge("state_parts_lacking", "Parts of the recorded states that this replica lacks.", func() float64 { return float64(len(r.kept.store.Lacking(true))) })
-	gauge("serving", "1 while the replica is in touch with a leader.", func() float64 { return float64(oneIf(r.ready() == nil)) })
-	gauge("waiting_moves", "Moves taken from clients and not yet answered.", func() float64 { return float64(r.waiting.Load()) })
-	m.watchSeats(&r.seats.Counts)
-	gauge("followers", "Open streams of blocks.", func() float64 { return float64(r.streams.Load()) })
-	gauge("block_age_seconds", "Time since a block was applied.", func() float64 {
-		h, _ := r.state.head.Get()
-		return time.Since(h.appliedAt).Seconds()
-	})
+// scrape shows how the replica stands.
+func (r *Replica) scrape(s *scrape.Readings) {
+	r.state.look(func(l *ledger.Ledger) { scrapeLedger(s, l) })
+	scrapeConsensus(s, r.member.Status())
+	scrapeDisk(s, r.disk())
+	scrapeSeats(s, &r.seats.Counts)
+	head, _ := r.state.head.Get()
+	s.Gauge("block_age_seconds", "Time since a block was applied.", time.Since(head.appliedAt).Seconds())
+	s.Gauge("state_parts_lacking", "Parts of the recorded states that this replica lacks.", float64(len(r.kept.store.Lacking(true))))
+	s.Flag("serving", "1 while the replica is in touch with a leader.", r.ready() == nil)
+	s.Gauge("waiting_moves", "Moves taken from clients and not yet answered.", float64(r.waiting.Load()))
+	s.Gauge("followers", "Open streams of blocks.", float64(r.streams.Load()))
+}
+
+func scrapeLedger(s *scrape.Readings, l *ledger.Ledger) {
+	s.Gauge("height", "The last block applied.", float64(l.Height()))
+	s.Gauge("open_epoch", "The epoch whose inbox is open.", float64(l.OpenEpoch()))
+	s.Gauge("confirmed_epoch", "The last epoch confirmed.", float64(l.ConfirmedEpoch()))
+	s.Gauge("recorded_epoch", "The newest epoch whose end state a majority of the replicas has stored.", float64(l.RecordedEpoch()))
+	s.Gauge("escrow_cents", "The money that backs Kestrel's balances.", float64(l.Totals().Escrow))
+	s.Gauge("escrow_shortfall_cents", "What the escrow lacks to pay a confirmed epoch.", float64(l.Shortfall()))
+	s.Gauge("seats", "The seats that are taken.", float64(len(l.Seats())))
+	s.Gauge("claims", "The claims in the game being played.", float64(newPayoutForecast(l).claims))
+	s.Gauge("payout_wait_blocks", "Blocks since the close of the oldest epoch that is still to be confirmed or paid.", float64(longestWait(l)))
+	s.Gauge("payout_promise_blocks", "The wait within which promise 2 says that an epoch is paid.", float64(promise(l.Constants())))
+}
+
+func scrapeConsensus(s *scrape.Readings, status consensus.Status) {
+	connected := slices.DeleteFunc(slices.Clone(status.Peers), func(p consensus.PeerStatus) bool { return !p.Connected })
+	s.Gauge("peers_connected", "The other replicas that this one can reach.", float64(len(connected)))
+	s.Gauge("term", "The Raft term.", float64(status.Term))
+	s.Flag("gate_open", "1 once the boot gate has opened.", status.Open)
+	s.Flag("leading", "1 while this replica leads.", status.Leading)
+	s.Flag("disk_hangs", "1 while a call to the disk is overdue.", status.Hang != nil)
+}
+
+func scrapeDisk(s *scrape.Readings, disk *api.Disk) {
+	s.Counter("damage", "Damaged files and blocks that were found.", float64(disk.DamageFound))
+	s.Counter("fetched_blocks", "Blocks that the archive took from peers.", float64(disk.BlocksFetched))
+	s.Counter("scrubs", "Times that every block was read and checked.", float64(disk.Scrubs))
+	s.Gauge("lacking_blocks", "Blocks that are still to be fetched or indexed.", float64(disk.BlocksLacking))
+	s.Gauge("floor", "The oldest block that the replica keeps.", float64(disk.Floor))
+	s.Flag("disk_lost", "1 while the replica counts as a lost disk.", disk.Lost)
+}
+
+func scrapeSeats(s *scrape.Readings, c *seatport.Counts) {
+	s.Counter("seat_read_bytes", "Bytes read at the seats' port.", float64(c.BytesIn.Load()))
+	s.Counter("seat_sent_bytes", "Bytes sent at the seats' port.", float64(c.BytesOut.Load()))
+	s.Counter("seat_resets", "Seats' connections that were reset for breaking a rule.", float64(c.Resets.Load()))
+	s.Counter("seat_refusals", "Calls at the seats' port that were not admitted.", float64(c.Refused.Load()))
+	s.Counter("seat_jams", "Times that the link was found jammed, so that a round made no tick.", float64(c.Jams.Load()))
+	s.Counter("seat_loop_seconds", "Time for which the seats' loop has worked.", time.Duration(c.SweepTime.Load()).Seconds())
+	s.Gauge("seats_connected", "Seats' playing connections to this replica.", float64(c.Playing.Load()))
 }
 
 // keepMeasuringSpace asks the disk apart from any scrape, since the call may hang.
@@ -148,27 +147,4 @@ func (m *metrics) keepMeasuringSpace(ctx context.Context, disk vfs.FS, dir strin
 		}
 	}
 	return nil
-}
-
-func (m *metrics) watchSeats(c *seatport.Counts) {
-	with := promauto.With(m.registry)
-	counter := func(name, help string, value func() float64) {
-		with.NewCounterFunc(prometheus.CounterOpts{Name: metricPrefix + "seat_" + name + "_total", Help: help}, value)
-	}
-	count := func(n *atomic.Uint64) func() float64 { return func() float64 { return float64(n.Load()) } }
-	counter("read_bytes", "Bytes read at the seats' port.", count(&c.BytesIn))
-	counter("sent_bytes", "Bytes sent at the seats' port.", count(&c.BytesOut))
-	counter("resets", "Seats' connections that were reset for breaking a rule.", count(&c.Resets))
-	counter("refusals", "Calls at the seats' port that were not admitted.", count(&c.Refused))
-	counter("jams", "Times that the link was found jammed, so that a round made no tick.", count(&c.Jams))
-	counter("loop_seconds", "Time for which the seats' loop has worked.", func() float64 { return time.Duration(c.SweepTime.Load()).Seconds() })
-	options := prometheus.GaugeOpts{Name: metricPrefix + "seats_connected", Help: "Seats' playing connections to this replica."}
-	with.NewGaugeFunc(options, func() float64 { return float64(c.Playing.Load()) })
-}
-
-func oneIf(b bool) uint64 {
-	if b {
-		return 1
-	}
-	return 0
 }

@@ -55,6 +55,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+	"github.com/kestrel-bridge/kestrel/internal/sys/scrape"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
@@ -261,7 +262,8 @@ func (r *Replica) join(cfg Config, credentials place.Credentials, env environmen
 }
 
 func (r *Replica) serve(ctx context.Context, clients, seats net.Listener, cfg Config, disk vfs.FS) error {
-	r.metrics.watch(r)
+	scrape.Register(r.metrics.registry, metricPrefix, r.scrape)
+	r.public.Register(r.metrics.registry)
 	mux := daemon.NewMux(r.metrics.registry, r.ready)
 	mux.Handle(api.NewLedgerHandler(r, daemon.RPCOptions(maxRequest)))
 	mux.Handle(r.partsHandler())

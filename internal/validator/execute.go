@@ -52,7 +52,10 @@ func (r *run) progress() float64 {
 	if h := r.history.Load(); h != nil {
 		return h.Progress()
 	}
-	return flag(r.done.Load())
+	if r.done.Load() {
+		return 1
+	}
+	return 0
 }
 
 // queuedParts holds the longest inbox, so that it is downloaded and saved while its state is still to come.

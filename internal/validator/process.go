@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/cache"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+	"github.com/kestrel-bridge/kestrel/internal/sys/scrape"
 )
 
 // Open returns the validator that the settings describe. The key is all that it waits to read.
@@ -71,7 +72,7 @@ func (v *Validator) Serve(ctx context.Context, c Config) error {
 func (v *Validator) Handler(port *daemon.Port) http.Handler {
 	const maxRequest = 1 << 10
 	registry := daemon.NewRegistry()
-	registry.MustRegister(metrics{v})
+	scrape.Register(registry, "kestrel_validator_", v.scrape)
 	port.Register(registry)
 	mux := daemon.NewMux(registry, v.Ready)
 	mux.Handle(api.NewWatcherHandler(service{v: v}, daemon.RPCOptions(maxRequest)))

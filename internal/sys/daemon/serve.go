@@ -17,6 +17,8 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/kestrel-bridge/kestrel/internal/sys/scrape"
 )
 
 // NewRegistry returns a registry that holds the metrics of the process itself.
@@ -34,31 +36,22 @@ func NewRegistry() *prometheus.Registry {
 
 // Register adds the port's metrics to a registry.
 func (p *Port) Register(r prometheus.Registerer) {
-	const prefix = "kestrel_public_"
-	with := promauto.With(r)
-	locked := func(value func(*schedule) float64) func() float64 {
-		return func() (v float64) {
-			p.update(func(s *schedule, _ time.Duration) { v = value(s) })
-			return v
-		}
-	}
-	gauge := func(name, help string, value func(*schedule) int) {
-		with.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, locked(func(s *schedule) float64 { return float64(value(s)) }))
-	}
-	counter := func(name, help string, value func(*schedule) float64) {
-		with.NewCounterFunc(prometheus.CounterOpts{Name: prefix + name + "_total", Help: help}, locked(value))
-	}
-	gauge("places_taken", "Places that strangers hold.", func(s *schedule) int { return s.taken })
-	gauge("waiting_callers", "Callers that wait for a turn.", (*schedule).waiting)
-	gauge("stuck_calls", "Calls that overran their turns and have not come back, most likely from a disk.", func(s *schedule) (n int) {
-		for _, calls := range s.stuck {
-			n += calls
-		}
-		return n
+	scrape.Register(r, "kestrel_public_", func(out *scrape.Readings) {
+		p.update(func(s *schedule, _ time.Duration) { s.scrape(out) })
 	})
-	counter("turn_seconds", "Time for which callers held turns.", func(s *schedule) float64 { return s.spent.Seconds() })
-	counter("turned_away", "Connections that were reset as they came.", func(s *schedule) float64 { return float64(s.turnedAway) })
-	counter("put_out", "Connections that were reset after they had been let in.", func(s *schedule) float64 { return float64(s.putOut) })
+}
+
+func (s *schedule) scrape(out *scrape.Readings) {
+	stuck := 0
+	for _, calls := range s.stuck {
+		stuck += calls
+	}
+	out.Gauge("places_taken", "Places that strangers hold.", float64(s.taken))
+	out.Gauge("waiting_callers", "Callers that wait for a turn.", float64(s.waiting()))
+	out.Gauge("stuck_calls", "Calls that overran their turns and have not come back, most likely from a disk.", float64(stuck))
+	out.Counter("turn_seconds", "Time for which callers held turns.", s.spent.Seconds())
+	out.Counter("turned_away", "Connections that were reset as they came.", float64(s.turnedAway))
+	out.Counter("put_out", "Connections that were reset after they had been let in.", float64(s.putOut))
 }
 
 // NewMux returns a mux that serves /metrics, /healthz, and /readyz, which
