@@ -56,9 +56,12 @@ func (w *world) leading() *replica {
 	return w.replicas[slices.IndexFunc(w.replicas, func(r *replica) bool { return r.core.view().Leading })]
 }
 
+// These are a block's time at the reference constants, the blocks of the longest
+// wait, and how many blocks the runbook says that a leader may be ahead of its own log.
+const blockTicks, longestWait, blocksAhead = 25, 640, 2
+
 // No call of its is ever overdue, and it applies every entry in the end.
 func TestALeaderHandsOverOnceItsLatenessAddsUp(t *testing.T) {
-	const blockTicks = 25
 	for _, c := range []struct {
 		takes, every int // It takes so many ticks over one entry in so many, and none over the others.
 		keepsLead    bool
@@ -73,7 +76,7 @@ func TestALeaderHandsOverOnceItsLatenessAddsUp(t *testing.T) {
 		must(t, play(t, 5, 1, func(w *world) {
 			old := w.leading()
 			term, overPrompt := old.core.view().Term, 0
-			for entry := 0; entry < 640 && old.core.view().Term == term; entry++ {
+			for entry := 0; entry < longestWait && old.core.view().Term == term; entry++ {
 				old.machineHangs = entry%c.every == 0
 				if old.machineHangs {
 					overPrompt += c.takes - promptTicks
@@ -93,15 +96,49 @@ func TestALeaderHandsOverOnceItsLatenessAddsUp(t *testing.T) {
 	}
 }
 
+// No flush is slow enough to be called a hang. Each takes the writes that were waiting when it began.
+func TestALeaderWithSlowFlushesIsPromptOrHandsOver(t *testing.T) {
+	for _, flush := range []int{electionTicks, blockTicks - 1, blockTicks + 1, blockTicks + promptTicks, 3 * blockTicks / 2, stallTicks - 1} {
+		must(t, play(t, 5, 1, func(w *world) {
+			old := w.leading()
+			w.settle(everything)
+			old.diskHangs = true
+			var last Position
+			var flushing, flushEnds, blocks, proposedAt, late int
+			for now := 0; old.core.view().Leading && blocks < longestWait && late <= 2*stallTicks; now++ {
+				if flushing > 0 && now == flushEnds {
+					w.sync(old, flushing)
+					w.settle(everything)
+					flushing = 0
+				}
+				switch applied := old.applier.at.Index >= last.Index; {
+				case applied && now >= proposedAt+blockTicks:
+					last, blocks, proposedAt = w.propose(old, 8), blocks+1, now
+					w.settle(everything)
+				case !applied && now > proposedAt+promptTicks:
+					late++
+				}
+				if flushing == 0 {
+					flushing, flushEnds = len(old.writes), now+flush
+				}
+				w.pass(1, everything)
+			}
+			if late > 2*stallTicks {
+				t.Errorf("with flushes of %d ticks, it still leads after %d blocks that were %d ticks late in all", flush, blocks, late)
+			}
+		}))
+	}
+}
+
 func TestALeaderAppliesWhatTheOthersHaveStoredAndSurvivesTheLossOfItsOwnWrites(t *testing.T) {
 	must(t, play(t, 5, 1, func(w *world) {
 		old := w.leading()
 		w.settle(everything)
 		old.diskHangs = true
-		for ahead := 1; ahead <= maxAhead; ahead++ {
+		for ahead := 1; ahead <= 2*blocksAhead; ahead++ {
 			at := w.propose(old, 8)
 			w.settle(everything)
-			if applied := old.applier.at == at; applied != (ahead <= maxAhead/2) {
+			if applied := old.applier.at == at; applied != (ahead <= blocksAhead) {
 				t.Errorf("with %d entries not yet stored, the last entry was applied: %v", ahead, applied)
 			}
 		}

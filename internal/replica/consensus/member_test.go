@@ -153,7 +153,7 @@ func TestALeaderWhoseDiskHangsHandsOver(t *testing.T) {
 	free := sync.OnceFunc(func() { close(release) })
 	defer free()
 	c.members[old].drag.Store(new(func() { <-release }))
-	if c.write(maxAhead/2+1, 100) == old {
+	if c.write(blocksAhead+1, 100) == old {
 		t.Error("the leader has run further ahead of its disk than it may")
 	}
 	free()
