@@ -8,16 +8,17 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
-// Rounds of scrubbing are scrubBlocks block times apart, and take at most one part in scrubShare of the time.
+// Rounds of scrubbing are scrubBlocks block times apart, or further if they would take more than one part in
+// scrubShare of the time. The pause has a limit, or a disk that hung for an hour would go unread for a day.
 const (
-	scrubBlocks = 30
-	scrubShare  = 20
+	scrubBlocks, mostScrubBlocks = 30, 150
+	scrubShare                   = 20
 )
 
 // keepScrubbing looks for damage, round after round, before a client or a restart meets it.
 func (r *Replica) keepScrubbing(ctx context.Context, round func(context.Context)) error {
 	var took time.Duration
-	for wait.For(ctx, max(scrubBlocks*r.blockTime, scrubShare*took)) {
+	for wait.For(ctx, min(max(scrubBlocks*r.blockTime, scrubShare*took), mostScrubBlocks*r.blockTime)) {
 		start := time.Now()
 		round(ctx)
 		took = time.Since(start)
