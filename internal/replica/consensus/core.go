@@ -22,7 +22,7 @@ const (
 	// A leader is late once it has taken promptTicks to apply what is committed. That is less than
 	// a block leaves beside its round. One tick of its lateness is forgiven in each forgiveTicks.
 	promptTicks, forgiveTicks = 4, 200
-	// maxAhead is how many of the log's writes may be under way before the state machine waits for them.
+	// maxAhead is how many of the log's writes may be under way before a leader's state machine waits for them.
 	// An entry takes two, since Raft also asks for one when the entry is committed.
 	maxAhead = 4
 
@@ -318,12 +318,18 @@ func (c *core) ready(rd raft.Ready) {
 	}
 }
 
-// runAhead lets an entry be applied once a majority has stored it, though this replica's own write is
-// still under way. So a slow flush at the leader holds up no block. Votes and acknowledgements do wait
-// for the disk, and a state that a crash leaves ahead of its log is as good as one that was imported.
+// runAhead lets a leader apply an entry once a majority has stored it, though its own write is still
+// under way. So a slow flush at the leader holds up no block. Its acknowledgement does wait for the
+// disk, and a state that a crash leaves ahead of its log is as good as one that was imported.
+//
+// A follower must not do the same. It may be storing a snapshot, and if Raft heard first of the
+// entries after that, it would take the snapshot for the end of the log, and vote accordingly.
 func (c *core) runAhead(replies []*pb.Message) {
+	if c.raft.BasicStatus().RaftState != raft.StateLeader || len(c.unstored) > maxAhead {
+		return
+	}
 	for _, m := range replies {
-		if m.GetType() == pb.MsgStorageAppendResp && m.Snapshot == nil && len(c.unstored) <= maxAhead {
+		if m.GetType() == pb.MsgStorageAppendResp {
 			c.step(m) // Raft hears it again when the write ends, and ignores that.
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 // The log's own writes go on here, as they do when only reads hang. Raft alone would see nothing wrong.
@@ -161,5 +163,63 @@ func TestALeaderWhoseLogFallsEverFurtherBehindHandsOver(t *testing.T) {
 		if old.core.view().Leading {
 			t.Error("it keeps the lead")
 		}
+	}))
+}
+
+// While Raft holds a snapshot that is not yet stored, it takes the snapshot for the end of its log
+// unless later entries are waiting too. So a follower that ran ahead would forget those when it voted.
+func TestAFollowerThatIsStoringASnapshotVotesByAllThatItWillAcknowledge(t *testing.T) {
+	must(t, play(t, 5, 1, func(w *world) {
+		first := w.leading()
+		rest := slices.DeleteFunc(slices.Clone(w.replicas), func(r *replica) bool { return r == first })
+		second, witness, third, slow := rest[0], rest[1], rest[2], rest[3]
+		heartbeat := func(leader *replica, pass func(packet) bool) {
+			w.network = nil
+			w.step(leader, (*core).tick)
+			w.settle(pass)
+		}
+
+		// A crash leaves the first leader's state ahead of its log, which then starts where the others' end.
+		var end Position
+		for end == (Position{}) || first.archive.Saved() != end {
+			first.diskHangs = false
+			w.settle(among(first.id, second.id, witness.id, third.id))
+			first.diskHangs = true
+			end = w.propose(first, 8)
+			w.settle(among(first.id, second.id, witness.id, third.id))
+		}
+		w.network = nil
+		w.crash(first, 0)
+		w.boot(first)
+
+		// It is elected again, and has time only to give the slow follower a snapshot.
+		w.settle(func(p packet) bool { return p.to == slow.id || !ofType(pb.MsgApp)(p) })
+		slow.diskHangs = true
+		heartbeat(first, among(first.id, slow.id))
+		if slow.core.log.base != end || slow.log.base == end {
+			t.Fatal("the follower is not storing the snapshot")
+		}
+
+		// The second leader sends it an entry that the third lacks.
+		for _, r := range []*replica{second, witness, third} {
+			w.step(r, func(c *core) { must(t, c.raft.ForgetLeader()) })
+		}
+		w.step(second, func(c *core) { must(t, c.raft.Campaign()) })
+		w.settle(among(second.id, witness.id, third.id))
+		saved := w.propose(second, 8)
+		w.settle(among(second.id, witness.id))
+		heartbeat(second, among(second.id, slow.id))
+
+		// An old offer of the lead reaches the third, which asks for votes before the slow disk has answered.
+		w.network = nil
+		w.stand(third.id)
+		w.settle(among(first.id, third.id, slow.id))
+		slow.diskHangs = false
+		w.settle(among(second.id, slow.id))
+		if second.applier.at != saved {
+			t.Fatal("the entry was not committed")
+		}
+		w.settle(among(first.id, third.id, slow.id))
+		w.recover()
 	}))
 }
