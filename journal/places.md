@@ -50,5 +50,4 @@ the log. With calm spells, and partitions that set the two holders against each 
 - A stolen key is trusted by each replica until that one hears of the next. Nothing undoes what a thief did before.
 - The simulation's old holders are honest. Those that lie are tried only in scripts.
 - Whoever has old keys for three places, and sits on the path of a replica that has lost its disk, can give it a false log.
-- A replica that has lost its roster may take its genesis, or old blocks, from a replaced key until it hears a true peer.
 - The authority cannot be replaced, since the genesis names it.

@@ -8,7 +8,7 @@ replica has stored itself, and a round's clock stands until its block is applied
 
 **Two rules** now replace the two counters that judged a leader.
 
-- **A replica applies what a majority has stored,** up to two blocks ahead of its own log. Its votes and acknowledgements still wait for its disk. A crash can leave its state ahead of its log,
+- **A leader applies what a majority has stored,** up to two blocks ahead of its own log. ([A follower must not.](stealing-recovery.md#a-second-attack)) Its votes and acknowledgements still wait for its disk. A crash can leave its state ahead of its log,
   which the boot gate already had to mend after an import, and which the simulation now meets all the time.
 - **A leader's lateness adds up.** It is late once it has taken 0.32 s to apply a committed block, which is less than a block leaves beside its round. After 4 s of that it hands over. A two-hundredth of the time is forgiven.
   Before, one prompt block cleared its record, and anything under 0.8 s was prompt.

@@ -49,6 +49,27 @@ or a deaf leader and a follower whose reads hung. The validator was wiped at a c
 
 We also read, without finding a way in: the validator's loop with old heads, the cache, the downloader, the pruning of states, and the choice of a relay.
 
+## A second attack
+
+Another reader took what had changed since: running ahead of the log, lateness that adds up, the one way to fetch and to scrub, the refilling of inboxes, and the tiered history.
+
+**A committed entry was lost.** Followers too ran ahead of their logs, but not of a snapshot. If Raft hears that the entries after a snapshot are stored, and the snapshot is not, it takes the snapshot
+for the end of its log. A follower with a slow disk then acknowledged an entry, and voted for a candidate that lacked it. That needs a new leader whose log ends just at the old leader's snapshot,
+which a crash with the state ahead of the log provides. A script on the real cores forks the log, where 6,000 more seeds of the simulation at each size found nothing. We did not get real processes to meet so narrow a race.
+Only a leader runs ahead now, and a leader is never storing a snapshot.
+
+**One answer from a replaced key poisoned a replica for good.** A replica that had lost its log, and so its roster, asked its peers for things while its gate was still learning who they were.
+For one second it was let reach only the thief. These were five whole replicas in one process, on real sockets.
+
+| the thief's answer | what the replica then did |
+|---|---|
+| Empty blocks for a file that was lost, the oldest first, so that none could be checked against the next. | It served them. If it lacked the block before too, it refused the true one for ever. |
+| That the recorded state is of epoch 2^40. | It kept that list in place of its ledger's, so it would store no later state, and as leader record none. |
+
+We could have checked each kind of answer. Instead no request leaves until the gate has reports enough for a goal, which is when the roster is known to be good. The genesis is fetched earlier, but its hash is known.
+
+**A hang put off the next scrub for twenty times as long.** In a drill a replica's reads hung for 15 s, and a bit that flipped afterwards went unfound for 150 s, where a round was due every 3. The pause now has a limit of 150 blocks.
+
 ## What is still open
 
 - A leader whose links to its peers are slow keeps the lead. Ticks then go on, but may take two blocks each. (One with flushes of 0.7 s did too, until [the rule was replaced](slow-leader.md).)

@@ -31,6 +31,7 @@ const (
 	testFunds    = 1_000_000
 	seated       = 0 // the account that holds a seat
 	stranger     = testAccounts
+	authority    = -1 // This key certifies the replicas.
 )
 
 func secret(i int) ed25519.PrivateKey {
@@ -95,10 +96,13 @@ func startCluster(t *testing.T, size int, constants chain.Constants) *cluster {
 }
 
 // certify makes the credentials of a chain's replicas, which changes its id.
-func certify(t *testing.T, g *genesis.Genesis, replicas int) []place.Credentials {
-	_, credentials, err := place.Found(replicas)
-	must(t, err)
-	g.Authority = credentials[0].Authority
+func certify(t *testing.T, g *genesis.Genesis, replicas int) (credentials []place.Credentials) {
+	g.Authority = account(authority)
+	for i := range uint8(replicas) {
+		own, err := place.Draw(secret(authority), uint8(replicas), i+1, 1)
+		must(t, err)
+		credentials = append(credentials, own)
+	}
 	return credentials
 }
 

@@ -22,7 +22,7 @@ func (r *Replica) mountExplorer(ctx context.Context, mux *http.ServeMux, wallet 
 	for id := consensus.ID(1); int(id) <= r.replicas; id++ {
 		peer := self
 		if id != r.member.ID() {
-			peer, err = client.Dial([]string{id.URL()}, client.WithHTTPClient(r.member.Peers().Client))
+			peer, err = client.Dial([]string{id.URL()}, client.WithHTTPClient(r.member.Onlooker()))
 			if err != nil {
 				return err
 			}

@@ -97,7 +97,7 @@ type Config struct {
 
 	// Held keeps the gate shut until [Member.Release], for a program that must first
 	// fetch something from the peers that the log does not hold. Handler and
-	// [Member.Peers] work meanwhile. A ledger of one is never held.
+	// [Member.Peers] do not wait for that. A ledger of one is never held.
 	Held bool
 
 	// ElectionTimeout is the least silence after which a leader is replaced;

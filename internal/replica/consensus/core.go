@@ -47,6 +47,8 @@ type core struct {
 	importing bool
 	// lost is true until the disk holds a log that is vouched for.
 	lost bool
+	// acquainted is false until the gate has had reports enough for a goal. Until then the roster may be old.
+	acquainted bool
 
 	// hang names a call to the disk that is overdue, or is nil. Whoever needs that call, or
 	// a lock that it holds, may wait for ever, and nothing says who that is. So meanwhile

@@ -227,6 +227,7 @@ func (c *core) lostMajority(best Position) (lost []ID) {
 }
 
 func (c *core) pursue(to goal) {
+	c.acquainted = true
 	if c.held {
 		return // the next reports give a goal again
 	}

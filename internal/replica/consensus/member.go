@@ -58,9 +58,10 @@ type Member struct {
 
 // milestones is all that a caller can be waiting for.
 type milestones struct {
-	view  View
-	done  Position
-	freed uint64
+	view       View
+	done       Position
+	freed      uint64
+	acquainted bool
 }
 
 // MinElectionTimeout is the least [Config.ElectionTimeout].
@@ -175,7 +176,7 @@ func (m *Member) step(input func(*core)) {
 	}
 	m.writes.put(out.writes...)
 	m.jobs.put(out.jobs...)
-	m.publish(milestones{view: m.core.view(), done: m.core.done, freed: m.core.reads.freed})
+	m.publish(milestones{view: m.core.view(), done: m.core.done, freed: m.core.reads.freed, acquainted: m.core.acquainted})
 }
 
 func (m *Member) publish(now milestones) {
@@ -299,8 +300,30 @@ func (m *Member) Release() {
 // ID is the replica that the credentials name.
 func (m *Member) ID() ID { return m.id }
 
-// Peers reaches the other replicas, and no holder of a key that is known to be replaced.
-func (m *Member) Peers() Peers { return m.transport.peers() }
+// Peers reaches the other replicas, and no holder of a key that a majority knows to be replaced.
+// A disk may have lost the roster, so each request waits until the gate has heard from enough of them.
+func (m *Member) Peers() Peers {
+	peers := m.transport.peers()
+	peers.Client = &http.Client{Transport: wary{m}}
+	return peers
+}
+
+// wary is a member as the [http.RoundTripper] of its [Member.Peers].
+type wary struct{ *Member }
+
+func (m wary) RoundTrip(request *http.Request) (*http.Response, error) {
+	err := m.await(request.Context(), func(p milestones) (bool, error) { return p.acquainted, nil })
+	if err == nil {
+		return m.transport.client.Transport.RoundTrip(request)
+	}
+	if request.Body != nil {
+		_ = request.Body.Close() // The first error says more.
+	}
+	return nil, fmt.Errorf("waiting to hear who holds each place: %w", err)
+}
+
+// Onlooker is the client of [Member.Peers] without the wait, for answers that are only shown to people.
+func (m *Member) Onlooker() *http.Client { return m.transport.client }
 
 // Dial is [Member.Peers] for a replica that cannot open its member yet. It has no roster,
 // so the holder of a replaced key may answer, and the caller must check all that it is sent.
