@@ -130,7 +130,8 @@ func (l *leader) commitBlock(ctx context.Context, start time.Time, tick bool) er
 	for _, a := range append(answers, l.refused...) {
 		p := a.Ticket.pending
 		p.receipts[a.Ticket.index] = a.Receipt
-		if p.left--; p.left == 0 {
+		p.left--
+		if p.left == 0 {
 			p.done(decision{b.Height, p.receipts})
 		}
 	}

@@ -79,7 +79,8 @@ func openStore(disk vfs.FS, dir string, logger *slog.Logger, failed func(error))
 	s := &store{fs: disk, dir: dir, logger: logger, failed: failed, damaged: make(chan error, 1)}
 	// It is read before it is opened for writing, since that deletes whatever a damaged manifest does not list.
 	var err error
-	if s.summary, s.log, err = s.readUpTo(notedSerial(disk, dir)); err == nil {
+	s.summary, s.log, err = s.readUpTo(notedSerial(disk, dir))
+	if err == nil {
 		err = s.open()
 	}
 	if storage.IsDamage(err) {
@@ -109,7 +110,8 @@ func (s *store) open() (err error) {
 	if err != nil {
 		return err
 	}
-	if s.note, err = s.fs.OpenReadWrite(s.fs.PathJoin(s.dir, serialFile), vfs.WriteCategoryUnspecified); err != nil {
+	s.note, err = s.fs.OpenReadWrite(s.fs.PathJoin(s.dir, serialFile), vfs.WriteCategoryUnspecified)
+	if err != nil {
 		return errors.Join(err, s.close())
 	}
 	return nil
@@ -156,7 +158,8 @@ func load(db *pebble.DB) (h summary, log memLog, err error) {
 	if err := wire.CheckFirstByte("the log", value, storeFormat); err != nil {
 		return h, log, err
 	}
-	if h, err = parseFixed[summary](value); err != nil {
+	h, err = parseFixed[summary](value)
+	if err != nil {
 		return h, log, fmt.Errorf("summary: %w", err)
 	}
 	log = memLog{term: h.Term, vote: h.Vote, vouched: h.Vouched, base: h.Base}

@@ -113,7 +113,8 @@ func (s *peerStream) writeFrames(ctx context.Context, conn net.Conn) error {
 // writeLetters encodes in scratch, and returns it for the next call.
 func writeLetters(w io.Writer, scratch []byte, letters []letter) (_ []byte, err error) {
 	for _, l := range letters {
-		if scratch, err = appendLetter(scratch[:0], l); err != nil {
+		scratch, err = appendLetter(scratch[:0], l)
+		if err != nil {
 			return nil, err
 		}
 		if err := frame.Write(w, scratch); err != nil {
@@ -129,7 +130,8 @@ func readFrames(conn io.ReadWriter, pulse time.Duration, deliver func(letter)) e
 	var body []byte
 	for {
 		var err error
-		if body, err = frame.Read(r, body, maxMessage); err != nil {
+		body, err = frame.Read(r, body, maxMessage)
+		if err != nil {
 			return err
 		}
 		if len(body) == 0 {

@@ -129,7 +129,8 @@ func (g *Game) Due(top chain.Node) []Due {
 	var visit func(height int, id nodeID, path uint64)
 	visit = func(height int, id nodeID, path uint64) {
 		s := &g.levels[height].states[id]
-		switch path += uint64(s.local); {
+		path += uint64(s.local)
+		switch {
 		case s.stopped == endless:
 		case s.bisected():
 			visit(height-1, s.left, path)

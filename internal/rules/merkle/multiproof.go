@@ -49,7 +49,8 @@ func (p *Multiproof) Root(height int) (Hash, bool) {
 	visit = func(height int, index uint64) Hash {
 		switch {
 		case !p.nextIsUnder(chunks, height, index):
-			if siblings++; siblings > len(p.Siblings) {
+			siblings++
+			if siblings > len(p.Siblings) {
 				return Hash{}
 			}
 			return p.Siblings[siblings-1]

@@ -46,7 +46,8 @@ func (ConfigFile) BeforeResolve(ctx *kong.Context, trace *kong.Path) error {
 		if !ok {
 			return fmt.Errorf("%s: unknown key %q; the keys are %s", path, key, strings.Join(slices.Sorted(maps.Keys(flags)), ", "))
 		}
-		if values[key], err = asFlag(flag, values[key], filepath.Dir(path)); err != nil {
+		values[key], err = asFlag(flag, values[key], filepath.Dir(path))
+		if err != nil {
 			return fmt.Errorf("%s: %s %w", path, key, err)
 		}
 	}

@@ -29,7 +29,8 @@ func Origin(url string) (string, error) {
 func (c Public) allowedOrigins() (origins []string, err error) {
 	for _, origin := range c.Origins {
 		if origin != "*" {
-			if origin, err = Origin(origin); err != nil {
+			origin, err = Origin(origin)
+			if err != nil {
 				return nil, BadKey("origins", "%v", err)
 			}
 		}

@@ -89,7 +89,8 @@ func NewPort(c Public, log *slog.Logger) (p *Port, err error) {
 		}
 		p.exempt = append(p.exempt, prefix)
 	}
-	if p.origins, err = c.allowedOrigins(); err != nil {
+	p.origins, err = c.allowedOrigins()
+	if err != nil {
 		return nil, err
 	}
 	p.tls, err = c.loadTLS()

@@ -56,7 +56,8 @@ func Write(disk vfs.FS, path string, parts ...[]byte) error {
 	digest := digestFor(disk, path)
 	for _, part := range parts {
 		for chunk := range slices.Chunk(part, step) {
-			if digest.Write(chunk); err == nil {
+			digest.Write(chunk)
+			if err == nil {
 				_, err = f.Write(bytes.Clone(chunk)) // Write is allowed to change its argument
 			}
 		}

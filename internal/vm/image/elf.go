@@ -27,7 +27,8 @@ func (m *Image) readELF(file []byte, limit uint64) (program trace.Program, err e
 		m.Segments = append(m.Segments, Segment{p.Vaddr, file[p.Off : p.Off+p.Filesz]})
 	}
 	program.Entry = f.Entry
-	if program.DataStart, err = dataStart(f, segments); err != nil {
+	program.DataStart, err = dataStart(f, segments)
+	if err != nil {
 		return program, err
 	}
 	if usesCompressed(f, file) {
