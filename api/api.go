@@ -58,7 +58,7 @@ func (r *SubmitResponse) Chain() (receipts []chain.Receipt, err error) {
 	if r.Refusal != "" {
 		var reason chain.Reason
 		if err := reason.UnmarshalText([]byte(r.Refusal)); err != nil {
-			return nil, err
+			return nil, fmt.Errorf("reading a refusal: %w", err)
 		}
 		return nil, reason
 	}
@@ -66,7 +66,7 @@ func (r *SubmitResponse) Chain() (receipts []chain.Receipt, err error) {
 	for i, receipt := range r.Receipts {
 		receipts[i], err = receipt.Chain()
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("reading a receipt: %w", err)
 		}
 	}
 	return receipts, nil

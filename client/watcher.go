@@ -88,7 +88,7 @@ func (w *Watcher) Page(ctx context.Context, epoch uint64, number uint32) (chain.
 	move.Page = (*chain.Page)(answer.Page)
 	for i, sibling := range answer.Path {
 		if err := move.Path[i].UnmarshalText([]byte(sibling)); err != nil {
-			return chain.PayPage{}, err
+			return chain.PayPage{}, fmt.Errorf("reading the path of the watcher's page: %w", err)
 		}
 	}
 	return move, nil

@@ -49,7 +49,7 @@ func build(out string) error {
 	cmd.Env = append(os.Environ(), "GOOS=linux", "GOARCH=riscv64", "GORISCV64=rva20u64", "CGO_ENABLED=0", "GOEXPERIMENT=")
 	cmd.Stderr = os.Stderr
 	if err := cmd.Run(); err != nil {
-		return err
+		return fmt.Errorf("compiling the guest: %w", err)
 	}
 	code, entry, err := ownCode(linked)
 	if err != nil {

@@ -109,11 +109,11 @@ func Zip(to io.Writer, dir string) error {
 func Unzip(zipped []byte, id chain.ID) (*genesis.Genesis, error) {
 	z, err := zip.NewReader(bytes.NewReader(zipped), int64(len(zipped)))
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("unzipping a genesis: %w", err)
 	}
 	// Nothing is compressed, so a stranger's file cannot grow beyond what was read.
 	if slices.ContainsFunc(z.File, func(f *zip.File) bool { return f.Method != zip.Store || f.UncompressedSize64 > uint64(len(zipped)) }) {
-		return nil, zip.ErrFormat
+		return nil, fmt.Errorf("unzipping a genesis: %w", zip.ErrFormat)
 	}
 	g, err := readAll(z)
 	if err == nil && g.ID() != id {
@@ -230,7 +230,7 @@ func readAccounts(dir fs.FS) ([]genesis.Account, chain.Hash, error) {
 	var b [genesis.AccountSize]byte
 	for i := range accounts {
 		if _, err := io.ReadFull(r, b[:]); err != nil {
-			return nil, chain.Hash{}, err
+			return nil, chain.Hash{}, fmt.Errorf("reading %s: %w", accountsFile, err)
 		}
 		accounts[i] = genesis.Account{Key: chain.Key(b[:]), Ledger: binary.LittleEndian.Uint64(b[32:]), Kestrel: binary.LittleEndian.Uint64(b[40:])}
 	}

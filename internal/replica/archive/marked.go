@@ -73,7 +73,7 @@ func Receive(from io.Reader, want Range, take func(Marked) error) error {
 		case errors.Is(err, io.EOF):
 			return nil
 		case err != nil:
-			return err
+			return fmt.Errorf("reading a peer's block: %w", err)
 		}
 		r, err := DecodeMarked(data)
 		if err == nil {

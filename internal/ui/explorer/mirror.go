@@ -44,13 +44,16 @@ type instruction struct {
 
 func newMirror(status *api.StatusResponse, epoch *api.Epoch) (*mirror, error) {
 	closed, err := epoch.Close()
+	if err != nil {
+		return nil, fmt.Errorf("reading how epoch %d closed: %w", epoch.Number, err)
+	}
 	c := status.Constants.Chain()
 	return &mirror{
 		constants: c, program: trace.Program{Entry: status.Program.GetEntry(), DataStart: status.Program.GetDataStart()},
 		closed: epoch.Closed, present: cmp.Or(epoch.Confirmed, status.Height), height: epoch.Closed,
 		game:   game.New(closed.Epoch, closed.Start, c.TraceBits, c.Window),
 		proofs: map[chain.Node]instruction{},
-	}, err
+	}, nil
 }
 
 // openMirror returns the mirror of a closed epoch, as it was before its game.
@@ -112,7 +115,7 @@ func (m *mirror) follow(b *chain.Block) error {
 		case chain.Prove:
 			d, err := judge.Describe(m.program, move.Node.Start, move.Witness)
 			if err != nil {
-				return err
+				return fmt.Errorf("reading a proof in block %d: %w", b.Height, err)
 			}
 			m.proofs[move.Node] = instruction{d.Registers[0], d.Instruction}
 		}

@@ -151,7 +151,7 @@ func (w *Wallet) trackMessage(ctx context.Context, m *api.Move, opening string, 
 	for wait.For(ctx, askAgainAfter) {
 		status, err := w.Ledger.Status(ctx)
 		if err != nil {
-			return err
+			return fmt.Errorf("waiting for epoch %d to be confirmed: %w", m.Message.Epoch, err)
 		}
 		if status.ConfirmedEpoch >= m.Message.Epoch {
 			v = w.askVerdict(ctx, m.Message)
