@@ -1,5 +1,5 @@
 // Package api is the bridge's protobuf schema and the code generated from it.
-// Nodes serve it with ConnectRPC, so gRPC-Web and curl with JSON both work; see
+// Daemons serve it with ConnectRPC, so gRPC-Web and curl with JSON both work; see
 // docs/api.md. Go programs should call it through package client.
 //
 // The functions here translate between the schema, which is meant to be read

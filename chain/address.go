@@ -58,7 +58,7 @@ func (k *Key) UnmarshalText(text []byte) error {
 // can make a signature that passes for it.
 //
 // It compares bytes, since decoding three million points would add many seconds
-// to the start of every node. A test derives the list from the curve.
+// to the start of every replica. A test derives the list from the curve.
 func (k Key) SmallOrder() bool {
 	k[31] &^= 0x80 // the sign of x, which does not change the order
 	return slices.Contains(smallOrderYs, k)

@@ -56,7 +56,7 @@ type Outcome struct {
 	Escrow, Fees, Burnt uint64
 
 	// Standing is here so that a block's hash vouches for the state and the inboxes
-	// from which a node catches up, as well as for the messages that follow them.
+	// from which a daemon catches up, as well as for the messages that follow them.
 	Standing Standing
 }
 

@@ -38,7 +38,7 @@ type follower struct {
 
 	next   uint64
 	parent chain.Hash // zero before the first block
-	parts  []byte     // of the block that is arriving
+	pieces []byte     // of the block that is arriving
 }
 
 var errStopped = errors.New("the caller stopped following")
@@ -88,7 +88,7 @@ func (f *follower) stream(ctx context.Context, r replica) error {
 	silence := time.AfterFunc(f.client.patience(), func() { cancel(errSilent) })
 	defer silence.Stop()
 
-	f.parts = f.parts[:0]
+	f.pieces = f.pieces[:0]
 	stream, err := r.Follow(ctx, &api.FollowRequest{From: f.next, GameOnly: f.gameOnly})
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
@@ -108,10 +108,10 @@ func (f *follower) stream(ctx context.Context, r replica) error {
 func (f *follower) receive(m *api.FollowResponse) error {
 	f.client.heard(m.BlockTimeMs)
 	f.client.saw(m.Head)
-	if len(f.parts)+len(m.Block)+int(m.Rest) > maxAnswer {
+	if len(f.pieces)+len(m.Block)+int(m.Rest) > maxAnswer {
 		return errors.New("the replica sent a block that is too large")
 	}
-	f.parts = append(slices.Grow(f.parts, len(m.Block)+int(m.Rest)), m.Block...)
+	f.pieces = append(slices.Grow(f.pieces, len(m.Block)+int(m.Rest)), m.Block...)
 	if m.Rest > 0 {
 		return nil
 	}
@@ -120,8 +120,8 @@ func (f *follower) receive(m *api.FollowResponse) error {
 		f.next = cmp.Or(f.next, m.Head+1)
 		return nil
 	}
-	b, err := chain.DecodeBlock(f.parts)
-	f.parts = f.parts[:0]
+	b, err := chain.DecodeBlock(f.pieces)
+	f.pieces = f.pieces[:0]
 	switch {
 	case err != nil:
 		return err

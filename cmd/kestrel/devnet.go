@@ -45,7 +45,7 @@ func (c *devnetCmd) Run(ctx context.Context) (err error) {
 		select {
 		case <-ctx.Done():
 			return nil
-		case crash := <-devnet.Crashes(): // killing a node is a fair thing to try on a devnet
+		case crash := <-devnet.Crashes(): // killing a daemon is a fair thing to try on a devnet
 			fmt.Fprintln(os.Stderr, crash)
 		}
 	}

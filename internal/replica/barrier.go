@@ -20,7 +20,7 @@ import (
 // lastBarrier is when such a barrier last passed, or zero once one is overdue.
 type lastBarrier struct{ at time.Time }
 
-func (t lastBarrier) lost() bool { return t.at.IsZero() }
+func (last lastBarrier) lost() bool { return last.at.IsZero() }
 
 // barrierTimeout is how long a barrier may take before clients are sent elsewhere.
 func (r *Replica) barrierTimeout() time.Duration { return max(r.blockTime*3/4, 500*time.Millisecond) }
@@ -36,8 +36,8 @@ func (r *Replica) keepPassingBarriers(ctx context.Context) error {
 	defer beat.Stop()
 	for announce := true; ; {
 		if r.passBarrier(ctx) {
-			if t, _ := r.lastBarrier.Get(); t.lost() {
-				r.log.Info("serving", "height", r.state.height())
+			if last, _ := r.lastBarrier.Get(); last.lost() {
+				r.log.Info("serving", "height", r.applied.height())
 				announce = true
 			}
 			if announce {
@@ -59,7 +59,7 @@ func (r *Replica) keepPassingBarriers(ctx context.Context) error {
 // still frees the calls that waited for it.
 func (r *Replica) passBarrier(ctx context.Context) bool {
 	late := time.AfterFunc(r.barrierTimeout(), func() {
-		if t, _ := r.lastBarrier.Get(); !t.lost() {
+		if last, _ := r.lastBarrier.Get(); !last.lost() {
 			r.log.Warn("not serving", "why", r.whyNot())
 			r.lastBarrier.Set(lastBarrier{})
 		}
@@ -79,7 +79,7 @@ func (r *Replica) passBarrier(ctx context.Context) bool {
 // ready is nil if a barrier has passed lately. Otherwise it says why none has.
 func (r *Replica) ready() error {
 	// The age matters to a process that has just been paused.
-	if t, _ := r.lastBarrier.Get(); time.Since(t.at) > 2*r.barrierTimeout() {
+	if last, _ := r.lastBarrier.Get(); time.Since(last.at) > 2*r.barrierTimeout() {
 		return errors.New(r.whyNot())
 	}
 	return nil
@@ -112,7 +112,7 @@ type barriers struct {
 	failed wait.Latest[uint64] // Each failure ends the calls that wait for the leader.
 }
 
-// barrier returns once the state holds every block that was committed before the call.
+// barrier returns once the ledger holds every block that was committed before the call.
 func (r *Replica) barrier(ctx context.Context) error {
 	b := &r.barriers
 	if !r.gateOpen.Load() {

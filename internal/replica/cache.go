@@ -16,9 +16,9 @@ const (
 	cacheBlocks = 1024     // likewise
 	cacheLoads  = 4        // at once, however many clients are catching up
 
-	// partSize is the most of a block that a client is handed at a time, and
+	// pieceSize is the most of a block that a client is handed at a time, and
 	// so the most that one who does not read can keep in memory.
-	partSize = 64 << 10
+	pieceSize = 64 << 10
 )
 
 // blockCache holds the blocks last applied and the blocks last read from the
@@ -63,31 +63,31 @@ func newBlockCache(a *archive.Archive) *blockCache {
 }
 
 func newCachedBlocks() *cachedBlocks {
-	s := new(cachedBlocks)
-	s.blocks, _ = simplelru.NewLRU(cacheBlocks, func(_ uint64, b *cachedBlock) { s.bytes -= b.size() }) // only a size below 1 is refused
-	return s
+	c := new(cachedBlocks)
+	c.blocks, _ = simplelru.NewLRU(cacheBlocks, func(_ uint64, b *cachedBlock) { c.bytes -= b.size() }) // only a size below 1 is refused
+	return c
 }
 
-func (s *cachedBlocks) add(height uint64, encoded []byte) *cachedBlock {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if b, ok := s.blocks.Peek(height); ok {
+func (c *cachedBlocks) add(height uint64, encoded []byte) *cachedBlock {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if b, ok := c.blocks.Peek(height); ok {
 		return b
 	}
-	for s.bytes > cacheBytes {
-		s.blocks.RemoveOldest()
+	for c.bytes > cacheBytes {
+		c.blocks.RemoveOldest()
 	}
 	b := newCachedBlock(encoded)
-	s.blocks.Add(height, b)
-	s.bytes += b.size()
+	c.blocks.Add(height, b)
+	c.bytes += b.size()
 	return b
 }
 
 // find does not count as a use, or a reader could choose which blocks stay.
-func (s *cachedBlocks) find(height uint64) *cachedBlock {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	b, _ := s.blocks.Peek(height)
+func (c *cachedBlocks) find(height uint64) *cachedBlock {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	b, _ := c.blocks.Peek(height)
 	return b
 }
 
@@ -120,14 +120,14 @@ func (c *blockCache) decoded(height uint64) (*chain.Block, error) {
 	return chain.DecodeBlock(encoded)
 }
 
-// part copies out the part of an encoded block that starts at an offset, and
+// piece copies out the piece of an encoded block that starts at an offset, and
 // says how many bytes follow it.
-func (c *blockCache) part(height uint64, f form, offset int) (part []byte, rest uint32, err error) {
+func (c *blockCache) piece(height uint64, f form, offset int) (piece []byte, rest uint32, err error) {
 	encoded, err := c.load(height, f)
-	if err != nil || len(encoded) <= partSize {
+	if err != nil || len(encoded) <= pieceSize {
 		return encoded, 0, err
 	}
-	end := min(offset+partSize, len(encoded))
+	end := min(offset+pieceSize, len(encoded))
 	return bytes.Clone(encoded[offset:end]), uint32(len(encoded) - end), nil
 }
 

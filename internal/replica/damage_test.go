@@ -45,7 +45,7 @@ func age(t testing.TB, disk vfs.FS, dir string, g *genesis.Genesis, blocks uint6
 	must(t, err)
 	a, err := archive.Open(disk, filepath.Join(dir, "archive"), g.ID(), log)
 	must(t, err)
-	s, err := openState(t.Context(), l, a, Forever, newMetrics(), log)
+	s, err := openAppliedChain(t.Context(), l, a, Forever, newMetrics(), log)
 	must(t, err)
 	template, end := oldWithdrawal(g, 0).Entries()[0], new(machine.State)
 	for height := uint64(1); height <= blocks; height++ {
@@ -225,7 +225,7 @@ func TestAnExpiredMoveIsRefusedOnlyByAReplicaThatHoldsItsWholeLifetime(t *testin
 	s := fetchFrom(t, openOn(t, vfs.NewMem(), g), peerOf(source))
 	must(t, s.fetch(archive.Range{First: 101, Last: 1200}))
 	s.archive.Reach(1200)
-	r := &Replica{state: s, constants: g.Constants}
+	r := &Replica{applied: s, constants: g.Constants}
 	for expiry, want := range map[uint64]error{100 + g.Constants.MoveLifetime: archive.ErrIncomplete, 101 + g.Constants.MoveLifetime: nil} {
 		move := submission{entries: []chain.Entry{{Expiry: expiry, Move: chain.Pay{}}}, ids: []chain.MoveID{{1}}}
 		if _, err := r.recall(move); !errors.Is(err, want) {

@@ -27,7 +27,7 @@ type desk struct {
 }
 
 func (d *desk) Due(backers []round.Backer) []round.Due {
-	s := d.replica.state
+	s := d.replica.applied
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	var questions []*seatwire.Question
@@ -97,7 +97,7 @@ func (d *desk) Take(seat chain.Key, q seatwire.Question, answer []byte) round.Gr
 	if r.Done() != nil || chain.NameOf(move) != q.Move {
 		return round.Wrong
 	}
-	s := d.replica.state
+	s := d.replica.applied
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	switch d.lane.Add(s.ledger, seat, move) {

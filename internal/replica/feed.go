@@ -23,14 +23,14 @@ func (r *Replica) Feed(ctx context.Context, request *api.FeedRequest) (*api.Feed
 	if err != nil {
 		return nil, err
 	}
-	answer := &api.FeedResponse{Height: now.head.Height, Floor: r.state.listedFrom(), Cursor: fmt.Sprint(now.head.Height)}
-	page, err := pageOf(request, answer.Floor, answer.Height)
+	answer := &api.FeedResponse{Height: now.head.Height, Floor: r.applied.listedFrom(), Cursor: fmt.Sprint(now.head.Height)}
+	query, err := feedQuery(request, answer.Floor, answer.Height)
 	if err != nil || account == nil {
 		return answer, err
 	}
 	limit := int(min(cmp.Or(request.Limit, maxListed), maxListed))
-	page.Key, page.Account, page.Limit = account.Key, account.Index, limit+1
-	events, err := r.state.archive.Feed(page)
+	query.Key, query.Account, query.Limit = account.Key, account.Index, limit+1
+	events, err := r.applied.archive.Feed(query)
 	if err != nil {
 		return nil, err
 	}
@@ -54,34 +54,34 @@ func badCursor() error {
 	return connect.NewError(connect.CodeInvalidArgument, errors.New("cursor must come from this chain's feed, or be the height of one of its blocks"))
 }
 
-// pageOf is the stretch of the blocks from floor to head that lies beyond a request's cursor.
-func pageOf(request *api.FeedRequest, floor, head uint64) (archive.Page, error) {
-	page := archive.Page{From: archive.Place{Height: floor}, Until: archive.Place{Height: head + 1}, NewestFirst: request.NewestFirst}
+// feedQuery asks for the stretch of the blocks from floor to head that lies beyond a request's cursor.
+func feedQuery(request *api.FeedRequest, floor, head uint64) (archive.FeedQuery, error) {
+	query := archive.FeedQuery{From: archive.EventID{Height: floor}, Until: archive.EventID{Height: head + 1}, NewestFirst: request.NewestFirst}
 	if request.Cursor == "" {
-		return page, nil
+		return query, nil
 	}
 	heightText, indexText, ofEvent := strings.Cut(request.Cursor, "-")
 	height, err := strconv.ParseUint(heightText, 10, 64)
 	if err != nil || height > head {
-		return page, badCursor()
+		return query, badCursor()
 	}
-	before, after := archive.Place{Height: height + 1}, archive.Place{Height: height + 1}
+	before, after := archive.EventID{Height: height + 1}, archive.EventID{Height: height + 1}
 	if ofEvent {
 		index, err := strconv.ParseUint(indexText, 10, 32)
 		if err != nil || height == 0 {
-			return page, badCursor()
+			return query, badCursor()
 		}
-		before, after = archive.Place{Height: height, Index: index}, archive.Place{Height: height, Index: index + 1}
+		before, after = archive.EventID{Height: height, Index: index}, archive.EventID{Height: height, Index: index + 1}
 	}
 	switch {
 	case request.NewestFirst:
-		page.Until = before
+		query.Until = before
 	case after.Height < floor:
-		return page, archive.Pruned{Floor: floor}
+		return query, archive.Pruned{Floor: floor}
 	default:
-		page.From = after
+		query.From = after
 	}
-	return page, nil
+	return query, nil
 }
 
 var eventKinds = map[chain.Kind]api.EventKind{
@@ -91,7 +91,7 @@ var eventKinds = map[chain.Kind]api.EventKind{
 
 // describeEvent counts what moved on the ledger. What moved within Kestrel is counted with the verdict.
 func (r *Replica) describeEvent(now payoutForecast, account ledger.Account, e archive.Event) (*api.Event, error) {
-	at, err := r.state.archive.Time(e.Height)
+	at, err := r.applied.archive.Time(e.Height)
 	if err != nil {
 		return nil, err
 	}

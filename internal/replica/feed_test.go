@@ -12,26 +12,26 @@ import (
 
 func TestACursorLeavesOutWhatItHasPassedAndNothingElse(t *testing.T) {
 	const floor, head = 5, 9
-	at := func(height, index uint64) archive.Place { return archive.Place{Height: height, Index: index} }
-	for cursor, want := range map[string]struct{ from, until archive.Place }{
+	at := func(height, index uint64) archive.EventID { return archive.EventID{Height: height, Index: index} }
+	for cursor, want := range map[string]struct{ from, until archive.EventID }{
 		"": {at(floor, 0), at(head+1, 0)}, "4": {at(5, 0), at(5, 0)}, "7-3": {at(7, 4), at(7, 3)}, "9": {at(10, 0), at(10, 0)},
 	} {
-		onwards, err := pageOf(&api.FeedRequest{Cursor: cursor}, floor, head)
+		onwards, err := feedQuery(&api.FeedRequest{Cursor: cursor}, floor, head)
 		if err != nil || onwards.From != want.from || onwards.Until != at(head+1, 0) {
 			t.Errorf("after %q comes %+v, %v", cursor, onwards, err)
 		}
-		back, err := pageOf(&api.FeedRequest{Cursor: cursor, NewestFirst: true}, floor, head)
+		back, err := feedQuery(&api.FeedRequest{Cursor: cursor, NewestFirst: true}, floor, head)
 		if err != nil || back.From != at(floor, 0) || back.Until != want.until {
 			t.Errorf("before %q comes %+v, %v", cursor, back, err)
 		}
 	}
 	for _, cursor := range []string{"0", "3", "4-9"} {
-		if _, err := pageOf(&api.FeedRequest{Cursor: cursor}, floor, head); !errors.Is(err, archive.Pruned{Floor: floor}) {
+		if _, err := feedQuery(&api.FeedRequest{Cursor: cursor}, floor, head); !errors.Is(err, archive.Pruned{Floor: floor}) {
 			t.Errorf("%q lies below the floor, and is answered %v", cursor, err)
 		}
 	}
 	for _, cursor := range []string{"10", "x", "7-", "-1", "0-0", "7-4294967296", "18446744073709551615"} {
-		if _, err := pageOf(&api.FeedRequest{Cursor: cursor}, floor, head); connect.CodeOf(err) != connect.CodeInvalidArgument {
+		if _, err := feedQuery(&api.FeedRequest{Cursor: cursor}, floor, head); connect.CodeOf(err) != connect.CodeInvalidArgument {
 			t.Errorf("%q is answered %v", cursor, err)
 		}
 	}

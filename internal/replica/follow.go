@@ -21,16 +21,16 @@ func (r *Replica) Follow(ctx context.Context, request *api.FollowRequest, stream
 		f = gameOnly
 	}
 	if next == 0 {
-		next = r.state.height() + 1
+		next = r.applied.height() + 1
 	}
-	if next > r.state.height() {
-		if err := stream.Send(r.heartbeat(min(next-1, r.state.height()))); err != nil {
+	if next > r.applied.height() {
+		if err := stream.Send(r.heartbeat(min(next-1, r.applied.height()))); err != nil {
 			return err
 		}
 	}
 	for {
 		last, checked := r.lastBarrier.Get()
-		head, applied := r.state.head.Get()
+		head, applied := r.applied.head.Get()
 		if next <= head.height {
 			if err := r.sendBlock(stream, next, f); err != nil {
 				return err
@@ -55,7 +55,7 @@ func (r *Replica) Follow(ctx context.Context, request *api.FollowRequest, stream
 			return r.unavailable()
 		}
 		if last, _ := r.lastBarrier.Get(); beat && !last.lost() {
-			if err := stream.Send(r.heartbeat(r.state.height())); err != nil {
+			if err := stream.Send(r.heartbeat(r.applied.height())); err != nil {
 				return err
 			}
 		}
@@ -67,9 +67,9 @@ func (r *Replica) heartbeat(head uint64) *api.FollowResponse {
 }
 
 func (r *Replica) sendBlock(stream *connect.ServerStream[api.FollowResponse], height uint64, f form) (err error) {
-	for offset := 0; ; offset += partSize {
-		m := r.heartbeat(r.state.height())
-		m.Block, m.Rest, err = r.state.blocks.part(height, f, offset)
+	for offset := 0; ; offset += pieceSize {
+		m := r.heartbeat(r.applied.height())
+		m.Block, m.Rest, err = r.applied.blocks.piece(height, f, offset)
 		if err != nil {
 			return err
 		}

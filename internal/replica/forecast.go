@@ -63,49 +63,49 @@ func (f payoutForecast) outlook(e ledger.Epoch, w archive.Move, settled archive.
 		return f.awaitingClose(e, w)
 	}
 	next := f.head.Height + 1
-	p := outlook{stage: api.Stage_STAGE_SAVED, expected: f.confirmation() + 1, latest: e.ClosedAt + promise(f.constants)}
+	o := outlook{stage: api.Stage_STAGE_SAVED, expected: f.confirmation() + 1, latest: e.ClosedAt + promise(f.constants)}
 	switch {
 	case e.ConfirmedAt > 0 && next <= e.ConfirmedAt+usualPayoutBlocks:
-		p.stage, p.expected = api.Stage_STAGE_CONFIRMED, next
-		p.why = fmt.Sprintf("Epoch %d is confirmed, and the payouts are being sent.", e.Number)
+		o.stage, o.expected = api.Stage_STAGE_CONFIRMED, next
+		o.why = fmt.Sprintf("Epoch %d is confirmed, and the payouts are being sent.", e.Number)
 	case e.ConfirmedAt > 0:
-		p.stage, p.expected = api.Stage_STAGE_CONFIRMED, 0
-		p.why = fmt.Sprintf("Epoch %d is confirmed, but no validator has paid this page. Anyone can, with: kestrel pay-page %[1]d %d", e.Number, w.Page())
+		o.stage, o.expected = api.Stage_STAGE_CONFIRMED, 0
+		o.why = fmt.Sprintf("Epoch %d is confirmed, but no validator has paid this page. Anyone can, with: kestrel pay-page %[1]d %d", e.Number, w.Page())
 	case f.claims == 0:
-		p.why = fmt.Sprintf("Epoch %d has closed, and waits for a validator's claim.", e.Number)
-		if next > e.ClosedAt+f.constants.AbsenceBudget+f.constants.CensorshipBudget || p.expected > p.latest {
-			p.expected = 0
-			p.why = fmt.Sprintf("No validator has claimed the result of epoch %d in the %d blocks since it closed, so none seems to be running.", e.Number, f.head.Height-e.ClosedAt)
+		o.why = fmt.Sprintf("Epoch %d has closed, and waits for a validator's claim.", e.Number)
+		if next > e.ClosedAt+f.constants.AbsenceBudget+f.constants.CensorshipBudget || o.expected > o.latest {
+			o.expected = 0
+			o.why = fmt.Sprintf("No validator has claimed the result of epoch %d in the %d blocks since it closed, so none seems to be running.", e.Number, f.head.Height-e.ClosedAt)
 		}
 	case f.claims == 1:
-		p.stage = api.Stage_STAGE_CLAIMED
-		p.why = fmt.Sprintf("A validator has claimed the result of epoch %d. It is confirmed after %d ticks without a rival.", e.Number, f.constants.Window)
-		if p.expected > p.latest {
-			p.why += " The claim came too late for the promised time."
+		o.stage = api.Stage_STAGE_CLAIMED
+		o.why = fmt.Sprintf("A validator has claimed the result of epoch %d. It is confirmed after %d ticks without a rival.", e.Number, f.constants.Window)
+		if o.expected > o.latest {
+			o.why += " The claim came too late for the promised time."
 		}
-	case next <= p.latest:
-		p.stage, p.expected = api.Stage_STAGE_DISPUTED, min(p.expected, p.latest)
-		p.why = fmt.Sprintf("Validators have made %d rival claims about epoch %d. You need do nothing: with one honest validator online, the true claim wins.", f.claims, e.Number)
+	case next <= o.latest:
+		o.stage, o.expected = api.Stage_STAGE_DISPUTED, min(o.expected, o.latest)
+		o.why = fmt.Sprintf("Validators have made %d rival claims about epoch %d. You need do nothing: with one honest validator online, the true claim wins.", f.claims, e.Number)
 	default:
-		p.stage, p.expected = api.Stage_STAGE_DISPUTED, 0
-		p.why = fmt.Sprintf("The %d rival claims about epoch %d are still undecided, so no honest validator has kept within its budgets.", f.claims, e.Number)
+		o.stage, o.expected = api.Stage_STAGE_DISPUTED, 0
+		o.why = fmt.Sprintf("The %d rival claims about epoch %d are still undecided, so no honest validator has kept within its budgets.", f.claims, e.Number)
 	}
-	if next > p.latest {
-		p.overdue, p.why = true, fmt.Sprintf("It is overdue: it was promised by block %d. %s", p.latest, p.why)
+	if next > o.latest {
+		o.overdue, o.why = true, fmt.Sprintf("It is overdue: it was promised by block %d. %s", o.latest, o.why)
 	}
-	return p
+	return o
 }
 
 // awaitingFunds is the outlook of a withdrawal that the escrow's shortfall holds up.
 // No time can be promised, since only more money in the escrow would end the wait.
 func (f payoutForecast) awaitingFunds(e ledger.Epoch) outlook {
-	p := outlook{stage: api.Stage_STAGE_SAVED, overdue: true}
+	o := outlook{stage: api.Stage_STAGE_SAVED, overdue: true}
 	if e.ConfirmedAt > 0 {
-		p.stage = api.Stage_STAGE_CONFIRMED
+		o.stage = api.Stage_STAGE_CONFIRMED
 	}
-	p.why = fmt.Sprintf("It is held up: the escrow has %s too little to pay what the confirmed state of epoch %d says is owed. "+
+	o.why = fmt.Sprintf("It is held up: the escrow has %s too little to pay what the confirmed state of epoch %d says is owed. "+
 		"Either Kestrel's program has made money, or a false claim was confirmed. Do not deposit.", phrase.Dollars(f.shortfall), f.last.Number)
-	return p
+	return o
 }
 
 // awaitingClose is the outlook of a withdrawal in the open epoch, which stays
@@ -113,27 +113,27 @@ func (f payoutForecast) awaitingFunds(e ledger.Epoch) outlook {
 func (f payoutForecast) awaitingClose(e ledger.Epoch, w archive.Move) outlook {
 	next, promised := f.head.Height+1, promise(f.constants)
 	due := max(e.DueAt(f.constants), w.Height)
-	p := outlook{
+	o := outlook{
 		stage: api.Stage_STAGE_SAVED, why: fmt.Sprintf("The request is saved, and waits for epoch %d to close.", e.Number),
 		expected: max(due, next, f.confirmation()) + 1 + f.constants.Window + 1, latest: max(due, next) + promised,
 	}
 	if f.inPlay.Number == 0 {
 		if stage := f.last.Stage(); stage != chain.Resting && next > max(due, f.last.ConfirmedAt+usualPayoutBlocks) {
 			needs := map[chain.Stage]string{chain.Paying: "paid the pages of", chain.Recording: "given the ledger the state after"}[stage]
-			p.overdue, p.expected = true, 0
-			p.why = fmt.Sprintf("It is overdue: epoch %d cannot close until a validator has %s epoch %d. "+
+			o.overdue, o.expected = true, 0
+			o.why = fmt.Sprintf("It is overdue: epoch %d cannot close until a validator has %s epoch %d. "+
 				"The latest time counts from now.", e.Number, needs, f.last.Number)
 		}
-		return p
+		return o
 	}
 	decidedBy := f.inPlay.ClosedAt + promised
-	p.latest = max(due, decidedBy) + promised
+	o.latest = max(due, decidedBy) + promised
 	if next > max(due, decidedBy) {
-		p.overdue, p.expected = true, 0
-		p.why = fmt.Sprintf("It is overdue: epoch %d cannot close until epoch %d is confirmed, which was promised by block %d. "+
+		o.overdue, o.expected = true, 0
+		o.why = fmt.Sprintf("It is overdue: epoch %d cannot close until epoch %d is confirmed, which was promised by block %d. "+
 			"No honest validator has kept within its budgets.", e.Number, f.inPlay.Number, decidedBy)
 	}
-	return p
+	return o
 }
 
 // promise is the most blocks that promise 2 allows from an epoch's close to its last payout.

@@ -94,7 +94,7 @@ func TestANewerSnapshotIsNotTakenForDamage(t *testing.T) {
 	a, err := archive.Open(crash(disk), "/archive", g.ID(), log)
 	must(t, err)
 	defer a.Close()
-	if _, err := openState(t.Context(), l, a, Forever, newMetrics(), log); !errors.Is(err, wire.ErrVersion) || a.Health().Damage > 0 {
+	if _, err := openAppliedChain(t.Context(), l, a, Forever, newMetrics(), log); !errors.Is(err, wire.ErrVersion) || a.Health().Damage > 0 {
 		t.Errorf("it opened with %v, and found %d pieces of damage", err, a.Health().Damage)
 	}
 }

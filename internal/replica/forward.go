@@ -168,21 +168,21 @@ type replies struct {
 	frames wire.Writer
 }
 
-func (o *replies) add(serial uint64, d decision) {
+func (r *replies) add(serial uint64, d decision) {
 	var w wire.Writer
 	w.U64(serial)
 	w.U64(d.height)
 	wire.WriteList(&w, d.receipts, func(r chain.Receipt, w *wire.Writer) { w.U8(uint8(r.Reason)); w.U64(r.Height) })
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.frames.Bytes(w)
-	wait.Wake(o.wake)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.frames.Bytes(w)
+	wait.Wake(r.wake)
 }
 
-func (o *replies) take() []byte {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	frames := o.frames
-	o.frames = nil
+func (r *replies) take() []byte {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	frames := r.frames
+	r.frames = nil
 	return frames
 }

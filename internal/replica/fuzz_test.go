@@ -14,7 +14,7 @@ func FuzzCursor(f *testing.F) {
 		f.Add(cursor, true)
 	}
 	f.Fuzz(func(t *testing.T, cursor string, newestFirst bool) {
-		page, err := pageOf(&api.FeedRequest{Cursor: cursor, NewestFirst: newestFirst}, floor, head)
+		page, err := feedQuery(&api.FeedRequest{Cursor: cursor, NewestFirst: newestFirst}, floor, head)
 		if err == nil && (page.From.Height < floor || page.Until.Height > head+1) {
 			t.Fatalf("the page goes from %+v to %+v", page.From, page.Until)
 		}

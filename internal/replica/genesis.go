@@ -91,7 +91,7 @@ func (r *Replica) scrubGenesis(ctx context.Context) {
 	}
 	damage := genesisdir.Check(c.cfg.Genesis)
 	if storage.IsDamage(damage) && c.fetch(ctx, r.member.Peers(), r.chain, damage) != nil {
-		r.state.archive.Found(inGenesis, damage)
+		r.applied.archive.Found(inGenesis, damage)
 	}
 }
 

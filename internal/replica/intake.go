@@ -67,7 +67,7 @@ var errUndecided = errors.New("an earlier copy of the move may still be waiting"
 // reconcile corrects the decision on a second copy, of which the sender knows
 // nothing. A move may have been refused only because the first copy was applied.
 func (r *Replica) reconcile(ctx context.Context, s submission, since uint64, d decision) (decision, error) {
-	if err := r.state.reach(ctx, d.height); err != nil {
+	if err := r.applied.reach(ctx, d.height); err != nil {
 		return decision{}, err
 	}
 	heights, err := r.heightsOf(s, since, d.height)
@@ -89,12 +89,12 @@ func (r *Replica) reconcile(ctx context.Context, s submission, since uint64, d d
 func (r *Replica) heightsOf(s submission, since, until uint64) (map[chain.MoveID]uint64, error) {
 	first := s.entries[0]
 	if !first.Move.Kind().Game() {
-		height, err := r.state.archive.HeightOf(s.ids[0], since+1)
+		height, err := r.applied.archive.HeightOf(s.ids[0], since+1)
 		return map[chain.MoveID]uint64{s.ids[0]: height}, err
 	}
 	heights := map[chain.MoveID]uint64{}
 	for height := since + 1; height <= until; height++ {
-		b, err := r.state.blocks.decoded(height)
+		b, err := r.applied.blocks.decoded(height)
 		if err != nil {
 			return nil, err
 		}

@@ -45,7 +45,7 @@ func (l *leader) run(ctx context.Context) error {
 	r.seats.Lead(&desk{r, &l.lane}, r.seatsView())
 	defer r.seats.Follow()
 	// The first block leaves the followers a moment to send their waiting moves again.
-	head, _ := r.state.head.Get()
+	head, _ := r.applied.head.Get()
 	due := time.Now().Add(max(r.blockTime-time.Since(head.appliedAt), r.blockTime/2))
 	for {
 		// A round's clock stands during a commit. So the grace runs from the end of one that
@@ -84,7 +84,7 @@ func (l *leader) gather(ctx context.Context, cut <-chan bool) (tick bool, err er
 }
 
 func (l *leader) admit(p *pending) {
-	s := l.replica.state
+	s := l.replica.applied
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for i, e := range p.entries {
@@ -111,10 +111,10 @@ func (l *leader) placeLane(d *ledger.Draft, tick bool) {
 
 func (l *leader) commitBlock(ctx context.Context, start time.Time, tick bool) error {
 	r := l.replica
-	r.state.mu.Lock()
+	r.applied.mu.Lock()
 	l.pool.Record(r.kept.heldByMajority())
-	b, answers := l.pool.Build(r.state.ledger, start.UnixMilli(), func(d *ledger.Draft) { l.placeLane(d, tick) })
-	r.state.mu.Unlock()
+	b, answers := l.pool.Build(r.applied.ledger, start.UnixMilli(), func(d *ledger.Draft) { l.placeLane(d, tick) })
+	r.applied.mu.Unlock()
 	data := proposal(b)
 	built := time.Now()
 	r.metrics.buildSeconds.Observe(built.Sub(start).Seconds())

@@ -40,7 +40,7 @@ func TestBidsThatAreVoidWithinABlockKeepNobodyOut(t *testing.T) {
 			}
 			entries = append(entries, late)
 
-			lead := newLeader(&Replica{state: &state{ledger: l}}, 1)
+			lead := newLeader(&Replica{applied: &appliedChain{ledger: l}}, 1)
 			lead.arrivals = make(chan *pending, len(entries))
 			for _, e := range entries {
 				lead.arrivals <- newPending(submission{entries: []chain.Entry{e}}, nil)
@@ -62,7 +62,7 @@ func buildOnceQuiet(t *testing.T, lead *leader) {
 		_, _ = lead.gather(ctx, nil) // It ends only with its context.
 		cancel()
 	}
-	l := lead.replica.state.ledger
+	l := lead.replica.applied.ledger
 	b, _ := lead.pool.Build(l, 0, func(*ledger.Draft) {})
 	must(t, l.Apply(b))
 }

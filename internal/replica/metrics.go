@@ -78,11 +78,11 @@ func (m *metrics) refused(reason chain.Reason) {
 
 // scrape shows how the replica stands.
 func (r *Replica) scrape(s *scrape.Readings) {
-	r.state.look(func(l *ledger.Ledger) { scrapeLedger(s, l) })
+	r.applied.look(func(l *ledger.Ledger) { scrapeLedger(s, l) })
 	scrapeConsensus(s, r.member.Status())
 	scrapeDisk(s, r.disk())
 	scrapeSeats(s, &r.seats.Counts)
-	head, _ := r.state.head.Get()
+	head, _ := r.applied.head.Get()
 	s.Gauge("block_age_seconds", "Time since a block was applied.", time.Since(head.appliedAt).Seconds())
 	s.Gauge("state_parts_lacking", "Parts of the recorded states that this replica lacks.", float64(len(r.kept.store.Lacking(true))))
 	s.Flag("serving", "1 while the replica is in touch with a leader.", r.ready() == nil)

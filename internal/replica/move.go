@@ -22,7 +22,7 @@ func (r *Replica) Move(ctx context.Context, request *api.MoveRequest) (*api.Move
 		return nil, err
 	}
 	answer := &api.MoveResponse{Height: now.head.Height}
-	m, found, err := r.state.archive.Move(id, r.earliest(request.Expiry))
+	m, found, err := r.applied.archive.Move(id, r.earliest(request.Expiry))
 	if found && m.Height <= now.head.Height {
 		answer.Move, err = r.describeMove(now, m)
 	}
@@ -30,7 +30,7 @@ func (r *Replica) Move(ctx context.Context, request *api.MoveRequest) (*api.Move
 }
 
 func (r *Replica) describeMove(now payoutForecast, m archive.Move) (*api.Move, error) {
-	at, err := r.state.archive.Time(m.Height)
+	at, err := r.applied.archive.Time(m.Height)
 	if err != nil {
 		return nil, err
 	}

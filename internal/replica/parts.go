@@ -21,7 +21,7 @@ import (
 func (r *Replica) ReadPart(id parts.ID) (packed []byte, ok bool) {
 	switch {
 	case id.Kind == parts.OfInbox:
-		return r.state.inboxes.Get(id)
+		return r.applied.inboxes.Get(id)
 	case id == parts.ManifestOf(r.chain):
 		return r.manifest, true
 	}
@@ -62,19 +62,19 @@ func (s partsService) KeptStates(context.Context, *api.KeptStatesRequest) (*api.
 func (r *Replica) keepInboxes(ctx context.Context) error {
 	var unread [2]uint64 // Each inbox, the even and the odd, has all the messages before this block.
 	for ; ctx.Err() == nil; wait.For(ctx, r.blockTime/4) {
-		for _, e := range r.state.newestEpochs() {
-			unread[e.Number%2] = r.state.fillInbox(ctx, e, max(unread[e.Number%2], e.OpenedAt))
+		for _, e := range r.applied.newestEpochs() {
+			unread[e.Number%2] = r.applied.fillInbox(ctx, e, max(unread[e.Number%2], e.OpenedAt))
 		}
 	}
 	return nil
 }
 
 // newestEpochs returns the epoch before the open one, if there is one, and the open one.
-func (s *state) newestEpochs() (epochs []ledger.Epoch) {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	for number := s.ledger.OpenEpoch() - 1; number <= s.ledger.OpenEpoch(); number++ {
-		if e, ok := s.ledger.Epoch(number); ok {
+func (a *appliedChain) newestEpochs() (epochs []ledger.Epoch) {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	for number := a.ledger.OpenEpoch() - 1; number <= a.ledger.OpenEpoch(); number++ {
+		if e, ok := a.ledger.Epoch(number); ok {
 			epochs = append(epochs, e)
 		}
 	}
@@ -83,14 +83,14 @@ func (s *state) newestEpochs() (epochs []ledger.Epoch) {
 
 // fillInbox adds the messages from a block on, and returns the first block that it did not read.
 // It stops at one that the archive lacks, which the archive then fetches.
-func (s *state) fillInbox(ctx context.Context, e ledger.Epoch, height uint64) uint64 {
-	for ; s.inboxes.Len(e.Number) < e.Messages && ctx.Err() == nil; height++ {
-		b, err := s.archive.Block(height)
+func (a *appliedChain) fillInbox(ctx context.Context, e ledger.Epoch, height uint64) uint64 {
+	for ; a.inboxes.Len(e.Number) < e.Messages && ctx.Err() == nil; height++ {
+		b, err := a.archive.Block(height)
 		if err != nil {
-			s.log.Debug("cannot read an inbox from the archive yet", "epoch", e.Number, "error", err)
+			a.log.Debug("cannot read an inbox from the archive yet", "epoch", e.Number, "error", err)
 			break
 		}
-		s.inboxes.Extend(b.Outcome.Epoch, b.Outcome.FirstMessage, b.Outcome.Messages)
+		a.inboxes.Extend(b.Outcome.Epoch, b.Outcome.FirstMessage, b.Outcome.Messages)
 	}
 	return height
 }

@@ -22,18 +22,18 @@ func (r *Replica) read(ctx context.Context, look func(*ledger.Ledger)) error {
 	if err := r.barrier(ctx); err != nil {
 		return err
 	}
-	if r.state.reach(ctx, r.state.look(look)) != nil {
+	if r.applied.reach(ctx, r.applied.look(look)) != nil {
 		return r.unavailable()
 	}
 	return nil
 }
 
 // look shows the ledger to a reader, and returns its height.
-func (s *state) look(reader func(*ledger.Ledger)) uint64 {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	reader(s.ledger)
-	return s.ledger.Height()
+func (a *appliedChain) look(reader func(*ledger.Ledger)) uint64 {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	reader(a.ledger)
+	return a.ledger.Height()
 }
 
 func parseID(field, text string) (id chain.MoveID, err error) {
@@ -55,7 +55,7 @@ func parseKey(address string) (key chain.Key, err error) {
 func (r *Replica) Replica(context.Context, *api.ReplicaRequest) (*api.ReplicaResponse, error) {
 	view, _ := r.member.View()
 	answer := &api.ReplicaResponse{
-		Height: r.state.height(), Id: uint64(r.member.ID()), Leader: uint64(view.Leader), Term: view.Term,
+		Height: r.applied.height(), Id: uint64(r.member.ID()), Leader: uint64(view.Leader), Term: view.Term,
 		Replicas: uint32(r.replicas), GateOpen: view.Open, Serving: true, Version: daemon.Version(),
 		Chain: r.chain.String(), BlockTimeMs: uint64(r.blockTime.Milliseconds()), Waiting: uint64(r.waiting.Load()),
 	}

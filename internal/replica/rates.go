@@ -22,7 +22,7 @@ func (r *Replica) Rates(ctx context.Context, _ *api.RatesRequest) (*api.RatesRes
 	if err != nil {
 		return nil, err
 	}
-	blocks, err := r.state.summaries.upTo(height, r.constants, r.state.blocks)
+	blocks, err := r.applied.summaries.upTo(height, r.constants, r.applied.blocks)
 	going := rates.Going(r.constants, blocks, room)
 	return &api.RatesResponse{Height: height, Slot: going.Slot, CallUnit: going.CallUnit, UrgentSlot: going.UrgentSlot}, err
 }
@@ -33,7 +33,7 @@ type summaries struct {
 }
 
 func newSummaries() summaries {
-	cache, _ := lru.New[uint64, rates.Block](2 * rates.Window) // only a size below 1 is refused
+	cache, _ := lru.New[uint64, rates.Block](2 * rates.Lookback) // only a size below 1 is refused
 	return summaries{cache}
 }
 
@@ -43,9 +43,9 @@ func (s summaries) add(c chain.Constants, b *chain.Block) rates.Block {
 	return block
 }
 
-// upTo gives the window that ends at a height. After a start, it reads the blocks from the disk.
+// upTo gives the blocks that the rates look back on from a height. After a start, it reads the blocks from the disk.
 func (s summaries) upTo(height uint64, c chain.Constants, from *blockCache) (blocks []rates.Block, err error) {
-	for h := height - min(height, rates.Window) + 1; h <= height; h++ {
+	for h := height - min(height, rates.Lookback) + 1; h <= height; h++ {
 		block, ok := s.byHeight.Get(h)
 		if !ok {
 			b, err := from.decoded(h)

@@ -13,7 +13,7 @@ import (
 func TestAMoveThatCannotBePaidIsNotForwarded(t *testing.T) {
 	l, err := ledger.New(testGenesis(t, testConstants()), nil)
 	must(t, err)
-	r := &Replica{state: &state{ledger: l}}
+	r := &Replica{applied: &appliedChain{ledger: l}}
 	for tip, hopeless := range map[uint64]bool{0: false, math.MaxUint64: true} {
 		e := chain.Entry{Sender: account(1), Expiry: 1, Tip: tip, Move: chain.Pay{To: account(2), Amount: 1}}
 		if seen, refused := r.screen(submission{entries: []chain.Entry{e}, ids: []chain.MoveID{{}}}); refused != hopeless {
@@ -26,7 +26,7 @@ func TestAMoveThatCannotBePaidIsNotForwarded(t *testing.T) {
 func TestTheRatesAreTheSameFromBlocksAsFromSummaries(t *testing.T) {
 	c, blocks := testConstants(), newBlockCache(nil)
 	running, started := newSummaries(), newSummaries()
-	const height = 3 * rates.Window
+	const height = 3 * rates.Lookback
 	for h := uint64(1); h <= height; h++ {
 		b := &chain.Block{Header: chain.Header{Height: h}, Entries: []chain.Entry{{Tip: h, Move: chain.Pay{}}}}
 		blocks.applied.add(h, b.Encode())
@@ -34,7 +34,7 @@ func TestTheRatesAreTheSameFromBlocksAsFromSummaries(t *testing.T) {
 	}
 	want, err := running.upTo(height, c, nil)
 	must(t, err)
-	if got, err := started.upTo(height, c, blocks); err != nil || len(got) != rates.Window || !slices.Equal(got, want) {
+	if got, err := started.upTo(height, c, blocks); err != nil || len(got) != rates.Lookback || !slices.Equal(got, want) {
 		t.Errorf("it reads %v, %v; want %v", got, err, want)
 	}
 }

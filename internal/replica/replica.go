@@ -68,10 +68,10 @@ const archiveDir = "archive"
 
 // Replica is a running replica, and the handler of its API.
 //
-// Each piece of its state has one writer:
+// Each of its fields has one writer:
 //
-//   - The ledger and the archive (state) change only on the goroutine on which
-//     consensus applies entries. Handlers read the ledger under state.mu. The leader
+//   - The ledger and the archive (applied) change only on the goroutine on which
+//     consensus applies entries. Handlers read the ledger under applied.mu. The leader
 //     takes that lock too, to try a block, and undoes the block before it lets go.
 //   - The intake belongs to keepIntake. The leader or forwarder that it names runs on
 //     that goroutine for one term, and a leader's pool is touched by no other.
@@ -95,7 +95,7 @@ type Replica struct {
 
 	log     *slog.Logger
 	metrics *metrics
-	state   *state
+	applied *appliedChain
 	kept    *keptStates
 	member  *consensus.Member
 	public  *daemon.Port
@@ -184,7 +184,7 @@ func start(ctx context.Context, cfg Config, env environment, watchdog *storage.W
 	if damage != nil {
 		a.Found(inGenesis, damage)
 	}
-	r.state, err = openState(ctx, l, a, cfg.Retention, r.metrics, log)
+	r.applied, err = openAppliedChain(ctx, l, a, cfg.Retention, r.metrics, log)
 	if err != nil {
 		return err
 	}
@@ -192,7 +192,7 @@ func start(ctx context.Context, cfg Config, env environment, watchdog *storage.W
 	if err != nil {
 		return badDataDir(err)
 	}
-	if r.state.ledger.RecordedEpoch() == 0 {
+	if r.applied.ledger.RecordedEpoch() == 0 {
 		r.keepFirstState(g)
 	}
 
@@ -246,14 +246,14 @@ func (r *Replica) join(cfg Config, credentials place.Credentials, env environmen
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST "+forwardPath, r.serveForward)
 	mux.Handle("GET "+genesisPath, r.genesis)
-	mux.HandleFunc("GET "+blocksPath, r.state.serveBlocks)
+	mux.HandleFunc("GET "+blocksPath, r.applied.serveBlocks)
 	mux.Handle(r.partsHandler())
 	mux.Handle(api.LedgerReplicaProcedure, connect.NewUnaryHandlerSimple(api.LedgerReplicaProcedure, r.Replica)) // for their explorers
 	r.member, err = consensus.Open(consensus.Config{
 		Credentials: credentials, Peers: cfg.peers(), Listener: listener, Handler: mux, Tunnel: r.seats.ServeTunnel, Held: true,
 		Dir: filepath.Join(cfg.DataDir, "log"), FS: env.fs, Watchdog: watchdog, Logger: r.log,
 		ElectionTimeout: time.Duration(cfg.ElectionTimeout), RetainEntries: cfg.retainEntries(r.constants), AcceptLossAfter: cfg.AcceptLossAfter,
-	}, r.state)
+	}, r.applied)
 	if err != nil {
 		_ = listener.Close() // consensus may have closed it already
 		return fmt.Errorf("joining the other replicas: %w", err)
@@ -272,13 +272,13 @@ func (r *Replica) serve(ctx context.Context, clients, seats net.Listener, cfg Co
 	if err := r.mountExplorer(ctx, mux, cfg.WalletConfig); err != nil {
 		return err
 	}
-	r.state.fetch = func(blocks archive.Range) error { return r.state.archive.Mend(ctx, blocks, r.archivePeers()) }
+	r.applied.fetch = func(blocks archive.Range) error { return r.applied.archive.Mend(ctx, blocks, r.archivePeers()) }
 	for _, task := range []func(context.Context) error{
-		r.member.Run, r.keepIntake, r.keepPassingBarriers, r.state.keepSynced, r.state.keepSnapshots, r.kept.run, r.keepInboxes, r.keepSeatsTold,
+		r.member.Run, r.keepIntake, r.keepPassingBarriers, r.applied.keepSynced, r.applied.keepSnapshots, r.kept.run, r.keepInboxes, r.keepSeatsTold,
 	} {
 		tasks.Go(func() error { return task(ctx) })
 	}
-	tasks.Go(func() error { return r.state.archive.Keep(ctx, r.archivePeers()) })
+	tasks.Go(func() error { return r.applied.archive.Keep(ctx, r.archivePeers()) })
 	tasks.Go(func() error { return r.keepScrubbing(ctx, r.scrubData) })
 	// The operator's genesis is not on the watched disk, so if it hangs, it must hold up nothing else.
 	tasks.Go(func() error { return r.keepScrubbing(ctx, r.scrubGenesis) })
@@ -289,7 +289,7 @@ func (r *Replica) serve(ctx context.Context, clients, seats net.Listener, cfg Co
 	tasks.Go(func() error { return r.public.Serve(ctx, clients, mux) })
 	tasks.Go(func() error { return r.seats.Serve(ctx, seats) })
 	err := tasks.Wait()
-	r.log.Info("stopped", "height", r.state.height())
+	r.log.Info("stopped", "height", r.applied.height())
 	return err
 }
 

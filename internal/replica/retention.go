@@ -77,13 +77,13 @@ type timeline interface {
 func firstKept(l timeline, r Retention) uint64 {
 	c := l.Constants()
 	// A move may lie a lifetime before its expiry, and its sender gets as long again to hear that it has expired.
-	span := max(r.Blocks(c.BlockTime), 2*c.MoveLifetime, rates.Window)
+	span := max(r.Blocks(c.BlockTime), 2*c.MoveLifetime, rates.Lookback)
 	if l.Height() <= span {
 		return 1
 	}
 	// An epoch's blocks pay the withdrawals of the one before, and a payout is described by its withdrawal.
 	epoch := epochAt(l, l.Height()-span).Number - 1
-	// The recorded epoch is paid. The inboxes that a wiped node needs are its own and the later ones.
+	// The recorded epoch is paid. The inboxes that a wiped validator needs are its own and the later ones.
 	first, _ := l.Epoch(max(min(epoch, l.RecordedEpoch()), 1))
 	return first.OpenedAt
 }
@@ -107,16 +107,16 @@ func epochAt(l timeline, height uint64) ledger.Epoch {
 }
 
 // prune tells the archive what it need no longer keep.
-func (s *state) prune() {
+func (a *appliedChain) prune() {
 	var first uint64
-	s.look(func(l *ledger.Ledger) { first = firstKept(l, s.retention) })
-	s.archive.Prune(first)
+	a.look(func(l *ledger.Ledger) { first = firstKept(l, a.retention) })
+	a.archive.Prune(first)
 }
 
 // listedFrom is the first block of which this replica can list all that touched an account.
-func (s *state) listedFrom() (first uint64) {
-	floor := s.archive.Floor()
-	s.look(func(l *ledger.Ledger) { first = firstListed(l, floor) })
+func (a *appliedChain) listedFrom() (first uint64) {
+	floor := a.archive.Floor()
+	a.look(func(l *ledger.Ledger) { first = firstListed(l, floor) })
 	return first
 }
 

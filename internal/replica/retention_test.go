@@ -84,7 +84,7 @@ func TestTheFloorIsBelowAllThatIsNeededOrPromised(t *testing.T) {
 		for need, from := range map[string]uint64{
 			"the retention":      h.height - min(h.height, seconds+listed-floor),
 			"an expired move":    h.height - min(h.height, 2*h.constants.MoveLifetime),
-			"the rates":          h.height - min(h.height, rates.Window),
+			"the rates":          h.height - min(h.height, rates.Lookback),
 			"the closed inbox":   h.epochs[max(len(h.epochs)-2, 0)].OpenedAt,
 			"the recorded epoch": h.epochs[max(h.recorded, 1)-1].OpenedAt,
 		} {

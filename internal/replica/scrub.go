@@ -30,15 +30,15 @@ func (r *Replica) keepScrubbing(ctx context.Context, round func(context.Context)
 func (r *Replica) scrubData(ctx context.Context) {
 	r.member.Scrub()
 	r.kept.store.Scrub(ctx)
-	if wantsSnapshot := r.state.archive.Scrub(ctx); wantsSnapshot {
-		r.state.replayCost.Store(alwaysWorthwhile)
+	if wantsSnapshot := r.applied.archive.Scrub(ctx); wantsSnapshot {
+		r.applied.replayCost.Store(alwaysWorthwhile)
 	}
 }
 
 func (r *Replica) disk() *api.Disk {
-	status, health := r.member.Status(), r.state.archive.Health()
+	status, health := r.member.Status(), r.applied.archive.Health()
 	return &api.Disk{
 		Lost: status.Lost || health.Lacking > 0 || !r.kept.store.Whole(), BlocksLacking: health.Lacking, BlocksFetched: health.Fetched,
-		DamageFound: status.Damage + health.Damage + r.kept.store.Damaged(), Scrubs: health.Scrubs, Floor: r.state.archive.Floor(),
+		DamageFound: status.Damage + health.Damage + r.kept.store.Damaged(), Scrubs: health.Scrubs, Floor: r.applied.archive.Floor(),
 	}
 }

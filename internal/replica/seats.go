@@ -84,7 +84,7 @@ func (r *Replica) keepSeatsTold(ctx context.Context) error {
 	between := time.NewTicker(seatwire.TimingOf(r.blockTime).Head)
 	defer between.Stop()
 	for {
-		_, applied := r.state.head.Get()
+		_, applied := r.applied.head.Get()
 		_, changed := r.member.View()
 		r.seats.Tell(r.seatsView())
 		select {
@@ -104,9 +104,9 @@ func (r *Replica) seatsView() seatport.View {
 	if v.Serving {
 		v.Leader = uint8(raft.Leader)
 	}
-	r.state.mu.RLock()
-	defer r.state.mu.RUnlock()
-	l := r.state.ledger
+	r.applied.mu.RLock()
+	defer r.applied.mu.RUnlock()
+	l := r.applied.ledger
 	v.Height, v.Standing = l.Height(), l.Standing()
 	for _, seat := range l.Seats() {
 		v.Seats = append(v.Seats, seatwire.Seat{Owner: seat.Key, Playing: seat.Playing})

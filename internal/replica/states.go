@@ -70,7 +70,7 @@ func (k *keptStates) run(ctx context.Context) error {
 func (k *keptStates) update() []partstore.State {
 	k.updating.Lock()
 	defer k.updating.Unlock()
-	states := k.replica.state.statesToKeep()
+	states := k.replica.applied.statesToKeep()
 	if ahead := k.ahead.Load(); ahead != nil && lastRecorded(*ahead) > lastRecorded(states) {
 		states = *ahead
 	}
@@ -81,17 +81,17 @@ func (k *keptStates) update() []partstore.State {
 	return states
 }
 
-func (s *state) statesToKeep() (states []partstore.State) {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	for _, e := range s.ledger.KeptStates() {
+func (a *appliedChain) statesToKeep() (states []partstore.State) {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	for _, e := range a.ledger.KeptStates() {
 		states = append(states, partstore.State{Epoch: e.Number, Root: e.End, Recorded: e.RecordedAt > 0})
 	}
 	return states
 }
 
 func (k *keptStates) follow(ctx context.Context) {
-	k.replica.state.afterEachBlock(ctx, func() { k.update() })
+	k.replica.applied.afterEachBlock(ctx, func() { k.update() })
 }
 
 // prune first passes a barrier. After a crash the ledger may be some blocks

@@ -80,7 +80,7 @@ func (r *Replica) decide(ctx context.Context, s submission) (decision, error) {
 	defer r.waiting.Add(-int64(len(s.entries)))
 
 	// Moves that are sure to be refused stop here, and never reach the leader. But the
-	// state that refused them may have been old, so they are screened again after a barrier.
+	// ledger that refused them may have been old, so they are screened again after a barrier.
 	d, decided := r.screen(s)
 	if decided && !d.receipts[0].Saved() {
 		if err := r.barrier(ctx); err != nil {
@@ -98,7 +98,7 @@ func (r *Replica) decide(ctx context.Context, s submission) (decision, error) {
 
 	// An earlier copy may have been applied meanwhile, and the ledger forgets
 	// a move once it has expired.
-	if err := r.state.reach(ctx, d.height); err != nil {
+	if err := r.applied.reach(ctx, d.height); err != nil {
 		return decision{}, err
 	}
 	height, err := r.recall(s)
@@ -110,15 +110,15 @@ func (r *Replica) decide(ctx context.Context, s submission) (decision, error) {
 
 // recall is the height of the committed block that holds a user's move, or 0 if none does.
 func (r *Replica) recall(s submission) (uint64, error) {
-	return r.state.archive.HeightOf(s.ids[0], r.earliest(s.entries[0].Expiry))
+	return r.applied.archive.HeightOf(s.ids[0], r.earliest(s.entries[0].Expiry))
 }
 
-// screen is what this replica's own state makes of a submission. That decides
+// screen is what this replica's own ledger makes of a submission. That decides
 // it if each move is saved already or would be refused. Otherwise only the height is of use.
 func (r *Replica) screen(s submission) (d decision, decided bool) {
-	r.state.mu.RLock()
-	defer r.state.mu.RUnlock()
-	l := r.state.ledger
+	r.applied.mu.RLock()
+	defer r.applied.mu.RUnlock()
+	l := r.applied.ledger
 	d.height = l.Height()
 	for i, e := range s.entries {
 		receipt := chain.Receipt{Reason: chain.Duplicate, Height: l.AppliedAt(s.ids[i])}

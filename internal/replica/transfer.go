@@ -26,56 +26,56 @@ const (
 )
 
 // Export implements consensus.StateMachine.
-func (s *state) Export() []byte { return s.snapshot().Encode() }
+func (a *appliedChain) Export() []byte { return a.snapshot().Encode() }
 
 // Import implements consensus.StateMachine.
-func (s *state) Import(exported []byte) error {
+func (a *appliedChain) Import(exported []byte) error {
 	snapshot, err := archive.DecodeMarked(exported)
 	var next *ledger.Ledger
 	if err == nil {
-		next, err = s.ledger.Load(snapshot.Encoded)
+		next, err = a.ledger.Load(snapshot.Encoded)
 	}
 	if err != nil {
 		return fmt.Errorf("reading the peer's snapshot: %w", err)
 	}
-	if snapshot.Height < s.height() || snapshot.Height != next.Height() {
+	if snapshot.Height < a.height() || snapshot.Height != next.Height() {
 		return fmt.Errorf("the peer's snapshot of block %d does not extend this replica's chain", snapshot.Height)
 	}
 	// A validator that has lost its disk needs no message from before the recorded state.
 	recorded, _ := next.Epoch(next.RecordedEpoch()) // The genesis has no epoch, and closed at height 0.
-	s.log.Info("fetching blocks from the peers", "from", recorded.ClosedAt+1, "to", snapshot.Height)
-	if err := s.fetch(archive.Range{First: recorded.ClosedAt + 1, Last: snapshot.Height}); err != nil {
+	a.log.Info("fetching blocks from the peers", "from", recorded.ClosedAt+1, "to", snapshot.Height)
+	if err := a.fetch(archive.Range{First: recorded.ClosedAt + 1, Last: snapshot.Height}); err != nil {
 		return fmt.Errorf("fetching the blocks before the peer's snapshot: %w", err)
 	}
-	if err := s.archive.SaveSnapshot(snapshot); err != nil {
+	if err := a.archive.SaveSnapshot(snapshot); err != nil {
 		return fmt.Errorf("saving the peer's snapshot: %w", err)
 	}
-	s.adopt(next, snapshot.Mark)
+	a.adopt(next, snapshot.Mark)
 	return nil
 }
 
 // adopt replaces the ledger with one whose snapshot is durable.
-func (s *state) adopt(next *ledger.Ledger, mark archive.Mark) {
-	s.advancing.Lock()
-	defer s.advancing.Unlock()
-	s.mu.Lock()
-	*s.ledger = *next
-	s.mu.Unlock()
-	s.mark = mark
-	s.archive.Reach(mark.Height)
-	s.markSaved(mark.Position)
-	s.replayCost.Store(alwaysWorthwhile) // The other snapshot is old, or missing.
-	s.head.Set(lastBlock{mark.Height, time.Now()})
+func (a *appliedChain) adopt(next *ledger.Ledger, mark archive.Mark) {
+	a.advancing.Lock()
+	defer a.advancing.Unlock()
+	a.mu.Lock()
+	*a.ledger = *next
+	a.mu.Unlock()
+	a.mark = mark
+	a.archive.Reach(mark.Height)
+	a.markSaved(mark.Position)
+	a.replayCost.Store(alwaysWorthwhile) // The other snapshot is old, or missing.
+	a.head.Set(lastBlock{mark.Height, time.Now()})
 }
 
-func (s *state) serveBlocks(w http.ResponseWriter, request *http.Request) {
+func (a *appliedChain) serveBlocks(w http.ResponseWriter, request *http.Request) {
 	first, err1 := strconv.ParseUint(request.FormValue("first"), 10, 64)
 	last, err2 := strconv.ParseUint(request.FormValue("last"), 10, 64)
 	if err := errors.Join(err1, err2); err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	if s.archive.Send(request.Context(), w, archive.Range{First: first, Last: last}) != nil {
+	if a.archive.Send(request.Context(), w, archive.Range{First: first, Last: last}) != nil {
 		// A clean end would say that this replica lacks the rest, and the peer might then forgo it.
 		panic(http.ErrAbortHandler)
 	}

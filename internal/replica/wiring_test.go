@@ -22,7 +22,7 @@ import (
 func unplugged(t *testing.T, constants chain.Constants) *Replica {
 	l, err := ledger.New(testGenesis(t, constants), nil)
 	must(t, err)
-	return &Replica{state: &state{ledger: l}, log: slog.New(slog.DiscardHandler), blockTime: time.Duration(constants.BlockTime)}
+	return &Replica{applied: &appliedChain{ledger: l}, log: slog.New(slog.DiscardHandler), blockTime: time.Duration(constants.BlockTime)}
 }
 
 // playUntil applies blocks until a ledger is at a stage. Each takes as many of the moves as it can.
@@ -44,7 +44,7 @@ func TestEveryPageOfABankRunIsAskedForAtOnce(t *testing.T) {
 	constants := testConstants()
 	constants.EpochBlocks = 10
 	r := unplugged(t, constants)
-	l, moves := r.state.ledger, make([]chain.Move, withdrawals)
+	l, moves := r.applied.ledger, make([]chain.Move, withdrawals)
 	for i := range moves {
 		moves[i] = chain.Withdraw{To: account(1), Amount: 1}
 	}
@@ -60,7 +60,7 @@ func TestABlockThatLeavesOutAMoveOfTheLaneIsNoTick(t *testing.T) {
 	constants := testConstants()
 	constants.EpochBlocks = 1
 	r := unplugged(t, constants)
-	l, lead := r.state.ledger, newLeader(r, 1)
+	l, lead := r.applied.ledger, newLeader(r, 1)
 	playUntil(t, l, chain.Disputing, account(1), chain.Withdraw{To: account(1), Amount: 1})
 	for sender, want := range map[int]bool{seated: true, 1: false} {
 		lead.lane.Entries = []chain.Entry{{Sender: account(sender), Expiry: l.Height() + 1, Move: overlay.BlankClaim(constants, 1, chain.StateRoot{1})}}

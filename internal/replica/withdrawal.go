@@ -52,11 +52,11 @@ func (r *Replica) Withdrawals(ctx context.Context, request *api.WithdrawalsReque
 		return nil, err
 	}
 	limit := int(min(cmp.Or(request.Limit, maxListed), maxListed))
-	list, err := r.state.archive.Withdrawals(account.Index, before, limit+1)
+	list, err := r.applied.archive.Withdrawals(account.Index, before, limit+1)
 	if err != nil {
 		return nil, err
 	}
-	answer.More, answer.Floor = len(list) > limit, r.state.archive.Floor()
+	answer.More, answer.Floor = len(list) > limit, r.applied.archive.Floor()
 	for _, w := range list[:min(len(list), limit)] {
 		described, err := r.describeWithdrawal(now, w)
 		if err != nil {
@@ -76,7 +76,7 @@ func (r *Replica) startOfList(now payoutForecast, before string) (archive.Serial
 	if err != nil {
 		return archive.Serial{}, err
 	}
-	w, ok, err := r.state.archive.Move(id, 1)
+	w, ok, err := r.applied.archive.Move(id, 1)
 	if err == nil && (!ok || w.Kind != chain.KindWithdraw || w.Height > now.head.Height) {
 		err = connect.NewError(connect.CodeInvalidArgument, errors.New("before must be the id of a saved withdrawal"))
 	}
@@ -86,7 +86,7 @@ func (r *Replica) startOfList(now payoutForecast, before string) (archive.Serial
 // describeWithdrawal describes a withdrawal as of the forecast's block,
 // although the archive may have moved on since.
 func (r *Replica) describeWithdrawal(now payoutForecast, w archive.Move) (*api.Withdrawal, error) {
-	settled, err := r.state.archive.Settlement(w)
+	settled, err := r.applied.archive.Settlement(w)
 	if err != nil {
 		return nil, err
 	}
@@ -94,27 +94,27 @@ func (r *Replica) describeWithdrawal(now payoutForecast, w archive.Move) (*api.W
 		settled = archive.Settlement{}
 	}
 	e := r.epochAsOf(now, w.Epoch)
-	p := now.outlook(e, w, settled)
+	o := now.outlook(e, w, settled)
 	moment := func(height uint64) *api.Moment {
 		if height == 0 {
 			return nil
 		}
 		at := now.estimate(height)
 		if height < now.head.Height && err == nil {
-			at, err = r.state.archive.Time(height)
+			at, err = r.applied.archive.Time(height)
 		}
 		return &api.Moment{Height: height, Time: timestamppb.New(at)}
 	}
 	described := &api.Withdrawal{
 		Id: w.ID.String(), Sender: w.Sender.String(), To: w.To.String(), Amount: w.Amount,
 		Epoch: w.Epoch, Number: w.Number, Page: w.Page(),
-		Stage: p.stage, Rejection: p.rejection, Why: p.why, Overdue: p.overdue,
+		Stage: o.stage, Rejection: o.rejection, Why: o.why, Overdue: o.overdue,
 		Saved: moment(w.Height), Closed: moment(e.ClosedAt), Confirmed: moment(e.ConfirmedAt), Settled: moment(settled.Height),
-		Expected: moment(p.expected), Latest: moment(p.latest),
+		Expected: moment(o.expected), Latest: moment(o.latest),
 	}
 	if w.Sale != (archive.Sale{}) {
 		described.Sale = &api.Sale{Buyer: r.keyAt(w.Sale.Buyer).String(), Price: w.Sale.Price, Arrived: w.Sale.Arrived}
-		described.Why = whyBought(w.Sale, p.stage)
+		described.Why = whyBought(w.Sale, o.stage)
 	}
 	return described, err
 }
@@ -133,9 +133,9 @@ func whyBought(sale archive.Sale, stage api.Stage) string {
 }
 
 func (r *Replica) keyAt(index chain.Account) chain.Key {
-	r.state.mu.RLock()
-	defer r.state.mu.RUnlock()
-	return r.state.ledger.AccountAt(index).Key
+	r.applied.mu.RLock()
+	defer r.applied.mu.RUnlock()
+	return r.applied.ledger.AccountAt(index).Key
 }
 
 func (r *Replica) epochAsOf(now payoutForecast, number uint64) ledger.Epoch {
@@ -145,8 +145,8 @@ func (r *Replica) epochAsOf(now payoutForecast, number uint64) ledger.Epoch {
 	case now.inPlay.Number:
 		return now.inPlay
 	}
-	r.state.mu.RLock()
-	defer r.state.mu.RUnlock()
-	e, _ := r.state.ledger.Epoch(number) // it was confirmed, so its close and confirmation are final
+	r.applied.mu.RLock()
+	defer r.applied.mu.RUnlock()
+	e, _ := r.applied.ledger.Epoch(number) // it was confirmed, so its close and confirmation are final
 	return e
 }

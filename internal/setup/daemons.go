@@ -64,11 +64,11 @@ func (l Layout) Daemons() Daemons {
 		}
 		return listings
 	}
-	r := Daemons{list("replica", l.Replicas), list("validator", l.Validators), list("watcher", l.Watchers), list("provider", l.Providers)}
-	for i := range r.Replicas {
-		r.Replicas[i].Peer, r.Replicas[i].SeatPort = l.Peers[i], l.SeatPorts[i]
+	all := Daemons{list("replica", l.Replicas), list("validator", l.Validators), list("watcher", l.Watchers), list("provider", l.Providers)}
+	for i := range all.Replicas {
+		all.Replicas[i].Peer, all.Replicas[i].SeatPort = l.Peers[i], l.SeatPorts[i]
 	}
-	return r
+	return all
 }
 
 // URL is where the daemon's public port is reached.

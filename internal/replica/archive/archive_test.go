@@ -124,7 +124,7 @@ func (h history) question(t testing.TB, a *Archive) (unanswered int) {
 		id := b.Entries[0].ID(testChain)
 		height, err := a.HeightOf(id, b.Height)
 		judge(height == b.Height, err, "the move", b.Height)
-		paid, err := a.Feed(Page{Key: chain.Key{3}, Account: 3, From: Place{Height: b.Height}, Until: Place{Height: top + 1}, Limit: 1})
+		paid, err := a.Feed(FeedQuery{Key: chain.Key{3}, Account: 3, From: EventID{Height: b.Height}, Until: EventID{Height: top + 1}, Limit: 1})
 		judge(len(paid) == 1 && paid[0].Height == b.Height && paid[0].Kind == Sold && paid[0].Move.ID == id, err, "the sale", b.Height)
 		w, found, err := a.Move(id, 1)
 		if judge(found && w.Height == b.Height && w.Amount == b.Height && w.Sale == Sale{3, b.Height - 1, b.Height - 2}, err, "the withdrawal", b.Height); err == nil && b.Height+busyEvery <= top {

@@ -12,9 +12,9 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
-// Place orders all events. Within a block the payouts come first, then the
+// EventID orders all events. Within a block the payouts come first, then the
 // users' moves, each followed by its sale if it has one, and then the returns.
-type Place struct{ Height, Index uint64 }
+type EventID struct{ Height, Index uint64 }
 
 // EventKind says what happened.
 type EventKind uint8
@@ -29,7 +29,7 @@ const (
 
 // Event is something that touched an account.
 type Event struct {
-	Place
+	EventID
 	Kind   EventKind
 	Move   Move   // For a sale or a payout, this is the withdrawal. A return has none.
 	Amount uint64 // It is set only for a payout or a return.
@@ -40,17 +40,17 @@ type Event struct {
 func feedByIndex(a chain.Account) []byte { return key(keyFeed, uint64(a)) }
 func feedByKey(k chain.Key) []byte       { return append([]byte{keyFeedByKey}, k[:]...) }
 
-func placeKey(prefix []byte, p Place) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(slices.Clip(prefix), p.Height), p.Index)
+func eventKey(prefix []byte, id EventID) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(slices.Clip(prefix), id.Height), id.Index)
 }
 
 // indexEvents puts each event in the feeds that it touches. A payout names its withdrawal by
 // its serial, since the block does not hold the id. A move or a sale holds the move's id.
 func indexEvents(chainID chain.ID, b *chain.Block, put func(key, value []byte)) {
-	at, messages, sales := Place{Height: b.Height}, b.Outcome.Messages, b.Outcome.Sales
+	at, messages, sales := EventID{Height: b.Height}, b.Outcome.Messages, b.Outcome.Sales
 	add := func(value []byte, feeds ...[]byte) {
 		for _, feed := range feeds {
-			put(placeKey(feed, at), value)
+			put(eventKey(feed, at), value)
 		}
 		at.Index++
 	}
@@ -92,45 +92,45 @@ func indexEvents(chainID chain.ID, b *chain.Block, put func(key, value []byte)) 
 	}
 }
 
-// Page asks for at most Limit of an account's events, at or after From and before Until.
-type Page struct {
+// FeedQuery asks for at most Limit of an account's events, at or after From and before Until.
+type FeedQuery struct {
 	Key         chain.Key
 	Account     chain.Account
-	From, Until Place
+	From, Until EventID
 	NewestFirst bool
 	Limit       int
 }
 
-// Feed reads a page of an account's events.
-func (a *Archive) Feed(page Page) ([]Event, error) {
+// Feed reads some of an account's events.
+func (a *Archive) Feed(query FeedQuery) ([]Event, error) {
 	type stored struct {
-		Place
+		EventID
 		value []byte
 	}
 	first, next, direction := (*pebble.Iterator).First, (*pebble.Iterator).Next, 1
-	if page.NewestFirst {
+	if query.NewestFirst {
 		first, next, direction = (*pebble.Iterator).Last, (*pebble.Iterator).Prev, -1
 	}
 	var found []stored
-	for _, prefix := range [][]byte{feedByKey(page.Key), feedByIndex(page.Account)} {
-		if page.From.compare(page.Until) >= 0 {
+	for _, prefix := range [][]byte{feedByKey(query.Key), feedByIndex(query.Account)} {
+		if query.From.compare(query.Until) >= 0 {
 			break
 		}
-		err := a.scan(page.From.Height, placeKey(prefix, page.From), placeKey(prefix, page.Until), func(it *pebble.Iterator) {
-			for n, valid := 0, first(it); valid && n < page.Limit; n, valid = n+1, next(it) {
-				place := it.Key()[len(prefix):]
-				found = append(found, stored{Place{binary.BigEndian.Uint64(place), binary.BigEndian.Uint64(place[8:])}, slices.Clone(it.Value())})
+		err := a.scan(query.From.Height, eventKey(prefix, query.From), eventKey(prefix, query.Until), func(it *pebble.Iterator) {
+			for n, valid := 0, first(it); valid && n < query.Limit; n, valid = n+1, next(it) {
+				id := it.Key()[len(prefix):]
+				found = append(found, stored{EventID{binary.BigEndian.Uint64(id), binary.BigEndian.Uint64(id[8:])}, slices.Clone(it.Value())})
 			}
 		})
 		if err != nil {
 			return nil, err
 		}
 	}
-	slices.SortFunc(found, func(p, q stored) int { return direction * p.compare(q.Place) })
-	events := make([]Event, min(len(found), page.Limit))
+	slices.SortFunc(found, func(p, q stored) int { return direction * p.compare(q.EventID) })
+	events := make([]Event, min(len(found), query.Limit))
 	for i := range events {
 		var err error
-		events[i], err = a.readEvent(found[i].Place, found[i].value)
+		events[i], err = a.readEvent(found[i].EventID, found[i].value)
 		if err != nil {
 			return nil, err
 		}
@@ -138,13 +138,13 @@ func (a *Archive) Feed(page Page) ([]Event, error) {
 	return events, nil
 }
 
-func (p Place) compare(q Place) int {
-	return cmp.Or(cmp.Compare(p.Height, q.Height), cmp.Compare(p.Index, q.Index))
+func (id EventID) compare(other EventID) int {
+	return cmp.Or(cmp.Compare(id.Height, other.Height), cmp.Compare(id.Index, other.Index))
 }
 
-func (a *Archive) readEvent(at Place, value []byte) (Event, error) {
+func (a *Archive) readEvent(at EventID, value []byte) (Event, error) {
 	r := wire.NewReader(value)
-	e := Event{Place: at, Kind: EventKind(r.U8())}
+	e := Event{EventID: at, Kind: EventKind(r.U8())}
 	switch e.Kind {
 	case Returned:
 		e.Amount = r.U64()

@@ -54,7 +54,7 @@ func TestEventsOfEveryKindComeInOrderFromAnyPlaceInEitherDirection(t *testing.T)
 	for _, newestFirst := range []bool{false, true} {
 		for limit := 1; limit <= len(want)+1; limit++ {
 			var got []seen
-			for page := (Page{Key: mine, Account: me, From: Place{Height: 1}, Until: Place{Height: 3}, NewestFirst: newestFirst, Limit: limit}); ; {
+			for page := (FeedQuery{Key: mine, Account: me, From: EventID{Height: 1}, Until: EventID{Height: 3}, NewestFirst: newestFirst, Limit: limit}); ; {
 				events, err := a.Feed(page)
 				if must(t, err); len(events) == 0 || len(events) > limit {
 					break
@@ -62,9 +62,9 @@ func TestEventsOfEveryKindComeInOrderFromAnyPlaceInEitherDirection(t *testing.T)
 				for _, e := range events {
 					got = append(got, seen{e.Kind, e.Move.Amount, e.Amount})
 					if newestFirst {
-						page.Until = e.Place
+						page.Until = e.EventID
 					} else {
-						page.From = Place{e.Height, e.Index + 1}
+						page.From = EventID{e.Height, e.Index + 1}
 					}
 				}
 			}
@@ -74,7 +74,7 @@ func TestEventsOfEveryKindComeInOrderFromAnyPlaceInEitherDirection(t *testing.T)
 		}
 		slices.Reverse(want)
 	}
-	if events, err := a.Feed(Page{Key: mine, Account: me, From: Place{Height: 1}, Until: Place{Height: 2}, Limit: 99}); len(events) != 5 || err != nil {
+	if events, err := a.Feed(FeedQuery{Key: mine, Account: me, From: EventID{Height: 1}, Until: EventID{Height: 2}, Limit: 99}); len(events) != 5 || err != nil {
 		t.Errorf("up to block 1, the feed is %+v, %v", events, err)
 	}
 }

@@ -24,8 +24,8 @@ const (
 	keyPage    = 'p' // epoch, page: the height that paid it, and its statuses
 	keyTime    = 't' // height: the block's time
 
-	keyFeed       = 'r' // account, place: an event that touched it
-	keyFeedByKey  = 'y' // an account's key, place: the same, if the block does not name its index
+	keyFeed       = 'r' // account, event id: an event that touched it
+	keyFeedByKey  = 'y' // an account's key, event id: the same, if the block does not name its index
 	keyWithdrawal = 'w' // epoch, number: the id of a withdrawal
 )
 

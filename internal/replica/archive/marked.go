@@ -33,10 +33,10 @@ func (m Mark) write(w *wire.Writer) {
 }
 
 // Encode is the mark, and then the rest.
-func (r Marked) Encode() []byte {
-	w := make(wire.Writer, 0, markSize+len(r.Encoded))
-	r.write(&w)
-	return append(w, r.Encoded...)
+func (m Marked) Encode() []byte {
+	w := make(wire.Writer, 0, markSize+len(m.Encoded))
+	m.write(&w)
+	return append(w, m.Encoded...)
 }
 
 // DecodeMarked is the inverse of Encode. The result shares data's bytes.

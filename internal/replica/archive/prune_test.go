@@ -65,7 +65,7 @@ func (h history) questionAround(t *testing.T, a *Archive, floor uint64) {
 	if _, found, err := a.Move(chain.MoveID{1}, floor); found || err != nil {
 		t.Errorf("a move that could only be above the floor gave %v", err)
 	}
-	if _, err := a.Feed(Page{From: Place{Height: floor - 1}, Until: Place{Height: historyBlocks}, Limit: 1}); !isPruned(err) {
+	if _, err := a.Feed(FeedQuery{From: EventID{Height: floor - 1}, Until: EventID{Height: historyBlocks}, Limit: 1}); !isPruned(err) {
 		t.Errorf("a feed that begins below the floor gave %v", err)
 	}
 }

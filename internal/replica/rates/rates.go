@@ -15,12 +15,12 @@ import (
 )
 
 const (
-	// Window is how many blocks the rates look back on. It is more than the
+	// Lookback is how many blocks the rates look back on. It is more than the
 	// largest call waits for its steps at the reference constants.
-	Window = 32
-	// slotWindow is the same for slots. It outlasts a change of leader, whose
+	Lookback = 32
+	// slotLookback is the same for slots. It outlasts a change of leader, whose
 	// first blocks may be empty, and is short enough for rates to fall soon.
-	slotWindow = 8
+	slotLookback = 8
 )
 
 // Rates are tips in cents; see api.RatesResponse.
@@ -79,7 +79,7 @@ type Room struct {
 
 // Going gives the rates after some blocks, which come oldest first.
 func Going(c chain.Constants, blocks []Block, room Room) (r Rates) {
-	for _, b := range blocks[max(len(blocks)-slotWindow, 0):] {
+	for _, b := range blocks[max(len(blocks)-slotLookback, 0):] {
 		if b.full || b.messages > 0 && b.messages >= room.Withdrawals {
 			r.Slot = max(r.Slot, b.slot)
 		}
@@ -100,10 +100,10 @@ func callRate(c chain.Constants, blocks []Block, room Room) uint64 {
 		if b.callSteps > 0 {
 			used, lowest = used+b.callSteps, append(lowest, b.callUnit)
 		}
-		crowded = crowded || i >= len(blocks)-slotWindow && 2*b.callSteps > c.BlockSteps
+		crowded = crowded || i >= len(blocks)-slotLookback && 2*b.callSteps > c.BlockSteps
 	}
 	if !crowded || used == 0 || 2*used < min(c.ReleasedSteps(uint64(len(blocks))), c.BlockSteps) {
 		return 0
 	}
-	return slices.Min(lowest[max(len(lowest)-slotWindow, 0):])
+	return slices.Min(lowest[max(len(lowest)-slotLookback, 0):])
 }

@@ -58,7 +58,7 @@ func (m *market) commit() (taken int) {
 	if err := m.Apply(b); err != nil {
 		m.t.Fatalf("%v", err)
 	}
-	m.blocks = append(m.blocks[max(len(m.blocks)+1-rates.Window, 0):], rates.Summarize(m.Constants(), b))
+	m.blocks = append(m.blocks[max(len(m.blocks)+1-rates.Lookback, 0):], rates.Summarize(m.Constants(), b))
 	for _, a := range answers {
 		if a.Ticket && a.Receipt.Saved() {
 			taken++

@@ -171,7 +171,7 @@ func FuzzFile(f *testing.F) {
 	file := open(Dir(dir)).File("f")
 	var good []byte
 	for _, record := range records {
-		good = file.frame(good, []byte(record))
+		good = file.appendRecord(good, []byte(record))
 	}
 	f.Add(good)
 	f.Fuzz(func(t *testing.T, data []byte) {

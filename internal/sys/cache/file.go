@@ -89,8 +89,8 @@ func readRecord(from io.Reader, previous uint32, into *bytes.Buffer) (checksum u
 	return checksum, nil
 }
 
-// frame appends a record to b, and moves on past it.
-func (f *File) frame(b, contents []byte) []byte {
+// appendRecord appends a record to b, and moves on past it.
+func (f *File) appendRecord(b, contents []byte) []byte {
 	start := len(b)
 	b = append(binary.LittleEndian.AppendUint32(b, uint32(len(contents))), contents...)
 	f.checksum = crc32.Update(f.checksum, castagnoli, b[start:])
@@ -120,7 +120,7 @@ func (f *File) Append(contents []byte) {
 		f.giveUp(errSlow)
 		return
 	}
-	*records = f.frame(*records, contents)
+	*records = f.appendRecord(*records, contents)
 }
 
 func (f *File) writeGathered(offset int64, records *[]byte) {
@@ -148,11 +148,11 @@ func (f *File) Save(records iter.Seq[[]byte]) {
 	defer f.cache.mu.Unlock()
 	const cost = maxBacklog / 4 // A disk that hangs must not keep many of them in memory.
 	queued := f.cache.writes.Add(cost, func() {
-		var framed []byte
+		var record []byte
 		for contents := range records {
 			offset := f.offset
-			framed = f.frame(framed[:0], contents)
-			if !f.write(offset, framed) {
+			record = f.appendRecord(record[:0], contents)
+			if !f.write(offset, record) {
 				return
 			}
 		}

@@ -64,9 +64,9 @@ func traceLine(g Game) string {
 		height = max(first.Height, bits.Len64(first.Start^g.Rifts[len(g.Rifts)-1].Start))
 	}
 	start, line := first.Start>>height<<height, []byte(strings.Repeat("-", columns))
-	for _, m := range g.Rifts {
-		middle := m.Start + uint64(1)<<m.Height/2
-		if at := &line[(middle-start)*columns>>height]; !m.Proved {
+	for _, rift := range g.Rifts {
+		middle := rift.Start + uint64(1)<<rift.Height/2
+		if at := &line[(middle-start)*columns>>height]; !rift.Proved {
 			*at = '?'
 		} else if *at != '?' {
 			*at = 'x'

@@ -21,7 +21,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/client"
 )
 
-// patience is how long a question to a node may take.
+// patience is how long a question to a daemon may take.
 const patience = 2 * time.Second
 
 // Options are all that an Explorer is given.

@@ -20,7 +20,7 @@ import (
 //go:embed web
 var embedded embed.FS
 
-// policy lets a page load only its own files, and call only its own node and
+// policy lets a page load only its own files, and call only its own daemon and
 // whatever is written after it. Trusted types make the browser
 // refuse every way of turning a string into markup, so the page cannot be made
 // to run what it shows, even by a mistake in it.
@@ -79,11 +79,11 @@ func (e *Explorer) serveGame(ctx context.Context, query url.Values) (document, e
 		return document{}, errBadRequest
 	}
 	look := func(ctx context.Context) (document, error) {
-		return e.look(ctx, epoch, func(s *viewing) (_ document, err error) {
-			if s.described.plain == nil {
-				s.described, err = encode(s.describe())
+		return e.look(ctx, epoch, func(v *viewing) (_ document, err error) {
+			if v.described.plain == nil {
+				v.described, err = encode(v.describe())
 			}
-			return s.described, err
+			return v.described, err
 		})
 	}
 	// Any other request waits at a desk, so few can be in front of those who watch the live game.
@@ -101,11 +101,11 @@ func (e *Explorer) serveCloseup(ctx context.Context, query url.Values) (document
 		return document{}, errBadRequest
 	}
 	return e.desks.do(ctx, func(ctx context.Context) (document, error) {
-		return e.look(ctx, epoch, func(s *viewing) (document, error) {
-			if bits := s.constants.TraceBits; int(height) > bits || at>>bits != 0 {
+		return e.look(ctx, epoch, func(v *viewing) (document, error) {
+			if bits := v.constants.TraceBits; int(height) > bits || at>>bits != 0 {
 				return document{}, errBadRequest
 			}
-			return encode(s.closeup(at, int(height)))
+			return encode(v.closeup(at, int(height)))
 		})
 	})
 }

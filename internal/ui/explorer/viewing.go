@@ -37,54 +37,54 @@ func (e *Explorer) look(ctx context.Context, epoch uint64, describe func(*viewin
 	status, stalled := e.chainStatus()
 	e.idle.Reset(forgetAfter)
 	return e.worker.do(ctx, func(ctx context.Context) (document, error) {
-		s, err := e.viewingOf(ctx, status, epoch)
+		v, err := e.viewingOf(ctx, status, epoch)
 		if err != nil {
 			return document{}, err
 		}
-		if !s.replaying() {
-			s.present = max(s.present, status.GetHeight())
+		if !v.replaying() {
+			v.present = max(v.present, status.GetHeight())
 		}
-		began, from := time.Now(), s.height
+		began, from := time.Now(), v.height
 		ctx, cancel := context.WithTimeout(e.ctx, patience)
 		defer cancel()
-		err = s.replay(ctx, e.Ledger, func() bool { return stalled != nil || !s.replaying() || time.Since(began) > replaySlice })
-		if s.height > from {
-			s.described = document{}
-			if s.replaying() {
-				s.replayed = time.Now()
+		err = v.replay(ctx, e.Ledger, func() bool { return stalled != nil || !v.replaying() || time.Since(began) > replaySlice })
+		if v.height > from {
+			v.described = document{}
+			if v.replaying() {
+				v.replayed = time.Now()
 			}
 		}
 		if err != nil && ctx.Err() == nil {
-			*s = viewing{}
+			*v = viewing{}
 			return document{}, err
 		}
-		return describe(s)
+		return describe(v)
 	})
 }
 
 // viewingOf finds an epoch's viewing, or sets one. Without a status, it can only find one.
 func (e *Explorer) viewingOf(ctx context.Context, status *api.StatusResponse, epoch uint64) (*viewing, error) {
-	for _, s := range []*viewing{&e.newest, &e.older} {
-		if s.mirror != nil && s.game.Epoch() == epoch {
-			return s, nil
+	for _, v := range []*viewing{&e.newest, &e.older} {
+		if v.mirror != nil && v.game.Epoch() == epoch {
+			return v, nil
 		}
 	}
-	s := &e.older
+	v := &e.older
 	switch {
 	case status == nil:
 		return nil, errors.New("the ledger does not answer")
 	case epoch == 0 || epoch >= status.OpenEpoch:
 		return nil, errNoGame
 	case epoch+1 == status.OpenEpoch:
-		s = &e.newest
-	case time.Since(s.replayed) < yieldAfter:
+		v = &e.newest
+	case time.Since(v.replayed) < yieldAfter:
 		return nil, errBusy
 	}
 	m, err := openMirror(ctx, e.Ledger, status, epoch)
 	if err == nil {
-		*s = viewing{mirror: m, replayed: time.Now()}
+		*v = viewing{mirror: m, replayed: time.Now()}
 	}
-	return s, err
+	return v, err
 }
 
 func (e *Explorer) forget() {

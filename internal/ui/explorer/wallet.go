@@ -9,9 +9,9 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
 
-// WalletConfig is the part of a node's settings that concerns the wallet page,
-// and all of it is published. The page signs in the browser and calls these nodes
-// itself, so the node that serves it sees neither keys nor moves. Its sources are
+// WalletConfig is the part of a daemon's settings that concerns the wallet page,
+// and all of it is published. The page signs in the browser and calls these daemons
+// itself, so the daemon that serves it sees neither keys nor moves. Its sources are
 // in sdk/wallet, and web/wallet.js is built from them.
 type WalletConfig struct {
 	WalletChain     string   `toml:"wallet_chain,omitempty" json:"chain" placeholder:"ID" help:"The id of the only chain for which the wallet page signs."`
@@ -41,7 +41,7 @@ func (c WalletConfig) CheckWallet() error {
 	return nil
 }
 
-// policy lets the wallet page call these nodes, and no other site.
+// policy lets the wallet page call these daemons, and no other site.
 func (c WalletConfig) policy() string {
 	return strings.Join(slices.Concat([]string{policy}, c.WalletReplicas, c.WalletWatchers, c.WalletProviders), " ")
 }

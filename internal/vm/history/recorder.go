@@ -36,24 +36,24 @@ type changes[K comparable, V any] struct {
 	index   map[K]int32
 }
 
-func (l *changes[K, V]) set(key K, value V) {
-	if i, ok := l.index[key]; ok {
-		l.entries[i].value = value
+func (c *changes[K, V]) set(key K, value V) {
+	if i, ok := c.index[key]; ok {
+		c.entries[i].value = value
 		return
 	}
-	if l.index == nil {
-		l.index = make(map[K]int32)
+	if c.index == nil {
+		c.index = make(map[K]int32)
 	}
-	l.index[key] = int32(len(l.entries))
-	l.entries = append(l.entries, entry[K, V]{key, value})
+	c.index[key] = int32(len(c.entries))
+	c.entries = append(c.entries, entry[K, V]{key, value})
 }
 
-func (l *changes[K, V]) reset() {
-	if len(l.entries) > 1<<10 {
-		*l = changes[K, V]{} // or every later reset would pay for the size of this one
+func (c *changes[K, V]) reset() {
+	if len(c.entries) > 1<<10 {
+		*c = changes[K, V]{} // or every later reset would pay for the size of this one
 	}
-	clear(l.index)
-	l.entries = l.entries[:0]
+	clear(c.index)
+	c.entries = c.entries[:0]
 }
 
 // recorder decides where the checkpoints go, and sums up what lies between them.

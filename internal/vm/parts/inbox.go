@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
 )
 
-// A part of an inbox may start at any message, so that a node asks only for those
+// A part of an inbox may start at any message, so that a daemon asks only for those
 // that it missed. It ends at the next multiple of PartMessages, or with the inbox.
 //
 // Its encoding is a proof and then the messages. The proof is the version, and the

@@ -19,32 +19,32 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
 
-func openOn(t testing.TB, disk *vfs.MemFS, g *genesis.Genesis) *state {
+func openOn(t testing.TB, disk *vfs.MemFS, g *genesis.Genesis) *appliedChain {
 	log := slog.New(slog.DiscardHandler)
 	l, err := ledger.New(g, judge.Check)
 	must(t, err)
 	a, err := archive.Open(disk, "/archive", g.ID(), log)
 	must(t, err)
 	t.Cleanup(func() { must(t, a.Close()) })
-	s, err := openState(t.Context(), l, a, Forever, newMetrics(), log)
+	s, err := openAppliedChain(t.Context(), l, a, Forever, newMetrics(), log)
 	must(t, err)
 	return s
 }
 
 // saveSnapshot gives one state's archive a snapshot of another, or of itself.
-func saveSnapshot(t testing.TB, to, of *state) {
+func saveSnapshot(t testing.TB, to, of *appliedChain) {
 	must(t, to.archive.SaveSnapshot(of.snapshot()))
 }
 
 // peerOf is a state as its peers see it, without the network.
-func peerOf(s *state) archive.Peer {
+func peerOf(s *appliedChain) archive.Peer {
 	return func(ctx context.Context, want archive.Range, take func(archive.Marked) error) error {
 		var stream bytes.Buffer
 		return errors.Join(s.archive.Send(ctx, &stream, want), archive.Receive(&stream, want, take))
 	}
 }
 
-func fetchFrom(t testing.TB, s *state, peers ...archive.Peer) *state {
+func fetchFrom(t testing.TB, s *appliedChain, peers ...archive.Peer) *appliedChain {
 	s.fetch = func(blocks archive.Range) error { return s.archive.Mend(t.Context(), blocks, peers) }
 	return s
 }
@@ -52,7 +52,7 @@ func fetchFrom(t testing.TB, s *state, peers ...archive.Peer) *state {
 func crash(disk *vfs.MemFS) *vfs.MemFS { return disk.CrashClone(vfs.CrashCloneCfg{}) }
 
 // extend applies blocks that each hold the given number of transfers.
-func extend(t testing.TB, s *state, blocks, moves int) {
+func extend(t testing.TB, s *appliedChain, blocks, moves int) {
 	sender, move := account(1), chain.Transfer{To: account(2), Amount: 1}
 	for range blocks {
 		height := s.height() + 1
@@ -66,7 +66,7 @@ func extend(t testing.TB, s *state, blocks, moves int) {
 	}
 }
 
-func expectSame(t *testing.T, got, want *state) {
+func expectSame(t *testing.T, got, want *appliedChain) {
 	t.Helper()
 	if got.mark != want.mark || got.Saved() != want.mark.Position || !bytes.Equal(got.ledger.Snapshot(), want.ledger.Snapshot()) {
 		t.Fatalf("the state is at %v and saved at %v, and should equal the one at %v", got.mark, got.Saved(), want.mark)
@@ -202,11 +202,11 @@ func TestALargeBlockIsServedInParts(t *testing.T) {
 	for _, cache := range []*blockCache{s.blocks, newBlockCache(s.archive)} {
 		var got, part []byte
 		for rest := uint32(1); rest > 0; got = append(got, part...) {
-			if part, rest, err = cache.part(1, whole, len(got)); err != nil || len(part) > partSize {
+			if part, rest, err = cache.piece(1, whole, len(got)); err != nil || len(part) > pieceSize {
 				t.Fatalf("a part of %d bytes, %v", len(part), err)
 			}
 		}
-		if !bytes.Equal(got, want) || len(got) <= 2*partSize {
+		if !bytes.Equal(got, want) || len(got) <= 2*pieceSize {
 			t.Errorf("the parts make %d bytes, which are not the block's %d", len(got), len(want))
 		}
 	}

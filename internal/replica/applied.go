@@ -29,9 +29,9 @@ const (
 // syncInterval spaces the archive's syncs, which share a disk with the log's.
 const syncInterval = time.Second
 
-// state is the ledger and its archive. It is the consensus.StateMachine, to which
+// appliedChain is the ledger and its archive. It is the consensus.StateMachine, to which
 // one goroutine applies the committed blocks. Any other may read it.
-type state struct {
+type appliedChain struct {
 	archive   *archive.Archive
 	blocks    *blockCache
 	metrics   *metrics
@@ -61,41 +61,41 @@ type lastBlock struct {
 	appliedAt time.Time
 }
 
-// openState brings a ledger at its genesis as far as the archive can take it:
+// openAppliedChain brings a ledger at its genesis as far as the archive can take it:
 // to its newest good snapshot, and through the good blocks that follow. If
 // damage leaves it short, consensus treats it like any replica with an old disk.
-func openState(ctx context.Context, l *ledger.Ledger, a *archive.Archive, keep Retention, m *metrics, log *slog.Logger) (*state, error) {
-	s := &state{archive: a, blocks: newBlockCache(a), summaries: newSummaries(), metrics: m, log: log, retention: keep, ledger: l}
+func openAppliedChain(ctx context.Context, l *ledger.Ledger, onDisk *archive.Archive, keep Retention, m *metrics, log *slog.Logger) (*appliedChain, error) {
+	a := &appliedChain{archive: onDisk, blocks: newBlockCache(onDisk), summaries: newSummaries(), metrics: m, log: log, retention: keep, ledger: l}
 	var err error
-	s.mark, err = a.Restore(s.restore)
+	a.mark, err = onDisk.Restore(a.restore)
 	if err != nil {
 		return nil, err
 	}
 	from := l.Height()
-	err = a.Replay(func(b *chain.Block, r archive.Marked) error {
-		s.mark = r.Mark
-		s.replayCost.Add(int64(blockCost + len(r.Encoded)))
+	err = onDisk.Replay(func(b *chain.Block, r archive.Marked) error {
+		a.mark = r.Mark
+		a.replayCost.Add(int64(blockCost + len(r.Encoded)))
 		return cmp.Or(ctx.Err(), l.Apply(b))
 	})
 	if err != nil {
 		return nil, fmt.Errorf("replaying the archive: %w", err)
 	}
-	s.prune()
-	log.Info("read the disk", "floor", a.Floor(), "height", l.Height(), "replayed", l.Height()-from)
-	s.saved.Store(new(s.mark.Position))
-	s.head.Set(lastBlock{s.mark.Height, time.Now()})
-	return s, nil
+	a.prune()
+	log.Info("read the disk", "floor", onDisk.Floor(), "height", l.Height(), "replayed", l.Height()-from)
+	a.saved.Store(new(a.mark.Position))
+	a.head.Set(lastBlock{a.mark.Height, time.Now()})
+	return a, nil
 }
 
 // restore moves the ledger to a snapshot, unless the archive has another block at its height.
-func (s *state) restore(snapshot archive.Marked) error {
+func (a *appliedChain) restore(snapshot archive.Marked) error {
 	if err := ledger.CheckSnapshotVersion(snapshot.Encoded); err != nil {
 		return err
 	}
-	if b, err := s.archive.Block(snapshot.Height); err == nil && b.Header != ledger.SnapshotHead(snapshot.Encoded) {
+	if b, err := a.archive.Block(snapshot.Height); err == nil && b.Header != ledger.SnapshotHead(snapshot.Encoded) {
 		return fmt.Errorf("it is of another block %d than the archive's", snapshot.Height)
 	}
-	return s.ledger.Restore(snapshot.Encoded)
+	return a.ledger.Restore(snapshot.Encoded)
 }
 
 // proposal is a block as the log holds it. Each replica works out the outcome
@@ -105,98 +105,98 @@ func proposal(b *chain.Block) []byte {
 }
 
 // Apply implements consensus.StateMachine.
-func (s *state) Apply(at consensus.Position, data []byte) error {
+func (a *appliedChain) Apply(at consensus.Position, data []byte) error {
 	start := time.Now()
 	proposed, err := chain.DecodeBlock(data)
 	if err != nil {
 		return fmt.Errorf("reading the block in entry %d of the log: %w", at.Index, err)
 	}
-	b, err := s.execute(at, proposed)
+	b, err := a.execute(at, proposed)
 	if err != nil {
 		return fmt.Errorf("applying block %d: %w", proposed.Height, err)
 	}
-	s.head.Set(lastBlock{b.Height, time.Now()})
-	s.metrics.applied(b, time.Since(start))
+	a.head.Set(lastBlock{b.Height, time.Now()})
+	a.metrics.applied(b, time.Since(start))
 	if c := b.Outcome.Confirmed; c != nil {
-		s.log.Info("confirmed", "epoch", c.Epoch, "height", b.Height, "end", c.End)
+		a.log.Info("confirmed", "epoch", c.Epoch, "height", b.Height, "end", c.End)
 	}
 	if c := b.Outcome.Closed; c != nil {
-		s.log.Info("closed", "epoch", c.Epoch, "height", b.Height, "messages", c.Messages, "withdrawals", c.Withdrawals)
+		a.log.Info("closed", "epoch", c.Epoch, "height", b.Height, "messages", c.Messages, "withdrawals", c.Withdrawals)
 	}
 	return nil
 }
 
-func (s *state) execute(at consensus.Position, proposed *chain.Block) (*chain.Block, error) {
-	s.advancing.Lock()
-	defer s.advancing.Unlock()
-	s.mu.Lock()
-	b, err := s.ledger.Execute(proposed.Header, proposed.Entries)
+func (a *appliedChain) execute(at consensus.Position, proposed *chain.Block) (*chain.Block, error) {
+	a.advancing.Lock()
+	defer a.advancing.Unlock()
+	a.mu.Lock()
+	b, err := a.ledger.Execute(proposed.Header, proposed.Entries)
 	if err == nil {
 		// Whoever reads the ledger's standing can then fetch the inbox that it names.
-		s.inboxes.Extend(b.Outcome.Epoch, b.Outcome.FirstMessage, b.Outcome.Messages)
+		a.inboxes.Extend(b.Outcome.Epoch, b.Outcome.FirstMessage, b.Outcome.Messages)
 	}
-	s.mu.Unlock()
+	a.mu.Unlock()
 	if err != nil {
 		return nil, err
 	}
 	encoded, mark := b.Encode(), archive.Mark{Height: b.Height, Position: at}
-	if err := s.archive.Append(b, archive.Marked{Mark: mark, Encoded: encoded}); err != nil {
+	if err := a.archive.Append(b, archive.Marked{Mark: mark, Encoded: encoded}); err != nil {
 		return nil, err
 	}
-	s.blocks.applied.add(b.Height, encoded)
-	s.summaries.add(s.ledger.Constants(), b)
-	s.replayCost.Add(int64(blockCost + len(encoded)))
-	s.mark = mark
+	a.blocks.applied.add(b.Height, encoded)
+	a.summaries.add(a.ledger.Constants(), b)
+	a.replayCost.Add(int64(blockCost + len(encoded)))
+	a.mark = mark
 	return b, nil
 }
 
 // Saved implements consensus.StateMachine.
-func (s *state) Saved() consensus.Position { return *s.saved.Load() }
+func (a *appliedChain) Saved() consensus.Position { return *a.saved.Load() }
 
-func (s *state) markSaved(at consensus.Position) {
+func (a *appliedChain) markSaved(at consensus.Position) {
 	for {
-		if old := s.saved.Load(); at.Index <= old.Index || s.saved.CompareAndSwap(old, &at) {
+		if old := a.saved.Load(); at.Index <= old.Index || a.saved.CompareAndSwap(old, &at) {
 			return
 		}
 	}
 }
 
 // keepSynced syncs the archive from time to time, so that no block waits for that.
-func (s *state) keepSynced(ctx context.Context) error {
+func (a *appliedChain) keepSynced(ctx context.Context) error {
 	for wait.For(ctx, syncInterval) {
-		if err := s.sync(); err != nil {
+		if err := a.sync(); err != nil {
 			return fmt.Errorf("syncing the archive: %w", err)
 		}
 	}
 	return nil
 }
 
-func (s *state) sync() error {
-	s.advancing.Lock()
-	at := s.mark.Position
-	s.advancing.Unlock()
-	if at == s.Saved() {
+func (a *appliedChain) sync() error {
+	a.advancing.Lock()
+	at := a.mark.Position
+	a.advancing.Unlock()
+	if at == a.Saved() {
 		return nil
 	}
-	if err := s.archive.Sync(); err != nil {
+	if err := a.archive.Sync(); err != nil {
 		return err
 	}
-	s.markSaved(at)
+	a.markSaved(at)
 	return nil
 }
 
 // keepSnapshots bounds the time that a restart takes, and the room that the blocks take.
-func (s *state) keepSnapshots(ctx context.Context) error {
+func (a *appliedChain) keepSnapshots(ctx context.Context) error {
 	worthwhile := int64(leastReplayCost)
-	s.afterEachBlock(ctx, func() {
-		s.prune()
-		if s.replayCost.Load() < worthwhile {
+	a.afterEachBlock(ctx, func() {
+		a.prune()
+		if a.replayCost.Load() < worthwhile {
 			return
 		}
-		s.replayCost.Store(0)
-		snapshot := s.snapshot()
-		if err := s.archive.SaveSnapshot(snapshot); err != nil {
-			s.log.Warn("could not save a snapshot, so a restart will take longer", "error", err)
+		a.replayCost.Store(0)
+		snapshot := a.snapshot()
+		if err := a.archive.SaveSnapshot(snapshot); err != nil {
+			a.log.Warn("could not save a snapshot, so a restart will take longer", "error", err)
 		}
 		worthwhile = max(leastReplayCost, 2*int64(len(snapshot.Encoded)))
 	})
@@ -204,33 +204,33 @@ func (s *state) keepSnapshots(ctx context.Context) error {
 }
 
 // afterEachBlock calls do now, and whenever the head has moved, until ctx ends. No block waits for it.
-func (s *state) afterEachBlock(ctx context.Context, do func()) {
-	_ = s.head.Await(ctx, func(lastBlock) bool { // It fails only when ctx ends.
+func (a *appliedChain) afterEachBlock(ctx context.Context, do func()) {
+	_ = a.head.Await(ctx, func(lastBlock) bool { // It fails only when ctx ends.
 		do()
 		return false
 	})
 }
 
 // snapshot is the ledger as it stands.
-func (s *state) snapshot() archive.Marked {
-	s.advancing.Lock()
-	s.mu.Lock()
-	mark, frozen := s.mark, s.ledger.Freeze()
-	s.mu.Unlock()
-	s.advancing.Unlock()
+func (a *appliedChain) snapshot() archive.Marked {
+	a.advancing.Lock()
+	a.mu.Lock()
+	mark, frozen := a.mark, a.ledger.Freeze()
+	a.mu.Unlock()
+	a.advancing.Unlock()
 	return archive.Marked{Mark: mark, Encoded: frozen.Snapshot()}
 }
 
 // height is the last block applied.
-func (s *state) height() uint64 {
-	h, _ := s.head.Get()
+func (a *appliedChain) height() uint64 {
+	h, _ := a.head.Get()
 	return h.height
 }
 
 // reach waits until the block at a height is applied.
-func (s *state) reach(ctx context.Context, height uint64) error {
-	if s.height() >= height {
+func (a *appliedChain) reach(ctx context.Context, height uint64) error {
+	if a.height() >= height {
 		return nil
 	}
-	return daemon.Aside(ctx, func() error { return s.head.Await(ctx, func(h lastBlock) bool { return h.height >= height }) })
+	return daemon.Aside(ctx, func() error { return a.head.Await(ctx, func(h lastBlock) bool { return h.height >= height }) })
 }
