@@ -128,10 +128,9 @@ func (c *Client) probe(v *visit) error {
 	return nil
 }
 
-// attempt makes one call to the replica in use, and leaves it if the call fails.
-func (c *Client) attempt(ctx context.Context, call func(context.Context, replica) error) error {
+// attempt makes one call to the replica of a visit, and leaves it if the call fails.
+func (c *Client) attempt(ctx context.Context, v *visit, call func(context.Context, replica) error) error {
 	c.mu.Lock()
-	v := c.visit
 	v.calls++
 	if !v.watched {
 		v.watched = true
@@ -160,9 +159,10 @@ func (c *Client) attempt(ctx context.Context, call func(context.Context, replica
 func (c *Client) retry(ctx context.Context, call func(context.Context, replica) error) error {
 	var last error
 	for failures := 1; ; failures++ {
-		err := c.attempt(ctx, call)
+		v := c.current()
+		err := c.attempt(ctx, v, call)
 		if isPruned(err) {
-			return c.askEach(ctx, call, err)
+			return c.askEach(ctx, v, call, err)
 		}
 		if err == nil || final(err) {
 			return err

@@ -112,6 +112,42 @@ func TestAReplicaThatCannotAnswerForAMomentIsNotTakenToHavePruned(t *testing.T) 
 	}
 }
 
+// A watcher once told its callers of a gap for good, when strangers had only used up their time.
+func TestACallThatRunsOutOfTimeWhileOthersAreAskedIsNotSaidToBePruned(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	if _, err := dial(t, new(forgetful), new(shaky)).Status(ctx); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("it ends with %v", err)
+	}
+}
+
+// failing is a forgetful replica that loses another call before it answers a stream.
+type failing struct {
+	forgetful
+	meanwhile func()
+}
+
+func (*failing) Status(context.Context, *api.StatusRequest) (*api.StatusResponse, error) {
+	return nil, connect.NewError(connect.CodeUnavailable, errors.New("down"))
+}
+
+func (f *failing) Follow(context.Context, *api.FollowRequest, *connect.ServerStream[api.FollowResponse]) error {
+	f.meanwhile()
+	return errOutOfRange
+}
+
+func TestTheReplicaThatKeepsMoreIsAskedThoughAnotherCallHasMovedOnToIt(t *testing.T) {
+	block, first := &chain.Block{Header: chain.Header{Height: 7}}, new(failing)
+	c := dial(t, first, &scripted{height: 7, stream: []*api.FollowResponse{{Block: block.Encode()}}})
+	first.meanwhile = func() { _, _ = c.Status(t.Context()) } // It is wanted only for moving the client on.
+	for _, err := range c.Follow(t.Context(), 7) {
+		if err != nil {
+			t.Error(err)
+		}
+		break
+	}
+}
+
 // named is a replica of one chain.
 type named struct {
 	scripted

@@ -43,7 +43,7 @@ type Terms struct {
 // Unsold says why a withdrawal was not sold. The same move may still be sent without
 // quotes. If an earlier call sold it, it now looks like an overdraft, so look its id up.
 type Unsold struct {
-	// Overdraft says that every provider which answered calls the withdrawal one.
+	// Overdraft says that every provider calls the withdrawal one. A liar may choose a moment when the others are silent.
 	Overdraft bool
 	// Why has a sentence for each provider.
 	Why []string
@@ -116,12 +116,11 @@ type selling struct {
 type bidder struct {
 	*Provider
 	failures int // how often its quote was carried in vain
-	misses   int // how often its answer did not come, or it was too far behind to give one, or the block was full
+	misses   int // how often it gave no quote that would do, or the block was full
 
 	// These are of the latest try.
 	quote     chain.Quote
 	why       string // it has not bought
-	answered  bool
 	overdraft bool
 	hopeful   bool // the next try could go better
 }
@@ -226,14 +225,13 @@ func (s *selling) choose(replies map[*bidder]reply, height, tip uint64) (Terms, 
 		if b.why == "" && !b.quote.Verify(s.Chain, s.Amount) {
 			b.why = "gave a quote with a false signature."
 		}
-		b.answered, b.overdraft, b.hopeful = r.err == nil, r.GetOverdraft(), b.why == ""
-		switch {
-		case b.hopeful:
+		// Its answer may have been late or lost, or it may have yet to see the block that funds the seller.
+		b.hopeful = b.why == "" || r.err != nil || r.Quote == nil && r.Height < height
+		b.overdraft = r.GetOverdraft()
+		if b.why == "" {
 			carried = append(carried, b)
-		case r.err != nil, r.Quote == nil && r.Height < height:
-			// Its answer was late or lost, or it has yet to see the block that funds the seller.
-			b.misses++
-			b.hopeful = true
+		} else {
+			b.misses++ // A plain refusal counts too, or providers could take turns to keep the seller waiting.
 		}
 	}
 	byPrice := func(a, b *bidder) int { return cmp.Compare(b.quote.Price, a.quote.Price) }
@@ -262,16 +260,10 @@ func (s *selling) refused(carried []*bidder, reason chain.Reason) {
 }
 
 func (s *selling) unsold() *Unsold {
-	unsold, answers, overdrafts := new(Unsold), 0, 0
+	unsold := &Unsold{Overdraft: len(s.bidders) > 0}
 	for _, b := range s.bidders {
 		unsold.Why = append(unsold.Why, b.addr+" "+b.why)
-		if b.answered {
-			answers++
-		}
-		if b.overdraft {
-			overdrafts++
-		}
+		unsold.Overdraft = unsold.Overdraft && b.overdraft
 	}
-	unsold.Overdraft = answers > 0 && overdrafts == answers
 	return unsold
 }

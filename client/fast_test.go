@@ -191,10 +191,29 @@ func TestALostAnswerFromTheOnlyProviderDoesNotEndASale(t *testing.T) {
 	}
 }
 
+// Each once had five tries of its own, so four of them outlasted a command's timeout, and the free way was never offered.
+func TestProvidersCannotTakeTurnsToKeepASellerWaiting(t *testing.T) {
+	b := newBazaar(t)
+	var asked [4]atomic.Int32
+	for i := range asked {
+		b.add(0, false, func(_ context.Context, r *api.QuoteResponse) {
+			r.Quote = nil
+			if int(asked[i].Add(1)) > i*(maxFailures-1) {
+				r.Height = 8 // It says that it is behind.
+			}
+		})
+	}
+	_, err := b.sell(0)
+	if _, unsold := errors.AsType[*Unsold](err); !unsold || asked[3].Load() != maxFailures {
+		t.Errorf("it ends with %v, after %d tries", err, asked[3].Load())
+	}
+}
+
 func TestAWithdrawalThatIsNotSoldIsToldWhy(t *testing.T) {
 	overdraft := func(_ context.Context, r *api.QuoteResponse) {
 		r.Quote, r.Overdraft, r.Why = nil, true, "It is an overdraft."
 	}
+	lost := func(context.Context, *api.QuoteResponse) { panic(http.ErrAbortHandler) }
 	for why, c := range map[string]struct {
 		fill      func(*bazaar)
 		sent      int
@@ -202,6 +221,7 @@ func TestAWithdrawalThatIsNotSoldIsToldWhy(t *testing.T) {
 	}{
 		"none is named":      {func(*bazaar) {}, 0, false},
 		"It is an overdraft": {func(b *bazaar) { b.add(0, false, overdraft); b.add(0, false, overdraft) }, 0, true},
+		"gave no quote":      {func(b *bazaar) { b.add(99_85, true, lost); b.add(0, false, overdraft) }, 0, false},
 		"would cost $1.26, fee and tip included, and the limit is $1.25": {func(b *bazaar) { b.add(98_78, true, honestly); b.add(0, false, overdraft) }, 0, false},
 		"provider_dry": {func(b *bazaar) { b.add(99_85, false, honestly) }, maxFailures, false},
 	} {

@@ -64,7 +64,7 @@ func (f *follower) run(ctx context.Context) error {
 		v := c.current()
 		err := f.stream(ctx, c.replicas[v.replica])
 		if isPruned(err) {
-			err = f.streamFromAny(ctx, err)
+			err = f.streamFromAny(ctx, v, err)
 		}
 		switch {
 		case errors.Is(err, errStopped), errors.Is(err, ErrFork), errors.Is(err, ErrPruned):

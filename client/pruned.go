@@ -28,8 +28,8 @@ const keeperPatience = 4 * time.Second
 
 // askEach puts a call that one replica answered "pruned" to the others in turn, since each has its
 // own retention. The replica in use stays so, since nothing is wrong with it.
-func (c *Client) askEach(ctx context.Context, call func(context.Context, replica) error, said error) error {
-	return c.findKeeper(ctx, said, func(r replica) (bool, error) {
+func (c *Client) askEach(ctx context.Context, v *visit, call func(context.Context, replica) error, said error) error {
+	return c.findKeeper(ctx, v, said, func(r replica) (bool, error) {
 		brief, cancel := context.WithTimeout(ctx, c.patience())
 		defer cancel()
 		err := call(brief, r)
@@ -44,31 +44,35 @@ func (c *Client) askEach(ctx context.Context, call func(context.Context, replica
 }
 
 // streamFromAny is askEach for a stream of blocks. It returns how the first stream ended that got anywhere.
-func (f *follower) streamFromAny(ctx context.Context, said error) error {
-	return f.client.findKeeper(ctx, said, func(r replica) (bool, error) {
+func (f *follower) streamFromAny(ctx context.Context, v *visit, said error) error {
+	return f.client.findKeeper(ctx, v, said, func(r replica) (bool, error) {
 		from := f.next
 		err := f.stream(ctx, r)
-		return f.next != from || errors.Is(err, ErrFork) || over(ctx), err
+		return f.next != from || errors.Is(err, ErrFork), err
 	})
 }
 
-// findKeeper tries the replicas that are not in use until one settles the matter. It tries again those that were silent or said that they could not serve.
-func (c *Client) findKeeper(ctx context.Context, said error, try func(replica) (settled bool, err error)) error {
-	i := c.current().replica
-	left := slices.Concat(c.replicas[i+1:], c.replicas[:i])
-	for giveUp := time.Now().Add(keeperPatience); ; {
+// findKeeper tries every replica but that of v, which said "pruned", until one settles the matter. It tries again
+// those that were silent or said that they could not serve. If ctx ends first, nothing is known, and the error is that of ctx.
+func (c *Client) findKeeper(ctx context.Context, v *visit, said error, try func(replica) (settled bool, err error)) error {
+	left := slices.Concat(c.replicas[v.replica+1:], c.replicas[:v.replica])
+	for giveUp := time.Now().Add(keeperPatience); ; wait.For(ctx, leastPatience/4) {
 		var again []replica
 		for _, r := range left {
 			settled, err := try(r)
 			if settled {
 				return err
 			}
+			if over(ctx) {
+				<-ctx.Done()
+				return ctx.Err()
+			}
 			if errors.Is(err, errSilent) || connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeUnavailable {
 				again = append(again, r)
 			}
 		}
 		left = again
-		if len(left) == 0 || time.Now().After(giveUp) || !wait.For(ctx, leastPatience/4) {
+		if len(left) == 0 || time.Now().After(giveUp) {
 			return explainPruned(said)
 		}
 	}

@@ -39,15 +39,34 @@ give hostile providers another way to void their quotes.
   Over 8 epochs, 2,465 sales were made and all were repaid. There were 17,655 refusals as `uncovered` and 5,007 as `stale_quote`, and no order was saved twice.
 - **By reading only:** the ring of debits and its snapshot, the life of an applied id, the short escrow, a user's move sent through the seats' port, a signature that one client takes and the ledger does not, and the certificates that `init` issues.
 
+## A second attack
+
+Someone else later tried what had been added since: the feed's sums, the retries of a fast exit, the search for a replica that keeps more, the provider's rests and tallies, and the owners' money for fees.
+Nothing was paid twice, and no money was lost. Five things worked, each on a devnet with paused processes and hostile providers on real ports. Each now has a test that fails without its fix.
+
+| attack | result | cause, and what changed |
+|---|---|---|
+| The honest provider hangs, and another says "overdraft". | Both clients called a sound withdrawal an overdraft, so neither the command nor the SDK's example went on to the free way. | One voice was enough if the rest were silent. It now takes every provider, as a verdict takes every watcher. |
+| Four providers take turns to say that they are behind. | The TypeScript client made 17 tries, in 33 s. The command ran out of time, and blamed the replicas. | A plain refusal was free, so each had five tries of its own. Any answer without a usable quote now counts: 5 tries, in 10 s. |
+| The replica that keeps more is paused for 3 s. | The TypeScript client said "pruned" after 2 s. The Go client had the answer. | It asked each replica once. It now asks again for 4 s. |
+| A replica hangs, and 64 strangers queue at a watcher whose first replica keeps little. | 58 of 240 feeds were said to have a gap for good, though another replica held them whole. | The Go client said "pruned" when its caller's time ran out. It now says that the time ran out, and none of 240 had a gap. |
+| Ten customers of the example exchange are never paid, on a pruned chain with a replica that hangs. | Another customer's deposits were credited after 66 s and 57 s. | An address without an account never got past its gap, and cost over 4 s in every round. It now gets a cursor. |
+
+A sixth was shown only with stand-ins. If another call moved the Go client on while a stream was being told "pruned", the search skipped the replica that it had moved to.
+
+These held, by reading only: each change to a ledger balance has its event in the feed; a seat's answer must be the move that was asked for, so a playing key cannot spend its
+owner's money; a stale tally makes a provider stop sooner, not later; and a verdict that the backlog drops is a gap, and never a wrong verdict.
+
 ## What is still open
 
-The first two were later tried on the ledger's own rules, at the reference window. The third was only reasoned.
+The first two were later tried on the ledger's own rules, at the reference window. The third was only reasoned, and the fourth was seen on a devnet.
 
 - **A decoy claim.** A provider keeps no history, so it takes any claim that ends in the true state for an honest one. A lie that entered at block 292 refuted such a decoy, and won at 303. The provider quoted until 294, and a quote
   lasts 30. With an honest validator the truth won. No rule short of a history would help: until the lie enters, the game looks like any quiet one.
 - **A copy that is kept back.** Whoever forges a refusal holds a signed copy, whose quotes last up to 30 blocks. Sent 29 blocks late it was sold, and the free copy was a `duplicate`. So the user is paid once, and at a price
   that they had agreed to. To prevent that, the free way would have to wait a minute after every refusal.
 - **The rate remembers 8 blocks.** One full block in eight, at about 40 cents a slot, makes wallets decline a fast exit of $25 as too dear. That costs about $100,000 an hour.
+- **Strangers at a watcher's feed.** It fetches four feeds at once. With a replica hanging, 64 strangers had 95 of 240 answered `unavailable`. So keep an exchange's watcher from the public.
 
 Two more are mended. A provider read 3,184 claims only every 16 blocks, so a lie within that of `stall_ticks` stopped it for part of each 16, and `worst` gets within 10. It now asks for their tally after every block.
 In a small drill with 3,184 lies and an absence budget of 2, it stopped seven times before, and never after.

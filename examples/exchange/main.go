@@ -70,8 +70,12 @@ func (x *exchange) credit(ctx context.Context, customer string, address chain.Ke
 // settle gets past a gap. Nothing is spent from the address, so it holds all that it has received.
 func (x *exchange) settle(ctx context.Context, customer string, address chain.Key) error {
 	onLedger, err := x.ledger.Account(ctx, address)
-	if err != nil || onLedger.Account == nil {
+	if err != nil {
 		return err
+	}
+	if onLedger.Account == nil { // It has received nothing, and must not meet the same gap in every round.
+		x.Cursor[customer] = fmt.Sprint(onLedger.Height)
+		return nil
 	}
 	inKestrel, err := x.watcher.NewestBalance(ctx, x.chain, chain.Account(onLedger.Account.Index))
 	if err != nil || inKestrel.Unconfirmed.GetHeight() != onLedger.Height {

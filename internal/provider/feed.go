@@ -46,7 +46,8 @@ func (w watcher) Feed(ctx context.Context, r *api.FeedRequest) (*api.FeedRespons
 
 func (w watcher) fetchFeed(ctx context.Context, r *api.FeedRequest) (feed *api.FeedResponse, err error) {
 	err = daemon.Aside(ctx, func() error {
-		ctx, cancel := context.WithTimeout(ctx, feedPatience)
+		// To learn that a cursor is pruned, the client may wait a block time more for each of two replicas that hang.
+		ctx, cancel := context.WithTimeout(ctx, feedPatience+2*w.blockTime())
 		defer cancel()
 		return wait.Holding(ctx, w.desks, func() (err error) {
 			feed, err = w.feeds.Feed(ctx, r)

@@ -26,6 +26,8 @@ export class Pruned extends Error {
 
 const LEAST_PATIENCE_MS = 1000;
 const MOST_PATIENCE_MS = 10_000; // unless blocks take longer
+/** It outlasts an election. Until then, a replica that cannot answer may yet be the one that keeps more. */
+const KEEPER_PATIENCE_MS = 4000;
 
 const isLoopback = ({ hostname }: URL) => /^(localhost|127(\.\d+){3}|\[::1\])$/.test(hostname);
 
@@ -118,16 +120,21 @@ export class Failover {
   }
 
   // Each replica has its own retention. The one in use stays so, since nothing is wrong with it.
+  // Those that are silent, or say that they cannot serve, are asked again, as client/pruned.go does.
   async #askOthers<T>(visit: Visit, call: Call<T>, said: ConnectError, signal?: AbortSignal): Promise<T> {
-    for (const replica of this.#replicas.filter((_, index) => index !== visit.index)) {
-      const brief = AbortSignal.timeout(this.#patience());
-      try {
-        return await call(replica, { signal: signal ? AbortSignal.any([signal, brief]) : brief });
-      } catch {
-        signal?.throwIfAborted();
+    const left = new Set(this.#replicas.filter((_, index) => index !== visit.index));
+    for (const giveUp = Date.now() + KEEPER_PATIENCE_MS; ; await pause(100, signal)) {
+      for (const replica of left) {
+        const brief = AbortSignal.timeout(this.#patience());
+        try {
+          return await call(replica, { signal: signal ? AbortSignal.any([signal, brief]) : brief });
+        } catch (error) {
+          signal?.throwIfAborted();
+          if (!brief.aborted && ConnectError.from(error).code !== Code.Unavailable) left.delete(replica);
+        }
       }
+      if (left.size === 0 || Date.now() > giveUp) throw new Pruned(said);
     }
-    throw new Pruned(said);
   }
 
   async #attempt<T>(visit: Visit, call: Call<T>, signal?: AbortSignal): Promise<T> {

@@ -33,7 +33,7 @@ export class Unsold extends Error {
   constructor(
     /** A sentence for each provider. */
     readonly why: string[],
-    /** Every provider that answered calls the withdrawal an overdraft. */
+    /** Every provider calls the withdrawal an overdraft. A liar may choose a moment when the others are silent. */
     readonly overdraft: boolean,
   ) {
     super(`no provider bought the withdrawal: ${why.join(' ') || 'none is named'}`);
@@ -63,7 +63,7 @@ interface Bidder {
   provider: Known;
   /** How often its quote was carried, and did not hold. */
   failures: number;
-  /** Those, and how often its answer did not come, or it was too far behind to give one, or the block was full. */
+  /** Those, and how often it gave no quote that would do, or the block was full. */
   strikes: number;
   reply?: QuoteResponse;
   /** Why it has not bought. */
@@ -135,13 +135,12 @@ export class Selling {
     if (b.reply?.quote) {
       b.why = this.#fault(b.reply.quote, tip);
       b.hopeful = !b.why;
-      return b.hopeful;
-    }
-    if (b.reply) {
+      if (b.hopeful) return true;
+    } else if (b.reply) {
       b.why = `says: ${JSON.stringify(b.reply.why.slice(0, 300))}`;
       b.hopeful = b.reply.height < height; // It may have yet to see the block that funds the seller.
     }
-    if (b.hopeful) b.strikes++;
+    b.strikes++; // A plain refusal counts too, or providers could take turns to keep the seller waiting.
     return false;
   }
 
@@ -173,8 +172,7 @@ export class Selling {
   }
 
   unsold(): Unsold {
-    const replies = this.#bidders.flatMap((b) => b.reply ?? []);
     const why = this.#bidders.map((b) => `${b.provider.address} ${b.why}`);
-    return new Unsold(why, replies.length > 0 && replies.every((reply) => reply.overdraft));
+    return new Unsold(why, why.length > 0 && this.#bidders.every((b) => b.reply?.overdraft));
   }
 }

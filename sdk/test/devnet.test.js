@@ -197,6 +197,28 @@ describe('a devnet', { timeout: 300_000 }, () => {
       assert.equal(await sell(), least);
     });
 
+    const refusal = (answer) => new Response(toBinary(QuoteResponseSchema, create(QuoteResponseSchema, answer)), { headers: PROTO });
+
+    test("does not take one provider's word for an overdraft while another is silent", async () => {
+      const hostile = async (url, init) => (url.includes('.example') ? refusal({ overdraft: true, height: 1n << 40n }) : fetch(url, init));
+      const c = new Client({ ...options, providers: ['liar.example', '127.0.0.1:1'], fetch: hostile });
+      const order = await c.prepare(treasury.address, withdraw(treasury, 25_00n));
+      await assert.rejects(c.sell(treasury, order), { name: 'Unsold', overdraft: false });
+    });
+
+    test('is not kept waiting by providers that take turns to say that they are behind', async () => {
+      const providers = fourOf('relay');
+      const asked = providers.map(() => 0);
+      const hostile = async (url, init) => {
+        const i = providers.indexOf(new URL(url).host);
+        if (i < 0) return fetch(url, init);
+        return refusal({ height: asked[i]++ >= 4 * i ? 0n : 1n << 40n });
+      };
+      const c = new Client({ ...options, providers, fetch: hostile });
+      await assert.rejects(c.sell(treasury, await c.prepare(treasury.address, withdraw(treasury, 25_00n))), { name: 'Unsold' });
+      assert.deepEqual(asked, [5, 5, 5, 5]);
+    });
+
     test("reads no more of a provider's or a watcher's answer than a true one could hold", async () => {
       let read = 0;
       const endless = (init) =>

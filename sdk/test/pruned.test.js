@@ -1,5 +1,6 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
 
 import { create, toBinary } from '@bufbuild/protobuf';
 import { Client, MoveResponseSchema, Pruned } from '@kestrel-bridge/client';
@@ -11,7 +12,8 @@ async function fetch(url) {
   return new Response(toBinary(MoveResponseSchema, answer), { headers: { 'content-type': 'application/proto' } });
 }
 
-const ask = (...ports) =>
+const ask = (...ports) => askWith(fetch, ...ports);
+const askWith = (fetch, ...ports) =>
   new Client({ replicas: ports.map((port) => `127.0.0.1:${port}`), inOrder: true, fetch }).ledger.move(
     { id: '00'.repeat(32) },
     { signal: AbortSignal.timeout(20_000) },
@@ -23,4 +25,19 @@ test('asks the other replicas for what one has pruned', async () => {
 
 test('says so when all have pruned it', async () => {
   await assert.rejects(ask(1, 2), (error) => error instanceof Pruned && error.message.includes('before block 900'));
+});
+
+test('does not take a replica that cannot answer for a moment to have pruned it', async () => {
+  let asked = 0;
+  const shaky = async (url, init) => {
+    if (new URL(url).port !== '3' || ++asked > 2) return fetch(url);
+    if (asked === 2) return Response.json({ code: 'unavailable', message: 'an election is under way' }, { status: 503 });
+    await sleep(20_000, undefined, { signal: init.signal });
+  };
+  assert.equal((await askWith(shaky, 1, 2, 3)).move.saved.height, 7n);
+});
+
+test('says so in the end, though one replica never answers', async () => {
+  const stuck = async (url) => (new URL(url).port === '3' ? Response.json({ code: 'unavailable' }, { status: 503 }) : fetch(url));
+  await assert.rejects(askWith(stuck, 1, 3), Pruned);
 });

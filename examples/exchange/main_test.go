@@ -1,0 +1,52 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+)
+
+// While a replica hangs, it takes seconds to learn that a cursor is pruned. Customers who had
+// never been paid once cost that in every round, and ten of them held up each deposit for a minute.
+func TestAnAddressWithoutAnAccountMeetsAGapOnlyOnce(t *testing.T) {
+	cursors := make(chan string, 2)
+	feed := func(_ context.Context, r *api.FeedRequest) (*api.FeedResponse, error) {
+		cursors <- r.Cursor
+		return nil, connect.NewError(connect.CodeOutOfRange, errors.New("pruned"))
+	}
+	account := func(context.Context, *api.AccountRequest) (*api.AccountResponse, error) {
+		return &api.AccountResponse{Height: 900}, nil
+	}
+	replica := func(context.Context, *api.ReplicaRequest) (*api.ReplicaResponse, error) {
+		return &api.ReplicaResponse{Serving: true}, nil
+	}
+	mux := http.NewServeMux()
+	mux.Handle(api.WatcherFeedProcedure, connect.NewUnaryHandlerSimple(api.WatcherFeedProcedure, feed))
+	mux.Handle(api.LedgerAccountProcedure, connect.NewUnaryHandlerSimple(api.LedgerAccountProcedure, account))
+	mux.Handle(api.LedgerReplicaProcedure, connect.NewUnaryHandlerSimple(api.LedgerReplicaProcedure, replica))
+	server := httptest.NewServer(mux)
+	defer server.Close()
+	ledger, err := client.Dial([]string{server.URL})
+	if err != nil {
+		t.Fatal(err)
+	}
+
+	x := exchange{books: books{Cursor: map[string]string{}}, ledger: ledger, watcher: client.DialWatcher(server.URL)}
+	for range 2 {
+		if err := x.credit(t.Context(), "ann", chain.Key{1}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if asked := []string{<-cursors, <-cursors}; !slices.Equal(asked, []string{"0", "900"}) {
+		t.Errorf("it asked from the cursors %q", asked)
+	}
+}
