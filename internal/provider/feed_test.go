@@ -1,16 +1,23 @@
 package provider
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 )
 
 func TestAFeedNeverPassesATransferThatItCannotJudge(t *testing.T) {
@@ -60,5 +67,47 @@ func TestAFeedNeverPassesATransferThatItCannotJudge(t *testing.T) {
 		if !slices.Equal(received, c.received) || feed.Cursor != c.cursor || feed.More != (c.cursor != "end") {
 			t.Errorf("%+v: the feed is %v", c, feed)
 		}
+	}
+}
+
+// prunedOrHung stands in for replicas. The one named "pruned" has pruned every cursor, and the others hang.
+type prunedOrHung struct {
+	api.UnimplementedLedgerHandler
+	blockTime time.Duration
+}
+
+func (p prunedOrHung) Replica(context.Context, *api.ReplicaRequest) (*api.ReplicaResponse, error) {
+	return &api.ReplicaResponse{Serving: true, BlockTimeMs: uint64(p.blockTime.Milliseconds())}, nil
+}
+
+func (prunedOrHung) Feed(context.Context, *api.FeedRequest) (*api.FeedResponse, error) {
+	time.Sleep(time.Millisecond) // Meanwhile the client learns the block time.
+	return nil, connect.NewError(connect.CodeOutOfRange, errors.New("pruned"))
+}
+
+func (p prunedOrHung) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Host != "pruned" {
+		<-r.Context().Done()
+		return nil, r.Context().Err()
+	}
+	_, handler := api.NewLedgerHandler(p)
+	answer := httptest.NewRecorder()
+	handler.ServeHTTP(answer, r)
+	return answer.Result(), nil
+}
+
+// An exchange gets past a gap only once it is told of it.
+func TestAWatcherTellsOfAPrunedCursorThoughTwoReplicasHang(t *testing.T) {
+	for _, blockTime := range []time.Duration{100 * time.Millisecond, 1900 * time.Millisecond, 2 * time.Second, 5 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			ledger, err := client.Dial([]string{"pruned", "hung1", "hung2"}, client.WithHTTPClient(&http.Client{Transport: prunedOrHung{blockTime: blockTime}}))
+			if err != nil {
+				t.Fatal(err)
+			}
+			w := newWatcher(&provider{ledger: ledger, genesis: &genesis.Genesis{Constants: chain.Constants{BlockTime: chain.Duration(blockTime)}}})
+			if _, err := w.fetchFeed(t.Context(), &api.FeedRequest{Cursor: "0"}); connect.CodeOf(err) != connect.CodeOutOfRange {
+				t.Errorf("with a block every %s it answers %v", blockTime, err)
+			}
+		})
 	}
 }
