@@ -5,10 +5,12 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
+	"os"
 	"sync"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // New connections wait in a queue of the kernel's, which drops those that do not fit. Strangers can fill
@@ -64,21 +66,46 @@ const exposed = "a flood of calls may keep seats from connecting"
 
 // answerHails serves UDP at the listener's address until ctx ends.
 func (p *Port) answerHails(ctx context.Context, at net.Addr) {
-	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(at.(*net.TCPAddr).AddrPort()))
-	if err != nil {
-		p.Log.Warn(exposed, "error", err)
-		return
+	warned := false
+	warn := func(err error) {
+		if err != nil && !warned {
+			warned = true
+			p.Log.Warn(exposed, "error", err)
+		}
 	}
-	context.AfterFunc(ctx, func() { socket.Close() })
-	// A gigabit brings this much in 17 ms. Hails may have to wait that long for a core, and their replies for the link.
-	const buffer = 2 << 20
-	if err := errors.Join(socket.SetReadBuffer(buffer), socket.SetWriteBuffer(buffer), dropShortHails(socket)); err != nil {
-		p.Log.Warn(exposed, "error", err)
+	for ctx.Err() == nil {
+		socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(at.(*net.TCPAddr).AddrPort()))
+		if err != nil {
+			warn(err)
+			wait.For(ctx, p.timing.Redial)
+			continue
+		}
+		// A gigabit brings this much in 17 ms. Hails may have to wait that long for a core, and their replies for the link.
+		const buffer = 2 << 20
+		warn(errors.Join(socket.SetReadBuffer(buffer), socket.SetWriteBuffer(buffer), dropShortHails(socket), noteAddressees(socket)))
+		p.answerAt(ctx, socket)
 	}
-	for datagram := make([]byte, seatwire.HailSize); ctx.Err() == nil; {
-		n, from, _ := socket.ReadFromUDPAddrPort(datagram) // Whatever went wrong, there is then no hail.
-		if reply := p.Host.Hailed(datagram[:max(n, 0)]); reply != nil {
-			_, _ = socket.WriteToUDPAddrPort(reply, from) // It may be lost, like any datagram.
+}
+
+// answerAt closes a socket when ctx ends, or as soon as it is full of replies that cannot leave. A reply to a forged
+// address on the replica's own network stays there for seconds, while the kernel looks for that host.
+func (p *Port) answerAt(ctx context.Context, socket *net.UDPConn) {
+	defer socket.Close()
+	defer context.AfterFunc(ctx, func() { socket.Close() })()
+	datagram, note := make([]byte, seatwire.HailSize), make([]byte, 64)
+	for ctx.Err() == nil {
+		n, noted, _, from, err := socket.ReadMsgUDPAddrPort(datagram, note)
+		if err != nil {
+			continue
+		}
+		reply := p.Host.Hailed(datagram[:n])
+		if reply == nil {
+			continue
+		}
+		_ = socket.SetWriteDeadline(time.Now().Add(p.timing.Sweep)) // The write sees any failure.
+		_, _, err = socket.WriteMsgUDPAddrPort(reply, fromAddressee(note[:noted]), from)
+		if errors.Is(err, os.ErrDeadlineExceeded) { // After any other error it is lost, like any datagram.
+			return
 		}
 	}
 }

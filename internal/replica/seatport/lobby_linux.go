@@ -73,6 +73,28 @@ func dropShortHails(socket *net.UDPConn) error {
 	})
 }
 
+// noteAddressees has the kernel say to which of this machine's addresses each datagram was sent.
+// A seat, and any firewall before it, takes a reply only from that one.
+func noteAddressees(socket *net.UDPConn) error {
+	return control(socket, func(fd int) error {
+		if unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1) == nil {
+			return nil
+		}
+		return unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_PKTINFO, 1)
+	})
+}
+
+// fromAddressee turns such a note into one that sends the reply from that address, by whichever interface the routes choose.
+func fromAddressee(note []byte) []byte {
+	switch len(note) {
+	case unix.CmsgSpace(unix.SizeofInet4Pktinfo):
+		clear(note[unix.CmsgLen(0):][:4])
+	case unix.CmsgSpace(unix.SizeofInet6Pktinfo):
+		clear(note[unix.CmsgLen(net.IPv6len):][:4])
+	}
+	return note
+}
+
 // attach gives the kernel a program in classic BPF, which takes no privilege.
 func attach(socket any, option int, program []unix.SockFilter) error {
 	err := control(socket, func(fd int) error {

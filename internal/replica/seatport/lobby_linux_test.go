@@ -2,7 +2,10 @@ package seatport
 
 import (
 	"context"
+	"log/slog"
 	"net"
+	"os/exec"
+	"runtime"
 	"slices"
 	"strconv"
 	"sync"
@@ -154,4 +157,83 @@ func TestOnlyADatagramOfAHailsLengthTakesAPlaceInTheQueue(t *testing.T) {
 	if n, err := socket.Read(make([]byte, 2*seatwire.HailSize)); n != seatwire.HailSize {
 		t.Errorf("the first datagram has %d bytes: %v", n, err)
 	}
+}
+
+// hailedPort returns a port that has no seats, and a hail that it answers.
+func hailedPort(t *testing.T) (p *Port, hail []byte) {
+	hosts, authority := newHosts(t, 1, time.Second)
+	knock, _ := seatwire.NewCaller(secret(0), chain.ID{}, authority).Knock("", seatwire.Play)
+	hail = make([]byte, seatwire.HailSize)
+	copy(hail, knock)
+	return New(Config{Host: hosts[0], Constants: chain.Reference(), Log: slog.New(slog.DiscardHandler)}), hail
+}
+
+// answered hails as often as a seat does, and reports whether a reply comes.
+func answered(seat net.Conn, hail []byte) bool {
+	for range 50 {
+		next := time.Now().Add(20 * time.Millisecond)
+		_ = seat.SetDeadline(next) // The read sees any failure.
+		_, _ = seat.Write(hail)
+		if _, err := seat.Read(make([]byte, len(hail))); err == nil {
+			return true
+		}
+		time.Sleep(time.Until(next))
+	}
+	return false
+}
+
+// A replica that is known by a name listens at all of its addresses.
+func TestAHailIsAnsweredFromTheAddressToWhichItWasSent(t *testing.T) {
+	listener, err := net.Listen("tcp", ":0")
+	must(t, err)
+	defer listener.Close()
+	p, hail := hailedPort(t)
+	go p.answerHails(t.Context(), listener.Addr())
+	seat, err := net.DialUDP("udp", nil, &net.UDPAddr{IP: net.IPv4(127, 0, 0, 2), Port: listener.Addr().(*net.TCPAddr).Port})
+	must(t, err)
+	defer seat.Close()
+	(&rig{t: t}).await("a reply", func() bool { return answered(seat, hail) })
+}
+
+func TestHailsFromHostsThatDoNotExistHoldUpNoOther(t *testing.T) {
+	runtime.LockOSThread() // The thread ends with the test, and the namespace with it.
+	err := unix.Unshare(unix.CLONE_NEWNET)
+	if err == nil {
+		// The kernel is to look for a host for longer than the test waits.
+		err = exec.Command("sh", "-c", "ip link set lo up && ip link add name near type veth peer name far && ip link set far up && ip link set near up"+
+			" && ip addr add "+nearAddress+"/24 dev near && ip ntable change name arp_cache dev near retrans 600000").Run()
+	}
+	if err != nil {
+		t.Skipf("it needs the right to make a network namespace, and the ip command: %v", err)
+	}
+	at := &net.TCPAddr{IP: net.ParseIP(nearAddress), Port: farPort}
+	from := func(host byte) net.Conn {
+		conn, err := (&net.Dialer{LocalAddr: &net.UDPAddr{IP: net.IPv4(192, 0, 2, host)}, Control: func(_, _ string, c syscall.RawConn) error {
+			return c.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_TRANSPARENT, 1) })
+		}}).Dial("udp", at.String())
+		must(t, err)
+		t.Cleanup(func() { conn.Close() })
+		return conn
+	}
+	seat, forged := from(1), make([]net.Conn, 100)
+	for i := range forged {
+		forged[i] = from(byte(2 + i))
+	}
+	p, hail := hailedPort(t)
+	ctx, stop := context.WithCancel(t.Context())
+	go func() {
+		defer stop()
+		for batch := range 150 { // Their replies would fill the socket three times.
+			for began := time.Now(); !answered(seat, hail); {
+				if time.Since(began) > patience {
+					t.Errorf("no hail is answered after %d forged ones", batch*len(forged))
+					return
+				}
+			}
+			for _, conn := range forged {
+				_, _ = conn.Write(hail) // It may be lost, like any datagram.
+			}
+		}
+	}()
+	p.answerHails(ctx, at)
 }

@@ -21,6 +21,8 @@ func tuneListener(net.Listener) error              { return errUndefended }
 func openLobby(net.Listener) (net.Listener, error) { return nil, errUndefended }
 func steer(net.Listener, []seatwire.Badge) error   { return errUndefended }
 func dropShortHails(*net.UDPConn) error            { return nil }
+func noteAddressees(*net.UDPConn) error            { return nil }
+func fromAddressee([]byte) []byte                  { return nil }
 
 // awaitKnock waits a moment, since a connection is accepted before it has sent anything.
 func awaitKnock(s *socket) {
