@@ -248,3 +248,54 @@ func FuzzHandshake(f *testing.F) {
 		}
 	})
 }
+
+// A hail is answered by a notice, which is read as the reply to a knock is.
+func FuzzHail(f *testing.F) {
+	m := newMeeting(f)
+	for _, purpose := range []seatwire.Purpose{seatwire.Play, seatwire.Relay} {
+		packet, _ := m.caller.Knock("replica", purpose)
+		f.Add(packet, seatwire.HailSize)
+	}
+	const echo = 8
+	f.Fuzz(func(t *testing.T, start []byte, length int) {
+		hail := make([]byte, uint(length)%(2*seatwire.HailSize))
+		copy(hail, start)
+		reply := m.host.Hailed(hail)
+		if reply == nil {
+			return
+		}
+		if len(reply) > len(hail)/8 || !bytes.Equal(reply, m.host.Hailed(hail)) {
+			t.Fatalf("%d bytes earn %d, or change the next reply", len(hail), len(reply))
+		}
+		_, finish := m.caller.Knock("replica", seatwire.Play)
+		_, err := finish(append(make([]byte, seatwire.HeaderSize), reply[echo:]...))
+		if !errors.Is(err, seatwire.Unproved) && !errors.Is(err, seatwire.Unseated) {
+			t.Fatalf("the reply is read as %v", err)
+		}
+	})
+}
+
+// Nothing vouches for a notice, so whatever one says, the next true one must put the seat right.
+func FuzzNotice(f *testing.F) {
+	m := newMeeting(f)
+	packet, _ := m.caller.Knock("replica", seatwire.Play)
+	for replica := range 2 {
+		m.boot(replica)
+		_, notice, _ := m.host.Admit(packet, false, m.now)
+		f.Add(notice)
+	}
+	f.Fuzz(func(t *testing.T, notice []byte) {
+		m.now = m.now.Add(time.Minute)
+		for try := range 3 {
+			packet, finish := m.caller.Knock("replica", seatwire.Play)
+			reply := notice
+			if try > 0 {
+				_, reply, _ = m.host.Admit(packet, false, m.now)
+			}
+			if _, err := finish(reply); err == nil && try > 0 {
+				return
+			}
+		}
+		t.Fatal("the seat is kept out")
+	})
+}
