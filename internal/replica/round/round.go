@@ -80,13 +80,15 @@ type Rounds struct {
 	// number counts the rounds from 1. Answers to the questions of rounds before
 	// oldest are dropped, since those were asked in another stage or for another desk.
 	number, oldest int
+	// Until the round of this number, a seat that is not connected may be calling in vain.
+	callsUntil int
 
 	// The rest is about the current round, which may span several blocks.
 	clock        time.Duration
 	moves, bytes uint64 // These measure the answers that were taken, and never pass a lane by more than one answer.
 	taken        map[seatwire.Question]bool
 	jammed       bool
-	heard        bool // When this sweep had read the lines, every seat that has one had finished its turn.
+	heard        bool // When this sweep had read the lines, no seat was still awaited.
 }
 
 // New returns rounds that ask nothing until they have a desk and a block has been applied.
@@ -131,6 +133,10 @@ func (r *Rounds) Swept(gap time.Duration, answerBytes int) {
 	held := time.Duration(float64(answerBytes) / r.linkRate * float64(time.Second))
 	r.clock += max(min(gap, most)-held, 0)
 }
+
+// Refused says that a call has been turned away. A flood of those can keep a seat from a slow leader for as long as it is slow,
+// so for this round and the next, no seat counts as heard merely because it is not connected.
+func (r *Rounds) Refused() { r.callsUntil = r.number + 2 }
 
 // Jam says that bytes which nobody asked for have filled the link, so that an honest answer
 // may have been lost. The round will make no tick. That turns a theft into a delay.

@@ -61,7 +61,7 @@ func (r *Rounds) BeginTurns(seats []*Seat) {
 // is connected and has had no turn may, since its backing could be on its way.
 func (r *Rounds) awaits(s *Seat) bool {
 	if s.turn.round != r.number {
-		return len(s.lines) > 0
+		return len(s.lines) > 0 || r.number < r.callsUntil
 	}
 	return s.turn.left > 0 || s.turn.owed > 0
 }

@@ -27,6 +27,7 @@ type loop struct {
 	cut     *cut   // It is set while the leader waits to build a block.
 
 	swept, headsSent time.Time
+	refused          uint64 // The rounds have been told of so many refused calls.
 	// This sweep has read so many bytes of answers, and sent so many of anything.
 	answerBytes, sentBytes int
 	scratch, sealed        []byte
@@ -183,8 +184,12 @@ func (l *loop) hangUp(s *seat) {
 	s.dropRelay()
 }
 
-// adopt takes over the connections that have been admitted since the last sweep.
+// adopt takes over the connections that have been admitted since the last sweep, and notes any that were not.
 func (l *loop) adopt() {
+	if refused := l.Counts.Refused.Load(); refused != l.refused {
+		l.refused = refused
+		l.rounds.Refused()
+	}
 	for range len(l.arrivals) {
 		a := <-l.arrivals
 		i := slices.Index(l.view.Seats, a.Seat) // The playing key may have been replaced since it was admitted.

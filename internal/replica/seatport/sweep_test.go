@@ -63,6 +63,24 @@ func TestTheBytesOfOneSweepDoNotCountInTheNext(t *testing.T) {
 	}
 }
 
+func TestAPauseMakesNoTickWhileCallsAreBeingRefused(t *testing.T) {
+	r := newRig(t, 125e6, nil)
+	for refused, want := range []bool{true, false} {
+		tick := make(chan bool, 1)
+		r.ports[0].order(func(l *loop) {
+			l.rounds.Serve(r)
+			l.applied(&r.view)
+			l.Counts.Refused.Add(uint64(refused))
+			l.cut = &cut{time.Now().Add(-time.Hour), tick}
+			l.swept = l.swept.Add(-time.Hour)
+			l.sweep(time.Now())
+		})
+		if <-tick != want {
+			t.Errorf("after %d refusals, it is %t that the block is a tick", refused, !want)
+		}
+	}
+}
+
 // partDesk asks for a part, whose answer takes several pieces, and notes how long the answer was.
 type partDesk struct{ length *atomic.Int64 }
 
