@@ -17,12 +17,14 @@ type route struct {
 // link is what is known of one playing connection.
 type link struct {
 	route
-	hangUp func()
-	holder place.Certificate // This is of the replica at the other end.
-	head   seatwire.Head     // This is the last that it brought. It is zero before the first.
-	heard  time.Time         // This is when, or when the connection was made.
-	// slow says that it has let a tick leave out a move. A path may lose or delay answers, and after a flood TCP
-	// can stay slow for many rounds. So the next link takes its place, and it is never trusted again.
+	hangUp  func()
+	holder  place.Certificate // This is of the replica at the other end.
+	head    seatwire.Head     // This is the last that it brought. It is zero before the first.
+	heard   time.Time         // This is when, or when the connection was made.
+	backing seatwire.Backing  // This is the last that it has sent.
+	inStep  uint64            // This is the height of its last head that showed the replica to lack no backing.
+	// slow says that it has let a tick leave out a move, or has fallen behind the chain. A path may lose or delay anything, and
+	// after a flood TCP can stay slow for many rounds. So the next link takes its place, and it is never trusted again.
 	slow bool
 }
 
@@ -43,6 +45,7 @@ type dials struct {
 
 	leader     uint8 // This replica leads the highest term that any head has told of.
 	term       uint64
+	height     uint64    // This is the highest that any head has told of.
 	leaderLost time.Time // A relay has been wanted since then. It is zero while none is.
 	suspect    bool      // A link to the leader was slow or has ended, so a relay is wanted in case the next does no better.
 }
@@ -173,7 +176,18 @@ func (d *dials) heard(l *link, h seatwire.Head, now time.Time) {
 		d.suspect = d.suspect && h.Leader == d.leader
 		d.leader, d.term = h.Leader, h.Term
 	}
-	if h.Missed {
+	d.height = max(d.height, h.Height)
+	if h.Backed || !l.backing.About(h.Standing) {
+		l.inStep = max(l.inStep, h.Height)
+	}
+	if h.Missed || h.Replica == d.leader && d.lags(l) {
 		l.slow, d.suspect = true, true
 	}
+}
+
+// lags reports whether the chain has left a link behind. That heads keep coming does not show that a link works. Someone on its
+// path can swallow its backing, so that it has no turn to miss, or store up heads in a quiet epoch and play them out in a dispute.
+func (d *dials) lags(l *link) bool {
+	blocks := 1 + d.timing.Redial/max(d.timing.Block, 1)
+	return d.height-l.inStep > uint64(blocks)
 }

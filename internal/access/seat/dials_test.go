@@ -1,11 +1,13 @@
 package seat
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 )
@@ -110,6 +112,44 @@ func TestALinkThatMissesATickGivesWayToTheOldestThatIsSound(t *testing.T) {
 	}
 }
 
+func TestALinkToTheLeaderIsLeftOnceTheChainHasLeftItBehind(t *testing.T) {
+	game := chain.Standing{Stage: chain.Disputing}
+	backing := seatwire.BackClaim(game, 32, chain.Span{})
+	for name, c := range map[string]struct {
+		port   int
+		late   uint64 // Its heads are so many blocks older than another replica's.
+		sent   seatwire.Backing
+		backed bool
+		leftAt uint64 // It is 0 if the link is kept.
+	}{
+		"its heads are a block late":           {late: 1, sent: backing, backed: true},
+		"its heads are two blocks late":        {late: 2, sent: backing, backed: true, leftAt: 11},
+		"its backing is swallowed":             {sent: backing, leftAt: 12},
+		"it stands by, and has sent none":      {},
+		"it leads to a follower that is stuck": {port: 1, late: 5, sent: backing},
+	} {
+		e, links := newExchange(t)
+		l, leftAt := links[c.port], uint64(0)
+		hear := func(l *link, height uint64, backed bool) {
+			h := l.head
+			h.Serving, h.Height, h.Standing, h.Backed = true, height, game, backed
+			e.heard(l, h, e.now)
+		}
+		hear(l, 10-c.late, false)
+		l.backing = c.sent
+		for height := uint64(11); height < 20 && leftAt == 0; height++ {
+			hear(links[2], height, false)
+			hear(l, height-c.late, c.backed)
+			if e.suspect && !e.sound(l, e.now) {
+				leftAt = height
+			}
+		}
+		if leftAt != c.leftAt {
+			t.Errorf("when %s, it is left at block %d, and not %d", name, leftAt, c.leftAt)
+		}
+	}
+}
+
 func TestARelayIsCalledAfterALinkToTheLeaderEndsThoughTheNextIsHeard(t *testing.T) {
 	e, links := newExchange(t)
 	e.after(5000, links)
@@ -180,7 +220,19 @@ func TestAReplacedReplicasHeadsAreForgottenAndTheOthersAreKept(t *testing.T) {
 		t.Fatal(err)
 	}
 	c.heard(c.dials.links[1], seatwire.Head{Serving: true, Height: 5, Roster: place.Roster{heir}})
-	if news, _ := c.News(); news.Newest.Height != 6 || news.Retractions != 1 {
+	if news, _ := c.News(); news.Newest.Height != 6 || news.Retractions != 1 || c.dials.height > 6 {
 		t.Errorf("the news is %+v", news)
+	}
+}
+
+func TestALinkThatStandsByDoesNotHideThatTheLeaderHoldsTheBacking(t *testing.T) {
+	c := New(Config{Secret: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), Ports: make([]string, 2)})
+	for i, h := range []seatwire.Head{{Replica: 1, Backed: true}, {Replica: 1}, {Replica: 2}} {
+		l, _ := c.dials.finish(direct(int(h.Replica-1)), nil, func() {}, time.Now())
+		h.Serving, h.BlockTime = true, time.Hour
+		c.heard(l, h)
+		if news, _ := c.News(); news.Newest.Backed != (h.Replica == 1) {
+			t.Errorf("after head %d the news is %+v", i, news.Newest)
+		}
 	}
 }

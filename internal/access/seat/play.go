@@ -35,6 +35,7 @@ type player struct {
 	questions chan asked
 	answers   chan chan seatwire.Answer // Each gets one answer, and they are in the order of the questions.
 	working   atomic.Int32              // The oracle is working on this many.
+	busySince atomic.Pointer[time.Time] // It has been working on some since then, if it still is.
 	mayBack   chan struct{}             // It holds a token for each backing that the heads have allowed.
 }
 
@@ -68,7 +69,7 @@ func (p *player) listen(context.Context) error {
 				return errors.New("the replica tells of epochs that no ledger could have")
 			}
 			replica = m.Replica
-			m.Missed = m.Missed && p.working.Load() == 0 // Otherwise the oracle is to blame, and not the link.
+			m.Missed = m.Missed && !p.oracleToBlame()
 			p.heard(p.link, m)
 			for range seatwire.BackingsPerHead {
 				wait.Wake(p.mayBack)
@@ -87,6 +88,12 @@ func (p *player) listen(context.Context) error {
 			return fmt.Errorf("the replica sent a %T", m)
 		}
 	}
+}
+
+// oracleToBlame reports whether the oracle has long been at work without a pause. That it is at
+// work now would not do, since someone on the path can hold a question back until just before a head.
+func (p *player) oracleToBlame() bool {
+	return p.working.Load() > 0 && time.Since(*p.busySince.Load()) >= p.timing().Head
 }
 
 // possible bounds the work that a head can ask for, since its sender may hold a key that has been replaced.
@@ -129,6 +136,9 @@ func (p *player) back(ctx context.Context) error {
 		}
 		backed = true
 		backing, changed := p.backing.Get()
+		p.mu.Lock()
+		p.link.backing = backing
+		p.mu.Unlock()
 		if err := p.conn.Send(backing); err != nil {
 			return err
 		}
@@ -164,6 +174,9 @@ func (p *player) start(ctx context.Context) error {
 		if p.outdated(q) {
 			answer <- nil
 			continue
+		}
+		if p.working.Load() == 0 {
+			p.busySince.Store(new(time.Now()))
 		}
 		p.working.Add(1)
 		go func() {

@@ -128,6 +128,7 @@ func TestALinkIsNotBlamedForATickThatTheOracleMissed(t *testing.T) {
 		ready := make(chan seatwire.Answer)
 		c, replica, _ := playWith(t, func(context.Context, seatwire.Question) seatwire.Answer { return <-ready })
 		ask(t, replica, true, 1)
+		time.Sleep(c.timing().Head)
 		for _, working := range []bool{true, false} {
 			if err := replica.Send(seatwire.Head{BlockTime: time.Second, Missed: true}); err != nil {
 				t.Fatal(err)
@@ -141,5 +142,26 @@ func TestALinkIsNotBlamedForATickThatTheOracleMissed(t *testing.T) {
 				synctest.Wait()
 			}
 		}
+	})
+}
+
+// Someone on the path holds the answers up, and hands over the next question just before the news of the tick.
+func TestALinkIsBlamedForATickThoughItsOracleHasJustBeenSetToWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, replica, _ := playWith(t, func(context.Context, seatwire.Question) seatwire.Answer {
+			time.Sleep(time.Millisecond)
+			return nil
+		})
+		ask(t, replica, true, 1)
+		time.Sleep(time.Second)
+		ask(t, replica, false, 1)
+		if err := replica.Send(seatwire.Head{BlockTime: time.Second, Missed: true}); err != nil {
+			t.Fatal(err)
+		}
+		synctest.Wait()
+		if !c.dials.suspect {
+			t.Error("the link is still trusted")
+		}
+		time.Sleep(time.Millisecond)
 	})
 }

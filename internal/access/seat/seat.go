@@ -2,7 +2,7 @@
 // tells each what the seat backs, and passes their questions to an oracle.
 //
 // It does not know what the game holds or what it has sent before, and it never waits
-// for one replica. When a connection falls silent or misses a tick it dials another, directly and through
+// for one replica. When a connection falls silent, lags or misses a tick, it dials another, directly and through
 // a follower. It keeps the old one meanwhile, since no timeout can tell a slow leader from a dead one.
 // When to dial is decided in dials.go, which does no I/O.
 package seat
@@ -191,7 +191,7 @@ func (c *Client) heard(l *link, h seatwire.Head) {
 		// Its key may have been stolen, and nothing says since when.
 		c.log.Warn("a replica's key has been replaced, so its heads are forgotten")
 		c.believed = slices.DeleteFunc(c.believed, roster.Refuses)
-		c.dials.leader, c.dials.term = 0, 0
+		c.dials.leader, c.dials.term, c.dials.height = 0, 0, 0
 		news = News{Retractions: news.Retractions + 1}
 		for _, other := range c.dials.links {
 			if !roster.Refuses(other.holder) {
@@ -205,6 +205,8 @@ func (c *Client) heard(l *link, h seatwire.Head) {
 		}
 		now := time.Now()
 		c.dials.heard(l, h, now)
+		// The news is about the seat, and this link may only be standing by.
+		h.Backed = h.Backed || c.dials.anySound(now, func(o *link) bool { return o.head.Replica == h.Replica && o.head.Backed })
 		news = news.with(h, now)
 	}
 	c.news.Set(news)

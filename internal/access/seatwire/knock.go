@@ -38,7 +38,7 @@ const (
 // replica one hash, and no connection is ever half made: one reply ends the handshake.
 //
 // A ticket is a number that the replica chooses, and is good once. That makes a knock
-// useless to whoever overhears it, without trusting anyone's clock. A caller whose ticket
+// useless once it has been judged, without trusting anyone's clock. A caller whose ticket
 // or MAC is wrong gets a notice, which holds the right ticket and the replica's certificate.
 // So a seat needs to know only the authority, and can follow a replica that has a new key.
 const (

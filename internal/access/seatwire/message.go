@@ -53,9 +53,9 @@ type Head struct {
 
 	// The rest is about the seat to which the head is sent, and is zero unless a game is open.
 
-	// Backed says that the sender holds a backing of the seat's that is about this game.
+	// Backed says that this connection has brought the sender a backing that is about this game.
 	Backed bool
-	// Claimed says that the first node of that backing is a claim in the game.
+	// Claimed says that the first node of the seat's backing is a claim in the game.
 	Claimed bool
 	// Rival is the highest total of any claim but that one.
 	Rival uint32

@@ -55,7 +55,7 @@ func (b *table) newSeat() *Line {
 }
 
 func (b *table) connect(s *Seat) *Line {
-	l, replaced := s.Connect()
+	l, replaced := s.Connect(seatwire.Play)
 	if replaced != nil {
 		replaced.Disconnect()
 	}
@@ -204,7 +204,7 @@ func TestABackingIsTakenUpAtOnceButOnlyOnceInARound(t *testing.T) {
 	b := newTable(t, chain.KindProve, 5)
 	s := new(Seat)
 	b.seats = append(b.seats, s)
-	l, _ := s.Connect()
+	l, _ := s.Connect(seatwire.Play)
 	b.asks(l, 0)
 	b.sweeps(50)
 	_ = l.Back(backing()) // A new line may.
@@ -295,7 +295,7 @@ func TestALongGapCountsOnlyOnceEverySeatHasBeenHeard(t *testing.T) {
 	stall(0, false) // It owes an answer.
 	b.answer(l, good, nil)
 	newcomer := new(Seat)
-	line, _ := newcomer.Connect()
+	line, _ := newcomer.Connect(seatwire.Play)
 	b.seats = append(b.seats, newcomer)
 	stall(0, false) // The newcomer's backing has not been read.
 	line.Disconnect()
@@ -304,6 +304,40 @@ func TestALongGapCountsOnlyOnceEverySeatHasBeenHeard(t *testing.T) {
 	b.questions = nil
 	stall(0, false) // The next round's first gap began before it did.
 	stall(0, true)
+}
+
+func TestALongGapDoesNotCountAgainstASeatThatMayBeCallingThroughAFlood(t *testing.T) {
+	b := newTable(t, chain.KindProve, 2)
+	b.seats = []*Seat{{}}
+	b.Refused()
+	for _, counts := range []bool{false, false, true} {
+		b.BeginTurns(b.seats)
+		b.Swept(time.Hour, 0)
+		b.cuts(0, counts, counts)
+		b.Serve(b)
+		b.Applied(b.standing)
+	}
+}
+
+func TestDirectCallsCannotPushOutARelayedLineThatStandsBy(t *testing.T) {
+	s := new(Seat)
+	var relayed *Line
+	for i := range 4 * seatwire.MaxPlaying {
+		way := seatwire.Play
+		if i == seatwire.MaxPlaying {
+			way = seatwire.Relayed
+		}
+		line, replaced := s.Connect(way)
+		if replaced != nil {
+			replaced.Disconnect()
+		}
+		if way == seatwire.Relayed {
+			relayed = line
+		}
+	}
+	if len(s.lines) != seatwire.MaxPlaying || !slices.Contains(s.lines, relayed) {
+		t.Errorf("the relayed line is gone, or %d lines are left", len(s.lines))
+	}
 }
 
 func TestARoundDiesWithItsTermOrItsStage(t *testing.T) {
@@ -338,7 +372,7 @@ func TestATickWaitsForItsRoundWhilePagesAreDue(t *testing.T) {
 func TestNoBlockWaitsOnceAnEpochIsPaidAndPartsComeAFewAtATime(t *testing.T) {
 	b := newTable(t, 0, 200)
 	b.seats = []*Seat{new(Seat)}
-	l, _ := b.seats[0].Connect()
+	l, _ := b.seats[0].Connect(seatwire.Play)
 	for _, n := range []int{1, 4, partsAsked, partsAsked} {
 		for range b.asks(l, n) {
 			b.answer(l, good, nil)

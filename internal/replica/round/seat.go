@@ -25,6 +25,7 @@ type Seat struct {
 // Line is one playing connection.
 type Line struct {
 	seat     *Seat
+	way      seatwire.Purpose // It is Play or Relayed.
 	backing  seatwire.Backing
 	backings int    // It may send this many more, and never more than seatwire.MaxBackings.
 	debts    []debt // These are its unanswered questions, oldest first.
@@ -36,16 +37,18 @@ type debt struct {
 	round    int
 }
 
-// Connect adds a line at the back of the queue. If the seat had as many as it may, the
-// last that does not hold the turn is returned as well, and must be reset and disconnected.
-func (s *Seat) Connect() (line, replaced *Line) {
+// Connect adds a line at the back of the queue. If the seat had as many as it may, the last that does not hold
+// the turn is returned as well, and must be reset and disconnected. If possible that is one which came the
+// same way, or whoever holds the direct path could push out each relayed line before it had sent its backing.
+func (s *Seat) Connect(way seatwire.Purpose) (line, replaced *Line) {
 	if len(s.lines) >= seatwire.MaxPlaying {
-		replaced = s.lines[len(s.lines)-1]
-		if replaced == s.turn.line {
-			replaced = s.lines[len(s.lines)-2]
+		for _, l := range s.lines {
+			if l != s.turn.line && (replaced == nil || replaced.way != way || l.way == way) {
+				replaced = l
+			}
 		}
 	}
-	line = &Line{seat: s, backings: seatwire.MaxBackings}
+	line = &Line{seat: s, way: way, backings: seatwire.MaxBackings}
 	s.lines = append(s.lines, line)
 	return line, replaced
 }
@@ -86,6 +89,9 @@ func (s *Seat) Backing(standing chain.Standing) (seatwire.Backing, bool) {
 	}
 	return seatwire.Backing{}, false
 }
+
+// Backs reports whether this very line has brought a backing about the open game.
+func (l *Line) Backs(standing chain.Standing) bool { return l.backing.About(standing) }
 
 // LastDue is what was due when the seat's last turn began, if that was in this stage and term.
 func (r *Rounds) LastDue(s *Seat) Due {

@@ -66,6 +66,24 @@ func (s *sabotaged) Write(frame []byte) (int, error) {
 	return s.Conn.Write(frame)
 }
 
+// gagged is a connection to the leader that passes on only its knock, and that the leader never sees end.
+type gagged struct {
+	net.Conn
+	knocked bool
+}
+
+func (g *gagged) Write(packet []byte) (int, error) {
+	if g.knocked {
+		return len(packet), nil
+	}
+	g.knocked = true
+	return g.Conn.Write(packet)
+}
+
+func (g *gagged) Close() error {
+	return g.SetReadDeadline(time.Now())
+}
+
 // splits is a desk at which each seat has 500 splits of its own due in each round.
 type splits struct{ taken int }
 
@@ -93,6 +111,16 @@ func TestASeatFindsAWayToTheLeaderThatCarriesItsMovesInTime(t *testing.T) {
 	cut := func(conn net.Conn) (net.Conn, error) { return nil, errors.Join(conn.Close(), io.EOF) }
 	slow := func(conn net.Conn) (net.Conn, error) { return delayed(conn, detourBlock/6) }
 	sound := func(conn net.Conn) (net.Conn, error) { return conn, nil }
+	gag := func(conn net.Conn) (net.Conn, error) { return &gagged{Conn: conn}, nil }
+	// The first call only fetches a notice. The second holds the seat's backing, and so can vouch for the others.
+	calls := 0
+	slowAndThenGag := func(conn net.Conn) (net.Conn, error) {
+		calls++
+		if calls <= 2 {
+			return slow(conn)
+		}
+		return gag(conn)
+	}
 	for name, paths := range map[string]struct {
 		direct, relays func(net.Conn) (net.Conn, error)
 	}{
@@ -102,6 +130,8 @@ func TestASeatFindsAWayToTheLeaderThatCarriesItsMovesInTime(t *testing.T) {
 		"the direct path is slow":  {slow, sound},
 		"and so are two relays":    {slow, slow},
 		"it swallows answers":      {sabotage(func(net.Conn) error { return nil }), sound},
+		"it swallows backings":     {gag, sound},
+		"or all but the first":     {slowAndThenGag, sound},
 		"it is reset at an answer": {sabotage(net.Conn.Close), sound},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -24,7 +24,7 @@ type playing struct {
 }
 
 func (l *loop) addPlaying(s *seat, a arrival) {
-	line, replaced := s.Connect()
+	line, replaced := s.Connect(a.Purpose)
 	if i := slices.IndexFunc(s.playing, func(p *playing) bool { return p.line == replaced }); i >= 0 {
 		l.dropPlaying(s.playing[i], nil)
 	}
@@ -108,7 +108,7 @@ var errDeaf = errors.New("the seat does not read")
 func (l *loop) speak(p *playing, headDue bool) error {
 	var messages []seatwire.Message
 	if headDue || !p.greeted {
-		head := l.head(p.seat)
+		head := l.head(p)
 		head.Missed, p.missed, p.greeted = p.missed, false, true
 		p.line.Headed()
 		messages = append(messages, head)
@@ -131,8 +131,8 @@ func (l *loop) speak(p *playing, headDue bool) error {
 	return nil
 }
 
-func (l *loop) head(s *seat) seatwire.Head {
-	v := l.view
+func (l *loop) head(p *playing) seatwire.Head {
+	v, s := l.view, p.seat
 	h := seatwire.Head{Replica: v.Replica, Leader: v.Leader, Term: v.Term, BlockTime: l.timing.Block, Roster: v.Roster}
 	if v.Leader == v.Replica && !l.leading {
 		h.Leader = 0
@@ -148,7 +148,7 @@ func (l *loop) head(s *seat) seatwire.Head {
 	if backing, ok := s.Backing(v.Standing); ok {
 		due := l.rounds.LastDue(&s.Seat)
 		own = backing.Nodes[0].Span
-		h.Backed, h.Claimed = true, l.rivals.claimed[own]
+		h.Backed, h.Claimed = p.line.Backs(v.Standing), l.rivals.claimed[own]
 		h.Due, h.Refusal = uint32(len(due.Questions)), due.Refusal
 	}
 	h.Rival = l.rivals.bestBut(own)
