@@ -17,7 +17,7 @@ with blocks of 0.4 s and 500 splits due in each round, while 19 other seats down
 And each new link sent a backing, which takes the turn. So a broken path that still let calls through took the turn from a relay that worked, again and again.
 
 **The leader now says when a connection has missed a tick,** in its next head. It is the only one who knows. That replaced the seat's timer, its guess at a new link's speed, and the call that read the kernel's queue.
-We thought of having the leader reset such a connection instead. But the fault may be the oracle's, and its work would then be thrown away. The seat ignores a miss while its oracle is busy.
+We thought of having the leader reset such a connection instead. But the fault may be the oracle's, and its work would then be thrown away. The seat ignores a miss while its oracle is busy. ([That, and trusting any link that brings heads, were both mistakes.](stealing-rounds.md#a-second-attack-on-badges-and-detours))
 
 **A new link stands by** while an older one to the same replica is sound. After a miss the seat calls both ways, so the direct path and the next follower take turns until one carries a round. A link that ends counts as a miss too.
 We did not keep a relay ready at all times, though that is simpler, because every seat would then hold a tunnel at the leader.

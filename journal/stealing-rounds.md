@@ -58,8 +58,37 @@ credit halved the bytes, and keeping answers for the next round gained nothing.
 
 We also read, without finding a way in: the lane against the block, ways to make an honest answer earn nothing, the relay's limit, the recording of a state, the downloader, and the validator's loop and cache.
 
+## A second attack, on badges and detours
+
+Someone else attacked what was added afterwards, for under an hour, mostly on five real replicas. No way was found in which seats alone could steal or halt.
+
+**Holding one path was enough to steal.** The validator's four other paths were sound, but it never turned to them, because it trusted any link on which heads kept coming.
+
+| whoever holds the path to the leader | shown on | before | after |
+|---|---|---|---|
+| swallows the backing, so that there is no turn to miss | real processes | the lie is confirmed | the truth is; 4 ticks are lost on the test's rig |
+| passes heads on a little slowly in a quiet epoch, and plays out his hoard in the dispute | real processes | the lie is confirmed | the truth is |
+| keeps a slow link alive to vouch for the backing, and gags the later ones; this beat the first mend | real sockets | every tick is lost | 4 are |
+| hands over a question just before the news of a miss, so that the oracle is blamed | the seat's code, under a false clock | the link is kept | it is left |
+| makes direct calls push out a relayed line that has not yet backed | found by reading | | a line replaces one that came the same way |
+
+A link must now keep up with the chain. Within two blocks of the highest that any replica has told of, its heads must show that *this connection's* backing is held.
+The oracle is blamed only after half a second of unbroken work. We did not simply keep every way open and backing, since a bad one would take the turn again and again.
+
+**Forged hails stopped the replies.** A reply to an absent host on the replica's own network stays in the socket for 3 s. So 10,700 hails a second, a tenth of a gigabit, blocked the one goroutine that answers.
+Under a flood of calls a seat then got in 4 times of 8, with 4 s for each. A socket that stays full for a sweep is now replaced, and the seat gets in 8 times of 8, within 27 ms.
+A replica that listens at all its addresses, as one with a name does, also replied from the wrong one. The runbook warned of that, and now need not.
+
+**A starved leader ticked at full speed while a seat could not connect.** Long gaps counted once every *connected* seat had been heard. With a sixteenth of their time and floods of calls and hails, the replicas
+failed 6 calls of 12, and made a tick of every one of 35 blocks. A seat that is not connected is now awaited while calls are being refused. As many calls fail, but 7 blocks in 35 are ticks.
+
+**What did not work.** With 198 flooded lobbies and a flood of hails of which the port answered under a quarter, a new seat got in 6 times of 6. We read, without finding a way in: choosing a playing key
+so as to share a badge, moving the lobbies by leaving seats, SYN cookies in a lobby, and misses that liars might cause on a good link. A miss costs nothing there, since the old link plays until the new one has the turn.
+
 ## What is still open
 
 - Nothing watches the link for what a replica *sends*. Downloads and the public port could together take all of it, until [the downloads' share was cut](jam.md).
 - A flood that fills the link for less than 160 ms of every 200 is no jam, and counts as censorship.
 - The benchmark's seat answers at once. A real one has 0.2 s of the largest lane's round to spare for computing, beyond what overlaps with sending.
+- A knock travels in the SYN, a round trip before it is judged. So whoever overhears it can spend it first. He could as well reset the connection, and neither was run.
+- A seat takes a head's word for which replica sent it, so a stolen replica's key can make it pass over the true leader's link.
