@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/lab/partstoretest"
+	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/replica/consensus"
 	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
 	"github.com/kestrel-bridge/kestrel/internal/replica/round"
@@ -92,6 +93,13 @@ func TestAPeersSnapshotSurvivesAPowerCutOnceItIsAdopted(t *testing.T) {
 	extend(t, source, 3, 2)
 	must(t, fetchFrom(t, target, peerOf(source)).Import(source.Export()))
 	expectSame(t, target, source)
+	expectSame(t, openOn(t, crash(disk), g), source)
+
+	// That replica could replay every block. The blocks before the recorded state are not fetched at first, so most could not.
+	disk = vfs.NewCrashableMem()
+	target = openOn(t, disk, g)
+	target.fetch = func(archive.Range) error { return nil }
+	must(t, target.Import(source.Export()))
 	expectSame(t, openOn(t, crash(disk), g), source)
 }
 
