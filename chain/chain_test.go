@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"errors"
+	"math"
+	"math/rand/v2"
 	"reflect"
 	"strings"
 	"testing"
@@ -77,6 +79,12 @@ func TestOpenRefuses(t *testing.T) {
 		if _, got := chain.Open(c.data, here); got != c.want {
 			t.Errorf("%s: %v, want %v", name, got, c.want)
 		}
+	}
+}
+
+func TestAnEntryHoldsWhatWasSignedWithItsMove(t *testing.T) {
+	if got := envelope(moves[0]).Entries()[0]; got != (chain.Entry{Sender: chain.KeyOf(secret), Expiry: 9, Salt: 8, Tip: 7, Move: moves[0]}) {
+		t.Fatalf("it is %+v", got)
 	}
 }
 
@@ -214,16 +222,25 @@ func TestReferenceBoundsAreThoseOfTheProtocol(t *testing.T) {
 	}
 }
 
-// With the smallest lane and the largest inbox, a byte more or less in a page would show.
-func TestThePayoutsFillAsManyBlocksAsTheirPagesTake(t *testing.T) {
-	c := chain.Reference()
-	c.LaneBytes = 2 * chain.MaxProofSize
-	if got := c.Bounds().PayoutBlocks; got != 16384*5400/40960 {
-		t.Errorf("by their bytes they fill %d blocks", got)
-	}
-	c.LaneMoves = 1
-	if got := c.Bounds().PayoutBlocks; got != 16384 {
-		t.Errorf("by their number they fill %d blocks", got)
+// In lanes this small, a byte more or less in a move or in the lane changes some bound.
+func TestTheBoundsAreTheProtocolsSumsAtOtherConstants(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 2000 {
+		c := chain.Reference()
+		c.Seats, c.EpochBlocks, c.TicksPerMove = 1+random.Uint64N(1024), 1+random.Uint64N(2000), 1+random.Uint64N(9)
+		c.LaneMoves, c.LaneBytes = 1+random.Uint64N(40), 2*40960+random.Uint64N(4)*20000
+		up := func(x float64) uint64 { return uint64(math.Ceil(x)) }
+		filled := func(moves, size uint64) uint64 {
+			return max(up(float64(moves)/float64(c.LaneMoves)), up(float64(moves*size)/float64(c.LaneBytes-40960)))
+		}
+		got := c.Bounds()
+		want := got
+		want.SmallMoveBlocks, want.ProofBlocks = filled(got.SmallMoves, 5400), filled(got.Proofs, 40960)
+		want.PayoutBlocks, want.SendTicks = filled(c.EpochMessages()/128, 5400), 2*c.TicksPerMove
+		want.DisputeBound = 10 * up(float64(got.WorstDelay*16/15)/10)
+		if got != want {
+			t.Fatalf("at %+v they are\n%+v, not\n%+v", c, got, want)
+		}
 	}
 }
 

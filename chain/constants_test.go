@@ -105,6 +105,15 @@ func TestAnEpochAdmitsWhatItsTightestLimitAllows(t *testing.T) {
 	}
 }
 
+func TestAnEpochsStepsAreReleasedInProportionToItsBlocks(t *testing.T) {
+	c := chain.Reference()
+	for blocks, want := range map[uint64]uint64{0: 0, 900: c.EpochSteps() / 2, 1800: c.EpochSteps()} {
+		if got := c.ReleasedSteps(blocks); got != want {
+			t.Errorf("after %d blocks, %d steps are released", blocks, got)
+		}
+	}
+}
+
 func TestAnEpochIsNearlyFullOnceAWholeBlockWouldNotFit(t *testing.T) {
 	if c := chain.Reference(); c.NearlyFull(1<<21-2048) || !c.NearlyFull(1<<21-2047) {
 		t.Fatal("it is nearly full elsewhere")

@@ -131,6 +131,17 @@ func TestEveryReasonHasANameOfItsOwnAndAMeaning(t *testing.T) {
 	}
 }
 
+// A client that is older than the ledger knows a reason by its number.
+func TestEachReasonKeepsItsNumber(t *testing.T) {
+	for number, name := range strings.Fields(`ok malformed oversized bad_signature wrong_chain expired far_expiry duplicate unknown_account no_funds
+		accounts_full unbonded seats_full locked over_quota early late unknown_node unrivaled bad_proof over_escrow busy unsafe_key refuted
+		wrong_port bad_quote stale_quote provider_dry uncovered account_too_dear`) {
+		if got := chain.Reason(number).String(); got != name {
+			t.Errorf("reason %d is %s, not %s", number, got, name)
+		}
+	}
+}
+
 func TestKeysAndIDsAreReadBackFromTheirText(t *testing.T) {
 	type text interface {
 		encoding.TextMarshaler

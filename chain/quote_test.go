@@ -8,9 +8,11 @@ import (
 )
 
 // Bids are divided by units, so even a call that the ledger will refuse has one.
-func TestEveryCallHasAUnit(t *testing.T) {
-	if got := Units(Call{}); got != 1 {
-		t.Fatalf("a call with no allowance has %d units", got)
+func TestEveryMoveHasAUnitAndACallHasOneForEachMillionStepsOrSo(t *testing.T) {
+	for move, want := range map[Move]uint64{Pay{}: 1, Call{}: 1, Call{Allowance: 1 << 20}: 1, Call{Allowance: 1<<20 + 1}: 2, Call{Allowance: 1 << 26}: 64} {
+		if got := Units(move); got != want {
+			t.Errorf("%+v has %d units", move, got)
+		}
 	}
 }
 

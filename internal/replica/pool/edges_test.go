@@ -192,6 +192,41 @@ func TestACallThatLacksStepsBesideThoseKeptForAnotherIsPassed(t *testing.T) {
 	m.expect("highest", "fits exactly", "payment")
 }
 
+func TestStepsAreKeptForTheFirstCallThatIsPassedAndForNoOther(t *testing.T) {
+	c := chain.Reference()
+	c.TraceBits, c.EpochBlocks, c.BlockSteps = 20, 512, 1000 // The first block releases 2,015 steps.
+	m := newMarket(t, c, 0)
+	m.bid("highest", 1, 5, chain.Call{Allowance: 600})
+	m.bid("kept", 2, 4, chain.Call{Allowance: 500})
+	m.bid("passed", 3, 3, chain.Call{Allowance: 900})
+	m.bid("transfer", 4, 2, chain.Transfer{To: pay.To, Amount: 1})
+	m.bid("lowest", 5, 1, chain.Call{Allowance: 400})
+	m.expect("highest", "transfer", "lowest")
+}
+
+func TestASaleThatWaitsLeavesItsSellerEveryCentToSpend(t *testing.T) {
+	m := newMarket(t, withSlots(2), 0)
+	m.expect()
+	m.bid("sale", 1, 0, m.sale(1))
+	m.bid("everything", 1, 0, chain.Pay{To: userKey(0), Amount: 1e6 - 1})
+	m.expect("sale", "everything")
+}
+
+// A new leader's first block looks for rekeys that have become free, though no epoch has closed.
+func TestARekeyThatMustPayDoesNotGoFirstUnderANewLeader(t *testing.T) {
+	c := withSlots(2)
+	c.Bond = 5
+	m := newMarket(t, c, 0)
+	m.bid("stake", 2, 0, chain.Stake{Amount: c.Bond})
+	m.expect("stake")
+	m.bid("free", 2, 0, chain.Rekey{Key: userKey(7)})
+	m.expect("free")
+	m.pool = instant.New[string]()
+	m.bid("paid", 2, 0, chain.Rekey{Key: userKey(8)})
+	m.bid("higher", 1, 1, pay)
+	m.expect("higher", "paid")
+}
+
 func TestAnEpochsLastBlockLeavesLittleToHashBeforeTheClaim(t *testing.T) {
 	c := chain.Reference()
 	c.EpochBlocks = 300
@@ -206,6 +241,7 @@ func TestAnEpochsLastBlockLeavesLittleToHashBeforeTheClaim(t *testing.T) {
 	m.bid("first", 3, 3*8, eighth)
 	m.bid("second", 4, 2*8, eighth)
 	m.bid("too many", 5, 8, eighth)
+	m.bid("the smallest", 7, 0, chain.Call{Allowance: abi.BasicAllowance})
 	m.bid("payment", 6, 0, pay)
 	m.expect("first", "second", "payment")
 }

@@ -1,10 +1,12 @@
 package pool_test
 
 import (
+	"math/bits"
 	"slices"
 	"testing"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/replica/pool"
 )
 
 func withTip(e chain.Entry, tip uint64) chain.Entry {
@@ -83,5 +85,41 @@ func TestEveryBidForAMoveHearsThatItExpiredOrIsDrained(t *testing.T) {
 	m.expect("high", "high", "low expired", "low expired")
 	if left := m.pool.Drain(); len(left) != 2 {
 		t.Fatalf("the pool gives back %q", left)
+	}
+}
+
+// A bid that stayed behind would be refused as a duplicate with no height, and its sender would not know that the move was saved.
+func TestAMoveWaitsOnceInEachWayAndEveryBidHearsWhereItWasSaved(t *testing.T) {
+	type bid struct {
+		way string
+		tip uint64
+	}
+	for kind, bids := range map[chain.Kind][]bid{
+		chain.KindPay:      {{"tipped", 0}, {"tipped", 1}, {"tipped", 2}},
+		chain.KindWithdraw: {{"free", 0}, {"tipped", 1}, {"tipped", 2}, {"sold", 0}, {"sold", 3}},
+	} {
+		for subset := 1; subset < 1<<len(bids); subset++ {
+			m := newMarket(t, withSlots(2), 0)
+			m.expect()
+			e, ways := m.entry(1, 0, pay), map[string]bool{}
+			for i, b := range bids {
+				if subset>>i&1 == 0 {
+					continue
+				}
+				if sale := m.sale(1); b.way == "sold" {
+					e.Move = sale
+				} else if kind == chain.KindWithdraw {
+					e.Move = chain.Withdraw{To: sale.To, Amount: sale.Amount}
+				}
+				m.send(chain.OK, b.way, withTip(e, b.tip))
+				ways[b.way] = true
+			}
+			waited := m.pool.Len()
+			block, answers := m.pool.Build(m.ledger, 0)
+			unsaved := slices.ContainsFunc(answers, func(a pool.Answer[string]) bool { return a.Receipt.Height != block.Height })
+			if waited != len(ways) || len(block.Entries) != 1 || len(answers) != bits.OnesCount(uint(subset)) || unsaved {
+				t.Fatalf("of bids %b for a %s, %d waited, and the answers are %+v", subset, kind, waited, answers)
+			}
+		}
 	}
 }

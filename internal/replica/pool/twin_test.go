@@ -14,7 +14,7 @@ import (
 
 // The chains are small and short of steps, so that every rule of the lane decides some block.
 func TestTheUsersLaneAnswersAsAPlainListWould(t *testing.T) {
-	for seed := range uint64(500) {
+	for seed := range uint64(800) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		c := withSlots(2 + random.Uint64N(10))
 		c.TraceBits, c.EpochBlocks, c.ReservedWithdrawals = 13+random.IntN(4), 2+random.Uint64N(5), random.Uint64N(5)
@@ -28,6 +28,14 @@ func TestTheUsersLaneAnswersAsAPlainListWould(t *testing.T) {
 				move := []chain.Move{exit, pay, chain.Transfer{To: pay.To, Amount: 1}, call, call, exit}[random.IntN(kinds)]
 				e := m.entry(random.IntN(1+random.IntN(40)), random.Uint64N(tips)*random.Uint64N(2), move)
 				if m.pool.Add(m.ledger, e, fmt.Sprint(e.Salt)) == chain.OK {
+					twin.add(e)
+				}
+			}
+			if seed >= 500 && m.ledger.Height() > 0 {
+				for range random.Uint64N(c.BlockMoves) {
+					seller := 50 + random.IntN(10) // These make no calls, so their quotes hold.
+					e := m.entry(seller, random.Uint64N(tips), m.sale(seller))
+					m.send(chain.OK, fmt.Sprint(e.Salt), e)
 					twin.add(e)
 				}
 			}
@@ -58,6 +66,9 @@ func (p *plainLane) add(e chain.Entry) {
 		delete(p.lastTurn, e.Sender)
 	}
 	queue := cmp.Or(map[chain.Kind]string{chain.KindCall: "calls", chain.KindTransfer: "transfers", chain.KindWithdraw: "withdrawals"}[e.Move.Kind()], "bids")
+	if chain.Quoted(e.Move) {
+		queue = "quoted"
+	}
 	m := &plainMove{e, queue, max(p.turn, p.lastTurn[e.Sender]+1)}
 	if p.makeFree(m); m.queue != "free" {
 		p.lastTurn[e.Sender] = m.turn
@@ -85,9 +96,9 @@ func (p *plainLane) inOrder(queues ...string) []*plainMove {
 	return moves
 }
 
-// block returns the salts of the moves that the next block takes, and leaves the ledger as it was.
+// block returns the salts of the moves that the next block takes or turns away, and leaves the ledger as it was.
 func (p *plainLane) block() []string {
-	c, paying := p.ledger.Constants(), []string{"bids", "withdrawals", "transfers", "calls"}
+	c, paying := p.ledger.Constants(), []string{"quoted", "bids", "withdrawals", "transfers", "calls"}
 	if epoch, _ := p.ledger.Epoch(p.ledger.OpenEpoch() - 1); epoch.ClosedAt == p.ledger.Height() {
 		for _, m := range p.inOrder("withdrawals") {
 			p.makeFree(m)
@@ -100,11 +111,25 @@ func (p *plainLane) block() []string {
 	if p.holds(func(m *plainMove) bool { return m.Tip > 0 }) {
 		most = max(sure, 1, int(c.ReleasedSteps(1)/8/abi.BasicAllowance))
 	}
+	// A sale goes first if it would have a slot and its steps though every higher bid were taken too.
+	messages, _ := p.ledger.Room()
+	waitingFree := len(p.inOrder("free"))
+	bids := p.inOrder(paying...)
+	for _, m := range bids[:max(min(len(bids), b.draft.Room()-min(half, most, waitingFree), int(messages)-min(sure, waitingFree)), 0)] {
+		if m.queue == "quoted" {
+			b.serve(1, "quoted")
+		}
+	}
+	sold := len(b.taken)
 	b.serve(sure, "free")
-	free := len(b.taken)
+	free := len(b.taken) - sold
 	b.serve(b.draft.Room()-min(min(half, most)-free, len(p.inOrder("free"))), paying...)
 	b.serve(min(b.draft.Room(), most-free), "free")
 	b.serve(b.draft.Room(), paying...)
+	for _, m := range p.inOrder("quoted") {
+		b.taken = append(b.taken, fmt.Sprint(m.Salt, " busy"))
+	}
+	p.waiting = slices.DeleteFunc(p.waiting, func(m *plainMove) bool { return m.queue == "quoted" })
 	return b.taken
 }
 

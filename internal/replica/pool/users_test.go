@@ -2,6 +2,7 @@ package pool_test
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 	"testing"
 
@@ -61,6 +62,14 @@ func (m market) send(want chain.Reason, label string, e chain.Entry) {
 func (m market) bid(label string, sender int, tip uint64, move chain.Move) {
 	m.Helper()
 	m.send(chain.OK, label, m.entry(sender, tip, move))
+}
+
+// sale is a withdrawal that account 99 offers to buy, whatever its seller holds.
+func (m market) sale(seller int) chain.Withdraw {
+	return chain.Withdraw{To: userKey(0), Amount: 100, Quotes: []chain.Quote{{
+		Provider: userKey(99), Seller: chain.Account(seller), Price: 100,
+		Height: m.ledger.Height(), Block: m.ledger.Head().Hash(), Expiry: math.MaxUint64, Cover: math.MaxUint64,
+	}}}
 }
 
 var (
@@ -140,6 +149,20 @@ func TestAMoveThatIsOutbidUntilItExpiresIsAnswered(t *testing.T) {
 	m.expect("high", "high")
 	m.expect("high", "high", "low expired")
 	m.expect("high", "high")
+}
+
+func TestAMoveThatHasExpiredIsAnsweredWhateverCameBeforeItAndWhoeverBuiltItsLastBlock(t *testing.T) {
+	m := newMarket(t, withSlots(2), 0)
+	for range 3 {
+		m.bid("high", 2, 1, pay)
+	}
+	low := m.entry(1, 0, pay)
+	low.Expiry = 1
+	m.send(chain.OK, "low", low)
+	if err := m.ledger.Apply(m.ledger.Draft().BuildAndUndo(0)); err != nil {
+		t.Fatal(err)
+	}
+	m.expect("high", "high", "low expired")
 }
 
 func TestParkedCallsKeepOutNoOtherMove(t *testing.T) {

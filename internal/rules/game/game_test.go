@@ -172,6 +172,25 @@ func TestOnATieTheEarliestWins(t *testing.T) {
 	g.winner(lieAtLast)
 }
 
+// A proof can lift a total by many ticks at once. The liar who walks away keeps the truth from winning by elimination.
+func TestATotalThatLeapsPastTheWindowWins(t *testing.T) {
+	g := newTable(t)
+	g.block(truth.claim(), lieAtOne.claim(), lieAtLast.claim(), truth.split(0, 2), lieAtOne.split(0, 2), truth.split(0, 1), lieAtOne.split(0, 1))
+	g.idle(window + 2)
+	g.winner(nil)
+	g.block(truth.prove(1))
+	g.timers(truth.node(0, 2), 0, window+3)
+	g.winner(truth)
+}
+
+func TestAClaimRestsOnTheStateFromWhichItsEpochStarts(t *testing.T) {
+	start := chain.StateRoot{'s'}
+	var restored Game
+	if err := restored.UnmarshalBinary(snapshot(New(1, start, 2, window).Freeze())); err != nil || restored.Root(chain.Span{}).Base != start.Base() {
+		t.Fatalf("its root is %+v: %v", restored.Root(chain.Span{}), err)
+	}
+}
+
 // disprove plays a lie at leaf 1 or 3 down to the proof, in one block.
 func (t table) disprove(lie story, at uint64) {
 	t.Helper()

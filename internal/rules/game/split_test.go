@@ -197,4 +197,9 @@ func TestPublishedLeavesThatSpanTwoFramesAreBisectedInTheirPlaces(t *testing.T) 
 			t.Errorf("the frame from leaf %d has another span", frame.Start)
 		}
 	}
+	for height := range 7 {
+		if _, ok := g.Info(truth.node(63>>height<<height, height)); !ok {
+			t.Errorf("the node of height %d that ends in the seal has another span", height)
+		}
+	}
 }
