@@ -53,6 +53,9 @@ func (w *world) checkEpochs(b *chain.Block) {
 				want = w.epochs[number-1]
 			}
 			got, ok := l.Epoch(number)
+			if live, _ := w.Epoch(number); !reflect.DeepEqual(got, live) {
+				w.t.Fatalf("after block %d a snapshot gives\n%+v, and not\n%+v", b.Height, got, live)
+			}
 			if ok != (want.Number > 0) || !sameExportedFields(got, want.Epoch) || !slices.Equal(l.UnpaidPages(number), want.payable(b.Outcome.Escrow)) {
 				w.t.Fatalf("after block %d the ledger has\n%+v, and the blocks tell\n%+v", b.Height, got, want)
 			}
@@ -99,6 +102,9 @@ func (w *world) tell(b *chain.Block) {
 	}
 	epoch := func(number uint64) *toldEpoch { return &w.epochs[number-1] }
 	o, open := b.Outcome, epoch(b.Outcome.Epoch)
+	if o.FirstMessage != open.Messages || o.FirstWithdrawal != open.Withdrawals || w.Totals() != (ledger.Totals{Escrow: o.Escrow, Fees: o.Fees, Burnt: o.Burnt}) {
+		w.t.Fatalf("block %d does not start where the last ended, or does not end in the ledger's totals: %+v", b.Height, o)
+	}
 	for _, m := range o.Messages {
 		if open.Messages++; m.Kind == abi.Withdraw {
 			open.Withdrawals++
@@ -131,6 +137,9 @@ func (w *world) tell(b *chain.Block) {
 		}
 	}
 	if c := o.Closed; c != nil {
+		if c.Messages != open.Messages || c.Withdrawals != open.Withdrawals {
+			w.t.Fatalf("the close is %+v, and the blocks tell %+v", c, open)
+		}
 		open.ClosedAt, open.Start, open.Inbox = b.Height, c.Start, c.Inbox
 		w.epochs = append(w.epochs, toldEpoch{Epoch: ledger.Epoch{Number: c.Epoch + 1, OpenedAt: b.Height + 1}})
 	}

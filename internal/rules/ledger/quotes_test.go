@@ -227,6 +227,19 @@ func TestSalesOfTwoEpochsExposeTheirBuyerUntilEachIsPaid(t *testing.T) {
 	}
 }
 
+// The world undoes each draft before it applies the block, and checks the exposures against the sales in between.
+func TestASaleThatIsUndoneLeavesEachExposureToTheCent(t *testing.T) {
+	c := small()
+	c.MoveFee = 0
+	w := market(t, c)
+	w.expect(chain.OK, pauper, selling(1, w.quote(bob, 1, funds)))
+	w.expect(chain.OK, pauper, selling(5, w.quote(bob, 5, funds)))
+	w.expect(chain.OK, pauper, selling(7, w.quote(alice, 7, funds)))
+	if w.Exposure(0) != 7 || w.Exposure(1) != 6 {
+		t.Fatalf("the exposures are %d and %d", w.Exposure(0), w.Exposure(1))
+	}
+}
+
 // Once their ids are forgotten the sales are most of the snapshot, which the world restores after every block.
 func TestASnapshotOfLittleButSalesIsRestored(t *testing.T) {
 	c := small()
@@ -303,6 +316,18 @@ func TestATipIsPaidOnTopOfTheFee(t *testing.T) {
 		t.Fatal(got)
 	}
 	w.holds(alice, funds-7-fee)
+}
+
+// If a sum that wrapped were taken for the cost, a payment would make money.
+func TestNoTipAndAmountWrapToACostThatCanBePaid(t *testing.T) {
+	w := newWorld(t, small())
+	for _, tip := range []uint64{0, math.MaxUint64 - 50, math.MaxUint64} {
+		for _, amount := range []uint64{funds, math.MaxUint64 - 20, math.MaxUint64} {
+			if _, reasons := w.try(w.tipped(alice, tip, chain.Pay{To: stranger, Amount: amount, MaxAccountFee: funds})); reasons[0] != chain.NoFunds {
+				t.Fatalf("a payment of %d with a tip of %d is answered %s", amount, tip, reasons[0].String())
+			}
+		}
+	}
 }
 
 func TestABlockHoldsAtMost4096Sales(t *testing.T) {

@@ -99,6 +99,13 @@ func TestASeatTakesAnyStakeButEachClaimNeedsAWholeBond(t *testing.T) {
 	w.expect(chain.Unbonded, bob, anyStory('y').claim(1))
 }
 
+func TestOnlyASeatsOwnerIsSeated(t *testing.T) {
+	w := newWorld(t, small())
+	if !w.Seated(honest) || w.Seated(alice) || w.Seated(stranger) {
+		t.Fatal("an account without a seat is, or a key without an account, or else the owner is not")
+	}
+}
+
 func TestASeatOfTheGenesisIsPlayedWithTheKeyThatItNames(t *testing.T) {
 	w := newWorld(t, small())
 	w.genesis.Seats[0].Playing = stranger

@@ -114,7 +114,11 @@ func (w *world) try(entries ...chain.Entry) (*chain.Block, []chain.Reason) {
 	for _, e := range entries {
 		reasons = append(reasons, d.Try(e))
 	}
+	room := d.Room()
 	b := d.BuildAndUndo(0)
+	if room+len(b.Entries) != int(w.Constants().BlockMoves) {
+		w.t.Fatalf("with %d moves, block %d had room for %d more", len(b.Entries), b.Height, room)
+	}
 	w.compareLane(entries)
 	if err := w.CheckInvariants(); err != nil {
 		w.t.Fatalf("once the draft of block %d is undone: %v", b.Height, err)
