@@ -99,6 +99,14 @@ func TestEachStageHasItsNumberAndNameAndNoOtherIsRead(t *testing.T) {
 	}
 }
 
+func TestTheRecordedEpochIsTheOneBeforeTheOldestThatIsNotDoneWith(t *testing.T) {
+	resting := chain.Standing{Open: chain.Inbox{Epoch: 7}}
+	paying := chain.Standing{Stage: chain.Paying, Closed: chain.Inbox{Epoch: 6}, Open: resting.Open}
+	if resting.RecordedEpoch() != 6 || paying.RecordedEpoch() != 5 {
+		t.Fatalf("it is %d at rest, and %d while the last is being paid", resting.RecordedEpoch(), paying.RecordedEpoch())
+	}
+}
+
 func TestOnlyUsersMovesNameMoney(t *testing.T) {
 	wanted := make([]chain.Pay, len(moves))
 	copy(wanted, []chain.Pay{
