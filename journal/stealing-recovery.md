@@ -68,6 +68,9 @@ For one second it was let reach only the thief. These were five whole replicas i
 
 We could have checked each kind of answer. Instead no request leaves until the gate has reports enough for a goal, which is when the roster is known to be good. The genesis is fetched earlier, but its hash is known.
 
+**A peer that trickled kept a wiped replica out.** A peer was given up only after 5 s of silence. With one process's reads slowed to 0.3 s each, a wiped one that asked it first for some 200 blocks
+was still behind its gate after a minute, though three sound peers had them. Each peer now has a turn of 5 s, and the same trial took 6.
+
 **A hang put off the next scrub for twenty times as long.** In a drill a replica's reads hung for 15 s, and a bit that flipped afterwards went unfound for 150 s, where a round was due every 3. The pause now has a limit of 150 blocks.
 
 ## What is still open

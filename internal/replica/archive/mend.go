@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,7 +24,12 @@ const (
 	mendBytes = 16 << 20
 	// retryTime is the wait after no peer could supply a block.
 	retryTime = 250 * time.Millisecond
+	// turnTime is how long a peer may send blocks before the next is asked for the rest.
+	// Otherwise one with a slow disk could take hours over what the others have at hand.
+	turnTime = 5 * time.Second
 )
+
+var errTurnOver = errors.New("the peer has had its turn")
 
 func (a *Archive) poke() { wait.Wake(a.wake) }
 
@@ -121,12 +127,14 @@ func (a *Archive) Mend(ctx context.Context, r Range, peers []Peer) error {
 			}
 		}
 	}
-	failure, first := ctx.Err(), int(a.lastPeer.Load())
-	peersFloor := uint64(1)
-	for i := 0; i < len(peers) && len(lacking) > 0 && ctx.Err() == nil; i++ {
-		peer := (first + i) % len(peers)
+	failure, peersFloor := ctx.Err(), uint64(1)
+	peer := int(a.lastPeer.Load())
+	for unasked := len(peers); unasked > 0 && len(lacking) > 0 && ctx.Err() == nil; peer = (peer + 1) % len(peers) {
 		rest, floor, err := a.fetch(ctx, lacking, peers[peer])
-		if len(rest) == 0 {
+		unasked--
+		if errors.Is(err, errTurnOver) {
+			unasked, err = len(peers), nil // It has supplied a block, so this cannot go on for ever.
+		} else if len(rest) == 0 {
 			a.lastPeer.Store(int64(peer))
 		}
 		lacking, peersFloor, failure = rest, max(peersFloor, floor), errors.Join(failure, err)
@@ -150,10 +158,10 @@ func (a *Archive) takeStored(height uint64) bool {
 	return err == nil
 }
 
-// fetch takes what one peer has of the blocks that are lacking, and returns
+// fetch takes what one peer sends in its turn of the blocks that are lacking, and returns
 // the rest. It also returns the peer's floor, if that is above any of them.
 func (a *Archive) fetch(ctx context.Context, lacking heights, peer Peer) (rest heights, floor uint64, err error) {
-	rest, unsynced := lacking, 0
+	rest, unsynced, began := lacking, 0, time.Now()
 	for i := len(lacking) - 1; i >= 0 && err == nil; i-- {
 		err = peer(ctx, lacking[i], func(r Marked) error {
 			if !rest.covers(only(r.Height)) {
@@ -164,6 +172,9 @@ func (a *Archive) fetch(ctx context.Context, lacking heights, peer Peer) (rest h
 			}
 			rest = rest.without(only(r.Height))
 			unsynced += len(r.Encoded)
+			if time.Since(began) > turnTime {
+				return cmp.Or(a.Sync(), errTurnOver)
+			}
 			if unsynced < mendBytes {
 				return nil
 			}
