@@ -38,3 +38,13 @@ peers for 3 s: 44 stale reads were reported, and none with the barrier back.
 
 **Doctored records.** The tests stage a real dispute and then spoil it in some 50 ways, each of which
 must be reported under its own rule. Seven more records stop just short of a breach, and must pass.
+
+## The round in which a validator comes back
+
+`alone.toml` failed `slow_move` in every run at `e5cb0bb`. Its blocks take 100 ms, and a wiped validator owes 500 moves at once. Replays were then made 4 to 12 times cheaper, and at `a213a99` it failed again, for two moves.
+
+Both had missed one tick, as they may, and then the validator was killed. It came back near the end of a round and got 23 moves into that block. The next block held 500, these two among them. The checker had counted the
+round of the 23 as their second chance. So a validator that kept those 23 back for a block would have passed, although it is slower in every way. The rule was wrong.
+
+We did not make the validator wait, which would have satisfied the rule and helped lies. Nor does the leader ask for the oldest moves first, since [its order must be secret](rounds.md). Now the round of a return cannot be a move's last chance,
+provided that it fits in the absence budget. As before, every move must be in by the first whole round after the return, and one that was already late is still late. The scenario is unchanged.

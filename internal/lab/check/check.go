@@ -40,6 +40,7 @@ type checker struct {
 	blocks    []*chain.Block // one unbroken chain, from height 1
 	honest    map[chain.Key]bool
 	absent    heights             // no honest move was owed in these
+	returns   heights             // the honest side ended an absence in these
 	keys      func() []chain.Key  // of the accounts
 	timelines map[string]timeline // by host
 	excused   int                 // as in Report; only the goroutine that called Record changes it
@@ -65,7 +66,7 @@ func Record(ctx context.Context, r *record.Record) (*Report, error) {
 		c.honest[key] = true
 	}
 	c.linkBlocks()
-	c.absent = c.listAbsences()
+	c.absent, c.returns = c.listAbsences()
 	c.checkTicking()
 	c.keys, c.timelines = sync.OnceValue(c.listKeys), c.gatherTimelines()
 	served := c.checkReplicas()

@@ -158,6 +158,10 @@ var doctored = []struct {
 		answerAfter(s, 5)
 		s.Note.Faulted = []uint64{5}
 	}},
+	{"a true split misses the first whole round after a recovery", SlowMove, func(s *stage) { recoverIn(s, 6, 7, 9) }},
+	{"a true split that fell due in an outage misses that round", SlowMove, func(s *stage) { recoverIn(s, 5, 7, 9) }},
+	{"a true split was already late when its validator was killed", SlowMove, func(s *stage) { recoverIn(s, 7, 8, 9) }},
+	{"a validator spends its whole absence budget, and part of a round more", SlowMove, func(s *stage) { recoverIn(s, 6, 9, 10) }},
 	{"a true split is later than starvation made it", SlowMove, func(s *stage) {
 		answerAfter(s, 2)
 		s.Note.StarvedHonest = lapseBefore(s, 6, 2*time.Second-time.Millisecond)
@@ -392,6 +396,17 @@ func answerAfter(s *stage, ticks uint64) {
 	s.block(s.sign(honest, moves[0]))
 }
 
+// recoverIn kills the validator in one block, has it make some other move in a
+// later one, and then has it make the truth's first split, which fell due in block 4.
+func recoverIn(s *stage, killed, back, split uint64) {
+	moves, _ := s.path(rivalClaims(s), 0)
+	s.Note.Faulted = []uint64{killed}
+	s.idleUntil(back - 1)
+	s.block(s.sign(honest, chain.Stake{Amount: 1}))
+	s.idleUntil(split - 1)
+	s.block(s.sign(honest, moves[0]))
+}
+
 // stall adds blocks that are no ticks, and returns lapses that lose so much before each.
 func stall(s *stage, blocks int, lost time.Duration) (lapses []record.Lapse) {
 	s.idle = true
@@ -461,12 +476,13 @@ func wantViolation(t *testing.T, r *Report, rule Rule) {
 // Each of these stops just short of a doctored record.
 func TestRecordsAtTheEdgePass(t *testing.T) {
 	for name, script := range map[string]func(*stage){
-		"a payout in the last block allowed":               func(s *stage) { payAt(s, deadline(s)) },
-		"a payout in the last second allowed":              func(s *stage) { delay(s, 0) },
-		"a payout that waited for a leader":                func(s *stage) { delay(s, time.Hour); s.Note.Hindered = lapseBefore(s, 5, time.Hour) },
-		"a true split in its second tick":                  func(s *stage) { answerAfter(s, 1) },
-		"a true split that was censored":                   func(s *stage) { answerAfter(s, 3); s.Note.Imposed = []uint64{5, 7} },
-		"a true split from a validator that is recovering": func(s *stage) { answerAfter(s, 4); s.Note.Faulted = []uint64{5} },
+		"a payout in the last block allowed":                     func(s *stage) { payAt(s, deadline(s)) },
+		"a payout in the last second allowed":                    func(s *stage) { delay(s, 0) },
+		"a payout that waited for a leader":                      func(s *stage) { delay(s, time.Hour); s.Note.Hindered = lapseBefore(s, 5, time.Hour) },
+		"a true split in its second tick":                        func(s *stage) { answerAfter(s, 1) },
+		"a true split that was censored":                         func(s *stage) { answerAfter(s, 3); s.Note.Imposed = []uint64{5, 7} },
+		"a true split from a validator that is recovering":       func(s *stage) { answerAfter(s, 4); s.Note.Faulted = []uint64{5} },
+		"a true split in the first whole round after a recovery": func(s *stage) { recoverIn(s, 6, 7, 8) },
 		"a true split from a validator that was starved for a block": func(s *stage) {
 			answerAfter(s, 2)
 			s.Note.StarvedHonest = lapseBefore(s, 6, 2*time.Second)

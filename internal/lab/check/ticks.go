@@ -50,22 +50,24 @@ func (c *checker) idle(b *chain.Block) bool { return !b.Tick && !c.full(b) }
 
 // listAbsences finds the blocks in which no honest move was owed. A validator that a fault has hit
 // is away until it next moves, since nothing else shows that it has recovered. But it must be
-// back within the absence budget, which is all that the protocol allows it for that.
-func (c *checker) listAbsences() heights {
-	absent, faulted := heightsOf(c.Note.Imposed), heightsOf(c.Note.Faulted)
+// back within the absence budget, which is all that the protocol allows it for that. It also
+// finds the blocks in which it came back with some of that budget left.
+func (c *checker) listAbsences() (absent, returns heights) {
+	absent, returns = heightsOf(c.Note.Imposed), heights{}
+	faulted := heightsOf(c.Note.Faulted)
 	var left uint64 // It may be away for so many more ticks.
 	for _, b := range c.blocks {
 		switch {
 		case faulted[b.Height]:
 			absent[b.Height], left = true, c.constants.AbsenceBudget
 		case slices.ContainsFunc(b.Entries, func(e chain.Entry) bool { return c.honest[e.Sender] }):
-			left = 0
+			returns[b.Height], left = left > 0, 0
 		case left > 0 && b.Tick:
 			absent[b.Height] = true
 			left--
 		}
 	}
-	return absent
+	return absent, returns
 }
 
 // lostBefore is how many milliseconds of some lapses fell between a block and its parent.
@@ -87,17 +89,20 @@ func (c *checker) checkPrompt(after, through uint64, what string, name any) {
 	if !c.Note.Complete || len(c.honest) == 0 {
 		return
 	}
+	// A move that falls due in the middle of a round is in the next, which is its second tick.
+	allowed := int64(max(2, c.constants.TicksPerMove))
 	var ticks, starved int64
 	for height := after + 1; height <= min(through, c.height()); height++ {
 		if b := c.block(height); !c.absent[height] {
 			starved += c.lostBefore(b, c.Note.StarvedHonest)
-			if b.Tick {
+			// A validator comes back in the middle of a round too, so that round cannot be a move's last.
+			spared := c.returns[height] && ticks == allowed-1
+			if b.Tick && !spared {
 				ticks++
 			}
 		}
 	}
-	// One that falls due in the middle of a round is in the next, which is its second tick.
-	switch over := ticks - int64(max(2, c.constants.TicksPerMove)); {
+	switch over := ticks - allowed; {
 	case over <= 0:
 	case starved >= c.blockMillis(uint64(over)):
 		c.excused++
