@@ -75,6 +75,7 @@ from when it was written; [the results](../docs/results.md) have the current one
 - [drill](drill.md): causing faults from outside, with no privilege.
 - [floods](floods.md): attacking both ports from one machine, without passing for a censor.
 - [asked-liars](asked-liars.md): liars, censors and a checker for a port at which nobody may speak unasked.
+- [full-blocks](full-blocks.md): why real liars filled fewer blocks than simulated ones, and how they now share their moves.
 - [checker](checker.md): a verdict that shares nothing with the rules.
 - [simulator](simulator.md): random and exhaustive games, and what they found.
 - [proofs](proofs.md): models of the game, the tick rule and the boot gate, and the hole that one showed.
