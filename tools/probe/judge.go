@@ -63,9 +63,14 @@ func judge(calls []call, outages []outage) *verdict {
 		return v
 	}
 	chain := answered[0].Answer // The probe begins by reading the status.
-	v.settlements(answered, b, chain, outages)
+	v.settlements(answered, b, chain, newTimeline(calls[0].Clock, answered), outages)
 	v.reads(answered, b)
-	v.feeds(answered, b)
+	v.feeds(answered, "Ledger/Feed", "7 a feed", func(user int, height uint64) (in, out uint64) {
+		return received(b[user], height), 0
+	})
+	v.feeds(answered, "Watcher/Feed", "7 a watcher's feed", func(user int, height uint64) (in, out uint64) {
+		return funds + fees, sum(b[user], func(r *request) bool { return r.saved <= height })
+	})
 	v.unbonding(answered, chain)
 	v.pruning(calls, b, chain)
 	v.freshness(answered)
@@ -102,7 +107,7 @@ func (v *verdict) receipts(calls []call) book {
 }
 
 // settlements judges what became of each request.
-func (v *verdict) settlements(calls []call, b book, chain answer, outages []outage) {
+func (v *verdict) settlements(calls []call, b book, chain answer, seen timeline, outages []outage) {
 	bound, block := chain.Constants.Window+chain.Bound, time.Duration(chain.Constants.BlockTime)
 	for _, c := range calls {
 		if c.Method != "Ledger/Withdrawal" {
@@ -125,7 +130,7 @@ func (v *verdict) settlements(calls []call, b book, chain answer, outages []outa
 			if settled > 0 {
 				v.must(r.last.Stage == want, "1 paid if, and only if, the balance covers it", *r)
 				v.wait = max(v.wait, settled-r.last.Closed.Height)
-				from, until := r.last.Closed.Time, r.last.Settled.Time
+				from, until := seen.lastWithout(r.last.Closed.Height), seen.firstWith(settled)
 				v.must(until.Sub(from)-lost(outages, from, until) <= time.Duration(bound)*block+block/2, "2 settled in time by the clock", *r)
 				v.waitTime = max(v.waitTime, until.Sub(from))
 			}
@@ -137,6 +142,39 @@ func (v *verdict) settlements(calls []call, b book, chain answer, outages []outa
 		}
 	}
 }
+
+// A timeline brackets the moment of each block by the probe's own clock, since a leader's may be wrong.
+type timeline struct {
+	start time.Time
+	// For each height, asked is when the last status that gave it was asked for, and heard is when the first answer at that height came.
+	asked, heard map[uint64]time.Duration
+}
+
+// newTimeline takes the calls in the order of their answers.
+func newTimeline(start time.Time, calls []call) timeline {
+	t := timeline{start, map[uint64]time.Duration{}, map[uint64]time.Duration{}}
+	var top uint64
+	for _, c := range calls {
+		for ; top < c.Answer.Height; top++ {
+			t.heard[top+1] = c.Ended
+		}
+		if c.Method == "Ledger/Status" {
+			t.asked[c.Answer.Height] = max(t.asked[c.Answer.Height], c.Began)
+		}
+	}
+	return t
+}
+
+// lastWithout is a time at which a block was not yet committed.
+func (t timeline) lastWithout(height uint64) time.Time {
+	for height > 0 && t.asked[height-1] == 0 {
+		height--
+	}
+	return t.start.Add(t.asked[height-1])
+}
+
+// firstWith is a time by which a block was committed.
+func (t timeline) firstWith(height uint64) time.Time { return t.start.Add(t.heard[height]) }
 
 // lost is how much of a wait lay within outages.
 func lost(outages []outage, from, until time.Time) (total time.Duration) {
@@ -162,6 +200,10 @@ func (v *verdict) reads(calls []call, b book) {
 			v.must(w.Sale == r.last.Sale, "6 a sale is in the block that saves it, for good", c)
 		case c.Method == "Ledger/Account" && c.About.User > 0:
 			v.must(a.Account.Balance == received(requests, a.Height), "3 the recipient is paid once", c)
+		case c.Method == "Ledger/Move":
+			v.must(a.Move.Message != nil, "3 a saved withdrawal is found ever after", c)
+		case c.Method == "Watcher/Verdict":
+			v.must(a.Accepted == requests[c.About.Number-1].valid, "7 a verdict accepts what the balance covers, and no more", c)
 		case c.Method == "Watcher/Status":
 			v.must(a.Alarm == "", "1 no watcher raises the alarm", c)
 		case c.Method == "Watcher/Balance" && len(requests) > 0 && a.Epoch >= requests[0].last.Epoch:
@@ -200,11 +242,11 @@ func received(requests []*request, height uint64) uint64 {
 	return total
 }
 
-// feeds checks that the pages of each recipient's feed add up to what it was paid.
-func (v *verdict) feeds(calls []call, b book) {
-	credited, listed := map[int]uint64{}, map[int]map[string]bool{}
+// feeds checks that the pages of each user's feed add up to all that the account has received and sent.
+func (v *verdict) feeds(calls []call, method, name string, totals func(user int, height uint64) (in, out uint64)) {
+	credited, debited, listed := map[int]uint64{}, map[int]uint64{}, map[int]map[string]bool{}
 	for _, c := range calls {
-		if c.Method != "Ledger/Feed" {
+		if c.Method != method {
 			continue
 		}
 		u := c.About.User
@@ -212,12 +254,14 @@ func (v *verdict) feeds(calls []call, b book) {
 			listed[u] = map[string]bool{}
 		}
 		for _, e := range c.Answer.Events {
-			v.must(!listed[u][e.Cursor], "7 a feed lists nothing twice", c)
+			v.must(!listed[u][e.Cursor], name+" lists nothing twice", c)
 			listed[u][e.Cursor] = true
 			credited[u] += e.Received
+			debited[u] += e.Sent
 		}
 		if !c.Answer.More {
-			v.must(credited[u] == received(b[u], c.Answer.Height), "7 a feed leaves nothing out", c)
+			in, out := totals(u, c.Answer.Height)
+			v.must(credited[u] == in && debited[u] == out, name+" leaves nothing out", c)
 		}
 	}
 }
@@ -262,12 +306,12 @@ func (v *verdict) freshness(calls []call) {
 	for _, c := range calls {
 		before := known[sort.Search(len(known), func(i int) bool { return known[i].at >= c.Began })-1]
 		switch c.Method {
-		case "Watcher/Status", "Provider/Quote":
+		case "Watcher/Status", "Watcher/Feed", "Provider/Quote":
 			continue
 		case "Watcher/Balance":
 			v.must(c.Answer.Epoch >= before.epoch, "5 a watcher's balance is of the last confirmed epoch", c)
 			continue
-		case "Ledger/Status", "Ledger/Account", "Ledger/Withdrawal", "Ledger/Feed":
+		case "Ledger/Status", "Ledger/Account", "Ledger/Withdrawal", "Ledger/Move", "Ledger/Feed":
 			v.must(c.Answer.Height >= before.height, "5 a query reflects every block seen before it", c)
 		}
 		last := known[len(known)-1]

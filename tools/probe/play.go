@@ -91,7 +91,10 @@ func play(plan plan) error {
 			p.every(sending, func() { p.withdraw(u) })
 		})
 		senders.Go(func() { p.awaitAll(sent, u) })
-		readers.Go(func() { p.followFeed(reading, u) })
+		readers.Go(func() { p.followFeed(reading, p.replicas, "Ledger/Feed", u, u.sink) })
+		if len(p.watchers) > 0 {
+			readers.Go(func() { p.followFeed(reading, p.watchers, "Watcher/Feed", u, u.key) })
+		}
 	}
 	senders.Wait()
 	done()
@@ -182,12 +185,12 @@ func (p *probe) find(node string, u *user, i int) (answer, bool) {
 	return p.call(node, "Ledger/Withdrawal", intent{User: u.number, Number: i + 1}, map[string]any{"id": o.id(), "expiry": o.expiry})
 }
 
-// followFeed reads the feed of u's recipient, and takes each page from another replica.
-func (p *probe) followFeed(ctx context.Context, u *user) {
-	request := byKey(u.sink)
+// followFeed reads the feed of one of u's accounts, and takes each page from another node.
+func (p *probe) followFeed(ctx context.Context, nodes []string, method string, u *user, account ed25519.PrivateKey) {
+	request := byKey(account)
 	p.every(ctx, func() {
 		request["limit"] = 1 + rand.N(100)
-		if a, ok := p.call(pick(p.replicas), "Ledger/Feed", intent{User: u.number}, request); ok {
+		if a, ok := p.call(pick(nodes), method, intent{User: u.number}, request); ok {
 			request["cursor"] = a.Cursor
 		}
 	})
@@ -238,6 +241,18 @@ func (p *probe) readWatcher(node string) {
 	u := pick(p.everyone)
 	p.call(node, "Watcher/Status", intent{}, nil)
 	p.call(node, "Watcher/Balance", intent{User: u.number}, map[string]any{"chain": p.status.Chain, "account": u.index, "unconfirmed": true})
+	if count := len(u.orders()); count > 0 {
+		p.askVerdict(node, u, count-1)
+		p.askVerdict(node, u, rand.N(count))
+	}
+}
+
+func (p *probe) askVerdict(node string, u *user, i int) {
+	o, about := u.orders()[i], intent{User: u.number, Number: i + 1}
+	a, _ := p.call(pick(p.replicas), "Ledger/Move", about, map[string]any{"id": o.id(), "expiry": o.expiry})
+	if a.Move.Message != nil {
+		p.call(node, "Watcher/Verdict", about, a.Move.Message)
+	}
 }
 
 func (p *probe) deliver(about intent, key ed25519.PrivateKey, move []byte) {

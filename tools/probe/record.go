@@ -18,6 +18,7 @@ import (
 // A call is one line of the record. Its times are from the probe's monotonic clock.
 type call struct {
 	Began, Ended time.Duration
+	Clock        time.Time `json:",omitzero"` // Only the first line has this, which is when the record began.
 	Node, Method string
 	About        intent `json:",omitzero"`
 	Error        string `json:",omitzero"`
@@ -63,6 +64,7 @@ type answer struct {
 		Unbonding uint64 `json:"unbonding,string"`
 	} `json:"account,omitzero"`
 	Withdrawal withdrawal `json:"withdrawal,omitzero"`
+	Move       savedMove  `json:"move,omitzero"`
 	Pruned     bool       `json:",omitzero"` // The probe sets this, on the error that says so.
 	Quote      quote      `json:"quote,omitzero"`
 
@@ -75,6 +77,7 @@ type answer struct {
 	Epoch       uint64 `json:"epoch,string,omitzero"`
 	Balance     uint64 `json:"balance,string,omitzero"`
 	Alarm       string `json:"alarm,omitzero"`
+	Accepted    bool   `json:"accepted,omitzero"`
 	Unconfirmed struct {
 		Balance uint64 `json:"balance,string"`
 		Height  uint64 `json:"height,string"`
@@ -97,6 +100,11 @@ type event struct {
 	Cursor   string `json:"cursor"`
 	At       moment `json:"at"`
 	Received uint64 `json:"received,string"`
+	Sent     uint64 `json:"sent,string"`
+}
+
+type savedMove struct {
+	Message map[string]any `json:"message"`
 }
 
 type withdrawal struct {
@@ -113,8 +121,7 @@ type withdrawal struct {
 }
 
 type moment struct {
-	Height uint64    `json:"height,string"`
-	Time   time.Time `json:"time,omitzero"`
+	Height uint64 `json:"height,string"`
 }
 
 // verdict is the reason that a submission was given, and the block that holds it, if any.
@@ -132,6 +139,7 @@ type recorder struct {
 	began  time.Time
 	mu     sync.Mutex
 	out    *json.Encoder
+	lines  int
 }
 
 func newRecorder(out io.Writer, ca string) (*recorder, error) {
@@ -161,6 +169,10 @@ func (r *recorder) call(node, method string, about intent, request map[string]an
 	c.Ended = time.Since(r.began)
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.lines == 0 {
+		c.Clock = r.began
+	}
+	r.lines++
 	exitOn(r.out.Encode(c))
 	return c.Answer, c.Error == ""
 }
