@@ -273,6 +273,7 @@ func (r *Replica) serve(ctx context.Context, clients, seats net.Listener, cfg Co
 		return err
 	}
 	r.applied.fetch = func(blocks archive.Range) error { return r.applied.archive.Mend(ctx, blocks, r.archivePeers()) }
+	r.seats.Tell(r.seatsView()) // Otherwise the first validator to call could be told that it has no seat.
 	for _, task := range []func(context.Context) error{
 		r.member.Run, r.keepIntake, r.keepPassingBarriers, r.applied.keepSynced, r.applied.keepSnapshots, r.kept.run, r.keepInboxes, r.keepSeatsTold,
 	} {
