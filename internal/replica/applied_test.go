@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"log/slog"
 	"net/http"
@@ -248,6 +249,7 @@ func FuzzBlocks(f *testing.F) {
 	var stream bytes.Buffer
 	must(f, source.archive.Send(f.Context(), &stream, archive.Range{First: 1, Last: 1}))
 	f.Add(stream.Bytes())
+	f.Add(binary.LittleEndian.AppendUint64(nil, 2)) // This peer has pruned the block.
 	want, err := source.archive.Read(1)
 	must(f, err)
 	f.Fuzz(func(t *testing.T, stream []byte) {
@@ -258,8 +260,14 @@ func FuzzBlocks(f *testing.F) {
 				return archive.Receive(bytes.NewReader(stream), want, take)
 			},
 		})
-		if got, _ := s.archive.Read(1); (err == nil || got.Encoded != nil) && !bytes.Equal(got.Encoded, want.Encoded) {
+		got, lacking := s.archive.Read(1)
+		if got.Encoded != nil && !bytes.Equal(got.Encoded, want.Encoded) {
 			t.Fatal("the archive took a block that is not the parent of the next")
+		}
+		_, forgone := errors.AsType[archive.Pruned](lacking)
+		prunedByPeer := len(stream) == 8 && binary.LittleEndian.Uint64(stream) > 1
+		if err == nil && got.Encoded == nil && (!forgone || !prunedByPeer) {
+			t.Fatalf("the archive says that it is mended, but reading the block gives: %v", lacking)
 		}
 	})
 }
