@@ -204,7 +204,7 @@ func (p *probe) misbehave() {
 	good := p.order(u.key, move)
 	late, foreign := good, good
 	late.expiry, foreign.chain = p.height.Load()-1, strings.Repeat("ab", 32)
-	forged := quote{Provider: address(u.key), Seller: u.index, Price: 6, Block: p.status.Head, Signature: make([]byte, 64)}
+	forged := quote{Provider: address(u.key), Seller: u.index, Price: 6, Block: strings.Repeat("00", 32), Signature: make([]byte, 64)}
 	bad := map[string][]byte{
 		"expired":       late.sign(move, 0),
 		"wrong_chain":   foreign.sign(move, 0),
