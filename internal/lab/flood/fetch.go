@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"net"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -124,6 +125,55 @@ func (l *line) knock(ctx context.Context) error {
 		return err
 	}
 	return l.sendAndAwait(conn, l.packet)
+}
+
+// crowdLobby keeps a call in its seat's lobby, which takes turns with the honest seat's. The MAC is
+// wrong, so it spends none of the seat's tickets, and earns a notice with the salt for the next badge.
+func (l *line) crowdLobby(ctx context.Context) error {
+	if l.caller == nil {
+		l.caller, l.badged = seatwire.NewCaller(l.seat.secret, l.id, l.Genesis.Authority), true
+	}
+	conn, err := l.dial(ctx)
+	if err != nil {
+		return err
+	}
+	// A fresh knock costs the flood more than it costs the replica, so most are repeats. Of two fresh ones, the first learns the salt.
+	if l.packet == nil || l.earlier%20 < 2 {
+		err = l.renewBadge(conn)
+	} else {
+		err = l.sendAndAwait(conn, l.packet)
+	}
+	if err != nil {
+		wait.For(ctx, soon) // The port may be shut, which such a dial does not show.
+	}
+	return err
+}
+
+func (l *line) renewBadge(conn net.Conn) error {
+	packet, finish := l.caller.Knock(l.addr(), seatwire.Play)
+	packet[len(packet)-1]++
+	l.packet = packet
+	_ = conn.SetDeadline(time.Now().Add(5 * time.Second))
+	_, _ = conn.Write(packet) // The read sees any failure.
+	notice := make([]byte, seatwire.HailSize)
+	n, err := conn.Read(notice)
+	_, _ = finish(notice[:n]) // It is always a refusal.
+	return err
+}
+
+// hail sends a hundred hails, and reads no reply. At the tactic's pace those take a fiftieth of a gigabit, since a jam is another attack.
+func (l *line) hail(context.Context) error {
+	conn, err := net.Dial("udp", l.addr())
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	hail := make([]byte, seatwire.HailSize)
+	copy(hail, l.strangersKnock())
+	for i := 0; i < 100 && err == nil; i++ {
+		_, err = countedConn{conn, l.counts}.Write(hail)
+	}
+	return err
 }
 
 // stopKnocking holds a connection on which it has said nothing, or half of a knock.

@@ -252,6 +252,7 @@ type line struct {
 	counts  *counts
 	caller  *seatwire.Caller // It is made at the seat's first call, and keeps the tickets.
 	packet  []byte           // A stranger sends this again and again.
+	badged  bool             // Its first packets travel in the SYN.
 
 	hosts []netip.Addr
 	// number picks the host of the next connection, and varies the tactic. It
@@ -293,6 +294,9 @@ func (l *line) addr() string {
 // dial opens a socket from the line's host, which is reset when ctx ends.
 func (l *line) dial(ctx context.Context) (net.Conn, error) {
 	dialer := net.Dialer{Timeout: 5 * time.Second, Control: pickPortLate}
+	if l.badged {
+		dialer.Control = sendInSYN
+	}
 	host, _, _ := net.SplitHostPort(l.addr())
 	if to, err := netip.ParseAddr(host); host == "localhost" || err == nil && to.Is4() && to.IsLoopback() {
 		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(l.hosts[l.number%len(l.hosts)], 0))

@@ -45,6 +45,8 @@ var tactics = map[Kind][]tactic{
 	},
 	Handshakes: {
 		{Seats, eachSeat, soon, (*line).shakeHands},
+		{Seats, eachSeat, atOnce, (*line).crowdLobby},
+		{Seats, 1, soon, (*line).hail},
 		{Seats, 80, atOnce, (*line).knock},
 		{Seats, 600, later, (*line).stopKnocking},
 	},
