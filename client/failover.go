@@ -17,6 +17,9 @@ import (
 // from a busy one. Instead, while calls are waiting, one goroutine asks the
 // replica how it is, and ends them all if it does not say that it is serving,
 // unless their answers are arriving meanwhile.
+//
+// Such a probe needs a second connection, which costs a replica more than a whole withdrawal, and
+// under a flood the cheapest hosts go first. So a lone call is not probed until it is late.
 
 const (
 	leastPatience = 400 * time.Millisecond
@@ -37,6 +40,7 @@ type visit struct {
 	// Client.mu guards these.
 	calls   int
 	watched bool
+	lateAt  time.Time // This is when the newest call should have had its answer.
 }
 
 func newVisit(replica int) *visit {
@@ -90,16 +94,18 @@ func (c *Client) patience() time.Duration {
 
 // watch ends v if its replica stops serving while calls are waiting on it.
 func (c *Client) watch(v *visit) {
-	for first := true; ; first = false {
-		if known := c.blockTime.Load() > 0; known || !first {
-			wait.For(v.ctx, c.patience()/3) // if the visit ended, so does the probe
-		}
+	for wait.For(v.ctx, c.patience()/3) {
 		c.mu.Lock()
-		idle := v.calls == 0 && !first
+		// A client that does not know the block time learns it from a probe.
+		idle := v.calls == 0 && c.blockTime.Load() > 0
+		inTime := v.calls == 1 && time.Now().Before(v.lateAt)
 		v.watched = !idle
 		c.mu.Unlock()
 		if idle {
 			return
+		}
+		if inTime {
+			continue
 		}
 		if err := c.probe(v); err != nil {
 			c.leave(v, err)
@@ -129,9 +135,10 @@ func (c *Client) probe(v *visit) error {
 }
 
 // attempt makes one call to the replica of a visit, and leaves it if the call fails.
-func (c *Client) attempt(ctx context.Context, v *visit, call func(context.Context, replica) error) error {
+func (c *Client) attempt(ctx context.Context, v *visit, usual time.Duration, call func(context.Context, replica) error) error {
 	c.mu.Lock()
 	v.calls++
+	v.lateAt = time.Now().Add(usual)
 	if !v.watched {
 		v.watched = true
 		go c.watch(v)
@@ -155,12 +162,12 @@ func (c *Client) attempt(ctx context.Context, v *visit, call func(context.Contex
 	return fmt.Errorf("%s: %w", r.addr, context.Cause(v.ctx))
 }
 
-// retry repeats a call until it is answered or ctx ends.
-func (c *Client) retry(ctx context.Context, call func(context.Context, replica) error) error {
+// retry repeats a call until it is answered or ctx ends. A sound replica takes at most usual over it.
+func (c *Client) retry(ctx context.Context, usual time.Duration, call func(context.Context, replica) error) error {
 	var last error
 	for failures := 1; ; failures++ {
 		v := c.current()
-		err := c.attempt(ctx, v, call)
+		err := c.attempt(ctx, v, usual, call)
 		if isPruned(err) {
 			return c.askEach(ctx, v, call, err)
 		}

@@ -185,3 +185,50 @@ func TestOnlyThisMachineIsDialledWithoutTLS(t *testing.T) {
 		}
 	}
 }
+
+// punctual is a replica whose blocks come every two seconds. It counts the probes that it is sent.
+type punctual struct {
+	crowded
+	saveTakes time.Duration
+	probes    atomic.Int32
+}
+
+func (p *punctual) Replica(context.Context, *api.ReplicaRequest) (*api.ReplicaResponse, error) {
+	p.probes.Add(1)
+	return &api.ReplicaResponse{Serving: true, BlockTimeMs: 2000}, nil
+}
+
+func (p *punctual) Status(context.Context, *api.StatusRequest) (*api.StatusResponse, error) {
+	return &api.StatusResponse{Constants: api.NewConstants(chain.Reference())}, nil
+}
+
+func (p *punctual) Submit(_ context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
+	time.Sleep(p.saveTakes)
+	e, _ := chain.DecodeEnvelope(request.Envelope)
+	return &api.SubmitResponse{Receipts: []*api.Receipt{api.NewReceipt(chain.Receipt{ID: e.Entries()[0].ID(e.Chain), Height: 1})}}, nil
+}
+
+// A probe takes a second connection, with which a user costs a replica more than the hosts of a flood do.
+func TestOnlyAWithdrawalThatIsLateOrNotAloneIsProbed(t *testing.T) {
+	for _, c := range []struct {
+		withdrawals int
+		saveTakes   time.Duration
+		probed      bool
+	}{{1, 2200 * time.Millisecond, false}, {1, 3 * time.Second, true}, {2, time.Second, true}} {
+		synctest.Test(t, func(t *testing.T) {
+			p := &punctual{saveTakes: c.saveTakes}
+			ledger := dialDirect(t, p)
+			for range c.withdrawals {
+				go func() {
+					if _, err := ledger.Send(t.Context(), payer, chain.Withdraw{Amount: 1}); err != nil {
+						t.Error(err)
+					}
+				}()
+			}
+			time.Sleep(time.Minute)
+			if probes := p.probes.Load(); (probes > 0) != c.probed {
+				t.Errorf("%+v: there were %d probes", c, probes)
+			}
+		})
+	}
+}

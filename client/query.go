@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -15,7 +16,7 @@ func query[Request any, Answer interface{ GetHeight() uint64 }](
 ) (Answer, error) {
 	var answer Answer
 	floor := c.Height()
-	err := c.retry(ctx, func(ctx context.Context, r replica) error {
+	err := c.retry(ctx, c.pace()/4, func(ctx context.Context, r replica) error {
 		a, err := method(r.LedgerClient, ctx, request)
 		if err != nil {
 			return err
@@ -35,6 +36,9 @@ func (c *Client) Status(ctx context.Context) (*api.StatusResponse, error) {
 	status, err := query(ctx, c, api.LedgerClient.Status, &api.StatusRequest{})
 	if err == nil && c.KnowsChain() && status.ChainID() != c.chain {
 		return nil, fmt.Errorf("the replica is of chain %s, and not of %s", status.ChainID(), c.chain)
+	}
+	if constants := status.GetConstants(); constants != nil {
+		c.heard(constants.BlockTimeNs / uint64(time.Millisecond))
 	}
 	return status, err
 }

@@ -26,7 +26,7 @@ func (c *Client) Submit(ctx context.Context, e chain.Envelope) ([]chain.Receipt,
 // SubmitRaw is Submit for an envelope that is already encoded.
 func (c *Client) SubmitRaw(ctx context.Context, envelope []byte) ([]chain.Receipt, error) {
 	var answer *api.SubmitResponse
-	err := c.retry(ctx, func(ctx context.Context, r replica) (err error) {
+	err := c.retry(ctx, c.pace()*5/4, func(ctx context.Context, r replica) (err error) {
 		answer, err = r.Submit(ctx, &api.SubmitRequest{Envelope: envelope})
 		if connect.CodeOf(err) == connect.CodeResourceExhausted {
 			return chain.Oversized
