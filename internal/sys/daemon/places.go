@@ -17,8 +17,7 @@ const (
 
 	// maxHosts bounds the hosts that are remembered. The one that called longest ago is forgiven.
 	maxHosts = 1 << 17
-	// entryCost is charged for each connection, even one that is turned away,
-	// since accepting it happens outside any turn.
+	// entryCost is charged for each connection, since accepting it happens outside any turn.
 	entryCost = time.Millisecond
 
 	// A caller may be put out once its burden is above bearable. That is more than
@@ -54,9 +53,15 @@ func (s *schedule) admit(now time.Duration, c *caller, from netip.Addr) bool {
 		h.setCost(now, 0)
 		s.hosts.Add(hostOf(from), h)
 	}
+	before := *h
 	h.charge(now, entryCost)
 	c.host, c.came, c.began, c.fresh = h, now, now, !h.heavy(now)
 	if c.fresh && s.fresh >= maxFresh || !s.makeRoom(now, 1, h) {
+		// Being turned away makes a host heavy, and no more than that. Otherwise a user
+		// who tried again and again would soon cost more than any host of the flood.
+		if before.heavy(now) {
+			*h = before
+		}
 		s.turnedAway++
 		return false
 	}

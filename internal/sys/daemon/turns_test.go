@@ -303,6 +303,21 @@ func TestOneConnectionAfterAnotherDoesNotKeepAPlaceEither(t *testing.T) {
 	}
 }
 
+// The clients try each replica five times a second.
+func TestAUserWhoIsTurnedAwayAgainAndAgainDoesNotFallBehindTheFlood(t *testing.T) {
+	r := rehearse(1, 1)
+	r.seat(1, 0, aside)
+	for ; r.now < longStay; r.now += 200 * ms {
+		if r.come(2) != nil {
+			t.Fatal("the user puts out a caller who has just come")
+		}
+	}
+	r.now += ms
+	if user := r.come(2); user == nil || !user.heavy || user.host.cost(r.now) > lightCost+2*entryCost {
+		t.Errorf("the user is let in as %+v", user)
+	}
+}
+
 // The hosts come at a pace that keeps the light queue full, and waste nothing on being turned away.
 func TestThousandsOfFreshHostsSpendLittleAheadOfUsers(t *testing.T) {
 	const hosts, bound = 4000, 2500 * time.Microsecond
