@@ -13,6 +13,7 @@ import (
 func (r *Replica) Follow(ctx context.Context, request *api.FollowRequest, stream *connect.ServerStream[api.FollowResponse]) error {
 	r.streams.Add(1)
 	defer r.streams.Add(-1)
+	daemon.Dear(ctx) // It may have to read and decode a block of megabytes.
 	if err := r.barrier(ctx); err != nil {
 		return err
 	}

@@ -162,6 +162,9 @@ func (r *Replica) Epoch(ctx context.Context, request *api.EpochRequest) (*api.Ep
 // Game implements api.LedgerHandler. A large game takes milliseconds to
 // describe, so each description is made once a block.
 func (r *Replica) Game(ctx context.Context, request *api.GameRequest) (*api.GameResponse, error) {
+	if request.End == "" {
+		daemon.Dear(ctx)
+	}
 	cache := &r.game
 	var answer *api.GameResponse
 	err := r.read(ctx, func(l *ledger.Ledger) {

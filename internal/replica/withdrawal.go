@@ -13,10 +13,11 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 	"github.com/kestrel-bridge/kestrel/internal/ui/phrase"
 )
 
-// maxListed keeps a list of withdrawals or payments to about one turn at the public port.
+// maxListed keeps a list of withdrawals or payments to a few milliseconds of the public port's time.
 const maxListed = 100
 
 // Withdrawal implements api.LedgerHandler.
@@ -31,6 +32,7 @@ func (r *Replica) readAccount(ctx context.Context, address string) (now payoutFo
 	if err != nil {
 		return now, nil, err
 	}
+	daemon.Dear(ctx) // A list follows.
 	err = r.read(ctx, func(l *ledger.Ledger) {
 		now = newPayoutForecast(l)
 		if a, ok := l.Account(key); ok {

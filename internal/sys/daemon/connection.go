@@ -64,6 +64,14 @@ func Aside(ctx context.Context, wait func() error) error {
 	return err
 }
 
+// Dear says that after its next Aside a call may work for milliseconds without a break. A turn
+// is paid for only when it ends, so thousands of fresh hosts could each take such a one ahead of the users.
+func Dear(ctx context.Context) {
+	if c, ok := ctx.Value(connectionKey{}).(*connection); ok {
+		c.port.update(func(*schedule, time.Duration) { c.caller.dear = true })
+	}
+}
+
 func (c *connection) used() usage { return usage{time.Since(c.turnBegan), c.bytes} }
 
 // rest gives up the turn, if the connection holds one.

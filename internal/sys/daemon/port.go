@@ -56,7 +56,7 @@ const (
 // HTTP/2 would give a peer work and queues outside its turns, so strangers get
 // HTTP/1.1 (http1.go). Exempt callers get the library's server, and no limits.
 //
-// A handler must keep its answers small, and wait only inside Aside.
+// A handler must keep its answers small, wait only inside Aside, and call Dear before long work.
 type Port struct {
 	log     *slog.Logger
 	tls     *tls.Config // for strangers; nil in the clear

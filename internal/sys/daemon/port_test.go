@@ -336,6 +336,20 @@ func TestStrangersGetStreamsInConnectAndInGRPCWeb(t *testing.T) {
 	}
 }
 
+func TestADearCallGoesOnInTheHeavyQueue(t *testing.T) {
+	p := newTestPort(t, Public{})
+	addr := serve(t, p, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		c := &r.Context().Value(connectionKey{}).(*connection).caller
+		Dear(r.Context())
+		_ = Aside(r.Context(), func() error {
+			p.update(func(_ *schedule, now time.Duration) { c.host.setCost(now, 0) }) // A busy machine may have made it heavy.
+			return nil
+		})
+		p.update(func(*schedule, time.Duration) { fmt.Fprint(w, c.heavy) })
+	}))
+	expectAnswer(t, send(t, addr, 1, get("/")), "200 true")
+}
+
 func TestOnlyExemptCallersGetHTTP2(t *testing.T) {
 	cert, key := daemontest.Certificate(t)
 	status := connect.NewUnaryHandlerSimple(api.WatcherStatusProcedure, func(context.Context, *api.WatcherStatusRequest) (*api.WatcherStatus, error) {

@@ -21,6 +21,8 @@ const (
 	// withdrawal. Whoever needs more goes by what it has cost. A cost halves in each halfLife.
 	lightCost = entryCost + 1500*time.Microsecond
 	halfLife  = 30 * time.Second
+	// A dear call waits as if its host had already paid dearCost for it.
+	dearCost = 2 * lightCost
 
 	// StrangersRate is the bytes a second that strangers share for both directions, which is 200 Mbit/s.
 	StrangersRate = 25_000_000
@@ -87,6 +89,7 @@ type caller struct {
 	index int           // in that queue, while it is queued
 
 	procedure string        // of the handler that is running, or empty
+	dear      bool          // that handler has called Dear
 	came      time.Duration // when it was let in
 	began     time.Duration // when its newest call did, or else when it came
 	silence   time.Duration // for which it has kept the port waiting, since the last request or answer
@@ -132,9 +135,13 @@ func (s *schedule) ask(now time.Duration, c *caller) bool {
 	if c.places == 0 {
 		return false
 	}
-	c.heavy, c.rank = c.host.heavy(now), c.began
+	h := *c.host
+	if c.dear {
+		h.charge(now, dearCost)
+	}
+	c.heavy, c.rank = h.heavy(now), c.began
 	if c.heavy {
-		c.rank = c.host.lightAt
+		c.rank = h.lightAt
 	}
 	c.become(now, queued)
 	heap.Push(s.queueOf(c), c)
@@ -208,7 +215,10 @@ func (s *schedule) begin(now time.Duration, c *caller, procedure string) bool {
 }
 
 // end notes that a caller's handler has returned.
-func (s *schedule) end(c *caller) { s.name(c, "") }
+func (s *schedule) end(c *caller) {
+	c.dear = false
+	s.name(c, "")
+}
 
 func (s *schedule) name(c *caller, procedure string) {
 	if c.activity == stuck {

@@ -337,6 +337,28 @@ func TestThousandsOfFreshHostsSpendLittleAheadOfUsers(t *testing.T) {
 	}
 }
 
+func TestFreshHostsDearCallsGoBehindAUserWhoHasJustBecomeHeavy(t *testing.T) {
+	r := rehearse(1, 200)
+	var flood []*caller
+	for host := range 100 {
+		flood = append(flood, r.seat(host, 0, aside))
+	}
+	user := r.seat(-1, lightCost, aside)
+	for _, c := range flood {
+		c.dear = true
+		r.askAgain(c)
+	}
+	r.askAgain(user)
+	first := r.play(usage{time: 5 * ms}, aside) // It had its turn before the user asked.
+	if r.play(usage{}, aside) != user {
+		t.Error("a dear call went before the user")
+	}
+	r.end(first)
+	if first.dear {
+		t.Error("a connection's next call is dear too")
+	}
+}
+
 func TestAHostThatWakesManyConnectionsAtOnceIsLightForOnlyOneCall(t *testing.T) {
 	r := rehearse(1, 200)
 	var flood []*caller
