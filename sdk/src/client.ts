@@ -207,7 +207,7 @@ export class Client {
   }
 
   async #submit({ order, envelope }: Signed, options: CallOptions): Promise<Receipt> {
-    const { refusal, receipts, height } = await this.#replicas.retry((replica, o) => replica.submit({ envelope }, o), options);
+    const { refusal, receipts, height } = await this.#replicas.retry((replica, o) => replica.submit({ envelope }, o), options, 5 / 4);
     if (refusal) throw new Refusal(refusal, order);
     const [receipt] = receipts;
     if (receipt?.id !== order.id) throw new Error(`the ledger's answer holds no receipt for move ${order.id}`);

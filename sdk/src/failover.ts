@@ -1,6 +1,8 @@
 // A call may rightly take many blocks, so no timeout can tell a silent replica from a busy one. Instead,
 // while calls are waiting, one loop asks the replica how it is, and ends them all if it does not say that
 // it is serving. They then go to the next replica. That is safe, since the ledger applies a move at most once.
+//
+// Asking takes a second connection, and under a flood the cheapest hosts go first. So a lone call is left alone until it is late.
 
 import type { DescService } from '@bufbuild/protobuf';
 import { Code, ConnectError, createClient, type Client } from '@connectrpc/connect';
@@ -79,6 +81,7 @@ type Call<T> = (replica: Replica, options: CallOptions) => Promise<T>;
 class Visit {
   readonly calls = new Set<AbortController>();
   watched = false;
+  lateAt = 0; // when the newest call should have had its answer
   constructor(readonly index: number) {}
 }
 
@@ -98,11 +101,12 @@ export class Failover {
     this.#visit = new Visit(inOrder ? 0 : Math.floor(Math.random() * addresses.length));
   }
 
-  /** Repeats a call until it is answered, or is one that no replica would take, or the signal ends. */
-  async retry<T>(call: Call<T>, { signal }: CallOptions = {}): Promise<T> {
+  /** Repeats a call until it is answered, or is one that no replica would take, or the signal ends. It is late after so many blocks. */
+  async retry<T>(call: Call<T>, { signal }: CallOptions = {}, blocks = 1 / 4): Promise<T> {
     let last: unknown;
     for (let failures = 1; !signal?.aborted; failures++) {
       const visit = this.#visit;
+      visit.lateAt = performance.now() + blocks * this.blockMs;
       try {
         return await this.#attempt(visit, call, signal);
       } catch (error) {
@@ -155,6 +159,7 @@ export class Failover {
     visit.watched = true;
     try {
       for (await pause(this.#patience() / 3); visit.calls.size > 0; await pause(this.#patience() / 3)) {
+        if (visit.calls.size === 1 && performance.now() < visit.lateAt) continue;
         const answer = await this.#replicas[visit.index]!.replica({}, { timeoutMs: this.#patience() });
         if (!answer.serving) throw new Error(answer.why);
         [this.blockMs, this.#silences] = [Number(answer.blockTimeMs), 0];

@@ -269,7 +269,9 @@ describe('a devnet', { timeout: 300_000 }, () => {
         ['PAYMENT +100 -0', 'DEPOSIT +10000 -0', 'WITHDRAWAL +0 -6000', 'WITHDRAWAL +0 -0 overdraft', 'PAYOUT +6000 -0'],
       );
       const sum = events.reduce((sum, e) => sum + e.ledgerIn - e.ledgerOut, 0n);
-      assert.deepEqual([sum, events.at(-2).move.fee], [(await account(key)).balance, 1n]);
+      // If an epoch closed between the two, then the second was free too.
+      const fee = move.message.epoch === (await paid).epoch ? 1n : 0n;
+      assert.deepEqual([sum, events.at(-2).move.fee], [(await account(key)).balance, fee]);
     });
 
     test('lists no event past a deposit that a watcher does not judge', async () => {

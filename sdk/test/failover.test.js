@@ -1,0 +1,17 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
+
+import { Failover } from '../dist/failover.js';
+
+// Each call takes a second, and is late after so many blocks of two seconds.
+async function probesDuring(calls, blocks) {
+  let probes = 0;
+  const replicas = new Failover(['127.0.0.1:1'], () => (probes++, new Promise(() => {})));
+  await Promise.all(Array.from({ length: calls }, () => replicas.retry(() => sleep(1000), {}, blocks)));
+  return probes;
+}
+
+test('probes only a call that is late or not alone', async () => {
+  assert.deepEqual(await Promise.all([probesDuring(1, 5), probesDuring(1, 1 / 4), probesDuring(2, 5)]), [0, 1, 1]);
+});
