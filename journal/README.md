@@ -88,7 +88,7 @@ from when it was written; [the results](../docs/results.md) have the current one
 - [stealing-money](stealing-money.md): a command that paid 21 times, a drained provider, and bids that never pay.
 - [stealing-turns](stealing-turns.md): every user shut out of the public port for 2 Mbit/s.
 - [fresh-hosts](fresh-hosts.md): how little a host may spend ahead of a user, and what thousands can still do.
-- [stealing-recovery](stealing-recovery.md): ticks stopped by a leader that was slow and never quite hung.
+- [stealing-recovery](stealing-recovery.md): ticks stopped by a leader that was slow and never quite hung; a vote by too short a log; a replica poisoned by a replaced key.
 - [stealing-upkeep](stealing-upkeep.md): a validator killed by one head from a replaced key, and a lobby that a thief kept.
 - [stealing-quotes](stealing-quotes.md): a market shut and cornered through the clients, receipts written by strangers, and bids that never pay.
 - [changed-tests](changed-tests.md): two reviews of the fault tests that were changed, and which of them became weaker.

@@ -73,8 +73,19 @@ was still behind its gate after a minute, though three sound peers had them. Eac
 
 **A hang put off the next scrub for twenty times as long.** In a drill a replica's reads hung for 15 s, and a bit that flipped afterwards went unfound for 150 s, where a round was due every 3. The pause now has a limit of 150 blocks.
 
+These did not work.
+
+- **Filling all five disks at once,** four times under load, with a restart each time while they were still full. All 40 processes stopped with one sentence, and the checker found no saved withdrawal lost.
+- **Nine epochs on replicas that keep ten seconds of blocks.** The validator was wiped together with a restart of all five, so that every inbox came from the blocks. It was also given an old disk, and a history that was cut short or flipped
+  in mid-game. A leader was killed while its disk was slow. Every promise held, and the best lie reached 13 of 120.
+- **Making a sound leader late.** The slowest block of users' moves on the largest ledger took 33 ms to execute, and a full block of payouts 111 ms to index, against the 320 that are allowed. Payouts and game moves are finite in each epoch.
+- **Fuzzing** a peer's genesis, blocks and snapshot, the history's records and the cache's files, for half a minute each.
+
 ## What is still open
 
+- A starved leader is late too. With five replicas and their load on five cores, and blocks allowed to be twelve times as large, one handed over to an heir that was no better off. Nothing stops that from repeating.
+- We did not time the whole of a full block of payouts or of splits on a real leader.
+- A replica whose genesis is damaged asks for it before it has a roster. It takes no false one, but the holder of a replaced key can make it read and parse a gigabyte.
 - A leader whose links to its peers are slow keeps the lead. Ticks then go on, but may take two blocks each. (One with flushes of 0.7 s did too, until [the rule was replaced](slow-leader.md).)
 - The checker still excuses a leader on a slow disk, so only a scenario's own limits can catch such delay.
 - If a block ever did refuse a move that the lane took, the round would still count the question as taken, which could cost that move one tick.
