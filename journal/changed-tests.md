@@ -52,6 +52,38 @@ A second reader, who wrote none of these, checked them at `5c5a39c` by reading a
 | `3ea0eef`, `db05061`, `ef19570` | as strict, or stricter | They change two existing tests. The order of paths has 32 liars for 4, and a send's false replica no longer races its caller to time out. |
 
 **`TestFullLoad` on eight cores** had indeed slowed: about 4,000 withdrawals a block, where `3722c91` fills all 16,384. The client had changed under it, from shared HTTP/2 to a connection for each call in the clear.
-With `client.AsExempt()`, which is its old transport, it fills every block and passed on eight cores twice. So a program that keeps thousands of calls waiting should be exempt. This change has not been reviewed.
+With `client.AsExempt()`, which is its old transport, it fills every block and passed on eight cores twice.
 
 **`986fb3f` is undone,** since it changed a workload after a failure and was not as strict. Every liar leeches again.
+
+## Changes after `5c5a39c`
+
+A third reader, who wrote none of them, checked these. **Three of the four weaker tests above are mended in full, and one at a price.**
+
+- The control without generations forks five replicas again (`9f0eeb9`), and the refill test reads every block from the peers' oldest.
+- All packages, and all drills, run at once again (`5010962`). That undoes both ways in which the load was lightened. The price is the excuse for starvation, below.
+- `TestFullLoad` no longer uses `AsExempt`, so it is as it was when it failed. The client was fixed (`9d3b679`), and on eight cores it fills its blocks and passes.
+
+| test | verdict | why |
+|---|---|---|
+| `TestALeaderWhoseDiskHangsHandsOver` (`083ccbe`) | rightly replaced, but **weaker; mended** | A leader may now apply what only the others have stored. But this test and its twin took their limit from the system's own constant, and passed when that was raised fourfold. Both now say two blocks. A leader that counts its own unfinished write, and a follower that acknowledges early, each fail the simulation. It did miss a fork that the new rule allowed, which `6c9c56f` fixed. |
+| `TestALeaderThatIsLateWithEveryEntryHandsOver` | **weaker in one way; mended** | Its heirs are stricter about a slow state machine, and fail if 8 ticks are prompt, if 90 may be late, or if a prompt block clears the record. But its own story, a log that is slow with every entry, was left to one drill. `TestALeaderWithSlowFlushesIsPromptOrHandsOver` tells it again, with the old limit. |
+| the storm that replaces keys | stricter | A fourth weather was added, and a third more seeds, so each old weather is met as often. |
+| the excuse for starvation (`7b85f93`) | **weaker on a crowded machine**, by design | It is measured, counted in the report, and is only for what other programs take. A validator that kept silent for 0.45 s in each 1.5 s still broke `slow_move` beside two other drills. A drill that had its cores to itself measured none under its own flood. It takes the longest wait of any thread, so it may excuse more than was lost. |
+| the excuses for an election, and for recovery | stricter | They had no end, and now end after 8 s and the absence budget. A hung log and rot excuse nothing. An election's excuse begins 1.6 s earlier, and one election after another is still caught only by a scenario's `elections`. |
+| the wallet's orders (`09f8d39`) | the test was wrong | An order that expires while the browser reloads is rightly not made. Every assertion is kept, expiry in a test of its own. Nothing limits a reload to 5 s any more, which nothing promised. |
+| the cheaper load and sybils (`84d3925`, `a098878`, `0a88e3c`) | as strict | The moves, rates and limits are the same, a wait is still timed from when a request was due, and a replica still makes a whole handshake for each user. We compared the code, and not the load. |
+| the liars who share moves (`3bc6e1f`) | as strict | `worst` and `storm` had missed their floor on full blocks, so the attacker was strengthened and the floor kept. Every liar still leeches. We ran neither scenario. |
+| no proxies unless links are cut (`ea14c4e`) | as strict | Only the four actions that cut links ever used them. They took cores from the system, so figures from before and after do not compare. |
+| `TestOneRestartFires…` (`a213a99`) | rightly replaced | Its kills overlapped only by timing. It fails if a restart fires for the last fault's epoch alone. |
+| fewer quick tests on few cores (`a213a99`) | as strict in CI | The long run has each of them on any machine. Only the race detector plays 40 seeds for 100 there. |
+| the lobbies, the links that miss a tick, the full disk | rightly replaced, or stricter | Each old story has an heir under the new mechanism. The disk now fills at each write of a start. |
+| `669376b`, `143d572` | stricter | One also checks the read's error. In the other, an answer given twice can no longer stand for one that is missing. |
+| `beae4a2`, `07f635b`, `1e856ed` | as strict | The floods send the same things. The API's examples are no fault test, and now have the window that they print. |
+| the round of a validator's return (`993f865`) | the rule was wrong | It now passes more records, but no later move. Each new one differs from one that passed only by some moves being a block earlier. Sparing that round always, or beyond the budget, fails a doctored record. |
+| the oracle that missed a tick (`a9993e8`) | rightly replaced | The old rule was an attack. The test lets the oracle work for a head's time first, and a new one holds the other side of that line. |
+| `FuzzBlocks` (`a40df21`) | the test was wrong | It was older than pruning. A false block still fails it, and a missing one unless the peer sent a floor and reading says so. |
+| `tools/probe` (`62fdd7e`, `01b4785`) | stricter | Its own clock can only lengthen a wait. Its forged quote must still be refused as `bad_quote`. |
+
+**`TestUsersWithConnectionsOfTheirOwnAreSavedDuringAFlood` failed once,** when we ran it beside a drill and a search on eight cores, though it asks for them to itself. Every promise held, but one flood made 50 connections of the 100 required.
+With less company the same scenario made 249 and 607 at `66e3bc8`, and 534 and 806 at `a213a99`, and alone it made 1,583. We changed nothing.
