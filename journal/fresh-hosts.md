@@ -11,3 +11,4 @@ That allowance is too small to decide who is put out of a full port: a crowd who
 **Measured.** In `burst.toml` 100 users a second come together with the 4,000 hosts, for half a minute, and each tries once. One run at `a213a99` saved 92% of them, with a p99 of 1,995 ms.
 
 **What is left.** Each fresh host still goes once, so the users who come in the first seconds may be turned away, and more hosts make that longer. A client then tries another replica.
+Our own clients cost more than this allowance, until [an attack](stealing-turns.md#the-second-attack-real-clients-were-never-light) showed it.

@@ -18,9 +18,9 @@ With no attack, all 200 were answered, half of them in 1.0 s, and the replica to
 Three more were found by reading. A caller that made room for its own long answer could be put out twice, which was a panic. `Content-Length :` with a space was ignored, where a proxy might heed it.
 The explorer parsed a multipart body outside any turn. The first two have tests.
 
-## What is still open
+## Fresh hosts, at first
 
-**Fresh hosts can all spend their allowances at once.** 5,000 hosts have 50 s of the port's time between them, and pass for a crowd until it is spent. `mob.toml`'s users come 20 s into its flood, so it does not show this.
+**Fresh hosts could all spend their allowances at once.** 5,000 hosts have 50 s of the port's time between them, and pass for a crowd until it is spent. `mob.toml`'s users come 20 s into its flood, so it does not show this.
 
 | attack by 4,000 or 5,000 hosts | at first | a minute in |
 |---|---|---|
@@ -32,10 +32,32 @@ The explorer parsed a multipart body outside any turn. The first two have tests.
 We tried ranking a light caller 10 s later for each millisecond that its host has cost above 4. Against the second attack, 602 of 800 were then answered, half of them in 1.3 s, and against the third 717 of 1,200.
 It is not kept, because it was not run against `overload.toml`, where it might starve users who are half served. It would also only raise the number of hosts needed: with 30,000, the first attack let 64 of 200 in.
 
+## The second attack: real clients were never light
+
+[A smaller allowance](fresh-hosts.md) answered that, and someone else attacked it. The scenarios' users send one move that is already signed, and try once. These were 5 a second, each with the Go
+client's `Send` from a new host, and each kept trying for 20 s. The replica had TLS, two turns and three cores of a busy machine. Each figure is from one run, and counts the users of the first 20 s.
+
+| attack | before | after | the cause |
+|---|---|---|---|
+| 9,000 hosts come over 20 s, and each asks for `wallet.js`. | **0 of 99** saved | 91 | The client probed the replica on a second connection, which alone made its host heavy. A lone call is now probed only once it is late. Dropping just the first probe saved 33. |
+| 9,000 hosts come over 18 s, and each asks once for a feed of 100 events, in JSON. | 63 of 99, with that first fix | 96 | A turn is paid for when it ends, and this one took 4.5 ms. A handler that may take so long calls `Dear`, and waits as if it had paid. |
+| 4,000 hosts come at once, and fetch `wallet.js` again and again. | 82 of 99 | 92, with all three fixes | A client that was turned away paid for each of its five tries a second, and so stayed dearer than the flood. A heavy host now pays nothing for being turned away. |
+
+The first fix has a price: a lone `Submit` leaves a silent replica after 4.7 s, where it took 2.7. We did not have the port learn which procedures are dear, since an attacker could
+teach it that a dear one is cheap, and a slow disk that `Submit` is dear.
+
+## What is still open
+
+- **A user who is let in and then not served still falls behind.** Each connection that it gives up has cost a millisecond. Of those who came in a flood's first 10 s, up to 10 of 49 were not saved within 20 s, and
+  at most 3 of the next 50. Longer pauses between tries would help, but would also lengthen every failover.
+- **The wallet's page costs as much as a flood's host does,** so its visitors share the flood's fate. No host of those floods ever got the whole script.
+- **A full pool whose moves all expire together** made one block take 0.96 s to build, in memory, where the others took 10 to 33 ms. It takes half a million moves each time.
+
 ## What did not work
 
 - 118,000 requests with extreme numbers and real ids, to every procedure of a replica, a validator, a provider and a watcher, caused no panic.
 - 300 hosts that asked for `/metrics`, for ranges, or sent forms, delayed no user.
+- 73,000 attempts to connect a second, from 5,000 hosts, kept none of 99 real clients out. Nor did 5,000 hosts that held streams, or 200 that searched the explorer.
 - 4,000 streams with requests of 96 KB took 800 MB. That is bounded by the places.
 - With 8 million accounts and a disk of 30 MiB/s, two snapshots of 96 MB did not trip the watchdog, and no commit took 100 ms.
 
