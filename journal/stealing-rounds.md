@@ -85,6 +85,9 @@ failed 6 calls of 12, and made a tick of every one of 35 blocks. A seat that is 
 **What did not work.** With 198 flooded lobbies and a flood of hails of which the port answered under a quarter, a new seat got in 6 times of 6. We read, without finding a way in: choosing a playing key
 so as to share a badge, moving the lobbies by leaving seats, SYN cookies in a lobby, and misses that liars might cause on a good link. A miss costs nothing there, since the old link plays until the new one has the turn.
 
+The lab's flood of handshakes now also keeps a call in each liar's lobby, and sends hails. On the same two cores it makes 57,000 calls in 12 s where it made 27,000, and costs the replicas about as much.
+Hails and notices have fuzz targets, which found nothing in 30 s each.
+
 ## What is still open
 
 - Nothing watches the link for what a replica *sends*. Downloads and the public port could together take all of it, until [the downloads' share was cut](jam.md).
