@@ -25,7 +25,6 @@ const (
 	genesisPath     = "/genesis/1"
 	spareGenesis    = "genesis.zip"
 	inGenesis       = "the genesis; a peer's is used until it is copied again"
-	maxGenesis      = 1 << 30
 	genesisPatience = time.Minute // for all of one peer's answer
 )
 
@@ -102,7 +101,7 @@ func (c genesisCopies) fetch(ctx context.Context, peers consensus.Peers, id chai
 		var zipped []byte
 		ctx, cancel := context.WithTimeout(ctx, genesisPatience)
 		err := peers.Get(ctx, peer, genesisPath, genesisPatience, func(from io.Reader) (err error) {
-			zipped, err = io.ReadAll(io.LimitReader(from, maxGenesis))
+			zipped, err = io.ReadAll(io.LimitReader(from, genesisdir.MaxZipped))
 			if err == nil {
 				g, err = genesisdir.Unzip(zipped, id)
 			}

@@ -105,15 +105,44 @@ func Zip(to io.Writer, dir string) error {
 	return z.Close()
 }
 
+// A stranger's zip file must cost no more than a true one could. Only the guest and the accounts
+// may be large, since a list of files, or JSON, can take a hundred times its size to parse.
+const (
+	// MaxZipped holds the most accounts that there can be, and a guest of over 100 MiB.
+	MaxZipped = abi.MaxAccounts*genesis.AccountSize + 128<<20
+
+	maxListing      = 8 << 10
+	maxManifestText = 4 * genesis.MaxManifest // It is indented.
+)
+
+// rationed fails once it has been asked for more bytes than are left.
+type rationed struct {
+	from io.ReaderAt
+	left int
+}
+
+func (r *rationed) ReadAt(b []byte, offset int64) (int, error) {
+	r.left -= len(b)
+	if r.left < 0 {
+		return 0, errors.New("it is larger than a genesis can be")
+	}
+	return r.from.ReadAt(b, offset)
+}
+
 // Unzip reads what Zip wrote, and refuses anything but the genesis of the given chain.
 func Unzip(zipped []byte, id chain.ID) (*genesis.Genesis, error) {
-	z, err := zip.NewReader(bytes.NewReader(zipped), int64(len(zipped)))
+	source := &rationed{bytes.NewReader(zipped), maxListing}
+	z, err := zip.NewReader(source, int64(len(zipped)))
 	if err != nil {
 		return nil, fmt.Errorf("unzipping a genesis: %w", err)
 	}
-	// Nothing is compressed, so a stranger's file cannot grow beyond what was read.
-	if slices.ContainsFunc(z.File, func(f *zip.File) bool { return f.Method != zip.Store || f.UncompressedSize64 > uint64(len(zipped)) }) {
-		return nil, fmt.Errorf("unzipping a genesis: %w", zip.ErrFormat)
+	source.left = len(zipped) + maxListing
+	for _, f := range z.File {
+		// Nothing is compressed, so no file can grow beyond what was read.
+		if f.Method != zip.Store || f.UncompressedSize64 > uint64(len(zipped)) || !slices.Contains(files, f.Name) ||
+			f.Name == manifestFile && f.UncompressedSize64 > maxManifestText {
+			return nil, fmt.Errorf("unzipping a genesis: %w", zip.ErrFormat)
+		}
 	}
 	g, err := readAll(z)
 	if err == nil && g.ID() != id {
