@@ -53,6 +53,8 @@ type storm struct {
 	rekeying float64
 	// misdirected has a bit for each place whose messages reach old holders, and not their successors.
 	misdirected uint64
+	// ambush, if set, runs at each moment, so that it can time a fault by what the replicas are doing.
+	ambush func()
 }
 
 const stormMoments = 2500
@@ -79,6 +81,9 @@ func (s *storm) run() {
 	for s.now = 1; s.now < stormMoments; s.now++ {
 		if s.chance(s.faultRate) {
 			s.strike()
+		}
+		if s.ambush != nil {
+			s.ambush()
 		}
 		for _, r := range s.processes() {
 			if r.core == nil && r.id != s.absent && s.chance(0.05) {

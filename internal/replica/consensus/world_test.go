@@ -35,6 +35,8 @@ type world struct {
 	bend func(*packet)
 	// shortcut, if set, runs on a core before each input.
 	shortcut func(*core)
+	// watch, if set, looks at a replica whose gate is open after each input.
+	watch func(*replica)
 
 	committed []*pb.Entry // entry i+1, as first committed anywhere
 	leaders   map[uint64]nonce
@@ -189,6 +191,9 @@ func (w *world) step(r *replica, input func(*core)) {
 	}
 	w.checkLog(r)
 	w.checkReaders(r)
+	if w.watch != nil {
+		w.watch(r)
+	}
 }
 
 // post passes a message through its encoding, so that replicas share nothing that can change.
