@@ -81,11 +81,34 @@ These did not work.
 - **Making a sound leader late.** The slowest block of users' moves on the largest ledger took 33 ms to execute, and a full block of payouts 111 ms to index, against the 320 that are allowed. Payouts and game moves are finite in each epoch.
 - **Fuzzing** a peer's genesis, blocks and snapshot, the history's records and the cache's files, for half a minute each.
 
+## An attack on those fixes
+
+**A replaced key could exhaust the memory of a replica whose genesis was damaged.** A manifest of empty seats took 97 times its size to parse, a list of deep folders 70 times, and a gigabyte was read.
+Now only the guest and the accounts may be large, and no more is read than the largest true genesis needs, which is 512 MiB.
+
+**The simulation now finds the cause of the fork.** It checks after every input that Raft would vote by the log that it will acknowledge. That alone caught the old rule in none of 400 seeds.
+So a second kind of storm stalls the disk of a leader, or of a follower that is storing a snapshot, and then moves the lead. It caught the old rule in 13 of 400. The present rule passed 5,000,
+in which 18,906 times a leader was unseated with more saved than its log held.
+
+**Handing over for ever does not stop the ticks, and heavy blocks did not cause it.** We made every replica sleep as it applied each block. Blocks were of 2 s, the window was 20 ticks, and a sound wait is 44 s.
+
+| each block sleeps | the wait, in one drill | if no leader hands over |
+|---|---|---|
+| 1 s | 63 s, with 4 offers of the lead | 65 s |
+| 2.5 s | 164 s, with 21 | 134 s |
+| 5 s | 154 s, with 25 | 236 s |
+
+Then five replicas, 3,184 lies and stuffed blocks shared five cores. The game's fullest blocks took up to 475 ms to apply, but no replica had more than five over 320, and none handed over. An epoch allows only so many of those.
+Stuffed blocks, which can go on for ever, took at most 114 ms, and 19,840 payouts 96. So the rule stays.
+
+These did not work either. Each drill had eight epochs, and every promise held.
+
+- **Striking a leader with a slow disk:** killing it, alone or with all the others, cutting it off, and freezing it.
+- **Making the wait for the gate endless.** Two replicas were wiped, rekeyed, cut short or given old disks while the others were killed or hung. A gate opens only after a goal, so the wait ends whenever the gate could.
+
 ## What is still open
 
-- A starved leader is late too. With five replicas and their load on five cores, and blocks allowed to be twelve times as large, one handed over to an heir that was no better off. Nothing stops that from repeating.
-- We did not time the whole of a full block of payouts or of splits on a real leader.
-- A replica whose genesis is damaged asks for it before it has a roster. It takes no false one, but the holder of a replaced key can make it read and parse a gigabyte.
+- We did not time a full block of payouts on a real leader, or the heaviest blocks during a flood.
 - A leader whose links to its peers are slow keeps the lead. Ticks then go on, but may take two blocks each. (One with flushes of 0.7 s did too, until [the rule was replaced](slow-leader.md).)
 - The checker still excuses a leader on a slow disk, so only a scenario's own limits can catch such delay.
 - If a block ever did refuse a move that the lane took, the round would still count the question as taken, which could cost that move one tick.
