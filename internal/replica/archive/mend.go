@@ -26,6 +26,7 @@ const (
 	retryTime = 250 * time.Millisecond
 	// turnTime is how long a peer may send blocks before the next is asked for the rest.
 	// Otherwise one with a slow disk could take hours over what the others have at hand.
+	// What is on its way when a turn ends is wasted, so each turn is twice the last, in case the link is what is slow.
 	turnTime = 5 * time.Second
 )
 
@@ -128,12 +129,13 @@ func (a *Archive) Mend(ctx context.Context, r Range, peers []Peer) error {
 		}
 	}
 	failure, peersFloor := ctx.Err(), uint64(1)
-	peer := int(a.lastPeer.Load())
+	peer, turn := int(a.lastPeer.Load()), turnTime
 	for unasked := len(peers); unasked > 0 && len(lacking) > 0 && ctx.Err() == nil; peer = (peer + 1) % len(peers) {
-		rest, floor, err := a.fetch(ctx, lacking, peers[peer])
+		rest, floor, err := a.fetch(ctx, lacking, peers[peer], turn)
 		unasked--
 		if errors.Is(err, errTurnOver) {
 			unasked, err = len(peers), nil // It has supplied a block, so this cannot go on for ever.
+			turn *= 2
 		} else if len(rest) == 0 {
 			a.lastPeer.Store(int64(peer))
 		}
@@ -160,7 +162,7 @@ func (a *Archive) takeStored(height uint64) bool {
 
 // fetch takes what one peer sends in its turn of the blocks that are lacking, and returns
 // the rest. It also returns the peer's floor, if that is above any of them.
-func (a *Archive) fetch(ctx context.Context, lacking heights, peer Peer) (rest heights, floor uint64, err error) {
+func (a *Archive) fetch(ctx context.Context, lacking heights, peer Peer, turn time.Duration) (rest heights, floor uint64, err error) {
 	rest, unsynced, began := lacking, 0, time.Now()
 	for i := len(lacking) - 1; i >= 0 && err == nil; i-- {
 		err = peer(ctx, lacking[i], func(r Marked) error {
@@ -172,7 +174,7 @@ func (a *Archive) fetch(ctx context.Context, lacking heights, peer Peer) (rest h
 			}
 			rest = rest.without(only(r.Height))
 			unsynced += len(r.Encoded)
-			if time.Since(began) > turnTime {
+			if time.Since(began) > turn {
 				return cmp.Or(a.Sync(), errTurnOver)
 			}
 			if unsynced < mendBytes {

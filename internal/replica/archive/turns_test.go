@@ -40,3 +40,24 @@ func TestAPeerThatTricklesHoldsUpTheOthersForOnlyOneTurn(t *testing.T) {
 		})
 	}
 }
+
+// Here the link is slow, and a turn's worth of blocks is still on it whenever a peer is left.
+func TestTurnsWasteLittleOfASlowLink(t *testing.T) {
+	whole := trickling(newHistory().peer(Range{}))
+	slow := func(ctx context.Context, want Range, take func(Marked) error) error {
+		err := whole(ctx, want, take)
+		if err != nil {
+			time.Sleep(turnTime)
+		}
+		return err
+	}
+	synctest.Test(t, func(t *testing.T) {
+		a := open(t, vfs.NewMem())
+		defer a.Close()
+		began := time.Now()
+		must(t, a.Mend(t.Context(), Range{1, 100}, []Peer{slow, slow}))
+		if took := time.Since(began); took > 125*time.Second {
+			t.Errorf("a hundred seconds of blocks take %v", took)
+		}
+	})
+}
