@@ -86,6 +86,9 @@ These did not work.
 **A replaced key could exhaust the memory of a replica whose genesis was damaged.** A manifest of empty seats took 97 times its size to parse, a list of deep folders 70 times, and a gigabyte was read.
 Now only the guest and the accounts may be large, and no more is read than the largest true genesis needs, which is 512 MiB.
 
+**Turns wasted a slow link,** since what a peer has sent goes on arriving after its turn. Behind a proxy of 45 kB/s with deep buffers, a wiped replica served after 64 to 67 s in four trials,
+against 40 to 52 with no turns. Each turn is now twice the last, and it takes 52 to 53.
+
 **The simulation now finds the cause of the fork.** It checks after every input that Raft would vote by the log that it will acknowledge. That alone caught the old rule in none of 400 seeds.
 So a second kind of storm stalls the disk of a leader, or of a follower that is storing a snapshot, and then moves the lead. It caught the old rule in 13 of 400. The present rule passed 5,000,
 in which 18,906 times a leader was unseated with more saved than its log held.
@@ -108,6 +111,7 @@ These did not work either. Each drill had eight epochs, and every promise held.
 
 ## What is still open
 
+- At 25 kB/s, with twenty blocks a second and logs that keep four entries, a wiped replica copied one state after another, and was still out after two minutes. So was it in one of two trials with no turns.
 - We did not time a full block of payouts on a real leader, or the heaviest blocks during a flood.
 - A leader whose links to its peers are slow keeps the lead. Ticks then go on, but may take two blocks each. (One with flushes of 0.7 s did too, until [the rule was replaced](slow-leader.md).)
 - The checker still excuses a leader on a slow disk, so only a scenario's own limits can catch such delay.
