@@ -84,6 +84,8 @@ A third reader, who wrote none of them, checked these. **Three of the four weake
 | the oracle that missed a tick (`a9993e8`) | rightly replaced | The old rule was an attack. The test lets the oracle work for a head's time first, and a new one holds the other side of that line. |
 | `FuzzBlocks` (`a40df21`) | the test was wrong | It was older than pruning. A false block still fails it, and a missing one unless the peer sent a floor and reading says so. |
 | `tools/probe` (`62fdd7e`, `01b4785`) | stricter | Its own clock can only lengthen a wait. Its forged quote must still be refused as `bad_quote`. |
+| the TypeScript test of a free withdrawal | the test was wrong | It assumed that no epoch closes between two withdrawals. The fee is still exact in either case. |
+| every drill, since `70648cc` | **weaker; mended** | A cluster marked each port as taken by holding its UDP twin, so no replica could answer hails. Seats waited a second and then called without a badge, and a flood of hails hit nothing. Only the tests on a devnet met badges. |
 
 **`TestUsersWithConnectionsOfTheirOwnAreSavedDuringAFlood` failed once,** when we ran it beside a drill and a search on eight cores, though it asks for them to itself. Every promise held, but one flood made 50 connections of the 100 required.
-With less company the same scenario made 249 and 607 at `66e3bc8`, and 534 and 806 at `a213a99`, and alone it made 1,583. We changed nothing.
+With less company the same scenario made 249 and 607 at `66e3bc8`, and 534 and 806 at `a213a99`, and alone it made 1,583. It also misses that floor on fewer than eight cores, where a port has one turn. We changed nothing.
