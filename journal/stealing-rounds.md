@@ -88,6 +88,20 @@ so as to share a badge, moving the lobbies by leaving seats, SYN cookies in a lo
 The lab's flood of handshakes now also keeps a call in each liar's lobby, and sends hails. On the same two cores it makes 57,000 calls in 12 s where it made 27,000, and costs the replicas about as much.
 Hails and notices have fuzz targets, which found nothing in 30 s each.
 
+## A third attack: a link that never plays can vouch for the seat
+
+A newer link stands by, and no relay is called, while some link seems sound. But a link that never gets the turn cannot miss a tick, so it can serve as a decoy.
+
+| attack | shown on | before | after |
+|---|---|---|---|
+| He holds the paths to the leader and to one follower. Each direct call backs, takes the turn, and falls silent. The relay is silent just long enough for that, and then wakes. | real processes | the lie is confirmed | the truth is |
+| He holds only the path to the leader. One link has the turn, and its answers arrive while each block is being built, so it owes nothing when the next round begins. Another is the decoy. | real sockets | every tick for 30 s leaves out moves | one does |
+
+A link that is once found silent is now never trusted again, like one that has missed a tick. That alone did not stop the second attack, so a line that misses a tick also goes to the back of its seat's queue.
+The first costs no call that was not made before, since silence already led to one. But if that call fails, the seat now goes on calling after the old link has woken.
+
+We read, without finding a way in: stopping ticks by having calls refused, which only makes the clock count each sweep as at most two, and the new handling of hails.
+
 ## What is still open
 
 - Nothing watches the link for what a replica *sends*. Downloads and the public port could together take all of it, until [the downloads' share was cut](jam.md).
@@ -95,3 +109,5 @@ Hails and notices have fuzz targets, which found nothing in 30 s each.
 - The benchmark's seat answers at once. A real one has 0.2 s of the largest lane's round to spare for computing, beyond what overlaps with sending.
 - A knock travels in the SYN, a round trip before it is judged. So whoever overhears it can spend it first. He could as well reset the connection, and neither was run.
 - A seat takes a head's word for which replica sent it, so a stolen replica's key can make it pass over the true leader's link.
+- A link that has been given up still sends each new backing until it is hung up, and a backing puts its line in front. So someone who delays them may win a turn for each. This was only read.
+- A seat's first call for a relay failed in each of three traces, and the next succeeded. It seems to fetch the leader's notice, and then to come too soon for the follower. That costs a second.

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync"
 	"testing"
 	"time"
 
@@ -27,19 +28,25 @@ func swallowBackings(_ context.Context, seat, replica net.Conn) {
 	_, _ = io.Copy(seat, replica)
 }
 
+// nextFrame is nil once the connection has ended.
+func nextFrame(from net.Conn) []byte {
+	header := make([]byte, seatwire.HeaderSize)
+	if _, err := io.ReadFull(from, header); err != nil {
+		return nil
+	}
+	rest := make([]byte, seatwire.FrameSize(header)-len(header))
+	_, _ = io.ReadFull(from, rest) // The next read sees any failure.
+	return slices.Concat(header, rest)
+}
+
 // hoardHeads passes the replica's frames on more slowly than they come, but often enough that the seat hears no silence.
 func hoardHeads(ctx context.Context, seat, replica net.Conn) {
 	go func() { _, _ = io.Copy(replica, seat) }()
 	hoard := make(chan []byte, 1<<12)
 	go func() {
 		defer close(hoard)
-		for header := make([]byte, seatwire.HeaderSize); ; {
-			if _, err := io.ReadFull(replica, header); err != nil {
-				return
-			}
-			rest := make([]byte, seatwire.FrameSize(header)-len(header))
-			_, _ = io.ReadFull(replica, rest) // The next read sees any failure.
-			hoard <- slices.Concat(header, rest)
+		for frame := nextFrame(replica); frame != nil; frame = nextFrame(replica) {
+			hoard <- frame
 		}
 	}()
 	for frame := range hoard {
@@ -48,8 +55,8 @@ func hoardHeads(ctx context.Context, seat, replica net.Conn) {
 	}
 }
 
-// meddle returns an address that leads to another by way of an attacker.
-func (x *target) meddle(addr string, how meddling) string {
+// meddle returns an address that leads to another by way of an attacker, who leaves the calls for some purposes alone.
+func (x *target) meddle(addr string, how meddling, spared ...seatwire.Purpose) string {
 	l := must(net.Listen("tcp", "127.0.0.1:0"))
 	context.AfterFunc(x.ctx, func() { l.Close() })
 	go func() {
@@ -61,9 +68,18 @@ func (x *target) meddle(addr string, how meddling) string {
 					return
 				}
 				defer replica.Close()
-				if _, err := io.CopyN(replica, seat, int64(seatwire.KnockSize)); err == nil {
-					how(x.ctx, seat, replica)
+				knock := make([]byte, 2*seatwire.KnockSize) // A call for a relay has two.
+				n, err := io.ReadAtLeast(seat, knock, seatwire.KnockSize)
+				if err != nil {
+					return
 				}
+				_, _ = replica.Write(knock[:n]) // The next read sees any failure.
+				if slices.Contains(spared, seatwire.Purpose(knock[1])) {
+					go func() { _, _ = io.Copy(replica, seat) }()
+					_, _ = io.Copy(seat, replica)
+					return
+				}
+				how(x.ctx, seat, replica)
 			}()
 		}
 	}()
@@ -82,35 +98,108 @@ func TestWhoeverHoldsOnlyThePathToTheLeaderCannotHaveALieConfirmed(t *testing.T)
 				"--set=window=35", "--set=censorship_budget=10", "--set=absence_budget=10")
 			ports, leader := slices.Clone(x.seatPorts), must(x.ledger.Replica(x.ctx)).Leader-1
 			ports[leader] = x.meddle(ports[leader], c.how)
-			key := filepath.Join(t.TempDir(), "key")
-			if err := client.WriteKey(key, attack.Secret(1, 1)); err != nil {
-				t.Fatal(err)
-			}
-			v := validator(t, x.dir, key, "127.0.0.1:"+strconv.Itoa(x.port+200), ports...)
-			if err := v.Start(); err != nil {
-				t.Fatal(err)
-			}
-			defer func() { _, _ = v.Process.Kill(), v.Wait() }()
-			x.awaitBlocks(c.quiet)
-
-			secret, started := must(client.ReadKey(x.Key)), x.height()
-			must(x.ledger.Send(x.ctx, secret, chain.Withdraw{To: chain.KeyOf(secret), Amount: 2500}))
-			x.awaitBlocks(4)
-			lie := overlay.BlankClaim(x.genesis.Constants, 1, chain.StateRoot{1})
-			if err := overlay.Post(x.ctx, chain.KeyOf(attack.Secret(1, 0)), attack.Secret(1, 0), x.genesis, x.seatPorts, lie); err != nil {
-				t.Fatal(err)
-			}
-			for b, err := range x.ledger.Follow(x.ctx, started) {
-				if err != nil {
-					t.Fatal(err)
-				}
-				if confirmed := b.Outcome.Confirmed; confirmed != nil {
-					if confirmed.Span == lie.Span {
-						t.Error("the lie was confirmed")
-					}
-					return
-				}
-			}
+			x.truthWins(t, ports, c.quiet)
 		})
 	}
+}
+
+// truthWins starts a validator that plays by way of some ports, and posts a lie after so many quiet blocks.
+func (x *target) truthWins(t *testing.T, ports []string, quiet uint64) {
+	key := filepath.Join(t.TempDir(), "key")
+	if err := client.WriteKey(key, attack.Secret(1, 1)); err != nil {
+		t.Fatal(err)
+	}
+	v := validator(t, x.dir, key, "127.0.0.1:"+strconv.Itoa(x.port+200), ports...)
+	if err := v.Start(); err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _, _ = v.Process.Kill(), v.Wait() }()
+	x.awaitBlocks(quiet)
+
+	secret, started := must(client.ReadKey(x.Key)), x.height()
+	must(x.ledger.Send(x.ctx, secret, chain.Withdraw{To: chain.KeyOf(secret), Amount: 2500}))
+	x.awaitBlocks(4)
+	lie := overlay.BlankClaim(x.genesis.Constants, 1, chain.StateRoot{1})
+	if err := overlay.Post(x.ctx, chain.KeyOf(attack.Secret(1, 0)), attack.Secret(1, 0), x.genesis, x.seatPorts, lie); err != nil {
+		t.Fatal(err)
+	}
+	for b, err := range x.ledger.Follow(x.ctx, started) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		if confirmed := b.Outcome.Confirmed; confirmed != nil {
+			if confirmed.Span == lie.Span {
+				t.Error("the lie was confirmed")
+			}
+			return
+		}
+	}
+}
+
+// decoy holds the paths to the leader and to one follower. Each direct call brings the seat one head, and so takes
+// its turn. He keeps a relay silent just long enough for that, and then wakes it, so that the seat calls for no other.
+type decoy struct {
+	mu             sync.Mutex
+	woken          time.Time
+	toSeat, toLead []func() // These pass on what the relay has held back.
+}
+
+func (d *decoy) release(held *[]func()) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, pass := range *held {
+		pass()
+	}
+	*held = nil
+}
+
+func (d *decoy) relay(_ context.Context, seat, replica net.Conn) {
+	hold := func(held *[]func(), to, from net.Conn) {
+		for frame := nextFrame(from); frame != nil; frame = nextFrame(from) {
+			d.mu.Lock()
+			*held = append(*held, func() { _, _ = to.Write(frame) })
+			d.mu.Unlock()
+		}
+	}
+	_, _ = seat.Write(nextFrame(replica))
+	go hold(&d.toSeat, seat, replica)
+	hold(&d.toLead, replica, seat)
+}
+
+func (d *decoy) direct(ctx context.Context, seat, replica net.Conn) {
+	reply, head := nextFrame(replica), nextFrame(replica)
+	d.mu.Lock()
+	silent := d.woken.Add(510 * time.Millisecond)
+	d.mu.Unlock()
+	wait.For(ctx, time.Until(silent))
+	_, _ = seat.Write(slices.Concat(reply, head))
+	if head == nil {
+		return
+	}
+	backing := nextFrame(seat)
+	d.release(&d.toSeat)
+	d.mu.Lock()
+	d.woken = time.Now()
+	d.mu.Unlock()
+	wait.For(ctx, 5*time.Millisecond)
+	d.release(&d.toLead)
+	wait.For(ctx, 25*time.Millisecond)
+	_, _ = replica.Write(backing)
+	go func() { _, _ = io.Copy(replica, seat) }()
+	_, _ = io.Copy(io.Discard, replica)
+}
+
+func TestARelayThatNeverPlaysCannotKeepAValidatorFromCallingAnother(t *testing.T) {
+	needs.Time(t)
+	x := newTarget(t, "--dishonest=2", "--providers=0", "--set=block_time=1s", "--set=trace_bits=18", "--set=epoch_blocks=4",
+		"--set=window=35", "--set=censorship_budget=10", "--set=absence_budget=10")
+	ports, leader := slices.Clone(x.seatPorts), int(must(x.ledger.Replica(x.ctx)).Leader-1)
+	first := 2 // A seat gets its first relay at this port, since the call before that only fetches the leader's notice.
+	if leader == 1 || leader == 2 {
+		first++
+	}
+	var d decoy
+	ports[leader] = x.meddle(ports[leader], d.direct, seatwire.Fetch)
+	ports[first] = x.meddle(ports[first], d.relay, seatwire.Fetch, seatwire.Play)
+	x.truthWins(t, ports, 4)
 }

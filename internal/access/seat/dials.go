@@ -23,7 +23,7 @@ type link struct {
 	heard   time.Time         // This is when, or when the connection was made.
 	backing seatwire.Backing  // This is the last that it has sent.
 	inStep  uint64            // This is the height of its last head that showed the replica to lack no backing.
-	// slow says that it has let a tick leave out a move, or has fallen behind the chain. A path may lose or delay anything, and
+	// slow says that it has let a tick leave out a move, or has fallen silent or behind the chain. A path may lose or delay anything, and
 	// after a flood TCP can stay slow for many rounds. So the next link takes its place, and it is never trusted again.
 	slow bool
 }
@@ -54,9 +54,11 @@ func newDials(ports int) dials {
 	return dials{timing: seatwire.TimingOf(0), direct: make([]attempt, ports)}
 }
 
-// sound reports whether a link is fit to play on.
+// sound reports whether a link is fit to play on. One that is once found silent stays unfit. Otherwise someone on its
+// path could keep it silent while a newer link took each turn, and wake it whenever the seat would call for a relay.
 func (d *dials) sound(l *link, now time.Time) bool {
-	return !l.slow && now.Sub(l.heard) < d.timing.Redial
+	l.slow = l.slow || now.Sub(l.heard) >= d.timing.Redial
+	return !l.slow
 }
 
 // standsBy reports whether a link must not send its first backing yet. That would take the turn from an older link to the same

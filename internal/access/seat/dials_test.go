@@ -236,3 +236,14 @@ func TestALinkThatStandsByDoesNotHideThatTheLeaderHoldsTheBacking(t *testing.T) 
 		}
 	}
 }
+
+func TestARelayThatWasSilentDoesNotKeepAnotherFromBeingCalled(t *testing.T) {
+	e, links := newExchange(t)
+	followers := links[1:]
+	e.after(1000, followers, direct(0))
+	e.after(250, followers, through(1))
+	relayed := e.succeed(through(1))
+	e.after(0, append(followers, relayed))
+	e.after(1000, followers)
+	e.after(250, append(followers, relayed), through(2))
+}

@@ -15,7 +15,7 @@ const largestMove = chain.MaxProofSize
 // Two validators may share a key, and a seat may have connections that are dead without
 // knowing it. So none pushes out another that works. They stand in a queue, and the turn goes
 // to the first that backs something. A backing sends its line to the front, since it shows that
-// the line is alive. Passing a question or leaving one unanswered sends it to the back.
+// the line is alive. Passing a question, leaving one unanswered or missing a tick sends it to the back.
 type Seat struct {
 	Key   chain.Key
 	lines []*Line // There are at most seatwire.MaxPlaying.
@@ -67,7 +67,7 @@ func (l *Line) leaveQueue() {
 
 // choose returns the line that is to have the next turn, or nil. Outside a game any line will do.
 func (s *Seat) choose(standing chain.Standing) *Line {
-	if last := s.turn.line; last != nil && (s.turn.passed || s.turn.owed > 0) {
+	if last := s.turn.line; last != nil && (s.turn.passed || s.turn.owed > 0 || s.turn.missed) {
 		last.leaveQueue()
 		s.lines = append(s.lines, last)
 	}

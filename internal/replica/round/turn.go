@@ -29,6 +29,7 @@ type turn struct {
 	owed               int  // This many of its questions have no answer yet.
 	begun              bool // Some question has been asked.
 	passed             bool
+	missed             bool // A tick came before its end. Answers that come after that do not undo it.
 }
 
 // BeginTurns gives a turn to each seat that has had none in this round, and has a line that can take one.
@@ -111,10 +112,15 @@ func (r *Rounds) Ask(l *Line) (ask seatwire.Ask) {
 	return ask
 }
 
-// Missed reports whether a line has a turn for moves in this round, and has neither finished it nor passed a question.
+// Missed is called at a tick. It reports whether a line has a turn for moves in this round,
+// and has neither finished it nor passed a question. If so, another line gets the next turn.
 func (r *Rounds) Missed(l *Line) bool {
 	t := &l.seat.turn
-	return t.line == l && t.round == r.number && t.left+t.owed > 0 && !t.passed && !t.Questions[0].ForPart()
+	if t.line != l || t.round != r.number {
+		return false
+	}
+	t.missed = t.left+t.owed > 0 && !t.passed && !t.Questions[0].ForPart()
+	return t.missed
 }
 
 // Behind reports whether a line owes an answer from before the last round. It must then be

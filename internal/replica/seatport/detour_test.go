@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -199,4 +201,79 @@ func (r *rig) harass() {
 			}()
 		}
 	}
+}
+
+// withheld is a connection to the leader that brings nothing while it is locked, and whose writes are left to the test.
+type withheld struct {
+	net.Conn
+	silence *sync.RWMutex
+	writes  chan func()
+}
+
+func (w withheld) Read(into []byte) (int, error) {
+	n, err := w.Conn.Read(into)
+	w.silence.RLock()
+	defer w.silence.RUnlock()
+	return n, err
+}
+
+func (w withheld) Write(frame []byte) (int, error) {
+	frame = slices.Clone(frame)
+	w.writes <- func() { _, _ = w.Conn.Write(frame) }
+	return len(frame), nil
+}
+
+// The seat's first link is silent until a second has backed, and then brings a later backing. Its answers all come while a block
+// is being built, so it owes nothing when the next round begins. The second seems sound, so the seat calls no other to replace it.
+func TestALineWhoseAnswersComeJustAfterEachTickLosesTheTurn(t *testing.T) {
+	r, desk := newRigOf(t, 4, detourBlock, func(_ *rig, _ int, c *Config) { c.LinkRate = 25e6 }), new(splits)
+	r.ports[0].Lead(desk, r.view)
+	first, calls := withheld{silence: new(sync.RWMutex), writes: make(chan func(), 1<<12)}, 0
+	release := func() {
+		for range len(first.writes) {
+			(<-first.writes)()
+		}
+	}
+	honest := player.New(player.Config{
+		Secret: secret(0), Authority: r.authority, Ports: r.addresses[:1],
+		Oracle: func(context.Context, seatwire.Question) seatwire.Answer { return make([]byte, 3000) },
+		Dial: func(ctx context.Context, address string) (net.Conn, error) {
+			conn, err := seatwire.DialTCP(ctx, address)
+			calls++
+			if err != nil || calls != 2 { // The first call only fetches a notice.
+				return conn, err
+			}
+			return withheld{conn, first.silence, first.writes}, nil
+		},
+	})
+	honest.Back(backing)
+	go honest.Run(t.Context())
+	r.await("the first link's turn", func() bool {
+		release()
+		return r.ports[0].Counts.BytesIn.Load() > 500*3000
+	})
+	first.silence.Lock()
+	time.Sleep(detourBlock)
+	honest.Back(backing)
+	time.Sleep(detourBlock / 4)
+	first.silence.Unlock()
+	time.Sleep(detourBlock / 4)
+	release()
+	time.Sleep(detourBlock / 4)
+	r.endRound()
+	desk.taken = 0
+
+	lost := 0
+	r.await("a tick that leaves out no move", func() bool {
+		defer r.apply()
+		tick := <-r.ports[0].Cut(time.Now().Add(detourBlock))
+		whole := desk.taken >= 500
+		desk.taken = 0
+		release()
+		if tick && !whole {
+			lost++
+		}
+		return tick && whole
+	})
+	t.Logf("%d ticks were lost", lost)
 }
