@@ -40,7 +40,9 @@ type visit struct {
 	// Client.mu guards these.
 	calls   int
 	watched bool
-	lateAt  time.Time // This is when the newest call should have had its answer.
+	// lateAt is when the next answer is due, or zero if no call has been made since the last.
+	// A new call does not put it off, or a caller who gave up early each time would never leave.
+	lateAt time.Time
 }
 
 func newVisit(replica int) *visit {
@@ -138,7 +140,9 @@ func (c *Client) probe(v *visit) error {
 func (c *Client) attempt(ctx context.Context, v *visit, usual time.Duration, call func(context.Context, replica) error) error {
 	c.mu.Lock()
 	v.calls++
-	v.lateAt = time.Now().Add(usual)
+	if v.lateAt.IsZero() {
+		v.lateAt = time.Now().Add(usual)
+	}
 	if !v.watched {
 		v.watched = true
 		go c.watch(v)
@@ -148,6 +152,9 @@ func (c *Client) attempt(ctx context.Context, v *visit, usual time.Duration, cal
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		v.calls--
+		if !over(ctx) {
+			v.lateAt = time.Time{}
+		}
 	}()
 
 	callCtx, cancel := context.WithCancel(ctx)

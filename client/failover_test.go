@@ -232,3 +232,30 @@ func TestOnlyAWithdrawalThatIsLateOrNotAloneIsProbed(t *testing.T) {
 		})
 	}
 }
+
+// unheard is a replica that answers nothing, and counts the probes that it is sent.
+type unheard struct {
+	mute
+	probes atomic.Int32
+}
+
+func (u *unheard) Replica(ctx context.Context, r *api.ReplicaRequest) (*api.ReplicaResponse, error) {
+	u.probes.Add(1)
+	return u.mute.Replica(ctx, r)
+}
+
+func TestACallerWhoGivesUpOnEachCallBeforeItIsLateStillHasTheReplicaProbed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		u := new(unheard)
+		ledger := dialDirect(t, u)
+		for range 10 {
+			ctx, cancel := context.WithTimeout(t.Context(), 400*time.Millisecond)
+			_, _ = ledger.Status(ctx) // It can only run out of time.
+			cancel()
+			synctest.Wait()
+		}
+		if u.probes.Load() == 0 {
+			t.Error("the client would stay at a silent replica for ever")
+		}
+	})
+}

@@ -46,6 +46,8 @@ client's `Send` from a new host, and each kept trying for 20 s. The replica had 
 The first fix has a price: a lone `Submit` leaves a silent replica after 4.7 s, where it took 2.7. We did not have the port learn which procedures are dear, since an attacker could
 teach it that a dear one is cheap, and a slow disk that `Submit` is dear.
 
+That fix also let a caller who gave up on each call before it was late stay at a silent replica for ever, as a test under a false clock showed. Now only an answer puts off the probe.
+
 ## What is still open
 
 - **A user who is let in and then not served still falls behind.** Each connection that it gives up has cost a millisecond. Of those who came in a flood's first 10 s, up to 10 of 49 were not saved within 20 s, and
