@@ -30,6 +30,19 @@ func TestRootsAgreeWithANaiveTreeAtEveryLength(t *testing.T) {
 	}
 }
 
+func TestGraftingASubtreeEqualsAppendingItsChunks(t *testing.T) {
+	const height = 5
+	chunks := randomChunks(1 << height)
+	var frontier merkle.Frontier
+	for _, h := range []int{3, 1, 0, 0, 2, 4} {
+		end := frontier.Len + 1<<h
+		frontier.Graft(h, naiveRoot(chunks[frontier.Len:end]))
+		if frontier.Len != end || frontier.Root(height) != merkle.Root(chunks[:end], height) {
+			t.Fatalf("with %d chunks", end)
+		}
+	}
+}
+
 func TestEveryChunkClimbsToTheRoot(t *testing.T) {
 	const height = 4
 	chunks := randomChunks(1 << height)
