@@ -143,7 +143,7 @@ are real gaps, in handling errors above all. The tests of the replica, the comma
 - **The client's tests never met a pruned replica, a replica of another chain, or one that falls silent** after it has answered.
 
 **The rules' lists had fallen behind.** 62 of their 269 lines named edits that no longer exist, all in `chain`, the ledger and the pool, and were removed. The 203 others that name one edit were tried, and all still survive.
-The code that is new since has survivors that no list explains, so the command fails on these four packages until they have been run in full:
+The code that is new since has survivors that no list explains, so the command failed on these four packages until they were [run in full](#the-lists-made-whole-again):
 
 | sample | edits that compile | survive, explained | survive, unexplained |
 |---|---|---|---|
@@ -157,6 +157,35 @@ the slots that sales may take first. `Draft.Full` had no caller, and is gone.
 
 **A wrong guess.** One edit by hand seemed to be caught, but by a test that had nothing to do with it. That test failed 5 runs in 150 with no edit:
 the index of a state took no time to fetch, so the slow parts that it lists could get ahead of the inboxes on every connection. Always read which test it was that failed.
+
+## The lists made whole again
+
+Every edit of the nine packages was tried again, and the command exited 0 on each. The first four took 22 minutes together, on what others left of 24 cores.
+
+| package | edits that compile | survive, all explained | run at |
+|---|---|---|---|
+| game | 1,122 | 52 | 158dfe5 |
+| ledger | 2,411 | 83 | 158dfe5 |
+| chain | 1,922 | 104 | 158dfe5 |
+| pool | 880 | 35 | 158dfe5 |
+| judge | 996 | 48 | a213a99 |
+| strategy | 116 | 0 | a213a99 |
+| trace | 695 | 23 | fd3a923 |
+| wire | 97 | 0 | fd3a923 |
+| merkle | 276 | 4 | fd3a923, with a test of `Frontier.Graft` |
+
+No survivor showed a fault in the code. 46 edits that had passed the tests now fail one: 34 in the pool, 9 in the ledger, 2 in `merkle` and 1 in `chain`.
+
+- **A bid that lost to another bid for the same move could be left waiting,** or be told "duplicate" with no height. Its sender would not know that the move was saved.
+- **Nothing held a rekey that becomes free** to being served once, at no cost, and one to a seat. The test of the lane's totals now has rekeys, and looks at the queues too.
+- **The pool's twin had no sales,** so most of the rule for which of them go first could be changed.
+- **A key with no account could count as seated** in the ledger's own tests and the checker's.
+
+**The edits by hand** were made again at a213a99, 21 of them in 25 forms, and each test that failed was run with no edit too. 24 were caught, one of them by an assertion in `round`.
+**The other had come back:** a replica could adopt a peer's snapshot without saving it. The replica in that test fetches every block, so it could replay them after the power cut, and needed no snapshot.
+The test now also has one that cannot. So a wrong edit that was once caught needs trying again when the code around it changes.
+
+**What is left.** The shell was not sampled again, and has no lists. `chain` explains every edit of three functions that size buffers, by the function and not one by one.
 
 ## Review of changed fault tests
 
