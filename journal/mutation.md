@@ -183,7 +183,7 @@ No survivor showed a fault in the code. 46 edits that had passed the tests now f
 
 **The edits by hand** were made again at a213a99, 21 of them in 25 forms, and each test that failed was run with no edit too. 24 were caught, one of them by an assertion in `round`.
 **The other had come back:** a replica could adopt a peer's snapshot without saving it. The replica in that test fetches every block, so it could replay them after the power cut, and needed no snapshot.
-The test now also has one that cannot. So a wrong edit that was once caught needs trying again when the code around it changes.
+The test now also has one that cannot, and at 0f5264e all 25 were caught. So a wrong edit that was once caught needs trying again when the code around it changes.
 
 **What is left.** The shell was not sampled again, and has no lists. `chain` explains every edit of three functions that size buffers, by the function and not one by one.
 
