@@ -3,6 +3,7 @@ package replica
 import (
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"os"
 	"strings"
 	"sync"
@@ -28,7 +29,22 @@ func (c *cluster) runUntilFull(m *member, writes int64) {
 	}))
 	var warnings lineCounter
 	log := slog.New(slog.NewTextHandler(&warnings, &slog.HandlerOptions{Level: slog.LevelWarn}))
-	err := run(c.ctx, m.cfg, environment{disk, m.listen}, log)
+	// A write in the background can end the run while the start goes on. In a process of its
+	// own that start would die with it, and here it must not take the ports of the next.
+	var ports sync.Mutex
+	ended := false
+	listen := func(network, addr string) (net.Listener, error) {
+		ports.Lock()
+		defer ports.Unlock()
+		if ended {
+			return nil, net.ErrClosed
+		}
+		return m.listen(network, addr)
+	}
+	err := run(c.ctx, m.cfg, environment{disk, listen}, log)
+	ports.Lock()
+	ended = true
+	ports.Unlock()
 	const want = "the disk that holds /data is full: make room, and start the replica again"
 	if err == nil || err.Error() != want || warnings.full.Load() > 0 {
 		c.t.Fatalf("with room for %d writes it ended with %v, after %d lines about the disk", writes, err, warnings.full.Load())
