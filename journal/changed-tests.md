@@ -89,3 +89,21 @@ A third reader, who wrote none of them, checked these. **Three of the four weake
 
 **`TestUsersWithConnectionsOfTheirOwnAreSavedDuringAFlood` failed once,** when we ran it beside a drill and a search on eight cores, though it asks for them to itself. Every promise held, but one flood made 50 connections of the 100 required.
 With less company the same scenario made 249 and 607 at `66e3bc8`, and 534 and 806 at `a213a99`, and alone it made 1,583. It also misses that floor on fewer than eight cores, where a port has one turn. We changed nothing.
+
+## The last changes
+
+A fourth reader, who wrote none of them, checked these at `2e9903c` by reading. **None is weaker.**
+
+| test | verdict | why |
+|---|---|---|
+| how far a leader runs ahead (`a420013`) | stricter | The limit is still two blocks, but no longer follows the system's constant. The test of slow flushes is an addition. |
+| the simulation's hooks (`e1e52d8`) | as strict | They are nil in every older test, and draw no random number there, so each seed plays as it did. |
+| the path to the leader (`811e0dd`) | as strict | Its constants, attacks and verdict only moved into a function. The attacker now reads the knock, and in the old cases spares no call. |
+| the client's probes (`d7f7549`) | as strict | It only adds a test. |
+| a drill's ports (`5175e43`) | stricter | Hails, badges and the flood of hails now take effect. No drill meets a path without UDP any more, which the promises leave out. |
+| the payouts' bound (`76d05f1`) | rightly replaced | Two points became 2,000, which reach the same smallest lane by bytes and by number, and check four more bounds. |
+| the pool's totals and its twin (`76d05f1`) | stricter | The old seeds draw the same moves, and rekeys and sales have new ones. The totals' test now opens each epoch for the pool, so it is the twin that would notice if a block did not. |
+| the rest of `76d05f1`, `a4e44c0` and `6e05a45` | stricter | Checks and cases were only added. |
+| the full disk (`2e9903c`) | the test was wrong | It failed once. A start that outlived its run could take the next one's ports, which cannot happen in a process of its own. The writes, waits and assertions are the same. The log fits that cause, since the replica made blocks and could not be reached, but we did not make it fail again. |
+
+`811e0dd`'s new test of late answers logs the ticks that were lost, as the other tests of detours do. It fails only if they are lost for 30 s.
