@@ -11,7 +11,7 @@ from when it was written; [the results](../docs/results.md) have the current one
 4. [worst-attack](worst-attack.md): the longest wait that we can cause, a search for a longer one, and a validator that took 5 GB.
 5. [rounds](rounds.md): the ledger asks, on one clock, and no block waits for a seat.
 6. [oracle](oracle.md): a validator that knows only the newest head, and a disk that it never waits for.
-7. [stealing-rounds](stealing-rounds.md): a round too short for real TCP, a flood that kept validators out, and the most that copies can cost.
+7. [stealing-rounds](stealing-rounds.md): a round too short for real TCP, a flood that kept validators out, paths that seemed to work, and the most that copies can cost.
 8. [boot-gate](boot-gate.md): letting a replica with an old or empty disk back in.
 9. [paid-once](paid-once.md): two wallets that paid many times, and the one rule that replaced their guesses.
 10. [quotes](quotes.md): making the quote the buy, so that the money arrives in one block.
@@ -39,7 +39,7 @@ from when it was written; [the results](../docs/results.md) have the current one
 - [detours](detours.md): leaving a path to the leader that has cost a tick.
 - [badges](badges.md): a queue for each seat's calls, which the kernel picks by a secret in the SYN.
 - [knock](knock.md): admitting a seat for one hash, with no clock and no list of the replicas' keys.
-- [turns](turns.md): timed turns and fixed places, in place of those accounts.
+- [turns](turns.md): timed turns and fixed places at the public port, in place of an account for each host.
 - [replication](replication.md): carrying 9 MiB blocks on Raft.
 - [places](places.md): replacing a replica's key while the chain is halted, or the old holder runs.
 - [damage](damage.md): an archive that knows what it has lost, and a return that does not grow with the chain.
@@ -91,7 +91,7 @@ from when it was written; [the results](../docs/results.md) have the current one
 - [stealing-recovery](stealing-recovery.md): ticks stopped by a leader that was slow and never quite hung; a vote by too short a log; a replica poisoned by a replaced key.
 - [stealing-upkeep](stealing-upkeep.md): a validator killed by one head from a replaced key, and a lobby that a thief kept.
 - [stealing-quotes](stealing-quotes.md): a market shut and cornered through the clients, receipts written by strangers, and bids that never pay.
-- [changed-tests](changed-tests.md): two reviews of the fault tests that were changed, and which of them became weaker.
+- [changed-tests](changed-tests.md): four reviews of the fault tests that were changed, and which of them became weaker.
 
 **About code that has been replaced**
 

@@ -2,7 +2,7 @@
 
 > **Both ports have been replaced,** by [rounds](../rounds.md) and [turns](../turns.md).
 
-**The problem.** No flood could buy a tick, but [`door.toml`](../../scenarios/door.toml) met its other limits with little to spare: 2.23 s a block
+**The problem.** No flood could buy a tick, but [`door.toml`](../../scenarios/swamp.toml) met its other limits with little to spare: 2.23 s a block
 of 2.25, a gap of 5.6 s of 6, and 2,598 MiB of 3,072. `downloads` alone failed, with a gap of 9.9 s and 3,759 MiB. The ports' accounts
 said that they held under a gigabyte and handed out one core each, so something was not being counted.
 

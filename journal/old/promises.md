@@ -2,7 +2,7 @@
 
 This is the record of an earlier check. [The current one](../../docs/promises.md) replaces it.
 
-Someone who had written none of the bridge made this list from the brief, the README, SECURITY.md and the other documents.
+Someone who had written none of the bridge made this list from the requirements, the README, SECURITY.md and the other documents.
 **The commit checked is `764ad2e`. Through 395 faults, no run broke a promise.** But a separate attack on that same commit
 [stopped the blocks](#what-failed-on-the-way), which these runs did not find. That is mended in `b2c913b`, and
 [one shorter run](#the-repeat-after-the-last-fix) of that commit broke no promise through 117 faults.
