@@ -107,3 +107,6 @@ A fourth reader, who wrote none of them, checked these at `2e9903c` by reading. 
 | the full disk (`2e9903c`) | the test was wrong | It failed once. A start that outlived its run could take the next one's ports, which cannot happen in a process of its own. The writes, waits and assertions are the same. The log fits that cause, since the replica made blocks and could not be reached, but we did not make it fail again. |
 
 `811e0dd`'s new test of late answers logs the ticks that were lost, as the other tests of detours do. It fails only if they are lost for 30 s.
+
+**The test of a full disk failed again after that change,** so its first cause was a wrong guess, or a rare one. With 80 copies at once it failed 39 times in 40, each time with the test's port stuck on handing a caller to a
+start that had hung with its listener open. A real process's end closes that, and now the test does. It then passed 40 times in 40 under the same load. Its assertions and limits are the same.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -29,21 +30,23 @@ func (c *cluster) runUntilFull(m *member, writes int64) {
 	}))
 	var warnings lineCounter
 	log := slog.New(slog.NewTextHandler(&warnings, &slog.HandlerOptions{Level: slog.LevelWarn}))
-	// A write in the background can end the run while the start goes on. In a process of its
-	// own that start would die with it, and here it must not take the ports of the next.
+	// A start that meets the full disk may hang with its ports open, or go on to open them. The end of
+	// its process would close them, and here that must be done for it, or they would swallow the next run's callers.
+	process, exit := context.WithCancel(c.ctx)
 	var ports sync.Mutex
-	ended := false
 	listen := func(network, addr string) (net.Listener, error) {
 		ports.Lock()
 		defer ports.Unlock()
-		if ended {
+		if process.Err() != nil {
 			return nil, net.ErrClosed
 		}
-		return m.listen(network, addr)
+		l, err := m.listen(network, addr)
+		context.AfterFunc(process, func() { l.Close() })
+		return l, err
 	}
-	err := run(c.ctx, m.cfg, environment{disk, listen}, log)
+	err := run(process, m.cfg, environment{disk, listen}, log)
 	ports.Lock()
-	ended = true
+	exit()
 	ports.Unlock()
 	const want = "the disk that holds /data is full: make room, and start the replica again"
 	if err == nil || err.Error() != want || warnings.full.Load() > 0 {
