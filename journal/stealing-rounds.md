@@ -104,7 +104,10 @@ We read, without finding a way in: stopping ticks by having calls refused, which
 
 **A reader of that fix found one more decoy, at `2e9903c`: a relay to a leader that has been deposed.** Its follower drops it only on hearing of another leader, so if that follower is cut off, the heads keep coming.
 Any sound relay ends the seat's wish for another, and only the present leader's links are checked for lag. Whoever holds the path to the new leader then lets each direct call through at once, and swallows its backing.
-On real sockets all 74 ticks in 30 s left out the seat's moves, and 4 did if the follower was not cut off. Counting only a relay to the present leader makes that 4 in both cases.
+On real sockets all 74 ticks in 30 s left out the seat's moves, and 4 did if the follower was not cut off. Silence was a second way in, since it did not make the seat wish for a relay at all: under a false clock it put one off for 21 s, where lag takes 4.
+
+These decoys had one cause: some link that looked sound could lift the seat's suspicion. So nothing lifts it now. However a link to the leader fails, the seat keeps a relay to that leader for as long as it leads.
+Keeping one from the start would be simpler still. We did not try that, since it changes every run with no fault too.
 
 ## What is still open
 
@@ -115,4 +118,3 @@ On real sockets all 74 ticks in 30 s left out the seat's moves, and 4 did if the
 - A seat takes a head's word for which replica sent it, so a stolen replica's key can make it pass over the true leader's link.
 - A link that has been given up still sends each new backing until it is hung up, and a backing puts its line in front. So someone who delays them may win a turn for each. This was only read.
 - A seat's first call for a relay failed in each of three traces, and the next succeeded. It seems to fetch the leader's notice, and then to come too soon for the follower. That costs a second.
-- Silence does not make a seat wish for a relay, if the next direct call succeeds within 250 ms. So someone who silences each link just before it would lag puts the relay off until there are five. Under a false clock that took 21 s, or ten ticks, and lag alone takes 4 s.

@@ -47,7 +47,9 @@ type dials struct {
 	term       uint64
 	height     uint64    // This is the highest that any head has told of.
 	leaderLost time.Time // A relay has been wanted since then. It is zero while none is.
-	suspect    bool      // A link to the leader was slow or has ended, so a relay is wanted in case the next does no better.
+	// suspect says that a link to this leader has been given up or has ended. The seat then keeps a relay to
+	// it for as long as it leads. Nothing else lifts that, since whatever could do so would serve as a decoy.
+	suspect bool
 }
 
 func newDials(ports int) dials {
@@ -57,8 +59,15 @@ func newDials(ports int) dials {
 // sound reports whether a link is fit to play on. One that is once found silent stays unfit. Otherwise someone on its
 // path could keep it silent while a newer link took each turn, and wake it whenever the seat would call for a relay.
 func (d *dials) sound(l *link, now time.Time) bool {
-	l.slow = l.slow || now.Sub(l.heard) >= d.timing.Redial
+	if now.Sub(l.heard) >= d.timing.Redial {
+		d.giveUp(l)
+	}
 	return !l.slow
+}
+
+// giveUp has the same effect however a link has failed, so that nobody on its path gains by choosing how.
+func (d *dials) giveUp(l *link) {
+	l.slow, d.suspect = true, d.suspect || l.head.Replica == d.leader
 }
 
 // standsBy reports whether a link must not send its first backing yet. That would take the turn from an older link to the same
@@ -90,7 +99,6 @@ func (d *dials) start(now time.Time) (routes []route) {
 			routes = append(routes, r)
 		}
 	}
-	d.suspect = d.suspect && !d.anySound(now, func(l *link) bool { return l.purpose == seatwire.Relay })
 	if port, ok := d.relayPort(now); ok && d.begin(&d.relayed, now) {
 		d.via = port
 		routes = append(routes, route{port, seatwire.Relay})
@@ -106,11 +114,12 @@ func (d *dials) begin(a *attempt, now time.Time) bool {
 	return true
 }
 
-// relayPort picks a follower through which to reach the leader, if no link there can be trusted.
+// relayPort picks a follower through which to reach the leader, if there is no sound link to it, or it is suspect and has no sound relay.
 // A direct call gets a moment's start, since it is the better way. The followers take turns,
 // so that one which cannot reach the leader either is not tried for ever.
 func (d *dials) relayPort(now time.Time) (port int, ok bool) {
-	if d.leader == 0 || !d.suspect && d.anySound(now, func(l *link) bool { return l.head.Replica == d.leader }) {
+	enough := func(l *link) bool { return l.head.Replica == d.leader && (l.purpose == seatwire.Relay || !d.suspect) }
+	if d.leader == 0 || d.anySound(now, enough) {
 		d.leaderLost = time.Time{}
 		return 0, false
 	}
@@ -167,7 +176,7 @@ func (d *dials) expel(roster place.Roster) {
 }
 
 func (d *dials) forget(l *link) {
-	d.suspect = d.suspect || l.head.Replica == d.leader
+	d.giveUp(l)
 	d.links = slices.DeleteFunc(d.links, func(other *link) bool { return other == l })
 }
 
@@ -183,7 +192,7 @@ func (d *dials) heard(l *link, h seatwire.Head, now time.Time) {
 		l.inStep = max(l.inStep, h.Height)
 	}
 	if h.Missed || h.Replica == d.leader && d.lags(l) {
-		l.slow, d.suspect = true, true
+		d.giveUp(l)
 	}
 }
 

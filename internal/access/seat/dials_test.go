@@ -247,3 +247,12 @@ func TestARelayThatWasSilentDoesNotKeepAnotherFromBeingCalled(t *testing.T) {
 	e.after(1000, followers)
 	e.after(250, append(followers, relayed), through(2))
 }
+
+// Otherwise someone could silence each link just before it lagged, and let the next call through at once.
+func TestARelayIsCalledAfterALinkToTheLeaderFallsSilentThoughTheNextIsHeard(t *testing.T) {
+	e, links := newExchange(t)
+	e.after(1000, links[1:], direct(0))
+	links[0] = e.succeed(direct(0))
+	e.after(10, links)
+	e.after(250, links, through(1))
+}

@@ -277,3 +277,73 @@ func TestALineWhoseAnswersComeJustAfterEachTickLosesTheTurn(t *testing.T) {
 	})
 	t.Logf("%d ticks were lost", lost)
 }
+
+// The seat has a relay to replica 5, which then loses the lead to replica 1. The path to that swallows every backing.
+func TestARelayToAnOldLeaderDoesNotKeepAnotherFromBeingCalled(t *testing.T) {
+	for name, cutOff := range map[string]bool{"its follower hears of the new leader": false, "its follower is cut off": true} {
+		t.Run(name, func(t *testing.T) {
+			var via atomic.Int32
+			r, desk := newRigOf(t, 5, detourBlock, func(r *rig, replica int, c *Config) {
+				c.LinkRate = 25e6
+				c.Tunnel = func(_ context.Context, leader uint8) (net.Conn, error) {
+					if leader == 5 && replica == 0 {
+						return nil, io.EOF
+					}
+					if leader == 5 {
+						via.Store(int32(replica))
+					}
+					return connectTo(func(conn *net.TCPConn) { r.ports[leader-1].ServeTunnel(t.Context(), conn) })
+				}
+			}), new(splits)
+			view := func(port int, leader uint8, term uint64) View {
+				v := r.view
+				v.Replica, v.Leader, v.Term, v.Serving = uint8(port+1), leader, term, leader != 0
+				return v
+			}
+			for port, p := range r.ports {
+				p.Tell(view(port, 5, 1))
+			}
+			r.ports[4].Lead(emptyDesk{}, view(4, 5, 1))
+			time.Sleep(detourBlock)
+			honest := player.New(player.Config{
+				Secret: secret(0), Authority: r.authority, Ports: r.addresses,
+				Oracle: func(context.Context, seatwire.Question) seatwire.Answer { return make([]byte, 3000) },
+				Dial: func(ctx context.Context, address string) (net.Conn, error) {
+					conn, err := seatwire.DialTCP(ctx, address)
+					switch {
+					case err == nil && address == r.addresses[4]:
+						return nil, errors.Join(conn.Close(), io.EOF)
+					case err == nil && address == r.addresses[0]:
+						return &gagged{Conn: conn}, nil
+					}
+					return conn, err
+				},
+			})
+			honest.Back(backing)
+			go honest.Run(t.Context())
+			r.await("a relay to the old leader", func() bool { news, _ := honest.News(); return news.Leader.Replica == 5 && news.Leader.Backed })
+
+			r.view.Term = 2
+			for port, p := range r.ports {
+				if cutOff && (port == 4 || port == int(via.Load())) {
+					p.Tell(view(port, 0, 1))
+				} else {
+					p.Tell(view(port, 1, 2))
+				}
+			}
+			r.ports[0].Lead(desk, r.view)
+			lost := 0
+			defer func() { t.Logf("%d ticks were lost", lost) }()
+			r.await("a tick that leaves out no move", func() bool {
+				defer r.apply()
+				tick := <-r.ports[0].Cut(time.Now().Add(detourBlock))
+				whole := desk.taken >= 500
+				desk.taken = 0
+				if tick && !whole {
+					lost++
+				}
+				return tick && whole
+			})
+		})
+	}
+}
