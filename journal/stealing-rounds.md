@@ -109,6 +109,17 @@ On real sockets all 74 ticks in 30 s left out the seat's moves, and 4 did if the
 These decoys had one cause: some link that looked sound could lift the seat's suspicion. So nothing lifts it now. However a link to the leader fails, the seat keeps a relay to that leader for as long as it leads.
 Keeping one from the start would be simpler still. We did not try that, since it changes every run with no fault too.
 
+## A fourth attack: a good relay can be made to miss a tick
+
+Someone else attacked `db0830e`, and found no decoy. But whoever holds only the path to the leader can have the seat give up each good relay. He ends the direct link at the leader, and passes on its last heads late.
+So the relay that stands by sends its backing near the end of the next round, gets the turn, and is told that it missed the tick. It plays one whole round, and then his next direct link takes the turn.
+On real sockets, with a relay's round trip at a sixteenth of a block, 50 ticks of 74 left out moves, two in every three. It was not run on real processes.
+
+The cause was that a line was blamed for time that it never had. The leader now reports a miss only for a turn that began with its round, and the attack takes 2 ticks.
+A bad link whose first turn begins late is found out a tick later. In one run each, the other detours lost from one tick fewer to one more, and the worst went from 8 to 9.
+
+A link that has been given up still sends new backings, but twelve that were held back and let through one a round won a single tick. Its line is reset once it is two turns behind, and a validator sends one backing for a game.
+
 ## What is still open
 
 - Nothing watches the link for what a replica *sends*. Downloads and the public port could together take all of it, until [the downloads' share was cut](jam.md).
@@ -116,5 +127,6 @@ Keeping one from the start would be simpler still. We did not try that, since it
 - The benchmark's seat answers at once. A real one has 0.2 s of the largest lane's round to spare for computing, beyond what overlaps with sending.
 - A knock travels in the SYN, a round trip before it is judged. So whoever overhears it can spend it first. He could as well reset the connection, and neither was run.
 - A seat takes a head's word for which replica sent it, so a stolen replica's key can make it pass over the true leader's link.
-- A link that has been given up still sends each new backing until it is hung up, and a backing puts its line in front. So someone who delays them may win a turn for each. This was only read.
+- Two validators that share a key can dial without end. With a relay each they fill the seat's four lines, so while a link that was given up stays open, each new call pushes out a sound one. After one silence with nothing due, or three
+  in a dispute, they made about six calls a block for the rest of a 36-block run, and lost no move. Before `db0830e` it took three silences. Replacing the oldest line ended it in a trial, but that could push out a good relay, and was not attacked.
 - A seat's first call for a relay failed in each of three traces, and the next succeeded. It seems to fetch the leader's notice, and then to come too soon for the follower. That costs a second.

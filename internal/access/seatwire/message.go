@@ -47,8 +47,8 @@ type Head struct {
 	Height   uint64
 	Standing chain.Standing
 
-	// Missed says that there has been a tick since the last head, and that this connection had the turn and had not
-	// finished it, though it passed nothing. Only the leader can tell, since a relay hides both delay and loss from TCP.
+	// Missed says that there has been a tick since the last head, and that this connection had the turn from the round's start and had
+	// not finished it, though it passed nothing. Only the leader can tell, since a relay hides both delay and loss from TCP.
 	Missed bool
 
 	// The rest is about the seat to which the head is sent, and is zero unless a game is open.

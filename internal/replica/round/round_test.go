@@ -554,3 +554,18 @@ func TestADebtForDownloadsIsPaidOffAndNotForgiven(t *testing.T) {
 		t.Errorf("a full link leaves %+v, and a commit %+v", share, paused)
 	}
 }
+
+func TestOnlyATurnThatBeganWithItsRoundIsReportedAsMissed(t *testing.T) {
+	b := newTable(t, chain.KindProve, 1)
+	b.sweeps(1)
+	l := b.newSeat()
+	b.asks(l, 1)
+	if b.Missed(l) {
+		t.Error("a line is blamed for a turn that began late")
+	}
+	b.nextRound()
+	b.asks(l, 1)
+	if !b.Missed(l) {
+		t.Error("a line is not blamed for a whole turn")
+	}
+}

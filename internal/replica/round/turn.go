@@ -28,6 +28,7 @@ type turn struct {
 	credit             int  // A question is asked only if this covers its largest answer.
 	owed               int  // This many of its questions have no answer yet.
 	begun              bool // Some question has been asked.
+	late               bool // The round's clock was already running when it began.
 	passed             bool
 	missed             bool // A tick came before its end. Answers that come after that do not undo it.
 }
@@ -46,7 +47,7 @@ func (r *Rounds) BeginTurns(seats []*Seat) {
 			continue
 		}
 		if line := s.choose(r.standing); line != nil {
-			s.turn = turn{round: r.number, line: line}
+			s.turn = turn{round: r.number, line: line, late: r.clock > 0}
 			beginning, backers = append(beginning, s), append(backers, Backer{s.Key, line.backing})
 		}
 	}
@@ -114,13 +115,16 @@ func (r *Rounds) Ask(l *Line) (ask seatwire.Ask) {
 
 // Missed is called at a tick. It reports whether a line has a turn for moves in this round,
 // and has neither finished it nor passed a question. If so, another line gets the next turn.
+//
+// A turn that began late says nothing about its line, and is not reported. Otherwise whoever can end one
+// line could choose when the next begins, and so have the seat give up each good one in turn.
 func (r *Rounds) Missed(l *Line) bool {
 	t := &l.seat.turn
 	if t.line != l || t.round != r.number {
 		return false
 	}
 	t.missed = t.left+t.owed > 0 && !t.passed && !t.Questions[0].ForPart()
-	return t.missed
+	return t.missed && !t.late
 }
 
 // Behind reports whether a line owes an answer from before the last round. It must then be

@@ -347,3 +347,81 @@ func TestARelayToAnOldLeaderDoesNotKeepAnotherFromBeingCalled(t *testing.T) {
 		})
 	}
 }
+
+// lingering is a connection whose end shows only as silence. What it brings comes later and later, by up to two fifths of a block.
+type lingering struct {
+	net.Conn
+	source net.Conn
+	reads  int
+}
+
+func (l *lingering) Read(into []byte) (n int, err error) {
+	l.reads++
+	if 2 < l.reads && l.reads <= 6 {
+		l.source, err = delayed(l.source, detourBlock/10)
+	}
+	if err == nil {
+		n, err = l.source.Read(into)
+	}
+	if err != nil {
+		time.Sleep(detourBlock)
+	}
+	return n, err
+}
+
+// Each direct link is ended at the leader after it has had a turn, so the seat begins the next round with none. Its last
+// heads come late, so the relay that stands by sends its backing only when too little of that round is left for a turn.
+func TestARelayIsNotBlamedForATurnThatBeganLate(t *testing.T) {
+	r, desk := newRigOf(t, 5, detourBlock, func(r *rig, _ int, c *Config) {
+		c.LinkRate = 25e6
+		c.Tunnel = func(ctx context.Context, leader uint8) (net.Conn, error) {
+			conn, err := r.tunnel(ctx, leader)
+			if err != nil {
+				return nil, err
+			}
+			return delayed(conn, detourBlock/32)
+		}
+	}), new(splits)
+	r.ports[0].Lead(desk, r.view)
+	var newest, asked atomic.Pointer[net.Conn]
+	honest := player.New(player.Config{
+		Secret: secret(0), Authority: r.authority, Ports: r.addresses,
+		Oracle: func(context.Context, seatwire.Question) seatwire.Answer { return make([]byte, 3000) },
+		Dial: func(ctx context.Context, address string) (net.Conn, error) {
+			far, err := seatwire.DialTCP(ctx, address)
+			if err != nil || address != r.addresses[0] {
+				return far, err
+			}
+			newest.Store(&far)
+			return &sabotaged{Conn: &lingering{Conn: far, source: far}, strike: func(net.Conn) error { asked.Store(&far); return nil }}, nil
+		},
+	})
+	go honest.Run(t.Context())
+	r.await("the leader's head", func() bool { news, _ := honest.News(); return news.Leader.Serving })
+	time.Sleep(detourBlock)
+	(*newest.Load()).Close()
+	time.Sleep(4 * detourBlock) // A second direct link is made, and then a relay that stands by.
+	r.endRound()
+	honest.Back(backing)
+
+	lost, inARow := 0, 0
+	var record []int
+	defer func() { t.Logf("%d ticks were lost; the ticks took %v moves", lost, record) }()
+	r.await("five ticks in a row that leave out no move", func() bool {
+		defer r.apply()
+		tick := <-r.ports[0].Cut(time.Now().Add(detourBlock))
+		if far := asked.Swap(nil); far != nil {
+			(*far).Close()
+			time.Sleep(detourBlock / 50)
+		}
+		if !tick {
+			return false
+		}
+		inARow++
+		if desk.taken < 500 {
+			lost, inARow = lost+1, 0
+		}
+		record, desk.taken = append(record, desk.taken), 0
+		return inARow == 5
+	})
+}
