@@ -111,3 +111,6 @@ A fourth reader, who wrote none of them, checked these at `2e9903c` by reading. 
 **The test of a full disk failed again after that change,** so its first cause was a wrong guess, or a rare one. With 80 copies at once it failed 39 times in 40, each time with the test's port stuck on handing a caller to a
 start that had hung with its listener open. A real process's end closes that, and now the test does. It then passed 40 times in 40 under the same load. Its assertions and limits are the same.
 A reader who did not write `3f2640a` found it **as strict**: it cancels and closes only after `run` has returned its error, and the writes, the expected sentence, the count of warnings and the checks after the restart are unchanged.
+
+`503ef95` broke `TestEachBlockIsFollowedAtOnceByAHeadThatShowsTheBackingAndAnyMiss`, whose idle seat joined in the middle of a round and was to be told of a miss. That is the behaviour which the attack used.
+Both of its seats now play one round first. Its assertions are the same, and it fails if a miss is never reported, or always.

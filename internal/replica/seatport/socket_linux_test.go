@@ -110,6 +110,12 @@ func TestTheLargestProofAndTheLargestBackingMayArriveInHalves(t *testing.T) {
 func TestEachBlockIsFollowedAtOnceByAHeadThatShowsTheBackingAndAnyMiss(t *testing.T) {
 	r := newRig(t, 125e6, nil)
 	idle, passing := r.asked(0, seatwire.Play), r.asked(1, seatwire.Play)
+	// Their first turns began in the middle of a round, and so cannot be reported. The next begin with theirs.
+	must(t, idle.Send(seatwire.Answer{}))
+	must(t, passing.Send(seatwire.Answer{}))
+	r.endRound()
+	r.awaitAsk(idle)
+	r.awaitAsk(passing)
 	must(t, passing.Send(seatwire.Answer{}))
 	r.inLoop(func(l *loop) { l.timing.Head = time.Hour })
 	r.endRound()
