@@ -12,4 +12,4 @@ There were three costs that grew with the crowd. Their profiles were not kept, s
 
 The generator of the sybils was also made cheaper, since it shares the drill's eight cores. The scenario's file is unchanged.
 
-**Measured.** One run at `a213a99` saved each bid in one block and waited 303. [The results](../docs/results.md) have the later ones.
+**Measured.** One run at `a213a99` saved each bid in one block and waited 303. Two at `860f829` also waited 303, but their slowest bids took 2 and 3 blocks, so **the scenario still fails**. We have not traced those.
