@@ -1,6 +1,6 @@
 # The baseline, and what has changed since
 
-> `e5cb0bb`, `f827583`, `3722c91`, `dd8b309`, `7e3a357` and `764ad2e` have [wide splits](../wide-splits.md). Every other commit on this page played plain bisection, which those replaced.
+> `e5cb0bb`, `f827583`, `3722c91`, `dd8b309`, `7e3a357`, `764ad2e` and `860f829` have [wide splits](../wide-splits.md). Every other commit on this page played plain bisection, which those replaced.
 > [docs/results.md](../../docs/results.md) has the current figures.
 
 The baseline is commit **`6287170`**, the first in which `kestrel demo` paid everyone through a real dispute.
@@ -11,6 +11,37 @@ warm-up. Every run is given, in the order in which it ran, with the range in bra
 AVX-512) and 125 GiB, which ran nothing else, on a shared host. Go 1.26.8. In a checkout of each commit:
 
     CGO_ENABLED=0 go build -o kestrel ./cmd/kestrel
+
+## `860f829`, on the flood at a quarter of the time
+
+`3722c91` took turns with `860f829`. Both played the settings and the commands of the next section, made from the file in `860f829`, with `time` before each command.
+
+| | `3722c91` | `860f829` |
+|---|---|---|
+| seeds | 21594, 29765, 22974 | 24280, 6053, 16527 |
+| **`wait_max`**, blocks | 314; 314; 314 | 313; 313; 313 |
+| **`wait_max_s`** | 165.7; 163.5; 163.4 | 157.3; 157.2; 157.4 |
+| **`false_timer_max`**, of 300 | 110; 112; 111 | 112; 112; 112 |
+| `recovery_blocks` | 12; 13; 12 | 13; 14; 13 |
+| `imposed_blocks` | 100; 100; 101 | 100; 100; 100 |
+| `full_blocks` | 12; 12; 12 | 11; 11; 11 |
+| `honest_moves` | 9,000; 9,002; 9,026 | 9,012; 9,025; 9,032 |
+| `honest_cpu_s` | 88.8; 88.5; 87.8 | 87.6; 86.8; 89.1 |
+| `honest_rss_mib` | 454; 456; 474 | 476; 466; 478 |
+| `replica_rss_mib` | 1,273; 1,208; 1,226 | 1,148; 1,169; 1,149 |
+| `save_p99_ms` | 511; 508; 509 | 498; 499; 499 |
+| `block_gap_max_ms` | 1,645; 1,636; 1,495 | 1,393; 1,333; 1,495 |
+| CPU-seconds of both commands, by the host | 1,443; 1,352; 1,345 | **1,487; 1,504; 1,547** |
+| of the drill, by `time` | 1,307; 1,222; 1,217 | **1,355; 1,369; 1,412** |
+| of its five replicas, by the report | 412; 363; 359 | 368; 377; 372 |
+| of `defend`, by `time` | 355; 344; 336 | **494; 505; 527** |
+| **defend `--cold`**, at 2^32 steps | | |
+| `ready_s` | 23.9; 23.9; 23.6 | 23.9; 24.5; 27.1 |
+| `moves_per_s` | 6,433; 5,770; 6,347 | 8,987; 9,001; 8,264 |
+| `lie_cpu_ms` | 2.6; 2.9; 2.5 | 1.8; 1.9; 2.1 |
+| `rss_mib` | 1,048; 1,090; 1,068 | 1,019; 1,008; 1,039 |
+
+No run failed, and none is left out. The wait is a block and 4% shorter. The two commands take 11% more processor time.
 
 ## The present seats' port, on the flood at a quarter of the time
 
