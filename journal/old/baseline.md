@@ -14,34 +14,58 @@ AVX-512) and 125 GiB, which ran nothing else, on a shared host. Go 1.26.8. In a 
 
 ## `860f829`, on the flood at a quarter of the time
 
-`3722c91` took turns with `860f829`. Both played the settings and the commands of the next section, made from the file in `860f829`, with `time` before each command.
+There were two comparisons, `3722c91` with `860f829` and then `6287170` with `860f829`, each on a fresh machine. All played the same settings, which this makes
+from the file in `860f829`. They are those of the next section.
 
-| | `3722c91` | `860f829` |
-|---|---|---|
-| seeds | 21594, 29765, 22974 | 24280, 6053, 16527 |
-| **`wait_max`**, blocks | 314; 314; 314 | 313; 313; 313 |
-| **`wait_max_s`** | 165.7; 163.5; 163.4 | 157.3; 157.2; 157.4 |
-| **`false_timer_max`**, of 300 | 110; 112; 111 | 112; 112; 112 |
-| `recovery_blocks` | 12; 13; 12 | 13; 14; 13 |
-| `imposed_blocks` | 100; 100; 101 | 100; 100; 100 |
-| `full_blocks` | 12; 12; 12 | 11; 11; 11 |
-| `honest_moves` | 9,000; 9,002; 9,026 | 9,012; 9,025; 9,032 |
-| `honest_cpu_s` | 88.8; 88.5; 87.8 | 87.6; 86.8; 89.1 |
-| `honest_rss_mib` | 454; 456; 474 | 476; 466; 478 |
-| `replica_rss_mib` | 1,273; 1,208; 1,226 | 1,148; 1,169; 1,149 |
-| `save_p99_ms` | 511; 508; 509 | 498; 499; 499 |
-| `block_gap_max_ms` | 1,645; 1,636; 1,495 | 1,393; 1,333; 1,495 |
-| CPU-seconds of both commands, by the host | 1,443; 1,352; 1,345 | **1,487; 1,504; 1,547** |
-| of the drill, by `time` | 1,307; 1,222; 1,217 | **1,355; 1,369; 1,412** |
-| of its five replicas, by the report | 412; 363; 359 | 368; 377; 372 |
-| of `defend`, by `time` | 355; 344; 336 | **494; 505; 527** |
-| **defend `--cold`**, at 2^32 steps | | |
-| `ready_s` | 23.9; 23.9; 23.6 | 23.9; 24.5; 27.1 |
-| `moves_per_s` | 6,433; 5,770; 6,347 | 8,987; 9,001; 8,264 |
-| `lie_cpu_ms` | 2.6; 2.9; 2.5 | 1.8; 1.9; 2.1 |
-| `rss_mib` | 1,048; 1,090; 1,068 | 1,019; 1,008; 1,039 |
+    s=$RANDOM
+    { sed -e "s/^seed = .*/seed = $s/" -e 's/3_800_000_000/950_000_000/' -e 's/for_s = 20/for_s = 5/' \
+          -e '/^\[expect/,$d' scenarios/flood.toml
+      printf '[chain]\nblock_time = "500ms"\ntrace_bits = 30\n'; } > /tmp/quarter.toml
+    (sleep 120; time taskset -c 24-31 ./kestrel bench defend --lies 3184 --cold --cores 8 --seed $s --json) &
+    time taskset -c 0-23 ./kestrel drill /tmp/quarter.toml --out /tmp/quarter; wait
 
-No run failed, and none is left out. The wait is a block and 4% shorter. The two commands take 11% more processor time.
+| | `3722c91` | `860f829` | `6287170` | `860f829` |
+|---|---|---|---|---|
+| seeds | 21594, 29765, 22974 | 24280, 6053, 16527 | 16400, 24601, 23830 | 27190, 11082, 1877 |
+| **`wait_max`**, blocks | 314; 314; 314 | 313; 313; 313 | 499; 498; 499 | 313; 313; 313 |
+| **`wait_max_s`** | 165.7; 163.5; 163.4 | 157.3; 157.2; 157.4 | 257.4; 254.4; 254.8 | 157.1; 157.5; 157.2 |
+| **`false_timer_max`**, of 300 | 110; 112; 111 | 112; 112; 112 | 109; 109; 28 | **112; 111; 112** |
+| `recovery_blocks` | 12; 13; 12 | 13; 14; 13 | 23; 22; 22 | 14; 12; 13 |
+| `imposed_blocks` | 100; 100; 101 | 100; 100; 100 | 101; 101; 102 | 100; 100; 100 |
+| `full_blocks` | 12; 12; 12 | 11; 11; 11 | 76; 76; 76 | 10; 10; 10 |
+| `honest_moves` | 9,000; 9,002; 9,026 | 9,012; 9,025; 9,032 | 47,410; 47,431; 47,209 | 9,034; 9,006; 9,045 |
+| `honest_cpu_s` | 88.8; 88.5; 87.8 | 87.6; 86.8; 89.1 | 168.0; 157.6; 158.7 | 88.8; 87.7; 90.9 |
+| `honest_rss_mib` | 454; 456; 474 | 476; 466; 478 | 580; 591; 607 | 467; 471; 468 |
+| `replica_rss_mib` | 1,273; 1,208; 1,226 | 1,148; 1,169; 1,149 | not reported | 1,149; 1,143; 1,158 |
+| `save_p99_ms` | 511; 508; 509 | 498; 499; 499 | 521; 509; 507 | 498; 499; 499 |
+| `block_gap_max_ms` | 1,645; 1,636; 1,495 | 1,393; 1,333; 1,495 | 1,074; 1,129; 938 | **1,222; 1,589; 1,292** |
+| CPU-seconds of both commands, by the host | 1,443; 1,352; 1,345 | **1,487; 1,504; 1,547** | 1,773; 1,646; 1,651 | 1,588; 1,505; 1,583 |
+| of the drill, by `time` | 1,307; 1,222; 1,217 | **1,355; 1,369; 1,412** | 1,633; 1,515; 1,523 | 1,444; 1,371; 1,445 |
+| of its five replicas, by the report | 412; 363; 359 | 368; 377; 372 | 363; 296; 283 | **405; 375; 410** |
+| of `defend`, by `time` | 355; 344; 336 | **494; 505; 527** | 655; 645; 662 | 533; 487; 510 |
+| **defend `--cold`**, at 2^32 steps | | | | |
+| `ready_s` | 23.9; 23.9; 23.6 | 23.9; 24.5; 27.1 | 41.8; 43.8; 43.5 | 25.9; 24.5; 24.1 |
+| `moves_per_s` | 6,433; 5,770; 6,347 | 8,987; 9,001; 8,264 | 16,429; 18,267; 17,578 | **8,476; 8,452; 8,405** |
+| `lie_cpu_ms` | 2.6; 2.9; 2.5 | 1.8; 1.9; 2.1 | 4.9; 4.4; 4.6 | 2.0; 2.0; 2.0 |
+| `rss_mib` | 1,048; 1,090; 1,068 | 1,019; 1,008; 1,039 | 1,161; 1,167; 1,130 | 1,032; 1,041; 1,036 |
+
+No run failed, and none is left out. Each drill executed 952 million steps, met 2,400 false claims with 2,400 proofs, paid 39,000 withdrawals and rejected 400, with no violation.
+The cores waited for the host under 5 s in each run of the first comparison, and 2 to 22 s in the second. The host counts 13 to 24% fewer CPU-seconds than `time` does, and we do not know why.
+The next section's total is of both commands.
+
+**Against `3722c91`**, the wait is one block and 4% shorter, and the largest replica holds about 75 MiB less. `full_blocks`, `save_p99_ms` and the `rss_mib` of `defend` are a little lower.
+`defend` makes about 40% more moves a second, and spends a quarter less on a lie, but its harness changed too: it now asks the validator over the seats' wire.
+Over all six runs of `860f829` the ranges overlap for the best lie, the recovery, the longest gap, `ready_s`, and the honest validator's processor time and memory. Only the longest gap has a better median.
+
+**The drill takes 12% more processor time than at `3722c91`**, which is about 150 CPU-seconds. The replicas and the honest validator take about as much as before, and a watcher, which the old report does not list, takes 10.
+We have not traced the rest, which leaves the liars, the load and the checker. The whole of `defend`, with its untimed parts, takes 47% more, and 80 to 90 s where it took 55 to 60.
+The honest validator holds 466 to 478 MiB, where `e5cb0bb` held 399 to 405 in the next section. Those two did not take turns, but that section's gain in memory is gone.
+
+**Against the baseline**, the wait is 186 blocks and 38% shorter. The recovery takes 13 blocks rather than 22, and the honest validator needs 44% less processor time and 21% less memory.
+The drill takes 5% less processor time, and `defend` is ready in 25 s rather than 44.
+
+**Three things are worse than in the baseline.** The best lie comes two or three ticks closer, if we set aside the baseline's run of 28, which we have not explained. The longest gap between blocks is about 200 ms longer,
+and the replicas spend about a third more processor time. `moves_per_s` is lower too, but a game needs a fifth as many moves. Each commit brings its own attacker.
 
 ## The present seats' port, on the flood at a quarter of the time
 
