@@ -114,3 +114,4 @@ A reader who did not write `3f2640a` found it **as strict**: it cancels and clos
 
 `503ef95` broke `TestEachBlockIsFollowedAtOnceByAHeadThatShowsTheBackingAndAnyMiss`, whose idle seat joined in the middle of a round and was to be told of a miss. That is the behaviour which the attack used.
 Both of its seats now play one round first. Its assertions are the same, and it fails if a miss is never reported, or always.
+A reader who did not write `31044b6` found it **as strict**: its assertions and limits are unchanged, it reads only heads that follow the added round, and it fails if a miss is reported never, always, only for a late turn, or for every turn that was not late.
