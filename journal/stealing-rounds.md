@@ -120,8 +120,25 @@ A bad link whose first turn begins late is found out a tick later. In one run ea
 
 A link that has been given up still sends new backings, but twelve that were held back and let through one a round won a single tick. Its line is reset once it is two turns behind, and a validator sends one backing for a game.
 
+## A fifth attack: no relay is ever made
+
+Someone else attacked `503ef95` on real sockets, and found no way to make every turn late. Only a line's first turn in a game can be, and no link that is newer than a good relay sends a backing.
+Each older link can cost four ticks, if its backing is held back for two blocks and its heads are then slowed. That took 8 ticks with the path to the leader, and 16 with the first follower's too. Making those turns late took 5 and 9.
+Lying seats were only read: they can hold the clock back, but cannot start it before a turn.
+
+**The way in was the handshake.** A seat keeps one ticket for all relays, and nothing vouches for a notice. A call with a wrong ticket fetches the right one, but is then too soon for its follower, so the next call is a second later.
+
+| whoever holds the path | does this | ticks that left out every move |
+|---|---|---|
+| to the leader | answers each direct call with a notice that tells of a wrong ticket for relays | all 74 in 30 s |
+| to the leader and to one follower | answers that follower's calls with notices of the next tickets, which count up, keeps the three knocks, and spends one before each call through another follower | all 50 in 20 s |
+
+In both runs the test told him when the seat called the others, which he would have to work out from its fixed pauses. The rig sends no hails, which cost him one knock at first, so the second run also failed two calls for him at its start.
+Neither was run on real processes.
+
 ## What is still open
 
+- **Whoever holds the paths to the leader and to one follower can keep a seat from every relay,** as in the fifth attack, and so could steal. All followers share one ticket and one limit on calls. Giving each its own should end that, and was not tried.
 - Nothing watches the link for what a replica *sends*. Downloads and the public port could together take all of it, until [the downloads' share was cut](jam.md).
 - A flood that fills the link for less than 160 ms of every 200 is no jam, and counts as censorship.
 - The benchmark's seat answers at once. A real one has 0.2 s of the largest lane's round to spare for computing, beyond what overlaps with sending.
