@@ -136,6 +136,8 @@ Lying seats were only read: they can hold the clock back, but cannot start it be
 In both runs the test told him when the seat called the others, which he would have to work out from its fixed pauses. The rig sends no hails, which cost him one knock at first, so the second run also failed two calls for him at its start.
 Neither was run on real processes.
 
+A notice is now taken as the leader's only in reply to a knock that was to be relayed, and the first attack takes no tick. The second was run with that in place.
+
 ## What is still open
 
 - **Whoever holds the paths to the leader and to one follower can keep a seat from every relay,** as in the fifth attack, and so could steal. All followers share one ticket and one limit on calls. Giving each its own should end that, and was not tried.

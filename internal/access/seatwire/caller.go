@@ -113,7 +113,7 @@ func (c *Caller) Knock(address string, purpose Purpose) (packet []byte, finish f
 	return packet, func(reply []byte) (cipher Cipher, err error) {
 		body := reply[min(HeaderSize, len(reply)):]
 		if len(body) == 0 || Refusal(body[0]) != welcome {
-			return Cipher{}, c.learn(address, body)
+			return Cipher{}, c.learn(address, body, purpose == Relay)
 		}
 		if handshake == nil {
 			return Cipher{}, ErrForged
@@ -154,11 +154,15 @@ func (c *Caller) knock(address string, purpose Purpose) ([]byte, place.Certifica
 	return append(packet, h.pair.mac(packet)...), h.certificate, handshake
 }
 
-// learn takes in a notice, and returns its refusal.
-func (c *Caller) learn(address string, body []byte) error {
+// learn takes in a notice, and returns its refusal. Nothing vouches for a notice, so one is taken as the leader's only in reply to
+// a knock that was to be relayed. Otherwise whoever holds any one path could spoil the ticket for the relays on all the others.
+func (c *Caller) learn(address string, body []byte, relayed bool) error {
 	n, err := decodeNotice(body)
 	if err != nil {
 		return fmt.Errorf("reading the reply, which may not be from a seats' port: %w", err)
+	}
+	if n.purpose == Relayed && !relayed {
+		return ErrForged
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -74,7 +74,7 @@ func (c *Caller) hail(ctx context.Context, address string, purpose Purpose) (dia
 	if !answered {
 		return DialTCP, nil
 	}
-	if err := c.learn(address, body); !errors.Is(err, Unproved) {
+	if err := c.learn(address, body, false); !errors.Is(err, Unproved) {
 		return nil, err
 	}
 	// This dial sends nothing until the first write, so it could not try each of a name's addresses.

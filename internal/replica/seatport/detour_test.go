@@ -425,3 +425,72 @@ func TestARelayIsNotBlamedForATurnThatBeganLate(t *testing.T) {
 		return inARow == 5
 	})
 }
+
+// misled is a connection to the leader whose knock is spoilt. Its notice is held back, and altered to tell of the ticket for relays.
+type misled struct {
+	net.Conn
+	hold func()
+	read int
+}
+
+func (m *misled) Write(knock []byte) (int, error) {
+	last := len(knock) - 1
+	return m.Conn.Write(append(slices.Clone(knock[:last]), ^knock[last]))
+}
+
+func (m *misled) Read(into []byte) (int, error) {
+	if m.read == 0 {
+		m.hold()
+	}
+	n, err := m.Conn.Read(into)
+	if purpose := seatwire.HeaderSize + 1 - m.read; 0 <= purpose && purpose < n {
+		into[purpose] = byte(seatwire.Relayed)
+	}
+	m.read += n
+	return n, err
+}
+
+// Each call for a relay fetches the right ticket. Before the next can use it, a notice on the direct path tells of a wrong one.
+func TestANoticeOnTheDirectPathDoesNotSpoilTheTicketForRelays(t *testing.T) {
+	relayed := make(chan time.Time, 1<<10)
+	r, desk := newRigOf(t, 5, detourBlock, func(r *rig, _ int, c *Config) {
+		c.LinkRate = 25e6
+		c.Tunnel = func(ctx context.Context, leader uint8) (net.Conn, error) {
+			relayed <- time.Now()
+			return r.tunnel(ctx, leader)
+		}
+	}), new(splits)
+	r.ports[0].Lead(desk, r.view)
+	honest := player.New(player.Config{
+		Secret: secret(0), Authority: r.authority, Ports: r.addresses,
+		Oracle: func(context.Context, seatwire.Question) seatwire.Answer { return make([]byte, 3000) },
+		Dial: func(ctx context.Context, address string) (net.Conn, error) {
+			conn, err := seatwire.DialTCP(ctx, address)
+			if err != nil || address != r.addresses[0] {
+				return conn, err
+			}
+			return &misled{Conn: conn, hold: func() {
+				select {
+				case at := <-relayed:
+					time.Sleep(time.Until(at.Add(detourBlock / 8)))
+				case <-ctx.Done():
+				}
+			}}, nil
+		},
+	})
+	honest.Back(backing)
+	go honest.Run(t.Context())
+
+	lost := 0
+	defer func() { t.Logf("%d ticks were lost", lost) }()
+	r.await("a tick that leaves out no move", func() bool {
+		defer r.apply()
+		tick := <-r.ports[0].Cut(time.Now().Add(detourBlock))
+		whole := desk.taken >= 500
+		desk.taken = 0
+		if tick && !whole {
+			lost++
+		}
+		return tick && whole
+	})
+}
