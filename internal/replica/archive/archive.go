@@ -143,9 +143,11 @@ func (a *Archive) checkLabel() error {
 	return storage.Write(a.fs, path, want)
 }
 
-// Close closes the archive, which nothing may be using.
+// Close closes the archive, which nothing may be writing. A query can outlive its port, so it waits for those that are reading the index.
 func (a *Archive) Close() error {
 	a.flushIndex()(context.Background())
+	a.index.replacing.Lock()
+	defer a.index.replacing.Unlock()
 	return errors.Join(a.index.current.Load().close(), a.lock.Close())
 }
 

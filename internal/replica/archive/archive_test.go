@@ -396,3 +396,17 @@ func FuzzSegment(f *testing.F) {
 		}
 	})
 }
+
+func TestClosingWaitsForAQueryThatIsReadingTheIndex(t *testing.T) {
+	a, closed := open(t, vfs.NewMem()), make(chan error, 1)
+	must(t, a.withIndex(func(*database) error {
+		go func() { closed <- a.Close() }()
+		select {
+		case <-closed:
+			t.Fatal("the index was closed under its reader")
+		case <-time.After(200 * time.Millisecond):
+		}
+		return nil
+	}))
+	must(t, <-closed)
+}
