@@ -402,8 +402,8 @@ func TestClosingWaitsForAQueryThatIsReadingTheIndex(t *testing.T) {
 	must(t, a.withIndex(func(*database) error {
 		go func() { closed <- a.Close() }()
 		select {
-		case <-closed:
-			t.Fatal("the index was closed under its reader")
+		case err := <-closed:
+			t.Fatalf("the index was closed under its reader, with the error %v", err)
 		case <-time.After(200 * time.Millisecond):
 		}
 		return nil
