@@ -332,18 +332,7 @@ func TestARelayToAnOldLeaderDoesNotKeepAnotherFromBeingCalled(t *testing.T) {
 				}
 			}
 			r.ports[0].Lead(desk, r.view)
-			lost := 0
-			defer func() { t.Logf("%d ticks were lost", lost) }()
-			r.await("a tick that leaves out no move", func() bool {
-				defer r.apply()
-				tick := <-r.ports[0].Cut(time.Now().Add(detourBlock))
-				whole := desk.taken >= 500
-				desk.taken = 0
-				if tick && !whole {
-					lost++
-				}
-				return tick && whole
-			})
+			r.awaitWholeTick(desk)
 		})
 	}
 }
@@ -481,8 +470,14 @@ func TestANoticeOnTheDirectPathDoesNotSpoilTheTicketForRelays(t *testing.T) {
 	honest.Back(backing)
 	go honest.Run(t.Context())
 
+	r.awaitWholeTick(desk)
+}
+
+// awaitWholeTick builds blocks until a tick takes all of the seat's moves, and logs how many did not.
+func (r *rig) awaitWholeTick(desk *splits) {
+	r.t.Helper()
 	lost := 0
-	defer func() { t.Logf("%d ticks were lost", lost) }()
+	defer func() { r.t.Logf("%d ticks were lost", lost) }()
 	r.await("a tick that leaves out no move", func() bool {
 		defer r.apply()
 		tick := <-r.ports[0].Cut(time.Now().Add(detourBlock))
