@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"net"
 	"os/exec"
-	"runtime"
 	"slices"
 	"strconv"
 	"sync"
@@ -17,6 +16,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
 // say puts a packet in a SYN, and returns once the kernel has found the call a place in a queue.
@@ -196,16 +196,11 @@ func TestAHailIsAnsweredFromTheAddressToWhichItWasSent(t *testing.T) {
 }
 
 func TestHailsFromHostsThatDoNotExistHoldUpNoOther(t *testing.T) {
-	runtime.LockOSThread() // The thread ends with the test, and the namespace with it.
-	err := unix.Unshare(unix.CLONE_NEWNET)
-	if err == nil {
-		// The kernel is to look for a host for longer than the test waits.
-		err = exec.Command("sh", "-c", "ip link set lo up && ip link add name near type veth peer name far && ip link set far up && ip link set near up"+
-			" && ip addr add "+nearAddress+"/24 dev near && ip ntable change name arp_cache dev near retrans 600000").Run()
-	}
-	if err != nil {
-		t.Skipf("it needs the right to make a network namespace, and the ip command: %v", err)
-	}
+	needs.OwnNetwork(t)
+	// The kernel is to look for a host for longer than the test waits.
+	must(t, exec.Command(needs.Program(t, "ip"), "link", "set", "lo", "up").Run())
+	must(t, exec.Command("sh", "-c", "ip link add name near type veth peer name far && ip link set far up && ip link set near up"+
+		" && ip addr add "+nearAddress+"/24 dev near && ip ntable change name arp_cache dev near retrans 600000").Run())
 	at := &net.TCPAddr{IP: net.ParseIP(nearAddress), Port: farPort}
 	from := func(host byte) net.Conn {
 		conn, err := (&net.Dialer{LocalAddr: &net.UDPAddr{IP: net.IPv4(192, 0, 2, host)}, Control: func(_, _ string, c syscall.RawConn) error {
