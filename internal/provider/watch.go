@@ -198,7 +198,10 @@ func (w watcher) findVerdict(v view, m *api.MessageID) (byte, error) {
 			return e.verdicts[m.Number], nil
 		}
 	}
-	status, err := w.verdicts.read(m.Epoch, m.Number)
+	status, err := w.pastVerdict(m.Epoch, m.Number)
+	if err != nil && !lostForGood(err) {
+		return 0, connect.NewError(connect.CodeUnavailable, fmt.Errorf("cannot read the verdicts of epoch %d just now", m.Epoch))
+	}
 	if err != nil {
 		return 0, connect.NewError(connect.CodeNotFound,
 			fmt.Errorf("has no verdict on message %d of epoch %d; ask a watcher that was running then", m.Number, m.Epoch))

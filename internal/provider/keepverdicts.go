@@ -1,0 +1,99 @@
+package provider
+
+import (
+	"bytes"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// unwrittenEpochs is how many epochs' verdicts may wait for the disk. One of more than
+	// ordinaryEpoch messages counts as several, so that they take at most 128 MiB. Any more are dropped.
+	unwrittenEpochs = 2048
+	ordinaryEpoch   = 1 << 16
+
+	// lastWrites is how long a daemon that is stopping waits for its disk.
+	lastWrites = 3 * time.Second
+)
+
+// heldVerdicts holds confirmed epochs' verdicts until they are safe on the disk.
+// No later start could work them out again. It is safe for concurrent use.
+type heldVerdicts struct {
+	abandoned atomic.Bool // It is set when the daemon has stopped, and ends all tries.
+
+	mu     sync.Mutex
+	epochs map[uint64][]byte // Each has exactly one job in the provider's backlog.
+}
+
+func (h *heldVerdicts) get(epoch uint64) (verdicts []byte, held bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	verdicts, held = h.epochs[epoch]
+	return verdicts, held
+}
+
+// release forgets an epoch, unless it now holds other verdicts than those that were written.
+func (h *heldVerdicts) release(epoch uint64, written []byte) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if !bytes.Equal(h.epochs[epoch], written) {
+		return false
+	}
+	delete(h.epochs, epoch)
+	return true
+}
+
+// keepVerdicts has a confirmed epoch's verdicts written, and does not wait for the disk.
+func (p *provider) keepVerdicts(epoch uint64, verdicts []byte) {
+	p.held.mu.Lock()
+	defer p.held.mu.Unlock()
+	_, queued := p.held.epochs[epoch]
+	if !queued && !p.unwritten.Add(1+len(verdicts)/ordinaryEpoch, func() { p.writeHeld(epoch) }) {
+		p.log.Error("the disk has failed for so long that an epoch's verdicts will be forgotten", "epoch", epoch)
+		return
+	}
+	if p.held.epochs == nil {
+		p.held.epochs = map[uint64][]byte{}
+	}
+	p.held.epochs[epoch] = verdicts
+	if len(p.held.epochs) > 1 {
+		p.log.Warn("several epochs' verdicts are waiting for the disk", "epochs", len(p.held.epochs))
+	}
+}
+
+// writeHeld tries until an epoch's verdicts are on the disk, or the daemon has stopped.
+func (p *provider) writeHeld(epoch uint64) {
+	for warned := false; !p.held.abandoned.Load(); {
+		verdicts, _ := p.held.get(epoch)
+		err := p.verdicts.write(epoch, verdicts)
+		if err == nil && p.held.release(epoch, verdicts) {
+			return
+		}
+		if err != nil && !warned {
+			warned = true
+			p.log.Warn("cannot write an epoch's verdicts, and will keep trying", "epoch", epoch, "error", err)
+		}
+		time.Sleep(min(p.blockTime(), lastWrites/3))
+	}
+}
+
+// stopKeeping gives the disk a last chance to take what is held.
+func (p *provider) stopKeeping() {
+	if !p.unwritten.Flush(lastWrites) {
+		p.log.Error("stopping with verdicts that the disk has not taken")
+	}
+	p.held.abandoned.Store(true)
+}
+
+// pastVerdict finds a verdict of an epoch that the executor no longer has. It is 0 if there is no such message.
+func (p *provider) pastVerdict(epoch uint64, message uint32) (byte, error) {
+	verdicts, held := p.held.get(epoch)
+	switch {
+	case !held:
+		return p.verdicts.read(epoch, message)
+	case int(message) >= len(verdicts):
+		return 0, nil
+	}
+	return verdicts[message], nil
+}

@@ -1,0 +1,20 @@
+# Bug 16: a watcher lost past verdicts
+
+**How it showed.** A watcher called a message `accepted, confirmed`. After a power cut it said `not_found` for ever, though its disk was sound. One cut lost eleven epochs.
+A disk that was full at the moment of a confirmation lost that epoch too.
+
+**The cause.** The files of verdicts were treated as a cache, though no later start can work them out. They were never synced, and one failed write was the last.
+
+**The fix.** The file and its directories are synced. An epoch's verdicts stay in memory, and are answered from there, until a write has succeeded; it is tried again each second.
+A daemon that is told to stop waits up to 3 s for that. There is room for 2,048 ordinary epochs, or 128 MiB, where there was room for four.
+
+The bug had a twin. Any error in reading a file, such as running out of descriptors, was answered `not_found`, which is final. Now only a file that is missing, cut or damaged is. The rest is `unavailable`.
+
+**The tests.** `TestVerdictsOutlastAWriteThatFails`, `TestVerdictsThatWereWrittenSurviveAPowerCut` and `TestAWatcherAnswersForEveryEpochOfALongFaultOfItsDiskAndThenWritesThemAll`.
+On real processes, each chain of the outside check ends with a power cut, and asks for every verdict again.
+
+**What it cost.** Three syncs in each epoch, which no answer waits for, and up to 3 s in stopping while the disk fails.
+
+**What was not taken.** The first trial set a timer to try again. That had no bound on its memory, still dropped the fifth epoch of a hang, and said `not_found` meanwhile.
+
+**What is left.** A watcher that is stopped while its disk takes nothing loses what it held, as one that lost its disk would.
