@@ -56,12 +56,37 @@ func (l *Layout) Secure() error {
 		}
 		l.TLS = issued
 	}
+	l.TLS = l.TLS.withKeysApart()
 	for _, host := range hosts {
 		if _, err := l.TLS.pairFor(host); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// withKeysApart leaves only certificates in the chains and in CA, which anyone may read once
+// they are written. A file that an operator brings may hold a private key as well.
+func (t *TLS) withKeysApart() *TLS {
+	apart := &TLS{}
+	if t.CA != nil {
+		apart.CA = certificatesIn(t.CA)
+	}
+	for _, pair := range t.Pairs {
+		apart.Pairs = append(apart.Pairs, KeyPair{certificatesIn(pair.Chain), pair.Key})
+	}
+	return apart
+}
+
+// certificatesIn never returns nil, which as a CA would stand for the system's roots.
+func certificatesIn(file []byte) []byte {
+	certificates := []byte{}
+	for block, rest := pem.Decode(file); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type == "CERTIFICATE" {
+			certificates = append(certificates, inPEM(block.Type, block.Bytes)...)
+		}
+	}
+	return certificates
 }
 
 // pairFor returns the first certificate that a client would accept from a host.
