@@ -77,3 +77,9 @@ func TestTheDocumentsQuoteWhatParamsDerives(t *testing.T) {
 		}
 	}
 }
+
+func TestTheReadmeSaysHowLongAFreeWithdrawalCanWait(t *testing.T) {
+	if !regexp.MustCompile(`free withdrawal[^.]* can wait an hour`).MatchString(documents(t)["../../README.md"]) {
+		t.Error("it does not, though half a million accounts can still delay one for that long")
+	}
+}

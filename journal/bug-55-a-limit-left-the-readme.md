@@ -1,0 +1,11 @@
+# Bug 55: a limit had left the README
+
+**How it showed.** The README no longer said that a free withdrawal can wait for an hour, though it still can. Only the protocol said so.
+
+**The cause.** The line was lost in a rewrite of the README, and no test looked for it.
+
+**The fix.** The line is back under "Limits". The wait itself is unchanged, and is within the bound that the protocol promises for free withdrawals.
+
+**The test.** `TestTheReadmeSaysHowLongAFreeWithdrawalCanWait`.
+
+**What it cost.** Nothing.
