@@ -194,8 +194,8 @@ func TestARelayThatNeverPlaysCannotKeepAValidatorFromCallingAnother(t *testing.T
 	x := newTarget(t, "--dishonest=2", "--providers=0", "--set=block_time=1s", "--set=trace_bits=18", "--set=epoch_blocks=4",
 		"--set=window=35", "--set=censorship_budget=10", "--set=absence_budget=10")
 	ports, leader := slices.Clone(x.seatPorts), int(must(x.ledger.Replica(x.ctx)).Leader-1)
-	first := 2 // A seat gets its first relay at this port, since the call before that only fetches the leader's notice.
-	if leader == 1 || leader == 2 {
+	first := 1 // A seat tries its followers in order, from its second port on.
+	if leader == 1 {
 		first++
 	}
 	var d decoy

@@ -3,6 +3,7 @@ package scenarios_test
 import (
 	"context"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -25,10 +26,11 @@ func TestAValidatorTakesASeatLateAndPlaysThroughAFollower(t *testing.T) {
 	defer func() { _, _ = d.Process.Signal(os.Interrupt), d.Wait() }()
 	ledger, secret := must(client.Dial(d.Replicas)), must(client.ReadKey(d.Key))
 	bond := must(ledger.Status(ctx)).Constants.Bond
-	follower := must(seat.DefaultPorts(d.Replicas))[must(ledger.Replica(ctx)).Leader%5]
+	ports, follower := slices.Repeat([]string{seat.NoPort}, 5), must(ledger.Replica(ctx)).Leader%5
+	ports[follower] = must(seat.DefaultPorts(d.Replicas))[follower]
 
 	listen := "127.0.0.1:" + strconv.Itoa(port+200)
-	v := validator(t, dir, d.Key, listen, follower)
+	v := validator(t, dir, d.Key, listen, ports...)
 	v.Stderr = t.Output()
 	if err := v.Start(); err != nil {
 		t.Fatal(err)

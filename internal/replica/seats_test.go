@@ -34,8 +34,9 @@ func (c *cluster) newPlayerFor(owner, playing int, members ...*member) *player {
 	}
 	p := &player{c: c}
 	config := seat.Config{Secret: secret(playing), Owner: account(owner), Chain: c.genesis.ID(), Authority: c.genesis.Authority}
+	config.Ports = slices.Repeat([]string{seat.NoPort}, len(c.members))
 	for _, m := range members {
-		config.Ports = append(config.Ports, m.seatAddr)
+		config.Ports[slices.Index(c.members, m)] = m.seatAddr
 	}
 	config.Oracle = func(_ context.Context, q seatwire.Question) seatwire.Answer {
 		stored, _ := p.answers.Load(q)

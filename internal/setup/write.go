@@ -196,7 +196,7 @@ func (w *writer) writeValidator(i int, d Listing) {
 		Chain: w.genesis.ID().String(), Authority: w.genesis.Authority.String(),
 		DataDir: DataDir, Listen: listenAddr(d.API), Public: w.public(),
 	}
-	for _, r := range w.replicasFrom(i) {
+	for _, r := range w.daemons.Replicas {
 		config.SeatPorts = append(config.SeatPorts, w.route(d, r, r.SeatPort))
 	}
 	w.writeDaemon(d, config)

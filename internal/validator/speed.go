@@ -22,7 +22,7 @@ func (v *Validator) measureHardware(ctx context.Context) params.Hardware {
 	level := make([]merkle.Hash, 2*hashes)
 	loop := timedLoop(bits)
 	return params.Hardware{
-		Replicas: len(v.options.Seat.Ports), LinkMbit: seatwire.DefaultMbit, Cores: v.Cores(),
+		Replicas: len(v.seat.Sources()), LinkMbit: seatwire.DefaultMbit, Cores: v.Cores(),
 		HashNs: bestTime(func() { batchhash.Pairs(level, level) }) / hashes,
 		StepNs: bestTime(func() { _, _, _ = loop.Execute(ctx) }) / (1 << bits), // it fails only if ctx has ended
 	}

@@ -22,7 +22,7 @@ func playWith(t *testing.T, oracle Oracle) (*Client, *seatwire.Conn, <-chan erro
 	if err != nil {
 		t.Fatal(err)
 	}
-	c := New(Config{Secret: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), Authority: credentials[0].Authority, Oracle: oracle})
+	c := New(Config{Secret: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), Authority: credentials[0].Authority, Ports: []string{"replica"}, Oracle: oracle})
 	host := seatwire.NewHost(chain.ID{}, credentials[0], seatwire.TimingOf(time.Second))
 	host.Seat([]seatwire.Seat{{Owner: c.config.Seat(), Playing: c.config.Seat()}})
 	var guest seatwire.Guest

@@ -12,7 +12,19 @@ import (
 // PortOffset is how far above its public port a replica listens for seats, unless it is told otherwise.
 const PortOffset = 300
 
-// DefaultPorts works out the replicas' ports for seats from the addresses of their public ones.
+// NoPort stands in a list of ports for a replica that the seat is not to dial.
+const NoPort = "none"
+
+// placesOf ties each address to the place that it has in a list.
+func placesOf(ports []string) map[string]uint8 {
+	places := make(map[string]uint8, len(ports))
+	for i, address := range ports {
+		places[address] = uint8(i + 1)
+	}
+	return places
+}
+
+// DefaultPorts works out the replicas' ports for seats from the addresses of their public ones, and keeps their order.
 func DefaultPorts(replicas []string) ([]string, error) {
 	var ports []string
 	for _, address := range replicas {

@@ -171,7 +171,7 @@ func leadAfar(b *testing.B, replicas int, desk round.Desk, size int) (*Port, Vie
 	port.Lead(desk, view)
 
 	honest := player.New(player.Config{
-		Secret: secret(0), Authority: authority, Ports: []string{fmt.Sprint(farAddress, ":", farPort)},
+		Secret: secret(0), Authority: authority, Ports: append(slices.Repeat([]string{player.NoPort}, replicas-1), fmt.Sprint(farAddress, ":", farPort)),
 		Oracle: func(context.Context, seatwire.Question) seatwire.Answer { return make([]byte, size) },
 		Dial: func(ctx context.Context, address string) (conn net.Conn, err error) {
 			link.in(func() { conn, err = seatwire.DialTCP(ctx, address) })

@@ -1,0 +1,157 @@
+package seatwire_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+)
+
+// network is a seat with a path to each of two replicas. The path to the first is called "1", and the other "2".
+type network struct {
+	*meeting
+	hosts map[string]*seatwire.Host
+}
+
+func newNetwork(t *testing.T) network {
+	n := network{newMeeting(t), map[string]*seatwire.Host{}}
+	for replica, address := range []string{"1", "2"} {
+		n.boot(replica)
+		n.hosts[address] = n.host
+	}
+	n.caller = n.start()
+	return n
+}
+
+// start returns a new process with the seat's key.
+func (n network) start() *seatwire.Caller {
+	caller := seatwire.NewCaller(secret(1), id, n.authority)
+	caller.Places = map[string]uint8{"1": 1, "2": 2}
+	return caller
+}
+
+// call knocks as often as Caller.Call does. A call for a relay is passed on to the first replica.
+func (n network) call(caller *seatwire.Caller, address string, purpose seatwire.Purpose) (packet []byte, err error) {
+	err = seatwire.Unproved
+	for try := 0; try < 4 && errors.Is(err, seatwire.Unproved); try++ {
+		var finish func([]byte) (seatwire.Cipher, error)
+		packet, finish = caller.Knock(address, purpose)
+		guest, reply, refusal := n.hosts[address].Admit(packet, false, n.now)
+		if refusal == nil && purpose == seatwire.Relay {
+			_, reply, _ = n.hosts["1"].Admit(guest.Onward, true, n.now)
+		}
+		_, err = finish(reply)
+	}
+	return packet, err
+}
+
+func (n network) mustCall(address string, purpose seatwire.Purpose) []byte {
+	n.t.Helper()
+	packet, err := n.call(n.caller, address, purpose)
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	return packet
+}
+
+// notice is what anyone can fetch from a replica, with the ticket raised by some number.
+func (n network) notice(address string, purpose seatwire.Purpose, ahead uint64) []byte {
+	blank, _ := n.start().Knock(address, purpose)
+	_, frame, _ := n.hosts[address].Admit(blank, false, n.now)
+	ticket := frame[seatwire.HeaderSize+2:]
+	binary.LittleEndian.PutUint64(ticket, binary.LittleEndian.Uint64(ticket)+ahead)
+	return frame
+}
+
+func TestNoKnockForOneReplicaIsSentOnThePathToAnother(t *testing.T) {
+	n := newNetwork(t)
+	_, finish := n.caller.Knock("2", seatwire.Play)
+	_, err := finish(n.notice("1", seatwire.Play, 0))
+	if !errors.Is(err, seatwire.ErrMisplaced) {
+		t.Errorf("the other replica's notice gets %v", err)
+	}
+	packet, _ := n.caller.Knock("2", seatwire.Play)
+	_, _, err = n.hosts["1"].Admit(packet, false, n.now)
+	if err == nil {
+		t.Error("the other replica admits the next knock")
+	}
+}
+
+// He answers each knock with a notice of a ticket yet to come, with the leader's notice, or with a welcome in the leader's name.
+func TestOfTheKnocksThatAreKeptOnAPathOnlyOneIsEverGood(t *testing.T) {
+	for _, purpose := range []seatwire.Purpose{seatwire.Play, seatwire.Fetch, seatwire.Relay} {
+		n := newNetwork(t)
+		n.mustCall("1", seatwire.Play)
+		n.caller.Aim("2", 1)
+		var kept [][]byte
+		for i := range uint64(30) {
+			packet, finish := n.caller.Knock("2", purpose)
+			kept = append(kept, packet)
+			reply := n.notice("2", purpose, i/3)
+			switch {
+			case purpose == seatwire.Relay && i%3 == 1:
+				_, reply, _ = n.hosts["1"].Admit(packet[seatwire.KnockSize:], true, n.now)
+			case purpose == seatwire.Relay && i%3 == 2:
+				reply = n.notice("1", seatwire.Play, 0)
+				reply[seatwire.HeaderSize+1] = byte(seatwire.Relayed)
+			}
+			_, _ = finish(reply) // Only the next knock matters.
+		}
+		good := 0
+		for _, packet := range slices.Repeat(kept, 3) {
+			n.now = n.now.Add(time.Minute)
+			_, _, err := n.hosts["2"].Admit(packet, false, n.now)
+			if err == nil {
+				good++
+			}
+		}
+		if good != 1 {
+			t.Errorf("for purpose %d, %d of his knocks are admitted", purpose, good)
+		}
+	}
+}
+
+func TestARelayedKnockShowsNoBadgeAndIsGoodOnlyForItsOwnCall(t *testing.T) {
+	n := newNetwork(t)
+	direct := n.mustCall("1", seatwire.Play)
+	n.caller.Aim("1", 1)
+	n.caller.Aim("2", 1)
+	old, elsewhere := n.mustCall("2", seatwire.Relay), n.mustCall("1", seatwire.Relay) // The leader admits both ways at one time.
+	if bytes.Contains(old, direct[seatwire.BadgeOffset:][:len(seatwire.Badge{})]) {
+		t.Error("the follower's path is shown the leader's badge")
+	}
+
+	n.now = n.now.Add(time.Minute)
+	_, finish := n.caller.Knock("2", seatwire.Relay)
+	_, _ = finish(n.notice("2", seatwire.Relay, 0)) // This only tells it the ticket.
+	fresh, _ := n.caller.Knock("2", seatwire.Relay)
+	for _, other := range [][]byte{old, elsewhere} {
+		_, _, err := n.hosts["2"].Admit(slices.Concat(fresh[:seatwire.KnockSize], other[seatwire.KnockSize:]), false, n.now)
+		if !errors.Is(err, seatwire.Unreadable) {
+			t.Errorf("a knock from another call gets %v", err)
+		}
+	}
+	n.mustCall("2", seatwire.Relay)
+}
+
+// He holds the paths of one, and spends its next knock the moment that the replica would admit a call.
+func TestTheKnocksOfOneValidatorCannotKeepItsTwinOut(t *testing.T) {
+	n := newNetwork(t)
+	twin := n.start()
+	for step := range 30 {
+		n.now = n.now.Add(100 * time.Millisecond)
+		_, _ = n.call(n.caller, "1", seatwire.Play) // Most are too soon.
+		if step%11 != 5 {
+			continue
+		}
+		_, err := n.call(twin, "1", seatwire.Play)
+		if err == nil {
+			return
+		}
+	}
+	t.Error("the twin is kept out")
+}
