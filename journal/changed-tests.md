@@ -115,3 +115,8 @@ A reader who did not write `3f2640a` found it **as strict**: it cancels and clos
 `503ef95` broke `TestEachBlockIsFollowedAtOnceByAHeadThatShowsTheBackingAndAnyMiss`, whose idle seat joined in the middle of a round and was to be told of a miss. That is the behaviour which the attack used.
 Both of its seats now play one round first. Its assertions are the same, and it fails if a miss is never reported, or always.
 A reader who did not write `31044b6` found it **as strict**: its assertions and limits are unchanged, it reads only heads that follow the added round, and it fails if a miss is reported never, always, only for a late turn, or for every turn that was not late.
+
+**The backup's tests follow the new command** ([bugs 12](bug-12-a-backup-that-never-paid-again.md) and [13](bug-13-a-backup-lost-its-blocks.md)). Not yet checked by someone else.
+`backUp` in `retention_test.go` and `backup` in `tools/repro/lib.sh` copied files as rsync did, and now run `kestrel backup`. Their callers' assertions are the same.
+`backup-across-a-record.sh` slowed rsync to 50 kB/s. It now delays each write of a block to about the same speed, begins the epoch at the same moment, and also fails if the backup does, or if no record falls within it.
+`backup-of-a-refilled-replica.sh` now also fails if any backup does.

@@ -31,6 +31,7 @@ type commands struct {
 	Init        initCmd        `cmd:"" group:"operators" help:"Write the genesis, keys and certificates for daemons on separate machines."`
 	Replica     replicaCmd     `cmd:"" group:"operators" aliases:"ledger" help:"Run a replica of the ledger."`
 	SafeToStop  safeToStopCmd  `cmd:"" group:"operators" help:"Say whether the ledger can do without a replica and its disk."`
+	Backup      backupCmd      `cmd:"" group:"operators" help:"Bring a backup of a replica up to date, and check it."`
 	Certify     certifyCmd     `cmd:"" group:"operators" help:"Give a replica's place to a key, as the chain's authority."`
 	Generations generationsCmd `cmd:"" group:"operators" help:"Show which key holds each replica's place, and who knows it."`
 	Validator   validatorCmd   `cmd:"" group:"operators" help:"Run a validator, which claims and defends each epoch's result."`

@@ -302,17 +302,15 @@ func (c *cluster) expectHistory(m *member, floor uint64, truth []*chain.Block) {
 	}
 }
 
-// backUp does what the runbook says: it copies a running replica's archive and states, file by file.
+// backUp does what the runbook says: it backs up a running replica, and puts a copy of that in place of a data directory.
 func backUp(t *testing.T, m *member) *vfs.MemFS {
+	_, err := backUpOn(t.Context(), m.disk, BackupConfig{"/data", backupDir, m.cfg.Genesis})
+	must(t, err)
 	backup := vfs.NewCrashableMem()
-	for _, dir := range []string{"/data/archive/snapshot", "/data/archive", "/data/states"} {
-		for _, path := range storagetest.Files(m.disk, "/data") {
-			if _, err := backup.Stat(path); err == nil || !strings.HasPrefix(path, dir) || strings.Contains(path, "/index/") {
-				continue
-			}
-			must(t, storage.MakeDir(backup, backup.PathDir(path)))
-			_ = vfs.CopyAcrossFS(m.disk, path, backup, path) // It may have just been deleted.
-		}
+	for _, path := range storagetest.Files(m.disk, backupDir) {
+		restored := "/data" + strings.TrimPrefix(path, backupDir)
+		must(t, storage.MakeDir(backup, backup.PathDir(restored)))
+		must(t, vfs.CopyAcrossFS(m.disk, path, backup, restored))
 	}
 	return backup
 }

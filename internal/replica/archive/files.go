@@ -1,0 +1,180 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
+)
+
+// Files is the label, the blocks and the snapshots of an archive that this process has not
+// opened. It takes no lock and leaves the index alone, so a backup can read the files of a running replica with it.
+type Files struct {
+	fs     vfs.FS
+	dir    string
+	blocks *segments
+}
+
+// FilesIn names the archive of a chain in a directory, which need not exist.
+func FilesIn(disk vfs.FS, dir string, id chain.ID) Files {
+	disk = storage.Forgiving{FS: disk}
+	return Files{disk, dir, &segments{fs: disk, dir: disk.PathJoin(dir, "blocks"), chain: id, dirty: map[string]bool{}}}
+}
+
+// Lock keeps a replica from opening the archive, and fails if one has it open.
+func (f Files) Lock() (io.Closer, error) {
+	if err := storage.MakeDir(f.fs, f.dir); err != nil {
+		return nil, fmt.Errorf("making %s: %w", f.dir, err)
+	}
+	return f.fs.Lock(f.fs.PathJoin(f.dir, "LOCK"))
+}
+
+// Chain reads the label, which names the chain that the archive was started for.
+func (f Files) Chain() (chain.ID, error) {
+	label, err := storage.Read(f.fs, f.fs.PathJoin(f.dir, labelFile))
+	if err != nil {
+		return chain.ID{}, fmt.Errorf("reading the label of %s: %w", f.dir, err)
+	}
+	r := wire.NewReader(label)
+	if err := wire.CheckVersion(f.dir, r.U32(), format); err != nil {
+		return chain.ID{}, err
+	}
+	return r.B32(), r.Done()
+}
+
+// PutLabel writes the label, durably.
+func (f Files) PutLabel() error {
+	var label wire.Writer
+	label.U32(format)
+	label.B32(f.blocks.chain)
+	return storage.Write(f.fs, f.fs.PathJoin(f.dir, labelFile), label)
+}
+
+// Block reads a block, and checks it against its digest and its own header.
+func (f Files) Block(height uint64) (*chain.Block, Marked, error) {
+	r, err := f.blocks.read(height)
+	if err != nil {
+		return nil, Marked{}, fmt.Errorf("reading block %d: %w", height, err)
+	}
+	b, err := chain.DecodeBlock(r.Encoded)
+	if errors.Is(err, wire.ErrVersion) {
+		return nil, Marked{}, fmt.Errorf("reading block %d: %w", height, err)
+	}
+	if err != nil || b.Height != height || b.Verify() != nil {
+		return nil, Marked{}, fmt.Errorf("block %d in %s: %w", height, f.dir, storage.ErrDigest)
+	}
+	return b, r, nil
+}
+
+// Span runs from the first good block to the last. Both are 0 if no file holds one,
+// and listed says whether there are any files of blocks at all.
+func (f Files) Span() (span Range, listed bool, err error) {
+	files, err := f.blocks.files()
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return Range{}, false, fmt.Errorf("listing %s: %w", f.blocks.dir, err)
+	}
+	// A failure that is not damage ends the search as a good block does.
+	var failure error
+	found := func(height uint64) bool {
+		_, err := f.blocks.read(height)
+		if !storage.IsDamage(err) {
+			failure = errors.Join(failure, err)
+		}
+		return !storage.IsDamage(err)
+	}
+	for _, r := range slices.Backward(files) {
+		for height := r.Last; span.Last == 0 && height >= max(r.First, 1); height-- {
+			if found(height) {
+				span.Last = height
+			}
+		}
+	}
+	for _, r := range files {
+		for height := max(r.First, 1); span.First == 0 && height <= min(r.Last, span.Last); height++ {
+			if found(height) {
+				span.First = height
+			}
+		}
+	}
+	return span, len(files) > 0, failure
+}
+
+// Put adds a block to a draft of the archive base. The draft's file starts as a copy of base's,
+// byte for byte, so that it can take that one's place without losing a block.
+func (f Files) Put(r Marked, base Files) error {
+	path, _ := f.blocks.locate(r.Height)
+	if _, begun := f.blocks.dirty[path]; !begun {
+		if err := f.copySegment(r.Height, base); err != nil {
+			return fmt.Errorf("copying the file of block %d: %w", r.Height, err)
+		}
+		f.blocks.distrust(r.Height)
+	}
+	err := f.blocks.write(r)
+	if err == nil {
+		_, err = f.blocks.read(r.Height)
+	}
+	if err != nil {
+		return fmt.Errorf("writing block %d: %w", r.Height, err)
+	}
+	return nil
+}
+
+func (f Files) copySegment(height uint64, base Files) error {
+	from, _ := base.blocks.locate(height)
+	to, _ := f.blocks.locate(height)
+	_, err := base.fs.Stat(from)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return vfs.CopyAcrossFS(base.fs, from, f.fs, to)
+}
+
+// Sync makes the blocks that Put has written survive a power cut.
+func (f Files) Sync() error { return f.blocks.sync() }
+
+// Snapshots returns those that match their digests, the newer first.
+func (f Files) Snapshots() (good []Marked, err error) {
+	for _, name := range snapshotFiles {
+		var snapshot Marked
+		data, err := storage.Read(f.fs, f.fs.PathJoin(f.dir, name))
+		if err == nil {
+			snapshot, err = DecodeMarked(data)
+		}
+		if err == nil {
+			good = append(good, snapshot)
+		} else if !storage.IsDamage(err) {
+			return nil, fmt.Errorf("reading %s: %w", name, err)
+		}
+	}
+	if len(good) == 2 && good[0].Height < good[1].Height {
+		slices.Reverse(good)
+	}
+	return good, nil
+}
+
+// PutSnapshot writes one snapshot to both files, durably, so that either can stand in for the other.
+func (f Files) PutSnapshot(snapshot Marked) error {
+	var mark wire.Writer
+	snapshot.write(&mark)
+	for _, name := range snapshotFiles {
+		path := f.fs.PathJoin(f.dir, name)
+		err := storage.Write(f.fs, path, mark, snapshot.Encoded)
+		if err == nil {
+			err = storage.Check(f.fs, path)
+		}
+		if err != nil {
+			return fmt.Errorf("writing %s: %w", name, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,224 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/genesisdir"
+	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
+	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+)
+
+// A backup is a data directory without a log or an index. It holds the genesis, a snapshot of its last
+// block, the states that the ledger kept at that block, and all the blocks that it has ever been given.
+// Nothing else is read from the replica, so no key or other word of an operator can end up in it.
+//
+// A run writes all that is new to a draft (backupdraft.go), and commits the draft in one step once that
+// is known to restore. So wherever the run ends, the directory is the last backup or the new one.
+const (
+	// backupTries is how often a run starts afresh, because the replica has moved on or is mending itself.
+	backupTries = 5
+	backupPause = 500 * time.Millisecond
+
+	statesDir = "states"
+)
+
+var (
+	errOtherHistory = errors.New("the replica has another history than the backup, as it would after a restore: keep this backup, and give the new history a new directory")
+	errSourceLacks  = errors.New("the replica lacks what the backup needs")
+	errLeftOut      = errors.New("the backup was written, and restores, but leaves out some of the replica's blocks")
+)
+
+// BackupConfig names the directories of a backup.
+type BackupConfig struct {
+	DataDir string `arg:"" type:"path" help:"The replica's data directory, which is only read."`
+	To      string `arg:"" type:"path" name:"backup-dir" help:"The backup, which is made if it is not there."`
+	Genesis string `required:"" type:"path" placeholder:"DIR" help:"The chain's genesis."`
+}
+
+// BackupReport says what a backup holds.
+type BackupReport struct {
+	// First and Last are its oldest block and its newest, which was made at Time.
+	First uint64    `json:"first"`
+	Last  uint64    `json:"last"`
+	Time  time.Time `json:"time"`
+	// RecordedEpoch is the epoch whose end state it holds, or 0 for the genesis.
+	RecordedEpoch uint64 `json:"recorded_epoch"`
+	// Added counts the blocks that this run copied.
+	Added uint64 `json:"added"`
+	// Lacking counts the blocks between the first and the last that it does not hold.
+	Lacking uint64 `json:"lacking"`
+}
+
+// Backup brings a backup up to date from the data directory of a replica, which may be running.
+// It returns both a report and an error if it wrote the backup, but had to leave blocks out.
+func Backup(ctx context.Context, cfg BackupConfig) (BackupReport, error) {
+	return backUpOn(ctx, vfs.Default, cfg)
+}
+
+func backUpOn(ctx context.Context, disk vfs.FS, cfg BackupConfig) (BackupReport, error) {
+	g, zipped, err := cfg.readGenesis(disk)
+	if err != nil {
+		return BackupReport{}, err
+	}
+	if err := checkArchive(disk, cfg.DataDir, g.ID(), true); err != nil {
+		return BackupReport{}, err
+	}
+	if err := checkIsBackup(disk, cfg.To); err != nil {
+		return BackupReport{}, err
+	}
+	lock, err := lockBackup(disk, cfg.To)
+	if err != nil {
+		return BackupReport{}, err
+	}
+	defer lock.Close()
+	draft := storage.Draft{FS: disk, Dir: cfg.To}
+	if err := errors.Join(draft.Finish(), draft.Discard()); err != nil {
+		return BackupReport{}, fmt.Errorf("clearing up after the last run: %w", err)
+	}
+	if err := checkArchive(disk, cfg.To, g.ID(), false); err != nil {
+		return BackupReport{}, err
+	}
+
+	d, err := cfg.writeDraft(ctx, disk, g, zipped)
+	if err != nil {
+		return BackupReport{}, errors.Join(fmt.Errorf("the backup is unchanged: %w", err), draft.Discard())
+	}
+	if err := draft.Commit(); err != nil {
+		return BackupReport{}, err
+	}
+	if err := d.states.Prune(); err != nil {
+		return d.report, fmt.Errorf("deleting the backup's old states: %w", err)
+	}
+	if d.leftOut > 0 {
+		return d.report, fmt.Errorf("%w, since block %d is missing or damaged there: run this again once the replica is whole", errLeftOut, d.leftOut)
+	}
+	return d.report, nil
+}
+
+// writeDraft starts afresh if the replica lacks something. Most often it has just recorded an
+// epoch, and deleted the state that was being copied. The parts that have been copied are kept.
+func (c BackupConfig) writeDraft(ctx context.Context, disk vfs.FS, g *genesis.Genesis, zippedGenesis []byte) (*backupDraft, error) {
+	dir := storage.Draft{FS: disk, Dir: c.To}.Path()
+	if err := storage.MakeDir(disk, dir); err != nil {
+		return nil, fmt.Errorf("making the draft's directory: %w", err)
+	}
+	held, _ := storage.Read(disk, filepath.Join(c.To, spareGenesis)) // Unzip refuses anything but the genesis.
+	if _, damage := genesisdir.Unzip(held, g.ID()); damage != nil {
+		if err := storage.Write(disk, filepath.Join(dir, spareGenesis), zippedGenesis); err != nil {
+			return nil, fmt.Errorf("copying the genesis: %w", err)
+		}
+	}
+	for try := 1; ; try++ {
+		if err := disk.RemoveAll(filepath.Join(dir, archiveDir)); err != nil {
+			return nil, fmt.Errorf("emptying the draft: %w", err)
+		}
+		d := &backupDraft{
+			genesis: g, source: archiveIn(disk, c.DataDir, g.ID()), held: archiveIn(disk, c.To, g.ID()), draft: archiveIn(disk, dir, g.ID()),
+			states: partstore.NewBackup(disk, filepath.Join(c.DataDir, statesDir), filepath.Join(c.To, statesDir), filepath.Join(dir, statesDir)),
+		}
+		err := d.write(ctx)
+		if !errors.Is(err, errSourceLacks) || try == backupTries || !wait.For(ctx, backupPause) {
+			return d, err
+		}
+	}
+}
+
+func archiveIn(disk vfs.FS, dataDir string, id chain.ID) archive.Files {
+	return archive.FilesIn(disk, filepath.Join(dataDir, archiveDir), id)
+}
+
+// readGenesis falls back on a spare copy if the operator's is damaged, as the replica does.
+func (c BackupConfig) readGenesis(disk vfs.FS) (g *genesis.Genesis, zipped []byte, err error) {
+	g, err = genesisdir.Read(c.Genesis)
+	if err == nil {
+		var buffer bytes.Buffer
+		err = genesisdir.Zip(&buffer, c.Genesis)
+		zipped = buffer.Bytes()
+	}
+	if err == nil {
+		_, err = genesisdir.Unzip(zipped, g.ID())
+	}
+	if err == nil {
+		return g, zipped, nil
+	}
+	id, _ := archiveIn(disk, c.DataDir, chain.ID{}).Chain() // Without the id, Unzip refuses every copy.
+	for _, dir := range []string{c.DataDir, c.To} {
+		zipped, _ = storage.Read(disk, filepath.Join(dir, spareGenesis))
+		spare, damage := genesisdir.Unzip(zipped, id)
+		if damage == nil {
+			return spare, zipped, nil
+		}
+	}
+	return nil, nil, fmt.Errorf("reading the genesis: %w", err)
+}
+
+// checkArchive refuses a directory of another chain or format. If its label is damaged, the blocks must speak for it:
+// those of another chain or format would all look damaged, and be written over.
+func checkArchive(disk vfs.FS, dataDir string, id chain.ID, needsBlocks bool) error {
+	files := archiveIn(disk, dataDir, id)
+	labelled, damage := files.Chain()
+	if damage == nil && labelled != id {
+		return fmt.Errorf("%s: %w than the genesis", dataDir, archive.ErrOtherChain)
+	}
+	if damage != nil && !storage.IsDamage(damage) {
+		return damage
+	}
+	span, listed, err := files.Span()
+	if err == nil && span.Last == 0 && (needsBlocks || listed && damage != nil) {
+		return fmt.Errorf("%s holds no good block of chain %s", dataDir, id)
+	}
+	return err
+}
+
+// checkIsBackup refuses a directory that holds anything that no backup does, such as a replica's log.
+func checkIsBackup(disk vfs.FS, dir string) error {
+	names, err := disk.List(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("listing the backup: %w", err)
+	}
+	known := []string{archiveDir, statesDir, spareGenesis, storage.DraftDir, storage.CommittedDir, "lost+found"}
+	for _, name := range names {
+		if !slices.Contains(known, name) && !strings.HasPrefix(name, ".") {
+			return fmt.Errorf("%s holds %q, so it is not a backup: name the data directory first, and then a directory of the backup's own", dir, name)
+		}
+	}
+	return nil
+}
+
+// lockBackup takes the lock that a replica takes, so it keeps out both another run and a replica that is started on the backup.
+func lockBackup(disk vfs.FS, dir string) (io.Closer, error) {
+	lock, err := archiveIn(disk, dir, chain.ID{}).Lock()
+	if err != nil {
+		return nil, fmt.Errorf("locking %s, which another backup or a replica may be using: %w", dir, err)
+	}
+	return lock, nil
+}
+
+// finishBackup readies a data directory that is a copy of a backup, if that was cut short just after its commit.
+func finishBackup(disk vfs.FS, dataDir string) error {
+	draft := storage.Draft{FS: disk, Dir: dataDir}
+	_, err := disk.Stat(draft.Path())
+	if errors.Is(err, fs.ErrNotExist) && !draft.Unfinished() {
+		return nil
+	}
+	lock, err := lockBackup(disk, dataDir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(draft.Finish(), draft.Discard(), lock.Close())
+}

@@ -1,0 +1,242 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
+	"github.com/kestrel-bridge/kestrel/internal/replica/partstore"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/rules/judge"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
+)
+
+// backupDraft is one try at writing all that a backup lacks. It goes in three steps.
+//
+// It executes the replica's new blocks on the backup's own snapshot, which gives the ledger at the
+// last block. It then copies the states which that ledger names, at once, since the replica deletes them at its next record.
+// Last it goes down the chain from that block, and copies a block only if the one after it names it as its parent.
+// So all that it adds is of one history, and the backup's old blocks must be found on the way.
+type backupDraft struct {
+	genesis             *genesis.Genesis
+	source, held, draft archive.Files // the replica's, the backup's, and what is to be added to the backup
+	states              *partstore.Backup
+
+	// offered and kept span the blocks of the replica and of the backup. The end of kept is
+	// no lower than the backup's snapshots, whose blocks' hashes are in heads.
+	offered, kept archive.Range
+	heads         map[uint64]chain.Hash
+
+	report BackupReport
+	// leftOut is a block that the replica could not supply, and beyond which it has others. It is 0 if there is none.
+	leftOut uint64
+}
+
+// replayed is a ledger, with the mark of its last block.
+type replayed struct {
+	*ledger.Ledger
+	mark archive.Mark
+}
+
+func (d *backupDraft) write(ctx context.Context) error {
+	snapshots, err := d.survey()
+	if err != nil {
+		return err
+	}
+	tip, err := d.replayFurthest(ctx, snapshots)
+	if err != nil {
+		return err
+	}
+	for _, e := range tip.KeptStates() {
+		err := d.states.Add(ctx, e.End)
+		switch lacking := errors.Is(err, partstore.ErrLacking); {
+		case lacking && e.RecordedAt == 0: // The replicas are still asking a validator for this one, and would again after a restore.
+		case lacking:
+			return fmt.Errorf("%w: the recorded state of epoch %d: %w", errSourceLacks, e.Number, err)
+		case err != nil:
+			return err
+		}
+	}
+	d.report = BackupReport{Last: tip.Height(), Time: time.UnixMilli(tip.Head().Time), RecordedEpoch: tip.RecordedEpoch()}
+	if err := d.mergeBlocks(ctx, tip); err != nil {
+		return err
+	}
+	return errors.Join(d.draft.Sync(), d.draft.PutLabel(), d.draft.PutSnapshot(archive.Marked{Mark: tip.mark, Encoded: tip.Snapshot()}))
+}
+
+// survey finds what each side holds. It returns the snapshots to replay from, the backup's first.
+func (d *backupDraft) survey() ([]archive.Marked, error) {
+	own, err1 := d.held.Snapshots()
+	theirs, err2 := d.source.Snapshots()
+	kept, _, err3 := d.held.Span()
+	offered, _, err4 := d.source.Span()
+	d.kept, d.offered, d.heads = kept, offered, map[uint64]chain.Hash{}
+	for _, snapshot := range own {
+		if err := ledger.CheckSnapshotVersion(snapshot.Encoded); err != nil {
+			return nil, err
+		}
+		d.heads[snapshot.Height] = ledger.SnapshotHead(snapshot.Encoded).Hash()
+		d.kept.Last = max(d.kept.Last, snapshot.Height)
+	}
+	return slices.Concat(own, theirs), errors.Join(err1, err2, err3, err4)
+}
+
+// foundBlock is a block that one of the two sides holds. Its Block is nil if neither has a good copy.
+type foundBlock struct {
+	*chain.Block
+	marked archive.Marked
+	held   bool // by the backup
+}
+
+// find prefers the backup's copy of a block. If the backup's disk fails to answer, that is an error and not damage, since the block may still be there.
+func (d *backupDraft) find(height uint64) (foundBlock, error) {
+	if height <= d.kept.Last {
+		b, marked, err := d.held.Block(height)
+		absent := slices.ContainsFunc([]error{fs.ErrNotExist, storage.ErrDigest, io.EOF, io.ErrUnexpectedEOF}, func(e error) bool { return errors.Is(err, e) })
+		if !absent {
+			return foundBlock{b, marked, true}, err
+		}
+	}
+	b, marked, err := d.source.Block(height)
+	if storage.IsDamage(err) {
+		return foundBlock{}, nil
+	}
+	return foundBlock{b, marked, false}, err
+}
+
+// replayFurthest tries each snapshot, and then the genesis, until one leads to the last block that either side has.
+// If none does, it settles for the furthest, but never for less than the backup had.
+func (d *backupDraft) replayFurthest(ctx context.Context, snapshots []archive.Marked) (best replayed, err error) {
+	for _, snapshot := range append(snapshots, archive.Marked{}) {
+		l, err := d.replay(ctx, snapshot)
+		if err != nil {
+			return replayed{}, err
+		}
+		if l.mark.Height > best.mark.Height {
+			best = l
+		}
+		if best.mark.Height >= max(d.offered.Last, d.kept.Last) {
+			break
+		}
+	}
+	if best.mark.Height < max(d.kept.Last, 1) {
+		return replayed{}, fmt.Errorf("%w: no good snapshot is followed by every block up to %d", errSourceLacks, max(d.kept.Last, d.offered.Last))
+	}
+	if best.mark.Height < d.offered.Last {
+		d.leftOut = best.mark.Height + 1
+	}
+	return best, nil
+}
+
+// replay executes the blocks after a snapshot, or after the genesis if that is zero. The mark
+// that it returns is zero if the snapshot is of no use.
+func (d *backupDraft) replay(ctx context.Context, snapshot archive.Marked) (replayed, error) {
+	fresh, err := ledger.New(d.genesis, judge.Check)
+	if err != nil {
+		return replayed{}, fmt.Errorf("making the first ledger: %w", err)
+	}
+	l := replayed{Ledger: fresh}
+	if snapshot.Height > 0 {
+		b, err := d.find(snapshot.Height)
+		if err != nil || b.Block == nil || l.Restore(snapshot.Encoded) != nil || l.Head() != b.Header {
+			return replayed{}, err
+		}
+		l.mark = b.marked.Mark
+	}
+	if err := d.advance(ctx, &l, max(d.offered.Last, d.kept.Last)); err != nil {
+		return replayed{}, err
+	}
+	// That may have taken long, and the replica keeps only the states of its present blocks.
+	now, _, err := d.source.Span()
+	if err == nil {
+		err = d.advance(ctx, &l, now.Last)
+	}
+	return l, err
+}
+
+// advance executes blocks up to a height, and stops early at one that neither side has.
+func (d *backupDraft) advance(ctx context.Context, l *replayed, until uint64) error {
+	for l.Height() < until && ctx.Err() == nil {
+		b, err := d.find(l.Height() + 1)
+		if err != nil || b.Block == nil {
+			return err
+		}
+		if l.Height() > 0 && l.Height() <= d.kept.Last && b.Parent != l.Head().Hash() {
+			return fmt.Errorf("block %d: %w", l.Height(), errOtherHistory)
+		}
+		if err := l.Apply(b.Block); err != nil {
+			return fmt.Errorf("executing the blocks: %w", err)
+		}
+		l.mark = b.marked.Mark
+	}
+	return ctx.Err()
+}
+
+// mergeBlocks reads every block of the backup, from the tip down, and drafts those that it lacks or has damaged.
+func (d *backupDraft) mergeBlocks(ctx context.Context, tip replayed) error {
+	if err := d.checkReplicaBehind(); err != nil {
+		return err
+	}
+	// Even the shortest retention keeps the blocks from needed on, so a restored ledger cannot do without them.
+	needed, oldest := firstKept(tip.Ledger, 1), d.offered.First
+	if d.kept.First > 0 {
+		oldest = min(oldest, d.kept.First)
+	}
+	var count, broken uint64
+	want := tip.Head().Hash() // It is zero below a block that is missing, where nothing vouches for the replica's blocks.
+	for height := tip.Height(); height >= max(min(oldest, needed), 1) && ctx.Err() == nil; height-- {
+		b, err := d.find(height)
+		if err != nil {
+			return err
+		}
+		head, known := d.heads[height]
+		vouched := want != chain.Hash{}
+		tied := b.Block != nil && b.Hash() == want
+		switch {
+		case vouched && (b.held && !tied || known && head != want):
+			return fmt.Errorf("block %d: %w", height, errOtherHistory)
+		case b.held:
+		case tied:
+			if err := d.draft.Put(b.marked, d.held); err != nil {
+				return err
+			}
+			d.report.Added++
+		case d.kept.Last > 0 && height > d.kept.Last:
+			return fmt.Errorf("%w: block %d, without which nothing shows that its chain continues the backup's, which ends at %d. "+
+				"If it has been pruned, back up a replica that keeps more, or keep this backup and start another", errSourceLacks, height, d.kept.Last)
+		case height >= needed:
+			return fmt.Errorf("%w: block %d", errSourceLacks, height)
+		default:
+			if vouched {
+				broken = height
+			}
+			if b.Block != nil {
+				d.leftOut = broken
+			}
+			want = chain.Hash{}
+			continue
+		}
+		want, d.report.First = b.Parent, height
+		count++
+	}
+	d.report.Lacking = d.report.Last + 1 - d.report.First - count
+	return ctx.Err()
+}
+
+// checkReplicaBehind compares the last block of a replica that has nothing new with the backup's. Otherwise
+// the runs after a restore would all succeed and copy nothing, until the new history was as long as the old.
+func (d *backupDraft) checkReplicaBehind() error {
+	theirs, _, err1 := d.source.Block(d.offered.Last)
+	own, _, err2 := d.held.Block(d.offered.Last)
+	if err1 == nil && err2 == nil && theirs.Header != own.Header {
+		return fmt.Errorf("block %d: %w", d.offered.Last, errOtherHistory)
+	}
+	return nil
+}

@@ -1,0 +1,94 @@
+package partstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
+)
+
+// ErrLacking reports a part of which neither a replica nor its backup has a good copy.
+var ErrLacking = errors.New("a part of the state is missing or damaged")
+
+// Backup copies states out of the directory of a store, which may be in use. It writes only
+// to a draft, whose files the caller moves into the backup.
+type Backup struct {
+	source, held, draft files
+	needed              map[parts.ID]bool
+}
+
+// NewBackup names the directories of the replica's states, the backup's and the draft's.
+func NewBackup(disk vfs.FS, source, held, draft string) *Backup {
+	return &Backup{files{disk, source}, files{disk, held}, files{storage.Forgiving{FS: disk}, draft}, map[parts.ID]bool{}}
+}
+
+// Add sees to it that the backup or the draft holds every part of a state, and checks each against its hash.
+func (b *Backup) Add(ctx context.Context, root trace.StateRoot) error {
+	packed, err := b.add(parts.IndexOf(root))
+	if err != nil {
+		return err
+	}
+	index, err := parts.DecodeIndex(root, packed)
+	if err != nil {
+		return fmt.Errorf("reading the index of state %s: %w", root, err)
+	}
+	for _, id := range index.IDs() {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if _, err := b.add(id); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *Backup) add(id parts.ID) (packed []byte, err error) {
+	b.needed[id] = true
+	for _, copied := range []files{b.held, b.draft} {
+		packed, err = copied.readChecked(id)
+		if !storage.IsDamage(err) {
+			return packed, err
+		}
+	}
+	packed, err = b.source.readChecked(id)
+	if storage.IsDamage(err) {
+		return nil, fmt.Errorf("%w: %w", ErrLacking, err)
+	}
+	if err == nil {
+		err = b.draft.write(id, packed)
+	}
+	if err == nil {
+		err = storage.Check(b.draft.fs, b.draft.path(id))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("copying %s: %w", id, err)
+	}
+	return packed, nil
+}
+
+// Prune deletes the backup's parts that belong to no state that was added. The draft must be in place.
+func (b *Backup) Prune() error {
+	if len(b.needed) == 0 {
+		return nil
+	}
+	if err := storage.MakeDir(b.held.fs, b.held.dir); err != nil {
+		return err
+	}
+	return b.held.removeAllBut(b.needed)
+}
+
+// readChecked is read, and also checks the part against its hash.
+func (f files) readChecked(id parts.ID) (packed []byte, err error) {
+	packed, err = f.read(id)
+	if err == nil {
+		_, err = partclient.Unpack(id, packed)
+	}
+	return packed, err
+}
