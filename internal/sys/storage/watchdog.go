@@ -7,12 +7,16 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // Watchdog notices a call to the disk that does not return. Such a call cannot be
 // cancelled, and whoever made it cannot report it, so someone else has to look.
+//
+// A call that finds too many files open is tried until it succeeds. The stores would take the error for the
+// end of their disk, though it passes once some connections close. If it lasts, it is noticed like any other hang.
 //
 // It counts ticks and never reads the time, so a process that was paused does not
 // blame its disk. The zero Watchdog is ready, and it is safe for concurrent use.
@@ -29,7 +33,11 @@ type Watchdog struct {
 type call struct {
 	what, path string
 	began      uint64
+	short      bool // It has found that no more files can be opened.
 }
+
+// shortagePause is the time between the tries of a call that finds too many files open.
+const shortagePause = 5 * time.Millisecond
 
 // Tick lets one tick pass. It returns an error that names the oldest call, if
 // that has now lasted for more ticks than patience.
@@ -45,6 +53,9 @@ func (w *Watchdog) Tick(patience uint64) error {
 	}
 	if oldest == nil || w.now-oldest.began <= patience {
 		return nil
+	}
+	if oldest.short {
+		return fmt.Errorf("%s %s has not returned, since too many files are open", oldest.what, oldest.path)
 	}
 	return fmt.Errorf("%s %s has not returned", oldest.what, oldest.path)
 }
@@ -62,11 +73,18 @@ func (s subject) do(what string, act func() error) error {
 	if w.calls == nil {
 		w.calls = map[*call]struct{}{}
 	}
-	c := &call{what, s.path, w.now}
+	c := &call{what: what, path: s.path, began: w.now}
 	w.calls[c] = struct{}{}
 	w.mu.Unlock()
 
 	err := act()
+	for errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
+		w.mu.Lock()
+		c.short = true
+		w.mu.Unlock()
+		time.Sleep(shortagePause)
+		err = act()
+	}
 	if w.Full != nil && (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) {
 		w.Full()
 		select {}

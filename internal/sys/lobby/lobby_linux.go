@@ -1,0 +1,100 @@
+package lobby
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// Open adds a lobby to the common listener's port, in which so many calls may wait. From then on neither
+// accepts a call until it has sent something. The kernel renumbers the lobbies if one is closed, so close all at once.
+//
+// The port is made shareable only now, so that a second process with the same address still fails to start.
+func Open(common net.Listener, queue int) (lobby net.Listener, err error) {
+	err = control(common, func(first int) error {
+		address, badAddress := unix.Getsockname(first)
+		family, badFamily := unix.GetsockoptInt(first, unix.SOL_SOCKET, unix.SO_DOMAIN)
+		err := errors.Join(badAddress, badFamily, share(first))
+		if err != nil {
+			return err
+		}
+		fd, err := unix.Socket(family, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+		if err != nil {
+			return err
+		}
+		file := os.NewFile(uintptr(fd), "lobby")
+		defer file.Close()
+		only, err := unix.GetsockoptInt(first, unix.IPPROTO_IPV6, unix.IPV6_V6ONLY)
+		if err == nil {
+			_ = unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_V6ONLY, only) // It was just read from a socket like this one.
+		}
+		err = errors.Join(share(fd), unix.Bind(fd, address))
+		if err == nil {
+			err = unix.Listen(fd, queue)
+		}
+		if err == nil {
+			lobby, err = net.FileListener(file)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("opening a lobby: %w", err)
+	}
+	return lobby, nil
+}
+
+func share(fd int) error {
+	const silentSeconds = 5
+	return errors.Join(
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1),
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1),
+		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, silentSeconds),
+	)
+}
+
+// Steer replaces the routes of a port that has a lobby. The kernel looks for a badge at an offset in the first packet's payload.
+// If the payload is too short, its program stops with 0, which is the common listener. It takes no privilege.
+func Steer(common net.Listener, offset uint32, routes []Route) error {
+	const store, recall, ifEqual = unix.BPF_ST, unix.BPF_LD | unix.BPF_MEM, unix.BPF_JMP | unix.BPF_JEQ
+	program := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_ABS, K: offset}, {Code: store, K: 0},
+		{Code: unix.BPF_LD | unix.BPF_ABS, K: offset + 4}, {Code: store, K: 1},
+	}
+	for _, r := range routes {
+		program = append(program, []unix.SockFilter{
+			{Code: recall, K: 0}, {Code: ifEqual, K: binary.BigEndian.Uint32(r.Badge[:]), Jf: 3},
+			{Code: recall, K: 1}, {Code: ifEqual, K: binary.BigEndian.Uint32(r.Badge[4:]), Jf: 1},
+			{Code: unix.BPF_RET, K: uint32(r.Lobby)},
+		}...)
+	}
+	program = append(program, unix.SockFilter{Code: unix.BPF_RET, K: 0})
+	err := control(common, func(fd int) error {
+		return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
+	})
+	if err != nil {
+		return fmt.Errorf("giving the kernel a program that sorts calls: %w", err)
+	}
+	return nil
+}
+
+// Dialer makes calls whose first write travels with the last packet of TCP's handshake. Silent callers
+// can force a listener into SYN cookies, and it would then accept a call before its first bytes have come.
+//
+// With a badge, the first write also travels in the SYN, where the listener's kernel looks. Such a dial succeeds
+// at once, whether or not anyone listens. If the SYN is lost, the next goes without the badge.
+func Dialer(withBadge bool) *net.Dialer {
+	return &net.Dialer{Control: func(_, _ string, c syscall.RawConn) error {
+		return c.Control(func(fd uintptr) { // Each option only helps, so none may fail the call.
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, 1)
+			if withBadge {
+				_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_FASTOPEN_CONNECT, 1)
+				_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_FASTOPEN_NO_COOKIE, 1)
+			}
+		})
+	}}
+}
