@@ -22,7 +22,7 @@ func (v *Validator) scrape(s *scrape.Readings) {
 	s.Gauge("confirmed_epoch", "The last confirmed epoch that it has heard of.", float64(status.ConfirmedEpoch))
 	s.Gauge("rebuild_ratio", "How much of the work of catching up is done.", status.Rebuild)
 	s.Flag("false_confirmed", "1 once the ledger has confirmed another state than the true one.", status.Alarm != "")
-	s.Gauge("ticks_left", "The ticks that the best other claim would still have to gain to be confirmed.", float64(status.TicksLeft))
+	s.Gauge("ticks_left", "The fewest ticks after which another claim could be confirmed.", float64(status.TicksLeft))
 	s.Gauge("window_ticks", "The total that confirms a claim.", float64(window))
 	s.Gauge("moves_due", "Moves that were due when its last turn began.", float64(status.MovesDue))
 	s.Gauge("replayed_epochs", "The most confirmed epochs that one recovery had to execute again.", float64(status.ReplayedEpochs))

@@ -16,10 +16,14 @@ type state struct {
 	*machine.State
 	index  *parts.Index
 	places map[parts.ID]uint32
+
+	// The validator computed it from the state and the inbox with these roots. They are zero if it was only fetched.
+	start chain.StateRoot
+	inbox chain.Hash
 }
 
 func newState(s *machine.State) *state {
-	held := &state{s, s.Index(), map[parts.ID]uint32{}}
+	held := &state{State: s, index: s.Index(), places: map[parts.ID]uint32{}}
 	for _, e := range held.index.Entries {
 		held.places[e.ID()] = e.Place
 	}

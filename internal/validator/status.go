@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -57,9 +58,38 @@ func (o outlook) readiness() error {
 	case s.Stage != chain.Resting && o.states[s.Closed.Epoch] == nil:
 		return fmt.Errorf("executing epoch %d", s.Closed.Epoch)
 	case o.gameOpen():
-		return o.defence()
+		return cmp.Or(o.defence(), o.keptOut())
 	}
 	return nil
+}
+
+// owesAHistory reports whether a game is open, and the validator has yet to execute its epoch.
+func (o outlook) owesAHistory() bool { return o.gameOpen() && o.truth == nil }
+
+// keptOut returns an error while the true claim has lost more ticks in a row than all the moves of a path should cost it.
+func (o outlook) keptOut() error {
+	if o.manifest == nil || !o.showsBacking() {
+		return nil
+	}
+	if c := o.manifest.Constants; uint64(o.Losing) > c.PathMoves()*c.TicksPerMove {
+		return fmt.Errorf("its moves are not reaching the ledger: the true claim has lost the last %d ticks", o.Losing)
+	}
+	return nil
+}
+
+// showsBacking reports whether a fresh head about the open game has shown the seat's backing.
+func (o outlook) showsBacking() bool {
+	const lag = 2 // Someone on its path could otherwise hold its heads back, to hide how the game goes.
+	current := o.fresh(o.BackedAt) && o.Backed.Height+lag >= o.Newest.Height
+	return o.gameOpen() && current && o.Backed.Standing.Closed == o.Newest.Standing.Closed
+}
+
+// game is the head that best tells how the game stands. One from a replica that lacks the backing takes the true claim for a rival.
+func (o outlook) game() seatwire.Head {
+	if !o.showsBacking() {
+		return o.Newest
+	}
+	return o.Backed
 }
 
 // defence returns nil if the leader says that it is asking this seat for the moves of the open game.
@@ -78,16 +108,19 @@ func (o outlook) defence() error {
 	return nil
 }
 
-// lieAhead reports whether another claim has gained ticks while the true one is not even in the game.
-func (o outlook) lieAhead() bool { return o.Newest.Backed && !o.Newest.Claimed && o.Newest.Rival > 0 }
+// lieAhead reports whether ticks have passed while the true claim is not even in the game, or its moves are being kept out.
+func (o outlook) lieAhead() bool {
+	h := o.game()
+	return h.Backed && h.Rival > 0 && (!h.Claimed || o.keptOut() != nil)
+}
 
-// ticksLeft is how far the best other claim is from being confirmed.
+// ticksLeft is the fewest ticks after which another claim could be confirmed.
 func (o outlook) ticksLeft() uint64 {
 	if o.manifest == nil {
 		return 0
 	}
 	window := o.manifest.Constants.Window
-	return window - min(uint64(o.Newest.Rival), window)
+	return window - min(uint64(o.game().Rival), window)
 }
 
 // Ready returns nil if the validator would answer whatever is due. While a game
@@ -153,7 +186,7 @@ func (v *Validator) narrate(ctx context.Context) {
 			v.log.Error(errSeatless.Error())
 		}
 		seatless = o.seatless()
-		if epoch := o.Newest.Standing.Closed.Epoch; o.Newest.Backed && o.Newest.Rival > 0 && epoch > disputed {
+		if epoch := o.Newest.Standing.Closed.Epoch; o.game().Backed && o.game().Rival > 0 && epoch > disputed {
 			disputed = epoch
 			v.log.Warn("ALARM: a false claim has been made", "epoch", epoch, "ticks_left", o.ticksLeft())
 		}

@@ -92,8 +92,27 @@ func (d *Downloader) State(ctx context.Context, root chain.StateRoot, atHand fun
 // Inbox downloads an inbox's messages from the first'th on. It passes them to
 // deliver in order, as they arrive, and goes on downloading while deliver works.
 func (d *Downloader) Inbox(ctx context.Context, inbox chain.Inbox, first uint32, deliver func([]chain.Hash) error) error {
+	return d.inbox(ctx, inbox, first, nil, deliver)
+}
+
+// ErrOtherMessages means that an inbox does not begin with the messages that the caller has.
+var ErrOtherMessages = errors.New("the inbox begins with other messages")
+
+// RestOfInbox is Inbox for a caller that has some messages already, and no more than the inbox holds. If those
+// are not the inbox's first, it delivers nothing and fails with ErrOtherMessages, as soon as one part has shown that.
+func (d *Downloader) RestOfInbox(ctx context.Context, inbox, have chain.Inbox, deliver func([]chain.Hash) error) error {
+	if have.Messages >= inbox.Messages && have.Root != inbox.Root {
+		return ErrOtherMessages
+	}
+	return d.inbox(ctx, inbox, have.Messages, &have.Root, deliver)
+}
+
+func (d *Downloader) inbox(ctx context.Context, inbox chain.Inbox, first uint32, before *chain.Hash, deliver func([]chain.Hash) error) error {
 	ids, early := parts.InboxIDs(inbox, first), map[parts.ID][]byte{}
 	err := d.Parts(ctx, ids, func(id parts.ID, data []byte) error {
+		if before != nil && id.First == first && parts.RootBefore(id, data) != *before {
+			return ErrOtherMessages
+		}
 		early[id] = data
 		for ; len(ids) > 0 && early[ids[0]] != nil; ids = ids[1:] {
 			if err := deliver(parts.Messages(ids[0], early[ids[0]])); err != nil {

@@ -53,6 +53,19 @@ func New(g *genesis.Genesis) (*Ledger, error) {
 	return l, l.open(g)
 }
 
+// Restored returns the ledger that the same five replicas would keep after a restore from a backup of the genesis.
+func (l *Ledger) Restored(g *genesis.Genesis) (*Ledger, error) {
+	restored, err := New(g)
+	if err != nil {
+		return nil, err
+	}
+	restored.authority, restored.signer, restored.roster = l.authority, l.signer, nil
+	for _, own := range l.credentials {
+		restored.install(own)
+	}
+	return restored, nil
+}
+
 // Offer puts a move in the pool as if the sender had signed it.
 func (l *Ledger) Offer(sender chain.Key, move chain.Move) chain.Reason {
 	l.mu.Lock()

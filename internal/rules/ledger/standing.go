@@ -18,6 +18,12 @@ func (l *Ledger) Standing() chain.Standing {
 	return s
 }
 
+// RecordedInputs is the state and the inbox from which the recorded state came. Both are zero for the genesis.
+func (l *Ledger) RecordedInputs() (start chain.StateRoot, inbox chain.Inbox) {
+	e, _ := l.Epoch(l.RecordedEpoch())
+	return e.Start, chain.Inbox{Epoch: e.Number, Messages: e.Messages, Root: e.Inbox}
+}
+
 // Stage is what the epoch before the open one waits for.
 func (l *Ledger) Stage() chain.Stage {
 	closed, _ := l.Epoch(l.OpenEpoch() - 1)

@@ -43,6 +43,16 @@ func (id ID) ProofSize() int {
 // Messages returns the messages in a part of an inbox that has been checked.
 func Messages(id ID, data []byte) []chain.Hash { return chunksOf(data[id.ProofSize():]) }
 
+// RootBefore returns the root of the messages that come before a part of an inbox that has been checked.
+func RootBefore(id ID, data []byte) chain.Hash {
+	var tree merkle.Frontier
+	proof := chunksOf(data[1:id.ProofSize()])
+	for i, s := range cover(0, id.First) {
+		tree.Graft(s.height, proof[i])
+	}
+	return tree.Root(trace.InboxHeight)
+}
+
 // subtree is the full subtree over 2^height messages, from the first'th on.
 type subtree struct {
 	first  uint32
