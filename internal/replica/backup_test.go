@@ -371,6 +371,24 @@ func TestAnotherHistoryNeverEntersABackup(t *testing.T) {
 	}
 }
 
+func TestBlocksThatAReplicaHasGivenUpAreLeftOut(t *testing.T) {
+	r := newBackupRig(t)
+	old, s := r.open("/old"), r.open("/data")
+	old.grow(120)
+	s.grow(90)
+	s.fork = 1
+	s.grow(100)
+	stale := archiveIn(r.disk, "/data", r.genesis.ID())
+	for height := uint64(101); height <= 120; height++ {
+		b, err := old.archive.Read(height)
+		must(t, errors.Join(err, stale.Put(b, archiveIn(r.disk, "/none", r.genesis.ID()))))
+	}
+	if _, err := r.backUp("/data", nil); !errors.Is(err, errLeftOut) {
+		t.Errorf("the backup gave %v", err)
+	}
+	r.wantRestores(1, 100)
+}
+
 func TestAnotherChainAnEmptyDiskAndAReplicasOwnDirectoryAreRefused(t *testing.T) {
 	r := newBackupRig(t)
 	r.open("/data").grow(100)

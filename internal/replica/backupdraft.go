@@ -168,8 +168,11 @@ func (d *backupDraft) advance(ctx context.Context, l *replayed, until uint64) er
 		if err != nil || b.Block == nil {
 			return err
 		}
-		if l.Height() > 0 && l.Height() <= d.kept.Last && b.Parent != l.Head().Hash() {
-			return fmt.Errorf("block %d: %w", l.Height(), errOtherHistory)
+		if l.Height() > 0 && b.Parent != l.Head().Hash() {
+			if l.Height() <= d.kept.Last {
+				return fmt.Errorf("block %d: %w", l.Height(), errOtherHistory)
+			}
+			return nil // The replica's chain ends here. It has yet to write over the blocks that an accepted loss gave up.
 		}
 		if err := l.Apply(b.Block); err != nil {
 			return fmt.Errorf("executing the blocks: %w", err)
