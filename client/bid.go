@@ -115,11 +115,16 @@ type auction struct {
 
 // openAuction chooses the first tip.
 func (c *Client) openAuction(ctx context.Context, o Order) (*auction, error) {
+	if err := c.chain.meet("the order", o.Chain); err != nil {
+		return nil, err
+	}
 	status, err := c.Status(ctx)
 	if err != nil {
 		return nil, err
 	}
-	o.Move = LimitAccountFee(o.Move, status.AccountPrice)
+	if !o.NoAccountFee {
+		o.Move = LimitAccountFee(o.Move, status.AccountPrice)
+	}
 	a := &auction{client: c, constants: status.Constants.Chain(), order: o}
 	a.tip, _, err = a.currentTip(ctx)
 	return a, err

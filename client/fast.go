@@ -40,17 +40,24 @@ type Terms struct {
 	Least uint64
 }
 
-// Unsold says why a withdrawal was not sold. The same move may still be sent without
-// quotes. If an earlier call sold it, it now looks like an overdraft, so look its id up.
+// Unsold says why a withdrawal has not been sold so far. It is not final: until the order
+// expires, any copy that was ever sent may still be saved, so prepare no other. The same order may
+// be sent without quotes. If an earlier call sold it, it now looks like an overdraft, so look its id up.
 type Unsold struct {
 	// Overdraft says that every provider calls the withdrawal one. A liar may choose a moment when the others are silent.
 	Overdraft bool
 	// Why has a sentence for each provider.
 	Why []string
+
+	sent bool // This call has sent a copy.
 }
 
 func (u *Unsold) Error() string {
-	return "no provider bought the withdrawal: " + cmp.Or(strings.Join(u.Why, " "), "none is named")
+	text := "no provider bought the withdrawal: " + cmp.Or(strings.Join(u.Why, " "), "none is named")
+	if u.sent {
+		text += " It is signed, and may yet be made until its order expires."
+	}
+	return text
 }
 
 // maxFailures is how often one provider may fail a fast exit before it is asked no more.
@@ -73,7 +80,7 @@ func (c *Client) Sell(ctx context.Context, x FastExit, send func(context.Context
 		}
 		terms, carried := s.choose(s.gather(ctx, try), rates.Height, s.tip(rates, c.maxTip))
 		if len(carried) > 0 {
-			terms.Try = try
+			terms.Try, s.sent = try, true
 			receipt, err := send(ctx, terms)
 			if err != nil || receipt.Saved() {
 				return receipt, err
@@ -110,6 +117,7 @@ type selling struct {
 	FastExit
 	bidders []*bidder
 	outbid  bool
+	sent    bool
 }
 
 // bidder is a provider, as one fast exit sees it. It is known by its address, since keys are free.
@@ -260,7 +268,7 @@ func (s *selling) refused(carried []*bidder, reason chain.Reason) {
 }
 
 func (s *selling) unsold() *Unsold {
-	unsold := &Unsold{Overdraft: len(s.bidders) > 0}
+	unsold := &Unsold{Overdraft: len(s.bidders) > 0, sent: s.sent}
 	for _, b := range s.bidders {
 		unsold.Why = append(unsold.Why, b.addr+" "+b.why)
 		unsold.Overdraft = unsold.Overdraft && b.overdraft

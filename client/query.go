@@ -33,10 +33,15 @@ func query[Request any, Answer interface{ GetHeight() uint64 }](
 
 // Status describes the chain: its id, constants, head and totals.
 func (c *Client) Status(ctx context.Context) (*api.StatusResponse, error) {
-	status, err := query(ctx, c, api.LedgerClient.Status, &api.StatusRequest{})
-	if err == nil && c.KnowsChain() && status.ChainID() != c.chain {
-		return nil, fmt.Errorf("the replica is of chain %s, and not of %s", status.ChainID(), c.chain)
+	// The chain is checked first, since the height of another would have the client refuse every true answer.
+	ofOwnChain := func(replica api.LedgerClient, ctx context.Context, request *api.StatusRequest) (*api.StatusResponse, error) {
+		status, err := replica.Status(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		return status, c.chain.meet("the replica", status.ChainID())
 	}
+	status, err := query(ctx, c, ofOwnChain, &api.StatusRequest{})
 	if constants := status.GetConstants(); constants != nil {
 		c.heard(constants.BlockTimeNs / uint64(time.Millisecond))
 	}
@@ -46,6 +51,8 @@ func (c *Client) Status(ctx context.Context) (*api.StatusResponse, error) {
 // Replica asks the replica in use how it is. Unlike every other call it is
 // tried only once; use Pin to choose whom to ask.
 func (c *Client) Replica(ctx context.Context) (*api.ReplicaResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, onlyTryPatience)
+	defer cancel()
 	return c.replicas[c.current().replica].Replica(ctx, &api.ReplicaRequest{})
 }
 
@@ -90,6 +97,10 @@ func (c *Client) Move(ctx context.Context, id chain.MoveID) (*api.MoveResponse, 
 // is older than the replicas' retention. If the answer's Move is nil, it is safe to order
 // another in its place only if the answer's Height has also reached the order's expiry.
 func (c *Client) FindOrder(ctx context.Context, o Order) (*api.MoveResponse, error) {
+	// The replicas of another chain would say that no block holds it.
+	if err := c.chain.meet("the order", o.Chain); err != nil {
+		return nil, err
+	}
 	return query(ctx, c, api.LedgerClient.Move, &api.MoveRequest{Id: o.ID().String(), Expiry: o.Expiry})
 }
 

@@ -130,7 +130,7 @@ func TestAFastWithdrawalGoesTheFreeWayOnlyWhenAskedAndUnderTheSameID(t *testing.
 	out, complaint, _ := term.try(baited)
 	term.expect(baited, complaint, []string{"no provider bought it", "provider_dry", "without --fast"})
 	id := anID.FindString(out)
-	term.fail(typed("y n", baited), id, "the free way instead", "was not made")
+	term.fail(typed("y n", baited), "the free way instead", "you did not agree", "Order "+id+" may yet be made, up to block")
 	term.fail("kestrel status "+id, "no block up to")
 	term.run(typed("y y", baited), "the free way instead", "not a fast withdrawal", "Move "+id)
 	term.run("kestrel withdraw 7 --fast --providers "+bait.URL+",$KESTREL_PROVIDERS", "At least $6.92 will arrive", "$6.92 has arrived")

@@ -112,7 +112,9 @@ func TestACommandThatIsRunAgainMakesNoSecondMove(t *testing.T) {
 
 	// A refused move could be replayed after a top-up, so it too is sent again.
 	refused, _, _ := term.try("kestrel deposit 25 --key alice.key")
-	term.run(pay + " & " + pay + "; wait $!") // at once, and so two moves
+	first := term.startHeld(pay, "/Submit")
+	term.run(pay+" --anew", "This one makes a second") // at once, and two moves, as is asked for
+	first.finish("Saved in block")
 	term.run("kestrel deposit 25 --key alice.key", "with id "+anID.FindString(refused), "Saved in block")
 	term.run("kestrel balance "+alice, "Ledger   $15.49")
 	term.run("test -z $(find *.orders -name '*.json')")

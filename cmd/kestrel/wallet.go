@@ -34,28 +34,36 @@ type signFlags struct {
 	MaxTip    uint64 `type:"dollars" default:"1.00" help:"The most dollars to bid for a place in a crowded block."`
 	OrdersDir string `type:"path" placeholder:"DIR" help:"Where to keep an order until its fate is known. By default, beside the key file."`
 	Yes       bool   `short:"y" help:"Sign without asking. A command asks only on a terminal."`
-	Anew      bool   `env:"-" help:"If an earlier order for this move has expired or was rejected, make a new payment in its place."`
+	Anew      bool   `env:"-" help:"Make a new payment, though the same command is running, or its earlier order has expired or was rejected."`
 }
+
+// startedBy is the process that started this one, which is given another parent if that ends.
+var startedBy = os.Getppid()
 
 var errNoKey = errors.New("name your key file with --key or KESTREL_KEY; kestrel key new makes one")
 
 // ProvideWallet is kong's hook for the wallet that a command's Run takes. This one can only read.
-func (f walletFlags) ProvideWallet() (*wallet.Wallet, error) { return f.open() }
+func (f walletFlags) ProvideWallet() (*wallet.Wallet, error) { return f.open(f.Key + ".orders") }
 
-func (f walletFlags) open(options ...client.Option) (*wallet.Wallet, error) {
-	c, trust, err := f.dial(f.Replicas, append(options, client.WithChain(f.Chain))...)
+func (f walletFlags) open(ordersDir string, options ...client.Option) (*wallet.Wallet, error) {
+	id, named := f.Chain, f.Chain != chain.ID{}
+	if !named && f.Key != "" {
+		id = wallet.PinnedChain(ordersDir)
+	}
+	c, trust, err := f.dial(f.Replicas, append(options, client.WithChain(id))...)
 	if err != nil {
 		return nil, err
 	}
 	return &wallet.Wallet{
-		Ledger: c, Watchers: dialEach(f.Watchers, client.DialWatcher, trust), Timeout: f.Timeout,
+		Ledger: c, Watchers: dialEach(f.Watchers, client.DialWatcher, trust, client.WithChainOf(c)), Timeout: f.Timeout,
+		OrdersDir: ordersDir, ChainID: id, ChainNamed: named,
 		Out: os.Stdout, Notes: f.narration(), JSON: f.JSON,
 	}, nil
 }
 
-func dialEach[T any](addrs []string, dial func(string, ...client.Option) T, trust client.Option) (dialled []T) {
+func dialEach[T any](addrs []string, dial func(string, ...client.Option) T, options ...client.Option) (dialled []T) {
 	for _, addr := range addrs {
-		dialled = append(dialled, dial(addr, trust))
+		dialled = append(dialled, dial(addr, options...))
 	}
 	return dialled
 }
@@ -65,11 +73,12 @@ func (f signFlags) ProvideWallet() (*wallet.Wallet, error) {
 	if f.Key == "" {
 		return nil, errNoKey
 	}
-	w, err := f.open(client.WithMaxTip(f.MaxTip))
+	w, err := f.open(cmp.Or(f.OrdersDir, f.Key+".orders"), client.WithMaxTip(f.MaxTip))
 	if err != nil {
 		return nil, err
 	}
-	w.PrintOnly, w.Anew, w.OrdersDir = f.Print, f.Anew, cmp.Or(f.OrdersDir, f.Key+".orders")
+	w.PrintOnly, w.Anew = f.Print, f.Anew
+	w.Abandoned = func() bool { return os.Getppid() != startedBy }
 	if f.Print {
 		w.Notes = os.Stderr // so that the output is only the request
 	}

@@ -32,5 +32,5 @@ func (c *withdrawCmd) Run(ctx context.Context, w *wallet.Wallet) error {
 	if err != nil {
 		return err
 	}
-	return w.WithdrawFast(ctx, move, dialEach(c.Providers, client.DialProvider, trust), c.MaxCost, c.Wait)
+	return w.WithdrawFast(ctx, move, dialEach(c.Providers, client.DialProvider, trust, client.WithChainOf(w.Ledger)), c.MaxCost, c.Wait)
 }

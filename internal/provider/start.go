@@ -18,9 +18,6 @@ func (p *provider) newestBlock(ctx context.Context) (*chain.Block, error) {
 	if err != nil {
 		return nil, fmt.Errorf("asking how the ledger stands: %w", err)
 	}
-	if status.ChainID() != p.chain {
-		return nil, fmt.Errorf("%s serves chain %s, and the genesis is of %s", p.ledger.Addr(), status.Chain, p.chain)
-	}
 	for b, err := range p.ledger.Follow(ctx, max(status.Height, 1), client.GameOnly()) {
 		if err == nil && b.Results != b.Outcome.Digest() {
 			err = fmt.Errorf("block %d does not match its header", b.Height)

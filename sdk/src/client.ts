@@ -2,7 +2,7 @@ import type { Client as Rpc } from '@connectrpc/connect';
 import { bytesToHex, randomBytes } from '@noble/hashes/utils.js';
 
 import { chooseTip, DEFAULT_MAX_TIP, limitAccountFee, rebidMs } from './bid.js';
-import { dial, Failover, pause, type CallOptions } from './failover.js';
+import { dial, Failover, naming, pause, type CallOptions } from './failover.js';
 import { Selling, WORTH_ANOTHER_TRY, type Known, type Terms } from './fast.js';
 import { judge } from './feed.js';
 import { Ledger, Stage } from './gen/ledger_pb.js';
@@ -19,7 +19,7 @@ export interface ClientOptions {
   inOrder?: boolean;
   watchers?: string[];
   providers?: string[];
-  /** The chain's id. Without it, the client keeps to the first chain that it is told of. */
+  /** The chain's id, which every call names. Without it, the client keeps to the first chain that it meets in a status or an order. */
   chain?: string;
   /** Stands in for the global fetch. */
   fetch?: typeof globalThis.fetch;
@@ -97,6 +97,7 @@ export class Client {
   #height = 0n; // the highest in any answer
 
   constructor({ replicas, inOrder, watchers = [], providers = [], chain, fetch }: ClientOptions) {
+    fetch = naming(() => this.#chain, fetch);
     this.#replicas = new Failover(replicas, fetch, inOrder);
     this.#watchers = watchers.map((address) => dial(Watcher, address, fetch, MAX_STRANGERS_ANSWER));
     this.#providers = providers.map((address) => ({ address, rpc: dial(Provider, address, fetch, MAX_STRANGERS_ANSWER) }));
@@ -111,8 +112,8 @@ export class Client {
     const floor = this.#height;
     return this.#replicas.retry(async (replica, options) => {
       const answer = await replica[name](request, options);
-      if (answer.height < floor) throw new Error('the replica is behind an earlier answer');
       if (answer.$typeName === 'kestrel.v1.StatusResponse') this.#learn(answer);
+      if (answer.height < floor) throw new Error('the replica is behind an earlier answer');
       this.#saw(answer.height);
       return answer;
     }, options);
@@ -121,6 +122,11 @@ export class Client {
   #learn(status: StatusResponse) {
     if (status.chain !== (this.#chain ??= status.chain)) throw new Error(`the replica is of another chain, ${status.chain}`);
     this.#replicas.blockMs = Number(status.constants!.blockTimeNs / 1_000_000n);
+  }
+
+  // The replicas of another chain would say that no block holds an order, or that it is refused.
+  #keepTo({ chain }: Order) {
+    if (chain !== (this.#chain ??= chain)) throw new Error(`the order is of another chain, ${chain}`);
   }
 
   #saw(height: bigint) {
@@ -151,6 +157,7 @@ export class Client {
    * the ledger refuses it. It is safe to call again at any time, and however often.
    */
   async sendOrder(signer: Signer, order: Order, options: SendOptions = {}): Promise<Saved> {
+    this.#keepTo(order);
     const status = await this.ledger.status({}, options);
     const constants = status.constants!;
     order = new Order({ ...order, move: limitAccountFee(order.move, status.accountPrice) });
@@ -207,6 +214,7 @@ export class Client {
   }
 
   async #submit({ order, envelope }: Signed, options: CallOptions): Promise<Receipt> {
+    this.#keepTo(order);
     const { refusal, receipts, height } = await this.#replicas.retry((replica, o) => replica.submit({ envelope }, o), options, 5 / 4);
     if (refusal) throw new Refusal(refusal, order);
     const [receipt] = receipts;
@@ -231,6 +239,7 @@ export class Client {
   async sell(signer: Signer, order: Order, options: SellOptions = {}): Promise<Sold> {
     const { id, sender, move } = order;
     if (move.kind !== 'withdraw') throw new Error('only a withdrawal can be sold');
+    this.#keepTo(order);
     const selling = await this.#startSelling(sender, move.amount, options);
     let saved = false;
     for (; ; await pause(this.#replicas.blockMs / 2, options.signal)) {
@@ -245,8 +254,9 @@ export class Client {
       if (!selling.hopeful) break;
     }
     // Even if nobody would buy it now, an earlier call may have sold it.
-    const { withdrawal } = await this.ledger.withdrawal({ id, expiry: order.expiry }, options);
-    if (!withdrawal) throw saved ? new Error(`move ${id} is said to be saved, but no block holds it`) : selling.unsold();
+    const { withdrawal, height } = await this.ledger.withdrawal({ id, expiry: order.expiry }, options);
+    if (!withdrawal && saved) throw new Error(`move ${id} is said to be saved, but no block holds it`);
+    if (!withdrawal) throw height >= order.expiry ? new Refusal('expired', order) : selling.unsold(order.expiry);
     return { id, height: withdrawal.saved!.height, arrived: withdrawal.sale?.arrived };
   }
 

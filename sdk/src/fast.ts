@@ -27,7 +27,10 @@ export interface Terms {
   least: bigint;
 }
 
-/** No provider bought a withdrawal. Nothing was paid or spent, and the same order may still go the free way, with `sendOrder`. */
+/**
+ * No provider has bought a withdrawal so far. That is not final: until the order expires, any copy that was ever
+ * sent may still be saved, so prepare no other. The same order may go the free way, with `sendOrder`.
+ */
 export class Unsold extends Error {
   override readonly name = 'Unsold';
   constructor(
@@ -35,8 +38,11 @@ export class Unsold extends Error {
     readonly why: string[],
     /** Every provider calls the withdrawal an overdraft. A liar may choose a moment when the others are silent. */
     readonly overdraft: boolean,
+    /** The last height at which the order may yet be made. It is left out if only a price was asked for. */
+    readonly expiry?: bigint,
   ) {
-    super(`no provider bought the withdrawal: ${why.join(' ') || 'none is named'}`);
+    const pending = expiry === undefined ? '' : ` If the order was ever sent, it may yet be made up to block ${expiry}.`;
+    super(`no provider bought the withdrawal: ${why.join(' ') || 'none is named.'}${pending}`);
   }
 }
 
@@ -171,8 +177,8 @@ export class Selling {
     return this.#bidders.some((b) => b.hopeful && b.strikes < MAX_FAILURES);
   }
 
-  unsold(): Unsold {
+  unsold(expiry?: bigint): Unsold {
     const why = this.#bidders.map((b) => `${b.provider.address} ${b.why}`);
-    return new Unsold(why, why.length > 0 && this.#bidders.every((b) => b.reply?.overdraft));
+    return new Unsold(why, why.length > 0 && this.#bidders.every((b) => b.reply?.overdraft), expiry);
   }
 }

@@ -6,6 +6,7 @@ import {
   DEFAULT_MAX_TIP,
   formatDollars as dollars,
   Key,
+  limitAccountFee,
   parseDollars,
   type BalanceResponse,
   type StatusResponse,
@@ -32,6 +33,8 @@ interface Nodes {
 const PLAY_MONEY = 1000_00n;
 /** How long the ledger may be silent before the user is told. */
 const SILENCE_MS = 6000;
+/** How long the page's own node has to name the others. */
+const NODES_MS = 30_000;
 
 /** The page once it has a key. Three loops keep it current: one asks the ledger, one for the balance in Kestrel, and one for the feed. */
 class Wallet {
@@ -82,7 +85,9 @@ class Wallet {
   }
 
   async #start(signer: Key, move: Payment, least?: bigint) {
-    await this.#outbox.start(signer.address, move, { maxTip: this.#maxTip, least });
+    // The limit follows from the price that the user was shown, and is stored so that no later try raises it.
+    const limited = this.#standing ? (limitAccountFee(move, this.#standing.status.accountPrice) as Payment) : move;
+    await this.#outbox.start(signer.address, limited, { maxTip: this.#maxTip, least });
     await this.#draw().catch(() => {}); // the move is on its way, so no failure may say that it is not
     element('activity').querySelector('li')?.scrollIntoView({ block: 'nearest', behavior: 'smooth' });
   }
@@ -223,7 +228,7 @@ function askForKey(store: Store): Promise<void> {
 
 async function main() {
   if (!isSecureContext) throw new Error('this page came from another machine without TLS, so anyone on the way could have changed it');
-  const nodes: Nodes = await (await fetch('explorer/nodes')).json();
+  const nodes: Nodes = await (await fetch('explorer/nodes', { signal: AbortSignal.timeout(NODES_MS) })).json();
   if (!nodes.replicas?.length) throw new Error('this node serves no wallet, since its operator has not set wallet_replicas');
   const store = await Store.open().catch((error) => {
     throw new Error(`the wallet cannot open its storage in this browser, and has changed nothing: ${error.message}`);

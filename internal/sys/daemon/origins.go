@@ -39,6 +39,9 @@ func (c Public) allowedOrigins() (origins []string, err error) {
 	return origins, nil
 }
 
+// chainHeader is api.ChainHeader, in which a page names its chain.
+const chainHeader = "Kestrel-Chain"
+
 // preflightSeconds is how long a browser may remember that a call is allowed. Chromium takes no more.
 const preflightSeconds = 7200
 
@@ -50,6 +53,6 @@ func allowOrigins(origins []string, next http.Handler) http.Handler {
 	}
 	return cors.New(cors.Options{
 		AllowedOrigins: origins, AllowedMethods: []string{http.MethodPost}, MaxAge: preflightSeconds,
-		AllowedHeaders: connectcors.AllowedHeaders(), ExposedHeaders: connectcors.ExposedHeaders(),
+		AllowedHeaders: append(connectcors.AllowedHeaders(), chainHeader), ExposedHeaders: connectcors.ExposedHeaders(),
 	}).Handler(next)
 }

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -25,35 +26,76 @@ import (
 // account is topped up, so a second order could pay twice. So is one that Kestrel
 // is said to have rejected, since that may be only a watcher's word.
 //
-// The file is named after the order's id, and holds its JSON. The command that is
-// sending it holds a lock on it, which ends with that process. So two commands that
-// run at once make two orders, as they were asked to.
+// The file is named after the order's id, and holds its JSON. Each command that has taken
+// it up shares a lock on it, which ends with that process.
 type kept struct {
 	client.Order
 	path string
 	file *os.File // open while it is locked
 }
 
+// A file's name is the id, then any of these marks, and then orderSuffix.
 const (
-	orderSuffix    = ".json"
-	rejectedSuffix = ".rejected" + orderSuffix
-	chainFile      = "chain"
+	wholeMark    = ".whole"    // It was made for the whole stake, whatever that was.
+	rejectedMark = ".rejected" // Its owner has been told that Kestrel rejected it.
+	endingMark   = ".ending-"  // See forget. The boot's id follows.
+
+	orderSuffix = ".json"
+	chainFile   = "chain"
 )
 
 // release leaves the order to a later command.
 func (k *kept) release() { _ = k.file.Close() } // Nothing is left to write.
 
-// forget deletes the order.
-func (k *kept) forget() error {
-	return errors.Join(os.Remove(k.path), syncDir(filepath.Dir(k.path)))
+func (k *kept) marked(mark string) bool { return strings.Contains(filepath.Base(k.path), mark) }
+
+func (k *kept) rejected() bool { return k.marked(rejectedMark) }
+
+// rename returns once the new name would survive a power cut.
+func (k *kept) rename(path string) error {
+	if err := os.Rename(k.path, path); err != nil {
+		return err
+	}
+	k.path = path
+	return syncDir(filepath.Dir(path))
 }
 
-// markRejected notes that the owner has been told that Kestrel rejected the move.
-func (k *kept) markRejected() error {
-	return errors.Join(os.Rename(k.path, strings.TrimSuffix(k.path, orderSuffix)+rejectedSuffix), syncDir(filepath.Dir(k.path)))
+func (k *kept) mark(mark string) error {
+	if k.marked(mark) {
+		return nil
+	}
+	return k.rename(strings.TrimSuffix(k.path, orderSuffix) + mark + orderSuffix)
 }
 
-func (k *kept) rejected() bool { return strings.HasSuffix(k.path, rejectedSuffix) }
+// bootID differs each time that the machine starts. It is empty if the system does not say.
+func bootID() string {
+	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return strings.TrimSpace(string(id))
+}
+
+// forget deletes the order, unless the command turns out to have been stopped.
+//
+// A command that is killed once its order is gone pays again when it is run again, so nothing slow may
+// come after the deletion. But a power cut must not bring the order back, or it would pass for the next payment.
+// So the slow sync comes first, and is of a name under which the order counts only until the machine stops.
+func (k *kept) forget(stopped func() error) error {
+	path := k.path
+	if err := k.mark(endingMark + bootID()); err != nil {
+		return err
+	}
+	if err := stopped(); err != nil {
+		return errors.Join(err, k.rename(path))
+	}
+	return os.Remove(k.path)
+}
+
+// discard deletes an order that another has replaced.
+func (k *kept) discard() error {
+	if err := os.Remove(k.path); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return syncDir(filepath.Dir(k.path))
+}
 
 // failure says why an order that can do no more is thought to have moved no money.
 func (k *kept) failure() string {
@@ -61,6 +103,12 @@ func (k *kept) failure() string {
 		return fmt.Sprintf("order %s is said to have been rejected by Kestrel", k.ID())
 	}
 	return fmt.Sprintf("order %s is said to have expired unsaved at block %d", k.ID(), k.Expiry)
+}
+
+// pending says what is true of an order until it expires. A copy may be held up
+// anywhere on its way, and no refusal of another copy undoes it.
+func (k *kept) pending() string {
+	return fmt.Sprintf("Order %s may yet be made, up to block %d", k.ID(), k.Expiry)
 }
 
 // asksFor reports whether the order is for a move, whatever its tip and its price.
@@ -71,12 +119,12 @@ func (k *kept) asksFor(move chain.Move) bool {
 }
 
 // keep returns once the order would survive a power cut.
-func keep(dir string, o client.Order) (*kept, error) {
+func keep(dir string, o client.Order, marks string) (*kept, error) {
 	text, err := json.Marshal(o)
 	if err != nil {
 		return nil, err
 	}
-	k := &kept{Order: o, path: filepath.Join(dir, o.ID().String()+orderSuffix)}
+	k := &kept{Order: o, path: filepath.Join(dir, o.ID().String()+marks+orderSuffix)}
 	k.file, err = create(k.path, append(text, '\n'))
 	return k, err
 }
@@ -104,7 +152,7 @@ func create(path string, text []byte) (*os.File, error) {
 	return f, nil
 }
 
-func lock(f *os.File) error { return syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) }
+func lock(f *os.File) error { return syscall.Flock(int(f.Fd()), syscall.LOCK_SH|syscall.LOCK_NB) }
 
 func syncDir(path string) error { return storage.SyncDir(vfs.Default, path) }
 
@@ -119,7 +167,12 @@ func listKept(dir string) ([]*kept, error) {
 		if filepath.Ext(entry.Name()) != orderSuffix {
 			continue
 		}
-		k, err := readKept(filepath.Join(dir, entry.Name()))
+		path := filepath.Join(dir, entry.Name())
+		if _, boot, ending := strings.Cut(entry.Name(), endingMark); ending && boot != bootID()+orderSuffix {
+			_ = os.Remove(path) // A power cut undid its deletion. If this fails, it is passed over again.
+			continue
+		}
+		k, err := readKept(path)
 		if errors.Is(err, os.ErrNotExist) {
 			continue // Its command has just finished.
 		} else if err != nil {
@@ -145,26 +198,56 @@ func readKept(path string) (*kept, error) {
 	return k, nil
 }
 
-// take locks an order that listKept found. It reports false if another command
-// is sending the order, or has finished with it.
+// take shares the lock on an order that listKept found. It reports false if the order has since been finished.
 func (k *kept) take() (bool, error) {
 	var err error
 	k.file, err = os.Open(k.path)
-	if err == nil {
-		err = lock(k.file)
-	}
-	if err == nil {
-		_, err = os.Stat(k.path)
-	}
-	if err == nil {
-		return true, nil
-	}
-	k.release()
-	if errors.Is(err, syscall.EWOULDBLOCK) || errors.Is(err, os.ErrNotExist) {
+	if errors.Is(err, os.ErrNotExist) {
 		return false, nil
+	} else if err != nil {
+		return false, err
 	}
-	return false, err
+	// This waits only for another command's inUse, which holds the lock for an instant.
+	for tries := 0; tries < 1000; tries++ {
+		err = lock(k.file)
+		if !errors.Is(err, syscall.EWOULDBLOCK) {
+			break
+		}
+		time.Sleep(time.Millisecond)
+	}
+	if err != nil {
+		return false, fmt.Errorf("locking %s: %w", k.path, errors.Join(err, k.file.Close()))
+	}
+	return true, nil
 }
+
+// inUse reports whether another command has taken the order up too.
+func (k *kept) inUse() bool {
+	err := syscall.Flock(int(k.file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+	_ = lock(k.file) // Trying gave up the shared lock. Without that, another command takes this one to have ended.
+	return errors.Is(err, syscall.EWOULDBLOCK)
+}
+
+// revive undoes what forget had begun when its command was killed.
+func (k *kept) revive() error {
+	if !k.marked(endingMark) {
+		return nil
+	}
+	return k.rename(strings.TrimSuffix(k.path, endingMark+bootID()+orderSuffix) + orderSuffix)
+}
+
+// PinnedChain is the chain on which the key whose orders are in dir was first used, or zero if
+// that is not known. A command that makes a move reads it again, and reports any error.
+func PinnedChain(dir string) (id chain.ID) {
+	text, err := os.ReadFile(filepath.Join(dir, chainFile))
+	if err != nil || id.UnmarshalText(text) != nil {
+		return chain.ID{}
+	}
+	return id
+}
+
+// errNotPinned means that no chain is pinned, and that none can be.
+var errNotPinned = errors.New("it cannot be written")
 
 // pin returns the chain that the orders in dir are for. That is the first one that
 // was ever offered, so no later answer can hide an order by naming another chain.
@@ -178,6 +261,8 @@ func pin(dir string, offered chain.ID) (pinned chain.ID, err error) {
 			return offered, f.Close()
 		} else if errors.Is(err, os.ErrExist) {
 			text, err = os.ReadFile(path) // Another command came first.
+		} else {
+			err = fmt.Errorf("%w: %w", errNotPinned, err)
 		}
 	}
 	if err == nil {

@@ -1,0 +1,215 @@
+package wallet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+)
+
+// This file decides which order a command takes up, and when that order is deleted.
+
+// join enters the party of equal commands, and takes up the orders that may be for the move.
+// It makes no call, so an equal command that was alive as this one began cannot end unnoticed meanwhile.
+func (w *Wallet) join(ctx context.Context, j *job) error {
+	if w.PrintOnly {
+		return nil
+	}
+	p, alone, err := joinParty(ctx, w.OrdersDir, w.partyName(j), w.Timeout)
+	if err != nil {
+		return fmt.Errorf("looking for an equal command: %w; you may name another directory with --orders-dir", err)
+	}
+	err = p.amend(func(m *minutes) error {
+		m.Joined, m.Told = m.Joined+1, fate{}
+		p.number = m.Joined
+		err := w.takeUp(j, func(k *kept) bool { return alone || slices.Contains(m.Orders, k.ID()) })
+		for _, k := range j.found {
+			if alone {
+				m.Orders = append(m.Orders, k.ID())
+			}
+		}
+		j.seen = len(m.Orders)
+		return err
+	})
+	p.endTurn()
+	if err != nil {
+		return errors.Join(fmt.Errorf("reading the orders that were made earlier: %w", err), p.leave(ctx, fate{}, func(fate) error { return nil }))
+	}
+	j.party = p
+	if !alone || slices.ContainsFunc(j.found, (*kept).inUse) {
+		w.note("Another command is making the same move. This one joins it, and makes no second. To make a second, use --anew.")
+	}
+	return nil
+}
+
+// partyName is the same for equal commands. One that asks for a new payment is a party by itself.
+func (w *Wallet) partyName(j *job) chain.MoveID {
+	name := client.Order{Sender: w.Key(), Move: j.asked}
+	// A key's first command does not know its chain, and must meet the second, which does.
+	if pinned := PinnedChain(w.OrdersDir); pinned != (chain.ID{}) && pinned != w.ChainID {
+		name.Chain = w.ChainID
+	}
+	if w.Anew {
+		name.Salt = rand.Uint64()
+	}
+	return name.ID()
+}
+
+// takeUp adds to the job each wanted order on the disk that may be for its move.
+func (w *Wallet) takeUp(j *job, wanted func(*kept) bool) error {
+	orders, err := listKept(w.OrdersDir)
+	if err != nil {
+		return err
+	}
+	for _, k := range orders {
+		if k.Sender != w.Key() || !j.mayBeFor(k, w.ChainID) || !wanted(k) {
+			continue
+		}
+		taken, err := k.take()
+		if err != nil {
+			return err
+		} else if !taken {
+			continue
+		}
+		if w.Anew && k.inUse() {
+			w.note("Another command is making the same move, as %s. This one makes a second.", k.ID())
+			k.release()
+			continue
+		}
+		j.found = append(j.found, k)
+		if err := k.revive(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (j *job) wholeStake() bool { return j.asked == chain.Unstake{} }
+
+// mayBeFor is isFor as far as can be told without the ledger, which may have yet to give the chain and the amount.
+func (j *job) mayBeFor(k *kept, id chain.ID) bool {
+	if id != (chain.ID{}) && k.Chain != id {
+		return false
+	}
+	if j.wholeStake() || j.asked == (chain.Stake{}) {
+		return k.Move.Kind() == j.asked.Kind()
+	}
+	return k.asksFor(j.asked)
+}
+
+// isFor reports whether an order is for the job's move. One for the whole stake has the amount that the stake then had.
+func (j *job) isFor(k *kept) bool {
+	return k.Chain == j.status.ChainID() && (k.asksFor(j.move) || j.wholeStake() && k.marked(wholeMark))
+}
+
+func (j *job) resume(k *kept) {
+	j.order = k
+	if j.wholeStake() {
+		j.move = k.Move
+	}
+}
+
+// adopt gives the job the order that another member of its party has made since it last looked, if there is one.
+func (w *Wallet) adopt(j *job, m *minutes) error {
+	news, known := m.Orders[j.seen:], len(j.found)
+	j.seen = len(m.Orders)
+	if len(news) == 0 {
+		return nil
+	}
+	if err := w.takeUp(j, func(k *kept) bool { return slices.Contains(news, k.ID()) }); err != nil {
+		return fmt.Errorf("reading the order that an equal command has made: %w", err)
+	}
+	for _, k := range j.found[known:] {
+		if j.isFor(k) {
+			w.note("Another command has ordered the same move, as %s. This one joins it, and makes no second. To make a second, use --anew.", k.ID())
+			j.resume(k)
+			return nil
+		}
+	}
+	return nil
+}
+
+// keepNew makes an order the job's and its party's, in place of any that has failed or is spent.
+func (w *Wallet) keepNew(j *job, m *minutes, o client.Order) error {
+	for _, old := range []*kept{j.replaces, j.spent} {
+		if old == nil {
+			continue
+		}
+		if err := old.discard(); err != nil {
+			return fmt.Errorf("deleting the earlier order: %w", err)
+		}
+	}
+	marks := ""
+	if j.wholeStake() {
+		marks = wholeMark
+	}
+	k, err := keep(w.OrdersDir, o, marks)
+	if err != nil {
+		return fmt.Errorf("keeping the order: %w; name another directory with --orders-dir", err)
+	}
+	j.order, j.found = k, append(j.found, k)
+	m.Orders = append(m.Orders, k.ID())
+	j.seen = len(m.Orders)
+	return nil
+}
+
+// leave takes the job out of its party, and returns the command's error. The order is deleted
+// only once nobody is left who might take the move to have failed, and run the command again.
+func (w *Wallet) leave(ctx context.Context, j *job, outcome error) error {
+	if j.party == nil {
+		return outcome
+	}
+	rejected, abandoned := errors.Is(outcome, ErrRejected), w.Abandoned()
+	reported := outcome == nil || rejected
+	var said fate
+	if reported && !abandoned {
+		said = fate{j.order.ID(), rejected}
+	}
+	err := j.party.leave(ctx, said, func(told fate) error {
+		switch {
+		case abandoned: // Nobody hears how this command ends, and a later one has been heard.
+			return w.finish(j, told, func() error { return nil })
+		case reported:
+			return w.finish(j, fate{j.order.ID(), rejected || told.Rejected}, ctx.Err)
+		}
+		return nil
+	})
+	switch {
+	case reported && ctx.Err() != nil && errors.Is(err, ctx.Err()):
+		return errGoesOn(j.order, err)
+	case reported && err != nil && !errors.Is(err, os.ErrNotExist):
+		w.note("Delete %s, or the same command will report this move again and make no new one: %v", j.order.path, err)
+	case reported && abandoned:
+		w.note("Whoever started this command has gone. If they run it again, it reports this move and makes no second.")
+	}
+	return outcome
+}
+
+// finish deletes an order whose fate has been told, or marks it as rejected.
+func (w *Wallet) finish(j *job, told fate, stopped func() error) error {
+	isIt := func(k *kept) bool { return k.ID() == told.Order }
+	if !slices.ContainsFunc(j.found, isIt) {
+		if err := w.takeUp(j, isIt); err != nil {
+			return err
+		}
+	}
+	at := slices.IndexFunc(j.found, isIt)
+	if at < 0 || j.found[at].inUse() { // A command of another party has taken it up, and will finish it.
+		return nil
+	}
+	if told.Rejected {
+		return j.found[at].mark(rejectedMark)
+	}
+	return j.found[at].forget(stopped)
+}
+
+func (j *job) release() {
+	for _, k := range j.found {
+		k.release()
+	}
+}
