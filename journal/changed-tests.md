@@ -120,3 +120,11 @@ A reader who did not write `31044b6` found it **as strict**: its assertions and 
 `backUp` in `retention_test.go` and `backup` in `tools/repro/lib.sh` copied files as rsync did, and now run `kestrel backup`. Their callers' assertions are the same.
 `backup-across-a-record.sh` slowed rsync to 50 kB/s. It now delays each write of a block to about the same speed, begins the epoch at the same moment, and also fails if the backup does, or if no record falls within it.
 `backup-of-a-refilled-replica.sh` now also fails if any backup does.
+
+## Two tests that asserted bugs 11 and 22
+
+Neither replacement has been checked by someone else yet.
+
+- `TestACommandThatIsRunAgainMakesNoSecondMove` wanted two moves from two equal commands at once. The second now has `--anew`, and the first is held up so that they surely overlap. The balance that it wants, which counts both moves, is unchanged.
+  `TestEqualCommandsThatOverlapMakeOneMove` wants one move without the flag.
+- `TestAFastWithdrawalGoesTheFreeWayOnlyWhenAskedAndUnderTheSameID` wanted "was not made" of a signed order that had not expired. It now wants that order's id with "may yet be made", and the reason that the command stopped. It still checks that no block holds the move.

@@ -1,12 +1,15 @@
 package wallet
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
@@ -22,4 +25,32 @@ func TestANewerOrderIsKeptAndStopsTheCommand(t *testing.T) {
 	if _, err := os.Stat(path); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestAnOrderOutlivesACommandThatIsStoppedWhileDeletingIt(t *testing.T) {
+	dir := t.TempDir()
+	k, err := keep(dir, client.Order{Move: chain.Stake{Amount: 1}}, "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer k.release()
+	expect := func(when string, want int) {
+		t.Helper()
+		if orders, err := listKept(dir); len(orders) != want || err != nil {
+			t.Fatalf("%s there are %d orders: %v", when, len(orders), err)
+		}
+	}
+	err = k.forget(func() error {
+		expect("for a command that is killed during the sync", 1)
+		return context.Canceled
+	})
+	if !errors.Is(err, context.Canceled) || k.marked(endingMark) {
+		t.Fatalf("a signal during the sync gives %v, and leaves %s", err, k.path)
+	}
+	expect("after a signal during the sync", 1)
+
+	if err := k.mark(endingMark + "an-earlier-boot"); err != nil {
+		t.Fatal(err)
+	}
+	expect("after a power cut has undone the deletion", 0)
 }

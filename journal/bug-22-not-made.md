@@ -1,0 +1,13 @@
+# Bug 22: "not made" was said of a withdrawal that was then sold
+
+**How it showed.** A paused replica held one copy of a fast withdrawal, another refused the next, and the command said that it was not made. The first resumed, and $24.88 arrived.
+
+**The cause.** A refusal of one copy was taken for the fate of the order.
+
+**The fix.** Until its expiry, the command, both clients' `Unsold` and the page say that a signed order may yet be made. After it, the command and the TypeScript client's `sell` say that it has expired.
+
+**The test.** `TestAFastWithdrawalIsNotMadeAfterItsCommandHasSaidThatItWasNot`. One older test asserted the bug, and [was replaced](changed-tests.md).
+
+**What it cost.** Nothing.
+
+**What failed.** Nothing else was tried.
