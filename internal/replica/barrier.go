@@ -76,8 +76,8 @@ func (r *Replica) passBarrier(ctx context.Context) bool {
 	return late.Stop()
 }
 
-// ready is nil if a barrier has passed lately. Otherwise it says why none has.
-func (r *Replica) ready() error {
+// inTouch is nil if a barrier has passed lately. Otherwise it says why none has.
+func (r *Replica) inTouch() error {
 	// The age matters to a process that has just been paused.
 	if last, _ := r.lastBarrier.Get(); time.Since(last.at) > 2*r.barrierTimeout() {
 		return errors.New(r.whyNot())

@@ -29,6 +29,7 @@ const (
 // forwarder is the follower's end of one such stream.
 type forwarder struct {
 	arrivals chan *pending // Calls wait here in order, and the public port bounds them.
+	opened   chan struct{} // It is closed once the leader has taken the stream.
 
 	// mu guards waiting, which holds what to do with the decision on each serial number.
 	// The leader's pool bounds it, since the leader decides on every envelope that it does not keep.
@@ -37,7 +38,7 @@ type forwarder struct {
 }
 
 func newForwarder() *forwarder {
-	return &forwarder{arrivals: make(chan *pending), waiting: map[uint64]func(decision){}}
+	return &forwarder{arrivals: make(chan *pending), opened: make(chan struct{}), waiting: map[uint64]func(decision){}}
 }
 
 // run carries submissions to the leader at url until ctx ends or the stream breaks.
@@ -57,8 +58,9 @@ func (f *forwarder) run(ctx context.Context, client *http.Client, url string) er
 	defer response.Body.Close()
 	defer cancel() // before Close, which would wait for the request's body
 	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("the leader answered %s", response.Status)
+		return fmt.Errorf("%w: it answered %s", errLeaderRefused, response.Status)
 	}
+	close(f.opened)
 	go func() { up.CloseWithError(f.send(ctx, bufio.NewWriterSize(up, 64<<10))) }()
 	return f.receive(bufio.NewReaderSize(response.Body, 64<<10))
 }
@@ -91,6 +93,9 @@ func (f *forwarder) send(ctx context.Context, w *bufio.Writer) error {
 func (f *forwarder) receive(from io.Reader) error {
 	for {
 		body, err := frame.Read(from, nil, maxDecisionSize)
+		if errors.Is(err, io.EOF) {
+			return fmt.Errorf("%w: it ended the stream", errLeaderRefused)
+		}
 		if err != nil {
 			return err
 		}

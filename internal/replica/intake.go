@@ -13,6 +13,7 @@ import (
 type intake struct {
 	arrivals chan<- *pending
 	leads    bool // It is set if this replica is that leader, and not if it forwards to it.
+	cutOff   bool // It is set while that leader cannot be reached, and then arrivals is nil; see cutoff.go.
 }
 
 // pending is a submission of which some moves are not yet answered.
@@ -37,6 +38,9 @@ func (r *Replica) sendToLeader(ctx context.Context, s submission, since uint64) 
 	_, failed := r.barriers.failed.Get()
 	err = daemon.Aside(ctx, func() error {
 		for to, replaced := r.intake.Get(); ; {
+			if to.cutOff {
+				return errCutOff
+			}
 			select {
 			case to.arrivals <- newPending(s, func(d decision) { decided <- d }):
 				to.arrivals = nil

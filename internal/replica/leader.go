@@ -57,7 +57,7 @@ func (l *leader) run(ctx context.Context) error {
 		now := time.Now()
 		r.metrics.delaySeconds.Observe(now.Sub(due).Seconds())
 		due = round.NextDue(due, now, r.blockTime)
-		if err := l.commitBlock(ctx, now, tick); err != nil {
+		if err := l.commitBlock(ctx, now, tick && r.member.Relayable()); err != nil {
 			return err
 		}
 		l.lane = ledger.Lane{}

@@ -258,18 +258,19 @@ func (k *keptStates) heldByMajority() uint64 { return k.held.Load() }
 
 func (k *keptStates) poll(ctx context.Context) {
 	for wait.For(ctx, k.replica.blockTime/2) {
-		var held uint64
+		held, answered := uint64(0), true
 		view, _ := k.replica.member.View()
 		if states := k.update(); view.Leading && len(states) > 0 && states[len(states)-1].Epoch > lastRecorded(states) {
-			held = k.askWhoHolds(ctx)
+			held, answered = k.askWhoHolds(ctx)
 		}
+		k.replica.member.SetFetching(view.Term, answered)
 		k.held.Store(held)
 	}
 }
 
 // askWhoHolds returns as soon as it has counted a majority for a state that is
-// not yet recorded, so a peer that hangs delays nothing.
-func (k *keptStates) askWhoHolds(ctx context.Context) uint64 {
+// not yet recorded, so a peer that hangs delays nothing. It also says whether a majority answered at all.
+func (k *keptStates) askWhoHolds(ctx context.Context) (held uint64, answered bool) {
 	heard := [][]*api.KeptState{k.describe()}
 	for answer := range k.askPeers(ctx) {
 		heard = append(heard, answer)
@@ -277,7 +278,7 @@ func (k *keptStates) askWhoHolds(ctx context.Context) uint64 {
 			break
 		}
 	}
-	return newestHeld(heard, k.replica.replicas)
+	return newestHeld(heard, k.replica.replicas), len(heard) > k.replica.replicas/2
 }
 
 // newestHeld is the newest state that the first replica lists as not yet

@@ -93,7 +93,9 @@ type Config struct {
 	Handler http.Handler
 	// Tunnel, if set, serves a connection that a peer opened with [Member.Tunnel].
 	// It must return when the context ends.
-	Tunnel func(context.Context, *net.TCPConn)
+	Tunnel func(context.Context, net.Conn)
+	// LinkRate is the speed of the link that tunnels share, in bytes a second. If it is zero, any speed will do for a tunnel.
+	LinkRate float64
 
 	// Held keeps the gate shut until [Member.Release], for a program that must first
 	// fetch something from the peers that the log does not hold. Handler and

@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
-// A message is one of *pb.Message, probe, report, fetch and fetched. Any of
+// A message is one of *pb.Message, probe, report, fetch, fetched and account. Any of
 // them may be lost, repeated or overtaken, and may outlive its sender.
 type message any
 
@@ -95,6 +95,8 @@ func weight(m message) int {
 		return header + sizeOf(m.Entries)
 	case fetched:
 		return header + sizeOf(m.entries)
+	case account:
+		return header + binary.Size(m.tunnels)
 	}
 	return header
 }
@@ -107,6 +109,7 @@ const (
 	kindReport
 	kindFetch
 	kindFetched
+	kindAccount byte = 16
 )
 
 // maxMessage bounds an encoded message.
@@ -150,6 +153,12 @@ func appendMessage(b []byte, m message) ([]byte, error) {
 		return binary.Append(append(b, kindReport), binary.BigEndian, m)
 	case fetch:
 		return binary.Append(append(b, kindFetch), binary.BigEndian, m)
+	case account:
+		b, err := binary.Append(append(b, kindAccount), binary.BigEndian, m.accountHeader)
+		if err != nil {
+			return nil, err
+		}
+		return binary.Append(b, binary.BigEndian, m.tunnels)
 	case fetched:
 		b, err := binary.Append(append(b, kindFetched), binary.BigEndian, m.fetchedHeader)
 		if err != nil {
@@ -177,6 +186,8 @@ func parseMessage(b []byte) (message, error) {
 		return parseFixed[fetch](body)
 	case kindFetched:
 		return parseFetched(body)
+	case kindAccount:
+		return parseAccount(body)
 	default:
 		return nil, fmt.Errorf("unknown kind of message %d", kind)
 	}
@@ -198,5 +209,19 @@ func parseFetched(b []byte) (m fetched, err error) {
 	var rest pb.Message
 	err = proto.Unmarshal(b[n:], &rest)
 	m.entries = rest.Entries
+	return m, err
+}
+
+func parseAccount(b []byte) (m account, err error) {
+	n, err := binary.Decode(b, binary.BigEndian, &m.accountHeader)
+	if err != nil {
+		return m, err
+	}
+	rest, size := b[n:], binary.Size(tunnelAccount{})
+	if len(rest)%size != 0 {
+		return m, fmt.Errorf("%d bytes follow an account", len(rest)%size)
+	}
+	m.tunnels = make([]tunnelAccount, len(rest)/size)
+	_, err = binary.Decode(rest, binary.BigEndian, m.tunnels)
 	return m, err
 }

@@ -61,7 +61,7 @@ func (p *Port) judge(ctx context.Context, conn net.Conn, packet []byte) error {
 }
 
 // ServeTunnel takes a connection that a follower relays for a seat.
-func (p *Port) ServeTunnel(ctx context.Context, conn *net.TCPConn) {
+func (p *Port) ServeTunnel(ctx context.Context, conn net.Conn) {
 	packet := make([]byte, seatwire.KnockSize)
 	_ = conn.SetReadDeadline(time.Now().Add(tunnelPatience)) // The read sees any failure.
 	if _, err := io.ReadFull(conn, packet); err != nil {

@@ -1,0 +1,278 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+// Raft asks of a leader only that its heartbeats arrive. But followers must also be able to relay seats to it
+// and to forward moves to it, and it must be able to ask them who holds a state. Each of those takes other connections.
+//
+// So at every tick a leader and each follower send each other an account, on the control stream. It says how many bytes
+// the sender has put into each tunnel between them, so the receiver knows when the path holds some back. A follower's
+// also says what has failed. Only real tunnels are judged, since a path could let a probe pass and stop the rest.
+//
+// A leader fails in a duty when it and the followers with which that works are no majority. It then hands over, after
+// stallTicks. Blocks go on meanwhile, so if every replica has the same fault the ledger lacks only what that takes away.
+// Raft never hears of any of this, except as an offer of the lead.
+const (
+	// overdueTicks is how long a tunnel's bytes may lag behind the account that tells of them. That is a third of a round.
+	overdueTicks = 6
+	// tunnelShares divides the link among tunnels that are behind. It is ten times the seats, so that each
+	// tunnel can have its share though every seat sends at once, and liars cannot make one seem held up.
+	tunnelShares = 2000
+	// rememberTicks is how long a tunnel's failure counts, within one term. A later tunnel that works does not make up for it,
+	// since that may be a liar's, or may work only until a move is due.
+	rememberTicks = 750 * electionTicks
+)
+
+// account is what a leader and a follower tell each other at every tick.
+type account struct {
+	accountHeader
+	tunnels []tunnelAccount
+}
+
+type accountHeader struct {
+	Term  uint64
+	Nonce nonce // It changes when the sender restarts.
+	// CannotRelay and CannotForward say what has failed between the sender and the receiver.
+	CannotRelay, CannotForward bool
+}
+
+type tunnelAccount struct {
+	ID   tunnelID
+	Sent uint64
+}
+
+// arrivals judges whether the bytes that a peer has put into one tunnel are coming out of it.
+type arrivals struct {
+	told uint64 // The peer has said that it sent so many bytes.
+	// For the last waited ticks, this end has been waiting for the count to go from since to due.
+	since, due uint64
+	waited     int
+}
+
+// tick reports whether the tunnel is held up: for overdueTicks, it has brought neither all that was due nor the least that is enough.
+func (a *arrivals) tick(received, enough uint64) (heldUp bool) {
+	if received >= a.due || received-a.since >= max(enough, 1) {
+		a.since, a.due, a.waited = received, a.told, 0
+		return false
+	}
+	a.waited++
+	return a.waited >= overdueTicks
+}
+
+// duties is what a replica knows, in one term, of the work between itself and each peer. It reads no clock.
+type duties struct {
+	term  uint64
+	peers map[ID]*peerDuties
+	// These are what the member's user has said; see [Member.SetForwarding] and [Member.SetFetching].
+	cannotForward, cannotFetch bool
+	unfitTicks                 int // This leader has failed in some duty for so many ticks in a row.
+	// The user has asked for a hand-over for this reason, and that holds for so many more ticks.
+	asked      string
+	askedTicks int
+}
+
+type peerDuties struct {
+	last   accountHeader
+	silent int // No account has come to this leader for so many ticks.
+	failed int // A tunnel's failure that this end saw counts for so many more ticks.
+}
+
+var (
+	errUnrelayable   = errors.New("too few followers can relay seats to it")
+	errUnforwardable = errors.New("too few followers can forward moves to it")
+	errCannotFetch   = errors.New("too few peers answer its requests")
+)
+
+// newDuties gives every peer the benefit of the doubt, until its first account is overdue.
+func newDuties(term uint64, peers []ID) duties {
+	d := duties{term: term, peers: make(map[ID]*peerDuties)}
+	for _, id := range peers {
+		d.peers[id] = new(peerDuties)
+	}
+	return d
+}
+
+func (d *duties) hear(from ID, h accountHeader) {
+	p := d.peers[from]
+	if p == nil || h.Term != d.term {
+		return
+	}
+	if p.last.Nonce != 0 && p.last.Nonce != h.Nonce {
+		p.failed = 0 // The tunnels broke because the peer stopped.
+	}
+	p.last, p.silent = h, 0
+}
+
+// tunnelFailed notes a failure, and reports whether it is news.
+func (d *duties) tunnelFailed(peer ID) (news bool) {
+	p := d.peers[peer]
+	if p == nil {
+		return false
+	}
+	news = p.failed == 0
+	p.failed = rememberTicks
+	return news
+}
+
+// tick returns why the lead should be handed over now, or nil.
+func (d *duties) tick(leading bool) error {
+	for _, p := range d.peers {
+		p.failed = max(p.failed-1, 0)
+		if leading {
+			p.silent = min(p.silent+1, electionTicks)
+		}
+	}
+	why := d.unfit()
+	if !leading || why == nil {
+		d.unfitTicks = 0
+		return nil
+	}
+	d.unfitTicks++
+	if d.unfitTicks < stallTicks {
+		return nil
+	}
+	return why
+}
+
+// unfit says in which duty this replica fails, if it leads.
+func (d *duties) unfit() error {
+	switch {
+	case !d.relayable():
+		return errUnrelayable
+	case !d.majority(func(p *peerDuties) bool { return !p.last.CannotForward }):
+		return errUnforwardable
+	case d.cannotFetch:
+		return errCannotFetch
+	}
+	return nil
+}
+
+func (d *duties) relayable() bool {
+	return d.majority(func(p *peerDuties) bool { return p.failed == 0 && !p.last.CannotRelay })
+}
+
+// majority counts this replica, and the peers for which something works. One that is silent does not count, or a path could hide its word.
+func (d *duties) majority(works func(*peerDuties) bool) bool {
+	count := 1
+	for _, p := range d.peers {
+		if p.silent < electionTicks && works(p) {
+			count++
+		}
+	}
+	return count > (1+len(d.peers))/2
+}
+
+// The rest is the shell.
+
+// Relayable reports whether enough followers can relay seats to this leader. If not, a seat
+// that cannot reach it directly may have no way to be heard, so no block may be a tick.
+func (m *Member) Relayable() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.currentDuties().relayable()
+}
+
+// Unfit says in which duty this replica fails as leader. It is nil if there is none, or if the replica does not lead.
+func (m *Member) Unfit() error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.seen.view.Leader != m.id {
+		return nil
+	}
+	return m.currentDuties().unfit()
+}
+
+// Patience is the silence after which a connection to a peer counts as dead. An election takes less.
+func (m *Member) Patience() time.Duration { return m.transport.patience }
+
+// HandOver offers the lead to a follower, if this replica leads. Call it again and again for as long as the reason holds.
+func (m *Member) HandOver(why string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	d := m.currentDuties()
+	d.asked, d.askedTicks = why, electionTicks
+}
+
+// SetForwarding says whether this follower can forward moves to the leader of a term.
+func (m *Member) SetForwarding(term uint64, works bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if d := m.currentDuties(); d.term == term {
+		d.cannotForward = !works
+	}
+}
+
+// SetFetching says whether enough peers answer the requests that this replica makes as the leader of a term.
+func (m *Member) SetFetching(term uint64, works bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if d := m.currentDuties(); d.term == term {
+		d.cannotFetch = !works
+	}
+}
+
+// currentDuties forgets the last term once another has begun. It is called with the lock held.
+func (m *Member) currentDuties() *duties {
+	if m.duties.peers == nil || m.duties.term != m.seen.view.Term {
+		m.duties = newDuties(m.seen.view.Term, m.core.peers)
+	}
+	return &m.duties
+}
+
+func (m *Member) tunnelFailed(peer ID, why error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.noteTunnelFailure(peer, why)
+}
+
+func (m *Member) noteTunnelFailure(peer ID, why error) {
+	if m.life.Err() == nil && m.currentDuties().tunnelFailed(peer) {
+		m.logger.Warn("seats cannot be relayed between this replica and a peer", "peer", peer, "error", why)
+	}
+}
+
+// takeAccount is called with the lock held.
+func (m *Member) takeAccount(from ID, a account) {
+	m.currentDuties().hear(from, a.accountHeader)
+	for _, told := range a.tunnels {
+		if t := m.tunnels[told.ID]; t != nil && t.peer == from {
+			t.arrivals.told = max(t.arrivals.told, told.Sent)
+		}
+	}
+}
+
+// tickDuties judges the tunnels, sends the accounts, and hands over if need be. It is called with the lock held.
+func (m *Member) tickDuties(c *core) {
+	view, d := m.seen.view, m.currentDuties()
+	patience := overdueTicks * m.tickEvery
+	enough := uint64(m.linkRate * patience.Seconds() / tunnelShares)
+	sent := make(map[ID][]tunnelAccount)
+	for _, t := range m.tunnels {
+		sent[t.peer] = append(sent[t.peer], tunnelAccount{t.id, t.sent.Load()})
+		if !t.delivering.Load() && t.arrivals.tick(t.received.Load(), enough) {
+			m.noteTunnelFailure(t.peer, heldUpError(patience))
+		}
+	}
+	leading := view.Leader == m.id
+	for _, id := range c.peers {
+		if leading || id == view.Leader {
+			c.send(id, account{accountHeader{d.term, c.nonce, d.peers[id].failed > 0, d.cannotForward}, sent[id]})
+		}
+	}
+	if why := d.tick(leading); why != nil {
+		c.handOver(why.Error())
+	} else if d.askedTicks > 0 && leading {
+		c.handOver(d.asked)
+	}
+	d.askedTicks = max(d.askedTicks-1, 0)
+}
+
+type heldUpError time.Duration
+
+func (e heldUpError) Error() string {
+	return fmt.Sprintf("bytes that the peer put into a tunnel have not come out of it in %v", time.Duration(e))
+}

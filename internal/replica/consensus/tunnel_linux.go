@@ -1,0 +1,28 @@
+package consensus
+
+import (
+	"net"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// The seats' port asks for the same options, and says so when the system refuses them.
+
+// enlargeSending passes the system's limit on a socket's buffer if the process is allowed to.
+func enlargeSending(fd, bytes int) {
+	if unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, bytes) != nil {
+		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, bytes)
+	}
+}
+
+// sendWithBBR is for a follower's end of a tunnel, whose bytes meet the same losses before the leader's link as a seat's own.
+func sendWithBBR(conn net.Conn) {
+	socket, ok := conn.(syscall.Conn)
+	if !ok {
+		return
+	}
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") })
+	}
+}

@@ -1,0 +1,216 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+// meddling is what a path does to a piece of a tunnel. It returns what to pass on, or false to end the connection.
+// The two ends speak in turns, and the caller has the odd ones. The knock is turn 5, its reply 6, and the backing 7.
+type meddling func(turn int64, up bool, piece []byte) ([]byte, bool)
+
+// meddler returns an address that leads to another. It leaves all but tunnels alone.
+func meddler(t *testing.T, to string, meddle *atomic.Pointer[meddling]) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	t.Cleanup(func() { listener.Close() })
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			far, err := net.Dial("tcp", to)
+			if err != nil {
+				near.Close()
+				continue
+			}
+			var isTunnel atomic.Bool
+			var turn atomic.Int64
+			pass := func(from, to net.Conn, up bool) {
+				defer to.Close()
+				buffer := make([]byte, 64<<10)
+				for n, err := from.Read(buffer); err == nil; n, err = from.Read(buffer) {
+					piece, goOn := buffer[:n], true
+					if bytes.Contains(piece, []byte("kestrel-tunnel")) {
+						isTunnel.Store(true)
+					}
+					if last := turn.Load(); (last%2 == 1) != up {
+						turn.CompareAndSwap(last, last+1)
+					}
+					if m := meddle.Load(); m != nil && isTunnel.Load() {
+						piece, goOn = (*m)(turn.Load(), up, piece)
+					}
+					if !goOn {
+						from.Close()
+						return
+					}
+					_, _ = to.Write(piece)
+				}
+			}
+			go pass(near, far, true)
+			go pass(far, near, false)
+		}
+	}()
+	return listener.Addr().String()
+}
+
+// from lets a tunnel's first turns pass, and then does harm to what goes one way.
+func from(first int64, up bool, harm func([]byte) ([]byte, bool)) meddling {
+	return func(turn int64, goesUp bool, piece []byte) ([]byte, bool) {
+		if turn < first || goesUp != up {
+			return piece, true
+		}
+		return harm(piece)
+	}
+}
+
+func swallow([]byte) ([]byte, bool) { return nil, true }
+func cutOff([]byte) ([]byte, bool)  { return nil, false }
+
+func spoil(piece []byte) ([]byte, bool) {
+	piece[len(piece)-1]++
+	return piece, true
+}
+
+func holdBack(piece []byte) ([]byte, bool) {
+	time.Sleep(time.Second)
+	return piece, true
+}
+
+// startMeddled starts five replicas, and returns once an epoch has closed. The function has a path meddle with the tunnels between some of them.
+func startMeddled(t *testing.T) (*cluster, func(m meddling, to *member, from ...*member)) {
+	t.Parallel()
+	constants := testConstants()
+	constants.BlockTime, constants.EpochBlocks = chain.Duration(200*time.Millisecond), 1
+	g := testGenesis(t, constants)
+	c := newCluster(t, g, certify(t, g, 5))
+	paths := map[[2]*member]*atomic.Pointer[meddling]{}
+	for _, m := range c.members {
+		for i, to := range c.members {
+			paths[[2]*member{m, to}] = new(atomic.Pointer[meddling])
+			m.cfg.Peers[i] = meddler(t, m.cfg.Peers[i], paths[[2]*member{m, to}])
+		}
+	}
+	c.startAll()
+	_, err := c.dial().Deliver(c.ctx, c.sign(1, chain.Withdraw{To: account(1), Amount: 1}))
+	must(t, err)
+	return c, func(meddle meddling, to *member, from ...*member) {
+		for _, m := range from {
+			paths[[2]*member{m, to}].Store(&meddle)
+		}
+	}
+}
+
+// ticksUntilClaimed has the seat claim, and fails the test if that takes more than the budget for censorship.
+func (c *cluster) ticksUntilClaimed(witness *member) {
+	start := c.status().Height
+	c.newPlayer(seated).claim(1, chain.StateRoot{1})
+	ticks := uint64(0)
+	for b, err := range c.dial(witness).Follow(c.ctx, start+1) {
+		must(c.t, err)
+		if slices.ContainsFunc(b.Entries, func(e chain.Entry) bool { return e.Move.Kind() == chain.KindClaim }) {
+			c.t.Logf("the claim came after %d ticks", ticks)
+			return
+		}
+		if b.Tick {
+			ticks++
+		}
+		if ticks > c.genesis.Constants.CensorshipBudget {
+			c.t.Fatalf("%d ticks have left out the honest claim", ticks)
+		}
+	}
+}
+
+// Whoever holds the leader's link loses the seat's packets, and harms only its relays. Raft and forwarding are left alone.
+func TestNoHarmToItsRelaysLetsALeaderTickWithoutTheSeat(t *testing.T) {
+	for name, meddle := range map[string]meddling{
+		"calls are refused":        from(1, true, cutOff),
+		"handshakes are left open": from(3, true, swallow),
+		"knocks are swallowed":     from(5, true, swallow),
+		"replies are swallowed":    from(6, false, swallow),
+		"replies end the tunnel":   from(6, false, cutOff),
+		"backings are swallowed":   from(7, true, swallow),
+		"backings are spoilt":      from(7, true, spoil),
+		"all that follows is slow": from(6, false, holdBack),
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, setMeddling := startMeddled(t)
+			leader, followers := c.roles()
+			c.network.SetRule(func(from, to string) bool { return from != "seat" || to != leader.name })
+			setMeddling(meddle, leader, followers...)
+			c.ticksUntilClaimed(followers[0])
+		})
+	}
+}
+
+// The seat reaches no leader, by any way. So no leader does better than the last, and users must still be served.
+func TestBlocksGoOnThoughNoLeaderCanBeRelayedTo(t *testing.T) {
+	c, setMeddling := startMeddled(t)
+	for _, m := range c.members {
+		setMeddling(from(1, true, cutOff), m, c.members...)
+	}
+	c.newPlayer(seated)
+	cl := c.dial()
+	for range 3 {
+		leader, _ := c.roles()
+		c.network.SetRule(func(from, to string) bool {
+			return (from != "seat" || to != leader.name) && (from != leader.name || to != "seat")
+		})
+		c.await("the next leader", func() bool {
+			_, err := cl.Deliver(c.ctx, c.sign(1, chain.Pay{To: account(2), Amount: 1}))
+			must(t, err)
+			now, _ := c.roles()
+			return now != leader
+		})
+	}
+}
+
+func TestAFollowerIsCutOffOnlyWhileForwardingKeepsFailing(t *testing.T) {
+	broken, start := errors.Join(io.ErrUnexpectedEOF, io.EOF), time.Now()
+	tr := trouble{patience: 2 * time.Second}
+	for i, step := range []struct {
+		seconds int
+		err     error // If it is nil, a stream has lasted.
+		cutOff  bool
+	}{
+		{0, broken, false}, {1, broken, false}, {2, errLeaderRefused, false}, {3, broken, false}, {4, nil, false},
+		{9, broken, false}, {11, broken, true}, {12, errLeaderRefused, true}, {20, nil, false},
+	} {
+		if step.err == nil {
+			tr.proved()
+		} else {
+			tr.ended(step.err, start.Add(time.Duration(step.seconds)*time.Second))
+		}
+		if tr.cutOff != step.cutOff {
+			t.Errorf("after step %d, cut off is %v", i, tr.cutOff)
+		}
+	}
+}
+
+func TestAFollowerThatCannotForwardSaysSoUntilItCan(t *testing.T) {
+	t.Parallel()
+	c, setCut := startCuttable(t, testConstants())
+	leader, followers := c.roles()
+	setCut(true, followers[0], leader)
+	c.awaitServing(followers[0], false)
+	setCut(false, followers[0], leader)
+	c.awaitServing(followers[0], true)
+	_, err := c.dial(followers[0]).Deliver(c.ctx, c.sign(1, chain.Pay{To: account(2), Amount: 1}))
+	must(t, err)
+}
+
+func TestALeaderThatNoFollowerCanForwardToHandsOver(t *testing.T) {
+	t.Parallel()
+	c, setCut := startCuttable(t, testConstants())
+	leader, followers := c.roles()
+	for _, m := range followers {
+		setCut(true, m, leader)
+	}
+	_, err := c.dial(followers...).Deliver(c.ctx, c.sign(1, chain.Pay{To: account(2), Amount: 1}))
+	must(t, err)
+}
