@@ -82,6 +82,20 @@ groups:
         annotations:
           summary: No validator reaches the seats' port of {{ $labels.instance }}. Check seat_listen and the firewall.
 
+      - alert: DefenceOff
+        expr: kestrel_defence_off == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The defence {{ $labels.defence }} does not work on {{ $labels.instance }}. Its log says why."
+
+      - alert: LinkJammed
+        expr: increase(kestrel_ledger_seat_jams_total[1m]) > 0 or kestrel_ledger_seat_flows_full == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: The seats' link of {{ $labels.instance }} is jammed. While it leads, the game's clock is slow or stands, and withdrawals wait.
+
       # An upload takes seconds, and a validator may be absent for 4 minutes.
       - alert: StateNotRecorded
         expr: max(kestrel_ledger_confirmed_epoch) > max(kestrel_ledger_recorded_epoch)

@@ -209,3 +209,19 @@ tests:
         exp_samples:
           - {labels: '{alertname="KestrelOwesTooMuch", instance="minting"}', value: 1}
           - {labels: '{alertname="WatcherNotReady", instance="deaf"}', value: 1}
+
+  - name: a defence that is off is reported, and so is a jam that lasts, but not one that has passed
+    interval: 10s
+    input_series:
+      - {series: 'kestrel_defence_off{instance="sound", defence="bbr"}', values: 0x30}
+      - {series: 'kestrel_defence_off{instance="bare", defence="bbr"}', values: 1x30}
+      - {series: 'kestrel_ledger_seat_jams_total{instance="sound"}', values: 0x20 9x9}
+      - {series: 'kestrel_ledger_seat_jams_total{instance="flooded"}', values: 0+5x30}
+      - {series: 'kestrel_ledger_seat_flows_full{instance="tracked"}', values: 1x30}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="DefenceOff", instance="bare"}', value: 1}
+          - {labels: '{alertname="LinkJammed", instance="flooded"}', value: 1}
+          - {labels: '{alertname="LinkJammed", instance="tracked"}', value: 1}

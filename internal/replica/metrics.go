@@ -129,6 +129,7 @@ func scrapeSeats(s *scrape.Readings, c *seatport.Counts) {
 	s.Counter("seat_refusals", "Calls at the seats' port that were not admitted.", float64(c.Refused.Load()))
 	s.Counter("seat_jams", "Times that the link was found jammed, so that a round made no tick.", float64(c.Jams.Load()))
 	s.Counter("seat_loop_seconds", "Time for which the seats' loop has worked.", time.Duration(c.SweepTime.Load()).Seconds())
+	s.Flag("seat_flows_full", "1 while a firewall that tracks the seats' port has no room for a new connection.", c.TableFull.Load())
 	s.Gauge("seats_connected", "Seats' playing connections to this replica.", float64(c.Playing.Load()))
 }
 

@@ -22,6 +22,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/replica"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+	"github.com/kestrel-bridge/kestrel/internal/sys/defence"
 	"github.com/kestrel-bridge/kestrel/internal/ui/explorer"
 	"github.com/kestrel-bridge/kestrel/internal/validator"
 )
@@ -181,6 +182,12 @@ func (w *writer) writeReplica(i int, d Listing) {
 	}
 	for _, peer := range w.daemons.Replicas {
 		config.Peers = append(config.Peers, w.route(d, peer, peer.Peer))
+	}
+	if config.SeatListen != d.SeatPort {
+		config.SeatAddress = d.SeatPort
+	}
+	if len(config.Peers) == 1 { // Whoever asks for one replica has chosen to have nobody to probe.
+		config.Without = []string{string(defence.Probes)}
 	}
 	w.writeDaemon(d, config)
 	credentials := filepath.Join(w.dir, d.Name, CredentialsDir)

@@ -8,11 +8,13 @@ import (
 	"net/http"
 	"runtime"
 	"runtime/debug"
+	"slices"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/cache"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+	"github.com/kestrel-bridge/kestrel/internal/sys/defence"
 	"github.com/kestrel-bridge/kestrel/internal/sys/scrape"
 )
 
@@ -42,6 +44,9 @@ func LimitProcess(cores, memoryMiB int) {
 
 // Serve is Run, with the status and the metrics served as the settings say.
 func (v *Validator) Serve(ctx context.Context, c Config) error {
+	if err := v.checkMachine(c); err != nil {
+		return err
+	}
 	port, err := daemon.NewPort(c.Public, v.log)
 	if err != nil {
 		return err
@@ -51,9 +56,6 @@ func (v *Validator) Serve(ctx context.Context, c Config) error {
 		return daemon.BadKey("listen", "%v; choose a free address of this machine", err)
 	}
 	v.log.Info("serving", "listen", listener.Addr().String(), "chain", v.options.Seat.Chain)
-	if err := seatwire.CheckBBR(); err != nil {
-		v.log.Warn("other seats can crowd its answers out of the leader's link", "error", err)
-	}
 
 	ctx, cancel := context.WithCancel(ctx)
 	go v.watchSpeed(ctx)
@@ -67,6 +69,19 @@ func (v *Validator) Serve(ctx context.Context, c Config) error {
 	return errors.Join(err, <-served)
 }
 
+// checkMachine looks at the defences that rest on the kernel. No stranger can flood replicas that are all on loopback.
+func (v *Validator) checkMachine(c Config) error {
+	v.defences.Report(v.log, defence.BBR, seatwire.CheckBBR())
+	distant := func(address string) bool {
+		host, _, _ := net.SplitHostPort(address) // The settings have been checked.
+		return host != "localhost" && !net.ParseIP(host).IsLoopback()
+	}
+	if !slices.ContainsFunc(c.SeatPorts, distant) {
+		return nil
+	}
+	return v.defences.Require(v.log, defence.Badges, seatwire.CheckBadges(), c.Without)
+}
+
 // Handler serves the status, the metrics, and health and readiness. None of them
 // costs more than reading the newest head, so no stranger can make the validator work.
 func (v *Validator) Handler(port *daemon.Port) http.Handler {
@@ -74,6 +89,7 @@ func (v *Validator) Handler(port *daemon.Port) http.Handler {
 	registry := daemon.NewRegistry()
 	scrape.Register(registry, "kestrel_validator_", v.scrape)
 	port.Register(registry)
+	v.defences.Register(registry)
 	mux := daemon.NewMux(registry, v.Ready)
 	mux.Handle(api.NewWatcherHandler(service{v: v}, daemon.RPCOptions(maxRequest), api.OnlyFor(v.options.Seat.Chain)))
 	return mux

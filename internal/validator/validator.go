@@ -27,6 +27,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/access/seat"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/sys/cache"
+	"github.com/kestrel-bridge/kestrel/internal/sys/defence"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
@@ -53,6 +54,8 @@ type Validator struct {
 	doubts   chan *UnprovableError // It takes a failed answer to the loop, and has room for one.
 	cores    chan struct{}         // It has a place for each move that may be worked out at once.
 	answered atomic.Int64          // A move was last worked on this long after the start.
+
+	defences defence.List
 
 	// These are for the status and the metrics.
 	movesSent, partsSent, recoveredAt atomic.Uint64

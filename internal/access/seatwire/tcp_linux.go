@@ -49,3 +49,15 @@ func CheckBBR() error {
 	}
 	return nil
 }
+
+// CheckBadges returns an error if the kernel will not put data in a SYN, which is where a call shows its badge.
+func CheckBadges() error {
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err == nil {
+		err = errors.Join(unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_FASTOPEN_CONNECT, 1), unix.Close(fd))
+	}
+	if err != nil {
+		return fmt.Errorf("the kernel puts no data in a SYN (%w), so a flood of calls can keep this seat out; set net.ipv4.tcp_fastopen to 1", err)
+	}
+	return nil
+}

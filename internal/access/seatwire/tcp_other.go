@@ -14,3 +14,6 @@ func tuneBadgedCall(_, _ string, _ syscall.RawConn) error { return nil }
 
 // CheckBBR returns an error, since only Linux is asked for BBR.
 func CheckBBR() error { return errors.New("only Linux can be asked for BBR") }
+
+// CheckBadges returns an error, since only Linux is asked to put data in a SYN.
+func CheckBadges() error { return errors.New("only Linux can be asked to show a badge") }

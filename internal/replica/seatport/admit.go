@@ -75,6 +75,9 @@ func (p *Port) ServeTunnel(ctx context.Context, conn net.Conn) {
 func (p *Port) admit(ctx context.Context, s *socket, packet []byte, fromFollower bool) {
 	guest, reply, refusal := p.Host.Admit(packet, fromFollower, time.Now())
 	a := arrival{Guest: guest, near: s}
+	if refusal == nil && !fromFollower {
+		p.noteTracking(s)
+	}
 	switch err := s.write(reply); {
 	case refusal != nil || err != nil:
 		p.Counts.Refused.Add(1)

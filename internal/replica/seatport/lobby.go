@@ -3,6 +3,7 @@ package seatport
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/sys/defence"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
@@ -46,7 +48,7 @@ func (p *Port) keepLobbies(ctx context.Context, common net.Listener) {
 	}
 	stale := time.NewTicker(saltLife)
 	defer stale.Stop()
-	for salt, warned := rand.Uint64(), false; ; {
+	for salt := rand.Uint64(); ; {
 		select {
 		case <-p.reseated:
 		case <-stale.C:
@@ -55,34 +57,31 @@ func (p *Port) keepLobbies(ctx context.Context, common net.Listener) {
 			return
 		}
 		err := open(p.Host.Badges(p.told.Load().Seats, salt))
-		if err != nil && !warned && ctx.Err() == nil {
-			warned = true
-			p.Log.Warn(exposed, "error", err)
+		if ctx.Err() == nil {
+			p.reportBadges(err)
 		}
 	}
 }
 
-const exposed = "a flood of calls may keep seats from connecting"
+// reportBadges notes that a part of that defence has failed. It has several, so the success of one takes nothing back.
+func (p *Port) reportBadges(err error) {
+	if err != nil {
+		p.Defences.Report(p.Log, defence.Badges, fmt.Errorf("a flood of calls may keep seats from connecting: %w", err))
+	}
+}
 
 // answerHails serves UDP at the listener's address until ctx ends.
 func (p *Port) answerHails(ctx context.Context, at net.Addr) {
-	warned := false
-	warn := func(err error) {
-		if err != nil && !warned {
-			warned = true
-			p.Log.Warn(exposed, "error", err)
-		}
-	}
 	for ctx.Err() == nil {
 		socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(at.(*net.TCPAddr).AddrPort()))
 		if err != nil {
-			warn(err)
+			p.reportBadges(err)
 			wait.For(ctx, p.timing.Redial)
 			continue
 		}
 		// A gigabit brings this much in 17 ms. Hails may have to wait that long for a core, and their replies for the link.
 		const buffer = 2 << 20
-		warn(errors.Join(socket.SetReadBuffer(buffer), socket.SetWriteBuffer(buffer), dropShortHails(socket), noteAddressees(socket)))
+		p.reportBadges(errors.Join(socket.SetReadBuffer(buffer), socket.SetWriteBuffer(buffer), dropShortHails(socket), noteAddressees(socket)))
 		p.answerAt(ctx, socket)
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
+	"math"
 	"os"
 	"strconv"
 
@@ -114,26 +116,74 @@ func receivedBy(table []byte, name string) (uint64, error) {
 	return 0, errors.New("there is no such interface")
 }
 
-// InterfaceCounter returns a function that reads how many bytes a network interface has received.
-// That is a number in the kernel's memory, and no disk is touched.
-func InterfaceCounter(name string) (func() uint64, error) {
-	var last uint64
-	read := func() error {
-		table, err := os.ReadFile("/proc/self/net/dev")
+// receivedByEach is receivedBy for one interface, or for all but loopback.
+func receivedByEach(table []byte, name string) (map[string]uint64, error) {
+	counts := map[string]uint64{}
+	for row := range bytes.Lines(table) {
+		label, _, ok := bytes.Cut(row, []byte(":"))
+		found := string(bytes.TrimSpace(label))
+		if !ok || found != name && (name != AnyInterface || found == "lo") {
+			continue
+		}
+		count, err := receivedBy(row, found)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		count, err := receivedBy(table, name)
-		if err == nil {
-			last = count
-		}
-		return err
+		counts[found] = count
 	}
-	if err := read(); err != nil {
+	if len(counts) == 0 && name != AnyInterface {
+		return nil, errors.New("there is no such interface")
+	}
+	return counts, nil
+}
+
+// InterfaceCounter returns a function that reads how many bytes a network interface has received. For AnyInterface,
+// each reading adds those of whichever was busiest since the last. The numbers are in the kernel's memory, and no disk is touched.
+func InterfaceCounter(name string) (func() uint64, error) {
+	// The file stays open, so that a process which has run out of files can still read it.
+	file, err := os.Open("/proc/self/net/dev")
+	if err != nil {
 		return nil, fmt.Errorf("reading the counter of %s: %w", name, err)
 	}
+	read := func() (map[string]uint64, error) {
+		table, err := io.ReadAll(io.NewSectionReader(file, 0, math.MaxInt32))
+		if err != nil {
+			return nil, err
+		}
+		return receivedByEach(table, name)
+	}
+	last, err := read()
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("reading the counter of %s: %w", name, err), file.Close())
+	}
+	var total uint64
 	return func() uint64 {
-		_ = read() // An interface that has gone receives nothing.
-		return last
+		now, _ := read() // An interface that has gone receives nothing.
+		var most uint64
+		for each, count := range now {
+			before, known := last[each]
+			if known && count > before {
+				most = max(most, count-before)
+			}
+		}
+		last, total = now, total+most
+		return total
 	}, nil
+}
+
+// CheckBuffers returns an error if the kernel allows a socket less than the port asks for.
+func CheckBuffers() error {
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return fmt.Errorf("opening a socket: %w", err)
+	}
+	defer unix.Close(fd)
+	setBuffer(fd, unix.SO_RCVBUFFORCE, unix.SO_RCVBUF, mostReceiveBuffer)
+	setBuffer(fd, unix.SO_SNDBUFFORCE, unix.SO_SNDBUF, relaySendBuffer)
+	receiving, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF) // A failure leaves 0, which is too little.
+	sending, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF)
+	if receiving < 2*mostReceiveBuffer || sending < 2*relaySendBuffer { // The kernel doubles the sizes.
+		return fmt.Errorf("a seat that is far away may be too slow to fill a lane; raise net.core.rmem_max and wmem_max to %d", mostReceiveBuffer)
+	}
+	return nil
 }

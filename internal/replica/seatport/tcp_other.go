@@ -42,3 +42,9 @@ func (*socket) sendWithBBR()                      {}
 func InterfaceCounter(string) (func() uint64, error) {
 	return nil, errors.New("an interface's counter is read only on Linux")
 }
+
+// CheckBuffers fails, since only Linux's are set.
+func CheckBuffers() error { return errUndefended }
+
+func (*socket) tracked() bool  { return false }
+func flows() (count, most int) { return 0, 0 }

@@ -1,0 +1,111 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"syscall"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/replica/seatport"
+	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
+	"github.com/kestrel-bridge/kestrel/internal/sys/defence"
+)
+
+// noInterface is the setting under which no interface's counter is watched.
+const noInterface = "none"
+
+// watchLink returns the counter of the interface by which seats come, or nil if none is watched.
+// That is so only if seats come over loopback, which is no link, or if the operator has said so.
+func (r *Replica) watchLink(cfg Config) (received func() uint64, err error) {
+	name := cfg.SeatInterface
+	if name == noInterface {
+		r.defences.Report(r.log, defence.Counter, errors.New("seat_interface is none, so no interface is watched for floods"))
+		return received, nil
+	}
+	if name == "" {
+		name = interfaceOf(cfg.SeatListen)
+	}
+	if name == seatport.AnyInterface && cfg.SeatAddress != "" {
+		name = cmp.Or(holderOf(resolve(cfg.SeatAddress)), name)
+	}
+	if name == noInterface {
+		return received, nil
+	}
+	received, err = seatport.InterfaceCounter(name)
+	if err != nil {
+		return nil, daemon.BadKey("seat_interface", "%v, so a flood could let a lie win; name the interface by which seats reach this machine, or write %q", err, noInterface)
+	}
+	r.defences.Report(r.log, defence.Counter, nil)
+	r.log.Info("watching for floods", "interface", name)
+	return received, nil
+}
+
+// interfaceOf names the interface that has the address at which the port listens. Whenever
+// that is in doubt it names them all, since to watch one too many can only delay the game.
+func interfaceOf(listen string) string {
+	if !crossesALink(listen) {
+		return noInterface
+	}
+	return cmp.Or(holderOf(resolve(listen)), seatport.AnyInterface)
+}
+
+// crossesALink reports whether calls to an address may come from another machine. To one that is malformed none can, and listening will say so.
+func crossesALink(listen string) bool {
+	_, _, err := net.SplitHostPort(listen)
+	return err == nil && !resolve(listen).IsLoopback()
+}
+
+// resolve returns one IP address of a host and port, or the zero address if it finds none soon.
+func resolve(address string) netip.Addr {
+	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
+	defer cancel()
+	host, _, _ := net.SplitHostPort(address) // A bad address leaves no host.
+	ips, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+	if err != nil || len(ips) == 0 {
+		return netip.Addr{}
+	}
+	return ips[0].Unmap()
+}
+
+// holderOf names the interface that has an address, unless that is not known or is loopback.
+func holderOf(ip netip.Addr) string {
+	interfaces, _ := net.Interfaces() // Without the list, it is not known.
+	for _, i := range interfaces {
+		addresses, _ := i.Addrs()
+		for _, a := range addresses {
+			network, ok := a.(*net.IPNet)
+			if ok && network.IP.Equal(ip.AsSlice()) && i.Flags&net.FlagLoopback == 0 {
+				return i.Name
+			}
+		}
+	}
+	return ""
+}
+
+// leastFiles is what a replica has open when its ports are full, with room for its stores.
+const leastFiles = 16_000
+
+// checkMachine looks at the defences that rest on the machine. A replica whose seats all come over loopback needs none of them.
+func (r *Replica) checkMachine(cfg Config) error {
+	if !crossesALink(cfg.SeatListen) {
+		return nil
+	}
+	r.defences.Report(r.log, defence.BBR, seatwire.CheckBBR())
+	r.defences.Report(r.log, defence.Buffers, seatport.CheckBuffers())
+	var files syscall.Rlimit
+	err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files)
+	if err == nil && files.Cur < leastFiles {
+		err = fmt.Errorf("it may open only %d files, which strangers can use up; raise the limit to 65536", files.Cur)
+	}
+	r.defences.Report(r.log, defence.Files, err)
+	if len(cfg.Peers) == 1 {
+		alone := errors.New("a ledger of one replica has nobody to probe, so it sees no flood that its interface does not count")
+		return r.defences.Require(r.log, defence.Probes, alone, cfg.Without)
+	}
+	return nil
+}

@@ -1,0 +1,44 @@
+package seatport
+
+import (
+	"bytes"
+	"net/netip"
+	"os"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+)
+
+// tracked reports whether this machine's firewall keeps a connection in its table of flows. Only
+// for such a connection can the kernel say where it was first sent, and to ask takes no privilege.
+// A connection over loopback does not count, since it says nothing of those that cross the link.
+func (s *socket) tracked() bool {
+	var caller netip.Addr
+	peer, _ := unix.Getpeername(s.fd) // A connection that has gone says nothing.
+	switch peer := peer.(type) {
+	case *unix.SockaddrInet4:
+		caller = netip.AddrFrom4(peer.Addr)
+	case *unix.SockaddrInet6:
+		caller = netip.AddrFrom16(peer.Addr).Unmap()
+	}
+	if !caller.IsValid() || caller.IsLoopback() {
+		return false
+	}
+	level := unix.IPPROTO_IPV6
+	if caller.Is4() {
+		level = unix.IPPROTO_IP
+	}
+	// The option has one number for both families. This call is used only because its buffer holds either's address.
+	_, err := unix.GetsockoptIPv6MTUInfo(s.fd, level, unix.SO_ORIGINAL_DST)
+	return err == nil
+}
+
+// flows reads how many flows the firewall tracks, and how many it can. Both are 0 if it tracks none.
+func flows() (count, most int) {
+	read := func(name string) int {
+		text, _ := os.ReadFile("/proc/sys/net/netfilter/nf_conntrack_" + name)
+		n, _ := strconv.Atoi(string(bytes.TrimSpace(text)))
+		return n
+	}
+	return read("count"), read("max")
+}

@@ -1,0 +1,65 @@
+package seatport
+
+import (
+	"net"
+	"os/exec"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
+)
+
+func TestAReplicaCanTellThatItsPortIsTrackedAndTheShippedFirewallEndsThat(t *testing.T) {
+	nft, ip := needs.Program(t, "nft"), needs.Program(t, "ip")
+	needs.OwnNetwork(t)
+	run := func(program string, args ...string) {
+		t.Helper()
+		if output, err := exec.Command(program, args...).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, output)
+		}
+	}
+	run(ip, "link", "set", "lo", "up")
+	run(ip, "addr", "add", "10.77.0.1/32", "dev", "lo")
+	run(ip, "addr", "add", "fd77::1/128", "dev", "lo", "nodad")
+	listener, err := net.Listen("tcp", ":7701")
+	must(t, err)
+	defer listener.Close()
+	expect := func(firewall string, want bool, hosts ...string) {
+		t.Helper()
+		for _, host := range hosts {
+			caller, err := net.Dial("tcp", net.JoinHostPort(host, "7701"))
+			must(t, err)
+			conn, err := listener.Accept()
+			must(t, err)
+			s, err := detach(conn)
+			must(t, err)
+			if s.tracked() != want {
+				t.Errorf("behind %s, a call to %s is tracked: %v", firewall, host, !want)
+			}
+			s.reset()
+			caller.Close()
+		}
+	}
+	expect("no firewall", false, "10.77.0.1", "fd77::1")
+	run(nft, "add table inet usual; add chain inet usual in { type filter hook input priority 0; }; add rule inet usual in ct state established accept")
+	expect("the usual firewall", true, "10.77.0.1", "fd77::1")
+	expect("the usual firewall", false, "127.0.0.1")
+	if count, most := flows(); count == 0 || nearlyFull(count, most) || !nearlyFull(most-1, most) {
+		t.Errorf("the table holds %d flows of %d", count, most)
+	}
+	run(nft, "-f", "../../../deploy/firewall-replica.nft")
+	expect("the shipped firewall as well", false, "10.77.0.1", "fd77::1")
+}
+
+func TestNoTickIsMadeWhileTheFirewallHasNoRoomForASeat(t *testing.T) {
+	r := newRig(t, 125e6, nil)
+	r.endRound()
+	r.ports[0].Counts.TableFull.Store(true)
+	for range 5 {
+		if r.cut() {
+			t.Fatal("a block is a tick")
+		}
+		r.apply()
+	}
+	r.ports[0].Counts.TableFull.Store(false)
+	r.endRound()
+}
