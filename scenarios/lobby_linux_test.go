@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
@@ -152,4 +153,22 @@ func TestAFloodOfCallsCannotKeepASeatOut(t *testing.T) {
 	getsIn("a seat at a replica that has just started", func() *seatwire.Caller { return x.caller(0) })
 	seconds := time.Since(began).Seconds()
 	t.Logf("%.0f calls and %.0f hails a second", float64(f.calls.Load())/seconds, float64(f.hails.Load())/seconds)
+}
+
+// The seat's path drops its hails, so it has no badge to show. It is held to the same limit as the seats that have one.
+func TestAFloodOfCallsCannotKeepOutASeatWhoseHailsAreDropped(t *testing.T) {
+	needs.Time(t)
+	bug := known.Bug(t, 49)
+	const seats = 20
+	x := newTarget(t, "--dishonest="+strconv.Itoa(seats), "--providers=0", "--set=block_time=250ms", "--set=trace_bits=18")
+	x.flood(seats)
+	x.awaitBlocks(4)
+	times := x.admitted("a seat whose hails are dropped", func() *seatwire.Caller {
+		caller := x.caller(0)
+		caller.Dial = seatwire.DialTCP // This is how it calls when no hail is answered.
+		return caller
+	})
+	if times < 9 {
+		bug.Errorf("the seat was kept out %d times of 10", 10-times)
+	}
 }

@@ -18,34 +18,45 @@ import (
 // playWith has an oracle play on one connection, under a false clock. It returns the
 // replica's end, which has sent a head and from which the first backing has been read, and a channel that says why the play ended.
 func playWith(t *testing.T, oracle Oracle) (*Client, *seatwire.Conn, <-chan error) {
+	c, connect := newPlayer(t, oracle)
+	replica, ended := connect()
+	return c, replica, ended
+}
+
+// newPlayer returns a client, and a function that gives it one more connection to replica 1, as playWith describes.
+func newPlayer(t *testing.T, oracle Oracle) (*Client, func() (*seatwire.Conn, <-chan error)) {
 	_, credentials, err := place.Found(1)
 	if err != nil {
 		t.Fatal(err)
 	}
 	c := New(Config{Secret: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), Authority: credentials[0].Authority, Ports: []string{"replica"}, Oracle: oracle})
-	host := seatwire.NewHost(chain.ID{}, credentials[0], seatwire.TimingOf(time.Second))
-	host.Seat([]seatwire.Seat{{Owner: c.config.Seat(), Playing: c.config.Seat()}})
-	var guest seatwire.Guest
-	var cipher seatwire.Cipher
-	for range 2 { // The first knock learns the ticket.
-		packet, finish := c.caller.Knock("replica", seatwire.Play)
-		var reply []byte
-		guest, reply, _ = host.Admit(packet, false, time.Now())
-		cipher, err = finish(reply)
+	return c, func() (*seatwire.Conn, <-chan error) {
+		host := seatwire.NewHost(chain.ID{}, credentials[0], seatwire.TimingOf(time.Second))
+		host.Seat([]seatwire.Seat{{Owner: c.config.Seat(), Playing: c.config.Seat()}})
+		var guest seatwire.Guest
+		var cipher seatwire.Cipher
+		for range 2 { // The first knock learns the ticket.
+			packet, finish := c.caller.Knock("replica", seatwire.Play)
+			var reply []byte
+			guest, reply, _ = host.Admit(packet, false, time.Now())
+			cipher, err = finish(reply)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		near, far := net.Pipe()
+		replica, ended := seatwire.NewConn(far, guest.Cipher), make(chan error, 1)
+		l, _ := c.dials.finish(direct(0), nil, func() {}, time.Now())
+		l.holder = cipher.Holder
+		go func() { ended <- c.play(t.Context(), seatwire.NewConn(near, cipher), l) }()
+		if err := replica.Send(seatwire.Head{Replica: 1, BlockTime: time.Second}); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := replica.Receive(time.Second); err != nil {
+			t.Fatal(err)
+		}
+		return replica, ended
 	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	near, far := net.Pipe()
-	replica, ended := seatwire.NewConn(far, guest.Cipher), make(chan error, 1)
-	go func() { ended <- c.play(t.Context(), seatwire.NewConn(near, cipher), new(link)) }()
-	if err := replica.Send(seatwire.Head{BlockTime: time.Second}); err != nil {
-		t.Fatal(err)
-	}
-	if _, err := replica.Receive(time.Second); err != nil {
-		t.Fatal(err)
-	}
-	return c, replica, ended
 }
 
 func ask(t *testing.T, replica *seatwire.Conn, begins bool, questions int) {
@@ -115,7 +126,7 @@ func TestANewBackingWaitsForAHead(t *testing.T) {
 			if 1+len(backings) != (1+heads)*seatwire.BackingsPerHead { // The first of each came before.
 				t.Fatalf("after %d heads it has sent %d backings", heads, len(backings))
 			}
-			if err := replica.Send(seatwire.Head{BlockTime: time.Second}); err != nil {
+			if err := replica.Send(seatwire.Head{Replica: 1, BlockTime: time.Second}); err != nil {
 				t.Fatal(err)
 			}
 			synctest.Wait()
@@ -130,7 +141,7 @@ func TestALinkIsNotBlamedForATickThatTheOracleMissed(t *testing.T) {
 		ask(t, replica, true, 1)
 		time.Sleep(c.timing().Head)
 		for _, working := range []bool{true, false} {
-			if err := replica.Send(seatwire.Head{BlockTime: time.Second, Missed: true}); err != nil {
+			if err := replica.Send(seatwire.Head{Replica: 1, Leader: 1, BlockTime: time.Second, Missed: true}); err != nil {
 				t.Fatal(err)
 			}
 			synctest.Wait()
@@ -155,7 +166,7 @@ func TestALinkIsBlamedForATickThoughItsOracleHasJustBeenSetToWork(t *testing.T) 
 		ask(t, replica, true, 1)
 		time.Sleep(time.Second)
 		ask(t, replica, false, 1)
-		if err := replica.Send(seatwire.Head{BlockTime: time.Second, Missed: true}); err != nil {
+		if err := replica.Send(seatwire.Head{Replica: 1, Leader: 1, BlockTime: time.Second, Missed: true}); err != nil {
 			t.Fatal(err)
 		}
 		synctest.Wait()
@@ -164,4 +175,56 @@ func TestALinkIsBlamedForATickThoughItsOracleHasJustBeenSetToWork(t *testing.T) 
 		}
 		time.Sleep(time.Millisecond)
 	})
+}
+
+// Otherwise a thief with one replica's key could pose as a link to the leader, and the true link would stand by for ever.
+func TestAHeadInAnotherReplicasNameEndsItsConnectionUnheard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, replica, ended := playWith(t, nil)
+		err := replica.Send(seatwire.Head{Replica: 2, Leader: 2, Term: 1, BlockTime: time.Second})
+		if err != nil {
+			t.Fatal(err)
+		}
+		synctest.Wait()
+		if len(ended) == 0 || c.dials.leader != 0 {
+			t.Errorf("it plays on, or takes replica %d for the leader", c.dials.leader)
+		}
+	})
+}
+
+// The question that begins a turn is held back on one link, and let through once the next turn has begun on another.
+func TestATurnOnOneLinkIsOutdatedOnlyByATurnAtALaterBlockOnAnother(t *testing.T) {
+	for otherHeight, passes := range map[uint64]bool{4: false, 5: false, 6: true} {
+		synctest.Test(t, func(t *testing.T) {
+			ready := make(chan struct{})
+			c, connect := newPlayer(t, func(context.Context, seatwire.Question) seatwire.Answer {
+				<-ready
+				return seatwire.Answer{1}
+			})
+			begin := func(height uint64, questions int) *seatwire.Conn {
+				replica, _ := connect()
+				go func() { _ = replica.Send(seatwire.Head{Replica: 1, BlockTime: time.Second, Height: height}) }() // The question shows any failure.
+				synctest.Wait()
+				ask(t, replica, true, questions)
+				return replica
+			}
+			good := begin(5, 3*ahead)
+			c.dials.links[0].slow = true // Otherwise the next would stand by.
+			hungUp := false
+			c.dials.links[0].hangUp = func() { hungUp = true }
+			begin(otherHeight, 1)
+			close(ready)
+			passed := false
+			for range 3 * ahead {
+				m, err := good.Receive(time.Second)
+				if err != nil {
+					t.Fatal(err)
+				}
+				passed = passed || len(m.(seatwire.Answer)) == 0
+			}
+			if passed != passes || hungUp != (otherHeight >= 5) {
+				t.Errorf("after a turn at block %d, it passes questions of block 5: %t; it hangs up: %t", otherHeight, passed, hungUp)
+			}
+		})
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
 )
 
@@ -33,6 +34,35 @@ func TestCallsPushOutNoLineOfAnotherWayOrOfATwin(t *testing.T) {
 		callEverywhere()
 		if !slices.Contains(s.lines, line) || len(s.lines) != seatwire.MaxPlaying+4*seatwire.MaxRelayed {
 			t.Errorf("the line of way %d is gone, or %d lines are left", sound, len(s.lines))
+		}
+	}
+}
+
+// Someone holds the paths of one of two validators that share a key. He has it call and back again before each round,
+// and then swallows its answers, or ends its connection.
+func TestAValidatorWhoseTurnFailedDoesNotTakeTheNextFromItsTwin(t *testing.T) {
+	for _, ends := range []bool{false, true} {
+		b := newTable(t, chain.KindSplit, 1)
+		sound, lost := b.newSeat(), 0
+		for range 10 {
+			held := admit(sound.seat, seatwire.Origin{Process: 1})
+			_ = held.Back(backing()) // A new line may.
+			b.BeginTurns(b.seats)
+			if ends {
+				held.Disconnect()
+			} else {
+				b.Ask(held)
+			}
+			if len(b.Ask(sound).Questions) == 0 {
+				lost++
+			} else {
+				_ = b.Answer(sound, good) // It was asked for.
+			}
+			b.Serve(b)
+			b.Applied(b.standing)
+		}
+		if lost > 1 {
+			t.Errorf("the sound one is left out of %d rounds of 10", lost)
 		}
 	}
 }
