@@ -128,3 +128,13 @@ Neither replacement has been checked by someone else yet.
 - `TestACommandThatIsRunAgainMakesNoSecondMove` wanted two moves from two equal commands at once. The second now has `--anew`, and the first is held up so that they surely overlap. The balance that it wants, which counts both moves, is unchanged.
   `TestEqualCommandsThatOverlapMakeOneMove` wants one move without the flag.
 - `TestAFastWithdrawalGoesTheFreeWayOnlyWhenAskedAndUnderTheSameID` wanted "was not made" of a signed order that had not expired. It now wants that order's id with "may yet be made", and the reason that the command stopped. It still checks that no block holds the move.
+
+## Tests that followed the ways to the leader
+
+These changed with [bugs 1](bug-01-knocks-kept-for-later.md), [2](bug-02-relays-shared-one-ticket.md) and [56](bug-56-heads-and-turns-on-trust.md). None has been checked by someone else yet.
+
+- `TestAValidatorTakesASeatLateAndPlaysThroughAFollower`, `newPlayerFor` in the replica's tests, and the benchmark in `far_linux_test.go` gave a seat only some ports. They give the same ones, with `none` in the other places.
+- `TestDirectCallsCannotPushOutARelayedLineThatStandsBy` wanted four lines in all. It wants four direct lines and the relayed one, since ways no longer share their places.
+- `TestARelayThatNeverPlaysCannotKeepAValidatorFromCallingAnother` holds the follower at which the seat gets its first relay. That is now one port earlier, since the first call no longer fails. Left alone, the attacker would have met no relay.
+- The heads in `seat/play_test.go` named replica 0, which was also the leader of a seat that knew none. They name replica 1, and those that tell of a missed tick say that it leads.
+- A drill's tap used to play every leader with the first replica's key. It now uses the key that the validator knocks for.

@@ -37,10 +37,24 @@ type target struct {
 	seatPorts []string
 }
 
-// newTarget is for tests that do not run in parallel, since they share their ports.
+// reservePorts returns the first port of a devnet, which no other test uses until this one ends, in whatever process.
+// A devnet takes up to five ports there, and at each hundred above. A socket with no file marks them as taken.
+func reservePorts(t *testing.T) int {
+	for port := 2000; port < 2100; port += 5 {
+		mark, err := net.Listen("unix", "@kestrel-scenarios-"+strconv.Itoa(port))
+		if err == nil {
+			t.Cleanup(func() { mark.Close() })
+			return port
+		}
+	}
+	t.Fatal("twenty other tests have all the ports")
+	return 0
+}
+
+// newTarget starts a devnet that has no validator.
 func newTarget(t *testing.T, args ...string) *target {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
-	x := &target{T: t, ctx: ctx, dir: t.TempDir(), port: 2000 + os.Getpid()%300*5}
+	x := &target{T: t, ctx: ctx, dir: t.TempDir(), port: reservePorts(t)}
 	x.devnet = startDevnet(t, append([]string{"--dir", x.dir, "--port", strconv.Itoa(x.port), "--validators=0", "--seed=1"}, args...)...)
 	x.Cancel = func() error { return x.Process.Signal(os.Interrupt) }
 	t.Cleanup(func() { cancel(); _ = x.Wait() })

@@ -1,0 +1,42 @@
+# Bug 9: ticks were lost though a path was sound
+
+Four of its five parts are fixed. **The fifth is open.** The figures are from real sockets, with blocks of 0.4 s and a stand-in for the game.
+
+| fault | before | now | test |
+|---|---|---|---|
+| The seat reaches one follower, and the leader changes ten times. | 11 ticks | 0 | `TestANewLeaderMakesNoTickBeforeASeatCanHaveARelayToIt` |
+| It plays through a relay, and the leader stalls four times. | 4 | 0 | `TestALeaderThatStallsDoesNotCostARelayItsTurn` |
+| Its twin hangs. | one in three | 1 | `TestAValidatorThatHangsCostsItsTwinOneTickForEachPath` |
+| Twins each have two short silences. | 54 calls in ten ticks | none | `TestTwoValidatorsThatShareAKeyStopDialling` |
+| Answers are swallowed on four paths. | 12 or 16 | **16** | `TestWhoeverSwallowsAnswersOnFourPathsTakesOneTickForEach` |
+| The fifth is also broken for a round, four times. | all 60 | **all 60** | `TestEachBreakOfTheLastSoundPathCostsOneTickForEachPath` |
+
+## What is fixed
+
+- **A new leader.** The first call for a relay only fetched the leader's notice. The seat now takes the certificate from its roster, so that call succeeds. The leader still does not wait,
+  so a new one can cost a tick if a whole lane is due at once. We did not take the first rounds of a term out of the clock, since a leader that changed every three blocks would then stop it.
+- **A stall.** The seat dialled again, and the follower dropped the relay that had the turn. It now keeps up to four, and the leader, which knows who has the turn, ends the others.
+- **A hung twin.** Each of its new lines went to the front. See [bug 60](bug-60-one-twin-used-against-the-other.md).
+- **Twins that redial.** They shared four lines and one relay at each follower, and pushed each other out. Each now keeps half of every way.
+
+**What it cost.** A seat can hold two relays at each follower, and four while the leader stalls. Each holds at most 256 KiB.
+
+## What is open
+
+The seat looks for a sound way by trying the direct one and the next follower by turns. Each try costs two ticks, since the next line sends its backing only once the following round has begun.
+So the search costs four ticks for each follower that comes before the sound one. The worst case was 16 before too, if the sound follower was the first: the call that failed made the seat skip it, and now it skips none.
+
+Each miss begins the search afresh. By arithmetic, someone who holds four paths throughout and breaks the fifth in 19 chosen rounds outlasts a window of 300. That was not run on real processes.
+
+**What was tried.** A prototype kept all five ways open, and had the leader ask on the one that failed longest ago. It lost 4 ticks, and 5 for each break. But cutting leaders off then confirmed a lie, one lost answer
+could stop all later epochs, a liar could make a sound relay fail, and it failed `chaos`. It needs all of these before it is safe:
+
+- A way is blamed only when the tick is applied, and only if another way shows that the seat was there.
+- Parts are asked for only on direct lines.
+- A relay whose follower the leader does not hear is passed over within the round.
+- Each relay is served outside the follower's loop.
+- The order of the ways is kept by place, and survives a change of leader.
+
+Even then 60 breaks would do, against a budget of 90. A leader that asks on one way at a time cannot tell the broken path from the held ones, and asking on all five does not fit the link.
+
+`TestWhoeverHoldsFourPathsAndActsAtRandomTakesFewTicks` lost up to 8 ticks where 4 are allowed. Its seeds do not replay the timing, so it cannot carry a mark, and runs only when `SEEDS` is set.
