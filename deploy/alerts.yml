@@ -124,6 +124,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is behind its boot gate or cut off. Its /readyz says why."
 
+      - alert: LeadersUnfit
+        expr: count(max_over_time(kestrel_ledger_leader_unfit[10m]) == 1) >= 2
+        labels: {severity: ticket}
+        annotations:
+          summary: Several leaders have lately lacked their connections with the other replicas. The logs say which.
+
       - alert: DiskHangs
         expr: kestrel_ledger_disk_hangs == 1
         for: 1m

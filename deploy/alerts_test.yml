@@ -164,6 +164,20 @@ tests:
         exp_samples:
           - {labels: '{}', value: 1}
 
+  - name: a second leader that is unfit raises a ticket
+    interval: 10s
+    input_series:
+      - {series: 'kestrel_ledger_leader_unfit{instance="a"}', values: 0 1 0x10}
+      - {series: 'kestrel_ledger_leader_unfit{instance="b"}', values: 0x8 1 0 0}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="LeadersUnfit"}', value: 1}
+
   - name: a disk that hangs for a minute pages, and a log that drops lines raises a ticket
     interval: 10s
     input_series:

@@ -214,3 +214,33 @@ func TestALeaderThatNoFollowerCanForwardToHandsOver(t *testing.T) {
 	_, err := c.dial(followers...).Deliver(c.ctx, c.sign(1, chain.Pay{To: account(2), Amount: 1}))
 	must(t, err)
 }
+
+// Two followers are dead or cannot relay, and the seat has no direct way. The other two are enough.
+func TestALeaderKeepsItsTicksAndItsLeadBesideTwoBadFollowers(t *testing.T) {
+	for name, dead := range map[string]int{"two cannot relay": 0, "one of each": 1, "two are dead": 2} {
+		t.Run(name, func(t *testing.T) {
+			c, setMeddling := startMeddled(t)
+			leader, followers := c.roles()
+			c.network.SetRule(func(from, to string) bool { return from != "seat" || to != leader.name })
+			setMeddling(from(1, true, cutOff), leader, followers[dead:2]...)
+			for _, m := range followers[:dead] {
+				m.stop()
+			}
+			c.ticksUntilClaimed(leader)
+			// That is longer than an unfit leader lasts.
+			ticks := 0
+			for b, err := range c.dial(leader).Follow(c.ctx, c.status().Height+1) {
+				must(t, err)
+				if b.Tick {
+					ticks++
+				}
+				if ticks == 20 {
+					break
+				}
+			}
+			if now, _ := c.roles(); now != leader {
+				t.Errorf("%s took the lead from %s", now.name, leader.name)
+			}
+		})
+	}
+}

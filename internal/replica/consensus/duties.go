@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"errors"
-	"fmt"
 	"time"
 )
 
@@ -63,6 +62,11 @@ func (a *arrivals) tick(received, enough uint64) (heldUp bool) {
 	return a.waited >= overdueTicks
 }
 
+// leastShare is how many bytes are enough in overdueTicks, on a link that carries so many in a second.
+func leastShare(linkRate float64, tickEvery time.Duration) uint64 {
+	return uint64(linkRate * (overdueTicks * tickEvery).Seconds() / tunnelShares)
+}
+
 // duties is what a replica knows, in one term, of the work between itself and each peer. It reads no clock.
 type duties struct {
 	term  uint64
@@ -84,6 +88,7 @@ type peerDuties struct {
 var (
 	errUnrelayable   = errors.New("too few followers can relay seats to it")
 	errUnforwardable = errors.New("too few followers can forward moves to it")
+	errHeldUp        = errors.New("bytes that the peer put into a tunnel have not come out of it in time")
 	errCannotFetch   = errors.New("too few peers answer its requests")
 )
 
@@ -248,13 +253,12 @@ func (m *Member) takeAccount(from ID, a account) {
 // tickDuties judges the tunnels, sends the accounts, and hands over if need be. It is called with the lock held.
 func (m *Member) tickDuties(c *core) {
 	view, d := m.seen.view, m.currentDuties()
-	patience := overdueTicks * m.tickEvery
-	enough := uint64(m.linkRate * patience.Seconds() / tunnelShares)
+	enough := leastShare(m.linkRate, m.tickEvery)
 	sent := make(map[ID][]tunnelAccount)
 	for _, t := range m.tunnels {
 		sent[t.peer] = append(sent[t.peer], tunnelAccount{t.id, t.sent.Load()})
 		if !t.delivering.Load() && t.arrivals.tick(t.received.Load(), enough) {
-			m.noteTunnelFailure(t.peer, heldUpError(patience))
+			m.noteTunnelFailure(t.peer, errHeldUp)
 		}
 	}
 	leading := view.Leader == m.id
@@ -269,10 +273,4 @@ func (m *Member) tickDuties(c *core) {
 		c.handOver(d.asked)
 	}
 	d.askedTicks = max(d.askedTicks-1, 0)
-}
-
-type heldUpError time.Duration
-
-func (e heldUpError) Error() string {
-	return fmt.Sprintf("bytes that the peer put into a tunnel have not come out of it in %v", time.Duration(e))
 }

@@ -1,0 +1,30 @@
+# Bug 3: a leader that could not be relayed to went on ticking
+
+**How it showed.** The leader's link lost the validator's packets, and new calls to the peers' port. Raft's old streams went on, so it kept the lead.
+The validator reached four sound followers, none could relay it, and a lie took half the escrow (`tools/peerfaults/deaf-leader path`).
+
+**The cause.** Only Raft's control stream decided who was alive. A follower that failed to open a relay told nobody.
+There was a twin: a relay left TLS after its handshake. So the path could read which seat it was for, and drop, change or reset just that one, and the follower could not tell that from the leader hanging up on a liar.
+
+**The fix** is in `consensus/tunnel.go` and `consensus/duties.go`.
+
+- A tunnel stays inside TLS, and each end says goodbye in it. Any other end is the path's doing.
+- At every tick of Raft, the leader and each follower tell each other on the control stream how many bytes they have put into each tunnel. Bytes that were announced and do not come are the path's doing too, unless the receiver is not reading.
+- A tunnel that cannot be opened, breaks or is held up counts against that follower's way for ten minutes. A later success does not clear it, since that may be a liar's relay.
+- While the leader and the followers that have no failure are no majority, no block is a tick. After 4 s it hands over, to a replica that has not lately done the same. A follower that is silent counts as failed, or the path could hide its word.
+
+Raft hears none of this, except as an offer of the lead. So if every replica has the fault, the lead goes round and blocks go on. The models in `proofs/` are unchanged: they already allow any block to be no tick, and any leader to be deposed.
+
+**The tests.** `TestALeaderThatNoFollowerCanRelayToDoesNotTickWithoutTheSeat` and `deaf-leader` are the reproductions. `TestNoHarmToItsRelaysLetsALeaderTickWithoutTheSeat` harms relays in eight ways, and leaves all else alone.
+`TestNothingThatATunnelsUsersDoCountsAgainstTheLeader` plays the liars, and `TestBlocksGoOnThoughNoLeaderCanBeRelayedTo` gives the fault to all.
+
+**What it cost.** The protocol is `kestrel-tunnel/3`. Relayed bytes are encrypted twice and copied once more at each end, where a relay takes three files, and two goroutines. Each pair of leader and follower exchanges 25 more small messages a second.
+Three real failures in ten minutes, or one while two replicas are down, cost 4 s of ticks and an election. The validator still loses the ticks in which it tries three followers, which is up to 5 s each.
+
+**What failed, on paper.**
+
+- Probing each second with a new connection. A path can let probes pass, and hiding a peer from Raft halts the ledger if nobody can dial.
+- Counting the bytes of a bare tunnel. A path can change a byte and leave the count alone, and the leader then hangs up as it would on a liar.
+- Excusing a break once either end has hung up. The path could then swallow each refusal, and the notice in it, unseen.
+
+**What is left** is [bug 65](bug-65-a-relay-that-is-only-slowed.md). Liars also make the replicas shake hands once for each relay that they open. On a machine too slow for that, tunnels really fail, and the leader hands over.
