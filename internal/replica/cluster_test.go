@@ -121,6 +121,7 @@ func newCluster(t *testing.T, g *genesis.Genesis, credentials []place.Credential
 			ElectionTimeout: chain.Duration(400 * time.Millisecond), RetainEntries: 4,
 		}
 		must(t, SaveCredentials(m.cfg.Credentials, own))
+		must(t, GiveWord(filepath.Join(dir, FoundingDir), g.ID(), own.Place))
 		m.addr, m.seatAddr = c.link("client", m, m.api), c.link("seat", m, m.seatPort)
 		c.members = append(c.members, m)
 	}

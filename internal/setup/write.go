@@ -190,6 +190,7 @@ func (w *writer) writeReplica(i int, d Listing) {
 		config.Without = []string{string(defence.Probes)}
 	}
 	w.writeDaemon(d, config)
+	w.note(replica.GiveWord(filepath.Join(w.dir, d.Name, replica.FoundingDir), w.genesis.ID(), uint8(i+1)))
 	credentials := filepath.Join(w.dir, d.Name, CredentialsDir)
 	w.note(os.MkdirAll(credentials, 0o700))
 	if w.Credentials != nil {

@@ -113,6 +113,12 @@ type Config struct {
 	// a majority has lost its logs. It counts, for all the replicas, only while
 	// the best log ends at this index, so it cannot excuse a later loss.
 	AcceptLossAfter uint64
+	// Wordless says that the replica lacks an operator's word to found the chain. It joins
+	// a chain that has begun all the same, but it does not take empty logs for a new one.
+	Wordless bool
+	// SpendWord, if set, destroys that word for good, if there is one. It is called
+	// before the gate opens, and an error stops the member.
+	SpendWord func() error
 	// Logger defaults to [slog.Default].
 	Logger *slog.Logger
 	// FS defaults to the operating system's files.

@@ -35,6 +35,13 @@ import (
 // At the first start every log is empty, and none has an entry to lose. Each
 // replica then vouches for its own, and none opens until all have synced that.
 // So once a log has an entry, a replica that reports a loss has really had one.
+//
+// Logs are also all empty when every disk is lost or not mounted. So a majority
+// of empty logs is vouched for only if each of them comes with an operator's word,
+// which is kept apart from the disk. A replica spends its word after its log is
+// vouched for, so that a power cut never leaves it with neither, and before its gate
+// opens. Whoever has held an entry therefore has no word, and the words of those
+// that were down meanwhile count for nothing.
 type gate struct {
 	phase phase
 	round uint64
@@ -43,7 +50,8 @@ type gate struct {
 	reports map[ID]report
 	heardAt map[ID]uint64
 
-	// lost is the majority that kept the cold exit shut in the last full round, if one did.
+	// lost is those that kept the cold exit shut in the last full round, if any did. They are
+	// a majority that has lost its logs, or else, if every log is empty, those that lack the word.
 	lost []ID
 
 	goal  goal
@@ -168,28 +176,54 @@ func (c *core) endRound() {
 		c.nextRound()
 		return
 	}
-	g.lost = nil
-	if begun := best.last.Index > 0; begun {
+	begun := best.last.Index > 0
+	if begun {
 		g.lost = c.lostMajority(best.last)
-		if g.lost == nil {
-			c.pursue(best)
-			return
-		}
-	} else if !slices.ContainsFunc(c.peers, func(id ID) bool { return g.reports[id].Lost }) {
+	} else {
+		g.lost = lackingTheWord(c.allReports())
+	}
+	switch {
+	case g.lost != nil: // Only an operator, or a disk that is put back, can help.
+	case begun || !slices.ContainsFunc(c.peers, func(id ID) bool { return g.reports[id].Lost }):
 		c.pursue(best)
 		return
-	} else if !c.log.vouched {
-		c.vouch(best.term)
+	case !c.log.vouched:
+		c.store(c.vouching(best.term))
 	}
 	// Some may be about to stop reporting a loss, so the next tick asks again.
 	g.goal, g.round, g.reports = best, g.round+1, make(map[ID]report)
 }
 
-// vouch stores that the log holds all that it should, in a term in which this replica can cast no second vote.
-func (c *core) vouch(term uint64) {
+// allReports is this round's reports, with the replica's own.
+func (c *core) allReports() map[ID]report {
+	all := maps.Clone(c.gate.reports)
+	all[c.id] = c.report(probe{})
+	return all
+}
+
+// lackingTheWord lists the replicas that keep a chain from being founded, given that every log is empty.
+// If most logs are vouched for, then no entry was ever committed, and no word is needed.
+func lackingTheWord(all map[ID]report) (lacking []ID) {
+	lost := 0
+	for _, id := range slices.Sorted(maps.Keys(all)) {
+		if all[id].Lost {
+			lost++
+		}
+		if all[id].Lost && all[id].Wordless {
+			lacking = append(lacking, id)
+		}
+	}
+	if 2*lost <= len(all) {
+		return nil
+	}
+	return lacking
+}
+
+// vouching is the write which says that the log holds all that it should, in a term in which this replica can cast no second vote.
+func (c *core) vouching(term uint64) write {
 	w := c.log.unchanged()
 	w.term, w.vote, w.vouched = max(c.term(), term), c.id, true
-	c.store(w)
+	return w
 }
 
 // gateStored is called when a replica behind its gate has no write under way.
@@ -207,8 +241,7 @@ func (c *core) gateStored() {
 // lostMajority lists the replicas that have lost their logs, if there are so
 // many that the best log of this round may lack a committed entry.
 func (c *core) lostMajority(best Position) (lost []ID) {
-	all := maps.Clone(c.gate.reports)
-	all[c.id] = c.report(probe{})
+	all := c.allReports()
 	accepted := false
 	for _, id := range slices.Sorted(maps.Keys(all)) {
 		if all[id].Lost {
@@ -240,7 +273,9 @@ func (c *core) pursue(to goal) {
 func (c *core) fetchAfter(after Position) {
 	g := c.gate
 	if c.log.holds(g.goal.last) {
-		c.vouch(g.goal.term)
+		last := c.vouching(g.goal.term)
+		last.spendsWord = true
+		c.store(last)
 		g.phase = phaseSealing
 		return
 	}
@@ -306,6 +341,10 @@ func (c *core) waiting() string {
 			recovering = append(recovering, id)
 		}
 	}
+	if g.lost != nil && len(silent) == 0 && g.goal.last.Index == 0 {
+		return fmt.Sprintf("every log is empty, and replicas %v have no word to found the chain: mount or restore a disk; "+
+			"or, only if the chain has never begun, run kestrel found for each of those and restart it", g.lost)
+	}
 	if g.lost != nil && len(silent) == 0 {
 		return fmt.Sprintf("replicas %v have lost their logs, which is a majority, so entries after %d may be missing: "+
 			"restore a disk, or else start one replica with --accept-loss-after %[2]d", g.lost, g.goal.last.Index)
@@ -356,7 +395,7 @@ func (c *core) answerProbe(from ID, p probe) {
 // report counts entries that are still on their way to the disk: a leader
 // sends those, and may hold the prober's old acknowledgement.
 func (c *core) report(p probe) report {
-	return report{Probe: p, Nonce: c.nonce, Term: c.term(), Last: c.log.last(), Open: c.raft != nil, Lost: c.lost, AcceptLossAfter: c.acceptLossAfter}
+	return report{Probe: p, Nonce: c.nonce, Term: c.term(), Last: c.log.last(), Open: c.raft != nil, Lost: c.lost, Wordless: c.wordless, AcceptLossAfter: c.acceptLossAfter}
 }
 
 // rejoin proposes a peer's Rejoin, once a term. It returns the position once

@@ -45,6 +45,8 @@ type write struct {
 	base    Position
 	keep    uint64
 	entries []*pb.Entry
+	// spendsWord says that the write is not finished until [Config.SpendWord] has followed it.
+	spendsWord bool
 }
 
 // unchanged is the write that changes nothing, from which others are made.

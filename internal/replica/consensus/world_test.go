@@ -61,6 +61,8 @@ type replica struct {
 	simDisk
 	// forgetful says that the disk was lost and the gate has not opened since.
 	forgetful bool
+	// wordless says that it has spent its word to found the chain, which is not kept on its disk.
+	wordless bool
 	// diskHangs keeps settle from syncing, and machineHangs keeps it from applying.
 	diskHangs, machineHangs bool
 
@@ -141,7 +143,7 @@ func (w *world) at(id ID) *replica { return w.replicas[id-1] }
 func (w *world) boot(r *replica) {
 	w.boots++
 	cfg := coreConfig{id: r.id, nonce: nonce(w.boots << 32), retain: w.retain, logger: slog.New(slog.DiscardHandler)}
-	cfg.own, cfg.authority = r.own, chain.KeyOf(simAuthority)
+	cfg.own, cfg.authority, cfg.wordless = r.own, chain.KeyOf(simAuthority), r.wordless
 	for _, peer := range w.replicas {
 		if peer.id != r.id {
 			cfg.peers = append(cfg.peers, peer.id)
@@ -157,12 +159,12 @@ func (w *world) crash(r *replica, landed int) {
 	for _, write := range r.writes[:landed] {
 		r.log.change(write)
 	}
-	*r = replica{id: r.id, own: r.own, simDisk: r.afterCrash(), forgetful: r.forgetful}
+	*r = replica{id: r.id, own: r.own, simDisk: r.afterCrash(), forgetful: r.forgetful, wordless: r.wordless}
 }
 
 // swapDisk crashes a replica and gives it an older disk.
 func (w *world) swapDisk(r *replica, older simDisk) {
-	*r = replica{id: r.id, own: r.own, simDisk: older.afterCrash(), forgetful: true}
+	*r = replica{id: r.id, own: r.own, simDisk: older.afterCrash(), forgetful: true, wordless: r.wordless}
 }
 
 func (w *world) step(r *replica, input func(*core)) {
@@ -229,6 +231,7 @@ func (w *world) deliver(p packet) {
 func (w *world) sync(r *replica, n int) {
 	for _, write := range r.writes[:n] {
 		r.log.change(write)
+		r.wordless = r.wordless || write.spendsWord
 	}
 	r.writes = r.writes[n:]
 	w.step(r, func(c *core) { c.stored(n) })

@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+func TestAWordCountsOnceForItsOwnChainAndReplicaAndThenLapses(t *testing.T) {
+	dir, id, now, log := t.TempDir(), chain.ID{1}, time.Now(), slog.New(slog.DiscardHandler)
+	must(t, GiveWord(dir, id, 2))
+	word := wordIn(dir, 2)
+	if !word.holds(id, now, log) {
+		t.Error("a fresh word does not count")
+	}
+	if word.holds(chain.ID{2}, now, log) || wordIn(dir, 3).holds(id, now, log) || word.holds(id, now.Add(wordLifetime+time.Minute), log) {
+		t.Error("it counts for another chain, for another replica, or after it has lapsed")
+	}
+	must(t, word.spend())
+	must(t, word.spend())
+	if word.holds(id, now, log) {
+		t.Error("it counts after it was spent")
+	}
+}
+
+func TestAWordThatCannotBeDeletedIsNotTakenForSpent(t *testing.T) {
+	word := wordIn(t.TempDir(), 1)
+	must(t, os.MkdirAll(filepath.Join(string(word), "even root cannot remove its parent"), 0o755))
+	if word.spend() == nil {
+		t.Error("the replica would vote while its word is still there")
+	}
+}
+
+func TestEmptyDisksSayWhatTheyWaitForAndTakeANewWord(t *testing.T) {
+	c := startCluster(t, 3, testConstants())
+	for _, m := range c.members {
+		m.stop()
+	}
+	for _, m := range c.members {
+		c.restart(m, vfs.NewCrashableMem())
+	}
+	c.await("the gate to ask for an operator", func() bool {
+		status, _ := once(c.members[0]).Replica(c.ctx, &api.ReplicaRequest{})
+		return strings.Contains(status.GetWhy(), "replicas [1 2 3] have no word")
+	})
+	for _, m := range c.members {
+		_, err := Found(m.cfg)
+		must(t, err)
+		c.restart(m, m.disk)
+	}
+	c.awaitBlocks(2)
+}
