@@ -489,6 +489,21 @@ func TestACopyMadeFileByFileIsTakenOver(t *testing.T) {
 	}
 }
 
+func TestABackupKeepsTheNoteOfWhatWasPruned(t *testing.T) {
+	r := newBackupRig(t)
+	s := r.open("/data")
+	s.grow(10)
+	s.close()
+	must(t, storage.Write(r.disk, "/data/archive/floor", []byte("a note")))
+	r.mustBackUp("/data")
+	must(t, storagetest.Flip.Do(r.disk, "/data/archive/floor"))
+	r.mustBackUp("/data")
+	note, err := storage.Read(r.disk, backupDir+"/archive/floor")
+	if err != nil || string(note) != "a note" {
+		t.Errorf("the backup's note is %q, %v", note, err)
+	}
+}
+
 func TestABackupHoldsTheGenesisAndNothingOfTheReplicasOwn(t *testing.T) {
 	r := newBackupRig(t)
 	r.open("/data").grow(100)

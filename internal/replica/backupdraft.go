@@ -68,7 +68,8 @@ func (d *backupDraft) write(ctx context.Context) error {
 	if err := d.mergeBlocks(ctx, tip); err != nil {
 		return err
 	}
-	return errors.Join(d.draft.Sync(), d.draft.PutLabel(), d.draft.PutSnapshot(archive.Marked{Mark: tip.mark, Encoded: tip.Snapshot()}))
+	snapshot := archive.Marked{Mark: tip.mark, Encoded: tip.Snapshot()}
+	return errors.Join(d.draft.Sync(), d.draft.PutLabel(), d.draft.PutFloorOf(d.source), d.draft.PutSnapshot(snapshot))
 }
 
 // survey finds what each side holds. It returns the snapshots to replay from, the backup's first.

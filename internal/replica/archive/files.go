@@ -57,6 +57,23 @@ func (f Files) PutLabel() error {
 	return storage.Write(f.fs, f.fs.PathJoin(f.dir, labelFile), label)
 }
 
+// PutFloorOf copies another archive's note of how far it has pruned, if it has a good one. Without it, replicas
+// that are all restored with a longer retention would wait for ever for blocks that nobody has.
+func (f Files) PutFloorOf(source Files) error {
+	const name = "floor"
+	note, err := storage.Read(source.fs, source.fs.PathJoin(source.dir, name))
+	if storage.IsDamage(err) {
+		return nil
+	}
+	if err == nil {
+		err = storage.Write(f.fs, f.fs.PathJoin(f.dir, name), note)
+	}
+	if err != nil {
+		return fmt.Errorf("copying the archive's floor: %w", err)
+	}
+	return nil
+}
+
 // Block reads a block, and checks it against its digest and its own header.
 func (f Files) Block(height uint64) (*chain.Block, Marked, error) {
 	r, err := f.blocks.read(height)
