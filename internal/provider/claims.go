@@ -14,11 +14,18 @@ type claims struct {
 	epoch, closedAt uint64
 	asOf            uint64     // This is closedAt until a replica has given a tally.
 	tally           *api.Tally // It is for the true end state, so its rivals are the lies. It is nil until then.
+	ticks           uint64     // The game had had so many by then.
+}
+
+// lieTicks is how far a lie may have come. Liars can hold their totals down until the last
+// block by fighting each other, but they cannot hide the ticks that the true claim has lost.
+func (c claims) lieTicks() uint64 {
+	return max(c.tally.GetRivalTotal(), less(c.ticks, c.tally.GetTotal()))
 }
 
 // truthLeads reports whether no lie is ahead of the true claim.
 func (c claims) truthLeads() bool {
-	return c.tally.GetRivals() == 0 || c.tally.Claimed && c.tally.Total >= c.tally.RivalTotal
+	return c.tally.GetRivals() == 0 || c.tally.Claimed && c.tally.Total >= c.lieTicks()
 }
 
 var (
@@ -31,7 +38,7 @@ var (
 // lie's total passes stall, and the true claim is made within that many ticks of the close.
 func (c claims) doubt(height, stall uint64) error {
 	var why error
-	claimed, lieTotal := c.tally.GetClaimed(), c.tally.GetRivalTotal()
+	claimed, lieTotal := c.tally.GetClaimed(), c.lieTicks()
 	switch {
 	case c.epoch == 0:
 		return nil

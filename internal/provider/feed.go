@@ -40,7 +40,7 @@ func (w watcher) Feed(ctx context.Context, r *api.FeedRequest) (*api.FeedRespons
 		if m.Chain != w.chain.String() {
 			return nil, fmt.Errorf("its replica serves chain %s, and it watches %s", m.Chain, w.chain)
 		}
-		return w.verdict(v, m)
+		return w.verdict(ctx, v, m)
 	})
 }
 

@@ -1,10 +1,11 @@
 package provider
 
 import (
-	"bytes"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
 )
 
 const (
@@ -23,10 +24,16 @@ type heldVerdicts struct {
 	abandoned atomic.Bool // It is set when the daemon has stopped, and ends all tries.
 
 	mu     sync.Mutex
-	epochs map[uint64][]byte // Each has exactly one job in the provider's backlog.
+	epochs map[uint64]epochVerdicts // Each has exactly one job in the provider's backlog.
 }
 
-func (h *heldVerdicts) get(epoch uint64) (verdicts []byte, held bool) {
+// epochVerdicts are the verdicts in the state with some root. After a restore of the ledger, an epoch may end in another.
+type epochVerdicts struct {
+	end      chain.StateRoot
+	statuses []byte
+}
+
+func (h *heldVerdicts) get(epoch uint64) (verdicts epochVerdicts, held bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	verdicts, held = h.epochs[epoch]
@@ -34,10 +41,10 @@ func (h *heldVerdicts) get(epoch uint64) (verdicts []byte, held bool) {
 }
 
 // release forgets an epoch, unless it now holds other verdicts than those that were written.
-func (h *heldVerdicts) release(epoch uint64, written []byte) bool {
+func (h *heldVerdicts) release(epoch uint64, written chain.StateRoot) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if !bytes.Equal(h.epochs[epoch], written) {
+	if h.epochs[epoch].end != written {
 		return false
 	}
 	delete(h.epochs, epoch)
@@ -45,7 +52,7 @@ func (h *heldVerdicts) release(epoch uint64, written []byte) bool {
 }
 
 // keepVerdicts has a confirmed epoch's verdicts written, and does not wait for the disk.
-func (p *provider) keepVerdicts(epoch uint64, verdicts []byte) {
+func (p *provider) keepVerdicts(epoch uint64, end chain.StateRoot, verdicts []byte) {
 	p.held.mu.Lock()
 	defer p.held.mu.Unlock()
 	_, queued := p.held.epochs[epoch]
@@ -54,9 +61,9 @@ func (p *provider) keepVerdicts(epoch uint64, verdicts []byte) {
 		return
 	}
 	if p.held.epochs == nil {
-		p.held.epochs = map[uint64][]byte{}
+		p.held.epochs = map[uint64]epochVerdicts{}
 	}
-	p.held.epochs[epoch] = verdicts
+	p.held.epochs[epoch] = epochVerdicts{end, verdicts}
 	if len(p.held.epochs) > 1 {
 		p.log.Warn("several epochs' verdicts are waiting for the disk", "epochs", len(p.held.epochs))
 	}
@@ -66,8 +73,8 @@ func (p *provider) keepVerdicts(epoch uint64, verdicts []byte) {
 func (p *provider) writeHeld(epoch uint64) {
 	for warned := false; !p.held.abandoned.Load(); {
 		verdicts, _ := p.held.get(epoch)
-		err := p.verdicts.write(epoch, verdicts)
-		if err == nil && p.held.release(epoch, verdicts) {
+		err := p.verdicts.endingIn(verdicts.end).write(epoch, verdicts.statuses)
+		if err == nil && p.held.release(epoch, verdicts.end) {
 			return
 		}
 		if err != nil && !warned {
@@ -87,13 +94,13 @@ func (p *provider) stopKeeping() {
 }
 
 // pastVerdict finds a verdict of an epoch that the executor no longer has. It is 0 if there is no such message.
-func (p *provider) pastVerdict(epoch uint64, message uint32) (byte, error) {
+func (p *provider) pastVerdict(epoch uint64, end chain.StateRoot, message uint32) (byte, error) {
 	verdicts, held := p.held.get(epoch)
 	switch {
-	case !held:
-		return p.verdicts.read(epoch, message)
-	case int(message) >= len(verdicts):
+	case !held || verdicts.end != end:
+		return p.verdicts.endingIn(end).read(epoch, message)
+	case int(message) >= len(verdicts.statuses):
 		return 0, nil
 	}
-	return verdicts[message], nil
+	return verdicts.statuses[message], nil
 }

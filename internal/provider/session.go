@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -16,7 +17,8 @@ type session struct {
 	*provider
 	executor *executor
 	claims   claims
-	book     *book // A watcher's stays empty.
+	book     *book    // A watcher's stays empty.
+	ends     sync.Map // See view.
 
 	head      uint64
 	looked    time.Time // This is when look last returned.
@@ -27,8 +29,15 @@ type session struct {
 
 // session returns only when it cannot go on.
 func (p *provider) session(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, end := context.WithCancelCause(ctx)
+	var guard sync.WaitGroup
+	defer guard.Wait()
+	guard.Go(func() { end(p.awaitRestore(ctx)) })
+	end(p.followLedger(ctx))
+	return context.Cause(ctx)
+}
+
+func (p *provider) followLedger(ctx context.Context) error {
 	s, first, err := p.start(ctx)
 	if err != nil {
 		return err
@@ -53,6 +62,11 @@ func (p *provider) start(ctx context.Context) (*session, *chain.Block, error) {
 	began := time.Now()
 	s := &session{provider: p, book: newBook(0), why: errCatchingUp}
 	b, err := p.newestBlock(ctx)
+	if err == nil {
+		for _, forget := range p.forgetters {
+			forget() // The last session may have ended with a restore.
+		}
+	}
 	if err == nil && p.buys() {
 		s.book.me, err = p.findAccount(ctx)
 	}
@@ -125,7 +139,8 @@ func (s *session) conclude(ctx context.Context) error {
 	}
 	if confirmed := s.executor.confirmed; confirmed.number > s.handed {
 		s.handed = confirmed.number
-		s.keepVerdicts(confirmed.number, confirmed.verdicts)
+		s.ends.Store(confirmed.number, confirmed.end.Root())
+		s.keepVerdicts(confirmed.number, confirmed.end.Root(), confirmed.verdicts)
 	}
 	// It cannot tell that blocks are waiting in its socket, since each names the head as it was when it was sent.
 	// So it rests between looks, or slow answers would leave it further behind with every block.
@@ -143,7 +158,7 @@ func (s *session) nearHead() bool { return s.executor.height+s.life/2 >= s.head 
 
 func (s *session) publish() {
 	k := s.executor.kestrel
-	v := view{heard: time.Now(), unready: s.alarm, kestrel: k, claims: s.claims, funds: s.book.funds, totals: s.book.totals}
+	v := view{heard: time.Now(), unready: s.alarm, kestrel: k, ends: &s.ends, claims: s.claims, funds: s.book.funds, totals: s.book.totals}
 	if v.unready == nil && (!s.nearHead() || s.buys() && s.book.fundsAt == 0) {
 		v.unready = errCatchingUp
 	}
@@ -198,7 +213,7 @@ func (s *session) lookAtGame(ctx context.Context) {
 	if tally.GetRivals() > s.claims.tally.GetRivals() {
 		s.log.Warn("ALARM: false claims", "epoch", s.claims.epoch, "all", tally.Rivals, "true_claim_made", tally.Claimed)
 	}
-	s.claims.asOf, s.claims.tally = answer.Height, tally
+	s.claims.asOf, s.claims.tally, s.claims.ticks = answer.Height, tally, answer.Game.GetTicks()
 }
 
 // lookAtFunds also compares its last block with the ledger's: on false blocks it would lose

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
@@ -33,7 +34,10 @@ func (p *provider) catchUp(ctx context.Context, b *chain.Block) (*executor, erro
 	standing := b.Outcome.Standing
 	p.show(fmt.Errorf("it is catching up from the state after epoch %d", standing.RecordedEpoch()))
 	downloading, stop := context.WithCancelCause(ctx)
-	go func() { stop(p.awaitNewerRecord(downloading, standing.RecordedEpoch())) }()
+	var guards sync.WaitGroup
+	defer guards.Wait()
+	guards.Go(func() { stop(p.awaitNewerRecord(downloading, standing.RecordedEpoch())) })
+	guards.Go(func() { stop(p.awaitOtherBlock(downloading, b)) })
 	var closed, open []chain.Hash
 	base, err := p.restore(downloading, standing)
 	if err == nil {

@@ -31,7 +31,7 @@ func FuzzADamagedFileGivesNoWrongVerdict(f *testing.F) {
 			}
 		}
 		_, otherEpoch := files.read(8, 0)
-		_, otherChain := verdictFiles{files.dir, chain.ID{1}}.read(7, 0)
+		_, otherChain := verdictFiles{dir: files.dir, chain: chain.ID{1}}.read(7, 0)
 		if otherEpoch == nil || otherChain == nil {
 			t.Fatalf("the file passes for that of another epoch (%v) or chain (%v)", otherEpoch, otherChain)
 		}

@@ -32,6 +32,7 @@ type freshness struct {
 type ledgerHead struct {
 	asked             time.Time
 	height, confirmed uint64
+	hash              string
 }
 
 func (f *freshness) keepAsking(ctx context.Context, ledger *client.Client) {
@@ -43,7 +44,7 @@ func (f *freshness) keepAsking(ctx context.Context, ledger *client.Client) {
 		}
 		asked := time.Now()
 		if status, err := ledger.Status(ctx); err == nil {
-			f.answer.Set(ledgerHead{asked, status.Height, status.ConfirmedEpoch})
+			f.answer.Set(ledgerHead{asked, status.Height, status.ConfirmedEpoch, status.Head})
 		}
 	}
 }
@@ -66,14 +67,16 @@ type watcher struct {
 }
 
 func newWatcher(p *provider) watcher {
-	return watcher{p, p.ledger.Fork(0), make(chan struct{}, feedDesks)}
+	feeds := p.ledger.Fork(0)
+	p.forgetters = append(p.forgetters, feeds.Forget)
+	return watcher{p, feeds, make(chan struct{}, feedDesks)}
 }
 
 func (w watcher) Status(context.Context, *api.WatcherStatusRequest) (*api.WatcherStatus, error) {
 	v, window := w.current(), w.genesis.Constants.Window
 	status := &api.WatcherStatus{
 		Height: v.height, Epoch: cmp.Or(v.claims.epoch, v.open.number), ConfirmedEpoch: v.confirmed.number, Version: daemon.Version(),
-		Ready: v.unready == nil, Agrees: v.claims.truthLeads(), FalseClaims: v.claims.tally.GetRivals(), TicksLeft: less(window, v.claims.tally.GetRivalTotal()),
+		Ready: v.unready == nil, Agrees: v.claims.truthLeads(), FalseClaims: v.claims.tally.GetRivals(), TicksLeft: less(window, v.claims.lieTicks()),
 	}
 	if v.unready != nil {
 		status.Why = v.unready.Error()
@@ -98,6 +101,8 @@ func (w watcher) await(ctx context.Context, enough func(view, ledgerHead) bool) 
 		return v, false, connect.NewError(connect.CodeUnavailable, v.unready)
 	}
 	var head ledgerHead
+	// After a long silence its blocks may be ones that a restore has undone. The next block will show that.
+	vouched := func() bool { return time.Since(v.heard) <= w.longestSilence() || v.hash.String() == head.hash }
 	err = daemon.Aside(ctx, func() (err error) {
 		ctx, cancel := context.WithTimeout(ctx, max(2*w.blockTime(), time.Second))
 		defer cancel()
@@ -105,7 +110,7 @@ func (w watcher) await(ctx context.Context, enough func(view, ledgerHead) bool) 
 		if err == nil {
 			found = w.view.Await(ctx, func(next view) bool {
 				v = next
-				return unusable() || v.confirmed.number >= head.confirmed && enough(v, head)
+				return unusable() || vouched() && v.confirmed.number >= head.confirmed && enough(v, head)
 			}) == nil
 		}
 		return err
@@ -117,6 +122,8 @@ func (w watcher) await(ctx context.Context, enough func(view, ledgerHead) bool) 
 		err = v.unready
 	case v.confirmed.number < head.confirmed:
 		err = fmt.Errorf("it has yet to see epoch %d confirmed", head.confirmed)
+	case !vouched():
+		err = errCatchingUp
 	default:
 		return v, found, nil
 	}
@@ -166,7 +173,7 @@ func (w watcher) Verdict(ctx context.Context, m *api.MessageID) (*api.VerdictRes
 	if err != nil {
 		return nil, err
 	}
-	return w.verdict(v, m)
+	return w.verdict(ctx, v, m)
 }
 
 func (k kestrel) executed(m *api.MessageID) bool {
@@ -174,11 +181,19 @@ func (k kestrel) executed(m *api.MessageID) bool {
 }
 
 // verdict fails with "unavailable" if it does not know yet, and with "not_found" if it never will.
-func (w watcher) verdict(v view, m *api.MessageID) (*api.VerdictResponse, error) {
+func (w watcher) verdict(ctx context.Context, v view, m *api.MessageID) (*api.VerdictResponse, error) {
 	if !v.executed(m) {
 		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("has yet to execute message %d of epoch %d", m.Number, m.Epoch))
 	}
-	status, err := w.findVerdict(v, m)
+	var end chain.StateRoot
+	if m.Epoch < v.confirmed.number {
+		var err error
+		end, err = w.endOf(ctx, v, m.Epoch)
+		if err != nil {
+			return nil, connect.NewError(connect.CodeUnavailable, errors.New("it is busy, or cannot reach the ledger"))
+		}
+	}
+	status, err := w.findVerdict(v, m, end)
 	if err != nil {
 		return nil, err
 	}
@@ -188,7 +203,8 @@ func (w watcher) verdict(v view, m *api.MessageID) (*api.VerdictResponse, error)
 	return api.NewVerdict(uint32(status), m.Epoch, m.Epoch <= v.confirmed.number), nil
 }
 
-func (w watcher) findVerdict(v view, m *api.MessageID) (byte, error) {
+// findVerdict needs the end of the epoch only if that is older than those in the view.
+func (w watcher) findVerdict(v view, m *api.MessageID, end chain.StateRoot) (byte, error) {
 	for _, e := range []epoch{v.confirmed, v.closed, v.open} {
 		switch {
 		case e.number != m.Epoch:
@@ -198,7 +214,7 @@ func (w watcher) findVerdict(v view, m *api.MessageID) (byte, error) {
 			return e.verdicts[m.Number], nil
 		}
 	}
-	status, err := w.pastVerdict(m.Epoch, m.Number)
+	status, err := w.pastVerdict(m.Epoch, end, m.Number)
 	if err != nil && !lostForGood(err) {
 		return 0, connect.NewError(connect.CodeUnavailable, fmt.Errorf("cannot read the verdicts of epoch %d just now", m.Epoch))
 	}

@@ -52,6 +52,12 @@ func New(ctx context.Context, o Options) *Explorer {
 	return e
 }
 
+// Forget drops what the ledger has said so far, which a restore from a backup may have undone.
+func (e *Explorer) Forget() {
+	e.Ledger.Forget()
+	e.idle.Reset(0)
+}
+
 func (e *Explorer) chainStatus() (*api.StatusResponse, error) {
 	return e.status.get(func() (*api.StatusResponse, error) {
 		ctx, cancel := context.WithTimeout(e.ctx, patience)
