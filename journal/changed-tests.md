@@ -138,3 +138,6 @@ These changed with [bugs 1](bug-01-knocks-kept-for-later.md), [2](bug-02-relays-
 - `TestARelayThatNeverPlaysCannotKeepAValidatorFromCallingAnother` holds the follower at which the seat gets its first relay. That is now one port earlier, since the first call no longer fails. Left alone, the attacker would have met no relay.
 - The heads in `seat/play_test.go` named replica 0, which was also the leader of a seat that knew none. They name replica 1, and those that tell of a missed tick say that it leads.
 - A drill's tap used to play every leader with the first replica's key. It now uses the key that the validator knocks for.
+
+**The tests of verdict files name an end state** ([bug 8](bug-08-blind-after-a-restore.md)). Not yet checked by someone else.
+`keepverdicts_test.go` passes the zero root to `keepVerdicts` and `findVerdict`, which now take one, and `verdictfiles_test.go` names the fields of a literal. No assertion or limit changed.

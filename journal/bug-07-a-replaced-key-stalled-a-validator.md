@@ -1,0 +1,15 @@
+# Bug 7: a replaced key stalled a starting validator for a whole window
+
+**How it showed.** A thief with a replica's old key was heard first, and sent a head each millisecond, each naming a later epoch with full inboxes. The validator heard a true replica after 2 s and retracted,
+but stayed at "fetching the state". On real processes it used 1,147 MiB, and the lie was confirmed.
+
+**The cause.** Each head stopped two runs and started two more, and nothing waited for the stopped ones. Each added its wants under the downloader's one lock, so the work grew with the square of the heads, and outlasted the thief.
+
+**The fix.** At most five tasks may have yet to return, stopped or not. The loop acts on the newest head once one does. So what a thief leaves behind is bounded, whatever he sends.
+[Bug 40](bug-40-a-retraction-guessed.md) removes the other things that he could leave.
+
+**The test.** `TestAReplacedKeyCannotUseUpAStartingValidator`. The true claim now comes 3 blocks after the start, in 51 MiB.
+
+**What it cost.** A new task may wait for a stopped one to return. An honest standing needs at most four.
+
+**What we did not take.** The trial counted afresh after each retraction. Since [bug 8](bug-08-blind-after-a-restore.md) a thief can cause retractions himself, by playing a restore, so the count is never reset.
