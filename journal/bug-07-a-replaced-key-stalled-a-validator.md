@@ -5,7 +5,7 @@ but stayed at "fetching the state". On real processes it used 1,147 MiB, and the
 
 **The cause.** Each head stopped two runs and started two more, and nothing waited for the stopped ones. Each added its wants under the downloader's one lock, so the work grew with the square of the heads, and outlasted the thief.
 
-**The fix.** At most five tasks may have yet to return, stopped or not. The loop acts on the newest head once one does. So what a thief leaves behind is bounded, whatever he sends.
+**The fix.** At most five tasks may have yet to return, stopped or not, and only one of them may look for a state. The loop acts on the newest head once one does. So what a thief leaves behind is bounded, whatever he sends.
 [Bug 40](bug-40-a-retraction-guessed.md) removes the other things that he could leave.
 
 **The test.** `TestAReplacedKeyCannotUseUpAStartingValidator`. The true claim now comes 3 blocks after the start, in 51 MiB.
