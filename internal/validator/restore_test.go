@@ -59,7 +59,7 @@ func (s *switchboard) connect(w *world, only ...string) {
 	}
 }
 
-// restored returns the world after a restore from a backup of the genesis. Its first epoch has a message that the old one lacked.
+// restored returns the world after a restore from a backup of the genesis. Its first epoch begins with a message that the old one lacked.
 func (w *world) restored() *world {
 	next := newWorld(w.T, func(c *chain.Constants) { *c = w.genesis.Constants })
 	var err error
@@ -68,6 +68,7 @@ func (w *world) restored() *world {
 	next.Supply(next.state)
 	next.Before = next.step
 	next.offer(firstUser+2, chain.Call{Allowance: 10_000, Seed: 77})
+	next.block()
 	return next
 }
 
