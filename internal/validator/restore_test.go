@@ -67,8 +67,10 @@ func (w *world) restored() *world {
 	w.must(err)
 	next.Supply(next.state)
 	next.Before = next.step
-	next.offer(firstUser+2, chain.Call{Allowance: 10_000, Seed: 77})
-	next.block()
+	next.offer(firstUser+2, chain.Deposit{To: w.key(firstUser), Amount: 77})
+	if b := next.block(); len(b.Outcome.Messages) != 1 {
+		w.Fatalf("the restored ledger's first block has %d messages", len(b.Outcome.Messages))
+	}
 	return next
 }
 
