@@ -106,6 +106,9 @@ type Config struct {
 	// each follower waits up to twice as long. Heartbeats go ten times as
 	// often. Zero means [DefaultElectionTimeout].
 	ElectionTimeout time.Duration
+	// Leeway is how long an entry may take from its proposal until it is applied. A leader that keeps taking
+	// longer hands over, unless no heir would do better. It is at least 0.4 election timeouts, and zero means 0.6.
+	Leeway time.Duration
 	// RetainEntries is how many saved entries are kept for peers that lag, so
 	// long as they fit in 64 MiB. Zero means 4,096.
 	RetainEntries int

@@ -1,0 +1,320 @@
+package consensus
+
+import (
+	"cmp"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// Raft keeps a leader for as long as its heartbeats are answered. These rules make one give way that cannot commit,
+// or is slow to, whether the fault lies in its disk or in its links. They only choose when to hold an election,
+// which is safe at any moment.
+//
+// A leader answers for the time from a proposal until it has applied the entry. It is excused what no heir could
+// save: the time that the quickest follower takes to apply, and that a majority takes to store. Followers say
+// that with each answer to a heartbeat. They cannot know how good their own links would be, so those are tried.
+// A replica that has given way says how slow it was, and once a majority has been slow, the leader is allowed
+// as much as the best of those. Those records are dropped as soon as any leader proves prompt.
+
+const (
+	// A leader is late once it has taken promptTicks to apply what is committed. That is less than
+	// a block leaves beside its round. One tick of its lateness is forgiven in each forgiveTicks.
+	promptTicks, forgiveTicks = 4, 200
+	// An entry is overdue once it has taken the leeway since its proposal. The leeway then counts too.
+	// One tick of that is forgiven in each overdueForgiveTicks, so that a lost packet now and then costs no election.
+	defaultLeeway, overdueForgiveTicks = 6, 25
+	// promptEntries in a row show that not every leader is slow.
+	promptEntries = 4
+	// recordTicks is how long a record lasts while no leader is prompt. It is about the longest wait for a withdrawal.
+	recordTicks = 1600 * electionTicks
+	// mostLeeway bounds what records can excuse. It is for an entry that is on its way. A disk that hangs gets no patience.
+	mostLeeway = 64 * electionTicks
+	// shyTicks is how long a leader that gives way stands for no election, unless it hears of a successor.
+	// Its log is often the longest, so it would win.
+	shyTicks = 3 * electionTicks
+	// mostDoublings bounds how far the time for an election grows. By then it covers two flushes that are almost hangs.
+	mostDoublings = 3
+)
+
+// fitness travels with each heartbeat, and with each answer to one. Times are in ticks.
+type fitness struct {
+	Last uint64 // This is the index at which the sender's log ends, stored or not.
+	// Storing and Applying are the longest that it has lately taken over each.
+	Storing, Applying uint32
+	// Record is how long an entry took when it last gave way, or zero.
+	Record uint32
+	Hangs  bool
+	Prompt bool // It leads, and has lately needed no record's excuse.
+}
+
+// peak is the greatest of some recent values.
+type peak struct{ newer, older int }
+
+func (p *peak) add(now uint64, value int) {
+	if now%stallTicks == 0 {
+		p.older, p.newer = p.newer, 0
+	}
+	p.newer = max(p.newer, value)
+}
+
+func (p peak) value() int { return max(p.newer, p.older) }
+
+// pace is what a replica knows of its own speed, in any role. Times are in ticks.
+type pace struct {
+	behind            int      // It last had nothing to apply so long ago.
+	queuedAt          []uint64 // This is when each write that is under way was asked for.
+	storing, applying peak
+	record            int
+	recordUntil       uint64
+	shyUntil          uint64
+	ledTerm           uint64 // This is the last term whose leader it knew, or the one in which its gate opened.
+}
+
+// reign is what a leader knows of its own term. It is zero in a replica that does not lead.
+type reign struct {
+	term      uint64
+	followers map[ID]*follower
+	// The entry at watched has been waiting for so many ticks to be applied. The one at passed is the last that was.
+	watched, passed uint64
+	waited          int
+	waiting         peak
+	charged         bool // Its leeway has been added to overdue.
+	// late and overdue are the ticks of each kind that are not forgiven, and never more than stallTicks.
+	late, overdue int
+	promptRun     int
+	// The last offer of the lead went to heir, at offeredAt.
+	heir      ID
+	offeredAt uint64
+}
+
+type follower struct {
+	id ID
+	fitness
+	heardAt uint64
+	offers  int
+}
+
+// tickRaft lets time pass for Raft. Each election that ends with no leader doubles the time
+// of the next, or votes that take longer to store than the timeout would never be counted.
+func (c *core) tickRaft() {
+	s := c.raft.BasicStatus()
+	if s.Lead != raft.None {
+		c.pace.ledTerm = s.GetTerm()
+	}
+	fruitless := max(s.GetTerm()-c.pace.ledTerm, 1) - 1
+	// To stand for election takes a write, and a log that hangs must not collect those for ever.
+	clogged := s.Lead == raft.None && len(c.unstored) >= maxUnstored
+	if c.now%(1<<min(fruitless, mostDoublings)) == 0 && !clogged {
+		c.raft.Tick()
+	}
+}
+
+func (c *core) tickPace() {
+	p := &c.pace
+	if c.done.Index < c.raft.BasicStatus().GetCommit() {
+		p.behind++
+	}
+	storing := 0
+	if len(p.queuedAt) > 0 {
+		storing = int(c.now - p.queuedAt[0])
+	}
+	p.storing.add(c.now, storing)
+	p.applying.add(c.now, p.behind)
+	if c.now >= p.recordUntil {
+		p.record = 0
+	}
+}
+
+// leads reports whether this replica is Raft's leader, and keeps c.reign to that term.
+func (c *core) leads() bool {
+	if c.raft == nil {
+		return false
+	}
+	s := c.raft.BasicStatus()
+	switch {
+	case s.RaftState != raft.StateLeader:
+		c.reign = reign{}
+	case c.reign.term != s.GetTerm():
+		c.reign = reign{term: s.GetTerm(), followers: make(map[ID]*follower), passed: c.done.Index}
+		c.pace.behind = 0
+	}
+	return c.reign.term != 0
+}
+
+// tellFitness adds to a heartbeat, or to the answer, an entry that Raft does not read.
+func (c *core) tellFitness(m *pb.Message) {
+	m.Entries = []*pb.Entry{{Data: encodeFixed(fitness{
+		Last: c.log.last().Index, Storing: uint32(c.pace.storing.value()), Applying: uint32(c.pace.applying.value()),
+		Record: uint32(c.pace.record), Hangs: c.hang != nil, Prompt: c.leads() && c.reign.promptRun >= promptEntries,
+	})}}
+}
+
+// hearFitness takes what tellFitness added to a message that Raft has seen.
+func (c *core) hearFitness(m *pb.Message) {
+	if len(m.Entries) != 1 || m.GetTerm() != c.raft.BasicStatus().GetTerm() {
+		return
+	}
+	told, err := parseFixed[fitness](m.Entries[0].Data)
+	from := ID(m.GetFrom())
+	switch {
+	case err != nil:
+	case m.GetType() == pb.MsgHeartbeat:
+		c.pace.shyUntil = 0
+		if told.Prompt {
+			c.pace.record = 0
+		}
+	case c.leads():
+		f := cmp.Or(c.reign.followers[from], &follower{id: from})
+		f.fitness, f.heardAt = told, c.now
+		c.reign.followers[from] = f
+	}
+}
+
+// heard lists the followers that have lately answered, in order.
+func (c *core) heard() (followers []*follower) {
+	for _, id := range c.peers {
+		f := c.reign.followers[id]
+		if f != nil && c.now <= f.heardAt+electionTicks {
+			followers = append(followers, f)
+		}
+	}
+	return followers
+}
+
+// par is how long some steps would take under the best heir, in ticks.
+type par struct{ storing, applying, record int }
+
+// parOf needs how long the leader itself takes to store, how far it has committed, and how many replicas there are.
+func parOf(followers []*follower, ownStoring int, commit uint64, replicas int) (p par) {
+	storing := []int{ownStoring}
+	var applying, records []int
+	for _, f := range followers {
+		storing, records = append(storing, int(f.Storing)), append(records, int(f.Record))
+		if !f.Hangs && f.Last >= commit {
+			applying = append(applying, int(f.Applying))
+		}
+	}
+	// A silent follower may be quick, and only cut off from this leader. So time is excused only as far as every
+	// majority has a member that is known to be that slow. For the records, this leader is one such.
+	blocking := (replicas + 1) / 2
+	p.storing, p.record = nthGreatest(storing, blocking), nthGreatest(records, max(blocking-1, 1))
+	if len(applying) > 0 {
+		p.applying = slices.Min(applying)
+	}
+	return p
+}
+
+// nthGreatest counts from 1. It returns zero if there are too few values.
+func nthGreatest(values []int, n int) int {
+	if n > len(values) {
+		return 0
+	}
+	return slices.Sorted(slices.Values(values))[len(values)-n]
+}
+
+// aboutAs is the most that counts as no slower than some ticks. Reports are a tick or two old, and no two machines are alike.
+func aboutAs(ticks int) int { return ticks*3/2 + 2 }
+
+// yieldIfLate judges a leader at each tick. Its lateness adds up, so being prompt now and then does not save it.
+func (c *core) yieldIfLate() {
+	if !c.leads() {
+		return
+	}
+	r := &c.reign
+	c.watchEntries()
+	p := parOf(c.heard(), c.pace.storing.value(), c.raft.BasicStatus().GetCommit(), len(c.peers)+1)
+	toApply := max(promptTicks, aboutAs(p.applying))
+	leeway := cmp.Or(c.leeway, defaultLeeway)
+	inAll := max(leeway, aboutAs(p.storing+p.applying)+1)
+	if c.pace.behind > toApply || r.waited > inAll {
+		r.promptRun = 0
+	}
+	if r.promptRun >= promptEntries {
+		c.pace.record = 0
+	}
+	if c.done.Term != r.term {
+		// The lead may have come back to it because no other can win. It is more patient each time, so a backlog gets through in the end.
+		p.record = max(p.record, c.pace.record)
+	}
+	late := c.pace.behind > max(toApply, min(aboutAs(p.record), stallTicks))
+	overdue := r.waited > min(max(inAll, aboutAs(p.record)), mostLeeway)
+	if overdue && !r.charged {
+		r.charged, r.overdue = true, r.overdue+leeway
+	}
+	r.late, r.overdue = addUp(r.late, late, c.now%forgiveTicks == 0), addUp(r.overdue, overdue, c.now%overdueForgiveTicks == 0)
+	switch {
+	case c.hang != nil:
+		c.handOver("its disk hangs")
+	case late && r.late == stallTicks:
+		c.giveWay("it is slow to apply what is committed")
+	case overdue && r.overdue == stallTicks:
+		c.giveWay("its entries take too long to be committed and applied")
+	}
+	// Raft waits until the heir has every entry, and this leader may be unable to send them.
+	if r.heir != 0 && c.now == r.offeredAt+electionTicks/2 {
+		c.send(r.heir, &pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(c.id)), To: new(uint64(r.heir)), Term: new(r.term)})
+	}
+}
+
+// addUp is a sum of lateness after one more tick.
+func addUp(sum int, late, forgiven bool) int {
+	switch {
+	case late:
+		return min(sum+1, stallTicks)
+	case forgiven:
+		return max(sum-1, 0)
+	}
+	return sum
+}
+
+// watchEntries times one entry after another, from its proposal until it is applied.
+func (c *core) watchEntries() {
+	r := &c.reign
+	if c.done.Index >= r.watched {
+		if c.done.Index > r.passed {
+			r.promptRun++
+		}
+		r.passed, r.watched, r.waited, r.charged = c.done.Index, c.log.last().Index, 0, false
+	}
+	if c.done.Index < r.watched {
+		r.waited++
+	}
+	r.waiting.add(c.now, r.waited)
+}
+
+func (c *core) giveWay(why string) {
+	c.pace.record, c.pace.recordUntil = max(c.pace.record, c.reign.waiting.value(), c.pace.behind), c.now+recordTicks
+	c.handOver(why)
+}
+
+// handOver offers the lead to a follower, if this replica leads. Call it for as long as the reason holds.
+// It makes one offer in each election timeout, by when Raft has given up on the last.
+func (c *core) handOver(why string) {
+	r := &c.reign
+	if !c.leads() || r.heir != 0 && c.now < r.offeredAt+electionTicks {
+		return
+	}
+	heir := bestHeir(c.heard(), c.raft.BasicStatus().GetCommit())
+	if heir == nil {
+		return
+	}
+	heir.offers++
+	r.heir, r.offeredAt, c.pace.shyUntil = heir.id, c.now, c.now+shyTicks
+	c.logger.Warn("handing over the lead", "why", why, "to", heir.id)
+	c.raft.TransferLeader(uint64(heir.id))
+}
+
+// bestHeir returns nil if every follower hangs. Of those that can win it takes another each time, in case one is deaf to the offer.
+func bestHeir(followers []*follower, commit uint64) *follower {
+	followers = slices.DeleteFunc(followers, func(f *follower) bool { return f.Hangs })
+	if len(followers) == 0 {
+		return nil
+	}
+	slowness := func(f *follower) uint32 { return (f.Storing + f.Applying) / promptTicks }
+	return slices.MinFunc(followers, func(f, g *follower) int {
+		return cmp.Or(cmp.Compare(min(g.Last, commit), min(f.Last, commit)), cmp.Compare(f.offers, g.offers),
+			cmp.Compare(f.Record, g.Record), cmp.Compare(slowness(f), slowness(g)), cmp.Compare(g.Last, f.Last))
+	})
+}
