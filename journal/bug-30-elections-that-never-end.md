@@ -1,0 +1,12 @@
+# Bug 30: with flushes of 2 s, no election ended
+
+**How it showed.** All five disks were slow, and blocks went on. The leader paused for 3 s, and no block came until the disks recovered, 67 s later. One slow disk and two dead replicas did the same.
+
+**The cause.** A vote counts only once it is stored. That took longer than the election timeout, so each candidate had moved on to the next term before its votes came.
+
+**The fix.** Each term that ends with no leader doubles the time of the next election, up to eight times the timeout. That covers flushes that are almost hangs. The first leader that is heard of resets it.
+
+**The tests.** `TestAnElectionEndsThoughAVoteTakesLongerToStoreThanTheTimeout`, and `TestALeaderIsElectedThoughEveryFlushTakesTwoSeconds` on real processes.
+
+**What it cost.** After a second split vote in a row, the third try comes after 1.6 to 3.2 s, and not after 0.8 to 1.6. After many fruitless terms a try can take 13 s, even if the disks have just recovered.
+A replica that is only cut off starts no term, so its timeout does not grow.

@@ -1,0 +1,13 @@
+# Bug 37: with one replica gone, two restarts leave four sound ones waiting (open)
+
+**How it shows.** One replica is gone for good, and two others restart at once, or the power fails. The four that are left have lost nothing, but make no block until an operator starts the fifth, with an empty disk if need be.
+
+**The cause.** A [gate](boot-gate.md) opens when three running replicas vouch for it, or when all four others answer. Here only two run, and only three answer.
+
+**Why it is not fixed.** A replica cannot tell that its disk is old. Say that replicas 1, 2 and 5 saved a block, while 3 and 4 lagged. Then 5 is cut off, and 1 and 2 restart on disks from before that block.
+Two lost disks are within the promises. But replicas 1 to 4 now hold, and hear, exactly what they would if that block had never been proposed, 5 were gone, and 1 and 2 had only restarted.
+Any rule that goes on in the second case goes on in the first, and loses a saved block that replica 5 still has. So no rule among those four can keep both promises, and the saved block comes first.
+
+A fix needs knowledge from outside: a counter that no restore of a disk can turn back, or an operator's word that the fifth is gone. Starting an empty fifth is that word, and `/readyz` asks for it.
+
+**The test.** `TestFourReplicasGoOnWithoutOneThatIsGoneForGood` is marked as expected to fail.
