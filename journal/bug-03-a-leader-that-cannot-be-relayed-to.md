@@ -11,7 +11,7 @@ There was a twin: a relay left TLS after its handshake. So the path could read w
 - A tunnel stays inside TLS, and each end says goodbye in it. Any other end is the path's doing.
 - At every tick of Raft, the leader and each follower tell each other on the control stream how many bytes they have put into each tunnel. Bytes that were announced and do not come are the path's doing too, unless the receiver is not reading.
 - A tunnel that cannot be opened, breaks or is held up counts against that follower's way for ten minutes. A later success does not clear it, since that may be a liar's relay.
-- While the leader and the followers that have no failure are no majority, no block is a tick. After 4 s it hands over, to a replica that has not lately done the same. A follower that is silent counts as failed, or the path could hide its word.
+- If a failure leaves the leader and the followers that have none no majority, no block is a tick. After 4 s it hands over, to a replica that has not lately done the same. A follower that is silent counts as failed, or the path could hide its word.
 
 Raft hears none of this, except as an offer of the lead. So if every replica has the fault, the lead goes round and blocks go on. The models in `proofs/` are unchanged: they already allow any block to be no tick, and any leader to be deposed.
 
@@ -21,7 +21,8 @@ Raft hears none of this, except as an offer of the lead. So if every replica has
 **What it cost.** The protocol is `kestrel-tunnel/3`. Relayed bytes are encrypted twice and copied once more at each end, where a relay takes three files, and two goroutines. Each pair of leader and follower exchanges 25 more small messages a second.
 Three real failures in ten minutes, or one while two replicas are down, cost 4 s of ticks and an election. The validator still loses the ticks in which it tries three followers, which is up to 5 s each.
 
-**What failed, on paper.**
+**What failed.** The first form broke `chaos`. A follower was elected while it still dialled the frozen old leader, and held that failure against it as a follower. When two others froze, it stopped the ticks.
+Now only tunnels to the term's leader count, and only a new failure can stop the ticks. These failed on paper:
 
 - Probing each second with a new connection. A path can let probes pass, and hiding a peer from Raft halts the ledger if nobody can dial.
 - Counting the bytes of a bare tunnel. A path can change a byte and leave the count alone, and the leader then hangs up as it would on a liar.

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"time"
 )
@@ -35,8 +36,9 @@ type account struct {
 type accountHeader struct {
 	Term  uint64
 	Nonce nonce // It changes when the sender restarts.
-	// CannotRelay and CannotForward say what has failed between the sender and the receiver.
-	CannotRelay, CannotForward bool
+	// The rest is a follower's. It has seen so many failures of tunnels in this term, and it may be unable to forward now.
+	Failures      uint64
+	CannotForward bool
 }
 
 type tunnelAccount struct {
@@ -69,8 +71,14 @@ func leastShare(linkRate float64, tickEvery time.Duration) uint64 {
 
 // duties is what a replica knows, in one term, of the work between itself and each peer. It reads no clock.
 type duties struct {
-	term  uint64
-	peers map[ID]*peerDuties
+	term   uint64
+	leader ID // It is zero until the term's leader is known, and stays though that falls silent.
+	peers  map[ID]*peerDuties
+	// failures counts those of this follower's tunnels to its leader.
+	failures uint64
+	// alarmed says that a tunnel to this leader has failed, and that no majority has been able to relay since. Old failures do not
+	// raise it, even if other followers then die: a seat that is kept out calls again and again, and so brings new ones.
+	alarmed bool
 	// These are what the member's user has said; see [Member.SetForwarding] and [Member.SetFetching].
 	cannotForward, cannotFetch bool
 	unfitTicks                 int // This leader has failed in some duty for so many ticks in a row.
@@ -82,7 +90,7 @@ type duties struct {
 type peerDuties struct {
 	last   accountHeader
 	silent int // No account has come to this leader for so many ticks.
-	failed int // A tunnel's failure that this end saw counts for so many more ticks.
+	failed int // The last failure of a tunnel from this follower counts for so many more ticks.
 }
 
 var (
@@ -107,19 +115,27 @@ func (d *duties) hear(from ID, h accountHeader) {
 		return
 	}
 	if p.last.Nonce != 0 && p.last.Nonce != h.Nonce {
-		p.failed = 0 // The tunnels broke because the peer stopped.
+		*p = peerDuties{} // The tunnels broke because the peer stopped.
+	}
+	if h.Failures > p.last.Failures {
+		d.tunnelFailed(from, false)
 	}
 	p.last, p.silent = h, 0
 }
 
-// tunnelFailed notes a failure, and reports whether it is news.
-func (d *duties) tunnelFailed(peer ID) (news bool) {
+// tunnelFailed notes the failure of a tunnel that this replica dialled, or else took as leader. It reports whether that is news.
+// One that it dialled to an earlier leader says nothing of that peer as a follower.
+func (d *duties) tunnelFailed(peer ID, dialled bool) (news bool) {
 	p := d.peers[peer]
-	if p == nil {
+	switch {
+	case p == nil || dialled && peer != d.leader:
 		return false
+	case dialled:
+		d.failures++
+		return d.failures == 1
 	}
 	news = p.failed == 0
-	p.failed = rememberTicks
+	p.failed, d.alarmed = rememberTicks, true
 	return news
 }
 
@@ -131,6 +147,7 @@ func (d *duties) tick(leading bool) error {
 			p.silent = min(p.silent+1, electionTicks)
 		}
 	}
+	d.alarmed = d.alarmed && !d.relayable()
 	why := d.unfit()
 	if !leading || why == nil {
 		d.unfitTicks = 0
@@ -157,7 +174,7 @@ func (d *duties) unfit() error {
 }
 
 func (d *duties) relayable() bool {
-	return d.majority(func(p *peerDuties) bool { return p.failed == 0 && !p.last.CannotRelay })
+	return d.majority(func(p *peerDuties) bool { return p.failed == 0 || !d.alarmed })
 }
 
 // majority counts this replica, and the peers for which something works. One that is silent does not count, or a path could hide its word.
@@ -225,17 +242,14 @@ func (m *Member) currentDuties() *duties {
 	if m.duties.peers == nil || m.duties.term != m.seen.view.Term {
 		m.duties = newDuties(m.seen.view.Term, m.core.peers)
 	}
+	m.duties.leader = cmp.Or(m.seen.view.Leader, m.duties.leader)
 	return &m.duties
 }
 
-func (m *Member) tunnelFailed(peer ID, why error) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.noteTunnelFailure(peer, why)
-}
-
-func (m *Member) noteTunnelFailure(peer ID, why error) {
-	if m.life.Err() == nil && m.currentDuties().tunnelFailed(peer) {
+// tunnelFailed is called with the lock held. A tunnel to a leader that has since been deposed counts against nobody.
+func (m *Member) tunnelFailed(peer ID, dialled bool, why error) {
+	d := m.currentDuties()
+	if m.life.Err() == nil && (dialled || d.leader == m.id) && d.tunnelFailed(peer, dialled) {
 		m.logger.Warn("seats cannot be relayed between this replica and a peer", "peer", peer, "error", why)
 	}
 }
@@ -258,13 +272,13 @@ func (m *Member) tickDuties(c *core) {
 	for _, t := range m.tunnels {
 		sent[t.peer] = append(sent[t.peer], tunnelAccount{t.id, t.sent.Load()})
 		if !t.delivering.Load() && t.arrivals.tick(t.received.Load(), enough) {
-			m.noteTunnelFailure(t.peer, errHeldUp)
+			m.tunnelFailed(t.peer, t.dialled, errHeldUp)
 		}
 	}
 	leading := view.Leader == m.id
 	for _, id := range c.peers {
 		if leading || id == view.Leader {
-			c.send(id, account{accountHeader{d.term, c.nonce, d.peers[id].failed > 0, d.cannotForward}, sent[id]})
+			c.send(id, account{accountHeader{d.term, c.nonce, d.failures, d.cannotForward}, sent[id]})
 		}
 	}
 	if why := d.tick(leading); why != nil {

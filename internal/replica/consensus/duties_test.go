@@ -17,7 +17,7 @@ import (
 )
 
 func TestALeaderIsUnfitOnlyWhenThoseForWhichADutyWorksAreNoMajority(t *testing.T) {
-	sound, noRelay, noForward := &accountHeader{Term: 1}, &accountHeader{Term: 1, CannotRelay: true}, &accountHeader{Term: 1, CannotForward: true}
+	sound, noRelay, noForward := &accountHeader{Term: 1}, &accountHeader{Term: 1, Failures: 1}, &accountHeader{Term: 1, CannotForward: true}
 	for name, c := range map[string]struct {
 		followers [4]*accountHeader // One that is nil is dead.
 		want      error
@@ -36,7 +36,9 @@ func TestALeaderIsUnfitOnlyWhenThoseForWhichADutyWorksAreNoMajority(t *testing.T
 		for tick := range electionTicks + stallTicks {
 			for i, h := range c.followers {
 				if h != nil {
-					d.hear(ID(i+2), *h)
+					told := *h
+					told.Failures *= uint64(tick) // The seat calls again and again.
+					d.hear(ID(i+2), told)
 				}
 			}
 			why = d.tick(true)
@@ -50,21 +52,59 @@ func TestALeaderIsUnfitOnlyWhenThoseForWhichADutyWorksAreNoMajority(t *testing.T
 	}
 }
 
-func TestATunnelsFailureCountsUntilItsFollowerRestartsOrLongAfter(t *testing.T) {
-	d := newDuties(1, []ID{2})
-	d.hear(2, accountHeader{Term: 1, Nonce: 1})
-	d.tunnelFailed(2)
-	d.hear(2, accountHeader{Term: 1, Nonce: 2})
-	if !d.relayable() {
-		t.Error("a follower's restart is held against its leader")
-	}
-	d.tunnelFailed(2)
-	for tick := range rememberTicks + 1 {
-		d.hear(2, accountHeader{Term: 1, Nonce: 2})
-		if d.relayable() != (tick == rememberTicks) {
-			t.Fatalf("after %d ticks, relayable is %v", tick, d.relayable())
+// play lets ticks pass for a leader that hears some of its followers, which have nothing to tell.
+func (d *duties) play(ticks int, heard ...ID) {
+	for range ticks {
+		for _, id := range heard {
+			d.hear(id, accountHeader{Term: 1, Nonce: 1})
 		}
 		_ = d.tick(true)
+	}
+}
+
+func TestATunnelsFailureCountsUntilItsFollowerRestartsOrLongAfter(t *testing.T) {
+	for name, c := range map[string]struct {
+		between   func(*duties)
+		relayable bool
+	}{
+		"soon after":      {func(d *duties) { d.play(rememberTicks-1, 2, 3) }, false},
+		"long after":      {func(d *duties) { d.play(rememberTicks, 2, 3) }, true},
+		"after a restart": {func(d *duties) { d.hear(2, accountHeader{Term: 1, Nonce: 2}) }, true},
+	} {
+		d := newDuties(1, []ID{2, 3})
+		d.play(1, 2, 3)
+		d.tunnelFailed(2, false)
+		c.between(&d)
+		d.tunnelFailed(3, false)
+		if d.relayable() != c.relayable {
+			t.Errorf("%s: relayable is %v", name, d.relayable())
+		}
+	}
+}
+
+func TestAnOldFailureStopsNoTickWhenTwoOtherFollowersDie(t *testing.T) {
+	d := newDuties(1, []ID{2, 3, 4, 5})
+	d.tunnelFailed(2, false)
+	d.play(1, 2, 3, 4, 5)
+	d.play(stallTicks, 2, 3)
+	if !d.relayable() {
+		t.Error("no relay has failed since, and yet the leader may not tick")
+	}
+	d.tunnelFailed(3, false)
+	d.play(stallTicks, 2, 3)
+	if d.relayable() {
+		t.Error("the last way has failed, and the leader may still tick")
+	}
+}
+
+// A follower may be elected while it still waits for the old leader to answer.
+func TestACallToTheOldLeaderIsNotHeldAgainstItAsAFollower(t *testing.T) {
+	d := newDuties(1, []ID{2, 3, 4, 5})
+	d.leader = 1
+	d.play(electionTicks, 2, 3)
+	d.tunnelFailed(2, true)
+	if !d.relayable() {
+		t.Error("the leader may not tick")
 	}
 }
 
@@ -108,7 +148,7 @@ func TestATunnelThatCannotCarryALaneIsHeldUp(t *testing.T) {
 }
 
 func TestAnAccountSurvivesTheWire(t *testing.T) {
-	sent := account{accountHeader{7, 8, true, false}, []tunnelAccount{{1, 2}, {3, 4}}}
+	sent := account{accountHeader{7, 8, 9, true}, []tunnelAccount{{1, 2}, {3, 4}}}
 	b, err := appendMessage(nil, sent)
 	must(t, err)
 	if got, err := parseMessage(b); err != nil || !reflect.DeepEqual(got, sent) {
@@ -185,7 +225,7 @@ func TestNothingThatATunnelsUsersDoCountsAgainstTheLeader(t *testing.T) {
 			return len(m.tunnels) == 0
 		})
 		m.mu.Lock()
-		if m.currentDuties().peers[pair[1].ID()].failed > 0 {
+		if d := m.currentDuties(); d.failures > 0 || d.peers[pair[1].ID()].failed > 0 {
 			t.Errorf("replica %d says that a tunnel failed", m.ID())
 		}
 		m.mu.Unlock()

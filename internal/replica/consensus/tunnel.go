@@ -36,10 +36,11 @@ type tunnelID uint64
 
 // tunnel is one end of a tunnel.
 type tunnel struct {
-	id     tunnelID
-	peer   ID
-	remote *tls.Conn
-	local  net.Conn
+	id      tunnelID
+	peer    ID
+	dialled bool // This is the follower's end.
+	remote  *tls.Conn
+	local   net.Conn
 
 	sent, received atomic.Uint64 // These count bytes of frames.
 	delivering     atomic.Bool   // The pump waits for its user, and not for the peer.
@@ -49,12 +50,18 @@ type tunnel struct {
 // Tunnel connects to the [Config.Tunnel] of a peer. If that fails, or if the path later
 // breaks the tunnel or holds it up, that counts against the peer's fitness to lead.
 func (m *Member) Tunnel(ctx context.Context, to ID) (net.Conn, error) {
+	before, _ := m.View()
 	user, err := m.openTunnel(ctx, to)
-	if err != nil {
-		err = fmt.Errorf("opening a tunnel: %w", err)
-		m.tunnelFailed(to, err)
+	if err == nil {
+		return user, nil
 	}
-	return user, err
+	err = fmt.Errorf("opening a tunnel: %w", err)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.seen.view.Term == before.Term { // Otherwise the peer may just have been away, and been elected again.
+		m.tunnelFailed(to, true, err)
+	}
+	return nil, err
 }
 
 func (m *Member) openTunnel(ctx context.Context, to ID) (user net.Conn, err error) {
@@ -80,6 +87,7 @@ func (m *Member) openTunnel(ctx context.Context, to ID) (user net.Conn, err erro
 		hangUp()
 		return nil, err
 	}
+	t.dialled = true
 	sendWithBBR(remote.NetConn().(*peerConn).Conn)
 	go m.carry(t)
 	return user, nil
@@ -130,7 +138,9 @@ func (m *Member) carry(t *tunnel) {
 		t.pumpOut(patience)
 	}()
 	if err := t.pumpIn(); err != nil {
-		m.tunnelFailed(t.peer, fmt.Errorf("a tunnel broke: %w", err))
+		m.mu.Lock()
+		m.tunnelFailed(t.peer, t.dialled, fmt.Errorf("a tunnel broke: %w", err))
+		m.mu.Unlock()
 		t.abort()
 	}
 	_ = t.local.Close() // This tells the user, and has pumpOut say goodbye.
