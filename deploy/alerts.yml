@@ -89,6 +89,13 @@ groups:
         annotations:
           summary: "The defence {{ $labels.defence }} does not work on {{ $labels.instance }}. Its log says why."
 
+      - alert: ProbesLost
+        expr: kestrel_ledger_probed_peers < kestrel_ledger_peers_connected or kestrel_ledger_probe_pace < 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: Probes between {{ $labels.instance }} and some replicas are lost or late. If most are, it can make no tick.
+
       - alert: LinkJammed
         expr: increase(kestrel_ledger_seat_jams_total[1m]) > 0 or kestrel_ledger_seat_flows_full == 1
         for: 2m

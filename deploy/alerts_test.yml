@@ -239,3 +239,18 @@ tests:
           - {labels: '{alertname="DefenceOff", instance="bare"}', value: 1}
           - {labels: '{alertname="LinkJammed", instance="flooded"}', value: 1}
           - {labels: '{alertname="LinkJammed", instance="tracked"}', value: 1}
+
+  - name: lost probes are reported, but not those to a replica that is down
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_ledger_peers_connected{instance="bereft"}', values: 3x10}
+      - {series: 'kestrel_ledger_probed_peers{instance="bereft"}', values: 3x10}
+      - {series: 'kestrel_ledger_peers_connected{instance="walled"}', values: 4x10}
+      - {series: 'kestrel_ledger_probed_peers{instance="walled"}', values: 3x10}
+      - {series: 'kestrel_ledger_probe_pace{instance="distant"}', values: 0.5x10}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="ProbesLost", instance="walled"}', value: 1}
+          - {labels: '{alertname="ProbesLost", instance="distant"}', value: 1}

@@ -144,7 +144,9 @@ active proctype leader() {
 #else
 	:: d_step { !building -> ask() }
 #endif
-	/* Bytes that nobody asked for have filled the link. */
+	/* Bytes that nobody asked for have held the link, and the clock gives back more than that time. */
+	:: d_step { !building -> ask(); clock = (clock > 0 -> clock - 1 : 0) }
+	/* The link has lost packets, as the probes show. */
 	:: d_step { !building -> jammed = 1; ask(); advance(1) }
 	:: d_step { building && BUILDING_TAKES_TIME -> advance(1) }
 	LIAR_MAKES(0) LIAR_MAKES(1) LIAR_MAKES(2)

@@ -82,6 +82,11 @@ func (r *Replica) scrape(s *scrape.Readings) {
 	scrapeConsensus(s, r.member.Status())
 	scrapeDisk(s, r.disk())
 	scrapeSeats(s, &r.seats.Counts)
+	if r.seats.Probes != nil {
+		link := r.seats.Probes.Verdict()
+		s.Gauge("probe_pace", "The share of its usual speed at which the probes would let the game's clock run, if this replica led.", link.Pace)
+		s.Gauge("probed_peers", "The other replicas that echo this one's probes.", float64(link.Sound))
+	}
 	head, _ := r.applied.head.Get()
 	s.Gauge("block_age_seconds", "Time since a block was applied.", time.Since(head.appliedAt).Seconds())
 	s.Gauge("state_parts_lacking", "Parts of the recorded states that this replica lacks.", float64(len(r.kept.store.Lacking(true))))
@@ -127,7 +132,7 @@ func scrapeSeats(s *scrape.Readings, c *seatport.Counts) {
 	s.Counter("seat_sent_bytes", "Bytes sent at the seats' port.", float64(c.BytesOut.Load()))
 	s.Counter("seat_resets", "Seats' connections that were reset for breaking a rule.", float64(c.Resets.Load()))
 	s.Counter("seat_refusals", "Calls at the seats' port that were not admitted.", float64(c.Refused.Load()))
-	s.Counter("seat_jams", "Times that the link was found jammed, so that a round made no tick.", float64(c.Jams.Load()))
+	s.Counter("seat_jams", "Times that the link was found jammed, so that a round lost time or made no tick.", float64(c.Jams.Load()))
 	s.Counter("seat_loop_seconds", "Time for which the seats' loop has worked.", time.Duration(c.SweepTime.Load()).Seconds())
 	s.Flag("seat_flows_full", "1 while a firewall that tracks the seats' port has no room for a new connection.", c.TableFull.Load())
 	s.Gauge("seats_connected", "Seats' playing connections to this replica.", float64(c.Playing.Load()))

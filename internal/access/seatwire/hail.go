@@ -30,6 +30,8 @@ const (
 	HailSize = 1200
 	// A hail is sent again after hailPause, hailTries times in all. Without an answer the seat calls as a stranger would.
 	hailPause, hailTries = 20 * time.Millisecond, 50
+	// mostHailed of a name's addresses are tried.
+	mostHailed = 8
 )
 
 // echo is what the reply to a hail begins with. It is the hail's ticket, which is random, so that only someone on the path can reply.
@@ -85,24 +87,41 @@ func (c *Caller) hail(ctx context.Context, address string, purpose Purpose) (dia
 
 // exchange sends a hail until it is answered, or refused, or has been sent often enough.
 func exchange(ctx context.Context, address string, hail []byte) (body []byte, from net.Addr, answered bool) {
-	conn, err := new(net.Dialer).DialContext(ctx, "udp", address)
-	if err != nil {
-		return nil, nil, false
+	host, port, _ := net.SplitHostPort(address)         // A bad address leaves no host.
+	ips, _ := net.DefaultResolver.LookupHost(ctx, host) // The call that follows fails too, and says why.
+	var addresses []string
+	for _, ip := range ips[:min(len(ips), mostHailed)] {
+		addresses = append(addresses, net.JoinHostPort(ip, port))
 	}
-	defer conn.Close()
+	return exchangeAmong(ctx, addresses, hail)
+}
+
+// exchangeAmong hails a name's addresses in turn, since any of them may be dead.
+func exchangeAmong(ctx context.Context, addresses []string, hail []byte) (body []byte, from net.Addr, answered bool) {
+	var conns []net.Conn
+	for _, address := range addresses {
+		conn, err := new(net.Dialer).DialContext(ctx, "udp", address)
+		if err == nil {
+			defer conn.Close()
+			conns = append(conns, conn)
+		}
+	}
 	reply := make([]byte, HailSize)
-	for range hailTries {
+	for try := 0; try < hailTries && len(conns) > 0 && ctx.Err() == nil; try++ {
+		conn := conns[0]
+		conns = conns[1:]
 		_ = conn.SetDeadline(time.Now().Add(hailPause)) // The write sees any failure.
 		n, err := conn.Write(hail)
 		if err == nil {
 			n, err = conn.Read(reply)
 		}
-		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) || ctx.Err() != nil {
-			break
+		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+			continue
 		}
 		if body, ok := bytes.CutPrefix(reply[:n], echo(hail)); ok {
 			return body, conn.RemoteAddr(), true
 		}
+		conns = append(conns, conn)
 	}
 	return nil, nil, false
 }

@@ -28,6 +28,7 @@ func (r *Rounds) Jammed(g *Gauge, now time.Time, answerBytes int, count func() u
 	if span < jamSweeps*r.timing.Sweep {
 		return false
 	}
+	r.gained, r.gainedBefore = 0, r.gained
 	last := *g
 	*g = Gauge{since: now, received: count()}
 	unasked := float64(g.received) - float64(last.received) - float64(last.answers)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/replica/echo"
 	"github.com/kestrel-bridge/kestrel/internal/sys/defence"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
@@ -73,7 +74,7 @@ func (p *Port) reportBadges(err error) {
 // answerHails serves UDP at the listener's address until ctx ends.
 func (p *Port) answerHails(ctx context.Context, at net.Addr) {
 	for ctx.Err() == nil {
-		socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(at.(*net.TCPAddr).AddrPort()))
+		socket, err := echo.Share(at.(*net.TCPAddr).AddrPort())
 		if err != nil {
 			p.reportBadges(err)
 			wait.For(ctx, p.timing.Redial)

@@ -1,0 +1,151 @@
+package echo
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/netip"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/sys/defence"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+)
+
+// Path is where a replica gives its peers its card.
+const Path = "/echo/1"
+
+// askEvery is how often a replica reads each peer's card.
+const askEvery = time.Second
+
+// card is what a replica tells the others.
+type card struct {
+	Key     key    `json:"key"`
+	Address string `json:"address"` // Seats reach it there. The host may be missing.
+	Prompt  bool   `json:"prompt"`  // Its own link would let the clock run at full speed.
+}
+
+// ServeHTTP gives the card. A caller that has just started says so, and its own is then read at once.
+func (p *Prober) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Query().Has("new") {
+		for _, peer := range p.peers {
+			wait.Wake(peer.stale)
+		}
+	}
+	_ = json.NewEncoder(w).Encode(card{Key: p.key, Address: p.Address, Prompt: p.Verdict().Pace == 1}) // The peer asks again.
+}
+
+// AnotherIsPrompt reports whether some peer has lately said that its link is sound and prompt.
+func (p *Prober) AnotherIsPrompt() bool {
+	for _, peer := range p.peers {
+		peer.mu.Lock()
+		prompt := peer.card.Prompt && time.Since(peer.heard) < memory
+		peer.mu.Unlock()
+		if prompt {
+			return true
+		}
+	}
+	return false
+}
+
+// keepKnowing follows a peer that restarts or moves. While that cannot be asked, its last route is kept.
+func (p *Prober) keepKnowing(ctx context.Context, peer *peer) {
+	const lookEvery = 10 * time.Second
+	path, pause, warned := Path+"?new", askEvery/16, false
+	var routed card // The route was found for this card, at the time looked.
+	var looked time.Time
+	for ctx.Err() == nil {
+		var c card
+		err := p.Get(ctx, peer.index, path, func(r io.Reader) error { return json.NewDecoder(io.LimitReader(r, 4<<10)).Decode(&c) })
+		pause = min(2*pause, askEvery)
+		if err == nil {
+			path, pause = Path, askEvery
+			peer.mu.Lock()
+			peer.card, peer.heard = c, time.Now()
+			peer.mu.Unlock()
+		}
+		if err == nil && (c.Key != routed.Key || time.Since(looked) > lookEvery) {
+			err = p.reroute(ctx, peer, c)
+			if err == nil {
+				routed, looked = c, time.Now()
+			} else if !warned && ctx.Err() == nil {
+				p.Log.Warn("cannot probe a replica; check its seat_address", "replica", peer.index+1, "error", err)
+			}
+			warned = err != nil
+		}
+		select {
+		case <-time.After(pause):
+		case <-peer.stale:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (p *Prober) reroute(ctx context.Context, peer *peer, c card) error {
+	r, err := findRoute(ctx, addressOf(c.Address, p.Peers[peer.index]))
+	peer.mu.Lock()
+	if err != nil { // A peer that has restarted is most likely where it was.
+		r = peer.route
+	}
+	r.key, r.token = c.Key, c.Key.token(p.Own)
+	if r.key != peer.route.key || r.to != peer.route.to {
+		peer.tally.forget()
+	}
+	peer.route = r
+	peer.mu.Unlock()
+	p.reportNeighbours()
+	return err
+}
+
+// addressOf completes the address on a card with the host at which that replica's peers call it.
+func addressOf(told, asPeer string) string {
+	host, port, _ := net.SplitHostPort(told) // A bad address fails when it is looked up.
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host, _, _ = net.SplitHostPort(asPeer)
+	}
+	return net.JoinHostPort(host, port)
+}
+
+// findRoute takes the first of a name's addresses that this machine has a route to, and tries IPv4 first. It sends nothing there.
+func findRoute(ctx context.Context, address string) (route, error) {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	conn, err := new(net.Dialer).DialContext(ctx, "udp4", address)
+	if err != nil {
+		conn, err = new(net.Dialer).DialContext(ctx, "udp", address)
+	}
+	if err != nil {
+		return route{}, fmt.Errorf("finding a route to %s: %w", address, err)
+	}
+	defer conn.Close()
+	socket := conn.(*net.UDPConn)
+	far, near := socket.RemoteAddr().(*net.UDPAddr).AddrPort(), socket.LocalAddr().(*net.UDPAddr).AddrPort()
+	to := netip.AddrPortFrom(far.Addr().Unmap(), far.Port())
+	return route{to: to, size: fullSize(socket, to.Addr()), local: to.Addr().IsLoopback() || far.Addr() == near.Addr()}, nil
+}
+
+var errNeighbours = errors.New("most replicas are on this machine, so their probes cross no link, and only floods that its interface counts are seen")
+
+// reportNeighbours says so if peers on this machine are enough to vouch for its link. Seats that come over loopback cross no link either.
+func (p *Prober) reportNeighbours() {
+	host, _, _ := net.SplitHostPort(p.Address)
+	if net.ParseIP(host).IsLoopback() {
+		return
+	}
+	here := 1
+	for _, peer := range p.peers {
+		peer.mu.Lock()
+		if peer.route.local {
+			here++
+		}
+		peer.mu.Unlock()
+	}
+	var why error
+	if 2*here > len(p.Peers) {
+		why = errNeighbours
+	}
+	p.Defences.Report(p.Log, defence.Probes, why)
+}

@@ -1,0 +1,123 @@
+package echo
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Supported says whether this system can sort datagrams among the sockets of one port.
+const Supported = true
+
+// largest fills an Ethernet frame, with the headers of IPv4 and UDP.
+const largest = 1500 - 28
+
+// Share opens a socket on a UDP port that others of this process may have too.
+func Share(at netip.AddrPort) (*net.UDPConn, error) {
+	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
+		return control(raw, func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) })
+	}}
+	conn, err := config.ListenPacket(context.Background(), "udp", at.String())
+	if err != nil {
+		return nil, err
+	}
+	return conn.(*net.UDPConn), nil
+}
+
+// openSorted opens a socket for each token, and has the kernel give it the datagrams that begin with that. The kernel knows
+// a socket by its place in the order of their opening, so all other datagrams go to the next one. None of this takes a privilege.
+func openSorted(at netip.AddrPort, tokens []token) (sockets []*net.UDPConn, err error) {
+	const load, ifEqual = unix.BPF_LD | unix.BPF_ABS, unix.BPF_JMP | unix.BPF_JEQ
+	others := unix.SockFilter{Code: unix.BPF_RET, K: uint32(len(tokens))}
+	// A load beyond the end would stop the program with 0, and so let strangers into the first queue.
+	program := []unix.SockFilter{{Code: unix.BPF_LD | unix.BPF_LEN}, {Code: unix.BPF_JMP | unix.BPF_JGE, K: headerSize, Jt: 1}, others}
+	for i, t := range tokens {
+		program = append(program, []unix.SockFilter{
+			{Code: load, K: 0}, {Code: ifEqual, K: binary.BigEndian.Uint32(t[:]), Jf: 3},
+			{Code: load, K: 4}, {Code: ifEqual, K: binary.BigEndian.Uint32(t[4:]), Jf: 1},
+			{Code: unix.BPF_RET, K: uint32(i)},
+		}...)
+	}
+	program = append(program, others)
+	for range tokens {
+		socket, err := Share(at)
+		if err == nil {
+			sockets = append(sockets, socket)
+			err = tune(socket, program)
+		}
+		if err != nil {
+			for _, opened := range sockets {
+				_ = opened.Close() // The first error says more.
+			}
+			return nil, fmt.Errorf("opening the port for probes: %w", err)
+		}
+	}
+	return sockets, nil
+}
+
+func tune(socket *net.UDPConn, program []unix.SockFilter) error {
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return err
+	}
+	const buffer = 1 << 20 // Even what a kernel allows by default holds the probes of lostAfter.
+	return errors.Join(socket.SetReadBuffer(buffer), control(raw, func(fd int) error {
+		return errors.Join(
+			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1),
+			unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]}))
+	}))
+}
+
+func control(raw syscall.RawConn, f func(fd int) error) error {
+	var failure error
+	err := raw.Control(func(fd uintptr) { failure = f(int(fd)) })
+	return errors.Join(err, failure)
+}
+
+// sendNow sends a datagram if the socket has room for it. The kernel takes an address of IPv4 at a socket of either family.
+func sendNow(socket *net.UDPConn, datagram []byte, to netip.AddrPort) {
+	var address unix.Sockaddr = &unix.SockaddrInet6{Addr: to.Addr().As16(), Port: int(to.Port())}
+	if to.Addr().Is4() {
+		address = &unix.SockaddrInet4{Addr: to.Addr().As4(), Port: int(to.Port())}
+	}
+	raw, err := socket.SyscallConn()
+	if err == nil {
+		_ = control(raw, func(fd int) error { return unix.Sendto(fd, datagram, unix.MSG_DONTWAIT, address) }) // It then counts as lost.
+	}
+}
+
+// waitedSince is how long a datagram lay in the kernel, by the time that the kernel noted for it.
+func waitedSince(note []byte, now time.Time) time.Duration {
+	if len(note) < unix.CmsgLen(16) {
+		return 0
+	}
+	stamp := note[unix.CmsgLen(0):]
+	return max(now.Sub(time.Unix(int64(binary.NativeEndian.Uint64(stamp)), int64(binary.NativeEndian.Uint64(stamp[8:])))), 0)
+}
+
+// fullSize is the largest datagram that goes to a socket's peer in one packet, as far as the kernel knows.
+func fullSize(socket *net.UDPConn, to netip.Addr) int {
+	level, option, headers := unix.IPPROTO_IPV6, unix.IPV6_MTU, 48
+	if to.Is4() {
+		level, option, headers = unix.IPPROTO_IP, unix.IP_MTU, 28
+	}
+	mtu := 1500
+	raw, err := socket.SyscallConn()
+	if err == nil {
+		_ = control(raw, func(fd int) error { // Without an answer it is Ethernet's.
+			known, err := unix.GetsockoptInt(fd, level, option)
+			if err == nil {
+				mtu = min(mtu, known)
+			}
+			return err
+		})
+	}
+	return max(mtu-headers, headerSize)
+}

@@ -1,0 +1,25 @@
+//go:build !linux
+
+package echo
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"time"
+)
+
+// Supported says whether this system can sort datagrams among the sockets of one port.
+const Supported = false
+
+const largest = 1200
+
+// Share opens a socket on a UDP port.
+func Share(at netip.AddrPort) (*net.UDPConn, error) {
+	return net.ListenUDP("udp", net.UDPAddrFromAddrPort(at))
+}
+
+func openSorted(netip.AddrPort, []token) ([]*net.UDPConn, error) { return nil, errors.ErrUnsupported }
+func sendNow(*net.UDPConn, []byte, netip.AddrPort)               {}
+func waitedSince([]byte, time.Time) time.Duration                { return 0 }
+func fullSize(*net.UDPConn, netip.Addr) int                      { return largest }

@@ -1,0 +1,107 @@
+package echo
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// One probe in every lossShare may be lost or late. TCP makes up for that many within a round.
+	lossShare = 20
+	// leastLosses are always allowed, so that a few probes cannot condemn a link.
+	leastLosses = 3
+	// memory is how long a probe counts. A flood harms a seat after it has ended, since
+	// TCP backs off, and a call that began in it fails only after 4 s and is repeated after 1 s more.
+	memory = 6 * time.Second
+	// prompt is the longest round trip that costs a round nothing.
+	prompt = 200 * time.Millisecond
+	// lostAfter is the time without an echo after which a probe is lost.
+	lostAfter = 1500 * time.Millisecond
+)
+
+// Verdict is what the probes say of a replica's link.
+type Verdict struct {
+	// Pace is the share of its usual speed at which a round's clock may run. It is 1 on a link that is prompt, and 0 on one that
+	// loses packets. A link that only delays them slows the clock in proportion, so a seat has as many round trips as ever.
+	Pace float64
+	// Sound counts the other replicas whose probes are not being lost.
+	Sound int
+}
+
+// tally is the recent probes to one peer. It does no I/O and reads no clock.
+type tally struct {
+	first  uint64  // This is the number of probes[0]. No number is used twice.
+	probes []probe // They are in the order of their sending.
+}
+
+type probe struct {
+	sent   time.Time
+	echoes int
+	trip   time.Duration // It spent this long on the network, if it has an echo.
+}
+
+// send notes a probe, and returns its number.
+func (t *tally) send(now time.Time) uint64 {
+	for len(t.probes) > 0 && now.Sub(t.probes[0].sent) > memory {
+		t.first, t.probes = t.first+1, t.probes[1:]
+	}
+	t.probes = append(t.probes, probe{sent: now})
+	return t.first + uint64(len(t.probes)) - 1
+}
+
+// echoed notes an echo that reached the kernel at some time. The peer says how long it held
+// the probe. Neither replica's wait for a processor is then counted, so a busy machine is no jam.
+func (t *tally) echoed(number uint64, arrived time.Time, held time.Duration) {
+	if number < t.first || number-t.first >= uint64(len(t.probes)) {
+		return
+	}
+	p := &t.probes[number-t.first]
+	p.echoes++
+	p.trip = arrived.Sub(p.sent) - held
+}
+
+// forget drops what is known of a peer that was away, since those losses say nothing of the link.
+func (t *tally) forget() { t.first, t.probes = t.first+uint64(len(t.probes)), nil }
+
+// trip is the time within which all but the allowed share of the probes came back. It is lostAfter if too many were lost.
+func (t *tally) trip(now time.Time) time.Duration {
+	allowed := max(len(t.probes)/lossShare, leastLosses)
+	var late []time.Duration
+	lost := 0
+	for _, p := range t.probes {
+		trip := p.trip
+		if p.echoes == 0 {
+			trip = now.Sub(p.sent)
+		}
+		// Whoever sees a probe could repeat it until one copy gets through his own flood, so a second echo counts as a loss.
+		if trip >= lostAfter || p.echoes > 1 {
+			lost++
+		} else if trip > prompt {
+			late = append(late, trip)
+		}
+	}
+	switch {
+	case lost > allowed:
+		return lostAfter
+	case lost+len(late) <= allowed:
+		return prompt
+	}
+	slices.Sort(late)
+	return late[len(late)-1-(allowed-lost)]
+}
+
+// judge goes by the worst of the best peers that make a majority with this replica, given each peer's trip.
+// So a minority that is dead or flooded cannot stop the clock, nor can one in the replica's own site vouch for its link.
+func judge(trips []time.Duration) Verdict {
+	slices.Sort(trips)
+	v := Verdict{Pace: 1}
+	v.Sound, _ = slices.BinarySearch(trips, lostAfter)
+	needed := (len(trips) + 1) / 2
+	switch {
+	case v.Sound < needed:
+		v.Pace = 0
+	case needed > 0:
+		v.Pace = float64(prompt) / float64(trips[needed-1])
+	}
+	return v
+}

@@ -1,0 +1,73 @@
+package seatport
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+)
+
+// serveDatagrams serves UDP at the listener's address until ctx ends. The sockets for probes
+// must be opened before the one for hails. Until they are, the link counts as jammed.
+func (p *Port) serveDatagrams(ctx context.Context, at net.Addr) {
+	for warned := false; p.Probes != nil; warned = true {
+		serve, err := p.Probes.Open(at.(*net.TCPAddr).AddrPort())
+		if err == nil {
+			served := make(chan struct{})
+			defer func() { <-served }()
+			go func() {
+				defer close(served)
+				serve(ctx)
+			}()
+			break
+		}
+		if !warned {
+			p.Log.Warn("the seats' port is not free for UDP, so this replica answers no hail and makes no tick until it is", "error", err)
+		}
+		if !wait.For(ctx, p.timing.Redial) {
+			return
+		}
+	}
+	p.answerHails(ctx, at)
+}
+
+// keepTime moves the round's clock on after a sweep, as far as the link allows. Three things can
+// show that an honest answer may have been kept out: the probes, the interface's counter and the firewall's table.
+func (l *loop) keepTime(gap time.Duration) {
+	now, pace := time.Now(), 1.0
+	if l.leading && l.Probes != nil {
+		pace = l.Probes.Verdict().Pace
+	}
+	l.rounds.SetPace(pace)
+	l.rounds.Swept(gap, l.answerBytes)
+	if l.Counts.TableFull.Load() {
+		l.rounds.Withhold()
+	}
+	if l.Received != nil && l.rounds.Jammed(&l.gauge, now, l.answerBytes, l.Received) {
+		l.rounds.Jam()
+		l.Counts.Jams.Add(1)
+	}
+	if pace < 1 {
+		l.noteBadProbes(now, pace)
+	}
+}
+
+// noteBadProbes counts a jam five times a second, and warns of it once a minute.
+func (l *loop) noteBadProbes(now time.Time, pace float64) {
+	if now.Sub(l.jamCounted) >= 200*time.Millisecond {
+		l.jamCounted = now
+		l.Counts.Jams.Add(1)
+	}
+	if pace == 0 && now.Sub(l.jamLogged) >= time.Minute {
+		l.jamLogged = now
+		l.Log.Warn("probes to most replicas are lost, so no block is a tick; is the link flooded, or is UDP between the seats' ports dropped?")
+	}
+}
+
+func (l *loop) setLeading(leading bool) {
+	l.leading = leading
+	if l.Probes != nil {
+		l.Probes.Lead(leading)
+	}
+}
