@@ -141,3 +141,12 @@ These changed with [bugs 1](bug-01-knocks-kept-for-later.md), [2](bug-02-relays-
 
 **The tests of verdict files name an end state** ([bug 8](bug-08-blind-after-a-restore.md)). Not yet checked by someone else.
 `keepverdicts_test.go` passes the zero root to `keepVerdicts` and `findVerdict`, which now take one, and `verdictfiles_test.go` names the fields of a literal. No assertion or limit changed.
+## Tests of jams
+
+None of these changes has been checked by someone else yet.
+
+- The last assertion of `TestOnlyBytesThatAreNotAnswersJamARound` wanted one full sample to void a round, which is [bug 33](bug-33-short-bursts-stopped-every-tick.md). It now wants no tick in any sweep while the link stays full,
+  a whole round's time after that, and, as before, no tick from a round in which the link lost packets.
+- `tools/repro/full-firewall.sh` has a third mode, `shipped`, which loads the files in `deploy/` with their ports widened to the five replicas'. Its attacker and limits are the same.
+- `tools/repro/unwatched-links.sh` passed on a jam or any warning. A lone replica now always warns, so it wants a jam on every network but the container's.
+- `TestASeatWhoseKernelWillNotSendItsBadgeIsTold` asks `CheckBadges` where it asked `CheckBBR`, as its comment required, and also fails if that check cries wolf.

@@ -73,8 +73,8 @@ func (v *Validator) Serve(ctx context.Context, c Config) error {
 func (v *Validator) checkMachine(c Config) error {
 	v.defences.Report(v.log, defence.BBR, seatwire.CheckBBR())
 	distant := func(address string) bool {
-		host, _, _ := net.SplitHostPort(address) // The settings have been checked.
-		return host != "localhost" && !net.ParseIP(host).IsLoopback()
+		host, _, err := net.SplitHostPort(address) // It fails only for a replica that is left out.
+		return err == nil && host != "localhost" && !net.ParseIP(host).IsLoopback()
 	}
 	if !slices.ContainsFunc(c.SeatPorts, distant) {
 		return nil
