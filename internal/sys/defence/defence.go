@@ -5,13 +5,12 @@
 package defence
 
 import (
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
-
-	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
 )
 
 // Name is how the settings, the log and the metrics refer to a defence. The runbook explains each.
@@ -51,7 +50,7 @@ func (l *List) Report(log *slog.Logger, name Name, why error) {
 // the error with which the daemon must stop, unless the setting "without" names the defence.
 func (l *List) Require(log *slog.Logger, name Name, why error, without []string) error {
 	if why != nil && !slices.Contains(without, string(name)) {
-		return daemon.BadKey("without", "does not list %q, a defence against lies that cannot work here: %v. Mend that, or list it to run without it", name, why)
+		return fmt.Errorf("%s, a defence against lies, cannot work here: %w. Mend that, or set without = [%[1]q] to run without it", name, why)
 	}
 	l.Report(log, name, why)
 	return nil
