@@ -976,7 +976,9 @@ type ReplicaResponse struct {
 	BlockTimeMs uint64 `protobuf:"varint,10,opt,name=block_time_ms,json=blockTimeMs,proto3" json:"block_time_ms,omitempty"`
 	// Moves that it has taken and not yet answered.
 	Waiting uint64 `protobuf:"varint,11,opt,name=waiting,proto3" json:"waiting,omitempty"`
-	Disk    *Disk  `protobuf:"bytes,20,opt,name=disk,proto3" json:"disk,omitempty"`
+	// The other replicas to which it has no connection that works in both directions.
+	Unreached []uint64 `protobuf:"varint,12,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`
+	Disk      *Disk    `protobuf:"bytes,20,opt,name=disk,proto3" json:"disk,omitempty"`
 	// The build that it runs, as `kestrel --version` prints it.
 	Version string `protobuf:"bytes,40,opt,name=version,proto3" json:"version,omitempty"`
 	// The highest certificate that it has seen for each replica's place, in their order.
@@ -1090,6 +1092,13 @@ func (x *ReplicaResponse) GetWaiting() uint64 {
 		return x.Waiting
 	}
 	return 0
+}
+
+func (x *ReplicaResponse) GetUnreached() []uint64 {
+	if x != nil {
+		return x.Unreached
+	}
+	return nil
 }
 
 func (x *ReplicaResponse) GetDisk() *Disk {
@@ -3647,7 +3656,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\rmove_lifetime\x18\x12 \x01(\x04R\fmoveLifetime\x12!\n" +
 	"\fsplit_levels\x18\x13 \x01(\rR\vsplitLevels\x12#\n" +
 	"\runbond_blocks\x18\x14 \x01(\x04R\funbondBlocks\"\x10\n" +
-	"\x0eReplicaRequest\"\x8c\x03\n" +
+	"\x0eReplicaRequest\"\xaa\x03\n" +
 	"\x0fReplicaResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +
@@ -3660,7 +3669,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05chain\x18\t \x01(\tR\x05chain\x12\"\n" +
 	"\rblock_time_ms\x18\n" +
 	" \x01(\x04R\vblockTimeMs\x12\x18\n" +
-	"\awaiting\x18\v \x01(\x04R\awaiting\x12$\n" +
+	"\awaiting\x18\v \x01(\x04R\awaiting\x12\x1c\n" +
+	"\tunreached\x18\f \x03(\x04R\tunreached\x12$\n" +
 	"\x04disk\x18\x14 \x01(\v2\x10.kestrel.v1.DiskR\x04disk\x12\x18\n" +
 	"\aversion\x18( \x01(\tR\aversion\x12,\n" +
 	"\aholders\x18) \x03(\v2\x12.kestrel.v1.HolderR\aholders\"T\n" +

@@ -161,7 +161,7 @@ func DecodeBlock(data []byte) (*Block, error) {
 	r := wire.NewReader(data)
 	r.U8()
 	b := &Block{
-		Header:  Header{r.U64(), int64(r.U64()), r.B32(), r.B32(), r.B32(), r.U64(), r.Bool()},
+		Header:  readHeader(r),
 		Entries: wire.ReadList(r, minEntrySize, readEntry),
 		Outcome: readOutcome(r),
 	}
@@ -169,6 +169,17 @@ func DecodeBlock(data []byte) (*Block, error) {
 		return nil, fmt.Errorf("reading a block: %w", err)
 	}
 	return b, nil
+}
+
+// EncodedHeader is the header of a block that Encode wrote. It reads no further, and checks nothing.
+func EncodedHeader(data []byte) Header {
+	r := wire.NewReader(data)
+	r.U8()
+	return readHeader(r)
+}
+
+func readHeader(r *wire.Reader) Header {
+	return Header{r.U64(), int64(r.U64()), r.B32(), r.B32(), r.B32(), r.U64(), r.Bool()}
 }
 
 // bodySize and size are enough room to encode in, header and all, so that a

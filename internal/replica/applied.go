@@ -48,6 +48,10 @@ type appliedChain struct {
 	advancing sync.Mutex
 	mark      archive.Mark
 
+	// filling is held while the inboxes are filled from the archive, and guards unread.
+	filling sync.Mutex
+	unread  [2]uint64 // Each inbox, the even and the odd, has all the messages before this block.
+
 	inboxes    partstore.Inboxes
 	summaries  summaries
 	head       wait.Latest[lastBlock]
@@ -73,6 +77,9 @@ func openAppliedChain(ctx context.Context, l *ledger.Ledger, onDisk *archive.Arc
 	}
 	from := l.Height()
 	err = onDisk.Replay(func(b *chain.Block, r archive.Marked) error {
+		if l.Height() > 0 && b.Parent != l.Head().Hash() {
+			return archive.ErrOffChain
+		}
 		a.mark = r.Mark
 		a.replayCost.Add(int64(blockCost + len(r.Encoded)))
 		return cmp.Or(ctx.Err(), l.Apply(b))

@@ -83,6 +83,12 @@ func (c *cachedBlocks) add(height uint64, encoded []byte) *cachedBlock {
 	return b
 }
 
+func (c *cachedBlocks) clear() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.blocks.Purge()
+}
+
 // find does not count as a use, or a reader could choose which blocks stay.
 func (c *cachedBlocks) find(height uint64) *cachedBlock {
 	c.mu.Lock()

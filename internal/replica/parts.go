@@ -60,13 +60,18 @@ func (s partsService) KeptStates(context.Context, *api.KeptStatesRequest) (*api.
 // keepInboxes reads from the archive the messages that were not added as their
 // blocks were applied, because the replica has restarted or taken a peer's snapshot.
 func (r *Replica) keepInboxes(ctx context.Context) error {
-	var unread [2]uint64 // Each inbox, the even and the odd, has all the messages before this block.
 	for ; ctx.Err() == nil; wait.For(ctx, r.blockTime/4) {
-		for _, e := range r.applied.newestEpochs() {
-			unread[e.Number%2] = r.applied.fillInbox(ctx, e, max(unread[e.Number%2], e.OpenedAt))
-		}
+		r.applied.fillInboxes(ctx)
 	}
 	return nil
+}
+
+func (a *appliedChain) fillInboxes(ctx context.Context) {
+	a.filling.Lock()
+	defer a.filling.Unlock()
+	for _, e := range a.newestEpochs() {
+		a.unread[e.Number%2] = a.fillInbox(ctx, e, max(a.unread[e.Number%2], e.OpenedAt))
+	}
 }
 
 // newestEpochs returns the epoch before the open one, if there is one, and the open one.

@@ -60,7 +60,13 @@ func (r *Replica) Replica(context.Context, *api.ReplicaRequest) (*api.ReplicaRes
 		Chain: r.chain.String(), BlockTimeMs: uint64(r.blockTime.Milliseconds()), Waiting: uint64(r.waiting.Load()),
 	}
 	answer.Disk = r.disk()
-	for _, c := range r.member.Status().Roster {
+	status := r.member.Status()
+	for _, peer := range status.Peers {
+		if !peer.Connected {
+			answer.Unreached = append(answer.Unreached, uint64(peer.ID))
+		}
+	}
+	for _, c := range status.Roster {
 		answer.Holders = append(answer.Holders, &api.Holder{Replica: uint64(c.Place), Generation: c.Generation, Key: c.Key.String()})
 	}
 	if err := r.ready(); err != nil {

@@ -18,7 +18,8 @@ import (
 // fetches the blocks that a validator could need, from any peer. It fetches the
 // older ones afterwards, so the time that it takes does not grow with the chain.
 //
-// Blocks are served even before the boot gate opens, since any block in an archive is committed.
+// Blocks are served even before the boot gate opens, since any block in an archive was committed.
+// One that an accepted loss has given up since is refused by whoever fetches it.
 const (
 	blocksPath = "/blocks/3"
 	// blocksPatience is how long a peer may be silent before another is asked.
@@ -41,6 +42,13 @@ func (a *appliedChain) Import(exported []byte) error {
 	if snapshot.Height < a.height() || snapshot.Height != next.Height() {
 		return fmt.Errorf("the peer's snapshot of block %d does not extend this replica's chain", snapshot.Height)
 	}
+	// Within one era the snapshot extends all that this replica holds. Across an accepted loss it may not.
+	acrossLoss := snapshot.Era() != a.Saved().Era()
+	if acrossLoss {
+		if err := a.archive.Untie(next.Head()); err != nil {
+			return fmt.Errorf("setting aside what this replica held before an accepted loss: %w", err)
+		}
+	}
 	// A validator that has lost its disk needs no message from before the recorded state.
 	recorded, _ := next.Epoch(next.RecordedEpoch()) // The genesis has no epoch, and closed at height 0.
 	a.log.Info("fetching blocks from the peers", "from", recorded.ClosedAt+1, "to", snapshot.Height)
@@ -50,8 +58,22 @@ func (a *appliedChain) Import(exported []byte) error {
 	if err := a.archive.SaveSnapshot(snapshot); err != nil {
 		return fmt.Errorf("saving the peer's snapshot: %w", err)
 	}
+	if acrossLoss {
+		a.filling.Lock()
+		defer a.filling.Unlock()
+		a.forgetBlocks()
+	}
 	a.adopt(next, snapshot.Mark)
 	return nil
+}
+
+// forgetBlocks drops all that is kept in memory of the blocks so far. Its caller holds filling.
+func (a *appliedChain) forgetBlocks() {
+	a.inboxes.Clear()
+	a.unread = [2]uint64{}
+	a.blocks.applied.clear()
+	a.blocks.loaded.clear()
+	a.summaries.byHeight.Purge()
 }
 
 // adopt replaces the ledger with one whose snapshot is durable.

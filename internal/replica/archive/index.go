@@ -14,7 +14,7 @@ import (
 )
 
 // indexVersion must change whenever index does. An index of an older version is built anew.
-const indexVersion = 7
+const indexVersion = 8
 
 // A key is one of these bytes, then big-endian numbers or an id.
 const (
@@ -22,7 +22,7 @@ const (
 	keyCovered = 'c' // indexVersion, and the blocks that have been indexed
 	keyMove    = 'm' // id: the height of a move, and the rest of a Move
 	keyPage    = 'p' // epoch, page: the height that paid it, and its statuses
-	keyTime    = 't' // height: the block's time
+	keyTime    = 't' // height: the block's time, its hash and its parent's
 
 	keyFeed       = 'r' // account, event id: an event that touched it
 	keyFeedByKey  = 'y' // an account's key, event id: the same, if the block does not name its index
@@ -84,7 +84,11 @@ func moveKey(id chain.MoveID) []byte { return append([]byte{keyMove}, id[:]...) 
 // Queries read them with find and scan, which refuse to guess.
 func index(chainID chain.ID, b *chain.Block, put func(key, value []byte)) {
 	out := &b.Outcome
-	put(key(keyTime, b.Height), binary.LittleEndian.AppendUint64(nil, uint64(b.Time)))
+	var stamp wire.Writer
+	stamp.U64(uint64(b.Time))
+	stamp.B32(b.Hash())
+	stamp.B32(b.Parent)
+	put(key(keyTime, b.Height), stamp)
 	indexMoves(chainID, b, put)
 	indexEvents(chainID, b, put)
 

@@ -178,7 +178,11 @@ func (c *core) endRound() {
 	}
 	begun := best.last.Index > 0
 	if begun {
-		g.lost = c.lostMajority(best.last)
+		var accepted bool
+		g.lost, accepted = c.lostMajority(best.last)
+		if accepted {
+			best.term = firstTermAfterLoss(max(best.term, c.term()), c.bootedAt)
+		}
 	} else {
 		g.lost = lackingTheWord(c.allReports())
 	}
@@ -239,10 +243,10 @@ func (c *core) gateStored() {
 }
 
 // lostMajority lists the replicas that have lost their logs, if there are so
-// many that the best log of this round may lack a committed entry.
-func (c *core) lostMajority(best Position) (lost []ID) {
+// many that the best log of this round may lack a committed entry. It lists
+// none if an operator has accepted that, and then says so.
+func (c *core) lostMajority(best Position) (lost []ID, accepted bool) {
 	all := c.allReports()
-	accepted := false
 	for _, id := range slices.Sorted(maps.Keys(all)) {
 		if all[id].Lost {
 			lost = append(lost, id)
@@ -250,13 +254,13 @@ func (c *core) lostMajority(best Position) (lost []ID) {
 		accepted = accepted || all[id].AcceptLossAfter == best.Index
 	}
 	if 2*len(lost) <= len(all) {
-		return nil
+		return nil, false
 	}
 	if accepted {
 		c.logger.Error("going on without the entries that may be lost, as an operator allowed", "after", best.Index, "lost", lost)
-		return nil
+		return nil, true
 	}
-	return lost
+	return lost, false
 }
 
 func (c *core) pursue(to goal) {
@@ -298,6 +302,9 @@ func (c *core) takeFetched(from ID, f fetched) {
 		c.importFrom(from)
 	case f.Supply == supplyDiverged && g.asked.After != c.done:
 		c.fetchAfter(c.done) // committed, and so common to both logs
+	case f.Supply == supplyDiverged && c.done.Era() < g.goal.last.Era():
+		g.phase = phaseImporting // What it has applied was given up in an accepted loss.
+		c.importFrom(from)
 	case f.Supply == supplyDiverged:
 		c.out.err = fmt.Errorf("replica %d has the best log but lacks entry %d, which this replica applied: too many disks were lost", from, c.done.Index)
 	default:

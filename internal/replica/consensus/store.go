@@ -100,13 +100,17 @@ func (s *store) options(failed func(error)) *pebble.Options {
 }
 
 func (s *store) open() (err error) {
-	s.db, err = storage.OpenPebble(s.dir, s.options(func(err error) {
+	options := s.options(func(err error) {
 		if storage.IsDamage(err) {
 			s.report(err)
 		} else {
 			s.failed(err)
 		}
-	}))
+	})
+	s.db, err = storage.OpenGuarded(s.dir, options, func(err error) {
+		s.failed(err)
+		select {} // Pebble would go on to delete the only copy of some entries. To the log this is a crash.
+	})
 	if err != nil {
 		return err
 	}

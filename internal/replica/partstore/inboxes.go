@@ -65,6 +65,13 @@ func (x *Inboxes) Extend(epoch uint64, first uint32, messages []chain.Message) {
 	}
 }
 
+// Clear forgets every message.
+func (x *Inboxes) Clear() {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.newest, x.epochs = 0, nil
+}
+
 // Len is how many of an epoch's messages are held.
 func (x *Inboxes) Len(epoch uint64) uint32 {
 	x.mu.RLock()

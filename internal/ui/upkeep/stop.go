@@ -3,7 +3,8 @@
 // A replica that is stopped may never come back, so the question is whether the
 // ledger can do without it and without its disk. That depends only on the others.
 // Being ready is not enough of them: a replica that was emptied serves and votes
-// long before it has the old blocks again.
+// long before it has the old blocks again. And they must reach each other, since
+// replicas that reach only the leader serve just as well until it stops.
 package upkeep
 
 import (
@@ -66,7 +67,9 @@ func Advise(ctx context.Context, ledger *client.Client, stop Stop) (Advice, erro
 	// Whoever stores a newer block holds all that any replica did, and has a disk that still writes.
 	deadline := time.Now().Add(callPatience + patientBlocks*time.Duration(answers[0].BlockTimeMs)*time.Millisecond)
 	behind := func(a *api.ReplicaResponse) bool { return a.Id != stop.Replica && a.Serving && a.Height <= newest }
-	for slices.ContainsFunc(answers, behind) && time.Now().Before(deadline) && wait.For(ctx, pollTime) {
+	// A replica that has just restarted may serve a moment before all the others have dialled it again.
+	unsettled := func() bool { return slices.ContainsFunc(answers, behind) || len(stop.brokenLinks(answers)) > 0 }
+	for unsettled() && time.Now().Before(deadline) && wait.For(ctx, pollTime) {
 		answers, _ = survey(ctx, ledger)
 	}
 	return stop.judge(answers, newest)
@@ -124,16 +127,37 @@ func (stop Stop) judge(answers []*api.ReplicaResponse, newest uint64) (Advice, e
 		}
 	}
 	// A majority makes blocks, lets the replica back through its gate, and can lose a minority of disks.
+	broken := stop.brokenLinks(answers)
 	switch majority := int(replicas/2 + 1); {
 	case sound < majority:
 		advice.Why = fmt.Sprintf("it would leave %s, and the ledger needs %d", phrase.Count(sound, "sound replica"), majority)
 	case len(awaited) > 0:
 		advice.Why = fmt.Sprintf("one more failure would then stop the ledger; wait for replica %d, or do without it by giving --despite %[1]d", awaited[0])
+	case len(broken) > 0:
+		advice.Why = fmt.Sprintf("replica %d does not reach replica %d, so the others may not make blocks by themselves; "+
+			"mend that link, or do without one of the two by giving --despite", broken[0].from, broken[0].to)
 	default:
 		advice.Safe, advice.Why = true, fmt.Sprintf("%d others make blocks, and each holds every block that it keeps and every recorded state", sound)
 		advice.Why += stop.loneHistory(byNumber)
 	}
 	return advice, nil
+}
+
+type link struct{ from, to uint64 }
+
+// brokenLinks lists the links that do not work between replicas that answer, and on which the plan counts.
+func (stop Stop) brokenLinks(answers []*api.ReplicaResponse) (broken []link) {
+	counted := slices.DeleteFunc(slices.Clone(answers), func(a *api.ReplicaResponse) bool {
+		return a.Id == stop.Replica || slices.Contains(stop.Despite, a.Id)
+	})
+	for _, from := range counted {
+		for _, to := range counted {
+			if slices.Contains(from.Unreached, to.Id) {
+				broken = append(broken, link{from.Id, to.Id})
+			}
+		}
+	}
+	return broken
 }
 
 // loneHistory warns of the old blocks that no other replica has, since each has its own retention.

@@ -30,6 +30,9 @@ func TestWhenAReplicaIsSafeToStop(t *testing.T) {
 		{"one lacks blocks", nil, func(a answers) answers { a[2].Disk = &api.Disk{Lost: true, BlocksLacking: 7}; return a }, false, "lacks 7 blocks"},
 		{"one lacks a state", nil, func(a answers) answers { a[2].Disk.Lost = true; return a }, false, "recorded state"},
 		{"one stores no new block", nil, func(a answers) answers { a[2].Height = newest; return a }, false, "block 101"},
+		{"one does not reach another", nil, func(a answers) answers { a[2].Unreached = []uint64{5}; return a }, false, "3 does not reach replica 5"},
+		{"one does not reach it", nil, func(a answers) answers { a[2].Unreached = []uint64{1}; return a }, true, "4 others"},
+		{"one does not reach another that is excused", []uint64{5}, func(a answers) answers { a[2].Unreached = []uint64{5}; return a }, true, "3 others"},
 		{"one is of another chain", nil, func(a answers) answers { a[2].Chain = "other"; return a }, false, "two chains"},
 		{"there is no such replica", []uint64{6}, func(a answers) answers { return a }, false, "no replica 6"},
 	} {

@@ -1,0 +1,126 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
+)
+
+// An accepted loss gives up blocks that were committed. They pass their digests, and may come back
+// on an old disk, in one file of a backup, or from a peer that has such a disk. Three rules keep them out.
+//
+// The index holds each block's hash and its parent's, and is built anew as soon as it
+// disagrees with a block of the chain. A stored block is served only if the index agrees with it.
+//
+// A block is indexed only if it is the parent of the next, where that is known.
+//
+// Once the archive has reason to doubt its old blocks, it notes an anchor, which is a block of the
+// chain. From there down, a block is believed only when the hashes lead to it from above. Nothing
+// is deleted, so old blocks that the peers have pruned are kept if they turn out to be on the chain.
+
+// ErrOffChain reports a block that is whole, but that the ledger's chain does not go through.
+var ErrOffChain = errors.New("the block is not on the ledger's chain")
+
+var errUntied = errors.New("nothing ties the block to the ledger's chain yet")
+
+// anchor names a block of the chain. It is zero while the archive has had no reason for doubt.
+type anchor struct {
+	height uint64
+	hash   chain.Hash
+}
+
+// links is what the index knows of a block's place in the chain.
+type links struct {
+	known        bool
+	hash, parent chain.Hash
+}
+
+func (d *database) links(height uint64) (links, error) {
+	if !d.coverage().covers(only(height)) {
+		return links{}, nil
+	}
+	value, err := d.get(key(keyTime, height))
+	r := wire.NewReader(value)
+	r.U64()
+	return links{value != nil, r.B32(), r.B32()}, err
+}
+
+// checkIndex condemns the index if it has another block at a height than the chain has, or the child of another.
+func (a *Archive) checkIndex(height uint64, hash chain.Hash) {
+	_ = a.withIndex(func(d *database) error { // An index that fails is replaced.
+		same, err1 := d.links(height)
+		child, err2 := d.links(height + 1)
+		if err := errors.Join(err1, err2); err != nil {
+			return err
+		}
+		if same.known && same.hash != hash || child.known && child.parent != hash {
+			return fmt.Errorf("it is of a chain that has another block %d", height)
+		}
+		return nil
+	})
+}
+
+func (a *Archive) links(height uint64) (l links) {
+	_ = a.withIndex(func(d *database) (err error) { // An index that fails knows of no block.
+		l, err = d.links(height)
+		return err
+	})
+	return l
+}
+
+// checkTie fails if a stored block may not be served.
+func (a *Archive) checkTie(h chain.Header) error {
+	indexed := a.links(h.Height)
+	switch {
+	case indexed.known && indexed.hash != h.Hash():
+		return ErrOffChain
+	case !indexed.known && h.Height <= a.notes.anchor().height:
+		return errUntied
+	}
+	return nil
+}
+
+// expectedHash is the hash that the chain has at a height, if the archive knows it.
+func (a *Archive) expectedHash(height uint64) (hash chain.Hash, known bool) {
+	// What an earlier process indexed beyond the ledger's height stays in doubt until the ledger gets there.
+	child := a.links(height + 1)
+	if child.known && (height < a.Height() || len(a.wantedIn(only(height+1))) == 0) {
+		return child.parent, true
+	}
+	at := a.notes.anchor()
+	return at.hash, at.height == height
+}
+
+// foundOffChain takes note that the stored block at an anchor's height is another. Those below it may be as bad.
+func (a *Archive) foundOffChain(at anchor) {
+	if at.height <= a.notes.anchor().height {
+		return
+	}
+	a.Found(fmt.Sprint("block ", at.height), ErrOffChain)
+	if err := a.noteAnchor(at); err != nil {
+		a.log.Warn("cannot note which blocks are in doubt", "error", err) // The scrubber tries again.
+	}
+}
+
+// Untie says that the ledger is about to move to a head that may not descend from the blocks here.
+// From then on, and after any restart, the archive believes only those to which that head's hashes lead.
+func (a *Archive) Untie(head chain.Header) error {
+	a.tying.Lock()
+	defer a.tying.Unlock()
+	listed, _ := a.blocks.files() // Files that cannot be listed are checked against the next block all the same.
+	if len(listed) == 0 && len(a.index.current.Load().coverage()) == 0 {
+		return nil
+	}
+	err := a.noteAnchor(anchor{head.Height, head.Hash()})
+	if err == nil {
+		err = a.discardIndex()
+	}
+	if err == nil {
+		err = storage.SyncDir(a.fs, a.dir)
+	}
+	a.poke()
+	return err
+}

@@ -1,0 +1,25 @@
+package consensus
+
+// An accepted loss gives up entries that were committed, and a disk that holds them may yet come back.
+// If the ledger went on in the next term, that disk could hold other entries at the same positions, or a
+// later term that wins an election. So the ledger goes on in a new era, which is the high part of a term.
+// A log from before the loss is then behind every later one, and shares no position beyond the loss.
+const (
+	// eraShift leaves an era 16 million terms. To run over into the next does no harm.
+	eraShift = 24
+	// firstEraAt is the start of 2026 in Unix time. Counting from there keeps terms exact in JSON and in metrics for years.
+	firstEraAt = 1_767_225_600
+	// latestEra leaves room for more eras after a clock that is far ahead.
+	latestEra = 1 << 36
+)
+
+// Era differs between two committed positions if a loss was accepted between them.
+func (p Position) Era() uint64 { return p.Term >> eraShift }
+
+// firstTermAfterLoss is the term in which a ledger goes on, given the highest term that any replica still knows.
+// It skips an era, which the lost logs may have reached. The time tells apart two
+// losses that were accepted from the same backup, and a wrong clock costs only that.
+func firstTermAfterLoss(highest uint64, unixTime int64) uint64 {
+	byClock := uint64(min(max(unixTime-firstEraAt, 0), latestEra))
+	return max(highest>>eraShift+2, byClock) << eraShift
+}
