@@ -91,6 +91,4 @@ at the first start, and stopping epochs by false or racing uploads.
 
 - A node cannot mend its key, its credentials or its settings. A validator that loses those is absent until someone restores them.
 - With both snapshots damaged, a start replays every block, which takes longer the older the chain is. Emptying the disk is quicker.
-- A file of old blocks that is cut short, and not deleted, is still found only by the scrubber.
-- A table of the same name and the same size, from another replica's index, would still be believed.
 - A validator whose `accounts.bin` is damaged before any validator has uploaded the first state waits for an operator, and says so.

@@ -7,6 +7,8 @@
    A request and its answer are one step. Acting on the answer is another, which may come at any later time
    or never. So an old vote, acknowledgement or report can count long after its sender has forgotten it.
 
+   The chain has been founded already; founding.pml shows that it is founded only once.
+
    Each WITHOUT_ name takes out one rule. */
 
 #ifndef PLACES

@@ -1,0 +1,55 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+)
+
+// The logs here are long, so the old disk meets entries that differ from its own, and is not simply sent a snapshot.
+func TestADiskFromBeforeAnAcceptedLossRejoinsWhileTheLogsStillReachBack(t *testing.T) {
+	t.Parallel()
+	g := testGenesis(t, testConstants())
+	c := newCluster(t, g, certify(t, g, 5))
+	for _, m := range c.members {
+		m.cfg.RetainEntries = 0
+	}
+	c.startAll()
+	withdraw := func(amount uint64, members ...*member) chain.Receipt {
+		receipt, err := c.dial(members...).Deliver(c.ctx, c.sign(1, chain.Withdraw{To: account(2), Amount: amount}))
+		must(t, err)
+		return receipt
+	}
+	lost, survivors := c.members[:3], c.members[3:]
+	c.awaitBlocks(5)
+	c.cutPower(survivors...)
+	undone := withdraw(1, lost...)
+	c.blocks(c.dial(lost[0]), undone.Height+10)
+	for _, m := range lost {
+		m.stop()
+	}
+	m, oldDisk := lost[0], lost[0].disk
+	for _, m := range lost {
+		m.disk = vfs.NewCrashableMem()
+	}
+	for _, m := range c.members {
+		c.start(m)
+	}
+	c.acceptLoss(survivors[0])
+	saved := withdraw(2)
+
+	c.restart(m, oldDisk)
+	c.awaitServing(m, true)
+	if answer, _ := once(m).Move(c.ctx, &api.MoveRequest{Id: undone.ID.String()}); answer.GetMove() != nil {
+		t.Error("it confirms a withdrawal that was given up")
+	}
+	theirs := c.blocks(c.dial(survivors[0]), saved.Height+20)
+	for i, b := range c.blocks(c.dial(m), saved.Height+20) {
+		if b.Header != theirs[i].Header {
+			t.Fatalf("it serves another block %d", b.Height)
+		}
+	}
+}
