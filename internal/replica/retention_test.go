@@ -361,3 +361,38 @@ func TestABackupRestoresALedgerThatHasLostEveryDisk(t *testing.T) {
 		}
 	}
 }
+func TestABackupRestoresEveryDiskUnderALongerRetention(t *testing.T) {
+	c := startAgedKeeping(t, brief, brief, brief)
+	pay := c.sign(2, chain.Pay{To: account(3), Amount: 5})
+	pay.Expiry = c.status().Height + c.genesis.Constants.MoveLifetime
+	receipt, err := c.dial().Deliver(c.ctx, pay.Sign(secret(2)))
+	must(t, err)
+	first := c.members[0]
+	c.awaitFloor(first, true)
+	_, err = c.dial(first).Move(c.ctx, receipt.ID) // It answers once it has archived the payment.
+	must(t, err)
+	backup := backUp(t, first)
+	for _, m := range c.members {
+		m.stop()
+		m.cfg.Retention = Forever
+		m.disk, m.cfg.AcceptLossAfter = vfs.NewCrashableMem(), 0
+	}
+	first.disk = backup
+	for _, m := range c.members {
+		c.start(m)
+	}
+	c.await("the gate to ask for an operator", func() bool {
+		status, _ := once(first).Replica(c.ctx, &api.ReplicaRequest{})
+		_, number, _ := strings.Cut(status.GetWhy(), "--accept-loss-after ")
+		_, err := fmt.Sscan(number, &first.cfg.AcceptLossAfter)
+		return err == nil
+	})
+	c.restart(first, first.disk)
+	for _, m := range c.members {
+		c.awaitFloor(m, true)
+		answer, err := c.dial(m).Account(c.ctx, account(3))
+		if err != nil || answer.Account.Balance != testFunds+5 {
+			t.Errorf("%s says %v, %v", m.name, answer, err)
+		}
+	}
+}

@@ -60,13 +60,12 @@ func (f Files) PutLabel() error {
 // PutFloorOf copies another archive's note of how far it has pruned, if it has a good one. Without it, replicas
 // that are all restored with a longer retention would wait for ever for blocks that nobody has.
 func (f Files) PutFloorOf(source Files) error {
-	const name = "floor"
-	note, err := storage.Read(source.fs, source.fs.PathJoin(source.dir, name))
+	note, err := storage.Read(source.fs, source.fs.PathJoin(source.dir, floorFile))
 	if storage.IsDamage(err) {
 		return nil
 	}
 	if err == nil {
-		err = storage.Write(f.fs, f.fs.PathJoin(f.dir, name), note)
+		err = storage.Write(f.fs, f.fs.PathJoin(f.dir, floorFile), note)
 	}
 	if err != nil {
 		return fmt.Errorf("copying the archive's floor: %w", err)
