@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"golang.org/x/term"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -39,6 +40,15 @@ type signFlags struct {
 
 // startedBy is the process that started this one, which is given another parent if that ends.
 var startedBy = os.Getppid()
+
+// abandoned reports whether the process that started this one has ended. If it did so before startedBy was
+// read, the parent is of another session, which is otherwise so only for a process that leads its own.
+func abandoned() bool {
+	own, ownErr := unix.Getsid(0)
+	parents, parentsErr := unix.Getsid(startedBy)
+	adopted := ownErr == nil && parentsErr == nil && own != parents && own != os.Getpid()
+	return adopted || os.Getppid() != startedBy
+}
 
 var errNoKey = errors.New("name your key file with --key or KESTREL_KEY; kestrel key new makes one")
 
@@ -78,7 +88,7 @@ func (f signFlags) ProvideWallet() (*wallet.Wallet, error) {
 		return nil, err
 	}
 	w.PrintOnly, w.Anew = f.Print, f.Anew
-	w.Abandoned = func() bool { return os.Getppid() != startedBy }
+	w.Abandoned, w.Succeed = abandoned, func() { os.Exit(0) }
 	if f.Print {
 		w.Notes = os.Stderr // so that the output is only the request
 	}

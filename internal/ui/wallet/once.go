@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,9 +22,12 @@ func (w *Wallet) join(ctx context.Context, j *job) error {
 		return nil
 	}
 	p, alone, err := joinParty(ctx, w.OrdersDir, w.partyName(j), w.Timeout)
-	if err != nil {
-		return fmt.Errorf("looking for an equal command: %w; you may name another directory with --orders-dir", err)
+	if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
+		return err // Another directory would be bad advice, since the order may be in this one.
+	} else if err != nil {
+		return fmt.Errorf("looking for an equal command: %w; name another directory with --orders-dir", err)
 	}
+	j.party = p
 	err = p.amend(func(m *minutes) error {
 		m.Joined, m.Told = m.Joined+1, fate{}
 		p.number = m.Joined
@@ -40,7 +44,6 @@ func (w *Wallet) join(ctx context.Context, j *job) error {
 	if err != nil {
 		return errors.Join(fmt.Errorf("reading the orders that were made earlier: %w", err), p.leave(ctx, fate{}, func(fate) error { return nil }))
 	}
-	j.party = p
 	if !alone || slices.ContainsFunc(j.found, (*kept).inUse) {
 		w.note("Another command is making the same move. This one joins it, and makes no second. To make a second, use --anew.")
 	}
@@ -173,13 +176,21 @@ func (w *Wallet) leave(ctx context.Context, j *job, outcome error) error {
 	err := j.party.leave(ctx, said, func(told fate) error {
 		switch {
 		case abandoned: // Nobody hears how this command ends, and a later one has been heard.
-			return w.finish(j, told, func() error { return nil })
+			return w.finish(j, told, j.awaited)
 		case reported:
-			return w.finish(j, fate{j.order.ID(), rejected || told.Rejected}, ctx.Err)
+			return w.finish(j, fate{j.order.ID(), rejected || told.Rejected}, func() error {
+				if w.Abandoned() {
+					return errStillWanted
+				}
+				return cmp.Or(ctx.Err(), j.awaited())
+			})
 		}
 		return nil
 	})
 	switch {
+	case outcome == nil && err == nil && !abandoned:
+		w.Succeed()
+	case errors.Is(err, errStillWanted):
 	case reported && ctx.Err() != nil && errors.Is(err, ctx.Err()):
 		return errGoesOn(j.order, err)
 	case reported && err != nil && !errors.Is(err, os.ErrNotExist):
@@ -188,6 +199,16 @@ func (w *Wallet) leave(ctx context.Context, j *job, outcome error) error {
 		w.note("Whoever started this command has gone. If they run it again, it reports this move and makes no second.")
 	}
 	return outcome
+}
+
+// errStillWanted stops the deletion of an order, since a retry has begun or is to be expected.
+var errStillWanted = errors.New("another try may need the order")
+
+func (j *job) awaited() error {
+	if j.party.awaited() {
+		return errStillWanted
+	}
+	return nil
 }
 
 // finish deletes an order whose fate has been told, or marks it as rejected.
@@ -211,5 +232,8 @@ func (w *Wallet) finish(j *job, told fate, stopped func() error) error {
 func (j *job) release() {
 	for _, k := range j.found {
 		k.release()
+	}
+	if j.party != nil {
+		j.party.close()
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
@@ -53,4 +54,32 @@ func TestAnOrderOutlivesACommandThatIsStoppedWhileDeletingIt(t *testing.T) {
 		t.Fatal(err)
 	}
 	expect("after a power cut has undone the deletion", 0)
+}
+
+// The last member's sync may be slow, and a retry that begins meanwhile has no turn in which to say so.
+func TestTheLastOfAPartySeesACommandThatIsWaitingToJoin(t *testing.T) {
+	dir := t.TempDir()
+	first, _, err := joinParty(t.Context(), dir, chain.MoveID{1}, time.Minute)
+	if err != nil || first.awaited() {
+		t.Fatalf("the first finds %v, or another waiting", err)
+	}
+	joined := make(chan error)
+	go func() {
+		second, _, err := joinParty(t.Context(), dir, chain.MoveID{1}, time.Minute)
+		if err == nil {
+			second.close()
+		}
+		joined <- err
+	}()
+	for !first.awaited() {
+		select {
+		case err := <-joined:
+			t.Fatalf("the second was not seen to wait: %v", err)
+		case <-time.After(time.Millisecond):
+		}
+	}
+	first.close()
+	if err := <-joined; err != nil {
+		t.Error(err)
+	}
 }

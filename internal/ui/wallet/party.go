@@ -24,7 +24,7 @@ import (
 // only by the last to leave, so none is too slow, or too quick, to find the others' order.
 //
 // They meet in a file that is named after what they ask for. It matters only while one
-// of them lives, so it is never synced. Locks on its first two bytes end with their process.
+// of them lives, so it is never synced. Locks on its first three bytes end with their process.
 type party struct {
 	path     string
 	file     *os.File
@@ -37,6 +37,7 @@ const (
 
 	turnByte     = 0 // A command locks it alone, while it reads or changes the minutes and the orders.
 	presenceByte = 1 // Each member shares a lock on it.
+	arrivalByte  = 2 // Each command shares a lock on it while it waits to join.
 	maxMinutes   = 1 << 20
 )
 
@@ -67,7 +68,7 @@ func joinParty(ctx context.Context, dir string, name chain.MoveID, patience time
 			return nil, false, err
 		}
 		var stat unix.Stat_t
-		err = errors.Join(p.takeTurn(ctx), unix.Fstat(int(p.file.Fd()), &stat))
+		err = errors.Join(p.lock(arrivalByte, unix.F_RDLCK), p.takeTurn(ctx), unix.Fstat(int(p.file.Fd()), &stat))
 		if err == nil && stat.Nlink == 0 {
 			_ = p.file.Close() // Its last member has just left, so the next file is another party's.
 			continue
@@ -79,7 +80,7 @@ func joinParty(ctx context.Context, dir string, name chain.MoveID, patience time
 			err = p.file.Truncate(0) // Any minutes are those of commands that were killed.
 		}
 		if err == nil {
-			err = p.lock(presenceByte, unix.F_RDLCK)
+			err = errors.Join(p.lock(presenceByte, unix.F_RDLCK), p.lock(arrivalByte, unix.F_UNLCK))
 		}
 		if err != nil {
 			return nil, false, errors.Join(err, p.file.Close())
@@ -103,7 +104,7 @@ func (p *party) takeTurn(ctx context.Context) error {
 			return err
 		}
 		if !wait.For(ctx, 2*time.Millisecond) {
-			return fmt.Errorf("another command that makes the same move still holds %s", p.path)
+			return fmt.Errorf("waiting for an equal command to let go of %s: %w", p.path, ctx.Err())
 		}
 	}
 }
@@ -111,8 +112,16 @@ func (p *party) takeTurn(ctx context.Context) error {
 func (p *party) endTurn() { _ = p.lock(turnByte, unix.F_UNLCK) } // At worst the turn ends with the process.
 
 // alone reports whether no other member is alive.
-func (p *party) alone() (bool, error) {
-	held := unix.Flock_t{Type: unix.F_WRLCK, Start: presenceByte, Len: 1}
+func (p *party) alone() (bool, error) { return p.noOtherHolds(presenceByte) }
+
+// awaited reports whether a command may be waiting to join.
+func (p *party) awaited() bool {
+	none, err := p.noOtherHolds(arrivalByte)
+	return !none || err != nil
+}
+
+func (p *party) noOtherHolds(at int64) (bool, error) {
+	held := unix.Flock_t{Type: unix.F_WRLCK, Start: at, Len: 1}
 	err := unix.FcntlFlock(p.file.Fd(), unix.F_OFD_GETLK, &held)
 	return held.Type == unix.F_UNLCK, err
 }
@@ -145,10 +154,12 @@ func (p *party) inTurn(ctx context.Context, change func(*minutes) error) error {
 	return p.amend(change)
 }
 
-// leave ends this command's membership. If it has told its caller the move's fate, it notes that.
+// close ends the membership, and the turn.
+func (p *party) close() { _ = p.file.Close() } // Nothing in the file needs to last.
+
+// leave comes just before close, and keeps the turn. If this command has told its caller the move's fate, it notes that.
 // If it is the last to leave, and the newest member has told its own caller, it calls finish.
 func (p *party) leave(ctx context.Context, said fate, finish func(told fate) error) error {
-	defer p.file.Close() // That ends the turn too.
 	if err := p.takeTurn(context.WithoutCancel(ctx)); err != nil {
 		return err
 	}
