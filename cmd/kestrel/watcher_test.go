@@ -55,6 +55,12 @@ func TestAWatcherThatHasLostItsDiskCatchesUpThoughAReplicaHangs(t *testing.T) {
 	term.run("kestrel balance", "$999,970.00", "$1,000,000.00")
 }
 
+// awaitFrozen returns once every thread of a paused daemon has stopped. A signal to stop
+// waits for one thread to be given a core, and until then the others run on and answer calls.
+func (term *terminal) awaitFrozen(d *cluster.Daemon) {
+	term.run(fmt.Sprintf(`while grep -qP '^State:\s+[RS]' /proc/%d/task/*/status; do sleep 0.01; done`, d.PID()))
+}
+
 func TestAWatcherThatIsCutOffGivesNoAnswerAndWaitsInNoTurn(t *testing.T) {
 	term := startWithProviders(t)
 	term.run("kestrel deposit 1")
@@ -63,6 +69,9 @@ func TestAWatcherThatIsCutOffGivesNoAnswerAndWaitsInNoTurn(t *testing.T) {
 	for _, replica := range term.chain.Replicas {
 		replica.Pause()
 		defer replica.Resume()
+	}
+	for _, replica := range term.chain.Replicas {
+		term.awaitFrozen(replica)
 	}
 	addr := term.chain.Watchers[0].API
 	if b, err := client.DialWatcher(addr).Balance(term.ctx, status.ChainID(), 0); err == nil {
