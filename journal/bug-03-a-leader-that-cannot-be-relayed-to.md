@@ -16,6 +16,7 @@ There was a twin: a relay left TLS after its handshake. So the path could read w
 Raft hears none of this, except as an offer of the lead. So if every replica has the fault, the lead goes round and blocks go on. The models in `proofs/` are unchanged: they already allow any block to be no tick, and any leader to be deposed.
 
 **The tests.** `TestALeaderThatNoFollowerCanRelayToDoesNotTickWithoutTheSeat` and `deaf-leader` are the reproductions. `TestNoHarmToItsRelaysLetsALeaderTickWithoutTheSeat` harms relays in eight ways, and leaves all else alone.
+`TestTheLeadReachesTheOneReplicaThatIsFit` shows that two bad replicas do not pass the lead between them.
 `TestNothingThatATunnelsUsersDoCountsAgainstTheLeader` plays the liars, and `TestBlocksGoOnThoughNoLeaderCanBeRelayedTo` gives the fault to all.
 
 **What it cost.** The protocol is `kestrel-tunnel/3`. Relayed bytes are encrypted twice and copied once more at each end, where a relay takes three files, and two goroutines. Each pair of leader and follower exchanges 25 more small messages a second.

@@ -188,6 +188,12 @@ func (d *duties) majority(works func(*peerDuties) bool) bool {
 	return count > (1+len(d.peers))/2
 }
 
+// resign hands over, and has later leaders try every other heir before this one.
+func (c *core) resign(why string) {
+	c.pace.unfitUntil = c.now + rememberTicks
+	c.handOver(why)
+}
+
 // The rest is the shell.
 
 // Relayable reports whether enough followers can relay seats to this leader. If not, a seat
@@ -282,9 +288,9 @@ func (m *Member) tickDuties(c *core) {
 		}
 	}
 	if why := d.tick(leading); why != nil {
-		c.handOver(why.Error())
+		c.resign(why.Error())
 	} else if d.askedTicks > 0 && leading {
-		c.handOver(d.asked)
+		c.resign(d.asked)
 	}
 	d.askedTicks = max(d.askedTicks-1, 0)
 }

@@ -231,3 +231,18 @@ func TestNothingThatATunnelsUsersDoCountsAgainstTheLeader(t *testing.T) {
 		m.mu.Unlock()
 	}
 }
+
+// Each unfit leader would otherwise choose the first of its followers, so two of them would pass the lead to and fro.
+func TestTheLeadReachesTheOneReplicaThatIsFit(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5, 400*time.Millisecond)
+	fit := c.others(c.write(1, 8))[3]
+	c.eventually("the fit replica leads", func() bool {
+		leader, term := c.leading()
+		if leader == nil {
+			return false
+		}
+		leader.SetFetching(term, leader.ID() == fit)
+		return leader.ID() == fit
+	})
+}

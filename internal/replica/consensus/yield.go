@@ -45,6 +45,8 @@ type fitness struct {
 	Storing, Applying uint32
 	// Record is how long an entry took when it last gave way, or zero.
 	Record uint32
+	// Unfit counts down from when it last gave way for failing in a duty; see duties.go.
+	Unfit  uint32
 	Hangs  bool
 	Prompt bool // It leads, and has lately needed no record's excuse.
 }
@@ -68,6 +70,7 @@ type pace struct {
 	storing, applying peak
 	record            int
 	recordUntil       uint64
+	unfitUntil        uint64
 	shyUntil          uint64
 	ledTerm           uint64 // This is the last term whose leader it knew, or the one in which its gate opened.
 }
@@ -147,7 +150,8 @@ func (c *core) leads() bool {
 func (c *core) tellFitness(m *pb.Message) {
 	m.Entries = []*pb.Entry{{Data: encodeFixed(fitness{
 		Last: c.log.last().Index, Storing: uint32(c.pace.storing.value()), Applying: uint32(c.pace.applying.value()),
-		Record: uint32(c.pace.record), Hangs: c.hang != nil, Prompt: c.leads() && c.reign.promptRun >= promptEntries,
+		Record: uint32(c.pace.record), Unfit: uint32(max(c.pace.unfitUntil, c.now) - c.now),
+		Hangs: c.hang != nil, Prompt: c.leads() && c.reign.promptRun >= promptEntries,
 	})}}
 }
 
@@ -315,6 +319,6 @@ func bestHeir(followers []*follower, commit uint64) *follower {
 	slowness := func(f *follower) uint32 { return (f.Storing + f.Applying) / promptTicks }
 	return slices.MinFunc(followers, func(f, g *follower) int {
 		return cmp.Or(cmp.Compare(min(g.Last, commit), min(f.Last, commit)), cmp.Compare(f.offers, g.offers),
-			cmp.Compare(f.Record, g.Record), cmp.Compare(slowness(f), slowness(g)), cmp.Compare(g.Last, f.Last))
+			cmp.Compare(f.Unfit, g.Unfit), cmp.Compare(f.Record, g.Record), cmp.Compare(slowness(f), slowness(g)), cmp.Compare(g.Last, f.Last))
 	})
 }
