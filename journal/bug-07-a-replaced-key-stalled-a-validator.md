@@ -9,6 +9,7 @@ but stayed at "fetching the state". On real processes it used 1,147 MiB, and the
 [Bug 40](bug-40-a-retraction-guessed.md) removes the other things that he could leave.
 
 **The test.** `TestAReplacedKeyCannotUseUpAStartingValidator`. The true claim now comes 3 blocks after the start, in 51 MiB.
+`TestNoHeadsOfAnOldKeyCostMoreThanOneRebuild` has him send random mixtures of true and false heads. It plays 24 seeds, and passed with 400.
 
 **What it cost.** A new task may wait for a stopped one to return. An honest standing needs at most four.
 
