@@ -10,7 +10,7 @@ the counter does not start, unless `seat_interface` is `none`. The counter's fil
 No counter inside a container shows a flood of the machine's other ports; [the probes](bug-05-floods-that-no-counter-showed.md) do. A ledger of one replica has nobody to probe, and starts only
 if `without` says so. Package `defence` holds the list of what is off, for the log, the metric `kestrel_defence_off` and the alert `DefenceOff`.
 
-**The tests.** `TestAReplicaWatchesItsLinkUnderItsSystemdUnit`, `tools/repro/unwatched-links.sh` and `tools/repro/jam-under-systemd.sh`. A seccomp filter that is built from the unit's line stands in for systemd.
+**The tests.** `TestAReplicaWatchesItsLinkUnderItsSystemdUnit`, `tools/repro/unwatched-links.sh` and `tools/repro/jam-under-systemd.sh`. `tools/repro/as-shipped.sh` plays a game with unprivileged replicas behind the shipped firewalls. A seccomp filter that is built from the unit's line stands in for systemd.
 
 **What it cost.** Where the interface is in doubt, heavy traffic on another one, such as a backup, slows the game's clock until the operator names the right one. There are two new settings, `seat_address` and `without`.
 
