@@ -56,3 +56,16 @@ func TestADaemonOutlivesItsTerminalAndTheReaderOfItsLog(t *testing.T) {
 		sleep 0.5
 		curl -s $(grep -oP 'listen=\K\S+' <<<$line)/healthz`, "ignoring SIGHUP", "ok")
 }
+
+// A validator is assumed to have 100 Mbit/s, and the game may need nearly all of it.
+func TestStrangersTakeLittleOfAValidatorsLink(t *testing.T) {
+	term := startChain(t)
+	term.run(`kestrel validator --config validator1/config.toml --data-dir spare --listen 127.0.0.1:0 --exempt 192.0.2.1 2>log &
+		trap "kill $!" EXIT
+		until grep -qs listen= log; do sleep 0.1; done
+		began=$(date +%s%N)
+		bytes=$(curl -s "$(grep -oP 'listen=\K\S+' log)/metrics?[1-150]" | wc -c)
+		mbit=$((bytes * 8000 / ($(date +%s%N) - began)))
+		echo "$bytes bytes at $mbit Mbit/s"
+		((bytes > 1000000 && mbit <= 5))`)
+}

@@ -42,6 +42,10 @@ func LimitProcess(cores, memoryMiB int) {
 	}
 }
 
+// strangersRate is the bytes a second that callers of the status and the metrics share.
+// It is 5 Mbit/s, since the game may need nearly all of a validator's 100.
+const strangersRate = 625_000
+
 // Serve is Run, with the status and the metrics served as the settings say.
 func (v *Validator) Serve(ctx context.Context, c Config) error {
 	if err := v.checkMachine(c); err != nil {
@@ -51,6 +55,7 @@ func (v *Validator) Serve(ctx context.Context, c Config) error {
 	if err != nil {
 		return err
 	}
+	port.Narrow(strangersRate)
 	listener, err := net.Listen("tcp", c.Listen)
 	if err != nil {
 		return daemon.BadKey("listen", "%v; choose a free address of this machine", err)

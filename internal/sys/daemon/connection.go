@@ -35,6 +35,7 @@ type connection struct {
 	raw      syscall.RawConn
 	port     *Port
 	caller   caller // guarded by port.mu
+	meter    meter
 
 	// granted gets one value for each turn that is asked for, and is closed when the caller is put out.
 	granted chan struct{}
@@ -141,12 +142,30 @@ func (c *connection) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// send writes to the socket, and adds to the turn's bytes whatever else the kernel has sent for it.
+func (c *connection) send(fd int, p []byte) (int, error) {
+	overhead, room := c.meter.read(fd)
+	c.bytes += overhead
+	return sendPiece(fd, p[:min(len(p), room)])
+}
+
+// reset closes the socket. A caller cannot escape the cost of its last packets by hanging up.
+func (c *connection) reset() {
+	var last usage
+	_ = c.raw.Control(func(fd uintptr) { last.bytes, _ = c.meter.read(int(fd)) }) // It fails only if the socket is closed.
+	_ = c.Close()
+	c.port.update(func(s *schedule, now time.Duration) {
+		c.caller.host.charge(now, last.cost())
+		s.carry(now, last)
+	})
+}
+
 func (c *connection) Write(p []byte) (sent int, err error) {
 	for sent < len(p) {
 		if err := c.SetWriteDeadline(time.Now().Add(patience)); err != nil {
 			return sent, err
 		}
-		n, err := c.transfer(c.raw.Write, syscall.Write, p[sent:min(len(p), sent+maxWrite)])
+		n, err := c.transfer(c.raw.Write, c.send, p[sent:min(len(p), sent+maxWrite)])
 		if err != nil {
 			return sent, err
 		}

@@ -1,0 +1,78 @@
+package daemon
+
+import (
+	"testing"
+	"time"
+)
+
+// waitBesideCheaperHosts has 1,000 fresh hosts call in each second. Each asks for turns until it has had a few more than a light
+// host gets, and hangs up after lasts. A user whose host is dearer than they ever are calls five times a second, and
+// gives each call 4 s. It returns how long he took to be given 5 ms on one connection, or false if two minutes were not enough.
+func waitBesideCheaperHosts(seed uint64, lasts time.Duration) (time.Duration, bool) {
+	const user, userComes, userNeeds, hostTakes = -1, 10 * time.Second, 10, 8
+	r := &rehearsal{schedule: newSchedule(1, maxPlaces, seed)}
+	turns, mine, nextTry := map[*caller]int{}, (*caller)(nil), userComes
+	var flood []*caller
+	for host := 0; r.now < userComes+2*time.Minute; {
+		if r.now >= time.Duration(host)*ms {
+			if c := r.come(host); c != nil {
+				flood = append(flood, c)
+			}
+			host++
+		}
+		for len(flood) > 0 && r.now-flood[0].came > lasts {
+			r.leave(flood[0])
+			flood = flood[1:]
+		}
+		if mine != nil && (mine.places == 0 || r.now-mine.came > 4*time.Second) {
+			r.leave(mine)
+			mine = nil
+		}
+		if mine == nil && r.now >= nextTry {
+			if h, known := r.hosts.Get(addrOf(user)); known {
+				h.setCost(r.now, max(h.cost(r.now), bearable))
+			}
+			mine, nextTry = r.come(user), r.now+200*ms+turnLength // So he does not keep in step with the flood.
+		}
+		if r.settle(); len(r.granted) == 0 {
+			r.now += turnLength
+			continue
+		}
+		c := r.play(usage{time: turnLength}, aside)
+		turns[c]++
+		switch {
+		case c == mine && turns[c] == userNeeds:
+			return r.now - userComes, true
+		case c == mine || turns[c] < hostTakes:
+			r.askAgain(c)
+		default:
+			r.leave(c)
+			delete(turns, c)
+		}
+	}
+	return 0, false
+}
+
+func TestAUserIsServedHoweverManyHostsAreCheaper(t *testing.T) {
+	// Hosts that hang up soon leave places free, and those that stay fill them all.
+	for _, lasts := range []time.Duration{3 * time.Second, time.Minute} {
+		for seed := range uint64(5) {
+			took, served := waitBesideCheaperHosts(seed, lasts)
+			if !served {
+				t.Errorf("beside calls that last for %v, with seed %d, he is never served", lasts, seed)
+			}
+			t.Logf("beside calls that last for %v he waits %v", lasts, took)
+		}
+	}
+}
+
+func TestANarrowPortTakesLongerOverTheSameBytes(t *testing.T) {
+	r := rehearse(1, 2)
+	r.narrowness = 40
+	c := r.come(1)
+	r.play(usage{bytes: StrangersRate / 40}, aside)
+	r.askAgain(c)
+	if len(r.granted) > 0 || r.again != time.Second-linkBurst {
+		t.Errorf("after a second's bytes, the next turn comes at %v", r.again)
+	}
+}
