@@ -150,5 +150,6 @@ None of these changes has been checked by someone else yet.
 - `tools/repro/full-firewall.sh` has a third mode, `shipped`, which loads the files in `deploy/` with their ports widened to the five replicas'. Its attacker and limits are the same.
 - `tools/repro/unwatched-links.sh` passed on a jam or any warning. A lone replica now always warns, so it wants a jam on every network but the container's.
 - `TestASeatWhoseKernelWillNotSendItsBadgeIsTold` asks `CheckBadges` where it asked `CheckBBR`, as its comment required, and also fails if that check cries wolf.
+
 `TestAWatcherThatIsCutOffGivesNoAnswerAndWaitsInNoTurn` failed once on crowded cores, with an answer just after its replicas had been sent SIGSTOP. That signal takes effect only once a thread is given a core.
 The test now waits until every thread has stopped, and its assertions are the same. The cause is inferred, since the failure was not seen again. Nobody else has checked this change yet.
