@@ -153,3 +153,11 @@ None of these changes has been checked by someone else yet.
 
 `TestAWatcherThatIsCutOffGivesNoAnswerAndWaitsInNoTurn` failed once on crowded cores, with an answer just after its replicas had been sent SIGSTOP. That signal takes effect only once a thread is given a core.
 The test now waits until every thread has stopped, and its assertions are the same. The cause is inferred, since the failure was not seen again. Nobody else has checked this change yet.
+
+## Founding and the index (bugs 14 and 20)
+
+No assertion, limit or seed changed. None of this has yet been checked by someone else.
+
+- `newCluster` in `internal/replica/cluster_test.go` gives each replica its word to found the chain, as `kestrel init` does.
+- The simulated world in `internal/replica/consensus/world_test.go` keeps each replica's word apart from its disk, and spends it.
+- `testdata/kept-release.zip` was made afresh, since the index has a new version. An older index is built again from the blocks.
