@@ -1,0 +1,95 @@
+"""One run: found a chain, play its users and its faults, and keep the record. `run` starts this in namespaces of its own."""
+import argparse, json, os, random, signal, subprocess, sys, time, traceback
+from cluster import ACCOUNTS, CONSTANTS, PATH_MOVES, RETENTION_S, Cluster, listed
+from faults import FIRST_THEMES, THEMES, Faults, until
+from record import Record
+from users import Users, spawn
+
+
+def tool(name, *command):
+    with open(f'logs/{name}.log', 'w') as log:
+        return subprocess.Popen(command, stdout=log, stderr=log)
+
+
+def deal(seed, half, rest):
+    """Shuffles the themes. Two chains whose seeds are 2n - 1 and 2n play one half each of the first ones."""
+    themes = sorted(THEMES.keys() - FIRST_THEMES if rest else FIRST_THEMES if half else THEMES)
+    random.Random((seed + 1) // 2).shuffle(themes)
+    themes.sort(key=lambda name: THEMES[name][3])  # Each half gets its share of those with volleys.
+    themes = themes[seed % 2::2] if half else themes
+    return random.Random(seed).sample(themes, len(themes))
+
+
+def play(c, args):
+    record = c.record = Record('record.jsonl', 'ca.pem')
+    u, rng = Users(c), random.Random(args.seed)
+    faults = Faults(c, u)
+    for node in c.replicas + c.executors + c.validators[:not args.control]:
+        node.start()
+    u.watch()
+    if not until(lambda: u.height > 0, 30):
+        sys.exit('the chain did not start: see logs/')
+    record.event('chain', seed=args.seed, control=args.control, path_moves=PATH_MOVES, bound=u.status['dispute_bound'], constants=u.status['constants'],
+                 retention={n.name: RETENTION_S for n in c.pruning}, capital=u.ask('Ledger/Account', {'key': u.provider.address})['account']['balance'])
+    tools = []
+    if not args.control:
+        tools.append(tool('load', 'bin/kestrel', 'load', '--genesis=cluster/genesis', '--record=lab', f'--seed={args.seed}', f'--accounts={ACCOUNTS}', '--epochs=100',
+                          '--withdrawals=' + ','.join(['200'] * 100), '--trace-steps=' + ','.join(['3000000'] * 100),
+                          '--zipf=1.1', '--overdraft=0.1', '--replay=0.05', '--bad-signature=0.02', '--collect-twice=0.1',
+                          '--tip=7', '--fast-share=0.3', '--providers=' + c.providers[0].address))
+    u.start()
+    for node in c.nodes:
+        if node.wanted:
+            faults.keep_copy(node)
+    themes = ['calm'] if args.control else args.themes.split(',') if args.themes else deal(args.seed, args.half, args.rest)
+    for theme in themes:
+        if spawn.failures or any(view.get('alarm') for view in u.views.values()):
+            break
+        faults.play(theme, random.Random(rng.random()), args.control)
+    u.sending = False
+    if not args.control:  # Every machine loses its power. The last epoch then has no liars, and for a while no validator.
+        time.sleep(2)
+        faults.hold('power', [n for n in c.nodes if n.wanted], 1)
+        faults.mend()
+        with faults.fault('wipe', c.validators[0]):
+            until(lambda: u.status['open_epoch'] > u.status['confirmed_epoch'] + 1, 60)
+            time.sleep(4)
+    sent = until(lambda: not any(t.is_alive() for t in u.senders), 60)
+    settled = args.control or until(lambda: not u.unsettled, 150)
+    record.event('drained', ok=sent and settled)
+    time.sleep(5)
+    if not args.control:
+        u.audit()
+    for p in tools:
+        p.send_signal(signal.SIGINT)
+        until(lambda: p.poll() is not None, 15) or p.kill()
+    if not args.control:
+        checked = subprocess.run(['bin/kestrel', 'check', 'lab', '--json'], capture_output=True, text=True)
+        open('logs/kestrel-check.json', 'w').write(checked.stdout + checked.stderr)
+        report = json.loads(checked.stdout or '{}')
+        record.event('second_model', epochs=len(report.get('epochs') or []), violations=report.get('violations') or [])
+    u.reading = False
+    for node in reversed(c.nodes):
+        if node.wanted:
+            node.stop(signal.SIGTERM)
+    crashes = subprocess.run(r"grep -E -m1 '^(panic:|fatal error:)' logs/replica* logs/validator* logs/watcher* logs/provider*", shell=True, capture_output=True, text=True)
+    record.event('end', crashes=crashes.stdout.splitlines(), harness_failures=spawn.failures)
+
+
+if __name__ == '__main__':
+    parser = argparse.ArgumentParser()
+    parser.add_argument('--seed', type=int, default=1)
+    parser.add_argument('--themes', help='play these, in this order: ' + ', '.join(THEMES))
+    parser.add_argument('--half', action='store_true', help='play half of the first themes')
+    parser.add_argument('--rest', action='store_true', help='play the themes that neither half has')
+    parser.add_argument('--control', action='store_true', help='run no honest validator')
+    args = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    cluster = Cluster(args.seed)
+    try:
+        play(cluster, args)
+    except BaseException:
+        traceback.print_exc()  # The record then has no end, and the judge says so.
+    cluster.close()  # A frozen disk would outlive the namespaces.
+    cluster.record.close()
+    os._exit(0)

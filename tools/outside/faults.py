@@ -1,0 +1,619 @@
+"""The faults, and the themes that arrange them: one theme for each epoch's game.
+
+Each fault is a generator that does the harm, yields, and undoes it. They stay within the documents' assumptions:
+at most two replicas' disks are spoilt at a time, and the honest side is away for less than its budget."""
+import contextlib, glob, json, os, random, re, shutil, signal, subprocess, sys, threading, time
+from cluster import CONSTANTS, HERE, LIARS, both_ways, sh
+from page import pay_by_page
+from users import spawn
+
+WINDOW = CONSTANTS['window']
+NEW_CALL = 'tcp flags & (syn | ack) == syn'
+
+
+def until(holds, seconds):
+    deadline = time.monotonic() + seconds
+    while not holds() and time.monotonic() < deadline:
+        time.sleep(0.1)
+    return holds()
+
+
+def succeeds(*command): return subprocess.run(['bin/kestrel', *map(str, command)], capture_output=True).returncode == 0
+
+
+class Faults:
+    def __init__(self, cluster, users):
+        self.c, self.users, self.record, self.generation = cluster, users, cluster.record, 1
+
+    @contextlib.contextmanager
+    def fault(self, name, who, *args):
+        """Applies a fault to a node or a list of them, and notes when."""
+        nodes, number = who if isinstance(who, list) else [who], next(self.c.serial)
+        self.record.event('fault', number=number, name=name, who=[n.name for n in nodes], leader=self.users.leader().name, detail=' '.join(map(str, args)))
+        try:
+            with contextlib.contextmanager(getattr(self, name))(who, *args):
+                yield
+        finally:
+            self.record.event('over', number=number)
+
+    def hold(self, name, who, seconds, *args):
+        with self.fault(name, who, *args):
+            time.sleep(seconds)
+
+    def meanwhile(self, step):
+        """Repeats a step for as long as the fault lasts."""
+        def loop():
+            while not over.is_set():
+                step()
+        over = threading.Event()
+        thread = spawn(loop)
+        yield
+        over.set()
+        thread.join()
+
+    # Processes
+
+    def kill(self, node, how=signal.SIGKILL):
+        node.stop(how)
+        yield
+        node.start()
+
+    def restart(self, node): yield from self.kill(node, signal.SIGTERM)
+
+    def pause(self, node):
+        node.tell(signal.SIGSTOP)
+        yield
+        node.tell(signal.SIGCONT)
+
+    def power(self, who, emptied=()):
+        nodes = who if isinstance(who, list) else [who]
+        for step in (lambda n: n.tell(signal.SIGSTOP), lambda n: n.disk.cut_power(), lambda n: n.stop(), lambda n: n.disk.remount()):
+            for node in nodes:
+                step(node)
+        for node in emptied:
+            shutil.rmtree(node.data)
+        yield
+        for node in nodes:
+            node.start()
+
+    # Disks
+
+    def keep_copy(self, node):
+        node.tell(signal.SIGSTOP)
+        sh(f'rm -rf ram/{node.name}.old; cp -a {node.data} ram/{node.name}.old || mkdir -p ram/{node.name}.old')
+        node.tell(signal.SIGCONT)
+
+    def stopped(self, node, command):
+        node.stop()
+        sh(command)
+        yield
+        node.start()
+
+    def wipe(self, node): yield from self.stopped(node, f'rm -rf {node.data}')
+    def roll_back(self, node): yield from self.stopped(node, f'rm -rf {node.data}; cp -a ram/{node.name}.old {node.data}')
+
+    def restore(self, node):
+        """From a backup of the copy that was last kept."""
+        node.stop()
+        sh(f'rm -rf ram/{node.name}.backup; mkdir ram/{node.name}.backup')
+        self.back_up(f'ram/{node.name}.old', f'ram/{node.name}.backup')
+        yield from self.stopped(node, f'rm -rf {node.data}; cp -a ram/{node.name}.backup {node.data}')
+
+    def back_up(self, data, to, killed_after=None):
+        p = subprocess.Popen(['nice', 'bin/kestrel', 'backup', '--genesis=cluster/genesis', data, to], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            p.wait(killed_after or 60)
+        p.kill()
+        said = p.communicate()[0].strip()[-300:]
+        self.record.event('backup', of=data, code=p.returncode, killed=bool(killed_after) and p.returncode == -signal.SIGKILL, said=said)
+
+    def damage(self, node, seed):
+        rng, kinds = random.Random(seed), {}
+        for path in sorted(glob.glob(node.data + '/**', recursive=True)):
+            if os.path.isfile(path) and '.damaged' not in path:
+                kinds.setdefault(os.path.dirname(path), []).append(path)
+        for kind in rng.sample(sorted(kinds), min(len(kinds), rng.randint(1, 3))):
+            path, how = rng.choice(kinds[kind]), rng.choice(['flip', 'flip', 'zero', 'cut', 'delete'])
+            with contextlib.suppress(FileNotFoundError), open(path, 'r+b') as f:
+                content = f.read().rstrip(b'\0') or b'\0'
+                at = f.seek(rng.randrange(len(content)))
+                {'flip': lambda: f.write(bytes([content[at] ^ 1 << rng.randrange(8)])), 'zero': lambda: f.write(bytes(min(4096, len(content) - at))),
+                 'cut': f.truncate, 'delete': lambda: os.remove(path)}[how]()
+                self.record.event('damage', file=os.path.relpath(path, 'ram'), how=how, at=at)
+
+    def corrupt(self, node, seed):
+        node.stop()
+        self.damage(node, seed)
+        yield
+        node.start()
+
+    def rot(self, node, seed):
+        """Damage while it runs. The restart makes it find a damaged log now, and not when two other disks are spoilt."""
+        self.damage(node, seed)
+        yield
+        node.stop()
+        node.start()
+
+    def fill_disk(self, node):
+        sh(f'cd {node.disk.path}; fallocate -l 3G filler; cat /dev/zero > filler2; true')
+        yield
+        sh(f'rm {node.disk.path}/filler*')
+
+    def hang_writes(self, node):
+        node.disk.freeze()
+        yield
+        node.disk.thaw()
+
+    def hang_reads(self, node):
+        node.disk.hang_reads()
+        yield
+        node.disk.watch_reads()
+
+    def slow_disk(self, node):
+        def once():
+            node.disk.freeze()
+            time.sleep(1.2)
+            node.disk.thaw()
+            time.sleep(0.01)
+        yield from self.meanwhile(once)
+
+    def rekey(self, node):
+        """Replaces a replica's key, while the old key runs on at another address, with the old disk."""
+        ghost, self.generation = self.c.ghost, self.generation + 1
+        node.stop()
+        sh(f'''set -e; rm -rf {ghost.dir} {ghost.data}; cp -a {node.dir} {ghost.dir}; mv {node.data} {ghost.data}; cd {node.dir}/credentials; rm replica.key
+            ../../../bin/kestrel certify $(../../../bin/kestrel key new replica.key) --replica {node.number} --generation {self.generation} --authority-key ../../authority.key > certificate.json''')
+        ghost.settings = node.settings | dict(peer_listen=f'{ghost.host}:7501', seat_listen=f'{ghost.host}:7701')
+        ghost.start()
+        yield
+        node.start()
+
+    # Links
+
+    def others(self, node): return [n for n in self.c.nodes if n is not node]
+
+    def drop(self, pairs, which=''):
+        with self.c.dropped(pairs, which):
+            yield
+
+    def cut_off(self, who):
+        nodes = who if isinstance(who, list) else [who]
+        yield from self.drop(both_ways(nodes, [n for n in self.c.nodes if n not in nodes]))
+
+    def mute(self, node, to=None): yield from self.drop([(node, n) for n in to or self.others(node)])
+    def deaf(self, node, to=None): yield from self.drop([(n, node) for n in to or self.others(node)])
+    def cut_from(self, node, to): yield from self.drop(both_ways([node], to))
+
+    def lossy(self, node, to, percent): yield from self.drop(both_ways([node], to), f'numgen random mod 100 < {percent}')
+    def small_only(self, node, to, size): yield from self.drop([(node, n) for n in to], f'meta length > {size}')
+
+    def takes_no_calls(self, node, port=None): yield from self.drop([(n, node) for n in self.others(node)], NEW_CALL + f' tcp dport {port}' * bool(port))
+    def makes_no_calls(self, node): yield from self.drop([(node, n) for n in self.others(node)], NEW_CALL)
+
+    def heartbeats_only(self, node):
+        """Of all that it dials to each peer, only the connection that has sent the most packets goes on."""
+        listing = sh(f'nsenter --net=ram/{node.name}.net ss -tniOH state established dport = :7501')
+        found = re.findall(r':(\d+) +([\d.]+):7501 .*data_segs_out:(\d+)', listing)
+        busiest = {host: port for port, host, _ in sorted(found, key=lambda f: int(f[2]))}
+        yield from self.drop([(node, n) for n in self.c.replicas], f'tcp dport 7501 tcp sport != {{ {", ".join(busiest.values())} }}')
+
+    def flap(self, node, to, down, up):
+        def once():
+            with self.c.dropped(both_ways([node], to)):
+                time.sleep(down)
+            time.sleep(up)
+        yield from self.meanwhile(once)
+
+    def slow_link(self, node, to, ms, kbit, ramp=0):
+        with self.c.slowed(both_ways([node], to), ms, kbit, ramp):
+            yield
+
+    # Volleys: a few faults at once, on the replicas and beside them
+
+    def volley(self, rng):
+        replicas, leader = self.c.replicas, self.users.leader()
+        victims = rng.sample(replicas, 5)
+        if rng.random() < 0.6:
+            victims.sort(key=lambda n: n is not leader)
+        plan, spoilt = [], 0
+        if rng.random() < 0.15:
+            spoilt = rng.randint(0, 2)
+            plan, victims = [('power', replicas, victims[:spoilt])], []
+        for node in victims[:rng.choice([1, 2, 2, 3, 3, 4])]:
+            name = rng.choice(['kill', 'restart', 'pause', 'power', 'fill_disk', 'hang_writes', 'hang_reads', 'slow_disk']
+                              + ['wipe', 'wipe', 'roll_back', 'roll_back', 'restore', 'corrupt', 'rot', 'rekey'] * (spoilt < 2))
+            name = 'wipe' if name == 'rekey' and any(p[0] == name for p in plan) else name
+            spoilt += name in ('wipe', 'roll_back', 'restore', 'corrupt', 'rot', 'rekey')
+            plan.append((name, node, rng.getrandbits(32)) if name in ('corrupt', 'rot') else (name, node))
+        for _ in range(rng.choice([0, 1, 1, 2])):
+            node = rng.choice(replicas + [leader] * 3)
+            peers = rng.sample([n for n in replicas if n is not node], 4)
+            some = peers[:rng.randint(1, 4)]
+            plan.append(rng.choice([('cut_off', node), ('cut_off', [node, peers[0]]), ('mute', node, some), ('deaf', node, some), ('cut_from', node, some),
+                                    ('cut_from', node, some), ('lossy', node, peers, 30), ('small_only', node, some, 1200), ('flap', node, peers, 1, 0.5),
+                                    ('slow_link', node, peers, rng.choice([30, 150, 600]), rng.choice([500, 100_000]))]))
+        node = rng.choice(self.beside)
+        name = rng.choice(['kill', 'restart', 'pause', 'power', 'wipe', 'roll_back', 'corrupt', 'fill_disk', 'hang_writes', 'hang_reads', 'cut_off', 'cut_from'])
+        plan.append((name, node) + {'corrupt': (rng.getrandbits(32),), 'cut_from': (rng.sample(replicas, 4),)}.get(name, ()))
+
+        def play(delay, seconds, name, who, *args):
+            time.sleep(delay)
+            self.hold(name, who, seconds, *args)
+        for thread in [spawn(play, rng.uniform(0, 3), rng.choice([0.1, 0.1, 1, 1, 2, 3, 5, 6, 10]), *p) for p in plan]:
+            thread.join()
+        self.mend()
+        self.keep_copy(rng.choice(replicas + self.beside))
+
+    def mend(self):
+        """Waits until the runbook would allow the next fault. The judge sees how long that took."""
+        began = self.record.now()
+        safe = until(lambda: succeeds('safe-to-stop', 1) and succeeds('safe-to-stop', 2), 90)
+        self.record.event('mended', ok=safe, took=round(self.record.now() - began, 1))
+        if self.c.ghost.wanted:
+            known = until(lambda: succeeds('generations'), 20)
+            gone = until(lambda: self.c.ghost.process.poll() is not None, 20)
+            self.record.event('old_key', known=known, stopped=gone and 'key has been replaced' in self.c.ghost.last_words())
+            self.c.ghost.stop()
+        if not safe:
+            raise RuntimeError('the replicas did not mend, so no more faults are allowed')
+
+    # Games
+
+    def play(self, theme, rng, control=False):
+        """Sets liars on the next game, and plays a theme until its epoch is paid and recorded."""
+        u, self.rng, self.validator = self.users, rng, self.c.validators[0]
+        epoch = self.epoch = u.status['confirmed_epoch'] + 1
+        lies, tactics = rng.choice([1, 12, 40]), rng.sample(['self_play', 'borrow_time', 'walk_away', 'double_bond', 'forged_payout', 'prove'], 2)
+        kind, start, timing, volleys = THEMES[theme]
+        self.beside = self.c.providers if kind == 'P54' else self.c.executors
+        flags = dict(epoch=epoch, members=LIARS - 2, claims=lies, lies=max(1, lies * 3 // 4), start=start, timing=timing, tactics=','.join(tactics + ['illegal']), cores=1,
+                     lie_at='withdrawal,uniform,last,pow2,nested', lie_kind='steal,omit,redirect,history_only,outbox_only,wrong_length,wrong_input,garbage')
+        flags |= dict(claims=1, lies=1, lie_at='withdrawal', lie_kind='steal', tactics='illegal') if control else {}
+        self.record.event('theme', name=theme, epoch=epoch, kind=kind, volleys=volleys, lies=flags['claims'])
+        with open('logs/attack.log', 'a') as log:
+            self.liars = subprocess.Popen(['bin/kestrel', 'attack', '--genesis=cluster/genesis', f'--seed={self.c.seed}', '--record=lab', '--json']
+                                          + [f'--{k.replace("_", "-")}={v}' for k, v in flags.items()], stdout=subprocess.PIPE, stderr=log, text=True)
+
+        def fire(rng):
+            while not self.reached(WINDOW * 3 // 4):
+                self.volley(rng)
+        thread = spawn(fire, random.Random(rng.random())) if volleys else None
+        with contextlib.contextmanager(getattr(self, 'theme_' + theme))():
+            done = until(lambda: u.status['confirmed_epoch' if control else 'recorded_epoch'] >= epoch and not u.status['unpaid_epochs'], 240)
+        if thread:
+            thread.join()
+        if not until(lambda: self.liars.poll() is not None, 5):
+            self.liars.send_signal(signal.SIGINT)
+            until(lambda: self.liars.poll() is not None, 3) or self.liars.kill()
+        self.record.event('played', epoch=epoch, done=done, liars=''.join(self.liars.communicate()[0].split()))
+        u.ask('Ledger/Epoch', {'number': epoch})
+        if not control:
+            self.keep_copy(self.validator)
+
+    def reached(self, ticks):
+        """Whether the game has run for so many ticks, or is over."""
+        game = self.users.game
+        return self.users.status['confirmed_epoch'] >= self.epoch or game.get('epoch') == self.epoch and game['ticks'] >= ticks
+
+    def strike(self, name, *args, ticks=None):
+        """Takes the validator away for a part of its absence budget, and has the liars move just then."""
+        ticks = ticks or self.rng.randint(1, WINDOW // 2)
+        until(lambda: self.reached(ticks), 150)
+        with self.fault(name, self.validator, *args):
+            self.liars.send_signal(signal.SIGHUP)
+            time.sleep(self.rng.uniform(2, 10))
+
+    def towards_leader(self, name, *args):
+        """Spoils the validator's path to whichever replica leads, for the whole game. One leader is killed on the way."""
+        def follow():
+            while going:
+                leader = self.users.leader()
+                with self.fault(name, self.validator, [leader], *args):
+                    until(lambda: not going or self.users.leader() is not leader, 300)
+        going = True
+        thread = spawn(follow)
+        until(lambda: self.reached(WINDOW // 3), 150)
+        self.hold('kill', self.users.leader(), 3)
+        yield
+        going = False
+        thread.join()
+
+    def throughout(self, name, who, *args):
+        with self.fault(name, who, *args):
+            yield
+
+    def as_long_as_promised(self, name, who, *args):
+        """Until the game is over, or overdue by the clock."""
+        with self.fault(name, who, *args):
+            until(lambda: self.reached(10 * WINDOW), (WINDOW + self.users.status['dispute_bound']) * self.block)
+
+    @property
+    def block(self): return self.users.status['constants']['block_time_ns'] / 1e9
+
+    def theme_calm(self): yield
+    def theme_black_hole(self): yield from self.towards_leader(self.rng.choice(['cut_from', 'mute', 'deaf']))
+    def theme_poor_path(self): yield from self.towards_leader(*self.rng.choice([('small_only', 400), ('small_only', 1200), ('lossy', 15), ('lossy', 40), ('flap', 0.8, 0.3), ('flap', 2, 1)]))
+    def theme_slow_path(self): yield from self.towards_leader('slow_link', *self.rng.choice([(80, 100_000), (200, 100_000), (1000, 100_000), (5, 64)]))
+    def theme_killed(self): yield self.strike(self.rng.choice(['kill', 'restart', 'power', 'roll_back']))
+    def theme_wiped(self): yield self.strike(*self.rng.choice([('wipe',), ('wipe',), ('corrupt', self.epoch)]))
+    def theme_away(self): yield self.strike(self.rng.choice(['pause', 'cut_off', 'mute', 'deaf']))
+
+    def theme_one_follower(self):
+        follower = self.rng.choice([n for n in self.c.replicas if n is not self.users.leader()])
+        yield from self.throughout(self.rng.choice(['cut_from', 'mute', 'deaf']), self.validator, [n for n in self.c.replicas if n is not follower])
+
+    def bad_disk(self, name):
+        """For the whole game. The validator starts on it, and so may the watcher."""
+        watcher, restarted = self.c.watchers[0], [self.validator] + self.c.watchers * self.rng.randint(0, 1)
+        for node in restarted:
+            node.stop()
+        with self.fault(name, self.validator), self.fault(name, watcher):
+            for node in restarted:
+                node.start()
+            yield
+            time.sleep(3)
+
+    def theme_writes_hang(self): yield from self.bad_disk(self.rng.choice(['hang_writes', 'hang_writes', 'fill_disk']))
+    def theme_reads_hang(self): yield from self.bad_disk('hang_reads')
+
+    def theme_twins(self):
+        twin = self.c.validators[1]
+        twin.start()
+        until(lambda: self.users.views.get(twin.name, {}).get('ready'), 20)
+        victim = self.rng.choice(self.c.validators)
+        while not self.reached(WINDOW * 3 // 4):
+            self.hold(*self.rng.choice([('pause', victim, 4), ('cut_off', victim, 4), ('mute', victim, 2), ('kill', victim, 1), ('slow_link', victim, 12, self.c.replicas, 250, 100_000)]))
+            time.sleep(self.rng.choice([0.3, 2]))
+        yield
+        twin.stop(signal.SIGTERM)
+
+    def theme_crowd(self):
+        """Full blocks, in which the playing key is replaced. The twin has the old one."""
+        twin, u = self.c.validators[1], self.users
+        twin.start()
+        with self.fault('crowd', []):
+            until(lambda: self.reached(WINDOW // 4), 150)
+            said = sh('bin/kestrel playing-key --key cluster/owner1.key --max-tip 0 --print $(bin/kestrel key new next.key)')
+            if not u.ask('Ledger/Submit', json.loads(said), id='', rekey=True)['receipts'][0]['height']:
+                raise RuntimeError('the new playing key was refused')
+            with self.fault('kill', self.validator):
+                sh(f'cp next.key {self.validator.dir}/validator.key')
+            time.sleep(4)
+            self.record.event('playing_key', old_is_ready=u.call(twin, 'Watcher/Status').get('ready', False))
+            twin.stop(signal.SIGTERM)
+            sh(f'mv next.key {twin.dir}/validator.key')
+            yield
+
+    def crowd(self, _):
+        with self.users.crowding():
+            yield
+
+    def theme_late(self):
+        """The liars sleep from mid-game until the epoch is decided, and wake with moves that are late."""
+        until(lambda: self.reached(WINDOW // 3), 150)
+        self.liars.send_signal(signal.SIGSTOP)
+        until(lambda: self.reached(10 * WINDOW), 150)
+        self.liars.send_signal(signal.SIGCONT)
+        yield
+
+    def theme_last_block(self): yield self.strike('pause', ticks=WINDOW - 4)
+
+    def theme_slow_leader(self):
+        """The leader's links to its peers grow slow by degrees, so that no heartbeat is ever missed."""
+        until(lambda: self.reached(0), 150)
+        delay = max(0.5, self.block * 0.4)
+        yield self.as_long_as_promised('slow_link', self.users.leader(), self.c.replicas, delay * 1000, 100_000, delay * 8)
+
+    def theme_poor_leader(self):
+        until(lambda: self.reached(0), 150)
+        leader = self.users.leader()
+        peers = self.rng.sample([n for n in self.c.replicas if n is not leader], 4)
+        name, *args = self.rng.choice([('small_only', peers, 3000), ('small_only', peers[:3], 1200), ('lossy', peers, 15), ('lossy', peers, 30), ('flap', peers, 0.6, 0.1),
+                                       ('cut_from', peers[:2]), ('cut_from', peers[:3]), ('deaf', peers[:3])])
+        yield self.as_long_as_promised(name, leader, *args)
+        self.mend()
+
+    def theme_slow_refill(self):
+        """A replica, perhaps the leader, is wiped and must fetch everything over a thin and long link."""
+        node = self.rng.choice(self.c.replicas)
+        with self.fault('slow_link', node, self.c.replicas, *self.rng.choice([(100, 2000), (250, 2000), (20, 1000)])):
+            self.hold('wipe', node, 1)
+            began = self.record.now()
+            yield
+            passed = until(lambda: self.users.views[node.name].get('gate_open'), began + 100 - self.record.now())
+            self.record.event('refilled', node=node.name, passed=bool(passed), view=self.users.views[node.name].get('why'))
+        self.mend()
+
+    def theme_two_bad(self):
+        """The leader and a follower are bad for the whole game, and the validator must recover from the other three."""
+        leader = self.users.leader()
+        follower, *rest = self.rng.sample([n for n in self.c.replicas if n is not leader], 4)
+        with contextlib.ExitStack() as stack:
+            for node in leader, follower:
+                name = self.rng.choice(['hang_reads', 'hang_reads', 'hang_writes', 'slow_disk', 'pause', 'cut_from', 'mute', 'deaf'])
+                stack.enter_context(self.fault(name, node, *[rest[:self.rng.randint(1, 3)]] * (name in ('cut_from', 'mute', 'deaf'))))
+            self.strike('wipe')
+            yield
+        self.mend()
+
+    def theme_three_lost(self):
+        """Beyond the promise: the gates must stay shut, until one of the three disks is put back."""
+        until(lambda: self.reached(5), 150)
+        lost = self.rng.sample(self.c.replicas, 3)
+        with self.fault('lose_three', self.c.replicas, lost):
+            self.record.event('gates_must_be_shut')
+            time.sleep(8)
+            self.record.event('gates_may_open')
+        self.mend()
+        yield
+
+    def lose_three(self, replicas, lost):
+        for node in replicas:
+            node.stop()
+        sh(f'mv {lost[0].data} {lost[0].data}.kept; rm -r {lost[1].data} {lost[2].data}')
+        for node in replicas:
+            node.start()
+        yield
+        lost[0].stop()
+        sh(f'rm -rf {lost[0].data}; mv {lost[0].data}.kept {lost[0].data}')
+        lost[0].start()
+
+    def theme_flood(self): yield from self.throughout('flood', [], ','.join(self.rng.sample(['garbage', 'withhold', 'slow', 'handshakes', 'uploads', 'hoard', 'leech'], 3)))
+
+    def flood(self, _, how):
+        with open('logs/flood.log', 'a') as log:
+            p = subprocess.Popen(['nice', 'bin/kestrel', 'flood', '--genesis=cluster/genesis', f'--seed={self.c.seed}', '--port=seats', f'--how={how}',
+                                  f'--lying={LIARS - 2}', '--for=90s', '--record=lab'], stdout=log, stderr=log)
+        yield
+        p.send_signal(signal.SIGINT)
+        until(lambda: p.poll() is not None, 5) or p.kill()
+
+    # Faults that only half work, strangers, backups and logs
+
+    def theme_deaf_leader(self):
+        """The leader loses the validator's packets, and takes no new call from its peers, so no follower can relay."""
+        leader = self.users.leader()
+        with self.fault('cut_from', self.validator, [leader]):
+            yield from self.throughout('takes_no_calls', leader, 7501)
+        self.mend()
+
+    def theme_closed_leader(self):
+        """The leader keeps its connections, but takes no new one from any node. The validator crashes once."""
+        with self.fault('takes_no_calls', self.users.leader()):
+            self.hold('kill', self.validator, 0.1)
+            yield
+        self.mend()
+
+    def theme_dumb_leader(self):
+        """The leader's followers restart one by one, and it can then dial none of them."""
+        leader = self.users.leader()
+        for node in self.c.replicas:
+            if node is not leader:
+                self.hold('restart', node, 0.1)
+                self.mend()
+        yield from self.throughout('makes_no_calls', self.users.leader())
+        self.mend()
+
+    def theme_heartbeats_only(self):
+        until(lambda: self.reached(0), 150)
+        leader = self.users.leader()
+        yield self.as_long_as_promised(*self.rng.choice([('heartbeats_only', leader)] * 2 + [('small_only', leader, [n for n in self.c.replicas if n is not leader], 400)]))
+        self.mend()
+
+    def stranger(self, _, how, *args):
+        p = subprocess.Popen(['nice', sys.executable, f'{HERE}/stranger.py', how, str(self.rng.getrandbits(32)), *map(str, args)], stdout=subprocess.PIPE, text=True)
+        yield
+        lasted = p.poll() is None
+        p.kill()
+        self.record.event('stranger', how=how, lasted=lasted, done=json.loads((p.communicate()[0].splitlines() or ['{}'])[-1]))
+
+    def flood_of(self, port):
+        """The leader is killed in the middle, so that peers and users must connect through the flood."""
+        with self.fault('stranger', [], 'flood', port, *(n.host for n in self.c.replicas)):
+            until(lambda: self.reached(WINDOW // 3), 150)
+            self.hold('kill', self.users.leader(), 1)
+            self.mend()
+            yield
+
+    def theme_peer_flood(self): yield from self.flood_of(7501)
+    def theme_public_flood(self): yield from self.flood_of(7401)
+
+    def theme_forged(self):
+        """Someone reads the validator's link, and holds its paths to the leader and a follower. The validator crashes twice."""
+        leader = self.users.leader()
+        follower = self.rng.choice([n for n in self.c.replicas if n is not leader])
+        with self.fault('stranger', [], 'forge', f'n{self.validator.number}', self.validator.host, leader.host, follower.host):
+            time.sleep(1)
+            self.hold('kill', self.validator, 0.1)
+            until(lambda: self.reached(WINDOW // 4), 150)
+            self.hold('kill', self.validator, 0.1)
+            yield
+
+    def theme_backup(self):
+        """Backups run all through the game and its record, and half are killed. Then every disk is lost, and the chain goes on from the backup."""
+        def once():
+            self.back_up(node.data, to, rng.choice([None, rng.uniform(0.02, 0.5)]))
+            time.sleep(rng.random() * 2)
+        rng, to = random.Random(self.rng.random()), f'ram/backup{self.epoch}'
+        node = rng.choice([n for n in self.c.replicas if n not in self.c.pruning] or self.c.replicas)
+        yield from self.meanwhile(once)
+        with self.fault('lose_all', self.c.replicas, self.c.replicas, node, to):
+            pass
+        self.mend()
+
+    def lose_all(self, replicas, _, heir, backup):
+        def stay_shut():
+            self.record.event('gates_must_be_shut')
+            time.sleep(5)
+            self.record.event('gates_may_open')
+        for thread in [spawn(n.stop, signal.SIGTERM) for n in replicas]:
+            thread.join()
+        for node in replicas:  # Each adds its last blocks, so that nothing that was acknowledged is lost, and the judge's model holds.
+            self.back_up(node.data, backup)
+            shutil.rmtree(node.data)
+        for node in replicas:
+            node.start()
+        stay_shut()
+        heir.stop()
+        sh(f'rm -rf {heir.data}; cp -a {backup} {heir.data}')
+        heir.start()
+        stay_shut()
+        def advice(): return re.search(r'--accept-loss-after (\d+)', self.users.views[heir.name].get('why', ''))
+        entry = until(advice, 20)[1]
+        heir.stop(signal.SIGTERM)
+        heir.settings['accept_loss_after'] = entry
+        heir.start()
+        del heir.settings['accept_loss_after']
+        yield
+
+    def theme_hung_log(self):
+        """Each node starts again with a log that takes nothing. After the game some are stopped with it, and then it is read."""
+        nodes, (reader, writer) = [n for n in self.c.nodes if n.wanted], os.pipe()
+        os.write(writer, b'\n' * 65536)  # That fills it.
+        with self.fault('note', [], 'the logs hang'):
+            for node in nodes:
+                node.hung_log = writer
+                self.hold('restart', node, 0.1)
+                if node.kind == 'replica':
+                    self.mend()
+            yield
+            for node in nodes:
+                node.hung_log = None
+            for node in [self.users.leader(), self.validator, self.c.watchers[0]]:
+                self.hold('restart', node, 0.1)
+        with open('logs/replicas-and-others.log', 'a') as log:
+            subprocess.Popen(['cat'], stdin=reader, stdout=log)
+        os.close(reader)
+        os.close(writer)
+        self.mend()
+
+    def note(self, *_): yield
+
+    def theme_page(self):
+        """Someone pays through the wallet's page, while leaders are paused and killed."""
+        going = True
+        thread = spawn(pay_by_page, self.users, lambda: going)
+        while not self.reached(WINDOW * 3 // 4):
+            time.sleep(8)
+            self.hold(self.rng.choice(['pause', 'kill']), self.users.leader(), 3)
+            self.mend()
+        yield
+        going = False
+        thread.join(90)
+
+
+# For each theme: the promise that keeps a lie's timer short, when the liars start, how they move, and whether volleys hit the replicas meanwhile.
+THEMES = dict(
+    calm=('P7', 'soonest', 'at_once', False), late=('P7', 'after_honest', 'trickle', False), crowd=('P57', 'soonest', 'trickle', False),
+    flood=('P62', 'soonest', 'trickle', False), slow_leader=('P8', 'soonest', 'trickle', False), slow_refill=('P8', 'mid_window', 'at_once', False),
+    black_hole=('P55', 'soonest', 'trickle', False), slow_path=('P55', 'soonest', 'trickle', False), one_follower=('P55', 'soonest', 'at_once', False),
+    poor_path=('P55', 'soonest', 'trickle', False), poor_leader=('P51', 'soonest', 'trickle', False),
+    writes_hang=('P54', 'soonest', 'at_once', True), reads_hang=('P54', 'soonest', 'at_once', True), twins=('P56', 'soonest', 'trickle', True),
+    killed=('P53', 'after_honest', 'on_fault', True), wiped=('P53', 'soonest', 'on_fault', True), away=('P53', 'soonest', 'on_fault', True),
+    last_block=('P53', 'last_block', 'at_once', True), two_bad=('P53', 'soonest', 'on_fault', False), three_lost=('P51', 'soonest', 'trickle', False))
+FIRST_THEMES = sorted(THEMES)  # Two chains share these out, and a third plays the rest.
+THEMES |= dict(
+    deaf_leader=('P55', 'soonest', 'trickle', False), closed_leader=('P55', 'soonest', 'trickle', False), dumb_leader=('P51', 'soonest', 'trickle', False),
+    heartbeats_only=('P51', 'soonest', 'trickle', False), peer_flood=('P62', 'soonest', 'trickle', False), public_flood=('P62', 'soonest', 'trickle', False),
+    forged=('P55', 'soonest', 'trickle', False), backup=('P7', 'soonest', 'at_once', False), hung_log=('P52', 'soonest', 'trickle', False),
+    page=('P51', 'soonest', 'at_once', False))

@@ -1,0 +1,348 @@
+"""The clients. They only send, ask and write down; judge.py decides what was right."""
+import base64, concurrent.futures, contextlib, json, os, random, signal, ssl, subprocess, threading, time, traceback
+from cluster import CONSTANTS, listed
+from sign import Key, Order, sign_quote, u32, u64
+
+CROWD_TIP = 5
+
+
+def spawn(f, *args):
+    def run():
+        try:
+            f(*args)
+        except Exception:
+            spawn.failures.append(traceback.format_exc())
+            print(spawn.failures[-1], flush=True)
+    thread = threading.Thread(target=run, daemon=True)
+    thread.start()
+    return thread
+
+
+spawn.failures = []
+
+
+class Users:
+    def __init__(self, cluster):
+        self.c, self.record, self.call, self.chain = cluster, cluster.record, cluster.record.call, cluster.genesis['chain']
+        self.sending, self.reading, self.crowded = True, True, False
+        self.status, self.game, self.views = {'height': 0}, {}, {}  # the newest of each that was heard; views are by node
+        self.saved, self.unsettled, self.expired, self.senders = [], [], [], []
+        self.treasury, self.owner = Key('cluster/treasury.key'), Key('cluster/owner1.key')
+        self.people, self.crowd, self.customers = [Key() for _ in range(6)], [Key() for _ in range(16)], [Key(), Key()]
+        self.rival, self.penniless, self.bidder, self.staker = Key(), Key(), Key(), Key()
+        self.payers, self.sinks = ({name: Key() for name in ('command', 'sdk', 'exchange', 'script', 'page')} for _ in range(2))
+        self.provider = Key('cluster/provider2/provider.key')  # Only these users sell to it, so its balance can be worked out.
+        self.modelled = self.people + self.customers + [self.rival, self.penniless, self.bidder, self.staker, self.provider]
+        self.copies = concurrent.futures.ThreadPoolExecutor(48)
+
+    @property
+    def height(self): return self.status['height']
+
+    def leader(self):
+        views = [self.views.get(r.name, {}) for r in self.c.replicas]
+        return self.c.replicas[max(((v['term'], v['leader']) for v in views if v.get('leader')), default=(0, 1))[1] - 1]
+
+    def some_replica(self):
+        return random.choice([r for r in self.c.replicas if self.views.get(r.name, {}).get('serving') or random.random() < 0.15] or self.c.replicas)
+
+    def ask(self, method, request=None, **about):
+        """Asks one replica after another, until one answers or all may have pruned the answer."""
+        pruned = set()
+        while True:
+            node = self.some_replica()
+            a = self.call(node, method, request, **about)
+            pruned |= {node} if a.get('error') == 'out_of_range' else set()
+            if 'error' not in a or len(pruned) == 5:
+                return a
+            time.sleep(0.05)
+
+    def repeat(self, flag, pause, f, *args):
+        def loop():
+            while getattr(self, flag):
+                f(*args)
+                time.sleep(random.uniform(0.5, 1.5) * pause)
+        thread = spawn(loop)
+        self.senders += [thread] if flag == 'sending' else []
+
+    # Sending
+
+    def order(self, key, kind, to, amount, life=50):
+        o = Order(self.chain, key, self.height + life, kind, to, amount)
+        self.record.event('order', id=o.id, sender=key.address, kind=kind, to=to, amount=amount, expiry=o.expiry)
+        return o
+
+    def submit(self, o, tip=0, quotes=(), node=None, envelope=None, **about):
+        about |= {'quotes': [[q['provider'], q['price'], q['height'], q.get('is', 'honest')] for q in quotes]} if quotes else {}
+        request = {'envelope': base64.b64encode(envelope or o.envelope(tip, quotes)).decode()}
+        a = self.call(node or self.some_replica(), 'Ledger/Submit', request, id=o.id, tip=tip, **about)
+        return (a.get('receipts') or [{'reason': a.get('refusal') or a['error'], 'height': 0}])[0]
+
+    def deliver(self, o, first=lambda: [], tips=(0, 0, 1, 2)):
+        """Races copies of an order at several replicas and tips, until it is saved or has expired."""
+        receipts = first()
+        while not any(r['height'] or r['reason'] in ('expired', 'out_of_range') for r in receipts):
+            time.sleep(0.2 if receipts else 0)
+            receipts = list(self.copies.map(lambda tip: self.submit(o, tip), random.choices(tips, k=2)))
+        o.found = self.find(o).get('move')
+        (self.saved if o.found else self.expired).append(o)
+        if o.found and o.kind == 'withdraw':
+            self.unsettled.append(o)
+        return o.found
+
+    def find(self, o): return self.ask('Ledger/Move', {'id': o.id, 'expiry': o.expiry})
+
+    def fund(self):
+        def fund(key, ledger, kestrel):
+            for kind, amount in ('pay', ledger), ('transfer', kestrel):
+                while amount and not self.deliver(self.order(self.treasury, kind, key.address, amount)):
+                    pass
+            key.index = self.ask('Ledger/Account', {'key': key.address})['account']['index']
+        plan = [(k, 10**7, 200_000) for k in self.people + [self.bidder]] + [(k, 10**8, 10**6 * (k is self.payers['script'])) for k in self.crowd + list(self.payers.values())]
+        plan += [(k, 1, 0) for k in self.customers + list(self.sinks.values())] + [(self.rival, 10**7, 0), (self.staker, 10**9, 0), (self.penniless, 1, 10**6)]
+        for thread in [spawn(fund, *p) for p in plan]:
+            thread.join()
+        while not self.deliver(self.order(self.penniless, 'transfer', self.people[0].address, 1), tips=[0]):  # Its last cent pays the fee.
+            pass
+
+    def person(self, key):
+        """Money goes round among a few people, so whether a move is an overdraft depends on the order of them all."""
+        kind = random.choice(['withdraw'] * 5 + ['transfer'] * 3 + ['deposit'] * 3 + ['pay'])
+        to = random.choice(self.people * 3 + self.customers).address
+        amount = random.randint(100, 400_000 if kind in ('withdraw', 'transfer') and random.random() < 0.15 else 20_000)
+        amount = amount if kind in ('withdraw', 'transfer') else amount // 2
+        o = self.order(key, kind, to, amount, life=random.choice([2, 3, 10, 50, 50, 50]))
+        self.deliver(o, lambda: self.sell(o) if kind == 'withdraw' and random.random() < 0.6 else [])
+
+    def sell(self, o):
+        """Offers a withdrawal on the quotes of rival providers, among them a cheat's. A plain copy may race it."""
+        request = {'chain': self.chain, 'seller': o.key.index, 'amount': o.amount}
+        quotes = [q for p in random.sample(self.c.providers, 2) if (q := self.call(p, 'Provider/Quote', request).get('quote'))]
+        s = self.status
+        good = dict(provider=self.rival.address, seller=o.key.index, price=50, height=s['height'], block=s['head'], expiry=s['height'] + 25, cover=10**15, floor=0)
+        flaws = [dict(floor=10**15), dict(cover=o.amount - 1), dict(expiry=s['height']), dict(block='ab' * 32), dict(seller=o.key.index + 1), dict(price=o.amount + 1)]
+        for flaw in random.sample(flaws + [{}], 2):
+            quote = good | {'price': 60, 'is': 'dead'} | flaw if flaw else good | {'is': 'sure'}
+            quotes.insert(random.randint(0, len(quotes)), sign_quote(self.rival, self.chain, o.amount, quote))
+        return list(self.copies.map(lambda q: self.submit(o, random.randint(0, 2), q), [quotes, random.choice([quotes, quotes, ()])]))
+
+    def bid(self):
+        rate = self.ask('Ledger/Rates')['slot']
+        o = self.order(self.bidder, 'pay', self.people[0].address, 1)
+        self.deliver(o, lambda: [self.submit(o, rate, bid=True)], tips=[CROWD_TIP + 2])
+
+    def withdraw_for_free(self):
+        if self.ask('Ledger/Account', {'key': self.penniless.address})['account']['free_withdrawal'] and self.game.get('ticks', 0) > 15:
+            o = self.order(self.penniless, 'withdraw', self.people[0].address, 777)
+            self.deliver(o, lambda: [self.submit(o, free=True)], tips=[0])
+
+    def take_a_seat_and_leave(self):
+        for kind in 'stake', 'unstake':
+            while not self.deliver(self.order(self.staker, kind, '', self.c.genesis['constants']['bond'])):
+                pass
+        while self.ask('Ledger/Account', {'key': self.staker.address})['account']['unbonding']:
+            time.sleep(0.3)
+
+    @contextlib.contextmanager
+    def crowding(self):
+        """More bids than the blocks hold, at a tip that the people do not pay."""
+        def push(key, until):
+            while self.crowded and time.monotonic() < until:
+                if not self.submit(Order(self.chain, key, self.height + 20, 'pay', key.address, 1), CROWD_TIP, crowd=True)['height']:
+                    time.sleep(0.2)
+        self.crowded = True
+        for key in self.crowd * 12:
+            spawn(push, key, time.monotonic() + 180)
+        yield
+        self.crowded = False
+
+    def misbehave(self):
+        key, epoch = random.choice(self.people), self.status['confirmed_epoch']
+        def withdrawal(chain=self.chain, life=50): return Order(chain, key, self.height + life, 'withdraw', key.address, 7)
+        def raw(signer, move): return Order(self.chain, signer, self.height + 50, 'raw', move)
+        def node(epoch): return u64(epoch) + u64(0) + b'\1' + os.urandom(64)
+        def game_move(epoch): return random.choice([b'\x09' + u64(epoch) + os.urandom(32) + u32(64) + os.urandom(64 * 32 + 32) + u32(18) + os.urandom(18 * 32),
+                                                    b'\x0a' + node(epoch) + u32(2) + os.urandom(64), b'\x0b' + node(epoch) + u32(8) + bytes(8)])
+        bad = dict(expired=withdrawal(life=-1), far_expiry=withdrawal(life=10**6), wrong_chain=withdrawal('ab' * 32), unbonded=raw(key, game_move(epoch + 1)))
+        if epoch:
+            bad['late'] = raw(self.owner, game_move(epoch))
+            page = self.call(random.choice(self.c.executors), 'Watcher/Page', {'epoch': epoch, 'number': 0})
+            if 'page' in page and self.ask('Ledger/Epoch', {'number': epoch}).get('epoch', {}).get('paid'):
+                move = b'\x0c' + u64(epoch) + u32(0) + base64.b64decode(page['page']) + bytes.fromhex(''.join(page['path']))
+                bad['paid_page'] = raw(key, move)
+                bad['forged_page'] = raw(key, b'\x0c' + u64(epoch + 1) + move[9:])
+        for flaw, o in bad.items():
+            self.submit(o, flaw=flaw)
+        o = withdrawal()
+        self.submit(o, envelope=o.envelope()[:-64] + Key().sign(b''), flaw='bad_signature')
+        self.submit(o, envelope=o.envelope()[:-70], flaw='malformed')
+        for orders in self.saved[-200:], self.saved, self.expired[-20:]:
+            if orders:
+                self.submit(random.choice(orders), random.randint(0, 9))
+
+    # Reading
+
+    def look_at(self, node):
+        self.views[node.name] = self.call(node, 'Ledger/Replica' if node.kind == 'replica' else 'Watcher/Status') if node.wanted else {}
+
+    def follow_game(self):
+        node = self.some_replica()
+        s = self.call(node, 'Ledger/Status')
+        if 'error' not in s:
+            fresh, self.status = s['height'] > self.height, max(self.status, s, key=lambda s: s['height'])
+            if fresh:
+                self.game = self.call(node, 'Ledger/Game').get('game', {})
+
+    def read_replica(self, node):
+        key = random.choice(self.modelled)
+        reads = [('Ledger/Status', {}), ('Ledger/Rates', {}), ('Ledger/Account', {'key': key.address}), ('Ledger/Account', {'key': self.owner.address}),
+                 ('Ledger/Epoch', {'number': max(1, self.status.get('open_epoch', 1) - random.randint(0, 3))}), ('Ledger/Withdrawals', {'key': key.address, 'limit': 3})]
+        for orders in self.saved[-1:], self.saved[-1:], self.saved, self.saved, self.expired:
+            if orders:
+                o = random.choice(orders)
+                reads.append(('Ledger/Move', {'id': o.id, 'expiry': o.expiry}))
+        self.call(node, *random.choice(reads))
+
+    def read_executor(self, node):
+        key = random.choice(self.people)
+        self.call(node, 'Watcher/Balance', {'chain': self.chain, 'account': key.index, 'unconfirmed': True}, key=key.address)
+        o = random.choice(self.saved[-random.choice([1, 300, 10**6]):])
+        if 'message' in o.found:
+            self.call(node, 'Watcher/Verdict', o.found['message'], id=o.id)
+
+    def see_settled(self):
+        while self.unsettled and self.unsettled[0].found['withdrawal']['epoch'] <= self.status['confirmed_epoch']:
+            if self.find(self.unsettled[0]).get('move', {}).get('withdrawal', {'settled': 1}).get('settled', 0) == 0:
+                return
+            self.unsettled.pop(0)
+
+    def read_feeds(self, method, nodes, cursors):
+        """Takes each page of each feed from another node. Past a gap, it goes on from a height, as the documents say."""
+        for key, (cursor, failed) in cursors.items():
+            node = random.choice(nodes)
+            a = self.call(node, method, {'key': key, 'cursor': cursor, 'limit': random.choice([2, 20, 100])})
+            if 'error' not in a:
+                cursors[key] = a['cursor'], set()
+            elif a['error'] in ('data_loss', 'out_of_range') and len(failed | {node}) == len(nodes):
+                cursors[key] = str(self.height), set()
+            elif a['error'] in ('data_loss', 'out_of_range'):
+                failed.add(node)
+
+    def try_weak_tls(self):
+        def refused(*options): return subprocess.run(['openssl', 's_client', '-connect', self.c.replicas[0].address, *options], input=b'', capture_output=True).returncode != 0
+        def fails(*flags): return subprocess.run(['bin/kestrel', 'status', '--timeout=2s', *flags], capture_output=True).returncode != 0
+        self.record.event('tls', sound=not refused('-tls1_3') and not fails(), refused=[
+            refused('-tls1_2'), fails('--replicas', 'http://' + self.c.replicas[0].address), fails('--ca', 'cluster/provider3/tls.crt')])
+
+    # The project's own clients. Each pays amounts that never repeat, to an account that nothing else pays.
+
+    def pay_by_command(self, amounts):
+        amount = next(amounts)
+        command = ['bin/kestrel', 'pay', self.sinks['command'].address, f'{amount / 100:.2f}', '--key', 'command.key', '--yes']
+        while True:
+            p = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                p.wait(random.choice([random.uniform(0.02, 0.6)] * 3 + [20]))
+            p.kill()
+            said = p.communicate()[0]
+            if 'Saved in block' in said or 'expired' in said or 'pruned' in said:
+                return self.record.event('client', name='command', amount=amount, result='saved' if 'Saved in' in said else 'expired' if 'expired' in said else 'unknown')
+
+    def pay_by_script(self, amounts):
+        """Stops a transfer as `timeout` does, or gives up on it while it lives, and runs it again until a try succeeds.
+        The tries that are given up on have a watcher that is down, so none is stopped in the instant in which it ends by itself."""
+        amount, tries = next(amounts), []
+        def attempt(watcher):
+            tries.append(subprocess.Popen(['bin/kestrel', 'transfer', self.sinks['script'].address, f'{amount / 100:.2f}', '--key', 'script.key', '--yes', '--timeout=15s',
+                                           '--watchers', watcher], stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True))
+            return tries[-1]
+        how, said = random.choices(['SIGTERM', 'SIGTERM', 'SIGINT', 'SIGHUP', 'SIGKILL', 'lives', 'lives'], k=random.randint(1, 3)), ''
+        for end in how:
+            p = attempt('127.0.0.1:9')
+            time.sleep(random.uniform(0.3 if end == 'lives' else 0.02, 1.5))
+            if p.poll() == 0:
+                break
+            if end != 'lives':
+                p.send_signal(getattr(signal, end))
+                p.wait()
+        else:
+            while True:
+                p = attempt(self.c.watchers[0].address)
+                said = p.communicate()[0]
+                if p.returncode == 0 or 'expired' in said or 'pruned' in said:
+                    break
+        result = 'saved' if p.returncode == 0 else 'expired' if 'expired' in said else 'unknown'
+        time.sleep(random.random())
+        for p in tries:
+            p.terminate()
+            p.wait()
+            p.stdout.close()
+        self.record.event('client', name='script', amount=amount, result=result, how=how, said=said[-300:])
+
+    def pay_by_sdk(self):
+        self.sdk = subprocess.Popen(['node', 'sdk/sdk_user.mjs', 'sdk.key', self.sinks['sdk'].address], stdout=subprocess.PIPE, text=True)
+        for line in self.sdk.stdout:
+            self.record.event('client', name='sdk', amount=int(line.split()[0]), result=line.split()[1])
+            if not self.sending:
+                self.sdk.kill()
+
+    def run_exchange(self, requests, seconds=None):
+        if seconds is None:
+            amount = len(requests['Withdrawals']) + 2
+            requests['Withdrawals'][str(amount)] = dict(Customer='0', To=self.sinks['exchange'].address, Amount=amount)
+        with open('exchange/requests.json', 'w') as f:
+            json.dump(requests, f)
+        with open('logs/exchange.log', 'a') as log:
+            p = subprocess.Popen(['../bin/exchange', '-key', '../exchange.key', '-chain', self.chain, '-replicas', listed(self.c.replicas),
+                                  '-watcher', self.c.watchers[0].address], cwd='exchange', stdout=log, stderr=log)
+        time.sleep(seconds or random.uniform(0.1, 6))
+        p.kill()
+        p.wait()
+
+    def watch(self):
+        for node in self.c.nodes:
+            self.repeat('reading', 0.25, self.look_at, node)
+        for _ in range(3):
+            self.repeat('reading', 0.25, self.follow_game)
+        self.repeat('reading', 1, lambda: [node.supervise() for node in self.c.nodes])
+
+    def start(self):
+        self.fund()
+        self.try_weak_tls()
+        self.record.event('cast', modelled=[k.address for k in self.modelled], treasury=self.treasury.address, owner=self.owner.address, rival=self.rival.address,
+                          provider=self.provider.address, staker=self.staker.address, sinks={k.address: name for name, k in self.sinks.items()})
+        for key in self.people:
+            self.repeat('sending', 0.2, self.person, key)
+        for f in self.bid, self.withdraw_for_free, self.take_a_seat_and_leave, self.misbehave:
+            self.repeat('sending', 1, f)
+        for node in self.c.replicas:
+            self.repeat('reading', 0.05, self.read_replica, node)
+        for node in self.c.executors:
+            self.repeat('reading', 0.2, self.read_executor, node)
+        self.repeat('reading', 0.5, self.see_settled)
+        for method, nodes, keys in ('Ledger/Feed', self.c.replicas, self.modelled + list(self.sinks.values())), ('Watcher/Feed', self.c.executors, self.people + self.customers):
+            for key in keys:
+                self.repeat('reading', 1, self.read_feeds, method, nodes, {key.address: ('0', set())})
+        for name, key in self.payers.items():
+            key.save(name + '.key')
+        os.mkdir('exchange')
+        self.requests = dict(Addresses={str(i): k.address for i, k in enumerate(self.customers)}, Withdrawals={})
+        self.repeat('sending', 0.1, self.run_exchange, self.requests)
+        self.repeat('sending', 0.5, self.pay_by_command, iter(range(2, 10**6)))
+        self.repeat('sending', 0.5, self.pay_by_script, iter(range(2, 10**6)))
+        if os.path.isdir('sdk/dist'):
+            self.senders.append(spawn(self.pay_by_sdk))
+
+    def audit(self):
+        """With every fault over: asks some replica about each order, and has the exchange finish its books."""
+        def look(o):
+            self.call(random.choice(self.c.replicas), 'Ledger/Move', {'id': o.id, 'expiry': o.expiry}, audit=True)
+        list(concurrent.futures.ThreadPoolExecutor(4).map(look, self.saved + self.expired))
+        self.run_exchange(self.requests, 8)
+        books = json.load(open('exchange/books.json'))
+        self.record.event('books', credited={a: books['Credited'].get(c, 0) for c, a in self.requests['Addresses'].items()},
+                          paid=sum(books['Paid'].values()), requested=len(self.requests['Withdrawals']))
+        for amount in (a for a, paid in books['Paid'].items() if paid):
+            self.record.event('client', name='exchange', amount=int(amount), result='saved')
+        for key in self.modelled + [self.owner]:
+            self.ask('Ledger/Account', {'key': key.address})
+        time.sleep(6)  # for the last pages of the feeds
