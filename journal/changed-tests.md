@@ -161,3 +161,12 @@ No assertion, limit or seed changed. None of this has yet been checked by someon
 - `newCluster` in `internal/replica/cluster_test.go` gives each replica its word to found the chain, as `kestrel init` does.
 - The simulated world in `internal/replica/consensus/world_test.go` keeps each replica's word apart from its disk, and spends it.
 - `testdata/kept-release.zip` was made afresh, since the index has a new version. An older index is built again from the blocks.
+## The outside check follows the runbook
+
+[The check](../tools/outside/README.md) changed in these ways when it came into the repository. None has been checked by someone else yet. No limit or rule of its judge was loosened or removed.
+
+- Its fault `restore` put back an old disk without the log and the index, as rsync left it. It now runs `kestrel backup` on that same old disk, and puts the backup in place. A new rule judges the backup's exit.
+- The founding word and the knock at the peers' port needed no change: `kestrel init` writes the one, and replicas send the other. The new theme `backup` empties all five disks, and wants the gates shut.
+- Its `kestrel pay` never overlapped with another, so it needs no `--anew`. A new user does overlap equal commands, and wants one payment.
+- Each chain, with its clients and attackers, is now held to cores of its own, at least two, where two chains shared six. The control runs beside the others, not before them.
+- A third chain plays ten new themes. A seed deals the first twenty to the first two chains as it did before.

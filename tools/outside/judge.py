@@ -380,6 +380,8 @@ class Judge:
         for e in self.events['client'] if self.events['books'] else []:
             if e['result'] != 'unknown' and sinks[e['name']] not in self.gaps:
                 self.must(f'{promises[e["name"]]} the {e["name"]} says truly whether it paid', (e['result'] == 'saved') == (e['amount'] in self.payments[sinks[e['name']]]), e)
+        for e in (e for e in self.events['client'] if e.get('stored')):
+            self.must('P38 after a reload the page says what became of a stored order', e['result'] != 'unknown', e)
         if any(t['name'] == 'page' for t in self.events['theme']):
             self.must('P0 the page made some payments', len(self.payments[sinks['page']]) >= 3)
         for e in self.events['books']:

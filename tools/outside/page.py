@@ -63,6 +63,7 @@ def pay_by_page(users, going, amounts=itertools.count(2)):
             signed = signed and b.wait(tab, '''const e = $('#confirm'); if (!e.disabled) { e.click(); e.click(); return true }''')
             if not signed:
                 raise RuntimeError('the page would not sign: ' + str(b.wait(tab, 'return document.body.innerText')))
+            stored = random.random() < 0.7 and b.wait(tab, "return !$('#amount').value", 20)  # The form is emptied once the order is stored.
             time.sleep(random.uniform(0, 0.5))
             if random.random() < 0.5:
                 b.ask('Page.reload', tab[1])
@@ -70,7 +71,8 @@ def pay_by_page(users, going, amounts=itertools.count(2)):
                 b.ask('Target.closeTarget', targetId=tab[0])
                 tab = b.open(url)
             time.sleep(1)
-            said = b.wait(tab, f'''return $('#activity').innerText.match(/Payment of \\${re.escape(dollars)}\\s+(done|not made)/)?.[1]''', 12)
-            users.record.event('client', name='page', amount=amount, result={'done': 'saved', 'not made': 'expired'}.get(said, 'unknown'))
+            said = b.wait(tab, f'''return $('#activity').innerText.match(/Payment of \\${re.escape(dollars)}\\s+(done|not made)/)?.[1]''', 40 if stored else 5)
+            users.record.event('client', name='page', amount=amount, result={'done': 'saved', 'not made': 'expired'}.get(said, 'unknown'),
+                               stored=bool(stored), shown=None if said else b.wait(tab, 'return document.body.innerText'))
     finally:
         b.close()
