@@ -273,8 +273,9 @@ class Judge:
             if theme['kind'] == 'P7' and said:
                 self.must('P10 the honest side makes a few moves for each lie', max(s['moves_sent'] for s in said) - said[0]['moves_sent'] <= self.chain['path_moves'] * epoch['claims'] + 16, theme)
             self.figures['lies'] = self.figures.get('lies', 0) + max(0, epoch.get('claims', 0) - 1)
+            busy = [e['busy'] for e in self.events['load'] if theme['t'] < e['t'] < played.get('t', 1e9)] or [0]
             self.table.append(f'epoch {number:2} {theme["name"]:13} {epoch.get("claims", 0):3} claims, best lie {lie:3}, truth lost {lost:3}, paid after '
-                              f'{epoch.get("paid", 0) - epoch.get("closed", 0):3} blocks, {self.when(epoch.get("paid", 0)) - self.when(epoch.get("closed", 0)):5.1f} s')
+                              f'{epoch.get("paid", 0) - epoch.get("closed", 0):3} blocks, {self.when(epoch.get("paid", 0)) - self.when(epoch.get("closed", 0)):5.1f} s, cores {sum(busy) / len(busy):.0%} busy')
             self.must('P3 P58 each game ends', played['done'], theme)
         for c in self.calls['Watcher/Status']:
             self.must('P1 P60 no alarm is raised', not c['got']['alarm'], c)

@@ -184,6 +184,16 @@ class Users:
     def look_at(self, node):
         self.views[node.name] = self.call(node, 'Ledger/Replica' if node.kind == 'replica' else 'Watcher/Status') if node.wanted else {}
 
+    def note_load(self):
+        """How busy the chain's cores are. That excuses nothing, but helps whoever traces a late block."""
+        def times():
+            rows = [[int(n) for n in line.split()[1:9]] for line in open('/proc/stat') if line.split()[0] in {f'cpu{n}' for n in os.sched_getaffinity(0)}]
+            return sum(r[3] + r[4] for r in rows), sum(map(sum, rows))
+        before = times()
+        time.sleep(1)
+        idle, whole = (b - a for a, b in zip(before, times()))
+        self.record.event('load', busy=round(1 - idle / whole, 2))
+
     def follow_game(self):
         node = self.some_replica()
         s = self.call(node, 'Ledger/Status')
@@ -301,6 +311,7 @@ class Users:
     def watch(self):
         for node in self.c.nodes:
             self.repeat('reading', 0.25, self.look_at, node)
+        self.repeat('reading', 0, self.note_load)
         for _ in range(3):
             self.repeat('reading', 0.25, self.follow_game)
         self.repeat('reading', 1, lambda: [node.supervise() for node in self.c.nodes])
