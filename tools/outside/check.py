@@ -84,7 +84,8 @@ if __name__ == '__main__':
     parser.add_argument('--rest', action='store_true', help='play the themes that neither half has')
     parser.add_argument('--control', action='store_true', help='run no honest validator')
     args = parser.parse_args()
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    for s in signal.SIGTERM, signal.SIGINT, signal.SIGHUP:  # A shell's background job ignores SIGINT, and so would every command that this starts.
+        signal.signal(s, signal.default_int_handler)
     cluster = Cluster(args.seed)
     try:
         play(cluster, args)

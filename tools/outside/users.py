@@ -286,7 +286,7 @@ class Users:
             p.terminate()
             p.wait()
             p.stdout.close()
-        self.record.event('client', name='script', amount=amount, result=result, how=how, said=said[-300:])
+        self.record.event('client', name='script', amount=amount, result=result, how=how, codes=[p.returncode for p in tries], said=said[-300:])
 
     def pay_by_sdk(self):
         self.sdk = subprocess.Popen(['node', 'sdk/sdk_user.mjs', 'sdk.key', self.sinks['sdk'].address], stdout=subprocess.PIPE, text=True)
