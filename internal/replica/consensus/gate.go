@@ -56,8 +56,8 @@ type gate struct {
 
 	goal  goal
 	asked fetch
-	// A fetch is given up at deadline. Patience, in ticks, doubles each time,
-	// so that a slow link is no obstacle.
+	// A fetch is given up at deadline. Patience, in ticks, doubles each time, and the next asks for
+	// half as much. The deadline also moves while bytes arrive. So a slow link is no obstacle.
 	deadline, patience uint64
 }
 
@@ -284,8 +284,15 @@ func (c *core) fetchAfter(after Position) {
 		return
 	}
 	g.phase, g.deadline = phaseFetching, c.now+g.patience
-	g.asked = fetch{Probe: c.currentProbe(), After: after, Target: g.goal.last}
+	g.asked = fetch{Probe: c.currentProbe(), After: after, Target: g.goal.last, Most: maxBatchBytes * electionTicks / g.patience}
 	c.send(g.goal.source, g.asked)
+}
+
+func (c *core) takeArriving(from ID) {
+	g := c.gate
+	if g != nil && g.phase == phaseFetching && from == g.goal.source {
+		g.deadline = c.now + g.patience
+	}
 }
 
 func (c *core) takeFetched(from ID, f fetched) {
@@ -372,6 +379,8 @@ func (c *core) waiting() string {
 // prober is what a replica remembers of a peer's probes.
 type prober struct {
 	recoveringUntil uint64
+	// Until copyingUntil it may be copying a state, and will then need the entries that follow that.
+	copyingUntil uint64
 	// rejoin is where this replica, as leader, put the Rejoin for nonce.
 	nonce  nonce
 	rejoin Position
@@ -427,12 +436,17 @@ func (c *core) answerFetch(from ID, f fetch) {
 	switch {
 	case f.After.Index < c.log.base.Index:
 		answer.Supply = supplyCompacted
+		c.keepLogFor(from)
 	case !c.log.holds(f.Target):
 		answer.Supply = supplyLost
 	case !c.log.holds(f.After):
 		answer.Supply = supplyDiverged
 	default:
-		answer.entries = fitting(c.log.between(f.After.Index, f.Target.Index), maxBatchBytes)
+		answer.entries = fitting(c.log.between(f.After.Index, f.Target.Index), min(f.Most, maxBatchBytes))
+	}
+	// A leader keeps its log until the peer has also fetched what was committed meanwhile.
+	if len(answer.entries) > 0 && c.view().Leader != c.id && positionOf(answer.entries[len(answer.entries)-1]) == f.Target {
+		c.probers[from].copyingUntil = 0
 	}
 	c.send(from, answer)
 }

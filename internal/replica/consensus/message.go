@@ -55,7 +55,11 @@ type report struct {
 type fetch struct {
 	Probe         probe
 	After, Target Position
+	Most          uint64 // The answer holds no more bytes of entries, unless there is only one.
 }
+
+// arriving is never sent. A stream gives it to the core while a long message comes in.
+type arriving struct{}
 
 // fetched answers a fetch.
 type fetched struct {

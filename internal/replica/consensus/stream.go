@@ -126,7 +126,8 @@ func writeLetters(w io.Writer, scratch []byte, letters []letter) (_ []byte, err 
 
 // readFrames is the far end of a stream. It returns when the connection fails.
 func readFrames(conn io.ReadWriter, pulse time.Duration, deliver func(letter)) error {
-	r := bufio.NewReaderSize(&pulsingReader{conn: conn, every: pulse}, 64<<10)
+	pulsing := &pulsingReader{conn: conn, every: pulse, busy: func() { deliver(letter{m: arriving{}}) }}
+	r := bufio.NewReaderSize(pulsing, 64<<10)
 	var body []byte
 	for {
 		var err error
@@ -134,6 +135,7 @@ func readFrames(conn io.ReadWriter, pulse time.Duration, deliver func(letter)) e
 		if err != nil {
 			return err
 		}
+		pulsing.partial = 0
 		if len(body) == 0 {
 			continue
 		}
@@ -151,6 +153,9 @@ type pulsingReader struct {
 	conn  io.ReadWriter
 	every time.Duration
 	last  time.Time
+	// partial counts the bytes since the last whole frame. If there are some, busy is called with each pulse.
+	partial int
+	busy    func()
 }
 
 func (p *pulsingReader) Read(b []byte) (int, error) {
@@ -158,7 +163,11 @@ func (p *pulsingReader) Read(b []byte) (int, error) {
 	if err == nil && time.Since(p.last) >= p.every {
 		p.last = time.Now()
 		_, err = p.conn.Write([]byte{0})
+		if p.partial > 0 {
+			p.busy()
+		}
 	}
+	p.partial += n
 	return n, err
 }
 

@@ -1,0 +1,102 @@
+package consensus
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
+)
+
+// trickle copies 100 kB a second.
+func trickle(to io.WriteCloser, from io.Reader) {
+	defer to.Close()
+	buffer := make([]byte, 2000)
+	for n, err := from.Read(buffer); err == nil; n, err = from.Read(buffer) {
+		time.Sleep(time.Duration(n) * 10 * time.Microsecond)
+		_, _ = to.Write(buffer[:n])
+	}
+}
+
+// The answer takes twice as long as a connection may be silent, and no ping can pass it.
+func TestALongAnswerOnASlowLinkIsNotTakenForSilence(t *testing.T) {
+	_, all, err := place.Found(2)
+	must(t, err)
+	listener, link := listen(t), listen(t)
+	defer link.Close()
+	go func() {
+		for near, err := link.Accept(); err == nil; near, err = link.Accept() {
+			if far, err := net.Dial("tcp", listener.Addr().String()); err == nil {
+				go trickle(far, near)
+				go trickle(near, far)
+			}
+		}
+	}()
+	ctx, cancel := context.WithCancel(t.Context())
+	source, ended := newTransport(all[0], map[ID]string{2: "127.0.0.1:1"}, DefaultElectionTimeout, slog.New(slog.DiscardHandler)), make(chan error)
+	go func() {
+		ended <- source.run(ctx, listener, handlers{http: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(make([]byte, 600_000)) })})
+	}()
+	peers := Dial(all[1], map[ID]string{1: link.Addr().String()})
+	defer peers.Client.CloseIdleConnections()
+	err = peers.Get(ctx, 1, "/", testPatience, func(from io.Reader) error { _, err := io.Copy(io.Discard, from); return err })
+	cancel()
+	must(t, <-ended)
+	must(t, err)
+}
+
+// One entry cannot be asked for in smaller parts.
+func TestAFetchIsNotGivenUpWhileItsAnswerArrives(t *testing.T) {
+	probing(t, func(c *core) {
+		reportAll(c, c.currentProbe())
+		reportAll(c, c.currentProbe())
+		var sent bytes.Buffer
+		_, err := writeLetters(&sent, nil, []letter{{m: fetched{entries: []*pb.Entry{{Data: make([]byte, 2*maxPatience)}}}}})
+		must(t, err)
+		_ = readFrames(byteEachTick{&sent, c}, 0, func(l letter) { c.receive(c.gate.goal.source, l.m) })
+		if c.gate.phase != phaseFetching {
+			t.Error("it has given up")
+		}
+	})
+}
+
+type byteEachTick struct {
+	from io.Reader
+	*core
+}
+
+func (r byteEachTick) Read(b []byte) (int, error) { r.tick(); return r.from.Read(b[:1]) }
+func (byteEachTick) Write(b []byte) (int, error)  { return len(b), nil }
+
+func TestTheLogIsKeptForAFollowerThatCopiesAStateAndOnlyUntilItHasCaughtUp(t *testing.T) {
+	must(t, play(t, 5, 1, func(w *world) {
+		w.retain = 4
+		l := newLasting(w)
+		l.lag = func(p packet) int { return map[bool]int{true: forever}[touches(p, 5)] }
+		l.run(20 * blockTicks)
+		l.lag = func(packet) int { return 0 }
+		slow, leader := w.at(5), w.at(1)
+		slow.machineHangs = true
+		w.pass(electionTicks, everything)
+		base := leader.core.log.base
+		for range 20 {
+			w.propose(leader, 8)
+			w.pass(1, everything)
+		}
+		if !slow.core.importing || leader.core.log.base != base {
+			t.Errorf("while it copied (%v), the log's base moved from %v to %v", slow.core.importing, base, leader.core.log.base)
+		}
+		slow.machineHangs = false
+		l.run(10 * blockTicks)
+		if kept := len(leader.core.log.entries); kept > 3*w.retain {
+			t.Errorf("the leader still keeps %d entries", kept)
+		}
+	}))
+}
