@@ -1,19 +1,16 @@
 # Bug 38: on a slow link a replica never caught up
 
 **How it showed.** A wiped replica copied one state after another for ever, though its link carried blocks many times as fast as they were made. At 1 Mbit/s, a gate that lacked 4 MB never opened.
-At 2 Mbit/s, copies of the state broke off with "client connection lost".
 
-**The causes** were three.
+**The causes** were two.
 
 - The source went on compacting its log during a copy, so the entries that follow the state were gone when it arrived.
 - A gate asked for 4 MiB at a time, and waited at most 26 s for all of it.
-- HTTP/2 sent frames of 1 MiB, and only a whole frame counts as a sign of life. The ping that was to settle the doubt waited behind the same data.
 
 **The fix.**
 
 - A replica that tells a peer to copy a state keeps its log until that peer has caught up, for at most an hour and 256 MiB.
 - A gate's deadline moves while bytes arrive from its source. Each fetch that is given up halves the next.
-- Frames are of 16 KiB.
 
 The gate's goals and exits are as they were. Its model has no sizes or times, so it did not change.
 
@@ -23,3 +20,6 @@ The gate's goals and exits are as they were. Its model has no sizes or times, so
 
 **Where it is weakest.** A copy during which the chain grows by more than 256 MiB, or which takes over an hour, still starts again. So may one during which the leader changes.
 To close that, the newcomer would have to replay archived blocks in place of the log. That was not tried.
+
+**What failed.** On a link of 2 Mbit/s and 250 ms, two copies once broke off with "client connection lost" before a third got through. We guessed that HTTP/2's frames were too long to count as signs of life,
+but a test of that passed without any change. That case has no reproduction, and was not changed.

@@ -2,55 +2,11 @@ package consensus
 
 import (
 	"bytes"
-	"context"
 	"io"
-	"log/slog"
-	"net"
-	"net/http"
 	"testing"
-	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
-
-	"github.com/kestrel-bridge/kestrel/internal/access/place"
 )
-
-// trickle copies 100 kB a second.
-func trickle(to io.WriteCloser, from io.Reader) {
-	defer to.Close()
-	buffer := make([]byte, 2000)
-	for n, err := from.Read(buffer); err == nil; n, err = from.Read(buffer) {
-		time.Sleep(time.Duration(n) * 10 * time.Microsecond)
-		_, _ = to.Write(buffer[:n])
-	}
-}
-
-// The answer takes twice as long as a connection may be silent, and no ping can pass it.
-func TestALongAnswerOnASlowLinkIsNotTakenForSilence(t *testing.T) {
-	_, all, err := place.Found(2)
-	must(t, err)
-	listener, link := listen(t), listen(t)
-	defer link.Close()
-	go func() {
-		for near, err := link.Accept(); err == nil; near, err = link.Accept() {
-			if far, err := net.Dial("tcp", listener.Addr().String()); err == nil {
-				go trickle(far, near)
-				go trickle(near, far)
-			}
-		}
-	}()
-	ctx, cancel := context.WithCancel(t.Context())
-	source, ended := newTransport(all[0], map[ID]string{2: "127.0.0.1:1"}, DefaultElectionTimeout, slog.New(slog.DiscardHandler)), make(chan error)
-	go func() {
-		ended <- source.run(ctx, listener, handlers{http: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(make([]byte, 600_000)) })})
-	}()
-	peers := Dial(all[1], map[ID]string{1: link.Addr().String()})
-	defer peers.Client.CloseIdleConnections()
-	err = peers.Get(ctx, 1, "/", testPatience, func(from io.Reader) error { _, err := io.Copy(io.Discard, from); return err })
-	cancel()
-	must(t, <-ended)
-	must(t, err)
-}
 
 // One entry cannot be asked for in smaller parts.
 func TestAFetchIsNotGivenUpWhileItsAnswerArrives(t *testing.T) {
