@@ -19,6 +19,10 @@ Four of its five parts are fixed. **The fifth is open.** The figures are from re
 - **A hung twin.** Each of its new lines went to the front. See [bug 60](bug-60-one-twin-used-against-the-other.md).
 - **Twins that redial.** They shared four lines and one relay at each follower, and pushed each other out. Each now keeps half of every way.
 
+**What that broke.** `rotation` then failed once with a `slow_move`, amid censored ticks, on a crowded machine. Its report was lost, so the cause is not proved. But in a trace of that epoch the censor's passes moved
+the turn onto relays, which are now made sooner and kept, and 19 of 29 turns on a relay missed their tick, against 18 of 156 direct ones. In a second trace none of 13 did.
+A pass is the validator's own word, so it no longer moves the turn from a direct line to the same validator's relay, unless that line also owed an answer at a tick (`TestAPassMovesTheTurnToARelayOnlyIfTheLineWasLateToo`).
+
 **What it cost.** A seat can hold two relays at each follower, and four while the leader stalls. Each holds at most 256 KiB.
 
 ## What is open

@@ -66,3 +66,27 @@ func TestAValidatorWhoseTurnFailedDoesNotTakeTheNextFromItsTwin(t *testing.T) {
 		}
 	}
 }
+
+// A pass is the validator's own word, and it would say the same through a follower, which is slower.
+func TestAPassMovesTheTurnToARelayOnlyIfTheLineWasLateToo(t *testing.T) {
+	for _, inTime := range []bool{true, false} {
+		b := newTable(t, chain.KindSplit, 2)
+		b.seats = []*Seat{new(Seat)}
+		relayed := admit(b.seats[0], seatwire.Origin{Via: 2})
+		_ = relayed.Back(backing()) // A new line may.
+		direct := b.connect(b.seats[0])
+		b.asks(direct, 2)
+		b.answer(direct, nil, nil)
+		if !inTime {
+			b.Missed(direct)
+		}
+		b.answer(direct, good, nil)
+		b.Missed(direct)
+		b.nextRound()
+		if inTime {
+			b.asks(direct, 2)
+		} else {
+			b.asks(relayed, 2)
+		}
+	}
+}
