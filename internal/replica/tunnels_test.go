@@ -144,6 +144,7 @@ func TestNoHarmToItsRelaysLetsALeaderTickWithoutTheSeat(t *testing.T) {
 			c.network.SetRule(func(from, to string) bool { return from != "seat" || to != leader.name })
 			setMeddling(meddle, leader, followers...)
 			c.ticksUntilClaimed(followers[0])
+			c.await("another leader", func() bool { now, _ := c.roles(); return now != leader })
 		})
 	}
 }
