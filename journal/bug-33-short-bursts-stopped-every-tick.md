@@ -9,5 +9,5 @@ voided the rounds in which packets are really lost, so the two changes came toge
 
 **The tests.** `TestAFloodThatLeavesTheLinkFreeDoesNotStopTheTicks` and `tools/pulse/run`. The last assertion of `TestOnlyBytesThatAreNotAnswersJamARound` [was replaced](changed-tests.md).
 
-**What it cost.** A burst costs its own time and 200 ms more. Where most replicas share one machine or uplink, the probes see no loss, and a burst that does lose packets now costs a lie only that time too.
+**What it cost.** A burst costs its own time and 200 ms more. Where most replicas share one machine or uplink, the probes see no loss. There a burst that does lose packets also holds the clock only for that time.
 Pulses that were a little shorter already went unseen there.
