@@ -143,13 +143,19 @@ These changed with [bugs 1](bug-01-knocks-kept-for-later.md), [2](bug-02-relays-
 `keepverdicts_test.go` passes the zero root to `keepVerdicts` and `findVerdict`, which now take one, and `verdictfiles_test.go` names the fields of a literal. No assertion or limit changed.
 ## Tests of jams
 
-None of these changes has been checked by someone else yet.
+A second person has checked the first four of these, and compared each reproduction with its original. Their findings follow the list.
 
 - The last assertion of `TestOnlyBytesThatAreNotAnswersJamARound` wanted one full sample to void a round, which is [bug 33](bug-33-short-bursts-stopped-every-tick.md). It now wants no tick in any sweep while the link stays full,
   a whole round's time after that, and, as before, no tick from a round in which the link lost packets.
 - `tools/repro/full-firewall.sh` has a third mode, `shipped`, which loads the files in `deploy/` with their ports widened to the five replicas'. Its attacker and limits are the same.
 - `tools/repro/unwatched-links.sh` passed on a jam or any warning. A lone replica now always warns, so it wants a jam on every network but the container's.
 - `TestASeatWhoseKernelWillNotSendItsBadgeIsTold` asks `CheckBadges` where it asked `CheckBBR`, as its comment required, and also fails if that check cries wolf.
+
+The first was **weaker; mended**. It took the loss of packets as an input, so nothing required a burst that lost them unseen to make no tick. That was [bug 110](bug-110-lossy-bursts-became-ticks.md), whose test requires it.
+The next three are as strict or stricter, and `tools/pulse/run` only gained a check for root and a way to name the program.
+
+The liars of `tools/repro/flooded-link.sh` could no longer reach a public port, since [that resets](bug-36-a-stranger-filled-the-outward-link.md) a caller who asks for small segments. They now accept large ones, and still send small ones.
+With that change the lie still wins against the program from before the probes. Nobody else has checked it yet.
 
 `TestAWatcherThatIsCutOffGivesNoAnswerAndWaitsInNoTurn` failed once on crowded cores, with an answer just after its replicas had been sent SIGSTOP. That signal takes effect only once a thread is given a core.
 The test now waits until every thread has stopped, and its assertions are the same. The cause is inferred, since the failure was not seen again. Nobody else has checked this change yet.

@@ -124,28 +124,26 @@ func findRoute(ctx context.Context, address string) (route, error) {
 	socket := conn.(*net.UDPConn)
 	far, near := socket.RemoteAddr().(*net.UDPAddr).AddrPort(), socket.LocalAddr().(*net.UDPAddr).AddrPort()
 	to := netip.AddrPortFrom(far.Addr().Unmap(), far.Port())
-	return route{to: to, size: fullSize(socket, to.Addr()), local: to.Addr().IsLoopback() || far.Addr() == near.Addr()}, nil
+	return route{to: to, size: sizeFor(to.Addr()), local: to.Addr().IsLoopback() || far.Addr() == near.Addr()}, nil
 }
 
-var errNeighbours = errors.New("most replicas are on this machine, so their probes cross no link, and only floods that its interface counts are seen")
+var (
+	errNeighbours = errors.New("most replicas are on this machine, so their probes cross no link, and only floods that its interface counts are seen")
+	errOneUplink  = errors.New("most replicas are within 2 ms of this one; if they share its uplink, a flood of that which its interface does not count can let a lie win")
+)
 
-// reportNeighbours says so if peers on this machine are enough to vouch for its link. Seats that come over loopback cross no link either.
+// reportNeighbours says so if peers that are close by are enough to vouch for its link. Seats that come over loopback cross no link either.
 func (p *Prober) reportNeighbours() {
 	host, _, _ := net.SplitHostPort(p.Address)
 	if net.ParseIP(host).IsLoopback() {
 		return
 	}
-	here := 1
-	for _, peer := range p.peers {
-		peer.mu.Lock()
-		if peer.route.local {
-			here++
-		}
-		peer.mu.Unlock()
+	var neighbours, oneUplink error
+	if p.majority(func(other *peer) bool { return other.route.local }) {
+		neighbours = errNeighbours
+	} else if p.Blind() {
+		oneUplink = errOneUplink
 	}
-	var why error
-	if 2*here > len(p.Peers) {
-		why = errNeighbours
-	}
-	p.Defences.Report(p.Log, defence.Probes, why)
+	p.Defences.Report(p.Log, defence.Probes, neighbours)
+	p.Defences.Report(p.Log, defence.Uplink, oneUplink)
 }

@@ -2,7 +2,7 @@
 //
 // A flood that is dropped before the machine, or comes in short pulses, shows on no counter. So each replica sends the
 // others probes, from its own seats' port to theirs, and they send each back. Whatever drops or delays seats' packets on
-// that link does the same to these. A probe fills a packet, since a full queue that counts bytes still lets small ones through.
+// that link does the same to these. A probe all but fills a packet, since a full queue that counts bytes still lets small ones through.
 //
 // The leader probes each follower a hundred times a second, at random times, so that no flood can keep to
 // the gaps. The others probe now and then, so that each knows whether it would do better.
@@ -65,7 +65,7 @@ type peer struct {
 // route is how to send a peer a datagram.
 type route struct {
 	to    netip.AddrPort
-	size  int  // A datagram of this size fills a packet.
+	size  int  // Each datagram has this size.
 	local bool // The peer is on this machine, so its probes cross no link.
 	key   key
 	token token
@@ -102,6 +102,25 @@ func (p *Prober) Verdict() Verdict {
 		peer.mu.Unlock()
 	}
 	return judge(trips)
+}
+
+// Blind reports whether peers that are close by make a majority with this replica. Their
+// probes need not cross the link by which seats come, so the verdict then says nothing of that.
+func (p *Prober) Blind() bool {
+	return p.majority(func(other *peer) bool { return other.route.local || other.tally.near() })
+}
+
+// majority reports whether this replica and the peers that pass a test are one. The test holds the peer's lock.
+func (p *Prober) majority(test func(*peer) bool) bool {
+	count := 1
+	for _, peer := range p.peers {
+		peer.mu.Lock()
+		if test(peer) {
+			count++
+		}
+		peer.mu.Unlock()
+	}
+	return 2*count > len(p.Peers)
 }
 
 // Open takes the UDP port at an address, and returns a function that serves it until ctx ends, and then closes it.

@@ -4,6 +4,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+	"net/netip"
 	"time"
 )
 
@@ -13,6 +14,21 @@ const (
 	macAt      = tokenSize + 1 + 8 + 8
 	headerSize = macAt + 16
 )
+
+// packetSize is the largest packet that every path must carry whole. A probe's size does not follow what the kernel believes of its
+// path, since any stranger can forge the errors from which the kernel learns that. He could make probes small enough
+// to pass a queue that drops seats' packets, or have them sent in fragments and leave no room for those.
+const packetSize = 1280
+
+// largest leaves room for the headers of IPv4 and UDP.
+const largest = packetSize - 28
+
+func sizeFor(to netip.Addr) int {
+	if to.Is4() {
+		return largest
+	}
+	return packetSize - 48
+}
 
 // A key is drawn by each replica when it starts, and told to the others over TLS. It guards all that is sent to that replica.
 type key [32]byte

@@ -16,9 +16,6 @@ import (
 // Supported says whether this system can sort datagrams among the sockets of one port.
 const Supported = true
 
-// largest fills an Ethernet frame, with the headers of IPv4 and UDP.
-const largest = 1500 - 28
-
 // Share opens a socket on a UDP port that others of this process may have too.
 func Share(at netip.AddrPort) (*net.UDPConn, error) {
 	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
@@ -70,6 +67,8 @@ func tune(socket *net.UDPConn, program []unix.SockFilter) error {
 	const buffer = 1 << 20 // Even what a kernel allows by default holds the probes of lostAfter.
 	return errors.Join(socket.SetReadBuffer(buffer), control(raw, func(fd int) error {
 		return errors.Join(
+			// The kernel then disregards what it has been told of a path, and a router on a narrower one may split the packet.
+			unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_OMIT),
 			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1),
 			unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]}))
 	}))
@@ -100,24 +99,4 @@ func waitedSince(note []byte, now time.Time) time.Duration {
 	}
 	stamp := note[unix.CmsgLen(0):]
 	return max(now.Sub(time.Unix(int64(binary.NativeEndian.Uint64(stamp)), int64(binary.NativeEndian.Uint64(stamp[8:])))), 0)
-}
-
-// fullSize is the largest datagram that goes to a socket's peer in one packet, as far as the kernel knows.
-func fullSize(socket *net.UDPConn, to netip.Addr) int {
-	level, option, headers := unix.IPPROTO_IPV6, unix.IPV6_MTU, 48
-	if to.Is4() {
-		level, option, headers = unix.IPPROTO_IP, unix.IP_MTU, 28
-	}
-	mtu := 1500
-	raw, err := socket.SyscallConn()
-	if err == nil {
-		_ = control(raw, func(fd int) error { // Without an answer it is Ethernet's.
-			known, err := unix.GetsockoptInt(fd, level, option)
-			if err == nil {
-				mtu = min(mtu, known)
-			}
-			return err
-		})
-	}
-	return max(mtu-headers, headerSize)
 }

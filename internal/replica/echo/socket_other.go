@@ -12,8 +12,6 @@ import (
 // Supported says whether this system can sort datagrams among the sockets of one port.
 const Supported = false
 
-const largest = 1200
-
 // Share opens a socket on a UDP port.
 func Share(at netip.AddrPort) (*net.UDPConn, error) {
 	return net.ListenUDP("udp", net.UDPAddrFromAddrPort(at))
@@ -22,4 +20,3 @@ func Share(at netip.AddrPort) (*net.UDPConn, error) {
 func openSorted(netip.AddrPort, []token) ([]*net.UDPConn, error) { return nil, errors.ErrUnsupported }
 func sendNow(*net.UDPConn, []byte, netip.AddrPort)               {}
 func waitedSince([]byte, time.Time) time.Duration                { return 0 }
-func fullSize(*net.UDPConn, netip.Addr) int                      { return largest }

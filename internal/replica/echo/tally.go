@@ -17,6 +17,8 @@ const (
 	prompt = 200 * time.Millisecond
 	// lostAfter is the time without an echo after which a probe is lost.
 	lostAfter = 1500 * time.Millisecond
+	// A peer that echoes within nearby is taken to be in the same building, and so behind the same uplink.
+	nearby = 2 * time.Millisecond
 )
 
 // Verdict is what the probes say of a replica's link.
@@ -62,6 +64,11 @@ func (t *tally) echoed(number uint64, arrived time.Time, held time.Duration) {
 
 // forget drops what is known of a peer that was away, since those losses say nothing of the link.
 func (t *tally) forget() { t.first, t.probes = t.first+uint64(len(t.probes)), nil }
+
+// near reports whether some probe came back too soon to have left the building. No flood can hasten a probe.
+func (t *tally) near() bool {
+	return slices.ContainsFunc(t.probes, func(p probe) bool { return p.echoes > 0 && p.trip < nearby })
+}
 
 // trip is the time within which all but the allowed share of the probes came back. It is lostAfter if too many were lost.
 func (t *tally) trip(now time.Time) time.Duration {

@@ -154,3 +154,19 @@ func TestALeaderOutlastsABurstAndBearsEachLastingJamLonger(t *testing.T) {
 		t.Errorf("much later, it left after %v", at)
 	}
 }
+
+func TestProbesAreBlindWhenPeersThatAreCloseByMakeAMajority(t *testing.T) {
+	for near, want := range []bool{false, false, true, true, true} {
+		p, now := New(Config{Peers: make([]string, 5)}), time.Unix(1, 0)
+		for i, peer := range p.peers {
+			peer.tally.send(now) // This one is lost.
+			peer.tally.echoed(peer.tally.send(now), now.Add(20*ms), 0)
+			if i < near {
+				peer.tally.echoed(peer.tally.send(now), now.Add(ms), 0)
+			}
+		}
+		if p.Blind() != want {
+			t.Errorf("with %d peers close by, it is blind: %v", near, !want)
+		}
+	}
+}

@@ -46,6 +46,9 @@ func (l *loop) keepTime(gap time.Duration) {
 	}
 	if l.Received != nil && l.rounds.Jammed(&l.gauge, now, l.answerBytes, l.Received) {
 		l.rounds.Jam()
+		if l.Probes == nil || l.Probes.Blind() {
+			l.rounds.Doubt()
+		}
 		l.Counts.Jams.Add(1)
 	}
 	if pace < 1 {

@@ -20,6 +20,7 @@ type Name string
 const (
 	Counter   Name = "counter"   // A replica watches the count of bytes that reach its interface.
 	Probes    Name = "probes"    // A leader measures its link, by probes to replicas on other machines.
+	Uplink    Name = "uplink"    // Most of those are far enough away for the probes to cross its uplink.
 	Badges    Name = "badges"    // A seat's call passes any crowd of strangers.
 	Untracked Name = "untracked" // No table of flows, which a stranger can fill, stands before the seats' port.
 	BBR       Name = "bbr"       // Answers keep their rate though other seats cause losses.
