@@ -14,3 +14,5 @@ but stayed at "fetching the state". On real processes it used 1,147 MiB, and the
 **What it cost.** A new task may wait for a stopped one to return. An honest standing needs at most four.
 
 **What we did not take.** The trial counted afresh after each retraction. Since [bug 8](bug-08-blind-after-a-restore.md) a thief can cause retractions himself, by playing a restore, so the count is never reset.
+
+**The attack on the fix.** By reading only: a huge block time, a task that never returns, and a played restore that deletes the validator's files. The first two are bounded. The third works, but costs only what an empty disk does.

@@ -25,3 +25,10 @@ A watcher that has had no block for five block times, while the ledger has gone 
 A number for each restore, in the ledger, would be simpler. But three replicas that are started on backups cannot tell that they were restored.
 
 **What is left.** Someone who held every path before the disks were lost, and holds three afterwards, can play out the blocks that he withheld. Each delays the seat by up to three blocks.
+
+**The attack on the fix.** It held, on real processes. A proxy held all five paths of a validator and a watcher. It played their streams at a half and a third of their speed, 5 s late, with slow handshakes, and not at all.
+Then each replica was paused in turn, two were wiped while the paths to the others were held, and all five were killed. Neither daemon took any of that for a restore, each of 15 epochs was executed once, and the true claim won.
+A true restore was followed, and its game won, while four paths played out the old ledger at half speed. So was one while four paths were held silent.
+
+By reading, no honest replica can show three new blocks below a settled head: a follower serves for less than the time that it takes to settle, and a new leader only once it has applied every older entry.
+One thing is left, and was only reasoned. Someone who keeps a watcher far behind, from before the disks are lost, can go on playing it undone blocks once the new ledger has passed them. It gives their verdicts meanwhile.

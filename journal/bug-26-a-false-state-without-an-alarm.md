@@ -13,3 +13,7 @@ It pauses while a game is open whose history is not ready, so that it takes no c
 
 **What is left.** The replicas serve an epoch's messages only until the next one closes. A validator that returns later, and lacks some, logs that it cannot check the epoch.
 One that is started after the record takes the recorded state, as one with an empty disk must.
+
+**The attack on the fix.** On real processes, a validator that was paused until a lie was confirmed raised the alarm when it woke. The liar never supplied his state, so the case after a record was run only in the test. The two cases above are still open, and `TestSaysSoHoweverLateItReturnsAfterAFalseStateWasRecorded` is marked for them.
+One that still has the epoch's start on its disk could check it, if the replicas served older messages as parts, and heads named older epochs. That has not been built.
+For one with an empty disk nothing can be done, since the replicas keep no older state to begin from.

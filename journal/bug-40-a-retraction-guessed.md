@@ -14,3 +14,5 @@ It reads no more from the disk than a head has named. Each state, run and search
 
 **What failed.** In the trial, a false message in the open epoch discarded the history of the *closed* one, which was then never backed again. That would have lost the game.
 `TestAFalseMessageOfTheOpenEpochDoesNotEndTheDefenceOfTheClosedOne` guards it.
+
+**The attack on the fix.** It held. No epoch was executed twice in [the runs against bug 8](bug-08-blind-after-a-restore.md), but for the one that a restore undid. By reading, a history's file cannot pass for that of other inputs, since each record names them.

@@ -139,8 +139,13 @@ These changed with [bugs 1](bug-01-knocks-kept-for-later.md), [2](bug-02-relays-
 - The heads in `seat/play_test.go` named replica 0, which was also the leader of a seat that knew none. They name replica 1, and those that tell of a missed tick say that it leads.
 - A drill's tap used to play every leader with the first replica's key. It now uses the key that the validator knocks for.
 
-**The tests of verdict files name an end state** ([bug 8](bug-08-blind-after-a-restore.md)). Not yet checked by someone else.
+**The tests of verdict files name an end state** ([bug 8](bug-08-blind-after-a-restore.md)). A second person has checked them, and found them as strict.
 `keepverdicts_test.go` passes the zero root to `keepVerdicts` and `findVerdict`, which now take one, and `verdictfiles_test.go` names the fields of a literal. No assertion or limit changed.
+The same person compared the files that reproduce bugs 7, 19, 26 and 40, and `restore-with-validator-running.sh`, with their originals. They are the same, byte for byte.
+
+**The test that hangs each kind of call leaves out one new method** ([bug 57](bug-57-an-alarm-was-cleared.md)). Not yet checked by someone else.
+`kindsOfCall` wants a defence to use every method of `cache.Disk`. Only a lie that has won leads to the new `Replace`, so `TestItDefendsLaterEpochsWhileTheWriteOfItsAlarmHangs` hangs it instead. Every call that was hung before still is.
+
 ## Tests of jams
 
 A second person has checked the first four of these, and compared each reproduction with its original. Their findings follow the list.

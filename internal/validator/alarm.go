@@ -14,7 +14,7 @@ import (
 // alarmFile holds the evidence, so that a restart does not clear the alarm. An operator does that by deleting it.
 const alarmFile = "alarm"
 
-// evidence says that the ledger has confirmed a false end of an epoch, and on whose word. The zero value says nothing.
+// evidence says that the ledger has confirmed a false end of an epoch, and on whose word.
 //
 // The holder of a replaced key can make up such a confirmation, or deny a true one. So each counts only while some replica that
 // was believed at the time has not been replaced. Any that is believed later takes up the word, so new keys do not clear it.
@@ -26,18 +26,18 @@ type evidence struct {
 
 // alarm returns nil unless the evidence stands.
 func (e evidence) alarm() error {
-	if e.epoch == 0 || len(e.deniedBy) > 0 {
+	if len(e.deniedBy) > 0 {
 		return nil
 	}
 	return fmt.Errorf("%w: epoch %d ends in %s, not in %s", ErrFalseConfirmed, e.epoch, e.own, e.confirmed)
 }
 
-// after returns the evidence in the light of some news, whose newest head serves.
+// after returns the evidence in the light of some news, whose newest head serves. It is void if nobody is left in raisedBy.
 func (e evidence) after(news seat.News) evidence {
 	unreplaced := func(r place.Roster) place.Roster { return slices.DeleteFunc(slices.Clone(r), news.Roster.Refuses) }
 	e.raisedBy, e.deniedBy = unreplaced(e.raisedBy), unreplaced(e.deniedBy)
 	if len(e.raisedBy) == 0 {
-		return evidence{}
+		return e
 	}
 	// A ledger that has been restored to before the lie denies it.
 	s := news.Newest.Standing
@@ -72,44 +72,80 @@ func (e evidence) encode() []byte {
 	return w
 }
 
-// raiseAlarm leaves an alarm that stands as it is, since the first lie is the one that an operator must look into.
+// dossier is all the evidence that is not void, oldest first. Evidence that is denied stays, since the denial may be a thief's.
+// Nothing in it is changed in place.
+type dossier []evidence
+
+// mostEvidence bounds a dossier. A thief's word takes one place, however often he gives it.
+const mostEvidence = 8
+
+// alarm returns that of the oldest evidence that stands, since the first lie is the one that an operator must look into.
+func (d dossier) alarm() error {
+	for _, e := range d {
+		if err := e.alarm(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// after returns the dossier in the light of some news, whose newest head serves.
+func (d dossier) after(news seat.News) (kept dossier) {
+	for _, e := range d {
+		e = e.after(news)
+		if len(e.raisedBy) > 0 {
+			kept = append(kept, e)
+		}
+	}
+	return kept
+}
+
+// with adds evidence, unless an alarm stands. It takes the place of any that is denied by all who gave it.
+func (d dossier) with(found evidence) dossier {
+	if d.alarm() != nil {
+		return d
+	}
+	withdrawn := func(e evidence) bool { return len(joined(slices.Clone(e.deniedBy), e.raisedBy)) == len(e.deniedBy) }
+	d = slices.DeleteFunc(slices.Clone(d), withdrawn)
+	return append(d[:min(len(d), mostEvidence-1)], found)
+}
+
+func (d dossier) records() (records [][]byte) {
+	for _, e := range d {
+		records = append(records, e.encode())
+	}
+	return records
+}
+
 func (f *follower) raiseAlarm(epoch uint64, own, confirmed chain.StateRoot) {
 	found := evidence{epoch: epoch, own: own, confirmed: confirmed, raisedBy: slices.Clone(f.news.Believed)}
 	f.log.Error("ALARM: the bridge's promises no longer hold; see the runbook", "error", found.alarm())
-	if f.alarm == nil {
-		f.keepEvidence(found)
-	}
+	f.keepEvidence(f.evidence.with(found))
 }
 
-func (f *follower) weighAlarm() {
-	if f.evidence.epoch != 0 {
-		f.keepEvidence(f.evidence.after(f.news))
+// keepEvidence writes nothing until the file has been read, which would lose what an earlier process left there.
+func (f *follower) keepEvidence(d dossier) {
+	if records := d.records(); f.recalled && !slices.EqualFunc(records, f.evidence.records(), slices.Equal) {
+		f.alarmNote.Set(records)
 	}
-}
-
-func (f *follower) keepEvidence(e evidence) {
-	if record := e.encode(); !slices.Equal(record, f.evidence.encode()) {
-		f.cache.File(alarmFile).Append(record)
-	}
-	f.evidence, f.alarm = e, e.alarm()
+	f.evidence, f.alarm = d, d.alarm()
 }
 
 // recallAlarm reads what an earlier process left. Like any other read of the disk, it holds nothing up.
 func (f *follower) recallAlarm() {
 	f.spawn(func(ctx context.Context) func() error {
-		var saved evidence
+		var saved dossier
 		for record := range f.cache.File(alarmFile).Records(ctx) {
 			r := wire.NewReader(record)
 			read := evidence{r.U64(), r.B32(), r.B32(), place.ReadRoster(r), place.ReadRoster(r)}
-			if r.Done() == nil {
-				saved = read
+			if r.Done() == nil && len(read.raisedBy) > 0 && len(saved) < mostEvidence {
+				saved = append(saved, read)
 			}
-			break
 		}
 		return func() error {
-			if f.alarm == nil && saved.epoch != 0 {
-				f.evidence, f.alarm = saved, saved.alarm()
-			}
+			all := slices.Concat(saved, f.evidence)
+			f.evidence, f.recalled = saved, true
+			f.keepEvidence(all)
 			return nil
 		}
 	})

@@ -5,6 +5,8 @@
 // the first that is damaged or late, and the caller fetches or computes the rest.
 // Writing leaves them in one bounded queue, or drops them. So no caller ever waits
 // for the disk for long, and whatever the disk does costs no more than an empty one.
+//
+// A Note is the exception: a small file that cannot be made again, and is synced.
 package cache
 
 import (

@@ -16,12 +16,14 @@ type Disk interface {
 	Read(name string, offset int64, buf []byte) (int, error)
 	// Write replaces whatever a file holds from an offset on, and makes the file if there is none.
 	Write(name string, offset int64, data []byte) error
+	// Replace gives a file new contents, and syncs them. After a power cut the file is whole, whether old or new.
+	Replace(name string, data []byte) error
 	// Remove deletes a file.
 	Remove(name string) error
 }
 
-// Dir is the Disk of a directory, which need not exist yet. Nothing is synced,
-// since what a power cut damages fails its checksum and is made again.
+// Dir is the Disk of a directory, which need not exist yet. Only Replace syncs,
+// since whatever else a power cut damages fails its checksum and is made again.
 type Dir string
 
 func (d Dir) path(name string) string { return filepath.Join(string(d), name) }
@@ -66,6 +68,32 @@ func (d Dir) Write(name string, offset int64, data []byte) error {
 		_, err = f.WriteAt(data, offset)
 	}
 	return errors.Join(err, f.Close())
+}
+
+// Replace implements Disk.
+func (d Dir) Replace(name string, data []byte) error {
+	draft := name + ".new"
+	err := d.Write(draft, 0, data)
+	if err == nil {
+		err = syncPath(d.path(draft))
+	}
+	if err == nil {
+		err = os.Rename(d.path(draft), d.path(name))
+	}
+	if err != nil {
+		return err
+	}
+	// Write may have made the directory, and never synced the one that holds it. This process may not be allowed to open that.
+	_ = syncPath(filepath.Dir(filepath.Clean(string(d))))
+	return syncPath(string(d))
+}
+
+func syncPath(path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
 }
 
 // Remove implements Disk.

@@ -1,0 +1,109 @@
+package provider
+
+import (
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
+	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
+	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
+	"github.com/kestrel-bridge/kestrel/internal/rules/judge"
+	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/validator/strategy"
+	"github.com/kestrel-bridge/kestrel/internal/vm/history"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
+)
+
+// There is no honest validator, and the window and the budgets are the reference's. The decoy is false in its first step, but ends
+// in the true state. The lie is true but for its end, so it can refute the decoy. It enters just in time for that.
+func TestNoQuoteIsAliveWhenALieWins(t *testing.T) {
+	for name, withDecoy := range map[string]bool{"control": false, "beside a decoy": true} {
+		t.Run(name, func(t *testing.T) {
+			report := t.Errorf
+			if withDecoy {
+				report = known.Bug(t, 58).Errorf
+			}
+			w := newJudgedWorld(t)
+			c := w.genesis.Constants
+			truth, err := history.New(w.start, w.genesis.Program, history.Options{Bits: c.TraceBits, Cores: 1})
+			w.must(err)
+			defer truth.Close()
+			truth.Append([]chain.Hash{w.block(alice, selling(60)).Outcome.Messages[0].Chunk()})
+			truth.CloseInbox()
+			w.must(truth.Wait(t.Context()))
+			closedAt := w.block(alice).Height
+
+			effect, _ := trace.ParseEffect(truth.Span(0, 0))
+			effect.PC ^= 4
+			decoy := overlay.Leaf(truth, c.TraceBits, 0, effect.Leaf())
+			lie := overlay.Leaf(truth, c.TraceBits, 1<<c.TraceBits-1, chain.StateRoot{1}.Seal())
+
+			var lastExpiry uint64
+			for range 2 * c.Window {
+				var moves []chain.Move
+				g := w.ledger.Game()
+				if withDecoy {
+					moves = splitsOf(strategy.Moves(c, g, decoy))
+				}
+				if !withDecoy || g.Ticks()+2*c.PathMoves() >= c.Window {
+					moves = append(moves, strategy.Moves(c, g, lie)...)
+				}
+				b := w.block(seated, moves...)
+				if won := b.Outcome.Confirmed; won != nil {
+					if won.End == truth.End().Root() {
+						t.Fatal("the lie did not win")
+					}
+					if lastExpiry >= b.Height {
+						report("the lie won in block %d, and a quote lasts until block %d", b.Height, lastExpiry)
+					}
+					return
+				}
+				if w.claims(closedAt, truth.End().Root()).doubt(b.Height, c.Bounds().StallTicks) == nil {
+					lastExpiry = b.Height + quoteLife(c)
+				}
+			}
+			t.Fatal("no claim was confirmed")
+		})
+	}
+}
+
+// newJudgedWorld has the reference's window and budgets, and a ledger that takes proofs.
+func newJudgedWorld(t *testing.T) *world {
+	c := chain.Reference()
+	c.TraceBits, c.EpochBlocks = 16, 2
+	w := &world{T: t, genesis: &genesis.Genesis{
+		Constants: c, Guest: guest.ELF(), Seats: []genesis.Seat{{Account: 2, Stake: 3 * c.Bond}},
+		Accounts: []genesis.Account{{Key: alice, Ledger: 1000, Kestrel: 100}, {Key: bob, Ledger: 100}, {Key: seated}},
+	}}
+	var err error
+	w.start, w.genesis.Program, err = machine.Genesis(w.genesis.Guest, w.genesis.Balances())
+	w.must(err)
+	w.genesis.Start = w.start.Root()
+	w.must(w.genesis.Finalize())
+	w.ledger, err = ledger.New(w.genesis, judge.Check)
+	w.must(err)
+	return w
+}
+
+// splitsOf leaves out the proofs, which a false leaf has none of.
+func splitsOf(moves []chain.Move) (kept []chain.Move) {
+	for _, m := range moves {
+		if m.Kind() != chain.KindProve {
+			kept = append(kept, m)
+		}
+	}
+	return kept
+}
+
+// claims is what a session knows of the game, if a replica has answered it after the last block.
+func (w *world) claims(closedAt uint64, end chain.StateRoot) claims {
+	g := w.ledger.Game()
+	var all []*api.Claim
+	for i, c := range g.Claims() {
+		all = append(all, &api.Claim{End: w.ledger.ClaimedEnd(i).String(), Total: c.Total, Refuted: c.Refuted})
+	}
+	return claims{epoch: g.Epoch(), closedAt: closedAt, asOf: w.ledger.Height(), tally: api.NewTally(all, end.String()), ticks: g.Ticks()}
+}

@@ -1,0 +1,76 @@
+package cache
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+)
+
+// retryPause is the least time between a write of a note that failed and the next.
+const retryPause = time.Second
+
+// Note is a small file that could not be made again, and so must outlast a power cut. It is read as any other File.
+// Its writes wait behind no other file's, and nobody waits for them. It is safe for concurrent use.
+type Note struct {
+	cache  *Cache
+	name   string
+	writes wait.Backlog // It has room for the write that is going on, and one more.
+
+	// The cache's lock guards these.
+	wanted   []byte
+	unsaved  bool      // The disk may hold something other than wanted.
+	failedAt time.Time // It is zero unless the last write failed.
+}
+
+// Note does not reach the disk. There may be only one for each name.
+func (c *Cache) Note(name string) *Note {
+	return &Note{cache: c, name: name, writes: wait.Backlog{Limit: 2}}
+}
+
+// Set replaces all that the file holds.
+func (n *Note) Set(records [][]byte) {
+	var data []byte
+	f := n.cache.File(n.name)
+	for _, contents := range records {
+		data = f.appendRecord(data, contents)
+	}
+	n.cache.mu.Lock()
+	defer n.cache.mu.Unlock()
+	n.wanted, n.unsaved = data, true
+	n.writes.Add(1, n.write) // Without room, a write that has yet to begin takes these records.
+}
+
+// Retry writes the file again if the last write failed. It may be called as often as one likes.
+func (n *Note) Retry() {
+	n.cache.mu.Lock()
+	defer n.cache.mu.Unlock()
+	if !n.failedAt.IsZero() && time.Since(n.failedAt) >= retryPause {
+		n.failedAt = time.Now()
+		n.writes.Add(1, n.write)
+	}
+}
+
+// Flush gives the disk a moment to finish the writes, and reports whether it did.
+func (n *Note) Flush() bool { return n.writes.Flush(patience) }
+
+func (n *Note) write() {
+	n.cache.mu.Lock()
+	data, unsaved := n.wanted, n.unsaved
+	n.cache.mu.Unlock()
+	if !unsaved {
+		return
+	}
+	err := n.cache.disk.Replace(n.name, data)
+
+	n.cache.mu.Lock()
+	defer n.cache.mu.Unlock()
+	if err == nil {
+		n.unsaved, n.failedAt = !bytes.Equal(data, n.wanted), time.Time{}
+		return
+	}
+	if n.failedAt.IsZero() {
+		n.cache.log.Error("cannot save a file that a restart needs, and will keep trying", "file", n.name, "error", err)
+	}
+	n.failedAt = time.Now()
+}
