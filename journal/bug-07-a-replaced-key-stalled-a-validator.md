@@ -16,3 +16,4 @@ but stayed at "fetching the state". On real processes it used 1,147 MiB, and the
 **What we did not take.** The trial counted afresh after each retraction. Since [bug 8](bug-08-blind-after-a-restore.md) a thief can cause retractions himself, by playing a restore, so the count is never reset.
 
 **The attack on the fix.** By reading only: a huge block time, a task that never returns, and a played restore that deletes the validator's files. The first two are bounded. The third works, but costs only what an empty disk does.
+It held on real processes at the reference's block time, window and budgets (`-full-window`). After 1,765 false heads the true claim came 2 blocks after the start, in 59 MiB, and won.
