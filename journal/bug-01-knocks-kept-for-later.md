@@ -25,3 +25,6 @@ So he is left with one knock for each purpose, at the one replica whose path he 
 **What it cost.** The knock's version is 5. A list in another order no longer works, and the log and the status say why. `kestrel init` used to begin each validator's list at another replica, so older settings must be put in order.
 
 **What we did not take.** Tying an address to the first place that answers there needs no order. But the first notice may be the attacker's, and he would name the replica on the sound path.
+
+**The attack on the fix.** It held. We read it for a way to learn the next ticket, from another purpose, process or replica, and found none. Its reproduction passes on real processes.
+But a list that was only partly out of order lost paths while the validator said `ready`, which is [bug 126](bug-126-ports-out-of-order.md).

@@ -18,3 +18,6 @@ Also `TestARelayedKnockShowsNoBadgeAndIsGoodOnlyForItsOwnCall` and `TestCallsPus
 Where no hail is answered, each call for a relay takes one more try, to fetch the ticket.
 
 **What failed.** With nothing shared, the first call through each follower would fetch the leader's notice, and the second would be too soon. So the seat takes the leader's certificate from its roster.
+
+**The attack on the fix.** It held for a lone validator. We read it for a relayed knock that is good twice or at another follower, and found none. Its reproduction passes on real processes.
+With a twin, a lie was confirmed beside a sound path: [bug 125](bug-125-a-twin-was-always-too-soon.md). The cost of twice the handshakes was not measured.

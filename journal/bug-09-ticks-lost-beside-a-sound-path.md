@@ -44,3 +44,15 @@ could stop all later epochs, a liar could make a sound relay fail, and it failed
 Even then 60 breaks would do, against a budget of 90. A leader that asks on one way at a time cannot tell the broken path from the held ones, and asking on all five does not fit the link.
 
 `TestWhoeverHoldsFourPathsAndActsAtRandomTakesFewTicks` lost up to 8 ticks where 4 are allowed. Its seeds do not replay the timing, so it cannot carry a mark, and runs only when `SEEDS` is set.
+
+**The attack on the fix.** The 16 ticks are no loss against the old 12. We ran that test with the sound path at each follower in turn, on real sockets:
+
+| sound path to replica | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|
+| `a70a977` | 16 | 4 | 8 | 12 |
+| now | 4 | 8 | 12 | 16 |
+
+Beginning one port later would give the test its 12 back, and the attacker would choose another follower. So we left it.
+
+By reading, a lone validator's stale lines cannot be renewed. A line takes the turn only with a backing that was held back, a validator sends one for each game, and no new line sends any while an older one is sound.
+So they cost at most 11 ticks in each game and term, on top of the search.

@@ -18,3 +18,6 @@ Two validators may share a key, and either is meant to protect against the other
 
 **What is left.** Twins still share each ticket. The attacker gets four knocks for each of the held twin's calls, and spoils a call of the other's if he spends one during each of its four tries.
 He cannot see those tries, so he must guess their times, at every replica and for every call. Only one failed validator is remembered, so with three on one key he could alternate two.
+
+**The attack on the fix.** It broke. A lie was confirmed on real processes, since the longer wait ended before the sound twin came back to that follower.
+[Bug 125](bug-125-a-twin-was-always-too-soon.md) replaces that wait, and gives each twin a ticket. They still [share a badge](bug-127-twins-share-a-badge.md). The rule for turns held, by reading.

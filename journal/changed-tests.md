@@ -131,13 +131,20 @@ Neither replacement has been checked by someone else yet.
 
 ## Tests that followed the ways to the leader
 
-These changed with [bugs 1](bug-01-knocks-kept-for-later.md), [2](bug-02-relays-shared-one-ticket.md) and [56](bug-56-heads-and-turns-on-trust.md). None has been checked by someone else yet.
+These changed with [bugs 1](bug-01-knocks-kept-for-later.md), [2](bug-02-relays-shared-one-ticket.md) and [56](bug-56-heads-and-turns-on-trust.md). A second person has checked them, and gives the verdicts below the list.
 
 - `TestAValidatorTakesASeatLateAndPlaysThroughAFollower`, `newPlayerFor` in the replica's tests, and the benchmark in `far_linux_test.go` gave a seat only some ports. They give the same ones, with `none` in the other places.
 - `TestDirectCallsCannotPushOutARelayedLineThatStandsBy` wanted four lines in all. It wants four direct lines and the relayed one, since ways no longer share their places.
 - `TestARelayThatNeverPlaysCannotKeepAValidatorFromCallingAnother` holds the follower at which the seat gets its first relay. That is now one port earlier, since the first call no longer fails. Left alone, the attacker would have met no relay.
 - The heads in `seat/play_test.go` named replica 0, which was also the leader of a seat that knew none. They name replica 1, and those that tell of a missed tick say that it leads.
 - A drill's tap used to play every leader with the first replica's key. It now uses the key that the validator knocks for.
+
+**Each of those is as strict,** by reading. The seats with `none` reach the same replicas as before. The relayed line must still outlast every direct call. A seat was seen to try its followers from the second port on, so the decoy still holds the first relay.
+The heads' assertions are the same, and the tap only picks another key. `newTarget` reserves its ports, which changes no load. The nine reproductions differ from their originals only in style and in their marks, and no older test was removed or skipped.
+One of the nine, `TestWhoeverHoldsFourPathsAndActsAtRandomTakesFewTicks`, **is off unless `SEEDS` is set,** where it ran five seeds. It says so, and two steady tests show its bug.
+
+`notice` in `seatwire/ways_test.go` then changed with [bug 125](bug-125-a-twin-was-always-too-soon.md), and **has not been checked by someone else.** It fetched a ticket in the name of a new process, which now gets another.
+It repeats the seat's own fields, as anyone on the path can, so the attacker still learns the seat's true ticket. No assertion changed.
 
 **The tests of verdict files name an end state** ([bug 8](bug-08-blind-after-a-restore.md)). A second person has checked them, and found them as strict.
 `keepverdicts_test.go` passes the zero root to `keepVerdicts` and `findVerdict`, which now take one, and `verdictfiles_test.go` names the fields of a literal. No assertion or limit changed.

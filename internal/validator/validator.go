@@ -69,6 +69,7 @@ func New(o Options) *Validator {
 		doubts: make(chan *UnprovableError, 1), cores: make(chan struct{}, o.Cores),
 	}
 	o.Seat.Oracle, o.Seat.Log = v.answer, o.Log
+	o.Seat.Misplaced = func(why error) { v.defences.Report(v.log, defence.Paths, why) }
 	v.seat = seat.New(o.Seat)
 	v.downloads = partclient.New(v.seat.Sources()...)
 	v.cache = OpenCache(o.Disk, o.Seat.Chain, o.Log)

@@ -71,7 +71,7 @@ func (h *Host) Hailed(datagram []byte) []byte {
 // hail takes in a replica's notice, and returns the way to call it. It fails only if the notice shows that no call would do.
 func (c *Caller) hail(ctx context.Context, address string, purpose Purpose) (dialer, error) {
 	hail := make([]byte, HailSize)
-	copy(hail, knock{purpose: purpose, seat: c.Owner, ticket: rand.Uint64()}.encode())
+	copy(hail, knock{purpose: purpose, seat: c.Owner, origin: Origin{Process: c.process}, ticket: rand.Uint64()}.encode())
 	body, from, answered := exchange(ctx, address, hail)
 	if !answered {
 		return DialTCP, nil

@@ -60,8 +60,9 @@ func (n network) mustCall(address string, purpose seatwire.Purpose) []byte {
 
 // notice is what anyone can fetch from a replica, with the ticket raised by some number.
 func (n network) notice(address string, purpose seatwire.Purpose, ahead uint64) []byte {
-	blank, _ := n.start().Knock(address, purpose)
-	_, frame, _ := n.hosts[address].Admit(blank, false, n.now)
+	spoilt, _ := n.caller.Knock(address, purpose) // He repeats the fields that name the seat's process.
+	spoilt[seatwire.KnockSize-1]++
+	_, frame, _ := n.hosts[address].Admit(spoilt, false, n.now)
 	ticket := frame[seatwire.HeaderSize+2:]
 	binary.LittleEndian.PutUint64(ticket, binary.LittleEndian.Uint64(ticket)+ahead)
 	return frame
@@ -154,4 +155,67 @@ func TestTheKnocksOfOneValidatorCannotKeepItsTwinOut(t *testing.T) {
 		}
 	}
 	t.Error("the twin is kept out")
+}
+
+// A validator that calls for relays at each follower in turn comes back to one only after many seconds. He spends a knock just before each visit.
+func TestATwinThatCallsSeldomIsNeverTooSoon(t *testing.T) {
+	n := newNetwork(t)
+	twin := n.start()
+	for visit := range 10 {
+		for range 4 + visit {
+			n.now = n.now.Add(time.Second)
+			_, _ = n.call(n.caller, "1", seatwire.Play) // Some are too soon.
+		}
+		n.now = n.now.Add(time.Duration(visit) * 50 * time.Millisecond)
+		_, err := n.call(twin, "1", seatwire.Play)
+		if err != nil {
+			t.Fatalf("visit %d gets %v", visit, err)
+		}
+	}
+}
+
+// He spends a knock of the held validator's between each notice to its twin and the knock that follows.
+func TestTheKnocksOfOneValidatorCannotSpoilItsTwinsTicket(t *testing.T) {
+	n := newNetwork(t)
+	n.mustCall("1", seatwire.Play)
+	for restart := range 3 {
+		twin := n.start()
+		for call := range 3 {
+			n.now = n.now.Add(time.Minute)
+			err := error(seatwire.Unproved)
+			for try := 0; try < 4 && errors.Is(err, seatwire.Unproved); try++ {
+				_, _ = n.call(n.caller, "1", seatwire.Play) // Even one that is too soon spends a ticket.
+				packet, finish := twin.Knock("1", seatwire.Play)
+				_, reply, _ := n.hosts["1"].Admit(packet, false, n.now)
+				_, err = finish(reply)
+			}
+			if err != nil {
+				t.Fatalf("after %d restarts, call %d gets %v", restart, call, err)
+			}
+		}
+	}
+}
+
+// Each knock is repeated after its process has been forgotten, and so counts as a newcomer again.
+func TestNamingMoreProcessesEarnsOneCallInAllAndMakesNoKnockGoodAgain(t *testing.T) {
+	n := newNetwork(t)
+	const seconds = 20
+	var admitted [][]byte
+	for range 10 * seconds {
+		packet, err := n.call(n.start(), "1", seatwire.Play)
+		if err == nil {
+			admitted = append(admitted, packet)
+		}
+		n.now = n.now.Add(100 * time.Millisecond)
+	}
+	if len(admitted) > seconds+1 {
+		t.Errorf("%d calls are admitted in %d s", len(admitted), seconds)
+	}
+	for _, packet := range admitted {
+		n.now = n.now.Add(time.Minute)
+		_, _, err := n.hosts["1"].Admit(packet, false, n.now)
+		if err == nil {
+			t.Fatal("a knock is admitted twice")
+		}
+	}
 }

@@ -32,9 +32,10 @@ type downloads struct {
 // fetching is a connection that carries downloads.
 type fetching struct {
 	*socket
-	cipher seatwire.Cipher
-	inHand []*outgoing // There are at most partsInHand, in the order in which they were wanted.
-	busy   bool        // It has a part in hand, or bytes that have not arrived.
+	cipher  seatwire.Cipher
+	process uint32      // See seatwire.Origin.
+	inHand  []*outgoing // There are at most partsInHand, in the order in which they were wanted.
+	busy    bool        // It has a part in hand, or bytes that have not arrived.
 }
 
 // outgoing is a part that has been wanted.
@@ -43,13 +44,16 @@ type outgoing struct {
 	sent   int
 }
 
+// addFetching makes room by ending the caller's own older connection, or if it has none, the oldest.
+// Otherwise whoever held the paths of one validator could end each download of its twin's.
 func (d *downloads) addFetching(a arrival) {
 	if len(d.fetching) == seatwire.MaxFetching {
-		d.dropFetching(d.fetching[0])
+		own := slices.IndexFunc(d.fetching, func(f *fetching) bool { return f.process == a.Origin.Process })
+		d.dropFetching(d.fetching[max(own, 0)])
 	}
 	a.near.limitSending(fetchingSendBuffer)
 	a.near.limitReceiving(0)
-	d.fetching = append(d.fetching, &fetching{socket: a.near, cipher: a.Cipher})
+	d.fetching = append(d.fetching, &fetching{socket: a.near, cipher: a.Cipher, process: a.Origin.Process})
 }
 
 func (d *downloads) dropFetching(f *fetching) {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/seatwire"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
 )
 
@@ -82,6 +83,23 @@ func TestASeatGetsInWhileStrangersAndOtherSeatsFillTheirQueues(t *testing.T) {
 	must(t, attach(r.listeners[0], unix.SO_ATTACH_FILTER, []unix.SockFilter{{Code: unix.BPF_RET}})) // It now drops every packet.
 	resume()
 	r.asked(0, seatwire.Play)
+}
+
+// He reads the knocks of one validator, and repeats them. Its twin calls on a path that he does not hold.
+func TestTheBadgeOfOneValidatorCannotKeepItsTwinOut(t *testing.T) {
+	bug := known.Bug(t, 127)
+	r := newRig(t, 125e6, nil)
+	const tries = 3 // A change of the salt can hide the bug in one try.
+	for range tries {
+		overheard, twins := r.knockOf(r.caller(0)), r.knockOf(r.caller(0))
+		resume := r.fill(overheard)
+		err := say(t, r.addresses[0], twins, 500*time.Millisecond)
+		resume()
+		if err != nil {
+			bug.Errorf("the twin finds no room: %v", err)
+			return
+		}
+	}
 }
 
 func TestANewPlayingKeyTakesTheLobbyFromAThief(t *testing.T) {

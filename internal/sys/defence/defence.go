@@ -25,6 +25,7 @@ const (
 	Untracked Name = "untracked" // No table of flows, which a stranger can fill, stands before the seats' port.
 	BBR       Name = "bbr"       // Answers keep their rate though other seats cause losses.
 	Buffers   Name = "buffers"   // The kernel allows buffers that fill a lane in time.
+	Paths     Name = "paths"     // Each of a validator's addresses leads to the replica that its settings say.
 	Files     Name = "files"     // A replica may open a file for each caller that it admits.
 )
 
