@@ -55,4 +55,6 @@ Even then 60 breaks would do, against a budget of 90. A leader that asks on one 
 Beginning one port later would give the test its 12 back, and the attacker would choose another follower. So we left it.
 
 By reading, a lone validator's stale lines cannot be renewed. A line takes the turn only with a backing that was held back, a validator sends one for each game, and no new line sends any while an older one is sound.
-So they cost at most 11 ticks in each game and term, on top of the search.
+So they cost at most 11 ticks in each game and term, on top of the search. On real sockets, someone who kept all 8 backings of a search and let one through in each round took 5 more ticks, and then none in 27.
+
+The two attacks that broke the prototype, cutting off leaders and holding the paths to the followers, both fail against this code on real processes.
