@@ -15,3 +15,5 @@ if `without` says so. Package `defence` holds the list of what is off, for the l
 **What it cost.** Where the interface is in doubt, heavy traffic on another one, such as a backup, slows the game's clock until the operator names the right one. There are two new settings, `seat_address` and `without`.
 
 **What failed.** The first form took a malformed address for one that strangers can reach, and refused to start the tests' lone replicas.
+
+**The attack on the fix.** The code was read, and `unwatched-links.sh`, `jam-under-systemd.sh` and `as-shipped.sh` were played again. No way was found to turn the counter off without a word.

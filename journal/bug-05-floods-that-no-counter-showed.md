@@ -18,8 +18,12 @@
 
 **The tests.** `tools/repro/flooded-link.sh`, `TestALeaderWhoseLinkLosesPacketsMakesNoTickAndHandsOver`, and those of package `echo`. CI plays only the steady flood, since each pulsed one takes over six minutes.
 
-**What it cost.** The leader's probes take 5 Mbit/s each way. A firewall that drops UDP between replicas now stops the clock, and `ProbesLost` and `LinkJammed` say so. Loss for a twentieth of the time
+**What it cost.** The leader's probes take 4 Mbit/s each way. A firewall that drops UDP between replicas now stops the clock, and `ProbesLost` and `LinkJammed` say so. Loss for a twentieth of the time
 stops it too, which is [bug 75](bug-75-lossy-bursts-stop-every-tick.md). Replicas have a new path, `/echo/1`.
 
 **What it does not see.** Anything that lies only on the validator's side of the probes, such as one uplink before three replicas. Losses of up to 300 ms in 6 s. A queue that is fair to each flow, and so passes probes
 while it starves a lane; the counter stays for that.
+
+**The attack on the fix.** On real processes, forged errors and fragments stopped the ticks, which is [bug 111](bug-111-forged-errors-stopped-the-probes.md). A flood of one uplink before all five replicas still steals, which is
+[bug 112](bug-112-one-uplink-before-most-replicas.md). These failed: 170,000 keyless datagrams a second at the leader's seats' port counted no jam, and an epoch was paid with one follower stopped and another deaf to probes.
+With UDP dropped between all five, the leader warned and its metrics showed it, though it still said `ready`. Repeating probes, or filling a queue with a token that was seen on a path, was only thought through.

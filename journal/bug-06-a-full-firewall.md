@@ -13,3 +13,5 @@ and the script gives up waiting, since its stranger outlasts it. `TestAReplicaCa
 **What it cost.** Behind a firewall that tracks the port, a stranger can stop the clock. A stateless firewall must let in whatever poses as a peer's reply, so the resets that answer those are limited.
 
 **What it does not see.** A table on another machine, or outside the replica's container. The runbook says to have none. A validator does not check its own machine's table.
+
+**The attack on the fix.** The firewalls and the code were only read. They let in the ICMP errors that [bug 111](bug-111-forged-errors-stopped-the-probes.md) forges, as they must. No way was found to add a tracked flow.

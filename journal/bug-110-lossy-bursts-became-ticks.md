@@ -13,7 +13,7 @@ Under the same flood, the program from before that fix made no tick in the 180 s
 **The fix.** A replica takes its probes to be blind if peers within 2 ms make a majority with it, and reports the defence `uplink` as off. A round with a burst is then a tick only if every seat has finished its turn.
 A seat that has lost its lines has not. One that has never called this replica is left out, so that a seat which nobody plays does not bring bug 33 back.
 
-**The tests.** `TestABurstThatNoProbeCrossedMakesATickOnlyIfEverySeatWasHeard` and `TestProbesAreBlindWhenPeersThatAreCloseByMakeAMajority`. The command above takes too long for CI. With the fix, it made no tick while the flood lasted.
+**The tests.** `TestABurstThatNoProbeCrossedMakesATickOnlyIfEverySeatWasHeard`, `TestWithoutProbesARoundWithABurstAndASilentSeatIsNoTick` and `TestProbesAreBlindWhenPeersThatAreCloseByMakeAMajority`. The command above takes too long for CI. With the fix, it made no tick while the flood lasted.
 
 **What it cost.** Where most replicas are close together, bursts stop the ticks as they once did while some seat is silent or has gone away. Replicas that are close together on separate uplinks pay that too, and get the alert.
 

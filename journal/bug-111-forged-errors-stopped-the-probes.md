@@ -14,5 +14,5 @@ Most kernels let such an error shrink a path to 552 bytes. Probes that small can
 
 **The tests.** `TestWhatAStrangerTellsTheKernelOfAPathNeitherShrinksNorSplitsAProbe`, and `tools/repro/flooded-link.sh forged`.
 
-**What it cost.** A probe is a seventh smaller than a seat's largest packet. In a simulation of queues of 8,000 and 25,000 bytes, we found no steady flood that passed such probes and lost those packets.
+**What it cost.** A probe is a seventh smaller than a seat's largest packet. In a simulation of queues of 8,000 and 25,000 bytes, we found no steady flood that passed such probes and lost those packets. On real processes, one that was tuned to their size gained the lie nothing, and both pulsed floods of bug 5 still stopped the clock.
 Probes now also cross a tunnel that drops full packets and says nothing, which would have stopped the clock.

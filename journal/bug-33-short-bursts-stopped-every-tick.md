@@ -11,3 +11,5 @@ voided the rounds in which packets are really lost, so the two changes came toge
 
 **What it cost.** A burst costs its own time and 200 ms more. Where most replicas share one machine or uplink, the probes see no loss. There a burst that does lose packets also holds the clock only for that time.
 Pulses that were a little shorter already went unseen there.
+
+**The attack on the fix.** On real processes, where the probes did not cross the link, a flood that had stopped every tick now let a lie win. That is [bug 110](bug-110-lossy-bursts-became-ticks.md), whose fix replaces the cost above.

@@ -11,3 +11,5 @@ The alerts `DefenceOff`, `ProbesLost` and `LinkJammed` are new. Hails go to up t
 
 **What it cost.** A validator whose machine was hardened since its last start now stays down until someone reads why. A lack of BBR only warns, since most kernels lack it until it is loaded, and a validator that runs
 without it defends better than one that does not run.
+
+**The attack on the fix.** It was only read. Replicas on several machines behind one uplink were blind with no word, and now report the defence `uplink`.
