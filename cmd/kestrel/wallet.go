@@ -9,11 +9,11 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sys/unix"
 	"golang.org/x/term"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/sys/caller"
 	"github.com/kestrel-bridge/kestrel/internal/ui/wallet"
 )
 
@@ -38,17 +38,12 @@ type signFlags struct {
 	Anew      bool   `env:"-" help:"Make a new payment, though the same command is running, or its earlier order has expired or was rejected."`
 }
 
-// startedBy is the process that started this one, which is given another parent if that ends.
-var startedBy = os.Getppid()
-
-// abandoned reports whether the process that started this one has ended. If it did so before startedBy was
-// read, the parent is of another session, which is otherwise so only for a process that leads its own.
-func abandoned() bool {
-	own, ownErr := unix.Getsid(0)
-	parents, parentsErr := unix.Getsid(startedBy)
-	adopted := ownErr == nil && parentsErr == nil && own != parents && own != os.Getpid()
-	return adopted || os.Getppid() != startedBy
+// keepOrderCmd is started only by a command that has made a move.
+type keepOrderCmd struct {
+	Path string `arg:"" help:"Where the order was."`
 }
+
+func (c keepOrderCmd) Run(ctx context.Context) error { return wallet.Keep(ctx, c.Path) }
 
 var errNoKey = errors.New("name your key file with --key or KESTREL_KEY; kestrel key new makes one")
 
@@ -88,7 +83,7 @@ func (f signFlags) ProvideWallet() (*wallet.Wallet, error) {
 		return nil, err
 	}
 	w.PrintOnly, w.Anew = f.Print, f.Anew
-	w.Abandoned, w.Succeed = abandoned, func() { os.Exit(0) }
+	w.Callers, w.Succeed = caller.Watch(), func() { os.Exit(0) }
 	if f.Print {
 		w.Notes = os.Stderr // so that the output is only the request
 	}

@@ -42,7 +42,7 @@ func (p *provider) followLedger(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	go p.fresh.keepAsking(ctx, p.ledger)
+	go p.fresh.keepAsking(ctx, p.ledger, p.callPatience())
 	if err := s.conclude(ctx); err != nil {
 		return err
 	}

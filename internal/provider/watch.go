@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"connectrpc.com/connect"
@@ -35,7 +36,8 @@ type ledgerHead struct {
 	hash              string
 }
 
-func (f *freshness) keepAsking(ctx context.Context, ledger *client.Client) {
+// keepAsking serves calls that wait for as long as patience.
+func (f *freshness) keepAsking(ctx context.Context, ledger *client.Client, patience time.Duration) {
 	for ; ; wait.For(ctx, askPause) {
 		select {
 		case <-f.wanted:
@@ -43,11 +45,32 @@ func (f *freshness) keepAsking(ctx context.Context, ledger *client.Client) {
 			return
 		}
 		asked := time.Now()
-		if status, err := ledger.Status(ctx); err == nil {
+		if status := askTwice(ctx, ledger, patience/2); status != nil {
 			f.answer.Set(ledgerHead{asked, status.Height, status.ConfirmedEpoch, status.Head})
 		}
 	}
 }
+
+// askTwice asks how the ledger stands, and asks some replica once more if the answer is late. The client takes many seconds
+// to give a call up for lost, and every call of the watcher would fail meanwhile. It returns nil if no answer can come.
+func askTwice(ctx context.Context, ledger *client.Client, late time.Duration) *api.StatusResponse {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := make(chan *api.StatusResponse, 2)
+	ask := func(c *client.Client) {
+		status, err := c.Status(ctx)
+		if err != nil {
+			status = nil
+		}
+		answers <- status
+	}
+	go ask(ledger)
+	defer time.AfterFunc(late, func() { ask(ledger.Fork(rand.N(ledger.Len()))) }).Stop()
+	return <-answers
+}
+
+// callPatience is how long a call waits to learn how the ledger stands, and for the watcher to get there.
+func (p *provider) callPatience() time.Duration { return max(2*p.blockTime(), time.Second) }
 
 func (f *freshness) head(ctx context.Context) (head ledgerHead, err error) {
 	began := time.Now()
@@ -104,7 +127,7 @@ func (w watcher) await(ctx context.Context, enough func(view, ledgerHead) bool) 
 	// After a long silence its blocks may be ones that a restore has undone. The next block will show that.
 	vouched := func() bool { return time.Since(v.heard) <= w.longestSilence() || v.hash.String() == head.hash }
 	err = daemon.Aside(ctx, func() (err error) {
-		ctx, cancel := context.WithTimeout(ctx, max(2*w.blockTime(), time.Second))
+		ctx, cancel := context.WithTimeout(ctx, w.callPatience())
 		defer cancel()
 		head, err = w.fresh.head(ctx)
 		if err == nil {

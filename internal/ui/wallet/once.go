@@ -31,6 +31,9 @@ func (w *Wallet) join(ctx context.Context, j *job) error {
 	err = p.amend(func(m *minutes) error {
 		m.Joined, m.Told = m.Joined+1, fate{}
 		p.number = m.Joined
+		if err := w.awaitKeeper(ctx, j); err != nil {
+			return err
+		}
 		err := w.takeUp(j, func(k *kept) bool { return alone || slices.Contains(m.Orders, k.ID()) })
 		for _, k := range j.found {
 			if alone {
@@ -73,15 +76,10 @@ func (w *Wallet) takeUp(j *job, wanted func(*kept) bool) error {
 		if k.Sender != w.Key() || !j.mayBeFor(k, w.ChainID) || !wanted(k) {
 			continue
 		}
-		taken, err := k.take()
+		taken, err := w.take(k)
 		if err != nil {
 			return err
 		} else if !taken {
-			continue
-		}
-		if w.Anew && k.inUse() {
-			w.note("Another command is making the same move, as %s. This one makes a second.", k.ID())
-			k.release()
 			continue
 		}
 		j.found = append(j.found, k)
@@ -90,6 +88,33 @@ func (w *Wallet) takeUp(j *job, wanted func(*kept) bool) error {
 		}
 	}
 	return nil
+}
+
+// take shares the lock on an order. A command that asks for a new payment takes only one that was left behind.
+// It looks before it locks, or the order's own command would take it for an heir, and leave the order to it.
+func (w *Wallet) take(k *kept) (taken bool, err error) {
+	opened, err := k.open()
+	if !opened {
+		return false, err
+	}
+	defer func() {
+		if !taken {
+			k.release()
+		}
+	}()
+	if w.Anew && k.inUse() {
+		w.note("Another command is making the same move, as %s. This one makes a second.", k.ID())
+		return false, nil
+	}
+	if err := lock(k.file); err != nil {
+		return false, fmt.Errorf("locking %s: %w", k.path, err)
+	}
+	if !w.Anew {
+		return true, nil
+	}
+	// Its command may have ended since it was opened, or another may have taken it up in the same instant.
+	finished, err := deleted(k.file)
+	return err == nil && !finished && !k.inUse(), err
 }
 
 func (j *job) wholeStake() bool { return j.asked == chain.Unstake{} }
@@ -167,7 +192,7 @@ func (w *Wallet) leave(ctx context.Context, j *job, outcome error) error {
 	if j.party == nil {
 		return outcome
 	}
-	rejected, abandoned := errors.Is(outcome, ErrRejected), w.Abandoned()
+	rejected, abandoned := errors.Is(outcome, ErrRejected), w.Callers.GaveUp()
 	reported := outcome == nil || rejected
 	var said fate
 	if reported && !abandoned {
@@ -179,7 +204,10 @@ func (w *Wallet) leave(ctx context.Context, j *job, outcome error) error {
 			return w.finish(j, told, j.awaited)
 		case reported:
 			return w.finish(j, fate{j.order.ID(), rejected || told.Rejected}, func() error {
-				if w.Abandoned() {
+				if err := w.leaveKeeper(j); err != nil {
+					w.note("The move is made, even if timeout says that it failed. Nothing could be started to watch for that: %v", err)
+				}
+				if w.Callers.GaveUp() {
 					return errStillWanted
 				}
 				return cmp.Or(ctx.Err(), j.awaited())

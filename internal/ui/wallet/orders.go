@@ -7,10 +7,9 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
@@ -152,7 +151,9 @@ func create(path string, text []byte) (*os.File, error) {
 	return f, nil
 }
 
-func lock(f *os.File) error { return syscall.Flock(int(f.Fd()), syscall.LOCK_SH|syscall.LOCK_NB) }
+func lock(f *os.File) error {
+	return unix.FcntlFlock(f.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK})
+}
 
 func syncDir(path string) error { return storage.SyncDir(vfs.Default, path) }
 
@@ -198,34 +199,27 @@ func readKept(path string) (*kept, error) {
 	return k, nil
 }
 
-// take shares the lock on an order that listKept found. It reports false if the order has since been finished.
-func (k *kept) take() (bool, error) {
+// open opens an order that listKept found, and takes no lock. It reports false if the order has since been finished.
+func (k *kept) open() (bool, error) {
 	var err error
 	k.file, err = os.Open(k.path)
 	if errors.Is(err, os.ErrNotExist) {
 		return false, nil
-	} else if err != nil {
-		return false, err
 	}
-	// This waits only for another command's inUse, which holds the lock for an instant.
-	for tries := 0; tries < 1000; tries++ {
-		err = lock(k.file)
-		if !errors.Is(err, syscall.EWOULDBLOCK) {
-			break
-		}
-		time.Sleep(time.Millisecond)
-	}
-	if err != nil {
-		return false, fmt.Errorf("locking %s: %w", k.path, errors.Join(err, k.file.Close()))
-	}
-	return true, nil
+	return err == nil, err
 }
 
-// inUse reports whether another command has taken the order up too.
+// inUse reports whether another command has taken the order up. Looking changes no lock, so no other command can be misled by it.
 func (k *kept) inUse() bool {
-	err := syscall.Flock(int(k.file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
-	_ = lock(k.file) // Trying gave up the shared lock. Without that, another command takes this one to have ended.
-	return errors.Is(err, syscall.EWOULDBLOCK)
+	held := unix.Flock_t{Type: unix.F_WRLCK}
+	return unix.FcntlFlock(k.file.Fd(), unix.F_OFD_GETLK, &held) == nil && held.Type != unix.F_UNLCK
+}
+
+// deleted reports whether an open file has lost its name.
+func deleted(f *os.File) (bool, error) {
+	var stat unix.Stat_t
+	err := unix.Fstat(int(f.Fd()), &stat)
+	return err == nil && stat.Nlink == 0, err
 }
 
 // revive undoes what forget had begun when its command was killed.
@@ -233,7 +227,12 @@ func (k *kept) revive() error {
 	if !k.marked(endingMark) {
 		return nil
 	}
-	return k.rename(strings.TrimSuffix(k.path, endingMark+bootID()+orderSuffix) + orderSuffix)
+	return k.rename(withoutEnding(k.path))
+}
+
+// withoutEnding is the path that an order had before forget marked it.
+func withoutEnding(path string) string {
+	return strings.TrimSuffix(path, endingMark+bootID()+orderSuffix) + orderSuffix
 }
 
 // PinnedChain is the chain on which the key whose orders are in dir was first used, or zero if

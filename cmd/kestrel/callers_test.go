@@ -1,0 +1,97 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
+	"github.com/kestrel-bridge/kestrel/internal/lab/needs"
+)
+
+// These tests are about whoever starts a command, and whether they learn how it ended.
+
+// The command ends while timeout is paused. Then timeout gets the alarm that its own timer would send, and reports a failure.
+func TestACommandWhoseTimeRunsOutAsItExitsPaysOnce(t *testing.T) {
+	needs.ExitStatuses(t)
+	for name, command := range map[string]string{
+		"TERM": "timeout 100 $pay", "KILL": "timeout -s KILL 100 $pay", "foreground": "timeout --foreground 100 $pay", "anew": "timeout 100 $pay --anew",
+	} {
+		t.Run(name, func(t *testing.T) {
+			term := startChain(t)
+			shop := term.run("kestrel key new shop.key")
+			try := strings.Replace(command, "$pay", "kestrel pay "+shop+" 10", 1)
+			first := term.startHeld("sh -c 'echo $$ >pid; exec "+try+"' || "+try, "/Submit")
+			term.run(`kill -STOP $(cat pid); until grep -q '^State:.T' /proc/$(cat pid)/status; do sleep 0.01; done`)
+			first.release()
+			term.run(`pid=$(cat pid); until grep -qs '^State:.Z' $(grep -ls "^PPid:.$pid$" /proc/[0-9]*/status); do sleep 0.01; done
+				kill -ALRM $pid; kill -CONT $pid`)
+			first.finish("already made this move")
+			term.run("kestrel balance "+shop, "Ledger   $10.00")
+
+			// Payments that are meant are all made, though each follows the last at once.
+			term.run(try + "; " + try + "; " + try)
+			term.run("kestrel balance "+shop, "Ledger   $40.00")
+		})
+	}
+}
+
+// The command is run by a script, which is run by a shell. Only that shell is killed, and the first try ends before the second begins.
+func TestACommandWhoseCallersCallerHasGoneLeavesItsOrder(t *testing.T) {
+	term := startChain(t)
+	shop := term.run("kestrel key new shop.key")
+	pay := "kestrel pay " + shop + " 10"
+	first := term.startHeld("echo $$ >pid; sh -c '"+pay+"; touch ended' >first 2>&1; echo done", "/Submit")
+	term.run("kill -9 $(cat pid)")
+	<-first.ended
+	first.release()
+	term.run("until [ -e ended ]; do sleep 0.05; done")
+	term.run(pay, "already made this move")
+	term.run("kestrel balance "+shop, "Ledger   $10.00")
+}
+
+// A monthly job starts the rent's payment, and does not wait for it. Its shell ends before the command has begun, or after.
+func TestEachPaymentThatIsLeftToRunInTheBackgroundIsMade(t *testing.T) {
+	needs.ExitStatuses(t)
+	term := startChain(t)
+	shop := term.run("kestrel key new shop.key")
+	pay := "kestrel pay " + shop + " 10"
+	for range 2 {
+		term.run(`setsid -w sh -c '(while kill -0 $$ 2>/dev/null; do sleep 0.01; done; exec ` + pay + `) &' | cat`)
+	}
+	term.run("kestrel balance "+shop, "Ledger   $20.00")
+
+	for range 2 {
+		job := term.startHeld("rm -f go gone; (sh -c '"+pay+" & until [ -e go ]; do sleep 0.01; done'; touch gone) | cat", "/Submit")
+		term.run("touch go; until [ -e gone ]; do sleep 0.01; done")
+		job.finish("Saved in block")
+	}
+	term.run("kestrel balance "+shop, "Ledger   $40.00")
+}
+
+// A server runs commands for a remote script, as sshd does. The script gives up on the first try,
+// and no word of that reaches the server. The try ends well before the script makes its second.
+func TestACommandWhoseRemoteCallerGaveUpPaysOnce(t *testing.T) {
+	term, bug := startChain(t), known.Bug(t, 108)
+	shop := term.run("kestrel key new shop.key")
+	pay := "kestrel pay " + shop + " 10"
+	term.run("mkfifo line")
+	server := term.startHeld("exec 3<>line; "+pay+" >&3", "/Submit")
+	term.fail("timeout 0.2 grep -m1 'Saved in block' line")
+	server.finish()
+	term.run(pay)
+	if balance := term.run("kestrel balance " + shop); !strings.Contains(balance, "Ledger   $10.00") {
+		bug.Errorf("the script heard of one payment of $10, and its recipient has:\n%s", balance)
+	}
+}
+
+// A program starts a payment and ends at once, as it means to. Nothing tells it from a caller that was killed in that instant.
+func TestEachPaymentOfAProgramThatDoesNotWaitIsMade(t *testing.T) {
+	term, bug := startChain(t), known.Bug(t, 108)
+	shop := term.run("kestrel key new shop.key")
+	for range 2 {
+		term.run(`setsid -w sh -c '(while kill -0 $$ 2>/dev/null; do sleep 0.01; done; exec env --default-signal kestrel pay ` + shop + ` 10) &' | cat`)
+	}
+	if balance := term.run("kestrel balance " + shop); !strings.Contains(balance, "Ledger   $20.00") {
+		bug.Errorf("two payments of $10 were meant, and their recipient has:\n%s", balance)
+	}
+}

@@ -1,0 +1,61 @@
+package provider
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/client"
+)
+
+// losing is a sound ledger, and a path to it that loses the first call of Status.
+type losing struct {
+	api.UnimplementedLedgerHandler
+	lost atomic.Bool
+}
+
+func (l *losing) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusResponse, error) {
+	if !l.lost.Swap(true) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return &api.StatusResponse{Height: 7}, nil
+}
+
+func (*losing) Replica(context.Context, *api.ReplicaRequest) (*api.ReplicaResponse, error) {
+	return &api.ReplicaResponse{Serving: true, BlockTimeMs: 2000}, nil
+}
+
+func (l *losing) RoundTrip(r *http.Request) (*http.Response, error) {
+	_, handler := api.NewLedgerHandler(l)
+	answer := httptest.NewRecorder()
+	handler.ServeHTTP(answer, r)
+	return answer.Result(), r.Context().Err()
+}
+
+func TestOneLostQuestionFailsNoCallOfAWatcher(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const patience = 4 * time.Second
+		ledger, err := client.Dial([]string{"one:1", "two:1"}, client.WithHTTPClient(&http.Client{Transport: new(losing)}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer time.Sleep(time.Minute) // The probes end by themselves.
+		f := freshness{wanted: make(chan struct{}, 1)}
+		// A question must be later than the call that it serves, and this clock moves only while all are waiting.
+		time.AfterFunc(time.Millisecond, func() { f.keepAsking(t.Context(), ledger, patience) })
+		for call := range 5 {
+			ctx, cancel := context.WithTimeout(t.Context(), patience)
+			head, err := f.head(ctx)
+			cancel()
+			if err != nil || head.height != 7 {
+				t.Errorf("call %d learns of block %d: %v", call, head.height, err)
+			}
+		}
+	})
+}

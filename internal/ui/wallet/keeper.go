@@ -1,0 +1,130 @@
+package wallet
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/sys/caller"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+)
+
+// The program timeout reports a failure if its time runs out while a command that has succeeded is exiting.
+// By then the command has deleted its order, and can do nothing more. So it leaves a process behind, the
+// keeper, which sees how timeout ends, and puts the order back if that was a failure. An equal command waits for it.
+//
+// The keeper does not do the deleting. A container that stops with its command kills the keeper,
+// and an order that was left there would pass for the next payment each time.
+
+// KeeperCommand is the hidden command of this program that calls Keep.
+const KeeperCommand = "keep-order"
+
+const (
+	// keeperPatience is within the usual timeout of the command that waits for the keeper.
+	keeperPatience = 20 * time.Second
+	keeperPause    = time.Millisecond
+)
+
+// A keeper inherits these files.
+const (
+	timerFile = 3 + iota
+	commandFile
+	orderFile
+	directoryFile // It only holds the lock that keeperLock describes.
+)
+
+// keeperLock is a lock on the directory of orders, at a place that equal commands share, with --anew or without.
+func (w *Wallet) keeperLock(j *job, kind int16) *unix.Flock_t {
+	name := client.Order{Sender: w.Key(), Move: j.asked}.ID()
+	return &unix.Flock_t{Type: kind, Start: int64(binary.BigEndian.Uint64(name[:]) >> 2), Len: 1}
+}
+
+// leaveKeeper starts a keeper for an order that is about to be deleted, if the command runs under timeout.
+func (w *Wallet) leaveKeeper(j *job) error {
+	timer, timed := w.Callers.Timer()
+	if !timed {
+		return nil
+	}
+	dir, err := os.Open(w.OrdersDir)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	if err := unix.FcntlFlock(dir.Fd(), unix.F_OFD_SETLK, w.keeperLock(j, unix.F_RDLCK)); err != nil {
+		return fmt.Errorf("locking %s: %w", w.OrdersDir, err)
+	}
+	self, err := caller.Open(os.Getpid())
+	if err != nil {
+		return err
+	}
+	defer self.Close()
+	order, err := os.Open(j.order.path) // This one has no lock, so the keeper does not pass for a command.
+	if err != nil {
+		return err
+	}
+	defer order.Close()
+	keeper := exec.Command("/proc/self/exe", KeeperCommand, "--", j.order.path)
+	keeper.Env, keeper.ExtraFiles = []string{}, []*os.File{timer.File, self.File, order, dir}
+	keeper.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // The signal of timeout goes to its whole group.
+	return keeper.Start()
+}
+
+// awaitKeeper returns once no equal command's keeper may yet put an order back.
+func (w *Wallet) awaitKeeper(ctx context.Context, j *job) error {
+	dir, err := os.Open(w.OrdersDir)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	ctx, cancel := context.WithTimeout(ctx, w.Timeout)
+	defer cancel()
+	for {
+		held := w.keeperLock(j, unix.F_WRLCK)
+		noLocks := unix.FcntlFlock(dir.Fd(), unix.F_OFD_GETLK, held) != nil // No keeper can have been started then.
+		if noLocks || held.Type == unix.F_UNLCK {
+			return nil
+		}
+		if !wait.For(ctx, keeperPause) {
+			return fmt.Errorf("waiting to learn whether an equal command ran out of time: %w", ctx.Err())
+		}
+	}
+}
+
+// Keep is the whole life of a keeper, whose order was at path.
+func Keep(ctx context.Context, path string) error {
+	timer, command := caller.Process{File: os.NewFile(timerFile, "timeout")}, caller.Process{File: os.NewFile(commandFile, "command")}
+	ctx, cancel := context.WithTimeout(ctx, keeperPatience)
+	defer cancel()
+	for command.State() == caller.Running || !timer.Reaped() {
+		if !wait.For(ctx, keeperPause) {
+			break
+		}
+	}
+	// If the system does not say how timeout ended, the order stays deleted, or every second payment would be lost.
+	state := timer.State()
+	if state == caller.Succeeded || state == caller.Ended {
+		return nil
+	}
+	order := os.NewFile(orderFile, path)
+	gone, err := deleted(order)
+	if !gone {
+		return err // The command was stopped before it deleted the order.
+	}
+	text, err := io.ReadAll(order)
+	if err != nil {
+		return fmt.Errorf("reading the deleted order: %w", err)
+	}
+	f, err := create(withoutEnding(path), text)
+	if err != nil {
+		return fmt.Errorf("putting the order back: %w", err)
+	}
+	return f.Close()
+}
