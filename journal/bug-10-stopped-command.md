@@ -10,7 +10,8 @@ Now the sync comes first, and is of a name under which the order counts only unt
 **The test.** `TestAScriptThatStopsAndRetriesACommandPaysOnce`, `tools/repro/stopped-command.sh`, and `TestAnOrderOutlivesACommandThatIsStoppedWhileDeletingIt`.
 
 **What it cost.** Nothing in time. No file can be deleted in the same instant as its process exits, so a kill in the moment between the two, or a power cut at the very end, still loses the order.
-`timeout` also reports a failure if its time runs out while a command that has succeeded is exiting, unless it has `--preserve-status`.
-A program that cannot accept that should store its own order, with either client.
+That is part of [bug 108](bug-108-a-caller-that-leaves-no-trace.md), which is open.
 
 **What failed.** Deleting without a sync closes the same gap, but a power cut could then bring back an order that had been reported, and the next equal payment would not be made.
+
+**The attack on the fix.** On real processes, `timeout` with random limits still paid twice, when it fired as the command was exiting. That is [bug 105](bug-105-timeout-fails-a-command-that-is-exiting.md).

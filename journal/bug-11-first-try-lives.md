@@ -14,3 +14,6 @@ One older test asserted the bug, and [was replaced](changed-tests.md).
 A command sees that its caller has gone only if its parent ends or its output is closed.
 
 **What failed.** Sharing the lock on the order is not enough. A first try that is stuck before it has made its order would make one after the retry had finished, and one that finishes would delete the order under a retry that is then killed.
+
+**The attack on the fix.** On real processes it broke in three ways, now fixed: bugs [106](bug-106-a-callers-caller-was-killed.md), [107](bug-107-background-payments-were-swallowed.md) and [109](bug-109-payments-asked-for-anew-were-lost.md). [Bug 108](bug-108-a-caller-that-leaves-no-trace.md) is open.
+Sixteen scripts that ran 960 equal commands without `--anew` made 19 payments, and only 13 commands said nothing of another's order. By reading, each path that takes up an old order says so, but it exits 0, and beside `--json` it says so only on the standard error.

@@ -11,3 +11,5 @@
 **What it cost.** The books have one more table.
 
 **What failed.** Taking only the amount from the order would still have refunded the wrong customer.
+
+**The attack on the fix.** Only read, for a request that is amended, given to another customer or withdrawn, and for older books. No way was found to pay more than was credited.

@@ -13,3 +13,5 @@ and it refuses to look up or send an order of another chain, of which it would h
 **What it cost.** A header of 81 bytes. A browser sends it only to a node that allows it, so nodes are upgraded before pages. A caller that names no chain is served as before, and is not protected.
 
 **What failed.** Failing at the first foreign status would leave a watcher at that replica for ever, with a height from the wrong chain.
+
+**The attack on the fix.** Only read, for a foreign replica that answers first or is probed, a stored order of another chain, and two first commands at once. Nothing was found.

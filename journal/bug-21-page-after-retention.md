@@ -11,3 +11,5 @@
 **What it cost.** The page's storage goes to version 3, and keeps its contents. A tab with the older page must be closed first.
 
 **What failed.** The new state alone leaves a race with a user who signs before the page has asked about the old order.
+
+**The attack on the fix.** Only read, for a refused order that is saved, expires or is pruned while its user signs again. Nothing was found.

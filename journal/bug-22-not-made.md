@@ -11,3 +11,5 @@
 **What it cost.** Nothing.
 
 **What failed.** Nothing else was tried.
+
+**The attack on the fix.** Only read, for each way in which the command and both clients end an unsold withdrawal. Nothing was found.

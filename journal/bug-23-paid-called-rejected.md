@@ -11,3 +11,5 @@
 **What it cost.** One more question to the watchers, for an order that is marked as rejected.
 
 **What failed.** Nothing else was tried.
+
+**The attack on the fix.** Only read, for a withdrawal that is sold, paid or pruned, with `--anew` and without. Nothing was found.

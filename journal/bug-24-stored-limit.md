@@ -11,3 +11,5 @@
 **What it cost.** An order with a limit is of format 2, which older releases refuse. All others are still of format 1.
 
 **What failed.** Adding the field to format 1 would let an older release drop it without a word.
+
+**The attack on the fix.** Only read, for a limit of 0 in each client and in the command, and for an order that passes between the clients. Nothing was found.

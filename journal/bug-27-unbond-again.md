@@ -12,3 +12,5 @@
 **What it cost.** Nothing.
 
 **What failed.** Taking any kept order to unstake would finish one for a part of the stake, and report success.
+
+**The attack on the fix.** Only read, for a retry after a new bond, a part of the stake, and another playing key. Nothing was found.

@@ -9,6 +9,9 @@ and is left if it has answered nothing but probes for as long as a try lasts. Ca
 
 **The test.** `TestAWatcherAnswersAgainAfterOneOfItsCallsIsLost`, `tools/repro/lost-flow.sh`, the tests in `client/lost_test.go`, and `sdk/test/promises.test.js`.
 
-**What it cost.** A move that waits in a crowd is sent again after 15 s, 45 s and so on, and an answer that takes longer to arrive is asked for again. A watcher still says "unavailable" for those 15 s.
+**What it cost.** A move that waits in a crowd is sent again after 15 s, 45 s and so on, and an answer that takes longer to arrive is asked for again.
 
 **What failed.** A try of 30 s is as long as a command's timeout, so a command would never make its call again. Ending all of a replica's calls for one that is late would have a client with thousands send them all again.
+
+**The attack on the fix.** With one flow dropped, a real watcher still said `ready`, and "unavailable" to a caller. It now puts its question to the ledger a second time when half of a caller's patience has gone, and keeps the first going.
+In `lost-flow.sh` the first call is then answered, after 3 s. `TestOneLostQuestionFailsNoCallOfAWatcher` fails without that. It costs at most one more call in each block time, while answers are late. A feed's own lost call still takes 15 s.

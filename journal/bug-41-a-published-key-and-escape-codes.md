@@ -10,3 +10,5 @@ And a watcher's reason for not being ready reached the terminal of `kestrel game
 **The tests.** `TestAKeyThatSharesAFileWithItsCertificateIsNotPublished` and `TestNoWatcherWritesEscapeCodesThroughKestrelGame`.
 
 **What it cost.** Comments in such a file are not copied. A key that an older `init` has published must be replaced.
+
+**The attack on the fix.** Only read, for other texts of a watcher in verdicts, feeds and errors, and for other blocks in a file of certificates. Nothing was found.

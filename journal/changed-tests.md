@@ -123,7 +123,8 @@ A reader who did not write `31044b6` found it **as strict**: its assertions and 
 
 ## Two tests that asserted bugs 11 and 22
 
-Neither replacement has been checked by someone else yet.
+A second person checked both. The first is **as strict**: it wants the same balance, and its overlap is now certain. But neither form had commands race to their ends, which hid [bug 109](bug-109-payments-asked-for-anew-were-lost.md).
+The second is **stricter**: it wants the id in the sentence itself, and every other step is the same.
 
 - `TestACommandThatIsRunAgainMakesNoSecondMove` wanted two moves from two equal commands at once. The second now has `--anew`, and the first is held up so that they surely overlap. The balance that it wants, which counts both moves, is unchanged.
   `TestEqualCommandsThatOverlapMakeOneMove` wants one move without the flag.
@@ -170,7 +171,13 @@ The liars of `tools/repro/flooded-link.sh` could no longer reach a public port, 
 With that change the lie still wins against the program from before the probes. Nobody else has checked it yet.
 
 `TestAWatcherThatIsCutOffGivesNoAnswerAndWaitsInNoTurn` failed once on crowded cores, with an answer just after its replicas had been sent SIGSTOP. That signal takes effect only once a thread is given a core.
-The test now waits until every thread has stopped, and its assertions are the same. The cause is inferred, since the failure was not seen again. Nobody else has checked this change yet.
+The test now waits until every thread has stopped, and its assertions are the same. The cause is inferred, since the failure was not seen again.
+A second person found it **as strict**: the wait comes before the first question, and a watcher that answers from memory still fails it.
+
+**The clients' reproductions** were compared with their originals by a second person. The Go and TypeScript tests are unchanged, but for additions and two calls of `needs.Time`.
+`tools/repro/lost-flow.sh` drops the flow to whichever replica the watcher uses, where it assumed the first. Its limit and timing are the same, and it still fails on the old program. It is **as strict**.
+
+**`TestHailsFromHostsThatDoNotExistHoldUpNoOther`** ([bug 46](bug-46-a-test-moved-the-main-thread.md)) is **stricter**, says a second person. It runs the same commands and assertions, and a failure to set up its network now fails it, where it was skipped.
 
 ## Founding and the index (bugs 14 and 20)
 

@@ -1,0 +1,18 @@
+# Bug 108: a caller that leaves no trace (open)
+
+**How it shows.** A script on another machine gives up on a command, and no word of that arrives. The command succeeds and deletes its order, and the retry pays again.
+The same follows a kill or a power cut in a command's last instant, or a timer that runs out then, unless [bug 105's keeper](bug-105-timeout-fails-a-command-that-is-exiting.md) is there.
+The other way round, a program that starts a command and ends at once is taken to have been killed, unless [it used `&` or `nohup`](bug-107-background-payments-were-swallowed.md). Each later equal command then reports the first payment, says so, and makes none.
+
+**The tests.** `TestACommandWhoseRemoteCallerGaveUpPaysOnce` and `TestEachPaymentOfAProgramThatDoesNotWaitIsMade`, both marked as expected to fail.
+
+**What was tried.** Each trace that a caller leaves on the machine is now read: a signal, a closed output, an equal command that is alive, the end of an elder ([106](bug-106-a-callers-caller-was-killed.md)), and the exit status of the parent (105 and 107).
+
+**Why no guess can do the rest.** Take two histories. In one, the caller hears of the payment and asks for a second. In the other, the answer is lost beyond the machine, and the caller retries.
+The command sees the same arguments, files, processes and times in both. So it acts alike in both, and either pays twice in the second or fails to pay in the first.
+
+- Keeping each order for some time after its success swallows equal payments within that time, and pays twice after it.
+- Refusing every repeat unless it has `--anew` stops scripts that work today, and moves the question to the retry of a command that has `--anew`.
+
+Only the caller can tell the two apart, by giving each payment a name. A stored order is such a name, and both clients offer it. So is the output of `--print`, which can be sent any number of times.
+A flag that names a payment would give the commands the same, but would not help a script that does not pass it.
