@@ -23,3 +23,5 @@ One run over IPv6 saved nobody because its namespace did not let the users bind 
 
 **What is left.** The wait is a matter of chance, and grows with the flood's calls a second. A caller who does not try again gains nothing, and a call for a list or a stream gets no prize.
 IPv6 is still charged only by 56 bits: charging a whole provider's prefix would let one of its customers make all the others heavy.
+
+**The attack on the fix.** In the schedule's simulation, two floods kept a user out of the draws: [bug 136](bug-136-false-hope-kept-a-user-out-of-the-draws.md). One that let the queue drain in every second did not, since each drain gave him a turn.

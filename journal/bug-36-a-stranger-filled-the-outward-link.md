@@ -15,3 +15,5 @@ It writes only what the peer's window and the path will take at once, or else on
 **What failed.** `TCP_NOTSENT_LOWAT` alone left the hoard at 555 Mbit/s. The kernel adds a write to the last unsent buffer without looking at that limit, so each write now ends its buffer with `MSG_EOR`.
 
 **What is left.** Repeats are charged after they are sent, so a caller who withholds acknowledgements can still have what is in flight sent again before he pays for it. That was not measured. Only Linux gives these counts.
+
+**The attack on the fix.** On a real port, acknowledgements that one stranger drew were charged to everyone, and shut the port: [bug 139](bug-139-repeated-segments-shut-the-port.md). Drawing repeats of data was not tried.

@@ -13,6 +13,8 @@ import (
 const (
 	// The port is swamped once heavy callers have been waiting, without a break, for swampedAfter.
 	swampedAfter = time.Second
+	// It then looks through the whole queue once in betweenSweeps.
+	betweenSweeps = swampedAfter / 4
 
 	// The winner of a draw goes before every other heavy caller until it has spent prizeCost, which is about two
 	// withdrawals. Winners take at most an eighth of the time, which is half of the heavy callers' share and none of the light ones'.
@@ -28,7 +30,7 @@ type backlog struct {
 	// reached is the lightAt of the dearest host that it has served of late, and reachedAt is when it did.
 	reached, reachedAt time.Duration
 
-	nextDraw time.Duration
+	nextDraw, nextSweep time.Duration
 }
 
 // serve notes that a heavy caller has got a turn by its host's rank.
@@ -47,7 +49,26 @@ func (s *schedule) hasHope(now time.Duration, c *caller) bool {
 	if c.fresh {
 		return s.fresh < maxFresh
 	}
-	return !s.swamped(now) || c.host.lightAt <= max(s.backlog.reached, s.heavy[0].host.lightAt)+rankLag
+	// The head of the queue counts by its rank and not by its host, since the winner of a draw may be dearer than anyone.
+	return !s.swamped(now) || c.host.lightAt <= max(s.backlog.reached, s.heavy[0].rank)+rankLag
+}
+
+// dropHopeless puts out those who were let in on a hope that proved false, unless they have got as far as a request.
+// A flood can raise such hopes at will, by pausing. Whoever waits on one takes part in no draw until his client gives up.
+func (s *schedule) dropHopeless(now time.Duration) {
+	if !s.swamped(now) || now < s.backlog.nextSweep {
+		return
+	}
+	s.backlog.nextSweep = now + betweenSweeps
+	var hopeless []*caller
+	for _, c := range s.heavy {
+		if c.began == c.came && now-c.since >= swampedAfter && !c.drawn() && !s.hasHope(now, c) {
+			hopeless = append(hopeless, c)
+		}
+	}
+	for _, c := range hopeless {
+		s.evict(c)
+	}
 }
 
 // draw reports whether a newcomer who was to be turned away has won a draw, and has room.
