@@ -31,3 +31,6 @@ With two replicas dead and one slow disk, the simulation held up to seven before
 
 **What failed.** At first a leader was excused only when every heir had a record. A follower with a short log can win no election, so it never got one, and when each entry took 10 s to send,
 the others passed the lead round for ever. Now a majority is enough, and a leader's own record excuses the first entry of its term.
+
+**The attack on the fix.** Someone else read it for Raft's safety, and found nothing: the forced offer only starts an election. In simulation they found that equally slow links could halt the ledger ([138](bug-138-no-heir-could-lead-on-slow-links.md)),
+that slow flushes gave way too late ([137](bug-137-a-slow-log-gave-way-too-late.md)), and that the first weakness above breaks the 15 s ([135](bug-135-a-leader-excused-for-too-long.md), which is open).

@@ -10,3 +10,5 @@
 
 **What it cost.** After a second split vote in a row, the third try comes after 1.6 to 3.2 s, and not after 0.8 to 1.6. After many fruitless terms a try can take 13 s, even if the disks have just recovered.
 A replica that is only cut off starts no term, so its timeout does not grow.
+
+**The attack on the fix.** It was read together with the jump of terms after an accepted loss, which only slows the ticks until a leader is heard. In simulation, elections on links of up to 0.72 s each way did end, but [their winners were deposed](bug-138-no-heir-could-lead-on-slow-links.md).

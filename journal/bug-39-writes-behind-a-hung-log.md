@@ -10,3 +10,5 @@ It still answers heartbeats. Raft repeats what is lost.
 **The tests.** `TestQueriesElsewhereDoNotFillTheMemoryOfAFollowerWhoseLogHangs` and `TestALogThatHangsCollectsNoWritesForEver`.
 
 **What it cost.** A follower that has dropped entries needs one more round trip to catch up, once its disk answers.
+
+**The attack on the fix.** It was only read. All that it drops is what a network may lose, and no acknowledgement comes sooner. Nothing was found.

@@ -10,3 +10,5 @@
 The search that found this bug also left `TestTheBooksBalanceWhateverTheConstantsAndTheMoves`, which holds the real pool and rules to exact books under random constants.
 
 **What it cost.** A parked call that has become invalid is told so only when there is room for it, or when it expires.
+
+**The attack on the fix.** It was only read. `LargestCall` has every condition on which the rules call a call busy, so no call that is tried can be parked. Nothing was found.

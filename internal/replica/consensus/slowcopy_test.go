@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
 // One entry cannot be asked for in smaller parts.
@@ -53,6 +55,35 @@ func TestTheLogIsKeptForAFollowerThatCopiesAStateAndOnlyUntilItHasCaughtUp(t *te
 		l.run(10 * blockTicks)
 		if kept := len(leader.core.log.entries); kept > 3*w.retain {
 			t.Errorf("the leader still keeps %d entries", kept)
+		}
+	}))
+}
+
+// A replica that lacks the entries after the state that it has copied must copy another, which takes as long.
+func TestTheLogIsKeptHoweverLongACopyTakes(t *testing.T) {
+	bug := known.Bug(t, 38)
+	must(t, play(t, 5, 1, func(w *world) {
+		w.retain = 4
+		newLasting(w).run(20 * blockTicks)
+		slow, leader := w.at(5), w.at(1)
+		w.swapDisk(slow, blankDisk())
+		w.boot(slow)
+		slow.machineHangs = true
+		w.pass(electionTicks, everything)
+		copied := leader.core.saved
+		keptAfterMoreBlocks := func() bool {
+			for range 20 {
+				w.propose(leader, 8)
+				w.pass(1, everything)
+			}
+			return leader.core.log.holds(copied)
+		}
+		if !slow.core.importing || !keptAfterMoreBlocks() {
+			t.Fatalf("the log is not kept even at the start of a copy (%v)", slow.core.importing)
+		}
+		leader.core.now += copyTicks
+		if !keptAfterMoreBlocks() {
+			bug.Errorf("after an hour the log starts after %v, and the state that is on its way ends at %v", leader.core.log.base, copied)
 		}
 	}))
 }

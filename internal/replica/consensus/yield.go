@@ -25,6 +25,8 @@ const (
 	// An entry is overdue once it has taken the leeway since its proposal. The leeway then counts too.
 	// One tick of that is forgiven in each overdueForgiveTicks, so that a lost packet now and then costs no election.
 	defaultLeeway, overdueForgiveTicks = 6, 25
+	// leewaysInABlock is about how many of those one block lasts.
+	leewaysInABlock = 4
 	// promptEntries in a row show that not every leader is slow.
 	promptEntries = 4
 	// recordTicks is how long a record lasts while no leader is prompt. It is about the longest wait for a withdrawal.
@@ -36,6 +38,8 @@ const (
 	shyTicks = 3 * electionTicks
 	// mostDoublings bounds how far the time for an election grows. By then it covers two flushes that are almost hangs.
 	mostDoublings = 3
+	// A new leader that is not soon answered gives Raft one tick in unansweredPace. So it waits for about two timeouts and a half.
+	unansweredPace = 4
 )
 
 // fitness travels with each heartbeat, and with each answer to one. Times are in ticks.
@@ -78,7 +82,9 @@ type pace struct {
 // reign is what a leader knows of its own term. It is zero in a replica that does not lead.
 type reign struct {
 	term      uint64
+	began     uint64
 	followers map[ID]*follower
+	answered  bool // A majority has answered a heartbeat.
 	// The entry at watched has been waiting for so many ticks to be applied. The one at passed is the last that was.
 	watched, passed uint64
 	waited          int
@@ -109,9 +115,20 @@ func (c *core) tickRaft() {
 	fruitless := max(s.GetTerm()-c.pace.ledTerm, 1) - 1
 	// To stand for election takes a write, and a log that hangs must not collect those for ever.
 	clogged := s.Lead == raft.None && len(c.unstored) >= maxUnstored
-	if c.now%(1<<min(fruitless, mostDoublings)) == 0 && !clogged {
+	if c.now%(1<<min(fruitless, mostDoublings)) == 0 && !clogged && !c.awaitsFirstAnswers() {
 		c.raft.Tick()
 	}
+}
+
+// awaitsFirstAnswers reports whether a new leader keeps this tick from Raft, which deposes a leader that no majority has answered
+// for one timeout. An old leader on slow links has answers on their way all the time, but its heir must wait a round trip for the first.
+func (c *core) awaitsFirstAnswers() bool {
+	if !c.leads() {
+		return false
+	}
+	r := &c.reign
+	r.answered = r.answered || len(c.heard())+1 >= c.quorum()
+	return !r.answered && c.now > r.began+electionTicks/2 && c.now%unansweredPace != 0
 }
 
 func (c *core) tickPace() {
@@ -140,7 +157,7 @@ func (c *core) leads() bool {
 	case s.RaftState != raft.StateLeader:
 		c.reign = reign{}
 	case c.reign.term != s.GetTerm():
-		c.reign = reign{term: s.GetTerm(), followers: make(map[ID]*follower), passed: c.done.Index}
+		c.reign = reign{term: s.GetTerm(), began: c.now, followers: make(map[ID]*follower), passed: c.done.Index}
 		c.pace.behind = 0
 	}
 	return c.reign.term != 0
@@ -247,7 +264,10 @@ func (c *core) yieldIfLate() {
 	if overdue && !r.charged {
 		r.charged, r.overdue = true, r.overdue+leeway
 	}
-	r.late, r.overdue = addUp(r.late, late, c.now%forgiveTicks == 0), addUp(r.overdue, overdue, c.now%overdueForgiveTicks == 0)
+	// A log that takes longer over a flush than a block lasts holds up only some entries, since a leader runs
+	// a little ahead of it. Those would add up too slowly, so all the time for which such a log is busy counts.
+	outrun := len(c.unstored) > 0 && c.pace.storing.value() > max(leewaysInABlock*leeway, aboutAs(max(p.storing, p.record)))
+	r.late, r.overdue = addUp(r.late, late, c.now%forgiveTicks == 0), addUp(r.overdue, overdue || outrun, c.now%overdueForgiveTicks == 0)
 	switch {
 	case c.hang != nil:
 		c.handOver("its disk hangs")
@@ -255,6 +275,8 @@ func (c *core) yieldIfLate() {
 		c.giveWay("it is slow to apply what is committed")
 	case overdue && r.overdue == stallTicks:
 		c.giveWay("its entries take too long to be committed and applied")
+	case outrun && r.overdue == stallTicks:
+		c.giveWay("its log is slower than the blocks come")
 	}
 	// Raft waits until the heir has every entry, and this leader may be unable to send them.
 	if r.heir != 0 && c.now == r.offeredAt+electionTicks/2 {

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
 // fifteenSeconds is in ticks at the reference constants.
@@ -81,7 +83,9 @@ func TestEveryLeaderInTurnGivesWayWithinFifteenSeconds(t *testing.T) {
 		"its links take 0.4 s each way": func(l *lasting, id ID) {
 			l.lag = func(p packet) int { return map[bool]int{true: 5}[touches(p, id)] }
 		},
-		"it takes 1 s to apply": func(l *lasting, id ID) { l.apply[id] = 12 },
+		"it takes 1 s to apply":  func(l *lasting, id ID) { l.apply[id] = 12 },
+		"its flushes take 2.4 s": func(l *lasting, id ID) { l.flush[id] = 30 },
+		"its flushes take 3 s":   func(l *lasting, id ID) { l.flush[id] = 38 },
 	} {
 		for seed := range uint64(2) {
 			err := play(t, 5, seed, func(w *world) {
@@ -91,6 +95,7 @@ func TestEveryLeaderInTurnGivesWayWithinFifteenSeconds(t *testing.T) {
 				for range 8 {
 					l.lag = func(packet) int { return 0 }
 					clear(l.apply)
+					clear(l.flush)
 					l.run(8 * blockTicks)
 					fault(l, l.leader().id)
 					l.run(fifteenSeconds)
@@ -102,6 +107,38 @@ func TestEveryLeaderInTurnGivesWayWithinFifteenSeconds(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestOneSlowFlushCostsNoElection(t *testing.T) {
+	must(t, play(t, 5, 1, func(w *world) {
+		l := newLasting(w)
+		l.run(8 * blockTicks)
+		old := l.leader()
+		l.flush[old.id] = stallTicks - electionTicks
+		l.run(2*blockTicks - 1)
+		clear(l.flush)
+		l.run(20 * blockTicks)
+		if l.leader() != old {
+			t.Error("it has given way")
+		}
+	}))
+}
+
+// Every link is slow for long enough that a leader is excused, and then only that leader's stay so.
+func TestALeaderGivesWayOnceTheOthersLinksHaveRecovered(t *testing.T) {
+	bug := known.Bug(t, 135)
+	must(t, play(t, 5, 1, func(w *world) {
+		l := newLasting(w)
+		l.lag = func(packet) int { return 6 }
+		l.run(60 * blockTicks)
+		slow := l.leader().id
+		l.lag = func(p packet) int { return map[bool]int{true: 6}[touches(p, slow)] }
+		l.run(fifteenSeconds)
+		const blocks = 60
+		if made := l.run(blocks * blockTicks); made < blocks*93/100 {
+			bug.Errorf("after 15 s, %d ticks in the time of %d blocks", made, blocks)
+		}
+	}))
 }
 
 func TestALeaderWhoseDiskHangsGivesWayAtOnceHoweverSlowTheOthersAre(t *testing.T) {
@@ -139,4 +176,28 @@ func TestALogThatHangsCollectsNoWritesForEver(t *testing.T) {
 		hung.diskHangs = false
 		w.recover()
 	}))
+}
+
+// The links grow slow by degrees, until an answer takes longer than the election timeout. That costs the first leader its lead.
+func TestReplicasWhoseLinksAreAllSlowerThanTheTimeoutKeepALeader(t *testing.T) {
+	for _, most := range []int{5, 6, 8, 9} {
+		for seed := range uint64(3) {
+			err := play(t, 5, seed, func(w *world) {
+				l := newLasting(w)
+				lag := 0
+				l.lag = func(packet) int { return lag }
+				for ; lag < most; lag++ {
+					l.run(electionTicks)
+				}
+				l.run(40 * blockTicks)
+				settled := len(w.leaders)
+				if made := l.run(40 * blockTicks); made < 20 || len(w.leaders) > settled {
+					fail(errSlow, "%d elections and %d ticks in the time of 40 blocks", len(w.leaders)-settled, made)
+				}
+			})
+			if err != nil {
+				t.Errorf("links of %d ticks each way, seed %d: %v", most, seed, err)
+			}
+		}
+	}
 }
