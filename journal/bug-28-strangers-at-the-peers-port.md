@@ -32,3 +32,7 @@ is a matter of tries. A replica that has a new key and a damaged genesis too doe
 
 **What we did not take.** A trial rationed only the addresses at which no peer had been reached, which a stranger at a peer's address passes. Another kept the
 last 1,024 callers, so a flood pushed true peers out. One secret for the whole chain would need no notices, but the holder of a replaced key would keep it for ever.
+
+**The attack on the fix.** Five real replicas each had about 3,000 calls a second from one stranger: forged knocks with the true salt and a hello, handshakes that he never finished, and single bytes.
+No gap between blocks was over 3 s by a clock of whole seconds. A restarted replica, a wiped one and then all five were each ready in about a second, and one held 373 files. That flood did not fill the kernel's queue, so the weakness above was not tested.
+`FuzzWhatAStrangerSendsAPeer` and `FuzzParseMessage` found nothing in a minute each.
