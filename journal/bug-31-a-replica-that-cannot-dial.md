@@ -17,3 +17,5 @@ A leader hands over after 4 s in which no majority can forward to it, or answers
 **What failed.** The first form took any end of file for the leader's answer. A handshake that the path cuts short ends in one too, so that follower would never have been cut off.
 
 **What is left.** A follower that cannot fetch from the other followers, and can reach its leader, stays ready. It gets all that it needs from the leader.
+
+**The attack on the fix.** It was only read. Followers that are behind, or heard late, still count among those that can forward. That can keep a leader which two followers cannot forward to, but callers can still bring their moves to the leader itself.

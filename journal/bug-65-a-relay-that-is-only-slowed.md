@@ -12,3 +12,6 @@ That still carries the answers to a few lies. Thousands need megabytes in each r
 - A higher floor. When 200 seats fill a gigabit, each has about 300 KB in that time, and a lane needs 2 MB. So any floor that protects a lane lets liars depose a sound leader.
 - A floor that rises while the link is idle. A turn is several bursts, each earned by the last, and the path can delay each by less than one lost packet would.
 - Stopping the round's clock while a tunnel is behind its account. This looks right, since it charges the delay to the path whatever its size. It needs a bound on what one bad follower, or a liar far away, can then add to the wait.
+
+A second reader did not build the last either. The clock would have to follow the lag of the best majority of followers, or one bad follower could hold it, and a follower that carries no tunnel has no lag to measure.
+An account may itself be 480 ms old ([bug 131](bug-131-accounts-that-were-held-back.md)), and a relay can be delayed by that much more.

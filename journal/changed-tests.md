@@ -204,3 +204,8 @@ Two changes were made to `yield_test.go` after it failed, before it was committe
 - A leader whose flushes take 3 s was dropped. That **hid [bug 137](bug-137-a-slow-log-gave-way-too-late.md)**. The case is back with the same limits, and the system is mended.
 - "Two are dead and one is slow" was allowed 10 elections for 2. That is **weaker**, and stays so. Two seeds showed two and three changes of leader, with more terms between them, since a vote takes 2 s to store. They settled within 70 s.
   Only two replicas are sound there, so no promise of time applies, and the test still wants no election afterwards.
+
+## A leader's duties (bugs 3, 31, 130 and 131)
+
+- The cluster in `internal/replica/consensus/cluster_test.go` gives each member `Tunnel: obey`. A second person has checked it: no older test opens a tunnel, so none is affected. They also found the scripts in `tools/peerfaults` and `streamsonly_test.go` identical to the first reproductions.
+- `deaf-leader` has since gained a mode, `behind`, and its other modes are the same. The accounts that `duties_test.go` makes up now fill in the new field `Echo`, and no assertion changed. Nobody else has checked these two changes yet.

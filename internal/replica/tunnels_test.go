@@ -245,3 +245,33 @@ func TestALeaderKeepsItsTicksAndItsLeadBesideTwoBadFollowers(t *testing.T) {
 		})
 	}
 }
+
+// keepBehind hangs the disks of some followers until the test ends. They still hear their leader, and answer it.
+func (c *cluster) keepBehind(followers ...*member) {
+	for _, m := range followers {
+		m.hung.Lock()
+		c.t.Cleanup(m.hung.Unlock)
+	}
+	for _, m := range followers {
+		c.awaitServing(m, false)
+	}
+}
+
+// The two followers that carry the log cannot relay, and the other two are kept behind. See tools/peerfaults/deaf-leader.
+func TestFollowersThatAreBehindDoNotLetALeaderTickWithoutTheSeat(t *testing.T) {
+	c, setMeddling := startMeddled(t)
+	leader, followers := c.roles()
+	c.network.SetRule(func(from, to string) bool { return from != "seat" || to != leader.name })
+	setMeddling(from(1, true, cutOff), leader, followers[:2]...)
+	c.keepBehind(followers[2:]...)
+	c.ticksUntilClaimed(followers[0])
+}
+
+// No tunnel fails, so nothing would stop the ticks if the follower refused.
+func TestAFollowerThatIsBehindStillRelays(t *testing.T) {
+	c, _ := startMeddled(t)
+	leader, followers := c.roles()
+	c.network.SetRule(func(from, to string) bool { return from != "seat" || to == followers[0].name })
+	c.keepBehind(followers[0])
+	c.ticksUntilClaimed(leader)
+}

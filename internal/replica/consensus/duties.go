@@ -36,9 +36,11 @@ type account struct {
 type accountHeader struct {
 	Term  uint64
 	Nonce nonce // It changes when the sender restarts.
-	// The rest is a follower's. It has seen so many failures of tunnels in this term, and it may be unable to forward now.
-	Failures      uint64
-	CannotForward bool
+	// Stamp is the sender's count of ticks in this term, and Echo the last that it has had from the receiver. So a leader can tell how old an account is.
+	Stamp, Echo uint64
+	// The rest is a follower's. It has seen so many failures of tunnels in this term, it may be unable to forward now, and its ledger may be out of date.
+	Failures              uint64
+	CannotForward, Behind bool
 }
 
 type tunnelAccount struct {
@@ -72,7 +74,8 @@ func leastShare(linkRate float64, tickEvery time.Duration) uint64 {
 // duties is what a replica knows, in one term, of the work between itself and each peer. It reads no clock.
 type duties struct {
 	term   uint64
-	leader ID // It is zero until the term's leader is known, and stays though that falls silent.
+	now    uint64 // So many ticks have passed in this term.
+	leader ID     // It is zero until the term's leader is known, and stays though that falls silent.
 	peers  map[ID]*peerDuties
 	// failures counts those of this follower's tunnels to its leader.
 	failures uint64
@@ -141,6 +144,7 @@ func (d *duties) tunnelFailed(peer ID, dialled bool) (news bool) {
 
 // tick returns why the lead should be handed over now, or nil.
 func (d *duties) tick(leading bool) error {
+	d.now++
 	for _, p := range d.peers {
 		p.failed = max(p.failed-1, 0)
 		if leading {
@@ -174,7 +178,13 @@ func (d *duties) unfit() error {
 }
 
 func (d *duties) relayable() bool {
-	return d.majority(func(p *peerDuties) bool { return p.failed == 0 || !d.alarmed })
+	return d.majority(func(p *peerDuties) bool { return !d.alarmed || d.vouches(p) })
+}
+
+// vouches reports whether a follower's word shows that a seat could be relayed through it. That it tells of no failure is not enough.
+// If it is behind, it may not know the seat's key, and so would never try. If its account is old, the path may be holding back the next.
+func (d *duties) vouches(p *peerDuties) bool {
+	return p.failed == 0 && !p.last.Behind && d.now <= p.last.Echo+overdueTicks
 }
 
 // majority counts this replica, and the peers for which something works. One that is silent does not count, or a path could hide its word.
@@ -234,6 +244,13 @@ func (m *Member) SetForwarding(term uint64, works bool) {
 	}
 }
 
+// SetBehind says whether this replica's ledger may be out of date.
+func (m *Member) SetBehind(behind bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.behind = behind
+}
+
 // SetFetching says whether enough peers answer the requests that this replica makes as the leader of a term.
 func (m *Member) SetFetching(term uint64, works bool) {
 	m.mu.Lock()
@@ -284,7 +301,10 @@ func (m *Member) tickDuties(c *core) {
 	leading := view.Leader == m.id
 	for _, id := range c.peers {
 		if leading || id == view.Leader {
-			c.send(id, account{accountHeader{d.term, c.nonce, d.failures, d.cannotForward}, sent[id]})
+			c.send(id, account{accountHeader{
+				Term: d.term, Nonce: c.nonce, Stamp: d.now, Echo: d.peers[id].last.Stamp,
+				Failures: d.failures, CannotForward: d.cannotForward, Behind: m.behind,
+			}, sent[id]})
 		}
 	}
 	if why := d.tick(leading); why != nil {

@@ -38,6 +38,7 @@ func TestALeaderIsUnfitOnlyWhenThoseForWhichADutyWorksAreNoMajority(t *testing.T
 				if h != nil {
 					told := *h
 					told.Failures *= uint64(tick) // The seat calls again and again.
+					told.Echo = d.now
 					d.hear(ID(i+2), told)
 				}
 			}
@@ -56,7 +57,7 @@ func TestALeaderIsUnfitOnlyWhenThoseForWhichADutyWorksAreNoMajority(t *testing.T
 func (d *duties) play(ticks int, heard ...ID) {
 	for range ticks {
 		for _, id := range heard {
-			d.hear(id, accountHeader{Term: 1, Nonce: 1})
+			d.hear(id, accountHeader{Term: 1, Nonce: 1, Echo: d.now})
 		}
 		_ = d.tick(true)
 	}
@@ -69,7 +70,7 @@ func TestATunnelsFailureCountsUntilItsFollowerRestartsOrLongAfter(t *testing.T) 
 	}{
 		"soon after":      {func(d *duties) { d.play(rememberTicks-1, 2, 3) }, false},
 		"long after":      {func(d *duties) { d.play(rememberTicks, 2, 3) }, true},
-		"after a restart": {func(d *duties) { d.hear(2, accountHeader{Term: 1, Nonce: 2}) }, true},
+		"after a restart": {func(d *duties) { d.hear(2, accountHeader{Term: 1, Nonce: 2, Echo: d.now}) }, true},
 	} {
 		d := newDuties(1, []ID{2, 3})
 		d.play(1, 2, 3)
@@ -94,6 +95,33 @@ func TestAnOldFailureStopsNoTickWhenTwoOtherFollowersDie(t *testing.T) {
 	d.play(stallTicks, 2, 3)
 	if d.relayable() {
 		t.Error("the last way has failed, and the leader may still tick")
+	}
+}
+
+// Two followers carry the log, and tell that their tunnels fail. The other two tell of no failure.
+func TestOnlyAFollowerThatIsCurrentAndPromptVouchesForItsLeader(t *testing.T) {
+	for name, c := range map[string]struct {
+		failures  uint64 // The first two tell of so many more in each tick.
+		behind    bool
+		age       uint64 // The path holds back the accounts of the other two, until they are so many ticks old.
+		relayable bool
+	}{
+		"they are sound":                    {1, false, 3, true},
+		"they are behind":                   {1, true, 0, false},
+		"their accounts are held back":      {1, false, 100, false},
+		"nothing fails, though all is slow": {0, true, 100, true},
+	} {
+		d := newDuties(1, []ID{2, 3, 4, 5})
+		for tick := range uint64(200) {
+			for id := ID(2); id <= 3; id++ {
+				d.hear(id, accountHeader{Term: 1, Echo: d.now, Failures: tick * c.failures})
+				d.hear(id+2, accountHeader{Term: 1, Echo: d.now - min(c.age, tick/2), Behind: c.behind})
+			}
+			_ = d.tick(true)
+		}
+		if d.relayable() != c.relayable {
+			t.Errorf("when %s, relayable is %v", name, d.relayable())
+		}
 	}
 }
 
@@ -148,7 +176,7 @@ func TestATunnelThatCannotCarryALaneIsHeldUp(t *testing.T) {
 }
 
 func TestAnAccountSurvivesTheWire(t *testing.T) {
-	sent := account{accountHeader{7, 8, 9, true}, []tunnelAccount{{1, 2}, {3, 4}}}
+	sent := account{accountHeader{7, 8, 5, 6, 9, true, true}, []tunnelAccount{{1, 2}, {3, 4}}}
 	b, err := appendMessage(nil, sent)
 	must(t, err)
 	if got, err := parseMessage(b); err != nil || !reflect.DeepEqual(got, sent) {
