@@ -76,6 +76,7 @@ func openAppliedChain(ctx context.Context, l *ledger.Ledger, onDisk *archive.Arc
 		return nil, err
 	}
 	from := l.Height()
+	onDisk.Expect(l.Head(), a.mark)
 	err = onDisk.Replay(func(b *chain.Block, r archive.Marked) error {
 		if l.Height() > 0 && b.Parent != l.Head().Hash() {
 			return archive.ErrOffChain

@@ -53,3 +53,52 @@ func TestADiskFromBeforeAnAcceptedLossRejoinsWhileTheLogsStillReachBack(t *testi
 		}
 	}
 }
+
+// The old disk's chain is the longer, so its replica waits behind its gate, and meanwhile offers its blocks to whoever refills (bug 115).
+func TestAReplicaThatRefillsTakesNoBlockFromADiskFromBeforeAnAcceptedLoss(t *testing.T) {
+	c := startCluster(t, 5, testConstants())
+	withdraw := func(amount uint64, members ...*member) chain.Receipt {
+		receipt, err := c.dial(members...).Deliver(c.ctx, c.sign(1, chain.Withdraw{To: account(2), Amount: amount}))
+		must(t, err)
+		return receipt
+	}
+	lost, survivors := c.members[:3], c.members[3:]
+	c.awaitBlocks(5)
+	c.cutPower(survivors...)
+	undone := withdraw(1, lost...)
+	emptied, old := lost[0], lost[1] // A replica asks the next one first.
+	c.blocks(c.dial(old), undone.Height+200)
+	for _, m := range lost {
+		m.stop()
+	}
+	oldDisk := old.disk
+	for _, m := range lost {
+		m.disk = vfs.NewCrashableMem()
+	}
+	for _, m := range c.members {
+		c.start(m)
+	}
+	c.acceptLoss(survivors[0])
+	saved := withdraw(2)
+	c.blocks(c.dial(survivors[0]), saved.Height+20)
+
+	c.restart(old, oldDisk)
+	c.await("the old disk to be read", func() bool {
+		status, _ := once(old).Replica(c.ctx, &api.ReplicaRequest{})
+		return status.GetHeight() > 0
+	})
+	c.restart(emptied, vfs.NewCrashableMem())
+	c.awaitServing(emptied, true)
+	if answer, _ := once(emptied).Move(c.ctx, &api.MoveRequest{Id: undone.ID.String()}); answer.GetMove() != nil {
+		t.Error("it confirms a withdrawal that was given up")
+	}
+	if _, err := c.dial(emptied).Move(c.ctx, saved.ID); err != nil {
+		t.Errorf("it denies a withdrawal that was saved: %v", err)
+	}
+	theirs := c.blocks(c.dial(survivors[0]), saved.Height+20)
+	for i, b := range c.blocks(c.dial(emptied), saved.Height+20) {
+		if b.Header != theirs[i].Header {
+			t.Fatalf("it serves another block %d", b.Height)
+		}
+	}
+}

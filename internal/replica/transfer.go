@@ -49,6 +49,7 @@ func (a *appliedChain) Import(exported []byte) error {
 			return fmt.Errorf("setting aside what this replica held before an accepted loss: %w", err)
 		}
 	}
+	a.archive.Expect(next.Head(), snapshot.Mark)
 	// A validator that has lost its disk needs no message from before the recorded state.
 	recorded, _ := next.Epoch(next.RecordedEpoch()) // The genesis has no epoch, and closed at height 0.
 	a.log.Info("fetching blocks from the peers", "from", recorded.ClosedAt+1, "to", snapshot.Height)

@@ -10,12 +10,15 @@ import (
 )
 
 // An accepted loss gives up blocks that were committed. They pass their digests, and may come back
-// on an old disk, in one file of a backup, or from a peer that has such a disk. Three rules keep them out.
+// on an old disk, in one file of a backup, or from a peer that has such a disk. Four rules keep them out.
 //
 // The index holds each block's hash and its parent's, and is built anew as soon as it
 // disagrees with a block of the chain. A stored block is served only if the index agrees with it.
 //
-// A block is indexed only if it is the parent of the next, where that is known.
+// A block is indexed only if it is the ledger's head, or the parent of the next, where that is known.
+//
+// On a chain that has ever accepted a loss, any peer may have a disk from before it. So a
+// peer's block is taken there only when the hashes lead to it from above.
 //
 // Once the archive has reason to doubt its old blocks, it notes an anchor, which is a block of the
 // chain. From there down, a block is believed only when the hashes lead to it from above. Nothing
@@ -30,6 +33,26 @@ var errUntied = errors.New("nothing ties the block to the ledger's chain yet")
 type anchor struct {
 	height uint64
 	hash   chain.Hash
+}
+
+// chainHead is the highest block that the ledger has, or is about to move to. It is kept only in memory.
+type chainHead struct {
+	anchor
+	afterLoss bool // The chain has accepted a loss, at or below this block.
+}
+
+// Expect names the ledger's head, or the snapshot to which it is about to move, so that the blocks below can be tied to that.
+func (a *Archive) Expect(head chain.Header, at Mark) {
+	a.head.Store(&chainHead{anchor{head.Height, head.Hash()}, at.Era() > 0})
+}
+
+// doubtsPeersUpTo is the highest block that is taken from a peer only when the hashes lead to it. It is 0 if there is none.
+func (a *Archive) doubtsPeersUpTo() uint64 {
+	head, anchored := a.head.Load(), a.notes.anchor().height
+	if head.afterLoss {
+		return max(head.height, anchored)
+	}
+	return anchored
 }
 
 // links is what the index knows of a block's place in the chain.
@@ -85,6 +108,9 @@ func (a *Archive) checkTie(h chain.Header) error {
 
 // expectedHash is the hash that the chain has at a height, if the archive knows it.
 func (a *Archive) expectedHash(height uint64) (hash chain.Hash, known bool) {
+	if head := a.head.Load(); head.height == height {
+		return head.hash, true
+	}
 	// What an earlier process indexed beyond the ledger's height stays in doubt until the ledger gets there.
 	child := a.links(height + 1)
 	if child.known && (height < a.Height() || len(a.wantedIn(only(height+1))) == 0) {

@@ -94,6 +94,32 @@ func TestOldBlocksBeyondAGapThatNoPeerFillsAreNotBelieved(t *testing.T) {
 	}
 }
 
+// The first peer has a disk from before the loss, whose chain is longer than the ledger's, or ends just below its head (bug 115).
+func TestAnEmptyArchiveTakesNoBlockThatWasGivenUpFromAPeer(t *testing.T) {
+	h, old := newHistory(), givenUp(300)
+	for _, lacks := range []Range{{}, {historyBlocks - 50, historyBlocks}} {
+		a := open(t, vfs.NewCrashableMem())
+		head := h.record(historyBlocks).Mark
+		head.Term = 1 << 40 // A term of a later era.
+		a.Expect(h[historyBlocks-1].Header, head)
+		if a.Mend(t.Context(), Range{1000, historyBlocks}, []Peer{old.peer(lacks)}) == nil {
+			t.Error("the peer with the old disk was enough")
+		}
+		if _, err := a.Read(1100); err == nil {
+			t.Error("it serves a block that was given up")
+		}
+		a.Reach(historyBlocks)
+		stop := keep(t, a, old.peer(lacks), h.peer(Range{}))
+		awaitLacking(t, a, 0)
+		stop()
+		if n := h.question(t, a); n > 0 {
+			t.Errorf("%d questions go unanswered", n)
+		}
+		old.expectNoMoveFrom(t, a, 300)
+		must(t, a.Close())
+	}
+}
+
 func TestAFileOrAnIndexFromBeforeAnAcceptedLossIsNotBelieved(t *testing.T) {
 	h, old := newHistory(), givenUp(300)
 	for _, taken := range []string{"/archive/blocks/000000000000.blocks", "/archive/index"} {
