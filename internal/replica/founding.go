@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -37,6 +38,9 @@ func wordIn(dir string, replica uint8) wordFile {
 	return wordFile(filepath.Join(dir, fmt.Sprint("replica-", replica)))
 }
 
+// stub is the path of what a spent word leaves behind, by which a copy of that word is known if one comes back.
+func (w wordFile) stub() string { return string(w) + ".spent" }
+
 func (c Config) foundingDir() string {
 	return cmp.Or(c.FoundingDir, filepath.Join(c.Credentials, "..", FoundingDir))
 }
@@ -49,7 +53,12 @@ func GiveWord(dir string, id chain.ID, replica uint8) error {
 	word.U8(wordFormat)
 	word.B32(id)
 	word.U64(uint64(time.Now().Unix()))
-	if err := storage.Write(storage.Forgiving{FS: vfs.Default}, string(wordIn(dir, replica)), word); err != nil {
+	disk, file := storage.Forgiving{FS: vfs.Default}, wordIn(dir, replica)
+	err := os.RemoveAll(file.stub()) // Two words of the same second are alike.
+	if err == nil {
+		err = storage.Write(disk, string(file), word)
+	}
+	if err != nil {
 		return fmt.Errorf("writing the word of replica %d: %w", replica, err)
 	}
 	return nil
@@ -75,7 +84,8 @@ func Found(cfg Config) (string, error) {
 func (w wordFile) holds(id chain.ID, now time.Time, log *slog.Logger) bool {
 	word, err := storage.Read(vfs.Default, string(w))
 	if err == nil {
-		err = checkWord(word, id, now)
+		spent, _ := storage.Read(vfs.Default, w.stub()) // There is none before the first start.
+		err = checkWord(word, spent, id, now)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		log.Warn("ignoring the word to found the chain", "file", w, "error", err)
@@ -83,7 +93,7 @@ func (w wordFile) holds(id chain.ID, now time.Time, log *slog.Logger) bool {
 	return err == nil
 }
 
-func checkWord(word []byte, id chain.ID, now time.Time) error {
+func checkWord(word, spent []byte, id chain.ID, now time.Time) error {
 	r := wire.NewReader(word)
 	format, named, given := r.U8(), chain.ID(r.B32()), time.Unix(int64(r.U64()), 0)
 	switch {
@@ -91,6 +101,8 @@ func checkWord(word []byte, id chain.ID, now time.Time) error {
 		return wire.CheckVersion("the word", format, wordFormat)
 	case named != id:
 		return fmt.Errorf("it is for chain %s", named)
+	case bytes.Equal(word, spent):
+		return errors.New("it is a copy of one that has been spent; delete it wherever it is kept")
 	case now.Sub(given).Abs() > wordLifetime:
 		return fmt.Errorf("it was given on %s, and has lapsed", given.Format(time.DateOnly))
 	}
@@ -105,6 +117,10 @@ func (w wordFile) spend() error {
 		// An earlier process may have died between deleting and syncing. A directory that is missing or read-only needs no sync.
 		_ = storage.SyncDir(vfs.Default, filepath.Dir(path))
 		return nil //nolint:nilerr // A word that cannot be seen cannot be used either.
+	}
+	word, err := storage.Read(vfs.Default, path)
+	if err == nil {
+		_ = storage.Write(vfs.Default, w.stub(), word) // It is deleting that spends the word, and that needs no room.
 	}
 	err = os.Remove(path)
 	if err == nil {

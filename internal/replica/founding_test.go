@@ -31,6 +31,26 @@ func TestAWordCountsOnceForItsOwnChainAndReplicaAndThenLapses(t *testing.T) {
 	}
 }
 
+// An operator's tools may copy a replica's settings to its machine again, with the word that init wrote (bug 116).
+func TestASpentWordThatIsCopiedBackDoesNotCount(t *testing.T) {
+	dir, id, log := t.TempDir(), chain.ID{1}, slog.New(slog.DiscardHandler)
+	must(t, GiveWord(dir, id, 2))
+	word := wordIn(dir, 2)
+	kept, err := os.ReadFile(string(word))
+	must(t, err)
+	for range 2 {
+		must(t, word.spend())
+		must(t, os.WriteFile(string(word), kept, 0o600))
+		if word.holds(id, time.Now(), log) {
+			t.Error("it counts again")
+		}
+	}
+	must(t, GiveWord(dir, id, 2))
+	if !word.holds(id, time.Now(), log) {
+		t.Error("a new word does not count")
+	}
+}
+
 func TestAWordThatCannotBeDeletedIsNotTakenForSpent(t *testing.T) {
 	word := wordIn(t.TempDir(), 1)
 	must(t, os.MkdirAll(filepath.Join(string(word), "even root cannot remove its parent"), 0o755))

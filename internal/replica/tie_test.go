@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"errors"
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -83,9 +86,9 @@ func TestAReplicaThatRefillsTakesNoBlockFromADiskFromBeforeAnAcceptedLoss(t *tes
 	c.blocks(c.dial(survivors[0]), saved.Height+20)
 
 	c.restart(old, oldDisk)
-	c.await("the old disk to be read", func() bool {
+	c.await("the replica to say that its disk is from before the loss", func() bool {
 		status, _ := once(old).Replica(c.ctx, &api.ReplicaRequest{})
-		return status.GetHeight() > 0
+		return status.GetServing() || strings.Contains(status.GetWhy(), "from before an accepted loss")
 	})
 	c.restart(emptied, vfs.NewCrashableMem())
 	c.awaitServing(emptied, true)
@@ -99,6 +102,41 @@ func TestAReplicaThatRefillsTakesNoBlockFromADiskFromBeforeAnAcceptedLoss(t *tes
 	for i, b := range c.blocks(c.dial(emptied), saved.Height+20) {
 		if b.Header != theirs[i].Header {
 			t.Fatalf("it serves another block %d", b.Height)
+		}
+	}
+}
+
+func TestNothingInMemoryOutlastsAnAcceptedLoss(t *testing.T) {
+	t.Parallel()
+	g := testGenesis(t, testConstants())
+	old, current := openOn(t, vfs.NewCrashableMem(), g), openOn(t, vfs.NewCrashableMem(), g)
+	extend(t, old, 10, 3)
+	extend(t, current, 12, 1)
+	rates := func(s *appliedChain) string {
+		blocks, err := s.summaries.upTo(10, g.Constants, s.blocks)
+		must(t, err)
+		return fmt.Sprint(blocks)
+	}
+	old.blocks.applied.blocks.Remove(5) // Block 5 is then read from the disk, into the other cache.
+	_, err := old.blocks.decoded(5)
+	must(t, err)
+	snapshot := current.snapshot()
+	snapshot.Term = 1 << 40 // This is a term of a later era.
+
+	must(t, fetchFrom(t, old, peerOf(current)).Import(snapshot.Encode()))
+	old.fillInboxes(t.Context())
+	if got, want := old.inboxes.Len(1), current.inboxes.Len(1); got != want {
+		t.Errorf("its inbox has %d messages, and the ledger's %d", got, want)
+	}
+	if rates(old) != rates(current) {
+		t.Error("its rates are of the blocks that were given up")
+	}
+	for height := uint64(1); height <= 12; height++ {
+		got, err1 := old.blocks.decoded(height)
+		want, err2 := current.blocks.decoded(height)
+		must(t, errors.Join(err1, err2))
+		if got.Header != want.Header {
+			t.Errorf("it serves the block %d that was given up", height)
 		}
 	}
 }

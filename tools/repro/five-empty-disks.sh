@@ -1,19 +1,23 @@
 #!/bin/bash
 # A chain saves a payment. Then all five replicas start on empty directories, as when their disks are not mounted.
-# They must wait, and go on from where they were once the disks are back.
+# They must wait, even if the words that init wrote have been copied to them again (bug 116), and go on from where they were once the disks are back.
 . "$(dirname "$0")/lib.sh"
 found
+tar cf words.tar cluster/replica?/founding
 for name in $replicas; do start $name; done
 for port in 7401 7402 7403 7404 7405; do await "port $port to be ready" 30 "ready $port" || exit 2; done
 kestrel withdraw 1.00 --yes >>withdraw.log 2>&1 || exit 2
 height=$(status height)
-stop $replicas
-for name in $replicas; do start $name --data-dir "unmounted/$name"; done
-if await "a second founding" 10 'ready 7401'; then
-  say "THE CHAIN WAS FOUNDED AGAIN"
-  exit 1
-fi
-say "replica 1 says: $(curl -s 127.0.0.1:7401/readyz)"
+for words in spent "copied back"; do
+  stop $replicas
+  [ "$words" = spent ] || tar xf words.tar
+  for name in $replicas; do start $name --data-dir "unmounted/$name"; done
+  if await "a second founding" 10 'ready 7401'; then
+    say "THE CHAIN WAS FOUNDED AGAIN, with the words $words"
+    exit 1
+  fi
+  say "with the words $words, replica 1 says: $(curl -s 127.0.0.1:7401/readyz)"
+done
 stop $replicas
 for name in $replicas; do start $name; done
 await "the ledger to go on from block $height" 30 '[ $(status height) -gt $height ]'

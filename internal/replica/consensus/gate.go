@@ -339,6 +339,10 @@ func (c *core) term() uint64 { return max(c.view().Term, c.log.last().Term) }
 // waiting says why the gate is shut.
 func (c *core) waiting() string {
 	g := c.gate
+	if c.done.Era() < g.goal.last.Era() && c.done.Index >= g.goal.last.Index {
+		return "its disk is from before an accepted loss, and it waits until the ledger's new chain is longer than its own: " +
+			"to rejoin at once, keep a copy of that disk and start it with an empty one"
+	}
 	switch g.phase {
 	case phaseFetching:
 		return fmt.Sprintf("fetching entries %d to %d from replica %d", g.asked.After.Index+1, g.goal.last.Index, g.goal.source)

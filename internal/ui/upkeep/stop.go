@@ -56,9 +56,13 @@ type Condition struct {
 // Advise asks all the replicas of a client how they stand. It takes a block time or two.
 // An error means that the plan names no replica of one chain.
 func Advise(ctx context.Context, ledger *client.Client, stop Stop) (Advice, error) {
-	answers, _ := survey(ctx, ledger) // The advice says who is silent.
+	answers, failures := survey(ctx, ledger) // The advice says who is silent.
 	if len(answers) == 0 {
-		return stop.judge(nil, 0)
+		advice, err := stop.judge(nil, 0)
+		if len(failures) > 0 { // When all are silent the fault is often the caller's, such as a missing --ca.
+			advice.Why += fmt.Sprintf(" (at the first address: %v)", failures[0])
+		}
+		return advice, err
 	}
 	var newest uint64
 	for _, a := range answers {
