@@ -21,3 +21,6 @@ A first run that is killed starts again from nothing. A replica's start looks fo
 **What was rejected.** No order of writes in place is safe: a backup that stops between its old last block and its new one names a state that has been deleted everywhere.
 Holding back one block as the commit leaves later blocks beyond a gap, and after a restore those belong to another history. Swapping whole directories needs
 hard links or an exchanging rename, which network file systems often lack.
+
+**The attack on the fix.** On five real processes with TLS, the runbook's backup restored one replica, and then a ledger that had lost every disk. Three replicas on backups keep their gates shut, where the runbook said that they open.
+A stopped replica whose newest file was cut short gave a backup that ends earlier, with exit 0. That is the backup of a replica that lags, so the runbook now says to watch the time of the last block too.

@@ -15,3 +15,5 @@ A block is copied only if the block after it names it as its parent, and the new
 So backups must be closer together than the retention. After a restore that lost blocks, the new history needs a new directory too.
 
 **What was rejected.** Merging across a gap on the strength of the epochs that both ledgers list. Two histories can part within the backup's last, open epoch, and that list would not show it.
+
+**The attack on the fix.** Only read, for a source that has a disk from before a loss, a gap, or a floor that rises during the run. None was found to take a block from the backup, or to mix two histories in it.

@@ -16,3 +16,5 @@ entry has no word. One that was down meanwhile keeps its word, which is useless 
 not mounted. Spending the word at the first write would have let three words suffice, since a replica that lost its disk just then has none.
 
 **What it cannot do.** Five unspent copies of the words are the operator's word again. That is why they lapse.
+
+**The attack on the fix.** On real processes, five empty disks waited. With the words copied back they founded the chain again, which is [bug 116](bug-116-a-spent-word-came-back.md).

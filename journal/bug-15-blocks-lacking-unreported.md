@@ -12,3 +12,5 @@
 **What it cost.** A start reads 60 KiB for each 1,024 blocks: 78 MB for 30 days, and about a gigabyte for each year of `forever`. The time was not measured.
 
 **What was not enough.** Reading the slots alone misses a power cut that keeps a slot and the file's length, but not the block's bytes. A flipped bit is still found only when its block is read or scrubbed.
+
+**The attack on the fix.** Only read. A block whose bytes are wrong, and whose slot and file look whole, still counts as held until it is read or scrubbed.

@@ -18,3 +18,6 @@ its own, and gives up old blocks beyond a gap that no peer can fill. Terms becom
 
 **What was not enough.** The trial checked each fetched block's parent. That finds the old blocks only when the refill reaches them, which is after the replica has begun to answer, and never across a gap.
 Checking inside `addToIndex` hung a test that indexes a block from within a read, so the check is beside it.
+
+**The attack on the fix.** It broke, on real processes: the old disk gave its blocks to another replica that was refilling ([bug 115](bug-115-a-refill-from-an-old-disk.md)). While it waited, it said that it was "fetching entries 175 to 37",
+and now says why it waits. `TestNothingInMemoryOutlastsAnAcceptedLoss` is new, and fails if the inboxes and caches are not cleared.

@@ -9,3 +9,5 @@
 **The tests.** `TestTheOnlyReplicaThatReachesTheOthersIsNotSafeToStop`, and three cases in `TestWhenAReplicaIsSafeToStop`.
 
 **What it cost.** One field in the API. One bad link now refuses a stop that the ledger would survive, as one dead replica always has. A link counts as sound until its stream has timed out.
+
+**The attack on the fix.** On real processes, the packets between two pairs of followers were dropped in silence: first on all their connections, and then only on those that one pair dials. Each time the command refused within 2 s of the cut, and agreed again once it was mended.

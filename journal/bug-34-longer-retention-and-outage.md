@@ -10,3 +10,5 @@ is still given up only when every peer has answered without it. One replica's no
 **The tests.** `TestALongerRetentionAndThenAPowerCutLeaveTheReplicasWhole`, `TestALostNoteOfTheFloorIsWrittenAgain` and `tools/repro/longer-retention-and-outage.sh`.
 
 **What it cost.** One small file, written whenever the floor rises.
+
+**The attack on the fix.** Only read, for a note from a backup or from before a loss that lies above the ledger's floor. It gives up only blocks that no peer supplies.

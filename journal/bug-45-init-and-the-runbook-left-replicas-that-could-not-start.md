@@ -10,3 +10,6 @@ And a replica that was moved as "Replace a replica" says exited for want of `tls
 **The tests.** `TestNoChainIsFoundedWhoseBlocksNoReplicaCouldCarry`, and `TestTheRunbookMovesEveryFileThatAReplacedReplicaNeeds`, which holds the runbook's step to the settings that `init` writes.
 
 **What it cost.** Nothing.
+
+**The attack on the fix.** "The first start", "Replace a replica" and "Backup and restore" were followed on real processes, with TLS and host names. The replaced replica started. But the runbook's `kestrel safe-to-stop`
+named no authority, and said only "no replica answers". The runbook now sets `KESTREL_CA`, and the command gives the reason.

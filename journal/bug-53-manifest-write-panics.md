@@ -10,3 +10,5 @@ discarded, so its write never returns, and the replica stops with `storing the l
 **The tests.** `TestAManifestThatCannotBeWrittenCostsOnlyTheIndex` and `TestALogWhoseManifestCannotBeWrittenSaysSoAndKeepsWhatItHad`.
 
 **What it cost.** The index is built again after one failed write, where a restart would have kept most of it.
+
+**The attack on the fix.** On real processes, `strace` failed the writes of the index's manifest. After one `EIO` the replica built its index again and was ready. When every such write failed, it stopped with a sentence that names the file, and no panic.

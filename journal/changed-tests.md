@@ -116,10 +116,11 @@ A reader who did not write `3f2640a` found it **as strict**: it cancels and clos
 Both of its seats now play one round first. Its assertions are the same, and it fails if a miss is never reported, or always.
 A reader who did not write `31044b6` found it **as strict**: its assertions and limits are unchanged, it reads only heads that follow the added round, and it fails if a miss is reported never, always, only for a late turn, or for every turn that was not late.
 
-**The backup's tests follow the new command** ([bugs 12](bug-12-a-backup-that-never-paid-again.md) and [13](bug-13-a-backup-lost-its-blocks.md)). Not yet checked by someone else.
+**The backup's tests follow the new command** ([bugs 12](bug-12-a-backup-that-never-paid-again.md) and [13](bug-13-a-backup-lost-its-blocks.md)). A second person compared them with the originals, and found them **as strict, or stricter.**
 `backUp` in `retention_test.go` and `backup` in `tools/repro/lib.sh` copied files as rsync did, and now run `kestrel backup`. Their callers' assertions are the same.
 `backup-across-a-record.sh` slowed rsync to 50 kB/s. It now delays each write of a block to about the same speed, begins the epoch at the same moment, and also fails if the backup does, or if no record falls within it.
 `backup-of-a-refilled-replica.sh` now also fails if any backup does.
+The slowed writes come after the state is copied, so that script no longer deletes a state under the backup. `TestABackupThatOverlapsARecordHoldsTheRecordedState` does, at five moments.
 
 ## Two tests that asserted bugs 11 and 22
 
@@ -181,11 +182,14 @@ A second person found it **as strict**: the wait comes before the first question
 
 ## Founding and the index (bugs 14 and 20)
 
-No assertion, limit or seed changed. None of this has yet been checked by someone else.
+No assertion, limit or seed changed. A second person read these and found them **as strict.** The kept directory from before the change also passes its test on the new program.
 
 - `newCluster` in `internal/replica/cluster_test.go` gives each replica its word to found the chain, as `kestrel init` does.
 - The simulated world in `internal/replica/consensus/world_test.go` keeps each replica's word apart from its disk, and spends it.
 - `testdata/kept-release.zip` was made afresh, since the index has a new version. An older index is built again from the blocks.
+
+`tools/repro/five-empty-disks.sh` has since gained a second half, for [bug 116](bug-116-a-spent-word-came-back.md). Its first half is unchanged. Nobody else has checked that addition.
+
 ## The outside check follows the runbook
 
 [The check](../tools/outside/README.md) changed in these ways when it came into the repository. None has been checked by someone else yet. No limit or rule of its judge was loosened or removed.
