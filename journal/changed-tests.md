@@ -197,7 +197,7 @@ No assertion, limit or seed changed. A second person read these and found them *
 - Its fault `restore` put back an old disk without the log and the index, as rsync left it. It now runs `kestrel backup` on that same old disk, and puts the backup in place. A new rule judges the backup's exit.
 - The founding word and the knock at the peers' port needed no change: `kestrel init` writes the one, and replicas send the other. The new theme `backup` empties all five disks, and wants the gates shut.
 - Its `kestrel pay` never overlapped with another, so it needs no `--anew`. A new user does overlap equal commands, and wants one payment.
-- Each chain, with its clients and attackers, is now held to cores of its own, at least two, where two chains shared six. The control runs beside the others, not before them.
+- Three chains and the control share eight cores, where two chains shared six after the control had ended.
 - A third chain plays ten new themes. A seed deals the first twenty to the first two chains as it did before.
 
 ## The tests of the peers' port, of leaders and of the public port (bugs 28 to 30, 32, 36, 38, 39 and 44)
