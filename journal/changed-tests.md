@@ -213,3 +213,4 @@ Two changes were made to `yield_test.go` after it failed, before it was committe
 
 - The cluster in `internal/replica/consensus/cluster_test.go` gives each member `Tunnel: obey`. A second person has checked it: no older test opens a tunnel, so none is affected. They also found the scripts in `tools/peerfaults` and `streamsonly_test.go` identical to the first reproductions.
 - `deaf-leader` has since gained a mode, `behind`, and its other modes are the same. The accounts that `duties_test.go` makes up now fill in the new field `Echo`, and no assertion changed. Nobody else has checked these two changes yet.
+The outside check's script user was mended once, after it reported two double payments. Its commands had inherited an ignored SIGINT, and now they do not. [The report](../docs/promises.md#what-failed-on-the-way) has the evidence. Nobody else has checked that yet.
