@@ -7,6 +7,9 @@
 **The fix.** A command whose parent is `timeout` starts a keeper before it deletes its order (`internal/ui/wallet/keeper.go`). The keeper is in a session of its own. It learns from the kernel how `timeout` ended,
 and puts the order back if that was a failure. An equal command waits for it, so a second payment that is meant is still made. The same script then paid $150 in each of the three ways.
 
+A later run on crowded cores paid $151. The likely cause is a signal that killed the keeper before it had left the process group, so a keeper that dies in starting is now started again.
+That cause is inferred, and no test shows it.
+
 **The test.** `TestACommandWhoseTimeRunsOutAsItExitsPaysOnce`.
 
 **What it cost.** Under `timeout`, one more process for each move, which the next equal command waits for. It is an orphan, so a container needs a first process that reaps.

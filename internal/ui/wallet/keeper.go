@@ -71,10 +71,21 @@ func (w *Wallet) leaveKeeper(j *job) error {
 		return err
 	}
 	defer order.Close()
-	keeper := exec.Command("/proc/self/exe", KeeperCommand, "--", j.order.path)
-	keeper.Env, keeper.ExtraFiles = []string{}, []*os.File{timer.File, self.File, order, dir}
-	keeper.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // The signal of timeout goes to its whole group.
-	return keeper.Start()
+	// The signal of timeout goes to its whole group, once. It kills a keeper that has yet to
+	// leave the group, and Start does not say so. But a process that has died has no program.
+	for range 2 {
+		keeper := exec.Command("/proc/self/exe", KeeperCommand, "--", j.order.path)
+		keeper.Env, keeper.ExtraFiles = []string{}, []*os.File{timer.File, self.File, order, dir}
+		keeper.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+		err = keeper.Start()
+		if err == nil {
+			_, err = os.Readlink(fmt.Sprintf("/proc/%d/exe", keeper.Process.Pid))
+		}
+		if err == nil {
+			break
+		}
+	}
+	return err
 }
 
 // awaitKeeper returns once no equal command's keeper may yet put an order back.
