@@ -11,3 +11,6 @@ The list is weighed before each head is acted on, so that his alarm is void befo
 **The test.** `TestAnOldKeyCannotClearATrueAlarmByRaisingAFalseOne`, which failed before the fix.
 
 **What it cost.** The file `alarm` may have several records. One from before reads as it did.
+
+**The attack on the fix.** A second reader broke "nothing is written until the old file has been read": a read that was slow or failed counted as done. That is [bug 140](bug-140-a-slow-start-lost-the-alarm.md).
+By reading, we found no way for one old key to push a true piece out of the list, and no order of writes that leaves the file stale.

@@ -10,3 +10,5 @@ The thief's false alarm then stood for good. So did his denial of a true one.
 **The test.** `TestAReplicaThatDoesNotServeTakesUpNoOldKeysWord`. Both cases failed before the fix, and their controls passed. The wiped replica in it is a stand-in.
 
 **What it cost.** Nothing.
+
+**The attack on the fix.** A second reader found no way round it, by reading alone. One limit follows from the design: if every replica that vouched for an alarm gets a new key while the validator is stopped, the alarm is void at its next start.

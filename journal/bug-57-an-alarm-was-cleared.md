@@ -14,4 +14,4 @@ and each replica that is believed meanwhile joins them. A head that denies the c
 **The attack on the fix.** A replaced key could still clear a true alarm, in two ways: [bug 120](bug-120-a-false-alarm-replaced-a-true-one.md) and [bug 121](bug-121-a-wiped-replica-vouched-for-a-thief.md).
 The file was also lost to a power cut, to one failed write, and to a hung write of any other file. It is now synced and renamed into place, in a queue of its own, and tried again each second.
 All three cases of `TestTheAlarmOutlastsFaultsOfTheDisk` failed before that. On a real process the syncs were traced.
-A start at which the disk takes over 2 s to give the file still goes without the alarm.
+A start at which the disk took over 2 s to give the file still went without the alarm, which is [bug 140](bug-140-a-slow-start-lost-the-alarm.md).

@@ -152,8 +152,13 @@ It repeats the seat's own fields, as anyone on the path can, so the attacker sti
 `keepverdicts_test.go` passes the zero root to `keepVerdicts` and `findVerdict`, which now take one, and `verdictfiles_test.go` names the fields of a literal. No assertion or limit changed.
 The same person compared the files that reproduce bugs 7, 19, 26 and 40, and `restore-with-validator-running.sh`, with their originals. They are the same, byte for byte.
 
-**The test that hangs each kind of call leaves out one new method** ([bug 57](bug-57-an-alarm-was-cleared.md)). Not yet checked by someone else.
+**The test that hangs each kind of call leaves out one new method** ([bug 57](bug-57-an-alarm-was-cleared.md)). A second person has checked it, and found it **as strict**.
 `kindsOfCall` wants a defence to use every method of `cache.Disk`. Only a lie that has won leads to the new `Replace`, so `TestItDefendsLaterEpochsWhileTheWriteOfItsAlarmHangs` hangs it instead. Every call that was hung before still is.
+The exception is only in the list of calls that must occur. Those that are hung are those that were seen, so a defence that came to call `Replace` would have it hung. With a wrong edit that made the loop wait for `Replace`, the new test failed, and a lie won.
+An old key's false alarm leads to `Replace` too, by the same code.
+
+**The same test now wants a read of a file with an extension** ([bug 140](bug-140-a-slow-start-lost-the-alarm.md)). Not yet checked by someone else.
+Every start now reads the alarm, which alone would have met its demand for some `Read`. That read is hung too, and nothing was removed.
 
 ## Tests of jams
 

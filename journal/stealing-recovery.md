@@ -115,4 +115,4 @@ These did not work either. Each drill had eight epochs, and every promise held.
 - We did not time a full block of payouts on a real leader, or the heaviest blocks during a flood.
 - A leader whose links to its peers are slow keeps the lead. Ticks then go on, but may take two blocks each. (One with flushes of 0.7 s did too, until [the rule was replaced](slow-leader.md).)
 - The checker still excuses a leader on a slow disk, so only a scenario's own limits can catch such delay.
-- If a block ever did refuse a move that the lane took, the round would still count the question as taken, which could cost that move one tick.
+- If a block ever did refuse a move that the lane took, the round would still count the question as taken, which could cost that move one tick. (That is now [mended](bug-52-a-refused-move-counted-as-answered.md).)

@@ -25,6 +25,8 @@ type leader struct {
 	lane    ledger.Lane // The seats' loop fills it, except from the cut of a block until that is applied.
 	pool    *pool.Pool[ticket]
 	refused []pool.Answer[ticket] // by the pool as they arrived, since the last block
+
+	lostMove bool // A block has refused a move of the lane, and no round is known to have ended since.
 }
 
 // ticket tells the leader which move of which envelope the pool has answered.
@@ -97,15 +99,19 @@ func (l *leader) admit(p *pending) {
 
 // placeLane puts the seats' moves into a block. The lane takes none that a block would refuse.
 // If it ever did, an honest move might have been dropped as a copy of that one, so no tick is risked.
+// The round would not ask for it again, so that holds until the round has ended, which may be some blocks later.
 func (l *leader) placeLane(d *ledger.Draft, tick bool) {
 	for _, e := range l.lane.Entries {
 		if reason := d.Try(e); reason != chain.OK {
 			l.replica.log.Error("a block refuses a move that the lane took", "kind", e.Move.Kind(), "reason", reason)
-			tick = false
+			l.lostMove = true
 		}
 	}
-	if !tick {
+	if !tick || l.lostMove {
 		d.WithholdTick()
+	}
+	if tick {
+		l.lostMove = false
 	}
 }
 

@@ -131,3 +131,31 @@ func TestNoStateIsDeletedUntilABarrierHasPassed(t *testing.T) {
 		expectFiles(2)
 	})
 }
+
+// A round may span several blocks, and asks for nothing twice. So a move that its first block refuses is missing from its last too.
+func TestARoundThatLostAMoveInAnEarlierBlockMakesNoTick(t *testing.T) {
+	constants := testConstants()
+	constants.EpochBlocks = 1
+	r := unplugged(t, constants)
+	l, lead := r.applied.ledger, newLeader(r, 1)
+	playUntil(t, l, chain.Disputing, account(1), chain.Withdraw{To: account(1), Amount: 1})
+	// No real lane is known to take a move that a block refuses, so this one is put there by hand.
+	refused := []chain.Entry{{Sender: account(1), Expiry: l.Height() + 1, Move: overlay.BlankClaim(constants, 1, chain.StateRoot{1})}}
+	for _, step := range []struct {
+		block            string
+		lane             []chain.Entry
+		roundEnded, want bool
+	}{
+		{"the block that refuses the move", refused, false, false},
+		{"one in the middle of the round", nil, false, false},
+		{"the block that ends the round", nil, true, false},
+		{"the block that ends the next round", nil, true, true},
+	} {
+		lead.lane.Entries = step.lane
+		d := l.Draft()
+		lead.placeLane(d, step.roundEnded)
+		if b := d.BuildAndUndo(0); b.Tick != step.want {
+			t.Errorf("it is %t that %s is a tick", b.Tick, step.block)
+		}
+	}
+}

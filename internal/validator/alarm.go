@@ -1,7 +1,6 @@
 package validator
 
 import (
-	"context"
 	"fmt"
 	"slices"
 
@@ -131,22 +130,29 @@ func (f *follower) keepEvidence(d dossier) {
 	f.evidence, f.alarm = d, d.alarm()
 }
 
-// recallAlarm reads what an earlier process left. Like any other read of the disk, it holds nothing up.
+// recallAlarm reads what an earlier process left. That may take for ever, so it holds nothing up, and takes no place among the mostTasks.
 func (f *follower) recallAlarm() {
-	f.spawn(func(ctx context.Context) func() error {
+	f.tasks.Go(func() {
 		var saved dossier
-		for record := range f.cache.File(alarmFile).Records(ctx) {
+		for _, record := range f.alarmNote.Read(f.ctx) {
 			r := wire.NewReader(record)
 			read := evidence{r.U64(), r.B32(), r.B32(), place.ReadRoster(r), place.ReadRoster(r)}
 			if r.Done() == nil && len(read.raisedBy) > 0 && len(saved) < mostEvidence {
 				saved = append(saved, read)
 			}
 		}
-		return func() error {
+		if f.ctx.Err() != nil {
+			return // The file may not have been read.
+		}
+		recall := func() error {
 			all := slices.Concat(saved, f.evidence)
 			f.evidence, f.recalled = saved, true
 			f.keepEvidence(all)
 			return nil
+		}
+		select {
+		case f.events <- recall:
+		case <-f.ctx.Done():
 		}
 	})
 }

@@ -216,3 +216,72 @@ func TestSaysSoHoweverLateItReturnsAfterAFalseStateWasRecorded(t *testing.T) {
 		})
 	}
 }
+
+// sluggish is a disk whose first listing and first read of the alarm each suffer a fault.
+type sluggish struct {
+	cache.Dir
+	list, read func() error
+}
+
+func (s sluggish) List() ([]string, error) {
+	if err := s.list(); err != nil {
+		return nil, err
+	}
+	return s.Dir.List()
+}
+
+func (s sluggish) Read(name string, offset int64, buf []byte) (int, error) {
+	if name == "alarm" {
+		if err := s.read(); err != nil {
+			return 0, err
+		}
+	}
+	return s.Dir.Read(name, offset, buf)
+}
+
+func firstTime(fault func() error) func() error {
+	var done atomic.Bool
+	return func() error {
+		if done.Swap(true) {
+			return nil
+		}
+		return fault()
+	}
+}
+
+func TestTheAlarmOutlastsAFaultOfTheDiskAtTheStart(t *testing.T) {
+	sound := func() error { return nil }
+	slow := func() error { time.Sleep(3 * time.Second); return nil }
+	broken := func() error { return os.ErrPermission }
+	for name, faults := range map[string][2]func() error{
+		"the listing is slow": {slow, sound}, "the listing fails": {broken, sound},
+		"the read is slow": {sound, slow}, "the read fails": {sound, broken},
+	} {
+		for company, thief := range map[string]bool{"alone": false, "and an old key raises a false alarm": true} {
+			t.Run(name+", "+company, func(t *testing.T) {
+				play(t, func(w *world) {
+					stolen, err := w.Rekey(3)
+					w.must(err)
+					o, dir := w.options()
+					p := w.start(o)
+					w.letALieWin()
+					w.expectAlarm(p, "epoch 1 ", "after the lie")
+					truth := p.Status().Alarm
+					w.must(p.Stop())
+
+					faulty := o
+					faulty.Disk = sluggish{cache.Dir(dir), firstTime(faults[0]), firstTime(faults[1])}
+					if thief {
+						p = w.meetOldHolder(faulty, stolen, w.falseEnd(1), false, func(*sparring.Player) { time.Sleep(10 * time.Second) })
+						time.Sleep(10 * time.Second)
+					} else {
+						p = w.start(faulty)
+						w.expectAlarm(p, truth, "once the disk is sound again")
+					}
+					w.must(p.Stop())
+					w.expectAlarm(w.start(o), truth, "after a restart on a sound disk")
+				})
+			})
+		}
+	}
+}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/lab/record"
 	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
@@ -321,5 +322,32 @@ func TestABackupFollowsChangesThatKeepASize(t *testing.T) {
 	step(os.WriteFile(filepath.Join(b.from, kept), []byte("new"), 0o600), os.Remove(filepath.Join(b.from, gone)))
 	if text, _ := os.ReadFile(filepath.Join(b.to, kept)); string(text) != "new" || len(stamps(b.to)) != 3 {
 		t.Errorf("the copy has %q, among %v", text, stamps(b.to))
+	}
+}
+
+func TestALeaderThatKeepsTheLeadOnASlowDiskIsExcusedOnlyForAFailover(t *testing.T) {
+	slow, h := outageOf(scenario.SlowDisk, "r1"), hindrances{blockTime: 2 * time.Second}
+	for second := range int64(150) { // Each survey of the replicas says so again.
+		h.set(slow.hinders("r1"), time.Unix(second, 0))
+	}
+	if got := h.end(time.Unix(150, 0)); !slices.Equal(got, []record.Lapse{{To: 10_000, Lost: 10_000}}) {
+		t.Errorf("of 150 s, these are excused: %v", got)
+	}
+}
+
+// Each election is excused by itself, even where no fault called for one.
+func TestElectionsThatNoFaultExplainsAreNotAllExcused(t *testing.T) {
+	bug := known.Bug(t, 54)
+	h := hindrances{blockTime: 2 * time.Second}
+	for second := int64(3); second < 600; second += 3 {
+		h.led = time.Unix(second, 0)
+		h.elected(h.led.Add(100 * time.Millisecond))
+	}
+	var excused int64
+	for _, l := range h.end(time.Unix(600, 0)) {
+		excused += l.Lost
+	}
+	if excused > 300_000 {
+		bug.Errorf("five sound replicas had no leader for 20 s of 600, and %d ms are excused", excused)
 	}
 }

@@ -2,15 +2,21 @@ package cache
 
 import (
 	"bytes"
+	"context"
+	"errors"
+	"io/fs"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
-// retryPause is the least time between a write of a note that failed and the next.
+// retryPause is the least time between a read or write of a note that failed and the next.
 const retryPause = time.Second
 
-// Note is a small file that could not be made again, and so must outlast a power cut. It is read as any other File.
+// maxNote is the most bytes of a note that are read.
+const maxNote = 1 << 20
+
+// Note is a small file that could not be made again, and so must outlast a power cut.
 // Its writes wait behind no other file's, and nobody waits for them. It is safe for concurrent use.
 type Note struct {
 	cache  *Cache
@@ -26,6 +32,48 @@ type Note struct {
 // Note does not reach the disk. There may be only one for each name.
 func (c *Cache) Note(name string) *Note {
 	return &Note{cache: c, name: name, writes: wait.Backlog{Limit: 2}}
+}
+
+// Read returns the records up to the first that is damaged. A slow or failing disk must not pass
+// for an empty one, so it waits and tries again until ctx ends, and then returns none.
+func (n *Note) Read(ctx context.Context) (records [][]byte) {
+	loaded := make(chan []byte, 1)
+	go func() { loaded <- n.load(ctx) }()
+	var from *bytes.Reader
+	select {
+	case data := <-loaded:
+		from = bytes.NewReader(data)
+	case <-ctx.Done():
+		return nil
+	}
+	for checksum := n.cache.File(n.name).checksum; from.Len() > 0; {
+		var record bytes.Buffer
+		next, err := readRecord(from, checksum, &record)
+		if err != nil {
+			n.cache.log.Warn("a file that cannot be made again is damaged", "file", n.name, "good_records", len(records), "error", err)
+			break
+		}
+		records, checksum = append(records, record.Bytes()[4:record.Len()-4]), next
+	}
+	return records
+}
+
+func (n *Note) load(ctx context.Context) []byte {
+	buf := make([]byte, maxNote)
+	for first := true; ; first = false {
+		size, err := n.cache.disk.Read(n.name, 0, buf)
+		switch {
+		case err == nil:
+			return buf[:size]
+		case errors.Is(err, fs.ErrNotExist):
+			return nil
+		case first:
+			n.cache.log.Error("cannot read a file that cannot be made again, and will keep trying", "file", n.name, "error", err)
+		}
+		if !wait.For(ctx, retryPause) {
+			return nil
+		}
+	}
 }
 
 // Set replaces all that the file holds.
