@@ -24,4 +24,4 @@ To close that, the newcomer would have to replay archived blocks in place of the
 **What failed.** On a link of 2 Mbit/s and 250 ms, two copies once broke off with "client connection lost" before a third got through. We guessed that HTTP/2's frames were too long to count as signs of life,
 but a test of that passed without any change. That case has no reproduction, and was not changed.
 
-**The attack on the fix.** It was only read, and nothing new was found. What is left of the bug is open, and `TestTheLogIsKeptHoweverLongACopyTakes` shows the hour's limit as an expected failure. No test shows the other two ways.
+**The attack on the fix.** The outside check found [bug 98](bug-98-a-thin-link-was-full-before-the-gate-opened.md), in which other traffic fills the link. What is left of the bug is open, and `TestTheLogIsKeptHoweverLongACopyTakes` shows the hour's limit as an expected failure. No test shows the other two ways.

@@ -87,3 +87,37 @@ func TestTheLogIsKeptHoweverLongACopyTakes(t *testing.T) {
 		}
 	}))
 }
+
+// Each barrier anywhere makes a heartbeat. On a slow link those would queue before the reports that the gate waits for.
+func TestQueriesElsewhereDoNotFillTheLinkToAReplicaWhoseGateIsShut(t *testing.T) {
+	must(t, play(t, 5, 1, func(w *world) {
+		w.found()
+		w.crash(w.at(5), 0)
+		w.pass(2*electionTicks, everything)
+		const ticks = 10
+		sent := 0
+		w.bend = func(p *packet) { sent += map[bool]int{true: 1}[p.to == 5] }
+		for range ticks {
+			for range 50 {
+				w.read(w.at(2))
+				w.settle(everything)
+			}
+			w.pass(1, everything)
+		}
+		if sent > 3*ticks || len(w.at(2).readers) > 0 {
+			t.Errorf("it was sent %d messages in %d ticks, and %d queries wait", sent, ticks, len(w.at(2).readers))
+		}
+	}))
+}
+
+func TestOnlyTheNewestOfTheHeartbeatsThatWaitIsSent(t *testing.T) {
+	s := &peerStream{queue: newQueue[letter]()}
+	older, newer := &pb.Message{Type: pb.MsgHeartbeat.Enum()}, &pb.Message{Type: pb.MsgHeartbeat.Enum()}
+	for _, m := range []message{older, report{}, newer, probe{}} {
+		s.send(letter{m: m})
+	}
+	sent := s.take()
+	if len(sent) != 3 || sent[0].m != (report{}) || sent[1].m != newer || sent[2].m != (probe{}) || s.queued.Load() != 0 {
+		t.Errorf("it sends %v, and counts %d bytes as waiting", sent, s.queued.Load())
+	}
+}

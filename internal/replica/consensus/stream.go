@@ -6,8 +6,11 @@ import (
 	"context"
 	"io"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kestrel-bridge/kestrel/internal/sys/frame"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
@@ -47,7 +50,24 @@ func (s *peerStream) take() []letter {
 	for _, l := range letters {
 		s.queued.Add(-int64(weight(l.m)))
 	}
-	return letters
+	return withoutOldHeartbeats(letters)
+}
+
+// withoutOldHeartbeats keeps only the newest, whose answer confirms every barrier that the others were for.
+// Each barrier anywhere makes a heartbeat, and on a slow link they would queue for ever before everything else.
+func withoutOldHeartbeats(letters []letter) []letter {
+	var newest *pb.Message
+	heartbeat := func(l letter) *pb.Message {
+		m, ok := l.m.(*pb.Message)
+		if !ok || m.GetType() != pb.MsgHeartbeat {
+			return nil
+		}
+		return m
+	}
+	for _, l := range letters {
+		newest = cmp.Or(heartbeat(l), newest)
+	}
+	return slices.DeleteFunc(letters, func(l letter) bool { return heartbeat(l) != nil && heartbeat(l) != newest })
 }
 
 // run connects again and again until ctx ends, and tells failed why.
