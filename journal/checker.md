@@ -48,3 +48,14 @@ round of the 23 as their second chance. So a validator that kept those 23 back f
 
 We did not make the validator wait, which would have satisfied the rule and helped lies. Nor does the leader ask for the oldest moves first, since [its order must be secret](rounds.md). Now the round of a return cannot be a move's last chance,
 provided that it fits in the absence budget. As before, every move must be in by the first whole round after the return, and one that was already late is still late. The scenario is unchanged.
+
+## A return on too few cores
+
+On four cores `chaos` sometimes breaks `slow_move` in epoch 7, as the last release does. CI gives it eight. A wiped validator comes back there while two wiped replicas refill, and it has two rounds of 75 ms for 40 moves.
+In one failure it made 7, 29 and 0 moves in three ticks. The first two figures are what its credit allows in two round trips.
+
+That epoch's faults were played again with every question timed. A move that takes 0.2 ms took 20 to 160 ms just after the return. In the 0.4 s after each of three returns the validator ran for 80 to 140 ms,
+and its threads waited about a second in all for a core. After the two later returns the refilling replicas ran for 140 to 250 ms each. The checker excuses nothing that the drill's own nodes take, and the promise assumes that the validator has its cores.
+No turn was seen lost to a wrong decision. But other programs crowded those cores too, so this is likely and not proved.
+
+In one short profile, a third of the validator's own time then went on saving the state that it had just computed. Putting that off might help a little, and was not tried. Neither the scenario nor the checker was changed.
