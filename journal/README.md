@@ -93,6 +93,96 @@ from when it was written; [the results](../docs/results.md) have the current one
 - [stealing-quotes](stealing-quotes.md): a market shut and cornered through the clients, receipts written by strangers, and bids that never pay.
 - [changed-tests](changed-tests.md): four reviews of the fault tests that were changed, and which of them became weaker.
 
+**Bugs**
+
+Each entry says how the bug showed, its cause, its fix, its test and what the fix cost. The numbers have gaps.
+
+- [1](bug-01-knocks-kept-for-later.md): whoever once held one path could keep a restarted validator out.
+- [2](bug-02-relays-shared-one-ticket.md): whoever held two paths could keep a validator from every relay.
+- [3](bug-03-a-leader-that-cannot-be-relayed-to.md): a leader that could not be relayed to went on ticking.
+- [4](bug-04-a-defence-that-was-silently-off.md): the rule on jams was off, and nothing said so.
+- [5](bug-05-floods-that-no-counter-showed.md): floods that no counter showed.
+- [6](bug-06-a-full-firewall.md): a stranger filled the firewall's table.
+- [7](bug-07-a-replaced-key-stalled-a-validator.md): a replaced key stalled a starting validator for a whole window.
+- [8](bug-08-blind-after-a-restore.md): after a restore, those who kept running were blind.
+- [9](bug-09-ticks-lost-beside-a-sound-path.md): ticks were lost though a path was sound. **Open,** at least in part.
+- [10](bug-10-stopped-command.md): a command that was stopped paid again.
+- [11](bug-11-first-try-lives.md): a command paid again while its first try lived.
+- [12](bug-12-a-backup-that-never-paid-again.md): a backup restored a chain that never paid again.
+- [13](bug-13-a-backup-lost-its-blocks.md): backing up a refilled replica destroyed blocks that the backup held.
+- [14](bug-14-five-empty-disks.md): five empty disks founded the chain again.
+- [15](bug-15-blocks-lacking-unreported.md): an archive lacked blocks, and reported none.
+- [16](bug-16-a-watcher-lost-verdicts.md): a watcher lost past verdicts.
+- [17](bug-17-exchange-refund.md): the example exchange refunded an amended request.
+- [18](bug-18-other-chain.md): another chain's money was listed, credited and sent.
+- [19](bug-19-a-decoy-hid-a-theft.md): beside a decoy, a validator said that all was well.
+- [20](bug-20-old-disks-and-foreign-tables.md): an old disk, or another replica's table, was believed.
+- [21](bug-21-page-after-retention.md): after the retention the page swallowed a payment.
+- [22](bug-22-not-made.md): "not made" was said of a withdrawal that was then sold.
+- [23](bug-23-paid-called-rejected.md): the command called a paid withdrawal rejected.
+- [24](bug-24-stored-limit.md): a stored payment lost its limit on an account's price.
+- [25](bug-25-safe-to-stop-and-links.md): safe-to-stop agreed to stop the only replica that joined the others.
+- [26](bug-26-a-false-state-without-an-alarm.md): a validator that was cut off took a false state without an alarm. **Open,** at least in part.
+- [27](bug-27-unbond-again.md): `kestrel unbond` missed its order when it was run again.
+- [28](bug-28-strangers-at-the-peers-port.md): a stranger at the peers' port ended replicas, or stopped the blocks.
+- [29](bug-29-a-leader-that-cannot-commit.md): a leader that could not commit kept the lead.
+- [30](bug-30-elections-that-never-end.md): with flushes of 2 s, no election ended.
+- [31](bug-31-a-replica-that-cannot-dial.md): a leader that could not dial recorded no state, and a follower that could not forward held its callers.
+- [32](bug-32-cheaper-hosts-kept-every-user-out.md): cheaper hosts kept every user out.
+- [33](bug-33-short-bursts-stopped-every-tick.md): short bursts stopped every tick.
+- [34](bug-34-longer-retention-and-outage.md): a longer retention and then an outage left all five replicas lost.
+- [35](bug-35-lost-call.md): one lost call silenced a watcher.
+- [36](bug-36-a-stranger-filled-the-outward-link.md): one stranger filled a replica's outward link.
+- [37](bug-37-four-replicas-wait-for-the-fifth.md): with one replica gone, two restarts leave four sound ones waiting. **Open,** at least in part.
+- [38](bug-38-catching-up-on-a-slow-link.md): on a slow link a replica never caught up. **Open,** at least in part.
+- [39](bug-39-writes-behind-a-hung-log.md): a follower whose log hung queued writes without bound.
+- [40](bug-40-a-retraction-guessed.md): a retraction kept false messages, and dropped true work.
+- [41](bug-41-a-published-key-and-escape-codes.md): `init` published a key, and `kestrel game` printed a stranger's escape codes.
+- [42](bug-42-defences-off-with-no-word.md): defences could be off with no word.
+- [43](bug-43-copies-outlast-the-promise.md): seats that send copies outlast the promise. **Open,** at least in part.
+- [44](bug-44-parked-calls-slowed-every-block.md): parked calls slowed every block.
+- [45](bug-45-init-and-the-runbook-left-replicas-that-could-not-start.md): `init` and the runbook each left a replica that could not start.
+- [46](bug-46-a-test-moved-the-main-thread.md): a test moved the main thread into another network.
+- [47](bug-47-tests-on-crowded-cores.md): some tests fail on crowded cores. **Open,** at least in part.
+- [48](bug-48-a-pool-that-expires-at-once.md): a full pool that expires at once makes one block slow. **Open,** at least in part.
+- [49](bug-49-a-flood-and-no-badge.md): a flood of calls keeps out a seat that can show no badge. **Open,** at least in part.
+- [50](bug-50-full-blocks-fill-the-disk.md): hostile full blocks fill the runbook's disk. **Open,** at least in part.
+- [51](bug-51-strangers-at-a-watchers-feed.md): strangers make a watcher's feeds unavailable while a replica hangs. **Open,** at least in part.
+- [52](bug-52-a-refused-move-counted-as-answered.md): a move that the lane took and a block refused counted as answered.
+- [53](bug-53-manifest-write-panics.md): a failed write of a manifest ended the replica with a panic.
+- [54](bug-54-what-the-checker-excuses.md): the checker excuses too much. **Open,** at least in part.
+- [55](bug-55-a-limit-left-the-readme.md): a limit had left the README.
+- [56](bug-56-heads-and-turns-on-trust.md): a seat believed a head's sender, and dated a turn by its arrival.
+- [57](bug-57-an-alarm-was-cleared.md): a restart, or any replaced key, cleared a true alarm.
+- [58](bug-58-a-decoy-keeps-a-provider-quoting.md): a decoy keeps a provider quoting until a lie has won. **Open,** at least in part.
+- [60](bug-60-one-twin-used-against-the-other.md): whoever held one twin's paths could use it against the other.
+- [65](bug-65-a-relay-that-is-only-slowed.md): a relay that is only slowed is not reported. **Open,** at least in part.
+- [75](bug-75-lossy-bursts-stop-every-tick.md): bursts that lose packets stop every tick. **Open,** at least in part.
+- [98](bug-98-a-thin-link-was-full-before-the-gate-opened.md): a thin link was full before the gate opened. **Open,** at least in part.
+- [105](bug-105-timeout-fails-a-command-that-is-exiting.md): `timeout` failed a command that was exiting, and the retry paid again.
+- [106](bug-106-a-callers-caller-was-killed.md): a command paid again when its caller's caller was killed.
+- [107](bug-107-background-payments-were-swallowed.md): payments that were left to run in the background were swallowed.
+- [108](bug-108-a-caller-that-leaves-no-trace.md): a caller that leaves no trace. **Open,** at least in part.
+- [109](bug-109-payments-asked-for-anew-were-lost.md): payments that were made side by side with `--anew` were lost.
+- [110](bug-110-lossy-bursts-became-ticks.md): bursts that lost the honest answers became ticks.
+- [111](bug-111-forged-errors-stopped-the-probes.md): forged errors stopped the probes.
+- [112](bug-112-one-uplink-before-most-replicas.md): one uplink before most replicas. **Open,** at least in part.
+- [115](bug-115-a-refill-from-an-old-disk.md): a replica refilled itself from a disk from before an accepted loss.
+- [116](bug-116-a-spent-word-came-back.md): a spent word that was copied back founded the chain again.
+- [120](bug-120-a-false-alarm-replaced-a-true-one.md): a replaced key cleared a true alarm, by raising a false one.
+- [121](bug-121-a-wiped-replica-vouched-for-a-thief.md): a replica that did not serve took up an old key's word.
+- [125](bug-125-a-twin-was-always-too-soon.md): whoever held one twin could still keep the other from its sound path.
+- [126](bug-126-ports-out-of-order.md): a validator lost paths to ports that were out of order, and said that it was ready.
+- [127](bug-127-twins-share-a-badge.md): twins share a badge, and so a lobby. **Open,** at least in part.
+- [130](bug-130-followers-that-were-kept-behind.md): followers that were kept behind vouched for a leader that nobody could reach.
+- [131](bug-131-accounts-that-were-held-back.md): a follower's word counted however old it was.
+- [135](bug-135-a-leader-excused-for-too-long.md): a slow leader stays after the others' links have recovered. **Open,** at least in part.
+- [136](bug-136-false-hope-kept-a-user-out-of-the-draws.md): false hope kept a user out of the draws.
+- [137](bug-137-a-slow-log-gave-way-too-late.md): a leader with slow flushes gave way too late.
+- [138](bug-138-no-heir-could-lead-on-slow-links.md): on slow links no heir could lead.
+- [139](bug-139-repeated-segments-shut-the-port.md): one stranger's repeated segments shut a public port.
+- [140](bug-140-a-slow-start-lost-the-alarm.md): a disk that was slow or failed at a start lost the alarm.
+
 **About code that has been replaced**
 
 "The door" was the first seats' port, `door.toml` is now `swamp.toml`, and "the baseline" is `6287170`, the first commit that worked from end to end.
