@@ -16,3 +16,5 @@ That cause is inferred, and no test shows it.
 Linux tells a stranger how a process ended only from version 6.15. On older kernels, under other timers, or if the keeper is killed, [bug 108](bug-108-a-caller-that-leaves-no-trace.md) remains.
 
 **What was not taken.** A keeper that deletes the order once all is well would be killed with its container, and every second payment would be swallowed. One that listens for the signal would miss `--foreground`.
+
+**The attack on the fix** was only read. No way was found past the keeper, but [the script that runs `timeout` is not watched](bug-106-a-callers-caller-was-killed.md).

@@ -11,3 +11,7 @@
 **What it cost.** If an elder fails during a payment and the script goes on, its next equal command reports that payment, says so, and makes none.
 
 **What was not taken.** Watching every elder would have a user's logging out swallow a payment of a script under `nohup`. An elder that had gone before the command began looks like the parent of any daemon, and is part of [bug 108](bug-108-a-caller-that-leaves-no-trace.md).
+
+**The attack on the fix** was only read, and **found a likely double payment.** `timeout` makes a process group of its own, so `caller.Watch` stops there, and never watches the script above it.
+A script runs `timeout 60 kestrel pay ... >log`, and is killed. The command succeeds, `timeout` exits with 0, and the order is deleted. The script is run again, and pays again.
+Going on from `timeout` to its parent, and the elders in that one's group, would close it.

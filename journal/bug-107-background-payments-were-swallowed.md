@@ -12,3 +12,8 @@
 Before Linux 6.15, a parent that ends while the command runs still counts as having given up. Both are part of [bug 108](bug-108-a-caller-that-leaves-no-trace.md).
 
 **What was not taken.** Forgetting such an order after some hours would pay twice for a retry that comes later.
+
+**The attack on the fix** was only read, and **found that payments can likely still be swallowed, on any kernel.** A parent that has exited with 0 is only `Ended` until its own parent waits for it, and `GaveUp` counts that as giving up.
+Some callers, such as cron and Python's `subprocess.run` when it captures output, wait only once the output is closed, and the command holds that open.
+So a job runs `kestrel pay ... &`, works for a moment, and exits. The order is kept, and the next run reports that payment and makes none.
+Not counting `Ended` for a command in the background would close it, as would reading the exit status that `/proc` shows for such a parent.

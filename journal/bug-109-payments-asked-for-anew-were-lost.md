@@ -12,3 +12,5 @@ Looking also gave up the looker's own lock for an instant, and an order that had
 **What it cost.** A command of an older release does not see these locks, so two releases should not use one directory of orders at the same time.
 
 **What failed.** Nothing else was tried.
+
+**The attack on the fix** was only read, and found no new way.

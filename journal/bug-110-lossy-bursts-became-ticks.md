@@ -18,3 +18,8 @@ A seat that has lost its lines has not. One that has never called this replica i
 **What it cost.** Where most replicas are close together, bursts stop the ticks as they once did while some seat is silent or has gone away. Replicas that are close together on separate uplinks pay that too, and get the alert.
 
 **What is left.** Replicas that are more than 2 ms apart behind one uplink are not noticed. Floods that the counter misses are [bug 112](bug-112-one-uplink-before-most-replicas.md).
+
+**The attack on the fix** was only read, and **found a likely gap.** The doubt ends with its round (`Rounds.Applied`), though the probes remember a loss for 6 s, since TCP and the seat's calls back off for that long.
+Where probes are blind, a flood of about 4 s that begins late in a round makes that round no tick. The next has no burst, and is a tick even if the seat is still waiting to send or call again. The flood can then be repeated.
+Whether the seat stays out for that whole round depends on timing, which was not tried. Keeping the doubt for as long as the probes' memory would close it.
+A seat that has not called since the replica started is not waited for at all.

@@ -16,3 +16,6 @@ Most kernels let such an error shrink a path to 552 bytes. Probes that small can
 
 **What it cost.** A probe is a seventh smaller than a seat's largest packet. In a simulation of queues of 8,000 and 25,000 bytes, we found no steady flood that passed such probes and lost those packets. On real processes, one that was tuned to their size gained the lie nothing, and both pulsed floods of bug 5 still stopped the clock.
 Probes now also cross a tunnel that drops full packets and says nothing, which would have stopped the clock.
+
+**The attack on the fix** was only read. No way was found to shrink or split a probe, over IPv4 or IPv6.
+A flood can be sized to leave a queue that counts bytes room for a probe and none for a full packet. That should hide it only if the queue seldom holds two probes, and so drains in about 0.1 ms. No such link was tried.

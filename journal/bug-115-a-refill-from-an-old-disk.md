@@ -13,3 +13,5 @@ a peer's block only when the hashes lead to it from above, since an old disk's c
 `TestAnEmptyArchiveTakesNoBlockThatWasGivenUpFromAPeer` has both lengths of the old chain.
 
 **What it cost.** One more hash of a header for each block. After a loss, a replica fetches no block from below one that no peer has. No format changed.
+
+**The attack on the fix** was only read, in the change itself and not the whole archive. No way was found.

@@ -13,3 +13,6 @@ The runbook's first step told the operator to keep just such a copy.
 
 **What it cannot do.** Five *new* machines that are given the words within the week are in exactly the state of a first start, and do found the chain. So does a tool that also deletes the `.spent` files.
 No replica can tell that from a first start. Only a word that `init` does not write would help, at the price of one more step on each machine.
+
+**The attack on the fix** was only read, and found a narrow gap. Only the last word is remembered, and `GiveWord` deletes the record of the one before.
+So if all five are given a second word for the same chain, copies of the first are good again until their week is over.

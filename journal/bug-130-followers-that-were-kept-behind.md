@@ -17,3 +17,14 @@ Two such followers and the leader were a majority. Silence about failures had be
 
 **What failed,** on paper. Never counting a follower that is behind would stop the ticks for good where all disks or links are slow, though no seat needs a relay.
 It would also let the path have a follower fall behind just when the validator chooses, and be current again for each tick.
+
+**The attack on the fix** was only read, and not run. **It found a likely theft, with only the leader's link held.**
+A follower that has not heard its leader for 0.8 to 1.6 s names none (`seatsView`). A seat then passes it over (`relayPort`), and it would refuse a relay without counting a failure (`seatport/admit.go`).
+
+1. The path loses the validator's packets, and the new calls of followers A and B, which carry the log.
+2. The validator chooses its next follower one redial after a call has failed, which the path can see. Whenever that would be C or D, the path first holds back all that the leader sends those two, for 1.6 s.
+3. So the validator tries only A and B. C and D hear the leader again, are current and prompt, and have no failure to tell of.
+4. They vouch, and the alarm clears before the 4 s that a hand-over takes. The ticks go on without the seat.
+
+The cause is the same as above: a follower that was never asked counts as a way that works. One that went on naming its term's leader, and relayed to it, would close this form.
+Two followers that the validator cannot reach at all vouch in the same way.

@@ -11,3 +11,5 @@ The two prompt followers tell of their own failures, so the path cannot hide the
 **The test.** `TestOnlyAFollowerThatIsCurrentAndPromptVouchesForItsLeader`.
 
 **What it cost.** 16 bytes in each account. A follower whose round trip is over about 300 ms does not count after a failure. So where three are that far away, one that cannot relay can cost an election.
+
+**The attack on the fix** was only read. No way was found to hide a failure, since accounts share an ordered stream with the answers that commit entries. A follower can still be [kept from having one](bug-130-followers-that-were-kept-behind.md).

@@ -14,3 +14,5 @@ And a flood that hung up all its calls every two seconds ended the swamping for 
 
 **What is left.** A flood that pauses still leaves less time for draws: at one port, the longest of ten waits was three minutes, against 72 s beside a plain flood. A user has five ports.
 One who has made a request can still wait on that connection until his client gives up. A flood that fills every place and keeps the queue short was not played.
+
+**The attack on the fix** was only read, and found no new way.

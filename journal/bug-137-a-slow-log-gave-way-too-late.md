@@ -9,3 +9,5 @@
 **The tests.** `TestEveryLeaderInTurnGivesWayWithinFifteenSeconds` has flushes of 2.4 and 3 s. `TestOneSlowFlushCostsNoElection` holds the other side.
 
 **What it cost.** A leader with a few slow flushes in a row may hand over, though no block was late yet.
+
+**The attack on the fix** was only read, and found no new way.

@@ -11,3 +11,5 @@ So [the fix of bug 29](bug-29-a-leader-that-cannot-commit.md) had turned a slow 
 **The test.** `TestReplicasWhoseLinksAreAllSlowerThanTheTimeoutKeepALeader`, with up to 0.72 s each way. The real replicas now settle after two hand-overs, and go on making blocks. On such links they seldom say `ready`, as in the release before.
 
 **What it cost.** A leader that goes deaf just as it is elected holds its followers for 1.2 s longer.
+
+**The attack on the fix** was only read, and found no new way.

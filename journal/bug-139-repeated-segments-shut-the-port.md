@@ -11,3 +11,5 @@
 **What it cost.** Those acknowledgements are outside the strangers' share.
 
 **What is left.** Data that the kernel repeats is still charged to all, after it is sent. A caller who forges acknowledgements to draw many repeats might shut the port in the same way. That was not tried.
+
+**The attack on the fix** was only read, and found no new way.

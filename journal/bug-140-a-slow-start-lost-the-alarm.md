@@ -7,8 +7,10 @@ One listing or read took 3 s, or failed once. It said `ready` and `agrees` until
 
 **The fix** (`cache/note.go`). A note is read by its name, with no listing, for as long as that takes, and again each second after an error. Only "no such file" means empty. The defence does not wait for it.
 
-**The test.** All eight cases of `TestTheAlarmOutlastsAFaultOfTheDiskAtTheStart` failed before the fix. It was not run on real processes, and nobody else has attacked it yet.
+**The test.** All eight cases of `TestTheAlarmOutlastsAFaultOfTheDiskAtTheStart` failed before the fix. It was not run on real processes.
 
 **What it cost.** While the file cannot be read, a new alarm is shown and not saved. A failed read is logged, and one that hangs is not.
 
 **What is left.** Until the read returns, the validator may say `ready`. A file with a damaged record loses the evidence from there on, with a warning in the log.
+
+**The attack on the fix** was only read, and found no new way. A read that always fails, as from a bad sector, keeps every later alarm from being saved until someone removes the file.

@@ -9,3 +9,5 @@
 **The test.** `TestARoundThatLostAMoveInAnEarlierBlockMakesNoTick` failed before the fix. It drives the leader's own step, and not a real round.
 
 **What it cost.** Nothing, unless such a move exists. If its round then ends with no tick anyway, the next round's tick is withheld without need.
+
+**The attack on the fix** was only read, and found no new way.

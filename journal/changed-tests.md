@@ -145,7 +145,7 @@ These changed with [bugs 1](bug-01-knocks-kept-for-later.md), [2](bug-02-relays-
 The heads' assertions are the same, and the tap only picks another key. `newTarget` reserves its ports, which changes no load. The nine reproductions differ from their originals only in style and in their marks, and no older test was removed or skipped.
 One of the nine, `TestWhoeverHoldsFourPathsAndActsAtRandomTakesFewTicks`, **is off unless `SEEDS` is set,** where it ran five seeds. It says so, and two steady tests show its bug.
 
-`notice` in `seatwire/ways_test.go` then changed with [bug 125](bug-125-a-twin-was-always-too-soon.md), and **has not been checked by someone else.** It fetched a ticket in the name of a new process, which now gets another.
+`notice` in `seatwire/ways_test.go` then changed with [bug 125](bug-125-a-twin-was-always-too-soon.md), and a second person has [checked it](#a-last-reading). It fetched a ticket in the name of a new process, which now gets another.
 It repeats the seat's own fields, as anyone on the path can, so the attacker still learns the seat's true ticket. No assertion changed.
 
 **The tests of verdict files name an end state** ([bug 8](bug-08-blind-after-a-restore.md)). A second person has checked them, and found them as strict.
@@ -157,7 +157,7 @@ The same person compared the files that reproduce bugs 7, 19, 26 and 40, and `re
 The exception is only in the list of calls that must occur. Those that are hung are those that were seen, so a defence that came to call `Replace` would have it hung. With a wrong edit that made the loop wait for `Replace`, the new test failed, and a lie won.
 An old key's false alarm leads to `Replace` too, by the same code.
 
-**The same test now wants a read of a file with an extension** ([bug 140](bug-140-a-slow-start-lost-the-alarm.md)). Not yet checked by someone else.
+**The same test now wants a read of a file with an extension** ([bug 140](bug-140-a-slow-start-lost-the-alarm.md)). A second person has [checked it](#a-last-reading).
 Every start now reads the alarm, which alone would have met its demand for some `Read`. That read is hung too, and nothing was removed.
 
 ## Tests of jams
@@ -174,7 +174,7 @@ The first was **weaker; mended**. It took the loss of packets as an input, so no
 The next three are as strict or stricter, and `tools/pulse/run` only gained a check for root and a way to name the program.
 
 The liars of `tools/repro/flooded-link.sh` could no longer reach a public port, since [that resets](bug-36-a-stranger-filled-the-outward-link.md) a caller who asks for small segments. They now accept large ones, and still send small ones.
-With that change the lie still wins against the program from before the probes. Nobody else has checked it yet.
+With that change the lie still wins against the program from before the probes. A second person has [checked it](#a-last-reading).
 
 `TestAWatcherThatIsCutOffGivesNoAnswerAndWaitsInNoTurn` failed once on crowded cores, with an answer just after its replicas had been sent SIGSTOP. That signal takes effect only once a thread is given a core.
 The test now waits until every thread has stopped, and its assertions are the same. The cause is inferred, since the failure was not seen again.
@@ -193,11 +193,11 @@ No assertion, limit or seed changed. A second person read these and found them *
 - The simulated world in `internal/replica/consensus/world_test.go` keeps each replica's word apart from its disk, and spends it.
 - `testdata/kept-release.zip` was made afresh, since the index has a new version. An older index is built again from the blocks.
 
-`tools/repro/five-empty-disks.sh` has since gained a second half, for [bug 116](bug-116-a-spent-word-came-back.md). Its first half is unchanged. Nobody else has checked that addition.
+`tools/repro/five-empty-disks.sh` has since gained a second half, for [bug 116](bug-116-a-spent-word-came-back.md). Its first half is unchanged. A second person has [checked it](#a-last-reading).
 
 ## The outside check follows the runbook
 
-[The check](../tools/outside/README.md) changed in these ways when it came into the repository. None has been checked by someone else yet. No limit or rule of its judge was loosened or removed.
+[The check](../tools/outside/README.md) changed in these ways when it came into the repository. A second person has [checked them](#a-last-reading). No limit or rule of its judge was loosened or removed.
 
 - Its fault `restore` put back an old disk without the log and the index, as rsync left it. It now runs `kestrel backup` on that same old disk, and puts the backup in place. A new rule judges the backup's exit.
 - The founding word and the knock at the peers' port needed no change: `kestrel init` writes the one, and replicas send the other. The new theme `backup` empties all five disks, and wants the gates shut.
@@ -217,5 +217,32 @@ Two changes were made to `yield_test.go` after it failed, before it was committe
 ## A leader's duties (bugs 3, 31, 130 and 131)
 
 - The cluster in `internal/replica/consensus/cluster_test.go` gives each member `Tunnel: obey`. A second person has checked it: no older test opens a tunnel, so none is affected. They also found the scripts in `tools/peerfaults` and `streamsonly_test.go` identical to the first reproductions.
-- `deaf-leader` has since gained a mode, `behind`, and its other modes are the same. The accounts that `duties_test.go` makes up now fill in the new field `Echo`, and no assertion changed. Nobody else has checked these two changes yet.
-The outside check's script user was mended once, after it reported two double payments. Its commands had inherited an ignored SIGINT, and now they do not. [The report](../docs/promises.md#what-failed-on-the-way) has the evidence. Nobody else has checked that yet.
+- `deaf-leader` has since gained a mode, `behind`, and its other modes are the same. The accounts that `duties_test.go` makes up now fill in the new field `Echo`, and no assertion changed. A second person has [checked both](#a-last-reading).
+The outside check's script user was mended once, after it reported two double payments. Its commands had inherited an ignored SIGINT, and now they do not. [The report](../docs/promises.md#what-failed-on-the-way) has the evidence. A second person has [checked it](#a-last-reading).
+
+## A last reading
+
+Someone who wrote none of these compared them with their originals at `39de0b4`, **by reading alone.** Nothing was run.
+
+| test | verdict | why |
+|---|---|---|
+| the liars of `flooded-link.sh` | as strict | They still send packets of 200 bytes, and only ask for larger ones. The flood, its timing and the limits are the same, and the new modes are off unless they are named. Like its original, it passes if the liars never get to claim. |
+| `notice` in `ways_test.go` | as strict | Drawing a knock changes nothing in the caller, and the spoilt one spends no ticket. The attacker learns the true ticket, and exactly one kept knock must still be good. |
+| `"disk Read ."` in `kindsOfCall` | as strict | It restores the old demand, which the alarm's read would have met alone. Every kind that is seen is still hung. |
+| the second half of `five-empty-disks.sh` | stricter | The first half has the same steps and the same 10 s. The return of the disks is still checked, after both halves. |
+| `Echo` in `duties_test.go` | as strict | The made-up followers are prompt, which they were taken to be before. A new case has late ones. |
+| `deaf-leader behind` | stricter | Its lines run only in that mode. |
+| the outside check's judge | stricter | No rule or limit was changed or removed. Four rules and one planted error were added. The control now runs beside the others, and its verdict still counts. |
+| the outside check's `restore` | **weaker in one way** | The new rule lets a backup fail for a reason that the runbook lists. The replica then starts on an empty directory, so the fault is only a wipe. No rule wants any such backup to succeed. The theme `backup` does need a good one. |
+| the outside check's script user | the test was wrong | It took a command that it had signalled for one that had failed, though the signal was ignored. The rule against paying twice is the same. It avoids the instant in which a command ends, so it says nothing of bugs 105 and 108. |
+| two more names in `.ci/race`'s list of slow tests | as strict | They match only two new tests of the backup, which still run without the detector. |
+| the last step of `.ci/run` | as strict | All eleven drills, both long packages, the models and the races still run, each on eight cores, as they did on 32. With 9 to 31 cores each used to have them all, and now has eight. No test that `attacks.txt` takes out of the long ones existed at `a70a977`. The limit for a whole package rose to 45 minutes in two places, and the step now needs root. |
+
+Where `attacks.txt` names one case of a test, CI runs none of its other cases.
+
+**No scenario or rule of the drills' checker has changed since `a70a977`, and no test was deleted.** These changes were not listed above, and each is as strict.
+
+- Four vectors in `sdk/test/vectors.jsonl` have the order's new format and its `maxAccountFee`. Their envelopes are the same.
+- The sparring ledger fills in a head's new fields, and works out `Rival` with the replica's own function.
+- The rounds' tests pass `Connect` an origin, and `config_test.go` follows a new name.
+- `proofs/tick.pml` has one more step, and has lost none.
