@@ -17,3 +17,4 @@ Before Linux 6.15, a parent that ends while the command runs still counts as hav
 Some callers, such as cron and Python's `subprocess.run` when it captures output, wait only once the output is closed, and the command holds that open.
 So a job runs `kestrel pay ... &`, works for a moment, and exits. The order is kept, and the next run reports that payment and makes none.
 Not counting `Ended` for a command in the background would close it, as would reading the exit status that `/proc` shows for such a parent.
+A test then showed it, and the second way was taken: see [bug 146](bug-146-a-job-that-nobody-had-waited-for.md).

@@ -68,6 +68,30 @@ func TestEachPaymentThatIsLeftToRunInTheBackgroundIsMade(t *testing.T) {
 	term.run("kestrel balance "+shop, "Ledger   $40.00")
 }
 
+// As cron does, the job's caller waits for it only once its output is closed, and the command holds that open (bug 146).
+// A job that ends well means each of its payments. One that fails or is killed is run again, and means only one.
+func TestAJobThatNobodyHasWaitedForIsJudgedByHowItEnded(t *testing.T) {
+	needs.ExitStatuses(t)
+	for name, c := range map[string]struct{ under, end, want string }{
+		"it ends well":                {"", "exit 0", "$20.00"},
+		"it ends well, under timeout": {"timeout 100 ", "exit 0", "$20.00"},
+		"it fails":                    {"", "exit 1", "$10.00"},
+		"it is killed":                {"", "kill -9 $$", "$10.00"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			term := startChain(t)
+			shop := term.run("kestrel key new shop.key")
+			pay := "kestrel pay " + shop + " 10"
+			// The job's parent becomes cat, which reads its output and waits for no child.
+			job := term.startHeld("mkfifo output; sh -c 'echo $$ >pid; "+c.under+pay+" & until [ -e go ]; do sleep 0.01; done; "+c.end+"' >output & exec cat output", "/Submit")
+			term.run("touch go; until grep -q '^State:.Z' /proc/$(cat pid)/status; do sleep 0.01; done")
+			job.finish("Saved in block")
+			term.run(pay)
+			term.run("kestrel balance "+shop, "Ledger   "+c.want)
+		})
+	}
+}
+
 // A server runs commands for a remote script, as sshd does. The script gives up on the first try,
 // and no word of that reaches the server. The try ends well before the script makes its second.
 func TestACommandWhoseRemoteCallerGaveUpPaysOnce(t *testing.T) {

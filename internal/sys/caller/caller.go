@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/signal"
 	"slices"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -20,14 +21,18 @@ type State int
 // A process passes through Ended on its way to one of the last two.
 const (
 	Running State = iota
-	// Ended leaves open how. Linux says that only from version 6.15, and once the process's parent has waited for it.
+	// Ended leaves open how. Once the process's parent has waited for it, Linux says that only from version 6.15.
+	// Until then it says so only to those who may inspect the process, such as others of the same user.
 	Ended
 	Succeeded
 	Failed
 )
 
 // Process is a pidfd, which names one process even after its number has gone to another.
-type Process struct{ *os.File }
+type Process struct {
+	*os.File
+	pid int // It is zero for a pidfd that was inherited.
+}
 
 // Open fails if the process has gone, or if the system has no pidfds.
 func Open(pid int) (Process, error) {
@@ -35,11 +40,16 @@ func Open(pid int) (Process, error) {
 	if err != nil {
 		return Process{}, fmt.Errorf("watching process %d: %w", pid, err)
 	}
-	return Process{os.NewFile(uintptr(fd), "pidfd")}, nil
+	return Process{os.NewFile(uintptr(fd), "pidfd"), pid}, nil
 }
 
 // State does not wait.
 func (p Process) State() State {
+	if !p.shows(unix.POLLIN) {
+		return Running
+	}
+	// The parent may wait for the process at any moment, so the source that works after that is asked last.
+	state := p.unreapedState()
 	info := unix.PidfdInfo{Mask: unix.PIDFD_INFO_EXIT}
 	err := unix.IoctlPidfdInfo(int(p.Fd()), &info)
 	if err == nil && info.Mask&unix.PIDFD_INFO_EXIT != 0 {
@@ -48,10 +58,35 @@ func (p Process) State() State {
 		}
 		return Failed
 	}
-	if p.shows(unix.POLLIN) {
+	return state
+}
+
+// unreapedState says how a process ended whose parent has yet to wait for it. Some parents, such
+// as cron, wait only once their child's output is closed, and this process may hold that open.
+func (p Process) unreapedState() State {
+	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", p.pid))
+	// Signal 0 does nothing. It fails once the process has been waited for, when its number may be another's.
+	if err != nil || unix.PidfdSendSignal(int(p.Fd()), 0, nil, 0) != nil {
 		return Ended
 	}
-	return Running
+	return endIn(stat)
+}
+
+// endIn reads how a process ended from the text of its /proc/PID/stat.
+func endIn(stat []byte) State {
+	// These are the fields' numbers in the manual page proc_pid_stat(5). The name, which may have spaces, comes before the state.
+	const state, wchan, exitCode = 3, 35, 52
+	fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))
+	switch {
+	case len(fields) <= exitCode-state || fields[0] != "Z":
+		return Ended
+	case fields[exitCode-state] != "0":
+		return Failed
+	case fields[wchan-state] == "0":
+		// One who may not inspect the process is shown zeros in both fields, and that must not pass for success.
+		return Ended
+	}
+	return Succeeded
 }
 
 // Reaped reports whether the process's parent has waited for it, after which its state is final.

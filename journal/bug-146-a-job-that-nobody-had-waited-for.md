@@ -1,0 +1,16 @@
+# Bug 146: a job that nobody had waited for was taken to have given up
+
+**How it showed.** A job ran `kestrel pay ... &`, and exited with 0 a moment later. Its caller, as cron does, would wait for it only once its output was closed, and the command held that open.
+The order was kept, and the next run reported that payment and made none.
+
+**The cause.** [Bug 107's fix](bug-107-background-payments-were-swallowed.md) asked the kernel how the job had ended by a call that answers only once the job has been waited for.
+
+**The fix.** Until then, the command reads the exit status from `/proc/PID/stat` (`internal/sys/caller`).
+Whoever may not inspect a process is shown a status of 0 there. So 0 counts only if the field `wchan`, which is hidden by the same rule, is not 0.
+
+**The tests.** `TestAJobThatNobodyHasWaitedForIsJudgedByHowItEnded`, whose case "it ends well" failed before, and `TestAnExitStatusThatIsHiddenIsNotTakenForSuccess`.
+
+**What it cost.** One small read for each caller that has ended. If the job is another user's, or `/proc` is hidden, it still counts as having given up, which is part of [bug 108](bug-108-a-caller-that-leaves-no-trace.md).
+Older kernels fill in `wchan` in other ways, and none was tried.
+
+**What was not taken.** Overlooking such an end for every command in the background would pay twice when the job was killed and is run again. The test has that case too.
