@@ -17,4 +17,4 @@ Linux tells a stranger how a process ended only from version 6.15. On older kern
 
 **What was not taken.** A keeper that deletes the order once all is well would be killed with its container, and every second payment would be swallowed. One that listens for the signal would miss `--foreground`.
 
-**The attack on the fix** was only read. No way was found past the keeper, but [the script that runs `timeout` is not watched](bug-106-a-callers-caller-was-killed.md).
+**The attack on the fix** was only read. No way was found past the keeper, but [the script that runs `timeout` was not watched](bug-145-the-script-above-timeout.md).

@@ -15,3 +15,4 @@
 **The attack on the fix** was only read, and **found a likely double payment.** `timeout` makes a process group of its own, so `caller.Watch` stops there, and never watches the script above it.
 A script runs `timeout 60 kestrel pay ... >log`, and is killed. The command succeeds, `timeout` exits with 0, and the order is deleted. The script is run again, and pays again.
 Going on from `timeout` to its parent, and the elders in that one's group, would close it.
+A test then showed it, and that was done: see [bug 145](bug-145-the-script-above-timeout.md).

@@ -1,6 +1,9 @@
 package main
 
 import (
+	"io"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -47,6 +50,42 @@ func TestACommandWhoseCallersCallerHasGoneLeavesItsOrder(t *testing.T) {
 	term.run("until [ -e ended ]; do sleep 0.05; done")
 	term.run(pay, "already made this move")
 	term.run("kestrel balance "+shop, "Ledger   $10.00")
+}
+
+// The program timeout makes a process group of its own. The script above it is killed, or that script's caller is (bug 145).
+func TestACommandUnderTimeoutWhoseScriptWasKilledPaysOnce(t *testing.T) {
+	for name, command := range map[string]string{
+		"the script":               "timeout 100 $pay",
+		"the script's caller":      "sh -c 'timeout 100 $pay; true'",
+		"with a shell in between":  "timeout 100 sh -c '$pay; true'",
+		"with a second timeout":    "timeout 100 timeout 100 $pay",
+		"the script, in its group": "timeout --foreground 100 $pay",
+	} {
+		t.Run(name, func(t *testing.T) {
+			term := startChain(t)
+			shop := term.run("kestrel key new shop.key")
+			pay := "kestrel pay " + shop + " 10"
+			try := strings.Replace(command, "$pay", pay, 1)
+			// The line stays open until all that the script started has ended.
+			term.run("mkfifo line")
+			first := term.startHeld("echo $$ >pid; exec 3<>line; "+try+" >first 2>&1; echo done", "/Submit")
+			line, err := os.Open(filepath.Join(term.run("pwd"), "line"))
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer line.Close()
+			term.run("kill -9 $(cat pid)")
+			<-first.ended
+			first.release()
+			if _, err := io.ReadAll(line); err != nil {
+				t.Fatal(err)
+			}
+			term.run(try, "already made this move")
+			term.run("kestrel balance "+shop, "Ledger   $10.00")
+			term.run(try)
+			term.run("kestrel balance "+shop, "Ledger   $20.00")
+		})
+	}
 }
 
 // A monthly job starts the rent's payment, and does not wait for it. Its shell ends before the command has begun, or after.

@@ -113,6 +113,7 @@ var (
 const mostElders = 32
 
 // Callers are this process's parent, and those of its elders that are in its process group, and so of the same job.
+// The program timeout makes a group of its own within a job, so its parent is a caller too, as are the elders in that one's group.
 type Callers struct {
 	orphaned bool      // The parent had gone before it could be watched.
 	watched  []Process // The parent is first. It is empty if the parent cannot be watched.
@@ -122,6 +123,7 @@ type Callers struct {
 // Watch should be called early, since an elder that has already gone leaves no trace.
 func Watch() Callers {
 	var c Callers
+	job := unix.Getpgrp()
 	for pid := startedBy; pid > 0 && len(c.watched) < mostElders; {
 		process, err := Open(pid)
 		if err != nil {
@@ -131,10 +133,10 @@ func Watch() Callers {
 		c.watched = append(c.watched, process)
 		c.timed = c.timed || pid == startedBy && name == "timeout"
 		group, err := unix.Getpgid(parent)
-		if err != nil || group != unix.Getpgrp() {
+		if err != nil || group != job && name != "timeout" {
 			break
 		}
-		pid = parent
+		pid, job = parent, group
 	}
 	if adopted() || os.Getppid() != startedBy {
 		return Callers{orphaned: true}
