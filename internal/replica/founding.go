@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -28,6 +29,10 @@ const (
 	wordFormat = 1
 	// wordLifetime keeps a forgotten copy of what kestrel init wrote from founding the chain a second time.
 	wordLifetime = 7 * 24 * time.Hour
+	// wordSize is that of the format, the chain's id and the time.
+	wordSize = 1 + 32 + 8
+	// mostSpentWords bounds a stub. It is far more than an operator gives in one word's lifetime.
+	mostSpentWords = 1000
 )
 
 // wordFile is the path of an operator's word that one replica may found the chain. It is not in the
@@ -38,8 +43,42 @@ func wordIn(dir string, replica uint8) wordFile {
 	return wordFile(filepath.Join(dir, fmt.Sprint("replica-", replica)))
 }
 
-// stub is the path of what a spent word leaves behind, by which a copy of that word is known if one comes back.
+// stub is the path of the list of words that were spent or replaced, by which a copy of one is known if it comes back.
 func (w wordFile) stub() string { return string(w) + ".spent" }
+
+// spent returns the words in the stub, oldest first.
+func (w wordFile) spent() [][]byte {
+	words, _ := storage.Read(vfs.Default, w.stub()) // There is none before the first start.
+	return slices.Collect(slices.Chunk(words, wordSize))
+}
+
+func among(words [][]byte, word []byte) bool {
+	return slices.ContainsFunc(words, func(other []byte) bool { return bytes.Equal(word, other) })
+}
+
+// retire adds the word that is in the file, if there is one, to the stub.
+func (w wordFile) retire(disk vfs.FS) error {
+	word, err := storage.Read(vfs.Default, string(w))
+	spent := w.spent()
+	if err != nil || len(word) != wordSize || among(spent, word) {
+		return nil //nolint:nilerr // What cannot be read as a word cannot be listed.
+	}
+	spent = append(spent, word)
+	return storage.Write(disk, w.stub(), spent[max(0, len(spent)-mostSpentWords):]...)
+}
+
+// newWord returns a word that is none of the spent ones. Two of the same second would be alike, so it may be dated a little later.
+func newWord(id chain.ID, now time.Time, spent [][]byte) []byte {
+	for given := now.Unix(); ; given++ {
+		var word wire.Writer
+		word.U8(wordFormat)
+		word.B32(id)
+		word.U64(uint64(given))
+		if !among(spent, word) {
+			return word
+		}
+	}
+}
 
 func (c Config) foundingDir() string {
 	return cmp.Or(c.FoundingDir, filepath.Join(c.Credentials, "..", FoundingDir))
@@ -49,14 +88,10 @@ func (c Config) word(own place.Credentials) wordFile { return wordIn(c.foundingD
 
 // GiveWord lets a replica found a chain once. The directory must be the one that its settings lead to.
 func GiveWord(dir string, id chain.ID, replica uint8) error {
-	var word wire.Writer
-	word.U8(wordFormat)
-	word.B32(id)
-	word.U64(uint64(time.Now().Unix()))
 	disk, file := storage.Forgiving{FS: vfs.Default}, wordIn(dir, replica)
-	err := os.RemoveAll(file.stub()) // Two words of the same second are alike.
+	err := file.retire(disk)
 	if err == nil {
-		err = storage.Write(disk, string(file), word)
+		err = storage.Write(disk, string(file), newWord(id, time.Now(), file.spent()))
 	}
 	if err != nil {
 		return fmt.Errorf("writing the word of replica %d: %w", replica, err)
@@ -84,8 +119,7 @@ func Found(cfg Config) (string, error) {
 func (w wordFile) holds(id chain.ID, now time.Time, log *slog.Logger) bool {
 	word, err := storage.Read(vfs.Default, string(w))
 	if err == nil {
-		spent, _ := storage.Read(vfs.Default, w.stub()) // There is none before the first start.
-		err = checkWord(word, spent, id, now)
+		err = checkWord(word, w.spent(), id, now)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		log.Warn("ignoring the word to found the chain", "file", w, "error", err)
@@ -93,7 +127,7 @@ func (w wordFile) holds(id chain.ID, now time.Time, log *slog.Logger) bool {
 	return err == nil
 }
 
-func checkWord(word, spent []byte, id chain.ID, now time.Time) error {
+func checkWord(word []byte, spent [][]byte, id chain.ID, now time.Time) error {
 	r := wire.NewReader(word)
 	format, named, given := r.U8(), chain.ID(r.B32()), time.Unix(int64(r.U64()), 0)
 	switch {
@@ -101,8 +135,8 @@ func checkWord(word, spent []byte, id chain.ID, now time.Time) error {
 		return wire.CheckVersion("the word", format, wordFormat)
 	case named != id:
 		return fmt.Errorf("it is for chain %s", named)
-	case bytes.Equal(word, spent):
-		return errors.New("it is a copy of one that has been spent; delete it wherever it is kept")
+	case among(spent, word):
+		return errors.New("it is a copy of one that has been spent or replaced; delete it wherever it is kept")
 	case now.Sub(given).Abs() > wordLifetime:
 		return fmt.Errorf("it was given on %s, and has lapsed", given.Format(time.DateOnly))
 	}
@@ -118,10 +152,7 @@ func (w wordFile) spend() error {
 		_ = storage.SyncDir(vfs.Default, filepath.Dir(path))
 		return nil //nolint:nilerr // A word that cannot be seen cannot be used either.
 	}
-	word, err := storage.Read(vfs.Default, path)
-	if err == nil {
-		_ = storage.Write(vfs.Default, w.stub(), word) // It is deleting that spends the word, and that needs no room.
-	}
+	_ = w.retire(vfs.Default) // It is deleting that spends the word, and that needs no room.
 	err = os.Remove(path)
 	if err == nil {
 		err = storage.SyncDir(vfs.Default, filepath.Dir(path))

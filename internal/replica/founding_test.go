@@ -12,6 +12,8 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 )
 
 func TestAWordCountsOnceForItsOwnChainAndReplicaAndThenLapses(t *testing.T) {
@@ -48,6 +50,45 @@ func TestASpentWordThatIsCopiedBackDoesNotCount(t *testing.T) {
 	must(t, GiveWord(dir, id, 2))
 	if !word.holds(id, time.Now(), log) {
 		t.Error("a new word does not count")
+	}
+}
+
+// An operator gives a replica further words, and then copies of the earlier ones come back (bug 147).
+func TestNoEarlierWordCountsAfterALaterOne(t *testing.T) {
+	for name, used := range map[string]bool{"each was spent": true, "each was replaced": false} {
+		t.Run(name, func(t *testing.T) {
+			dir, id, log := t.TempDir(), chain.ID{1}, slog.New(slog.DiscardHandler)
+			word := wordIn(dir, 2)
+			// The first is from yesterday. The others may be of one second.
+			var first wire.Writer
+			first.U8(wordFormat)
+			first.B32(id)
+			first.U64(uint64(time.Now().Add(-24 * time.Hour).Unix()))
+			must(t, storage.Write(vfs.Default, string(word), first))
+			var copies [][]byte
+			for i := range 4 {
+				if i > 0 {
+					must(t, GiveWord(dir, id, 2))
+				}
+				if !word.holds(id, time.Now(), log) {
+					t.Fatalf("word %d does not count when it is new", i)
+				}
+				kept, err := os.ReadFile(string(word))
+				must(t, err)
+				copies = append(copies, kept)
+				if used {
+					must(t, word.spend())
+				}
+			}
+			must(t, word.spend())
+			for i, kept := range copies {
+				must(t, os.WriteFile(string(word), kept, 0o600))
+				if word.holds(id, time.Now(), log) {
+					t.Errorf("a copy of word %d counts again", i)
+				}
+				must(t, word.spend())
+			}
+		})
 	}
 }
 
