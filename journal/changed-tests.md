@@ -246,3 +246,9 @@ Where `attacks.txt` names one case of a test, CI runs none of its other cases.
 - The sparring ledger fills in a head's new fields, and works out `Rival` with the replica's own function.
 - The rounds' tests pass `Connect` an origin, and `config_test.go` follows a new name.
 - `proofs/tick.pml` has one more step, and has lost none.
+
+## The outside check's `restore`
+
+The reading above found that a refused backup turned this fault into a wipe. Now the replica then gets the old copy without its log and its index, which is what the first version of the check always gave it.
+The record says which source each restore had, and the judge's report counts both. No rule or limit changed, and there is still none that wants such a backup to succeed.
+**The check has not been played since.** The fault alone was run, on made-up directories with a stand-in for the backup. This is not yet checked by someone else.

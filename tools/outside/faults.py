@@ -93,11 +93,14 @@ class Faults:
     def roll_back(self, node): yield from self.stopped(node, f'rm -rf {node.data}; cp -a ram/{node.name}.old {node.data}')
 
     def restore(self, node):
-        """From a backup of the copy that was last kept."""
+        """From a backup of the copy that was last kept. If that is refused, from the copy itself, less what a backup
+        leaves out. Either way the replica starts on old blocks, where an empty directory would make the fault a mere wipe."""
         node.stop()
         sh(f'rm -rf ram/{node.name}.backup; mkdir ram/{node.name}.backup')
-        self.back_up(f'ram/{node.name}.old', f'ram/{node.name}.backup')
-        yield from self.stopped(node, f'rm -rf {node.data}; cp -a ram/{node.name}.backup {node.data}')
+        source = 'backup' if self.back_up(f'ram/{node.name}.old', f'ram/{node.name}.backup') else 'old'
+        self.record.event('restored', node=node.name, source=source)
+        strip = f'; rm -rf {node.data}/log* {node.data}/archive/index' * (source == 'old')
+        yield from self.stopped(node, f'set -e; rm -rf {node.data}; cp -a ram/{node.name}.{source} {node.data}{strip}')
 
     def back_up(self, data, to, killed_after=None):
         p = subprocess.Popen(['nice', 'bin/kestrel', 'backup', '--genesis=cluster/genesis', data, to], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
@@ -106,6 +109,7 @@ class Faults:
         p.kill()
         said = p.communicate()[0].strip()[-300:]
         self.record.event('backup', of=data, code=p.returncode, killed=bool(killed_after) and p.returncode == -signal.SIGKILL, said=said)
+        return p.returncode == 0
 
     def damage(self, node, seed):
         rng, kinds = random.Random(seed), {}

@@ -367,6 +367,8 @@ class Judge:
                 self.must('P66 a watcher carries on without its disk', late and last[0]['height'] >= self.heard.at(f['over']) - 5, f, last)
         for e in self.events['backup']:
             self.must('P47 a backup succeeds, or gives a reason that the runbook lists', e['code'] == 0 or e['killed'] or any(why in e['said'] for why in BACKUP_EXCUSES), e)
+        for source, figure in ('backup', 'restores from a backup'), ('old', 'restores from a plain copy, since the backup was refused'):
+            self.figures[figure] = sum(e['source'] == source for e in self.events['restored'])
         for e in self.events['stranger']:
             self.must('P0 each stranger attacked to the end', e['lasted'] and sum(e['done'].values()) > 1000, e)
         for e in self.events['tls']:
