@@ -21,5 +21,5 @@ A seat that has lost its lines has not. One that has never called this replica i
 
 **The attack on the fix** was only read, and **found a likely gap.** The doubt ends with its round (`Rounds.Applied`), though the probes remember a loss for 6 s, since TCP and the seat's calls back off for that long.
 Where probes are blind, a flood of about 4 s that begins late in a round makes that round no tick. The next has no burst, and is a tick even if the seat is still waiting to send or call again. The flood can then be repeated.
-Whether the seat stays out for that whole round depends on timing, which was not tried. Keeping the doubt for as long as the probes' memory would close it.
+Whether the seat stays out for that whole round depends on timing, which was not tried. It has since been shown and fixed, as [bug 144](bug-144-the-doubt-ended-with-its-round.md).
 A seat that has not called since the replica started is not waited for at all.

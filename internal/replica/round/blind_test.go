@@ -72,3 +72,47 @@ func TestAFloodOfOneUplinkBeforeMostReplicasHelpsNoLie(t *testing.T) {
 		bug.Errorf("%d ticks were made without the honest seat's move", ticks)
 	}
 }
+
+// A call that began in a flood fails only after 4 s, and is made again a second later. So the seat is
+// away for 5 s after the flood, in which the link is free. A seat that never returns must not stop the ticks for good.
+func TestNoTickLeavesOutASeatThatIsStillRecoveringFromAFloodThatNoProbeCrossed(t *testing.T) {
+	const sweep, blockTime, flood, recovery = 20 * time.Millisecond, 2 * time.Second, 4 * time.Second, 5 * time.Second
+	for start := blockTime; start < 2*blockTime; start += 5 * sweep {
+		b := newTable(t, chain.KindProve, 1)
+		line := b.newSeat()
+		var gauge Gauge
+		var received uint64
+		var early, later int
+		began := time.Unix(1, 0)
+		due := began.Add(blockTime)
+		for at := time.Duration(0); at < start+flood+recovery+3*blockTime; at += sweep {
+			now := began.Add(at)
+			if at == start {
+				line.Disconnect()
+			}
+			if at >= start && at < start+flood {
+				received += uint64(b.linkRate * sweep.Seconds())
+			}
+			b.BeginTurns(b.seats)
+			b.Swept(sweep, 0)
+			if b.Jammed(&gauge, now, 0, func() uint64 { return received }) {
+				b.Jam()
+				b.Doubt()
+			}
+			build, tick := b.Cut(now.Sub(due))
+			switch {
+			case tick && at >= start+flood+recovery:
+				later++
+			case tick && at >= start+flood:
+				early++
+			}
+			if build {
+				due = NextDue(due, now, blockTime)
+				b.Applied(b.standing)
+			}
+		}
+		if early > 0 || later == 0 {
+			t.Errorf("after a flood that began at %v, %d ticks came before the seat could be back, and %d later", start, early, later)
+		}
+	}
+}
