@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
 // meddling is what a path does to a piece of a tunnel. It returns what to pass on, or false to end the connection.
@@ -274,4 +275,77 @@ func TestAFollowerThatIsBehindStillRelays(t *testing.T) {
 	c.network.SetRule(func(from, to string) bool { return from != "seat" || to == followers[0].name })
 	c.keepBehind(followers[0])
 	c.ticksUntilClaimed(leader)
+}
+
+// Only the leader's link is held. It leaves every tunnel's handshake open, which keeps the seat waiting for tunnelPatience.
+// While the seat waits for the second follower, the last two are made to lose their leader. They hear it again once the seat has chosen the first.
+func TestFollowersThatLoseTheirLeaderWhenTheSeatChoosesDoNotLetItTickWithoutTheSeat(t *testing.T) {
+	c, setMeddling := startMeddled(t)
+	leader, followers := c.roles()
+	hold := func(held ...*member) {
+		c.network.SetRule(func(from, to string) bool {
+			isHeld := slices.ContainsFunc(held, func(m *member) bool { return m.name == to })
+			return (from != "seat" || to != leader.name) && (from != leader.name || !isHeld)
+		})
+	}
+	leaveOpen := from(3, true, swallow)
+	onCall := func(act func()) meddling {
+		return func(turn int64, up bool, piece []byte) ([]byte, bool) {
+			if bytes.Contains(piece, []byte("kestrel-tunnel")) {
+				act()
+			}
+			return leaveOpen(turn, up, piece)
+		}
+	}
+	holdSoon := func() { time.AfterFunc(time.Second, func() { hold(followers[2:]...) }) }
+	setMeddling(onCall(func() { hold() }), leader, followers[0])
+	setMeddling(onCall(holdSoon), leader, followers[1])
+	setMeddling(leaveOpen, leader, followers[2:]...)
+	hold(followers[2:]...)
+	for _, m := range followers[2:] {
+		c.awaitLoss(m, leader)
+	}
+	c.ticksUntilClaimed(followers[0])
+}
+
+// awaitLoss returns once a replica no longer follows a leader.
+func (c *cluster) awaitLoss(m, leader *member) {
+	cl := c.dial(m)
+	c.await(m.name+" to lose its leader", func() bool {
+		status, err := cl.Replica(c.ctx)
+		return err == nil && (status.Leader == 0 || c.members[status.Leader-1] != leader)
+	})
+}
+
+// The seat reaches only two followers, and the leader's link refuses their tunnels. The other two are never asked, and so vouch.
+func TestFollowersThatTheSeatCannotReachDoNotLetALeaderTickWithoutIt(t *testing.T) {
+	bug := known.Bug(t, 143)
+	c, setMeddling := startMeddled(t)
+	leader, followers := c.roles()
+	c.network.SetRule(func(from, to string) bool {
+		return from != "seat" || to == followers[0].name || to == followers[1].name
+	})
+	var calls atomic.Int64
+	setMeddling(func(int64, bool, []byte) ([]byte, bool) { calls.Add(1); return nil, false }, leader, followers[:2]...)
+	p := c.newPlayer(seated)
+	p.claim(1, chain.StateRoot{1})
+	deposed := func() bool { now, _ := c.roles(); return now != leader }
+	c.await("the seat to try each of its ways twice", func() bool { return calls.Load() >= 4 || deposed() })
+	const most = 20 // That is longer than an unfit leader lasts.
+	ticks := 0
+	for b, err := range c.dial(followers[0]).Follow(c.ctx, c.status().Height+1) {
+		must(t, err)
+		if b.Tick {
+			ticks++
+		}
+		if ticks == most {
+			break
+		}
+	}
+	if deposed() {
+		t.Skip("the lead has moved, as it may on a crowded machine; if it always does, the bug is fixed")
+	}
+	if news, _ := p.News(); !news.Leader.Claimed {
+		bug.Errorf("the leader made %d ticks after every way of the seat's had failed", ticks)
+	}
 }

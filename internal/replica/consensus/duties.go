@@ -214,6 +214,18 @@ func (m *Member) Relayable() bool {
 	return m.currentDuties().relayable()
 }
 
+// LeaderOf returns the leader of a term, even if it has since fallen silent. It is zero if none has been heard, or if the term is not the current one.
+// A follower sends accounts only to this leader. So if it offers seats a relay to this one, no path can have it vouch and yet be passed over.
+func (m *Member) LeaderOf(term uint64) ID {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	d := m.currentDuties()
+	if d.term != term {
+		return 0
+	}
+	return d.leader
+}
+
 // Unfit says in which duty this replica fails as leader. It is nil if there is none, or if the replica does not lead.
 func (m *Member) Unfit() error {
 	m.mu.Lock()
