@@ -182,6 +182,12 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [138](bug-138-no-heir-could-lead-on-slow-links.md): on slow links no heir could lead.
 - [139](bug-139-repeated-segments-shut-the-port.md): one stranger's repeated segments shut a public port.
 - [140](bug-140-a-slow-start-lost-the-alarm.md): a disk that was slow or failed at a start lost the alarm.
+- [143](bug-143-followers-that-were-never-asked.md): followers that were never asked for a relay vouched for their leader. **Open,** at least in part.
+- [144](bug-144-the-doubt-ended-with-its-round.md): the doubt after a flood ended with its round.
+- [145](bug-145-the-script-above-timeout.md): a command paid again when the script above `timeout` was killed.
+- [146](bug-146-a-job-that-nobody-had-waited-for.md): a job that nobody had waited for was taken to have given up.
+- [147](bug-147-an-earlier-word-came-back.md): a second word made copies of the first good again.
+- [148](bug-148-tests-ran-out-of-files.md): the replica's tests ran out of open files.
 
 **About code that has been replaced**
 

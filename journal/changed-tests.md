@@ -252,3 +252,7 @@ Where `attacks.txt` names one case of a test, CI runs none of its other cases.
 The reading above found that a refused backup turned this fault into a wipe. Now the replica then gets the old copy without its log and its index, which is what the first version of the check always gave it.
 The record says which source each restore had, and the judge's report counts both. No rule or limit changed, and there is still none that wants such a backup to succeed.
 **The check has not been played since.** The fault alone was run, on made-up directories with a stand-in for the backup. This is not yet checked by someone else.
+
+## A test that used up its neighbours' files (bug 148)
+
+`TestAStrangerWhoHoldsEveryStreamDoesNotBlindAWatcher` no longer runs beside the other tests of its package ([bug 148](bug-148-tests-ran-out-of-files.md)). Its calls, limits and assertions are the same.

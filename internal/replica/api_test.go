@@ -208,10 +208,13 @@ func TestThousandsWaitAtOneFollower(t *testing.T) {
 	}
 }
 
+// It is not parallel. Both ends of its connections take over 8,000 of this process's files, which the other tests need too.
 func TestAStrangerWhoHoldsEveryStreamDoesNotBlindAWatcher(t *testing.T) {
 	constants := testConstants()
 	constants.BlockTime = chain.Duration(8 * time.Second) // for few heartbeats
-	c := startCluster(t, 1, constants)
+	g := testGenesis(t, constants)
+	c := newCluster(t, g, certify(t, g, 1))
+	c.startAll()
 	transport := client.NewTransport()
 	t.Cleanup(transport.CloseIdleConnections)
 	hog := api.NewLedgerClient(&http.Client{Transport: transport}, client.URL(c.members[0].api.Addr().String()))
