@@ -26,3 +26,6 @@ That changes the accounts, and needs an answer to a liar who calls only the foll
 
 - Counting only followers that have carried a tunnel since the alarm. A seat stops at the first way that works, so a single failure would depose every leader. The tunnel might also be a liar's.
 - Counting failures instead of followers. A liar could relay again and again through one follower whose way is broken, and so stop the ticks.
+
+**The attack on the fix** was only read, and found no new way for the leader's link to have a follower passed over.
+But the open form needs no hold on the validator's paths if its `seat_ports` says `none` for two followers. The leader's link then refuses the other two's tunnels, and those that were left out vouch.

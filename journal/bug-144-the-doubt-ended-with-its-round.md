@@ -17,3 +17,6 @@ The gap is older than that fix. At a70a977 a full link voided only its own round
 **What failed,** on paper. If the doubt lasted until every seat had been heard, one burst and one silent liar would stop the ticks for good.
 
 **What is left.** The doubt is each replica's own, and is lost when it restarts. A seat that has not called since then is not waited for. Floods that the counter misses are [bug 112](bug-112-one-uplink-before-most-replicas.md).
+
+**The attack on the fix** was only read, and found no new way. The doubt outlasts a block, a new stage and a new term, and a turn whose line is lost stays unfinished.
+Its margin is under a second: a call that begins as the flood ends may be repeated only 5.1 s later, and must then connect and send its backing.

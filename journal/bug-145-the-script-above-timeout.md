@@ -13,3 +13,5 @@ So before Linux 6.15, a script that runs `timeout ... kestrel pay ... &`, and en
 
 **What it cannot do.** `timeout` is known by its name, so the walk still stops at any other program that makes a group, such as `setsid` or a shell with job control.
 A script that was killed before the command began to watch is not seen either. Both are part of [bug 108](bug-108-a-caller-that-leaves-no-trace.md).
+
+**The attack on the fix** was only read, and found no way beyond those above.

@@ -14,3 +14,8 @@ Whoever may not inspect a process is shown a status of 0 there. So 0 counts only
 Older kernels fill in `wchan` in other ways, and none was tried.
 
 **What was not taken.** Overlooking such an end for every command in the background would pay twice when the job was killed and is run again. The test has that case too.
+
+**The attack on the fix** was only read. It found no way for a killed job to pass for one that ended well, but it **found a narrow twin, which would pay twice.**
+The keeper of [bug 105](bug-105-timeout-fails-a-command-that-is-exiting.md) inherits its pidfds without their numbers, so it cannot read `/proc` for them.
+A program starts `timeout 5 kestrel pay ...`, and waits for it only half a minute later. The time runs out as the command exits, and `timeout` ends with 124.
+After 20 s the keeper sees only that it has ended, and leaves the order deleted. The program then reads 124, tries again, and pays again. Giving the keeper the number of `timeout` would close it.

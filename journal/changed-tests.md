@@ -251,8 +251,11 @@ Where `attacks.txt` names one case of a test, CI runs none of its other cases.
 
 The reading above found that a refused backup turned this fault into a wipe. Now the replica then gets the old copy without its log and its index, which is what the first version of the check always gave it.
 The record says which source each restore had, and the judge's report counts both. No rule or limit changed, and there is still none that wants such a backup to succeed.
-**The check has not been played since.** The fault alone was run, on made-up directories with a stand-in for the backup. This is not yet checked by someone else.
+**The check has not been played since.** The fault alone was run, on made-up directories with a stand-in for the backup.
+A second person found it **as strict** as the first version, by reading alone. The fallback deletes the same paths, a copy that fails stops the harness, and the backup's exit is still judged.
+They saw no slip in the judge's two new lines, which only count, and give 0 for a record without a restore.
 
 ## A test that used up its neighbours' files (bug 148)
 
 `TestAStrangerWhoHoldsEveryStreamDoesNotBlindAWatcher` no longer runs beside the other tests of its package ([bug 148](bug-148-tests-ran-out-of-files.md)). Its calls, limits and assertions are the same.
+A second person found it **as strict**, by reading alone. Its three new lines are the body of `startCluster` without `t.Parallel`. It no longer shares its cores with other tests, but no assertion rested on that.
