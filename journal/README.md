@@ -188,6 +188,8 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [146](bug-146-a-job-that-nobody-had-waited-for.md): a job that nobody had waited for was taken to have given up.
 - [147](bug-147-an-earlier-word-came-back.md): a second word made copies of the first good again.
 - [148](bug-148-tests-ran-out-of-files.md): the replica's tests ran out of open files.
+- [149](bug-149-a-keeper-cannot-see-an-unreaped-failure.md): a keeper cannot see a failure that nobody has waited for. **Open,** at least in part.
+- [150](bug-150-a-damaged-list-of-spent-words.md): a damaged list of spent words is taken for an empty one. **Open,** at least in part.
 
 **About code that has been replaced**
 

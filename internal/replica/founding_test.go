@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 )
@@ -118,4 +119,18 @@ func TestEmptyDisksSayWhatTheyWaitForAndTakeANewWord(t *testing.T) {
 		c.restart(m, m.disk)
 	}
 	c.awaitBlocks(2)
+}
+
+func TestASpentWordDoesNotCountThoughTheListOfThemIsCutShort(t *testing.T) {
+	bug, dir, id := known.Bug(t, 150), t.TempDir(), chain.ID{1}
+	word := wordIn(dir, 2)
+	must(t, GiveWord(dir, id, 2))
+	kept, err := os.ReadFile(string(word))
+	must(t, err)
+	must(t, word.spend())
+	must(t, os.Truncate(word.stub(), wordSize))
+	must(t, os.WriteFile(string(word), kept, 0o600))
+	if word.holds(id, time.Now(), slog.New(slog.DiscardHandler)) {
+		bug.Errorf("a copy of the spent word counts again")
+	}
 }
