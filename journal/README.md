@@ -190,6 +190,7 @@ Each entry says how the bug showed, its cause, its fix, its test and what the fi
 - [148](bug-148-tests-ran-out-of-files.md): the replica's tests ran out of open files.
 - [149](bug-149-a-keeper-cannot-see-an-unreaped-failure.md): a keeper cannot see a failure that nobody has waited for. **Open,** at least in part.
 - [150](bug-150-a-damaged-list-of-spent-words.md): a damaged list of spent words is taken for an empty one. **Open,** at least in part.
+- [151](bug-151-replicas-that-never-fall-quiet.md): after a storm of new keys, replicas never fall quiet. **Open,** at least in part.
 
 **About code that has been replaced**
 

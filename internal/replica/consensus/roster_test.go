@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/place"
+	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/sys/frame"
 )
 
@@ -340,5 +341,18 @@ func TestANewKeyBringsBackAHaltedLedgerAndShutsOutTheOld(t *testing.T) {
 	c.start(5)
 	if err := c.members[5].running.Swap(nil).ended(); !errors.Is(err, ErrReplaced) {
 		t.Errorf("the old holder ended with %v", err)
+	}
+}
+
+// These seeds lie beyond those of the long simulation.
+func TestReplicasFallQuietAfterAStormOfNewKeys(t *testing.T) {
+	bug := known.Bug(t, 151)
+	for n, seed := range map[int]uint64{3: 1985, 5: 1803} {
+		err := play(t, n, seed, func(w *world) { rekeyingStorm(w, seed) })
+		if errors.Is(err, errStuck) {
+			bug.Errorf("%d replicas: %v", n, err)
+		} else if err != nil {
+			t.Errorf("%d replicas: %v", n, err)
+		}
 	}
 }
