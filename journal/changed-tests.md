@@ -259,3 +259,13 @@ They saw no slip in the judge's two new lines, which only count, and give 0 for 
 
 `TestAStrangerWhoHoldsEveryStreamDoesNotBlindAWatcher` no longer runs beside the other tests of its package ([bug 148](bug-148-tests-ran-out-of-files.md)). Its calls, limits and assertions are the same.
 A second person found it **as strict**, by reading alone. Its three new lines are the body of `startCluster` without `t.Parallel`. It no longer shares its cores with other tests, but no assertion rested on that.
+
+## Tests that were given more room in CI (bug 47)
+
+No limit, timing, workload or seed of a test changed, only what runs beside it. Nobody else has checked these yet.
+
+- Under the race detector, `TestASeatFindsAWayToTheLeaderThatCarriesItsMovesInTime` failed while three other packages shared its eight cores. It takes about seven cores by itself, as it did at `a70a977`. Its package now runs apart, three tests at a time.
+- Under the detector, `TestReplicasWithDifferentRetentionsRefillEachOther` twice reached its two minutes beside other tests, at different points. Alone it takes 57 s, and took 55 at `a70a977`. It now runs alone.
+- `TestANewLeaderMakesNoTickBeforeASeatCanHaveARelayToIt` lost 7 ticks once, while simulations filled every core. On a quiet machine it passed 12 runs of 12 on two cores. Its line now has four.
+- The four longest simulations of consensus run side by side, on the same seeds. One after another they had not ended after 22 minutes.
+- The replica's tests under the detector take up to eight minutes, so `go test` may now run them for 30, where its default is 10.
