@@ -12,5 +12,4 @@
 
 **The test.** There is no steady one. A test that is marked as expected to fail must fail every time, and none of these is known to.
 
-**One more test fails now and then.** Under the race detector, `TestRotInARunningLeaderIsFoundAndMended` once waited in vain for its fifth piece of damage, and passed in eight other runs. The index's damage was found 7 s before the first scrub.
-The likely cause is that rebuilding the index then fetched the damaged block without counting it. If so, the archive should count that. Neither it nor the test has been changed.
+A test of rot also failed now and then, for a reason in the system. That was [bug 152](bug-152-damage-that-was-miscounted.md).

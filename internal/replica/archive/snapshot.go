@@ -33,6 +33,7 @@ func (a *Archive) SaveSnapshot(s Marked) error {
 	defer a.snapshots.mu.Unlock()
 	heights := a.snapshots.heights[:]
 	older := slices.Index(heights, slices.Min(heights))
+	a.checkSnapshot(older) // Damage that is written over unseen would hide a failing disk.
 	var mark wire.Writer
 	s.write(&mark)
 	if err := storage.Write(a.fs, a.fs.PathJoin(a.dir, snapshotFiles[older]), mark, s.Encoded); err != nil {
@@ -91,14 +92,26 @@ func (a *Archive) oldestSnapshot() uint64 {
 func (a *Archive) checkSnapshots() uint64 {
 	a.snapshots.mu.Lock()
 	defer a.snapshots.mu.Unlock()
-	for i, name := range snapshotFiles {
-		if a.snapshots.heights[i] == 0 {
-			continue
-		}
-		if err := storage.Check(a.fs, a.fs.PathJoin(a.dir, name)); storage.IsDamage(err) {
-			a.Found(name, err)
-			a.snapshots.heights[i] = 0
-		}
+	for i := range snapshotFiles {
+		a.checkSnapshot(i)
 	}
 	return slices.Min(a.snapshots.heights[:])
+}
+
+// checkSnapshot counts and deletes a snapshot that was good, and is now damaged. The caller holds the snapshots' lock.
+// The next one is saved only after another block, and until then each restart would count the same damage again.
+func (a *Archive) checkSnapshot(i int) {
+	if a.snapshots.heights[i] == 0 {
+		return
+	}
+	path := a.fs.PathJoin(a.dir, snapshotFiles[i])
+	damage := storage.Check(a.fs, path)
+	if !storage.IsDamage(damage) {
+		return
+	}
+	a.snapshots.heights[i] = 0
+	if errors.Is(damage, storage.ErrDigest) && a.fs.Remove(path) == nil {
+		_ = storage.SyncDir(a.fs, a.dir) // If the file comes back, it is only reported again.
+	}
+	a.Found(snapshotFiles[i], damage)
 }

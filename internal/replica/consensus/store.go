@@ -38,7 +38,8 @@ type store struct {
 
 	synced  atomic.Uint64 // the Serial of the last summary that is durable
 	damaged chan error    // holds news of damage until the writer calls rewrite
-	damage  atomic.Uint64 // how many logs have been moved aside
+	moves   atomic.Uint64 // how many logs it has begun to move aside
+	damage  atomic.Uint64 // how many of those moves would outlast a power cut
 }
 
 const storeFormat = 4
@@ -192,12 +193,12 @@ func load(db *pebble.DB) (h summary, log memLog, err error) {
 
 // check reports damage if a boot would not now find every write that has been synced.
 func (s *store) check() {
-	moved := s.damage.Load()
+	moved := s.moves.Load()
 	damage := storage.Confirm(s.fs, s.dir, func() error {
 		_, _, err := s.readUpTo(s.synced.Load())
 		return err
 	})
-	if damage != nil && s.damage.Load() == moved {
+	if damage != nil && s.moves.Load() == moved {
 		s.report(damage)
 	}
 }
@@ -206,7 +207,8 @@ func (s *store) check() {
 // aside may be the last copy of an entry, so only an operator deletes it.
 func (s *store) replace(damage error) error {
 	s.synced.Store(0)
-	s.damage.Add(1)
+	s.moves.Add(1)
+	defer s.damage.Add(1)
 	aside := s.dir + ".damaged-1"
 	for n := 2; s.exists(aside); n++ {
 		aside = fmt.Sprint(s.dir, ".damaged-", n)
