@@ -28,4 +28,4 @@ A follower that has not heard its leader for 0.8 to 1.6 s names none (`seatsView
 
 The cause is the same as above: a follower that was never asked counts as a way that works. One that went on naming its term's leader, and relayed to it, would close this form.
 Two followers that the validator cannot reach at all vouch in the same way.
-Both forms have since been shown, as [bug 143](bug-143-followers-that-were-never-asked.md). The first is fixed.
+Both forms have since been shown, as [bug 143](bug-143-followers-that-were-never-asked.md). Both are fixed.

@@ -269,3 +269,8 @@ No limit, timing, workload or seed of a test changed, only what runs beside it. 
 - `TestANewLeaderMakesNoTickBeforeASeatCanHaveARelayToIt` lost 7 ticks once, while simulations filled every core. On a quiet machine it passed 12 runs of 12 on two cores. Its line now has four.
 - The four longest simulations of consensus run side by side, on the same seeds. One after another they had not ended after 22 minutes.
 - The replica's tests under the detector take up to eight minutes, so `go test` may now run them for 30, where its default is 10.
+
+## `TestFollowersThatTheSeatCannotReachDoNotLetALeaderTickWithoutIt` (bug 143)
+
+It passed with only its mark taken off. But it waits for four refused tunnels, and on a crowded machine a detour may get the seat through after three. That wait now also ends once the claim is in.
+A leader that was deposed used to skip the test, and now passes it. The attacker, the 20 ticks and the assertion are the same. Not yet checked by someone else.

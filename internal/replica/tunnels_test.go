@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
 // meddling is what a path does to a piece of a tunnel. It returns what to pass on, or false to end the connection.
@@ -108,9 +107,10 @@ func startMeddled(t *testing.T) (*cluster, func(m meddling, to *member, from ...
 }
 
 // ticksUntilClaimed has the seat claim, and fails the test if that takes more than the budget for censorship.
-func (c *cluster) ticksUntilClaimed(witness *member) {
+// The seat is told of the given replicas, or of all.
+func (c *cluster) ticksUntilClaimed(witness *member, known ...*member) {
 	start := c.status().Height
-	c.newPlayer(seated).claim(1, chain.StateRoot{1})
+	c.newPlayer(seated, known...).claim(1, chain.StateRoot{1})
 	ticks := uint64(0)
 	for b, err := range c.dial(witness).Follow(c.ctx, start+1) {
 		must(c.t, err)
@@ -317,9 +317,8 @@ func (c *cluster) awaitLoss(m, leader *member) {
 	})
 }
 
-// The seat reaches only two followers, and the leader's link refuses their tunnels. The other two are never asked, and so vouch.
+// The seat reaches only two followers, and the leader's link refuses their tunnels. The other two must not vouch without being asked.
 func TestFollowersThatTheSeatCannotReachDoNotLetALeaderTickWithoutIt(t *testing.T) {
-	bug := known.Bug(t, 143)
 	c, setMeddling := startMeddled(t)
 	leader, followers := c.roles()
 	c.network.SetRule(func(from, to string) bool {
@@ -330,7 +329,8 @@ func TestFollowersThatTheSeatCannotReachDoNotLetALeaderTickWithoutIt(t *testing.
 	p := c.newPlayer(seated)
 	p.claim(1, chain.StateRoot{1})
 	deposed := func() bool { now, _ := c.roles(); return now != leader }
-	c.await("the seat to try each of its ways twice", func() bool { return calls.Load() >= 4 || deposed() })
+	claimed := func() bool { news, _ := p.News(); return news.Leader.Claimed }
+	c.await("the seat to try each of its ways twice", func() bool { return calls.Load() >= 4 || deposed() || claimed() })
 	const most = 20 // That is longer than an unfit leader lasts.
 	ticks := 0
 	for b, err := range c.dial(followers[0]).Follow(c.ctx, c.status().Height+1) {
@@ -342,10 +342,55 @@ func TestFollowersThatTheSeatCannotReachDoNotLetALeaderTickWithoutIt(t *testing.
 			break
 		}
 	}
-	if deposed() {
-		t.Skip("the lead has moved, as it may on a crowded machine; if it always does, the bug is fixed")
+	if !deposed() && !claimed() {
+		t.Errorf("the leader made %d ticks after every way of the seat's had failed", ticks)
 	}
-	if news, _ := p.News(); !news.Leader.Claimed {
-		bug.Errorf("the leader made %d ticks after every way of the seat's had failed", ticks)
+}
+
+// The seat is told of one follower, and the leader's link harms the tunnels of that one and of some others.
+// Either a detour gets the seat through, or so many ways fail that the leader gives way.
+func TestASeatThatReachesOneFollowerPutsEveryWayToTheTest(t *testing.T) {
+	for name, test := range map[string]struct {
+		meddle meddling
+		harmed int
+	}{
+		"calls are refused":          {from(1, true, cutOff), 2},
+		"handshakes are left open":   {from(3, true, swallow), 2},
+		"only the leader sees it":    {from(7, true, swallow), 2},
+		"only the follower sees it":  {from(6, false, swallow), 2},
+		"every way is refused":       {from(1, true, cutOff), 4},
+		"every backing is swallowed": {from(7, true, swallow), 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, setMeddling := startMeddled(t)
+			leader, followers := c.roles()
+			setMeddling(test.meddle, leader, followers[:test.harmed]...)
+			c.ticksUntilClaimed(followers[0], followers[0])
+		})
 	}
+}
+
+// The seat is told of one replica, which the next leader's link never lets hear of that leader. The others vouch.
+func TestAFollowerThatNeverHeardItsLeaderStillRelaysToIt(t *testing.T) {
+	c, _ := startMeddled(t)
+	old, followers := c.roles()
+	known := followers[0]
+	c.isolate(known)
+	c.awaitServing(known, false)
+	old.stop()
+	var leader *member
+	cl := c.dial(followers[1])
+	c.await("a block in a later term", func() bool {
+		_, err := cl.Deliver(c.ctx, c.sign(1, chain.Pay{To: account(2), Amount: 1}))
+		must(t, err)
+		status, err := cl.Replica(c.ctx)
+		if err == nil && status.Leader != 0 {
+			leader = c.members[status.Leader-1]
+		}
+		return leader != nil
+	})
+	c.network.SetRule(func(from, to string) bool {
+		return (from != leader.name || to != known.name) && (from != known.name || to != leader.name)
+	})
+	c.ticksUntilClaimed(leader, known)
 }

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"cmp"
 	"errors"
 	"time"
 )
@@ -12,6 +11,7 @@ import (
 // So at every tick a leader and each follower send each other an account, on the control stream. It says how many bytes
 // the sender has put into each tunnel between them, so the receiver knows when the path holds some back. A follower's
 // also says what has failed. Only real tunnels are judged, since a path could let a probe pass and stop the rest.
+// A seat that is kept out puts every follower's way to that test, whichever of them it can reach; see detour.go.
 //
 // A leader fails in a duty when it and the followers with which that works are no majority. It then hands over, after
 // stallTicks. Blocks go on meanwhile, so if every replica has the same fault the ledger lacks only what that takes away.
@@ -22,6 +22,8 @@ const (
 	// tunnelShares divides the link among tunnels that are behind. It is ten times the seats, so that each
 	// tunnel can have its share though every seat sends at once, and liars cannot make one seem held up.
 	tunnelShares = 2000
+	// staleTicks is how old the leader's last account may be while a follower has a tunnel to it. That is longer than any election's timeout.
+	staleTicks = 2 * electionTicks
 	// rememberTicks is how long a tunnel's failure counts, within one term. A later tunnel that works does not make up for it,
 	// since that may be a liar's, or may work only until a move is due.
 	rememberTicks = 750 * electionTicks
@@ -73,12 +75,17 @@ func leastShare(linkRate float64, tickEvery time.Duration) uint64 {
 
 // duties is what a replica knows, in one term, of the work between itself and each peer. It reads no clock.
 type duties struct {
-	term   uint64
-	now    uint64 // So many ticks have passed in this term.
-	leader ID     // It is zero until the term's leader is known, and stays though that falls silent.
-	peers  map[ID]*peerDuties
+	term     uint64
+	now      uint64 // So many ticks have passed in this term.
+	leader   ID     // It is zero until the term's leader is known, and stays though that falls silent.
+	ledSince uint64 // The leader became known at this tick.
+	peers    map[ID]*peerDuties
 	// failures counts those of this follower's tunnels to its leader.
 	failures uint64
+	route    route
+	// hearsay tells of a leader that this replica has not heard itself. It is believed for so many more ticks.
+	hearsay     hearsay
+	hearsayLeft int
 	// alarmed says that a tunnel to this leader has failed, and that no majority has been able to relay since. Old failures do not
 	// raise it, even if other followers then die: a seat that is kept out calls again and again, and so brings new ones.
 	alarmed bool
@@ -100,6 +107,8 @@ var (
 	errUnrelayable   = errors.New("too few followers can relay seats to it")
 	errUnforwardable = errors.New("too few followers can forward moves to it")
 	errHeldUp        = errors.New("bytes that the peer put into a tunnel have not come out of it in time")
+	errUnaccounted   = errors.New("the leader's accounts of a tunnel do not come in time")
+	errToldOfFailure = errors.New("the other end says that a tunnel has failed")
 	errCannotFetch   = errors.New("too few peers answer its requests")
 )
 
@@ -145,6 +154,8 @@ func (d *duties) tunnelFailed(peer ID, dialled bool) (news bool) {
 // tick returns why the lead should be handed over now, or nil.
 func (d *duties) tick(leading bool) error {
 	d.now++
+	d.route.tick()
+	d.hearsayLeft = max(d.hearsayLeft-1, 0)
 	for _, p := range d.peers {
 		p.failed = max(p.failed-1, 0)
 		if leading {
@@ -162,6 +173,12 @@ func (d *duties) tick(leading bool) error {
 		return nil
 	}
 	return why
+}
+
+// unaccounted reports whether a peer is this follower's leader, and its word is too old to judge a tunnel by. That counts as a failure
+// of the tunnel. Otherwise a path could hold back both its bytes and the accounts of them, and the follower would never take a detour.
+func (d *duties) unaccounted(peer ID) bool {
+	return peer == d.leader && d.now > max(d.peers[peer].last.Echo, d.ledSince)+staleTicks
 }
 
 // unfit says in which duty this replica fails, if it leads.
@@ -277,7 +294,9 @@ func (m *Member) currentDuties() *duties {
 	if m.duties.peers == nil || m.duties.term != m.seen.view.Term {
 		m.duties = newDuties(m.seen.view.Term, m.core.peers)
 	}
-	m.duties.leader = cmp.Or(m.seen.view.Leader, m.duties.leader)
+	if m.duties.leader == 0 {
+		m.duties.leader, m.duties.ledSince = m.seen.view.Leader, m.duties.now
+	}
 	return &m.duties
 }
 
@@ -307,7 +326,10 @@ func (m *Member) tickDuties(c *core) {
 	for _, t := range m.tunnels {
 		sent[t.peer] = append(sent[t.peer], tunnelAccount{t.id, t.sent.Load()})
 		if !t.delivering.Load() && t.arrivals.tick(t.received.Load(), enough) {
-			m.tunnelFailed(t.peer, t.dialled, errHeldUp)
+			m.fail(t, errHeldUp)
+		}
+		if !t.failed && t.dialled && d.unaccounted(t.peer) {
+			m.fail(t, errUnaccounted)
 		}
 	}
 	leading := view.Leader == m.id
@@ -317,6 +339,8 @@ func (m *Member) tickDuties(c *core) {
 				Term: d.term, Nonce: c.nonce, Stamp: d.now, Echo: d.peers[id].last.Stamp,
 				Failures: d.failures, CannotForward: d.cannotForward, Behind: m.behind,
 			}, sent[id]})
+		} else if view.Leader != 0 && d.now%electionTicks == 0 {
+			c.send(id, hearsay{d.term, view.Leader})
 		}
 	}
 	if why := d.tick(leading); why != nil {

@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 )
 
-// A message is one of *pb.Message, probe, report, fetch, fetched and account. Any of
+// A message is one of *pb.Message, probe, report, fetch, fetched, account and hearsay. Any of
 // them may be lost, repeated or overtaken, and may outlive its sender.
 type message any
 
@@ -116,6 +116,7 @@ const (
 	kindFetch
 	kindFetched
 	kindAccount byte = 16
+	kindHearsay byte = 24
 )
 
 // maxMessage bounds an encoded message.
@@ -159,6 +160,8 @@ func appendMessage(b []byte, m message) ([]byte, error) {
 		return binary.Append(append(b, kindReport), binary.BigEndian, m)
 	case fetch:
 		return binary.Append(append(b, kindFetch), binary.BigEndian, m)
+	case hearsay:
+		return binary.Append(append(b, kindHearsay), binary.BigEndian, m)
 	case account:
 		b, err := binary.Append(append(b, kindAccount), binary.BigEndian, m.accountHeader)
 		if err != nil {
@@ -192,6 +195,8 @@ func parseMessage(b []byte) (message, error) {
 		return parseFixed[fetch](body)
 	case kindFetched:
 		return parseFetched(body)
+	case kindHearsay:
+		return parseFixed[hearsay](body)
 	case kindAccount:
 		return parseAccount(body)
 	default:

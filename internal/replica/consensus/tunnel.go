@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -23,12 +24,19 @@ import (
 // Bytes travel in frames, and an empty frame says that the sender's user has hung up. So each end can tell
 // what a user did, which a lying seat may have caused, from what the path did: a byte that was changed, or an end
 // that nobody announced. Bytes that the path only holds back are found by the accounts in duties.go.
+// Every other frame begins with its kind.
 const (
 	tunnelFrame = 64 << 10
 	// tunnelBuffer is what a local socket holds for a user that reads only now and then.
 	tunnelBuffer = 1 << 20
 	// tunnelPatiences is how many of the transport's patiences a write or a parting may take.
 	tunnelPatiences = 5
+)
+
+// The kinds of frame. Only the first has anything after its kind.
+const (
+	frameData   byte = iota
+	frameFailed      // The tunnel has failed, in a way that the end which dialled it may be unable to see.
 )
 
 // tunnelID names a tunnel to its two ends, and to nobody else.
@@ -38,62 +46,98 @@ type tunnelID uint64
 type tunnel struct {
 	id      tunnelID
 	peer    ID
-	dialled bool // This is the follower's end.
+	dialled bool // This end is the nearer to the seat.
 	remote  *tls.Conn
 	local   net.Conn
 
 	sent, received atomic.Uint64 // These count bytes of frames.
 	delivering     atomic.Bool   // The pump waits for its user, and not for the peer.
-	arrivals       arrivals      // The member's lock guards it.
+	owesFailed     atomic.Bool   // A frameFailed is to be sent.
+
+	// The member's lock guards the rest.
+	arrivals arrivals
+	failed   bool
+	// onFailure is set at the end that dialled. It is called with the lock held, at the tunnel's first failure.
+	onFailure func()
 }
 
-// Tunnel connects to the [Config.Tunnel] of a peer. If that fails, or if the path later
-// breaks the tunnel or holds it up, that counts against the peer's fitness to lead.
+// Tunnel connects to the [Config.Tunnel] of a peer, by a detour if this replica's own tunnels to it keep failing.
+// If a tunnel to the peer cannot be opened, or the path later breaks it or holds it up, that counts against the peer's fitness to lead.
 func (m *Member) Tunnel(ctx context.Context, to ID) (net.Conn, error) {
+	m.mu.Lock()
+	now := m.currentDuties()
+	term, step, via := now.term, now.route.step, now.via(m.id, to)
+	m.mu.Unlock()
+	onFailure := func() {
+		if d := m.currentDuties(); d.term == term {
+			d.route.failed(step)
+		}
+	}
+	return m.dialTunnel(ctx, via, to, onFailure)
+}
+
+// dialTunnel opens a tunnel to via. If that is another peer than to, the tunnel is a detour.
+func (m *Member) dialTunnel(ctx context.Context, via, to ID, onFailure func()) (net.Conn, error) {
 	before, _ := m.View()
-	user, err := m.openTunnel(ctx, to)
+	t, user, err := m.openTunnel(ctx, via, to)
 	if err == nil {
+		t.dialled, t.onFailure = true, onFailure
+		go m.carry(t)
 		return user, nil
 	}
 	err = fmt.Errorf("opening a tunnel: %w", err)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.seen.view.Term == before.Term { // Otherwise the peer may just have been away, and been elected again.
-		m.tunnelFailed(to, true, err)
+		m.tunnelFailed(via, true, err)
 	}
+	onFailure()
 	return nil, err
 }
 
-func (m *Member) openTunnel(ctx context.Context, to ID) (user net.Conn, err error) {
+func (m *Member) openTunnel(ctx context.Context, via, to ID) (t *tunnel, user net.Conn, err error) {
 	ctx, cancel := context.WithTimeout(ctx, tunnelPatiences*m.transport.patience)
 	defer cancel()
-	conn, err := m.transport.dial(ctx, to, protocolTunnel)
+	protocol := protocolTunnel
+	if via != to {
+		protocol = protocolDetour
+	}
+	conn, err := m.transport.dial(ctx, via, protocol)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	remote := conn.(*tls.Conn)
 	hangUp := func() { _ = remote.NetConn().Close() } // The first error says more.
-	// A caller's handshake ends before the peer's does. The peer's first byte shows that it knows of the tunnel, and so will account for it.
 	keep := context.AfterFunc(ctx, hangUp)
+	if via != to {
+		_, _ = remote.Write([]byte{byte(to)}) // The read sees any failure.
+	}
+	// A caller's handshake ends before the peer's does. The peer's first byte shows that it knows of the tunnel, and so will account for it.
 	_, err = io.ReadFull(remote, make([]byte, 1))
 	if !keep() {
-		return nil, ctx.Err()
+		return nil, nil, ctx.Err()
 	}
-	var t *tunnel
 	if err == nil {
-		t, user, err = newTunnel(to, remote)
+		t, user, err = newTunnel(via, remote)
 	}
 	if err != nil {
 		hangUp()
-		return nil, err
+		return nil, nil, err
 	}
-	t.dialled = true
 	sendWithBBR(remote.NetConn().(*peerConn).Conn)
-	go m.carry(t)
-	return user, nil
+	return t, user, nil
 }
 
 func (m *Member) serveTunnel(from place.Certificate, conn net.Conn) {
+	m.acceptTunnel(from, conn, func(_ *tunnel, user net.Conn) {
+		if m.tunnel != nil {
+			m.tunnel(m.life, user)
+		}
+	})
+}
+
+// acceptTunnel returns once the tunnel has ended.
+func (m *Member) acceptTunnel(from place.Certificate, conn net.Conn, use func(t *tunnel, user net.Conn)) {
 	if _, err := conn.Write([]byte{1}); err != nil {
 		return
 	}
@@ -106,9 +150,7 @@ func (m *Member) serveTunnel(from place.Certificate, conn net.Conn) {
 		defer close(carried)
 		m.carry(t)
 	}()
-	if m.tunnel != nil {
-		m.tunnel(m.life, user)
-	}
+	use(t, user)
 	_ = user.Close() // A user that wants it for longer has made a copy of the socket.
 	<-carried
 }
@@ -137,10 +179,13 @@ func (m *Member) carry(t *tunnel) {
 		defer close(sentAll)
 		t.pumpOut(patience)
 	}()
-	if err := t.pumpIn(); err != nil {
+	fail := func(why error) {
 		m.mu.Lock()
-		m.tunnelFailed(t.peer, t.dialled, fmt.Errorf("a tunnel broke: %w", err))
-		m.mu.Unlock()
+		defer m.mu.Unlock()
+		m.fail(t, why)
+	}
+	if err := t.pumpIn(fail); err != nil {
+		fail(fmt.Errorf("a tunnel broke: %w", err))
 		t.abort()
 	}
 	_ = t.local.Close() // This tells the user, and has pumpOut say goodbye.
@@ -156,29 +201,70 @@ func (t *tunnel) abort() {
 	_, _ = t.remote.NetConn().Close(), t.local.Close() // Either may be closed already.
 }
 
+// fail notes a failure of a tunnel that is open, and sees to it that the replica which chose its route hears of that.
+// It is called with the lock held.
+func (m *Member) fail(t *tunnel, why error) {
+	m.tunnelFailed(t.peer, t.dialled, why)
+	switch {
+	case t.failed:
+	case t.dialled:
+		t.onFailure()
+		if t.received.Load() == 0 {
+			_ = t.local.Close() // The seat still waits to be admitted, and does better to call again.
+		}
+	default:
+		t.owe(&t.owesFailed)
+	}
+	t.failed = true
+}
+
+// owe sets one of the flags that stand for a frame, and wakes pumpOut to send it. It never waits.
+func (t *tunnel) owe(flag *atomic.Bool) {
+	flag.Store(true)
+	_ = t.local.SetReadDeadline(time.Now()) // It fails only if pumpOut is ending anyway.
+}
+
 // pumpOut sends what the user writes, and an empty frame once it hangs up. The peer then has a while to do the same.
 func (t *tunnel) pumpOut(patience time.Duration) {
 	const header = 4
+	send := func(whole []byte) {
+		binary.LittleEndian.PutUint32(whole, uint32(len(whole)-header))
+		if _, err := (patientConn{t.remote, patience}).Write(whole); err != nil {
+			t.abort() // That ends the loop.
+			return
+		}
+		t.sent.Add(uint64(len(whole)))
+	}
 	buffer := make([]byte, header+tunnelFrame)
-	for {
-		n, _ := t.local.Read(buffer[header:]) // After any error nothing has been read.
-		if n == 0 {
-			_ = t.remote.SetReadDeadline(time.Now().Add(patience)) // The read sees any failure.
+	buffer[header] = frameData
+	for hungUp := false; !hungUp; {
+		n, err := t.local.Read(buffer[header+1:])
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			_ = t.local.SetReadDeadline(time.Time{}) // The next read sees any failure.
+		} else {
+			hungUp = err != nil
 		}
-		binary.LittleEndian.PutUint32(buffer, uint32(n))
-		if _, err := (patientConn{t.remote, patience}).Write(buffer[:header+n]); err != nil {
-			t.abort()
-			return
+		if n > 0 {
+			send(buffer[:header+1+n])
 		}
-		t.sent.Add(uint64(header + n))
-		if n == 0 {
-			return
+		for _, kind := range t.owed() {
+			send([]byte{header: kind})
 		}
 	}
+	_ = t.remote.SetReadDeadline(time.Now().Add(patience)) // The read sees any failure.
+	send(make([]byte, header))
+}
+
+// owed returns the kinds of the frames without data that are to be sent now, and counts them as sent.
+func (t *tunnel) owed() (kinds []byte) {
+	if t.owesFailed.Swap(false) {
+		kinds = append(kinds, frameFailed)
+	}
+	return kinds
 }
 
 // pumpIn gives the user what the peer sends, and returns nil once the peer says that its own user has hung up.
-func (t *tunnel) pumpIn() error {
+func (t *tunnel) pumpIn(fail func(why error)) error {
 	from := bufio.NewReader(countingReader{t.remote, &t.received})
 	var body []byte
 	for {
@@ -187,9 +273,16 @@ func (t *tunnel) pumpIn() error {
 		if err != nil || len(body) == 0 {
 			return err
 		}
-		t.delivering.Store(true)
-		_, _ = t.local.Write(body) // If the user has hung up, the rest is dropped, and pumpOut tells the peer.
-		t.delivering.Store(false)
+		switch body[0] {
+		case frameData:
+			t.delivering.Store(true)
+			_, _ = t.local.Write(body[1:]) // If the user has hung up, the rest is dropped, and pumpOut tells the peer.
+			t.delivering.Store(false)
+		case frameFailed:
+			fail(errToldOfFailure)
+		default:
+			return fmt.Errorf("a frame is of the unknown kind %d", body[0])
+		}
 	}
 }
 

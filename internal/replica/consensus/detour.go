@@ -1,0 +1,123 @@
+package consensus
+
+import (
+	"context"
+	"io"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/internal/access/place"
+)
+
+// A follower that has no failure to tell of vouches for its leader. That is sound only if a seat which is kept out comes to try that
+// follower's way, and a seat may be unable to reach it. So a follower whose own tunnels fail takes a detour: it opens a tunnel to another
+// follower, which joins that to one of its own to the leader. When a detour fails, it tries the next follower.
+//
+// So a seat that reaches any one follower either gets through, or has every follower's way fail in turn. Seats have no say in the route, which
+// changes only when a tunnel has really failed. A failure between two followers counts against neither of them, and not against the leader.
+
+// hearsay is what a follower tells the other followers once in each election's timeout. The leader's link may keep
+// one of them from ever hearing of that leader, and it must still be able to take a detour there.
+type hearsay struct {
+	Term   uint64
+	Leader ID
+}
+
+// hearsayTicks is how long hearsay is believed unless it is repeated.
+const hearsayTicks = 3 * electionTicks
+
+func (d *duties) hearOfLeader(h hearsay) {
+	if d.peers[h.Leader] != nil && (d.hearsayLeft == 0 || h.Term >= d.hearsay.Term) {
+		d.hearsay, d.hearsayLeft = h, hearsayTicks
+	}
+}
+
+// news returns what other followers say of the leader, or zero unless that is more than this replica knows.
+func (d *duties) news() hearsay {
+	if d.hearsayLeft > 0 && (d.hearsay.Term > d.term || d.hearsay.Term == d.term && d.leader == 0) {
+		return d.hearsay
+	}
+	return hearsay{}
+}
+
+// Hearsay returns a leader that only other followers have heard, and its term. They are zero if there is none.
+// It is good for relaying seats to, and for nothing else.
+func (m *Member) Hearsay() (leader ID, term uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	h := m.currentDuties().news()
+	return h.Leader, h.Term
+}
+
+// via returns the peer to dial for a tunnel to the leader. Each follower begins its detours at the place after its own, which spreads them.
+// A leader that is known only by hearsay sends no accounts by which to judge a tunnel, so every way to it is a detour.
+func (d *duties) via(own, leader ID) ID {
+	others := slices.DeleteFunc(slices.Sorted(maps.Keys(d.peers)), func(id ID) bool { return id == leader })
+	next, _ := slices.BinarySearch(others, own)
+	ways := slices.Concat(others[next:], others[:next])
+	if d.news().Leader != leader || len(ways) == 0 {
+		ways = append(slices.Repeat([]ID{leader}, ownTries), ways...)
+	}
+	return ways[d.route.step%len(ways)]
+}
+
+// ownTries is how often a follower's own way may fail before it takes a detour. One mishap should not lengthen every later relay.
+const ownTries = 2
+
+// route is how far a follower has gone through the ways to its leader.
+type route struct {
+	step int // The route has moved on so many times.
+	left int // After so many more ticks without a failure, it begins again with the follower's own way.
+}
+
+// failed notes the failure of a tunnel that was opened at some step. Only the first of each step moves the route on,
+// or a path could keep old tunnels in reserve, and break them so that the route passed over the ways that work.
+func (r *route) failed(step int) {
+	if step == r.step {
+		r.step, r.left = step+1, rememberTicks
+	}
+}
+
+func (r *route) tick() {
+	r.left = max(r.left-1, 0)
+	if r.left == 0 {
+		r.step = 0
+	}
+}
+
+// serveDetour joins a follower's tunnel to one of this replica's own. That one is judged like any other, and its failure is passed back.
+//
+// The caller is answered before the leader is dialled. Otherwise a leader's link could delay that call until the
+// caller had given up, and then let it succeed, so that this replica was passed over and still had no failure to tell of.
+func (m *Member) serveDetour(from place.Certificate, conn net.Conn) {
+	to := make([]byte, 1)
+	if _, err := io.ReadFull(deadlined(conn, m.transport.patience), to); err != nil {
+		return
+	}
+	_ = conn.SetDeadline(time.Time{}) // The next write sees any failure.
+	m.acceptTunnel(from, conn, func(t *tunnel, near net.Conn) {
+		ctx, cancel := context.WithTimeout(m.life, m.transport.patience)
+		defer cancel()
+		far, err := m.dialTunnel(ctx, ID(to[0]), ID(to[0]), func() { t.owe(&t.owesFailed) })
+		if err == nil {
+			join(near, far)
+		}
+	})
+}
+
+// join copies each of two connections to the other until either hangs up, and closes both.
+func join(a, b net.Conn) {
+	var copying sync.WaitGroup
+	for _, pair := range [][2]net.Conn{{a, b}, {b, a}} {
+		copying.Go(func() {
+			// Each tunnel judges its own end, so no error here says anything. The wrapper keeps the system from
+			// splicing, which would take two more files for each direction.
+			_, _ = io.Copy(struct{ io.Writer }{pair[0]}, struct{ io.Reader }{pair[1]})
+			_ = pair[0].Close()
+		})
+	}
+	copying.Wait()
+}

@@ -1,0 +1,63 @@
+package consensus
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestARouteTriesEveryFollowerHoweverOldTunnelsFail(t *testing.T) {
+	d := newDuties(1, []ID{5, 3, 2, 1})
+	r := &d.route
+	var tried []ID
+	for range 7 {
+		tried = append(tried, d.via(4, 2))
+		for step := r.step; step >= 0; step-- {
+			r.failed(step)
+			r.failed(step)
+		}
+		r.tick()
+	}
+	if want := []ID{2, 2, 5, 1, 3, 2, 2}; !slices.Equal(tried, want) {
+		t.Errorf("it dials %v, and not %v", tried, want)
+	}
+	for range rememberTicks {
+		r.tick()
+	}
+	if via := d.via(4, 2); via != 2 {
+		t.Errorf("long after the last failure, it still goes by way of %d", via)
+	}
+}
+
+func TestATunnelFailsWhenItsLeadersAccountsAreHeldBack(t *testing.T) {
+	for age, want := range map[uint64]bool{0: false, staleTicks - 1: false, staleTicks + 1: true} {
+		d := newDuties(1, []ID{2, 3})
+		d.leader = 2
+		for range 100 {
+			d.hear(2, accountHeader{Term: 1, Echo: d.now - min(age, d.now)})
+			_ = d.tick(false)
+		}
+		if d.unaccounted(2) != want || d.unaccounted(3) {
+			t.Errorf("with accounts that are %d ticks old, it says %v of the leader and %v of a follower", age, d.unaccounted(2), d.unaccounted(3))
+		}
+	}
+}
+
+func TestHearsayCountsOnlyWhileItIsNewsAndIsRepeated(t *testing.T) {
+	d := newDuties(3, []ID{2, 3, 4, 5})
+	d.leader = 2
+	for _, useless := range []hearsay{{2, 3}, {3, 2}, {4, 1}, {4, 9}} {
+		d.hearOfLeader(useless)
+		if d.news().Leader != 0 {
+			t.Errorf("%+v is taken for news", useless)
+		}
+	}
+	d.hearOfLeader(hearsay{4, 3})
+	d.hearOfLeader(hearsay{3, 2})
+	if d.news() != (hearsay{4, 3}) || d.via(1, 3) != 2 {
+		t.Errorf("the news is %+v, and the way there leads through %d", d.news(), d.via(1, 3))
+	}
+	d.play(hearsayTicks)
+	if d.news().Leader != 0 {
+		t.Error("hearsay is believed for ever")
+	}
+}
