@@ -164,6 +164,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not yet hold all that it should, and counts as a lost disk."
 
+      # This needs no trend, so it fires on the first day, long before anyone fills the blocks.
+      - alert: DiskTooSmall
+        expr: kestrel_ledger_disk_size_bytes < kestrel_ledger_disk_needed_bytes
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: Full blocks could fill the disk of {{ $labels.instance }} within its retention. Give it kestrel_ledger_disk_needed_bytes.
+
       # Every replica stores the same blocks, so their disks fill together. The trend is taken over
       # six hours, which spans several of the hourly steps in which old blocks are deleted.
       - alert: DiskFilling

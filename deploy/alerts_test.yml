@@ -191,6 +191,20 @@ tests:
           - {labels: '{alertname="DiskHangs", instance="a"}', value: 1}
           - {labels: '{alertname="LogDropping", instance="b"}', value: 1}
 
+  - name: a disk that full blocks could fill raises a ticket while it is still empty
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_ledger_disk_size_bytes{instance="small"}', values: 600x20}
+      - {series: 'kestrel_ledger_disk_free_bytes{instance="small"}', values: 600x20}
+      - {series: 'kestrel_ledger_disk_needed_bytes{instance="small"}', values: 6000x20}
+      - {series: 'kestrel_ledger_disk_size_bytes{instance="large"}', values: 7000x20}
+      - {series: 'kestrel_ledger_disk_needed_bytes{instance="large"}', values: 6000x20}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="DiskTooSmall", instance="small"}', value: 1}
+
   - name: a disk that is filling raises a ticket, and one that is nearly full pages
     interval: 1m
     input_series:

@@ -17,3 +17,4 @@ No replica can tell that from a first start. Only a word that `init` does not wr
 **The attack on the fix** was only read, and found a narrow gap. Only the last word is remembered, and `GiveWord` deletes the record of the one before.
 So if all five are given a second word for the same chain, copies of the first are good again until their week is over.
 A test then showed it, and it is mended: see [bug 147](bug-147-an-earlier-word-came-back.md).
+New machines are now refused too: see [bug 190](bug-190-five-new-machines.md).

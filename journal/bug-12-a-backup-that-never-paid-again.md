@@ -23,4 +23,4 @@ Holding back one block as the commit leaves later blocks beyond a gap, and after
 hard links or an exchanging rename, which network file systems often lack.
 
 **The attack on the fix.** On five real processes with TLS, the runbook's backup restored one replica, and then a ledger that had lost every disk. Three replicas on backups keep their gates shut, where the runbook said that they open.
-A stopped replica whose newest file was cut short gave a backup that ends earlier, with exit 0. That is the backup of a replica that lags, so the runbook now says to watch the time of the last block too.
+A stopped replica whose newest file was cut short gave a backup that ends earlier, with exit 0. That is [bug 191](bug-191-a-backup-of-a-cut-archive.md).

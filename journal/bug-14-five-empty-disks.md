@@ -15,6 +15,6 @@ entry has no word. One that was down meanwhile keeps its word, which is useless 
 **What was rejected.** A flag stays in a unit's file. A word in the data directory is missed when `--data-dir` names another, and one under a mount point comes back just when the disk is
 not mounted. Spending the word at the first write would have let three words suffice, since a replica that lost its disk just then has none.
 
-**What it cannot do.** Five unspent copies of the words are the operator's word again. That is why they lapse.
+**What it cannot do.** Five unspent copies of the words are the operator's word again. That is why they lapse, and why they now count on one machine only ([bug 190](bug-190-five-new-machines.md)).
 
 **The attack on the fix.** On real processes, five empty disks waited. With the words copied back they founded the chain again, which is [bug 116](bug-116-a-spent-word-came-back.md).

@@ -19,3 +19,5 @@ The same held for a first word that was replaced before it was spent.
 
 - One failed read, as a word is given or spent, makes the list seem empty. It is then written over with that one word, and copies of the earlier ones count again.
 - A list that was cut short ends in part of a word. `retire` writes the next word behind that part, so it lies across two entries, and no copy of it is ever recognised.
+
+Those are [bug 150](bug-150-a-damaged-list-of-spent-words.md), whose fix replaced the list.

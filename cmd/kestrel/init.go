@@ -82,7 +82,8 @@ func (c *initCmd) Run(context.Context) error {
 	for _, d := range slices.Concat(written.Replicas, written.Validators, written.Watchers, written.Providers) {
 		fmt.Printf("  %-24s kestrel %s --config %s\n", d.API, d.Command, filepath.Join(d.Name, setup.ConfigFile))
 	}
-	fmt.Printf("\nEach replica's %s/ holds its word to found the chain, which it deletes at its first start. Keep no copy of those.\n", replica.FoundingDir)
+	fmt.Printf("\nEach replica's %s/ holds its word to found the chain, which it spends at its first start. Those words count only on this machine.\n"+
+		"On any other, run this once before the chain's first block, as the replica's user: kestrel found --config %s\n", replica.FoundingDir, setup.ConfigFile)
 	c.explainKeys()
 	fmt.Printf("Users' commands need:\n\n  export KESTREL_CHAIN=%s KESTREL_REPLICAS=%s", id, strings.Join(setup.URLs(written.Replicas), ","))
 	if ca := filepath.Join(c.Dir, setup.GenesisDir, setup.CAFile); exists(ca) {

@@ -523,3 +523,40 @@ func TestABackupHoldsTheGenesisAndNothingOfTheReplicasOwn(t *testing.T) {
 	r.genesisDir = t.TempDir() // The operator's copy is lost, and the backup's serves.
 	r.mustBackUp("/data")
 }
+
+// Blocks that are lost at either end of an archive leave no gap between good ones (bug 191).
+func TestABackupSaysSoIfTheReplicasArchiveIsCutShort(t *testing.T) {
+	r := newBackupRig(t)
+	s := r.open("/data")
+	s.grow(1050) // It has a snapshot of block 1,024, and has recorded no epoch since.
+	s.close()
+	empty := storagetest.Harm{Name: "emptied", Do: func(disk vfs.FS, path string) error {
+		f, err := disk.Create(path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		return f.Close()
+	}}
+	for file, harms := range map[string][]storagetest.Harm{
+		secondBlocks: {storagetest.Trim, storagetest.Halve, empty, storagetest.Delete},
+		firstBlocks:  {storagetest.Trim, empty},
+	} {
+		for _, harm := range harms {
+			harmed := r.clone()
+			must(t, harm.Do(harmed.disk, "/data"+file))
+			report, err := harmed.backUp("/data", nil)
+			if !errors.Is(err, errLeftOut) && !errors.Is(err, errSourceLacks) {
+				t.Errorf("%s was %s, and the backup gave %+v, %v", file, harm.Name, report, err)
+			}
+			if report.Last > 0 {
+				harmed.wantRestores(report.First, report.Last)
+			}
+		}
+	}
+
+	// Nothing is left out of a backup that has the blocks already.
+	r.mustBackUp("/data")
+	must(t, errors.Join(empty.Do(r.disk, "/data"+firstBlocks), storagetest.Trim.Do(r.disk, "/data"+secondBlocks)))
+	r.mustBackUp("/data")
+	r.wantRestores(1, 1050)
+}

@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"slices"
 	"time"
 
@@ -16,6 +18,7 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/rules/judge"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // backupDraft is one try at writing all that a backup lacks. It goes in three steps.
@@ -33,9 +36,11 @@ type backupDraft struct {
 	// no lower than the backup's snapshots, whose blocks' hashes are in heads.
 	offered, kept archive.Range
 	heads         map[uint64]chain.Hash
+	// reached is the height of the replica's newer snapshot, which shows that its chain was once that long.
+	reached uint64
 
 	report BackupReport
-	// leftOut is a block that the replica could not supply, and beyond which it has others. It is 0 if there is none.
+	// leftOut is a block that the replica could not supply, and beyond which it has others, or which it once had. It is 0 if there is none.
 	leftOut uint64
 }
 
@@ -68,6 +73,9 @@ func (d *backupDraft) write(ctx context.Context) error {
 	if err := d.mergeBlocks(ctx, tip); err != nil {
 		return err
 	}
+	if err := d.checkEnds(ctx); err != nil {
+		return err
+	}
 	snapshot := archive.Marked{Mark: tip.mark, Encoded: tip.Snapshot()}
 	return errors.Join(d.draft.Sync(), d.draft.PutLabel(), d.draft.PutFloorOf(d.source), d.draft.PutSnapshot(snapshot))
 }
@@ -85,6 +93,9 @@ func (d *backupDraft) survey() ([]archive.Marked, error) {
 		}
 		d.heads[snapshot.Height] = ledger.SnapshotHead(snapshot.Encoded).Hash()
 		d.kept.Last = max(d.kept.Last, snapshot.Height)
+	}
+	if len(theirs) > 0 {
+		d.reached = theirs[0].Height
 	}
 	return slices.Concat(own, theirs), errors.Join(err1, err2, err3, err4)
 }
@@ -231,6 +242,27 @@ func (d *backupDraft) mergeBlocks(ctx context.Context, tip replayed) error {
 		count++
 	}
 	d.report.Lacking = d.report.Last + 1 - d.report.First - count
+	return ctx.Err()
+}
+
+// checkEnds looks for blocks that the replica has lost beyond either end of the backup. They leave no
+// gap, so a replica whose newest file is cut short would otherwise pass for one that only lags.
+func (d *backupDraft) checkEnds(ctx context.Context) error {
+	if d.leftOut == 0 && d.reached > d.report.Last {
+		d.leftOut = d.report.Last + 1
+	}
+	ends := []archive.Range{{First: d.report.Last + 1, Last: math.MaxUint64}, {First: d.source.Pruned(), Last: d.report.First - 1}}
+	for _, end := range ends {
+		spoilt, err := d.source.Spoilt(end)
+		if spoilt > 0 && wait.For(ctx, backupPause) {
+			// A running replica may have been writing that very block.
+			spoilt, err = d.source.Spoilt(end)
+		}
+		if err != nil {
+			return err
+		}
+		d.leftOut = cmp.Or(d.leftOut, spoilt)
+	}
 	return ctx.Err()
 }
 

@@ -1,15 +1,16 @@
 package replica
 
 import (
-	"bytes"
 	"cmp"
+	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -25,14 +26,19 @@ import (
 // FoundingDir is the directory, beside a replica's credentials, that holds its word unless its settings name another.
 const FoundingDir = "founding"
 
+// An operator's word must found a chain once, however it is copied. So it names the machine on which it was given, and the
+// stub that then lay beside it. Spending a word changes the stub, and so does giving another, and the stub never changes back.
+// A copy therefore counts neither on another machine nor later on this one, and damage to the stub can only void a word.
 const (
-	wordFormat = 1
-	// wordLifetime keeps a forgotten copy of what kestrel init wrote from founding the chain a second time.
+	// A word starts with its format, the chain's id and the time, which take wordSize bytes. One of wordFormat
+	// ends there, and counts only where there is no stub. One of tiedWordFormat goes on to name its machine and its stub.
+	wordFormat     = 1
+	tiedWordFormat = 2
+	wordSize       = 1 + 32 + 8
+	// wordLifetime limits the use of an image of a whole machine, which nothing can tell from the machine itself.
 	wordLifetime = 7 * 24 * time.Hour
-	// wordSize is that of the format, the chain's id and the time.
-	wordSize = 1 + 32 + 8
-	// mostSpentWords bounds a stub. It is far more than an operator gives in one word's lifetime.
-	mostSpentWords = 1000
+
+	machineIDFile = "/etc/machine-id"
 )
 
 // wordFile is the path of an operator's word that one replica may found the chain. It is not in the
@@ -43,41 +49,59 @@ func wordIn(dir string, replica uint8) wordFile {
 	return wordFile(filepath.Join(dir, fmt.Sprint("replica-", replica)))
 }
 
-// stub is the path of the list of words that were spent or replaced, by which a copy of one is known if it comes back.
+// stub is the path of the file that earlier words have left behind.
 func (w wordFile) stub() string { return string(w) + ".spent" }
 
-// spent returns the words in the stub, oldest first.
-func (w wordFile) spent() [][]byte {
-	words, _ := storage.Read(vfs.Default, w.stub()) // There is none before the first start.
-	return slices.Collect(slices.Chunk(words, wordSize))
-}
+// whereabouts is what a word is tied to. Each field is a hash, and that of the stub is zero if there is no stub.
+type whereabouts struct{ machine, stub chain.Hash }
 
-func among(words [][]byte, word []byte) bool {
-	return slices.ContainsFunc(words, func(other []byte) bool { return bytes.Equal(word, other) })
-}
-
-// retire adds the word that is in the file, if there is one, to the stub.
-func (w wordFile) retire(disk vfs.FS) error {
-	word, err := storage.Read(vfs.Default, string(w))
-	spent := w.spent()
-	if err != nil || len(word) != wordSize || among(spent, word) {
-		return nil //nolint:nilerr // What cannot be read as a word cannot be listed.
+func (w wordFile) whereabouts() (whereabouts, error) {
+	name, err := machineName()
+	if err != nil {
+		return whereabouts{}, fmt.Errorf("finding out which machine this is: %w", err)
 	}
-	spent = append(spent, word)
-	return storage.Write(disk, w.stub(), spent[max(0, len(spent)-mostSpentWords):]...)
+	here := whereabouts{machine: sha256.Sum256([]byte("kestrel founding\x00" + name))}
+	stub, err := os.ReadFile(w.stub())
+	switch {
+	case err == nil:
+		here.stub = sha256.Sum256(stub)
+	case !errors.Is(err, fs.ErrNotExist):
+		return whereabouts{}, fmt.Errorf("reading what earlier words left: %w", err)
+	}
+	return here, nil
 }
 
-// newWord returns a word that is none of the spent ones. Two of the same second would be alike, so it may be dated a little later.
-func newWord(id chain.ID, now time.Time, spent [][]byte) []byte {
-	for given := now.Unix(); ; given++ {
-		var word wire.Writer
-		word.U8(wordFormat)
-		word.B32(id)
-		word.U64(uint64(given))
-		if !among(spent, word) {
-			return word
-		}
+// machineName is the machine's id, or the name of a host that has none, as many containers have not.
+func machineName() (string, error) {
+	id, err := os.ReadFile(machineIDFile)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return "", err
 	}
+	if name := strings.TrimSpace(string(id)); name != "" {
+		return name, nil
+	}
+	return os.Hostname()
+}
+
+// voidEarlier gives the stub bytes that it has never had. The very first word needs
+// no stub, and gets none, so that a copy of what kestrel init wrote cannot put one back.
+func (w wordFile) voidEarlier(disk vfs.FS) error {
+	_, noWord := os.Lstat(string(w))
+	_, noStub := os.Lstat(w.stub())
+	if errors.Is(noWord, fs.ErrNotExist) && errors.Is(noStub, fs.ErrNotExist) {
+		return nil
+	}
+	return storage.Write(disk, w.stub(), []byte(rand.Text()))
+}
+
+func newWord(id chain.ID, now time.Time, here whereabouts) []byte {
+	var word wire.Writer
+	word.U8(tiedWordFormat)
+	word.B32(id)
+	word.U64(uint64(now.Unix()))
+	word.B32(here.machine)
+	word.B32(here.stub)
+	return word
 }
 
 func (c Config) foundingDir() string {
@@ -86,12 +110,15 @@ func (c Config) foundingDir() string {
 
 func (c Config) word(own place.Credentials) wordFile { return wordIn(c.foundingDir(), own.Place) }
 
-// GiveWord lets a replica found a chain once. The directory must be the one that its settings lead to.
+// GiveWord lets a replica on this machine found a chain once. The directory must be the one that its settings lead to.
 func GiveWord(dir string, id chain.ID, replica uint8) error {
 	disk, file := storage.Forgiving{FS: vfs.Default}, wordIn(dir, replica)
-	err := file.retire(disk)
+	if err := file.voidEarlier(disk); err != nil {
+		return fmt.Errorf("voiding the earlier words of replica %d: %w", replica, err)
+	}
+	here, err := file.whereabouts()
 	if err == nil {
-		err = storage.Write(disk, string(file), newWord(id, time.Now(), file.spent()))
+		err = storage.Write(disk, string(file), newWord(id, time.Now(), here))
 	}
 	if err != nil {
 		return fmt.Errorf("writing the word of replica %d: %w", replica, err)
@@ -118,42 +145,60 @@ func Found(cfg Config) (string, error) {
 // holds reports whether the file has a word for a chain, and logs why one that is there does not count.
 func (w wordFile) holds(id chain.ID, now time.Time, log *slog.Logger) bool {
 	word, err := storage.Read(vfs.Default, string(w))
-	if err == nil {
-		err = checkWord(word, w.spent(), id, now)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	var here whereabouts
+	if err == nil {
+		here, err = w.whereabouts()
+	}
+	if err == nil {
+		err = checkWord(word, here, id, now)
+	}
+	if err != nil {
 		log.Warn("ignoring the word to found the chain", "file", w, "error", err)
 	}
 	return err == nil
 }
 
-func checkWord(word []byte, spent [][]byte, id chain.ID, now time.Time) error {
+func checkWord(word []byte, here whereabouts, id chain.ID, now time.Time) error {
 	r := wire.NewReader(word)
 	format, named, given := r.U8(), chain.ID(r.B32()), time.Unix(int64(r.U64()), 0)
+	tied := whereabouts{machine: here.machine}
+	if format != wordFormat {
+		tied = whereabouts{r.B32(), r.B32()}
+	}
 	switch {
-	case format != wordFormat:
-		return wire.CheckVersion("the word", format, wordFormat)
+	case format != wordFormat && format != tiedWordFormat:
+		return wire.CheckVersion("the word", format, tiedWordFormat)
 	case named != id:
 		return fmt.Errorf("it is for chain %s", named)
-	case among(spent, word):
-		return errors.New("it is a copy of one that has been spent or replaced; delete it wherever it is kept")
+	case tied.machine != here.machine:
+		return errors.New("it was given on another machine; only if the chain has never begun, run kestrel found on this one")
+	case tied.stub != here.stub:
+		return errors.New("it is a copy of one that has been spent or replaced, or the .spent file beside it is damaged; delete the word wherever it is kept")
 	case now.Sub(given).Abs() > wordLifetime:
 		return fmt.Errorf("it was given on %s, and has lapsed", given.Format(time.DateOnly))
 	}
 	return r.Done()
 }
 
-// spend deletes the word, whether or not it counts, so that no power cut brings it back.
+// spend makes the word the stub, whether or not it counts, so that no power cut brings it back. That is one step, and
+// it writes no bytes, so a full disk allows it. No word is tied to such a stub, since giving one first replaces it.
 func (w wordFile) spend() error {
 	path := string(w)
-	_, err := os.Lstat(path)
+	info, err := os.Lstat(path)
 	if err != nil {
-		// An earlier process may have died between deleting and syncing. A directory that is missing or read-only needs no sync.
+		// An earlier process may have died between renaming and syncing. A directory that is missing or read-only needs no sync.
 		_ = storage.SyncDir(vfs.Default, filepath.Dir(path))
 		return nil //nolint:nilerr // A word that cannot be seen cannot be used either.
 	}
-	_ = w.retire(vfs.Default) // It is deleting that spends the word, and that needs no room.
-	err = os.Remove(path)
+	if info.Mode().IsRegular() {
+		err = os.Rename(path, w.stub())
+	} else {
+		// A link would lead to whatever is put in its target's place, or to nothing, so it makes no stub.
+		err = errors.Join(w.voidEarlier(vfs.Default), os.Remove(path))
+	}
 	if err == nil {
 		err = storage.SyncDir(vfs.Default, filepath.Dir(path))
 	}

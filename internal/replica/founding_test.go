@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -12,7 +13,6 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
 	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
 )
@@ -122,7 +122,7 @@ func TestEmptyDisksSayWhatTheyWaitForAndTakeANewWord(t *testing.T) {
 }
 
 func TestASpentWordDoesNotCountThoughTheListOfThemIsCutShort(t *testing.T) {
-	bug, dir, id := known.Bug(t, 150), t.TempDir(), chain.ID{1}
+	dir, id := t.TempDir(), chain.ID{1}
 	word := wordIn(dir, 2)
 	must(t, GiveWord(dir, id, 2))
 	kept, err := os.ReadFile(string(word))
@@ -131,6 +131,45 @@ func TestASpentWordDoesNotCountThoughTheListOfThemIsCutShort(t *testing.T) {
 	must(t, os.Truncate(word.stub(), wordSize))
 	must(t, os.WriteFile(string(word), kept, 0o600))
 	if word.holds(id, time.Now(), slog.New(slog.DiscardHandler)) {
-		bug.Errorf("a copy of the spent word counts again")
+		t.Errorf("a copy of the spent word counts again")
+	}
+}
+
+// Whatever has become of the stub, a spent word stays spent, also once the operator has given another (bug 150).
+func TestNoDamageToTheStubBringsAWordBack(t *testing.T) {
+	for name, harm := range map[string]func(stub string) error{
+		"emptied":     func(stub string) error { return os.Truncate(stub, 0) },
+		"overwritten": func(stub string) error { return os.WriteFile(stub, make([]byte, 200), 0o600) },
+		"unreadable":  func(stub string) error { return errors.Join(os.Remove(stub), os.Symlink(stub, stub)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir, id, log := t.TempDir(), chain.ID{1}, slog.New(slog.DiscardHandler)
+			word := wordIn(dir, 2)
+			var copies [][]byte
+			for range 3 {
+				must(t, GiveWord(dir, id, 2))
+				if !word.holds(id, time.Now(), log) {
+					t.Fatal("a new word does not count")
+				}
+				kept, err := os.ReadFile(string(word))
+				must(t, errors.Join(err, word.spend(), harm(word.stub())))
+				copies = append(copies, kept)
+				for i, kept := range copies {
+					must(t, os.WriteFile(string(word), kept, 0o600))
+					if word.holds(id, time.Now(), log) {
+						t.Errorf("a copy of word %d counts again", i)
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestAWordCountsOnlyOnTheMachineWhereItWasGiven(t *testing.T) { // bug 190
+	id, now, here := chain.ID{1}, time.Now(), whereabouts{machine: chain.Hash{1}}
+	word := newWord(id, now, here)
+	must(t, checkWord(word, here, id, now))
+	if checkWord(word, whereabouts{machine: chain.Hash{2}}, id, now) == nil {
+		t.Error("it counts on another machine")
 	}
 }

@@ -2,6 +2,8 @@ package replica
 
 import (
 	"context"
+	"log/slog"
+	"math"
 	"slices"
 	"time"
 
@@ -139,7 +141,7 @@ func scrapeSeats(s *scrape.Readings, c *seatport.Counts) {
 }
 
 // keepMeasuringSpace asks the disk apart from any scrape, since the call may hang.
-func (m *metrics) keepMeasuringSpace(ctx context.Context, disk vfs.FS, dir string) error {
+func (m *metrics) keepMeasuringSpace(ctx context.Context, disk vfs.FS, dir string, needed float64, log *slog.Logger) error {
 	const every = 10 * time.Second
 	// A vector without labels shows nothing until it is set, so a disk that cannot say does not pass for a full one.
 	gauge := func(name, help string) *prometheus.GaugeVec {
@@ -147,10 +149,16 @@ func (m *metrics) keepMeasuringSpace(ctx context.Context, disk vfs.FS, dir strin
 	}
 	free := gauge("disk_free_bytes", "The room left on the disk that holds the data directory.")
 	size := gauge("disk_size_bytes", "The size of that disk.")
+	gauge("disk_needed_bytes", "The size that full blocks can reach within the retention, or 0 if that is forever.").WithLabelValues().Set(needed)
+	warned := false
 	for ; ctx.Err() == nil; wait.For(ctx, every) {
 		if usage, err := disk.GetDiskUsage(dir); err == nil {
 			free.WithLabelValues().Set(float64(usage.AvailBytes))
 			size.WithLabelValues().Set(float64(usage.TotalBytes))
+			if !warned && float64(usage.TotalBytes) < needed {
+				warned = true
+				log.Warn("full blocks could fill this disk within the retention, which would stop the replica", "disk_gb", usage.TotalBytes/1e9, "needed_gb", math.Ceil(needed/1e9))
+			}
 		}
 	}
 	return nil

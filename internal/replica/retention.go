@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/replica/archive"
 	"github.com/kestrel-bridge/kestrel/internal/replica/rates"
 	"github.com/kestrel-bridge/kestrel/internal/rules/ledger"
 )
@@ -63,6 +64,22 @@ func (r Retention) Blocks(blockTime chain.Duration) uint64 {
 	return uint64(r)/uint64(blockTime) + 1
 }
 
+// roomBesideTheArchive is for the log, the snapshots and the states, none of which grows with the retention.
+const roomBesideTheArchive = 20e9
+
+// mostBytes is the size of a disk that no use of the chain fills, while its epochs are recorded. It is 0 if the retention has no end.
+func (r Retention) mostBytes(c chain.Constants) float64 {
+	if r == Forever {
+		return 0
+	}
+	return archive.MostBytes(c, r.span(c)) + roomBesideTheArchive
+}
+
+// span is how many blocks are kept at least. A move may lie a lifetime before its expiry, and its sender gets as long again to hear that it has expired.
+func (r Retention) span(c chain.Constants) uint64 {
+	return max(r.Blocks(c.BlockTime), 2*c.MoveLifetime, rates.Lookback)
+}
+
 // timeline is what pruning needs to know of a ledger.
 type timeline interface {
 	Height() uint64
@@ -75,9 +92,7 @@ type timeline interface {
 // firstKept is the oldest block that a replica keeps. Every question about the
 // blocks of the retention can be answered from there on, and the ledger needs no earlier one.
 func firstKept(l timeline, r Retention) uint64 {
-	c := l.Constants()
-	// A move may lie a lifetime before its expiry, and its sender gets as long again to hear that it has expired.
-	span := max(r.Blocks(c.BlockTime), 2*c.MoveLifetime, rates.Lookback)
+	span := r.span(l.Constants())
 	if l.Height() <= span {
 		return 1
 	}

@@ -194,3 +194,35 @@ func (f Files) PutSnapshot(snapshot Marked) error {
 	}
 	return nil
 }
+
+// Spoilt returns a block, within a range, that the files once held and can no longer supply, or 0 if there is none.
+// A file that is too short for its slots is taken to have held all of its blocks. So is one that a running replica has only just made.
+func (f Files) Spoilt(within Range) (uint64, error) {
+	files, err := f.blocks.files()
+	if err != nil {
+		return 0, fmt.Errorf("listing %s: %w", f.blocks.dir, err)
+	}
+	for _, r := range files {
+		for height := max(r.First, within.First, 1); height <= min(r.Last, within.Last); height++ {
+			_, err := f.blocks.read(height)
+			switch {
+			case err == nil || errors.Is(err, fs.ErrNotExist):
+			case storage.IsDamage(err):
+				return height, nil
+			default:
+				return 0, fmt.Errorf("reading block %d: %w", height, err)
+			}
+		}
+	}
+	return 0, nil
+}
+
+// Pruned is the highest floor that the archive has noted, or 0 if it has no good note.
+func (f Files) Pruned() uint64 {
+	note, err := storage.Read(f.fs, f.fs.PathJoin(f.dir, floorFile))
+	r := wire.NewReader(note)
+	if err != nil || r.U8() != notesFormat {
+		return 0
+	}
+	return r.U64()
+}

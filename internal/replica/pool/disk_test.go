@@ -8,12 +8,10 @@ import (
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
 // It counts only the blocks, which are stored as they are encoded. Their index comes on top.
 func TestTheRunbooksDiskHoldsARetentionOfHostileBlocks(t *testing.T) {
-	bug := known.Bug(t, 50)
 	runbook, err := os.ReadFile("../../../docs/runbook.md")
 	advice := regexp.MustCompile(`(?s)Give each replica (\d+) GB.*retention = "(\d+)d"`).FindSubmatch(runbook)
 	if advice == nil {
@@ -47,6 +45,6 @@ func TestTheRunbooksDiskHoldsARetentionOfHostileBlocks(t *testing.T) {
 	}
 	blocks := int64(time.Duration(days) * 24 * time.Hour / time.Duration(c.BlockTime))
 	if need := blocks * int64(len(b.Encode())) / 1e9; need > int64(disk) {
-		bug.Errorf("%d days of blocks with %d sales, at %d cents each block, take %d GB of %d", days, sales, m.ledger.Totals().Fees, need, disk)
+		t.Errorf("%d days of blocks with %d sales, at %d cents each block, take %d GB of %d", days, sales, m.ledger.Totals().Fees, need, disk)
 	}
 }

@@ -1,0 +1,50 @@
+package archive
+
+import (
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+)
+
+const (
+	// keyOverhead is what a table of the index adds to each key: its lengths, its sequence number and its share of the filter.
+	keyOverhead = 16
+	// indexSlack allows for pruned keys that no compaction has reached yet, and for tables that one is writing again.
+	// It is an allowance, and not a bound that Pebble promises.
+	indexSlack = 1.5
+)
+
+// MostBytes is the room that an archive needs if it keeps a number of blocks, and each is as dear to store as the rules allow.
+// It assumes that epochs are recorded, since nothing is pruned otherwise. The result is a float because no constants can make that overflow.
+func MostBytes(c chain.Constants, blocks uint64) float64 {
+	bounds := c.Bounds()
+	// An epoch whose inbox is nearly full closes early, so every block can be full of withdrawals, and the games come that much more often.
+	shortestEpoch := min(c.EpochBlocks, max(1, chain.MaxEpochMessages/c.BlockMoves-1))
+	// The floor lies up to two epochs further back, and a file goes only once all of its blocks have.
+	kept := float64(blocks) + float64(2*max(c.EpochBlocks, c.Window+bounds.DisputeBound)+segmentBlocks)
+
+	empty := storedBytes(blockOfSales(0))
+	const sample = abi.PageRecords
+	sale := (storedBytes(blockOfSales(sample)) - empty) / sample
+	// A claim or a split is stored twice over again in the outcome at most, since each bisection there takes two of its spans.
+	// The moves of the game are also counted among a block's sales, which covers their senders and their keys.
+	pages := c.EpochMessages()/abi.PageRecords + 1
+	game := float64((3*bounds.SmallMoves+pages)*chain.MaxMoveSize + bounds.Proofs*chain.MaxProofSize)
+	return kept * (empty + float64(c.BlockMoves)*sale + game/float64(shortestEpoch))
+}
+
+// blockOfSales has the dearest moves of the users' lane, which are withdrawals with the most quotes, and pays out as many.
+func blockOfSales(n int) *chain.Block {
+	b := &chain.Block{Outcome: chain.Outcome{Messages: make([]chain.Message, n), Charges: make([]chain.Charge, n), Sales: make([]chain.Sale, n)}}
+	for i := range n {
+		b.Entries = append(b.Entries, chain.Entry{Move: chain.Withdraw{Quotes: make([]chain.Quote, chain.MaxQuotes)}})
+		b.Outcome.Payouts = append(b.Outcome.Payouts, chain.Payout{Number: uint32(i), Record: chain.Record{Status: abi.Accepted}})
+	}
+	return b
+}
+
+// storedBytes is the room that a block takes, with its keys.
+func storedBytes(b *chain.Block) float64 {
+	var keys int
+	index(chain.ID{}, b, func(key, value []byte) { keys += len(key) + len(value) + keyOverhead })
+	return float64(slotSize+len(b.Encode())) + indexSlack*float64(keys)
+}

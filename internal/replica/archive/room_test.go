@@ -1,0 +1,49 @@
+package archive
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/lab/storagetest"
+)
+
+// The accounts are random, so that the keys of the index share as little as they can.
+func TestFullBlocksTakeNoMoreRoomThanIsAllowedForThem(t *testing.T) {
+	const blocks = 20
+	c, disk, random := chain.Reference(), vfs.NewMem(), rand.New(rand.NewPCG(1, 1))
+	a, err := Open(disk, "/archive", testChain, slog.New(slog.DiscardHandler))
+	must(t, err)
+	someone := func() chain.Account { return chain.Account(random.Uint32N(1 << 23)) }
+	parent, allowed := chain.Hash(testChain), float64(segmentBlocks*slotSize)
+	for height := uint64(1); height <= blocks; height++ {
+		b := blockOfSales(int(c.BlockMoves))
+		out := &b.Outcome
+		out.Epoch = height
+		for i := range b.Entries {
+			b.Entries[i].Salt = random.Uint64()
+			out.Messages[i].From, out.Messages[i].To, out.Sales[i].Buyer, out.Sales[i].To = someone(), someone(), someone(), someone()
+			out.Payouts[i].Epoch, out.Payouts[i].Payee = height, someone()
+		}
+		b.Header = chain.Header{Height: height, Parent: parent, Body: chain.BodyDigest(b.Entries), Results: out.Digest()}
+		must(t, a.Append(b, Marked{Mark: Mark{Height: height}, Encoded: b.Encode()}))
+		parent, allowed = b.Hash(), allowed+storedBytes(b)
+	}
+	if !a.flushIndex()(t.Context()) {
+		t.Fatal("the index was not written")
+	}
+	must(t, a.Close())
+	var taken float64
+	for _, path := range storagetest.Files(disk, "/archive") {
+		info, err := disk.Stat(path)
+		must(t, err)
+		taken += float64(info.Size())
+	}
+	t.Logf("a full block takes %.0f bytes, and is allowed %.0f", taken/blocks, allowed/blocks)
+	if taken > allowed || MostBytes(c, blocks)-MostBytes(c, 0) < allowed {
+		t.Errorf("the blocks take %.0f bytes, where %.0f are allowed for them", taken, allowed)
+	}
+}
