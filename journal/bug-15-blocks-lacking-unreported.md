@@ -13,4 +13,6 @@
 
 **What was not enough.** Reading the slots alone misses a power cut that keeps a slot and the file's length, but not the block's bytes. A flipped bit is still found only when its block is read or scrubbed.
 
-**The attack on the fix.** Only read. A block whose bytes are wrong, and whose slot and file look whole, still counts as held until it is read or scrubbed.
+**The attack on the fix.** It held on five real processes. The power of one replica's ext4 was cut at six moments of a refill, and its old blocks equalled a peer's each time that `safe-to-stop` next agreed.
+With an old file cut short, cut within its slots, or given a hole on all five stopped replicas, each counted as lost by the time that all were ready. A file that is cut while they run is found only at the next round of scrubbing, and `safe-to-stop` agreed until then.
+In a larger archive, a block whose bytes are wrong, and whose slot and file look whole, counts as held until it is read or scrubbed.

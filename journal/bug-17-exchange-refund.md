@@ -12,4 +12,5 @@
 
 **What failed.** Taking only the amount from the order would still have refunded the wrong customer.
 
-**The attack on the fix.** Only read, for a request that is amended, given to another customer or withdrawn, and for older books. No way was found to pay more than was credited.
+**The attack on the fix.** On real processes, for 45 s, requests were amended to other amounts and customers, up to the largest number, and dropped, while the exchange was killed at random and 41 orders expired.
+It never paid more than was credited. But a dropped request stayed debited, which is [bug 193](bug-193-a-dropped-request-stayed-debited.md).

@@ -14,4 +14,5 @@ and it refuses to look up or send an order of another chain, of which it would h
 
 **What failed.** Failing at the first foreign status would leave a watcher at that replica for ever, with a height from the wrong chain.
 
-**The attack on the fix.** Only read, for a foreign replica that answers first or is probed, a stored order of another chain, and two first commands at once. Nothing was found.
+**The attack on the fix.** On real processes, two chains shared a treasury key, and the foreign replica came first in every list. Payments, `--print`, feeds, balances, quotes, `safe-to-stop`, a watcher, a provider and the exchange all kept to their chain,
+also with a foreign watcher or provider, and a payment did with all its own replicas down. A key that was named by a link did not, which is [bug 192](bug-192-a-link-to-a-key.md).

@@ -11,4 +11,5 @@ is still given up only when every peer has answered without it. One replica's no
 
 **What it cost.** One small file, written whenever the floor rises.
 
-**The attack on the fix.** Only read, for a note from a backup or from before a loss that lies above the ledger's floor. It gives up only blocks that no peer supplies.
+**The attack on the fix.** It held on five real processes. All five were killed together: as the retention was made longer, after every disk had been replaced in turn, with four notes damaged or deleted, with two disks lost, and after a restore from a backup.
+Each time lists, feeds and `safe-to-stop` worked again. As a control all five notes were deleted while the replicas were stopped, and the bug came back.

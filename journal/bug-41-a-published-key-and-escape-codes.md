@@ -11,4 +11,5 @@ And a watcher's reason for not being ready reached the terminal of `kestrel game
 
 **What it cost.** Comments in such a file are not copied. A key that an older `init` has published must be replaced.
 
-**The attack on the fix.** Only read, for other texts of a watcher in verdicts, feeds and errors, and for other blocks in a file of certificates. Nothing was found.
+**The attack on the fix.** It held with the real commands. `init` was given six files that mixed a key with its certificate, in either order, with CRLF, with the key as text, and with an end line missing, and an authority's file with its key. No key was left readable.
+Nine commands were run against a false watcher and provider, which put escape codes and line breaks into statuses, verdicts, quotes, errors and HTTP's status line. None reached the output.

@@ -274,3 +274,6 @@ No limit, timing, workload or seed of a test changed, only what runs beside it. 
 
 It passed with only its mark taken off. But it waits for four refused tunnels, and on a crowded machine a detour may get the seat through after three. That wait now also ends once the claim is in.
 A leader that was deposed used to skip the test, and now passes it. The attacker, the 20 ticks and the assertion are the same. Not yet checked by someone else.
+## A question to a page that reloads (bug 194)
+
+`browser.holds`, which every test of a page uses, no longer fails if the page's own reload cuts a question short. It asks again, within the same 30 s. No assertion changed. Nobody else has checked this yet.

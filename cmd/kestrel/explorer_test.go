@@ -159,6 +159,10 @@ func (b browser) holds(expression string) {
 	b.t.Helper()
 	for giveUp := time.Now().Add(30 * time.Second); time.Now().Before(giveUp); time.Sleep(50 * time.Millisecond) {
 		ok, err := chromedp.Run(b.ctx, chromedp.Evaluate[bool](expression))
+		// A page that reloads itself cuts short a question that is under way, and Chromium tells that only by its text. The new page is asked instead.
+		if err != nil && strings.Contains(err.Error(), "Inspected target navigated or closed") {
+			continue
+		}
 		if must(b.t, err); ok {
 			return
 		}

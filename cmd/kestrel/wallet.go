@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"golang.org/x/term"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -48,7 +50,18 @@ func (c keepOrderCmd) Run(ctx context.Context) error { return wallet.Keep(ctx, c
 var errNoKey = errors.New("name your key file with --key or KESTREL_KEY; kestrel key new makes one")
 
 // ProvideWallet is kong's hook for the wallet that a command's Run takes. This one can only read.
-func (f walletFlags) ProvideWallet() (*wallet.Wallet, error) { return f.open(f.Key + ".orders") }
+func (f walletFlags) ProvideWallet() (*wallet.Wallet, error) { return f.open(ordersBeside(f.Key)) }
+
+// ordersBeside is the directory for a key file's orders and its chain. It follows links, or each name of one file would
+// have its own. It stays beside a link that has one already, and beside one whose target lies where nothing can be written.
+func ordersBeside(keyFile string) string {
+	const suffix = ".orders"
+	target, err := filepath.EvalSymlinks(keyFile)
+	if err != nil || exists(keyFile+suffix) || !exists(target+suffix) && unix.Access(filepath.Dir(target), unix.W_OK) != nil {
+		return keyFile + suffix
+	}
+	return target + suffix
+}
 
 func (f walletFlags) open(ordersDir string, options ...client.Option) (*wallet.Wallet, error) {
 	id, named := f.Chain, f.Chain != chain.ID{}
@@ -78,7 +91,7 @@ func (f signFlags) ProvideWallet() (*wallet.Wallet, error) {
 	if f.Key == "" {
 		return nil, errNoKey
 	}
-	w, err := f.open(cmp.Or(f.OrdersDir, f.Key+".orders"), client.WithMaxTip(f.MaxTip))
+	w, err := f.open(cmp.Or(f.OrdersDir, ordersBeside(f.Key)), client.WithMaxTip(f.MaxTip))
 	if err != nil {
 		return nil, err
 	}

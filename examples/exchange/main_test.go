@@ -50,3 +50,15 @@ func TestAnAddressWithoutAnAccountMeetsAGapOnlyOnce(t *testing.T) {
 		t.Errorf("it asked from the cursors %q", asked)
 	}
 }
+
+// A customer was debited for good if the front end dropped a request whose order had not been paid (bug 193).
+func TestAnOrderIsFollowedThoughItsRequestIsGone(t *testing.T) {
+	x := exchange{books: books{
+		Orders: map[string]client.Order{"dropped": {}, "paid": {}},
+		Debtor: map[string]string{"dropped": "ann", "paid": "ann"}, Paid: map[string]bool{"paid": true},
+	}}
+	due := x.due(map[string]request{"new": {Customer: "bob", Amount: 1}})
+	if _, followed := due["dropped"]; !followed || len(due) != 2 || due["new"].Amount != 1 {
+		t.Errorf("it would follow %v", due)
+	}
+}
