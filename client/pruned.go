@@ -32,11 +32,15 @@ func (c *Client) askEach(ctx context.Context, v *visit, call func(context.Contex
 	return c.findKeeper(ctx, v, said, func(r replica) (bool, error) {
 		brief, cancel := context.WithTimeout(ctx, c.patience())
 		defer cancel()
+		served := r.desks.servedSoFar()
 		err := call(brief, r)
-		if err == nil || final(err) {
+		switch {
+		case err == nil || final(err):
 			return true, err
-		}
-		if over(brief) {
+		case over(brief) && r.desks.servedSoFar() != served:
+			// The call may have spent its time in our own queue. Passing over this replica could report a gap that is not there.
+			return true, errCrowded
+		case over(brief):
 			return false, errSilent
 		}
 		return false, err

@@ -17,7 +17,11 @@ func query[Request any, Answer interface{ GetHeight() uint64 }](
 	var answer Answer
 	floor := c.Height()
 	err := c.retry(ctx, c.pace()/4, func(ctx context.Context, r replica) error {
-		a, err := method(r.LedgerClient, ctx, request)
+		var a Answer
+		err := r.desks.holding(ctx, func() (err error) {
+			a, err = method(r.LedgerClient, ctx, request)
+			return err
+		})
 		if err != nil {
 			return err
 		}

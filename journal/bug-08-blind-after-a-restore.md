@@ -31,4 +31,4 @@ Then each replica was paused in turn, two were wiped while the paths to the othe
 A true restore was followed, and its game won, while four paths played out the old ledger at half speed. So was one while four paths were held silent.
 
 By reading, no honest replica can show three new blocks below a settled head: a follower serves for less than the time that it takes to settle, and a new leader only once it has applied every older entry.
-One thing is left, and was only reasoned. Someone who keeps a watcher far behind, from before the disks are lost, can go on playing it undone blocks once the new ledger has passed them. It gives their verdicts meanwhile.
+Someone who kept a watcher far behind could go on playing it undone blocks, and it gave their verdicts. That is [bug 185](bug-185-a-watcher-behind-a-restore.md), now fixed.

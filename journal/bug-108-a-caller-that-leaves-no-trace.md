@@ -15,4 +15,10 @@ The command sees the same arguments, files, processes and times in both. So it a
 - Refusing every repeat unless it has `--anew` stops scripts that work today, and moves the question to the retry of a command that has `--anew`.
 
 Only the caller can tell the two apart, by giving each payment a name. A stored order is such a name, and both clients offer it. So is the output of `--print`, which can be sent any number of times.
-A flag that names a payment would give the commands the same, but would not help a script that does not pass it.
+
+**The fix, for a caller that gives a name.** With `--reference TEXT` the order has a directory to itself, and is never deleted (`wallet/reference.go`). Every later command with that text reports it, and one with another text is another payment.
+No signal, process or exit status matters then. `TestPaymentsWithReferencesAreEachMadeOnceWhateverTheirCallersHear` plays both histories. It costs a small file for each payment, for good.
+
+**Why the rest cannot be fixed.** A command without a reference could be made safe only by refusing to repeat a payment that it has reported. But three equal commands in a row must make three payments, as they always have, and as `TestACommandWhoseTimeRunsOutAsItExitsPaysOnce` and others demand.
+On this machine, the first two of those are step for step the history of `TestACommandWhoseRemoteCallerGaveUpPaysOnce`, once `sshd` has read the output. No program passes both.
+Likewise, two runs whose callers had gone before they began are either two payments or one that was tried twice. There the command pays once and says so, since a payment that is missing can still be made, and a second cannot be taken back.

@@ -17,7 +17,7 @@ On real processes, each chain of the outside check ends with a power cut, and as
 
 **What was not taken.** The first trial set a timer to try again. That had no bound on its memory, still dropped the fifth epoch of a hang, and said `not_found` meanwhile.
 
-**What is left.** A watcher that is stopped while its disk takes nothing loses what it held, as one that lost its disk would.
+**What was left.** A watcher that was stopped while its disk took nothing lost what it held. That is [bug 186](bug-186-verdicts-died-with-a-watcher.md), now fixed.
 
 **The attack on the fix.** On real processes the directory of verdicts was read-only for three epochs, and the watcher was then killed. It was also killed with one epoch unwritten, and told to stop with two. No verdict was lost.
 Killed with two epochs unwritten, it lost the older, as is said above. To prevent that it would have to wait for its disk before it answers. No power was cut.

@@ -11,9 +11,17 @@ It pauses while a game is open whose history is not ready, so that it takes no c
 
 **What it cost.** A head is 76 bytes longer. After a cut there may be three runs in memory for a while, in place of two.
 
-**What is left.** The replicas serve an epoch's messages only until the next one closes. A validator that returns later, and lacks some, logs that it cannot check the epoch.
-One that is started after the record takes the recorded state, as one with an empty disk must.
+**The attack on the fix.** On real processes, a validator that was paused until a lie was confirmed raised the alarm when it woke. The liar never supplied his state, so the case after a record was run only in the test.
+A validator that was restarted after the record, or returned once the next epoch had closed, still raised none. Nor did a watcher that was restarted.
 
-**The attack on the fix.** On real processes, a validator that was paused until a lie was confirmed raised the alarm when it woke. The liar never supplied his state, so the case after a record was run only in the test. The two cases above are still open, and `TestSaysSoHoweverLateItReturnsAfterAFalseStateWasRecorded` is marked for them.
-One that still has the epoch's start on its disk could check it, if the replicas served older messages as parts, and heads named older epochs. That has not been built.
-For one with an empty disk nothing can be done, since the replicas keep no older state to begin from.
+**The second fix.** Replicas keep the recorded epoch's messages until the next is recorded. A validator that holds the recorded state only on the ledger's word looks for the state before it, in memory and on its disk, and executes that epoch beside its other work (`validator/check.go`).
+It deletes the older state only afterwards, so a restart begins the check again.
+A watcher keeps the last state that it has checked, and executes every epoch that it missed from the replicas' old blocks (`provider/audit.go`). It holds the messages to the inbox's root, so a restore raises no false alarm.
+
+**Its tests.** `TestSaysSoHoweverLateItReturnsAfterAFalseStateWasRecorded`, `TestARestartDoesNotEndTheCheckOfARecordedState` and `TestAWatcherRaisesTheAlarmForALieThatWonWhileItWasDown`. No lie was run against it on real processes.
+
+**What it cost.** A replica holds up to 72 MiB more. A validator that was away executes one more epoch, and holds a third state meanwhile. A watcher writes its state once in each epoch. Both say `ready` while they check, since they do serve.
+
+**What is left (open).** A validator that is away until a later epoch has been recorded too cannot check the false one. `TestSaysSoThoughAnotherEpochWasRecordedSinceTheFalseOne` is marked for that.
+It gets no blocks, so heads would have to name older epochs, and replicas serve their messages from the archive. That has not been built. Any watcher with its disk raises the alarm in that case.
+A node with an empty disk, or one that was away for longer than the retention, has nothing to check from: the replicas keep no older state but the first, and prune the blocks that lead on from that.

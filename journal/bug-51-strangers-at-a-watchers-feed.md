@@ -1,11 +1,15 @@
-# Bug 51: strangers make a watcher's feeds unavailable while a replica hangs (open)
+# Bug 51: strangers make a watcher's feeds unavailable while a replica hangs
 
 **How it showed.** [On a devnet](stealing-quotes.md), 95 of 240 feeds were answered `unavailable`. No answer was wrong.
 
 **The cause.** A watcher fetches four feeds at once, in the order of arrival. A cursor that one replica has pruned is put to all the others, and that search waits 4 s or more for one that hangs.
 It holds its desk meanwhile, so 64 such calls outlast the 9 s for which any call waits.
 
-**The test.** `TestStrangersCannotKeepAFeedFromAWatcherWhileAReplicaHangs` is marked as expected to fail. It has the real client, stand-ins for the replicas and a simulated clock. With only the hang, or only the strangers, the feed is served.
+**The fix** (`client/desks.go`). The desks are there to spare each replica, so each replica now has its own four. A call holds one only while it is asking that replica, and one that hangs fills no queue but its own.
+A search that runs out of time in the queue of a replica which is answering others ends in `unavailable`. It must not pass that replica over, or a crowd could make the watcher tell of a gap that is not there.
 
-**Why it is open.** No fix was tried. Passing over a silent replica could report a gap that is not there, which is worse. More desks would let strangers spend the watcher's share of a replica.
-A search could give up its desk and wait for one of a second set, but the client does not tell its caller when a search begins.
+**The tests.** `TestStrangersCannotKeepAFeedFromAWatcherWhileAReplicaHangs` and `TestACrowdMakesAWatcherTellOfNoGapThatIsNotThere`. They have the real client, stand-ins for the replicas and a simulated clock. The case on a devnet was not run again.
+
+**What it cost.** A watcher may have four calls under way at each replica, where it had four in all.
+
+**What was not taken.** A second set of desks for searches would have left strangers able to hold up an honest cursor that only a later replica keeps.

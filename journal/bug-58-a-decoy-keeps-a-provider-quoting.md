@@ -1,4 +1,4 @@
-# Bug 58: a decoy keeps a provider quoting until a lie has won (open)
+# Bug 58: a decoy keeps a provider quoting until a lie has won
 
 **How it shows.** No honest validator plays. A liar claims a history that is false in its first step, but ends in the true state. Near the end of the window he enters a lie that is true but for its end, and refutes the decoy with it.
 On the ledger's own rules, at the reference's window, the lie won in block 303, and the provider's last quote was good until block 328. The runbook promises that it stops in time.
@@ -6,12 +6,15 @@ On the ledger's own rules, at the reference's window, the lie won in block 303, 
 **The cause.** A provider keeps no history, so it takes the decoy for the true claim. Until the lie enters, the game looks like any quiet one. A quote lasts 30 blocks, and the lie needs only a few.
 The count of lost ticks from [bug 19](bug-19-a-decoy-hid-a-theft.md) does not help, since the decoy loses none.
 
-**The test.** `TestNoQuoteIsAliveWhenALieWins`, which is marked. Its control has no decoy, and passes.
+**The fix** (`lastSafeBlock` in `provider/claims.go`). No quote outlasts the first block in which a lie could win, whichever claim is true. No claim wins before the game has had a window of ticks.
+If the game has only one claim, a lie also needs a block for each move of a path, since the lane checks each move against the block before. So a game that nobody disputes stops no quote.
+In one with rivals, quotes stop two blocks before the window is over, until it is decided. A call then waits up to 1.5 s, and ends in `unavailable`, after which clients ask again.
 
-**What could fix it.** None of these has been built.
+**The tests.** `TestNoQuoteIsAliveWhenALieWins`, which [now asks the provider's own handler](changed-tests.md) and has the lie enter at three moments. All three fail without the fix. `TestAProviderQuotesInEveryBlockOfAQuietGame`.
 
-- No quote outlives the first block in which a lie could win. That needs no new format. But quotes would grow short, and then stop, at the end of every honest game. Any liar could lengthen that pause with a late claim.
-- A quote names the closed epoch's true end, and the ledger refuses it once another is confirmed. That costs no sale, but changes the quote, the ledger's rules and both clients. It is the one to try.
-- A provider hashes the history as a validator does, and needs as many cores.
+**What it cost.** In the last 30 blocks of a game, quotes shrink to 5 blocks. A disputed game ends with a pause of two blocks and as many more as the true claim has lost ticks: about a dozen, or up to `stall_ticks` if its validator was away.
 
-None of them saves what a provider has bought before, which a lie that wins can take in any case.
+**What was not taken.** A quote could name the closed epoch's true end, for the ledger to check. That costs no sale, but changes the quote, the rules and both clients, and a provider would still be quoting in the block in which a lie wins.
+A provider that hashed the history would need a validator's cores.
+
+Nothing saves what a provider has bought before, which a lie that wins can take in any case.

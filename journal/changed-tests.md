@@ -277,3 +277,7 @@ A leader that was deposed used to skip the test, and now passes it. The attacker
 ## A question to a page that reloads (bug 194)
 
 `browser.holds`, which every test of a page uses, no longer fails if the page's own reload cuts a question short. It asks again, within the same 30 s. No assertion changed. Nobody else has checked this yet.
+## A test that worked out a quote's expiry by itself (bug 58)
+
+`TestNoQuoteIsAliveWhenALieWins` took every quote to last `quoteLife`, so no fix that shortens quotes could pass it. It now asks the provider's own handler for a quote after each block, and takes the latest expiry of all, where it took the last.
+Its attacker, its constants and its assertion are the same. It has two more moments at which the lie enters, and fails if no quote was ever given. **Nobody else has checked this yet.**

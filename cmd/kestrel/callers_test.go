@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -36,6 +37,23 @@ func TestACommandWhoseTimeRunsOutAsItExitsPaysOnce(t *testing.T) {
 			term.run("kestrel balance "+shop, "Ledger   $40.00")
 		})
 	}
+}
+
+// As above, but the parent of timeout never waits for it (bug 149).
+func TestACommandWhoseTimeRunsOutUnwaitedForPaysOnce(t *testing.T) {
+	needs.ExitStatuses(t)
+	term := startChain(t)
+	shop := term.run("kestrel key new shop.key")
+	pay := "kestrel pay " + shop + " 10"
+	parent := term.startHeld("mkfifo line; sh -c 'echo $$ >pid; exec timeout 100 "+pay+"' & exec cat line", "/Submit")
+	term.run(`kill -STOP $(cat pid); until grep -q '^State:.T' /proc/$(cat pid)/status; do sleep 0.01; done`)
+	parent.release()
+	term.run(`pid=$(cat pid); until grep -qs '^State:.Z' $(grep -ls "^PPid:.$pid$" /proc/[0-9]*/status); do sleep 0.01; done
+		kill -ALRM $pid; kill -CONT $pid`)
+	term.run(pay, "already made this move")
+	term.run("kestrel balance "+shop, "Ledger   $10.00")
+	term.run("echo >line")
+	parent.finish()
 }
 
 // The command is run by a script, which is run by a shell. Only that shell is killed, and the first try ends before the second begins.
@@ -157,4 +175,35 @@ func TestEachPaymentOfAProgramThatDoesNotWaitIsMade(t *testing.T) {
 	if balance := term.run("kestrel balance " + shop); !strings.Contains(balance, "Ledger   $20.00") {
 		bug.Errorf("two payments of $10 were meant, and their recipient has:\n%s", balance)
 	}
+}
+
+// The two histories of bug 108 need no guess if the caller names its payments.
+func TestPaymentsWithReferencesAreEachMadeOnceWhateverTheirCallersHear(t *testing.T) {
+	term := startChain(t)
+	shop := term.run("kestrel key new shop.key")
+	pay := "kestrel pay " + shop + " 10 --reference "
+	term.run("mkfifo line")
+	server := term.startHeld("exec 3<>line; "+pay+"rent-1 >&3", "/Submit")
+	term.fail("timeout 0.2 grep -m1 'Saved in block' line")
+	server.finish()
+	for _, retry := range []string{pay + "rent-1", pay + "rent-1 --anew", "timeout 100 " + pay + "rent-1"} {
+		term.run(retry, "already made this move", "another reference")
+	}
+	term.run("kestrel balance "+shop, "Ledger   $10.00")
+
+	for _, month := range []string{"2", "3", "3"} {
+		term.run(`setsid -w sh -c '(while kill -0 $$ 2>/dev/null; do sleep 0.01; done; exec env --default-signal ` + pay + `rent-` + month + `) &' | cat`)
+	}
+	term.run("kestrel balance "+shop, "Ledger   $30.00")
+
+	// Commands with one reference overlap, before the order is made or after. One of them asks for another move.
+	for i, method := range []string{"/Status", "/Submit"} {
+		reference := fmt.Sprint("overlap-", i)
+		first := term.startHeld(pay+reference, method)
+		term.run(pay+reference+" --anew", "Saved in block")
+		term.fail("kestrel pay "+shop+" 11 --reference "+reference, "already that of another move")
+		first.finish("Saved in block")
+	}
+	term.run("kestrel pay " + shop + " 10") // A payment without a reference is none of those.
+	term.run("kestrel balance "+shop, "Ledger   $60.00")
 }

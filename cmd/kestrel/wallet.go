@@ -38,6 +38,7 @@ type signFlags struct {
 	OrdersDir string `type:"path" placeholder:"DIR" help:"Where to keep an order until its fate is known. By default, beside the key file."`
 	Yes       bool   `short:"y" help:"Sign without asking. A command asks only on a terminal."`
 	Anew      bool   `env:"-" help:"Make a new payment, though the same command is running, or its earlier order has expired or was rejected."`
+	Reference string `env:"-" placeholder:"TEXT" help:"Your own name for this payment. However often and whenever a command with it is run, the payment is made once."`
 }
 
 // keepOrderCmd is started only by a command that has made a move.
@@ -91,11 +92,14 @@ func (f signFlags) ProvideWallet() (*wallet.Wallet, error) {
 	if f.Key == "" {
 		return nil, errNoKey
 	}
+	if f.Print && f.Reference != "" {
+		return nil, errors.New("--print keeps no order, so it cannot honour --reference; keep its output instead")
+	}
 	w, err := f.open(cmp.Or(f.OrdersDir, ordersBeside(f.Key)), client.WithMaxTip(f.MaxTip))
 	if err != nil {
 		return nil, err
 	}
-	w.PrintOnly, w.Anew = f.Print, f.Anew
+	w.PrintOnly, w.Anew, w.Reference = f.Print, f.Anew, f.Reference
 	w.Callers, w.Succeed = caller.Watch(), func() { os.Exit(0) }
 	if f.Print {
 		w.Notes = os.Stderr // so that the output is only the request

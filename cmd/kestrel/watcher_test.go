@@ -55,6 +55,42 @@ func TestAWatcherThatHasLostItsDiskCatchesUpThoughAReplicaHangs(t *testing.T) {
 	term.run("kestrel balance", "$999,970.00", "$1,000,000.00")
 }
 
+// No file of verdicts can be made, and the watcher is killed with those of two epochs in its memory. It then misses a third (bug 186).
+func TestAWatcherWorksOutAgainTheVerdictsThatItLostOrMissed(t *testing.T) {
+	term := startChain(t)
+	watcher := term.chain.Watchers[0]
+	term.awaitFile(filepath.Join(watcher.Data(), "checked-state"))
+	obstacle := filepath.Join(watcher.Data(), "verdicts")
+	must(t, os.WriteFile(obstacle, nil, 0o600))
+	var ids []string
+	for epoch := 1; epoch <= 4; epoch++ {
+		id := anID.FindString(term.run("kestrel transfer $(kestrel key show $KESTREL_KEY) 2000000 --watchers="))
+		term.awaitRecord(epoch)
+		if epoch <= 2 {
+			term.run("kestrel status "+id+" || true", "held less than the amount", "is confirmed")
+		}
+		if epoch == 2 {
+			watcher.Kill()
+		}
+		ids = append(ids, id)
+	}
+	must(t, os.Remove(obstacle))
+	must(t, term.chain.Start(term.ctx, term.chain.Watchers))
+	for _, id := range ids {
+		// It may be unavailable meanwhile, but must never say that it will never know.
+		term.run(`until said=$(kestrel status `+id+` 2>&1); grep -qE 'held less|was running then' <<<"$said"; do sleep 0.1; done; echo "$said"`,
+			"held less than the amount", "is confirmed")
+	}
+}
+
+func (term *terminal) awaitFile(path string) {
+	term.run(fmt.Sprintf("until [ -e '%s' ]; do sleep 0.05; done", path))
+}
+
+func (term *terminal) awaitRecord(epoch int) {
+	term.run(fmt.Sprintf("until (( $(kestrel status --json | jq -r '.recorded_epoch // 0') >= %d )); do sleep 0.1; done", epoch))
+}
+
 // awaitFrozen returns once every thread of a paused daemon has stopped. A signal to stop
 // waits for one thread to be given a core, and until then the others run on and answer calls.
 func (term *terminal) awaitFrozen(d *cluster.Daemon) {

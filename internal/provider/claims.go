@@ -3,13 +3,15 @@ package provider
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/chain"
 )
 
 // claims is how the closed epoch's game stood after some block. It is zero if there
 // is no game. A watcher keeps no history, so it knows a lie only by its end state, or
-// by a proof against it. One that ends in the true state can take no money.
+// by a proof against it. One that ends in the true state can take no money, but may be a decoy for one that does.
 type claims struct {
 	epoch, closedAt uint64
 	asOf            uint64     // This is closedAt until a replica has given a tally.
@@ -26,6 +28,21 @@ func (c claims) lieTicks() uint64 {
 // truthLeads reports whether no lie is ahead of the true claim.
 func (c claims) truthLeads() bool {
 	return c.tally.GetRivals() == 0 || c.tally.Claimed && c.tally.Total >= c.lieTicks()
+}
+
+// lastSafeBlock is the last block in which no lie can have won, even if the claim that ends in
+// the true state is a decoy, which the liars can refute when they like. No quote may outlast it.
+func (c claims) lastSafeBlock(k chain.Constants) uint64 {
+	if c.epoch == 0 {
+		return math.MaxUint64 // A game lasts a window, and a quote does not.
+	}
+	// No claim wins before the game has had a window of ticks, and a block is at most one tick.
+	blocks := less(k.Window, c.ticks)
+	if c.tally.GetRivals() == 0 {
+		// A lie has yet to enter, and then to make each move down to a proof in a block of its own.
+		blocks = max(blocks, k.PathMoves())
+	}
+	return less(c.asOf+blocks, 1)
 }
 
 var (

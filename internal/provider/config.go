@@ -8,7 +8,7 @@ import (
 // Watching is the settings that a watcher and a provider share; see package daemon.
 type Watching struct {
 	Genesis  string   `toml:"genesis" type:"path" placeholder:"DIR" help:"The chain's genesis."`
-	DataDir  string   `toml:"data_dir" type:"path" placeholder:"DIR" help:"Where it keeps past epochs' verdicts, and notes that a false claim was confirmed."`
+	DataDir  string   `toml:"data_dir" type:"path" placeholder:"DIR" help:"Where it keeps past epochs' verdicts and the last state that it checked, and notes that a false claim was confirmed."`
 	Replicas []string `toml:"replicas" placeholder:"ADDR" help:"The replicas' public ports, in order of preference."`
 	CA       string   `toml:"ca,omitempty" type:"path" placeholder:"FILE" help:"The certificate, in PEM, that vouches for those ports. With it, they are dialled with TLS."`
 

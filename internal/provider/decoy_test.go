@@ -1,12 +1,14 @@
 package provider
 
 import (
+	"context"
+	"crypto/ed25519"
 	"testing"
+	"time"
 
 	"github.com/kestrel-bridge/kestrel/api"
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/guest"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
 	"github.com/kestrel-bridge/kestrel/internal/rules/genesis"
 	"github.com/kestrel-bridge/kestrel/internal/rules/judge"
@@ -20,12 +22,17 @@ import (
 // There is no honest validator, and the window and the budgets are the reference's. The decoy is false in its first step, but ends
 // in the true state. The lie is true but for its end, so it can refute the decoy. It enters just in time for that.
 func TestNoQuoteIsAliveWhenALieWins(t *testing.T) {
-	for name, withDecoy := range map[string]bool{"control": false, "beside a decoy": true} {
+	for name, attack := range map[string]struct {
+		withDecoy bool
+		early     func(path uint64) uint64 // The lie enters so many ticks before entry closes.
+	}{
+		"control":                        {},
+		"beside a decoy":                 {true, func(path uint64) uint64 { return 2 * path }},
+		"beside a decoy, with no slack":  {true, func(path uint64) uint64 { return path }},
+		"beside a decoy, as entry shuts": {true, func(uint64) uint64 { return 2 }},
+	} {
 		t.Run(name, func(t *testing.T) {
-			report := t.Errorf
-			if withDecoy {
-				report = known.Bug(t, 58).Errorf
-			}
+			withDecoy := attack.withDecoy
 			w := newJudgedWorld(t)
 			c := w.genesis.Constants
 			truth, err := history.New(w.start, w.genesis.Program, history.Options{Bits: c.TraceBits, Cores: 1})
@@ -48,7 +55,7 @@ func TestNoQuoteIsAliveWhenALieWins(t *testing.T) {
 				if withDecoy {
 					moves = splitsOf(strategy.Moves(c, g, decoy))
 				}
-				if !withDecoy || g.Ticks()+2*c.PathMoves() >= c.Window {
+				if !withDecoy || g.Ticks()+attack.early(c.PathMoves()) >= c.Window {
 					moves = append(moves, strategy.Moves(c, g, lie)...)
 				}
 				b := w.block(seated, moves...)
@@ -56,18 +63,56 @@ func TestNoQuoteIsAliveWhenALieWins(t *testing.T) {
 					if won.End == truth.End().Root() {
 						t.Fatal("the lie did not win")
 					}
+					if lastExpiry == 0 {
+						t.Fatal("it never quoted")
+					}
 					if lastExpiry >= b.Height {
-						report("the lie won in block %d, and a quote lasts until block %d", b.Height, lastExpiry)
+						t.Errorf("the lie won in block %d, and a quote lasts until block %d", b.Height, lastExpiry)
 					}
 					return
 				}
-				if w.claims(closedAt, truth.End().Root()).doubt(b.Height, c.Bounds().StallTicks) == nil {
-					lastExpiry = b.Height + quoteLife(c)
-				}
+				lastExpiry = max(lastExpiry, w.expiryOfAQuote(w.claims(closedAt, truth.End().Root())))
 			}
 			t.Fatal("no claim was confirmed")
 		})
 	}
+}
+
+// The safety above must not cost a sale in a game that nobody disputes.
+func TestAProviderQuotesInEveryBlockOfAQuietGame(t *testing.T) {
+	w := newJudgedWorld(t)
+	c := w.genesis.Constants
+	truth, err := history.New(w.start, w.genesis.Program, history.Options{Bits: c.TraceBits, Cores: 1})
+	w.must(err)
+	defer truth.Close()
+	truth.Append([]chain.Hash{w.block(alice, selling(60)).Outcome.Messages[0].Chunk()})
+	truth.CloseInbox()
+	w.must(truth.Wait(t.Context()))
+	closedAt := w.block(alice).Height
+	for w.block(seated, strategy.Moves(c, w.ledger.Game(), truth)...).Outcome.Confirmed == nil {
+		if expiry := w.expiryOfAQuote(w.claims(closedAt, truth.End().Root())); expiry < w.ledger.Height()+2 {
+			t.Fatalf("after block %d a quote lasts until block %d", w.ledger.Height(), expiry)
+		}
+	}
+}
+
+// expiryOfAQuote asks a provider that has seen the last block for a quote. It is 0 if that gives none.
+func (w *world) expiryOfAQuote(known claims) uint64 {
+	c, height := w.genesis.Constants, w.ledger.Height()
+	p := &provider{genesis: w.genesis, secret: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), policy: policy{life: quoteLife(c)}}
+	p.view.Set(view{
+		heard: time.Now(), doubt: known.doubt(height, c.Bounds().StallTicks), claims: known,
+		kestrel: kestrel{height: height, balances: balancesIn(w.start)}, funds: funds{balance: 1000},
+	})
+	impatient, cancel := context.WithCancel(w.Context())
+	cancel()
+	answer, _ := p.Quote(impatient, &api.QuoteRequest{Chain: p.chain.String(), Amount: 50})
+	if answer.GetQuote() == nil {
+		return 0
+	}
+	q, err := answer.Quote.Chain()
+	w.must(err)
+	return q.Expiry
 }
 
 // newJudgedWorld has the reference's window and budgets, and a ledger that takes proofs.

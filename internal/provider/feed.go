@@ -12,11 +12,10 @@ import (
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/client"
 	"github.com/kestrel-bridge/kestrel/internal/sys/daemon"
-	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
 // Each call for a feed makes a watcher call a replica. So that strangers cannot have it
-// use up its share of that replica, it makes only so many at once, each for only so long.
+// use up its share of that replica, it makes only so many to each at once, for only so long.
 const (
 	feedDesks    = 4
 	feedPatience = 5 * time.Second
@@ -49,10 +48,8 @@ func (w watcher) fetchFeed(ctx context.Context, r *api.FeedRequest) (feed *api.F
 		// To learn that a cursor is pruned, the client may wait a block time more for each of two replicas that hang.
 		ctx, cancel := context.WithTimeout(ctx, feedPatience+2*w.blockTime())
 		defer cancel()
-		return wait.Holding(ctx, w.desks, func() (err error) {
-			feed, err = w.feeds.Feed(ctx, r)
-			return err
-		})
+		feed, err = w.feeds.Feed(ctx, r)
+		return err
 	})
 	refusal, _ := errors.AsType[*connect.Error](err)
 	switch {

@@ -19,7 +19,7 @@ const (
 )
 
 // heldVerdicts holds confirmed epochs' verdicts until they are safe on the disk.
-// No later start could work them out again. It is safe for concurrent use.
+// A later start can work them out again only from a checkpoint (audit.go). It is safe for concurrent use.
 type heldVerdicts struct {
 	abandoned atomic.Bool // It is set when the daemon has stopped, and ends all tries.
 
@@ -38,6 +38,18 @@ func (h *heldVerdicts) get(epoch uint64) (verdicts epochVerdicts, held bool) {
 	defer h.mu.Unlock()
 	verdicts, held = h.epochs[epoch]
 	return verdicts, held
+}
+
+// anyUpTo reports whether the verdicts of some epoch, or of an older one, have yet to be written.
+func (h *heldVerdicts) anyUpTo(last uint64) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for epoch := range h.epochs {
+		if epoch <= last {
+			return true
+		}
+	}
+	return false
 }
 
 // release forgets an epoch, unless it now holds other verdicts than those that were written.

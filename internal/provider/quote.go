@@ -40,11 +40,14 @@ type policy struct {
 	life          uint64 // of a quote, in blocks
 }
 
+// leastQuoteLife is for how many blocks a quote must last to be of use.
+const leastQuoteLife = 2
+
 // quoteLife leaves a provider time to stop. It doubts a lie from stall_ticks on, and
 // by the time that the lie can win, half of what is left of the window later, its quotes are dead.
-// A quote must last two blocks to be of use, even on a chain that has less to spare.
+// Near the end of a game a quote is shorter than this; see lastSafeBlock.
 func quoteLife(c chain.Constants) uint64 {
-	return min(max((c.Window-c.Bounds().StallTicks)/2, 2), chain.QuoteBlocks)
+	return min(max((c.Window-c.Bounds().StallTicks)/2, leastQuoteLife), chain.QuoteBlocks)
 }
 
 // holding is the least that an account held in Kestrel after a block.

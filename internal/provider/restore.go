@@ -52,6 +52,78 @@ func (p *provider) awaitOtherBlock(ctx context.Context, b *chain.Block) error {
 	return nil
 }
 
+// trail is the hashes of the last blocks that a session has executed. It is only appended to, so a copy stays true.
+type trail struct {
+	height uint64 // This is of the last.
+	hashes []chain.Hash
+}
+
+// trailBlocks is far more than a watcher executes while one call waits.
+const trailBlocks = 256
+
+// to returns the trail up to a block, which is its last or the next.
+func (t trail) to(height uint64, hash chain.Hash) trail {
+	if height == t.height {
+		return t
+	}
+	return trail{height, append(t.hashes[max(len(t.hashes)-trailBlocks, 0):], hash)}
+}
+
+// passes reports whether the ledger's newest block is one of the trail's, so that no restore has undone any up to there.
+func (t trail) passes(head ledgerHead) bool {
+	back := t.height - head.height
+	return head.height <= t.height && back < uint64(len(t.hashes)) && t.hashes[uint64(len(t.hashes))-1-back].String() == head.hash
+}
+
+// lookup is the last question of whether the ledger still has some block.
+type lookup struct {
+	turn  chan struct{} // Whoever holds its one place may ask, and may use the other fields.
+	asked time.Time
+	found chain.Hash
+}
+
+// stillStands reports whether the blocks of a view were the ledger's at some time after its head was asked for. A watcher that
+// is far behind hears no silence when the ledger is restored, since it goes on executing the blocks that wait in its socket.
+func (w watcher) stillStands(ctx context.Context, v view, head ledgerHead) bool {
+	ctx, cancel := context.WithTimeout(ctx, w.callPatience())
+	defer cancel()
+	if v.height > head.height {
+		head, _ = w.fresh.head(ctx) // A block has come since the last question. If this one fails, the head stays too low.
+	}
+	if v.height >= head.height {
+		return v.hash.String() == head.hash
+	}
+	// Mostly it is about to execute the newest block, which shows that with no question.
+	brief, stop := context.WithTimeout(ctx, askPause)
+	defer stop()
+	// Views that share their ends are of one session, so the later follows from the earlier.
+	caughtUp := func(next view) bool { return next.ends == v.ends && next.trail.passes(head) }
+	if w.view.Await(brief, caughtUp) == nil {
+		return true
+	}
+	l := w.lookup
+	err := wait.Holding(ctx, l.turn, func() error {
+		if l.found != v.hash || l.asked.Before(head.asked) {
+			l.asked, l.found = time.Now(), w.hashAt(ctx, v.height)
+		}
+		if l.found != v.hash {
+			return errRestored
+		}
+		return nil
+	})
+	return err == nil || caughtUp(w.current())
+}
+
+// hashAt is the hash of one of the ledger's blocks, or zero if no replica gives it.
+func (w watcher) hashAt(ctx context.Context, height uint64) chain.Hash {
+	for b, err := range w.feeds.Follow(ctx, height, client.GameOnly()) {
+		if err == nil {
+			return b.Hash()
+		}
+	}
+	return chain.Hash{}
+}
+
 // endOf returns the root of the state in which a past epoch ended on the ledger as it is now. Verdicts on the
 // disk count only if they are of that state. A session asks for each epoch once, however often strangers ask it.
 func (w watcher) endOf(ctx context.Context, v view, epoch uint64) (end chain.StateRoot, err error) {
@@ -61,13 +133,11 @@ func (w watcher) endOf(ctx context.Context, v view, epoch uint64) (end chain.Sta
 	err = daemon.Aside(ctx, func() error {
 		ctx, cancel := context.WithTimeout(ctx, feedPatience)
 		defer cancel()
-		return wait.Holding(ctx, w.desks, func() error {
-			answer, err := w.feeds.Epoch(ctx, epoch)
-			if err != nil {
-				return err
-			}
-			return end.UnmarshalText([]byte(answer.Epoch.GetEnd()))
-		})
+		answer, err := w.feeds.Epoch(ctx, epoch)
+		if err != nil {
+			return err
+		}
+		return end.UnmarshalText([]byte(answer.Epoch.GetEnd()))
 	})
 	if err != nil {
 		return end, fmt.Errorf("looking up epoch %d: %w", epoch, err)

@@ -19,7 +19,9 @@ type session struct {
 	claims   claims
 	book     *book    // A watcher's stays empty.
 	ends     sync.Map // See view.
+	trail    trail
 
+	from      uint64 // It took the state after this epoch on the ledger's word.
 	head      uint64
 	looked    time.Time // This is when look last returned.
 	handed    uint64    // This is the last epoch whose verdicts were sent to be written.
@@ -77,6 +79,7 @@ func (p *provider) start(ctx context.Context) (*session, *chain.Block, error) {
 		return nil, nil, err
 	}
 	standing := b.Outcome.Standing
+	s.from = standing.RecordedEpoch()
 	if standing.Stage == chain.Disputing {
 		answer, err := p.ledger.Epoch(ctx, standing.Closed.Epoch)
 		if err != nil {
@@ -131,16 +134,18 @@ func (s *session) take(ctx context.Context, b *chain.Block) error {
 
 // conclude shows what a block has led to, before it does anything that might wait.
 func (s *session) conclude(ctx context.Context) error {
-	newAlarm := s.alarm == nil && s.executor.alarm != nil
-	s.alarm = cmp.Or(s.alarm, s.executor.alarm)
-	s.publish()
-	if newAlarm {
-		s.noteAlarm()
-	}
+	// This comes before the view, so that no checkpoint is written ahead of its epoch's verdicts.
 	if confirmed := s.executor.confirmed; confirmed.number > s.handed {
 		s.handed = confirmed.number
 		s.ends.Store(confirmed.number, confirmed.end.Root())
 		s.keepVerdicts(confirmed.number, confirmed.end.Root(), confirmed.verdicts)
+	}
+	found := cmp.Or(s.executor.alarm, s.audit.alarm())
+	newAlarm := s.alarm == nil && found != nil
+	s.alarm = cmp.Or(s.alarm, found)
+	s.publish()
+	if newAlarm {
+		s.noteAlarm()
 	}
 	// It cannot tell that blocks are waiting in its socket, since each names the head as it was when it was sent.
 	// So it rests between looks, or slow answers would leave it further behind with every block.
@@ -158,7 +163,8 @@ func (s *session) nearHead() bool { return s.executor.height+s.life/2 >= s.head 
 
 func (s *session) publish() {
 	k := s.executor.kestrel
-	v := view{heard: time.Now(), unready: s.alarm, kestrel: k, ends: &s.ends, claims: s.claims, funds: s.book.funds, totals: s.book.totals}
+	s.trail = s.trail.to(k.height, k.hash)
+	v := view{heard: time.Now(), unready: s.alarm, kestrel: k, ends: &s.ends, from: s.from, trail: s.trail, claims: s.claims, funds: s.book.funds, totals: s.book.totals}
 	if v.unready == nil && (!s.nearHead() || s.buys() && s.book.fundsAt == 0) {
 		v.unready = errCatchingUp
 	}

@@ -85,14 +85,14 @@ func (f *freshness) head(ctx context.Context) (head ledgerHead, err error) {
 // watcher implements api.WatcherHandler.
 type watcher struct {
 	*provider
-	feeds *client.Client // It is apart from the session's, which is replaced with each start.
-	desks chan struct{}  // It holds a token for each feed that is being fetched.
+	feeds  *client.Client // It is apart from the session's, which is replaced with each start.
+	lookup *lookup
 }
 
 func newWatcher(p *provider) watcher {
-	feeds := p.ledger.Fork(0)
+	feeds := p.ledger.Sparing(feedDesks)
 	p.forgetters = append(p.forgetters, feeds.Forget)
-	return watcher{p, feeds, make(chan struct{}, feedDesks)}
+	return watcher{p, feeds, &lookup{turn: make(chan struct{}, 1)}}
 }
 
 func (w watcher) Status(context.Context, *api.WatcherStatusRequest) (*api.WatcherStatus, error) {
@@ -126,15 +126,18 @@ func (w watcher) await(ctx context.Context, enough func(view, ledgerHead) bool) 
 	var head ledgerHead
 	// After a long silence its blocks may be ones that a restore has undone. The next block will show that.
 	vouched := func() bool { return time.Since(v.heard) <= w.longestSilence() || v.hash.String() == head.hash }
+	current := func() bool { return !unusable() && vouched() && v.confirmed.number >= head.confirmed }
+	stands := false
 	err = daemon.Aside(ctx, func() (err error) {
-		ctx, cancel := context.WithTimeout(ctx, w.callPatience())
+		patient, cancel := context.WithTimeout(ctx, w.callPatience())
 		defer cancel()
-		head, err = w.fresh.head(ctx)
+		head, err = w.fresh.head(patient)
 		if err == nil {
-			found = w.view.Await(ctx, func(next view) bool {
+			found = w.view.Await(patient, func(next view) bool {
 				v = next
-				return unusable() || vouched() && v.confirmed.number >= head.confirmed && enough(v, head)
+				return unusable() || current() && enough(v, head)
 			}) == nil
+			stands = current() && w.stillStands(ctx, v, head)
 		}
 		return err
 	})
@@ -145,7 +148,7 @@ func (w watcher) await(ctx context.Context, enough func(view, ledgerHead) bool) 
 		err = v.unready
 	case v.confirmed.number < head.confirmed:
 		err = fmt.Errorf("it has yet to see epoch %d confirmed", head.confirmed)
-	case !vouched():
+	case !stands:
 		err = errCatchingUp
 	default:
 		return v, found, nil
@@ -237,9 +240,13 @@ func (w watcher) findVerdict(v view, m *api.MessageID, end chain.StateRoot) (byt
 			return e.verdicts[m.Number], nil
 		}
 	}
+	mayYet := w.audit.mayYetJudge(m.Epoch) // This comes first, since the audit may get there at any moment.
 	status, err := w.pastVerdict(m.Epoch, end, m.Number)
 	if err != nil && !lostForGood(err) {
 		return 0, connect.NewError(connect.CodeUnavailable, fmt.Errorf("cannot read the verdicts of epoch %d just now", m.Epoch))
+	}
+	if err != nil && mayYet {
+		return 0, connect.NewError(connect.CodeUnavailable, fmt.Errorf("missed epoch %d, and has yet to execute it", m.Epoch))
 	}
 	if err != nil {
 		return 0, connect.NewError(connect.CodeNotFound,

@@ -50,7 +50,7 @@ type appliedChain struct {
 
 	// filling is held while the inboxes are filled from the archive, and guards unread.
 	filling sync.Mutex
-	unread  [2]uint64 // Each inbox, the even and the odd, has all the messages before this block.
+	unread  [3]uint64 // Each inbox, at its epoch modulo 3, has all the messages before this block.
 
 	inboxes    partstore.Inboxes
 	summaries  summaries
@@ -141,6 +141,7 @@ func (a *appliedChain) execute(at consensus.Position, proposed *chain.Block) (*c
 	b, err := a.ledger.Execute(proposed.Header, proposed.Entries)
 	if err == nil {
 		// Whoever reads the ledger's standing can then fetch the inbox that it names.
+		a.inboxes.KeepRecorded(b.Recorded)
 		a.inboxes.Extend(b.Outcome.Epoch, b.Outcome.FirstMessage, b.Outcome.Messages)
 	}
 	a.mu.Unlock()

@@ -15,7 +15,7 @@ import (
 )
 
 // ReadPart returns a part, packed, or false if this replica lacks it. It serves the
-// manifest, the kept states, and the inboxes of the open epoch and of the one before.
+// manifest, the kept states, and the inboxes of the recorded epoch and of those after it.
 // A part of a later state than the first is read from the disk, and so may never come. The others are in
 // memory. None takes a lock that a block needs for longer than a few hashes.
 func (r *Replica) ReadPart(id parts.ID) (packed []byte, ok bool) {
@@ -70,16 +70,20 @@ func (a *appliedChain) fillInboxes(ctx context.Context) {
 	a.filling.Lock()
 	defer a.filling.Unlock()
 	for _, e := range a.newestEpochs() {
-		a.unread[e.Number%2] = a.fillInbox(ctx, e, max(a.unread[e.Number%2], e.OpenedAt))
+		unread := &a.unread[e.Number%uint64(len(a.unread))]
+		*unread = a.fillInbox(ctx, e, max(*unread, e.OpenedAt))
 	}
 }
 
-// newestEpochs returns the epoch before the open one, if there is one, and the open one.
+// newestEpochs returns the epoch before the open one, if there is one, and the open one. The recorded
+// one comes last if it is older, since no defence waits for its messages.
 func (a *appliedChain) newestEpochs() (epochs []ledger.Epoch) {
 	a.mu.RLock()
 	defer a.mu.RUnlock()
-	for number := a.ledger.OpenEpoch() - 1; number <= a.ledger.OpenEpoch(); number++ {
-		if e, ok := a.ledger.Epoch(number); ok {
+	open, recorded := a.ledger.OpenEpoch(), a.ledger.RecordedEpoch()
+	a.inboxes.KeepRecorded(recorded)
+	for _, number := range []uint64{open - 1, open, open - 2} {
+		if e, ok := a.ledger.Epoch(number); ok && number >= recorded {
 			epochs = append(epochs, e)
 		}
 	}

@@ -71,7 +71,7 @@ func (a *appliedChain) Import(exported []byte) error {
 // forgetBlocks drops all that is kept in memory of the blocks so far. Its caller holds filling.
 func (a *appliedChain) forgetBlocks() {
 	a.inboxes.Clear()
-	a.unread = [2]uint64{}
+	a.unread = [3]uint64{}
 	a.blocks.applied.clear()
 	a.blocks.loaded.clear()
 	a.summaries.byHeight.Purge()

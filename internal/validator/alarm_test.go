@@ -178,7 +178,6 @@ func TestItDefendsLaterEpochsWhileTheWriteOfItsAlarmHangs(t *testing.T) {
 func TestSaysSoHoweverLateItReturnsAfterAFalseStateWasRecorded(t *testing.T) {
 	for name, restarted := range map[string]bool{"it is started after the record": true, "it is cut off until the next epoch has closed": false} {
 		t.Run(name, func(t *testing.T) {
-			bug := known.Bug(t, 26)
 			play(t, func(w *world) {
 				var board switchboard
 				board.connect(w)
@@ -210,11 +209,69 @@ func TestSaysSoHoweverLateItReturnsAfterAFalseStateWasRecorded(t *testing.T) {
 				board.connect(w)
 				time.Sleep(time.Minute)
 				if s := p.Status(); s.Alarm == "" {
-					bug.Errorf("a false state was confirmed, and it says: %v", s)
+					w.Errorf("a false state was confirmed, and it says: %v", s)
 				}
 			})
 		})
 	}
+}
+
+// As above, but the lie is in epoch 1, and it returns only once epoch 2 is recorded too.
+func TestSaysSoThoughAnotherEpochWasRecordedSinceTheFalseOne(t *testing.T) {
+	bug := known.Bug(t, 26)
+	play(t, func(w *world) {
+		o, _ := w.options()
+		p := w.start(o)
+		w.block()
+		w.must(p.Ready())
+		w.must(p.Stop())
+		for epoch := uint64(1); epoch <= 2; epoch++ {
+			w.closeEpoch()
+			if epoch == 1 {
+				w.state = w.state.Clone()
+				w.state.Write(abi.Balances, []byte{0xff, 0xff, 0xff, 0xff, 0xff, 0xff})
+			}
+			w.offer(firstLiar, overlay.BlankClaim(w.genesis.Constants, epoch, w.state.Root()))
+			w.decide()
+			w.payAsAStranger()
+			w.Supply(w.state)
+			w.until(chain.Resting)
+		}
+		p = w.start(o)
+		time.Sleep(time.Minute)
+		if s := p.Status(); s.Alarm == "" {
+			bug.Errorf("a false state was confirmed, and it says: %v", s)
+		}
+	})
+}
+
+// It is stopped again while it checks, by which time it has saved the false state as the recorded one.
+func TestARestartDoesNotEndTheCheckOfARecordedState(t *testing.T) {
+	play(t, func(w *world) {
+		o, _ := w.options()
+		p := w.start(o)
+		w.block()
+		w.must(p.Ready())
+		w.must(p.Stop())
+		w.closeEpoch()
+		w.state = w.state.Clone()
+		w.state.Write(abi.Balances, []byte{0xff, 0xff, 0xff, 0xff, 0xff, 0xff})
+		w.offer(firstLiar, overlay.BlankClaim(w.genesis.Constants, 1, w.state.Root()))
+		w.decide()
+		w.payAsAStranger()
+		w.Supply(w.state)
+		w.until(chain.Resting)
+
+		w.WithholdInbox(1)
+		p = w.start(o)
+		time.Sleep(time.Minute)
+		w.must(p.Ready()) // The check holds up no defence.
+		w.must(p.Stop())
+		w.WithholdInbox(0)
+		p = w.start(o)
+		time.Sleep(time.Minute)
+		w.expectAlarm(p, "epoch 1 ", "after the second start")
+	})
 }
 
 // sluggish is a disk whose first listing and first read of the alarm each suffer a fault.

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
@@ -27,6 +28,7 @@ type Ledger struct {
 	ports
 	manifest []byte
 	inboxes  partstore.Inboxes
+	withheld atomic.Uint64         // No message of this epoch is served.
 	changed  wait.Latest[struct{}] // It is set whenever a head would say something new.
 
 	mu    sync.Mutex
@@ -105,6 +107,7 @@ func (l *Ledger) Commit() (*chain.Block, error) {
 	if err := l.rules.Apply(b); err != nil {
 		return nil, err
 	}
+	l.inboxes.KeepRecorded(b.Recorded)
 	l.inboxes.Extend(b.Outcome.Epoch, b.Outcome.FirstMessage, b.Outcome.Messages)
 	kept := map[parts.ID]bool{}
 	for _, id := range l.wanted() {
@@ -150,6 +153,9 @@ func (l *Ledger) lacking(ids []parts.ID) []parts.ID {
 // readPart returns a part, packed, or nothing.
 func (l *Ledger) readPart(id parts.ID) []byte {
 	if id.Kind == parts.OfInbox {
+		if id.Epoch == l.withheld.Load() {
+			return nil
+		}
 		packed, _ := l.inboxes.Get(id)
 		return packed
 	}
@@ -164,6 +170,9 @@ func (l *Ledger) readPart(id parts.ID) []byte {
 	}
 	return partclient.Pack(id, data)
 }
+
+// WithholdInbox has the replicas lack one epoch's messages, or with 0 none.
+func (l *Ledger) WithholdInbox(epoch uint64) { l.withheld.Store(epoch) }
 
 // Drain empties the pool.
 func (l *Ledger) Drain() {

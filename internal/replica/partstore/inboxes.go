@@ -10,15 +10,16 @@ import (
 	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
 )
 
-// Inboxes holds the messages of the two newest epochs in memory, which takes at most
+// Inboxes holds the messages of the two newest epochs, and of the recorded one, in memory. That takes at most
 // 72 MiB for each, and the compressed copies that have been asked for. Whatever part a
 // caller names, it costs at most 22 hashes and a copy of the answer.
 //
 // The zero value is empty. It is safe for concurrent use, and never waits for a disk.
 type Inboxes struct {
-	mu     sync.RWMutex
-	newest uint64
-	epochs map[uint64]*inbox
+	mu       sync.RWMutex
+	newest   uint64
+	recorded uint64 // It is zero until KeepRecorded is called.
+	epochs   map[uint64]*inbox
 }
 
 type inbox struct {
@@ -39,13 +40,13 @@ func compressOnce() compressed {
 }
 
 // Extend adds an epoch's messages from the first'th on, as far as they are new. It
-// adds none that would leave a gap, or that belong to an epoch older than the last two.
+// adds none that would leave a gap, or that belong to an epoch that is no longer kept.
 func (x *Inboxes) Extend(epoch uint64, first uint32, messages []chain.Message) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	x.newest = max(x.newest, epoch)
-	maps.DeleteFunc(x.epochs, func(old uint64, _ *inbox) bool { return old+1 < x.newest })
-	if epoch+1 < x.newest {
+	maps.DeleteFunc(x.epochs, func(old uint64, _ *inbox) bool { return !x.keeps(old) })
+	if !x.keeps(epoch) {
 		return
 	}
 	if x.epochs == nil {
@@ -65,11 +66,20 @@ func (x *Inboxes) Extend(epoch uint64, first uint32, messages []chain.Message) {
 	}
 }
 
+// KeepRecorded names the newest recorded epoch. A validator that was away needs its messages to check its end.
+func (x *Inboxes) KeepRecorded(epoch uint64) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.recorded = epoch
+}
+
+func (x *Inboxes) keeps(epoch uint64) bool { return epoch+1 >= x.newest || epoch == x.recorded }
+
 // Clear forgets every message.
 func (x *Inboxes) Clear() {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	x.newest, x.epochs = 0, nil
+	x.newest, x.recorded, x.epochs = 0, 0, nil
 }
 
 // Len is how many of an epoch's messages are held.

@@ -29,10 +29,7 @@ const (
 )
 
 // Process is a pidfd, which names one process even after its number has gone to another.
-type Process struct {
-	*os.File
-	pid int // It is zero for a pidfd that was inherited.
-}
+type Process struct{ *os.File }
 
 // Open fails if the process has gone, or if the system has no pidfds.
 func Open(pid int) (Process, error) {
@@ -40,7 +37,7 @@ func Open(pid int) (Process, error) {
 	if err != nil {
 		return Process{}, fmt.Errorf("watching process %d: %w", pid, err)
 	}
-	return Process{os.NewFile(uintptr(fd), "pidfd"), pid}, nil
+	return Process{os.NewFile(uintptr(fd), "pidfd")}, nil
 }
 
 // State does not wait.
@@ -64,12 +61,20 @@ func (p Process) State() State {
 // unreapedState says how a process ended whose parent has yet to wait for it. Some parents, such
 // as cron, wait only once their child's output is closed, and this process may hold that open.
 func (p Process) unreapedState() State {
-	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", p.pid))
+	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", p.number()))
 	// Signal 0 does nothing. It fails once the process has been waited for, when its number may be another's.
 	if err != nil || unix.PidfdSendSignal(int(p.Fd()), 0, nil, 0) != nil {
 		return Ended
 	}
 	return endIn(stat)
+}
+
+// number asks the kernel, since a pidfd may have been inherited. It is not positive if the process has gone.
+func (p Process) number() (pid int) {
+	info, _ := os.ReadFile(fmt.Sprintf("/proc/self/fdinfo/%d", p.Fd()))
+	_, rest, _ := strings.Cut(string(info), "\nPid:")
+	_, _ = fmt.Sscan(rest, &pid)
+	return pid
 }
 
 // endIn reads how a process ended from the text of its /proc/PID/stat.
@@ -89,8 +94,11 @@ func endIn(stat []byte) State {
 	return Succeeded
 }
 
-// Reaped reports whether the process's parent has waited for it, after which its state is final.
-func (p Process) Reaped() bool { return p.shows(unix.POLLHUP) }
+// Settled reports whether the process has ended, and State will never say more of how than it does now.
+func (p Process) Settled() bool {
+	state := p.State()
+	return state == Succeeded || state == Failed || p.shows(unix.POLLHUP) // That means that its parent has waited for it.
+}
 
 func (p Process) shows(event int16) bool {
 	polled := []unix.PollFd{{Fd: int32(p.Fd()), Events: unix.POLLIN}}

@@ -4,13 +4,11 @@ import (
 	"os/exec"
 	"testing"
 	"time"
-
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 )
 
 // The keeper of an order knows timeout only by a pidfd that it has inherited, and puts the order back only if that has Failed.
 func TestAnInheritedPidfdShowsAFailureThatNobodyHasWaitedFor(t *testing.T) {
-	bug, child := known.Bug(t, 149), exec.Command("sh", "-c", "exit 124")
+	child := exec.Command("sh", "-c", "exit 124")
 	if err := child.Start(); err != nil {
 		t.Fatal(err)
 	}
@@ -28,6 +26,6 @@ func TestAnInheritedPidfdShowsAFailureThatNobodyHasWaitedFor(t *testing.T) {
 	}
 	inherited := Process{File: opened.File}
 	if state := inherited.State(); state != Failed {
-		bug.Errorf("without its number, its state is %v", state)
+		t.Errorf("without its number, its state is %v", state)
 	}
 }

@@ -114,7 +114,7 @@ func Keep(ctx context.Context, path string) error {
 	timer, command := caller.Process{File: os.NewFile(timerFile, "timeout")}, caller.Process{File: os.NewFile(commandFile, "command")}
 	ctx, cancel := context.WithTimeout(ctx, keeperPatience)
 	defer cancel()
-	for command.State() == caller.Running || !timer.Reaped() {
+	for command.State() == caller.Running || !timer.Settled() {
 		if !wait.For(ctx, keeperPause) {
 			break
 		}

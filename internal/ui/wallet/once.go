@@ -21,7 +21,7 @@ func (w *Wallet) join(ctx context.Context, j *job) error {
 	if w.PrintOnly {
 		return nil
 	}
-	p, alone, err := joinParty(ctx, w.OrdersDir, w.partyName(j), w.Timeout)
+	p, alone, err := joinParty(ctx, w.shelf(), w.partyName(j), w.Timeout)
 	if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
 		return err // Another directory would be bad advice, since the order may be in this one.
 	} else if err != nil {
@@ -47,7 +47,7 @@ func (w *Wallet) join(ctx context.Context, j *job) error {
 	if err != nil {
 		return errors.Join(fmt.Errorf("reading the orders that were made earlier: %w", err), p.leave(ctx, fate{}, func(fate) error { return nil }))
 	}
-	if !alone || slices.ContainsFunc(j.found, (*kept).inUse) {
+	if w.Reference == "" && (!alone || slices.ContainsFunc(j.found, (*kept).inUse)) {
 		w.note("Another command is making the same move. This one joins it, and makes no second. To make a second, use --anew.")
 	}
 	return nil
@@ -55,6 +55,9 @@ func (w *Wallet) join(ctx context.Context, j *job) error {
 
 // partyName is the same for equal commands. One that asks for a new payment is a party by itself.
 func (w *Wallet) partyName(j *job) chain.MoveID {
+	if w.Reference != "" {
+		return chain.MoveID{} // All commands with one reference meet, whatever they ask for.
+	}
 	name := client.Order{Sender: w.Key(), Move: j.asked}
 	// A key's first command does not know its chain, and must meet the second, which does.
 	if pinned := PinnedChain(w.OrdersDir); pinned != (chain.ID{}) && pinned != w.ChainID {
@@ -68,11 +71,14 @@ func (w *Wallet) partyName(j *job) chain.MoveID {
 
 // takeUp adds to the job each wanted order on the disk that may be for its move.
 func (w *Wallet) takeUp(j *job, wanted func(*kept) bool) error {
-	orders, err := listKept(w.OrdersDir)
+	orders, err := listKept(w.shelf())
 	if err != nil {
 		return err
 	}
 	for _, k := range orders {
+		if w.Reference != "" && !j.mayBeFor(k, w.ChainID) {
+			return w.errReferenceTaken(k)
+		}
 		if k.Sender != w.Key() || !j.mayBeFor(k, w.ChainID) || !wanted(k) {
 			continue
 		}
@@ -102,14 +108,14 @@ func (w *Wallet) take(k *kept) (taken bool, err error) {
 			k.release()
 		}
 	}()
-	if w.Anew && k.inUse() {
+	if w.makesASecond() && k.inUse() {
 		w.note("Another command is making the same move, as %s. This one makes a second.", k.ID())
 		return false, nil
 	}
 	if err := lock(k.file); err != nil {
 		return false, fmt.Errorf("locking %s: %w", k.path, err)
 	}
-	if !w.Anew {
+	if !w.makesASecond() {
 		return true, nil
 	}
 	// Its command may have ended since it was opened, or another may have taken it up in the same instant.
@@ -158,6 +164,9 @@ func (w *Wallet) adopt(j *job, m *minutes) error {
 			j.resume(k)
 			return nil
 		}
+		if w.Reference != "" {
+			return w.errReferenceTaken(k)
+		}
 	}
 	return nil
 }
@@ -176,7 +185,10 @@ func (w *Wallet) keepNew(j *job, m *minutes, o client.Order) error {
 	if j.wholeStake() {
 		marks = wholeMark
 	}
-	k, err := keep(w.OrdersDir, o, marks)
+	k, err := keep(w.shelf(), o, marks)
+	if err == nil && w.Reference != "" {
+		err = syncDir(w.OrdersDir) // The shelf lies one level deeper than keep makes safe.
+	}
 	if err != nil {
 		return fmt.Errorf("keeping the order: %w; name another directory with --orders-dir", err)
 	}
@@ -253,6 +265,9 @@ func (w *Wallet) finish(j *job, told fate, stopped func() error) error {
 	}
 	if told.Rejected {
 		return j.found[at].mark(rejectedMark)
+	}
+	if w.Reference != "" {
+		return nil
 	}
 	return j.found[at].forget(stopped)
 }

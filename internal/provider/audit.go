@@ -1,0 +1,143 @@
+package provider
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/kestrel-bridge/kestrel/api"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
+	"github.com/kestrel-bridge/kestrel/internal/rules/trace"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+)
+
+// A session begins from the recorded state, on the ledger's word, so that it soon serves. That leaves a gap if the watcher
+// was away: it has no verdicts for those epochs, and would not know if a lie had won one. So it keeps the last state that it
+// has checked, and executes the epochs of any gap from there, out of the replicas' old blocks and beside the session.
+
+// audit is how far the epochs have been checked without a gap. It is safe for concurrent use.
+type audit struct {
+	file    checkpointFile
+	checked wait.Latest[epoch] // Its end is nil until there is one.
+	// owed is the first epoch whose verdicts the audit may yet work out, or 0 if there is none.
+	owed  atomic.Uint64
+	found atomic.Pointer[error] // It is set once a false claim has been found.
+	over  atomic.Bool           // An alarm is safe on the disk, and no checkpoint may be.
+}
+
+func (a *audit) mayYetJudge(epoch uint64) bool {
+	owed := a.owed.Load()
+	return owed > 0 && epoch >= owed
+}
+
+func (a *audit) alarm() error {
+	if found := a.found.Load(); found != nil {
+		return *found
+	}
+	return nil
+}
+
+func (a *audit) reach(e epoch) {
+	a.owed.Store(e.number + 1)
+	a.checked.Set(e)
+}
+
+// keepAuditing returns when ctx ends, or it has found a false claim. It may wait for the disk for ever, so nothing waits for it.
+func (p *provider) keepAuditing(ctx context.Context, ledger *client.Client) {
+	last := p.recallCheckpoint(ctx)
+	for ctx.Err() == nil {
+		var v view
+		err := p.view.Await(ctx, func(next view) bool {
+			v = next
+			sound := v.confirmed.end != nil && !errors.Is(v.unready, errFalseConfirmed)
+			return sound && (last.end == nil || v.confirmed.number != last.number || v.confirmed.end.Root() != last.end.Root())
+		})
+		if err != nil {
+			return
+		}
+		ledger.Forget() // The ledger may have been restored.
+		next, err := p.auditNext(ctx, ledger, last, v)
+		switch {
+		case errors.Is(err, errFalseConfirmed):
+			p.audit.found.Store(&err)
+			return
+		case errors.Is(err, client.ErrPruned):
+			p.log.Error("the replicas have pruned epochs that it missed, so it takes them on the ledger's word", "after", last.number, "up_to", v.confirmed.number)
+			next = v.confirmed
+		case err != nil:
+			p.log.Warn("cannot check an epoch that it missed, and will try again", "epoch", last.number+1, "error", err)
+			wait.For(ctx, max(p.blockTime(), restartPause))
+			continue
+		}
+		last = next
+		p.audit.reach(last)
+	}
+}
+
+// auditNext returns a later epoch than last that has been checked, or else the one to begin from afresh.
+func (p *provider) auditNext(ctx context.Context, ledger *client.Client, last epoch, v view) (epoch, error) {
+	// There is nothing to check from after a restore to before last, and nothing to check if the session has executed all since.
+	if last.end == nil || last.number >= v.confirmed.number || last.number >= v.from {
+		return v.confirmed, nil
+	}
+	// A restore ends the session, and could leave this waiting for blocks that never come.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		_ = p.view.Await(ctx, func(next view) bool { return next.ends != v.ends }) // It fails only once ctx has ended.
+		cancel()
+	}()
+	answer, err := ledger.Epoch(ctx, last.number+1)
+	if err != nil {
+		return epoch{}, fmt.Errorf("looking it up: %w", err)
+	}
+	said := answer.Epoch
+	if said.GetConfirmed() == 0 {
+		return epoch{}, errRestored
+	}
+	if said.Start != last.end.Root().String() {
+		p.log.Warn("the last state that it checked is not the ledger's, as after a restore", "epoch", last.number)
+		return v.confirmed, nil
+	}
+	own, err := p.executeAgain(ctx, ledger, last, said)
+	if err != nil {
+		return epoch{}, err
+	}
+	if truth := own.end.Root(); truth.String() != said.End {
+		return epoch{}, fmt.Errorf("%w: epoch %d ends in %s, not in %s", errFalseConfirmed, own.number, truth, said.End)
+	}
+	p.keepVerdicts(own.number, own.end.Root(), own.verdicts)
+	p.log.Info("checked an epoch that it had missed", "epoch", own.number)
+	return own, nil
+}
+
+// executeAgain executes a past epoch from its blocks. It holds their messages to the
+// inbox's root, so that neither a restore nor a damaged block can raise a false alarm.
+func (p *provider) executeAgain(ctx context.Context, ledger *client.Client, start epoch, said *api.Epoch) (epoch, error) {
+	e, err := newExecutor(p.genesis, start)
+	if err != nil {
+		return epoch{}, err
+	}
+	var inbox merkle.Frontier
+	for b, err := range ledger.Follow(ctx, max(said.Opened, 1), client.GameOnly()) {
+		if err == nil && b.Outcome.Epoch == said.Number && len(b.Outcome.Messages) > 0 {
+			for _, m := range b.Outcome.Messages {
+				inbox.Append(m.Chunk())
+			}
+			err = e.executeBlock(ctx, b)
+		}
+		if err != nil {
+			return epoch{}, fmt.Errorf("executing its blocks: %w", err)
+		}
+		if b.Height >= said.Closed {
+			break
+		}
+	}
+	if inbox.Root(trace.InboxHeight).String() != said.Inbox {
+		return epoch{}, errors.New("the messages in its blocks do not have its inbox's root")
+	}
+	err = e.endEpoch(ctx)
+	return e.closed, err
+}

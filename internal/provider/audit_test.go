@@ -1,0 +1,106 @@
+package provider
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/client"
+	"github.com/kestrel-bridge/kestrel/guest/abi"
+	"github.com/kestrel-bridge/kestrel/internal/lab/overlay"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
+)
+
+// recordEpoch has alice deposit, and the ledger record the epoch's end, which is false if it lies.
+func (w *world) recordEpoch(start *machine.State, lies bool) *machine.State {
+	number := w.ledger.OpenEpoch()
+	inbox := []chain.Hash{w.block(alice, chain.Deposit{To: bob, Amount: 5}).Outcome.Messages[0].Chunk()}
+	for w.ledger.OpenEpoch() == number {
+		w.block(alice)
+	}
+	end, _, err := machine.Epoch{Start: start, Program: w.genesis.Program, Inbox: inbox, Bits: 16}.Execute(w.Context())
+	w.must(err)
+	if lies { // It moves a cent, so that the escrow still covers all.
+		end = end.Clone()
+		end.Write(abi.Balances, []byte{99, 0, 0, 0, 0, 0, 0, 0, byte(machine.Balance(end, 1) + 1)})
+	}
+	w.block(seated, overlay.BlankClaim(w.genesis.Constants, number, end.Root()))
+	w.confirm()
+	w.record = number
+	w.block(alice)
+	return end
+}
+
+// watch runs a watcher for a minute, as one that has just started from the recorded state, and returns its alarm.
+func (w *world) watch(dir string, recorded *machine.State) error {
+	ledger, err := client.Dial([]string{"a"}, client.WithHTTPClient(&http.Client{Transport: servedWorld{world: w}}))
+	w.must(err)
+	p := &provider{
+		genesis: w.genesis, ledger: ledger, log: slog.New(slog.DiscardHandler), unwritten: wait.Backlog{Limit: unwrittenEpochs},
+		alarmPath: filepath.Join(dir, alarmFile), verdicts: verdictFiles{dir: filepath.Join(dir, verdictsDir)},
+	}
+	p.audit.file.path = filepath.Join(dir, checkpointName)
+	ctx, stop := context.WithCancel(w.Context())
+	var tasks sync.WaitGroup
+	tasks.Go(func() { p.keepAuditing(ctx, ledger) })
+	tasks.Go(func() { p.keepCheckpoint(ctx) })
+	s := &session{provider: p, book: newBook(0), from: w.ledger.RecordedEpoch(), executor: w.executor(w.block(alice), recorded)}
+	for range 60 {
+		w.must(s.conclude(ctx))
+		time.Sleep(time.Second)
+	}
+	stop()
+	tasks.Wait()
+	return s.alarm
+}
+
+// The watcher is down for three epochs, in any one of which a lie may win (bug 26).
+func TestAWatcherRaisesTheAlarmForALieThatWonWhileItWasDown(t *testing.T) {
+	for name, lieIn := range map[string]int{"no lie": 0, "the first": 1, "the second": 2, "the last": 3} {
+		t.Run(name, func(t *testing.T) {
+			dir := t.TempDir()
+			synctest.Test(t, func(t *testing.T) {
+				defer time.Sleep(time.Minute) // The client's probes end.
+				w := newWorld(t)
+				state := w.start
+				w.must(w.watch(dir, state))
+				for epoch := 1; epoch <= 3; epoch++ {
+					state = w.recordEpoch(state, epoch == lieIn)
+				}
+				if alarm := w.watch(dir, state); errors.Is(alarm, errFalseConfirmed) != (lieIn > 0) {
+					t.Fatalf("its alarm is: %v", alarm)
+				}
+				if lieIn > 0 {
+					w.must(os.Remove(filepath.Join(dir, alarmFile)))
+				}
+				if alarm := w.watch(dir, state); alarm != nil {
+					t.Errorf("once its operator has cleared any alarm, it says: %v", alarm)
+				}
+			})
+		})
+	}
+}
+
+func TestACheckpointThatIsDamagedOrOfAnotherHistoryRaisesNoAlarm(t *testing.T) {
+	for _, damaged := range []bool{false, true} {
+		dir := t.TempDir()
+		synctest.Test(t, func(t *testing.T) {
+			defer time.Sleep(time.Minute)
+			undone, w := newWorld(t), newWorld(t)
+			undone.must(undone.watch(dir, undone.recordEpoch(undone.start, true)))
+			if damaged {
+				w.must(os.Truncate(filepath.Join(dir, checkpointName), 100))
+			}
+			w.must(w.watch(dir, w.recordEpoch(w.recordEpoch(w.recordEpoch(w.start, false), false), false)))
+		})
+	}
+}

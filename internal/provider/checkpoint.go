@@ -1,0 +1,154 @@
+package provider
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-bridge/kestrel/chain"
+	"github.com/kestrel-bridge/kestrel/internal/access/partclient"
+	"github.com/kestrel-bridge/kestrel/internal/rules/wire"
+	"github.com/kestrel-bridge/kestrel/internal/sys/storage"
+	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
+	"github.com/kestrel-bridge/kestrel/internal/vm/machine"
+	"github.com/kestrel-bridge/kestrel/internal/vm/parts"
+)
+
+// checkpointFile holds the last state that the audit has reached. A crash leaves the old file or the new.
+//
+//	version (1) | chain (32) | epoch (8) | root (32) | the index and then each part, packed, after its length (4) | digest (32)
+type checkpointFile struct {
+	path  string
+	chain chain.ID
+}
+
+const (
+	checkpointName    = "checked-state"
+	checkpointVersion = 1
+)
+
+func (f checkpointFile) write(e epoch) error {
+	root, index := e.end.Root(), e.end.Index()
+	w := wire.Writer{checkpointVersion}
+	w.B32(f.chain)
+	w.U64(e.number)
+	w.B32(root)
+	add := func(id parts.ID, data []byte) {
+		packed := partclient.Pack(id, data)
+		w.U32(uint32(len(packed)))
+		w.Raw(packed)
+	}
+	add(parts.IndexOf(root), index.Encode())
+	for _, entry := range index.Entries {
+		add(entry.ID(), e.end.Part(entry.Place))
+	}
+	return storage.Write(vfs.Default, f.path, w)
+}
+
+// decode takes what storage.Read gives of the file.
+func (f checkpointFile) decode(data []byte) (e epoch, err error) {
+	if err := wire.CheckFirstByte(f.path, data, checkpointVersion); err != nil {
+		return e, err
+	}
+	r := wire.NewReader(data[1:])
+	if r.B32() != f.chain {
+		return e, errors.New("it is of another chain")
+	}
+	number, root := r.U64(), chain.StateRoot(r.B32())
+	next := func(id parts.ID) ([]byte, error) {
+		packed := make([]byte, min(int(r.U32()), len(data)))
+		r.Raw(packed)
+		return partclient.Unpack(id, packed)
+	}
+	encoded, err := next(parts.IndexOf(root))
+	if err != nil {
+		return e, err
+	}
+	index, err := parts.DecodeIndex(root, encoded)
+	if err != nil {
+		return e, fmt.Errorf("reading its index: %w", err)
+	}
+	got := map[parts.ID][]byte{}
+	for _, entry := range index.Entries {
+		got[entry.ID()], err = next(entry.ID())
+		if err != nil {
+			return e, err
+		}
+	}
+	end, err := machine.Assemble(index, func(id parts.ID) []byte { return got[id] })
+	if err != nil {
+		return e, fmt.Errorf("putting its state together: %w", err)
+	}
+	return epoch{number: number, end: end}, nil
+}
+
+// recallCheckpoint returns what an earlier process had checked. Its end is nil if there is none.
+func (p *provider) recallCheckpoint(ctx context.Context) (last epoch) {
+	data, err := storage.Read(vfs.Default, p.audit.file.path)
+	for err != nil && !storage.IsDamage(err) && wait.For(ctx, restartPause) {
+		p.log.Warn("cannot read the last state that it checked, and will try again", "error", err)
+		data, err = storage.Read(vfs.Default, p.audit.file.path)
+	}
+	if err == nil {
+		// Putting a state together must not slow the first session's start.
+		err = p.view.Await(ctx, func(v view) bool { return v.confirmed.end != nil })
+	}
+	if err == nil {
+		last, err = p.audit.file.decode(data)
+	}
+	if err == nil {
+		p.audit.owed.Store(last.number + 1)
+		return last
+	}
+	if !errors.Is(err, fs.ErrNotExist) && ctx.Err() == nil {
+		p.log.Warn("has lost the last state that it checked, so it takes the recorded one on the ledger's word", "error", err)
+	}
+	p.audit.owed.Store(0)
+	return epoch{}
+}
+
+// keepCheckpoint writes each state that the audit reaches, but only after the verdicts up to there.
+// So whichever of those a crash loses, the next start works out again.
+func (p *provider) keepCheckpoint(ctx context.Context) {
+	var written *machine.State
+	for warned := false; ctx.Err() == nil && !p.audit.over.Load(); {
+		e, reached := p.audit.checked.Get()
+		if e.end == written {
+			select {
+			case <-reached:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		if p.held.anyUpTo(e.number) {
+			wait.For(ctx, p.blockTime()/4)
+			continue
+		}
+		err := p.audit.file.write(e)
+		if err == nil {
+			written, warned = e.end, false
+			continue
+		}
+		if !warned {
+			p.log.Warn("cannot write the last state that it checked, and will keep trying", "error", err)
+		}
+		warned = true
+		_ = os.Remove(p.audit.file.path + ".new") // The verdicts need the room more.
+		wait.For(ctx, 5*max(p.blockTime(), restartPause))
+	}
+	if p.audit.over.Load() {
+		p.dropCheckpoint() // A write may have been under way.
+	}
+}
+
+// dropCheckpoint follows an alarm that is safe on the disk. An operator who deletes that means to go on from the ledger's state.
+func (p *provider) dropCheckpoint() {
+	p.audit.over.Store(true)
+	if err := os.Remove(p.audit.file.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		p.log.Warn("cannot delete the last state that it checked, so the alarm will come back once it is cleared", "error", err)
+	}
+}
