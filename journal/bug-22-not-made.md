@@ -13,3 +13,4 @@
 **What failed.** Nothing else was tried.
 
 **The attack on the fix.** Only read, for each way in which the command and both clients end an unsold withdrawal. Nothing was found.
+On real processes, 30 fast withdrawals of $10 were retried under `timeout` with random limits and signals, and before every fifth a paused replica was sent a first try. In two runs, of 113 and 61 tries, exactly $300 was withdrawn, and no try said "not made". The clients and the page were not run.

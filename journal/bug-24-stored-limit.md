@@ -13,3 +13,4 @@
 **What failed.** Adding the field to format 1 would let an older release drop it without a word.
 
 **The attack on the fix.** Only read, for a limit of 0 in each client and in the command, and for an order that passes between the clients. Nothing was found.
+On real processes, a payment with too low a limit was killed at random moments and run again, ten times each with 1 cent and 50 cents. It kept one order, and was refused at the end of each ten. The command takes no limit of 0. The clients were not run.

@@ -14,3 +14,4 @@
 **What failed.** Taking any kept order to unstake would finish one for a part of the stake, and report success.
 
 **The attack on the fix.** Only read, for a retry after a new bond, a part of the stake, and another playing key. Nothing was found.
+On real processes, `kestrel unbond` was retried under `timeout` with random limits, with a new bond after each success. That found [bug 187](bug-187-an-order-with-a-second-name.md), which is not in this fix. After its fix, 25 rounds each ended with no stake and no "holds no seat".

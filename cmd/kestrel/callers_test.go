@@ -39,7 +39,23 @@ func TestACommandWhoseTimeRunsOutAsItExitsPaysOnce(t *testing.T) {
 	}
 }
 
-// As above, but the parent of timeout never waits for it (bug 149).
+// As above, but the order's file has a second name, as it does if the try that made it was killed before it had deleted its draft (bug 187).
+func TestACommandWhoseTimeRunsOutPaysOnceThoughItsOrderHasASecondName(t *testing.T) {
+	needs.ExitStatuses(t)
+	term := startChain(t)
+	shop := term.run("kestrel key new shop.key")
+	try := "timeout 100 kestrel pay " + shop + " 10"
+	first := term.startHeld("sh -c 'echo $$ >pid; exec "+try+"' || "+try, "/Submit")
+	term.run("ln treasury.key.orders/*.json treasury.key.orders/1.tmp")
+	term.run(`kill -STOP $(cat pid); until grep -q '^State:.T' /proc/$(cat pid)/status; do sleep 0.01; done`)
+	first.release()
+	term.run(`pid=$(cat pid); until grep -qs '^State:.Z' $(grep -ls "^PPid:.$pid$" /proc/[0-9]*/status); do sleep 0.01; done
+		kill -ALRM $pid; kill -CONT $pid`)
+	first.finish()
+	term.run("kestrel balance "+shop, "Ledger   $10.00")
+}
+
+// Time runs out in the same way, and the parent of timeout never waits for it (bug 149).
 func TestACommandWhoseTimeRunsOutUnwaitedForPaysOnce(t *testing.T) {
 	needs.ExitStatuses(t)
 	term := startChain(t)

@@ -94,10 +94,12 @@ func endIn(stat []byte) State {
 	return Succeeded
 }
 
-// Settled reports whether the process has ended, and State will never say more of how than it does now.
-func (p Process) Settled() bool {
-	state := p.State()
-	return state == Succeeded || state == Failed || p.shows(unix.POLLHUP) // That means that its parent has waited for it.
+// FinalState is State, and whether that is all that will ever be known of how the process ended.
+func (p Process) FinalState() (state State, final bool) {
+	// This is asked first, since for a moment while its parent is waiting for it, neither source says how a process ended.
+	reaped := p.shows(unix.POLLHUP)
+	state = p.State()
+	return state, reaped || state == Succeeded || state == Failed
 }
 
 func (p Process) shows(event int16) bool {

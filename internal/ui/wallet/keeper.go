@@ -3,6 +3,7 @@ package wallet
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -114,22 +115,23 @@ func Keep(ctx context.Context, path string) error {
 	timer, command := caller.Process{File: os.NewFile(timerFile, "timeout")}, caller.Process{File: os.NewFile(commandFile, "command")}
 	ctx, cancel := context.WithTimeout(ctx, keeperPatience)
 	defer cancel()
-	for command.State() == caller.Running || !timer.Settled() {
-		if !wait.For(ctx, keeperPause) {
-			break
+	state, final := timer.FinalState()
+	for (command.State() == caller.Running || !final) && wait.For(ctx, keeperPause) {
+		if !final {
+			state, final = timer.FinalState()
 		}
 	}
 	// If the system does not say how timeout ended, the order stays deleted, or every second payment would be lost.
-	state := timer.State()
 	if state == caller.Succeeded || state == caller.Ended {
 		return nil
 	}
-	order := os.NewFile(orderFile, path)
-	gone, err := deleted(order)
-	if !gone {
-		return err // The command was stopped before it deleted the order.
+	// Its count of links would not do, since a draft or a backup may be another name for the same file.
+	for _, name := range []string{path, withoutEnding(path)} {
+		if _, err := os.Lstat(name); !errors.Is(err, os.ErrNotExist) {
+			return err // The command was stopped before it deleted the order.
+		}
 	}
-	text, err := io.ReadAll(order)
+	text, err := io.ReadAll(os.NewFile(orderFile, path))
 	if err != nil {
 		return fmt.Errorf("reading the deleted order: %w", err)
 	}

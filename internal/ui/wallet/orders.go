@@ -139,11 +139,14 @@ func create(path string, text []byte) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer os.Remove(f.Name())
 	_, err = f.Write(text)
 	err = errors.Join(err, lock(f), f.Sync())
 	if err == nil {
-		err = errors.Join(os.Link(f.Name(), path), syncDir(dir), syncDir(filepath.Dir(dir)))
+		err = os.Link(f.Name(), path)
+	}
+	_ = os.Remove(f.Name()) // This comes before the slow syncs, so that a kill seldom leaves a second name behind.
+	if err == nil || errors.Is(err, os.ErrExist) {
+		err = errors.Join(err, syncDir(dir), syncDir(filepath.Dir(dir)))
 	}
 	if err != nil {
 		return nil, errors.Join(err, f.Close())
