@@ -10,7 +10,6 @@ import (
 
 	"github.com/kestrel-bridge/kestrel/chain"
 	"github.com/kestrel-bridge/kestrel/internal/lab/attack"
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/lab/record"
 	"github.com/kestrel-bridge/kestrel/internal/lab/scenario"
 	"github.com/kestrel-bridge/kestrel/internal/rules/merkle"
@@ -335,9 +334,44 @@ func TestALeaderThatKeepsTheLeadOnASlowDiskIsExcusedOnlyForAFailover(t *testing.
 	}
 }
 
-// Each election is excused by itself, even where no fault called for one.
+// The others replace a slow leader each time, but it takes the lead back at once.
+func TestAReplicaThatLeadsAgainWithTheSameFaultIsNotExcusedAgain(t *testing.T) {
+	slow, h := outageOf(scenario.SlowDisk, "r1"), hindrances{blockTime: 2 * time.Second}
+	leaders := []string{"r1", "r2"}
+	h.follow(slow, "r1", time.Unix(0, 0))
+	for term := range int64(100) {
+		h.led = time.Unix(6*term+6, 0)
+		now := h.led.Add(100 * time.Millisecond)
+		h.elected(now)
+		h.depose(leaders[term%2])
+		h.follow(slow, leaders[(term+1)%2], now)
+	}
+	var excused int64
+	for _, l := range h.end(time.Unix(601, 0)) {
+		excused += l.Lost
+	}
+	if excused > 30_000 || h.unexplained != 98 {
+		t.Errorf("%d ms of 600 s are excused, and %d elections of 100 are unexplained", excused, h.unexplained)
+	}
+}
+
+func TestEveryElectionThatAFaultExplainsIsExcused(t *testing.T) {
+	h := hindrances{blockTime: 2 * time.Second}
+	var want []record.Lapse
+	for second := int64(100); second < 600; second += 100 {
+		h.set(leaderLost, time.Unix(second, 0))
+		h.set(unhindered, time.Unix(second+1, 0)) // The leader hands over only after its fault has ended.
+		h.led = time.Unix(second+2, 0)
+		h.elected(time.Unix(second+3, 0))
+		want = append(want, record.Lapse{From: second * 1000, To: (second + 3) * 1000, Lost: 3000},
+			record.Lapse{From: (second + 3) * 1000, To: (second + 5) * 1000, Lost: 2000})
+	}
+	if got := h.end(time.Unix(600, 0)); !slices.Equal(got, want) || h.unexplained > 0 {
+		t.Errorf("%d elections are unexplained, and these times are excused: %v", h.unexplained, got)
+	}
+}
+
 func TestElectionsThatNoFaultExplainsAreNotAllExcused(t *testing.T) {
-	bug := known.Bug(t, 54)
 	h := hindrances{blockTime: 2 * time.Second}
 	for second := int64(3); second < 600; second += 3 {
 		h.led = time.Unix(second, 0)
@@ -348,6 +382,6 @@ func TestElectionsThatNoFaultExplainsAreNotAllExcused(t *testing.T) {
 		excused += l.Lost
 	}
 	if excused > 300_000 {
-		bug.Errorf("five sound replicas had no leader for 20 s of 600, and %d ms are excused", excused)
+		t.Errorf("five sound replicas had no leader for 20 s of 600, and %d ms are excused", excused)
 	}
 }

@@ -68,6 +68,7 @@ func (in *injector) noteLeader(survey []*api.ReplicaResponse) bool {
 	}
 	if in.firstTerm > 0 && term > in.lastTerm {
 		in.hindrances.elected(now)
+		in.hindrances.depose(in.replicas[in.leader].Name)
 	}
 	in.leader, in.firstTerm, in.lastTerm, in.hindrances.led = leader, cmp.Or(in.firstTerm, term), term, now
 	in.noteHindrance()
@@ -75,7 +76,7 @@ func (in *injector) noteLeader(survey []*api.ReplicaResponse) bool {
 }
 
 func (in *injector) noteHindrance() {
-	in.hindrances.set(in.outage.hinders(in.replicas[in.leader].Name), time.Now())
+	in.hindrances.follow(in.outage, in.replicas[in.leader].Name, time.Now())
 }
 
 func newInjector(rn *run, onRestart func(*victim, []uint64), onStrike func()) *injector {
@@ -203,7 +204,7 @@ func names(victims []*victim) []string {
 
 // setHarms replaces the list, which the network's rule may still be reading.
 func (in *injector) setHarms(harms []*harm) {
-	in.outage.harms = harms
+	in.outage.harms, in.hindrances.deposed = harms, nil
 	in.faulting = in.faulting || in.outage.troublesHonest()
 	in.noteHindrance()
 	in.network.SetRule(in.outage.passes)

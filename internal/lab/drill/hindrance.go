@@ -35,6 +35,30 @@ type hindrances struct {
 	since time.Time // The state began then.
 	// These are when a survey last found a leader, and last found too few sound replicas to elect one.
 	led, unable time.Time
+	// eased is when the faults last ceased to hinder the ledger.
+	eased time.Time
+
+	// deposed lists the replicas whose term as leader has ended since the faults last changed.
+	deposed []string
+	// unexplained counts the elections that no fault called for.
+	unexplained uint64
+}
+
+// follow says what the faults are from now on, and who leads. A fault on one replica is excused for one
+// failover. If the replica takes the lead again with the same fault, the sound majority should have known better.
+func (h *hindrances) follow(o outage, leader string, now time.Time) {
+	state := o.hinders(leader)
+	if state == leaderLost && slices.Contains(h.deposed, leader) {
+		state = unhindered
+	}
+	h.set(state, now)
+}
+
+// depose notes that a leader's term has ended.
+func (h *hindrances) depose(leader string) {
+	if !slices.Contains(h.deposed, leader) {
+		h.deposed = append(h.deposed, leader)
+	}
 }
 
 // set says what the faults do from now on.
@@ -49,14 +73,35 @@ func (h *hindrances) set(state hindrance, now time.Time) {
 		h.excuse(h.since, now, now)
 	case unhindered:
 	}
+	if state == unhindered {
+		h.eased = now
+	}
 	h.state, h.since = state, now
 }
 
 // elected follows the first survey to find a leader in a new term. The old one may
 // have thought that it led for as long as the others took to miss it.
+//
+// A machine may stall once with no fault planned, so the first election that nothing explains is excused like any
+// other. Of the later ones, only the time in which no survey found a leader is left out, as the promise says.
 func (h *hindrances) elected(now time.Time) {
 	from := h.led.Add(-silence)
-	h.excuse(from, now, slices.MaxFunc([]time.Time{from, h.unable}, time.Time.Compare).Add(failover))
+	limit := slices.MaxFunc([]time.Time{from, h.unable}, time.Time.Compare).Add(failover)
+	explained := h.explains(from)
+	if !explained {
+		h.unexplained++
+	}
+	if explained || h.unexplained == 1 {
+		h.excuse(from, now, limit)
+		return
+	}
+	h.lapses = append(h.lapses, record.Lapse{From: h.led.UnixMilli(), To: min(now.UnixMilli(), limit.UnixMilli())})
+}
+
+// explains reports whether a fault hinders the ledger, or did so within a failover of the time at which an election began.
+func (h *hindrances) explains(began time.Time) bool {
+	recent := began.Add(-failover)
+	return h.state != unhindered || h.eased.After(recent) || h.unable.After(recent)
 }
 
 // excuse adds a block's time at the end, since blocks keep to their schedule when they resume.

@@ -35,6 +35,8 @@ type Report struct {
 	ReplicaRSSMiB  uint64 `json:"replica_rss_mib"`  // of the replica that used most
 	BystanderMaxMS int64  `json:"bystander_max_ms"` // in the worst flood
 	Elections      uint64 `json:"elections"`        // terms of Raft that began after the first leader's
+	// UnexplainedElections is how often a new leader was seen with no fault on the old one or on a majority.
+	UnexplainedElections uint64 `json:"unexplained_elections"`
 	// ReplicaDiskMiB is the most that any replica had on its disk, and DiskGrowth that over the most by half-way.
 	ReplicaDiskMiB uint64  `json:"replica_disk_mib"`
 	DiskGrowth     float64 `json:"disk_growth"`
@@ -138,6 +140,7 @@ func (s *supervisor) report() *Report {
 	}
 	r.DiskGrowth = s.disks.ratio()
 	users := s.load.Progress()
+	r.UnexplainedElections = s.injector.hindrances.unexplained
 	r.Elections, r.SavedShare, r.SavedPerS = s.lastTerm-s.firstTerm, users.SavedShare, users.SavedPerS
 	r.FreeWaitBlocks, r.PennilessCashBlocks, r.Sybils = s.freeWait, s.pennilessCash, []attack.SybilTraffic{}
 	if s.sybils != nil {

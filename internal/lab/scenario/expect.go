@@ -70,6 +70,8 @@ type Limits struct {
 	BystanderMaxMS   *float64 `toml:"bystander_max_ms"`
 	BlockGapMaxMS    *float64 `toml:"block_gap_max_ms"`
 	TickGapMaxMS     *float64 `toml:"tick_gap_max_ms"`
+
+	UnexplainedElections *float64 `toml:"unexplained_elections"`
 }
 
 // Missed says which limits a report, decoded from its JSON, does not meet.
