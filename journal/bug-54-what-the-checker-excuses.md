@@ -1,15 +1,23 @@
-# Bug 54: the checker excuses too much (open)
+# Bug 54: the checker excused too much
 
 **How it showed.** By reading. It was said to excuse a leader on a slow disk or link.
 
-**A slow disk is no longer such a case.** A fault on the leader is excused for one failover and a block, however long it lasts. `TestALeaderThatKeepsTheLeadOnASlowDiskIsExcusedOnlyForAFailover` finds 10 s of 150 excused, with no change to the checker.
-Slow disks at three replicas are excused throughout, since no sound majority is left.
+**The cause.** Each election was excused from 1.6 s before it until a block after, whether or not a fault explained it. With one every 3 s among five sound replicas, 598 s of 600 were excused, where 20 had no leader.
+A fault on the leader was excused for only one failover, but afresh each time that replica took the lead. So one slow disk could excuse most of a run.
 
-**A slow link is never excused as such.** No fault of a scenario slows a replica's link, so the drills do not test it either.
+**The fix** is in `internal/lab/drill/hindrance.go`.
 
-**What is open.** Each election is excused from 1.6 s before it until a block after, whether or not a fault explains it. With one every 3 s among five sound replicas, 598 s of 600 are excused, where 20 had no leader.
-Slow leaders that kept handing over would be excused in the same way. Only a scenario's own limits, such as `elections`, would catch that.
+- An election is *explained* if a fault was on the leader, or there was no sound majority, at most 8 s before it began. Those are excused as before.
+- The first election that nothing explains is too, since a machine may stall once. Of the later ones, only the time in which no leader was seen is left out, which is what the promise says.
+- A replica that leads again with the same fault is not excused again. That starts afresh whenever any fault begins or ends, since it may then be the only one fit to stand.
+- The report has `unexplained_elections`, and a scenario can limit it.
 
-**The test.** `TestElectionsThatNoFaultExplainsAreNotAllExcused` is marked as expected to fail. No fix was tried, since a stricter checker needs every drill played again.
+**A slow link is never excused.** No fault of a scenario slows a replica's link, so the drills do not test it either. The scripts in `tools/peerfaults` do.
 
-**Only read, or not looked at.** Starvation is taken from whichever thread waited longest, which may be one that nothing needed. We did not look again at whether `starved` passes a clock that counts its pauses, or at `burst` and `mob`.
+**The tests.** `TestElectionsThatNoFaultExplainsAreNotAllExcused` has lost its mark. `TestAReplicaThatLeadsAgainWithTheSameFaultIsNotExcusedAgain` and `TestEveryElectionThatAFaultExplainsIsExcused` are new.
+With the new rules `chaos`, `smoke`, `starved` and `rekey` each passed once on five cores. Their 17 elections were all explained.
+
+**What it cost.** Nothing in the system, which did not change.
+
+**Only read, or not looked at.** An unexplained election does not fail a drill by itself, only the delay that it causes. Starvation is taken from whichever thread waited longest, which may be one that nothing needed.
+We did not look again at whether `starved` passes a clock that counts its pauses, or at `burst` and `mob`.

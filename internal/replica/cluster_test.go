@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -283,7 +284,15 @@ func newPort(t *testing.T) *port {
 	p := &port{Listener: l}
 	p.lease().Close()
 	go func() {
-		for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
+		for {
+			conn, err := l.Accept()
+			if errors.Is(err, net.ErrClosed) {
+				return
+			}
+			if err != nil { // The process may be short of files for a moment.
+				time.Sleep(10 * time.Millisecond)
+				continue
+			}
 			holder := p.holder.Load()
 			select {
 			case holder.conns <- conn:
