@@ -9,6 +9,8 @@
 **The test.** `TestParkedCallsAreNotAllTriedInEveryBlock`: 201 ms and 524,378 allocations before, and 4 ms after.
 The search that found this bug also left `TestTheBooksBalanceWhateverTheConstantsAndTheMoves`, which holds the real pool and rules to exact books under random constants.
 
+**The first case,** rerun on real processes with 65,000 parked calls, built its blocks in 11 to 16 ms on average, where it had taken 190.
+
 **What it cost.** A parked call that has become invalid is told so only when there is room for it, or when it expires.
 
 **The attack on the fix.** It was only read. `LargestCall` has every condition on which the rules call a call busy, so no call that is tried can be parked. Nothing was found.

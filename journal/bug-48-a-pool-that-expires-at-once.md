@@ -1,12 +1,33 @@
-# Bug 48: a full pool that expires at once makes one block slow (open)
+# Bug 48: a full pool that expired at once made one block slow, and `sybils` failed
 
-**How it showed.** [An attack on the pool](stealing-turns.md) made one block take 0.96 s to build, with half a million moves. The game's clock stands meanwhile, so it costs time and helps no lie.
+## The pool
 
-**The cause.** The pool takes in at most 65,536 moves between two blocks, but moves from many blocks may name one expiry. `userLane.fill` then takes each out of two trees and two maps, all in one block.
+**How it showed.** [An attack on the pool](stealing-turns.md) made one block take 0.96 s to build, with half a million moves. The game's clock stands meanwhile, so it cost time and helped no lie.
 
-**The test.** `TestNoBlockClearsMoreExpiredMovesThanOneCouldTakeIn` is marked as expected to fail. It fills three queues over three blocks, and the last clears 196,599 moves.
+**The cause.** The pool takes in at most 65,536 moves between two blocks, but moves from many blocks can die in one. They may name one expiry. Or, which is this bug's twin, they may rely on one balance that a sale then takes.
+The block took each out of two trees and two maps, and tried each void one against the rules first.
 
-**Why it is open.** No fix was tried. A limit on that loop alone is not plainly safe. The moves that it left would keep their places and their senders' money, the next block would meet them in their queues,
-and a sender who waits to hear "expired" before paying anew would hear it late.
+**The fix** (`pool/tidy.go`). A block clears at most 4,096 expired moves, and steps over any others. After 4,096 refusals it also steps over the moves of senders that have had one refused.
+So the dead keep no live move out. The leader clears them between blocks, a few at a time, while the round's clock runs. It now also gives out a block's answers after the next round has begun.
 
-**The other half.** This number also covers the two published failures of `sybils`. Their cause has not been traced, and nothing links them to this. The unchanged file has since passed once, at `a70a977` on eight cores of its own.
+**The tests.** `TestNoBlockClearsMoreExpiredMovesThanOneCouldTakeIn` and `TestNoBlockTriesAllOfACrowdThatOneMoveMadeVoid` fail without the limit. On crowded cores the second one's block took 2.1 s, and now takes 0.14.
+`TestExpiredMovesThatAreLeftKeepNoLiveOneOutAndAreAnswered` and `TestTheLeaderClearsBetweenBlocksTheExpiredMovesThatABlockLeft` cover what is left behind.
+
+**What it cost.** In such a crowd a sender hears `expired` a block or two later. Until then its dead moves hold their places and its money, so a new move may be told `busy`, which is not final.
+
+**What remains.** Stepping over a move still costs a little. And a block still answers every quoted withdrawal that came since the last one, of which there can be 65,536.
+
+## `sybils`
+
+Its two published runs failed because a bid took two or three blocks. Their records were not kept, so we traced new runs, by how long before a block each bid that missed it had been sent. More than 250 ms fails.
+
+On seven cores the scenario passed. Only one block was missed by more than 4 ms: block 63, by 110 ms. On five cores, as on a slower machine, block 63 was missed by 288 ms in one run, and blocks 32 and 61 by a second in another, which was being traced.
+
+**The first cause.** Every replica scrubs its disk each 30 blocks, and until it has two snapshots each scrub orders one. Replicas that start together did all that in the same block, five times 44 MB, on the cores that also
+had to take in 6,000 moves a second. Now each scrubs two blocks before the one numbered below it (`TestReplicasThatStartTogetherDoNotScrubInOneBlock`).
+
+**The second cause.** The leader takes in nothing during a commit. After one that took 873 ms it built the next block at once, without bids that had waited for 855 ms. Now it first takes moves in for a quarter
+of the time that it was away, and at most a quarter of a block (`TestABlockAfterASlowCommitLeavesTimeToTakeInWhatPiledUp`). That makes the block after a slow commit so much later, whatever the public sends.
+
+**What is not fixed.** With a full pool each of the leader's garbage collections takes over a second of processor time. On too few cores that alone can still make a bid late.
+

@@ -281,3 +281,13 @@ A leader that was deposed used to skip the test, and now passes it. The attacker
 
 `TestNoQuoteIsAliveWhenALieWins` took every quote to last `quoteLife`, so no fix that shortens quotes could pass it. It now asks the provider's own handler for a quote after each block, and takes the latest expiry of all, where it took the last.
 Its attacker, its constants and its assertion are the same. It has two more moments at which the lie enters, and fails if no quote was ever given. **Nobody else has checked this yet.**
+
+## Tests that changed with the bound on the wait (bug 43)
+
+Nobody else has checked these yet.
+
+- `TestEachSeatIsAskedEverythingOnceInAnOrderOfItsOwn` expected the 12 beginnings that a start and a stride can make. It now wants at least 25 of a shuffle's 30.
+- `TestReferenceBoundsAreThoseOfTheProtocol` has the derived 48 slow blocks, and 320 in all, for 45 and 317. The 340 is the same. `TestLiarsCannotMakeMoreSlowBlocksThanTheBoundAllows` reads the 48, and finds 13.
+- `TestTheBoundsAreTheProtocolsSumsAtOtherConstants` and `TestTheBridgePromisesWhatTheCheckerHoldsItTo` compare the old sum with `DrillBound`. The second also checks that no chain promises less.
+- The drills, their tests and `tools/outside` read `DisputeBound`, which is now looser for quick blocks. They now use the old sum, so their limits are the same numbers as before.
+- The simulation of rounds is as it was, and fails on any early block. The real leader may now build one early, so a second simulation plays that, and allows a quarter of a block.

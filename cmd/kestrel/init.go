@@ -84,6 +84,8 @@ func (c *initCmd) Run(context.Context) error {
 	}
 	fmt.Printf("\nEach replica's %s/ holds its word to found the chain, which it spends at its first start. Those words count only on this machine.\n"+
 		"On any other, run this once before the chain's first block, as the replica's user: kestrel found --config %s\n", replica.FoundingDir, setup.ConfigFile)
+	fmt.Printf("With links of a gigabit, a withdrawal is paid within %d blocks of its epoch's close. kestrel params shows the arithmetic, and what else it assumes.\n",
+		plan.Constants.Window+plan.Constants.Bounds().DisputeBound)
 	c.explainKeys()
 	fmt.Printf("Users' commands need:\n\n  export KESTREL_CHAIN=%s KESTREL_REPLICAS=%s", id, strings.Join(setup.URLs(written.Replicas), ","))
 	if ca := filepath.Join(c.Dir, setup.GenesisDir, setup.CAFile); exists(ca) {

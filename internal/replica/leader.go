@@ -49,40 +49,71 @@ func (l *leader) run(ctx context.Context) error {
 	// The first block leaves the followers a moment to send their waiting moves again.
 	head, _ := r.applied.head.Get()
 	due := time.Now().Add(max(r.blockTime-time.Since(head.appliedAt), r.blockTime/2))
+	var away time.Duration // The last block kept the leader from its pool for this long.
 	for {
-		// A round's clock stands during a commit. So the grace runs from the end of one that
-		// is slow, or each block would follow the last at once, and no round would ever end.
-		tick, err := l.gather(ctx, r.seats.Cut(due.Add(max(time.Since(due), 0))))
+		tick, err := l.gather(ctx, r.seats.Cut(cutAt(due, time.Now(), away, r.blockTime)))
 		if err != nil {
 			return err
 		}
 		now := time.Now()
-		r.metrics.delaySeconds.Observe(now.Sub(due).Seconds())
+		r.metrics.delaySeconds.Observe(max(now.Sub(due), 0).Seconds())
 		due = round.NextDue(due, now, r.blockTime)
-		if err := l.commitBlock(ctx, now, tick && r.member.Relayable()); err != nil {
+		height, answers, err := l.commitBlock(ctx, now, tick && r.member.Relayable())
+		if err != nil {
 			return err
 		}
 		l.lane = ledger.Lane{}
 		r.seats.Applied(r.seatsView())
+		l.deliver(height, answers) // There may be very many, so the round's clock does not wait for this.
+		away = time.Since(now)
 	}
+}
+
+// cutAt is when to build a block that is due at a time, if the leader is now back from one that took it away for so long.
+//
+// A round's clock stands during a commit. So the grace runs from the end of one that is slow, or each block would follow the
+// last at once, and no round would ever end. And no move is taken in during a commit. So the block leaves a little time for those that
+// have piled up, or it would be built without bids that came long before it. That is the same however many there are.
+func cutAt(due, now time.Time, away, blockTime time.Duration) time.Time {
+	caughtUp := now.Add(min(away, blockTime) / 4)
+	if caughtUp.After(due) {
+		return caughtUp
+	}
+	return due
 }
 
 // gather takes in the public's moves until the seats' port says to build the block that is
 // due, and whether it is a tick. Nothing that the public sends can make that sooner or later.
 func (l *leader) gather(ctx context.Context, cut <-chan bool) (tick bool, err error) {
-	for arrivals := l.arrivals; ; {
+	for arrivals, untidy := l.arrivals, l.tidy(); ; {
 		if l.pool.Sated() {
 			arrivals = nil // Those who wait keep their order.
 		}
 		select {
 		case p := <-arrivals:
 			l.admit(p)
+		case <-untidy:
+			untidy = l.tidy()
 		case tick := <-cut:
 			return tick, nil
 		case <-ctx.Done():
 			return false, ctx.Err()
 		}
 	}
+}
+
+// tidy clears a few dead moves from the pool. It returns a channel that is ready if there are more, and otherwise nil.
+func (l *leader) tidy() <-chan struct{} {
+	s := l.replica.applied
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	l.pool.Tidy(s.ledger)
+	if !l.pool.Untidy(s.ledger) {
+		return nil
+	}
+	ready := make(chan struct{})
+	close(ready)
+	return ready
 }
 
 func (l *leader) admit(p *pending) {
@@ -115,7 +146,7 @@ func (l *leader) placeLane(d *ledger.Draft, tick bool) {
 	}
 }
 
-func (l *leader) commitBlock(ctx context.Context, start time.Time, tick bool) error {
+func (l *leader) commitBlock(ctx context.Context, start time.Time, tick bool) (height uint64, answers []pool.Answer[ticket], err error) {
 	r := l.replica
 	r.applied.mu.Lock()
 	l.pool.Record(r.kept.heldByMajority())
@@ -126,21 +157,24 @@ func (l *leader) commitBlock(ctx context.Context, start time.Time, tick bool) er
 	r.metrics.buildSeconds.Observe(built.Sub(start).Seconds())
 
 	if err := r.member.Propose(ctx, l.term, data); err != nil {
-		return err
+		return 0, nil, err
 	}
 	r.metrics.commitSeconds.Observe(time.Since(built).Seconds())
 	r.metrics.poolMoves.Set(float64(l.pool.Len()))
 	r.log.Debug("committed", "height", b.Height, "moves", len(b.Entries), "answered", len(answers)+len(l.refused),
 		"bytes", len(data), "build", built.Sub(start), "commit", time.Since(built))
+	return b.Height, answers, nil
+}
 
+// deliver gives out the answers that a committed block has made true.
+func (l *leader) deliver(height uint64, answers []pool.Answer[ticket]) {
 	for _, a := range append(answers, l.refused...) {
 		p := a.Ticket.pending
 		p.receipts[a.Ticket.index] = a.Receipt
 		p.left--
 		if p.left == 0 {
-			p.done(decision{b.Height, p.receipts})
+			p.done(decision{height, p.receipts})
 		}
 	}
 	l.refused = nil
-	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/kestrel-bridge/kestrel/chain"
@@ -65,4 +66,39 @@ func buildOnceQuiet(t *testing.T, lead *leader) {
 	l := lead.replica.applied.ledger
 	b, _ := lead.pool.Build(l, 0, func(*ledger.Draft) {})
 	must(t, l.Apply(b))
+}
+
+func TestABlockAfterASlowCommitLeavesTimeToTakeInWhatPiledUp(t *testing.T) {
+	const ms = time.Millisecond
+	due := time.Unix(100, 0)
+	for _, c := range []struct{ back, away, want time.Duration }{
+		{back: -1900 * ms, away: 100 * ms, want: 0},
+		{back: -500 * ms, away: 500 * ms, want: 0}, // The block before was as late as seats can make it.
+		{back: -50 * ms, away: 1000 * ms, want: 200 * ms},
+		{back: time.Minute, away: time.Minute, want: time.Minute + 500*ms},
+	} {
+		if got := cutAt(due, due.Add(c.back), c.away, 2*time.Second).Sub(due); got != c.want {
+			t.Errorf("%+v: the block is cut %v after it was due", c, got)
+		}
+	}
+}
+
+func TestTheLeaderClearsBetweenBlocksTheExpiredMovesThatABlockLeft(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, err := ledger.New(testGenesis(t, testConstants()), nil)
+		must(t, err)
+		lead := newLeader(&Replica{applied: &appliedChain{ledger: l}}, 1)
+		for salt := range uint64(20_000) {
+			e := chain.Entry{Sender: account(1), Expiry: 1, Salt: salt, Move: chain.Pay{To: account(0), Amount: 1}}
+			lead.admit(newPending(submission{entries: []chain.Entry{e}}, nil))
+		}
+		buildOnceQuiet(t, lead)
+		left := lead.pool.Len()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, _ = lead.gather(ctx, nil) // It ends only with its context, and the bubble's clock moves only once it is idle.
+		if left == 0 || lead.pool.Len() > 0 {
+			t.Errorf("the block left %d moves, and the leader then left %d", left, lead.pool.Len())
+		}
+	})
 }

@@ -17,13 +17,18 @@ const (
 
 // keepScrubbing looks for damage, round after round, before a client or a restart meets it.
 func (r *Replica) keepScrubbing(ctx context.Context, round func(context.Context)) error {
-	var took time.Duration
-	for wait.For(ctx, min(max(scrubBlocks*r.blockTime, scrubShare*took), mostScrubBlocks*r.blockTime)) {
+	for pause := scrubBlocks*r.blockTime - r.scrubsAhead; wait.For(ctx, pause); {
 		start := time.Now()
 		round(ctx)
-		took = time.Since(start)
+		pause = min(max(scrubBlocks*r.blockTime, scrubShare*time.Since(start)), mostScrubBlocks*r.blockTime)
 	}
 	return nil
+}
+
+// scrubsAhead is how much sooner a replica scrubs than the first. Replicas that start together would otherwise
+// all scrub, and write their first snapshots, during the same block, and no majority would be free to commit it promptly.
+func scrubsAhead(replica uint64, blockTime time.Duration) time.Duration {
+	return time.Duration((replica-1)%10) * 2 * blockTime
 }
 
 // scrubData reads the stores in the data directory. Each of them mends what it finds.

@@ -29,3 +29,19 @@ func TestARoundOfScrubbingThatHangsDoesNotPutOffTheNextForLong(t *testing.T) {
 		}
 	})
 }
+
+// In scenarios/sybils.toml, bids came late in just those blocks in which all five replicas scrubbed.
+func TestReplicasThatStartTogetherDoNotScrubInOneBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		blocks := map[time.Duration]bool{}
+		for id := range uint64(5) {
+			ctx, cancel := context.WithTimeout(t.Context(), 100*time.Second+time.Millisecond)
+			r, start := &Replica{blockTime: time.Second, scrubsAhead: scrubsAhead(id+1, time.Second)}, time.Now()
+			must(t, r.keepScrubbing(ctx, func(context.Context) { blocks[time.Since(start).Truncate(time.Second)] = true }))
+			cancel()
+		}
+		if len(blocks) != 5*3 {
+			t.Errorf("three rounds of each took place in %v", blocks)
+		}
+	})
+}

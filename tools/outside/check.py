@@ -1,6 +1,6 @@
 """One run: found a chain, play its users and its faults, and keep the record. `run` starts this in namespaces of its own."""
 import argparse, json, os, random, signal, subprocess, sys, time, traceback
-from cluster import ACCOUNTS, CONSTANTS, PATH_MOVES, RETENTION_S, Cluster, listed
+from cluster import ACCOUNTS, CONSTANTS, PATH_MOVES, RETENTION_S, Cluster, allowed_delay, listed
 from faults import FIRST_THEMES, THEMES, Faults, until
 from record import Record
 from users import Users, spawn
@@ -29,7 +29,7 @@ def play(c, args):
     u.watch()
     if not until(lambda: u.height > 0, 30):
         sys.exit('the chain did not start: see logs/')
-    record.event('chain', seed=args.seed, control=args.control, path_moves=PATH_MOVES, bound=u.status['dispute_bound'], constants=u.status['constants'],
+    record.event('chain', seed=args.seed, control=args.control, path_moves=PATH_MOVES, bound=allowed_delay(u.status), constants=u.status['constants'],
                  retention={n.name: RETENTION_S for n in c.pruning}, capital=u.ask('Ledger/Account', {'key': u.provider.address})['account']['balance'])
     tools = []
     if not args.control:

@@ -14,6 +14,17 @@ libc = ctypes.CDLL(None, use_errno=True)
 libc.fanotify_mark.argtypes = [ctypes.c_int, ctypes.c_uint, ctypes.c_uint64, ctypes.c_int, ctypes.c_char_p]
 
 
+def allowed_delay(status):
+    """The blocks that a dispute may add to the window. A chain with quick blocks promises more than its drills are allowed: see docs/protocol.md."""
+    c, up = status['constants'], lambda a, b: -(-a // b)
+    filled = lambda moves, size: max(up(moves, c['lane_moves']), up(moves * size, c['lane_bytes'] - 40960))
+    claims, path, leaves = c['seats'] * c['claim_quota'], up(c['trace_bits'], c['split_levels']) + 1, 1 << c['trace_bits']
+    game = filled(claims + (path - 2) * 2 * (claims - 1), 5400) + filled(claims - 1, 40960)
+    pages = up(min(1 << 21, c['block_moves'] * c['epoch_blocks'], (leaves - leaves // 64 - 256) // 128), 128)  # Starting and halting take 256 steps, and a message 128.
+    total = (path + 2) * c['ticks_per_move'] + c['censorship_budget'] + c['absence_budget'] + game + up(9 * game, 7) + filled(pages, 5400)
+    return min(status['dispute_bound'], 10 * up(total + total // 15, 10))
+
+
 def sh(command, given=None):
     done = subprocess.run(command, shell=True, input=given, text=True, capture_output=True)
     if done.returncode:

@@ -3,7 +3,7 @@
 Each fault is a generator that does the harm, yields, and undoes it. They stay within the documents' assumptions:
 at most two replicas' disks are spoilt at a time, and the honest side is away for less than its budget."""
 import contextlib, glob, json, os, random, re, shutil, signal, subprocess, sys, threading, time
-from cluster import CONSTANTS, HERE, LIARS, both_ways, sh
+from cluster import CONSTANTS, HERE, LIARS, allowed_delay, both_ways, sh
 from page import pay_by_page
 from users import spawn
 
@@ -329,7 +329,7 @@ class Faults:
     def as_long_as_promised(self, name, who, *args):
         """Until the game is over, or overdue by the clock."""
         with self.fault(name, who, *args):
-            until(lambda: self.reached(10 * WINDOW), (WINDOW + self.users.status['dispute_bound']) * self.block)
+            until(lambda: self.reached(10 * WINDOW), (WINDOW + allowed_delay(self.users.status)) * self.block)
 
     @property
     def block(self): return self.users.status['constants']['block_time_ns'] / 1e9

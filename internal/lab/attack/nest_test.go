@@ -127,7 +127,7 @@ func TestTheWorstAttackAtTheReferenceConstants(t *testing.T) {
 		t.Run(fmt.Sprint("split_levels=", levels), func(t *testing.T) {
 			c := chain.Reference()
 			c.EpochBlocks, c.SplitLevels = 2, levels
-			if wait, _ := playWorst(t, c, 3184); wait < least || wait > c.Window+c.Bounds().DisputeBound {
+			if wait, _ := playWorst(t, c, 3184); wait < least || wait > c.Window+c.Bounds().DrillBound {
 				t.Errorf("the wait was %d blocks, want %d or more, within the promise", wait, least)
 			}
 		})

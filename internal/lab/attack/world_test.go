@@ -131,7 +131,7 @@ func ignore(chain.Reason) {}
 // run plays until the attack is over and answered.
 func (w *world) run() []Outcome {
 	w.Helper()
-	deadline := (w.attacker.lastEpoch + 1) * (w.constants.Window + w.constants.Bounds().DisputeBound)
+	deadline := (w.attacker.lastEpoch + 1) * (w.constants.Window + w.constants.Bounds().DrillBound)
 	var fed uint64
 	for over := false; !over || w.pool.Len() > 0; {
 		if w.ledger.Height() > deadline {

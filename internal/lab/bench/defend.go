@@ -159,7 +159,7 @@ func (r *DefendReport) playBlock(a *arena) (*chain.Block, error) {
 			}
 		}
 	}
-	if c := a.constants; b.Height > c.EpochBlocks+c.Window+c.Bounds().DisputeBound {
+	if c := a.constants; b.Height > c.EpochBlocks+c.Window+c.Bounds().DrillBound {
 		return nil, errors.New("the epoch was not paid within the bound")
 	}
 	return b, nil

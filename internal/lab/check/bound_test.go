@@ -24,8 +24,8 @@ func TestTheBridgePromisesWhatTheCheckerHoldsItTo(t *testing.T) {
 		c.LaneMoves, c.LaneBytes = draw(1, 2047), draw(80<<10, 128<<draw(10, 16))
 		c.EpochBlocks, c.TicksPerMove = draw(1, 3600), draw(1, 5)
 		c.CensorshipBudget, c.AbsenceBudget = draw(0, 200), draw(0, 200)
-		if ours, theirs := disputeBound(c), c.Bounds().DisputeBound; ours != theirs {
-			t.Fatalf("the checker allows %d blocks, and the bridge promises %d, with %+v", ours, theirs, c)
+		if ours, theirs := disputeBound(c), c.Bounds().DrillBound; ours != theirs || ours > c.Bounds().DisputeBound {
+			t.Fatalf("the checker allows %d blocks, the drills %d, and the bridge promises %d, with %+v", ours, theirs, c.Bounds().DisputeBound, c)
 		}
 	}
 }

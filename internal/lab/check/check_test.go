@@ -371,7 +371,7 @@ var doctored = []struct {
 	}},
 }
 
-func deadline(s *stage) uint64 { return 3 + window + s.Genesis.Constants.Bounds().DisputeBound }
+func deadline(s *stage) uint64 { return 3 + window + s.Genesis.Constants.Bounds().DrillBound }
 
 // rivalClaims plays to block 4, in which a lie and the truth are claimed, and bisected four times each.
 func rivalClaims(s *stage) spans {

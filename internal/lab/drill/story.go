@@ -22,7 +22,7 @@ func (n *Narrator) introduce(s *scenario.Scenario) {
 		scenario.Replicas, phrase.Count(v.Honest, "honest validator"), phrase.Count(v.Dishonest, "dishonest one"), phrase.Count(s.Accounts, "user"))
 	n.say(0, setting, "blocks of %s, epochs of %s, 2^%d steps", c.BlockTime, phrase.Count(c.EpochBlocks, "block"), c.TraceBits)
 	n.say(0, setting, "a window of %d ticks; budgets: censorship %d, absence %d", c.Window, c.CensorshipBudget, c.AbsenceBudget)
-	n.say(0, setting, "a dispute bound of %d blocks; a bond of %s", c.Bounds().DisputeBound, phrase.Dollars(c.Bond))
+	n.say(0, setting, "a dispute bound of %d blocks; a bond of %s", c.Bounds().DrillBound, phrase.Dollars(c.Bond))
 }
 
 func (n *Narrator) closed(height uint64, p *dispute) {

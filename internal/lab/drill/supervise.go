@@ -149,7 +149,7 @@ func (s *supervisor) over(survey []*api.ReplicaResponse) (bool, error) {
 // overdue gives an epoch a window more than it is promised, counted from the
 // end of the last fault, so that the checker sees how late it really was.
 func (s *supervisor) overdue(p *dispute) error {
-	limit := 2*s.Chain.Window + s.Chain.Bounds().DisputeBound
+	limit := 2*s.Chain.Window + s.Chain.Bounds().DrillBound
 	if s.injector.outage.passing() || s.now.height <= max(p.closed, s.injector.calm.height)+limit {
 		return nil
 	}
@@ -162,7 +162,7 @@ func (s *supervisor) unfinished() error {
 	if saved := s.load.Progress().Saved; saved != s.saved {
 		s.saved, s.savedAt = saved, s.now.height
 	}
-	limit := 2 * (s.Chain.EpochBlocks + s.Chain.Window + s.Chain.Bounds().DisputeBound)
+	limit := 2 * (s.Chain.EpochBlocks + s.Chain.Window + s.Chain.Bounds().DrillBound)
 	if s.now.height <= max(s.savedAt, s.injector.calm.height)+limit {
 		return nil
 	}

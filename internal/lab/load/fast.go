@@ -80,7 +80,7 @@ func (p Plan) ForSale(c chain.Constants, users []genesis.Account) (sum uint64) {
 			sum += r.move.(chain.Withdraw).Amount
 		}
 	}
-	background := uint64(p.Background) * (c.Window + c.Bounds().DisputeBound)
+	background := uint64(p.Background) * (c.Window + c.Bounds().DrillBound)
 	return sum + uint64(p.FastShare*float64(background))*backgroundSale
 }
 

@@ -43,7 +43,9 @@ func (f *filling[T]) bestBids(n int) (best []*userMove[T]) {
 		if q != &f.lane.quoted {
 			most := len(best) + n
 			q.Ascend(func(m *userMove[T]) bool {
-				best = append(best, m)
+				if m.entry.Expiry >= f.height {
+					best = append(best, m)
+				}
 				return len(best) < most
 			})
 		}

@@ -66,8 +66,9 @@ func Derive(c chain.Constants, e Economy, h Hardware) (Params, error) {
 	}
 	p := Params{
 		Window: c.Window, CensorshipBudget: c.CensorshipBudget, AbsenceBudget: c.AbsenceBudget,
-		Bounds: c.Bounds(), Constants: c, Economy: e, Hardware: h,
+		Constants: c, Economy: e, Hardware: h,
 	}
+	p.Bounds = c.BoundsOn(p.linkRate())
 	p.LongestWait = c.Window + p.DisputeBound
 	p.WaitBoundS = (p.time(p.LongestWait) + p.grace()).Seconds()
 	p.Recovery = WorstRecovery(c, h, LargestState(c))
@@ -78,6 +79,14 @@ func Derive(c chain.Constants, e Economy, h Hardware) (Params, error) {
 	p.Bond = max(p.BondForCost, p.BondForDelay, p.BondForGamble)
 	p.SquatPrice = p.squatted()*e.Interest*p.time(c.UnbondBlocks).Hours()/hoursPerYear + float64((c.Seats-1)*c.AccountFee)/100
 	return p, nil
+}
+
+// linkRate is in bytes a second. A faster link earns no tighter bound than the one that the chain itself states.
+func (p Params) linkRate() float64 { return min(p.Hardware.LinkMbit*1e6/8, chain.LinkRate) }
+
+// commit is the longest that a block may take from its cut until it is applied, for the allowance of slow blocks.
+func (p Params) commit() time.Duration {
+	return time.Duration(float64(p.time(1)) * chain.CommitShare).Truncate(100 * time.Microsecond)
 }
 
 // grace is how late a block can be. That does not add up, since the next keeps its place in the schedule.
