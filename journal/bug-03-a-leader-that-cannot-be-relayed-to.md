@@ -29,7 +29,7 @@ Now only tunnels to the term's leader count, and only a new failure can stop the
 - Counting the bytes of a bare tunnel. A path can change a byte and leave the count alone, and the leader then hangs up as it would on a liar.
 - Excusing a break once either end has hung up. The path could then swallow each refusal, and the notice in it, unseen.
 
-**What is left** is [bug 65](bug-65-a-relay-that-is-only-slowed.md). Liars also make the replicas shake hands once for each relay that they open. On a machine too slow for that, tunnels really fail, and the leader hands over.
+**What was left** was [bug 65](bug-65-a-relay-that-is-only-slowed.md), which is now fixed. Liars still make the replicas shake hands once for each relay that they open. On a machine too slow for that, tunnels really fail, and the leader hands over.
 
 **The attack on the fix.** It fell once on real processes, to [bug 130](bug-130-followers-that-were-kept-behind.md), and once in a test of its rule, to [bug 131](bug-131-accounts-that-were-held-back.md). Both are fixed.
 

@@ -291,3 +291,7 @@ Nobody else has checked these yet.
 - `TestTheBoundsAreTheProtocolsSumsAtOtherConstants` and `TestTheBridgePromisesWhatTheCheckerHoldsItTo` compare the old sum with `DrillBound`. The second also checks that no chain promises less.
 - The drills, their tests and `tools/outside` read `DisputeBound`, which is now looser for quick blocks. They now use the old sum, so their limits are the same numbers as before.
 - The simulation of rounds is as it was, and fails on any early block. The real leader may now build one early, so a second simulation plays that, and allows a quarter of a block.
+## `TestATunnelThatCannotCarryALaneIsHeldUp` (bug 65)
+
+It fed the rule of the accounts a tunnel with 100 KB a second, and wanted a report within a minute. That rule cannot know when a move is due, so [the fix](bug-65-a-relay-that-is-only-slowed.md) is in the round, and the test has moved there under the same name.
+It plays that rate and six others, with 24 kinds of delay, and wants the whole turn or a report within one round. Not yet checked by someone else.

@@ -394,3 +394,17 @@ func TestAFollowerThatNeverHeardItsLeaderStillRelaysToIt(t *testing.T) {
 	})
 	c.ticksUntilClaimed(leader, known)
 }
+
+// Only the leader's link is held. It delays what each relay carries by less than the accounts would notice, but by more than a round.
+func TestALeaderWaitsForARelayThatIsOnlyDelayed(t *testing.T) {
+	c, setMeddling := startMeddled(t)
+	leader, followers := c.roles()
+	c.network.SetRule(func(from, to string) bool { return from != "seat" || to != leader.name })
+	setMeddling(func(turn int64, _ bool, piece []byte) ([]byte, bool) {
+		if turn >= 7 {
+			time.Sleep(190 * time.Millisecond)
+		}
+		return piece, true
+	}, leader, followers...)
+	c.ticksUntilClaimed(followers[0])
+}

@@ -328,6 +328,9 @@ func (m *Member) tickDuties(c *core) {
 		if !t.delivering.Load() && t.arrivals.tick(t.received.Load(), enough) {
 			m.fail(t, errHeldUp)
 		}
+		if t.tooSlow.Swap(false) {
+			m.fail(t, errTooSlow)
+		}
 		if !t.failed && t.dialled && d.unaccounted(t.peer) {
 			m.fail(t, errUnaccounted)
 		}

@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
 	"github.com/kestrel-bridge/kestrel/internal/sys/wait"
 )
 
@@ -159,20 +158,6 @@ func TestATunnelIsHeldUpIfItIsBehindAndSlow(t *testing.T) {
 			t.Errorf("%s: held up is %v", name, heldUp)
 		}
 	}
-}
-
-// The seat has a lane of 8 MiB to send in each block of 2 s, and nothing else uses the gigabit link.
-func TestATunnelThatCannotCarryALaneIsHeldUp(t *testing.T) {
-	bug := known.Bug(t, 65)
-	const tickEvery, carried = DefaultElectionTimeout / electionTicks, 8000 // The path passes 100 KB a second.
-	var a arrivals
-	for tick := range uint64(time.Minute / tickEvery) {
-		a.told = tick*carried + tunnelBuffer
-		if a.tick(tick*carried, leastShare(125e6, tickEvery)) {
-			return
-		}
-	}
-	bug.Errorf("for a minute the tunnel carried a fortieth of what the seat needs, and nobody noticed")
 }
 
 func TestAnAccountSurvivesTheWire(t *testing.T) {

@@ -37,6 +37,7 @@ const (
 const (
 	frameData   byte = iota
 	frameFailed      // The tunnel has failed, in a way that the end which dialled it may be unable to see.
+	frameMarker      // The leader times the tunnel with it, and the follower sends it back; see marker.go.
 )
 
 // tunnelID names a tunnel to its two ends, and to nobody else.
@@ -53,6 +54,9 @@ type tunnel struct {
 	sent, received atomic.Uint64 // These count bytes of frames.
 	delivering     atomic.Bool   // The pump waits for its user, and not for the peer.
 	owesFailed     atomic.Bool   // A frameFailed is to be sent.
+	owesMarker     atomic.Bool   // A frameMarker is to be sent.
+	markerAway     atomic.Bool   // The leader's last marker has not come back.
+	tooSlow        atomic.Bool   // The leader's user has said so.
 
 	// The member's lock guards the rest.
 	arrivals arrivals
@@ -129,9 +133,9 @@ func (m *Member) openTunnel(ctx context.Context, via, to ID) (t *tunnel, user ne
 }
 
 func (m *Member) serveTunnel(from place.Certificate, conn net.Conn) {
-	m.acceptTunnel(from, conn, func(_ *tunnel, user net.Conn) {
+	m.acceptTunnel(from, conn, func(t *tunnel, user net.Conn) {
 		if m.tunnel != nil {
-			m.tunnel(m.life, user)
+			m.tunnel(m.life, timedConn{user.(*net.UnixConn), t})
 		}
 	})
 }
@@ -260,6 +264,9 @@ func (t *tunnel) owed() (kinds []byte) {
 	if t.owesFailed.Swap(false) {
 		kinds = append(kinds, frameFailed)
 	}
+	if t.owesMarker.Load() && t.drained() && t.owesMarker.Swap(false) {
+		kinds = append(kinds, frameMarker)
+	}
 	return kinds
 }
 
@@ -278,6 +285,12 @@ func (t *tunnel) pumpIn(fail func(why error)) error {
 			t.delivering.Store(true)
 			_, _ = t.local.Write(body[1:]) // If the user has hung up, the rest is dropped, and pumpOut tells the peer.
 			t.delivering.Store(false)
+		case frameMarker:
+			if t.dialled {
+				t.owe(&t.owesMarker)
+			} else {
+				t.markerAway.Store(false)
+			}
 		case frameFailed:
 			fail(errToldOfFailure)
 		default:

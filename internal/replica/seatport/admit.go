@@ -68,6 +68,7 @@ func (p *Port) ServeTunnel(ctx context.Context, conn net.Conn) {
 		return
 	}
 	if s, err := detach(conn); err == nil {
+		s.tunnel, _ = conn.(timedTunnel)
 		p.admit(ctx, s, packet, true)
 	}
 }

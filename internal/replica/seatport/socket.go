@@ -23,9 +23,10 @@ var errGone = errors.New("the connection has ended")
 // so a packet wakes nobody: it lies in the kernel until the next sweep.
 type socket struct {
 	fd       int
-	readable bool   // A read may find something. Each sweep sets it afresh.
-	unread   []byte // This is less than one frame, which has been read and not yet taken.
-	unsent   []byte // The kernel had no room for this. Nothing more is written to the socket until it has gone.
+	readable bool        // A read may find something. Each sweep sets it afresh.
+	unread   []byte      // This is less than one frame, which has been read and not yet taken.
+	unsent   []byte      // The kernel had no room for this. Nothing more is written to the socket until it has gone.
+	tunnel   timedTunnel // It is set at the leader's end of a relay.
 	tuning
 }
 

@@ -1,0 +1,43 @@
+package consensus
+
+import (
+	"errors"
+	"net"
+	"syscall"
+)
+
+// The accounts find a tunnel that has all but stopped. One that is only slowed is found by the leader's user, who alone knows when a move
+// is due. It sends markers, which travel in the tunnel's own stream. So a path cannot pass a marker and hold back what was sent before it.
+
+var errTooSlow = errors.New("a tunnel is too slow to carry a seat's turn")
+
+// timedConn is what [Config.Tunnel] is given. Its two methods never wait, and may be called after it has been closed.
+type timedConn struct {
+	*net.UnixConn
+	tunnel *tunnel
+}
+
+// Mark sends a marker, unless the last one is still away. The follower sends it back once it has sent all that its user has written.
+func (c timedConn) Mark() (wasAway bool) {
+	wasAway = c.tunnel.markerAway.Swap(true)
+	if !wasAway {
+		c.tunnel.owe(&c.tunnel.owesMarker)
+	}
+	return wasAway
+}
+
+// TooSlow has the tunnel count as failed, from the next tick of Raft.
+func (c timedConn) TooSlow() { c.tunnel.tooSlow.Store(true) }
+
+// drained reports whether pumpOut has read all that the user has written.
+func (t *tunnel) drained() bool {
+	waiting := 0
+	raw, err := t.local.(*net.UnixConn).SyscallConn()
+	if err == nil {
+		// After any error there is nothing more to read.
+		_ = raw.Control(func(fd uintptr) {
+			waiting, _, _ = syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
+		})
+	}
+	return waiting <= 0
+}

@@ -1,0 +1,18 @@
+package seatport
+
+// timedTunnel is what a connection that is given to ServeTunnel has besides, if its tunnel can be timed.
+// None of its methods waits, and they may be called after the connection has been closed.
+type timedTunnel interface {
+	// Mark sends a marker through the tunnel, unless one is away. The follower sends it back behind all that it has for the leader.
+	Mark() (wasAway bool)
+	// TooSlow has the tunnel count as failed.
+	TooSlow()
+}
+
+// timeTunnel follows the questions of a sweep. See round/lag.go for what is made of the times.
+func (l *loop) timeTunnel(p *playing) error {
+	if p.tunnel != nil && l.rounds.Timed(p.line) && l.rounds.Lagged(p.line, p.tunnel.Mark(), l.answerBytes) {
+		p.tunnel.TooSlow()
+	}
+	return nil
+}
