@@ -108,15 +108,14 @@ func startMeddled(t *testing.T) (*cluster, func(m meddling, to *member, from ...
 
 // ticksUntilClaimed has the seat claim, and fails the test if that takes more than the budget for censorship.
 // The seat is told of the given replicas, or of all.
-func (c *cluster) ticksUntilClaimed(witness *member, known ...*member) {
+func (c *cluster) ticksUntilClaimed(witness *member, known ...*member) (ticks uint64) {
 	start := c.status().Height
 	c.newPlayer(seated, known...).claim(1, chain.StateRoot{1})
-	ticks := uint64(0)
 	for b, err := range c.dial(witness).Follow(c.ctx, start+1) {
 		must(c.t, err)
 		if slices.ContainsFunc(b.Entries, func(e chain.Entry) bool { return e.Move.Kind() == chain.KindClaim }) {
 			c.t.Logf("the claim came after %d ticks", ticks)
-			return
+			return ticks
 		}
 		if b.Tick {
 			ticks++
@@ -125,6 +124,7 @@ func (c *cluster) ticksUntilClaimed(witness *member, known ...*member) {
 			c.t.Fatalf("%d ticks have left out the honest claim", ticks)
 		}
 	}
+	return ticks
 }
 
 // Whoever holds the leader's link loses the seat's packets, and harms only its relays. Raft and forwarding are left alone.
@@ -406,5 +406,8 @@ func TestALeaderWaitsForARelayThatIsOnlyDelayed(t *testing.T) {
 		}
 		return piece, true
 	}, leader, followers...)
-	c.ticksUntilClaimed(followers[0])
+	const most = 30 // That leaves room for the calls, and for a leader that gives way instead.
+	if ticks := c.ticksUntilClaimed(followers[0]); ticks > most {
+		t.Errorf("%d ticks have left out the honest claim", ticks)
+	}
 }
