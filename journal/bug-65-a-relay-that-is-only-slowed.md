@@ -1,17 +1,29 @@
-# Bug 65: a relay that is only slowed is not reported (open)
+# Bug 65: a relay that was only slowed was not reported
 
-**How it showed.** By reading the fix for [bug 3](bug-03-a-leader-that-cannot-be-relayed-to.md). No theft was run.
+**How it showed.** By reading the fix for [bug 3](bug-03-a-leader-that-cannot-be-relayed-to.md).
 
-**The cause.** A tunnel counts as held up only if for 480 ms it brings neither what was announced nor 30 KB. So whoever holds the leader's link can drop the validator's own packets, and slow each relay to 64 KB a second, or delay it by almost half a second.
-That still carries the answers to a few lies. Thousands need megabytes in each round, so those ticks count against the budget for censorship.
+**The cause.** A tunnel counted as held up only if for 480 ms it brought neither what was announced nor 30 KB. So whoever held the leader's link could drop the validator's own packets, and slow each relay to 64 KB a second, or delay it by almost half a second.
+That still carries the answers to a few lies. Thousands need megabytes in each round. Any such floor leaves a gap, because the round's clock ran on whatever the tunnel did.
 
-**The test.** `TestATunnelThatCannotCarryALaneIsHeldUp` is marked as expected to fail. It plays the rule, and no sockets.
+**The fix** is in `round/lag.go` and `consensus/marker.go`. A delay is now either given back or reported.
 
-**What was weighed, and not built.**
+- While a relayed seat has moves to give, the leader sends one marker after another through its tunnel. The follower sends each back behind all that it has from the seat. They share a stream with the seat's bytes, so a path cannot pass the one and hold the other.
+- The round waits for that turn for as long as the tunnel may have cost it: twice its slowest marker for each round trip, and no more than all markers took. A seat's own distance or silence adds nothing, and only real moves and their copies earn more trips.
+- If the cost passes 1 s, the tunnel has failed. It then counts against its follower like any other, and the follower [takes a detour](bug-143-followers-that-were-never-asked.md).
+- Markers are timed by the round's clock, which stands while the leader is slow or its link is full. The limit also grows with the answers that come meanwhile. So liars who load a link do not make tunnels fail.
 
-- A higher floor. When 200 seats fill a gigabit, each has about 300 KB in that time, and a lane needs 2 MB. So any floor that protects a lane lets liars depose a sound leader.
+**The tests.** `TestATunnelThatCannotCarryALaneIsHeldUp` plays 504 paths and loads on a simulated clock. It [replaces](changed-tests.md) the test of that name. `TestALeaderWaitsForARelayThatIsOnlyDelayed` has five replicas and real tunnels:
+the claim came after 55 ticks without the fix, and after 1 with it. `TestASilentLiarGainsLittleFromItsTunnel` and `TestLiarsWhoFillAFollowersLinkCannotHaveItsTunnelsFail` are the bounds.
+
+**What it cost.** Two frames of five bytes in each sweep of a relayed turn, in `kestrel-tunnel/4`.
+A liar who plays through a follower and stays silent lengthens a round by twice that follower's round trip to the leader, so by 0.2 s at 100 ms. One who spends real moves, at a follower that is just within the limit, adds up to 2 s, and 160 ms for each MB of answers.
+A follower more than 520 ms from its leader fails at any relayed turn that is left unfinished. One more than about 170 ms away can fail at a turn that carries most of a lane. Where three are that far, liars can spend moves to have the leader hand over.
+
+**What failed,** on paper.
+
+- A higher floor. When 200 seats fill a gigabit, each has about 300 KB in 480 ms, and a lane needs 2 MB. So any floor that protects a lane lets liars depose a sound leader.
 - A floor that rises while the link is idle. A turn is several bursts, each earned by the last, and the path can delay each by less than one lost packet would.
-- Stopping the round's clock while a tunnel is behind its account. This looks right, since it charges the delay to the path whatever its size. It needs a bound on what one bad follower, or a liar far away, can then add to the wait.
+- Stopping the clock while a tunnel is behind its account. An account may itself be 480 ms old ([bug 131](bug-131-accounts-that-were-held-back.md)), and a relay can be delayed by that much unseen.
+- Stopping the clock whenever a marker is away. One always is, so a silent liar at any distant follower would all but stop the ticks.
 
-A second reader did not build the last either. The clock would have to follow the lag of the best majority of followers, or one bad follower could hold it, and a follower that carries no tunnel has no lag to measure.
-An account may itself be 480 ms old ([bug 131](bug-131-accounts-that-were-held-back.md)), and a relay can be delayed by that much more.
+**What is left.** A marker that is back within a sweep counts as no lag, so a path can take 20 ms from each trip. The first leg of a detour is not timed, since one slow follower could then have every other's way fail. Nor is a follower's own loop.
