@@ -385,7 +385,7 @@ type prober struct {
 	recoveringUntil uint64
 	// Until copyingUntil it may be copying a state, and will then need the entries that follow that.
 	copyingUntil uint64
-	beatAt       uint64 // This replica last sent it a heartbeat then.
+	beats        beats
 	// rejoin is where this replica, as leader, put the Rejoin for nonce.
 	nonce  nonce
 	rejoin Position

@@ -92,7 +92,7 @@ func (p *Prober) reroute(ctx context.Context, peer *peer, c card) error {
 	}
 	r.key, r.token = c.Key, c.Key.token(p.Own)
 	if r.key != peer.route.key || r.to != peer.route.to {
-		peer.tally.forget()
+		peer.forget()
 	}
 	peer.route = r
 	peer.mu.Unlock()

@@ -5,7 +5,8 @@
 // that link does the same to these. A probe all but fills a packet, since a full queue that counts bytes still lets small ones through.
 //
 // The leader probes each follower a hundred times a second, at random times, so that no flood can keep to
-// the gaps. The others probe now and then, so that each knows whether it would do better.
+// the gaps. It spares a follower whose link is crowded, if it can do without that one's word (rest.go).
+// The others probe now and then, so that each knows whether it would do better.
 package echo
 
 import (
@@ -16,6 +17,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,6 +47,8 @@ type Prober struct {
 	peers   []*peer
 	leading atomic.Bool
 	led     chan struct{} // It holds a token if the replica has just begun to lead.
+
+	reviewed time.Time // The rests were last planned then. Only the goroutine that probes uses it.
 }
 
 type peer struct {
@@ -52,12 +56,14 @@ type peer struct {
 	token  token         // What it sends begins with this.
 	stale  chan struct{} // It holds a token if its card should be asked for at once.
 	socket *net.UDPConn  // It is set before any probe is sent or read.
+	probed time.Time     // It was last probed then. Only the goroutine that probes uses it.
 
 	mu    sync.Mutex // It guards the rest, and is never held across a call to the kernel.
 	card  card
 	heard time.Time // The card was read then.
 	route route     // It is zero until the card has been read.
 	tally tally
+	rest  rest
 	// An echo of a probe with a lower number cannot show again that the peer was away.
 	awayUntil uint64
 }
@@ -92,16 +98,33 @@ func (p *Prober) Lead(leading bool) {
 // Verdict judges the link as it is now. A peer that has not been probed yet counts as lost.
 func (p *Prober) Verdict() Verdict {
 	now := time.Now()
-	trips := make([]time.Duration, len(p.peers))
-	for i, peer := range p.peers {
+	return judgeRested(readAll(p.peers, now), now)
+}
+
+func readAll(peers []*peer, now time.Time) []reading {
+	readings := make([]reading, len(peers))
+	for i, peer := range peers {
 		peer.mu.Lock()
-		trips[i] = lostAfter
+		readings[i] = reading{trip: lostAfter, crowded: true, rest: peer.rest}
 		if peer.route.to.IsValid() {
-			trips[i] = peer.tally.trip(now)
+			readings[i].trip, readings[i].crowded = peer.tally.trip(now), peer.tally.crowded(now)
 		}
 		peer.mu.Unlock()
 	}
-	return judge(trips)
+	return readings
+}
+
+// review decides which peers rest from now on.
+func (p *Prober) review(now time.Time) {
+	readings := readAll(p.peers, now)
+	for i, next := range planRests(readings, p.leading.Load(), now) {
+		peer := p.peers[i]
+		peer.mu.Lock()
+		if peer.rest == readings[i].rest { // Otherwise the peer has just been forgotten.
+			peer.rest = next
+		}
+		peer.mu.Unlock()
+	}
 }
 
 // Blind reports whether peers that are close by make a majority with this replica. Their
@@ -153,15 +176,40 @@ func (p *Prober) serve(ctx context.Context) {
 	tasks.Wait()
 }
 
+// every is the average time between two probes to a peer, if the replica's own link allows so many.
+func (p *Prober) every(peer *peer) time.Duration {
+	const often, seldom = 10 * time.Millisecond, 250 * time.Millisecond
+	peer.mu.Lock()
+	defer peer.mu.Unlock()
+	if p.leading.Load() && peer.route.to.IsValid() && !peer.rest.resting {
+		return often
+	}
+	return seldom
+}
+
 // gap is the average time from one probe to the next, to whichever peer.
 func (p *Prober) gap() time.Duration {
-	const often, seldom, frame = 10 * time.Millisecond, 250 * time.Millisecond, 1538
-	every := seldom
-	if p.leading.Load() {
-		every = often
+	const frame = 1538
+	perSecond := 0.0
+	for _, peer := range p.peers {
+		perSecond += 1 / p.every(peer).Seconds()
 	}
-	// That is a two-hundredth of a gigabit. Of a slower link they take at most a tenth.
-	return max(every/time.Duration(len(p.peers)), time.Duration(10*frame/p.LinkRate*float64(time.Second)))
+	// That is at most a two-hundredth of a gigabit. Of a slower link they take at most a tenth.
+	return time.Duration(max(1/perSecond, 10*frame/p.LinkRate) * float64(time.Second))
+}
+
+// nextProbe notes a probe to the peer that is due soonest, and returns that peer and the probe's number.
+func (p *Prober) nextProbe(now time.Time) (*peer, uint64) {
+	if now.Sub(p.reviewed) >= reviewEvery {
+		p.reviewed = now
+		p.review(now)
+	}
+	due := func(peer *peer) time.Time { return peer.probed.Add(p.every(peer)) }
+	next := slices.MinFunc(p.peers, func(a, b *peer) int { return due(a).Compare(due(b)) })
+	next.probed = now
+	next.mu.Lock()
+	defer next.mu.Unlock()
+	return next, next.tally.send(now)
 }
 
 func (p *Prober) keepProbing(ctx context.Context) {
@@ -172,7 +220,7 @@ func (p *Prober) keepProbing(ctx context.Context) {
 	datagram := make([]byte, largest)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for turn, next := 0, time.Now(); ; turn = (turn + 1) % len(p.peers) {
+	for next := time.Now(); ; {
 		select {
 		case <-timer.C:
 		case <-p.led:
@@ -180,9 +228,10 @@ func (p *Prober) keepProbing(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		peer, now := p.peers[turn], time.Now()
+		now := time.Now()
+		peer, number := p.nextProbe(now)
 		peer.mu.Lock()
-		number, route := peer.tally.send(now), peer.route
+		route := peer.route
 		peer.mu.Unlock()
 		peer.send(datagram, route, message{number: number})
 
@@ -235,7 +284,13 @@ func (p *peer) echoed(m message, arrived time.Time) {
 	p.tally.echoed(m.number, arrived, m.held)
 	// A peer that was paused may have had no room for the probes that came meanwhile.
 	if m.held >= lostAfter && m.number >= p.awayUntil {
-		p.tally.forget()
+		p.forget()
 		p.awayUntil = p.tally.first
 	}
+}
+
+// forget has a peer that was away judged afresh. The caller holds its lock.
+func (p *peer) forget() {
+	p.tally.forget()
+	p.rest = rest{}
 }

@@ -17,6 +17,8 @@ const (
 	prompt = 200 * time.Millisecond
 	// lostAfter is the time without an echo after which a probe is lost.
 	lostAfter = 1500 * time.Millisecond
+	// A probe that takes this much longer than the quickest has waited in a queue.
+	queued = 50 * time.Millisecond
 	// A peer that echoes within nearby is taken to be in the same building, and so behind the same uplink.
 	nearby = 2 * time.Millisecond
 )
@@ -70,9 +72,29 @@ func (t *tally) near() bool {
 	return slices.ContainsFunc(t.probes, func(p probe) bool { return p.echoes > 0 && p.trip < nearby })
 }
 
+// crowded reports whether more than the allowed share of the probes were lost, were late, or waited in a queue.
+func (t *tally) crowded(now time.Time) bool {
+	limit := prompt
+	for _, p := range t.probes {
+		if p.echoes > 0 {
+			limit = min(limit, p.trip+queued)
+		}
+	}
+	slow := 0
+	for _, p := range t.probes {
+		if p.echoes == 0 && now.Sub(p.sent) > limit || p.trip > limit {
+			slow++
+		}
+	}
+	return slow > t.allowed()
+}
+
+// allowed is how many of the probes may be lost or late.
+func (t *tally) allowed() int { return max(len(t.probes)/lossShare, leastLosses) }
+
 // trip is the time within which all but the allowed share of the probes came back. It is lostAfter if too many were lost.
 func (t *tally) trip(now time.Time) time.Duration {
-	allowed := max(len(t.probes)/lossShare, leastLosses)
+	allowed := t.allowed()
 	var late []time.Duration
 	lost := 0
 	for _, p := range t.probes {
@@ -103,7 +125,7 @@ func judge(trips []time.Duration) Verdict {
 	slices.Sort(trips)
 	v := Verdict{Pace: 1}
 	v.Sound, _ = slices.BinarySearch(trips, lostAfter)
-	needed := (len(trips) + 1) / 2
+	needed := needed(len(trips))
 	switch {
 	case v.Sound < needed:
 		v.Pace = 0

@@ -1,18 +1,120 @@
 package echo
 
 import (
+	"math/rand/v2"
+	"net/netip"
+	"slices"
 	"testing"
-
-	"github.com/kestrel-bridge/kestrel/internal/lab/known"
+	"time"
 )
 
 // A replica must be able to catch up over 1 Mbit/s. No probe to it has come back, and the leader's own link is a gigabit.
 func TestProbesLeaveRoomOnAFollowersThinLink(t *testing.T) {
-	bug := known.Bug(t, 98)
 	p := New(Config{Peers: make([]string, 5), LinkRate: 125e6})
 	p.Lead(true)
 	bits := 8 * largest / p.gap().Seconds() / float64(len(p.peers))
 	if bits >= 1e6 {
-		bug.Errorf("each follower is sent %.0f bits of probes a second", bits)
+		t.Errorf("each follower is sent %.0f bits of probes a second", bits)
 	}
+}
+
+// lead plays a leader of four followers on a simulated clock. It calls look after each probe.
+func lead(lasts time.Duration, trip fate, look func(p *Prober, follower int, at time.Duration, now time.Time)) {
+	type echo struct {
+		peer    *peer
+		number  uint64
+		arrives time.Time
+	}
+	p, random := New(Config{Own: 4, Peers: make([]string, 5), LinkRate: 125e6}), rand.New(rand.NewPCG(1, 2))
+	for _, peer := range p.peers {
+		peer.route.to = netip.MustParseAddrPort("192.0.2.1:7701")
+	}
+	p.Lead(true)
+	var coming []echo
+	for at := time.Duration(0); at < lasts; at += time.Duration(random.Int64N(int64(2 * p.gap()))) {
+		now := time.Unix(1, 0).Add(at)
+		coming = slices.DeleteFunc(coming, func(e echo) bool {
+			if e.arrives.After(now) {
+				return false
+			}
+			e.peer.echoed(message{echo: true, number: e.number}, e.arrives)
+			return true
+		})
+		peer, number := p.nextProbe(now)
+		took := trip(peer.index, at)
+		if took != never {
+			coming = append(coming, echo{peer, number, now.Add(took)})
+		}
+		look(p, peer.index, at, now)
+	}
+}
+
+// thinLink is a link that carries so many bits a second, and queues what it cannot yet carry for up to a second.
+func thinLink(rate float64) func(at time.Duration) time.Duration {
+	var busyUntil time.Duration
+	return func(at time.Duration) time.Duration {
+		if busyUntil-at > time.Second {
+			return never
+		}
+		busyUntil = max(busyUntil, at) + time.Duration(8*packetSize/rate*float64(time.Second))
+		return busyUntil - at + 20*ms
+	}
+}
+
+func paceAt(p *Prober, now time.Time) float64 { return judgeRested(readAll(p.peers, now), now).Pace }
+
+func TestFollowersOnThinLinksAreSparedAndCostNoTick(t *testing.T) {
+	const lasts = 30 * time.Second
+	links, sent := []func(time.Duration) time.Duration{thinLink(1e6), thinLink(0.3e6), thinLink(1e9), thinLink(1e9)}, make([]float64, 4)
+	lead(lasts, func(f int, at time.Duration) time.Duration { return links[f](at) }, func(p *Prober, f int, at time.Duration, now time.Time) {
+		sent[f] += 8 * packetSize / lasts.Seconds()
+		if paceAt(p, now) != 1 {
+			t.Fatalf("the clock slows after %v", at)
+		}
+	})
+	if sent[0] > 0.2e6 || sent[1] > 0.1e6 || sent[2] < 0.95e6 || sent[3] < 0.95e6 {
+		t.Errorf("the followers are sent %.0f bits a second", sent)
+	}
+}
+
+// The attacker first has two followers rested, and then floods the leader for so short a time that their few probes may all miss it.
+func TestNoFloodHidesBetweenTheProbesOfFollowersThatRest(t *testing.T) {
+	const flood = 500 * ms
+	for start := 4 * time.Second; start < 16*time.Second; start += 1700 * ms {
+		trip := func(f int, at time.Duration) time.Duration {
+			switch {
+			case at >= start && at < start+flood:
+				return never
+			case f < 2 && at > time.Second && at < 2*time.Second:
+				return 150 * ms
+			}
+			return 20 * ms
+		}
+		lead(start+flood+memory+time.Second, trip, func(p *Prober, _ int, at time.Duration, now time.Time) {
+			if at > start+flood+lostAfter && at < start+memory && paceAt(p, now) != 0 {
+				t.Fatalf("the clock runs %v after a flood that began at %v", at-start, start)
+			}
+			if at > start+flood+memory && paceAt(p, now) != 1 {
+				t.Fatalf("the clock is still slow %v after a flood that began at %v", at-start, start)
+			}
+		})
+	}
+}
+
+func TestAFollowerThatRestsTakesThePlaceOfOneThatDiesBeforeTheLeaderGivesUp(t *testing.T) {
+	const death = 3 * time.Second
+	trip := func(f int, at time.Duration) time.Duration {
+		switch {
+		case f == 0 && at > time.Second && at < 2*time.Second:
+			return 150 * ms
+		case f == 1, f == 2 && at > death:
+			return never
+		}
+		return 20 * ms
+	}
+	lead(20*time.Second, trip, func(p *Prober, _ int, at time.Duration, now time.Time) {
+		if at > death+leastBorne-time.Second && paceAt(p, now) != 1 {
+			t.Fatalf("the clock is still slow after %v", at)
+		}
+	})
 }
